@@ -46,18 +46,18 @@ func keysOf(effects []engine.Effect) func(int) []byte {
 
 // prefetch prepares for lookUp. The keys that are not cached are mostly new ids, which every layer must deny.
 func (v *view) prefetch(cached, others []uint64) {
-	v.replica.cache.Prefetch(cached)
+	v.DB.cache.Prefetch(cached)
 	if len(others) == 0 {
 		return
 	}
 	v.holdFilters.prefetch(others)
-	v.replica.window.mu.RLock() // for the layer that still grows
-	defer v.replica.window.mu.RUnlock()
-	for _, l := range v.layers {
-		l.prefetchChains(others)
+	v.DB.buffer.mu.RLock() // for the layer that still grows
+	defer v.DB.buffer.mu.RUnlock()
+	for _, seg := range v.segments {
+		seg.prefetchChains(others)
 	}
-	for _, l := range v.layers {
-		l.prefetchHeads(others)
+	for _, seg := range v.segments {
+		seg.prefetchHeads(others)
 	}
 }
 
@@ -71,35 +71,35 @@ func (h *holdFilters) prefetch(hashes []uint64) {
 	runtime.KeepAlive(sum)
 }
 
-func (l *layer) prefetchChains(hashes []uint64) {
+func (seg *segment) prefetchChains(hashes []uint64) {
 	var sum link
 	for _, hash := range hashes {
-		sum += *l.chain(uint32(hash))
+		sum += *seg.chain(uint32(hash))
 	}
 	runtime.KeepAlive(sum)
 }
 
 // prefetchHeads loads the first version in each chain. For an empty chain it loads the layer's first, to avoid a branch.
-func (l *layer) prefetchHeads(hashes []uint64) {
-	if len(l.versions) == 0 {
+func (seg *segment) prefetchHeads(hashes []uint64) {
+	if len(seg.versions) == 0 {
 		return
 	}
 	var sum uint32
 	for _, hash := range hashes {
-		sum += l.versions[max(*l.chain(uint32(hash)), 1)-1].hash
+		sum += seg.versions[max(*seg.chain(uint32(hash)), 1)-1].hash
 	}
 	runtime.KeepAlive(sum)
 }
 
 // prefetching gives the numbers from 0 to n with their versions, and loads each one's path and the start of its value a little ahead.
-func (l *layer) prefetching(n int, at func(int) *version) iter.Seq2[int, *version] {
+func (seg *segment) prefetching(n int, at func(int) *version) iter.Seq2[int, *version] {
 	return func(yield func(int, *version) bool) {
 		for first := 0; first < n; first += cache.PrefetchBatch {
 			end := min(first+cache.PrefetchBatch, n)
 			var sum byte
 			for i := first; i < end; i++ {
 				v := at(i)
-				sum += l.data[v.offset] + l.data[min(v.offset+int(v.pathBytes), len(l.data)-1)]
+				sum += seg.data[v.offset] + seg.data[min(v.offset+int(v.pathBytes), len(seg.data)-1)]
 			}
 			runtime.KeepAlive(sum)
 			for i := first; i < end; i++ {

@@ -6,22 +6,22 @@ import (
 	"holdout/internal/wire"
 )
 
-// An answer of over hugeBytes goes in pieces of answerPieceBytes, which each pass that by at most one value.
-const hugeBytes, answerPieceBytes = 4 << 20, 256 << 10
+// An answer of over hugeBytes goes in pieces of answerChunkBytes, which each pass that by at most one value.
+const hugeBytes, answerChunkBytes = 4 << 20, 256 << 10
 
 // sendAnswer cuts a huge answer to a read into pieces, and sends those on a lane of their own. Other heavy
 // answers then do not wait while it crosses the link. Nor does either process copy it in one go, during
 // which the garbage collector could stop every other goroutine and have to wait for this one.
 func (s *Server) sendAnswer(f *wire.Fetch, answer *wire.Fetched) {
-	lane, pieces := transport.Reads.Or(f.Heavy), []*wire.Fetched{answer}
+	lane, chunks := transport.Reads.Or(f.Heavy), []*wire.Fetched{answer}
 	if f.Exact && isHuge(answer) {
-		lane, pieces = transport.Huge, piecesOf(answer)
+		lane, chunks = transport.Huge, chunksOf(answer)
 	}
 	if f.ReplyTo.Role() == cluster.RoleGateway {
 		s.network.Gather(f.ReplyTo, transport.Reads, s.layout.Current().FanOutGap(s.self.Place()))
 	}
-	for _, piece := range pieces {
-		s.network.Send(f.ReplyTo, lane, wire.Encode(piece))
+	for _, chunk := range chunks {
+		s.network.Send(f.ReplyTo, lane, wire.Encode(chunk))
 	}
 }
 
@@ -33,15 +33,15 @@ func isHuge(answer *wire.Fetched) bool {
 	return size > hugeBytes && len(answer.Slots) == len(answer.Values)
 }
 
-// piecesOf gives answers that each fill some of the slots.
-func piecesOf(answer *wire.Fetched) (pieces []*wire.Fetched) {
+// chunksOf gives answers that each fill some of the slots.
+func chunksOf(answer *wire.Fetched) (chunks []*wire.Fetched) {
 	from, size := 0, 0
 	for i, value := range answer.Values {
-		if size += len(value); size >= answerPieceBytes || i == len(answer.Values)-1 {
-			piece := *answer
-			piece.Slots, piece.Values = answer.Slots[from:i+1], answer.Values[from:i+1]
-			pieces, from, size = append(pieces, &piece), i+1, 0
+		if size += len(value); size >= answerChunkBytes || i == len(answer.Values)-1 {
+			chunk := *answer
+			chunk.Slots, chunk.Values = answer.Slots[from:i+1], answer.Values[from:i+1]
+			chunks, from, size = append(chunks, &chunk), i+1, 0
 		}
 	}
-	return pieces
+	return chunks
 }

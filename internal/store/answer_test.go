@@ -17,8 +17,8 @@ func TestAHugeAnswerGoesInPiecesThatFillEverySlot(t *testing.T) {
 		t.Fatal("ten mebibytes do not count as huge")
 	}
 	filled := 0
-	for _, piece := range piecesOf(answer) {
-		if size := len(wire.Encode(piece)); size > engine.MaxValueBytes+answerPieceBytes || piece.At != answer.At {
+	for _, piece := range chunksOf(answer) {
+		if size := len(wire.Encode(piece)); size > engine.MaxValueBytes+answerChunkBytes || piece.At != answer.At {
 			t.Fatalf("a piece of %d bytes is as of %d", size, piece.At)
 		}
 		for i, slot := range piece.Slots {

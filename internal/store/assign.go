@@ -14,68 +14,68 @@ import (
 
 // obey takes up a new layout, and drops the arriving partitions that it has taken away.
 // A held one leaves the reports at once, but stays as successor.go says.
-func (a *applier) obey(r *replica) {
-	now, applied := a.clock.Monotonic(), r.applied().Index
-	if before := r.holdings(); a.layout.Current().Version > before.layout {
-		version, assigned := assignment(a.layout.Current(), a.self, r)
-		r.amend(func(h *holdings) { h.layout, h.assigned = version, assigned })
+func (a *applier) obey(d *DB) {
+	now, applied := a.clock.Monotonic(), d.applied().Index
+	if before := d.Partitions(); a.layout.Current().Version > before.layout {
+		version, assigned := assignment(a.layout.Current(), a.self, d)
+		d.amend(func(parts *PartitionState) { parts.layout, parts.assigned = version, assigned })
 		for p := range before.assigned.Without(assigned).All() {
 			a.dropAt[p] = now + a.tuning.linger
 		}
 	}
-	h := r.holdings()
-	a.drop(r, h.arriving.Without(h.assigned), "the layout has taken them away")
-	if h.rebuilding && h.assigned.Without(h.readable(applied)).Len() == 0 {
-		r.amend(func(h *holdings) { h.rebuilding = false })
+	parts := d.Partitions()
+	a.drop(d, parts.arriving.Without(parts.assigned), "the layout has taken them away")
+	if parts.rebuilding && parts.assigned.Without(parts.readable(applied)).Len() == 0 {
+		d.amend(func(parts *PartitionState) { parts.rebuilding = false })
 	}
 }
 
-func (a *applier) drop(r *replica, partitions cluster.PartitionSet, why any) {
-	if applied := r.applied().Index; partitions.Len() > 0 {
-		r.amend(func(h *holdings) { h.drop(partitions, applied) })
+func (a *applier) drop(d *DB, partitions cluster.PartitionSet, why any) {
+	if applied := d.applied().Index; partitions.Len() > 0 {
+		d.amend(func(parts *PartitionState) { parts.drop(partitions, applied) })
 		a.log.Info("dropping partitions", "partitions", partitions, "why", why)
 	}
 }
 
 // subscribe begins the arrival of the assigned partitions that the log has begun to feed.
-func (a *applier) subscribe(r *replica, feed cluster.PartitionSet) {
-	h := r.holdings()
-	if wanted := h.assigned.Intersect(feed).Without(h.fed()).Without(h.stale); wanted.Len() > 0 {
-		applied := r.applied().Index
-		r.amend(func(h *holdings) { h.beginArrival(wanted, applied) })
+func (a *applier) subscribe(d *DB, feed cluster.PartitionSet) {
+	parts := d.Partitions()
+	if wanted := parts.assigned.Intersect(feed).Without(parts.followed()).Without(parts.stale); wanted.Len() > 0 {
+		applied := d.applied().Index
+		d.amend(func(parts *PartitionState) { parts.beginArrival(wanted, applied) })
 		a.log.Info("acquiring partitions", "partitions", wanted, "since", applied)
 	}
 }
 
-// condemnation asks the applier to drop a partition that is wrong.
-type condemnation struct {
+// quarantine asks the applier to drop a partition that is wrong.
+type quarantine struct {
 	partition cluster.Partition
 	why       error
 	done      chan struct{}
 }
 
-// condemnPartition stops serving a partition, forgets all of it, and has it fetched
+// quarantinePartition stops serving a partition, forgets all of it, and has it fetched
 // afresh while the others serve. It refuses unless a peer offers the partition.
 // Sources, if there are any, are the only peers to use, until the store restarts.
-func (s *Server) condemnPartition(ctx context.Context, p cluster.Partition, why error, sources ...cluster.Process) error {
-	r, err := s.databases.serving()
+func (s *Server) quarantinePartition(ctx context.Context, p cluster.Partition, why error, sources ...cluster.Process) error {
+	d, err := s.databases.serving()
 	if err != nil {
 		return err
 	}
-	if !r.served().Has(p) {
-		return errNotOwned(p)
+	if !d.served().Has(p) {
+		return NotOwnedError(p)
 	}
-	holders := s.peers.holders(only(p))
+	holders := s.peers.holders(Only(p))
 	if len(sources) > 0 {
 		holders = slices.DeleteFunc(holders, func(peer cluster.Process) bool { return !slices.Contains(sources, peer) })
 	}
-	if _, _, err := s.peers.survey(ctx, holders, only(p), r.applied().Index); err != nil {
+	if _, _, err := s.peers.survey(ctx, holders, Only(p), d.applied().Index); err != nil {
 		return fmt.Errorf("partition %d is kept as it is: %w", p, err)
 	}
 	s.receiver.trustOnly(p, sources)
-	c := condemnation{p, why, make(chan struct{})}
+	c := quarantine{p, why, make(chan struct{})}
 	select {
-	case s.applier.condemnations <- c:
+	case s.applier.quarantines <- c:
 		<-c.done
 		return nil
 	case <-ctx.Done():

@@ -58,7 +58,7 @@ func (s *Server) walkHoldBalances(ctx context.Context, share Share, visit func(a
 			}
 			return ctx.Err() == nil
 		})
-		if err := errors.Join(err, ctx.Err(), v.replica.lifetime().Err()); err != nil {
+		if err := errors.Join(err, ctx.Err(), v.DB.lifetime().Err()); err != nil {
 			return err
 		}
 	}

@@ -15,7 +15,7 @@ const (
 	dataPerBallast = 16 << 10 // the MANIFEST grows with the number of tables
 )
 
-func (s shelf) ballast() (path string, bytes uint64) {
+func (s Dir) ballast() (path string, bytes uint64) {
 	path = s.files.PathJoin(s.root, ballastFile)
 	if info, err := s.files.Stat(path); err == nil {
 		bytes = uint64(info.Size())
@@ -24,7 +24,7 @@ func (s shelf) ballast() (path string, bytes uint64) {
 }
 
 // keepBallast does what it can. Without any the store is as sound, and a failing disk shows elsewhere.
-func (s shelf) keepBallast(dataBytes uint64) {
+func (s Dir) keepBallast(dataBytes uint64) {
 	want := leastBallast + dataBytes/dataPerBallast
 	path, have := s.ballast()
 	if have >= want*3/4 {
@@ -44,7 +44,7 @@ func (s shelf) keepBallast(dataBytes uint64) {
 	_ = datadir.WriteFileOn(s.files, path, noise)
 }
 
-func (s shelf) dropBallastIfFull() {
+func (s Dir) dropBallastIfFull() {
 	path, have := s.ballast()
 	if usage, err := s.files.GetDiskUsage(s.root); err == nil && usage.AvailBytes < have {
 		_ = s.files.Remove(path)

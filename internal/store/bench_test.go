@@ -22,18 +22,18 @@ const (
 	transfersPerEntry = 100
 )
 
-func benchReplica(b *testing.B) *replica {
-	r, err := openReplica(environment{
+func benchReplica(b *testing.B) *DB {
+	d, err := OpenPlainDB(Environment{
 		secret: cluster.KnownSecret,
-		shelf:  shelf{files: vfs.Default, root: b.TempDir()}, budget: divide(cluster.DefaultSettings().StoreMemoryBytes),
+		Dir:    Dir{files: vfs.Default, root: b.TempDir()}, budget: DivideMemory(cluster.DefaultSettings().StoreMemoryBytes),
 		tuning: defaultTuning, clock: clock.System(),
 		log: slog.New(slog.DiscardHandler), stop: func(err error) { b.Error(err) },
-	}, mark{}, holdingAll(0, cluster.AllPartitions()))
+	}, AppliedState{}, HoldingAll(0, cluster.AllPartitions()))
 	if err != nil {
 		b.Fatal(err)
 	}
-	b.Cleanup(func() { r.close(false) })
-	return r
+	b.Cleanup(func() { d.close(false) })
+	return d
 }
 
 func randomID() []byte {
@@ -47,8 +47,8 @@ func account(i int) []byte {
 
 // applyTransfers applies one entry. A transfer writes a new id and two
 // accounts, and a fifth of the credits go to ten merchants.
-func applyTransfers(b *testing.B, r *replica) {
-	index := r.applied().Index + 1
+func applyTransfers(b *testing.B, d *DB) {
+	index := d.applied().Index + 1
 	e := wire.Applied{Position: voting.Position{Term: 1, Index: index}, Times: engine.Times{Time: timeAt(index), Uptime: uptimeAt(index)}}
 	for i := range transfersPerEntry {
 		payee := rand.IntN(benchAccounts)
@@ -61,13 +61,13 @@ func applyTransfers(b *testing.B, r *replica) {
 			engine.Effect{Key: account(rand.IntN(benchAccounts)), Value: outcome[:10]},
 			engine.Effect{Key: account(payee), Value: outcome[6:16]})
 	}
-	if err := r.apply(context.Background(), &e); err != nil {
+	if err := d.apply(context.Background(), &e); err != nil {
 		b.Fatal(err)
 	}
 }
 
-func drain(r *replica) {
-	for floor, applied := r.window.reach(); floor != applied; floor, applied = r.window.reach() {
+func drain(d *DB) {
+	for floor, applied := d.buffer.readableRange(); floor != applied; floor, applied = d.buffer.readableRange() {
 		time.Sleep(time.Millisecond)
 	}
 }
@@ -75,24 +75,24 @@ func drain(r *replica) {
 // BenchmarkApply needs a long run, such as -benchtime=50000x, to fill the
 // window and to let compaction have its say.
 func BenchmarkApply(b *testing.B) {
-	r := benchReplica(b)
+	d := benchReplica(b)
 	b.ResetTimer()
 	for range b.N {
-		applyTransfers(b, r)
+		applyTransfers(b, d)
 	}
-	drain(r)
+	drain(d)
 	b.ReportMetric(float64(b.N*3*transfersPerEntry)/b.Elapsed().Seconds(), "keys/s")
-	total := r.db.Metrics().Total()
+	total := d.pebble.Metrics().Total()
 	b.ReportMetric(float64(total.TableBytesFlushed+total.TableBytesCompacted)/float64(b.N*transfersPerEntry), "disk-B/transfer")
 }
 
 func BenchmarkFetch(b *testing.B) {
 	const keysPerFetch = 200
-	r := benchReplica(b)
+	d := benchReplica(b)
 	for range 20_000 {
-		applyTransfers(b, r)
+		applyTransfers(b, d)
 	}
-	drain(r)
+	drain(d)
 	for name, draw := range map[string]func() []byte{
 		"accounts":   func() []byte { return account(rand.IntN(benchAccounts)) },
 		"absent ids": randomID,
@@ -104,7 +104,7 @@ func BenchmarkFetch(b *testing.B) {
 					for i := range f.Keys {
 						f.Keys[i] = draw()
 					}
-					if _, err := r.read(&f, goOn); err != nil {
+					if _, err := d.read(&f, goOn); err != nil {
 						b.Error(err)
 					}
 				}

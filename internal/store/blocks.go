@@ -44,16 +44,16 @@ func (c *blockCache) fit(memtableBytes int64) {
 
 // fitBlockCache works in the background, because Metrics waits for any flush or compaction
 // that is syncing the MANIFEST, and the writer must not. Only the writer may call it.
-func (r *replica) fitBlockCache() {
-	if r.blocks.fitsWanted.Add(1) > 1 {
+func (d *DB) fitBlockCache() {
+	if d.blocks.fitsWanted.Add(1) > 1 {
 		return
 	}
-	r.users.RLock() // keeps Pebble open; close asks for this lock only after the writer has ended
+	d.users.RLock() // keeps Pebble open; close asks for this lock only after the writer has ended
 	go func() {
-		defer r.users.RUnlock()
-		for wanted := int64(1); wanted > 0; wanted = r.blocks.fitsWanted.Add(-wanted) {
-			m := r.db.Metrics().MemTable
-			r.blocks.fit(int64(m.Size + m.ZombieSize))
+		defer d.users.RUnlock()
+		for wanted := int64(1); wanted > 0; wanted = d.blocks.fitsWanted.Add(-wanted) {
+			m := d.pebble.Metrics().MemTable
+			d.blocks.fit(int64(m.Size + m.ZombieSize))
 		}
 	}()
 }

@@ -15,22 +15,22 @@ func TestLongViewsLeaveRoomForBlocks(t *testing.T) {
 func testLongViewsLeaveRoomForBlocks(t *testing.T) {
 	r := newRig(t)
 	s := r.start("one/store-0")
-	db := s.databases.current()
-	pinned := func() int64 { return int64(db.whitebox().pebbleDB().Metrics().MemTable.ZombieSize) }
-	for pinned() < db.budget.cache {
+	d := s.databases.Current()
+	pinned := func() int64 { return int64(d.whitebox().Pebble().Metrics().MemTable.ZombieSize) }
+	for pinned() < d.budget.cache {
 		s.await(r.churn(20))
-		r.eventually("Pebble has it", func() bool { return db.committedIndex() == r.last() })
-		v, err := db.view(latest)
+		r.eventually("Pebble has it", func() bool { return d.committedIndex() == r.last() })
+		v, err := d.view(latest)
 		if err != nil {
 			t.Fatal(err)
 		}
 		defer v.close()
-		s.awaitFlushed(r.add(engine.Effect{Key: universe[0], Value: make([]byte, db.budget.memtable/4)}))
+		s.awaitFlushed(r.add(engine.Effect{Key: universe[0], Value: make([]byte, d.budget.memtable/4)}))
 	}
 	r.eventually("blocks are cached", func() bool {
 		r.add()
 		s.fetch(wire.Fetch{Keys: universe[1:]})
-		return db.whitebox().pebbleDB().Metrics().BlockCache.Size > 100_000
+		return d.whitebox().Pebble().Metrics().BlockCache.Size > 100_000
 	})
 }
 
@@ -49,7 +49,7 @@ func testDeletionsBringNoCompactionForward(t *testing.T) {
 		}
 		s.awaitFlushed(r.add(deletions...))
 	}
-	if n := s.databases.current().whitebox().pebbleDB().Metrics().Compact.TombstoneDensityCount; n > 0 {
+	if n := s.databases.Current().whitebox().Pebble().Metrics().Compact.TombstoneDensityCount; n > 0 {
 		t.Errorf("Pebble made %d compactions for the deletions", n)
 	}
 }

@@ -10,16 +10,18 @@ import (
 )
 
 func TestTheRedoLogOfOldCheckpointsIsBounded(t *testing.T) {
-	p := &past{files: vfs.NewMem()}
-	at := func(i int) mark { return mark{Position: voting.Position{Term: 2, Index: voting.Index(i)}} }
-	for i := range 100 {
-		p.checkpoints = append(p.checkpoints, checkpoint{at(i), cluster.AllPartitions()})
-		p.segments = append(p.segments, &segment{extent: extent{at(i).Position, at(i + 1), cluster.AllPartitions(), segmentBytes}})
-		p.bound(at(i + 1).Index)
+	s := &Set{files: vfs.NewMem()}
+	at := func(i int) AppliedState {
+		return AppliedState{Position: voting.Position{Term: 2, Index: voting.Index(i)}}
 	}
-	reaches := p.reaches()
-	const old = maxOldRedoBytes / segmentBytes
-	if len(p.segments) != old+maxCheckpoints/2 || reaches[0].From != 0 || reaches[0].Through.Index != old || reaches[maxCheckpoints/2].Through.Index != 100 {
-		t.Fatalf("%d segments are left, and they reach %+v", len(p.segments), reaches)
+	for i := range 100 {
+		s.checkpoints = append(s.checkpoints, checkpoint{at(i), cluster.AllPartitions()})
+		s.redoFiles = append(s.redoFiles, &redoFile{extent: extent{at(i).Position, at(i + 1), cluster.AllPartitions(), redoFileBytes}})
+		s.bound(at(i + 1).Index)
+	}
+	reaches := s.ranges()
+	const old = maxOldRedoBytes / redoFileBytes
+	if len(s.redoFiles) != old+maxCheckpoints/2 || reaches[0].From != 0 || reaches[0].Through.Index != old || reaches[maxCheckpoints/2].Through.Index != 100 {
+		t.Fatalf("%d segments are left, and they reach %+v", len(s.redoFiles), reaches)
 	}
 }

@@ -34,11 +34,11 @@ func suffices(key, record []byte, limit int) bool {
 
 // updateCache must come before the entry can be read. Every site does it, read
 // or not, so that any copy can take over the reads at once.
-func (r *replica) updateCache(e *wire.Applied, fed cluster.PartitionSet) {
-	prefetch := func(cached, _ []uint64) { r.cache.Prefetch(cached) }
-	for i, hash := range hashAhead(r.secret, len(e.Effects), keysOf(e.Effects), prefetch) {
+func (d *DB) updateCache(e *wire.Applied, fed cluster.PartitionSet) {
+	prefetch := func(cached, _ []uint64) { d.cache.Prefetch(cached) }
+	for i, hash := range hashAhead(d.secret, len(e.Effects), keysOf(e.Effects), prefetch) {
 		if effect := &e.Effects[i]; cacheable(effect.Key) && fed.Has(cluster.PartitionOfHash(hash)) {
-			r.cache.Put(effect.Key, hash, cachedForm(effect.Key, effect.Value), e.Position.Index)
+			d.cache.Put(effect.Key, hash, cachedForm(effect.Key, effect.Value), e.Position.Index)
 		}
 	}
 }
@@ -49,7 +49,7 @@ func (v *view) cached(space *[]byte, key []byte, hash uint64) (value []byte, ok 
 		return nil, false
 	}
 	start := len(*space)
-	grown, answer := v.replica.cache.Get(*space, key, hash, v.at.Index)
+	grown, answer := v.DB.cache.Get(*space, key, hash, v.at.Index)
 	if *space = grown; answer == cache.Found {
 		value = grown[start:len(grown):len(grown)]
 	}
@@ -59,7 +59,7 @@ func (v *view) cached(space *[]byte, key []byte, hash uint64) (value []byte, ok 
 // offerToCache tells the cache what Pebble had for a key that is in none of the layers.
 func (v *view) offerToCache(key, value []byte) {
 	if value != nil && cacheable(key) {
-		v.replica.cache.Offer(key, cluster.KeyHash(v.replica.secret, key), cachedForm(key, value), v.at.Index)
+		v.DB.cache.Offer(key, cluster.KeyHash(v.DB.secret, key), cachedForm(key, value), v.at.Index)
 	}
 }
 
@@ -74,56 +74,56 @@ const gentleWarming = 10 * time.Second
 
 // warm fills the cache with some of the held partitions, accounts first. It gives up on one after
 // reading as many bytes as its share of the cache can hold; reads then choose the rest.
-func (r *replica) warm(partitions cluster.PartitionSet, held, warmers, restPerWork int) {
+func (d *DB) warm(partitions cluster.PartitionSet, held, warmers, restPerWork int) {
 	var left [cluster.Partitions]int64 // above zero as long as all goes well
 	for p := range partitions.All() {
-		left[p] = r.cache.MaxBytes() / int64(held)
+		left[p] = d.cache.MaxBytes() / int64(held)
 	}
 	going := func(p cluster.Partition) bool { return left[p] > 0 }
-	began := r.clock.Monotonic()
+	began := d.clock.Monotonic()
 	for _, spanOf := range []func(cluster.Partition) span{accountSpan, clientSpan} {
 		var group errgroup.Group
 		group.SetLimit(warmers)
-		for p := range where(partitions, going).All() {
+		for p := range Filter(partitions, going).All() {
 			rest := restPerWork
-			if !r.asked.Load() && r.clock.Monotonic()-began < gentleWarming {
+			if !d.asked.Load() && d.clock.Monotonic()-began < gentleWarming {
 				rest = max(rest, 1)
 			}
 			group.Go(func() error {
-				left[p] = r.warmSpan(p, spanOf(p), left[p], newStride(r.clock, rest))
+				left[p] = d.warmSpan(p, spanOf(p), left[p], NewPacer(d.clock, rest))
 				return nil
 			})
-			if !r.asked.Load() { // one at a time: the cores are better spent on catching up
+			if !d.asked.Load() { // one at a time: the cores are better spent on catching up
 				_ = group.Wait()
 			}
 		}
 		_ = group.Wait()
 	}
-	r.cache.Filled(where(partitions, going))
+	d.cache.Filled(Filter(partitions, going))
 }
 
 // warmSpan returns how many of the bytes are left, or zero if it did not finish.
-func (r *replica) warmSpan(p cluster.Partition, s span, bytes int64, stride *stride) int64 {
-	v, err := r.view(latest)
+func (d *DB) warmSpan(p cluster.Partition, s span, bytes int64, pacer *Pacer) int64 {
+	v, err := d.view(latest)
 	if err != nil {
 		return 0
 	}
 	defer v.close()
-	if v.has(p) && !v.warm(s, &bytes, stride) { // one that was dropped is about to be forgotten
+	if v.has(p) && !v.warm(s, &bytes, pacer) { // one that was dropped is about to be forgotten
 		return 0
 	}
 	return bytes
 }
 
 // warm reports whether it got to the end of the span. The walk acts on any error.
-func (v *view) warm(s span, bytesLeft *int64, stride *stride) bool {
-	r, goOn := v.replica, true
+func (v *view) warm(s span, bytesLeft *int64, pacer *Pacer) bool {
+	d, goOn := v.DB, true
 	err := v.walk(s, func(path []byte, record record) bool {
-		stride.step()
+		pacer.step()
 		key := keyOfPath(path)
-		r.cache.Fill(key, cluster.KeyHash(r.secret, key), cachedForm(key, record.value), v.at.Index)
+		d.cache.Fill(key, cluster.KeyHash(d.secret, key), cachedForm(key, record.value), v.at.Index)
 		*bytesLeft -= int64(len(key) + len(record.value))
-		goOn = *bytesLeft > 0 && r.closing.Err() == nil
+		goOn = *bytesLeft > 0 && d.closing.Err() == nil
 		return goOn
 	})
 	return goOn && err == nil

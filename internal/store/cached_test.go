@@ -24,14 +24,14 @@ func (s *running) awaitCached() {
 
 func (s *running) mostlyCached() bool {
 	state, keys := s.log.stateAt(s.log.last()), keysIn(s.owned())
-	v, err := s.databases.current().view(latest)
+	v, err := s.databases.Current().view(latest)
 	if err != nil {
 		s.log.Fatal(err)
 	}
 	defer v.close()
 	known := 0
 	for _, key := range keys {
-		if value, ok := v.replica.whitebox().cachedIn(v, key); ok {
+		if value, ok := v.DB.whitebox().cachedIn(v, key); ok {
 			if known++; string(value) != string(state[string(key)]) {
 				s.log.Fatalf("%q is cached as %q, want %q", key, value, state[string(key)])
 			}
@@ -122,13 +122,13 @@ func testWarmingDoesNotBringBackAKeyDeletedMeanwhile(t *testing.T) {
 	r := newRig(t)
 	s, gone := r.start("one/store-0"), universe[0]
 	s.await(r.add(engine.Effect{Key: gone, Value: []byte("old")}))
-	v, err := s.databases.current().view(latest)
+	v, err := s.databases.Current().view(latest)
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer v.close()
 	s.await(r.add(engine.Effect{Key: gone}))
 	left := int64(1 << 20)
-	v.replica.whitebox().warmFrom(v, cluster.PartitionOf(cluster.KnownSecret, gone), &left)
+	v.DB.whitebox().warmFrom(v, cluster.PartitionOf(cluster.KnownSecret, gone), &left)
 	s.expectAll()
 }

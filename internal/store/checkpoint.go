@@ -38,112 +38,114 @@ const (
 	// neighbour stands, and the newer half moves on, for when it has caught up.
 	maxCheckpoints = 8
 	// The older half keeps so much of the redo log.
-	maxOldRedoBytes, maxOldSegments = 1 << 30, 256
+	maxOldRedoBytes, maxOldRedoFiles = 1 << 30, 256
 
 	// A checkpoint is made after each flush if so much would be replayed, and otherwise after idleFlushes.
 	checkpointAtBytes = 16 << 20
 	idleFlushes       = 12
 )
 
-// past is what a database keeps in order to go back.
-type past struct {
+// Set is what a database keeps in order to go back.
+type Set struct {
 	files vfs.FS
 	dir   string
-	of    *replica // nil if only the files are at hand
+	db    *DB // nil if only the files are at hand
 
-	tending sync.Mutex // held while checkpoints are made, used or removed
+	maintaining sync.Mutex // held while checkpoints are made, used or removed
 
 	mu          sync.Mutex
 	checkpoints []checkpoint // oldest first
-	segments    []*segment   // likewise; they do not overlap
+	redoFiles   []*redoFile  // likewise; they do not overlap
 
 	// opened is where the database was opened, for as long as the segments may go on past that. See cutTail.
-	opened *mark
+	opened *AppliedState
 
-	writer  redoWriter
-	rotate  atomic.Bool // the open segment should end
-	starved atomic.Bool // the room is needed
-	spoilt  atomic.Bool // a partition has been found wrong, and so the checkpoints may be
+	writer     redoWriter
+	rotate     atomic.Bool // the open segment should end
+	outOfSpace atomic.Bool // the room is needed
+	distrusted atomic.Bool // a partition has been found wrong, and so the checkpoints may be
 }
 
 type checkpoint struct {
-	at         mark
+	at         AppliedState
 	partitions cluster.PartitionSet // that are exact there
 }
 
 func (c checkpoint) name() string { return fmt.Sprintf("%s%020d", checkpointPrefix, c.at.Index) }
 
-func (p *past) path(names ...string) string {
-	return p.files.PathJoin(append([]string{p.dir}, names...)...)
+func (s *Set) path(names ...string) string {
+	return s.files.PathJoin(append([]string{s.dir}, names...)...)
 }
 
-func (p *past) makeDir() error {
-	if err := p.files.MkdirAll(p.dir, 0o755); err != nil {
+func (s *Set) makeDir() error {
+	if err := s.files.MkdirAll(s.dir, 0o755); err != nil {
 		return err
 	}
-	return datadir.SyncDirOn(p.files, p.files.PathDir(p.dir))
+	return datadir.SyncDirOn(s.files, s.files.PathDir(s.dir))
 }
 
-func (p *past) keepsPast() bool {
-	return !p.of.holdings().rebuilding && !p.starved.Load()
+func (s *Set) isKept() bool {
+	return !s.db.Partitions().rebuilding && !s.outOfSpace.Load()
 }
 
-// openWithPast opens the database that follows the log, with its checkpoints and its redo log.
-func openWithPast(env environment, start mark, h *holdings) (*replica, error) {
-	return openWithRedoLog(env, start, h, func(r *replica) redoLog { return loadPast(r) })
+// OpenDB opens the database that follows the log, with its checkpoints and its redo log.
+func OpenDB(env Environment, start AppliedState, parts *PartitionState) (*DB, error) {
+	return OpenWithRedoLog(env, start, parts, func(d *DB) redoLog { return loadSet(d) })
 }
 
-// pastOf returns the checkpoints and the redo log of a database that openWithPast has opened.
-func pastOf(r *replica) *past { return r.attachedRedoLog().(*past) }
+// Of returns the checkpoints and the redo log of a database that OpenDB has opened.
+func Of(d *DB) *Set { return d.attachedRedoLog().(*Set) }
 
-// loadPast takes up what is whole, and removes the rest. Nothing here
+// loadSet takes up what is whole, and removes the rest. Nothing here
 // is needed to serve, so no fault in it keeps the database from opening.
-func loadPast(r *replica) *past {
-	p, flushed := pastIn(r.shelf), r.applied()
-	p.of, p.writer.written = r, flushed.Position
-	for _, name := range p.scan(flushed) {
-		p.remove(name)
+func loadSet(d *DB) *Set {
+	s, flushed := setIn(d.Dir), d.applied()
+	s.db, s.writer.written = d, flushed.Position
+	for _, name := range s.scan(flushed) {
+		s.remove(name)
 	}
 	// Release 1.0.0 leaves the past as it is, through any number of writes, repairs and forced recoveries.
 	// Only a mark rules out that it ran last. The active format does not, since the store may have missed the raise.
-	if _, leadsUp := p.markOfFlush(flushed.Position); p.count() > 0 && flushed.Mark == 0 && !leadsUp {
-		r.log.Info("dropping checkpoints that do not lead up to the data, as after a run of release 1.0.0")
-		p.dropAll()
-		_ = datadir.SyncDirOn(p.files, p.dir)
+	if _, leadsUp := s.stateOfFlush(flushed.Position); s.count() > 0 && flushed.Mark == 0 && !leadsUp {
+		d.log.Info("dropping checkpoints that do not lead up to the data, as after a run of release 1.0.0")
+		s.dropAll()
+		_ = datadir.SyncDirOn(s.files, s.dir)
 	}
-	if len(p.checkpoints) == 0 && p.keepsPast() {
-		p.makeCheckpoint()
+	if len(s.checkpoints) == 0 && s.isKept() {
+		s.makeCheckpoint()
 	}
-	return p
+	return s
 }
 
-// pastIn is for the files of a database that need not be open.
-func pastIn(s shelf) *past { return &past{files: s.files, dir: s.files.PathJoin(s.current(), pastDir)} }
+// setIn is for the files of a database that need not be open.
+func setIn(s Dir) *Set {
+	return &Set{files: s.files, dir: s.files.PathJoin(s.current(), CheckpointsDir)}
+}
 
 // distrust has all checkpoints dropped soon, because a partition has been found to be wrong, and they may be too.
-func (p *past) distrust() { p.spoilt.Store(true) }
+func (s *Set) distrust() { s.distrusted.Store(true) }
 
 // discardAll drops the checkpoints and the redo log now.
-func (p *past) discardAll() { p.tend(p.dropAll) }
+func (s *Set) discardAll() { s.maintain(s.dropAll) }
 
-// isStarved reports whether the checkpoints and the redo log have been given up until the disk has room.
-func (p *past) isStarved() bool { return p.starved.Load() }
+// IsOutOfSpace reports whether the checkpoints and the redo log have been given up until the disk has room.
+func (s *Set) IsOutOfSpace() bool { return s.outOfSpace.Load() }
 
 // scan takes up the checkpoints and segments of a database that has flushed up to a mark.
 // It changes no file, and names those that are of no use.
-func (p *past) scan(flushed mark) (useless []string) {
-	names, _ := p.files.List(p.dir)
+func (set *Set) scan(flushed AppliedState) (useless []string) {
+	names, _ := set.files.List(set.dir)
 	slices.Sort(names)
 	through := latest
-	p.opened = &flushed
+	set.opened = &flushed
 	for _, name := range slices.Backward(names) {
-		if strings.HasPrefix(name, segmentPrefix) {
-			if s := p.readSegment(name, through); s != nil { // what a crash has taken back, the next has again
-				p.segments, through = slices.Insert(p.segments, 0, s), s.after.Index
+		if strings.HasPrefix(name, redoPrefix) {
+			if s := set.readRedoFile(name, through); s != nil { // what a crash has taken back, the next has again
+				set.redoFiles, through = slices.Insert(set.redoFiles, 0, s), s.after.Index
 				continue
 			}
-		} else if c, ok := p.readLabel(name); ok && c.at.Index <= flushed.Index {
-			p.checkpoints = slices.Insert(p.checkpoints, 0, c)
+		} else if c, ok := set.readLabel(name); ok && c.at.Index <= flushed.Index {
+			set.checkpoints = slices.Insert(set.checkpoints, 0, c)
 			continue
 		}
 		useless = append(useless, name)
@@ -151,120 +153,120 @@ func (p *past) scan(flushed mark) (useless []string) {
 	return useless
 }
 
-// markOfFlush finds a flush that was made beside this past: each ends where a run of the redo log does.
-func (p *past) markOfFlush(flushed voting.Position) (m mark, found bool) {
-	for _, s := range p.segments {
+// stateOfFlush finds a flush that was made beside this past: each ends where a run of the redo log does.
+func (set *Set) stateOfFlush(flushed voting.Position) (state AppliedState, found bool) {
+	for _, s := range set.redoFiles {
 		if s.after.Index < flushed.Index && flushed.Index <= s.last.Index {
-			if head := p.readSegment(segmentName(s.after.Index), flushed.Index); head != nil {
-				m = head.last
+			if head := set.readRedoFile(redoFileName(s.after.Index), flushed.Index); head != nil {
+				state = head.last
 			}
-			return m, m.Position == flushed
+			return state, state.Position == flushed
 		}
 	}
-	for _, c := range p.checkpoints {
+	for _, c := range set.checkpoints {
 		if c.at.Position == flushed {
 			return c.at, true
 		}
 	}
-	return mark{}, false
+	return AppliedState{}, false
 }
 
 // cutTail gives up what the redo log had beyond the flush at which the database was opened. A recovery can go
 // forward into that. But once the store has gone on, or is in another era, it may be of another history.
-func (p *past) cutTail() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.opened == nil {
+func (set *Set) cutTail() {
+	set.mu.Lock()
+	defer set.mu.Unlock()
+	if set.opened == nil {
 		return
 	}
-	p.segments = slices.DeleteFunc(p.segments, func(s *segment) bool {
-		if s.after.Index >= p.opened.Index {
-			p.remove(segmentName(s.after.Index))
+	set.redoFiles = slices.DeleteFunc(set.redoFiles, func(s *redoFile) bool {
+		if s.after.Index >= set.opened.Index {
+			set.remove(redoFileName(s.after.Index))
 			return true
 		}
-		if s.last.Index > p.opened.Index {
-			s.last = *p.opened
+		if s.last.Index > set.opened.Index {
+			s.last = *set.opened
 		}
 		return false
 	})
-	p.opened = nil
+	set.opened = nil
 }
 
-func (p *past) readLabel(name string) (checkpoint, bool) {
-	label, _ := datadir.ReadFileOn(p.files, p.path(name, labelFile))
+func (s *Set) readLabel(name string) (checkpoint, bool) {
+	label, _ := datadir.ReadFileOn(s.files, s.path(name, labelFile))
 	in := codec.NewReader(checked(label))
-	c := checkpoint{readMark(in), cluster.ReadPartitionSet(in)}
+	c := checkpoint{readAppliedState(in), cluster.ReadPartitionSet(in)}
 	return c, in.Finish() == nil && c.name() == name
 }
 
 // remove leaves to the next start what it cannot remove.
-func (p *past) remove(name string) {
-	if strings.HasPrefix(name, checkpointPrefix) && p.files.Remove(p.path(name, labelFile)) == nil {
-		_ = datadir.SyncDirOn(p.files, p.path(name))
+func (s *Set) remove(name string) {
+	if strings.HasPrefix(name, checkpointPrefix) && s.files.Remove(s.path(name, labelFile)) == nil {
+		_ = datadir.SyncDirOn(s.files, s.path(name))
 	}
-	_ = p.files.RemoveAll(p.path(name))
+	_ = s.files.RemoveAll(s.path(name))
 }
 
 // makeCheckpoint links what the last flush left, unless another flush comes in between.
-func (p *past) makeCheckpoint() {
-	r := p.of
-	d, err := r.readDurable()
-	if err != nil || d.holdings == nil || d.holdings.rebuilding || r.roomLeft() < 4*leastFree {
+func (s *Set) makeCheckpoint() {
+	database := s.db
+	d, err := database.readDurable()
+	if err != nil || d.Partitions == nil || d.Partitions.rebuilding || database.freeSpace() < 4*leastFree {
 		return
 	}
-	c := checkpoint{d.mark, d.holdings.readable(d.mark.Index).Intersect(r.holdings().heldIn(d.holdings))}
-	if all := p.list(); len(all) > 0 && all[len(all)-1].at.Index >= c.at.Index {
+	c := checkpoint{d.applied, d.Partitions.readable(d.applied.Index).Intersect(database.Partitions().heldIn(d.Partitions))}
+	if all := s.list(); len(all) > 0 && all[len(all)-1].at.Index >= c.at.Index {
 		return
 	}
 	var after durableState
-	if err = p.makeDir(); err == nil {
-		err = r.link(p.path(c.name()))
+	if err = s.makeDir(); err == nil {
+		err = database.link(s.path(c.name()))
 	}
 	if err == nil {
-		after, err = r.readDurable()
+		after, err = database.readDurable()
 	}
 	whole := err == nil && after.equal(d)
 	if whole {
-		dir := p.path(c.name())
-		err = r.verifyLinked(dir, c.at, func(name string) bool { return p.newestHas(dir, name) })
+		dir := s.path(c.name())
+		err = database.verifyLinked(dir, c.at, func(name string) bool { return s.newestHas(dir, name) })
 	}
 	if whole && err == nil {
-		err = datadir.WriteFileOn(p.files, p.path(c.name(), labelFile), withChecksum(c.partitions.Append(c.at.append(nil))))
+		err = datadir.WriteFileOn(s.files, s.path(c.name(), labelFile), withChecksum(c.partitions.Append(c.at.append(nil))))
 	}
 	if err != nil {
-		r.log.Warn("no checkpoint could be made; should the site crash and lose its log, its stores may be of no use", "why", err)
+		database.log.Warn("no checkpoint could be made; should the site crash and lose its log, its stores may be of no use", "why", err)
 	}
 	if err != nil || !whole {
-		if p.remove(c.name()); damage.Is(err) {
-			p.patrolUnlinkedFiles()
+		if s.remove(c.name()); damage.Is(err) {
+			s.verifyUnlinkedFiles()
 		}
 		return
 	}
-	p.rotate.Store(true)
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.checkpoints = append(p.checkpoints, c)
+	s.rotate.Store(true)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.checkpoints = append(s.checkpoints, c)
 }
 
-func (p *past) list() []checkpoint {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return slices.Clone(p.checkpoints)
+func (s *Set) list() []checkpoint {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Clone(s.checkpoints)
 }
 
 // count is of the checkpoints and the segments.
-func (p *past) count() int {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return len(p.checkpoints) + len(p.segments)
+func (s *Set) count() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.checkpoints) + len(s.redoFiles)
 }
 
 // chain is the segments that lead on from a checkpoint without a gap.
-func (p *past) chain(c checkpoint) (chain []extent) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
+func (set *Set) chain(c checkpoint) (chain []extent) {
+	set.mu.Lock()
+	defer set.mu.Unlock()
 	at := c.at.Position
-	for _, s := range p.segments {
+	for _, s := range set.redoFiles {
 		if s.last.Index <= at.Index {
 			continue
 		}
@@ -276,21 +278,21 @@ func (p *past) chain(c checkpoint) (chain []extent) {
 	return chain
 }
 
-// reachesOf says where a checkpoint leads. Partitions that were dropped on the way do not get as far.
-func (p *past) reachesOf(c checkpoint) (reaches []Reach) {
+// rangesOf says where a checkpoint leads. Partitions that were dropped on the way do not get as far.
+func (set *Set) rangesOf(c checkpoint) (reaches []Reach) {
 	reach := Reach{From: c.at.Index, Through: c.at.moment(0), Partitions: c.partitions}
-	for _, s := range p.chain(c) {
-		if reach.Partitions.Without(s.fed).Len() > 0 {
+	for _, s := range set.chain(c) {
+		if reach.Partitions.Without(s.followed).Len() > 0 {
 			reaches = append(reaches, reach)
 		}
-		reach.Through, reach.Partitions = s.last.moment(0), reach.Partitions.Intersect(s.fed)
+		reach.Through, reach.Partitions = s.last.moment(0), reach.Partitions.Intersect(s.followed)
 	}
 	return append(reaches, reach)
 }
 
 // partitionsAt is what a checkpoint can give as of an index.
-func (p *past) partitionsAt(c checkpoint, at voting.Index) cluster.PartitionSet {
-	for _, reach := range p.reachesOf(c) {
+func (s *Set) partitionsAt(c checkpoint, at voting.Index) cluster.PartitionSet {
+	for _, reach := range s.rangesOf(c) {
 		if reach.Has(at) {
 			return reach.Partitions
 		}
@@ -298,107 +300,107 @@ func (p *past) partitionsAt(c checkpoint, at voting.Index) cluster.PartitionSet 
 	return cluster.PartitionSet{}
 }
 
-func (p *past) reaches() (all []Reach) {
-	for _, c := range p.list() {
-		all = append(all, p.reachesOf(c)...)
+func (s *Set) ranges() (all []Reach) {
+	for _, c := range s.list() {
+		all = append(all, s.rangesOf(c)...)
 	}
 	return all
 }
 
-// durableReaches is those that a crash would leave, by their indexes alone.
-func (p *past) durableReaches() []Reach {
-	flushed, reaches := p.of.flushedIndex(), p.reaches()
+// durableRanges is those that a crash would leave, by their indexes alone.
+func (s *Set) durableRanges() []Reach {
+	flushed, reaches := s.db.flushedIndex(), s.ranges()
 	for i := range reaches {
 		reaches[i].Through = backupfile.Moment{Index: min(flushed, reaches[i].Through.Index)}
 	}
 	return reaches
 }
 
-// tend does nothing while the replica closes, or a recovery is using its past.
-func (p *past) tend(do func()) {
-	p.of.whileOpen(func() {
-		if p.tending.TryLock() {
-			defer p.tending.Unlock()
+// maintain does nothing while the replica closes, or a recovery is using its past.
+func (s *Set) maintain(do func()) {
+	s.db.whileOpen(func() {
+		if s.maintaining.TryLock() {
+			defer s.maintaining.Unlock()
 			do()
 		}
 	})
 }
 
-func (p *past) checkpointIsDue(since time.Duration, cramped bool) bool {
-	r := p.of
-	all := p.list()
-	if since < r.tuning.flushEvery || len(all) == 0 {
-		return since >= r.tuning.flushEvery
+func (set *Set) checkpointIsDue(since time.Duration, cramped bool) bool {
+	d := set.db
+	all := set.list()
+	if since < d.tuning.flushEvery || len(all) == 0 {
+		return since >= d.tuning.flushEvery
 	}
-	newest, flushed := all[len(all)-1], r.flushedIndex()
+	newest, flushed := all[len(all)-1], d.flushedIndex()
 	var redoBytes int64
-	for _, s := range p.chain(newest) {
+	for _, s := range set.chain(newest) {
 		redoBytes += s.bytes
 	}
-	outdated := p.partitionsAt(newest, flushed) != r.durableHoldings().readable(flushed) || newest.partitions != r.served()
-	return flushed > newest.at.Index && (outdated || cramped || redoBytes >= checkpointAtBytes || since >= idleFlushes*r.tuning.flushEvery)
+	outdated := set.partitionsAt(newest, flushed) != d.DurablePartitions().readable(flushed) || newest.partitions != d.served()
+	return flushed > newest.at.Index && (outdated || cramped || redoBytes >= checkpointAtBytes || since >= idleFlushes*d.tuning.flushEvery)
 }
 
 // dropBefore drops each checkpoint that gives no more at the common index than a later one.
 // While there are few, that one must also be early enough for the slowest neighbour.
-func (p *past) dropBefore(common, slowest voting.Index) {
-	all := p.list()
+func (s *Set) dropBefore(common, slowest voting.Index) {
+	all := s.list()
 	if slowest = min(common, slowest); len(all) >= maxCheckpoints/2 {
 		slowest = common
 	}
-	p.drop(func(old checkpoint) bool {
-		gives := p.partitionsAt(old, common)
+	s.drop(func(old checkpoint) bool {
+		gives := s.partitionsAt(old, common)
 		return slices.ContainsFunc(all, func(c checkpoint) bool {
-			return old.at.Index < c.at.Index && c.at.Index <= slowest && gives.Without(p.partitionsAt(c, common)).Len() == 0
+			return old.at.Index < c.at.Index && c.at.Index <= slowest && gives.Without(s.partitionsAt(c, common)).Len() == 0
 		})
 	})
 }
 
-func (p *past) drop(goes func(checkpoint) bool) {
-	for _, c := range p.list() {
+func (s *Set) drop(goes func(checkpoint) bool) {
+	for _, c := range s.list() {
 		if goes(c) {
-			p.forget(c)
-			p.remove(c.name())
+			s.forget(c)
+			s.remove(c.name())
 		}
 	}
 }
 
-func (p *past) dropAll() {
-	p.drop(func(checkpoint) bool { return true })
-	p.bound(latest)
+func (s *Set) dropAll() {
+	s.drop(func(checkpoint) bool { return true })
+	s.bound(latest)
 }
 
-func (p *past) forget(c checkpoint) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.checkpoints = slices.DeleteFunc(p.checkpoints, func(other checkpoint) bool { return other == c })
+func (s *Set) forget(c checkpoint) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.checkpoints = slices.DeleteFunc(s.checkpoints, func(other checkpoint) bool { return other == c })
 }
 
 // bound keeps the checkpoints within their number, and removes the segments that none needs or may have.
-func (p *past) bound(flushed voting.Index) {
-	if all := p.list(); len(all) > maxCheckpoints {
-		p.drop(func(c checkpoint) bool { return c == all[maxCheckpoints/2] })
+func (set *Set) bound(flushed voting.Index) {
+	if all := set.list(); len(all) > maxCheckpoints {
+		set.drop(func(c checkpoint) bool { return c == all[maxCheckpoints/2] })
 	}
-	p.mu.Lock()
+	set.mu.Lock()
 	oldest, recent := flushed, flushed
-	if n := len(p.checkpoints); n > 0 {
-		oldest, recent = p.checkpoints[0].at.Index, p.checkpoints[max(0, n-maxCheckpoints/2)].at.Index
+	if n := len(set.checkpoints); n > 0 {
+		oldest, recent = set.checkpoints[0].at.Index, set.checkpoints[max(0, n-maxCheckpoints/2)].at.Index
 	}
 	var gone []string
 	var oldBytes, old int64
-	p.segments = slices.DeleteFunc(p.segments, func(s *segment) bool {
+	set.redoFiles = slices.DeleteFunc(set.redoFiles, func(s *redoFile) bool {
 		if s.open || s.last.Index > recent {
 			return false
 		}
-		if s.last.Index > oldest && oldBytes < maxOldRedoBytes && old < maxOldSegments {
+		if s.last.Index > oldest && oldBytes < maxOldRedoBytes && old < maxOldRedoFiles {
 			oldBytes, old = oldBytes+s.bytes, old+1
 			return false
 		}
-		gone = append(gone, segmentName(s.after.Index))
+		gone = append(gone, redoFileName(s.after.Index))
 		return true
 	})
-	p.mu.Unlock()
+	set.mu.Unlock()
 	for _, name := range gone {
-		p.remove(name)
+		set.remove(name)
 	}
 }

@@ -13,27 +13,27 @@ import (
 // Invariant: a checkpoint gets its label, and so can displace an older one, only if it passes the checks of a start.
 // Those do not read whole files, since a bad block in a file is in every checkpoint that links it.
 
-// patrolUnlinkedFiles reads now the files that the newest checkpoint does not share. The patrol may need
+// verifyUnlinkedFiles reads now the files that the newest checkpoint does not share. The patrol may need
 // hours to come to a damaged one, and while no checkpoint can be made, the redo log grows.
-func (p *past) patrolUnlinkedFiles() {
-	r := p.of
-	if len(p.list()) == 0 {
+func (s *Set) verifyUnlinkedFiles() {
+	d := s.db
+	if len(s.list()) == 0 {
 		return
 	}
-	err := r.verifyFiles(r.lifetime(), func(name string) bool { return !p.newestHas(r.shelf.current(), name) })
+	err := d.verifyFiles(d.lifetime(), func(name string) bool { return !s.newestHas(d.Dir.current(), name) })
 	if errors.Is(err, errDamaged) {
-		r.condemn(err)
+		d.quarantine(err)
 	}
 }
 
 // newestHas reports whether the newest checkpoint is linked to the very file that has a name in dir.
-func (p *past) newestHas(dir, name string) bool {
-	all := p.list()
+func (s *Set) newestHas(dir, name string) bool {
+	all := s.list()
 	if len(all) == 0 {
 		return false
 	}
-	kept, keptErr := p.files.Stat(p.path(all[len(all)-1].name(), name))
-	found, err := p.files.Stat(p.files.PathJoin(dir, name))
+	kept, keptErr := s.files.Stat(s.path(all[len(all)-1].name(), name))
+	found, err := s.files.Stat(s.files.PathJoin(dir, name))
 	return keptErr == nil && err == nil && sameFile(kept, found)
 }
 

@@ -27,7 +27,7 @@ func TestAFileThatIsLostWhileTheStoreRunsDoesNotCostTheIntactCheckpoint(t *testi
 	} {
 		t.Run(name, simtest.Subtest(func(t *testing.T) {
 			c := newOnlyCopy(t)
-			c.tuning.patrolRest = 1000 * time.Hour // in a large database it takes hours to come by
+			c.tuning.checksumScanRest = 1000 * time.Hour // in a large database it takes hours to come by
 			s := c.stopped.restartOn(c.disk)
 			s.await(c.last())
 			c.change(c.newest(c.data, harm.file), harm.change)
@@ -44,14 +44,14 @@ func TestAFileThatIsLostWhileTheStoreRunsDoesNotCostTheIntactCheckpoint(t *testi
 func TestACheckpointThatFindsAFileMissingHasTheStoreMendedAtOnce(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		c := newOnlyCopy(t)
-		c.tuning.patrolRest = 1000 * time.Hour
+		c.tuning.checksumScanRest = 1000 * time.Hour
 		s := c.stopped.restartOn(c.disk)
 		s.await(c.last())
 		c.change(c.paths(c.data, ".records")[0], removed)
 		time.Sleep(3 * idleFlushes * c.tuning.flushEvery)
 
 		s.await(c.last())
-		if err := s.databases.current().verifyFiles(t.Context(), func(string) bool { return true }); err != nil {
+		if err := s.databases.Current().verifyFiles(t.Context(), func(string) bool { return true }); err != nil {
 			t.Fatal(err)
 		}
 		c.expectSiteAt([]*running{s}, c.last())

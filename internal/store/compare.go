@@ -67,18 +67,18 @@ func (s *Server) digest(ctx context.Context, m *wire.Digest) (*wire.Digested, er
 		return nil, err
 	}
 	defer v.close()
-	walk, scratch := v.stroll(ctx, m.RestPerWork), s.shelf.files.PathJoin(s.shelf.root, fmt.Sprintf("digest-%x", m.ID))
+	walk, scratch := v.ThrottledScan(ctx, m.RestPerWork), s.Dir.files.PathJoin(s.Dir.root, fmt.Sprintf("digest-%x", m.ID))
 	answer := &wire.Digested{ID: m.ID}
 	for p := range m.Partitions.All() {
-		summer := digest.New(s.secret, v.at.Horizon(), s.shelf.files, scratch, walk.step)
+		summer := digest.New(s.secret, v.at.Horizon(), s.Dir.files, scratch, walk.step)
 		var sums wire.Sums
-		if err = walk.through(p, func(key []byte, r record) error { return summer.Add(key, r.value, r.due) }); err == nil {
+		if err = walk.partition(p, func(key []byte, r record) error { return summer.Add(key, r.value, r.due) }); err == nil {
 			sums, err = summer.Sum()
 		}
 		if summer.Close(); err != nil {
 			return nil, err
 		}
-		answer.Sums, answer.Copied = append(answer.Sums, sums), append(answer.Copied, v.holdings.since[p])
+		answer.Sums, answer.Copied = append(answer.Sums, sums), append(answer.Copied, v.Partitions.since[p])
 	}
 	return answer, nil
 }
@@ -98,7 +98,7 @@ func (s *Server) onOutvoted(ctx context.Context, from cluster.Process, m *wire.O
 	}
 	go func() { // it waits for peers
 		for _, l := range m.Losses {
-			if err := s.condemnPartition(ctx, l.Partition, errOutvoted, l.Majority...); err != nil {
+			if err := s.quarantinePartition(ctx, l.Partition, errOutvoted, l.Majority...); err != nil {
 				s.log.Warn("cannot discard a partition that was outvoted", "partition", l.Partition, "error", err)
 			}
 		}

@@ -27,7 +27,7 @@ func (s *running) awaitProblem(text string) {
 }
 
 func (s *running) has(dir string) bool {
-	_, err := s.shelf.files.Stat(dir)
+	_, err := s.Dir.files.Stat(dir)
 	return err == nil
 }
 
@@ -72,11 +72,11 @@ func testACopySaysWhenItWasMade(t *testing.T) {
 			if err := store.layout.Raise(active); err != nil {
 				t.Fatal(err)
 			}
-			got, err := store.digest(t.Context(), &wire.Digest{At: at, Partitions: only(slices.Collect(source.owned().All())[0])})
+			got, err := store.digest(t.Context(), &wire.Digest{At: at, Partitions: Only(slices.Collect(source.owned().All())[0])})
 			if err != nil || !slices.Equal(got.Copied, want) {
 				t.Errorf("in format %d, %s gave %+v, %v; want %v", active, store.self, got, err, want)
 			}
-			got, err = store.digest(t.Context(), &wire.Digest{ID: wire.DigestID(1), At: at, Partitions: only(slices.Collect(source.owned().All())[0])})
+			got, err = store.digest(t.Context(), &wire.Digest{ID: wire.DigestID(1), At: at, Partitions: Only(slices.Collect(source.owned().All())[0])})
 			if err != nil || !slices.Equal(got.Copied, []voting.Index{copied}) {
 				t.Errorf("in format %d, %s gave %+v, %v to a leader that asks; want %v", active, store.self, got, err, copied)
 			}
@@ -211,13 +211,13 @@ func testOldDataStaysUntilEveryPartitionIsToBeHad(t *testing.T) {
 	s = s.restartOn(left)
 	s.awaitProblem("no other site can supply 128 of its partitions")
 	s.expectRefusal()
-	if status := s.Status(); status.Copies != 0 || status.Applied.Index != old || s.has(s.shelf.previous()) {
+	if status := s.Status(); status.Copies != 0 || status.Applied.Index != old || s.has(s.Dir.previous()) {
 		t.Fatalf("%+v", status)
 	}
 
 	r.start("two/store-1")
 	s.expectAll()
-	r.eventually("the old data is gone", func() bool { return !s.has(s.shelf.previous()) })
+	r.eventually("the old data is gone", func() bool { return !s.has(s.Dir.previous()) })
 }
 
 // It runs on the real clock, because only a real socket fails a write once its peer has hung up.
@@ -256,12 +256,12 @@ func flipDigit(data []byte) {
 // It runs on the real clock, because only a real socket fails a write once its peer has hung up.
 func TestWhatABrokenTransferLeftDoesNotComeBack(t *testing.T) {
 	r := newRig(t)
-	m := r.meddle(2*pieceBytes, func([]byte) verdict { return hangUp })
+	m := r.meddle(2*chunkBytes, func([]byte) verdict { return hangUp })
 	var firsts cluster.PartitionSet // of each source
 	firsts.Add(0)
 	firsts.Add(cluster.Partitions / 2)
 	for _, key := range keysIn(firsts) {
-		r.add(engine.Effect{Key: key, Value: make([]byte, pieceBytes)})
+		r.add(engine.Effect{Key: key, Value: make([]byte, chunkBytes)})
 	}
 	sources := r.startSite("two")
 	r.trim("one")
@@ -309,7 +309,7 @@ func TestACopyGoesOnAfterACrash(t *testing.T) {
 	if got := server.Status().Missing; got != missing || got == 0 || got == s.owned().Len() {
 		t.Fatalf("%d partitions were missing, and now %d", missing, got)
 	}
-	if _, err := left.Stat(s.shelf.previous()); err != nil {
+	if _, err := left.Stat(s.Dir.previous()); err != nil {
 		t.Fatalf("the old data is gone: %v", err)
 	}
 	r.log("one").silent.Store(false)

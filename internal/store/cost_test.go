@@ -40,12 +40,12 @@ func testALargeValueIsNeitherSentNorReadForItsLength(t *testing.T) {
 		if got := s.fetch(wire.Fetch{Scan: &wire.Scan{}, Abridge: true, Heavy: true}).Values; len(got) != 1 || len(got[0]) > 100 {
 			t.Fatalf("a scan got %.40q", got)
 		}
-		v, err := s.databases.current().view(latest)
+		v, err := s.databases.Current().view(latest)
 		if err != nil {
 			t.Fatal(err)
 		}
 		ask.Limits = nil
-		if seeks, err := v.replica.whitebox().seeksFor(v, &ask); err != nil || seeks > 0 {
+		if seeks, err := v.DB.whitebox().seeksFor(v, &ask); err != nil || seeks > 0 {
 			t.Errorf("the head of %.10s was looked for on the disk; error %v", name, err)
 		}
 		v.close()
@@ -69,8 +69,8 @@ func testHoldsAreNominatedInSlicesPastAnyNumberOfStaleOnes(t *testing.T) {
 	s.awaitFlushed(r.add(holds...))
 	s.awaitFlushed(r.add(deletions...))
 	var sizes []int
-	ask := wire.Nominate{Partitions: s.owned(), Until: never, Limit: maxNominees, Holds: true}
-	s.databases.current().nominate(ask, func(keys [][]byte) { sizes = append(sizes, len(keys)) })
+	ask := wire.Nominate{Partitions: s.owned(), Until: never, Limit: maxExpiredKeys, Holds: true}
+	s.databases.Current().findExpired(ask, func(keys [][]byte) { sizes = append(sizes, len(keys)) })
 	if len(sizes) != 3 || sizes[0]+sizes[1]+sizes[2] != due {
 		t.Fatalf("the slices have %v holds, want %d in three", sizes, due)
 	}

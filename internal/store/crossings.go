@@ -17,14 +17,14 @@ import (
 
 var errOtherHistory = errors.New("its records are of another history than this store's log")
 
-// crossings is what a store keeps for that. Like the holdings that it is part of, it is never changed in place.
-type crossings struct {
+// positionChecks is what a store keeps for that. Like the holdings that it is part of, it is never changed in place.
+type positionChecks struct {
 	ends    []voting.Position // of the terms that it has left while partitions were arriving, if the next had a mark
 	awaited []voting.Position // that pieces have named, and that a crash may leave it short of
 }
 
 // append ends an encoding with lists that format.First lacks.
-func (c crossings) append(b []byte) []byte {
+func (c positionChecks) append(b []byte) []byte {
 	if len(c.ends)+len(c.awaited) == 0 {
 		return b
 	}
@@ -37,7 +37,7 @@ func (c crossings) append(b []byte) []byte {
 	return b
 }
 
-func readCrossings(r *codec.Reader) (c crossings) {
+func readPositionChecks(r *codec.Reader) (c positionChecks) {
 	if r.Len() == 0 {
 		return c
 	}
@@ -50,7 +50,7 @@ func readCrossings(r *codec.Reader) (c crossings) {
 }
 
 // had reports whether a store that is now at applied has been at a position, since its partitions began to arrive.
-func (c crossings) had(at, applied voting.Position) bool {
+func (c positionChecks) had(at, applied voting.Position) bool {
 	end := applied
 	if k := slices.IndexFunc(c.ends, func(end voting.Position) bool { return end.Index >= at.Index }); k >= 0 {
 		end = c.ends[k]
@@ -58,43 +58,43 @@ func (c crossings) had(at, applied voting.Position) bool {
 	return at.Mark == end.Mark && (at.Term == end.Term || at.Mark == 0 && at.Term < end.Term)
 }
 
-// admit checks the position of a piece that is about to be written, or leaves that to cross.
-func (r *replica) admit(at voting.Position) error {
+// checkChunkPosition checks the position of a piece that is about to be written, or leaves that to cross.
+func (d *DB) checkChunkPosition(at voting.Position) error {
 	if at.Term == 0 {
 		return nil
 	}
-	r.crossing.Lock()
-	defer r.crossing.Unlock()
-	applied, c := r.applied().Position, r.holdings().crossings
+	d.checkingPosition.Lock()
+	defer d.checkingPosition.Unlock()
+	applied, c := d.applied().Position, d.Partitions().positionChecks
 	if at.Index <= applied.Index && !c.had(at, applied) || applied.RulesOut(at) {
 		return fmt.Errorf("%w, which lacks %v", errOtherHistory, at)
 	}
-	if flushed := r.flushedIndex(); at.Index > applied.Index && !slices.Contains(c.awaited, at) {
-		r.amend(func(h *holdings) {
-			h.awaited = append(slices.DeleteFunc(slices.Clone(h.awaited), func(p voting.Position) bool { return p.Index <= flushed }), at)
+	if flushed := d.flushedIndex(); at.Index > applied.Index && !slices.Contains(c.awaited, at) {
+		d.amend(func(parts *PartitionState) {
+			parts.awaited = append(slices.DeleteFunc(slices.Clone(parts.awaited), func(p voting.Position) bool { return p.Index <= flushed }), at)
 		})
 	}
 	return nil
 }
 
-// cross comes before an entry is applied, under the lock. It drops all that is not yet exact if a piece has named
+// checkNextEntry comes before an entry is applied, under the lock. It drops all that is not yet exact if a piece has named
 // another entry there, and returns those partitions.
-func (r *replica) cross(next voting.Position) (dropped cluster.PartitionSet) {
-	h := r.holdings()
-	if h.arriving.Len() == 0 && len(h.awaited) == 0 {
+func (d *DB) checkNextEntry(next voting.Position) (dropped cluster.PartitionSet) {
+	parts := d.Partitions()
+	if parts.arriving.Len() == 0 && len(parts.awaited) == 0 {
 		return dropped
 	}
-	applied := r.applied().Position
-	if slices.ContainsFunc(h.awaited, func(at voting.Position) bool { return at.Index == next.Index && at != next }) {
-		r.amend(func(h *holdings) {
-			dropped = h.fed().Without(h.readable(applied.Index))
-			h.drop(dropped, applied.Index)
-			h.crossings = crossings{}
+	applied := d.applied().Position
+	if slices.ContainsFunc(parts.awaited, func(at voting.Position) bool { return at.Index == next.Index && at != next }) {
+		d.amend(func(parts *PartitionState) {
+			dropped = parts.followed().Without(parts.readable(applied.Index))
+			parts.drop(dropped, applied.Index)
+			parts.positionChecks = positionChecks{}
 		})
-	} else if h.arriving.Len() > 0 && next.Term != applied.Term && next.Mark != 0 && !slices.Contains(h.ends, applied) {
-		r.amend(func(h *holdings) { h.ends = append(slices.Clip(h.ends), applied) })
-	} else if flushed := r.flushedIndex(); len(h.awaited) > 0 && !slices.ContainsFunc(h.awaited, func(at voting.Position) bool { return at.Index > flushed }) {
-		r.amend(func(h *holdings) { h.awaited = nil })
+	} else if parts.arriving.Len() > 0 && next.Term != applied.Term && next.Mark != 0 && !slices.Contains(parts.ends, applied) {
+		d.amend(func(parts *PartitionState) { parts.ends = append(slices.Clip(parts.ends), applied) })
+	} else if flushed := d.flushedIndex(); len(parts.awaited) > 0 && !slices.ContainsFunc(parts.awaited, func(at voting.Position) bool { return at.Index > flushed }) {
+		d.amend(func(parts *PartitionState) { parts.awaited = nil })
 	}
 	return dropped
 }

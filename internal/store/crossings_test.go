@@ -29,17 +29,17 @@ func TestAPartitionFromAnotherHistoryIsNeverServed(t *testing.T) {
 			other.churn(20)
 			peers, s := other.startSite("two"), r.startSite("one")[0]
 			p := cluster.PartitionOf(cluster.KnownSecret, universe[0])
-			if err := s.condemnPartition(t.Context(), p, errors.New("it is to come anew")); err != nil {
+			if err := s.quarantinePartition(t.Context(), p, errors.New("it is to come anew")); err != nil {
 				t.Fatal(err)
 			}
 			r.eventually("it has come", func() bool {
-				return s.databases.current().durableHoldings().tenure[p] > 0 && s.databases.current().durableHoldings().held.Has(p)
+				return s.databases.Current().DurablePartitions().incarnation[p] > 0 && s.databases.Current().DurablePartitions().held.Has(p)
 			})
 			s = s.restartOn(s.crash())
 
 			r.term, r.mark = 3, 6
 			s.await(r.churn(30))
-			if s.databases.current().served().Has(p) {
+			if s.databases.Current().served().Has(p) {
 				t.Fatal("it serves the other history's records")
 			}
 			for _, peer := range peers {
@@ -48,7 +48,7 @@ func TestAPartitionFromAnotherHistoryIsNeverServed(t *testing.T) {
 				}
 			}
 			r.startSite("three")
-			r.eventually("it has the partition from its own history", func() bool { return s.databases.current().served().Has(p) })
+			r.eventually("it has the partition from its own history", func() bool { return s.databases.Current().served().Has(p) })
 			s.expectAll()
 		}))
 	}
@@ -70,7 +70,7 @@ func testAStoreDoesNotStartOverOnWhatWasMeantForAnEarlierStart(t *testing.T) {
 	next.For = s.start
 	s.send(next)
 	r.eventually("it takes what is meant for it", func() bool {
-		if err := s.databases.current().condemned(); err != nil {
+		if err := s.databases.Current().quarantined(); err != nil {
 			t.Fatal(err)
 		}
 		return s.Status().Applied.Index > last

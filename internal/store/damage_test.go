@@ -30,10 +30,10 @@ func TestDamageIsNeverServedAndIsRepaired(t *testing.T) {
 			s := r.start("one/store-0")
 			left := s.crashAfterFlush()
 			r.trim("one")
-			names, _ := left.List(s.shelf.current())
+			names, _ := left.List(s.Dir.current())
 			for _, name := range names {
 				if strings.HasPrefix(name, damage.file) || strings.HasSuffix(name, damage.file) {
-					rewrite(t, left, left.PathJoin(s.shelf.current(), name), damage.change)
+					rewrite(t, left, left.PathJoin(s.Dir.current(), name), damage.change)
 				}
 			}
 
@@ -75,18 +75,18 @@ func TestDamageThatNobodyReadsIsFound(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
-			r.tuning.patrolRest = time.Millisecond
+			r.tuning.checksumScanRest = time.Millisecond
 			s := r.start("one/store-0")
 			for range 6 { // healthy tables come and go under the patrol
 				s.awaitFlushed(r.churn(20))
 			}
-			db := s.databases.current()
-			if err := db.whitebox().pebbleDB().Compact(t.Context(), []byte{0}, []byte{255}, false); err != nil || !s.Status().Serving {
+			d := s.databases.Current()
+			if err := d.whitebox().Pebble().Compact(t.Context(), []byte{0}, []byte{255}, false); err != nil || !s.Status().Serving {
 				t.Fatalf("%v; %s", err, s.Status().Problem)
 			}
 
-			tables := db.whitebox().tables()
-			rewrite(t, s.shelf.files, s.shelf.files.PathJoin(s.shelf.current(), tables[len(tables)-1].name), change)
+			tables := d.whitebox().tables()
+			rewrite(t, s.Dir.files, s.Dir.files.PathJoin(s.Dir.current(), tables[len(tables)-1].name), change)
 			s.awaitProblem("damaged")
 			r.startSite("two")
 			s.expectAll()
@@ -104,14 +104,14 @@ func testACompactionThatIsCalledOffDoesNoHarm(t *testing.T) {
 	for range 3 {
 		s.awaitFlushed(r.churn(10))
 	}
-	replica := s.databases.current()
-	replica.whitebox().barCompactions()
-	if err := replica.whitebox().pebbleDB().Compact(t.Context(), []byte{0}, []byte{0xff}, false); !errors.Is(err, errClosing) {
+	database := s.databases.Current()
+	database.whitebox().barCompactions()
+	if err := database.whitebox().Pebble().Compact(t.Context(), []byte{0}, []byte{0xff}, false); !errors.Is(err, errClosing) {
 		t.Fatalf("the compaction ended with %v", err)
 	}
 	s.expectAll()
 	if err := s.stop(); err != nil {
 		t.Fatal(err)
 	}
-	s.restartOn(vfs.Root(s.shelf.files)).expectAll()
+	s.restartOn(vfs.Root(s.Dir.files)).expectAll()
 }

@@ -15,12 +15,12 @@ import (
 // Only the goroutine that applies the log changes it, and the start of the process before that one runs.
 type databases struct {
 	clock    clock.Clock
-	progress *copyProgress
+	progress *Progress
 
-	// replica is nil while the database is being replaced, or would not open.
-	replica atomic.Pointer[replica]
-	// fallback is the previous database, if it is open. See lastResort.
-	fallback atomic.Pointer[replica]
+	// inUse is nil while the database is being replaced, or would not open.
+	inUse atomic.Pointer[DB]
+	// fallback is the previous database, if it is open. See LastResort.
+	fallback atomic.Pointer[DB]
 	// reached is how far a damaged database had come, while the store waits to make it again. See logHas.
 	reached atomic.Pointer[voting.Position]
 	// obstacle is set while it is known that the log cannot carry on from the replica.
@@ -29,21 +29,21 @@ type databases struct {
 }
 
 // newDatabases returns the state of a store that has not opened its database yet.
-func newDatabases(c clock.Clock, progress *copyProgress) *databases {
+func newDatabases(c clock.Clock, progress *Progress) *databases {
 	return &databases{clock: c, progress: progress}
 }
 
-// current returns the database in use, whether or not it may be read. It is nil if none is open.
-func (s *databases) current() *replica { return s.replica.Load() }
+// Current returns the database in use, whether or not it may be read. It is nil if none is open.
+func (s *databases) Current() *DB { return s.inUse.Load() }
 
 // setCurrent replaces the database in use. The caller closes the one before.
-func (s *databases) setCurrent(r *replica) { s.replica.Store(r) }
+func (s *databases) setCurrent(d *DB) { s.inUse.Store(d) }
 
-// hasFallback reports whether the previous database is open.
-func (s *databases) hasFallback() bool { return s.openPrevious() != nil }
+// HasFallback reports whether the previous database is open.
+func (s *databases) HasFallback() bool { return s.openPrevious() != nil }
 
 // openPrevious returns the previous database if it is open, and otherwise nil.
-func (s *databases) openPrevious() *replica { return s.fallback.Load() }
+func (s *databases) openPrevious() *DB { return s.fallback.Load() }
 
 // reachedBeforeDamage is how far a damaged database had come, or nil unless the store needs the log to confirm that.
 func (s *databases) reachedBeforeDamage() *voting.Position { return s.reached.Load() }
@@ -54,8 +54,8 @@ func (s *databases) obstruct(why error) (first bool) { return s.obstacle.Swap(&w
 // unobstruct undoes obstruct.
 func (s *databases) unobstruct() { s.obstacle.Store(nil) }
 
-// obstruction returns what obstruct was given, or nil.
-func (s *databases) obstruction() error {
+// Obstruction returns what obstruct was given, or nil.
+func (s *databases) Obstruction() error {
 	if why := s.obstacle.Load(); why != nil {
 		return *why
 	}
@@ -65,25 +65,25 @@ func (s *databases) obstruction() error {
 // abandon is for a process that is about to end. Its database is not read any more, and no repair touches the files.
 func (s *databases) abandon(why error) {
 	s.failed.Store(true)
-	if r := s.current(); r != nil {
-		r.abandon(why)
+	if d := s.Current(); d != nil {
+		d.abandon(why)
 	}
 }
 
-var errHalfMade = errors.New("the store is copying its partitions from other sites")
+var errRebuilding = errors.New("the store is copying its partitions from other sites")
 
 // serving gives the replica if it may be read, or else the reason why not.
-func (s *databases) serving() (*replica, error) {
-	r := s.replica.Load()
-	return r, s.problemOf(r)
+func (s *databases) serving() (*DB, error) {
+	d := s.inUse.Load()
+	return d, s.problemOf(d)
 }
 
-// servingAt is serving, but first waits a while for an index. The replica may still be behind it.
-func (s *databases) servingAt(ctx context.Context, index voting.Index, patience time.Duration) (*replica, error) {
+// ServingAt is serving, but first waits a while for an index. The replica may still be behind it.
+func (s *databases) ServingAt(ctx context.Context, index voting.Index, patience time.Duration) (*DB, error) {
 	for deadline := s.clock.Monotonic() + patience; ; {
-		r, err := s.serving()
-		if err != nil || r.applied().Index >= index || s.clock.Monotonic() >= deadline {
-			return r, err
+		d, err := s.serving()
+		if err != nil || d.applied().Index >= index || s.clock.Monotonic() >= deadline {
+			return d, err
 		}
 		if !clock.Sleep(ctx, pollEvery/10) {
 			return nil, context.Cause(ctx)
@@ -91,18 +91,18 @@ func (s *databases) servingAt(ctx context.Context, index voting.Index, patience 
 	}
 }
 
-func (s *databases) problemOf(r *replica) error {
+func (s *databases) problemOf(d *DB) error {
 	if why := s.obstacle.Load(); why != nil {
 		return *why
 	}
-	if r == nil {
-		return errHalfMade
+	if d == nil {
+		return errRebuilding
 	}
-	if why := r.condemned(); why != nil {
+	if why := d.quarantined(); why != nil {
 		return why
 	}
-	if r.holdings().rebuilding {
-		return errHalfMade
+	if d.Partitions().rebuilding {
+		return errRebuilding
 	}
 	return nil
 }
@@ -114,11 +114,11 @@ func (s stranded) Error() string {
 	return fmt.Sprintf("the store is at index %d, and its log holds only what follows %d", s.at, s.base)
 }
 
-// strandedReplica gives the database if all that keeps it out of service is that its log cannot carry on from it.
-func (s *databases) strandedReplica() *replica {
-	r, problem := s.serving()
-	if r == nil || !errors.As(problem, new(stranded)) || r.condemned() != nil || r.worthless() {
+// strandedDB gives the database if all that keeps it out of service is that its log cannot carry on from it.
+func (s *databases) strandedDB() *DB {
+	d, problem := s.serving()
+	if d == nil || !errors.As(problem, new(stranded)) || d.quarantined() != nil || d.isEmptyOrUnfinished() {
 		return nil
 	}
-	return r
+	return d
 }

@@ -94,17 +94,17 @@ type archive struct {
 	milestones milestones
 }
 
-func (r *replica) openArchives(m manifests) (err error) {
-	r.holdFilters.Store(&holdFilters{})
-	r.archives.opening = rand.Uint64() | 1
+func (database *DB) openArchives(m manifests) (err error) {
+	database.holdFilters.Store(&holdFilters{})
+	database.archives.opening = rand.Uint64() | 1
 	for i, d := range datasets {
-		r.archives.each[i].Archive, err = d.Open(dataset.Options{
-			Files: r.files, Dir: r.shelf.current(), Secret: r.secret, MemoryBytes: d.memoryBytes(r.budget), Damaged: r.wreck,
-			Failed: func(err error) { _ = r.check(err) },
+		database.archives.each[i].Archive, err = d.Open(dataset.Options{
+			Files: database.files, Dir: database.Dir.current(), Secret: database.secret, MemoryBytes: d.memoryBytes(database.budget), Damaged: database.corrupt,
+			Failed: func(err error) { _ = database.check(err) },
 		}, m[i])
 		if err != nil {
 			for opened := range i {
-				r.archives.each[opened].Close()
+				database.archives.each[opened].Close()
 			}
 			return err
 		}
@@ -143,30 +143,30 @@ func (a *archives) diskBytes() (sum uint64) {
 	return sum
 }
 
-func (r *replica) idStats() ids.Stats {
-	return r.archives.each[settledIDs].Archive.(ids.SettledArchive).Stats()
+func (d *DB) idStats() ids.Stats {
+	return d.archives.each[settledIDs].Archive.(ids.SettledArchive).Stats()
 }
 
 // divert gives the batch those of a layer's records that belong to datasets, in the order of the log, and returns
 // the versions that are for Pebble. Where a settled id may have been an open hold, those include its deletion.
 // Only the writer calls it.
-func (r *replica) divert(b *batch, l *layer) *layer {
-	filters := r.holdFilters.Load()
-	rest := &layer{data: l.data, large: l.large, versions: r.archives.versions[:0]}
-	b.archived = r.archives.records.emptied()
-	for _, v := range l.versions {
-		key := keyOfPath(l.path(&v))
-		if b.archived.take(key, l.record(&v).value) {
-			if !isID(key) || !filters.mayHave(cluster.KeyHash(r.secret, key)) {
+func (d *DB) divert(b *batch, seg *segment) *segment {
+	filters := d.holdFilters.Load()
+	rest := &segment{data: seg.data, large: seg.large, versions: d.archives.versions[:0]}
+	b.archived = d.archives.records.emptied()
+	for _, v := range seg.versions {
+		key := keyOfPath(seg.path(&v))
+		if b.archived.take(key, seg.record(&v).value) {
+			if !isID(key) || !filters.mayHave(cluster.KeyHash(d.secret, key)) {
 				continue
 			}
 			v.valueBytes = deleted
 		} else if isID(key) {
-			filters.add(cluster.KeyHash(r.secret, key))
+			filters.add(cluster.KeyHash(d.secret, key))
 		}
 		rest.versions = append(rest.versions, v)
 	}
-	r.archives.versions, r.archives.records = rest.versions, b.archived
+	d.archives.versions, d.archives.records = rest.versions, b.archived
 	return rest
 }
 
@@ -188,7 +188,7 @@ func (v *view) findArchived(searches *[datasetCount]archiveSearch, values [][]by
 	for number, s := range searches {
 		for some := range slices.Chunk(s.queries, readsPerStep) {
 			if err := v.archived[number].Find(some, v.at.Times); err != nil {
-				return v.replica.check(err)
+				return v.DB.check(err)
 			}
 			if len(some) == readsPerStep {
 				if err := onward(); err != nil {
@@ -225,7 +225,7 @@ func (v *view) hasAnyOf(number int, p cluster.Partition) bool {
 func datasetName(number int) string { return datasets[number].Name() }
 
 // archiveOpening names this opening of the archives. The number of a block means nothing to any other.
-func (r *replica) archiveOpening() uint64 { return r.archives.opening }
+func (d *DB) archiveOpening() uint64 { return d.archives.opening }
 
 // archive returns the snapshot of a dataset, which lasts as long as the view. It lacks the records that are still in memory.
 func (v *view) archive(number int) dataset.Snapshot { return v.archived[number] }
@@ -234,7 +234,7 @@ func (v *view) archive(number int) dataset.Snapshot { return v.archived[number] 
 // If that is not known, it returns the end of the snapshot, and some of those records may be only in memory.
 func (v *view) archiveEndAt(number int, index voting.Index) (end uint64, known bool) {
 	end = v.archived[number].End()
-	if m, ok := v.replica.archives.each[number].milestones.after(index); ok && m.end <= end {
+	if m, ok := v.DB.archives.each[number].milestones.after(index); ok && m.end <= end {
 		return m.end, true
 	}
 	return end, false
@@ -245,9 +245,9 @@ func (v *view) archiveEndAt(number int, index voting.Index) (end uint64, known b
 func (v *view) bufferedRange(p cluster.Partition, low, high []byte) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
 		s := span{appendPath(nil, low, p.FirstHash()), appendPath(nil, high, p.FirstHash())}
-		for _, l := range slices.Backward(v.snapshots()) {
-			for version := range l.within(s) {
-				if l.indexOf(version) <= v.at.Index && !yield(keyOfPath(l.path(version)), l.record(version).value) {
+		for _, seg := range slices.Backward(v.snapshots()) {
+			for version := range seg.within(s) {
+				if seg.indexOf(version) <= v.at.Index && !yield(keyOfPath(seg.path(version)), seg.record(version).value) {
 					return
 				}
 			}

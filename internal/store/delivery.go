@@ -22,92 +22,92 @@ import (
 // was read at, the partition is exact. Nothing here has a time limit: the log keeps no
 // more than for any store, and a delivery goes on where it stopped, from any peer.
 
-// stage is the part of a partition that is being sent.
-type stage uint8
+// phase is the part of a partition that is being sent.
+type phase uint8
 
 const (
-	recordStage stage = iota // what is in Pebble, in path order
-	idStage                  // the first dataset, in the order of the source's archive
-	finished                 // the stages of the other datasets have higher numbers, and yet come before it
+	recordPhase       phase = iota // what is in Pebble, in path order
+	firstDatasetPhase              // the first dataset, in the order of the source's archive
+	finished                       // the stages of the other datasets have higher numbers, and yet come before it
 )
 
-func stageOfDataset(number int) stage {
+func phaseOfDataset(number int) phase {
 	if number == 0 {
-		return idStage
+		return firstDatasetPhase
 	}
-	return finished + stage(number)
+	return finished + phase(number)
 }
 
 // dataset gives the number of the dataset that is sent in this stage, if one is.
-func (s stage) dataset() (number int, ok bool) {
+func (s phase) dataset() (number int, ok bool) {
 	if s > finished {
 		return int(s - finished), int(s-finished) < datasetCount
 	}
-	return 0, s == idStage
+	return 0, s == firstDatasetPhase
 }
 
-func (s stage) sendsDataset() bool {
+func (s phase) sendsDataset() bool {
 	_, ok := s.dataset()
 	return ok
 }
 
 // cursor is how much of a partition has been sent.
 type cursor struct {
-	stage   stage
+	phase   phase
 	path    []byte // the lowest still to come, without its tag and partition
 	archive uint64 // names one opening of the source's archive, as block means nothing to any other
 	block   uint64 // the lowest still to come
 }
 
 func (c cursor) append(b []byte) []byte {
-	return codec.AppendUint(codec.AppendUint(codec.AppendBytes(append(b, byte(c.stage)), c.path), c.archive), c.block)
+	return codec.AppendUint(codec.AppendUint(codec.AppendBytes(append(b, byte(c.phase)), c.path), c.archive), c.block)
 }
 
 func readCursor(r *codec.Reader) cursor {
-	c := cursor{stage: stage(r.Byte()), path: bytes.Clone(r.Bytes()), archive: r.Uint(), block: r.Uint()}
-	if c.stage > finished && !c.stage.sendsDataset() {
+	c := cursor{phase: phase(r.Byte()), path: bytes.Clone(r.Bytes()), archive: r.Uint(), block: r.Uint()}
+	if c.phase > finished && !c.phase.sendsDataset() {
 		r.Fail()
 	}
 	return c
 }
 
-// delivery is the state of an arriving partition. It is saved with each piece.
-type delivery struct {
+// received is the state of an arriving partition. It is saved with each piece.
+type received struct {
 	cursor
 	exactFrom voting.Index // the highest that any piece was read at
 	bytes     uint64       // received, up to the cursor
 }
 
-func (d delivery) append(b []byte) []byte {
+func (d received) append(b []byte) []byte {
 	return codec.AppendUint(codec.AppendUint(d.cursor.append(b), d.exactFrom), d.bytes)
 }
 
-// deliveryOf reads how far a partition has come. It is zero if nothing has.
-func deliveryOf(r *replica, p cluster.Partition) (d delivery, err error) {
-	err = r.readProgress(p, func(in *codec.Reader) {
-		d = delivery{cursor: readCursor(in), exactFrom: voting.Index(in.Uint()), bytes: in.Uint()}
+// receivedOf reads how far a partition has come. It is zero if nothing has.
+func receivedOf(database *DB, p cluster.Partition) (d received, err error) {
+	err = database.readProgress(p, func(in *codec.Reader) {
+		d = received{cursor: readCursor(in), exactFrom: voting.Index(in.Uint()), bytes: in.Uint()}
 	})
 	return d, err
 }
 
-func (d delivery) progress() arrivalProgress {
-	return arrivalProgress{encoded: d.append(nil), complete: d.stage == finished, exactFrom: d.exactFrom}
+func (d received) progress() arrivalProgress {
+	return arrivalProgress{encoded: d.append(nil), complete: d.phase == finished, exactFrom: d.exactFrom}
 }
 
-func appendCargo(b, key []byte, r record) []byte {
+func appendRecord(b, key []byte, r record) []byte {
 	return codec.AppendBytes(codec.AppendInt(codec.AppendBytes(b, key), r.due), r.value)
 }
 
-func readCargo(piece *codec.Reader) (key []byte, r record) {
-	return piece.Bytes(), record{due: engine.Time(piece.Int()), value: piece.Bytes()}
+func readRecord(chunk *codec.Reader) (key []byte, r record) {
+	return chunk.Bytes(), record{due: engine.Time(chunk.Int()), value: chunk.Bytes()}
 }
 
-// decodeCargo replaces the cargo by that of a piece, in the same memory.
-func decodeCargo(c *cargo, piece *codec.Reader, secret keyhash.Secret, p cluster.Partition) error {
+// decodeChunk replaces the cargo by that of a piece, in the same memory.
+func decodeChunk(c *Chunk, chunk *codec.Reader, secret keyhash.Secret, p cluster.Partition) error {
 	c.reset()
-	for piece.Len() > 0 {
-		key, r := readCargo(piece)
-		if piece.Err() != nil {
+	for chunk.Len() > 0 {
+		key, r := readRecord(chunk)
+		if chunk.Err() != nil {
 			return fmt.Errorf("a piece of partition %d is malformed", p)
 		}
 		hash := cluster.KeyHash(secret, key)

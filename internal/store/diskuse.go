@@ -10,20 +10,20 @@ import (
 )
 
 // diskUse tells the leader whether a store can take more writes, or the partitions of one that has failed.
-type diskUse struct{ bytes, room atomic.Uint64 }
+type diskUse struct{ bytes, space atomic.Uint64 }
 
 // measureDisk has a goroutine of its own, so that a disk that hangs holds up no report.
 func (s *Server) measureDisk(ctx context.Context) {
-	for again := true; again; again = clock.Sleep(ctx, measureEvery) {
-		room := s.shelf.room()
-		r, err := s.databases.serving()
+	for again := true; again; again = clock.Sleep(ctx, MeasureDiskEvery) {
+		space := s.Dir.FreeSpace()
+		d, err := s.databases.serving()
 		if err == nil {
-			room -= r.unflushedBytes()
+			space -= d.unflushedBytes()
 		}
-		s.diskUse.room.Store(uint64(max(0, room))) // first, or a store that has just started would look cramped
+		s.diskUse.space.Store(uint64(max(0, space))) // first, or a store that has just started would look cramped
 		if err == nil {
-			s.diskUse.bytes.Store(r.diskBytes())
-			s.shelf.keepBallast(r.diskBytes())
+			s.diskUse.bytes.Store(d.diskBytes())
+			s.Dir.keepBallast(d.diskBytes())
 		}
 	}
 }
@@ -34,16 +34,16 @@ func (s *Server) measureDisk(ctx context.Context) {
 func (s *Server) reclaim(ctx context.Context) {
 	var pause, failedAt time.Duration // the pause is zero unless the last attempt failed
 	for clock.Sleep(ctx, s.tuning.flushEvery) {
-		r, err := s.databases.serving()
-		if err != nil || !s.report().Cramped() || r.isDiskFull() {
+		d, err := s.databases.serving()
+		if err != nil || !s.report().Cramped() || d.isDiskFull() {
 			continue
 		}
-		if r.takeFreedSpace() {
+		if d.takeFreedSpace() {
 			pause = 0
 		} else if pause == 0 || s.clock.Monotonic()-failedAt < pause {
 			continue
 		}
-		if r.compact(ctx, pastOf(r).awaitSmallerPast) {
+		if d.compact(ctx, Of(d).awaitSmaller) {
 			pause = 0
 		} else {
 			pause, failedAt = max(2*pause, s.tuning.flushEvery), s.clock.Monotonic()
@@ -51,21 +51,23 @@ func (s *Server) reclaim(ctx context.Context) {
 	}
 }
 
-var errNoRoom = errors.New("its disk is full, and so is its memory; it goes on when there is room")
+var errDiskFull = errors.New("its disk is full, and so is its memory; it goes on when there is room")
 
-// patrolBytesPerSecond gets through 200 GB in seven hours.
-const patrolBytesPerSecond = 8 << 20
+// checksumScanBytesPerSecond gets through 200 GB in seven hours.
+const checksumScanBytesPerSecond = 8 << 20
 
-// patrol checks every table, and every file of ids, against its checksums, slowly and for ever. Away from
+// scanChecksums checks every table, and every file of ids, against its checksums, slowly and for ever. Away from
 // the leader's site nobody reads a store, so its damage would otherwise come to
 // light just when the copies that could repair it are gone.
-func (s *Server) patrol(ctx context.Context) {
-	for clock.Sleep(ctx, s.tuning.patrolRest) {
-		r, err := s.databases.serving()
+func (s *Server) scanChecksums(ctx context.Context) {
+	for clock.Sleep(ctx, s.tuning.checksumScanRest) {
+		d, err := s.databases.serving()
 		if err != nil {
 			continue
 		}
-		pace := func(bytes int) bool { return clock.Sleep(ctx, time.Duration(bytes)*(time.Second/patrolBytesPerSecond)) }
-		r.verifyAll(pace)
+		pace := func(bytes int) bool {
+			return clock.Sleep(ctx, time.Duration(bytes)*(time.Second/checksumScanBytesPerSecond))
+		}
+		d.verifyAll(pace)
 	}
 }

@@ -28,12 +28,12 @@ const (
 )
 
 const (
-	maxNominees = 1 << 16
+	maxExpiredKeys = 1 << 16
 	// A slice of the index ends after so many entries, or bytes of their records. That
 	// bounds the time for which a search keeps the other one, and the writer, waiting.
 	sliceEntries, sliceBytes = 1024, 2 << 20
-	// nomineeBytes of their keys and holds make a slice of nominees, if sliceEntries do not.
-	nomineeBytes = 128 << 10
+	// expiredKeyBytes of their keys and holds make a slice of nominees, if sliceEntries do not.
+	expiredKeyBytes = 128 << 10
 	// sweepLookahead is how many live entries a sweep passes in search of stale ones.
 	sweepLookahead = 48
 )
@@ -49,10 +49,10 @@ func queueOf(path []byte, r record) queue {
 	return restQueue
 }
 
-// dueIndex guards the index. An entry is stale once its record has another due
+// expiryIndex guards the index. An entry is stale once its record has another due
 // time. It may go as soon as a layer shows that: after a crash the log brings
 // the same layer again. After a forced recovery it may not: see reindex.
-type dueIndex struct {
+type expiryIndex struct {
 	// mu keeps commits out of a slice of a pass, which could otherwise judge an entry stale
 	// and delete it just after it was written anew.
 	mu sync.Mutex
@@ -63,18 +63,18 @@ type dueIndex struct {
 
 // reindex enters every record that has a due time again. It is for a store that enters an era,
 // before anything runs: entries may have gone for a layer that was lost, and that will never come again.
-func (r *replica) reindex() error {
-	v, err := r.view(latest)
+func (d *DB) reindex() error {
+	v, err := d.view(latest)
 	if err != nil {
 		return err
 	}
 	defer v.close()
-	for p := range v.holdings.held.All() {
-		b, all, accounts := r.newBatch(0), partitionSpan(p), accountSpan(p) // which are never due
+	for p := range v.Partitions.held.All() {
+		b, all, accounts := d.newBatch(0), partitionSpan(p), accountSpan(p) // which are never due
 		for _, s := range []span{{all.low, accounts.low}, {accounts.high, all.high}} {
 			err := v.walk(s, func(path []byte, found record) bool {
 				if found.due != 0 {
-					b.dues = append(b.dues, dueEntry{queueOf(path, found), found.due, bytes.Clone(path)})
+					b.expiries = append(b.expiries, expiryEntry{queueOf(path, found), found.due, bytes.Clone(path)})
 				}
 				return true
 			})
@@ -82,17 +82,17 @@ func (r *replica) reindex() error {
 				return errors.Join(err, b.pebble.Close())
 			}
 		}
-		if err := r.commit(b, false); err != nil {
+		if err := d.commit(b, false); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// pass is one search for keys that are due. It deletes the stale entries that it meets.
-type pass struct {
+// expiryScan is one search for keys that are due. It deletes the stale entries that it meets.
+type expiryScan struct {
 	wire.Nominate
-	replica *replica
+	replica *DB
 	emit    func(keys [][]byte)
 	seen    map[string]bool // all that it has found
 	keys    [][]byte        // those not yet emitted
@@ -112,16 +112,16 @@ func queuesOf(holds bool) []queue {
 	return []queue{keyQueue, restQueue}
 }
 
-// nominate gives emit the keys that are due, a slice at a time. It acts on any error.
+// findExpired gives emit the keys that are due, a slice at a time. It acts on any error.
 // If it was asked for holds, it returns the time through which it has left out none, or zero if it cannot tell.
-func (r *replica) nominate(ask wire.Nominate, emit func(keys [][]byte)) (through engine.Time) {
-	ask.Until, ask.Limit = min(max(ask.Until, 0), never-1), min(ask.Limit, maxNominees)
-	before, err := r.view(latest) // a layer that is written during the search may reach the index behind it
+func (d *DB) findExpired(ask wire.Nominate, emit func(keys [][]byte)) (through engine.Time) {
+	ask.Until, ask.Limit = min(max(ask.Until, 0), never-1), min(ask.Limit, maxExpiredKeys)
+	before, err := d.view(latest) // a layer that is written during the search may reach the index behind it
 	if err != nil {
 		return 0
 	}
 	defer before.close()
-	p := &pass{Nominate: ask, replica: r, emit: emit, seen: map[string]bool{}}
+	p := &expiryScan{Nominate: ask, replica: d, emit: emit, seen: map[string]bool{}}
 	if !ask.Holds {
 		p.holdLag = engine.Time(before.at.HoldLag)
 	}
@@ -131,14 +131,14 @@ func (r *replica) nominate(ask wire.Nominate, emit func(keys [][]byte)) (through
 			upTo /= 2 // the last queue gets its share
 		}
 		p.searchWholeIndex(q, upTo)
-		p.searchLayers(before, q, upTo)
+		p.searchSegments(before, q, upTo)
 	}
 	p.flush()
 	if !ask.Holds || p.failed || len(p.seen) >= p.Limit || before.at.Index < ask.At {
 		return 0
 	}
-	through = r.noLargeHoldThrough(ask, before)
-	now, applied := r.holdings(), r.applied().Index
+	through = d.noLargeHoldThrough(ask, before)
+	now, applied := d.Partitions(), d.applied().Index
 	for partition := range ask.Partitions.All() {
 		if !before.has(partition) || !now.has(partition, applied) {
 			return 0
@@ -149,10 +149,10 @@ func (r *replica) nominate(ask wire.Nominate, emit func(keys [][]byte)) (through
 
 // noLargeHoldThrough looks for the holds that are not engine.Urgent, and so are nominated with the rest.
 // It gives the latest time, up to ask.Until, by which none of them is due.
-func (r *replica) noLargeHoldThrough(ask wire.Nominate, before *view) engine.Time {
-	p := &pass{Nominate: ask, replica: r, emit: func([][]byte) {}, seen: map[string]bool{}, onlyIDs: true}
+func (d *DB) noLargeHoldThrough(ask wire.Nominate, before *view) engine.Time {
+	p := &expiryScan{Nominate: ask, replica: d, emit: func([][]byte) {}, seen: map[string]bool{}, onlyIDs: true}
 	p.searchWholeIndex(restQueue, 1) // the index is in the order of due times, and the layers are not
-	p.searchLayers(before, restQueue, math.MaxInt)
+	p.searchSegments(before, restQueue, math.MaxInt)
 	switch {
 	case p.failed:
 		return 0
@@ -162,51 +162,51 @@ func (r *replica) noLargeHoldThrough(ask wire.Nominate, before *view) engine.Tim
 	return ask.Until
 }
 
-// sweep deletes a slice of the stale entries that have come due, and reports whether more may
+// sweepExpiryIndex deletes a slice of the stale entries that have come due, and reports whether more may
 // be left. Only the leader's site is asked to nominate, so every store sweeps by itself.
 //
 // It leaves out the layers, which have nothing to delete. While a store catches up they span
 // many seconds of the log's time, and most holds in them have come due.
-func (r *replica) sweep(holds bool) (more bool) {
+func (d *DB) sweepExpiryIndex(holds bool) (more bool) {
 	for _, q := range queuesOf(holds) {
-		ask := wire.Nominate{Partitions: cluster.AllPartitions(), Until: min(max(r.applied().Time, 0), never-1)}
-		p := &pass{Nominate: ask, replica: r, emit: func([][]byte) {}, seen: map[string]bool{}}
+		ask := wire.Nominate{Partitions: cluster.AllPartitions(), Until: min(max(d.applied().Time, 0), never-1)}
+		p := &expiryScan{Nominate: ask, replica: d, emit: func([][]byte) {}, seen: map[string]bool{}}
 		more = p.searchIndex(q, nil, sweepLookahead) != nil && p.deleted > 0 || more
 	}
 	return more
 }
 
 // searchWholeIndex goes through a queue until the pass has found upTo keys in all.
-func (p *pass) searchWholeIndex(q queue, upTo int) {
+func (p *expiryScan) searchWholeIndex(q queue, upTo int) {
 	for from := p.searchIndex(q, nil, upTo); from != nil; {
 		from = p.searchIndex(q, from, upTo)
 	}
 }
 
 // searchIndex goes through one slice of a queue, and returns where the next begins, or nil.
-func (p *pass) searchIndex(q queue, from []byte, upTo int) (next []byte) {
-	r := p.replica
-	r.due.mu.Lock()
-	defer r.due.mu.Unlock()
-	v, err := r.view(latest)
+func (p *expiryScan) searchIndex(q queue, from []byte, upTo int) (next []byte) {
+	d := p.replica
+	d.expiry.mu.Lock()
+	defer d.expiry.mu.Unlock()
+	v, err := d.view(latest)
 	if err != nil {
 		p.failed = true
 		return nil
 	}
 	defer v.close()
-	cleanBefore := &r.due.cleanBefore[q]
+	cleanBefore := &d.expiry.cleanBefore[q]
 	if *cleanBefore == nil {
-		*cleanBefore = appendDueKey(nil, q, 0, nil)
+		*cleanBefore = appendExpiryKey(nil, q, 0, nil)
 	}
 	if from == nil {
 		from = *cleanBefore
 	}
-	rest := span{from, appendDueKey(nil, q, p.Until+1, nil)}
+	rest := span{from, appendExpiryKey(nil, q, p.Until+1, nil)}
 	if bytes.Compare(rest.low, rest.high) >= 0 {
 		return nil
 	}
 	firstLeft, next, err := p.searchSlice(v, q, rest, upTo)
-	if r.check(err) != nil {
+	if d.check(err) != nil {
 		p.failed = true
 		return nil
 	}
@@ -217,27 +217,27 @@ func (p *pass) searchIndex(q queue, from []byte, upTo int) (next []byte) {
 }
 
 // searchSlice also gives a key before which it has left nothing in the span.
-func (p *pass) searchSlice(v *view, q queue, s span, upTo int) (firstLeft, next []byte, err error) {
-	r := p.replica
-	it, err := r.db.NewIter(&pebble.IterOptions{LowerBound: s.low, UpperBound: s.high})
+func (p *expiryScan) searchSlice(v *view, q queue, s span, upTo int) (firstLeft, next []byte, err error) {
+	d := p.replica
+	it, err := d.pebble.NewIter(&pebble.IterOptions{LowerBound: s.low, UpperBound: s.high})
 	if err != nil {
 		return nil, nil, err
 	}
 	defer it.Close()
-	stale := r.db.NewBatch()
+	stale := d.pebble.NewBatch()
 	defer stale.Close()
 
 	var ahead []record
 	if q == holdQueue && upTo-len(p.seen) >= sliceEntries {
-		ahead = r.readAhead(it)
+		ahead = d.readAhead(it)
 	}
 	entries, size, ok := 0, 0, it.First()
 	for ; ok && len(p.seen) < upTo && entries < sliceEntries && size < sliceBytes; ok = it.Next() {
-		due, path := splitDueKey(it.Key())
+		due, path := splitExpiryKey(it.Key())
 		var current record
 		if entries < len(ahead) {
 			current = ahead[entries]
-		} else if current, err = v.get(path, cluster.KeyHash(r.secret, keyOfPath(path))); err != nil {
+		} else if current, err = v.get(path, cluster.KeyHash(d.secret, keyOfPath(path))); err != nil {
 			return nil, nil, err
 		}
 		entries, size = entries+1, size+len(current.value)
@@ -267,11 +267,11 @@ func (p *pass) searchSlice(v *view, q queue, s span, upTo int) (firstLeft, next 
 
 // readAhead reads the records of the iterator's first slice on several cores, since one finds
 // only about 60,000 a second. It gives nil if that is not worth it, or fails.
-func (r *replica) readAhead(it *pebble.Iterator) []record {
+func (d *DB) readAhead(it *pebble.Iterator) []record {
 	const perReader = sliceEntries / 8
 	var paths [][]byte
 	for ok := it.First(); ok && len(paths) < sliceEntries; ok = it.Next() {
-		_, path := splitDueKey(it.Key())
+		_, path := splitExpiryKey(it.Key())
 		paths = append(paths, bytes.Clone(path))
 	}
 	if len(paths) <= perReader {
@@ -286,13 +286,13 @@ func (r *replica) readAhead(it *pebble.Iterator) []record {
 	var readers errgroup.Group
 	for part := range slices.Chunk(order, perReader) {
 		readers.Go(func() error {
-			v, err := r.view(latest)
+			v, err := d.view(latest)
 			if err != nil {
 				return err
 			}
 			defer v.close()
 			for _, i := range part {
-				if records[i], err = v.get(paths[i], cluster.KeyHash(r.secret, keyOfPath(paths[i]))); err != nil {
+				if records[i], err = v.get(paths[i], cluster.KeyHash(d.secret, keyOfPath(paths[i]))); err != nil {
 					return err
 				}
 				records[i].value = bytes.Clone(records[i].value)
@@ -306,15 +306,15 @@ func (r *replica) readAhead(it *pebble.Iterator) []record {
 	return records
 }
 
-// searchLayers finds what came due before it even reached the index.
-func (p *pass) searchLayers(view *view, q queue, upTo int) {
-	for _, l := range view.snapshots() {
-		for i := 0; l.earliestDue <= p.Until && i < len(l.dues) && len(p.seen) < upTo; i++ {
-			v := &l.versions[l.dues[i]]
-			if v.due > p.Until || queueOf(l.path(v), l.record(v)) != q {
+// searchSegments finds what came due before it even reached the index.
+func (p *expiryScan) searchSegments(view *view, q queue, upTo int) {
+	for _, seg := range view.snapshots() {
+		for i := 0; seg.earliestExpiry <= p.Until && i < len(seg.expiring) && len(p.seen) < upTo; i++ {
+			v := &seg.versions[seg.expiring[i]]
+			if v.due > p.Until || queueOf(seg.path(v), seg.record(v)) != q {
 				continue
 			}
-			path := l.path(v)
+			path := seg.path(v)
 			if current, _ := view.recent(path, cluster.KeyHash(p.replica.secret, keyOfPath(path))); current.due == v.due {
 				p.add(path, current)
 			}
@@ -322,7 +322,7 @@ func (p *pass) searchLayers(view *view, q queue, upTo int) {
 	}
 }
 
-func (p *pass) add(path []byte, r record) {
+func (p *expiryScan) add(path []byte, r record) {
 	key := keyOfPath(path)
 	if !p.Partitions.Has(partitionOfPath(path)) || p.seen[string(key)] || p.onlyIDs && !isID(key) || isID(key) && r.due > p.Until-p.holdLag {
 		return
@@ -335,12 +335,12 @@ func (p *pass) add(path []byte, r record) {
 	if isID(key) {
 		p.bytes += len(r.value) // it names the account that the sweep will write
 	}
-	if len(p.keys) >= sliceEntries || p.bytes >= nomineeBytes {
+	if len(p.keys) >= sliceEntries || p.bytes >= expiredKeyBytes {
 		p.flush()
 	}
 }
 
-func (p *pass) flush() {
+func (p *expiryScan) flush() {
 	if len(p.keys) > 0 {
 		p.emit(p.keys)
 	}

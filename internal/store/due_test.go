@@ -42,18 +42,18 @@ func (s *running) nominate(partitions cluster.PartitionSet, until engine.Time, l
 }
 
 func (s *Server) nominees(partitions cluster.PartitionSet, until engine.Time, limit int) [][]byte {
-	r, err := s.databases.serving()
+	d, err := s.databases.serving()
 	if err != nil {
 		return nil
 	}
-	return allDue(r, partitions.Intersect(r.served()), until, limit)
+	return allDue(d, partitions.Intersect(d.served()), until, limit)
 }
 
 // allDue is what a replica nominates of either kind.
-func allDue(r *replica, partitions cluster.PartitionSet, until engine.Time, limit int) (keys [][]byte) {
+func allDue(d *DB, partitions cluster.PartitionSet, until engine.Time, limit int) (keys [][]byte) {
 	for _, holds := range []bool{true, false} {
 		ask := wire.Nominate{Partitions: partitions, Until: until, Limit: limit, Holds: holds}
-		r.nominate(ask, func(slice [][]byte) { keys = append(keys, slice...) })
+		d.findExpired(ask, func(slice [][]byte) { keys = append(keys, slice...) })
 	}
 	return keys
 }
@@ -71,7 +71,7 @@ func has(keys [][]byte, key []byte) bool {
 }
 
 func (s *running) indexEntries() (n int) {
-	it, _ := s.databases.current().whitebox().pebbleDB().NewIter(&pebble.IterOptions{LowerBound: []byte{dueTag}, UpperBound: []byte{dueTag + 1}})
+	it, _ := s.databases.Current().whitebox().Pebble().NewIter(&pebble.IterOptions{LowerBound: []byte{expiryTag}, UpperBound: []byte{expiryTag + 1}})
 	defer it.Close()
 	for it.First(); it.Valid(); it.Next() {
 		n++

@@ -4,26 +4,26 @@ package store
 // given up is never served or copied from again. But it may be the only record of
 // acknowledged writes, so it is moved aside, and only an operator deletes it.
 func (s *Server) enterEra() error {
-	r := s.databases.current()
-	if r == nil {
+	d := s.databases.Current()
+	if d == nil {
 		return nil
 	}
-	era, at := s.layout.Current().Era, r.applied().Position
+	era, at := s.layout.Current().Era, d.applied().Position
 	if at.Term.Era() <= era.Number && era.Had(at) {
 		if at.Term.Era() < era.Number {
-			pastOf(r).cutTail()
-			return r.enterEra()
+			Of(d).cutTail()
+			return d.enterEra()
 		}
 		return nil
 	}
 	s.databases.setCurrent(nil)
-	if err := r.close(false); err != nil {
+	if err := d.close(false); err != nil {
 		return err
 	}
 	if err := s.checkEra(at.Term); err != nil {
 		return err
 	}
-	aside, err := s.shelf.keepForGood(s.clock.Wall())
+	aside, err := s.Dir.keepForOperator(s.clock.Wall())
 	if err != nil {
 		return err
 	}

@@ -27,7 +27,7 @@ func testAStoreAheadOfARecoveryIsSetAsideBeforeItAnswers(t *testing.T) {
 	r.churn(20)
 	s := r.start("one/store-0")
 	left := s.crashAfterFlush()
-	at := s.databases.current().applied().Position
+	at := s.databases.Current().applied().Position
 
 	r.recoverAt(at)
 	kept := r.openOn(s.self, s.dir, left)
@@ -57,14 +57,14 @@ func testPiecesFromBeyondARecoveryAreDropped(t *testing.T) {
 	last := r.churn(20)
 	s := r.start("one/store-0")
 	s.await(last)
-	s.databases.current().amend(func(h *holdings) { h.since[0] = last + 5 }) // as if a peer that was ahead had supplied it
+	s.databases.Current().amend(func(parts *PartitionState) { parts.since[0] = last + 5 }) // as if a peer that was ahead had supplied it
 	r.churn(1)
 	left := s.crashAfterFlush()
 
-	r.recoverAt(s.databases.current().applied().Position)
+	r.recoverAt(s.databases.Current().applied().Position)
 	again := r.openOn(s.self, s.dir, left)
-	if h := again.databases.current().holdings(); h.fed() != s.owned().Without(only(0)) {
-		t.Errorf("it goes on with %v", h.fed())
+	if parts := again.databases.Current().Partitions(); parts.followed() != s.owned().Without(Only(0)) {
+		t.Errorf("it goes on with %v", parts.followed())
 	}
 	r.run(again)
 }
@@ -80,14 +80,14 @@ func testAHoldWhoseExpiryARecoveryGaveUpComesDueAgain(t *testing.T) {
 	at := r.add(hold)
 	s := r.start("one/store-0")
 	s.awaitFlushed(at)
-	db := s.databases.current().whitebox().pebbleDB()
-	if err := errors.Join(db.DeleteRange([]byte{dueTag}, []byte{dueTag + 1}, pebble.NoSync), db.Flush()); err != nil {
+	db := s.databases.Current().whitebox().Pebble()
+	if err := errors.Join(db.DeleteRange([]byte{expiryTag}, []byte{expiryTag + 1}, pebble.NoSync), db.Flush()); err != nil {
 		t.Fatal(err)
 	}
 	left := s.crash()
 	r.recoverAt(r.all()[at].Position)
 	var nominated [][]byte
-	s.restartOn(left).databases.current().nominate(wire.Nominate{Partitions: s.owned(), Until: hold.Due, Limit: 10, Holds: true}, func(keys [][]byte) { nominated = keys })
+	s.restartOn(left).databases.Current().findExpired(wire.Nominate{Partitions: s.owned(), Until: hold.Due, Limit: 10, Holds: true}, func(keys [][]byte) { nominated = keys })
 	if len(nominated) != 1 {
 		t.Errorf("it nominates %q", nominated)
 	}

@@ -34,7 +34,7 @@ func (b *briefly) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 }
 
 func (f *brieflyFile) Write(data []byte) (int, error) {
-	if f.disk.armed.Load() && (f.disk.anyWriter || strings.Contains(string(debug.Stack()), "(*replica).merge")) && f.disk.armed.Swap(false) {
+	if f.disk.armed.Load() && (f.disk.anyWriter || strings.Contains(string(debug.Stack()), "(*DB).ingest")) && f.disk.armed.Swap(false) {
 		time.Sleep(100 * time.Millisecond) // the writer queues up behind it
 		n, _ := f.File.Write(data[:len(data)/2])
 		return n, syscall.ENOSPC
@@ -69,7 +69,7 @@ func TestAFailedAppendDuringAMoveDamagesNothing(t *testing.T) {
 
 			source.stop() // as at the last site, nobody else has what this store held
 			s = s.restartOn(disk)
-			if r, err := s.databases.serving(); err != nil || own.Without(r.served()).Len() > 0 {
+			if d, err := s.databases.serving(); err != nil || own.Without(d.served()).Len() > 0 {
 				t.Fatalf("try %d: the disk has room again, and the store has lost its own partitions: %v", try, err)
 			}
 		})
@@ -81,11 +81,11 @@ func TestNoCommitFollowsOneThatFailed(t *testing.T) {
 	r := newRig(t)
 	disk := &briefly{FS: vfs.NewMem(), anyWriter: true}
 	s := r.openOn("one/store-0", t.TempDir(), disk)
-	db := s.databases.current()
-	defer func() { _, _, _ = db.close(false), s.network.Close(), s.folder.Close() }()
+	d := s.databases.Current()
+	defer func() { _, _, _ = d.close(false), s.network.Close(), s.folder.Close() }()
 	disk.armed.Store(true)
 	id := lastIDEffect(uptimeAt(1), time.Hour, "OPEN a 1", "OPEN b 0", "TRANSFER t a b 1")
-	if first, second := db.whitebox().plant(id), db.whitebox().seal(); first == nil || second == nil {
+	if first, second := d.whitebox().plant(id), d.whitebox().seal(); first == nil || second == nil {
 		t.Fatalf("the commits gave %v, and then %v", first, second)
 	}
 }
@@ -109,8 +109,8 @@ func testAFailedDiskBeginsNoRebuild(t *testing.T) {
 	for a, end := s.applier, time.Now().Add(time.Second/4); time.Now().Before(end); time.Sleep(pollEvery) {
 		_ = a.maintain(t.Context())
 	}
-	rebuilding := s.databases.current().holdings().rebuilding
-	_ = s.databases.current().close(false)
+	rebuilding := s.databases.Current().Partitions().rebuilding
+	_ = s.databases.Current().close(false)
 	_, _ = s.network.Close(), s.folder.Close()
 	if rebuilding {
 		t.Fatal("a write failed, and the store gave up its intact database for an empty one")

@@ -20,9 +20,9 @@ const (
 
 var errOverloaded = errors.New("the store has too many reads waiting")
 
-// waitingRoom holds the fetches whose index has not been applied yet, so that
+// waitingFetches holds the fetches whose index has not been applied yet, so that
 // they take up no worker.
-type waitingRoom struct {
+type waitingFetches struct {
 	mu      sync.Mutex
 	fetches []waitingFetch
 }
@@ -39,7 +39,7 @@ func (s *Server) admit(f *wire.Fetch) {
 	if !s.wanted.add(f, s.clock.Monotonic()+max(s.layout.Current().Settings.CommandDeadline, longestRepeat)) {
 		return
 	}
-	r, err := s.databases.serving()
+	d, err := s.databases.serving()
 	if !s.wanted.charge(f) {
 		err = errOverloaded
 	}
@@ -51,7 +51,7 @@ func (s *Server) admit(f *wire.Fetch) {
 	s.waiting.mu.Lock()
 	defer s.waiting.mu.Unlock()
 	switch {
-	case f.At <= r.applied().Index:
+	case f.At <= d.applied().Index:
 		s.queueFetch(f)
 	case len(s.waiting.fetches) >= maxWaitingFetches:
 		s.refuseFetch(f, errOverloaded)
@@ -64,10 +64,10 @@ func (s *Server) admit(f *wire.Fetch) {
 func (s *Server) wakeFetches() {
 	s.waiting.mu.Lock()
 	defer s.waiting.mu.Unlock()
-	r, err := s.databases.serving()
-	var applied mark
+	d, err := s.databases.serving()
+	var applied AppliedState
 	if err == nil {
-		applied = r.applied()
+		applied = d.applied()
 	}
 	now := s.clock.Monotonic()
 	s.waiting.fetches = slices.DeleteFunc(s.waiting.fetches, func(w waitingFetch) bool {
@@ -77,7 +77,7 @@ func (s *Server) wakeFetches() {
 		case w.fetch.At <= applied.Index:
 			s.queueFetch(w.fetch)
 		case now >= w.deadline:
-			s.refuseFetch(w.fetch, errBehind(applied.Index, w.fetch.At))
+			s.refuseFetch(w.fetch, BehindError(applied.Index, w.fetch.At))
 		default:
 			return false
 		}
@@ -158,12 +158,12 @@ func (s *Server) answerFetch(f *wire.Fetch, worker int) {
 		return s.wanted.check(f, now)
 	}
 	var answer *wire.Fetched
-	r, err := s.databases.serving()
+	d, err := s.databases.serving()
 	if err == nil {
 		err = onward()
 	}
 	if err == nil {
-		answer, err = r.read(f, onward)
+		answer, err = d.read(f, onward)
 	}
 	if err != nil {
 		s.refuseFetch(f, err)

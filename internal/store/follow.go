@@ -18,7 +18,7 @@ const (
 // applier is the one goroutine that applies what the log sends, and decides for which
 // partitions. Between entries it lets the repairer replace a database that the log cannot carry on from.
 type applier struct {
-	environment
+	Environment
 	layout    *cluster.Live
 	self      cluster.Process
 	databases *databases
@@ -26,19 +26,19 @@ type applier struct {
 	repairer  *repairer
 	advanced  func() // is called after entries have been applied
 
-	applies       chan *wire.Apply
-	condemnations chan condemnation
-	lastFed       atomic.Int64  // see fedAt
-	effects       atomic.Uint64 // applied since the process started
+	applies     chan *wire.Apply
+	quarantines chan quarantine
+	logHeardAt  atomic.Int64  // see noteLogHolds
+	effects     atomic.Uint64 // applied since the process started
 
 	dropAt [cluster.Partitions]time.Duration // at the earliest, of those that the layout has taken away
 	search successorSearch
 }
 
-func newApplier(env environment, layout *cluster.Live, self cluster.Process, d *databases, from *peers, mender *repairer, advanced func()) *applier {
+func newApplier(env Environment, layout *cluster.Live, self cluster.Process, d *databases, from *peers, mender *repairer, advanced func()) *applier {
 	return &applier{
-		environment: env, layout: layout, self: self, databases: d, peers: from, repairer: mender, advanced: advanced,
-		applies: make(chan *wire.Apply, maxQueuedApplies), condemnations: make(chan condemnation),
+		Environment: env, layout: layout, self: self, databases: d, peers: from, repairer: mender, advanced: advanced,
+		applies: make(chan *wire.Apply, maxQueuedApplies), quarantines: make(chan quarantine),
 		search: successorSearch{found: make(chan succession, 1)},
 	}
 }
@@ -72,10 +72,10 @@ func (a *applier) run(ctx context.Context) {
 			if a.follow(ctx, m) {
 				a.advanced()
 			}
-		case c := <-a.condemnations:
-			if r := a.databases.current(); r != nil {
-				a.drop(r, only(c.partition), c.why)
-				pastOf(r).distrust()
+		case c := <-a.quarantines:
+			if d := a.databases.Current(); d != nil {
+				a.drop(d, Only(c.partition), c.why)
+				Of(d).distrust()
 			}
 			close(c.done)
 		case found := <-a.search.found:
@@ -93,11 +93,11 @@ func (a *applier) run(ctx context.Context) {
 
 // maintain keeps the database in step with the layout, and has it repaired if need be. An error is fatal.
 func (a *applier) maintain(ctx context.Context) error {
-	if r := a.databases.current(); r != nil && r.condemned() == nil {
-		a.obey(r)
-		a.seekSuccessors(ctx, r)
+	if d := a.databases.Current(); d != nil && d.quarantined() == nil {
+		a.obey(d)
+		a.seekSuccessors(ctx, d)
 	}
-	return a.repairer.repair(ctx)
+	return a.repairer.Step(ctx)
 }
 
 // follow applies those of the entries that come next, and reports whether there
@@ -105,28 +105,28 @@ func (a *applier) maintain(ctx context.Context) error {
 // and is behind us. After a gap the log starts again from our next report.
 func (a *applier) follow(ctx context.Context, m *wire.Apply) (advanced bool) {
 	a.repairer.hearLog(m.Base, m.Prev)
-	r := a.databases.current()
-	if r == nil || r.condemned() != nil {
+	d := a.databases.Current()
+	if d == nil || d.quarantined() != nil {
 		return false
 	}
-	r.setHurry(max(m.Base, m.Unwanted) > max(genesis, r.flushedIndex()))
-	before := r.applied().Index
+	d.setHurry(max(m.Base, m.Unwanted) > max(genesis, d.flushedIndex()))
+	before := d.applied().Index
 	if m.Base > max(before, genesis) {
 		a.strand(stranded{at: before, base: m.Base})
 		return false
 	}
 	a.databases.unobstruct()
 
-	a.subscribe(r, m.Partitions)
-	a.fedAt(r, m.Prev.Index+voting.Index(len(m.Entries)))
-	goOn := a.agrees(r, m.Prev) && r.holdings().fed().Without(m.Partitions).Len() == 0
+	a.subscribe(d, m.Partitions)
+	a.noteLogHolds(d, m.Prev.Index+voting.Index(len(m.Entries)))
+	goOn := a.agrees(d, m.Prev) && d.Partitions().followed().Without(m.Partitions).Len() == 0
 	if goOn && m.Prev.Index == genesis {
-		goOn = a.take(ctx, r, &wire.Applied{Position: m.Prev})
+		goOn = a.take(ctx, d, &wire.Applied{Position: m.Prev})
 	}
 	for i := 0; goOn && i < len(m.Entries); i++ {
-		goOn = a.agrees(r, m.Entries[i].Position) && a.take(ctx, r, &m.Entries[i])
+		goOn = a.agrees(d, m.Entries[i].Position) && a.take(ctx, d, &m.Entries[i])
 	}
-	return r.applied().Index > before
+	return d.applied().Index > before
 }
 
 func (a *applier) strand(why error) {
@@ -138,36 +138,38 @@ func (a *applier) strand(why error) {
 // agrees checks that a released position can be of the same history as ours.
 // It cannot if an operator has forced a recovery, and the log is the truth then.
 // Within one era a log shows no store such a position.
-func (a *applier) agrees(r *replica, theirs voting.Position) bool {
-	ours := r.applied().Position
+func (a *applier) agrees(d *DB, theirs voting.Position) bool {
+	ours := d.applied().Position
 	if theirs.Index <= ours.Index && theirs.Term > ours.Term || theirs.Index >= ours.Index && theirs.Term < ours.Term ||
 		theirs.Term == ours.Term && theirs.Mark != ours.Mark {
-		r.condemn(fmt.Errorf("%w: the store is at %v, and the log has %v", errDiverged, ours, theirs))
+		d.quarantine(fmt.Errorf("%w: the store is at %v, and the log has %v", errDiverged, ours, theirs))
 		return false
 	}
 	return true
 }
 
 // take applies an entry unless it is a repeat, and reports whether to go on.
-func (a *applier) take(ctx context.Context, r *replica, e *wire.Applied) bool {
-	next := r.applied().Index + 1
+func (a *applier) take(ctx context.Context, d *DB, e *wire.Applied) bool {
+	next := d.applied().Index + 1
 	if e.Position.Index != next {
 		return e.Position.Index < next
 	}
-	if r.apply(ctx, e) != nil {
+	if d.apply(ctx, e) != nil {
 		return false
 	}
 	a.effects.Add(uint64(len(e.Effects)))
 	return true
 }
 
-// fedAt notes that the own log has shown that it holds all that the store has applied.
-func (a *applier) fedAt(r *replica, held voting.Index) {
-	if held >= r.applied().Index {
-		a.lastFed.Store(int64(a.clock.Monotonic()))
-		r.resumeWriting()
+// noteLogHolds notes that the own log has shown that it holds all that the store has applied.
+func (a *applier) noteLogHolds(d *DB, held voting.Index) {
+	if held >= d.applied().Index {
+		a.logHeardAt.Store(int64(a.clock.Monotonic()))
+		d.resumeWriting()
 	}
 }
 
-// unfed is for how long the own log has not shown that.
-func (a *applier) unfed() time.Duration { return a.clock.Monotonic() - time.Duration(a.lastFed.Load()) }
+// logSilence is for how long the own log has not shown that.
+func (a *applier) logSilence() time.Duration {
+	return a.clock.Monotonic() - time.Duration(a.logHeardAt.Load())
+}

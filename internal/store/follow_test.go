@@ -125,7 +125,7 @@ func testNothingIsReportedFlushedBeforeItIsSynced(t *testing.T) {
 	<-blocked
 	last := r.churn(5)
 	r.eventually("the writer has gone on", func() bool {
-		floor, _ := s.databases.current().reach()
+		floor, _ := s.databases.Current().readableRange()
 		return floor.Index == last
 	})
 	s.expectAll()
@@ -198,7 +198,7 @@ func testOpenRefuses(t *testing.T) {
 	}
 	config := r.config(s.self, s.dir)
 
-	unreadable := errorfs.Wrap(s.shelf.files, errorfs.InjectorFunc(func(errorfs.Op) error { return syscall.EIO }))
+	unreadable := errorfs.Wrap(s.Dir.files, errorfs.InjectorFunc(func(errorfs.Op) error { return syscall.EIO }))
 	if _, err := open(config, unreadable, r.tuning); !errors.Is(err, syscall.EIO) {
 		t.Errorf("a disk that fails: %v", err)
 	}
@@ -207,7 +207,7 @@ func testOpenRefuses(t *testing.T) {
 	fewer.Sites[1].Stores = fewer.Sites[1].Stores[:1]
 	fewer.Sites[1].Deal()
 	config.Layout = cluster.NewLive(fewer)
-	if _, err := open(config, s.shelf.files, r.tuning); err == nil || !strings.Contains(err.Error(), "other partitions") {
+	if _, err := open(config, s.Dir.files, r.tuning); err == nil || !strings.Contains(err.Error(), "other partitions") {
 		t.Errorf("a changed number of stores: %v", err)
 	}
 }

@@ -25,7 +25,7 @@ import (
 // namesake is a closed database, whose files have the same names and sizes as another's.
 type namesake struct {
 	*testing.T
-	env    environment
+	env    Environment
 	files  map[string][]byte
 	newest string // of its tables, which has the account
 	path   []byte // of the account
@@ -35,9 +35,9 @@ type namesake struct {
 func newNamesake(t *testing.T, account int, balance string, padding int) namesake {
 	k := key(engine.NamespaceAccount, account)
 	n, disk := namesake{T: t, path: appendPath(nil, k, cluster.KnownSecret.Hash(k))}, vfs.NewMem()
-	r, err := openOnly(t, disk)
+	d, err := openOnly(t, disk)
 	n.must(err)
-	b, noise := r.newBatch(0), rand.NewChaCha8([32]byte{})
+	b, noise := d.newBatch(0), rand.NewChaCha8([32]byte{})
 	b.put(n.path, record{value: []byte(balance)})
 	for i := range padding >> 10 {
 		value := make([]byte, 1<<10)
@@ -45,12 +45,12 @@ func newNamesake(t *testing.T, account int, balance string, padding int) namesak
 		b.set([]byte{recordTag - 1, byte(i)}, value)
 		b.set([]byte{recordTag + 1, byte(i)}, value)
 	}
-	n.must(errors.Join(r.commit(b, true), r.db.Flush()))
-	for _, table := range r.tables() {
+	n.must(errors.Join(d.commit(b, true), d.pebble.Flush()))
+	for _, table := range d.tables() {
 		n.newest = max(n.newest, table.name)
 	}
-	n.must(errors.Join(r.initialize(mark{}, r.holdings()), r.close(true))) // so that a wreck can do without that table
-	n.env, n.files = r.environment, contents(disk, "/data")
+	n.must(errors.Join(d.initialize(AppliedState{}, d.Partitions()), d.close(true))) // so that a wreck can do without that table
+	n.env, n.files = d.Environment, contents(disk, "/data")
 	return n
 }
 
@@ -90,29 +90,29 @@ func (n namesake) with(name string, content []byte) namesake {
 // started gives the database after a start.
 func (n namesake) started() namesake {
 	disk := diskWith(n.T, "/data", n.files)
-	r, err := openOnly(n, disk)
+	d, err := openOnly(n, disk)
 	n.must(err)
-	n.must(r.close(false))
+	n.must(d.close(false))
 	n.files = contents(disk, "/data")
 	return n
 }
 
 // reads gives the account's record as the database has it, or else as its wreck would give it to a peer.
 func (n namesake) reads() string {
-	n.env.shelf.files = diskWith(n.T, "/data", n.files)
-	r, err := openReplica(n.env, mark{}, holdingAll(0, cluster.PartitionSet{}))
+	n.env.Dir.files = diskWith(n.T, "/data", n.files)
+	d, err := OpenPlainDB(n.env, AppliedState{}, HoldingAll(0, cluster.PartitionSet{}))
 	if errors.Is(err, errDamaged) {
-		r, err = openWreck(n.env)
+		d, err = OpenCorrupt(n.env)
 	}
 	if errors.Is(err, errDamaged) {
 		return "refused"
 	}
 	n.must(err)
-	defer r.close(false)
-	value, closer, err := r.db.Get(n.path)
+	defer d.close(false)
+	value, closer, err := d.pebble.Get(n.path)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return "absent"
-	} else if errors.Is(r.check(err), errDamaged) {
+	} else if errors.Is(d.check(err), errDamaged) {
 		return "refused"
 	}
 	n.must(err)
@@ -196,24 +196,24 @@ func TestAStartReadsOnlyTheNewestTables(t *testing.T) {
 		}
 		return nil
 	}))
-	r, err := openOnly(t, disk)
+	d, err := openOnly(t, disk)
 	if err != nil {
 		t.Fatal(err)
 	}
-	r.pacer.barred.Store(true)
+	d.pebbleFS.barred.Store(true)
 	for range 3 * newestTablesCompared {
-		err = errors.Join(err, r.initialize(mark{}, r.holdings()))
+		err = errors.Join(err, d.initialize(AppliedState{}, d.Partitions()))
 	}
-	if err := errors.Join(err, r.close(false)); err != nil {
+	if err := errors.Join(err, d.close(false)); err != nil {
 		t.Fatal(err)
 	}
 	opened.Store(0)
-	r.wreck = true // so that Pebble itself opens none
-	if err := r.openPebble(); err != nil {
+	d.corrupt = true // so that Pebble itself opens none
+	if err := d.openPebble(); err != nil {
 		t.Fatal(err)
 	}
-	defer r.db.Close()
-	if tables := len(r.tablesOfManifest()); tables < 3*newestTablesCompared || opened.Load() != newestTablesCompared {
+	defer d.pebble.Close()
+	if tables := len(d.tablesOfManifest()); tables < 3*newestTablesCompared || opened.Load() != newestTablesCompared {
 		t.Errorf("it opened %d of %d tables", opened.Load(), tables)
 	}
 }
@@ -224,7 +224,7 @@ func TestEveryTableIsListedWheneverThePowerFails(t *testing.T) {
 	var mu sync.Mutex
 	var cuts []*vfs.MemFS
 	disk := simdisk.New()
-	r, err := openOnly(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	d, err := openOnly(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if isSync(op) {
 			mu.Lock()
 			defer mu.Unlock()
@@ -235,21 +235,21 @@ func TestEveryTableIsListedWheneverThePowerFails(t *testing.T) {
 	n := namesake{T: t}
 	n.must(err)
 	for round := range byte(12) {
-		b := r.newBatch(0)
+		b := d.newBatch(0)
 		b.set([]byte{recordTag, round, plainKind}, []byte{0})
 		if round%3 == 1 { // a deleted range sets one bound of the table, or both
-			n.must(errors.Join(b.pebble.DeleteRange([]byte{dueTag}, []byte{dueTag, 9}, nil), b.pebble.DeleteRange([]byte{recordTag, round - round%2}, []byte{recordTag, 99}, nil)))
+			n.must(errors.Join(b.pebble.DeleteRange([]byte{expiryTag}, []byte{expiryTag, 9}, nil), b.pebble.DeleteRange([]byte{recordTag, round - round%2}, []byte{recordTag, 99}, nil)))
 		}
-		if n.must(errors.Join(r.commit(b, true), r.db.Flush())); round%4 == 3 {
-			n.must(r.db.Compact(t.Context(), []byte{0}, []byte{255}, false))
+		if n.must(errors.Join(d.commit(b, true), d.pebble.Flush())); round%4 == 3 {
+			n.must(d.pebble.Compact(t.Context(), []byte{0}, []byte{255}, false))
 		}
 	}
-	n.must(r.close(false))
+	n.must(d.close(false))
 	checked := 0
 	for i, left := range cuts {
-		env := r.environment
-		env.shelf.files = left
-		if wreck, err := openWreck(env); err == nil { // which lists nothing, and needs a first flush
+		env := d.Environment
+		env.Dir.files = left
+		if wreck, err := OpenCorrupt(env); err == nil { // which lists nothing, and needs a first flush
 			for _, table := range wreck.tablesOfManifest() {
 				if checked++; !wreck.files.Has(table.name) || wreck.verify(table.name) != nil {
 					t.Errorf("after sync %d, %s is not listed as it is", i, table.name)

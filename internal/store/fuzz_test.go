@@ -55,7 +55,9 @@ func FuzzPeer(f *testing.F) {
 			if m, _ := wire.Decode(frame); onlyIf[*wire.Fetch](frame) != nil && m.(*wire.Fetch).ReplyTo != s.ownLog() {
 				s.receive(t.Context(), "two/log", frame)
 			}
-			r.eventually("the store has taken the message", func() bool { return len(s.applier.applies)+len(s.fetches)+len(s.prefetches)+len(s.nominations) == 0 })
+			r.eventually("the store has taken the message", func() bool {
+				return len(s.applier.applies)+len(s.fetches)+len(s.prefetches)+len(s.keyExpiryRequests) == 0
+			})
 		}
 		if answer := s.fetch(wire.Fetch{Keys: universe[:10]}); answer.Failure == "no answer came" {
 			t.Fatal(answer.Failure)

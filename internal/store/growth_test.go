@@ -29,17 +29,17 @@ const (
 // It runs once, so give it -benchtime=1x, and -v for all its lines. Each has the
 // CPU time of the whole process for one id; the last is of as many expiring as coming.
 func BenchmarkIDs(b *testing.B) {
-	r, err := openReplica(environment{
+	d, err := OpenPlainDB(Environment{
 		secret: cluster.KnownSecret,
-		shelf:  shelf{files: vfs.Default, root: b.TempDir()}, budget: divide(*peakMemory << 20),
+		Dir:    Dir{files: vfs.Default, root: b.TempDir()}, budget: DivideMemory(*peakMemory << 20),
 		tuning: defaultTuning, clock: clock.System(),
 		log: slog.New(slog.DiscardHandler), stop: func(err error) { b.Error(err) },
-	}, mark{}, holdingAll(0, cluster.AllPartitions()))
+	}, AppliedState{}, HoldingAll(0, cluster.AllPartitions()))
 	if err != nil {
 		b.Fatal(err)
 	}
-	defer r.close(false)
-	g := &growth{B: b, replica: r}
+	defer d.close(false)
+	g := &growth{B: b, replica: d}
 	for _, percent := range []int{10, 40, 100, 125} {
 		upTo := *growthIDs / 100 * percent
 		store, written := g.cost(upTo-g.stored, func() { g.storeUpTo(upTo) })
@@ -47,13 +47,13 @@ func BenchmarkIDs(b *testing.B) {
 		fresh, _ := g.cost(asked, func() { g.ask(asked, false) })
 		replay, _ := g.cost(asked, func() { g.ask(asked, true) })
 		b.Logf("%4dM ids: store %5.0f ns, %3.0f B written; new %5.0f ns; replay %5.0f ns; %5d MiB on disk",
-			upTo/1e6, store, written, fresh, replay, r.shelf.size(r.shelf.current())>>20)
+			upTo/1e6, store, written, fresh, replay, d.Dir.size(d.Dir.current())>>20)
 	}
 }
 
 type growth struct {
 	*testing.B
-	replica *replica
+	replica *DB
 	stored  int
 }
 
@@ -139,10 +139,10 @@ func (g *growth) ask(ids int, stored bool) {
 }
 
 // everyDue is what a replica nominates of either kind.
-func everyDue(r *replica, partitions cluster.PartitionSet, until engine.Time, limit int) (keys [][]byte) {
+func everyDue(d *DB, partitions cluster.PartitionSet, until engine.Time, limit int) (keys [][]byte) {
 	for _, holds := range []bool{true, false} {
 		ask := wire.Nominate{Partitions: partitions, Until: until, Limit: limit, Holds: holds}
-		r.nominate(ask, func(slice [][]byte) { keys = append(keys, slice...) })
+		d.findExpired(ask, func(slice [][]byte) { keys = append(keys, slice...) })
 	}
 	return keys
 }

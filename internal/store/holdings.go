@@ -6,14 +6,14 @@ import (
 	"holdout/internal/voting"
 )
 
-// holdings says what a database has of each partition. A partition goes round:
+// PartitionState says what a database has of each partition. A partition goes round:
 //
 //	absent -> arriving -> held -> stale -> absent
 //	              `----------------^
 //
 // A published value never changes. It reaches the disk with the next batch, so no
 // batch is durable without the holdings under which it was made.
-type holdings struct {
+type PartitionState struct {
 	layout   uint64               // the newest version that the store has obeyed
 	assigned cluster.PartitionSet // by that layout
 	// rebuilding is set from the start of a copy of everything until all that is
@@ -27,101 +27,101 @@ type holdings struct {
 	// since is an index for each partition. An arriving one has had every effect after
 	// it; a held one is exact from it on; a stale one has had no effect after it.
 	since [cluster.Partitions]voting.Index
-	// tenure counts a partition's drops, to tell one stay from the next.
-	tenure [cluster.Partitions]uint32
+	// incarnation counts a partition's drops, to tell one stay from the next.
+	incarnation [cluster.Partitions]uint32
 
-	crossings
+	positionChecks
 }
 
-// holdingAll is the holdings of a database that has all that a layout gives it.
-func holdingAll(layout uint64, assigned cluster.PartitionSet) *holdings {
-	return &holdings{layout: layout, assigned: assigned, held: assigned}
+// HoldingAll is the holdings of a database that has all that a layout gives it.
+func HoldingAll(layout uint64, assigned cluster.PartitionSet) *PartitionState {
+	return &PartitionState{layout: layout, assigned: assigned, held: assigned}
 }
 
-// fed is the partitions whose effects are applied.
-func (h *holdings) fed() cluster.PartitionSet { return h.held.Union(h.arriving) }
+// followed is the partitions whose effects are applied.
+func (parts *PartitionState) followed() cluster.PartitionSet { return parts.held.Union(parts.arriving) }
 
 // has reports whether a partition can be read at an index.
-func (h *holdings) has(p cluster.Partition, at voting.Index) bool {
-	return h.held.Has(p) && h.since[p] <= at
+func (parts *PartitionState) has(p cluster.Partition, at voting.Index) bool {
+	return parts.held.Has(p) && parts.since[p] <= at
 }
 
-func (h *holdings) readable(at voting.Index) cluster.PartitionSet {
-	return where(h.held, func(p cluster.Partition) bool { return h.has(p, at) })
+func (parts *PartitionState) readable(at voting.Index) cluster.PartitionSet {
+	return Filter(parts.held, func(p cluster.Partition) bool { return parts.has(p, at) })
 }
 
 // heldIn is the held partitions that some earlier holdings had too, in the same stay.
-func (h *holdings) heldIn(earlier *holdings) cluster.PartitionSet {
-	return where(h.held.Intersect(earlier.held), func(p cluster.Partition) bool { return h.tenure[p] == earlier.tenure[p] })
+func (parts *PartitionState) heldIn(earlier *PartitionState) cluster.PartitionSet {
+	return Filter(parts.held.Intersect(earlier.held), func(p cluster.Partition) bool { return parts.incarnation[p] == earlier.incarnation[p] })
 }
 
-func (h *holdings) highestSince(partitions cluster.PartitionSet) (highest voting.Index) {
+func (parts *PartitionState) highestSince(partitions cluster.PartitionSet) (highest voting.Index) {
 	for p := range partitions.All() {
-		highest = max(highest, h.since[p])
+		highest = max(highest, parts.since[p])
 	}
 	return highest
 }
 
-func (h *holdings) beginArrival(partitions cluster.PartitionSet, applied voting.Index) {
-	if h.arriving.Len() == 0 {
-		h.ends = nil
+func (parts *PartitionState) beginArrival(partitions cluster.PartitionSet, applied voting.Index) {
+	if parts.arriving.Len() == 0 {
+		parts.ends = nil
 	}
-	h.arriving = h.arriving.Union(partitions)
+	parts.arriving = parts.arriving.Union(partitions)
 	for p := range partitions.All() {
-		h.since[p] = applied
+		parts.since[p] = applied
 	}
 }
 
-func (h *holdings) drop(partitions cluster.PartitionSet, applied voting.Index) {
-	partitions = partitions.Intersect(h.fed())
-	h.held, h.arriving, h.stale = h.held.Without(partitions), h.arriving.Without(partitions), h.stale.Union(partitions)
+func (parts *PartitionState) drop(partitions cluster.PartitionSet, applied voting.Index) {
+	partitions = partitions.Intersect(parts.followed())
+	parts.held, parts.arriving, parts.stale = parts.held.Without(partitions), parts.arriving.Without(partitions), parts.stale.Union(partitions)
 	for p := range partitions.All() {
-		h.since[p] = applied
-		h.tenure[p]++
+		parts.since[p] = applied
+		parts.incarnation[p]++
 	}
 }
 
-func (h *holdings) append(b []byte) []byte {
-	b = codec.AppendBool(h.assigned.Append(codec.AppendUint(b, h.layout)), h.rebuilding)
-	b = h.stale.Append(h.held.Append(h.arriving.Append(b)))
+func (parts *PartitionState) append(b []byte) []byte {
+	b = codec.AppendBool(parts.assigned.Append(codec.AppendUint(b, parts.layout)), parts.rebuilding)
+	b = parts.stale.Append(parts.held.Append(parts.arriving.Append(b)))
 	for p := range cluster.Partitions {
-		b = codec.AppendUint(codec.AppendUint(b, h.since[p]), h.tenure[p])
+		b = codec.AppendUint(codec.AppendUint(b, parts.since[p]), parts.incarnation[p])
 	}
-	return h.crossings.append(b)
+	return parts.positionChecks.append(b)
 }
 
-func readHoldings(r *codec.Reader) *holdings {
-	h := &holdings{layout: r.Uint(), assigned: cluster.ReadPartitionSet(r), rebuilding: r.Bool()}
-	h.arriving, h.held, h.stale = cluster.ReadPartitionSet(r), cluster.ReadPartitionSet(r), cluster.ReadPartitionSet(r)
+func readPartitionState(r *codec.Reader) *PartitionState {
+	parts := &PartitionState{layout: r.Uint(), assigned: cluster.ReadPartitionSet(r), rebuilding: r.Bool()}
+	parts.arriving, parts.held, parts.stale = cluster.ReadPartitionSet(r), cluster.ReadPartitionSet(r), cluster.ReadPartitionSet(r)
 	for p := range cluster.Partitions {
-		h.since[p], h.tenure[p] = voting.Index(r.Uint()), uint32(r.Uint())
+		parts.since[p], parts.incarnation[p] = voting.Index(r.Uint()), uint32(r.Uint())
 	}
-	h.crossings = readCrossings(r)
-	return h
+	parts.positionChecks = readPositionChecks(r)
+	return parts
 }
 
-func (r *replica) holdings() *holdings { return r.amended.Load() }
+func (d *DB) Partitions() *PartitionState { return d.amended.Load() }
 
 // amend publishes edited holdings. It takes the window's lock, so a view sees them
 // either before the edit, with a disk that has lost nothing to it, or after, with
 // a disk that has all that was written before it.
-func (r *replica) amend(edit func(*holdings)) {
-	r.window.mu.Lock()
-	defer r.window.mu.Unlock()
-	next := *r.holdings()
+func (d *DB) amend(edit func(*PartitionState)) {
+	d.buffer.mu.Lock()
+	defer d.buffer.mu.Unlock()
+	next := *d.Partitions()
 	edit(&next)
-	r.amended.Store(&next)
+	d.amended.Store(&next)
 }
 
 // served is the partitions that can be read now.
-func (r *replica) served() cluster.PartitionSet { return r.holdings().readable(r.applied().Index) }
+func (d *DB) served() cluster.PartitionSet { return d.Partitions().readable(d.applied().Index) }
 
-func only(p cluster.Partition) (set cluster.PartitionSet) {
+func Only(p cluster.Partition) (set cluster.PartitionSet) {
 	set.Add(p)
 	return set
 }
 
-func where(among cluster.PartitionSet, holds func(cluster.Partition) bool) (set cluster.PartitionSet) {
+func Filter(among cluster.PartitionSet, holds func(cluster.Partition) bool) (set cluster.PartitionSet) {
 	for p := range among.All() {
 		if holds(p) {
 			set.Add(p)
@@ -132,10 +132,10 @@ func where(among cluster.PartitionSet, holds func(cluster.Partition) bool) (set 
 
 // assignment is what the newest layout gives the store. One older than the database
 // has obeyed, as after the loss of its file, must not take anything away.
-func assignment(c *cluster.Cluster, self cluster.Process, r *replica) (version uint64, assigned cluster.PartitionSet) {
-	if r != nil {
-		if h := r.holdings(); h.layout >= c.Version {
-			return h.layout, h.assigned
+func assignment(c *cluster.Cluster, self cluster.Process, d *DB) (version uint64, assigned cluster.PartitionSet) {
+	if d != nil {
+		if parts := d.Partitions(); parts.layout >= c.Version {
+			return parts.layout, parts.assigned
 		}
 	}
 	return c.Version, c.PartitionsOf(self)

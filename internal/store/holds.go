@@ -68,48 +68,48 @@ func (h *holdFilters) mayHave(hash uint64) bool {
 
 // renewHoldFilters makes the filters that are missing or full. Each takes
 // several times as many holds as it last found, which spreads the cost of the search.
-func (r *replica) renewHoldFilters() error {
-	began := r.clock.Monotonic()
-	for p := range r.holdings().held.All() {
+func (d *DB) renewHoldFilters() error {
+	began := d.clock.Monotonic()
+	for p := range d.Partitions().held.All() {
 		capacity := minHoldCapacity
-		if old := r.holdFilters.Load()[p]; old != nil && old.added <= old.capacity {
+		if old := d.holdFilters.Load()[p]; old != nil && old.added <= old.capacity {
 			continue
 		} else if old != nil {
 			capacity += 3 * old.found
 		}
-		if err := r.renewHoldFilter(p, capacity); err != nil || r.clock.Monotonic()-began >= renewFor {
+		if err := d.renewHoldFilter(p, capacity); err != nil || d.clock.Monotonic()-began >= renewFor {
 			return err
 		}
 	}
 	return nil
 }
 
-func (r *replica) renewHoldFilter(p cluster.Partition, capacity int) error {
-	r.committing.Lock() // so that the partition is not cleared meanwhile
-	defer r.committing.Unlock()
-	held := r.holdings().held
+func (d *DB) renewHoldFilter(p cluster.Partition, capacity int) error {
+	d.committing.Lock() // so that the partition is not cleared meanwhile
+	defer d.committing.Unlock()
+	held := d.Partitions().held
 	if !held.Has(p) {
 		return nil
 	}
-	f, err := r.findHolds(p, capacity, r.budget.ids/holdFilterShare/8/int64(held.Len()))
+	f, err := d.findHolds(p, capacity, d.budget.ids/holdFilterShare/8/int64(held.Len()))
 	if err != nil {
 		return err
 	}
-	next := *r.holdFilters.Load()
+	next := *d.holdFilters.Load()
 	next[p] = f
-	r.holdFilters.Store(&next)
+	d.holdFilters.Store(&next)
 	return nil
 }
 
-func (r *replica) findHolds(p cluster.Partition, capacity int, maxWords int64) (*holdFilter, error) {
+func (d *DB) findHolds(p cluster.Partition, capacity int, maxWords int64) (*holdFilter, error) {
 	f := &holdFilter{words: make([]atomic.Uint64, max(1, min(int64(capacity/holdsPerWord), maxWords))), capacity: capacity}
 	s := idSpan(p)
-	it, err := r.db.NewIter(&pebble.IterOptions{LowerBound: s.low, UpperBound: s.high})
+	it, err := d.pebble.NewIter(&pebble.IterOptions{LowerBound: s.low, UpperBound: s.high})
 	if err != nil {
 		return nil, err
 	}
 	for ok := it.First(); ok; ok = it.Next() {
-		f.add(cluster.KeyHash(r.secret, keyOfPath(it.Key())))
+		f.add(cluster.KeyHash(d.secret, keyOfPath(it.Key())))
 	}
 	f.found = f.added
 	return f, it.Close()

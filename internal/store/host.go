@@ -14,11 +14,11 @@ type hostOfParts struct {
 	server *Server
 }
 
-func (h hostOfParts) busy() bool                        { return h.server.busy() }
-func (h hostOfParts) report() *wire.Report              { return h.server.report() }
-func (h hostOfParts) unfed() time.Duration              { return h.server.applier.unfed() }
-func (h hostOfParts) durableReaches(r *replica) []Reach { return pastOf(r).durableReaches() }
+func (h hostOfParts) Busy() bool                  { return h.server.busy() }
+func (h hostOfParts) Report() *wire.Report        { return h.server.report() }
+func (h hostOfParts) LogSilence() time.Duration   { return h.server.applier.logSilence() }
+func (h hostOfParts) DurableRanges(d *DB) []Reach { return Of(d).durableRanges() }
 
-func (h hostOfParts) neighbourReaches(ctx context.Context) map[cluster.Process][]Reach {
-	return h.server.neighbourReaches(ctx)
+func (h hostOfParts) NeighbourRanges(ctx context.Context) map[cluster.Process][]Reach {
+	return h.server.neighbourRanges(ctx)
 }

@@ -16,14 +16,14 @@ import (
 	"holdout/internal/voting"
 )
 
-// cargo is the records of a piece. They point into the piece.
-type cargo struct {
+// Chunk is the records of a piece. They point into the piece.
+type Chunk struct {
 	changes  []change
 	paths    []byte // the memory of their paths
 	archived datasetRecords
 }
 
-func (c *cargo) add(key []byte, hash uint64, r record) {
+func (c *Chunk) add(key []byte, hash uint64, r record) {
 	if c.archived.take(key, r.value) {
 		return
 	}
@@ -34,67 +34,67 @@ func (c *cargo) add(key []byte, hash uint64, r record) {
 
 var errDropped = errors.New("the partition is no longer wanted")
 
-// merge writes a piece, and the progress as it then stands. Unless the batch is
+// ingest writes a piece, and the progress as it then stands. Unless the batch is
 // sealed, a crash may keep it and lose ids, so its progress must be that of the last seal.
-func (r *replica) merge(p cluster.Partition, tenure uint32, c cargo, progress arrivalProgress, seal bool) error {
-	if !r.users.TryRLock() {
+func (d *DB) ingest(p cluster.Partition, incarnation uint32, c Chunk, progress arrivalProgress, seal bool) error {
+	if !d.users.TryRLock() {
 		return errClosing
 	}
-	defer r.users.RUnlock()
-	r.committing.Lock() // no layer may come between the looking and the writing
-	defer r.committing.Unlock()
-	current := func(h *holdings) bool { return h.arriving.Has(p) && h.tenure[p] == tenure }
-	if !current(r.holdings()) {
+	defer d.users.RUnlock()
+	d.committing.Lock() // no layer may come between the looking and the writing
+	defer d.committing.Unlock()
+	current := func(parts *PartitionState) bool { return parts.arriving.Has(p) && parts.incarnation[p] == incarnation }
+	if !current(d.Partitions()) {
 		return errDropped
 	}
 
-	b := r.newBatch(2 * len(c.paths))
+	b := d.newBatch(2 * len(c.paths))
 	b.archived = c.archived
-	for i, archive := range r.archives.all {
+	for i, archive := range d.archives.all {
 		if len(c.archived[i]) > 0 {
 			archive.milestones.forget()
 		}
 	}
-	err := r.putUntouched(b, c.changes)
+	err := d.putUntouched(b, c.changes)
 	if err == nil && progress.complete {
-		err = r.deleteSpan(b, graveSpan(p))
+		err = d.deleteSpan(b, tombstoneSpan(p))
 	}
-	if b.set(deliveryKey(p), progress.encoded); err == nil {
-		err = r.commitLocked(b, seal)
+	if b.set(progressKey(p), progress.encoded); err == nil {
+		err = d.commitLocked(b, seal)
 	}
 	if err == nil && progress.complete {
-		r.amend(func(h *holdings) {
-			if current(h) {
-				h.arriving, h.held, h.since[p] = h.arriving.Without(only(p)), h.held.Union(only(p)), max(h.since[p], progress.exactFrom)
+		d.amend(func(parts *PartitionState) {
+			if current(parts) {
+				parts.arriving, parts.held, parts.since[p] = parts.arriving.Without(Only(p)), parts.held.Union(Only(p)), max(parts.since[p], progress.exactFrom)
 			}
 		})
 	}
-	return r.check(err)
+	return d.check(err)
 }
 
 // putUntouched adds to a batch those of some records, in path order, that the log has not overtaken.
-func (r *replica) putUntouched(b *batch, changes []change) error {
+func (d *DB) putUntouched(b *batch, changes []change) error {
 	if len(changes) == 0 {
 		return nil
 	}
 	first, beyond := changes[0].path, append(bytes.Clone(changes[len(changes)-1].path), 0)
-	records, err := r.db.NewIter(&pebble.IterOptions{LowerBound: first, UpperBound: beyond})
+	records, err := d.pebble.NewIter(&pebble.IterOptions{LowerBound: first, UpperBound: beyond})
 	if err != nil {
 		return err
 	}
-	graves, err := r.db.NewIter(&pebble.IterOptions{LowerBound: appendGrave(nil, first), UpperBound: appendGrave(nil, beyond)})
+	tombstones, err := d.pebble.NewIter(&pebble.IterOptions{LowerBound: appendTombstone(nil, first), UpperBound: appendTombstone(nil, beyond)})
 	if err != nil {
 		return errors.Join(err, records.Close())
 	}
 	records.First()
-	graves.First()
-	var grave []byte
+	tombstones.First()
+	var tombstone []byte
 	for _, c := range changes {
-		if grave = appendGrave(grave[:0], c.path); !reaches(records, c.path) && !reaches(graves, grave) {
+		if tombstone = appendTombstone(tombstone[:0], c.path); !reaches(records, c.path) && !reaches(tombstones, tombstone) {
 			b.put(c.path, c.record)
 		}
 	}
-	return errors.Join(records.Close(), graves.Close())
+	return errors.Join(records.Close(), tombstones.Close())
 }
 
 // reaches moves an iterator on to a key, and reports whether that is there. An
@@ -109,17 +109,17 @@ func reaches(it *pebble.Iterator, key []byte) bool {
 }
 
 // reset empties the cargo, and keeps its memory.
-func (c *cargo) reset() {
-	*c = cargo{changes: c.changes[:0], paths: c.paths[:0], archived: c.archived.emptied()}
+func (c *Chunk) reset() {
+	*c = Chunk{changes: c.changes[:0], paths: c.paths[:0], archived: c.archived.emptied()}
 }
 
 // isSorted reports whether the records for Pebble were added in path order.
-func (c *cargo) isSorted() bool {
+func (c *Chunk) isSorted() bool {
 	return slices.IsSortedFunc(c.changes, func(a, b change) int { return bytes.Compare(a.path, b.path) })
 }
 
 // touchesPebble reports whether any of the records belongs to no dataset.
-func (c *cargo) touchesPebble() bool { return len(c.changes) > 0 }
+func (c *Chunk) touchesPebble() bool { return len(c.changes) > 0 }
 
 // arrivalProgress says how far the copy of a partition has come with a cargo.
 type arrivalProgress struct {
@@ -129,42 +129,42 @@ type arrivalProgress struct {
 }
 
 // readProgress calls decode with the progress that merge last saved for a partition, if it has saved any.
-func (r *replica) readProgress(p cluster.Partition, decode func(*codec.Reader)) error {
-	if !r.users.TryRLock() {
+func (d *DB) readProgress(p cluster.Partition, decode func(*codec.Reader)) error {
+	if !d.users.TryRLock() {
 		return errClosing
 	}
-	defer r.users.RUnlock()
-	value, closer, err := r.db.Get(deliveryKey(p))
+	defer d.users.RUnlock()
+	value, closer, err := d.pebble.Get(progressKey(p))
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil
 	} else if err != nil {
-		return r.check(err)
+		return d.check(err)
 	}
 	defer closer.Close()
 	in := codec.NewReader(value)
 	decode(in)
-	return r.check(in.Finish())
+	return d.check(in.Finish())
 }
 
 // restoreBatchBytes is large enough that a partition's ids fill their blocks.
 const restoreBatchBytes = 1 << 20
 
 // restore writes records into a new database that follows no log.
-func (r *replica) restore(ctx context.Context, records func(backupfile.Visitor) error) error {
-	var c cargo
+func (d *DB) restore(ctx context.Context, records func(backupfile.Visitor) error) error {
+	var c Chunk
 	var size int
 	commit := func() error {
-		b := r.newBatch(2 * len(c.paths))
+		b := d.newBatch(2 * len(c.paths))
 		for _, change := range c.changes {
 			b.put(change.path, change.record)
 		}
-		b.archived, c, size = c.archived, cargo{}, 0
-		defer r.unsealed.Store(true) // the archive merges only what a flush has made durable
-		return cmp.Or(r.commit(b, false), ctx.Err())
+		b.archived, c, size = c.archived, Chunk{}, 0
+		defer d.unsealed.Store(true) // the archive merges only what a flush has made durable
+		return cmp.Or(d.commit(b, false), ctx.Err())
 	}
 	err := records(func(key, value []byte) error {
 		size += len(key) + len(value)
-		c.add(bytes.Clone(key), cluster.KeyHash(r.secret, key), record{append([]byte{}, value...), engine.DueOf(key, value)})
+		c.add(bytes.Clone(key), cluster.KeyHash(d.secret, key), record{append([]byte{}, value...), engine.DueOf(key, value)})
 		if size < restoreBatchBytes {
 			return nil
 		}

@@ -32,51 +32,51 @@ const (
 	pebbleFormat   = pebble.FormatValueSeparation
 )
 
-// setBack is damage that has left a whole database, as of an earlier index.
-type setBack struct{ to voting.Position }
+// RolledBackError is damage that has left a whole database, as of an earlier index.
+type RolledBackError struct{ to voting.Position }
 
-func (e setBack) Error() string {
+func (e RolledBackError) Error() string {
 	return fmt.Sprintf("Pebble's MANIFEST is readable only as far as index %d", e.to.Index)
 }
 
 // inspect makes again those of Pebble's files that hold no data, and looks at the rest without changing them.
-func (r *replica) inspect(options *pebble.Options) error {
-	files, dir := r.shelf.files, r.shelf.current()
+func (database *DB) inspect(options *pebble.Options) error {
+	files, dir := database.Dir.files, database.Dir.current()
 	names, err := files.List(dir)
 	if isDiskFailure(err) {
 		return err
 	}
-	if err := removeOptions(r.shelf, names); err != nil {
+	if err := removeOptions(database.Dir, names); err != nil {
 		return err
 	}
 	if !slices.ContainsFunc(names, holdsData) {
 		return nil
 	}
-	manifest, err := restoreMarkers(r.shelf, names)
+	manifest, err := restoreMarkers(database.Dir, names)
 	if err != nil {
 		return err
 	}
-	if err := r.openForReading(options); err != nil {
+	if err := database.openForReading(options); err != nil {
 		// Pebble does not call all that it meets in a damaged MANIFEST corruption.
-		return errors.Join(err, r.checkManifest(manifest))
+		return errors.Join(err, database.checkManifest(manifest))
 	}
 	var d durableState
-	tables := r.tablesOfManifest()
-	if err = cmp.Or(eachTable(tables, r.compareWithManifest)...); err == nil {
-		d, err = r.readDurable()
+	tables := database.tablesOfManifest()
+	if err = cmp.Or(eachTable(tables, database.compareWithManifest)...); err == nil {
+		d, err = database.readDurable()
 	}
-	if err = errors.Join(err, r.db.Close()); err != nil {
+	if err = errors.Join(err, database.pebble.Close()); err != nil {
 		return err
 	}
-	if err := r.checkAgainstReceipt(d, manifest); err != nil {
+	if err := database.checkAgainstReceipt(d, manifest); err != nil {
 		return err
 	}
-	r.adoptTables(tables)
+	database.adoptTables(tables)
 	return nil
 }
 
 // removeOptions removes Pebble's record of its options. It writes a new one, but will not open if the old is damaged.
-func removeOptions(s shelf, names []string) error {
+func removeOptions(s Dir, names []string) error {
 	for _, name := range withPrefix(names, "OPTIONS-") {
 		if err := s.files.Remove(s.files.PathJoin(s.current(), name)); err != nil {
 			return err
@@ -86,29 +86,29 @@ func removeOptions(s shelf, names []string) error {
 }
 
 // openForReading opens no table yet. The caller compares them with the MANIFEST.
-func (r *replica) openForReading(options *pebble.Options) (err error) {
+func (d *DB) openForReading(options *pebble.Options) (err error) {
 	options = options.Clone()
 	options.ReadOnly, options.DisableTableStats, options.DisableConsistencyCheck = true, true, true
-	r.db, err = pebble.Open(r.shelf.current(), options)
+	d.pebble, err = pebble.Open(d.Dir.current(), options)
 	return err
 }
 
 // checkAgainstReceipt refuses a database that may have been further on. Without a receipt, only a whole MANIFEST rules that out.
-func (r *replica) checkAgainstReceipt(d durableState, manifest string) error {
-	text, err := datadir.ReadFileOn(r.files, r.files.PathJoin(r.shelf.current(), receiptFile))
+func (database *DB) checkAgainstReceipt(d durableState, manifest string) error {
+	text, err := datadir.ReadFileOn(database.files, database.files.PathJoin(database.Dir.current(), receiptFile))
 	if err != nil && !damage.Is(err) {
 		return err
 	}
 	receipt, ok := parseReceipt(text)
-	short := d.mark.Index < receipt.Index
+	short := d.applied.Index < receipt.Index
 	if !ok {
-		if err = r.checkManifest(manifest); err != nil && !errors.Is(err, errDamaged) {
+		if err = database.checkManifest(manifest); err != nil && !errors.Is(err, errDamaged) {
 			return err
 		}
-		short = err != nil || d.holdings == nil
+		short = err != nil || d.Partitions == nil
 	}
 	if short {
-		return damaged(setBack{d.mark.Position})
+		return damaged(RolledBackError{d.applied.Position})
 	}
 	return nil
 }
@@ -124,7 +124,7 @@ func holdsData(name string) bool {
 
 // restoreMarkers makes any marker that is missing, and names the MANIFEST in use. Markers
 // are empty files, which tools that copy or clean are apt to leave out.
-func restoreMarkers(s shelf, names []string) (manifest string, err error) {
+func restoreMarkers(s Dir, names []string) (manifest string, err error) {
 	var missing []string
 	if len(withPrefix(names, formatMarker)) == 0 {
 		missing = append(missing, fmt.Sprintf("%s%06d.%s", formatMarker, 1, pebbleFormat))
@@ -149,11 +149,11 @@ func restoreMarkers(s shelf, names []string) (manifest string, err error) {
 }
 
 // checkManifest gives errDamaged if there is no MANIFEST, or one of its records is not whole.
-func (r *replica) checkManifest(name string) error {
+func (d *DB) checkManifest(name string) error {
 	if name == "" {
 		return damaged("Pebble's MANIFEST is gone")
 	}
-	content, err := datadir.ReadFileOn(r.files, r.files.PathJoin(r.shelf.current(), name))
+	content, err := datadir.ReadFileOn(d.files, d.files.PathJoin(d.Dir.current(), name))
 	if err != nil {
 		return err
 	}

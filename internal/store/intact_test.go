@@ -36,7 +36,7 @@ func newLastCopy(t *testing.T) *lastCopy {
 		s.awaitFlushed(l.trade(100, 100))
 		return s.Status().IDs.Runs > 0
 	})
-	if err := s.databases.current().whitebox().pebbleDB().Compact(t.Context(), []byte{0}, []byte{255}, false); err != nil { // so that no later start has reason to
+	if err := s.databases.Current().whitebox().Pebble().Compact(t.Context(), []byte{0}, []byte{255}, false); err != nil { // so that no later start has reason to
 		t.Fatal(err)
 	}
 	s.awaitFlushed(l.churn(1))
@@ -45,8 +45,8 @@ func newLastCopy(t *testing.T) *lastCopy {
 		t.Fatal(err)
 	}
 	disk := s.memoryDisk().MemFS
-	l.tuning.patrolRest = time.Millisecond
-	return &lastCopy{l, s, disk, contents(disk, s.shelf.current())}
+	l.tuning.checksumScanRest = time.Millisecond
+	return &lastCopy{l, s, disk, contents(disk, s.Dir.current())}
 }
 
 func contents(disk vfs.FS, dir string) map[string][]byte {
@@ -61,7 +61,7 @@ func contents(disk vfs.FS, dir string) map[string][]byte {
 // with gives a copy of a disk on which a file has other content, or none.
 func (c *lastCopy) with(disk *vfs.MemFS, name string, content []byte) *vfs.MemFS {
 	disk = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
-	path := disk.PathJoin(c.stopped.shelf.current(), name)
+	path := disk.PathJoin(c.stopped.Dir.current(), name)
 	if _ = disk.Remove(path); content != nil {
 		if err := datadir.WriteFileOn(disk, path, content); err != nil {
 			c.Fatal(err)
@@ -150,7 +150,7 @@ func TestNoDamageToAFileOfTheLastCopyCostsAnother(t *testing.T) {
 			} else if serves {
 				continue
 			}
-			left := contents(disk, s.shelf.current())
+			left := contents(disk, s.Dir.current())
 			for other, whole := range c.files {
 				if holdsData(other) && other != name && !bytes.Equal(left[other], whole) {
 					t.Fatalf("%s: the intact %s is gone", what, other)
@@ -177,7 +177,7 @@ func TestNoDamageToAFileOfTheLastCopyCostsAnother(t *testing.T) {
 	flipped := bytes.Clone(c.files[manifest])
 	flipped[len(flipped)/2] ^= 1
 	disk = c.with(c.with(c.disk, receiptFile, nil), manifest, flipped)
-	if s = s.restartOn(disk); c.answers(s, "no receipt") || s.stop() != nil || contents(disk, s.shelf.current())[c.named(".sst")] == nil {
+	if s = s.restartOn(disk); c.answers(s, "no receipt") || s.stop() != nil || contents(disk, s.Dir.current())[c.named(".sst")] == nil {
 		t.Fatal("a database of release 1.0.0 has lost a table to its damaged MANIFEST")
 	}
 }
@@ -192,14 +192,14 @@ func testWhatTheLogCanBringBackIsMadeAgain(t *testing.T) {
 	early := r.churn(20)
 	s.awaitFlushed(early)
 	c := &lastCopy{ledger: &ledger{rig: r}, stopped: s}
-	c.files = contents(s.shelf.files, s.shelf.current())
+	c.files = contents(s.Dir.files, s.Dir.current())
 	manifest := c.named(manifestPrefix)
 	s.awaitFlushed(r.churn(20))
 	disk := s.crash()
 
 	s = s.restartOn(c.with(disk, c.named(".sst"), []byte("no table")))
 	s.expectAll()
-	r.eventually("the damaged database is cleared away", func() bool { return !s.shelf.hasPrevious() })
+	r.eventually("the damaged database is cleared away", func() bool { return !s.Dir.hasPrevious() })
 	s.stop()
 
 	s.log.base.Store(uint64(early))
@@ -217,7 +217,7 @@ func testADamagedStoreIsNotMadeAgainFromALogThatHasGoneBack(t *testing.T) {
 	s := r.start("one/store-0")
 	early := r.churn(20)
 	s.awaitFlushed(early)
-	c := &lastCopy{ledger: &ledger{rig: r}, stopped: s, files: contents(s.shelf.files, s.shelf.current())}
+	c := &lastCopy{ledger: &ledger{rig: r}, stopped: s, files: contents(s.Dir.files, s.Dir.current())}
 	manifest := c.named(manifestPrefix)
 	s.awaitFlushed(r.churn(20))
 	disk := s.crash()
@@ -252,7 +252,7 @@ func TestADamagedStoreGoesBackToAnOutdatedPeerOnlyIfItsLogHasTheRest(t *testing.
 	s.awaitFlushed(r.churn(20))
 	c := &lastCopy{ledger: &ledger{rig: r}, stopped: s}
 	disk := s.crash()
-	c.files = contents(disk, s.shelf.current())
+	c.files = contents(disk, s.Dir.current())
 	s.log.base.Store(uint64(early))
 	s.log.end.Store(uint64(early))
 
@@ -275,9 +275,9 @@ func testADamagedIndexIsMadeAgainWhileTheStoreRuns(t *testing.T) {
 	c := newLastCopy(t)
 	c.trim("one")
 	s := c.stopped.restartOn(c.disk)
-	before := s.databases.current()
-	rewrite(t, c.disk, c.disk.PathJoin(s.shelf.current(), c.named(".index")), func(b []byte) []byte { b[100] ^= 1; return b })
-	c.eventually("the patrol has found it", func() bool { return s.databases.current() != before })
+	before := s.databases.Current()
+	rewrite(t, c.disk, c.disk.PathJoin(s.Dir.current(), c.named(".index")), func(b []byte) []byte { b[100] ^= 1; return b })
+	c.eventually("the patrol has found it", func() bool { return s.databases.Current() != before })
 	c.expect(s)
 }
 
@@ -323,7 +323,7 @@ func TestTheDatabaseThatARebuildReplacesStillSupplies(t *testing.T) {
 		empty.expectAll()
 	}
 	s.expectAll()
-	r.eventually("the previous database is cleared away", func() bool { return !s.shelf.hasPrevious() })
+	r.eventually("the previous database is cleared away", func() bool { return !s.Dir.hasPrevious() })
 }
 
 func TestADatabaseOfAnotherHistoryIsKeptForGood(t *testing.T) {
@@ -336,9 +336,9 @@ func testADatabaseOfAnotherHistoryIsKeptForGood(t *testing.T) {
 	s := r.start("one/store-0")
 	s.awaitFlushed(r.last())
 	r.startSite("two")
-	s.databases.current().condemn(errDiverged)
+	s.databases.Current().quarantine(errDiverged)
 	r.eventually("it is rebuilt", func() bool { return s.Status().Copies > 0 && s.report().Durable == cluster.AllPartitions() })
-	names, _ := s.shelf.files.List(s.dir)
+	names, _ := s.Dir.files.List(s.dir)
 	if !slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "lost-") }) {
 		t.Fatalf("the folder has %v", names)
 	}
@@ -359,8 +359,8 @@ func testADrainedStoresDatabaseCanBeGivenToItsSuccessor(t *testing.T) {
 	r.place("two/store-0", cluster.PartitionSet{})
 	r.place("two/store-1", had)
 
-	successor := shelf{files: disk, root: t.TempDir()}
-	if err := errors.Join(disk.MkdirAll(successor.root, 0o700), disk.Rename(drained.shelf.current(), successor.current())); err != nil {
+	successor := Dir{files: disk, root: t.TempDir()}
+	if err := errors.Join(disk.MkdirAll(successor.root, 0o700), disk.Rename(drained.Dir.current(), successor.current())); err != nil {
 		t.Fatal(err)
 	}
 	r.startOn("two/store-1", successor.root, disk).expectAll()

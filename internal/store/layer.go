@@ -16,21 +16,21 @@ import (
 	"holdout/internal/voting"
 )
 
-// layer holds every version that a run of consecutive entries wrote. It only
+// segment holds every version that a run of consecutive entries wrote. It only
 // grows, so a copy of the struct is a snapshot of everything but the chains. Its
 // bulk has no pointers, which keeps it out of the garbage collector's way.
-type layer struct {
-	born  time.Duration
-	marks []mark               // one for each entry
-	fed   cluster.PartitionSet // by all of them
-	data  []byte               // paths and values
+type segment struct {
+	born     time.Duration
+	states   []AppliedState       // one for each entry
+	followed cluster.PartitionSet // by all of them
+	data     []byte               // paths and values
 	// large values are not copied, since that would be under the window's lock. In data, each has its number here.
-	large       [][]byte
-	largeBytes  int
-	versions    []version
-	chains      []link  // a hash table of the versions: the newest in each slot
-	dues        []int32 // the versions that come due
-	earliestDue engine.Time
+	large          [][]byte
+	largeBytes     int
+	versions       []version
+	chains         []link  // a hash table of the versions: the newest in each slot
+	expiring       []int32 // the versions that come due
+	earliestExpiry engine.Time
 	// newest begins a list of the versions of each partition and kind, so that a walk need not go through all.
 	newest [cluster.Partitions][plainKind + 1]link
 }
@@ -57,80 +57,80 @@ const (
 	uncopiedBytes = 32 << 10 // from which a value is large
 
 	versionOverheadBytes = 40 + 16 // the struct, and its share of the chains and of dues
-	markBytes            = 32
+	stateBytes           = 32
 )
 
-// newLayer makes a layer with the room that the one before needed.
-func newLayer(now time.Duration, before *layer) *layer {
-	return &layer{
-		born:        now,
-		fed:         cluster.AllPartitions(),
-		data:        make([]byte, 0, len(before.data)*9/8),
-		versions:    make([]version, 0, len(before.versions)*9/8),
-		chains:      makeChains(len(before.versions)),
-		earliestDue: never,
+// newSegment makes a layer with the room that the one before needed.
+func newSegment(now time.Duration, before *segment) *segment {
+	return &segment{
+		born:           now,
+		followed:       cluster.AllPartitions(),
+		data:           make([]byte, 0, len(before.data)*9/8),
+		versions:       make([]version, 0, len(before.versions)*9/8),
+		chains:         makeChains(len(before.versions)),
+		earliestExpiry: never,
 	}
 }
 
 // makeChains makes a table that so many versions leave at least half empty.
 func makeChains(versions int) []link { return make([]link, 2<<bits.Len(uint(versions))) }
 
-func (l *layer) chain(hash uint32) *link { return &l.chains[int(hash)&(len(l.chains)-1)] }
+func (seg *segment) chain(hash uint32) *link { return &seg.chains[int(hash)&(len(seg.chains)-1)] }
 
-func (l *layer) link(i int) {
-	chain := l.chain(l.versions[i].hash)
-	l.versions[i].older, *chain = *chain, link(i+1)
+func (seg *segment) link(i int) {
+	chain := seg.chain(seg.versions[i].hash)
+	seg.versions[i].older, *chain = *chain, link(i+1)
 }
 
-func (l *layer) bytes() int64 {
-	return int64(cap(l.data) + l.largeBytes + cap(l.versions)*versionOverheadBytes + cap(l.marks)*markBytes)
+func (seg *segment) bytes() int64 {
+	return int64(cap(seg.data) + seg.largeBytes + cap(seg.versions)*versionOverheadBytes + cap(seg.states)*stateBytes)
 }
 
-func (l *layer) usedBytes() int64 {
-	return int64(len(l.data) + l.largeBytes + len(l.versions)*versionOverheadBytes + len(l.marks)*markBytes)
+func (seg *segment) usedBytes() int64 {
+	return int64(len(seg.data) + seg.largeBytes + len(seg.versions)*versionOverheadBytes + len(seg.states)*stateBytes)
 }
 
-func (l *layer) first() voting.Index { return l.marks[0].Index }
+func (seg *segment) first() voting.Index { return seg.states[0].Index }
 
-func (l *layer) last() mark { return l.marks[len(l.marks)-1] }
+func (seg *segment) last() AppliedState { return seg.states[len(seg.states)-1] }
 
 // add records an effect of the entry whose mark was appended last.
-func (l *layer) add(e engine.Effect, hash uint64) {
-	v := version{offset: len(l.data), entry: int32(len(l.marks) - 1), hash: uint32(hash), valueBytes: deleted}
-	l.data = appendPath(l.data, e.Key, hash)
-	v.pathBytes = uint32(len(l.data) - v.offset)
-	newest := &l.newest[cluster.PartitionOfHash(hash)][kindOfPath(l.data[v.offset:])]
-	v.sibling, *newest = *newest, link(len(l.versions)+1)
+func (seg *segment) add(e engine.Effect, hash uint64) {
+	v := version{offset: len(seg.data), entry: int32(len(seg.states) - 1), hash: uint32(hash), valueBytes: deleted}
+	seg.data = appendPath(seg.data, e.Key, hash)
+	v.pathBytes = uint32(len(seg.data) - v.offset)
+	newest := &seg.newest[cluster.PartitionOfHash(hash)][kindOfPath(seg.data[v.offset:])]
+	v.sibling, *newest = *newest, link(len(seg.versions)+1)
 	if len(e.Value) >= uncopiedBytes {
-		l.data = binary.BigEndian.AppendUint32(l.data, uint32(len(l.large)))
-		l.large, l.largeBytes = append(l.large, e.Value), l.largeBytes+len(e.Value)
+		seg.data = binary.BigEndian.AppendUint32(seg.data, uint32(len(seg.large)))
+		seg.large, seg.largeBytes = append(seg.large, e.Value), seg.largeBytes+len(e.Value)
 	} else {
-		l.data = append(l.data, e.Value...)
+		seg.data = append(seg.data, e.Value...)
 	}
 	if e.Value != nil {
 		v.valueBytes, v.due = int32(len(e.Value)), e.Due
 	}
 	if v.due != 0 {
-		l.dues, l.earliestDue = append(l.dues, int32(len(l.versions))), min(l.earliestDue, v.due)
+		seg.expiring, seg.earliestExpiry = append(seg.expiring, int32(len(seg.versions))), min(seg.earliestExpiry, v.due)
 	}
-	if 2*len(l.versions) >= len(l.chains) {
-		l.chains = makeChains(len(l.versions))
-		for i := range l.versions {
-			l.link(i)
+	if 2*len(seg.versions) >= len(seg.chains) {
+		seg.chains = makeChains(len(seg.versions))
+		for i := range seg.versions {
+			seg.link(i)
 		}
 	}
-	l.versions = append(l.versions, v)
-	l.link(len(l.versions) - 1)
+	seg.versions = append(seg.versions, v)
+	seg.link(len(seg.versions) - 1)
 }
 
 // part makes a layer of the entries from one index through another.
-func (l *layer) part(secret keyhash.Secret, from, through voting.Index) *layer {
-	part, versions := newLayer(l.born, &layer{}), l.versions
-	part.fed = l.fed
-	for _, m := range l.marks[from-l.first() : through-l.first()+1] {
-		for part.marks = append(part.marks, m); len(versions) > 0 && l.indexOf(&versions[0]) <= m.Index; versions = versions[1:] {
-			if v := &versions[0]; l.indexOf(v) == m.Index {
-				key, r := keyOfPath(l.path(v)), l.record(v)
+func (seg *segment) part(secret keyhash.Secret, from, through voting.Index) *segment {
+	part, versions := newSegment(seg.born, &segment{}), seg.versions
+	part.followed = seg.followed
+	for _, state := range seg.states[from-seg.first() : through-seg.first()+1] {
+		for part.states = append(part.states, state); len(versions) > 0 && seg.indexOf(&versions[0]) <= state.Index; versions = versions[1:] {
+			if v := &versions[0]; seg.indexOf(v) == state.Index {
+				key, r := keyOfPath(seg.path(v)), seg.record(v)
 				part.add(engine.Effect{Key: key, Value: r.value, Due: r.due}, cluster.KeyHash(secret, key))
 			}
 		}
@@ -138,41 +138,41 @@ func (l *layer) part(secret keyhash.Secret, from, through voting.Index) *layer {
 	return part
 }
 
-func (l *layer) path(v *version) []byte { return l.data[v.offset:][:v.pathBytes:v.pathBytes] }
+func (seg *segment) path(v *version) []byte { return seg.data[v.offset:][:v.pathBytes:v.pathBytes] }
 
-func (l *layer) record(v *version) record {
+func (seg *segment) record(v *version) record {
 	if v.valueBytes == deleted {
 		return record{}
 	}
-	rest := l.data[v.offset+int(v.pathBytes):]
+	rest := seg.data[v.offset+int(v.pathBytes):]
 	if v.valueBytes >= uncopiedBytes {
-		rest = l.large[binary.BigEndian.Uint32(rest)]
+		rest = seg.large[binary.BigEndian.Uint32(rest)]
 	}
 	return record{value: rest[:v.valueBytes:v.valueBytes], due: v.due}
 }
 
-func (l *layer) indexOf(v *version) voting.Index { return l.first() + voting.Index(v.entry) }
+func (seg *segment) indexOf(v *version) voting.Index { return seg.first() + voting.Index(v.entry) }
 
 // find gives the last version of a path that was written up to an index.
-func (l *layer) find(path []byte, hash uint64, at voting.Index) (record, bool) {
-	for i := *l.chain(uint32(hash)); i != 0; i = l.versions[i-1].older {
-		if v := &l.versions[i-1]; v.hash == uint32(hash) && l.indexOf(v) <= at && bytes.Equal(l.path(v), path) {
-			return l.record(v), true
+func (seg *segment) find(path []byte, hash uint64, at voting.Index) (record, bool) {
+	for i := *seg.chain(uint32(hash)); i != 0; i = seg.versions[i-1].older {
+		if v := &seg.versions[i-1]; v.hash == uint32(hash) && seg.indexOf(v) <= at && bytes.Equal(seg.path(v), path) {
+			return seg.record(v), true
 		}
 	}
 	return record{}, false
 }
 
 // within gives the versions in a span of one partition. Of one path, the newest comes first.
-func (l *layer) within(s span) iter.Seq[*version] {
+func (seg *segment) within(s span) iter.Seq[*version] {
 	return func(yield func(*version) bool) {
 		p := partitionOfPath(s.low)
-		for kind, i := range l.newest[p] {
+		for kind, i := range seg.newest[p] {
 			if bytes.Compare([]byte{recordTag, byte(p), byte(kind)}, s.high) >= 0 {
 				return
 			}
-			for ; i != 0; i = l.versions[i-1].sibling {
-				if v := &l.versions[i-1]; s.has(l.path(v)) && !yield(v) {
+			for ; i != 0; i = seg.versions[i-1].sibling {
+				if v := &seg.versions[i-1]; s.has(seg.path(v)) && !yield(v) {
 					return
 				}
 			}
@@ -181,12 +181,12 @@ func (l *layer) within(s span) iter.Seq[*version] {
 }
 
 // outcome lists the last version of each path, in path order.
-func (l *layer) outcome() []*version {
-	order := make([]sortable, len(l.versions))
+func (seg *segment) outcome() []*version {
+	order := make([]sortable, len(seg.versions))
 	for i := range order {
 		order[i].version = int32(i)
 	}
-	return l.appendOutcome(make([]*version, 0, len(order)), order, 1) // all paths begin with recordTag
+	return seg.appendOutcome(make([]*version, 0, len(order)), order, 1) // all paths begin with recordTag
 }
 
 // sortable is a version with eight bytes of its path. Sorting on those keeps the
@@ -198,10 +198,10 @@ type sortable struct {
 }
 
 // appendOutcome orders versions whose paths agree in their first depth bytes.
-func (l *layer) appendOutcome(last []*version, order []sortable, depth int) []*version {
-	for i, v := range l.prefetching(len(order), func(i int) *version { return &l.versions[order[i].version] }) {
+func (seg *segment) appendOutcome(last []*version, order []sortable, depth int) []*version {
+	for i, v := range seg.prefetching(len(order), func(i int) *version { return &seg.versions[order[i].version] }) {
 		var digits [8]byte
-		order[i].length = int32(copy(digits[:], l.path(v)[depth:]))
+		order[i].length = int32(copy(digits[:], seg.path(v)[depth:]))
 		order[i].digits = binary.BigEndian.Uint64(digits[:])
 	}
 	slices.SortFunc(order, compareDigits)
@@ -211,9 +211,9 @@ func (l *layer) appendOutcome(last []*version, order []sortable, depth int) []*v
 			newest = max(newest, order[n].version)
 		}
 		if n == 1 || order[0].length < 8 {
-			last = append(last, &l.versions[newest])
+			last = append(last, &seg.versions[newest])
 		} else {
-			last = l.appendOutcome(last, order[:n], depth+8)
+			last = seg.appendOutcome(last, order[:n], depth+8)
 		}
 		order = order[n:]
 	}
@@ -228,18 +228,18 @@ func compareDigits(a, b sortable) int {
 }
 
 // partitions is those of which the layer has every effect.
-func (l *layer) partitions() cluster.PartitionSet { return l.fed }
+func (seg *segment) partitions() cluster.PartitionSet { return seg.followed }
 
 // entries yields the state after each entry, and the entry's effects. The slice is valid only until the next one.
-func (l *layer) entries(yield func(mark, []engine.Effect) bool) {
+func (seg *segment) entries(yield func(AppliedState, []engine.Effect) bool) {
 	var effects []engine.Effect
-	versions := l.versions
-	for i, m := range l.marks {
+	versions := seg.versions
+	for i, state := range seg.states {
 		for effects = effects[:0]; len(versions) > 0 && int(versions[0].entry) == i; versions = versions[1:] {
-			r := l.record(&versions[0])
-			effects = append(effects, engine.Effect{Key: keyOfPath(l.path(&versions[0])), Value: r.value, Due: r.due})
+			r := seg.record(&versions[0])
+			effects = append(effects, engine.Effect{Key: keyOfPath(seg.path(&versions[0])), Value: r.value, Due: r.due})
 		}
-		if !yield(m, effects) {
+		if !yield(state, effects) {
 			return
 		}
 	}

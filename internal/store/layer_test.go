@@ -18,49 +18,49 @@ import (
 // The names share long beginnings, and many differ only by zeros at the end.
 func TestALayerGivesTheLastVersionOfEachPathInOrder(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	l := newLayer(0, &layer{})
-	l.marks = []mark{{Position: voting.Position{Index: 2}}}
+	seg := newSegment(0, &segment{})
+	seg.states = []AppliedState{{Position: voting.Position{Index: 2}}}
 	want := map[string][]byte{}
 	const hash = 7
 	for i := range 3000 {
 		name := make([]byte, 1+random.IntN(30))
 		name[random.IntN(len(name))] = byte(random.IntN(3))
-		l.add(engine.Effect{Key: name, Value: key('v', i)}, hash)
+		seg.add(engine.Effect{Key: name, Value: key('v', i)}, hash)
 		want[string(appendPath(nil, name, hash))] = key('v', i)
 	}
-	outcome := l.outcome()
+	outcome := seg.outcome()
 	if len(outcome) != len(want) {
 		t.Fatalf("%d versions for %d paths", len(outcome), len(want))
 	}
 	for i, path := range slices.Sorted(maps.Keys(want)) {
-		found, _ := l.find([]byte(path), hash, 2)
-		if v := outcome[i]; string(l.path(v)) != path || !bytes.Equal(l.record(v).value, want[path]) || !bytes.Equal(found.value, want[path]) {
-			t.Fatalf("number %d is %q = %s, want %q = %s; find gives %s", i, l.path(v), l.record(v).value, path, want[path], found.value)
+		found, _ := seg.find([]byte(path), hash, 2)
+		if v := outcome[i]; string(seg.path(v)) != path || !bytes.Equal(seg.record(v).value, want[path]) || !bytes.Equal(found.value, want[path]) {
+			t.Fatalf("number %d is %q = %s, want %q = %s; find gives %s", i, seg.path(v), seg.record(v).value, path, want[path], found.value)
 		}
 	}
 }
 
 // peakWindow holds two seconds of the peak's transfers, or fewer, and one client key.
-func peakWindow(t testing.TB, entries int) *replica {
-	r, err := openOnly(t, vfs.NewMem())
+func peakWindow(t testing.TB, entries int) *DB {
+	d, err := openOnly(t, vfs.NewMem())
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { r.close(false) })
-	r.window.mu.Lock()
-	r.window.maxBytes, r.window.keep = 1<<30, time.Hour
-	r.window.mu.Unlock()
+	t.Cleanup(func() { d.close(false) })
+	d.buffer.mu.Lock()
+	d.buffer.maxBytes, d.buffer.keep = 1<<30, time.Hour
+	d.buffer.mu.Unlock()
 	for i := range entries {
 		e := &wire.Applied{Position: voting.Position{Term: 1, Index: voting.Index(i + 1)}}
 		for n := range 450 {
 			e.Effects = append(e.Effects, engine.Effect{Key: key(engine.NamespaceAccount, 450*i+n), Value: make([]byte, 20)})
 		}
 		e.Effects[0].Key = universe[0]
-		if err := r.apply(t.Context(), e); err != nil {
+		if err := d.apply(t.Context(), e); err != nil {
 			t.Fatal(err)
 		}
 	}
-	return r
+	return d
 }
 
 // A scan may run through every partition. Going through the whole window for each took seconds at peak.
@@ -70,10 +70,10 @@ func TestAScanLooksAtNoVersionOfAnAccount(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer v.close()
-	l := v.snapshots()[0]
-	l.versions, v.layers = slices.Clone(l.versions), []*layer{&l}
-	for i := range l.versions {
-		if version := &l.versions[i]; !isClientKey(keyOfPath(l.path(version))) {
+	seg := v.snapshots()[0]
+	seg.versions, v.segments = slices.Clone(seg.versions), []*segment{&seg}
+	for i := range seg.versions {
+		if version := &seg.versions[i]; !isClientKey(keyOfPath(seg.path(version))) {
 			version.offset = -1 // whoever looks at it panics
 		}
 	}
@@ -84,37 +84,37 @@ func TestAScanLooksAtNoVersionOfAnAccount(t *testing.T) {
 }
 
 func BenchmarkScanPastAPeakWindow(b *testing.B) {
-	r := peakWindow(b, 2000)
+	d := peakWindow(b, 2000)
 	for b.Loop() {
-		if _, err := r.read(&wire.Fetch{Scan: &wire.Scan{Limit: 10}}, goOn); err != nil {
+		if _, err := d.read(&wire.Fetch{Scan: &wire.Scan{Limit: 10}}, goOn); err != nil {
 			b.Fatal(err)
 		}
 	}
 }
 
 func BenchmarkLayerAdd(b *testing.B) {
-	l, value := &layer{}, make([]byte, 20)
+	seg, value := &segment{}, make([]byte, 20)
 	for i := 0; b.Loop(); i++ {
 		if i%100_000 == 0 {
-			l = newLayer(0, l)
+			seg = newSegment(0, seg)
 		}
-		l.add(engine.Effect{Key: universe[1], Value: value}, uint64(i)*0x9e3779b97f4a7c15)
+		seg.add(engine.Effect{Key: universe[1], Value: value}, uint64(i)*0x9e3779b97f4a7c15)
 	}
 }
 
 func TestKeysThatShareAHashAreKeptApart(t *testing.T) {
 	const hash = 7
-	l := newLayer(0, &layer{})
-	l.marks = []mark{{Position: voting.Position{Index: 2}}}
+	seg := newSegment(0, &segment{})
+	seg.states = []AppliedState{{Position: voting.Position{Index: 2}}}
 	for _, key := range universe[:3] {
-		l.add(engine.Effect{Key: key, Value: key}, hash)
+		seg.add(engine.Effect{Key: key, Value: key}, hash)
 	}
 	for i, key := range universe[:4] {
-		if r, found := l.find(appendPath(nil, key, hash), hash, 2); found != (i < 3) || found && !bytes.Equal(r.value, key) {
+		if r, found := seg.find(appendPath(nil, key, hash), hash, 2); found != (i < 3) || found && !bytes.Equal(r.value, key) {
 			t.Errorf("%q has %q", key, r.value)
 		}
 	}
-	if n := len(l.outcome()); n != 3 {
+	if n := len(seg.outcome()); n != 3 {
 		t.Errorf("%d records would be written", n)
 	}
 }

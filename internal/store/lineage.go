@@ -25,25 +25,25 @@ const termEndPrefix = "mterm"
 const reportedTerms = 4096
 
 // termEnds lists the terms that end as a store goes from one position through some marks.
-func termEnds(from voting.Position, marks []mark) (ends []voting.Position) {
-	for _, m := range marks {
-		if m.Index <= from.Index {
+func termEnds(from voting.Position, marks []AppliedState) (ends []voting.Position) {
+	for _, state := range marks {
+		if state.Index <= from.Index {
 			continue
 		}
-		if m.Term != from.Term && from.Index > 0 {
+		if state.Term != from.Term && from.Index > 0 {
 			ends = append(ends, from)
 		}
-		from = m.Position
+		from = state.Position
 	}
 	return ends
 }
 
 // extendLineage records the terms that end as the store goes from a position through the layer that follows it.
-func (b *batch) extendLineage(from voting.Position, l *layer) {
-	if from.Term == l.last().Term {
+func (b *batch) extendLineage(from voting.Position, seg *segment) {
+	if from.Term == seg.last().Term {
 		return
 	}
-	for _, end := range termEnds(from, l.marks) {
+	for _, end := range termEnds(from, seg.states) {
 		b.set(binary.BigEndian.AppendUint64([]byte(termEndPrefix), uint64(end.Index)), voting.AppendPosition(nil, end))
 	}
 }
@@ -51,8 +51,8 @@ func (b *batch) extendLineage(from voting.Position, l *layer) {
 // lineage lists the latest terms first. It leaves out what cannot be read, since the store may be needed all the same.
 func (v *view) lineage() []voting.Position {
 	var ends []voting.Position
-	if v.disk.SeekGE(markKey) && slices.Equal(v.disk.Key(), markKey) {
-		ends = termEnds(readMark(codec.NewReader(v.disk.Value())).Position, v.recentMarks())
+	if v.disk.SeekGE(appliedKey) && slices.Equal(v.disk.Key(), appliedKey) {
+		ends = termEnds(readAppliedState(codec.NewReader(v.disk.Value())).Position, v.recentStates())
 		slices.Reverse(ends)
 	}
 	v.disk.SetBounds([]byte(termEndPrefix), []byte(termEndPrefix+"\xff"))
@@ -66,12 +66,12 @@ func (v *view) lineage() []voting.Position {
 	return ends
 }
 
-// recentMarks lists the entries that the view has in memory, oldest first.
-func (v *view) recentMarks() (marks []mark) {
-	v.replica.window.mu.RLock()
-	defer v.replica.window.mu.RUnlock()
-	for _, l := range v.layers {
-		marks = append(marks, l.marks...)
+// recentStates lists the entries that the view has in memory, oldest first.
+func (v *view) recentStates() (marks []AppliedState) {
+	v.DB.buffer.mu.RLock()
+	defer v.DB.buffer.mu.RUnlock()
+	for _, seg := range v.segments {
+		marks = append(marks, seg.states...)
 	}
-	return slices.DeleteFunc(marks, func(m mark) bool { return m.Index > v.at.Index })
+	return slices.DeleteFunc(marks, func(state AppliedState) bool { return state.Index > v.at.Index })
 }

@@ -22,7 +22,7 @@ func testAStoreProvesJustThePositionsThatItHasPassed(t *testing.T) {
 	r.beginTerm(5000, 9)
 	r.churn(2)
 	expectProofs := func(s *running, when string) {
-		remains, err := s.remains()
+		remains, err := s.recoveryInventory()
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -35,7 +35,7 @@ func testAStoreProvesJustThePositionsThatItHasPassed(t *testing.T) {
 			{Term: 900, Mark: 6, Index: second}:      false,
 			{Term: 800, Mark: 8, Index: second}:      false,
 		} {
-			if got := storeapi.ProvesOneHistory(map[cluster.Process]Remains{s.self: remains}, mark{Position: at}.moment(0), remains.At); got != want {
+			if got := storeapi.ProvesOneHistory(map[cluster.Process]Remains{s.self: remains}, AppliedState{Position: at}.moment(0), remains.At); got != want {
 				t.Errorf("%s, the proof for %+v is %v; the lineage is %v", when, at, got, remains.Lineage)
 			}
 		}

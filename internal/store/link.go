@@ -11,35 +11,35 @@ import (
 )
 
 // link makes a directory of hard links to what the last flush left.
-func (r *replica) link(dir string) (err error) {
+func (database *DB) link(dir string) (err error) {
 	defer recoverDiskFailure(&err)
-	if err := r.db.Checkpoint(dir); err != nil {
+	if err := database.pebble.Checkpoint(dir); err != nil {
 		return err
 	}
 	for _, d := range datasets {
-		if err := d.Link(r.shelf.files, r.shelf.current(), dir); err != nil {
+		if err := d.Link(database.Dir.files, database.Dir.current(), dir); err != nil {
 			return err
 		}
 	}
-	return datadir.SyncDirOn(r.shelf.files, dir)
+	return datadir.SyncDirOn(database.Dir.files, dir)
 }
 
 // verifyLinked opens a directory that link has made for reading, and compares its files with its manifests.
 // It leaves out the tables that have been verified before.
-func (r *replica) verifyLinked(dir string, at mark, verified func(name string) bool) (err error) {
+func (database *DB) verifyLinked(dir string, at AppliedState, verified func(name string) bool) (err error) {
 	defer recoverDiskFailure(&err)
-	linked := &replica{environment: r.environment, tableOptions: r.tableOptions}
-	linked.shelf.checkpoint = dir
-	names, err := r.shelf.files.List(linked.shelf.current())
-	if err = cmp.Or(err, removeOptions(linked.shelf, names), linked.loadTableList()); err != nil {
+	linked := &DB{Environment: database.Environment, tableOptions: database.tableOptions}
+	linked.Dir.UseCheckpoint = dir
+	names, err := database.Dir.files.List(linked.Dir.current())
+	if err = cmp.Or(err, removeOptions(linked.Dir, names), linked.loadTableList()); err != nil {
 		return err
 	}
 	unheeded := func(err error) error { return err } // damage to a checkpoint must not condemn the database
-	options := pebbleOptions(withoutLocks{linked.files}, divide(minMemoryBytes), pebbleLogger{r.log, r.stop}, unheeded, nil)
+	options := pebbleOptions(withoutLocks{linked.files}, DivideMemory(minMemoryBytes), pebbleLogger{database.log, database.stop}, unheeded, nil)
 	if err := linked.openForReading(options); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, linked.db.Close()) }()
+	defer func() { err = errors.Join(err, linked.pebble.Close()) }()
 
 	err = cmp.Or(eachTable(linked.tablesOfManifest(), func(_ int, t describedTable) error {
 		if verified(t.name) {
@@ -54,11 +54,11 @@ func (r *replica) verifyLinked(dir string, at mark, verified func(name string) b
 	if err != nil {
 		return err
 	}
-	if d.mark != at {
-		return damaged(setBack{d.mark.Position})
+	if d.applied != at {
+		return damaged(RolledBackError{d.applied.Position})
 	}
 	for i, kind := range datasets {
-		if err := kind.CheckFiles(linked.files, linked.shelf.current(), d.manifests[i]); err != nil {
+		if err := kind.CheckFiles(linked.files, linked.Dir.current(), d.manifests[i]); err != nil {
 			return err
 		}
 	}

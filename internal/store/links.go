@@ -14,7 +14,7 @@ var errNoHardLinks = errors.New("the file system has no hard links, which a stor
 // requireHardLinks refuses a file system on which the store could make no checkpoint. The store would serve there,
 // but nobody would learn that its site cannot be recovered until the last log was lost.
 // Any other failure passes, because a store must start on a full disk, and a failing one shows elsewhere.
-func (s shelf) requireHardLinks() error {
+func (s Dir) requireHardLinks() error {
 	original, link := s.files.PathJoin(s.root, "link-probe"), s.files.PathJoin(s.root, "link-probe.link")
 	file, err := s.files.Create(original, vfs.WriteCategoryUnspecified)
 	if err != nil {

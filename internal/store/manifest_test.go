@@ -8,7 +8,7 @@ import (
 
 func TestAManifestIsDurableBeforeTheMarkerThatNamesIt(t *testing.T) {
 	disk := vfs.NewCrashableMem()
-	files := &pacer{FS: disk}
+	files := &pebbleFS{FS: disk}
 	for _, name := range []string{"/MANIFEST-000009", "/marker.manifest.000002.MANIFEST-000009"} {
 		if _, err := files.Create(name, vfs.WriteCategoryUnspecified); err != nil {
 			t.Fatal(err)

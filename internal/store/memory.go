@@ -13,7 +13,7 @@ type budget struct {
 	memtable int64
 	ids      int64 // the index of settled ids, and the filters of open holds
 	heap     int64
-	window   int64
+	buffer   int64
 }
 
 const (
@@ -31,8 +31,8 @@ const (
 	leastPebbleBytes = 8 << 20
 )
 
-// divide leaves a thirty-second unspent, for what malloc cannot give back.
-func divide(memoryBytes int64) budget {
+// DivideMemory leaves a thirty-second unspent, for what malloc cannot give back.
+func DivideMemory(memoryBytes int64) budget {
 	heap := max(memoryBytes/4, minHeapBytes)
 	caches := max(memoryBytes-heap-programBytes-memoryBytes/32, min(memoryBytes*3/4, leastCachesBytes))
 	twelfth := caches / 12
@@ -42,7 +42,7 @@ func divide(memoryBytes int64) budget {
 		memtable: min(twelfth, 128<<20),
 		ids:      3 * twelfth,
 		heap:     heap,
-		window:   memoryBytes / 8,
+		buffer:   memoryBytes / 8,
 	}
 }
 
@@ -52,7 +52,7 @@ func LimitHeap(memoryBytes int64) {
 	if os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
-	b := divide(memoryBytes)
+	b := DivideMemory(memoryBytes)
 	limit := b.heap
 	if pebbleIsOnHeap {
 		limit += 2 * b.cache // what it evicts is garbage

@@ -4,8 +4,8 @@ import "testing"
 
 func TestTheSharesOfMemoryLeaveRoomForTheProgram(t *testing.T) {
 	for memory := int64(256 << 20); memory <= 1<<40; memory += memory / 3 {
-		b := divide(memory)
-		if spent := b.records + b.cache + b.ids + b.heap + programBytes; spent > memory || spent < memory*9/10 || b.window > b.heap/2 {
+		b := DivideMemory(memory)
+		if spent := b.records + b.cache + b.ids + b.heap + programBytes; spent > memory || spent < memory*9/10 || b.buffer > b.heap/2 {
 			t.Errorf("of %d bytes, %d are spent: %+v", memory, spent, b)
 		}
 	}

@@ -17,7 +17,7 @@ import (
 )
 
 func partitionRange(from, to int) cluster.PartitionSet {
-	return where(cluster.AllPartitions(), func(p cluster.Partition) bool { return from <= int(p) && int(p) < to })
+	return Filter(cluster.AllPartitions(), func(p cluster.Partition) bool { return from <= int(p) && int(p) < to })
 }
 
 // place makes a new layout that gives a store some partitions, and tells the stores listed.
@@ -62,7 +62,7 @@ func testAMoveIsThrottledShowsProgressAndGoesOnAfterACrash(t *testing.T) {
 			l.add(l.effect(key, "TRANSFER t a b 1"))
 		}
 	}
-	for _, key := range keysIn(only(moved))[:4] {
+	for _, key := range keysIn(Only(moved))[:4] {
 		l.add(engine.Effect{Key: key, Value: make([]byte, 25_000)})
 	}
 	const size = 400*1020 + 4*25_000
@@ -70,7 +70,7 @@ func testAMoveIsThrottledShowsProgressAndGoesOnAfterACrash(t *testing.T) {
 	to, before := stores[1], stores[1].owned()
 	stores[0].awaitFlushed(l.last())
 	began := time.Now()
-	l.place(to.self, before.Union(only(moved)), stores...)
+	l.place(to.self, before.Union(Only(moved)), stores...)
 
 	l.eventually("most has come", func() bool {
 		status := to.Status()
@@ -109,10 +109,10 @@ func testARecordMovesThoughItTakesLongerThanASilentSourceIsWaitedFor(t *testing.
 	r := newRig(t)
 	const moved = cluster.Partition(0)
 	r.cluster.MoveRate, r.tuning.copyStall = engine.MaxValueBytes, 700*time.Millisecond
-	r.add(engine.Effect{Key: keysIn(only(moved))[0], Value: make([]byte, engine.MaxValueBytes)})
+	r.add(engine.Effect{Key: keysIn(Only(moved))[0], Value: make([]byte, engine.MaxValueBytes)})
 	stores := r.startSite("two")
 	to := stores[1]
-	r.place(to.self, to.owned().Union(only(moved)), stores...)
+	r.place(to.self, to.owned().Union(Only(moved)), stores...)
 	to.awaitPlaced()
 	to.expectAll()
 }
@@ -142,10 +142,10 @@ func TestADroppedPartitionLingersIsThenRefusedAndFreesTheDisk(t *testing.T) {
 	l.tuning.linger = time.Hour
 	l.churn(200)
 	l.trade(24, 500)
-	l.add(engine.Effect{Key: keysIn(only(255))[0], Value: []byte("x"), Due: timeAt(1e9)})
+	l.add(engine.Effect{Key: keysIn(Only(255))[0], Value: []byte("x"), Due: timeAt(1e9)})
 	s := l.start("one/store-0")
 	s.awaitFlushed(l.last())
-	disk := func() uint64 { return s.shelf.size(s.shelf.current()) }
+	disk := func() uint64 { return s.Dir.size(s.Dir.current()) }
 	full := disk()
 
 	l.place(s.self, partitionRange(0, 16), s)
@@ -155,13 +155,13 @@ func TestADroppedPartitionLingersIsThenRefusedAndFreesTheDisk(t *testing.T) {
 	}
 	s.stop()
 	l.startSite("two") // a last copy is never dropped
-	s = s.restartOn(s.shelf.files)
+	s = s.restartOn(s.Dir.files)
 	s.awaitPlaced()
-	if answer := s.fetch(wire.Fetch{Keys: keysIn(only(16))}); !strings.Contains(answer.Failure, "does not own") {
+	if answer := s.fetch(wire.Fetch{Keys: keysIn(Only(16))}); !strings.Contains(answer.Failure, "does not own") {
 		t.Fatalf("%+v", answer)
 	}
 	l.eventually("the disk is free", func() bool { l.add(); return disk() < full/2 && s.Status().IDs.Generations == 1 })
-	if it, _ := s.databases.current().whitebox().pebbleDB().NewIter(nil); it.First() && it.Key()[0] == dueTag || it.Close() != nil {
+	if it, _ := s.databases.Current().whitebox().Pebble().NewIter(nil); it.First() && it.Key()[0] == expiryTag || it.Close() != nil {
 		t.Fatal("the index of what is due has an entry left")
 	}
 	s = s.restartOn(s.crash())
@@ -223,29 +223,29 @@ func testACondemnedPartitionIsFetchedAfreshFromTheNamedPeer(t *testing.T) {
 	const bad = cluster.Partition(200)
 	spoil := func(s *running) {
 		s.awaitFlushed(l.last())
-		r := s.databases.current()
+		d := s.databases.Current()
 		var wrong []engine.Effect
-		for _, key := range keysIn(only(bad)) {
+		for _, key := range keysIn(Only(bad)) {
 			wrong = append(wrong, engine.Effect{Key: key, Value: []byte("wrong")})
-			r.whitebox().plantInCache(key, []byte("wrong"), l.last())
+			d.whitebox().plantInCache(key, []byte("wrong"), l.last())
 		}
 		for _, key := range l.keys {
 			if cluster.PartitionOf(cluster.KnownSecret, key) == bad && l.now[string(key)] == nil {
 				wrong = append(wrong, engine.Effect{Key: key, Value: l.effect(nil, "TRANSFER t a b 1").Value})
 			}
 		}
-		if !slices.ContainsFunc(wrong, func(e engine.Effect) bool { return isSettled(e.Key, e.Value) }) || r.whitebox().plant(wrong...) != nil {
+		if !slices.ContainsFunc(wrong, func(e engine.Effect) bool { return isSettled(e.Key, e.Value) }) || d.whitebox().plant(wrong...) != nil {
 			t.Fatal("no id was planted")
 		}
 	}
 	s, why := l.start("one/store-0"), errors.New("it is outvoted")
 	spoil(s)
 	spoil(l.start("two/store-1"))
-	if err := s.condemnPartition(t.Context(), bad, why, "three/store-2"); err == nil || s.report().Serves != s.owned() {
+	if err := s.quarantinePartition(t.Context(), bad, why, "three/store-2"); err == nil || s.report().Serves != s.owned() {
 		t.Fatalf("with nobody to supply it: %v", err)
 	}
 	l.start("three/store-2").await(l.last())
-	if err := s.condemnPartition(t.Context(), bad, why, "three/store-2"); err != nil {
+	if err := s.quarantinePartition(t.Context(), bad, why, "three/store-2"); err != nil {
 		t.Fatal(err)
 	}
 	if report := s.report(); !report.Serving || report.Serves.Len() < cluster.Partitions-1 {
@@ -293,7 +293,7 @@ func testALatePieceUndoesNothingThatTheLogHasDone(t *testing.T) {
 	s := l.start("two/store-1")
 	s.await(l.last())
 	l.place(s.self, cluster.AllPartitions(), s)
-	l.eventually("they are arriving", func() bool { return s.databases.current().holdings().arriving.Len() > 0 })
+	l.eventually("they are arriving", func() bool { return s.databases.Current().Partitions().arriving.Len() > 0 })
 	l.churn(50)
 	s.awaitFlushed(l.trade(10, 200))
 	l.start("one/store-0")
@@ -318,7 +318,7 @@ func testASourceThatHasJustGotAPartitionSendsAllItsIDs(t *testing.T) {
 	}
 	last.await(l.last())
 	l.place(last.self, last.owned().Union(moved), last)
-	l.eventually("they are arriving", func() bool { return last.databases.current().holdings().arriving == moved })
+	l.eventually("they are arriving", func() bool { return last.databases.Current().Partitions().arriving == moved })
 	middle.awaitFlushed(l.trade(10, 20))
 	l.start("one/store-0").await(l.last())
 	l.place(middle.self, middle.owned().Union(moved), last, middle)

@@ -52,7 +52,7 @@ func newShuffle(t *testing.T, seed uint64) *shuffle {
 }
 
 func (s *shuffle) somePartitions() cluster.PartitionSet {
-	return where(partitionRange(0, shuffled), func(cluster.Partition) bool { return s.dice.IntN(2) == 0 })
+	return Filter(partitionRange(0, shuffled), func(cluster.Partition) bool { return s.dice.IntN(2) == 0 })
 }
 
 // write sets and deletes keys, some with a due time, and holds, settles and forgets ids.
@@ -70,13 +70,13 @@ func (s *shuffle) write() {
 
 // probe reads one partition at a recent position. The store may refuse, but never be wrong.
 func (s *shuffle) probe(store *running, p cluster.Partition, back voting.Index) (answered bool) {
-	r, err := store.databases.serving()
+	d, err := store.databases.serving()
 	if err != nil {
 		return false
 	}
-	at := max(r.applied().Index, back) - back
+	at := max(d.applied().Index, back) - back
 	keys := slices.DeleteFunc(slices.Concat(s.plain, s.keys), func(key []byte) bool { return cluster.PartitionOf(cluster.KnownSecret, key) != p })
-	answer, err := r.read(&wire.Fetch{At: at, Exact: back > 0, Keys: keys}, goOn)
+	answer, err := d.read(&wire.Fetch{At: at, Exact: back > 0, Keys: keys}, goOn)
 	if err != nil {
 		return false
 	}
@@ -128,7 +128,7 @@ func (s *shuffle) expectDues(store *running) {
 		}
 	}
 	var got []string
-	for _, key := range store.nominees(cluster.AllPartitions(), never, maxNominees) {
+	for _, key := range store.nominees(cluster.AllPartitions(), never, maxExpiredKeys) {
 		got = append(got, string(key))
 	}
 	slices.Sort(got)

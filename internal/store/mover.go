@@ -12,28 +12,28 @@ import (
 	"holdout/internal/cluster"
 )
 
-// receiverHost is what a receiver needs to know of its store.
-type receiverHost interface {
-	// current returns the database in use, or nil.
-	current() *replica
-	// obstruction is the reason, if there is one, why the log cannot carry on from that database.
-	obstruction() error
-	// hasFallback reports whether the store's previous database is open, so that it can be copied from.
-	hasFallback() bool
+// ReceiverHost is what a receiver needs to know of its store.
+type ReceiverHost interface {
+	// Current returns the database in use, or nil.
+	Current() *DB
+	// Obstruction is the reason, if there is one, why the log cannot carry on from that database.
+	Obstruction() error
+	// HasFallback reports whether the store's previous database is open, so that it can be copied from.
+	HasFallback() bool
 }
 
 // A receiver copies the partitions that are arriving in whichever database a store has in use.
 type receiver struct {
 	*peers
-	host     receiverHost
-	progress *copyProgress
+	host     ReceiverHost
+	progress *Progress
 	inflow   throttle // of moves
 	// trusted has, for a condemned partition, the peers that may supply it. None means all.
 	trusted [cluster.Partitions]atomic.Pointer[[]cluster.Process]
 }
 
 // newReceiver returns a receiver that does nothing until it is run.
-func newReceiver(from *peers, host receiverHost, progress *copyProgress) *receiver {
+func newReceiver(from *peers, host ReceiverHost, progress *Progress) *receiver {
 	return &receiver{peers: from, host: host, progress: progress}
 }
 
@@ -42,38 +42,38 @@ func (s *receiver) trustOnly(p cluster.Partition, sources []cluster.Process) {
 	s.trusted[p].Store(&sources)
 }
 
-// mover fetches the arriving partitions of one replica, from all peers that have them
+// scheduler fetches the arriving partitions of one replica, from all peers that have them
 // at once. Each stream takes the next partition when it is free, so every link is
 // used as far as it goes, and nobody has to know how far that is.
-type mover struct {
+type scheduler struct {
 	*receiver
-	into       *replica
-	sources    map[cluster.Process]*source
-	patcher    source // stands for the damaged copies together
-	pulls      map[cluster.Partition]*pull
-	deliveries map[cluster.Partition]stay
-	surveyAt   time.Duration        // of the last survey
-	surveyed   cluster.PartitionSet // what it was for
-	meter      meter
+	into     *DB
+	sources  map[cluster.Process]*source
+	patcher  source // stands for the damaged copies together
+	pulls    map[cluster.Partition]*pull
+	states   map[cluster.Partition]partitionProgress
+	surveyAt time.Duration        // of the last survey
+	surveyed cluster.PartitionSet // what it was for
+	meter    meter
 
 	tasks   sync.WaitGroup
-	answers chan answer
+	answers chan Answer
 	ended   chan *pull
 }
 
-// stay is the delivery of a partition in one tenure.
-type stay struct {
-	delivery
-	tenure uint32
+// partitionProgress is the delivery of a partition in one tenure.
+type partitionProgress struct {
+	received
+	incarnation uint32
 }
 
-// acquire runs a mover whenever partitions are arriving.
-func (s *receiver) acquire(ctx context.Context) {
+// Run runs a mover whenever partitions are arriving.
+func (s *receiver) Run(ctx context.Context) {
 	for clock.Sleep(ctx, pollEvery) {
-		if r := s.host.current(); s.lacks(r) {
-			m := &mover{
-				receiver: s, into: r, answers: make(chan answer), ended: make(chan *pull),
-				sources: map[cluster.Process]*source{}, pulls: map[cluster.Partition]*pull{}, deliveries: map[cluster.Partition]stay{},
+		if d := s.host.Current(); s.lacks(d) {
+			m := &scheduler{
+				receiver: s, into: d, answers: make(chan Answer), ended: make(chan *pull),
+				sources: map[cluster.Process]*source{}, pulls: map[cluster.Partition]*pull{}, states: map[cluster.Partition]partitionProgress{},
 			}
 			m.patcher.peer = s.self
 			m.run(ctx)
@@ -81,14 +81,14 @@ func (s *receiver) acquire(ctx context.Context) {
 	}
 }
 
-func (s *receiver) lacks(r *replica) bool {
-	return r != nil && s.host.obstruction() == nil && r.condemned() == nil && r.holdings().arriving.Len() > 0
+func (s *receiver) lacks(d *DB) bool {
+	return d != nil && s.host.Obstruction() == nil && d.quarantined() == nil && d.Partitions().arriving.Len() > 0
 }
 
-func (m *mover) run(ctx context.Context) {
+func (m *scheduler) run(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer m.progress.arrival.Store(nil)
-	defer m.progress.outrun.Store(0)
+	defer m.progress.sourcesBehind.Store(0)
 	defer m.progress.trouble.Store(nil)
 	defer m.closeIdle()
 	defer m.tasks.Wait()
@@ -109,62 +109,62 @@ func (m *mover) run(ctx context.Context) {
 }
 
 // step starts whatever can be started. The replica has acted on any error.
-func (m *mover) step(ctx context.Context) error {
-	h := m.into.holdings()
-	if err := m.recall(h); err != nil {
+func (m *scheduler) step(ctx context.Context) error {
+	parts := m.into.Partitions()
+	if err := m.loadProgress(parts); err != nil {
 		return err
 	}
 	for _, p := range m.pulls {
-		if h.tenure[p.partition] != p.tenure {
+		if parts.incarnation[p.partition] != p.incarnation {
 			p.cancel()
 		}
 	}
-	var unsupplied cluster.PartitionSet
-	for p := range h.arriving.All() {
+	var sourceless cluster.PartitionSet
+	for p := range parts.arriving.All() {
 		if m.pulls[p] != nil {
 			continue
 		}
-		candidates := m.candidates(h, p)
+		candidates := m.candidates(parts, p)
 		if len(candidates) == 0 {
-			unsupplied.Add(p)
-			if copies := m.copiesToPatch(h, p); len(copies) > 1 && m.freest([]*source{&m.patcher}) != nil {
-				m.start(ctx, h, p, &m.patcher, copies)
+			sourceless.Add(p)
+			if copies := m.copiesToPatch(parts, p); len(copies) > 1 && m.freest([]*source{&m.patcher}) != nil {
+				m.start(ctx, parts, p, &m.patcher, copies)
 			}
 		} else if s := m.freest(candidates); s != nil {
-			m.start(ctx, h, p, s, nil)
+			m.start(ctx, parts, p, s, nil)
 		}
 	}
-	m.relieve(h)
+	m.replaceSlowSources(parts)
 	m.closeIdle()
-	m.explain(h, unsupplied)
-	m.surveyIfDue(ctx, h, unsupplied)
-	m.publish(h)
+	m.explain(parts, sourceless)
+	m.surveyIfDue(ctx, parts, sourceless)
+	m.publish(parts)
 	return nil
 }
 
-// recall reads what the disk knows of deliveries that the mover has not seen yet.
+// loadProgress reads what the disk knows of deliveries that the mover has not seen yet.
 // A rebuild that a crash interrupted also counts the partitions that it had finished.
-func (m *mover) recall(h *holdings) error {
-	counted := h.arriving
-	if h.rebuilding {
-		counted = h.fed()
+func (m *scheduler) loadProgress(parts *PartitionState) error {
+	counted := parts.arriving
+	if parts.rebuilding {
+		counted = parts.followed()
 	}
 	for p := range counted.All() {
-		if known, ok := m.deliveries[p]; !ok || known.tenure != h.tenure[p] {
-			d, err := deliveryOf(m.into, p)
+		if known, ok := m.states[p]; !ok || known.incarnation != parts.incarnation[p] {
+			d, err := receivedOf(m.into, p)
 			if err != nil {
 				return err
 			}
-			m.deliveries[p] = stay{d, h.tenure[p]}
+			m.states[p] = partitionProgress{d, parts.incarnation[p]}
 		}
 	}
 	return nil
 }
 
-func (m *mover) start(ctx context.Context, h *holdings, partition cluster.Partition, s *source, copies []cluster.Process) {
+func (m *scheduler) start(ctx context.Context, parts *PartitionState, partition cluster.Partition, s *source, copies []cluster.Process) {
 	p := &pull{
-		receiver: m.receiver, into: m.into, source: s, peer: s.peer, copies: copies, partition: partition, tenure: h.tenure[partition], since: h.since[partition],
-		move: m.near(s), began: m.clock.Monotonic(), delivery: m.deliveries[partition].delivery,
+		receiver: m.receiver, into: m.into, source: s, peer: s.peer, copies: copies, partition: partition, incarnation: parts.incarnation[partition], since: parts.since[partition],
+		move: m.isLocal(s), began: m.clock.Monotonic(), state: m.states[partition].received,
 	}
 	if n := len(s.idle); n > 0 {
 		p.in, s.idle = s.idle[n-1], s.idle[:n-1]
@@ -184,10 +184,10 @@ func (m *mover) start(ctx context.Context, h *holdings, partition cluster.Partit
 	})
 }
 
-func (m *mover) finish(p *pull) {
+func (m *scheduler) finish(p *pull) {
 	delete(m.pulls, p.partition)
-	if m.deliveries[p.partition].tenure == p.tenure {
-		m.deliveries[p.partition] = stay{p.delivery, p.tenure}
+	if m.states[p.partition].incarnation == p.incarnation {
+		m.states[p.partition] = partitionProgress{p.state, p.incarnation}
 	}
 	s, now := p.source, m.clock.Monotonic()
 	if p.err == nil {
@@ -198,30 +198,30 @@ func (m *mover) finish(p *pull) {
 		return
 	}
 	if p.hangUp(); !errors.Is(p.err, errDropped) {
-		m.setBack(s, p.err)
+		m.backOff(s, p.err)
 	}
 }
 
-// relieve takes a partition from a slow source once a fast one has nothing left to
+// replaceSlowSources takes a partition from a slow source once a fast one has nothing left to
 // do, if that could fetch all of it well before the slow one has fetched the rest.
-func (m *mover) relieve(h *holdings) {
+func (m *scheduler) replaceSlowSources(parts *PartitionState) {
 	now, size := m.clock.Monotonic(), float64(m.bytesEach())
 	for _, p := range m.pulls {
 		if p.move || now-p.began < m.tuning.copyRound/10 {
 			continue
 		}
-		left := size - float64(m.deliveries[p.partition].bytes+p.received.Load())
-		faster := slices.DeleteFunc(m.able(h, p.partition), func(s *source) bool {
+		left := size - float64(m.states[p.partition].bytes+p.receivedBytes.Load())
+		faster := slices.DeleteFunc(m.able(parts, p.partition), func(s *source) bool {
 			return s == p.source || left*s.bytesPerSecond < 2*size*p.bytesPerSecond(now)+1
 		})
 		if m.freest(faster) != nil && now >= p.source.restUntil {
 			p.cancel()
-			m.setBack(p.source, errors.New("others are much faster"))
+			m.backOff(p.source, errors.New("others are much faster"))
 		}
 	}
 }
 
-func (m *mover) closeIdle() {
+func (m *scheduler) closeIdle() {
 	for _, s := range m.sources {
 		for _, in := range s.idle {
 			in.conn.Close()

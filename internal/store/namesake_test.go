@@ -29,19 +29,19 @@ func testAnotherStoresFileOfIDsIsDamage(t *testing.T, active format.Version) {
 	disks := []*vfs.MemFS{stores[0].crashAfterFlush(), stores[1].crashAfterFlush()}
 	l.trim("two")
 	const name = "ids-000000000000.records"
-	files := [][]byte{contents(disks[0], stores[0].shelf.current())[name], contents(disks[1], stores[1].shelf.current())[name]}
+	files := [][]byte{contents(disks[0], stores[0].Dir.current())[name], contents(disks[1], stores[1].Dir.current())[name]}
 	n := 0
 	if len(files[1]) < len(files[0]) { // one that is too short was always noticed
 		n = 1
 	}
 	s := stores[n]
-	rewrite(t, disks[n], disks[n].PathJoin(s.shelf.current(), name), func([]byte) []byte { return files[1-n] })
+	rewrite(t, disks[n], disks[n].PathJoin(s.Dir.current(), name), func([]byte) []byte { return files[1-n] })
 	s = s.restartOn(disks[n])
 	l.eventually("it serves, or says that it is damaged", func() bool { return s.Status().Serving || strings.Contains(s.Status().Problem, "damaged") })
 	if s.Status().Serving {
 		t.Fatalf("it serves: %v", l.differs(s, wire.Fetch{}))
 	}
 	disk := s.crash()
-	rewrite(t, disk, disk.PathJoin(s.shelf.current(), name), func([]byte) []byte { return files[n] })
+	rewrite(t, disk, disk.PathJoin(s.Dir.current(), name), func([]byte) []byte { return files[n] })
 	l.expect(s.restartOn(disk))
 }

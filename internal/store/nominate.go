@@ -11,36 +11,36 @@ import (
 )
 
 const (
-	maxQueuedNominations = 4
-	sweepEvery           = 100 * time.Millisecond
+	maxQueuedExpiryRequests = 4
+	sweepEvery              = 100 * time.Millisecond
 )
 
-// nomination is the leader's question, which keys have come due. The leader checks the answer.
-type nomination struct {
+// expiryRequest is the leader's question, which keys have come due. The leader checks the answer.
+type expiryRequest struct {
 	from cluster.Process
 	*wire.Nominate
 }
 
-func (s *Server) nominationsOf(holds bool) chan nomination {
+func (s *Server) expiryRequestsFor(holds bool) chan expiryRequest {
 	if holds {
-		return s.holdNominations
+		return s.holdExpiryRequests
 	}
-	return s.nominations
+	return s.keyExpiryRequests
 }
 
-// tendDueIndex answers Nominate, and sweeps in between, either for the holds or for all the rest.
-func (s *Server) tendDueIndex(ctx context.Context, holds bool) {
+// serveExpiryIndex answers Nominate, and sweeps in between, either for the holds or for all the rest.
+func (s *Server) serveExpiryIndex(ctx context.Context, holds bool) {
 	ticker := time.NewTicker(sweepEvery)
 	defer ticker.Stop()
 	backlog := make(chan struct{}, 1)
 	for {
 		select {
-		case n := <-s.nominationsOf(holds):
-			s.answerNomination(n)
+		case n := <-s.expiryRequestsFor(holds):
+			s.answerExpiryRequest(n)
 		case <-ticker.C:
 			signal(backlog)
 		case <-backlog:
-			if r, err := s.databases.serving(); err == nil && r.sweep(holds) {
+			if d, err := s.databases.serving(); err == nil && d.sweepExpiryIndex(holds) {
 				signal(backlog)
 			}
 		case <-ctx.Done():
@@ -49,18 +49,18 @@ func (s *Server) tendDueIndex(ctx context.Context, holds bool) {
 	}
 }
 
-// answerNomination sends each slice as it is found, so that the leader works while the search goes on.
-func (s *Server) answerNomination(n nomination) {
+// answerExpiryRequest sends each slice as it is found, so that the leader works while the search goes on.
+func (s *Server) answerExpiryRequest(n expiryRequest) {
 	send := func(m wire.Nominees) {
 		m.ID, m.Holds = n.ID, n.Holds
 		s.network.Send(n.from, transport.Reads.Or(!n.Holds), wire.Encode(&m))
 	}
 	var total uint64
 	var through engine.Time
-	if r, err := s.databases.serving(); err == nil {
+	if d, err := s.databases.serving(); err == nil {
 		ask := *n.Nominate
-		ask.Partitions = ask.Partitions.Intersect(r.served())
-		through = r.nominate(ask, func(keys [][]byte) {
+		ask.Partitions = ask.Partitions.Intersect(d.served())
+		through = d.findExpired(ask, func(keys [][]byte) {
 			total += uint64(len(keys))
 			send(wire.Nominees{Keys: keys, More: true})
 		})

@@ -21,14 +21,14 @@ import (
 func FuzzFiles(f *testing.F) {
 	h, image := newHistory(), vfs.NewCrashableMem()
 	for range 3 {
-		r, err := openOnly(f, image)
+		d, err := openOnly(f, image)
 		if err != nil {
 			f.Fatal(err)
 		}
-		for h.churn(5); r.applied().Index < h.last() && err == nil; {
-			err = r.apply(f.Context(), &h.all()[r.applied().Index+1])
+		for h.churn(5); d.applied().Index < h.last() && err == nil; {
+			err = d.apply(f.Context(), &h.all()[d.applied().Index+1])
 		}
-		if err = errors.Join(err, r.close(true)); err != nil {
+		if err = errors.Join(err, d.close(true)); err != nil {
 			f.Fatal(err)
 		}
 	}
@@ -48,11 +48,11 @@ func FuzzFiles(f *testing.F) {
 			copy(b[at:], noise)
 			return b
 		})
-		r, err := openOnly(t, files)
+		d, err := openOnly(t, files)
 		if err == nil {
-			defer r.close(false)
+			defer d.close(false)
 			var answer *wire.Fetched
-			if answer, err = r.read(&wire.Fetch{Keys: universe}, goOn); err == nil {
+			if answer, err = d.read(&wire.Fetch{Keys: universe}, goOn); err == nil {
 				err = h.mismatch(universe, answer)
 			}
 		}
@@ -63,26 +63,26 @@ func FuzzFiles(f *testing.F) {
 }
 
 // openOnly opens a database that owns every partition, without a server around it.
-func openOnly(t testing.TB, files vfs.FS) (*replica, error) {
+func openOnly(t testing.TB, files vfs.FS) (*DB, error) {
 	owned := cluster.Loopback([]string{"one"}, nil, 1, 1).PartitionsOf("one/store-0")
-	return openReplica(environment{
+	return OpenPlainDB(Environment{
 		secret: cluster.KnownSecret,
-		shelf:  shelf{files: files, root: "/"}, budget: divide(minMemoryBytes), tuning: defaultTuning,
+		Dir:    Dir{files: files, root: "/"}, budget: DivideMemory(minMemoryBytes), tuning: defaultTuning,
 		clock: simtest.Clock(), log: slog.New(slog.DiscardHandler), stop: func(err error) { t.Error(err) },
-	}, mark{}, holdingAll(0, owned))
+	}, AppliedState{}, HoldingAll(0, owned))
 }
 
 // FuzzOwnRecords gives any bytes to the decoders of what a store keeps about itself.
 // FuzzFiles cannot reach them, as Pebble's checksums come first.
 func FuzzOwnRecords(f *testing.F) {
-	f.Add(holdingAll(3, cluster.AllPartitions()).append(nil))
-	f.Add(mark{Times: engine.Times{Time: -1}, writes: 1}.append(nil))
+	f.Add(HoldingAll(3, cluster.AllPartitions()).append(nil))
+	f.Add(AppliedState{Times: engine.Times{Time: -1}, Writes: 1}.append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		decodeRecord(data)
-		readMark(codec.NewReader(data))
+		readAppliedState(codec.NewReader(data))
 		in := codec.NewReader(data)
-		if h := readHoldings(in); in.Finish() == nil && !reflect.DeepEqual(readHoldings(codec.NewReader(h.append(nil))), h) {
-			t.Fatalf("%+v did not survive a second trip", h)
+		if parts := readPartitionState(in); in.Finish() == nil && !reflect.DeepEqual(readPartitionState(codec.NewReader(parts.append(nil))), parts) {
+			t.Fatalf("%+v did not survive a second trip", parts)
 		}
 	})
 }

@@ -30,20 +30,20 @@ const (
 	compactionWrites vfs.DiskWriteCategory = "pebble-compaction"
 )
 
-// pacer is the file system that Pebble sees. It spreads out a compaction, which
+// pebbleFS is the file system that Pebble sees. It spreads out a compaction, which
 // is rare and large, and comes due in all stores at once, since they take the
 // same writes. At full speed it would take cores and disk from the log.
-type pacer struct {
+type pebbleFS struct {
 	vfs.FS
-	clock  clock.Clock
-	room   func() int64 // see roomLeft
-	behind atomic.Bool  // runs are piling up
-	barred atomic.Bool  // Pebble is opening or closing, and would wait for a compaction to finish: so it must fail
+	clock     clock.Clock
+	freeSpace func() int64 // see freeSpace
+	behind    atomic.Bool  // runs are piling up
+	barred    atomic.Bool  // Pebble is opening or closing, and would wait for a compaction to finish: so it must fail
 }
 
-func (p *pacer) Unwrap() vfs.FS { return p.FS }
+func (p *pebbleFS) Unwrap() vfs.FS { return p.FS }
 
-func (p *pacer) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (p *pebbleFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	// Pebble creates a manifest and then a marker that names it, and syncs their directory once.
 	// A power cut before that may keep only the marker, and the database would never open again.
 	if strings.HasPrefix(p.PathBase(name), "marker.") {
@@ -55,42 +55,42 @@ func (p *pacer) Create(name string, category vfs.DiskWriteCategory) (vfs.File, e
 	if err != nil || category != compactionWrites {
 		return file, err
 	}
-	return &pacedFile{File: file, pacer: p, rested: p.clock.Monotonic()}, nil
+	return &pacedFile{File: file, fs: p, rested: p.clock.Monotonic()}, nil
 }
 
 type pacedFile struct {
 	vfs.File
-	pacer  *pacer
+	fs     *pebbleFS
 	rested time.Duration
 	credit int // how much more may be written before the room is checked again
 }
 
 func (f *pacedFile) Write(b []byte) (int, error) {
-	if f.pacer.barred.Load() {
+	if f.fs.barred.Load() {
 		return 0, errClosing
 	}
 	if f.credit -= len(b); f.credit < 0 {
-		if f.credit = leastFree / 8; f.pacer.room != nil && f.pacer.room() < leastFree+int64(len(b)) {
-			time.Sleep(measureEvery) // Pebble tries again at once
-			return 0, errStarved
+		if f.credit = leastFree / 8; f.fs.freeSpace != nil && f.fs.freeSpace() < leastFree+int64(len(b)) {
+			time.Sleep(MeasureDiskEvery) // Pebble tries again at once
+			return 0, errNoSpaceToCompact
 		}
 	}
-	if worked := f.pacer.clock.Monotonic() - f.rested; worked >= workSlice && !f.pacer.behind.Load() {
+	if worked := f.fs.clock.Monotonic() - f.rested; worked >= workSlice && !f.fs.behind.Load() {
 		time.Sleep(min(compactionRestPerWork*worked, maxRest))
-		f.rested = f.pacer.clock.Monotonic()
+		f.rested = f.fs.clock.Monotonic()
 	}
 	return f.File.Write(b)
 }
 
-// crowdedOnDisk reports whether compactions are so far behind, or the disk so full, that a copy
+// mustDelayCopies reports whether compactions are so far behind, or the disk so full, that a copy
 // should wait. If Pebble had to stall its writes, it would stall the log's too.
-func (r *replica) crowdedOnDisk() bool {
-	if r.diskFull.Load() {
+func (d *DB) mustDelayCopies() bool {
+	if d.diskFull.Load() {
 		return true
 	}
-	if !r.pacer.behind.Load() || !r.users.TryRLock() {
+	if !d.pebbleFS.behind.Load() || !d.users.TryRLock() {
 		return false
 	}
-	defer r.users.RUnlock()
-	return r.db.Metrics().Levels[0].Sublevels >= yieldAtRuns
+	defer d.users.RUnlock()
+	return d.pebble.Metrics().Levels[0].Sublevels >= yieldAtRuns
 }

@@ -61,19 +61,19 @@ func TestAStartDoesNotWaitForACompactionThatIsDue(t *testing.T) {
 		}
 	}
 	files := vfs.NewMem()
-	r, err := openOnly(t, files)
+	d, err := openOnly(t, files)
 	check(err)
-	r.pacer.barred.Store(true)
+	d.pebbleFS.barred.Store(true)
 	for range hurryAtRuns {
-		check(r.initialize(mark{}, r.holdings()))
+		check(d.initialize(AppliedState{}, d.Partitions()))
 	}
-	check(r.close(false))
+	check(d.close(false))
 
 	disk := slowCompactions{files, make(chan struct{}, 1), make(chan struct{})}
 	letGo := time.AfterFunc(10*time.Second, func() { close(disk.letGo) })
-	r, err = openOnly(t, disk)
+	d, err = openOnly(t, disk)
 	check(err)
-	defer r.close(false)
+	defer d.close(false)
 	if !letGo.Stop() {
 		t.Fatal("the start waited for the compaction")
 	}
@@ -94,13 +94,13 @@ func TestAFolderThatCannotBeSyncedFailsTheStartWithoutAPanic(t *testing.T) {
 			}
 			return nil
 		}))
-		r := &replica{environment: environment{shelf: shelf{files: disk}, budget: divide(minMemoryBytes), log: slog.New(slog.DiscardHandler)}}
-		r.pacer = pacer{FS: disk, clock: clock.System()}
+		d := &DB{Environment: Environment{Dir: Dir{files: disk}, budget: DivideMemory(minMemoryBytes), log: slog.New(slog.DiscardHandler)}}
+		d.pebbleFS = pebbleFS{FS: disk, clock: clock.System()}
 		ended := make(chan error, 1) // Pebble reports some failures by stopping the process, and then never returns
-		r.stop = func(err error) { ended <- err }
-		go func() { ended <- r.openPebble() }()
+		d.stop = func(err error) { ended <- err }
+		go func() { ended <- d.openPebble() }()
 		if err := <-ended; err == nil {
-			if r.db.Close(); healthy == 0 {
+			if d.pebble.Close(); healthy == 0 {
 				t.Fatal("no sync of the folder was failed")
 			}
 			return

@@ -77,30 +77,30 @@ func TestAFileThatOnlyACheckpointHasIsReadBeforeTheDataMakesWayForIt(t *testing.
 			l.add(effects...)
 			l.trade(5, 400)
 			stores := l.startSite("two")
-			s, r := stores[0], stores[0].databases.current()
+			s, d := stores[0], stores[0].databases.Current()
 			l.workUntilCheckpoints(s, 1)
 			l.log("two").silent.Store(true)
-			defer pastOf(r).freeze()()
-			all := pastOf(r).list()
-			c, files := all[len(all)-1], s.shelf.files
+			defer Of(d).freeze()()
+			all := Of(d).list()
+			c, files := all[len(all)-1], s.Dir.files
 
 			var victim string
 			var content []byte
-			names, _ := files.List(pastOf(r).path(c.name()))
+			names, _ := files.List(Of(d).path(c.name()))
 			for _, name := range names {
-				if b, _ := datadir.ReadFileOn(files, pastOf(r).path(c.name(), name)); strings.HasSuffix(name, suffix) && len(b) > len(content) {
+				if b, _ := datadir.ReadFileOn(files, Of(d).path(c.name(), name)); strings.HasSuffix(name, suffix) && len(b) > len(content) {
 					victim, content = name, b
 				}
 			}
 			content[len(content)/3] ^= 1
-			if err := datadir.WriteFileOn(files, pastOf(r).path(c.name(), victim), content); err != nil {
+			if err := datadir.WriteFileOn(files, Of(d).path(c.name(), victim), content); err != nil {
 				t.Fatal(err)
 			}
-			since := newKeeper(s.environment, nil, s.self, nil)
-			since.shelf.root = files.PathJoin(s.dir, "since") // whose database no longer has the file
-			draft := shelf{files: files, root: files.PathJoin(s.dir, stageDraft)}
+			since := newKeeper(s.Environment, nil, s.self, nil)
+			since.Dir.root = files.PathJoin(s.dir, "since") // whose database no longer has the file
+			draft := Dir{files: files, root: files.PathJoin(s.dir, stagingDraft)}
 			order := Alignment{Share: Share{At: c.at.Index, Partitions: c.partitions}, Era: 101, To: c.at.moment(0), Excesses: nil}
-			if err := since.replayOn(t.Context(), draft, pastOf(r), c, order); !errors.Is(err, errDamaged) {
+			if err := since.replayOn(t.Context(), draft, Of(d), c, order); !errors.Is(err, errDamaged) {
 				t.Fatalf("with %s damaged, going back gives %v", victim, err)
 			}
 		}))
@@ -163,14 +163,14 @@ func testDeletionsGiveAStoreItsRoomBackOnceItsPastHasGone(t *testing.T) {
 	r.eventually("it has measured its data", func() bool { return s.report().Bytes > 3<<20 })
 	s.awaitFlushed(r.add(deletions...))
 	disk.capacity.Store(disk.used() + 3*leastFree/2)
-	r.eventually("it has given up its past, or compacted", func() bool { return pastOf(s.databases.current()).count() == 0 || s.report().Bytes < 3<<20 })
+	r.eventually("it has given up its past, or compacted", func() bool { return Of(s.databases.Current()).count() == 0 || s.report().Bytes < 3<<20 })
 	r.eventually("it has room", func() bool { return !s.report().Cramped() })
 }
 
 func TestThePastOfADatabaseThatIsSetAsideMakesRoomForTheCopy(t *testing.T) {
 	disk := &linkedDisk{FS: vfs.NewMem(), root: "store"}
-	s := shelf{files: disk, root: disk.root}
-	for _, setAside := range []func() error{s.setAside, func() error { return s.setAsideWhateverTheRoom(time.Unix(0, 0)) }} {
+	s := Dir{files: disk, root: disk.root}
+	for _, setAside := range []func() error{s.setAside, func() error { return s.setAsideWithoutDeleting(time.Unix(0, 0)) }} {
 		err := errors.Join(disk.RemoveAll(s.root), disk.MkdirAll("store/data/past", 0o755),
 			datadir.WriteFileOn(disk, "store/data/1.sst", make([]byte, 100)), datadir.WriteFileOn(disk, "store/data/past/redo-1", make([]byte, 900)))
 		disk.capacity.Store(1050)
@@ -189,21 +189,21 @@ func testGoingBackOnAFullDiskFailsAtOnceAndCanBeTriedAgain(t *testing.T) {
 	l.cluster.Settings.StoreMemoryBytes = minMemoryBytes
 	disk := &draftDisk{FS: vfs.NewMem()}
 	s := l.startOn("two/store-0", t.TempDir(), disk)
-	r := s.databases.current()
-	thaw := pastOf(r).freeze() // so that the first checkpoint is the only one
+	d := s.databases.Current()
+	thaw := Of(d).freeze() // so that the first checkpoint is the only one
 	value := make([]byte, 100_000)
-	for range 2 * s.budget.window / int64(len(value)) {
+	for range 2 * s.budget.buffer / int64(len(value)) {
 		l.add(engine.Effect{Key: keysIn(s.owned())[0], Value: value})
 	}
 	s.awaitFlushed(l.last())
-	c := pastOf(r).list()[0]
+	c := Of(d).list()[0]
 	defer thaw()
-	draft := shelf{files: disk, root: disk.PathJoin(s.dir, stageDraft)}
-	order := Alignment{Share: Share{At: l.last(), Partitions: s.owned()}, Era: 101, To: r.applied().moment(0), Excesses: nil}
+	draft := Dir{files: disk, root: disk.PathJoin(s.dir, stagingDraft)}
+	order := Alignment{Share: Share{At: l.last(), Partitions: s.owned()}, Era: 101, To: d.applied().moment(0), Excesses: nil}
 	for _, full := range []bool{true, false} {
 		disk.full.Store(full)
 		done := make(chan error, 1)
-		go func() { done <- s.keeper.replayOn(t.Context(), draft, pastOf(r), c, order) }()
+		go func() { done <- s.keeper.replayOn(t.Context(), draft, Of(d), c, order) }()
 		l.workUntil("it has ended", func() bool { return len(done) > 0 })
 		if err := <-done; full != (err != nil) || errors.Is(err, errDamaged) {
 			t.Fatalf("it gives %v", err)
@@ -218,7 +218,7 @@ type draftDisk struct {
 }
 
 func (d *draftDisk) GetDiskUsage(path string) (vfs.DiskUsage, error) {
-	if d.full.Load() && strings.HasSuffix(path, stageDraft) {
+	if d.full.Load() && strings.HasSuffix(path, stagingDraft) {
 		return vfs.DiskUsage{TotalBytes: 1 << 40}, nil
 	}
 	return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 39}, nil
@@ -298,7 +298,7 @@ func testAStoreHandsNothingOnWhileItsLogIsAway(t *testing.T) {
 	l.restartLog("two")
 	l.tuning.linger = time.Millisecond // the new layout may not have reached its disk, and it would then linger afresh
 	s := stores[0].restartOn(disk)
-	if time.Sleep(time.Second); leaving.Without(s.databases.current().served()).Len() > 0 {
+	if time.Sleep(time.Second); leaving.Without(s.databases.Current().served()).Len() > 0 {
 		t.Fatal("it has dropped what a recovery may be about to need")
 	}
 	l.log("two").silent.Store(false)

@@ -34,7 +34,7 @@ const (
 	patchDryRun // the pieces have no cargo
 )
 
-func (s *shipment) sendPatch() error {
+func (s *sendJob) sendPatch() error {
 	losses, refusal := s.readPastDamage()
 	if refusal != nil {
 		return s.out.refuse(refusal)
@@ -42,11 +42,11 @@ func (s *shipment) sendPatch() error {
 	if s.flush(); s.err != nil {
 		return s.err
 	}
-	return s.out.send(losses.Append(pieceHead{partition: s.partition, at: s.view.at.Index, next: cursor{stage: finished, block: uint64(s.following)}}.append(nil)))
+	return s.out.send(losses.Append(chunkHead{partition: s.partition, at: s.view.at.Index, next: cursor{phase: finished, block: uint64(s.following)}}.append(nil)))
 }
 
 // readPastDamage keeps to one view, since a damaged database does not change.
-func (s *shipment) readPastDamage() (losses dataset.Losses, err error) {
+func (s *sendJob) readPastDamage() (losses dataset.Losses, err error) {
 	if !s.from.isDamaged() {
 		return losses, errors.New("it has no damaged copy")
 	}
@@ -55,17 +55,17 @@ func (s *shipment) readPastDamage() (losses dataset.Losses, err error) {
 		return losses, err
 	}
 	defer v.close()
-	if s.until = math.MaxInt64; s.cursor.stage == recordStage {
+	if s.until = math.MaxInt64; s.cursor.phase == recordPhase {
 		if err = s.sendRecords(); errors.Is(err, errDamaged) {
 			err = nil // the cursor tells how far it came
 		}
 		return losses, err
 	}
-	number, ok := s.cursor.stage.dataset()
+	number, ok := s.cursor.phase.dataset()
 	if !ok {
 		return losses, errors.New("the partition is finished")
 	}
-	if next := s.stageAfter(number); next != finished {
+	if next := s.phaseAfter(number); next != finished {
 		s.following = next
 	}
 	s.addBuffered(number)
@@ -73,21 +73,21 @@ func (s *shipment) readPastDamage() (losses dataset.Losses, err error) {
 	return losses, s.from.check(err)
 }
 
-// patchwork is one attempt to put a partition together.
-type patchwork struct {
+// patchJob is one attempt to put a partition together.
+type patchJob struct {
 	*peers
 	request // its cursor moves with each piece
 	copies  []cluster.Process
 	// take gets the pieces, as one sound source would send them.
-	take func(head pieceHead, piece *codec.Reader) error
+	take func(head chunkHead, chunk *codec.Reader) error
 
 	lacking dataset.Losses
 	taken   error // why take wants no more
 }
 
-func (w *patchwork) run(ctx context.Context) error {
+func (w *patchJob) run(ctx context.Context) error {
 	var refusals error
-	for turn, idle := 0, 0; w.cursor.stage == recordStage; turn++ {
+	for turn, idle := 0, 0; w.cursor.phase == recordPhase; turn++ {
 		if idle == len(w.copies) {
 			return errors.Join(fmt.Errorf("no copy that answers can read some records of partition %d", w.partition), refusals)
 		}
@@ -95,11 +95,11 @@ func (w *patchwork) run(ctx context.Context) error {
 		if refusals = errors.Join(refusals, w.ask(ctx, w.copies[turn%len(w.copies)])); w.taken != nil {
 			return w.taken
 		}
-		if idle++; w.cursor.stage != before.stage || !slices.Equal(w.cursor.path, before.path) {
+		if idle++; w.cursor.phase != before.phase || !slices.Equal(w.cursor.path, before.path) {
 			idle = 0
 		}
 	}
-	for w.cursor = (cursor{stage: idStage}); w.cursor.stage != finished; {
+	for w.cursor = (cursor{phase: firstDatasetPhase}); w.cursor.phase != finished; {
 		if err := w.patchDataset(ctx, refusals); err != nil {
 			return err
 		}
@@ -108,8 +108,8 @@ func (w *patchwork) run(ctx context.Context) error {
 }
 
 // patchDataset asks one copy after another, until none of the dataset's records is lacking and the cursor has moved on.
-func (w *patchwork) patchDataset(ctx context.Context, refusals error) error {
-	number, _ := w.cursor.stage.dataset()
+func (w *patchJob) patchDataset(ctx context.Context, refusals error) error {
+	number, _ := w.cursor.phase.dataset()
 	w.lacking = dataset.Losses{Unknown: true}
 	for _, peer := range w.copies {
 		if refusals = errors.Join(refusals, w.ask(ctx, peer)); w.taken != nil || w.lacking.None() {
@@ -120,31 +120,31 @@ func (w *patchwork) patchDataset(ctx context.Context, refusals error) error {
 }
 
 // ask has one copy do what it can of the present stage.
-func (w *patchwork) ask(ctx context.Context, peer cluster.Process) error {
+func (w *patchJob) ask(ctx context.Context, peer cluster.Process) error {
 	in, err := w.dial(ctx, peer)
 	if err != nil {
 		return err
 	}
 	defer in.conn.Close()
 	defer context.AfterFunc(ctx, func() { in.conn.Close() })()
-	stage := w.cursor.stage
+	phase := w.cursor.phase
 	for err = in.send(w.encode()); err == nil && w.taken == nil; {
-		var head pieceHead
-		var piece *codec.Reader
-		switch head, piece, err = in.receivePiece(); {
+		var head chunkHead
+		var chunk *codec.Reader
+		switch head, chunk, err = in.receiveChunk(); {
 		case err != nil:
 		case head.partition != w.partition || head.at < w.since:
 			err = fmt.Errorf("it sent partition %d at index %d", head.partition, head.at)
-		case head.next.stage == finished && stage == recordStage:
+		case head.next.phase == finished && phase == recordPhase:
 			return nil
-		case head.next.stage == finished:
-			return w.hearLosses(head, piece)
-		case stage == recordStage:
-			w.cursor, w.taken = head.next, w.take(head, piece)
+		case head.next.phase == finished:
+			return w.hearLosses(head, chunk)
+		case phase == recordPhase:
+			w.cursor, w.taken = head.next, w.take(head, chunk)
 		default:
-			if piece, err = w.stillLacking(piece); err == nil {
+			if chunk, err = w.stillLacking(chunk); err == nil {
 				head.next = w.cursor
-				w.taken = w.take(head, piece)
+				w.taken = w.take(head, chunk)
 			}
 		}
 	}
@@ -154,48 +154,48 @@ func (w *patchwork) ask(ctx context.Context, peer cluster.Process) error {
 	return nil
 }
 
-func (w *patchwork) hearLosses(head pieceHead, piece *codec.Reader) error {
-	losses, err := dataset.ReadLosses(piece)
+func (w *patchJob) hearLosses(head chunkHead, chunk *codec.Reader) error {
+	losses, err := dataset.ReadLosses(chunk)
 	if err != nil {
 		return err
 	}
-	if next := stage(head.next.block); next != 0 {
-		if !next.sendsDataset() || next <= w.cursor.stage {
-			return fmt.Errorf("it says that stage %d follows stage %d", next, w.cursor.stage)
+	if next := phase(head.next.block); next != 0 {
+		if !next.sendsDataset() || next <= w.cursor.phase {
+			return fmt.Errorf("it says that stage %d follows stage %d", next, w.cursor.phase)
 		}
-		head.next = cursor{stage: next}
+		head.next = cursor{phase: next}
 	}
 	if w.lacking = w.lacking.Common(losses); w.lacking.None() {
-		w.cursor, w.taken = head.next, w.take(head, piece)
+		w.cursor, w.taken = head.next, w.take(head, chunk)
 	}
 	return nil
 }
 
 // stillLacking leaves out the ids that an earlier copy has sent, which would take room twice.
-func (w *patchwork) stillLacking(piece *codec.Reader) (*codec.Reader, error) {
+func (w *patchJob) stillLacking(chunk *codec.Reader) (*codec.Reader, error) {
 	var kept []byte
-	for piece.Len() > 0 && piece.Err() == nil {
-		if key, r := readCargo(piece); w.lacking.MayHave(cluster.KeyHash(w.secret, key)) {
-			kept = appendCargo(kept, key, r)
+	for chunk.Len() > 0 && chunk.Err() == nil {
+		if key, r := readRecord(chunk); w.lacking.MayHave(cluster.KeyHash(w.secret, key)) {
+			kept = appendRecord(kept, key, r)
 		}
 	}
-	return codec.NewReader(kept), piece.Err()
+	return codec.NewReader(kept), chunk.Err()
 }
 
 // provePatch is a dry run. It comes before anything is set aside, and before each real one,
 // whose ids would otherwise pile up for as long as it fails.
 func (s *peers) provePatch(ctx context.Context, q request, copies []cluster.Process) error {
 	q.pull, q.patch = true, patchDryRun
-	return (&patchwork{peers: s, request: q, copies: copies, take: func(pieceHead, *codec.Reader) error { return nil }}).run(ctx)
+	return (&patchJob{peers: s, request: q, copies: copies, take: func(chunkHead, *codec.Reader) error { return nil }}).run(ctx)
 }
 
 func (s *peers) mayPatch() bool { return s.layout.Current().Format >= format.Second }
 
 // surveyForPatches is survey for when damaged copies have to complete each other. It counts the store's own, if there is one.
-func (s *peers) surveyForPatches(ctx context.Context, wanted cluster.PartitionSet, own *sifted, atLeast voting.Index) (lowest mark, err error) {
-	answers := slices.Collect(s.askAll(ctx, s.suppliers(wanted, true), atLeast))
+func (s *peers) surveyForPatches(ctx context.Context, wanted cluster.PartitionSet, own *Salvage, atLeast voting.Index) (lowest AppliedState, err error) {
+	answers := slices.Collect(s.askAll(ctx, s.possibleSources(wanted, true), atLeast))
 	if own != nil {
-		answers = append(answers, answer{peer: s.self, offer: offer{at: own.at, partitions: own.sound}})
+		answers = append(answers, Answer{peer: s.self, offer: offer{at: own.at, partitions: own.sound}})
 	}
 	lowest.Index = latest
 	var copies []cluster.Process
@@ -206,16 +206,16 @@ func (s *peers) surveyForPatches(ctx context.Context, wanted cluster.PartitionSe
 		if wanted = wanted.Without(o.partitions); o.at.Index < lowest.Index {
 			lowest = o.at
 		}
-		if o.footing() == unsound {
+		if o.Reliability() == SourceDamaged {
 			copies = append(copies, o.peer)
 		}
 	}
 	if len(copies) < 2 {
-		return mark{}, errNothingToPatch
+		return AppliedState{}, errNothingToPatch
 	}
 	for p := range wanted.All() {
 		if err := s.provePatch(ctx, request{since: lowest.Index, partition: p}, copies); err != nil {
-			return mark{}, err
+			return AppliedState{}, err
 		}
 	}
 	return lowest, nil
@@ -224,16 +224,16 @@ func (s *peers) surveyForPatches(ctx context.Context, wanted cluster.PartitionSe
 var errNothingToPatch = errors.New("there are no two damaged copies")
 
 // copiesToPatch lists the damaged copies from which to put together a partition that nobody offers, if that may be tried now.
-func (m *mover) copiesToPatch(h *holdings, p cluster.Partition) (copies []cluster.Process) {
-	if !h.rebuilding || !m.mayPatch() || m.clock.Monotonic() < m.patcher.restUntil {
+func (m *scheduler) copiesToPatch(parts *PartitionState, p cluster.Partition) (copies []cluster.Process) {
+	if !parts.rebuilding || !m.mayPatch() || m.clock.Monotonic() < m.patcher.restUntil {
 		return nil
 	}
 	for _, s := range m.sources {
 		switch {
-		case s.refusal != nil || s.at.Index < h.since[p]:
+		case s.refusal != nil || s.at.Index < parts.since[p]:
 		case s.partitions.Has(p):
 			return nil
-		case s.footing() == unsound:
+		case s.Reliability() == SourceDamaged:
 			copies = append(copies, s.peer)
 		}
 	}

@@ -90,16 +90,16 @@ func newPatchable(t *testing.T, reaching string, active format.Version) *patchab
 		c.stores[1].awaitFlushed(c.last())
 	}
 	for _, s := range c.stores { // so that a bad block covers only its own records
-		if err := s.databases.current().whitebox().pebbleDB().Compact(t.Context(), []byte{0}, []byte{255}, false); err != nil {
+		if err := s.databases.Current().whitebox().Pebble().Compact(t.Context(), []byte{0}, []byte{255}, false); err != nil {
 			t.Fatal(err)
 		}
 	}
 	c.trim(reaching)
 	for n, s := range c.stores {
 		s.awaitFlushed(c.last())
-		tables := s.databases.current().whitebox().tables()
+		tables := s.databases.Current().whitebox().tables()
 		disk := s.crash()
-		c.disks, c.files[n] = append(c.disks, disk), contents(disk, s.shelf.current())
+		c.disks, c.files[n] = append(c.disks, disk), contents(disk, s.Dir.current())
 		maps.DeleteFunc(c.files[n], func(name string, _ []byte) bool {
 			return strings.HasSuffix(name, ".sst") && !slices.ContainsFunc(tables, func(t table) bool { return t.name == name })
 		})
@@ -117,7 +117,7 @@ func newPatchable(t *testing.T, reaching string, active format.Version) *patchab
 func (c *patchable) harm(n int, suffix string, text []byte, change func([]byte) []byte) {
 	for _, name := range slices.Sorted(maps.Keys(c.files[n])) {
 		if strings.HasSuffix(name, suffix) && bytes.Contains(c.files[n][name], text) {
-			rewrite(c.T, c.disks[n], c.disks[n].PathJoin(c.stores[n].shelf.current(), name), change)
+			rewrite(c.T, c.disks[n], c.disks[n].PathJoin(c.stores[n].Dir.current(), name), change)
 			return
 		}
 	}
@@ -163,7 +163,7 @@ func (c *patchable) expectWhole() {
 // expectRefusal waits until the store that could be made again has given up several times.
 func (c *patchable) expectRefusal(why string) {
 	c.stores[0].awaitProblem(why)
-	for range 2 * maxUnsupplied {
+	for range 2 * maxFailedSurveys {
 		last := c.stores[0].progress.heldUp()
 		c.eventually("it tries again", func() bool { return c.stores[0].progress.heldUp() != last })
 	}
@@ -172,7 +172,7 @@ func (c *patchable) expectRefusal(why string) {
 			c.Fatalf("%s began a copy", s.self)
 		}
 		for name := range c.files[n] {
-			if strings.HasSuffix(name, ".records") && !s.has(s.shelf.files.PathJoin(s.shelf.current(), name)) {
+			if strings.HasSuffix(name, ".records") && !s.has(s.Dir.files.PathJoin(s.Dir.current(), name)) {
 				c.Fatalf("%s has deleted %s", s.self, name)
 			}
 		}
@@ -303,7 +303,7 @@ func TestCopiesThatHaveEverythingBetweenThemButCannotShowIt(t *testing.T) {
 				if trouble := s.progress.heldUp(); trouble != last && c.haveReadThrough() {
 					attempts, last = attempts+1, trouble
 				}
-				return attempts > maxUnsupplied || s.Status().Copies > 0
+				return attempts > maxFailedSurveys || s.Status().Copies > 0
 			})
 			seen := errors.New("neither serves")
 			if s.Status().Copies > 0 {
@@ -321,7 +321,7 @@ func TestCopiesThatHaveEverythingBetweenThemButCannotShowIt(t *testing.T) {
 // haveReadThrough reports whether every copy that opens at all has found out what it can offer.
 func (c *patchable) haveReadThrough() bool {
 	return !slices.ContainsFunc(c.stores, func(s *running) bool {
-		r := cmp.Or(s.databases.current(), s.databases.openPrevious())
-		return s.progress.heldUp() == nil || r != nil && r.siftResult() == nil
+		d := cmp.Or(s.databases.Current(), s.databases.openPrevious())
+		return s.progress.heldUp() == nil || d != nil && d.salvaged() == nil
 	})
 }

@@ -24,22 +24,22 @@ import (
 // A record's Pebble key is called its path, to tell it from the engine's key.
 // A partition is one range of paths, so it can be streamed or dropped whole.
 const (
-	dueTag    = 'd'
+	expiryTag = 'd'
 	recordTag = 'r'
 
-	scannedKind  = 0
-	plainKind    = 1
-	graveKind    = 2
-	deliveryKind = 3
+	scannedKind   = 0
+	plainKind     = 1
+	tombstoneKind = 2
+	progressKind  = 3
 
 	plainHeadBytes   = 3
 	scannedHeadBytes = plainHeadBytes + 8
-	dueHeadBytes     = 2 + 8
+	expiryHeadBytes  = 2 + 8
 )
 
 var (
-	markKey     = []byte("mmark")
-	holdingsKey = []byte("mholdings")
+	appliedKey    = []byte("mmark")
+	partitionsKey = []byte("mholdings")
 )
 
 func isClientKey(key []byte) bool { return len(key) > 0 && key[0] == engine.NamespaceKey }
@@ -83,18 +83,18 @@ func partitionSpan(p cluster.Partition) span {
 
 // wholeSpan is partitionSpan with what a delivery adds.
 func wholeSpan(p cluster.Partition) span {
-	return span{[]byte{recordTag, byte(p)}, []byte{recordTag, byte(p), deliveryKind + 1}}
+	return span{[]byte{recordTag, byte(p)}, []byte{recordTag, byte(p), progressKind + 1}}
 }
 
-func graveSpan(p cluster.Partition) span {
-	return span{[]byte{recordTag, byte(p), graveKind}, deliveryKey(p)}
+func tombstoneSpan(p cluster.Partition) span {
+	return span{[]byte{recordTag, byte(p), tombstoneKind}, progressKey(p)}
 }
 
-func appendGrave(b, path []byte) []byte {
-	return append(append(b, recordTag, path[1], graveKind), path[2:]...)
+func appendTombstone(b, path []byte) []byte {
+	return append(append(b, recordTag, path[1], tombstoneKind), path[2:]...)
 }
 
-func deliveryKey(p cluster.Partition) []byte { return []byte{recordTag, byte(p), deliveryKind} }
+func progressKey(p cluster.Partition) []byte { return []byte{recordTag, byte(p), progressKind} }
 
 // scanSpan covers the client keys from a hash to the end of its partition.
 func scanSpan(from uint64) span {
@@ -127,38 +127,38 @@ func decodeRecord(b []byte) (record, error) {
 	return record{value: b[n:], due: engine.Time(due)}, nil
 }
 
-// appendDueKey appends an index key. Without a path it is the lowest of its time.
-func appendDueKey(b []byte, q queue, due engine.Time, path []byte) []byte {
-	b = binary.BigEndian.AppendUint64(append(b, dueTag, byte(q)), uint64(max(due, 0)))
+// appendExpiryKey appends an index key. Without a path it is the lowest of its time.
+func appendExpiryKey(b []byte, q queue, due engine.Time, path []byte) []byte {
+	b = binary.BigEndian.AppendUint64(append(b, expiryTag, byte(q)), uint64(max(due, 0)))
 	return append(b, path...)
 }
 
-func splitDueKey(key []byte) (due engine.Time, path []byte) {
-	return engine.Time(binary.BigEndian.Uint64(key[2:])), key[dueHeadBytes:]
+func splitExpiryKey(key []byte) (due engine.Time, path []byte) {
+	return engine.Time(binary.BigEndian.Uint64(key[2:])), key[expiryHeadBytes:]
 }
 
-// mark says how far into the log some state is.
-type mark struct {
+// AppliedState says how far into the log some state is.
+type AppliedState struct {
 	voting.Position
 	engine.Times
-	writes uint64
+	Writes uint64
 }
 
-func (m mark) append(b []byte) []byte {
-	b = engine.AppendTimes(voting.AppendPosition(b, m.Position), m.Times)
-	return codec.AppendUint(b, m.writes)
+func (state AppliedState) append(b []byte) []byte {
+	b = engine.AppendTimes(voting.AppendPosition(b, state.Position), state.Times)
+	return codec.AppendUint(b, state.Writes)
 }
 
-func readMark(r *codec.Reader) mark {
-	m := mark{Position: voting.ReadPosition(r)}
-	m.Times = engine.ReadTimes(r)
-	m.writes = r.Uint()
-	return m
+func readAppliedState(r *codec.Reader) AppliedState {
+	state := AppliedState{Position: voting.ReadPosition(r)}
+	state.Times = engine.ReadTimes(r)
+	state.Writes = r.Uint()
+	return state
 }
 
 // genesis is the first entry of every log. The state after it is empty.
 const genesis voting.Index = 1
 
-func (m mark) moment(active format.Version) backupfile.Moment {
-	return backupfile.Moment{Format: active, Term: m.Term, Index: m.Index, Mark: m.Mark, Times: m.Times, Writes: m.writes}
+func (state AppliedState) moment(active format.Version) backupfile.Moment {
+	return backupfile.Moment{Format: active, Term: state.Term, Index: state.Index, Mark: state.Mark, Times: state.Times, Writes: state.Writes}
 }

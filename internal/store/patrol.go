@@ -9,13 +9,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 )
 
-func (r *replica) tables() (tables []table) {
-	if !r.users.TryRLock() {
+func (d *DB) tables() (tables []table) {
+	if !d.users.TryRLock() {
 		return nil
 	}
-	defer r.users.RUnlock()
-	levels, err := r.db.SSTables()
-	if r.check(err) != nil {
+	defer d.users.RUnlock()
+	levels, err := d.pebble.SSTables()
+	if d.check(err) != nil {
 		return nil
 	}
 	for _, info := range slices.Concat(levels...) {
@@ -26,28 +26,28 @@ func (r *replica) tables() (tables []table) {
 
 // verify reads a table's file, past Pebble's cache. One that a compaction has
 // replaced since it was listed may be gone.
-func (r *replica) verify(name string) error {
-	if !r.users.TryRLock() {
+func (d *DB) verify(name string) error {
+	if !d.users.TryRLock() {
 		return nil // the name may be another database's by now
 	}
-	defer r.users.RUnlock()
-	err := r.readTable(name, (*sstable.Reader).ValidateBlockChecksums)
-	if errors.Is(err, fs.ErrNotExist) && !slices.ContainsFunc(r.tables(), func(t table) bool { return t.name == name }) {
+	defer d.users.RUnlock()
+	err := d.readTable(name, (*sstable.Reader).ValidateBlockChecksums)
+	if errors.Is(err, fs.ErrNotExist) && !slices.ContainsFunc(d.tables(), func(t table) bool { return t.name == name }) {
 		return nil
 	}
 	return err
 }
 
 // verifyFiles reads some of the tables and files of ids to their ends.
-func (r *replica) verifyFiles(ctx context.Context, suspect func(name string) bool) error {
-	for _, t := range r.tables() {
+func (d *DB) verifyFiles(ctx context.Context, suspect func(name string) bool) error {
+	for _, t := range d.tables() {
 		if ctx.Err() == nil && suspect(t.name) {
-			if err := r.verify(t.name); err != nil {
+			if err := d.verify(t.name); err != nil {
 				return classify(err)
 			}
 		}
 	}
-	if err := r.archives.verify(suspect, func(int) bool { return ctx.Err() == nil }); err != nil {
+	if err := d.archives.verify(suspect, func(int) bool { return ctx.Err() == nil }); err != nil {
 		return classify(err)
 	}
 	return ctx.Err()
@@ -55,11 +55,11 @@ func (r *replica) verifyFiles(ctx context.Context, suspect func(name string) boo
 
 // verifyAll checks every file of data against its checksums, and acts on any error.
 // After each step it calls pace with the bytes that it has read, and stops if that returns false.
-func (r *replica) verifyAll(pace func(bytes int) bool) {
-	for _, t := range r.tables() {
-		if r.check(r.verify(t.name)) != nil || !pace(int(t.bytes)) {
+func (d *DB) verifyAll(pace func(bytes int) bool) {
+	for _, t := range d.tables() {
+		if d.check(d.verify(t.name)) != nil || !pace(int(t.bytes)) {
 			break
 		}
 	}
-	_ = r.check(r.archives.verify(func(string) bool { return true }, pace))
+	_ = d.check(d.archives.verify(func(string) bool { return true }, pace))
 }

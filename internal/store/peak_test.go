@@ -35,25 +35,25 @@ const (
 // goes through its phases once, so run it with -benchtime=1x. Each gives the CPU
 // time of the whole process for one key.
 func BenchmarkPeak(b *testing.B) {
-	env := environment{
+	env := Environment{
 		secret: cluster.KnownSecret,
-		shelf:  shelf{files: vfs.Default, root: b.TempDir()}, budget: divide(*peakMemory << 20),
+		Dir:    Dir{files: vfs.Default, root: b.TempDir()}, budget: DivideMemory(*peakMemory << 20),
 		tuning: defaultTuning, clock: clock.System(),
 		log: slog.New(slog.DiscardHandler), stop: func(err error) { b.Error(err) },
 	}
 	LimitHeap(*peakMemory << 20)
-	r, err := openReplica(env, mark{}, holdingAll(0, cluster.AllPartitions()))
+	d, err := OpenPlainDB(env, AppliedState{}, HoldingAll(0, cluster.AllPartitions()))
 	if err != nil {
 		b.Fatal(err)
 	}
-	defer r.close(false)
-	p := &peak{B: b, replica: r}
+	defer d.close(false)
+	p := &peak{B: b, replica: d}
 
 	p.phase("open", *peakAccounts, func() {
 		for next := 0; next < *peakAccounts; {
 			p.write(1000, func() int { next++; return next - 1 })
 		}
-		drain(r)
+		drain(d)
 	})
 	p.phase("paced", *peakSeconds*1000*peakWritesPerEntry, func() {
 		began := time.Now()
@@ -76,7 +76,7 @@ func BenchmarkPeak(b *testing.B) {
 
 type peak struct {
 	*testing.B
-	replica *replica
+	replica *DB
 	space   []byte
 	effects []engine.Effect
 }
@@ -90,7 +90,7 @@ func (p *peak) phase(name string, keys int, work func()) {
 	cpu := after.Utime.Nano() + after.Stime.Nano() - before.Utime.Nano() - before.Stime.Nano()
 	p.Logf("%-8s %5d ns of CPU and %3d bytes to disk a key, %7.0f keys/s, %2d sorted runs, at most %d MiB resident",
 		name, cpu/int64(keys), (after.Oublock-before.Oublock)*512/int64(keys), float64(keys)/time.Since(began).Seconds(),
-		p.replica.db.Metrics().ReadAmp(), after.Maxrss>>10)
+		p.replica.pebble.Metrics().ReadAmp(), after.Maxrss>>10)
 }
 
 func (p *peak) payerOrPayee() int {

@@ -14,7 +14,7 @@ func TestWhatArrivesDuringAFlushStillNeedsRoom(t *testing.T) {
 	t.Parallel()
 	var holding atomic.Bool
 	begun, letGo := make(chan struct{}), make(chan struct{})
-	r, err := openOnly(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+	d, err := openOnly(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, ".sst") && holding.Swap(false) {
 			close(begun)
 			<-letGo
@@ -24,27 +24,27 @@ func TestWhatArrivesDuringAFlushStillNeedsRoom(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer r.close(false)
-	r.cancel() // so that the test alone asks for flushes
-	<-r.written
+	defer d.close(false)
+	d.cancel() // so that the test alone asks for flushes
+	<-d.written
 	write := func(name string, bytes int) {
-		b := r.newBatch(0)
-		if b.set([]byte(name), slices.Repeat([]byte{1}, bytes)); r.writeBatch(b) != nil {
+		b := d.newBatch(0)
+		if b.set([]byte(name), slices.Repeat([]byte{1}, bytes)); d.writeBatch(b) != nil {
 			t.Fatal("a write failed")
 		}
 	}
 	write("before", 50_000)
 	holding.Store(true)
-	flushed, _ := r.db.AsyncFlush()
+	flushed, _ := d.pebble.AsyncFlush()
 	<-begun
 	write("during", 10_000)
 	close(letGo)
 	<-flushed
-	if _, err := r.flushIfDue(0, 0, flushLate); err != nil || r.pendingBytes.Load()/1000 != 10 {
-		t.Errorf("%d bytes count as pending: %v", r.pendingBytes.Load(), err)
+	if _, err := d.flushIfDue(0, 0, flushLate); err != nil || d.pendingBytes.Load()/1000 != 10 {
+		t.Errorf("%d bytes count as pending: %v", d.pendingBytes.Load(), err)
 	}
-	write("larger than a memtable", int(r.budget.memtable))
-	if err := r.db.Flush(); err != nil || r.pendingBytes.Load() != 0 {
-		t.Errorf("%d bytes count as pending after the last flush: %v", r.pendingBytes.Load(), err)
+	write("larger than a memtable", int(d.budget.memtable))
+	if err := d.pebble.Flush(); err != nil || d.pendingBytes.Load() != 0 {
+		t.Errorf("%d bytes count as pending after the last flush: %v", d.pendingBytes.Load(), err)
 	}
 }

@@ -139,12 +139,12 @@ func testABackupHasEachSettledIDOnce(t *testing.T) {
 	want := len(r.settleIDs("twice", 5, 1))
 	s := r.startSite("one")[0]
 	s.awaitFlushed(r.last())
-	replica := s.databases.current()
+	database := s.databases.Current()
 	var again []ids.Record
 	for _, e := range r.all()[r.last()].Effects {
 		again = append(again, ids.Record{Key: e.Key, Value: e.Value})
 	}
-	if err := replica.whitebox().plantInArchive(again...); err != nil {
+	if err := database.whitebox().plantInArchive(again...); err != nil {
 		t.Fatal(err)
 	}
 	at, err := s.pinPosition(t.Context(), PinRequest{Backup: 1, At: r.last(), Partitions: cluster.AllPartitions()})

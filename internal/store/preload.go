@@ -23,8 +23,8 @@ const (
 var errNotArchived = errors.New("the store has not yet archived the ids up to that position")
 
 // preload makes one page of what a log keeps in memory.
-func (r *replica) preload(q *wire.Preload) (*wire.Preloaded, error) {
-	v, err := r.viewHolding(latest, q.Partitions)
+func (d *DB) preload(q *wire.Preload) (*wire.Preloaded, error) {
+	v, err := d.viewHolding(latest, q.Partitions)
 	if err != nil {
 		return nil, err
 	}
@@ -32,7 +32,7 @@ func (r *replica) preload(q *wire.Preload) (*wire.Preloaded, error) {
 	page := &wire.Preloaded{ID: q.ID, At: v.at.Position}
 	switch {
 	case v.at.Index < q.At:
-		return nil, errBehind(v.at.Index, q.At)
+		return nil, BehindError(v.at.Index, q.At)
 	case q.IDs:
 		return page, v.preloadIDs(q, page)
 	case q.Partitions.Len() != 1:
@@ -72,13 +72,13 @@ func (v *view) preloadRecords(p cluster.Partition, from []byte, page *wire.Prelo
 
 // preloadIDs reads only the archive, so that must have every id which had settled by the position asked for.
 func (v *view) preloadIDs(q *wire.Preload, page *wire.Preloaded) error {
-	if len(v.layers) > 0 && v.layers[0].first() <= q.At {
+	if len(v.segments) > 0 && v.segments[0].first() <= q.At {
 		return errNotArchived
 	}
 	var first uint64
 	if r := codec.NewReader(q.Cursor); r.Len() > 0 {
 		opening := r.Uint()
-		if first = r.Uint(); r.Finish() != nil || opening != v.replica.archives.opening {
+		if first = r.Uint(); r.Finish() != nil || opening != v.DB.archives.opening {
 			return errors.New("the store has opened its archive again since the last page")
 		}
 	}
@@ -90,7 +90,7 @@ func (v *view) preloadIDs(q *wire.Preload, page *wire.Preloaded) error {
 		}
 	})
 	if more {
-		page.Cursor = codec.AppendUint(codec.AppendUint(nil, v.replica.archives.opening), next)
+		page.Cursor = codec.AppendUint(codec.AppendUint(nil, v.DB.archives.opening), next)
 	}
-	return v.replica.check(err)
+	return v.DB.check(err)
 }

@@ -25,15 +25,15 @@ func (s *Server) answerPreloads(ctx context.Context) {
 }
 
 func (s *Server) preload(ctx context.Context, q *wire.Preload) (*wire.Preloaded, error) {
-	for deadline := s.clock.Monotonic() + strollPatience; ; {
-		r, err := s.databases.servingAt(ctx, q.At, strollPatience)
+	for deadline := s.clock.Monotonic() + positionPatience; ; {
+		d, err := s.databases.ServingAt(ctx, q.At, positionPatience)
 		if err == nil {
 			err = checkNotWithheld(s.layout.Current(), s.self, q.Partitions)
 		}
 		if err != nil {
 			return nil, err
 		}
-		page, err := r.preload(q)
+		page, err := d.preload(q)
 		if err != errNotArchived || s.clock.Monotonic() >= deadline || !clock.Sleep(ctx, pollEvery) {
 			return page, err
 		}

@@ -11,12 +11,12 @@ import (
 	"holdout/internal/wire"
 )
 
-// copyProgress is what the applier and the mover show of their copying.
-type copyProgress struct {
-	trouble atomic.Pointer[error]   // why nothing is coming
-	arrival atomic.Pointer[arrival] // nil unless a mover runs
-	outrun  atomic.Int64            // see mover.countOutrun
-	bytes   atomic.Uint64
+// Progress is what the applier and the mover show of their copying.
+type Progress struct {
+	trouble       atomic.Pointer[error]   // why nothing is coming
+	arrival       atomic.Pointer[arrival] // nil unless a mover runs
+	sourcesBehind atomic.Int64            // see mover.countSourcesBehind
+	bytes         atomic.Uint64
 }
 
 type arrival struct {
@@ -47,10 +47,10 @@ func (m *meter) bytesPerSecond(now time.Duration, bytes uint64) uint64 {
 
 // bytesEach estimates the size of a partition. Keys are spread by their hash, so
 // those that have arrived are a good guide. Until then it goes by the sources' disks.
-func (m *mover) bytesEach() uint64 {
+func (m *scheduler) bytesEach() uint64 {
 	var sum, n, offered uint64
-	for _, d := range m.deliveries {
-		if d.stage == finished {
+	for _, d := range m.states {
+		if d.phase == finished {
 			sum, n = sum+d.bytes, n+1
 		}
 	}
@@ -63,19 +63,19 @@ func (m *mover) bytesEach() uint64 {
 	return offered
 }
 
-func (m *mover) publish(h *holdings) {
+func (m *scheduler) publish(parts *PartitionState) {
 	a, each := &arrival{}, m.bytesEach()
 	a.BytesPerSecond = m.meter.bytesPerSecond(m.clock.Monotonic(), m.progress.bytes.Load())
-	for partition, d := range m.deliveries {
-		if d.tenure != h.tenure[partition] {
+	for partition, d := range m.states {
+		if d.incarnation != parts.incarnation[partition] {
 			continue
 		}
 		if p := m.pulls[partition]; p != nil {
-			d.bytes += p.received.Load()
+			d.bytes += p.receivedBytes.Load()
 			a.sources = append(a.sources, p.peer)
 		}
 		a.DoneBytes += d.bytes
-		if h.arriving.Has(partition) {
+		if parts.arriving.Has(partition) {
 			d.bytes = max(d.bytes, each)
 		}
 		a.TotalBytes += d.bytes
@@ -86,7 +86,7 @@ func (m *mover) publish(h *holdings) {
 }
 
 // explain says why nothing is coming, once all that did come is safely on disk.
-func (m *mover) explain(h *holdings, unsupplied cluster.PartitionSet) {
+func (m *scheduler) explain(parts *PartitionState, sourceless cluster.PartitionSet) {
 	if len(m.pulls) > 0 {
 		m.progress.trouble.Store(nil)
 		return
@@ -102,20 +102,20 @@ func (m *mover) explain(h *holdings, unsupplied cluster.PartitionSet) {
 			refusals = append(refusals, fmt.Sprintf("%s: %v", s.peer, s.refusal))
 		}
 	}
-	if unsupplied.Len() > 0 && m.surveyed.Len() > 0 && h.heldIn(m.into.durableHoldings()) == h.held {
-		m.progress.holdUp(m.log, errUnsupplied(unsupplied, h.highestSince(unsupplied), refusals))
+	if sourceless.Len() > 0 && m.surveyed.Len() > 0 && parts.heldIn(m.into.DurablePartitions()) == parts.held {
+		m.progress.holdUp(m.log, errNoSource(sourceless, parts.highestSince(sourceless), refusals))
 	}
 }
 
 // holdUp records why nothing is being copied, and logs it the first time.
-func (p *copyProgress) holdUp(log *slog.Logger, why error) {
+func (p *Progress) holdUp(log *slog.Logger, why error) {
 	if p.trouble.Swap(&why) == nil {
 		log.Warn("the copy is held up, and will be tried again", "why", why)
 	}
 }
 
 // heldUp is the reason, if there is one, why nothing is being copied.
-func (p *copyProgress) heldUp() error {
+func (p *Progress) heldUp() error {
 	if why := p.trouble.Load(); why != nil {
 		return *why
 	}
@@ -123,22 +123,22 @@ func (p *copyProgress) heldUp() error {
 }
 
 // resume forgets that reason.
-func (p *copyProgress) resume() { p.trouble.Store(nil) }
+func (p *Progress) resume() { p.trouble.Store(nil) }
 
 // restart is for when a new database takes the place of the one that was being copied into.
-func (p *copyProgress) restart() {
-	p.outrun.Store(0)
+func (p *Progress) restart() {
+	p.sourcesBehind.Store(0)
 	p.resume()
 }
 
-// surveysOutrun counts the surveys in a row in which some partition was offered only from before the index that is needed.
-func (p *copyProgress) surveysOutrun() int64 { return p.outrun.Load() }
+// surveysWithSourcesBehind counts the surveys in a row in which some partition was offered only from before the index that is needed.
+func (p *Progress) surveysWithSourcesBehind() int64 { return p.sourcesBehind.Load() }
 
 // copiedBytes is how much has been received since the process started.
-func (p *copyProgress) copiedBytes() uint64 { return p.bytes.Load() }
+func (p *Progress) copiedBytes() uint64 { return p.bytes.Load() }
 
 // arriving describes the copy that is under way, and lists the peers that are sending. Both are zero if there is none.
-func (p *copyProgress) arriving() (wire.Arrival, []cluster.Process) {
+func (p *Progress) arriving() (wire.Arrival, []cluster.Process) {
 	if a := p.arrival.Load(); a != nil {
 		return a.Arrival, a.sources
 	}

@@ -24,22 +24,22 @@ const (
 
 // read answers a Fetch whose index has been applied. It calls onward after each
 // readsPerStep keys that it had to look for on disk, and gives up if that fails.
-func (r *replica) read(f *wire.Fetch, onward func() error) (*wire.Fetched, error) {
-	if !r.asked.Load() {
-		r.asked.Store(true)
+func (d *DB) read(f *wire.Fetch, onward func() error) (*wire.Fetched, error) {
+	if !d.asked.Load() {
+		d.asked.Store(true)
 	}
 	at := latest
 	if f.Exact {
 		at = f.At
 	}
-	defer r.cacheUsers.enter().Add(-1)
-	v, err := r.view(at)
+	defer d.cacheUsers.enter().Add(-1)
+	v, err := d.view(at)
 	if err != nil {
 		return nil, err
 	}
 	defer v.close()
 	if v.at.Index < f.At {
-		return nil, errBehind(v.at.Index, f.At)
+		return nil, BehindError(v.at.Index, f.At)
 	}
 
 	answer := &wire.Fetched{ID: f.ID, At: v.at.Index, Term: v.at.Term, Mark: v.at.Mark, Times: v.at.Times, Present: f.Present}
@@ -67,7 +67,7 @@ func (v *view) addAccountsOfHolds(f *wire.Fetch, answer *wire.Fetched, onward fu
 			continue
 		}
 		for _, account := range engine.AccountsOfHold(f.Keys[i], value) {
-			if v.has(cluster.PartitionOf(v.replica.secret, account)) {
+			if v.has(cluster.PartitionOf(v.DB.secret, account)) {
 				answer.Keys = append(answer.Keys, account)
 			}
 		}
@@ -79,7 +79,7 @@ func (v *view) addAccountsOfHolds(f *wire.Fetch, answer *wire.Fetched, onward fu
 
 var errTooLarge = errors.New("the values pass the size limit")
 
-func errNotOwned(p cluster.Partition) error {
+func NotOwnedError(p cluster.Partition) error {
 	return fmt.Errorf("the store does not own partition %d at this position", p)
 }
 
@@ -95,10 +95,10 @@ func (v *view) lookUp(f *wire.Fetch, onward func() error) ([][]byte, error) {
 	var paths []byte
 	var searches [datasetCount]archiveSearch
 	space := make([]byte, 0, 8*len(keys))
-	for i, hash := range hashAhead(v.replica.secret, len(keys), func(i int) []byte { return keys[i] }, v.prefetch) {
+	for i, hash := range hashAhead(v.DB.secret, len(keys), func(i int) []byte { return keys[i] }, v.prefetch) {
 		key := keys[i]
 		if p := cluster.PartitionOfHash(hash); !v.has(p) {
-			return nil, errNotOwned(p)
+			return nil, NotOwnedError(p)
 		}
 		if value, ok := v.cached(&space, key, hash); ok && suffices(key, value, f.Limit(i)) {
 			values[i], size = value, size+len(value)
@@ -154,13 +154,13 @@ func (v *view) lookUp(f *wire.Fetch, onward func() error) ([][]byte, error) {
 func (v *view) scan(f *wire.Fetch, answer *wire.Fetched) error {
 	s := f.Scan
 	if p := cluster.PartitionOfHash(s.From); !v.has(p) {
-		return errNotOwned(p)
+		return NotOwnedError(p)
 	}
 	limit, size, full := min(max(s.Limit, 1), maxScanKeys), 0, false
 	var lastHash uint64
 	visit := func(path []byte, r record) bool {
 		key := keyOfPath(path)
-		hash := cluster.KeyHash(v.replica.secret, key)
+		hash := cluster.KeyHash(v.DB.secret, key)
 		if full = (len(answer.Keys) >= limit || size >= engine.MaxPageBytes) && (hash^lastHash)>>wire.ScanSlackBits != 0; full {
 			answer.Next = hash
 			return false

@@ -112,7 +112,7 @@ func TestReadsAreExactOrFailWhileTheWindowMoves(t *testing.T) {
 	r.workUntil("enough reads were tried", func() bool {
 		s.send(r.apply(r.last(), r.churn(2)))
 		s.await(r.last())
-		if used, limit := s.databases.current().whitebox().windowBytes(); used > limit*3/2 {
+		if used, limit := s.databases.Current().whitebox().bufferBytes(); used > limit*3/2 {
 			t.Errorf("the window has %d bytes of %d", used, limit)
 		}
 		return done()

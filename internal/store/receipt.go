@@ -25,12 +25,12 @@ func receiptFor(at voting.Position) []byte {
 	return fmt.Appendf(nil, receiptTemplate, index, term, crc32.ChecksumIEEE(fmt.Append(nil, index, term)))
 }
 
-func (s shelf) writeReceipt(at voting.Position) error {
+func (s Dir) writeReceipt(at voting.Position) error {
 	return datadir.WriteFileOn(s.files, s.files.PathJoin(s.current(), receiptFile), receiptFor(at))
 }
 
 // receipt is how far the database in dir is known to have come. Release 1.0.0 wrote none.
-func (s shelf) receipt(dir string) (at voting.Position, ok bool) {
+func (s Dir) receipt(dir string) (at voting.Position, ok bool) {
 	text, _ := datadir.ReadFileOn(s.files, s.files.PathJoin(dir, receiptFile))
 	return parseReceipt(text)
 }

@@ -45,14 +45,14 @@ func testNoPowerCutLeavesADatabaseShortOfItsReceipt(t *testing.T) {
 		}
 		return nil
 	}))
-	var env environment
+	var env Environment
 	for range 3 {
 		s := r.startOn("one/store-0", dir, disk)
 		for range 3 {
 			s.awaitFlushed(r.churn(5))
 			told.Store(uint64(r.last()))
 		}
-		if env = s.environment; s.stop() != nil {
+		if env = s.Environment; s.stop() != nil {
 			t.Fatal("it did not stop")
 		}
 	}
@@ -60,14 +60,14 @@ func testNoPowerCutLeavesADatabaseShortOfItsReceipt(t *testing.T) {
 		if testing.Short() && n%9 != 0 {
 			continue
 		}
-		env.shelf.files = c.disk
-		db, err := openWithPast(env, mark{}, holdingAll(0, r.cluster.PartitionsOf("one/store-0")))
-		if back := (setBack{}); errors.As(err, &back) && c.told == 0 && back.to.Index == 0 {
+		env.Dir.files = c.disk
+		d, err := OpenDB(env, AppliedState{}, HoldingAll(0, r.cluster.PartitionsOf("one/store-0")))
+		if back := (RolledBackError{}); errors.As(err, &back) && c.told == 0 && back.to.Index == 0 {
 			continue // it was never made, and is made again as any empty store is
 		} else if err != nil {
 			t.Fatalf("cut %d: %v", n, err)
 		}
-		if at := db.applied().Index; db.close(false) != nil || at < c.told {
+		if at := d.applied().Index; d.close(false) != nil || at < c.told {
 			t.Fatalf("cut %d: it is at %d, and had told of %d", n, at, c.told)
 		}
 	}

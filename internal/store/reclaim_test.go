@@ -29,14 +29,14 @@ func testDeletionsAreFlushedWhileACompactionWaitsForRoom(t *testing.T) {
 		r.add(engine.Effect{Key: deletions[i].Key, Value: value})
 	}
 	s.awaitFlushed(r.last())
-	replica := s.databases.current()
+	database := s.databases.Current()
 	disk.capacity.Store(11 << 19)
 	r.eventually("it is cramped", func() bool { return s.report().Cramped() })
 	for range compactAtRuns {
-		if replica.whitebox().pebbleDB().Metrics().Levels[0].Sublevels < compactAtRuns {
+		if database.whitebox().Pebble().Metrics().Levels[0].Sublevels < compactAtRuns {
 			last := r.add()
-			r.eventually("Pebble has the entry", func() bool { return replica.committedIndex() >= last })
-			if err := replica.whitebox().pebbleDB().Flush(); err != nil {
+			r.eventually("Pebble has the entry", func() bool { return database.committedIndex() >= last })
+			if err := database.whitebox().Pebble().Flush(); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -70,7 +70,7 @@ func testACompactionThatFoundNoRoomIsTriedAgain(t *testing.T) {
 	disk.armed.Store(true)
 	disk.capacity.Store(8 << 20)
 	// It must not take until the store gives up its past, which starts a compaction too.
-	r.within(stuckFlushes/2*r.tuning.flushEvery+measureEvery, "it has compacted", func() bool { return !disk.armed.Load() && s.report().Bytes < 1<<20 })
+	r.within(stuckFlushes/2*r.tuning.flushEvery+MeasureDiskEvery, "it has compacted", func() bool { return !disk.armed.Load() && s.report().Bytes < 1<<20 })
 }
 
 // hiccupDisk has no room for one compaction.
@@ -81,7 +81,7 @@ type hiccupDisk struct {
 
 func (d *hiccupDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if category == compactionWrites && d.armed.Swap(false) {
-		return nil, errStarved
+		return nil, errNoSpaceToCompact
 	}
 	return d.smallDisk.Create(name, category)
 }

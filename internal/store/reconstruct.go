@@ -19,27 +19,27 @@ import (
 // verified, and it has all the partitions as of exactly the receipt. The store is then where a crash would have left it.
 
 const (
-	reconstructionDraft = stagePrefix + "reconstruction-draft"
-	reconstructionStage = stagePrefix + "reconstruction" // complete, and about to become the database
+	reconstructionDraft   = stagingPrefix + "reconstruction-draft"
+	reconstructionStaging = stagingPrefix + "reconstruction" // complete, and about to become the database
 )
 
 var errNoCheckpointLeft = errors.New("no intact checkpoint leads up to the last flush")
 
 // draftReconstruction tries the checkpoints, newest first, and returns the one that served.
-func draftReconstruction(ctx context.Context, env environment, receipt voting.Position, wanted cluster.PartitionSet) (checkpoint, error) {
-	p, failures := pastIn(env.shelf), errNoCheckpointLeft
-	p.scan(mark{Position: receipt})
-	flushed, leadsUp := p.markOfFlush(receipt)
+func draftReconstruction(ctx context.Context, env Environment, receipt voting.Position, wanted cluster.PartitionSet) (checkpoint, error) {
+	s, failures := setIn(env.Dir), errNoCheckpointLeft
+	s.scan(AppliedState{Position: receipt})
+	flushed, leadsUp := s.stateOfFlush(receipt)
 	if !leadsUp {
 		return checkpoint{}, failures
 	}
-	draft := env.shelf.subfolder(reconstructionDraft)
+	draft := env.Dir.subdirectory(reconstructionDraft)
 	order := Alignment{Share: Share{At: receipt.Index, Partitions: wanted}, To: flushed.moment(0)}
-	for _, c := range slices.Backward(p.list()) {
-		if has := p.partitionsAt(c, receipt.Index); has.Len() == 0 || wanted.Without(has).Len() > 0 {
+	for _, c := range slices.Backward(s.list()) {
+		if has := s.partitionsAt(c, receipt.Index); has.Len() == 0 || wanted.Without(has).Len() > 0 {
 			continue
 		}
-		err := p.verifyAndReplay(ctx, env, draft, c, order, func(string) bool { return true })
+		err := s.verifyAndReplay(ctx, env, draft, c, order, func(string) bool { return true })
 		if err == nil {
 			return c, draft.writeReceipt(receipt)
 		}
@@ -53,43 +53,43 @@ func draftReconstruction(ctx context.Context, env environment, receipt voting.Po
 
 // stageReconstruction is for when the damaged database is closed. The checkpoints that were passed
 // over go first, because the new database gives the names of their files to other contents.
-func stageReconstruction(home shelf, from checkpoint) error {
-	p, draft := pastIn(home), home.subfolder(reconstructionDraft)
-	names, err := p.files.List(p.dir)
+func stageReconstruction(home Dir, from checkpoint) error {
+	s, draft := setIn(home), home.subdirectory(reconstructionDraft)
+	names, err := s.files.List(s.dir)
 	if err != nil {
 		return err
 	}
 	for _, name := range withPrefix(names, checkpointPrefix) {
 		if name > from.name() {
-			p.remove(name)
+			s.remove(name)
 		}
 	}
-	if err := home.rename(draft.current(), home.subfolder(reconstructionStage).root); err != nil {
+	if err := home.rename(draft.current(), home.subdirectory(reconstructionStaging).root); err != nil {
 		return err
 	}
-	return p.files.RemoveAll(draft.root)
+	return s.files.RemoveAll(draft.root)
 }
 
-// takeUpReconstruction comes before the database is opened. After a crash it goes on where it stopped.
-func takeUpReconstruction(env environment) error {
-	stage := env.shelf.subfolder(reconstructionStage).root
-	at, staged := env.shelf.receipt(stage)
+// InstallReconstruction comes before the database is opened. After a crash it goes on where it stopped.
+func InstallReconstruction(env Environment) error {
+	stage := env.Dir.subdirectory(reconstructionStaging).root
+	at, staged := env.Dir.receipt(stage)
 	if !staged {
 		return nil
 	}
-	_, err := env.shelf.files.Stat(env.shelf.current())
-	switch had, _ := env.shelf.receipt(env.shelf.current()); {
+	_, err := env.Dir.files.Stat(env.Dir.current())
+	switch had, _ := env.Dir.receipt(env.Dir.current()); {
 	case errors.Is(err, fs.ErrNotExist):
 		err = nil
 	case err == nil && had != at: // the database has changed since, as under an earlier release
-		return env.shelf.removeStage(stage)
+		return env.Dir.removeStaging(stage)
 	case err == nil:
-		if err = env.shelf.movePastTo(stage); err == nil {
-			err = env.shelf.setAsideWhateverTheRoom(env.clock.Wall())
+		if err = env.Dir.moveCheckpointsTo(stage); err == nil {
+			err = env.Dir.setAsideWithoutDeleting(env.clock.Wall())
 		}
 	}
 	if err == nil {
-		err = env.shelf.rename(stage, env.shelf.current())
+		err = env.Dir.rename(stage, env.Dir.current())
 	}
 	if err != nil {
 		return diskFailed(err)
@@ -99,6 +99,6 @@ func takeUpReconstruction(env environment) error {
 }
 
 // removeReconstructionDraft leaves to the keeper what it cannot remove.
-func removeReconstructionDraft(home shelf) {
-	_ = home.files.RemoveAll(home.subfolder(reconstructionDraft).root)
+func removeReconstructionDraft(home Dir) {
+	_ = home.files.RemoveAll(home.subdirectory(reconstructionDraft).root)
 }

@@ -34,13 +34,13 @@ func newOnlyCopy(t *testing.T) *onlyCopy {
 	s := l.startSite("one")[0]
 	l.workUntilCheckpoints(s, 1)
 	l.eventually("only the newest checkpoint is left", func() bool { return len(s.checkpoints()) == 1 })
-	p := pastOf(s.databases.current())
+	set := Of(s.databases.Current())
 	l.work(5)
-	c := &onlyCopy{ledger: l, stopped: s, disk: s.crashAfterFlush(), data: s.shelf.current()}
-	if all := p.list(); len(all) != 1 || all[0].at.Index >= l.last() {
+	c := &onlyCopy{ledger: l, stopped: s, disk: s.crashAfterFlush(), data: s.Dir.current()}
+	if all := set.list(); len(all) != 1 || all[0].at.Index >= l.last() {
 		t.Fatalf("at index %d it has the checkpoints %v", l.last(), all)
 	}
-	c.checkpoint = p.path(p.list()[0].name())
+	c.checkpoint = set.path(set.list()[0].name())
 	l.trim("one")
 	return c
 }
@@ -95,7 +95,7 @@ func TestTheOnlyCopyIsReconstructedFromItsCheckpoint(t *testing.T) {
 		t.Run(name, simtest.Subtest(func(t *testing.T) {
 			c := newOnlyCopy(t)
 			harm(c)
-			c.tuning.patrolRest = time.Millisecond
+			c.tuning.checksumScanRest = time.Millisecond
 			s := c.stopped.restartOn(c.disk)
 			time.Sleep(time.Second) // for the patrol to find what the start does not
 			s.await(c.last())
@@ -117,7 +117,7 @@ func TestNothingIsReconstructedFromAPastThatIsDamagedToo(t *testing.T) {
 	for name, victim := range map[string]func(*onlyCopy) string{
 		"a table":      func(c *onlyCopy) string { return c.newest(c.checkpoint, ".sst") },
 		"the ids":      func(c *onlyCopy) string { return c.newest(c.checkpoint, ".records") },
-		"the redo log": func(c *onlyCopy) string { return c.newest(c.disk.PathDir(c.checkpoint), segmentPrefix) },
+		"the redo log": func(c *onlyCopy) string { return c.newest(c.disk.PathDir(c.checkpoint), redoPrefix) },
 	} {
 		t.Run(name, simtest.Subtest(func(t *testing.T) {
 			c := newOnlyCopy(t)
@@ -155,7 +155,7 @@ func testAReconstructionSurvivesAPowerCutAtEveryStep(t *testing.T) {
 		return nil
 	})))
 	s.await(c.last())
-	c.eventually("the damaged database has gone", func() bool { return !s.shelf.hasPrevious() })
+	c.eventually("the damaged database has gone", func() bool { return !s.Dir.hasPrevious() })
 	s.crash()
 	for step, left := range cuts {
 		t.Log("the power fails at", step)

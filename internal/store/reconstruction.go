@@ -21,11 +21,11 @@ type reconstruction struct {
 
 // reconstruct begins a reconstruction unless one has begun. Once that has succeeded, it returns the remedy that stages it.
 // The damaged replica is nil if the database did not open.
-func (a *repairer) reconstruct(old *replica, receipt voting.Position) (mend func() error) {
+func (a *repairer) reconstruct(old *DB, receipt voting.Position) (mend func() error) {
 	if a.reconstruction == nil {
 		_, wanted := assignment(a.layout.Current(), a.self, old)
 		if old != nil {
-			wanted = wanted.Union(old.holdings().held)
+			wanted = wanted.Union(old.Partitions().held)
 		}
 		if receipt.Index > genesis && (old == nil || old.flushedIndex() <= receipt.Index) {
 			a.reconstruction = a.beginReconstruction(receipt, wanted)
@@ -42,7 +42,7 @@ func (a *repairer) reconstruct(old *replica, receipt voting.Position) (mend func
 		return nil
 	}
 	a.reconstruction = nil
-	return func() error { return stageReconstruction(a.shelf, job.from) }
+	return func() error { return stageReconstruction(a.Dir, job.from) }
 }
 
 func (a *repairer) beginReconstruction(receipt voting.Position, wanted cluster.PartitionSet) *reconstruction {
@@ -52,10 +52,10 @@ func (a *repairer) beginReconstruction(receipt voting.Position, wanted cluster.P
 		defer close(job.done)
 		job.err = context.Canceled
 		for pause := a.tuning.reconstructAfter; clock.Sleep(ctx, pause); pause = idleFlushes * a.tuning.flushEvery {
-			if job.from, job.err = draftReconstruction(ctx, a.environment, receipt, wanted); job.err == nil || ctx.Err() != nil {
+			if job.from, job.err = draftReconstruction(ctx, a.Environment, receipt, wanted); job.err == nil || ctx.Err() != nil {
 				return
 			}
-			removeReconstructionDraft(a.shelf)
+			removeReconstructionDraft(a.Dir)
 			if a.log.Warn("the damaged database cannot be reconstructed from a checkpoint", "why", job.err); errors.Is(job.err, errNoCheckpointLeft) {
 				return // any other cause, such as a full disk, may pass
 			}
@@ -70,6 +70,6 @@ func (a *repairer) abandonReconstruction() {
 		a.reconstruction = nil
 		job.cancel()
 		<-job.done
-		removeReconstructionDraft(a.shelf)
+		removeReconstructionDraft(a.Dir)
 	}
 }

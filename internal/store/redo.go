@@ -27,8 +27,8 @@ import (
 //
 //	length of the head, head, checksum of the head, entries
 const (
-	segmentPrefix = "redo-"
-	segmentBytes  = 64 << 20
+	redoPrefix    = "redo-"
+	redoFileBytes = 64 << 20
 	runBytes      = 512 << 10
 	maxHeadBytes  = 1 + 255 + 4
 )
@@ -37,65 +37,65 @@ var redoChecksums = crc32.MakeTable(crc32.Castagnoli)
 
 // extent is which entries a run or a segment has.
 type extent struct {
-	after voting.Position
-	last  mark
-	fed   cluster.PartitionSet // it has every effect on these
-	bytes int64
+	after    voting.Position
+	last     AppliedState
+	followed cluster.PartitionSet // it has every effect on these
+	bytes    int64
 }
 
-type segment struct {
+type redoFile struct {
 	extent
 	open bool
 }
 
-func segmentName(after voting.Index) string { return fmt.Sprintf("%s%020d", segmentPrefix, after) }
+func redoFileName(after voting.Index) string { return fmt.Sprintf("%s%020d", redoPrefix, after) }
 
 // redoWriter is the writer's.
 type redoWriter struct {
 	written voting.Position // by the last layer, whether or not it went to a segment
 	file    vfs.File        // nil unless a segment is open
-	segment *segment
+	current *redoFile
 	body    []byte
 }
 
-// logRedo comes before a layer is committed. Short of room it leaves a gap, which no replay crosses.
-func (p *past) logRedo(l *layer) error {
-	w, after := &p.writer, p.writer.written
-	w.written = l.last().Position
-	p.cutTail()
-	keep := p.keepsPast() && p.of.roomLeft() > 4*l.usedBytes()
-	if w.file != nil && (!keep || p.rotate.Swap(false) || w.segment.fed != l.partitions() || w.segment.bytes >= segmentBytes) {
-		p.closeSegment()
+// Append comes before a layer is committed. Short of room it leaves a gap, which no replay crosses.
+func (s *Set) Append(seg *segment) error {
+	w, after := &s.writer, s.writer.written
+	w.written = seg.last().Position
+	s.cutTail()
+	keep := s.isKept() && s.db.freeSpace() > 4*seg.usedBytes()
+	if w.file != nil && (!keep || s.rotate.Swap(false) || w.current.followed != seg.partitions() || w.current.bytes >= redoFileBytes) {
+		s.CloseFile()
 	}
 	if !keep {
 		return nil
 	}
-	err := p.append(after, l)
+	err := s.write(after, seg)
 	if err == nil {
 		return nil
 	}
-	p.closeSegment()
+	s.CloseFile()
 	if isDiskFailure(err) && !errors.Is(err, syscall.ENOSPC) {
 		return err
 	}
-	p.of.log.Warn("the redo log has a gap", "after", after, "why", err)
+	s.db.log.Warn("the redo log has a gap", "after", after, "why", err)
 	return nil
 }
 
-func (p *past) append(after voting.Position, l *layer) (err error) {
-	w := &p.writer
+func (s *Set) write(after voting.Position, seg *segment) (err error) {
+	w := &s.writer
 	if w.file == nil {
-		if err := p.createSegment(after, l.partitions()); err != nil {
+		if err := s.createRedoFile(after, seg.partitions()); err != nil {
 			return err
 		}
 	}
 	written := 0
-	for m, effects := range l.entries {
-		if w.body = appendEntry(w.body, m, effects); len(w.body) < runBytes && m.Index < l.last().Index {
+	for state, effects := range seg.entries {
+		if w.body = appendEntry(w.body, state, effects); len(w.body) < runBytes && state.Index < seg.last().Index {
 			continue
 		}
-		head := encodeHead(extent{after, m, l.partitions(), int64(len(w.body))}, crc32.Checksum(w.body, redoChecksums))
-		written, after = written+len(head)+len(w.body), m.Position
+		head := encodeHead(extent{after, state, seg.partitions(), int64(len(w.body))}, crc32.Checksum(w.body, redoChecksums))
+		written, after = written+len(head)+len(w.body), state.Position
 		if _, err = w.file.Write(head); err == nil {
 			_, err = w.file.Write(w.body)
 		}
@@ -109,43 +109,43 @@ func (p *past) append(after voting.Position, l *layer) (err error) {
 	if err := w.file.SyncData(); err != nil {
 		return err
 	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if w.segment.bytes == 0 {
-		p.segments = append(p.segments, w.segment)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if w.current.bytes == 0 {
+		s.redoFiles = append(s.redoFiles, w.current)
 	}
-	w.segment.last, w.segment.bytes = l.last(), w.segment.bytes+int64(written)
+	w.current.last, w.current.bytes = seg.last(), w.current.bytes+int64(written)
 	return nil
 }
 
-func (p *past) createSegment(after voting.Position, fed cluster.PartitionSet) error {
-	if err := p.makeDir(); err != nil {
+func (s *Set) createRedoFile(after voting.Position, fed cluster.PartitionSet) error {
+	if err := s.makeDir(); err != nil {
 		return err
 	}
-	file, err := p.files.Create(p.path(segmentName(after.Index)), vfs.WriteCategoryUnspecified)
+	file, err := s.files.Create(s.path(redoFileName(after.Index)), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	p.writer.file, p.writer.segment = file, &segment{extent{after: after, fed: fed}, true}
-	return datadir.SyncDirOn(p.files, p.dir)
+	s.writer.file, s.writer.current = file, &redoFile{extent{after: after, followed: fed}, true}
+	return datadir.SyncDirOn(s.files, s.dir)
 }
 
-func (p *past) closeSegment() {
-	w := &p.writer
+func (s *Set) CloseFile() {
+	w := &s.writer
 	if w.file == nil {
 		return
 	}
 	_ = w.file.Close() // all that counts has been synced
-	if w.segment.bytes == 0 {
-		_ = p.files.Remove(p.path(segmentName(w.segment.after.Index)))
+	if w.current.bytes == 0 {
+		_ = s.files.Remove(s.path(redoFileName(w.current.after.Index)))
 	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	w.file, w.segment.open = nil, false
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	w.file, w.current.open = nil, false
 }
 
 func encodeHead(run extent, checksum uint32) []byte {
-	b := run.fed.Append(run.last.append(voting.AppendPosition([]byte{0}, run.after)))
+	b := run.followed.Append(run.last.append(voting.AppendPosition([]byte{0}, run.after)))
 	b = codec.AppendUint(codec.AppendInt(b, run.bytes), checksum)
 	b[0] = byte(len(b) - 1)
 	return withChecksum(b)
@@ -193,7 +193,7 @@ func readRuns(file vfs.File, through voting.Index) (runs []run, err error) {
 			break
 		}
 		in := codec.NewReader(head[1:])
-		next := run{extent{voting.ReadPosition(in), readMark(in), cluster.ReadPartitionSet(in), in.Int()}, offset + int64(len(head)) + 4, uint32(in.Uint())}
+		next := run{extent{voting.ReadPosition(in), readAppliedState(in), cluster.ReadPartitionSet(in), in.Int()}, offset + int64(len(head)) + 4, uint32(in.Uint())}
 		if in.Finish() != nil || next.bytes < 0 || next.bytes > info.Size()-next.offset || next.last.Index > through ||
 			len(runs) > 0 && next.after != runs[len(runs)-1].last.Position {
 			break
@@ -203,22 +203,22 @@ func readRuns(file vfs.File, through voting.Index) (runs []run, err error) {
 	return runs, nil
 }
 
-// readSegment finds what a segment has up to an index. That is nothing if it cannot be read.
-func (p *past) readSegment(name string, through voting.Index) *segment {
-	file, err := p.files.Open(p.path(name))
+// readRedoFile finds what a segment has up to an index. That is nothing if it cannot be read.
+func (s *Set) readRedoFile(name string, through voting.Index) *redoFile {
+	file, err := s.files.Open(s.path(name))
 	if err != nil {
 		return nil
 	}
 	defer file.Close()
 	runs, _ := readRuns(file, through)
-	if p.opened != nil {
-		runs = withoutBadTail(file, runs, p.opened.Position)
+	if s.opened != nil {
+		runs = withoutBadTail(file, runs, s.opened.Position)
 	}
-	if len(runs) == 0 || name != segmentName(runs[0].after.Index) {
+	if len(runs) == 0 || name != redoFileName(runs[0].after.Index) {
 		return nil
 	}
 	end := runs[len(runs)-1]
-	return &segment{extent: extent{runs[0].after, end.last, end.fed, end.offset + end.bytes}}
+	return &redoFile{extent: extent{runs[0].after, end.last, end.followed, end.offset + end.bytes}}
 }
 
 // withoutBadTail keeps the runs beyond the last flush only as far as they are whole and lead on from it.
@@ -240,26 +240,26 @@ func withoutBadTail(file vfs.File, runs []run, flushed voting.Position) []run {
 	return runs
 }
 
-// endSegmentAt stops offering what a segment has after the last entry that could be replayed.
-func (p *past) endSegmentAt(damaged extent, last mark) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	i := slices.IndexFunc(p.segments, func(s *segment) bool { return s.after == damaged.after })
+// endRedoFileAt stops offering what a segment has after the last entry that could be replayed.
+func (set *Set) endRedoFileAt(damaged extent, last AppliedState) {
+	set.mu.Lock()
+	defer set.mu.Unlock()
+	i := slices.IndexFunc(set.redoFiles, func(s *redoFile) bool { return s.after == damaged.after })
 	if i < 0 {
 		return
 	}
-	if p.segments[i].open {
-		p.rotate.Store(true)
+	if set.redoFiles[i].open {
+		set.rotate.Store(true)
 	}
 	damaged.last = last
-	p.segments[i] = &segment{extent: damaged} // a new one, because the writer may still extend the old
+	set.redoFiles[i] = &redoFile{extent: damaged} // a new one, because the writer may still extend the old
 }
 
 var errRedoDamaged = errors.New("its redo log is damaged")
 
 // replay gives take the entries of a segment that follow one index, up to another.
-func (p *past) replay(s extent, after, through voting.Index, take func(*wire.Applied) error) error {
-	file, err := p.files.Open(p.path(segmentName(s.after.Index)))
+func (set *Set) replay(s extent, after, through voting.Index, take func(*wire.Applied) error) error {
+	file, err := set.files.Open(set.path(redoFileName(s.after.Index)))
 	if err != nil {
 		return fmt.Errorf("%w: %w", errRedoDamaged, err)
 	}
@@ -291,8 +291,8 @@ func (p *past) replay(s extent, after, through voting.Index, take func(*wire.App
 	return errRedoDamaged
 }
 
-func appendEntry(b []byte, m mark, effects []engine.Effect) []byte {
-	b = codec.AppendUint(m.append(b), len(effects))
+func appendEntry(b []byte, state AppliedState, effects []engine.Effect) []byte {
+	b = codec.AppendUint(state.append(b), len(effects))
 	for _, e := range effects {
 		b = codec.AppendBytes(codec.AppendBool(b, e.Value == nil), e.Key)
 		b = codec.AppendBytes(codec.AppendInt(b, e.Due), e.Value)
@@ -301,8 +301,8 @@ func appendEntry(b []byte, m mark, effects []engine.Effect) []byte {
 }
 
 func readEntry(in *codec.Reader) *wire.Applied {
-	m := readMark(in)
-	e := &wire.Applied{Position: m.Position, Times: m.Times, Writes: m.writes, Effects: make([]engine.Effect, in.Count())}
+	state := readAppliedState(in)
+	e := &wire.Applied{Position: state.Position, Times: state.Times, Writes: state.Writes, Effects: make([]engine.Effect, in.Count())}
 	for i := range e.Effects {
 		gone := in.Bool()
 		if e.Effects[i] = (engine.Effect{Key: in.Bytes(), Due: engine.Time(in.Int()), Value: in.Bytes()}); gone {

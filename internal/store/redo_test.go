@@ -25,14 +25,14 @@ func (l *ledger) startWithoutFlushes(site string) []*running {
 func (l *ledger) workUntilLogged(stores []*running) voting.Index {
 	last := l.work(2)
 	for _, s := range stores {
-		l.eventually("Pebble has been given all", func() bool { return s.databases.current().committedIndex() == last })
+		l.eventually("Pebble has been given all", func() bool { return s.databases.Current().committedIndex() == last })
 	}
 	return last
 }
 
 // tearRunAfter zeroes the second half of the run that follows an index, and leaves its head and its length.
 func (s *running) tearRunAfter(disk vfs.FS, index voting.Index) {
-	path, offset, bytes, err := pastOf(s.databases.current()).findRun(disk, index)
+	path, offset, bytes, err := Of(s.databases.Current()).findRun(disk, index)
 	if err != nil {
 		s.log.Fatal(err)
 	}
@@ -98,8 +98,8 @@ func testATailThatWasGivenUpIsNotOfferedAgain(t *testing.T) {
 	flushed := l.work(2)
 	stores := l.startWithoutFlushes("two")
 	l.workUntilLogged(stores)
-	old, disk := pastOf(stores[0].databases.current()), stores[0].crash()
-	elsewhere := mark{Position: voting.Position{Term: l.all()[flushed+1].Position.Term + 1, Index: flushed + 1}}
+	old, disk := Of(stores[0].databases.Current()), stores[0].crash()
+	elsewhere := AppliedState{Position: voting.Position{Term: l.all()[flushed+1].Position.Term + 1, Index: flushed + 1}}
 	if end := old.offeredEnd(disk, elsewhere, flushed); end.Index > elsewhere.Index {
 		t.Fatalf("a store that has flushed %v offers to go forward to %v", elsewhere.Position, end)
 	}

@@ -58,7 +58,7 @@ func testStoresWhoseLogDiesKeepAPositionInCommon(t *testing.T) {
 	behind.awaitFlushed(common)
 	ahead.awaitFlushed(common)
 	time.Sleep(r.tuning.keepVersions / 4)
-	if remains, err := ahead.remains(); err != nil || remains.Floor != common || remains.At.Index != r.last() {
+	if remains, err := ahead.recoveryInventory(); err != nil || remains.Floor != common || remains.At.Index != r.last() {
 		t.Fatalf("it has %d to %d, %v; want %d to %d", remains.Floor, remains.At.Index, err, common, r.last())
 	}
 	if err := ahead.align(t.Context(), Alignment{Share: Share{At: common, Partitions: ahead.owned()}, Era: 101, To: backupfile.Moment{Term: r.term, Index: common}, Excesses: nil}); err != nil {
@@ -67,14 +67,14 @@ func testStoresWhoseLogDiesKeepAPositionInCommon(t *testing.T) {
 	ahead.expectStateAt(r.last())
 
 	// A stop leaves it there too. And once its log is back, it goes on as ever.
-	files := ahead.shelf.files
+	files := ahead.Dir.files
 	if err := ahead.stop(); err != nil {
 		t.Fatal(err)
 	}
 	ahead = ahead.restartOn(files)
 	ahead.expectStateAt(common)
 	ahead.feed(common, r.last())
-	r.eventually("it keeps the position again", func() bool { return ahead.databases.current().whitebox().keptAt() != 0 })
+	r.eventually("it keeps the position again", func() bool { return ahead.databases.Current().whitebox().keptAt() != 0 })
 	r.log("two").silent.Store(false)
 	ahead.awaitFlushed(r.churn(1))
 	ahead.expectAll()
@@ -148,13 +148,13 @@ func testAStoreWhoseLogDiesWaitsAWhileForASilentNeighbour(t *testing.T) {
 	r := newRig(t)
 	r.tuning.keepVersions = defaultTuning.keepVersions
 	ahead, behind, common := r.apart()
-	files := behind.shelf.files
+	files := behind.Dir.files
 	if err := behind.stop(); err != nil {
 		t.Fatal(err)
 	}
 	time.Sleep(r.tuning.keepVersions * 5 / 4)
 	behind.restartOn(files)
-	r.eventually("it keeps the common position", func() bool { return ahead.databases.current().whitebox().keptAt() == common })
+	r.eventually("it keeps the common position", func() bool { return ahead.databases.Current().whitebox().keptAt() == common })
 }
 
 // The power fails, and the log's disk is lost, when only the payee's store has flushed a transfer.
@@ -192,7 +192,7 @@ func testStoresThatCrashApartWithTheirLogKeepTheTotal(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		value, err := v.replica.whitebox().storedIn(v, transfer[i].Key)
+		value, err := v.DB.whitebox().storedIn(v, transfer[i].Key)
 		if v.close(); err != nil {
 			t.Fatal(err)
 		}

@@ -21,8 +21,8 @@ import (
 
 // Both are multiples of flushEvery.
 const (
-	// crampedFlushes is how long a disk may be short of room before the past goes.
-	crampedFlushes = 3
+	// lowSpaceFlushes is how long a disk may be short of room before the past goes.
+	lowSpaceFlushes = 3
 	// stuckFlushes is how long the oldest checkpoint may stay. It covers a large store's flush and then its neighbour's.
 	stuckFlushes = 18
 )
@@ -34,41 +34,41 @@ type reserveWatch struct {
 	oldest   voting.Index
 }
 
-// pastMustGo reports whether the room of the past is needed.
-func (k *keeper) pastMustGo(w *reserveWatch, r *replica, cramped bool) bool {
+// mustGiveUp reports whether the room of the past is needed.
+func (k *keeper) mustGiveUp(w *reserveWatch, d *DB, cramped bool) bool {
 	now, every := k.clock.Monotonic(), k.tuning.flushEvery
 	if !cramped {
 		w.ampleAt, w.movingAt = now, now
 		return false
 	}
-	p := pastOf(r)
-	if all := p.list(); len(all) > 0 && all[0].at.Index != w.oldest {
+	s := Of(d)
+	if all := s.list(); len(all) > 0 && all[0].at.Index != w.oldest {
 		w.oldest, w.movingAt = all[0].at.Index, now
 	}
-	taken := p.pastBytes()
-	if !r.isDiskFull() && (!r.isShort(r.roomLeft()) || taken < leastFree) {
+	taken := s.exclusiveBytes()
+	if !d.isDiskFull() && (!d.isLowOnSpace(d.freeSpace()) || taken < leastFree) {
 		w.ampleAt = now
 	}
 	stuck := now-w.movingAt > stuckFlushes*every
-	return now-w.ampleAt > crampedFlushes*every || stuck && k.shelf.room()+taken >= int64(k.host.report().Headroom())
+	return now-w.ampleAt > lowSpaceFlushes*every || stuck && k.Dir.FreeSpace()+taken >= int64(k.host.Report().Headroom())
 }
 
-// pastBytes is the room that only the past takes: the redo log, and the files that the database has replaced.
-func (p *past) pastBytes() (sum int64) {
-	p.mu.Lock()
-	for _, s := range p.segments {
+// exclusiveBytes is the room that only the past takes: the redo log, and the files that the database has replaced.
+func (set *Set) exclusiveBytes() (sum int64) {
+	set.mu.Lock()
+	for _, s := range set.redoFiles {
 		sum += s.bytes
 	}
-	p.mu.Unlock()
+	set.mu.Unlock()
 	counted := map[string]bool{}
-	inUse, _ := p.files.List(p.of.shelf.current())
+	inUse, _ := set.files.List(set.db.Dir.current())
 	for _, name := range inUse {
 		counted[name] = true
 	}
-	for _, c := range p.list() {
-		names, _ := p.files.List(p.path(c.name()))
+	for _, c := range set.list() {
+		names, _ := set.files.List(set.path(c.name()))
 		for _, name := range slices.DeleteFunc(names, func(name string) bool { return counted[name] }) {
-			if info, err := p.files.Stat(p.path(c.name(), name)); err == nil {
+			if info, err := set.files.Stat(set.path(c.name(), name)); err == nil {
 				sum, counted[name] = sum+info.Size(), true
 			}
 		}
@@ -76,14 +76,14 @@ func (p *past) pastBytes() (sum int64) {
 	return sum
 }
 
-// awaitSmallerPast holds up a compaction while the past takes more room than is left. Checkpoints keep every
+// awaitSmaller holds up a compaction while the past takes more room than is left. Checkpoints keep every
 // table that the compaction replaces, so it would otherwise use up the reserve faster than they can move on.
 // It reports false if it has waited in vain.
-func (p *past) awaitSmallerPast(ctx context.Context) bool {
-	r := p.of
-	deadline := r.clock.Monotonic() + stuckFlushes*r.tuning.flushEvery
-	for p.pastBytes() > max(r.roomLeft(), leastFree) {
-		if r.clock.Monotonic() > deadline || !clock.Sleep(ctx, r.tuning.flushEvery/10) {
+func (s *Set) awaitSmaller(ctx context.Context) bool {
+	d := s.db
+	deadline := d.clock.Monotonic() + stuckFlushes*d.tuning.flushEvery
+	for s.exclusiveBytes() > max(d.freeSpace(), leastFree) {
+		if d.clock.Monotonic() > deadline || !clock.Sleep(ctx, d.tuning.flushEvery/10) {
 			return false
 		}
 	}

@@ -104,7 +104,7 @@ const crampedRoom = 28 << 20
 func TestCrampedStoresThatCrashApartComeToOneState(t *testing.T) {
 	t.Parallel()
 	for name, apart := range map[string]struct{ deletions, flushes int }{
-		"a few flushes, with deletions": {300, crampedFlushes},
+		"a few flushes, with deletions": {300, lowSpaceFlushes},
 		"a long time, with none":        {0, 2 * stuckFlushes},
 	} {
 		t.Run(name, simtest.Subtest(func(t *testing.T) {
@@ -127,12 +127,12 @@ func TestDeletionsMakeRoomWhileThePastIsKept(t *testing.T) {
 
 func testDeletionsMakeRoomWhileThePastIsKept(t *testing.T) {
 	c := newSiteOnSmallDisks(t, crampedRoom)
-	c.idle(2 * crampedFlushes)
+	c.idle(2 * lowSpaceFlushes)
 	c.add(c.deletions[:500]...)
 	c.eventually("both have room", func() bool {
 		c.idle(1)
 		for _, s := range c.stores {
-			if _, _, ok := s.keeper.siteReach(t.Context(), s.databases.current()); !ok {
+			if _, _, ok := s.keeper.commonIndex(t.Context(), s.databases.Current()); !ok {
 				t.Fatal("a crash now would leave the stores no position in common")
 			}
 		}

@@ -49,7 +49,7 @@ func Build(ctx context.Context, config process.Config, at backupfile.Moment, rec
 	}
 	defer dir.Close()
 	files := vfs.Default
-	home, aside := shelf{files: files, root: config.Dir}, shelf{files: files, root: files.PathJoin(config.Dir, "restoring")}
+	home, aside := Dir{files: files, root: config.Dir}, Dir{files: files, root: files.PathJoin(config.Dir, "restoring")}
 	if _, err := files.Stat(home.current()); !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%s holds a database already; a restore needs an empty folder", config.Dir)
 	}
@@ -80,7 +80,7 @@ func mayRestore(c *cluster.Cluster, b *backupfile.Backup) error {
 	return nil
 }
 
-func buildAside(ctx context.Context, config process.Config, on shelf, at backupfile.Moment, records Records) error {
+func buildAside(ctx context.Context, config process.Config, on Dir, at backupfile.Moment, records Records) error {
 	c, ended := config.Layout.Current(), make(chan error, 1)
 	end := func(err error) {
 		select {
@@ -92,17 +92,17 @@ func buildAside(ctx context.Context, config process.Config, on shelf, at backupf
 	if err != nil {
 		return err
 	}
-	go func() { end(restoreInto(ctx, env, holdingAll(c.Version, c.PartitionsOf(config.Self)), at, records)) }() // Pebble never returns from some failures of the disk
+	go func() { end(restoreInto(ctx, env, HoldingAll(c.Version, c.PartitionsOf(config.Self)), at, records)) }() // Pebble never returns from some failures of the disk
 	return <-ended
 }
 
-func restoreInto(ctx context.Context, env environment, h *holdings, at backupfile.Moment, records Records) error {
-	r, err := openReplica(env, mark{voting.Restored, at.Times, at.Writes}, h)
+func restoreInto(ctx context.Context, env Environment, parts *PartitionState, at backupfile.Moment, records Records) error {
+	d, err := OpenPlainDB(env, AppliedState{voting.Restored, at.Times, at.Writes}, parts)
 	if err != nil {
 		return err
 	}
-	if err := r.restore(ctx, records); err != nil {
-		return errors.Join(err, r.close(false))
+	if err := d.restore(ctx, records); err != nil {
+		return errors.Join(err, d.close(false))
 	}
-	return errors.Join(r.close(true), r.condemned())
+	return errors.Join(d.close(true), d.quarantined())
 }

@@ -28,7 +28,7 @@ func (r *rig) plan(stores []*running) (backupfile.Moment, map[cluster.Process]Sh
 	r.Helper()
 	all := map[cluster.Process][]Reach{}
 	for _, s := range stores {
-		remains, err := s.remains()
+		remains, err := s.recoveryInventory()
 		if err != nil {
 			r.Fatal(err)
 		}
@@ -76,8 +76,8 @@ func (l *ledger) expectSiteAt(stores []*running, at voting.Index) {
 		var served cluster.PartitionSet
 		var keys [][]byte
 		answer := &wire.Fetched{}
-		for served != s.databases.current().served() { // it may drop what a successor has
-			served = s.databases.current().served()
+		for served != s.databases.Current().served() { // it may drop what a successor has
+			served = s.databases.Current().served()
 			keys = slices.DeleteFunc(slices.Concat(universe, l.keys), func(key []byte) bool { return !served.Has(cluster.PartitionOf(cluster.KnownSecret, key)) })
 			answer = s.fetch(wire.Fetch{Keys: keys})
 		}
@@ -184,7 +184,7 @@ func TestStoresGoForwardFromTheirLastFlush(t *testing.T) {
 			last := l.work(3)
 			var disks []*vfs.MemFS
 			for _, s := range stores {
-				l.eventually("Pebble has been given all", func() bool { return s.databases.current().committedIndex() == last })
+				l.eventually("Pebble has been given all", func() bool { return s.databases.Current().committedIndex() == last })
 				disks = append(disks, s.crash())
 			}
 			if givenUp { // by a recovery from a log that had no more than the flush
@@ -256,28 +256,28 @@ func testAPartitionThatIsHandedOnDuringARecoveryIsNotLost(t *testing.T) {
 	if err := s.align(t.Context(), Alignment{Share: shares[s.self], Era: 101, To: end, Excesses: nil}); err != nil {
 		t.Fatal(err)
 	}
-	r := s.databases.current()
-	r.amend(func(h *holdings) { h.drop(leaving, stood) })
-	if err := errors.Join(r.whitebox().seal(), r.whitebox().pebbleDB().Flush()); err != nil {
+	d := s.databases.Current()
+	d.amend(func(parts *PartitionState) { parts.drop(leaving, stood) })
+	if err := errors.Join(d.whitebox().seal(), d.whitebox().Pebble().Flush()); err != nil {
 		t.Fatal(err)
 	}
 	disk := s.crash()
 	l.recoverAt(voting.Position{Term: end.Term, Index: end.Index})
-	if lost := leaving.Without(s.restartOn(disk).databases.current().served()); lost.Len() > 0 {
+	if lost := leaving.Without(s.restartOn(disk).databases.Current().served()); lost.Len() > 0 {
 		t.Fatalf("the era begins without the partitions %v", lost)
 	}
 }
 
-func (s *running) checkpoints() []checkpoint { return pastOf(s.databases.current()).list() }
+func (s *running) checkpoints() []checkpoint { return Of(s.databases.Current()).list() }
 
 // workUntilCheckpoints goes on until a store has made so many more. It hastens them as the writes of a busy cluster would.
 func (l *ledger) workUntilCheckpoints(s *running, n int) {
 	for range n {
-		from, p := l.last(), pastOf(s.databases.current())
+		from, set := l.last(), Of(s.databases.Current())
 		s.awaitFlushed(l.work(2))
 		l.eventually("there is another checkpoint", func() bool {
-			p.makeNow()
-			all := p.list()
+			set.makeNow()
+			all := set.list()
 			return all[len(all)-1].at.Index > from
 		})
 	}
@@ -292,9 +292,9 @@ func TestAStoreThatIsDownForLongCostsBoundedRoomAndCanStillBeJoined(t *testing.T
 			stores := l.startSite("two")
 			disk := stores[1].crashAfterFlush()
 			l.workUntilCheckpoints(stores[0], maxCheckpoints+3)
-			p := pastOf(stores[0].databases.current())
+			s := Of(stores[0].databases.Current())
 			l.eventually("they are within their number", func() bool {
-				names, _ := stores[0].shelf.files.List(p.path())
+				names, _ := stores[0].Dir.files.List(s.path())
 				return len(withPrefix(names, checkpointPrefix)) <= maxCheckpoints
 			})
 			if !returns {
@@ -309,8 +309,8 @@ func TestAStoreThatIsDownForLongCostsBoundedRoomAndCanStillBeJoined(t *testing.T
 			}
 			stores[1].restartOn(disk)
 			l.eventually("all but the last checkpoint, and the redo log before it, have gone", func() bool {
-				names, _ := stores[0].shelf.files.List(p.path())
-				return len(withPrefix(names, checkpointPrefix)) == 1 && len(withPrefix(names, segmentPrefix)) <= 2
+				names, _ := stores[0].Dir.files.List(s.path())
+				return len(withPrefix(names, checkpointPrefix)) == 1 && len(withPrefix(names, redoPrefix)) <= 2
 			})
 		}))
 	}
@@ -329,18 +329,18 @@ func testADamagedPastIsNeverUsed(t *testing.T) {
 	stood := l.work(2)
 	behind := stores[1].crashAfterFlush()
 	l.work(2)
-	ahead, p := stores[0].crashAfterFlush(), pastOf(stores[0].databases.current())
+	ahead, set := stores[0].crashAfterFlush(), Of(stores[0].databases.Current())
 	l.log("two").silent.Store(true)
 	var victims []string
-	names, _ := ahead.List(p.path())
+	names, _ := ahead.List(set.path())
 	for _, name := range names {
-		if strings.HasPrefix(name, segmentPrefix) {
-			victims = append(victims, p.path(name))
+		if strings.HasPrefix(name, redoPrefix) {
+			victims = append(victims, set.path(name))
 			continue
 		}
-		inside, _ := ahead.List(p.path(name))
+		inside, _ := ahead.List(set.path(name))
 		for _, file := range append(withPrefix(inside, manifestPrefix), withPrefix(inside, labelFile)...) {
-			victims = append(victims, p.path(name, file))
+			victims = append(victims, set.path(name, file))
 		}
 	}
 	before, refused := l.cluster, 0
@@ -408,7 +408,7 @@ func testAStoreGoesBackOnlyInTheEraThatItWasOrderedFor(t *testing.T) {
 	left := s.crash()
 
 	halfway := left.CrashClone(vfs.CrashCloneCfg{}) // the power fails between the two renames
-	if _, err := (shelf{files: halfway, root: s.dir}).keepForGood(time.Unix(0, 0)); err != nil {
+	if _, err := (Dir{files: halfway, root: s.dir}).keepForOperator(time.Unix(0, 0)); err != nil {
 		t.Fatal(err)
 	}
 	l.recoverAt(voting.Position{Term: end.Term, Index: end.Index})
@@ -417,7 +417,7 @@ func testAStoreGoesBackOnlyInTheEraThatItWasOrderedFor(t *testing.T) {
 		for range 2 {
 			s = s.restartOn(disk)
 			s.expectStateAt(stood)
-			if names, _ := disk.List(s.dir); len(withPrefix(names, "lost-")) != 1 || len(withPrefix(names, stagePrefix)) != 0 {
+			if names, _ := disk.List(s.dir); len(withPrefix(names, "lost-")) != 1 || len(withPrefix(names, stagingPrefix)) != 0 {
 				t.Fatalf("its folder has %q", names)
 			}
 			disk = s.crash()
@@ -443,7 +443,7 @@ func testWhatIsDueAtTheCommonPositionIsDueAgain(t *testing.T) {
 	stores[0], stores[1] = stores[0].restartOn(ahead), stores[1].restartOn(behind)
 	l.expectSiteAt(stores, l.recoverFrom(stores))
 	var due [][]byte
-	stores[0].databases.current().nominate(wire.Nominate{Partitions: cluster.AllPartitions(), Until: timeAt(4), Limit: 10}, func(keys [][]byte) { due = append(due, keys...) })
+	stores[0].databases.Current().findExpired(wire.Nominate{Partitions: cluster.AllPartitions(), Until: timeAt(4), Limit: 10}, func(keys [][]byte) { due = append(due, keys...) })
 	if len(due) != 1 || string(due[0]) != string(key) {
 		t.Fatalf("%q is due, want %q", due, key)
 	}
@@ -459,21 +459,21 @@ func testACrampedStoreGivesUpItsPastOnlyWhileItsLogFeedsIt(t *testing.T) {
 	s := r.startOn("two/store-0", dir, disk)
 	s.awaitFlushed(r.churn(50))
 	r.log("two").silent.Store(true)
-	r.eventually("it misses its log", func() bool { return s.applier.unfed() > 10*r.tuning.keepVersions })
+	r.eventually("it misses its log", func() bool { return s.applier.logSilence() > 10*r.tuning.keepVersions })
 	disk.capacity.Store(0)
-	r.eventually("it knows", func() bool { return s.databases.current().isDiskFull() })
-	if time.Sleep(2 * crampedFlushes * r.tuning.flushEvery); len(s.checkpoints()) == 0 {
+	r.eventually("it knows", func() bool { return s.databases.Current().isDiskFull() })
+	if time.Sleep(2 * lowSpaceFlushes * r.tuning.flushEvery); len(s.checkpoints()) == 0 {
 		t.Fatal("it has given up what a recovery may be about to need")
 	}
 	r.log("two").silent.Store(false)
-	p := pastOf(s.databases.current())
-	r.eventually("it has made room", func() bool { names, _ := disk.List(p.path()); return len(names) == 0 })
+	set := Of(s.databases.Current())
+	r.eventually("it has made room", func() bool { names, _ := disk.List(set.path()); return len(names) == 0 })
 	disk.capacity.Store(1 << 30)
 	r.eventually("it keeps its past again", func() bool {
 		if s.Status().Applied.Index == r.last() {
 			r.add()
 		}
-		reaches := p.reaches()
+		reaches := set.ranges()
 		return len(reaches) > 0 && reaches[len(reaches)-1].Through.Index > reaches[len(reaches)-1].From
 	})
 	s.expectAll()
@@ -516,7 +516,7 @@ func dropsStalePast(t *testing.T, atLastStart format.Version) {
 	}
 	// That release keeps no past, and does not touch the one that it finds.
 	swapPast := func(s *running, leaves, comes string) *vfs.MemFS {
-		dir, disk := pastOf(s.databases.current()).path(), s.crash()
+		dir, disk := Of(s.databases.Current()).path(), s.crash()
 		if err := disk.MkdirAll(disk.PathJoin(s.dir, comes), 0o755); err != nil {
 			t.Fatal(err)
 		}
@@ -547,12 +547,12 @@ func dropsStalePast(t *testing.T, atLastStart format.Version) {
 		t.Errorf("a recovery goes back to index %d, though every store has flushed %d", end.Index, since)
 	}
 	for _, s := range stores {
-		if all := pastOf(s.databases.current()).list(); len(all) != 1 || all[0].at.Index < since {
+		if all := Of(s.databases.Current()).list(); len(all) != 1 || all[0].at.Index < since {
 			t.Errorf("%s has the checkpoints %v, and not one of its present data", s.self, all)
 		}
 	}
 }
 
 func (s *running) reachesOf(peer *running) []Reach {
-	return s.neighbourReaches(s.log.Context())[peer.self]
+	return s.neighbourRanges(s.log.Context())[peer.self]
 }

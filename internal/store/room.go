@@ -15,30 +15,30 @@ import (
 // same, the store stops writing to it before a write fails, and serves from its window.
 
 const (
-	measureEvery = time.Second / 2
+	MeasureDiskEvery = time.Second / 2
 )
 
 var (
-	// errStarved fails a compaction, which loses nothing, before it takes the room that a flush needs.
-	errStarved = errors.New("no room to compact")
+	// errNoSpaceToCompact fails a compaction, which loses nothing, before it takes the room that a flush needs.
+	errNoSpaceToCompact = errors.New("no room to compact")
 )
 
-func (r *replica) diskBytes() uint64 {
-	return r.tableBytes.Load() + r.archives.diskBytes()
+func (d *DB) diskBytes() uint64 {
+	return d.tableBytes.Load() + d.archives.diskBytes()
 }
 
-// roomLeft is what the disk would have free if Pebble flushed now, less leastFree.
-func (r *replica) roomLeft() int64 {
-	usage, err := r.shelf.files.GetDiskUsage(r.shelf.root)
+// freeSpace is what the disk would have free if Pebble flushed now, less leastFree.
+func (d *DB) freeSpace() int64 {
+	usage, err := d.Dir.files.GetDiskUsage(d.Dir.root)
 	if err != nil {
 		return math.MaxInt64
 	}
-	return int64(min(usage.AvailBytes, math.MaxInt64)) - r.pendingBytes.Load() - leastFree
+	return int64(min(usage.AvailBytes, math.MaxInt64)) - d.pendingBytes.Load() - leastFree
 }
 
-// isShort reports whether a result of roomLeft may be too little for compactions.
-func (r *replica) isShort(room int64) bool {
-	return room < int64(wire.Report{Bytes: r.tableBytes.Load()}.Headroom()/2)
+// isLowOnSpace reports whether a result of freeSpace may be too little for compactions.
+func (d *DB) isLowOnSpace(space int64) bool {
+	return space < int64(wire.Report{Bytes: d.tableBytes.Load()}.Headroom()/2)
 }
 
 // urgency is what the room on the disk says about the next flush.
@@ -50,20 +50,20 @@ const (
 	flushLate           // each adds a run, and there may be no room to compact those
 )
 
-// checkRoom also notes whether the disk is too full for any more to be written.
-func (r *replica) checkRoom() urgency {
-	room := r.roomLeft()
-	short := r.isShort(room)
+// checkFreeSpace also notes whether the disk is too full for any more to be written.
+func (d *DB) checkFreeSpace() urgency {
+	space := d.freeSpace()
+	short := d.isLowOnSpace(space)
 	var runs int32 // counted only when it matters, because Metrics waits for any sync of the MANIFEST
 	if short {
-		runs = r.db.Metrics().Levels[0].Sublevels
+		runs = d.pebble.Metrics().Levels[0].Sublevels
 	}
-	full := room < 0 || runs >= yieldAtRuns
-	if r.diskFull.Swap(full) != full {
-		r.log.Warn("the disk has filled up, or has room again", "full", full)
+	full := space < 0 || runs >= yieldAtRuns
+	if d.diskFull.Swap(full) != full {
+		d.log.Warn("the disk has filled up, or has room again", "full", full)
 	}
 	switch {
-	case room < 3*r.pendingBytes.Load():
+	case space < 3*d.pendingBytes.Load():
 		return flushNow
 	case runs >= compactAtRuns/2: // the first few flushes start no compaction, and let the checkpoints move on
 		return flushLate
@@ -71,21 +71,21 @@ func (r *replica) checkRoom() urgency {
 	return flushInTime
 }
 
-// outOfRoom reports whether the replica has had to stop following the log.
-func (r *replica) outOfRoom() bool { return r.diskFull.Load() && r.window.bytes() >= r.window.maxBytes }
+// outOfSpace reports whether the replica has had to stop following the log.
+func (d *DB) outOfSpace() bool { return d.diskFull.Load() && d.buffer.bytes() >= d.buffer.maxBytes }
 
 // compact goes partition by partition, since it needs room for a second copy of each step.
 // It calls pause before each step, until that returns false. It gives up at an error, which Pebble reports in the background too.
-func (r *replica) compact(ctx context.Context, pause func(context.Context) bool) (finished bool) {
-	if !r.users.TryRLock() {
+func (d *DB) compact(ctx context.Context, pause func(context.Context) bool) (finished bool) {
+	if !d.users.TryRLock() {
 		return false
 	}
-	defer r.users.RUnlock()
+	defer d.users.RUnlock()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer context.AfterFunc(r.closing, cancel)()
-	flushed, err := r.db.AsyncFlush() // or the first steps might copy what has been deleted
-	if r.check(err) != nil {
+	defer context.AfterFunc(d.closing, cancel)()
+	flushed, err := d.pebble.AsyncFlush() // or the first steps might copy what has been deleted
+	if d.check(err) != nil {
 		return false
 	}
 	select {
@@ -95,10 +95,10 @@ func (r *replica) compact(ctx context.Context, pause func(context.Context) bool)
 	pausing := true
 	for p := range cluster.AllPartitions().All() {
 		pausing = pausing && pause(ctx)
-		if s := wholeSpan(p); ctx.Err() != nil || r.db.Compact(ctx, s.low, s.high, false) != nil {
+		if s := wholeSpan(p); ctx.Err() != nil || d.pebble.Compact(ctx, s.low, s.high, false) != nil {
 			return false
 		}
-		r.tableBytes.Store(uint64(r.db.Metrics().Total().TablesSize))
+		d.tableBytes.Store(uint64(d.pebble.Metrics().Total().TablesSize))
 	}
 	return true
 }

@@ -36,7 +36,7 @@ func newSmallDisk(dir string, capacity uint64) *smallDisk {
 }
 
 func (d *smallDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	on, total := shelf{files: d.FS, root: d.dir}, d.capacity.Load()
+	on, total := Dir{files: d.FS, root: d.dir}, d.capacity.Load()
 	return vfs.DiskUsage{TotalBytes: total, AvailBytes: total - min(total, on.size(on.current()))}, nil
 }
 
@@ -51,9 +51,9 @@ func testAStoreWhoseDiskIsFullServesOnAndResumes(t *testing.T) {
 	s.awaitFlushed(r.churn(50))
 
 	disk.capacity.Store(0)
-	r.eventually("it knows", func() bool { return s.report().Cramped() && s.databases.current().isDiskFull() })
+	r.eventually("it knows", func() bool { return s.report().Cramped() && s.databases.Current().isDiskFull() })
 	r.eventually("Pebble is at rest", func() bool {
-		m := s.databases.current().whitebox().pebbleDB().Metrics()
+		m := s.databases.Current().whitebox().Pebble().Metrics()
 		return m.Flush.NumInProgress+m.Compact.NumInProgress == 0
 	})
 	disk.failing.Store(true)
@@ -97,14 +97,14 @@ func testASmallStoreTakesWritesOnALargeDiskThatOthersHaveNearlyFilled(t *testing
 	if report := s.report(); report.Cramped() {
 		t.Fatalf("it is cramped with %d bytes of data", report.Bytes)
 	}
-	disk.free.Store(smallRoom)
+	disk.free.Store(smallStoreBytes)
 	r.eventually("it is cramped", func() bool { return s.report().Cramped() })
 }
 
 // brimfulDisk fails every write for which there is no room.
 type brimfulDisk struct {
 	vfs.FS
-	on       shelf
+	on       Dir
 	capacity atomic.Uint64
 }
 
@@ -123,7 +123,7 @@ func TestAStoreStartsOnADiskWithNoByteFree(t *testing.T) {
 }
 
 func testAStoreStartsOnADiskWithNoByteFree(t *testing.T) {
-	r, disk := newRig(t), &brimfulDisk{on: shelf{files: vfs.NewMem(), root: t.TempDir()}}
+	r, disk := newRig(t), &brimfulDisk{on: Dir{files: vfs.NewMem(), root: t.TempDir()}}
 	disk.capacity.Store(1 << 30)
 	disk.FS = errorfs.Wrap(disk.on.files, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if (op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt) && disk.used() >= disk.capacity.Load() {

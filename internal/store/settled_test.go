@@ -96,7 +96,7 @@ func (l *ledger) expect(s *running) {
 
 func (s *running) idsInPebble() (n int) {
 	for p := range s.owned().All() {
-		it, _ := s.databases.current().whitebox().pebbleDB().NewIter(&pebble.IterOptions{LowerBound: idSpan(p).low, UpperBound: idSpan(p).high})
+		it, _ := s.databases.Current().whitebox().Pebble().NewIter(&pebble.IterOptions{LowerBound: idSpan(p).low, UpperBound: idSpan(p).high})
 		for it.First(); it.Valid(); it.Next() {
 			n++
 		}
@@ -123,7 +123,7 @@ func TestIDsAreExactAtEveryPositionAndAfterEveryCrash(t *testing.T) {
 		if round%2 == 0 {
 			s.awaitFlushed(l.last() - 100)
 		}
-		l.eventually("the window is empty", func() bool { floor, _ := s.databases.current().reach(); return floor.Index == l.last() })
+		l.eventually("the window is empty", func() bool { floor, _ := s.databases.Current().readableRange(); return floor.Index == l.last() })
 		l.expect(s)
 
 		flushed := s.Status().Flushed
@@ -148,20 +148,20 @@ func testAnIDIsKeptForThePositionsThatCanStillBeRead(t *testing.T) {
 	l := newLedger(t, 1, time.Millisecond)
 	r := l.openOn("one/store-0", t.TempDir(), vfs.NewMem())
 	defer l.run(r)
-	db := r.databases.current()
-	db.whitebox().stopWriter()
+	d := r.databases.Current()
+	d.whitebox().stopWriter()
 	posted := l.add(l.effect(l.keys[0], "TRANSFER t a b 1"))
 	for range 2000 {
 		l.add()
 	}
 	for i, e := range l.all()[genesis:] {
-		db.whitebox().addToWindow(time.Duration(i/2)*time.Hour, &e) // two entries to a layer
+		d.whitebox().addToBuffer(time.Duration(i/2)*time.Hour, &e) // two entries to a layer
 	}
-	if err := db.whitebox().writeOldest(); err != nil {
+	if err := d.whitebox().writeOldest(); err != nil {
 		t.Fatal(err)
 	}
 	for at, found := range map[voting.Index]bool{posted: true, l.last(): false} {
-		answer, err := db.read(&wire.Fetch{At: at, Exact: true, Keys: l.keys}, goOn)
+		answer, err := d.read(&wire.Fetch{At: at, Exact: true, Keys: l.keys}, goOn)
 		if err != nil || (answer.Values[0] != nil) != found {
 			t.Fatalf("at index %d: %+v, %v", at, answer, err)
 		}
@@ -221,7 +221,7 @@ func testTheFilterOfHoldsIsRenewedAndMissesNone(t *testing.T) {
 	}
 	s.awaitFlushed(l.last())
 	l.expect(s)
-	if s.stop(); s.databases.current().whitebox().holdsInFilter(0) >= len(l.keys) {
+	if s.stop(); s.databases.Current().whitebox().holdsInFilter(0) >= len(l.keys) {
 		t.Fatal("the filter still has the holds that were settled")
 	}
 }
@@ -260,12 +260,12 @@ func TestIDsFromABrokenTransferAreNotReadBeforeTheirTime(t *testing.T) {
 	l := newLedger(t, 0, time.Hour)
 	l.tuning.fetchWait = time.Millisecond
 	l.tuning.copyStall = time.Second
-	m := l.meddle(pieceBytes*3/2, func([]byte) verdict { return swallow })
+	m := l.meddle(chunkBytes*3/2, func([]byte) verdict { return swallow })
 	low := l.churn(10)
 	l.trim("one")
 	l.log("one").end.Store(uint64(low))
 	l.log("three").end.Store(uint64(low))
-	for i := 0; len(l.keys) < 3*pieceBytes/1000; i++ {
+	for i := 0; len(l.keys) < 3*chunkBytes/1000; i++ {
 		if key := fmt.Appendf(nil, "%c%01000d", engine.NamespaceID, i); cluster.PartitionOf(cluster.KnownSecret, key) == 0 {
 			l.keys = append(l.keys, key)
 			l.add(l.effect(key, "TRANSFER t a b 1"))
@@ -284,7 +284,7 @@ func TestIDsFromABrokenTransferAreNotReadBeforeTheirTime(t *testing.T) {
 	if err := l.differs(s, wire.Fetch{}); err != nil && !strings.HasPrefix(err.Error(), "refused") {
 		t.Fatal(err)
 	}
-	if s.databases.current().served().Has(0) { // the store's refusal may be for its other partitions' sake
+	if s.databases.Current().served().Has(0) { // the store's refusal may be for its other partitions' sake
 		t.Fatal("the partition counts as exact before the position of its first piece")
 	}
 	s.log.end.Store(uint64(latest))
@@ -295,12 +295,12 @@ func TestDamagedIDsAreFoundAndRepaired(t *testing.T) {
 	t.Parallel()
 	flip := func(b []byte) []byte { b[len(b)/3] ^= 1; return b }
 	damage := func(s *running, files vfs.FS, change func([]byte) []byte) {
-		names, _ := files.List(s.shelf.current())
+		names, _ := files.List(s.Dir.current())
 		name := names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, ".records") })]
-		rewrite(t, files, files.PathJoin(s.shelf.current(), name), change)
+		rewrite(t, files, files.PathJoin(s.Dir.current(), name), change)
 	}
 	for name, strike := range map[string]func(s *running) *running{
-		"by the patrol": func(s *running) *running { damage(s, s.shelf.files, flip); return s },
+		"by the patrol": func(s *running) *running { damage(s, s.Dir.files, flip); return s },
 		"at a start": func(s *running) *running {
 			left := s.crash()
 			damage(s, left, func([]byte) []byte { return nil })
@@ -309,7 +309,7 @@ func TestDamagedIDsAreFoundAndRepaired(t *testing.T) {
 	} {
 		t.Run(name, simtest.Subtest(func(t *testing.T) {
 			l := newLedger(t, 2000, time.Hour)
-			l.tuning.patrolRest = time.Millisecond
+			l.tuning.checksumScanRest = time.Millisecond
 			s := l.start("one/store-0")
 			s.awaitFlushed(l.trade(20, 100))
 			s = strike(s)

@@ -13,31 +13,31 @@ import (
 	"holdout/internal/storage/datadir"
 )
 
-// shelf is the directories in a store's folder: the database in use, and the
+// Dir is the directories in a store's folder: the database in use, and the
 // one that it replaced, which is kept until the new one is whole.
-type shelf struct {
-	files vfs.FS
-	root  string
-	back  bool // this is the view of a replica that is opened on the previous one
+type Dir struct {
+	files       vfs.FS
+	root        string
+	UsePrevious bool // this is the view of a replica that is opened on the previous one
 
-	checkpoint string // or the view of one that is opened, only for reading, on the checkpoint in this directory
+	UseCheckpoint string // or the view of one that is opened, only for reading, on the checkpoint in this directory
 }
 
-func (s shelf) current() string {
-	if s.checkpoint != "" {
-		return s.checkpoint
+func (s Dir) current() string {
+	if s.UseCheckpoint != "" {
+		return s.UseCheckpoint
 	}
-	if s.back {
+	if s.UsePrevious {
 		return s.previous()
 	}
 	return s.files.PathJoin(s.root, "data")
 }
 
-func (s shelf) previous() string { return s.files.PathJoin(s.root, "previous") }
+func (s Dir) previous() string { return s.files.PathJoin(s.root, "previous") }
 
 // setAside makes the current database the previous one, if the disk has room
 // for that beside a new copy. Of two, it keeps the one that had come further.
-func (s shelf) setAside() error {
+func (s Dir) setAside() error {
 	if s.previousIsAhead() {
 		return s.dropCurrent()
 	}
@@ -47,14 +47,14 @@ func (s shelf) setAside() error {
 	if err := s.makePrevious(); err != nil {
 		return err
 	}
-	if s.lacksRoomForCopy() {
+	if s.lacksSpaceForCopy() {
 		return s.dropPrevious()
 	}
 	return nil
 }
 
-// setAsideWhateverTheRoom deletes no data. Of two databases, the one that had come less far is left to an operator.
-func (s shelf) setAsideWhateverTheRoom(now time.Time) error {
+// setAsideWithoutDeleting deletes no data. Of two databases, the one that had come less far is left to an operator.
+func (s Dir) setAsideWithoutDeleting(now time.Time) error {
 	if s.previousIsAhead() {
 		if at, ok := s.receipt(s.current()); ok && at.Index <= 1 { // it is half-made or empty
 			return s.dropCurrent()
@@ -69,31 +69,31 @@ func (s shelf) setAsideWhateverTheRoom(now time.Time) error {
 	return s.makePrevious()
 }
 
-func (s shelf) previousIsAhead() bool {
+func (s Dir) previousIsAhead() bool {
 	current, _ := s.receipt(s.current())
 	previous, _ := s.receipt(s.previous())
 	return previous.Index > current.Index
 }
 
-func (s shelf) lost(now time.Time) string {
+func (s Dir) lost(now time.Time) string {
 	return s.files.PathJoin(s.root, "lost-"+now.UTC().Format("20060102T150405.000"))
 }
 
 // makePrevious gives up the database's past if the new copy may need its room. No recovery looks at that of a previous one.
-func (s shelf) makePrevious() error {
-	if err := s.rename(s.current(), s.previous()); err != nil || !s.lacksRoomForCopy() {
+func (s Dir) makePrevious() error {
+	if err := s.rename(s.current(), s.previous()); err != nil || !s.lacksSpaceForCopy() {
 		return err
 	}
-	return s.files.RemoveAll(s.files.PathJoin(s.previous(), pastDir))
+	return s.files.RemoveAll(s.files.PathJoin(s.previous(), CheckpointsDir))
 }
 
-func (s shelf) lacksRoomForCopy() bool {
+func (s Dir) lacksSpaceForCopy() bool {
 	usage, err := s.files.GetDiskUsage(s.root)
 	return err == nil && usage.AvailBytes < 2*s.size(s.previous())
 }
 
-// keepForGood moves the database, and any previous one, to where only an operator deletes them.
-func (s shelf) keepForGood(now time.Time) (aside string, err error) {
+// keepForOperator moves the database, and any previous one, to where only an operator deletes them.
+func (s Dir) keepForOperator(now time.Time) (aside string, err error) {
 	aside = s.lost(now)
 	if s.hasPrevious() {
 		if err := s.rename(s.previous(), aside+"-previous"); err != nil {
@@ -103,15 +103,15 @@ func (s shelf) keepForGood(now time.Time) (aside string, err error) {
 	return aside, s.rename(s.current(), aside)
 }
 
-func (s shelf) hasPrevious() bool {
+func (s Dir) hasPrevious() bool {
 	_, err := s.files.Stat(s.previous())
 	return err == nil
 }
 
-func (s shelf) dropCurrent() error { return s.drop(s.current()) }
+func (s Dir) dropCurrent() error { return s.drop(s.current()) }
 
 // drop renames first, so that a crash cannot leave part of a database.
-func (s shelf) drop(dir string) error {
+func (s Dir) drop(dir string) error {
 	if err := s.emptyTrash(); err != nil {
 		return err
 	}
@@ -121,18 +121,18 @@ func (s shelf) drop(dir string) error {
 	return s.emptyTrash()
 }
 
-func (s shelf) dropPrevious() error {
+func (s Dir) dropPrevious() error {
 	if !s.hasPrevious() {
 		return s.emptyTrash()
 	}
 	return s.drop(s.previous())
 }
 
-func (s shelf) trash() string { return s.files.PathJoin(s.root, "trash") }
+func (s Dir) trash() string { return s.files.PathJoin(s.root, "trash") }
 
-func (s shelf) emptyTrash() error { return s.files.RemoveAll(s.trash()) }
+func (s Dir) emptyTrash() error { return s.files.RemoveAll(s.trash()) }
 
-func (s shelf) rename(from, to string) error {
+func (s Dir) rename(from, to string) error {
 	if err := s.files.Rename(from, to); err != nil {
 		return err
 	}
@@ -140,7 +140,7 @@ func (s shelf) rename(from, to string) error {
 }
 
 // size adds up the files of a directory, as far as they can be seen.
-func (s shelf) size(dir string) (sum uint64) {
+func (s Dir) size(dir string) (sum uint64) {
 	names, _ := s.files.List(dir)
 	for _, name := range names {
 		if info, err := s.files.Stat(s.files.PathJoin(dir, name)); err == nil {
@@ -156,20 +156,20 @@ func withPrefix(names []string, prefix string) []string {
 	return found
 }
 
-// pastDir has a database's checkpoints and its redo log. It is inside the database's directory, so it goes wherever that goes.
-const pastDir = "past"
+// CheckpointsDir has a database's checkpoints and its redo log. It is inside the database's directory, so it goes wherever that goes.
+const CheckpointsDir = "past"
 
-func (s shelf) subfolder(name string) shelf {
-	return shelf{files: s.files, root: s.files.PathJoin(s.root, name)}
+func (s Dir) subdirectory(name string) Dir {
+	return Dir{files: s.files, root: s.files.PathJoin(s.root, name)}
 }
 
-// movePastTo hands the past on to a database at the same position, since a forced recovery may be about to need it.
-func (s shelf) movePastTo(dir string) error {
-	to := s.files.PathJoin(dir, pastDir)
+// moveCheckpointsTo hands the past on to a database at the same position, since a forced recovery may be about to need it.
+func (s Dir) moveCheckpointsTo(dir string) error {
+	to := s.files.PathJoin(dir, CheckpointsDir)
 	if _, err := s.files.Stat(to); err == nil { // it was moved before a crash
 		return nil
 	}
-	if err := s.files.Rename(s.files.PathJoin(s.current(), pastDir), to); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := s.files.Rename(s.files.PathJoin(s.current(), CheckpointsDir), to); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return errors.Join(datadir.SyncDirOn(s.files, dir), datadir.SyncDirOn(s.files, s.current()))

@@ -40,22 +40,22 @@ func newLastTwo(t *testing.T, ids int, kinds ...string) *lastTwo {
 	var lost []string
 	for n, s := range c.stores {
 		s.awaitFlushed(c.last())
-		if err := s.databases.current().whitebox().pebbleDB().Compact(t.Context(), []byte{0}, []byte{255}, false); err != nil {
+		if err := s.databases.Current().whitebox().Pebble().Compact(t.Context(), []byte{0}, []byte{255}, false); err != nil {
 			t.Fatal(err)
 		}
 		var largest string
 		var tables []string
-		for _, table := range s.databases.current().whitebox().tables() {
+		for _, table := range s.databases.Current().whitebox().tables() {
 			tables = append(tables, table.name)
 		}
 		disk := s.crash()
-		files := contents(disk, s.shelf.current())
+		files := contents(disk, s.Dir.current())
 		for name, content := range files {
 			if strings.HasSuffix(name, kinds[n]) && (kinds[n] != ".sst" || slices.Contains(tables, name)) && len(content) > len(files[largest]) {
 				largest = name
 			}
 		}
-		rewrite(t, disk, disk.PathJoin(s.shelf.current(), largest), func(b []byte) []byte {
+		rewrite(t, disk, disk.PathJoin(s.Dir.current(), largest), func(b []byte) []byte {
 			if kinds[n] == ".sst" {
 				b[len(b)*(n+1)/8] ^= 1
 				return b
@@ -66,7 +66,7 @@ func newLastTwo(t *testing.T, ids int, kinds ...string) *lastTwo {
 		c.disks = append(c.disks, disk)
 		c.churn(10)
 	}
-	c.tuning.patrolRest = time.Millisecond
+	c.tuning.checksumScanRest = time.Millisecond
 	return c
 }
 
@@ -74,8 +74,8 @@ func newLastTwo(t *testing.T, ids int, kinds ...string) *lastTwo {
 func (c *lastTwo) start(on func(*vfs.MemFS) vfs.FS) {
 	for n, s := range c.stores {
 		server := c.openOn(s.self, s.dir, on(c.disks[n]))
-		if r := server.databases.current(); r != nil {
-			if r.whitebox().verifyEachFile(); !r.isDamaged() {
+		if d := server.databases.Current(); d != nil {
+			if d.whitebox().verifyEachFile(); !d.isDamaged() {
 				c.Fatalf("%s is not damaged", s.self)
 			}
 		}
@@ -87,7 +87,7 @@ func (c *lastTwo) expectWhole() {
 	for _, s := range c.stores {
 		s.expectAll()
 		c.expect(s)
-		c.eventually("the damaged database is cleared away", func() bool { return !s.shelf.hasPrevious() })
+		c.eventually("the damaged database is cleared away", func() bool { return !s.Dir.hasPrevious() })
 	}
 }
 
@@ -95,7 +95,7 @@ func (c *lastTwo) expectWhole() {
 type snugDisk struct{ vfs.FS }
 
 func (d snugDisk) GetDiskUsage(dir string) (vfs.DiskUsage, error) {
-	if on := (shelf{files: d.FS, root: dir}); on.hasPrevious() && on.size(on.current()) == 0 {
+	if on := (Dir{files: d.FS, root: dir}); on.hasPrevious() && on.size(on.current()) == 0 {
 		return vfs.DiskUsage{TotalBytes: 1}, nil
 	}
 	return vfs.DiskUsage{}, vfs.ErrUnsupported
@@ -128,7 +128,7 @@ func TestDamagedCopiesThatWereSetAsideMakeAWhole(t *testing.T) {
 	t.Parallel()
 	c := newLastTwo(t, 100, ".sst", ".sst")
 	for n, s := range c.stores {
-		if err := (shelf{files: c.disks[n], root: s.dir}).makePrevious(); err != nil {
+		if err := (Dir{files: c.disks[n], root: s.dir}).makePrevious(); err != nil {
 			t.Fatal(err)
 		}
 		c.stores[n] = s.restartOn(c.disks[n])
@@ -145,14 +145,14 @@ func testTwoCopiesThatAreDamagedInTheSamePartitionMakeAWhole(t *testing.T) {
 	c := newLastTwo(t, 40_000, ".records", ".records")
 	both := cluster.AllPartitions()
 	for n, s := range c.stores {
-		env := s.environment
-		env.shelf.files = c.disks[n]
-		r, err := openWithPast(env, mark{}, nil)
+		env := s.Environment
+		env.Dir.files = c.disks[n]
+		d, err := OpenDB(env, AppliedState{}, nil)
 		if err != nil {
 			t.Fatal(err)
 		}
-		both = where(both, func(p cluster.Partition) bool { return !r.whitebox().readsThrough(p) })
-		if err := r.close(false); err != nil {
+		both = Filter(both, func(p cluster.Partition) bool { return !d.whitebox().readsThrough(p) })
+		if err := d.close(false); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -178,7 +178,7 @@ func testADamagedCopyIsNotDeletedOnTheOfferOfAnother(t *testing.T) {
 	var servers []*Server
 	for _, s := range slices.Concat(r.startSite("one"), r.startSite("two")) {
 		server := r.openOn(s.self, s.dir, snugDisk{s.crashAfterFlush()})
-		server.databases.current().condemn(damaged("a block of the index of what is due"))
+		server.databases.Current().quarantine(damaged("a block of the index of what is due"))
 		for range maxPartitionsSent { // so that no copy ends yet
 			server.sender.slots() <- struct{}{}
 		}
@@ -189,7 +189,7 @@ func testADamagedCopyIsNotDeletedOnTheOfferOfAnother(t *testing.T) {
 	stores := []*running{r.run(servers[0]), r.run(servers[1])}
 	r.eventually("a copy begins", func() bool { return stores[0].Status().Copies+stores[1].Status().Copies > 0 })
 	for _, s := range stores {
-		if s.Status().Copies > 0 && !s.shelf.hasPrevious() {
+		if s.Status().Copies > 0 && !s.Dir.hasPrevious() {
 			t.Fatalf("%s has deleted its database", s.self)
 		}
 	}
@@ -200,7 +200,7 @@ func testADamagedCopyIsNotDeletedOnTheOfferOfAnother(t *testing.T) {
 	}
 	for _, s := range stores {
 		s.expectAll()
-		r.eventually("the damaged database is cleared away", func() bool { return !s.shelf.hasPrevious() })
+		r.eventually("the damaged database is cleared away", func() bool { return !s.Dir.hasPrevious() })
 	}
 }
 
@@ -221,9 +221,9 @@ func testADamagedCopyMakesRoomForOneFromAStoreInService(t *testing.T) {
 	s := r.startOn("one/store-0", t.TempDir(), snugDisk{vfs.NewMem()})
 	s.await(r.last())
 	r.trim("one")
-	s.databases.current().condemn(damaged("a block"))
+	s.databases.Current().quarantine(damaged("a block"))
 	r.eventually("a copy begins", func() bool { return s.Status().Copies > 0 })
-	if s.shelf.hasPrevious() {
+	if s.Dir.hasPrevious() {
 		t.Fatal("it has kept a database for which there is no room")
 	}
 }
@@ -244,7 +244,7 @@ func TestAnOutdatedCopyMakesRoomOnlyForOneThatIsSound(t *testing.T) {
 		r.trim("one")
 		server := r.openOn(source.self, source.dir, source.crashAfterFlush())
 		if sourceIsDamaged {
-			server.databases.current().condemn(damaged("a block of the index of what is due"))
+			server.databases.Current().quarantine(damaged("a block of the index of what is due"))
 		}
 		r.churn(10)
 		r.trim("two")
@@ -255,21 +255,21 @@ func TestAnOutdatedCopyMakesRoomOnlyForOneThatIsSound(t *testing.T) {
 		r.eventually("the source is out of service", func() bool { return server.progress.heldUp() != nil })
 		s = s.restartOn(snugDisk{outdated})
 		r.eventually("a copy begins", func() bool { return s.Status().Copies > 0 })
-		if kept := s.shelf.hasPrevious(); kept != sourceIsDamaged {
+		if kept := s.Dir.hasPrevious(); kept != sourceIsDamaged {
 			t.Fatalf("the source is damaged: %v; the outdated database is kept: %v", sourceIsDamaged, kept)
 		}
 		for range maxPartitionsSent {
 			<-server.sender.slots()
 		}
 		s.expectAll()
-		r.eventually("the outdated database is cleared away", func() bool { return !s.shelf.hasPrevious() })
+		r.eventually("the outdated database is cleared away", func() bool { return !s.Dir.hasPrevious() })
 	}
 }
 
 func TestOfTwoDatabasesNeitherIsDeletedOnADoubtfulOffer(t *testing.T) {
 	for _, ahead := range []string{"data", "previous"} {
-		s := shelf{files: vfs.NewMem(), root: "/"}
-		for _, on := range []shelf{s, {files: s.files, root: "/", back: true}} {
+		s := Dir{files: vfs.NewMem(), root: "/"}
+		for _, on := range []Dir{s, {files: s.files, root: "/", UsePrevious: true}} {
 			at := voting.Position{Index: 5, Term: 1}
 			if on.current() == "/"+ahead {
 				at.Index++
@@ -278,7 +278,7 @@ func TestOfTwoDatabasesNeitherIsDeletedOnADoubtfulOffer(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		err := s.setAsideWhateverTheRoom(time.Time{})
+		err := s.setAsideWithoutDeleting(time.Time{})
 		further, _ := s.receipt(s.previous())
 		other, _ := s.receipt(s.lost(time.Time{}))
 		if err != nil || further.Index != 6 || other.Index != 5 {

@@ -25,7 +25,7 @@ var errLogFirst = errors.New("this site is behind in the log, which needs the li
 
 // source is what the mover knows of a peer.
 type source struct {
-	answer
+	Answer
 	asking         bool
 	askedAt        time.Duration
 	restUntil      time.Duration
@@ -36,25 +36,25 @@ type source struct {
 
 // surveyIfDue asks for offers: at once for new partitions, soon if some have no
 // source, and otherwise now and then, to find the peers that have come back.
-func (m *mover) surveyIfDue(ctx context.Context, h *holdings, unsupplied cluster.PartitionSet) {
+func (m *scheduler) surveyIfDue(ctx context.Context, parts *PartitionState, sourceless cluster.PartitionSet) {
 	now, pause := m.clock.Monotonic(), max(m.tuning.copyRetry, m.tuning.copyRound/5)
-	if unsupplied.Len() > 0 {
+	if sourceless.Len() > 0 {
 		pause = m.tuning.copyRetry
 	}
-	if h.arriving.Without(m.surveyed).Len() == 0 && now-m.surveyAt < pause {
+	if parts.arriving.Without(m.surveyed).Len() == 0 && now-m.surveyAt < pause {
 		return
 	}
-	failed := unsupplied.Intersect(m.surveyed).Len() > 0
-	m.surveyAt, m.surveyed = now, h.arriving
-	m.countOutrun(h, unsupplied)
-	since := h.highestSince(h.arriving)
-	asked := m.suppliers(h.arriving, failed)
-	if h.rebuilding && m.host.hasFallback() {
+	failed := sourceless.Intersect(m.surveyed).Len() > 0
+	m.surveyAt, m.surveyed = now, parts.arriving
+	m.countSourcesBehind(parts, sourceless)
+	since := parts.highestSince(parts.arriving)
+	asked := m.possibleSources(parts.arriving, failed)
+	if parts.rebuilding && m.host.HasFallback() {
 		asked = append(asked, m.self)
 	}
 	for _, peer := range asked {
 		if m.sources[peer] == nil {
-			m.sources[peer] = &source{answer: answer{peer: peer}}
+			m.sources[peer] = &source{Answer: Answer{peer: peer}}
 		}
 		if s := m.sources[peer]; !s.asking {
 			s.asking, s.askedAt = true, now
@@ -68,30 +68,30 @@ func (m *mover) surveyIfDue(ctx context.Context, h *holdings, unsupplied cluster
 	}
 }
 
-// countOutrun counts the surveys in a row after which some partition is to be
+// countSourcesBehind counts the surveys in a row after which some partition is to be
 // had only from before the index since which the store has followed it.
-func (m *mover) countOutrun(h *holdings, unsupplied cluster.PartitionSet) {
-	for p := range unsupplied.All() {
+func (m *scheduler) countSourcesBehind(parts *PartitionState, sourceless cluster.PartitionSet) {
+	for p := range sourceless.All() {
 		for _, s := range m.sources {
-			if s.refusal == nil && s.partitions.Has(p) && s.at.Index < h.since[p] {
-				m.progress.outrun.Add(1)
+			if s.refusal == nil && s.partitions.Has(p) && s.at.Index < parts.since[p] {
+				m.progress.sourcesBehind.Add(1)
 				return
 			}
 		}
 	}
-	m.progress.outrun.Store(0)
+	m.progress.sourcesBehind.Store(0)
 }
 
 // hear takes a peer's answer. The log comes over the same link as a copy from the
 // leader's site, and goes first: a site that falls off the leader's log must begin again.
 // It is not enough to stop reading, as the buffers on the way would go on filling.
-func (m *mover) hear(a answer) {
+func (m *scheduler) hear(a Answer) {
 	s := m.sources[a.peer]
 	if own := m.into.applied().Position; a.refusal == nil && a.at.Index != 0 && (own.RulesOut(a.at.Position) || a.at.RulesOut(own)) {
 		a.refusal = errOtherHistory
 	}
-	s.answer, s.asking = a, false
-	if a.refusal != nil || !a.busy || m.near(s) || a.at.Time-m.into.applied().Time <= maxLagForBusy {
+	s.Answer, s.asking = a, false
+	if a.refusal != nil || !a.busy || m.isLocal(s) || a.at.Time-m.into.applied().Time <= maxLagForBusy {
 		return
 	}
 	s.refusal = errLogFirst
@@ -103,10 +103,10 @@ func (m *mover) hear(a answer) {
 }
 
 // able lists the sources that offer a partition, and may be asked for it now.
-func (m *mover) able(h *holdings, p cluster.Partition) (found []*source) {
+func (m *scheduler) able(parts *PartitionState, p cluster.Partition) (found []*source) {
 	trusted, now := m.trusted[p].Load(), m.clock.Monotonic()
 	for _, s := range m.sources {
-		if s.refusal == nil && s.partitions.Has(p) && s.at.Index >= h.since[p] && now >= s.restUntil &&
+		if s.refusal == nil && s.partitions.Has(p) && s.at.Index >= parts.since[p] && now >= s.restUntil &&
 			(trusted == nil || len(*trusted) == 0 || slices.Contains(*trusted, s.peer)) {
 			found = append(found, s)
 		}
@@ -117,12 +117,12 @@ func (m *mover) able(h *holdings, p cluster.Partition) (found []*source) {
 // candidates lists the best kind of able sources: the one that can go on with the
 // partition's ids; or those of the own site, if possible ones that no client is
 // waiting for; or else all.
-func (m *mover) candidates(h *holdings, p cluster.Partition) []*source {
-	found, archive := m.able(h, p), m.deliveries[p].archive
+func (m *scheduler) candidates(parts *PartitionState, p cluster.Partition) []*source {
+	found, archive := m.able(parts, p), m.states[p].archive
 	for _, better := range []func(*source) bool{
 		func(s *source) bool { return s.archive == archive },
-		func(s *source) bool { return m.near(s) && !s.busy },
-		m.near,
+		func(s *source) bool { return m.isLocal(s) && !s.busy },
+		m.isLocal,
 	} {
 		if slices.ContainsFunc(found, better) {
 			return slices.DeleteFunc(found, func(s *source) bool { return !better(s) })
@@ -131,16 +131,18 @@ func (m *mover) candidates(h *holdings, p cluster.Partition) []*source {
 	return found
 }
 
-// near reports whether a source is of the own site. Then nothing is at risk while a
+// isLocal reports whether a source is of the own site. Then nothing is at risk while a
 // partition comes, so it comes no faster than the rate for moves.
-func (m *mover) near(s *source) bool { return s.peer.Place() == m.self.Place() && s.peer != m.self }
+func (m *scheduler) isLocal(s *source) bool {
+	return s.peer.Place() == m.self.Place() && s.peer != m.self
+}
 
 // freest picks the source whose site has the fewest pulls, or nil if all have
 // enough. Other sites must wait a moment for the own site's answers.
-func (m *mover) freest(candidates []*source) (best *source) {
+func (m *scheduler) freest(candidates []*source) (best *source) {
 	awaited := false
 	for _, s := range m.sources {
-		awaited = awaited || m.near(s) && s.asking && m.clock.Monotonic()-s.askedAt < m.tuning.fetchWait
+		awaited = awaited || m.isLocal(s) && s.asking && m.clock.Monotonic()-s.askedAt < m.tuning.fetchWait
 	}
 	fewest := streamsPerSite
 	for _, s := range candidates {
@@ -153,15 +155,15 @@ func (m *mover) freest(candidates []*source) (best *source) {
 				ofSite++
 			}
 		}
-		if ofSource < streamsPerSource && ofSite < fewest && (m.near(s) || !awaited) {
+		if ofSource < streamsPerSource && ofSite < fewest && (m.isLocal(s) || !awaited) {
 			best, fewest = s, ofSite
 		}
 	}
 	return best
 }
 
-// setBack leaves a source's partitions to the others, for longer each time.
-func (m *mover) setBack(s *source, why error) {
+// backOff leaves a source's partitions to the others, for longer each time.
+func (m *scheduler) backOff(s *source, why error) {
 	s.refusal = fmt.Errorf("copying from %s: %w", s.peer, why)
 	s.restUntil = m.clock.Monotonic() + m.tuning.copyRetry<<min(s.failures, maxBackOff)
 	s.failures++

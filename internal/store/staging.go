@@ -11,18 +11,18 @@ import (
 	"holdout/internal/voting"
 )
 
-// stagePrefix begins the name of each staging database: one that is built beside the current one, to take its place.
-const stagePrefix = "stage-"
+// stagingPrefix begins the name of each staging database: one that is built beside the current one, to take its place.
+const stagingPrefix = "stage-"
 
-// stage is named for the era's end too. An attempt that was given up may have had the same number as one
+// stagingPath is named for the era's end too. An attempt that was given up may have had the same number as one
 // that ends elsewhere: both were made within a second, or by a clock that is behind the last era.
-func (s shelf) stage(era uint64, end voting.Index) string {
-	return s.files.PathJoin(s.root, fmt.Sprint(stagePrefix, era, "-", end))
+func (s Dir) stagingPath(era uint64, end voting.Index) string {
+	return s.files.PathJoin(s.root, fmt.Sprint(stagingPrefix, era, "-", end))
 }
 
-// removeStage renames first, so that a crash cannot leave part of one under the name of an era.
-func (s shelf) removeStage(dir string) error {
-	trash := s.files.PathJoin(s.root, stagePrefix+"trash")
+// removeStaging renames first, so that a crash cannot leave part of one under the name of an era.
+func (s Dir) removeStaging(dir string) error {
+	trash := s.files.PathJoin(s.root, stagingPrefix+"trash")
 	if _, err := s.files.Stat(dir); err == nil && dir != trash {
 		if err := errors.Join(s.files.RemoveAll(trash), s.rename(dir, trash)); err != nil {
 			return err
@@ -31,22 +31,22 @@ func (s shelf) removeStage(dir string) error {
 	return errors.Join(s.files.RemoveAll(trash), datadir.SyncDirOn(s.files, s.root))
 }
 
-// removeOrder takes back an earlier order for the same era and end, whose share may be another.
+// removeAlignment takes back an earlier order for the same era and end, whose share may be another.
 // Those for other eras stay, since a log may yet turn out to have taken one.
-func (s shelf) removeOrder(a Alignment) error {
+func (s Dir) removeAlignment(a Alignment) error {
 	if earlier, err := s.alignment(); err == nil && earlier.Era == a.Era {
 		if err := s.files.Remove(s.files.PathJoin(s.root, alignmentFile)); err != nil {
 			return err
 		}
 	}
-	return s.removeStage(s.stage(a.Era, a.To.Index))
+	return s.removeStaging(s.stagingPath(a.Era, a.To.Index))
 }
 
 // alignmentFile is an Alignment that waits for its era.
 const alignmentFile = "alignment.json"
 
 // alignment is the last order that needed no stage. It is zero if there is none that can be read.
-func (s shelf) alignment() (a Alignment, err error) {
+func (s Dir) alignment() (a Alignment, err error) {
 	encoded, err := datadir.ReadFileOn(s.files, s.files.PathJoin(s.root, alignmentFile))
 	if errors.Is(err, fs.ErrNotExist) || blockio.Unreadable(err) || err == nil && json.Unmarshal(encoded, &a) != nil {
 		return Alignment{}, nil
@@ -54,10 +54,10 @@ func (s shelf) alignment() (a Alignment, err error) {
 	return a, err
 }
 
-// saveOrder stores an alignment that needs no staging database, in place of any earlier order for the same era and end.
-func (s shelf) saveOrder(a Alignment) error {
+// saveAlignment stores an alignment that needs no staging database, in place of any earlier order for the same era and end.
+func (s Dir) saveAlignment(a Alignment) error {
 	encoded, err := json.Marshal(a)
-	if err := errors.Join(err, s.removeOrder(a)); err != nil {
+	if err := errors.Join(err, s.removeAlignment(a)); err != nil {
 		return err
 	}
 	return datadir.WriteFileOn(s.files, s.files.PathJoin(s.root, alignmentFile), encoded)

@@ -46,18 +46,18 @@ func testAStoreWhoseReadsHangSaysThatItIsNotServing(t *testing.T) {
 }
 
 func TestAWideColdReadShowsThatItGoesOn(t *testing.T) {
-	r, err := openOnly(t, vfs.NewMem())
+	d, err := openOnly(t, vfs.NewMem())
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer r.close(false)
+	defer d.close(false)
 	for _, namespace := range []byte{engine.NamespaceStream, engine.NamespaceID} { // neither is cached
 		var keys [][]byte
 		for n := range 10*readsPerStep + 1 {
 			keys = append(keys, fmt.Append([]byte{namespace}, n))
 		}
 		steps := 0
-		if _, err := r.read(&wire.Fetch{Keys: keys}, func() error { steps++; return nil }); err != nil || steps < 10 {
+		if _, err := d.read(&wire.Fetch{Keys: keys}, func() error { steps++; return nil }); err != nil || steps < 10 {
 			t.Errorf("%d keys of namespace %c were read in %d steps: %v", len(keys), namespace, steps, err)
 		}
 	}

@@ -28,14 +28,14 @@ func (s *Server) Status() Status {
 		KeysRead: s.counts.keysRead.Load(), Refusals: s.counts.refusals.Load(),
 		Copies: s.repairer.rebuildsBegun(), CopiedBytes: s.progress.copiedBytes(),
 	}
-	r, problem := s.databases.serving()
-	_, assigned := assignment(s.layout.Current(), s.self, r)
+	d, problem := s.databases.serving()
+	_, assigned := assignment(s.layout.Current(), s.self, d)
 	status.Partitions, status.Missing = assigned.Len(), assigned.Len()
-	if r != nil && r.condemned() == nil && s.databases.obstruction() == nil {
-		h := r.holdings()
-		status.Missing = assigned.Without(h.heldIn(r.durableHoldings())).Len()
-		status.Leaving, status.Rebuilding = h.fed().Union(h.stale).Without(assigned).Len(), h.rebuilding
-		status.IDs = storeapi.IDStats(r.idStats())
+	if d != nil && d.quarantined() == nil && s.databases.Obstruction() == nil {
+		parts := d.Partitions()
+		status.Missing = assigned.Without(parts.heldIn(d.DurablePartitions())).Len()
+		status.Leaving, status.Rebuilding = parts.followed().Union(parts.stale).Without(assigned).Len(), parts.rebuilding
+		status.IDs = storeapi.IDStats(d.idStats())
 	}
 	_, status.Sources = s.progress.arriving()
 	if trouble := s.progress.heldUp(); trouble != nil && status.Missing > 0 {
@@ -43,8 +43,8 @@ func (s *Server) Status() Status {
 	}
 	if problem == nil && s.stalled() {
 		problem = errStalled
-	} else if problem == nil && r.outOfRoom() {
-		problem = errNoRoom
+	} else if problem == nil && d.outOfSpace() {
+		problem = errDiskFull
 	}
 	if problem != nil {
 		if status.Problem = problem.Error(); status.HeldUp != "" {
@@ -57,30 +57,30 @@ func (s *Server) Status() Status {
 // report tells the logs how far the store is. A store with nothing to go on
 // needs everything, so that its log stands still until a copy has begun.
 func (s *Server) report() *wire.Report {
-	report := &wire.Report{Start: s.start, Bytes: s.diskUse.bytes.Load(), Room: s.diskUse.room.Load(), RetentionSetting: s.layout.Current().RetentionToReport()}
-	r, problem := s.databases.serving()
-	if r == nil || r.condemned() != nil {
-		report.Layout, report.Feed = assignment(s.layout.Current(), s.self, r)
+	report := &wire.Report{Start: s.start, Bytes: s.diskUse.bytes.Load(), Room: s.diskUse.space.Load(), RetentionSetting: s.layout.Current().RetentionToReport()}
+	d, problem := s.databases.serving()
+	if d == nil || d.quarantined() != nil {
+		report.Layout, report.Feed = assignment(s.layout.Current(), s.self, d)
 		report.Arrival.Partitions = report.Feed.Len()
 		if at := s.databases.reachedBeforeDamage(); at != nil {
 			report.Applied = *at
 		}
 		return report
 	}
-	report.Needs = r.flushedIndex()
-	h, applied := r.holdings(), r.applied()
-	report.Applied, report.Times, report.Writes = applied.Position, applied.Times, applied.writes
-	report.Layout, report.Feed = h.layout, h.fed().Union(h.assigned)
-	if durable := r.durableHoldings(); !durable.rebuilding {
+	report.Needs = d.flushedIndex()
+	parts, applied := d.Partitions(), d.applied()
+	report.Applied, report.Times, report.Writes = applied.Position, applied.Times, applied.Writes
+	report.Layout, report.Feed = parts.layout, parts.followed().Union(parts.assigned)
+	if durable := d.DurablePartitions(); !durable.rebuilding {
 		report.Flushed = report.Needs
-		report.Durable = durable.readable(report.Flushed).Intersect(h.heldIn(durable)).Intersect(h.assigned)
+		report.Durable = durable.readable(report.Flushed).Intersect(parts.heldIn(durable)).Intersect(parts.assigned)
 	}
 	report.Arrival, _ = s.progress.arriving()
-	report.Arrival.Partitions = h.assigned.Without(h.held).Len()
+	report.Arrival.Partitions = parts.assigned.Without(parts.held).Len()
 	if problem == nil {
-		report.Serving, report.Serves = !s.stalled() && !s.leaving.Load() && !r.outOfRoom(), h.readable(applied.Index).Intersect(h.assigned)
+		report.Serving, report.Serves = !s.stalled() && !s.leaving.Load() && !d.outOfSpace(), parts.readable(applied.Index).Intersect(parts.assigned)
 		report.Full, report.Asked = s.full(), s.clock.Monotonic()-time.Duration(s.fetchedAt.Load()) < reportEvery
-		report.Cold = report.Serves.Without(r.warmPartitions()).Len() > 0
+		report.Cold = report.Serves.Without(d.warmPartitions()).Len() > 0
 	}
 	return report
 }

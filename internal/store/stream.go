@@ -158,39 +158,39 @@ func (s *stream) receiveAnswer() (*codec.Reader, error) {
 
 // offer is what a store can supply.
 type offer struct {
-	at         mark
+	at         AppliedState
 	partitions cluster.PartitionSet
 	durable    cluster.PartitionSet // those of them that it is to keep, and has on its disk
 	bytesEach  uint64               // roughly; see footing for zero
 	archive    uint64               // as in a cursor
 	busy       bool                 // clients are waiting for its reads
-	reaches    []Reach              // of its disk; see askForOffer
+	ranges     []Reach              // of its disk; see askForOffer
 }
 
-// footing is how far an offer can be counted on. Of several, the highest counts.
-type footing int
+// Reliability is how far an offer can be counted on. Of several, the highest counts.
+type Reliability int
 
 const (
-	firm    footing = iota
-	frail           // the store promises to keep nothing, as one that is out of service
-	unsound         // its database is damaged too, and may never open again
+	SourceDurable   Reliability = iota
+	SourceTransient             // the store promises to keep nothing, as one that is out of service
+	SourceDamaged               // its database is damaged too, and may never open again
 )
 
-// footing needs no field of its own: only a damaged database tells no size.
-func (o offer) footing() footing {
+// Reliability needs no field of its own: only a damaged database tells no size.
+func (o offer) Reliability() Reliability {
 	switch {
 	case o.durable.Len() > 0:
-		return firm
+		return SourceDurable
 	case o.bytesEach > 0:
-		return frail
+		return SourceTransient
 	}
-	return unsound
+	return SourceDamaged
 }
 
 func (o offer) encode() []byte {
 	b := o.durable.Append(o.partitions.Append(o.at.append(codec.AppendBool(nil, false))))
 	b = codec.AppendBool(codec.AppendUint(codec.AppendUint(b, o.bytesEach), o.archive), o.busy)
-	for _, reach := range o.reaches {
+	for _, reach := range o.ranges {
 		b = reach.Partitions.Append(codec.AppendUint(codec.AppendUint(b, reach.From), reach.Through.Index))
 	}
 	return b
@@ -201,16 +201,16 @@ func (s *stream) receiveOffer() (offer, error) {
 	if err != nil {
 		return offer{}, err
 	}
-	o := offer{at: readMark(r), partitions: cluster.ReadPartitionSet(r), durable: cluster.ReadPartitionSet(r)}
+	o := offer{at: readAppliedState(r), partitions: cluster.ReadPartitionSet(r), durable: cluster.ReadPartitionSet(r)}
 	o.bytesEach, o.archive, o.busy = r.Uint(), r.Uint(), r.Bool()
 	for r.Len() > 0 {
-		o.reaches = append(o.reaches, Reach{From: voting.Index(r.Uint()), Through: backupfile.Moment{Index: voting.Index(r.Uint())}, Partitions: cluster.ReadPartitionSet(r)})
+		o.ranges = append(o.ranges, Reach{From: voting.Index(r.Uint()), Through: backupfile.Moment{Index: voting.Index(r.Uint())}, Partitions: cluster.ReadPartitionSet(r)})
 	}
 	return o, r.Finish()
 }
 
-// pieceHead starts a piece of a partition. Records follow to the end of the frame.
-type pieceHead struct {
+// chunkHead starts a piece of a partition. Records follow to the end of the frame.
+type chunkHead struct {
 	partition cluster.Partition
 	at        voting.Index // that the records were read at
 	next      cursor
@@ -221,23 +221,23 @@ type pieceHead struct {
 // termFollows is a one in two bytes, with which no number is ever written.
 const termFollows = "\x81\x00"
 
-func (h pieceHead) position() voting.Position {
+func (h chunkHead) position() voting.Position {
 	return voting.Position{Term: h.term, Index: h.at, Mark: h.mark}
 }
 
-func (h pieceHead) append(b []byte) []byte {
+func (h chunkHead) append(b []byte) []byte {
 	if b = append(codec.AppendBool(b, false), byte(h.partition)); h.term != 0 {
 		b = codec.AppendUint(voting.AppendMark(append(b, termFollows...), h.mark), h.term)
 	}
 	return h.next.append(codec.AppendUint(b, h.at))
 }
 
-func (s *stream) receivePiece() (pieceHead, *codec.Reader, error) {
+func (s *stream) receiveChunk() (chunkHead, *codec.Reader, error) {
 	r, err := s.receiveAnswer()
 	if err != nil {
-		return pieceHead{}, nil, err
+		return chunkHead{}, nil, err
 	}
-	h := pieceHead{partition: cluster.Partition(r.Byte())}
+	h := chunkHead{partition: cluster.Partition(r.Byte())}
 	if r.Skip(termFollows) {
 		h.mark, h.term = voting.ReadMark(r), voting.Term(r.Uint())
 	}

@@ -63,10 +63,10 @@ func TestAStreamNoticesAnyChange(t *testing.T) {
 }
 
 func FuzzCopyFrames(f *testing.F) {
-	at := cursor{stage: idStage, path: []byte("\x01a"), archive: 5, block: 6}
+	at := cursor{phase: firstDatasetPhase, path: []byte("\x01a"), archive: 5, block: 6}
 	f.Add(request{since: 7, pull: true, partition: 3, cursor: at}.encode())
-	f.Add(offer{at: mark{writes: 1}, partitions: cluster.AllPartitions()}.encode())
-	f.Add(appendCargo(pieceHead{partition: cluster.PartitionOf(cluster.KnownSecret, []byte("k1")), at: 9, next: at}.append(nil), []byte("k1"), record{[]byte("v"), 5}))
+	f.Add(offer{at: AppliedState{Writes: 1}, partitions: cluster.AllPartitions()}.encode())
+	f.Add(appendRecord(chunkHead{partition: cluster.PartitionOf(cluster.KnownSecret, []byte("k1")), at: 9, next: at}.append(nil), []byte("k1"), record{[]byte("v"), 5}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		in, _ := streamOver(bytes.Clone(data))
 		in.receive()
@@ -77,8 +77,8 @@ func FuzzCopyFrames(f *testing.F) {
 			return s
 		}
 		framed().receiveOffer()
-		if head, piece, err := framed().receivePiece(); err == nil {
-			decodeCargo(new(cargo), piece, cluster.KnownSecret, head.partition)
+		if head, piece, err := framed().receiveChunk(); err == nil {
+			decodeChunk(new(Chunk), piece, cluster.KnownSecret, head.partition)
 		}
 	})
 }

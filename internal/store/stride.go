@@ -7,29 +7,29 @@ import (
 )
 
 const (
-	// strideLength is how long work in the background goes on before it rests.
-	strideLength = time.Millisecond
+	// workBetweenRests is how long work in the background goes on before it rests.
+	workBetweenRests = time.Millisecond
 	// stepsPerLook spares most steps a look at the clock.
 	stepsPerLook = 32
 )
 
-// stride paces long work by the time that it takes, which covers the disk as well as the
+// Pacer paces long work by the time that it takes, which covers the disk as well as the
 // processor. That its rests come often matters more than their length: while every
 // processor has a goroutine that never waits, Go looks at the network only each 10 ms.
-type stride struct {
+type Pacer struct {
 	clock       clock.Clock
 	restPerWork int // zero: it never rests
 	steps       int
 	rested      time.Duration
 }
 
-// newStride returns a stride that rests for restPerWork times as long as it has worked.
-func newStride(c clock.Clock, restPerWork int) *stride {
-	return &stride{clock: c, restPerWork: restPerWork, rested: c.Monotonic()}
+// NewPacer returns a stride that rests for restPerWork times as long as it has worked.
+func NewPacer(c clock.Clock, restPerWork int) *Pacer {
+	return &Pacer{clock: c, restPerWork: restPerWork, rested: c.Monotonic()}
 }
 
 // step is pause, for a loop whose steps are tiny. It reports whether it has looked at the clock.
-func (s *stride) step() bool {
+func (s *Pacer) step() bool {
 	if s.steps++; s.steps%stepsPerLook != 0 {
 		return false
 	}
@@ -38,8 +38,8 @@ func (s *stride) step() bool {
 }
 
 // pause rests, if it is time to.
-func (s *stride) pause() {
-	if worked := s.clock.Monotonic() - s.rested; worked >= strideLength {
+func (s *Pacer) pause() {
+	if worked := s.clock.Monotonic() - s.rested; worked >= workBetweenRests {
 		time.Sleep(min(time.Duration(s.restPerWork)*worked, 2*maxRest))
 		s.rested = s.clock.Monotonic()
 	}

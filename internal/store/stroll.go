@@ -11,8 +11,8 @@ import (
 )
 
 // viewHolding fails unless the view has all the partitions.
-func (r *replica) viewHolding(at voting.Index, partitions cluster.PartitionSet) (*view, error) {
-	v, err := r.view(at)
+func (d *DB) viewHolding(at voting.Index, partitions cluster.PartitionSet) (*view, error) {
+	v, err := d.view(at)
 	if err != nil {
 		return nil, err
 	}
@@ -25,31 +25,31 @@ func (r *replica) viewHolding(at voting.Index, partitions cluster.PartitionSet) 
 	return v, nil
 }
 
-// stroll is a long read of a view.
-type stroll struct {
-	ctx    context.Context
-	view   *view
-	stride *stride
+// ThrottledScan is a long read of a view.
+type ThrottledScan struct {
+	ctx   context.Context
+	view  *view
+	pacer *Pacer
 }
 
-func (v *view) stroll(ctx context.Context, restPerWork int) *stroll {
-	return &stroll{ctx: ctx, view: v, stride: newStride(v.replica.clock, restPerWork)}
+func (v *view) ThrottledScan(ctx context.Context, restPerWork int) *ThrottledScan {
+	return &ThrottledScan{ctx: ctx, view: v, pacer: NewPacer(v.DB.clock, restPerWork)}
 }
 
 // step may rest. It fails once the reader has gone, or the replica wants to close.
-func (s *stroll) step() error {
-	if !s.stride.step() {
+func (s *ThrottledScan) step() error {
+	if !s.pacer.step() {
 		return nil
 	}
-	if s.view.replica.closing.Err() != nil {
+	if s.view.DB.closing.Err() != nil {
 		return errClosing
 	}
 	return s.ctx.Err()
 }
 
-// through visits every record of a partition, which the view must have.
+// partition visits every record of a partition, which the view must have.
 // A settled id may come twice, or after it was forgotten.
-func (s *stroll) through(p cluster.Partition, visit func(key []byte, r record) error) error {
+func (s *ThrottledScan) partition(p cluster.Partition, visit func(key []byte, r record) error) error {
 	var failure error
 	goOn := func(key []byte, r record) bool {
 		if failure = s.step(); failure == nil {
@@ -65,7 +65,7 @@ func (s *stroll) through(p cluster.Partition, visit func(key []byte, r record) e
 			visited[string(r.Key)] = r.Value
 		}
 		archived := v.archived[number]
-		err = v.replica.check(archived.Walk(p, 0, archived.End(), func(_ uint64, key, value []byte) bool {
+		err = v.DB.check(archived.Walk(p, 0, archived.End(), func(_ uint64, key, value []byte) bool {
 			earlier, ok := visited[string(key)]
 			return ok && bytes.Equal(earlier, value) || goOn(key, record{value: value})
 		}))

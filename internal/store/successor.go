@@ -28,21 +28,21 @@ type succession struct {
 }
 
 // lingered is the held partitions that the layout has taken away, and that had lingered by some time.
-func (a *applier) lingered(r *replica, by time.Duration) cluster.PartitionSet {
-	h := r.holdings()
-	return where(h.held.Without(h.assigned), func(p cluster.Partition) bool { return by >= a.dropAt[p] })
+func (a *applier) lingered(d *DB, by time.Duration) cluster.PartitionSet {
+	parts := d.Partitions()
+	return Filter(parts.held.Without(parts.assigned), func(p cluster.Partition) bool { return by >= a.dropAt[p] })
 }
 
-func (a *applier) seekSuccessors(ctx context.Context, r *replica) {
+func (a *applier) seekSuccessors(ctx context.Context, d *DB) {
 	now := a.clock.Monotonic()
-	leaving := a.lingered(r, now)
+	leaving := a.lingered(d, now)
 	if leaving.Len() == 0 || a.search.running || now < a.search.nextAt {
 		return
 	}
 	a.search.running = true
 	go func() {
 		unsafe := leaving
-		for offered := range a.peers.askAll(ctx, a.peers.holders(leaving), r.applied().Index) {
+		for offered := range a.peers.askAll(ctx, a.peers.holders(leaving), d.applied().Index) {
 			if offered.refusal == nil {
 				unsafe = unsafe.Without(offered.durable)
 			}
@@ -57,10 +57,10 @@ func (a *applier) seekSuccessors(ctx context.Context, r *replica) {
 // handOn drops what a search has found a successor for, unless a layout has given it back meanwhile.
 // It waits for the own log: while that is away, a recovery may take the successor back to before it had the partition.
 func (a *applier) handOn(found succession) {
-	fed := a.lastFed.Load() != 0 && a.unfed() < a.tuning.keepVersions
-	if r := a.databases.current(); fed && r != nil && r.condemned() == nil {
-		a.obey(r)
-		a.drop(r, found.safe.Intersect(a.lingered(r, found.askedAt)), "the layout has taken them away, and another store has them")
+	fed := a.logHeardAt.Load() != 0 && a.logSilence() < a.tuning.keepVersions
+	if d := a.databases.Current(); fed && d != nil && d.quarantined() == nil {
+		a.obey(d)
+		a.drop(d, found.safe.Intersect(a.lingered(d, found.askedAt)), "the layout has taken them away, and another store has them")
 	}
 	if found.unsafe.Len() > 0 && !a.search.warned {
 		a.log.Warn("keeping partitions that the layout has taken away, until another store has them", "partitions", found.unsafe)

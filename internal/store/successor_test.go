@@ -66,20 +66,20 @@ func TestAResumedPullVouchesOnlyForIDsThatAreOnTheDisk(t *testing.T) {
 func testAResumedPullVouchesOnlyForIDsThatAreOnTheDisk(t *testing.T) {
 	l := newLedger(t, 0, time.Hour)
 	const moved = cluster.Partition(0)
-	for i := 0; len(l.keys) < 8*pieceBytes/1000; i++ {
+	for i := 0; len(l.keys) < 8*chunkBytes/1000; i++ {
 		if key := fmt.Appendf(nil, "%c%01000d", engine.NamespaceID, i); cluster.PartitionOf(cluster.KnownSecret, key) == moved {
 			l.keys = append(l.keys, key)
 			l.add(l.effect(key, "TRANSFER t a b 1"))
 		}
 	}
 	var m *meddler
-	m = l.meddle(pieceBytes*7/2, func([]byte) verdict {
+	m = l.meddle(chunkBytes*7/2, func([]byte) verdict {
 		if m.hits.Load() == 1 {
 			return hangUp
 		}
 		return swallow
 	})
-	l.place("one/store-0", cluster.AllPartitions().Without(only(moved)))
+	l.place("one/store-0", cluster.AllPartitions().Without(Only(moved)))
 	source := l.start("two/store-0")
 	source.awaitFlushed(l.last())
 	s := l.start("one/store-0")
@@ -87,8 +87,8 @@ func testAResumedPullVouchesOnlyForIDsThatAreOnTheDisk(t *testing.T) {
 	l.tuning.flushEvery, l.tuning.copyStall = time.Hour, time.Hour
 	s = s.restartOn(left)
 	l.place(s.self, cluster.AllPartitions(), s)
-	l.eventually("the second pull has had a piece", func() bool { return m.hits.Load() > 1 && s.Status().CopiedBytes >= 6*pieceBytes })
-	if err := s.databases.current().whitebox().pebbleDB().Flush(); err != nil {
+	l.eventually("the second pull has had a piece", func() bool { return m.hits.Load() > 1 && s.Status().CopiedBytes >= 6*chunkBytes })
+	if err := s.databases.Current().whitebox().Pebble().Flush(); err != nil {
 		t.Fatal(err)
 	}
 	left = s.crash()

@@ -13,8 +13,8 @@ import (
 	"holdout/internal/voting"
 )
 
-// answer is what a peer said when it was asked for an offer.
-type answer struct {
+// Answer is what a peer said when it was asked for an offer.
+type Answer struct {
 	peer cluster.Process
 	offer
 	refusal error
@@ -22,7 +22,7 @@ type answer struct {
 
 // peers asks the other stores what they have.
 type peers struct {
-	environment
+	Environment
 	layout  *cluster.Live
 	self    cluster.Process
 	network *transport.Network
@@ -31,7 +31,7 @@ type peers struct {
 
 // newPeers returns the peers of the store that own belongs to.
 func newPeers(network *transport.Network, own *sender) *peers {
-	return &peers{environment: own.environment, layout: own.layout, self: own.self, network: network, own: own}
+	return &peers{Environment: own.Environment, layout: own.layout, self: own.self, network: network, own: own}
 }
 
 // holders lists the other stores, of any site, that the layout gives some of the
@@ -48,9 +48,9 @@ func (s *peers) holders(partitions cluster.PartitionSet) (found []cluster.Proces
 	return found
 }
 
-// suppliers lists whom to ask for partitions: their holders or, once those have failed,
+// possibleSources lists whom to ask for partitions: their holders or, once those have failed,
 // every store. One that has lost them by the layout keeps them until a holder has them.
-func (s *peers) suppliers(partitions cluster.PartitionSet, failed bool) []cluster.Process {
+func (s *peers) possibleSources(partitions cluster.PartitionSet, failed bool) []cluster.Process {
 	if failed {
 		return s.holders(cluster.PartitionSet{})
 	}
@@ -58,18 +58,18 @@ func (s *peers) suppliers(partitions cluster.PartitionSet, failed bool) []cluste
 }
 
 // askAll asks peers at once, and gives their answers as they come. An offer from before the index counts as a refusal.
-func (s *peers) askAll(ctx context.Context, asked []cluster.Process, atLeast voting.Index) iter.Seq[answer] {
-	return func(yield func(answer) bool) {
+func (s *peers) askAll(ctx context.Context, asked []cluster.Process, atLeast voting.Index) iter.Seq[Answer] {
+	return func(yield func(Answer) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		answers := make(chan answer, len(asked))
+		answers := make(chan Answer, len(asked))
 		for _, peer := range asked {
 			go func() { answers <- s.ask(ctx, peer, atLeast) }()
 		}
 		for range asked {
 			a := <-answers
 			if a.refusal == nil && a.at.Index < atLeast {
-				a.refusal = errBehind(a.at.Index, atLeast)
+				a.refusal = BehindError(a.at.Index, atLeast)
 			}
 			if !yield(a) {
 				return
@@ -80,8 +80,8 @@ func (s *peers) askAll(ctx context.Context, asked []cluster.Process, atLeast vot
 
 // survey asks peers at once, until they have offered all the wanted partitions from
 // an index on. It gives a mark that none of those offers is before, and the worst footing among them.
-func (s *peers) survey(ctx context.Context, asked []cluster.Process, wanted cluster.PartitionSet, atLeast voting.Index) (lowest mark, worst footing, err error) {
-	lowest = mark{Position: voting.Position{Index: latest}}
+func (s *peers) survey(ctx context.Context, asked []cluster.Process, wanted cluster.PartitionSet, atLeast voting.Index) (lowest AppliedState, worst Reliability, err error) {
+	lowest = AppliedState{Position: voting.Position{Index: latest}}
 	var refusals []string
 	for a := range s.askAll(ctx, asked, atLeast) {
 		if a.refusal != nil {
@@ -93,26 +93,26 @@ func (s *peers) survey(ctx context.Context, asked []cluster.Process, wanted clus
 			lowest = a.at
 		}
 		if left != wanted {
-			worst = max(worst, a.footing())
+			worst = max(worst, a.Reliability())
 		}
 		if wanted = left; left.Len() == 0 {
 			return lowest, worst, nil
 		}
 	}
-	return mark{}, firm, errUnsupplied(wanted, atLeast, refusals)
+	return AppliedState{}, SourceDurable, errNoSource(wanted, atLeast, refusals)
 }
 
-func errUnsupplied(partitions cluster.PartitionSet, atLeast voting.Index, refusals []string) error {
+func errNoSource(partitions cluster.PartitionSet, atLeast voting.Index, refusals []string) error {
 	slices.Sort(refusals)
 	return fmt.Errorf("no other site can supply %d of its partitions from index %d on; bring back one that holds them (%s)",
 		partitions.Len(), atLeast, strings.Join(refusals, "; "))
 }
 
 // ask gets a peer's offer. The peer waits a moment if it is not yet at the index.
-func (s *peers) ask(ctx context.Context, peer cluster.Process, index voting.Index) answer {
+func (s *peers) ask(ctx context.Context, peer cluster.Process, index voting.Index) Answer {
 	ctx, cancel := context.WithTimeout(ctx, s.tuning.copyStall)
 	defer cancel()
-	a := answer{peer: peer}
+	a := Answer{peer: peer}
 	in, err := s.dial(ctx, peer)
 	if err != nil {
 		a.refusal = err
@@ -131,7 +131,7 @@ func (s *peers) dial(ctx context.Context, peer cluster.Process) (*stream, error)
 		near, far := net.Pipe()
 		go func() {
 			defer far.Close()
-			s.own.supply(context.WithoutCancel(ctx), peer, far) // until the near end is closed
+			s.own.Serve(context.WithoutCancel(ctx), peer, far) // until the near end is closed
 		}()
 		return &stream{conn: near, patience: s.tuning.copyStall}, nil
 	}

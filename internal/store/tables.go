@@ -43,8 +43,8 @@ type describedTable struct {
 }
 
 // tablesOfManifest gives the newest first. Pebble's SSTables would fail as a whole if one file were missing.
-func (r *replica) tablesOfManifest() (tables []describedTable) {
-	for _, level := range r.db.DebugCurrentVersion().Levels {
+func (d *DB) tablesOfManifest() (tables []describedTable) {
+	for _, level := range d.pebble.DebugCurrentVersion().Levels {
 		for t := range level.All() {
 			tables = append(tables, describedTable{table{t.TableBacking.DiskFileNum.String() + ".sst", t.TableBacking.Size}, t.TableInfo(), t.Virtual})
 		}
@@ -70,17 +70,17 @@ func eachTable(tables []describedTable, do func(rank int, t describedTable) erro
 
 // compareWithManifest gives damage if a file is not the table that the MANIFEST describes, so that none
 // of it may be read. A bad block in the right table is left to whoever reads it.
-func (r *replica) compareWithManifest(rank int, t describedTable) error {
-	info, err := r.files.Stat(r.files.PathJoin(r.shelf.current(), t.name))
+func (d *DB) compareWithManifest(rank int, t describedTable) error {
+	info, err := d.files.Stat(d.files.PathJoin(d.Dir.current(), t.name))
 	switch {
 	case err != nil:
 		return err
 	case uint64(info.Size()) != t.bytes:
 		return damage.Errorf("%s has %d bytes, and was written with %d", t.name, info.Size(), t.bytes)
-	case rank >= newestTablesCompared && r.files.Has(t.name):
+	case rank >= newestTablesCompared && d.files.Has(t.name):
 		return nil
 	}
-	err = r.readTable(t.name, t.compareBounds)
+	err = d.readTable(t.name, t.compareBounds)
 	if damage.Is(err) && !errors.Is(err, errOtherBounds) && !errors.Is(err, tablelist.ErrForeign) {
 		return nil
 	}
@@ -107,24 +107,24 @@ func (t describedTable) compareBounds(reader *sstable.Reader) error {
 
 // adoptTables lists the tables that an earlier release wrote, or that a lost list had. It leaves to the next
 // start a table whose ends are damaged, or else a good copy of it would be refused, and a list that finds the disk full.
-func (r *replica) adoptTables(tables []describedTable) {
+func (d *DB) adoptTables(tables []describedTable) {
 	names := map[string]bool{}
 	for _, t := range tables {
 		names[t.name] = true
 	}
-	r.files.Retain(names)
-	unlisted := slices.DeleteFunc(tables, func(t describedTable) bool { return r.files.Has(t.name) })
+	d.files.Retain(names)
+	unlisted := slices.DeleteFunc(tables, func(t describedTable) bool { return d.files.Has(t.name) })
 	if len(unlisted) == 0 {
 		return
 	}
 	err := cmp.Or(eachTable(unlisted, func(_ int, t describedTable) error {
-		if err := r.readTable(t.name, t.verifyEnds); err != nil {
+		if err := d.readTable(t.name, t.verifyEnds); err != nil {
 			return err
 		}
-		return r.files.Adopt(t.name)
+		return d.files.Adopt(t.name)
 	})...)
-	if err = errors.Join(err, r.files.Save()); err != nil {
-		r.log.Warn("not every table could be entered in the list of the store's own", "why", err)
+	if err = errors.Join(err, d.files.Save()); err != nil {
+		d.log.Warn("not every table could be entered in the list of the store's own", "why", err)
 	}
 }
 
@@ -137,21 +137,21 @@ func (t describedTable) verifyEnds(reader *sstable.Reader) error {
 }
 
 // readTable opens a table's file, past Pebble's caches.
-func (r *replica) readTable(name string, read func(*sstable.Reader) error) error {
-	file, err := r.files.Open(r.files.PathJoin(r.shelf.current(), name))
+func (d *DB) readTable(name string, read func(*sstable.Reader) error) error {
+	file, err := d.files.Open(d.files.PathJoin(d.Dir.current(), name))
 	if err != nil {
 		return err
 	}
-	return r.readTableFile(file, read)
+	return d.readTableFile(file, read)
 }
 
 // readTableFile closes the file.
-func (r *replica) readTableFile(file vfs.File, read func(*sstable.Reader) error) error {
+func (d *DB) readTableFile(file vfs.File, read func(*sstable.Reader) error) error {
 	readable, err := sstable.NewSimpleReadable(file)
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}
-	reader, err := sstable.NewReader(context.Background(), readable, r.tableOptions)
+	reader, err := sstable.NewReader(context.Background(), readable, d.tableOptions)
 	if err != nil {
 		return errors.Join(err, readable.Close())
 	}

@@ -9,8 +9,8 @@ import (
 )
 
 func TestAStoreKnowsTheTermsThatItHasCrossed(t *testing.T) {
-	c := crossings{ends: []voting.Position{{Term: 3, Index: 10}, {Term: 4, Index: 20, Mark: 8}}, awaited: []voting.Position{{Term: 6, Index: 40, Mark: 9}}}
-	if got := readCrossings(codec.NewReader(c.append(nil))); !reflect.DeepEqual(got, c) {
+	c := positionChecks{ends: []voting.Position{{Term: 3, Index: 10}, {Term: 4, Index: 20, Mark: 8}}, awaited: []voting.Position{{Term: 6, Index: 40, Mark: 9}}}
+	if got := readPositionChecks(codec.NewReader(c.append(nil))); !reflect.DeepEqual(got, c) {
 		t.Errorf("it reads back as %+v", got)
 	}
 	for at, want := range map[voting.Position]bool{

@@ -13,9 +13,9 @@ func TestAChangeOfTheRateEndsTheWaitsOfTheOldOne(t *testing.T) {
 		var rate atomic.Int64
 		rate.Store(1)
 		began := time.Now()
-		time.AfterFunc(5*time.Second, func() { rate.Store(pacedPieceBytes) })
+		time.AfterFunc(5*time.Second, func() { rate.Store(pacedChunkBytes) })
 		for range 3 {
-			shared.pass(t.Context(), pacedPieceBytes, rate.Load)
+			shared.pass(t.Context(), pacedChunkBytes, rate.Load)
 		}
 		if took := time.Since(began); (took - 8*time.Second).Abs() > 2*pollEvery {
 			t.Fatalf("three pieces of a second each, and 5 s at a standstill, took %v", took)

@@ -13,108 +13,108 @@ import (
 )
 
 const (
-	// salvageBytesPerSecond gets through 200 GB in under four hours.
-	salvageBytesPerSecond = 16 << 20
-	tidyRestPerWork       = 2
-	// duesPerBatch bounds the deletions from the due index that are held in memory.
-	duesPerBatch = 8192
+	// archiveCompactionBytesPerSecond gets through 200 GB in under four hours.
+	archiveCompactionBytesPerSecond = 16 << 20
+	cleanupRestPerWork              = 2
+	// expiryEntriesPerBatch bounds the deletions from the due index that are held in memory.
+	expiryEntriesPerBatch = 8192
 )
 
-// tidy does what follows from a change of holdings, behind the readers' backs: it
+// cleanUp does what follows from a change of holdings, behind the readers' backs: it
 // clears stale partitions, warms the cache for new ones, and compacts the archives.
 // One goroutine does all three, so none can bring back what another has removed.
-func (r *replica) tidy() {
-	defer close(r.tidied)
+func (d *DB) cleanUp() {
+	defer close(d.cleanedUp)
 	var warm cluster.PartitionSet
 	warmers, warmersRest := min(maxWarmers, runtime.GOMAXPROCS(0)), 0
-	for pause := time.Duration(0); clock.Sleep(r.closing, pause) && r.condemned() == nil; {
-		h := r.holdings()
+	for pause := time.Duration(0); clock.Sleep(d.closing, pause) && d.quarantined() == nil; {
+		parts := d.Partitions()
 		// The window may have effects on a stale partition until Pebble has passed the drop.
-		passed := voting.Index(r.committed.Load())
-		if ripe := where(h.stale, func(p cluster.Partition) bool { return h.since[p] <= passed }); ripe.Len() > 0 {
-			if warm = warm.Without(ripe); r.check(r.clear(ripe)) != nil {
+		passed := voting.Index(d.committed.Load())
+		if ripe := Filter(parts.stale, func(p cluster.Partition) bool { return parts.since[p] <= passed }); ripe.Len() > 0 {
+			if warm = warm.Without(ripe); d.check(d.clear(ripe)) != nil {
 				return
 			}
 		}
 		// A rebuild warms each partition as it arrives. The site votes as soon as the last
 		// has, and may have to lead at once, so the cache must not be empty then.
-		if cold := h.readable(r.applied().Index).Without(warm); cold.Len() > 0 {
-			r.warm(cold, h.held.Union(h.assigned).Len(), warmers, warmersRest)
+		if cold := parts.readable(d.applied().Index).Without(warm); cold.Len() > 0 {
+			d.warm(cold, parts.held.Union(parts.assigned).Len(), warmers, warmersRest)
 			warm = warm.Union(cold)
 		}
-		if warm.Len() > 0 && !h.rebuilding {
+		if warm.Len() > 0 && !parts.rebuilding {
 			warmers, warmersRest = 1, 1 // what arrives later must not take the cores from the readers
 		}
-		r.warmed.Store(new(warm))
-		read, err := r.compactArchives()
-		if r.check(err) != nil {
+		d.warmed.Store(new(warm))
+		read, err := d.compactArchives()
+		if d.check(err) != nil {
 			return
 		}
 		if pause = pollEvery; read > 0 {
-			pause = time.Duration(read) * time.Second / salvageBytesPerSecond
+			pause = time.Duration(read) * time.Second / archiveCompactionBytesPerSecond
 		}
 	}
 }
 
 // clear removes every trace of stale partitions, after which they may arrive again.
-func (r *replica) clear(partitions cluster.PartitionSet) error {
-	if !r.cacheUsers.outwait(r.closing.Done()) {
+func (d *DB) clear(partitions cluster.PartitionSet) error {
+	if !d.cacheUsers.outwait(d.closing.Done()) {
 		return errClosing
 	}
-	r.cache.Forget(partitions, newStride(r.clock, tidyRestPerWork).pause)
-	if err := r.seal(); err != nil { // so that no crash leaves them held, with a part gone
+	d.cache.Forget(partitions, NewPacer(d.clock, cleanupRestPerWork).pause)
+	if err := d.seal(); err != nil { // so that no crash leaves them held, with a part gone
 		return err
 	}
 	for p := range partitions.All() {
-		if err := r.clearDues(p); err != nil {
+		if err := d.clearExpiryEntries(p); err != nil {
 			return err
 		}
 	}
 
-	r.committing.Lock()
-	defer r.committing.Unlock()
-	b, filters := r.newBatch(0), *r.holdFilters.Load()
+	d.committing.Lock()
+	defer d.committing.Unlock()
+	b, filters := d.newBatch(0), *d.holdFilters.Load()
 	for p := range partitions.All() {
 		filters[p] = nil
-		if err := r.deleteSpan(b, wholeSpan(p)); err != nil {
+		if err := d.deleteSpan(b, wholeSpan(p)); err != nil {
 			return err
 		}
 	}
-	r.holdFilters.Store(&filters)
-	for _, archive := range r.archives.all {
+	d.holdFilters.Store(&filters)
+	for _, archive := range d.archives.all {
 		archive.Drop(partitions)
 	}
-	if err := r.commitLocked(b, true); err != nil {
+	if err := d.commitLocked(b, true); err != nil {
 		return err
 	}
-	r.deleted.Store(true)
-	r.amend(func(h *holdings) { h.stale = h.stale.Without(partitions) })
+	d.deleted.Store(true)
+	d.amend(func(parts *PartitionState) { parts.stale = parts.stale.Without(partitions) })
 	return nil
 }
 
-// clearDues deletes a partition's entries in the index of what is due. The sweep
+// clearExpiryEntries deletes a partition's entries in the index of what is due. The sweep
 // would too, but only once they are due, which may be years away.
-func (r *replica) clearDues(p cluster.Partition) error {
-	v, err := r.view(latest)
+func (d *DB) clearExpiryEntries(p cluster.Partition) error {
+	v, err := d.view(latest)
 	if err != nil {
 		return err
 	}
 	defer v.close()
-	b := r.db.NewBatch()
+	b := d.pebble.NewBatch()
 	defer b.Close()
 	var key []byte
 	var failed error
-	stride := newStride(r.clock, tidyRestPerWork)
+	pacer := NewPacer(d.clock, cleanupRestPerWork)
 	err = v.walk(partitionSpan(p), func(path []byte, found record) bool {
-		if stride.step(); found.due != 0 {
-			key = appendDueKey(key[:0], queueOf(path, found), found.due, path)
+		if pacer.step(); found.due != 0 {
+			key = appendExpiryKey(key[:0], queueOf(path, found), found.due, path)
 			_ = b.Delete(key, nil)
 		}
-		if b.Count() >= duesPerBatch {
+		if b.Count() >= expiryEntriesPerBatch {
 			failed = b.Commit(pebble.NoSync)
 			b.Reset()
 		}
-		return failed == nil && r.closing.Err() == nil
+		return failed == nil && d.closing.Err() == nil
 	})
 	if err != nil || failed != nil {
 		return errors.Join(err, failed)
@@ -123,9 +123,9 @@ func (r *replica) clearDues(p cluster.Partition) error {
 }
 
 // compactArchives does one step of each archive's compaction, and returns how many bytes it has read.
-func (r *replica) compactArchives() (sum int, err error) {
+func (d *DB) compactArchives() (sum int, err error) {
 	for number := range datasets {
-		read, err := r.compactArchive(number)
+		read, err := d.compactArchive(number)
 		if err != nil {
 			return 0, err
 		}
@@ -134,11 +134,11 @@ func (r *replica) compactArchives() (sum int, err error) {
 	return sum, nil
 }
 
-func (r *replica) compactArchive(number int) (int, error) {
-	archive := &r.archives.each[number]
-	r.committing.Lock()
-	needed := archive.NeedsCompaction(r.roomLeft)
-	r.committing.Unlock()
+func (d *DB) compactArchive(number int) (int, error) {
+	archive := &d.archives.each[number]
+	d.committing.Lock()
+	needed := archive.NeedsCompaction(d.freeSpace)
+	d.committing.Unlock()
 	if !needed {
 		return 0, nil
 	}
@@ -146,15 +146,15 @@ func (r *replica) compactArchive(number int) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	r.committing.Lock()
-	defer r.committing.Unlock()
+	d.committing.Lock()
+	defer d.committing.Unlock()
 	archive.milestones.forget()
-	b := r.newBatch(0)
+	b := d.newBatch(0)
 	b.archived[number] = records
-	if err := r.commitLocked(b, false); err != nil {
+	if err := d.commitLocked(b, false); err != nil {
 		return 0, err
 	}
 	done()
-	r.unsealed.Store(true)
+	d.unsealed.Store(true)
 	return read, nil
 }

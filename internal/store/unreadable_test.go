@@ -42,7 +42,7 @@ func (b *badSector) on(disk vfs.FS) vfs.FS {
 	}))
 }
 
-func (c *lastCopy) pathOf(name string) string { return c.stopped.shelf.current() + "/" + name }
+func (c *lastCopy) pathOf(name string) string { return c.stopped.Dir.current() + "/" + name }
 
 func TestAnUnreadableFileIsRepairedFromAPeer(t *testing.T) {
 	t.Parallel()
@@ -50,12 +50,12 @@ func TestAnUnreadableFileIsRepairedFromAPeer(t *testing.T) {
 		for _, errno := range []syscall.Errno{syscall.EIO, syscall.EBADMSG} {
 			t.Run(kind+" "+errno.Error(), simtest.Subtest(func(t *testing.T) {
 				l := newLedger(t, 200, time.Hour)
-				l.tuning.patrolRest = 10 * time.Millisecond
+				l.tuning.checksumScanRest = 10 * time.Millisecond
 				l.trade(3, 200)
 				s := l.start("one/store-0")
 				disk := s.crashAfterFlush()
 				l.trim("one")
-				c := &lastCopy{ledger: l, stopped: s, files: contents(disk, s.shelf.current())}
+				c := &lastCopy{ledger: l, stopped: s, files: contents(disk, s.Dir.current())}
 				s = s.restartOn((&badSector{path: c.pathOf(c.named(kind)), errno: errno, headOnly: true}).on(disk))
 				s.awaitProblem("damaged")
 				s.expectRefusal()
@@ -97,7 +97,7 @@ func testAReadThatFailsForAnotherReasonCondemnsNothing(t *testing.T) {
 	l := newLedger(t, 200, time.Hour)
 	l.trade(3, 200)
 	s := l.start("one/store-0")
-	c := &lastCopy{ledger: l, stopped: s, files: contents(s.crashAfterFlush(), s.shelf.current())}
+	c := &lastCopy{ledger: l, stopped: s, files: contents(s.crashAfterFlush(), s.Dir.current())}
 	for _, kind := range []string{".sst", manifestPrefix, ".records", receiptFile} {
 		for _, cause := range []error{syscall.ENOMEM, errors.New("something new")} {
 			disk := errorfs.Wrap(diskWith(t, "/data", c.files), errorfs.InjectorFunc(func(op errorfs.Op) error {
@@ -106,9 +106,9 @@ func testAReadThatFailsForAnotherReasonCondemnsNothing(t *testing.T) {
 				}
 				return nil
 			}))
-			r, err := openOnly(t, disk)
+			d, err := openOnly(t, disk)
 			if err == nil {
-				_ = r.close(false)
+				_ = d.close(false)
 			}
 			if !errors.Is(err, cause) || errors.Is(err, errDamaged) {
 				t.Errorf("%v from %s: the start gave %v", cause, kind, err)
@@ -129,14 +129,14 @@ func testAnErrorOfUnknownCauseStopsTheStoreAndLeavesItsFiles(t *testing.T) {
 	s := r.start("one/store-0")
 	s.awaitFlushed(r.last())
 	r.trim("one")
-	db := s.databases.current()
-	if err := db.check(db.whitebox().plantInArchive(ids.Record{Key: make([]byte, 5000)})); err == nil || errors.Is(err, errDamaged) {
+	d := s.databases.Current()
+	if err := d.check(d.whitebox().plantInArchive(ids.Record{Key: make([]byte, 5000)})); err == nil || errors.Is(err, errDamaged) {
 		t.Fatalf("an id that is too large gave %v", err)
 	}
 	if err := <-s.ended; err == nil || !strings.Contains(err.Error(), "unknown cause") {
 		t.Fatalf("it ended with %v", err)
 	}
-	s = s.restartOn(s.shelf.files)
+	s = s.restartOn(s.Dir.files)
 	if s.expectAll(); s.Status().Copies > 0 {
 		t.Error("it has replaced its database")
 	}

@@ -19,67 +19,67 @@ const latest = ^voting.Index(0)
 // view reads a replica as of one index. It is for one goroutine, and pins
 // memory and files until it is closed.
 type view struct {
-	at          mark
-	replica     *replica
-	holdings    *holdings
-	layers      []*layer // those that start at or before at, oldest first
-	growing     *layer   // the one of them that needs the window's lock, if any
+	at          AppliedState
+	DB          *DB
+	Partitions  *PartitionState
+	segments    []*segment // those that start at or before at, oldest first
+	growing     *segment   // the one of them that needs the window's lock, if any
 	disk        *pebble.Iterator
 	archived    [datasetCount]dataset.Snapshot
 	holdFilters *holdFilters
 }
 
 // view opens a view of an index that has been applied, or of latest.
-func (r *replica) view(at voting.Index) (*view, error) {
-	if !r.users.TryRLock() {
+func (d *DB) view(at voting.Index) (*view, error) {
+	if !d.users.TryRLock() {
 		return nil, errClosing
 	}
-	v, err := r.capture(at)
+	v, err := d.capture(at)
 	if err != nil {
-		r.users.RUnlock()
+		d.users.RUnlock()
 	}
 	return v, err
 }
 
 // capture takes all parts of a view under one hold of the window's lock.
-func (r *replica) capture(at voting.Index) (*view, error) {
-	w := &r.window
-	w.mu.RLock()
-	defer w.mu.RUnlock()
+func (d *DB) capture(at voting.Index) (*view, error) {
+	buf := &d.buffer
+	buf.mu.RLock()
+	defer buf.mu.RUnlock()
 	if at == latest {
-		at = w.applied.Index
+		at = buf.applied.Index
 	}
-	if at < w.floor.Index || at > w.applied.Index {
-		return nil, fmt.Errorf("the store can read from index %d to %d, not at %d", w.floor.Index, w.applied.Index, at)
+	if at < buf.floor.Index || at > buf.applied.Index {
+		return nil, fmt.Errorf("the store can read from index %d to %d, not at %d", buf.floor.Index, buf.applied.Index, at)
 	}
-	v := &view{at: w.floor, replica: r, holdings: r.holdings(), growing: w.open}
-	for i, l := range w.layers {
-		if l.first() <= at {
-			v.layers = w.layers[:i+1]
-			v.at = l.marks[min(at, l.last().Index)-l.first()]
+	v := &view{at: buf.floor, DB: d, Partitions: d.Partitions(), growing: buf.open}
+	for i, seg := range buf.segments {
+		if seg.first() <= at {
+			v.segments = buf.segments[:i+1]
+			v.at = seg.states[min(at, seg.last().Index)-seg.first()]
 		}
 	}
 	// The floor cannot rise while we hold the lock, so the iterator sees nothing past at.
 	var err error
-	if v.disk, err = r.db.NewIter(nil); err != nil {
-		return nil, r.check(err)
+	if v.disk, err = d.pebble.NewIter(nil); err != nil {
+		return nil, d.check(err)
 	}
-	for i, archive := range r.archives.all {
+	for i, archive := range d.archives.all {
 		v.archived[i] = archive.Snapshot()
 	}
-	v.holdFilters = r.holdFilters.Load()
+	v.holdFilters = d.holdFilters.Load()
 	return v, nil
 }
 
 // has reports whether a partition is whole and exact in the view, which no later drop changes.
-func (v *view) has(p cluster.Partition) bool { return v.holdings.has(p, v.at.Index) }
+func (v *view) has(p cluster.Partition) bool { return v.Partitions.has(p, v.at.Index) }
 
 func (v *view) close() {
 	_ = v.disk.Close() // only repeats an error that a read has reported
 	for _, snapshot := range v.archived {
 		snapshot.Close()
 	}
-	v.replica.users.RUnlock()
+	v.DB.users.RUnlock()
 }
 
 // get reads one record, which is valid until the next read.
@@ -92,13 +92,13 @@ func (v *view) get(path []byte, hash uint64) (record, error) {
 
 // recent looks in the layers alone. What it finds stays valid.
 func (v *view) recent(path []byte, hash uint64) (r record, ok bool) {
-	for _, l := range slices.Backward(v.layers) {
-		if l == v.growing {
-			v.replica.window.mu.RLock()
-			r, ok = l.find(path, hash, v.at.Index)
-			v.replica.window.mu.RUnlock()
+	for _, seg := range slices.Backward(v.segments) {
+		if seg == v.growing {
+			v.DB.buffer.mu.RLock()
+			r, ok = seg.find(path, hash, v.at.Index)
+			v.DB.buffer.mu.RUnlock()
 		} else {
-			r, ok = l.find(path, hash, v.at.Index)
+			r, ok = seg.find(path, hash, v.at.Index)
 		}
 		if ok {
 			break
@@ -110,7 +110,7 @@ func (v *view) recent(path []byte, hash uint64) (r record, ok bool) {
 // stored looks in Pebble alone. It is fastest with paths in rising order.
 func (v *view) stored(path []byte) (record, error) {
 	if !v.disk.SeekPrefixGE(path) {
-		return record{}, v.replica.check(v.disk.Error())
+		return record{}, v.DB.check(v.disk.Error())
 	}
 	return v.current()
 }
@@ -118,20 +118,20 @@ func (v *view) stored(path []byte) (record, error) {
 func (v *view) current() (record, error) {
 	value, err := v.disk.ValueAndErr()
 	if err != nil {
-		return record{}, v.replica.check(err)
+		return record{}, v.DB.check(err)
 	}
 	r, err := decodeRecord(value)
-	return r, v.replica.check(err)
+	return r, v.DB.check(err)
 }
 
 // snapshots gives the layers in a form whose versions can be gone through
 // without a lock. The last may have versions past at.
-func (v *view) snapshots() []layer {
-	v.replica.window.mu.RLock()
-	defer v.replica.window.mu.RUnlock()
-	copies := make([]layer, len(v.layers))
-	for i, l := range v.layers {
-		copies[i] = *l
+func (v *view) snapshots() []segment {
+	v.DB.buffer.mu.RLock()
+	defer v.DB.buffer.mu.RUnlock()
+	copies := make([]segment, len(v.segments))
+	for i, seg := range v.segments {
+		copies[i] = *seg
 	}
 	return copies
 }
@@ -145,10 +145,10 @@ type change struct {
 // changes lists what the layers did within a span, in path order.
 func (v *view) changes(s span) []change {
 	var found []change
-	for _, l := range slices.Backward(v.snapshots()) {
-		for version := range l.within(s) {
-			if l.indexOf(version) <= v.at.Index {
-				found = append(found, change{l.path(version), l.record(version)})
+	for _, seg := range slices.Backward(v.snapshots()) {
+		for version := range seg.within(s) {
+			if seg.indexOf(version) <= v.at.Index {
+				found = append(found, change{seg.path(version), seg.record(version)})
 			}
 		}
 	}
@@ -164,7 +164,7 @@ func (v *view) walk(s span, visit func(path []byte, r record) bool) error {
 	defer v.disk.SetBounds(nil, nil)
 	for onDisk := v.disk.First(); ; {
 		if !onDisk && (len(changes) == 0 || v.disk.Error() != nil) {
-			return v.replica.check(v.disk.Error())
+			return v.DB.check(v.disk.Error())
 		}
 		if len(changes) > 0 && (!onDisk || bytes.Compare(changes[0].path, v.disk.Key()) <= 0) {
 			c := changes[0]

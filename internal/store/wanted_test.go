@@ -55,7 +55,7 @@ func testALongFetchStopsOnceItIsUnwanted(t *testing.T) {
 		for i := range 4 * readsPerStep {
 			f.Keys = append(f.Keys, key(namespace, i))
 		}
-		if _, err := s.databases.current().read(&f, func() error { return errUnwanted }); err != errUnwanted {
+		if _, err := s.databases.Current().read(&f, func() error { return errUnwanted }); err != errUnwanted {
 			t.Errorf("namespace %c: %v", namespace, err)
 		}
 	}

@@ -29,20 +29,20 @@ func testARebuildFillsTheCacheAsPartitionsArrive(t *testing.T) {
 		t.Fatalf("the store needs only one source for %v", copied.owned())
 	}
 	r.eventually("the partitions that have arrived are warm", func() bool {
-		replica := copied.databases.current()
-		return replica != nil && replica.holdings().rebuilding && replica.warmPartitions() == early
+		database := copied.databases.Current()
+		return database != nil && database.Partitions().rebuilding && database.warmPartitions() == early
 	})
 
 	// The log must keep those records current while the rest is awaited.
 	last := r.churnSmall(50)
-	r.eventually("the store has followed the log", func() bool { return copied.databases.current().applied().Index == last })
-	v, err := copied.databases.current().view(last)
+	r.eventually("the store has followed the log", func() bool { return copied.databases.Current().applied().Index == last })
+	v, err := copied.databases.Current().view(last)
 	if err != nil {
 		t.Fatal(err)
 	}
 	state, keys, known := r.stateAt(last), keysIn(early), 0
 	for _, key := range keys {
-		if value, ok := v.replica.whitebox().cachedIn(v, key); ok {
+		if value, ok := v.DB.whitebox().cachedIn(v, key); ok {
 			if known++; string(value) != string(state[string(key)]) {
 				t.Errorf("%q is cached as %q, want %q", key, value, state[string(key)])
 			}

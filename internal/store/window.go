@@ -12,11 +12,11 @@ import (
 	"holdout/internal/wire"
 )
 
-// layersPerWindow trades the maps that a lookup must try against the size of
+// segmentsPerBuffer trades the maps that a lookup must try against the size of
 // the steps in which the window moves.
-const layersPerWindow = 8
+const segmentsPerBuffer = 8
 
-// window holds the last seconds of the log in memory, in front of Pebble.
+// buffer holds the last seconds of the log in memory, in front of Pebble.
 //
 // Old versions cost nothing extra this way: Pebble simply runs a little late.
 // The applier never reads, a key written many times in a layer reaches Pebble
@@ -25,135 +25,135 @@ const layersPerWindow = 8
 // Invariant: Pebble is at floor, or one layer before it while that layer is
 // being written; and layers has every entry that Pebble may lack. So any index
 // from floor to applied can be read, from the layers and then from Pebble.
-type window struct {
+type buffer struct {
 	secret   keyhash.Secret
 	maxBytes int64
 	keep     time.Duration
 
-	mu      sync.RWMutex
-	layers  []*layer // oldest first; replaced, never changed in place
-	open    *layer   // the last of layers while it still grows, or nil
-	floor   mark
-	applied mark
+	mu       sync.RWMutex
+	segments []*segment // oldest first; replaced, never changed in place
+	open     *segment   // the last of layers while it still grows, or nil
+	floor    AppliedState
+	applied  AppliedState
 	// kept, unless zero, is an index that floor does not pass while there is room: see orphan.go.
-	kept  atomic.Uint64
-	still atomic.Bool // no layer retires for its age
+	kept        atomic.Uint64
+	agingPaused atomic.Bool // no layer retires for its age
 }
 
 // keepAt reports false if the index is out of the window already.
-func (w *window) keepAt(i voting.Index) bool {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if i < w.floor.Index {
+func (buf *buffer) keepAt(i voting.Index) bool {
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	if i < buf.floor.Index {
 		return false
 	}
-	w.kept.Store(uint64(i))
+	buf.kept.Store(uint64(i))
 	return true
 }
 
-func (w *window) release() {
-	w.kept.Store(0)
-	w.still.Store(false)
+func (buf *buffer) release() {
+	buf.kept.Store(0)
+	buf.agingPaused.Store(false)
 }
 
 // add applies the entry that follows applied, as far as it touches the partitions that are fed.
-func (w *window) add(now time.Duration, e *wire.Applied, fed cluster.PartitionSet) {
-	next := w.nextLayer(now)
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if e.Position.Index != w.applied.Index+1 {
-		panic(fmt.Sprintf("store: entry %v does not follow %v", e.Position, w.applied.Position))
+func (buf *buffer) add(now time.Duration, e *wire.Applied, fed cluster.PartitionSet) {
+	next := buf.nextSegment(now)
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	if e.Position.Index != buf.applied.Index+1 {
+		panic(fmt.Sprintf("store: entry %v does not follow %v", e.Position, buf.applied.Position))
 	}
-	times := w.applied.Times
+	times := buf.applied.Times
 	if e.Time != 0 { // an entry of the voting core has no times
 		times = e.Times
 	}
-	times.Time, times.Uptime = max(w.applied.Time, e.Time), max(w.applied.Uptime, e.Uptime)
-	w.applied = mark{e.Position, times, max(w.applied.writes, e.Writes)}
+	times.Time, times.Uptime = max(buf.applied.Time, e.Time), max(buf.applied.Uptime, e.Uptime)
+	buf.applied = AppliedState{e.Position, times, max(buf.applied.Writes, e.Writes)}
 
-	if next == nil && w.open == nil { // it was retired just now
-		next = newLayer(now, &layer{})
+	if next == nil && buf.open == nil { // it was retired just now
+		next = newSegment(now, &segment{})
 	}
 	if next != nil {
-		w.open, w.layers = next, append(w.layers[:len(w.layers):len(w.layers)], next)
+		buf.open, buf.segments = next, append(buf.segments[:len(buf.segments):len(buf.segments)], next)
 	}
-	l := w.open
-	l.marks, l.fed = append(l.marks, w.applied), l.fed.Intersect(fed)
-	prefetch := func(cached, others []uint64) { l.prefetchChains(cached); l.prefetchChains(others) }
-	for i, hash := range hashAhead(w.secret, len(e.Effects), keysOf(e.Effects), prefetch) {
+	seg := buf.open
+	seg.states, seg.followed = append(seg.states, buf.applied), seg.followed.Intersect(fed)
+	prefetch := func(cached, others []uint64) { seg.prefetchChains(cached); seg.prefetchChains(others) }
+	for i, hash := range hashAhead(buf.secret, len(e.Effects), keysOf(e.Effects), prefetch) {
 		if fed.Has(cluster.PartitionOfHash(hash)) {
-			l.add(e.Effects[i], hash)
+			seg.add(e.Effects[i], hash)
 		}
 	}
 }
 
-// nextLayer makes a layer if the open one has had its share. That is done without the lock: an
+// nextSegment makes a layer if the open one has had its share. That is done without the lock: an
 // allocation of megabytes can be made to help the collector first, and every fetch would wait.
-func (w *window) nextLayer(now time.Duration) *layer {
-	w.mu.RLock()
-	open := w.open // only the caller changes its contents
-	w.mu.RUnlock()
-	switch share := w.maxBytes / layersPerWindow; {
+func (buf *buffer) nextSegment(now time.Duration) *segment {
+	buf.mu.RLock()
+	open := buf.open // only the caller changes its contents
+	buf.mu.RUnlock()
+	switch share := buf.maxBytes / segmentsPerBuffer; {
 	case open == nil || open.usedBytes() > 2*share: // one huge entry is no guide
-		return newLayer(now, &layer{})
-	case now-open.born >= w.keep/layersPerWindow || open.usedBytes() >= share:
-		return newLayer(now, open)
+		return newSegment(now, &segment{})
+	case now-open.born >= buf.keep/segmentsPerBuffer || open.usedBytes() >= share:
+		return newSegment(now, open)
 	}
 	return nil
 }
 
 // retire picks the oldest layer for writing, if it is old or in the way, or if
 // everything must go. Indexes within it cannot be read from now on.
-func (w *window) retire(now time.Duration, everything bool) *layer {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if len(w.layers) == 0 {
+func (buf *buffer) retire(now time.Duration, everything bool) *segment {
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	if len(buf.segments) == 0 {
 		return nil
 	}
-	l := w.layers[0]
-	if !everything && (now-l.born < w.keep || w.still.Load()) && w.bytesLocked() < w.maxBytes*3/4 {
+	seg := buf.segments[0]
+	if !everything && (now-seg.born < buf.keep || buf.agingPaused.Load()) && buf.bytesLocked() < buf.maxBytes*3/4 {
 		return nil
 	}
-	if kept := voting.Index(w.kept.Load()); kept != 0 && kept >= w.floor.Index && kept < l.last().Index && (everything || w.bytesLocked() < w.maxBytes) {
-		if kept == w.floor.Index {
+	if kept := voting.Index(buf.kept.Load()); kept != 0 && kept >= buf.floor.Index && kept < seg.last().Index && (everything || buf.bytesLocked() < buf.maxBytes) {
+		if kept == buf.floor.Index {
 			return nil
 		}
-		if l == w.open {
-			w.open = nil
+		if seg == buf.open {
+			buf.open = nil
 		}
-		w.layers = append([]*layer{l.part(w.secret, l.first(), kept), l.part(w.secret, kept+1, l.last().Index)}, w.layers[1:]...)
-		l = w.layers[0]
+		buf.segments = append([]*segment{seg.part(buf.secret, seg.first(), kept), seg.part(buf.secret, kept+1, seg.last().Index)}, buf.segments[1:]...)
+		seg = buf.segments[0]
 	}
-	if l == w.open {
-		w.open = nil
+	if seg == buf.open {
+		buf.open = nil
 	}
-	w.floor = l.last()
-	return l
+	buf.floor = seg.last()
+	return seg
 }
 
 // drop forgets the retired layer, once Pebble has it.
-func (w *window) drop() {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.layers = append([]*layer(nil), w.layers[1:]...)
+func (buf *buffer) drop() {
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	buf.segments = append([]*segment(nil), buf.segments[1:]...)
 }
 
-func (w *window) bytes() int64 {
-	w.mu.RLock()
-	defer w.mu.RUnlock()
-	return w.bytesLocked()
+func (buf *buffer) bytes() int64 {
+	buf.mu.RLock()
+	defer buf.mu.RUnlock()
+	return buf.bytesLocked()
 }
 
-func (w *window) bytesLocked() (sum int64) {
-	for _, l := range w.layers {
-		sum += l.bytes()
+func (buf *buffer) bytesLocked() (sum int64) {
+	for _, seg := range buf.segments {
+		sum += seg.bytes()
 	}
 	return sum
 }
 
-// reach gives the lowest and the highest mark that can be read.
-func (w *window) reach() (floor, applied mark) {
-	w.mu.RLock()
-	defer w.mu.RUnlock()
-	return w.floor, w.applied
+// readableRange gives the lowest and the highest mark that can be read.
+func (buf *buffer) readableRange() (floor, applied AppliedState) {
+	buf.mu.RLock()
+	defer buf.mu.RUnlock()
+	return buf.floor, buf.applied
 }

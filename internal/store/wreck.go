@@ -11,40 +11,40 @@ import (
 	"holdout/internal/store/damage"
 )
 
-// openWreck opens a database that openReplica has refused, as when a file is missing or cut short. It is
+// OpenCorrupt opens a database that OpenPlainDB has refused, as when a file is missing or cut short. It is
 // condemned from the start, and nothing in it changes. A read fails where it needs what is gone.
-func openWreck(env environment) (*replica, error) {
-	r, err := openWith(env, true, func(r *replica) error {
-		d, err := r.readDurableOfDamaged()
+func OpenCorrupt(env Environment) (*DB, error) {
+	database, err := openWith(env, true, func(database *DB) error {
+		d, err := database.readDurableOfDamaged()
 		if err != nil {
 			return err
 		}
-		r.window.floor, r.window.applied = d.mark, d.mark
-		r.amended.Store(d.holdings)
-		r.durable.Store(d.holdings)
-		return r.openArchives(d.manifests)
+		database.buffer.floor, database.buffer.applied = d.applied, d.applied
+		database.amended.Store(d.Partitions)
+		database.durable.Store(d.Partitions)
+		return database.openArchives(d.manifests)
 	})
 	if err != nil {
 		return nil, err
 	}
-	r.fault.CompareAndSwap(nil, new(damaged("it does not open")))
-	close(r.written)
-	close(r.tidied)
-	return r, nil
+	database.quarantineReason.CompareAndSwap(nil, new(damaged("it does not open")))
+	close(database.written)
+	close(database.cleanedUp)
+	return database, nil
 }
 
-// openPebbleOfWreck does without the tables that are not what the MANIFEST describes.
+// openCorruptPebble does without the tables that are not what the MANIFEST describes.
 // Such a file may be another table, whose checksums hold, so none of it may be read.
-func (r *replica) openPebbleOfWreck(options *pebble.Options) error {
+func (d *DB) openCorruptPebble(options *pebble.Options) error {
 	refused := map[string]error{}
 	options.FS = withoutTables{options.FS, refused}
-	if err := r.openForReading(options); err != nil {
+	if err := d.openForReading(options); err != nil {
 		return err
 	}
-	tables := r.tablesOfManifest()
-	for i, err := range eachTable(tables, r.compareWithManifest) {
+	tables := d.tablesOfManifest()
+	for i, err := range eachTable(tables, d.compareWithManifest) {
 		if errors.Is(err, errOtherBounds) || err != nil && !damage.Is(err) { // a wrong MANIFEST would hide records that the tables have
-			return errors.Join(err, r.db.Close())
+			return errors.Join(err, d.pebble.Close())
 		}
 		refused[tables[i].name] = err
 	}
@@ -66,12 +66,12 @@ func (w withoutTables) Open(path string, options ...vfs.OpenOption) (vfs.File, e
 
 // readDurableOfDamaged is readDurable. In a wreck all is durable, so it can use Get, which
 // stops at the newest table that has the key, where an iterator would need the older ones too.
-func (r *replica) readDurableOfDamaged() (d durableState, err error) {
-	if !r.wreck {
-		return r.readDurable()
+func (database *DB) readDurableOfDamaged() (d durableState, err error) {
+	if !database.corrupt {
+		return database.readDurable()
 	}
 	read := func(key []byte, decode func(*codec.Reader)) error {
-		value, closer, err := r.db.Get(key)
+		value, closer, err := database.pebble.Get(key)
 		if err != nil {
 			return err
 		}
@@ -86,6 +86,6 @@ func (r *replica) readDurableOfDamaged() (d durableState, err error) {
 		}
 	}
 	return d, errors.Join(err,
-		read(markKey, func(in *codec.Reader) { d.mark = readMark(in) }),
-		read(holdingsKey, func(in *codec.Reader) { d.holdings = readHoldings(in) }))
+		read(appliedKey, func(in *codec.Reader) { d.applied = readAppliedState(in) }),
+		read(partitionsKey, func(in *codec.Reader) { d.Partitions = readPartitionState(in) }))
 }

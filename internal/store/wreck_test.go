@@ -59,7 +59,7 @@ func diskWith(t *testing.T, dir string, files map[string][]byte) *vfs.MemFS {
 	disk := vfs.NewCrashableMem()
 	err := disk.MkdirAll(dir, 0o700)
 	for name, content := range files {
-		if name != pastDir {
+		if name != CheckpointsDir {
 			err = errors.Join(err, datadir.WriteFileOn(disk, disk.PathJoin(dir, name), content))
 		}
 	}
@@ -139,13 +139,13 @@ func testADamagedDatabaseReadsExactlyOrNotAtAll(t *testing.T) {
 	for round := range 5 {
 		l.trade(5, 100)
 		if s.awaitFlushed(l.churn(10)); round == 1 {
-			if err := s.databases.current().whitebox().pebbleDB().Compact(t.Context(), []byte{0}, []byte{255}, false); err != nil {
+			if err := s.databases.Current().whitebox().Pebble().Compact(t.Context(), []byte{0}, []byte{255}, false); err != nil {
 				t.Fatal(err)
 			}
 		}
 	}
-	sound, exact := contents(s.crash(), s.shelf.current()), map[voting.Index]*exactRecords{}
-	env, refused := s.environment, 0
+	sound, exact := contents(s.crash(), s.Dir.current()), map[voting.Index]*exactRecords{}
+	env, refused := s.Environment, 0
 	env.log, env.stop = slog.New(slog.DiscardHandler), func(err error) { t.Error(err) }
 	count := *wrecks
 	if testing.Short() {
@@ -157,15 +157,15 @@ func testADamagedDatabaseReadsExactlyOrNotAtAll(t *testing.T) {
 		for range 1 + random.IntN(3) {
 			harmed = append(harmed, harmAtRandom(random, files))
 		}
-		env.shelf.files = diskWith(t, s.shelf.current(), files)
-		r, err := openWithPast(env, mark{}, holdingAll(0, cluster.PartitionSet{}))
+		env.Dir.files = diskWith(t, s.Dir.current(), files)
+		d, err := OpenDB(env, AppliedState{}, HoldingAll(0, cluster.PartitionSet{}))
 		if err != nil {
-			if r, err = openWreck(env); err != nil {
+			if d, err = OpenCorrupt(env); err != nil {
 				continue
 			}
 			refused++
 		}
-		v, err := r.view(latest)
+		v, err := d.view(latest)
 		if err != nil {
 			t.Fatal(harmed, err)
 		}
@@ -178,7 +178,7 @@ func testADamagedDatabaseReadsExactlyOrNotAtAll(t *testing.T) {
 			}
 		}
 		v.close()
-		if err = errors.Join(err, r.close(false)); err != nil {
+		if err = errors.Join(err, d.close(false)); err != nil {
 			t.Errorf("seed %d, with %q, at index %d: %v", seed, harmed, v.at.Index, err)
 		}
 	}

@@ -12,111 +12,111 @@ import (
 
 const writerTick = 25 * time.Millisecond
 
-// writeLayers moves retired layers into Pebble, and has Pebble flush by time;
+// writeSegments moves retired layers into Pebble, and has Pebble flush by time;
 // by size it flushes unasked. Each layer is one batch with its mark, and
 // Pebble flushes batches in order, so a crash leaves the state of one position.
-func (r *replica) writeLayers() {
-	defer close(r.written)
+func (d *DB) writeSegments() {
+	defer close(d.written)
 	ticker := time.NewTicker(writerTick)
 	defer ticker.Stop()
-	lastFlush := r.clock.Monotonic() - rand.N(r.tuning.flushEvery) // so that stores which start together do not flush in step
+	lastFlush := d.clock.Monotonic() - rand.N(d.tuning.flushEvery) // so that stores which start together do not flush in step
 	var nextCheck time.Duration
 	var flush urgency
-	for r.closing.Err() == nil && r.condemned() == nil {
-		now := r.clock.Monotonic()
+	for d.closing.Err() == nil && d.quarantined() == nil {
+		now := d.clock.Monotonic()
 		if now >= nextCheck {
-			flush, nextCheck = r.checkRoom(), now+measureEvery/2
+			flush, nextCheck = d.checkFreeSpace(), now+MeasureDiskEvery/2
 		}
-		if r.redo != nil && (r.diskFull.Load() || r.redo.isStarved()) {
-			r.redo.closeSegment() // so that its room can be had
+		if d.redo != nil && (d.diskFull.Load() || d.redo.IsOutOfSpace()) {
+			d.redo.CloseFile() // so that its room can be had
 		}
-		if r.diskFull.Load() {
-			clock.Sleep(r.closing, writerTick)
+		if d.diskFull.Load() {
+			clock.Sleep(d.closing, writerTick)
 			continue
 		}
-		wrote, err := r.writeOldest(now, false)
-		if err == nil && (r.unsealed.Load() || r.saved.Load() != r.holdings()) {
-			err = r.seal()
+		wrote, err := d.writeOldest(now, false)
+		if err == nil && (d.unsealed.Load() || d.saved.Load() != d.Partitions()) {
+			err = d.seal()
 		}
 		if err == nil {
-			lastFlush, err = r.flushIfDue(now, lastFlush, flush)
+			lastFlush, err = d.flushIfDue(now, lastFlush, flush)
 		}
 		if err == nil {
-			err = r.renewHoldFilters()
+			err = d.renewHoldFilters()
 		}
-		if r.check(err) != nil {
+		if d.check(err) != nil {
 			return
 		}
 		if wrote {
-			r.fitBlockCache()
+			d.fitBlockCache()
 			nextCheck = now
 		} else {
 			select {
 			case <-ticker.C:
-			case <-r.crowded:
-			case <-r.closing.Done():
+			case <-d.bufferFull:
+			case <-d.closing.Done():
 			}
 		}
 	}
 }
 
 // save writes and flushes the whole window, once the writer has ended.
-func (r *replica) save() error {
+func (d *DB) save() error {
 	for {
-		wrote, err := r.writeOldest(0, true)
+		wrote, err := d.writeOldest(0, true)
 		if err != nil {
 			return err
 		}
 		if !wrote {
-			return errors.Join(r.seal(), r.db.Flush())
+			return errors.Join(d.seal(), d.pebble.Flush())
 		}
 	}
 }
 
-func (r *replica) writeOldest(now time.Duration, everything bool) (wrote bool, err error) {
-	before, _ := r.window.reach()
-	l := r.window.retire(now, everything)
-	if l == nil {
+func (d *DB) writeOldest(now time.Duration, everything bool) (wrote bool, err error) {
+	before, _ := d.buffer.readableRange()
+	seg := d.buffer.retire(now, everything)
+	if seg == nil {
 		return false, nil
 	}
-	if r.redo != nil {
-		if err := r.redo.logRedo(l); err != nil {
+	if d.redo != nil {
+		if err := d.redo.Append(seg); err != nil {
 			return false, err
 		}
 	}
-	b := r.newBatch(len(l.data) + l.largeBytes + 16*len(l.versions))
-	arriving, deletes := r.holdings().arriving, false
-	outcome := r.divert(b, l).outcome()
-	for _, v := range l.prefetching(len(outcome), func(i int) *version { return outcome[i] }) {
-		path, record := l.path(v), l.record(v)
+	b := d.newBatch(len(seg.data) + seg.largeBytes + 16*len(seg.versions))
+	arriving, deletes := d.Partitions().arriving, false
+	outcome := d.divert(b, seg).outcome()
+	for _, v := range seg.prefetching(len(outcome), func(i int) *version { return outcome[i] }) {
+		path, record := seg.path(v), seg.record(v)
 		deletes = deletes || kindOfPath(path) == scannedKind && engine.IsDeletion(keyOfPath(path), record.value)
 		if b.put(path, record); record.value == nil && arriving.Has(partitionOfPath(path)) {
-			b.scratch = appendGrave(b.scratch[:0], path)
+			b.scratch = appendTombstone(b.scratch[:0], path)
 			b.set(b.scratch, nil)
 		}
 	}
-	b.set(markKey, l.last().append(nil))
-	b.extendLineage(before.Position, l)
-	if err := r.commitLayer(b, l.last().Index); err != nil {
+	b.set(appliedKey, seg.last().append(nil))
+	b.extendLineage(before.Position, seg)
+	if err := d.commitSegment(b, seg.last().Index); err != nil {
 		return false, err
 	}
 	if deletes {
-		r.deletionsUnflushed = true
-		r.deleted.Store(true)
+		d.deletionsUnflushed = true
+		d.deleted.Store(true)
 	}
-	r.window.drop()
-	signal(r.room)
+	d.buffer.drop()
+	signal(d.bufferFreed)
 	return true, nil
 }
 
-func (r *replica) commitLayer(b *batch, last voting.Index) error {
-	r.committing.Lock()
-	defer r.committing.Unlock()
-	if err := r.commitLocked(b, true); err != nil {
+func (d *DB) commitSegment(b *batch, last voting.Index) error {
+	d.committing.Lock()
+	defer d.committing.Unlock()
+	if err := d.commitLocked(b, true); err != nil {
 		return err
 	}
-	r.committed.Store(uint64(last))
-	for _, archive := range r.archives.all {
+	d.committed.Store(uint64(last))
+	for _, archive := range d.archives.all {
 		archive.milestones.add(milestone{last, archive.End()})
 	}
 	return nil
@@ -124,13 +124,13 @@ func (r *replica) commitLayer(b *batch, last voting.Index) error {
 
 // A redoLog is given each layer before Pebble is. Only one goroutine calls it at a time.
 type redoLog interface {
-	// logRedo makes the layer durable if it can. An error stops the store.
-	logRedo(*layer) error
-	// isStarved reports whether the redo log's room is needed for other things.
-	isStarved() bool
-	// closeSegment closes the open file, so that it can be deleted.
-	closeSegment()
+	// Append makes the layer durable if it can. An error stops the store.
+	Append(*segment) error
+	// IsOutOfSpace reports whether the redo log's room is needed for other things.
+	IsOutOfSpace() bool
+	// CloseFile closes the open file, so that it can be deleted.
+	CloseFile()
 }
 
 // attachedRedoLog returns what the database was opened with, or nil.
-func (r *replica) attachedRedoLog() redoLog { return r.redo }
+func (d *DB) attachedRedoLog() redoLog { return d.redo }

@@ -33,6 +33,6 @@ func testTheWriterGoesOnWhileAFlushSyncsTheManifest(t *testing.T) {
 	r.eventually("a flush is held up", blocked.Load)
 	for range 3 {
 		last := r.churn(1)
-		r.eventually("Pebble has been given another layer", func() bool { return s.databases.current().committedIndex() == last })
+		r.eventually("Pebble has been given another layer", func() bool { return s.databases.Current().committedIndex() == last })
 	}
 }
