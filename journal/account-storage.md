@@ -5,7 +5,7 @@ half a million reads a second each, and after a failover any other two must. All
 
 `BenchmarkPeak` is one such store without ids. Its figures are the CPU time of the whole process for one key:
 
-    go test ./internal/store -run - -bench Peak -benchtime 1x [-accounts N -memory MiB -seconds N]
+    go test ./internal/store/db -run - -bench Peak -benchtime 1x [-accounts N -memory MiB -seconds N]
 
 **Every figure here is from one run on a shared 32-core Xeon, at load averages of 10 to 70.** Trust factors of two, not tenths.
 

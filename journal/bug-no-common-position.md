@@ -10,7 +10,7 @@ So stores whose `data/past` was removed by hand are refused, and always will be.
 
 | the store | why it had no past | now |
 |---|---|---|
-| is on a file system without hard links | it made no checkpoint, and logged a warning | **fixed.** It [refuses to start](../internal/store/links.go) |
+| is on a file system without hard links | it made no checkpoint, and logged a warning | **fixed.** It [refuses to start](../internal/store/storedir/links.go) |
 | had a disk too full for writes for 15 s | it gave its past up, so that deletions would free room | **fixed,** unless the room is really needed: see below |
 | is more than 1 GiB of redo log ahead of a neighbour | the room for that is bounded | open |
 | was rebuilt, or repaired by the scrub, just before | it never had that partition as of the earlier position | open for the few seconds until its neighbours have logged as far |
@@ -20,7 +20,7 @@ So stores whose `data/past` was removed by hand are refused, and always will be.
 
 A store is *cramped*, and writes to it are refused, while its disk still has a reserve of up to 2 GiB, and up to 1 GiB more for compactions. It gave up its past with all of that free. So a cluster that had merely filled up could not be recovered.
 
-The past now [lives in that reserve](../internal/store/reserve.go). It stays small as long as it moves on, and a cramped store makes a checkpoint at every flush. The parts of the change:
+The past now [lives in that reserve](../internal/store/checkpoint/reserve.go). It stays small as long as it moves on, and a cramped store makes a checkpoint at every flush. The parts of the change:
 
 - The past goes only if the reserve itself has been nearly used up for 15 s, or if the oldest checkpoint has been stuck for 90 s and dropping the past would let the store take writes again.
 - The compaction that frees deleted data pauses while the past takes more room than is left, because checkpoints keep every table that it replaces.

@@ -17,7 +17,7 @@ Fixed. `holdout recover` joins stores only on proof that they share one history,
 
 ## The fix
 
-When a store's writer crosses from one term into the next, it adds one key with the last position of the old term, in the batch that moves the store's own position. These keys are the store's lineage ([lineage.go](../internal/store/lineage.go)).
+When a store's writer crosses from one term into the next, it adds one key with the last position of the old term, in the batch that moves the store's own position. These keys are the store's lineage ([lineage.go](../internal/store/db/lineage.go)).
 A term and its mark name one leader, and a leader writes each index once. So a store whose lineage has that term and mark, up to at least some index, has applied that very entry and all before it.
 This proves more than equal last writes do: the expiries that one store has applied are the other's too.
 

@@ -9,7 +9,7 @@ The tests are `TestTwoCopiesThatAreDamagedInDifferentPlacesMakeAWhole`, `TestADa
 
 That was not enough. In the tests a bad block of a table cost 3 of the 256 partitions, but a block of settled ids cost about 43, so two of those nearly always had some in common.
 
-**The second fix: [patches](../internal/store/patch.go)** *(format 6)*. A partition that nobody offers is put together from the damaged copies.
+**The second fix: [patches](../internal/store/transfer/patch.go)** *(format 6)*. A partition that nobody offers is put together from the damaged copies.
 
 - Records come in the order of their keys. Each copy goes on from where another met damage, so every stretch is read from some copy.
 - Of the settled ids, a copy sends those that it can read, and the 40-bit fingerprints of the rest, which its index has. The partition is finished only if no fingerprint is lost in all. Two ids with one fingerprint can cause a refusal, and never a loss.
@@ -17,7 +17,7 @@ That was not enough. In the tests a bad block of a table cost 3 of the 256 parti
 - The copies may stand at different positions. The new database follows the log from the lowest, and the log wins, as in any copy. So it takes a store whose log reaches back that far, and the other then copies from it.
 - A dry run comes first. If it fails, nothing is moved, and status names the partition.
 
-A database that does not open, as when a file is missing or cut short, is now [opened for reading](../internal/store/wreck.go) and supplies what is intact, in either format. For that each flush repeats the store's holdings, which only the oldest table had.
+A database that does not open, as when a file is missing or cut short, is now [opened for reading](../internal/store/db/corrupt.go) and supplies what is intact, in either format. For that each flush repeats the store's holdings, which only the oldest table had.
 
 The tests are `TestTwoCopiesThatAreDamagedInTheSamePartitionMakeAWhole`, which was the expected failure, `TestCopiesThatAreDamagedInOnePartitionArePatchedTogether`, `TestWhatMayBeLostInBothCopiesIsNotPatchedOver` and `TestLossesHaveEveryKeyThatCannotBeRead`.
 Without the comparison of fingerprints, the case of an id that is lost in both fails.
@@ -27,7 +27,7 @@ With real processes, five pairs of harmed files at a last site were mended with 
 
 **What failed.** At first `ids-tail.hashes` was not synced. After a power cut it then lacked just the blocks that it was needed for.
 
-**The third fix: [reconstruction from a checkpoint](../internal/store/reconstruct.go).** With real processes, one of a last site's two copies lost its newest table, which held no client's data, and the other had a wrong bit. Neither served, because the first no longer knew its position.
+**The third fix: [reconstruction from a checkpoint](../internal/store/checkpoint/reconstruct.go).** With real processes, one of a last site's two copies lost its newest table, which held no client's data, and the other had a wrong bit. Neither served, because the first no longer knew its position.
 Yet its own folder had everything: a checkpoint has a MANIFEST of its own and its own links to the tables, and the redo log has all that followed.
 
 A damaged store that no peer can supply now opens its newest checkpoint beside the database, verifies every table and file of ids, and replays the redo log up to its receipt. Only then does the result take the place of the damaged database, and the store is where a crash would have left it.
@@ -51,7 +51,7 @@ A bad block in a shared file costs one reading of the database in vain for each 
 **A new checkpoint could take in the damage.** A test with real processes deleted a file of ids under a running store, which read on through its open file. The next checkpoint linked what the folder listed and was labelled whole, and the older checkpoint, with the last link to those ids, was dropped.
 Our tests had harmed only stopped stores. A replaced table and an emptied MANIFEST did the same, while a missing table did not, because Pebble fails to link it.
 
-A checkpoint now [passes the checks of a start](../internal/store/checkpoint_verify.go) before it gets its label. It is opened for reading, and must be at the position of the flush. Each table that the previous checkpoint does not share is compared with the MANIFEST and the list of tables, and the last block of each file of ids is read.
+A checkpoint now [passes the checks of a start](../internal/store/checkpoint/verify.go) before it gets its label. It is opened for reading, and must be at the position of the flush. Each table that the previous checkpoint does not share is compared with the MANIFEST and the list of tables, and the last block of each file of ids is read.
 If that fails, the older checkpoint stays, and the store at once verifies those of its own files that this does not share, so that it is mended before the redo log grows long. Only that second look can take the store out of service, because a mistake in the first would strike all sites together.
 
 We considered two other designs and built neither. Checking only that the names exist misses a replaced file, and reading every file whole would read the database twice a minute. We did not measure the check on a large store.

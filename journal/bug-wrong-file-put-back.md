@@ -60,7 +60,7 @@ Generations without one are appended again and deleted, by the code that already
 ### Tests
 
 The two expected failures are now ordinary tests: `TestAnotherStoresTableOfTheSameSizeIsNotBelieved` and `TestAnotherStoresIDsFromBeforeTheRaiseAreNotBelieved`.
-`internal/store/foreign_test.go` also tries another store's MANIFEST and list, a damaged list, and a damaged table that must still open.
+`internal/store/db/foreign_test.go` also tries another store's MANIFEST and list, a damaged list, and a damaged table that must still open.
 
 ### What cannot be told
 

@@ -18,8 +18,8 @@ Pebble skips it where the level below is over forty times the flush, so a large 
 The price is that deleted keys keep their disk, and slow a `SCAN`, until the next ordinary merge.
 
 **A quarter of the leader's stores' time was our own code waiting for memory**, one key after another: each of eight layers denying a new id, a version joining
-its chain, and the writer reading a layer in sorted order. [These loads now come in batches](../internal/store/ahead.go), as the cache's already did.
-Shared, side by side, one run (`go test ./internal/store -run - -bench Peak -benchtime 1x -accounts 4000000 -seconds 10`):
+its chain, and the writer reading a layer in sorted order. [These loads now come in batches](../internal/store/db/prefetch.go), as the cache's already did.
+Shared, side by side, one run (`go test ./internal/store/db -run - -bench Peak -benchtime 1x -accounts 4000000 -seconds 10`):
 
 | | before | after |
 |---|---|---|

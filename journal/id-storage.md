@@ -12,7 +12,7 @@ deleted whole. Only an index of eight bytes an id is sorted: a table in memory f
 eight at a time. Each run has a filter in memory, which is made from the run in whatever size the budget allows. Without one, a run costs one read.
 
 ## Figures
-    go test ./internal/store -run xxx -bench IDs -benchtime 1x -v -ids 50000000 -memory 3072
+    go test ./internal/store/db -run xxx -bench IDs -benchtime 1x -v -ids 50000000 -memory 3072
 
 One store with 3 GiB, fed nothing but ids as fast as it takes them. Times are CPU of the whole process for one id, the window and
 all compaction included. A shared 32-core machine at a load of 30 to 60, four cores, files in the kernel's cache, one run each.

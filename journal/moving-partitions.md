@@ -13,7 +13,7 @@ than what the receiver has applied.
   and a slow link's socket buffers hold more than that, so just where it matters no piece would be in time.
 - *The log wins.* Chosen; the others were set aside by reasoning, and only the first was ever built. The receiver applies the partition's effects from the
   start, and leaves a gravestone for each deletion. A copied record is written only if Pebble has neither the key nor a gravestone. Pieces come in key order, so
-  that is one pass of two iterators, not a read for each key. [delivery.go](../internal/store/delivery.go) has the argument.
+  that is one pass of two iterators, not a read for each key. [cursor.go](../internal/store/transfer/cursor.go) has the argument.
 
 A piece may then be of any age, from any peer, and the cursor is just a key. The log keeps nothing for a move. The price is paid while a
 partition arrives: each settled id may have been an open hold, and so costs a deletion and a gravestone in Pebble.
@@ -67,7 +67,7 @@ runs while the leader's site grows from two stores to four, or shrinks again. On
   All that work now rests after each millisecond.
 - **Once, reads stopped for 22 s** at the end of a shrink, and did not when it was repeated. We guessed at a long view: Pebble counts memtables against its cache, pinned ones too,
   a copy fills one after another, and with no room for blocks each cold read loads megabytes of filters. A backup during the move gave the same picture, and
-  [a floor](../internal/store/blocks.go) ended it. What held a view the first time was not established; the scrub is the likely one.
+  [a floor](../internal/store/db/blockcache.go) ended it. What held a view the first time was not established; the scrub is the likely one.
 - The disk came back slowly: 40 s after giving away half of 800 MB, the two stores had 615 and 532, and had been at 990 on the way.
 
 ## What is weak

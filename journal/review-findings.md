@@ -39,7 +39,7 @@ A later reading, of every line of `store`, `wal` and `dump`, found no way to los
 | A move never finished | One record took over 5 s at the rate for moves: 1 MiB at 200 KiB/s. The source waited out that time in silence, the receiver hung up, and both began again | A piece is paced while it is written | `TestARecordMovesThoughItTakesLongerThanASilentSourceIsWaitedFor` |
 | A restore panicked | `store_memory` was under 800 KiB, which only a store's start refused | One check for both | `TestARestoreRefusesTooLittleMemory` |
 
-`go test ./internal/store -run xxx -cpu 2 -bench 'ScanPast|LayerAdd'`, on a shared 32-core machine at a load of 25: a scan past 900,000 versions fell from 2.4 s to 1.2 ms,
+`go test ./internal/store/db -run xxx -cpu 2 -bench 'ScanPast|LayerAdd'`, on a shared 32-core machine at a load of 25: a scan past 900,000 versions fell from 2.4 s to 1.2 ms,
 and adding a version was no slower in any of five pairs of runs.
 
 ## Voting, recovery and the doors

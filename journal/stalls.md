@@ -23,7 +23,7 @@ The stores collected every 12 to 15 s.
 | 4 threads | 100 s | 4 | +142 |
 
 With more threads than cores Linux decides who runs, and it favours one that has slept. That is our explanation; we did not trace the run with eight, and there was only one.
-It was made with `GOMAXPROCS=8`, which is what [the code](../internal/store/threads.go) now sets. The hosts' load drifted, so the medians of these runs cannot be compared.
+It was made with `GOMAXPROCS=8`, which is what [the code](../internal/store/storeconf/threads.go) now sets. The hosts' load drifted, so the medians of these runs cannot be compared.
 
 The applier once held the window's lock for 31 ms, with every fetch behind it. [Hedging](slow-stores.md) now covers such pauses.
 

@@ -19,6 +19,7 @@ import (
 	"holdout/internal/operator/reshape"
 	"holdout/internal/process"
 	"holdout/internal/store"
+	"holdout/internal/store/storeconf"
 	"holdout/internal/witness"
 )
 
@@ -29,8 +30,8 @@ func serve(ctx context.Context, p process.Config) error {
 		defer runtime.KeepAlive(ballast(256 << 20))
 		return runEras(ctx, p, lognode.Open)
 	case cluster.RoleStore:
-		store.LimitHeap(p.Layout.Current().Settings.StoreMemoryBytes)
-		store.SpreadThreads()
+		storeconf.LimitHeap(p.Layout.Current().Settings.StoreMemoryBytes)
+		storeconf.SpreadThreads()
 		return runEras(ctx, p, store.Open)
 	case cluster.RoleGateway:
 		defer runtime.KeepAlive(ballast(128 << 20))

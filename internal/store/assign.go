@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"holdout/internal/cluster"
+	"holdout/internal/store/db"
 )
 
 // Only the applier changes which partitions are fed, and only between entries.
@@ -14,36 +15,36 @@ import (
 
 // obey takes up a new layout, and drops the arriving partitions that it has taken away.
 // A held one leaves the reports at once, but stays as successor.go says.
-func (a *applier) obey(d *DB) {
-	now, applied := a.clock.Monotonic(), d.applied().Index
-	if before := d.Partitions(); a.layout.Current().Version > before.layout {
-		version, assigned := assignment(a.layout.Current(), a.self, d)
-		d.amend(func(parts *PartitionState) { parts.layout, parts.assigned = version, assigned })
-		for p := range before.assigned.Without(assigned).All() {
-			a.dropAt[p] = now + a.tuning.linger
+func (a *applier) obey(d *db.DB) {
+	now, applied := a.Clock.Monotonic(), d.Applied().Index
+	if before := d.Partitions(); a.layout.Current().Version > before.Layout {
+		version, assigned := db.Assignment(a.layout.Current(), a.self, d)
+		d.Amend(func(parts *db.PartitionState) { parts.Layout, parts.Assigned = version, assigned })
+		for p := range before.Assigned.Without(assigned).All() {
+			a.dropAt[p] = now + a.Tuning.Linger
 		}
 	}
 	parts := d.Partitions()
-	a.drop(d, parts.arriving.Without(parts.assigned), "the layout has taken them away")
-	if parts.rebuilding && parts.assigned.Without(parts.readable(applied)).Len() == 0 {
-		d.amend(func(parts *PartitionState) { parts.rebuilding = false })
+	a.drop(d, parts.Arriving.Without(parts.Assigned), "the layout has taken them away")
+	if parts.Rebuilding && parts.Assigned.Without(parts.Readable(applied)).Len() == 0 {
+		d.Amend(func(parts *db.PartitionState) { parts.Rebuilding = false })
 	}
 }
 
-func (a *applier) drop(d *DB, partitions cluster.PartitionSet, why any) {
-	if applied := d.applied().Index; partitions.Len() > 0 {
-		d.amend(func(parts *PartitionState) { parts.drop(partitions, applied) })
-		a.log.Info("dropping partitions", "partitions", partitions, "why", why)
+func (a *applier) drop(d *db.DB, partitions cluster.PartitionSet, why any) {
+	if applied := d.Applied().Index; partitions.Len() > 0 {
+		d.Amend(func(parts *db.PartitionState) { parts.Drop(partitions, applied) })
+		a.Log.Info("dropping partitions", "partitions", partitions, "why", why)
 	}
 }
 
 // subscribe begins the arrival of the assigned partitions that the log has begun to feed.
-func (a *applier) subscribe(d *DB, feed cluster.PartitionSet) {
+func (a *applier) subscribe(d *db.DB, feed cluster.PartitionSet) {
 	parts := d.Partitions()
-	if wanted := parts.assigned.Intersect(feed).Without(parts.followed()).Without(parts.stale); wanted.Len() > 0 {
-		applied := d.applied().Index
-		d.amend(func(parts *PartitionState) { parts.beginArrival(wanted, applied) })
-		a.log.Info("acquiring partitions", "partitions", wanted, "since", applied)
+	if wanted := parts.Assigned.Intersect(feed).Without(parts.Followed()).Without(parts.Stale); wanted.Len() > 0 {
+		applied := d.Applied().Index
+		d.Amend(func(parts *db.PartitionState) { parts.BeginArrival(wanted, applied) })
+		a.Log.Info("acquiring partitions", "partitions", wanted, "since", applied)
 	}
 }
 
@@ -58,27 +59,27 @@ type quarantine struct {
 // afresh while the others serve. It refuses unless a peer offers the partition.
 // Sources, if there are any, are the only peers to use, until the store restarts.
 func (s *Server) quarantinePartition(ctx context.Context, p cluster.Partition, why error, sources ...cluster.Process) error {
-	d, err := s.databases.serving()
+	d, err := s.databases.Serving()
 	if err != nil {
 		return err
 	}
-	if !d.served().Has(p) {
-		return NotOwnedError(p)
+	if !d.Served().Has(p) {
+		return db.NotOwnedError(p)
 	}
-	holders := s.peers.holders(Only(p))
+	holders := s.peers.Holders(db.Only(p))
 	if len(sources) > 0 {
 		holders = slices.DeleteFunc(holders, func(peer cluster.Process) bool { return !slices.Contains(sources, peer) })
 	}
-	if _, _, err := s.peers.survey(ctx, holders, Only(p), d.applied().Index); err != nil {
+	if _, _, err := s.peers.Survey(ctx, holders, db.Only(p), d.Applied().Index); err != nil {
 		return fmt.Errorf("partition %d is kept as it is: %w", p, err)
 	}
-	s.receiver.trustOnly(p, sources)
+	s.receiver.TrustOnly(p, sources)
 	c := quarantine{p, why, make(chan struct{})}
 	select {
 	case s.applier.quarantines <- c:
 		<-c.done
 		return nil
 	case <-ctx.Done():
-		return errors.Join(errClosing, ctx.Err())
+		return errors.Join(db.ErrClosing, ctx.Err())
 	}
 }

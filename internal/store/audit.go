@@ -6,16 +6,17 @@ import (
 	"net/http"
 
 	"holdout/internal/api/holdsums"
+	"holdout/internal/api/storeapi"
 	"holdout/internal/engine"
 )
 
 func (s *Server) handleAudits(mux *http.ServeMux) {
-	SumHolds.Handle(mux, s.sumHolds)
-	ListHolds.Handle(mux, s.listHolds)
-	Audit.Handle(mux, s.audit)
+	storeapi.SumHolds.Handle(mux, s.sumHolds)
+	storeapi.ListHolds.Handle(mux, s.listHolds)
+	storeapi.Audit.Handle(mux, s.audit)
 }
 
-func (s *Server) sumHolds(ctx context.Context, q HoldsRequest) ([]byte, error) {
+func (s *Server) sumHolds(ctx context.Context, q storeapi.HoldsRequest) ([]byte, error) {
 	table := holdsums.NewTable(q.Salt)
 	if err := s.walkHoldBalances(ctx, q.Share, table.Add); err != nil {
 		return nil, err
@@ -23,7 +24,7 @@ func (s *Server) sumHolds(ctx context.Context, q HoldsRequest) ([]byte, error) {
 	return table.Encode(), nil
 }
 
-func (s *Server) listHolds(ctx context.Context, q HoldsRequest) ([]byte, error) {
+func (s *Server) listHolds(ctx context.Context, q storeapi.HoldsRequest) ([]byte, error) {
 	totals := holdsums.Totals{}
 	err := s.walkHoldBalances(ctx, q.Share, func(account []byte, amount int64) {
 		if q.Buckets.Has(q.Salt, account) {
@@ -33,32 +34,32 @@ func (s *Server) listHolds(ctx context.Context, q HoldsRequest) ([]byte, error) 
 	return totals.Encode(), err
 }
 
-func (s *Server) audit(ctx context.Context, share Share) (excesses []Excess, err error) {
+func (s *Server) audit(ctx context.Context, share storeapi.Share) (excesses []storeapi.Excess, err error) {
 	totals := holdsums.Totals{}
 	if err := s.walkHoldBalances(ctx, share, totals.Add); err != nil {
 		return nil, err
 	}
 	for account, amount := range totals {
-		excesses = append(excesses, Excess{Account: []byte(account), Amount: amount})
+		excesses = append(excesses, storeapi.Excess{Account: []byte(account), Amount: amount})
 	}
 	return excesses, nil
 }
 
 // walkHoldBalances visits each account that has money held, and each open hold. The account is valid only during the call.
-func (s *Server) walkHoldBalances(ctx context.Context, share Share, visit func(account []byte, amount int64)) error {
+func (s *Server) walkHoldBalances(ctx context.Context, share storeapi.Share, visit func(account []byte, amount int64)) error {
 	v, err := s.intact(share)
 	if err != nil {
 		return err
 	}
-	defer v.close()
+	defer v.Close()
 	for p := range share.Partitions.All() {
-		err := v.walkAccountsAndIDs(p, func(key, value []byte) bool {
+		err := v.WalkAccountsAndIDs(p, func(key, value []byte) bool {
 			if account, amount := engine.HoldBalance(key, value); amount != 0 {
 				visit(account, amount)
 			}
 			return ctx.Err() == nil
 		})
-		if err := errors.Join(err, ctx.Err(), v.DB.lifetime().Err()); err != nil {
+		if err := errors.Join(err, ctx.Err(), v.DB.Lifetime().Err()); err != nil {
 			return err
 		}
 	}

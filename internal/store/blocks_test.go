@@ -5,6 +5,8 @@ import (
 
 	"holdout/internal/engine"
 	"holdout/internal/lab/simtest"
+	"holdout/internal/lab/storetest"
+	"holdout/internal/store/db"
 	"holdout/internal/wire"
 )
 
@@ -16,21 +18,21 @@ func testLongViewsLeaveRoomForBlocks(t *testing.T) {
 	r := newRig(t)
 	s := r.start("one/store-0")
 	d := s.databases.Current()
-	pinned := func() int64 { return int64(d.whitebox().Pebble().Metrics().MemTable.ZombieSize) }
-	for pinned() < d.budget.cache {
-		s.await(r.churn(20))
-		r.eventually("Pebble has it", func() bool { return d.committedIndex() == r.last() })
-		v, err := d.view(latest)
+	pinned := func() int64 { return int64(d.Whitebox().Pebble().Metrics().MemTable.ZombieSize) }
+	for pinned() < d.Budget.Cache {
+		s.await(r.Churn(20))
+		r.eventually("Pebble has it", func() bool { return d.CommittedIndex() == r.Last() })
+		v, err := d.View(db.Latest)
 		if err != nil {
 			t.Fatal(err)
 		}
-		defer v.close()
-		s.awaitFlushed(r.add(engine.Effect{Key: universe[0], Value: make([]byte, d.budget.memtable/4)}))
+		defer v.Close()
+		s.awaitFlushed(r.Add(engine.Effect{Key: storetest.Universe[0], Value: make([]byte, d.Budget.Memtable/4)}))
 	}
 	r.eventually("blocks are cached", func() bool {
-		r.add()
-		s.fetch(wire.Fetch{Keys: universe[1:]})
-		return d.whitebox().Pebble().Metrics().BlockCache.Size > 100_000
+		r.Add()
+		s.fetch(wire.Fetch{Keys: storetest.Universe[1:]})
+		return d.Whitebox().Pebble().Metrics().BlockCache.Size > 100_000
 	})
 }
 
@@ -42,14 +44,14 @@ func TestDeletionsBringNoCompactionForward(t *testing.T) {
 func testDeletionsBringNoCompactionForward(t *testing.T) {
 	r := newRig(t)
 	s := r.start("one/store-0")
-	for range compactAtRuns / 2 {
+	for range db.CompactAtRuns / 2 {
 		deletions := make([]engine.Effect, 1000)
 		for i := range deletions {
-			deletions[i].Key = key(engine.NamespaceKey, i)
+			deletions[i].Key = storetest.Key(engine.NamespaceKey, i)
 		}
-		s.awaitFlushed(r.add(deletions...))
+		s.awaitFlushed(r.Add(deletions...))
 	}
-	if n := s.databases.Current().whitebox().Pebble().Metrics().Compact.TombstoneDensityCount; n > 0 {
+	if n := s.databases.Current().Whitebox().Pebble().Metrics().Compact.TombstoneDensityCount; n > 0 {
 		t.Errorf("Pebble made %d compactions for the deletions", n)
 	}
 }

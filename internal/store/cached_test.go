@@ -11,6 +11,8 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/lab/simtest"
+	"holdout/internal/lab/storetest"
+	"holdout/internal/store/db"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
@@ -18,20 +20,20 @@ import (
 // awaitCached waits until the cache alone answers for most keys, and checks those.
 func (s *running) awaitCached() {
 	s.log.Helper()
-	s.await(s.log.last())
+	s.await(s.log.Last())
 	s.log.eventually("the cache is warm", s.mostlyCached)
 }
 
 func (s *running) mostlyCached() bool {
-	state, keys := s.log.stateAt(s.log.last()), keysIn(s.owned())
-	v, err := s.databases.Current().view(latest)
+	state, keys := s.log.StateAt(s.log.Last()), storetest.KeysIn(s.owned())
+	v, err := s.databases.Current().View(db.Latest)
 	if err != nil {
 		s.log.Fatal(err)
 	}
-	defer v.close()
+	defer v.Close()
 	known := 0
 	for _, key := range keys {
-		if value, ok := v.DB.whitebox().cachedIn(v, key); ok {
+		if value, ok := v.DB.Whitebox().CachedIn(v, key); ok {
 			if known++; string(value) != string(state[string(key)]) {
 				s.log.Fatalf("%q is cached as %q, want %q", key, value, state[string(key)])
 			}
@@ -46,17 +48,17 @@ func TestTheCacheIsWarmBeforeAnyRead(t *testing.T) {
 
 func testTheCacheIsWarmBeforeAnyRead(t *testing.T) {
 	r := newRig(t)
-	r.churnSmall(200)
+	r.ChurnSmall(200)
 	s := r.startSite("one")[0]
 	s.awaitCached()
 
 	s = s.restartOn(s.crashAfterFlush())
-	r.churnSmall(20)
+	r.ChurnSmall(20)
 	s.awaitCached()
 
-	r.log("two").base.Store(uint64(r.last()))
+	r.log("two").base.Store(uint64(r.Last()))
 	copied := r.start("two/store-1")
-	r.churnSmall(20)
+	r.ChurnSmall(20)
 	copied.awaitCached()
 	if copied.Status().Copies == 0 {
 		t.Error("the store was not copied")
@@ -67,9 +69,9 @@ func testTheCacheIsWarmBeforeAnyRead(t *testing.T) {
 // It runs on the real clock, because it spins to catch the first report that is not cold.
 func TestAStoreReportsItselfColdUntilItsCacheIsFilled(t *testing.T) {
 	r := newRig(t)
-	r.churnSmall(200)
+	r.ChurnSmall(200)
 	s := r.startSite("one")[0]
-	s.await(r.last())
+	s.await(r.Last())
 	s = s.restartOn(s.crashAfterFlush())
 	for deadline := time.Now().Add(time.Minute); ; runtime.Gosched() { // no sleep, or it would be warm by then
 		if report := s.report(); report.Serving && !report.Cold {
@@ -87,7 +89,7 @@ func TestAStoreReportsItselfColdUntilItsCacheIsFilled(t *testing.T) {
 // It runs on the real clock, since in virtual time they would take turns.
 func TestCachedReadsAreExactWhileEntriesAreApplied(t *testing.T) {
 	r := newRig(t)
-	r.churnSmall(100)
+	r.ChurnSmall(100)
 	s := r.startSite("one")[0]
 	s = s.restartOn(s.crashAfterFlush())
 	var answered atomic.Int64
@@ -96,10 +98,10 @@ func TestCachedReadsAreExactWhileEntriesAreApplied(t *testing.T) {
 	for range 4 {
 		readers.Go(func() {
 			for !done() {
-				at := r.last() - rand.N[voting.Index](8)
-				if answer := s.fetch(wire.Fetch{At: at, Exact: true, Keys: universe}); answer.Failure != "" {
+				at := r.Last() - rand.N[voting.Index](8)
+				if answer := s.fetch(wire.Fetch{At: at, Exact: true, Keys: storetest.Universe}); answer.Failure != "" {
 					continue
-				} else if err := r.mismatch(universe, answer); err != nil || answer.At != at {
+				} else if err := r.Mismatch(storetest.Universe, answer); err != nil || answer.At != at {
 					t.Errorf("asked at %d, answered at %d: %v", at, answer.At, err)
 				}
 				answered.Add(1)
@@ -107,8 +109,8 @@ func TestCachedReadsAreExactWhileEntriesAreApplied(t *testing.T) {
 		})
 	}
 	r.workUntil("enough reads were answered", func() bool {
-		s.send(r.apply(r.last(), r.churnSmall(2)))
-		s.await(r.last())
+		s.send(r.Apply(r.Last(), r.ChurnSmall(2)))
+		s.await(r.Last())
 		return done()
 	})
 	readers.Wait()
@@ -120,15 +122,15 @@ func TestWarmingDoesNotBringBackAKeyDeletedMeanwhile(t *testing.T) {
 
 func testWarmingDoesNotBringBackAKeyDeletedMeanwhile(t *testing.T) {
 	r := newRig(t)
-	s, gone := r.start("one/store-0"), universe[0]
-	s.await(r.add(engine.Effect{Key: gone, Value: []byte("old")}))
-	v, err := s.databases.Current().view(latest)
+	s, gone := r.start("one/store-0"), storetest.Universe[0]
+	s.await(r.Add(engine.Effect{Key: gone, Value: []byte("old")}))
+	v, err := s.databases.Current().View(db.Latest)
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer v.close()
-	s.await(r.add(engine.Effect{Key: gone}))
+	defer v.Close()
+	s.await(r.Add(engine.Effect{Key: gone}))
 	left := int64(1 << 20)
-	v.DB.whitebox().warmFrom(v, cluster.PartitionOf(cluster.KnownSecret, gone), &left)
+	v.DB.Whitebox().WarmFrom(v, cluster.PartitionOf(cluster.KnownSecret, gone), &left)
 	s.expectAll()
 }

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"holdout/internal/lab/simtest"
+	"holdout/internal/store/checkpoint"
+	"holdout/internal/store/db"
 )
 
 // The store has its files open, so it runs on without noticing what became of their names.
@@ -23,20 +25,20 @@ func TestAFileThatIsLostWhileTheStoreRunsDoesNotCostTheIntactCheckpoint(t *testi
 		"a table is missing":      {".sst", removed},
 		"a table is replaced":     {".sst", noise},
 		"a table is emptied":      {".sst", emptied},
-		"the MANIFEST is emptied": {manifestPrefix, emptied},
+		"the MANIFEST is emptied": {db.ManifestPrefix, emptied},
 	} {
 		t.Run(name, simtest.Subtest(func(t *testing.T) {
 			c := newOnlyCopy(t)
-			c.tuning.checksumScanRest = 1000 * time.Hour // in a large database it takes hours to come by
+			c.tuning.ChecksumScanRest = 1000 * time.Hour // in a large database it takes hours to come by
 			s := c.stopped.restartOn(c.disk)
-			s.await(c.last())
+			s.await(c.Last())
 			c.change(c.newest(c.data, harm.file), harm.change)
-			time.Sleep(3 * idleFlushes * c.tuning.flushEvery)
+			time.Sleep(3 * checkpoint.IdleFlushes * c.tuning.FlushEvery)
 
 			s = s.restartOn(s.crash())
 			time.Sleep(time.Second)
-			s.await(c.last())
-			c.expectSiteAt([]*running{s}, c.last())
+			s.await(c.Last())
+			c.expectSiteAt([]*running{s}, c.Last())
 		}))
 	}
 }
@@ -44,16 +46,16 @@ func TestAFileThatIsLostWhileTheStoreRunsDoesNotCostTheIntactCheckpoint(t *testi
 func TestACheckpointThatFindsAFileMissingHasTheStoreMendedAtOnce(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		c := newOnlyCopy(t)
-		c.tuning.checksumScanRest = 1000 * time.Hour
+		c.tuning.ChecksumScanRest = 1000 * time.Hour
 		s := c.stopped.restartOn(c.disk)
-		s.await(c.last())
+		s.await(c.Last())
 		c.change(c.paths(c.data, ".records")[0], removed)
-		time.Sleep(3 * idleFlushes * c.tuning.flushEvery)
+		time.Sleep(3 * checkpoint.IdleFlushes * c.tuning.FlushEvery)
 
-		s.await(c.last())
-		if err := s.databases.Current().verifyFiles(t.Context(), func(string) bool { return true }); err != nil {
+		s.await(c.Last())
+		if err := s.databases.Current().VerifyFiles(t.Context(), func(string) bool { return true }); err != nil {
 			t.Fatal(err)
 		}
-		c.expectSiteAt([]*running{s}, c.last())
+		c.expectSiteAt([]*running{s}, c.Last())
 	})
 }

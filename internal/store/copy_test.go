@@ -11,14 +11,17 @@ import (
 	"holdout/internal/engine"
 	"holdout/internal/format"
 	"holdout/internal/lab/simtest"
+	"holdout/internal/lab/storetest"
+	"holdout/internal/store/db"
+	"holdout/internal/store/transfer"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
 // trim makes a site's log forget all that it has so far.
 func (r *rig) trim(site string) voting.Index {
-	r.log(site).base.Store(uint64(r.last()))
-	return r.last()
+	r.log(site).base.Store(uint64(r.Last()))
+	return r.Last()
 }
 
 func (s *running) awaitProblem(text string) {
@@ -27,7 +30,7 @@ func (s *running) awaitProblem(text string) {
 }
 
 func (s *running) has(dir string) bool {
-	_, err := s.Dir.files.Stat(dir)
+	_, err := s.Dir.Files.Stat(dir)
 	return err == nil
 }
 
@@ -37,9 +40,9 @@ func TestAnEmptyStoreCopiesFromSitesWithOtherNumbersOfStores(t *testing.T) {
 
 func testAnEmptyStoreCopiesFromSitesWithOtherNumbersOfStores(t *testing.T) {
 	r := newRig(t)
-	hold := idEffect(1, timeAt(5000), true)
-	r.add(hold)
-	r.churn(200)
+	hold := idEffect(1, storetest.TimeAt(5000), true)
+	r.Add(hold)
+	r.Churn(200)
 	r.startSite("two")
 	r.trim("three")
 	for _, s := range r.startSite("three") {
@@ -49,7 +52,7 @@ func testAnEmptyStoreCopiesFromSitesWithOtherNumbersOfStores(t *testing.T) {
 	s := r.start("one/store-0")
 	s.expectAll()
 	s.expectNominees(hold.Due, hold)
-	if status := s.Status(); status.Copies != 1 || status.Writes != 10*uint64(r.last()) {
+	if status := s.Status(); status.Copies != 1 || status.Writes != 10*uint64(r.Last()) {
 		t.Fatalf("%+v", status)
 	}
 }
@@ -61,7 +64,7 @@ func TestACopySaysWhenItWasMade(t *testing.T) {
 func testACopySaysWhenItWasMade(t *testing.T) {
 	r := newRig(t)
 	r.cluster.Format = format.First
-	r.churn(20)
+	r.Churn(20)
 	source := r.startSite("two")[0]
 	at := r.trim("one")
 	s := r.start("one/store-0")
@@ -72,11 +75,11 @@ func testACopySaysWhenItWasMade(t *testing.T) {
 			if err := store.layout.Raise(active); err != nil {
 				t.Fatal(err)
 			}
-			got, err := store.digest(t.Context(), &wire.Digest{At: at, Partitions: Only(slices.Collect(source.owned().All())[0])})
+			got, err := store.digest(t.Context(), &wire.Digest{At: at, Partitions: db.Only(slices.Collect(source.owned().All())[0])})
 			if err != nil || !slices.Equal(got.Copied, want) {
 				t.Errorf("in format %d, %s gave %+v, %v; want %v", active, store.self, got, err, want)
 			}
-			got, err = store.digest(t.Context(), &wire.Digest{ID: wire.DigestID(1), At: at, Partitions: Only(slices.Collect(source.owned().All())[0])})
+			got, err = store.digest(t.Context(), &wire.Digest{ID: wire.DigestID(1), At: at, Partitions: db.Only(slices.Collect(source.owned().All())[0])})
 			if err != nil || !slices.Equal(got.Copied, []voting.Index{copied}) {
 				t.Errorf("in format %d, %s gave %+v, %v to a leader that asks; want %v", active, store.self, got, err, copied)
 			}
@@ -88,21 +91,21 @@ func testACopySaysWhenItWasMade(t *testing.T) {
 // It runs on the real clock, because a round of a copy must end while the source is at work.
 func TestACopyInManyRoundsLetsTheLogBeTrimmed(t *testing.T) {
 	r := newRig(t)
-	r.tuning.copyRound = 2 * time.Millisecond
+	r.tuning.CopyRound = 2 * time.Millisecond
 	r.meddle(0, func(data []byte) verdict { // a slow link, or the copy would end before the first flush
 		time.Sleep(time.Duration(len(data)) * 3 * time.Microsecond)
 		return forward
 	})
-	r.churn(100)
+	r.Churn(100)
 	sources := r.startSite("two")
 	first := r.trim("one")
 	s := r.start("one/store-0")
 	trimmedMeanwhile := false
 	r.eventually("the copy is done", func() bool {
 		for _, source := range sources { // as in a cluster, writes wait for a voter that lags
-			source.await(r.last() - 50)
+			source.await(r.Last() - 50)
 		}
-		r.churn(1)
+		r.Churn(1)
 		report := s.report()
 		if report.Needs > voting.Index(s.log.base.Load()) {
 			s.log.base.Store(uint64(report.Needs))
@@ -122,12 +125,12 @@ func TestPartitionsCopiedAtDifferentPositionsAreNotServedUntilTheyAgree(t *testi
 
 func testPartitionsCopiedAtDifferentPositionsAreNotServedUntilTheyAgree(t *testing.T) {
 	r := newRig(t)
-	r.tuning.keepVersions = time.Hour
-	r.churn(50)
+	r.tuning.KeepVersions = time.Hour
+	r.Churn(50)
 	low := r.trim("one")
 	r.log("two").end.Store(uint64(low))
 	r.start("two/store-0").await(low)
-	high := r.churn(50)
+	high := r.Churn(50)
 	r.start("three/store-1").await(high)
 	r.start("three/store-2").await(high)
 
@@ -146,7 +149,7 @@ func testPartitionsCopiedAtDifferentPositionsAreNotServedUntilTheyAgree(t *testi
 
 	s.log.end.Store(uint64(high))
 	s.expectAll()
-	if answer := s.fetch(wire.Fetch{At: high - 1, Exact: true, Keys: universe}); answer.Failure == "" {
+	if answer := s.fetch(wire.Fetch{At: high - 1, Exact: true, Keys: storetest.Universe}); answer.Failure == "" {
 		t.Fatal("it read at an index where the partitions disagree")
 	}
 }
@@ -154,11 +157,11 @@ func testPartitionsCopiedAtDifferentPositionsAreNotServedUntilTheyAgree(t *testi
 // It runs on the real clock, because a round of a copy must end while the source is at work.
 func TestACopyDoesNotPassASourceThatStandsStill(t *testing.T) {
 	r := newRig(t)
-	r.tuning.copyRound = 5 * time.Millisecond
-	r.churn(50)
+	r.tuning.CopyRound = 5 * time.Millisecond
+	r.Churn(50)
 	r.log("two").end.Store(uint64(r.trim("one")))
 	r.startSite("two")
-	r.churn(50)
+	r.Churn(50)
 	s := r.start("one/store-0")
 	s.expectAll()
 	if copies := s.Status().Copies; copies != 1 {
@@ -169,12 +172,12 @@ func TestACopyDoesNotPassASourceThatStandsStill(t *testing.T) {
 // It runs on the real clock, so that the writer applies deletions while the copy is under way.
 func TestACopyBeginsAgainIfOnlyOlderSourcesAreLeft(t *testing.T) {
 	r := newRig(t)
-	r.tuning.fetchWait = time.Millisecond
+	r.tuning.FetchWait = time.Millisecond
 	m := r.meddle(midWay, func([]byte) verdict { return swallow })
-	r.tuning.copyStall = 500 * time.Millisecond
-	r.churn(300)
+	r.tuning.CopyStall = 500 * time.Millisecond
+	r.Churn(300)
 	r.log("three").end.Store(uint64(r.trim("one")))
-	r.churn(50)
+	r.Churn(50)
 	newer := r.startSite("two")
 	s := r.start("one/store-0")
 	r.eventually("the copy is under way", func() bool { return m.hits.Load() > 0 })
@@ -196,28 +199,28 @@ func TestOldDataStaysUntilEveryPartitionIsToBeHad(t *testing.T) {
 
 func testOldDataStaysUntilEveryPartitionIsToBeHad(t *testing.T) {
 	r := newRig(t)
-	r.tuning.fetchWait = 10 * time.Millisecond
-	old := r.churn(20)
+	r.tuning.FetchWait = 10 * time.Millisecond
+	old := r.Churn(20)
 	s := r.start("one/store-0")
 	left := s.crashAfterFlush()
-	r.log("three").end.Store(uint64(r.churn(10))) // better than ours, but below the base
-	r.churn(10)
+	r.log("three").end.Store(uint64(r.Churn(10))) // better than ours, but below the base
+	r.Churn(10)
 	r.trim("one")
 	for _, p := range r.cluster.Stores("three") {
 		r.start(p)
 	}
-	r.start("two/store-0").await(r.last())
+	r.start("two/store-0").await(r.Last())
 
 	s = s.restartOn(left)
 	s.awaitProblem("no other site can supply 128 of its partitions")
 	s.expectRefusal()
-	if status := s.Status(); status.Copies != 0 || status.Applied.Index != old || s.has(s.Dir.previous()) {
+	if status := s.Status(); status.Copies != 0 || status.Applied.Index != old || s.has(s.Dir.Previous()) {
 		t.Fatalf("%+v", status)
 	}
 
 	r.start("two/store-1")
 	s.expectAll()
-	r.eventually("the old data is gone", func() bool { return !s.has(s.Dir.previous()) })
+	r.eventually("the old data is gone", func() bool { return !s.has(s.Dir.Previous()) })
 }
 
 // It runs on the real clock, because only a real socket fails a write once its peer has hung up.
@@ -230,14 +233,14 @@ func TestASourceThatFailsMidWayIsReplaced(t *testing.T) {
 	for name, fault := range faults {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
-			r.tuning.copyStall = 500 * time.Millisecond
+			r.tuning.CopyStall = 500 * time.Millisecond
 			m := r.meddle(midWay, fault)
-			r.churn(300)
+			r.Churn(300)
 			r.startSite("two")
 			r.trim("one")
 			s := r.start("one/store-0")
 			r.eventually("the fault strikes", func() bool { return m.hits.Load() > 0 })
-			r.churn(100) // deletes some of what was half copied
+			r.Churn(100) // deletes some of what was half copied
 			r.startSite("three")
 			s.expectAll()
 		})
@@ -256,12 +259,12 @@ func flipDigit(data []byte) {
 // It runs on the real clock, because only a real socket fails a write once its peer has hung up.
 func TestWhatABrokenTransferLeftDoesNotComeBack(t *testing.T) {
 	r := newRig(t)
-	m := r.meddle(2*chunkBytes, func([]byte) verdict { return hangUp })
+	m := r.meddle(2*transfer.ChunkBytes, func([]byte) verdict { return hangUp })
 	var firsts cluster.PartitionSet // of each source
 	firsts.Add(0)
 	firsts.Add(cluster.Partitions / 2)
-	for _, key := range keysIn(firsts) {
-		r.add(engine.Effect{Key: key, Value: make([]byte, chunkBytes)})
+	for _, key := range storetest.KeysIn(firsts) {
+		r.Add(engine.Effect{Key: key, Value: make([]byte, transfer.ChunkBytes)})
 	}
 	sources := r.startSite("two")
 	r.trim("one")
@@ -270,13 +273,13 @@ func TestWhatABrokenTransferLeftDoesNotComeBack(t *testing.T) {
 
 	left := sources[0].crash()
 	var deletions []engine.Effect
-	for _, key := range keysIn(firsts) {
+	for _, key := range storetest.KeysIn(firsts) {
 		deletions = append(deletions, engine.Effect{Key: key})
 	}
 	// In one entry, so that a delivery is either from before it, and breaks, or
 	// from after it, and is small enough to pass.
-	r.add(deletions...)
-	r.eventually("the mark has passed the deletions", func() bool { return s.Status().Applied.Index == r.last() })
+	r.Add(deletions...)
+	r.eventually("the mark has passed the deletions", func() bool { return s.Status().Applied.Index == r.Last() })
 	m.healed.Store(true)
 	sources[0].restartOn(left)
 	s.expectAll()
@@ -285,23 +288,23 @@ func TestWhatABrokenTransferLeftDoesNotComeBack(t *testing.T) {
 // It runs on the real clock, so that the writer applies deletions while the copy is under way.
 func TestACopyGoesOnAfterACrash(t *testing.T) {
 	r := newRig(t)
-	r.tuning.copyStall, r.tuning.copyRetry = 500*time.Millisecond, time.Hour
+	r.tuning.CopyStall, r.tuning.CopyRetry = 500*time.Millisecond, time.Hour
 	m := r.meddle(midWay, func([]byte) verdict { return hangUp })
-	r.churn(10)
+	r.Churn(10)
 	s := r.start("one/store-0")
 	left := s.crashAfterFlush()
-	r.churn(300)
+	r.Churn(300)
 	r.startSite("two")
 	base := r.trim("one")
 	s = s.restartOn(left)
 	s.awaitProblem("copying from two")
 	missing := s.Status().Missing
 
-	r.tuning.copyRetry = 20 * time.Millisecond
+	r.tuning.CopyRetry = 20 * time.Millisecond
 	r.log("one").silent.Store(true)
 	left = s.crash()
 	m.healed.Store(true)
-	r.churn(100)
+	r.Churn(100)
 	server := r.openOn(s.self, s.dir, left)
 	if report := server.report(); report.Serving || report.Flushed != 0 || report.Needs != base {
 		t.Fatalf("reports %+v", report)
@@ -309,7 +312,7 @@ func TestACopyGoesOnAfterACrash(t *testing.T) {
 	if got := server.Status().Missing; got != missing || got == 0 || got == s.owned().Len() {
 		t.Fatalf("%d partitions were missing, and now %d", missing, got)
 	}
-	if _, err := left.Stat(s.Dir.previous()); err != nil {
+	if _, err := left.Stat(s.Dir.Previous()); err != nil {
 		t.Fatalf("the old data is gone: %v", err)
 	}
 	r.log("one").silent.Store(false)
@@ -325,19 +328,19 @@ func TestAStoreWithAnotherHistoryIsReplaced(t *testing.T) {
 	for name, entries := range map[string]int{"the log is longer": 30, "the log is shorter": 5} {
 		t.Run(name, simtest.Subtest(func(t *testing.T) {
 			r := newRig(t)
-			fork := r.churn(10)
-			r.churn(20)
+			fork := r.Churn(10)
+			r.Churn(20)
 			s := r.start("one/store-0")
 			left := s.crashAfterFlush()
 
 			s.log.silent.Store(true)
-			r.mu.Lock()
-			r.entries, r.term = r.entries[:fork+1:fork+1], r.term+1
-			r.mu.Unlock()
-			last := r.churn(entries)
+			r.Mu.Lock()
+			r.Entries, r.Term = r.Entries[:fork+1:fork+1], r.Term+1
+			r.Mu.Unlock()
+			last := r.Churn(entries)
 			s = s.restartOn(left)
 			r.eventually("it notices", func() bool {
-				s.send(r.apply(min(last, fork+20), last))
+				s.send(r.Apply(min(last, fork+20), last))
 				return !s.Status().Serving
 			})
 			s.expectRefusal()

@@ -8,6 +8,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/lab/simtest"
+	"holdout/internal/store/db"
 	"holdout/internal/wire"
 )
 
@@ -31,7 +32,7 @@ func testALargeValueIsNeitherSentNorReadForItsLength(t *testing.T) {
 		r := newRig(t)
 		e := setTo(t, name, engine.MaxValueBytes)
 		s := r.start("one/store-0")
-		s.awaitFlushed(r.add(e))
+		s.awaitFlushed(r.Add(e))
 
 		ask := wire.Fetch{Keys: [][]byte{e.Key, e.Key}, Abridge: true, Limits: []uint32{engine.MaxValueBytes - 1, engine.MaxValueBytes}}
 		if got := s.fetch(ask).Values; len(got) != 2 || engine.Omitted(e.Key, got[0]) != engine.MaxValueBytes || !bytes.Equal(got[1], e.Value) {
@@ -40,15 +41,15 @@ func testALargeValueIsNeitherSentNorReadForItsLength(t *testing.T) {
 		if got := s.fetch(wire.Fetch{Scan: &wire.Scan{}, Abridge: true, Heavy: true}).Values; len(got) != 1 || len(got[0]) > 100 {
 			t.Fatalf("a scan got %.40q", got)
 		}
-		v, err := s.databases.Current().view(latest)
+		v, err := s.databases.Current().View(db.Latest)
 		if err != nil {
 			t.Fatal(err)
 		}
 		ask.Limits = nil
-		if seeks, err := v.DB.whitebox().seeksFor(v, &ask); err != nil || seeks > 0 {
+		if seeks, err := v.DB.Whitebox().SeeksFor(v, &ask); err != nil || seeks > 0 {
 			t.Errorf("the head of %.10s was looked for on the disk; error %v", name, err)
 		}
-		v.close()
+		v.Close()
 	}
 }
 
@@ -59,18 +60,18 @@ func TestHoldsAreNominatedInSlicesPastAnyNumberOfStaleOnes(t *testing.T) {
 func testHoldsAreNominatedInSlicesPastAnyNumberOfStaleOnes(t *testing.T) {
 	r := newRig(t)
 	s := r.start("one/store-0")
-	const stale, due = 10 * sliceEntries, 3 * sliceEntries
+	const stale, due = 10 * db.SliceEntries, 3 * db.SliceEntries
 	var holds, deletions []engine.Effect
 	for i := range stale + due {
-		if holds = append(holds, idEffect(i, never/2+engine.Time(i), true)); i < stale {
+		if holds = append(holds, idEffect(i, db.Never/2+engine.Time(i), true)); i < stale {
 			deletions = append(deletions, engine.Effect{Key: holds[i].Key})
 		}
 	}
-	s.awaitFlushed(r.add(holds...))
-	s.awaitFlushed(r.add(deletions...))
+	s.awaitFlushed(r.Add(holds...))
+	s.awaitFlushed(r.Add(deletions...))
 	var sizes []int
-	ask := wire.Nominate{Partitions: s.owned(), Until: never, Limit: maxExpiredKeys, Holds: true}
-	s.databases.Current().findExpired(ask, func(keys [][]byte) { sizes = append(sizes, len(keys)) })
+	ask := wire.Nominate{Partitions: s.owned(), Until: db.Never, Limit: db.MaxExpiredKeys, Holds: true}
+	s.databases.Current().FindExpired(ask, func(keys [][]byte) { sizes = append(sizes, len(keys)) })
 	if len(sizes) != 3 || sizes[0]+sizes[1]+sizes[2] != due {
 		t.Fatalf("the slices have %v holds, want %d in three", sizes, due)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/lab/simtest"
+	"holdout/internal/lab/storetest"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
@@ -18,28 +19,28 @@ func TestAPartitionFromAnotherHistoryIsNeverServed(t *testing.T) {
 		t.Run(fmt.Sprint("the peer is in term ", peersTerm), simtest.Subtest(func(t *testing.T) {
 			r := newRig(t)
 			other := *r
-			other.history = newHistory()
-			r.mark, other.mark = 5, 5
-			r.churn(10)
-			other.churn(10)
-			if other.term = peersTerm; peersTerm == 3 {
-				other.mark = 7
+			other.History = storetest.NewHistory()
+			r.Mark, other.Mark = 5, 5
+			r.Churn(10)
+			other.Churn(10)
+			if other.Term = peersTerm; peersTerm == 3 {
+				other.Mark = 7
 			}
-			other.add()
-			other.churn(20)
+			other.Add()
+			other.Churn(20)
 			peers, s := other.startSite("two"), r.startSite("one")[0]
-			p := cluster.PartitionOf(cluster.KnownSecret, universe[0])
+			p := cluster.PartitionOf(cluster.KnownSecret, storetest.Universe[0])
 			if err := s.quarantinePartition(t.Context(), p, errors.New("it is to come anew")); err != nil {
 				t.Fatal(err)
 			}
 			r.eventually("it has come", func() bool {
-				return s.databases.Current().DurablePartitions().incarnation[p] > 0 && s.databases.Current().DurablePartitions().held.Has(p)
+				return s.databases.Current().DurablePartitions().Incarnation[p] > 0 && s.databases.Current().DurablePartitions().Held.Has(p)
 			})
 			s = s.restartOn(s.crash())
 
-			r.term, r.mark = 3, 6
-			s.await(r.churn(30))
-			if s.databases.Current().served().Has(p) {
+			r.Term, r.Mark = 3, 6
+			s.await(r.Churn(30))
+			if s.databases.Current().Served().Has(p) {
 				t.Fatal("it serves the other history's records")
 			}
 			for _, peer := range peers {
@@ -48,7 +49,7 @@ func TestAPartitionFromAnotherHistoryIsNeverServed(t *testing.T) {
 				}
 			}
 			r.startSite("three")
-			r.eventually("it has the partition from its own history", func() bool { return s.databases.Current().served().Has(p) })
+			r.eventually("it has the partition from its own history", func() bool { return s.databases.Current().Served().Has(p) })
 			s.expectAll()
 		}))
 	}
@@ -61,16 +62,16 @@ func TestAStoreDoesNotStartOverOnWhatWasMeantForAnEarlierStart(t *testing.T) {
 
 func testAStoreDoesNotStartOverOnWhatWasMeantForAnEarlierStart(t *testing.T) {
 	r := newRig(t)
-	last := r.churn(10)
+	last := r.Churn(10)
 	s := r.startSite("one")[0]
 	s.log.silent.Store(true)
-	s.send(&wire.Apply{For: s.start + 2, Prev: voting.Position{Term: r.term, Index: last + 5, Mark: 9}})
-	s.send(&wire.Apply{For: s.start + 2, Prev: voting.Position{Term: r.term + 1, Index: last}})
-	next := r.apply(last, r.churn(1))
+	s.send(&wire.Apply{For: s.start + 2, Prev: voting.Position{Term: r.Term, Index: last + 5, Mark: 9}})
+	s.send(&wire.Apply{For: s.start + 2, Prev: voting.Position{Term: r.Term + 1, Index: last}})
+	next := r.Apply(last, r.Churn(1))
 	next.For = s.start
 	s.send(next)
 	r.eventually("it takes what is meant for it", func() bool {
-		if err := s.databases.Current().quarantined(); err != nil {
+		if err := s.databases.Current().Quarantined(); err != nil {
 			t.Fatal(err)
 		}
 		return s.Status().Applied.Index > last

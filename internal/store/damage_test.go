@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"io"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/lab/simtest"
+	"holdout/internal/lab/storetest"
+	"holdout/internal/store/db"
 )
 
 func TestDamageIsNeverServedAndIsRepaired(t *testing.T) {
@@ -26,14 +27,14 @@ func TestDamageIsNeverServedAndIsRepaired(t *testing.T) {
 	for name, damage := range damages {
 		t.Run(name, simtest.Subtest(func(t *testing.T) {
 			r := newRig(t)
-			r.churn(200)
+			r.Churn(200)
 			s := r.start("one/store-0")
 			left := s.crashAfterFlush()
 			r.trim("one")
-			names, _ := left.List(s.Dir.current())
+			names, _ := left.List(s.Dir.Current())
 			for _, name := range names {
 				if strings.HasPrefix(name, damage.file) || strings.HasSuffix(name, damage.file) {
-					rewrite(t, left, left.PathJoin(s.Dir.current(), name), damage.change)
+					storetest.Rewrite(t, left, left.PathJoin(s.Dir.Current(), name), damage.change)
 				}
 			}
 
@@ -49,24 +50,6 @@ func TestDamageIsNeverServedAndIsRepaired(t *testing.T) {
 	}
 }
 
-// rewrite changes a file, or removes it if change returns nil.
-func rewrite(t *testing.T, files vfs.FS, path string, change func([]byte) []byte) {
-	file, err := files.Open(path)
-	if err != nil {
-		t.Fatal(err)
-	}
-	data, _ := io.ReadAll(file)
-	file.Close()
-	if data = change(data); data == nil {
-		files.Remove(path)
-		return
-	}
-	file, _ = files.Create(path+".new", vfs.WriteCategoryUnspecified)
-	file.Write(data)
-	file.Close()
-	files.Rename(path+".new", path)
-}
-
 // It runs on the real clock, so that a table can be deleted while the patrol reads it.
 func TestDamageThatNobodyReadsIsFound(t *testing.T) {
 	for name, change := range map[string]func([]byte) []byte{
@@ -75,18 +58,18 @@ func TestDamageThatNobodyReadsIsFound(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
-			r.tuning.checksumScanRest = time.Millisecond
+			r.tuning.ChecksumScanRest = time.Millisecond
 			s := r.start("one/store-0")
 			for range 6 { // healthy tables come and go under the patrol
-				s.awaitFlushed(r.churn(20))
+				s.awaitFlushed(r.Churn(20))
 			}
 			d := s.databases.Current()
-			if err := d.whitebox().Pebble().Compact(t.Context(), []byte{0}, []byte{255}, false); err != nil || !s.Status().Serving {
+			if err := d.Whitebox().Pebble().Compact(t.Context(), []byte{0}, []byte{255}, false); err != nil || !s.Status().Serving {
 				t.Fatalf("%v; %s", err, s.Status().Problem)
 			}
 
-			tables := d.whitebox().tables()
-			rewrite(t, s.Dir.files, s.Dir.files.PathJoin(s.Dir.current(), tables[len(tables)-1].name), change)
+			tables := d.Whitebox().Tables()
+			storetest.Rewrite(t, s.Dir.Files, s.Dir.Files.PathJoin(s.Dir.Current(), tables[len(tables)-1].Name), change)
 			s.awaitProblem("damaged")
 			r.startSite("two")
 			s.expectAll()
@@ -102,16 +85,16 @@ func testACompactionThatIsCalledOffDoesNoHarm(t *testing.T) {
 	r := newRig(t)
 	s := r.start("one/store-0")
 	for range 3 {
-		s.awaitFlushed(r.churn(10))
+		s.awaitFlushed(r.Churn(10))
 	}
 	database := s.databases.Current()
-	database.whitebox().barCompactions()
-	if err := database.whitebox().Pebble().Compact(t.Context(), []byte{0}, []byte{0xff}, false); !errors.Is(err, errClosing) {
+	database.Whitebox().BarCompactions()
+	if err := database.Whitebox().Pebble().Compact(t.Context(), []byte{0}, []byte{0xff}, false); !errors.Is(err, db.ErrClosing) {
 		t.Fatalf("the compaction ended with %v", err)
 	}
 	s.expectAll()
 	if err := s.stop(); err != nil {
 		t.Fatal(err)
 	}
-	s.restartOn(vfs.Root(s.Dir.files)).expectAll()
+	s.restartOn(vfs.Root(s.Dir.Files)).expectAll()
 }

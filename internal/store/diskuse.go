@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"holdout/internal/clock"
+	"holdout/internal/store/checkpoint"
+	"holdout/internal/store/db"
 )
 
 // diskUse tells the leader whether a store can take more writes, or the partitions of one that has failed.
@@ -14,16 +16,16 @@ type diskUse struct{ bytes, space atomic.Uint64 }
 
 // measureDisk has a goroutine of its own, so that a disk that hangs holds up no report.
 func (s *Server) measureDisk(ctx context.Context) {
-	for again := true; again; again = clock.Sleep(ctx, MeasureDiskEvery) {
+	for again := true; again; again = clock.Sleep(ctx, db.MeasureDiskEvery) {
 		space := s.Dir.FreeSpace()
-		d, err := s.databases.serving()
+		d, err := s.databases.Serving()
 		if err == nil {
-			space -= d.unflushedBytes()
+			space -= d.UnflushedBytes()
 		}
 		s.diskUse.space.Store(uint64(max(0, space))) // first, or a store that has just started would look cramped
 		if err == nil {
-			s.diskUse.bytes.Store(d.diskBytes())
-			s.Dir.keepBallast(d.diskBytes())
+			s.diskUse.bytes.Store(d.DiskBytes())
+			s.Dir.KeepBallast(d.DiskBytes())
 		}
 	}
 }
@@ -33,20 +35,20 @@ func (s *Server) measureDisk(ctx context.Context) {
 // After a failure it tries again, ever less often, since the room may have been taken only for a moment.
 func (s *Server) reclaim(ctx context.Context) {
 	var pause, failedAt time.Duration // the pause is zero unless the last attempt failed
-	for clock.Sleep(ctx, s.tuning.flushEvery) {
-		d, err := s.databases.serving()
-		if err != nil || !s.report().Cramped() || d.isDiskFull() {
+	for clock.Sleep(ctx, s.Tuning.FlushEvery) {
+		d, err := s.databases.Serving()
+		if err != nil || !s.report().Cramped() || d.IsDiskFull() {
 			continue
 		}
-		if d.takeFreedSpace() {
+		if d.TakeFreedSpace() {
 			pause = 0
-		} else if pause == 0 || s.clock.Monotonic()-failedAt < pause {
+		} else if pause == 0 || s.Clock.Monotonic()-failedAt < pause {
 			continue
 		}
-		if d.compact(ctx, Of(d).awaitSmaller) {
+		if d.Compact(ctx, checkpoint.Of(d).AwaitSmaller) {
 			pause = 0
 		} else {
-			pause, failedAt = max(2*pause, s.tuning.flushEvery), s.clock.Monotonic()
+			pause, failedAt = max(2*pause, s.Tuning.FlushEvery), s.Clock.Monotonic()
 		}
 	}
 }
@@ -60,14 +62,14 @@ const checksumScanBytesPerSecond = 8 << 20
 // the leader's site nobody reads a store, so its damage would otherwise come to
 // light just when the copies that could repair it are gone.
 func (s *Server) scanChecksums(ctx context.Context) {
-	for clock.Sleep(ctx, s.tuning.checksumScanRest) {
-		d, err := s.databases.serving()
+	for clock.Sleep(ctx, s.Tuning.ChecksumScanRest) {
+		d, err := s.databases.Serving()
 		if err != nil {
 			continue
 		}
 		pace := func(bytes int) bool {
 			return clock.Sleep(ctx, time.Duration(bytes)*(time.Second/checksumScanBytesPerSecond))
 		}
-		d.verifyAll(pace)
+		d.VerifyAll(pace)
 	}
 }

@@ -1,45 +1,37 @@
-// Package store keeps some partitions of the data on Pebble, follows its site's
-// log, and answers for those partitions to anyone who asks.
+// Package store is the store process. It keeps some partitions of the data, follows its site's log,
+// and answers for those partitions to anyone who asks.
 //
-// A store decides nothing. It is fed only released entries and applies their
-// effects blindly, so its state is a function of one position in the log. That
-// is why any copy of a partition can stand in for any other, and why the log
-// can be the store's write-ahead log: after a crash the store is at an earlier
-// position, and is fed the rest again.
+// A store decides nothing. It is sent only released entries and applies their effects without looking at them,
+// so its state is a function of one position in the log. That is why any copy of a partition can stand in for
+// any other. It is also why the log can be the store's write-ahead log: after a crash the store is at an
+// earlier position, and is sent the rest again.
 //
-//	Apply -> window (the last seconds, every version) -> Pebble (no log of its own)
-//	                                                  -> settled ids (package ids)
-//	Fetch <- a view of all three, as of one index
+// A store gains and drops partitions as the layout says, while it serves the others. If its log cannot carry on
+// from its position, or its data is damaged, it answers nothing until that has been repaired.
 //
-// In front of them all is a cache of small records, which Apply keeps current.
+// # Parts
 //
-// A store gains and drops partitions as the layout says, while it serves the others.
-// One that its log cannot feed any more, or that finds its data damaged,
-// answers nothing until it has copied its partitions from other sites.
+// This package receives the messages and connects the parts. Each part imports only those below it.
 //
-// # Where things are
+//	repair       which database is in use, and what to do about one that is of no use
+//	transfer     sending partitions to other stores, and receiving them
+//	checkpoint   checkpoints and the redo log
+//	db           one database: the MVCC buffer, Pebble, the datasets and the expiry index
+//	dataset      the interface to a kind of data that is kept outside Pebble
+//	storeconf    the memory budget and the timings
+//	storedir     the layout of the data directory
 //
-// A Server is the process, and talks to others. Its replica is the open database, which
-// knows no network, and is exchanged for a new one in a rebuild. In the order of reading:
+// # Files
 //
-//	the start and the end   server, environment, memory, threads, replica, paths, era, leave
-//	a write                 follow, window, layer, writer, datasets, batch, flush
-//	a read                  fetch, share, read, cached, view, holds, stall, ahead
-//	expiry                  nominate, due
-//	which partitions        holdings, assign, successor, tidy, rebuild, reconstruct, shelf
-//	getting a partition     survey, mover, sources, pull, delivery, patch, progress
-//	giving one              supply, fallback, sift, wreck, stream, milestones, throttle
-//	backups and the scrub   stroll, stride, export, restore, compare
-//	a forced recovery       orphan, remains, lineage, audit, checkpoint, redo, rewind, reserve, links
-//	the disk                pebble, blocks, pace, pending, fault, patrol, intact, tables
-//	telling others          status, room
+//	starting and stopping   server, host, era, leave
+//	applying the log        apply, assign, successor
+//	answering reads         fetch, wanted, share, stall, answer, expiry, preload
+//	backups and the scrub   export, restore, digest
+//	a forced recovery       commonposition, recovery, audit
+//	reporting               status, diskuse
 //
-// # Who changes what
+// One goroutine, the applier, applies entries, decides which partitions are followed, and runs the repairer.
+// So the set of partitions and the database itself change only between two entries.
 //
-// One goroutine each: the applier adds entries to the window, decides which partitions
-// are fed, and exchanges the replica. The writer moves the window's layers to Pebble.
-// The mover runs the pulls, which write arriving partitions. Tidy clears dropped ones.
-//
-// Locks are taken in this order: committing, the due index's, the window's. The replica's
-// users is only ever tried, except by close.
+// Most tests of the parts are in this package, because they need several whole stores and a log.
 package store

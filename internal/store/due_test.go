@@ -11,12 +11,14 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/lab/simtest"
+	"holdout/internal/lab/storetest"
+	"holdout/internal/store/db"
 	"holdout/internal/wire"
 )
 
 // idEffect makes a record that the engine takes for an open hold, or for a settled id.
 func idEffect(i int, due engine.Time, open bool) engine.Effect {
-	e := engine.Effect{Key: key(engine.NamespaceID, i), Value: []byte{0}, Due: due}
+	e := engine.Effect{Key: storetest.Key(engine.NamespaceID, i), Value: []byte{0}, Due: due}
 	for engine.Urgent(e) != open {
 		e.Value[0]++
 	}
@@ -25,7 +27,7 @@ func idEffect(i int, due engine.Time, open bool) engine.Effect {
 
 // nominate asks for the holds, and then for the rest.
 func (s *running) nominate(partitions cluster.PartitionSet, until engine.Time, limit int) (keys [][]byte) {
-	s.await(s.log.last())
+	s.await(s.log.Last())
 	s.fetch(wire.Fetch{}) // a frame sent before the connection is up again may be lost
 	for _, holds := range []bool{true, false} {
 		s.send(&wire.Nominate{Partitions: partitions, Until: until, Limit: limit, Holds: holds})
@@ -42,18 +44,18 @@ func (s *running) nominate(partitions cluster.PartitionSet, until engine.Time, l
 }
 
 func (s *Server) nominees(partitions cluster.PartitionSet, until engine.Time, limit int) [][]byte {
-	d, err := s.databases.serving()
+	d, err := s.databases.Serving()
 	if err != nil {
 		return nil
 	}
-	return allDue(d, partitions.Intersect(d.served()), until, limit)
+	return allDue(d, partitions.Intersect(d.Served()), until, limit)
 }
 
 // allDue is what a replica nominates of either kind.
-func allDue(d *DB, partitions cluster.PartitionSet, until engine.Time, limit int) (keys [][]byte) {
+func allDue(d *db.DB, partitions cluster.PartitionSet, until engine.Time, limit int) (keys [][]byte) {
 	for _, holds := range []bool{true, false} {
 		ask := wire.Nominate{Partitions: partitions, Until: until, Limit: limit, Holds: holds}
-		d.findExpired(ask, func(slice [][]byte) { keys = append(keys, slice...) })
+		d.FindExpired(ask, func(slice [][]byte) { keys = append(keys, slice...) })
 	}
 	return keys
 }
@@ -71,7 +73,7 @@ func has(keys [][]byte, key []byte) bool {
 }
 
 func (s *running) indexEntries() (n int) {
-	it, _ := s.databases.Current().whitebox().Pebble().NewIter(&pebble.IterOptions{LowerBound: []byte{expiryTag}, UpperBound: []byte{expiryTag + 1}})
+	it, _ := s.databases.Current().Whitebox().Pebble().NewIter(&pebble.IterOptions{LowerBound: []byte{db.ExpiryTag}, UpperBound: []byte{db.ExpiryTag + 1}})
 	defer it.Close()
 	for it.First(); it.Valid(); it.Next() {
 		n++
@@ -84,16 +86,16 @@ func TestNomineesAreWhatIsDueNow(t *testing.T) {
 	for name, keep := range map[string]time.Duration{"in the window": time.Hour, "in the index": 0} {
 		t.Run(name, simtest.Subtest(func(t *testing.T) {
 			r := newRig(t)
-			r.tuning.keepVersions = keep
+			r.tuning.KeepVersions = keep
 			s := r.start("one/store-0")
 			write := func(effects ...engine.Effect) {
-				if last := r.add(effects...); keep == 0 {
+				if last := r.Add(effects...); keep == 0 {
 					s.awaitFlushed(last)
 				}
 			}
 			hold, id := idEffect(1, 100, true), idEffect(2, 200, false)
-			item := engine.Effect{Key: universe[0], Value: []byte("v"), Due: 300}
-			write(hold, id, item, engine.Effect{Key: universe[1], Value: []byte("never due")})
+			item := engine.Effect{Key: storetest.Universe[0], Value: []byte("v"), Due: 300}
+			write(hold, id, item, engine.Effect{Key: storetest.Universe[1], Value: []byte("never due")})
 			s.expectNominees(99)
 			s.expectNominees(100, hold)
 			s.expectNominees(300, hold, id, item)
@@ -123,11 +125,11 @@ func testAFloodStarvesNeitherHoldsNorEachOther(t *testing.T) {
 	s := r.start("one/store-0")
 	var flood []engine.Effect
 	for i := range 3000 {
-		flood = append(flood, idEffect(i, 1, false), engine.Effect{Key: key(engine.NamespaceKey, i), Value: []byte("v"), Due: 1})
+		flood = append(flood, idEffect(i, 1, false), engine.Effect{Key: storetest.Key(engine.NamespaceKey, i), Value: []byte("v"), Due: 1})
 	}
 	hold := idEffect(-1, 500, true)
-	r.add(flood...)
-	s.awaitFlushed(r.add(hold))
+	r.Add(flood...)
+	s.awaitFlushed(r.Add(hold))
 
 	got, count := s.nominate(s.owned(), 1000, 20), map[byte]int{}
 	for _, key := range got {
@@ -145,18 +147,18 @@ func TestStaleEntriesGoThoughNobodyAsks(t *testing.T) {
 func testStaleEntriesGoThoughNobodyAsks(t *testing.T) {
 	r := newRig(t)
 	s := r.start("one/store-0")
-	const n = 16*sliceEntries + 10
+	const n = 16*db.SliceEntries + 10
 	var holds, deletions []engine.Effect
 	for i := range n {
-		holds = append(holds, idEffect(i, timeAt(10), true))
+		holds = append(holds, idEffect(i, storetest.TimeAt(10), true))
 		deletions = append(deletions, engine.Effect{Key: holds[i].Key})
 	}
-	s.awaitFlushed(r.add(holds...))
-	s.awaitFlushed(r.add(deletions[1:]...))
+	s.awaitFlushed(r.Add(holds...))
+	s.awaitFlushed(r.Add(deletions[1:]...))
 	if got := s.indexEntries(); got != n {
 		t.Fatalf("the index has %d entries, want %d", got, n)
 	}
-	r.churn(10)
+	r.Churn(10)
 	r.eventually("one entry is left", func() bool { return s.indexEntries() == 1 })
-	s.restartOn(s.crashAfterFlush()).expectNominees(timeAt(10), holds[0])
+	s.restartOn(s.crashAfterFlush()).expectNominees(storetest.TimeAt(10), holds[0])
 }

@@ -8,6 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"holdout/internal/lab/simtest"
+	"holdout/internal/lab/storetest"
+	"holdout/internal/store/db"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
@@ -24,10 +26,10 @@ func TestAStoreAheadOfARecoveryIsSetAsideBeforeItAnswers(t *testing.T) {
 
 func testAStoreAheadOfARecoveryIsSetAsideBeforeItAnswers(t *testing.T) {
 	r := newRig(t)
-	r.churn(20)
+	r.Churn(20)
 	s := r.start("one/store-0")
 	left := s.crashAfterFlush()
-	at := s.databases.Current().applied().Position
+	at := s.databases.Current().Applied().Position
 
 	r.recoverAt(at)
 	kept := r.openOn(s.self, s.dir, left)
@@ -54,17 +56,17 @@ func TestPiecesFromBeyondARecoveryAreDropped(t *testing.T) {
 
 func testPiecesFromBeyondARecoveryAreDropped(t *testing.T) {
 	r := newRig(t)
-	last := r.churn(20)
+	last := r.Churn(20)
 	s := r.start("one/store-0")
 	s.await(last)
-	s.databases.Current().amend(func(parts *PartitionState) { parts.since[0] = last + 5 }) // as if a peer that was ahead had supplied it
-	r.churn(1)
+	s.databases.Current().Amend(func(parts *db.PartitionState) { parts.Since[0] = last + 5 }) // as if a peer that was ahead had supplied it
+	r.Churn(1)
 	left := s.crashAfterFlush()
 
-	r.recoverAt(s.databases.Current().applied().Position)
+	r.recoverAt(s.databases.Current().Applied().Position)
 	again := r.openOn(s.self, s.dir, left)
-	if parts := again.databases.Current().Partitions(); parts.followed() != s.owned().Without(Only(0)) {
-		t.Errorf("it goes on with %v", parts.followed())
+	if parts := again.databases.Current().Partitions(); parts.Followed() != s.owned().Without(db.Only(0)) {
+		t.Errorf("it goes on with %v", parts.Followed())
 	}
 	r.run(again)
 }
@@ -76,18 +78,18 @@ func TestAHoldWhoseExpiryARecoveryGaveUpComesDueAgain(t *testing.T) {
 
 func testAHoldWhoseExpiryARecoveryGaveUpComesDueAgain(t *testing.T) {
 	r := newRig(t)
-	hold := idEffect(1, timeAt(1), true)
-	at := r.add(hold)
+	hold := idEffect(1, storetest.TimeAt(1), true)
+	at := r.Add(hold)
 	s := r.start("one/store-0")
 	s.awaitFlushed(at)
-	db := s.databases.Current().whitebox().Pebble()
-	if err := errors.Join(db.DeleteRange([]byte{expiryTag}, []byte{expiryTag + 1}, pebble.NoSync), db.Flush()); err != nil {
+	raw := s.databases.Current().Whitebox().Pebble()
+	if err := errors.Join(raw.DeleteRange([]byte{db.ExpiryTag}, []byte{db.ExpiryTag + 1}, pebble.NoSync), raw.Flush()); err != nil {
 		t.Fatal(err)
 	}
 	left := s.crash()
-	r.recoverAt(r.all()[at].Position)
+	r.recoverAt(r.All()[at].Position)
 	var nominated [][]byte
-	s.restartOn(left).databases.Current().findExpired(wire.Nominate{Partitions: s.owned(), Until: hold.Due, Limit: 10, Holds: true}, func(keys [][]byte) { nominated = keys })
+	s.restartOn(left).databases.Current().FindExpired(wire.Nominate{Partitions: s.owned(), Until: hold.Due, Limit: 10, Holds: true}, func(keys [][]byte) { nominated = keys })
 	if len(nominated) != 1 {
 		t.Errorf("it nominates %q", nominated)
 	}

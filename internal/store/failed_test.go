@@ -11,6 +11,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/lab/simtest"
+	"holdout/internal/lab/storetest"
+	"holdout/internal/store/db"
+	"holdout/internal/store/storeconf"
 )
 
 // briefly is a disk that is full for one write: that of the ids of an arriving piece, of which it takes a part.
@@ -34,7 +37,7 @@ func (b *briefly) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 }
 
 func (f *brieflyFile) Write(data []byte) (int, error) {
-	if f.disk.armed.Load() && (f.disk.anyWriter || strings.Contains(string(debug.Stack()), "(*DB).ingest")) && f.disk.armed.Swap(false) {
+	if f.disk.armed.Load() && (f.disk.anyWriter || strings.Contains(string(debug.Stack()), "(*DB).Ingest")) && f.disk.armed.Swap(false) {
 		time.Sleep(100 * time.Millisecond) // the writer queues up behind it
 		n, _ := f.File.Write(data[:len(data)/2])
 		return n, syscall.ENOSPC
@@ -49,12 +52,12 @@ func TestAFailedAppendDuringAMoveDamagesNothing(t *testing.T) {
 		t.Run("", func(t *testing.T) {
 			t.Parallel()
 			l := newLedger(t, 20_000, time.Hour)
-			l.tuning.flushEvery = 30 * time.Millisecond
+			l.tuning.FlushEvery = 30 * time.Millisecond
 			l.trade(100, 20)
 			source, disk := l.start("one/store-0"), &briefly{FS: vfs.NewMem()}
 			s := l.startOn("two/store-0", t.TempDir(), disk)
-			source.await(l.last())
-			s.awaitFlushed(l.last())
+			source.await(l.Last())
+			s.awaitFlushed(l.Last())
 			own := s.owned()
 
 			disk.armed.Store(true)
@@ -69,7 +72,7 @@ func TestAFailedAppendDuringAMoveDamagesNothing(t *testing.T) {
 
 			source.stop() // as at the last site, nobody else has what this store held
 			s = s.restartOn(disk)
-			if d, err := s.databases.serving(); err != nil || own.Without(d.served()).Len() > 0 {
+			if d, err := s.databases.Serving(); err != nil || own.Without(d.Served()).Len() > 0 {
 				t.Fatalf("try %d: the disk has room again, and the store has lost its own partitions: %v", try, err)
 			}
 		})
@@ -82,10 +85,10 @@ func TestNoCommitFollowsOneThatFailed(t *testing.T) {
 	disk := &briefly{FS: vfs.NewMem(), anyWriter: true}
 	s := r.openOn("one/store-0", t.TempDir(), disk)
 	d := s.databases.Current()
-	defer func() { _, _, _ = d.close(false), s.network.Close(), s.folder.Close() }()
+	defer func() { _, _, _ = d.Close(false), s.network.Close(), s.folder.Close() }()
 	disk.armed.Store(true)
-	id := lastIDEffect(uptimeAt(1), time.Hour, "OPEN a 1", "OPEN b 0", "TRANSFER t a b 1")
-	if first, second := d.whitebox().plant(id), d.whitebox().seal(); first == nil || second == nil {
+	id := storetest.LastIDEffect(storetest.UptimeAt(1), time.Hour, "OPEN a 1", "OPEN b 0", "TRANSFER t a b 1")
+	if first, second := d.Whitebox().Plant(id), d.Whitebox().Seal(); first == nil || second == nil {
 		t.Fatalf("the commits gave %v, and then %v", first, second)
 	}
 }
@@ -98,19 +101,19 @@ func TestAFailedDiskBeginsNoRebuild(t *testing.T) {
 
 func testAFailedDiskBeginsNoRebuild(t *testing.T) {
 	r := newRig(t)
-	r.churn(50)
+	r.Churn(50)
 	r.startSite("two")
 	first := r.start("one/store-0")
 	left := first.crashAfterFlush()
 	r.trim("one")
 
 	s := r.openOn(first.self, first.dir, left)
-	s.fail(diskFailed(syscall.ENOSPC))
-	for a, end := s.applier, time.Now().Add(time.Second/4); time.Now().Before(end); time.Sleep(pollEvery) {
+	s.fail(db.DiskFailed(syscall.ENOSPC))
+	for a, end := s.applier, time.Now().Add(time.Second/4); time.Now().Before(end); time.Sleep(storeconf.PollEvery) {
 		_ = a.maintain(t.Context())
 	}
-	rebuilding := s.databases.Current().Partitions().rebuilding
-	_ = s.databases.Current().close(false)
+	rebuilding := s.databases.Current().Partitions().Rebuilding
+	_ = s.databases.Current().Close(false)
 	_, _ = s.network.Close(), s.folder.Close()
 	if rebuilding {
 		t.Fatal("a write failed, and the store gave up its intact database for an empty one")

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"holdout/internal/net/transport"
+	"holdout/internal/store/db"
 	"holdout/internal/wire"
 )
 
@@ -36,10 +37,10 @@ type waitingFetch struct {
 const longestRepeat = 3 * time.Second
 
 func (s *Server) admit(f *wire.Fetch) {
-	if !s.wanted.add(f, s.clock.Monotonic()+max(s.layout.Current().Settings.CommandDeadline, longestRepeat)) {
+	if !s.wanted.add(f, s.Clock.Monotonic()+max(s.layout.Current().Settings.CommandDeadline, longestRepeat)) {
 		return
 	}
-	d, err := s.databases.serving()
+	d, err := s.databases.Serving()
 	if !s.wanted.charge(f) {
 		err = errOverloaded
 	}
@@ -51,12 +52,12 @@ func (s *Server) admit(f *wire.Fetch) {
 	s.waiting.mu.Lock()
 	defer s.waiting.mu.Unlock()
 	switch {
-	case f.At <= d.applied().Index:
+	case f.At <= d.Applied().Index:
 		s.queueFetch(f)
 	case len(s.waiting.fetches) >= maxWaitingFetches:
 		s.refuseFetch(f, errOverloaded)
 	default:
-		s.waiting.fetches = append(s.waiting.fetches, waitingFetch{f, s.clock.Monotonic() + s.tuning.fetchWait})
+		s.waiting.fetches = append(s.waiting.fetches, waitingFetch{f, s.Clock.Monotonic() + s.Tuning.FetchWait})
 	}
 }
 
@@ -64,12 +65,12 @@ func (s *Server) admit(f *wire.Fetch) {
 func (s *Server) wakeFetches() {
 	s.waiting.mu.Lock()
 	defer s.waiting.mu.Unlock()
-	d, err := s.databases.serving()
-	var applied AppliedState
+	d, err := s.databases.Serving()
+	var applied db.AppliedState
 	if err == nil {
-		applied = d.applied()
+		applied = d.Applied()
 	}
-	now := s.clock.Monotonic()
+	now := s.Clock.Monotonic()
 	s.waiting.fetches = slices.DeleteFunc(s.waiting.fetches, func(w waitingFetch) bool {
 		switch {
 		case err != nil:
@@ -77,7 +78,7 @@ func (s *Server) wakeFetches() {
 		case w.fetch.At <= applied.Index:
 			s.queueFetch(w.fetch)
 		case now >= w.deadline:
-			s.refuseFetch(w.fetch, BehindError(applied.Index, w.fetch.At))
+			s.refuseFetch(w.fetch, db.BehindError(applied.Index, w.fetch.At))
 		default:
 			return false
 		}
@@ -102,10 +103,10 @@ func (s *Server) queueFetch(f *wire.Fetch) {
 
 func (s *Server) answerFetches(ctx context.Context, worker int) {
 	for f := s.nextFetch(ctx); f != nil; f = s.nextFetch(ctx) {
-		now := s.clock.Monotonic()
+		now := s.Clock.Monotonic()
 		s.fetchedAt.Store(int64(now))
 		s.answerFetch(f, worker)
-		s.bookFetch(f, s.clock.Monotonic()-now)
+		s.bookFetch(f, s.Clock.Monotonic()-now)
 	}
 }
 
@@ -153,17 +154,17 @@ func (s *Server) nextFetch(ctx context.Context) (f *wire.Fetch) {
 func (s *Server) answerFetch(f *wire.Fetch, worker int) {
 	defer s.working.end(worker)
 	onward := func() error {
-		now := s.clock.Monotonic()
+		now := s.Clock.Monotonic()
 		s.working.begin(worker, now)
 		return s.wanted.check(f, now)
 	}
 	var answer *wire.Fetched
-	d, err := s.databases.serving()
+	d, err := s.databases.Serving()
 	if err == nil {
 		err = onward()
 	}
 	if err == nil {
-		answer, err = d.read(f, onward)
+		answer, err = d.Read(f, onward)
 	}
 	if err != nil {
 		s.refuseFetch(f, err)

@@ -14,7 +14,9 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/lab/simtest"
+	"holdout/internal/lab/storetest"
 	"holdout/internal/storage/backupfile"
+	"holdout/internal/store/db"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
@@ -27,13 +29,13 @@ func testRepeatsAndGapsChangeNothing(t *testing.T) {
 	r := newRig(t)
 	r.log("one").silent.Store(true)
 	s := r.start("one/store-0")
-	last := r.churn(30)
+	last := r.Churn(30)
 	for _, stretch := range [][2]voting.Index{{1, 10}, {20, last}, {1, 5}, {7, 15}, {7, 9}, {16, last}, {15, 16}} {
-		s.send(r.apply(stretch[0], stretch[1]))
+		s.send(r.Apply(stretch[0], stretch[1]))
 	}
 	s.await(16)
-	answer := s.fetch(wire.Fetch{Keys: universe})
-	if err := r.mismatch(universe, answer); err != nil || answer.At != 16 {
+	answer := s.fetch(wire.Fetch{Keys: storetest.Universe})
+	if err := r.Mismatch(storetest.Universe, answer); err != nil || answer.At != 16 {
 		t.Fatalf("at %d, want 16: %v", answer.At, err)
 	}
 }
@@ -44,11 +46,11 @@ func TestTimeStandsStillAtAnEntryOfTheVotingCore(t *testing.T) {
 
 func testTimeStandsStillAtAnEntryOfTheVotingCore(t *testing.T) {
 	r := newRig(t)
-	last := r.churn(3)
-	r.entries = append(r.entries, wire.Applied{Position: voting.Position{Term: 3, Index: last + 1}})
+	last := r.Churn(3)
+	r.Entries = append(r.Entries, wire.Applied{Position: voting.Position{Term: 3, Index: last + 1}})
 	s := r.start("one/store-0")
 	s.await(last + 1)
-	if report := s.report(); report.Time != timeAt(last) || report.Writes != 10*uint64(last) {
+	if report := s.report(); report.Time != storetest.TimeAt(last) || report.Writes != 10*uint64(last) {
 		t.Fatalf("reports %+v", report)
 	}
 }
@@ -59,15 +61,15 @@ func TestAStoreAheadOfItsRolledBackLogGoesOnServing(t *testing.T) {
 
 func testAStoreAheadOfItsRolledBackLogGoesOnServing(t *testing.T) {
 	r := newRig(t)
-	r.churn(10)
-	r.term++
-	last := r.churn(10)
+	r.Churn(10)
+	r.Term++
+	last := r.Churn(10)
 	s := r.start("one/store-0")
 	s.await(last)
 	r.log("one").silent.Store(true)
 	s.send(&wire.Apply{})
-	s.send(r.apply(3, 15))
-	s.send(r.apply(15, r.churn(1)))
+	s.send(r.Apply(3, 15))
+	s.send(r.Apply(15, r.Churn(1)))
 	s.expectAll()
 	if s.Status().Copies != 0 {
 		t.Fatal("it made a copy")
@@ -79,10 +81,10 @@ func TestACrashLeavesOnePositionAndAllThatWasReportedFlushed(t *testing.T) {
 	r := newRig(t)
 	s, random := r.start("one/store-0"), rand.New(rand.NewPCG(3, 4))
 	for round := range 8 {
-		s.awaitFlushed(r.churn(20))
+		s.awaitFlushed(r.Churn(20))
 		for range round * 10 {
-			s.await(r.churn(1))
-			s.send(r.apply(r.last(), r.churn(1)))
+			s.await(r.Churn(1))
+			s.send(r.Apply(r.Last(), r.Churn(1)))
 		}
 		s.log.silent.Store(true)
 		flushed := s.report().Flushed
@@ -94,7 +96,7 @@ func TestACrashLeavesOnePositionAndAllThatWasReportedFlushed(t *testing.T) {
 		if report.Applied.Index < flushed || report.Writes != 10*uint64(report.Applied.Index) {
 			t.Fatalf("had reported %d flushed, and came back with %+v", flushed, report)
 		}
-		if err := r.mismatch(universe, s.fetch(wire.Fetch{Keys: universe})); err != nil {
+		if err := r.Mismatch(storetest.Universe, s.fetch(wire.Fetch{Keys: storetest.Universe})); err != nil {
 			t.Fatal(err)
 		}
 		s.log.silent.Store(false)
@@ -112,20 +114,20 @@ func testNothingIsReportedFlushedBeforeItIsSynced(t *testing.T) {
 	blocked, release := make(chan struct{}, 1), make(chan struct{})
 	defer close(release)
 	s := r.startOn("one/store-0", t.TempDir(), errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if stalled.Load() && isSync(op) && strings.Contains(op.Path, "MANIFEST") {
-			signal(blocked)
+		if stalled.Load() && storetest.IsSync(op) && strings.Contains(op.Path, "MANIFEST") {
+			db.Signal(blocked)
 			<-release
 		}
 		return nil
 	})))
-	before := r.churn(5)
+	before := r.Churn(5)
 	s.awaitFlushed(before)
 	stalled.Store(true)
-	r.churn(5)
+	r.Churn(5)
 	<-blocked
-	last := r.churn(5)
+	last := r.Churn(5)
 	r.eventually("the writer has gone on", func() bool {
-		floor, _ := s.databases.Current().readableRange()
+		floor, _ := s.databases.Current().ReadableRange()
 		return floor.Index == last
 	})
 	s.expectAll()
@@ -134,19 +136,15 @@ func testNothingIsReportedFlushedBeforeItIsSynced(t *testing.T) {
 	}
 }
 
-func isSync(op errorfs.Op) bool {
-	return op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData
-}
-
 func TestAStopSavesEverything(t *testing.T) {
 	simtest.Run(t, testAStopSavesEverything)
 }
 
 func testAStopSavesEverything(t *testing.T) {
 	r := newRig(t)
-	r.tuning.keepVersions = time.Hour
+	r.tuning.KeepVersions = time.Hour
 	s := r.start("one/store-0")
-	s.await(r.churn(20))
+	s.await(r.Churn(20))
 	s.log.silent.Store(true)
 	if err := s.stop(); err != nil {
 		t.Fatal(err)
@@ -158,7 +156,7 @@ func testAStopSavesEverything(t *testing.T) {
 func TestAFailingDiskStopsTheProcess(t *testing.T) {
 	faults := map[string]func(errorfs.Op) bool{
 		"writing a table":      func(op errorfs.Op) bool { return op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, ".sst") },
-		"syncing the manifest": func(op errorfs.Op) bool { return isSync(op) && strings.Contains(op.Path, "MANIFEST") },
+		"syncing the manifest": func(op errorfs.Op) bool { return storetest.IsSync(op) && strings.Contains(op.Path, "MANIFEST") },
 	}
 	for name, hits := range faults {
 		t.Run(name, func(t *testing.T) {
@@ -171,9 +169,9 @@ func TestAFailingDiskStopsTheProcess(t *testing.T) {
 				}
 				return nil
 			})))
-			s.awaitFlushed(r.churn(5))
+			s.awaitFlushed(r.Churn(5))
 			failing.Store(true)
-			r.churn(5)
+			r.Churn(5)
 			select {
 			case err := <-s.ended:
 				if err == nil || !strings.Contains(err.Error(), "the disk failed") || !strings.Contains(err.Error(), "no space") {
@@ -198,7 +196,7 @@ func testOpenRefuses(t *testing.T) {
 	}
 	config := r.config(s.self, s.dir)
 
-	unreadable := errorfs.Wrap(s.Dir.files, errorfs.InjectorFunc(func(errorfs.Op) error { return syscall.EIO }))
+	unreadable := errorfs.Wrap(s.Dir.Files, errorfs.InjectorFunc(func(errorfs.Op) error { return syscall.EIO }))
 	if _, err := open(config, unreadable, r.tuning); !errors.Is(err, syscall.EIO) {
 		t.Errorf("a disk that fails: %v", err)
 	}
@@ -207,7 +205,7 @@ func testOpenRefuses(t *testing.T) {
 	fewer.Sites[1].Stores = fewer.Sites[1].Stores[:1]
 	fewer.Sites[1].Deal()
 	config.Layout = cluster.NewLive(fewer)
-	if _, err := open(config, s.Dir.files, r.tuning); err == nil || !strings.Contains(err.Error(), "other partitions") {
+	if _, err := open(config, s.Dir.Files, r.tuning); err == nil || !strings.Contains(err.Error(), "other partitions") {
 		t.Errorf("a changed number of stores: %v", err)
 	}
 }

@@ -6,6 +6,8 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/lab/storetest"
+	"holdout/internal/store/db"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
@@ -16,23 +18,23 @@ func FuzzPeer(f *testing.F) {
 	const entries = 3
 	all := cluster.PartitionSet{math.MaxUint64, math.MaxUint64, math.MaxUint64, math.MaxUint64}
 	next := func(effects ...engine.Effect) *wire.Apply {
-		return &wire.Apply{Base: genesis, Partitions: all, Prev: voting.Position{Term: 2, Index: genesis + entries}, Entries: []wire.Applied{
-			{Position: voting.Position{Term: 2, Index: genesis + entries + 1}, Times: engine.Times{Time: -1}, Effects: effects},
+		return &wire.Apply{Base: db.Genesis, Partitions: all, Prev: voting.Position{Term: 2, Index: db.Genesis + entries}, Entries: []wire.Applied{
+			{Position: voting.Position{Term: 2, Index: db.Genesis + entries + 1}, Times: engine.Times{Time: -1}, Effects: effects},
 		}}
 	}
 	seeds := []wire.Message{
-		next(engine.Effect{Key: universe[0], Value: []byte("x"), Due: 1}, engine.Effect{Key: universe[1], Due: math.MaxInt64}),
+		next(engine.Effect{Key: storetest.Universe[0], Value: []byte("x"), Due: 1}, engine.Effect{Key: storetest.Universe[1], Due: math.MaxInt64}),
 		next(engine.Effect{Value: []byte{}, Due: -1}, engine.Effect{}),
 		&wire.Apply{Base: math.MaxUint64, Unwanted: math.MaxUint64},
-		&wire.Fetch{At: 2, Exact: true, Keys: [][]byte{universe[0], nil}, Slots: []uint32{7}},
+		&wire.Fetch{At: 2, Exact: true, Keys: [][]byte{storetest.Universe[0], nil}, Slots: []uint32{7}},
 		&wire.Fetch{ReplyTo: "atlantis/gateway", At: math.MaxUint64},
 		&wire.Fetch{Scan: &wire.Scan{From: math.MaxUint64, Limit: -1}},
 		&wire.Nominate{Partitions: all, Until: math.MaxInt64, Limit: math.MaxInt},
 		&wire.Nominate{Partitions: all, Until: -1, Limit: -1},
-		&wire.Digest{ID: 1, At: genesis + entries, Partitions: all, RestPerWork: math.MaxInt},
+		&wire.Digest{ID: 1, At: db.Genesis + entries, Partitions: all, RestPerWork: math.MaxInt},
 		&wire.Digest{At: math.MaxUint64, RestPerWork: -1},
 	}
-	f.Add(wire.Encode(&wire.Digest{ID: 1, At: genesis + entries, Partitions: cluster.PartitionSet{1}}),
+	f.Add(wire.Encode(&wire.Digest{ID: 1, At: db.Genesis + entries, Partitions: cluster.PartitionSet{1}}),
 		wire.Encode(&wire.Outvoted{ID: 1, Losses: []wire.Loss{{Majority: []cluster.Process{"two/store-0", "atlantis/log", ""}}, {Partition: 255}}}))
 	for n, m := range seeds {
 		f.Add(wire.Encode(seeds[n%2]), wire.Encode(m))
@@ -44,8 +46,8 @@ func FuzzPeer(f *testing.F) {
 		r := newRig(t)
 		r.log("one").silent.Store(true)
 		s := r.start("one/store-0")
-		s.receive(t.Context(), s.ownLog(), wire.Encode(r.apply(genesis, r.churn(entries))))
-		s.await(r.last())
+		s.receive(t.Context(), s.ownLog(), wire.Encode(r.Apply(db.Genesis, r.Churn(entries))))
+		s.await(r.Last())
 		for _, frame := range [][]byte{first, second} {
 			// All but the log's own messages come from a peer that does not listen for the answer.
 			s.receive(t.Context(), s.ownLog(), onlyIf[*wire.Apply](frame))
@@ -59,7 +61,7 @@ func FuzzPeer(f *testing.F) {
 				return len(s.applier.applies)+len(s.fetches)+len(s.prefetches)+len(s.keyExpiryRequests) == 0
 			})
 		}
-		if answer := s.fetch(wire.Fetch{Keys: universe[:10]}); answer.Failure == "no answer came" {
+		if answer := s.fetch(wire.Fetch{Keys: storetest.Universe[:10]}); answer.Failure == "no answer came" {
 			t.Fatal(answer.Failure)
 		}
 	})

@@ -17,18 +17,18 @@ func TestStoresKeepIDsByTheHorizonAndNotByTheUptime(t *testing.T) {
 func testStoresKeepIDsByTheHorizonAndNotByTheUptime(t *testing.T) {
 	r := newRig(t)
 	ids := r.settleIDs("early", 10, engine.Uptime(-time.Hour)) // their records name the history's first second
-	r.churn(1200)
+	r.Churn(1200)
 	ids = append(ids, r.settleIDs("late", 10, engine.Uptime(-time.Hour))...)
-	for i := range r.entries { // the horizon stands at zero
-		r.entries[i].IDWindow = time.Duration(r.entries[i].Uptime)
+	for i := range r.Entries { // the horizon stands at zero
+		r.Entries[i].IDWindow = time.Duration(r.Entries[i].Uptime)
 	}
 	original := r.startSite("one")[0]
-	original.awaitFlushed(r.last())
+	original.awaitFlushed(r.Last())
 	original = original.restartOn(original.crash())
-	r.log("three").base.Store(uint64(r.last()))
+	r.log("three").base.Store(uint64(r.Last()))
 
 	for _, s := range []*running{original, r.startSite("three")[0]} {
-		s.await(r.last())
+		s.await(r.Last())
 		var keys [][]byte
 		for _, id := range ids {
 			if s.owned().Has(cluster.PartitionOf(cluster.KnownSecret, []byte(id))) {
@@ -41,7 +41,7 @@ func testStoresKeepIDsByTheHorizonAndNotByTheUptime(t *testing.T) {
 				found++
 			}
 		}
-		digest, err := s.digest(t.Context(), &wire.Digest{At: r.last(), Partitions: s.owned()})
+		digest, err := s.digest(t.Context(), &wire.Digest{At: r.Last(), Partitions: s.owned()})
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -4,21 +4,27 @@ import (
 	"context"
 	"time"
 
+	"holdout/internal/api/storeapi"
 	"holdout/internal/cluster"
+	"holdout/internal/store/checkpoint"
+	"holdout/internal/store/db"
+	"holdout/internal/store/repair"
 	"holdout/internal/wire"
 )
 
 // hostOfParts is all that the sender and the keeper of checkpoints see of the server.
 type hostOfParts struct {
-	*databases
+	*repair.Databases
 	server *Server
 }
 
-func (h hostOfParts) Busy() bool                  { return h.server.busy() }
-func (h hostOfParts) Report() *wire.Report        { return h.server.report() }
-func (h hostOfParts) LogSilence() time.Duration   { return h.server.applier.logSilence() }
-func (h hostOfParts) DurableRanges(d *DB) []Reach { return Of(d).durableRanges() }
+func (h hostOfParts) Busy() bool                { return h.server.busy() }
+func (h hostOfParts) Report() *wire.Report      { return h.server.report() }
+func (h hostOfParts) LogSilence() time.Duration { return h.server.applier.logSilence() }
+func (h hostOfParts) DurableRanges(d *db.DB) []storeapi.Reach {
+	return checkpoint.Of(d).DurableRanges()
+}
 
-func (h hostOfParts) NeighbourRanges(ctx context.Context) map[cluster.Process][]Reach {
+func (h hostOfParts) NeighbourRanges(ctx context.Context) map[cluster.Process][]storeapi.Reach {
 	return h.server.neighbourRanges(ctx)
 }

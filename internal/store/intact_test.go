@@ -15,7 +15,12 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/lab/simtest"
+	"holdout/internal/lab/storetest"
 	"holdout/internal/storage/datadir"
+	"holdout/internal/store/db"
+	"holdout/internal/store/repair"
+	"holdout/internal/store/storeconf"
+	"holdout/internal/store/storedir"
 	"holdout/internal/wire"
 )
 
@@ -29,39 +34,30 @@ type lastCopy struct {
 
 func newLastCopy(t *testing.T) *lastCopy {
 	l := newLedger(t, 40_000, time.Hour)
-	l.cluster.Settings.StoreMemoryBytes = minMemoryBytes
+	l.cluster.Settings.StoreMemoryBytes = storeconf.MinMemoryBytes
 	s := l.start("one/store-0")
 	l.workUntil("the ids have an index", func() bool {
-		l.churn(5)
+		l.Churn(5)
 		s.awaitFlushed(l.trade(100, 100))
 		return s.Status().IDs.Runs > 0
 	})
-	if err := s.databases.Current().whitebox().Pebble().Compact(t.Context(), []byte{0}, []byte{255}, false); err != nil { // so that no later start has reason to
+	if err := s.databases.Current().Whitebox().Pebble().Compact(t.Context(), []byte{0}, []byte{255}, false); err != nil { // so that no later start has reason to
 		t.Fatal(err)
 	}
-	s.awaitFlushed(l.churn(1))
-	s.awaitFlushed(l.churn(1))
+	s.awaitFlushed(l.Churn(1))
+	s.awaitFlushed(l.Churn(1))
 	if err := s.stop(); err != nil {
 		t.Fatal(err)
 	}
 	disk := s.memoryDisk().MemFS
-	l.tuning.checksumScanRest = time.Millisecond
-	return &lastCopy{l, s, disk, contents(disk, s.Dir.current())}
-}
-
-func contents(disk vfs.FS, dir string) map[string][]byte {
-	files := map[string][]byte{}
-	names, _ := disk.List(dir)
-	for _, name := range names {
-		files[name], _ = datadir.ReadFileOn(disk, disk.PathJoin(dir, name))
-	}
-	return files
+	l.tuning.ChecksumScanRest = time.Millisecond
+	return &lastCopy{l, s, disk, storetest.Contents(disk, s.Dir.Current())}
 }
 
 // with gives a copy of a disk on which a file has other content, or none.
 func (c *lastCopy) with(disk *vfs.MemFS, name string, content []byte) *vfs.MemFS {
 	disk = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
-	path := disk.PathJoin(c.stopped.Dir.current(), name)
+	path := disk.PathJoin(c.stopped.Dir.Current(), name)
 	if _ = disk.Remove(path); content != nil {
 		if err := datadir.WriteFileOn(disk, path, content); err != nil {
 			c.Fatal(err)
@@ -89,15 +85,15 @@ func (c *lastCopy) firstTable() string {
 func (c *lastCopy) answers(s *running, what string) (serves bool) {
 	c.eventually(what+": the store serves, or says that it is damaged", func() bool {
 		status := s.Status()
-		if serves = false; !status.Serving || status.Applied.Index < c.last() {
+		if serves = false; !status.Serving || status.Applied.Index < c.Last() {
 			return strings.Contains(status.Problem, "damaged") && status.HeldUp != ""
 		}
-		keys := keysIn(s.owned())
-		answer := s.fetch(wire.Fetch{At: c.last(), Keys: keys})
+		keys := storetest.KeysIn(s.owned())
+		answer := s.fetch(wire.Fetch{At: c.Last(), Keys: keys})
 		if answer.Failure != "" {
 			return false
 		}
-		err := c.mismatch(keys, answer)
+		err := c.Mismatch(keys, answer)
 		if err == nil {
 			err = c.differs(s, wire.Fetch{})
 		}
@@ -130,9 +126,9 @@ func TestNoDamageToAFileOfTheLastCopyCostsAnother(t *testing.T) {
 	c := newLastCopy(t)
 	c.trim("one")
 	for _, name := range slices.Sorted(maps.Keys(c.files)) {
-		essential := holdsData(name) || strings.HasPrefix(name, manifestPrefix)
+		essential := db.HoldsData(name) || strings.HasPrefix(name, db.ManifestPrefix)
 		places := 3
-		if strings.HasPrefix(name, manifestPrefix) {
+		if strings.HasPrefix(name, db.ManifestPrefix) {
 			places = 8
 		}
 		if strings.HasSuffix(name, ".sst") && name != c.named(".sst") && name != c.firstTable() {
@@ -150,9 +146,9 @@ func TestNoDamageToAFileOfTheLastCopyCostsAnother(t *testing.T) {
 			} else if serves {
 				continue
 			}
-			left := contents(disk, s.Dir.current())
+			left := storetest.Contents(disk, s.Dir.Current())
 			for other, whole := range c.files {
-				if holdsData(other) && other != name && !bytes.Equal(left[other], whole) {
+				if db.HoldsData(other) && other != name && !bytes.Equal(left[other], whole) {
 					t.Fatalf("%s: the intact %s is gone", what, other)
 				}
 			}
@@ -173,11 +169,11 @@ func TestNoDamageToAFileOfTheLastCopyCostsAnother(t *testing.T) {
 		t.Fatal("without its empty files, the store does not serve")
 	}
 
-	manifest := c.named(manifestPrefix)
+	manifest := c.named(db.ManifestPrefix)
 	flipped := bytes.Clone(c.files[manifest])
 	flipped[len(flipped)/2] ^= 1
-	disk = c.with(c.with(c.disk, receiptFile, nil), manifest, flipped)
-	if s = s.restartOn(disk); c.answers(s, "no receipt") || s.stop() != nil || contents(disk, s.Dir.current())[c.named(".sst")] == nil {
+	disk = c.with(c.with(c.disk, storedir.ReceiptFile, nil), manifest, flipped)
+	if s = s.restartOn(disk); c.answers(s, "no receipt") || s.stop() != nil || storetest.Contents(disk, s.Dir.Current())[c.named(".sst")] == nil {
 		t.Fatal("a database of release 1.0.0 has lost a table to its damaged MANIFEST")
 	}
 }
@@ -189,17 +185,17 @@ func TestWhatTheLogCanBringBackIsMadeAgain(t *testing.T) {
 func testWhatTheLogCanBringBackIsMadeAgain(t *testing.T) {
 	r := newRig(t)
 	s := r.start("one/store-0")
-	early := r.churn(20)
+	early := r.Churn(20)
 	s.awaitFlushed(early)
 	c := &lastCopy{ledger: &ledger{rig: r}, stopped: s}
-	c.files = contents(s.Dir.files, s.Dir.current())
-	manifest := c.named(manifestPrefix)
-	s.awaitFlushed(r.churn(20))
+	c.files = storetest.Contents(s.Dir.Files, s.Dir.Current())
+	manifest := c.named(db.ManifestPrefix)
+	s.awaitFlushed(r.Churn(20))
 	disk := s.crash()
 
 	s = s.restartOn(c.with(disk, c.named(".sst"), []byte("no table")))
 	s.expectAll()
-	r.eventually("the damaged database is cleared away", func() bool { return !s.Dir.hasPrevious() })
+	r.eventually("the damaged database is cleared away", func() bool { return !s.Dir.HasPrevious() })
 	s.stop()
 
 	s.log.base.Store(uint64(early))
@@ -215,11 +211,11 @@ func TestADamagedStoreIsNotMadeAgainFromALogThatHasGoneBack(t *testing.T) {
 func testADamagedStoreIsNotMadeAgainFromALogThatHasGoneBack(t *testing.T) {
 	r := newRig(t)
 	s := r.start("one/store-0")
-	early := r.churn(20)
+	early := r.Churn(20)
 	s.awaitFlushed(early)
-	c := &lastCopy{ledger: &ledger{rig: r}, stopped: s, files: contents(s.Dir.files, s.Dir.current())}
-	manifest := c.named(manifestPrefix)
-	s.awaitFlushed(r.churn(20))
+	c := &lastCopy{ledger: &ledger{rig: r}, stopped: s, files: storetest.Contents(s.Dir.Files, s.Dir.Current())}
+	manifest := c.named(db.ManifestPrefix)
+	s.awaitFlushed(r.Churn(20))
 	disk := s.crash()
 	c.files[c.named(".sst")] = []byte("no table")
 
@@ -228,14 +224,14 @@ func testADamagedStoreIsNotMadeAgainFromALogThatHasGoneBack(t *testing.T) {
 		s = s.restartOn(c.with(disk, name, c.files[name]))
 		r.eventually(name+": the log hears how far the store had come", func() bool {
 			report := s.report()
-			if report.Serving && report.Applied.Index < r.last() {
-				t.Fatalf("%s: it serves as of index %d, and had come to %d", name, report.Applied.Index, r.last())
+			if report.Serving && report.Applied.Index < r.Last() {
+				t.Fatalf("%s: it serves as of index %d, and had come to %d", name, report.Applied.Index, r.Last())
 			}
-			return !report.Serving && report.Applied.Index == r.last()
+			return !report.Serving && report.Applied.Index == r.Last()
 		})
-		time.Sleep(4 * pollEvery)
+		time.Sleep(4 * storeconf.PollEvery)
 		s.expectRefusal()
-		s.log.end.Store(uint64(latest))
+		s.log.end.Store(uint64(db.Latest))
 		s.expectAll()
 		s.stop()
 	}
@@ -245,25 +241,25 @@ func testADamagedStoreIsNotMadeAgainFromALogThatHasGoneBack(t *testing.T) {
 func TestADamagedStoreGoesBackToAnOutdatedPeerOnlyIfItsLogHasTheRest(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
-	early := r.churn(20)
+	early := r.Churn(20)
 	r.startSite("two")
 	r.log("two").end.Store(uint64(early))
 	s := r.start("one/store-0")
-	s.awaitFlushed(r.churn(20))
+	s.awaitFlushed(r.Churn(20))
 	c := &lastCopy{ledger: &ledger{rig: r}, stopped: s}
 	disk := s.crash()
-	c.files = contents(disk, s.Dir.current())
+	c.files = storetest.Contents(disk, s.Dir.Current())
 	s.log.base.Store(uint64(early))
 	s.log.end.Store(uint64(early))
 
-	s = s.restartOn(c.with(disk, c.named(manifestPrefix), nil))
+	s = s.restartOn(c.with(disk, c.named(db.ManifestPrefix), nil))
 	r.eventually("the log hears how far the store had come", func() bool {
 		if s.Status().Copies > 0 {
 			t.Fatal("it has given up its database for an older one")
 		}
-		return s.report().Applied.Index == r.last()
+		return s.report().Applied.Index == r.Last()
 	})
-	s.log.end.Store(uint64(latest))
+	s.log.end.Store(uint64(db.Latest))
 	s.expectAll()
 }
 
@@ -276,7 +272,7 @@ func testADamagedIndexIsMadeAgainWhileTheStoreRuns(t *testing.T) {
 	c.trim("one")
 	s := c.stopped.restartOn(c.disk)
 	before := s.databases.Current()
-	rewrite(t, c.disk, c.disk.PathJoin(s.Dir.current(), c.named(".index")), func(b []byte) []byte { b[100] ^= 1; return b })
+	storetest.Rewrite(t, c.disk, c.disk.PathJoin(s.Dir.Current(), c.named(".index")), func(b []byte) []byte { b[100] ^= 1; return b })
 	c.eventually("the patrol has found it", func() bool { return s.databases.Current() != before })
 	c.expect(s)
 }
@@ -285,11 +281,11 @@ func testADamagedIndexIsMadeAgainWhileTheStoreRuns(t *testing.T) {
 func TestAStoreThatItsLogLeftBehindStillSupplies(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
-	r.churn(100)
+	r.Churn(100)
 	s := r.start("one/store-0")
 	left := s.crashAfterFlush()
 	r.trim("two")
-	r.churn(20)
+	r.Churn(20)
 	r.trim("one")
 	s = s.restartOn(left)
 	s.awaitProblem("its log holds only what follows")
@@ -304,14 +300,14 @@ func TestAStoreThatItsLogLeftBehindStillSupplies(t *testing.T) {
 func TestTheDatabaseThatARebuildReplacesStillSupplies(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
-	r.tuning.copyStall = time.Second
+	r.tuning.CopyStall = time.Second
 	link := r.meddle(midWay/2, func([]byte) verdict { return swallow })
-	r.churn(100)
+	r.Churn(100)
 	s := r.start("one/store-0")
 	left := s.crashAfterFlush()
 	sources := r.startSite("two")
 	r.trim("two")
-	r.churn(20)
+	r.Churn(20)
 	r.trim("one")
 	s = s.restartOn(left)
 	r.eventually("the copy is under way", func() bool { return link.hits.Load() > 0 })
@@ -323,7 +319,7 @@ func TestTheDatabaseThatARebuildReplacesStillSupplies(t *testing.T) {
 		empty.expectAll()
 	}
 	s.expectAll()
-	r.eventually("the previous database is cleared away", func() bool { return !s.Dir.hasPrevious() })
+	r.eventually("the previous database is cleared away", func() bool { return !s.Dir.HasPrevious() })
 }
 
 func TestADatabaseOfAnotherHistoryIsKeptForGood(t *testing.T) {
@@ -332,13 +328,13 @@ func TestADatabaseOfAnotherHistoryIsKeptForGood(t *testing.T) {
 
 func testADatabaseOfAnotherHistoryIsKeptForGood(t *testing.T) {
 	r := newRig(t)
-	r.churn(50)
+	r.Churn(50)
 	s := r.start("one/store-0")
-	s.awaitFlushed(r.last())
+	s.awaitFlushed(r.Last())
 	r.startSite("two")
-	s.databases.Current().quarantine(errDiverged)
+	s.databases.Current().Quarantine(repair.ErrDiverged)
 	r.eventually("it is rebuilt", func() bool { return s.Status().Copies > 0 && s.report().Durable == cluster.AllPartitions() })
-	names, _ := s.Dir.files.List(s.dir)
+	names, _ := s.Dir.Files.List(s.dir)
 	if !slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "lost-") }) {
 		t.Fatalf("the folder has %v", names)
 	}
@@ -351,17 +347,17 @@ func TestADrainedStoresDatabaseCanBeGivenToItsSuccessor(t *testing.T) {
 
 func testADrainedStoresDatabaseCanBeGivenToItsSuccessor(t *testing.T) {
 	r := newRig(t)
-	r.churn(50)
+	r.Churn(50)
 	drained := r.start("two/store-0")
 	had, disk := drained.owned(), drained.crashAfterFlush()
 	r.trim("two")
-	r.churn(20)
+	r.Churn(20)
 	r.place("two/store-0", cluster.PartitionSet{})
 	r.place("two/store-1", had)
 
-	successor := Dir{files: disk, root: t.TempDir()}
-	if err := errors.Join(disk.MkdirAll(successor.root, 0o700), disk.Rename(drained.Dir.current(), successor.current())); err != nil {
+	successor := storedir.Dir{Files: disk, Root: t.TempDir()}
+	if err := errors.Join(disk.MkdirAll(successor.Root, 0o700), disk.Rename(drained.Dir.Current(), successor.Current())); err != nil {
 		t.Fatal(err)
 	}
-	r.startOn("two/store-1", successor.root, disk).expectAll()
+	r.startOn("two/store-1", successor.Root, disk).expectAll()
 }

@@ -6,6 +6,7 @@ import (
 	"holdout/internal/api/storeapi"
 	"holdout/internal/cluster"
 	"holdout/internal/lab/simtest"
+	"holdout/internal/store/db"
 	"holdout/internal/voting"
 )
 
@@ -15,12 +16,12 @@ func TestAStoreProvesJustThePositionsThatItHasPassed(t *testing.T) {
 
 func testAStoreProvesJustThePositionsThatItHasPassed(t *testing.T) {
 	r := newRig(t)
-	r.beginTerm(3, 7)
-	first := r.churn(5)
-	r.beginTerm(900, 8)
-	second := r.churn(2)
-	r.beginTerm(5000, 9)
-	r.churn(2)
+	r.BeginTerm(3, 7)
+	first := r.Churn(5)
+	r.BeginTerm(900, 8)
+	second := r.Churn(2)
+	r.BeginTerm(5000, 9)
+	r.Churn(2)
 	expectProofs := func(s *running, when string) {
 		remains, err := s.recoveryInventory()
 		if err != nil {
@@ -35,7 +36,7 @@ func testAStoreProvesJustThePositionsThatItHasPassed(t *testing.T) {
 			{Term: 900, Mark: 6, Index: second}:      false,
 			{Term: 800, Mark: 8, Index: second}:      false,
 		} {
-			if got := storeapi.ProvesOneHistory(map[cluster.Process]Remains{s.self: remains}, AppliedState{Position: at}.moment(0), remains.At); got != want {
+			if got := storeapi.ProvesOneHistory(map[cluster.Process]storeapi.Remains{s.self: remains}, db.AppliedState{Position: at}.Moment(0), remains.At); got != want {
 				t.Errorf("%s, the proof for %+v is %v; the lineage is %v", when, at, got, remains.Lineage)
 			}
 		}

@@ -10,14 +10,18 @@ import (
 	"testing"
 	"time"
 
+	"holdout/internal/api/storeapi"
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/lab/simtest"
+	"holdout/internal/lab/storetest"
+	"holdout/internal/store/db"
+	"holdout/internal/store/transfer"
 	"holdout/internal/wire"
 )
 
 func partitionRange(from, to int) cluster.PartitionSet {
-	return Filter(cluster.AllPartitions(), func(p cluster.Partition) bool { return from <= int(p) && int(p) < to })
+	return db.Filter(cluster.AllPartitions(), func(p cluster.Partition) bool { return from <= int(p) && int(p) < to })
 }
 
 // place makes a new layout that gives a store some partitions, and tells the stores listed.
@@ -59,18 +63,18 @@ func testAMoveIsThrottledShowsProgressAndGoesOnAfterACrash(t *testing.T) {
 	for i := 0; len(l.keys) < 400; i++ {
 		if key := fmt.Appendf(nil, "%c%01000d", engine.NamespaceID, i); cluster.PartitionOf(cluster.KnownSecret, key) == moved {
 			l.keys = append(l.keys, key)
-			l.add(l.effect(key, "TRANSFER t a b 1"))
+			l.Add(l.effect(key, "TRANSFER t a b 1"))
 		}
 	}
-	for _, key := range keysIn(Only(moved))[:4] {
-		l.add(engine.Effect{Key: key, Value: make([]byte, 25_000)})
+	for _, key := range storetest.KeysIn(db.Only(moved))[:4] {
+		l.Add(engine.Effect{Key: key, Value: make([]byte, 25_000)})
 	}
 	const size = 400*1020 + 4*25_000
 	far, stores := l.startSite("one")[0], l.startSite("two")
 	to, before := stores[1], stores[1].owned()
-	stores[0].awaitFlushed(l.last())
+	stores[0].awaitFlushed(l.Last())
 	began := time.Now()
-	l.place(to.self, before.Union(Only(moved)), stores...)
+	l.place(to.self, before.Union(db.Only(moved)), stores...)
 
 	l.eventually("most has come", func() bool {
 		status := to.Status()
@@ -85,13 +89,13 @@ func testAMoveIsThrottledShowsProgressAndGoesOnAfterACrash(t *testing.T) {
 		}
 		return false
 	})
-	if took := time.Since(began); took < time.Second*size/2/rate-2*throttleSlack {
+	if took := time.Since(began); took < time.Second*size/2/rate-2*transfer.ThrottleSlack {
 		t.Fatalf("half came in %v", took)
 	}
 	if answer := to.fetch(wire.Fetch{Keys: l.keys}); answer.Failure == "" && to.report().Arrival.Partitions > 0 {
 		t.Fatal("it answered for half a partition")
 	}
-	to.awaitFlushed(l.add())
+	to.awaitFlushed(l.Add())
 	to = to.restartOn(to.crash())
 	to.awaitPlaced()
 	to.expectAll()
@@ -108,11 +112,11 @@ func TestARecordMovesThoughItTakesLongerThanASilentSourceIsWaitedFor(t *testing.
 func testARecordMovesThoughItTakesLongerThanASilentSourceIsWaitedFor(t *testing.T) {
 	r := newRig(t)
 	const moved = cluster.Partition(0)
-	r.cluster.MoveRate, r.tuning.copyStall = engine.MaxValueBytes, 700*time.Millisecond
-	r.add(engine.Effect{Key: keysIn(Only(moved))[0], Value: make([]byte, engine.MaxValueBytes)})
+	r.cluster.MoveRate, r.tuning.CopyStall = engine.MaxValueBytes, 700*time.Millisecond
+	r.Add(engine.Effect{Key: storetest.KeysIn(db.Only(moved))[0], Value: make([]byte, engine.MaxValueBytes)})
 	stores := r.startSite("two")
 	to := stores[1]
-	r.place(to.self, to.owned().Union(Only(moved)), stores...)
+	r.place(to.self, to.owned().Union(db.Only(moved)), stores...)
 	to.awaitPlaced()
 	to.expectAll()
 }
@@ -123,15 +127,15 @@ func TestAFeedThatLacksAPartitionIsNotTaken(t *testing.T) {
 
 func testAFeedThatLacksAPartitionIsNotTaken(t *testing.T) {
 	r := newRig(t)
-	r.churn(5)
+	r.Churn(5)
 	stores := r.startSite("two")
 	s, before := stores[1], stores[1].owned()
 	r.place(s.self, cluster.AllPartitions(), s)
 	s.awaitPlaced()
 	s.log.silent.Store(true)
-	last := r.last()
-	s.send(cutDown(r.apply(last, r.churn(5)), before))
-	s.send(r.apply(last, r.last()))
+	last := r.Last()
+	s.send(cutDown(r.Apply(last, r.Churn(5)), before))
+	s.send(r.Apply(last, r.Last()))
 	s.expectAll()
 }
 
@@ -139,29 +143,29 @@ func testAFeedThatLacksAPartitionIsNotTaken(t *testing.T) {
 func TestADroppedPartitionLingersIsThenRefusedAndFreesTheDisk(t *testing.T) {
 	t.Parallel()
 	l := newLedger(t, 12_000, time.Hour)
-	l.tuning.linger = time.Hour
-	l.churn(200)
+	l.tuning.Linger = time.Hour
+	l.Churn(200)
 	l.trade(24, 500)
-	l.add(engine.Effect{Key: keysIn(Only(255))[0], Value: []byte("x"), Due: timeAt(1e9)})
+	l.Add(engine.Effect{Key: storetest.KeysIn(db.Only(255))[0], Value: []byte("x"), Due: storetest.TimeAt(1e9)})
 	s := l.start("one/store-0")
-	s.awaitFlushed(l.last())
-	disk := func() uint64 { return s.Dir.size(s.Dir.current()) }
+	s.awaitFlushed(l.Last())
+	disk := func() uint64 { return s.Dir.Size(s.Dir.Current()) }
 	full := disk()
 
 	l.place(s.self, partitionRange(0, 16), s)
 	l.eventually("it reports the rest alone", func() bool { r := s.report(); return r.Serves == s.owned() && r.Durable == s.owned() })
-	if err := l.mismatch(universe, s.fetch(wire.Fetch{Keys: universe})); err != nil {
+	if err := l.Mismatch(storetest.Universe, s.fetch(wire.Fetch{Keys: storetest.Universe})); err != nil {
 		t.Fatalf("a read that was on its way: %v", err)
 	}
 	s.stop()
 	l.startSite("two") // a last copy is never dropped
-	s = s.restartOn(s.Dir.files)
+	s = s.restartOn(s.Dir.Files)
 	s.awaitPlaced()
-	if answer := s.fetch(wire.Fetch{Keys: keysIn(Only(16))}); !strings.Contains(answer.Failure, "does not own") {
+	if answer := s.fetch(wire.Fetch{Keys: storetest.KeysIn(db.Only(16))}); !strings.Contains(answer.Failure, "does not own") {
 		t.Fatalf("%+v", answer)
 	}
-	l.eventually("the disk is free", func() bool { l.add(); return disk() < full/2 && s.Status().IDs.Generations == 1 })
-	if it, _ := s.databases.Current().whitebox().Pebble().NewIter(nil); it.First() && it.Key()[0] == expiryTag || it.Close() != nil {
+	l.eventually("the disk is free", func() bool { l.Add(); return disk() < full/2 && s.Status().IDs.Generations == 1 })
+	if it, _ := s.databases.Current().Whitebox().Pebble().NewIter(nil); it.First() && it.Key()[0] == db.ExpiryTag || it.Close() != nil {
 		t.Fatal("the index of what is due has an entry left")
 	}
 	s = s.restartOn(s.crash())
@@ -175,8 +179,8 @@ func TestAnOlderLayoutTakesNothingAway(t *testing.T) {
 
 func testAnOlderLayoutTakesNothingAway(t *testing.T) {
 	r := newRig(t)
-	r.tuning.linger = 0
-	r.churn(20)
+	r.tuning.Linger = 0
+	r.Churn(20)
 	seed, s := r.cluster, r.startSite("two")[1]
 	r.place(s.self, cluster.AllPartitions(), s)
 	s.awaitPlaced()
@@ -187,8 +191,8 @@ func testAnOlderLayoutTakesNothingAway(t *testing.T) {
 		t.Fatalf("the layout is kept in %v", kept)
 	}
 	s = s.restartOn(left)
-	s.await(r.churn(5))
-	if err := r.mismatch(universe, s.fetch(wire.Fetch{Keys: universe})); err != nil || s.report().Serves != cluster.AllPartitions() {
+	s.await(r.Churn(5))
+	if err := r.Mismatch(storetest.Universe, s.fetch(wire.Fetch{Keys: storetest.Universe})); err != nil || s.report().Serves != cluster.AllPartitions() {
 		t.Fatalf("%+v: %v", s.report(), err)
 	}
 }
@@ -199,13 +203,13 @@ func TestAStoreWithNoPartitionsJoinsBehindATrimmedLog(t *testing.T) {
 
 func testAStoreWithNoPartitionsJoinsBehindATrimmedLog(t *testing.T) {
 	r := newRig(t)
-	r.churn(50)
+	r.Churn(50)
 	r.place("two/store-0", cluster.AllPartitions())
 	r.place("two/store-1", cluster.PartitionSet{})
-	r.start("two/store-0").await(r.last())
+	r.start("two/store-0").await(r.Last())
 	r.trim("two")
 	s := r.start("two/store-1")
-	s.await(r.churn(5))
+	s.await(r.Churn(5))
 	r.place(s.self, partitionRange(100, 140), s)
 	s.awaitPlaced()
 	s.expectAll()
@@ -217,24 +221,24 @@ func TestACondemnedPartitionIsFetchedAfreshFromTheNamedPeer(t *testing.T) {
 
 func testACondemnedPartitionIsFetchedAfreshFromTheNamedPeer(t *testing.T) {
 	l := newLedger(t, 3000, time.Hour)
-	l.tuning.fetchWait = 10 * time.Millisecond
-	l.churnSmall(100)
+	l.tuning.FetchWait = 10 * time.Millisecond
+	l.ChurnSmall(100)
 	l.trade(10, 200)
 	const bad = cluster.Partition(200)
 	spoil := func(s *running) {
-		s.awaitFlushed(l.last())
+		s.awaitFlushed(l.Last())
 		d := s.databases.Current()
 		var wrong []engine.Effect
-		for _, key := range keysIn(Only(bad)) {
+		for _, key := range storetest.KeysIn(db.Only(bad)) {
 			wrong = append(wrong, engine.Effect{Key: key, Value: []byte("wrong")})
-			d.whitebox().plantInCache(key, []byte("wrong"), l.last())
+			d.Whitebox().PlantInCache(key, []byte("wrong"), l.Last())
 		}
 		for _, key := range l.keys {
 			if cluster.PartitionOf(cluster.KnownSecret, key) == bad && l.now[string(key)] == nil {
 				wrong = append(wrong, engine.Effect{Key: key, Value: l.effect(nil, "TRANSFER t a b 1").Value})
 			}
 		}
-		if !slices.ContainsFunc(wrong, func(e engine.Effect) bool { return isSettled(e.Key, e.Value) }) || d.whitebox().plant(wrong...) != nil {
+		if !slices.ContainsFunc(wrong, func(e engine.Effect) bool { return db.IsSettled(e.Key, e.Value) }) || d.Whitebox().Plant(wrong...) != nil {
 			t.Fatal("no id was planted")
 		}
 	}
@@ -244,7 +248,7 @@ func testACondemnedPartitionIsFetchedAfreshFromTheNamedPeer(t *testing.T) {
 	if err := s.quarantinePartition(t.Context(), bad, why, "three/store-2"); err == nil || s.report().Serves != s.owned() {
 		t.Fatalf("with nobody to supply it: %v", err)
 	}
-	l.start("three/store-2").await(l.last())
+	l.start("three/store-2").await(l.Last())
 	if err := s.quarantinePartition(t.Context(), bad, why, "three/store-2"); err != nil {
 		t.Fatal(err)
 	}
@@ -266,13 +270,13 @@ func TestARebuildUsesEveryPeerAndLeavesASlowOneBehind(t *testing.T) {
 
 func testARebuildUsesEveryPeerAndLeavesASlowOneBehind(t *testing.T) {
 	r := newRig(t)
-	r.tuning.copyRound, r.tuning.copyStall = 500*time.Millisecond, time.Hour
+	r.tuning.CopyRound, r.tuning.CopyStall = 500*time.Millisecond, time.Hour
 	m := r.meddle(10_000, func([]byte) verdict { return swallow })
-	r.churn(300)
+	r.Churn(300)
 	r.startSite("two")
 	r.trim("one")
 	s := r.start("one/store-0")
-	r.eventually("both stores of two are sending", func() bool { return m.hits.Load() >= 2*streamsPerSource })
+	r.eventually("both stores of two are sending", func() bool { return m.hits.Load() >= 2*transfer.StreamsPerSource })
 	if sources := s.Status().Sources; len(sources) != 2 {
 		t.Fatalf("its sources are %v", sources)
 	}
@@ -287,14 +291,14 @@ func TestALatePieceUndoesNothingThatTheLogHasDone(t *testing.T) {
 
 func testALatePieceUndoesNothingThatTheLogHasDone(t *testing.T) {
 	l := newLedger(t, 3000, time.Hour)
-	l.churn(50)
+	l.Churn(50)
 	l.trade(10, 200)
-	l.log("one").end.Store(uint64(l.last()))
+	l.log("one").end.Store(uint64(l.Last()))
 	s := l.start("two/store-1")
-	s.await(l.last())
+	s.await(l.Last())
 	l.place(s.self, cluster.AllPartitions(), s)
-	l.eventually("they are arriving", func() bool { return s.databases.Current().Partitions().arriving.Len() > 0 })
-	l.churn(50)
+	l.eventually("they are arriving", func() bool { return s.databases.Current().Partitions().Arriving.Len() > 0 })
+	l.Churn(50)
 	s.awaitFlushed(l.trade(10, 200))
 	l.start("one/store-0")
 	s.awaitPlaced()
@@ -314,13 +318,13 @@ func testASourceThatHasJustGotAPartitionSendsAllItsIDs(t *testing.T) {
 	moved := partitionRange(0, 16)
 	last, middle := l.start("two/store-1"), l.start("three/store-2")
 	for p := range moved.All() {
-		last.receiver.trustOnly(p, []cluster.Process{middle.self})
+		last.receiver.TrustOnly(p, []cluster.Process{middle.self})
 	}
-	last.await(l.last())
+	last.await(l.Last())
 	l.place(last.self, last.owned().Union(moved), last)
-	l.eventually("they are arriving", func() bool { return last.databases.Current().Partitions().arriving == moved })
+	l.eventually("they are arriving", func() bool { return last.databases.Current().Partitions().Arriving == moved })
 	middle.awaitFlushed(l.trade(10, 20))
-	l.start("one/store-0").await(l.last())
+	l.start("one/store-0").await(l.Last())
 	l.place(middle.self, middle.owned().Union(moved), last, middle)
 	last.awaitPlaced()
 	l.expect(last)
@@ -332,19 +336,19 @@ func TestACopyFromTheLeadersSiteMakesWayForTheLog(t *testing.T) {
 
 func testACopyFromTheLeadersSiteMakesWayForTheLog(t *testing.T) {
 	r := newRig(t)
-	r.tuning.copyRound, r.cluster.MoveRate = 100*time.Millisecond, 1000 // a busy source keeps to that rate
-	r.log("two").end.Store(uint64(r.churn(20)))
+	r.tuning.CopyRound, r.cluster.MoveRate = 100*time.Millisecond, 1000 // a busy source keeps to that rate
+	r.log("two").end.Store(uint64(r.Churn(20)))
 	leaders, s := r.startSite("one")[0], r.start("two/store-1")
-	s.await(r.last())
-	read := func() Status { leaders.fetch(wire.Fetch{}); return s.Status() }
+	s.await(r.Last())
+	read := func() storeapi.Status { leaders.fetch(wire.Fetch{}); return s.Status() }
 	read()
 	r.place(s.self, cluster.AllPartitions(), s)
 	r.eventually("it copies", func() bool { return read().CopiedBytes > 0 })
-	for range 2 * maxLagForBusy / timeAt(1) {
-		r.add()
+	for range 2 * transfer.MaxLagForBusy / storetest.TimeAt(1) {
+		r.Add()
 	}
-	r.eventually("it has hung up", func() bool { return strings.Contains(read().HeldUp, errLogFirst.Error()) })
-	s.log.end.Store(uint64(latest))
+	r.eventually("it has hung up", func() bool { return strings.Contains(read().HeldUp, transfer.ErrLogFirst.Error()) })
+	s.log.end.Store(uint64(db.Latest))
 	s.awaitPlaced()
 	s.expectAll()
 }

@@ -13,6 +13,8 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/lab/storetest"
+	"holdout/internal/store/db"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
@@ -33,13 +35,13 @@ type shuffle struct {
 }
 
 func newShuffle(t *testing.T, seed uint64) *shuffle {
-	s := &shuffle{ledger: newLedger(t, 0, time.Millisecond), dice: rand.New(rand.NewPCG(seed, 0)), plain: keysIn(partitionRange(0, shuffled))}
-	s.random = rand.New(rand.NewPCG(seed, 1))
+	s := &shuffle{ledger: newLedger(t, 0, time.Millisecond), dice: rand.New(rand.NewPCG(seed, 0)), plain: storetest.KeysIn(partitionRange(0, shuffled))}
+	s.Random = rand.New(rand.NewPCG(seed, 1))
 	s.cluster.MoveRate = 30_000 // a partition takes a few flushes, in pieces of a few records
-	s.tuning.linger, s.tuning.copyRound = 20*time.Millisecond, 50*time.Millisecond
-	s.tuning.keepVersions, s.tuning.flushEvery = 30*time.Millisecond, 40*time.Millisecond
+	s.tuning.Linger, s.tuning.CopyRound = 20*time.Millisecond, 50*time.Millisecond
+	s.tuning.KeepVersions, s.tuning.FlushEvery = 30*time.Millisecond, 40*time.Millisecond
 	for i := 0; len(s.keys) < 60*shuffled; i++ {
-		if key := key(engine.NamespaceID, i); cluster.PartitionOf(cluster.KnownSecret, key) < shuffled {
+		if key := storetest.Key(engine.NamespaceID, i); cluster.PartitionOf(cluster.KnownSecret, key) < shuffled {
 			s.keys = append(s.keys, key)
 		}
 	}
@@ -52,7 +54,7 @@ func newShuffle(t *testing.T, seed uint64) *shuffle {
 }
 
 func (s *shuffle) somePartitions() cluster.PartitionSet {
-	return Filter(partitionRange(0, shuffled), func(cluster.Partition) bool { return s.dice.IntN(2) == 0 })
+	return db.Filter(partitionRange(0, shuffled), func(cluster.Partition) bool { return s.dice.IntN(2) == 0 })
 }
 
 // write sets and deletes keys, some with a due time, and holds, settles and forgets ids.
@@ -61,29 +63,29 @@ func (s *shuffle) write() {
 		e := engine.Effect{Key: s.plain[s.dice.IntN(len(s.plain))]}
 		if s.dice.IntN(3) > 0 {
 			e.Value = fmt.Appendf(nil, "%0*x", 1+s.dice.IntN(400), s.dice.Uint32())
-			e.Due = engine.Time(s.dice.IntN(2)) * timeAt(1e6+s.last())
+			e.Due = engine.Time(s.dice.IntN(2)) * storetest.TimeAt(1e6+s.Last())
 		}
-		s.add(e)
+		s.Add(e)
 	}
 	s.trade(1, 4)
 }
 
 // probe reads one partition at a recent position. The store may refuse, but never be wrong.
 func (s *shuffle) probe(store *running, p cluster.Partition, back voting.Index) (answered bool) {
-	d, err := store.databases.serving()
+	d, err := store.databases.Serving()
 	if err != nil {
 		return false
 	}
-	at := max(d.applied().Index, back) - back
+	at := max(d.Applied().Index, back) - back
 	keys := slices.DeleteFunc(slices.Concat(s.plain, s.keys), func(key []byte) bool { return cluster.PartitionOf(cluster.KnownSecret, key) != p })
-	answer, err := d.read(&wire.Fetch{At: at, Exact: back > 0, Keys: keys}, goOn)
+	answer, err := d.Read(&wire.Fetch{At: at, Exact: back > 0, Keys: keys}, storetest.GoOn)
 	if err != nil {
 		return false
 	}
-	state := s.stateAt(answer.At)
+	state := s.StateAt(answer.At)
 	for i, key := range keys {
 		got, want := answer.Values[i], state[string(key)]
-		if isID(key) {
+		if db.IsID(key) {
 			got, want = counted(got, answer.Uptime), counted(want, answer.Uptime)
 		}
 		if !bytes.Equal(got, want) {
@@ -117,7 +119,7 @@ func (s *shuffle) crash(i int) {
 func (s *shuffle) expectDues(store *running) {
 	var want []string
 	dues := map[string]engine.Time{}
-	for _, entry := range s.all() {
+	for _, entry := range s.All() {
 		for _, e := range entry.Effects {
 			dues[string(e.Key)] = e.Due
 		}
@@ -128,7 +130,7 @@ func (s *shuffle) expectDues(store *running) {
 		}
 	}
 	var got []string
-	for _, key := range store.nominees(cluster.AllPartitions(), never, maxExpiredKeys) {
+	for _, key := range store.nominees(cluster.AllPartitions(), db.Never, db.MaxExpiredKeys) {
 		got = append(got, string(key))
 	}
 	slices.Sort(got)
@@ -159,7 +161,7 @@ func TestMovesAreExactAtEveryPositionAndAfterEveryCrash(t *testing.T) {
 			}
 			for _, store := range s.stores[:3] {
 				store.awaitPlaced()
-				store.await(s.last())
+				store.await(s.Last())
 				for p := range cluster.Partition(shuffled) {
 					if s.probe(store, p, 0) != store.owned().Has(p) {
 						t.Fatalf("%s is to hold %v, and is wrong about %d", store.self, store.owned(), p)

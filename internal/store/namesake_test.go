@@ -10,6 +10,7 @@ import (
 
 	"holdout/internal/format"
 	"holdout/internal/lab/simtest"
+	"holdout/internal/lab/storetest"
 	"holdout/internal/wire"
 )
 
@@ -29,19 +30,19 @@ func testAnotherStoresFileOfIDsIsDamage(t *testing.T, active format.Version) {
 	disks := []*vfs.MemFS{stores[0].crashAfterFlush(), stores[1].crashAfterFlush()}
 	l.trim("two")
 	const name = "ids-000000000000.records"
-	files := [][]byte{contents(disks[0], stores[0].Dir.current())[name], contents(disks[1], stores[1].Dir.current())[name]}
+	files := [][]byte{storetest.Contents(disks[0], stores[0].Dir.Current())[name], storetest.Contents(disks[1], stores[1].Dir.Current())[name]}
 	n := 0
 	if len(files[1]) < len(files[0]) { // one that is too short was always noticed
 		n = 1
 	}
 	s := stores[n]
-	rewrite(t, disks[n], disks[n].PathJoin(s.Dir.current(), name), func([]byte) []byte { return files[1-n] })
+	storetest.Rewrite(t, disks[n], disks[n].PathJoin(s.Dir.Current(), name), func([]byte) []byte { return files[1-n] })
 	s = s.restartOn(disks[n])
 	l.eventually("it serves, or says that it is damaged", func() bool { return s.Status().Serving || strings.Contains(s.Status().Problem, "damaged") })
 	if s.Status().Serving {
 		t.Fatalf("it serves: %v", l.differs(s, wire.Fetch{}))
 	}
 	disk := s.crash()
-	rewrite(t, disk, disk.PathJoin(s.Dir.current(), name), func([]byte) []byte { return files[n] })
+	storetest.Rewrite(t, disk, disk.PathJoin(s.Dir.Current(), name), func([]byte) []byte { return files[n] })
 	l.expect(s.restartOn(disk))
 }

@@ -8,12 +8,13 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/lab/simtest"
+	"holdout/internal/lab/storetest"
 	"holdout/internal/wire"
 )
 
 // lastSlice asks for holds, and returns the end of the answer.
 func (s *running) lastSlice(ask wire.Nominate) *wire.Nominees {
-	s.await(s.log.last())
+	s.await(s.log.Last())
 	s.fetch(wire.Fetch{}) // a frame sent before the connection is up may be lost
 	s.send(&ask)
 	for {
@@ -35,12 +36,12 @@ func TestAStoreClaimsToHaveNamedEveryHoldOnlyIfItHas(t *testing.T) {
 	for name, keep := range map[string]time.Duration{"in the window": time.Hour, "in the index": 0} {
 		t.Run(name, simtest.Subtest(func(t *testing.T) {
 			r := newRig(t)
-			r.tuning.keepVersions = keep
+			r.tuning.KeepVersions = keep
 			s := r.start("one/store-0")
 			large := idEffect(3, 300, true)
 			large.Value = append(large.Value, bytes.Repeat([]byte("n"), 1000)...)
-			stream := engine.Effect{Key: key(engine.NamespaceStream, 1), Value: []byte("s"), Due: 50}
-			if last := r.add(idEffect(1, 100, true), idEffect(2, 200, true), large, stream); keep == 0 {
+			stream := engine.Effect{Key: storetest.Key(engine.NamespaceStream, 1), Value: []byte("s"), Due: 50}
+			if last := r.Add(idEffect(1, 100, true), idEffect(2, 200, true), large, stream); keep == 0 {
 				s.awaitFlushed(last)
 			}
 			for _, c := range []struct {
@@ -55,7 +56,7 @@ func TestAStoreClaimsToHaveNamedEveryHoldOnlyIfItHas(t *testing.T) {
 				{"it lacks an entry", func(n *wire.Nominate) { n.At++ }, 2, 0},
 				{"the question is in the old format", func(n *wire.Nominate) { n.ID, n.At = 0, 0 }, 0, 0},
 			} {
-				ask := wire.Nominate{Partitions: s.owned(), Until: 250, Limit: 100, Holds: true, ID: 7, At: s.log.last()}
+				ask := wire.Nominate{Partitions: s.owned(), Until: 250, Limit: 100, Holds: true, ID: 7, At: s.log.Last()}
 				c.change(&ask)
 				if got := s.lastSlice(ask); got.Total != c.total || got.Through != c.through {
 					t.Errorf("%s: it names %d holds through %d, want %d through %d", c.what, got.Total, got.Through, c.total, c.through)

@@ -12,10 +12,16 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"holdout/internal/api/storeapi"
 	"holdout/internal/engine"
 	"holdout/internal/lab/simtest"
+	"holdout/internal/lab/storetest"
 	"holdout/internal/storage/backupfile"
 	"holdout/internal/storage/datadir"
+	"holdout/internal/store/checkpoint"
+	"holdout/internal/store/db"
+	"holdout/internal/store/storeconf"
+	"holdout/internal/store/storedir"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
@@ -32,7 +38,7 @@ func (l *ledger) crashedApart() []*running {
 }
 
 func (l *ledger) momentAt(at voting.Index) backupfile.Moment {
-	e := l.all()[at]
+	e := l.All()[at]
 	return backupfile.Moment{Term: e.Position.Term, Index: at, Times: engine.Times{Time: e.Time, Uptime: e.Uptime}, Writes: e.Writes}
 }
 
@@ -43,18 +49,18 @@ func TestAnOrderIsVoidIfAnEraOfItsNumberEndsElsewhere(t *testing.T) {
 		t.Run("", simtest.Subtest(func(t *testing.T) {
 			l := newLedger(t, 500, time.Hour)
 			stores := l.crashedApart()
-			s, had := stores[0], l.last()
+			s, had := stores[0], l.Last()
 			end, shares := l.plan(stores)
-			order := Alignment{Share: shares[s.self], Era: 101, To: end, Excesses: nil}
+			order := storeapi.Alignment{Share: shares[s.self], Era: 101, To: end, Excesses: nil}
 			if !staged {
-				order = Alignment{Share: Share{At: had, Partitions: s.owned()}, Era: 101, To: l.momentAt(l.add()), Excesses: nil}
+				order = storeapi.Alignment{Share: storeapi.Share{At: had, Partitions: s.owned()}, Era: 101, To: l.momentAt(l.Add()), Excesses: nil}
 			}
 			if err := s.align(t.Context(), order); err != nil {
 				t.Fatal(err)
 			}
 			disk := s.crash()
 			last := l.work(2)
-			l.recoverAt(l.all()[last].Position) // the second goes on from a log that has all
+			l.recoverAt(l.All()[last].Position) // the second goes on from a log that has all
 			l.restartLog("two")
 			if s = s.restartOn(disk); s.Status().Applied.Index != had {
 				t.Fatalf("it had index %d, and starts at %v", had, s.Status().Applied)
@@ -72,35 +78,35 @@ func TestAFileThatOnlyACheckpointHasIsReadBeforeTheDataMakesWayForIt(t *testing.
 			l := newLedger(t, 5000, time.Hour)
 			var effects []engine.Effect
 			for i := range 200 {
-				effects = append(effects, engine.Effect{Key: key(engine.NamespaceKey, 1e6+i), Value: []byte(strings.Repeat(rand.Text(), 100))})
+				effects = append(effects, engine.Effect{Key: storetest.Key(engine.NamespaceKey, 1e6+i), Value: []byte(strings.Repeat(rand.Text(), 100))})
 			}
-			l.add(effects...)
+			l.Add(effects...)
 			l.trade(5, 400)
 			stores := l.startSite("two")
 			s, d := stores[0], stores[0].databases.Current()
 			l.workUntilCheckpoints(s, 1)
 			l.log("two").silent.Store(true)
-			defer Of(d).freeze()()
-			all := Of(d).list()
-			c, files := all[len(all)-1], s.Dir.files
+			defer checkpoint.Of(d).Freeze()()
+			all := checkpoint.Of(d).List()
+			c, files := all[len(all)-1], s.Dir.Files
 
 			var victim string
 			var content []byte
-			names, _ := files.List(Of(d).path(c.name()))
+			names, _ := files.List(checkpoint.Of(d).Path(c.Name()))
 			for _, name := range names {
-				if b, _ := datadir.ReadFileOn(files, Of(d).path(c.name(), name)); strings.HasSuffix(name, suffix) && len(b) > len(content) {
+				if b, _ := datadir.ReadFileOn(files, checkpoint.Of(d).Path(c.Name(), name)); strings.HasSuffix(name, suffix) && len(b) > len(content) {
 					victim, content = name, b
 				}
 			}
 			content[len(content)/3] ^= 1
-			if err := datadir.WriteFileOn(files, Of(d).path(c.name(), victim), content); err != nil {
+			if err := datadir.WriteFileOn(files, checkpoint.Of(d).Path(c.Name(), victim), content); err != nil {
 				t.Fatal(err)
 			}
-			since := newKeeper(s.Environment, nil, s.self, nil)
-			since.Dir.root = files.PathJoin(s.dir, "since") // whose database no longer has the file
-			draft := Dir{files: files, root: files.PathJoin(s.dir, stagingDraft)}
-			order := Alignment{Share: Share{At: c.at.Index, Partitions: c.partitions}, Era: 101, To: c.at.moment(0), Excesses: nil}
-			if err := since.replayOn(t.Context(), draft, Of(d), c, order); !errors.Is(err, errDamaged) {
+			since := checkpoint.NewKeeper(s.Environment, nil, s.self, nil)
+			since.Dir.Root = files.PathJoin(s.dir, "since") // whose database no longer has the file
+			draft := storedir.Dir{Files: files, Root: files.PathJoin(s.dir, checkpoint.StagingDraft)}
+			order := storeapi.Alignment{Share: storeapi.Share{At: c.At.Index, Partitions: c.Partitions}, Era: 101, To: c.At.Moment(0), Excesses: nil}
+			if err := since.ReplayOn(t.Context(), draft, checkpoint.Of(d), c, order); !errors.Is(err, db.ErrDamaged) {
 				t.Fatalf("with %s damaged, going back gives %v", victim, err)
 			}
 		}))
@@ -146,7 +152,7 @@ func TestDeletionsGiveAStoreItsRoomBackOnceItsPastHasGone(t *testing.T) {
 
 func testDeletionsGiveAStoreItsRoomBackOnceItsPastHasGone(t *testing.T) {
 	r := newRig(t)
-	r.tuning.flushEvery = 400 * time.Millisecond
+	r.tuning.FlushEvery = 400 * time.Millisecond
 	disk := &linkedDisk{FS: vfs.NewMem(), root: t.TempDir()}
 	disk.capacity.Store(1 << 30)
 	s := r.startOn("two/store-0", disk.root, disk)
@@ -154,24 +160,24 @@ func testDeletionsGiveAStoreItsRoomBackOnceItsPastHasGone(t *testing.T) {
 	for i := range 300 {
 		value := make([]byte, 30_000)
 		rand.Read(value)
-		r.add(engine.Effect{Key: key(engine.NamespaceKey, i), Value: value})
+		r.Add(engine.Effect{Key: storetest.Key(engine.NamespaceKey, i), Value: value})
 		if i%10 > 0 {
-			deletions = append(deletions, engine.Effect{Key: key(engine.NamespaceKey, i)})
+			deletions = append(deletions, engine.Effect{Key: storetest.Key(engine.NamespaceKey, i)})
 		}
 	}
-	s.awaitFlushed(r.last())
+	s.awaitFlushed(r.Last())
 	r.eventually("it has measured its data", func() bool { return s.report().Bytes > 3<<20 })
-	s.awaitFlushed(r.add(deletions...))
-	disk.capacity.Store(disk.used() + 3*leastFree/2)
-	r.eventually("it has given up its past, or compacted", func() bool { return Of(s.databases.Current()).count() == 0 || s.report().Bytes < 3<<20 })
+	s.awaitFlushed(r.Add(deletions...))
+	disk.capacity.Store(disk.used() + 3*storedir.LeastFree/2)
+	r.eventually("it has given up its past, or compacted", func() bool { return checkpoint.Of(s.databases.Current()).Count() == 0 || s.report().Bytes < 3<<20 })
 	r.eventually("it has room", func() bool { return !s.report().Cramped() })
 }
 
 func TestThePastOfADatabaseThatIsSetAsideMakesRoomForTheCopy(t *testing.T) {
 	disk := &linkedDisk{FS: vfs.NewMem(), root: "store"}
-	s := Dir{files: disk, root: disk.root}
-	for _, setAside := range []func() error{s.setAside, func() error { return s.setAsideWithoutDeleting(time.Unix(0, 0)) }} {
-		err := errors.Join(disk.RemoveAll(s.root), disk.MkdirAll("store/data/past", 0o755),
+	s := storedir.Dir{Files: disk, Root: disk.root}
+	for _, setAside := range []func() error{s.SetAside, func() error { return s.SetAsideWithoutDeleting(time.Unix(0, 0)) }} {
+		err := errors.Join(disk.RemoveAll(s.Root), disk.MkdirAll("store/data/past", 0o755),
 			datadir.WriteFileOn(disk, "store/data/1.sst", make([]byte, 100)), datadir.WriteFileOn(disk, "store/data/past/redo-1", make([]byte, 900)))
 		disk.capacity.Store(1050)
 		if err := errors.Join(err, setAside()); err != nil || disk.used() != 100 {
@@ -186,26 +192,26 @@ func TestGoingBackOnAFullDiskFailsAtOnceAndCanBeTriedAgain(t *testing.T) {
 
 func testGoingBackOnAFullDiskFailsAtOnceAndCanBeTriedAgain(t *testing.T) {
 	l := newLedger(t, 0, time.Hour)
-	l.cluster.Settings.StoreMemoryBytes = minMemoryBytes
+	l.cluster.Settings.StoreMemoryBytes = storeconf.MinMemoryBytes
 	disk := &draftDisk{FS: vfs.NewMem()}
 	s := l.startOn("two/store-0", t.TempDir(), disk)
 	d := s.databases.Current()
-	thaw := Of(d).freeze() // so that the first checkpoint is the only one
+	thaw := checkpoint.Of(d).Freeze() // so that the first checkpoint is the only one
 	value := make([]byte, 100_000)
-	for range 2 * s.budget.buffer / int64(len(value)) {
-		l.add(engine.Effect{Key: keysIn(s.owned())[0], Value: value})
+	for range 2 * s.Budget.Buffer / int64(len(value)) {
+		l.Add(engine.Effect{Key: storetest.KeysIn(s.owned())[0], Value: value})
 	}
-	s.awaitFlushed(l.last())
-	c := Of(d).list()[0]
+	s.awaitFlushed(l.Last())
+	c := checkpoint.Of(d).List()[0]
 	defer thaw()
-	draft := Dir{files: disk, root: disk.PathJoin(s.dir, stagingDraft)}
-	order := Alignment{Share: Share{At: l.last(), Partitions: s.owned()}, Era: 101, To: d.applied().moment(0), Excesses: nil}
+	draft := storedir.Dir{Files: disk, Root: disk.PathJoin(s.dir, checkpoint.StagingDraft)}
+	order := storeapi.Alignment{Share: storeapi.Share{At: l.Last(), Partitions: s.owned()}, Era: 101, To: d.Applied().Moment(0), Excesses: nil}
 	for _, full := range []bool{true, false} {
 		disk.full.Store(full)
 		done := make(chan error, 1)
-		go func() { done <- s.keeper.replayOn(t.Context(), draft, Of(d), c, order) }()
+		go func() { done <- s.keeper.ReplayOn(t.Context(), draft, checkpoint.Of(d), c, order) }()
 		l.workUntil("it has ended", func() bool { return len(done) > 0 })
-		if err := <-done; full != (err != nil) || errors.Is(err, errDamaged) {
+		if err := <-done; full != (err != nil) || errors.Is(err, db.ErrDamaged) {
 			t.Fatalf("it gives %v", err)
 		}
 	}
@@ -218,7 +224,7 @@ type draftDisk struct {
 }
 
 func (d *draftDisk) GetDiskUsage(path string) (vfs.DiskUsage, error) {
-	if d.full.Load() && strings.HasSuffix(path, stagingDraft) {
+	if d.full.Load() && strings.HasSuffix(path, checkpoint.StagingDraft) {
 		return vfs.DiskUsage{TotalBytes: 1 << 40}, nil
 	}
 	return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 39}, nil
@@ -232,7 +238,7 @@ func TestOnARealDiskNeitherAStageNorTheDataChangesTheOthersFiles(t *testing.T) {
 			l := newLedger(t, 2000, time.Hour)
 			l.work(3)
 			stores := []*running{l.startOn("two/store-0", t.TempDir(), vfs.Default), l.start("two/store-1")}
-			stores[0].await(l.last())
+			stores[0].await(l.Last())
 			l.workUntilCheckpoints(stores[0], 1)
 			stood := l.work(2)
 			behind := stores[1].crashAfterFlush()
@@ -250,7 +256,7 @@ func TestOnARealDiskNeitherAStageNorTheDataChangesTheOthersFiles(t *testing.T) {
 			s = l.startOn(s.self, dir, vfs.Default)
 			end, shares := l.plan([]*running{s, stores[1].restartOn(behind)})
 			for range 2 {
-				if err := s.align(t.Context(), Alignment{Share: shares[s.self], Era: 101, To: end, Excesses: nil}); err != nil || end.Index != stood {
+				if err := s.align(t.Context(), storeapi.Alignment{Share: shares[s.self], Era: 101, To: end, Excesses: nil}); err != nil || end.Index != stood {
 					t.Fatalf("going back to %d, where the other stood at %d: %v", end.Index, stood, err)
 				}
 			}
@@ -261,7 +267,7 @@ func TestOnARealDiskNeitherAStageNorTheDataChangesTheOthersFiles(t *testing.T) {
 					t.Fatal(err)
 				}
 			}
-			expect(l.last())
+			expect(l.Last())
 			before := l.cluster
 			l.recoverAt(voting.Position{Term: end.Term, Index: end.Index})
 			l.restartLog("two")
@@ -276,7 +282,7 @@ func TestOnARealDiskNeitherAStageNorTheDataChangesTheOthersFiles(t *testing.T) {
 			}
 			l.restartLog("two")
 			s = l.startOn(s.self, dir, vfs.Default)
-			expect(l.last())
+			expect(l.Last())
 		}))
 	}
 }
@@ -288,7 +294,7 @@ func TestAStoreHandsNothingOnWhileItsLogIsAway(t *testing.T) {
 
 func testAStoreHandsNothingOnWhileItsLogIsAway(t *testing.T) {
 	l := newLedger(t, 500, time.Hour)
-	l.tuning.linger = time.Hour // or until it restarts
+	l.tuning.Linger = time.Hour // or until it restarts
 	l.work(2)
 	stores, leaving := l.startSite("two"), partitionRange(0, 3)
 	l.place(stores[0].self, stores[0].owned().Without(leaving))
@@ -296,9 +302,9 @@ func testAStoreHandsNothingOnWhileItsLogIsAway(t *testing.T) {
 	stores[1].awaitPlaced()
 	disk := stores[0].crashAfterFlush()
 	l.restartLog("two")
-	l.tuning.linger = time.Millisecond // the new layout may not have reached its disk, and it would then linger afresh
+	l.tuning.Linger = time.Millisecond // the new layout may not have reached its disk, and it would then linger afresh
 	s := stores[0].restartOn(disk)
-	if time.Sleep(time.Second); leaving.Without(s.databases.Current().served()).Len() > 0 {
+	if time.Sleep(time.Second); leaving.Without(s.databases.Current().Served()).Len() > 0 {
 		t.Fatal("it has dropped what a recovery may be about to need")
 	}
 	l.log("two").silent.Store(false)

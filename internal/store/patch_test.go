@@ -18,6 +18,10 @@ import (
 	"holdout/internal/format"
 	"holdout/internal/lab/known"
 	"holdout/internal/lab/simtest"
+	"holdout/internal/lab/storetest"
+	"holdout/internal/store/db"
+	"holdout/internal/store/repair"
+	"holdout/internal/store/storeconf"
 	"holdout/internal/wire"
 )
 
@@ -72,39 +76,39 @@ func newPatchable(t *testing.T, reaching string, active format.Version) *patchab
 	c.cluster.Sites[1].Deal()
 	var crowding []engine.Effect
 	for i := 0; len(c.crowd) < 100; i++ {
-		if k := key(engine.NamespaceAccount, 1e6+i); cluster.PartitionOf(cluster.KnownSecret, k) == 7 {
+		if k := storetest.Key(engine.NamespaceAccount, 1e6+i); cluster.PartitionOf(cluster.KnownSecret, k) == 7 {
 			value := make([]byte, 1000)
 			for i := range value {
-				value[i] = byte(c.random.Uint32()) // so that a table has it as it is
+				value[i] = byte(c.Random.Uint32()) // so that a table has it as it is
 			}
 			c.crowd, c.values = append(c.crowd, k), append(c.values, value)
 			crowding = append(crowding, engine.Effect{Key: k, Value: value})
 		}
 	}
-	c.add(crowding...)
-	c.churn(20)
+	c.Add(crowding...)
+	c.Churn(20)
 	c.stores = slices.Concat(c.startSite("one"), c.startSite("two"))
 	for range 2 { // so that the ids of each partition are in several blocks
 		c.trade(10, 100)
-		c.stores[0].awaitFlushed(c.last())
-		c.stores[1].awaitFlushed(c.last())
+		c.stores[0].awaitFlushed(c.Last())
+		c.stores[1].awaitFlushed(c.Last())
 	}
 	for _, s := range c.stores { // so that a bad block covers only its own records
-		if err := s.databases.Current().whitebox().Pebble().Compact(t.Context(), []byte{0}, []byte{255}, false); err != nil {
+		if err := s.databases.Current().Whitebox().Pebble().Compact(t.Context(), []byte{0}, []byte{255}, false); err != nil {
 			t.Fatal(err)
 		}
 	}
 	c.trim(reaching)
 	for n, s := range c.stores {
-		s.awaitFlushed(c.last())
-		tables := s.databases.Current().whitebox().tables()
+		s.awaitFlushed(c.Last())
+		tables := s.databases.Current().Whitebox().Tables()
 		disk := s.crash()
-		c.disks, c.files[n] = append(c.disks, disk), contents(disk, s.Dir.current())
+		c.disks, c.files[n] = append(c.disks, disk), storetest.Contents(disk, s.Dir.Current())
 		maps.DeleteFunc(c.files[n], func(name string, _ []byte) bool {
-			return strings.HasSuffix(name, ".sst") && !slices.ContainsFunc(tables, func(t table) bool { return t.name == name })
+			return strings.HasSuffix(name, ".sst") && !slices.ContainsFunc(tables, func(t db.Table) bool { return t.Name == name })
 		})
 		if n == 0 {
-			c.add(engine.Effect{Key: c.crowd[1]}, engine.Effect{Key: c.crowd[30], Value: c.later()}, engine.Effect{Key: c.crowd[70]})
+			c.Add(engine.Effect{Key: c.crowd[1]}, engine.Effect{Key: c.crowd[30], Value: c.later()}, engine.Effect{Key: c.crowd[70]})
 			c.stores[1].await(c.trade(2, 250))
 			c.trim(map[string]string{"one": "two", "two": "one"}[reaching])
 		}
@@ -117,7 +121,7 @@ func newPatchable(t *testing.T, reaching string, active format.Version) *patchab
 func (c *patchable) harm(n int, suffix string, text []byte, change func([]byte) []byte) {
 	for _, name := range slices.Sorted(maps.Keys(c.files[n])) {
 		if strings.HasSuffix(name, suffix) && bytes.Contains(c.files[n][name], text) {
-			rewrite(c.T, c.disks[n], c.disks[n].PathJoin(c.stores[n].Dir.current(), name), change)
+			storetest.Rewrite(c.T, c.disks[n], c.disks[n].PathJoin(c.stores[n].Dir.Current(), name), change)
 			return
 		}
 	}
@@ -154,7 +158,7 @@ func (c *patchable) expectWhole() {
 	c.workUntil("both serve", func() bool { return c.stores[0].Status().Serving && c.stores[1].Status().Serving })
 	c.lastTwo.expectWhole()
 	for _, s := range c.stores {
-		if err := c.mismatch(c.crowd, s.fetch(wire.Fetch{At: c.last(), Keys: c.crowd})); err != nil {
+		if err := c.Mismatch(c.crowd, s.fetch(wire.Fetch{At: c.Last(), Keys: c.crowd})); err != nil {
 			c.Fatalf("%s: %v", s.self, err)
 		}
 	}
@@ -163,16 +167,16 @@ func (c *patchable) expectWhole() {
 // expectRefusal waits until the store that could be made again has given up several times.
 func (c *patchable) expectRefusal(why string) {
 	c.stores[0].awaitProblem(why)
-	for range 2 * maxFailedSurveys {
-		last := c.stores[0].progress.heldUp()
-		c.eventually("it tries again", func() bool { return c.stores[0].progress.heldUp() != last })
+	for range 2 * repair.MaxFailedSurveys {
+		last := c.stores[0].progress.HeldUp()
+		c.eventually("it tries again", func() bool { return c.stores[0].progress.HeldUp() != last })
 	}
 	for n, s := range c.stores {
 		if s.expectRefusal(); s.Status().Copies > 0 {
 			c.Fatalf("%s began a copy", s.self)
 		}
 		for name := range c.files[n] {
-			if strings.HasSuffix(name, ".records") && !s.has(s.Dir.files.PathJoin(s.Dir.current(), name)) {
+			if strings.HasSuffix(name, ".records") && !s.has(s.Dir.Files.PathJoin(s.Dir.Current(), name)) {
 				c.Fatalf("%s has deleted %s", s.self, name)
 			}
 		}
@@ -261,7 +265,7 @@ func TestWhatMayBeLostInBothCopiesIsNotPatchedOver(t *testing.T) {
 		// The rig turns reconstruction off, which a real store cannot do. These harms spare the checkpoints.
 		t.Run(name+", but a checkpoint has it", simtest.Subtest(func(t *testing.T) {
 			c := newPatchable(t, "one", test.active)
-			c.tuning.reconstructAfter = defaultTuning.reconstructAfter
+			c.tuning.ReconstructAfter = storeconf.DefaultTuning.ReconstructAfter
 			test.harm(c)
 			c.start(func(disk *vfs.MemFS) vfs.FS { return disk })
 			c.expectWhole()
@@ -285,7 +289,7 @@ func TestCopiesThatHaveEverythingBetweenThemButCannotShowIt(t *testing.T) {
 		"a table, and the MANIFEST": func(c *patchable) {
 			c.spoilRecord(0, 20)
 			for name := range c.files[1] {
-				if strings.HasPrefix(name, manifestPrefix) {
+				if strings.HasPrefix(name, db.ManifestPrefix) {
 					c.harm(1, name, nil, func(b []byte) []byte { return b[:10] })
 				}
 			}
@@ -300,10 +304,10 @@ func TestCopiesThatHaveEverythingBetweenThemButCannotShowIt(t *testing.T) {
 			c.start(func(disk *vfs.MemFS) vfs.FS { return disk })
 			s, attempts, last := c.stores[0], 0, errors.New("none yet")
 			c.eventually("a copy begins, or is given up many times", func() bool {
-				if trouble := s.progress.heldUp(); trouble != last && c.haveReadThrough() {
+				if trouble := s.progress.HeldUp(); trouble != last && c.haveReadThrough() {
 					attempts, last = attempts+1, trouble
 				}
-				return attempts > maxFailedSurveys || s.Status().Copies > 0
+				return attempts > repair.MaxFailedSurveys || s.Status().Copies > 0
 			})
 			seen := errors.New("neither serves")
 			if s.Status().Copies > 0 {
@@ -321,7 +325,7 @@ func TestCopiesThatHaveEverythingBetweenThemButCannotShowIt(t *testing.T) {
 // haveReadThrough reports whether every copy that opens at all has found out what it can offer.
 func (c *patchable) haveReadThrough() bool {
 	return !slices.ContainsFunc(c.stores, func(s *running) bool {
-		d := cmp.Or(s.databases.Current(), s.databases.openPrevious())
-		return s.progress.heldUp() == nil || d != nil && d.salvaged() == nil
+		d := cmp.Or(s.databases.Current(), s.databases.OpenPrevious())
+		return s.progress.HeldUp() == nil || d != nil && d.Salvaged() == nil
 	})
 }

@@ -10,9 +10,11 @@ import (
 	"testing"
 	"time"
 
+	"holdout/internal/api/storeapi"
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/lab/simtest"
+	"holdout/internal/lab/storetest"
 	"holdout/internal/storage/backupfile"
 	"holdout/internal/store/ids"
 	"holdout/internal/wire"
@@ -23,10 +25,10 @@ func (r *rig) settleIDs(prefix string, entries int, at engine.Uptime) (keys []st
 	for i := range entries {
 		var effects []engine.Effect
 		for j := range 20 {
-			effects = append(effects, lastIDEffect(at, time.Hour, fmt.Sprintf("RELEASE %s-%d-%d", prefix, i, j)))
+			effects = append(effects, storetest.LastIDEffect(at, time.Hour, fmt.Sprintf("RELEASE %s-%d-%d", prefix, i, j)))
 			keys = append(keys, string(effects[j].Key))
 		}
-		r.add(effects...)
+		r.Add(effects...)
 	}
 	return keys
 }
@@ -43,23 +45,23 @@ func testAPinOutlastsTheWindowAndLetsTheStoreStop(t *testing.T) {
 	r := newRig(t)
 	want := r.settleIDs("before", 30, 1)
 	s := r.startSite("one")[0]
-	at, err := s.pinPosition(t.Context(), PinRequest{Backup: 1, At: r.last(), Partitions: cluster.AllPartitions()})
+	at, err := s.pinPosition(t.Context(), storeapi.PinRequest{Backup: 1, At: r.Last(), Partitions: cluster.AllPartitions()})
 	if err != nil {
 		t.Fatal(err)
 	}
 	r.settleIDs("after", 30, 1)
-	s.awaitFlushed(r.last())
-	if _, err := s.pinPosition(t.Context(), PinRequest{Backup: 2, At: r.last()}); err == nil || !strings.Contains(err.Error(), "another backup") {
+	s.awaitFlushed(r.Last())
+	if _, err := s.pinPosition(t.Context(), storeapi.PinRequest{Backup: 2, At: r.Last()}); err == nil || !strings.Contains(err.Error(), "another backup") {
 		t.Errorf("a second backup got %v", err)
 	}
-	if _, err := s.pinPosition(t.Context(), PinRequest{Backup: 1, At: at.Index}); err == nil {
+	if _, err := s.pinPosition(t.Context(), storeapi.PinRequest{Backup: 1, At: at.Index}); err == nil {
 		t.Error("a position that has left the window was pinned")
 	}
 
 	got := map[string]bool{}
 	for p := range cluster.AllPartitions().All() {
 		var file closingBuffer
-		if err = s.export(t.Context(), Part{Backup: 1, Partition: p}, &file); err == nil {
+		if err = s.export(t.Context(), storeapi.Part{Backup: 1, Partition: p}, &file); err == nil {
 			_, err = backupfile.Read(&file, cluster.KnownSecret, p, at, func(key, _ []byte) error { got[string(key)] = true; return nil })
 		}
 		if err != nil {
@@ -72,7 +74,7 @@ func testAPinOutlastsTheWindowAndLetsTheStoreStop(t *testing.T) {
 
 	stalled, to := io.Pipe()
 	ended := make(chan error)
-	go func() { ended <- s.export(t.Context(), Part{Backup: 1, Partition: 0}, to) }()
+	go func() { ended <- s.export(t.Context(), storeapi.Part{Backup: 1, Partition: 0}, to) }()
 	stalled.Read(make([]byte, 1))
 	if err := s.stop(); err != nil || <-ended == nil {
 		t.Errorf("stopping gave %v, or the stalled export succeeded", err)
@@ -87,15 +89,15 @@ func testCopiesOfDifferentPastsHaveOneDigest(t *testing.T) {
 	r := newRig(t)
 	r.settleIDs("kept", 30, 1)
 	r.settleIDs("lapsing", 10, engine.Uptime(-time.Hour)) // in the history's first second
-	r.churn(200)
+	r.Churn(200)
 	original := r.startSite("one")[0]
-	original.awaitFlushed(r.last())
-	r.churn(1000)
-	original.await(r.last())
-	r.log("three").base.Store(uint64(r.last()))
+	original.awaitFlushed(r.Last())
+	r.Churn(1000)
+	original.await(r.Last())
+	r.log("three").base.Store(uint64(r.Last()))
 	replayed, rebuilt := r.startSite("two")[0], r.startSite("three")[0]
 
-	ask := &wire.Digest{At: r.last(), Partitions: rebuilt.owned()}
+	ask := &wire.Digest{At: r.Last(), Partitions: rebuilt.owned()}
 	want, err := original.digest(t.Context(), ask)
 	if err != nil {
 		t.Fatal(err)
@@ -105,7 +107,7 @@ func testCopiesOfDifferentPastsHaveOneDigest(t *testing.T) {
 			t.Errorf("%s has another digest, or none: %v", s.self, err)
 		}
 	}
-	if _, err := rebuilt.digest(t.Context(), &wire.Digest{At: r.last(), Partitions: cluster.AllPartitions()}); err == nil {
+	if _, err := rebuilt.digest(t.Context(), &wire.Digest{At: r.Last(), Partitions: cluster.AllPartitions()}); err == nil {
 		t.Error("a store summed up partitions that it does not hold")
 	}
 }
@@ -116,15 +118,15 @@ func TestALeavingStoreTellsItsLogAndStillAnswers(t *testing.T) {
 
 func testALeavingStoreTellsItsLogAndStillAnswers(t *testing.T) {
 	r := newRig(t)
-	r.churn(10)
+	r.Churn(10)
 	s := r.startSite("one")[0]
 	s.MakeWay(t.Context())
 	r.eventually("the log hears", func() bool {
 		report, _ := s.log.reports.Load(s.self)
 		return !report.(wire.Report).Serving
 	})
-	keys := keysIn(s.owned())
-	if err := r.mismatch(keys, s.fetch(wire.Fetch{At: r.last(), Keys: keys})); err != nil {
+	keys := storetest.KeysIn(s.owned())
+	if err := r.Mismatch(keys, s.fetch(wire.Fetch{At: r.Last(), Keys: keys})); err != nil {
 		t.Error(err)
 	}
 }
@@ -138,21 +140,21 @@ func testABackupHasEachSettledIDOnce(t *testing.T) {
 	r := newRig(t)
 	want := len(r.settleIDs("twice", 5, 1))
 	s := r.startSite("one")[0]
-	s.awaitFlushed(r.last())
+	s.awaitFlushed(r.Last())
 	database := s.databases.Current()
 	var again []ids.Record
-	for _, e := range r.all()[r.last()].Effects {
+	for _, e := range r.All()[r.Last()].Effects {
 		again = append(again, ids.Record{Key: e.Key, Value: e.Value})
 	}
-	if err := database.whitebox().plantInArchive(again...); err != nil {
+	if err := database.Whitebox().PlantInArchive(again...); err != nil {
 		t.Fatal(err)
 	}
-	at, err := s.pinPosition(t.Context(), PinRequest{Backup: 1, At: r.last(), Partitions: cluster.AllPartitions()})
+	at, err := s.pinPosition(t.Context(), storeapi.PinRequest{Backup: 1, At: r.Last(), Partitions: cluster.AllPartitions()})
 	var tally engine.Tally
 	for p := range cluster.AllPartitions().All() {
 		var file closingBuffer
 		if err == nil {
-			err = s.export(t.Context(), Part{Backup: 1, Partition: p}, &file)
+			err = s.export(t.Context(), storeapi.Part{Backup: 1, Partition: p}, &file)
 		}
 		if err == nil {
 			_, err = backupfile.Read(&file, cluster.KnownSecret, p, at, func(key, value []byte) error { tally.Count(key, value); return nil })

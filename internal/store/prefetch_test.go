@@ -9,6 +9,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/lab/simtest"
+	"holdout/internal/lab/storetest"
 	"holdout/internal/wire"
 )
 
@@ -21,15 +22,15 @@ func testAPrefetchedHoldComesWithTheAccountsThatTheStoreHas(t *testing.T) {
 	s := r.start("two/store-0")
 	pick := func(namespace byte, here bool) []byte {
 		for i := 0; ; i++ {
-			if k := key(namespace, i); s.owned().Has(cluster.PartitionOf(cluster.KnownSecret, k)) == here {
+			if k := storetest.Key(namespace, i); s.owned().Has(cluster.PartitionOf(cluster.KnownSecret, k)) == here {
 				return k
 			}
 		}
 	}
 	id, payer, payee := pick(engine.NamespaceID, true), pick(engine.NamespaceAccount, false), pick(engine.NamespaceAccount, true)
 	from, to := string(payer[1:]), string(payee[1:])
-	hold := lastIDEffect(0, time.Hour, "OPEN "+from+" 9", "OPEN "+to+" 0", "HOLD "+string(id[1:])+" "+from+" "+to+" 1")
-	at := r.add(hold, engine.Effect{Key: payee, Value: []byte("the payee")})
+	hold := storetest.LastIDEffect(0, time.Hour, "OPEN "+from+" 9", "OPEN "+to+" 0", "HOLD "+string(id[1:])+" "+from+" "+to+" 1")
+	at := r.Add(hold, engine.Effect{Key: payee, Value: []byte("the payee")})
 	s.await(at)
 
 	got := s.fetch(wire.Fetch{At: at, Keys: [][]byte{id}})

@@ -80,8 +80,8 @@ func testAStoreIsFullOnlyWhileReadsQueueWithoutABreak(t *testing.T) {
 	if s.nextFetch(t.Context()); s.report().Full {
 		t.Error("an empty queue is reported")
 	}
-	before := s.clock.Monotonic()
-	if read(); s.report().Full && s.clock.Monotonic()-before < fullAfter {
+	before := s.Clock.Monotonic()
+	if read(); s.report().Full && s.Clock.Monotonic()-before < fullAfter {
 		t.Error("a new queue is reported")
 	}
 	r.run(s)

@@ -14,6 +14,9 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/lab/simtest"
+	"holdout/internal/lab/storetest"
+	"holdout/internal/store/db"
+	"holdout/internal/store/storeconf"
 	"holdout/internal/wire"
 )
 
@@ -23,13 +26,13 @@ func TestAnExactReadGetsOldVersions(t *testing.T) {
 
 func testAnExactReadGetsOldVersions(t *testing.T) {
 	r := newRig(t)
-	r.tuning.keepVersions = time.Hour
+	r.tuning.KeepVersions = time.Hour
 	s := r.start("one/store-0")
-	last := r.churn(100)
+	last := r.Churn(100)
 	s.await(last)
-	for at := genesis; at <= last; at += 7 {
-		answer := s.fetch(wire.Fetch{At: at, Exact: true, Keys: universe})
-		if err := r.mismatch(universe, answer); err != nil || answer.At != at {
+	for at := db.Genesis; at <= last; at += 7 {
+		answer := s.fetch(wire.Fetch{At: at, Exact: true, Keys: storetest.Universe})
+		if err := r.Mismatch(storetest.Universe, answer); err != nil || answer.At != at {
 			t.Fatalf("asked at %d, answered at %d: %v", at, answer.At, err)
 		}
 	}
@@ -41,18 +44,18 @@ func TestAReadWaitsForAStoreThatIsBehind(t *testing.T) {
 
 func testAReadWaitsForAStoreThatIsBehind(t *testing.T) {
 	r := newRig(t)
-	r.tuning.fetchWait, r.tuning.keepVersions = time.Hour, time.Hour
+	r.tuning.FetchWait, r.tuning.KeepVersions = time.Hour, time.Hour
 	s := r.start("one/store-0")
-	at := r.churn(5) + 3
-	pending := s.ask(wire.Fetch{At: at, Exact: true, Keys: universe[:2], Slots: []uint32{9, 4}})
+	at := r.Churn(5) + 3
+	pending := s.ask(wire.Fetch{At: at, Exact: true, Keys: storetest.Universe[:2], Slots: []uint32{9, 4}})
 	r.eventually("the read waits", func() bool {
 		s.waiting.mu.Lock()
 		defer s.waiting.mu.Unlock()
 		return len(s.waiting.fetches) == 1
 	})
-	r.churn(10)
+	r.Churn(10)
 	answer := <-pending
-	if err := r.mismatch(universe[:2], answer); err != nil || answer.At != at || !slices.Equal(answer.Slots, []uint32{9, 4}) {
+	if err := r.Mismatch(storetest.Universe[:2], answer); err != nil || answer.At != at || !slices.Equal(answer.Slots, []uint32{9, 4}) {
 		t.Fatalf("%+v: %v", answer, err)
 	}
 }
@@ -63,22 +66,22 @@ func TestReadsThatCannotBeAnsweredFail(t *testing.T) {
 
 func testReadsThatCannotBeAnsweredFail(t *testing.T) {
 	r := newRig(t)
-	r.tuning.fetchWait = 20 * time.Millisecond
+	r.tuning.FetchWait = 20 * time.Millisecond
 	s := r.start("two/store-0")
-	last := r.churn(10)
+	last := r.Churn(10)
 	s.awaitFlushed(last)
-	mine := keysIn(s.owned())
+	mine := storetest.KeysIn(s.owned())
 	for want, f := range map[string]wire.Fetch{
 		"behind":       {At: last + 1, Keys: mine},
 		"not at":       {At: last - 1, Exact: true, Keys: mine},
-		"does not own": {At: last, Keys: universe},
+		"does not own": {At: last, Keys: storetest.Universe},
 		"partition 25": {At: last, Scan: &wire.Scan{From: cluster.Partition(255).FirstHash()}},
 	} {
 		if answer := s.fetch(f); !strings.Contains(answer.Failure, want) {
 			t.Errorf("want %q, got %q", want, answer.Failure)
 		}
 	}
-	if err := r.mismatch(mine, s.fetch(wire.Fetch{At: last, Exact: true, Keys: mine})); err != nil {
+	if err := r.Mismatch(mine, s.fetch(wire.Fetch{At: last, Exact: true, Keys: mine})); err != nil {
 		t.Errorf("with an empty window: %v", err)
 	}
 }
@@ -88,8 +91,8 @@ func testReadsThatCannotBeAnsweredFail(t *testing.T) {
 // It runs on the real clock, so that reads overlap the work of the writer.
 func TestReadsAreExactOrFailWhileTheWindowMoves(t *testing.T) {
 	r := newRig(t)
-	r.cluster.Settings.StoreMemoryBytes = minMemoryBytes
-	r.tuning.keepVersions = time.Hour
+	r.cluster.Settings.StoreMemoryBytes = storeconf.MinMemoryBytes
+	r.tuning.KeepVersions = time.Hour
 	s := r.start("one/store-0")
 	var answered, failed atomic.Int64
 	var readers sync.WaitGroup
@@ -97,11 +100,11 @@ func TestReadsAreExactOrFailWhileTheWindowMoves(t *testing.T) {
 	for range 4 {
 		readers.Go(func() {
 			for !done() {
-				at := r.last() - rand.N(min(r.last(), 150))
-				answer := s.fetch(wire.Fetch{At: at, Exact: true, Keys: universe})
+				at := r.Last() - rand.N(min(r.Last(), 150))
+				answer := s.fetch(wire.Fetch{At: at, Exact: true, Keys: storetest.Universe})
 				if answer.Failure != "" {
 					failed.Add(1)
-				} else if err := r.mismatch(universe, answer); err != nil || answer.At != at {
+				} else if err := r.Mismatch(storetest.Universe, answer); err != nil || answer.At != at {
 					t.Errorf("asked at %d, answered at %d: %v", at, answer.At, err)
 				} else if at > 200 {
 					answered.Add(1)
@@ -110,9 +113,9 @@ func TestReadsAreExactOrFailWhileTheWindowMoves(t *testing.T) {
 		})
 	}
 	r.workUntil("enough reads were tried", func() bool {
-		s.send(r.apply(r.last(), r.churn(2)))
-		s.await(r.last())
-		if used, limit := s.databases.Current().whitebox().bufferBytes(); used > limit*3/2 {
+		s.send(r.Apply(r.Last(), r.Churn(2)))
+		s.await(r.Last())
+		if used, limit := s.databases.Current().Whitebox().BufferBytes(); used > limit*3/2 {
 			t.Errorf("the window has %d bytes of %d", used, limit)
 		}
 		return done()
@@ -127,8 +130,8 @@ func TestValuesOverTheLimit(t *testing.T) {
 func testValuesOverTheLimit(t *testing.T) {
 	r := newRig(t)
 	s := r.start("one/store-0")
-	s.await(r.add(engine.Effect{Key: universe[0], Value: make([]byte, engine.MaxValueBytes)}))
-	if answer := s.fetch(wire.Fetch{Keys: slices.Repeat(universe[:1], 100)}); !answer.TooLarge || answer.Values != nil {
+	s.await(r.Add(engine.Effect{Key: storetest.Universe[0], Value: make([]byte, engine.MaxValueBytes)}))
+	if answer := s.fetch(wire.Fetch{Keys: slices.Repeat(storetest.Universe[:1], 100)}); !answer.TooLarge || answer.Values != nil {
 		t.Fatalf("got %d values", len(answer.Values))
 	}
 }
@@ -139,18 +142,18 @@ func TestScanListsClientKeysInHashOrder(t *testing.T) {
 
 func testScanListsClientKeysInHashOrder(t *testing.T) {
 	r := newRig(t)
-	r.churn(100)
+	r.Churn(100)
 	stores := r.startSite("two")
-	r.tuning.keepVersions = time.Hour
+	r.tuning.KeepVersions = time.Hour
 	for i, s := range stores { // some records in Pebble, and some in the window
 		stores[i] = s.restartOn(s.crashAfterFlush())
 	}
-	at := r.churn(30)
-	r.churn(30)
+	at := r.Churn(30)
+	r.Churn(30)
 
 	var want, got [][]byte
-	state := r.stateAt(at)
-	for _, key := range universe {
+	state := r.StateAt(at)
+	for _, key := range storetest.Universe {
 		if key[0] == engine.NamespaceKey && state[string(key)] != nil {
 			want = append(want, key)
 		}
@@ -158,9 +161,9 @@ func testScanListsClientKeysInHashOrder(t *testing.T) {
 	slices.SortFunc(want, func(a, b []byte) int { return cmp.Compare(cluster.KnownSecret.Hash(a), cluster.KnownSecret.Hash(b)) })
 	for from := uint64(0); ; {
 		s := stores[cluster.PartitionOfHash(from).StoreNumber(len(stores))]
-		s.await(r.last())
+		s.await(r.Last())
 		answer := s.fetch(wire.Fetch{At: at, Exact: true, Scan: &wire.Scan{From: from, Limit: 97}})
-		if err := r.mismatch(answer.Keys, answer); err != nil || len(answer.Keys) > 97 {
+		if err := r.Mismatch(answer.Keys, answer); err != nil || len(answer.Keys) > 97 {
 			t.Fatalf("%d keys: %v", len(answer.Keys), err)
 		}
 		if got, from = append(got, answer.Keys...), answer.Next; from == 0 {

@@ -12,6 +12,9 @@ import (
 
 	"holdout/internal/lab/simdisk"
 	"holdout/internal/lab/simtest"
+	"holdout/internal/store/checkpoint"
+	"holdout/internal/store/db"
+	"holdout/internal/store/storeconf"
 	"holdout/internal/voting"
 )
 
@@ -32,7 +35,7 @@ func testNoPowerCutLeavesADatabaseShortOfItsReceipt(t *testing.T) {
 		random = rand.New(rand.NewPCG(1, 1))
 	)
 	r, dir, memory := newRig(t), t.TempDir(), simdisk.New()
-	r.cluster.Settings.StoreMemoryBytes = minMemoryBytes
+	r.cluster.Settings.StoreMemoryBytes = storeconf.MinMemoryBytes
 	disk := errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		switch op.Kind {
 		case errorfs.OpFileSync, errorfs.OpFileSyncData, errorfs.OpRename, errorfs.OpRemove:
@@ -45,12 +48,12 @@ func testNoPowerCutLeavesADatabaseShortOfItsReceipt(t *testing.T) {
 		}
 		return nil
 	}))
-	var env Environment
+	var env storeconf.Environment
 	for range 3 {
 		s := r.startOn("one/store-0", dir, disk)
 		for range 3 {
-			s.awaitFlushed(r.churn(5))
-			told.Store(uint64(r.last()))
+			s.awaitFlushed(r.Churn(5))
+			told.Store(uint64(r.Last()))
 		}
 		if env = s.Environment; s.stop() != nil {
 			t.Fatal("it did not stop")
@@ -60,14 +63,14 @@ func testNoPowerCutLeavesADatabaseShortOfItsReceipt(t *testing.T) {
 		if testing.Short() && n%9 != 0 {
 			continue
 		}
-		env.Dir.files = c.disk
-		d, err := OpenDB(env, AppliedState{}, HoldingAll(0, r.cluster.PartitionsOf("one/store-0")))
-		if back := (RolledBackError{}); errors.As(err, &back) && c.told == 0 && back.to.Index == 0 {
+		env.Dir.Files = c.disk
+		d, err := checkpoint.OpenDB(env, db.AppliedState{}, db.HoldingAll(0, r.cluster.PartitionsOf("one/store-0")))
+		if back := (db.RolledBackError{}); errors.As(err, &back) && c.told == 0 && back.To.Index == 0 {
 			continue // it was never made, and is made again as any empty store is
 		} else if err != nil {
 			t.Fatalf("cut %d: %v", n, err)
 		}
-		if at := d.applied().Index; d.close(false) != nil || at < c.told {
+		if at := d.Applied().Index; d.Close(false) != nil || at < c.told {
 			t.Fatalf("cut %d: it is at %d, and had told of %d", n, at, c.told)
 		}
 	}

@@ -10,6 +10,9 @@ import (
 
 	"holdout/internal/engine"
 	"holdout/internal/lab/simtest"
+	"holdout/internal/lab/storetest"
+	"holdout/internal/store/checkpoint"
+	"holdout/internal/store/db"
 )
 
 // Pebble retries its own compaction at once, so one that reclaim has asked for does not get its turn.
@@ -25,25 +28,25 @@ func testDeletionsAreFlushedWhileACompactionWaitsForRoom(t *testing.T) {
 	for i := range 100 {
 		value := make([]byte, 30_000)
 		rand.Read(value)
-		deletions = append(deletions, engine.Effect{Key: key(engine.NamespaceKey, i)})
-		r.add(engine.Effect{Key: deletions[i].Key, Value: value})
+		deletions = append(deletions, engine.Effect{Key: storetest.Key(engine.NamespaceKey, i)})
+		r.Add(engine.Effect{Key: deletions[i].Key, Value: value})
 	}
-	s.awaitFlushed(r.last())
+	s.awaitFlushed(r.Last())
 	database := s.databases.Current()
 	disk.capacity.Store(11 << 19)
 	r.eventually("it is cramped", func() bool { return s.report().Cramped() })
-	for range compactAtRuns {
-		if database.whitebox().Pebble().Metrics().Levels[0].Sublevels < compactAtRuns {
-			last := r.add()
-			r.eventually("Pebble has the entry", func() bool { return database.committedIndex() >= last })
-			if err := database.whitebox().Pebble().Flush(); err != nil {
+	for range db.CompactAtRuns {
+		if database.Whitebox().Pebble().Metrics().Levels[0].Sublevels < db.CompactAtRuns {
+			last := r.Add()
+			r.eventually("Pebble has the entry", func() bool { return database.CommittedIndex() >= last })
+			if err := database.Whitebox().Pebble().Flush(); err != nil {
 				t.Fatal(err)
 			}
 		}
 	}
-	s.awaitFlushed(r.add(deletions[0]))
-	time.Sleep(3 * r.tuning.flushEvery) // for reclaim to ask
-	r.add(deletions[1:]...)
+	s.awaitFlushed(r.Add(deletions[0]))
+	time.Sleep(3 * r.tuning.FlushEvery) // for reclaim to ask
+	r.Add(deletions[1:]...)
 	r.workUntil("it has room", func() bool { return !s.report().Cramped() })
 }
 
@@ -59,18 +62,18 @@ func testACompactionThatFoundNoRoomIsTriedAgain(t *testing.T) {
 	for i := range 100 {
 		value := make([]byte, 30_000)
 		rand.Read(value)
-		r.add(engine.Effect{Key: key(engine.NamespaceKey, i), Value: value})
+		r.Add(engine.Effect{Key: storetest.Key(engine.NamespaceKey, i), Value: value})
 		if i > 0 {
-			deletions = append(deletions, engine.Effect{Key: key(engine.NamespaceKey, i)})
+			deletions = append(deletions, engine.Effect{Key: storetest.Key(engine.NamespaceKey, i)})
 		}
 	}
-	s.awaitFlushed(r.last())
-	s.awaitFlushed(r.add(deletions...))
+	s.awaitFlushed(r.Last())
+	s.awaitFlushed(r.Add(deletions...))
 	r.eventually("it has measured its data", func() bool { return s.report().Bytes > 2<<20 })
 	disk.armed.Store(true)
 	disk.capacity.Store(8 << 20)
 	// It must not take until the store gives up its past, which starts a compaction too.
-	r.within(stuckFlushes/2*r.tuning.flushEvery+MeasureDiskEvery, "it has compacted", func() bool { return !disk.armed.Load() && s.report().Bytes < 1<<20 })
+	r.within(checkpoint.StuckFlushes/2*r.tuning.FlushEvery+db.MeasureDiskEvery, "it has compacted", func() bool { return !disk.armed.Load() && s.report().Bytes < 1<<20 })
 }
 
 // hiccupDisk has no room for one compaction.
@@ -80,8 +83,8 @@ type hiccupDisk struct {
 }
 
 func (d *hiccupDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if category == compactionWrites && d.armed.Swap(false) {
-		return nil, errNoSpaceToCompact
+	if category == db.CompactionWrites && d.armed.Swap(false) {
+		return nil, db.ErrNoSpaceToCompact
 	}
 	return d.smallDisk.Create(name, category)
 }

@@ -15,7 +15,10 @@ import (
 
 	"holdout/internal/lab/simdisk"
 	"holdout/internal/lab/simtest"
+	"holdout/internal/lab/storetest"
 	"holdout/internal/storage/datadir"
+	"holdout/internal/store/checkpoint"
+	"holdout/internal/store/db"
 )
 
 // onlyCopy is a stopped store that no peer can supply, and whose log has nothing before its last flush.
@@ -29,25 +32,25 @@ type onlyCopy struct {
 
 func newOnlyCopy(t *testing.T) *onlyCopy {
 	l := newLedger(t, 3000, time.Hour)
-	l.tuning.reconstructAfter = l.tuning.copyRetry
+	l.tuning.ReconstructAfter = l.tuning.CopyRetry
 	l.work(5)
 	s := l.startSite("one")[0]
 	l.workUntilCheckpoints(s, 1)
 	l.eventually("only the newest checkpoint is left", func() bool { return len(s.checkpoints()) == 1 })
-	set := Of(s.databases.Current())
+	set := checkpoint.Of(s.databases.Current())
 	l.work(5)
-	c := &onlyCopy{ledger: l, stopped: s, disk: s.crashAfterFlush(), data: s.Dir.current()}
-	if all := set.list(); len(all) != 1 || all[0].at.Index >= l.last() {
-		t.Fatalf("at index %d it has the checkpoints %v", l.last(), all)
+	c := &onlyCopy{ledger: l, stopped: s, disk: s.crashAfterFlush(), data: s.Dir.Current()}
+	if all := set.List(); len(all) != 1 || all[0].At.Index >= l.Last() {
+		t.Fatalf("at index %d it has the checkpoints %v", l.Last(), all)
 	}
-	c.checkpoint = set.path(set.list()[0].name())
+	c.checkpoint = set.Path(set.List()[0].Name())
 	l.trim("one")
 	return c
 }
 
 // paths lists the files of a directory whose names contain a text, oldest first.
 func (c *onlyCopy) paths(dir, text string) (paths []string) {
-	for _, name := range slices.Sorted(maps.Keys(contents(c.disk, dir))) {
+	for _, name := range slices.Sorted(maps.Keys(storetest.Contents(c.disk, dir))) {
 		if strings.Contains(name, text) && !strings.HasPrefix(name, "marker") {
 			paths = append(paths, c.disk.PathJoin(dir, name))
 		}
@@ -84,7 +87,7 @@ func TestTheOnlyCopyIsReconstructedFromItsCheckpoint(t *testing.T) {
 		"the newest table is damaged": func(c *onlyCopy) { c.change(c.newest(c.data, ".sst"), withFirstBitsFlipped) },
 		"the ids are missing":         func(c *onlyCopy) { c.change(c.newest(c.data, ".records"), removed) },
 		"the MANIFEST is cut short": func(c *onlyCopy) {
-			c.change(c.newest(c.data, manifestPrefix), func(b []byte) []byte { return b[:10] })
+			c.change(c.newest(c.data, db.ManifestPrefix), func(b []byte) []byte { return b[:10] })
 		},
 		"every table is missing": func(c *onlyCopy) {
 			for _, path := range c.paths(c.data, ".sst") {
@@ -95,19 +98,19 @@ func TestTheOnlyCopyIsReconstructedFromItsCheckpoint(t *testing.T) {
 		t.Run(name, simtest.Subtest(func(t *testing.T) {
 			c := newOnlyCopy(t)
 			harm(c)
-			c.tuning.checksumScanRest = time.Millisecond
+			c.tuning.ChecksumScanRest = time.Millisecond
 			s := c.stopped.restartOn(c.disk)
 			time.Sleep(time.Second) // for the patrol to find what the start does not
-			s.await(c.last())
-			c.expectSiteAt([]*running{s}, c.last())
+			s.await(c.Last())
+			c.expectSiteAt([]*running{s}, c.Last())
 			if all := s.checkpoints(); len(all) == 0 {
 				t.Fatal("it has lost its past")
 			}
 
 			c.work(3)
 			s = s.restartOn(s.crashAfterFlush())
-			s.await(c.last())
-			c.expectSiteAt([]*running{s}, c.last())
+			s.await(c.Last())
+			c.expectSiteAt([]*running{s}, c.Last())
 		}))
 	}
 }
@@ -117,7 +120,7 @@ func TestNothingIsReconstructedFromAPastThatIsDamagedToo(t *testing.T) {
 	for name, victim := range map[string]func(*onlyCopy) string{
 		"a table":      func(c *onlyCopy) string { return c.newest(c.checkpoint, ".sst") },
 		"the ids":      func(c *onlyCopy) string { return c.newest(c.checkpoint, ".records") },
-		"the redo log": func(c *onlyCopy) string { return c.newest(c.disk.PathDir(c.checkpoint), redoPrefix) },
+		"the redo log": func(c *onlyCopy) string { return c.newest(c.disk.PathDir(c.checkpoint), checkpoint.RedoPrefix) },
 	} {
 		t.Run(name, simtest.Subtest(func(t *testing.T) {
 			c := newOnlyCopy(t)
@@ -145,7 +148,7 @@ func testAReconstructionSurvivesAPowerCutAtEveryStep(t *testing.T) {
 	var mu sync.Mutex
 	cuts := map[string]*vfs.MemFS{}
 	s := c.stopped.restartOn(errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if inDraft := strings.Contains(op.Path, reconstructionDraft); op.Kind == errorfs.OpRename || isSync(op) && !inDraft {
+		if inDraft := strings.Contains(op.Path, checkpoint.ReconstructionDraft); op.Kind == errorfs.OpRename || storetest.IsSync(op) && !inDraft {
 			mu.Lock()
 			defer mu.Unlock()
 			for _, kept := range []int{0, 100} {
@@ -154,14 +157,14 @@ func testAReconstructionSurvivesAPowerCutAtEveryStep(t *testing.T) {
 		}
 		return nil
 	})))
-	s.await(c.last())
-	c.eventually("the damaged database has gone", func() bool { return !s.Dir.hasPrevious() })
+	s.await(c.Last())
+	c.eventually("the damaged database has gone", func() bool { return !s.Dir.HasPrevious() })
 	s.crash()
 	for step, left := range cuts {
 		t.Log("the power fails at", step)
 		s = s.restartOn(left)
-		s.await(c.last())
-		c.expectSiteAt([]*running{s}, c.last())
+		s.await(c.Last())
+		c.expectSiteAt([]*running{s}, c.Last())
 		s.crash()
 	}
 }

@@ -6,15 +6,18 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"holdout/internal/api/storeapi"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/storage/datadir"
+	"holdout/internal/store/checkpoint"
+	"holdout/internal/store/db"
 	"holdout/internal/voting"
 )
 
 // startWithoutFlushes starts a site's stores on disks that have the whole history. They flush nothing more.
 func (l *ledger) startWithoutFlushes(site string) []*running {
 	stores := l.startSite(site)
-	l.tuning.flushEvery = 1000 * time.Hour
+	l.tuning.FlushEvery = 1000 * time.Hour
 	for i, s := range stores {
 		stores[i] = s.restartOn(s.crashAfterFlush())
 	}
@@ -25,14 +28,14 @@ func (l *ledger) startWithoutFlushes(site string) []*running {
 func (l *ledger) workUntilLogged(stores []*running) voting.Index {
 	last := l.work(2)
 	for _, s := range stores {
-		l.eventually("Pebble has been given all", func() bool { return s.databases.Current().committedIndex() == last })
+		l.eventually("Pebble has been given all", func() bool { return s.databases.Current().CommittedIndex() == last })
 	}
 	return last
 }
 
 // tearRunAfter zeroes the second half of the run that follows an index, and leaves its head and its length.
 func (s *running) tearRunAfter(disk vfs.FS, index voting.Index) {
-	path, offset, bytes, err := Of(s.databases.Current()).findRun(disk, index)
+	path, offset, bytes, err := checkpoint.Of(s.databases.Current()).FindRun(disk, index)
 	if err != nil {
 		s.log.Fatal(err)
 	}
@@ -79,7 +82,7 @@ func testDamageThatAReplayFindsCostsNothingBeforeIt(t *testing.T) {
 	stores[0], stores[1] = stores[0].restartOn(disks[0]), stores[1].restartOn(disks[1])
 	stores[0].tearRunAfter(disks[0], whole)
 	end, shares := l.plan(stores)
-	if stores[0].align(t.Context(), Alignment{Share: shares[stores[0].self], Era: 101, To: end}) == nil {
+	if stores[0].align(t.Context(), storeapi.Alignment{Share: shares[stores[0].self], Era: 101, To: end}) == nil {
 		t.Fatal("it has replayed a damaged run")
 	}
 	if end := l.recoverFrom(stores); end != whole {
@@ -98,9 +101,9 @@ func testATailThatWasGivenUpIsNotOfferedAgain(t *testing.T) {
 	flushed := l.work(2)
 	stores := l.startWithoutFlushes("two")
 	l.workUntilLogged(stores)
-	old, disk := Of(stores[0].databases.Current()), stores[0].crash()
-	elsewhere := AppliedState{Position: voting.Position{Term: l.all()[flushed+1].Position.Term + 1, Index: flushed + 1}}
-	if end := old.offeredEnd(disk, elsewhere, flushed); end.Index > elsewhere.Index {
+	old, disk := checkpoint.Of(stores[0].databases.Current()), stores[0].crash()
+	elsewhere := db.AppliedState{Position: voting.Position{Term: l.All()[flushed+1].Position.Term + 1, Index: flushed + 1}}
+	if end := old.OfferedEnd(disk, elsewhere, flushed); end.Index > elsewhere.Index {
 		t.Fatalf("a store that has flushed %v offers to go forward to %v", elsewhere.Position, end)
 	}
 }

@@ -7,42 +7,46 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"holdout/internal/api/storeapi"
 	"holdout/internal/codec"
 	"holdout/internal/engine"
 	"holdout/internal/lab/simtest"
+	"holdout/internal/lab/storetest"
 	"holdout/internal/storage/backupfile"
+	"holdout/internal/store/db"
+	"holdout/internal/store/storeconf"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
 // apart has the log of site two die when it has sent its first store five entries more than the other.
 func (r *rig) apart() (ahead, behind *running, common voting.Index) {
-	common = r.churn(20)
+	common = r.Churn(20)
 	stores := r.startSite("two")
 	r.log("two").silent.Store(true)
 	for _, s := range stores {
 		s.awaitFlushed(common)
 	}
 	ahead, behind = stores[0], stores[1]
-	common = r.churn(3)
+	common = r.Churn(3)
 	behind.feed(common-3, common)
-	ahead.feed(common-3, r.churn(5))
+	ahead.feed(common-3, r.Churn(5))
 	return ahead, behind, common
 }
 
 func (s *running) feed(prev, last voting.Index) {
 	s.log.eventually("the entries have arrived", func() bool {
-		s.send(s.log.apply(prev, last))
+		s.send(s.log.Apply(prev, last))
 		return s.Status().Applied.Index == last
 	})
 }
 
 func (s *running) expectStateAt(at voting.Index) {
 	s.log.Helper()
-	keys := keysIn(s.owned())
+	keys := storetest.KeysIn(s.owned())
 	answer := s.fetch(wire.Fetch{Keys: keys})
-	answer.At, answer.Time = at, timeAt(at)
-	if err := s.log.mismatch(keys, answer); err != nil {
+	answer.At, answer.Time = at, storetest.TimeAt(at)
+	if err := s.log.Mismatch(keys, answer); err != nil {
 		s.log.Fatalf("%s: %v", s.self, err)
 	}
 }
@@ -53,30 +57,30 @@ func TestStoresWhoseLogDiesKeepAPositionInCommon(t *testing.T) {
 
 func testStoresWhoseLogDiesKeepAPositionInCommon(t *testing.T) {
 	r := newRig(t)
-	r.tuning.keepVersions = defaultTuning.keepVersions
+	r.tuning.KeepVersions = storeconf.DefaultTuning.KeepVersions
 	ahead, behind, common := r.apart()
 	behind.awaitFlushed(common)
 	ahead.awaitFlushed(common)
-	time.Sleep(r.tuning.keepVersions / 4)
-	if remains, err := ahead.recoveryInventory(); err != nil || remains.Floor != common || remains.At.Index != r.last() {
-		t.Fatalf("it has %d to %d, %v; want %d to %d", remains.Floor, remains.At.Index, err, common, r.last())
+	time.Sleep(r.tuning.KeepVersions / 4)
+	if remains, err := ahead.recoveryInventory(); err != nil || remains.Floor != common || remains.At.Index != r.Last() {
+		t.Fatalf("it has %d to %d, %v; want %d to %d", remains.Floor, remains.At.Index, err, common, r.Last())
 	}
-	if err := ahead.align(t.Context(), Alignment{Share: Share{At: common, Partitions: ahead.owned()}, Era: 101, To: backupfile.Moment{Term: r.term, Index: common}, Excesses: nil}); err != nil {
+	if err := ahead.align(t.Context(), storeapi.Alignment{Share: storeapi.Share{At: common, Partitions: ahead.owned()}, Era: 101, To: backupfile.Moment{Term: r.Term, Index: common}, Excesses: nil}); err != nil {
 		t.Fatal(err)
 	}
-	ahead.expectStateAt(r.last())
+	ahead.expectStateAt(r.Last())
 
 	// A stop leaves it there too. And once its log is back, it goes on as ever.
-	files := ahead.Dir.files
+	files := ahead.Dir.Files
 	if err := ahead.stop(); err != nil {
 		t.Fatal(err)
 	}
 	ahead = ahead.restartOn(files)
 	ahead.expectStateAt(common)
-	ahead.feed(common, r.last())
-	r.eventually("it keeps the position again", func() bool { return ahead.databases.Current().whitebox().keptAt() != 0 })
+	ahead.feed(common, r.Last())
+	r.eventually("it keeps the position again", func() bool { return ahead.databases.Current().Whitebox().KeptAt() != 0 })
 	r.log("two").silent.Store(false)
-	ahead.awaitFlushed(r.churn(1))
+	ahead.awaitFlushed(r.Churn(1))
 	ahead.expectAll()
 }
 
@@ -86,13 +90,13 @@ func TestAStoreIsAlignedOnlyInTheEraThatItWasOrderedFor(t *testing.T) {
 
 func testAStoreIsAlignedOnlyInTheEraThatItWasOrderedFor(t *testing.T) {
 	r := newRig(t)
-	had := r.churn(20)
+	had := r.Churn(20)
 	s := r.startSite("one")[0]
 	r.log("one").silent.Store(true)
-	r.add()
-	end := r.all()[r.last()]
+	r.Add()
+	end := r.All()[r.Last()]
 	to := backupfile.Moment{Term: end.Position.Term, Index: end.Position.Index, Times: engine.Times{Time: end.Time, Uptime: end.Uptime}, Writes: end.Writes}
-	if err := s.align(t.Context(), Alignment{Share: Share{At: had, Partitions: s.owned()}, Era: 101, To: to, Excesses: nil}); err != nil {
+	if err := s.align(t.Context(), storeapi.Alignment{Share: storeapi.Share{At: had, Partitions: s.owned()}, Era: 101, To: to, Excesses: nil}); err != nil {
 		t.Fatal(err)
 	}
 	s = s.restartOn(s.crash())
@@ -117,16 +121,16 @@ func TestAnAccountIsMadeToAgreeWithItsHoldsJustOnce(t *testing.T) {
 
 func testAnAccountIsMadeToAgreeWithItsHoldsJustOnce(t *testing.T) {
 	r := newRig(t)
-	alice := key(engine.NamespaceAccount, 0)
-	at := r.add(engine.Effect{Key: alice, Value: engine.Rebalanced(alice, nil, -30)})
+	alice := storetest.Key(engine.NamespaceAccount, 0)
+	at := r.Add(engine.Effect{Key: alice, Value: engine.Rebalanced(alice, nil, -30)})
 	s := r.startSite("one")[0]
 	r.log("one").silent.Store(true)
-	share := Share{At: at, Partitions: s.owned()}
+	share := storeapi.Share{At: at, Partitions: s.owned()}
 	excesses, err := s.audit(t.Context(), share)
 	if err != nil || len(excesses) != 1 || excesses[0].Amount != 30 {
 		t.Fatalf("it finds %v, %v", excesses, err)
 	}
-	if err := s.align(t.Context(), Alignment{Share: share, Era: 101, To: backupfile.Moment{Term: r.term, Index: at}, Excesses: excesses}); err != nil {
+	if err := s.align(t.Context(), storeapi.Alignment{Share: share, Era: 101, To: backupfile.Moment{Term: r.Term, Index: at}, Excesses: excesses}); err != nil {
 		t.Fatal(err)
 	}
 	left := s.crash()
@@ -146,15 +150,15 @@ func TestAStoreWhoseLogDiesWaitsAWhileForASilentNeighbour(t *testing.T) {
 
 func testAStoreWhoseLogDiesWaitsAWhileForASilentNeighbour(t *testing.T) {
 	r := newRig(t)
-	r.tuning.keepVersions = defaultTuning.keepVersions
+	r.tuning.KeepVersions = storeconf.DefaultTuning.KeepVersions
 	ahead, behind, common := r.apart()
-	files := behind.Dir.files
+	files := behind.Dir.Files
 	if err := behind.stop(); err != nil {
 		t.Fatal(err)
 	}
-	time.Sleep(r.tuning.keepVersions * 5 / 4)
+	time.Sleep(r.tuning.KeepVersions * 5 / 4)
 	behind.restartOn(files)
-	r.eventually("it keeps the common position", func() bool { return ahead.databases.Current().whitebox().keptAt() == common })
+	r.eventually("it keeps the common position", func() bool { return ahead.databases.Current().Whitebox().KeptAt() == common })
 }
 
 // The power fails, and the log's disk is lost, when only the payee's store has flushed a transfer.
@@ -167,16 +171,16 @@ func testStoresThatCrashApartWithTheirLogKeepTheTotal(t *testing.T) {
 	r := newRig(t)
 	stores := r.startSite("two")
 	balance := func(s *running, available int64) engine.Effect {
-		keys := keysIn(s.owned())
+		keys := storetest.KeysIn(s.owned())
 		account := keys[slices.IndexFunc(keys, func(key []byte) bool { return key[0] == engine.NamespaceAccount })]
 		return engine.Effect{Key: account, Value: codec.AppendInt(codec.AppendInt(codec.AppendBool(nil, false), available), int64(0))}
 	}
 	payer, payee := stores[0], stores[1]
-	opened := r.add(balance(payer, 100), balance(payee, 100))
+	opened := r.Add(balance(payer, 100), balance(payee, 100))
 	transfer := []engine.Effect{balance(payer, 70), balance(payee, 130)}
 	payee.awaitFlushed(opened)
 	disks := []*vfs.MemFS{payer.crashAfterFlush()}
-	r.add(transfer...)
+	r.Add(transfer...)
 	disks = append(disks, payee.crashAfterFlush())
 	r.log("two").silent.Store(true)
 
@@ -188,15 +192,15 @@ func testStoresThatCrashApartWithTheirLogKeepTheTotal(t *testing.T) {
 	}
 	var tally engine.Tally
 	for i, s := range stores {
-		v, err := s.intact(Share{At: latest})
+		v, err := s.intact(storeapi.Share{At: db.Latest})
 		if err != nil {
 			t.Fatal(err)
 		}
-		value, err := v.DB.whitebox().storedIn(v, transfer[i].Key)
-		if v.close(); err != nil {
+		value, err := v.DB.Whitebox().StoredIn(v, transfer[i].Key)
+		if v.Close(); err != nil {
 			t.Fatal(err)
 		}
-		tally.Count(transfer[i].Key, value.value)
+		tally.Count(transfer[i].Key, value.Value)
 	}
 	if total := tally.Available.Int64(); total != 200 {
 		t.Errorf("accounts that were opened with 200 have %d", total)

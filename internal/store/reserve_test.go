@@ -13,6 +13,9 @@ import (
 	"holdout/internal/lab/known"
 	"holdout/internal/lab/simdisk"
 	"holdout/internal/lab/simtest"
+	"holdout/internal/lab/storetest"
+	"holdout/internal/store/checkpoint"
+	"holdout/internal/store/storedir"
 )
 
 type linklessDisk struct{ vfs.FS }
@@ -25,14 +28,14 @@ func TestAStoreRefusesAFileSystemWithoutHardLinks(t *testing.T) {
 
 func testAStoreRefusesAFileSystemWithoutHardLinks(t *testing.T) {
 	r := newRig(t)
-	r.churn(20)
+	r.Churn(20)
 	s := r.start("two/store-0")
 	disk := s.crashAfterFlush()
 	server, err := open(r.config(s.self, s.dir), linklessDisk{disk}, r.tuning)
 	if err == nil {
 		r.run(server)
 	}
-	if !errors.Is(err, errNoHardLinks) {
+	if !errors.Is(err, storedir.ErrNoHardLinks) {
 		t.Fatalf("opening gives %v", err)
 	}
 	r.log("two").silent.Store(true)
@@ -58,10 +61,10 @@ func newSiteOnSmallDisks(t *testing.T, free uint64) *siteOnSmallDisks {
 	for i := range 1000 {
 		value := make([]byte, 30_000)
 		rand.Read(value)
-		c.deletions = append(c.deletions, engine.Effect{Key: key(engine.NamespaceKey, 1e6+i)})
-		c.add(engine.Effect{Key: c.deletions[i].Key, Value: value})
+		c.deletions = append(c.deletions, engine.Effect{Key: storetest.Key(engine.NamespaceKey, 1e6+i)})
+		c.Add(engine.Effect{Key: c.deletions[i].Key, Value: value})
 	}
-	c.idle(3 * idleFlushes)
+	c.idle(3 * checkpoint.IdleFlushes)
 	for i, s := range c.stores {
 		// Until then the redo log has a second copy of the keys, whose room would come free later.
 		c.eventually("its disk holds little more than its keys", func() bool { c.idle(1); return c.disks[i].used() < 16<<20 })
@@ -74,8 +77,8 @@ func newSiteOnSmallDisks(t *testing.T, free uint64) *siteOnSmallDisks {
 // idle lets the log's time go on for so many flushes.
 func (c *siteOnSmallDisks) idle(flushes int) {
 	for range 2 * flushes {
-		c.add()
-		time.Sleep(c.tuning.flushEvery / 2)
+		c.Add()
+		time.Sleep(c.tuning.FlushEvery / 2)
 	}
 }
 
@@ -91,7 +94,7 @@ func (c *siteOnSmallDisks) cutPower(i int) *vfs.MemFS {
 // and then starts both again without their log.
 func (c *siteOnSmallDisks) crashApart(deletions []engine.Effect, flushes int) {
 	behind := c.cutPower(1)
-	c.add(deletions...)
+	c.Add(deletions...)
 	c.idle(flushes)
 	ahead := c.cutPower(0)
 	c.restartLog("two")
@@ -104,13 +107,13 @@ const crampedRoom = 28 << 20
 func TestCrampedStoresThatCrashApartComeToOneState(t *testing.T) {
 	t.Parallel()
 	for name, apart := range map[string]struct{ deletions, flushes int }{
-		"a few flushes, with deletions": {300, lowSpaceFlushes},
-		"a long time, with none":        {0, 2 * stuckFlushes},
+		"a few flushes, with deletions": {300, checkpoint.LowSpaceFlushes},
+		"a long time, with none":        {0, 2 * checkpoint.StuckFlushes},
 	} {
 		t.Run(name, simtest.Subtest(func(t *testing.T) {
 			c := newSiteOnSmallDisks(t, crampedRoom)
 			stood := c.work(2)
-			c.idle(2 * stuckFlushes)
+			c.idle(2 * checkpoint.StuckFlushes)
 			c.crashApart(c.deletions[:apart.deletions], apart.flushes)
 			end := c.recoverFrom(c.stores)
 			if end < stood {
@@ -127,12 +130,12 @@ func TestDeletionsMakeRoomWhileThePastIsKept(t *testing.T) {
 
 func testDeletionsMakeRoomWhileThePastIsKept(t *testing.T) {
 	c := newSiteOnSmallDisks(t, crampedRoom)
-	c.idle(2 * lowSpaceFlushes)
-	c.add(c.deletions[:500]...)
+	c.idle(2 * checkpoint.LowSpaceFlushes)
+	c.Add(c.deletions[:500]...)
 	c.eventually("both have room", func() bool {
 		c.idle(1)
 		for _, s := range c.stores {
-			if _, _, ok := s.keeper.commonIndex(t.Context(), s.databases.Current()); !ok {
+			if _, _, ok := s.keeper.CommonIndex(t.Context(), s.databases.Current()); !ok {
 				t.Fatal("a crash now would leave the stores no position in common")
 			}
 		}
@@ -146,9 +149,9 @@ func TestDeletionsMakeRoomBesideANeighbourThatIsDown(t *testing.T) {
 
 func testDeletionsMakeRoomBesideANeighbourThatIsDown(t *testing.T) {
 	c := newSiteOnSmallDisks(t, crampedRoom)
-	c.idle(stuckFlushes)
+	c.idle(checkpoint.StuckFlushes)
 	c.cutPower(1)
-	c.add(c.deletions[:300]...)
+	c.Add(c.deletions[:300]...)
 	c.eventually("it has room", func() bool { c.idle(1); return !c.stores[0].report().Cramped() })
 }
 
@@ -159,7 +162,7 @@ func TestAStoreThatNeededTheRoomOfItsPastCanBeRecovered(t *testing.T) {
 
 func testAStoreThatNeededTheRoomOfItsPastCanBeRecovered(t *testing.T) {
 	c := newSiteOnSmallDisks(t, crampedRoom)
-	c.crashApart(c.deletions[:300], 2*stuckFlushes)
+	c.crashApart(c.deletions[:300], 2*checkpoint.StuckFlushes)
 	var seen error
 	if _, shares := c.plan(c.stores); shares == nil {
 		seen = errors.New("two intact stores have no position in common")

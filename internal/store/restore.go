@@ -13,6 +13,9 @@ import (
 	"holdout/internal/format"
 	"holdout/internal/process"
 	"holdout/internal/storage/backupfile"
+	"holdout/internal/store/db"
+	"holdout/internal/store/storeconf"
+	"holdout/internal/store/storedir"
 	"holdout/internal/voting"
 )
 
@@ -49,17 +52,17 @@ func Build(ctx context.Context, config process.Config, at backupfile.Moment, rec
 	}
 	defer dir.Close()
 	files := vfs.Default
-	home, aside := Dir{files: files, root: config.Dir}, Dir{files: files, root: files.PathJoin(config.Dir, "restoring")}
-	if _, err := files.Stat(home.current()); !errors.Is(err, fs.ErrNotExist) {
+	home, aside := storedir.Dir{Files: files, Root: config.Dir}, storedir.Dir{Files: files, Root: files.PathJoin(config.Dir, "restoring")}
+	if _, err := files.Stat(home.Current()); !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%s holds a database already; a restore needs an empty folder", config.Dir)
 	}
-	if err := files.RemoveAll(aside.root); err != nil {
+	if err := files.RemoveAll(aside.Root); err != nil {
 		return err
 	}
 	if err = buildAside(ctx, config, aside, at, records); err == nil {
-		err = home.rename(aside.current(), home.current())
+		err = home.Rename(aside.Current(), home.Current())
 	}
-	return errors.Join(err, files.RemoveAll(aside.root))
+	return errors.Join(err, files.RemoveAll(aside.Root))
 }
 
 func mayRestore(c *cluster.Cluster, b *backupfile.Backup) error {
@@ -80,7 +83,7 @@ func mayRestore(c *cluster.Cluster, b *backupfile.Backup) error {
 	return nil
 }
 
-func buildAside(ctx context.Context, config process.Config, on Dir, at backupfile.Moment, records Records) error {
+func buildAside(ctx context.Context, config process.Config, on storedir.Dir, at backupfile.Moment, records Records) error {
 	c, ended := config.Layout.Current(), make(chan error, 1)
 	end := func(err error) {
 		select {
@@ -88,21 +91,21 @@ func buildAside(ctx context.Context, config process.Config, on Dir, at backupfil
 		default:
 		}
 	}
-	env, err := newEnvironment(config, on, defaultTuning, end)
+	env, err := storeconf.NewEnvironment(config, on, storeconf.DefaultTuning, end)
 	if err != nil {
 		return err
 	}
-	go func() { end(restoreInto(ctx, env, HoldingAll(c.Version, c.PartitionsOf(config.Self)), at, records)) }() // Pebble never returns from some failures of the disk
+	go func() { end(restoreInto(ctx, env, db.HoldingAll(c.Version, c.PartitionsOf(config.Self)), at, records)) }() // Pebble never returns from some failures of the disk
 	return <-ended
 }
 
-func restoreInto(ctx context.Context, env Environment, parts *PartitionState, at backupfile.Moment, records Records) error {
-	d, err := OpenPlainDB(env, AppliedState{voting.Restored, at.Times, at.Writes}, parts)
+func restoreInto(ctx context.Context, env storeconf.Environment, parts *db.PartitionState, at backupfile.Moment, records Records) error {
+	d, err := db.Open(env, db.AppliedState{Position: voting.Restored, Times: at.Times, Writes: at.Writes}, parts)
 	if err != nil {
 		return err
 	}
-	if err := d.restore(ctx, records); err != nil {
-		return errors.Join(err, d.close(false))
+	if err := d.Restore(ctx, records); err != nil {
+		return errors.Join(err, d.Close(false))
 	}
-	return errors.Join(d.close(true), d.quarantined())
+	return errors.Join(d.Close(true), d.Quarantined())
 }

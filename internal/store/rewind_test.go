@@ -17,22 +17,26 @@ import (
 	"holdout/internal/engine"
 	"holdout/internal/format"
 	"holdout/internal/lab/simtest"
+	"holdout/internal/lab/storetest"
 	"holdout/internal/storage/backupfile"
 	"holdout/internal/storage/datadir"
+	"holdout/internal/store/checkpoint"
+	"holdout/internal/store/db"
+	"holdout/internal/store/storedir"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
 // plan is where `holdout recover` would have some stores go.
-func (r *rig) plan(stores []*running) (backupfile.Moment, map[cluster.Process]Share) {
+func (r *rig) plan(stores []*running) (backupfile.Moment, map[cluster.Process]storeapi.Share) {
 	r.Helper()
-	all := map[cluster.Process][]Reach{}
+	all := map[cluster.Process][]storeapi.Reach{}
 	for _, s := range stores {
 		remains, err := s.recoveryInventory()
 		if err != nil {
 			r.Fatal(err)
 		}
-		all[s.self] = append([]Reach{{From: remains.Floor, Through: remains.At, Partitions: remains.Partitions}}, remains.Past...)
+		all[s.self] = append([]storeapi.Reach{{From: remains.Floor, Through: remains.At, Partitions: remains.Partitions}}, remains.Past...)
 	}
 	return storeapi.Common(all)
 }
@@ -47,7 +51,7 @@ func (r *rig) recoverFrom(stores []*running) voting.Index {
 	var disks []*vfs.MemFS
 	for _, s := range stores {
 		if share, ok := shares[s.self]; ok {
-			if err := s.align(r.Context(), Alignment{Share: share, Era: 101, To: end, Excesses: nil}); err != nil {
+			if err := s.align(r.Context(), storeapi.Alignment{Share: share, Era: 101, To: end, Excesses: nil}); err != nil {
 				r.Fatal(err)
 			}
 		}
@@ -71,14 +75,14 @@ func (r *rig) restartLog(site string) {
 // expectSiteAt checks every record that any store has, and that none is missing.
 func (l *ledger) expectSiteAt(stores []*running, at voting.Index) {
 	l.Helper()
-	state, lacking := l.stateAt(at), cluster.AllPartitions()
+	state, lacking := l.StateAt(at), cluster.AllPartitions()
 	for _, s := range stores {
 		var served cluster.PartitionSet
 		var keys [][]byte
 		answer := &wire.Fetched{}
-		for served != s.databases.Current().served() { // it may drop what a successor has
-			served = s.databases.Current().served()
-			keys = slices.DeleteFunc(slices.Concat(universe, l.keys), func(key []byte) bool { return !served.Has(cluster.PartitionOf(cluster.KnownSecret, key)) })
+		for served != s.databases.Current().Served() { // it may drop what a successor has
+			served = s.databases.Current().Served()
+			keys = slices.DeleteFunc(slices.Concat(storetest.Universe, l.keys), func(key []byte) bool { return !served.Has(cluster.PartitionOf(cluster.KnownSecret, key)) })
 			answer = s.fetch(wire.Fetch{Keys: keys})
 		}
 		if answer.Failure != "" || answer.At != at {
@@ -86,7 +90,7 @@ func (l *ledger) expectSiteAt(stores []*running, at voting.Index) {
 		}
 		for i, key := range keys {
 			got, want := answer.Values[i], state[string(key)]
-			if isID(key) {
+			if db.IsID(key) {
 				got, want = counted(got, answer.Uptime), counted(want, answer.Uptime)
 			}
 			if string(got) != string(want) || (got == nil) != (want == nil) {
@@ -110,10 +114,10 @@ func (s *running) powerCut() *vfs.MemFS {
 func (l *ledger) work(steps int) voting.Index {
 	for range steps {
 		l.trade(2, 10)
-		l.churn(1)
+		l.Churn(1)
 		time.Sleep(10 * time.Millisecond)
 	}
-	return l.last()
+	return l.Last()
 }
 
 // loseLog cuts each store's power while the others go on, and starts them again without their log.
@@ -137,11 +141,11 @@ func TestStoresThatLosePowerAtAnyMomentComeToOneState(t *testing.T) {
 		t.Run("", func(t *testing.T) {
 			t.Parallel()
 			l, dice := newLedger(t, 2000, 100*time.Millisecond), rand.New(rand.NewPCG(seed, 0))
-			l.tuning.linger = 20 * time.Millisecond
+			l.tuning.Linger = 20 * time.Millisecond
 			l.work(1)
 			stores := l.startSite("three")
 			for _, s := range stores {
-				s.awaitFlushed(l.last())
+				s.awaitFlushed(l.Last())
 			}
 			for range 2 {
 				l.work(dice.IntN(60))
@@ -155,7 +159,7 @@ func TestStoresThatLosePowerAtAnyMomentComeToOneState(t *testing.T) {
 				l.place(stores[0].self, partitionRange(0, 80), stores...)
 			}
 			l.work(dice.IntN(60))
-			slowest := latest
+			slowest := db.Latest
 			for _, s := range stores {
 				slowest = min(slowest, s.Status().Flushed)
 			}
@@ -177,18 +181,18 @@ func TestStoresGoForwardFromTheirLastFlush(t *testing.T) {
 			l := newLedger(t, 500, time.Hour)
 			flushed := l.work(2)
 			stores := l.startSite("two")
-			l.tuning.flushEvery = 1000 * time.Hour
+			l.tuning.FlushEvery = 1000 * time.Hour
 			for i, s := range stores {
 				stores[i] = s.restartOn(s.crashAfterFlush())
 			}
 			last := l.work(3)
 			var disks []*vfs.MemFS
 			for _, s := range stores {
-				l.eventually("Pebble has been given all", func() bool { return s.databases.Current().committedIndex() == last })
+				l.eventually("Pebble has been given all", func() bool { return s.databases.Current().CommittedIndex() == last })
 				disks = append(disks, s.crash())
 			}
 			if givenUp { // by a recovery from a log that had no more than the flush
-				l.recoverAt(l.all()[flushed].Position)
+				l.recoverAt(l.All()[flushed].Position)
 			}
 			l.restartLog("two")
 			for i, s := range stores {
@@ -215,7 +219,7 @@ func TestStoresGoBackToBeforeAMove(t *testing.T) {
 
 func testStoresGoBackToBeforeAMove(t *testing.T) {
 	l := newLedger(t, 2000, time.Hour)
-	l.tuning.linger = 20 * time.Millisecond
+	l.tuning.Linger = 20 * time.Millisecond
 	before := l.work(5)
 	stores := l.startSite("three")
 	disks := []*vfs.MemFS{nil, nil, stores[2].crashAfterFlush()}
@@ -253,32 +257,34 @@ func testAPartitionThatIsHandedOnDuringARecoveryIsNotLost(t *testing.T) {
 	end, shares := l.plan(stores)
 	stores[1].crash()
 	l.place(s.self, s.owned().Without(leaving), s)
-	if err := s.align(t.Context(), Alignment{Share: shares[s.self], Era: 101, To: end, Excesses: nil}); err != nil {
+	if err := s.align(t.Context(), storeapi.Alignment{Share: shares[s.self], Era: 101, To: end, Excesses: nil}); err != nil {
 		t.Fatal(err)
 	}
 	d := s.databases.Current()
-	d.amend(func(parts *PartitionState) { parts.drop(leaving, stood) })
-	if err := errors.Join(d.whitebox().seal(), d.whitebox().Pebble().Flush()); err != nil {
+	d.Amend(func(parts *db.PartitionState) { parts.Drop(leaving, stood) })
+	if err := errors.Join(d.Whitebox().Seal(), d.Whitebox().Pebble().Flush()); err != nil {
 		t.Fatal(err)
 	}
 	disk := s.crash()
 	l.recoverAt(voting.Position{Term: end.Term, Index: end.Index})
-	if lost := leaving.Without(s.restartOn(disk).databases.Current().served()); lost.Len() > 0 {
+	if lost := leaving.Without(s.restartOn(disk).databases.Current().Served()); lost.Len() > 0 {
 		t.Fatalf("the era begins without the partitions %v", lost)
 	}
 }
 
-func (s *running) checkpoints() []checkpoint { return Of(s.databases.Current()).list() }
+func (s *running) checkpoints() []checkpoint.Checkpoint {
+	return checkpoint.Of(s.databases.Current()).List()
+}
 
 // workUntilCheckpoints goes on until a store has made so many more. It hastens them as the writes of a busy cluster would.
 func (l *ledger) workUntilCheckpoints(s *running, n int) {
 	for range n {
-		from, set := l.last(), Of(s.databases.Current())
+		from, set := l.Last(), checkpoint.Of(s.databases.Current())
 		s.awaitFlushed(l.work(2))
 		l.eventually("there is another checkpoint", func() bool {
-			set.makeNow()
-			all := set.list()
-			return all[len(all)-1].at.Index > from
+			set.MakeNow()
+			all := set.List()
+			return all[len(all)-1].At.Index > from
 		})
 	}
 }
@@ -291,11 +297,11 @@ func TestAStoreThatIsDownForLongCostsBoundedRoomAndCanStillBeJoined(t *testing.T
 			stood := l.work(5)
 			stores := l.startSite("two")
 			disk := stores[1].crashAfterFlush()
-			l.workUntilCheckpoints(stores[0], maxCheckpoints+3)
-			s := Of(stores[0].databases.Current())
+			l.workUntilCheckpoints(stores[0], checkpoint.MaxCheckpoints+3)
+			s := checkpoint.Of(stores[0].databases.Current())
 			l.eventually("they are within their number", func() bool {
-				names, _ := stores[0].Dir.files.List(s.path())
-				return len(withPrefix(names, checkpointPrefix)) <= maxCheckpoints
+				names, _ := stores[0].Dir.Files.List(s.Path())
+				return len(storedir.WithPrefix(names, checkpoint.CheckpointPrefix)) <= checkpoint.MaxCheckpoints
 			})
 			if !returns {
 				left := stores[0].crash()
@@ -309,8 +315,8 @@ func TestAStoreThatIsDownForLongCostsBoundedRoomAndCanStillBeJoined(t *testing.T
 			}
 			stores[1].restartOn(disk)
 			l.eventually("all but the last checkpoint, and the redo log before it, have gone", func() bool {
-				names, _ := stores[0].Dir.files.List(s.path())
-				return len(withPrefix(names, checkpointPrefix)) == 1 && len(withPrefix(names, redoPrefix)) <= 2
+				names, _ := stores[0].Dir.Files.List(s.Path())
+				return len(storedir.WithPrefix(names, checkpoint.CheckpointPrefix)) == 1 && len(storedir.WithPrefix(names, checkpoint.RedoPrefix)) <= 2
 			})
 		}))
 	}
@@ -329,18 +335,18 @@ func testADamagedPastIsNeverUsed(t *testing.T) {
 	stood := l.work(2)
 	behind := stores[1].crashAfterFlush()
 	l.work(2)
-	ahead, set := stores[0].crashAfterFlush(), Of(stores[0].databases.Current())
+	ahead, set := stores[0].crashAfterFlush(), checkpoint.Of(stores[0].databases.Current())
 	l.log("two").silent.Store(true)
 	var victims []string
-	names, _ := ahead.List(set.path())
+	names, _ := ahead.List(set.Path())
 	for _, name := range names {
-		if strings.HasPrefix(name, redoPrefix) {
-			victims = append(victims, set.path(name))
+		if strings.HasPrefix(name, checkpoint.RedoPrefix) {
+			victims = append(victims, set.Path(name))
 			continue
 		}
-		inside, _ := ahead.List(set.path(name))
-		for _, file := range append(withPrefix(inside, manifestPrefix), withPrefix(inside, labelFile)...) {
-			victims = append(victims, set.path(name, file))
+		inside, _ := ahead.List(set.Path(name))
+		for _, file := range append(storedir.WithPrefix(inside, db.ManifestPrefix), storedir.WithPrefix(inside, checkpoint.LabelFile)...) {
+			victims = append(victims, set.Path(name, file))
 		}
 	}
 	before, refused := l.cluster, 0
@@ -357,17 +363,17 @@ func testADamagedPastIsNeverUsed(t *testing.T) {
 		l.cluster = before
 		l.restartLog("two")
 		stores[0], stores[1] = stores[0].restartOn(disk), stores[1].restartOn(behind.CrashClone(vfs.CrashCloneCfg{}))
-		stores[0].expectStateAt(l.last())
+		stores[0].expectStateAt(l.Last())
 		end, shares := l.plan(stores)
-		for tries := 0; shares != nil && stores[0].align(t.Context(), Alignment{Share: shares[stores[0].self], Era: 101, To: end, Excesses: nil}) != nil; tries++ {
-			if end, shares = l.plan(stores); tries > maxCheckpoints {
+		for tries := 0; shares != nil && stores[0].align(t.Context(), storeapi.Alignment{Share: shares[stores[0].self], Era: 101, To: end, Excesses: nil}) != nil; tries++ {
+			if end, shares = l.plan(stores); tries > checkpoint.MaxCheckpoints {
 				t.Fatalf("with %s damaged it plans again and again what it cannot do", victim)
 			}
 		}
 		if shares == nil || end.Index < stood {
 			refused++
 		}
-		if shares != nil && end.Index > genesis {
+		if shares != nil && end.Index > db.Genesis {
 			l.expectSiteAt(stores, l.recoverFrom(stores))
 		}
 		for _, s := range stores {
@@ -397,18 +403,18 @@ func testAStoreGoesBackOnlyInTheEraThatItWasOrderedFor(t *testing.T) {
 	end, shares := l.plan([]*running{s, stores[1].restartOn(behind)})
 	other := end
 	other.Writes++
-	if s.align(t.Context(), Alignment{Share: shares[s.self], Era: 101, To: other, Excesses: nil}) == nil {
+	if s.align(t.Context(), storeapi.Alignment{Share: shares[s.self], Era: 101, To: other, Excesses: nil}) == nil {
 		t.Fatal("it goes back to a position of another history")
 	}
-	if err := s.align(t.Context(), Alignment{Share: shares[s.self], Era: 101, To: end, Excesses: nil}); err != nil {
+	if err := s.align(t.Context(), storeapi.Alignment{Share: shares[s.self], Era: 101, To: end, Excesses: nil}); err != nil {
 		t.Fatal(err)
 	}
 	s = s.restartOn(s.crash())
-	s.expectStateAt(l.last())
+	s.expectStateAt(l.Last())
 	left := s.crash()
 
 	halfway := left.CrashClone(vfs.CrashCloneCfg{}) // the power fails between the two renames
-	if _, err := (Dir{files: halfway, root: s.dir}).keepForOperator(time.Unix(0, 0)); err != nil {
+	if _, err := (storedir.Dir{Files: halfway, Root: s.dir}).KeepForOperator(time.Unix(0, 0)); err != nil {
 		t.Fatal(err)
 	}
 	l.recoverAt(voting.Position{Term: end.Term, Index: end.Index})
@@ -417,7 +423,7 @@ func testAStoreGoesBackOnlyInTheEraThatItWasOrderedFor(t *testing.T) {
 		for range 2 {
 			s = s.restartOn(disk)
 			s.expectStateAt(stood)
-			if names, _ := disk.List(s.dir); len(withPrefix(names, "lost-")) != 1 || len(withPrefix(names, stagingPrefix)) != 0 {
+			if names, _ := disk.List(s.dir); len(storedir.WithPrefix(names, "lost-")) != 1 || len(storedir.WithPrefix(names, storedir.StagingPrefix)) != 0 {
 				t.Fatalf("its folder has %q", names)
 			}
 			disk = s.crash()
@@ -433,17 +439,17 @@ func TestWhatIsDueAtTheCommonPositionIsDueAgain(t *testing.T) {
 func testWhatIsDueAtTheCommonPositionIsDueAgain(t *testing.T) {
 	l := newLedger(t, 0, time.Hour)
 	stores := l.startSite("two")
-	key := keysIn(stores[0].owned())[0]
-	l.add(engine.Effect{Key: key, Value: []byte{}, Due: timeAt(3)})
+	key := storetest.KeysIn(stores[0].owned())[0]
+	l.Add(engine.Effect{Key: key, Value: []byte{}, Due: storetest.TimeAt(3)})
 	behind := stores[1].crashAfterFlush()
-	l.add(engine.Effect{Key: key})
-	l.add()
+	l.Add(engine.Effect{Key: key})
+	l.Add()
 	ahead := stores[0].crashAfterFlush()
 	l.log("two").silent.Store(true)
 	stores[0], stores[1] = stores[0].restartOn(ahead), stores[1].restartOn(behind)
 	l.expectSiteAt(stores, l.recoverFrom(stores))
 	var due [][]byte
-	stores[0].databases.Current().findExpired(wire.Nominate{Partitions: cluster.AllPartitions(), Until: timeAt(4), Limit: 10}, func(keys [][]byte) { due = append(due, keys...) })
+	stores[0].databases.Current().FindExpired(wire.Nominate{Partitions: cluster.AllPartitions(), Until: storetest.TimeAt(4), Limit: 10}, func(keys [][]byte) { due = append(due, keys...) })
 	if len(due) != 1 || string(due[0]) != string(key) {
 		t.Fatalf("%q is due, want %q", due, key)
 	}
@@ -457,23 +463,23 @@ func testACrampedStoreGivesUpItsPastOnlyWhileItsLogFeedsIt(t *testing.T) {
 	r, dir := newRig(t), t.TempDir()
 	disk := newSmallDisk(dir, 1<<30)
 	s := r.startOn("two/store-0", dir, disk)
-	s.awaitFlushed(r.churn(50))
+	s.awaitFlushed(r.Churn(50))
 	r.log("two").silent.Store(true)
-	r.eventually("it misses its log", func() bool { return s.applier.logSilence() > 10*r.tuning.keepVersions })
+	r.eventually("it misses its log", func() bool { return s.applier.logSilence() > 10*r.tuning.KeepVersions })
 	disk.capacity.Store(0)
-	r.eventually("it knows", func() bool { return s.databases.Current().isDiskFull() })
-	if time.Sleep(2 * lowSpaceFlushes * r.tuning.flushEvery); len(s.checkpoints()) == 0 {
+	r.eventually("it knows", func() bool { return s.databases.Current().IsDiskFull() })
+	if time.Sleep(2 * checkpoint.LowSpaceFlushes * r.tuning.FlushEvery); len(s.checkpoints()) == 0 {
 		t.Fatal("it has given up what a recovery may be about to need")
 	}
 	r.log("two").silent.Store(false)
-	set := Of(s.databases.Current())
-	r.eventually("it has made room", func() bool { names, _ := disk.List(set.path()); return len(names) == 0 })
+	set := checkpoint.Of(s.databases.Current())
+	r.eventually("it has made room", func() bool { names, _ := disk.List(set.Path()); return len(names) == 0 })
 	disk.capacity.Store(1 << 30)
 	r.eventually("it keeps its past again", func() bool {
-		if s.Status().Applied.Index == r.last() {
-			r.add()
+		if s.Status().Applied.Index == r.Last() {
+			r.Add()
 		}
-		reaches := set.ranges()
+		reaches := set.Ranges()
 		return len(reaches) > 0 && reaches[len(reaches)-1].Through.Index > reaches[len(reaches)-1].From
 	})
 	s.expectAll()
@@ -487,7 +493,7 @@ func TestStoresThatCrashApartComeToOneStateBeforeAnUpgradeIsFinished(t *testing.
 	l.work(1)
 	stores := l.startSite("three")
 	for _, s := range stores {
-		s.awaitFlushed(l.last())
+		s.awaitFlushed(l.Last())
 		l.eventually("it offers a past", func() bool { return stores[0].reachesOf(s) != nil })
 	}
 	l.work(30)
@@ -511,12 +517,12 @@ func dropsStalePast(t *testing.T, atLastStart format.Version) {
 	l.work(1)
 	stores := l.startSite("two")
 	for _, s := range stores {
-		s.awaitFlushed(l.last())
+		s.awaitFlushed(l.Last())
 		l.eventually("it offers a past", func() bool { return stores[0].reachesOf(s) != nil })
 	}
 	// That release keeps no past, and does not touch the one that it finds.
 	swapPast := func(s *running, leaves, comes string) *vfs.MemFS {
-		dir, disk := Of(s.databases.Current()).path(), s.crash()
+		dir, disk := checkpoint.Of(s.databases.Current()).Path(), s.crash()
 		if err := disk.MkdirAll(disk.PathJoin(s.dir, comes), 0o755); err != nil {
 			t.Fatal(err)
 		}
@@ -531,7 +537,7 @@ func dropsStalePast(t *testing.T, atLastStart format.Version) {
 	var disks []*vfs.MemFS
 	since := l.work(5)
 	for _, s := range stores {
-		s.awaitFlushed(l.last())
+		s.awaitFlushed(l.Last())
 		disks = append(disks, swapPast(s, "never", "left"))
 		l.work(5)
 	}
@@ -547,12 +553,12 @@ func dropsStalePast(t *testing.T, atLastStart format.Version) {
 		t.Errorf("a recovery goes back to index %d, though every store has flushed %d", end.Index, since)
 	}
 	for _, s := range stores {
-		if all := Of(s.databases.Current()).list(); len(all) != 1 || all[0].at.Index < since {
+		if all := checkpoint.Of(s.databases.Current()).List(); len(all) != 1 || all[0].At.Index < since {
 			t.Errorf("%s has the checkpoints %v, and not one of its present data", s.self, all)
 		}
 	}
 }
 
-func (s *running) reachesOf(peer *running) []Reach {
-	return s.neighbourRanges(s.log.Context())[peer.self]
+func (s *running) reachesOf(peer *running) []storeapi.Reach {
+	return slices.Collect(s.peers.AskAll(s.log.Context(), []cluster.Process{peer.self}, 0))[0].Ranges
 }

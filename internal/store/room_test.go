@@ -13,6 +13,9 @@ import (
 
 	"holdout/internal/engine"
 	"holdout/internal/lab/simtest"
+	"holdout/internal/lab/storetest"
+	"holdout/internal/store/db"
+	"holdout/internal/store/storedir"
 )
 
 // smallDisk has a capacity, of which the store's tables take their part.
@@ -36,8 +39,8 @@ func newSmallDisk(dir string, capacity uint64) *smallDisk {
 }
 
 func (d *smallDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	on, total := Dir{files: d.FS, root: d.dir}, d.capacity.Load()
-	return vfs.DiskUsage{TotalBytes: total, AvailBytes: total - min(total, on.size(on.current()))}, nil
+	on, total := storedir.Dir{Files: d.FS, Root: d.dir}, d.capacity.Load()
+	return vfs.DiskUsage{TotalBytes: total, AvailBytes: total - min(total, on.Size(on.Current()))}, nil
 }
 
 func TestAStoreWhoseDiskIsFullServesOnAndResumes(t *testing.T) {
@@ -48,28 +51,28 @@ func testAStoreWhoseDiskIsFullServesOnAndResumes(t *testing.T) {
 	r, dir := newRig(t), t.TempDir()
 	disk := newSmallDisk(dir, 1<<30)
 	s := r.startOn("one/store-0", dir, disk)
-	s.awaitFlushed(r.churn(50))
+	s.awaitFlushed(r.Churn(50))
 
 	disk.capacity.Store(0)
-	r.eventually("it knows", func() bool { return s.report().Cramped() && s.databases.Current().isDiskFull() })
+	r.eventually("it knows", func() bool { return s.report().Cramped() && s.databases.Current().IsDiskFull() })
 	r.eventually("Pebble is at rest", func() bool {
-		m := s.databases.Current().whitebox().Pebble().Metrics()
+		m := s.databases.Current().Whitebox().Pebble().Metrics()
 		return m.Flush.NumInProgress+m.Compact.NumInProgress == 0
 	})
 	disk.failing.Store(true)
-	r.churn(20)
-	time.Sleep(3 * r.tuning.flushEvery)
+	r.Churn(20)
+	time.Sleep(3 * r.tuning.FlushEvery)
 	s.expectAll()
 	r.eventually("its memory is full too, and it says so", func() bool {
-		if s.Status().Applied.Index == r.last() {
-			r.churn(50)
+		if s.Status().Applied.Index == r.Last() {
+			r.Churn(50)
 		}
 		return strings.Contains(s.Status().Problem, "disk is full")
 	})
 
 	disk.failing.Store(false)
 	disk.capacity.Store(1 << 30)
-	s.awaitFlushed(r.last())
+	s.awaitFlushed(r.Last())
 	s.expectAll()
 	r.eventually("it has room", func() bool { return !s.report().Cramped() })
 }
@@ -92,25 +95,25 @@ func testASmallStoreTakesWritesOnALargeDiskThatOthersHaveNearlyFilled(t *testing
 	r, disk := newRig(t), &usedDisk{FS: vfs.NewMem()}
 	disk.free.Store(1 << 30)
 	s := r.startOn("one/store-0", t.TempDir(), disk)
-	s.awaitFlushed(r.churn(20))
+	s.awaitFlushed(r.Churn(20))
 	r.eventually("it has measured its data", func() bool { return s.report().Bytes > 0 })
 	if report := s.report(); report.Cramped() {
 		t.Fatalf("it is cramped with %d bytes of data", report.Bytes)
 	}
-	disk.free.Store(smallStoreBytes)
+	disk.free.Store(storedir.SmallStoreBytes)
 	r.eventually("it is cramped", func() bool { return s.report().Cramped() })
 }
 
 // brimfulDisk fails every write for which there is no room.
 type brimfulDisk struct {
 	vfs.FS
-	on       Dir
+	on       storedir.Dir
 	capacity atomic.Uint64
 }
 
 func (d *brimfulDisk) used() uint64 {
-	_, ballast := d.on.ballast()
-	return d.on.size(d.on.current()) + ballast
+	_, ballast := d.on.Ballast()
+	return d.on.Size(d.on.Current()) + ballast
 }
 
 func (d *brimfulDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
@@ -123,24 +126,24 @@ func TestAStoreStartsOnADiskWithNoByteFree(t *testing.T) {
 }
 
 func testAStoreStartsOnADiskWithNoByteFree(t *testing.T) {
-	r, disk := newRig(t), &brimfulDisk{on: Dir{files: vfs.NewMem(), root: t.TempDir()}}
+	r, disk := newRig(t), &brimfulDisk{on: storedir.Dir{Files: vfs.NewMem(), Root: t.TempDir()}}
 	disk.capacity.Store(1 << 30)
-	disk.FS = errorfs.Wrap(disk.on.files, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	disk.FS = errorfs.Wrap(disk.on.Files, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if (op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt) && disk.used() >= disk.capacity.Load() {
 			return syscall.ENOSPC
 		}
 		return nil
 	}))
-	hasBallast := func() bool { _, bytes := disk.on.ballast(); return bytes > 0 }
-	s := r.startOn("one/store-0", disk.on.root, disk)
-	s.awaitFlushed(r.churn(50))
+	hasBallast := func() bool { _, bytes := disk.on.Ballast(); return bytes > 0 }
+	s := r.startOn("one/store-0", disk.on.Root, disk)
+	s.awaitFlushed(r.Churn(50))
 	r.eventually("it has ballast", hasBallast)
 	if err := s.stop(); err != nil {
 		t.Fatal(err)
 	}
 
 	r.trim("one")
-	r.churn(5)
+	r.Churn(5)
 	for range 2 {
 		disk.capacity.Store(disk.used() - 16<<10) // or the removal of Pebble's OPTIONS would make room
 		s = s.restartOn(disk)
@@ -152,8 +155,8 @@ func testAStoreStartsOnADiskWithNoByteFree(t *testing.T) {
 	}
 	s = s.restartOn(disk)
 	disk.capacity.Store(1 << 30)
-	s.awaitFlushed(r.churn(5))
-	r.eventually("it has all its ballast again", func() bool { _, bytes := disk.on.ballast(); return bytes >= leastBallast*3/4 })
+	s.awaitFlushed(r.Churn(5))
+	r.eventually("it has all its ballast again", func() bool { _, bytes := disk.on.Ballast(); return bytes >= storedir.LeastBallast*3/4 })
 }
 
 func TestDeletionsGiveACrampedStoreItsRoomBack(t *testing.T) {
@@ -168,16 +171,16 @@ func testDeletionsGiveACrampedStoreItsRoomBack(t *testing.T) {
 	for i := range 100 {
 		value := make([]byte, 30_000)
 		rand.Read(value)
-		r.add(engine.Effect{Key: key(engine.NamespaceKey, i), Value: value})
-		deletions = append(deletions, engine.Effect{Key: key(engine.NamespaceKey, i)})
+		r.Add(engine.Effect{Key: storetest.Key(engine.NamespaceKey, i), Value: value})
+		deletions = append(deletions, engine.Effect{Key: storetest.Key(engine.NamespaceKey, i)})
 	}
-	s.awaitFlushed(r.last())
+	s.awaitFlushed(r.Last())
 	disk.capacity.Store(11 << 19) // too little for a second copy of them
 	r.eventually("it is cramped", func() bool { return s.report().Cramped() })
-	for range 2 * compactAtRuns { // the log's time goes on
-		s.await(r.add())
-		time.Sleep(r.tuning.flushEvery / 2)
+	for range 2 * db.CompactAtRuns { // the log's time goes on
+		s.await(r.Add())
+		time.Sleep(r.tuning.FlushEvery / 2)
 	}
-	r.add(deletions...)
+	r.Add(deletions...)
 	r.eventually("it has room", func() bool { return !s.report().Cramped() })
 }

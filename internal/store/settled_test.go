@@ -14,6 +14,10 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/lab/simtest"
+	"holdout/internal/lab/storetest"
+	"holdout/internal/store/db"
+	"holdout/internal/store/storeconf"
+	"holdout/internal/store/transfer"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
@@ -29,15 +33,15 @@ type ledger struct {
 func newLedger(t *testing.T, ids int, retention time.Duration) *ledger {
 	l := &ledger{rig: newRig(t), retention: retention, now: map[string][]byte{}}
 	for i := range ids {
-		l.keys = append(l.keys, key(engine.NamespaceID, i))
+		l.keys = append(l.keys, storetest.Key(engine.NamespaceID, i))
 	}
 	return l
 }
 
 // effect is what the commands leave under an id, in the next entry.
 func (l *ledger) effect(key []byte, commands ...string) engine.Effect {
-	open := []string{fmt.Sprint("OPEN a ", 100+l.random.IntN(1e6)), "OPEN b 0"}
-	e := lastIDEffect(uptimeAt(l.last()+1), l.retention, append(open, commands...)...)
+	open := []string{fmt.Sprint("OPEN a ", 100+l.Random.IntN(1e6)), "OPEN b 0"}
+	e := storetest.LastIDEffect(storetest.UptimeAt(l.Last()+1), l.retention, append(open, commands...)...)
 	e.Key, l.now[string(key)] = key, e.Value
 	return e
 }
@@ -54,10 +58,10 @@ func counted(value []byte, now engine.Uptime) []byte {
 func (l *ledger) trade(entries, each int) voting.Index {
 	for range entries {
 		var effects []engine.Effect
-		for i, from := 0, l.random.IntN(len(l.keys)); i < each; i++ {
+		for i, from := 0, l.Random.IntN(len(l.keys)); i < each; i++ {
 			key := l.keys[(from+i)%len(l.keys)]
-			switch value := counted(l.now[string(key)], uptimeAt(l.last())); {
-			case value == nil && l.random.IntN(3) > 0:
+			switch value := counted(l.now[string(key)], storetest.UptimeAt(l.Last())); {
+			case value == nil && l.Random.IntN(3) > 0:
 				effects = append(effects, l.effect(key, "TRANSFER t a b 1"))
 			case value == nil:
 				effects = append(effects, l.effect(key, "HOLD h a b 1"))
@@ -65,9 +69,9 @@ func (l *ledger) trade(entries, each int) voting.Index {
 				effects = append(effects, l.effect(key, "HOLD h a b 1", "CAPTURE h"))
 			}
 		}
-		l.add(effects...)
+		l.Add(effects...)
 	}
-	return l.last()
+	return l.Last()
 }
 
 // differs says how a store's ids differ from the history at the index of its answer.
@@ -77,7 +81,7 @@ func (l *ledger) differs(s *running, f wire.Fetch) error {
 	if answer.Failure != "" {
 		return fmt.Errorf("refused: %s", answer.Failure)
 	}
-	state := l.stateAt(answer.At)
+	state := l.StateAt(answer.At)
 	for i, key := range f.Keys {
 		if got, want := counted(answer.Values[i], answer.Uptime), counted(state[string(key)], answer.Uptime); !bytes.Equal(got, want) {
 			return fmt.Errorf("%q at index %d is %x, want %x", key, answer.At, got, want)
@@ -88,7 +92,7 @@ func (l *ledger) differs(s *running, f wire.Fetch) error {
 
 func (l *ledger) expect(s *running) {
 	l.Helper()
-	s.await(l.last())
+	s.await(l.Last())
 	if err := l.differs(s, wire.Fetch{}); err != nil {
 		l.Fatalf("%s: %v", s.self, err)
 	}
@@ -96,7 +100,7 @@ func (l *ledger) expect(s *running) {
 
 func (s *running) idsInPebble() (n int) {
 	for p := range s.owned().All() {
-		it, _ := s.databases.Current().whitebox().Pebble().NewIter(&pebble.IterOptions{LowerBound: idSpan(p).low, UpperBound: idSpan(p).high})
+		it, _ := s.databases.Current().Whitebox().Pebble().NewIter(&pebble.IterOptions{LowerBound: db.IdSpan(p).Low, UpperBound: db.IdSpan(p).High})
 		for it.First(); it.Valid(); it.Next() {
 			n++
 		}
@@ -113,7 +117,7 @@ func TestIDsAreExactAtEveryPositionAndAfterEveryCrash(t *testing.T) {
 	for round := range 12 {
 		s.await(l.trade(200, 10))
 		for _, back := range []voting.Index{0, 1, 30, 190} {
-			err := l.differs(s, wire.Fetch{At: l.last() - back, Exact: true})
+			err := l.differs(s, wire.Fetch{At: l.Last() - back, Exact: true})
 			if err == nil {
 				exact++
 			} else if !strings.Contains(err.Error(), "can read from index") {
@@ -121,9 +125,9 @@ func TestIDsAreExactAtEveryPositionAndAfterEveryCrash(t *testing.T) {
 			}
 		}
 		if round%2 == 0 {
-			s.awaitFlushed(l.last() - 100)
+			s.awaitFlushed(l.Last() - 100)
 		}
-		l.eventually("the window is empty", func() bool { floor, _ := s.databases.Current().readableRange(); return floor.Index == l.last() })
+		l.eventually("the window is empty", func() bool { floor, _ := s.databases.Current().ReadableRange(); return floor.Index == l.Last() })
 		l.expect(s)
 
 		flushed := s.Status().Flushed
@@ -149,19 +153,19 @@ func testAnIDIsKeptForThePositionsThatCanStillBeRead(t *testing.T) {
 	r := l.openOn("one/store-0", t.TempDir(), vfs.NewMem())
 	defer l.run(r)
 	d := r.databases.Current()
-	d.whitebox().stopWriter()
-	posted := l.add(l.effect(l.keys[0], "TRANSFER t a b 1"))
+	d.Whitebox().StopWriter()
+	posted := l.Add(l.effect(l.keys[0], "TRANSFER t a b 1"))
 	for range 2000 {
-		l.add()
+		l.Add()
 	}
-	for i, e := range l.all()[genesis:] {
-		d.whitebox().addToBuffer(time.Duration(i/2)*time.Hour, &e) // two entries to a layer
+	for i, e := range l.All()[db.Genesis:] {
+		d.Whitebox().AddToBuffer(time.Duration(i/2)*time.Hour, &e) // two entries to a layer
 	}
-	if err := d.whitebox().writeOldest(); err != nil {
+	if err := d.Whitebox().WriteOldest(); err != nil {
 		t.Fatal(err)
 	}
-	for at, found := range map[voting.Index]bool{posted: true, l.last(): false} {
-		answer, err := d.read(&wire.Fetch{At: at, Exact: true, Keys: l.keys}, goOn)
+	for at, found := range map[voting.Index]bool{posted: true, l.Last(): false} {
+		answer, err := d.Read(&wire.Fetch{At: at, Exact: true, Keys: l.keys}, storetest.GoOn)
 		if err != nil || (answer.Values[0] != nil) != found {
 			t.Fatalf("at index %d: %+v, %v", at, answer, err)
 		}
@@ -188,7 +192,7 @@ func testOnlyOpenHoldsAreInPebbleAndForgottenIDsLeaveTheDisk(t *testing.T) {
 		t.Fatalf("Pebble has %d ids and %d holds are open; %+v", got, open, status)
 	}
 	for range 2000 {
-		l.add()
+		l.Add()
 	}
 	l.eventually("the files are gone", func() bool { return s.Status().IDs.DiskBytes == 0 })
 	l.expect(s)
@@ -201,27 +205,27 @@ func TestTheFilterOfHoldsIsRenewedAndMissesNone(t *testing.T) {
 
 func testTheFilterOfHoldsIsRenewedAndMissesNone(t *testing.T) {
 	l := newLedger(t, 0, time.Hour)
-	for i := 0; len(l.keys) < 4*minHoldCapacity; i++ {
-		if key := key(engine.NamespaceID, i); cluster.PartitionOf(cluster.KnownSecret, key) == 0 {
+	for i := 0; len(l.keys) < 4*db.MinHoldCapacity; i++ {
+		if key := storetest.Key(engine.NamespaceID, i); cluster.PartitionOf(cluster.KnownSecret, key) == 0 {
 			l.keys = append(l.keys, key)
 		}
 	}
 	s := l.start("one/store-0")
-	for some := range slices.Chunk(l.keys, minHoldCapacity/2) {
+	for some := range slices.Chunk(l.keys, db.MinHoldCapacity/2) {
 		var holds, captures []engine.Effect
 		for _, key := range some {
 			holds = append(holds, l.effect(key, "HOLD h a b 1"))
 		}
-		s.awaitFlushed(l.add(holds...))
+		s.awaitFlushed(l.Add(holds...))
 		l.expect(s)
 		for _, key := range some[10:] {
 			captures = append(captures, l.effect(key, "HOLD h a b 1", "CAPTURE h"))
 		}
-		l.add(captures...)
+		l.Add(captures...)
 	}
-	s.awaitFlushed(l.last())
+	s.awaitFlushed(l.Last())
 	l.expect(s)
-	if s.stop(); s.databases.Current().whitebox().holdsInFilter(0) >= len(l.keys) {
+	if s.stop(); s.databases.Current().Whitebox().HoldsInFilter(0) >= len(l.keys) {
 		t.Fatal("the filter still has the holds that were settled")
 	}
 }
@@ -229,8 +233,8 @@ func testTheFilterOfHoldsIsRenewedAndMissesNone(t *testing.T) {
 // It runs on the real clock, because a round of a copy must end while the source is at work.
 func TestIDsAreCopiedBetweenSitesWithOtherNumbersOfStores(t *testing.T) {
 	l := newLedger(t, 60_000, time.Hour) // enough for runs on disk
-	l.cluster.Settings.StoreMemoryBytes = minMemoryBytes
-	l.tuning.copyRound = 20 * time.Millisecond
+	l.cluster.Settings.StoreMemoryBytes = storeconf.MinMemoryBytes
+	l.tuning.CopyRound = 20 * time.Millisecond
 	l.trade(60, 500)
 	sources := l.startSite("two")
 	for _, site := range []string{"three", "one"} {
@@ -258,17 +262,17 @@ func TestIDsAreCopiedBetweenSitesWithOtherNumbersOfStores(t *testing.T) {
 // It runs on the real clock, because only a real socket fails a write once its peer has hung up.
 func TestIDsFromABrokenTransferAreNotReadBeforeTheirTime(t *testing.T) {
 	l := newLedger(t, 0, time.Hour)
-	l.tuning.fetchWait = time.Millisecond
-	l.tuning.copyStall = time.Second
-	m := l.meddle(chunkBytes*3/2, func([]byte) verdict { return swallow })
-	low := l.churn(10)
+	l.tuning.FetchWait = time.Millisecond
+	l.tuning.CopyStall = time.Second
+	m := l.meddle(transfer.ChunkBytes*3/2, func([]byte) verdict { return swallow })
+	low := l.Churn(10)
 	l.trim("one")
 	l.log("one").end.Store(uint64(low))
 	l.log("three").end.Store(uint64(low))
-	for i := 0; len(l.keys) < 3*chunkBytes/1000; i++ {
+	for i := 0; len(l.keys) < 3*transfer.ChunkBytes/1000; i++ {
 		if key := fmt.Appendf(nil, "%c%01000d", engine.NamespaceID, i); cluster.PartitionOf(cluster.KnownSecret, key) == 0 {
 			l.keys = append(l.keys, key)
-			l.add(l.effect(key, "TRANSFER t a b 1"))
+			l.Add(l.effect(key, "TRANSFER t a b 1"))
 		}
 	}
 	ahead := l.start("two/store-0")
@@ -284,10 +288,10 @@ func TestIDsFromABrokenTransferAreNotReadBeforeTheirTime(t *testing.T) {
 	if err := l.differs(s, wire.Fetch{}); err != nil && !strings.HasPrefix(err.Error(), "refused") {
 		t.Fatal(err)
 	}
-	if s.databases.Current().served().Has(0) { // the store's refusal may be for its other partitions' sake
+	if s.databases.Current().Served().Has(0) { // the store's refusal may be for its other partitions' sake
 		t.Fatal("the partition counts as exact before the position of its first piece")
 	}
-	s.log.end.Store(uint64(latest))
+	s.log.end.Store(uint64(db.Latest))
 	l.expect(s)
 }
 
@@ -295,12 +299,12 @@ func TestDamagedIDsAreFoundAndRepaired(t *testing.T) {
 	t.Parallel()
 	flip := func(b []byte) []byte { b[len(b)/3] ^= 1; return b }
 	damage := func(s *running, files vfs.FS, change func([]byte) []byte) {
-		names, _ := files.List(s.Dir.current())
+		names, _ := files.List(s.Dir.Current())
 		name := names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, ".records") })]
-		rewrite(t, files, files.PathJoin(s.Dir.current(), name), change)
+		storetest.Rewrite(t, files, files.PathJoin(s.Dir.Current(), name), change)
 	}
 	for name, strike := range map[string]func(s *running) *running{
-		"by the patrol": func(s *running) *running { damage(s, s.Dir.files, flip); return s },
+		"by the patrol": func(s *running) *running { damage(s, s.Dir.Files, flip); return s },
 		"at a start": func(s *running) *running {
 			left := s.crash()
 			damage(s, left, func([]byte) []byte { return nil })
@@ -309,7 +313,7 @@ func TestDamagedIDsAreFoundAndRepaired(t *testing.T) {
 	} {
 		t.Run(name, simtest.Subtest(func(t *testing.T) {
 			l := newLedger(t, 2000, time.Hour)
-			l.tuning.checksumScanRest = time.Millisecond
+			l.tuning.ChecksumScanRest = time.Millisecond
 			s := l.start("one/store-0")
 			s.awaitFlushed(l.trade(20, 100))
 			s = strike(s)

@@ -41,13 +41,13 @@ const fullAfter = 50 * time.Millisecond
 // noteQueue is called just before a read joins the queue.
 func (s *Server) noteQueue() {
 	if len(s.fetches) == 0 {
-		s.queuedSince.Store(int64(s.clock.Monotonic()))
+		s.queuedSince.Store(int64(s.Clock.Monotonic()))
 	}
 }
 
 // full tells the leader to send some reads to other sites.
 func (s *Server) full() bool {
-	return len(s.fetches) > 0 && s.clock.Monotonic()-time.Duration(s.queuedSince.Load()) >= fullAfter
+	return len(s.fetches) > 0 && s.Clock.Monotonic()-time.Duration(s.queuedSince.Load()) >= fullAfter
 }
 
 // busyFor is how long after its last Fetch a store counts as one that clients wait for.
@@ -56,5 +56,5 @@ const busyFor = time.Second
 // busy reports whether the leader has lately been reading from this store.
 func (s *Server) busy() bool {
 	last := time.Duration(s.fetchedAt.Load())
-	return last != 0 && s.clock.Monotonic()-last < busyFor
+	return last != 0 && s.Clock.Monotonic()-last < busyFor
 }

@@ -11,6 +11,12 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/lab/simtest"
+	"holdout/internal/lab/storetest"
+	"holdout/internal/store/checkpoint"
+	"holdout/internal/store/db"
+	"holdout/internal/store/storeconf"
+	"holdout/internal/store/storedir"
+	"holdout/internal/store/transfer"
 	"holdout/internal/voting"
 )
 
@@ -24,38 +30,38 @@ type lastTwo struct {
 
 func newLastTwo(t *testing.T, ids int, kinds ...string) *lastTwo {
 	c := &lastTwo{ledger: newLedger(t, ids, time.Hour)}
-	c.cluster.Settings.StoreMemoryBytes = minMemoryBytes
+	c.cluster.Settings.StoreMemoryBytes = storeconf.MinMemoryBytes
 	c.cluster.Sites[1].Stores = c.cluster.Sites[1].Stores[:1]
 	c.cluster.Sites[1].Deal()
-	c.churn(200)
+	c.Churn(200)
 	c.stores = slices.Concat(c.startSite("one"), c.startSite("two"))
 	c.workUntil("any ids that will be damaged have an index", func() bool {
 		c.trade(50, 100)
-		c.stores[0].awaitFlushed(c.last())
-		c.stores[1].awaitFlushed(c.last())
+		c.stores[0].awaitFlushed(c.Last())
+		c.stores[1].awaitFlushed(c.Last())
 		return !slices.Contains(kinds, ".records") || c.stores[0].Status().IDs.Runs > 1 && c.stores[1].Status().IDs.Runs > 1
 	})
 	c.trim("one")
 	c.trim("two")
 	var lost []string
 	for n, s := range c.stores {
-		s.awaitFlushed(c.last())
-		if err := s.databases.Current().whitebox().Pebble().Compact(t.Context(), []byte{0}, []byte{255}, false); err != nil {
+		s.awaitFlushed(c.Last())
+		if err := s.databases.Current().Whitebox().Pebble().Compact(t.Context(), []byte{0}, []byte{255}, false); err != nil {
 			t.Fatal(err)
 		}
 		var largest string
 		var tables []string
-		for _, table := range s.databases.Current().whitebox().tables() {
-			tables = append(tables, table.name)
+		for _, table := range s.databases.Current().Whitebox().Tables() {
+			tables = append(tables, table.Name)
 		}
 		disk := s.crash()
-		files := contents(disk, s.Dir.current())
+		files := storetest.Contents(disk, s.Dir.Current())
 		for name, content := range files {
 			if strings.HasSuffix(name, kinds[n]) && (kinds[n] != ".sst" || slices.Contains(tables, name)) && len(content) > len(files[largest]) {
 				largest = name
 			}
 		}
-		rewrite(t, disk, disk.PathJoin(s.Dir.current(), largest), func(b []byte) []byte {
+		storetest.Rewrite(t, disk, disk.PathJoin(s.Dir.Current(), largest), func(b []byte) []byte {
 			if kinds[n] == ".sst" {
 				b[len(b)*(n+1)/8] ^= 1
 				return b
@@ -64,9 +70,9 @@ func newLastTwo(t *testing.T, ids int, kinds ...string) *lastTwo {
 			return b
 		})
 		c.disks = append(c.disks, disk)
-		c.churn(10)
+		c.Churn(10)
 	}
-	c.tuning.checksumScanRest = time.Millisecond
+	c.tuning.ChecksumScanRest = time.Millisecond
 	return c
 }
 
@@ -75,7 +81,7 @@ func (c *lastTwo) start(on func(*vfs.MemFS) vfs.FS) {
 	for n, s := range c.stores {
 		server := c.openOn(s.self, s.dir, on(c.disks[n]))
 		if d := server.databases.Current(); d != nil {
-			if d.whitebox().verifyEachFile(); !d.isDamaged() {
+			if d.Whitebox().VerifyEachFile(); !d.IsDamaged() {
 				c.Fatalf("%s is not damaged", s.self)
 			}
 		}
@@ -87,7 +93,7 @@ func (c *lastTwo) expectWhole() {
 	for _, s := range c.stores {
 		s.expectAll()
 		c.expect(s)
-		c.eventually("the damaged database is cleared away", func() bool { return !s.Dir.hasPrevious() })
+		c.eventually("the damaged database is cleared away", func() bool { return !s.Dir.HasPrevious() })
 	}
 }
 
@@ -95,7 +101,7 @@ func (c *lastTwo) expectWhole() {
 type snugDisk struct{ vfs.FS }
 
 func (d snugDisk) GetDiskUsage(dir string) (vfs.DiskUsage, error) {
-	if on := (Dir{files: d.FS, root: dir}); on.hasPrevious() && on.size(on.current()) == 0 {
+	if on := (storedir.Dir{Files: d.FS, Root: dir}); on.HasPrevious() && on.Size(on.Current()) == 0 {
 		return vfs.DiskUsage{TotalBytes: 1}, nil
 	}
 	return vfs.DiskUsage{}, vfs.ErrUnsupported
@@ -128,7 +134,7 @@ func TestDamagedCopiesThatWereSetAsideMakeAWhole(t *testing.T) {
 	t.Parallel()
 	c := newLastTwo(t, 100, ".sst", ".sst")
 	for n, s := range c.stores {
-		if err := (Dir{files: c.disks[n], root: s.dir}).makePrevious(); err != nil {
+		if err := (storedir.Dir{Files: c.disks[n], Root: s.dir}).MakePrevious(); err != nil {
 			t.Fatal(err)
 		}
 		c.stores[n] = s.restartOn(c.disks[n])
@@ -146,13 +152,13 @@ func testTwoCopiesThatAreDamagedInTheSamePartitionMakeAWhole(t *testing.T) {
 	both := cluster.AllPartitions()
 	for n, s := range c.stores {
 		env := s.Environment
-		env.Dir.files = c.disks[n]
-		d, err := OpenDB(env, AppliedState{}, nil)
+		env.Dir.Files = c.disks[n]
+		d, err := checkpoint.OpenDB(env, db.AppliedState{}, nil)
 		if err != nil {
 			t.Fatal(err)
 		}
-		both = Filter(both, func(p cluster.Partition) bool { return !d.whitebox().readsThrough(p) })
-		if err := d.close(false); err != nil {
+		both = db.Filter(both, func(p cluster.Partition) bool { return !d.Whitebox().ReadsThrough(p) })
+		if err := d.Close(false); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -174,13 +180,13 @@ func testADamagedCopyIsNotDeletedOnTheOfferOfAnother(t *testing.T) {
 	r := newRig(t)
 	r.cluster.Sites[1].Stores = r.cluster.Sites[1].Stores[:1]
 	r.cluster.Sites[1].Deal()
-	r.churn(50)
+	r.Churn(50)
 	var servers []*Server
 	for _, s := range slices.Concat(r.startSite("one"), r.startSite("two")) {
 		server := r.openOn(s.self, s.dir, snugDisk{s.crashAfterFlush()})
-		server.databases.Current().quarantine(damaged("a block of the index of what is due"))
-		for range maxPartitionsSent { // so that no copy ends yet
-			server.sender.slots() <- struct{}{}
+		server.databases.Current().Quarantine(db.Damaged("a block of the index of what is due"))
+		for range transfer.MaxPartitionsSent { // so that no copy ends yet
+			server.sender.Slots() <- struct{}{}
 		}
 		servers = append(servers, server)
 	}
@@ -189,18 +195,18 @@ func testADamagedCopyIsNotDeletedOnTheOfferOfAnother(t *testing.T) {
 	stores := []*running{r.run(servers[0]), r.run(servers[1])}
 	r.eventually("a copy begins", func() bool { return stores[0].Status().Copies+stores[1].Status().Copies > 0 })
 	for _, s := range stores {
-		if s.Status().Copies > 0 && !s.Dir.hasPrevious() {
+		if s.Status().Copies > 0 && !s.Dir.HasPrevious() {
 			t.Fatalf("%s has deleted its database", s.self)
 		}
 	}
 	for _, s := range stores {
-		for range maxPartitionsSent {
-			<-s.sender.slots()
+		for range transfer.MaxPartitionsSent {
+			<-s.sender.Slots()
 		}
 	}
 	for _, s := range stores {
 		s.expectAll()
-		r.eventually("the damaged database is cleared away", func() bool { return !s.Dir.hasPrevious() })
+		r.eventually("the damaged database is cleared away", func() bool { return !s.Dir.HasPrevious() })
 	}
 }
 
@@ -210,20 +216,20 @@ func TestADamagedCopyMakesRoomForOneFromAStoreInService(t *testing.T) {
 
 func testADamagedCopyMakesRoomForOneFromAStoreInService(t *testing.T) {
 	r := newRig(t)
-	r.churn(50)
+	r.Churn(50)
 	sources := r.startSite("two")
 	for _, source := range sources {
-		source.awaitFlushed(r.last())
-		for range maxPartitionsSent { // so that the copy does not end
-			source.sender.slots() <- struct{}{}
+		source.awaitFlushed(r.Last())
+		for range transfer.MaxPartitionsSent { // so that the copy does not end
+			source.sender.Slots() <- struct{}{}
 		}
 	}
 	s := r.startOn("one/store-0", t.TempDir(), snugDisk{vfs.NewMem()})
-	s.await(r.last())
+	s.await(r.Last())
 	r.trim("one")
-	s.databases.Current().quarantine(damaged("a block"))
+	s.databases.Current().Quarantine(db.Damaged("a block"))
 	r.eventually("a copy begins", func() bool { return s.Status().Copies > 0 })
-	if s.Dir.hasPrevious() {
+	if s.Dir.HasPrevious() {
 		t.Fatal("it has kept a database for which there is no room")
 	}
 }
@@ -237,50 +243,50 @@ func TestAnOutdatedCopyMakesRoomOnlyForOneThatIsSound(t *testing.T) {
 		r := newRig(t)
 		r.cluster.Sites[1].Stores = r.cluster.Sites[1].Stores[:1]
 		r.cluster.Sites[1].Deal()
-		r.churn(50)
+		r.Churn(50)
 		s, source := r.startSite("one")[0], r.startSite("two")[0]
 		outdated := s.crashAfterFlush()
-		r.churn(10)
+		r.Churn(10)
 		r.trim("one")
 		server := r.openOn(source.self, source.dir, source.crashAfterFlush())
 		if sourceIsDamaged {
-			server.databases.Current().quarantine(damaged("a block of the index of what is due"))
+			server.databases.Current().Quarantine(db.Damaged("a block of the index of what is due"))
 		}
-		r.churn(10)
+		r.Churn(10)
 		r.trim("two")
-		for range maxPartitionsSent { // so that the copy does not end yet
-			server.sender.slots() <- struct{}{}
+		for range transfer.MaxPartitionsSent { // so that the copy does not end yet
+			server.sender.Slots() <- struct{}{}
 		}
 		r.run(server)
-		r.eventually("the source is out of service", func() bool { return server.progress.heldUp() != nil })
+		r.eventually("the source is out of service", func() bool { return server.progress.HeldUp() != nil })
 		s = s.restartOn(snugDisk{outdated})
 		r.eventually("a copy begins", func() bool { return s.Status().Copies > 0 })
-		if kept := s.Dir.hasPrevious(); kept != sourceIsDamaged {
+		if kept := s.Dir.HasPrevious(); kept != sourceIsDamaged {
 			t.Fatalf("the source is damaged: %v; the outdated database is kept: %v", sourceIsDamaged, kept)
 		}
-		for range maxPartitionsSent {
-			<-server.sender.slots()
+		for range transfer.MaxPartitionsSent {
+			<-server.sender.Slots()
 		}
 		s.expectAll()
-		r.eventually("the outdated database is cleared away", func() bool { return !s.Dir.hasPrevious() })
+		r.eventually("the outdated database is cleared away", func() bool { return !s.Dir.HasPrevious() })
 	}
 }
 
 func TestOfTwoDatabasesNeitherIsDeletedOnADoubtfulOffer(t *testing.T) {
 	for _, ahead := range []string{"data", "previous"} {
-		s := Dir{files: vfs.NewMem(), root: "/"}
-		for _, on := range []Dir{s, {files: s.files, root: "/", UsePrevious: true}} {
+		s := storedir.Dir{Files: vfs.NewMem(), Root: "/"}
+		for _, on := range []storedir.Dir{s, {Files: s.Files, Root: "/", UsePrevious: true}} {
 			at := voting.Position{Index: 5, Term: 1}
-			if on.current() == "/"+ahead {
+			if on.Current() == "/"+ahead {
 				at.Index++
 			}
-			if err := errors.Join(s.files.MkdirAll(on.current(), 0o700), on.writeReceipt(at)); err != nil {
+			if err := errors.Join(s.Files.MkdirAll(on.Current(), 0o700), on.WriteReceipt(at)); err != nil {
 				t.Fatal(err)
 			}
 		}
-		err := s.setAsideWithoutDeleting(time.Time{})
-		further, _ := s.receipt(s.previous())
-		other, _ := s.receipt(s.lost(time.Time{}))
+		err := s.SetAsideWithoutDeleting(time.Time{})
+		further, _ := s.Receipt(s.Previous())
+		other, _ := s.Receipt(s.Lost(time.Time{}))
 		if err != nil || further.Index != 6 || other.Index != 5 {
 			t.Errorf("with %s ahead, it keeps %v and %v: %v", ahead, further, other, err)
 		}

@@ -20,9 +20,9 @@ func (w *stallWatch) begin(worker int, now time.Duration) { w[worker].Store(int6
 func (w *stallWatch) end(worker int) { w[worker].Store(0) }
 
 func (s *Server) stalled() bool {
-	now := s.clock.Monotonic()
+	now := s.Clock.Monotonic()
 	for worker := range s.working {
-		if began := time.Duration(s.working[worker].Load()); began != 0 && now-began > s.tuning.stallAfter {
+		if began := time.Duration(s.working[worker].Load()); began != 0 && now-began > s.Tuning.StallAfter {
 			return true
 		}
 	}

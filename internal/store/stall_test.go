@@ -11,6 +11,8 @@ import (
 
 	"holdout/internal/engine"
 	"holdout/internal/lab/simtest"
+	"holdout/internal/lab/storetest"
+	"holdout/internal/store/db"
 	"holdout/internal/wire"
 )
 
@@ -20,7 +22,7 @@ func TestAStoreWhoseReadsHangSaysThatItIsNotServing(t *testing.T) {
 
 func testAStoreWhoseReadsHangSaysThatItIsNotServing(t *testing.T) {
 	r := newRig(t)
-	r.churn(50)
+	r.Churn(50)
 	s := r.start("one/store-0")
 	var hanging atomic.Bool
 	mended := make(chan struct{})
@@ -32,12 +34,12 @@ func testAStoreWhoseReadsHangSaysThatItIsNotServing(t *testing.T) {
 		}
 		return nil
 	})))
-	s.await(r.last())
+	s.await(r.Last())
 
 	hanging.Store(true)
-	r.churn(5) // makes a table that no cache has, however far they have been warmed
+	r.Churn(5) // makes a table that no cache has, however far they have been warmed
 	r.eventually("the log hears of the stall", func() bool {
-		s.admit(&wire.Fetch{Keys: universe, ReplyTo: "two/log"})
+		s.admit(&wire.Fetch{Keys: storetest.Universe, ReplyTo: "two/log"})
 		report, _ := s.log.reports.Load(s.self)
 		return !report.(wire.Report).Serving && s.Status().Problem == errStalled.Error()
 	})
@@ -46,18 +48,18 @@ func testAStoreWhoseReadsHangSaysThatItIsNotServing(t *testing.T) {
 }
 
 func TestAWideColdReadShowsThatItGoesOn(t *testing.T) {
-	d, err := openOnly(t, vfs.NewMem())
+	d, err := openAlone(t, vfs.NewMem())
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer d.close(false)
+	defer d.Close(false)
 	for _, namespace := range []byte{engine.NamespaceStream, engine.NamespaceID} { // neither is cached
 		var keys [][]byte
-		for n := range 10*readsPerStep + 1 {
+		for n := range 10*db.ReadsPerStep + 1 {
 			keys = append(keys, fmt.Append([]byte{namespace}, n))
 		}
 		steps := 0
-		if _, err := d.read(&wire.Fetch{Keys: keys}, func() error { steps++; return nil }); err != nil || steps < 10 {
+		if _, err := d.Read(&wire.Fetch{Keys: keys}, func() error { steps++; return nil }); err != nil || steps < 10 {
 			t.Errorf("%d keys of namespace %c were read in %d steps: %v", len(keys), namespace, steps, err)
 		}
 	}

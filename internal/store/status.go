@@ -7,6 +7,7 @@ import (
 
 	"holdout/internal/api/storeapi"
 	"holdout/internal/net/transport"
+	"holdout/internal/store/db"
 	"holdout/internal/wire"
 )
 
@@ -16,34 +17,37 @@ const (
 	remoteReportRounds = 3
 )
 
+// Status describes a store to an operator.
+type Status = storeapi.Status
+
 type counts struct{ fetches, keysRead, refusals atomic.Uint64 }
 
 // Status describes the store as it is now.
-func (s *Server) Status() Status {
+func (s *Server) Status() storeapi.Status {
 	report := s.report()
-	status := Status{
+	status := storeapi.Status{
 		Store: s.self, Serving: report.Serving,
 		Applied: report.Applied, Flushed: report.Flushed, Writes: report.Writes, Arrival: report.Arrival,
 		Effects: s.applier.effects.Load(), Fetches: s.counts.fetches.Load(),
 		KeysRead: s.counts.keysRead.Load(), Refusals: s.counts.refusals.Load(),
-		Copies: s.repairer.rebuildsBegun(), CopiedBytes: s.progress.copiedBytes(),
+		Copies: s.repairer.RebuildsBegun(), CopiedBytes: s.progress.CopiedBytes(),
 	}
-	d, problem := s.databases.serving()
-	_, assigned := assignment(s.layout.Current(), s.self, d)
+	d, problem := s.databases.Serving()
+	_, assigned := db.Assignment(s.layout.Current(), s.self, d)
 	status.Partitions, status.Missing = assigned.Len(), assigned.Len()
-	if d != nil && d.quarantined() == nil && s.databases.Obstruction() == nil {
+	if d != nil && d.Quarantined() == nil && s.databases.Obstruction() == nil {
 		parts := d.Partitions()
-		status.Missing = assigned.Without(parts.heldIn(d.DurablePartitions())).Len()
-		status.Leaving, status.Rebuilding = parts.followed().Union(parts.stale).Without(assigned).Len(), parts.rebuilding
-		status.IDs = storeapi.IDStats(d.idStats())
+		status.Missing = assigned.Without(parts.HeldIn(d.DurablePartitions())).Len()
+		status.Leaving, status.Rebuilding = parts.Followed().Union(parts.Stale).Without(assigned).Len(), parts.Rebuilding
+		status.IDs = storeapi.IDStats(d.IdStats())
 	}
-	_, status.Sources = s.progress.arriving()
-	if trouble := s.progress.heldUp(); trouble != nil && status.Missing > 0 {
+	_, status.Sources = s.progress.Arriving()
+	if trouble := s.progress.HeldUp(); trouble != nil && status.Missing > 0 {
 		status.HeldUp = trouble.Error()
 	}
 	if problem == nil && s.stalled() {
 		problem = errStalled
-	} else if problem == nil && d.outOfSpace() {
+	} else if problem == nil && d.OutOfSpace() {
 		problem = errDiskFull
 	}
 	if problem != nil {
@@ -58,29 +62,29 @@ func (s *Server) Status() Status {
 // needs everything, so that its log stands still until a copy has begun.
 func (s *Server) report() *wire.Report {
 	report := &wire.Report{Start: s.start, Bytes: s.diskUse.bytes.Load(), Room: s.diskUse.space.Load(), RetentionSetting: s.layout.Current().RetentionToReport()}
-	d, problem := s.databases.serving()
-	if d == nil || d.quarantined() != nil {
-		report.Layout, report.Feed = assignment(s.layout.Current(), s.self, d)
+	d, problem := s.databases.Serving()
+	if d == nil || d.Quarantined() != nil {
+		report.Layout, report.Feed = db.Assignment(s.layout.Current(), s.self, d)
 		report.Arrival.Partitions = report.Feed.Len()
-		if at := s.databases.reachedBeforeDamage(); at != nil {
+		if at := s.databases.ReachedBeforeDamage(); at != nil {
 			report.Applied = *at
 		}
 		return report
 	}
-	report.Needs = d.flushedIndex()
-	parts, applied := d.Partitions(), d.applied()
+	report.Needs = d.FlushedIndex()
+	parts, applied := d.Partitions(), d.Applied()
 	report.Applied, report.Times, report.Writes = applied.Position, applied.Times, applied.Writes
-	report.Layout, report.Feed = parts.layout, parts.followed().Union(parts.assigned)
-	if durable := d.DurablePartitions(); !durable.rebuilding {
+	report.Layout, report.Feed = parts.Layout, parts.Followed().Union(parts.Assigned)
+	if durable := d.DurablePartitions(); !durable.Rebuilding {
 		report.Flushed = report.Needs
-		report.Durable = durable.readable(report.Flushed).Intersect(parts.heldIn(durable)).Intersect(parts.assigned)
+		report.Durable = durable.Readable(report.Flushed).Intersect(parts.HeldIn(durable)).Intersect(parts.Assigned)
 	}
-	report.Arrival, _ = s.progress.arriving()
-	report.Arrival.Partitions = parts.assigned.Without(parts.held).Len()
+	report.Arrival, _ = s.progress.Arriving()
+	report.Arrival.Partitions = parts.Assigned.Without(parts.Held).Len()
 	if problem == nil {
-		report.Serving, report.Serves = !s.stalled() && !s.leaving.Load() && !d.outOfSpace(), parts.readable(applied.Index).Intersect(parts.assigned)
-		report.Full, report.Asked = s.full(), s.clock.Monotonic()-time.Duration(s.fetchedAt.Load()) < reportEvery
-		report.Cold = report.Serves.Without(d.warmPartitions()).Len() > 0
+		report.Serving, report.Serves = !s.stalled() && !s.leaving.Load() && !d.OutOfSpace(), parts.Readable(applied.Index).Intersect(parts.Assigned)
+		report.Full, report.Asked = s.full(), s.Clock.Monotonic()-time.Duration(s.fetchedAt.Load()) < reportEvery
+		report.Cold = report.Serves.Without(d.WarmPartitions()).Len() > 0
 	}
 	return report
 }

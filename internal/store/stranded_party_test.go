@@ -7,10 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"holdout/internal/api/storeapi"
 	"holdout/internal/cluster"
 	"holdout/internal/lab/known"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/storage/backupfile"
+	"holdout/internal/store/repair"
 )
 
 // strand restarts a store after its log has gone on and forgotten the entries in between.
@@ -20,8 +22,8 @@ func (r *rig) strand(s *running) *running {
 	r.trim(s.self.Place())
 	s = s.restartOn(disk)
 	r.eventually("it is stranded", func() bool {
-		_, problem := s.databases.serving()
-		return errors.As(problem, new(stranded))
+		_, problem := s.databases.Serving()
+		return errors.As(problem, new(repair.Stranded))
 	})
 	return s
 }
@@ -30,9 +32,9 @@ func TestAStrandedCopyIsExportedOnlyAsEvidence(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		r := newRig(t)
 		want := r.settleIDs("had", 5, 1)
-		stood := r.last()
+		stood := r.Last()
 		s := r.strand(r.startSite("one")[0])
-		pin := PinRequest{Backup: 1, At: stood, Partitions: cluster.AllPartitions()}
+		pin := storeapi.PinRequest{Backup: 1, At: stood, Partitions: cluster.AllPartitions()}
 		_, listing := s.inventory(t.Context(), struct{}{})
 		if _, pinning := s.pinPosition(t.Context(), pin); listing == nil || pinning == nil {
 			t.Errorf("an ordinary backup gets %v and %v", listing, pinning)
@@ -46,7 +48,7 @@ func TestAStrandedCopyIsExportedOnlyAsEvidence(t *testing.T) {
 		got := map[string]bool{}
 		for p := range pin.Partitions.All() {
 			var file closingBuffer
-			if err = errors.Join(err, s.export(t.Context(), Part{Backup: 1, Partition: p}, &file)); err == nil {
+			if err = errors.Join(err, s.export(t.Context(), storeapi.Part{Backup: 1, Partition: p}, &file)); err == nil {
 				_, err = backupfile.Read(&file, cluster.KnownSecret, p, at, func(key, _ []byte) error { got[string(key)] = true; return nil })
 			}
 			if err != nil {
@@ -63,11 +65,11 @@ func TestTheRightCopyOfADisputedPartitionReturnsToServiceWithoutItsLog(t *testin
 	simtest.Run(t, func(t *testing.T) {
 		r := newRig(t)
 		r.cluster.SetRuling(0, cluster.Ruling{Disputed: true, Trusted: r.cluster.Stores("one"), Suspects: r.cluster.Stores("two")})
-		r.churn(20)
+		r.Churn(20)
 		r.startSite("two")
 		s := r.strand(r.startSite("one")[0])
 		time.Sleep(10 * time.Second)
-		_, problem := s.databases.serving()
+		_, problem := s.databases.Serving()
 		known.Bug(t, "disputed-partition-is-served", "its log holds only what follows", problem)
 	})
 }

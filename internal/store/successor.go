@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/store/db"
 )
 
 // A layout alone never deletes data. It may rest on a report from a disk that has
@@ -28,13 +29,13 @@ type succession struct {
 }
 
 // lingered is the held partitions that the layout has taken away, and that had lingered by some time.
-func (a *applier) lingered(d *DB, by time.Duration) cluster.PartitionSet {
+func (a *applier) lingered(d *db.DB, by time.Duration) cluster.PartitionSet {
 	parts := d.Partitions()
-	return Filter(parts.held.Without(parts.assigned), func(p cluster.Partition) bool { return by >= a.dropAt[p] })
+	return db.Filter(parts.Held.Without(parts.Assigned), func(p cluster.Partition) bool { return by >= a.dropAt[p] })
 }
 
-func (a *applier) seekSuccessors(ctx context.Context, d *DB) {
-	now := a.clock.Monotonic()
+func (a *applier) seekSuccessors(ctx context.Context, d *db.DB) {
+	now := a.Clock.Monotonic()
 	leaving := a.lingered(d, now)
 	if leaving.Len() == 0 || a.search.running || now < a.search.nextAt {
 		return
@@ -42,9 +43,9 @@ func (a *applier) seekSuccessors(ctx context.Context, d *DB) {
 	a.search.running = true
 	go func() {
 		unsafe := leaving
-		for offered := range a.peers.askAll(ctx, a.peers.holders(leaving), d.applied().Index) {
-			if offered.refusal == nil {
-				unsafe = unsafe.Without(offered.durable)
+		for offered := range a.peers.AskAll(ctx, a.peers.Holders(leaving), d.Applied().Index) {
+			if offered.Refusal == nil {
+				unsafe = unsafe.Without(offered.Durable)
 			}
 			if unsafe.Len() == 0 {
 				break
@@ -57,13 +58,13 @@ func (a *applier) seekSuccessors(ctx context.Context, d *DB) {
 // handOn drops what a search has found a successor for, unless a layout has given it back meanwhile.
 // It waits for the own log: while that is away, a recovery may take the successor back to before it had the partition.
 func (a *applier) handOn(found succession) {
-	fed := a.logHeardAt.Load() != 0 && a.logSilence() < a.tuning.keepVersions
-	if d := a.databases.Current(); fed && d != nil && d.quarantined() == nil {
+	fed := a.logHeardAt.Load() != 0 && a.logSilence() < a.Tuning.KeepVersions
+	if d := a.databases.Current(); fed && d != nil && d.Quarantined() == nil {
 		a.obey(d)
 		a.drop(d, found.safe.Intersect(a.lingered(d, found.askedAt)), "the layout has taken them away, and another store has them")
 	}
 	if found.unsafe.Len() > 0 && !a.search.warned {
-		a.log.Warn("keeping partitions that the layout has taken away, until another store has them", "partitions", found.unsafe)
+		a.Log.Warn("keeping partitions that the layout has taken away, until another store has them", "partitions", found.unsafe)
 	}
-	a.search.running, a.search.warned, a.search.nextAt = false, found.unsafe.Len() > 0, a.clock.Monotonic()+a.tuning.copyRetry
+	a.search.running, a.search.warned, a.search.nextAt = false, found.unsafe.Len() > 0, a.Clock.Monotonic()+a.Tuning.CopyRetry
 }

@@ -8,6 +8,8 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/lab/simtest"
+	"holdout/internal/store/db"
+	"holdout/internal/store/transfer"
 )
 
 // The planner took the partitions from one store on the other's word, and the other
@@ -17,18 +19,18 @@ func TestTheLastCopyOutlivesALayoutThatTakesItAway(t *testing.T) {
 	for _, trimmed := range []bool{false, true} {
 		t.Run(fmt.Sprint("the log is trimmed: ", trimmed), simtest.Subtest(func(t *testing.T) {
 			r := newRig(t)
-			r.tuning.linger = 0
-			r.churn(50)
+			r.tuning.Linger = 0
+			r.Churn(50)
 			stores := r.startSite("two")
 			from, to, moved := stores[0], stores[1], partitionRange(0, 16)
 			before := to.crashAfterFlush()
 			r.place(to.self, to.owned().Union(moved), from)
 			r.place(from.self, from.owned().Without(moved), from)
 			r.eventually("it obeys", func() bool { return from.report().Layout == r.cluster.Version })
-			from.awaitFlushed(r.churn(5))
+			from.awaitFlushed(r.Churn(5))
 			if trimmed { // so the other must be rebuilt, and needs a source for all that it had
 				r.place("three/store-2", partitionRange(128, 256), from)
-				r.start("three/store-2").await(r.last())
+				r.start("three/store-2").await(r.Last())
 				r.trim("two")
 			}
 			to = to.restartOn(before)
@@ -46,8 +48,8 @@ func TestALayoutThatSkipsTheMovesLosesNothing(t *testing.T) {
 
 func testALayoutThatSkipsTheMovesLosesNothing(t *testing.T) {
 	r := newRig(t)
-	r.tuning.linger = 0
-	r.churn(50)
+	r.tuning.Linger = 0
+	r.Churn(50)
 	stores := r.startSite("two")
 	first, second := stores[0].owned(), stores[1].owned()
 	r.place(stores[0].self, second)
@@ -66,34 +68,34 @@ func TestAResumedPullVouchesOnlyForIDsThatAreOnTheDisk(t *testing.T) {
 func testAResumedPullVouchesOnlyForIDsThatAreOnTheDisk(t *testing.T) {
 	l := newLedger(t, 0, time.Hour)
 	const moved = cluster.Partition(0)
-	for i := 0; len(l.keys) < 8*chunkBytes/1000; i++ {
+	for i := 0; len(l.keys) < 8*transfer.ChunkBytes/1000; i++ {
 		if key := fmt.Appendf(nil, "%c%01000d", engine.NamespaceID, i); cluster.PartitionOf(cluster.KnownSecret, key) == moved {
 			l.keys = append(l.keys, key)
-			l.add(l.effect(key, "TRANSFER t a b 1"))
+			l.Add(l.effect(key, "TRANSFER t a b 1"))
 		}
 	}
 	var m *meddler
-	m = l.meddle(chunkBytes*7/2, func([]byte) verdict {
+	m = l.meddle(transfer.ChunkBytes*7/2, func([]byte) verdict {
 		if m.hits.Load() == 1 {
 			return hangUp
 		}
 		return swallow
 	})
-	l.place("one/store-0", cluster.AllPartitions().Without(Only(moved)))
+	l.place("one/store-0", cluster.AllPartitions().Without(db.Only(moved)))
 	source := l.start("two/store-0")
-	source.awaitFlushed(l.last())
+	source.awaitFlushed(l.Last())
 	s := l.start("one/store-0")
 	left := s.crashAfterFlush()
-	l.tuning.flushEvery, l.tuning.copyStall = time.Hour, time.Hour
+	l.tuning.FlushEvery, l.tuning.CopyStall = time.Hour, time.Hour
 	s = s.restartOn(left)
 	l.place(s.self, cluster.AllPartitions(), s)
-	l.eventually("the second pull has had a piece", func() bool { return m.hits.Load() > 1 && s.Status().CopiedBytes >= 6*chunkBytes })
-	if err := s.databases.Current().whitebox().Pebble().Flush(); err != nil {
+	l.eventually("the second pull has had a piece", func() bool { return m.hits.Load() > 1 && s.Status().CopiedBytes >= 6*transfer.ChunkBytes })
+	if err := s.databases.Current().Whitebox().Pebble().Flush(); err != nil {
 		t.Fatal(err)
 	}
 	left = s.crash()
 	m.healed.Store(true)
-	l.tuning.flushEvery = 100 * time.Millisecond
+	l.tuning.FlushEvery = 100 * time.Millisecond
 	s = s.restartOn(left)
 	s.awaitPlaced()
 	l.expect(s)

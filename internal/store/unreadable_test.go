@@ -12,7 +12,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"holdout/internal/lab/simtest"
+	"holdout/internal/lab/storetest"
+	"holdout/internal/store/db"
 	"holdout/internal/store/ids"
+	"holdout/internal/store/storedir"
 )
 
 // badSector fails the reads of one file, until that file is replaced or removed, or its directory is moved away.
@@ -42,20 +45,20 @@ func (b *badSector) on(disk vfs.FS) vfs.FS {
 	}))
 }
 
-func (c *lastCopy) pathOf(name string) string { return c.stopped.Dir.current() + "/" + name }
+func (c *lastCopy) pathOf(name string) string { return c.stopped.Dir.Current() + "/" + name }
 
 func TestAnUnreadableFileIsRepairedFromAPeer(t *testing.T) {
 	t.Parallel()
-	for _, kind := range []string{".sst", manifestPrefix, ".records"} {
+	for _, kind := range []string{".sst", db.ManifestPrefix, ".records"} {
 		for _, errno := range []syscall.Errno{syscall.EIO, syscall.EBADMSG} {
 			t.Run(kind+" "+errno.Error(), simtest.Subtest(func(t *testing.T) {
 				l := newLedger(t, 200, time.Hour)
-				l.tuning.checksumScanRest = 10 * time.Millisecond
+				l.tuning.ChecksumScanRest = 10 * time.Millisecond
 				l.trade(3, 200)
 				s := l.start("one/store-0")
 				disk := s.crashAfterFlush()
 				l.trim("one")
-				c := &lastCopy{ledger: l, stopped: s, files: contents(disk, s.Dir.current())}
+				c := &lastCopy{ledger: l, stopped: s, files: storetest.Contents(disk, s.Dir.Current())}
 				s = s.restartOn((&badSector{path: c.pathOf(c.named(kind)), errno: errno, headOnly: true}).on(disk))
 				s.awaitProblem("damaged")
 				s.expectRefusal()
@@ -70,14 +73,14 @@ func TestTheLastCopyGetsOverAnUnreadableFile(t *testing.T) {
 	t.Parallel()
 	c := newLastCopy(t)
 	c.trim("one")
-	for _, name := range []string{c.named(".index"), receiptFile} { // which hold no data of their own
+	for _, name := range []string{c.named(".index"), storedir.ReceiptFile} { // which hold no data of their own
 		sector := &badSector{path: c.pathOf(name), errno: syscall.EIO}
 		s := c.stopped.restartOn(sector.on(c.with(c.disk, name, c.files[name])))
 		if !c.answers(s, name) || s.stop() != nil || sector.hits.Load() == 0 || !sector.gone.Load() {
 			t.Fatalf("%s was read %d times, and not made again: %s", name, sector.hits.Load(), s.Status().Problem)
 		}
 	}
-	for _, name := range []string{c.firstTable(), c.named(manifestPrefix), c.named(".records")} { // as when a network disk is away
+	for _, name := range []string{c.firstTable(), c.named(db.ManifestPrefix), c.named(".records")} { // as when a network disk is away
 		sector := &badSector{path: c.pathOf(name), errno: syscall.EIO, headOnly: true}
 		s := c.stopped.restartOn(sector.on(c.with(c.disk, name, c.files[name])))
 		s.awaitProblem(name + " cannot be read")
@@ -97,20 +100,20 @@ func testAReadThatFailsForAnotherReasonCondemnsNothing(t *testing.T) {
 	l := newLedger(t, 200, time.Hour)
 	l.trade(3, 200)
 	s := l.start("one/store-0")
-	c := &lastCopy{ledger: l, stopped: s, files: contents(s.crashAfterFlush(), s.Dir.current())}
-	for _, kind := range []string{".sst", manifestPrefix, ".records", receiptFile} {
+	c := &lastCopy{ledger: l, stopped: s, files: storetest.Contents(s.crashAfterFlush(), s.Dir.Current())}
+	for _, kind := range []string{".sst", db.ManifestPrefix, ".records", storedir.ReceiptFile} {
 		for _, cause := range []error{syscall.ENOMEM, errors.New("something new")} {
-			disk := errorfs.Wrap(diskWith(t, "/data", c.files), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			disk := errorfs.Wrap(storetest.DiskWith(t, "/data", c.files), errorfs.InjectorFunc(func(op errorfs.Op) error {
 				if (op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt) && strings.Contains(op.Path, kind) {
 					return cause
 				}
 				return nil
 			}))
-			d, err := openOnly(t, disk)
+			d, err := openAlone(t, disk)
 			if err == nil {
-				_ = d.close(false)
+				_ = d.Close(false)
 			}
-			if !errors.Is(err, cause) || errors.Is(err, errDamaged) {
+			if !errors.Is(err, cause) || errors.Is(err, db.ErrDamaged) {
 				t.Errorf("%v from %s: the start gave %v", cause, kind, err)
 			}
 		}
@@ -124,19 +127,19 @@ func TestAnErrorOfUnknownCauseStopsTheStoreAndLeavesItsFiles(t *testing.T) {
 
 func testAnErrorOfUnknownCauseStopsTheStoreAndLeavesItsFiles(t *testing.T) {
 	r := newRig(t)
-	r.churn(50)
+	r.Churn(50)
 	r.startSite("two")
 	s := r.start("one/store-0")
-	s.awaitFlushed(r.last())
+	s.awaitFlushed(r.Last())
 	r.trim("one")
 	d := s.databases.Current()
-	if err := d.check(d.whitebox().plantInArchive(ids.Record{Key: make([]byte, 5000)})); err == nil || errors.Is(err, errDamaged) {
+	if err := d.Check(d.Whitebox().PlantInArchive(ids.Record{Key: make([]byte, 5000)})); err == nil || errors.Is(err, db.ErrDamaged) {
 		t.Fatalf("an id that is too large gave %v", err)
 	}
 	if err := <-s.ended; err == nil || !strings.Contains(err.Error(), "unknown cause") {
 		t.Fatalf("it ended with %v", err)
 	}
-	s = s.restartOn(s.Dir.files)
+	s = s.restartOn(s.Dir.Files)
 	if s.expectAll(); s.Status().Copies > 0 {
 		t.Error("it has replaced its database")
 	}
@@ -156,7 +159,7 @@ func testAFileSystemThatCannotTellItsRoomStopsNothing(t *testing.T) {
 	r := newRig(t)
 	s := r.startOn("one/store-0", t.TempDir(), withoutStatfs{vfs.NewMem()})
 	for range 3 {
-		s.awaitFlushed(r.churn(20))
+		s.awaitFlushed(r.Churn(20))
 	}
 	s.expectAll()
 }

@@ -8,6 +8,8 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/lab/simtest"
+	"holdout/internal/lab/storetest"
+	"holdout/internal/store/db"
 	"holdout/internal/wire"
 )
 
@@ -17,10 +19,10 @@ func TestARepeatedFetchIsDoneOnceAndACancelledOneNever(t *testing.T) {
 
 func testARepeatedFetchIsDoneOnceAndACancelledOneNever(t *testing.T) {
 	r := newRig(t)
-	r.tuning.fetchWait = time.Hour
+	r.tuning.FetchWait = time.Hour
 	s := r.start("one/store-0")
-	at := r.churn(5) + 1 // they wait for this
-	repeated, cancelled := wire.Fetch{At: at, Keys: universe}, wire.Fetch{At: at, Keys: universe}
+	at := r.Churn(5) + 1 // they wait for this
+	repeated, cancelled := wire.Fetch{At: at, Keys: storetest.Universe}, wire.Fetch{At: at, Keys: storetest.Universe}
 	answer := s.ask(repeated)
 	repeated.ID, repeated.ReplyTo = s.log.ids.Load(), s.ownLog()
 	s.send(&repeated)
@@ -29,7 +31,7 @@ func testARepeatedFetchIsDoneOnceAndACancelledOneNever(t *testing.T) {
 	s.fetch(wire.Fetch{}) // it follows them on their connection
 	before := s.counts.keysRead.Load()
 
-	r.churn(1)
+	r.Churn(1)
 	if m := <-answer; m.Failure != "" {
 		t.Fatal(m.Failure)
 	}
@@ -37,8 +39,8 @@ func testARepeatedFetchIsDoneOnceAndACancelledOneNever(t *testing.T) {
 		t.Fatal("the cancelled fetch was answered")
 	}
 	s.stop()
-	if read := s.counts.keysRead.Load() - before; read != uint64(len(universe)) || len(s.wanted.fetches) > 0 {
-		t.Fatalf("read %d keys for a fetch of %d, and %d fetches are left", read, len(universe), len(s.wanted.fetches))
+	if read := s.counts.keysRead.Load() - before; read != uint64(len(storetest.Universe)) || len(s.wanted.fetches) > 0 {
+		t.Fatalf("read %d keys for a fetch of %d, and %d fetches are left", read, len(storetest.Universe), len(s.wanted.fetches))
 	}
 }
 
@@ -49,13 +51,13 @@ func TestALongFetchStopsOnceItIsUnwanted(t *testing.T) {
 func testALongFetchStopsOnceItIsUnwanted(t *testing.T) {
 	r := newRig(t)
 	s := r.start("one/store-0")
-	s.await(r.churn(1))
+	s.await(r.Churn(1))
 	for _, namespace := range []byte{engine.NamespaceID, engine.NamespaceStream} { // neither is cached
 		var f wire.Fetch
-		for i := range 4 * readsPerStep {
-			f.Keys = append(f.Keys, key(namespace, i))
+		for i := range 4 * db.ReadsPerStep {
+			f.Keys = append(f.Keys, storetest.Key(namespace, i))
 		}
-		if _, err := s.databases.Current().read(&f, func() error { return errUnwanted }); err != errUnwanted {
+		if _, err := s.databases.Current().Read(&f, func() error { return errUnwanted }); err != errUnwanted {
 			t.Errorf("namespace %c: %v", namespace, err)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"holdout/internal/lab/simtest"
+	"holdout/internal/lab/storetest"
 )
 
 func TestARebuildFillsTheCacheAsPartitionsArrive(t *testing.T) {
@@ -13,16 +14,16 @@ func TestARebuildFillsTheCacheAsPartitionsArrive(t *testing.T) {
 // One source has no room for another stream, so the rebuild stops part of the way through.
 func testARebuildFillsTheCacheAsPartitionsArrive(t *testing.T) {
 	r := newRig(t)
-	r.churnSmall(200)
+	r.ChurnSmall(200)
 	sources := r.startSite("two")
 	for _, s := range sources {
-		s.await(r.last())
+		s.await(r.Last())
 	}
 	full := sources[1]
-	for range cap(full.sender.slots()) {
-		full.sender.slots() <- struct{}{}
+	for range cap(full.sender.Slots()) {
+		full.sender.Slots() <- struct{}{}
 	}
-	r.log("one").base.Store(uint64(r.last()))
+	r.log("one").base.Store(uint64(r.Last()))
 	copied := r.start("one/store-0")
 	early := copied.owned().Without(full.owned())
 	if early.Len() == 0 || early == copied.owned() {
@@ -30,30 +31,30 @@ func testARebuildFillsTheCacheAsPartitionsArrive(t *testing.T) {
 	}
 	r.eventually("the partitions that have arrived are warm", func() bool {
 		database := copied.databases.Current()
-		return database != nil && database.Partitions().rebuilding && database.warmPartitions() == early
+		return database != nil && database.Partitions().Rebuilding && database.WarmPartitions() == early
 	})
 
 	// The log must keep those records current while the rest is awaited.
-	last := r.churnSmall(50)
-	r.eventually("the store has followed the log", func() bool { return copied.databases.Current().applied().Index == last })
-	v, err := copied.databases.Current().view(last)
+	last := r.ChurnSmall(50)
+	r.eventually("the store has followed the log", func() bool { return copied.databases.Current().Applied().Index == last })
+	v, err := copied.databases.Current().View(last)
 	if err != nil {
 		t.Fatal(err)
 	}
-	state, keys, known := r.stateAt(last), keysIn(early), 0
+	state, keys, known := r.StateAt(last), storetest.KeysIn(early), 0
 	for _, key := range keys {
-		if value, ok := v.DB.whitebox().cachedIn(v, key); ok {
+		if value, ok := v.DB.Whitebox().CachedIn(v, key); ok {
 			if known++; string(value) != string(state[string(key)]) {
 				t.Errorf("%q is cached as %q, want %q", key, value, state[string(key)])
 			}
 		}
 	}
-	if v.close(); known <= len(keys)*9/10 {
+	if v.Close(); known <= len(keys)*9/10 {
 		t.Errorf("only %d of %d keys are cached", known, len(keys))
 	}
 
-	for range cap(full.sender.slots()) {
-		<-full.sender.slots()
+	for range cap(full.sender.Slots()) {
+		<-full.sender.Slots()
 	}
 	copied.awaitCached()
 	copied.expectAll()

@@ -12,11 +12,12 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"holdout/internal/cluster"
 	"holdout/internal/lab/simtest"
-	"holdout/internal/storage/datadir"
+	"holdout/internal/lab/storetest"
+	"holdout/internal/store/checkpoint"
+	"holdout/internal/store/db"
+	"holdout/internal/store/storedir"
 	"holdout/internal/voting"
 )
 
@@ -24,7 +25,7 @@ var wrecks = flag.Int("wrecks", 40, "how many damaged databases to compare with 
 
 // harmAtRandom spoils one of some files, and says how. Those that it puts in the wrong place are of another size.
 func harmAtRandom(random *rand.Rand, files map[string][]byte) string {
-	kind := []string{".sst", ".sst", ".sst", ".records", ".index", ".hashes", manifestPrefix, receiptFile}[random.IntN(8)]
+	kind := []string{".sst", ".sst", ".sst", ".records", ".index", ".hashes", db.ManifestPrefix, storedir.ReceiptFile}[random.IntN(8)]
 	names := slices.DeleteFunc(slices.Sorted(maps.Keys(files)), func(name string) bool {
 		return !strings.Contains(name, kind) || len(files[name]) == 0
 	})
@@ -54,65 +55,52 @@ func harmAtRandom(random *rand.Rand, files map[string][]byte) string {
 	return fmt.Sprint(name, " flipped at ", at)
 }
 
-// diskWith has nothing but some files of a database.
-func diskWith(t *testing.T, dir string, files map[string][]byte) *vfs.MemFS {
-	disk := vfs.NewCrashableMem()
-	err := disk.MkdirAll(dir, 0o700)
-	for name, content := range files {
-		if name != CheckpointsDir {
-			err = errors.Join(err, datadir.WriteFileOn(disk, disk.PathJoin(dir, name), content))
-		}
-	}
-	for ; dir != "/"; dir = disk.PathDir(dir) {
-		err = errors.Join(err, datadir.SyncDirOn(disk, disk.PathDir(dir)))
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	return disk
+type pathRecord struct {
+	path []byte
+	db.Record
 }
 
 // exactRecords is the records of each partition at an index, in path order.
-type exactRecords [cluster.Partitions][]change
+type exactRecords [cluster.Partitions][]pathRecord
 
-func exactAt(h *history, at voting.Index) *exactRecords {
+func exactAt(h *storetest.History, at voting.Index) *exactRecords {
 	exact := new(exactRecords)
-	for key, value := range h.stateAt(at) {
+	for key, value := range h.StateAt(at) {
 		if hash := cluster.KnownSecret.Hash([]byte(key)); value != nil {
 			p := cluster.PartitionOfHash(hash)
-			exact[p] = append(exact[p], change{appendPath(nil, []byte(key), hash), record{value: value}})
+			exact[p] = append(exact[p], pathRecord{db.AppendPath(nil, []byte(key), hash), db.Record{Value: value}})
 		}
 	}
 	for _, records := range exact {
-		slices.SortFunc(records, func(a, b change) int { return bytes.Compare(a.path, b.path) })
+		slices.SortFunc(records, func(a, b pathRecord) int { return bytes.Compare(a.path, b.path) })
 	}
 	return exact
 }
 
 // misreads says how what a patch would take from a view differs from the records that its partition had.
-func misreads(v *view, p cluster.Partition, all []change) error {
+func misreads(v *db.View, p cluster.Partition, all []pathRecord) error {
 	settled := map[string][]byte{}
-	losses, err := v.archive(settledIDs).WalkPastDamage(p, func(key, value []byte) bool { settled[string(key)] = bytes.Clone(value); return true })
+	losses, err := v.Archive(db.SettledIDs).WalkPastDamage(p, func(key, value []byte) bool { settled[string(key)] = bytes.Clone(value); return true })
 	if err != nil {
 		return err
 	}
-	var want []change
+	var want []pathRecord
 	for _, c := range all {
-		key := keyOfPath(c.path)
-		if got, read := settled[string(key)]; !isSettled(key, c.value) {
+		key := db.KeyOfPath(c.path)
+		if got, read := settled[string(key)]; !db.IsSettled(key, c.Value) {
 			want = append(want, c)
-		} else if delete(settled, string(key)); read && !bytes.Equal(got, c.value) || !read && !losses.MayHave(cluster.KnownSecret.Hash(key)) {
+		} else if delete(settled, string(key)); read && !bytes.Equal(got, c.Value) || !read && !losses.MayHave(cluster.KnownSecret.Hash(key)) {
 			return fmt.Errorf("the id %q is %x, and not among the losses", key, got)
 		}
 	}
 	if len(settled) > 0 {
 		return fmt.Errorf("it has %d ids too many", len(settled))
 	}
-	for rest := partitionSpan(p); ; {
+	for rest := db.PartitionSpan(p); ; {
 		var wrong error
-		err := v.walk(rest, func(path []byte, r record) bool {
-			if len(want) == 0 || !bytes.Equal(path, want[0].path) || !bytes.Equal(r.value, want[0].value) {
-				wrong = fmt.Errorf("%q is stale, was deleted, or comes after a gap", keyOfPath(path))
+		err := v.Walk(rest, func(path []byte, r db.Record) bool {
+			if len(want) == 0 || !bytes.Equal(path, want[0].path) || !bytes.Equal(r.Value, want[0].Value) {
+				wrong = fmt.Errorf("%q is stale, was deleted, or comes after a gap", db.KeyOfPath(path))
 				return false
 			}
 			want = want[1:]
@@ -122,9 +110,9 @@ func misreads(v *view, p cluster.Partition, all []change) error {
 		case wrong != nil || len(want) == 0:
 			return wrong
 		case err == nil:
-			return fmt.Errorf("%q is missing", keyOfPath(want[0].path))
+			return fmt.Errorf("%q is missing", db.KeyOfPath(want[0].path))
 		}
-		rest.low, want = append(bytes.Clone(want[0].path), 0), want[1:] // another copy has that one
+		rest.Low, want = append(bytes.Clone(want[0].path), 0), want[1:] // another copy has that one
 	}
 }
 
@@ -138,15 +126,15 @@ func testADamagedDatabaseReadsExactlyOrNotAtAll(t *testing.T) {
 	s := l.start("one/store-0")
 	for round := range 5 {
 		l.trade(5, 100)
-		if s.awaitFlushed(l.churn(10)); round == 1 {
-			if err := s.databases.Current().whitebox().Pebble().Compact(t.Context(), []byte{0}, []byte{255}, false); err != nil {
+		if s.awaitFlushed(l.Churn(10)); round == 1 {
+			if err := s.databases.Current().Whitebox().Pebble().Compact(t.Context(), []byte{0}, []byte{255}, false); err != nil {
 				t.Fatal(err)
 			}
 		}
 	}
-	sound, exact := contents(s.crash(), s.Dir.current()), map[voting.Index]*exactRecords{}
+	sound, exact := storetest.Contents(s.crash(), s.Dir.Current()), map[voting.Index]*exactRecords{}
 	env, refused := s.Environment, 0
-	env.log, env.stop = slog.New(slog.DiscardHandler), func(err error) { t.Error(err) }
+	env.Log, env.Stop = slog.New(slog.DiscardHandler), func(err error) { t.Error(err) }
 	count := *wrecks
 	if testing.Short() {
 		count /= 4
@@ -157,29 +145,29 @@ func testADamagedDatabaseReadsExactlyOrNotAtAll(t *testing.T) {
 		for range 1 + random.IntN(3) {
 			harmed = append(harmed, harmAtRandom(random, files))
 		}
-		env.Dir.files = diskWith(t, s.Dir.current(), files)
-		d, err := OpenDB(env, AppliedState{}, HoldingAll(0, cluster.PartitionSet{}))
+		env.Dir.Files = storetest.DiskWith(t, s.Dir.Current(), files)
+		d, err := checkpoint.OpenDB(env, db.AppliedState{}, db.HoldingAll(0, cluster.PartitionSet{}))
 		if err != nil {
-			if d, err = OpenCorrupt(env); err != nil {
+			if d, err = db.OpenCorrupt(env); err != nil {
 				continue
 			}
 			refused++
 		}
-		v, err := d.view(latest)
+		v, err := d.View(db.Latest)
 		if err != nil {
 			t.Fatal(harmed, err)
 		}
-		if exact[v.at.Index] == nil {
-			exact[v.at.Index] = exactAt(l.history, v.at.Index)
+		if exact[v.At.Index] == nil {
+			exact[v.At.Index] = exactAt(l.History, v.At.Index)
 		}
 		for _, p := range random.Perm(cluster.Partitions)[:16] {
-			if p := cluster.Partition(p); err == nil && v.has(p) {
-				err = misreads(v, p, exact[v.at.Index][p])
+			if p := cluster.Partition(p); err == nil && v.Has(p) {
+				err = misreads(v, p, exact[v.At.Index][p])
 			}
 		}
-		v.close()
-		if err = errors.Join(err, d.close(false)); err != nil {
-			t.Errorf("seed %d, with %q, at index %d: %v", seed, harmed, v.at.Index, err)
+		v.Close()
+		if err = errors.Join(err, d.Close(false)); err != nil {
+			t.Errorf("seed %d, with %q, at index %d: %v", seed, harmed, v.At.Index, err)
 		}
 	}
 	if t.Logf("%d of %d were read as wrecks", refused, count); refused == 0 {

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"holdout/internal/lab/simtest"
+	"holdout/internal/lab/storetest"
 )
 
 func TestTheWriterGoesOnWhileAFlushSyncsTheManifest(t *testing.T) {
@@ -21,18 +22,18 @@ func testTheWriterGoesOnWhileAFlushSyncsTheManifest(t *testing.T) {
 	release := make(chan struct{})
 	defer close(release)
 	s := r.startOn("one/store-0", t.TempDir(), errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if stalled.Load() && isSync(op) && strings.Contains(op.Path, "MANIFEST") {
+		if stalled.Load() && storetest.IsSync(op) && strings.Contains(op.Path, "MANIFEST") {
 			blocked.Store(true)
 			<-release
 		}
 		return nil
 	})))
-	s.awaitFlushed(r.churn(5))
+	s.awaitFlushed(r.Churn(5))
 	stalled.Store(true)
-	r.churn(5)
+	r.Churn(5)
 	r.eventually("a flush is held up", blocked.Load)
 	for range 3 {
-		last := r.churn(1)
-		r.eventually("Pebble has been given another layer", func() bool { return s.databases.Current().committedIndex() == last })
+		last := r.Churn(1)
+		r.eventually("Pebble has been given another layer", func() bool { return s.databases.Current().CommittedIndex() == last })
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"holdout/internal/api/storeapi"
 	"holdout/internal/cluster"
 	"holdout/internal/lab/demotest"
 	"holdout/internal/net/adminrpc"
@@ -147,7 +148,7 @@ func TestTheLastSiteIsKilledUnderLoadAndLosesItsLog(t *testing.T) {
 	left := [2]store.Status{storeStatus(0), storeStatus(1)}
 	var reached [2]uint64 // writes, by each store's disk
 	for i := range reached {
-		remains, err := store.Survey.Call(t.Context(), adminrpc.NewClient(d.Cluster()), cluster.StoreAt("chi", i), struct{}{})
+		remains, err := storeapi.Survey.Call(t.Context(), adminrpc.NewClient(d.Cluster()), cluster.StoreAt("chi", i), struct{}{})
 		must(t, err)
 		for _, reach := range remains.Past {
 			reached[i] = max(reached[i], reach.Through.Writes)

@@ -8,11 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"holdout/internal/api/storeapi"
 	"holdout/internal/cluster"
 	"holdout/internal/lab/demotest"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/admin"
-	"holdout/internal/store"
 )
 
 // Holds expire after one store of chi has stopped, and before the other does. Then all else is lost.
@@ -35,7 +35,7 @@ func TestStoresThatStandAnExpiryApartAreBackedUpAndRecovered(t *testing.T) {
 	stopWhenCurrent := func(name cluster.Process) {
 		last := logStatus(t, d, d.AwaitStatus("a leader", func(s admin.Status) bool { return s.Writable }).Leader).Voting.Released
 		demotest.Await(t, "the store to catch up", func() error {
-			remains, err := store.Survey.Call(t.Context(), adminrpc.NewClient(d.Cluster()), name, struct{}{})
+			remains, err := storeapi.Survey.Call(t.Context(), adminrpc.NewClient(d.Cluster()), name, struct{}{})
 			if err == nil && remains.At.Index < last.Index {
 				err = fmt.Errorf("it is at index %d", remains.At.Index)
 			}

@@ -1,0 +1,180 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/store/checkpoint"
+	"holdout/internal/store/db"
+	"holdout/internal/store/repair"
+	"holdout/internal/store/storeconf"
+	"holdout/internal/store/transfer"
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
+
+const (
+	maxQueuedApplies = 32
+)
+
+// applier is the one goroutine that applies what the log sends, and decides for which
+// partitions. Between entries it lets the repairer replace a database that the log cannot carry on from.
+type applier struct {
+	storeconf.Environment
+	layout    *cluster.Live
+	self      cluster.Process
+	databases *repair.Databases
+	peers     *transfer.Peers
+	repairer  *repair.Repairer
+	advanced  func() // is called after entries have been applied
+
+	applies     chan *wire.Apply
+	quarantines chan quarantine
+	logHeardAt  atomic.Int64  // see noteLogHolds
+	effects     atomic.Uint64 // applied since the process started
+
+	dropAt [cluster.Partitions]time.Duration // at the earliest, of those that the layout has taken away
+	search successorSearch
+}
+
+func newApplier(env storeconf.Environment, layout *cluster.Live, self cluster.Process, d *repair.Databases, from *transfer.Peers, mender *repair.Repairer, advanced func()) *applier {
+	return &applier{
+		Environment: env, layout: layout, self: self, databases: d, peers: from, repairer: mender, advanced: advanced,
+		applies: make(chan *wire.Apply, maxQueuedApplies), quarantines: make(chan quarantine),
+		search: successorSearch{found: make(chan succession, 1)},
+	}
+}
+
+// queueApply makes the log wait for a store that is merely busy. One that is
+// looking for sources may not look at its queue for long, and the log sends again.
+func (a *applier) queueApply(ctx context.Context, m *wire.Apply) {
+	ticker := time.NewTicker(storeconf.PollEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case a.applies <- m:
+			return
+		case <-ticker.C:
+			if a.repairer.IsSurveying() {
+				return
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (a *applier) run(ctx context.Context) {
+	defer a.repairer.ShutDown()
+	ticker := time.NewTicker(storeconf.PollEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case m := <-a.applies:
+			if a.follow(ctx, m) {
+				a.advanced()
+			}
+		case c := <-a.quarantines:
+			if d := a.databases.Current(); d != nil {
+				a.drop(d, db.Only(c.partition), c.why)
+				checkpoint.Of(d).Distrust()
+			}
+			close(c.done)
+		case found := <-a.search.found:
+			a.handOn(found)
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		if err := a.maintain(ctx); err != nil {
+			a.Stop(err)
+			return
+		}
+	}
+}
+
+// maintain keeps the database in step with the layout, and has it repaired if need be. An error is fatal.
+func (a *applier) maintain(ctx context.Context) error {
+	if d := a.databases.Current(); d != nil && d.Quarantined() == nil {
+		a.obey(d)
+		a.seekSuccessors(ctx, d)
+	}
+	return a.repairer.Step(ctx)
+}
+
+// follow applies those of the entries that come next, and reports whether there
+// were any. Earlier ones are repeats, or come from a log that was rolled back
+// and is behind us. After a gap the log starts again from our next report.
+func (a *applier) follow(ctx context.Context, m *wire.Apply) (advanced bool) {
+	a.repairer.HearLog(m.Base, m.Prev)
+	d := a.databases.Current()
+	if d == nil || d.Quarantined() != nil {
+		return false
+	}
+	d.SetHurry(max(m.Base, m.Unwanted) > max(db.Genesis, d.FlushedIndex()))
+	before := d.Applied().Index
+	if m.Base > max(before, db.Genesis) {
+		a.strand(repair.Stranded{At: before, Base: m.Base})
+		return false
+	}
+	a.databases.Unobstruct()
+
+	a.subscribe(d, m.Partitions)
+	a.noteLogHolds(d, m.Prev.Index+voting.Index(len(m.Entries)))
+	goOn := a.agrees(d, m.Prev) && d.Partitions().Followed().Without(m.Partitions).Len() == 0
+	if goOn && m.Prev.Index == db.Genesis {
+		goOn = a.take(ctx, d, &wire.Applied{Position: m.Prev})
+	}
+	for i := 0; goOn && i < len(m.Entries); i++ {
+		goOn = a.agrees(d, m.Entries[i].Position) && a.take(ctx, d, &m.Entries[i])
+	}
+	return d.Applied().Index > before
+}
+
+func (a *applier) strand(why error) {
+	if a.databases.Obstruct(why) {
+		a.Log.Warn("out of service until a peer supplies a copy", "why", why)
+	}
+}
+
+// agrees checks that a released position can be of the same history as ours.
+// It cannot if an operator has forced a recovery, and the log is the truth then.
+// Within one era a log shows no store such a position.
+func (a *applier) agrees(d *db.DB, theirs voting.Position) bool {
+	ours := d.Applied().Position
+	if theirs.Index <= ours.Index && theirs.Term > ours.Term || theirs.Index >= ours.Index && theirs.Term < ours.Term ||
+		theirs.Term == ours.Term && theirs.Mark != ours.Mark {
+		d.Quarantine(fmt.Errorf("%w: the store is at %v, and the log has %v", repair.ErrDiverged, ours, theirs))
+		return false
+	}
+	return true
+}
+
+// take applies an entry unless it is a repeat, and reports whether to go on.
+func (a *applier) take(ctx context.Context, d *db.DB, e *wire.Applied) bool {
+	next := d.Applied().Index + 1
+	if e.Position.Index != next {
+		return e.Position.Index < next
+	}
+	if d.Apply(ctx, e) != nil {
+		return false
+	}
+	a.effects.Add(uint64(len(e.Effects)))
+	return true
+}
+
+// noteLogHolds notes that the own log has shown that it holds all that the store has applied.
+func (a *applier) noteLogHolds(d *db.DB, held voting.Index) {
+	if held >= d.Applied().Index {
+		a.logHeardAt.Store(int64(a.Clock.Monotonic()))
+		d.ResumeWriting()
+	}
+}
+
+// logSilence is for how long the own log has not shown that.
+func (a *applier) logSilence() time.Duration {
+	return a.Clock.Monotonic() - time.Duration(a.logHeardAt.Load())
+}

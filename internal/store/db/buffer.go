@@ -1,0 +1,159 @@
+package db
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/keyhash"
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
+
+// segmentsPerBuffer trades the maps that a lookup must try against the size of
+// the steps in which the window moves.
+const segmentsPerBuffer = 8
+
+// buffer holds the last seconds of the log in memory, in front of Pebble.
+//
+// Old versions cost nothing extra this way: Pebble simply runs a little late.
+// The applier never reads, a key written many times in a layer reaches Pebble
+// once, and Pebble gets large sorted batches.
+//
+// Invariant: Pebble is at floor, or one layer before it while that layer is
+// being written; and layers has every entry that Pebble may lack. So any index
+// from floor to applied can be read, from the layers and then from Pebble.
+type buffer struct {
+	secret   keyhash.Secret
+	maxBytes int64
+	keep     time.Duration
+
+	mu       sync.RWMutex
+	segments []*Segment // oldest first; replaced, never changed in place
+	open     *Segment   // the last of layers while it still grows, or nil
+	floor    AppliedState
+	applied  AppliedState
+	// kept, unless zero, is an index that floor does not pass while there is room: see orphan.go.
+	kept        atomic.Uint64
+	agingPaused atomic.Bool // no layer retires for its age
+}
+
+// keepAt reports false if the index is out of the window already.
+func (buf *buffer) keepAt(i voting.Index) bool {
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	if i < buf.floor.Index {
+		return false
+	}
+	buf.kept.Store(uint64(i))
+	return true
+}
+
+func (buf *buffer) release() {
+	buf.kept.Store(0)
+	buf.agingPaused.Store(false)
+}
+
+// add applies the entry that follows applied, as far as it touches the partitions that are fed.
+func (buf *buffer) add(now time.Duration, e *wire.Applied, fed cluster.PartitionSet) {
+	next := buf.nextSegment(now)
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	if e.Position.Index != buf.applied.Index+1 {
+		panic(fmt.Sprintf("store: entry %v does not follow %v", e.Position, buf.applied.Position))
+	}
+	times := buf.applied.Times
+	if e.Time != 0 { // an entry of the voting core has no times
+		times = e.Times
+	}
+	times.Time, times.Uptime = max(buf.applied.Time, e.Time), max(buf.applied.Uptime, e.Uptime)
+	buf.applied = AppliedState{e.Position, times, max(buf.applied.Writes, e.Writes)}
+
+	if next == nil && buf.open == nil { // it was retired just now
+		next = newSegment(now, &Segment{})
+	}
+	if next != nil {
+		buf.open, buf.segments = next, append(buf.segments[:len(buf.segments):len(buf.segments)], next)
+	}
+	seg := buf.open
+	seg.states, seg.followed = append(seg.states, buf.applied), seg.followed.Intersect(fed)
+	prefetch := func(cached, others []uint64) { seg.prefetchChains(cached); seg.prefetchChains(others) }
+	for i, hash := range hashAhead(buf.secret, len(e.Effects), keysOf(e.Effects), prefetch) {
+		if fed.Has(cluster.PartitionOfHash(hash)) {
+			seg.add(e.Effects[i], hash)
+		}
+	}
+}
+
+// nextSegment makes a layer if the open one has had its share. That is done without the lock: an
+// allocation of megabytes can be made to help the collector first, and every fetch would wait.
+func (buf *buffer) nextSegment(now time.Duration) *Segment {
+	buf.mu.RLock()
+	open := buf.open // only the caller changes its contents
+	buf.mu.RUnlock()
+	switch share := buf.maxBytes / segmentsPerBuffer; {
+	case open == nil || open.UsedBytes() > 2*share: // one huge entry is no guide
+		return newSegment(now, &Segment{})
+	case now-open.born >= buf.keep/segmentsPerBuffer || open.UsedBytes() >= share:
+		return newSegment(now, open)
+	}
+	return nil
+}
+
+// retire picks the oldest layer for writing, if it is old or in the way, or if
+// everything must go. Indexes within it cannot be read from now on.
+func (buf *buffer) retire(now time.Duration, everything bool) *Segment {
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	if len(buf.segments) == 0 {
+		return nil
+	}
+	seg := buf.segments[0]
+	if !everything && (now-seg.born < buf.keep || buf.agingPaused.Load()) && buf.bytesLocked() < buf.maxBytes*3/4 {
+		return nil
+	}
+	if kept := voting.Index(buf.kept.Load()); kept != 0 && kept >= buf.floor.Index && kept < seg.Last().Index && (everything || buf.bytesLocked() < buf.maxBytes) {
+		if kept == buf.floor.Index {
+			return nil
+		}
+		if seg == buf.open {
+			buf.open = nil
+		}
+		buf.segments = append([]*Segment{seg.part(buf.secret, seg.first(), kept), seg.part(buf.secret, kept+1, seg.Last().Index)}, buf.segments[1:]...)
+		seg = buf.segments[0]
+	}
+	if seg == buf.open {
+		buf.open = nil
+	}
+	buf.floor = seg.Last()
+	return seg
+}
+
+// drop forgets the retired layer, once Pebble has it.
+func (buf *buffer) drop() {
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	buf.segments = append([]*Segment(nil), buf.segments[1:]...)
+}
+
+func (buf *buffer) bytes() int64 {
+	buf.mu.RLock()
+	defer buf.mu.RUnlock()
+	return buf.bytesLocked()
+}
+
+func (buf *buffer) bytesLocked() (sum int64) {
+	for _, seg := range buf.segments {
+		sum += seg.bytes()
+	}
+	return sum
+}
+
+// ReadableRange gives the lowest and the highest mark that can be read.
+func (buf *buffer) readableRange() (floor, applied AppliedState) {
+	buf.mu.RLock()
+	defer buf.mu.RUnlock()
+	return buf.floor, buf.applied
+}

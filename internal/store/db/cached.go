@@ -1,0 +1,156 @@
+package db
+
+import (
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/store/cache"
+	"holdout/internal/wire"
+)
+
+// cacheable picks the records that are read again and again. An id is asked for
+// once, before it exists, and streams live in the leader's overlay.
+func cacheable(key []byte) bool {
+	return isClientKey(key) || len(key) > 0 && key[0] == engine.NamespaceAccount
+}
+
+// cachedForm abridges the record of a large value, which the cache would leave out. A command
+// that needs only its head is charged for no more, so it must not have the whole read from the disk.
+func cachedForm(key, record []byte) []byte {
+	const largeValueBytes = 4 << 10
+	record, _ = engine.Abridge(key, record, largeValueBytes)
+	return record
+}
+
+// suffices reports whether a record from the cache has its value, if that is no longer than limit.
+func suffices(key, record []byte, limit int) bool {
+	omitted := engine.Omitted(key, record)
+	return omitted == 0 || omitted > limit
+}
+
+// updateCache must come before the entry can be read. Every site does it, read
+// or not, so that any copy can take over the reads at once.
+func (d *DB) updateCache(e *wire.Applied, fed cluster.PartitionSet) {
+	prefetch := func(cached, _ []uint64) { d.cache.Prefetch(cached) }
+	for i, hash := range hashAhead(d.Secret, len(e.Effects), keysOf(e.Effects), prefetch) {
+		if effect := &e.Effects[i]; cacheable(effect.Key) && fed.Has(cluster.PartitionOfHash(hash)) {
+			d.cache.Put(effect.Key, hash, cachedForm(effect.Key, effect.Value), e.Position.Index)
+		}
+	}
+}
+
+// cached looks in the cache alone. It carves the value from the end of space.
+func (v *View) cached(space *[]byte, key []byte, hash uint64) (value []byte, ok bool) {
+	if !cacheable(key) {
+		return nil, false
+	}
+	start := len(*space)
+	grown, answer := v.DB.cache.Get(*space, key, hash, v.At.Index)
+	if *space = grown; answer == cache.Found {
+		value = grown[start:len(grown):len(grown)]
+	}
+	return value, answer != cache.Unknown
+}
+
+// offerToCache tells the cache what Pebble had for a key that is in none of the layers.
+func (v *View) offerToCache(key, value []byte) {
+	if value != nil && cacheable(key) {
+		v.DB.cache.Offer(key, cluster.KeyHash(v.DB.Secret, key), cachedForm(key, value), v.At.Index)
+	}
+}
+
+// maxWarmers is how many goroutines fill the cache after a start. Until it is full each
+// read costs thirty times as much, and one would get little time beside the fetch workers.
+const maxWarmers = 8
+
+// gentleWarming is how long a store that nobody asks warms at half speed. Just after a start it replays
+// as fast as it can into an empty window, and the cache doubles again and again. It is short,
+// since a site may be given the lead ten seconds after it has caught up.
+const gentleWarming = 10 * time.Second
+
+// warm fills the cache with some of the held partitions, accounts first. It gives up on one after
+// reading as many bytes as its share of the cache can hold; reads then choose the rest.
+func (d *DB) warm(partitions cluster.PartitionSet, held, warmers, restPerWork int) {
+	var left [cluster.Partitions]int64 // above zero as long as all goes well
+	for p := range partitions.All() {
+		left[p] = d.cache.MaxBytes() / int64(held)
+	}
+	going := func(p cluster.Partition) bool { return left[p] > 0 }
+	began := d.Clock.Monotonic()
+	for _, spanOf := range []func(cluster.Partition) span{accountSpan, clientSpan} {
+		var group errgroup.Group
+		group.SetLimit(warmers)
+		for p := range Filter(partitions, going).All() {
+			rest := restPerWork
+			if !d.asked.Load() && d.Clock.Monotonic()-began < gentleWarming {
+				rest = max(rest, 1)
+			}
+			group.Go(func() error {
+				left[p] = d.warmSpan(p, spanOf(p), left[p], NewPacer(d.Clock, rest))
+				return nil
+			})
+			if !d.asked.Load() { // one at a time: the cores are better spent on catching up
+				_ = group.Wait()
+			}
+		}
+		_ = group.Wait()
+	}
+	d.cache.Filled(Filter(partitions, going))
+}
+
+// warmSpan returns how many of the bytes are left, or zero if it did not finish.
+func (d *DB) warmSpan(p cluster.Partition, s span, bytes int64, pacer *Pacer) int64 {
+	v, err := d.View(Latest)
+	if err != nil {
+		return 0
+	}
+	defer v.Close()
+	if v.Has(p) && !v.warm(s, &bytes, pacer) { // one that was dropped is about to be forgotten
+		return 0
+	}
+	return bytes
+}
+
+// warm reports whether it got to the end of the span. The walk acts on any error.
+func (v *View) warm(s span, bytesLeft *int64, pacer *Pacer) bool {
+	d, goOn := v.DB, true
+	err := v.Walk(s, func(path []byte, record Record) bool {
+		pacer.Step()
+		key := KeyOfPath(path)
+		d.cache.Fill(key, cluster.KeyHash(d.Secret, key), cachedForm(key, record.Value), v.At.Index)
+		*bytesLeft -= int64(len(key) + len(record.Value))
+		goOn = *bytesLeft > 0 && d.closing.Err() == nil
+		return goOn
+	})
+	return goOn && err == nil
+}
+
+// readers lets one goroutine wait for those who were reading when it asked,
+// without ever making a reader wait.
+type readers struct{ current atomic.Pointer[atomic.Int64] }
+
+// enter gives the count from which to take one on leaving.
+func (r *readers) enter() *atomic.Int64 {
+	for {
+		count := r.current.Load()
+		if count.Add(1); r.current.Load() == count {
+			return count
+		}
+		count.Add(-1)
+	}
+}
+
+func (r *readers) outwait(giveUp <-chan struct{}) bool {
+	for earlier := r.current.Swap(new(atomic.Int64)); earlier.Load() > 0; {
+		select {
+		case <-giveUp:
+			return false
+		case <-time.After(time.Millisecond):
+		}
+	}
+	return true
+}

@@ -1,0 +1,304 @@
+package db
+
+import (
+	"iter"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"sync"
+
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/store/dataset"
+	"holdout/internal/store/ids"
+	"holdout/internal/store/storeconf"
+	"holdout/internal/voting"
+)
+
+// datasets lists every kind of data that is kept outside Pebble, each with its share of the store's memory.
+// A dataset's number is its place in this list. Transfers send that number and save it, so add new ones at the end.
+var datasets = [...]struct {
+	dataset.Kind
+	memoryBytes func(storeconf.Budget) int64
+}{
+	SettledIDs: {ids.Settled, func(b storeconf.Budget) int64 { return b.IDs - b.IDs/holdFilterShare }},
+}
+
+const (
+	SettledIDs   = 0
+	DatasetCount = len(datasets)
+)
+
+// datasetOfNamespace has one more than the number of the dataset that uses a namespace, or zero.
+var datasetOfNamespace = func() (numbers [256]uint8) {
+	for i, d := range datasets {
+		numbers[d.Namespace()] = uint8(i + 1)
+	}
+	return numbers
+}()
+
+// datasetOfKey gives the number of the dataset that may have a key.
+func datasetOfKey(key []byte) (number int, ok bool) {
+	if len(key) == 0 {
+		return 0, false
+	}
+	number = int(datasetOfNamespace[key[0]]) - 1
+	return number, number >= 0
+}
+
+// datasetOf gives the number of the dataset that a record belongs to. All other records belong in Pebble.
+func datasetOf(key, value []byte) (number int, ok bool) {
+	number, ok = datasetOfKey(key)
+	return number, ok && value != nil && datasets[number].Claims(key, value)
+}
+
+func IsSettled(key, value []byte) bool { return IsID(key) && engine.ForgetAt(value) != 0 }
+
+// datasetRecords has some records for each dataset.
+type datasetRecords [DatasetCount][]dataset.Record
+
+// take adds a record if it belongs to a dataset, and reports whether it does.
+func (d *datasetRecords) take(key, value []byte) bool {
+	number, ok := datasetOf(key, value)
+	if ok {
+		d[number] = append(d[number], dataset.Record{Key: key, Value: value})
+	}
+	return ok
+}
+
+// emptied returns no records, in the same memory.
+func (d datasetRecords) emptied() datasetRecords {
+	for i := range d {
+		d[i] = d[i][:0]
+	}
+	return d
+}
+
+// manifests has what each archive returned from Seal.
+type manifests [DatasetCount][]byte
+
+func manifestKey(number int) []byte { return []byte("m" + datasets[number].Name()) }
+
+// archives are the open datasets of a database.
+//
+// Each archive is synced before Pebble is given its manifest, and the manifests share a batch with the applied
+// state. So whichever batch a crash leaves as Pebble's last, the archives can be opened as of exactly that position.
+type archives struct {
+	each    [DatasetCount]archive
+	opening uint64 // names this opening of the archives, because a crash gives block numbers new contents
+
+	// The writer uses this memory again for each layer.
+	versions []version
+	records  datasetRecords
+}
+
+type archive struct {
+	dataset.Archive
+	milestones milestones
+}
+
+func (database *DB) openArchives(m manifests) (err error) {
+	database.holdFilters.Store(&holdFilters{})
+	database.archives.opening = rand.Uint64() | 1
+	for i, d := range datasets {
+		database.archives.each[i].Archive, err = d.Open(dataset.Options{
+			Files: database.files, Dir: database.Dir.Current(), Secret: database.Secret, MemoryBytes: d.memoryBytes(database.Budget), Damaged: database.corrupt,
+			Failed: func(err error) { _ = database.Check(err) },
+		}, m[i])
+		if err != nil {
+			for opened := range i {
+				database.archives.each[opened].Close()
+			}
+			return err
+		}
+	}
+	return nil
+}
+
+// all lists the archives by the numbers of their datasets.
+func (a *archives) all(yield func(int, *archive) bool) {
+	for i := range a.each {
+		if !yield(i, &a.each[i]) {
+			return
+		}
+	}
+}
+
+func (a *archives) close() {
+	for _, archive := range a.all {
+		archive.Close()
+	}
+}
+
+func (a *archives) verify(wanted func(name string) bool, pause func(bytes int) bool) error {
+	for _, archive := range a.all {
+		if err := archive.Verify(wanted, pause); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *archives) diskBytes() (sum uint64) {
+	for _, archive := range a.all {
+		sum += uint64(archive.DiskBytes())
+	}
+	return sum
+}
+
+func (d *DB) IdStats() ids.Stats {
+	return d.archives.each[SettledIDs].Archive.(ids.SettledArchive).Stats()
+}
+
+// divert gives the batch those of a layer's records that belong to datasets, in the order of the log, and returns
+// the versions that are for Pebble. Where a settled id may have been an open hold, those include its deletion.
+// Only the writer calls it.
+func (d *DB) divert(b *batch, seg *Segment) *Segment {
+	filters := d.holdFilters.Load()
+	rest := &Segment{data: seg.data, large: seg.large, versions: d.archives.versions[:0]}
+	b.archived = d.archives.records.emptied()
+	for _, v := range seg.versions {
+		key := KeyOfPath(seg.path(&v))
+		if b.archived.take(key, seg.record(&v).Value) {
+			if !IsID(key) || !filters.mayHave(cluster.KeyHash(d.Secret, key)) {
+				continue
+			}
+			v.valueBytes = deleted
+		} else if IsID(key) {
+			filters.add(cluster.KeyHash(d.Secret, key))
+		}
+		rest.versions = append(rest.versions, v)
+	}
+	d.archives.versions, d.archives.records = rest.versions, b.archived
+	return rest
+}
+
+// archiveSearch gathers the keys of a Fetch that one dataset may have, since an archive is faster with many at once.
+type archiveSearch struct {
+	queries []dataset.Query
+	slots   []int
+}
+
+func (s *archiveSearch) add(key []byte, hash uint64, slot, keys int) {
+	if s.queries == nil {
+		s.queries, s.slots = make([]dataset.Query, 0, keys-slot), make([]int, 0, keys-slot)
+	}
+	s.queries, s.slots = append(s.queries, dataset.Query{Key: key, Hash: hash}), append(s.slots, slot)
+}
+
+// findArchived fills in the values that the archives have. They do not count towards the size of an answer.
+func (v *View) findArchived(searches *[DatasetCount]archiveSearch, values [][]byte, onward func() error) error {
+	for number, s := range searches {
+		for some := range slices.Chunk(s.queries, ReadsPerStep) {
+			if err := v.archived[number].Find(some, v.At.Times); err != nil {
+				return v.DB.Check(err)
+			}
+			if len(some) == ReadsPerStep {
+				if err := onward(); err != nil {
+					return err
+				}
+			}
+		}
+		for i, q := range s.queries {
+			if q.Value != nil {
+				values[s.slots[i]] = q.Value
+			}
+		}
+	}
+	return nil
+}
+
+// Buffered lists a dataset's records of one partition that the view has in memory, in the order of their keys.
+// The archive may have some of them too.
+func (v *View) Buffered(number int, p cluster.Partition) (records []dataset.Record) {
+	for _, c := range v.changes(namespaceSpan(p, datasets[number].Namespace())) {
+		if key := KeyOfPath(c.path); c.Value != nil && datasets[number].Claims(key, c.Value) {
+			records = append(records, dataset.Record{Key: key, Value: c.Value})
+		}
+	}
+	return records
+}
+
+// HasAnyOf reports whether a dataset may have records of a partition in the view.
+func (v *View) HasAnyOf(number int, p cluster.Partition) bool {
+	return v.archived[number].End() > 0 || len(v.Buffered(number, p)) > 0
+}
+
+// DatasetName is for messages.
+func DatasetName(number int) string { return datasets[number].Name() }
+
+// ArchiveOpening names this opening of the archives. The number of a block means nothing to any other.
+func (d *DB) ArchiveOpening() uint64 { return d.archives.opening }
+
+// Archive returns the snapshot of a dataset, which lasts as long as the view. It lacks the records that are still in memory.
+func (v *View) Archive(number int) dataset.Snapshot { return v.archived[number] }
+
+// ArchiveEndAt returns a block before which a dataset's archive has all the records that were written up to an index.
+// If that is not known, it returns the end of the snapshot, and some of those records may be only in memory.
+func (v *View) ArchiveEndAt(number int, index voting.Index) (end uint64, known bool) {
+	end = v.archived[number].End()
+	if m, ok := v.DB.archives.each[number].milestones.after(index); ok && m.end <= end {
+		return m.end, true
+	}
+	return end, false
+}
+
+// bufferedRange yields the records of one partition that the view has in memory, and whose keys lie from low up to, but
+// without, high. The newest comes first. It is for the keys of datasets, which are never deleted or changed.
+func (v *View) bufferedRange(p cluster.Partition, low, high []byte) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		s := span{AppendPath(nil, low, p.FirstHash()), AppendPath(nil, high, p.FirstHash())}
+		for _, seg := range slices.Backward(v.snapshots()) {
+			for version := range seg.within(s) {
+				if seg.indexOf(version) <= v.At.Index && !yield(KeyOfPath(seg.path(version)), seg.record(version).Value) {
+					return
+				}
+			}
+		}
+	}
+}
+
+const maxMilestones = 4096
+
+// milestones say how far the archive reached at some indexes of the log. A peer
+// that has followed the log since an index has all later ids already, and in a
+// long copy those are many. The list is only a saving, and is not kept on disk.
+type milestones struct {
+	mu   sync.Mutex
+	list []milestone
+}
+
+// milestone says that every id that settled up to index is in a block before end.
+type milestone struct {
+	index voting.Index
+	end   uint64
+}
+
+func (m *milestones) add(next milestone) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if n := len(m.list); n == maxMilestones { // the older half loses every other one
+		for i := range n / 4 {
+			m.list[i] = m.list[2*i+1]
+		}
+		m.list = append(m.list[:n/4], m.list[n/2:]...)
+	}
+	m.list = append(m.list, next)
+}
+
+// forget must be called before old ids are appended to the archive.
+func (m *milestones) forget() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.list = m.list[:0]
+}
+
+// after finds the first milestone at or after an index.
+func (m *milestones) after(index voting.Index) (milestone, bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if i := sort.Search(len(m.list), func(i int) bool { return m.list[i].index >= index }); i < len(m.list) {
+		return m.list[i], true
+	}
+	return milestone{}, false
+}

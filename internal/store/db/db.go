@@ -1,0 +1,230 @@
+package db
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"holdout/internal/cluster"
+	"holdout/internal/store/cache"
+	"holdout/internal/store/storeconf"
+	"holdout/internal/store/tablelist"
+	"holdout/internal/wire"
+)
+
+// DB is one database: Pebble, the window in front of it, and the
+// goroutine that moves layers from one to the other. A server replaces its
+// DB when it starts a rebuild.
+type DB struct {
+	storeconf.Environment
+
+	// The data, in the order in which a read looks.
+	cache       *cache.Cache
+	cacheUsers  readers
+	asked       atomic.Bool // some Fetch has come
+	buffer      buffer
+	holdFilters atomic.Pointer[holdFilters]
+	warmed      atomic.Pointer[cluster.PartitionSet] // those that the cache was filled with
+	pebble      *pebble.DB
+	archives    archives
+	expiry      expiryIndex
+	redo        RedoLog // nil unless it is the database in use
+
+	// What Pebble runs on.
+	files        *tablelist.List // the shelf's, but a file that cannot be read, or is another database's table, is damage
+	blocks       *blockCache
+	pebbleFS     pebbleFS
+	tableOptions sstable.ReaderOptions
+	tableBytes   atomic.Uint64 // as of the last flush
+
+	// The holdings, on their way to the disk.
+	amended atomic.Pointer[PartitionState] // as they are now
+	saved   atomic.Pointer[PartitionState] // as Pebble has them
+	durable atomic.Pointer[PartitionState] // as a crash would leave them
+
+	// The log, likewise.
+	committing    sync.Mutex    // keeps batches, and the manifests and holdings in them, in order
+	commitFailure error         // why a commit failed, under committing. The archive can then only be closed.
+	committed     atomic.Uint64 // the index that Pebble has
+	flushed       atomic.Uint64 // the index that a crash would leave
+	unsealed      atomic.Bool   // the archive has changed, and no layer may come to seal it
+	unflushed     atomic.Bool   // Pebble has had a batch since it was last asked to flush
+	flushEnded    atomic.Bool   // so flushed may be out of date
+	hurry         atomic.Bool   // the log is waiting for a flush, to trim
+	bufferFull    chan struct{} // wakes the writer
+	bufferFreed   chan struct{} // wakes the applier
+
+	// The room on the disk.
+	pendingBytes pendingBytes
+	deleted      atomic.Bool // Pebble may have space to give back
+	diskFull     atomic.Bool // so nothing is written to it
+
+	deletionsUnflushed bool // the writer's own: see deletionsAreDue
+
+	checkingPosition sync.Mutex // held while an entry is applied, or a piece admitted: see crossings.go
+
+	// What it can supply while it is out of service.
+	corrupt   bool // see OpenCorrupt
+	salvaging atomic.Bool
+	salvage   atomic.Pointer[Salvage]
+
+	// The end.
+	quarantineReason atomic.Pointer[error] // why it must not be read any more
+	users            sync.RWMutex          // read-locked by each view, and locked for good by close
+	closing          context.Context       // ends when close begins
+	cancel           context.CancelFunc
+	written          chan struct{} // closed when the writer has ended
+	cleanedUp        chan struct{} // likewise
+}
+
+// Open opens the current database. If there is none it makes one, with
+// the given mark and holdings. An error is ErrDamaged if a copy would help.
+func Open(env storeconf.Environment, start AppliedState, parts *PartitionState) (*DB, error) {
+	return OpenWithRedoLog(env, start, parts, func(*DB) RedoLog { return nil })
+}
+
+// OpenWithRedoLog is Open for a database that is to have a redo log. It calls attach once the database
+// can be read, and before anything is written in the background.
+func OpenWithRedoLog(env storeconf.Environment, start AppliedState, parts *PartitionState, attach func(*DB) RedoLog) (*DB, error) {
+	d, err := openWith(env, false, func(d *DB) error { return d.load(start, parts) })
+	if err == nil {
+		d.redo = attach(d)
+		go d.cleanUp()
+		go d.writeSegments()
+	}
+	return d, err
+}
+
+func openWith(env storeconf.Environment, corrupt bool, load func(*DB) error) (*DB, error) {
+	d := &DB{
+		Environment: env,
+		corrupt:     corrupt,
+		buffer:      buffer{secret: env.Secret, maxBytes: env.Budget.Buffer, keep: env.Tuning.KeepVersions},
+		pebbleFS:    pebbleFS{FS: env.Dir.Files, clock: env.Clock},
+		bufferFull:  make(chan struct{}, 1),
+		bufferFreed: make(chan struct{}, 1),
+		written:     make(chan struct{}),
+		cleanedUp:   make(chan struct{}),
+	}
+	d.pebbleFS.freeSpace = d.FreeSpace
+	d.deleted.Store(true) // before the last stop, for all that it knows
+	d.cacheUsers.current.Store(new(atomic.Int64))
+	d.warmed.Store(new(cluster.PartitionSet))
+	var err error
+	if d.cache, err = cache.New(env.Secret, env.Budget.Records); err != nil {
+		return nil, err
+	}
+	if err = d.openPebble(); err == nil {
+		if err = load(d); err != nil {
+			_ = d.pebble.Close() // the first error is the one that explains
+		}
+	}
+	if err != nil {
+		d.cache.Close()
+		return nil, Classify(err)
+	}
+	d.closing, d.cancel = context.WithCancel(context.Background())
+	return d, nil
+}
+
+// load takes up what the last flush left or, in a new database, the given mark and holdings.
+func (database *DB) load(start AppliedState, parts *PartitionState) error {
+	d, err := database.ReadDurable()
+	if err == nil && d.Partitions == nil {
+		d.Applied, d.Partitions = start, parts
+		err = database.initialize(start, parts)
+	}
+	if err != nil {
+		return err
+	}
+	database.buffer.floor, database.buffer.applied = d.Applied, d.Applied
+	database.amended.Store(d.Partitions)
+	database.saved.Store(d.Partitions)
+	database.durable.Store(d.Partitions)
+	database.committed.Store(uint64(d.Applied.Index))
+	if err := database.vouchFor(d); err != nil {
+		return err
+	}
+	database.tableBytes.Store(uint64(database.pebble.Metrics().Total().TablesSize))
+	return database.openArchives(d.manifests)
+}
+
+func (d *DB) initialize(state AppliedState, parts *PartitionState) error {
+	b := d.newBatch(0)
+	b.set(appliedKey, state.Append(nil))
+	b.set(partitionsKey, parts.append(nil))
+	if err := d.writeBatch(b); err != nil {
+		return err
+	}
+	return d.pebble.Flush()
+}
+
+func (d *DB) Applied() AppliedState {
+	_, applied := d.buffer.readableRange()
+	return applied
+}
+
+// Apply adds the next entry. It waits while the window is full, and so passes
+// the disk's pace back to the log.
+func (d *DB) Apply(ctx context.Context, e *wire.Applied) error {
+	for d.buffer.bytes() >= d.buffer.maxBytes {
+		Signal(d.bufferFull)
+		select {
+		case <-d.bufferFreed:
+		case <-d.written:
+			return ErrClosing
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	d.checkingPosition.Lock()
+	defer d.checkingPosition.Unlock()
+	if dropped := d.checkNextEntry(e.Position); dropped.Len() > 0 {
+		d.Log.Warn("dropping partitions", "partitions", dropped, "why", ErrOtherHistory)
+	}
+	fed := d.Partitions().Followed()
+	d.updateCache(e, fed)
+	d.buffer.add(d.Clock.Monotonic(), e, fed)
+	return nil
+}
+
+// Close waits for the views, and closes Pebble. With save set it first makes
+// all that was applied durable. Nothing may be applied meanwhile.
+func (d *DB) Close(save bool) error {
+	d.cancel()
+	<-d.written
+	<-d.cleanedUp
+	d.users.Lock()
+	d.cache.Close()
+	defer d.archives.close()
+	if d.redo != nil {
+		defer d.redo.CloseFile()
+	}
+	if save && d.Quarantined() == nil && !d.diskFull.Load() {
+		if err := d.save(); err != nil {
+			return fmt.Errorf("saving the last entries: %w", err)
+		}
+	}
+	d.pebbleFS.barred.Store(true)
+	if err := d.pebble.Close(); err != nil && IsDiskFailure(err) {
+		return DiskFailed(err)
+	}
+	return nil
+}
+
+// Signal wakes whoever waits on c, which has room for one.
+func Signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// IsEmptyOrUnfinished reports whether a database is half-made or empty, so that a rebuild does not keep it.
+func (d *DB) IsEmptyOrUnfinished() bool {
+	return d.Partitions().Rebuilding || d.Applied().Index <= Genesis
+}

@@ -1,0 +1,28 @@
+// Package db is one database of a store. It knows nothing of the network.
+//
+//	Apply -> MVCC buffer (every version of the last seconds) -> Pebble (without a write-ahead log)
+//	                                                         -> the archives of the datasets
+//	Read  <- a View of all of them, as of one index
+//
+// In front of them all is a cache of small records, which Apply keeps current.
+//
+// # Files
+//
+//	opening and closing     db, inspect, tables, corrupt
+//	a write                 buffer, segment, writer, datasets, batch, flush, lineage
+//	a read                  view, read, cached, holds, prefetch, scan, preload
+//	the keys in Pebble      paths, expiry
+//	which partitions        partitions, ingest, history, cleanup
+//	Pebble and the disk     pebble, blockcache, compaction, freespace
+//	damage                  fault, verify, salvage
+//	checkpoints, recovery   link, realign
+//	for other packages      observe, and whitebox for their tests
+//
+// # Goroutines
+//
+// One goroutine of the caller's calls Apply. The writer moves the buffer's segments to Pebble, and a second
+// goroutine clears away dropped partitions. Any number of goroutines may read, or call Ingest.
+//
+// Locks are taken in this order: committing, the expiry index's, the buffer's.
+// The lock named users is only ever tried, except by Close and the writer.
+package db

@@ -1,0 +1,348 @@
+package db
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
+
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/wire"
+)
+
+// queue is one part of the index of what is due. An expired hold keeps someone
+// from their money, while the rest only takes up room; so holds have a queue
+// to themselves, where no backlog of the rest can stand in front of them.
+type queue uint8
+
+const (
+	holdQueue queue = iota
+	keyQueue
+	restQueue
+	queues
+)
+
+const (
+	MaxExpiredKeys = 1 << 16
+	// A slice of the index ends after so many entries, or bytes of their records. That
+	// bounds the time for which a search keeps the other one, and the writer, waiting.
+	SliceEntries, sliceBytes = 1024, 2 << 20
+	// expiredKeyBytes of their keys and holds make a slice of nominees, if SliceEntries do not.
+	expiredKeyBytes = 128 << 10
+	// sweepLookahead is how many live entries a sweep passes in search of stale ones.
+	sweepLookahead = 48
+)
+
+func queueOf(path []byte, r Record) queue {
+	key := KeyOfPath(path)
+	switch {
+	case isClientKey(key):
+		return keyQueue
+	case engine.Urgent(engine.Effect{Key: key, Value: r.Value, Due: r.Due}):
+		return holdQueue
+	}
+	return restQueue
+}
+
+// expiryIndex guards the index. An entry is stale once its record has another due
+// time. It may go as soon as a layer shows that: after a crash the log brings
+// the same layer again. After a forced recovery it may not: see reindex.
+type expiryIndex struct {
+	// mu keeps commits out of a slice of a pass, which could otherwise judge an entry stale
+	// and delete it just after it was written anew.
+	mu sync.Mutex
+	// cleanBefore is a key before which a queue is empty, or nil. Starting there spares
+	// each pass the Pebble tombstones that earlier passes left.
+	cleanBefore [queues][]byte
+}
+
+// reindex enters every record that has a due time again. It is for a store that enters an era,
+// before anything runs: entries may have gone for a layer that was lost, and that will never come again.
+func (d *DB) reindex() error {
+	v, err := d.View(Latest)
+	if err != nil {
+		return err
+	}
+	defer v.Close()
+	for p := range v.Partitions.Held.All() {
+		b, all, accounts := d.newBatch(0), PartitionSpan(p), accountSpan(p) // which are never due
+		for _, s := range []span{{all.Low, accounts.Low}, {accounts.High, all.High}} {
+			err := v.Walk(s, func(path []byte, found Record) bool {
+				if found.Due != 0 {
+					b.expiries = append(b.expiries, expiryEntry{queueOf(path, found), found.Due, bytes.Clone(path)})
+				}
+				return true
+			})
+			if err != nil {
+				return errors.Join(err, b.pebble.Close())
+			}
+		}
+		if err := d.commit(b, false); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// expiryScan is one search for keys that are due. It deletes the stale entries that it meets.
+type expiryScan struct {
+	wire.Nominate
+	replica *DB
+	emit    func(keys [][]byte)
+	seen    map[string]bool // all that it has found
+	keys    [][]byte        // those not yet emitted
+	bytes   int             // theirs
+	deleted int
+	failed  bool // an error has cut it short
+
+	holdLag  engine.Time // how far Until is ahead of the clock of the holds
+	onlyIDs  bool        // it passes over all other records
+	earliest engine.Time // the due time of what it has found, if any
+}
+
+func queuesOf(holds bool) []queue {
+	if holds {
+		return []queue{holdQueue}
+	}
+	return []queue{keyQueue, restQueue}
+}
+
+// FindExpired gives emit the keys that are due, a slice at a time. It acts on any error.
+// If it was asked for holds, it returns the time through which it has left out none, or zero if it cannot tell.
+func (d *DB) FindExpired(ask wire.Nominate, emit func(keys [][]byte)) (through engine.Time) {
+	ask.Until, ask.Limit = min(max(ask.Until, 0), Never-1), min(ask.Limit, MaxExpiredKeys)
+	before, err := d.View(Latest) // a layer that is written during the search may reach the index behind it
+	if err != nil {
+		return 0
+	}
+	defer before.Close()
+	p := &expiryScan{Nominate: ask, replica: d, emit: emit, seen: map[string]bool{}}
+	if !ask.Holds {
+		p.holdLag = engine.Time(before.At.HoldLag)
+	}
+	for _, q := range queuesOf(ask.Holds) {
+		upTo := p.Limit
+		if q == keyQueue {
+			upTo /= 2 // the last queue gets its share
+		}
+		p.searchWholeIndex(q, upTo)
+		p.searchSegments(before, q, upTo)
+	}
+	p.flush()
+	if !ask.Holds || p.failed || len(p.seen) >= p.Limit || before.At.Index < ask.At {
+		return 0
+	}
+	through = d.noLargeHoldThrough(ask, before)
+	now, applied := d.Partitions(), d.Applied().Index
+	for partition := range ask.Partitions.All() {
+		if !before.Has(partition) || !now.has(partition, applied) {
+			return 0
+		}
+	}
+	return through
+}
+
+// noLargeHoldThrough looks for the holds that are not engine.Urgent, and so are nominated with the rest.
+// It gives the latest time, up to ask.Until, by which none of them is due.
+func (d *DB) noLargeHoldThrough(ask wire.Nominate, before *View) engine.Time {
+	p := &expiryScan{Nominate: ask, replica: d, emit: func([][]byte) {}, seen: map[string]bool{}, onlyIDs: true}
+	p.searchWholeIndex(restQueue, 1) // the index is in the order of due times, and the layers are not
+	p.searchSegments(before, restQueue, math.MaxInt)
+	switch {
+	case p.failed:
+		return 0
+	case len(p.seen) > 0:
+		return p.earliest - 1
+	}
+	return ask.Until
+}
+
+// SweepExpiryIndex deletes a slice of the stale entries that have come due, and reports whether more may
+// be left. Only the leader's site is asked to nominate, so every store sweeps by itself.
+//
+// It leaves out the layers, which have nothing to delete. While a store catches up they span
+// many seconds of the log's time, and most holds in them have come due.
+func (d *DB) SweepExpiryIndex(holds bool) (more bool) {
+	for _, q := range queuesOf(holds) {
+		ask := wire.Nominate{Partitions: cluster.AllPartitions(), Until: min(max(d.Applied().Time, 0), Never-1)}
+		p := &expiryScan{Nominate: ask, replica: d, emit: func([][]byte) {}, seen: map[string]bool{}}
+		more = p.searchIndex(q, nil, sweepLookahead) != nil && p.deleted > 0 || more
+	}
+	return more
+}
+
+// searchWholeIndex goes through a queue until the pass has found upTo keys in all.
+func (p *expiryScan) searchWholeIndex(q queue, upTo int) {
+	for from := p.searchIndex(q, nil, upTo); from != nil; {
+		from = p.searchIndex(q, from, upTo)
+	}
+}
+
+// searchIndex goes through one slice of a queue, and returns where the next begins, or nil.
+func (p *expiryScan) searchIndex(q queue, from []byte, upTo int) (next []byte) {
+	d := p.replica
+	d.expiry.mu.Lock()
+	defer d.expiry.mu.Unlock()
+	v, err := d.View(Latest)
+	if err != nil {
+		p.failed = true
+		return nil
+	}
+	defer v.Close()
+	cleanBefore := &d.expiry.cleanBefore[q]
+	if *cleanBefore == nil {
+		*cleanBefore = appendExpiryKey(nil, q, 0, nil)
+	}
+	if from == nil {
+		from = *cleanBefore
+	}
+	rest := span{from, appendExpiryKey(nil, q, p.Until+1, nil)}
+	if bytes.Compare(rest.Low, rest.High) >= 0 {
+		return nil
+	}
+	firstLeft, next, err := p.searchSlice(v, q, rest, upTo)
+	if d.Check(err) != nil {
+		p.failed = true
+		return nil
+	}
+	if bytes.Equal(from, *cleanBefore) {
+		*cleanBefore = firstLeft
+	}
+	return next
+}
+
+// searchSlice also gives a key before which it has left nothing in the span.
+func (p *expiryScan) searchSlice(v *View, q queue, s span, upTo int) (firstLeft, next []byte, err error) {
+	d := p.replica
+	it, err := d.pebble.NewIter(&pebble.IterOptions{LowerBound: s.Low, UpperBound: s.High})
+	if err != nil {
+		return nil, nil, err
+	}
+	defer it.Close()
+	stale := d.pebble.NewBatch()
+	defer stale.Close()
+
+	var ahead []Record
+	if q == holdQueue && upTo-len(p.seen) >= SliceEntries {
+		ahead = d.readAhead(it)
+	}
+	entries, size, ok := 0, 0, it.First()
+	for ; ok && len(p.seen) < upTo && entries < SliceEntries && size < sliceBytes; ok = it.Next() {
+		due, path := splitExpiryKey(it.Key())
+		var current Record
+		if entries < len(ahead) {
+			current = ahead[entries]
+		} else if current, err = v.get(path, cluster.KeyHash(d.Secret, KeyOfPath(path))); err != nil {
+			return nil, nil, err
+		}
+		entries, size = entries+1, size+len(current.Value)
+		if current.Due == 0 || max(current.Due, 0) != due {
+			_ = stale.Delete(it.Key(), nil)
+			p.deleted++
+			continue
+		}
+		if p.add(path, current); firstLeft == nil {
+			firstLeft = bytes.Clone(it.Key())
+		}
+	}
+	end := s.High
+	if ok {
+		if end = bytes.Clone(it.Key()); len(p.seen) < upTo {
+			next = end
+		}
+	}
+	if firstLeft == nil {
+		firstLeft = end
+	}
+	if err := it.Error(); err != nil {
+		return nil, nil, err
+	}
+	return firstLeft, next, stale.Commit(pebble.NoSync)
+}
+
+// readAhead reads the records of the iterator's first slice on several cores, since one finds
+// only about 60,000 a second. It gives nil if that is not worth it, or fails.
+func (d *DB) readAhead(it *pebble.Iterator) []Record {
+	const perReader = SliceEntries / 8
+	var paths [][]byte
+	for ok := it.First(); ok && len(paths) < SliceEntries; ok = it.Next() {
+		_, path := splitExpiryKey(it.Key())
+		paths = append(paths, bytes.Clone(path))
+	}
+	if len(paths) <= perReader {
+		return nil
+	}
+	records := make([]Record, len(paths))
+	order := make([]int, len(paths)) // each reader gets neighbours on the disk, in rising order
+	for i := range order {
+		order[i] = i
+	}
+	slices.SortFunc(order, func(a, b int) int { return bytes.Compare(paths[a], paths[b]) })
+	var readers errgroup.Group
+	for part := range slices.Chunk(order, perReader) {
+		readers.Go(func() error {
+			v, err := d.View(Latest)
+			if err != nil {
+				return err
+			}
+			defer v.Close()
+			for _, i := range part {
+				if records[i], err = v.get(paths[i], cluster.KeyHash(d.Secret, KeyOfPath(paths[i]))); err != nil {
+					return err
+				}
+				records[i].Value = bytes.Clone(records[i].Value)
+			}
+			return nil
+		})
+	}
+	if readers.Wait() != nil {
+		return nil
+	}
+	return records
+}
+
+// searchSegments finds what came due before it even reached the index.
+func (p *expiryScan) searchSegments(view *View, q queue, upTo int) {
+	for _, seg := range view.snapshots() {
+		for i := 0; seg.earliestExpiry <= p.Until && i < len(seg.expiring) && len(p.seen) < upTo; i++ {
+			v := &seg.versions[seg.expiring[i]]
+			if v.due > p.Until || queueOf(seg.path(v), seg.record(v)) != q {
+				continue
+			}
+			path := seg.path(v)
+			if current, _ := view.recent(path, cluster.KeyHash(p.replica.Secret, KeyOfPath(path))); current.Due == v.due {
+				p.add(path, current)
+			}
+		}
+	}
+}
+
+func (p *expiryScan) add(path []byte, r Record) {
+	key := KeyOfPath(path)
+	if !p.Partitions.Has(partitionOfPath(path)) || p.seen[string(key)] || p.onlyIDs && !IsID(key) || IsID(key) && r.Due > p.Until-p.holdLag {
+		return
+	}
+	if len(p.seen) == 0 || r.Due < p.earliest {
+		p.earliest = r.Due
+	}
+	p.seen[string(key)] = true
+	p.keys, p.bytes = append(p.keys, bytes.Clone(key)), p.bytes+len(key)
+	if IsID(key) {
+		p.bytes += len(r.Value) // it names the account that the sweep will write
+	}
+	if len(p.keys) >= SliceEntries || p.bytes >= expiredKeyBytes {
+		p.flush()
+	}
+}
+
+func (p *expiryScan) flush() {
+	if len(p.keys) > 0 {
+		p.emit(p.keys)
+	}
+	p.keys, p.bytes = nil, 0
+}

@@ -1,0 +1,91 @@
+package db
+
+import (
+	"errors"
+	"fmt"
+	"syscall"
+
+	"holdout/internal/store/damage"
+	"holdout/internal/voting"
+)
+
+var ErrClosing = errors.New("the store is closing its database")
+
+// ErrDamaged marks an error that a peer's copy repairs. Every other error stops the process, and leaves the files alone.
+var ErrDamaged = damage.Err
+
+func Damaged(why any) error {
+	if err, ok := why.(error); ok {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return fmt.Errorf("%w: %v", ErrDamaged, why)
+}
+
+// IsDiskFailure reports whether the system has refused something other than the reading of a file.
+// A copy would not help, because it would have to be written to the same disk.
+func IsDiskFailure(err error) bool {
+	var errno syscall.Errno
+	return errors.As(err, &errno) && !damage.Is(err)
+}
+
+func DiskFailed(err error) error {
+	return fmt.Errorf("the disk failed: %w; free some space or move the folder to a sound disk, then start the store again", err)
+}
+
+// Classify says of an error from Pebble or the ids whether the data is at fault, or the disk, or neither is known to be.
+func Classify(err error) error {
+	switch {
+	case errors.Is(err, ErrDamaged):
+		return err
+	case damage.Is(err):
+		return Damaged(err)
+	case IsDiskFailure(err):
+		return DiskFailed(err)
+	}
+	return fmt.Errorf("an error of unknown cause: %w; the store's files are left as they are, so start it again, and report this if it comes back", err)
+}
+
+// Check acts on an error from Pebble, if there is one, and returns it explained.
+func (d *DB) Check(err error) error {
+	if err == nil || errors.Is(err, ErrClosing) || errors.Is(err, ErrNoSpaceToCompact) {
+		return err
+	}
+	if err = Classify(err); errors.Is(err, ErrDamaged) {
+		d.Quarantine(err)
+	} else {
+		d.Stop(err)
+	}
+	return err
+}
+
+// Quarantine takes the replica out of service for good.
+func (d *DB) Quarantine(why error) {
+	if d.quarantineReason.CompareAndSwap(nil, &why) {
+		d.Log.Error("out of service until a peer supplies a copy", "why", why)
+	}
+}
+
+func (d *DB) Quarantined() error {
+	if why := d.quarantineReason.Load(); why != nil {
+		return *why
+	}
+	return nil
+}
+
+func BehindError(at, wanted voting.Index) error {
+	return fmt.Errorf("the store is at index %d, behind %d", at, wanted)
+}
+
+// recoverDiskFailure is deferred around calls of Pebble that panic if they cannot sync a directory.
+func recoverDiskFailure(err *error) {
+	if p := recover(); p != nil {
+		failure, _ := p.(error)
+		if !IsDiskFailure(failure) {
+			panic(p)
+		}
+		*err = errors.Join(*err, failure)
+	}
+}
+
+// Abandon takes the replica out of service like condemn, but logs nothing, because its data is not at fault.
+func (d *DB) Abandon(why error) { d.quarantineReason.CompareAndSwap(nil, &why) }

@@ -1,0 +1,132 @@
+package db
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"holdout/internal/codec"
+	"holdout/internal/voting"
+)
+
+// DurableState is what a crash would leave: Pebble has no log, so only what it has flushed.
+type DurableState struct {
+	Applied    AppliedState
+	Partitions *PartitionState // nil in a new database
+	manifests  manifests
+}
+
+func (database *DB) ReadDurable() (d DurableState, err error) {
+	it, err := database.pebble.NewIter(&pebble.IterOptions{OnlyReadGuaranteedDurable: true})
+	if err != nil {
+		return d, err
+	}
+	read := func(key []byte, decode func(*codec.Reader)) (found bool) {
+		if found = it.SeekPrefixGE(key); found {
+			in := codec.NewReader(it.Value())
+			decode(in)
+			err = errors.Join(err, in.Finish())
+		}
+		err = errors.Join(err, it.Error()) // the next seek would forget it
+		return found
+	}
+	if read(appliedKey, func(in *codec.Reader) { d.Applied = ReadAppliedState(in) }) &&
+		!read(partitionsKey, func(in *codec.Reader) { d.Partitions = readPartitionState(in) }) && err == nil {
+		err = Damaged("the holdings are gone")
+	}
+	for i := range datasets {
+		read(manifestKey(i), func(in *codec.Reader) { d.manifests[i] = bytes.Clone(in.Rest()) })
+	}
+	return d, errors.Join(err, it.Close())
+}
+
+func (d *DB) FlushedIndex() voting.Index { return voting.Index(d.flushed.Load()) }
+
+// flushIfDue learns how far Pebble has flushed, and asks for a flush if the
+// last is too long ago. It returns the time of the last.
+func (d *DB) flushIfDue(now, last time.Duration, u urgency) (time.Duration, error) {
+	if d.flushEnded.Swap(false) {
+		err := d.noteFlush()
+		m := d.pebble.Metrics()
+		d.pebbleFS.behind.Store(m.Levels[0].Sublevels >= hurryAtRuns)
+		d.tableBytes.Store(uint64(m.Total().TablesSize))
+		return now, err
+	}
+	if u == flushLate && !d.hurry.Load() && !d.deletionsAreDue(now-last) || u != flushNow && now-last < d.flushInterval() || !d.unflushed.Swap(false) {
+		return last, nil
+	}
+	d.deletionsUnflushed = false
+	_, err := d.pebble.AsyncFlush()
+	return now, err
+}
+
+// deletionsAreDue reports whether deletions have waited long enough for a flush on a disk that is short of room.
+//
+// That flush cannot be left to reclaim. It waits for as long as Pebble retries a compaction of its own, which
+// has no room until it sees the deletions. Each flush adds a run, and yieldAtRuns of those stop the writer.
+// So the wait doubles with each run that could not be compacted, and the last run is never added.
+func (d *DB) deletionsAreDue(sinceFlush time.Duration) bool {
+	if !d.deletionsUnflushed || sinceFlush < d.flushInterval() {
+		return false
+	}
+	runs := d.pebble.Metrics().Levels[0].Sublevels
+	return runs+1 < yieldAtRuns && sinceFlush >= d.flushInterval()<<max(0, runs-CompactAtRuns)
+}
+
+// noteFlush reads what a crash would leave, and lets the archive delete what that leaves out.
+func (database *DB) noteFlush() error {
+	d, err := database.ReadDurable()
+	if err != nil {
+		return err
+	}
+	if d.Partitions == nil {
+		return Damaged("the mark is gone")
+	}
+	if err := database.vouchFor(d); err != nil {
+		return err
+	}
+	database.durable.Store(d.Partitions)
+	for i, archive := range database.archives.all {
+		if err := archive.Durable(d.manifests[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// vouchFor lets the log hear of a flush. A half-made database has nothing that is worth a receipt.
+func (database *DB) vouchFor(d DurableState) error {
+	receipt := d.Applied.Position
+	if d.Partitions.Rebuilding {
+		receipt = voting.Position{}
+	}
+	if err := database.Dir.WriteReceipt(receipt); err != nil {
+		return err
+	}
+	database.flushed.Store(uint64(d.Applied.Index))
+	return nil
+}
+
+// flushInterval is longer for a large database. Every flush brings the next
+// compaction nearer, and that costs by the size of the database, not of the flush.
+func (d *DB) flushInterval() time.Duration {
+	const bytesPerStep, maxSteps = 32 << 20, 6
+	parts, durable := d.Partitions(), d.durable.Load()
+	// A partition's old store may drop it only once it is durable here.
+	awaited := parts.HeldIn(durable).Intersect(durable.Readable(d.FlushedIndex())) != parts.Held || durable.Rebuilding != parts.Rebuilding
+	if d.hurry.Load() || awaited && parts.Arriving.Len() == 0 {
+		return d.Tuning.FlushEvery / 10
+	} else if awaited {
+		return d.Tuning.FlushEvery
+	}
+	return d.Tuning.FlushEvery * time.Duration(min(1+d.tableBytes.Load()/bytesPerStep, maxSteps))
+}
+
+// Equal reports whether two states are those of the same flush.
+func (d DurableState) Equal(other DurableState) bool {
+	return d.Applied == other.Applied && bytes.Equal(d.Partitions.append(nil), other.Partitions.append(nil)) &&
+		slices.EqualFunc(d.manifests[:], other.manifests[:], bytes.Equal)
+}

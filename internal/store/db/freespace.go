@@ -1,0 +1,151 @@
+package db
+
+import (
+	"context"
+	"errors"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"holdout/internal/cluster"
+	"holdout/internal/store/storedir"
+	"holdout/internal/wire"
+)
+
+// A disk that fills up costs writes, and nothing else. The store reports its room, and the leader
+// takes only deletions while every copy of some partition is cramped. Should the disk fill all the
+// same, the store stops writing to it before a write fails, and serves from its window.
+
+const (
+	MeasureDiskEvery = time.Second / 2
+)
+
+var (
+	// ErrNoSpaceToCompact fails a compaction, which loses nothing, before it takes the room that a flush needs.
+	ErrNoSpaceToCompact = errors.New("no room to compact")
+)
+
+func (d *DB) DiskBytes() uint64 {
+	return d.tableBytes.Load() + d.archives.diskBytes()
+}
+
+// FreeSpace is what the disk would have free if Pebble flushed now, less LeastFree.
+func (d *DB) FreeSpace() int64 {
+	usage, err := d.Dir.Files.GetDiskUsage(d.Dir.Root)
+	if err != nil {
+		return math.MaxInt64
+	}
+	return int64(min(usage.AvailBytes, math.MaxInt64)) - d.pendingBytes.Load() - storedir.LeastFree
+}
+
+// IsLowOnSpace reports whether a result of FreeSpace may be too little for compactions.
+func (d *DB) IsLowOnSpace(space int64) bool {
+	return space < int64(wire.Report{Bytes: d.tableBytes.Load()}.Headroom()/2)
+}
+
+// urgency is what the room on the disk says about the next flush.
+type urgency int
+
+const (
+	flushInTime urgency = iota
+	flushNow            // while what Pebble holds in memory still fits
+	flushLate           // each adds a run, and there may be no room to compact those
+)
+
+// checkFreeSpace also notes whether the disk is too full for any more to be written.
+func (d *DB) checkFreeSpace() urgency {
+	space := d.FreeSpace()
+	short := d.IsLowOnSpace(space)
+	var runs int32 // counted only when it matters, because Metrics waits for any sync of the MANIFEST
+	if short {
+		runs = d.pebble.Metrics().Levels[0].Sublevels
+	}
+	full := space < 0 || runs >= yieldAtRuns
+	if d.diskFull.Swap(full) != full {
+		d.Log.Warn("the disk has filled up, or has room again", "full", full)
+	}
+	switch {
+	case space < 3*d.pendingBytes.Load():
+		return flushNow
+	case runs >= CompactAtRuns/2: // the first few flushes start no compaction, and let the checkpoints move on
+		return flushLate
+	}
+	return flushInTime
+}
+
+// OutOfSpace reports whether the replica has had to stop following the log.
+func (d *DB) OutOfSpace() bool { return d.diskFull.Load() && d.buffer.bytes() >= d.buffer.maxBytes }
+
+// Compact goes partition by partition, since it needs room for a second copy of each step.
+// It calls pause before each step, until that returns false. It gives up at an error, which Pebble reports in the background too.
+func (d *DB) Compact(ctx context.Context, pause func(context.Context) bool) (finished bool) {
+	if !d.users.TryRLock() {
+		return false
+	}
+	defer d.users.RUnlock()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(d.closing, cancel)()
+	flushed, err := d.pebble.AsyncFlush() // or the first steps might copy what has been deleted
+	if d.Check(err) != nil {
+		return false
+	}
+	select {
+	case <-flushed:
+	case <-ctx.Done():
+	}
+	pausing := true
+	for p := range cluster.AllPartitions().All() {
+		pausing = pausing && pause(ctx)
+		if s := wholeSpan(p); ctx.Err() != nil || d.pebble.Compact(ctx, s.Low, s.High, false) != nil {
+			return false
+		}
+		d.tableBytes.Store(uint64(d.pebble.Metrics().Total().TablesSize))
+	}
+	return true
+}
+
+// pendingBytes counts what Pebble has been given and has not flushed, which the disk must still find room for.
+// The end of a flush does not bring it to zero, because batches go on arriving while a flush runs.
+type pendingBytes struct {
+	atomic.Int64
+
+	mu      sync.Mutex
+	batches []pendingBatch // oldest first
+	next    pebble.SeqNum  // at most that of the next batch
+}
+
+type pendingBatch struct {
+	first pebble.SeqNum
+	bytes int64
+}
+
+// commit commits a batch and counts it. Calls must not overlap.
+func (p *pendingBytes) commit(b *pebble.Batch) error {
+	bytes, count := int64(b.Len()), pebble.SeqNum(b.Count())
+	if count == 0 {
+		return nil
+	}
+	p.mu.Lock() // the batch is listed first, because its flush may end before Commit returns
+	p.batches = append(p.batches, pendingBatch{p.next, bytes})
+	p.Add(bytes)
+	p.mu.Unlock()
+	err := b.Commit(pebble.NoSync)
+	p.next = max(p.next, b.SeqNum()) + count // a batch that is too large for a memtable does not tell its number
+	return err
+}
+
+// flushed forgets the batches that a flush has written. A flush takes each batch whole.
+func (p *pendingBytes) flushed(tables []pebble.TableInfo) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, t := range tables {
+		for len(p.batches) > 0 && p.batches[0].first <= t.LargestSeqNum {
+			p.Add(-p.batches[0].bytes)
+			p.batches = p.batches[1:]
+		}
+	}
+}

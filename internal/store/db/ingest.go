@@ -1,0 +1,177 @@
+package db
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"holdout/internal/cluster"
+	"holdout/internal/codec"
+	"holdout/internal/engine"
+	"holdout/internal/storage/backupfile"
+	"holdout/internal/voting"
+)
+
+// Chunk is the records of a piece. They point into the piece.
+type Chunk struct {
+	changes  []change
+	paths    []byte // the memory of their paths
+	archived datasetRecords
+}
+
+func (c *Chunk) Add(key []byte, hash uint64, r Record) {
+	if c.archived.take(key, r.Value) {
+		return
+	}
+	start := len(c.paths)
+	c.paths = AppendPath(c.paths, key, hash)
+	c.changes = append(c.changes, change{c.paths[start:], r})
+}
+
+var ErrDropped = errors.New("the partition is no longer wanted")
+
+// Ingest writes a piece, and the progress as it then stands. Unless the batch is
+// sealed, a crash may keep it and lose ids, so its progress must be that of the last seal.
+func (d *DB) Ingest(p cluster.Partition, incarnation uint32, c Chunk, progress ArrivalProgress, seal bool) error {
+	if !d.users.TryRLock() {
+		return ErrClosing
+	}
+	defer d.users.RUnlock()
+	d.committing.Lock() // no layer may come between the looking and the writing
+	defer d.committing.Unlock()
+	current := func(parts *PartitionState) bool { return parts.Arriving.Has(p) && parts.Incarnation[p] == incarnation }
+	if !current(d.Partitions()) {
+		return ErrDropped
+	}
+
+	b := d.newBatch(2 * len(c.paths))
+	b.archived = c.archived
+	for i, archive := range d.archives.all {
+		if len(c.archived[i]) > 0 {
+			archive.milestones.forget()
+		}
+	}
+	err := d.putUntouched(b, c.changes)
+	if err == nil && progress.Complete {
+		err = d.deleteSpan(b, tombstoneSpan(p))
+	}
+	if b.set(progressKey(p), progress.Encoded); err == nil {
+		err = d.commitLocked(b, seal)
+	}
+	if err == nil && progress.Complete {
+		d.Amend(func(parts *PartitionState) {
+			if current(parts) {
+				parts.Arriving, parts.Held, parts.Since[p] = parts.Arriving.Without(Only(p)), parts.Held.Union(Only(p)), max(parts.Since[p], progress.ExactFrom)
+			}
+		})
+	}
+	return d.Check(err)
+}
+
+// putUntouched adds to a batch those of some records, in path order, that the log has not overtaken.
+func (d *DB) putUntouched(b *batch, changes []change) error {
+	if len(changes) == 0 {
+		return nil
+	}
+	first, beyond := changes[0].path, append(bytes.Clone(changes[len(changes)-1].path), 0)
+	records, err := d.pebble.NewIter(&pebble.IterOptions{LowerBound: first, UpperBound: beyond})
+	if err != nil {
+		return err
+	}
+	tombstones, err := d.pebble.NewIter(&pebble.IterOptions{LowerBound: appendTombstone(nil, first), UpperBound: appendTombstone(nil, beyond)})
+	if err != nil {
+		return errors.Join(err, records.Close())
+	}
+	records.First()
+	tombstones.First()
+	var tombstone []byte
+	for _, c := range changes {
+		if tombstone = appendTombstone(tombstone[:0], c.path); !reaches(records, c.path) && !reaches(tombstones, tombstone) {
+			b.put(c.path, c.Record)
+		}
+	}
+	return errors.Join(records.Close(), tombstones.Close())
+}
+
+// reaches moves an iterator on to a key, and reports whether that is there. An
+// iterator that fails stays invalid, and tells when it is closed.
+func reaches(it *pebble.Iterator, key []byte) bool {
+	// The piece has nearly every key that the iterator has, so one step is nearly
+	// always enough. A seek would cost a search in each of Pebble's runs.
+	if it.Valid() && bytes.Compare(it.Key(), key) < 0 && it.Next() && bytes.Compare(it.Key(), key) < 0 {
+		it.SeekGE(key)
+	}
+	return it.Valid() && bytes.Equal(it.Key(), key)
+}
+
+// Reset empties the cargo, and keeps its memory.
+func (c *Chunk) Reset() {
+	*c = Chunk{changes: c.changes[:0], paths: c.paths[:0], archived: c.archived.emptied()}
+}
+
+// IsSorted reports whether the records for Pebble were added in path order.
+func (c *Chunk) IsSorted() bool {
+	return slices.IsSortedFunc(c.changes, func(a, b change) int { return bytes.Compare(a.path, b.path) })
+}
+
+// TouchesPebble reports whether any of the records belongs to no dataset.
+func (c *Chunk) TouchesPebble() bool { return len(c.changes) > 0 }
+
+// ArrivalProgress says how far the copy of a partition has come with a cargo.
+type ArrivalProgress struct {
+	Encoded   []byte // saved with the cargo, for ReadProgress
+	Complete  bool
+	ExactFrom voting.Index // the highest index at which any of the partition was read
+}
+
+// ReadProgress calls decode with the progress that merge last saved for a partition, if it has saved any.
+func (d *DB) ReadProgress(p cluster.Partition, decode func(*codec.Reader)) error {
+	if !d.users.TryRLock() {
+		return ErrClosing
+	}
+	defer d.users.RUnlock()
+	value, closer, err := d.pebble.Get(progressKey(p))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return d.Check(err)
+	}
+	defer closer.Close()
+	in := codec.NewReader(value)
+	decode(in)
+	return d.Check(in.Finish())
+}
+
+// restoreBatchBytes is large enough that a partition's ids fill their blocks.
+const restoreBatchBytes = 1 << 20
+
+// Restore writes records into a new database that follows no log.
+func (d *DB) Restore(ctx context.Context, records func(backupfile.Visitor) error) error {
+	var c Chunk
+	var size int
+	commit := func() error {
+		b := d.newBatch(2 * len(c.paths))
+		for _, change := range c.changes {
+			b.put(change.path, change.Record)
+		}
+		b.archived, c, size = c.archived, Chunk{}, 0
+		defer d.unsealed.Store(true) // the archive merges only what a flush has made durable
+		return cmp.Or(d.commit(b, false), ctx.Err())
+	}
+	err := records(func(key, value []byte) error {
+		size += len(key) + len(value)
+		c.Add(bytes.Clone(key), cluster.KeyHash(d.Secret, key), Record{append([]byte{}, value...), engine.DueOf(key, value)})
+		if size < restoreBatchBytes {
+			return nil
+		}
+		return commit()
+	})
+	if err != nil {
+		return err
+	}
+	return commit()
+}

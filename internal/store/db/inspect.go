@@ -1,0 +1,173 @@
+package db
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"holdout/internal/store/storedir"
+
+	pebblerecord "github.com/cockroachdb/pebble/v2/record"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"holdout/internal/storage/datadir"
+	"holdout/internal/store/damage"
+	"holdout/internal/voting"
+)
+
+// Pebble takes a bad record in its MANIFEST for the end, and a folder without a marker for a new one.
+// It then deletes every table that it does not know, and the archive every file of ids. That is right
+// after a crash, and ruin after damage. A receipt tells the two apart.
+//
+// Invariant: the log hears of a flush only once the receipt has its position. A database that falls
+// short of its receipt is not opened for writing, unless the log can bring back all that it would lose.
+
+const (
+	ManifestPrefix = "MANIFEST-"
+	manifestMarker = "marker.manifest."
+	formatMarker   = "marker.format-version."
+	pebbleFormat   = pebble.FormatValueSeparation
+)
+
+// RolledBackError is damage that has left a whole database, as of an earlier index.
+type RolledBackError struct{ To voting.Position }
+
+func (e RolledBackError) Error() string {
+	return fmt.Sprintf("Pebble's MANIFEST is readable only as far as index %d", e.To.Index)
+}
+
+// inspect makes again those of Pebble's files that hold no data, and looks at the rest without changing them.
+func (database *DB) inspect(options *pebble.Options) error {
+	files, dir := database.Dir.Files, database.Dir.Current()
+	names, err := files.List(dir)
+	if IsDiskFailure(err) {
+		return err
+	}
+	if err := removeOptions(database.Dir, names); err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(names, HoldsData) {
+		return nil
+	}
+	manifest, err := restoreMarkers(database.Dir, names)
+	if err != nil {
+		return err
+	}
+	if err := database.openForReading(options); err != nil {
+		// Pebble does not call all that it meets in a damaged MANIFEST corruption.
+		return errors.Join(err, database.checkManifest(manifest))
+	}
+	var d DurableState
+	tables := database.tablesOfManifest()
+	if err = cmp.Or(eachTable(tables, database.compareWithManifest)...); err == nil {
+		d, err = database.ReadDurable()
+	}
+	if err = errors.Join(err, database.pebble.Close()); err != nil {
+		return err
+	}
+	if err := database.checkAgainstReceipt(d, manifest); err != nil {
+		return err
+	}
+	database.adoptTables(tables)
+	return nil
+}
+
+// removeOptions removes Pebble's record of its options. It writes a new one, but will not open if the old is damaged.
+func removeOptions(s storedir.Dir, names []string) error {
+	for _, name := range storedir.WithPrefix(names, "OPTIONS-") {
+		if err := s.Files.Remove(s.Files.PathJoin(s.Current(), name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// openForReading opens no table yet. The caller compares them with the MANIFEST.
+func (d *DB) openForReading(options *pebble.Options) (err error) {
+	options = options.Clone()
+	options.ReadOnly, options.DisableTableStats, options.DisableConsistencyCheck = true, true, true
+	d.pebble, err = pebble.Open(d.Dir.Current(), options)
+	return err
+}
+
+// checkAgainstReceipt refuses a database that may have been further on. Without a receipt, only a whole MANIFEST rules that out.
+func (database *DB) checkAgainstReceipt(d DurableState, manifest string) error {
+	text, err := datadir.ReadFileOn(database.files, database.files.PathJoin(database.Dir.Current(), storedir.ReceiptFile))
+	if err != nil && !damage.Is(err) {
+		return err
+	}
+	receipt, ok := storedir.ParseReceipt(text)
+	short := d.Applied.Index < receipt.Index
+	if !ok {
+		if err = database.checkManifest(manifest); err != nil && !errors.Is(err, ErrDamaged) {
+			return err
+		}
+		short = err != nil || d.Partitions == nil
+	}
+	if short {
+		return Damaged(RolledBackError{d.Applied.Position})
+	}
+	return nil
+}
+
+func HoldsData(name string) bool {
+	for _, d := range datasets {
+		if d.HoldsData(name) {
+			return true
+		}
+	}
+	return strings.HasSuffix(name, ".sst")
+}
+
+// restoreMarkers makes any marker that is missing, and names the MANIFEST in use. Markers
+// are empty files, which tools that copy or clean are apt to leave out.
+func restoreMarkers(s storedir.Dir, names []string) (manifest string, err error) {
+	var missing []string
+	if len(storedir.WithPrefix(names, formatMarker)) == 0 {
+		missing = append(missing, fmt.Sprintf("%s%06d.%s", formatMarker, 1, pebbleFormat))
+	}
+	if markers := storedir.WithPrefix(names, manifestMarker); len(markers) > 0 {
+		_, manifest, _ = strings.Cut(strings.TrimPrefix(markers[len(markers)-1], manifestMarker), ".")
+	} else if manifests := storedir.WithPrefix(names, ManifestPrefix); len(manifests) > 0 {
+		// The lowest count, so that the true marker prevails if it is put back.
+		manifest = manifests[len(manifests)-1]
+		missing = append(missing, fmt.Sprintf("%s%06d.%s", manifestMarker, 1, manifest))
+	}
+	for _, name := range missing {
+		marker, err := s.Files.Create(s.Files.PathJoin(s.Current(), name), vfs.WriteCategoryUnspecified)
+		if err == nil {
+			err = errors.Join(marker.Close(), datadir.SyncDirOn(s.Files, s.Current()))
+		}
+		if err != nil {
+			return "", err
+		}
+	}
+	return manifest, nil
+}
+
+// checkManifest gives ErrDamaged if there is no MANIFEST, or one of its records is not whole.
+func (d *DB) checkManifest(name string) error {
+	if name == "" {
+		return Damaged("Pebble's MANIFEST is gone")
+	}
+	content, err := datadir.ReadFileOn(d.files, d.files.PathJoin(d.Dir.Current(), name))
+	if err != nil {
+		return err
+	}
+	for records := pebblerecord.NewReader(bytes.NewReader(content), 0); err == nil; {
+		var next io.Reader
+		if next, err = records.Next(); err == nil {
+			_, err = io.Copy(io.Discard, next)
+		}
+	}
+	if err != io.EOF {
+		return damage.Errorf("%s: %w", name, err)
+	}
+	return nil
+}

@@ -1,0 +1,77 @@
+package db
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"holdout/internal/codec"
+	"holdout/internal/voting"
+)
+
+// A store's lineage is the last position that it applied in each term before its current one.
+//
+// Two stores can have equal counts of writes and yet different writes, if old disks once elected a leader.
+// A log tells those apart while it feeds them. Once the log is lost, only their lineages can prove that
+// one store has passed through the position at which the other stands.
+//
+// The end of a term is written in the same batch as the first mark after it, and never changed, so what is
+// on the disk is true of the data beside it, in a checkpoint too. A lineage may have gaps: it begins anew
+// at a rebuild, and release 1.1.0 neither reads nor adds to it. A gap only means that less can be proved.
+
+// termEndPrefix is followed by the position's index, in big-endian order.
+const termEndPrefix = "mterm"
+
+// reportedTerms bounds the lineage in a survey's answer.
+const reportedTerms = 4096
+
+// termEnds lists the terms that end as a store goes from one position through some marks.
+func termEnds(from voting.Position, marks []AppliedState) (ends []voting.Position) {
+	for _, state := range marks {
+		if state.Index <= from.Index {
+			continue
+		}
+		if state.Term != from.Term && from.Index > 0 {
+			ends = append(ends, from)
+		}
+		from = state.Position
+	}
+	return ends
+}
+
+// extendLineage records the terms that end as the store goes from a position through the layer that follows it.
+func (b *batch) extendLineage(from voting.Position, seg *Segment) {
+	if from.Term == seg.Last().Term {
+		return
+	}
+	for _, end := range termEnds(from, seg.states) {
+		b.set(binary.BigEndian.AppendUint64([]byte(termEndPrefix), uint64(end.Index)), voting.AppendPosition(nil, end))
+	}
+}
+
+// Lineage lists the latest terms first. It leaves out what cannot be read, since the store may be needed all the same.
+func (v *View) Lineage() []voting.Position {
+	var ends []voting.Position
+	if v.disk.SeekGE(appliedKey) && slices.Equal(v.disk.Key(), appliedKey) {
+		ends = termEnds(ReadAppliedState(codec.NewReader(v.disk.Value())).Position, v.recentStates())
+		slices.Reverse(ends)
+	}
+	v.disk.SetBounds([]byte(termEndPrefix), []byte(termEndPrefix+"\xff"))
+	defer v.disk.SetBounds(nil, nil)
+	for ok := v.disk.Last(); ok && len(ends) < reportedTerms; ok = v.disk.Prev() {
+		in := codec.NewReader(v.disk.Value())
+		if end := voting.ReadPosition(in); in.Finish() == nil {
+			ends = append(ends, end)
+		}
+	}
+	return ends
+}
+
+// recentStates lists the entries that the view has in memory, oldest first.
+func (v *View) recentStates() (marks []AppliedState) {
+	v.DB.buffer.mu.RLock()
+	defer v.DB.buffer.mu.RUnlock()
+	for _, seg := range v.segments {
+		marks = append(marks, seg.states...)
+	}
+	return slices.DeleteFunc(marks, func(state AppliedState) bool { return state.Index > v.At.Index })
+}

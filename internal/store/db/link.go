@@ -1,0 +1,72 @@
+package db
+
+import (
+	"cmp"
+	"errors"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"holdout/internal/storage/datadir"
+	"holdout/internal/store/storeconf"
+)
+
+// Link makes a directory of hard links to what the last flush left.
+func (database *DB) Link(dir string) (err error) {
+	defer recoverDiskFailure(&err)
+	if err := database.pebble.Checkpoint(dir); err != nil {
+		return err
+	}
+	for _, d := range datasets {
+		if err := d.Link(database.Dir.Files, database.Dir.Current(), dir); err != nil {
+			return err
+		}
+	}
+	return datadir.SyncDirOn(database.Dir.Files, dir)
+}
+
+// VerifyLinked opens a directory that link has made for reading, and compares its files with its manifests.
+// It leaves out the tables that have been verified before.
+func (database *DB) VerifyLinked(dir string, at AppliedState, verified func(name string) bool) (err error) {
+	defer recoverDiskFailure(&err)
+	linked := &DB{Environment: database.Environment, tableOptions: database.tableOptions}
+	linked.Dir.UseCheckpoint = dir
+	names, err := database.Dir.Files.List(linked.Dir.Current())
+	if err = cmp.Or(err, removeOptions(linked.Dir, names), linked.loadTableList()); err != nil {
+		return err
+	}
+	unheeded := func(err error) error { return err } // damage to a checkpoint must not condemn the database
+	options := pebbleOptions(withoutLocks{linked.files}, storeconf.DivideMemory(storeconf.MinMemoryBytes), pebbleLogger{database.Log, database.Stop}, unheeded, nil)
+	if err := linked.openForReading(options); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, linked.pebble.Close()) }()
+
+	err = cmp.Or(eachTable(linked.tablesOfManifest(), func(_ int, t describedTable) error {
+		if verified(t.Name) {
+			return nil
+		}
+		return linked.compareWithManifest(0, t) // as thoroughly as the newest table at a start
+	})...)
+	if err != nil {
+		return err
+	}
+	d, err := linked.ReadDurable()
+	if err != nil {
+		return err
+	}
+	if d.Applied != at {
+		return Damaged(RolledBackError{d.Applied.Position})
+	}
+	for i, kind := range datasets {
+		if err := kind.CheckFiles(linked.files, linked.Dir.Current(), d.manifests[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// withoutLocks keeps Pebble from leaving a lock file in a checkpoint, which every database made from it would share.
+type withoutLocks struct{ vfs.FS }
+
+func (withoutLocks) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }

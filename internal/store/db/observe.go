@@ -1,0 +1,64 @@
+package db
+
+import (
+	"context"
+
+	"holdout/internal/cluster"
+	"holdout/internal/voting"
+)
+
+// The methods here tell the rest of the store about a database, and take its hints. Any goroutine may call them.
+
+// ReadableRange returns the lowest and the highest state that can be read.
+func (d *DB) ReadableRange() (floor, applied AppliedState) { return d.buffer.readableRange() }
+
+// CommittedIndex is the last index that Pebble has been given.
+func (d *DB) CommittedIndex() voting.Index { return voting.Index(d.committed.Load()) }
+
+// DurablePartitions is the state of the partitions as a crash would leave it.
+func (d *DB) DurablePartitions() *PartitionState { return d.durable.Load() }
+
+// WarmPartitions is the partitions with which the cache has been filled.
+func (d *DB) WarmPartitions() cluster.PartitionSet { return *d.warmed.Load() }
+
+// TableSize is the size of Pebble's tables in bytes, as of the last flush.
+func (d *DB) TableSize() uint64 { return d.tableBytes.Load() }
+
+// UnflushedBytes is what the database has in memory, and must still find room for on the disk.
+func (d *DB) UnflushedBytes() int64 { return d.buffer.bytes() + d.pendingBytes.Load() }
+
+// IsDiskFull reports whether the database has stopped writing for lack of free space.
+func (d *DB) IsDiskFull() bool { return d.diskFull.Load() }
+
+// Lifetime returns a context that ends when the database begins to close.
+func (d *DB) Lifetime() context.Context { return d.closing }
+
+// WhileOpen calls do and keeps the database open meanwhile. It does nothing if the database is closing.
+func (d *DB) WhileOpen(do func()) {
+	if d.users.TryRLock() {
+		defer d.users.RUnlock()
+		do()
+	}
+}
+
+// SetHurry says whether the log is waiting for a flush, so that it can be trimmed.
+func (d *DB) SetHurry(waiting bool) { d.hurry.Store(waiting) }
+
+// NoteFreedSpace says that a compaction which has failed for lack of space may now succeed.
+func (d *DB) NoteFreedSpace() { d.deleted.Store(true) }
+
+// TakeFreedSpace reports whether a compaction may have more to gain than when it was last called.
+func (d *DB) TakeFreedSpace() bool { return d.deleted.Swap(false) }
+
+// KeepInMemoryAfter keeps the entries after an index off the disk, for as long as memory allows.
+// It reports false if some of them are on their way there already.
+func (d *DB) KeepInMemoryAfter(i voting.Index) bool { return d.buffer.keepAt(i) }
+
+// KeepsInMemory reports whether KeepInMemoryAfter is in force.
+func (d *DB) KeepsInMemory() bool { return d.buffer.kept.Load() != 0 }
+
+// PauseAging says whether entries stay in memory whatever their age.
+func (d *DB) PauseAging(paused bool) { d.buffer.agingPaused.Store(paused) }
+
+// ResumeWriting undoes KeepInMemoryAfter and PauseAging.
+func (d *DB) ResumeWriting() { d.buffer.release() }

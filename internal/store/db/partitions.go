@@ -1,0 +1,142 @@
+package db
+
+import (
+	"holdout/internal/cluster"
+	"holdout/internal/codec"
+	"holdout/internal/voting"
+)
+
+// PartitionState says what a database has of each partition. A partition goes round:
+//
+//	absent -> arriving -> held -> stale -> absent
+//	              `----------------^
+//
+// A published value never changes. It reaches the disk with the next batch, so no
+// batch is durable without the holdings under which it was made.
+type PartitionState struct {
+	Layout   uint64               // the newest version that the store has obeyed
+	Assigned cluster.PartitionSet // by that layout
+	// Rebuilding is set from the start of a copy of everything until all that is
+	// assigned can be read. Meanwhile the store serves nothing.
+	Rebuilding bool
+
+	Arriving cluster.PartitionSet // followed in the log, while what came before is fetched from peers
+	Held     cluster.PartitionSet // followed in the log, and complete
+	Stale    cluster.PartitionSet // no longer followed, and not yet cleared away
+
+	// Since is an index for each partition. An arriving one has had every effect after
+	// it; a held one is exact from it on; a stale one has had no effect after it.
+	Since [cluster.Partitions]voting.Index
+	// Incarnation counts a partition's drops, to tell one stay from the next.
+	Incarnation [cluster.Partitions]uint32
+
+	positionChecks
+}
+
+// HoldingAll is the holdings of a database that has all that a layout gives it.
+func HoldingAll(layout uint64, assigned cluster.PartitionSet) *PartitionState {
+	return &PartitionState{Layout: layout, Assigned: assigned, Held: assigned}
+}
+
+// Followed is the partitions whose effects are applied.
+func (parts *PartitionState) Followed() cluster.PartitionSet { return parts.Held.Union(parts.Arriving) }
+
+// has reports whether a partition can be read at an index.
+func (parts *PartitionState) has(p cluster.Partition, at voting.Index) bool {
+	return parts.Held.Has(p) && parts.Since[p] <= at
+}
+
+func (parts *PartitionState) Readable(at voting.Index) cluster.PartitionSet {
+	return Filter(parts.Held, func(p cluster.Partition) bool { return parts.has(p, at) })
+}
+
+// HeldIn is the held partitions that some earlier holdings had too, in the same stay.
+func (parts *PartitionState) HeldIn(earlier *PartitionState) cluster.PartitionSet {
+	return Filter(parts.Held.Intersect(earlier.Held), func(p cluster.Partition) bool { return parts.Incarnation[p] == earlier.Incarnation[p] })
+}
+
+func (parts *PartitionState) HighestSince(partitions cluster.PartitionSet) (highest voting.Index) {
+	for p := range partitions.All() {
+		highest = max(highest, parts.Since[p])
+	}
+	return highest
+}
+
+func (parts *PartitionState) BeginArrival(partitions cluster.PartitionSet, applied voting.Index) {
+	if parts.Arriving.Len() == 0 {
+		parts.ends = nil
+	}
+	parts.Arriving = parts.Arriving.Union(partitions)
+	for p := range partitions.All() {
+		parts.Since[p] = applied
+	}
+}
+
+func (parts *PartitionState) Drop(partitions cluster.PartitionSet, applied voting.Index) {
+	partitions = partitions.Intersect(parts.Followed())
+	parts.Held, parts.Arriving, parts.Stale = parts.Held.Without(partitions), parts.Arriving.Without(partitions), parts.Stale.Union(partitions)
+	for p := range partitions.All() {
+		parts.Since[p] = applied
+		parts.Incarnation[p]++
+	}
+}
+
+func (parts *PartitionState) append(b []byte) []byte {
+	b = codec.AppendBool(parts.Assigned.Append(codec.AppendUint(b, parts.Layout)), parts.Rebuilding)
+	b = parts.Stale.Append(parts.Held.Append(parts.Arriving.Append(b)))
+	for p := range cluster.Partitions {
+		b = codec.AppendUint(codec.AppendUint(b, parts.Since[p]), parts.Incarnation[p])
+	}
+	return parts.positionChecks.append(b)
+}
+
+func readPartitionState(r *codec.Reader) *PartitionState {
+	parts := &PartitionState{Layout: r.Uint(), Assigned: cluster.ReadPartitionSet(r), Rebuilding: r.Bool()}
+	parts.Arriving, parts.Held, parts.Stale = cluster.ReadPartitionSet(r), cluster.ReadPartitionSet(r), cluster.ReadPartitionSet(r)
+	for p := range cluster.Partitions {
+		parts.Since[p], parts.Incarnation[p] = voting.Index(r.Uint()), uint32(r.Uint())
+	}
+	parts.positionChecks = readPositionChecks(r)
+	return parts
+}
+
+func (d *DB) Partitions() *PartitionState { return d.amended.Load() }
+
+// Amend publishes edited holdings. It takes the window's lock, so a view sees them
+// either before the edit, with a disk that has lost nothing to it, or after, with
+// a disk that has all that was written before it.
+func (d *DB) Amend(edit func(*PartitionState)) {
+	d.buffer.mu.Lock()
+	defer d.buffer.mu.Unlock()
+	next := *d.Partitions()
+	edit(&next)
+	d.amended.Store(&next)
+}
+
+// Served is the partitions that can be read now.
+func (d *DB) Served() cluster.PartitionSet { return d.Partitions().Readable(d.Applied().Index) }
+
+func Only(p cluster.Partition) (set cluster.PartitionSet) {
+	set.Add(p)
+	return set
+}
+
+func Filter(among cluster.PartitionSet, holds func(cluster.Partition) bool) (set cluster.PartitionSet) {
+	for p := range among.All() {
+		if holds(p) {
+			set.Add(p)
+		}
+	}
+	return set
+}
+
+// Assignment is what the newest layout gives the store. One older than the database
+// has obeyed, as after the loss of its file, must not take anything away.
+func Assignment(c *cluster.Cluster, self cluster.Process, d *DB) (version uint64, assigned cluster.PartitionSet) {
+	if d != nil {
+		if parts := d.Partitions(); parts.Layout >= c.Version {
+			return parts.Layout, parts.Assigned
+		}
+	}
+	return c.Version, c.PartitionsOf(self)
+}

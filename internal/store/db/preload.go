@@ -1,0 +1,96 @@
+package db
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"holdout/internal/cluster"
+	"holdout/internal/codec"
+	"holdout/internal/engine"
+	"holdout/internal/store/ids"
+	"holdout/internal/wire"
+)
+
+// A page takes about a millisecond to make. The log asks for one at a time, and rests in between.
+const (
+	preloadPageRecords = 2048
+	preloadPageBytes   = 256 << 10
+	preloadPageBlocks  = 64
+)
+
+var ErrNotArchived = errors.New("the store has not yet archived the ids up to that position")
+
+// Preload makes one page of what a log keeps in memory.
+func (d *DB) Preload(q *wire.Preload) (*wire.Preloaded, error) {
+	v, err := d.ViewHolding(Latest, q.Partitions)
+	if err != nil {
+		return nil, err
+	}
+	defer v.Close()
+	page := &wire.Preloaded{ID: q.ID, At: v.At.Position}
+	switch {
+	case v.At.Index < q.At:
+		return nil, BehindError(v.At.Index, q.At)
+	case q.IDs:
+		return page, v.preloadIDs(q, page)
+	case q.Partitions.Len() != 1:
+		return nil, fmt.Errorf("a page has the records of one partition, not of %d", q.Partitions.Len())
+	}
+	return page, v.preloadRecords(slices.Collect(q.Partitions.All())[0], q.Cursor, page)
+}
+
+// preloadRecords lists the accounts, open holds and streams of a partition, in the order of their keys.
+func (v *View) preloadRecords(p cluster.Partition, from []byte, page *wire.Preloaded) error {
+	size := 0
+	for _, namespace := range []byte{engine.NamespaceAccount, engine.NamespaceID, engine.NamespaceStream} {
+		s := namespaceSpan(p, namespace)
+		if len(from) > 0 && from[0] > namespace {
+			continue
+		} else if len(from) > 0 && from[0] == namespace {
+			s.Low = append(s.Low, from[1:]...)
+		}
+		err := v.Walk(s, func(path []byte, r Record) bool {
+			key := KeyOfPath(path)
+			if len(page.Records) >= preloadPageRecords || size >= preloadPageBytes {
+				page.Cursor = bytes.Clone(key)
+				return false
+			}
+			if !IsSettled(key, r.Value) { // it has yet to move to the archive
+				both := slices.Concat(key, r.Value)
+				page.Records, size = append(page.Records, engine.Effect{Key: both[:len(key)], Value: both[len(key):]}), size+len(both)
+			}
+			return true
+		})
+		if err != nil || page.Cursor != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// preloadIDs reads only the archive, so that must have every id which had settled by the position asked for.
+func (v *View) preloadIDs(q *wire.Preload, page *wire.Preloaded) error {
+	if len(v.segments) > 0 && v.segments[0].first() <= q.At {
+		return ErrNotArchived
+	}
+	var first uint64
+	if r := codec.NewReader(q.Cursor); r.Len() > 0 {
+		opening := r.Uint()
+		if first = r.Uint(); r.Finish() != nil || opening != v.DB.archives.opening {
+			return errors.New("the store has opened its archive again since the last page")
+		}
+	}
+	archive := v.archived[SettledIDs].(ids.Scanner)
+	page.LastForgetAt = engine.Uptime(archive.LastUntil())
+	next, more, err := archive.Scan(first, preloadPageBlocks, func(hash uint64, until int64) {
+		if forgetAt := engine.Uptime(until); forgetAt > v.At.Horizon() && q.Partitions.Has(cluster.PartitionOfHash(hash)) {
+			page.IDs = append(page.IDs, wire.SettledID{Hash: hash, ForgetAt: forgetAt})
+		}
+	})
+	if more {
+		page.Cursor = codec.AppendUint(codec.AppendUint(nil, v.DB.archives.opening), next)
+	}
+	return v.DB.Check(err)
+}

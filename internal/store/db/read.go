@@ -1,0 +1,187 @@
+package db
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/wire"
+)
+
+const (
+	// maxFetchedBytes has room for the values of the largest reply, in their
+	// records. A single record is sent whatever its size: nobody can ask for less.
+	maxFetchedBytes = engine.MaxBytes + engine.MaxBytes/16
+	maxScanKeys     = 10_000
+	// With more keys, the names of their holds' accounts could make an answer too large for a frame.
+	maxKeysWithAccounts = 4096
+	// bytesPerRead of a large value take about as long as one read of a small one.
+	bytesPerRead = 32 << 10
+)
+
+// Read answers a Fetch whose index has been applied. It calls onward after each
+// ReadsPerStep keys that it had to look for on disk, and gives up if that fails.
+func (d *DB) Read(f *wire.Fetch, onward func() error) (*wire.Fetched, error) {
+	if !d.asked.Load() {
+		d.asked.Store(true)
+	}
+	at := Latest
+	if f.Exact {
+		at = f.At
+	}
+	defer d.cacheUsers.enter().Add(-1)
+	v, err := d.View(at)
+	if err != nil {
+		return nil, err
+	}
+	defer v.Close()
+	if v.At.Index < f.At {
+		return nil, BehindError(v.At.Index, f.At)
+	}
+
+	answer := &wire.Fetched{ID: f.ID, At: v.At.Index, Term: v.At.Term, Mark: v.At.Mark, Times: v.At.Times, Present: f.Present}
+	if f.Scan != nil {
+		return answer, v.scan(f, answer)
+	}
+	answer.Slots = f.Slots
+	if answer.Values, err = v.lookUp(f, onward); err == nil && !f.Exact && !f.Heavy {
+		err = v.addAccountsOfHolds(f, answer, onward)
+	}
+	if err == errTooLarge {
+		return &wire.Fetched{ID: f.ID, TooLarge: true}, nil
+	}
+	return answer, err
+}
+
+// addAccountsOfHolds adds those that this store has. That spares the leader a
+// second round trip, which matters when it has had to ask another site.
+func (v *View) addAccountsOfHolds(f *wire.Fetch, answer *wire.Fetched, onward func() error) error {
+	if len(f.Keys) > maxKeysWithAccounts {
+		return nil
+	}
+	for i, value := range answer.Values {
+		if !IsID(f.Keys[i]) || !engine.Sound(f.Keys[i], value) {
+			continue
+		}
+		for _, account := range engine.AccountsOfHold(f.Keys[i], value) {
+			if v.Has(cluster.PartitionOf(v.DB.Secret, account)) {
+				answer.Keys = append(answer.Keys, account)
+			}
+		}
+	}
+	accounts, err := v.lookUp(&wire.Fetch{Keys: answer.Keys}, onward)
+	answer.Values = append(answer.Values, accounts...)
+	return err
+}
+
+var errTooLarge = errors.New("the values pass the size limit")
+
+func NotOwnedError(p cluster.Partition) error {
+	return fmt.Errorf("the store does not own partition %d at this position", p)
+}
+
+// lookUp reads keys, and gives up once their values pass maxFetchedBytes.
+func (v *View) lookUp(f *wire.Fetch, onward func() error) ([][]byte, error) {
+	type miss struct {
+		path []byte
+		slot int
+	}
+	keys := f.Keys
+	values, size := make([][]byte, len(keys)), 0
+	var misses []miss
+	var paths []byte
+	var searches [DatasetCount]archiveSearch
+	space := make([]byte, 0, 8*len(keys))
+	for i, hash := range hashAhead(v.DB.Secret, len(keys), func(i int) []byte { return keys[i] }, v.prefetch) {
+		key := keys[i]
+		if p := cluster.PartitionOfHash(hash); !v.Has(p) {
+			return nil, NotOwnedError(p)
+		}
+		if value, ok := v.cached(&space, key, hash); ok && suffices(key, value, f.Limit(i)) {
+			values[i], size = value, size+len(value)
+			continue
+		}
+		start := len(paths)
+		paths = AppendPath(paths, key, hash)
+		if r, ok := v.recent(paths[start:], hash); ok {
+			values[i], _ = engine.Abridge(key, r.Value, f.Limit(i))
+			size += len(values[i])
+			continue
+		}
+		if number, ok := datasetOfKey(key); ok {
+			searches[number].add(key, hash, i, len(keys))
+		}
+		if !IsID(key) || v.holdFilters.mayHave(hash) {
+			misses = append(misses, miss{paths[start:], i})
+		}
+	}
+
+	tooLarge := func() bool { return size > maxFetchedBytes && len(keys) > 1 }
+	slices.SortFunc(misses, func(a, b miss) int { return bytes.Compare(a.path, b.path) })
+	reads := 0 // of blocks, in this step
+	for _, m := range misses {
+		if reads >= ReadsPerStep {
+			if err := onward(); err != nil {
+				return nil, err
+			}
+			reads = 0
+		}
+		r, err := v.stored(m.path)
+		if err != nil {
+			return nil, err
+		}
+		reads += 1 + len(r.Value)/bytesPerRead
+		value, _ := engine.Abridge(keys[m.slot], r.Value, f.Limit(m.slot))
+		if size += len(value); tooLarge() {
+			break
+		}
+		values[m.slot] = bytes.Clone(value)
+		v.offerToCache(keys[m.slot], r.Value)
+	}
+	if tooLarge() {
+		return nil, errTooLarge
+	}
+	return values, v.findArchived(&searches, values, onward)
+}
+
+// scan lists client keys in hash order. It runs on through the store's later
+// partitions, so that a SCAN of a small database takes a round trip for each
+// store and not for each partition. Next becomes a cursor, so keys that share
+// one go into the same answer.
+func (v *View) scan(f *wire.Fetch, answer *wire.Fetched) error {
+	s := f.Scan
+	if p := cluster.PartitionOfHash(s.From); !v.Has(p) {
+		return NotOwnedError(p)
+	}
+	limit, size, full := min(max(s.Limit, 1), maxScanKeys), 0, false
+	var lastHash uint64
+	visit := func(path []byte, r Record) bool {
+		key := KeyOfPath(path)
+		hash := cluster.KeyHash(v.DB.Secret, key)
+		if full = (len(answer.Keys) >= limit || size >= engine.MaxPageBytes) && (hash^lastHash)>>wire.ScanSlackBits != 0; full {
+			answer.Next = hash
+			return false
+		}
+		answer.Keys = append(answer.Keys, bytes.Clone(key))
+		value, _ := engine.Abridge(key, r.Value, f.Limit(0))
+		answer.Values = append(answer.Values, bytes.Clone(value))
+		lastHash, size = hash, size+len(key)+len(r.Value)
+		return true
+	}
+	for from := s.From; ; from = answer.Next {
+		answer.Next = (cluster.PartitionOfHash(from) + 1).FirstHash() // wraps to 0 after the last
+		if err := v.Walk(scanSpan(from), visit); err != nil {
+			return err
+		}
+		if full || answer.Next == 0 || !v.Has(cluster.PartitionOfHash(answer.Next)) {
+			return nil
+		}
+	}
+}
+
+// ReadsPerStep is how many cold keys must be read within the time after which a store counts as stalled.
+// Ten thousand may well take longer on a sound disk, and that is no reason to turn from the store.
+const ReadsPerStep = 256

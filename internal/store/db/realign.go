@@ -1,0 +1,61 @@
+package db
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"holdout/internal/api/storeapi"
+	"holdout/internal/clock"
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/store/storeconf"
+	"holdout/internal/voting"
+)
+
+// Realign writes an alignment in one batch. The replica must then be closed, since its window knows nothing of that.
+func (d *DB) Realign(a storeapi.Alignment, end voting.Position) error {
+	v, err := d.View(Latest)
+	if err != nil {
+		return err
+	}
+	defer v.Close()
+	b := d.newBatch(0)
+	for _, e := range a.Excesses {
+		path := AppendPath(nil, e.Account, cluster.KeyHash(d.Secret, e.Account))
+		old, err := v.stored(path)
+		if err != nil {
+			return errors.Join(err, b.pebble.Close())
+		}
+		b.put(path, Record{Value: engine.Rebalanced(e.Account, old.Value, e.Amount)})
+	}
+	b.set(appliedKey, AppliedState{end, a.To.Times, a.To.Writes}.Append(nil))
+	d.Amend(func(parts *PartitionState) { parts.Drop(parts.Followed().Without(a.Partitions), a.At) })
+	return d.commit(b, true)
+}
+
+// FlushAt writes the entries up to an index to the disk, and keeps all later ones in memory.
+func (d *DB) FlushAt(ctx context.Context, at voting.Index) error {
+	d.buffer.keepAt(at)
+	d.buffer.agingPaused.Store(false)
+	for d.CommittedIndex() < at && d.closing.Err() == nil && d.Quarantined() == nil && clock.Sleep(ctx, storeconf.PollEvery) {
+	}
+	if err := errors.Join(d.Quarantined(), d.closing.Err(), ctx.Err()); err != nil {
+		return err
+	}
+	if err := d.Check(d.pebble.Flush()); err != nil {
+		return err
+	}
+	if committed := d.CommittedIndex(); committed != at {
+		return fmt.Errorf("the store has gone on to index %d", committed)
+	}
+	return nil
+}
+
+// EnterEra prepares a database for the era of a forced recovery that goes on from its position. Nothing else may use it meanwhile.
+func (d *DB) EnterEra() error {
+	at := d.Applied().Index
+	// Pieces from peers may be of later positions than the store's, which it will now never reach.
+	d.Amend(func(parts *PartitionState) { parts.Drop(parts.Followed().Without(parts.Readable(at)), at) })
+	return d.Check(d.reindex())
+}

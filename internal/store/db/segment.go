@@ -1,0 +1,246 @@
+package db
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"iter"
+	"math"
+	"math/bits"
+	"slices"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/keyhash"
+	"holdout/internal/voting"
+)
+
+// Segment holds every version that a run of consecutive entries wrote. It only
+// grows, so a copy of the struct is a snapshot of everything but the chains. Its
+// bulk has no pointers, which keeps it out of the garbage collector's way.
+type Segment struct {
+	born     time.Duration
+	states   []AppliedState       // one for each entry
+	followed cluster.PartitionSet // by all of them
+	data     []byte               // paths and values
+	// large values are not copied, since that would be under the window's lock. In data, each has its number here.
+	large          [][]byte
+	largeBytes     int
+	versions       []version
+	chains         []link  // a hash table of the versions: the newest in each slot
+	expiring       []int32 // the versions that come due
+	earliestExpiry engine.Time
+	// newest begins a list of the versions of each partition and kind, so that a walk need not go through all.
+	newest [cluster.Partitions][plainKind + 1]link
+}
+
+// version is one effect.
+type version struct {
+	offset     int // in data: the path, then the value
+	due        engine.Time
+	entry      int32 // in marks
+	older      link  // the version before it in its chain
+	sibling    link  // the version before it of its partition and kind
+	hash       uint32
+	pathBytes  uint32
+	valueBytes int32 // or deleted
+}
+
+// link is one more than the number of a version, or zero at the end of a chain.
+type link int32
+
+const (
+	deleted = -1
+	Never   = engine.Time(math.MaxInt64)
+
+	uncopiedBytes = 32 << 10 // from which a value is large
+
+	versionOverheadBytes = 40 + 16 // the struct, and its share of the chains and of dues
+	stateBytes           = 32
+)
+
+// newSegment makes a layer with the room that the one before needed.
+func newSegment(now time.Duration, before *Segment) *Segment {
+	return &Segment{
+		born:           now,
+		followed:       cluster.AllPartitions(),
+		data:           make([]byte, 0, len(before.data)*9/8),
+		versions:       make([]version, 0, len(before.versions)*9/8),
+		chains:         makeChains(len(before.versions)),
+		earliestExpiry: Never,
+	}
+}
+
+// makeChains makes a table that so many versions leave at least half empty.
+func makeChains(versions int) []link { return make([]link, 2<<bits.Len(uint(versions))) }
+
+func (seg *Segment) chain(hash uint32) *link { return &seg.chains[int(hash)&(len(seg.chains)-1)] }
+
+func (seg *Segment) link(i int) {
+	chain := seg.chain(seg.versions[i].hash)
+	seg.versions[i].older, *chain = *chain, link(i+1)
+}
+
+func (seg *Segment) bytes() int64 {
+	return int64(cap(seg.data) + seg.largeBytes + cap(seg.versions)*versionOverheadBytes + cap(seg.states)*stateBytes)
+}
+
+func (seg *Segment) UsedBytes() int64 {
+	return int64(len(seg.data) + seg.largeBytes + len(seg.versions)*versionOverheadBytes + len(seg.states)*stateBytes)
+}
+
+func (seg *Segment) first() voting.Index { return seg.states[0].Index }
+
+func (seg *Segment) Last() AppliedState { return seg.states[len(seg.states)-1] }
+
+// add records an effect of the entry whose mark was appended last.
+func (seg *Segment) add(e engine.Effect, hash uint64) {
+	v := version{offset: len(seg.data), entry: int32(len(seg.states) - 1), hash: uint32(hash), valueBytes: deleted}
+	seg.data = AppendPath(seg.data, e.Key, hash)
+	v.pathBytes = uint32(len(seg.data) - v.offset)
+	newest := &seg.newest[cluster.PartitionOfHash(hash)][kindOfPath(seg.data[v.offset:])]
+	v.sibling, *newest = *newest, link(len(seg.versions)+1)
+	if len(e.Value) >= uncopiedBytes {
+		seg.data = binary.BigEndian.AppendUint32(seg.data, uint32(len(seg.large)))
+		seg.large, seg.largeBytes = append(seg.large, e.Value), seg.largeBytes+len(e.Value)
+	} else {
+		seg.data = append(seg.data, e.Value...)
+	}
+	if e.Value != nil {
+		v.valueBytes, v.due = int32(len(e.Value)), e.Due
+	}
+	if v.due != 0 {
+		seg.expiring, seg.earliestExpiry = append(seg.expiring, int32(len(seg.versions))), min(seg.earliestExpiry, v.due)
+	}
+	if 2*len(seg.versions) >= len(seg.chains) {
+		seg.chains = makeChains(len(seg.versions))
+		for i := range seg.versions {
+			seg.link(i)
+		}
+	}
+	seg.versions = append(seg.versions, v)
+	seg.link(len(seg.versions) - 1)
+}
+
+// part makes a layer of the entries from one index through another.
+func (seg *Segment) part(secret keyhash.Secret, from, through voting.Index) *Segment {
+	part, versions := newSegment(seg.born, &Segment{}), seg.versions
+	part.followed = seg.followed
+	for _, state := range seg.states[from-seg.first() : through-seg.first()+1] {
+		for part.states = append(part.states, state); len(versions) > 0 && seg.indexOf(&versions[0]) <= state.Index; versions = versions[1:] {
+			if v := &versions[0]; seg.indexOf(v) == state.Index {
+				key, r := KeyOfPath(seg.path(v)), seg.record(v)
+				part.add(engine.Effect{Key: key, Value: r.Value, Due: r.Due}, cluster.KeyHash(secret, key))
+			}
+		}
+	}
+	return part
+}
+
+func (seg *Segment) path(v *version) []byte { return seg.data[v.offset:][:v.pathBytes:v.pathBytes] }
+
+func (seg *Segment) record(v *version) Record {
+	if v.valueBytes == deleted {
+		return Record{}
+	}
+	rest := seg.data[v.offset+int(v.pathBytes):]
+	if v.valueBytes >= uncopiedBytes {
+		rest = seg.large[binary.BigEndian.Uint32(rest)]
+	}
+	return Record{Value: rest[:v.valueBytes:v.valueBytes], Due: v.due}
+}
+
+func (seg *Segment) indexOf(v *version) voting.Index { return seg.first() + voting.Index(v.entry) }
+
+// find gives the last version of a path that was written up to an index.
+func (seg *Segment) find(path []byte, hash uint64, at voting.Index) (Record, bool) {
+	for i := *seg.chain(uint32(hash)); i != 0; i = seg.versions[i-1].older {
+		if v := &seg.versions[i-1]; v.hash == uint32(hash) && seg.indexOf(v) <= at && bytes.Equal(seg.path(v), path) {
+			return seg.record(v), true
+		}
+	}
+	return Record{}, false
+}
+
+// within gives the versions in a span of one partition. Of one path, the newest comes first.
+func (seg *Segment) within(s span) iter.Seq[*version] {
+	return func(yield func(*version) bool) {
+		p := partitionOfPath(s.Low)
+		for kind, i := range seg.newest[p] {
+			if bytes.Compare([]byte{recordTag, byte(p), byte(kind)}, s.High) >= 0 {
+				return
+			}
+			for ; i != 0; i = seg.versions[i-1].sibling {
+				if v := &seg.versions[i-1]; s.has(seg.path(v)) && !yield(v) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// outcome lists the last version of each path, in path order.
+func (seg *Segment) outcome() []*version {
+	order := make([]sortable, len(seg.versions))
+	for i := range order {
+		order[i].version = int32(i)
+	}
+	return seg.appendOutcome(make([]*version, 0, len(order)), order, 1) // all paths begin with recordTag
+}
+
+// sortable is a version with eight bytes of its path. Sorting on those keeps the
+// comparisons in cache, even where names share a long beginning.
+type sortable struct {
+	digits  uint64
+	length  int32 // how many of them the path has
+	version int32
+}
+
+// appendOutcome orders versions whose paths agree in their first depth bytes.
+func (seg *Segment) appendOutcome(last []*version, order []sortable, depth int) []*version {
+	for i, v := range seg.prefetching(len(order), func(i int) *version { return &seg.versions[order[i].version] }) {
+		var digits [8]byte
+		order[i].length = int32(copy(digits[:], seg.path(v)[depth:]))
+		order[i].digits = binary.BigEndian.Uint64(digits[:])
+	}
+	slices.SortFunc(order, compareDigits)
+	for len(order) > 0 {
+		newest, n := order[0].version, 1
+		for ; n < len(order) && compareDigits(order[0], order[n]) == 0; n++ {
+			newest = max(newest, order[n].version)
+		}
+		if n == 1 || order[0].length < 8 {
+			last = append(last, &seg.versions[newest])
+		} else {
+			last = seg.appendOutcome(last, order[:n], depth+8)
+		}
+		order = order[n:]
+	}
+	return last
+}
+
+func compareDigits(a, b sortable) int {
+	if a.digits != b.digits {
+		return cmp.Compare(a.digits, b.digits)
+	}
+	return int(a.length - b.length)
+}
+
+// Partitions is those of which the layer has every effect.
+func (seg *Segment) Partitions() cluster.PartitionSet { return seg.followed }
+
+// Entries yields the state after each entry, and the entry's effects. The slice is valid only until the next one.
+func (seg *Segment) Entries(yield func(AppliedState, []engine.Effect) bool) {
+	var effects []engine.Effect
+	versions := seg.versions
+	for i, state := range seg.states {
+		for effects = effects[:0]; len(versions) > 0 && int(versions[0].entry) == i; versions = versions[1:] {
+			r := seg.record(&versions[0])
+			effects = append(effects, engine.Effect{Key: KeyOfPath(seg.path(&versions[0])), Value: r.Value, Due: r.Due})
+		}
+		if !yield(state, effects) {
+			return
+		}
+	}
+}

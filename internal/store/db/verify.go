@@ -1,0 +1,65 @@
+package db
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+func (d *DB) tables() (tables []Table) {
+	if !d.users.TryRLock() {
+		return nil
+	}
+	defer d.users.RUnlock()
+	levels, err := d.pebble.SSTables()
+	if d.Check(err) != nil {
+		return nil
+	}
+	for _, info := range slices.Concat(levels...) {
+		tables = append(tables, Table{info.BackingSSTNum.String() + ".sst", info.Size})
+	}
+	return tables
+}
+
+// verify reads a table's file, past Pebble's cache. One that a compaction has
+// replaced since it was listed may be gone.
+func (d *DB) verify(name string) error {
+	if !d.users.TryRLock() {
+		return nil // the name may be another database's by now
+	}
+	defer d.users.RUnlock()
+	err := d.readTable(name, (*sstable.Reader).ValidateBlockChecksums)
+	if errors.Is(err, fs.ErrNotExist) && !slices.ContainsFunc(d.tables(), func(t Table) bool { return t.Name == name }) {
+		return nil
+	}
+	return err
+}
+
+// VerifyFiles reads some of the tables and files of ids to their ends.
+func (d *DB) VerifyFiles(ctx context.Context, suspect func(name string) bool) error {
+	for _, t := range d.tables() {
+		if ctx.Err() == nil && suspect(t.Name) {
+			if err := d.verify(t.Name); err != nil {
+				return Classify(err)
+			}
+		}
+	}
+	if err := d.archives.verify(suspect, func(int) bool { return ctx.Err() == nil }); err != nil {
+		return Classify(err)
+	}
+	return ctx.Err()
+}
+
+// VerifyAll checks every file of data against its checksums, and acts on any error.
+// After each step it calls pace with the bytes that it has read, and stops if that returns false.
+func (d *DB) VerifyAll(pace func(bytes int) bool) {
+	for _, t := range d.tables() {
+		if d.Check(d.verify(t.Name)) != nil || !pace(int(t.bytes)) {
+			break
+		}
+	}
+	_ = d.Check(d.archives.verify(func(string) bool { return true }, pace))
+}

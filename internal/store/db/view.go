@@ -1,0 +1,211 @@
+package db
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"holdout/internal/cluster"
+	"holdout/internal/store/dataset"
+	"holdout/internal/voting"
+)
+
+// Latest asks for a view of whatever has been applied.
+const Latest = ^voting.Index(0)
+
+// View reads a replica as of one index. It is for one goroutine, and pins
+// memory and files until it is closed.
+type View struct {
+	At          AppliedState
+	DB          *DB
+	Partitions  *PartitionState
+	segments    []*Segment // those that start at or before at, oldest first
+	growing     *Segment   // the one of them that needs the window's lock, if any
+	disk        *pebble.Iterator
+	archived    [DatasetCount]dataset.Snapshot
+	holdFilters *holdFilters
+}
+
+// View opens a view of an index that has been applied, or of latest.
+func (d *DB) View(at voting.Index) (*View, error) {
+	if !d.users.TryRLock() {
+		return nil, ErrClosing
+	}
+	v, err := d.capture(at)
+	if err != nil {
+		d.users.RUnlock()
+	}
+	return v, err
+}
+
+// capture takes all parts of a view under one hold of the window's lock.
+func (d *DB) capture(at voting.Index) (*View, error) {
+	buf := &d.buffer
+	buf.mu.RLock()
+	defer buf.mu.RUnlock()
+	if at == Latest {
+		at = buf.applied.Index
+	}
+	if at < buf.floor.Index || at > buf.applied.Index {
+		return nil, fmt.Errorf("the store can read from index %d to %d, not at %d", buf.floor.Index, buf.applied.Index, at)
+	}
+	v := &View{At: buf.floor, DB: d, Partitions: d.Partitions(), growing: buf.open}
+	for i, seg := range buf.segments {
+		if seg.first() <= at {
+			v.segments = buf.segments[:i+1]
+			v.At = seg.states[min(at, seg.Last().Index)-seg.first()]
+		}
+	}
+	// The floor cannot rise while we hold the lock, so the iterator sees nothing past at.
+	var err error
+	if v.disk, err = d.pebble.NewIter(nil); err != nil {
+		return nil, d.Check(err)
+	}
+	for i, archive := range d.archives.all {
+		v.archived[i] = archive.Snapshot()
+	}
+	v.holdFilters = d.holdFilters.Load()
+	return v, nil
+}
+
+// Has reports whether a partition is whole and exact in the view, which no later drop changes.
+func (v *View) Has(p cluster.Partition) bool { return v.Partitions.has(p, v.At.Index) }
+
+func (v *View) Close() {
+	_ = v.disk.Close() // only repeats an error that a read has reported
+	for _, snapshot := range v.archived {
+		snapshot.Close()
+	}
+	v.DB.users.RUnlock()
+}
+
+// get reads one record, which is valid until the next read.
+func (v *View) get(path []byte, hash uint64) (Record, error) {
+	if r, ok := v.recent(path, hash); ok {
+		return r, nil
+	}
+	return v.stored(path)
+}
+
+// recent looks in the layers alone. What it finds stays valid.
+func (v *View) recent(path []byte, hash uint64) (r Record, ok bool) {
+	for _, seg := range slices.Backward(v.segments) {
+		if seg == v.growing {
+			v.DB.buffer.mu.RLock()
+			r, ok = seg.find(path, hash, v.At.Index)
+			v.DB.buffer.mu.RUnlock()
+		} else {
+			r, ok = seg.find(path, hash, v.At.Index)
+		}
+		if ok {
+			break
+		}
+	}
+	return r, ok
+}
+
+// stored looks in Pebble alone. It is fastest with paths in rising order.
+func (v *View) stored(path []byte) (Record, error) {
+	if !v.disk.SeekPrefixGE(path) {
+		return Record{}, v.DB.Check(v.disk.Error())
+	}
+	return v.current()
+}
+
+func (v *View) current() (Record, error) {
+	value, err := v.disk.ValueAndErr()
+	if err != nil {
+		return Record{}, v.DB.Check(err)
+	}
+	r, err := decodeRecord(value)
+	return r, v.DB.Check(err)
+}
+
+// snapshots gives the layers in a form whose versions can be gone through
+// without a lock. The last may have versions past at.
+func (v *View) snapshots() []Segment {
+	v.DB.buffer.mu.RLock()
+	defer v.DB.buffer.mu.RUnlock()
+	copies := make([]Segment, len(v.segments))
+	for i, seg := range v.segments {
+		copies[i] = *seg
+	}
+	return copies
+}
+
+// change is the last version of a path in the layers.
+type change struct {
+	path []byte
+	Record
+}
+
+// changes lists what the layers did within a span, in path order.
+func (v *View) changes(s span) []change {
+	var found []change
+	for _, seg := range slices.Backward(v.snapshots()) {
+		for version := range seg.within(s) {
+			if seg.indexOf(version) <= v.At.Index {
+				found = append(found, change{seg.path(version), seg.record(version)})
+			}
+		}
+	}
+	slices.SortStableFunc(found, func(a, b change) int { return bytes.Compare(a.path, b.path) })
+	return slices.CompactFunc(found, func(a, b change) bool { return bytes.Equal(a.path, b.path) })
+}
+
+// Walk visits the records of a span within one partition in path order, until
+// visit returns false. What visit gets is valid only during the call.
+func (v *View) Walk(s span, visit func(path []byte, r Record) bool) error {
+	changes := v.changes(s)
+	v.disk.SetBounds(s.Low, s.High)
+	defer v.disk.SetBounds(nil, nil)
+	for onDisk := v.disk.First(); ; {
+		if !onDisk && (len(changes) == 0 || v.disk.Error() != nil) {
+			return v.DB.Check(v.disk.Error())
+		}
+		if len(changes) > 0 && (!onDisk || bytes.Compare(changes[0].path, v.disk.Key()) <= 0) {
+			c := changes[0]
+			changes = changes[1:]
+			if c.Value != nil && !visit(c.path, c.Record) {
+				return nil
+			}
+			if onDisk && bytes.Equal(c.path, v.disk.Key()) {
+				onDisk = v.disk.Next()
+			}
+			continue
+		}
+		r, err := v.current()
+		if err != nil || !visit(v.disk.Key(), r) {
+			return err
+		}
+		onDisk = v.disk.Next()
+	}
+}
+
+// WalkAccountsAndIDs visits the accounts of a partition, and those of its ids that are not in the archive, until visit returns false.
+func (v *View) WalkAccountsAndIDs(p cluster.Partition, visit func(key, value []byte) bool) error {
+	for _, s := range []span{accountSpan(p), IdSpan(p)} {
+		if err := v.Walk(s, func(path []byte, r Record) bool { return visit(KeyOfPath(path), r.Value) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// WalkFrom visits, in path order, the records of a partition that belong to no dataset. It begins at a place, which
+// is a path without its tag and partition. It passes each record's place to reached, also that of one which it leaves out.
+func (v *View) WalkFrom(p cluster.Partition, place []byte, reached func(place []byte), visit func(key []byte, r Record) bool) error {
+	rest := PartitionSpan(p)
+	if rest.Low = append(rest.Low, place...); bytes.Compare(rest.Low, rest.High) >= 0 {
+		return errors.New("the cursor is outside the partition")
+	}
+	return v.Walk(rest, func(path []byte, found Record) bool {
+		reached(path[2:])
+		key := KeyOfPath(path)
+		_, archived := datasetOf(key, found.Value)
+		return archived || visit(key, found)
+	})
+}

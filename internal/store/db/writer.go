@@ -1,0 +1,136 @@
+package db
+
+import (
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"holdout/internal/clock"
+	"holdout/internal/engine"
+	"holdout/internal/voting"
+)
+
+const writerTick = 25 * time.Millisecond
+
+// writeSegments moves retired layers into Pebble, and has Pebble flush by time;
+// by size it flushes unasked. Each layer is one batch with its mark, and
+// Pebble flushes batches in order, so a crash leaves the state of one position.
+func (d *DB) writeSegments() {
+	defer close(d.written)
+	ticker := time.NewTicker(writerTick)
+	defer ticker.Stop()
+	lastFlush := d.Clock.Monotonic() - rand.N(d.Tuning.FlushEvery) // so that stores which start together do not flush in step
+	var nextCheck time.Duration
+	var flush urgency
+	for d.closing.Err() == nil && d.Quarantined() == nil {
+		now := d.Clock.Monotonic()
+		if now >= nextCheck {
+			flush, nextCheck = d.checkFreeSpace(), now+MeasureDiskEvery/2
+		}
+		if d.redo != nil && (d.diskFull.Load() || d.redo.IsOutOfSpace()) {
+			d.redo.CloseFile() // so that its room can be had
+		}
+		if d.diskFull.Load() {
+			clock.Sleep(d.closing, writerTick)
+			continue
+		}
+		wrote, err := d.writeOldest(now, false)
+		if err == nil && (d.unsealed.Load() || d.saved.Load() != d.Partitions()) {
+			err = d.seal()
+		}
+		if err == nil {
+			lastFlush, err = d.flushIfDue(now, lastFlush, flush)
+		}
+		if err == nil {
+			err = d.renewHoldFilters()
+		}
+		if d.Check(err) != nil {
+			return
+		}
+		if wrote {
+			d.fitBlockCache()
+			nextCheck = now
+		} else {
+			select {
+			case <-ticker.C:
+			case <-d.bufferFull:
+			case <-d.closing.Done():
+			}
+		}
+	}
+}
+
+// save writes and flushes the whole window, once the writer has ended.
+func (d *DB) save() error {
+	for {
+		wrote, err := d.writeOldest(0, true)
+		if err != nil {
+			return err
+		}
+		if !wrote {
+			return errors.Join(d.seal(), d.pebble.Flush())
+		}
+	}
+}
+
+func (d *DB) writeOldest(now time.Duration, everything bool) (wrote bool, err error) {
+	before, _ := d.buffer.readableRange()
+	seg := d.buffer.retire(now, everything)
+	if seg == nil {
+		return false, nil
+	}
+	if d.redo != nil {
+		if err := d.redo.Append(seg); err != nil {
+			return false, err
+		}
+	}
+	b := d.newBatch(len(seg.data) + seg.largeBytes + 16*len(seg.versions))
+	arriving, deletes := d.Partitions().Arriving, false
+	outcome := d.divert(b, seg).outcome()
+	for _, v := range seg.prefetching(len(outcome), func(i int) *version { return outcome[i] }) {
+		path, record := seg.path(v), seg.record(v)
+		deletes = deletes || kindOfPath(path) == scannedKind && engine.IsDeletion(KeyOfPath(path), record.Value)
+		if b.put(path, record); record.Value == nil && arriving.Has(partitionOfPath(path)) {
+			b.scratch = appendTombstone(b.scratch[:0], path)
+			b.set(b.scratch, nil)
+		}
+	}
+	b.set(appliedKey, seg.Last().Append(nil))
+	b.extendLineage(before.Position, seg)
+	if err := d.commitSegment(b, seg.Last().Index); err != nil {
+		return false, err
+	}
+	if deletes {
+		d.deletionsUnflushed = true
+		d.deleted.Store(true)
+	}
+	d.buffer.drop()
+	Signal(d.bufferFreed)
+	return true, nil
+}
+
+func (d *DB) commitSegment(b *batch, last voting.Index) error {
+	d.committing.Lock()
+	defer d.committing.Unlock()
+	if err := d.commitLocked(b, true); err != nil {
+		return err
+	}
+	d.committed.Store(uint64(last))
+	for _, archive := range d.archives.all {
+		archive.milestones.add(milestone{last, archive.End()})
+	}
+	return nil
+}
+
+// A RedoLog is given each layer before Pebble is. Only one goroutine calls it at a time.
+type RedoLog interface {
+	// Append makes the layer durable if it can. An error stops the store.
+	Append(*Segment) error
+	// IsOutOfSpace reports whether the redo log's room is needed for other things.
+	IsOutOfSpace() bool
+	// CloseFile closes the open file, so that it can be deleted.
+	CloseFile()
+}
+
+// AttachedRedoLog returns what the database was opened with, or nil.
+func (d *DB) AttachedRedoLog() RedoLog { return d.redo }

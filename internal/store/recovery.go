@@ -1,0 +1,105 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"holdout/internal/api/storeapi"
+	"holdout/internal/store/checkpoint"
+	"holdout/internal/store/db"
+	"holdout/internal/store/repair"
+)
+
+func (s *Server) handleRecovery(mux *http.ServeMux) {
+	storeapi.Survey.Handle(mux, func(context.Context, struct{}) (storeapi.Remains, error) { return s.recoveryInventory() })
+	s.handleAudits(mux)
+	storeapi.Align.Handle(mux, func(ctx context.Context, a storeapi.Alignment) (struct{}, error) { return struct{}{}, s.align(ctx, a) })
+}
+
+// intact views a share, or the latest of all, in a database that is sound and no longer being copied.
+func (s *Server) intact(share storeapi.Share) (*db.View, error) {
+	d := s.databases.Current()
+	if d == nil || d.Partitions().Rebuilding {
+		return nil, repair.ErrRebuilding
+	}
+	if why := d.Quarantined(); why != nil {
+		return nil, why
+	}
+	v, err := d.View(share.At)
+	if err != nil {
+		return nil, err
+	}
+	if lacking := share.Partitions.Without(v.Partitions.Readable(v.At.Index)); lacking.Len() > 0 {
+		v.Close()
+		return nil, fmt.Errorf("the store lacks %d of the partitions at index %d", lacking.Len(), share.At)
+	}
+	return v, nil
+}
+
+func (s *Server) recoveryInventory() (storeapi.Remains, error) {
+	v, err := s.intact(storeapi.Share{At: db.Latest})
+	if err != nil {
+		return storeapi.Remains{}, err
+	}
+	defer v.Close()
+	if v.At.Index <= db.Genesis {
+		return storeapi.Remains{}, errors.New("the store is empty")
+	}
+	layout, partitions := s.layout.Current(), v.Partitions.Readable(v.At.Index)
+	floor, _ := v.DB.ReadableRange()
+	past := checkpoint.Of(v.DB).Ranges()
+	for i := range past {
+		past[i].Through.Format = layout.Format
+	}
+	return storeapi.Remains{At: v.At.Moment(layout.Format), Partitions: partitions, Floor: max(floor.Index, v.Partitions.HighestSince(partitions)), Past: past, Layout: layout.EncodeLayout(), Origin: layout.RestoredFrom, Lineage: v.Lineage(), TableBytes: v.DB.TableSize()}, nil
+}
+
+// align leaves the window's later entries in memory, so they go when the server closes for the era.
+// A share that the window does not have is made from a checkpoint.
+func (s *Server) align(ctx context.Context, a storeapi.Alignment) error {
+	v, err := s.intact(a.Share)
+	if err != nil {
+		if v, err = s.intact(storeapi.Share{At: db.Latest}); err != nil {
+			return err
+		}
+		defer v.Close()
+		return s.keeper.Rewind(ctx, v.DB, a)
+	}
+	defer v.Close()
+	d := v.DB
+	if a.At > a.To.Index || a.At == a.To.Index && (v.At.Term != a.To.Term || v.At.Mark != a.To.Mark) {
+		return fmt.Errorf("position %v does not lead to index %d of term %d", v.At.Position, a.To.Index, a.To.Term)
+	}
+	if err := d.FlushAt(ctx, a.At); err != nil {
+		return err
+	}
+	// A partition that is leaving may yet be dropped for a successor which is about to go back to before it had it.
+	_, assigned := db.Assignment(s.layout.Current(), s.self, d)
+	if checkpoint.Of(d).LeadsTo(a.Share) && a.Partitions.Without(assigned).Len() > 0 && a.At == a.To.Index && len(a.Excesses) == 0 {
+		return s.keeper.Rewind(ctx, d, a)
+	}
+	return checkpoint.Of(d).SaveAlignment(a)
+}
+
+// applyAlignment carries a store over to where its era begins, if that was ordered. The order names its
+// era, that era's end and the store's index, so it is void once carried out, or if that era never begins.
+func (s *Server) applyAlignment() error {
+	a, err := s.Dir.Alignment()
+	if err != nil {
+		return db.DiskFailed(err)
+	}
+	d, era := s.databases.Current(), s.layout.Current().Era
+	if a.Era == 0 || d == nil || a.Era != era.Number || a.To.Index != era.End.Index || a.At != d.Applied().Index || d.Applied().Position == era.End {
+		return nil
+	}
+	checkpoint.Of(d).DiscardAll() // none leads to where it goes
+	err = d.Realign(a, era.End)
+	s.databases.SetCurrent(nil)
+	if err := errors.Join(err, d.Close(err == nil)); err != nil {
+		return err
+	}
+	s.Log.Warn("a forced recovery goes on from this store's data, as of a later position", "era", era.Number, "had", a.At, "position", era.End)
+	return s.openDatabase()
+}

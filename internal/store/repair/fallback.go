@@ -1,0 +1,96 @@
+package repair
+
+import (
+	"errors"
+
+	"holdout/internal/cluster"
+	"holdout/internal/store/db"
+	"holdout/internal/store/storeconf"
+	"holdout/internal/voting"
+)
+
+// A store that is out of service may yet have the last copy of a partition, and the log of
+// whoever asks for it all that follows. So it supplies what it has: from a database that its own
+// log has left behind or, once its rebuild has no source, from the previous and the half-made one.
+// A damaged one supplies as sift.go says. The asker checks the position, as with any source.
+
+// LastResort gives the database from which a store that does not serve can meet a request, or nil.
+func (s *Databases) LastResort(since voting.Index, wanted cluster.PartitionSet, d *db.DB, problem error) *db.DB {
+	old := s.fallback.Load()
+	switch {
+	case d == nil:
+		if old != nil && old.Salvaged() != nil {
+			return old
+		}
+		return nil
+	case d.Quarantined() != nil:
+		if d.IsDamaged() && d.Salvaged() != nil {
+			return d
+		}
+		return nil
+	case !errors.As(problem, new(Stranded)) && (problem != ErrRebuilding || s.progress.HeldUp() == nil && old == nil):
+		return nil
+	}
+	if old == nil || old.Salvaged() == nil || old.Applied().Index < since && d.Served().Len() > 0 || d.Served().Intersect(wanted).Len() > 0 {
+		return d
+	}
+	return old
+}
+
+// openFallback opens the previous database, once for each rebuild that is held up. If the current
+// one does not open, it takes whichever will be the previous one when a rebuild begins.
+func (a *Repairer) openFallback(current *db.DB) {
+	if a.triedFallback || a.progress.HeldUp() == nil || current != nil && !a.Dir.HasPrevious() {
+		return
+	}
+	a.triedFallback = true
+	env := a.Environment
+	env.Dir.UsePrevious, env.Budget = current != nil || a.Dir.PreviousIsAhead(), storeconf.DivideMemory(storeconf.MinMemoryBytes)
+	var old *db.DB
+	err := db.ErrDamaged
+	if env.Dir.UsePrevious {
+		old, err = db.Open(env, db.AppliedState{}, db.HoldingAll(0, cluster.PartitionSet{}))
+	}
+	if errors.Is(err, db.ErrDamaged) {
+		old, err = db.OpenCorrupt(env)
+	}
+	if err != nil {
+		a.Log.Warn("a database that is out of service cannot be offered to peers", "why", err)
+		return
+	}
+	if at := old.Applied(); !a.layout.Current().Era.Had(at.Position) || old.Served() != old.Partitions().Held {
+		_ = old.Close(false) // it has, or may have, writes that a recovery gave up
+		return
+	}
+	old.StartSalvage() // it may have been set aside for damage
+	a.databases.fallback.Store(old)
+}
+
+// closeFallback comes before the previous database is moved or deleted.
+func (a *Repairer) closeFallback() error {
+	a.triedFallback = false
+	if old := a.databases.fallback.Swap(nil); old != nil {
+		return old.Close(false)
+	}
+	return nil
+}
+
+// ownSalvage is what a rebuild that began now could fetch from the database that would then be the previous one.
+// A database with nothing wrong in any partition has none: that would be a copy for no known gain.
+func (a *Repairer) ownSalvage(old *db.DB, atLeast voting.Index) *db.Salvage {
+	var own *db.Salvage
+	switch fallback := a.databases.fallback.Load(); {
+	case old == nil || old.IsEmptyOrUnfinished():
+		if fallback != nil {
+			own = fallback.Salvaged()
+		}
+	case old.IsDamaged() && !a.Dir.PreviousIsAhead():
+		if own = old.Salvaged(); own != nil && old.Partitions().Held.Without(own.Sound).Len() == 0 {
+			return nil
+		}
+	}
+	if own == nil || own.At.Index < atLeast {
+		return nil
+	}
+	return own
+}

@@ -1,0 +1,63 @@
+package storeconf
+
+import (
+	"fmt"
+	"log/slog"
+	"time"
+
+	"holdout/internal/clock"
+	"holdout/internal/keyhash"
+	"holdout/internal/process"
+	"holdout/internal/store/storedir"
+)
+
+// Environment is what a replica needs from its server.
+type Environment struct {
+	Dir    storedir.Dir
+	Secret keyhash.Secret
+	Budget Budget
+	Tuning Tuning
+	Clock  clock.Clock
+	Log    *slog.Logger
+	Stop   func(error) // ends the process
+}
+
+func NewEnvironment(config process.Config, on storedir.Dir, t Tuning, stop func(error)) (Environment, error) {
+	memoryBytes := config.Layout.Current().Settings.StoreMemoryBytes
+	if memoryBytes < MinMemoryBytes {
+		return Environment{}, fmt.Errorf("store_memory must be at least %d MiB", MinMemoryBytes>>20)
+	}
+	return Environment{Dir: on, Secret: config.Layout.Current().HashSecret, Budget: DivideMemory(memoryBytes), Tuning: t, Clock: config.Clock, Log: config.Logger, Stop: stop}, nil
+}
+
+// Tuning holds the times that tests shorten or lengthen.
+type Tuning struct {
+	KeepVersions     time.Duration // how far back an exact Fetch reaches, memory allowing
+	FlushEvery       time.Duration // of a small database; bounds what a restart replays, and what the log must keep
+	FetchWait        time.Duration // how long a Fetch waits for its index
+	StallAfter       time.Duration // how long one Fetch may take before others should be asked
+	CopyRound        time.Duration // how long a source sends from one view
+	CopyStall        time.Duration // how long a silent source is waited for
+	CopyRetry        time.Duration // the pause after an attempt at a copy has failed
+	Linger           time.Duration // how long a partition is still answered for, once the layout has taken it away
+	ChecksumScanRest time.Duration // the pause before each check of all tables
+
+	ReconstructAfter time.Duration // how long a damaged store that no peer can supply waits before it tries its checkpoints
+}
+
+var DefaultTuning = Tuning{
+	KeepVersions:     2 * time.Second,
+	FlushEvery:       5 * time.Second,
+	FetchWait:        time.Second,
+	StallAfter:       600 * time.Millisecond,
+	CopyRound:        15 * time.Second,
+	CopyStall:        5 * time.Second,
+	CopyRetry:        500 * time.Millisecond,
+	Linger:           2 * time.Second,
+	ChecksumScanRest: time.Minute,
+
+	ReconstructAfter: time.Second,
+}
+
+// PollEvery is how often the loops look for what no message announces.
+const PollEvery = 50 * time.Millisecond

@@ -1,0 +1,5 @@
+//go:build !cgo
+
+package storeconf
+
+const pebbleIsOnHeap = true

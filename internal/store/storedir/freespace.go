@@ -1,0 +1,20 @@
+package storedir
+
+import "holdout/internal/storage/datadir"
+
+const (
+	// LeastFree is what a flush of nothing may take, with the files that Pebble keeps about it.
+	LeastFree = 1 << 20
+	// SmallStoreBytes is what a small store may use of the disk's reserve, if as much again stays free.
+	SmallStoreBytes = 256 << 20
+)
+
+// FreeSpace is datadir.Room, but lets a small store break into the reserve. That is sized for a
+// disk that the cluster fills, and not for a few megabytes on one that is full of other things.
+func (s Dir) FreeSpace() int64 {
+	space := datadir.Room(s.Files, s.Root)
+	if usage, err := s.Files.GetDiskUsage(s.Root); err == nil && space < SmallStoreBytes {
+		return max(space, int64(min(usage.AvailBytes, 2*SmallStoreBytes))-SmallStoreBytes)
+	}
+	return space
+}

@@ -1,0 +1,124 @@
+package transfer
+
+import (
+	"bytes"
+	"fmt"
+
+	"holdout/internal/cluster"
+	"holdout/internal/codec"
+	"holdout/internal/engine"
+	"holdout/internal/keyhash"
+	"holdout/internal/store/db"
+	"holdout/internal/voting"
+)
+
+// A partition arrives while the store follows the log. From some index on, its effects
+// are applied like any others, and each deletion leaves a gravestone. Peers then supply
+// its records in pieces, each as of any later index, and the log wins: a record is
+// written only if Pebble has neither its key nor a gravestone for it.
+//
+// Such a key has had no effect from that index up to Pebble's mark. So the peer's value
+// is the right one, or comes from an entry that the store has yet to apply, and will
+// then be written again. Once the store has applied the highest index that any piece
+// was read at, the partition is exact. Nothing here has a time limit: the log keeps no
+// more than for any store, and a delivery goes on where it stopped, from any peer.
+
+// phase is the part of a partition that is being sent.
+type phase uint8
+
+const (
+	recordPhase       phase = iota // what is in Pebble, in path order
+	firstDatasetPhase              // the first dataset, in the order of the source's archive
+	finished                       // the stages of the other datasets have higher numbers, and yet come before it
+)
+
+func phaseOfDataset(number int) phase {
+	if number == 0 {
+		return firstDatasetPhase
+	}
+	return finished + phase(number)
+}
+
+// dataset gives the number of the dataset that is sent in this stage, if one is.
+func (s phase) dataset() (number int, ok bool) {
+	if s > finished {
+		return int(s - finished), int(s-finished) < db.DatasetCount
+	}
+	return 0, s == firstDatasetPhase
+}
+
+func (s phase) sendsDataset() bool {
+	_, ok := s.dataset()
+	return ok
+}
+
+// cursor is how much of a partition has been sent.
+type cursor struct {
+	phase   phase
+	path    []byte // the lowest still to come, without its tag and partition
+	archive uint64 // names one opening of the source's archive, as block means nothing to any other
+	block   uint64 // the lowest still to come
+}
+
+func (c cursor) append(b []byte) []byte {
+	return codec.AppendUint(codec.AppendUint(codec.AppendBytes(append(b, byte(c.phase)), c.path), c.archive), c.block)
+}
+
+func readCursor(r *codec.Reader) cursor {
+	c := cursor{phase: phase(r.Byte()), path: bytes.Clone(r.Bytes()), archive: r.Uint(), block: r.Uint()}
+	if c.phase > finished && !c.phase.sendsDataset() {
+		r.Fail()
+	}
+	return c
+}
+
+// received is the state of an arriving partition. It is saved with each piece.
+type received struct {
+	cursor
+	exactFrom voting.Index // the highest that any piece was read at
+	bytes     uint64       // received, up to the cursor
+}
+
+func (d received) append(b []byte) []byte {
+	return codec.AppendUint(codec.AppendUint(d.cursor.append(b), d.exactFrom), d.bytes)
+}
+
+// receivedOf reads how far a partition has come. It is zero if nothing has.
+func receivedOf(database *db.DB, p cluster.Partition) (d received, err error) {
+	err = database.ReadProgress(p, func(in *codec.Reader) {
+		d = received{cursor: readCursor(in), exactFrom: voting.Index(in.Uint()), bytes: in.Uint()}
+	})
+	return d, err
+}
+
+func (d received) progress() db.ArrivalProgress {
+	return db.ArrivalProgress{Encoded: d.append(nil), Complete: d.phase == finished, ExactFrom: d.exactFrom}
+}
+
+func appendRecord(b, key []byte, r db.Record) []byte {
+	return codec.AppendBytes(codec.AppendInt(codec.AppendBytes(b, key), r.Due), r.Value)
+}
+
+func readRecord(chunk *codec.Reader) (key []byte, r db.Record) {
+	return chunk.Bytes(), db.Record{Due: engine.Time(chunk.Int()), Value: chunk.Bytes()}
+}
+
+// decodeChunk replaces the cargo by that of a piece, in the same memory.
+func decodeChunk(c *db.Chunk, chunk *codec.Reader, secret keyhash.Secret, p cluster.Partition) error {
+	c.Reset()
+	for chunk.Len() > 0 {
+		key, r := readRecord(chunk)
+		if chunk.Err() != nil {
+			return fmt.Errorf("a piece of partition %d is malformed", p)
+		}
+		hash := cluster.KeyHash(secret, key)
+		if cluster.PartitionOfHash(hash) != p {
+			return fmt.Errorf("partition %d has a key of partition %d", p, cluster.PartitionOfHash(hash))
+		}
+		c.Add(key, hash, r)
+	}
+	if !c.IsSorted() {
+		return fmt.Errorf("a piece of partition %d is out of order", p)
+	}
+	return nil
+}

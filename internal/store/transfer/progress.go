@@ -1,0 +1,148 @@
+package transfer
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/store/db"
+	"holdout/internal/store/storeconf"
+	"holdout/internal/wire"
+)
+
+// Progress is what the applier and the mover show of their copying.
+type Progress struct {
+	trouble       atomic.Pointer[error]   // why nothing is coming
+	arrival       atomic.Pointer[arrival] // nil unless a mover runs
+	sourcesBehind atomic.Int64            // see mover.countSourcesBehind
+	bytes         atomic.Uint64
+}
+
+type arrival struct {
+	wire.Arrival
+	sources []cluster.Process
+}
+
+// meter measures a rate over the last few seconds.
+type meter struct{ samples []sample }
+
+type sample struct {
+	at    time.Duration
+	bytes uint64
+}
+
+const (
+	meterSamples = 20
+	meterStep    = 500 * time.Millisecond
+)
+
+func (m *meter) bytesPerSecond(now time.Duration, bytes uint64) uint64 {
+	if n := len(m.samples); n == 0 || now-m.samples[n-1].at >= meterStep {
+		m.samples = append(m.samples[max(0, n-meterSamples):], sample{now, bytes})
+	}
+	oldest := m.samples[0]
+	return uint64(float64(bytes-oldest.bytes) / max(now-oldest.at, storeconf.PollEvery).Seconds())
+}
+
+// bytesEach estimates the size of a partition. Keys are spread by their hash, so
+// those that have arrived are a good guide. Until then it goes by the sources' disks.
+func (m *scheduler) bytesEach() uint64 {
+	var sum, n, offered uint64
+	for _, d := range m.states {
+		if d.phase == finished {
+			sum, n = sum+d.bytes, n+1
+		}
+	}
+	if n > 0 {
+		return sum / n
+	}
+	for _, s := range m.sources {
+		offered = max(offered, s.bytesEach)
+	}
+	return offered
+}
+
+func (m *scheduler) publish(parts *db.PartitionState) {
+	a, each := &arrival{}, m.bytesEach()
+	a.BytesPerSecond = m.meter.bytesPerSecond(m.Clock.Monotonic(), m.progress.bytes.Load())
+	for partition, d := range m.states {
+		if d.incarnation != parts.Incarnation[partition] {
+			continue
+		}
+		if p := m.pulls[partition]; p != nil {
+			d.bytes += p.receivedBytes.Load()
+			a.sources = append(a.sources, p.peer)
+		}
+		a.DoneBytes += d.bytes
+		if parts.Arriving.Has(partition) {
+			d.bytes = max(d.bytes, each)
+		}
+		a.TotalBytes += d.bytes
+	}
+	slices.Sort(a.sources)
+	a.sources = slices.Compact(a.sources)
+	m.progress.arrival.Store(a)
+}
+
+// explain says why nothing is coming, once all that did come is safely on disk.
+func (m *scheduler) explain(parts *db.PartitionState, sourceless cluster.PartitionSet) {
+	if len(m.pulls) > 0 {
+		m.progress.trouble.Store(nil)
+		return
+	}
+	var refusals []string
+	if m.patcher.failures > 0 {
+		refusals = append(refusals, m.patcher.Refusal.Error())
+	}
+	for _, s := range m.sources {
+		if s.asking && s.Refusal == nil && s.At.Index == 0 {
+			return // its first answer is on its way
+		} else if s.Refusal != nil {
+			refusals = append(refusals, fmt.Sprintf("%s: %v", s.Peer, s.Refusal))
+		}
+	}
+	if sourceless.Len() > 0 && m.surveyed.Len() > 0 && parts.HeldIn(m.into.DurablePartitions()) == parts.Held {
+		m.progress.HoldUp(m.Log, errNoSource(sourceless, parts.HighestSince(sourceless), refusals))
+	}
+}
+
+// HoldUp records why nothing is being copied, and logs it the first time.
+func (p *Progress) HoldUp(log *slog.Logger, why error) {
+	if p.trouble.Swap(&why) == nil {
+		log.Warn("the copy is held up, and will be tried again", "why", why)
+	}
+}
+
+// HeldUp is the reason, if there is one, why nothing is being copied.
+func (p *Progress) HeldUp() error {
+	if why := p.trouble.Load(); why != nil {
+		return *why
+	}
+	return nil
+}
+
+// Resume forgets that reason.
+func (p *Progress) Resume() { p.trouble.Store(nil) }
+
+// Restart is for when a new database takes the place of the one that was being copied into.
+func (p *Progress) Restart() {
+	p.sourcesBehind.Store(0)
+	p.Resume()
+}
+
+// SurveysWithSourcesBehind counts the surveys in a row in which some partition was offered only from before the index that is needed.
+func (p *Progress) SurveysWithSourcesBehind() int64 { return p.sourcesBehind.Load() }
+
+// CopiedBytes is how much has been received since the process started.
+func (p *Progress) CopiedBytes() uint64 { return p.bytes.Load() }
+
+// Arriving describes the copy that is under way, and lists the peers that are sending. Both are zero if there is none.
+func (p *Progress) Arriving() (wire.Arrival, []cluster.Process) {
+	if a := p.arrival.Load(); a != nil {
+		return a.Arrival, a.sources
+	}
+	return wire.Arrival{}, nil
+}

@@ -1,0 +1,305 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"time"
+
+	"holdout/internal/api/storeapi"
+	"holdout/internal/cluster"
+	"holdout/internal/format"
+	"holdout/internal/store/db"
+	"holdout/internal/store/storeconf"
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
+
+const (
+	MaxPartitionsSent = 64
+	ChunkBytes        = 256 << 10
+	pacedChunkBytes   = 64 << 10
+	// sourcePatience multiplies the time after which a source counts as stalled.
+	// A receiver may rightly stop reading for longer, while its Pebble compacts.
+	sourcePatience = 6
+)
+
+var errFull = errors.New("it is sending all the partitions that it can")
+
+// SenderHost is what a sender needs to know of its store.
+type SenderHost interface {
+	// ServingAt returns the database in use after a short wait for an index, and the reason if it does not serve.
+	ServingAt(ctx context.Context, index voting.Index, patience time.Duration) (*db.DB, error)
+	// LastResort returns a database that can still be copied from while the store does not serve, or nil.
+	LastResort(since voting.Index, wanted cluster.PartitionSet, d *db.DB, problem error) *db.DB
+	// Busy reports whether the leader has lately been reading from the store.
+	Busy() bool
+	// Report returns what the store tells the logs.
+	Report() *wire.Report
+	// DurableRanges says where the database's checkpoints would lead after a crash.
+	DurableRanges(*db.DB) []storeapi.Reach
+}
+
+// A Sender answers the stores that ask what this one has, and sends them partitions.
+type Sender struct {
+	storeconf.Environment
+	layout  *cluster.Live
+	self    cluster.Process
+	host    SenderHost
+	sending chan struct{} // a token for each partition being sent
+	outflow throttle      // of moves
+}
+
+// NewSender returns a sender for a store.
+func NewSender(env storeconf.Environment, layout *cluster.Live, self cluster.Process, host SenderHost) *Sender {
+	return &Sender{Environment: env, layout: layout, self: self, host: host, sending: make(chan struct{}, MaxPartitionsSent)}
+}
+
+// Serve serves one stream of a store that lacks partitions.
+func (s *Sender) Serve(ctx context.Context, from cluster.Process, conn net.Conn) {
+	out := &stream{conn: conn, patience: sourcePatience * s.Tuning.CopyStall}
+	var err error
+	for err == nil {
+		err = s.meetRequest(ctx, out)
+	}
+	if err != io.EOF {
+		s.Log.Debug("a copy ended early", "to", from, "error", err)
+	}
+}
+
+func (s *Sender) meetRequest(ctx context.Context, out *stream) error {
+	in, err := out.receiveUpTo(maxRequestBytes)
+	if err != nil {
+		return err
+	}
+	q, err := decodeRequest(in)
+	if err != nil {
+		return err
+	}
+	d, err := s.host.ServingAt(ctx, q.since, s.Tuning.FetchWait) // sites are a little apart in the log
+	if err != nil {
+		if d = s.host.LastResort(q.since, q.wholePartitions(), d, err); d == nil {
+			return out.refuse(err)
+		}
+	}
+	// A last resort withholds nothing. The cluster may have no other way back to the writes that settle a dispute.
+	if !q.pull {
+		o := s.OfferOf(d)
+		if withheld := s.layout.Current().Withheld(s.self); err == nil {
+			o.Partitions, o.Durable = o.Partitions.Without(withheld), o.Durable.Without(withheld)
+		}
+		if only := d.Salvaged(); only != nil {
+			o.At, o.Partitions = only.At, only.Sound
+		}
+		if err != nil {
+			o.Durable = cluster.PartitionSet{} // it is about to give them up
+		} else {
+			o.Ranges = s.host.DurableRanges(d)
+		}
+		return out.send(o.encode())
+	}
+	if refusal := CheckNotWithheld(s.layout.Current(), s.self, db.Only(q.partition)); refusal != nil && err == nil {
+		return out.refuse(refusal)
+	}
+	select {
+	case s.sending <- struct{}{}:
+		defer func() { <-s.sending }()
+	default:
+		return out.refuse(errFull)
+	}
+	defer context.AfterFunc(d.Lifetime(), func() { out.conn.Close() })()
+	return (&sendJob{Sender: s, from: d, out: out, request: q}).send()
+}
+
+func (s *Sender) OfferOf(d *db.DB) Offer {
+	o := Offer{At: d.Applied(), archive: d.ArchiveOpening(), busy: s.host.Busy()}
+	o.Partitions = d.Partitions().Readable(o.At.Index)
+	o.Durable = s.host.Report().Durable.Intersect(o.Partitions)
+	if !d.IsDamaged() {
+		o.bytesEach = 1 + d.DiskBytes()/uint64(max(o.Partitions.Len(), 1))
+	}
+	return o
+}
+
+// sendJob is the sending of the rest of one partition. Its cursor moves with each record.
+type sendJob struct {
+	*Sender
+	request
+	from *db.DB
+	out  *stream
+
+	view    *db.View
+	pace    *db.Pacer
+	payload []byte
+	frame   []byte
+	sentAt  time.Duration
+	until   time.Duration // when to give up the view
+	limit   int           // of the bytes in a piece
+	err     error         // of the stream
+
+	following phase // see patchMode
+}
+
+// send takes a new view every so often. One for a whole partition would pin, for
+// minutes or hours, every file that compaction replaces meanwhile.
+func (s *sendJob) send() error {
+	if s.beginChunk(); s.patch != noPatch {
+		return s.sendPatch()
+	}
+	if s.cursor.phase == finished { // the receiver crashed before it had noted so
+		return s.out.send(chunkHead{partition: s.partition, at: s.since, next: s.cursor}.append(nil))
+	}
+	for s.cursor.phase != finished && s.err == nil {
+		if refusal := s.sendFromOneView(); refusal != nil {
+			return s.out.refuse(refusal)
+		}
+	}
+	return s.err
+}
+
+func (s *sendJob) sendFromOneView() (refusal error) {
+	if err := s.from.CheckSendable(s.partition); err != nil {
+		return err
+	}
+	v, err := s.openView()
+	if err != nil {
+		return err
+	}
+	defer v.Close()
+	s.until = s.Clock.Monotonic() + s.Tuning.CopyRound
+	if s.cursor.phase == recordPhase {
+		err = s.sendRecords()
+	}
+	for done := recordPhase; s.cursor.phase != done && s.cursor.phase.sendsDataset() && err == nil && s.err == nil; {
+		done = s.cursor.phase // if it stays, then this view has been used for long enough
+		err = s.sendDataset()
+	}
+	if err == nil {
+		s.flush()
+	}
+	return err
+}
+
+func (s *sendJob) openView() (v *db.View, err error) {
+	switch v, err = s.from.View(db.Latest); {
+	case err != nil:
+		return nil, err
+	case !v.Has(s.partition):
+		err = db.NotOwnedError(s.partition)
+	case v.At.Index < s.since:
+		err = db.BehindError(v.At.Index, s.since)
+	default:
+		s.view = v
+		return v, nil
+	}
+	v.Close()
+	return nil, err
+}
+
+func (s *sendJob) sendRecords() error {
+	goOn := true
+	reached := func(place []byte) { s.cursor.path = append(append(s.cursor.path[:0], place...), 0) }
+	err := s.view.WalkFrom(s.partition, s.cursor.path, reached, func(key []byte, found db.Record) bool {
+		goOn = s.add(key, found)
+		return goOn
+	})
+	if goOn && err == nil {
+		s.cursor = cursor{phase: firstDatasetPhase}
+	}
+	return err
+}
+
+// sendDataset sends the records that the stage's dataset had when the receiver began to follow the log.
+// If it cannot tell which those are, it sends all, and the receiver gets some twice.
+func (s *sendJob) sendDataset() error {
+	number, _ := s.cursor.phase.dataset()
+	archived, goOn := s.view.Archive(number), true
+	if s.cursor.archive != s.from.ArchiveOpening() {
+		s.cursor.archive, s.cursor.block = s.from.ArchiveOpening(), 0
+	}
+	end, known := s.view.ArchiveEndAt(number, s.since)
+	first := s.cursor.block
+	err := archived.Walk(s.partition, first, end, func(block uint64, key, value []byte) bool {
+		s.cursor.block = block
+		goOn = s.add(key, db.Record{Value: value}) || block == first && s.err == nil // or the next view would get no further
+		return goOn
+	})
+	if err != nil || !goOn {
+		return s.from.Check(err)
+	}
+	if !known {
+		s.addBuffered(number)
+	}
+	s.cursor = cursor{phase: s.phaseAfter(number)}
+	return nil
+}
+
+// phaseAfter passes over the datasets that are empty, so an older release never hears of one that it does not know.
+func (s *sendJob) phaseAfter(number int) phase {
+	for number++; number < db.DatasetCount; number++ {
+		if s.view.HasAnyOf(number, s.partition) {
+			return phaseOfDataset(number)
+		}
+	}
+	return finished
+}
+
+func (s *sendJob) addBuffered(number int) {
+	for _, r := range s.view.Buffered(number, s.partition) {
+		s.add(r.Key, db.Record{Value: r.Value})
+	}
+}
+
+// add reports whether to go on with this view.
+func (s *sendJob) add(key []byte, r db.Record) bool {
+	if s.patch != patchDryRun {
+		s.payload = appendRecord(s.payload, key, r)
+	}
+	// Cold ids can take longer to fill a piece than the receiver waits.
+	overdue := s.pace.Step() && s.Clock.Monotonic()-s.sentAt >= s.Tuning.CopyStall/4
+	if len(s.payload) < s.limit && !overdue {
+		return true
+	}
+	s.flush()
+	return s.err == nil && s.sentAt < s.until
+}
+
+// flush paces a piece as it goes, not before: one large record may take
+// longer at the rate for moves than the receiver waits for a silent source.
+func (s *sendJob) flush() {
+	if s.err == nil {
+		head := chunkHead{partition: s.partition, at: s.view.At.Index, next: s.cursor}
+		if at := s.view.At; at.Mark != 0 || s.layout.Current().Format >= format.Second {
+			head.term, head.mark = at.Term, at.Mark
+		}
+		s.frame = append(head.append(s.frame[:0]), s.payload...)
+		s.err = s.out.sendInSteps(s.frame, min(s.limit, writeStepBytes), s.awaitTurn)
+	}
+	s.beginChunk()
+}
+
+func (s *sendJob) awaitTurn(bytes int) error {
+	if s.paced() && !s.outflow.pass(s.from.Lifetime(), bytes, s.moveRate) {
+		return db.ErrClosing
+	}
+	return nil
+}
+
+// paced reports whether this shipment shares the store's rate for moves. A rebuild
+// does only at a store that clients are waiting for.
+func (s *sendJob) paced() bool { return s.move || s.host.Busy() }
+
+// beginChunk makes a paced piece small, so that neither end works on it for long, and
+// so that pieces keep coming, however low the rate and however many share it.
+func (s *sendJob) beginChunk() {
+	s.payload, s.sentAt, s.limit, s.pace = s.payload[:0], s.Clock.Monotonic(), ChunkBytes, db.NewPacer(s.Clock, 0)
+	if s.paced() {
+		s.limit, s.pace = int(min(pacedChunkBytes, 1+s.moveRate()/(2*MaxPartitionsSent))), db.NewPacer(s.Clock, 1)
+	}
+}
+
+func (s *Sender) moveRate() int64 { return s.layout.Current().MoveBytesPerSecond() }
+
+// Slots has a token for each partition that is being sent. Tests fill it to make the sender refuse. Nothing else may use it.
+func (s *Sender) Slots() chan struct{} { return s.sending }

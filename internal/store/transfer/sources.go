@@ -1,0 +1,171 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/store/db"
+)
+
+const (
+	// Two streams keep a link full while one of them waits for its next partition.
+	StreamsPerSource = 2
+	streamsPerSite   = 4
+	// maxBackOff bounds how often a source's rest doubles.
+	maxBackOff = 4
+	// MaxLagForBusy is how far the store may be behind the leader's site, and still copy from it.
+	MaxLagForBusy = engine.Time(time.Second)
+)
+
+var ErrLogFirst = errors.New("this site is behind in the log, which needs the link more")
+
+// source is what the mover knows of a peer.
+type source struct {
+	Answer
+	asking         bool
+	askedAt        time.Duration
+	restUntil      time.Duration
+	failures       int       // since it last finished a partition
+	bytesPerSecond float64   // of its last pull that finished
+	idle           []*stream // from pulls that have just finished
+}
+
+// surveyIfDue asks for offers: at once for new partitions, soon if some have no
+// source, and otherwise now and then, to find the peers that have come back.
+func (m *scheduler) surveyIfDue(ctx context.Context, parts *db.PartitionState, sourceless cluster.PartitionSet) {
+	now, pause := m.Clock.Monotonic(), max(m.Tuning.CopyRetry, m.Tuning.CopyRound/5)
+	if sourceless.Len() > 0 {
+		pause = m.Tuning.CopyRetry
+	}
+	if parts.Arriving.Without(m.surveyed).Len() == 0 && now-m.surveyAt < pause {
+		return
+	}
+	failed := sourceless.Intersect(m.surveyed).Len() > 0
+	m.surveyAt, m.surveyed = now, parts.Arriving
+	m.countSourcesBehind(parts, sourceless)
+	since := parts.HighestSince(parts.Arriving)
+	asked := m.PossibleSources(parts.Arriving, failed)
+	if parts.Rebuilding && m.host.HasFallback() {
+		asked = append(asked, m.self)
+	}
+	for _, peer := range asked {
+		if m.sources[peer] == nil {
+			m.sources[peer] = &source{Answer: Answer{Peer: peer}}
+		}
+		if s := m.sources[peer]; !s.asking {
+			s.asking, s.askedAt = true, now
+			m.tasks.Go(func() {
+				select {
+				case m.answers <- m.ask(ctx, peer, since):
+				case <-ctx.Done():
+				}
+			})
+		}
+	}
+}
+
+// countSourcesBehind counts the surveys in a row after which some partition is to be
+// had only from before the index since which the store has followed it.
+func (m *scheduler) countSourcesBehind(parts *db.PartitionState, sourceless cluster.PartitionSet) {
+	for p := range sourceless.All() {
+		for _, s := range m.sources {
+			if s.Refusal == nil && s.Partitions.Has(p) && s.At.Index < parts.Since[p] {
+				m.progress.sourcesBehind.Add(1)
+				return
+			}
+		}
+	}
+	m.progress.sourcesBehind.Store(0)
+}
+
+// hear takes a peer's answer. The log comes over the same link as a copy from the
+// leader's site, and goes first: a site that falls off the leader's log must begin again.
+// It is not enough to stop reading, as the buffers on the way would go on filling.
+func (m *scheduler) hear(a Answer) {
+	s := m.sources[a.Peer]
+	if own := m.into.Applied().Position; a.Refusal == nil && a.At.Index != 0 && (own.RulesOut(a.At.Position) || a.At.RulesOut(own)) {
+		a.Refusal = db.ErrOtherHistory
+	}
+	s.Answer, s.asking = a, false
+	if a.Refusal != nil || !a.busy || m.isLocal(s) || a.At.Time-m.into.Applied().Time <= MaxLagForBusy {
+		return
+	}
+	s.Refusal = ErrLogFirst
+	for _, p := range m.pulls {
+		if p.source == s {
+			p.cancel()
+		}
+	}
+}
+
+// able lists the sources that offer a partition, and may be asked for it now.
+func (m *scheduler) able(parts *db.PartitionState, p cluster.Partition) (found []*source) {
+	trusted, now := m.trusted[p].Load(), m.Clock.Monotonic()
+	for _, s := range m.sources {
+		if s.Refusal == nil && s.Partitions.Has(p) && s.At.Index >= parts.Since[p] && now >= s.restUntil &&
+			(trusted == nil || len(*trusted) == 0 || slices.Contains(*trusted, s.Peer)) {
+			found = append(found, s)
+		}
+	}
+	return found
+}
+
+// candidates lists the best kind of able sources: the one that can go on with the
+// partition's ids; or those of the own site, if possible ones that no client is
+// waiting for; or else all.
+func (m *scheduler) candidates(parts *db.PartitionState, p cluster.Partition) []*source {
+	found, archive := m.able(parts, p), m.states[p].archive
+	for _, better := range []func(*source) bool{
+		func(s *source) bool { return s.archive == archive },
+		func(s *source) bool { return m.isLocal(s) && !s.busy },
+		m.isLocal,
+	} {
+		if slices.ContainsFunc(found, better) {
+			return slices.DeleteFunc(found, func(s *source) bool { return !better(s) })
+		}
+	}
+	return found
+}
+
+// isLocal reports whether a source is of the own site. Then nothing is at risk while a
+// partition comes, so it comes no faster than the rate for moves.
+func (m *scheduler) isLocal(s *source) bool {
+	return s.Peer.Place() == m.self.Place() && s.Peer != m.self
+}
+
+// freest picks the source whose site has the fewest pulls, or nil if all have
+// enough. Other sites must wait a moment for the own site's answers.
+func (m *scheduler) freest(candidates []*source) (best *source) {
+	awaited := false
+	for _, s := range m.sources {
+		awaited = awaited || m.isLocal(s) && s.asking && m.Clock.Monotonic()-s.askedAt < m.Tuning.FetchWait
+	}
+	fewest := streamsPerSite
+	for _, s := range candidates {
+		ofSource, ofSite := 0, 0
+		for _, p := range m.pulls {
+			if p.source == s {
+				ofSource++
+			}
+			if p.peer.Place() == s.Peer.Place() {
+				ofSite++
+			}
+		}
+		if ofSource < StreamsPerSource && ofSite < fewest && (m.isLocal(s) || !awaited) {
+			best, fewest = s, ofSite
+		}
+	}
+	return best
+}
+
+// backOff leaves a source's partitions to the others, for longer each time.
+func (m *scheduler) backOff(s *source, why error) {
+	s.Refusal = fmt.Errorf("copying from %s: %w", s.Peer, why)
+	s.restUntil = m.Clock.Monotonic() + m.Tuning.CopyRetry<<min(s.failures, maxBackOff)
+	s.failures++
+}

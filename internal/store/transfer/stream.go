@@ -1,0 +1,248 @@
+package transfer
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"net"
+	"time"
+
+	"holdout/internal/api/storeapi"
+	"holdout/internal/cluster"
+	"holdout/internal/codec"
+	"holdout/internal/net/transport"
+	"holdout/internal/storage/backupfile"
+	"holdout/internal/store/db"
+	"holdout/internal/voting"
+)
+
+// A stream between stores carries any number of requests, one after another:
+//
+//	->  request   for an offer, or for the rest of one partition
+//	<-  offer     or else
+//	<-  piece...  until one says that the partition is finished
+//
+// Instead of any offer or piece the source may send a refusal, and hang up.
+// Each frame is a length, a checksum and a body. The checksum runs on from
+// frame to frame, so that a missing frame is noticed like a changed one.
+const (
+	frameHeadBytes = 8
+	// maxRequestBytes has room for a cursor with the longest key.
+	maxRequestBytes = 16 << 10
+	// writeStepBytes is little enough to pass the slowest link within a deadline.
+	writeStepBytes = 32 << 10
+)
+
+var (
+	castagnoli  = crc32.MakeTable(crc32.Castagnoli)
+	errChecksum = errors.New("the stream fails its checksum")
+)
+
+// stream gives up when the peer has moved no bytes for its patience.
+type stream struct {
+	conn           net.Conn
+	patience       time.Duration
+	sent, received uint32
+	body           bytes.Buffer
+}
+
+func (s *stream) send(body []byte) error {
+	return s.sendInSteps(body, writeStepBytes, func(int) error { return nil })
+}
+
+// sendInSteps writes a frame a few bytes at a time, and calls wait before each step.
+func (s *stream) sendInSteps(body []byte, stepBytes int, wait func(bytes int) error) error {
+	s.sent = crc32.Update(s.sent, castagnoli, body)
+	head := binary.BigEndian.AppendUint32(make([]byte, 0, frameHeadBytes), uint32(len(body)))
+	parts := net.Buffers{binary.BigEndian.AppendUint32(head, s.sent)}
+	for len(parts) > 0 || len(body) > 0 {
+		step := min(len(body), stepBytes)
+		parts, body = append(parts, body[:step]), body[step:]
+		if err := wait(step); err != nil {
+			return err
+		}
+		if err := s.conn.SetWriteDeadline(time.Now().Add(s.patience)); err != nil {
+			return err
+		}
+		if _, err := parts.WriteTo(s.conn); err != nil {
+			return err
+		}
+		parts = nil
+	}
+	return nil
+}
+
+func (s *stream) Read(b []byte) (int, error) {
+	if err := s.conn.SetReadDeadline(time.Now().Add(s.patience)); err != nil {
+		return 0, err
+	}
+	return s.conn.Read(b)
+}
+
+// receive reads a frame, which is valid until the next.
+func (s *stream) receive() (*codec.Reader, error) { return s.receiveUpTo(transport.LargeFrameBytes) }
+
+func (s *stream) receiveUpTo(most uint32) (*codec.Reader, error) {
+	var head [frameHeadBytes]byte
+	if _, err := io.ReadFull(s, head[:]); err != nil {
+		return nil, err
+	}
+	size := binary.BigEndian.Uint32(head[:])
+	if size > most {
+		return nil, fmt.Errorf("a frame claims %d bytes", size)
+	}
+	s.body.Reset() // it grows only as bytes arrive
+	if _, err := io.CopyN(&s.body, s, int64(size)); err != nil {
+		return nil, err
+	}
+	s.received = crc32.Update(s.received, castagnoli, s.body.Bytes())
+	if s.received != binary.BigEndian.Uint32(head[4:]) {
+		return nil, errChecksum
+	}
+	return codec.NewReader(s.body.Bytes()), nil
+}
+
+// request asks for an offer or, if pull is set, for a partition.
+type request struct {
+	since     voting.Index // nothing from before this index is of use
+	pull      bool
+	partition cluster.Partition
+	move      bool // it is to share the source's rate for moves
+	cursor    cursor
+	patch     patchMode
+}
+
+func (q request) encode() []byte {
+	b := codec.AppendBool(codec.AppendUint(nil, q.since), q.pull)
+	if b = q.cursor.append(codec.AppendBool(append(b, byte(q.partition)), q.move)); q.patch != noPatch {
+		b = append(b, byte(q.patch))
+	}
+	return b
+}
+
+// askForOffer sets the flag without which release 1.1.0 leaves the reaches out of an offer at format.First.
+func askForOffer(since voting.Index) request { return request{since: since, move: true} }
+
+// wholePartitions is the partition that the request needs all of, if there is one.
+func (q request) wholePartitions() (set cluster.PartitionSet) {
+	if q.pull && q.patch == noPatch {
+		set.Add(q.partition)
+	}
+	return set
+}
+
+func decodeRequest(r *codec.Reader) (request, error) {
+	q := request{since: voting.Index(r.Uint()), pull: r.Bool(), partition: cluster.Partition(r.Byte()), move: r.Bool(), cursor: readCursor(r)}
+	if r.Len() > 0 {
+		if q.patch = patchMode(r.Byte()); q.patch != patchForReal && q.patch != patchDryRun {
+			r.Fail()
+		}
+	}
+	return q, r.Finish()
+}
+
+// refuse tells the peer why, and returns that as the stream's last error.
+func (s *stream) refuse(why error) error {
+	return errors.Join(why, s.send(codec.AppendBytes(codec.AppendBool(nil, true), why.Error())))
+}
+
+// receiveAnswer reads a frame that may be a refusal.
+func (s *stream) receiveAnswer() (*codec.Reader, error) {
+	r, err := s.receive()
+	if err == nil && r.Bool() {
+		err = errors.New(r.Text())
+	}
+	return r, err
+}
+
+// Offer is what a store can supply.
+type Offer struct {
+	At         db.AppliedState
+	Partitions cluster.PartitionSet
+	Durable    cluster.PartitionSet // those of them that it is to keep, and has on its disk
+	bytesEach  uint64               // roughly; see footing for zero
+	archive    uint64               // as in a cursor
+	busy       bool                 // clients are waiting for its reads
+	Ranges     []storeapi.Reach     // of its disk; see askForOffer
+}
+
+// Reliability is how far an offer can be counted on. Of several, the highest counts.
+type Reliability int
+
+const (
+	SourceDurable   Reliability = iota
+	SourceTransient             // the store promises to keep nothing, as one that is out of service
+	SourceDamaged               // its database is damaged too, and may never open again
+)
+
+// Reliability needs no field of its own: only a damaged database tells no size.
+func (o Offer) Reliability() Reliability {
+	switch {
+	case o.Durable.Len() > 0:
+		return SourceDurable
+	case o.bytesEach > 0:
+		return SourceTransient
+	}
+	return SourceDamaged
+}
+
+func (o Offer) encode() []byte {
+	b := o.Durable.Append(o.Partitions.Append(o.At.Append(codec.AppendBool(nil, false))))
+	b = codec.AppendBool(codec.AppendUint(codec.AppendUint(b, o.bytesEach), o.archive), o.busy)
+	for _, reach := range o.Ranges {
+		b = reach.Partitions.Append(codec.AppendUint(codec.AppendUint(b, reach.From), reach.Through.Index))
+	}
+	return b
+}
+
+func (s *stream) receiveOffer() (Offer, error) {
+	r, err := s.receiveAnswer()
+	if err != nil {
+		return Offer{}, err
+	}
+	o := Offer{At: db.ReadAppliedState(r), Partitions: cluster.ReadPartitionSet(r), Durable: cluster.ReadPartitionSet(r)}
+	o.bytesEach, o.archive, o.busy = r.Uint(), r.Uint(), r.Bool()
+	for r.Len() > 0 {
+		o.Ranges = append(o.Ranges, storeapi.Reach{From: voting.Index(r.Uint()), Through: backupfile.Moment{Index: voting.Index(r.Uint())}, Partitions: cluster.ReadPartitionSet(r)})
+	}
+	return o, r.Finish()
+}
+
+// chunkHead starts a piece of a partition. Records follow to the end of the frame.
+type chunkHead struct {
+	partition cluster.Partition
+	at        voting.Index // that the records were read at
+	next      cursor
+	term      voting.Term // of that index, since format.Second
+	mark      voting.Mark
+}
+
+// termFollows is a one in two bytes, with which no number is ever written.
+const termFollows = "\x81\x00"
+
+func (h chunkHead) position() voting.Position {
+	return voting.Position{Term: h.term, Index: h.at, Mark: h.mark}
+}
+
+func (h chunkHead) append(b []byte) []byte {
+	if b = append(codec.AppendBool(b, false), byte(h.partition)); h.term != 0 {
+		b = codec.AppendUint(voting.AppendMark(append(b, termFollows...), h.mark), h.term)
+	}
+	return h.next.append(codec.AppendUint(b, h.at))
+}
+
+func (s *stream) receiveChunk() (chunkHead, *codec.Reader, error) {
+	r, err := s.receiveAnswer()
+	if err != nil {
+		return chunkHead{}, nil, err
+	}
+	h := chunkHead{partition: cluster.Partition(r.Byte())}
+	if r.Skip(termFollows) {
+		h.mark, h.term = voting.ReadMark(r), voting.Term(r.Uint())
+	}
+	h.at, h.next = voting.Index(r.Uint()), readCursor(r)
+	return h, r, r.Err()
+}
