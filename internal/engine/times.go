@@ -22,8 +22,17 @@ type Times struct {
 	// ExpiryPaused keeps every hold open, from a restore or a forced recovery until an operator ends that.
 	ExpiryPaused bool   `json:"expiry_paused,omitempty"`
 	Era          uint64 `json:"era,omitempty"` // see Executor.EnterEra
+
+	// A forced recovery or a restore is a fork: the postings after it use the numbers of any that it has lost again.
+	// FirstFork and LastFork are the lowest and the highest number that has followed a fork, or zero if there was none.
+	FirstFork uint64 `json:"first_fork,omitempty"`
+	LastFork  uint64 `json:"last_fork,omitempty"`
+
 	// HoldLag is how far the clock of the holds is behind Time. It never falls. See Executor.SetHoldClock.
 	HoldLag time.Duration `json:"hold_lag,omitempty"`
+	// Postings counts those made so far, and PostingTime is the time in the cursor of the last one.
+	Postings    uint64 `json:"postings,omitempty"`
+	PostingTime uint64 `json:"posting_time,omitempty"`
 }
 
 // fields lists what was added after format.Second.
@@ -32,7 +41,11 @@ func (t *Times) fields(f *codec.Fields) {
 	codec.IntField(f, 2, &t.IDWindow)
 	codec.BoolField(f, 3, &t.ExpiryPaused)
 	codec.UintField(f, 4, &t.Era)
+	codec.UintField(f, 5, &t.FirstFork)
+	codec.UintField(f, 6, &t.LastFork)
 	codec.IntField(f, 8, &t.HoldLag)
+	codec.UintField(f, 9, &t.Postings)
+	codec.UintField(f, 10, &t.PostingTime)
 }
 
 // setTimes puts the machine at a position of the log.

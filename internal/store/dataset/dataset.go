@@ -12,6 +12,8 @@
 package dataset
 
 import (
+	"iter"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/cluster"
@@ -67,7 +69,8 @@ type Record struct{ Key, Value []byte }
 // An Archive is an open dataset. The store never overlaps calls of Append, Seal, Admit, Drop and NeedsCompaction.
 // The other methods may be called at any time, and from several goroutines.
 //
-// An archive numbers its contents in blocks of any size. The numbers rise in the order of the appends.
+// An archive numbers its contents in blocks of any size. The numbers rise in the order of the appends,
+// unless the store's list marks the dataset as sorted: then a record's key decides its block, for good.
 type Archive interface {
 	// Append adds records, for the snapshots that are taken from here on. The records are valid only during the call.
 	//
@@ -153,3 +156,7 @@ type IndexDamage interface {
 	error
 	Remove(files vfs.FS, dir string) error
 }
+
+// Buffered yields those records of a partition that a view has in memory, with keys
+// from low up to, but without, high. The newest comes first. The archive may have some of them too.
+type Buffered func(p cluster.Partition, low, high []byte) iter.Seq2[[]byte, []byte]

@@ -1,0 +1,175 @@
+package statements
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/posting/stored"
+	"holdout/internal/store/damage"
+	"holdout/internal/store/dataset"
+	"holdout/internal/store/pagefile"
+)
+
+// Snapshot is the archive at one moment. It keeps files open until it is closed.
+type Snapshot struct{ version *pagefile.Version[runs] }
+
+// Close lets go of the snapshot.
+func (s Snapshot) Close() { s.version.Release() }
+
+// End is above every block that Walk gives, or zero if the snapshot is empty.
+func (s Snapshot) End() uint64 { return s.version.State.end() }
+
+// Find finds nothing. No process asks for an entry by its key.
+func (s Snapshot) Find([]dataset.Query, engine.Times) error { return nil }
+
+// blockOf numbers the dataset's blocks by account, so that a walk can go on from the same place whatever has been merged meanwhile.
+func blockOf(account uint64) uint64 { return account >> 1 }
+
+// Walk visits each entry of a partition once, in the order of the accounts.
+func (s Snapshot) Walk(p cluster.Partition, first, end uint64, visit func(block uint64, key, value []byte) bool) error {
+	from, through := max(p.FirstHash(), first<<1), min(lastHash(p), end<<1-1)
+	if first >= end {
+		return nil
+	}
+	var cursors []*cursor
+	for _, r := range s.version.State {
+		if !r.void.Has(p) {
+			c, _, err := r.cursorOver(from, through)
+			if err != nil {
+				return err
+			}
+			cursors = append(cursors, c)
+		}
+	}
+	return walk(cursors, from, through, visit)
+}
+
+func lastHash(p cluster.Partition) uint64 { return (p + 1).FirstHash() - 1 }
+
+// cursorOver reads the pages that may have the accounts from one through another.
+func (r *run) cursorOver(from, through uint64) (*cursor, []fence, error) {
+	fences, err := r.fences()
+	page, last := pageOf(fences, stored.Entry{Account: from, Number: math.MaxUint64}), pageOf(fences, stored.Entry{Account: through})
+	return &cursor{run: r.runData, page: page, end: last + 1}, fences, err
+}
+
+func walk(cursors []*cursor, from, through uint64, visit func(block uint64, key, value []byte) bool) error {
+	var key, value []byte
+	return interleave(cursors, func(e stored.Entry) bool {
+		if e.Account < from || e.Account > through {
+			return e.Account < from
+		}
+		key, value = e.AppendKey(key[:0]), e.AppendValue(value[:0])
+		return visit(blockOf(e.Account), key, value)
+	})
+}
+
+// WalkPastDamage knows from the fences which accounts a bad page had.
+func (s Snapshot) WalkPastDamage(p cluster.Partition, visit func(key, value []byte) bool) (dataset.Losses, error) {
+	from, through := p.FirstHash(), lastHash(p)
+	var cursors []*cursor
+	var lost []uint64
+	unknown := false
+	for _, r := range s.version.State {
+		if r.void.Has(p) {
+			continue
+		}
+		c, fences, err := r.cursorOver(from, through)
+		if damage.Is(err) {
+			unknown = true
+			continue
+		} else if err != nil {
+			return dataset.Losses{Unknown: true}, err
+		}
+		c.skipped = func(page int64) {
+			low, high := from, through
+			if page > 0 {
+				low = max(low, fences[page-1].account)
+			}
+			if page < int64(len(fences)) {
+				high = min(high, fences[page].account)
+			}
+			for group := low / stored.GroupAccounts; group <= high/stored.GroupAccounts; group++ {
+				lost = append(lost, group*stored.GroupAccounts)
+			}
+		}
+		cursors = append(cursors, c)
+	}
+	err := walk(cursors, from, through, func(_ uint64, key, value []byte) bool {
+		goOn := visit(key, value)
+		unknown = unknown || !goOn
+		return goOn
+	})
+	if unknown || err != nil {
+		return dataset.Losses{Unknown: true}, err
+	}
+	slices.Sort(lost)
+	return dataset.Lost(slices.Compact(lost)), nil
+}
+
+// announcedRuns is how many runs' pages the disk is asked for at once. An account with many postings needs only the first few.
+const announcedRuns = 16
+
+// Before gives up to limit numbers of postings that may stand in an account's statement as of one position
+// in the log. They are the highest below a number, in falling order. The caller must have the account's partition.
+func (s Snapshot) Before(buffered dataset.Buffered, at engine.Times, account, number uint64, limit int) ([]uint64, error) {
+	number = min(number, at.Postings+1)
+	if limit == 0 || number <= 1 {
+		return nil, nil
+	}
+	p, horizon := cluster.PartitionOfHash(account), time.Duration(at.Horizon())
+	var found []uint64
+	for key, value := range buffered(p, stored.Entry{Account: account}.AppendKey(nil), stored.Entry{Account: account, Number: number}.AppendKey(nil)) {
+		e, _ := stored.ParseEntry(key, value)
+		if len(found) == limit || e.Lapses() <= horizon {
+			break
+		}
+		found = append(found, e.Number)
+	}
+
+	from := stored.Entry{Account: account, Number: number - 1}
+	candidates := slices.DeleteFunc(slices.Clone(s.version.State), func(r *run) bool { return r.void.Has(p) || r.low.Number >= number })
+	var c cursor
+	for i, r := range candidates {
+		if len(found) == limit && found[limit-1] >= r.top.Number {
+			break // and the later runs have only lower numbers
+		}
+		if i%announcedRuns == 1 {
+			announce(candidates[i:min(i+announcedRuns, len(candidates))], from)
+		}
+		fences, err := r.fences()
+		if err != nil {
+			return nil, err
+		}
+		had := len(found)
+		for page, last := pageOf(fences, from), pageOf(fences, stored.Entry{Account: account}); page <= last && len(found)-had < limit; page++ {
+			c.run, c.page, c.end = r.runData, page, page+1
+			if err := c.nextPage(); err != nil {
+				return nil, err
+			}
+			for _, e := range c.entries {
+				if e.Account == account && e.Number < number && e.Lapses() > horizon {
+					found = append(found, e.Number)
+				}
+			}
+		}
+		if len(found) > had {
+			slices.Sort(found)
+			slices.Reverse(found)
+			found = slices.Compact(found)
+			found = found[:min(len(found), limit)]
+		}
+	}
+	return found, nil
+}
+
+func announce(some runs, from stored.Entry) {
+	for _, r := range some {
+		if fences, err := r.fences(); err == nil { // the read will report the error
+			r.Announce(r.First+pageOf(fences, from), 1)
+		}
+	}
+}
