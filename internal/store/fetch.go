@@ -15,6 +15,7 @@ import (
 
 const (
 	maxFetchWorkers   = 8
+	postingWorkers    = 4
 	maxQueuedFetches  = 4096
 	maxWaitingFetches = 4096
 )
@@ -88,7 +89,9 @@ func (s *Server) wakeFetches() {
 
 func (s *Server) queueFetch(f *wire.Fetch) {
 	queue := s.prefetches
-	if f.Heavy {
+	if f.Postings != nil {
+		queue = s.postingFetches
+	} else if f.Heavy {
 		queue = s.heavyFetches
 	} else if f.Exact {
 		queue = s.fetches
@@ -116,6 +119,19 @@ func (s *Server) answerHeavyFetches(ctx context.Context) {
 		select {
 		case f := <-s.heavyFetches:
 			s.answerFetch(f, maxFetchWorkers)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// answerPostingFetches keeps the feed and statements, which may read the disk at length, off the workers that payments wait for.
+// For the same reason a slow one does not count as a stall, which would make the leader turn from this store.
+func (s *Server) answerPostingFetches(ctx context.Context) {
+	for {
+		select {
+		case f := <-s.postingFetches:
+			s.answer(f, func() error { return s.wanted.check(f, s.Clock.Monotonic()) })
 		case <-ctx.Done():
 			return
 		}
@@ -153,11 +169,15 @@ func (s *Server) nextFetch(ctx context.Context) (f *wire.Fetch) {
 
 func (s *Server) answerFetch(f *wire.Fetch, worker int) {
 	defer s.working.end(worker)
-	onward := func() error {
+	s.answer(f, func() error {
 		now := s.Clock.Monotonic()
 		s.working.begin(worker, now)
 		return s.wanted.check(f, now)
-	}
+	})
+}
+
+// answer calls onward before it begins and between its steps, and gives up if that fails.
+func (s *Server) answer(f *wire.Fetch, onward func() error) {
 	var answer *wire.Fetched
 	d, err := s.databases.Serving()
 	if err == nil {

@@ -31,6 +31,9 @@ func memoryOf(f *wire.Fetch) (bytes int) {
 	for _, key := range f.Keys {
 		bytes += perKey + len(key)
 	}
+	if step := f.Postings; step != nil {
+		bytes += len(step.Account) + 8*len(step.Numbers)
+	}
 	return bytes + 4*len(f.Limits)
 }
 

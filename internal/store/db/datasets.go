@@ -11,6 +11,8 @@ import (
 	"holdout/internal/engine"
 	"holdout/internal/store/dataset"
 	"holdout/internal/store/ids"
+	"holdout/internal/store/postings"
+	"holdout/internal/store/statements"
 	"holdout/internal/store/storeconf"
 	"holdout/internal/voting"
 )
@@ -20,14 +22,28 @@ import (
 var datasets = [...]struct {
 	dataset.Kind
 	memoryBytes func(storeconf.Budget) int64
+	// sorted means that the archive numbers its blocks by what they hold, and not in the order of the appends.
+	sorted bool
 }{
-	SettledIDs: {ids.Settled, func(b storeconf.Budget) int64 { return b.IDs - b.IDs/holdFilterShare }},
+	SettledIDs:     {ids.Settled, func(b storeconf.Budget) int64 { return b.IDs - b.IDs/holdFilterShare }, false},
+	PostingBlocks:  {postings.Blocks, noCache, true},
+	StatementIndex: {statements.Index, noCache, true},
 }
 
+// noCache is the share of a dataset that leaves caching to the kernel.
+func noCache(storeconf.Budget) int64 { return 0 }
+
+// IsSorted reports whether a record that is appended to a dataset may go into a block that a walk has passed already.
+func IsSorted(number int) bool { return datasets[number].sorted }
+
 const (
-	SettledIDs   = 0
-	DatasetCount = len(datasets)
+	SettledIDs = iota
+	PostingBlocks
+	StatementIndex
 )
+
+// DatasetCount is one more than the highest number of a dataset.
+const DatasetCount = len(datasets)
 
 // datasetOfNamespace has one more than the number of the dataset that uses a namespace, or zero.
 var datasetOfNamespace = func() (numbers [256]uint8) {
@@ -87,7 +103,7 @@ type archives struct {
 	each    [DatasetCount]archive
 	opening uint64 // names this opening of the archives, because a crash gives block numbers new contents
 
-	// The writer uses this memory again for each segment.
+	// The writer uses this memory again for each layer.
 	versions []version
 	records  datasetRecords
 }
@@ -150,7 +166,7 @@ func (d *DB) IdStats() ids.Stats {
 	return d.archives.each[SettledIDs].Archive.(ids.SettledArchive).Stats()
 }
 
-// divert gives the batch those of a segment's records that belong to datasets, in the order of the log, and returns
+// divert gives the batch those of a layer's records that belong to datasets, in the order of the log, and returns
 // the versions that are for Pebble. Where a settled id may have been an open hold, those include its deletion.
 // Only the writer calls it.
 func (d *DB) divert(b *batch, seg *Segment) *Segment {
@@ -237,7 +253,7 @@ func (v *View) Archive(number int) dataset.Snapshot { return v.archived[number] 
 // If that is not known, it returns the end of the snapshot, and some of those records may be only in memory.
 func (v *View) ArchiveEndAt(number int, index voting.Index) (end uint64, known bool) {
 	end = v.archived[number].End()
-	if m, ok := v.DB.archives.each[number].milestones.after(index); ok && m.end <= end {
+	if m, ok := v.DB.archives.each[number].milestones.after(index); ok && m.end <= end && !IsSorted(number) {
 		return m.end, true
 	}
 	return end, false

@@ -8,6 +8,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/posting"
 	"holdout/internal/wire"
 )
 
@@ -45,6 +46,10 @@ func (d *DB) Read(f *wire.Fetch, onward func() error) (*wire.Fetched, error) {
 	answer := &wire.Fetched{ID: f.ID, At: v.At.Index, Term: v.At.Term, Mark: v.At.Mark, Times: v.At.Times, Present: f.Present}
 	if f.Scan != nil {
 		return answer, v.scan(f, answer)
+	}
+	if f.Postings != nil {
+		answer.Postings, err = v.readPostings(f.Postings)
+		return answer, err
 	}
 	answer.Slots = f.Slots
 	if answer.Values, err = v.lookUp(f, onward); err == nil && !f.Exact && !f.Heavy {
@@ -89,6 +94,7 @@ func (v *View) lookUp(f *wire.Fetch, onward func() error) ([][]byte, error) {
 		path []byte
 		slot int
 	}
+	var blocks []blockMiss
 	keys := f.Keys
 	values, size := make([][]byte, len(keys)), 0
 	var misses []miss
@@ -102,6 +108,10 @@ func (v *View) lookUp(f *wire.Fetch, onward func() error) ([][]byte, error) {
 		}
 		if value, ok := v.cached(&space, key, hash); ok && suffices(key, value, f.Limit(i)) {
 			values[i], size = value, size+len(value)
+			continue
+		}
+		if number, ok := posting.ParseKey(key); ok {
+			blocks = append(blocks, blockMiss{number, i})
 			continue
 		}
 		start := len(paths)
@@ -140,6 +150,11 @@ func (v *View) lookUp(f *wire.Fetch, onward func() error) ([][]byte, error) {
 		}
 		values[m.slot] = bytes.Clone(value)
 		v.offerToCache(keys[m.slot], r.Value)
+	}
+	if len(blocks) > 0 && !tooLarge() {
+		if err := v.findBlocks(blocks, values, func(bytes int) bool { size += bytes; return !tooLarge() }, onward); err != nil {
+			return nil, err
+		}
 	}
 	if tooLarge() {
 		return nil, errTooLarge

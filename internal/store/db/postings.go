@@ -1,0 +1,103 @@
+package db
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/store/postings"
+	"holdout/internal/store/statements"
+	"holdout/internal/wire"
+)
+
+func (v *View) postings() *postings.Reader {
+	return v.archived[PostingBlocks].(postings.Snapshot).Reader(v.bufferedRange, v.At.Times)
+}
+
+// blockMiss is a key of a Fetch that asks for the block of a posting.
+type blockMiss struct {
+	number uint64
+	slot   int
+}
+
+// findBlocks fills in the blocks that are kept. It stops once fits, which is told the size of each, returns false.
+func (v *View) findBlocks(misses []blockMiss, values [][]byte, fits func(bytes int) bool, onward func() error) error {
+	reader := v.postings()
+	for i, m := range misses {
+		if i%ReadsPerStep == ReadsPerStep-1 {
+			if err := onward(); err != nil {
+				return err
+			}
+		}
+		block, err := reader.Block(m.number)
+		if values[m.slot] = block; err != nil || !fits(len(block)) {
+			return v.DB.Check(err)
+		}
+	}
+	return nil
+}
+
+// readPostings answers one step of a query for postings.
+func (v *View) readPostings(step *wire.PostingStep) (*wire.PostingPage, error) {
+	if err := v.checkStep(step); err != nil {
+		return nil, err
+	}
+	page := new(wire.PostingPage)
+	var err error
+	switch step.Kind {
+	case wire.StepRange:
+		page, err = v.postings().Range(step.Number, step.Backward, step.Limit)
+	case wire.StepPick:
+		page.Spans, err = v.postings().Pick(step.Numbers)
+	case wire.StepSeek:
+		var number uint64
+		if number, err = v.postings().Seek(step.Time, step.Partitions); number != 0 {
+			page.Numbers = []uint64{number}
+		}
+	case wire.StepIndex:
+		return v.readStatementIndex(step)
+	}
+	return page, v.DB.Check(err)
+}
+
+// checkStep makes sure that the view has every partition that a step reads. A posting that it lacked would pass for one that is not kept.
+func (v *View) checkStep(step *wire.PostingStep) error {
+	needed := step.Partitions
+	switch step.Kind {
+	case wire.StepRange:
+		needed.Add(cluster.PartitionOfPosting(step.Number))
+	case wire.StepPick:
+		if len(step.Numbers) > wire.MaxPagePostings || !slices.IsSorted(step.Numbers) {
+			return errors.New("the numbers of the postings are too many, or out of order")
+		}
+		for _, number := range step.Numbers {
+			needed.Add(cluster.PartitionOfPosting(number))
+		}
+	case wire.StepSeek:
+	case wire.StepIndex:
+		if len(step.Account) == 0 || step.Account[0] != engine.NamespaceAccount {
+			return errors.New("the key of a statement is not that of an account")
+		}
+		needed.Add(cluster.PartitionOf(v.DB.Secret, step.Account))
+	default:
+		return fmt.Errorf("a read of postings is of the unknown kind %d", step.Kind)
+	}
+	for p := range needed.All() {
+		if !v.Has(p) {
+			return NotOwnedError(p)
+		}
+	}
+	return nil
+}
+
+func (v *View) readStatementIndex(step *wire.PostingStep) (*wire.PostingPage, error) {
+	index, account := v.archived[StatementIndex].(statements.Snapshot), cluster.KeyHash(v.DB.Secret, step.Account)
+	records, err := v.lookUp(&wire.Fetch{Keys: [][]byte{step.Account}}, func() error { return nil })
+	if err != nil || records[0] == nil {
+		return &wire.PostingPage{Status: wire.PageNoAccount}, err
+	}
+	numbers, err := index.Before(v.bufferedRange, v.At.Times, account, step.Number, min(step.Limit, wire.MaxPagePostings))
+	return &wire.PostingPage{Numbers: numbers}, v.DB.Check(err)
+}
