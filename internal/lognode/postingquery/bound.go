@@ -1,0 +1,188 @@
+package postingquery
+
+import (
+	"slices"
+
+	"holdout/internal/cluster"
+	"holdout/internal/posting"
+	"holdout/internal/posting/stored"
+	"holdout/internal/wire"
+)
+
+// partitionsUpTo gives the partitions that have had any of the postings up to a number.
+func partitionsUpTo(last uint64) (set cluster.PartitionSet) {
+	for stripe := range min(last/stored.StripePostings+1, cluster.Partitions) {
+		set.Add(cluster.PartitionOfPosting(stripe * stored.StripePostings))
+	}
+	return set
+}
+
+// load finds out about some postings, in one step. It leaves out what is known already, and so may take no step.
+func (s *search) load(numbers ...uint64) error {
+	numbers = slices.DeleteFunc(numbers, func(number uint64) bool {
+		_, known := s.probed[number]
+		return known || number == 0 || number > highestNumber || s.at != nil && number > s.times().Postings
+	})
+	if len(numbers) == 0 && s.at != nil {
+		return nil
+	}
+	if s.probed == nil {
+		s.probed = map[uint64]*probe{}
+	}
+	for _, number := range numbers {
+		s.probed[number] = nil
+	}
+	return s.pick(numbers, func(span wire.PostingSpan) error {
+		h, _ := posting.ReadHeader(span.Block) // decode reports an error
+		previous := h.PreviousTime
+		return decode(span, func(p *posting.Posting) {
+			s.probed[p.Cursor.Number], previous = &probe{p.Cursor.Time, previous}, p.Cursor.Time
+		})
+	})
+}
+
+// timeOf gives the time of a posting, if that posting or the next one has been loaded and is kept, or if it is the last.
+func (s *search) timeOf(number uint64) (time uint64, known bool) {
+	switch {
+	case number == 0:
+		return 0, false
+	case number == s.times().Postings:
+		return s.times().PostingTime, true
+	case s.probed[number] != nil:
+		return s.probed[number].time, true
+	case s.probed[number+1] != nil:
+		return s.probed[number+1].previous, true
+	}
+	return 0, false
+}
+
+// isCursor reports whether a loaded posting has the bound's time.
+func (s *search) isCursor(number uint64) bool {
+	time, known := s.timeOf(number)
+	return known && time == s.bound.Time
+}
+
+// loadAroundBound takes the one step that tells whether the bound is a posting's cursor, as it nearly always is.
+func (s *search) loadAroundBound() error {
+	if n := s.bound.Number; n > 0 && n <= highestNumber {
+		return s.load(n-1, n, n+1)
+	}
+	return s.load()
+}
+
+// divide gives the number at which the bound divides the postings: every kept one
+// below it is before the bound, and every other one is after it. If the bound is itself
+// a posting's cursor, boundIsAfter tells to which side that posting belongs.
+func (s *search) divide(boundIsAfter bool) (uint64, error) {
+	switch n := s.bound.Number; {
+	case s.isCursor(n) && boundIsAfter:
+		return n, nil
+	case s.isCursor(n):
+		return n + 1, nil
+	case s.bound.Time > s.times().PostingTime:
+		return s.times().Postings + 1, nil
+	case n <= s.times().Postings:
+		// The postings of the bound's millisecond have either all higher numbers than it, or all lower ones.
+		if first, err := s.seek(s.bound.Time); err != nil || n < first {
+			return first, err
+		}
+	}
+	return s.seek(s.bound.Time + 1)
+}
+
+// givenUp reports whether the bound may be the cursor of a posting that a forced recovery or a restore has lost.
+//
+// The postings after such a fork use the lost ones' numbers again, with other times. So a bound is suspect if its number
+// is one of those, and yet it is no posting's cursor. The time cannot clear it, since the lost history's clocks
+// may have been ahead. Only the habit of adding one to a cursor is recognized, for cursors from after the last fork.
+func (s *search) givenUp() bool {
+	n, t := s.bound.Number, s.times()
+	if t.FirstFork == 0 || n < t.FirstFork || n > highestNumber || s.isCursor(n) {
+		return false
+	}
+	if n > t.LastFork && s.isCursor(n-1) && s.query.Inclusive {
+		return false
+	}
+	_, known := s.timeOf(n)
+	return known || n > t.Postings // otherwise it is too old to tell, and its successor is not kept
+}
+
+// forward answers XREAD and XRANGE.
+func (s *search) forward() (*wire.PostingPage, error) {
+	if err := s.loadAroundBound(); err != nil || s.query.Limit == 0 {
+		return new(wire.PostingPage), err
+	}
+	if s.givenUp() {
+		return &wire.PostingPage{Status: wire.PageForked}, nil
+	}
+	start, err := s.divide(s.query.Inclusive)
+	if err != nil {
+		return nil, err
+	}
+	if start == s.bound.Number && s.isCursor(start) && s.probed[start] == nil {
+		start++ // the bound's own posting is not kept, which is no gap after it
+	}
+	if err := s.load(start-1, start); err != nil {
+		return nil, err
+	}
+	if s.bound != (posting.Cursor{}) && s.gapAt(start) {
+		return s.explainGap(start, wire.PageTrimmed)
+	}
+	if start > s.times().Postings {
+		return new(wire.PostingPage), nil
+	}
+	return nil, s.forwardRange(start)
+}
+
+// gapAt reports whether a posting after the bound would be missed by a page that began with a number.
+func (s *search) gapAt(start uint64) bool {
+	if start <= s.times().Postings && s.probed[start] == nil {
+		return true
+	}
+	time, known := s.timeOf(start - 1)
+	return known && posting.Cursor{Time: time, Number: start - 1}.Compare(s.bound) > 0 || s.lostCursor(start)
+}
+
+// lostCursor reports whether the bound's number is that of a posting which is not kept, nor is its successor,
+// and may have been used twice. Its time then proves nothing about what came after it.
+func (s *search) lostCursor(start uint64) bool {
+	n, t := s.bound.Number, s.times()
+	return t.FirstFork != 0 && n >= t.FirstFork && n < t.Postings && n+1 < start && s.probed[n+1] == nil
+}
+
+// explainGap gives one status if postings are missing before a number for their age. If older ones are
+// still kept, then a forced recovery has gone on from stores that stood at different positions, and has lost them.
+func (s *search) explainGap(number uint64, ifOld wire.PageStatus) (*wire.PostingPage, error) {
+	oldest, err := s.seek(0)
+	if oldest < number {
+		return &wire.PostingPage{Status: wire.PageForked}, err
+	}
+	return &wire.PostingPage{Status: ifOld}, err
+}
+
+func (s *search) forwardRange(start uint64) error {
+	return s.stores.Forward(&wire.PostingStep{
+		Kind: wire.StepRange, Partitions: only(cluster.PartitionOfPosting(start)),
+		Number: start, Backward: s.query.Backward, Limit: s.query.Limit,
+	})
+}
+
+// backward answers XREVRANGE.
+func (s *search) backward() (*wire.PostingPage, error) {
+	if err := s.loadAroundBound(); err != nil || s.query.Limit == 0 {
+		return new(wire.PostingPage), err
+	}
+	end, err := s.divide(!s.query.Inclusive)
+	if err == nil {
+		err = s.load(end - 1)
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case end == 1:
+		return new(wire.PostingPage), nil
+	case s.probed[end-1] == nil:
+		return s.explainGap(end-1, wire.PageOK)
+	}
+	return nil, s.forwardRange(end - 1)
+}

@@ -1,0 +1,96 @@
+package postingquery
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"slices"
+
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/posting"
+	"holdout/internal/wire"
+)
+
+// postingsPerRound bounds one round of a statement, and so the time for which it occupies a store's worker.
+const postingsPerRound = 1000
+
+// statement asks the account's store for numbers, and then the stripes' stores for those postings.
+// It needs more than one such round only for a long page, or if the index has offered postings of another account.
+func (s *search) statement() (*wire.PostingPage, error) {
+	if len(s.query.Account) == 0 || s.query.Account[0] != engine.NamespaceAccount {
+		return nil, errors.New("the key of a statement is not that of an account")
+	}
+	before, err := s.endOfStatement()
+	if err != nil {
+		return nil, err
+	}
+	page, left, size, oldest := new(wire.PostingPage), s.query.Limit, 0, uint64(0)
+	for {
+		limit := min(left, postingsPerRound)
+		answers, err := s.ask(&wire.PostingStep{
+			Kind: wire.StepIndex, Partitions: only(cluster.PartitionOf(s.secret, s.query.Account)),
+			Account: s.query.Account, Number: before, Limit: limit,
+		})
+		if err != nil {
+			return nil, err
+		}
+		numbers := answers[0].Postings.Numbers
+		if page.Status = answers[0].Postings.Status; len(numbers) == 0 {
+			return page, nil
+		}
+		slices.Reverse(numbers)
+		spans, kept, err := s.postingsOfAccount(numbers)
+		if err != nil {
+			return nil, err
+		}
+		for _, span := range spans {
+			if page.More = size >= wire.MaxPageBytes; page.More {
+				return page, nil
+			}
+			page.Spans, left, size = append(page.Spans, span), left-int(span.Last-span.First+1), size+len(span.Block)
+		}
+		if left <= 0 || len(numbers) < limit {
+			return page, nil
+		}
+		// The index lets go of a posting up to an hour after its block has lapsed.
+		if kept < len(numbers) && oldest == 0 {
+			if oldest, err = s.seek(0); err != nil {
+				return nil, err
+			}
+		}
+		if before = numbers[0]; before <= oldest {
+			return page, nil
+		}
+	}
+}
+
+// endOfStatement gives the number below which the statement's postings lie. The newest page, which is the usual one, takes no step for that.
+func (s *search) endOfStatement() (uint64, error) {
+	if s.bound.Time == math.MaxInt64 {
+		return math.MaxUint64, nil
+	}
+	if err := s.loadAroundBound(); err != nil {
+		return 0, err
+	}
+	return s.divide(!s.query.Inclusive)
+}
+
+// postingsOfAccount gives, newest first, those of some postings that are kept and concern the account. It also counts all that are kept.
+func (s *search) postingsOfAccount(numbers []uint64) (spans []wire.PostingSpan, kept int, err error) {
+	name := s.query.Account[1:]
+	err = s.pick(numbers, func(span wire.PostingSpan) error {
+		return decode(span, func(p *posting.Posting) {
+			number := p.Cursor.Number
+			switch kept++; {
+			case !p.Concerns(name):
+			case number > span.First && len(spans) > 0 && spans[len(spans)-1].Last == number-1:
+				spans[len(spans)-1].Last = number
+			default:
+				spans = append(spans, wire.PostingSpan{Block: span.Block, First: number, Last: number})
+			}
+		})
+	})
+	slices.SortFunc(spans, func(a, b wire.PostingSpan) int { return cmp.Compare(b.First, a.First) })
+	return spans, kept, err
+}
