@@ -63,7 +63,7 @@ const (
 )
 
 func (k RecordKind) String() string {
-	return [...]string{"accounts", "open holds", "settled ids", "keys", "other records"}[k]
+	return [...]string{"accounts", "open holds", "settled ids", "keys", "postings or other records"}[k]
 }
 
 // Sums is the digest of one partition, by RecordKind.

@@ -42,6 +42,10 @@ func (s *source) pinApart(ctx context.Context) error {
 		}
 		return nil
 	}
+	// Joining them could lose the postings of holds that expired in between, so that is the second choice.
+	if behind.At.Postings != ahead.At.Postings && s.pinAt(ctx, behind.At.Index) == nil {
+		return nil
+	}
 	excesses, err := holdaudit.Excesses(ctx, s.client, shares) // before the pins, which could lapse meanwhile
 	if err != nil {
 		return err

@@ -35,6 +35,16 @@ type wholeCopy struct {
 // pieced reports whether there is a copy to go on from, and it was never the state at any position.
 func (c *wholeCopy) pieced() bool { return c != nil && len(c.excesses) > 0 }
 
+// postingsInDoubt counts the postings that some of the stores go on without, because they are joined where they stand.
+func (c *wholeCopy) postingsInDoubt() uint64 {
+	for _, share := range c.shares {
+		if share.At != c.end.Index {
+			return c.end.Postings - c.behind.Postings
+		}
+	}
+	return 0
+}
+
 func positionOf(m backupfile.Moment) voting.Position {
 	return voting.Position{Term: m.Term, Index: m.Index, Mark: m.Mark}
 }
@@ -108,7 +118,8 @@ func (r *Recovery) settle(ctx context.Context, c *wholeCopy) error {
 		}
 		// Then only a hold's expiry can span them. Whichever half was applied, the account is made to agree
 		// with the hold, which expires again if it is still open. Keys that a store has not swept, it will.
-		if err := r.audit(ctx, c); err != nil || len(c.excesses) == 0 || shares == nil || common.Writes < c.ahead.Writes {
+		// That can lose an expiry's posting, so going back is better wherever it gives up no write.
+		if err := r.audit(ctx, c); err != nil || len(c.excesses) == 0 && c.ahead.Postings == c.behind.Postings || shares == nil || common.Writes < c.ahead.Writes {
 			return err
 		}
 	}
@@ -256,6 +267,9 @@ func (r *Recovery) whatOfStores() (text string) {
 	text += fmt.Sprintf("The log of %s does not lead up to its stores, so it is set aside, and the cluster goes on from the stores.\n", c.site)
 	if len(c.excesses) > 0 {
 		text += fmt.Sprintf("In %d accounts, money moves between held and available, so that they agree with their open holds.\n", len(c.excesses))
+	}
+	if doubtful := c.postingsInDoubt(); doubtful > 0 {
+		text += fmt.Sprintf("Up to %d postings of expired holds may be missing from the feed and from statements. A reader of the feed gets FORKED at such a gap.\n", doubtful)
 	}
 	switch {
 	case writes > 0:

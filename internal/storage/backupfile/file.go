@@ -36,8 +36,8 @@ import (
 const (
 	magic       = "holdout backup"
 	bufferBytes = 256 << 10
-	// maxPairBytes is above any record, and keeps a damaged length from taking all memory.
-	maxPairBytes = 2 * engine.MaxValueBytes
+	// maxPairBytes is above any record, even the block of postings of the largest transaction. It keeps a damaged length from taking all memory.
+	maxPairBytes = engine.MaxBytes
 )
 
 // Moment is the one position in the log that a backup shows.
