@@ -41,6 +41,7 @@ const (
 	sidePredates  = 1 << 3
 	sideHeld      = 1 << 4
 	sideFloor     = 1 << 5
+	sideOpenedSo  = 1 << 6 // Terms.OpenedUnlimited
 )
 
 // BlockBytes is the size after which the executor ends a block, as soon as a client's command has ended.

@@ -24,11 +24,16 @@ type Decoder struct {
 
 // Reset starts on a block, and gives its header. The header is zero if it is malformed.
 func (d *Decoder) Reset(block []byte) Header {
-	d.r = *codec.NewReader(block)
-	d.header = readHeader(&d.r)
-	d.left, d.body, d.asset = d.header.Count, block[len(block)-d.r.Len():], Asset{}
-	d.Posting = Posting{Cursor: Cursor{d.header.FirstTime, d.header.First - 1}}
+	r := codec.NewReader(block)
+	d.start(readHeader(r), r)
 	return d.header
+}
+
+// start takes a reader that stands behind a block's header.
+func (d *Decoder) start(h Header, r *codec.Reader) {
+	d.r, d.header, d.left, d.asset = *r, h, h.Count, Asset{}
+	d.body = r.Rest()
+	d.Posting = Posting{Cursor: Cursor{h.FirstTime, h.First - 1}}
 }
 
 // Err reports whether what has been read of the block was malformed. Once Next has returned false, that is all of the block.
@@ -119,14 +124,14 @@ func (d *Decoder) readSide(s *Side) {
 	s.Name = d.readText()
 	flags := r.Byte()
 	s.Available, s.Held = r.Int(), 0
-	s.Terms = Terms{Asset: d.asset, State: State(flags & stateMask), Unlimited: flags&sideUnlimited != 0, Predates: flags&sidePredates != 0}
+	s.Terms = Terms{Asset: d.asset, State: State(flags & stateMask), Unlimited: flags&sideUnlimited != 0, Predates: flags&sidePredates != 0, OpenedUnlimited: flags&sideOpenedSo != 0}
 	if flags&sideHeld != 0 {
 		s.Held = r.Int()
 	}
 	if flags&sideFloor != 0 {
 		s.Terms.Floor = r.Int()
 	}
-	if flags >= 2*sideFloor || s.Held < 0 {
+	if flags >= 2*sideOpenedSo || s.Held < 0 {
 		r.Fail()
 	}
 }

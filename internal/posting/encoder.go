@@ -124,6 +124,9 @@ func appendSide(b []byte, s *Side) []byte {
 	if s.Terms.Predates {
 		flags |= sidePredates
 	}
+	if s.Terms.OpenedUnlimited {
+		flags |= sideOpenedSo
+	}
 	if s.Held != 0 {
 		b, flags = codec.AppendInt(b, s.Held), flags|sideHeld
 	}
@@ -192,6 +195,9 @@ const maxHeaderBytes = 5 * binary.MaxVarintLen64
 func (e *Encoder) Block() []byte {
 	return append(e.header.append(make([]byte, 0, maxHeaderBytes+len(e.body))), e.body...)
 }
+
+// Decode starts a decoder on the unfinished block, without copying it. What the decoder reads is valid until the encoder is used again.
+func (e *Encoder) Decode(d *Decoder) { d.start(e.header, codec.NewReader(e.body)) }
 
 // Finish gives the block, which must not be empty, and begins the next.
 func (e *Encoder) Finish() []byte {

@@ -30,7 +30,7 @@ func randomPostings(dice *rand.Rand, n int) []Posting {
 		}
 		asset, _ := AssetOf(pick("", "USD", "USD", "0123456789abcdef"))
 		side := func() Side {
-			return Side{name(), Balances{number() - number(), number()}, Terms{number() - number(), asset, State(dice.IntN(4)), dice.IntN(2) == 0, dice.IntN(2) == 0}}
+			return Side{name(), Balances{number() - number(), number()}, Terms{number() - number(), asset, State(dice.IntN(4)), dice.IntN(2) == 0, dice.IntN(2) == 0, dice.IntN(2) == 0}}
 		}
 		if p.Kind.ChangesFrom() {
 			p.From = side()
@@ -56,6 +56,8 @@ func TestABlockGivesBackWhatWasNotRolledBack(t *testing.T) {
 	var d Decoder
 	for range 200 {
 		want := randomPostings(dice, 1+dice.IntN(100))
+		previous := dice.Uint64N(want[0].Cursor.Time)
+		e.Follow(previous)
 		for i := range want {
 			before := e.Save()
 			for _, undone := range randomPostings(dice, dice.IntN(2)) {
@@ -66,7 +68,7 @@ func TestABlockGivesBackWhatWasNotRolledBack(t *testing.T) {
 			e.Add(&want[i])
 		}
 		h := d.Reset(e.Finish())
-		if first := (Cursor{h.FirstTime, h.First}); first != want[0].Cursor || h.Last() != want[len(want)-1].Cursor {
+		if first := (Cursor{h.FirstTime, h.First}); first != want[0].Cursor || h.PreviousTime != previous || h.Last() != want[len(want)-1].Cursor {
 			t.Fatalf("the header is %+v", h)
 		}
 		for i := range want {

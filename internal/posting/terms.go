@@ -10,6 +10,8 @@ type Terms struct {
 	State     State
 	Unlimited bool // the account has no floor
 	Predates  bool // the account was opened before postings began, so it has no Open posting
+	// OpenedUnlimited tells that the account had no floor when it was opened, whatever it has now.
+	OpenedUnlimited bool
 }
 
 // AppendFloor appends the floor as clients see it.
