@@ -1,6 +1,10 @@
 package codec
 
-import "fmt"
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+)
 
 // A block of tagged fields is the one way to add to an encoding that a release has written:
 //
@@ -123,27 +127,58 @@ func TextField[T ~string](f *Fields, tag byte, v *T) {
 	ValueField(f, tag, v, func(b []byte, text T) []byte { return append(b, text...) }, func(r *Reader) T { return T(r.Rest()) })
 }
 
-// AppendSoleUintField appends what AppendFields would for a list of one UintField.
-// It allocates nothing, and is for records that every payment writes.
+// AppendSoleField appends what AppendFields would for a list of one field that has these bytes, or nothing if
+// there are none. It allocates nothing, and is for what every payment writes.
+func AppendSoleField(b []byte, tag byte, value []byte) []byte {
+	if len(value) == 0 {
+		return b
+	}
+	return append(AppendBytes(append(append(b, fieldsFollow...), tag), value), 0)
+}
+
+// BeginSoleField starts what AppendSoleField appends, for a caller that then appends the value, which must not be empty.
+func BeginSoleField(b []byte, tag byte) []byte {
+	return append(b, fieldsFollow[0], fieldsFollow[1], tag, 0)
+}
+
+// EndSoleField ends the field that was begun when b had a length.
+func EndSoleField(b []byte, begunAt int) []byte {
+	value := begunAt + len(fieldsFollow) + 2
+	var space [binary.MaxVarintLen64]byte
+	length := AppendUint(space[:0], len(b)-value)
+	if b[value-1] = length[0]; len(length) > 1 {
+		b = slices.Insert(b, value, length[1:]...)
+	}
+	return append(b, 0)
+}
+
+// SoleField reads what AppendSoleField wrote, without copying it.
+func (r *Reader) SoleField(tag byte) []byte {
+	if !r.Skip(fieldsFollow) {
+		return nil
+	}
+	found, value := r.Byte(), r.Bytes()
+	if found != tag || len(value) == 0 || r.Byte() != 0 {
+		r.Fail()
+		return nil
+	}
+	return value
+}
+
+// AppendSoleUintField is AppendSoleField for a UintField.
 func AppendSoleUintField(b []byte, tag byte, v uint64) []byte {
 	if v == 0 {
 		return b
 	}
-	b = append(append(b, fieldsFollow...), tag, 0)
-	start := len(b)
-	b = AppendUint(b, v)
-	b[start-1] = byte(len(b) - start)
-	return append(b, 0)
+	var space [binary.MaxVarintLen64]byte
+	return AppendSoleField(b, tag, AppendUint(space[:0], v))
 }
 
 // SoleUintField reads what AppendSoleUintField wrote.
 func (r *Reader) SoleUintField(tag byte) uint64 {
-	if !r.Skip(fieldsFollow) {
-		return 0
-	}
-	found, length, start := r.Byte(), r.Byte(), r.Len()
-	v := r.Uint()
-	if found != tag || start-r.Len() != int(length) || v == 0 || r.Byte() != 0 {
+	value := r.SoleField(tag)
+	v, n := binary.Uvarint(value)
+	if value != nil && (v == 0 || n != len(value)) {
 		r.Fail()
 	}
 	return v

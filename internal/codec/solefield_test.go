@@ -23,3 +23,14 @@ func TestASoleFieldIsAnOrdinaryBlock(t *testing.T) {
 		}
 	}
 }
+
+func TestASoleFieldOfAnyLengthIsAnOrdinaryBlock(t *testing.T) {
+	for _, length := range []int{1, 127, 128, 20_000} {
+		v := string(bytes.Repeat([]byte("v"), length))
+		block := AppendFields([]byte{1}, func(f *Fields) { TextField(f, 3, &v) })
+		inPlace := EndSoleField(append(BeginSoleField([]byte{1}, 3), v...), 1)
+		if !bytes.Equal(AppendSoleField([]byte{1}, 3, []byte(v)), block) || !bytes.Equal(inPlace, block) || string(NewReader(block[1:]).SoleField(3)) != v {
+			t.Errorf("a field of %d bytes differs", length)
+		}
+	}
+}

@@ -2,97 +2,140 @@ package engine
 
 import (
 	"encoding/binary"
+	"strconv"
 
 	"holdout/internal/codec"
-	"holdout/internal/format"
+	"holdout/internal/engine/money"
+	"holdout/internal/posting"
 )
 
-// account is the record of an account.
+// The record of an account is whether it is unlimited, its available and its held. Since format.Third a field follows:
 //
-// Invariant: held is not negative, and available + held fits an int64. A credit
-// is judged against that sum, not against available alone. So there is always
-// room to return a hold, and a release or an expiry cannot fail.
-type account struct {
-	accountKind
-	available int64
-	held      int64
-	version   uint64 // counts its changes since format.Third, for WATCH
-}
+//	field = version, [flags, [floor], asset]
+//
+// The version is the number of the last posting that changed the account. It makes every record
+// differ from all earlier ones, which WATCH relies on. A posting thus has all that the record needs.
+const ledgerTag = 1
 
-// accountKind keeps an account at four fields, which is the most that the compiler holds in registers.
-type accountKind struct{ exists, unlimited bool }
+// The bits of the flags, above the posting.State. All are zero for most accounts, and are then left out.
+const (
+	termsStateMask = 3
+	termsPredates  = 1 << 2
+	termsAltered   = 1 << 3 // it is unlimited and was not opened so, or the reverse
+	termsFloor     = 1 << 4
+)
 
-// versionTag is that of the record's only tagged field.
-const versionTag = 1
+const (
+	maxLedgerFieldBytes = 2*binary.MaxVarintLen64 + 1 + posting.MaxAssetBytes
+	maxAccountBytes     = 1 + 2*binary.MaxVarintLen64 + 5 + maxLedgerFieldBytes
+)
 
-var replyMoneyOverflow = Error("ERR a balance would overflow")
-
-func (m *machine) account(key []byte) account { return decodeAccount(key, m.read(key)) }
-
-func decodeAccount(key, record []byte) account {
-	if record == nil {
-		return account{}
-	}
+// decodeAccount fills in a from a record, which must not be nil. The version is zero for a record from before format.Third.
+func decodeAccount(key, record []byte, a *money.Account) (version uint64) {
 	r := codec.NewReader(record)
-	a := account{accountKind: accountKind{exists: true, unlimited: r.Bool()}, available: r.Int(), held: r.Int(), version: r.SoleUintField(versionTag)}
+	unlimited := r.Bool()
+	a.Name, a.Available, a.Held = key[1:], r.Int(), r.Int()
+	field := codec.NewReader(r.SoleField(ledgerTag))
 	mustBeWhole(r, key, record)
-	return a
-}
-
-func (m *machine) putAccount(key []byte, a account) {
-	if a.exists && m.format >= format.Third {
-		a.version++
+	a.Terms = posting.Terms{Unlimited: unlimited, OpenedUnlimited: unlimited, Predates: field.Len() == 0}
+	if a.Terms.Predates {
+		return 0
 	}
-	var space [4 * binary.MaxVarintLen64]byte
-	m.write(key, a.append(space[:0]), nil, 0)
-}
-
-func (a account) append(b []byte) []byte {
-	b = codec.AppendInt(codec.AppendInt(codec.AppendBool(b, a.unlimited), a.available), a.held)
-	return codec.AppendSoleUintField(b, versionTag, a.version)
-}
-
-func (a account) affords(amount int64) bool { return a.unlimited || a.available >= amount }
-
-// The methods that move money report false on an overflow, and the account must then be discarded.
-
-func (a *account) debit(amount int64) (ok bool) {
-	a.available, ok = add(a.available, -amount)
-	return ok
-}
-
-func (a *account) credit(amount int64) bool {
-	_, ok := add(a.available+a.held, amount)
-	a.available += amount
-	return ok
-}
-
-func (a *account) reserve(amount int64) (ok bool) {
-	a.held, ok = add(a.held, amount)
-	return ok && a.debit(amount)
-}
-
-func (m *machine) open(key []byte, balance int64, unlimited bool) Reply {
-	if m.read(key) != nil {
-		return Integer(0)
+	if version = field.Uint(); field.Len() > 0 {
+		readTerms(field, &a.Terms)
 	}
-	m.putAccount(key, account{accountKind: accountKind{unlimited: unlimited}, available: balance})
-	return Integer(1)
+	mustBeWhole(field, key, record)
+	return version
+}
+
+func readTerms(r *codec.Reader, t *posting.Terms) {
+	flags := r.Byte()
+	t.State, t.Predates, t.OpenedUnlimited = posting.State(flags&termsStateMask), flags&termsPredates != 0, t.Unlimited != (flags&termsAltered != 0)
+	if flags&termsFloor != 0 {
+		t.Floor = r.Int()
+	}
+	var ok bool
+	if t.Asset, ok = posting.AssetOf(r.Rest()); !ok || flags >= 2*termsFloor {
+		r.Fail()
+	}
+}
+
+// appendAccount also tells how many of the bytes a record of format.Second would not have had.
+func appendAccount(b []byte, a *money.Account, version uint64) (_ []byte, added int) {
+	t := &a.Terms
+	b = codec.AppendInt(codec.AppendInt(codec.AppendBool(b, t.Unlimited), a.Available), a.Held)
+	if version == 0 {
+		return b, 0
+	}
+	field, flags := codec.AppendUint(codec.BeginSoleField(b, ledgerTag), version), byte(t.State)
+	if t.Predates {
+		flags |= termsPredates
+	}
+	if t.Unlimited != t.OpenedUnlimited {
+		flags |= termsAltered
+	}
+	if asset := t.Asset.Bytes(); t.Floor != 0 {
+		field = append(codec.AppendInt(append(field, flags|termsFloor), t.Floor), asset...)
+	} else if flags != 0 || len(asset) > 0 {
+		field = append(append(field, flags), asset...)
+	}
+	whole := codec.EndSoleField(field, len(b))
+	return whole, len(whole) - len(b)
+}
+
+// load reads an account into a, and reports whether it exists.
+func (m *machine) load(key []byte, a *money.Account) bool {
+	record := m.read(key)
+	if record != nil {
+		decodeAccount(key, record, a)
+	}
+	return record != nil
+}
+
+// inspect is load for a command that shows the balances.
+func (m *machine) inspect(key []byte, a *money.Account) bool {
+	exists := m.load(key, a)
+	// A script may refuse a payment on its own. But one that captures a hold must be able to run before expiry is resumed.
+	if exists && a.Held > 0 && m.meter.scripts && !m.expiryPaused {
+		m.dependOnHolds()
+	}
+	return exists
 }
 
 func (m *machine) balance(keys list) Reply {
 	n := keys.left
 	all := make([]Reply, 3*n) // the pairs follow the list, to allocate once
+	var a money.Account
 	for i := range n {
-		if a := m.account(keys.bytes()); a.exists {
+		if m.inspect(keys.bytes(), &a) {
 			pair := all[n+2*i:][:2:2]
-			pair[0], pair[1] = Integer(a.available), Integer(a.held)
+			pair[0], pair[1] = Integer(a.Available), Integer(a.Held)
 			all[i] = Array(pair...)
-			// A script may refuse a payment on its own. But one that captures a hold must be able to run before expiry is resumed.
-			if a.held > 0 && m.meter.scripts && !m.expiryPaused {
-				m.dependOnHolds()
-			}
 		}
 	}
 	return Array(all[:n:n]...)
 }
+
+// describeAccount answers ACCOUNT.
+func (m *machine) describeAccount(key []byte) Reply {
+	var a money.Account
+	if !m.inspect(key, &a) {
+		return Nil()
+	}
+	p := make(fieldList, 0, 10)
+	p.number("available", a.Available)
+	p.number("held", a.Held)
+	p.text("asset", string(a.Terms.Asset.Bytes()))
+	p.bytes("floor", a.Terms.AppendFloor(nil))
+	p.text("state", a.Terms.State.String())
+	return Map(p...)
+}
+
+// fieldList builds the pairs of a reply in which all values are strings, as in a Redis hash.
+type fieldList []Reply
+
+func (l *fieldList) bytes(name string, value []byte) {
+	*l = append(*l, Bulk([]byte(name)), Bulk(value))
+}
+func (l *fieldList) text(name, value string)     { l.bytes(name, []byte(value)) }
+func (l *fieldList) number(name string, n int64) { l.bytes(name, strconv.AppendInt(nil, n, 10)) }

@@ -6,18 +6,31 @@ type arena struct{ free []byte }
 
 const chunkBytes = 32 << 10
 
+// expect sizes the first chunk of an arena that may need less than a whole one.
+func (a *arena) expect(bytes int) { a.free = make([]byte, min(bytes, chunkBytes)) }
+
+func (a *arena) take(size int) (b []byte) {
+	if size > chunkBytes/8 {
+		return make([]byte, size)
+	}
+	if size > len(a.free) {
+		a.free = make([]byte, chunkBytes)
+	}
+	b, a.free = a.free[:size:size], a.free[size:]
+	return b
+}
+
 // join copies head and tail into one slice.
 func (a *arena) join(head, tail []byte) []byte {
-	size := len(head) + len(tail)
-	var b []byte
-	if size > chunkBytes/8 {
-		b = make([]byte, size)
-	} else {
-		if size > len(a.free) {
-			a.free = make([]byte, chunkBytes)
-		}
-		b, a.free = a.free[:size:size], a.free[size:]
-	}
+	b := a.take(len(head) + len(tail))
 	copy(b[copy(b, head):], tail)
+	return b
+}
+
+// key copies a name behind its namespace.
+func (a *arena) key(namespace byte, name []byte) []byte {
+	b := a.take(1 + len(name))
+	b[0] = namespace
+	copy(b[1:], name)
 	return b
 }

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"math/bits"
 	"runtime"
 	"slices"
 )
@@ -11,9 +12,17 @@ import (
 // open-addressed table: a Go map would allocate a string for each key.
 type changes struct {
 	effects []Effect
+	notes   []note // one for each effect
 	slots   []slot // by hash; a power of two long, at most half full
 	undo    []overwrite
 	size    int // bounds the encoding of effects
+	free    int // the part of size that does not count towards MaxLogBytes
+}
+
+// note is what the executor knows of an effect besides its bytes.
+type note struct {
+	implied bool  // it follows from the entry's postings, so the log need not carry it
+	free    int32 // so many of its bytes serve only the ledger, and no command is refused for them
 }
 
 // slot keeps part of its key's hash, so that a search passes other keys without loading them.
@@ -26,10 +35,11 @@ type slot struct {
 type overwrite struct {
 	number int32
 	old    Effect
+	note   note
 }
 
-// savepoint is a state of changes that rollBack can return to, until the next commit.
-type savepoint struct{ effects, undo, size int }
+// changesMark is a state of changes that rollBack can return to, until the next commit.
+type changesMark struct{ effects, undo, size, free int }
 
 const minSlots = 64
 
@@ -65,22 +75,33 @@ func (c *changes) get(key []byte) (value []byte, changed bool) {
 	return nil, false
 }
 
-func (c *changes) put(e Effect) {
+func (c *changes) put(e Effect) { c.putNoted(e, note{}) }
+
+func (c *changes) putNoted(e Effect, n note) {
 	if 2*len(c.effects) >= len(c.slots) {
 		c.grow()
 	}
-	c.size += e.Size()
+	c.size, c.free = c.size+e.Size(), c.free+int(n.free)
 	s, check := c.slot(e.Key)
 	if s.number == 0 {
-		c.effects = append(c.effects, e)
+		c.effects, c.notes = append(c.effects, e), append(c.notes, n)
 		*s = slot{int32(len(c.effects)), check}
 		return
 	}
-	old := &c.effects[s.number-1]
-	c.undo = append(c.undo, overwrite{s.number - 1, *old})
-	c.size -= old.Size()
-	*old = e
+	old, oldNote := &c.effects[s.number-1], &c.notes[s.number-1]
+	c.undo = append(c.undo, overwrite{s.number - 1, *old, *oldNote})
+	c.size, c.free = c.size-old.Size(), c.free-int(oldNote.free)
+	*old, *oldNote = e, n
 }
+
+// reserve makes room in an empty table for about so many effects.
+func (c *changes) reserve(effects int) {
+	c.effects, c.notes = make([]Effect, 0, effects), make([]note, 0, effects)
+	c.slots = make([]slot, 2<<bits.Len(uint(effects)))
+}
+
+// charged is the size that has been added since a mark, as far as it counts towards MaxLogBytes.
+func (c *changes) charged(since changesMark) int { return c.size - since.size - (c.free - since.free) }
 
 func (c *changes) grow() {
 	c.slots = make([]slot, max(minSlots, 4*len(c.slots)))
@@ -90,44 +111,47 @@ func (c *changes) grow() {
 	}
 }
 
-func (c *changes) save() savepoint { return savepoint{len(c.effects), len(c.undo), c.size} }
+func (c *changes) save() changesMark { return changesMark{len(c.effects), len(c.undo), c.size, c.free} }
 
 // rollBack empties slots in the reverse of the order that filled them, so no
 // key that stays has probed past one that goes.
-func (c *changes) rollBack(to savepoint) {
+func (c *changes) rollBack(to changesMark) {
 	for i := len(c.undo) - 1; i >= to.undo; i-- {
-		c.effects[c.undo[i].number] = c.undo[i].old
+		o := &c.undo[i]
+		c.effects[o.number], c.notes[o.number] = o.old, o.note
 	}
 	for i := len(c.effects) - 1; i >= to.effects; i-- {
 		s, _ := c.slot(c.effects[i].Key)
 		*s = slot{}
 	}
-	c.effects, c.undo, c.size = c.effects[:to.effects], c.undo[:to.undo], to.size
+	c.effects, c.notes, c.undo = c.effects[:to.effects], c.notes[:to.effects], c.undo[:to.undo]
+	c.size, c.free = to.size, to.free
 }
 
-func (c *changes) onlyDeletionsSince(from savepoint) bool {
+func (c *changes) onlyDeletionsSince(from changesMark) bool {
 	stores := func(e Effect) bool { return !IsDeletion(e.Key, e.Value) }
 	return !slices.ContainsFunc(c.effects[from.effects:], stores) &&
 		!slices.ContainsFunc(c.undo[from.undo:], func(o overwrite) bool { return stores(c.effects[o.number]) })
 }
 
-// commit gives up all savepoints.
+// commit gives up all marks.
 func (c *changes) commit() {
 	clear(c.undo)
 	c.undo = c.undo[:0]
 }
 
-// take hands over the effects and starts afresh, with room for as many again.
-func (c *changes) take() []Effect {
-	effects := c.effects
+// take hands over the effects with their notes, and starts afresh, with room for as many again.
+func (c *changes) take() ([]Effect, []note) {
+	effects, notes := c.effects, c.notes
 	if len(effects) == 0 {
-		return nil
+		return nil, nil
 	}
 	if len(c.slots) > 64*len(effects) {
 		c.slots = nil // one huge entry must not make every later one slow to clear
 	}
 	clear(c.slots)
 	c.commit()
-	c.effects, c.size = make([]Effect, 0, len(effects)+len(effects)/8), 0
-	return effects
+	room := len(effects) + len(effects)/8
+	c.effects, c.notes, c.size, c.free = make([]Effect, 0, room), make([]note, 0, room), 0, 0
+	return effects, notes
 }

@@ -12,6 +12,7 @@ type Command struct {
 	body  []byte
 	chain uint64 // see Chained
 	limit uint32 // see Limited; zero for none
+	login Login  // see By
 }
 
 // opcode says what a command does. The numbers travel: add only at the end.
@@ -35,10 +36,10 @@ const (
 	opIncrBy // numbers: the increment
 	opExpire // numbers: milliseconds
 	opPersist
-	opOpen // numbers: the balance
+	opOpen // numbers: the balance and, since format.Third, maybe the floor; values: with the floor, the asset
 	opBalance
 	opTransfer // keys: the id, then from and to for each leg; numbers: the amounts
-	opHold     // keys: id, from, to; numbers: the amount, milliseconds or 0
+	opHold     // keys: id, from, to; numbers: the amount, milliseconds or 0; values: the memo, if any
 	opCapture  // numbers: the amount, or 0 for all
 	opRelease
 	opLookup
@@ -55,7 +56,36 @@ const (
 	opCopy        // likewise
 	opTime
 	opEval // keys: each declared name in each of scriptNamespaces; values: the source, then the arguments
+
+	// Since format.Third.
+	opPost       // as opTransfer, but an amount may be amountAll; values: the memo, if any
+	opPostHold   // likewise, with the hold's id after its own
+	opPostRefund // likewise, with the original's
+	opAdjust     // keys: id, hold; numbers: the amount, milliseconds or 0
+	opAlter      // keys: id, account; numbers: the floor, the posting.State
+	opAccount
 )
+
+// ofMoney reports whether a command works on accounts and ids.
+func (code opcode) ofMoney() bool {
+	return code >= opOpen && code <= opLookup || code >= opPost && code <= opAccount
+}
+
+// hasLegs reports whether a command has an amount for each leg, and no other numbers.
+func (code opcode) hasLegs() bool {
+	return code == opTransfer || code >= opPost && code <= opPostRefund
+}
+
+// ids is how many of a command's first keys are ids.
+func (code opcode) ids() int {
+	switch code {
+	case opPostHold, opPostRefund, opAdjust:
+		return 2
+	case opTransfer, opHold, opCapture, opRelease, opLookup, opPost, opAlter:
+		return 1
+	}
+	return 0
+}
 
 // flags are a command's options. Their meaning depends on the opcode.
 type flags uint8
@@ -73,7 +103,12 @@ const (
 )
 
 const (
-	flagUnlimited flags = 1 // of OPEN
+	flagUnlimited flags = 1 // of OPEN or ALTER
+	flagStrict    flags = 2 // of OPEN
+	flagFloor     flags = 2 // of ALTER: it sets the floor
+	flagState     flags = 4 // of ALTER: it sets the state
+	flagForce     flags = 1 // of POST
+	flagKeep      flags = 2 // of POST with HOLD
 	flagReadOnly  flags = 1 // of a transaction or a script
 	flagAccounts  flags = 2 // of a WATCH or a transaction, since format.Third: see WatchingAccounts
 )
@@ -90,7 +125,7 @@ func (c Command) ReadOnly() bool {
 
 func (code opcode) readOnly() bool {
 	switch code {
-	case opConstant, opGet, opMGet, opExists, opStrlen, opType, opTTL, opPTTL, opBalance, opLookup, opWatch:
+	case opConstant, opGet, opMGet, opExists, opStrlen, opType, opTTL, opPTTL, opBalance, opLookup, opWatch, opAccount:
 		return true
 	}
 	return false
@@ -123,7 +158,7 @@ func (c Command) Keys() (names [][]byte) {
 	return names
 }
 
-// Idempotent gives the bytes of a command that has an id, and so is decided once, or else nil.
+// Idempotent gives the bytes of a command that is decided once and gives no receipt, or else nil.
 // If such a command is answered with an integer, so is each later one with the same bytes.
 func (c Command) Idempotent() []byte {
 	switch c.code() {
@@ -137,15 +172,15 @@ func (c Command) Idempotent() []byte {
 func (c Command) Hash() uint64 { return Hash(c.body) }
 
 // Size is the length of the command's encoding, give or take a length prefix.
-func (c Command) Size() int { return len(c.body) }
+func (c Command) Size() int { return len(c.body) + len(c.login) }
 
 // Weight is the number of keys or legs, as counted against MaxWeight.
 func (c Command) Weight() int {
 	o := c.unpack()
 	switch o.code {
-	case opTransfer:
+	case opTransfer, opPost, opPostHold, opPostRefund:
 		return o.numbers.left
-	case opHold:
+	case opHold, opAdjust, opAlter:
 		return 1
 	case opEval:
 		return o.keys.left / len(scriptNamespaces)
@@ -194,6 +229,9 @@ func (o operation) decodedBytes() int {
 			r.Int()
 		case KindStatus, KindError, KindBulk:
 			r.Bytes()
+		case kindReceipt:
+			readReceipt(r)
+			items += receiptItems
 		case KindArray, KindMap:
 			items += r.Count() // which follow in line
 		}
@@ -223,13 +261,14 @@ func decodeConstant(data []byte) (Reply, bool) {
 
 // Append appends the encoding of c.
 func (c Command) Append(b []byte) []byte {
-	return codec.AppendUint(codec.AppendUint(codec.AppendBytes(b, c.body), c.chain), c.limit)
+	b = codec.AppendSoleField(codec.AppendBytes(b, c.body), loginTag, c.login)
+	return codec.AppendUint(codec.AppendUint(b, c.chain), c.limit)
 }
 
 // ReadCommand decodes what Append wrote, and fails r unless it is safe to run.
 // The result aliases the input.
 func ReadCommand(r *codec.Reader) Command {
-	c := Command{body: r.Bytes(), chain: r.Uint(), limit: uint32(min(r.Uint(), MaxValueBytes))}
+	c := Command{body: r.Bytes(), login: readLogin(r), chain: r.Uint(), limit: uint32(min(r.Uint(), MaxValueBytes))}
 	if !c.valid() {
 		r.Fail()
 		return Command{}

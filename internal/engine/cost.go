@@ -170,20 +170,19 @@ func (m *meter) valueOf(it item) (value []byte, ok bool) {
 
 // metered runs a command whole or not at all. What it reads, writes and returns may
 // come to most bytes. Past that, a read is deferred if it could be evaluated elsewhere.
-func (m *machine) metered(c Command, most int) Reply {
-	m.meter, m.awaitsSweep = meter{limit: c.valueLimit(), most: most}, false
-	before := m.changes.save()
+func (m *machine) metered(c Command, most int, before *savepoint) Reply {
+	m.meter, m.awaitsSweep, m.login = meter{limit: c.valueLimit(), most: most}, false, c.login
 	reply := m.execute(c)
 	if m.awaitsSweep {
-		m.changes.rollBack(before)
+		m.rollBack(before)
 		return m.deferForSweep(c)
 	}
 	need := m.meter.Need
-	need.Total = max(need.Total, reply.Size()+m.changes.size-before.size)
+	need.Total = max(need.Total, reply.Size()+m.changes.charged(before.changes))
 	if !m.meter.short && need.Total <= most {
 		return reply
 	}
-	m.changes.rollBack(before)
+	m.rollBack(before)
 	switch {
 	case m.meter.scripts && m.meter.short:
 		return m.meter.deferScripts(c)

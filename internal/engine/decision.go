@@ -1,12 +1,11 @@
 package engine
 
 import (
-	"encoding/binary"
-	"fmt"
-	"strconv"
 	"time"
 
 	"holdout/internal/codec"
+	"holdout/internal/engine/money"
+	"holdout/internal/format"
 )
 
 // state is what became of an id. The numbers are stored: add only at the end.
@@ -15,26 +14,54 @@ type state uint8
 const (
 	stateUnknown state = iota // no record
 	statePosted
-	stateNoFunds   // a refused transfer or hold
+	stateNoFunds   // a refusal
 	stateNoAccount // likewise
 	stateVoided    // released before any HOLD arrived
-	stateHeld      // this state and those below are of granted holds
+
+	// Of granted holds.
+	stateHeld
 	stateCaptured
 	stateReleased
 	stateExpired
+
+	// Refusals since format.Third.
+	stateWrongAsset
+	stateNoHold
+	stateSettled
+	stateNoOriginal
+	stateBlocked
+	stateExceeds
+	stateNotEmpty
+
+	stateCount
 )
 
-// stateNames are as LOOKUP gives them.
-var stateNames = [...]string{
-	statePosted: "posted", stateNoFunds: "refused", stateNoAccount: "refused", stateVoided: "released",
-	stateHeld: "held", stateCaptured: "captured", stateReleased: "released", stateExpired: "expired",
+// refusedStates gives the state that records each refusal.
+var refusedStates = [...]state{
+	money.NoAccount: stateNoAccount, money.WrongAsset: stateWrongAsset, money.NoHold: stateNoHold, money.Settled: stateSettled,
+	money.NoOriginal: stateNoOriginal, money.Blocked: stateBlocked, money.Exceeds: stateExceeds, money.NoFunds: stateNoFunds,
+	money.NotEmpty: stateNotEmpty,
 }
 
-func (s state) granted() bool { return s >= stateHeld }
+var stateNames = [stateCount]string{
+	statePosted: "posted", stateVoided: "released", stateHeld: "held", stateCaptured: "captured", stateReleased: "released", stateExpired: "expired",
+}
 
-// fingerprint stands for the arguments of a transfer or a hold in the record of its id,
-// so the record is small however many legs there were. It is a keyed hash, or a client
-// could craft two transfers that pass for one. Records thus depend on how these two are packed.
+// String is the state as LOOKUP gives it.
+func (s state) String() string {
+	if s.refused() {
+		return "refused"
+	}
+	return stateNames[s]
+}
+
+func (s state) granted() bool { return s >= stateHeld && s <= stateExpired }
+
+func (s state) refused() bool { return s == stateNoFunds || s == stateNoAccount || s > stateExpired }
+
+// fingerprint stands for the arguments of a command in the record of its id, so the record
+// is small however many legs there were. It is a keyed hash, or a client could craft
+// two transfers that pass for one. Records thus depend on how commands with an id are packed.
 type fingerprint [12]byte
 
 func (m *machine) fingerprint(c Command) fingerprint {
@@ -42,8 +69,8 @@ func (m *machine) fingerprint(c Command) fingerprint {
 	return fingerprint(sum[:])
 }
 
-// decision is the record of an id. These are most of the data, so it keeps
-// only what a repeat needs: about 21 bytes for a transfer.
+// decision is the record of an id. These are most of the data, so one keeps what a repeat needs,
+// and otherwise only what its postings cannot tell: about 33 bytes for a transfer.
 type decision struct {
 	state     state
 	arguments fingerprint
@@ -51,25 +78,84 @@ type decision struct {
 	forgetAt  int64 // see ForgetAt; in seconds, and zero while held
 
 	// Of a granted hold.
-	amount   int64
-	captured int64
+	amount   int64 // what is still held, or was when the hold ended
+	captured int64 // by CAPTURE
 
-	// While held.
-	deadline deadline
-	from, to []byte // the accounts' keys
+	deadline deadline // while held
+	from, to []byte   // the keys of the first leg's accounts, while held or if the details have them
+
+	details
 }
 
-func decodeDecision(key, record []byte) (d decision) {
-	if record == nil {
-		return d
+// verb is the command that decided an id. The numbers are stored.
+type verb uint8
+
+const (
+	verbUnknown verb = iota // the record is from before format.Third, and has no details
+	verbTransfer
+	verbPost
+	verbRefund // a POST with REFUND
+	verbHold
+	verbAdjust
+	verbAlter
+	verbRelease // of an unknown id
+)
+
+func (v verb) hasLegs() bool { return v >= verbTransfer && v <= verbHold }
+
+func (v verb) givesReceipt() bool {
+	return v == verbPost || v == verbRefund || v == verbAdjust || v == verbAlter
+}
+
+// details is what a record has gained in format.Third, for receipts, LOOKUP and REFUND.
+//
+// A posted TRANSFER or POST points at the block of its postings, which are kept at least as long as its id.
+// Every other record is described in place: a refusal has no posting, and a hold may outlive its first.
+type details struct {
+	verb   verb
+	number uint64 // of its first posting, if it made one
+	block  uint64 // the number of the first posting in the block of that one, if it points there
+	time   uint64 // when it was decided; zero if only its block tells, or nothing does
+	first  int64  // the amount of its first leg, or what an ADJUST left held; zero if only its block tells
+	legs   int64
+
+	described  bool // it has the user and the memo, and the accounts of any first leg
+	user, memo []byte
+
+	// Of a granted hold.
+	drawn          int64  // by POSTs, counted up to the largest amount
+	capture        uint64 // the number of the posting by which CAPTURE paid it
+	endedElsewhere bool   // by a POST or an ADJUST, so no CAPTURE or RELEASE is a repeat
+}
+
+// detailsTag is that of the record's only tagged field. It starts with flags, which tell what follows.
+const detailsTag = 1
+
+// The bits of those flags, above the verb. The ones of a plain payment fit in one byte.
+const (
+	verbMask  = 7
+	hasNumber = 1 << (iota + 2)
+	hasBlock
+	hasTime
+	hasFirst
+	hasLegs // their number is not 1
+	isDescribed
+	hasAccounts // and the hold is not open, for then they stand before the details
+	hasDrawn
+	hasCapture
+	isEndedElsewhere
+)
+
+// decodeDecision fills in d. It returns the length of the details, with their framing.
+func decodeDecision(key, record []byte, d *decision) (detailBytes int) {
+	if *d = (decision{}); record == nil {
+		return 0
 	}
 	r := codec.NewReader(record)
-	if d.state = state(r.Byte()); d.state == stateUnknown || d.state > stateExpired {
+	if d.state = state(r.Byte()); d.state == stateUnknown || d.state >= stateCount {
 		r.Fail()
 	}
-	for i := range d.arguments {
-		d.arguments[i] = r.Byte()
-	}
+	copy(d.arguments[:], r.Raw(uint64(len(d.arguments))))
 	d.result, d.forgetAt = r.Int(), r.Int()
 	if d.state.granted() {
 		d.amount, d.captured = r.Int(), r.Int()
@@ -77,11 +163,45 @@ func decodeDecision(key, record []byte) (d decision) {
 	if d.state == stateHeld {
 		d.deadline, d.from, d.to = deadline(r.Int()), r.Bytes(), r.Bytes()
 	}
+	detailBytes = r.Len()
+	if field := codec.NewReader(r.SoleField(detailsTag)); field.Len() > 0 {
+		d.readDetails(field)
+		mustBeWhole(field, key, record)
+	}
 	mustBeWhole(r, key, record)
+	return detailBytes
+}
+
+func decisionOf(key, record []byte) (d decision) {
+	decodeDecision(key, record, &d)
 	return d
 }
 
-func (d decision) append(b []byte) []byte {
+func (d *decision) readDetails(r *codec.Reader) {
+	flags := r.Uint()
+	optional := func(flag, otherwise uint64) uint64 {
+		if flags&flag != 0 {
+			return r.Uint()
+		}
+		return otherwise
+	}
+	d.verb, d.number = verb(flags&verbMask), optional(hasNumber, 0)
+	d.block, d.time = d.number-optional(hasBlock, d.number), optional(hasTime, 0)
+	d.first, d.legs = int64(optional(hasFirst, 0)), int64(optional(hasLegs, 1))
+	if d.described = flags&isDescribed != 0; d.described {
+		d.user, d.memo = r.Bytes(), r.Bytes()
+	}
+	if flags&hasAccounts != 0 {
+		d.from, d.to = r.Bytes(), r.Bytes()
+	}
+	d.drawn, d.capture, d.endedElsewhere = int64(optional(hasDrawn, 0)), optional(hasCapture, 0), flags&isEndedElsewhere != 0
+	if d.verb == verbUnknown || flags >= 2*isEndedElsewhere {
+		r.Fail()
+	}
+}
+
+// append also tells how many of the bytes are details.
+func (d *decision) append(b []byte) (_ []byte, detailBytes int) {
 	b = append(append(b, byte(d.state)), d.arguments[:]...)
 	b = codec.AppendInt(codec.AppendInt(b, d.result), d.forgetAt)
 	if d.state.granted() {
@@ -90,11 +210,48 @@ func (d decision) append(b []byte) []byte {
 	if d.state == stateHeld {
 		b = codec.AppendBytes(codec.AppendBytes(codec.AppendInt(b, d.deadline), d.from), d.to)
 	}
+	if d.verb == verbUnknown {
+		return b, 0
+	}
+	whole := codec.EndSoleField(d.appendDetails(codec.BeginSoleField(b, detailsTag)), len(b))
+	return whole, len(whole) - len(b)
+}
+
+func (d *decision) appendDetails(b []byte) []byte {
+	when := func(present bool, flag uint64) uint64 {
+		if present {
+			return flag
+		}
+		return 0
+	}
+	flags := uint64(d.verb) | when(d.number != 0, hasNumber) | when(d.block != 0, hasBlock) | when(d.time != 0, hasTime) |
+		when(d.first != 0, hasFirst) | when(d.legs != 1, hasLegs) | when(d.described, isDescribed) |
+		when(d.from != nil && d.state != stateHeld, hasAccounts) | when(d.drawn != 0, hasDrawn) |
+		when(d.capture != 0, hasCapture) | when(d.endedElsewhere, isEndedElsewhere)
+	b = codec.AppendUint(b, flags)
+	optional := func(flag, n uint64) {
+		if flags&flag != 0 {
+			b = codec.AppendUint(b, n)
+		}
+	}
+	optional(hasNumber, d.number)
+	optional(hasBlock, d.number-d.block)
+	optional(hasTime, d.time)
+	optional(hasFirst, uint64(d.first))
+	optional(hasLegs, uint64(d.legs))
+	if d.described {
+		b = codec.AppendBytes(codec.AppendBytes(b, d.user), d.memo)
+	}
+	if flags&hasAccounts != 0 {
+		b = codec.AppendBytes(codec.AppendBytes(b, d.from), d.to)
+	}
+	optional(hasDrawn, uint64(d.drawn))
+	optional(hasCapture, d.capture)
 	return b
 }
 
 // due is the expiry of an open hold. A settled id is never swept.
-func (d decision) due() Time {
+func (d *decision) due() Time {
 	if d.state == stateHeld {
 		return d.deadline.due()
 	}
@@ -112,100 +269,47 @@ func ForgetAt(record []byte) Uptime {
 	}
 	r := codec.NewReader(record[head:])
 	r.Int() // the result
-	return Uptime(r.Int()) * Uptime(time.Second)
+	return seconds(r.Int())
 }
 
-// decision reads an id, which is unknown again once its retention has passed.
-func (m *machine) decision(key []byte) decision {
-	d := decodeDecision(key, m.read(key))
-	if d.state != stateHeld && Uptime(d.forgetAt)*Uptime(time.Second) <= m.horizon {
-		return decision{}
+func seconds(n int64) Uptime { return Uptime(n) * Uptime(time.Second) }
+
+// recall reads an id into d, and reports whether it is known. It is unknown again once its retention has passed.
+func (m *machine) recall(key []byte, d *decision) bool {
+	if decodeDecision(key, m.read(key), d); d.state != stateHeld && d.state != stateUnknown && seconds(d.forgetAt) <= m.horizon {
+		*d = decision{}
 	}
-	return d
+	return d.state != stateUnknown
 }
 
 var replyEmptyID = Error("ERR the id is empty")
 
-// lacksID reports whether a command's id, which is its first key, is empty. Some client libraries send a missing value so,
-// and all such payments would pass for repeats of the first. One that an earlier release accepted works until it is forgotten.
-func (m *machine) lacksID(keys list) bool {
-	id := keys.bytes()
-	return len(id) == 1 && m.decision(id).state == stateUnknown // the one byte is its namespace
+// isEmptyID reports whether an id is empty. Some client libraries send a missing value so, and all such
+// payments would pass for repeats of the first. One that an earlier release accepted works until it is forgotten.
+func (m *machine) isEmptyID(id []byte) bool {
+	return len(id) == 1 && !m.recall(id, new(decision)) // the one byte is its namespace
 }
 
-// decide records an id. Unless it is now held, its retention starts.
-func (m *machine) decide(key []byte, d decision) {
+// describe puts into a new record what LOOKUP shows of the running command, but for its legs.
+func (m *machine) describe(d *decision, memo []byte) {
+	d.described, d.time, d.user, d.memo = true, m.nextCursor().Time, m.login.user(), memo
+}
+
+// decide records an id that the running command's postings do not name, or that has none.
+func (m *machine) decide(key []byte, d *decision) { m.putDecision(key, d, false) }
+
+// putDecision starts the retention of an id, unless it is now held. It returns the record.
+func (m *machine) putDecision(key []byte, d *decision, implied bool) []byte {
 	if d.state != stateHeld {
 		d.forgetAt = m.forgetAt()
 	}
-	var space [16 * binary.MaxVarintLen64]byte
-	m.write(key, d.append(space[:0]), nil, d.due())
-}
-
-var replyIDConflict = Error("IDCONFLICT the id was used with other arguments")
-
-func (s state) refused() bool { return s == stateNoFunds || s == stateNoAccount }
-
-// outcome is the reply to the TRANSFER or HOLD that decided the id, and named these accounts.
-func (d decision) outcome(accounts list) Reply {
-	if d.state.refused() {
-		return d.refusal(accounts)
+	if m.format < format.Third {
+		d.details = details{}
 	}
-	return Integer(d.result)
-}
-
-// refusal names the leg and the account. The record keeps only the account's place among
-// those of the command, counted from zero, since a repeat brings the same names again.
-func (d decision) refusal(accounts list) Reply {
-	const shownBytes = 128
-	name := accounts.bytes()
-	for i := d.result; i > 0 && accounts.left > 0; i-- {
-		name = accounts.bytes()
-	}
-	name = name[1:min(len(name), 1+shownBytes)]
-	format := "NOFUNDS leg %d: account %q lacks the amount"
-	if d.state == stateNoAccount {
-		format = "NOACCOUNT leg %d: account %q is unknown"
-	}
-	return Reply{Kind: KindError, Text: fmt.Appendf(nil, format, d.refusedLeg(), name)}
-}
-
-// refusedLeg counts from one.
-func (d decision) refusedLeg() int64 { return d.result/2 + 1 }
-
-// repeat answers a TRANSFER or HOLD whose id is already decided.
-func (d decision) repeat(arguments fingerprint, accounts list) Reply {
-	if d.state == stateVoided || d.arguments != arguments {
-		return replyIDConflict
-	}
-	return d.outcome(accounts)
-}
-
-// describe answers LOOKUP. All values are strings, as in a Redis hash.
-func (d decision) describe() Reply {
-	if d.state == stateUnknown {
-		return Nil()
-	}
-	var pairs []Reply
-	field := func(name, value string) { pairs = append(pairs, Bulk([]byte(name)), Bulk([]byte(value))) }
-	field("state", stateNames[d.state])
-	if d.state.granted() {
-		field("amount", strconv.FormatInt(d.amount, 10))
-	}
-	switch d.state {
-	case stateNoFunds:
-		field("reason", "NOFUNDS")
-	case stateNoAccount:
-		field("reason", "NOACCOUNT")
-	case stateVoided:
-		field("hold", "none")
-	case stateCaptured:
-		field("captured", strconv.FormatInt(d.captured, 10))
-	case stateHeld:
-		pairs = append(pairs, Bulk([]byte("from")), Bulk(d.from[1:]), Bulk([]byte("to")), Bulk(d.to[1:])) // names may be long, so they are not copied
-	}
-	if d.state.refused() {
-		field("leg", strconv.FormatInt(d.refusedLeg(), 10))
-	}
-	return Map(pairs...)
+	var detailBytes int
+	m.ledger.record, detailBytes = d.append(m.ledger.record[:0])
+	e := m.effect(NamespaceID, key[1:], m.ledger.record)
+	e.Due = d.due()
+	m.changes.putNoted(e, note{implied: implied, free: int32(detailBytes)})
+	return e.Value
 }

@@ -1,7 +1,5 @@
 package engine
 
-import "slices"
-
 // ReplyDisputed refuses a command that needs a partition of which no copy is known to be right.
 var ReplyDisputed = Error("UNAVAILABLE the copies of this data disagree, and an operator must choose one: see `holdout status`")
 
@@ -11,21 +9,27 @@ var replySweepDisputed = Error("UNAVAILABLE this depends on money in holds that 
 func (x *Executor) SetSweepDisputed(disputed bool) { x.sweepDisputed = disputed }
 
 // Touches reports whether a command may read or write a record that is disputed. If there is a view, that
-// includes the accounts of the holds that the command names; Missing must then have listed nothing for it.
+// includes the keys that the records of its ids name; Missing must then have listed nothing for it.
 //
 // Streams do not count. A gateway needs its stream for every write, whichever partitions that concerns,
 // and each batch overwrites the stream's record in all copies.
 func (c Command) Touches(disputed func(key []byte) bool, view View) (touches bool) {
+	visit := func(key []byte) { touches = touches || disputed(key) }
 	c.eachPart(func(o operation) {
-		for o.keys.left > 0 && !touches {
+		for i := 0; o.keys.left > 0 && !touches; i++ {
 			key := o.keys.bytes()
 			if len(key) == 0 || key[0] == NamespaceStream {
 				continue
 			}
-			touches = disputed(key) || o.watchesAccounts() && disputed(accountKeyOf(key))
-			if !touches && view != nil && o.code.followsHolds() {
+			visit(key)
+			if o.code == opOpen {
+				visit(siblingKey(NamespaceOpening, key)) // it may write that
+			} else if sibling := o.siblingOf(key); sibling != nil {
+				visit(sibling)
+			}
+			if view != nil && o.code.follows(i) {
 				record, _ := view.Lookup(key)
-				touches = slices.ContainsFunc(AccountsOfHold(key, record), disputed)
+				o.code.follow(key, record, visit)
 			}
 		}
 	})

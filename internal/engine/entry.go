@@ -21,7 +21,10 @@ type Entry struct {
 	Format  format.Version // the active one when it was finished
 	Times                  // as of its end
 	Writes  uint64         // client writes executed since the cluster was made
-	Effects []Effect       // at most one for a key
+	Effects []Effect       // at most one for a key; the blocks of its postings are among them, in order
+
+	notes []note // one for each effect, or nil
+	ids   []byte // see expand.go; nil if there are no postings
 }
 
 // effectOverhead bounds the encoding of an effect without its key and value.
@@ -35,18 +38,23 @@ func (e Entry) Append(b []byte) []byte {
 	b = codec.AppendUint(b, max(e.Format, format.First))
 	b = AppendTimes(b, e.Times)
 	b = codec.AppendUint(b, e.Writes)
-	return AppendEffects(b, e.Effects)
+	return codec.AppendSoleField(appendEffects(b, e.Effects, e.notes), idsTag, e.ids)
 }
 
-// DecodeEntry decodes what Append wrote. Keys and values alias data, so
-// splitting an entry among stores copies none of them.
+// idsTag is that of the tagged field at the end of an entry.
+const idsTag = 1
+
+// DecodeEntry decodes what Append wrote, and works out the effects that its postings imply.
+// All other keys and values alias data, so splitting an entry among stores copies none of them.
 func DecodeEntry(data []byte) (Entry, error) {
 	r := codec.NewReader(data)
 	e, err := readHeader(r)
 	if err != nil {
 		return Entry{}, err
 	}
-	e.Effects = ReadEffects(r)
+	if e.Effects, e.ids = ReadEffects(r), r.SoleField(idsTag); e.ids != nil && !e.expand() {
+		r.Fail()
+	}
 	if err := r.Finish(); err != nil {
 		return Entry{}, fmt.Errorf("log entry: %w", err)
 	}
@@ -77,13 +85,21 @@ const (
 )
 
 // AppendEffects appends the encoding of a list of effects.
-func AppendEffects(b []byte, effects []Effect) []byte {
-	size := 0
+func AppendEffects(b []byte, effects []Effect) []byte { return appendEffects(b, effects, nil) }
+
+// appendEffects leaves out those whose notes say that they are implied.
+func appendEffects(b []byte, effects []Effect, notes []note) []byte {
+	count, size := 0, 0
 	for i := range effects {
-		size += effects[i].Size()
+		if notes == nil || !notes[i].implied {
+			count, size = count+1, size+effects[i].Size()
+		}
 	}
-	b = codec.AppendUint(slices.Grow(b, size), len(effects))
+	b = codec.AppendUint(slices.Grow(b, size), count)
 	for i := range effects {
+		if notes != nil && notes[i].implied {
+			continue
+		}
 		e := &effects[i]
 		b = append(codec.AppendBytes(b, e.Key), 0)
 		parts := len(b) - 1

@@ -7,6 +7,7 @@ import (
 
 	"holdout/internal/format"
 	"holdout/internal/keyhash"
+	"holdout/internal/posting"
 )
 
 // Executor runs commands in order and gathers their effects into log entries.
@@ -28,9 +29,11 @@ type Executor struct {
 // NewExecutor continues the log after the entry whose header is in last.
 // Ids will be remembered for at least idRetention of Uptime from when they settle.
 func NewExecutor(base View, last Entry, idRetention time.Duration, secret keyhash.Secret) *Executor {
-	x := &Executor{machine: machine{base: base, ownRetention: Retention(idRetention), secret: secret}, writes: last.Writes, finished: last.Writes}
+	x := &Executor{machine: machine{base: base, ownRetention: Retention(idRetention), secret: secret, ledger: &ledger{entryStart: last.LastPosting()}}, writes: last.Writes, finished: last.Writes}
 	x.setTimes(last.Times)
-	x.Activate(max(last.Format, format.First))
+	if x.Activate(max(last.Format, format.First)); last.Postings > 0 {
+		x.Activate(format.Third) // a change without a posting would leave a gap in the ledger
+	}
 	return x
 }
 
@@ -45,19 +48,18 @@ func (x *Executor) Contain(report func(fault any)) { x.report = report }
 var replyFault = Error("ERR the command met a fault in the server, and took no effect: the leader's log has the details")
 
 // contained is metered, for a command that may panic.
-func (x *Executor) contained(c Command) (reply Reply) {
-	before := x.changes.save()
+func (x *Executor) contained(c Command, before *savepoint) (reply Reply) {
 	defer func() {
 		if x.report == nil {
 			return
 		}
 		if fault := recover(); fault != nil {
 			x.report(fault)
-			x.changes.rollBack(before)
+			x.rollBack(before)
 			reply = replyFault
 		}
 	}()
-	return x.metered(c, MaxLogBytes)
+	return x.metered(c, MaxLogBytes, before)
 }
 
 // Advance tells the log's time. Stamps follow it forward, and creep on by
@@ -92,8 +94,9 @@ func (x *Executor) Bound(bytes int, why string) { x.bound = bound{bytes, why} }
 
 // Discard undoes all that has run since the last Finish.
 func (x *Executor) Discard() {
+	x.endBlock(0)
 	x.changes.take()
-	x.writes = x.finished
+	x.writes, x.lastPosting, x.ledger.ids = x.finished, x.ledger.entryStart, nil
 }
 
 // Time is the latest stamp.
@@ -102,7 +105,12 @@ func (x *Executor) Time() Time { return x.now }
 func (x *Executor) stamp() { x.now = max(x.now+1, x.wall) }
 
 // Lookup implements View, with the unfinished entry included.
-func (x *Executor) Lookup(key []byte) ([]byte, bool) { return x.view(key) }
+func (x *Executor) Lookup(key []byte) ([]byte, bool) {
+	if first, isBlock := posting.ParseKey(key); isBlock && x.ledger.block.Header().Has(first) {
+		return x.ledger.block.Block(), true
+	}
+	return x.view(key)
+}
 
 // Warm loads what running commands on the records in t will need. It changes nothing.
 func (x *Executor) Warm(t *Table) {
@@ -111,13 +119,27 @@ func (x *Executor) Warm(t *Table) {
 }
 
 // Size bounds the encoding of the unfinished entry's effects. It is zero if there are none.
-func (x *Executor) Size() int { return x.changes.size }
+func (x *Executor) Size() int {
+	if l := x.ledger; len(l.ids) > 0 {
+		return x.changes.size + len(l.ids) + l.block.Size() + blockOverhead
+	}
+	return x.changes.size
+}
+
+// blockOverhead bounds the encoding of a block's key and header, and the framing of the items beside the blocks.
+const blockOverhead = 96
 
 // Finish closes the entry, which may be empty, and begins the next. The effects are the caller's to keep.
 func (x *Executor) Finish() Entry {
 	x.stamp()
 	x.finished = x.writes
-	return Entry{Format: x.format, Times: x.times(), Writes: x.writes, Effects: x.changes.take()}
+	x.endBlock(0)
+	e, l := Entry{Format: x.format, Times: x.times(), Writes: x.writes}, x.ledger
+	if e.Effects, e.notes = x.changes.take(); len(l.ids) > 0 {
+		e.ids, l.ids = l.ids, make([]byte, 0, min(len(l.ids)+len(l.ids)/8, MaxValueBytes))
+	}
+	l.entryStart = x.lastPosting
+	return e
 }
 
 // Run runs one command, such as a Sweep, whole or not at all.
@@ -128,15 +150,16 @@ func (x *Executor) Run(c Command) Reply {
 	if c.code() == opSweep { // its nominees are bounded where they are chosen
 		return x.execute(c)
 	}
-	before := x.changes.save()
-	reply := x.contained(c)
-	if x.noRoom != "" && !x.changes.onlyDeletionsSince(before) {
-		x.changes.rollBack(before)
+	var before savepoint
+	reply := x.runInBlock(c, &before)
+	defer x.endBlock(posting.BlockBytes)
+	if x.noRoom != "" && !x.changes.onlyDeletionsSince(before.changes) {
+		x.rollBack(&before)
 		return Error("UNAVAILABLE " + x.noRoom)
 	}
 	if x.bound.why != "" && reply.Kind != KindDeferred {
-		if x.changes.size+reply.Size() > x.bound.bytes {
-			x.changes.rollBack(before)
+		if x.Size()+reply.Size() > x.bound.bytes {
+			x.rollBack(&before)
 			return Error("UNAVAILABLE " + x.bound.why)
 		}
 		x.bound.bytes -= reply.Size() // which will be recorded too
@@ -147,12 +170,29 @@ func (x *Executor) Run(c Command) Reply {
 	return reply
 }
 
+// runInBlock runs a client's command from a savepoint, which it sets. A command that makes its block large gets a new block.
+// Its size usually foretells that. If not, as for a script or the captures of long names, it is undone and run again.
+func (x *Executor) runInBlock(c Command, before *savepoint) Reply {
+	l := x.ledger
+	for l.largeCommand = c.Size() > largeBlockBytes; ; l.largeCommand = true {
+		if l.largeCommand {
+			x.endBlock(0)
+		}
+		*before = x.save()
+		if reply := x.contained(c, before); !l.outgrown() {
+			return reply
+		}
+		x.rollBack(before)
+	}
+}
+
 // Evaluate answers a read-only command from a view of one position, whose entry
-// has these times. Missing must list nothing for it.
+// has these times.
 //
 // The reply is outdated if it rests on a key that is alive in the view, and whose deadline has passed by
 // the present. That key may have expired, or been given more time by a write that the view does not show yet.
 // A time to live is also outdated if the position is much older than the present.
+// So is a LOOKUP that needs more than the record of its id, if the view lacks that. The rest of what Missing lists must have been fetched.
 func Evaluate(c Command, view View, at Times, present Time) (reply Reply, outdated bool) {
 	if !c.ReadOnly() {
 		panic(fmt.Sprintf("engine: evaluating a write, opcode %d", c.body[0]))
@@ -160,7 +200,7 @@ func Evaluate(c Command, view View, at Times, present Time) (reply Reply, outdat
 	m := evaluators.Get().(*machine)
 	*m = machine{base: view, present: present}
 	m.setTimes(at)
-	reply = m.metered(c, MaxBytes)
+	reply = m.metered(c, MaxBytes, new(savepoint))
 	outdated = m.outdated
 	*m = machine{}
 	evaluators.Put(m)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"holdout/internal/codec"
+	"holdout/internal/engine/money"
 	"holdout/internal/format"
 )
 
@@ -29,8 +30,9 @@ func runAmongMoney(t *testing.T, c Command) {
 	accounts, total := 0, int64(0)
 	for key, e := range w.stored {
 		if key[0] == NamespaceAccount {
-			a := (&machine{base: Records{key: e.Value}}).account(e.Key)
-			accounts, total = accounts+1, total+a.available+a.held
+			var a money.Account
+			decodeAccount(e.Key, e.Value, &a)
+			accounts, total = accounts+1, total+a.Available+a.Held
 		}
 	}
 	if accounts == 2 && total != 100 {
@@ -92,7 +94,7 @@ func TestTheLeaderRefusesForgedCommands(t *testing.T) {
 }
 
 func FuzzDecodeEntry(f *testing.F) {
-	entry := Entry{format.First, Times{Time: testEpoch, Skew: 0, Uptime: 3}, 7, []Effect{{[]byte("ka"), []byte("v"), 5}, {[]byte("kb"), nil, 0}, {[]byte("kc"), []byte{}, 0}}}
+	entry := Entry{Format: format.First, Times: Times{Time: testEpoch, Skew: 0, Uptime: 3}, Writes: 7, Effects: []Effect{{[]byte("ka"), []byte("v"), 5}, {[]byte("kb"), nil, 0}, {[]byte("kc"), []byte{}, 0}}}
 	if decoded, _ := DecodeEntry(entry.Append(nil)); !reflect.DeepEqual(decoded, entry) {
 		f.Fatalf("got %v, want %v", decoded, entry)
 	}

@@ -1,18 +1,21 @@
 package engine
 
 import (
-	"fmt"
+	"cmp"
 	"time"
 
+	"holdout/internal/engine/money"
 	"holdout/internal/format"
+	"holdout/internal/posting"
 )
 
 var (
-	replyNoHold       = Error("NOHOLD the id is not a hold that was granted")
-	replyAboveTheHold = Error("ERR the amount is above that of the hold")
+	replyNoHold         = Error("NOHOLD the id is not a hold that was granted")
+	replyAboveTheHold   = Error("ERR the amount is above that of the hold")
+	replyCaptureBlocked = Error("BLOCKED the payer or the payee of the hold is frozen or closed, and the hold stays open")
 )
 
-func replySettled(s state) Reply { return Error("SETTLED the hold is already " + stateNames[s]) }
+func replySettled(s state) Reply { return Error("SETTLED the hold is already " + s.String()) }
 
 // SetHoldClock tells the clock by which holds begin and end, which is lag behind the log's time.
 // Their deadlines and due times are on that clock, so each is delayed only by the lag that is added while it is open.
@@ -26,111 +29,192 @@ func (x *Executor) SetHoldClock(lag, margin time.Duration) {
 func (m *machine) holdTime() Time { return m.now - Time(m.holdLag) }
 
 // ranOut reports whether an id is an open hold that must now expire. Nothing else decides that.
-func (m *machine) ranOut(d decision) bool {
+func (m *machine) ranOut(d *decision) bool {
 	return d.state == stateHeld && !m.expiryPaused && d.deadline.passed(m.holdTime()-Time(m.holdMargin))
 }
 
-// hold sets the amount aside. The payee must exist, but is not touched before a capture.
+// hold sets the amount aside. The payee must be able to take it, but is not touched before a capture.
 func (m *machine) hold(o operation, arguments fingerprint) Reply {
 	id := o.keys.bytes()
 	accounts := o.keys
-	from, to := o.keys.bytes(), o.keys.bytes()
-	amount, ms := o.numbers.number(), o.numbers.number()
-	d := decision{arguments: arguments}
-	if first := m.decision(id); first.state == stateVoided {
-		return replySettled(first.state)
-	} else if first.state != stateUnknown {
-		return first.repeat(d.arguments, accounts)
-	}
-	if ms != 0 {
-		var ok bool
-		if d.deadline, ok = deadlineAfter(m.holdTime(), ms); !ok {
-			return invalidExpiry("hold")
+	var d decision
+	if m.recall(id, &d) {
+		if d.state == stateVoided {
+			return replySettled(d.state)
 		}
+		return m.repeat(&d, arguments, accounts)
 	}
-	switch payer := m.account(from); {
-	case !payer.exists:
-		d.state = stateNoAccount
-	case m.read(to) == nil:
-		d.state, d.result = stateNoAccount, 1
-	case !m.canPay(payer, amount):
-		d.state = stateNoFunds
-	case !payer.reserve(amount):
-		return replyMoneyOverflow
-	default:
-		m.putAccount(from, payer)
-		d.state, d.result, d.amount, d.from, d.to = stateHeld, payer.available, amount, from, to
+	d.arguments, d.verb, d.legs, d.memo = arguments, verbHold, 1, o.memo()
+	d.from, d.to, d.first = o.keys.bytes(), o.keys.bytes(), o.numbers.number()
+	if !m.setDeadline(&d, o.numbers.number()) {
+		return invalidExpiry("hold")
 	}
-	m.decide(id, d)
-	return d.outcome(accounts)
+	d.number = m.begin(posting.Command{ID: id[1:], User: m.login.user(), Memo: d.memo})
+	if v := m.postHold(&d, d.first); v.Refused() {
+		return m.refuse(id, &d, v, accounts)
+	}
+	d.state, d.result, d.amount = stateHeld, m.ledger.posting.From.Available, d.first
+	m.describe(&d, d.memo)
+	m.conclude(id, &d, idHold)
+	return Integer(d.result)
+}
+
+// setDeadline lets a hold run out after ms milliseconds, unless that is zero. It reports false on an overflow.
+func (m *machine) setDeadline(hold *decision, ms int64) (ok bool) {
+	if ms == 0 {
+		return true
+	}
+	hold.deadline, ok = deadlineAfter(m.holdTime(), ms)
+	return ok
+}
+
+// postHold sets more money aside for a hold, which is checked as a debit of the payer and a credit of the payee.
+func (m *machine) postHold(hold *decision, amount int64) money.Verdict {
+	switch v := m.admit(money.Leg{}, hold.from, hold.to); {
+	case v.Refused():
+		return v
+	case !m.canPay(&m.ledger.posting.From, amount):
+		return money.Verdict{Refusal: money.NoFunds}
+	case !m.post(posting.Hold, amount):
+		return money.Verdict{Refusal: money.Overflow}
+	}
+	return money.Verdict{}
+}
+
+// postReturn makes a posting that gives held money back to the payer, or moves nothing. That
+// cannot fail, and needs no record of the payee. The result is what the payer then has available.
+func (m *machine) postReturn(hold *decision, kind posting.Kind, amount int64) int64 {
+	p := &m.ledger.posting
+	if !m.load(hold.from, &p.From) {
+		p.From = money.Account{Name: hold.from[1:]} // it holds nothing, which post reports
+	}
+	p.To.Name = hold.to[1:]
+	m.post(kind, amount)
+	return p.From.Available
+}
+
+// upgradeHold gives an open hold from before format.Third the details that can still be told.
+func (d *decision) upgradeHold() {
+	if d.verb == verbUnknown {
+		d.verb, d.legs, d.first = verbHold, 1, d.amount
+	}
 }
 
 // currentHold reads an id, first expiring it if it is a hold that has run out
 // and that no sweep has reached. So a late capture never succeeds.
-func (m *machine) currentHold(id []byte) decision {
-	d := m.decision(id)
-	if m.ranOut(d) {
-		return m.settle(id, d, stateExpired)
+func (m *machine) currentHold(id []byte, d *decision) {
+	if m.recall(id, d) && m.ranOut(d) {
+		m.expireHold(id, d)
 	}
-	return d
 }
 
-// settle ends an open hold, and returns to the payer what was not captured.
-func (m *machine) settle(id []byte, d decision, as state) decision {
-	payer := m.account(d.from)
-	if payer.held < d.amount {
-		panic(fmt.Sprintf("engine: hold %q is for %d, but account %q holds %d", id, d.amount, d.from, payer.held))
-	}
-	payer.held -= d.amount
-	payer.available += d.amount - d.captured
-	m.putAccount(d.from, payer)
+func (m *machine) expireHold(id []byte, d *decision) {
+	m.begin(posting.Command{ID: id[1:], Memo: d.memo})
+	m.postReturn(d, posting.Expire, d.amount)
+	m.settle(id, d, stateExpired)
+}
+
+// settle ends an open hold, after the postings that name it.
+func (m *machine) settle(id []byte, d *decision, as state) {
+	d.upgradeHold()
 	d.state = as
-	m.decide(id, d)
-	return d
+	m.conclude(id, d, idWhole)
 }
 
-// capture takes amount, or the whole hold if that is zero.
+// capture takes amount, or all that is still held if that is zero.
 func (m *machine) capture(id []byte, amount int64) Reply {
-	d := m.currentHold(id)
-	if amount == 0 {
+	var d decision
+	if m.currentHold(id, &d); amount == 0 {
 		amount = d.amount
 	}
 	switch {
-	case d.state == stateCaptured && d.captured == amount:
+	case d.state == stateCaptured && d.captured == amount && !d.endedElsewhere:
 		return Integer(amount)
 	case d.state != stateHeld:
-		return notOpen(d.state)
+		return replyNotOpen(d.state)
 	case amount > d.amount:
 		return replyAboveTheHold
+	case m.admit(money.Leg{Held: true}, d.from, d.to).Refused():
+		return replyCaptureBlocked
 	}
-	payee := m.account(d.to)
-	if !payee.credit(amount) {
+	d.captured, d.capture = amount, m.begin(posting.Command{ID: id[1:], User: m.login.user(), Memo: d.memo})
+	if !m.post(posting.Capture, amount) {
 		return replyMoneyOverflow
 	}
-	m.putAccount(d.to, payee)
-	d.captured = amount
-	m.settle(id, d, stateCaptured)
+	if amount < d.amount {
+		m.post(posting.Release, d.amount-amount)
+	}
+	m.settle(id, &d, stateCaptured)
 	return Integer(amount)
 }
 
 // release of an unknown id records it, so that its HOLD, if only late, sets nothing aside.
 func (m *machine) release(id []byte) Reply {
-	d := m.currentHold(id)
-	switch d.state {
-	case stateUnknown:
-		m.decide(id, decision{state: stateVoided})
-	case stateHeld:
-		m.settle(id, d, stateReleased)
-	case stateReleased, stateVoided: // a repeat
+	var d decision
+	switch m.currentHold(id, &d); {
+	case d.state == stateUnknown:
+		d.state, d.verb = stateVoided, verbRelease
+		m.describe(&d, nil)
+		m.decide(id, &d)
+	case d.state == stateHeld:
+		m.begin(posting.Command{ID: id[1:], User: m.login.user(), Memo: d.memo})
+		m.postReturn(&d, posting.Release, d.amount)
+		m.settle(id, &d, stateReleased)
+	case d.state == stateReleased && !d.endedElsewhere, d.state == stateVoided: // a repeat
 	default:
-		return notOpen(d.state)
+		return replyNotOpen(d.state)
 	}
 	return Integer(d.amount)
 }
 
-// notOpen refuses to settle an id that is not an open hold.
-func notOpen(s state) Reply {
+// adjust sets what a hold still holds, and may give it a new deadline.
+func (m *machine) adjust(o operation, arguments fingerprint) Reply {
+	id, holdID, amount := o.keys.bytes(), o.keys.bytes(), o.numbers.number()
+	var d, hold, renewed decision
+	switch {
+	case m.recall(id, &d):
+		return m.repeat(&d, arguments, list{})
+	case m.isEmptyID(holdID):
+		return replyEmptyID
+	case !m.setDeadline(&renewed, o.numbers.number()):
+		return invalidExpiry("adjust")
+	}
+	d.arguments, d.verb = arguments, verbAdjust
+	if m.currentHold(holdID, &hold); hold.state != stateHeld {
+		return m.refuse(id, &d, money.Verdict{Refusal: hold.state.notOpen()}, list{})
+	}
+	d.number = m.begin(posting.Command{ID: id[1:], User: m.login.user(), Link: posting.LinkHold, Other: holdID[1:]})
+	switch {
+	case amount < hold.amount:
+		m.postReturn(&hold, posting.Release, hold.amount-amount)
+	case amount == hold.amount:
+		m.postReturn(&hold, posting.Hold, 0)
+	default:
+		if v := m.postHold(&hold, amount-hold.amount); v.Refused() {
+			return m.refuse(id, &d, v, list{})
+		}
+	}
+	hold.upgradeHold()
+	if hold.amount, hold.deadline = amount, cmp.Or(renewed.deadline, hold.deadline); amount == 0 {
+		hold.state, hold.endedElsewhere = stateReleased, true
+	}
+	m.decide(holdID, &hold)
+	d.state, d.result, d.first = statePosted, m.ledger.posting.From.Available, amount
+	m.describe(&d, nil)
+	m.conclude(id, &d, idWhole)
+	return m.outcome(&d, list{}, false)
+}
+
+// notOpen is the refusal to use an id that is not an open hold.
+func (s state) notOpen() money.Refusal {
 	if s.granted() || s == stateVoided {
+		return money.Settled
+	}
+	return money.NoHold
+}
+
+func replyNotOpen(s state) Reply {
+	if s.notOpen() == money.Settled {
 		return replySettled(s)
 	}
 	return replyNoHold

@@ -4,6 +4,7 @@ import (
 	"math/big"
 	"time"
 
+	"holdout/internal/engine/money"
 	"holdout/internal/posting/stored"
 )
 
@@ -22,7 +23,7 @@ func Lapsed(key, record []byte, horizon Uptime) bool {
 // gateways, none of which outlive their cluster.
 func Lasting(key, record []byte, at Times) bool {
 	switch key[0] {
-	case NamespaceAccount:
+	case NamespaceAccount, NamespaceOpening, NamespaceRefunds:
 		return true
 	case NamespaceID, stored.BlockNamespace, stored.EntryNamespace:
 		return !Lapsed(key, record, at.Horizon())
@@ -57,15 +58,17 @@ func (t *Tally) Count(key, record []byte) {
 		t.Postings += int64(block.End - block.First)
 	case key[0] == stored.EntryNamespace:
 	case key[0] == NamespaceAccount:
-		a := decodeAccount(key, record)
+		var a money.Account
+		decodeAccount(key, record, &a)
 		t.Accounts++
-		increase(&t.Available, a.available)
-		increase(&t.Held, a.held)
+		increase(&t.Available, a.Available)
+		increase(&t.Held, a.Held)
+	case key[0] != NamespaceID:
 	case ForgetAt(record) != 0:
 		t.SettledIDs++
 	default:
 		t.OpenHolds++
-		increase(&t.InHolds, decodeDecision(key, record).amount)
+		increase(&t.InHolds, decisionOf(key, record).amount)
 	}
 }
 
@@ -86,9 +89,11 @@ func (t *Tally) Add(other *Tally) {
 func HoldBalance(key, record []byte) (account []byte, excess int64) {
 	switch {
 	case key[0] == NamespaceAccount:
-		return key, decodeAccount(key, record).held
+		var a money.Account
+		decodeAccount(key, record, &a)
+		return key, a.Held
 	case key[0] == NamespaceID && ForgetAt(record) == 0:
-		d := decodeDecision(key, record)
+		d := decisionOf(key, record)
 		return d.from, -d.amount
 	}
 	return nil, 0
@@ -97,7 +102,12 @@ func HoldBalance(key, record []byte) (account []byte, excess int64) {
 // Rebalanced is the record of an account, which may have none, with an excess made available again. It moves no money
 // between accounts. It is for data that was put together from two positions, where ending a hold would otherwise panic.
 func Rebalanced(key, record []byte, excess int64) []byte {
-	a := decodeAccount(key, record)
-	a.available, a.held = a.available+excess, a.held-excess
-	return a.append(nil)
+	var a money.Account
+	var version uint64
+	if record != nil {
+		version = decodeAccount(key, record, &a)
+	}
+	a.Available, a.Held = a.Available+excess, a.Held-excess
+	record, _ = appendAccount(nil, &a, version)
+	return record
 }

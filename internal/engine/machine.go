@@ -7,6 +7,7 @@ import (
 	"holdout/internal/codec"
 	"holdout/internal/format"
 	"holdout/internal/keyhash"
+	"holdout/internal/posting"
 )
 
 // machine is what a command sees while it runs.
@@ -23,9 +24,11 @@ type machine struct {
 	ownRetention time.Duration // by this process's cluster file
 	secret       keyhash.Secret
 	interpreter  Interpreter
-	changes      changes
-	arena        arena
-	meter        meter
+	writer
+
+	ledger      *ledger // nil for a read
+	lastPosting posting.Cursor
+	login       Login // of the running command
 
 	holdLag, holdMargin time.Duration // see Executor.SetHoldClock
 
@@ -36,6 +39,19 @@ type machine struct {
 	awaitsSweep  bool // the running command depends on such a hold, and will be undone
 
 	sweepDisputed bool // see Executor.SetSweepDisputed
+}
+
+// writer gathers new records.
+type writer struct {
+	changes changes
+	arena   arena
+	meter   meter
+}
+
+// effect copies a key, which is given in two parts, and a record.
+func (w *writer) effect(namespace byte, name, record []byte) Effect {
+	w.meter.copied += 1 + len(name) + len(record)
+	return Effect{Key: w.arena.key(namespace, name), Value: w.arena.join(record, nil)}
 }
 
 func (m *machine) view(key []byte) ([]byte, bool) {
@@ -52,6 +68,17 @@ func (m *machine) read(key []byte) []byte {
 	if !fetched {
 		panic(fmt.Sprintf("engine: key %q was not fetched", key))
 	}
+	return value
+}
+
+// readFollowed is read for a key that only another record names. A gateway fetches what a read names and no more,
+// so there the read is outdated instead, and is done again at the leader.
+func (m *machine) readFollowed(key []byte) []byte {
+	if m.ledger != nil {
+		return m.read(key)
+	}
+	value, fetched := m.view(key)
+	m.outdated = m.outdated || !fetched
 	return value
 }
 
@@ -73,8 +100,8 @@ func mustBeWhole(r *codec.Reader, key, value []byte) {
 
 func (m *machine) execute(c Command) Reply {
 	o := c.unpack()
-	if o.code.namespace(0) == NamespaceID && m.lacksID(o.keys) {
-		return replyEmptyID
+	if o.code.ofMoney() {
+		return m.executeMoney(c, &o)
 	}
 	switch o.code {
 	case opConstant:
@@ -103,20 +130,6 @@ func (m *machine) execute(c Command) Reply {
 		return m.expire(o.keys.bytes(), o.flags, o.numbers.number())
 	case opPersist:
 		return m.persist(o.keys.bytes())
-	case opOpen:
-		return m.open(o.keys.bytes(), o.numbers.number(), o.flags.has(flagUnlimited))
-	case opBalance:
-		return m.balance(o.keys)
-	case opTransfer:
-		return m.transfer(o, m.fingerprint(c))
-	case opHold:
-		return m.hold(o, m.fingerprint(c))
-	case opCapture:
-		return m.capture(o.keys.bytes(), o.numbers.number())
-	case opRelease:
-		return m.release(o.keys.bytes())
-	case opLookup:
-		return m.decision(o.keys.bytes()).describe()
 	case opWatch:
 		return m.watch(o)
 	case opExec:
@@ -141,5 +154,38 @@ func (m *machine) execute(c Command) Reply {
 		return m.sweep(o.keys)
 	default:
 		panic(fmt.Sprintf("engine: unknown opcode %d", o.code))
+	}
+}
+
+func (m *machine) executeMoney(c Command, o *operation) Reply {
+	if m.ledger != nil && (m.format < format.Third || m.login.onlyPayments()) { // the gateway cannot check what a script calls
+		if refusal := o.forbidden(m.login, m.format); refusal != nil {
+			return *refusal
+		}
+	}
+	if id := o.keys; o.code.namespace(0) == NamespaceID && m.isEmptyID(id.bytes()) {
+		return replyEmptyID
+	}
+	switch o.code {
+	case opTransfer, opPost, opPostHold, opPostRefund:
+		return m.pay(*o, m.fingerprint(c))
+	case opBalance:
+		return m.balance(o.keys)
+	case opHold:
+		return m.hold(*o, m.fingerprint(c))
+	case opCapture:
+		return m.capture(o.keys.bytes(), o.numbers.number())
+	case opRelease:
+		return m.release(o.keys.bytes())
+	case opAdjust:
+		return m.adjust(*o, m.fingerprint(c))
+	case opLookup:
+		return m.lookup(o.keys.bytes())
+	case opOpen:
+		return m.open(*o)
+	case opAlter:
+		return m.alter(*o, m.fingerprint(c))
+	default:
+		return m.describeAccount(o.keys.bytes())
 	}
 }

@@ -2,7 +2,7 @@ package engine
 
 // Missing lists, once each, the stored keys that the commands need and that
 // view has not fetched. Fetch them and ask again until it lists none: the
-// accounts of a hold are known only from its record.
+// accounts of a hold, or the postings of a payment, are known only from its record.
 //
 // The answer holds for running the commands in order on that very view. A hold
 // that one of them creates names accounts that it has declared itself; one that
@@ -22,8 +22,8 @@ func (b Batch) Named() *Table { return named(streamKey(b.Stream), b.Commands) }
 func named(stream []byte, cmds []Command) *Table {
 	s, room := shortfall{view: Records(nil)}, 1
 	for _, c := range cmds {
-		if room += listAt(c.body[2:]).left; c.code().followsHolds() {
-			room += 2 // the accounts of its hold, for a second round
+		if room += listAt(c.body[2:]).left; c.code().mayFollow() {
+			room += 2 // what the record of its id names, for a second round
 		}
 	}
 	s.missing.reserve(room)
@@ -69,9 +69,9 @@ func (b Batch) Indirect() Batch {
 	all := b.Commands
 	b.Commands = nil
 	for _, c := range all {
-		follows := c.code().followsHolds()
+		follows := c.code().mayFollow()
 		if c.code() == opExec {
-			c.eachPart(func(o operation) { follows = follows || o.code.followsHolds() })
+			c.eachPart(func(o operation) { follows = follows || o.code.mayFollow() })
 		}
 		if follows {
 			b.Commands = append(b.Commands, c)
@@ -80,9 +80,52 @@ func (b Batch) Indirect() Batch {
 	return b
 }
 
-// followsHolds reports whether a command needs the accounts of the holds that it names.
-func (code opcode) followsHolds() bool {
-	return code == opCapture || code == opRelease || code == opSweep || code == opEval
+// follows reports whether a command may need keys that only the record under its key number i names.
+func (code opcode) follows(i int) bool {
+	switch code {
+	case opPostHold, opPostRefund, opAdjust:
+		return i == 1
+	}
+	return code.mayFollow()
+}
+
+func (code opcode) mayFollow() bool {
+	switch code {
+	case opCapture, opRelease, opLookup, opPostHold, opPostRefund, opAdjust, opSweep, opEval:
+		return true
+	}
+	return false
+}
+
+// follow visits the keys that a command needs because of the record under a key that it names.
+func (code opcode) follow(key, record []byte, visit func(key []byte)) {
+	if record == nil || key[0] != NamespaceID {
+		return
+	}
+	d := decisionOf(key, record)
+	shows, refunds := code == opLookup || code == opEval, code == opPostRefund || code == opEval
+	if d.state == stateHeld && code != opLookup && code != opPostRefund {
+		if visit(d.from); code == opCapture || code == opAdjust || code == opEval {
+			visit(d.to)
+		}
+	}
+	if d.payment() != 0 && (shows || refunds) {
+		visit(siblingKey(NamespaceRefunds, key))
+	}
+	if d.block != 0 && (shows && !d.described || refunds && d.payment() != 0 && !d.paysOnePair()) {
+		visit(blockKey(d.block))
+	}
+}
+
+// siblingOf is the key, if there is one, that a command reads under the same name as a key that it names.
+func (o operation) siblingOf(key []byte) []byte {
+	switch {
+	case o.watchesAccounts():
+		return siblingKey(NamespaceAccount, key)
+	case o.code == opOpen && o.flags.has(flagStrict), o.code == opEval && key[0] == NamespaceAccount:
+		return siblingKey(NamespaceOpening, key)
+	}
+	return nil
 }
 
 // shortfall collects the keys that a view lacks.
@@ -109,14 +152,13 @@ func (s *shortfall) command(c Command) {
 	if o.code == opMSet || (o.code == opSet || o.code == opSetEx) && !o.flags.has(setReads) {
 		return
 	}
-	for o.keys.left > 0 {
+	for i := 0; o.keys.left > 0; i++ {
 		key := o.keys.bytes()
-		record, _ := s.need(key)
-		if record != nil && o.code.followsHolds() {
-			s.accountsOfHold(o.code, key, record)
+		if record, _ := s.need(key); record != nil && o.code.follows(i) {
+			o.code.follow(key, record, func(named []byte) { s.need(named) })
 		}
-		if o.watchesAccounts() {
-			s.need(accountKeyOf(key))
+		if sibling := o.siblingOf(key); sibling != nil {
+			s.need(sibling)
 		}
 	}
 	for o.code == opExec && o.values.left > 0 {
@@ -129,18 +171,6 @@ func AccountsOfHold(key, record []byte) [][]byte {
 	if len(record) == 0 || key[0] != NamespaceID || state(record[0]) != stateHeld {
 		return nil
 	}
-	d := decodeDecision(key, record)
+	d := decisionOf(key, record)
 	return [][]byte{d.from, d.to}
-}
-
-func (s *shortfall) accountsOfHold(code opcode, key, record []byte) {
-	if key[0] != NamespaceID {
-		return
-	}
-	if d := decodeDecision(key, record); d.state == stateHeld {
-		s.need(d.from)
-		if code == opCapture || code == opEval {
-			s.need(d.to)
-		}
-	}
 }

@@ -1,6 +1,11 @@
 package engine
 
-import "time"
+import (
+	"time"
+
+	"holdout/internal/engine/money"
+	"holdout/internal/posting"
+)
 
 // An account's record says how much it has held, but not until when. So after an outage, and while the sweep
 // is behind, a payer may seem to lack money that has long been free. NOFUNDS would spend the id for good.
@@ -17,14 +22,32 @@ var replyHoldsOverdue = Error("UNAVAILABLE the payer has money in holds that may
 func (x *Executor) SetHoldsOverdue(maybe bool) { x.holdsOverdue = maybe }
 
 // canPay reports whether a payer has an amount available. Every refusal for lack of funds must be decided here.
-func (m *machine) canPay(payer account, amount int64) bool {
-	if payer.affords(amount) {
+func (m *machine) canPay(payer *money.Account, amount int64) bool {
+	if money.Affords(&payer.Terms, payer.Available, amount) {
 		return true
 	}
-	released := payer
-	released.available += payer.held
 	// While expiry is paused, clients are replaying payments, and this payer may lack just what another could not yet pay it.
-	if released.affords(amount) || m.expiryPaused {
+	if money.Affords(&payer.Terms, payer.Available+payer.Held, amount) || m.expiryPaused {
+		m.dependOnHolds()
+	}
+	return false
+}
+
+// allOf is the amount of a leg that says ALL. It is final too, so it must not leave out money that has long been free.
+func (m *machine) allOf(payer *money.Account) int64 {
+	released := *payer
+	if released.Available += payer.Held; money.All(&released) != money.All(payer) || m.expiryPaused {
+		m.dependOnHolds()
+	}
+	return money.All(payer)
+}
+
+// isEmpty reports whether an account may be closed. Every NOTEMPTY must be decided here.
+func (m *machine) isEmpty(a *money.Account) bool {
+	if a.Balances == (posting.Balances{}) {
+		return true
+	}
+	if a.Available+a.Held == 0 || m.expiryPaused {
 		m.dependOnHolds()
 	}
 	return false

@@ -57,15 +57,12 @@ func (d draft) pack() Command {
 
 // namespace is that of the command's key number i.
 func (code opcode) namespace(i int) byte {
-	switch code {
-	case opOpen, opBalance:
-		return NamespaceAccount
-	case opTransfer, opHold, opCapture, opRelease, opLookup:
-		if i > 0 {
-			return NamespaceAccount
-		}
+	switch {
+	case i < code.ids():
 		return NamespaceID
-	case opEval:
+	case code.ofMoney():
+		return NamespaceAccount
+	case code == opEval:
 		return scriptNamespaces[i%len(scriptNamespaces)]
 	}
 	return NamespaceKey
@@ -76,6 +73,14 @@ type operation struct {
 	code                  opcode
 	flags                 flags
 	keys, numbers, values list
+}
+
+// memo is that of a HOLD or a POST, if it has one.
+func (o operation) memo() []byte {
+	if o.values.left == 0 {
+		return nil
+	}
+	return o.values.bytes()
 }
 
 // list is a cursor in one list of a valid command. A copy keeps its place.

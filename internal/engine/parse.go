@@ -26,12 +26,16 @@ type parser func(args [][]byte) (Command, error)
 // specs is searched in order, so the commands of a payment come first.
 var specs = []Spec{
 	{"transfer", -5, false, 0, 0, 0, parseTransfer},
+	{"post", -6, false, 0, 0, 0, parsePost},
 	{"balance", -2, true, 0, 0, 0, namesOnly(opBalance)},
 	{"hold", -5, false, 0, 0, 0, parseHold},
 	{"capture", -2, false, 0, 0, 0, parseCapture},
 	{"release", 2, false, 0, 0, 0, namesOnly(opRelease)},
 	{"lookup", 2, true, 0, 0, 0, namesOnly(opLookup)},
 	{"open", -3, false, 0, 0, 0, parseOpen},
+	{"adjust", -4, false, 0, 0, 0, parseAdjust},
+	{"alter", -3, false, 0, 0, 0, parseAlter},
+	{"account", 2, true, 0, 0, 0, namesOnly(opAccount)},
 
 	{"get", 2, true, 1, 1, 1, namesOnly(opGet)},
 	{"set", -3, false, 1, 1, 1, parseSet},
@@ -146,10 +150,10 @@ var (
 // checked packs a client's command, if it is within the limits.
 func (d draft) checked() (Command, error) {
 	weight, carried := len(d.names), 0
-	switch d.code {
-	case opTransfer:
+	switch {
+	case d.code.hasLegs():
 		weight = len(d.numbers)
-	case opEval:
+	case d.code == opEval:
 		weight /= len(scriptNamespaces)
 	}
 	if weight > MaxWeight {

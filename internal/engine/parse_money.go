@@ -2,13 +2,85 @@ package engine
 
 import (
 	"bytes"
+	"fmt"
+	"slices"
+
+	"holdout/internal/posting"
 )
 
 var (
 	replyBadAmount  = Error("ERR an amount must be a positive 64-bit integer")
-	replyBadBalance = Error("ERR an opening balance must be zero or a positive 64-bit integer")
+	replyBadBalance = Error("ERR an opening balance must be a 64-bit integer, and may be negative only down to the floor")
+	replyBadFloor   = Error("ERR a floor must be a 64-bit integer")
+	replyBadHeld    = Error("ERR the amount to keep held must be zero or a positive 64-bit integer")
+	replyBadState   = Error("ERR the state must be OPEN, NODEBIT, FROZEN or CLOSED")
+	replyBadAll     = Error("ERR ALL cannot be used with HOLD or REFUND")
+	replyBadKeep    = Error("ERR KEEP needs HOLD")
+	replyBadLegs    = Error("ERR POST must end with LEGS, and then from, to and amount for each leg")
+	replyNoChange   = Error("ERR ALTER needs FLOOR or STATE")
 	replySelfPay    = Error("ERR the payer and the payee are the same account")
+	replyLongMemo   = Error(fmt.Sprintf("ERR a memo may be up to %d bytes", posting.MaxMemoBytes))
+	replyLongAsset  = Error(fmt.Sprintf("ERR an asset may be up to %d bytes", posting.MaxAssetBytes))
 )
+
+// option is a keyword that a command may have once, and what was found of it.
+type option struct {
+	keyword  string
+	hasValue bool
+
+	given bool
+	value []byte
+}
+
+// readOptions takes options in any order, and returns the arguments from the first that is none, or that comes a second time.
+func readOptions(args [][]byte, options ...*option) (rest [][]byte) {
+	for len(args) > 0 {
+		i := slices.IndexFunc(options, func(o *option) bool { return is(args[0], o.keyword) })
+		if i < 0 || options[i].given || options[i].hasValue && len(args) < 2 {
+			break
+		}
+		o := options[i]
+		if o.given, args = true, args[1:]; o.hasValue {
+			o.value, args = args[0], args[1:]
+		}
+	}
+	return args
+}
+
+// flag is f if the option was given.
+func (o *option) flag(f flags) flags {
+	if o.given {
+		return f
+	}
+	return 0
+}
+
+// integer is the option's value, or zero if it was not given.
+func (o *option) integer() (int64, bool) {
+	if !o.given {
+		return 0, true
+	}
+	return parseInteger(o.value)
+}
+
+// lifetime is the value of an EX in milliseconds, or zero if it was not given.
+func (o *option) lifetime(command string) (ms int64, mistake *Reply) {
+	if !o.given {
+		return 0, nil
+	}
+	return parseLifetime(o.value, 1000, command)
+}
+
+// withMemo packs a command that may have a memo.
+func (d draft) withMemo(memo *option) (Command, error) {
+	if len(memo.value) > posting.MaxMemoBytes {
+		return failing(replyLongMemo)
+	}
+	if memo.given {
+		d.values = [][]byte{memo.value}
+	}
+	return d.checked()
+}
 
 func parseAmount(arg []byte) (int64, bool) {
 	amount, ok := parseInteger(arg)
@@ -16,10 +88,16 @@ func parseAmount(arg []byte) (int64, bool) {
 }
 
 // parseLeg checks from, to and amount, and gives the amount or an error reply.
-func parseLeg(leg [][]byte) (int64, *Reply) {
+func parseLeg(code opcode, leg [][]byte) (int64, *Reply) {
 	amount, ok := parseAmount(leg[2])
-	if !ok {
+	switch {
+	case ok:
+	case code == opTransfer || code == opHold || !is(leg[2], "all"):
 		return 0, &replyBadAmount
+	case code != opPost:
+		return 0, &replyBadAll
+	default:
+		amount = amountAll
 	}
 	if bytes.Equal(leg[0], leg[1]) {
 		return 0, &replySelfPay
@@ -27,51 +105,127 @@ func parseLeg(leg [][]byte) (int64, *Reply) {
 	return amount, nil
 }
 
-func parseOpen(args [][]byte) (Command, error) {
-	var f flags
-	if len(args) == 3 && is(args[2], "unlimited") {
-		f = flagUnlimited
-	} else if len(args) != 2 {
-		return failing(replySyntax)
+// parseLegs packs a TRANSFER or a POST.
+func parseLegs(code opcode, f flags, id []byte, other, memo *option, legs [][]byte) (Command, error) {
+	names, amounts := append(make([][]byte, 0, 6), id), make([]int64, 0, 2)
+	if other.given {
+		names = append(names, other.value)
 	}
-	balance, ok := parseInteger(args[1])
-	if !ok || balance < 0 {
-		return failing(replyBadBalance)
+	for ; len(legs) > 0; legs = legs[3:] {
+		amount, mistake := parseLeg(code, legs)
+		if mistake != nil {
+			return failing(*mistake)
+		}
+		names, amounts = append(names, legs[0], legs[1]), append(amounts, amount)
 	}
-	return draft{code: opOpen, flags: f, names: args[:1], numbers: []int64{balance}}.checked()
+	return draft{code: code, flags: f, names: names, numbers: amounts}.withMemo(memo)
 }
 
 func parseTransfer(args [][]byte) (Command, error) {
 	if len(args)%3 != 1 {
 		return failing(Error(WrongArity("transfer").Error()))
 	}
-	names, amounts := append(make([][]byte, 0, 5), args[0]), make([]int64, 0, 2)
-	for legs := args[1:]; len(legs) > 0; legs = legs[3:] {
-		amount, mistake := parseLeg(legs)
-		if mistake != nil {
-			return failing(*mistake)
-		}
-		names, amounts = append(names, legs[0], legs[1]), append(amounts, amount)
+	return parseLegs(opTransfer, 0, args[0], &option{}, &option{}, args[1:])
+}
+
+func parsePost(args [][]byte) (Command, error) {
+	hold, refund, memo := option{keyword: "hold", hasValue: true}, option{keyword: "refund", hasValue: true}, option{keyword: "memo", hasValue: true}
+	keep, force := option{keyword: "keep"}, option{keyword: "force"}
+	rest := readOptions(args[1:], &memo, &hold, &keep, &refund, &force)
+	code, other := opPost, &hold
+	switch {
+	case len(rest) > 0 && !is(rest[0], "legs"), hold.given && refund.given:
+		return failing(replySyntax)
+	case len(rest) < 4 || len(rest)%3 != 1:
+		return failing(replyBadLegs)
+	case keep.given && !hold.given:
+		return failing(replyBadKeep)
+	case hold.given:
+		code = opPostHold
+	case refund.given:
+		code, other = opPostRefund, &refund
 	}
-	return draft{code: opTransfer, names: names, numbers: amounts}.checked()
+	return parseLegs(code, force.flag(flagForce)|keep.flag(flagKeep), args[0], other, &memo, rest[1:])
+}
+
+func parseOpen(args [][]byte) (Command, error) {
+	floor, asset := option{keyword: "floor", hasValue: true}, option{keyword: "asset", hasValue: true}
+	unlimited, strict := option{keyword: "unlimited"}, option{keyword: "strict"}
+	if len(readOptions(args[2:], &unlimited, &floor, &asset, &strict)) > 0 || unlimited.given && floor.given {
+		return failing(replySyntax)
+	}
+	var start opening
+	var ok bool
+	if start.floor, ok = floor.integer(); !ok {
+		return failing(replyBadFloor)
+	}
+	if start.balance, ok = parseInteger(args[1]); !ok || !start.allowed(unlimited.given) {
+		return failing(replyBadBalance)
+	}
+	if len(asset.value) > posting.MaxAssetBytes {
+		return failing(replyLongAsset)
+	}
+	d := draft{code: opOpen, flags: unlimited.flag(flagUnlimited) | strict.flag(flagStrict), names: args[:1], numbers: []int64{start.balance}}
+	if floor.given || asset.given || strict.given || start.balance < 0 {
+		d.numbers, d.values = append(d.numbers, start.floor), [][]byte{asset.value}
+	}
+	return d.checked()
+}
+
+func parseAlter(args [][]byte) (Command, error) {
+	floor, state := option{keyword: "floor", hasValue: true}, option{keyword: "state", hasValue: true}
+	if len(readOptions(args[2:], &floor, &state)) > 0 {
+		return failing(replySyntax)
+	}
+	f := floor.flag(flagFloor) | state.flag(flagState)
+	lowest, ok := floor.integer()
+	switch {
+	case f == 0:
+		return failing(replyNoChange)
+	case is(floor.value, "none"):
+		f |= flagUnlimited
+	case !ok:
+		return failing(replyBadFloor)
+	}
+	s := posting.StateOpen
+	for ; state.given && !is(state.value, s.String()); s++ {
+		if s == posting.StateClosed {
+			return failing(replyBadState)
+		}
+	}
+	return draft{code: opAlter, flags: f, names: args[:2], numbers: []int64{lowest, int64(s)}}.checked()
 }
 
 func parseHold(args [][]byte) (Command, error) {
-	expires := len(args) == 6 && is(args[4], "ex")
-	if !expires && len(args) != 4 {
+	ex, memo := option{keyword: "ex", hasValue: true}, option{keyword: "memo", hasValue: true}
+	if len(readOptions(args[4:], &ex, &memo)) > 0 {
 		return failing(replySyntax)
 	}
-	amount, mistake := parseLeg(args[1:])
+	amount, mistake := parseLeg(opHold, args[1:])
 	if mistake != nil {
 		return failing(*mistake)
 	}
-	var ms int64
-	if expires {
-		if ms, mistake = parseLifetime(args[5], 1000, "hold"); mistake != nil {
-			return failing(*mistake)
-		}
+	ms, mistake := ex.lifetime("hold")
+	if mistake != nil {
+		return failing(*mistake)
 	}
-	return draft{code: opHold, names: args[:3], numbers: []int64{amount, ms}}.checked()
+	return draft{code: opHold, names: args[:3], numbers: []int64{amount, ms}}.withMemo(&memo)
+}
+
+func parseAdjust(args [][]byte) (Command, error) {
+	ex := option{keyword: "ex", hasValue: true}
+	if len(readOptions(args[3:], &ex)) > 0 {
+		return failing(replySyntax)
+	}
+	amount, ok := parseInteger(args[2])
+	if !ok || amount < 0 {
+		return failing(replyBadHeld)
+	}
+	ms, mistake := ex.lifetime("adjust")
+	if mistake != nil {
+		return failing(*mistake)
+	}
+	return draft{code: opAdjust, names: args[:2], numbers: []int64{amount, ms}}.checked()
 }
 
 func parseCapture(args [][]byte) (Command, error) {

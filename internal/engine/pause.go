@@ -16,12 +16,9 @@ func (t Times) Restored() Times {
 // EnterEra tells a new executor the number of forced recoveries so far. If the log's
 // last entry is of an earlier era, expiry is paused. Before format.Third no entry can tell.
 func (x *Executor) EnterEra(era uint64) {
-	x.expiryPaused = x.expiryPaused || x.recordsEra() && x.era != era
+	x.expiryPaused = x.expiryPaused || x.keepsLedger() && x.era != era
 	x.era = era
 }
-
-// recordsEra goes by the retention, which every entry has from format.Third on: a new leader may not know the last entry's format.
-func (m *machine) recordsEra() bool { return m.retention != 0 }
 
 // ExpiryPaused reports whether holds outlive their deadlines.
 func (x *Executor) ExpiryPaused() bool { return x.expiryPaused }

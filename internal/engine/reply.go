@@ -23,6 +23,9 @@ const (
 	KindDeferred             // never for a client: the command did not run. See Need.
 )
 
+// kindReceipt is a packed receipt, in Text. Only the leader has such replies: decoding one gives a KindMap.
+const kindReceipt Kind = 16
+
 // Reply is the answer to a command, in no particular protocol.
 // Replies share their Text with records and with each other: do not change it.
 type Reply struct {
@@ -128,6 +131,8 @@ func appendReply(b []byte, r *Reply) []byte {
 		return codec.AppendBytes(b, r.Text)
 	case KindArray, KindMap:
 		return AppendReplies(b, r.Items)
+	case kindReceipt:
+		return append(b, r.Text...)
 	}
 	return b
 }
@@ -165,6 +170,10 @@ func readReply(r *codec.Reader, depth int, budget *int) Reply {
 	case KindNil, KindNilArray:
 	case KindInteger:
 		reply.Int = r.Int()
+	case kindReceipt:
+		if reply = readReceipt(r).pairs(); depth == 1 { // its pairs are a level of their own
+			r.Fail()
+		}
 	case KindDeferred:
 		if reply.Int = r.Int(); depth < maxReplyDepth { // only a whole command is deferred
 			r.Fail()

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"math"
 
+	"holdout/internal/engine/money"
+
 	"holdout/internal/posting"
 	"holdout/internal/posting/stored"
 )
@@ -31,9 +33,16 @@ func Sound(key, record []byte) (sound bool) {
 	case NamespaceKey:
 		decodeItem(key, record)
 	case NamespaceAccount:
-		return decodeAccount(key, record).sound()
+		var a money.Account
+		decodeAccount(key, record, &a)
+		return a.Held >= 0 && a.Available <= math.MaxInt64-a.Held
 	case NamespaceID:
-		return decodeDecision(key, record).sound()
+		d := decisionOf(key, record)
+		return d.sound()
+	case NamespaceOpening:
+		decodeOpening(key, record)
+	case NamespaceRefunds:
+		decodeRefunds(key, record)
 	case NamespaceStream:
 		return len(key) == streamKeyBytes && decodeStream(key, record).sound()
 	case NamespaceReplies:
@@ -55,11 +64,11 @@ func Sound(key, record []byte) (sound bool) {
 	return true
 }
 
-func (a account) sound() bool { return a.held >= 0 && a.available <= math.MaxInt64-a.held }
-
-func (d decision) sound() bool {
+func (d *decision) sound() bool {
 	isAccount := func(key []byte) bool { return len(key) > 0 && key[0] == NamespaceAccount }
-	return d.state != stateHeld || d.amount > 0 && isAccount(d.from) && isAccount(d.to) && !bytes.Equal(d.from, d.to)
+	needsAccounts := d.state == stateHeld || d.from != nil || d.capture != 0 || d.described && d.verb.hasLegs()
+	return (d.state != stateHeld || d.amount > 0) && d.first >= 0 && d.drawn >= 0 &&
+		(!needsAccounts || isAccount(d.from) && isAccount(d.to) && !bytes.Equal(d.from, d.to))
 }
 
 func (s stream) sound() bool { return s.confirmed <= s.last && s.last < math.MaxInt64 }

@@ -4,6 +4,9 @@ import (
 	"math"
 	"testing"
 	"time"
+
+	"holdout/internal/engine/money"
+	"holdout/internal/posting"
 )
 
 // FuzzSoundRecord has a store come up with any one record that Sound lets through, and
@@ -91,9 +94,9 @@ func usesOf(t *testing.T, key []byte) []func(*world) {
 func (w *world) plant(key, record []byte) bool {
 	switch key[0] {
 	case NamespaceID:
-		if d := decodeDecision(key, record); d.state == stateHeld {
-			w.x.putAccount(d.to, account{})
-			w.x.putAccount(d.from, account{held: max(d.amount, 0)})
+		if d := decisionOf(key, record); d.state == stateHeld {
+			w.x.putAccount(accountWith(d.to, 0, 0), 0)
+			w.x.putAccount(accountWith(d.from, 0, max(d.amount, 0)), 0)
 		}
 	case NamespaceStream:
 		s := decodeStream(key, record)
@@ -109,16 +112,21 @@ func (w *world) plant(key, record []byte) bool {
 	return true
 }
 
+func accountWith(key []byte, available, held int64) *money.Account {
+	return &money.Account{Name: key[1:], Balances: posting.Balances{Available: available, Held: held}}
+}
+
 // unsoundRecords all decode, and no command writes any of them.
 func unsoundRecords() map[string]Effect {
 	a, b := []byte{NamespaceAccount, 'a'}, []byte{NamespaceAccount, 'b'}
 	hold := func(from, to []byte, amount int64) Effect {
-		return Effect{Key: []byte{NamespaceID, 'h'}, Value: decision{state: stateHeld, amount: amount, from: from, to: to}.append(nil)}
+		record, _ := (&decision{state: stateHeld, amount: amount, from: from, to: to}).append(nil)
+		return Effect{Key: []byte{NamespaceID, 'h'}, Value: record}
 	}
 	written := func(write func(*machine)) Effect {
 		m := machine{now: testEpoch - Time(time.Hour)}
 		write(&m)
-		return m.changes.take()[0]
+		return m.changes.effects[0]
 	}
 	return map[string]Effect{
 		"a hold without a payer":            hold(nil, b, 5),
@@ -127,8 +135,8 @@ func unsoundRecords() map[string]Effect {
 		"a hold for its own id":             hold(a, []byte{NamespaceID, 'h'}, 5),
 		"a hold for its payer":              hold(a, a, 5),
 		"a hold of less than nothing":       hold(a, b, -5),
-		"an account that holds less than 0": written(func(m *machine) { m.putAccount(a, account{available: 9, held: -1}) }),
-		"an account whose sum overflows":    written(func(m *machine) { m.putAccount(a, account{available: math.MaxInt64, held: 1}) }),
+		"an account that holds less than 0": written(func(m *machine) { m.putAccount(accountWith(a, 9, -1), 0) }),
+		"an account whose sum overflows":    written(func(m *machine) { m.putAccount(accountWith(a, math.MaxInt64, 1), 0) }),
 		"a stream without an id":            written(func(m *machine) { m.putStream([]byte{NamespaceStream}, stream{}) }),
 		"a stream confirmed beyond its end": written(func(m *machine) { m.putStream(streamKey(1), stream{last: 1<<57 - 1, confirmed: math.MaxUint64}) }),
 		"a stream whose numbers wrap": written(func(m *machine) {

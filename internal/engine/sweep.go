@@ -1,8 +1,10 @@
 package engine
 
+import "holdout/internal/posting"
+
 // Sweep makes the leader's own command that rechecks stored keys which a store
 // has nominated, and acts on those that are really due: it expires keys and
-// holds, and forgets tombstones and idle streams. A nomination may be
+// holds, and forgets tombstones, idle streams and the refunds of forgotten ids. A nomination may be
 // stale or plain wrong without harm. The reply is the number acted on.
 func Sweep(keys [][]byte) Command { return draft{code: opSweep, names: keys}.pack() }
 
@@ -15,7 +17,10 @@ func DueOf(key, value []byte) Time {
 	case NamespaceKey:
 		return decodeItem(key, value).due()
 	case NamespaceID:
-		return decodeDecision(key, value).due()
+		d := decisionOf(key, value)
+		return d.due()
+	case NamespaceRefunds:
+		return decodeRefunds(key, value).checkAt
 	case NamespaceStream:
 		return decodeStream(key, value).forgetAt
 	}
@@ -31,6 +36,7 @@ func (m *machine) sweep(keys list) Reply {
 		}
 		if m.isDue(key) {
 			m.actOnDue(key)
+			m.endBlock(posting.BlockBytes)
 			swept++
 		}
 	}
@@ -39,7 +45,7 @@ func (m *machine) sweep(keys list) Reply {
 
 func (m *machine) isDue(key []byte) bool {
 	due := DueOf(key, m.read(key))
-	return due != 0 && due <= m.now && (key[0] != NamespaceID || m.ranOut(m.decision(key)))
+	return due != 0 && due <= m.now && (key[0] != NamespaceID || m.ranOut(new(decisionOf(key, m.read(key)))))
 }
 
 // actOnDue moves a record that is due on to its next stage, which may be its end.
@@ -51,8 +57,13 @@ func (m *machine) actOnDue(key []byte) {
 			return
 		}
 	case NamespaceID:
-		m.settle(key, m.decision(key), stateExpired) // only an open hold is ever due
+		m.currentHold(key, new(decision)) // only an open hold is ever due
 		return
+	case NamespaceRefunds:
+		if r := decodeRefunds(key, m.read(key)); seconds(r.forgetAt) > m.horizon {
+			m.putRefunds(key, r)
+			return
+		}
 	case NamespaceStream:
 		s := decodeStream(key, m.read(key))
 		m.dropReplies(streamOf(key), s.confirmed, s.last)
@@ -64,7 +75,10 @@ func (m *machine) actOnDue(key []byte) {
 // of an open hold, which must not queue behind a backlog of old keys. A hold with
 // very long names is not urgent, or a crowd of those would hold up all the others.
 func Urgent(e Effect) bool {
-	const largeHoldBytes = 480 // 400 of names, and the rest of the record
-	return e.Due != 0 && len(e.Key) > 0 && e.Key[0] == NamespaceID && len(e.Value) > 0 && state(e.Value[0]) == stateHeld &&
-		len(e.Key)+len(e.Value) <= largeHoldBytes
+	const largeHoldBytes = 480 // 400 of names, and the rest of the record but for its details
+	if e.Due == 0 || len(e.Key) == 0 || e.Key[0] != NamespaceID || len(e.Value) == 0 || state(e.Value[0]) != stateHeld {
+		return false
+	}
+	size := len(e.Key) + len(e.Value)
+	return size <= largeHoldBytes || Sound(e.Key, e.Value) && size-decodeDecision(e.Key, e.Value, new(decision)) <= largeHoldBytes
 }

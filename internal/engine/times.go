@@ -53,6 +53,7 @@ func (m *machine) setTimes(t Times) {
 	m.now, m.skew, m.uptime = t.Time, t.Skew, t.Uptime
 	m.retention, m.horizon = t.IDRetention, t.Horizon()
 	m.holdLag, m.expiryPaused, m.era = t.HoldLag, t.ExpiryPaused, t.Era
+	m.lastPosting = t.LastPosting()
 }
 
 func (m *machine) times() Times {
@@ -60,8 +61,9 @@ func (m *machine) times() Times {
 		Time: m.now, Skew: m.skew, Uptime: m.uptime,
 		IDRetention: m.retention, IDWindow: time.Duration(m.uptime - m.horizon),
 		HoldLag: m.holdLag, ExpiryPaused: m.expiryPaused,
+		Postings: m.lastPosting.Number, PostingTime: m.lastPosting.Time,
 	}
-	if m.recordsEra() {
+	if m.keepsLedger() {
 		t.Era = m.era
 	}
 	return t

@@ -31,7 +31,7 @@ func (m *machine) exec(o operation) Reply {
 		return Reply{Kind: KindNilArray}
 	}
 	replies := make([]Reply, o.values.left)
-	for i := 0; i < len(replies) && !m.meter.runaway(); i++ {
+	for i := 0; i < len(replies) && !m.mustStop(); i++ {
 		replies[i] = m.execute(Command{body: o.values.bytes()})
 	}
 	return Array(replies...)

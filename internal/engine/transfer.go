@@ -1,61 +1,206 @@
 package engine
 
-// transfer posts all the legs or none, and records the outcome under the id. An
-// overflow is no outcome: it leaves the id unspent.
-func (m *machine) transfer(o operation, arguments fingerprint) Reply {
+import (
+	"holdout/internal/engine/money"
+	"holdout/internal/posting"
+)
+
+// amountAll stands for ALL among the amounts of a POST.
+const amountAll = 0
+
+// payment is the legs of a TRANSFER or a POST.
+type payment struct {
+	accounts, amounts list
+	forced            bool
+
+	// Of a POST that draws on a hold.
+	holder []byte // the key of the hold's payer
+	rest   int64  // of the hold
+}
+
+// draw takes from the hold as much of a leg as it covers.
+func (p *payment) draw(from []byte, amount int64) (drawn int64) {
+	if p.rest > 0 && string(from) == string(p.holder) {
+		drawn = min(amount, p.rest)
+		p.rest -= drawn
+	}
+	return drawn
+}
+
+// pay runs a TRANSFER or a POST: all the legs or none. It records the outcome under the id.
+func (m *machine) pay(o operation, arguments fingerprint) Reply {
 	id := o.keys.bytes()
-	if first := m.decision(id); first.state != stateUnknown {
-		return first.repeat(arguments, o.keys)
+	var other []byte
+	if o.code == opPostHold || o.code == opPostRefund {
+		other = o.keys.bytes()
 	}
-	before := m.changes.save()
-	d := decision{arguments: arguments}
-	d.state, d.result = m.post(o.keys, o.numbers)
-	if d.state != statePosted {
-		m.changes.rollBack(before)
-		// Searched for only now, so that a good transfer reads each account once.
-		if place, found := m.firstUnknown(o.keys); found {
-			d.state, d.result = stateNoAccount, place
+	var d decision
+	if m.recall(id, &d) {
+		return m.repeat(&d, arguments, o.keys)
+	}
+	d.arguments, d.verb, d.legs, d.memo = arguments, verbPost, int64(o.numbers.left), o.memo()
+	p := payment{accounts: o.keys, amounts: o.numbers, forced: o.flags.has(flagForce)}
+	awaitedSweep := m.awaitsSweep
+	var v money.Verdict
+	switch {
+	case o.code == opTransfer:
+		d.verb = verbTransfer
+		fallthrough
+	case o.code == opPost:
+		v = m.postLegs(&p, &d, posting.Command{ID: id[1:]})
+	case m.isEmptyID(other):
+		return replyEmptyID
+	case o.code == opPostHold:
+		v = m.postOnHold(&p, &d, id, other, o.flags.has(flagKeep))
+	default:
+		var ok bool
+		if v, ok = m.postRefund(&p, &d, id, other); !ok {
+			return replyPostingsGone
 		}
 	}
-	if d.state == stateUnknown {
-		return replyMoneyOverflow
+	if !v.Refused() {
+		m.concludePayment(id, &d, o.keys, o.code == opPostHold || o.code == opPostRefund)
+		return m.outcome(&d, o.keys, false)
 	}
-	m.decide(id, d)
-	return d.outcome(o.keys)
+	// The later legs are looked at only now, so that a good payment reads each account once.
+	if worst := m.screen(p).Or(v); worst.Refusal < money.NoFunds {
+		v, m.awaitsSweep = worst, awaitedSweep // no release of a hold would change this
+	}
+	d.from, d.to, d.first = p.accounts.bytes(), p.accounts.bytes(), p.amounts.number()
+	return m.refuse(id, &d, v, o.keys)
 }
 
-// post applies legs in order until one fails; an overflow gives stateUnknown.
-// The result is what the first payer has available after the last leg, or the place of the payer that lacks funds.
-func (m *machine) post(accounts, amounts list) (outcome state, result int64) {
+// concludePayment records the id of a payment that has been posted.
+func (m *machine) concludePayment(id []byte, d *decision, accounts list, linked bool) {
+	l := m.ledger
+	d.state, d.block = statePosted, l.block.Header().First
+	if l.largeCommand {
+		m.describe(d, d.memo)
+		d.from, d.to = accounts.bytes(), accounts.bytes()
+	} else if d.verb == verbTransfer {
+		d.first = 0
+	} else {
+		d.time = l.posting.Cursor.Time
+	}
+	switch {
+	case linked || l.largeCommand:
+		m.conclude(id, d, idWhole)
+	case d.verb == verbTransfer:
+		m.conclude(id, d, idTransfer)
+	default:
+		m.conclude(id, d, idPost)
+	}
+}
+
+// postLegs posts the legs in order, or none of them. If it refuses one, a later leg may have a refusal that outranks that.
+// It puts into d the first posting, the first amount, and what the first payer has available after the last leg.
+func (m *machine) postLegs(p *payment, d *decision, c posting.Command) money.Verdict {
+	c.User, c.Memo = m.login.user(), d.memo
+	d.number = m.begin(c)
+	legs := *p
+	var v money.Verdict
+	if legs.amounts.left == 1 && legs.rest == 0 { // a single posting is checked before anything is written
+		v = m.postEachLeg(&legs, d)
+	} else {
+		before := m.save()
+		if v = m.postEachLeg(&legs, d); v.Refused() {
+			m.rollBack(&before)
+		}
+	}
+	if !v.Refused() {
+		p.rest = legs.rest
+	}
+	return v
+}
+
+func (m *machine) postEachLeg(p *payment, d *decision) money.Verdict {
+	payer, payee := &m.ledger.posting.From, &m.ledger.posting.To
 	var firstPayer []byte
-	var balance int64
-	for place := int64(0); accounts.left > 0; place += 2 {
-		from, to, amount := accounts.bytes(), accounts.bytes(), amounts.number()
-		payer, payee := m.account(from), m.account(to)
-		switch {
-		case !payer.exists || !payee.exists:
-			return stateNoAccount, 0
-		case !m.canPay(payer, amount):
-			return stateNoFunds, place
-		case !payer.debit(amount) || !payee.credit(amount):
-			return stateUnknown, 0
+	for place := int64(0); p.accounts.left > 0; place += 2 {
+		from, to, amount := p.accounts.bytes(), p.accounts.bytes(), p.amounts.number()
+		drawn := p.draw(from, amount)
+		if v := m.admit(money.Leg{Place: place, Held: drawn > 0 && drawn == amount, Forced: p.forced}, from, to); v.Refused() {
+			return v
 		}
-		m.putAccount(from, payer)
-		m.putAccount(to, payee)
-		if firstPayer == nil || string(from) == string(firstPayer) {
-			firstPayer, balance = from, payer.available
-		} else if string(to) == string(firstPayer) {
-			balance = payee.available
+		if amount == amountAll {
+			amount = m.allOf(payer)
+		}
+		if !p.forced && !m.canPay(payer, amount-drawn) {
+			return money.Verdict{Refusal: money.NoFunds, Place: place}
+		}
+		if drawn > 0 && !m.post(posting.Capture, drawn) || (drawn == 0 || drawn < amount) && !m.post(posting.Transfer, amount-drawn) {
+			return money.Verdict{Refusal: money.Overflow}
+		}
+		switch {
+		case place == 0:
+			firstPayer, d.first, d.result = from, amount, payer.Available
+		case string(from) == string(firstPayer):
+			d.result = payer.Available
+		case string(to) == string(firstPayer):
+			d.result = payee.Available
 		}
 	}
-	return statePosted, balance
+	return money.Verdict{}
 }
 
-func (m *machine) firstUnknown(accounts list) (place int64, found bool) {
-	for ; accounts.left > 0; place++ {
-		if m.read(accounts.bytes()) == nil {
-			return place, true
+// admit loads the accounts of a leg into the next posting, and checks all that does not depend on their balances.
+func (m *machine) admit(leg money.Leg, from, to []byte) money.Verdict {
+	p := &m.ledger.posting
+	switch {
+	case !m.load(from, &p.From):
+		return money.Verdict{Refusal: money.NoAccount, Place: leg.Place}
+	case !m.load(to, &p.To):
+		return money.Verdict{Refusal: money.NoAccount, Place: leg.Place + 1}
+	}
+	return money.Admit(leg, &p.From.Terms, &p.To.Terms)
+}
+
+// screen admits all the legs, and gives the refusal that outranks the others.
+func (m *machine) screen(p payment) (v money.Verdict) {
+	for place := int64(0); p.accounts.left > 0 && v.Refusal != money.NoAccount; place += 2 {
+		from, to, amount := p.accounts.bytes(), p.accounts.bytes(), p.amounts.number()
+		drawn := p.draw(from, amount)
+		v = v.Or(m.admit(money.Leg{Place: place, Held: drawn > 0 && drawn == amount, Forced: p.forced}, from, to))
+	}
+	return v
+}
+
+// postOnHold posts legs that draw on a hold, and then ends the hold or keeps its rest.
+func (m *machine) postOnHold(p *payment, d *decision, id, holdID []byte, keep bool) money.Verdict {
+	var hold decision
+	m.currentHold(holdID, &hold)
+	first := p.accounts
+	if from, to := first.bytes(), first.bytes(); hold.from != nil && (string(from) != string(hold.from) || string(to) != string(hold.to)) {
+		return money.Verdict{Refusal: money.NoHold}
+	}
+	if hold.state != stateHeld {
+		return money.Verdict{Refusal: hold.state.notOpen()}
+	}
+	p.holder, p.rest = hold.from, hold.amount
+	if v := m.postLegs(p, d, posting.Command{ID: id[1:], Link: posting.LinkHold, Other: holdID[1:]}); v.Refused() {
+		return v
+	}
+	hold.upgradeHold()
+	hold.drawn, hold.amount = addUpToMax(hold.drawn, hold.amount-p.rest), p.rest
+	if !keep || p.rest == 0 {
+		hold.state, hold.endedElsewhere = stateCaptured, true
+		if p.rest > 0 {
+			d.result = m.postReturn(&hold, posting.Release, p.rest)
 		}
 	}
-	return 0, false
+	m.decide(holdID, &hold)
+	return money.Verdict{}
+}
+
+// postRefund posts legs that give back what an original paid. It reports false if it cannot tell what that was.
+func (m *machine) postRefund(p *payment, d *decision, id, original []byte) (v money.Verdict, ok bool) {
+	d.verb = verbRefund
+	refunded, v, ok := m.judgeRefund(original, p.accounts, p.amounts)
+	if !ok || v.Refused() {
+		return v, ok
+	}
+	if v = m.postLegs(p, d, posting.Command{ID: id[1:], Link: posting.LinkRefund, Other: original[1:]}); !v.Refused() {
+		m.putRefunds(siblingKey(NamespaceRefunds, original), refunded)
+	}
+	return v, true
 }

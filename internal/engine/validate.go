@@ -1,6 +1,9 @@
 package engine
 
-import "holdout/internal/codec"
+import (
+	"holdout/internal/codec"
+	"holdout/internal/posting"
+)
 
 // valid reports whether a command that came over the network can run without
 // breaking an invariant. Parse makes only such commands; the leader checks
@@ -39,12 +42,18 @@ func (o operation) wellShaped() bool {
 	switch o.code {
 	case opConstant:
 		return shape == [3]int{0, 0, 1}
-	case opGet, opStrlen, opType, opTTL, opPTTL, opGetDel, opPersist, opRelease, opLookup:
+	case opGet, opStrlen, opType, opTTL, opPTTL, opGetDel, opPersist, opRelease, opLookup, opAccount:
 		return shape == [3]int{1, 0, 0}
 	case opMGet, opExists, opDel, opBalance, opWatch:
 		return keys > 0 && shape == [3]int{keys, 0, 0}
-	case opIncrBy, opExpire, opOpen, opCapture:
+	case opIncrBy, opExpire, opCapture:
 		return shape == [3]int{1, 1, 0}
+	case opOpen:
+		return shape == [3]int{1, 1, 0} && !o.flags.has(flagStrict) || shape == [3]int{1, 2, 1}
+	case opAdjust, opAlter:
+		return shape == [3]int{2, 2, 0}
+	case opPost, opPostHold, opPostRefund:
+		return numbers > 0 && keys == o.code.ids()+2*numbers && o.values.left <= 1
 	case opSet, opSetEx, opSetRange:
 		return shape == [3]int{1, 1, 1}
 	case opGetEx:
@@ -62,9 +71,9 @@ func (o operation) wellShaped() bool {
 	case opSetNX, opMSet, opMSetNX:
 		return keys > 0 && shape == [3]int{keys, 0, keys}
 	case opTransfer:
-		return numbers > 0 && shape == [3]int{1 + 2*numbers, numbers, 0}
+		return numbers > 0 && shape == [3]int{1 + 2*numbers, numbers, 0} && o.flags == 0
 	case opHold:
-		return shape == [3]int{3, 2, 0}
+		return keys == 3 && numbers == 2 && o.values.left <= 1
 	case opExec:
 		if o.watchesAccounts() {
 			return 2*keys == numbers
@@ -84,11 +93,18 @@ func (o operation) validArguments() bool {
 	case opConstant:
 		_, ok := decodeConstant(o.values.bytes())
 		return ok
-	case opSet, opSetEx, opGetEx, opOpen, opCapture:
+	case opSet, opSetEx, opGetEx, opCapture:
 		return o.numbers.number() >= 0
+	case opOpen:
+		return o.validOpening()
+	case opAdjust:
+		return o.numbers.number() >= 0 && o.numbers.number() >= 0
+	case opAlter:
+		floor, state := o.numbers.number(), o.numbers.number()
+		return (floor == 0 || !o.flags.has(flagUnlimited)) && uint64(state) <= uint64(posting.StateClosed)
 	case opSetRange:
 		return uint64(o.numbers.number()) <= MaxValueBytes
-	case opTransfer, opHold:
+	case opTransfer, opHold, opPost, opPostHold, opPostRefund:
 		return o.validLegs()
 	case opExec:
 		return o.validTransaction()
@@ -98,13 +114,25 @@ func (o operation) validArguments() bool {
 	return true
 }
 
+func (o operation) validOpening() bool {
+	start, terms := openingOf(o)
+	if o.values.left == 0 {
+		return start.balance >= 0
+	}
+	return len(o.values.bytes()) <= posting.MaxAssetBytes && start.allowed(terms.Unlimited)
+}
+
 func (o operation) validLegs() bool {
-	for o.keys.bytes(); o.keys.left > 0; {
-		if from, to := o.keys.bytes(), o.keys.bytes(); string(from) == string(to) || o.numbers.number() <= 0 {
+	for range o.code.ids() {
+		o.keys.bytes()
+	}
+	for o.keys.left > 0 {
+		from, to, amount := o.keys.bytes(), o.keys.bytes(), o.numbers.number()
+		if string(from) == string(to) || amount < 0 || amount == amountAll && o.code != opPost {
 			return false
 		}
 	}
-	return o.code != opHold || o.numbers.number() >= 0
+	return len(o.memo()) <= posting.MaxMemoBytes && (o.code != opHold || o.numbers.number() >= 0)
 }
 
 func (o operation) validTransaction() bool {

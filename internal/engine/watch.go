@@ -32,13 +32,10 @@ func (o operation) watchesAccounts() bool {
 	return (o.code == opWatch || o.code == opExec) && o.flags.has(flagAccounts)
 }
 
-// accountKeyOf gives the key of the account that has the same name as a client key.
-func accountKeyOf(key []byte) []byte { return append([]byte{NamespaceAccount}, key[1:]...) }
-
-// accountDigest stands for the record of that account, or for its absence, and is never zero.
+// accountDigest stands for the record of the account that has the same name as a client key, or for its absence, and is never zero.
 // The record has a version, so the digest changes even if the balance comes back to what it was.
 func (m *machine) accountDigest(key []byte) int64 {
-	return int64(xxhash.Sum64(m.read(accountKeyOf(key))) | 1)
+	return int64(xxhash.Sum64(m.read(siblingKey(NamespaceAccount, key))) | 1)
 }
 
 // watch answers with the time or, if accounts are watched too, with an array of the time and their digests.

@@ -1,7 +1,10 @@
 package engine
 
 import (
+	"bytes"
 	"fmt"
+	"reflect"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -71,9 +74,13 @@ func (w *world) fetch(missing func() [][]byte) {
 }
 
 func (w *world) commit() Entry {
-	entry, err := DecodeEntry(w.x.Finish().Append(nil))
+	finished := w.x.Finish()
+	entry, err := DecodeEntry(finished.Append(nil))
 	if err != nil || entry.Time <= w.last.Time {
 		w.t.Fatalf("entry at %d after one at %d: %v", entry.Time, w.last.Time, err)
+	}
+	if got, want := sortedEffects(entry), sortedEffects(finished); !reflect.DeepEqual(got, want) {
+		w.t.Fatalf("the entry expands to\n%x\nbut the executor saw\n%x", got, want)
 	}
 	seen := map[string]bool{}
 	for _, e := range entry.Effects {
@@ -93,10 +100,14 @@ func (w *world) commit() Entry {
 	return entry
 }
 
+func sortedEffects(e Entry) []Effect {
+	return slices.SortedFunc(slices.Values(e.Effects), func(a, b Effect) int { return bytes.Compare(a.Key, b.Key) })
+}
+
 // execute runs a command at the leader, and leaves the entry open.
 func (w *world) execute(c Command) Reply {
 	w.fetch(func() [][]byte { return Missing([]Command{c}, w.x) })
-	return w.x.Run(c)
+	return ReadReplies(codec.NewReader(AppendReplies(nil, []Reply{w.x.Run(c)})))[0]
 }
 
 // do takes a client's command all the way: a read is evaluated as at a gateway.

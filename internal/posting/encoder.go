@@ -3,6 +3,8 @@ package posting
 import (
 	"encoding/binary"
 	"fmt"
+	"hash/maphash"
+	"slices"
 
 	"holdout/internal/codec"
 )
@@ -16,13 +18,15 @@ type Encoder struct {
 	// Where texts were last spelled out in body. These are only hints, which are checked against body before
 	// use, so taking postings back need not touch them. A short text may be forgotten, and is then spelled out again.
 	short [1 << shortTextBits]uint32
-	long  map[string]uint32
+	long  map[uint64]uint32 // by hash
 }
 
 const (
 	shortTextBits  = 9
 	shortTextBytes = 40
 )
+
+var hashSeed = maphash.MakeSeed()
 
 // encoderState is what the encoding of the next posting depends on.
 type encoderState struct {
@@ -67,6 +71,9 @@ func (e *Encoder) Add(p *Posting) {
 	}
 	h.Count++
 	head := len(e.body)
+	if cap(e.body)-head < BlockBytes {
+		e.body = slices.Grow(e.body, max(head, 2*BlockBytes)) // append would grow a large block by only a quarter
+	}
 	b := append(e.body, byte(p.Kind))
 	if p.StartsCommand {
 		b[head] |= headCommand
@@ -141,11 +148,13 @@ func appendSide(b []byte, s *Side) []byte {
 func (e *Encoder) appendText(b, text []byte) ([]byte, span) {
 	var hint uint32
 	var slot *uint32
+	var hash uint64
 	if len(text) <= shortTextBytes {
 		slot = &e.short[shortHash(text)]
 		hint = *slot
 	} else {
-		hint = e.long[string(text)]
+		hash = maphash.Bytes(hashSeed, text)
+		hint = e.long[hash]
 	}
 	if earlier, end := spelledAt(b, uint64(hint)); end > 0 && string(earlier) == string(text) {
 		return codec.AppendUint(b, hint<<1|1), span{uint32(end - len(text)), uint32(end)}
@@ -153,9 +162,9 @@ func (e *Encoder) appendText(b, text []byte) ([]byte, span) {
 	if slot != nil {
 		*slot = uint32(len(b))
 	} else if e.long == nil {
-		e.long = map[string]uint32{string(text): uint32(len(b))}
+		e.long = map[uint64]uint32{hash: uint32(len(b))}
 	} else {
-		e.long[string(text)] = uint32(len(b))
+		e.long[hash] = uint32(len(b))
 	}
 	b = append(codec.AppendUint(b, len(text)<<1), text...)
 	return b, span{uint32(len(b) - len(text)), uint32(len(b))}

@@ -49,7 +49,7 @@ var systemMutants = []systemMutant{
 	systemWithout("a dead site is voted out", clustersim.Resumes, 1,
 		edit{"seats.go", "range (before &^ l.verdict.fit).All()", "range (before &^ before).All()"}),
 	systemWithout("a hold that is due is released", clustersim.Expiry, 1,
-		edit{"../engine/sweep.go", "m.settle(key, m.decision(key), stateExpired)", ""}),
+		edit{"../engine/sweep.go", "m.currentHold(key, new(decision))", ""}),
 }
 
 func TestRandomSchedulesMissEachRuleOfTheSystem(t *testing.T) {

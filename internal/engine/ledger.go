@@ -1,0 +1,157 @@
+package engine
+
+import (
+	"holdout/internal/codec"
+	"holdout/internal/engine/money"
+	"holdout/internal/format"
+	"holdout/internal/posting"
+)
+
+// Every change of an account goes through post, which writes the account's record and, since format.Third, a posting.
+// The executor and its overlay work on the records. The log carries the postings instead: see expand.go.
+
+// ledger is the executor's state for making postings.
+type ledger struct {
+	posting    posting.Posting // the next one; its sides are the accounts that the running command has loaded
+	block      posting.Encoder // finished blocks are among the changes, like any record
+	ids        []byte          // an item for each command in the entry's blocks: see idForm
+	record     []byte          // for encoding that of an id
+	entryStart posting.Cursor  // of the last posting before the unfinished entry
+
+	// largeCommand tells that the running command has a block to itself, which may be huge. Its ids are then
+	// described in place, so that a LOOKUP, which is cheap for a client, never fetches more than largeBlockBytes.
+	largeCommand bool
+}
+
+const largeBlockBytes = 4 * posting.BlockBytes
+
+// LastPosting is the cursor of the latest posting. It is zero if there is none.
+func (t Times) LastPosting() posting.Cursor {
+	return posting.Cursor{Time: t.PostingTime, Number: t.Postings}
+}
+
+// keepsLedger reports whether the position is of format.Third or later. A read or a new leader may not know the format, but every such entry has a retention.
+func (m *machine) keepsLedger() bool { return m.retention != 0 }
+
+// nextCursor is that of the next posting. Its time is the time of day, unless that has been set back.
+func (m *machine) nextCursor() posting.Cursor {
+	return posting.Cursor{Time: max(m.lastPosting.Time, uint64(max(m.now.OfDay(m.skew).millis(), 1))), Number: m.lastPosting.Number + 1}
+}
+
+// begin announces a command that may make postings, and gives the number of its first. If it makes any, it must be concluded.
+func (m *machine) begin(c posting.Command) uint64 {
+	p := &m.ledger.posting
+	p.Command, p.StartsCommand, p.Cursor = c, true, m.nextCursor()
+	return p.Cursor.Number
+}
+
+// post moves an amount between the accounts that are loaded into the next posting. On an overflow it reports false and writes nothing.
+func (m *machine) post(kind posting.Kind, amount int64) bool {
+	l := m.ledger
+	p := &l.posting
+	if p.Kind, p.Amount = kind, amount; !money.Apply(p) {
+		return false
+	}
+	var version uint64
+	if m.format >= format.Third {
+		l.block.Follow(m.lastPosting.Time)
+		l.block.Add(p)
+		m.lastPosting, version = p.Cursor, p.Cursor.Number
+		p.StartsCommand, p.Cursor.Number = false, version+1
+	}
+	m.putAccounts(p, version)
+	return true
+}
+
+// putAccounts writes the records of the accounts that a posting changes.
+func (w *writer) putAccounts(p *posting.Posting, version uint64) {
+	switch {
+	case p.Kind == posting.Capture: // an entry of an older format must have the very bytes that its release wrote
+		w.putAccount(&p.To, version)
+		w.putAccount(&p.From, version)
+	case p.Kind == posting.Transfer:
+		w.putAccount(&p.From, version)
+		w.putAccount(&p.To, version)
+	case p.Kind.ChangesFrom():
+		w.putAccount(&p.From, version)
+	default:
+		w.putAccount(&p.To, version)
+	}
+}
+
+func (w *writer) putAccount(a *money.Account, version uint64) {
+	var space [maxAccountBytes]byte
+	record, added := appendAccount(space[:0], a, version)
+	w.changes.putNoted(w.effect(NamespaceAccount, a.Name, record), note{implied: version != 0, free: int32(added)})
+}
+
+// conclude ends a command that has made postings, and records the id that they name.
+func (m *machine) conclude(id []byte, d *decision, form idForm) {
+	if m.format < format.Third {
+		m.decide(id, d)
+		return
+	}
+	l := m.ledger
+	if l.largeCommand && form == idWhole {
+		form = idNone // an ordinary effect repeats the id, but spares a copy of a record that may be long
+	}
+	record := m.putDecision(id, d, form != idNone)
+	switch l.ids = append(l.ids, byte(form)); form {
+	case idNone:
+	case idWhole:
+		l.ids = codec.AppendBytes(l.ids, record)
+	case idHold:
+		l.ids = codec.AppendInt(append(l.ids, d.arguments[:]...), d.deadline)
+	default:
+		l.ids = codec.AppendInt(append(l.ids, d.arguments[:]...), d.forgetAt)
+	}
+}
+
+// concludeWithoutID ends an OPEN.
+func (m *machine) concludeWithoutID() {
+	if m.format >= format.Third {
+		m.ledger.ids = append(m.ledger.ids, byte(idNone))
+	}
+}
+
+// endBlock finishes the block if it has at least so many bytes. No savepoint may be in use.
+func (m *machine) endBlock(atLeast int) {
+	if b := &m.ledger.block; b.Size() >= max(atLeast, 1) {
+		key := blockKey(b.Header().First)
+		m.changes.put(Effect{Key: key, Value: b.Finish()})
+	}
+}
+
+func blockKey(first uint64) []byte {
+	return posting.AppendKey(make([]byte, 0, posting.KeyBytes), first)
+}
+
+// mustStop reports whether a MULTI or a script will be undone anyway. It is asked between their commands.
+func (m *machine) mustStop() bool { return m.meter.runaway() || m.ledger != nil && m.ledger.outgrown() }
+
+// outgrown reports whether the running command must be run again, as a large one.
+func (l *ledger) outgrown() bool { return !l.largeCommand && l.block.Size() > largeBlockBytes }
+
+// savepoint is a state of the machine that rollBack can return to, until the client's command ends.
+type savepoint struct {
+	changes     changesMark
+	block       posting.Savepoint
+	ids         int
+	lastPosting posting.Cursor
+}
+
+func (m *machine) save() savepoint {
+	s := savepoint{changes: m.changes.save(), lastPosting: m.lastPosting}
+	if l := m.ledger; l != nil {
+		s.block, s.ids = l.block.Save(), len(l.ids)
+	}
+	return s
+}
+
+func (m *machine) rollBack(to *savepoint) {
+	m.changes.rollBack(to.changes)
+	if l := m.ledger; l != nil {
+		l.block.RollBack(to.block)
+		l.ids, m.lastPosting = l.ids[:to.ids], to.lastPosting
+	}
+}

@@ -1,0 +1,93 @@
+package engine
+
+import (
+	"bytes"
+	"time"
+
+	"holdout/internal/posting"
+)
+
+// lookup answers LOOKUP.
+func (m *machine) lookup(id []byte) Reply {
+	var d decision
+	if !m.recall(id, &d) {
+		return Nil()
+	}
+	if d.state == stateHeld && m.keepsLedger() {
+		d.upgradeHold()
+	}
+	if !d.described && d.block != 0 {
+		m.describeFromBlock(&d)
+	}
+	p := make(fieldList, 0, 24)
+	p.text("state", d.state.String())
+	switch {
+	case d.verb.hasLegs() && d.from != nil:
+		p.number("amount", d.first)
+	case d.state.granted():
+		p.number("amount", d.amount)
+	}
+	switch {
+	case d.state.refused():
+		if p.text("reason", refusalTexts[d.state].code); d.blamesLeg() {
+			p.number("leg", d.refusedLeg())
+		}
+	case d.state == stateVoided:
+		p.text("hold", "none")
+	case d.state == stateCaptured:
+		p.number("captured", addUpToMax(d.drawn, d.captured))
+	}
+	if d.from != nil {
+		p.bytes("from", d.from[1:])
+		p.bytes("to", d.to[1:])
+	}
+	if d.verb != verbUnknown {
+		m.listDetails(&p, id, &d)
+	}
+	return Map(p...)
+}
+
+func (m *machine) listDetails(p *fieldList, id []byte, d *decision) {
+	p.number("legs", d.legs)
+	if d.described {
+		p.number("time", int64(d.time))
+		p.bytes("user", d.user)
+		p.bytes("memo", d.memo)
+	}
+	if d.number != 0 && d.time != 0 {
+		p.bytes("cursor", posting.Cursor{Time: d.time, Number: d.number}.Append(nil))
+	}
+	if d.payment() != 0 {
+		p.number("refunded", m.refundsOf(id, d).of(firstPair))
+	}
+	if d.state == stateHeld {
+		if p.number("held", d.amount); d.deadline != 0 {
+			p.number("deadline", shifted(int64(d.deadline), (m.holdLag+time.Duration(m.skew)).Milliseconds()))
+		}
+	}
+}
+
+// describeFromBlock completes a record that points at its postings. It leaves the record as it is if they are gone.
+func (m *machine) describeFromBlock(d *decision) {
+	var block posting.Decoder
+	if !m.findPostings(d, &block) {
+		return
+	}
+	// The reply must not refer to a block that is still being written.
+	p := &block.Posting
+	d.described, d.time, d.user, d.memo = true, p.Cursor.Time, bytes.Clone(p.User), bytes.Clone(p.Memo)
+	d.from, d.to = append([]byte{NamespaceAccount}, p.From.Name...), append([]byte{NamespaceAccount}, p.To.Name...)
+	if d.verb == verbTransfer {
+		d.first = p.Amount
+	}
+}
+
+// findPostings leaves a decoder at the first posting of a record that points at its block, and reports whether it is still kept.
+func (m *machine) findPostings(d *decision, block *posting.Decoder) bool {
+	if l := m.ledger; l != nil && l.block.Header().First == d.block {
+		l.block.Decode(block)
+	} else {
+		block.Reset(m.readFollowed(blockKey(d.block)))
+	}
+	return block.SkipTo(d.number)
+}
