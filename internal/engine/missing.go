@@ -50,8 +50,19 @@ func MissingForBatch(b Batch, view View) [][]byte {
 		s.commands(b.Commands)
 	case outcome == Replayed:
 		s.need(repliesKey(b.Stream, b.Number))
+	case outcome == Parked:
+		s.need(repliesKey(b.Stream, b.Number))
+		s.commands(b.Commands)
 	}
 	return s.missing.keys
+}
+
+// Lacks reports whether Missing would list anything for the command. It passes
+// each such key to visit, unless that is nil, and allocates nothing.
+func (c Command) Lacks(view View, visit func(key []byte)) bool {
+	s := shortfall{view: view, unlisted: true, visit: visit}
+	s.command(c)
+	return s.found
 }
 
 // MayRun reports whether the commands of b may yet run, as far as view tells.
@@ -60,7 +71,7 @@ func MayRun(b Batch, view View) bool {
 	record, fetched := view.Lookup(key)
 	stream := decodeStream(key, record)
 	outcome := stream.judge(b)
-	return !fetched || (outcome == Ran || outcome == Early) && len(b.Commands) > 0
+	return !fetched || (outcome == Ran || outcome == Early || outcome == Parked) && len(b.Commands) > 0
 }
 
 // Indirect is b with only those commands that may need keys which they do not
@@ -132,13 +143,22 @@ func (o operation) siblingOf(key []byte) []byte {
 type shortfall struct {
 	view    View
 	missing keySet
+
+	// For Command.Lacks, which wants no list.
+	unlisted, found bool
+	visit           func(key []byte)
 }
 
 func (s *shortfall) need(key []byte) (record []byte, fetched bool) {
-	if record, fetched = s.view.Lookup(key); !fetched {
-		s.missing.add(key)
+	if record, fetched = s.view.Lookup(key); fetched {
+		return record, true
 	}
-	return record, fetched
+	if s.found = true; !s.unlisted {
+		s.missing.add(key)
+	} else if s.visit != nil {
+		s.visit(key)
+	}
+	return nil, false
 }
 
 func (s *shortfall) commands(cmds []Command) {

@@ -21,6 +21,7 @@ const (
 	KindArray                // Items
 	KindMap                  // Items: field, value, field, value
 	KindDeferred             // never for a client: the command did not run. See Need.
+	KindParked               // never for a client: the command has not run yet. See RunPart.
 )
 
 // kindReceipt is a packed receipt, in Text. Only the leader has such replies: decoding one gives a KindMap.
@@ -176,6 +177,10 @@ func readReply(r *codec.Reader, depth int, budget *int) Reply {
 		}
 	case KindDeferred:
 		if reply.Int = r.Int(); depth < maxReplyDepth { // only a whole command is deferred
+			r.Fail()
+		}
+	case KindParked:
+		if depth < maxReplyDepth { // or parked
 			r.Fail()
 		}
 	case KindStatus, KindError, KindBulk:

@@ -71,7 +71,16 @@ func (d *decision) sound() bool {
 		(!needsAccounts || isAccount(d.from) && isAccount(d.to) && !bytes.Equal(d.from, d.to))
 }
 
-func (s stream) sound() bool { return s.confirmed <= s.last && s.last < math.MaxInt64 }
+func (s stream) sound() bool {
+	before := s.confirmed
+	for _, number := range s.unfinished {
+		if number <= before {
+			return false
+		}
+		before = number
+	}
+	return before <= s.last && s.last < math.MaxInt64
+}
 
 // AllSound is Sound for as many records as keys.
 func AllSound(keys, records [][]byte) bool {

@@ -1,0 +1,239 @@
+package engine
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"holdout/internal/format"
+)
+
+// Parking holds the parked commands of one stream, for one Executor. The zero value is empty.
+//
+// A command is parked if it lacks a record, or if it follows a parked command of its chain. The other commands
+// of its batch run, and so do later batches. A batch therefore runs in parts. Each part rewrites the
+// record of the batch's replies, in the same entry as its effects, with KindParked for what is left.
+//
+// Invariant: a command runs only if its batch is new, or its recorded reply is KindParked. So it runs at most
+// once, whichever leader has the rest of the batch. Nothing in a Parking is needed for that.
+//
+// Invariant: the commands of a chain run in order. The log does not say which chains the parked commands
+// are in, but the stream's record lists their batches. A batch may run only if the Parking holds
+// all earlier ones on that list. A new leader fills its Parking as the gateway sends those batches again.
+type Parking struct {
+	batches   []*parkedBatch            // the first few of stream.unfinished
+	lastLinks map[uint64]*parkedCommand // by chain
+	unblocked []uint64                  // see TakeUnblocked
+}
+
+type parkedBatch struct {
+	number, confirmed uint64
+	commands          []*parkedCommand // in the batch's order
+}
+
+type parkedCommand struct {
+	batch   uint64
+	index   int
+	chain   uint64
+	blocked bool           // an earlier command of its chain is parked
+	next    *parkedCommand // in its chain
+}
+
+// MayPark reports whether b may run in parts. Every command must be in a chain, since
+// a gateway of release 1.1.0 relies on the order of the stream for those that are not.
+func (x *Executor) MayPark(b Batch) bool {
+	return x.format >= format.Third && !slices.ContainsFunc(b.Commands, func(c Command) bool { return c.chain == 0 })
+}
+
+// TakeUnblocked lists the batches in which a command has ceased to wait for an earlier
+// batch, since the last call. The list may have repeats, and is valid until the next RunPart.
+func (p *Parking) TakeUnblocked() (numbers []uint64) {
+	numbers, p.unblocked = p.unblocked, p.unblocked[:0]
+	return numbers
+}
+
+// find is where a batch is among those that p holds, or where it would go.
+func (p *Parking) find(number uint64) (at int, held bool) {
+	return slices.BinarySearchFunc(p.batches, number, func(b *parkedBatch, number uint64) int { return cmp.Compare(b.number, number) })
+}
+
+// holdsAllBefore reports whether p has every unfinished batch below a number. Without a Parking, none may be unfinished.
+func (p *Parking) holdsAllBefore(number uint64, unfinished []uint64) bool {
+	if p == nil {
+		return len(unfinished) == 0
+	}
+	n := len(p.batches)
+	if n > len(unfinished) || n > 0 && p.batches[n-1].number != unfinished[n-1] {
+		panic(fmt.Sprintf("engine: %d batches up to %d are parked, but the stream's record lists %v", n, p.batches[n-1].number, unfinished))
+	}
+	return n == len(unfinished) || number <= unfinished[n]
+}
+
+// blocks reports whether a chain has a parked command.
+func (p *Parking) blocks(chain uint64) bool {
+	return p != nil && len(p.lastLinks) > 0 && p.lastLinks[chain] != nil
+}
+
+// link puts a command at the end of its chain.
+func (p *Parking) link(c *parkedCommand) {
+	if last := p.lastLinks[c.chain]; last != nil {
+		last.next, c.blocked = c, true
+	} else if p.lastLinks == nil {
+		p.lastLinks = map[uint64]*parkedCommand{}
+	}
+	p.lastLinks[c.chain] = c
+}
+
+// unlink takes out the first parked command of a chain, which has been answered.
+func (p *Parking) unlink(c *parkedCommand) {
+	if c.next == nil {
+		delete(p.lastLinks, c.chain)
+	} else if c.next.blocked = false; c.next.batch != c.batch {
+		p.unblocked = append(p.unblocked, c.next.batch)
+	}
+}
+
+// part is one pass over the commands of a batch that have yet to run.
+type part struct {
+	x       *Executor
+	batch   Batch
+	stream  *stream
+	parking *Parking
+	ready   func(index int) bool
+
+	replies  []Reply      // of this part and all earlier ones
+	parked   *parkedBatch // what is left afterwards, or nil
+	answered int          // commands, by this part
+	wasHeld  bool         // this leader has run an earlier part
+
+	stopped    map[uint64]bool // chains
+	sizeBefore int             // of the unfinished entry
+	replied    int             // the size of replies
+	worked     int             // even if it was undone: a batch of that alone could hold up the leader for many seconds
+}
+
+// begin runs the first part.
+func (p *part) begin() {
+	if len(p.batch.Commands) == 0 {
+		return // a gateway of release 1.1.0 may have emptied it, and then it confirms more than the batches behind it do
+	}
+	confirmed := p.batch.Confirmed
+	if p.parking != nil && len(p.parking.batches) > 0 { // their commands may still meet a stop that this batch confirms
+		confirmed = min(confirmed, p.parking.batches[0].confirmed)
+	}
+	p.stream.stops = slices.DeleteFunc(p.stream.stops, func(old stop) bool { return old.batch <= confirmed })
+	p.start(make([]Reply, len(p.batch.Commands)))
+	for i := range p.batch.Commands {
+		p.answerOrPark(i)
+	}
+}
+
+var replyGivenUp = Error("UNAVAILABLE the command's deadline passed while it waited for a store")
+
+// resume runs a later part.
+func (p *part) resume() {
+	p.start(p.x.recordedReplies(repliesKey(p.batch.Stream, p.batch.Number)))
+	at, held := p.parking.find(p.batch.Number)
+	if p.wasHeld = held; held {
+		p.resumeHeld(at)
+		return
+	}
+	emptied := len(p.batch.Commands) != len(p.replies) // by its gateway, since nobody waits for its commands any more
+	for i := range p.replies {
+		switch {
+		case p.replies[i].Kind != KindParked:
+		case emptied:
+			p.replies[i] = replyGivenUp
+		default:
+			p.answerOrPark(i)
+		}
+	}
+}
+
+func (p *part) resumeHeld(at int) {
+	held := p.parking.batches[at]
+	held.commands = slices.DeleteFunc(held.commands, func(c *parkedCommand) bool {
+		if kind := p.replies[c.index].Kind; kind != KindParked {
+			panic(fmt.Sprintf("engine: command %d of batch %d is parked, but has a recorded reply of kind %d", c.index, c.batch, kind))
+		}
+		answered := !c.blocked && p.answer(c.index)
+		if answered {
+			p.parking.unlink(c)
+		}
+		return answered
+	})
+	if len(held.commands) > 0 {
+		p.parked = held
+	} else {
+		p.parking.batches = slices.Delete(p.parking.batches, at, at+1)
+	}
+}
+
+func (p *part) start(replies []Reply) {
+	p.replies, p.sizeBefore = replies, p.x.changes.size
+	if p.batch.Number <= p.stream.last {
+		p.replied = Array(replies...).Size()
+	}
+	for _, stop := range p.stream.stops {
+		if stop.batch > p.batch.Confirmed {
+			p.noteStop(stop.chain)
+		}
+	}
+}
+
+func (p *part) noteStop(chain uint64) {
+	if p.stopped == nil {
+		p.stopped = map[uint64]bool{}
+	}
+	p.stopped[chain] = true
+}
+
+// answerOrPark is for a command that the Parking does not hold.
+func (p *part) answerOrPark(index int) {
+	chain := p.batch.Commands[index].chain
+	if !p.parking.blocks(chain) && p.answer(index) {
+		return
+	}
+	if p.parked == nil {
+		p.parked = &parkedBatch{number: p.batch.Number, confirmed: p.batch.Confirmed}
+		p.parking.batches = append(p.parking.batches, p.parked)
+	}
+	c := &parkedCommand{batch: p.batch.Number, index: index, chain: chain}
+	p.parking.link(c)
+	p.parked.commands, p.replies[index] = append(p.parked.commands, c), Reply{Kind: KindParked}
+}
+
+var replyBatchFull = Error("UNAVAILABLE overload: too much for one entry of the log; send it again")
+
+// answer gives its reply to a command whose turn has come in its chain, or reports that it is not ready.
+//
+// It stops the chain of a command that is deferred, so that the links which the gateway sent
+// before it knew cannot overtake that one. All other commands go on as if nothing had happened.
+func (p *part) answer(index int) bool {
+	x, c, reply := p.x, &p.batch.Commands[index], &p.replies[index]
+	switch {
+	case c.chain != 0 && p.stopped[c.chain]:
+		*reply = Need{}.reply()
+	case p.ready != nil && !p.ready(index):
+		return false
+	case max(x.changes.size-p.sizeBefore, p.worked)+p.replied > maxBatchLogBytes:
+		*reply = replyBatchFull
+	default:
+		if *reply = x.Run(*c); reply.Kind == KindDeferred && c.chain != 0 {
+			p.noteStop(c.chain)
+			p.stream.addStop(stop{c.chain, p.batch.Number})
+		}
+		p.worked += x.meter.copied + x.meter.granted
+	}
+	p.answered, p.replied = p.answered+1, p.replied+reply.Size()
+	return true
+}
+
+// addStop keeps the stops in the order of their batches.
+func (s *stream) addStop(added stop) {
+	at := len(s.stops)
+	for at > 0 && s.stops[at-1].batch > added.batch {
+		at--
+	}
+	s.stops = slices.Insert(s.stops, at, added)
+}
