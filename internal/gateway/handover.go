@@ -25,6 +25,13 @@ func (p *pipeline) Call(number uint64, epoch uint32) *upstream.Call {
 	return nil
 }
 
+func (p *pipeline) Turns(epoch uint32) *upstream.Turns {
+	if epoch != p.epoch {
+		return nil
+	}
+	return &p.turns
+}
+
 func (p *pipeline) Resolve(t upstream.Ticket) {
 	if t.Epoch != p.epoch {
 		return

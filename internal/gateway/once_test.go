@@ -26,7 +26,7 @@ func TestEachWriteRunsAsItsReplySaysWhateverBecomesOfItsBatch(t *testing.T) {
 	for seed := range uint64(seeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			playBatches(t, rand.New(rand.NewPCG(seed, 0)), rand.New(rand.NewPCG(seed, 1)))
+			playBatches(newWorld(t, unmetered), rand.New(rand.NewPCG(seed, 0)), rand.New(rand.NewPCG(seed, 1)))
 		})
 	}
 }
@@ -60,8 +60,7 @@ func (c *tally) sendSome(r *rand.Rand) {
 	}
 }
 
-func playBatches(t *testing.T, r, fates *rand.Rand) {
-	w := newWorld(t, unmetered)
+func playBatches(w *world, r, fates *rand.Rand) {
 	w.connect().send("SET long " + mebibyte[:4*loneGuess]).expect("OK")
 	var dead cluster.Process
 	heeded := 1 << 30 // so many more batches reach the leader

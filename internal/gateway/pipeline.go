@@ -13,6 +13,7 @@ import (
 	"holdout/internal/gateway/admission"
 	"holdout/internal/gateway/fifo"
 	"holdout/internal/gateway/session"
+	"holdout/internal/gateway/upstream"
 	"holdout/internal/voting"
 )
 
@@ -40,6 +41,7 @@ type pipeline struct {
 
 	inHeavy     bool   // its tickets are in the heavy stream
 	chain       uint64 // of those, since any may be deferred: see engine.Command.Chained
+	turns       upstream.Turns
 	streamed    int    // unresolved tickets in the stream
 	writes      int    // those of them that write
 	streamUntil uint64 // until the requests before this one are answered, all go in the stream
@@ -219,7 +221,7 @@ func (p *pipeline) rewind() {
 		r := p.requests.At(p.next)
 		r.claiming, r.Price = false, admission.Price{}
 	}
-	p.epoch++
+	p.epoch, p.turns = p.epoch+1, upstream.Turns{}
 	p.hostUsage.heavy -= p.flying.heavy
 	p.next, p.streamed, p.reading, p.flying, p.heavyUntil = p.requests.Head, 0, 0, underWay{}, 0
 	p.shard.touch(p)

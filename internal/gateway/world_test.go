@@ -45,6 +45,7 @@ type world struct {
 	callers  wire.Callers  // at other gateways
 	idle     time.Duration // since the last entry
 	executor *engine.Executor
+	parker   *parker // nil unless the leader parks commands
 	history  history
 	script   func(parcel) fate
 	held     []parcel
@@ -228,12 +229,19 @@ func (w *world) serve(self cluster.Process, message wire.Message) {
 	if self != w.leader {
 		return
 	}
+	if w.parker != nil {
+		w.parker.resume()
+	}
 	switch m := message.(type) {
 	case *wire.Register:
 		stream := w.executor.Register()
 		w.history.add(w.executor.Finish())
 		w.send(self, transport.Bulk, &wire.Registered{Nonce: m.Nonce, Stream: stream})
 	case *wire.Batch:
+		if w.parker != nil && !m.Heavy {
+			w.parker.take(m)
+			return
+		}
 		w.executor.Advance(w.present())
 		replies, outcome := w.executor.RunBatch(engine.Batch(*m))
 		w.history.add(w.executor.Finish())

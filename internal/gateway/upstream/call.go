@@ -41,6 +41,8 @@ func (r *Call) FitsLog() bool { return r.Page == nil && r.Price.Bytes <= engine.
 type Connection interface {
 	// Call returns nil if the call has been answered or taken back. The pointer is valid until the connection changes.
 	Call(number uint64, epoch uint32) *Call
+	// Turns returns nil unless the epoch is the present one.
+	Turns(epoch uint32) *Turns
 	// Resolve tells that the stream will not execute the ticket's command from now on. The ticket may have lapsed.
 	Resolve(Ticket)
 	// Complete delivers the cluster's reply. The ticket may have lapsed.
@@ -69,6 +71,8 @@ type Ticket struct {
 	Large      bool // the call might exhaust a leader: see stream.spareLeader
 	Alone      bool // nothing of the connection comes before the call, and little behind it
 
+	answered bool      // by the stream
+	turn     uint32    // once it has been sent: see Turns
 	original *Original // once retries can join it
 }
 

@@ -75,11 +75,11 @@ func (all *Originals) remove(o *Original) {
 func (s *Stream) listOriginals() {
 	for n := s.sent.Tail; n > s.sent.Head && !s.sent.At(n-1).listed; n-- {
 		b := s.sent.At(n - 1)
-		if b.listed = s.router.now()-b.sentAt >= joinableAfter; !b.listed {
+		if b.listed = s.router.now()-b.sentAt >= joinableAfter; !b.listed || b.finished {
 			continue
 		}
 		for i, c := range b.message.Commands {
-			if t := &b.tickets[i]; t.Alone && c.Idempotent() != nil {
+			if t := &b.tickets[i]; t.Alone && !t.answered && c.Idempotent() != nil {
 				t.original = s.router.Originals.add(c.Idempotent())
 			}
 		}

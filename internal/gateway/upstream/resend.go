@@ -60,7 +60,7 @@ func (s *Stream) startOver() {
 
 // repeat reports false if the network will not take the batch now.
 func (s *Stream) repeat(number uint64, b *batch) bool {
-	if b.answer != nil {
+	if b.complete {
 		return true
 	}
 	if !s.spareLeader(number, b) || !s.router.Network.Send(s.router.leader.Log, s.lane(), b.frame) {

@@ -26,6 +26,7 @@ type rig struct {
 	sent             []wire.Message
 	round, confirmed uint64
 	calls            []*Call // nil once answered
+	turns            Turns
 	replies          []engine.Reply
 }
 
@@ -96,6 +97,7 @@ func (r *rig) Wake()                              {}
 func (r *rig) ForgetFloors()                      {}
 func (r *rig) ResetReadTimeouts()                 {}
 func (r *rig) Call(number uint64, _ uint32) *Call { return r.calls[number] }
+func (r *rig) Turns(uint32) *Turns                { return &r.turns }
 func (r *rig) Resolve(Ticket)                     {}
 func (r *rig) GiveUp(_ Ticket, reason string)     { r.t.Errorf("a call was given up: %s", reason) }
 func (r *rig) RetryReads(int)                     { r.t.Error("a read was retried") }

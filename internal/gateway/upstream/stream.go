@@ -26,8 +26,8 @@ const (
 	KeepAliveEvery = 5 * time.Second
 )
 
-// Stream gets commands executed exactly once, in order. It numbers batches; the
-// leader runs each only right after the one before, and answers a repeat from
+// Stream gets commands executed exactly once, and those of one connection in order. It numbers
+// batches; the leader begins each only right after the one before, and answers a repeat from
 // its record. So a batch can be sent again at will, to any leader.
 //
 // A shard has a second one for heavy commands, which registers when the first of those comes.
@@ -60,12 +60,13 @@ type Stream struct {
 	proving, proved engine.StreamID
 
 	sent     fifo.Queue[batch] // item n is batch n+1, so head is the number confirmed
-	commands int               // in sent
-	bytes    int               // in sent
+	commands int               // in sent, and without a reply
+	bytes    int               // of the unfinished batches in sent
+	withheld int               // counts the batches in sent that have withheld replies
 	again    uint64            // the items from here on are to be sent again
 }
 
-// batch is one that has been sent, and whose answer has not been delivered.
+// batch is one that has been sent, and that the gateway cannot yet confirm.
 //
 // Invariant: every copy of a batch has the header of the first. Confirmed tells the leader that the gateway
 // has heard of a deferral, and that later links of that chain may run again. This batch may hold links from
@@ -80,9 +81,14 @@ type batch struct {
 	proves   engine.StreamID // see stream.proved
 	sentTo   []voting.Term   // of the leaders that have had it, if it has a large command: see spareLeader
 	repeated bool
-	listed   bool          // see listOriginals
-	emptied  bool          // see emptyExpired
-	answer   *wire.Replies // if it came before that of an earlier batch
+	listed   bool // see listOriginals
+	emptied  bool // see emptyExpired
+
+	// The leader answers a batch several times if it parks some of its commands: see replies.go.
+	replies  []engine.Reply // of the fullest answer so far
+	complete bool           // no command is parked in that answer, so the batch need not be sent again
+	withheld bool           // some of those replies wait for an earlier one of their connection
+	finished bool           // every reply has been delivered
 }
 
 // replaceCommands is the only way in which a batch changes once it has been sent. A command may be left out,
@@ -193,7 +199,8 @@ func (s *Stream) sendFrame(frame []byte, message *wire.Batch) bool {
 		return false
 	}
 	b.tickets = s.waiting.Take(len(message.Commands))
-	for _, t := range b.tickets {
+	for i, t := range b.tickets {
+		b.tickets[i].turn = t.Connection.Turns(t.Epoch).give()
 		r := t.call()
 		r.Sent, b.deadline = true, max(b.deadline, r.Deadline)
 		b.bytes += r.Price.Bytes
@@ -228,65 +235,6 @@ func (s *Stream) checkNext(m *wire.Batch) {
 
 func (s *Stream) batchOf(number uint64, commands []engine.Command) *wire.Batch {
 	return &wire.Batch{Stream: s.id, Number: number, Confirmed: s.sent.Head, Commands: commands, Heavy: s.heavy, Made: s.router.logTime()}
-}
-
-// replied delivers answers in the order of their batches, whatever order they come in.
-func (s *Stream) replied(m *wire.Replies) {
-	if !s.open || m.Stream != s.id {
-		return
-	}
-	if m.Forgotten {
-		s.forgotten()
-		return
-	}
-	if m.Number <= s.sent.Head || m.Number > s.sent.Tail {
-		return
-	}
-	s.sent.At(m.Number - 1).answer = m
-	for s.sent.Len() > 0 && s.sent.First().answer != nil {
-		b := s.sent.First()
-		var latency time.Duration
-		if !b.repeated { // or else it is unclear which sending was answered
-			latency = s.router.now() - b.sentAt
-			s.RoundTrip.observe(latency)
-			s.Delay.Observe(latency, s.router.now())
-		}
-		s.heard, s.renewed, s.proved, s.losses = s.router.now(), b.sentAt, b.proves, 0
-		s.Window.Observe(len(b.answer.Replies), latency, s.router.now())
-		s.deliver(b)
-		s.dropOldest()
-		s.startWaiting()
-	}
-}
-
-// deliver hands a batch's replies to their connections.
-func (s *Stream) deliver(b *batch) {
-	replies := b.answer.Replies
-	if len(replies) != len(b.tickets) { // it ran after it was emptied
-		giveUpOn(b.tickets, "its deadline has passed")
-		return
-	}
-	for i, t := range b.tickets {
-		t.resolve()
-		if t.original != nil {
-			s.router.conclude(t.original, replies[i], t.live() && t.Connection.Present())
-			b.tickets[i].original = nil
-		}
-		t.Connection.Complete(t, replies[i])
-	}
-}
-
-// dropOldest is done with the oldest batch, whose tickets have been dealt with.
-func (s *Stream) dropOldest() {
-	b := s.sent.First()
-	for _, t := range b.tickets {
-		if t.original != nil {
-			s.router.conclude(t.original, engine.Reply{}, false)
-		}
-	}
-	s.commands, s.bytes = s.commands-len(b.tickets), s.bytes-b.bytes
-	s.sent.Pop()
-	s.again = max(s.again, s.sent.Head)
 }
 
 func (s *Stream) tick() {
@@ -343,20 +291,18 @@ func (s *Stream) registered(m *wire.Registered) {
 // from now on, but may have before, and the record of that is gone.
 func (s *Stream) forgotten() {
 	s.router.logger.Warn("the cluster has forgotten this gateway's stream; starting another", "unanswered", s.commands)
-	for s.sent.Len() > 0 {
-		giveUpOn(s.sent.First().tickets, "the cluster has forgotten this gateway's stream")
-		s.dropOldest()
+	for ; s.sent.Len() > 0; s.sent.Pop() {
+		tickets := s.sent.First().tickets
+		for i := range tickets {
+			if !tickets[i].answered {
+				s.giveUp(&tickets[i], "the cluster has forgotten this gateway's stream")
+			}
+		}
 	}
+	s.bytes, s.withheld = 0, 0
 	s.lostEarly, s.proving = s.surelyLives(), s.proved
 	s.again, s.sent, s.open, s.nonce = 0, fifo.Queue[batch]{}, false, rand.Uint64()
 	if s.router.leader.Known() {
 		s.follow()
-	}
-}
-
-func giveUpOn(tickets []Ticket, reason string) {
-	for _, t := range tickets {
-		t.resolve()
-		t.Connection.GiveUp(t, reason)
 	}
 }

@@ -1,0 +1,134 @@
+package upstream
+
+import (
+	"time"
+
+	"holdout/internal/engine"
+	"holdout/internal/wire"
+)
+
+// How the stream hands the leader's replies to their connections. From format 7 on, the leader may park
+// a command that lacks a record, with those behind it on its connection. It answers the batch then with
+// engine.KindParked in their places, and again whenever more of them have run. No other connection waits for that.
+
+// Turns puts the replies to one connection in order. The connection keeps it, and zeroes it when its epoch changes.
+type Turns struct {
+	given, taken uint32 // count the tickets that have been sent, and those of them that have been answered
+}
+
+func (t *Turns) give() uint32 {
+	t.given++
+	return t.given - 1
+}
+
+// hasTurn reports whether all that the ticket's connection has sent before it has been answered. That no longer matters once it is taken back.
+func (t *Ticket) hasTurn() bool {
+	turns := t.Connection.Turns(t.Epoch)
+	return turns == nil || turns.taken == t.turn
+}
+
+// replied takes an answer, whatever order the answers come in.
+func (s *Stream) replied(m *wire.Replies) {
+	if !s.open || m.Stream != s.id {
+		return
+	}
+	if m.Forgotten {
+		s.forgotten()
+		return
+	}
+	if m.Number <= s.sent.Head || m.Number > s.sent.Tail {
+		return
+	}
+	b := s.sent.At(m.Number - 1)
+	if !b.takeAnswer(m.Replies) {
+		return
+	}
+	var latency time.Duration
+	if b.complete && !b.repeated { // or else it is unclear which sending was answered
+		latency = s.router.now() - b.sentAt
+		s.RoundTrip.observe(latency)
+		s.Delay.Observe(latency, s.router.now())
+	}
+	before := s.commands
+	s.deliver(b)
+	for n := m.Number; n < s.sent.Tail && s.withheld > 0; n++ {
+		if later := s.sent.At(n); later.withheld {
+			s.deliver(later)
+		}
+	}
+	s.Window.Observe(before-s.commands, latency, s.router.now())
+	for s.sent.Len() > 0 && s.sent.First().finished {
+		oldest := s.sent.First()
+		s.heard, s.renewed, s.proved, s.losses = s.router.now(), oldest.sentAt, oldest.proves, 0
+		s.sent.Pop()
+		s.again = max(s.again, s.sent.Head)
+		s.startWaiting()
+	}
+}
+
+// takeAnswer reports whether an answer tells more than the earlier ones. Each repeats all that those have told.
+func (b *batch) takeAnswer(replies []engine.Reply) bool {
+	parked := countParked(replies)
+	if b.complete || parked > 0 && (len(replies) != len(b.tickets) || b.replies != nil && parked >= countParked(b.replies)) {
+		return false
+	}
+	b.replies, b.complete = replies, parked == 0
+	return true
+}
+
+func countParked(replies []engine.Reply) (parked int) {
+	for i := range replies {
+		if replies[i].Kind == engine.KindParked {
+			parked++
+		}
+	}
+	return parked
+}
+
+// deliver hands to their connections those replies of a batch that are known, and whose turn has come.
+//
+// Invariant: a connection gets its replies in the order of its commands. The leader sends them so, but an
+// answer may be lost. A deferral that came early would take back an earlier command that has already run.
+func (s *Stream) deliver(b *batch) {
+	withheld := false
+	for i := range b.tickets {
+		switch t := &b.tickets[i]; {
+		case t.answered || !b.complete && b.replies[i].Kind == engine.KindParked:
+		case !t.hasTurn():
+			withheld = true
+		case len(b.replies) != len(b.tickets): // it ran after it was emptied
+			s.giveUp(t, "its deadline has passed")
+		default:
+			s.settle(t, b.replies[i])
+			t.Connection.Complete(*t, b.replies[i])
+		}
+	}
+	if b.withheld {
+		s.withheld--
+	}
+	if b.withheld = withheld; withheld {
+		s.withheld++
+	} else if b.complete { // only its place in the order is still needed
+		s.bytes -= b.bytes
+		*b = batch{sentAt: b.sentAt, deadline: b.deadline, proves: b.proves, complete: true, finished: true, emptied: true}
+	}
+}
+
+// giveUp ends a ticket whose reply will never be known.
+func (s *Stream) giveUp(t *Ticket, reason string) {
+	s.settle(t, engine.Reply{})
+	t.Connection.GiveUp(*t, reason)
+}
+
+// settle notes that a ticket has had its turn. The reply is the zero value if there is none.
+func (s *Stream) settle(t *Ticket, reply engine.Reply) {
+	if turns := t.Connection.Turns(t.Epoch); turns != nil {
+		turns.taken++
+	}
+	t.answered = true
+	s.commands--
+	t.resolve()
+	if t.original != nil {
+		s.router.conclude(t.original, reply, t.live() && t.Connection.Present())
+	}
+}
