@@ -65,6 +65,7 @@ func (s *Server) describe(core voting.Status) Status {
 	if r := s.reign.Load(); r != nil {
 		status.Writes = max(status.Writes, r.releasedWrites.Load())
 		status.Scrub, status.Hedges = s.scrubber.Status(), r.hedger.Hedges()
+		status.ParkedBatches = r.parkedBatches.Load()
 		r.describeRules(&status, layout)
 		status.HoldsSlowed = r.now().HoldsSlowed
 	}

@@ -74,15 +74,25 @@ func (s *Sequencer) appendWants(wants []want, j *job, numbers []uint32) []want {
 	for _, number := range numbers {
 		wants = append(wants, want{j, number})
 	}
-	if j.awaited += len(numbers); !j.queue.heavy {
-		s.fetchingKeys += len(numbers)
-	}
+	s.countAwaited(j, len(numbers))
 	return wants
 }
 
-// sendShared needs no timer: it holds back only while an answer is due, which brings another Step.
+// countAwaited changes the number of records that a job awaits, and the total that is held to a limit.
+func (s *Sequencer) countAwaited(j *job, change int) {
+	if j.awaited += change; j.parked {
+		s.parkedKeys += change
+	} else if !j.queue.heavy {
+		s.fetchingKeys += change
+	}
+}
+
+// sendShared holds back only while an answer is due, which brings another Step unless that store stalls.
 func (s *Sequencer) sendShared() {
 	if s.now.Now < s.sendAt && s.fetchingKeys > len(s.unsent) {
+		if len(s.unsent) > 0 {
+			s.wakeBy(s.sendAt + s.limits.ParkAfter)
+		}
 		return
 	}
 	before := s.nextFetch
@@ -182,7 +192,9 @@ func (s *Sequencer) take(f *fetch, m *wire.Fetched) {
 	for i, value := range m.Values[:n] {
 		slot := slotOf(m, i)
 		j, number := f.wants[slot].job, f.wants[slot].number
-		if j != nil && full && !j.first() {
+		if j != nil && j.done {
+			j = nil
+		} else if j != nil && full && !j.first() {
 			j.keysPerRound, j = len(f.wants), nil
 		} else if j != nil {
 			s.keep(j, number, value)
@@ -216,7 +228,7 @@ func (s *Sequencer) follow(j *job, account []byte, extras [][]byte, came bool) {
 
 func (s *Sequencer) keep(j *job, number uint32, value []byte) {
 	j.fetched.Set(number, value)
-	j.fetchedBytes += len(value)
+	j.fetchedBytes, j.changed = j.fetchedBytes+len(value), true
 	s.fetchedBytes += len(value)
 }
 
@@ -229,10 +241,7 @@ func (s *Sequencer) closeWant(f *fetch, slot int) {
 	if f.awaited--; f.awaited == 0 {
 		delete(s.fetches, f.request.ID)
 	}
-	if j.awaited--; j.queue.heavy {
-		return
-	}
-	if s.fetchingKeys--; j.awaited == 0 {
+	if s.countAwaited(j, -1); j.awaited == 0 && !j.queue.heavy {
 		s.answered = append(s.answered, j)
 	}
 }

@@ -18,14 +18,21 @@ import (
 func (s *Sequencer) overlap() bool {
 	bytes := 0
 	for _, q := range s.queues {
-		bytes += q.claim(s.overlay.floor)
+		if q.claimed, q.ran = 0, 0; s.mayBegin(q) {
+			bytes += q.claim(s.overlay.floor)
+		}
 	}
 	if bytes <= s.limits.OverlapBytes {
 		return false
 	}
 	for _, q := range s.queues { // as in execute, the first in line does not wait for prepare
-		if q.claimed == 0 && q.jobs[0].awaited == 0 && s.readyToRun(q.jobs[0]) {
+		if q.claimed > 0 || !s.mayBegin(q) {
+			continue
+		}
+		if j := q.jobs[0]; j.awaited == 0 && s.readyToRun(j) {
 			q.claimed = 1
+		} else if !s.entryFull() {
+			s.split(q)
 		}
 	}
 	s.world.Together(s.runClaimed, s.prepare)
@@ -36,14 +43,13 @@ func (s *Sequencer) overlap() bool {
 		if q.claimed < 0 {
 			q.jobs[0].prepared = false
 		}
-		return len(q.jobs) == 0
+		return q.empty()
 	})
 	return true
 }
 
 // claim marks the jobs that may run next without a fetch, and gives their size.
 func (q *queue) claim(floor voting.Index) (bytes int) {
-	q.claimed, q.ran = 0, 0
 	for _, j := range q.jobs {
 		if !j.prepared || j.asOf < floor {
 			break

@@ -136,7 +136,7 @@ func (s *Sequencer) shed() {
 func (s *Sequencer) movePin() {
 	pin := s.applied()
 	for _, q := range slices.Concat(s.queues, s.heavy.queues) {
-		for _, j := range q.jobs {
+		for _, j := range q.all() {
 			if j.fetched != nil {
 				pin = min(pin, j.asOf)
 			}

@@ -59,7 +59,7 @@ func (s *Sequencer) askForMissing(j *job, view engine.View) (complete bool) {
 	if len(numbers) > 0 {
 		s.ask(j, numbers)
 	}
-	j.prepared = len(numbers) == 0
+	j.prepared, j.changed = len(numbers) == 0, true
 	return j.prepared
 }
 
@@ -69,11 +69,11 @@ func (s *Sequencer) startOver(j *job) {
 	if j.listed == nil {
 		j.listed = List(new(wire.Batch(j.batch)))
 	}
-	if j.fetched = j.listed.named; !j.queue.heavy {
+	if j.fetched = j.listed.named; !j.queue.heavy && !j.parked {
 		j.namedKeys = len(j.listed.numbers)
 		s.aheadKeys += j.namedKeys
 	}
-	j.asOf = max(s.pin, s.applied())
+	j.asOf, j.partAt = max(s.pin, s.applied()), s.now.Now+s.limits.ParkAfter
 }
 
 // missing gives the numbers of the records that j needs, and the overlay cannot
@@ -134,7 +134,7 @@ var replyTooMuchToFetch = engine.Error("UNAVAILABLE overload: too many large val
 // cutDown gives up the part of a job whose records do not fit in memory. The
 // refusals take the commands' places, and so are recorded like any reply.
 func cutDown(j *job, view engine.View) {
-	lacking := func(c engine.Command) bool { return len(engine.Missing([]engine.Command{c}, view)) > 0 }
+	lacking := func(c engine.Command) bool { return c.Lacks(view, nil) }
 	j.nominees = slices.DeleteFunc(j.nominees, func(key []byte) bool { return lacking(engine.Sweep([][]byte{key})) })
 	if w := j.queue.sweep; w != nil {
 		w.proof.through = 0
@@ -146,7 +146,7 @@ func cutDown(j *job, view engine.View) {
 	}
 	for i, c := range j.batch.Commands {
 		if lacking(c) {
-			j.batch.Commands[i] = engine.Constant(refusal)
+			j.batch.Commands[i] = c.Refused(refusal)
 		}
 	}
 }

@@ -14,7 +14,7 @@ import (
 const requestOverhead = 1 << 10
 
 // queue holds one gateway's jobs of one stream by number, or else one sweep or swap. Only the
-// first may run, while all of them fetch.
+// first may begin, while all of them fetch. One that has begun and has commands left is parked: see park.go.
 type queue struct {
 	stream engine.StreamID
 	from   cluster.Process
@@ -22,6 +22,9 @@ type queue struct {
 	swap   *Swap  // likewise
 	heavy  bool   // see heavyWork
 	jobs   []*job
+
+	parked  []*job // by number
+	parking engine.Parking
 
 	claimed, ran int // so many of the first jobs, during an overlap
 }
@@ -48,6 +51,13 @@ type job struct {
 	done         bool          // it has left its queue
 
 	refused cluster.PartitionSet // see refuseDisputed
+
+	unfinished bool        // its last part has left commands parked
+	parked     bool        // it is in queue.parked
+	changed    bool        // more of its commands may be ready than when they were last looked at
+	hasReady   bool        // some command was ready then, and the job has not begun
+	partAt     voting.Time // from when it may run a part that leaves commands parked
+	rewritten  int         // bytes of replies that its parts have recorded
 }
 
 // Listed is a Batch with the part of its first round that needs no state.
@@ -74,19 +84,33 @@ func (l *Listed) LeastSize() int { return 16 * (len(l.numbers) + len(l.Commands)
 // Lookup makes a job the engine.View of its own records, which may be old.
 func (j *job) Lookup(key []byte) ([]byte, bool) { return j.fetched.Lookup(key) }
 
-func (j *job) first() bool { return j.queue.jobs[0] == j }
+// first reports whether j is the oldest job of its queue, and so waits for no other.
+func (j *job) first() bool {
+	if q := j.queue; len(q.parked) > 0 {
+		return q.parked[0] == j
+	}
+	return j.queue.jobs[0] == j
+}
 
-// enqueueBatch ignores a batch that is waiting already. One that has executed
+func (q *queue) empty() bool { return len(q.jobs)+len(q.parked) == 0 }
+
+// all lists the queue's jobs, parked or not.
+func (q *queue) all() []*job { return slices.Concat(q.parked, q.jobs) }
+
+// findJob is where a batch is among jobs that are ordered by number, or where it would go.
+func findJob(jobs []*job, number uint64) (at int, found bool) {
+	return slices.BinarySearchFunc(jobs, number, func(j *job, number uint64) int { return cmp.Compare(j.batch.Number, number) })
+}
+
+// enqueueBatch ignores a batch that is waiting or parked already. One that has executed
 // is queued like any other: the engine knows it, and replays its replies.
 func (s *Sequencer) enqueueBatch(from cluster.Process, b *Listed, size int) {
 	if b.Heavy && (s.heavy.queuedBytes >= s.limits.HeavyQueuedBytes || s.heavy.bytesOf(from) >= s.limits.HeavyQueuedBytes/4) {
 		return // to hold it back would hold back light batches too; the gateway will send it again
 	}
 	q := s.queueOf(from, b.Stream, b.Heavy)
-	at, waiting := slices.BinarySearchFunc(q.jobs, b.Number, func(j *job, number uint64) int {
-		return cmp.Compare(j.batch.Number, number)
-	})
-	if !waiting {
+	_, parked := findJob(q.parked, b.Number)
+	if at, waiting := findJob(q.jobs, b.Number); !waiting && !parked {
 		b.Sender = engine.OwnerOf(string(from))
 		b.indirect.Sender = b.Sender
 		s.enqueue(at, &job{queue: q, from: from, batch: engine.Batch(*b.Batch), listed: b, bytes: size})
@@ -113,7 +137,7 @@ func (s *Sequencer) queueOf(from cluster.Process, stream engine.StreamID, heavy 
 
 func (s *Sequencer) enqueue(at int, j *job) {
 	queues, bytes := s.accountOf(j.queue.heavy)
-	if len(j.queue.jobs) == 0 {
+	if j.queue.empty() {
 		*queues = append(*queues, j.queue)
 	}
 	j.queue.jobs = slices.Insert(j.queue.jobs, at, j)
@@ -123,12 +147,23 @@ func (s *Sequencer) enqueue(at int, j *job) {
 	}
 }
 
-// dequeue removes a queue's first job.
+// dequeue removes the first of a queue's jobs, which has just run.
 func (s *Sequencer) dequeue(q *queue) {
 	j := q.jobs[0]
-	q.jobs[0], q.jobs = nil, q.jobs[1:]
-	_, bytes := s.accountOf(q.heavy)
+	if q.jobs[0], q.jobs = nil, q.jobs[1:]; j.unfinished {
+		s.park(j)
+	} else {
+		s.finish(j)
+	}
+}
+
+// finish frees what a job is charged for. A fetch that is still under way for it needs its keys.
+func (s *Sequencer) finish(j *job) {
+	_, bytes := s.accountOf(j.queue.heavy)
 	*bytes -= requestOverhead + j.bytes
-	s.forgetFetched(j)
+	records := j.fetched
+	if s.forgetFetched(j); j.awaited > 0 {
+		j.fetched = records
+	}
 	j.done = true
 }
