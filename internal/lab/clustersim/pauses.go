@@ -17,7 +17,7 @@ const (
 
 // pauseLeft is for how much longer a host is paused. It draws no dice, and so leaves the schedule as it is.
 func (w *world) pauseLeft(host string) time.Duration {
-	if w.seed%pausesOneIn != pausesOneIn-1 || cluster.Process(host).Role() != cluster.RoleStore {
+	if w.seed%pausesOneIn != pausesOneIn-1 && !w.stalling.Load() || cluster.Process(host).Role() != cluster.RoleStore {
 		return 0
 	}
 	draw := time.Duration(crc32.Update(uint32(w.seed), crc32.IEEETable, []byte(host)))

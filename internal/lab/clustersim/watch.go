@@ -138,6 +138,7 @@ func (w *world) lookAtLog(n *node, s lognode.Status) (summary string) {
 	}
 	w.countIf("trims of a log", before.Base > 0 && s.Base > before.Base)
 	w.count("fetches hedged", int(s.Hedges-min(s.Hedges, before.Hedges)))
+	w.count("batches parked", int(s.ParkedBatches-min(s.ParkedBatches, before.ParkedBatches)))
 	w.countIf("elections", core.Leading && !before.Voting.Leading)
 	w.countIf("passes of the scrub", s.Scrub.Last.Number > before.Scrub.Last.Number)
 	return fmt.Sprintf("term %d, leader %q, voters %v, panel %v, joint %v, suspect %v, refusal %q",

@@ -43,6 +43,10 @@ func TestFloods(t *testing.T) {
 	sweep(t, Flooded, 1, map[string]int{"writes of a flood that were served": 2})
 }
 
+func TestStalls(t *testing.T) {
+	sweep(t, Stalls, 0, map[string]int{"batches parked": 2, "pipelines with an unknown outcome": 8})
+}
+
 func TestHugeWrites(t *testing.T) { sweep(t, HugeWrite, 1, nil) }
 
 // In the first two, one write would need 16 s and 8 s to cross. In the last, a new leader sent one twice.

@@ -46,6 +46,7 @@ type world struct {
 	disturbed time.Duration
 	// calmSince is from when the cluster owes normal service, as far as that is known. Any goroutine may read it.
 	calmSince    atomic.Int64
+	stalling     atomic.Bool // the stores pause whatever the seed: see pauseLeft
 	dialCrowd    oracle.Dialer
 	auditing     bool    // the clients have stopped
 	disksLost    int     // emptied or rolled back
