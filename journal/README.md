@@ -69,6 +69,7 @@ Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage
 | [catching-up](catching-up.md) | what a returning site costs the others, and why |
 | [separate-machines](separate-machines.md) | one verdict from several machines, real power loss, and a store far beyond its memory |
 | [stalls](stalls.md) | a control beside the load: which stalls were ours, a cold leader, and a share for reads |
+| [parking](parking.md) | a command that lacks a record waits alone: exactly-once in parts, and what it gains |
 | [slow-stores](slow-stores.md) | one slow store is nobody's problem: hedged fetches, and what many stores cost |
 | [gateway-cores](gateway-cores.md) | a gateway on all its cores: why the mutex was not slow but its queue was, and what shards cost the leader |
 | [rounds](rounds.md) | an event loop against a goroutine for each connection: little CPU saved, but the collector no longer stalls the clients |
