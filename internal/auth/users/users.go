@@ -22,11 +22,12 @@ const (
 	Nobody    Role = iota
 	Monitor        // status, metrics and the dashboard, but no data
 	ReadOnly       // commands that change nothing
+	Payments       // writes too, but none that makes money or lifts a rule: see engine.Login
 	ReadWrite      // all commands
 	Admin          // operations and profiles too
 )
 
-var roleNames = []string{"nobody", "monitor", "read-only", "read-write", "admin"}
+var roleNames = []string{"nobody", "monitor", "read-only", "payments", "read-write", "admin"}
 
 func (r Role) String() string { return roleNames[r] }
 
