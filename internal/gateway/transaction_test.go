@@ -37,13 +37,33 @@ func TestTheGatewaysOwnCommandsTakeEffectOnlyIfEXECRunsThem(t *testing.T) {
 }
 
 func TestEXECFailsIfItsWATCHWasReadBeforeTheGatewayKnewToWatchAccounts(t *testing.T) {
-	layout := cluster.Loopback([]string{"ash", "chi"}, []string{"nyc"}, testStores, ports.Reserve(t))
-	layout.Format, layout.Settings.CommandDeadline = format.Second, 2*testTimeout
-	w := startWorldOf(t, layout, "ash/log", 1, func(*Server) {})
-	w.await("a writable gateway", func() bool { return w.server.Status().Writable })
+	w := startBeforeTheLedger(t)
 	c := w.connect()
 	c.send("WATCH ann", "MULTI", "SET k v", "EXEC", "WATCH ann").expect("OK", "OK", "QUEUED", "[OK]", "OK")
 	must(t, w.server.cfg.Layout.Raise(format.Third))
 	c.send("OPEN ann 5", "MULTI", "SET k v", "EXEC").expect("1", "OK", "QUEUED", "nil")
 	c.send("WATCH ann", "MULTI", "SET k v", "EXEC").expect("OK", "OK", "QUEUED", "[OK]")
+}
+
+// startBeforeTheLedger gives a gateway whose cluster has not finished its upgrade to format.Third.
+func startBeforeTheLedger(t *testing.T) *world {
+	layout := cluster.Loopback([]string{"ash", "chi"}, []string{"nyc"}, testStores, ports.Reserve(t))
+	layout.Format, layout.Settings.CommandDeadline = format.Second, 2*testTimeout
+	w := startWorldOf(t, layout, "ash/log", 1, func(*Server) {})
+	w.await("a writable gateway", func() bool { return w.server.Status().Writable })
+	return w
+}
+
+// A leader of release 1.1.0 would take such a command for a bad frame, and the stream would stand still.
+func TestBeforeTheUpgradeIsFinishedANewCommandStaysAtTheGatewayAndDoomsItsMULTI(t *testing.T) {
+	w := startBeforeTheLedger(t)
+	converse(w.connect(), `
+		POST p LEGS a b 1 => -ERR this needs format 7...
+		MULTI => OK
+		INCR n => QUEUED
+		OPEN a 1 ASSET USD => -ERR this needs format 7...
+		EXEC => -EXECABORT...`)
+	if sent := commandsSent(w); sent > 0 {
+		t.Errorf("%d commands were sent", sent)
+	}
 }

@@ -29,9 +29,10 @@ const (
 
 // Login is who a session's client is.
 type Login struct {
-	user    users.User
-	list    *users.List    // in which user was last found
-	Pending *preauth.Guest // nil if the gateway has no keys
+	user      users.User
+	list      *users.List    // in which user was last found
+	signature engine.Login   // the user as commands carry it; nil if the gateway has no keys
+	Pending   *preauth.Guest // nil if the gateway has no keys
 
 	commands int // given before logging in
 	failures int // of logins
@@ -98,10 +99,21 @@ func (s *session) countCommand() {
 	}
 }
 
-// permits reports whether the user's role allows a command.
-func (s *session) permits(command engine.Command) bool {
-	return s.user.Role >= users.ReadWrite || !command.Writes()
+// authorize returns a command as it must travel for this user and in the active format, or the reason why it may not run.
+func (s *session) authorize(command engine.Command) (engine.Command, error) {
+	if s.onlyReads() && command.Writes() {
+		return command, errors.New(errReadOnly)
+	}
+	signed := command.By(s.signature, s.service.Config.Layout.Current().Format)
+	if refusal, refused := signed.Constant(); refused {
+		if _, was := command.Constant(); !was {
+			return command, errors.New(string(refusal.Text))
+		}
+	}
+	return signed, nil
 }
+
+func (l *Login) onlyReads() bool { return l.user.Role <= users.ReadOnly }
 
 // auth answers AUTH [user] secret. A failure leaves the session as it was.
 func (s *session) auth(args [][]byte) engine.Reply {
@@ -129,7 +141,7 @@ func (s *session) logIn(given users.Login) engine.Reply {
 	list := s.service.Config.Keys.Users()
 	user := list.Check(given)
 	if user.Role >= users.ReadOnly {
-		s.user, s.list = user, list
+		s.user, s.list, s.signature = user, list, engine.NewLogin(user.Name, false)
 		s.Pending.Leave()
 		return engine.OK
 	}

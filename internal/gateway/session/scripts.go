@@ -8,7 +8,6 @@ import (
 	"strings"
 	"sync"
 
-	"holdout/internal/auth/users"
 	"holdout/internal/engine"
 	"holdout/internal/script"
 )
@@ -116,7 +115,7 @@ func (s *session) script(args [][]byte) engine.Reply {
 			found[i] = engine.Boolean(s.knownScripts().find(lower(sha)) != nil)
 		}
 		return engine.Array(found...)
-	case verb == "flush" && s.user.Role < users.ReadWrite:
+	case verb == "flush" && s.onlyReads():
 		return engine.Error(errReadOnly)
 	case verb == "flush" && len(args) <= 3 && s.transaction.open:
 		s.transaction.scripts = new(scripts)

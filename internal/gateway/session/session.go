@@ -125,11 +125,12 @@ func (s *session) handle(args [][]byte) {
 
 // take queues or forwards a command of the engine's, unless it was refused with err.
 func (s *session) take(command engine.Command, err error) {
+	if err == nil {
+		command, err = s.authorize(command)
+	}
 	switch {
 	case err != nil:
 		s.reject(err.Error())
-	case !s.permits(command):
-		s.reject(errReadOnly)
 	case s.transaction.open:
 		s.enqueue(command)
 	default:

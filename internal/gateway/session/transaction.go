@@ -139,7 +139,7 @@ func (s *session) exec(args [][]byte) {
 		s.reply(engine.Reply{Kind: engine.KindNilArray})
 		return
 	}
-	command := engine.Transaction(t.commands, watches)
+	command := engine.Transaction(t.commands, watches).By(s.signature, s.service.Config.Layout.Current().Format)
 	if len(watches) == 0 && command.Weight() == 0 && command.ReadOnly() {
 		reply, _ := engine.Evaluate(command, engine.Records(nil), engine.Times{}, 0) // PINGs and the like
 		s.reply(reply)
