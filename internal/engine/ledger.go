@@ -34,8 +34,14 @@ func (t Times) LastPosting() posting.Cursor {
 func (m *machine) keepsLedger() bool { return m.retention != 0 }
 
 // nextCursor is that of the next posting. Its time is the time of day, unless that has been set back.
+// The first after a fork is later than the last before it even then, so that it differs from a lost posting with its number.
 func (m *machine) nextCursor() posting.Cursor {
-	return posting.Cursor{Time: max(m.lastPosting.Time, uint64(max(m.now.OfDay(m.skew).millis(), 1))), Number: m.lastPosting.Number + 1}
+	next := posting.Cursor{Time: m.lastPosting.Time, Number: m.lastPosting.Number + 1}
+	if next.Number == m.lastFork {
+		next.Time++
+	}
+	next.Time = max(next.Time, uint64(max(m.now.OfDay(m.skew).millis(), 1)))
+	return next
 }
 
 // begin announces a command that may make postings, and gives the number of its first. If it makes any, it must be concluded.

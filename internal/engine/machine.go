@@ -26,9 +26,10 @@ type machine struct {
 	interpreter  Interpreter
 	writer
 
-	ledger      *ledger // nil for a read
-	lastPosting posting.Cursor
-	login       Login // of the running command
+	ledger              *ledger // nil for a read
+	lastPosting         posting.Cursor
+	firstFork, lastFork uint64 // see Times.FirstFork
+	login               Login  // of the running command
 
 	holdLag, holdMargin time.Duration // see Executor.SetHoldClock
 

@@ -1,5 +1,7 @@
 package engine
 
+import "cmp"
+
 // A restore or a forced recovery gives up acknowledged writes, which their clients must send again. By then the deadline
 // of a hold that was captured in time has often passed. If the hold expired, its CAPTURE could never be repeated.
 //
@@ -10,13 +12,22 @@ var replyExpiryPaused = Error("UNAVAILABLE this may depend on money in holds tha
 // Restored gives the times at which a new cluster starts from a backup that has these. It needs format.Third.
 func (t Times) Restored() Times {
 	t.ExpiryPaused, t.Era = true, 0
+	t.FirstFork, t.LastFork = forksAfter(t.FirstFork, t.Postings)
 	return t
 }
 
+// forksAfter gives Times.FirstFork and Times.LastFork after another fork, which keeps so many postings.
+func forksAfter(firstFork, kept uint64) (first, last uint64) {
+	return cmp.Or(firstFork, kept+1), kept + 1
+}
+
 // EnterEra tells a new executor the number of forced recoveries so far. If the log's
-// last entry is of an earlier era, expiry is paused. Before format.Third no entry can tell.
+// last entry is of an earlier era, expiry is paused and the postings fork. Before format.Third no entry can tell.
 func (x *Executor) EnterEra(era uint64) {
-	x.expiryPaused = x.expiryPaused || x.keepsLedger() && x.era != era
+	if x.keepsLedger() && x.era != era {
+		x.expiryPaused = true
+		x.firstFork, x.lastFork = forksAfter(x.firstFork, x.lastPosting.Number)
+	}
 	x.era = era
 }
 

@@ -54,6 +54,7 @@ func (m *machine) setTimes(t Times) {
 	m.retention, m.horizon = t.IDRetention, t.Horizon()
 	m.holdLag, m.expiryPaused, m.era = t.HoldLag, t.ExpiryPaused, t.Era
 	m.lastPosting = t.LastPosting()
+	m.firstFork, m.lastFork = t.FirstFork, t.LastFork
 }
 
 func (m *machine) times() Times {
@@ -61,7 +62,7 @@ func (m *machine) times() Times {
 		Time: m.now, Skew: m.skew, Uptime: m.uptime,
 		IDRetention: m.retention, IDWindow: time.Duration(m.uptime - m.horizon),
 		HoldLag: m.holdLag, ExpiryPaused: m.expiryPaused,
-		Postings: m.lastPosting.Number, PostingTime: m.lastPosting.Time,
+		Postings: m.lastPosting.Number, PostingTime: m.lastPosting.Time, FirstFork: m.firstFork, LastFork: m.lastFork,
 	}
 	if m.keepsLedger() {
 		t.Era = m.era

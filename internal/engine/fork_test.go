@@ -1,0 +1,32 @@
+package engine
+
+import (
+	"testing"
+
+	"holdout/internal/format"
+)
+
+func TestEachRecoveryAndRestoreIsRecordedAsAFork(t *testing.T) {
+	w := newBank(t, format.Third)
+	lead := func(era uint64) Times {
+		w.failOver()
+		w.x.EnterEra(era)
+		w.x.Activate(format.Third)
+		return w.commit().Times
+	}
+	w.expect("TRANSFER first a b 1", "99")
+	before := lead(0)
+	if before.Postings == 0 || before.FirstFork != 0 || before.LastFork != 0 {
+		t.Fatalf("a failover left %+v", before)
+	}
+	lead(1)
+	w.expect("TRANSFER second a b 1", "98")
+	if after := lead(1); after.FirstFork != before.Postings+1 || after.LastFork != after.FirstFork || after.PostingTime <= before.PostingTime {
+		t.Errorf("a recovery turned %+v into %+v", before, after)
+	}
+	for _, twice := range []Times{w.last.Restored(), lead(2)} {
+		if twice.FirstFork != before.Postings+1 || twice.LastFork != before.Postings+2 {
+			t.Errorf("a second fork left %+v", twice)
+		}
+	}
+}
