@@ -24,6 +24,9 @@ type PostingQuery struct {
 	Number uint64 // of the bound
 	// Inclusive puts a posting whose cursor is the bound itself into the page.
 	Inclusive bool
+	// ByNumber asks for the postings after Number, whatever their times. A reader that is far behind can so
+	// have several pages under way. It is never told of a fork, so it must check that each page follows the last.
+	ByNumber bool
 	// Backward asks for the postings before the bound, newest first. Otherwise the page has those after it.
 	Backward bool
 	// Limit is the most postings that are wanted. With zero, the answer has only a position and its times.
@@ -41,6 +44,7 @@ const (
 	PageTrimmed              // a posting that follows the bound is no longer kept
 	PageForked               // the bound is a cursor that a forced recovery or a restore gave up
 	PageNoAccount            // the account of a statement does not exist
+	PageDisputed             // the copies of a partition that it needs disagree
 )
 
 // PostingPage answers a PostingQuery.
@@ -102,12 +106,12 @@ func (s *PostingStep) read(r *codec.Reader) {
 
 func (q *PostingQuery) append(b []byte) []byte {
 	b = codec.AppendUint(codec.AppendInt(b, q.Time), q.Number)
-	b = codec.AppendBool(codec.AppendBool(b, q.Inclusive), q.Backward)
+	b = codec.AppendBool(codec.AppendBool(codec.AppendBool(b, q.Inclusive), q.ByNumber), q.Backward)
 	return appendValue(codec.AppendUint(b, q.Limit), q.Account)
 }
 
 func (q *PostingQuery) read(r *codec.Reader) {
-	q.Time, q.Number, q.Inclusive, q.Backward = r.Int(), r.Uint(), r.Bool(), r.Bool()
+	q.Time, q.Number, q.Inclusive, q.ByNumber, q.Backward = r.Int(), r.Uint(), r.Bool(), r.Bool(), r.Bool()
 	q.Limit, q.Account = readLimit(r), readValue(r)
 }
 

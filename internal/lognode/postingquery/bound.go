@@ -97,7 +97,7 @@ func (s *search) divide(boundIsAfter bool) (uint64, error) {
 // may have been ahead. Only the habit of adding one to a cursor is recognized, for cursors from after the last fork.
 func (s *search) givenUp() bool {
 	n, t := s.bound.Number, s.times()
-	if t.FirstFork == 0 || n < t.FirstFork || n > highestNumber || s.isCursor(n) {
+	if t.FirstFork == 0 || n < t.FirstFork || n > highestNumber || s.bound.Time == 0 || s.isCursor(n) {
 		return false
 	}
 	if n > t.LastFork && s.isCursor(n-1) && s.query.Inclusive {
@@ -134,6 +134,19 @@ func (s *search) forward() (*wire.PostingPage, error) {
 	return nil, s.forwardRange(start)
 }
 
+// afterNumber answers a query that is ByNumber.
+func (s *search) afterNumber() (*wire.PostingPage, error) {
+	start := min(s.bound.Number, highestNumber) + 1
+	switch err := s.load(start); {
+	case err != nil || s.query.Limit == 0 || start > s.times().Postings:
+		return new(wire.PostingPage), err
+	case s.probed[start] == nil:
+		return s.explainGap(start, wire.PageTrimmed)
+	}
+	s.query.Backward = false
+	return nil, s.forwardRange(start)
+}
+
 // gapAt reports whether a posting after the bound would be missed by a page that began with a number.
 func (s *search) gapAt(start uint64) bool {
 	if start <= s.times().Postings && s.probed[start] == nil {
@@ -147,7 +160,7 @@ func (s *search) gapAt(start uint64) bool {
 // and may have been used twice. Its time then proves nothing about what came after it.
 func (s *search) lostCursor(start uint64) bool {
 	n, t := s.bound.Number, s.times()
-	return t.FirstFork != 0 && n >= t.FirstFork && n < t.Postings && n+1 < start && s.probed[n+1] == nil
+	return t.FirstFork != 0 && s.bound.Time != 0 && n >= t.FirstFork && n < t.Postings && n+1 < start && s.probed[n+1] == nil
 }
 
 // explainGap gives one status if postings are missing before a number for their age. If older ones are

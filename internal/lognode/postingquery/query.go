@@ -30,6 +30,9 @@ type Stores interface {
 	Forward(step *wire.PostingStep) error
 }
 
+// ErrDisputed is what Stores gives for a step that reads a partition whose copies disagree.
+var ErrDisputed = errors.New("the copies of a partition disagree")
+
 // Answer gives the answer that the caller must send to the gateway, or nil if a store is to send it.
 func Answer(stores Stores, secret keyhash.Secret, q *wire.PostingQuery) (*wire.Fetched, error) {
 	s := &search{stores: stores, secret: secret, query: *q, bound: posting.Cursor{Time: uint64(max(q.Time, 0)), Number: q.Number}}
@@ -39,10 +42,18 @@ func Answer(stores Stores, secret keyhash.Secret, q *wire.PostingQuery) (*wire.F
 	switch {
 	case q.Account != nil:
 		page, err = s.statement()
+	case q.ByNumber:
+		page, err = s.afterNumber()
 	case q.Backward:
 		page, err = s.backward()
 	default:
 		page, err = s.forward()
+	}
+	if errors.Is(err, ErrDisputed) {
+		page = &wire.PostingPage{Status: wire.PageDisputed}
+		if err = nil; s.at == nil {
+			err = s.load()
+		}
 	}
 	if page == nil || err != nil {
 		return nil, err

@@ -19,6 +19,7 @@ import (
 type site struct {
 	*postinggen.History
 	lost      func(number uint64) bool
+	disputed  cluster.PartitionSet
 	rounds    int
 	forwarded *wire.PostingPage
 }
@@ -52,6 +53,9 @@ func (s *site) Divide(set cluster.PartitionSet) (shares []cluster.PartitionSet) 
 func (s *site) Ask(steps []*wire.PostingStep) (answers []*wire.Fetched, err error) {
 	s.rounds++
 	for _, step := range steps {
+		if step.Partitions.Intersect(s.disputed).Len() > 0 {
+			return nil, ErrDisputed
+		}
 		answers = append(answers, &wire.Fetched{Times: s.Times, Postings: s.answer(step)})
 	}
 	return answers, nil
@@ -249,5 +253,30 @@ func TestPostingsThatARecoveryLostInTheMiddleAreNoSilentGap(t *testing.T) {
 	}
 	if got, status := s.query(t, after(s.All[58].Cursor)); status != wire.PageOK || got[0].Number != 60 {
 		t.Errorf("the cursor before the first posting behind the gap has the status %d", status)
+	}
+}
+
+func TestAQueryByNumberIgnoresTheTime(t *testing.T) {
+	s := newSite(1, 1, 100)
+	oldest := s.kept()[0].Number
+	for number, want := range map[uint64]int{oldest - 1: 5, s.Times.Postings - 2: 2, s.Times.Postings: 0, math.MaxUint64: 0} {
+		got, status := s.query(t, wire.PostingQuery{Time: 7, Number: number, ByNumber: true, Limit: 5})
+		if status != wire.PageOK || len(got) != want || want > 0 && got[0].Number != number+1 {
+			t.Errorf("after the number %d come %v, with the status %d", number, got, status)
+		}
+	}
+	if _, status := s.query(t, wire.PostingQuery{Number: oldest - 2, ByNumber: true, Limit: 5}); status != wire.PageTrimmed {
+		t.Errorf("a number whose successor has lapsed has the status %d", status)
+	}
+}
+
+func TestNoPostingOfADisputedPartitionIsServed(t *testing.T) {
+	s := newSite(1, 1, 10)
+	s.disputed = only(cluster.PartitionOfPosting(1))
+	statement := wire.PostingQuery{Time: math.MaxInt64, Backward: true, Limit: 5, Account: postinggen.AccountKey(postinggen.Account(0))}
+	for _, q := range []wire.PostingQuery{{Limit: 5}, after(s.All[3].Cursor), statement} {
+		if got, status := s.query(t, q); status != wire.PageDisputed || len(got) > 0 {
+			t.Errorf("%+v gave %d postings and the status %d", q, len(got), status)
+		}
 	}
 }
