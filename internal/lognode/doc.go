@@ -20,6 +20,7 @@
 //
 // Around that path:
 //
+//	memory.go      the accounts and ids that a log keeps in memory; preload.go loads them, spotcheck.go checks them
 //	standing.go    telling gateways who leads
 //	links.go       what the links carry, and what is asked of them
 //	tail.go        the end of the log, which a new leader reads back

@@ -18,7 +18,6 @@ import (
 // store's name is never used again, so neither is its feed.
 func (s *Server) runFeeds(ctx context.Context) error {
 	feeds, ctx := errgroup.WithContext(ctx)
-	decoded := &decodedEntries{secret: s.layout.Current().HashSecret}
 	stops := map[cluster.Process]context.CancelFunc{}
 	s.layout.Follow(ctx, func(c *cluster.Cluster) {
 		for store, stop := range stops {
@@ -31,7 +30,7 @@ func (s *Server) runFeeds(ctx context.Context) error {
 			if stops[store] == nil {
 				ctx, stop := context.WithCancel(ctx)
 				stops[store] = stop
-				feeds.Go(func() error { return s.runFeed(ctx, store, decoded) })
+				feeds.Go(func() error { return s.runFeed(ctx, store) })
 			}
 		}
 	})
@@ -41,10 +40,10 @@ func (s *Server) runFeeds(ctx context.Context) error {
 // runFeed feeds one store of the own site, whenever an entry is released or
 // the store reports. Each store has a goroutine, so one that catches up from
 // the disk delays neither the others nor the voting core.
-func (s *Server) runFeed(ctx context.Context, store cluster.Process, decoded *decodedEntries) error {
+func (s *Server) runFeed(ctx context.Context, store cluster.Process) error {
 	reported, stop := s.stores.watch(store)
 	defer stop()
-	f := &feed{log: s.log, decoded: decoded}
+	f := &feed{log: s.log, decoded: s.decoded}
 	ticker := time.NewTicker(feedKeepAlive / 2)
 	defer ticker.Stop()
 	for ctx.Err() == nil {

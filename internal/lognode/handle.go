@@ -33,7 +33,12 @@ func (s *Server) handle(from cluster.Process, frame []byte) {
 		s.meter.Reported(from, m)
 	case *wire.Register:
 		s.onRequest(input{from: from, message: m, size: len(frame)})
+	case *wire.Preloaded:
+		s.memory.questions.deliver(from, m.ID, m)
 	case *wire.Fetched:
+		if s.memory.questions.deliver(from, m.ID, m) {
+			return
+		}
 		if r := s.reign.Load(); r != nil && !s.relayed(m) && !r.hedger.Answered(s.clock.Monotonic(), from, m.ID) {
 			r.put(r.answers, input{from: from, message: m, size: max(len(frame), elementBytes*(len(m.Values)+len(m.Keys)))})
 		}

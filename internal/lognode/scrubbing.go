@@ -20,6 +20,7 @@ func (s *Server) handleScrub(mux *http.ServeMux) {
 		if r == nil {
 			return ScrubOrder{}, errors.New("it does not lead any more; try again")
 		}
+		s.memory.Recheck()
 		return ScrubOrder{Term: r.term, Pass: s.scrubber.Order()}, nil
 	})
 }

@@ -50,6 +50,7 @@ func (s *Server) describe(core voting.Status) Status {
 		Panel:    placesOf(layout, core.Panel),
 		Writable: standing.Leading && refusal == "",
 		Refusal:  refusal,
+		Memory:   s.memory.status(),
 		Damage:   s.damage(core),
 		Base:     s.log.Base().Index,
 		LogBytes: s.log.Bytes(),

@@ -47,6 +47,8 @@ type Status struct {
 	// HoldsSlowed means that a leader hears too few clocks to trust them, and so lets holds run a tenth longer.
 	HoldsSlowed bool `json:"holds_slowed,omitempty"`
 
+	Memory Memory `json:"memory,omitzero"`
+
 	Hedges uint64 `json:"hedges,omitempty"` // fetches that a leader has sent to second copies in its term
 	// ParkedBatches counts the batches that a leader has run in parts in its term, because a store was late.
 	ParkedBatches uint64          `json:"parked_batches,omitempty"`

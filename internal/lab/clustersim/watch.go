@@ -136,6 +136,14 @@ func (w *world) lookAtLog(n *node, s lognode.Status) (summary string) {
 	if len(s.Scrub.Findings) > 0 {
 		w.fail(CopiesAgree, "the scrub finds %v", s.Scrub.Findings[0])
 	}
+	if s.Memory.Mismatches > 0 {
+		w.fail(CopiesAgree, "the memory of %s disagrees with a store", n.Name)
+	}
+	w.count("records found in a leader's memory", int(s.Memory.Hits-min(s.Memory.Hits, before.Memory.Hits)))
+	w.count("of those, compared with a store's", int(s.Memory.Checked-min(s.Memory.Checked, before.Memory.Checked)))
+	w.countIf("memories loaded in full", s.Memory.Warmth() == 1 && before.Memory.Warmth() < 1)
+	w.countIf("memories that were too small", s.Memory.Full && !before.Memory.Full)
+	w.countIf("elections of a cold log", core.Leading && !before.Voting.Leading && s.Memory.Limit > 0 && s.Memory.Warmth() < 1)
 	w.countIf("trims of a log", before.Base > 0 && s.Base > before.Base)
 	w.count("fetches hedged", int(s.Hedges-min(s.Hedges, before.Hedges)))
 	w.count("batches parked", int(s.ParkedBatches-min(s.ParkedBatches, before.ParkedBatches)))

@@ -135,6 +135,9 @@ func (w *world) layOut() {
 	s.IDRetention = oneOf(w.dice, 12*time.Second, 20*time.Second)
 	s.CommandDeadline = oneOf(w.dice, 3*time.Second, 10*time.Second)
 	s.ScrubEvery = oneOf(w.dice, 0, 0, 0, 20*time.Second)
+	memoryDice := rand.New(rand.NewPCG(w.seed, 2)) // of its own, so that each seed keeps its faults
+	s.LogMemoryBytes = oneOf(memoryDice, s.LogMemoryBytes, s.LogMemoryBytes, 256<<10, 48<<10, 0)
+	s.CheckEveryAnswer = memoryDice.IntN(4) > 0
 	if w.seed >= WideSeeds {
 		w.widen(c)
 	}

@@ -1,0 +1,129 @@
+package lognode
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"holdout/internal/clock"
+	"holdout/internal/cluster"
+	"holdout/internal/format"
+	"holdout/internal/lognode/resident"
+	"holdout/internal/net/transport"
+	"holdout/internal/wire"
+)
+
+const (
+	// preloadEvery is how often a log looks for partitions that it has yet to load or compare.
+	preloadEvery = 500 * time.Millisecond
+	// pagePatience is longer than a store waits to reach a position.
+	pagePatience = 6 * time.Second
+	// A scan rests so many times as long as a page took: little while payments
+	// wait for the memory to fill, and as long as the stores' scrub when it only compares.
+	loadingRest, comparingRest = 1, 19
+	// longestPage bounds the time that counts for a page, since most of a longer one was spent waiting.
+	longestPage = 5 * time.Millisecond
+)
+
+var errNoPage = errors.New("the store has sent no page that the log can use")
+
+// runPreloads fills the memory from the stores of the own site, from all of them at once. It
+// scans them again after each scrub_every, which compares all that the memory has.
+func (s *Server) runPreloads(ctx context.Context) {
+	var scanners sync.WaitGroup
+	defer scanners.Wait()
+	var busy sync.Map // the stores that have a scanner
+	for checkedAt := s.clock.Monotonic(); clock.Sleep(ctx, preloadEvery); {
+		layout := s.layout.Current()
+		if layout.Format < format.Third { // an older store would not understand
+			continue
+		}
+		if every := layout.Settings.ScrubEvery; every > 0 && s.clock.Monotonic()-checkedAt >= every {
+			s.memory.Recheck()
+			checkedAt = s.clock.Monotonic()
+		}
+		for _, store := range layout.Stores(s.site) {
+			if _, has := busy.LoadOrStore(store, true); !has {
+				scanners.Go(func() {
+					defer busy.Delete(store)
+					s.scanStore(ctx, store)
+				})
+			}
+		}
+	}
+}
+
+// preloadable is the partitions that a store serves, and for which the routes prefer no other.
+func (s *Server) preloadable(store cluster.Process) cluster.PartitionSet {
+	if report, inTouch := s.stores.last(store); inTouch && report.Serving {
+		return report.Serves.Intersect(s.stores.routes.Load().PartitionsOf(store))
+	}
+	return cluster.PartitionSet{}
+}
+
+// scanStore returns once no scan of the store is due, or one has failed.
+func (s *Server) scanStore(ctx context.Context, store cluster.Process) {
+	for ctx.Err() == nil {
+		scan := s.memory.BeginScan(s.preloadable(store))
+		if scan == nil {
+			return
+		}
+		err := s.runScan(ctx, store, scan)
+		if scan.Close(); err != nil {
+			s.reportMismatch(store, err)
+			return
+		}
+	}
+}
+
+func (s *Server) runScan(ctx context.Context, store cluster.Process, scan *resident.Scan) error {
+	rest := time.Duration(loadingRest)
+	if scan.OnlyCompares() {
+		rest = comparingRest
+	}
+	for {
+		began := s.clock.Monotonic()
+		page, ok := ask[*wire.Preloaded](ctx, s, store, pagePatience, func(id uint64) {
+			request := scan.Request()
+			request.ID = id
+			send(s.net, store, transport.Reads, &request)
+		})
+		if _, inTouch := s.stores.last(store); !ok && inTouch && ctx.Err() == nil {
+			continue // a scan of ids can take hours, so one lost message must not end it
+		}
+		took := min(s.clock.Monotonic()-began, longestPage)
+		if !ok || page.Failure != "" || !s.memoryReaches(ctx, page) {
+			return errNoPage
+		}
+		if done, err := scan.Take(page); done || err != nil {
+			return err
+		}
+		clock.Sleep(ctx, rest*took)
+	}
+}
+
+// memoryReaches waits for the memory to get as far as a page, and reports whether that is of the log's own history.
+func (s *Server) memoryReaches(ctx context.Context, page *wire.Preloaded) bool {
+	for deadline := s.clock.Monotonic() + pagePatience; s.memory.Applied() < page.At.Index; {
+		nudge(s.memory.hurry)
+		if s.clock.Monotonic() >= deadline || !clock.Sleep(ctx, applyGap/20) {
+			return false
+		}
+	}
+	return s.logHas(page.At)
+}
+
+// ask has a question sent to a store, and waits a while for the answer.
+func ask[Answer any](ctx context.Context, s *Server, store cluster.Process, patience time.Duration, send func(id uint64)) (answer Answer, ok bool) {
+	id, answers := s.memory.questions.open(store)
+	defer s.memory.questions.close(id)
+	send(id)
+	select {
+	case got := <-answers:
+		answer, ok = got.(Answer)
+	case <-time.After(patience):
+	case <-ctx.Done():
+	}
+	return answer, ok
+}

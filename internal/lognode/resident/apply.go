@@ -1,0 +1,76 @@
+package resident
+
+import (
+	"fmt"
+	"runtime"
+	"slices"
+
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/wire"
+)
+
+// Apply takes the released entry that follows the cache's position. Only the goroutine that calls Reset may call it.
+func (c *Cache) Apply(e *wire.Applied) {
+	defer c.change()()
+	if c.at.Index == 0 || e.Position.Index != c.at.Index+1 {
+		panic(fmt.Sprintf("resident: the cache is at %v, and was given the entry at %v", c.at, e.Position))
+	}
+	c.advancing, c.latestTerm = true, e.Position.Term
+	var prints [keysPerLock]fingerprint
+	for effects := range slices.Chunk(e.Effects, keysPerLock) {
+		c.unlocked(func() { c.prepareWrites(effects, prints[:]) })
+		for i := range effects {
+			c.write(effects[i].Key, prints[i], effects[i].Value)
+		}
+	}
+	c.moveTo(e.Position)
+	c.horizon = max(c.horizon, e.Horizon()) // the voting core's entries have none
+	for len(c.filter.generations) > 0 && c.filter.generations[0].until <= c.horizon {
+		c.unlocked(c.filter.dropOldest().free)
+	}
+}
+
+func (c *Cache) fingerprintOf(key []byte) fingerprint {
+	return fingerprint{c.secret.Hash(key), uint32(engine.Hash(key))}
+}
+
+// prepareWrites hashes the keys, and loads the memory that their writes will change.
+func (c *Cache) prepareWrites(effects []engine.Effect, prints []fingerprint) {
+	for i := range effects {
+		prints[i] = c.fingerprintOf(effects[i].Key)
+	}
+	var sum byte
+	for i := range effects {
+		key, hash := effects[i].Key, prints[i].hash
+		if t := c.partitionOf(hash).tableOf(key); t != nil {
+			if sum += t.touch(hash); key[0] == engine.NamespaceID {
+				sum += c.filter.touchNewest(hash)
+			}
+		}
+	}
+	runtime.KeepAlive(sum)
+}
+
+// write applies one effect. A hold that is settled enters the filter before it leaves its table, since the leader may look in between.
+func (c *Cache) write(key []byte, f fingerprint, record []byte) {
+	p := c.partitionOf(f.hash)
+	t := p.tableOf(key)
+	if t == nil {
+		return
+	}
+	if key[0] == engine.NamespaceID {
+		if forgetAt := engine.ForgetAt(record); forgetAt != 0 {
+			c.addID(f.hash, forgetAt)
+			record = nil
+		}
+	}
+	if p.changed != nil {
+		p.changed[f] = struct{}{}
+	}
+	if record == nil {
+		c.remove(t, f)
+	} else if !c.excluded.Has(cluster.PartitionOfHash(f.hash)) {
+		c.put(p, t, f, record, true)
+	}
+}

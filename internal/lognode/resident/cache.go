@@ -1,0 +1,188 @@
+// Package resident keeps in a log's memory what a payment needs to know: the accounts, the
+// open holds, the streams, and a filter that proves an id new. It does no I/O and reads no clock.
+//
+// A Cache is a copy of part of the stores' state. Like a store, it is given only released
+// entries, so it never has anything to undo: what a leader has proposed and not yet released
+// is in the sequencer's overlay, and goes with it. Every log keeps one, so a new leader is warm.
+//
+// Invariant: a record that the cache has is the one that the stores have at the cache's position.
+//
+// Invariant: the cache calls a key absent only with proof. For an account or a stream, the
+// partition's table must be complete: it was loaded from a store, and has evicted nothing since.
+// For an id, the table of open holds must be complete, and the filter must have every settled
+// id of the partition that is not yet forgotten. In all other cases the stores are asked.
+//
+//	apply.go    following the log
+//	supply.go   answering the leader, and sampling those answers for a check
+//	scan.go     loading from a store; a later scan compares instead
+//	room.go     dividing the memory, and evicting
+//	table.go    a flat hash table; filter.go, the Bloom filters; memory.go, their pages
+//
+// journal/resident-tables.md has the reasons and the measurements.
+package resident
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"holdout/internal/api/logapi"
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/keyhash"
+	"holdout/internal/voting"
+)
+
+// keysPerLock is how many keys are handled in one hold of the lock. It is enough for their
+// cache misses to overlap, and so few that a goroutine which wants the lock need not sleep.
+const keysPerLock = 256
+
+// Cache is safe for concurrent use.
+type Cache struct {
+	secret keyhash.Secret
+	budget int64
+
+	// Whoever changes the cache holds writing throughout, and mu for each short step. So the
+	// holder of either may read, and slow work, such as growing a table, does not delay the leader.
+	writing sync.Mutex
+	mu      sync.Mutex
+
+	at         voting.Position // zero while the cache follows no log
+	advancing  bool            // some effects of the entry after at are in the tables already
+	latestTerm voting.Term     // of any entry that has effects in the tables
+	horizon    engine.Uptime
+	partitions [cluster.Partitions]partition
+	excluded   cluster.PartitionSet
+	tableBytes int64
+	filter     filter
+	applied    atomic.Uint64 // at.Index, without a lock
+
+	hits, misses uint64
+	sampler      sampler
+}
+
+// partition has two tables, because their records differ in length, and so that
+// accounts which do not fit cannot evict the holds on which the proof of a new id rests.
+type partition struct {
+	accounts table
+	holds    table // and streams
+	hasIDs   bool  // the filter has been given all its settled ids
+
+	recordsScanned, idsScanned bool // since the last Recheck
+	recordScan, idScan         *Scan
+	// changed has the keys that the log has written since recordScan asked for a page. It is nil if no page is awaited.
+	changed map[fingerprint]struct{}
+}
+
+// New makes an empty cache that takes at most so many bytes. It answers nothing until Reset gives it a position.
+func New(secret keyhash.Secret, budget int64) *Cache {
+	return &Cache{secret: secret, budget: budget, sampler: sampler{samples: make(chan Sample, maxSamples)}}
+}
+
+// tableOf is the table in which a key belongs, or nil if such keys are not kept.
+func (p *partition) tableOf(key []byte) *table {
+	if len(key) == 0 {
+		return nil
+	}
+	switch key[0] {
+	case engine.NamespaceAccount:
+		return &p.accounts
+	case engine.NamespaceID, engine.NamespaceStream:
+		return &p.holds
+	}
+	return nil
+}
+
+func (c *Cache) partitionOf(hash uint64) *partition {
+	return &c.partitions[cluster.PartitionOfHash(hash)]
+}
+
+// change takes both locks, and gives the function that releases them.
+func (c *Cache) change() (done func()) {
+	c.writing.Lock()
+	c.mu.Lock()
+	return func() {
+		c.mu.Unlock()
+		c.writing.Unlock()
+	}
+}
+
+// unlocked lets the leader read while the holder of both locks does something slow, which must change nothing that it reads.
+func (c *Cache) unlocked(slow func()) {
+	c.mu.Unlock()
+	defer c.mu.Lock()
+	slow()
+}
+
+// Reset forgets everything and frees the memory. The cache then expects the entry after a released position, or none if that is zero.
+func (c *Cache) Reset(at voting.Position) {
+	defer c.change()()
+	c.moveTo(voting.Position{})
+	c.forget(cluster.AllPartitions())
+	for len(c.filter.generations) > 0 {
+		c.unlocked(c.filter.dropOldest().free)
+	}
+	c.filter, c.horizon = filter{}, 0
+	c.moveTo(at)
+}
+
+func (c *Cache) moveTo(at voting.Position) {
+	c.at, c.latestTerm, c.advancing = at, at.Term, false
+	c.applied.Store(uint64(at.Index))
+}
+
+// Exclude forgets some partitions, and keeps nothing of them until a later call leaves them out.
+// It is for those whose copies disagree: the cache may have been loaded from the wrong one.
+func (c *Cache) Exclude(partitions cluster.PartitionSet) {
+	defer c.change()()
+	c.excluded = partitions
+	c.forget(partitions)
+}
+
+func (c *Cache) forget(partitions cluster.PartitionSet) {
+	for p := range partitions.All() {
+		old := c.partitions[p]
+		c.partitions[p] = partition{}
+		c.tableBytes -= old.accounts.bytes() + old.holds.bytes()
+		c.unlocked(func() {
+			old.accounts.slots.free()
+			old.holds.slots.free()
+		})
+	}
+}
+
+// Applied is the index of the last entry that the cache has in full, or zero.
+func (c *Cache) Applied() voting.Index { return voting.Index(c.applied.Load()) }
+
+// Position is that entry's position.
+func (c *Cache) Position() voting.Position {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.at
+}
+
+// provesIDs reports whether an id of the partition is new if neither its holds nor the filter have it.
+func (c *Cache) provesIDs(p *partition) bool {
+	return p.holds.complete && p.hasIDs && c.filter.intact(c.horizon)
+}
+
+// Status tells how warm the cache is.
+func (c *Cache) Status() logapi.Memory {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	status := logapi.Memory{
+		Bytes: c.tableBytes + c.filter.bytes(), Limit: c.budget, IDs: c.filter.count(),
+		Hits: c.hits, Misses: c.misses, Full: !c.filter.intact(c.horizon),
+	}
+	for i := range c.partitions {
+		p := &c.partitions[i]
+		status.Accounts += int64(p.accounts.count)
+		status.Full = status.Full || p.accounts.evicted || p.holds.evicted
+		if p.accounts.complete {
+			status.AccountPartitions++
+		}
+		if c.provesIDs(p) {
+			status.IDPartitions++
+		}
+	}
+	return status
+}

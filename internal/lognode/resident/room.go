@@ -1,0 +1,139 @@
+package resident
+
+import (
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+)
+
+// Memory is taken as it is needed. Each partition may use a 256th of what follows:
+// accounts get at most 6/8 of the budget, and both tables together at most 7/8. The filter has
+// whatever the tables leave, and gives way when they grow. So no part can starve another.
+const (
+	accountEighths = 6
+	tableEighths   = 7
+
+	leastCapacity = 4
+	// A table doubles up to this many slots. Beyond that it grows by a fifth, so it is always over two thirds full.
+	doubleUpTo = 4096
+	// Slots are widened once more than one record in so many is spilled.
+	recordsPerSpill = 256
+	// longestRecord has room for a hold with the longest names. Only a stream's record can be longer.
+	longestRecord = 4 << 10
+)
+
+// room is how many more bytes one of a partition's tables may take.
+func (c *Cache) room(p *partition, t *table) int64 {
+	eighth := c.budget / cluster.Partitions / 8
+	room := tableEighths*eighth - p.accounts.bytes() - p.holds.bytes()
+	if t == &p.accounts {
+		room = min(room, accountEighths*eighth-t.bytes())
+	}
+	return room
+}
+
+// crowded reports whether a table must grow or evict before it takes another key. That of the
+// holds is kept emptier, because each payment searches it in vain, and such a search is the longest.
+func (p *partition) crowded(t *table) bool {
+	if t == &p.accounts {
+		return 5*(t.count+1) > 4*t.capacity
+	}
+	return 2*(t.count+1) > t.capacity
+}
+
+// put keeps a record. If there is no room for a new key, it evicts another if it may, and otherwise leaves the new one out.
+func (c *Cache) put(p *partition, t *table, f fingerprint, record []byte, mayEvict bool) {
+	i, found := t.find(f)
+	if !found && p.crowded(t) {
+		if !c.grow(p, t) {
+			t.complete, t.evicted = false, true
+			if !mayEvict || t.count == 0 {
+				return
+			}
+			t.evictNear(f, &c.tableBytes)
+		}
+		i, _ = t.find(f)
+	}
+	if !t.fits(record) && (len(record) > longestRecord || c.room(p, t) < int64(spillOverhead+len(record))) {
+		record = nil
+	}
+	before := t.spillBytes
+	if t.set(i, f, record); t.spillBytes != before {
+		c.tableBytes += t.spillBytes - before
+		c.widen(p, t)
+		c.makeRoom(0)
+	}
+}
+
+// evictNear removes the key that comes next in the order of the hashes, which is as good as a random one.
+// A busy account is soon written again, and so comes back.
+func (t *table) evictNear(f fingerprint, tableBytes *int64) {
+	victim := t.home(f.hash)
+	for t.slot(victim).free() {
+		victim = t.after(victim)
+	}
+	*tableBytes -= t.spillBytes
+	t.remove(victim)
+	*tableBytes += t.spillBytes
+}
+
+// remove forgets a key that no longer has a record in its table.
+func (c *Cache) remove(t *table, f fingerprint) {
+	i, found := t.find(f)
+	if !found {
+		return
+	}
+	c.tableBytes -= t.spillBytes
+	t.remove(i)
+	c.tableBytes += t.spillBytes
+	if t.capacity > doubleUpTo && t.count < t.capacity/16 && !t.evicted {
+		c.resize(t, t.capacity/4, t.width)
+	}
+}
+
+// grow reports whether the table has room for another key afterwards.
+func (c *Cache) grow(p *partition, t *table) bool {
+	width, capacity := max(t.width, leastWidth), max(2*t.capacity, leastCapacity)
+	if t.capacity >= doubleUpTo {
+		capacity = t.capacity + t.capacity/5
+	}
+	capacity = min(capacity, t.capacity+int(c.room(p, t)/int64(width)))
+	if capacity > t.capacity+t.capacity/32 { // a smaller gain is not worth a copy
+		c.resize(t, capacity, width)
+	}
+	return !p.crowded(t)
+}
+
+func (c *Cache) widen(p *partition, t *table) {
+	for t.cramped > t.count/recordsPerSpill && c.room(p, t) >= int64(t.capacity*widthStep) {
+		c.resize(t, t.capacity, t.width+widthStep)
+	}
+}
+
+func (c *Cache) resize(t *table, capacity, width int) {
+	old := *t
+	var next table
+	c.unlocked(func() { next = old.resized(capacity, width) })
+	*t = next
+	c.tableBytes += next.bytes() - old.bytes()
+	c.unlocked(old.slots.free)
+	c.makeRoom(0)
+}
+
+// makeRoom drops the filter's oldest generations, until the budget has room for so many more bytes.
+func (c *Cache) makeRoom(bytes int) {
+	for c.tableBytes+c.filter.bytes()+int64(bytes) > c.budget && len(c.filter.generations) > 0 {
+		c.unlocked(c.filter.dropOldest().free)
+	}
+}
+
+// addID remembers a settled id until the horizon reaches forgetAt.
+func (c *Cache) addID(hash uint64, forgetAt engine.Uptime) {
+	if c.filter.full() {
+		bytes := c.filter.nextBytes(c.budget * (8 - tableEighths) / 8)
+		c.makeRoom(bytes)
+		var lines memory
+		c.unlocked(func() { lines = allocate(bytes) })
+		c.filter.begin(lines)
+	}
+	c.filter.add(hash, forgetAt)
+}

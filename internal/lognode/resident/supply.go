@@ -1,0 +1,144 @@
+package resident
+
+import (
+	"bytes"
+	"fmt"
+	"runtime"
+	"slices"
+
+	"holdout/internal/engine"
+	"holdout/internal/voting"
+)
+
+// usualRecordBytes is the room that is made for each key's record at first.
+const usualRecordBytes = 16
+
+// Supply implements sequencer.Resident. While an entry is being applied, a record may be as of
+// that entry or of the one before. Both are released, so either will do.
+func (c *Cache) Supply(records *engine.Table, numbers []uint32, from voting.Index, term voting.Term) (others []uint32) {
+	others = numbers[:0]
+	for some := range slices.Chunk(numbers, keysPerLock) {
+		others = c.supplySome(records, some, from, term, others)
+	}
+	return others
+}
+
+func (c *Cache) supplySome(records *engine.Table, numbers []uint32, from voting.Index, term voting.Term, others []uint32) []uint32 {
+	keys, checks := records.Keys(), records.Hashes()
+	var hashes [keysPerLock]uint64
+	for i, number := range numbers {
+		hashes[i] = c.secret.Hash(keys[number])
+	}
+	space := make([]byte, 0, usualRecordBytes*len(numbers))
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.at.Index == 0 || c.at.Index < from || c.latestTerm > term {
+		c.misses += uint64(len(numbers))
+		return append(others, numbers...)
+	}
+	var sum byte
+	for i, number := range numbers {
+		if t := c.partitionOf(hashes[i]).tableOf(keys[number]); t != nil {
+			if sum += t.touch(hashes[i]); keys[number][0] == engine.NamespaceID {
+				sum += c.filter.touch(hashes[i])
+			}
+		}
+	}
+	runtime.KeepAlive(sum)
+
+	sample, sampling := Sample{At: c.at, horizon: c.horizon}, c.sampler.wanted && !c.advancing
+	for i, number := range numbers {
+		record, known := c.lookUp(keys[number], fingerprint{hashes[i], uint32(checks[number])})
+		if !known {
+			others = append(others, number)
+			c.misses++
+			continue
+		}
+		if record != nil {
+			space = append(space, record...)
+			record = slices.Clip(space[len(space)-len(record):])
+		}
+		records.Set(number, record)
+		if c.hits++; sampling {
+			sample.Keys, sample.records = append(sample.Keys, keys[number]), append(sample.records, record)
+		}
+	}
+	c.sampler.offer(sample)
+	return others
+}
+
+// lookUp gives a record that is valid while the lock is held. It is nil for a key that is known to be absent.
+func (c *Cache) lookUp(key []byte, f fingerprint) (record []byte, known bool) {
+	p := c.partitionOf(f.hash)
+	t := p.tableOf(key)
+	if t == nil {
+		return nil, false
+	}
+	if i, found := t.find(f); found {
+		record = t.record(i)
+		return record, record != nil
+	}
+	if key[0] == engine.NamespaceID {
+		return nil, c.provesIDs(p) && !c.filter.mayHave(f.hash)
+	}
+	return nil, t.complete
+}
+
+// maxSamples is how many may wait to be checked. Further ones are dropped.
+const maxSamples = 256
+
+// Sample is some answers that the leader was given, for comparing with what a store has at exactly that position.
+type Sample struct {
+	At      voting.Position
+	Keys    [][]byte
+	records [][]byte
+	horizon engine.Uptime
+}
+
+// Compare is an error unless the store's record for key number i means the same as the cache's answer.
+func (s Sample) Compare(i int, stored []byte) error {
+	if engine.Lapsed(s.Keys[i], stored, s.horizon) {
+		stored = nil
+	}
+	if (stored == nil) != (s.records[i] == nil) || !bytes.Equal(stored, s.records[i]) {
+		return mismatch(s.Keys[i], s.records[i], stored)
+	}
+	return nil
+}
+
+func mismatch(key, cached, stored []byte) error {
+	describe := func(record []byte) string {
+		if record == nil {
+			return "no record"
+		}
+		return fmt.Sprintf("%.64x", record)
+	}
+	return fmt.Errorf("%w: for the key %.64q the log has %s, and the store has %s", ErrMismatch, key, describe(cached), describe(stored))
+}
+
+type sampler struct {
+	wanted, always bool
+	samples        chan Sample
+}
+
+func (s *sampler) offer(sample Sample) {
+	if len(sample.Keys) == 0 {
+		return
+	}
+	s.wanted = s.always
+	select {
+	case s.samples <- sample:
+	default:
+	}
+}
+
+// Samples delivers what WantSample has asked for.
+func (c *Cache) Samples() <-chan Sample { return c.sampler.samples }
+
+// WantSample makes a Sample of the next answers that the leader is given, or of all from now on.
+func (c *Cache) WantSample(always bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.sampler.wanted, c.sampler.always = true, always
+}

@@ -1,0 +1,191 @@
+package resident
+
+import (
+	"bytes"
+	"encoding/binary"
+	"iter"
+	"math/bits"
+)
+
+// fingerprint stands for a key, so that a long name takes no more memory than a short one. The two
+// hashes have independent secrets. Among a billion keys, the chance that any two agree in both is 10^-11.
+type fingerprint struct {
+	hash  uint64 // by the cluster's secret; its top byte is the partition
+	check uint32 // from engine.Hash
+}
+
+// slot is a fingerprint, a state byte, and as much of a record as the table's width has room for.
+type slot []byte
+
+const (
+	stateAt   = 12
+	headBytes = stateAt + 1
+
+	// The low bits of the state are zero in a free slot, spilled if the record is not in the slot, and otherwise its length plus one.
+	spilled = 0x7f
+	markBit = 0x80 // see table.mark
+
+	leastWidth = 32
+	widthStep  = 8
+	mostWidth  = 136
+
+	// spillOverhead is what the map takes for a record, beside its bytes.
+	spillOverhead = 64
+)
+
+func (s slot) free() bool { return s[stateAt] == 0 }
+
+func (s slot) fingerprint() fingerprint {
+	return fingerprint{binary.LittleEndian.Uint64(s), binary.LittleEndian.Uint32(s[8:])}
+}
+
+// table is a hash table with linear probing, whose records lie in its slots, so that a lookup usually
+// costs one cache miss. The few records that are too long for a slot are spilled into a map.
+// The zero value is empty, and has no room.
+type table struct {
+	slots    memory
+	width    int
+	capacity int // in slots; at least one is always free
+	count    int
+
+	spills     map[fingerprint][]byte // a spilled record that is not here is unknown, and must be fetched
+	spillBytes int64
+	cramped    int // how many of the spills a wider slot could hold
+
+	complete bool // it has a slot for every key of its kind in the partition
+	evicted  bool // it has left out a key since a scan last began
+
+	// mark is the markBit of each slot that the log or a scan has written since the mark was
+	// last flipped. After a scan, a slot with the other mark has a key that the store lacks.
+	mark     byte
+	sweeping bool // the mark was flipped for a scan that has not ended
+}
+
+func (t *table) bytes() int64 { return int64(len(t.slots)) + t.spillBytes }
+
+func (t *table) slot(i int) slot { return slot(t.slots[i*t.width:][:t.width]) }
+
+func (t *table) home(hash uint64) int {
+	i, _ := bits.Mul64(hash<<8, uint64(t.capacity))
+	return int(i)
+}
+
+func (t *table) after(i int) int {
+	if i++; i == t.capacity {
+		return 0
+	}
+	return i
+}
+
+// touch loads the memory at which a search for the hash begins, and the line after it. The processor
+// overlaps the misses of many such loads, which makes the searches that follow several times as fast.
+func (t *table) touch(hash uint64) byte {
+	if t.capacity == 0 {
+		return 0
+	}
+	at := t.home(hash) * t.width
+	return t.slots[at] + t.slots[min(at+64, len(t.slots)-1)]
+}
+
+// find gives the number of a key's slot, or else of the free one where it would go.
+func (t *table) find(f fingerprint) (i int, found bool) {
+	if t.capacity == 0 {
+		return 0, false
+	}
+	for i = t.home(f.hash); ; i = t.after(i) {
+		if s := t.slot(i); s.free() {
+			return i, false
+		} else if s.fingerprint() == f {
+			return i, true
+		}
+	}
+}
+
+// record gives the record of a used slot, which is valid until the table changes, or nil if that is unknown.
+func (t *table) record(i int) []byte {
+	s := t.slot(i)
+	if state := s[stateAt] &^ markBit; state != spilled {
+		return s[headBytes:][:state-1]
+	}
+	return t.spills[s.fingerprint()]
+}
+
+func (t *table) fits(record []byte) bool { return headBytes+len(record) <= t.width }
+
+// set writes the slot that find gave. A record that is nil becomes unknown.
+func (t *table) set(i int, f fingerprint, record []byte) {
+	s := t.slot(i)
+	if s.free() {
+		binary.LittleEndian.PutUint64(s, f.hash)
+		binary.LittleEndian.PutUint32(s[8:], f.check)
+		t.count++
+	} else {
+		t.dropSpill(s)
+	}
+	if record != nil && t.fits(record) {
+		s[stateAt] = t.mark | byte(copy(s[headBytes:], record)+1)
+		return
+	}
+	if s[stateAt] = t.mark | spilled; record != nil {
+		if t.spills == nil {
+			t.spills = map[fingerprint][]byte{}
+		}
+		t.spills[f] = bytes.Clone(record)
+		t.countSpill(record, 1)
+	}
+}
+
+func (t *table) countSpill(record []byte, sign int) {
+	t.spillBytes += int64(sign * (spillOverhead + len(record)))
+	if headBytes+len(record) <= mostWidth {
+		t.cramped += sign
+	}
+}
+
+func (t *table) dropSpill(s slot) {
+	if s[stateAt]&^markBit != spilled {
+		return
+	}
+	if record, ok := t.spills[s.fingerprint()]; ok {
+		delete(t.spills, s.fingerprint())
+		t.countSpill(record, -1)
+	}
+}
+
+// remove frees a used slot, and moves back the keys whose search would otherwise end at the gap.
+func (t *table) remove(gap int) {
+	t.dropSpill(t.slot(gap))
+	t.count--
+	distance := func(from, to int) int { return (to - from + t.capacity) % t.capacity }
+	for i := t.after(gap); !t.slot(i).free(); i = t.after(i) {
+		if distance(t.home(t.slot(i).fingerprint().hash), i) >= distance(gap, i) {
+			copy(t.slot(gap), t.slot(i))
+			gap = i
+		}
+	}
+	t.slot(gap)[stateAt] = 0
+}
+
+// used visits the numbers of the used slots.
+func (t *table) used() iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for i := range t.capacity {
+			if !t.slot(i).free() && !yield(i) {
+				return
+			}
+		}
+	}
+}
+
+// resized is a copy of the table with another shape, which must have room for all its keys.
+func (t *table) resized(capacity, width int) table {
+	next := table{slots: allocate(capacity * width), width: width, capacity: capacity, complete: t.complete, evicted: t.evicted, sweeping: t.sweeping}
+	for i := range t.used() {
+		s := t.slot(i)
+		to, _ := next.find(s.fingerprint())
+		next.mark = s[stateAt] & markBit
+		next.set(to, s.fingerprint(), t.record(i))
+	}
+	next.mark = t.mark
+	return next
+}
