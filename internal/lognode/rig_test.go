@@ -50,12 +50,17 @@ type rig struct {
 }
 
 func newRig(t testing.TB, logBytes int64, sites ...string) *rig {
+	return newRigWith(t, func(c *cluster.Cluster) { c.Settings.LogBytes = logBytes }, sites...)
+}
+
+// newRigWith lets a test change the cluster before any folder is made.
+func newRigWith(t testing.TB, configure func(*cluster.Cluster), sites ...string) *rig {
 	env := simtest.NewEnv(t)
 	r := &rig{
 		t: t, env: env, cluster: cluster.Loopback(sites, []string{"nyc"}, 2, env.FirstPort), dir: t.TempDir(),
 		logs: map[cluster.Process]*Server{}, stops: map[cluster.Process]func(){}, inbox: make(chan wire.Message, 4096),
 	}
-	r.cluster.Settings.LogBytes = logBytes
+	configure(r.cluster)
 	for _, log := range r.cluster.Logs() {
 		check(Format(r.config(log)))
 	}

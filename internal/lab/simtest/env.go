@@ -63,3 +63,6 @@ func (virtualClock) Wall() time.Time { return time.Now() }
 
 // Monotonic reads as on a machine that had been up for an hour when the test began.
 func (virtualClock) Monotonic() time.Duration { return time.Hour + time.Since(virtualEpoch) }
+
+// Network is for imposing faults on the links. It is nil on the real clock.
+func (e *Env) Network() *simnet.Network { return e.network }

@@ -39,8 +39,9 @@ type generation struct {
 // line is one cache line, with one bit of each of its ids in each word.
 type line [lineBytes / 8]uint64
 
+// lineOf leaves out the partition, or the ids that are loaded from one store would crowd a few lines.
 func (g *generation) lineOf(hash uint64) *line {
-	i, _ := bits.Mul64(hash, uint64(len(g.lines)))
+	i, _ := bits.Mul64(hash<<8, uint64(len(g.lines)))
 	return &g.lines[i]
 }
 

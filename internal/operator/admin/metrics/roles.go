@@ -23,6 +23,7 @@ func (s sink) log(layout *cluster.Cluster, log *logapi.Status) {
 	s.flag("log_kept_for_store", "Whether it is well over log_size, because a store of its site needs the oldest entries.", log.Room.KeptFor != "")
 	s.gauge("log_room_bytes", "By how much its log can still grow, on its disk and within log_limit.", float64(log.Room.Bytes))
 	s.gauge("log_room_seconds", "How long that room will last while the log is kept for a store, or 0.", log.Room.SecondsLeft)
+	s.memory(log.Memory)
 	for _, place := range layout.Places() {
 		if place == log.Site {
 			continue
@@ -39,6 +40,15 @@ func (s sink) log(layout *cluster.Cluster, log *logapi.Status) {
 	if log.Writable {
 		s.leader(layout, log)
 	}
+}
+
+func (s sink) memory(m logapi.Memory) {
+	s.gauge("log_memory_bytes", "What the accounts, open holds and filter of ids take in its memory.", float64(m.Bytes))
+	s.gauge("log_memory_warmth", "From 0 while it has loaded nothing, to 1 when its payments would ask no store.", m.Warmth())
+	s.flag("log_memory_full", "Whether log_memory is too small for all accounts, open holds and ids.", m.Full)
+	s.gauge("log_memory_hits", "Records that it has found in its memory while it led, since it started.", float64(m.Hits))
+	s.gauge("log_memory_misses", "Records that it has had to ask a store for while it led, since it started.", float64(m.Misses))
+	s.gauge("log_memory_mismatches", "Times that its memory and a store have disagreed, since it started.", float64(m.Mismatches))
 }
 
 // leader describes the whole cluster. Only a leader under its lease is sure to be right about that.

@@ -1,0 +1,102 @@
+package resident
+
+import (
+	"encoding/binary"
+	"flag"
+	"math/rand/v2"
+	"testing"
+
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
+
+var (
+	benchAccounts = flag.Int("accounts", 10_000_000, "in the benchmarks' cache")
+	benchIDs      = flag.Int("ids", 40_000_000, "likewise")
+)
+
+func numberedKey(namespace byte, n uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 17), namespace, 'n', 'a', 'm', 'e', 'd', ':'), n)
+}
+
+func (c *Cache) applyNext(effects []engine.Effect) {
+	c.Apply(&wire.Applied{Position: voting.Position{Term: 1, Index: c.Applied() + 1}, Effects: effects})
+}
+
+// filled gives a warm cache, and the records that it has for each account and had for each id.
+func filled(t testing.TB, accounts, ids int) (c *Cache, account, id []byte) {
+	w := newWorld(t, 1, 64<<30)
+	idKey := "i" + w.pay("TRANSFER")
+	w.release(0)
+	c, account, id = w.cache, w.state["a"+w.accounts[0]], w.state[idKey]
+	account = account[:min(len(account), leastWidth-headBytes)]
+	effects := make([]engine.Effect, 0, 4096)
+	for n := range accounts {
+		if effects = append(effects, engine.Effect{Key: numberedKey('a', uint64(n)), Value: account}); len(effects) == cap(effects) || n == accounts-1 {
+			c.applyNext(effects)
+			effects = effects[:0]
+		}
+	}
+	defer c.change()()
+	for range ids {
+		c.addID(rand.Uint64(), 1<<62)
+	}
+	for p := range cluster.Partitions {
+		c.partitions[p].accounts.complete, c.partitions[p].holds.complete, c.partitions[p].hasIDs = true, true, true
+	}
+	return c, account, id
+}
+
+func TestAnAccountTakesUnder48BytesAndFewNewIDsPassForOld(t *testing.T) {
+	const accounts, ids, probes = 1_200_000, 1_000_000, 200_000
+	c, _, _ := filled(t, accounts, ids)
+	if perAccount := float64(c.tableBytes) / accounts; perAccount > 48.5 {
+		t.Errorf("an account takes %.1f bytes", perAccount)
+	}
+	mistaken := 0
+	for range probes {
+		if c.filter.mayHave(rand.Uint64()) {
+			mistaken++
+		}
+	}
+	if t.Logf("%.1f bytes an account; %d of %d new ids pass for old", float64(c.tableBytes)/accounts, mistaken, probes); mistaken > probes/500 {
+		t.Fail()
+	}
+}
+
+// BenchmarkPayments times what a leader and a follower do for one transfer between random accounts.
+func BenchmarkPayments(b *testing.B) {
+	c, account, id := filled(b, *benchAccounts, *benchIDs)
+	b.Logf("%.1f bytes an account, and %d generations", float64(c.tableBytes)/float64(*benchAccounts), len(c.filter.generations))
+	const batch = 200
+	randomEffects := func() (effects []engine.Effect) {
+		for range batch {
+			effects = append(effects, engine.Effect{Key: numberedKey('i', rand.Uint64()), Value: id},
+				engine.Effect{Key: numberedKey('a', rand.Uint64N(uint64(*benchAccounts))), Value: account},
+				engine.Effect{Key: numberedKey('a', rand.Uint64N(uint64(*benchAccounts))), Value: account})
+		}
+		return effects
+	}
+	b.Run("supply", func(b *testing.B) {
+		for done := 0; done < b.N; done += batch {
+			b.StopTimer()
+			var records engine.Table
+			var numbers []uint32
+			for _, e := range randomEffects() {
+				numbers = append(numbers, records.Want(e.Key))
+			}
+			b.StartTimer()
+			c.Supply(&records, numbers, 0, 1)
+		}
+	})
+	b.Run("apply", func(b *testing.B) {
+		for done := 0; done < b.N; done += batch {
+			b.StopTimer()
+			effects := randomEffects()
+			b.StartTimer()
+			c.applyNext(effects)
+		}
+	})
+}
