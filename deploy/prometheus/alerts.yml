@@ -81,9 +81,11 @@ groups:
         annotations: {summary: "Copies of {{ $value }} partitions of {{ $labels.cluster }} differ, and no majority says which is right."}
 
       - alert: HoldoutCopyWasWrong
-        expr: max by (cluster) (holdout_scrub_repairing_partitions) > 0 or sum by (cluster) (increase(holdout_scrub_repairs_total[1h])) > 0
+        expr: >
+          max by (cluster) (holdout_scrub_repairing_partitions) > 0 or sum by (cluster) (increase(holdout_scrub_repairs_total[1h])) > 0
+          or sum by (cluster) (increase(holdout_log_memory_mismatches_total[1h])) > 0
         labels: {severity: warning}
-        annotations: {summary: "The scrub of {{ $labels.cluster }} has outvoted a wrong copy. Suspect its machine."}
+        annotations: {summary: "The scrub of {{ $labels.cluster }} has outvoted a wrong copy, or a log's memory has disagreed with a store. Suspect its machine."}
 
       # A new leader begins the pass anew, so on much data none may ever end. The second half spares a new cluster.
       - alert: HoldoutScrubOverdue

@@ -34,6 +34,7 @@ type SiteStatus struct {
 	StoresUp  int           `json:"stores_up"`
 	StoreList []StoreStatus `json:"store_list"`
 	LogRoom   logapi.Room   `json:"log_room"`
+	LogMemory logapi.Memory `json:"log_memory,omitzero"`
 	Problem   string        `json:"problem,omitempty"`
 }
 
@@ -79,7 +80,7 @@ func (a answers) site(c *cluster.Cluster, laid cluster.Site, rank int, view *log
 		LagWrites: seen.LagWrites, Problem: seen.Problem, Retiring: laid.Retiring, Whole: seen.Whole || answered && own.Sites[name].Whole,
 	}
 	if answered {
-		site.LogRoom = own.Room
+		site.LogRoom, site.LogMemory = own.Room, own.Memory
 	}
 	for _, laid := range laid.Stores {
 		store := a.store(cluster.StoreAt(name, laid.Number), laid, view)

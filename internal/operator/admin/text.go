@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"holdout/internal/api/gatewayapi"
+	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
 )
 
@@ -64,7 +65,7 @@ func (s Status) Detail() string { return s.text(true) }
 func (s Status) text(all bool) string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%s\n%s\n\n%s\n", s.Headline(), s.Explanation(), s.facts())
-	for _, t := range []table{s.concernTable(), s.siteTable(), s.storeTable(all), s.entryTable(), s.linkTable(all), s.historyTable(all)} {
+	for _, t := range []table{s.concernTable(), s.siteTable(all), s.storeTable(all), s.entryTable(), s.linkTable(all), s.historyTable(all)} {
 		if len(t) > 1 {
 			text.WriteString("\n" + t.String())
 		}
@@ -115,13 +116,13 @@ func (s Status) concernTable() table {
 	return rows
 }
 
-func (s Status) siteTable() table {
+func (s Status) siteTable(all bool) table {
 	rows := table{{"SITE", "STATE", "WRITES BEHIND", "STORES UP", "NOTE"}}
 	for _, name := range s.siteNames() {
 		site := s.Sites[name]
 		leads := name == s.Leader
 		note := notes(when(leads, "leader"), when(leads && s.LeadKept, "kept there until `holdout handover --auto`"),
-			when(site.Drained, "drained"), when(site.Retiring, "retiring"), site.Problem)
+			when(site.Drained, "drained"), when(site.Retiring, "retiring"), site.Problem, when(all, describeMemory(site.LogMemory)))
 		lag := thousands(site.LagWrites)
 		if site.State == Down && !s.Writable { // only a leader would know
 			lag, note = "?", notes(when(slices.Contains(s.Voters, name), "has a vote"), note)
@@ -130,6 +131,11 @@ func (s Status) siteTable() table {
 		rows = append(rows, []string{name, string(site.State), lag, stores, note})
 	}
 	return rows
+}
+
+// describeMemory says nothing of a log that is warm, or that keeps nothing in memory.
+func describeMemory(m logapi.Memory) string {
+	return notes(when(m.Limit > 0 && m.Warmth() < 1, fmt.Sprintf("the log's memory is %d%% warm", int(100*m.Warmth()))), when(m.Full, "log_memory is too small"))
 }
 
 // storeTable leaves out, unless asked for all, what the sites' rows already say.

@@ -46,9 +46,9 @@ func (s sink) memory(m logapi.Memory) {
 	s.gauge("log_memory_bytes", "What the accounts, open holds and filter of ids take in its memory.", float64(m.Bytes))
 	s.gauge("log_memory_warmth", "From 0 while it has loaded nothing, to 1 when its payments would ask no store.", m.Warmth())
 	s.flag("log_memory_full", "Whether log_memory is too small for all accounts, open holds and ids.", m.Full)
-	s.gauge("log_memory_hits", "Records that it has found in its memory while it led, since it started.", float64(m.Hits))
-	s.gauge("log_memory_misses", "Records that it has had to ask a store for while it led, since it started.", float64(m.Misses))
-	s.gauge("log_memory_mismatches", "Times that its memory and a store have disagreed, since it started.", float64(m.Mismatches))
+	s.counter("log_memory_hits_total", "Records that it has found in its memory while it led.", m.Hits)
+	s.counter("log_memory_misses_total", "Records that it has had to ask a store for while it led.", m.Misses)
+	s.counter("log_memory_mismatches_total", "Times that its memory and a store have disagreed.", m.Mismatches)
 }
 
 // leader describes the whole cluster. Only a leader under its lease is sure to be right about that.
