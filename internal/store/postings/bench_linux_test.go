@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
+	"runtime/debug"
 	"slices"
 	"syscall"
 	"testing"
@@ -68,18 +70,24 @@ func (s *benchStore) commit(records [2][]dataset.Record) {
 	}
 }
 
-func cpuTime() time.Duration {
+func cpuTime() time.Duration { return cpuTimeOf(unix.RUSAGE_SELF) }
+
+func cpuTimeOf(who int) time.Duration {
 	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	_ = syscall.Getrusage(who, &usage)
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // fill spreads the postings over the whole retention. It gives the CPU time of the process, less the time that it took to make them up.
 func (s *benchStore) fill() time.Duration {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	defer debug.SetGCPercent(debug.SetGCPercent(-1)) // nearly all the garbage is the generator's
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(1 << 30))
 	began, making := cpuTime(), time.Duration(0)
 	for h := s.history; h.Times.Postings < *benchPostings; {
 		var records [2][]dataset.Record
-		start := time.Now()
+		start := cpuTimeOf(unix.RUSAGE_THREAD)
 		for range *benchPerSeal / *benchPerEntry {
 			h.Pass(h.Times.IDRetention / time.Duration(*benchPostings+100_000) * time.Duration(*benchPerEntry))
 			for _, e := range h.Effects(*benchPerEntry, 1) {
@@ -87,7 +95,7 @@ func (s *benchStore) fill() time.Duration {
 				records[i] = append(records[i], dataset.Record{Key: e.Key, Value: e.Value})
 			}
 		}
-		making += time.Since(start)
+		making += cpuTimeOf(unix.RUSAGE_THREAD) - start
 		s.commit(records)
 	}
 	for before := time.Duration(0); cpuTime()-before > 20*time.Millisecond; time.Sleep(200 * time.Millisecond) { // until the merges have ended

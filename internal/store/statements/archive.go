@@ -75,8 +75,8 @@ type archive struct {
 	sizes   sizes
 
 	// Append's own.
-	shared  *pagefile.Writer // nil if the next small run begins a file
-	entries []stored.Entry
+	shared         *pagefile.Writer // nil if the next small run begins a file
+	entries, spare []stored.Entry
 
 	horizon, retention atomic.Int64 // as last given to Append
 
@@ -106,7 +106,7 @@ func (a *archive) Append(records []dataset.Record, now engine.Times) error {
 	if len(a.entries) == 0 {
 		return nil
 	}
-	slices.SortFunc(a.entries, compare)
+	a.spare = sortEntries(a.entries, a.spare)
 	top := a.entries[0]
 	for _, e := range a.entries {
 		top.Number, top.Hours = max(top.Number, e.Number), max(top.Hours, e.Hours)
