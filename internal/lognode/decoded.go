@@ -2,6 +2,7 @@ package lognode
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -28,62 +29,79 @@ type decodedEntries struct {
 }
 
 type decodedEntry struct {
-	index      uint64
-	once       sync.Once
-	whole      wire.Applied
-	partitions []cluster.Partition // of each effect
-	err        error
+	index uint64
+	once  sync.Once
+	// applied has the effects as stores take them. The records that stand for its blocks of postings come last.
+	applied wire.Applied
+	hashes  []uint64 // of each effect's key
+	plain   int      // how many effects come before those records
+	err     error
+}
+
+func (d *decodedEntries) decode(e *pb.Entry) *decodedEntry {
+	shared := d.find(e)
+	shared.once.Do(func() {
+		if shared.applied, shared.err = decodeEntry(e); shared.err == nil {
+			shared.err = shared.replaceBlocks(d.secret)
+		}
+		shared.hashes = make([]uint64, len(shared.applied.Effects))
+		for i, effect := range shared.applied.Effects {
+			shared.hashes[i] = cluster.KeyHash(d.secret, effect.Key)
+		}
+	})
+	return shared
+}
+
+// whole gives a released entry without its postings, and the hash of each effect's key. The caller must change neither.
+func (d *decodedEntries) whole(e *pb.Entry) (wire.Applied, []uint64, error) {
+	shared := d.decode(e)
+	applied := shared.applied
+	applied.Effects = applied.Effects[:shared.plain:shared.plain]
+	return applied, shared.hashes[:shared.plain], shared.err
 }
 
 // cut gives a released entry with only the effects in some partitions.
 func (d *decodedEntries) cut(e *pb.Entry, wanted cluster.PartitionSet) (wire.Applied, error) {
-	shared := d.find(e)
-	shared.once.Do(func() {
-		shared.whole, shared.err = decodeEntry(e)
-		if shared.err == nil {
-			shared.whole.Effects, shared.err = forStores(shared.whole, d.secret)
-		}
-		shared.partitions = make([]cluster.Partition, len(shared.whole.Effects))
-		for i, effect := range shared.whole.Effects {
-			shared.partitions[i] = cluster.PartitionOf(d.secret, effect.Key)
-		}
-	})
-	part := shared.whole
-	part.Effects = make([]engine.Effect, 0, len(shared.partitions)*wanted.Len()/cluster.Partitions*9/8+4)
-	for i, p := range shared.partitions {
-		if wanted.Has(p) {
-			part.Effects = append(part.Effects, shared.whole.Effects[i])
+	shared := d.decode(e)
+	part := shared.applied
+	part.Effects = make([]engine.Effect, 0, len(shared.hashes)*wanted.Len()/cluster.Partitions*9/8+4)
+	for i, hash := range shared.hashes {
+		if wanted.Has(cluster.PartitionOfHash(hash)) {
+			part.Effects = append(part.Effects, shared.applied.Effects[i])
 		}
 	}
 	return part, shared.err
 }
 
-// forStores gives an entry's effects, with the records in which stores keep postings in the place of each block.
-func forStores(e wire.Applied, secret keyhash.Secret) ([]engine.Effect, error) {
-	postings := uint64(0)
-	for _, effect := range e.Effects {
-		if _, isBlock := posting.ParseKey(effect.Key); isBlock {
+// replaceBlocks turns each block of postings into the records in which stores keep it.
+func (d *decodedEntry) replaceBlocks(secret keyhash.Secret) error {
+	e := &d.applied
+	var blocks [][]byte
+	records := 0
+	e.Effects = slices.DeleteFunc(e.Effects, func(effect engine.Effect) bool {
+		_, isBlock := posting.ParseKey(effect.Key)
+		if isBlock {
 			h, _ := posting.ReadHeader(effect.Value) // Records reports an error
-			postings += h.Count
+			blocks, records = append(blocks, effect.Value), records+1+2*int(h.Count)
 		}
+		return isBlock
+	})
+	if d.plain = len(e.Effects); len(blocks) == 0 {
+		return nil
 	}
-	if postings == 0 {
-		return e.Effects, nil
-	}
-	effects, account := make([]engine.Effect, 0, len(e.Effects)+2*int(postings)), []byte{engine.NamespaceAccount}
-	add := func(key, value []byte) { effects = append(effects, engine.Effect{Key: key, Value: value}) }
+	e.Effects = slices.Grow(e.Effects, records)
+	add := func(key, value []byte) { e.Effects = append(e.Effects, engine.Effect{Key: key, Value: value}) }
+	account := append(make([]byte, 0, 64), engine.NamespaceAccount)
 	hashAccount := func(name []byte) uint64 {
 		account = append(account[:1], name...)
 		return cluster.KeyHash(secret, account)
 	}
-	for _, effect := range e.Effects {
-		if _, isBlock := posting.ParseKey(effect.Key); !isBlock {
-			effects = append(effects, effect)
-		} else if err := stored.Records(effect.Value, time.Duration(e.Uptime), hashAccount, add); err != nil {
-			return nil, fmt.Errorf("log entry %v has a malformed block of postings: %w", e.Position, err)
+	for _, block := range blocks {
+		if err := stored.Records(block, time.Duration(e.Uptime), hashAccount, add); err != nil {
+			return fmt.Errorf("log entry %v has a malformed block of postings: %w", e.Position, err)
 		}
 	}
-	return effects, nil
+	return nil
 }
 
 // find leaves the latest entries in place for a feed that is far behind.

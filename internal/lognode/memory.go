@@ -117,7 +117,7 @@ func (s *Server) advanceMemory(released voting.Index) (more bool, err error) {
 		return false, diskError("read", err)
 	}
 	for _, e := range entries {
-		applied, err := s.decoded.cut(e, cluster.AllPartitions())
+		applied, _, err := s.decoded.whole(e)
 		if err != nil {
 			return false, err
 		}
@@ -165,7 +165,7 @@ func (m *memory) penalty() time.Duration {
 	return min(10*time.Second<<min(m.mismatches.Load()-1, 10), time.Hour)
 }
 
-// questions passes the stores' answers to the goroutines that load and check the memory.
+// questions passes the stores' answers to the goroutines that load and check the memory, and to those that read postings.
 type questions struct {
 	mu      sync.Mutex
 	waiting map[uint64]question

@@ -34,6 +34,10 @@ func (s *Server) onRead(from cluster.Process, read *wire.Read) {
 				ID: read.ID, ReplyTo: from, At: at.Index, Exact: true, Present: present,
 				Keys: read.Keys, Scan: read.Scan, Abridge: true, Limits: read.Limits, Heavy: read.Heavy,
 			}
+			if read.Postings != nil {
+				s.readPostings(read.Postings, routes, wire.Fetch{ID: read.ID, ReplyTo: from, At: at.Index, Exact: true, Present: present, Heavy: read.Heavy})
+				return
+			}
 			now := s.clock.Monotonic()
 			for store, part := range routes.ForRead(rand.Float64()).Divide(whole) {
 				r.hedger.Fetch(now, store, part)
