@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/keyhash"
 	"holdout/internal/store/checkpoint"
 	"holdout/internal/store/db"
 	"holdout/internal/store/repair"
@@ -36,8 +37,9 @@ type applier struct {
 	logHeardAt  atomic.Int64  // see noteLogHolds
 	effects     atomic.Uint64 // applied since the process started
 
-	dropAt [cluster.Partitions]time.Duration // at the earliest, of those that the layout has taken away
-	search successorSearch
+	dropAt   [cluster.Partitions]time.Duration // at the earliest, of those that the layout has taken away
+	search   successorSearch
+	refusing bool // the last entries failed checkApply, and that has been logged
 }
 
 func newApplier(env storeconf.Environment, layout *cluster.Live, self cluster.Process, d *repair.Databases, from *transfer.Peers, mender *repair.Repairer, advanced func()) *applier {
@@ -109,6 +111,14 @@ func (a *applier) maintain(ctx context.Context) error {
 // were any. Earlier ones are repeats, or come from a log that was rolled back
 // and is behind us. After a gap the log starts again from our next report.
 func (a *applier) follow(ctx context.Context, m *wire.Apply) (advanced bool) {
+	if err := checkApply(m, a.Secret); err != nil {
+		if !a.refusing {
+			a.Log.Error("refusing entries from the site's log; this is a bug, so please report it", "why", err)
+		}
+		a.refusing = true
+		return false
+	}
+	a.refusing = a.refusing && len(m.Entries) == 0
 	a.repairer.HearLog(m.Base, m.Prev)
 	d := a.databases.Current()
 	if d == nil || d.Quarantined() != nil {
@@ -132,6 +142,31 @@ func (a *applier) follow(ctx context.Context, m *wire.Apply) (advanced bool) {
 		goOn = a.agrees(d, m.Entries[i].Position) && a.take(ctx, d, &m.Entries[i])
 	}
 	return d.Applied().Index > before
+}
+
+// placementSample is how many effects go by for each whose partition is checked, since that costs a hash.
+const placementSample = 16
+
+// checkApply asserts what a log promises of each message. The entries follow Prev and each other without a gap,
+// their terms never fall, and their effects are those of the partitions that the message names.
+//
+// An effect of another partition shows that the log places keys differently, and so leaves out effects that the
+// store needs. A store that went on would serve outdated records. One that refuses falls behind, and is not asked.
+func checkApply(m *wire.Apply, secret keyhash.Secret) error {
+	before := m.Prev
+	for i := range m.Entries {
+		e := &m.Entries[i]
+		if e.Position.Index != before.Index+1 || e.Position.Term < before.Term {
+			return fmt.Errorf("entry %v comes right after %v", e.Position, before)
+		}
+		before = e.Position
+		for n := int(e.Position.Index % placementSample); len(e.Effects) > 0 && n < max(len(e.Effects), placementSample); n += placementSample {
+			if p := cluster.PartitionOf(secret, e.Effects[n%len(e.Effects)].Key); !m.Partitions.Has(p) {
+				return fmt.Errorf("entry %v has an effect of partition %d, in a message for partitions %v", e.Position, p, m.Partitions)
+			}
+		}
+	}
+	return nil
 }
 
 func (a *applier) strand(why error) {

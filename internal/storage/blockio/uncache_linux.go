@@ -13,3 +13,15 @@ func Uncache(file vfs.File) {
 		_ = unix.Fadvise(int(fd), 0, 0, unix.FADV_DONTNEED)
 	}
 }
+
+func setDirect(fd uintptr, on bool) error {
+	flags, err := unix.FcntlInt(fd, unix.F_GETFL, 0)
+	if err != nil {
+		return err
+	}
+	if flags &^= unix.O_DIRECT; on {
+		flags |= unix.O_DIRECT
+	}
+	_, err = unix.FcntlInt(fd, unix.F_SETFL, flags)
+	return err
+}

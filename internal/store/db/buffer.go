@@ -61,7 +61,7 @@ func (buf *buffer) add(now time.Duration, e *wire.Applied, fed cluster.Partition
 	next := buf.nextSegment(now)
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
-	if e.Position.Index != buf.applied.Index+1 {
+	if e.Position.Index != buf.applied.Index+1 || e.Position.Term < buf.applied.Term {
 		panic(fmt.Sprintf("store: entry %v does not follow %v", e.Position, buf.applied.Position))
 	}
 	times := buf.applied.Times

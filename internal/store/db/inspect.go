@@ -79,6 +79,9 @@ func (database *DB) inspect(options *pebble.Options) error {
 }
 
 // removeOptions removes Pebble's record of its options. It writes a new one, but will not open if the old is damaged.
+//
+// Pebble compares three things with that file. The comparer's name is in the MANIFEST too, and the store uses neither
+// a merger nor a write-ahead log. assumptions_test.go checks what this file assumes of Pebble's private files.
 func removeOptions(s storedir.Dir, names []string) error {
 	for _, name := range storedir.WithPrefix(names, "OPTIONS-") {
 		if err := s.Files.Remove(s.Files.PathJoin(s.Current(), name)); err != nil {

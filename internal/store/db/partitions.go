@@ -1,6 +1,8 @@
 package db
 
 import (
+	"fmt"
+
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
 	"holdout/internal/voting"
@@ -110,6 +112,9 @@ func (d *DB) Amend(edit func(*PartitionState)) {
 	defer d.buffer.mu.Unlock()
 	next := *d.Partitions()
 	edit(&next)
+	if next.Held.Intersect(next.Arriving).Union(next.Followed().Intersect(next.Stale)).Len() > 0 {
+		panic(fmt.Sprintf("store: some partition is in two states: arriving %v, held %v, stale %v", next.Arriving, next.Held, next.Stale))
+	}
 	d.amended.Store(&next)
 }
 

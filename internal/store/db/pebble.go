@@ -1,6 +1,7 @@
 package db
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -47,6 +48,10 @@ func (d *DB) openPebble() (err error) {
 	return err
 }
 
+// errIngested guards the rule that a crash leaves one position. Without a write-ahead log, that holds only because
+// Pebble flushes its memtables in order. An ingested table is durable at once, ahead of the batches before it.
+var errIngested = errors.New("a table was ingested into Pebble, which can make data durable ahead of the store's position")
+
 func pebbleOptions(files vfs.FS, b storeconf.Budget, logger pebbleLogger, check func(error) error, flushed func(pebble.FlushInfo)) *pebble.Options {
 	o := &pebble.Options{
 		FS:                          files,
@@ -63,6 +68,7 @@ func pebbleOptions(files vfs.FS, b storeconf.Budget, logger pebbleLogger, check 
 		BlockPropertyCollectors:     []func() pebble.BlockPropertyCollector{tablelist.NewNonceCollector},
 		Logger:                      logger,
 		EventListener: &pebble.EventListener{
+			TableIngested:   func(pebble.TableIngestInfo) { _ = check(errIngested) },
 			FlushEnd:        flushed,
 			BackgroundError: func(err error) { _ = check(err) },
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = check(Damaged(info.Details)) },

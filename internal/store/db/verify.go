@@ -6,8 +6,13 @@ import (
 	"io/fs"
 	"slices"
 
+	"holdout/internal/storage/blockio"
+
 	"github.com/cockroachdb/pebble/v2/sstable"
 )
+
+// verifyReadAhead is how much of a table is read from the disk at a time. Pebble asks for one small block after another.
+const verifyReadAhead = 1 << 20
 
 func (d *DB) tables() (tables []Table) {
 	if !d.users.TryRLock() {
@@ -24,14 +29,17 @@ func (d *DB) tables() (tables []Table) {
 	return tables
 }
 
-// verify reads a table's file, past Pebble's cache. One that a compaction has
-// replaced since it was listed may be gone.
+// verify reads a table's file from the disk, past Pebble's cache and the kernel's.
+// One that a compaction has replaced since it was listed may be gone.
 func (d *DB) verify(name string) error {
 	if !d.users.TryRLock() {
 		return nil // the name may be another database's by now
 	}
 	defer d.users.RUnlock()
-	err := d.readTable(name, (*sstable.Reader).ValidateBlockChecksums)
+	file, err := d.files.Open(d.files.PathJoin(d.Dir.Current(), name))
+	if err == nil {
+		err = d.readTableFile(blockio.Direct(file, verifyReadAhead), (*sstable.Reader).ValidateBlockChecksums)
+	}
 	if errors.Is(err, fs.ErrNotExist) && !slices.ContainsFunc(d.tables(), func(t Table) bool { return t.Name == name }) {
 		return nil
 	}

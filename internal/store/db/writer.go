@@ -2,6 +2,7 @@ package db
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -78,6 +79,9 @@ func (d *DB) writeOldest(now time.Duration, everything bool) (wrote bool, err er
 	seg := d.buffer.retire(now, everything)
 	if seg == nil {
 		return false, nil
+	}
+	if committed := d.CommittedIndex(); seg.first() != committed+1 {
+		panic(fmt.Sprintf("store: the entries from index %d on would be written to a database at index %d", seg.first(), committed))
 	}
 	if d.redo != nil {
 		if err := d.redo.Append(seg); err != nil {

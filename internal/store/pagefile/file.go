@@ -17,6 +17,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"holdout/internal/storage/blockio"
 	"holdout/internal/store/damage"
 )
 
@@ -108,7 +109,7 @@ func (f *File) Verify(files vfs.FS, dir string, first, pages int64, inUse func()
 		step := buffer[:min(verifyStepBytes, (end-first)*f.PageBytes)]
 		handle, err := files.Open(files.PathJoin(dir, f.Name))
 		if err == nil {
-			err = NewFile(handle, f.Name, f.PageBytes, f.Salt).Read(first, step)
+			err = NewFile(blockio.Direct(handle, 0), f.Name, f.PageBytes, f.Salt).Read(first, step)
 			_ = handle.Close() // nothing was written
 		}
 		if !inUse() {
