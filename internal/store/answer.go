@@ -6,10 +6,10 @@ import (
 	"holdout/internal/wire"
 )
 
-// An answer of over hugeBytes goes in pieces of answerChunkBytes, which each pass that by at most one value.
+// An answer of over hugeBytes goes in chunks of answerChunkBytes, which each pass that by at most one value.
 const hugeBytes, answerChunkBytes = 4 << 20, 256 << 10
 
-// sendAnswer cuts a huge answer to a read into pieces, and sends those on a lane of their own. Other heavy
+// sendAnswer cuts a huge answer to a read into chunks, and sends those on a lane of their own. Other heavy
 // answers then do not wait while it crosses the link. Nor does either process copy it in one go, during
 // which the garbage collector could stop every other goroutine and have to wait for this one.
 func (s *Server) sendAnswer(f *wire.Fetch, answer *wire.Fetched) {

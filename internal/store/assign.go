@@ -10,7 +10,7 @@ import (
 	"holdout/internal/store/db"
 )
 
-// Only the applier changes which partitions are fed, and only between entries.
+// Only the applier changes which partitions are followed, and only between entries.
 // So it knows the very index at which each begins or ends.
 
 // obey takes up a new layout, and drops the arriving partitions that it has taken away.
@@ -38,7 +38,7 @@ func (a *applier) drop(d *db.DB, partitions cluster.PartitionSet, why any) {
 	}
 }
 
-// subscribe begins the arrival of the assigned partitions that the log has begun to feed.
+// subscribe begins the arrival of the assigned partitions that the log has begun to send.
 func (a *applier) subscribe(d *db.DB, feed cluster.PartitionSet) {
 	parts := d.Partitions()
 	if wanted := parts.Assigned.Intersect(feed).Without(parts.Followed()).Without(parts.Stale); wanted.Len() > 0 {

@@ -13,18 +13,18 @@ import (
 	"holdout/internal/store/transfer"
 )
 
-// A log feeds each of its stores at its own pace. If it dies with its disk, they stop a few
-// entries apart, and a store that is ahead has only its own half of the last transfers. A
-// store cannot go back behind its window. So while its log is away it keeps in the window, and
-// off its disk, what follows the last position at which its site has every partition.
+// A log sends entries to each of its stores at that store's pace. If it dies with its disk, they stop a few entries
+// apart, and a store that is ahead has only its own half of the last transfers. Going back is cheap only within the
+// MVCC buffer. So while its log is away, a store keeps in that buffer, and off its disk, all that follows the last
+// position at which its site has every partition.
 
 const (
 	commonPositionEvery = 100 * time.Millisecond
 	neighbourPatience   = 500 * time.Millisecond
 )
 
-// keepCommonPosition acts after five of the log's keep-alives, which is well within the time that the window
-// covers. If a neighbour does not answer, the window stands still for it, but not for long: it is only memory.
+// keepCommonPosition acts once five of the log's keep-alives are missing, which is well within the time that the
+// buffer covers. If a neighbour does not answer, the buffer stops aging for a few seconds to wait for it.
 func (s *Server) keepCommonPosition(ctx context.Context) {
 	orphanedAfter, waitUntil := s.Tuning.KeepVersions/4, 5*s.Tuning.KeepVersions
 	for clock.Sleep(ctx, commonPositionEvery) {

@@ -48,7 +48,7 @@ func (s *Server) onDigest(ctx context.Context, from cluster.Process, m *wire.Dig
 	ctx, cancel := context.WithCancel(ctx)
 	job := &digestJob{Digest: m, asker: from, cancel: cancel, lease: time.AfterFunc(digestLease, cancel)}
 	s.digests.last = job
-	go s.answerDigest(ctx, job) // closing the replica waits for its view
+	go s.answerDigest(ctx, job) // closing the database waits for its view
 }
 
 func (s *Server) answerDigest(ctx context.Context, job *digestJob) {

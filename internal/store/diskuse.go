@@ -22,7 +22,7 @@ func (s *Server) measureDisk(ctx context.Context) {
 		if err == nil {
 			space -= d.UnflushedBytes()
 		}
-		s.diskUse.space.Store(uint64(max(0, space))) // first, or a store that has just started would look cramped
+		s.diskUse.space.Store(uint64(max(0, space))) // first, or a store that has just started would look low on space
 		if err == nil {
 			s.diskUse.bytes.Store(d.DiskBytes())
 			s.Dir.KeepBallast(d.DiskBytes())
@@ -30,7 +30,7 @@ func (s *Server) measureDisk(ctx context.Context) {
 	}
 }
 
-// reclaim gives a cramped disk back the space of what was deleted or has expired. Pebble would get
+// reclaim gives a nearly full disk back the space of what was deleted or has expired. Pebble would get
 // to that only in the course of further writes, which are refused.
 // After a failure it tries again, ever less often, since the room may have been taken only for a moment.
 func (s *Server) reclaim(ctx context.Context) {

@@ -56,8 +56,8 @@ func (s *Server) recoveryInventory() (storeapi.Remains, error) {
 	return storeapi.Remains{At: v.At.Moment(layout.Format), Partitions: partitions, Floor: max(floor.Index, v.Partitions.HighestSince(partitions)), Past: past, Layout: layout.EncodeLayout(), Origin: layout.RestoredFrom, Lineage: v.Lineage(), TableBytes: v.DB.TableSize()}, nil
 }
 
-// align leaves the window's later entries in memory, so they go when the server closes for the era.
-// A share that the window does not have is made from a checkpoint.
+// align leaves the buffer's later entries in memory, so they go when the server closes for the era.
+// A share that the buffer does not have is made from a checkpoint.
 func (s *Server) align(ctx context.Context, a storeapi.Alignment) error {
 	v, err := s.intact(a.Share)
 	if err != nil {

@@ -54,7 +54,7 @@ func Build(ctx context.Context, config process.Config, at backupfile.Moment, rec
 	files := vfs.Default
 	home, aside := storedir.Dir{Files: files, Root: config.Dir}, storedir.Dir{Files: files, Root: files.PathJoin(config.Dir, "restoring")}
 	if _, err := files.Stat(home.Current()); !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%s holds a database already; a restore needs an empty folder", config.Dir)
+		return fmt.Errorf("%s holds a database already; a restore needs an empty directory", config.Dir)
 	}
 	if err := files.RemoveAll(aside.Root); err != nil {
 		return err

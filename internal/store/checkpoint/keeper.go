@@ -51,7 +51,8 @@ func (k *Keeper) Run(ctx context.Context) {
 			continue
 		}
 		s := Of(d)
-		// A store whose log is away gives up nothing for room: this may be the very time.
+		// While its log is away a store keeps its checkpoints however full the disk is, because a recovery may be about to
+		// need them.
 		fed := k.host.LogSilence() < k.Tuning.KeepVersions || d.OutOfSpace()
 		cramped := d.IsDiskFull() || k.host.Report().Cramped()
 		mustGo := k.mustGiveUp(&reserve, d, cramped)

@@ -24,7 +24,7 @@ import (
 // leads from a checkpoint to any index up to the last flush, and beyond. Only a forced recovery replays it:
 // after a mere crash the site's log does that.
 //
-// A segment is a file of runs. A run is some consecutive entries, and no layer ends within one:
+// A redo file is a file of runs. A run is some consecutive entries, and no segment of the buffer ends within one:
 //
 //	length of the head, head, checksum of the head, entries
 const (
@@ -36,7 +36,7 @@ const (
 
 var redoChecksums = crc32.MakeTable(crc32.Castagnoli)
 
-// extent is which entries a run or a segment has.
+// extent is which entries a run or a redo file has.
 type extent struct {
 	after    voting.Position
 	last     db.AppliedState
@@ -53,13 +53,13 @@ func redoFileName(after voting.Index) string { return fmt.Sprintf("%s%020d", Red
 
 // redoWriter is the writer's.
 type redoWriter struct {
-	written voting.Position // by the last layer, whether or not it went to a segment
-	file    vfs.File        // nil unless a segment is open
+	written voting.Position // by the last segment of the buffer, whether or not it went to a redo file
+	file    vfs.File        // nil unless a redo file is open
 	current *redoFile
 	body    []byte
 }
 
-// Append comes before a layer is committed. Short of room it leaves a gap, which no replay crosses.
+// Append comes before a segment of the buffer is committed. Short of space it leaves a gap, which no replay crosses.
 func (s *Set) Append(seg *db.Segment) error {
 	w, after := &s.writer, s.writer.written
 	w.written = seg.Last().Position
@@ -164,7 +164,7 @@ func checked(b []byte) []byte {
 	return nil
 }
 
-// run is where some entries are in a segment's file.
+// run is where some entries are in a redo file's file.
 type run struct {
 	extent
 	offset   int64
@@ -178,7 +178,7 @@ func (r run) readBody(file vfs.File, buffer []byte) (body []byte, whole bool) {
 	return body, n == len(body) && crc32.Checksum(body, redoChecksums) == r.checksum
 }
 
-// readRuns reads the heads of a segment up to an index, or as far as they are whole.
+// readRuns reads the heads of a redo file up to an index, or as far as they are whole.
 func readRuns(file vfs.File, through voting.Index) (runs []run, err error) {
 	info, err := file.Stat()
 	if err != nil {
@@ -204,7 +204,7 @@ func readRuns(file vfs.File, through voting.Index) (runs []run, err error) {
 	return runs, nil
 }
 
-// readRedoFile finds what a segment has up to an index. That is nothing if it cannot be read.
+// readRedoFile finds what a redo file has up to an index. That is nothing if it cannot be read.
 func (s *Set) readRedoFile(name string, through voting.Index) *redoFile {
 	file, err := s.files.Open(s.Path(name))
 	if err != nil {
@@ -241,7 +241,7 @@ func withoutBadTail(file vfs.File, runs []run, flushed voting.Position) []run {
 	return runs
 }
 
-// endRedoFileAt stops offering what a segment has after the last entry that could be replayed.
+// endRedoFileAt stops offering what a redo file has after the last entry that could be replayed.
 func (set *Set) endRedoFileAt(damaged extent, last db.AppliedState) {
 	set.mu.Lock()
 	defer set.mu.Unlock()
@@ -258,7 +258,7 @@ func (set *Set) endRedoFileAt(damaged extent, last db.AppliedState) {
 
 var errRedoDamaged = errors.New("its redo log is damaged")
 
-// replay gives take the entries of a segment that follow one index, up to another.
+// replay gives take the entries of a redo file that follow one index, up to another.
 func (set *Set) replay(s extent, after, through voting.Index, take func(*wire.Applied) error) error {
 	file, err := set.files.Open(set.Path(redoFileName(s.after.Index)))
 	if err != nil {
@@ -270,7 +270,7 @@ func (set *Set) replay(s extent, after, through voting.Index, take func(*wire.Ap
 		if run.last.Index <= after {
 			continue
 		}
-		body, whole := run.readBody(file, nil) // into a new buffer, since a layer keeps large values as it gets them
+		body, whole := run.readBody(file, nil) // into a new buffer, since a segment of the buffer keeps large values as it gets them
 		if !whole {
 			return errRedoDamaged
 		}

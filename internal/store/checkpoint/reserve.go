@@ -11,32 +11,32 @@ import (
 	"holdout/internal/voting"
 )
 
-// A store is cramped, and writes are refused, long before its disk is full: see room.go. What is still
-// free then is the reserve for its checkpoints and its redo log. Those stay small as long as they move on,
-// because a cramped store makes a checkpoint at every flush, and drops the last when its neighbours have passed it.
+// Writes are refused long before a store's disk is full: see wire.Report.Cramped. What is still free then is the
+// reserve for the checkpoints and the redo log. They stay small as long as they advance, because a store that is low
+// on space makes a checkpoint at every flush, and drops the previous one when its neighbours have passed it.
 //
-// Deletions must always be able to free room, so the past is given up in two cases:
+// Deletions must always be able to free space, so the checkpoints and the redo log are given up in two cases:
 //   - The reserve itself is nearly used up, as when another program fills the disk.
-//   - The past cannot move on, as when a neighbour is down, and it alone keeps the store cramped.
+//   - They cannot advance, as when a neighbour is down, and they are the only reason why writes are refused.
 //
 // journal/bug-no-common-position.md has the alternatives.
 
 // Both are multiples of FlushEvery.
 const (
-	// LowSpaceFlushes is how long a disk may be short of room before the past goes.
+	// LowSpaceFlushes is how long a disk may be short of space before the checkpoints go.
 	LowSpaceFlushes = 3
 	// StuckFlushes is how long the oldest checkpoint may stay. It covers a large store's flush and then its neighbour's.
 	StuckFlushes = 18
 )
 
-// reserveWatch remembers when each reason to give up the past was last absent.
+// reserveWatch remembers when each reason to give up the checkpoints was last absent.
 type reserveWatch struct {
-	ampleAt  time.Duration // the disk was not short of room, or the past took none to speak of
-	movingAt time.Duration // the store was not cramped, or its oldest checkpoint went
+	ampleAt  time.Duration // the disk was not short of space, or the checkpoints took none to speak of
+	movingAt time.Duration // the store was not low on space, or its oldest checkpoint went
 	oldest   voting.Index
 }
 
-// mustGiveUp reports whether the room of the past is needed.
+// mustGiveUp reports whether the space of the set is needed.
 func (k *Keeper) mustGiveUp(w *reserveWatch, d *db.DB, cramped bool) bool {
 	now, every := k.Clock.Monotonic(), k.Tuning.FlushEvery
 	if !cramped {
@@ -55,7 +55,7 @@ func (k *Keeper) mustGiveUp(w *reserveWatch, d *db.DB, cramped bool) bool {
 	return now-w.ampleAt > LowSpaceFlushes*every || stuck && k.Dir.FreeSpace()+taken >= int64(k.host.Report().Headroom())
 }
 
-// exclusiveBytes is the room that only the past takes: the redo log, and the files that the database has replaced.
+// exclusiveBytes is the space that only the set takes: the redo log, and the files that the database has replaced.
 func (set *Set) exclusiveBytes() (sum int64) {
 	set.mu.Lock()
 	for _, s := range set.redoFiles {
@@ -78,9 +78,9 @@ func (set *Set) exclusiveBytes() (sum int64) {
 	return sum
 }
 
-// AwaitSmaller holds up a compaction while the past takes more room than is left. Checkpoints keep every
-// table that the compaction replaces, so it would otherwise use up the reserve faster than they can move on.
-// It reports false if it has waited in vain.
+// AwaitSmaller delays a compaction while the set takes more space than is left. Checkpoints keep every table that the
+// compaction replaces, so it would otherwise use up the reserve faster than they can advance. It reports false if it
+// has waited in vain.
 func (s *Set) AwaitSmaller(ctx context.Context) bool {
 	d := s.db
 	deadline := d.Clock.Monotonic() + StuckFlushes*d.Tuning.FlushEvery

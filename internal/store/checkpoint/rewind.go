@@ -19,18 +19,20 @@ import (
 	"holdout/internal/wire"
 )
 
-// A store goes back behind its window, or forward from its last flush, by making a second database, the stage, from a checkpoint and
-// the redo log. That takes the place of the first only when the era begins, and the first is kept.
+// To go back further than its MVCC buffer reaches, or forward from its last flush, a store builds a staging database
+// from a checkpoint and the redo log. That replaces the current database only when the new era begins, and the
+// replaced one is kept.
 
 const StagingDraft = storedir.StagingPrefix + "draft"
 
-// stagingMoment is when a stage was last made, or the store started, and how far the store was then.
+// stagingMoment is when a staging database was last made, or the store started, and how far the store was then.
 type stagingMoment struct {
 	at      time.Duration
 	applied voting.Index
 }
 
-// Rewind makes the stage for an alignment. What it finds damaged it offers no more, so that the next plan does without.
+// Rewind builds the staging database for an alignment. A checkpoint or a part of the redo log that turns out to be
+// damaged is not offered again, so the next plan for the recovery does without it.
 func (k *Keeper) Rewind(ctx context.Context, d *db.DB, a storeapi.Alignment) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -78,7 +80,7 @@ func (s *Set) checkpointFor(share storeapi.Share) (Checkpoint, bool) {
 }
 
 // ReplayOn makes a database from a checkpoint and the redo log. It verifies the tables and ids that only the checkpoint
-// has kept, which no patrol reads. Those that it shares with the database in use are no worse for the change, and may take hours.
+// has kept, which no checksum scan reads. Those that it shares with the database in use are no worse for the change, and may take hours.
 func (k *Keeper) ReplayOn(ctx context.Context, draft storedir.Dir, s *Set, c Checkpoint, a storeapi.Alignment) error {
 	return s.verifyAndReplay(ctx, k.Environment, draft, c, a, func(name string) bool {
 		_, err := s.files.Stat(s.files.PathJoin(k.Dir.Current(), name))
@@ -126,7 +128,7 @@ func (s *Set) verifyAndReplay(ctx context.Context, env storeconf.Environment, dr
 	return err
 }
 
-// linkTo makes a checkpoint the database of an empty shelf. No file that they share is ever written again.
+// linkTo makes a checkpoint the database of an empty directory. No file that they share is ever written again.
 func (s *Set) linkTo(c Checkpoint, to storedir.Dir) error {
 	if err := errors.Join(s.files.RemoveAll(to.Root), s.files.MkdirAll(to.Current(), 0o755)); err != nil {
 		return err

@@ -22,17 +22,16 @@ import (
 	"holdout/internal/voting"
 )
 
-// Each store flushes at its own pace, so a crash leaves a site's stores at different positions, and
-// only the log leads from those to one. In case the log's disk is lost too, a store keeps its recent
-// past: checkpoints, which are hard links to what a flush left, and a redo log of what followed.
-// A site's only store does so too, because its last flush may be 30 s old, and its redo log only 2 to 3 s.
+// Each store flushes at its own pace, so a crash leaves a site's stores at different positions, and only the log can
+// bring them to the same one. In case the log's disk is lost too, a store keeps checkpoints and a redo log. A site's
+// only store does so as well, because its last flush may be 30 s old, and its redo log only 2 to 3 s.
 //
-// Invariant: a checkpoint goes only once the site's stores have said that their disks can all come
-// to one index, and a later checkpoint gives as much there. So there always is such an index. No store
+// Invariant: a checkpoint is dropped only after the site's stores have reported that they can all recover to one
+// index, and a later checkpoint gives the same partitions at that index. So such an index always exists. No store
 // waits for another, and none has to flush at a certain time.
 //
-// The exceptions bound the disk's use, and can make a recovery refuse but never err: MaxCheckpoints,
-// maxOldRedoBytes, and a disk whose room is needed, as reserve.go says.
+// Three exceptions bound the use of the disk: MaxCheckpoints, maxOldRedoBytes, and a disk whose space is needed (see
+// reserve.go). They can make a recovery refuse, but they cannot make it wrong.
 
 const (
 	CheckpointPrefix = "checkpoint-"
@@ -49,7 +48,7 @@ const (
 	IdleFlushes       = 12
 )
 
-// Set is what a database keeps in order to go back.
+// A Set is the checkpoints and the redo log of one database.
 type Set struct {
 	files vfs.FS
 	dir   string
@@ -61,11 +60,11 @@ type Set struct {
 	checkpoints []Checkpoint // oldest first
 	redoFiles   []*redoFile  // likewise; they do not overlap
 
-	// opened is where the database was opened, for as long as the segments may go on past that. See CutTail.
+	// opened is where the database was opened, for as long as the redo files may go on past that. See CutTail.
 	opened *db.AppliedState
 
 	writer     redoWriter
-	rotate     atomic.Bool // the open segment should end
+	rotate     atomic.Bool // the open redo file should end
 	outOfSpace atomic.Bool // the room is needed
 	distrusted atomic.Bool // a partition has been found wrong, and so the checkpoints may be
 }
@@ -108,8 +107,9 @@ func loadSet(d *db.DB) *Set {
 	for _, name := range s.scan(flushed) {
 		s.remove(name)
 	}
-	// Release 1.0.0 leaves the past as it is, through any number of writes, repairs and forced recoveries.
-	// Only a mark rules out that it ran last. The active format does not, since the store may have missed the raise.
+	// Release 1.0.0 leaves the checkpoints as they are, through any number of writes, repairs and forced recoveries. Only
+	// a term with a mark proves that it was not the last to run. The active format does not, because the store may have
+	// been down when the format was raised.
 	if _, leadsUp := s.stateOfFlush(flushed.Position); s.Count() > 0 && flushed.Mark == 0 && !leadsUp {
 		d.Log.Info("dropping checkpoints that do not lead up to the data, as after a run of release 1.0.0")
 		s.dropAll()
@@ -135,8 +135,8 @@ func (s *Set) DiscardAll() { s.maintain(s.dropAll) }
 // IsOutOfSpace reports whether the checkpoints and the redo log have been given up until the disk has room.
 func (s *Set) IsOutOfSpace() bool { return s.outOfSpace.Load() }
 
-// scan takes up the checkpoints and segments of a database that has flushed up to a mark.
-// It changes no file, and names those that are of no use.
+// scan loads the checkpoints and redo files of a database that has flushed up to a given state. It changes no file,
+// and returns the names of those that are of no use.
 func (set *Set) scan(flushed db.AppliedState) (useless []string) {
 	names, _ := set.files.List(set.dir)
 	slices.Sort(names)
@@ -157,7 +157,8 @@ func (set *Set) scan(flushed db.AppliedState) (useless []string) {
 	return useless
 }
 
-// stateOfFlush finds a flush that was made beside this past: each ends where a run of the redo log does.
+// stateOfFlush finds the applied state of a flush that was made while this set was kept. Each such flush ends where a
+// run of the redo log does.
 func (set *Set) stateOfFlush(flushed voting.Position) (state db.AppliedState, found bool) {
 	for _, s := range set.redoFiles {
 		if s.after.Index < flushed.Index && flushed.Index <= s.last.Index {
@@ -258,14 +259,14 @@ func (s *Set) List() []Checkpoint {
 	return slices.Clone(s.checkpoints)
 }
 
-// Count is of the checkpoints and the segments.
+// Count is the number of checkpoints and redo files together.
 func (s *Set) Count() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return len(s.checkpoints) + len(s.redoFiles)
 }
 
-// chain is the segments that lead on from a checkpoint without a gap.
+// chain is the redo files that lead on from a checkpoint without a gap.
 func (set *Set) chain(c Checkpoint) (chain []extent) {
 	set.mu.Lock()
 	defer set.mu.Unlock()
@@ -320,7 +321,7 @@ func (s *Set) DurableRanges() []storeapi.Reach {
 	return reaches
 }
 
-// maintain does nothing while the replica closes, or a recovery is using its past.
+// maintain calls do, unless the database is closing or a recovery is using the set.
 func (s *Set) maintain(do func()) {
 	s.db.WhileOpen(func() {
 		if s.maintaining.TryLock() {
@@ -380,7 +381,7 @@ func (s *Set) forget(c Checkpoint) {
 	s.checkpoints = slices.DeleteFunc(s.checkpoints, func(other Checkpoint) bool { return other == c })
 }
 
-// bound keeps the checkpoints within their number, and removes the segments that none needs or may have.
+// bound keeps the checkpoints within their number, and removes the redo files that none needs or may have.
 func (set *Set) bound(flushed voting.Index) {
 	if all := set.List(); len(all) > MaxCheckpoints {
 		set.drop(func(c Checkpoint) bool { return c == all[MaxCheckpoints/2] })

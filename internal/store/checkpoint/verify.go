@@ -15,7 +15,7 @@ import (
 // Invariant: a checkpoint gets its label, and so can displace an older one, only if it passes the checks of a start.
 // Those do not read whole files, since a bad block in a file is in every checkpoint that links it.
 
-// verifyUnlinkedFiles reads now the files that the newest checkpoint does not share. The patrol may need
+// verifyUnlinkedFiles reads now the files that the newest checkpoint does not share. The checksum scan may need
 // hours to come to a damaged one, and while no checkpoint can be made, the redo log grows.
 func (s *Set) verifyUnlinkedFiles() {
 	d := s.db

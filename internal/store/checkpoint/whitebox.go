@@ -25,7 +25,7 @@ func (s *Set) Freeze() (thaw func()) {
 	return s.maintaining.Unlock
 }
 
-// FindRun says where on a copy of the disk the newest segment has the entries of the run that follows an index.
+// FindRun says where on a copy of the disk the newest redo file has the entries of the run that follows an index.
 func (s *Set) FindRun(disk vfs.FS, after voting.Index) (path string, offset, bytes int64, err error) {
 	path = s.Path(redoFileName(s.redoFiles[len(s.redoFiles)-1].after.Index))
 	file, err := disk.Open(path)
@@ -43,7 +43,7 @@ func (s *Set) FindRun(disk vfs.FS, after voting.Index) (path string, offset, byt
 }
 
 // OfferedEnd is how far a database that had been opened at flushed, on a copy of the disk,
-// would find the segment after an index to lead. It is zero if that would be of no use.
+// would find the redo file after an index to lead. It is zero if that would be of no use.
 func (set *Set) OfferedEnd(disk vfs.FS, flushed db.AppliedState, after voting.Index) voting.Position {
 	if s := (&Set{files: disk, dir: set.dir, opened: &flushed}).readRedoFile(redoFileName(after), db.Latest); s != nil {
 		return s.last.Position

@@ -64,11 +64,11 @@ func (d *DB) commit(b *batch, seal bool) error {
 	return d.commitLocked(b, seal)
 }
 
-// seal commits the holdings and the archive as they stand, without waiting for a layer.
+// seal commits the partition state and the archive as they stand, without waiting for a segment.
 func (d *DB) seal() error { return d.commit(d.newBatch(0), true) }
 
-// commitLocked also saves the holdings, if they have changed. After one has failed, all do:
-// the next would seal whatever that one had written.
+// commitLocked also saves the partition state, if that has changed. Once a commit has failed, every later one fails
+// too, because it would seal whatever the failed one had written.
 func (d *DB) commitLocked(b *batch, seal bool) (err error) {
 	if d.commitFailure != nil {
 		return d.commitFailure
@@ -83,7 +83,7 @@ func (d *DB) commitLocked(b *batch, seal bool) (err error) {
 	floor, _ := d.buffer.readableRange() // no view will be of an earlier time
 	for i, archive := range d.archives.all {
 		err := archive.Append(b.archived[i], floor.Times)
-		if clear(b.archived[i]); err != nil { // or they would keep their layer in memory
+		if clear(b.archived[i]); err != nil { // or they would keep their segment in memory
 			return err
 		}
 	}
@@ -96,7 +96,7 @@ func (d *DB) commitLocked(b *batch, seal bool) (err error) {
 				b.set(manifestKey(i), manifest)
 			}
 		}
-		b.set(partitionsKey, d.saved.Load().append(nil)) // each time, so that a wreck can do without its oldest table
+		b.set(partitionsKey, d.saved.Load().append(nil)) // each time, so that a corrupt database can do without its oldest table
 	}
 	return d.writeBatch(b)
 }

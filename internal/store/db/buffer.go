@@ -13,18 +13,17 @@ import (
 )
 
 // segmentsPerBuffer trades the maps that a lookup must try against the size of
-// the steps in which the window moves.
+// the steps in which the buffer moves.
 const segmentsPerBuffer = 8
 
-// buffer holds the last seconds of the log in memory, in front of Pebble.
+// buffer is the MVCC buffer. It holds every version from the last seconds of the log in memory, in front of Pebble.
 //
-// Old versions cost nothing extra this way: Pebble simply runs a little late.
-// The applier never reads, a key written many times in a layer reaches Pebble
-// once, and Pebble gets large sorted batches.
+// Old versions cost nothing extra this way, because Pebble simply runs a little late. Applying an entry reads nothing,
+// a key that is written many times in a segment reaches Pebble once, and Pebble gets large sorted batches.
 //
-// Invariant: Pebble is at floor, or one layer before it while that layer is
-// being written; and layers has every entry that Pebble may lack. So any index
-// from floor to applied can be read, from the layers and then from Pebble.
+// Invariant: Pebble is at floor, or one segment before it while that segment is being written, and segments has every
+// entry that Pebble may lack. So any index from floor to applied can be read, first from the segments and then from
+// Pebble.
 type buffer struct {
 	secret   keyhash.Secret
 	maxBytes int64
@@ -32,15 +31,15 @@ type buffer struct {
 
 	mu       sync.RWMutex
 	segments []*Segment // oldest first; replaced, never changed in place
-	open     *Segment   // the last of layers while it still grows, or nil
+	open     *Segment   // the last of segments while it still grows, or nil
 	floor    AppliedState
 	applied  AppliedState
-	// kept, unless zero, is an index that floor does not pass while there is room: see orphan.go.
+	// kept, unless zero, is an index that floor does not pass while there is room: see KeepInMemoryAfter.
 	kept        atomic.Uint64
-	agingPaused atomic.Bool // no layer retires for its age
+	agingPaused atomic.Bool // no segment retires for its age
 }
 
-// keepAt reports false if the index is out of the window already.
+// keepAt reports false if the index is out of the buffer already.
 func (buf *buffer) keepAt(i voting.Index) bool {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
@@ -56,7 +55,7 @@ func (buf *buffer) release() {
 	buf.agingPaused.Store(false)
 }
 
-// add applies the entry that follows applied, as far as it touches the partitions that are fed.
+// add applies the entry that follows applied, as far as it touches the partitions that are followed.
 func (buf *buffer) add(now time.Duration, e *wire.Applied, fed cluster.PartitionSet) {
 	next := buf.nextSegment(now)
 	buf.mu.Lock()
@@ -87,7 +86,7 @@ func (buf *buffer) add(now time.Duration, e *wire.Applied, fed cluster.Partition
 	}
 }
 
-// nextSegment makes a layer if the open one has had its share. That is done without the lock: an
+// nextSegment makes a segment if the open one has had its share. That is done without the lock: an
 // allocation of megabytes can be made to help the collector first, and every fetch would wait.
 func (buf *buffer) nextSegment(now time.Duration) *Segment {
 	buf.mu.RLock()
@@ -102,7 +101,7 @@ func (buf *buffer) nextSegment(now time.Duration) *Segment {
 	return nil
 }
 
-// retire picks the oldest layer for writing, if it is old or in the way, or if
+// retire picks the oldest segment for writing, if it is old or in the way, or if
 // everything must go. Indexes within it cannot be read from now on.
 func (buf *buffer) retire(now time.Duration, everything bool) *Segment {
 	buf.mu.Lock()
@@ -131,7 +130,7 @@ func (buf *buffer) retire(now time.Duration, everything bool) *Segment {
 	return seg
 }
 
-// drop forgets the retired layer, once Pebble has it.
+// drop forgets the retired segment, once Pebble has it.
 func (buf *buffer) drop() {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
@@ -151,7 +150,7 @@ func (buf *buffer) bytesLocked() (sum int64) {
 	return sum
 }
 
-// ReadableRange gives the lowest and the highest mark that can be read.
+// readableRange gives the lowest and the highest state that can be read.
 func (buf *buffer) readableRange() (floor, applied AppliedState) {
 	buf.mu.RLock()
 	defer buf.mu.RUnlock()

@@ -56,7 +56,7 @@ func (v *View) cached(space *[]byte, key []byte, hash uint64) (value []byte, ok 
 	return value, answer != cache.Unknown
 }
 
-// offerToCache tells the cache what Pebble had for a key that is in none of the layers.
+// offerToCache tells the cache what Pebble had for a key that is in none of the segments.
 func (v *View) offerToCache(key, value []byte) {
 	if value != nil && cacheable(key) {
 		v.DB.cache.Offer(key, cluster.KeyHash(v.DB.Secret, key), cachedForm(key, value), v.At.Index)
@@ -68,7 +68,7 @@ func (v *View) offerToCache(key, value []byte) {
 const maxWarmers = 8
 
 // gentleWarming is how long a store that nobody asks warms at half speed. Just after a start it replays
-// as fast as it can into an empty window, and the cache doubles again and again. It is short,
+// as fast as it can into an empty buffer, and the cache doubles again and again. It is short,
 // since a site may be given the lead ten seconds after it has caught up.
 const gentleWarming = 10 * time.Second
 

@@ -21,16 +21,16 @@ const (
 	expiryEntriesPerBatch = 8192
 )
 
-// cleanUp does what follows from a change of holdings, behind the readers' backs: it
-// clears stale partitions, warms the cache for new ones, and compacts the archives.
-// One goroutine does all three, so none can bring back what another has removed.
+// cleanUp works in the background after the partition state has changed. It clears stale partitions, warms the cache
+// for new ones, and compacts the archives. One goroutine does all three, so that none can bring back what another has
+// removed.
 func (d *DB) cleanUp() {
 	defer close(d.cleanedUp)
 	var warm cluster.PartitionSet
 	warmers, warmersRest := min(maxWarmers, runtime.GOMAXPROCS(0)), 0
 	for pause := time.Duration(0); clock.Sleep(d.closing, pause) && d.Quarantined() == nil; {
 		parts := d.Partitions()
-		// The window may have effects on a stale partition until Pebble has passed the drop.
+		// The buffer may have effects on a stale partition until Pebble has passed the drop.
 		passed := voting.Index(d.committed.Load())
 		if ripe := Filter(parts.Stale, func(p cluster.Partition) bool { return parts.Since[p] <= passed }); ripe.Len() > 0 {
 			if warm = warm.Without(ripe); d.Check(d.clear(ripe)) != nil {

@@ -13,7 +13,7 @@ import (
 )
 
 // OpenCorrupt opens a database that Open has refused, as when a file is missing or cut short. It is
-// condemned from the start, and nothing in it changes. A read fails where it needs what is gone.
+// quarantined from the start, and nothing in it changes. A read fails where it needs what is gone.
 func OpenCorrupt(env storeconf.Environment) (*DB, error) {
 	database, err := openWith(env, true, func(database *DB) error {
 		d, err := database.readDurableOfDamaged()
@@ -65,7 +65,7 @@ func (w withoutTables) Open(path string, options ...vfs.OpenOption) (vfs.File, e
 	return w.FS.Open(path, options...)
 }
 
-// readDurableOfDamaged is ReadDurable. In a wreck all is durable, so it can use Get, which
+// readDurableOfDamaged is ReadDurable. In a corrupt database all is durable, so it can use Get, which
 // stops at the newest table that has the key, where an iterator would need the older ones too.
 func (database *DB) readDurableOfDamaged() (d DurableState, err error) {
 	if !database.corrupt {

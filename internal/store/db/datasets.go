@@ -103,7 +103,7 @@ type archives struct {
 	each    [DatasetCount]archive
 	opening uint64 // names this opening of the archives, because a crash gives block numbers new contents
 
-	// The writer uses this memory again for each layer.
+	// The writer uses this memory again for each segment.
 	versions []version
 	records  datasetRecords
 }
@@ -166,7 +166,7 @@ func (d *DB) IdStats() ids.Stats {
 	return d.archives.each[SettledIDs].Archive.(ids.SettledArchive).Stats()
 }
 
-// divert gives the batch those of a layer's records that belong to datasets, in the order of the log, and returns
+// divert gives the batch those of a segment's records that belong to datasets, in the order of the log, and returns
 // the versions that are for Pebble. Where a settled id may have been an open hold, those include its deletion.
 // Only the writer calls it.
 func (d *DB) divert(b *batch, seg *Segment) *Segment {

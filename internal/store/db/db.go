@@ -16,9 +16,8 @@ import (
 	"holdout/internal/wire"
 )
 
-// DB is one database: Pebble, the window in front of it, and the
-// goroutine that moves layers from one to the other. A server replaces its
-// DB when it starts a rebuild.
+// A DB is one database: Pebble, the archives, the MVCC buffer in front of them, and the goroutine that moves segments
+// from the buffer to the disk. A store replaces its DB when it starts a rebuild.
 type DB struct {
 	storeconf.Environment
 
@@ -35,39 +34,39 @@ type DB struct {
 	redo        RedoLog // nil unless it is the database in use
 
 	// What Pebble runs on.
-	files        *tablelist.List // the shelf's, but a file that cannot be read, or is another database's table, is damage
+	files        *tablelist.List // the directory's, but a file that cannot be read, or is another database's table, is damage
 	blocks       *blockCache
 	pebbleFS     pebbleFS
 	tableOptions sstable.ReaderOptions
 	tableBytes   atomic.Uint64 // as of the last flush
 
-	// The holdings, on their way to the disk.
+	// The partition state, on its way to the disk.
 	amended atomic.Pointer[PartitionState] // as they are now
 	saved   atomic.Pointer[PartitionState] // as Pebble has them
 	durable atomic.Pointer[PartitionState] // as a crash would leave them
 
 	// The log, likewise.
-	committing    sync.Mutex    // keeps batches, and the manifests and holdings in them, in order
+	committing    sync.Mutex    // keeps batches, and the manifests and partition state in them, in order
 	commitFailure error         // why a commit failed, under committing. The archive can then only be closed.
 	committed     atomic.Uint64 // the index that Pebble has
 	flushed       atomic.Uint64 // the index that a crash would leave
-	unsealed      atomic.Bool   // the archive has changed, and no layer may come to seal it
+	unsealed      atomic.Bool   // the archive has changed, and no segment may come to seal it
 	unflushed     atomic.Bool   // Pebble has had a batch since it was last asked to flush
 	flushEnded    atomic.Bool   // so flushed may be out of date
 	hurry         atomic.Bool   // the log is waiting for a flush, to trim
 	bufferFull    chan struct{} // wakes the writer
 	bufferFreed   chan struct{} // wakes the applier
 
-	// The room on the disk.
+	// The free space on the disk.
 	pendingBytes pendingBytes
 	deleted      atomic.Bool // Pebble may have space to give back
 	diskFull     atomic.Bool // so nothing is written to it
 
 	deletionsUnflushed bool // the writer's own: see deletionsAreDue
 
-	checkingPosition sync.Mutex // held while an entry is applied, or a piece admitted: see crossings.go
+	checkingPosition sync.Mutex // held while an entry is applied, or a chunk admitted: see history.go
 
-	// What it can supply while it is out of service.
+	// What it can offer while it is out of service.
 	corrupt   bool // see OpenCorrupt
 	salvaging atomic.Bool
 	salvage   atomic.Pointer[Salvage]
@@ -82,7 +81,7 @@ type DB struct {
 }
 
 // Open opens the current database. If there is none it makes one, with
-// the given mark and holdings. An error is ErrDamaged if a copy would help.
+// the given applied state and partition state. An error is ErrDamaged if a copy would help.
 func Open(env storeconf.Environment, start AppliedState, parts *PartitionState) (*DB, error) {
 	return OpenWithRedoLog(env, start, parts, func(*DB) RedoLog { return nil })
 }
@@ -131,7 +130,7 @@ func openWith(env storeconf.Environment, corrupt bool, load func(*DB) error) (*D
 	return d, nil
 }
 
-// load takes up what the last flush left or, in a new database, the given mark and holdings.
+// load takes up what the last flush left or, in a new database, the given applied state and partition state.
 func (database *DB) load(start AppliedState, parts *PartitionState) error {
 	d, err := database.ReadDurable()
 	if err == nil && d.Partitions == nil {
@@ -168,7 +167,7 @@ func (d *DB) Applied() AppliedState {
 	return applied
 }
 
-// Apply adds the next entry. It waits while the window is full, and so passes
+// Apply adds the next entry. It waits while the buffer is full, and so passes
 // the disk's pace back to the log.
 func (d *DB) Apply(ctx context.Context, e *wire.Applied) error {
 	for d.buffer.bytes() >= d.buffer.maxBytes {
@@ -224,7 +223,7 @@ func Signal(c chan struct{}) {
 	}
 }
 
-// IsEmptyOrUnfinished reports whether a database is half-made or empty, so that a rebuild does not keep it.
+// IsEmptyOrUnfinished reports whether a database is unfinished or empty, so that a rebuild does not keep it.
 func (d *DB) IsEmptyOrUnfinished() bool {
 	return d.Partitions().Rebuilding || d.Applied().Index <= Genesis
 }

@@ -32,7 +32,7 @@ const (
 	// A slice of the index ends after so many entries, or bytes of their records. That
 	// bounds the time for which a search keeps the other one, and the writer, waiting.
 	SliceEntries, sliceBytes = 1024, 2 << 20
-	// expiredKeyBytes of their keys and holds make a slice of nominees, if SliceEntries do not.
+	// expiredKeyBytes of their keys and holds make a slice of expired keys, if SliceEntries do not.
 	expiredKeyBytes = 128 << 10
 	// sweepLookahead is how many live entries a sweep passes in search of stale ones.
 	sweepLookahead = 48
@@ -50,8 +50,8 @@ func queueOf(path []byte, r Record) queue {
 }
 
 // expiryIndex guards the index. An entry is stale once its record has another due
-// time. It may go as soon as a layer shows that: after a crash the log brings
-// the same layer again. After a forced recovery it may not: see reindex.
+// time. It may go as soon as a segment shows that: after a crash the log brings
+// the same segment again. After a forced recovery it may not: see reindex.
 type expiryIndex struct {
 	// mu keeps commits out of a slice of a pass, which could otherwise judge an entry stale
 	// and delete it just after it was written anew.
@@ -62,7 +62,7 @@ type expiryIndex struct {
 }
 
 // reindex enters every record that has a due time again. It is for a store that enters an era,
-// before anything runs: entries may have gone for a layer that was lost, and that will never come again.
+// before anything runs: entries may have gone for a segment that was lost, and that will never come again.
 func (d *DB) reindex() error {
 	v, err := d.View(Latest)
 	if err != nil {
@@ -116,7 +116,7 @@ func queuesOf(holds bool) []queue {
 // If it was asked for holds, it returns the time through which it has left out none, or zero if it cannot tell.
 func (d *DB) FindExpired(ask wire.Nominate, emit func(keys [][]byte)) (through engine.Time) {
 	ask.Until, ask.Limit = min(max(ask.Until, 0), Never-1), min(ask.Limit, MaxExpiredKeys)
-	before, err := d.View(Latest) // a layer that is written during the search may reach the index behind it
+	before, err := d.View(Latest) // a segment that is written during the search may reach the index behind it
 	if err != nil {
 		return 0
 	}
@@ -147,11 +147,11 @@ func (d *DB) FindExpired(ask wire.Nominate, emit func(keys [][]byte)) (through e
 	return through
 }
 
-// noLargeHoldThrough looks for the holds that are not engine.Urgent, and so are nominated with the rest.
+// noLargeHoldThrough looks for the holds that are not engine.Urgent, and so are found with the rest.
 // It gives the latest time, up to ask.Until, by which none of them is due.
 func (d *DB) noLargeHoldThrough(ask wire.Nominate, before *View) engine.Time {
 	p := &expiryScan{Nominate: ask, replica: d, emit: func([][]byte) {}, seen: map[string]bool{}, onlyIDs: true}
-	p.searchWholeIndex(restQueue, 1) // the index is in the order of due times, and the layers are not
+	p.searchWholeIndex(restQueue, 1) // the index is in the order of due times, and the segments are not
 	p.searchSegments(before, restQueue, math.MaxInt)
 	switch {
 	case p.failed:
@@ -163,9 +163,9 @@ func (d *DB) noLargeHoldThrough(ask wire.Nominate, before *View) engine.Time {
 }
 
 // SweepExpiryIndex deletes a slice of the stale entries that have come due, and reports whether more may
-// be left. Only the leader's site is asked to nominate, so every store sweeps by itself.
+// be left. Only the leader's site is asked for expired keys, so every store sweeps by itself.
 //
-// It leaves out the layers, which have nothing to delete. While a store catches up they span
+// It leaves out the segments, which have nothing to delete. While a store catches up they span
 // many seconds of the log's time, and most holds in them have come due.
 func (d *DB) SweepExpiryIndex(holds bool) (more bool) {
 	for _, q := range queuesOf(holds) {

@@ -29,7 +29,7 @@ func IsDiskFailure(err error) bool {
 }
 
 func DiskFailed(err error) error {
-	return fmt.Errorf("the disk failed: %w; free some space or move the folder to a sound disk, then start the store again", err)
+	return fmt.Errorf("the disk failed: %w; free some space or move the data directory to a sound disk, then start the store again", err)
 }
 
 // Classify says of an error from Pebble or the ids whether the data is at fault, or the disk, or neither is known to be.
@@ -58,7 +58,7 @@ func (d *DB) Check(err error) error {
 	return err
 }
 
-// Quarantine takes the replica out of service for good.
+// Quarantine takes the database out of service for good.
 func (d *DB) Quarantine(why error) {
 	if d.quarantineReason.CompareAndSwap(nil, &why) {
 		d.Log.Error("out of service until a peer supplies a copy", "why", why)
@@ -87,5 +87,5 @@ func recoverDiskFailure(err *error) {
 	}
 }
 
-// Abandon takes the replica out of service like condemn, but logs nothing, because its data is not at fault.
+// Abandon takes the database out of service like Quarantine, but logs nothing, because its data is not at fault.
 func (d *DB) Abandon(why error) { d.quarantineReason.CompareAndSwap(nil, &why) }

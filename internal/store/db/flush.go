@@ -35,7 +35,7 @@ func (database *DB) ReadDurable() (d DurableState, err error) {
 	}
 	if read(appliedKey, func(in *codec.Reader) { d.Applied = ReadAppliedState(in) }) &&
 		!read(partitionsKey, func(in *codec.Reader) { d.Partitions = readPartitionState(in) }) && err == nil {
-		err = Damaged("the holdings are gone")
+		err = Damaged("the state of the partitions is gone")
 	}
 	for i := range datasets {
 		read(manifestKey(i), func(in *codec.Reader) { d.manifests[i] = bytes.Clone(in.Rest()) })
@@ -63,7 +63,7 @@ func (d *DB) flushIfDue(now, last time.Duration, u urgency) (time.Duration, erro
 	return now, err
 }
 
-// deletionsAreDue reports whether deletions have waited long enough for a flush on a disk that is short of room.
+// deletionsAreDue reports whether deletions have waited long enough for a flush on a disk that is short of space.
 //
 // That flush cannot be left to reclaim. It waits for as long as Pebble retries a compaction of its own, which
 // has no room until it sees the deletions. Each flush adds a run, and yieldAtRuns of those stop the writer.
@@ -83,7 +83,7 @@ func (database *DB) noteFlush() error {
 		return err
 	}
 	if d.Partitions == nil {
-		return Damaged("the mark is gone")
+		return Damaged("the applied state is gone")
 	}
 	if err := database.vouchFor(d); err != nil {
 		return err
@@ -97,7 +97,7 @@ func (database *DB) noteFlush() error {
 	return nil
 }
 
-// vouchFor lets the log hear of a flush. A half-made database has nothing that is worth a receipt.
+// vouchFor lets the log hear of a flush. A unfinished database has nothing that is worth a receipt.
 func (database *DB) vouchFor(d DurableState) error {
 	receipt := d.Applied.Position
 	if d.Partitions.Rebuilding {

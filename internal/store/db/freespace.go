@@ -15,9 +15,9 @@ import (
 	"holdout/internal/wire"
 )
 
-// A disk that fills up costs writes, and nothing else. The store reports its room, and the leader
-// takes only deletions while every copy of some partition is cramped. Should the disk fill all the
-// same, the store stops writing to it before a write fails, and serves from its window.
+// A disk that fills up costs writes, and nothing else. The store reports its free space, and the leader takes only
+// deletions while every copy of some partition is low on space. Should the disk fill all the same, the store stops
+// writing to it before a write fails, and goes on in its MVCC buffer.
 
 const (
 	MeasureDiskEvery = time.Second / 2
@@ -46,7 +46,7 @@ func (d *DB) IsLowOnSpace(space int64) bool {
 	return space < int64(wire.Report{Bytes: d.tableBytes.Load()}.Headroom()/2)
 }
 
-// urgency is what the room on the disk says about the next flush.
+// urgency is what the free space on the disk says about the next flush.
 type urgency int
 
 const (
@@ -76,7 +76,7 @@ func (d *DB) checkFreeSpace() urgency {
 	return flushInTime
 }
 
-// OutOfSpace reports whether the replica has had to stop following the log.
+// OutOfSpace reports whether the database has had to stop following the log.
 func (d *DB) OutOfSpace() bool { return d.diskFull.Load() && d.buffer.bytes() >= d.buffer.maxBytes }
 
 // Compact goes partition by partition, since it needs room for a second copy of each step.

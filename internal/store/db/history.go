@@ -10,17 +10,17 @@ import (
 	"holdout/internal/voting"
 )
 
-// After several old disks, a peer may be of another history than this store's log. Since format.Second each piece names
+// After several old disks, a peer may be of another history than this store's log. Since format.Second each chunk names
 // the position that it was read at, which may be behind this store or ahead of it.
 //
-// Invariant: a partition is read only once the store has itself applied every position that its pieces named.
+// Invariant: a partition is read only once the store has itself applied every position that its chunks named.
 
 var ErrOtherHistory = errors.New("its records are of another history than this store's log")
 
-// positionChecks is what a store keeps for that. Like the holdings that it is part of, it is never changed in place.
+// positionChecks is what a store keeps for that. Like the partition state that it is part of, it is never changed in place.
 type positionChecks struct {
 	ends    []voting.Position // of the terms that it has left while partitions were arriving, if the next had a mark
-	awaited []voting.Position // that pieces have named, and that a crash may leave it short of
+	awaited []voting.Position // that chunks have named, and that a crash may leave it short of
 }
 
 // append ends an encoding with lists that format.First lacks.
@@ -58,7 +58,7 @@ func (c positionChecks) had(at, applied voting.Position) bool {
 	return at.Mark == end.Mark && (at.Term == end.Term || at.Mark == 0 && at.Term < end.Term)
 }
 
-// CheckChunkPosition checks the position of a piece that is about to be written, or leaves that to cross.
+// CheckChunkPosition checks the position of a chunk that is about to be written, or leaves that to checkNextEntry.
 func (d *DB) CheckChunkPosition(at voting.Position) error {
 	if at.Term == 0 {
 		return nil
@@ -77,7 +77,7 @@ func (d *DB) CheckChunkPosition(at voting.Position) error {
 	return nil
 }
 
-// checkNextEntry comes before an entry is applied, under the lock. It drops all that is not yet exact if a piece has named
+// checkNextEntry comes before an entry is applied, under the lock. It drops all that is not yet exact if a chunk has named
 // another entry there, and returns those partitions.
 func (d *DB) checkNextEntry(next voting.Position) (dropped cluster.PartitionSet) {
 	parts := d.Partitions()

@@ -13,7 +13,7 @@ const (
 	holdFilterShare = 16 // of the budget for ids
 	MinHoldCapacity = 2048
 	holdsPerWord    = 4
-	// renewFor is how long the writer may go on renewing filters before it turns to the layers again.
+	// renewFor is how long the writer may go on renewing filters before it turns to the segments again.
 	renewFor = 10 * time.Millisecond
 )
 

@@ -16,7 +16,7 @@ import (
 	"holdout/internal/voting"
 )
 
-// Chunk is the records of a piece. They point into the piece.
+// A Chunk is some records that come from a peer or a backup. Their values point into the memory that they came in.
 type Chunk struct {
 	changes  []change
 	paths    []byte // the memory of their paths
@@ -34,14 +34,14 @@ func (c *Chunk) Add(key []byte, hash uint64, r Record) {
 
 var ErrDropped = errors.New("the partition is no longer wanted")
 
-// Ingest writes a piece, and the progress as it then stands. Unless the batch is
-// sealed, a crash may keep it and lose ids, so its progress must be that of the last seal.
+// Ingest writes a chunk of an arriving partition, together with the progress of its copy. Unless the batch is sealed,
+// a crash may keep it and lose records of the datasets, so the progress must then be that of the last seal.
 func (d *DB) Ingest(p cluster.Partition, incarnation uint32, c Chunk, progress ArrivalProgress, seal bool) error {
 	if !d.users.TryRLock() {
 		return ErrClosing
 	}
 	defer d.users.RUnlock()
-	d.committing.Lock() // no layer may come between the looking and the writing
+	d.committing.Lock() // no segment may come between the looking and the writing
 	defer d.committing.Unlock()
 	current := func(parts *PartitionState) bool { return parts.Arriving.Has(p) && parts.Incarnation[p] == incarnation }
 	if !current(d.Partitions()) {
@@ -100,7 +100,7 @@ func (d *DB) putUntouched(b *batch, changes []change) error {
 // reaches moves an iterator on to a key, and reports whether that is there. An
 // iterator that fails stays invalid, and tells when it is closed.
 func reaches(it *pebble.Iterator, key []byte) bool {
-	// The piece has nearly every key that the iterator has, so one step is nearly
+	// The chunk has nearly every key that the iterator has, so one step is nearly
 	// always enough. A seek would cost a search in each of Pebble's runs.
 	if it.Valid() && bytes.Compare(it.Key(), key) < 0 && it.Next() && bytes.Compare(it.Key(), key) < 0 {
 		it.SeekGE(key)
@@ -108,7 +108,7 @@ func reaches(it *pebble.Iterator, key []byte) bool {
 	return it.Valid() && bytes.Equal(it.Key(), key)
 }
 
-// Reset empties the cargo, and keeps its memory.
+// Reset empties the chunk, and keeps its memory.
 func (c *Chunk) Reset() {
 	*c = Chunk{changes: c.changes[:0], paths: c.paths[:0], archived: c.archived.emptied()}
 }
@@ -121,9 +121,9 @@ func (c *Chunk) IsSorted() bool {
 // TouchesPebble reports whether any of the records belongs to no dataset.
 func (c *Chunk) TouchesPebble() bool { return len(c.changes) > 0 }
 
-// ArrivalProgress says how far the copy of a partition has come with a cargo.
+// ArrivalProgress says how far the copy of a partition has come with a chunk.
 type ArrivalProgress struct {
-	Encoded   []byte // saved with the cargo, for ReadProgress
+	Encoded   []byte // saved with the chunk, for ReadProgress
 	Complete  bool
 	ExactFrom voting.Index // the highest index at which any of the partition was read
 }

@@ -21,7 +21,7 @@ import (
 	"holdout/internal/voting"
 )
 
-// Pebble takes a bad record in its MANIFEST for the end, and a folder without a marker for a new one.
+// Pebble takes a bad record in its MANIFEST for the end, and a directory without a marker for a new one.
 // It then deletes every table that it does not know, and the archive every file of ids. That is right
 // after a crash, and ruin after damage. A receipt tells the two apart.
 //

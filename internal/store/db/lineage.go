@@ -11,10 +11,10 @@ import (
 // A store's lineage is the last position that it applied in each term before its current one.
 //
 // Two stores can have equal counts of writes and yet different writes, if old disks once elected a leader.
-// A log tells those apart while it feeds them. Once the log is lost, only their lineages can prove that
+// A log tells those apart while it sends them entries. Once the log is lost, only their lineages can prove that
 // one store has passed through the position at which the other stands.
 //
-// The end of a term is written in the same batch as the first mark after it, and never changed, so what is
+// The end of a term is written in the same batch as the first applied state after it, and never changed, so what is
 // on the disk is true of the data beside it, in a checkpoint too. A lineage may have gaps: it begins anew
 // at a rebuild, and release 1.1.0 neither reads nor adds to it. A gap only means that less can be proved.
 
@@ -24,7 +24,7 @@ const termEndPrefix = "mterm"
 // reportedTerms bounds the lineage in a survey's answer.
 const reportedTerms = 4096
 
-// termEnds lists the terms that end as a store goes from one position through some marks.
+// termEnds lists the terms that end as a store goes from one position through some later ones.
 func termEnds(from voting.Position, marks []AppliedState) (ends []voting.Position) {
 	for _, state := range marks {
 		if state.Index <= from.Index {
@@ -38,7 +38,7 @@ func termEnds(from voting.Position, marks []AppliedState) (ends []voting.Positio
 	return ends
 }
 
-// extendLineage records the terms that end as the store goes from a position through the layer that follows it.
+// extendLineage records the terms that end as the store goes from a position through the segment that follows it.
 func (b *batch) extendLineage(from voting.Position, seg *Segment) {
 	if from.Term == seg.Last().Term {
 		return

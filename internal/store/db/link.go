@@ -35,7 +35,7 @@ func (database *DB) VerifyLinked(dir string, at AppliedState, verified func(name
 	if err = cmp.Or(err, removeOptions(linked.Dir, names), linked.loadTableList()); err != nil {
 		return err
 	}
-	unheeded := func(err error) error { return err } // damage to a checkpoint must not condemn the database
+	unheeded := func(err error) error { return err } // damage to a checkpoint must not quarantine the database
 	options := pebbleOptions(withoutLocks{linked.files}, storeconf.DivideMemory(storeconf.MinMemoryBytes), pebbleLogger{database.Log, database.Stop}, unheeded, nil)
 	if err := linked.openForReading(options); err != nil {
 		return err

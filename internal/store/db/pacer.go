@@ -23,7 +23,7 @@ type Pacer struct {
 	rested      time.Duration
 }
 
-// NewPacer returns a stride that rests for restPerWork times as long as it has worked.
+// NewPacer returns a Pacer that rests for restPerWork times as long as it has worked.
 func NewPacer(c clock.Clock, restPerWork int) *Pacer {
 	return &Pacer{clock: c, restPerWork: restPerWork, rested: c.Monotonic()}
 }

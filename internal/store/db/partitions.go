@@ -8,13 +8,13 @@ import (
 	"holdout/internal/voting"
 )
 
-// PartitionState says what a database has of each partition. A partition goes round:
+// PartitionState says what a database has of each partition. A partition goes through these states:
 //
 //	absent -> arriving -> held -> stale -> absent
 //	              `----------------^
 //
-// A published value never changes. It reaches the disk with the next batch, so no
-// batch is durable without the holdings under which it was made.
+// A published value never changes. It reaches the disk with the next batch, so no batch is durable without the state
+// under which it was made.
 type PartitionState struct {
 	Layout   uint64               // the newest version that the store has obeyed
 	Assigned cluster.PartitionSet // by that layout
@@ -29,13 +29,14 @@ type PartitionState struct {
 	// Since is an index for each partition. An arriving one has had every effect after
 	// it; a held one is exact from it on; a stale one has had no effect after it.
 	Since [cluster.Partitions]voting.Index
-	// Incarnation counts a partition's drops, to tell one stay from the next.
+	// Incarnation counts how often a partition has been dropped, so that a late chunk of an earlier copy is not taken for
+	// the present one.
 	Incarnation [cluster.Partitions]uint32
 
 	positionChecks
 }
 
-// HoldingAll is the holdings of a database that has all that a layout gives it.
+// HoldingAll is the state of a database that has all that a layout gives it.
 func HoldingAll(layout uint64, assigned cluster.PartitionSet) *PartitionState {
 	return &PartitionState{Layout: layout, Assigned: assigned, Held: assigned}
 }
@@ -52,7 +53,7 @@ func (parts *PartitionState) Readable(at voting.Index) cluster.PartitionSet {
 	return Filter(parts.Held, func(p cluster.Partition) bool { return parts.has(p, at) })
 }
 
-// HeldIn is the held partitions that some earlier holdings had too, in the same stay.
+// HeldIn returns the held partitions that an earlier state also held, in the same incarnation.
 func (parts *PartitionState) HeldIn(earlier *PartitionState) cluster.PartitionSet {
 	return Filter(parts.Held.Intersect(earlier.Held), func(p cluster.Partition) bool { return parts.Incarnation[p] == earlier.Incarnation[p] })
 }
@@ -104,9 +105,9 @@ func readPartitionState(r *codec.Reader) *PartitionState {
 
 func (d *DB) Partitions() *PartitionState { return d.amended.Load() }
 
-// Amend publishes edited holdings. It takes the window's lock, so a view sees them
-// either before the edit, with a disk that has lost nothing to it, or after, with
-// a disk that has all that was written before it.
+// Amend publishes an edited copy of the partition state. It takes the buffer's lock. So a view either has the old
+// state and a disk from which the edit has removed nothing, or the new state and a disk with all that was written
+// before it.
 func (d *DB) Amend(edit func(*PartitionState)) {
 	d.buffer.mu.Lock()
 	defer d.buffer.mu.Unlock()

@@ -15,11 +15,11 @@ import (
 // The keys in Pebble:
 //
 //	'd' queue due path           the index of what is due; no value
-//	'm' name                     the mark, the holdings, and the manifest of each dataset
+//	'm' name                     the applied state, the partition state, and the manifest of each dataset
 //	'r' partition 0 hash key     a client key's record, in hash order for SCAN
 //	'r' partition 1 key          any other record, but for those of datasets
-//	'r' partition 2 kind ...     while the partition arrives, the gravestone of a path
-//	'r' partition 3              how far its delivery has come
+//	'r' partition 2 kind ...     while the partition arrives, the tombstone of a path
+//	'r' partition 3              how far its copy has come
 //
 // A record's Pebble key is called its path, to tell it from the engine's key.
 // A partition is one range of paths, so it can be streamed or dropped whole.
@@ -81,7 +81,7 @@ func PartitionSpan(p cluster.Partition) span {
 	return span{[]byte{recordTag, byte(p)}, []byte{recordTag, byte(p), plainKind + 1}}
 }
 
-// wholeSpan is PartitionSpan with what a delivery adds.
+// wholeSpan is PartitionSpan with what a copy adds.
 func wholeSpan(p cluster.Partition) span {
 	return span{[]byte{recordTag, byte(p)}, []byte{recordTag, byte(p), progressKind + 1}}
 }

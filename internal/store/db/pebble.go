@@ -80,7 +80,7 @@ func pebbleOptions(files vfs.FS, b storeconf.Budget, logger pebbleLogger, check 
 	// Nor for its deletions. Every flush has some, of settled holds and confirmed replies,
 	// and Pebble would rewrite the whole level below at once, instead of after CompactAtRuns.
 	o.Experimental.TombstoneDenseCompactionThreshold = -1
-	// Pebble's format allows values in blob files, but the checks at a start and the patrol know only tables.
+	// Pebble's format allows values in blob files, but the checks at a start and the checksum scan know only tables.
 	o.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy { return pebble.ValueSeparationPolicy{Enabled: false} }
 	for i := range o.Levels {
 		o.Levels[i].FilterPolicy = bloom.FilterPolicy(10)

@@ -44,14 +44,14 @@ func keysOf(effects []engine.Effect) func(int) []byte {
 	return func(i int) []byte { return effects[i].Key }
 }
 
-// prefetch prepares for lookUp. The keys that are not cached are mostly new ids, which every layer must deny.
+// prefetch prepares for lookUp. The keys that are not cached are mostly new ids, which every segment must deny.
 func (v *View) prefetch(cached, others []uint64) {
 	v.DB.cache.Prefetch(cached)
 	if len(others) == 0 {
 		return
 	}
 	v.holdFilters.prefetch(others)
-	v.DB.buffer.mu.RLock() // for the layer that still grows
+	v.DB.buffer.mu.RLock() // for the segment that still grows
 	defer v.DB.buffer.mu.RUnlock()
 	for _, seg := range v.segments {
 		seg.prefetchChains(others)
@@ -79,7 +79,7 @@ func (seg *Segment) prefetchChains(hashes []uint64) {
 	runtime.KeepAlive(sum)
 }
 
-// prefetchHeads loads the first version in each chain. For an empty chain it loads the layer's first, to avoid a branch.
+// prefetchHeads loads the first version in each chain. For an empty chain it loads the segment's first, to avoid a branch.
 func (seg *Segment) prefetchHeads(hashes []uint64) {
 	if len(seg.versions) == 0 {
 		return

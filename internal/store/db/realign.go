@@ -13,7 +13,7 @@ import (
 	"holdout/internal/voting"
 )
 
-// Realign writes an alignment in one batch. The replica must then be closed, since its window knows nothing of that.
+// Realign writes an alignment in one batch. The database must then be closed, since its buffer knows nothing of that.
 func (d *DB) Realign(a storeapi.Alignment, end voting.Position) error {
 	v, err := d.View(Latest)
 	if err != nil {
@@ -55,7 +55,7 @@ func (d *DB) FlushAt(ctx context.Context, at voting.Index) error {
 // EnterEra prepares a database for the era of a forced recovery that goes on from its position. Nothing else may use it meanwhile.
 func (d *DB) EnterEra() error {
 	at := d.Applied().Index
-	// Pieces from peers may be of later positions than the store's, which it will now never reach.
+	// Chunks from peers may be of later positions than the store's, which it will now never reach.
 	d.Amend(func(parts *PartitionState) { parts.Drop(parts.Followed().Without(parts.Readable(at)), at) })
 	return d.Check(d.reindex())
 }

@@ -6,19 +6,19 @@ import (
 	"holdout/internal/cluster"
 )
 
-// Damage is in a few blocks, and leaves most partitions whole. So a damaged database that nobody
-// can replace is read through, and supplies those: to peers, and to the store's own rebuild.
+// Damage usually touches a few blocks, and leaves most partitions whole. So a damaged database that no peer can
+// replace is salvaged: it is read through, and offers its whole partitions to peers and to the store's own rebuild.
 //
-// Invariant: a database that may be damaged offers only what it has read to the end, and as of what a
-// crash would leave. Peers give up their own data on the strength of an offer.
+// Invariant: a database that may be damaged offers only the partitions that it has read to the end, and only as of
+// what a crash would leave. Peers give up their own data because of an offer.
 
-// Salvage is what a database can supply, also once it has been set aside and opened again.
+// Salvage is what a database can offer, also once it has been set aside and opened again.
 type Salvage struct {
 	At    AppliedState
 	Sound cluster.PartitionSet
 }
 
-// IsDamaged tells damage from the other reasons to condemn a replica, which leave nothing to trust.
+// IsDamaged tells damage from the other reasons to quarantine a database, which leave nothing to trust.
 func (d *DB) IsDamaged() bool { return errors.Is(d.Quarantined(), ErrDamaged) }
 
 // StartSalvage reads every partition, once and in the background.
@@ -61,5 +61,5 @@ func (d *DB) CheckSendable(p cluster.Partition) error {
 	return d.Quarantined()
 }
 
-// Salvaged is what sift has found, or nil if it has not finished.
+// Salvaged is what StartSalvage has found, or nil if it has not finished.
 func (d *DB) Salvaged() *Salvage { return d.salvage.Load() }

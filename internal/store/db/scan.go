@@ -36,7 +36,7 @@ func (v *View) ThrottledScan(ctx context.Context, restPerWork int) *ThrottledSca
 	return &ThrottledScan{ctx: ctx, view: v, pacer: NewPacer(v.DB.Clock, restPerWork)}
 }
 
-// Step may rest. It fails once the reader has gone, or the replica wants to close.
+// Step may rest. It fails once the reader has gone, or the database wants to close.
 func (s *ThrottledScan) Step() error {
 	if !s.pacer.Step() {
 		return nil

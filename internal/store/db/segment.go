@@ -24,7 +24,7 @@ type Segment struct {
 	states   []AppliedState       // one for each entry
 	followed cluster.PartitionSet // by all of them
 	data     []byte               // paths and values
-	// large values are not copied, since that would be under the window's lock. In data, each has its number here.
+	// large values are not copied, since that would be under the buffer's lock. In data, each has its number here.
 	large          [][]byte
 	largeBytes     int
 	versions       []version
@@ -39,7 +39,7 @@ type Segment struct {
 type version struct {
 	offset     int // in data: the path, then the value
 	due        engine.Time
-	entry      int32 // in marks
+	entry      int32 // in states
 	older      link  // the version before it in its chain
 	sibling    link  // the version before it of its partition and kind
 	hash       uint32
@@ -60,7 +60,7 @@ const (
 	stateBytes           = 32
 )
 
-// newSegment makes a layer with the room that the one before needed.
+// newSegment makes a segment with the room that the one before needed.
 func newSegment(now time.Duration, before *Segment) *Segment {
 	return &Segment{
 		born:           now,
@@ -94,7 +94,7 @@ func (seg *Segment) first() voting.Index { return seg.states[0].Index }
 
 func (seg *Segment) Last() AppliedState { return seg.states[len(seg.states)-1] }
 
-// add records an effect of the entry whose mark was appended last.
+// add records an effect of the entry whose state was appended last.
 func (seg *Segment) add(e engine.Effect, hash uint64) {
 	v := version{offset: len(seg.data), entry: int32(len(seg.states) - 1), hash: uint32(hash), valueBytes: deleted}
 	seg.data = AppendPath(seg.data, e.Key, hash)
@@ -123,7 +123,7 @@ func (seg *Segment) add(e engine.Effect, hash uint64) {
 	seg.link(len(seg.versions) - 1)
 }
 
-// part makes a layer of the entries from one index through another.
+// part makes a segment of the entries from one index through another.
 func (seg *Segment) part(secret keyhash.Secret, from, through voting.Index) *Segment {
 	part, versions := newSegment(seg.born, &Segment{}), seg.versions
 	part.followed = seg.followed
@@ -227,7 +227,7 @@ func compareDigits(a, b sortable) int {
 	return int(a.length - b.length)
 }
 
-// Partitions is those of which the layer has every effect.
+// Partitions is those of which the segment has every effect.
 func (seg *Segment) Partitions() cluster.PartitionSet { return seg.followed }
 
 // Entries yields the state after each entry, and the entry's effects. The slice is valid only until the next one.

@@ -16,14 +16,14 @@ import (
 // Latest asks for a view of whatever has been applied.
 const Latest = ^voting.Index(0)
 
-// View reads a replica as of one index. It is for one goroutine, and pins
+// View reads a database as of one index. It is for one goroutine, and pins
 // memory and files until it is closed.
 type View struct {
 	At          AppliedState
 	DB          *DB
 	Partitions  *PartitionState
 	segments    []*Segment // those that start at or before at, oldest first
-	growing     *Segment   // the one of them that needs the window's lock, if any
+	growing     *Segment   // the one of them that needs the buffer's lock, if any
 	disk        *pebble.Iterator
 	archived    [DatasetCount]dataset.Snapshot
 	holdFilters *holdFilters
@@ -41,7 +41,7 @@ func (d *DB) View(at voting.Index) (*View, error) {
 	return v, err
 }
 
-// capture takes all parts of a view under one hold of the window's lock.
+// capture takes all parts of a view under one hold of the buffer's lock.
 func (d *DB) capture(at voting.Index) (*View, error) {
 	buf := &d.buffer
 	buf.mu.RLock()
@@ -90,7 +90,7 @@ func (v *View) get(path []byte, hash uint64) (Record, error) {
 	return v.stored(path)
 }
 
-// recent looks in the layers alone. What it finds stays valid.
+// recent looks in the segments alone. What it finds stays valid.
 func (v *View) recent(path []byte, hash uint64) (r Record, ok bool) {
 	for _, seg := range slices.Backward(v.segments) {
 		if seg == v.growing {
@@ -124,7 +124,7 @@ func (v *View) current() (Record, error) {
 	return r, v.DB.Check(err)
 }
 
-// snapshots gives the layers in a form whose versions can be gone through
+// snapshots gives the segments in a form whose versions can be gone through
 // without a lock. The last may have versions past at.
 func (v *View) snapshots() []Segment {
 	v.DB.buffer.mu.RLock()
@@ -136,13 +136,13 @@ func (v *View) snapshots() []Segment {
 	return copies
 }
 
-// change is the last version of a path in the layers.
+// change is the last version of a path in the segments.
 type change struct {
 	path []byte
 	Record
 }
 
-// changes lists what the layers did within a span, in path order.
+// changes lists what the segments did within a span, in path order.
 func (v *View) changes(s span) []change {
 	var found []change
 	for _, seg := range slices.Backward(v.snapshots()) {

@@ -19,7 +19,7 @@ type Whitebox struct{ db *DB }
 // Whitebox is for tests only.
 func (d *DB) Whitebox() Whitebox { return Whitebox{d} }
 
-// Pebble returns the database under the replica.
+// Pebble returns the database under the database.
 func (w Whitebox) Pebble() *pebble.DB { return w.db.pebble }
 
 // Plant commits records that are in no entry of the log, and seals the archives.
@@ -62,13 +62,13 @@ func (w Whitebox) AddToBuffer(now time.Duration, e *wire.Applied) {
 	w.db.buffer.add(now, e, w.db.Served())
 }
 
-// WriteOldest moves the oldest layer to Pebble, whatever its age.
+// WriteOldest moves the oldest segment to Pebble, whatever its age.
 func (w Whitebox) WriteOldest() error {
 	_, err := w.db.writeOldest(0, true)
 	return err
 }
 
-// BufferBytes returns the memory that the window takes, and its limit.
+// BufferBytes returns the memory that the buffer takes, and its limit.
 func (w Whitebox) BufferBytes() (used, limit int64) { return w.db.buffer.bytes(), w.db.buffer.maxBytes }
 
 // KeptAt is the index that KeepInMemoryAfter was given, or zero.

@@ -13,8 +13,8 @@ import (
 
 const writerTick = 25 * time.Millisecond
 
-// writeSegments moves retired layers into Pebble, and has Pebble flush by time;
-// by size it flushes unasked. Each layer is one batch with its mark, and
+// writeSegments moves retired segments into Pebble, and has Pebble flush by time;
+// by size it flushes unasked. Each segment is one batch with its applied state, and
 // Pebble flushes batches in order, so a crash leaves the state of one position.
 func (d *DB) writeSegments() {
 	defer close(d.written)
@@ -61,7 +61,7 @@ func (d *DB) writeSegments() {
 	}
 }
 
-// save writes and flushes the whole window, once the writer has ended.
+// save writes and flushes the whole buffer, once the writer has ended.
 func (d *DB) save() error {
 	for {
 		wrote, err := d.writeOldest(0, true)
@@ -126,9 +126,9 @@ func (d *DB) commitSegment(b *batch, last voting.Index) error {
 	return nil
 }
 
-// A RedoLog is given each layer before Pebble is. Only one goroutine calls it at a time.
+// A RedoLog is given each segment before Pebble is. Only one goroutine calls it at a time.
 type RedoLog interface {
-	// Append makes the layer durable if it can. An error stops the store.
+	// Append makes the segment durable if it can. An error stops the store.
 	Append(*Segment) error
 	// IsOutOfSpace reports whether the redo log's room is needed for other things.
 	IsOutOfSpace() bool

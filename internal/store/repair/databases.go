@@ -26,7 +26,7 @@ type Databases struct {
 	fallback atomic.Pointer[db.DB]
 	// reached is how far a damaged database had come, while the store waits to make it again. See logHas.
 	reached atomic.Pointer[voting.Position]
-	// obstacle is set while it is known that the log cannot carry on from the replica.
+	// obstacle is set while it is known that the log cannot carry on from the database.
 	obstacle atomic.Pointer[error]
 	failed   atomic.Bool // the process is about to end, and the database is not at fault
 }
@@ -75,13 +75,13 @@ func (s *Databases) Abandon(why error) {
 
 var ErrRebuilding = errors.New("the store is copying its partitions from other sites")
 
-// Serving gives the replica if it may be read, or else the reason why not.
+// Serving gives the database if it may be read, or else the reason why not.
 func (s *Databases) Serving() (*db.DB, error) {
 	d := s.inUse.Load()
 	return d, s.problemOf(d)
 }
 
-// ServingAt is serving, but first waits a while for an index. The replica may still be behind it.
+// ServingAt is Serving, but first waits a while for an index. The database may still be behind it.
 func (s *Databases) ServingAt(ctx context.Context, index voting.Index, patience time.Duration) (*db.DB, error) {
 	for deadline := s.clock.Monotonic() + patience; ; {
 		d, err := s.Serving()

@@ -9,10 +9,10 @@ import (
 	"holdout/internal/voting"
 )
 
-// A store that is out of service may yet have the last copy of a partition, and the log of
-// whoever asks for it all that follows. So it supplies what it has: from a database that its own
-// log has left behind or, once its rebuild has no source, from the previous and the half-made one.
-// A damaged one supplies as sift.go says. The asker checks the position, as with any source.
+// A store that is out of service may still have the last copy of a partition, and the log of whoever asks for it may
+// have all that follows. So the store offers what it has. That is a database which its own log has left behind or,
+// once its rebuild finds no source, the previous database and the unfinished one. A damaged database offers only what
+// has been salvaged. The asker checks the position, as with any source.
 
 // LastResort gives the database from which a store that does not serve can meet a request, or nil.
 func (s *Databases) LastResort(since voting.Index, wanted cluster.PartitionSet, d *db.DB, problem error) *db.DB {

@@ -17,8 +17,8 @@ import (
 	"holdout/internal/voting"
 )
 
-// A rebuild starts a new database at a peer's mark, with all its partitions arriving.
-// From then on the store follows the log like any other, and delivery.go does the rest.
+// A rebuild starts a new database at a peer's position, with all its partitions arriving. From then on the store
+// follows the log like any other, and package transfer fetches the rest.
 
 // closePatience is how long a damaged Pebble may take to close. It never does
 // if its writes are stalled behind a compaction that keeps meeting the damage.
@@ -240,10 +240,12 @@ func (a *Repairer) rebuild(ctx context.Context, old *db.DB, mayGoBack bool) erro
 	return nil
 }
 
-// disposal says how to get a database out of the way. One that may be worth something, should the copy
-// never finish, is set aside. One of another history has writes that no copy will bring back.
-// None makes room on the word of a damaged source, nor a damaged one on that of a frail source, which
-// may be doing the same on its word. An outdated one may: its source is further on, so they make no circle.
+// disposal says how to get a database out of the way. One that may be needed if the copy never finishes is set aside.
+// One of another history is kept for the operator, since it has writes that no copy will bring back.
+//
+// No database is deleted for space if the source is damaged. Nor is a damaged one if the source is out of service,
+// because that source may be doing the same in reliance on this store. A database that is merely outdated may be
+// deleted then: its source is further on, so the two cannot rely on each other.
 func (a *Repairer) disposal(old *db.DB, sources transfer.Reliability) func() error {
 	switch {
 	case old == nil:

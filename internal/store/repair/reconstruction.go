@@ -21,8 +21,8 @@ type reconstruction struct {
 	err  error
 }
 
-// reconstruct begins a reconstruction unless one has begun. Once that has succeeded, it returns the remedy that stages it.
-// The damaged replica is nil if the database did not open.
+// reconstruct begins a reconstruction unless one has begun. Once that has succeeded, it returns the remedy that installs it.
+// The damaged database is nil if the database did not open.
 func (a *Repairer) reconstruct(old *db.DB, receipt voting.Position) (mend func() error) {
 	if a.reconstruction == nil {
 		_, wanted := db.Assignment(a.layout.Current(), a.self, old)

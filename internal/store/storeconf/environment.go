@@ -11,7 +11,7 @@ import (
 	"holdout/internal/store/storedir"
 )
 
-// Environment is what a replica needs from its server.
+// An Environment is what every part of a store is given by the process.
 type Environment struct {
 	Dir    storedir.Dir
 	Secret keyhash.Secret
@@ -42,7 +42,7 @@ type Tuning struct {
 	Linger           time.Duration // how long a partition is still answered for, once the layout has taken it away
 	ChecksumScanRest time.Duration // the pause before each check of all tables
 
-	ReconstructAfter time.Duration // how long a damaged store that no peer can supply waits before it tries its checkpoints
+	ReconstructAfter time.Duration // how long a damaged store that no peer can offer waits before it tries its checkpoints
 }
 
 var DefaultTuning = Tuning{

@@ -5,7 +5,7 @@ import (
 	"runtime/debug"
 )
 
-// Budget divides a store's memory. Only the window is on Go's heap, beside
+// Budget divides a store's memory. Only the buffer is on Go's heap, beside
 // messages under way and garbage. Pebble takes its memtables out of its cache.
 type Budget struct {
 	Records  int64 // the cache of small records

@@ -13,12 +13,12 @@ import (
 	"holdout/internal/storage/datadir"
 )
 
-// Dir is the directories in a store's folder: the database in use, and the
-// one that it replaced, which is kept until the new one is whole.
+// A Dir is a store's data directory. It has the database in use, and the one that this replaced, which is kept until
+// the new one is whole.
 type Dir struct {
 	Files       vfs.FS
 	Root        string
-	UsePrevious bool // this is the view of a replica that is opened on the previous one
+	UsePrevious bool // this is the view of a database that is opened on the previous one
 
 	UseCheckpoint string // or the view of one that is opened, only for reading, on the checkpoint in this directory
 }
@@ -56,7 +56,7 @@ func (s Dir) SetAside() error {
 // SetAsideWithoutDeleting deletes no data. Of two databases, the one that had come less far is left to an operator.
 func (s Dir) SetAsideWithoutDeleting(now time.Time) error {
 	if s.PreviousIsAhead() {
-		if at, ok := s.Receipt(s.Current()); ok && at.Index <= 1 { // it is half-made or empty
+		if at, ok := s.Receipt(s.Current()); ok && at.Index <= 1 { // it is unfinished or empty
 			return s.DropCurrent()
 		}
 		return s.Rename(s.Current(), s.Lost(now))
@@ -79,7 +79,8 @@ func (s Dir) Lost(now time.Time) string {
 	return s.Files.PathJoin(s.Root, "lost-"+now.UTC().Format("20060102T150405.000"))
 }
 
-// MakePrevious gives up the database's past if the new copy may need its room. No recovery looks at that of a previous one.
+// MakePrevious renames the current database, and deletes its checkpoints if the new copy may need their space. No
+// recovery uses those of a previous database.
 func (s Dir) MakePrevious() error {
 	if err := s.Rename(s.Current(), s.Previous()); err != nil || !s.lacksSpaceForCopy() {
 		return err

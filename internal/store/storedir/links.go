@@ -9,7 +9,7 @@ import (
 )
 
 var ErrNoHardLinks = errors.New("the file system has no hard links, which a store needs for its checkpoints; " +
-	"move the folder to one that has them, such as ext4 or XFS")
+	"move the data directory to one that has them, such as ext4 or XFS")
 
 // RequireHardLinks refuses a file system on which the store could make no checkpoint. The store would serve there,
 // but nobody would learn that its site cannot be recovered until the last log was lost.

@@ -46,7 +46,7 @@ func (s Dir) RemoveAlignment(a storeapi.Alignment) error {
 // alignmentFile is an Alignment that waits for its era.
 const alignmentFile = "alignment.json"
 
-// Alignment is the last order that needed no stage. It is zero if there is none that can be read.
+// Alignment is the last order that needed no staging database. It is zero if there is none that can be read.
 func (s Dir) Alignment() (a storeapi.Alignment, err error) {
 	encoded, err := datadir.ReadFileOn(s.Files, s.Files.PathJoin(s.Root, alignmentFile))
 	if errors.Is(err, fs.ErrNotExist) || blockio.Unreadable(err) || err == nil && json.Unmarshal(encoded, &a) != nil {

@@ -12,16 +12,14 @@ import (
 	"holdout/internal/voting"
 )
 
-// A partition arrives while the store follows the log. From some index on, its effects
-// are applied like any others, and each deletion leaves a gravestone. Peers then supply
-// its records in pieces, each as of any later index, and the log wins: a record is
-// written only if Pebble has neither its key nor a gravestone for it.
+// A partition arrives while the store follows the log. From some index on, its effects are applied like any others,
+// and each deletion leaves a tombstone. Peers then send its records in chunks, each as of any later index. The log
+// wins: a record is written only if Pebble has neither its key nor a tombstone for it.
 //
-// Such a key has had no effect from that index up to Pebble's mark. So the peer's value
-// is the right one, or comes from an entry that the store has yet to apply, and will
-// then be written again. Once the store has applied the highest index that any piece
-// was read at, the partition is exact. Nothing here has a time limit: the log keeps no
-// more than for any store, and a delivery goes on where it stopped, from any peer.
+// Such a key has had no effect between that index and Pebble's position. So the peer's value is either the right one,
+// or comes from an entry that the store has yet to apply, which will write it again. Once the store has applied the
+// highest index at which any chunk was read, the partition is exact. Nothing here has a time limit. The log keeps no
+// more than for any other store, and a copy goes on where it stopped, from any peer.
 
 // phase is the part of a partition that is being sent.
 type phase uint8
@@ -29,7 +27,7 @@ type phase uint8
 const (
 	recordPhase       phase = iota // what is in Pebble, in path order
 	firstDatasetPhase              // the first dataset, in the order of the source's archive
-	finished                       // the stages of the other datasets have higher numbers, and yet come before it
+	finished                       // the phases of the other datasets have higher numbers, and yet come before it
 )
 
 func phaseOfDataset(number int) phase {
@@ -39,7 +37,7 @@ func phaseOfDataset(number int) phase {
 	return finished + phase(number)
 }
 
-// dataset gives the number of the dataset that is sent in this stage, if one is.
+// dataset gives the number of the dataset that is sent in this phase, if one is.
 func (s phase) dataset() (number int, ok bool) {
 	if s > finished {
 		return int(s - finished), int(s-finished) < db.DatasetCount
@@ -72,10 +70,10 @@ func readCursor(r *codec.Reader) cursor {
 	return c
 }
 
-// received is the state of an arriving partition. It is saved with each piece.
+// received is the state of an arriving partition. It is saved with each chunk.
 type received struct {
 	cursor
-	exactFrom voting.Index // the highest that any piece was read at
+	exactFrom voting.Index // the highest that any chunk was read at
 	bytes     uint64       // received, up to the cursor
 }
 
@@ -103,13 +101,13 @@ func readRecord(chunk *codec.Reader) (key []byte, r db.Record) {
 	return chunk.Bytes(), db.Record{Due: engine.Time(chunk.Int()), Value: chunk.Bytes()}
 }
 
-// decodeChunk replaces the cargo by that of a piece, in the same memory.
+// decodeChunk replaces the records of c by those of a chunk that has been received, in the same memory.
 func decodeChunk(c *db.Chunk, chunk *codec.Reader, secret keyhash.Secret, p cluster.Partition) error {
 	c.Reset()
 	for chunk.Len() > 0 {
 		key, r := readRecord(chunk)
 		if chunk.Err() != nil {
-			return fmt.Errorf("a piece of partition %d is malformed", p)
+			return fmt.Errorf("a chunk of partition %d is malformed", p)
 		}
 		hash := cluster.KeyHash(secret, key)
 		if cluster.PartitionOfHash(hash) != p {
@@ -118,7 +116,7 @@ func decodeChunk(c *db.Chunk, chunk *codec.Reader, secret keyhash.Secret, p clus
 		c.Add(key, hash, r)
 	}
 	if !c.IsSorted() {
-		return fmt.Errorf("a piece of partition %d is out of order", p)
+		return fmt.Errorf("a chunk of partition %d is out of order", p)
 	}
 	return nil
 }

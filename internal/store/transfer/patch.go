@@ -24,15 +24,15 @@ import (
 // is among the losses of all. The copies may stand at different indexes, none before the one since which the
 // receiver follows the log: what it needs of them is older than that, and so was in each, unless it has lapsed.
 
-// patchMode is the part of a request that asks a damaged copy for what it has of the cursor's stage. It
-// needs format.Second. After the pieces comes one more, whose cursor is finished, with the losses for cargo.
-// That cursor's block is the next stage of which the copy has anything, or zero.
+// patchMode is the part of a request that asks a damaged copy for what it has of the cursor's phase. It
+// needs format.Second. After the chunks comes one more, whose cursor is finished, with the losses in place of records.
+// That cursor's block is the next phase of which the copy has anything, or zero.
 type patchMode uint8
 
 const (
 	noPatch patchMode = iota
 	patchForReal
-	patchDryRun // the pieces have no cargo
+	patchDryRun // the chunks have no records
 )
 
 func (s *sendJob) sendPatch() error {
@@ -77,9 +77,9 @@ func (s *sendJob) readPastDamage() (losses dataset.Losses, err error) {
 // patchJob is one attempt to put a partition together.
 type patchJob struct {
 	*Peers
-	request // its cursor moves with each piece
+	request // its cursor moves with each chunk
 	copies  []cluster.Process
-	// take gets the pieces, as one sound source would send them.
+	// take gets the chunks, as one sound source would send them.
 	take func(head chunkHead, chunk *codec.Reader) error
 
 	lacking dataset.Losses
@@ -120,7 +120,7 @@ func (w *patchJob) patchDataset(ctx context.Context, refusals error) error {
 	return errors.Join(fmt.Errorf("some %s of partition %d may be lost in every copy that answers", db.DatasetName(number), w.partition), refusals)
 }
 
-// ask has one copy do what it can of the present stage.
+// ask has one copy do what it can of the present phase.
 func (w *patchJob) ask(ctx context.Context, peer cluster.Process) error {
 	in, err := w.dial(ctx, peer)
 	if err != nil {
@@ -162,7 +162,7 @@ func (w *patchJob) hearLosses(head chunkHead, chunk *codec.Reader) error {
 	}
 	if next := phase(head.next.block); next != 0 {
 		if !next.sendsDataset() || next <= w.cursor.phase {
-			return fmt.Errorf("it says that stage %d follows stage %d", next, w.cursor.phase)
+			return fmt.Errorf("it says that phase %d follows phase %d", next, w.cursor.phase)
 		}
 		head.next = cursor{phase: next}
 	}

@@ -13,11 +13,11 @@ import (
 	"holdout/internal/wire"
 )
 
-// Progress is what the applier and the mover show of their copying.
+// Progress is what the applier and the scheduler show of their copying.
 type Progress struct {
 	trouble       atomic.Pointer[error]   // why nothing is coming
-	arrival       atomic.Pointer[arrival] // nil unless a mover runs
-	sourcesBehind atomic.Int64            // see mover.countSourcesBehind
+	arrival       atomic.Pointer[arrival] // nil unless a scheduler runs
+	sourcesBehind atomic.Int64            // see scheduler.countSourcesBehind
 	bytes         atomic.Uint64
 }
 

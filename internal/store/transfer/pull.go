@@ -18,7 +18,7 @@ import (
 type pull struct {
 	*Receiver
 	into          *db.DB
-	source        *source // the mover's
+	source        *source // the scheduler's
 	peer          cluster.Process
 	copies        []cluster.Process // instead, to patch it together from
 	partition     cluster.Partition
@@ -29,7 +29,7 @@ type pull struct {
 	cancel        context.CancelFunc
 	receivedBytes atomic.Uint64 // by this pull
 
-	// The mover's, before and after the pull runs.
+	// The scheduler's, before and after the pull runs.
 	in    *stream // nil if it must be dialled
 	state received
 	err   error
@@ -66,7 +66,7 @@ func (p *pull) run(ctx context.Context) (err error) {
 	}
 }
 
-// chunkWriter gives the function that writes the pieces of this pull.
+// chunkWriter gives the function that writes the chunks of this pull.
 func (p *pull) chunkWriter(ctx context.Context) func(chunkHead, *codec.Reader) error {
 	var c db.Chunk
 	sealed, sealedAt := p.state, p.Clock.Monotonic()
@@ -78,7 +78,7 @@ func (p *pull) chunkWriter(ctx context.Context) func(chunkHead, *codec.Reader) e
 			return err
 		}
 		next := received{cursor: head.next, exactFrom: max(p.state.exactFrom, head.at), bytes: p.state.bytes + size}
-		// A seal costs a sync, which pieces without ids can do without.
+		// A seal costs a sync, which chunks without ids can do without.
 		seal := inherited || next.phase == finished || p.Clock.Monotonic()-sealedAt >= p.Tuning.FlushEvery/2
 		if seal || next.phase == recordPhase {
 			sealed, sealedAt = next, p.Clock.Monotonic()
@@ -104,7 +104,7 @@ func (p *pull) bytesPerSecond(now time.Duration) float64 {
 	return float64(p.receivedBytes.Load()) / max(now-p.began, time.Millisecond).Seconds()
 }
 
-// unpack reads a piece, and waits until it may be written.
+// unpack reads a chunk, and waits until it may be written.
 func (p *pull) unpack(ctx context.Context, head chunkHead, chunk *codec.Reader, c *db.Chunk) error {
 	if head.partition != p.partition || head.at < p.since {
 		return fmt.Errorf("asked for partition %d from index %d on, and got %d at %d", p.partition, p.since, head.partition, head.at)

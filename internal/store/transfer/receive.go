@@ -30,7 +30,7 @@ type Receiver struct {
 	host     ReceiverHost
 	progress *Progress
 	inflow   throttle // of moves
-	// trusted has, for a condemned partition, the peers that may supply it. None means all.
+	// trusted has, for a quarantined partition, the peers that may supply it. None means all.
 	trusted [cluster.Partitions]atomic.Pointer[[]cluster.Process]
 }
 
@@ -44,7 +44,7 @@ func (s *Receiver) TrustOnly(p cluster.Partition, sources []cluster.Process) {
 	s.trusted[p].Store(&sources)
 }
 
-// scheduler fetches the arriving partitions of one replica, from all peers that have them
+// scheduler fetches the arriving partitions of one database, from all peers that have them
 // at once. Each stream takes the next partition when it is free, so every link is
 // used as far as it goes, and nobody has to know how far that is.
 type scheduler struct {
@@ -63,13 +63,13 @@ type scheduler struct {
 	ended   chan *pull
 }
 
-// partitionProgress is the delivery of a partition in one tenure.
+// partitionProgress is what has been received of a partition in one incarnation.
 type partitionProgress struct {
 	received
 	incarnation uint32
 }
 
-// Run runs a mover whenever partitions are arriving.
+// Run runs a scheduler whenever partitions are arriving.
 func (s *Receiver) Run(ctx context.Context) {
 	for clock.Sleep(ctx, storeconf.PollEvery) {
 		if d := s.host.Current(); s.lacks(d) {
@@ -110,7 +110,7 @@ func (m *scheduler) run(ctx context.Context) {
 	}
 }
 
-// step starts whatever can be started. The replica has acted on any error.
+// step starts whatever can be started. The database has acted on any error.
 func (m *scheduler) step(ctx context.Context) error {
 	parts := m.into.Partitions()
 	if err := m.loadProgress(parts); err != nil {
@@ -144,7 +144,7 @@ func (m *scheduler) step(ctx context.Context) error {
 	return nil
 }
 
-// loadProgress reads what the disk knows of deliveries that the mover has not seen yet.
+// loadProgress reads what the disk knows of copies that the scheduler has not seen yet.
 // A rebuild that a crash interrupted also counts the partitions that it had finished.
 func (m *scheduler) loadProgress(parts *db.PartitionState) error {
 	counted := parts.Arriving

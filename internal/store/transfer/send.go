@@ -135,7 +135,7 @@ type sendJob struct {
 	frame   []byte
 	sentAt  time.Duration
 	until   time.Duration // when to give up the view
-	limit   int           // of the bytes in a piece
+	limit   int           // of the bytes in a chunk
 	err     error         // of the stream
 
 	following phase // see patchMode
@@ -210,7 +210,7 @@ func (s *sendJob) sendRecords() error {
 	return err
 }
 
-// sendDataset sends the records that the stage's dataset had when the receiver began to follow the log.
+// sendDataset sends the records that the phase's dataset had when the receiver began to follow the log.
 // If it cannot tell which those are, it sends all, and the receiver gets some twice.
 func (s *sendJob) sendDataset() error {
 	number, _ := s.cursor.phase.dataset()
@@ -262,7 +262,7 @@ func (s *sendJob) add(key []byte, r db.Record) bool {
 	if s.patch != patchDryRun {
 		s.payload = appendRecord(s.payload, key, r)
 	}
-	// Cold ids can take longer to fill a piece than the receiver waits.
+	// Cold ids can take longer to fill a chunk than the receiver waits.
 	overdue := s.pace.Step() && s.Clock.Monotonic()-s.sentAt >= s.Tuning.CopyStall/4
 	if len(s.payload) < s.limit && !overdue {
 		return true
@@ -271,7 +271,7 @@ func (s *sendJob) add(key []byte, r db.Record) bool {
 	return s.err == nil && s.sentAt < s.until
 }
 
-// flush paces a piece as it goes, not before: one large record may take
+// flush paces a chunk as it goes, not before: one large record may take
 // longer at the rate for moves than the receiver waits for a silent source.
 func (s *sendJob) flush() {
 	if s.err == nil {
@@ -292,12 +292,12 @@ func (s *sendJob) awaitTurn(bytes int) error {
 	return nil
 }
 
-// paced reports whether this shipment shares the store's rate for moves. A rebuild
+// paced reports whether this job shares the store's rate for moves. A rebuild
 // does only at a store that clients are waiting for.
 func (s *sendJob) paced() bool { return s.move || s.host.Busy() }
 
-// beginChunk makes a paced piece small, so that neither end works on it for long, and
-// so that pieces keep coming, however low the rate and however many share it.
+// beginChunk makes a paced chunk small, so that neither end works on it for long, and
+// so that chunks keep coming, however low the rate and however many share it.
 func (s *sendJob) beginChunk() {
 	s.payload, s.sentAt, s.limit, s.pace = s.payload[:0], s.Clock.Monotonic(), ChunkBytes, db.NewPacer(s.Clock, 0)
 	if s.paced() {

@@ -24,7 +24,7 @@ const (
 
 var ErrLogFirst = errors.New("this site is behind in the log, which needs the link more")
 
-// source is what the mover knows of a peer.
+// source is what the scheduler knows of a peer.
 type source struct {
 	Answer
 	asking         bool

@@ -23,9 +23,9 @@ import (
 //
 //	->  request   for an offer, or for the rest of one partition
 //	<-  offer     or else
-//	<-  piece...  until one says that the partition is finished
+//	<-  chunk...  until one says that the partition is finished
 //
-// Instead of any offer or piece the source may send a refusal, and hang up.
+// Instead of any offer or chunk the source may send a refusal, and hang up.
 // Each frame is a length, a checksum and a body. The checksum runs on from
 // frame to frame, so that a missing frame is noticed like a changed one.
 const (
@@ -123,7 +123,7 @@ func (q request) encode() []byte {
 	return b
 }
 
-// askForOffer sets the flag without which release 1.1.0 leaves the reaches out of an offer at format.First.
+// askForOffer sets the flag without which release 1.1.0 leaves the recoverable ranges out of an offer at format.First.
 func askForOffer(since voting.Index) request { return request{since: since, move: true} }
 
 // wholePartitions is the partition that the request needs all of, if there is one.
@@ -158,12 +158,12 @@ func (s *stream) receiveAnswer() (*codec.Reader, error) {
 	return r, err
 }
 
-// Offer is what a store can supply.
+// Offer is what a store can offer.
 type Offer struct {
 	At         db.AppliedState
 	Partitions cluster.PartitionSet
 	Durable    cluster.PartitionSet // those of them that it is to keep, and has on its disk
-	bytesEach  uint64               // roughly; see footing for zero
+	bytesEach  uint64               // roughly; see Reliability for zero
 	archive    uint64               // as in a cursor
 	busy       bool                 // clients are waiting for its reads
 	Ranges     []storeapi.Reach     // of its disk; see askForOffer
@@ -211,7 +211,7 @@ func (s *stream) receiveOffer() (Offer, error) {
 	return o, r.Finish()
 }
 
-// chunkHead starts a piece of a partition. Records follow to the end of the frame.
+// chunkHead starts a chunk of a partition. Records follow to the end of the frame.
 type chunkHead struct {
 	partition cluster.Partition
 	at        voting.Index // that the records were read at

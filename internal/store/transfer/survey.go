@@ -81,7 +81,7 @@ func (s *Peers) AskAll(ctx context.Context, asked []cluster.Process, atLeast vot
 }
 
 // Survey asks peers at once, until they have offered all the wanted partitions from
-// an index on. It gives a mark that none of those offers is before, and the worst footing among them.
+// an index on. It gives an applied state that none of those offers is before, and the worst reliability among them.
 func (s *Peers) Survey(ctx context.Context, asked []cluster.Process, wanted cluster.PartitionSet, atLeast voting.Index) (lowest db.AppliedState, worst Reliability, err error) {
 	lowest = db.AppliedState{Position: voting.Position{Index: db.Latest}}
 	var refusals []string
