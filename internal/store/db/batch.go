@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"holdout/internal/codec"
 	"holdout/internal/engine"
 )
 
@@ -89,14 +90,16 @@ func (d *DB) commitLocked(b *batch, seal bool) (err error) {
 	}
 	if seal {
 		d.unsealed.Store(false)
+		var sealed datasetSet
 		for i, archive := range d.archives.all {
 			if manifest, err := archive.Seal(); err != nil {
 				return err
 			} else if len(manifest) > 0 {
 				b.set(manifestKey(i), manifest)
+				sealed.add(i)
 			}
 		}
-		b.set(partitionsKey, d.saved.Load().append(nil)) // each time, so that a corrupt database can do without its oldest table
+		b.set(partitionsKey, d.saved.Load().append(codec.AppendFields(nil, sealed.fields))) // each time, so that a corrupt database can do without its oldest table
 	}
 	return d.writeBatch(b)
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"holdout/internal/codec"
 	"holdout/internal/store/damage"
 	"holdout/internal/store/storeconf"
 )
@@ -67,26 +66,22 @@ func (w withoutTables) Open(path string, options ...vfs.OpenOption) (vfs.File, e
 
 // readDurableOfDamaged is ReadDurable. In a corrupt database all is durable, so it can use Get, which
 // stops at the newest table that has the key, where an iterator would need the older ones too.
-func (database *DB) readDurableOfDamaged() (d DurableState, err error) {
-	if !database.corrupt {
-		return database.ReadDurable()
+func (d *DB) readDurableOfDamaged() (DurableState, error) {
+	if !d.corrupt {
+		return d.ReadDurable()
 	}
-	read := func(key []byte, decode func(*codec.Reader)) error {
-		value, closer, err := database.pebble.Get(key)
-		if err != nil {
-			return err
+	state, err := readState(func(key []byte) ([]byte, bool, error) {
+		value, closer, err := d.pebble.Get(key)
+		if errors.Is(err, pebble.ErrNotFound) {
+			return nil, false, nil
+		} else if err != nil {
+			return nil, false, err
 		}
-		in := codec.NewReader(value)
-		decode(in)
-		return errors.Join(in.Finish(), closer.Close())
+		value = bytes.Clone(value)
+		return value, true, closer.Close()
+	})
+	if err == nil && state.Partitions == nil {
+		err = pebble.ErrNotFound
 	}
-	for i := range datasets {
-		// A dataset has no manifest until something of it has been sealed.
-		if failure := read(manifestKey(i), func(in *codec.Reader) { d.manifests[i] = bytes.Clone(in.Rest()) }); !errors.Is(failure, pebble.ErrNotFound) {
-			err = errors.Join(err, failure)
-		}
-	}
-	return d, errors.Join(err,
-		read(appliedKey, func(in *codec.Reader) { d.Applied = ReadAppliedState(in) }),
-		read(partitionsKey, func(in *codec.Reader) { d.Partitions = readPartitionState(in) }))
+	return state, err
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"holdout/internal/cluster"
+	"holdout/internal/codec"
 	"holdout/internal/engine"
 	"holdout/internal/store/dataset"
 	"holdout/internal/store/ids"
@@ -94,6 +95,21 @@ func (d datasetRecords) emptied() datasetRecords {
 type manifests [DatasetCount][]byte
 
 func manifestKey(number int) []byte { return []byte("m" + datasets[number].Name()) }
+
+// datasetSet says which datasets have a manifest. It is saved in front of the partition state, because a search
+// for a manifest that does not exist would need every table, and a corrupt database may lack some.
+// It leaves out the settled ids, which have one from the first seal on, so that release 1.1.0 can read the rest.
+type datasetSet uint64
+
+func (s *datasetSet) fields(f *codec.Fields) { codec.UintField(f, 1, s) }
+
+func (s *datasetSet) add(number int) {
+	if number != SettledIDs {
+		*s |= 1 << number
+	}
+}
+
+func (s datasetSet) has(number int) bool { return s&(1<<number) != 0 }
 
 // archives are the open datasets of a database.
 //

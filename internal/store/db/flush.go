@@ -19,28 +19,51 @@ type DurableState struct {
 	manifests  manifests
 }
 
-func (database *DB) ReadDurable() (d DurableState, err error) {
-	it, err := database.pebble.NewIter(&pebble.IterOptions{OnlyReadGuaranteedDurable: true})
+// ReadDurable reads the state that a crash would leave.
+func (d *DB) ReadDurable() (DurableState, error) {
+	it, err := d.pebble.NewIter(&pebble.IterOptions{OnlyReadGuaranteedDurable: true})
 	if err != nil {
-		return d, err
+		return DurableState{}, err
 	}
-	read := func(key []byte, decode func(*codec.Reader)) (found bool) {
-		if found = it.SeekPrefixGE(key); found {
-			in := codec.NewReader(it.Value())
-			decode(in)
-			err = errors.Join(err, in.Finish())
+	state, err := readState(func(key []byte) ([]byte, bool, error) {
+		if !it.SeekPrefixGE(key) {
+			return nil, false, it.Error()
 		}
-		err = errors.Join(err, it.Error()) // the next seek would forget it
+		value, err := it.ValueAndErr()
+		return bytes.Clone(value), true, err
+	})
+	return state, errors.Join(err, it.Close())
+}
+
+// readState reads a database's own records through get. The state of a new database is zero.
+func readState(get func(key []byte) (value []byte, found bool, err error)) (state DurableState, err error) {
+	read := func(key []byte, decode func(*codec.Reader)) bool {
+		value, found, failure := get(key)
+		if found && failure == nil {
+			in := codec.NewReader(value)
+			decode(in)
+			failure = in.Finish()
+		}
+		err = errors.Join(err, failure)
 		return found
 	}
-	if read(appliedKey, func(in *codec.Reader) { d.Applied = ReadAppliedState(in) }) &&
-		!read(partitionsKey, func(in *codec.Reader) { d.Partitions = readPartitionState(in) }) && err == nil {
+	var sealed datasetSet
+	decodePartitions := func(in *codec.Reader) {
+		in.Fields(sealed.fields)
+		state.Partitions = readPartitionState(in)
+	}
+	if read(appliedKey, func(in *codec.Reader) { state.Applied = ReadAppliedState(in) }) && !read(partitionsKey, decodePartitions) && err == nil {
 		err = Damaged("the state of the partitions is gone")
 	}
 	for i := range datasets {
-		read(manifestKey(i), func(in *codec.Reader) { d.manifests[i] = bytes.Clone(in.Rest()) })
+		if i != SettledIDs && !sealed.has(i) {
+			continue
+		}
+		if !read(manifestKey(i), func(in *codec.Reader) { state.manifests[i] = in.Rest() }) && sealed.has(i) && err == nil {
+			err = Damaged("the manifest of the " + DatasetName(i) + " is gone")
+		}
 	}
-	return d, errors.Join(err, it.Close())
+	return state, err
 }
 
 func (d *DB) FlushedIndex() voting.Index { return voting.Index(d.flushed.Load()) }
