@@ -156,7 +156,8 @@ func (e *Encoder) appendText(b, text []byte) ([]byte, span) {
 		hash = maphash.Bytes(hashSeed, text)
 		hint = e.long[hash]
 	}
-	if earlier, end := spelledAt(b, uint64(hint)); end > 0 && string(earlier) == string(text) {
+	// A hint must lie in the finished postings, which e.body still ends with. The flags of this one are yet to be filled in.
+	if earlier, end := spelledAt(e.body, uint64(hint)); end > 0 && string(earlier) == string(text) {
 		return codec.AppendUint(b, hint<<1|1), span{uint32(end - len(text)), uint32(end)}
 	}
 	if slot != nil {

@@ -82,6 +82,20 @@ func TestABlockGivesBackWhatWasNotRolledBack(t *testing.T) {
 	}
 }
 
+// The second block's flags stand where the first block had an empty name, and are zero until the posting is complete.
+func TestAHintFromAnEarlierBlockNeverPointsAtFlags(t *testing.T) {
+	for padding := range 40 {
+		var e Encoder
+		encode(&e, []Posting{{Cursor: Cursor{1, 1}, StartsCommand: true, Kind: Open, Command: Command{ID: make([]byte, padding)}}})
+		if _, err := Check(encode(&e, []Posting{
+			{Cursor: Cursor{1, 2}, StartsCommand: true, Kind: Open, Command: Command{User: []byte("u")}, To: Side{Name: []byte("a")}},
+			{Cursor: Cursor{1, 3}, StartsCommand: true, Kind: Open, To: Side{Name: []byte("b")}},
+		})); err != nil {
+			t.Errorf("after an id of %d bytes: %v", padding, err)
+		}
+	}
+}
+
 func TestALongNameIsSpelledOutOnceInABlock(t *testing.T) {
 	var e Encoder
 	name := func(i int) []byte { return fmt.Appendf(nil, "%0512d%0512d", i%1900, 0) }
