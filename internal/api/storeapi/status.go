@@ -20,6 +20,10 @@ type Status struct {
 	Leaving    int             `json:"leaving"`    // taken away, and not yet cleared
 	IDs        IDStats         `json:"ids"`        // the settled ones
 
+	// What its postings take on its disk, and the index of their statements.
+	PostingBytes   int64 `json:"posting_bytes"`
+	StatementBytes int64 `json:"statement_bytes"`
+
 	Rebuilding bool              `json:"rebuilding"` // it copies everything, and serves nothing meanwhile
 	Arrival    wire.Arrival      `json:"arrival"`
 	Sources    []cluster.Process `json:"sources,omitempty"` // that are sending now

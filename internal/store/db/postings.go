@@ -101,3 +101,6 @@ func (v *View) readStatementIndex(step *wire.PostingStep) (*wire.PostingPage, er
 	numbers, err := index.Before(v.bufferedRange, v.At.Times, account, step.Number, min(step.Limit, wire.MaxPagePostings))
 	return &wire.PostingPage{Numbers: numbers}, v.DB.Check(err)
 }
+
+// ArchiveBytes is what one dataset takes on the disk.
+func (d *DB) ArchiveBytes(number int) int64 { return d.archives.each[number].DiskBytes() }

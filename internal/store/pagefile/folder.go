@@ -210,9 +210,9 @@ func (f *Folder[S]) create() (*Writer, error) {
 // Finish says that nothing more will be appended to a file from Create. The next Seal still syncs it.
 func (f *Folder[S]) Finish(w *Writer) { w.finished, w.pending = true, nil }
 
-// WriteWhole has write fill a new file, makes that durable, and then changes the state. Unlike Create it is for any goroutine.
-// If it fails, the file is deleted at once.
-func (f *Folder[S]) WriteWhole(write func(*Writer) error, edit func(S) S) error {
+// WriteWhole has write fill a new file, makes that durable, and then calls install, which may change the state
+// to use it. Otherwise the file is deleted at once. Unlike Create, it is for any goroutine.
+func (f *Folder[S]) WriteWhole(write func(*Writer) error, install func()) error {
 	w, err := f.create()
 	if err != nil {
 		return err
@@ -221,7 +221,7 @@ func (f *Folder[S]) WriteWhole(write func(*Writer) error, edit func(S) S) error 
 		err = errors.Join(w.Flush(), w.Sync(), f.syncDir())
 	}
 	if err == nil {
-		f.Change(edit)
+		install()
 	}
 	f.mu.Lock()
 	w.writing = false

@@ -12,6 +12,7 @@ package postings
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -57,17 +58,22 @@ func (k kind) CheckFiles(files vfs.FS, dir string, manifest []byte) error {
 const (
 	// A segment ends once its blocks span this share of the retention, which is by how much the disk can hold more than what is kept.
 	segmentsPerRetention = 16
-	// maxSegmentBytes ends a segment of unusually large postings, so that its offsets fit in 32 bits.
-	maxSegmentBytes = 256 << 20
+	// maxSegmentBytes ends a segment of unusually large postings, or one that is mostly padding: see Compact.
+	maxSegmentBytes = 128 << 20
 )
 
 type archive struct {
 	*pagefile.Folder[segments]
 	open map[uint64]*segmentWriter // by the number that each needs next
+
+	changing sync.Mutex // held from reading the segments until they have been replaced
+	sparse   *segment   // the next that Compact is to rewrite
 }
 
 // Append never fails to take a block for its place: one that continues no open segment begins a new one.
 func (a *archive) Append(records []dataset.Record, now engine.Times) error {
+	a.changing.Lock()
+	defer a.changing.Unlock()
 	horizon := time.Duration(now.Horizon())
 	lapsed := func(s *segment) bool { return s.lapses <= horizon }
 	if len(records) == 0 && !slices.ContainsFunc(a.Current(), lapsed) {
@@ -136,6 +142,8 @@ func (a *archive) without(unwanted func(*segment) bool) segments {
 }
 
 func (a *archive) Drop(partitions cluster.PartitionSet) {
+	a.changing.Lock()
+	defer a.changing.Unlock()
 	dropped := func(s *segment) bool { return partitions.Has(s.partition()) }
 	if slices.ContainsFunc(a.Current(), dropped) {
 		rest := a.without(dropped)
@@ -148,10 +156,5 @@ func (a *archive) Admit(cluster.PartitionSet) {}
 
 // End treats the numbers of postings as the numbers of the dataset's blocks. So a copy that is under way can go on from any of them.
 func (a *archive) End() uint64 { return a.Current().end() }
-
-// NeedsCompaction is never true, because a file has one partition and lapses whole.
-func (a *archive) NeedsCompaction(func() int64) bool { return false }
-
-func (a *archive) Compact() ([]dataset.Record, int, func(), error) { return nil, 0, func() {}, nil }
 
 func (a *archive) Snapshot() dataset.Snapshot { return Snapshot{a.Pin()} }

@@ -201,6 +201,8 @@ func TestTheArchiveAgreesWithANaiveTwinThroughCrashesAndCopies(t *testing.T) {
 				r.history.Pass(time.Duration(random.Int64N(int64(retention / 4))))
 			case n < 70:
 				r.appendAll()
+			case n < 75:
+				r.compact()
 			case n < 85:
 				possible = append(possible, sealed{r.seal(), r.taken})
 			case n < 92:
@@ -219,6 +221,30 @@ func TestTheArchiveAgreesWithANaiveTwinThroughCrashesAndCopies(t *testing.T) {
 				r.must(r.Verify(func(string) bool { return true }, func(int) bool { return true }))
 			}
 		}
+	}
+}
+
+func (r *rig) compact() {
+	for r.NeedsCompaction(func() int64 { return math.MaxInt64 }) {
+		records, _, done, err := r.Compact()
+		r.must(err)
+		r.must(r.Append(records, r.history.Times))
+		done()
+	}
+}
+
+func TestATrickleOfPaymentsDoesNotKeepAPageForEach(t *testing.T) {
+	const payments = 1000
+	r := newRig(t, 1, 1)
+	for range payments {
+		r.grow(1, 1)
+		r.history.Pass(retention / payments)
+		r.appendAll()
+		r.compact()
+		r.must(r.Durable(r.seal()))
+	}
+	if r.compareWalk(); r.DiskBytes() > payments*pagefile.PageBytes/8 {
+		t.Errorf("%d payments take %d bytes", payments, r.DiskBytes())
 	}
 }
 

@@ -27,6 +27,7 @@ type segment struct {
 	first, end uint64        // the numbers of its postings
 	lastTime   uint64        // as in its last block
 	lapses     time.Duration // likewise
+	used       int64         // the bytes of its data that are not padding
 	marks      func() ([]mark, error)
 }
 
@@ -83,7 +84,7 @@ func (all segments) AppendManifest(b []byte) []byte {
 	for _, s := range all {
 		b = codec.AppendUint(codec.AppendUint(s.Extent.Append(b), s.first-before.end), s.end-s.first)
 		b = codec.AppendInt(codec.AppendUint(b, s.lastTime-before.lastTime), (s.lapses-before.lapses)/time.Second)
-		before = s
+		b, before = codec.AppendInt(b, s.dataBytes()-s.used), s
 	}
 	return b
 }
@@ -93,7 +94,7 @@ func readSegments(r pagefile.ManifestReader) (all segments) {
 		s := &segment{Extent: r.Extent(), first: before.end + r.Uint()}
 		s.end, s.lastTime = s.first+r.Uint(), before.lastTime+r.Uint()
 		s.lapses = before.lapses + time.Duration(r.Int())*time.Second
-		if s.first < before.end || s.end <= s.first || s.end > stored.StripeEnd(s.first) || s.First != 0 {
+		if s.used = s.dataBytes() - r.Int(); s.first < before.end || s.end <= s.first || s.end > stored.StripeEnd(s.first) || s.First != 0 {
 			r.Fail()
 		}
 		s.marks = sync.OnceValues(s.loadMarks)
@@ -247,8 +248,10 @@ func (w *segmentWriter) add(b stored.Block, value []byte) {
 	s := w.segment
 	w.marks = addMark(w.marks, mark{uint32(b.First - s.first), uint32(w.Offset())})
 	var length [binary.MaxVarintLen64]byte
+	s.used -= w.Offset()
 	w.Append(codec.AppendUint(length[:0], len(value)))
 	w.Append(value)
+	s.used += w.Offset()
 	s.end, s.lastTime, s.lapses = b.End, b.LastTime, b.Lapses
 }
 

@@ -161,7 +161,9 @@ func (a *archive) mergeOnce() (merged bool, err error) {
 		})
 		made = w.finish()
 		return err
-	}, func(all runs) runs { return all.replace(parts, made) })
+	}, func() {
+		a.Change(func(all runs) runs { return all.replace(parts, made) })
+	})
 }
 
 // pinNextMerge keeps the files of the parts open, and no others, because a merge may take many seconds.

@@ -97,6 +97,8 @@ func (s sink) store(store *storeapi.Status) {
 	s.gauge("store_ids", "Settled ids in its archive.", float64(store.IDs.Records))
 	s.gauge("store_ids_disk_bytes", "Size on disk of its archive of settled ids.", float64(store.IDs.DiskBytes))
 	s.gauge("store_ids_memory_bytes", "Memory of the index of its archive of settled ids.", float64(store.IDs.MemoryBytes))
+	s.gauge("store_postings_disk_bytes", "Size on disk of its archive of postings.", float64(store.PostingBytes))
+	s.gauge("store_statements_disk_bytes", "Size on disk of its index of statements.", float64(store.StatementBytes))
 	s.counter("store_effects_total", "New values applied.", store.Effects)
 	s.counter("store_keys_read_total", "Keys read, for clients and for the leader.", store.KeysRead)
 	s.counter("store_fetches_total", "Requests for keys.", store.Fetches)
