@@ -91,12 +91,17 @@ func appendScan(b []byte, s *Scan) []byte {
 	if b = codec.AppendBool(b, s != nil); s == nil {
 		return b
 	}
-	return codec.AppendUint(codec.AppendUint(b, s.From), s.Limit)
+	return codec.AppendUint(codec.AppendUint(codec.AppendFields(b, s.fields), s.From), s.Limit)
 }
+
+func (s *Scan) fields(f *codec.Fields) { codec.BoolField(f, 1, &s.Accounts) }
 
 func readScan(r *codec.Reader) *Scan {
 	if !r.Bool() {
 		return nil
 	}
-	return &Scan{From: r.Uint(), Limit: readLimit(r)}
+	s := new(Scan)
+	r.Fields(s.fields)
+	s.From, s.Limit = r.Uint(), readLimit(r)
+	return s
 }

@@ -184,6 +184,9 @@ type Attested struct{ voting.Attestation }
 type Scan struct {
 	From  uint64 // the lowest hash wanted; its top bits are the partition
 	Limit int
+	// Accounts asks for accounts instead, which come in the order of their names within a partition. From is then
+	// the first hash of a partition, or the Next of an earlier page. Since format.Third.
+	Accounts bool
 }
 
 // ScanSlackBits is how many low bits of a hash a SCAN cursor leaves out, so that

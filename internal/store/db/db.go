@@ -31,7 +31,8 @@ type DB struct {
 	pebble      *pebble.DB
 	archives    archives
 	expiry      expiryIndex
-	redo        RedoLog // nil unless it is the database in use
+	bookmarks   bookmarks // of ACCOUNTS
+	redo        RedoLog   // nil unless it is the database in use
 
 	// What Pebble runs on.
 	files        *tablelist.List // the directory's, but a file that cannot be read, or is another database's table, is damage

@@ -171,6 +171,9 @@ func (v *View) scan(f *wire.Fetch, answer *wire.Fetched) error {
 	if p := cluster.PartitionOfHash(s.From); !v.Has(p) {
 		return NotOwnedError(p)
 	}
+	if s.Accounts {
+		return v.scanAccounts(s, answer)
+	}
 	limit, size, full := min(max(s.Limit, 1), maxScanKeys), 0, false
 	var lastHash uint64
 	visit := func(path []byte, r Record) bool {
