@@ -87,7 +87,7 @@ func (c *costlyClients) worst(now time.Duration) (worst *gatewayapi.CostlyClient
 func (p *pipeline) waitedFor(bytes int, since time.Duration) {
 	now := p.shard.now
 	p.spent += bytes
-	if p.heldFor += now - since; p.heldFor < reportWait {
+	if p.heldFor += now - since; p.heldFor < reportWait || p.socket == nil {
 		return
 	}
 	who := gatewayapi.CostlyClient{Address: p.socket.RemoteAddr().String()}

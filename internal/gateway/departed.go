@@ -25,6 +25,7 @@ func (p *pipeline) depart(to session.Presence) {
 		p.socket.SetReadDeadline(longAgo)
 	}
 	if p.client = max(p.client, to); p.client != session.Present {
+		p.Interrupt()
 		p.expire()
 		p.shard.touch(p)
 	}

@@ -48,7 +48,7 @@ type pipeline struct {
 	lastWrite   time.Duration
 	latestWrite uint64 // the number of its request
 	lastHeavy   time.Duration
-	heavyUntil  uint64        // requests before this one are, or are ahead of, a heavy read
+	heavyUntil  uint64        // requests before this one are, or are ahead of, a heavy read or a page
 	reading     int           // requests on the read path
 	position    voting.Index  // of the last read that was answered from there
 	timeouts    int           // of reads, since then
@@ -83,13 +83,15 @@ type pipeline struct {
 	turnAt    *admissionQueue // and where it may pass, with so many commands
 	turn      int
 
-	staging    staging
-	sender     sender
-	timer      timer
-	readerWake sync.Cond
-	touched    bool // it is in shard.touched
-	ended      bool // nothing more will be submitted
-	abandoned  bool // replies are thrown away
+	staging     staging
+	sender      sender
+	timer       timer
+	readerWake  sync.Cond
+	interrupted chan struct{} // closed once a blocked command should end
+	interrupt   sync.Once
+	touched     bool // it is in shard.touched
+	ended       bool // nothing more will be submitted
+	abandoned   bool // replies are thrown away
 }
 
 // advance answers what can be answered, and sends off what can be sent.
@@ -132,12 +134,11 @@ func (p *pipeline) dispatch(r *request) bool {
 	streamed := r.Write || p.requests.Head < p.streamUntil || p.writes > 0 || p.streamed > 0 && p.shard.now-p.lastWrite < returnToReadPath
 	switch {
 	case r.Page != nil:
-		// A scan cannot travel in the stream, so it waits for all before it.
-		// Its session submits nothing behind it.
-		return p.next == p.requests.Head && p.streamed == 0 && p.sendRead(r)
+		// A page cannot travel in the stream, so it waits for all that is there. A scan waits for the reads before it too.
+		return p.streamed == 0 && (r.Page.Postings != nil || p.next == p.requests.Head) && p.sendRead(r)
 	case !r.Write && !r.FitsLog(): // nor can a read whose reply is too large for the log
 		return p.streamed == 0 && p.sendRead(r)
-	case streamed && p.requests.Head < p.heavyUntil: // too costly to take back
+	case streamed && p.requests.Head < p.heavyUntil: // too costly to take back, or unable to follow into the stream
 		return false
 	case r.Write && p.reading > 0: // it must not overtake them, so they join it in the stream
 		p.streamUntil = p.next + 1
@@ -194,8 +195,10 @@ func (p *pipeline) sendRead(r *request) bool {
 }
 
 func (p *pipeline) enterRead(r *request) {
-	if r.Price.Heavy {
+	if r.Price.Heavy || r.Page != nil {
 		p.heavyUntil = p.next + 1
+	}
+	if r.Price.Heavy {
 		p.handOver(r, p.shard.router.HeavyReads)
 	} else {
 		p.handOver(r, p.shard.readQueue.path)

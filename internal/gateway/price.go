@@ -29,6 +29,12 @@ const (
 
 // quote sets the price of the next request, and the limit on the values that it may read.
 func (p *pipeline) quote(r *request) {
+	if r.Page != nil && r.Page.Postings != nil {
+		q := r.Page.Postings
+		bytes := r.Cost.Fixed + q.Expected
+		r.Price = admission.Price{Bytes: bytes, Heavy: q.Heavy, Free: p.next == p.requests.Head && bytes <= freeBytes && p.credit >= 0}
+		return
+	}
 	if r.Page != nil { // even an empty page may take a store through all its partitions
 		r.Price = admission.Price{Bytes: max(upstream.HeavyBytes, r.Cost.Fixed), Heavy: true}
 		return

@@ -11,12 +11,13 @@ import (
 // take the shard's mutex, whereas the pipeline's others expect it to be held.
 
 // AwaitAnswer returns once the request with this number has been answered.
-func (p *pipeline) AwaitAnswer(number uint64) {
+func (p *pipeline) AwaitAnswer(number uint64) (settled bool) {
 	p.shard.lock()
 	defer p.shard.unlock()
 	for p.requests.Head <= number {
 		p.readerWake.Wait()
 	}
+	return p.writes == 0
 }
 
 // PayForOwnWork returns once so many bytes of the reader's work are paid for.
@@ -84,3 +85,7 @@ func (p *pipeline) End(client session.Presence) (delivered bool) {
 func (p *pipeline) IsReset() bool { return p.reset.Load() }
 
 func (p *pipeline) Identify(client gatewayapi.Client) { p.identity.Store(&client) }
+
+func (p *pipeline) Interrupt() { p.interrupt.Do(func() { close(p.interrupted) }) }
+
+func (p *pipeline) Interrupted() <-chan struct{} { return p.interrupted }

@@ -64,6 +64,7 @@ type shard struct {
 	readsYieldUntil       time.Duration      // see tickWindows
 	retries               fifo.Queue[ticket] // that wait for their originals
 	sharers               sharers
+	ownUsage              hostUsage // of the queries that the gateway makes for all its clients: see Ask
 
 	budgets  [admission.KindsOfWork]admission.Budget[claim]
 	census   census
@@ -267,6 +268,7 @@ func (sh *shard) stopReading() {
 	sh.stopBy = sh.now + stopGrace
 	for _, p := range sh.pipelines.all() {
 		p.socket.SetReadDeadline(longAgo) // fails only if it is closed already
+		p.Interrupt()
 		sh.touch(p)
 	}
 }

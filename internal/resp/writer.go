@@ -31,7 +31,7 @@ func (v Version) AppendReply(b []byte, r engine.Reply) []byte {
 	case engine.KindError:
 		return appendLine(b, '-', r.Text)
 	case engine.KindBulk:
-		return append(append(appendNumber(b, '$', int64(len(r.Text))), r.Text...), '\r', '\n')
+		return AppendBulk(b, r.Text)
 	case engine.KindArray, engine.KindMap:
 		return v.appendItems(b, r)
 	}
@@ -68,10 +68,10 @@ func (v Version) WriteReply(w *bufio.Writer, r engine.Reply) {
 func AppendError(b []byte, text string) []byte { return appendLine(b, '-', []byte(text)) }
 
 func (v Version) appendCount(b []byte, r engine.Reply) []byte {
-	if r.Kind == engine.KindMap && v == Version3 {
-		return appendNumber(b, '%', int64(len(r.Items)/2))
+	if r.Kind == engine.KindMap {
+		return v.AppendMap(b, len(r.Items)/2)
 	}
-	return appendNumber(b, '*', int64(len(r.Items)))
+	return AppendArray(b, len(r.Items))
 }
 
 func (v Version) appendItems(b []byte, r engine.Reply) []byte {
@@ -90,6 +90,9 @@ func (v Version) appendNil(b []byte, kind byte) []byte {
 }
 
 func appendNumber(b []byte, kind byte, n int64) []byte {
+	if uint64(n) < 10 { // as most lengths in a reply of postings are
+		return append(b, kind, '0'+byte(n), '\r', '\n')
+	}
 	return append(strconv.AppendInt(append(b, kind), n, 10), '\r', '\n')
 }
 
@@ -104,4 +107,20 @@ func appendLine(b []byte, kind byte, text []byte) []byte {
 		b = append(b, c)
 	}
 	return append(b, '\r', '\n')
+}
+
+// AppendBulk appends a string, for a reply that is rendered without an engine.Reply. Both versions spell it alike.
+func AppendBulk[T string | []byte](b []byte, text T) []byte {
+	return append(append(appendNumber(b, '$', int64(len(text))), text...), '\r', '\n')
+}
+
+// AppendArray begins an array of so many items.
+func AppendArray(b []byte, items int) []byte { return appendNumber(b, '*', int64(items)) }
+
+// AppendMap begins a map of so many pairs.
+func (v Version) AppendMap(b []byte, pairs int) []byte {
+	if v == Version3 {
+		return appendNumber(b, '%', int64(pairs))
+	}
+	return AppendArray(b, 2*pairs)
 }

@@ -52,12 +52,14 @@ type connection struct {
 	arrived      time.Duration // when the commands now being parsed came, but for time in which it was held back
 	came         time.Duration // and with that time
 	awaitedUntil time.Duration // input from before then has waited behind an earlier command
+	unblocked    time.Duration // when the present command last stopped waiting for a posting, or zero
 	heldBack     time.Duration // for how long, since input began to wait so
 	pauses       uint32        // that were over before the present input came: see package pause
 	found        bool          // its input has been, since the gateway first heard the log's time
 	unread       unread
 	dates        inputDates
 	client       Presence
+	peeked       chan peeked // see watchForEnd
 }
 
 // Serve starts on the commands of a connection. It may return sooner, but calls
@@ -137,7 +139,7 @@ func (c *connection) readCommands(s *session) (more bool) {
 		} else {
 			break
 		}
-		c.handled++
+		c.handled, c.unblocked = c.handled+1, 0
 		s.settleMemory()
 		s.countCommand()
 	}
@@ -156,7 +158,7 @@ func (c *connection) Read(p []byte) (int, error) {
 		c.asked = time.Now()
 	}
 	c.setNonblocking(c.between)
-	n, err := c.input.Read(p)
+	n, err := c.readInput(p)
 	if err == syscall.EAGAIN {
 		if n == 0 {
 			return 0, err
@@ -205,8 +207,12 @@ func (c *connection) arrivalAt(now time.Duration) time.Duration {
 
 // look is for the poller too, and so touches nothing of the reader's.
 func (c *connection) look() {
-	if client := c.unread.look(c.clock.Monotonic()); client != Present {
+	client, ended := c.unread.look(c.clock.Monotonic())
+	if client != Present {
 		c.pipeline.Leave(client)
+	}
+	if ended {
+		c.pipeline.Interrupt()
 	}
 }
 
@@ -225,8 +231,11 @@ func (c *connection) answer(r Request) {
 func (c *connection) stage(r Request) {
 	r.Deadline, r.Pauses = min(c.arrived+c.service.Limits.Deadline, c.came+c.service.Limits.LongestWait), c.pauses
 	r.Came = c.dates.ofCommand(c.commands.Unparsed(), c.came)
+	if c.unblocked > 0 { // the command that blocked begins anew
+		r.Deadline, r.Came = c.unblocked+c.service.Limits.Deadline, c.unblocked
+	}
 	if r.Text != nil {
-		c.unpaid += engine.CommandCost + c.unparsed + len(r.Text)
+		c.unpaid += engine.CommandCost + c.unparsed + len(r.Text) - r.discount
 	}
 	c.staged, c.unparsed = AppendRequests(c.staged, r), 0
 	c.count++
@@ -274,8 +283,9 @@ func (c *connection) submit() {
 }
 
 // await returns once the request with this number has been answered.
-func (c *connection) await(number uint64) {
+func (c *connection) await(number uint64) (settled bool) {
 	c.submit()
-	c.pipeline.AwaitAnswer(number)
+	settled = c.pipeline.AwaitAnswer(number)
 	c.awaitedUntil = c.clock.Monotonic()
+	return settled
 }

@@ -56,7 +56,7 @@ func (s *Service) infoSections() [][]string {
 	return [][]string{
 		{"Server", field("redis_version", redisVersion), "redis_mode:standalone", "server_name:holdout", field("process_id", os.Getpid()),
 			field("uptime_in_seconds", int((s.Config.Clock.Monotonic() - s.Started).Seconds()))},
-		{"Clients", field("connected_clients", status.Connections), field("maxclients", s.Limits.Connections), "blocked_clients:0"},
+		{"Clients", field("connected_clients", status.Connections), field("maxclients", s.Limits.Connections), field("blocked_clients", s.Feed.Blocked())},
 		{"Memory", field("used_memory", heap[0].Value.Uint64())},
 		{"Persistence", "loading:0"},
 		{"Stats", field("total_commands_processed", status.Counts.Commands), field("total_connections_received", s.lastClient.Load())},

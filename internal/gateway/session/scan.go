@@ -20,10 +20,19 @@ const mostPages = 8
 // A page ends with its store. While it has found nothing it goes on to the next,
 // so that a person who types SCAN 0 is not led to think that there are no keys.
 func (s *session) scan(args [][]byte) {
-	if s.refuseInMulti() {
-		return
+	if !s.refuseInMulti() {
+		s.listNames(engine.ParseScan(args))
 	}
-	options, err := engine.ParseScan(args)
+}
+
+// accounts answers ACCOUNTS, whose cursor is the top of a hash too: see the stores' scanAccounts.
+func (s *session) accounts(args [][]byte) {
+	if !s.refuseInMulti() && !s.refuseBeforeLedger() {
+		s.listNames(engine.ParseAccounts(args))
+	}
+}
+
+func (s *session) listNames(options engine.Scan, err error) {
 	if err != nil {
 		s.reject(err.Error())
 		return
@@ -46,7 +55,7 @@ func (s *session) fetchPage(from uint64, options engine.Scan, quiet bool) *wire.
 		}
 		return nil
 	}
-	asked, number := &upstream.PageQuery{Scan: wire.Scan{From: from, Limit: options.Count}}, s.connection.count
+	asked, number := &upstream.PageQuery{Scan: wire.Scan{From: from, Limit: options.Count, Accounts: options.Accounts}}, s.connection.count
 	s.connection.stage(Request{Call: upstream.Call{Page: asked, Cost: engine.Cost{Fixed: options.Cost()}}})
 	s.connection.await(number)
 	if asked.Refusal == nil {

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"holdout/internal/api/gatewayapi"
+	"holdout/internal/gateway/feed"
 	"holdout/internal/gateway/pause"
 	"holdout/internal/gateway/siblings"
 	"holdout/internal/net/preauth"
@@ -15,7 +16,7 @@ import (
 )
 
 // Pipeline takes a connection's requests to the cluster in order, and writes their replies to its socket.
-// Requests are numbered from 0 as they are submitted. Only Push and Leave may be called from another goroutine than the reader.
+// Requests are numbered from 0 as they are submitted. Only Push, Leave and Interrupt may be called from another goroutine than the reader.
 type Pipeline interface {
 	// Submit leaves copies of the requests. It tells how much input lies unread behind them, and when the last of that came.
 	Submit(requests []Request, unreadBytes int, unreadCame time.Duration)
@@ -23,8 +24,9 @@ type Pipeline interface {
 	Allowance() int64
 	// AwaitRoom returns once the reader may submit more, and tells since when it was held back.
 	AwaitRoom() (since time.Duration, heldBack bool)
-	// AwaitAnswer returns once the request with this number has been answered.
-	AwaitAnswer(number uint64)
+	// AwaitAnswer returns once the request with this number has been answered. It reports false if a write
+	// that was answered UNKNOWN may still take effect, or a later write is on its way.
+	AwaitAnswer(number uint64) (settled bool)
 	// OneAtATime reports that memory is so short that the reader must wait for all answers before it takes another command.
 	OneAtATime() bool
 
@@ -41,6 +43,9 @@ type Pipeline interface {
 	Push(message []byte)
 	// Leave tells that the client has given up, whatever the reader has yet to read.
 	Leave(Presence)
+	// Interrupt closes the channel of Interrupted, which the pipeline also does when the client leaves or the gateway stops.
+	Interrupt()
+	Interrupted() <-chan struct{}
 	// IsReset reports that the client is gone, so that its input is of no use.
 	IsReset() bool
 	// End returns once all requests are answered, and reports whether the replies were written.
@@ -77,6 +82,7 @@ type Service struct {
 	Limits   Limits
 	Pauses   *pause.Detector
 	Siblings *siblings.Siblings
+	Feed     *feed.Feed
 	Status   func() gatewayapi.Status
 	Started  time.Duration // by the monotonic clock
 

@@ -37,12 +37,12 @@ type arrival struct {
 }
 
 // look notes what has come, and judges the client if its input has ended.
-func (u *unread) look(now time.Duration) Presence {
+func (u *unread) look(now time.Duration) (_ Presence, ended bool) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	in, ok := u.socket.Input()
 	if !ok {
-		return u.client
+		return u.client, u.ended
 	}
 	u.see(in.Bytes, now)
 	switch {
@@ -52,7 +52,7 @@ func (u *unread) look(now time.Duration) Presence {
 		u.client = LikelyGone
 	}
 	u.ended = in.Ended
-	return u.client
+	return u.client, u.ended
 }
 
 // pauseBefore is how long the client waited between its last command and its end.

@@ -21,8 +21,8 @@ const (
 // their reads and dispatch them afresh, which keeps them in order.
 type attempt struct {
 	tickets    []Ticket
-	commands   []engine.Command // one for each ticket; nil for a scan
-	records    *engine.Table    // nil for a scan
+	commands   []engine.Command // one for each ticket; nil for a page
+	records    *engine.Table    // nil for a page
 	term       voting.Term
 	mark       voting.Mark     // of the first answer
 	floor      voting.Position // what the gateway had answered from when it was sent
@@ -31,6 +31,7 @@ type attempt struct {
 	fetchedIn  time.Duration   // how long that took
 	bytes      int             // their prices
 	fetched    int             // the bytes of the records
+	postings   bool            // it asks for a page of them
 	evaluating bool
 	begun      bool         // some store has answered
 	at         voting.Index // of the records so far
@@ -141,6 +142,10 @@ func (s *Reads) evaluate(a *attempt) {
 	s.failure = ""
 	a.evaluating = true
 	s.router.answered.note(a.position())
+	if a.postings {
+		s.evaluatePostings(a)
+		return
+	}
 	commands, records, last, replies := a.commands, a.records, a.last, make([]engine.Reply, len(a.tickets))
 	presents, fetched := a.presents(), a.fetched
 	var outdated []int

@@ -7,7 +7,6 @@ import (
 	"holdout/internal/gateway/admission"
 	"holdout/internal/gateway/fifo"
 	"holdout/internal/voting"
-	"holdout/internal/wire"
 )
 
 // Call is the part of a client's request that its path reads and writes.
@@ -25,13 +24,6 @@ type Call struct {
 
 	At      voting.Index // where the read path found the reply
 	present engine.Time  // the earliest that the read path has named for it, or zero: see reads.evaluate
-}
-
-// PageQuery asks for a page of keys. It travels alone, and only on the read path.
-type PageQuery struct {
-	wire.Scan
-	Answer  *wire.Fetched
-	Refusal []byte // if this is set, the page is that of an attempt that was taken back
 }
 
 // FitsLog reports whether a read may travel in the stream, at its present price.

@@ -96,18 +96,18 @@ func (s *Reads) dropLapsed() bool {
 	return s.waiting.Len() > 0
 }
 
-// send makes one attempt of the first waiting commands. A scan travels alone.
+// send makes one attempt of the first waiting commands. A query for a page travels alone.
 func (s *Reads) send() {
 	read, count := wire.Read{ID: s.firstID + s.attempts.Tail, Term: s.router.leader.Term, Heavy: s.heavy, Made: s.router.logTime()}, 1
 	var commands []engine.Command
-	if scan := s.waiting.First().call().Page; scan != nil {
-		read.Scan = new(scan.Scan)
+	if first := *s.waiting.First(); first.call().Page != nil {
+		first.call().Page.fill(&read, first)
 	} else {
 		commands = nextBatch(&s.waiting)
 		count = len(commands)
 		refuseDisputed(s.router.Layout.Current(), commands)
 	}
-	a := attempt{tickets: s.waiting.Take(count), commands: commands, term: read.Term, floor: s.router.answered.position(), round: s.ask(), sentAt: s.router.now()}
+	a := attempt{tickets: s.waiting.Take(count), commands: commands, term: read.Term, floor: s.router.answered.position(), postings: read.Postings != nil, round: s.ask(), sentAt: s.router.now()}
 	timeouts, asked := 0, 0
 	for _, t := range a.tickets {
 		timeouts = max(timeouts, t.Connection.ReadTimeouts())
@@ -121,8 +121,8 @@ func (s *Reads) send() {
 
 	var records *engine.Table
 	var frame []byte
-	s.aside(read.ID, s.heavy && asked > HeavyBytes, func() { // any others leave in order, and so get their positions in order
-		if read.Scan == nil {
+	s.aside(read.ID, s.heavy && asked > HeavyBytes && commands != nil, func() { // any others leave in order, and so get their positions in order
+		if commands != nil {
 			records = engine.Named(commands)
 			read.Keys, read.Limits = records.Keys(), records.Limits()
 		}

@@ -1,0 +1,242 @@
+package feed
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"holdout/internal/engine"
+	"holdout/internal/posting"
+	"holdout/internal/resp"
+	"holdout/internal/wire"
+)
+
+const (
+	// maxReplyBytes ends a reply before its COUNT does.
+	maxReplyBytes = 4 << 20
+	// headingBytes is room for what stands before a reply's postings. That is written last, since it has their number.
+	headingBytes = 32
+	// renderedBytes is about what a posting with short names takes in a reply.
+	renderedBytes = 320
+)
+
+var (
+	replyNothing   = engine.Reply{Kind: engine.KindNilArray}
+	replyNoAccount = engine.Error("NOACCOUNT the account is unknown")
+	replyTrimmed   = engine.Error("TRIMMED postings after this cursor are no longer kept; read from 0 for the oldest that is")
+	replyForked    = engine.Error("FORKED this cursor belongs to history that a forced recovery or a restore has given up")
+
+	errMalformed = errors.New("a store has sent a malformed page of postings")
+)
+
+// rangeReader renders the reply to XREAD, XRANGE, XREVRANGE or STATEMENT from successive pages. It is an upstream.PostingReader.
+//
+// Invariant: the cursors in a reply are strictly ordered, and lie between its bounds. Going forward their numbers
+// have no gap. A page that would break this is refused, whichever store or cache it came from.
+type rangeReader struct {
+	Command
+	version resp.Version
+	feed    *Feed // is told what the pages show; it may be nil
+
+	text    []byte // headingBytes, and then the postings so far
+	taken   int
+	last    posting.Cursor // of those
+	head    posting.Cursor // the feed's last cursor, as the latest page showed it
+	refusal *engine.Reply
+	fields  posting.Fields
+}
+
+// Query is for the next page.
+func (r *rangeReader) Query() wire.PostingQuery {
+	q, from := wire.PostingQuery{Backward: r.backward, Limit: r.count - r.taken, Account: r.account}, r.last
+	if r.taken == 0 {
+		q.Inclusive, q.Limit, from = r.inclusive, r.firstLimit(), r.start
+	}
+	if q.Time, q.Number = int64(from.Time), from.Number; q.Time < 0 {
+		q.Time, q.Number = math.MaxInt64, math.MaxUint64
+	}
+	return q
+}
+
+// firstLimit spares a short range between two cursors the fetch of a whole page. It is only a guess, since a bound need not be a cursor.
+func (c *Command) firstLimit() int {
+	distance := c.end.Number - c.start.Number
+	if c.backward {
+		distance = -distance
+	}
+	if c.account == nil && c.start.Number != 0 && c.end.Number != 0 && distance < uint64(c.count) {
+		return min(int(distance)+2, c.count)
+	}
+	return c.count
+}
+
+// Add takes the answer to Query, and reports whether the reply is complete.
+func (r *rangeReader) Add(answer *wire.Fetched) (done bool, err error) {
+	page, asked, before := answer.Postings, r.Query().Limit, r.taken
+	if page == nil {
+		return false, errMalformed
+	}
+	if r.head = answer.LastPosting(); r.feed != nil {
+		r.feed.noteHead(answer)
+	}
+	if page.Status != wire.PageOK {
+		// The postings so far are right, and the client meets the same refusal when it reads on from the last of them.
+		if r.taken == 0 || page.Status == wire.PageDisputed {
+			r.refusal, err = refusalOf(page.Status)
+		}
+		return true, err
+	}
+	done, err = r.addSpans(page.Spans)
+	if page.More && r.taken == before && !done {
+		err = errMalformed // or it would be asked for again for ever
+	}
+	if done = done || !page.More && r.taken-before < asked; done && err == nil && r.feed != nil {
+		r.feed.noteReply(r)
+	}
+	return done, err
+}
+
+func refusalOf(status wire.PageStatus) (*engine.Reply, error) {
+	switch status {
+	case wire.PageTrimmed:
+		return &replyTrimmed, nil
+	case wire.PageForked:
+		return &replyForked, nil
+	case wire.PageNoAccount:
+		return &replyNoAccount, nil
+	case wire.PageDisputed:
+		return &engine.ReplyDisputed, nil
+	}
+	return nil, errMalformed
+}
+
+// addSpans reports whether the reply has reached its count, its end or its size.
+func (r *rangeReader) addSpans(spans []wire.PostingSpan) (full bool, err error) {
+	var offered uint64
+	for _, span := range spans {
+		offered += min(span.Last-span.First+1, wire.MaxPagePostings)
+	}
+	r.reserve(min(int(offered), r.count-r.taken))
+	add := func(p *posting.Posting) bool {
+		full, err = r.add(p)
+		return !full && err == nil
+	}
+	var d posting.Decoder
+	var reversed []posting.Posting
+	for _, span := range spans {
+		if !r.backward && !eachOf(&d, span, add) {
+			return false, errMalformed
+		}
+		if reversed = reversed[:0]; r.backward && !eachOf(&d, span, func(p *posting.Posting) bool {
+			reversed = append(reversed, *p)
+			reversed[len(reversed)-1].ID = bytes.Clone(p.ID) // it may lie in the decoder
+			return true
+		}) {
+			return false, errMalformed
+		}
+		for i := len(reversed) - 1; i >= 0 && add(&reversed[i]); i-- {
+		}
+		if full || err != nil {
+			break
+		}
+	}
+	return full, err
+}
+
+// eachOf visits the postings of a span in rising order, until visit returns false. It reports false if the span is malformed.
+func eachOf(d *posting.Decoder, span wire.PostingSpan, visit func(*posting.Posting) bool) bool {
+	if d.Reset(span.Block); span.Last-span.First >= wire.MaxPagePostings || !d.SkipTo(span.First) {
+		return false
+	}
+	for visit(&d.Posting) && d.Posting.Cursor.Number < span.Last {
+		if !d.Next() {
+			return false
+		}
+	}
+	return true
+}
+
+// reserve makes room for so many more postings.
+func (r *rangeReader) reserve(postings int) {
+	if r.text == nil {
+		r.text = make([]byte, headingBytes, headingBytes+min(postings*renderedBytes, maxReplyBytes))
+	}
+	r.text = slices.Grow(r.text, max(min(postings*renderedBytes, maxReplyBytes-len(r.text)), 0))
+}
+
+func (r *rangeReader) add(p *posting.Posting) (full bool, err error) {
+	if err := r.checkOrder(p); err != nil {
+		return false, err
+	}
+	beyondEnd := r.compare(p.Cursor, r.end)
+	if beyondEnd > 0 {
+		return true, nil
+	}
+	longer := appendPosting(r.text, p, &r.fields)
+	if len(longer) > maxReplyBytes {
+		return true, nil
+	}
+	r.text, r.last = longer, p.Cursor
+	r.taken++
+	return r.taken == r.count || beyondEnd == 0, nil
+}
+
+// compare orders two cursors as the reply does.
+func (r *rangeReader) compare(a, b posting.Cursor) int {
+	if r.backward {
+		return b.Compare(a)
+	}
+	return a.Compare(b)
+}
+
+func (r *rangeReader) checkOrder(p *posting.Posting) error {
+	switch {
+	case r.account != nil && !p.Concerns(r.account[1:]):
+		return fmt.Errorf("a store has sent posting %v for the statement of another account", p.Cursor)
+	case r.taken == 0 && r.compare(p.Cursor, r.start) < 0, r.taken == 0 && p.Cursor == r.start && !r.inclusive:
+		return fmt.Errorf("a store has sent posting %v, which is not past the bound %v", p.Cursor, r.start)
+	case r.taken > 0 && r.compare(p.Cursor, r.last) <= 0, r.taken > 0 && !r.backward && p.Cursor.Number != r.last.Number+1:
+		return fmt.Errorf("a store has sent posting %v right after %v", p.Cursor, r.last)
+	}
+	return nil
+}
+
+// appendPosting spells a posting as Redis does an entry of a stream, which is the same in both versions of the protocol.
+func appendPosting(b []byte, p *posting.Posting, fields *posting.Fields) []byte {
+	var cursor [41]byte
+	pairs := fields.Of(p)
+	b = resp.AppendArray(resp.AppendBulk(resp.AppendArray(b, 2), p.Cursor.Append(cursor[:0])), 2*len(pairs))
+	for i := range pairs {
+		b = resp.AppendBulk(resp.AppendBulk(b, pairs[i].Name), pairs[i].Value)
+	}
+	return b
+}
+
+// empty reports a complete reply that has neither a posting nor an error.
+func (r *rangeReader) empty() bool { return r.taken == 0 && r.refusal == nil }
+
+// Reply is the rendered reply.
+func (r *rangeReader) Reply() []byte {
+	switch {
+	case r.refusal != nil:
+		return r.version.AppendReply(nil, *r.refusal)
+	case r.taken == 0 && r.verb == verbRead:
+		return r.version.AppendReply(nil, replyNothing)
+	case r.taken == 0:
+		return resp.AppendArray(nil, 0)
+	}
+	heading := make([]byte, 0, headingBytes)
+	if r.verb == verbRead && r.version == resp.Version3 {
+		heading = resp.AppendBulk(r.version.AppendMap(heading, 1), streamName)
+	} else if r.verb == verbRead {
+		heading = resp.AppendBulk(resp.AppendArray(resp.AppendArray(heading, 1), 2), streamName)
+	}
+	heading = resp.AppendArray(heading, r.taken)
+	text := r.text[headingBytes-len(heading):]
+	if copy(text, heading); cap(text) > len(text)+len(text)/2 { // a reply that waits is charged only for its length
+		return bytes.Clone(text)
+	}
+	return text
+}

@@ -1,0 +1,99 @@
+package upstream
+
+import (
+	"holdout/internal/engine"
+	"holdout/internal/wire"
+)
+
+// PageQuery asks for a page of keys or of postings. It travels alone, and only on the read path.
+type PageQuery struct {
+	wire.Scan
+	Postings *PostingQuery // instead of the scan
+
+	Answer  *wire.Fetched // to the scan
+	Refusal []byte        // if this is set, the rest is that of an attempt that was taken back
+}
+
+// PostingQuery is a command that is answered from pages of postings. Each page is a confirmed read of its own.
+type PostingQuery struct {
+	// Begin returns a reader that has had no page. It is called again whenever the connection has taken the call back.
+	Begin func() PostingReader
+	// Reader is the latest of those. Once the call has been completed, it is the one whose reply that was.
+	Reader PostingReader
+
+	// What it costs in bytes beyond any command: for certain, and as expected. What it does not use of the second is given back.
+	Fixed, Expected int
+	Heavy           bool // it takes the heavy path
+
+	epoch uint32 // of the ticket for which Reader was begun
+	pages int    // that Reader has had
+}
+
+// PostingReader turns pages of postings into a reply. It may be called without the shard's mutex, but only by one goroutine at a time.
+type PostingReader interface {
+	// Query is for the next page.
+	Query() wire.PostingQuery
+	// Add takes that page, and reports whether it was the last that is needed. After an error the call starts again.
+	Add(*wire.Fetched) (done bool, err error)
+	// Reply is the rendered reply. The connection gets it as the text of a bulk string.
+	Reply() []byte
+}
+
+// Call returns a call that asks the query.
+func (q *PostingQuery) Call() Call {
+	return Call{Page: &PageQuery{Postings: q}, Cost: engine.Cost{Fixed: engine.CommandCost + q.Fixed}}
+}
+
+// fill puts the query into a read.
+func (q *PageQuery) fill(read *wire.Read, t Ticket) {
+	p := q.Postings
+	if p == nil {
+		read.Scan = new(q.Scan)
+		return
+	}
+	if p.Reader == nil || p.epoch != t.Epoch {
+		p.Reader, p.epoch, p.pages = p.Begin(), t.Epoch, 0
+	}
+	read.Postings = new(p.Reader.Query())
+}
+
+// evaluatePostings gives a confirmed page to its reader, and then completes the call or asks for the next page.
+//
+// A reply of several pages is still that of one position, because postings are only ever appended. Going
+// forward it is the position of the last page, and going backward that of the first.
+func (s *Reads) evaluatePostings(a *attempt) {
+	t, answer := a.tickets[0], a.last
+	c := t.call()
+	if c == nil {
+		s.end(a)
+		return
+	}
+	q := c.Page.Postings
+	reader := q.Reader
+	query := reader.Query()
+	var done bool
+	var err error
+	var text []byte
+	s.aside(answer.ID, query.Limit > 0, func() {
+		if done, err = reader.Add(answer); done && err == nil {
+			text = reader.Reply()
+		}
+	}, func(a *attempt) {
+		if err != nil {
+			s.fail(a, err.Error())
+			return
+		}
+		if c := t.call(); c != nil {
+			if q.pages++; q.pages == 1 || !query.Backward {
+				c.At = a.at
+			}
+			if done {
+				t.Connection.Complete(t, engine.Bulk(text))
+			} else {
+				s.waiting.Push(t)
+				s.router.shard.Wake()
+			}
+		}
+		s.end(a)
+	})
+}
