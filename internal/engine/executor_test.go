@@ -158,18 +158,39 @@ func transferArgs(i int) [][]byte {
 
 // BenchmarkTransfer times the leader's work for a transfer, given a view that
 // costs nothing: the last check for missing keys, the run, and the encoding.
-func BenchmarkTransfer(b *testing.B) {
-	w := newWorld(b)
+func BenchmarkTransfer(b *testing.B) { benchmarkLeader(b, transferArgs) }
+
+// BenchmarkPost is BenchmarkTransfer for a POST of the same leg.
+func BenchmarkPost(b *testing.B) {
+	benchmarkLeader(b, func(i int) [][]byte {
+		args := transferArgs(i)
+		return slices.Concat(words("POST"), args[1:2], words("LEGS"), args[2:])
+	})
+}
+
+// BenchmarkDecodeEntry times each log's work for a transfer: working out its effects from its posting.
+func BenchmarkDecodeEntry(b *testing.B) {
+	encoded := benchmarkLeader(b, transferArgs)
+	b.ResetTimer()
+	for done := 0; done < b.N; done += benchmarkBatch {
+		if _, err := DecodeEntry(encoded); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
+
+// benchmarkLeader returns the last entry.
+func benchmarkLeader(b *testing.B, args func(i int) [][]byte) (encoded []byte) {
+	w := newLedgerWorld(b)
 	w.expect("OPEN a 1000000000", "1")
 	view := accountsOnly{Records{}, w.stored["aa"].Value}
 	x := NewExecutor(view, w.last, testRetention, keyhash.Secret{1, 2})
 	x.Activate(format.Newest)
 	batch := Batch{Stream: x.Register()}
 	for i := range benchmarkBatch {
-		c, _ := Parse(transferArgs(i))
+		c, _ := Parse(args(i))
 		batch.Commands = append(batch.Commands, c)
 	}
-	var encoded []byte
 	b.ReportAllocs()
 	b.ResetTimer()
 	for done := 0; done < b.N; done += benchmarkBatch {
@@ -177,7 +198,7 @@ func BenchmarkTransfer(b *testing.B) {
 		if missing := MissingForBatch(batch, x); missing != nil {
 			b.Fatalf("missing %q", missing)
 		}
-		if replies, _ := x.RunBatch(batch); replies[0].Kind != KindInteger {
+		if replies, _ := x.RunBatch(batch); replies[0].Kind == KindError {
 			b.Fatal(show(replies[0]))
 		}
 		entry := x.Finish()
@@ -189,6 +210,7 @@ func BenchmarkTransfer(b *testing.B) {
 		}
 	}
 	b.ReportMetric(float64(len(encoded))/benchmarkBatch, "logged-B/op")
+	return encoded
 }
 
 // BenchmarkParseTransfer times the gateway's work for a transfer.
