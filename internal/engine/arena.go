@@ -23,14 +23,8 @@ func (a *arena) take(size int) (b []byte) {
 // join copies head and tail into one slice.
 func (a *arena) join(head, tail []byte) []byte {
 	b := a.take(len(head) + len(tail))
-	copy(b[copy(b, head):], tail)
-	return b
-}
-
-// key copies a name behind its namespace.
-func (a *arena) key(namespace byte, name []byte) []byte {
-	b := a.take(1 + len(name))
-	b[0] = namespace
-	copy(b[1:], name)
+	if copy(b, head); len(tail) > 0 {
+		copy(b[len(head):], tail)
+	}
 	return b
 }

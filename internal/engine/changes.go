@@ -75,23 +75,26 @@ func (c *changes) get(key []byte) (value []byte, changed bool) {
 	return nil, false
 }
 
-func (c *changes) put(e Effect) { c.putNoted(e, note{}) }
+func (c *changes) put(e Effect) { *c.place(e.Key, len(e.Value), note{}) = e }
 
-func (c *changes) putNoted(e Effect, n note) {
+// place makes room for the effect that gives a key a value of some length, and the caller must then fill it in.
+// Its Key is nil unless it replaces an earlier effect. Passing whole effects around took a tenth of a transfer's time.
+func (c *changes) place(key []byte, valueBytes int, n note) *Effect {
 	if 2*len(c.effects) >= len(c.slots) {
 		c.grow()
 	}
-	c.size, c.free = c.size+e.Size(), c.free+int(n.free)
-	s, check := c.slot(e.Key)
+	s, check := c.slot(key)
 	if s.number == 0 {
-		c.effects, c.notes = append(c.effects, e), append(c.notes, n)
+		c.size, c.free = c.size+effectOverhead+len(key)+valueBytes, c.free+int(n.free)
+		c.effects, c.notes = append(c.effects, Effect{}), append(c.notes, n)
 		*s = slot{int32(len(c.effects)), check}
-		return
+		return &c.effects[s.number-1]
 	}
 	old, oldNote := &c.effects[s.number-1], &c.notes[s.number-1]
 	c.undo = append(c.undo, overwrite{s.number - 1, *old, *oldNote})
-	c.size, c.free = c.size-old.Size(), c.free-int(oldNote.free)
-	*old, *oldNote = e, n
+	c.size, c.free = c.size+valueBytes-len(old.Value), c.free+int(n.free-oldNote.free)
+	*oldNote = n
+	return old
 }
 
 // reserve makes room in an empty table for about so many effects.
@@ -101,7 +104,7 @@ func (c *changes) reserve(effects int) {
 }
 
 // charged is the size that has been added since a mark, as far as it counts towards MaxLogBytes.
-func (c *changes) charged(since changesMark) int { return c.size - since.size - (c.free - since.free) }
+func (c *changes) charged(since *changesMark) int { return c.size - since.size - (c.free - since.free) }
 
 func (c *changes) grow() {
 	c.slots = make([]slot, max(minSlots, 4*len(c.slots)))

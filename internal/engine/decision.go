@@ -64,8 +64,8 @@ func (s state) refused() bool { return s == stateNoFunds || s == stateNoAccount 
 // two transfers that pass for one. Records thus depend on how commands with an id are packed.
 type fingerprint [12]byte
 
-func (m *machine) fingerprint(c Command) fingerprint {
-	sum := m.secret.WideHash(c.body)
+func (m *machine) fingerprint(body []byte) fingerprint {
+	sum := m.secret.WideHash(body)
 	return fingerprint(sum[:])
 }
 
@@ -274,12 +274,14 @@ func ForgetAt(record []byte) Uptime {
 
 func seconds(n int64) Uptime { return Uptime(n) * Uptime(time.Second) }
 
-// recall reads an id into d, and reports whether it is known. It is unknown again once its retention has passed.
+// recall reads an id into d, which must be zero, and reports whether it is known. It is unknown again once its retention has passed.
 func (m *machine) recall(key []byte, d *decision) bool {
-	if decodeDecision(key, m.read(key), d); d.state != stateHeld && d.state != stateUnknown && seconds(d.forgetAt) <= m.horizon {
-		*d = decision{}
+	record := m.read(key)
+	if record == nil || Lapsed(key, record, m.horizon) {
+		return false
 	}
-	return d.state != stateUnknown
+	decodeDecision(key, record, d)
+	return true
 }
 
 var replyEmptyID = Error("ERR the id is empty")
@@ -308,8 +310,5 @@ func (m *machine) putDecision(key []byte, d *decision, implied bool) []byte {
 	}
 	var detailBytes int
 	m.ledger.record, detailBytes = d.append(m.ledger.record[:0])
-	e := m.effect(NamespaceID, key[1:], m.ledger.record)
-	e.Due = d.due()
-	m.changes.putNoted(e, note{implied: implied, free: int32(detailBytes)})
-	return e.Value
+	return m.store(key, m.ledger.record, nil, d.due(), note{implied: implied, free: int32(detailBytes)})
 }

@@ -48,7 +48,7 @@ func (x *Executor) Contain(report func(fault any)) { x.report = report }
 var replyFault = Error("ERR the command met a fault in the server, and took no effect: the leader's log has the details")
 
 // contained is metered, for a command that may panic.
-func (x *Executor) contained(c Command, before *savepoint) (reply Reply) {
+func (x *Executor) contained(c *Command, before *savepoint, reply *Reply) {
 	defer func() {
 		if x.report == nil {
 			return
@@ -56,10 +56,10 @@ func (x *Executor) contained(c Command, before *savepoint) (reply Reply) {
 		if fault := recover(); fault != nil {
 			x.report(fault)
 			x.rollBack(before)
-			reply = replyFault
+			*reply = replyFault
 		}
 	}()
-	return x.metered(c, MaxLogBytes, before)
+	x.metered(c, MaxLogBytes, before, reply)
 }
 
 // Advance tells the log's time. Stamps follow it forward, and creep on by
@@ -144,43 +144,53 @@ func (x *Executor) Finish() Entry {
 
 // Run runs one command, such as a Sweep, whole or not at all.
 // Missing, with x as its View, must have listed nothing for it just before.
-func (x *Executor) Run(c Command) Reply {
-	x.stamp()
-	defer x.changes.commit()
-	if c.code() == opSweep { // its nominees are bounded where they are chosen
-		return x.execute(c)
+func (x *Executor) Run(c Command) (reply Reply) {
+	x.run(&c, &reply)
+	return reply
+}
+
+func (x *Executor) run(c *Command, reply *Reply) {
+	if x.stamp(); opcode(c.body[0]) == opSweep { // its nominees are bounded where they are chosen
+		*reply = x.execute(c.body)
+	} else {
+		var before savepoint
+		x.runInBlock(c, &before, reply)
+		if why := x.whyNoRoom(&before, reply); why != "" {
+			x.rollBack(&before)
+			*reply = Error("UNAVAILABLE " + why)
+		} else if reply.Kind != KindDeferred && !c.ReadOnly() {
+			x.writes++
+		}
 	}
-	var before savepoint
-	reply := x.runInBlock(c, &before)
-	defer x.endBlock(posting.BlockBytes)
+	x.endBlock(posting.BlockBytes)
+	x.changes.commit()
+}
+
+// whyNoRoom gives the reason, if there is one, for which the command that has just run must be undone. See RefuseGrowth and Bound.
+func (x *Executor) whyNoRoom(before *savepoint, reply *Reply) string {
 	if x.noRoom != "" && !x.changes.onlyDeletionsSince(before.changes) {
-		x.rollBack(&before)
-		return Error("UNAVAILABLE " + x.noRoom)
+		return x.noRoom
 	}
 	if x.bound.why != "" && reply.Kind != KindDeferred {
-		if x.Size()+reply.Size() > x.bound.bytes {
-			x.rollBack(&before)
-			return Error("UNAVAILABLE " + x.bound.why)
+		if x.Size()+reply.size() > x.bound.bytes {
+			return x.bound.why
 		}
-		x.bound.bytes -= reply.Size() // which will be recorded too
+		x.bound.bytes -= reply.size() // which will be recorded too
 	}
-	if !c.ReadOnly() && reply.Kind != KindDeferred {
-		x.writes++
-	}
-	return reply
+	return ""
 }
 
 // runInBlock runs a client's command from a savepoint, which it sets. A command that makes its block large gets a new block.
 // Its size usually foretells that. If not, as for a script or the captures of long names, it is undone and run again.
-func (x *Executor) runInBlock(c Command, before *savepoint) Reply {
+func (x *Executor) runInBlock(c *Command, before *savepoint, reply *Reply) {
 	l := x.ledger
-	for l.largeCommand = c.Size() > largeBlockBytes; ; l.largeCommand = true {
+	for l.largeCommand = len(c.body) > largeBlockBytes; ; l.largeCommand = true {
 		if l.largeCommand {
 			x.endBlock(0)
 		}
-		*before = x.save()
-		if reply := x.contained(c, before); !l.outgrown() {
-			return reply
+		x.save(before)
+		if x.contained(c, before, reply); !l.outgrown() {
+			return
 		}
 		x.rollBack(before)
 	}
@@ -200,7 +210,7 @@ func Evaluate(c Command, view View, at Times, present Time) (reply Reply, outdat
 	m := evaluators.Get().(*machine)
 	*m = machine{base: view, present: present}
 	m.setTimes(at)
-	reply = m.metered(c, MaxBytes, new(savepoint))
+	m.metered(&c, MaxBytes, new(savepoint), &reply)
 	outdated = m.outdated
 	*m = machine{}
 	evaluators.Put(m)

@@ -227,7 +227,7 @@ func BenchmarkParseTransfer(b *testing.B) {
 // A record keeps this hash for a day, so a change to it would refuse every retry across an upgrade.
 func TestFingerprintsNeverChangeAndNeedTheSecret(t *testing.T) {
 	of := func(secret keyhash.Secret, line string) string {
-		return fmt.Sprintf("%x", (&machine{secret: secret}).fingerprint(mustParse(t, line)))
+		return fmt.Sprintf("%x", (&machine{secret: secret}).fingerprint(mustParse(t, line).body))
 	}
 	for line, want := range map[string]string{"TRANSFER t a b 1 b c 2": "ee7757acb1f18991a505c2cd", "HOLD h a b 1 EX 5": "6e4b5aef2f023029d59046eb"} {
 		if got := of(keyhash.Secret{1, 2}, line); got != want || got == of(keyhash.Secret{1, 3}, line) {

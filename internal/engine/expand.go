@@ -25,8 +25,9 @@ const (
 // expansion works out the effects of an entry's blocks.
 type expansion struct {
 	writer
-	items *codec.Reader
-	block posting.Decoder
+	items    *codec.Reader
+	block    posting.Decoder
+	from, to []byte // the keys of the accounts of the posting that has been read
 
 	// The command whose postings are being read.
 	form       idForm
@@ -58,11 +59,12 @@ func (e *Entry) expand() bool {
 func (x *expansion) readBlock(block []byte) bool {
 	header, p := x.block.Reset(block), &x.block.Posting
 	for x.block.Next() {
+		x.from, x.to = append(append(x.from[:0], NamespaceAccount), p.From.Name...), append(append(x.to[:0], NamespaceAccount), p.To.Name...)
 		if p.StartsCommand {
 			x.endCommand()
 			x.startCommand(p, header.First)
 		}
-		x.putAccounts(p, p.Cursor.Number)
+		x.putAccounts(p, x.from, x.to, p.Cursor.Number)
 		x.changes.commit()
 		if x.decision.legs++; string(p.From.Name) == string(x.firstPayer) {
 			x.decision.result = p.From.Available
@@ -76,7 +78,7 @@ func (x *expansion) readBlock(block []byte) bool {
 
 // startCommand reads the item of a command, and takes what its record needs from its first posting.
 func (x *expansion) startCommand(p *posting.Posting, block uint64) {
-	x.form, x.key, x.firstPayer = idForm(x.items.Byte()), x.arena.key(NamespaceID, p.ID), p.From.Name
+	x.form, x.key, x.firstPayer = idForm(x.items.Byte()), append(append(x.key[:0], NamespaceID), p.ID...), p.From.Name
 	switch x.form {
 	case idNone:
 		return
@@ -95,27 +97,24 @@ func (x *expansion) startCommand(p *posting.Posting, block uint64) {
 	case idHold:
 		d.state, d.deadline, d.verb, d.time, d.first, d.amount = stateHeld, deadline(x.items.Int()), verbHold, p.Cursor.Time, p.Amount, p.Amount
 		d.described, d.user, d.memo = true, p.User, p.Memo
-		d.from, d.to = x.arena.key(NamespaceAccount, p.From.Name), x.arena.key(NamespaceAccount, p.To.Name)
+		d.from, d.to = x.arena.join(x.from, nil), x.arena.join(x.to, nil)
 	default:
 		x.items.Fail()
 	}
 }
 
 func (x *expansion) endCommand() {
-	e := Effect{Key: x.key}
 	switch x.form {
 	case idNone:
-		return
 	case idWhole:
-		if e.Value = x.whole; !Sound(e.Key, e.Value) {
+		if Sound(x.key, x.whole) {
+			x.store(x.key, x.whole, nil, DueOf(x.key, x.whole), note{implied: true})
+		} else {
 			x.items.Fail()
-		} else if state(e.Value[0]) == stateHeld {
-			e.Due = DueOf(e.Key, e.Value)
 		}
 	default:
 		x.scratch, _ = x.decision.append(x.scratch[:0])
-		e.Value, e.Due = x.arena.join(x.scratch, nil), x.decision.due()
+		x.store(x.key, x.scratch, nil, x.decision.due(), note{implied: true})
 	}
-	x.changes.putNoted(e, note{implied: true})
 	x.form = idNone
 }

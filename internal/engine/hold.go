@@ -34,7 +34,7 @@ func (m *machine) ranOut(d *decision) bool {
 }
 
 // hold sets the amount aside. The payee must be able to take it, but is not touched before a capture.
-func (m *machine) hold(o operation, arguments fingerprint) Reply {
+func (m *machine) hold(o *operation, arguments fingerprint) Reply {
 	id := o.keys.bytes()
 	accounts := o.keys
 	var d decision
@@ -49,7 +49,7 @@ func (m *machine) hold(o operation, arguments fingerprint) Reply {
 	if !m.setDeadline(&d, o.numbers.number()) {
 		return invalidExpiry("hold")
 	}
-	d.number = m.begin(posting.Command{ID: id[1:], User: m.login.user(), Memo: d.memo})
+	d.number = m.begin(id, d.memo)
 	if v := m.postHold(&d, d.first); v.Refused() {
 		return m.refuse(id, &d, v, accounts)
 	}
@@ -85,7 +85,7 @@ func (m *machine) postHold(hold *decision, amount int64) money.Verdict {
 // cannot fail, and needs no record of the payee. The result is what the payer then has available.
 func (m *machine) postReturn(hold *decision, kind posting.Kind, amount int64) int64 {
 	p := &m.ledger.posting
-	if !m.load(hold.from, &p.From) {
+	if !m.loadFrom(hold.from) {
 		p.From = money.Account{Name: hold.from[1:]} // it holds nothing, which post reports
 	}
 	p.To.Name = hold.to[1:]
@@ -109,7 +109,8 @@ func (m *machine) currentHold(id []byte, d *decision) {
 }
 
 func (m *machine) expireHold(id []byte, d *decision) {
-	m.begin(posting.Command{ID: id[1:], Memo: d.memo})
+	m.begin(id, d.memo)
+	m.ledger.posting.User = nil // whoever came upon the hold, it was time that ended it
 	m.postReturn(d, posting.Expire, d.amount)
 	m.settle(id, d, stateExpired)
 }
@@ -137,7 +138,7 @@ func (m *machine) capture(id []byte, amount int64) Reply {
 	case m.admit(money.Leg{Held: true}, d.from, d.to).Refused():
 		return replyCaptureBlocked
 	}
-	d.captured, d.capture = amount, m.begin(posting.Command{ID: id[1:], User: m.login.user(), Memo: d.memo})
+	d.captured, d.capture = amount, m.begin(id, d.memo)
 	if !m.post(posting.Capture, amount) {
 		return replyMoneyOverflow
 	}
@@ -157,7 +158,7 @@ func (m *machine) release(id []byte) Reply {
 		m.describe(&d, nil)
 		m.decide(id, &d)
 	case d.state == stateHeld:
-		m.begin(posting.Command{ID: id[1:], User: m.login.user(), Memo: d.memo})
+		m.begin(id, d.memo)
 		m.postReturn(&d, posting.Release, d.amount)
 		m.settle(id, &d, stateReleased)
 	case d.state == stateReleased && !d.endedElsewhere, d.state == stateVoided: // a repeat
@@ -168,7 +169,7 @@ func (m *machine) release(id []byte) Reply {
 }
 
 // adjust sets what a hold still holds, and may give it a new deadline.
-func (m *machine) adjust(o operation, arguments fingerprint) Reply {
+func (m *machine) adjust(o *operation, arguments fingerprint) Reply {
 	id, holdID, amount := o.keys.bytes(), o.keys.bytes(), o.numbers.number()
 	var d, hold, renewed decision
 	switch {
@@ -183,7 +184,8 @@ func (m *machine) adjust(o operation, arguments fingerprint) Reply {
 	if m.currentHold(holdID, &hold); hold.state != stateHeld {
 		return m.refuse(id, &d, money.Verdict{Refusal: hold.state.notOpen()}, list{})
 	}
-	d.number = m.begin(posting.Command{ID: id[1:], User: m.login.user(), Link: posting.LinkHold, Other: holdID[1:]})
+	d.number = m.begin(id, nil)
+	m.link(posting.LinkHold, holdID)
 	switch {
 	case amount < hold.amount:
 		m.postReturn(&hold, posting.Release, hold.amount-amount)
@@ -202,7 +204,7 @@ func (m *machine) adjust(o operation, arguments fingerprint) Reply {
 	d.state, d.result, d.first = statePosted, m.ledger.posting.From.Available, amount
 	m.describe(&d, nil)
 	m.conclude(id, &d, idWhole)
-	return m.outcome(&d, list{}, false)
+	return m.success(&d, false)
 }
 
 // notOpen is the refusal to use an id that is not an open hold.

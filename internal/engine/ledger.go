@@ -13,6 +13,7 @@ import (
 // ledger is the executor's state for making postings.
 type ledger struct {
 	posting    posting.Posting // the next one; its sides are the accounts that the running command has loaded
+	from, to   []byte          // the keys of those accounts
 	block      posting.Encoder // finished blocks are among the changes, like any record
 	ids        []byte          // an item for each command in the entry's blocks: see idForm
 	record     []byte          // for encoding that of an id
@@ -44,11 +45,29 @@ func (m *machine) nextCursor() posting.Cursor {
 	return next
 }
 
-// begin announces a command that may make postings, and gives the number of its first. If it makes any, it must be concluded.
-func (m *machine) begin(c posting.Command) uint64 {
+// begin announces a command that may make postings under the key of an id, and gives the number of its first. If it makes any, it must be concluded.
+func (m *machine) begin(id, memo []byte) uint64 {
 	p := &m.ledger.posting
-	p.Command, p.StartsCommand, p.Cursor = c, true, m.nextCursor()
+	p.ID, p.User, p.Memo, p.Link = id[min(1, len(id)):], m.login.user(), memo, posting.NoLink
+	p.StartsCommand, p.Cursor = true, m.nextCursor()
 	return p.Cursor.Number
+}
+
+// link lets the postings of the command that has begun name another id.
+func (m *machine) link(link posting.Link, other []byte) {
+	m.ledger.posting.Link, m.ledger.posting.Other = link, other[1:]
+}
+
+// loadFrom reads the payer of the next posting, and reports whether it exists.
+func (m *machine) loadFrom(key []byte) bool {
+	m.ledger.from = key
+	return m.load(key, &m.ledger.posting.From)
+}
+
+// loadTo does the same for its payee, or the account that it opens or alters.
+func (m *machine) loadTo(key []byte) bool {
+	m.ledger.to = key
+	return m.load(key, &m.ledger.posting.To)
 }
 
 // post moves an amount between the accounts that are loaded into the next posting. On an overflow it reports false and writes nothing.
@@ -65,30 +84,30 @@ func (m *machine) post(kind posting.Kind, amount int64) bool {
 		m.lastPosting, version = p.Cursor, p.Cursor.Number
 		p.StartsCommand, p.Cursor.Number = false, version+1
 	}
-	m.putAccounts(p, version)
+	m.putAccounts(p, l.from, l.to, version)
 	return true
 }
 
-// putAccounts writes the records of the accounts that a posting changes.
-func (w *writer) putAccounts(p *posting.Posting, version uint64) {
+// putAccounts writes the records of the accounts that a posting changes, under their keys.
+func (w *writer) putAccounts(p *posting.Posting, from, to []byte, version uint64) {
 	switch {
-	case p.Kind == posting.Capture: // an entry of an older format must have the very bytes that its release wrote
-		w.putAccount(&p.To, version)
-		w.putAccount(&p.From, version)
 	case p.Kind == posting.Transfer:
-		w.putAccount(&p.From, version)
-		w.putAccount(&p.To, version)
+		w.putAccount(from, &p.From, version)
+		w.putAccount(to, &p.To, version)
+	case p.Kind == posting.Capture: // an entry of an older format must have the very bytes that its release wrote
+		w.putAccount(to, &p.To, version)
+		w.putAccount(from, &p.From, version)
 	case p.Kind.ChangesFrom():
-		w.putAccount(&p.From, version)
+		w.putAccount(from, &p.From, version)
 	default:
-		w.putAccount(&p.To, version)
+		w.putAccount(to, &p.To, version)
 	}
 }
 
-func (w *writer) putAccount(a *money.Account, version uint64) {
+func (w *writer) putAccount(key []byte, a *money.Account, version uint64) {
 	var space [maxAccountBytes]byte
 	record, added := appendAccount(space[:0], a, version)
-	w.changes.putNoted(w.effect(NamespaceAccount, a.Name, record), note{implied: version != 0, free: int32(added)})
+	w.store(key, record, nil, 0, note{implied: version != 0, free: int32(added)})
 }
 
 // conclude ends a command that has made postings, and records the id that they name.
@@ -146,12 +165,9 @@ type savepoint struct {
 	lastPosting posting.Cursor
 }
 
-func (m *machine) save() savepoint {
-	s := savepoint{changes: m.changes.save(), lastPosting: m.lastPosting}
-	if l := m.ledger; l != nil {
-		s.block, s.ids = l.block.Save(), len(l.ids)
-	}
-	return s
+func (m *machine) save(s *savepoint) {
+	s.changes, s.lastPosting = m.changes.save(), m.lastPosting
+	s.block, s.ids = m.ledger.block.Save(), len(m.ledger.ids)
 }
 
 func (m *machine) rollBack(to *savepoint) {

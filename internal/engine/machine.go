@@ -49,10 +49,15 @@ type writer struct {
 	meter   meter
 }
 
-// effect copies a key, which is given in two parts, and a record.
-func (w *writer) effect(namespace byte, name, record []byte) Effect {
-	w.meter.copied += 1 + len(name) + len(record)
-	return Effect{Key: w.arena.key(namespace, name), Value: w.arena.join(record, nil)}
+// store puts a copy of head and tail, joined, under a copy of key. It returns that record.
+func (w *writer) store(key, head, tail []byte, due Time, n note) []byte {
+	w.meter.copied += len(key) + len(head) + len(tail)
+	e := w.changes.place(key, len(head)+len(tail), n)
+	if e.Key == nil {
+		e.Key = w.arena.join(key, nil)
+	}
+	e.Value, e.Due = w.arena.join(head, tail), due
+	return e.Value
 }
 
 func (m *machine) view(key []byte) ([]byte, bool) {
@@ -84,10 +89,7 @@ func (m *machine) readFollowed(key []byte) []byte {
 }
 
 // write stores a copy of head and tail, joined, under key.
-func (m *machine) write(key, head, tail []byte, due Time) {
-	m.meter.copied += len(key) + len(head) + len(tail)
-	m.changes.put(Effect{Key: m.arena.join(key, nil), Value: m.arena.join(head, tail), Due: due})
-}
+func (m *machine) write(key, head, tail []byte, due Time) { m.store(key, head, tail, due, note{}) }
 
 func (m *machine) erase(key []byte) { m.changes.put(Effect{Key: m.arena.join(key, nil)}) }
 
@@ -99,11 +101,15 @@ func mustBeWhole(r *codec.Reader, key, value []byte) {
 	}
 }
 
-func (m *machine) execute(c Command) Reply {
-	o := c.unpack()
-	if o.code.ofMoney() {
-		return m.executeMoney(c, &o)
+func (m *machine) execute(body []byte) Reply {
+	var o operation
+	if o.open(body); o.code.ofMoney() {
+		return m.executeMoney(body, &o)
 	}
+	return m.executeOther(o)
+}
+
+func (m *machine) executeOther(o operation) Reply {
 	switch o.code {
 	case opConstant:
 		reply, _ := decodeConstant(o.values.bytes())
@@ -158,7 +164,7 @@ func (m *machine) execute(c Command) Reply {
 	}
 }
 
-func (m *machine) executeMoney(c Command, o *operation) Reply {
+func (m *machine) executeMoney(body []byte, o *operation) Reply {
 	if m.ledger != nil && (m.format < format.Third || m.login.onlyPayments()) { // the gateway cannot check what a script calls
 		if refusal := o.forbidden(m.login, m.format); refusal != nil {
 			return *refusal
@@ -169,23 +175,23 @@ func (m *machine) executeMoney(c Command, o *operation) Reply {
 	}
 	switch o.code {
 	case opTransfer, opPost, opPostHold, opPostRefund:
-		return m.pay(*o, m.fingerprint(c))
+		return m.pay(o, m.fingerprint(body))
 	case opBalance:
 		return m.balance(o.keys)
 	case opHold:
-		return m.hold(*o, m.fingerprint(c))
+		return m.hold(o, m.fingerprint(body))
 	case opCapture:
 		return m.capture(o.keys.bytes(), o.numbers.number())
 	case opRelease:
 		return m.release(o.keys.bytes())
 	case opAdjust:
-		return m.adjust(*o, m.fingerprint(c))
+		return m.adjust(o, m.fingerprint(body))
 	case opLookup:
 		return m.lookup(o.keys.bytes())
 	case opOpen:
 		return m.open(*o)
 	case opAlter:
-		return m.alter(*o, m.fingerprint(c))
+		return m.alter(o, m.fingerprint(body))
 	default:
 		return m.describeAccount(o.keys.bytes())
 	}

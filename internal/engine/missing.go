@@ -129,7 +129,7 @@ func (code opcode) follow(key, record []byte, visit func(key []byte)) {
 }
 
 // siblingOf is the key, if there is one, that a command reads under the same name as a key that it names.
-func (o operation) siblingOf(key []byte) []byte {
+func (o *operation) siblingOf(key []byte) []byte {
 	switch {
 	case o.watchesAccounts():
 		return siblingKey(NamespaceAccount, key)
@@ -168,8 +168,8 @@ func (s *shortfall) commands(cmds []Command) {
 }
 
 func (s *shortfall) command(c Command) {
-	o := c.unpack()
-	if o.code == opMSet || (o.code == opSet || o.code == opSetEx) && !o.flags.has(setReads) {
+	var o operation
+	if o.open(c.body); o.code == opMSet || (o.code == opSet || o.code == opSetEx) && !o.flags.has(setReads) {
 		return
 	}
 	for i := 0; o.keys.left > 0; i++ {

@@ -17,28 +17,28 @@ var (
 	replyMoneyOverflow = Error("ERR a balance would overflow")
 )
 
-// repeat answers a command whose id is already decided.
+// repeat answers a command whose id is already decided, and whose legs name these accounts.
 func (m *machine) repeat(d *decision, arguments fingerprint, accounts list) Reply {
-	if d.state == stateVoided || d.arguments != arguments {
-		return replyIDConflict
-	}
-	return m.outcome(d, accounts, true)
-}
-
-// outcome is the reply to the command that decided the id, and whose legs name these accounts.
-func (m *machine) outcome(d *decision, accounts list, replayed bool) Reply {
 	switch {
+	case d.state == stateVoided || d.arguments != arguments:
+		return replyIDConflict
 	case d.state.refused():
 		return d.refusal(accounts)
-	case d.verb.givesReceipt():
-		r := receipt{posting.Cursor{Time: d.time, Number: d.number}, d.result, d.first, replayed}
-		if d.verb == verbAlter {
-			r.amount = noAmount
-		}
-		var space [5 * binary.MaxVarintLen64]byte
-		return Reply{Kind: kindReceipt, Text: m.arena.join(r.append(space[:0]), nil)}
 	}
-	return Integer(d.result)
+	return m.success(d, true)
+}
+
+// success is the reply to the command that decided an id, if that was not refused.
+func (m *machine) success(d *decision, replayed bool) Reply {
+	if !d.verb.givesReceipt() {
+		return Reply{Kind: KindInteger, Int: d.result}
+	}
+	r := receipt{posting.Cursor{Time: d.time, Number: d.number}, d.result, d.first, replayed}
+	if d.verb == verbAlter {
+		r.amount = noAmount
+	}
+	var space [5 * binary.MaxVarintLen64]byte
+	return Reply{Kind: kindReceipt, Text: m.arena.join(r.append(space[:0]), nil)}
 }
 
 // refuse spends an id on a refusal, and gives the reply. An overflow is no outcome: it leaves the id unspent.

@@ -76,11 +76,11 @@ type operation struct {
 }
 
 // memo is that of a HOLD or a POST, if it has one.
-func (o operation) memo() []byte {
-	if o.values.left == 0 {
-		return nil
+func (o *operation) memo() []byte {
+	if values := o.values; values.left > 0 {
+		return values.bytes()
 	}
-	return o.values.bytes()
+	return nil
 }
 
 // list is a cursor in one list of a valid command. A copy keeps its place.
@@ -108,16 +108,25 @@ func listAt(b []byte) list {
 	return list{left: int(count), rest: b[n:]}
 }
 
-func (c Command) unpack() operation {
-	o := operation{code: c.code(), flags: flags(c.body[1]), keys: listAt(c.body[2:])}
-	skip := o.keys
-	for skip.left > 0 {
-		skip.bytes()
-	}
-	o.numbers = listAt(skip.rest)
-	for skip = o.numbers; skip.left > 0; {
-		skip.number()
-	}
-	o.values = listAt(skip.rest)
+func (c Command) unpack() (o operation) {
+	o.open(c.body)
 	return o
+}
+
+// open fills in o, and so spares the executor the copy that unpack makes.
+func (o *operation) open(body []byte) {
+	o.code, o.flags, o.keys = opcode(body[0]), flags(body[1]), listAt(body[2:])
+	rest := o.keys.rest
+	for range o.keys.left {
+		size, n := binary.Uvarint(rest)
+		rest = rest[n+int(size):]
+	}
+	o.numbers = listAt(rest)
+	rest = o.numbers.rest
+	for left := o.numbers.left; left > 0; rest = rest[1:] {
+		if rest[0] < 0x80 {
+			left--
+		}
+	}
+	o.values = listAt(rest)
 }

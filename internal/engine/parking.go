@@ -219,13 +219,13 @@ func (p *part) answer(index int) bool {
 	case max(x.changes.size-p.sizeBefore, p.worked)+p.replied > maxBatchLogBytes:
 		*reply = replyBatchFull
 	default:
-		if *reply = x.Run(*c); reply.Kind == KindDeferred && c.chain != 0 {
+		if x.run(c, reply); reply.Kind == KindDeferred && c.chain != 0 {
 			p.noteStop(c.chain)
 			p.stream.addStop(stop{c.chain, p.batch.Number})
 		}
 		p.worked += x.meter.copied + x.meter.granted
 	}
-	p.answered, p.replied = p.answered+1, p.replied+reply.Size()
+	p.answered, p.replied = p.answered+1, p.replied+reply.size()
 	return true
 }
 

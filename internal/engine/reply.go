@@ -76,10 +76,12 @@ func Boolean(yes bool) Reply {
 const replyOverhead = 11
 
 // Size bounds the length of the reply's encoding.
-func (r Reply) Size() int {
+func (r Reply) Size() int { return r.size() }
+
+func (r *Reply) size() int {
 	size := replyOverhead + len(r.Text)
 	for i := range r.Items {
-		size += r.Items[i].Size()
+		size += r.Items[i].size()
 	}
 	return size
 }

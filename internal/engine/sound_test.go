@@ -95,8 +95,8 @@ func (w *world) plant(key, record []byte) bool {
 	switch key[0] {
 	case NamespaceID:
 		if d := decisionOf(key, record); d.state == stateHeld {
-			w.x.putAccount(accountWith(d.to, 0, 0), 0)
-			w.x.putAccount(accountWith(d.from, 0, max(d.amount, 0)), 0)
+			w.x.putBalances(d.to, 0, 0)
+			w.x.putBalances(d.from, 0, max(d.amount, 0))
 		}
 	case NamespaceStream:
 		s := decodeStream(key, record)
@@ -112,8 +112,8 @@ func (w *world) plant(key, record []byte) bool {
 	return true
 }
 
-func accountWith(key []byte, available, held int64) *money.Account {
-	return &money.Account{Name: key[1:], Balances: posting.Balances{Available: available, Held: held}}
+func (m *machine) putBalances(key []byte, available, held int64) {
+	m.putAccount(key, &money.Account{Balances: posting.Balances{Available: available, Held: held}}, 0)
 }
 
 // unsoundRecords all decode, and no command writes any of them.
@@ -135,8 +135,8 @@ func unsoundRecords() map[string]Effect {
 		"a hold for its own id":             hold(a, []byte{NamespaceID, 'h'}, 5),
 		"a hold for its payer":              hold(a, a, 5),
 		"a hold of less than nothing":       hold(a, b, -5),
-		"an account that holds less than 0": written(func(m *machine) { m.putAccount(accountWith(a, 9, -1), 0) }),
-		"an account whose sum overflows":    written(func(m *machine) { m.putAccount(accountWith(a, math.MaxInt64, 1), 0) }),
+		"an account that holds less than 0": written(func(m *machine) { m.putBalances(a, 9, -1) }),
+		"an account whose sum overflows":    written(func(m *machine) { m.putBalances(a, math.MaxInt64, 1) }),
 		"a stream without an id":            written(func(m *machine) { m.putStream([]byte{NamespaceStream}, stream{}) }),
 		"a stream confirmed beyond its end": written(func(m *machine) { m.putStream(streamKey(1), stream{last: 1<<57 - 1, confirmed: math.MaxUint64}) }),
 		"a stream whose numbers wrap": written(func(m *machine) {

@@ -17,8 +17,10 @@ func DueOf(key, value []byte) Time {
 	case NamespaceKey:
 		return decodeItem(key, value).due()
 	case NamespaceID:
-		d := decisionOf(key, value)
-		return d.due()
+		if len(value) > 0 && state(value[0]) == stateHeld {
+			d := decisionOf(key, value)
+			return d.due()
+		}
 	case NamespaceRefunds:
 		return decodeRefunds(key, value).checkAt
 	case NamespaceStream:

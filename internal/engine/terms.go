@@ -51,20 +51,19 @@ func openingOf(o operation) (start opening, terms posting.Terms) {
 func (m *machine) open(o operation) Reply {
 	start, terms := openingOf(o)
 	key, p := o.keys.bytes(), &m.ledger.posting
-	if m.load(key, &p.To) {
+	if m.loadTo(key) {
 		if o.flags.has(flagStrict) && !m.openedAlike(key, &p.To.Terms, start, &terms) {
 			return Reply{Kind: KindError, Text: fmt.Appendf(nil, "EXISTS account %q was opened with another balance, floor or asset", shownName(key))}
 		}
 		return Integer(0)
 	}
 	p.To = money.Account{Name: key[1:], Terms: terms}
-	m.begin(posting.Command{User: m.login.user()})
+	m.begin(nil, nil)
 	m.post(posting.Open, start.balance)
 	m.concludeWithoutID()
 	if start != (opening{}) && m.format >= format.Third {
-		var space [maxAccountBytes]byte
-		e := m.effect(NamespaceOpening, key[1:], codec.AppendInt(codec.AppendInt(space[:0], start.balance), start.floor))
-		m.changes.putNoted(e, note{free: int32(e.Size())})
+		e := Effect{Key: siblingKey(NamespaceOpening, key), Value: codec.AppendInt(codec.AppendInt(nil, start.balance), start.floor)}
+		m.store(e.Key, e.Value, nil, 0, note{free: int32(e.Size())})
 	}
 	return Integer(1)
 }
@@ -79,7 +78,7 @@ func (m *machine) openedAlike(key []byte, now *posting.Terms, asked opening, ter
 	return was == asked && now.OpenedUnlimited == terms.Unlimited && bytes.Equal(now.Asset.Bytes(), terms.Asset.Bytes())
 }
 
-func (m *machine) alter(o operation, arguments fingerprint) Reply {
+func (m *machine) alter(o *operation, arguments fingerprint) Reply {
 	id := o.keys.bytes()
 	var d decision
 	if m.recall(id, &d) {
@@ -87,7 +86,7 @@ func (m *machine) alter(o operation, arguments fingerprint) Reply {
 	}
 	d = decision{arguments: arguments, details: details{verb: verbAlter}}
 	floor, state, a := o.numbers.number(), posting.State(o.numbers.number()), &m.ledger.posting.To
-	if !m.load(o.keys.bytes(), a) {
+	if !m.loadTo(o.keys.bytes()) {
 		return m.refuse(id, &d, money.Verdict{Refusal: money.NoAccount}, list{})
 	}
 	if o.flags.has(flagState) {
@@ -99,10 +98,10 @@ func (m *machine) alter(o operation, arguments fingerprint) Reply {
 	if o.flags.has(flagFloor) {
 		a.Terms.Floor, a.Terms.Unlimited = floor, o.flags.has(flagUnlimited)
 	}
-	d.number = m.begin(posting.Command{ID: id[1:], User: m.login.user()})
+	d.number = m.begin(id, nil)
 	m.post(posting.Alter, 0)
 	d.state, d.result = statePosted, a.Available
 	m.describe(&d, nil)
 	m.conclude(id, &d, idWhole)
-	return m.outcome(&d, list{}, false)
+	return m.success(&d, false)
 }

@@ -28,7 +28,7 @@ func (p *payment) draw(from []byte, amount int64) (drawn int64) {
 }
 
 // pay runs a TRANSFER or a POST: all the legs or none. It records the outcome under the id.
-func (m *machine) pay(o operation, arguments fingerprint) Reply {
+func (m *machine) pay(o *operation, arguments fingerprint) Reply {
 	id := o.keys.bytes()
 	var other []byte
 	if o.code == opPostHold || o.code == opPostRefund {
@@ -47,7 +47,8 @@ func (m *machine) pay(o operation, arguments fingerprint) Reply {
 		d.verb = verbTransfer
 		fallthrough
 	case o.code == opPost:
-		v = m.postLegs(&p, &d, posting.Command{ID: id[1:]})
+		d.number = m.begin(id, d.memo)
+		v = m.postLegs(&p, &d)
 	case m.isEmptyID(other):
 		return replyEmptyID
 	case o.code == opPostHold:
@@ -59,8 +60,8 @@ func (m *machine) pay(o operation, arguments fingerprint) Reply {
 		}
 	}
 	if !v.Refused() {
-		m.concludePayment(id, &d, o.keys, o.code == opPostHold || o.code == opPostRefund)
-		return m.outcome(&d, o.keys, false)
+		m.concludePayment(id, &d, &o.keys, o.code == opPostHold || o.code == opPostRefund)
+		return m.success(&d, false)
 	}
 	// The later legs are looked at only now, so that a good payment reads each account once.
 	if worst := m.screen(p).Or(v); worst.Refusal < money.NoFunds {
@@ -71,7 +72,7 @@ func (m *machine) pay(o operation, arguments fingerprint) Reply {
 }
 
 // concludePayment records the id of a payment that has been posted.
-func (m *machine) concludePayment(id []byte, d *decision, accounts list, linked bool) {
+func (m *machine) concludePayment(id []byte, d *decision, accounts *list, linked bool) {
 	l := m.ledger
 	d.state, d.block = statePosted, l.block.Header().First
 	if l.largeCommand {
@@ -94,21 +95,17 @@ func (m *machine) concludePayment(id []byte, d *decision, accounts list, linked 
 
 // postLegs posts the legs in order, or none of them. If it refuses one, a later leg may have a refusal that outranks that.
 // It puts into d the first posting, the first amount, and what the first payer has available after the last leg.
-func (m *machine) postLegs(p *payment, d *decision, c posting.Command) money.Verdict {
-	c.User, c.Memo = m.login.user(), d.memo
-	d.number = m.begin(c)
-	legs := *p
-	var v money.Verdict
-	if legs.amounts.left == 1 && legs.rest == 0 { // a single posting is checked before anything is written
-		v = m.postEachLeg(&legs, d)
-	} else {
-		before := m.save()
-		if v = m.postEachLeg(&legs, d); v.Refused() {
-			m.rollBack(&before)
-		}
+func (m *machine) postLegs(p *payment, d *decision) money.Verdict {
+	if p.amounts.left == 1 && p.rest == 0 { // a single posting is checked before anything is written
+		return m.postEachLeg(p, d)
 	}
-	if !v.Refused() {
-		p.rest = legs.rest
+	var before savepoint
+	m.save(&before)
+	rest := p.rest
+	v := m.postEachLeg(p, d)
+	if v.Refused() {
+		m.rollBack(&before)
+		p.rest = rest
 	}
 	return v
 }
@@ -116,8 +113,9 @@ func (m *machine) postLegs(p *payment, d *decision, c posting.Command) money.Ver
 func (m *machine) postEachLeg(p *payment, d *decision) money.Verdict {
 	payer, payee := &m.ledger.posting.From, &m.ledger.posting.To
 	var firstPayer []byte
-	for place := int64(0); p.accounts.left > 0; place += 2 {
-		from, to, amount := p.accounts.bytes(), p.accounts.bytes(), p.amounts.number()
+	accounts, amounts := p.accounts, p.amounts
+	for place := int64(0); accounts.left > 0; place += 2 {
+		from, to, amount := accounts.bytes(), accounts.bytes(), amounts.number()
 		drawn := p.draw(from, amount)
 		if v := m.admit(money.Leg{Place: place, Held: drawn > 0 && drawn == amount, Forced: p.forced}, from, to); v.Refused() {
 			return v
@@ -147,9 +145,9 @@ func (m *machine) postEachLeg(p *payment, d *decision) money.Verdict {
 func (m *machine) admit(leg money.Leg, from, to []byte) money.Verdict {
 	p := &m.ledger.posting
 	switch {
-	case !m.load(from, &p.From):
+	case !m.loadFrom(from):
 		return money.Verdict{Refusal: money.NoAccount, Place: leg.Place}
-	case !m.load(to, &p.To):
+	case !m.loadTo(to):
 		return money.Verdict{Refusal: money.NoAccount, Place: leg.Place + 1}
 	}
 	return money.Admit(leg, &p.From.Terms, &p.To.Terms)
@@ -177,7 +175,9 @@ func (m *machine) postOnHold(p *payment, d *decision, id, holdID []byte, keep bo
 		return money.Verdict{Refusal: hold.state.notOpen()}
 	}
 	p.holder, p.rest = hold.from, hold.amount
-	if v := m.postLegs(p, d, posting.Command{ID: id[1:], Link: posting.LinkHold, Other: holdID[1:]}); v.Refused() {
+	d.number = m.begin(id, d.memo)
+	m.link(posting.LinkHold, holdID)
+	if v := m.postLegs(p, d); v.Refused() {
 		return v
 	}
 	hold.upgradeHold()
@@ -199,7 +199,9 @@ func (m *machine) postRefund(p *payment, d *decision, id, original []byte) (v mo
 	if !ok || v.Refused() {
 		return v, ok
 	}
-	if v = m.postLegs(p, d, posting.Command{ID: id[1:], Link: posting.LinkRefund, Other: original[1:]}); !v.Refused() {
+	d.number = m.begin(id, d.memo)
+	m.link(posting.LinkRefund, original)
+	if v = m.postLegs(p, d); !v.Refused() {
 		m.putRefunds(siblingKey(NamespaceRefunds, original), refunded)
 	}
 	return v, true

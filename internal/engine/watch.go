@@ -28,7 +28,7 @@ func WatchOf(reply Reply, i int, name []byte) (Watch, bool) {
 	return Watch{Key: name, Since: Time(reply.Int)}, reply.Kind == KindInteger
 }
 
-func (o operation) watchesAccounts() bool {
+func (o *operation) watchesAccounts() bool {
 	return (o.code == opWatch || o.code == opExec) && o.flags.has(flagAccounts)
 }
 

@@ -17,16 +17,19 @@ type Encoder struct {
 
 	// Where texts were last spelled out in body. These are only hints, which are checked against body before
 	// use, so taking postings back need not touch them. A short text may be forgotten, and is then spelled out again.
-	short [1 << shortTextBits]uint32
+	short [1 << shortTextBits]hint
 	long  map[uint64]uint32 // by hash
 }
 
 const (
-	shortTextBits  = 9
+	shortTextBits  = 8
 	shortTextBytes = 40
 )
 
 var hashSeed = maphash.MakeSeed()
+
+// hint is the offset at which a text was spelled out, and enough of its hash to pass over most other texts unread.
+type hint struct{ offset, check uint32 }
 
 // encoderState is what the encoding of the next posting depends on.
 type encoderState struct {
@@ -146,22 +149,26 @@ func appendSide(b []byte, s *Side) []byte {
 
 // appendText spells out a text or refers to it, and tells where its bytes are.
 func (e *Encoder) appendText(b, text []byte) ([]byte, span) {
-	var hint uint32
-	var slot *uint32
+	var offset uint32
+	var hinted bool
+	var slot *hint
 	var hash uint64
 	if len(text) <= shortTextBytes {
-		slot = &e.short[shortHash(text)]
-		hint = *slot
+		hash = shortHash(text)
+		slot = &e.short[hash>>(64-shortTextBits)]
+		offset, hinted = slot.offset, slot.check == uint32(hash>>24)
 	} else {
 		hash = maphash.Bytes(hashSeed, text)
-		hint = e.long[hash]
+		offset, hinted = e.long[hash]
 	}
-	// A hint must lie in the finished postings, which e.body still ends with. The flags of this one are yet to be filled in.
-	if earlier, end := spelledAt(e.body, uint64(hint)); end > 0 && string(earlier) == string(text) {
-		return codec.AppendUint(b, hint<<1|1), span{uint32(end - len(text)), uint32(end)}
+	if hinted {
+		// A hint must lie in the finished postings, which e.body still ends with. The flags of this one are yet to be filled in.
+		if earlier, end := spelledAt(e.body, uint64(offset)); end > 0 && string(earlier) == string(text) {
+			return codec.AppendUint(b, offset<<1|1), span{uint32(end - len(text)), uint32(end)}
+		}
 	}
 	if slot != nil {
-		*slot = uint32(len(b))
+		*slot = hint{uint32(len(b)), uint32(hash >> 24)}
 	} else if e.long == nil {
 		e.long = map[uint64]uint32{hash: uint32(len(b))}
 	} else {
@@ -181,7 +188,7 @@ func shortHash(text []byte) uint64 {
 			bits = bits<<8 | uint64(c)
 		}
 	}
-	return (bits ^ bits>>32) * 0x9e3779b97f4a7c15 >> (64 - shortTextBits)
+	return (bits ^ bits>>32) * 0x9e3779b97f4a7c15
 }
 
 // spelledAt gives the text that is spelled out at an offset of body, and where it ends. The end is zero if there is none.
