@@ -16,7 +16,7 @@ var breaks = map[string]string{
 	"B14": `old-segment-kills-last-site store-wipes-itself pebble-files last-copy-stranded mirror-left-behind recover-ignores-stores
 		last-log-lost recovery-with-stores-ahead failed-append failed-disk-rebuilds two-damaged-copies no-common-position`,
 	"B2 B14 D18":    "wrong-file-put-back",
-	"B14 D40":       "scrub-outvotes-the-right-copy",
+	"B14 D40":       "scrub-outvotes-the-right-copy disputed-partition-is-served",
 	"B1 D5":         "long-lag-bound-loses-a-write",
 	"B5":            "short-lag-bound-wedges long-election-timeout split-vote-across-a-slow-link two-waits-for-the-lag-bound",
 	"B5 D31":        "huge-write-on-a-thin-link stall-behind-a-huge-write",

@@ -49,7 +49,7 @@ func main() {
 		os.Exit(table(vs))
 	case "--selftest": // the judge alone is on trial, whatever bugs are open
 		v := judgeFile(args[1])
-		if report(v); v.Story != "selftest" || len(v.Findings)+len(v.Incomplete) > 0 {
+		if report(v); liesOf[v.Story] == nil || len(v.Findings)+len(v.Incomplete) > 0 {
 			os.Exit(1)
 		}
 	case "--table":
@@ -190,7 +190,7 @@ func judgeFile(file string) *Verdict {
 		fail(err)
 	}
 	v := judge(r)
-	if v.Story == "selftest" && len(v.Incomplete) == 0 {
+	if liesOf[v.Story] != nil && len(v.Incomplete) == 0 {
 		missed, caught := selftest(r, v)
 		v.Notes = append(v.Notes, fmt.Sprintf("the checker caught %d of %d doctored records", caught, caught+len(missed)))
 		for _, m := range missed {

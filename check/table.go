@@ -77,6 +77,11 @@ var promises = [][3]string{
 	{"D51", "TLS, logins and roles", "client and admin doors"},
 	{"D52", "what a stolen key is worth", "needs the peers' wire format, which the documents do not give"},
 	{"D53", "certificates are replaced without a break", "not the authority, nor floods of strangers"},
+	{"D54", "the ledger's rules and receipts", "not overflows, roles, MULTI or scripts"},
+	{"D55", "the feed has every payment once, in order", "not TRIMMED"},
+	{"D56", "replaying the feed gives every balance"},
+	{"D57", "a statement is the account's part of the feed"},
+	{"D58", "a cursor that was given up gets FORKED"},
 }
 
 // table prints a row for each promise, and gives the exit status.

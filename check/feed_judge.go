@@ -1,0 +1,294 @@
+package main
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"sort"
+	"strings"
+)
+
+// A Posting is one item of the feed or of a statement. Empty fields are left out.
+type Posting struct {
+	cursor       string
+	time, number int64
+	fields       map[string]string
+}
+
+func (p Posting) String() string { return fmt.Sprint(p.cursor, " ", p.fields) }
+
+func (p Posting) equal(other Posting) bool {
+	return p.cursor == other.cursor && maps.Equal(p.fields, other.fields)
+}
+
+func parseCursor(cursor string) (time, number int64) {
+	t, n, _ := strings.Cut(strings.TrimPrefix(cursor, "("), "-")
+	return atoi(t), atoi(n)
+}
+
+// pairs reads field/value pairs, or gives an integer under "".
+func pairs(r Reply) map[string]string {
+	fields := map[string]string{}
+	if r.T == ':' {
+		fields[""] = r.String()
+	}
+	for i := 0; i+1 < len(r.A); i += 2 {
+		if value := r.A[i+1].String(); value != "" {
+			fields[r.A[i].S] = value
+		}
+	}
+	return fields
+}
+
+func postingsIn(items []Reply) (page []Posting) {
+	for _, item := range items {
+		var p Posting
+		if len(item.A) == 2 {
+			p.cursor, p.fields = item.A[0].S, pairs(item.A[1])
+			p.time, p.number = parseCursor(p.cursor)
+		}
+		page = append(page, p)
+	}
+	return page
+}
+
+// postingsOf reads the reply to XREAD, XRANGE, XREVRANGE or STATEMENT.
+func postingsOf(o *Op) []Posting {
+	items := o.reply().A
+	if o.name() == "XREAD" && len(items) == 1 && len(items[0].A) == 2 {
+		items = items[0].A[1].A
+	}
+	return postingsIn(items)
+}
+
+// An effect is what a posting does to the account on one of its sides.
+type effect struct {
+	side            string
+	available, held int64
+}
+
+// effectsOf is the documented rule for replaying the feed.
+func effectsOf(kind string, amount int64) []effect {
+	switch kind {
+	case "open", "alter":
+		return []effect{{"to", amount, 0}}
+	case "transfer":
+		return []effect{{"from", -amount, 0}, {"to", amount, 0}}
+	case "hold":
+		return []effect{{"from", -amount, amount}}
+	case "capture":
+		return []effect{{"from", 0, -amount}, {"to", amount, 0}}
+	}
+	return []effect{{"from", amount, -amount}}
+}
+
+// An accountStep is an account's balances just after one of its postings.
+type accountStep struct{ number, available, held int64 }
+
+// A bound ties a moment on the clients' clock to a posting's number.
+type bound struct{ at, number int64 }
+
+// A Feed is all the postings, as they were read at the end, and what the clients' record says about when each was made.
+type Feed struct {
+	*Judge
+	postings   []Posting // posting number n is at n-1
+	statements map[string][]accountStep
+	byID       map[string][]Posting // of the command that made the id, and not those of its later CAPTURE, RELEASE or expiry
+	firstSent  map[string]*Op
+	seen       []bound // by this moment, a client knew of this posting
+	unsent     []bound // until this moment, the command of this posting had not been sent
+}
+
+var verbsWithIDs = w("TRANSFER HOLD POST ADJUST ALTER")
+
+// feed judges a story in which the feed was read: see docs/promises.md, "The ledger".
+func (j *Judge) feed() {
+	f := &Feed{Judge: j, statements: map[string][]accountStep{}, byID: map[string][]Posting{}, firstSent: map[string]*Op{}}
+	for _, o := range j.Ops {
+		if o.Kind == "feed" && o.Phase == "audit" {
+			f.postings = append(f.postings, postingsOf(o)...)
+		}
+		if slices.Contains(verbsWithIDs, o.name()) && f.firstSent[o.Cmds[0][1]] == nil {
+			f.firstSent[o.Cmds[0][1]] = o
+		}
+	}
+	if len(f.postings) == 0 || !f.replay() {
+		return
+	}
+	f.findBounds()
+	for _, o := range j.Ops {
+		switch name := o.name(); {
+		case !decided(o):
+		case o.Kind == "feed":
+			f.page(o)
+		case name == "STATEMENT":
+			f.statement(o)
+		case name == "BALANCE":
+			f.balances(o)
+		case slices.Contains(verbsWithIDs, name):
+			f.madeOnce(o)
+		}
+	}
+	for _, ops := range byObj(j.Ops, func(o *Op) bool { return o.Kind == "wallet" }) {
+		f.wallet(ops)
+	}
+}
+
+// replay checks that the numbers have no gaps, and that each posting's balances follow from those before it.
+func (f *Feed) replay() (whole bool) {
+	for i, p := range f.postings {
+		if f.checked("feed"); p.number != int64(i+1) || i > 0 && p.time < f.postings[i-1].time {
+			f.found("feed", 0, "the feed's posting %d is %v, after %v", i+1, p, f.postings[max(0, i-1)])
+			return false
+		}
+		for _, e := range effectsOf(p.fields["kind"], atoi(p.fields["amount"])) {
+			account, last := p.fields[e.side], accountStep{}
+			if steps := f.statements[account]; len(steps) > 0 {
+				last = steps[len(steps)-1]
+			}
+			next := accountStep{p.number, atoi(p.fields[e.side+"_available"]), atoi(p.fields[e.side+"_held"])}
+			if f.checked("replay"); next != (accountStep{p.number, last.available + e.available, last.held + e.held}) {
+				f.found("replay", 0, "%s had %d available and %d held before %v", account, last.available, last.held, p)
+			}
+			f.statements[account] = append(f.statements[account], next)
+		}
+		id := p.fields["id"]
+		if sent := f.firstSent[id]; sent != nil && (sent.name() != "HOLD" || p.fields["kind"] == "hold") {
+			f.byID[id] = append(f.byID[id], p)
+		}
+	}
+	return true
+}
+
+func (f *Feed) findBounds() {
+	for _, o := range f.Ops {
+		if o.outcome() != answered {
+			continue
+		}
+		if o.Kind == "feed" {
+			for _, p := range postingsOf(o) {
+				f.seen = append(f.seen, bound{o.Ret, p.number})
+			}
+		} else if slices.Contains(verbsWithIDs, o.name()) && o.reply().T != '-' && f.byID[o.Cmds[0][1]] != nil {
+			f.seen = append(f.seen, bound{o.Ret, f.byID[o.Cmds[0][1]][0].number})
+		}
+	}
+	for id, postings := range f.byID {
+		f.unsent = append(f.unsent, bound{f.firstSent[id].Call, postings[0].number})
+	}
+	for _, bounds := range [][]bound{f.seen, f.unsent} {
+		sort.Slice(bounds, func(a, b int) bool { return bounds[a].at < bounds[b].at })
+	}
+	for i := 1; i < len(f.seen); i++ {
+		f.seen[i].number = max(f.seen[i].number, f.seen[i-1].number)
+	}
+	for i := len(f.unsent) - 2; i >= 0; i-- {
+		f.unsent[i].number = min(f.unsent[i].number, f.unsent[i+1].number)
+	}
+}
+
+// window gives the least and the most postings that can have existed when a request took effect between two moments.
+func (f *Feed) window(call, ret int64) (least, most int64) {
+	most = int64(len(f.postings))
+	if i := sort.Search(len(f.seen), func(i int) bool { return f.seen[i].at >= call }); i > 0 {
+		least = f.seen[i-1].number
+	}
+	if i := sort.Search(len(f.unsent), func(i int) bool { return f.unsent[i].at > ret }); i < len(f.unsent) {
+		most = f.unsent[i].number - 1
+	}
+	return least, most
+}
+
+// madeOnce holds the outcome of a command with an id against the feed.
+func (f *Feed) madeOnce(o *Op) {
+	id, code := o.Cmds[0][1], o.reply().code()
+	postings := f.byID[id]
+	f.checked("feed")
+	switch least, _ := f.window(f.firstSent[id].Call, forever); {
+	case code == "IDCONFLICT" || !slices.Equal(o.Cmds[0], f.firstSent[id].Cmds[0]):
+	case code != "" && postings != nil:
+		f.found("feed", o.Call, "a refused command is in the feed as %v: %v", postings[0], o)
+	case code != "":
+	case postings == nil:
+		f.found("feed", o.Call, "an acknowledged command is not in the feed: %v", o)
+	case postings[0].number <= least:
+		f.found("feed", o.Call, "%v is not after posting %d, which a client knew of before it sent %v", postings[0], least, o)
+	case o.name() == "TRANSFER" && len(postings) != len(legsOf(o.Cmds[0]))/3 || o.name() == "HOLD" && len(postings) != 1:
+		f.found("feed", o.Call, "the feed has %d postings of %v", len(postings), o)
+	}
+}
+
+// page checks a reader's page against the final feed: nothing was taken back, skipped or held back.
+func (f *Feed) page(o *Op) {
+	c, page := o.Cmds[0], postingsOf(o)
+	least, most := f.window(o.Call, o.Ret)
+	if f.checked("feed"); o.reply().T == '-' {
+		f.found("feed", o.Call, "the feed could not be read: %v", o)
+		return
+	}
+	count, last := atoi(c[slices.Index(c, "COUNT")+1]), int64(0) // last is the number of the newest posting that the reply shows to exist
+	switch c[0] {
+	case "XREAD":
+		_, last = parseCursor(c[len(c)-1])
+	case "XRANGE":
+		_, last = parseCursor(c[2])
+	case "XREVRANGE":
+		if slices.Reverse(page); len(page) > 0 {
+			last, count = page[0].number-1, math.MaxInt64
+		}
+	}
+	for _, p := range page {
+		if last++; last < 1 || last > int64(len(f.postings)) || !p.equal(f.postings[last-1]) {
+			f.found("feed", o.Call, "a reader got %v, which is not posting %d of the final feed: %v", p, last, o)
+			return
+		}
+	}
+	if int64(len(page)) < count && last < least || last > most {
+		f.found("feed", o.Call, "a page ends at posting %d, when there were %d to %d: %v", last, least, most, o)
+	}
+}
+
+// stepsIn gives the indexes of the first and the last of an account's steps that can have been its latest. -1 is before it was opened.
+func stepsIn(steps []accountStep, least, most int64) (first, last int) {
+	upTo := func(number int64) int {
+		return sort.Search(len(steps), func(i int) bool { return steps[i].number > number }) - 1
+	}
+	return upTo(least), upTo(most)
+}
+
+func (f *Feed) balances(o *Op) {
+	least, most := f.window(o.Call, o.Ret)
+	for i, r := range o.reply().A {
+		steps := f.statements[o.Cmds[0][i+1]]
+		first, last := stepsIn(steps, least, most)
+		fits := func(s accountStep) bool { return len(r.A) == 2 && s.available == r.A[0].N && s.held == r.A[1].N }
+		if f.checked("replay"); !slices.ContainsFunc(steps[max(0, first):max(0, first, last+1)], fits) {
+			f.found("replay", o.Call, "postings %d to %d never give %s the balances of %v", least, most, o.Cmds[0][i+1], o)
+		}
+	}
+}
+
+func (f *Feed) statement(o *Op) {
+	c, page := o.Cmds[0], postingsOf(o)
+	steps := f.statements[c[1]]
+	if f.checked("statement"); (o.reply().code() == "NOACCOUNT") != (steps == nil) {
+		f.found("statement", o.Call, "the account has %d postings: %v", len(steps), o)
+	}
+	least, most := f.window(o.Call, o.Ret)
+	if i := slices.Index(c, "BEFORE"); i > 0 {
+		_, before := parseCursor(c[i+1])
+		least, most = min(least, before-1), min(most, before-1)
+	}
+	first, last := stepsIn(steps, least, most)
+	for newest := first; newest <= last; newest++ {
+		var want []Posting
+		for i := newest; i >= 0 && int64(len(want)) < atoi(c[3]); i-- {
+			want = append(want, f.postings[steps[i].number-1])
+		}
+		if slices.EqualFunc(page, want, Posting.equal) {
+			return
+		}
+	}
+	f.found("statement", o.Call, "it is not the account's part of the feed up to any posting from %d to %d: %v", least, most, o)
+}

@@ -1,0 +1,108 @@
+package main
+
+import (
+	"slices"
+	"time"
+)
+
+// withWallets plays a story with the ledger's clients and the feed's readers beside the usual load.
+func withWallets(play func(*Story)) func(*Story) {
+	return func(s *Story) {
+		s.wallets = true
+		play(s)
+	}
+}
+
+// ledgerSelftestScene makes a small record for ledgerLies: the wallets alone, for a few seconds.
+func ledgerSelftestScene(s *Story) {
+	s.start()
+	s.load = &Load{s: s, prefix: "e0:"}
+	s.load.startWallets()
+	sleep(6)
+	s.load.stop()
+	s.seen(s.load.auditFeed(), "D55", "the feed could not be read")
+}
+
+// postSome makes postings that a later restore or recovery keeps or gives up, and returns the whole feed.
+func (s *Story) postSome(label string, count int) []Posting {
+	p := s.connect(0)
+	defer p.Close()
+	p.ask(w("OPEN bank 0 UNLIMITED")...)
+	p.ask(w("OPEN shop 0")...)
+	for i, end := 0, time.Now().Add(30*time.Second); i < count; {
+		if r := p.ask("POST", label+itoa(int64(i)), "MEMO", label, "LEGS", "bank", "shop", "7"); r.field("cursor") != "" {
+			i++
+		} else if sleep(.1); time.Now().After(end) {
+			s.abandon("POST gave %v", r)
+		}
+	}
+	return postingsIn(p.ask(w("XRANGE postings - +")...).A)
+}
+
+// checkFork holds the cluster to a feed of which it has kept a first part. The cursors of the rest must never be taken for new ones.
+func (s *Story) checkFork(what string, old []Posting, kept int) {
+	check := func(now []Posting) {
+		s.seen(len(now) >= kept && slices.EqualFunc(now[:kept], old[:kept], Posting.equal), "D55 D58", "after %s the feed is %v", what, now)
+		for gw := range entries {
+			p := s.connect(gw)
+			for i := kept - 1; i < len(old); i += max(1, (len(old)-kept)/4) {
+				for _, c := range [][]string{cmd("XREAD", "STREAMS", "postings", old[i].cursor), cmd("XRANGE", "postings", "("+old[i].cursor, "+")} {
+					r := p.ask(c...)
+					s.seen((r.code() == "FORKED") == (i >= kept) && (i >= kept || r.T != '-'), "D58", "%s kept %d postings, and %v gave %v", what, kept, c, r)
+				}
+			}
+			statement := postingsIn(p.ask(w("STATEMENT shop COUNT 1000")...).A)
+			slices.Reverse(statement)
+			s.seen(slices.EqualFunc(statement, now[min(1, len(now)):], Posting.equal), "D57", "after %s the statement is %v", what, statement)
+			p.Close()
+		}
+	}
+	s.must("D58", "resume-expiry")
+	check(s.postSome("", 0))
+	check(s.postSome("after-"+what, len(old)-kept+5)) // so that the numbers of the lost postings are used again
+}
+
+func ledgerForks(s *Story) {
+	s.start()
+	kept := len(s.postSome("first", 12))
+	s.must("D38", "backup "+s.work+"/monday")
+	old := s.postSome("second", 12)
+	s.down()
+	s.mu.Lock()
+	s.dir = s.work + "/second"
+	s.mu.Unlock()
+	s.up("--restore", s.work+"/monday", "--stores", "3")
+	s.settle(5)
+	s.checkFork("the restore", old, kept)
+
+	kept = len(s.postSome("third", 12))
+	sleep(2) // for sea to have them all
+	s.shrink("sea")
+	old = s.postSome("fourth", 12)
+	s.fault(each("kill", without(sites, "sea")...)...)
+	s.fault("start sea")
+	sleep(5)
+	s.force()
+	s.settle(1)
+	s.checkFork("the forced recovery", old, kept)
+}
+
+// ledgerRoundTrip goes down to one site, refills the others from it on empty disks, and leaves one of those as the only source.
+func ledgerRoundTrip(s *Story) {
+	s.begin("log_size=2MiB")
+	for i := range 4 {
+		s.fault(w("kill isolate pause kill")[i] + " " + s.leader())
+		s.serve(15, "B5 B6")
+	}
+	last := s.leader()
+	others := without(sites, last)
+	s.fault(append(each("resume", others...), "heal")...)
+	s.comeBack("empty", others...)
+	s.rejoin(5, "D4 D7")
+	s.scrub("B13 D4")
+	for _, site := range append(cmd(last), others[1:]...) {
+		s.fault("kill " + site)
+		s.serve(15, "B5 B6")
+	}
+	s.finish("B1")
+}
