@@ -54,6 +54,7 @@ func rootCommand() *cobra.Command {
 	section("Try it", demoCommand(), faultCommand(), benchCommand(), drillCommand(), trialCommand())
 	section("Set it up", initCommand(), formatCommand(), serveCommand(), userCommand(), certCommand(), authorityCommand())
 	section("Look after it", statusCommand(), safeToStopCommand(), drainCommand(), undrainCommand(), handoverCommand(), backupCommand(), scrubCommand(), finishUpgradeCommand(), versionCommand())
+	section("Keep the books", exportCommand(), reconcileCommand(), auditCommand())
 	section("Change its layout", storeCommand(), siteCommand(), gatewayCommand(), entryCommand(), layoutCommand())
 	section("Bring it back", vouchCommand(), recoverCommand(), restoreCommand(), resumeExpiryCommand())
 	root.AddCommand(neighbourCommand())

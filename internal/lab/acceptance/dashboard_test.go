@@ -25,13 +25,13 @@ type browser struct {
 }
 
 // startBrowser fails the test for any exception of a page, or anything that its policy blocks.
-func startBrowser(t *testing.T) browser {
+func startBrowser(t *testing.T, more ...chromedp.ExecAllocatorOption) browser {
 	demotest.Require(t, "chromium")
 	options := append(chromedp.DefaultExecAllocatorOptions[:],
 		chromedp.ExecPath("chromium"), chromedp.WSURLReadTimeout(demotest.Patience),
 		chromedp.Flag("disable-gpu", true), chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
 		chromedp.Flag("no-sandbox", os.Geteuid() == 0)) // as root it does not start with one
-	ctx, quit := chromedp.NewExecAllocator(context.Background(), options...)
+	ctx, quit := chromedp.NewExecAllocator(context.Background(), append(options, more...)...)
 	ctx, closeTab := chromedp.NewContext(ctx)
 	must(t, chromedp.Do(ctx, chromedp.EmulateViewport(1360, 1200)))
 	messages := chromedp.Console(ctx)

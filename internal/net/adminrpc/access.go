@@ -57,6 +57,14 @@ func (a *Access) Sign(r *http.Request, c *cluster.Cluster, to cluster.Process) *
 	return a.calling(to)
 }
 
+// Calling is the TLS configuration for any connection to a process, which is nil without Access.
+func (a *Access) Calling(to cluster.Process) *tls.Config {
+	if a == nil {
+		return nil
+	}
+	return a.calling(to)
+}
+
 // boundTo is the audience of a proof that holds on one connection: see RFC 9266.
 func boundTo(connection *tls.ConnectionState, c *cluster.Cluster, p cluster.Process) (string, error) {
 	binding, err := connection.ExportKeyingMaterial("EXPORTER-Channel-Binding", nil, 32)

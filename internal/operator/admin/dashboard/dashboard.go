@@ -40,7 +40,7 @@ type Options struct {
 	Script, Style string
 }
 
-// Handle serves the page at /, and under /cluster what it shows.
+// Handle serves the page at /, under /cluster what it shows, and the search for accounts and ids at /ledger.
 func Handle(mux *http.ServeMux, options Options) {
 	status := shared(func(ctx context.Context) admin.Status { return admin.Collect(ctx, options.Client()) })
 	history := shared(func(ctx context.Context) any { return admin.History(ctx, options.Client()) })
@@ -54,6 +54,7 @@ func Handle(mux *http.ServeMux, options Options) {
 			Status admin.Status
 		}{options, status()})
 	})
+	mux.HandleFunc("GET /ledger", func(w http.ResponseWriter, r *http.Request) { serveLedger(w, r, options.Client()) })
 	mux.HandleFunc("GET /cluster", func(w http.ResponseWriter, _ *http.Request) {
 		s := status()
 		adminrpc.WriteJSON(w, struct {

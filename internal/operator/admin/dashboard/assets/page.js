@@ -33,7 +33,7 @@ const card = (name, title, ...content) => h(`section.card.${name}`, h("h2", titl
 function masthead() {
   const leader = status.leader ? `${status.leader} leads` : "no leader";
   return h("header",
-    h("img", { src: "/assets/icon.svg", alt: "" }), h("b", "Holdout"), h("span", status.cluster),
+    h("img", { src: "/assets/icon.svg", alt: "" }), h("b", "Holdout"), h("span", status.cluster), h("a", { href: "/ledger" }, "Find an account or id"),
     h("span.facts", status.term > 0 ? `${leader} · term ${status.term}${status.leader ? "" : " or later"} · ${count(status.writes, "write")}` : leader),
     silentSince && h("p.silence", { role: "alert" },
       `No answer from this page's server since ${silentSince.toLocaleTimeString()}, so all below is out of date. Every log and gateway serves the same page.`));

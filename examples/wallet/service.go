@@ -1,0 +1,96 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"regexp"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+)
+
+// authorizationSeconds is how long a customer's money stays reserved if the shop never captures it.
+const authorizationSeconds = 7 * 24 * 60 * 60
+
+// A request is any of the three. Each has all that its command needs, so the service keeps no state,
+// and a caller that got no answer simply sends the same request again, within the cluster's id_retention.
+type request struct {
+	Order, Customer, Shop string
+	Amount, Tip           int64  // in minor units
+	Refund                string // tells one refund of an order from another
+	Memo                  string
+}
+
+// The id of each step is made from the order's, so a step can happen only once however often it is asked for.
+func authorize(r request) []any {
+	return []any{"HOLD", "authorize:" + r.Order, r.Customer, r.Shop, r.Amount, "EX", authorizationSeconds, "MEMO", r.Memo}
+}
+
+// capture draws on the hold first, and takes any more, such as the tip, from what is available. What is left of the hold is released.
+func capture(r request) []any {
+	command := []any{"POST", "capture:" + r.Order, "HOLD", "authorize:" + r.Order, "MEMO", r.Memo, "LEGS", r.Customer, r.Shop, r.Amount}
+	if r.Tip != 0 {
+		command = append(command, r.Customer, r.Shop, r.Tip)
+	}
+	return command
+}
+
+// refund is bounded by the ledger: all the refunds of an order together cannot pass what its capture paid.
+func refund(r request) []any {
+	id, _ := json.Marshal([]string{r.Order, r.Refund}) // so that no two pairs give the same id
+	return []any{"POST", "refund:" + string(id), "REFUND", "capture:" + r.Order, "MEMO", r.Memo, "LEGS", r.Shop, r.Customer, r.Amount}
+}
+
+// unsettled matches the errors that say nothing of the command itself, so that another try may go otherwise.
+var unsettled = regexp.MustCompile(`^(UNKNOWN|UNAVAILABLE|NOAUTH|WRONGPASS|ERR (max number of clients|this gateway|AUTH))`)
+
+// final reports a refusal, such as NOFUNDS or EXCEEDS, or a fault in the command.
+func final(err error) bool {
+	var reply redis.Error
+	return errors.As(err, &reply) && !unsettled.MatchString(reply.Error())
+}
+
+func (l *ledger) service() http.Handler {
+	mux := http.NewServeMux()
+	for path, command := range map[string]func(request) []any{"/authorize": authorize, "/capture": capture, "/refund": refund} {
+		mux.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) {
+			var asked request
+			body := json.NewDecoder(http.MaxBytesReader(w, r.Body, 64<<10))
+			body.DisallowUnknownFields()
+			if err := body.Decode(&asked); err != nil {
+				http.Error(w, err.Error(), http.StatusBadRequest)
+			} else if asked.Order == "" || path == "/refund" && asked.Refund == "" {
+				http.Error(w, "each request needs an order, and a refund needs its own name too", http.StatusBadRequest)
+			} else {
+				l.answer(r.Context(), w, command(asked))
+			}
+		})
+	}
+	return mux
+}
+
+func (l *ledger) answer(ctx context.Context, w http.ResponseWriter, command []any) {
+	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+	defer cancel()
+	var reply any
+	err := l.do(ctx, func(gateway *redis.Client) (err error) {
+		reply, err = gateway.Do(ctx, command...).Result()
+		return err
+	})
+	if final(err) {
+		http.Error(w, err.Error(), http.StatusUnprocessableEntity)
+		return
+	} else if err != nil {
+		http.Error(w, "the outcome is not known; send the same request again: "+err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	receipt := map[string]any{"balance": reply} // HOLD gives only that
+	if pairs, isReceipt := reply.([]any); isReceipt {
+		for ; len(pairs) > 0; pairs = pairs[2:] {
+			receipt[pairs[0].(string)] = pairs[1]
+		}
+	}
+	json.NewEncoder(w).Encode(receipt)
+}

@@ -1,0 +1,96 @@
+package dashboard
+
+import (
+	"context"
+	_ "embed"
+	"errors"
+	"html/template"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+
+	"holdout/internal/auth/users"
+	"holdout/internal/engine"
+	"holdout/internal/net/adminrpc"
+	"holdout/internal/operator/ledgerclient"
+)
+
+const (
+	postingsPerPage = 50
+	searchTimeout   = 12 * time.Second
+)
+
+var (
+	//go:embed ledger.html
+	ledgerText string
+	ledgerPage = template.Must(template.New("ledger").Funcs(template.FuncMap{"timeOf": ledgerclient.TimeOf}).Parse(ledgerText))
+)
+
+// search is what the page shows. One name can be both an account and an id.
+type search struct {
+	Cluster, Name, Before string
+	Failure               string
+	Account, ID           []ledgerclient.Field
+	Statement, Postings   []ledgerclient.Posting
+	Older                 string // the cursor of the statement's next page
+}
+
+// serveLedger reads with the viewer's own login, and never with this process's. So the
+// gateway decides what the viewer may see, by the same rules as for any other client.
+func serveLedger(w http.ResponseWriter, r *http.Request, cluster *adminrpc.Client) {
+	var login users.Login
+	if cluster.Access != nil {
+		var given bool
+		if login.Name, login.Secret, given = r.BasicAuth(); !given {
+			w.Header().Set("WWW-Authenticate", `Basic realm="Holdout", charset="UTF-8"`)
+			http.Error(w, "the ledger needs the name and secret of a user who may read", http.StatusUnauthorized)
+			return
+		}
+	}
+	s, status := search{Cluster: cluster.Cluster.Name, Name: r.FormValue("find"), Before: r.FormValue("before")}, http.StatusOK
+	if len(s.Name) > engine.MaxNameBytes {
+		s.Name, s.Failure, status = "", "An account or an id has at most "+strconv.Itoa(engine.MaxNameBytes)+" bytes.", http.StatusBadRequest
+	} else if s.Name != "" {
+		ctx, cancel := context.WithTimeoutCause(r.Context(), searchTimeout, errors.New("no gateway could answer in time"))
+		defer cancel()
+		client := ledgerclient.New(ledgerclient.GatewaysOf(cluster.Cluster, cluster.Access.Calling), login)
+		defer client.Close()
+		if err := s.run(ctx, client); redis.HasErrorPrefix(err, "NOPERM") || redis.HasErrorPrefix(err, "WRONGPASS") {
+			s.Failure, status = "This login may not read the ledger. That needs at least the role read-only.", http.StatusForbidden
+		} else if err != nil {
+			s.Failure, status = err.Error(), http.StatusBadGateway
+		}
+	}
+	w.Header().Set("Content-Type", "text/html; charset=utf-8")
+	w.Header().Set("Content-Security-Policy", policy+"; form-action 'self'")
+	w.Header().Set("Cache-Control", "no-store")
+	w.WriteHeader(status)
+	ledgerPage.Execute(w, s) // fails only if the viewer has left
+}
+
+func (s *search) run(ctx context.Context, client *ledgerclient.Client) (err error) {
+	if s.Account, s.ID, err = client.Find(ctx, s.Name); err != nil {
+		return err
+	}
+	if s.Account != nil {
+		if s.Statement, err = client.Statement(ctx, s.Name, s.Before, postingsPerPage+1); err != nil {
+			return err
+		}
+		if len(s.Statement) > postingsPerPage {
+			s.Statement, s.Older = s.Statement[:postingsPerPage], s.Statement[postingsPerPage-1].Cursor.String()
+		}
+	}
+	if i := slices.IndexFunc(s.ID, func(f ledgerclient.Field) bool { return f.Name == "cursor" }); i >= 0 {
+		s.Postings, err = client.From(ctx, s.ID[i].Value, postingsPerPage)
+		if end := slices.IndexFunc(s.Postings, func(p ledgerclient.Posting) bool { return p.ID != s.Name }); end >= 0 {
+			s.Postings = s.Postings[:end]
+		}
+		if redis.HasErrorPrefix(err, "TRIMMED") { // a hold can outlive its first posting
+			return nil
+		}
+	}
+	return err
+}

@@ -1,0 +1,113 @@
+// Package export writes postings or balances to one file, for other programs to read.
+//
+// The rows since each checkpoint go to a part in the work directory, and the parts are joined at the end.
+// So the file appears only when it is complete, and a job that is interrupted loses only its last part.
+package export
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"time"
+
+	"holdout/internal/operator/ledgerclient"
+	"holdout/internal/operator/replay"
+	"holdout/internal/operator/workdir"
+	"holdout/internal/posting"
+)
+
+// Options are what both kinds of export need.
+type Options struct {
+	Client    *ledgerclient.Client
+	ClusterID string
+	File      string
+	Format    Format
+	Progress  io.Writer
+}
+
+// Summary tells what a file has.
+type Summary struct {
+	Rows uint64
+	Last posting.Cursor // the last posting that it covers
+}
+
+func (o Options) open(job string, state any) (*workdir.Dir, bool, error) {
+	if _, err := os.Lstat(o.File); !errors.Is(err, fs.ErrNotExist) {
+		return nil, false, errors.Join(err, fmt.Errorf("%s exists, and an export replaces no file", o.File))
+	}
+	job = fmt.Sprintf("export of %s, from cluster %s, as %s", job, o.ClusterID, o.Format)
+	return workdir.Open(workdir.Options{Path: o.File + ".partial", Progress: o.Progress}, job, state)
+}
+
+// Postings exports those of a period: see ledgerclient.Client.Period.
+func Postings(ctx context.Context, o Options, from, until time.Time) (summary Summary, err error) {
+	var state struct {
+		Span  ledgerclient.Span
+		Parts written
+	}
+	work, resumed, err := o.open(fmt.Sprintf("postings from %v until %v", from.UTC(), until.UTC()), &state)
+	if err != nil {
+		return Summary{}, err
+	}
+	defer work.Close(&err)
+	if !resumed {
+		if state.Span, err = o.Client.Period(ctx, from, until); err != nil {
+			return Summary{}, err
+		}
+	}
+	out := newParts[postingRow](work, o.Format, &state.Parts)
+	defer out.abandon()
+	bar := work.Bar("postings", state.Parts.Rows, state.Parts.Rows+state.Span.Left())
+	err = o.Client.Read(ctx, &state.Span, func(page []ledgerclient.Posting) error {
+		for i := range page {
+			if err := out.add(rowOf(&page[i])); err != nil {
+				return err
+			}
+		}
+		bar.Add(len(page))
+		return work.CheckpointIfDue()
+	})
+	if err != nil {
+		return Summary{}, err
+	}
+	bar.Finish()
+	return Summary{state.Parts.Rows, state.Span.Last}, out.join(ctx, o.File)
+}
+
+// Balances exports every account as it was just before a moment. A zero moment means now.
+func Balances(ctx context.Context, o Options, at time.Time) (summary Summary, err error) {
+	var state struct {
+		Replay replay.State
+		Parts  written
+	}
+	work, resumed, err := o.open(fmt.Sprintf("balances at %v", at.UTC()), &state)
+	if err != nil {
+		return Summary{}, err
+	}
+	defer work.Close(&err)
+	if !resumed {
+		span, err := o.Client.Period(ctx, at, at)
+		if err != nil {
+			return Summary{}, err
+		}
+		if span.Last.Number == 0 && !at.IsZero() { // accounts may be older than the first posting, as in a cluster that was upgraded
+			return Summary{}, errors.New("no posting from before that time is kept, so the balances then cannot be known")
+		}
+		state.Replay = replay.Start(span.Rest())
+	}
+	out := newParts[balanceRow](work, o.Format, &state.Parts)
+	defer out.abandon()
+	err = (&replay.Replay{State: &state.Replay, Client: o.Client, Work: work}).Run(ctx, func(a ledgerclient.Account) error {
+		return out.add(balanceRow{Text(a.Name), Text(a.Asset), a.Available, a.Held})
+	})
+	if err != nil {
+		return Summary{}, err
+	}
+	if state.Replay.Faults > 0 {
+		return Summary{}, fmt.Errorf("the balances disagree with the postings, so nothing was exported; run `holdout audit`: %s", state.Replay.Listed[0])
+	}
+	return Summary{state.Parts.Rows, state.Replay.Instant}, out.join(ctx, o.File)
+}

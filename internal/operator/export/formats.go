@@ -1,0 +1,120 @@
+package export
+
+import (
+	"encoding/csv"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/parquet-go/parquet-go"
+)
+
+// Format is a kind of file, named as its extension.
+type Format string
+
+// The formats.
+const (
+	Parquet   Format = "parquet"
+	CSV       Format = "csv"
+	JSONLines Format = "jsonl"
+)
+
+// FormatOf tells the format from a file's name.
+func FormatOf(file string) (Format, error) {
+	switch f := Format(strings.ToLower(strings.TrimPrefix(filepath.Ext(file), "."))); f {
+	case Parquet, CSV, JSONLines:
+		return f, nil
+	}
+	return "", fmt.Errorf("the name %s must end in .parquet, .csv or .jsonl, which chooses the format", file)
+}
+
+// rowsPerGroup bounds the memory of the Parquet writer, which holds a whole row group.
+const rowsPerGroup = 200_000
+
+// An encoder writes rows to a part, or parts to the final file.
+type encoder[R row] interface {
+	header() error
+	add(R) error
+	addPart(*os.File) error
+	Close() error
+}
+
+func newEncoder[R row](format Format, out io.Writer) encoder[R] {
+	switch format {
+	case Parquet:
+		return parquetEncoder[R]{parquet.NewGenericWriter[R](out, parquet.Compression(&parquet.Zstd), parquet.MaxRowsPerRowGroup(rowsPerGroup))}
+	case CSV:
+		return csvEncoder[R]{lines{out}, csv.NewWriter(out)}
+	}
+	encoder := json.NewEncoder(out)
+	encoder.SetEscapeHTML(false)
+	return jsonEncoder[R]{lines{out}, encoder}
+}
+
+// lines is a format whose parts are joined by putting one after the other.
+type lines struct{ out io.Writer }
+
+func (l lines) addPart(part *os.File) error {
+	_, err := io.Copy(l.out, part)
+	return err
+}
+
+type jsonEncoder[R row] struct {
+	lines
+	encoder *json.Encoder
+}
+
+func (jsonEncoder[R]) header() error   { return nil }
+func (e jsonEncoder[R]) add(r R) error { return e.encoder.Encode(r) }
+func (jsonEncoder[R]) Close() error    { return nil }
+
+type csvEncoder[R row] struct {
+	lines
+	writer *csv.Writer
+}
+
+// header begins with a byte order mark, without which Excel reads UTF-8 as a local code page.
+func (e csvEncoder[R]) header() error {
+	var names []string
+	for _, field := range parquet.SchemaOf(new(R)).Fields() {
+		names = append(names, field.Name())
+	}
+	_, err := fmt.Fprintf(e.out, "\uFEFF%s\n", strings.Join(names, ","))
+	return err
+}
+
+func (e csvEncoder[R]) add(r R) error { return e.writer.Write(r.cells()) }
+
+func (e csvEncoder[R]) Close() error {
+	e.writer.Flush()
+	return e.writer.Error()
+}
+
+type parquetEncoder[R row] struct{ *parquet.GenericWriter[R] }
+
+func (parquetEncoder[R]) header() error { return nil }
+
+func (e parquetEncoder[R]) add(r R) error {
+	_, err := e.Write([]R{r})
+	return err
+}
+
+func (e parquetEncoder[R]) addPart(part *os.File) error {
+	info, err := part.Stat()
+	if err != nil {
+		return err
+	}
+	file, err := parquet.OpenFile(part, info.Size())
+	if err != nil {
+		return err
+	}
+	for _, group := range file.RowGroups() {
+		_, failed := e.WriteRowGroup(group)
+		err = errors.Join(err, failed)
+	}
+	return err
+}

@@ -1,0 +1,108 @@
+package export
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"holdout/internal/operator/workdir"
+	"holdout/internal/storage/datadir"
+)
+
+// written is the part of a job's state that says which parts are complete.
+type written struct {
+	Parts int
+	Rows  uint64
+}
+
+// output is a file that is being written.
+type output[R row] struct {
+	encoder[R]
+	file   *os.File
+	buffer *bufio.Writer
+}
+
+// create replaces what an interrupted run left. Only its owner may read the file, since it has everybody's money.
+func create[R row](path string, format Format) (*output[R], error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	buffer := bufio.NewWriterSize(file, 1<<20)
+	return &output[R]{newEncoder[R](format, buffer), file, buffer}, nil
+}
+
+func (o *output[R]) finish() error {
+	return errors.Join(o.Close(), o.buffer.Flush(), o.file.Sync(), o.file.Close(), datadir.SyncDir(filepath.Dir(o.file.Name())))
+}
+
+// parts takes a job's rows, and ends a part at each checkpoint.
+type parts[R row] struct {
+	*written
+	work   *workdir.Dir
+	format Format
+	open   *output[R] // nil until the first row after a checkpoint
+}
+
+func newParts[R row](work *workdir.Dir, format Format, state *written) *parts[R] {
+	p := &parts[R]{written: state, work: work, format: format}
+	work.BeforeCheckpoint = p.endPart
+	return p
+}
+
+func (p *parts[R]) path(number int) string {
+	return filepath.Join(p.work.Path, fmt.Sprintf("part-%06d", number))
+}
+
+func (p *parts[R]) add(r R) (err error) {
+	if p.open == nil {
+		if p.open, err = create[R](p.path(p.Parts), p.format); err != nil {
+			return err
+		}
+	}
+	p.Rows++
+	return p.open.add(r)
+}
+
+func (p *parts[R]) endPart() error {
+	if p.open == nil {
+		return nil
+	}
+	part := p.open
+	p.open = nil
+	p.Parts++
+	return part.finish()
+}
+
+func (p *parts[R]) abandon() {
+	if p.open != nil {
+		p.open.file.Close()
+	}
+}
+
+// join makes the final file of all the parts.
+func (p *parts[R]) join(ctx context.Context, file string) error {
+	if err := p.work.Checkpoint(); err != nil {
+		return err
+	}
+	whole, err := create[R](filepath.Join(p.work.Path, "whole"), p.format)
+	if err != nil {
+		return err
+	}
+	bar := p.work.Bar("joining", 0, uint64(p.Parts))
+	err = whole.header()
+	for i := 0; i < p.Parts && err == nil; i++ {
+		var part *os.File
+		if part, err = os.Open(p.path(i)); err == nil {
+			err = errors.Join(whole.addPart(part), part.Close(), ctx.Err(), bar.Add(1))
+		}
+	}
+	if err := errors.Join(err, whole.finish()); err != nil {
+		return err
+	}
+	bar.Finish()
+	return errors.Join(os.Rename(whole.file.Name(), file), datadir.SyncDir(filepath.Dir(file)))
+}

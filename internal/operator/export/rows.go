@@ -1,0 +1,90 @@
+package export
+
+import (
+	"encoding/base64"
+	"strconv"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"holdout/internal/operator/ledgerclient"
+)
+
+// A row has the same columns in every format. Its Parquet schema names them.
+type row interface{ cells() []string }
+
+type postingRow struct {
+	Cursor        string    `parquet:"cursor" json:"cursor"`
+	Number        int64     `parquet:"number,delta" json:"number"`
+	Time          time.Time `parquet:"time,timestamp(millisecond)" json:"time"`
+	Kind          string    `parquet:"kind,dict" json:"kind"`
+	ID            string    `parquet:"id" json:"id"`
+	User          string    `parquet:"user,dict" json:"user"`
+	Memo          string    `parquet:"memo" json:"memo"`
+	Asset         string    `parquet:"asset,dict" json:"asset"`
+	Hold          string    `parquet:"hold" json:"hold"`
+	Refund        string    `parquet:"refund" json:"refund"`
+	From          string    `parquet:"from" json:"from"`
+	To            string    `parquet:"to" json:"to"`
+	Amount        *int64    `parquet:"amount" json:"amount"`
+	FromAvailable *int64    `parquet:"from_available" json:"from_available"`
+	FromHeld      *int64    `parquet:"from_held" json:"from_held"`
+	ToAvailable   *int64    `parquet:"to_available" json:"to_available"`
+	ToHeld        *int64    `parquet:"to_held" json:"to_held"`
+	Floor         string    `parquet:"floor" json:"floor"`
+	State         string    `parquet:"state,dict" json:"state"`
+}
+
+func rowOf(p *ledgerclient.Posting) postingRow {
+	return postingRow{
+		p.Cursor.String(), int64(p.Cursor.Number), ledgerclient.TimeOf(p.Cursor), p.Kind,
+		Text(p.ID), Text(p.User), Text(p.Memo), Text(p.Asset), Text(p.Hold), Text(p.Refund), Text(p.From), Text(p.To),
+		p.Amount, p.FromAvailable, p.FromHeld, p.ToAvailable, p.ToHeld, p.Floor, p.State,
+	}
+}
+
+func (r postingRow) cells() []string {
+	return []string{
+		r.Cursor, number(&r.Number), r.Time.Format("2006-01-02T15:04:05.000Z"), r.Kind,
+		Cell(r.ID), Cell(r.User), Cell(r.Memo), Cell(r.Asset), Cell(r.Hold), Cell(r.Refund), Cell(r.From), Cell(r.To),
+		number(r.Amount), number(r.FromAvailable), number(r.FromHeld), number(r.ToAvailable), number(r.ToHeld), r.Floor, r.State,
+	}
+}
+
+type balanceRow struct {
+	Account   string `parquet:"account" json:"account"`
+	Asset     string `parquet:"asset,dict" json:"asset"`
+	Available int64  `parquet:"available" json:"available"`
+	Held      int64  `parquet:"held" json:"held"`
+}
+
+func (r balanceRow) cells() []string {
+	return []string{Cell(r.Account), Cell(r.Asset), number(&r.Available), number(&r.Held)}
+}
+
+func number(n *int64) string {
+	if n == nil {
+		return ""
+	}
+	return strconv.FormatInt(*n, 10)
+}
+
+const encodedPrefix = "base64:"
+
+// Text makes a client's bytes fit a format that allows only UTF-8, in a way that can be undone.
+func Text(value string) string {
+	if utf8.ValidString(value) && !strings.ContainsRune(value, 0) && !strings.HasPrefix(value, encodedPrefix) {
+		return value
+	}
+	return encodedPrefix + base64.StdEncoding.EncodeToString([]byte(value))
+}
+
+// Cell puts an apostrophe before a text that a spreadsheet would run as a formula. A text
+// that begins with an apostrophe gets another, so removing one always gives the text back.
+func Cell(text string) string {
+	if first, _ := utf8.DecodeRuneInString(text); unicode.IsSpace(first) || strings.ContainsRune("=+-@'＝＋－＠", first) {
+		return "'" + text
+	}
+	return text
+}

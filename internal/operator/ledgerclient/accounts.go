@@ -1,0 +1,104 @@
+package ledgerclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+
+	"holdout/internal/posting"
+	"holdout/internal/wire"
+)
+
+const accountsPerPage = 5000
+
+// ScanEnd is above every cursor of Accounts. The cursors rise evenly towards it.
+const ScanEnd = 1 << (64 - wire.ScanSlackBits)
+
+// Account is an account's money at some moment.
+type Account struct {
+	Name, Asset string
+	posting.Balances
+}
+
+// Accounts gives the page of accounts at a cursor, and the next cursor. The first cursor is zero, and so is the one after the last page.
+// Each account is as it was at some moment of its own during the call.
+func (c *Client) Accounts(ctx context.Context, cursor uint64) (accounts []Account, next uint64, err error) {
+	replies, err := c.ask(ctx, []any{"ACCOUNTS", cursor, "COUNT", accountsPerPage})
+	if err != nil {
+		return nil, 0, err
+	}
+	page := list(replies[0])
+	if len(page) != 2 {
+		return nil, 0, fmt.Errorf("ACCOUNTS gave %.100v", replies[0])
+	}
+	if next, err = strconv.ParseUint(text(page[0]), 10, 64); err != nil {
+		return nil, 0, err
+	}
+	var commands [][]any
+	for _, name := range list(page[1]) {
+		accounts, commands = append(accounts, Account{Name: text(name)}), append(commands, []any{"ACCOUNT", name})
+	}
+	if replies, err = c.ask(ctx, commands...); err != nil {
+		return nil, 0, err
+	}
+	for i, reply := range replies {
+		fields := map[string]string{}
+		for field, value := range pairs(reply) {
+			fields[field] = value
+		}
+		a := &accounts[i]
+		var badAvailable, badHeld error
+		a.Available, badAvailable = strconv.ParseInt(fields["available"], 10, 64)
+		a.Held, badHeld = strconv.ParseInt(fields["held"], 10, 64)
+		if a.Asset = fields["asset"]; errors.Join(badAvailable, badHeld) != nil {
+			return nil, 0, fmt.Errorf("ACCOUNTS lists %q, but ACCOUNT gave %.100v", a.Name, reply)
+		}
+	}
+	return accounts, next, nil
+}
+
+// Decision is what LOOKUP knows of an id. State is empty if the id is unknown.
+type Decision struct {
+	State  string
+	Cursor posting.Cursor // of its first posting, if it made one
+}
+
+// Lookup gives the decision of each id.
+func (c *Client) Lookup(ctx context.Context, ids []string) ([]Decision, error) {
+	commands := make([][]any, len(ids))
+	for i, id := range ids {
+		commands[i] = []any{"LOOKUP", id}
+	}
+	replies, err := c.ask(ctx, commands...)
+	decisions := make([]Decision, len(replies))
+	for i, reply := range replies {
+		for field, value := range pairs(reply) {
+			switch field {
+			case "state":
+				decisions[i].State = value
+			case "cursor":
+				decisions[i].Cursor, _ = posting.ParseCursor([]byte(value), 0)
+			}
+		}
+	}
+	return decisions, err
+}
+
+// Find gives the fields of the account of a name, and those of the id of that name. Each is empty if there is none.
+func (c *Client) Find(ctx context.Context, name string) (account, id []Field, err error) {
+	replies, err := c.ask(ctx, []any{"ACCOUNT", name}, []any{"LOOKUP", name})
+	if err != nil {
+		return nil, nil, err
+	}
+	fields := func(reply any) (all []Field) {
+		for field, value := range pairs(reply) {
+			all = append(all, Field{field, value})
+		}
+		return all
+	}
+	return fields(replies[0]), fields(replies[1]), nil
+}
+
+// Field is one pair of a reply.
+type Field struct{ Name, Value string }

@@ -1,0 +1,127 @@
+// Package ledgerclient reads postings, accounts and ids through the gateways, with the
+// commands that any application has. It only reads, so every request is safe to repeat.
+package ledgerclient
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/redis/go-redis/v9/logging"
+
+	"holdout/internal/auth/users"
+	"holdout/internal/clock"
+	"holdout/internal/cluster"
+)
+
+const (
+	// replyTimeout is a little more than a gateway's default deadline, by which it answers even in an outage.
+	replyTimeout = 15 * time.Second
+	// patience is how long a request is tried again. Longer outages end the job, which can then be resumed.
+	patience   = time.Minute
+	retryPause = 200 * time.Millisecond
+)
+
+// Client asks one gateway, and moves on to the next when that one cannot answer.
+// One goroutine at a time may use it.
+type Client struct {
+	gateways []*redis.Client
+	current  int
+}
+
+// Gateway is a gateway's address for clients. TLS is nil in a cluster without keys.
+type Gateway struct {
+	Address string
+	TLS     *tls.Config
+}
+
+// GatewaysOf lists those of a cluster. secure gives the TLS configuration for each.
+func GatewaysOf(c *cluster.Cluster, secure func(cluster.Process) *tls.Config) (gateways []Gateway) {
+	for _, entry := range c.Entries {
+		for _, gateway := range entry.Gateways {
+			gateways = append(gateways, Gateway{gateway.Client, secure(cluster.NthGatewayAt(entry.Name, gateway.Number))})
+		}
+	}
+	return gateways
+}
+
+// The library would print each connection that fails, though another gateway then answers.
+func init() { logging.Disable() }
+
+// New makes a client. In a cluster without keys, login is zero.
+func New(gateways []Gateway, login users.Login) *Client {
+	c := &Client{}
+	for _, gateway := range gateways {
+		c.gateways = append(c.gateways, redis.NewClient(&redis.Options{
+			Addr: gateway.Address, TLSConfig: gateway.TLS, Username: login.Name, Password: login.Secret,
+			Protocol: 2, ReadTimeout: replyTimeout, MaxRetries: -1, DialerRetries: 1, ContextTimeoutEnabled: true,
+		}))
+	}
+	return c
+}
+
+// Close ends the connections.
+func (c *Client) Close() {
+	for _, gateway := range c.gateways {
+		gateway.Close()
+	}
+}
+
+// ask sends commands in one pipeline, and gives their replies, with nil for a nil reply.
+func (c *Client) ask(ctx context.Context, commands ...[]any) ([]any, error) {
+	for began := time.Now(); ; c.current = (c.current + 1) % len(c.gateways) {
+		replies, err := askOnce(ctx, c.gateways[c.current], commands)
+		if err == nil {
+			return replies, nil
+		}
+		var refusal redis.Error
+		final := errors.As(err, &refusal) && !redis.HasErrorPrefix(err, "UNAVAILABLE") && !redis.HasErrorPrefix(err, "UNKNOWN")
+		if final || time.Since(began) > patience {
+			return nil, fmt.Errorf("%s at %s: %w", commands[0][0], c.gateways[c.current].Options().Addr, err)
+		}
+		if clock.Sleep(ctx, retryPause); ctx.Err() != nil {
+			return nil, context.Cause(ctx)
+		}
+	}
+}
+
+func askOnce(ctx context.Context, gateway *redis.Client, commands [][]any) ([]any, error) {
+	pipeline, sent := gateway.Pipeline(), make([]*redis.Cmd, len(commands))
+	for i, command := range commands {
+		sent[i] = pipeline.Do(ctx, command...)
+	}
+	if _, err := pipeline.Exec(ctx); err != nil && !errors.Is(err, redis.Nil) {
+		return nil, err
+	}
+	replies := make([]any, len(sent))
+	for i, command := range sent {
+		if replies[i] = command.Val(); command.Err() != nil && !errors.Is(command.Err(), redis.Nil) {
+			return nil, command.Err()
+		}
+	}
+	return replies, nil
+}
+
+// list is the items of an array reply, or nil for any other.
+func list(reply any) []any {
+	items, _ := reply.([]any)
+	return items
+}
+
+// pairs yields the fields and values of a reply.
+func pairs(reply any) func(yield func(field, value string) bool) {
+	return func(yield func(field, value string) bool) {
+		for items := list(reply); len(items) >= 2 && yield(text(items[0]), text(items[1])); items = items[2:] {
+		}
+	}
+}
+
+func text(reply any) string {
+	if s, isText := reply.(string); isText {
+		return s
+	}
+	return fmt.Sprint(reply)
+}

@@ -1,0 +1,247 @@
+package ledgerclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"holdout/internal/posting"
+)
+
+const postingsPerPage = 10_000
+
+// Posting has the fields of one item of the feed. A number that it lacks is nil.
+type Posting struct {
+	Cursor                                       posting.Cursor
+	Kind, ID, User, Memo, Asset, Hold, Refund    string
+	From, To, Floor, State                       string
+	Amount                                       *int64
+	FromAvailable, FromHeld, ToAvailable, ToHeld *int64
+
+	numbers [5]int64 // what those point at
+}
+
+func (p *Posting) parse(item any) error {
+	parts := list(item)
+	if len(parts) != 2 {
+		return fmt.Errorf("the feed has %.100v", item)
+	}
+	var ok bool
+	p.Cursor, ok = posting.ParseCursor([]byte(text(parts[0])), 0)
+	number := func(place int, value string) *int64 {
+		var err error
+		p.numbers[place], err = strconv.ParseInt(value, 10, 64)
+		ok = ok && err == nil
+		return &p.numbers[place]
+	}
+	for field, value := range pairs(parts[1]) {
+		switch field {
+		case "kind":
+			p.Kind = value
+		case "id":
+			p.ID = value
+		case "user":
+			p.User = value
+		case "memo":
+			p.Memo = value
+		case "asset":
+			p.Asset = value
+		case "hold":
+			p.Hold = value
+		case "refund":
+			p.Refund = value
+		case "from":
+			p.From = value
+		case "to":
+			p.To = value
+		case "floor":
+			p.Floor = value
+		case "state":
+			p.State = value
+		case "amount":
+			p.Amount = number(0, value)
+		case "from_available":
+			p.FromAvailable = number(1, value)
+		case "from_held":
+			p.FromHeld = number(2, value)
+		case "to_available":
+			p.ToAvailable = number(3, value)
+		case "to_held":
+			p.ToHeld = number(4, value)
+		}
+	}
+	if !ok {
+		return fmt.Errorf("the feed has %.300v", item)
+	}
+	return nil
+}
+
+func (c *Client) page(ctx context.Context, verb, from, to string, count uint64) ([]Posting, error) {
+	return c.postings(ctx, verb, "postings", from, to, "COUNT", count)
+}
+
+// Statement gives an account's postings, newest first. They are those before a cursor, unless that is empty.
+func (c *Client) Statement(ctx context.Context, account, before string, count int) ([]Posting, error) {
+	command := []any{"STATEMENT", account, "COUNT", count}
+	if before != "" {
+		command = append(command, "BEFORE", before)
+	}
+	return c.postings(ctx, command...)
+}
+
+// From gives the postings from a cursor on.
+func (c *Client) From(ctx context.Context, cursor string, count uint64) ([]Posting, error) {
+	return c.page(ctx, "XRANGE", cursor, "+", count)
+}
+
+func (c *Client) postings(ctx context.Context, command ...any) ([]Posting, error) {
+	replies, err := c.ask(ctx, command)
+	if err != nil {
+		return nil, err
+	}
+	page := make([]Posting, len(list(replies[0])))
+	for i, item := range list(replies[0]) {
+		if err := page[i].parse(item); err != nil {
+			return nil, err
+		}
+	}
+	return page, nil
+}
+
+// one gives the cursor of the first posting of a range, or zero.
+func (c *Client) one(ctx context.Context, verb, from, to string) (posting.Cursor, error) {
+	page, err := c.page(ctx, verb, from, to, 1)
+	if len(page) == 0 {
+		return posting.Cursor{}, err
+	}
+	return page[0].Cursor, nil
+}
+
+// Newest is the cursor of the newest posting, or zero if none is kept.
+func (c *Client) Newest(ctx context.Context) (posting.Cursor, error) {
+	return c.one(ctx, "XREVRANGE", "+", "-")
+}
+
+// A Span is the postings that a job has yet to read.
+//
+// Invariant: From, as a bound of XRANGE, gives posting number Next first. Next is zero, for unknown, if no posting was kept.
+type Span struct {
+	From string
+	Next uint64
+	Last posting.Cursor
+}
+
+// Left is the number of postings in the span.
+func (s Span) Left() uint64 { return max(s.Last.Number+1, s.Next) - s.Next }
+
+// ErrNotEnded is the error for a moment that the cluster has not reached. More postings may yet be made before it.
+var ErrNotEnded = errors.New("that time has not come yet")
+
+// Period gives the postings from one moment until just before another. A zero from means the oldest that is kept,
+// and a zero until means now. It fails with the gateway's TRIMMED if some of them are no longer kept.
+func (c *Client) Period(ctx context.Context, from, until time.Time) (Span, error) {
+	lower, upper := "-", "+"
+	if !from.IsZero() {
+		lower = posting.Cursor{Time: uint64(max(1, from.UnixMilli()))}.String()
+	}
+	if !until.IsZero() {
+		if err := c.reached(ctx, until); err != nil {
+			return Span{}, err
+		}
+		upper = posting.Cursor{Time: uint64(max(1, until.UnixMilli()) - 1), Number: math.MaxUint64}.String()
+	}
+	// The last is asked for first, so that a posting which is made in between belongs to the time after the period.
+	last, err := c.one(ctx, "XREVRANGE", upper, "-")
+	if err != nil {
+		return Span{}, err
+	}
+	first, err := c.one(ctx, "XRANGE", lower, "+")
+	if err == nil && last.Number == 0 && first.Number > 1 && !until.IsZero() {
+		err = fmt.Errorf("the oldest posting that is kept is of %s, after that time", TimeOf(first).Format(time.RFC3339))
+	}
+	if first.Number != 0 && first.Number <= last.Number {
+		return Span{From: first.String(), Next: first.Number, Last: last}, err
+	}
+	return Span{From: "-", Last: last}.Rest(), err
+}
+
+func (c *Client) reached(ctx context.Context, moment time.Time) error {
+	replies, err := c.ask(ctx, []any{"TIME"})
+	if err != nil {
+		return err
+	}
+	var seconds, microseconds int64
+	if _, err := fmt.Sscan(fmt.Sprintln(list(replies[0])...), &seconds, &microseconds); err != nil {
+		return err
+	}
+	if now := time.Unix(seconds, microseconds*1000); now.Before(moment) {
+		return fmt.Errorf("%s: %w, for the cluster's clock says %s", moment.UTC().Format(time.RFC3339), ErrNotEnded, now.UTC().Format(time.RFC3339))
+	}
+	return nil
+}
+
+// TimeOf is when a posting was made.
+func TimeOf(c posting.Cursor) time.Time { return time.UnixMilli(int64(c.Time)).UTC() }
+
+// Read gives the postings of a span to visit, a page at a time, while it fetches the next page.
+// The span is moved past each page just before visit gets it, so that visit can save it with its own results.
+func (c *Client) Read(ctx context.Context, span *Span, visit func([]Posting) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	pages, ahead := make(chan []Posting), *span
+	group.Go(func() error {
+		defer close(pages)
+		for ahead.Last.Number != 0 && ahead.Left() > 0 {
+			page, err := c.page(ctx, "XRANGE", ahead.From, ahead.Last.String(), postingsPerPage)
+			if err == nil {
+				err = ahead.pass(page)
+			}
+			if err != nil {
+				return err
+			}
+			select {
+			case pages <- page:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		return nil
+	})
+	group.Go(func() error {
+		for page := range pages {
+			if err := errors.Join(span.pass(page), visit(page)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+// pass moves the span past a page, which must be its next postings.
+func (s *Span) pass(page []Posting) error {
+	if len(page) == 0 {
+		return fmt.Errorf("the posting %v is no longer in the feed, as after a forced recovery or a restore; start again", s.Last)
+	}
+	for i := range page {
+		at := page[i].Cursor
+		if s.Next != 0 && at.Number != s.Next {
+			return fmt.Errorf("the feed has %v where posting %d should be", at, s.Next)
+		}
+		s.Next = at.Number + 1
+	}
+	s.From = "(" + page[len(page)-1].Cursor.String()
+	return nil
+}
+
+// Rest is the empty span that follows this one.
+func (s Span) Rest() Span {
+	if s.Last.Number == 0 {
+		return s
+	}
+	return Span{From: "(" + s.Last.String(), Next: s.Last.Number + 1, Last: s.Last}
+}

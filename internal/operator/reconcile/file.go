@@ -1,0 +1,173 @@
+package reconcile
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	textunicode "golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"holdout/internal/engine"
+)
+
+const (
+	// headerSearchBytes is how far into a file its header may be, behind titles and notes.
+	headerSearchBytes = 64 << 10
+	// maxRowBytes ends a row whose quote is never closed before it has taken the whole file into memory.
+	maxRowBytes = 1 << 20
+)
+
+// Layout says where a file has its ids and amounts.
+type Layout struct {
+	IDColumn, AmountColumn string
+	AmountStyle
+}
+
+// A payment is one row of the file.
+type payment struct {
+	line   int
+	id     string
+	amount int64
+}
+
+// header is the row that names the columns.
+type header struct {
+	line, offset      int // of the row after it
+	separator         rune
+	id, amount, width int
+}
+
+// trim removes spaces, and the invisible characters that come with text which was pasted.
+func trim(cell string) string {
+	return strings.TrimFunc(cell, func(r rune) bool { return unicode.IsSpace(r) || unicode.Is(unicode.Cf, r) })
+}
+
+func newReader(in io.Reader, separator rune) *csv.Reader {
+	reader := csv.NewReader(in)
+	reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = separator, -1, separator != '\t'
+	return reader
+}
+
+// findHeader takes the first line that has both columns, with whichever separator that line uses.
+func (l Layout) findHeader(start []byte) (header, error) {
+	h := header{line: 1}
+	for line := range bytes.Lines(start) {
+		h.line, h.offset = h.line+1, h.offset+len(line)
+		for _, h.separator = range ",;\t|" {
+			names, _ := newReader(bytes.NewReader(line), h.separator).Read()
+			column := func(want string) (places []int) {
+				for i, name := range names {
+					if strings.EqualFold(trim(name), want) {
+						places = append(places, i)
+					}
+				}
+				return places
+			}
+			if ids, amounts := column(l.IDColumn), column(l.AmountColumn); len(ids) == 1 && len(amounts) == 1 {
+				h.id, h.amount, h.width = ids[0], amounts[0], len(names)
+				return h, nil
+			} else if len(ids) > 0 && len(amounts) > 0 {
+				return h, fmt.Errorf("line %d: two columns are called %q, or two %q; rename one", h.line-1, l.IDColumn, l.AmountColumn)
+			}
+		}
+	}
+	first, _, _ := bytes.Cut(start, []byte("\n"))
+	switch {
+	case bytes.HasPrefix(start, []byte("PK\x03\x04")) || bytes.HasPrefix(start, []byte("\xd0\xcf\x11\xe0")):
+		return h, errors.New("it is a workbook or an archive; save its sheet as CSV")
+	case bytes.Contains(first, []byte{0}):
+		return h, errors.New("it is not text, or is UTF-16 without a byte order mark; save it as CSV in UTF-8")
+	case bytes.Contains(bytes.TrimSpace(first), []byte("\r")):
+		return h, errors.New("its lines end with a carriage return alone, as on old Macs; save it as CSV in UTF-8")
+	}
+	return h, fmt.Errorf("no line has both the columns %q and %q; name them with --id-column and --amount-column. The first line is %.200q", l.IDColumn, l.AmountColumn, bytes.TrimSpace(first))
+}
+
+// read gives visit each payment of a CSV file. Its errors name the line and the cause.
+func (l Layout) read(file io.Reader, visit func(payment) error) error {
+	in := bufio.NewReaderSize(transform.NewReader(file, textunicode.BOMOverride(transform.Nop)), headerSearchBytes)
+	start, err := in.Peek(headerSearchBytes)
+	if err != nil && err != io.EOF {
+		return err
+	}
+	h, err := l.findHeader(start)
+	if err != nil {
+		return err
+	}
+	in.Discard(h.offset)
+	limited := &io.LimitedReader{R: in}
+	rows := newReader(limited, h.separator)
+	for {
+		limited.N = maxRowBytes
+		cells, err := rows.Read()
+		var malformed *csv.ParseError
+		switch {
+		case errors.As(err, &malformed):
+			return fmt.Errorf("line %d: %w", h.line-1+malformed.StartLine, malformed.Err)
+		case limited.N == 0:
+			return fmt.Errorf("a row near byte %d has over %d bytes", int64(h.offset)+rows.InputOffset(), maxRowBytes)
+		case err == io.EOF:
+			return nil
+		case err != nil:
+			return err
+		case trim(strings.Join(cells, "")) == "":
+			continue
+		}
+		line, _ := rows.FieldPos(0)
+		p := payment{line: h.line - 1 + line}
+		if p.id, p.amount, err = l.parseRow(h, cells); err != nil {
+			return fmt.Errorf("line %d: %w", p.line, err)
+		}
+		if err := visit(p); err != nil {
+			return err
+		}
+	}
+}
+
+func (l Layout) parseRow(h header, cells []string) (id string, amount int64, err error) {
+	if len(cells) <= max(h.id, h.amount) {
+		return "", 0, fmt.Errorf("it has %d cells, and so no id or no amount; remove it if it is a note", len(cells))
+	}
+	if len(cells) > h.width && slices.ContainsFunc(cells[h.width:], func(cell string) bool { return trim(cell) != "" }) {
+		return "", 0, fmt.Errorf("it has %d cells, and the header only %d; a cell with %q in it must be in quotes", len(cells), h.width, h.separator)
+	}
+	if id, err = parseID(cells[h.id]); err != nil {
+		return "", 0, fmt.Errorf("the id %.100q: %w", cells[h.id], err)
+	}
+	if amount, err = l.parse(unguard(cells[h.amount])); err != nil {
+		return "", 0, fmt.Errorf("the amount %.100q: %w", cells[h.amount], err)
+	}
+	return id, amount, nil
+}
+
+// unguard removes what makes a spreadsheet take a cell for text: an apostrophe in front, or ="..." around it.
+func unguard(cell string) string {
+	cell = trim(cell)
+	if inner, found := strings.CutPrefix(cell, `="`); found && strings.HasSuffix(inner, `"`) {
+		return inner[:len(inner)-1]
+	}
+	return strings.TrimPrefix(cell, "'")
+}
+
+func parseID(cell string) (string, error) {
+	switch id := unguard(cell); {
+	case id == "":
+		return "", errors.New("it is empty; remove the line if it is a total")
+	case len(id) > engine.MaxNameBytes:
+		return "", fmt.Errorf("it is longer than the %d bytes that an id may have", engine.MaxNameBytes)
+	case !utf8.ValidString(id):
+		return "", errors.New("it is not UTF-8; save the file as CSV in UTF-8")
+	case scientific.MatchString(id):
+		return "", errors.New("a spreadsheet has taken it for a number, and rounded it; export the file again with that column as text")
+	default:
+		return id, nil
+	}
+}

@@ -1,0 +1,75 @@
+package reconcile
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"golang.org/x/text/encoding/unicode"
+)
+
+func readAll(text string, style AmountStyle) string {
+	var got []string
+	err := Layout{"id", "amount", style}.read(strings.NewReader(text), func(p payment) error {
+		got = append(got, fmt.Sprint(p.id, "=", p.amount))
+		return nil
+	})
+	if err != nil {
+		return err.Error()
+	}
+	return strings.Join(got, " ")
+}
+
+func TestFilesAsSpreadsheetsSaveThem(t *testing.T) {
+	utf16, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("id\tamount\r\n007\t1234.50\r\né\t-3\r\n")
+	for name, text := range map[string]string{
+		"clean":               "id,amount\n007,1234.50\né,-3.00",
+		"Excel's UTF-8":       "\uFEFFid,amount\r\n007,\"1,234.50\"\r\né,(3.00)\r\n,\r\n",
+		"Excel's Unicode":     utf16,
+		"German":              "sep=;\nID;Notiz;Amount\n007;\"a;\nb\";1.234,50 €\né;\xe4;−3,00 €\n",
+		"titles and padding":  "Settlement, 8 January\n\n Amount , Id ,,\n $1234.5 , '007 ,,\n3.00-, é\u200b\n",
+		"ids kept as text":    "id,amount\n\"=\"\"007\"\"\",USD 1 234.50\né,-$3\n",
+		"Swiss and no header": "note|id|amount\nx|007|1'234.50\ny|é|-3,0\n",
+	} {
+		if got := readAll(text, AmountStyle{Decimals: 2}); got != "007=123450 é=-300" {
+			t.Errorf("%s: %s", name, got)
+		}
+	}
+}
+
+func TestAFileThatCannotBeReadExactlyNamesTheLineAndTheCause(t *testing.T) {
+	cents := AmountStyle{Decimals: 2}
+	for _, c := range []struct {
+		text  string
+		style AmountStyle
+		want  string
+	}{
+		{"title\nid,amount\n\na,12.50\n", AmountStyle{Decimals: -1}, `line 4: the amount "12.50": it has a fraction`},
+		{"id,amount\na,12.00\n", AmountStyle{}, "a=12"},
+		{"id,amount\na,0.125\n", cents, "more than the 2 decimal places"},
+		{"id;amount\na;1.500\n", cents, "--decimal-mark"},
+		{"id;amount\na;1.500\n", AmountStyle{2, ","}, "a=150000"},
+		{"id;amount\na;1.500\n", AmountStyle{2, "."}, "a=150"},
+		{"id;amount\na;1,5\n", AmountStyle{2, "."}, "not a number"},
+		{"id;amount\na;1,23,456.00\n", cents, "a=12345600"},
+		{"id,amount\na,1,234.50\n", cents, "line 2: it has 3 cells"},
+		{"id,amount\na,12 CR\n", cents, "not a number"},
+		{"id,amount\na,\n", cents, "not a number"},
+		{"id,amount\na,1.2E+11\n", cents, "scientific notation"},
+		{"id,amount\na,92233720368547758.08\n", cents, "64 bits"},
+		{"id,amount\n1.23457E+17,1\n", cents, "rounded it"},
+		{"id,amount\na,1\n,1\n", cents, "line 3: the id \"\": it is empty"},
+		{"id,amount\n\xe9,1\n", cents, "not UTF-8"},
+		{"id,amount\na,1\n\"b,2\nc,3\n", cents, "line 3: extraneous or missing"},
+		{"id,amount\n" + strings.Repeat("a", 2*maxRowBytes), cents, "has over"},
+		{"id,amount,Amount\n", cents, "two columns"},
+		{"id,amount\ra,1\r", cents, "carriage return"},
+		{"PK\x03\x04", cents, "workbook"},
+		{"reference,gross\na,1\n", cents, `--id-column and --amount-column. The first line is "reference,gross"`},
+		{"", cents, "no line has both"},
+	} {
+		if got := readAll(c.text, c.style); !strings.Contains(got, c.want) {
+			t.Errorf("%.40q gave %.200q, which lacks %q", c.text, got, c.want)
+		}
+	}
+}

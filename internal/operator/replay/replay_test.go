@@ -1,0 +1,181 @@
+package replay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"holdout/internal/operator/ledgerclient"
+	"holdout/internal/operator/workdir"
+	"holdout/internal/posting"
+)
+
+var errInterrupted = errors.New("interrupted")
+
+// busyLedger makes new postings during every call, and fails one call in failEvery.
+type busyLedger struct {
+	*rand.Rand
+	names     []string
+	balances  map[string]posting.Balances
+	postings  []ledgerclient.Posting
+	idle      bool
+	failEvery int
+}
+
+func newLedger(seed uint64, postings int) *busyLedger {
+	l := &busyLedger{Rand: rand.New(rand.NewPCG(seed, 0)), balances: map[string]posting.Balances{}}
+	for len(l.postings) < postings {
+		l.post()
+	}
+	return l
+}
+
+func (l *busyLedger) post() {
+	amount := l.Int64N(50)
+	p := ledgerclient.Posting{Cursor: posting.Cursor{Time: 1, Number: uint64(len(l.postings) + 1)}, Asset: "USD", Amount: &amount}
+	change := func(name string, available, held int64) (*int64, *int64) {
+		b := posting.Balances{Available: l.balances[name].Available + available, Held: l.balances[name].Held + held}
+		l.balances[name] = b
+		return &b.Available, &b.Held
+	}
+	if len(l.names) < 2 || l.IntN(6) == 0 {
+		p.Kind, p.To = "open", fmt.Sprint("account-", len(l.names))
+		p.ToAvailable, p.ToHeld = change(p.To, amount, 0)
+		l.names, l.postings = append(l.names, p.To), append(l.postings, p)
+		return
+	}
+	pair := l.Perm(len(l.names))
+	p.From, p.To = l.names[pair[0]], l.names[pair[1]]
+	switch p.Kind = []string{"transfer", "hold", "capture", "release", "alter"}[l.IntN(5)]; p.Kind {
+	case "transfer":
+		p.FromAvailable, p.FromHeld = change(p.From, -amount, 0)
+		p.ToAvailable, p.ToHeld = change(p.To, amount, 0)
+	case "capture":
+		p.FromAvailable, p.FromHeld = change(p.From, 0, -amount)
+		p.ToAvailable, p.ToHeld = change(p.To, amount, 0)
+	case "hold":
+		p.FromAvailable, p.FromHeld = change(p.From, -amount, amount)
+	case "release":
+		p.FromAvailable, p.FromHeld = change(p.From, amount, -amount)
+	case "alter":
+		p.ToAvailable, p.ToHeld = change(p.To, 0, 0)
+		p.Amount = nil
+	}
+	l.postings = append(l.postings, p)
+}
+
+func (l *busyLedger) call() error {
+	if !l.idle {
+		l.post()
+	}
+	if l.failEvery > 0 && l.IntN(l.failEvery) == 0 {
+		return errInterrupted
+	}
+	return nil
+}
+
+func (l *busyLedger) Newest(context.Context) (posting.Cursor, error) {
+	return l.postings[len(l.postings)-1].Cursor, l.call()
+}
+
+func (l *busyLedger) Read(_ context.Context, span *ledgerclient.Span, visit func([]ledgerclient.Posting) error) error {
+	for span.Left() > 0 {
+		page := l.postings[span.Next-1:][:min(span.Left(), 20)]
+		if err := l.call(); err != nil {
+			return err
+		}
+		span.Next += uint64(len(page))
+		if err := visit(page); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *busyLedger) Accounts(_ context.Context, cursor uint64) (page []ledgerclient.Account, next uint64, err error) {
+	for next = cursor; next < min(cursor+8, uint64(len(l.names))) && err == nil; next++ {
+		page, err = append(page, ledgerclient.Account{Name: l.names[next], Asset: "USD", Balances: l.balances[l.names[next]]}), l.call()
+	}
+	if next == uint64(len(l.names)) {
+		next = 0
+	}
+	return page, next, err
+}
+
+// run replays from a posting up to the present, resuming after each interruption, and gives what the visits saved.
+func run(t *testing.T, l *busyLedger, first uint64) (final State, visited []ledgerclient.Account) {
+	start := ledgerclient.Span{Next: first, Last: l.postings[len(l.postings)-1].Cursor}
+	options := workdir.Options{Path: filepath.Join(t.TempDir(), "work"), Progress: io.Discard, CheckpointEvery: 1}
+	for {
+		state := struct {
+			Replay  State
+			Visited []ledgerclient.Account
+		}{Replay: Start(start)}
+		work, _, err := workdir.Open(options, "test", &state)
+		if err != nil {
+			t.Fatal(err)
+		}
+		err = (&Replay{State: &state.Replay, Client: l, Work: work}).Run(t.Context(), func(a ledgerclient.Account) error {
+			state.Visited = append(state.Visited, a)
+			return nil
+		})
+		if work.Close(&err); err == nil {
+			return state.Replay, state.Visited
+		} else if !errors.Is(err, errInterrupted) {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestBalancesAreOfOneInstantThoughTheLedgerIsBusyAndTheJobIsInterrupted(t *testing.T) {
+	const postings = 200
+	for seed, first := range []uint64{1, 1, 120, 120, postings + 1, postings + 1} {
+		l := newLedger(uint64(seed), postings)
+		l.failEvery = 40
+		want := maps.Clone(l.balances)
+		state, visited := run(t, l, first)
+		got := map[string]posting.Balances{}
+		for _, a := range visited {
+			got[a.Name] = a.Balances
+		}
+		if !maps.Equal(got, want) || len(visited) != len(want) || maps.Equal(l.balances, want) {
+			t.Errorf("from posting %d: got %v, want %v", first, visited, want)
+		}
+		totals := state.Assets["USD"]
+		if state.Faults > 0 || state.Postings != postings+1-first || totals.Accounts != uint64(len(want)) || (totals.Older == 0) != (first == 1) {
+			t.Errorf("from posting %d: %+v, %+v", first, state, totals)
+		}
+	}
+}
+
+func TestAnAuditNamesWhatIsWrong(t *testing.T) {
+	lastTransfer := func(l *busyLedger) *ledgerclient.Posting {
+		for i := range slices.Backward(l.postings) {
+			if l.postings[i].Kind == "transfer" {
+				return &l.postings[i]
+			}
+		}
+		return nil
+	}
+	for want, spoil := range map[string]func(*busyLedger){
+		`"account-3" has`:           func(l *busyLedger) { l.balances["account-3"] = posting.Balances{Available: 1 << 40} },
+		"but the transfer at":       func(l *busyLedger) { *lastTransfer(l).Amount++ },
+		`of "EUR"`:                  func(l *busyLedger) { lastTransfer(l).Asset = "EUR" },
+		"ACCOUNTS does not list":    func(l *busyLedger) { l.names = l.names[1:] },
+		`of asset "USD" add up to `: func(l *busyLedger) { l.names = l.names[:len(l.names)/2] },
+	} {
+		l := newLedger(1, 100)
+		l.idle = true
+		spoil(l)
+		if state, _ := run(t, l, 1); !strings.Contains(strings.Join(state.Listed, "\n"), want) {
+			t.Errorf("the faults lack %q: %q", want, state.Listed)
+		}
+	}
+}

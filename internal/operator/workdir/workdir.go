@@ -1,0 +1,179 @@
+// Package workdir keeps the progress of a long job in a directory, so that the job
+// needs little memory, and goes on from its last checkpoint after any interruption.
+//
+// Invariant: a checkpoint saves the job's state and all its records atomically.
+// Whatever came after the last one is forgotten, and so is done again exactly once.
+package workdir
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/schollz/progressbar/v3"
+
+	"holdout/internal/storage/datadir"
+)
+
+const (
+	jobFile    = "job"
+	cacheBytes = 128 << 20
+	// checkpointBytes is the memory that the records since the last checkpoint may take.
+	checkpointBytes = 16 << 20
+
+	stateKey, recordPrefix = "s", "r"
+)
+
+// Options say where a job works.
+type Options struct {
+	Path     string
+	Progress io.Writer // for the progress bars
+	// CheckpointEvery is the most work that an interruption loses. Zero means ten seconds.
+	CheckpointEvery time.Duration
+}
+
+// Dir is an open work directory.
+type Dir struct {
+	Options
+	// BeforeCheckpoint, if set, makes durable whatever else the state refers to.
+	BeforeCheckpoint func() error
+
+	state         any
+	db            *pebble.DB
+	batch         *pebble.Batch
+	lastSaved     time.Time
+	hasCheckpoint bool
+}
+
+// Open makes the directory, or takes up the same job there. The text of job must tell it from any job with another result.
+// state points at what Checkpoint saves as JSON, and is filled in if the job is resumed.
+func Open(o Options, job string, state any) (d *Dir, resumed bool, err error) {
+	if err := claim(o.Path, job); err != nil {
+		return nil, false, err
+	}
+	options := &pebble.Options{CacheSize: cacheBytes, MemTableSize: 4 * checkpointBytes, Logger: quiet{}}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	db, err := pebble.Open(filepath.Join(o.Path, "records"), options)
+	if err != nil {
+		return nil, false, fmt.Errorf("opening %s, which only one command can use at a time: %w", o.Path, err)
+	}
+	d = &Dir{Options: o, state: state, db: db, batch: db.NewIndexedBatch(), lastSaved: time.Now()}
+	saved, err := d.get(stateKey)
+	if d.hasCheckpoint = saved != nil; d.hasCheckpoint {
+		fmt.Fprintf(o.Progress, "Going on with the work in %s.\n", o.Path)
+		err = json.Unmarshal(saved, state)
+	}
+	if err != nil {
+		return nil, false, errors.Join(err, db.Close())
+	}
+	return d, saved != nil, nil
+}
+
+// claim refuses a directory that has anything but this job, since Remove will delete it.
+func claim(path, job string) error {
+	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	other, err := os.ReadFile(filepath.Join(path, jobFile))
+	if err == nil && string(other) != job {
+		return fmt.Errorf("%s has the unfinished work of another command (%s); finish that, or delete the directory", path, other)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if entries, err := os.ReadDir(path); err != nil || len(entries) > 0 {
+		return errors.Join(err, fmt.Errorf("%s is needed for work in progress, but it is not an empty directory", path))
+	}
+	return datadir.WriteFile(filepath.Join(path, jobFile), []byte(job))
+}
+
+// quiet drops Pebble's notes on its routine work.
+type quiet struct{}
+
+func (quiet) Infof(string, ...any)              {}
+func (quiet) Errorf(format string, args ...any) { slog.Error(fmt.Sprintf(format, args...)) }
+func (quiet) Fatalf(format string, args ...any) { pebble.DefaultLogger.Fatalf(format, args...) }
+
+func (d *Dir) get(key string) ([]byte, error) {
+	value, closer, err := d.batch.Get([]byte(key))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer closer.Close()
+	return append([]byte{}, value...), nil
+}
+
+// Get gives a record, or nil.
+func (d *Dir) Get(name string) ([]byte, error) { return d.get(recordPrefix + name) }
+
+// Put sets a record.
+func (d *Dir) Put(name string, record []byte) error {
+	return d.batch.Set([]byte(recordPrefix+name), record, nil)
+}
+
+// Each visits the records in the order of their names.
+func (d *Dir) Each(visit func(name string, record []byte) error) error {
+	records, err := d.batch.NewIter(&pebble.IterOptions{LowerBound: []byte(recordPrefix), UpperBound: []byte(stateKey)})
+	if err != nil {
+		return err
+	}
+	for records.First(); records.Valid() && err == nil; records.Next() {
+		err = visit(string(records.Key()[len(recordPrefix):]), records.Value())
+	}
+	return errors.Join(err, records.Close())
+}
+
+// Checkpoint saves the state and the records. Call it only when they agree with each other.
+func (d *Dir) Checkpoint() error {
+	if d.BeforeCheckpoint != nil {
+		if err := d.BeforeCheckpoint(); err != nil {
+			return err
+		}
+	}
+	state, err := json.Marshal(d.state)
+	if err == nil {
+		err = d.batch.Set([]byte(stateKey), state, nil)
+	}
+	if err == nil {
+		err = errors.Join(d.batch.Commit(pebble.Sync), d.batch.Close())
+		d.batch, d.lastSaved, d.hasCheckpoint = d.db.NewIndexedBatch(), time.Now(), true
+	}
+	return err
+}
+
+// CheckpointIfDue is Checkpoint, if enough has happened since the last.
+func (d *Dir) CheckpointIfDue() error {
+	if d.batch.Len() < checkpointBytes && time.Since(d.lastSaved) < cmp.Or(d.CheckpointEvery, 10*time.Second) {
+		return nil
+	}
+	return d.Checkpoint()
+}
+
+// Bar shows the progress of one step of the job, of which so much is done already.
+func (d *Dir) Bar(step string, done, total uint64) *progressbar.ProgressBar {
+	bar := progressbar.NewOptions64(int64(max(1, total)),
+		progressbar.OptionSetWriter(d.Progress), progressbar.OptionSetDescription(step),
+		progressbar.OptionThrottle(500*time.Millisecond), progressbar.OptionOnCompletion(func() { fmt.Fprintln(d.Progress) }))
+	bar.Set64(int64(done))
+	return bar
+}
+
+// Close ends the work. It deletes the directory if the job succeeded or saved nothing, and otherwise adds to its error how to go on.
+func (d *Dir) Close(outcome *error) {
+	closed := errors.Join(d.batch.Close(), d.db.Close())
+	if *outcome == nil || !d.hasCheckpoint {
+		*outcome = errors.Join(*outcome, closed, os.RemoveAll(d.Path))
+	} else {
+		*outcome = fmt.Errorf("%w\nThe work so far is kept in %s. Run the same command to go on, or delete that directory to start again", *outcome, d.Path)
+	}
+}

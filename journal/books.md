@@ -1,0 +1,43 @@
+# Exports, reconciliation and audits
+
+**The problem.** Finance needs all balances at one instant, the postings of a period, and proof that the two agree. The cluster must go on serving meanwhile.
+At 650 million accounts none of this fits in memory, and a run takes long enough to be interrupted.
+
+## Where the commands read
+
+| option | verdict |
+|---|---|
+| From a backup | It gives one instant for free, and loads no gateway. But it needs an admin, a copy of all the data, and a new backup for each instant. |
+| From the stores, by the admin requests of a backup | It is the fastest. It also needs an admin, and ties the commands to the stored formats. |
+| Through the gateways, with XRANGE, ACCOUNTS and ACCOUNT | Chosen. The role `read-only` is enough, and the audit then checks what clients are really told. |
+
+The dashboard's search goes the same way, with the viewer's own login. So it needed no rule of its own about who may see an account.
+
+## All balances at one instant, without a snapshot
+
+ACCOUNTS is no snapshot, and stores keep old versions for only two seconds. But a posting has the balances after it, and its amount gives those before it.
+So an account's first posting after the instant tells what it had then, and an account without one has not changed.
+
+| option | verdict |
+|---|---|
+| `STATEMENT account BEFORE instant COUNT 1` for each account | It needs no local state. But it costs a search of the index and a random read for every account, and has no answer for one whose postings are all after the instant. Not built. |
+| Read the feed from the instant on into a local table, and correct each page of accounts by it | Chosen. It reads only sequentially, and the audit is the same code started from the oldest posting. |
+
+The feed is read to its end after each page, which tells an account that has not changed from one that changed just before it was read.
+
+**A mistake, found by reading before the first test.** The first version added an old account to the totals when its first posting was seen. If that posting came after the account's page, the account was counted twice.
+Only postings up to the instant add to the totals now. `TestBalancesAreOfOneInstantThoughTheLedgerIsBusyAndTheJobIsInterrupted` makes new postings during every call.
+
+## Resuming
+
+One Pebble database holds a job's records and its state, and one batch saves both. A Parquet file cannot be appended to or cut short, since its index is at its end.
+So every format is written in parts, one for each checkpoint, which are joined at the end. That costs a second pass over the file, and spares a second mechanism for the text formats.
+
+## Text in a spreadsheet
+
+An apostrophe goes only before a value that would run as a formula. Putting one before every id of digits would keep Excel from rounding it, but every other reader of the file would then have to strip it from ordinary ids.
+`holdout reconcile` refuses an id such as `1.23457E+17`, since the digits are gone.
+
+## How fast
+
+Not measured yet.
