@@ -13,8 +13,10 @@ import (
 )
 
 const (
-	// maxPostingQueries bounds the queries that a log works on at once, and so their memory.
-	maxPostingQueries = 1024
+	// maxPostingQueries bounds the queries that a log works on at once. A statement passes through the log's
+	// memory, so it counts once more for each postingsPerQuery that it may have. Together they take about 1 GB at worst.
+	maxPostingQueries = 4096
+	postingsPerQuery  = 100
 	// postingStepPatience is how long a store may take over one step. By then the routes have passed over a store that has failed.
 	postingStepPatience = 2 * time.Second
 )
@@ -30,13 +32,17 @@ func (s *Server) readPostings(q *wire.PostingQuery, routes *copies.Routes, f wir
 			send(s.net, f.ReplyTo, transport.Reads.Or(f.Heavy), answer)
 		}
 	}
-	if s.postingQueries.Add(1) > maxPostingQueries {
-		s.postingQueries.Add(-1)
+	weight := int64(1)
+	if q.Account != nil {
+		weight += int64(min(q.Limit, wire.MaxPagePostings) / postingsPerQuery)
+	}
+	if s.postingQueries.Add(weight) > maxPostingQueries {
+		s.postingQueries.Add(-weight)
 		reply(nil, errors.New("overload: too many reads of postings are under way"))
 		return
 	}
 	go func() {
-		defer s.postingQueries.Add(-1)
+		defer s.postingQueries.Add(-weight)
 		reply(postingquery.Answer(postingStores{s, routes, f}, s.layout.Current().HashSecret, q))
 	}()
 }

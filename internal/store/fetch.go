@@ -15,7 +15,7 @@ import (
 
 const (
 	maxFetchWorkers   = 8
-	postingWorkers    = 4
+	postingWorkers    = 3 // for each of the two queues
 	maxQueuedFetches  = 4096
 	maxWaitingFetches = 4096
 )
@@ -89,7 +89,9 @@ func (s *Server) wakeFetches() {
 
 func (s *Server) queueFetch(f *wire.Fetch) {
 	queue := s.prefetches
-	if f.Postings != nil {
+	if f.Postings != nil && isLong(f.Postings) {
+		queue = s.longPostingFetches
+	} else if f.Postings != nil {
 		queue = s.postingFetches
 	} else if f.Heavy {
 		queue = s.heavyFetches
@@ -125,12 +127,18 @@ func (s *Server) answerHeavyFetches(ctx context.Context) {
 	}
 }
 
+// isLong picks the steps that may take more than a few milliseconds. They have workers of their own, so that a short statement never waits behind them.
+func isLong(step *wire.PostingStep) bool {
+	const fewPostings = 200
+	return len(step.Numbers) > fewPostings || step.Kind == wire.StepRange && step.Limit > fewPostings
+}
+
 // answerPostingFetches keeps the feed and statements, which may read the disk at length, off the workers that payments wait for.
 // For the same reason a slow one does not count as a stall, which would make the leader turn from this store.
-func (s *Server) answerPostingFetches(ctx context.Context) {
+func (s *Server) answerPostingFetches(ctx context.Context, queue <-chan *wire.Fetch) {
 	for {
 		select {
-		case f := <-s.postingFetches:
+		case f := <-queue:
 			s.answer(f, func() error { return s.wanted.check(f, s.Clock.Monotonic()) })
 		case <-ctx.Done():
 			return
