@@ -144,7 +144,7 @@ func benchCluster(ctx context.Context, target *targetFlags, options load.Options
 	}
 	after := admin.Collect(context.WithoutCancel(ctx), client)
 	if roundTrip != nil {
-		report.SetFloor(load.FloorOf(after.Voters, after.Panel, topology.Entries(), roundTrip))
+		report.SetFloor(load.FloorOf(after.Voters, after.Panel, options.Entries(), roundTrip))
 	}
 	report.Leader = after.Leader
 	report.VotingSetChanges = after.VotingSetChanges - min(before.VotingSetChanges, after.VotingSetChanges)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -59,6 +60,11 @@ func changeCommand(cmd *cobra.Command, changeOf func(c *changer, args []string) 
 func (c *changer) order(change planner.Change) error {
 	before := c.client.Cluster
 	_, what, err := change.Apply(before)
+	if errors.Is(err, cluster.ErrRegionsNeedFormat) { // a cluster file that states no format may be behind its cluster
+		before = before.Clone()
+		before.Format = admin.Collect(c.cmd.Context(), c.client).Software.Format
+		_, what, err = change.Apply(before)
+	}
 	if err != nil {
 		return err
 	}

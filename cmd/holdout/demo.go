@@ -37,6 +37,9 @@ data that it finds in its folder, and runs until it is interrupted.`,
 	flags.IntVar(&options.Stores, "stores", 0, fmt.Sprintf("stores a site (default %d, or as the folder's data has)", demo.DefaultStores))
 	flags.IntVar(&options.Copies, "copies", 0, "how many of a site's stores hold each partition: 1 or 2 (default 1, or as the folder's data has)")
 	flags.IntVar(&options.Gateways, "gateways", 0, "gateways at each entry point (default 1, or as the folder's data has)")
+	// This shows regions and twins. It is off because the demo's five sites and three entry points are documented,
+	// and scripts name them. Turn it on to lose whole data centers, and then the machines of the last. See journal/regions.md.
+	flags.BoolVar(&options.Regions, "regions", false, "run three regions with two sites and an entry point each, and a witness in a fourth")
 	// Without delays a write saves round trips of 6 to 66 ms each. It is off because the demo should show what
 	// distance costs. Turn it on for tests that do not depend on timing. See journal/link-simulator.md.
 	flags.BoolVar(&options.NoDelay, "no-delay", false, "leave out the delays between places")

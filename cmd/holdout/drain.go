@@ -55,7 +55,11 @@ func undrainCommand() *cobra.Command {
 			if err := maintenance.Undrain(cmd.Context(), client, args[0]); err != nil {
 				return err
 			}
-			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s is not drained any more, and will vote once it has caught up and been healthy for 5 s.\n", args[0])
+			next := "vote"
+			if twin := client.Cluster.TwinOf(args[0]); twin != "" {
+				next = "stand by for " + twin + ", or vote,"
+			}
+			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s is not drained any more, and will %s once it has caught up and been healthy for 5 s.\n", args[0], next)
 			return err
 		},
 	}

@@ -17,7 +17,10 @@ func faultCommand() *cobra.Command {
 
 A place is a site (ash chi dal sjc sea) or an entry point (nyc den lax). A process
 is SITE/log, SITE/store-0, SITE/store-1, ..., ENTRY/gateway, ENTRY/gateway-1, ...
-or ENTRY/witness.`,
+or ENTRY/witness.
+
+The name of a region, such as east in a demo with --regions, stands for all of its
+places. To isolate a region leaves the links within it as they are.`,
 		Example: `  holdout fault kill chi
   holdout fault cut ash dal --one-way
   holdout fault throttle chi sea 0.5

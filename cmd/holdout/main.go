@@ -55,7 +55,7 @@ func rootCommand() *cobra.Command {
 	section("Set it up", initCommand(), formatCommand(), serveCommand(), userCommand(), certCommand(), authorityCommand())
 	section("Look after it", statusCommand(), safeToStopCommand(), drainCommand(), undrainCommand(), handoverCommand(), backupCommand(), scrubCommand(), finishUpgradeCommand(), versionCommand())
 	section("Keep the books", exportCommand(), reconcileCommand(), auditCommand())
-	section("Change its layout", storeCommand(), siteCommand(), gatewayCommand(), entryCommand(), layoutCommand())
+	section("Change its layout", storeCommand(), siteCommand(), gatewayCommand(), entryCommand(), regionCommand(), layoutCommand())
 	section("Bring it back", vouchCommand(), recoverCommand(), restoreCommand(), resumeExpiryCommand())
 	root.AddCommand(neighbourCommand())
 	return root

@@ -28,16 +28,19 @@ func siteAddCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "add NAME [--log " + endpointForm + " --store " + endpointForm + " ...]",
 		Short: "Add a site, which copies the data from the others and then votes",
-		Args:  cobra.ExactArgs(1),
+		Long: `Add a site, which copies the data from the others and then votes. If its region has
+a site already, it becomes that site's twin, and stands by while other regions vote.`,
+		Args: cobra.ExactArgs(1),
 	}
 	flags := cmd.Flags()
 	log := flags.String("log", "", "the addresses of its log; a demo needs none")
 	stores := flags.StringArray("store", nil, "the addresses of a store, once for each")
 	count := flags.Int("count", 2, "how many stores, in a demo")
 	copies := flags.Int("copies", 1, "how many of its stores hold each partition")
+	region := flags.String("region", "", regionUsage)
 	proxy := flags.String("proxy", "", proxyUsage)
 	return changeCommand(cmd, func(c *changer, args []string) (planner.Change, error) {
-		site := &cluster.Site{Name: args[0], Copies: *copies, Proxy: c.proxy(*proxy)}
+		site := &cluster.Site{Name: args[0], Region: *region, Copies: *copies, Proxy: c.proxy(*proxy)}
 		endpoints, err := eachOrSpare(*stores, *count, c.endpoint)
 		for _, endpoint := range endpoints {
 			site.Stores = append(site.Stores, cluster.Store{Endpoint: endpoint})
@@ -59,15 +62,24 @@ func entryAddCommand() *cobra.Command {
 	given := flags.StringArray("gateway", nil, "the addresses of a gateway, once for each; a demo needs none")
 	count := flags.Int("count", 1, "how many gateways, in a demo")
 	witness := flags.String("witness", "", "the addresses of its witness")
+	witnessOnly := flags.Bool("witness-only", false, "give it no gateway, so that it only breaks ties")
+	region := flags.String("region", "", regionUsage)
 	proxy := flags.String("proxy", "", proxyUsage)
+	cmd.MarkFlagsMutuallyExclusive("witness-only", "gateway")
+	cmd.MarkFlagsMutuallyExclusive("witness-only", "count")
 	return changeCommand(cmd, func(c *changer, args []string) (planner.Change, error) {
+		if *witnessOnly {
+			*count = 0
+		} else if len(*given) == 0 && *count < 1 {
+			return planner.Change{}, fmt.Errorf("entry point %s would have no gateway: it needs at least one, or --witness-only", args[0])
+		}
 		gateways, gatewayErr := eachOrSpare(*given, *count, c.gateway)
 		witnessAt, witnessErr := c.endpoint(*witness)
 		if err := errors.Join(gatewayErr, witnessErr); err != nil {
 			return planner.Change{}, err
 		}
 		return planner.Change{AddEntry: &cluster.Entry{
-			Name: args[0], Proxy: c.proxy(*proxy), Gateways: gateways, Witness: witnessAt,
+			Name: args[0], Region: *region, Proxy: c.proxy(*proxy), Gateways: gateways, Witness: witnessAt,
 		}}, nil
 	})
 }

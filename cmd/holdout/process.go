@@ -10,6 +10,7 @@ import (
 
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
+	"holdout/internal/lab/demo"
 	"holdout/internal/lab/skew"
 	"holdout/internal/process"
 	"holdout/internal/storage/datadir"
@@ -55,6 +56,9 @@ func (f *processFlags) processFrom(load func(path string) (*cluster.Cluster, err
 		p.Logger.Warn("every user of this machine can read hash_secret in the cluster file; let only this process's user or group read it", "error", err)
 	}
 	if f.clockFile != "" {
+		if !demo.Runs(c) {
+			return p, fmt.Errorf("--%s is only for the processes of `holdout demo`, and %s is not a demo's cluster file", demo.ClockFlag, f.clusterFile)
+		}
 		p.Clock, err = skew.Follow(f.clockFile)
 	}
 	return p, err

@@ -18,12 +18,14 @@ func safeToStopCommand() *cobra.Command {
 	var wait time.Duration
 	var ignored []string
 	cmd := &cobra.Command{
-		Use:   "safe-to-stop PROCESS",
+		Use:   "safe-to-stop PROCESS|REGION",
 		Short: "Say whether a process can be stopped now without harm",
 		Long: `Exit 0 if a process can be stopped now without harm, and otherwise say why not.
 That is so once every other process is back in its place, and the cluster can go on
 without this one. Ask before each step of a rolling restart. It reserves nothing:
-restart one process at a time.`,
+restart one process at a time.
+
+Given a region, it says whether all of that region's processes can be stopped at once.`,
 		Example: "  holdout safe-to-stop chi/log --wait 5m && ssh chi systemctl restart holdout@log",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -58,6 +60,6 @@ restart one process at a time.`,
 	}
 	target.register(cmd)
 	cmd.Flags().DurationVar(&wait, "wait", 0, "wait up to this long for it to become safe")
-	cmd.Flags().StringSliceVar(&ignored, "ignore", nil, "places or processes that are known to be down, and need not be waited for")
+	cmd.Flags().StringSliceVar(&ignored, "ignore", nil, "regions, places or processes that are known to be down, and need not be waited for")
 	return cmd
 }

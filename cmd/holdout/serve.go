@@ -50,7 +50,7 @@ the process listens only on loopback.`,
 	// then move money. Turn it on only for a measurement on a closed network. See journal/security.md.
 	cmd.Flags().BoolVar(&insecure, "insecure", false, "listen beyond loopback without keys: whoever reaches the process can do anything")
 	// This lets a test step or stop the process's clocks, and gains nothing else. It is off because a wrong clock
-	// costs elections. Only the demo turns it on. See journal/log-time.md.
+	// costs elections. Only the demo turns it on, and any other cluster refuses it. See journal/log-time.md.
 	cmd.Flags().StringVar(&flags.clockFile, demo.ClockFlag, "", "follow a demo's clock faults; never for production")
 	cmd.Flags().MarkHidden(demo.ClockFlag)
 	return cmd

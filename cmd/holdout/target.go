@@ -18,6 +18,7 @@ import (
 type targetFlags struct {
 	demoDir, clusterFile string
 	login                loginFlags
+	cmd                  *cobra.Command
 }
 
 func (f *targetFlags) register(cmd *cobra.Command) {
@@ -32,6 +33,7 @@ func (f *targetFlags) registerFiles(cmd *cobra.Command) {
 }
 
 func (f *targetFlags) registerCluster(cmd *cobra.Command) {
+	f.cmd = cmd
 	cmd.Flags().StringVar(&f.demoDir, "dir", demo.DefaultDir, "the demo's folder")
 	cmd.Flags().StringVar(&f.clusterFile, "cluster", "", "the cluster file, for a cluster that is not a demo")
 	cmd.MarkFlagsMutuallyExclusive("dir", "cluster")
@@ -61,7 +63,11 @@ func (f *targetFlags) load() (*cluster.Cluster, error) {
 	if f.clusterFile != "" {
 		return cluster.Load(f.clusterFile)
 	}
-	return demo.LoadCluster(f.demoDir)
+	c, err := demo.LoadCluster(f.demoDir)
+	if err == nil && !f.cmd.Flags().Changed("dir") { // an operator who has forgotten --cluster must not take this for the real one
+		fmt.Fprintf(f.cmd.ErrOrStderr(), "note: this is the demo in %s; give --cluster for a real cluster\n", f.demoDir)
+	}
+	return c, err
 }
 
 func (f *targetFlags) file() string {

@@ -48,6 +48,6 @@ Afterwards none can, and the new release's features are switched on.`,
 	}
 	target.register(cmd)
 	consent.register(cmd)
-	cmd.Flags().StringSliceVar(&ignored, "ignore", nil, "places or processes that are known to be down; each needs the new release before it can return")
+	cmd.Flags().StringSliceVar(&ignored, "ignore", nil, "regions, places or processes that are known to be down; each needs the new release before it can return")
 	return cmd
 }

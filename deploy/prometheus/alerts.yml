@@ -49,11 +49,22 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.cluster }} is writable, but the loss of one more site can stop it."}
 
+      - alert: HoldoutNoRegionToSpare
+        expr: >
+          max by (cluster) (holdout_cluster_can_lose_regions) == 0 and max by (cluster) (holdout_cluster_regions) > 1
+          unless max by (cluster) (holdout_cluster_can_lose_sites) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.cluster }} is writable, but the loss of one more region can stop it."}
+
       - alert: HoldoutSiteNotVoting
-        expr: max by (cluster, site) (holdout_site_voting) == 0 unless max by (cluster, site) (holdout_site_drained) == 1
+        expr: >
+          max by (cluster, site) (holdout_site_voting) == 0
+          unless max by (cluster, site) (holdout_site_drained) == 1
+          unless max by (cluster, site) (holdout_site_standby) == 1
         for: 1m
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.site }} has been voted out."}
+        annotations: {summary: "{{ $labels.site }} has been voted out, or is not ready to stand in for its twin."}
 
       - alert: HoldoutSiteLeftDrained
         expr: max by (cluster, site) (max_over_time(holdout_site_drained[1m])) == 1
@@ -62,7 +73,7 @@ groups:
         annotations: {summary: "{{ $labels.site }} has been drained for hours."}
 
       - alert: HoldoutWitnessMissing
-        expr: max by (cluster, entry) (holdout_witness_seated) == 0
+        expr: max by (cluster, entry) (holdout_witness_seated) == 0 unless max by (cluster, entry) (holdout_witness_surplus) == 1
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "The witness at {{ $labels.entry }} is not on the panel."}

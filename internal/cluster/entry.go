@@ -10,6 +10,7 @@ import (
 type Entry struct {
 	Name     string      `toml:"name" json:"name"`
 	Host     voting.Host `toml:"host" json:"host"`
+	Region   string      `toml:"region,omitempty" json:"region,omitempty"` // since format.Third
 	Proxy    string      `toml:"proxy,omitempty" json:"proxy,omitempty"`
 	Retiring bool        `toml:"retiring,omitempty" json:"retiring,omitempty"` // it is to be unseated, and then leave the layout
 	// NextGateway is above the number of every gateway that the entry point has ever had.
@@ -26,6 +27,9 @@ type Gateway struct {
 	// Leaving means that it is to answer the commands that it has read, and then leave the layout.
 	Leaving bool `toml:"leaving,omitempty" json:"leaving,omitempty"`
 }
+
+// WitnessOnly reports that the entry point takes no clients, and is there only to break ties. That needs format.Third.
+func (e Entry) WitnessOnly() bool { return len(e.Gateways) == 0 }
 
 // AddGateway gives the entry point one more, with the next number, and returns its name.
 func (e *Entry) AddGateway(at Endpoint, client string) Process {

@@ -53,6 +53,9 @@ func parse(text []byte, unlessStated format.Version) (*Cluster, error) {
 		return nil, err
 	}
 	c := &f.Cluster
+	if unlessStated != format.First && c.needsThirdFormat() {
+		return parse(text, format.First) // the servers will read the file that way, so it must state its format
+	}
 	if c.Settings, err = f.Settings.parse(); err != nil {
 		return nil, fmt.Errorf("settings: %w", err)
 	}
@@ -69,7 +72,7 @@ func parse(text []byte, unlessStated format.Version) (*Cluster, error) {
 		return nil, err
 	}
 	if c.Version > 0 && f.Fingerprint != c.fingerprint() {
-		return nil, errors.New("its version, places or partitions were edited by hand: get the file from `holdout layout`, and make changes with `holdout store`, `site`, `gateway` and `entry`")
+		return nil, errors.New("its version, places or partitions were edited by hand: get the file from `holdout layout`, and make changes with `holdout store`, `site`, `gateway`, `entry` and `region`")
 	}
 	return c, nil
 }

@@ -90,11 +90,25 @@ func (l *Layout) fingerprint() string {
 			fmt.Fprintln(&b, gateway.Number, gateway.Leaving)
 		}
 	}
+	for _, site := range l.Sites {
+		b.WriteString(regionText(site.Name, site.Region))
+	}
+	for _, entry := range l.Entries {
+		b.WriteString(regionText(entry.Name, entry.Region))
+	}
 	for p := range l.Ruled().All() {
 		r := l.RulingOn(p)
 		fmt.Fprintln(&b, p, r.Disputed, r.Suspects, r.Trusted)
 	}
 	return fmt.Sprintf("%016x", xxhash.Sum64String(b.String()))
+}
+
+// regionText is a place's region in a fingerprint. A place without one adds nothing, so that older files keep their fingerprints.
+func regionText(place, region string) string {
+	if region == "" {
+		return ""
+	}
+	return fmt.Sprintln(place, "in", region)
 }
 
 // eraText is an era's part of a fingerprint. Cluster files outlive releases, so

@@ -13,6 +13,7 @@ const maxCopies = 2
 type Site struct {
 	Name     string      `toml:"name" json:"name"`
 	Host     voting.Host `toml:"host" json:"host"`
+	Region   string      `toml:"region,omitempty" json:"region,omitempty"` // since format.Third
 	Proxy    string      `toml:"proxy,omitempty" json:"proxy,omitempty"`
 	Retiring bool        `toml:"retiring,omitempty" json:"retiring,omitempty"` // it is to be voted out, and then leave the layout
 	// Copies is how many of its stores should hold each partition. With 2, a store can die without costing the site

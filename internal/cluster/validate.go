@@ -42,6 +42,10 @@ func (c *Cluster) Validate() error {
 	for _, r := range c.Retired {
 		v.place(r.Name, r.Host, "")
 	}
+	if len(c.Entries) > 0 && len(c.AllGateways()) == 0 {
+		v.fail("no entry point has a gateway: the cluster needs at least one")
+	}
+	v.regions(c)
 	if err := c.Era.Validate(); err != nil {
 		v.fail("%w", err)
 	}
@@ -105,7 +109,7 @@ func (v *validation) entry(e Entry) {
 			v.fail("the gateways of entry point %s must have rising numbers from 0, or none at all", e.Name)
 		}
 	}
-	if !slices.ContainsFunc(e.Gateways, func(g Gateway) bool { return !g.Leaving }) {
+	if !e.WitnessOnly() && !slices.ContainsFunc(e.Gateways, func(g Gateway) bool { return !g.Leaving }) {
 		v.fail("entry point %s would have no gateway: it needs at least one", e.Name)
 	}
 }

@@ -5,9 +5,11 @@ import (
 	"sync"
 	"time"
 
+	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/voting"
+	"holdout/internal/voting/policy"
 	"holdout/internal/wire"
 )
 
@@ -18,15 +20,26 @@ func (s *Server) lookAround(status *Status) {
 	for h, trip := range roundTrips {
 		status.RoundTrips[s.layout.Current().VoterAt(h).Place()] = float64(trip.Microseconds()) / 1000
 	}
+	layout := s.layout.Current()
+	status.Standby = layout.StandsBy(s.site, status.Voters)
 	if outlook.Sites == 0 {
 		return
 	}
-	status.Outlook = Outlook{Voting: outlook, Copies: map[voting.Host]cluster.PartitionSet{}}
-	for _, site := range s.layout.Current().Sites {
+	status.Outlook = logapi.Outlook{Voting: outlook, Copies: map[voting.Host]cluster.PartitionSet{}, Regions: layout.RegionHosts()}
+	for _, site := range layout.Sites {
 		status.Outlook.Copies[site.Host] = s.currentCopy(site.Name)
 	}
 	for _, h := range status.Outlook.Downfall() {
-		status.Downfall = append(status.Downfall, s.layout.Current().VoterAt(h).Place())
+		status.Downfall = append(status.Downfall, layout.FailureDomain(h))
+	}
+	if len(status.Outlook.Regions) == 0 {
+		return
+	}
+	for _, h := range status.Outlook.SiteDownfall() {
+		status.SiteDownfall = append(status.SiteDownfall, layout.VoterAt(h).Place())
+	}
+	for h := range policy.SurplusWitnesses(outlook).All() {
+		status.SurplusWitnesses = append(status.SurplusWitnesses, layout.VoterAt(h).Place())
 	}
 }
 

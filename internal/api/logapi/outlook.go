@@ -6,27 +6,46 @@ import (
 	"holdout/internal/voting/policy"
 )
 
-// Outlook is a leader's evidence on how many more sites can be lost.
+// Outlook is a leader's evidence on how many more sites or regions can be lost.
 type Outlook struct {
 	Voting voting.Survey                        `json:"voting"`
 	Copies map[voting.Host]cluster.PartitionSet `json:"copies"` // what each site could serve now
+	// Regions has the places of every region, including those of a single place, which the survey leaves out.
+	Regions []voting.HostSet `json:"regions,omitempty"`
 }
 
-// Downfall is the shortest series of losses that could stop writes: see policy.Downfall.
+// Downfall is the shortest series of losses that could stop writes. Each is of a whole region,
+// or of a site that is in none: see policy.RegionDownfall.
 func (o Outlook) Downfall() []voting.Host {
-	return policy.Downfall(o.Voting, func(sites voting.HostSet) bool {
-		missing := cluster.AllPartitions()
-		for h := range sites.All() {
-			missing = missing.Without(o.Copies[h])
-		}
-		return missing.Len() == 0
-	})
+	return policy.RegionDownfall(o.Voting, o.Regions, o.covers)
+}
+
+// SiteDownfall is Downfall where only sites are lost, each by itself.
+func (o Outlook) SiteDownfall() []voting.Host { return policy.Downfall(o.Voting, o.covers) }
+
+func (o Outlook) covers(sites voting.HostSet) bool {
+	missing := cluster.AllPartitions()
+	for h := range sites.All() {
+		missing = missing.Without(o.Copies[h])
+	}
+	return missing.Len() == 0
 }
 
 // Without is the outlook once a host has been taken out of service in good order.
 func (o Outlook) Without(h voting.Host) Outlook {
-	return Outlook{policy.Without(o.Voting, h), o.Copies}
+	o.Voting = policy.Without(o.Voting, h)
+	return o
 }
 
-// CanLose is how many more sites a leader can lose, whichever they are, one at a time.
+// AfterLosing is the outlook just after some places have been lost at once, without warning.
+func (o Outlook) AfterLosing(places voting.HostSet) Outlook {
+	o.Voting = policy.AfterLosing(o.Voting, places)
+	return o
+}
+
+// CanLose is how many more regions a leader can lose, whichever they are, one at a time. A site that
+// has no region counts as one. The leader can lose at least as many sites.
 func (s *Status) CanLose() int { return max(0, len(s.Downfall)-1) }
+
+// CanLoseSites is CanLose where only sites are lost, each by itself.
+func (s *Status) CanLoseSites() int { return max(s.CanLose(), len(s.SiteDownfall)-1) }

@@ -36,9 +36,15 @@ type Status struct {
 	// Capacity has the links to places on which a limit has been seen, and Demand what the leader says is asked of them.
 	Capacity map[string]voting.Capacity `json:"capacity,omitempty"`
 	Demand   voting.Demand              `json:"demand,omitzero"`
-	// Downfall is the shortest series of sites whose loss could stop writes. Only a leader has these two.
+	// Downfall is the shortest series of regions, and of sites without one, whose loss could stop writes. Only a leader has these four.
 	Downfall []string `json:"downfall,omitempty"`
 	Outlook  Outlook  `json:"outlook,omitzero"`
+	// SiteDownfall is the shortest series of sites alone. It is left out if there are no regions, since Downfall is then the same.
+	SiteDownfall []string `json:"site_downfall,omitempty"`
+	// SurplusWitnesses are healthy, and are kept off the panel so that no region has most of it.
+	SurplusWitnesses []string `json:"surplus_witnesses,omitempty"`
+	// Standby means that this site is meant to have no vote, because its twin votes beside other regions.
+	Standby bool `json:"standby,omitempty"`
 
 	IDRetention  RetentionStatus `json:"id_retention,omitzero"`
 	ExpiryPaused bool            `json:"expiry_paused,omitempty"` // only a leader has it

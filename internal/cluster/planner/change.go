@@ -3,6 +3,7 @@ package planner
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -35,6 +36,9 @@ type Change struct {
 	AddEntry *cluster.Entry `json:"add_entry,omitempty"`
 	Retire   string         `json:"retire,omitempty"`
 
+	// Regions gives some places their regions. "" takes a place out of its region.
+	Regions map[string]string `json:"regions,omitempty"`
+
 	// Readdress gives a process the Addresses, in the order of Cluster.Addresses.
 	Readdress cluster.Process `json:"readdress,omitempty"`
 	Addresses []string        `json:"addresses,omitempty"`
@@ -49,7 +53,7 @@ type Change struct {
 // Apply gives the layout after the change and says what it does, or says why it cannot be made.
 func (ch Change) Apply(c *cluster.Cluster) (next *cluster.Cluster, what string, err error) {
 	e := &edit{Change: ch, draft: draft{next: c.Clone()}}
-	for _, part := range []func() error{e.changeStores, e.changeGateways, e.setMoveRate, e.raiseFormat, e.addSite, e.addEntry, e.retire, e.readdress, e.trust, e.reviseRulings} {
+	for _, part := range []func() error{e.changeStores, e.changeGateways, e.setMoveRate, e.raiseFormat, e.addSite, e.addEntry, e.retire, e.setRegions, e.readdress, e.trust, e.reviseRulings} {
 		if err := part(); err != nil {
 			return nil, "", err
 		}
@@ -147,10 +151,14 @@ func (e *edit) addSite() error {
 	if err != nil {
 		return err
 	}
-	site := cluster.Site{Name: asked.Name, Host: host, Proxy: asked.Proxy, Copies: asked.Copies, Log: asked.Log, Stores: slices.Clone(asked.Stores)}
+	site := cluster.Site{Name: asked.Name, Host: host, Region: asked.Region, Proxy: asked.Proxy, Copies: asked.Copies, Log: asked.Log, Stores: slices.Clone(asked.Stores)}
 	site.Deal()
 	e.next.Sites = append(e.next.Sites, site)
-	e.did("adding the site %s", site.Name)
+	if twin := e.next.TwinOf(site.Name); twin != "" {
+		e.did("adding the site %s, as the twin of %s in %s", site.Name, twin, site.Region)
+	} else {
+		e.did("adding the site %s", site.Name)
+	}
 	return nil
 }
 
@@ -159,7 +167,7 @@ func (e *edit) addEntry() (err error) {
 		return nil
 	}
 	asked := e.AddEntry
-	entry := cluster.Entry{Name: asked.Name, Proxy: asked.Proxy, Witness: asked.Witness}
+	entry := cluster.Entry{Name: asked.Name, Region: asked.Region, Proxy: asked.Proxy, Witness: asked.Witness}
 	for _, gateway := range asked.Gateways {
 		entry.AddGateway(gateway.Endpoint, gateway.Client)
 	}
@@ -196,6 +204,9 @@ func (e *edit) retire() error {
 		if !slices.ContainsFunc(c.Entries, func(other cluster.Entry) bool { return !other.Retiring }) {
 			return fmt.Errorf("%s is the last entry point: add another first", e.Retire)
 		}
+		if !slices.ContainsFunc(c.Entries, func(other cluster.Entry) bool { return !other.Retiring && !other.WitnessOnly() }) {
+			return fmt.Errorf("%s is the last entry point with a gateway: add another first", e.Retire)
+		}
 	} else {
 		return e.noSuch("place", e.Retire)
 	}
@@ -203,6 +214,23 @@ func (e *edit) retire() error {
 		return fmt.Errorf("%s is the last site: add another first", e.Retire)
 	}
 	e.did("retiring %s", e.Retire)
+	return nil
+}
+
+func (e *edit) setRegions() error {
+	for _, place := range slices.Sorted(maps.Keys(e.Regions)) {
+		old, region := e.next.RegionOf(place), e.Regions[place]
+		if err := e.next.SetRegion(place, region); err != nil {
+			return err
+		}
+		switch region {
+		case old:
+		case "":
+			e.did("%s is in no region", place)
+		default:
+			e.did("%s is in the region %s", place, region)
+		}
+	}
 	return nil
 }
 

@@ -168,6 +168,7 @@ var provocations = map[string]struct {
 	"HoldoutClientHeldBack":      {`^holdout_gateway_holding_back.*nyc`, steady("1"), 11},
 	"HoldoutWritesSlow":          {`^holdout_gateway_wait_seconds_bucket.*"write".*le="(1|1.5|2|3|5|10|\+Inf)"`, "1000+1000x20", 9},
 	"HoldoutNoSiteToSpare":       {`^holdout_cluster_can_lose_sites`, steady("0"), 2},
+	"HoldoutNoRegionToSpare":     {`^holdout_cluster_can_lose_regions`, steady("0"), 2},
 	"HoldoutSiteNotVoting":       {`^holdout_site_voting.*site="sea"`, steady("0"), 2},
 	"HoldoutSiteLeftDrained":     {`^holdout_site_drained.*site="sea"`, steady("1"), 250},
 	"HoldoutWitnessMissing":      {`^holdout_witness_seated.*lax`, steady("0"), 3},

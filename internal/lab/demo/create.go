@@ -15,6 +15,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/format"
+	"holdout/internal/lab/topology"
 	"holdout/internal/storage/backupfile"
 	"holdout/internal/storage/datadir"
 )
@@ -43,6 +44,9 @@ func (d *Demo) prepareCluster() error {
 		return fmt.Errorf("the data in %s has --gateways %d, not %d; leave that out and use `holdout gateway`, or give another --dir",
 			d.options.Dir, gateways, d.options.Gateways)
 	}
+	if d.options.Regions && len(c.Regions()) == 0 {
+		return fmt.Errorf("the data in %s has no regions; leave out --regions and use `holdout region`, or give another --dir", d.options.Dir)
+	}
 	if err := d.beginWith(c); err != nil {
 		return err
 	}
@@ -68,7 +72,11 @@ func (d *Demo) beginWith(c *cluster.Cluster) error {
 // therefore keeps a draft's name until every format is durable, and no server
 // starts before the rename. A draft found later proves that none ever did.
 func (d *Demo) create() error {
-	c := layOut(d.options.BasePort, cmp.Or(d.options.Stores, DefaultStores), d.options.Copies, d.options.Gateways)
+	var regions []topology.Region
+	if d.options.Regions {
+		regions = topology.Regions()
+	}
+	c := layOut(d.options.BasePort, cmp.Or(d.options.Stores, DefaultStores), d.options.Copies, d.options.Gateways, regions)
 	build, err := BuildOf(d.options.Binary)
 	if err != nil {
 		return err

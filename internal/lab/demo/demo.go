@@ -53,6 +53,7 @@ type Options struct {
 	Stores   int  // a site; by default as many as the data in Dir has
 	Copies   int  // of each partition in a site; likewise
 	Gateways int  // at each entry point; likewise
+	Regions  bool // a new demo has the places of topology.Regions
 	NoDelay  bool // links have no delay, though they still take faults
 	Secure   bool // with keys: TLS and logins everywhere
 	// FaultyDisks gives each process a Disk. Every read, write and sync of a file then takes longer.
@@ -122,6 +123,9 @@ func (o *Options) complete() (err error) {
 	}
 	if o.Stores < 0 || o.Stores > maxStores {
 		return fmt.Errorf("a site of the demo can have from 1 to %d stores, not %d", maxStores, o.Stores)
+	}
+	if o.Regions && o.Stores > maxStoresWithRegions {
+		return fmt.Errorf("with --regions, a site of the demo can have from 1 to %d stores, not %d", maxStoresWithRegions, o.Stores)
 	}
 	if o.Gateways < 0 || o.Gateways > maxGateways {
 		return fmt.Errorf("an entry point of the demo can have from 1 to %d gateways, not %d", maxGateways, o.Gateways)

@@ -1,6 +1,7 @@
 package demo
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -39,7 +40,7 @@ type Verb struct {
 	apply    func(*Demo, Fault) error
 }
 
-// Verbs lists the faults. A TARGET is a place or one process; A and B are places.
+// Verbs lists the faults. A TARGET is a place or one process; A and B are places. A region stands for all of its places.
 func Verbs() []Verb {
 	return []Verb{
 		{"kill", "TARGET", "SIGKILL a place or a process; it stays down", onTarget((*Demo).kill)},
@@ -85,19 +86,56 @@ func onTarget(apply func(*Demo, string) error) func(*Demo, Fault) error {
 
 func (d *Demo) cut(f Fault) error {
 	if f.OneWay {
-		return d.links.CutOneWay(f.Args[0], f.Args[1])
+		return d.eachLink(f, d.links.CutOneWay)
 	}
-	return d.links.Cut(f.Args[0], f.Args[1])
+	return d.eachLink(f, d.links.Cut)
 }
 
-func (d *Demo) isolate(place string) error { return d.links.Isolate(place) }
+// placesOf gives the places of a region, or else the name itself, for the caller to check.
+func (d *Demo) placesOf(name string) []string {
+	if places := d.Cluster().PlacesIn(name); places != nil {
+		return places
+	}
+	return []string{name}
+}
+
+// eachLink changes the links between a fault's first two operands, either of which may be a region.
+func (d *Demo) eachLink(f Fault, change func(a, b string) error) error {
+	these, those := d.placesOf(f.Args[0]), d.placesOf(f.Args[1])
+	for _, a := range these {
+		for _, b := range those {
+			if a == b && len(these)+len(those) > 2 {
+				continue
+			}
+			if err := change(a, b); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// isolate leaves the links within a region as they are.
+func (d *Demo) isolate(name string) error {
+	inside := d.Cluster().PlacesIn(name)
+	if inside == nil {
+		return d.links.Isolate(name)
+	}
+	var errs []error
+	for _, place := range d.Cluster().Places() {
+		if !slices.Contains(inside, place) {
+			errs = append(errs, d.eachLink(Fault{Args: []string{name, place}}, d.links.Cut))
+		}
+	}
+	return errors.Join(errs...)
+}
 
 func (d *Demo) flap(f Fault) error {
 	period, err := time.ParseDuration(f.Args[2])
 	if err != nil {
 		return fmt.Errorf("%q is not a period such as 3s", f.Args[2])
 	}
-	return d.links.Flap(f.Args[0], f.Args[1], period)
+	return d.eachLink(f, func(a, b string) error { return d.links.Flap(a, b, period) })
 }
 
 func (d *Demo) throttle(f Fault) error {
@@ -105,7 +143,7 @@ func (d *Demo) throttle(f Fault) error {
 	if err != nil {
 		return fmt.Errorf("%q is not a number of megabits a second, such as 0.5", f.Args[2])
 	}
-	return d.links.Throttle(f.Args[0], f.Args[1], mbit)
+	return d.eachLink(f, func(a, b string) error { return d.links.Throttle(a, b, mbit) })
 }
 
 func (d *Demo) delay(f Fault) error {
@@ -113,15 +151,15 @@ func (d *Demo) delay(f Fault) error {
 	if err != nil {
 		return fmt.Errorf("%q is not a round trip such as 80ms", f.Args[2])
 	}
-	return d.links.Delay(f.Args[0], f.Args[1], roundTrip)
+	return d.eachLink(f, func(a, b string) error { return d.links.Delay(a, b, roundTrip) })
 }
 
 func (d *Demo) heal(f Fault) error {
 	switch len(f.Args) {
 	case 2:
-		return d.links.HealLink(f.Args[0], f.Args[1])
+		return d.eachLink(f, d.links.HealLink)
 	case 1:
-		return d.links.HealPlace(f.Args[0])
+		return d.eachPlace(f, d.links.HealPlace)
 	}
 	d.links.HealAll()
 	return nil
@@ -130,12 +168,25 @@ func (d *Demo) heal(f Fault) error {
 // maxRate keeps a racing clock from overflowing in any plausible run.
 const maxRate = 1000
 
+func (d *Demo) eachPlace(f Fault, change func(place string) error) error {
+	for _, place := range d.placesOf(f.Args[0]) {
+		if err := change(place); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (d *Demo) clock(f Fault) error {
+	return d.eachPlace(f, func(place string) error { return d.setClock(place, f) })
+}
+
+func (d *Demo) setClock(place string, f Fault) error {
 	d.mu.Lock()
-	knob, ok := d.clocks[f.Args[0]]
+	knob, ok := d.clocks[place]
 	d.mu.Unlock()
 	if !ok {
-		return fmt.Errorf("there is no place %q; the places are %s", f.Args[0], strings.Join(d.Cluster().Places(), " "))
+		return fmt.Errorf("there is no place %q; the places are %s", place, strings.Join(d.Cluster().Places(), " "))
 	}
 	if f.Rate != nil {
 		if !(*f.Rate >= 0 && *f.Rate <= maxRate) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"holdout/internal/cluster"
@@ -24,6 +25,8 @@ const (
 	clusterName = "demo"
 	maxStores   = 32
 	maxGateways = 8
+	// maxStoresWithRegions leaves ports for the sixth site.
+	maxStoresWithRegions = 24
 )
 
 func (d *Demo) path(names ...string) string {
@@ -52,10 +55,20 @@ func LoadCluster(dir string) (*cluster.Cluster, error) {
 // takes it for a demo's would give it loopback addresses.
 func loadOwnCluster(dir string) (*cluster.Cluster, error) {
 	c, err := cluster.Load(ClusterFile(dir))
-	if err == nil && (c.Name != clusterName || len(c.Entries) == 0 || basePortOf(c) < 1) {
+	if err == nil && !isOwn(c) {
 		return nil, fmt.Errorf("%s is not a demo's; give another --dir, or to manage that cluster, give the file as --cluster", ClusterFile(dir))
 	}
 	return c, err
+}
+
+func isOwn(c *cluster.Cluster) bool {
+	return c.Name == clusterName && len(c.Entries) > 0 && basePortOf(c) >= 1
+}
+
+// Runs reports whether a cluster is one that the demo runs. No real cluster passes for one,
+// whatever its name, because every address must be on loopback and every place behind the link simulator.
+func Runs(c *cluster.Cluster) bool {
+	return isOwn(c) && !slices.ContainsFunc(addressesOf(c), func(address *string) bool { return *address != loopback(portOf(*address)) })
 }
 
 // ClusterFile is that of the demo in dir. A secure demo has its keys beside it, as
@@ -63,8 +76,15 @@ func loadOwnCluster(dir string) (*cluster.Cluster, error) {
 func ClusterFile(dir string) string { return filepath.Join(dir, clusterFile) }
 
 // layOut describes a new demo cluster.
-func layOut(basePort, stores, copies, gateways int) *cluster.Cluster {
-	c := cluster.Loopback(topology.Sites(), topology.Entries(), stores, basePort+1)
+func layOut(basePort, stores, copies, gateways int, regions []topology.Region) *cluster.Cluster {
+	sites := topology.Sites()
+	if regions != nil {
+		sites = nil
+	}
+	for _, region := range regions {
+		sites = append(sites, region.Sites...)
+	}
+	c := cluster.Loopback(sites, topology.Entries(), stores, basePort+1)
 	c.Name = clusterName
 	c.Settings.StoreMemoryBytes = storeMemory(stores * len(c.Sites))
 	for i := range c.Sites {
@@ -80,6 +100,18 @@ func layOut(basePort, stores, copies, gateways int) *cluster.Cluster {
 		for range gateways - 1 {
 			c.Entries[i].AddGateway(cluster.Endpoint{Peer: loopback(next + 1), Admin: loopback(next + 2)}, loopback(next))
 			next += 3
+		}
+	}
+	for _, region := range regions {
+		if host := c.NextHost(); c.HostOf(region.Entry) == 0 {
+			witness := cluster.Endpoint{Peer: loopback(next), Admin: loopback(next + 1)}
+			c.Entries = append(c.Entries, cluster.Entry{Name: region.Entry, Host: host, Proxy: loopback(basePort + proxyOffsetOf(host)), Witness: witness})
+			next += 2
+		}
+		for _, place := range append(region.Sites, region.Entry) {
+			if err := c.SetRegion(place, region.Name); err != nil {
+				panic(err) // the map names a place that it does not have
+			}
 		}
 	}
 	return c

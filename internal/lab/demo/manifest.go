@@ -93,6 +93,9 @@ func (d *Demo) publish() (Manifest, error) {
 func (d *Demo) manifest() Manifest {
 	m := Manifest{Gateways: map[string]string{}, AllGateways: map[string][]string{}, Dashboard: d.url(dashboardAddress(d.Cluster())), NoDelay: d.options.NoDelay}
 	for _, entry := range d.Cluster().Entries {
+		if entry.WitnessOnly() {
+			continue
+		}
 		m.Gateways[entry.Name] = entry.Gateways[0].Client
 		for _, gateway := range entry.Gateways {
 			m.AllGateways[entry.Name] = append(m.AllGateways[entry.Name], gateway.Client)

@@ -6,10 +6,12 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"text/template"
 	"time"
 
+	"holdout/internal/cluster"
 	"holdout/internal/operator/setup"
 )
 
@@ -51,18 +53,19 @@ In another terminal, move some money:
   {{.Redis}} -p {{.FirstPort}} TRANSFER payment-1 alice bob 250
   {{.Redis}} -p {{.LastPort}} BALANCE alice bob
 
-Then lose a site, move some more, and bring it back. Four of the five can go, 15 s apart:
+{{if .Regions}}Then lose a region, move some more, and bring it back. The regions are {{.Regions}}.
+{{- else}}Then lose a site, move some more, and bring it back. Four of the five can go, 15 s apart:{{end}}
 
-  {{.Holdout}} fault{{.Dir}} kill chi
+  {{.Holdout}} fault{{.Dir}} kill {{.Victim}}
   {{.Holdout}} status{{.Dir}}
-  {{.Holdout}} fault{{.Dir}} start chi
+  {{.Holdout}} fault{{.Dir}} start {{.Victim}}
 
 Ctrl-C stops the demo and keeps its data.
 
 `))
 
 func (d *Demo) printWelcome(out io.Writer, m Manifest) {
-	entries := d.Cluster().Entries
+	entries := slices.DeleteFunc(slices.Clone(d.Cluster().Entries), cluster.Entry.WitnessOnly)
 	var gateways []string
 	for _, entry := range entries {
 		gateways = append(gateways, entry.Name+" "+strings.Join(m.AllGateways[entry.Name], " "))
@@ -70,6 +73,9 @@ func (d *Demo) printWelcome(out io.Writer, m Manifest) {
 	words := map[string]any{
 		"Gateways": strings.Join(gateways, ", "), "Dashboard": m.Dashboard, "Holdout": invocation(), "Dir": "", "Redis": "redis-cli", "Login": "",
 		"FirstPort": portOf(entries[0].Gateways[0].Client), "LastPort": portOf(entries[len(entries)-1].Gateways[0].Client),
+	}
+	if words["Victim"] = "chi"; len(d.Cluster().Regions()) > 0 {
+		words["Regions"], words["Victim"] = strings.Join(d.Cluster().Regions(), ", "), d.Cluster().Regions()[0]
 	}
 	if defaultDir, _ := filepath.Abs(DefaultDir); d.options.Dir != defaultDir {
 		words["Dir"] = " --dir " + d.options.Dir

@@ -157,16 +157,13 @@ func (d *Demo) stopChildren() {
 	}
 }
 
-// processesOf resolves a fault's target: a place, or one process.
+// processesOf resolves a fault's target: a region, a place, or one process.
 func (d *Demo) processesOf(target string) ([]cluster.Process, error) {
-	if p := cluster.Process(target); d.Cluster().Has(p) {
-		return []cluster.Process{p}, nil
-	}
-	if processes := d.Cluster().ProcessesAt(target); processes != nil {
+	if processes := d.Cluster().ProcessesOf(target); processes != nil {
 		return processes, nil
 	}
 	return nil, fmt.Errorf("there is no place or process %q; give one of %s, or a process such as chi/log, chi/store-0, nyc/gateway or nyc/witness",
-		target, strings.Join(d.Cluster().Places(), " "))
+		target, strings.Join(append(d.Cluster().Places(), d.Cluster().Regions()...), " "))
 }
 
 // signalAll signals every process of the target before it waits for any, so that

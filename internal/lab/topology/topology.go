@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"math"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -14,6 +15,24 @@ func Sites() []string { return []string{"ash", "chi", "dal", "sjc", "sea"} }
 
 // Entries names the entry points.
 func Entries() []string { return []string{"nyc", "den", "lax"} }
+
+// Region is a group of places that fail together.
+type Region struct {
+	Name  string
+	Sites []string // twins, if there are two
+	Entry string   // which has only a witness if the region has no site
+}
+
+// Regions is the map of the demo that has regions. Any one of the first three can be the last, because
+// each has a gateway, and the witness in the fourth breaks the tie between any two.
+func Regions() []Region {
+	return []Region{
+		{"east", []string{"ash", "ash-b"}, "nyc"},
+		{"central", []string{"chi", "chi-b"}, "den"},
+		{"west", []string{"sjc", "sjc-b"}, "lax"},
+		{"south", nil, "dal"},
+	}
+}
 
 // roundTripMillis has a row and a column for each site, then each entry point.
 var roundTripMillis = [8][8]time.Duration{
@@ -30,18 +49,28 @@ var roundTripMillis = [8][8]time.Duration{
 var places = slices.Concat(Sites(), Entries())
 
 // RoundTrip is the time from place a to place b and back. For a place that was
-// added to the demo, it follows from the distance.
+// added to the demo, it follows from the distance. A name such as ash-b is in the same city as ash.
 func RoundTrip(a, b string) time.Duration {
-	if row, column := slices.Index(places, a), slices.Index(places, b); row >= 0 && column >= 0 {
-		return roundTripMillis[row][column] * time.Millisecond
-	}
 	if a == b {
 		return 0
+	}
+	if a, b = cityOf(a), cityOf(b); a == b {
+		return time.Millisecond
+	}
+	if row, column := slices.Index(places, a), slices.Index(places, b); row >= 0 && column >= 0 {
+		return roundTripMillis[row][column] * time.Millisecond
 	}
 	const kmPerDegreeNorth, kmPerDegreeWest, kmPerMilli = 111, 87, 64
 	p, q := locate(a), locate(b)
 	km := math.Hypot((p.north-q.north)*kmPerDegreeNorth, (p.west-q.west)*kmPerDegreeWest)
 	return time.Duration(2+math.Round(km/kmPerMilli)) * time.Millisecond
+}
+
+func cityOf(place string) string {
+	if city, _, _ := strings.Cut(place, "-"); cities[city] != (point{}) {
+		return city
+	}
+	return place
 }
 
 type point struct{ north, west float64 }

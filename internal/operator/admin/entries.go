@@ -12,15 +12,18 @@ import (
 
 // EntryStatus describes one entry point.
 type EntryStatus struct {
-	Rank        int    `json:"rank"`       // from 1
-	Address     string `json:"address"`    // of its first gateway, for clients
+	Rank        int    `json:"rank"` // from 1
+	Region      string `json:"region,omitempty"`
+	Address     string `json:"address"`    // of its first gateway, for clients; empty if it has only a witness
 	GatewayUp   bool   `json:"gateway_up"` // any of them
 	WitnessUp   bool   `json:"witness_up"`
 	Seated      bool   `json:"seated"`                 // its witness is on the panel
 	WhyUnseated string `json:"why_unseated,omitempty"` // if the leader is keeping it off
-	Retiring    bool   `json:"retiring"`
-	Writable    bool   `json:"writable"`          // through any of its gateways
-	Problem     string `json:"problem,omitempty"` // why not
+	// Surplus means that its witness is healthy, and is kept off the panel so that no region has most of that.
+	Surplus  bool   `json:"surplus,omitempty"`
+	Retiring bool   `json:"retiring"`
+	Writable bool   `json:"writable"`          // through any of its gateways
+	Problem  string `json:"problem,omitempty"` // why not
 
 	Traffic                  // the sum of its gateways', with the worst of their latencies
 	Gateways []GatewayStatus `json:"gateways"`
@@ -56,8 +59,11 @@ func (t Traffic) Plus(other Traffic) Traffic {
 
 func (a answers) entry(e cluster.Entry, rank int, view *logapi.Status) EntryStatus {
 	entry := EntryStatus{
-		Rank: rank, Address: e.Gateways[0].Client, Retiring: e.Retiring, Problem: "no gateway of it answers",
+		Rank: rank, Region: e.Region, Retiring: e.Retiring, Surplus: slices.Contains(view.SurplusWitnesses, e.Name), Gateways: []GatewayStatus{},
 		WitnessUp: a.up[cluster.WitnessAt(e.Name)], Seated: slices.Contains(view.Panel, e.Name), WhyUnseated: view.Voting.Unseated[e.Host],
+	}
+	if !e.WitnessOnly() {
+		entry.Address, entry.Problem = e.Gateways[0].Client, "no gateway of it answers"
 	}
 	for _, laid := range e.Gateways {
 		g := a.gateway(cluster.NthGatewayAt(e.Name, laid.Number), laid, view)

@@ -96,7 +96,7 @@ func Ready(status any) bool {
 	case witnessapi.Status:
 		return !s.Voting.Suspect
 	case logapi.Status:
-		return s.Leader != "" && !s.Voting.Suspect && slices.Contains(s.Voters, s.Site)
+		return s.Leader != "" && !s.Voting.Suspect && (slices.Contains(s.Voters, s.Site) || s.Standby && s.Sites[s.Site].Whole)
 	}
 	return false
 }

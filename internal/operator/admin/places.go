@@ -15,15 +15,21 @@ import (
 type SiteState string
 
 // A site is down if its log does not answer, or if a working leader cannot hear it.
+// A standby is a twin that is current and healthy, and has no vote only because the other twin has it.
 const (
 	Voting     SiteState = "voting"
+	Standby    SiteState = "standby"
 	CatchingUp SiteState = "catching-up"
 	Down       SiteState = "down"
 )
 
 // SiteStatus describes one site.
 type SiteStatus struct {
-	Rank      int           `json:"rank"` // from 1
+	Rank   int    `json:"rank"` // from 1
+	Region string `json:"region,omitempty"`
+	Twin   string `json:"twin,omitempty"` // the other site of its region
+	// StandsBy means that its twin has the region's vote. Its State says whether it is ready to take over.
+	StandsBy  bool          `json:"stands_by,omitempty"`
 	State     SiteState     `json:"state"`
 	LogUp     bool          `json:"log_up"`
 	Drained   bool          `json:"drained"`
@@ -76,6 +82,7 @@ func (a answers) site(c *cluster.Cluster, laid cluster.Site, rank int, view *log
 	seen := view.Sites[name]
 	own, answered := a.logs[name]
 	site := SiteStatus{
+		Region: laid.Region, Twin: c.TwinOf(name), StandsBy: c.StandsBy(name, view.Voters),
 		Rank: rank, State: CatchingUp, LogUp: answered, Drained: view.Voting.Members.Drained.Has(laid.Host),
 		LagWrites: seen.LagWrites, Problem: seen.Problem, Retiring: laid.Retiring, Whole: seen.Whole || answered && own.Sites[name].Whole,
 	}
@@ -100,6 +107,8 @@ func (a answers) site(c *cluster.Cluster, laid cluster.Site, rank int, view *log
 		site.State, site.Problem = Down, "running, but out of the leader's reach"
 	case slices.Contains(view.Voters, name):
 		site.State = Voting
+	case site.StandsBy && !site.Drained && !site.Retiring && site.Whole && (view.Voting.Sites[laid.Host].Ready || !view.Voting.Leading):
+		site.State = Standby // only a leader can say that it is behind
 	}
 	if ailments := a.ailmentsAt(c, name); ailments != nil {
 		site.Problem = strings.Join(ailments, "; ")

@@ -42,7 +42,7 @@ func (s Software) newest() format.Version {
 }
 
 // Next is the format at which an upgrade ends, or the reason why it cannot be made active yet.
-// Ignored are places or processes that need not answer. One that does answer always counts.
+// Ignored are regions, places or processes that need not answer. One that does answer always counts.
 func (s Software) Next(ignored []string) (format.Version, error) {
 	next := s.newest()
 	if old := s.lacking(next); old != "" {
@@ -50,7 +50,7 @@ func (s Software) Next(ignored []string) (format.Version, error) {
 	}
 	silent := s.names(func(p cluster.Process) bool {
 		_, answers := s.Processes[p]
-		return !answers && !slices.Contains(ignored, p.Place()) && !slices.Contains(ignored, string(p))
+		return !answers && !slices.ContainsFunc(ignored, func(name string) bool { return slices.Contains(s.cluster.ProcessesOf(name), p) })
 	})
 	if silent != "" {
 		return 0, fmt.Errorf("there is no answer from %s; start each, or name with --ignore whatever is known to stay away", silent)

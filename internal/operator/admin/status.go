@@ -26,29 +26,33 @@ type Status struct {
 	Vouchable []string `json:"vouchable,omitempty"`
 	// CanLose is how many more sites can be lost, whichever they are, one at a
 	// time and 15 s apart. Downfall is a series of one more that could stop writes.
-	CanLose  int       `json:"can_lose"`
-	Downfall []string  `json:"downfall"`
-	Concerns []Concern `json:"concerns"`
+	// Where there are regions, each loss may be of a whole region, and Downfall names those.
+	CanLose  int      `json:"can_lose"`
+	Downfall []string `json:"downfall"`
+	// CanLoseSites is CanLose if only sites are lost, each without the rest of its region.
+	CanLoseSites int       `json:"can_lose_sites"`
+	Concerns     []Concern `json:"concerns"`
 
 	Leader string `json:"leader"` // empty if there is none
 	// Term is the leader's, or else the last that is known to have had one. It is as voting.Term shows it, like Layout and the terms in History.
 	Term uint64 `json:"term"`
 	// Voters is the last committed voting set, as far as any process that answered knows.
-	Voters             []string               `json:"voters"`
-	Panel              []string               `json:"panel"`
-	PanelVotes         bool                   `json:"panel_votes"` // with an odd number of sites but 1, it only stands by
-	VotingSetChanges   uint64                 `json:"voting_set_changes"`
-	Writes             uint64                 `json:"writes"` // since the cluster was made
-	Sites              map[string]SiteStatus  `json:"sites"`
-	Entries            map[string]EntryStatus `json:"entries"`
-	Links              []Link                 `json:"links"`
-	History            []logapi.Milestone     `json:"history"`   // the latest, oldest first: see History for all
-	Events             []logapi.Event         `json:"events"`    // of the best informed log since it started, oldest first
-	Layout             uint64                 `json:"layout"`    // its version
-	LeadKept           bool                   `json:"lead_kept"` // by `holdout handover`, so that it does not move for speed
-	Scrub              scrubapi.Status        `json:"scrub"`
-	Software           Software               `json:"software"`
-	CertificatesExpire time.Time              `json:"certificates_expire,omitzero"` // the first of them
+	Voters             []string                `json:"voters"`
+	Panel              []string                `json:"panel"`
+	PanelVotes         bool                    `json:"panel_votes"` // with an odd number of sites but 1, it only stands by
+	VotingSetChanges   uint64                  `json:"voting_set_changes"`
+	Writes             uint64                  `json:"writes"` // since the cluster was made
+	Sites              map[string]SiteStatus   `json:"sites"`
+	Entries            map[string]EntryStatus  `json:"entries"`
+	Regions            map[string]RegionStatus `json:"regions,omitempty"`
+	Links              []Link                  `json:"links"`
+	History            []logapi.Milestone      `json:"history"`   // the latest, oldest first: see History for all
+	Events             []logapi.Event          `json:"events"`    // of the best informed log since it started, oldest first
+	Layout             uint64                  `json:"layout"`    // its version
+	LeadKept           bool                    `json:"lead_kept"` // by `holdout handover`, so that it does not move for speed
+	Scrub              scrubapi.Status         `json:"scrub"`
+	Software           Software                `json:"software"`
+	CertificatesExpire time.Time               `json:"certificates_expire,omitzero"` // the first of them
 	// HoldsSlowed means that most places are out of touch, so that holds expire up to a tenth late.
 	HoldsSlowed bool `json:"holds_slowed,omitempty"`
 
@@ -98,8 +102,9 @@ func (a answers) sumUp(c *cluster.Cluster) Status {
 		s.Entries[entry.Name] = a.entry(entry, i+1, view)
 		s.Writable = s.Writable || s.Entries[entry.Name].Writable
 	}
+	s.Regions = s.regions()
 	if s.Writable {
-		s.CanLose, s.Downfall = view.CanLose(), append(s.Downfall, view.Downfall...)
+		s.CanLose, s.CanLoseSites, s.Downfall = view.CanLose(), view.CanLoseSites(), append(s.Downfall, view.Downfall...)
 	} else {
 		s.Reason = strings.Join(append([]string{a.whyNotWritable(view)}, a.ailmentsAt(c, s.Voters...)...), "; ")
 		s.Vouchable = a.vouchable(c)

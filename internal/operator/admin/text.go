@@ -28,9 +28,15 @@ func (s Status) Headline() string {
 	case s.Health == Degraded:
 		margin += " more"
 	}
+	if len(s.Regions) > 0 && s.CanLose > 0 {
+		margin += " region" + when(s.CanLose > 1, "s")
+	}
 	voting := fmt.Sprintf("%d of %d sites voting", len(s.Voters), len(s.Sites))
 	if down := s.downVoters(); len(down) > 0 {
 		voting += fmt.Sprintf(" (but %s down)", and(down))
+	}
+	if standbys := len(s.standbys()); standbys > 0 {
+		voting += fmt.Sprintf(", %d standing by", standbys)
 	}
 	return fmt.Sprintf("%s: writable, %s, %s", strings.ToUpper(string(s.Health)), voting, margin)
 }
@@ -47,6 +53,8 @@ func (s Status) Explanation() string {
 		return s.Remedy
 	case len(s.Voters) == 1:
 		return "New writes are sure of only one copy, until another site votes."
+	case len(s.Regions) > 0:
+		return s.regionMargin()
 	case s.CanLose == 0:
 		return "There is no site to spare, for want of witnesses, whole copies or links."
 	case s.CanLose < len(s.Voters)-len(s.downVoters())-1:
@@ -65,7 +73,7 @@ func (s Status) Detail() string { return s.text(true) }
 func (s Status) text(all bool) string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%s\n%s\n\n%s\n", s.Headline(), s.Explanation(), s.facts())
-	for _, t := range []table{s.concernTable(), s.siteTable(all), s.storeTable(all), s.entryTable(), s.linkTable(all), s.historyTable(all)} {
+	for _, t := range []table{s.concernTable(), s.withRegions(s.siteTable(all)), s.storeTable(all), s.withRegions(s.entryTable()), s.linkTable(all), s.historyTable(all)} {
 		if len(t) > 1 {
 			text.WriteString("\n" + t.String())
 		}
@@ -122,7 +130,7 @@ func (s Status) siteTable(all bool) table {
 		site := s.Sites[name]
 		leads := name == s.Leader
 		note := notes(when(leads, "leader"), when(leads && s.LeadKept, "kept there until `holdout handover --auto`"),
-			when(site.Drained, "drained"), when(site.Retiring, "retiring"), site.Problem, when(all, describeMemory(site.LogMemory)))
+			when(site.StandsBy, "twin of "+site.Twin), when(site.Drained, "drained"), when(site.Retiring, "retiring"), site.Problem, when(all, describeMemory(site.LogMemory)))
 		lag := thousands(site.LagWrites)
 		if site.State == Down && !s.Writable { // only a leader would know
 			lag, note = "?", notes(when(slices.Contains(s.Voters, name), "has a vote"), note)
@@ -163,8 +171,13 @@ func (s Status) entryTable() table {
 		witness := "down"
 		if entry.WitnessUp && entry.Seated {
 			witness = "seated"
+		} else if entry.WitnessUp && entry.Surplus {
+			witness = "surplus"
 		} else if entry.WitnessUp {
 			witness = "unseated"
+		}
+		if len(entry.Gateways) == 0 {
+			rows = append(rows, []string{name, "-", "none", witness, "-", "-", "-", "-", when(entry.Retiring, "retiring")})
 		}
 		for i, g := range entry.Gateways {
 			state := "down"

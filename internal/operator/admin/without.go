@@ -10,11 +10,22 @@ import (
 // service, or "" if it adds none now.
 func (s Status) Without(place string) string {
 	if _, isEntry := s.Entries[place]; isEntry {
-		return s.withoutWitness(place)
+		return s.withoutWitness(place) + s.regionsWithout(place)
+	}
+	twin := s.Sites[place].Twin
+	if s.Sites[place].State == Standby {
+		return fmt.Sprintf("Without %s, no twin stands by for %s.", place, twin)
 	}
 	if !slices.Contains(s.Voters, place) {
 		return ""
 	}
+	if s.Sites[twin].State == Standby {
+		return fmt.Sprintf("Its twin, %s, takes its vote within seconds. Until then: %s", twin, s.withoutVoter(place))
+	}
+	return s.withoutVoter(place)
+}
+
+func (s Status) withoutVoter(place string) string {
 	left := slices.DeleteFunc(slices.Clone(s.Voters), func(site string) bool { return site == place })
 	switch len(left) {
 	case 0:
@@ -30,9 +41,9 @@ func (s Status) Without(place string) string {
 	case 0:
 		return voting + ", and writes would stop: the others lack data, or links."
 	case 1:
-		return fmt.Sprintf("%s, and losing %s would stop writes.", voting, s.cluster.VoterAt(downfall[0]).Place())
+		return fmt.Sprintf("%s, and losing %s would stop writes.", voting, s.cluster.FailureDomain(downfall[0]))
 	default:
-		return fmt.Sprintf("%s, and the cluster can lose %d more, one at a time.", voting, len(downfall)-1)
+		return fmt.Sprintf("%s, and the cluster can lose %d more%s, one at a time.", voting, len(downfall)-1, when(len(s.Regions) > 0, " of its regions"))
 	}
 }
 

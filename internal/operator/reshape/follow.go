@@ -58,7 +58,7 @@ func survey(ctx context.Context, client *adminrpc.Client, change planner.Change)
 		return []string{fmt.Sprintf("%s has yet to learn of layout %d", leader, client.Cluster.Version)}, status.Layout, nil
 	}
 	subject := subjectOf(change)
-	concerns := func(place string) bool { return subject == "" || subject == place }
+	concerns := func(place string) bool { return change.Regions == nil && (subject == "" || subject == place) }
 	for _, move := range status.Moves {
 		if concerns(move.Store.Place()) {
 			left = append(left, move.String())
@@ -80,7 +80,17 @@ func survey(ctx context.Context, client *adminrpc.Client, change planner.Change)
 		}
 	}
 	if site := change.AddSite; site != nil && client.Cluster.HostOf(site.Name) != 0 && !slices.Contains(status.Voters, site.Name) {
-		left = append(left, fmt.Sprintf("%s does not vote yet: %s", site.Name, cmp.Or(status.Sites[site.Name].Problem, "it must prove healthy for some seconds")))
+		why := cmp.Or(status.Sites[site.Name].Problem, "it must prove healthy for some seconds")
+		if !client.Cluster.StandsBy(site.Name, status.Voters) {
+			left = append(left, fmt.Sprintf("%s does not vote yet: %s", site.Name, why))
+		} else if !status.Voting.Sites[client.Cluster.HostOf(site.Name)].Ready || !status.Sites[site.Name].Whole {
+			left = append(left, fmt.Sprintf("%s is not yet ready to stand in for its twin: %s", site.Name, why))
+		}
+	}
+	for _, site := range status.Voters {
+		if twin := client.Cluster.TwinOf(site); change.Regions[site] != "" && slices.Contains(status.Voters, twin) && len(status.Voters) > 2 {
+			left = append(left, fmt.Sprintf("%s and its twin %s both vote, until one of them stands by", site, twin))
+		}
 	}
 	return left, status.Layout, nil
 }

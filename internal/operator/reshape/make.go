@@ -88,6 +88,11 @@ func isIn(c *cluster.Cluster, change planner.Change) bool {
 			return false
 		}
 	}
+	for place, region := range change.Regions {
+		if c.RegionOf(place) != region {
+			return false
+		}
+	}
 	site, hasSite := c.Site(change.Site)
 	retiree := c.HostOf(change.Retire)
 	return (change.Copies == 0 || hasSite && site.Copies == change.Copies) &&

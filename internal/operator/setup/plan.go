@@ -30,6 +30,10 @@ type Plan struct {
 	// Entries are NAME=GATEWAY_HOST[,GATEWAY_HOST...,WITNESS_HOST]. One that names
 	// a single host has its gateway and its witness there.
 	Entries []string
+	// Witnesses are NAME=HOST: entry points without a gateway.
+	Witnesses []string
+	// Regions are NAME=PLACE[,PLACE...].
+	Regions []string
 	// On each host, processes take two ports each from FirstPort on, and gateways
 	// one for clients from ClientPort on.
 	FirstPort, ClientPort int
@@ -75,13 +79,41 @@ func (p Plan) Cluster() (*cluster.Cluster, error) {
 		entry.Witness = processes.endpoint(hosts[len(hosts)-1])
 		c.Entries = append(c.Entries, entry)
 	}
+	for _, given := range p.Witnesses {
+		name, hosts, ok := parsePlace(given)
+		if !ok || len(hosts) != 1 {
+			return nil, fmt.Errorf("the witness %q is not NAME=HOST", given)
+		}
+		c.Entries = append(c.Entries, cluster.Entry{Name: name, Host: nextHost(), Witness: processes.endpoint(hosts[0])})
+	}
+	if err := p.assignRegions(c); err != nil {
+		return nil, err
+	}
 	return c, c.Validate()
+}
+
+func (p Plan) assignRegions(c *cluster.Cluster) error {
+	for _, given := range p.Regions {
+		region, places, ok := strings.Cut(given, "=")
+		if !ok || region == "" || places == "" {
+			return fmt.Errorf("the region %q is not NAME=PLACE[,PLACE...]", given)
+		}
+		for place := range strings.SplitSeq(places, ",") {
+			if other := c.RegionOf(place); other != "" && other != region {
+				return fmt.Errorf("%s cannot be in both %s and %s", place, other, region)
+			}
+			if err := c.SetRegion(place, region); err != nil {
+				return fmt.Errorf("region %s: %w", region, err)
+			}
+		}
+	}
+	return nil
 }
 
 // ClusterToFound writes the planned cluster's file, or with no plan reads the one that is there.
 func ClusterToFound(path string, plan Plan) (*cluster.Cluster, error) {
 	_, err := os.Lstat(path)
-	switch exists, planned := !errors.Is(err, fs.ErrNotExist), len(plan.Sites)+len(plan.Entries) > 0 || plan.Backup != nil; {
+	switch exists, planned := !errors.Is(err, fs.ErrNotExist), len(plan.Sites)+len(plan.Entries)+len(plan.Witnesses)+len(plan.Regions) > 0 || plan.Backup != nil; {
 	case exists && planned:
 		return nil, fmt.Errorf("%s exists, and a cluster may depend on it; give another folder", path)
 	case exists:

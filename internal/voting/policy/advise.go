@@ -22,20 +22,30 @@ type arrangement struct {
 	leader host
 	seated hosts // the voting sites and the outside witnesses
 
-	viable bool  // the present voting set could elect it, and keep it
-	served int   // see graph.served
-	fatal  hosts // those whose loss would stop writes
-	reach  int   // see graph.reach
+	viable bool   // the present voting set could elect it, and keep it
+	served int    // see graph.served
+	fatal  losses // those that would stop writes
+	reach  int    // see graph.reach
 	whole  bool
 	wait   time.Duration // of a write, as a mean over the entry points
+}
+
+// losses is the single failures that an arrangement would not survive.
+type losses struct {
+	hosts   hosts // each by itself
+	regions int   // of two places or more
+	named   hosts // those hosts, and the places of those regions
 }
 
 // worthMoving is the least gain in a write's wait that pays for a handover.
 const worthMoving = 3 * time.Millisecond
 
 // Advise is the cluster's voting.Policy.
-func Advise(s *voting.Survey) voting.Advice {
+func Advise(s *voting.Survey) voting.Advice { return advise(s, 0) }
+
+func advise(s *voting.Survey, witnessOnly hosts) voting.Advice {
 	g := newGraph(s, 1)
+	g.witnessOnly = witnessOnly
 	var advice voting.Advice
 	var present arrangement
 	if s.Leader != 0 {
@@ -76,9 +86,9 @@ func (g *graph) compareLinks(a, b arrangement) int {
 	return cmp.Or(prefer(a.viable, b.viable), a.served-b.served, g.safer(a.fatal, b.fatal), a.reach-b.reach)
 }
 
-// safer is positive if a has fewer sites than b, or as many and fewer witnesses.
-func (g *graph) safer(a, b hosts) int {
-	return cmp.Or((b&g.Sites).Len()-(a&g.Sites).Len(), b.Len()-a.Len())
+// safer is positive if a has fewer sites than b; or as many, and fewer regions; or as many of those too, and fewer witnesses.
+func (g *graph) safer(a, b losses) int {
+	return cmp.Or((b.hosts&g.Sites).Len()-(a.hosts&g.Sites).Len(), b.regions-a.regions, b.hosts.Len()-a.hosts.Len())
 }
 
 func prefer(a, b bool) int {
@@ -105,7 +115,7 @@ func (g *graph) challenge(a, present arrangement) voting.Rival {
 	case a.served > present.served:
 		r.Reason = name + " can serve more of the entry points' requests"
 	case g.safer(a.fatal, present.fatal) > 0:
-		r.Reason = fmt.Sprintf("losing %s would stop writes, and %s can do better", g.Named(present.fatal), name)
+		r.Reason = fmt.Sprintf("losing %s would stop writes, and %s can do better", g.Named(present.fatal.named), name)
 	case a.reach > present.reach:
 		r.Reason = fmt.Sprintf("its links to %s are cut, slow or thin, and those of %s are sound", g.Named(g.feeds[a.leader]&^g.feeds[present.leader]|g.ample[a.leader]&^g.ample[present.leader]), name)
 		r.Urgent = (g.Voters.Sites|g.Voters.Panel)&^present.seated != 0
@@ -125,8 +135,10 @@ func (g *graph) whyLeftOut(a arrangement) map[host]string {
 		case !a.viable && (g.Voters.Sites|g.Voters.Panel).Has(h) || !g.Fit.Has(h):
 		case !g.usable(a.leader).Has(h):
 			without[h] = g.flaw(a.leader, h)
+		case g.crowds(a.leader, a.seated, h):
+			without[h] = "with its seat, one region would have most of the panel, and the loss of that region would stop writes"
 		default:
-			without[h] = fmt.Sprintf("its links are not all sound, so that with it the loss of %s would stop writes", g.Named(g.fatalLosses(a.seated|one(h))))
+			without[h] = fmt.Sprintf("its links are not all sound, so that with it the loss of %s would stop writes", g.Named(g.fatalLosses(g.voting(a.leader, a.seated|one(h))).named))
 		}
 	}
 	return without
@@ -145,24 +157,31 @@ const mostDoubtful = 8
 func (g *graph) arrange(leader host, now voting.Half, eligible hosts) arrangement {
 	all := eligible&g.usable(leader) | one(leader)
 	a := arrangement{
-		leader: leader, seated: all, fatal: g.fatalLosses(all),
+		leader: leader, seated: all, fatal: g.fatalLosses(g.voting(leader, all)),
 		viable: g.quick.Has(leader) && now.Elects(g.joined[leader]&g.quick, 0),
 		served: g.served[leader], reach: g.reach(leader, ^hosts(0)), whole: !g.Holed.Has(leader),
 	}
-	if a.fatal != 0 {
+	if a.fatal.named != 0 {
 		doubtful, had := g.doubtful(leader, all), now.Sites|now.Panel
-		for out := doubtful; out != 0; out = (out - 1) & doubtful {
+		optional := doubtful
+		if a.fatal.regions > 0 {
+			optional |= atMost(mostDoubtful-doubtful.Len(), g.crowding(leader, all)&^doubtful)
+		}
+		for out := optional; out != 0; out = (out - 1) & optional {
 			seated := all &^ out
+			if out&^doubtful != 0 && (seated&^g.Sites).Len() < g.fewestWitnesses(leader, seated) {
+				continue
+			}
 			if whole := g.Sites &^ g.Holed; seated&whole == 0 && all&whole != 0 {
 				continue
 			}
 			more := func(group hosts) int { return (seated & group).Len() - (a.seated & group).Len() }
-			if fatal := g.fatalLosses(seated); cmp.Or(g.safer(fatal, a.fatal), more(g.Sites&^g.Holed), more(g.Sites), more(all), more(had), prefer(seated < a.seated, false)) > 0 {
+			if fatal := g.fatalLosses(g.voting(leader, seated)); cmp.Or(g.safer(fatal, a.fatal), more(g.Sites&^g.Holed), more(g.Sites), more(all), more(had), prefer(seated < a.seated, false)) > 0 {
 				a.seated, a.fatal = seated, fatal
 			}
 		}
 	}
-	a.wait = g.wait(leader, a.seated&g.Sites)
+	a.wait = g.wait(leader, g.voting(leader, a.seated)&g.Sites)
 	return a
 }
 
@@ -173,23 +192,38 @@ func (g *graph) doubtful(leader host, all hosts) (doubtful hosts) {
 			doubtful |= bad | one(site)
 		}
 	}
-	for doubtful &^= one(leader); doubtful.Len() > mostDoubtful; {
-		doubtful &= doubtful - 1
-	}
-	return doubtful
+	return atMost(mostDoubtful, doubtful&^one(leader))
 }
 
-// fatalLosses is the seated hosts without any one of which no leader could serve.
-func (g *graph) fatalLosses(seated hosts) hosts {
-	seats := voting.Seat(seated&g.Sites, seated&^g.Sites)
-	fatal, known := g.fatal[seats]
-	if !known {
-		fatal = where(seats.Sites|seats.Panel, func(victim host) bool {
-			sure := g.sureToElect(seated&^one(victim), func(yes hosts) bool { return seats.Elects(yes, 0) })
-			return where(sure, g.stranded) == sure
-		})
-		g.fatal[seats] = fatal
+// atMost keeps the n lowest-ranked hosts of a set.
+func atMost(n int, set hosts) hosts {
+	for set.Len() > n {
+		set &= set - 1
 	}
+	return set
+}
+
+// fatalLosses is the seated hosts, and the regions, without any one of which no leader could serve.
+func (g *graph) fatalLosses(seated hosts) losses {
+	seats := g.seat(seated)
+	fatal, known := g.fatal[seats]
+	if known {
+		return fatal
+	}
+	sureWithout := func(lost hosts) hosts {
+		return g.sureToElect(seated&^lost, func(yes hosts) bool { return seats.Elects(yes, 0) })
+	}
+	fatal.hosts = where(seats.Sites|seats.Panel, func(victim host) bool {
+		sure := sureWithout(one(victim))
+		return where(sure, g.stranded) == sure
+	})
+	fatal.named = fatal.hosts
+	for _, region := range g.Regions {
+		if where(sureWithout(region), func(site host) bool { return g.entries == 0 || g.serves[site]&^region != 0 }) == 0 {
+			fatal.regions, fatal.named = fatal.regions+1, fatal.named|region
+		}
+	}
+	g.fatal[seats] = fatal
 	return fatal
 }
 
@@ -209,7 +243,7 @@ func (g *graph) sureToElect(alive hosts, elects func(yes hosts) bool) hosts {
 
 // wait is the floor under a write: the mean round trip to the entry points, and one to the nearest majority of voters.
 func (g *graph) wait(leader host, voters hosts) (wait time.Duration) {
-	entries := g.Reach[leader].Hears &^ g.Sites
+	entries := g.Reach[leader].Hears &^ (g.Sites | g.witnessOnly)
 	for h := range entries.All() {
 		wait += g.link(leader, h).RoundTrip / time.Duration(entries.Len())
 	}

@@ -14,16 +14,54 @@ import (
 // The answer errs only on the low side. It counts on no host that the leader doubts, and on no
 // repair: no site is taken back, no link heals, and no hole is filled.
 func Downfall(s voting.Survey, covers func(voting.HostSet) bool) []voting.Host {
-	p := playout{graph: graphAt(s, swing, headroom), lenient: graphAt(s, 1/swing, 1/headroom), covers: covers, afterLoss: map[situation][]host{}, afterSettling: map[situation][]host{}}
-	p.quick &^= where(s.Sites, func(h host) bool { return s.Disks[h] > steadiestLog })
+	return downfall(s, nil, covers)
+}
+
+// RegionDownfall is Downfall where each loss is of a whole region, with its witnesses and gateways, or of a site
+// that is in none of them. Each is given by one of its hosts. It is never longer than the Downfall of sites.
+func RegionDownfall(s voting.Survey, regions []voting.HostSet, covers func(voting.HostSet) bool) []voting.Host {
+	if len(regions) == 0 {
+		return Downfall(s, covers)
+	}
+	return shorter(downfall(s, regions, covers), Downfall(s, covers))
+}
+
+func downfall(s voting.Survey, regions []hosts, covers func(hosts) bool) []host {
+	s.Fit &^= s.Standbys // to take one in is a repair, and each would double the search
+	all := &search{survey: s, regions: regions, covers: covers, playouts: map[hosts]*playout{}}
+	p := all.playoutWithout(0)
 	if s.Fit == 0 || p.entries == 0 { // there is no leader, or no client can reach any site
 		return nil
 	}
 	downfall := p.unsettled(situation{voters: s.Voters, outgoing: s.Outgoing, alive: s.Fit, suspects: s.Suspects})
-	if len(p.afterSettling) > mostSituations {
+	if all.situations > mostSituations {
 		return slices.Collect(s.Voters.Sites.All())[:1]
 	}
 	return downfall
+}
+
+// search is what the playouts of one question share.
+type search struct {
+	survey     voting.Survey
+	regions    []hosts
+	covers     func(hosts) bool
+	playouts   map[hosts]*playout // by the entry points whose gateways are lost
+	situations int                // that have been settled
+}
+
+// playoutWithout goes on once some gateways are lost, which changes whom a site could serve, and so who would lead.
+func (all *search) playoutWithout(gateways hosts) *playout {
+	if p := all.playouts[gateways]; p != nil {
+		return p
+	}
+	s := withoutGateways(all.survey, gateways)
+	p := &playout{
+		search: all, lostGateways: gateways, graph: graphAt(s, swing, headroom), lenient: graphAt(s, 1/swing, 1/headroom),
+		afterLoss: map[situation][]host{}, afterSettling: map[situation][]host{},
+	}
+	p.quick &^= where(s.Sites, func(h host) bool { return s.Disks[h] > steadiestLog })
+	all.playouts[gateways] = p
+	return p
 }
 
 // swing is the factor by which the log's rate may rise or fall from one moment to the next.
@@ -42,7 +80,7 @@ const steadiestLog = 200 * time.Millisecond
 // Without is the survey once a host has been taken out of service in good order.
 func Without(s voting.Survey, h voting.Host) voting.Survey {
 	s.Fit &^= one(h)
-	s.Voters, s.Outgoing = voting.Seat(s.Voters.Sites&s.Fit, s.Voters.Panel&s.Fit&^s.Sites), voting.Half{}
+	s.Voters, s.Outgoing = s.Regions.Seat(s.Voters.Sites&s.Fit, s.Voters.Panel&s.Fit&^s.Sites), voting.Half{}
 	return s
 }
 
@@ -60,9 +98,10 @@ func (at situation) seated() hosts { return (at.voters.Sites | at.voters.Panel) 
 
 // playout tries every order of losses, and assumes the worst wherever timing decides.
 type playout struct {
+	*search
 	*graph
 	lenient                  *graph // by which a leader may go, since measurements waver: it then keeps a link that cannot be counted on
-	covers                   func(hosts) bool
+	lostGateways             hosts
 	afterLoss, afterSettling map[situation][]host
 }
 
@@ -77,34 +116,48 @@ func (p *playout) lose(at situation) []host {
 	if known {
 		return worst
 	}
-	for victim := range p.victims(at).All() {
+	for _, lost := range p.victims(at) {
 		next := at
-		next.alive &^= one(victim)
-		if losses := slices.Concat([]host{victim}, p.settle(next)); worst == nil || len(losses) < len(worst) {
-			worst = losses
+		next.alive &^= lost
+		after := p.playoutWithout(p.lostGateways | lost&p.entries).settle(next)
+		if worst == nil || 1+len(after) < len(worst) {
+			worst = slices.Concat(slices.Collect(lost.All())[:1], after)
 		}
 	}
 	p.afterLoss[at] = worst
 	return worst
 }
 
-// victims leaves out all but the first and the last of the voters that differ
-// only in rank, or the search would double with each site.
-func (p *playout) victims(at situation) hosts {
+// victims lists the next losses. It leaves out all but the first and the last of the voters
+// that differ only in rank, or the search would double with each site.
+func (p *playout) victims(at situation) (victims []hosts) {
 	sites := at.alive & p.Sites
+	for _, region := range p.regions {
+		if !p.isOneSite(region, at) {
+			sites &^= region
+		}
+	}
 	alike := sites & at.voters.Sites &^ (p.Holed | at.suspects)
-	for h := range sites.All() {
-		if alike &= p.usable(h); at.alive&^p.usable(h) != 0 || p.served[h] < 2*p.entries.Len() {
+	for h := range (at.alive & p.Sites).All() {
+		if alike &= p.usable(h); !p.isSound(h, at) {
 			alike &^= one(h)
 		}
 	}
-	return sites &^ where(alike, func(h host) bool { return alike&(one(h)-1) != 0 && alike>>h != 1 })
+	for h := range (sites &^ where(alike, func(h host) bool { return alike&(one(h)-1) != 0 && alike>>h != 1 })).All() {
+		victims = append(victims, one(h))
+	}
+	return append(victims, p.regionVictims(at)...)
+}
+
+// isSound reports whether a site has a good link to every living host, and could serve every entry point in full.
+func (p *playout) isSound(site host, at situation) bool {
+	return at.alive&^p.usable(site) == 0 && p.served[site] >= 2*p.entries.Len()
 }
 
 // settle elects a leader, and has it make its arrangement.
 func (p *playout) settle(at situation) []host {
 	worst, known := p.afterSettling[at]
-	if known || len(p.afterSettling) > mostSituations {
+	if known || p.entries == 0 || p.situations > mostSituations {
 		return worst
 	}
 	for i, a := range p.outcomes(at) {
@@ -118,6 +171,7 @@ func (p *playout) settle(at situation) []host {
 		}
 	}
 	p.afterSettling[at] = worst
+	p.situations++
 	return worst
 }
 
@@ -149,8 +203,9 @@ func (p *playout) arranged(a arrangement, at situation) []host {
 		return nil
 	}
 	keeping := func(seated hosts) situation {
-		return situation{voters: voting.Seat(seated&p.Sites, seated&^p.Sites), alive: at.alive}
+		return situation{voters: p.seat(seated), alive: at.alive}
 	}
+	a.seated = p.voting(a.leader, a.seated)
 	worst := p.lose(keeping(a.seated))
 	if voters := a.seated & p.Sites; (voters &^ p.Holed).Len() >= 2 {
 		for h := range (p.spare(a.seated) &^ one(a.leader)).All() {

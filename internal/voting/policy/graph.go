@@ -40,7 +40,10 @@ type graph struct {
 	served [voting.MaxHost + 1]int   // by site: 2 for each entry point that it could serve in full, and 1 for each in part
 	// entries is the entry points with a gateway that some site hears.
 	entries hosts
-	fatal   map[voting.Half]hosts // remembers fatalLosses
+	serves  [voting.MaxHost + 1]hosts // by site: the entry points that it could serve, in full or in part
+	// witnessOnly is the entry points that are known never to have a gateway.
+	witnessOnly hosts
+	fatal       map[voting.Half]losses // remembers fatalLosses
 }
 
 // newGraph counts only on what is better than the limits by a factor of margin.
@@ -49,7 +52,7 @@ type graph struct {
 // in part, but a promise counts on none that is unproven or loses probes, or is known to be a trickle in either direction, or to carry only some requests.
 func newGraph(s *voting.Survey, margin float64) *graph {
 	wary := margin > 1
-	g := &graph{Survey: s, quick: ^hosts(0), fatal: map[voting.Half]hosts{}}
+	g := &graph{Survey: s, quick: ^hosts(0), fatal: map[voting.Half]losses{}}
 	for h, latency := range s.Disks {
 		if latency > time.Duration(float64(slowest)/margin) {
 			g.quick &^= one(h)
@@ -87,6 +90,7 @@ func newGraph(s *voting.Survey, margin float64) *graph {
 			}
 			if reach.Gateways.Has(l.To) && (!wary || carries(l.Capacity.In, s.Demand.Requests, tolerance)) {
 				g.served[site]++
+				g.serves[site] |= one(l.To)
 				if timely && carries(l.Capacity.In, s.Demand.Requests, tolerance) && carries(l.Capacity.Out, s.Demand.Replies, tolerance) {
 					g.served[site]++
 				}

@@ -61,10 +61,18 @@ function advice() {
   if (unsettled) return [null, "The survivors are voting the dead out."];
   if (sites.some(site => site.state === "catching-up" && site.stores_up === site.stores && !site.drained && !site.retiring)) return [null, "A site that returns catches up first. Then it is given back its vote, with no operator."];
   if (!demo.load.running && dead.length === 0) return ["load", `${sites.length} sites across a continent, all on this machine. Start some payments, and then try to stop them.`];
+  if (status.regions) return regionAdvice(dead);
   if (status.can_lose === 0) return ["revive-all", "Down to the last, and still writable. A majority system would have stopped at the third loss. Now bring them back."];
   if (dead.length === 0) return ["kill", "Kill a site, even the leader's. Clients see a pause, and no error."];
   if (status.voters.length === 2) return ["kill", "Two are left, and each could think the other dead. The witnesses break that tie. Kill one more."];
   return ["kill", `${status.voters.length} are left, and they have agreed that they are now the whole voting set. So kill another.`];
+}
+
+function regionAdvice(dead) {
+  if (status.can_lose > 0) return [null, dead.length === 0 ? "Kill a whole region, with both of its sites and its entry point." : "The regions that are left have the votes now. Kill another."];
+  if (status.can_lose_sites > 0) return ["kill", "No region is left to spare, but a site is. Kill one, even the leader's."];
+  if (Object.values(status.sites).some(site => site.state === "standby")) return [null, "A twin stands by, and is about to get its vote."];
+  return ["revive-all", "Down to the last, and still writable. Now bring them back."];
 }
 
 function tally({ running, stopping, checked, audited, failure }) {
@@ -87,8 +95,9 @@ function banner(current) {
 extend({
   poll: async () => { demo = await fetchJSON("/demo"); },
   banner,
+  region: region => power(region.name, region.up),
   site: site => power(site.name, site.log_up && site.stores_up === site.stores),
-  entry: entry => power(entry.name, entry.gateway_up && entry.witness_up),
+  entry: entry => power(entry.name, (entry.gateway_up || entry.gateways.length === 0) && entry.witness_up),
   links: () => h("p.cutting",
     chosen ? `Now choose the other end of a link from ${chosen}.` : "Click a link, or its two ends, to cut or mend it.",
     button("Mend all", "heal")),

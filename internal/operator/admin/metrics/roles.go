@@ -55,7 +55,9 @@ func (s sink) memory(m logapi.Memory) {
 func (s sink) leader(layout *cluster.Cluster, log *logapi.Status) {
 	s.gauge("cluster_sites", "Sites in the layout.", float64(len(layout.Sites)))
 	s.gauge("cluster_voting_sites", "Sites in the voting set.", float64(len(log.Voters)))
-	s.gauge("cluster_can_lose_sites", "How many more sites can be lost, whichever they are, 15 s apart.", float64(log.CanLose()))
+	s.gauge("cluster_can_lose_sites", "How many more sites can be lost, whichever they are, 15 s apart.", float64(log.CanLoseSites()))
+	s.gauge("cluster_regions", "Regions that have a site. A site without a region counts as one.", float64(len(layout.SiteDomains())))
+	s.gauge("cluster_can_lose_regions", "How many more whole regions can be lost, whichever they are, 15 s apart.", float64(log.CanLose()))
 	s.gauge("cluster_writes", "Client writes since the cluster was made.", float64(log.Writes))
 	s.gauge("log_hedged_fetches", "Fetches that it has sent to a second copy in this term, because a store of its site was late.", float64(log.Hedges))
 	s.gauge("log_parked_batches", "Batches that it has run in parts in this term, because a store was late.", float64(log.ParkedBatches))
@@ -71,12 +73,14 @@ func (s sink) leader(layout *cluster.Cluster, log *logapi.Status) {
 	for _, site := range layout.Sites {
 		at, seen := s.with("site", site.Name), log.Sites[site.Name]
 		at.flag("site_voting", "Whether the site votes.", slices.Contains(log.Voters, site.Name))
+		at.flag("site_standby", "Whether it has no vote only because its twin has, and is ready to take that over.", layout.StandsBy(site.Name, log.Voters) && seen.Whole && log.Voting.Sites[site.Host].Ready)
 		at.flag("site_drained", "Whether an operator keeps it from voting, or is retiring it.", log.Voting.Members.Drained.Has(site.Host) || site.Retiring)
 		at.flag("site_whole", "Whether its stores serve every partition.", seen.Whole)
 		at.gauge("site_lag_writes", "Acknowledged writes that its slowest store lacks.", float64(seen.LagWrites))
 	}
 	for _, entry := range layout.Entries {
 		s.with("entry", entry.Name).flag("witness_seated", "Whether the entry point's witness is on the panel.", slices.Contains(log.Panel, entry.Name))
+		s.with("entry", entry.Name).flag("witness_surplus", "Whether it is healthy, and kept off the panel so that no region has most of that.", slices.Contains(log.SurplusWitnesses, entry.Name))
 	}
 }
 

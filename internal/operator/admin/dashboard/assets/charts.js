@@ -21,7 +21,7 @@ export function charts(status) {
   const p99 = name => s => s.entries[name]?.writes.per_second > 0 ? s.entries[name].writes.p99_ms : null;
   return h("div.charts",
     chart("throughput", "Answers a second", ["writes", "reads"].map(name => ({ name, value: total(name), filled: true })), linear, number),
-    chart("waits", "Wait of a write, p99", ranked(status.entries).map(({ name }) => ({ name, value: p99(name) })), logarithmic, wait));
+    chart("waits", "Wait of a write, p99", ranked(status.entries).filter(entry => entry.gateways.length > 0).map(({ name }) => ({ name, value: p99(name) })), logarithmic, wait));
 }
 
 function linear(values) {

@@ -1,5 +1,5 @@
-import { h, patch, fetchJSON, ranked, number, count } from "./dom.js";
-import { rack, entryPoints } from "./places.js";
+import { h, patch, fetchJSON, number, count } from "./dom.js";
+import { rack, entryPoints, domains } from "./places.js";
 import { linkMap } from "./links.js";
 import { charts, record } from "./charts.js";
 
@@ -8,7 +8,7 @@ const pollEvery = 700; // ms; under the second for which a gateway keeps its flo
 let status, milestones = [], silentSince = null;
 
 // An extension may give: poll(), awaited beside each status; and banner(status),
-// site(site), entry(entry) and links(status), each of which returns more to show.
+// region(region), site(site), entry(entry) and links(status), each of which returns more to show.
 let extension = {};
 export function extend(hooks) { extension = hooks; }
 
@@ -42,12 +42,12 @@ function masthead() {
 function verdict() {
   const colon = status.headline.indexOf(": ");
   const tone = !status.writable ? "bad" : status.health === "healthy" ? "good" : status.can_lose === 0 ? "bad" : "warn";
-  const spares = ranked(status.sites).slice(1).map((_, i) => h(i < status.can_lose ? "i.left" : "i"));
+  const spares = domains(status).slice(1).map((_, i) => h(i < status.can_lose ? "i.left" : "i"));
   return h(`section.verdict.${tone}`, { "data-health": status.health },
     h("div", { role: "status" },
       h("h1", h("strong", status.headline.slice(0, colon)), h("span.colon", ": "), h(status.writable ? "span" : "span.reason", status.headline.slice(colon + 2))),
       h("p", status.explanation)),
-    status.writable && h("div.margin", h("b", number(status.can_lose)), h("div", h("div.pips", spares), `${status.can_lose === 1 ? "site" : "sites"} to spare`)));
+    status.writable && h("div.margin", h("b", number(status.can_lose)), h("div", h("div.pips", spares), `${status.regions ? "region" : "site"}${status.can_lose === 1 ? "" : "s"} to spare`)));
 }
 
 function concerns() {

@@ -3,10 +3,26 @@ import { h, ranked, number, brief, count, wait, span } from "./dom.js";
 
 export function rack(status, extension) {
   const sites = ranked(status.sites);
+  const bays = some => h("div.bays", some.map(site => bay(status, site, extension)));
+  const votes = status.regions ? "each a whole copy · one vote a region, and two in the last" : "each a whole copy and one vote";
   return h("div.rack",
-    h("h2", "Sites", h("small", `each a whole copy and one vote · ${status.voters.length} of ${sites.length} voting`)),
-    h("div.bays", sites.map(site => bay(status, site, extension))),
+    h("h2", "Sites", h("small", `${votes} · ${status.voters.length} of ${sites.length} voting`)),
+    !status.regions ? bays(sites) : h("div.regions", domains(status).map(domain =>
+      h("section.region", { "data-region": domain.region?.name, "data-sites": domain.sites.length, "data-down": domain.region?.up === false },
+        h("h3", domain.region?.name ?? "no region", domain.region && h("small", domain.region.entries.join(" · ")), domain.region && extension.region?.(domain.region)),
+        bays(domain.sites)))),
     status.upkeep && h("p.upkeep", status.upkeep.replaceAll("; ", " · ")));
+}
+
+// domains groups the sites by what is lost together: a region, or a site that has none.
+export function domains(status) {
+  const groups = new Map();
+  for (const site of ranked(status.sites)) {
+    const key = site.region ?? site.name;
+    if (!groups.has(key)) groups.set(key, { region: site.region && { name: site.region, ...status.regions[site.region] }, sites: [] });
+    groups.get(key).sites.push(site);
+  }
+  return [...groups.values()];
 }
 
 function bay(status, site, extension) {
@@ -31,6 +47,7 @@ function role(site, leads) {
   if (site.drained) return "drained";
   if (site.state === "down") return site.log_up ? "cut off" : "down";
   if (site.state === "voting") return "voting";
+  if (site.state === "standby") return "standby";
   return site.stores_up < site.stores && !site.whole ? "voted out" : "catching up";
 }
 
@@ -53,7 +70,7 @@ function progress(stores) {
 }
 
 export function entryPoints(status, extension) {
-  const panel = status.panel_votes ? "the witnesses hold one vote between them" : "the witnesses stand by: an odd number of sites cannot tie";
+  const panel = status.panel_votes ? status.regions ? "the witnesses vote as one panel" : "the witnesses hold one vote between them" : "the witnesses stand by: an odd number of sites cannot tie";
   return h("div.entries",
     h("h2", "Entry points", h("small", panel)),
     h("div.doors", ranked(status.entries).map(entry => door(status, entry, extension))));
@@ -61,11 +78,13 @@ export function entryPoints(status, extension) {
 
 function door(status, entry, extension) {
   const gateway = g => g.leaving ? ["warn", "leaving"] : g.writable ? ["good", "takes writes"] : g.up ? ["warn", "waiting"] : ["bad", "down"];
-  const witness = !entry.witness_up ? ["bad", "down"] : !entry.seated ? ["warn", "not seated"] : ["good", status.panel_votes ? "votes" : "stands by"];
+  const witness = !entry.witness_up ? ["bad", "down"] : entry.surplus ? ["good", "not needed"] : !entry.seated ? ["warn", "not seated"] : ["good", status.panel_votes ? "votes" : "stands by"];
   const part = (name, [tone, state], title) => h(`p.part.${tone}`, { title }, h("i.led"), name, h("span", state));
   const flow = (name, f) => h("p.flow", h("span", `${number(f.per_second)} ${name}/s`), h("span", f.per_second > 0 ? `p99 ${wait(f.p99_ms)}` : ""));
+  const address = entry.retiring ? "retiring" : entry.address || "no gateway";
   return h("article.door.card", { "data-entry": entry.name },
-    h("h3", entry.name, h("small", entry.retiring ? "retiring" : entry.address), extension.entry?.(entry)),
+    h("h3", entry.name, h("small", status.regions ? entry.region : address), extension.entry?.(entry)),
+    status.regions && h("p.flow", address),
     entry.gateways.map(g => part(g.name.split("/")[1], gateway(g), [g.address, g.problem].filter(Boolean).join(": "))), part("witness", witness),
-    flow("writes", entry.writes), flow("reads", entry.reads));
+    entry.gateways.length > 0 && [flow("writes", entry.writes), flow("reads", entry.reads)]);
 }
