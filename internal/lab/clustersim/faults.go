@@ -44,6 +44,8 @@ func (w *world) victims() []*node {
 	}
 	site, gateway := log.Name.Place(), oneOf(w.dice, w.inRole(cluster.RoleGateway)...)
 	switch n := w.dice.IntN(20); {
+	case n < 3 && w.layout.RegionOf(site) != "":
+		return w.inRegion(w.layout.RegionOf(site))
 	case n < 7:
 		return w.at(site)
 	case n < 9:

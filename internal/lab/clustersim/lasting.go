@@ -52,7 +52,8 @@ func (w *world) takeWord(most int) {
 		}
 		w.tracef("schedule", "the word is that %d sites can be lost, and that losing %v would stop writes", owed, downfall)
 		struck := w.now()
-		w.inflict(oneOf(w.dice, (*world).cutPower, (*world).kill), w.at(site))
+		victims := w.lossAround(site, downfall)
+		w.inflict(oneOf(w.dice, (*world).cutPower, (*world).kill), victims)
 		w.run(spacing)
 		w.count("losses on the word of can_lose", 1)
 		pause := spacing
@@ -60,8 +61,8 @@ func (w *world) takeWord(most int) {
 			pause = min(pause, w.tickets.longestPause(i, struck, w.now()))
 		}
 		if w.notePause(pause); pause > oracle.ResumeWithin {
-			w.failWithStatus(CanLose, "status said %d, and after the loss of %s at %.3f s every gateway went %.1f s without a write; in force: %v",
-				owed, site, struck.Seconds(), pause.Seconds(), w.faults)
+			w.failWithStatus(CanLose, "status said %d, and after the loss of %v at %.3f s every gateway went %.1f s without a write; in force: %v",
+				owed, names(victims), struck.Seconds(), pause.Seconds(), w.faults)
 		}
 	}
 }

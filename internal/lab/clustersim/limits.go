@@ -18,12 +18,12 @@ const spacing = 15 * time.Second
 
 func mostOf(all, yes voting.HostSet) bool { return (all & yes).Len() > (all &^ yes).Len() }
 
-// isQuorum is most of the sites, or half of them with most of the panel. The last site needs the panel too.
+// isQuorum is most of the sites, or half of them with most of the panel. The last site needs the panel too, and so do the last twins.
 func isQuorum(h voting.Half, yes voting.HostSet) bool {
 	switch present := (h.Sites & yes).Len(); {
 	case present == 0:
 		return false
-	case h.Sites.Len() == 1 || 2*present == h.Sites.Len():
+	case h.Sites.Len() == 1 || h.Twins || 2*present == h.Sites.Len():
 		return mostOf(h.Panel, yes)
 	}
 	return mostOf(h.Sites, yes)

@@ -278,7 +278,7 @@ func (w *world) demandHealth() {
 		ailing = w.where(func(n *node) bool {
 			switch n.Name.Role() {
 			case cluster.RoleLog:
-				return !w.members().Voters.Sites.Has(w.hostOf(n)) && !w.needsOperator(n.Name.Place())
+				return !w.members().Voters.Sites.Has(w.hostOf(n)) && !w.standsBy(n) && !w.needsOperator(n.Name.Place())
 			case cluster.RoleStore:
 				return !n.seen.store.Serving || n.seen.store.Missing > 0
 			}

@@ -144,6 +144,7 @@ func (w *world) layOut() {
 	if w.seed >= FirstFormatSeeds {
 		c.Format = format.First
 	}
+	w.drawRegions(c)
 	if err := c.Validate(); err != nil {
 		w.fail(Crashed, "the layout is not valid: %v", err)
 	}

@@ -56,6 +56,12 @@ func Run(ctx context.Context, v Variant, o Options) (*Result, error) {
 	}
 	o.Demo.Settings, o.Log, o.Seed = &settings, cmp.Or(o.Log, io.Discard), cmp.Or(o.Seed, 1+rand.Uint64N(1e6))
 	o.Demo.FaultyDisks, o.Load.Pace = v.FaultyDisks, new(load.Pace)
+	if v.Regions {
+		o.Demo.Regions, o.Demo.Gateways = true, max(2, o.Demo.Gateways)
+		if o.Short {
+			o.Demo.Stores = cmp.Or(o.Demo.Stores, 1)
+		}
+	}
 	servers := o.Demo
 	if v.Upgrades {
 		servers.Binary = o.installed()
@@ -123,7 +129,11 @@ func (s *Stage) perform(schedule func(*Stage)) {
 
 // settleIn gives leadership time to find its place, and the page a calm start.
 func (s *Stage) settleIn() {
-	s.AwaitVoters(len(s.Demo.Cluster().Sites))
+	if c := s.Demo.Cluster(); len(c.Regions()) > 0 {
+		s.awaitRegions(c.SiteDomains()...)
+	} else {
+		s.AwaitVoters(len(c.Sites))
+	}
 	s.Wait(s.Pick(10*time.Second, time.Second))
 }
 
