@@ -531,3 +531,13 @@ It now waits until that segment has gone, and passed 40 of 40 runs. The free roo
 That answer is wrong, since a payment to that payer may be waiting for the pause to end. They now demand UNAVAILABLE during the pause, and NOFUNDS for the same payment after it.
 A second reading agreed that the old demand was wrong. It found the first replacement weaker, since it asked for NOFUNDS only once the account was empty, and that is corrected.
 It also read the wait that was added to the set-up in `store/reserve_test.go`, and found that test as strict as before.
+
+## Regions
+
+**The voting simulator's regrowth** demanded a seat for every witness. The policy now leaves one out if its seat would make the loss of a region fatal, which seed 289 of `TestRandomSeedsWithTwins` met.
+`fullySeated` accepts exactly that case, by the simulator's own count of quorums. Without regions it demands what it did before.
+
+**The cluster simulator's health** demanded a vote for every site. It now also accepts a twin that the leader calls ready. Its schedules without regions are unchanged.
+
+**The roll call of the load** took every nil from LOOKUP for a malformed reply. For a payment that never got an answer, nil is right, and a drill whose cluster never became writable again was called wrong for it.
+A nil for an id whose outcome a client was told is still a wrong answer, and now names the id. Nobody else has read these three changes yet.

@@ -109,6 +109,14 @@ func (r *run) callRoll(ctx context.Context) error {
 	return census(ctx, r, Auditing, pages, (*clerk).lookUp)
 }
 
+// readState gives "" for an id that the cluster does not know. That is right for a payment that never got an answer.
+func (c *conn) readState() (string, error) {
+	if next, _ := c.replies.Peek(len("$-1")); isNil(next) {
+		return c.readScalar()
+	}
+	return c.readField("state")
+}
+
 func (k *clerk) lookUp(p rollPage) error {
 	k.out = k.out[:0]
 	for serial := p.first; serial < p.end; serial++ {
@@ -118,7 +126,7 @@ func (k *clerk) lookUp(p rollPage) error {
 		return err
 	}
 	for serial := p.first; serial < p.end; serial++ {
-		state, err := k.conn.readField("state")
+		state, err := k.conn.readState()
 		if err != nil {
 			return err
 		}

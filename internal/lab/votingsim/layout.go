@@ -1,6 +1,8 @@
 package votingsim
 
 import (
+	"slices"
+
 	"holdout/internal/format"
 	"holdout/internal/voting"
 )
@@ -74,6 +76,25 @@ func (h *host) forgetLayout(version int) {
 		h.w.knows[h.id] = version
 		h.start()
 	}
+}
+
+// fullySeated allows fewer seats than fullSeating in one case: each witness that is left out would make the loss of a further region fatal.
+func (w *world) fullySeated() bool {
+	l, now, full := w.layout(), w.judge.seating.new, w.fullSeating()
+	if now == full {
+		return true
+	}
+	seat := func(witnesses voting.HostSet) half {
+		h := seatsFor(full.sites | witnesses)
+		h.twins = w.format >= format.Third && l.makesTwins(h)
+		return h
+	}
+	fatalRegions := func(h half) int {
+		return len(slices.DeleteFunc(slices.Clone(l.regions), func(region voting.HostSet) bool { return h.quorumIn(allHosts &^ region) }))
+	}
+	seated := now.panel & full.panel & allWitnesses
+	return now == seat(seated) && now.twins == full.twins && seated != 0 &&
+		where(full.panel&allWitnesses&^seated, func(h voting.Host) bool { return fatalRegions(seat(seated|voting.Hosts(h))) <= fatalRegions(now) }) == 0
 }
 
 // fullSeating is where a healthy cluster ends up.

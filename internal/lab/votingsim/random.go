@@ -218,7 +218,7 @@ func (w *world) demandRegrowth() {
 	from := w.now
 	w.clients.resetGap()
 	w.demand(regrowthLimit, "the sites and witnesses are not all back", func() bool {
-		return w.judge.seating.new == w.fullSeating() && w.settled()
+		return w.fullySeated() && w.settled()
 	})
 	if gap := w.clients.gap(); gap >= maxGap {
 		w.fail(resumes, "writes paused for %v during the regrowth", gap)
