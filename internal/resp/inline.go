@@ -13,7 +13,9 @@ const errQuotes = ProtocolError("unbalanced quotes in request")
 // inline splits a line as typed into telnet: words, "with escapes\n" or 'as they are'.
 func (r *Reader) inline(line []byte) error {
 	// A web page can make a browser post to a gateway. The body must not run as commands.
-	if bytes.HasPrefix(line, []byte("POST ")) || bytes.HasPrefix(line, []byte("Host:")) {
+	// Our own POST ends with an amount, and never with a version of HTTP.
+	lastWord := line[bytes.LastIndexByte(line, ' ')+1:]
+	if bytes.HasPrefix(line, []byte("POST ")) && bytes.HasPrefix(lastWord, []byte("HTTP/")) || bytes.HasPrefix(line, []byte("Host:")) {
 		return ProtocolError("this port speaks the Redis protocol, not HTTP")
 	}
 	var refusal error

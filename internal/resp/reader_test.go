@@ -43,6 +43,7 @@ var stories = []struct{ name, input, want string }{
 	{"open quote", "GET \"a\nPING\n", "ERR Protocol error: unbalanced quotes in request"},
 	{"text after a quote", "GET 'a'b\n", "ERR Protocol error: unbalanced quotes in request"},
 	{"a browser", "POST / HTTP/1.1\r\n\r\nDEL k\r\n", "ERR Protocol error: this port speaks the Redis protocol, not HTTP"},
+	{"the ledger's POST", "POST HTTP/1.1 LEGS 1\r\n", `["POST" "HTTP/1.1" "LEGS" "1"]`},
 	{"cut short", "*2\r\n$3\r\nGET\r\n$5\r\nab", ""},
 	{"bad count", "*x\r\n", "ERR Protocol error: invalid multibulk length"},
 	{"huge count", "*99999999999\r\n", "ERR Protocol error: invalid multibulk length"},
