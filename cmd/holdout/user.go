@@ -39,7 +39,7 @@ func addUserCommand() *cobra.Command {
 		}
 		return tellOfSecret(cmd, o, args[0], o.AddUser(args[0], role))
 	})
-	cmd.Flags().StringVar(&roleName, "role", "", "monitor (status and metrics), read-only, read-write, or admin (operations too)")
+	cmd.Flags().StringVar(&roleName, "role", "", "monitor (status and metrics), read-only, payments (for applications), read-write, or admin (operations too)")
 	cmd.MarkFlagRequired("role")
 	return cmd
 }

@@ -141,7 +141,7 @@ func (s *session) logIn(given users.Login) engine.Reply {
 	list := s.service.Config.Keys.Users()
 	user := list.Check(given)
 	if user.Role >= users.ReadOnly {
-		s.user, s.list, s.signature = user, list, engine.NewLogin(user.Name, false)
+		s.user, s.list, s.signature = user, list, engine.NewLogin(user.Name, user.Role == users.Payments)
 		s.Pending.Leave()
 		return engine.OK
 	}

@@ -92,6 +92,19 @@ func (d *doors) tryClients(t *testing.T) {
 	d.call(t).pipeline("HELLO 3 "+d.auth("read-only"), "%7")
 }
 
+func (d *doors) tryPayments(t *testing.T) {
+	app := d.call(t).pipeline(d.auth("read-write"), "+OK", "OPEN till 100", ":1", d.auth("payments"), "+OK", "OPEN wallet 0 FLOOR 5", ":1", "SET order paid", "+OK")
+	for _, lift := range []string{"OPEN x 1", "OPEN x 0 UNLIMITED", "OPEN x 0 FLOOR -1", "ALTER x wallet FLOOR 0", "POST x FORCE LEGS wallet till 1"} {
+		script := "redis.call('" + strings.ReplaceAll(lift, " ", "','") + "')"
+		app.pipeline(lift, "-NOPERM", "MULTI", "+OK", lift, "-NOPERM", "EXEC", "-EXECABORT", "EVAL \""+script+"\" 3 x wallet till", "-NOPERM")
+		app.pipeline("MULTI", "+OK", "EVAL \""+script+"\" 3 x wallet till", "+QUEUED", "EXEC", "*1 -NOPERM")
+	}
+	app.pipeline("LOOKUP x", "$-1", "ACCOUNT x", "$-1", "TRANSFER top-up till wallet 7", ":93")
+	if user := d.Client("nyc").Do(t.Context(), "LOOKUP", "top-up").Val(); !strings.Contains(fmt.Sprint(user), "payments") {
+		t.Errorf("LOOKUP does not name the user: %v", user)
+	}
+}
+
 func (d *doors) tryStrangers(t *testing.T) {
 	guesser := d.call(t)
 	fmt.Fprint(guesser, strings.Repeat("AUTH admin guess\r\n", 100))

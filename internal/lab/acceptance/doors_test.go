@@ -39,12 +39,13 @@ func TestEveryDoor(t *testing.T) {
 	var err error
 	d.trust, err = d.Office().Keys.Authorities()
 	must(t, err)
-	for _, role := range []string{"monitor", "read-only", "read-write"} {
+	for _, role := range []string{"monitor", "read-only", "payments", "read-write"} {
 		d.holdout(t, "user", "add", role, "--role", role)
 	}
 	awaitKeys(t, d.Demo)
 
 	t.Run("clients", d.tryClients)
+	t.Run("payments", d.tryPayments)
 	t.Run("strangers", d.tryStrangers)
 	t.Run("removed users", d.tryRemovedUsers)
 	t.Run("admin", d.tryAdmin)

@@ -1,0 +1,53 @@
+package upgrades
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+
+	"holdout/internal/format"
+	"holdout/internal/lab/demotest"
+)
+
+func TestTheLedgerBeginsAtTheRaiseAndOlderIDsStillReplay(t *testing.T) {
+	t.Parallel()
+	d := demotest.Start(t, "--no-delay", "--stores=1", "--binary", oldBinary(t))
+	if d.Cluster().Format >= format.Third {
+		t.Skip("no release without the ledger is in this checkout's history")
+	}
+	// Each step is a command, and then parts of its reply.
+	run := func(steps ...[]string) {
+		t.Helper()
+		for _, step := range steps {
+			got := d.Do(step[0])
+			for _, want := range step[1:] {
+				if !strings.Contains(got, want) {
+					t.Fatalf("%s gave %s; want %s", step[0], got, want)
+				}
+			}
+		}
+	}
+	older := [][]string{{"TRANSFER paid alice bob 10", "90"}, {"HOLD open alice bob 50 EX 3600", "40"}, {"TRANSFER refused alice bob 41", "NOFUNDS"}}
+	run([]string{"OPEN alice 100", "1"}, []string{"OPEN bob 0", "1"})
+	run(older...)
+	d.Stop(syscall.SIGTERM)
+
+	d.Start("--no-delay")
+	run(older...)
+	for _, command := range []string{"POST p LEGS alice bob 1", "ADJUST p open 1", "ALTER p bob FLOOR 1", "ACCOUNT bob", "OPEN c 0 ASSET USD", "HOLD p alice bob 1 MEMO m", "EVAL return(redis.call('ALTER','p','bob','FLOOR',1)) 2 p bob"} {
+		run([]string{command, "holdout finish-upgrade"})
+	}
+	says(t, demotest.Binary(t), true, "is active", "finish-upgrade", "--yes", "--dir", d.Dir)
+	awaitFormat(d, format.Newest, d.Cluster().Processes())
+	run(older...)
+	run(
+		[]string{"POST p HOLD open KEEP LEGS alice bob 20", "-1 ", "balance:40"}, // the cluster's first posting
+		[]string{"LOOKUP open", "state:held", "amount:50", "held:30", "deadline:"},
+		[]string{"CAPTURE open 25", "25"},
+		[]string{"POST back REFUND open LEGS bob alice 25", "balance:30"},
+		[]string{"POST old REFUND paid LEGS bob alice 1", "NOORIGINAL"},
+		[]string{"OPEN alice 7 STRICT", "0"},
+		[]string{"OPEN alice 100 UNLIMITED STRICT", "EXISTS"},
+		[]string{"BALANCE alice bob", "[[70 0] [30 0]]"},
+	)
+}
