@@ -139,6 +139,8 @@ func (s *Sequencer) movePin() {
 		for _, j := range q.all() {
 			if j.fetched != nil {
 				pin = min(pin, j.asOf)
+			} else if l := j.listed; l != nil && l.asOf != 0 && l.asOf >= s.overlay.floor {
+				pin = min(pin, l.asOf)
 			}
 		}
 	}

@@ -3,6 +3,7 @@ package sequencer
 import (
 	"flag"
 	"fmt"
+	"hash/crc32"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -88,6 +89,10 @@ func newParkingChaos(t *testing.T, seed uint64, seen *parkingSeen) *parkingChaos
 	for account := range chaosAccounts {
 		setup.do(fmt.Sprintf("OPEN a%d %d", account, chaosBalance))
 	}
+	if missed := uint32(seed % 4 * 3); missed > 0 { // the log has all but one key in so many in memory
+		r.resident = func(key []byte) bool { return crc32.ChecksumIEEE(key)%missed != 0 }
+		r.residentAt = r.released
+	}
 	r.storesHaveAll, c.heard = random.IntN(2) == 0, len(r.replies)
 	return c
 }
@@ -112,7 +117,9 @@ func (c *parkingChaos) run() {
 			c.released = between(c.released, c.last())
 			c.step()
 		case roll < 82:
-			c.applied = between(c.applied, c.released)
+			if c.applied = between(c.applied, c.released); c.resident != nil {
+				c.residentAt = between(c.residentAt, c.released)
+			}
 		case roll < 87:
 			c.tick()
 		case roll < 94:

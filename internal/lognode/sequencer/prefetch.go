@@ -26,6 +26,7 @@ func (s *Sequencer) prefetchFirst(jobs *[]*job) {
 	j := (*jobs)[0]
 	(*jobs)[0], *jobs = nil, (*jobs)[1:]
 	if !j.done && !j.prepared && j.awaited == 0 && (j.keysPerRound == 0 || j.first()) {
+		s.startOverIfStale(j)
 		s.askForMissing(j, j)
 	}
 }
@@ -33,23 +34,22 @@ func (s *Sequencer) prefetchFirst(jobs *[]*job) {
 // readyToRun reports whether the executor now sees all that j needs, as it is at the end of the log.
 // If not, the rest has been asked for.
 func (s *Sequencer) readyToRun(j *job) bool {
+	s.startOverIfStale(j)
 	s.show(j)
 	return s.askForMissing(j, s.executor)
 }
 
 // show makes j's records the executor's view, and brings them up to date.
 func (s *Sequencer) show(j *job) {
-	if s.view.job = j; j.fetched != nil {
+	if s.view.job = j; j.refreshedAt != s.lastIndex {
 		s.overlay.refresh(j.fetched)
-		s.executor.Warm(j.fetched)
+		j.refreshedAt = s.lastIndex
 	}
+	s.executor.Warm(j.fetched)
 }
 
 // askForMissing goes by a view of j's records, which may be old, and reports whether j needs no more.
 func (s *Sequencer) askForMissing(j *job, view engine.View) (complete bool) {
-	if j.fetched == nil || j.asOf < s.overlay.floor { // the overlay no longer tells what changed since
-		s.startOver(j)
-	}
 	j.refused = j.refused.Union(s.now.Routes.Refused)
 	numbers := s.missing(j, view)
 	if len(numbers) > 0 && j.fetchedBytes > s.limits.FetchedBytes {
@@ -63,17 +63,23 @@ func (s *Sequencer) askForMissing(j *job, view engine.View) (complete bool) {
 	return j.prepared
 }
 
-// startOver picks a position that the stores have reached, so that they answer at once.
-func (s *Sequencer) startOver(j *job) {
-	s.forgetFetched(j)
-	if j.listed == nil {
-		j.listed = List(new(wire.Batch(j.batch)))
+// startOverIfStale gives a job a table for its records, unless it has one that the overlay can bring up to date.
+// It picks a position that the stores have reached, so that they answer at once.
+func (s *Sequencer) startOverIfStale(j *job) {
+	if j.fetched != nil && j.asOf >= s.overlay.floor {
+		return
 	}
-	if j.fetched = j.listed.named; !j.queue.heavy && !j.parked {
-		j.namedKeys = len(j.listed.numbers)
+	s.forgetFetched(j)
+	j.asOf, j.partAt = max(s.pin, s.applied()), s.now.Now+s.limits.ParkAfter
+	if l := j.listed; l == nil || l.asOf != 0 && l.asOf < s.overlay.floor {
+		j.listed = List(new(wire.Batch(j.batch)))
+	} else if l.asOf != 0 {
+		j.asOf, j.refused = min(j.asOf, l.asOf), l.refused
+	}
+	if j.fetched = j.listed.records; !j.queue.heavy && !j.parked {
+		j.namedKeys = len(j.fetched.Keys())
 		s.aheadKeys += j.namedKeys
 	}
-	j.asOf, j.partAt = max(s.pin, s.applied()), s.now.Now+s.limits.ParkAfter
 }
 
 // missing gives the numbers of the records that j needs, and the overlay cannot
@@ -84,7 +90,8 @@ func (s *Sequencer) missing(j *job, view engine.View) []uint32 {
 	}
 	if listed := j.listed; listed != nil {
 		j.listed = nil
-		if numbers := s.firstRound(j, listed, view); len(numbers) > 0 {
+		// What LookUp has followed is not followed again before the job's turn.
+		if numbers := s.firstRound(j, listed, view); len(numbers) > 0 || listed.asOf != 0 && j.narrow != nil && view == engine.View(j) {
 			return numbers
 		}
 	}
@@ -116,13 +123,20 @@ func (s *Sequencer) lacking(j *job, keys [][]byte) []uint32 {
 	return s.supply(j, numbers)
 }
 
-// firstRound is for the named keys that the overlay lacks, and the accounts of the holds that it has.
+// firstRound is for the named keys that the log's memory lacks, and the accounts of the holds that it has.
 func (s *Sequencer) firstRound(j *job, listed *Listed, view engine.View) []uint32 {
-	numbers := s.supply(j, listed.numbers)
+	var numbers []uint32
+	if listed.asOf != 0 {
+		numbers = s.overlay.supply(j.fetched, listed.lacking)
+	} else {
+		numbers = s.supply(j, listed.lacking)
+	}
 	if j.queue.sweep != nil || j.queue.swap != nil || !engine.MayRun(j.batch, view) {
 		return nil
 	}
-	j.narrow = &listed.indirect
+	if j.narrow = &listed.indirect; listed.asOf != 0 && len(numbers) < len(j.batch.Commands)/2 {
+		return numbers // so much is resident that the accounts of a recent hold will be too
+	}
 	accounts := slices.DeleteFunc(engine.Missing(j.narrow.Commands, view), func(key []byte) bool {
 		return key[0] != engine.NamespaceAccount
 	})
@@ -155,5 +169,5 @@ func (s *Sequencer) forgetFetched(j *job) {
 	s.fetchedBytes -= j.fetchedBytes
 	s.aheadKeys -= j.namedKeys
 	j.fetched, j.fetchedBytes, j.namedKeys = nil, 0, 0
-	j.owed, j.narrow = 0, nil
+	j.owed, j.narrow, j.refreshedAt = 0, nil, 0
 }

@@ -7,7 +7,6 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/voting"
-	"holdout/internal/wire"
 )
 
 // requestOverhead is charged for each request, so that empty ones count too.
@@ -47,6 +46,7 @@ type job struct {
 	awaited      int           // records that it has asked for, and that may yet come
 	keysPerRound int           // unless 0, the values have proved large: fetch only when first in line, and this many keys
 	large        *large        // if it has made too large an entry, which was discarded
+	refreshedAt  voting.Index  // the end of the log when its records were last brought up to date; zero if older ones have come since
 	prepared     bool          // it had all its records when that was last checked
 	done         bool          // it has left its queue
 
@@ -59,27 +59,6 @@ type job struct {
 	partAt     voting.Time // from when it may run a part that leaves commands parked
 	rewritten  int         // bytes of replies that its parts have recorded
 }
-
-// Listed is a Batch with the part of its first round that needs no state.
-type Listed struct {
-	*wire.Batch
-	named    *engine.Table // wants its stream's key, and those that its commands name
-	numbers  []uint32      // all that named has
-	indirect engine.Batch
-}
-
-// List may run on any goroutine, and so spares the sequencer's a third of its work.
-func List(b *wire.Batch) *Listed {
-	l := &Listed{Batch: b, named: engine.Batch(*b).Named(), indirect: engine.Batch(*b).Indirect()}
-	l.numbers = make([]uint32, len(l.named.Keys()))
-	for number := range l.numbers {
-		l.numbers[number] = uint32(number)
-	}
-	return l
-}
-
-// LeastSize is what the batch counts for, however short its keys and commands are on the wire.
-func (l *Listed) LeastSize() int { return 16 * (len(l.numbers) + len(l.Commands)) }
 
 // Lookup makes a job the engine.View of its own records, which may be old.
 func (j *job) Lookup(key []byte) ([]byte, bool) { return j.fetched.Lookup(key) }
@@ -112,7 +91,9 @@ func (s *Sequencer) enqueueBatch(from cluster.Process, b *Listed, size int) {
 	_, parked := findJob(q.parked, b.Number)
 	if at, waiting := findJob(q.jobs, b.Number); !waiting && !parked {
 		b.Sender = engine.OwnerOf(string(from))
-		b.indirect.Sender = b.Sender
+		if b.indirect.Sender = b.Sender; b.asOf != 0 && b.asOf >= s.overlay.floor {
+			s.pin = min(s.pin, b.asOf)
+		}
 		s.enqueue(at, &job{queue: q, from: from, batch: engine.Batch(*b.Batch), listed: b, bytes: size})
 	}
 }

@@ -48,6 +48,9 @@ type rig struct {
 	clearance                  *Clearance // nil clears all
 	storesHaveAll              bool       // so each sends the accounts of its holds along
 
+	resident   func(key []byte) bool // which keys the log has in memory, or nil for none
+	residentAt voting.Index
+
 	questions  []answer // to stores, not yet answered
 	replies    []*wire.Replies
 	registered []engine.StreamID
@@ -77,11 +80,27 @@ func (r *rig) elect(last voting.Index) {
 	if last > 1 {
 		tail.Last = engine.Entry{Times: engine.Times{Time: r.log[last-2].Time, Uptime: r.log[last-2].Uptime}, Writes: r.log[last-2].Writes}
 	}
-	r.seq = New(Config{Limits: r.limits, IDRetention: time.Hour, FirstFetch: uint64(r.now), Tail: tail, Clear: r.clear}, r, r.now)
+	r.seq = New(Config{Limits: r.limits, IDRetention: time.Hour, FirstFetch: uint64(r.now), Tail: tail, Resident: r, Clear: r.clear}, r, r.now)
 	r.now += time.Millisecond
 }
 
 func (r *rig) clear(bytes int) Clearance { return *cmp.Or(r.clearance, &Clearance{Bytes: bytes}) }
+
+func (r *rig) Applied() voting.Index { return r.residentAt }
+
+func (r *rig) Supply(records *engine.Table, numbers []uint32, from voting.Index, _ voting.Term) []uint32 {
+	if r.resident == nil || r.residentAt < from {
+		return numbers
+	}
+	state := r.stateAt(r.residentAt)
+	return slices.DeleteFunc(numbers, func(number uint32) bool {
+		key := records.Keys()[number]
+		if r.resident(key) {
+			records.Set(number, state[string(key)].Value)
+		}
+		return r.resident(key)
+	})
+}
 
 func (r *rig) Propose(data []byte) (voting.Index, error) {
 	if r.refusing {
@@ -287,10 +306,17 @@ func (s *stream) batch(lines ...string) *wire.Batch {
 	return b
 }
 
-func (r *rig) send(b *wire.Batch) *wire.Batch {
+// list does what the goroutine of a gateway's connection does with a batch.
+func (r *rig) list(b *wire.Batch) *Listed {
 	sent := *b
 	sent.Commands = slices.Clone(b.Commands)
-	r.seq.Receive(gateway, List(&sent), 0)
+	listed := List(&sent)
+	listed.LookUp(r, r.seq.term, cluster.PartitionSet{})
+	return listed
+}
+
+func (r *rig) send(b *wire.Batch) *wire.Batch {
+	r.seq.Receive(gateway, r.list(b), 0)
 	r.step()
 	return b
 }

@@ -1,0 +1,58 @@
+package sequencer
+
+import (
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
+
+// Listed is a Batch with the work done that does not need the sequencer's goroutine, which all writes pass
+// through. The goroutine that has read a batch lists its keys, and looks them up in the log's memory.
+type Listed struct {
+	*wire.Batch
+	records  *engine.Table // wants its stream's key, and those that its commands name
+	lacking  []uint32      // the numbers of those that have no record yet
+	indirect engine.Batch  // the commands that may need keys which they do not name
+
+	asOf    voting.Index         // unless zero, LookUp has set records as of this position or later
+	refused cluster.PartitionSet // at that time: see refuseDisputed
+}
+
+// List may run on any goroutine.
+func List(b *wire.Batch) *Listed {
+	l := &Listed{Batch: b, records: engine.Batch(*b).Named(), indirect: engine.Batch(*b).Indirect()}
+	l.lacking = numbersFrom(0, l.records)
+	return l
+}
+
+// numbersFrom lists the numbers of a table's keys, from one of them on.
+func numbersFrom(first int, t *engine.Table) []uint32 {
+	numbers := make([]uint32, len(t.Keys())-first)
+	for i := range numbers {
+		numbers[i] = uint32(first + i)
+	}
+	return numbers
+}
+
+// LeastSize is what the batch counts for, however short its keys and commands are on the wire.
+func (l *Listed) LeastSize() int { return 16 * (len(l.records.Keys()) + len(l.Commands)) }
+
+// LookUp takes the records that the log has in memory, and those that they name, such as the accounts of a hold.
+// It may run on any goroutine, before the batch goes to the sequencer of the given term.
+//
+// The records are treated like a store's answer. They may be old by the batch's turn, and the overlay then corrects them.
+func (l *Listed) LookUp(resident Resident, term voting.Term, refused cluster.PartitionSet) {
+	if l.Heavy { // it may wait for long, and the overlay would have to keep all that follows
+		return
+	}
+	if l.asOf, l.refused = resident.Applied(), refused; l.asOf == 0 {
+		return
+	}
+	l.lacking = resident.Supply(l.records, l.lacking, l.asOf, term)
+	named := len(l.records.Keys())
+	for _, c := range l.indirect.Commands {
+		c.Lacks(l.records, func(key []byte) { l.records.Want(key) })
+	}
+	l.lacking = append(l.lacking, resident.Supply(l.records, numbersFrom(named, l.records), l.asOf, term)...)
+}
