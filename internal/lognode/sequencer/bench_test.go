@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/format"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
@@ -38,15 +40,33 @@ func (w *richWorld) Send(_ cluster.Process, m wire.Message) {
 	}
 }
 
-// BenchmarkTransfers reports the sequencer's own time for a transfer, with a
-// backlog of batches, and stores that are 40,000 transfers behind.
-func BenchmarkTransfers(b *testing.B) {
-	b.Run("serial", func(b *testing.B) { runTransfers(b, newRig(b, func(l *Limits) { l.OverlapBytes = math.MaxInt })) })
-	b.Run("overlapped", func(b *testing.B) { runTransfers(b, newRig(b)) })
+func (w *richWorld) Applied() voting.Index { return w.released }
+
+func (w *richWorld) Supply(records *engine.Table, numbers []uint32, _ voting.Index, _ voting.Term) []uint32 {
+	return slices.DeleteFunc(numbers, func(number uint32) bool {
+		namespace := records.Keys()[number][0]
+		if namespace == engine.NamespaceAccount {
+			records.Set(number, w.account)
+		} else if namespace == engine.NamespaceID {
+			records.Set(number, nil)
+		}
+		return namespace != engine.NamespaceStream
+	})
 }
 
-func runTransfers(b *testing.B, r *rig) {
+// BenchmarkTransfers reports the time for a transfer on the sequencer's goroutine, with a backlog of
+// batches, and stores that are 40,000 transfers behind. A warm log has every record in memory, and a cold one none.
+func BenchmarkTransfers(b *testing.B) {
+	serial := func(l *Limits) { l.OverlapBytes = math.MaxInt }
+	b.Run("warm", func(b *testing.B) { runTransfers(b, newRig(b, serial), true) })
+	b.Run("warm,overlapped", func(b *testing.B) { runTransfers(b, newRig(b), true) })
+	b.Run("cold", func(b *testing.B) { runTransfers(b, newRig(b, serial), false) })
+	b.Run("cold,overlapped", func(b *testing.B) { runTransfers(b, newRig(b), false) })
+}
+
+func runTransfers(b *testing.B, r *rig, warm bool) {
 	const batchSize, batchesPerStep, storesBehind = 200, 8, 25
+	r.active = format.Third
 	stream := r.register()
 	stream.do("OPEN a 1000000000")
 	w := &richWorld{rig: r, last: r.last(), account: r.stateAt(r.last())["aa"].Value}
@@ -62,9 +82,18 @@ func runTransfers(b *testing.B, r *rig) {
 				}
 				lines[i] = fmt.Sprintf("TRANSFER %x%x bench:%d bench:%d 1", rand.Uint64(), rand.Uint64(), rand.IntN(40_000_000), payee)
 			}
-			frame := wire.Encode(stream.batch(lines...))
+			batch := stream.batch(lines...)
+			batch.Confirmed = batch.Number - min(batch.Number, 200)
+			for i, c := range batch.Commands {
+				batch.Commands[i] = c.Chained(uint64(1 + i/16))
+			}
+			frame := wire.Encode(batch)
 			decoded, _ := wire.Decode(frame)
-			r.seq.Receive(gateway, List(decoded.(*wire.Batch)), len(frame))
+			listed := List(decoded.(*wire.Batch))
+			if warm {
+				listed.LookUp(w, r.seq.term, cluster.PartitionSet{})
+			}
+			r.seq.Receive(gateway, listed, len(frame))
 		}
 		r.now += 2 * time.Millisecond
 		r.released, r.applied = w.last, max(w.last, r.applied+storesBehind)-storesBehind
@@ -78,7 +107,8 @@ func runTransfers(b *testing.B, r *rig) {
 		if n%12 == 0 {
 			r.seq.Tick(now)
 		}
-		r.seq.Step(now)
+		for r.seq.Step(now) {
+		}
 		spent += time.Since(began)
 	}
 	b.ReportMetric(float64(spent)/float64(max(1, r.seq.ReleasedWrites())), "ns/transfer")
