@@ -55,6 +55,7 @@ Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage
 | [upgrades](upgrades.md) | one format number, and how its raise travels ahead of the data |
 | [books](books.md) | exports, reconciliation and the audit: all balances at one instant without a snapshot |
 | [format-7](format-7.md) | one way to add a field, and what became of the fixes that were written against format 6 |
+| [store-packages](store-packages.md) | one interface for a kind of data, the split of the store, and the bug that an empty dataset brought |
 | [retiring-release-1-0-0](retiring-release-1-0-0.md) | the code that served a running 1.0.0 is gone, and which signs 1.1.0 still needs |
 | [layout](layout.md) | changing the cluster while it runs: one record, goals and steps, and what a move costs |
 | [moving-partitions](moving-partitions.md) | gaining and dropping a partition while serving: the log wins |

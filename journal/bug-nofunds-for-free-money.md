@@ -44,7 +44,7 @@ A gateway of release 1.1.0 sends payments outside any chain, so it gets UNAVAILA
 **A wrong guess.** The first design had the store report its earliest open hold, which needs no count of slices. On paper, that watermark lags by two cycles of the sweep and not one.
 On links of 300 ms it would have stayed behind for as long as holds kept expiring, although each was released in time.
 
-**Tests.** `overdue_test.go` in `engine`, `sequencer` and `gateway`, and `nominate_test.go` in `store`.
+**Tests.** `overdue_test.go` in `engine`, `sequencer` and `gateway`, and `expiry_request_test.go` in `store`.
 
 ## What an independent test found
 

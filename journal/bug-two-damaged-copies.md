@@ -17,7 +17,7 @@ That was not enough. In the tests a bad block of a table cost 3 of the 256 parti
 - The copies may stand at different positions. The new database follows the log from the lowest, and the log wins, as in any copy. So it takes a store whose log reaches back that far, and the other then copies from it.
 - A dry run comes first. If it fails, nothing is moved, and status names the partition.
 
-A database that does not open, as when a file is missing or cut short, is now [opened for reading](../internal/store/db/corrupt.go) and supplies what is intact, in either format. For that each flush repeats the store's holdings, which only the oldest table had.
+A database that does not open, as when a file is missing or cut short, is now [opened for reading](../internal/store/db/salvage.go) and supplies what is intact, in either format. For that each flush repeats the store's holdings, which only the oldest table had.
 
 The tests are `TestTwoCopiesThatAreDamagedInTheSamePartitionMakeAWhole`, which was the expected failure, `TestCopiesThatAreDamagedInOnePartitionArePatchedTogether`, `TestWhatMayBeLostInBothCopiesIsNotPatchedOver` and `TestLossesHaveEveryKeyThatCannotBeRead`.
 Without the comparison of fingerprints, the case of an id that is lost in both fails.

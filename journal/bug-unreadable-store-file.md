@@ -42,5 +42,6 @@ To reopen it at intervals without such evidence was rejected on paper, because t
 
 Two were left, because neither gives a wrong answer or stops a store. The patrol reads through the page cache, so it finds a bad sector under a cached page only once the page is evicted.
 The store also still deletes Pebble's OPTIONS files and makes its markers again. `TestNoDamageToAFileOfTheLastCopyCostsAnother` would notice if a new Pebble changed them.
+Both were [taken up later](store-packages.md#what-the-store-assumes-of-pebble).
 
 **Tests.** The six in `internal/store/unreadable_test.go` all fail without the fix. `TestAnUnreadableIdentityIsMadeAgainFromItsSpare` covers the identity. The errors are injected into the file system's interface, and no real bad sector was tried.

@@ -541,3 +541,14 @@ It also read the wait that was added to the set-up in `store/reserve_test.go`, a
 
 **The roll call of the load** took every nil from LOOKUP for a malformed reply. For a payment that never got an answer, nil is right, and a drill whose cluster never became writable again was called wrong for it.
 A nil for an id whose outcome a client was told is still a wrong answer, and now names the id. Nobody else has read these three changes yet.
+
+## The split of the store
+
+No limit, timing, workload or seed has changed. Tests that reached into the database's fields now call [hooks](../internal/store/db/whitebox.go) that do the same. These differ in more than names:
+
+| test | change |
+|---|---|
+| `TestNoPastIsOfferedToTheFirstRelease` | removed, with [the code for a running 1.0.0](retiring-release-1-0-0.md) that it tested |
+| `TestACopySaysWhenItWasMade` | demands the full answer in format 5 too, where it demanded the short one that 1.0.0 needed |
+| the tests in `patch_test.go` that count attempts | compare the errors, where they compared pointers to them. Each attempt makes a new error |
+| the tests in `failed_test.go` that fail a write of a copy | look for `(*DB).Ingest` in the stack, the new name of `(*replica).merge` |

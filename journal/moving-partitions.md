@@ -67,7 +67,7 @@ runs while the leader's site grows from two stores to four, or shrinks again. On
   All that work now rests after each millisecond.
 - **Once, reads stopped for 22 s** at the end of a shrink, and did not when it was repeated. We guessed at a long view: Pebble counts memtables against its cache, pinned ones too,
   a copy fills one after another, and with no room for blocks each cold read loads megabytes of filters. A backup during the move gave the same picture, and
-  [a floor](../internal/store/db/blockcache.go) ended it. What held a view the first time was not established; the scrub is the likely one.
+  [a floor](../internal/store/db/pebble.go) ended it. What held a view the first time was not established; the scrub is the likely one.
 - The disk came back slowly: 40 s after giving away half of 800 MB, the two stores had 615 and 532, and had been at 990 on the way.
 
 ## What is weak

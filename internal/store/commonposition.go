@@ -71,10 +71,10 @@ func (s *Server) commonState(ctx context.Context, d *db.DB) (db.AppliedState, bo
 }
 
 // neighbourRanges asks the other stores of the site where their checkpoints lead.
-func (s *Server) neighbourRanges(ctx context.Context) map[cluster.Process][]storeapi.Reach {
+func (s *Server) neighbourRanges(ctx context.Context) map[cluster.Process][]storeapi.RecoverableRange {
 	ctx, cancel := context.WithTimeout(ctx, 4*neighbourPatience)
 	defer cancel()
-	all := map[cluster.Process][]storeapi.Reach{}
+	all := map[cluster.Process][]storeapi.RecoverableRange{}
 	for a := range s.peers.AskAll(ctx, s.neighbours(), 0) {
 		if a.Refusal == nil && len(a.Ranges) > 0 {
 			all[a.Peer] = a.Ranges

@@ -21,10 +21,10 @@ type hostOfParts struct {
 func (h hostOfParts) Busy() bool                { return h.server.busy() }
 func (h hostOfParts) Report() *wire.Report      { return h.server.report() }
 func (h hostOfParts) LogSilence() time.Duration { return h.server.applier.logSilence() }
-func (h hostOfParts) DurableRanges(d *db.DB) []storeapi.Reach {
+func (h hostOfParts) DurableRanges(d *db.DB) []storeapi.RecoverableRange {
 	return checkpoint.Of(d).DurableRanges()
 }
 
-func (h hostOfParts) NeighbourRanges(ctx context.Context) map[cluster.Process][]storeapi.Reach {
+func (h hostOfParts) NeighbourRanges(ctx context.Context) map[cluster.Process][]storeapi.RecoverableRange {
 	return h.server.neighbourRanges(ctx)
 }

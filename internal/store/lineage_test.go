@@ -36,7 +36,7 @@ func testAStoreProvesJustThePositionsThatItHasPassed(t *testing.T) {
 			{Term: 900, Mark: 6, Index: second}:      false,
 			{Term: 800, Mark: 8, Index: second}:      false,
 		} {
-			if got := storeapi.ProvesOneHistory(map[cluster.Process]storeapi.Remains{s.self: remains}, db.AppliedState{Position: at}.Moment(0), remains.At); got != want {
+			if got := storeapi.ProvesOneHistory(map[cluster.Process]storeapi.RecoveryInventory{s.self: remains}, db.AppliedState{Position: at}.Moment(0), remains.At); got != want {
 				t.Errorf("%s, the proof for %+v is %v; the lineage is %v", when, at, got, remains.Lineage)
 			}
 		}

@@ -13,7 +13,7 @@ import (
 )
 
 func (s *Server) handleRecovery(mux *http.ServeMux) {
-	storeapi.Survey.Handle(mux, func(context.Context, struct{}) (storeapi.Remains, error) { return s.recoveryInventory() })
+	storeapi.Survey.Handle(mux, func(context.Context, struct{}) (storeapi.RecoveryInventory, error) { return s.recoveryInventory() })
 	s.handleAudits(mux)
 	storeapi.Align.Handle(mux, func(ctx context.Context, a storeapi.Alignment) (struct{}, error) { return struct{}{}, s.align(ctx, a) })
 }
@@ -38,14 +38,14 @@ func (s *Server) intact(share storeapi.Share) (*db.View, error) {
 	return v, nil
 }
 
-func (s *Server) recoveryInventory() (storeapi.Remains, error) {
+func (s *Server) recoveryInventory() (storeapi.RecoveryInventory, error) {
 	v, err := s.intact(storeapi.Share{At: db.Latest})
 	if err != nil {
-		return storeapi.Remains{}, err
+		return storeapi.RecoveryInventory{}, err
 	}
 	defer v.Close()
 	if v.At.Index <= db.Genesis {
-		return storeapi.Remains{}, errors.New("the store is empty")
+		return storeapi.RecoveryInventory{}, errors.New("the store is empty")
 	}
 	layout, partitions := s.layout.Current(), v.Partitions.Readable(v.At.Index)
 	floor, _ := v.DB.ReadableRange()
@@ -53,7 +53,7 @@ func (s *Server) recoveryInventory() (storeapi.Remains, error) {
 	for i := range past {
 		past[i].Through.Format = layout.Format
 	}
-	return storeapi.Remains{At: v.At.Moment(layout.Format), Partitions: partitions, Floor: max(floor.Index, v.Partitions.HighestSince(partitions)), Past: past, Layout: layout.EncodeLayout(), Origin: layout.RestoredFrom, Lineage: v.Lineage(), TableBytes: v.DB.TableSize()}, nil
+	return storeapi.RecoveryInventory{At: v.At.Moment(layout.Format), Partitions: partitions, Floor: max(floor.Index, v.Partitions.HighestSince(partitions)), Past: past, Layout: layout.EncodeLayout(), Origin: layout.RestoredFrom, Lineage: v.Lineage(), TableBytes: v.DB.TableSize()}, nil
 }
 
 // align leaves the buffer's later entries in memory, so they go when the server closes for the era.

@@ -30,13 +30,13 @@ import (
 // plan is where `holdout recover` would have some stores go.
 func (r *rig) plan(stores []*running) (backupfile.Moment, map[cluster.Process]storeapi.Share) {
 	r.Helper()
-	all := map[cluster.Process][]storeapi.Reach{}
+	all := map[cluster.Process][]storeapi.RecoverableRange{}
 	for _, s := range stores {
 		remains, err := s.recoveryInventory()
 		if err != nil {
 			r.Fatal(err)
 		}
-		all[s.self] = append([]storeapi.Reach{{From: remains.Floor, Through: remains.At, Partitions: remains.Partitions}}, remains.Past...)
+		all[s.self] = append([]storeapi.RecoverableRange{{From: remains.Floor, Through: remains.At, Partitions: remains.Partitions}}, remains.Past...)
 	}
 	return storeapi.Common(all)
 }
@@ -559,6 +559,6 @@ func dropsStalePast(t *testing.T, atLastStart format.Version) {
 	}
 }
 
-func (s *running) reachesOf(peer *running) []storeapi.Reach {
+func (s *running) reachesOf(peer *running) []storeapi.RecoverableRange {
 	return slices.Collect(s.peers.AskAll(s.log.Context(), []cluster.Process{peer.self}, 0))[0].Ranges
 }

@@ -100,7 +100,7 @@ func (l *ledger) expect(s *running) {
 
 func (s *running) idsInPebble() (n int) {
 	for p := range s.owned().All() {
-		it, _ := s.databases.Current().Whitebox().Pebble().NewIter(&pebble.IterOptions{LowerBound: db.IdSpan(p).Low, UpperBound: db.IdSpan(p).High})
+		it, _ := s.databases.Current().Whitebox().Pebble().NewIter(&pebble.IterOptions{LowerBound: db.IDSpan(p).Low, UpperBound: db.IDSpan(p).High})
 		for it.First(); it.Valid(); it.Next() {
 			n++
 		}

@@ -10,19 +10,19 @@ import (
 	"holdout/internal/voting"
 )
 
-// A Reach is some partitions that a store can give, exactly, as of any index in a range.
-type Reach struct {
+// A RecoverableRange is some partitions that a store can give, exactly, as of any index in a range.
+type RecoverableRange struct {
 	From       voting.Index         `json:"From"`
 	Through    backupfile.Moment    `json:"Through"`
 	Partitions cluster.PartitionSet `json:"Partitions"`
 }
 
 // Has reports whether an index is within the range.
-func (r Reach) Has(at voting.Index) bool { return r.From <= at && at <= r.Through.Index }
+func (r RecoverableRange) Has(at voting.Index) bool { return r.From <= at && at <= r.Through.Index }
 
 // Common finds the latest moment at which some stores have every partition, each from one
-// of its reaches, and says which partitions each has then. The shares are nil if there is none.
-func Common(stores map[cluster.Process][]Reach) (at backupfile.Moment, shares map[cluster.Process]Share) {
+// of its ranges, and says which partitions each has then. The shares are nil if there is none.
+func Common(stores map[cluster.Process][]RecoverableRange) (at backupfile.Moment, shares map[cluster.Process]Share) {
 	var ends []backupfile.Moment
 	for _, p := range slices.Sorted(maps.Keys(stores)) {
 		for _, reach := range stores[p] {
@@ -39,7 +39,7 @@ func Common(stores map[cluster.Process][]Reach) (at backupfile.Moment, shares ma
 }
 
 // sharesAt takes from each store the reach that has most of what no other store has.
-func sharesAt(stores map[cluster.Process][]Reach, at voting.Index) map[cluster.Process]Share {
+func sharesAt(stores map[cluster.Process][]RecoverableRange, at voting.Index) map[cluster.Process]Share {
 	var once, twice, taken cluster.PartitionSet
 	for _, reaches := range stores {
 		var has cluster.PartitionSet

@@ -13,17 +13,17 @@ import (
 // each has, and gives each its part in one position, before the site's log begins the era there.
 const (
 	// Survey changes nothing.
-	Survey adminrpc.Operation[struct{}, Remains] = "remains"
+	Survey adminrpc.Operation[struct{}, RecoveryInventory] = "remains"
 	// Align answers once the share is on the disk. It changes no data before the era begins.
 	Align adminrpc.BulkOperation[Alignment, struct{}] = "align"
 )
 
-// Remains is what a store has, whether or not its log can carry on from there.
-type Remains struct {
+// RecoveryInventory is what a store has, whether or not its log can carry on from there.
+type RecoveryInventory struct {
 	At         backupfile.Moment    `json:"At"`
 	Partitions cluster.PartitionSet `json:"Partitions"`
 	Floor      voting.Index         `json:"Floor"`             // the lowest that it can still go back to in memory
-	Past       []Reach              `json:"Past,omitempty"`    // where its checkpoints lead, which after a crash may be beyond At
+	Past       []RecoverableRange   `json:"Past,omitempty"`    // where its checkpoints lead, which after a crash may be beyond At
 	Layout     []byte               `json:"Layout"`            // encoded
 	Origin     string               `json:"Origin"`            // the backup that its data started from, if any
 	Lineage    []voting.Position    `json:"Lineage,omitempty"` // where its earlier terms ended, as far as it knows
@@ -54,7 +54,7 @@ type Excess struct {
 
 // passed reports whether the store is known to have applied the entry at a moment.
 // A term with its mark names one leader, and a leader writes each index once.
-func (r Remains) passed(m backupfile.Moment) bool {
+func (r RecoveryInventory) passed(m backupfile.Moment) bool {
 	reaches := func(end voting.Position) bool {
 		return end.Term == m.Term && end.Mark == m.Mark && end.Index >= m.Index
 	}
@@ -62,7 +62,7 @@ func (r Remains) passed(m backupfile.Moment) bool {
 }
 
 // ProvesOneHistory reports whether any one of the surveyed stores, at whichever site, has passed through both moments.
-func ProvesOneHistory(surveyed map[cluster.Process]Remains, a, b backupfile.Moment) bool {
+func ProvesOneHistory(surveyed map[cluster.Process]RecoveryInventory, a, b backupfile.Moment) bool {
 	for _, r := range surveyed {
 		if r.passed(a) && r.passed(b) {
 			return true

@@ -26,7 +26,7 @@ func (s *source) pinApart(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	sorted := slices.SortedFunc(maps.Values(stores), func(a, b storeapi.Remains) int { return cmp.Compare(a.At.Index, b.At.Index) })
+	sorted := slices.SortedFunc(maps.Values(stores), func(a, b storeapi.RecoveryInventory) int { return cmp.Compare(a.At.Index, b.At.Index) })
 	behind, ahead := sorted[0], sorted[len(sorted)-1]
 	joinable, shares := true, map[cluster.Process]storeapi.Share{}
 	for name, r := range stores {

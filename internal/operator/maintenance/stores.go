@@ -141,11 +141,11 @@ var errUnproven = errors.New("but they stand in different terms, and nothing pro
 var errTwoHistories = errors.New("but they are of different histories, or were restored from different backups")
 
 // reaches says where each store can go back to, in memory or from a checkpoint.
-func (s *survivors) reaches(c *wholeCopy) map[cluster.Process][]storeapi.Reach {
-	all := map[cluster.Process][]storeapi.Reach{}
+func (s *survivors) reaches(c *wholeCopy) map[cluster.Process][]storeapi.RecoverableRange {
+	all := map[cluster.Process][]storeapi.RecoverableRange{}
 	for _, p := range c.stores {
 		remains := s.stores[p]
-		all[p] = append([]storeapi.Reach{{From: remains.Floor, Through: remains.At, Partitions: remains.Partitions}}, remains.Past...)
+		all[p] = append([]storeapi.RecoverableRange{{From: remains.Floor, Through: remains.At, Partitions: remains.Partitions}}, remains.Past...)
 	}
 	return all
 }

@@ -16,7 +16,7 @@ import (
 func (f *fakeCluster) storeAt(n int, index, floor voting.Index, writes uint64) {
 	p := cluster.StoreAt("chi", n)
 	f.change(p, func(fake *fakeProcess) {
-		fake.holds = &storeapi.Remains{At: backupfile.Moment{Term: 2, Index: index, Writes: writes}, Floor: floor, Partitions: f.Cluster.PartitionsOf(p)}
+		fake.holds = &storeapi.RecoveryInventory{At: backupfile.Moment{Term: 2, Index: index, Writes: writes}, Floor: floor, Partitions: f.Cluster.PartitionsOf(p)}
 	})
 }
 
@@ -51,7 +51,7 @@ func TestARecoveryGoesOnFromStoresThatNoLogLeadsUpTo(t *testing.T) {
 			f.change("chi/log", func(p *fakeProcess) { p.remains.Stores, p.down = nil, c.logDown })
 			f.change("chi/store-1", func(p *fakeProcess) {
 				p.tornHold = c.tornHold
-				p.holds.Past = []storeapi.Reach{{From: c.past[0], Through: backupfile.Moment{Term: 2, Index: c.past[1]}, Partitions: p.holds.Partitions}}
+				p.holds.Past = []storeapi.RecoverableRange{{From: c.past[0], Through: backupfile.Moment{Term: 2, Index: c.past[1]}, Partitions: p.holds.Partitions}}
 			})
 			r, err := planRecovery(t.Context(), f.Client, c.choice)
 			if f.wantNoOrders(t); c.end == 0 {
@@ -87,7 +87,7 @@ func TestARecoveryKeepsWhatEveryRedoLogHas(t *testing.T) {
 	for n, end := range []backupfile.Moment{{Term: 2, Index: 240, Writes: 170}, {Term: 2, Index: 250, Writes: 174}} {
 		f.storeAt(n, 200, 200, 150)
 		f.change(cluster.StoreAt("chi", n), func(p *fakeProcess) {
-			p.holds.Past = []storeapi.Reach{{From: 120, Through: end, Partitions: p.holds.Partitions}}
+			p.holds.Past = []storeapi.RecoverableRange{{From: 120, Through: end, Partitions: p.holds.Partitions}}
 		})
 	}
 	f.change("chi/log", func(p *fakeProcess) { p.remains.Stores = nil })
@@ -127,7 +127,7 @@ func TestAnOldLogIsNotPreferredToWhatTheStoresRedoLogsHave(t *testing.T) {
 // pastOf has a store reach some indexes of term 2, each of which is one write.
 func (f *fakeCluster) pastOf(name cluster.Process, from, through voting.Index) {
 	f.change(name, func(p *fakeProcess) {
-		p.holds.Past = []storeapi.Reach{{From: from, Through: backupfile.Moment{Term: 2, Index: through, Writes: uint64(through)}, Partitions: p.holds.Partitions}}
+		p.holds.Past = []storeapi.RecoverableRange{{From: from, Through: backupfile.Moment{Term: 2, Index: through, Writes: uint64(through)}, Partitions: p.holds.Partitions}}
 	})
 }
 
@@ -136,7 +136,7 @@ func (f *fakeCluster) redoLogsAhead() {
 	for site, at := range map[string][2]voting.Index{"chi": {200, 210}, "ash": {190, 260}} {
 		for _, name := range f.Cluster.Stores(site) {
 			f.change(name, func(p *fakeProcess) {
-				p.holds = &storeapi.Remains{At: backupfile.Moment{Term: 2, Index: at[0], Writes: uint64(at[0])}, Floor: at[0], Partitions: f.Cluster.PartitionsOf(name)}
+				p.holds = &storeapi.RecoveryInventory{At: backupfile.Moment{Term: 2, Index: at[0], Writes: uint64(at[0])}, Floor: at[0], Partitions: f.Cluster.PartitionsOf(name)}
 			})
 			f.pastOf(name, 150, at[1])
 		}
@@ -153,12 +153,12 @@ func TestOfTwoSitesStoresThoseThatComeFurtherAreChosen(t *testing.T) {
 }
 
 func TestStoresOfTwoHistoriesAreNotPutTogether(t *testing.T) {
-	for name, spoil := range map[string]func(*storeapi.Remains){
-		"another backup":            func(r *storeapi.Remains) { r.Origin = "tuesday" },
-		"another backup, and later": func(r *storeapi.Remains) { r.Origin, r.At.Index, r.At.Writes = "tuesday", 230, 157 },
-		"more writes at one index":  func(r *storeapi.Remains) { r.At.Writes++ },
-		"fewer writes at one index": func(r *storeapi.Remains) { r.At.Writes-- },
-		"another leader, and later": func(r *storeapi.Remains) { r.At.Mark, r.At.Index, r.Floor = 7, 230, 230 },
+	for name, spoil := range map[string]func(*storeapi.RecoveryInventory){
+		"another backup":            func(r *storeapi.RecoveryInventory) { r.Origin = "tuesday" },
+		"another backup, and later": func(r *storeapi.RecoveryInventory) { r.Origin, r.At.Index, r.At.Writes = "tuesday", 230, 157 },
+		"more writes at one index":  func(r *storeapi.RecoveryInventory) { r.At.Writes++ },
+		"fewer writes at one index": func(r *storeapi.RecoveryInventory) { r.At.Writes-- },
+		"another leader, and later": func(r *storeapi.RecoveryInventory) { r.At.Mark, r.At.Index, r.Floor = 7, 230, 230 },
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFakeClusterOf(t, 2)
@@ -236,7 +236,7 @@ func TestAStoreOfAnotherSiteCanProveOneHistory(t *testing.T) {
 	f.change("chi/log", func(p *fakeProcess) { p.remains.Stores = nil })
 	f.change("chi/store-1", func(p *fakeProcess) { p.holds.At.Term = 5000 })
 	f.change("ash/store-0", func(p *fakeProcess) {
-		p.holds = &storeapi.Remains{At: backupfile.Moment{Term: 5000, Index: 235, Writes: 150}, Lineage: []voting.Position{{Term: 2, Index: 210}}}
+		p.holds = &storeapi.RecoveryInventory{At: backupfile.Moment{Term: 5000, Index: 235, Writes: 150}, Lineage: []voting.Position{{Term: 2, Index: 210}}}
 	})
 	if r := f.plan(t, ""); r.era.End.Index != 230 {
 		t.Errorf("it would go on from %v", r.era.End)

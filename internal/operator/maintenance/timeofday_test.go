@@ -40,7 +40,7 @@ func TestTheTimeOfTheLossIsATimeOfDayAndNeverTooLate(t *testing.T) {
 		r := &Recovery{founder: "sea/log", era: era, survivors: &survivors{
 			layout: layout,
 			logs:   map[cluster.Process]logapi.Remains{"sea/log": {Era: era, Bulletin: voting.Bulletin{Tally: voting.Tally{Writes: 5, Time: uint64(at), Skew: c.log}}}},
-			stores: map[cluster.Process]storeapi.Remains{"sea/store-0": {
+			stores: map[cluster.Process]storeapi.RecoveryInventory{"sea/store-0": {
 				At: backupfile.Moment{Term: 2, Index: 100, Writes: 5, Times: engine.Times{Time: engine.Time(at), Skew: engine.Skew(c.store)}},
 			}},
 			witnesses: map[cluster.Process]witnessapi.Status{"nyc/witness": {Voting: voting.WitnessStatus{

@@ -23,7 +23,7 @@ type KeeperHost interface {
 	// LogSilence is for how long the site's log has not shown that it has all that the store has applied.
 	LogSilence() time.Duration
 	// NeighbourRanges asks the other stores of the site where their disks can come to. It leaves out those that do not say.
-	NeighbourRanges(ctx context.Context) map[cluster.Process][]storeapi.Reach
+	NeighbourRanges(ctx context.Context) map[cluster.Process][]storeapi.RecoverableRange
 }
 
 // A Keeper makes and drops the checkpoints of whichever database a store has in use, and builds staging databases from them.
@@ -87,7 +87,7 @@ func (k *Keeper) Run(ctx context.Context) {
 // CommonIndex asks the neighbours for the highest index at which the site's disks have every partition.
 // It also gives how far the slowest of those that answer has come, which may be a second copy.
 func (k *Keeper) CommonIndex(ctx context.Context, d *db.DB) (common, slowest voting.Index, ok bool) {
-	all := map[cluster.Process][]storeapi.Reach{k.self: Of(d).DurableRanges()}
+	all := map[cluster.Process][]storeapi.RecoverableRange{k.self: Of(d).DurableRanges()}
 	slowest = db.Latest
 	for peer, reaches := range k.host.NeighbourRanges(ctx) {
 		all[peer], slowest = reaches, min(slowest, reaches[len(reaches)-1].Through.Index)

@@ -27,6 +27,7 @@ const (
 	reconstructionStaging = storedir.StagingPrefix + "reconstruction" // complete, and about to become the database
 )
 
+// ErrNoCheckpointLeft says that trying the reconstruction again would not help.
 var ErrNoCheckpointLeft = errors.New("no intact checkpoint leads up to the last flush")
 
 // DraftReconstruction tries the checkpoints, newest first, and returns the one that served.

@@ -131,6 +131,7 @@ func (s *Set) createRedoFile(after voting.Position, fed cluster.PartitionSet) er
 	return datadir.SyncDirOn(s.files, s.dir)
 }
 
+// CloseFile ends the open redo file, if there is one. The next Append begins another.
 func (s *Set) CloseFile() {
 	w := &s.writer
 	if w.file == nil {

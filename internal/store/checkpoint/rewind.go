@@ -23,6 +23,7 @@ import (
 // from a checkpoint and the redo log. That replaces the current database only when the new era begins, and the
 // replaced one is kept.
 
+// StagingDraft is the directory in which a staging database is built.
 const StagingDraft = storedir.StagingPrefix + "draft"
 
 // stagingMoment is when a staging database was last made, or the store started, and how far the store was then.

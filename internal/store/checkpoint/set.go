@@ -69,13 +69,16 @@ type Set struct {
 	distrusted atomic.Bool // a partition has been found wrong, and so the checkpoints may be
 }
 
+// Checkpoint describes a directory of hard links to what one flush left.
 type Checkpoint struct {
 	At         db.AppliedState
 	Partitions cluster.PartitionSet // that are exact there
 }
 
+// Name is that of the checkpoint's directory.
 func (c Checkpoint) Name() string { return fmt.Sprintf("%s%020d", CheckpointPrefix, c.At.Index) }
 
+// Path joins names to the set's directory.
 func (s *Set) Path(names ...string) string {
 	return s.files.PathJoin(append([]string{s.dir}, names...)...)
 }
@@ -214,32 +217,32 @@ func (s *Set) remove(name string) {
 
 // makeCheckpoint links what the last flush left, unless another flush comes in between.
 func (s *Set) makeCheckpoint() {
-	database := s.db
-	d, err := database.ReadDurable()
-	if err != nil || d.Partitions == nil || d.Partitions.Rebuilding || database.FreeSpace() < 4*storedir.LeastFree {
+	d := s.db
+	state, err := d.ReadDurable()
+	if err != nil || state.Partitions == nil || state.Partitions.Rebuilding || d.FreeSpace() < 4*storedir.LeastFree {
 		return
 	}
-	c := Checkpoint{d.Applied, d.Partitions.Readable(d.Applied.Index).Intersect(database.Partitions().HeldIn(d.Partitions))}
+	c := Checkpoint{state.Applied, state.Partitions.Readable(state.Applied.Index).Intersect(d.Partitions().HeldIn(state.Partitions))}
 	if all := s.List(); len(all) > 0 && all[len(all)-1].At.Index >= c.At.Index {
 		return
 	}
 	var after db.DurableState
 	if err = s.makeDir(); err == nil {
-		err = database.Link(s.Path(c.Name()))
+		err = d.Link(s.Path(c.Name()))
 	}
 	if err == nil {
-		after, err = database.ReadDurable()
+		after, err = d.ReadDurable()
 	}
-	whole := err == nil && after.Equal(d)
+	whole := err == nil && after.Equal(state)
 	if whole {
 		dir := s.Path(c.Name())
-		err = database.VerifyLinked(dir, c.At, func(name string) bool { return s.newestHas(dir, name) })
+		err = d.VerifyLinked(dir, c.At, func(name string) bool { return s.newestHas(dir, name) })
 	}
 	if whole && err == nil {
 		err = datadir.WriteFileOn(s.files, s.Path(c.Name(), LabelFile), withChecksum(c.Partitions.Append(c.At.Append(nil))))
 	}
 	if err != nil {
-		database.Log.Warn("no checkpoint could be made; should the site crash and lose its log, its stores may be of no use", "why", err)
+		d.Log.Warn("no checkpoint could be made; should the site crash and lose its log, its stores may be of no use", "why", err)
 	}
 	if err != nil || !whole {
 		if s.remove(c.Name()); damage.Is(err) {
@@ -253,6 +256,7 @@ func (s *Set) makeCheckpoint() {
 	s.checkpoints = append(s.checkpoints, c)
 }
 
+// List returns the checkpoints, oldest first.
 func (s *Set) List() []Checkpoint {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -284,8 +288,8 @@ func (set *Set) chain(c Checkpoint) (chain []extent) {
 }
 
 // rangesOf says where a checkpoint leads. Partitions that were dropped on the way do not get as far.
-func (set *Set) rangesOf(c Checkpoint) (reaches []storeapi.Reach) {
-	reach := storeapi.Reach{From: c.At.Index, Through: c.At.Moment(0), Partitions: c.Partitions}
+func (set *Set) rangesOf(c Checkpoint) (reaches []storeapi.RecoverableRange) {
+	reach := storeapi.RecoverableRange{From: c.At.Index, Through: c.At.Moment(0), Partitions: c.Partitions}
 	for _, s := range set.chain(c) {
 		if reach.Partitions.Without(s.followed).Len() > 0 {
 			reaches = append(reaches, reach)
@@ -305,7 +309,8 @@ func (s *Set) partitionsAt(c Checkpoint, at voting.Index) cluster.PartitionSet {
 	return cluster.PartitionSet{}
 }
 
-func (s *Set) Ranges() (all []storeapi.Reach) {
+// Ranges says as of which indexes a database can be built from the set, and with which partitions.
+func (s *Set) Ranges() (all []storeapi.RecoverableRange) {
 	for _, c := range s.List() {
 		all = append(all, s.rangesOf(c)...)
 	}
@@ -313,7 +318,7 @@ func (s *Set) Ranges() (all []storeapi.Reach) {
 }
 
 // DurableRanges is those that a crash would leave, by their indexes alone.
-func (s *Set) DurableRanges() []storeapi.Reach {
+func (s *Set) DurableRanges() []storeapi.RecoverableRange {
 	flushed, reaches := s.db.FlushedIndex(), s.Ranges()
 	for i := range reaches {
 		reaches[i].Through = backupfile.Moment{Index: min(flushed, reaches[i].Through.Index)}

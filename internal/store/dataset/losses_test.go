@@ -6,12 +6,7 @@ import (
 )
 
 func TestCommonLosses(t *testing.T) {
-	of := func(fingerprints ...uint64) (l Losses) {
-		for _, f := range fingerprints {
-			l.fingerprints = append(l.fingerprints, f)
-		}
-		return l
-	}
+	of := func(fingerprints ...uint64) Losses { return Losses{fingerprints: fingerprints} }
 	unknown := Losses{Unknown: true}
 	for _, c := range []struct{ a, b, want Losses }{
 		{of(1, 2), of(3), of()}, {of(1, 2), of(2, 3), of(2)}, {of(1), unknown, of(1)}, {of(), unknown, of()}, {unknown, unknown, unknown},

@@ -105,7 +105,7 @@ func (d *DB) commitLocked(b *batch, seal bool) (err error) {
 }
 
 // writeBatch is the part of a commit that concerns Pebble.
-func (database *DB) writeBatch(b *batch) error {
+func (d *DB) writeBatch(b *batch) error {
 	defer b.pebble.Close()
 	// A memtable takes keys in order several times faster than at random.
 	slices.SortFunc(b.expiries, func(x, y expiryEntry) int {
@@ -114,19 +114,19 @@ func (database *DB) writeBatch(b *batch) error {
 		}
 		return bytes.Compare(x.path, y.path)
 	})
-	for _, d := range b.expiries {
-		b.scratch = appendExpiryKey(b.scratch[:0], d.queue, d.due, d.path)
+	for _, entry := range b.expiries {
+		b.scratch = appendExpiryKey(b.scratch[:0], entry.queue, entry.due, entry.path)
 		b.set(b.scratch, nil)
 	}
 
-	database.expiry.mu.Lock()
-	defer database.expiry.mu.Unlock()
-	for _, d := range b.expiries {
-		b.scratch = appendExpiryKey(b.scratch[:0], d.queue, d.due, nil)
-		if cleanBefore := &database.expiry.cleanBefore[d.queue]; bytes.Compare(b.scratch, *cleanBefore) < 0 {
+	d.expiry.mu.Lock()
+	defer d.expiry.mu.Unlock()
+	for _, entry := range b.expiries {
+		b.scratch = appendExpiryKey(b.scratch[:0], entry.queue, entry.due, nil)
+		if cleanBefore := &d.expiry.cleanBefore[entry.queue]; bytes.Compare(b.scratch, *cleanBefore) < 0 {
 			*cleanBefore = bytes.Clone(b.scratch)
 		}
 	}
-	defer database.unflushed.Store(true)
-	return database.pendingBytes.commit(b.pebble)
+	defer d.unflushed.Store(true)
+	return d.pendingBytes.commit(b.pebble)
 }

@@ -69,6 +69,7 @@ func datasetOf(key, value []byte) (number int, ok bool) {
 	return number, ok && value != nil && datasets[number].Claims(key, value)
 }
 
+// IsSettled reports whether a record is that of an id whose outcome is final.
 func IsSettled(key, value []byte) bool { return IsID(key) && engine.ForgetAt(value) != 0 }
 
 // datasetRecords has some records for each dataset.
@@ -129,17 +130,17 @@ type archive struct {
 	milestones milestones
 }
 
-func (database *DB) openArchives(m manifests) (err error) {
-	database.holdFilters.Store(&holdFilters{})
-	database.archives.opening = rand.Uint64() | 1
-	for i, d := range datasets {
-		database.archives.each[i].Archive, err = d.Open(dataset.Options{
-			Files: database.files, Dir: database.Dir.Current(), Secret: database.Secret, MemoryBytes: d.memoryBytes(database.Budget), Damaged: database.corrupt,
-			Failed: func(err error) { _ = database.Check(err) },
+func (d *DB) openArchives(m manifests) (err error) {
+	d.holdFilters.Store(&holdFilters{})
+	d.archives.opening = rand.Uint64() | 1
+	for i, kind := range datasets {
+		d.archives.each[i].Archive, err = kind.Open(dataset.Options{
+			Files: d.files, Dir: d.Dir.Current(), Secret: d.Secret, MemoryBytes: kind.memoryBytes(d.Budget), Damaged: d.corrupt,
+			Failed: func(err error) { _ = d.Check(err) },
 		}, m[i])
 		if err != nil {
 			for opened := range i {
-				database.archives.each[opened].Close()
+				d.archives.each[opened].Close()
 			}
 			return err
 		}
@@ -178,7 +179,8 @@ func (a *archives) diskBytes() (sum uint64) {
 	return sum
 }
 
-func (d *DB) IdStats() ids.Stats {
+// IDStats describes the archive of settled ids.
+func (d *DB) IDStats() ids.Stats {
 	return d.archives.each[SettledIDs].Archive.(ids.SettledArchive).Stats()
 }
 

@@ -132,25 +132,25 @@ func openWith(env storeconf.Environment, corrupt bool, load func(*DB) error) (*D
 }
 
 // load takes up what the last flush left or, in a new database, the given applied state and partition state.
-func (database *DB) load(start AppliedState, parts *PartitionState) error {
-	d, err := database.ReadDurable()
-	if err == nil && d.Partitions == nil {
-		d.Applied, d.Partitions = start, parts
-		err = database.initialize(start, parts)
+func (d *DB) load(start AppliedState, parts *PartitionState) error {
+	state, err := d.ReadDurable()
+	if err == nil && state.Partitions == nil {
+		state.Applied, state.Partitions = start, parts
+		err = d.initialize(start, parts)
 	}
 	if err != nil {
 		return err
 	}
-	database.buffer.floor, database.buffer.applied = d.Applied, d.Applied
-	database.amended.Store(d.Partitions)
-	database.saved.Store(d.Partitions)
-	database.durable.Store(d.Partitions)
-	database.committed.Store(uint64(d.Applied.Index))
-	if err := database.vouchFor(d); err != nil {
+	d.buffer.floor, d.buffer.applied = state.Applied, state.Applied
+	d.amended.Store(state.Partitions)
+	d.saved.Store(state.Partitions)
+	d.durable.Store(state.Partitions)
+	d.committed.Store(uint64(state.Applied.Index))
+	if err := d.vouchFor(state); err != nil {
 		return err
 	}
-	database.tableBytes.Store(uint64(database.pebble.Metrics().Total().TablesSize))
-	return database.openArchives(d.manifests)
+	d.tableBytes.Store(uint64(d.pebble.Metrics().Total().TablesSize))
+	return d.openArchives(state.manifests)
 }
 
 func (d *DB) initialize(state AppliedState, parts *PartitionState) error {
@@ -163,6 +163,7 @@ func (d *DB) initialize(state AppliedState, parts *PartitionState) error {
 	return d.pebble.Flush()
 }
 
+// Applied is the state after the last entry that was applied.
 func (d *DB) Applied() AppliedState {
 	_, applied := d.buffer.readableRange()
 	return applied

@@ -8,12 +8,13 @@
 //
 // # Files
 //
-//	opening and closing     db, inspect, tables, corrupt
+//	opening and closing     db, inspect, tables
 //	a write                 buffer, segment, writer, datasets, batch, flush, lineage
-//	a read                  view, read, cached, holds, prefetch, scan, preload
+//	a read                  view, read, cached, holds, prefetch, scan
+//	special reads           accounts, postings, preload
 //	the keys in Pebble      paths, expiry
 //	which partitions        partitions, ingest, history, cleanup
-//	Pebble and the disk     pebble, blockcache, compaction, freespace
+//	Pebble and the disk     pebble, compaction, freespace
 //	damage                  fault, verify, salvage
 //	checkpoints, recovery   link, realign
 //	for other packages      observe, and whitebox for their tests

@@ -9,11 +9,13 @@ import (
 	"holdout/internal/voting"
 )
 
+// ErrClosing is returned by whatever finds the database closing. It is no fault.
 var ErrClosing = errors.New("the store is closing its database")
 
 // ErrDamaged marks an error that a peer's copy repairs. Every other error stops the process, and leaves the files alone.
 var ErrDamaged = damage.Err
 
+// Damaged returns an ErrDamaged with a reason, which may be an error.
 func Damaged(why any) error {
 	if err, ok := why.(error); ok {
 		return fmt.Errorf("%w: %w", ErrDamaged, err)
@@ -28,6 +30,7 @@ func IsDiskFailure(err error) bool {
 	return errors.As(err, &errno) && !damage.Is(err)
 }
 
+// DiskFailed explains a failure of the disk to an operator.
 func DiskFailed(err error) error {
 	return fmt.Errorf("the disk failed: %w; free some space or move the data directory to a sound disk, then start the store again", err)
 }
@@ -65,6 +68,7 @@ func (d *DB) Quarantine(why error) {
 	}
 }
 
+// Quarantined returns the reason why the database must not be read any more, or nil.
 func (d *DB) Quarantined() error {
 	if why := d.quarantineReason.Load(); why != nil {
 		return *why
@@ -72,6 +76,7 @@ func (d *DB) Quarantined() error {
 	return nil
 }
 
+// BehindError says that a store has not applied an index yet.
 func BehindError(at, wanted voting.Index) error {
 	return fmt.Errorf("the store is at index %d, behind %d", at, wanted)
 }

@@ -66,6 +66,7 @@ func readState(get func(key []byte) (value []byte, found bool, err error)) (stat
 	return state, err
 }
 
+// FlushedIndex is the index that a crash would leave.
 func (d *DB) FlushedIndex() voting.Index { return voting.Index(d.flushed.Load()) }
 
 // flushIfDue learns how far Pebble has flushed, and asks for a flush if the
@@ -100,20 +101,20 @@ func (d *DB) deletionsAreDue(sinceFlush time.Duration) bool {
 }
 
 // noteFlush reads what a crash would leave, and lets the archive delete what that leaves out.
-func (database *DB) noteFlush() error {
-	d, err := database.ReadDurable()
+func (d *DB) noteFlush() error {
+	state, err := d.ReadDurable()
 	if err != nil {
 		return err
 	}
-	if d.Partitions == nil {
+	if state.Partitions == nil {
 		return Damaged("the applied state is gone")
 	}
-	if err := database.vouchFor(d); err != nil {
+	if err := d.vouchFor(state); err != nil {
 		return err
 	}
-	database.durable.Store(d.Partitions)
-	for i, archive := range database.archives.all {
-		if err := archive.Durable(d.manifests[i]); err != nil {
+	d.durable.Store(state.Partitions)
+	for i, archive := range d.archives.all {
+		if err := archive.Durable(state.manifests[i]); err != nil {
 			return err
 		}
 	}
@@ -121,15 +122,15 @@ func (database *DB) noteFlush() error {
 }
 
 // vouchFor lets the log hear of a flush. A unfinished database has nothing that is worth a receipt.
-func (database *DB) vouchFor(d DurableState) error {
-	receipt := d.Applied.Position
-	if d.Partitions.Rebuilding {
+func (d *DB) vouchFor(state DurableState) error {
+	receipt := state.Applied.Position
+	if state.Partitions.Rebuilding {
 		receipt = voting.Position{}
 	}
-	if err := database.Dir.WriteReceipt(receipt); err != nil {
+	if err := d.Dir.WriteReceipt(receipt); err != nil {
 		return err
 	}
-	database.flushed.Store(uint64(d.Applied.Index))
+	d.flushed.Store(uint64(state.Applied.Index))
 	return nil
 }
 
@@ -149,7 +150,7 @@ func (d *DB) flushInterval() time.Duration {
 }
 
 // Equal reports whether two states are those of the same flush.
-func (d DurableState) Equal(other DurableState) bool {
-	return d.Applied == other.Applied && bytes.Equal(d.Partitions.append(nil), other.Partitions.append(nil)) &&
-		slices.EqualFunc(d.manifests[:], other.manifests[:], bytes.Equal)
+func (state DurableState) Equal(other DurableState) bool {
+	return state.Applied == other.Applied && bytes.Equal(state.Partitions.append(nil), other.Partitions.append(nil)) &&
+		slices.EqualFunc(state.manifests[:], other.manifests[:], bytes.Equal)
 }

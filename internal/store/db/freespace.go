@@ -28,6 +28,7 @@ var (
 	ErrNoSpaceToCompact = errors.New("no room to compact")
 )
 
+// DiskBytes is the size of the tables and the archives.
 func (d *DB) DiskBytes() uint64 {
 	return d.tableBytes.Load() + d.archives.diskBytes()
 }

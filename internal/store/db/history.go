@@ -15,6 +15,7 @@ import (
 //
 // Invariant: a partition is read only once the store has itself applied every position that its chunks named.
 
+// ErrOtherHistory says that a peer has applied entries which this store's log does not have.
 var ErrOtherHistory = errors.New("its records are of another history than this store's log")
 
 // positionChecks is what a store keeps for that. Like the partition state that it is part of, it is never changed in place.

@@ -103,7 +103,7 @@ func (d *DB) renewHoldFilter(p cluster.Partition, capacity int) error {
 
 func (d *DB) findHolds(p cluster.Partition, capacity int, maxWords int64) (*holdFilter, error) {
 	f := &holdFilter{words: make([]atomic.Uint64, max(1, min(int64(capacity/holdsPerWord), maxWords))), capacity: capacity}
-	s := IdSpan(p)
+	s := IDSpan(p)
 	it, err := d.pebble.NewIter(&pebble.IterOptions{LowerBound: s.Low, UpperBound: s.High})
 	if err != nil {
 		return nil, err

@@ -23,6 +23,7 @@ type Chunk struct {
 	archived datasetRecords
 }
 
+// Add adds a record, whose key has the hash. Those for Pebble must come in path order.
 func (c *Chunk) Add(key []byte, hash uint64, r Record) {
 	if c.archived.take(key, r.Value) {
 		return
@@ -32,6 +33,7 @@ func (c *Chunk) Add(key []byte, hash uint64, r Record) {
 	c.changes = append(c.changes, change{c.paths[start:], r})
 }
 
+// ErrDropped says that a partition was dropped while it was being copied.
 var ErrDropped = errors.New("the partition is no longer wanted")
 
 // Ingest writes a chunk of an arriving partition, together with the progress of its copy. Unless the batch is sealed,

@@ -43,38 +43,38 @@ func (e RolledBackError) Error() string {
 }
 
 // inspect makes again those of Pebble's files that hold no data, and looks at the rest without changing them.
-func (database *DB) inspect(options *pebble.Options) error {
-	files, dir := database.Dir.Files, database.Dir.Current()
+func (d *DB) inspect(options *pebble.Options) error {
+	files, dir := d.Dir.Files, d.Dir.Current()
 	names, err := files.List(dir)
 	if IsDiskFailure(err) {
 		return err
 	}
-	if err := removeOptions(database.Dir, names); err != nil {
+	if err := removeOptions(d.Dir, names); err != nil {
 		return err
 	}
 	if !slices.ContainsFunc(names, HoldsData) {
 		return nil
 	}
-	manifest, err := restoreMarkers(database.Dir, names)
+	manifest, err := restoreMarkers(d.Dir, names)
 	if err != nil {
 		return err
 	}
-	if err := database.openForReading(options); err != nil {
+	if err := d.openForReading(options); err != nil {
 		// Pebble does not call all that it meets in a damaged MANIFEST corruption.
-		return errors.Join(err, database.checkManifest(manifest))
+		return errors.Join(err, d.checkManifest(manifest))
 	}
-	var d DurableState
-	tables := database.tablesOfManifest()
-	if err = cmp.Or(eachTable(tables, database.compareWithManifest)...); err == nil {
-		d, err = database.ReadDurable()
+	var state DurableState
+	tables := d.tablesOfManifest()
+	if err = cmp.Or(eachTable(tables, d.compareWithManifest)...); err == nil {
+		state, err = d.ReadDurable()
 	}
-	if err = errors.Join(err, database.pebble.Close()); err != nil {
+	if err = errors.Join(err, d.pebble.Close()); err != nil {
 		return err
 	}
-	if err := database.checkAgainstReceipt(d, manifest); err != nil {
+	if err := d.checkAgainstReceipt(state, manifest); err != nil {
 		return err
 	}
-	database.adoptTables(tables)
+	d.adoptTables(tables)
 	return nil
 }
 
@@ -100,25 +100,26 @@ func (d *DB) openForReading(options *pebble.Options) (err error) {
 }
 
 // checkAgainstReceipt refuses a database that may have been further on. Without a receipt, only a whole MANIFEST rules that out.
-func (database *DB) checkAgainstReceipt(d DurableState, manifest string) error {
-	text, err := datadir.ReadFileOn(database.files, database.files.PathJoin(database.Dir.Current(), storedir.ReceiptFile))
+func (d *DB) checkAgainstReceipt(state DurableState, manifest string) error {
+	text, err := datadir.ReadFileOn(d.files, d.files.PathJoin(d.Dir.Current(), storedir.ReceiptFile))
 	if err != nil && !damage.Is(err) {
 		return err
 	}
 	receipt, ok := storedir.ParseReceipt(text)
-	short := d.Applied.Index < receipt.Index
+	short := state.Applied.Index < receipt.Index
 	if !ok {
-		if err = database.checkManifest(manifest); err != nil && !errors.Is(err, ErrDamaged) {
+		if err = d.checkManifest(manifest); err != nil && !errors.Is(err, ErrDamaged) {
 			return err
 		}
-		short = err != nil || d.Partitions == nil
+		short = err != nil || state.Partitions == nil
 	}
 	if short {
-		return Damaged(RolledBackError{d.Applied.Position})
+		return Damaged(RolledBackError{state.Applied.Position})
 	}
 	return nil
 }
 
+// HoldsData reports whether a file name is that of a table, or of a dataset's records.
 func HoldsData(name string) bool {
 	for _, d := range datasets {
 		if d.HoldsData(name) {

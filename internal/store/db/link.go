@@ -12,31 +12,31 @@ import (
 )
 
 // Link makes a directory of hard links to what the last flush left.
-func (database *DB) Link(dir string) (err error) {
+func (d *DB) Link(dir string) (err error) {
 	defer recoverDiskFailure(&err)
-	if err := database.pebble.Checkpoint(dir); err != nil {
+	if err := d.pebble.Checkpoint(dir); err != nil {
 		return err
 	}
-	for _, d := range datasets {
-		if err := d.Link(database.Dir.Files, database.Dir.Current(), dir); err != nil {
+	for _, kind := range datasets {
+		if err := kind.Link(d.Dir.Files, d.Dir.Current(), dir); err != nil {
 			return err
 		}
 	}
-	return datadir.SyncDirOn(database.Dir.Files, dir)
+	return datadir.SyncDirOn(d.Dir.Files, dir)
 }
 
 // VerifyLinked opens a directory that link has made for reading, and compares its files with its manifests.
 // It leaves out the tables that have been verified before.
-func (database *DB) VerifyLinked(dir string, at AppliedState, verified func(name string) bool) (err error) {
+func (d *DB) VerifyLinked(dir string, at AppliedState, verified func(name string) bool) (err error) {
 	defer recoverDiskFailure(&err)
-	linked := &DB{Environment: database.Environment, tableOptions: database.tableOptions}
+	linked := &DB{Environment: d.Environment, tableOptions: d.tableOptions}
 	linked.Dir.UseCheckpoint = dir
-	names, err := database.Dir.Files.List(linked.Dir.Current())
+	names, err := d.Dir.Files.List(linked.Dir.Current())
 	if err = cmp.Or(err, removeOptions(linked.Dir, names), linked.loadTableList()); err != nil {
 		return err
 	}
 	unheeded := func(err error) error { return err } // damage to a checkpoint must not quarantine the database
-	options := pebbleOptions(withoutLocks{linked.files}, storeconf.DivideMemory(storeconf.MinMemoryBytes), pebbleLogger{database.Log, database.Stop}, unheeded, nil)
+	options := pebbleOptions(withoutLocks{linked.files}, storeconf.DivideMemory(storeconf.MinMemoryBytes), pebbleLogger{d.Log, d.Stop}, unheeded, nil)
 	if err := linked.openForReading(options); err != nil {
 		return err
 	}
@@ -51,15 +51,15 @@ func (database *DB) VerifyLinked(dir string, at AppliedState, verified func(name
 	if err != nil {
 		return err
 	}
-	d, err := linked.ReadDurable()
+	state, err := linked.ReadDurable()
 	if err != nil {
 		return err
 	}
-	if d.Applied != at {
-		return Damaged(RolledBackError{d.Applied.Position})
+	if state.Applied != at {
+		return Damaged(RolledBackError{state.Applied.Position})
 	}
 	for i, kind := range datasets {
-		if err := kind.CheckFiles(linked.files, linked.Dir.Current(), d.manifests[i]); err != nil {
+		if err := kind.CheckFiles(linked.files, linked.Dir.Current(), state.manifests[i]); err != nil {
 			return err
 		}
 	}

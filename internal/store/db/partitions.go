@@ -49,6 +49,7 @@ func (parts *PartitionState) has(p cluster.Partition, at voting.Index) bool {
 	return parts.Held.Has(p) && parts.Since[p] <= at
 }
 
+// Readable returns the partitions that can be read at an index.
 func (parts *PartitionState) Readable(at voting.Index) cluster.PartitionSet {
 	return Filter(parts.Held, func(p cluster.Partition) bool { return parts.has(p, at) })
 }
@@ -58,6 +59,7 @@ func (parts *PartitionState) HeldIn(earlier *PartitionState) cluster.PartitionSe
 	return Filter(parts.Held.Intersect(earlier.Held), func(p cluster.Partition) bool { return parts.Incarnation[p] == earlier.Incarnation[p] })
 }
 
+// HighestSince returns the highest Since of some partitions.
 func (parts *PartitionState) HighestSince(partitions cluster.PartitionSet) (highest voting.Index) {
 	for p := range partitions.All() {
 		highest = max(highest, parts.Since[p])
@@ -65,6 +67,7 @@ func (parts *PartitionState) HighestSince(partitions cluster.PartitionSet) (high
 	return highest
 }
 
+// BeginArrival makes absent partitions arrive. Their effects after an index are applied.
 func (parts *PartitionState) BeginArrival(partitions cluster.PartitionSet, applied voting.Index) {
 	if parts.Arriving.Len() == 0 {
 		parts.ends = nil
@@ -75,6 +78,7 @@ func (parts *PartitionState) BeginArrival(partitions cluster.PartitionSet, appli
 	}
 }
 
+// Drop makes those of the partitions stale that are followed. They get no effect after an index.
 func (parts *PartitionState) Drop(partitions cluster.PartitionSet, applied voting.Index) {
 	partitions = partitions.Intersect(parts.Followed())
 	parts.Held, parts.Arriving, parts.Stale = parts.Held.Without(partitions), parts.Arriving.Without(partitions), parts.Stale.Union(partitions)
@@ -103,6 +107,7 @@ func readPartitionState(r *codec.Reader) *PartitionState {
 	return parts
 }
 
+// Partitions returns the present state of the partitions, which the caller must not change. See Amend.
 func (d *DB) Partitions() *PartitionState { return d.amended.Load() }
 
 // Amend publishes an edited copy of the partition state. It takes the buffer's lock. So a view either has the old
@@ -122,11 +127,13 @@ func (d *DB) Amend(edit func(*PartitionState)) {
 // Served is the partitions that can be read now.
 func (d *DB) Served() cluster.PartitionSet { return d.Partitions().Readable(d.Applied().Index) }
 
+// Only returns the set of one partition.
 func Only(p cluster.Partition) (set cluster.PartitionSet) {
 	set.Add(p)
 	return set
 }
 
+// Filter returns those of some partitions for which a condition holds.
 func Filter(among cluster.PartitionSet, holds func(cluster.Partition) bool) (set cluster.PartitionSet) {
 	for p := range among.All() {
 		if holds(p) {

@@ -44,8 +44,10 @@ var (
 
 func isClientKey(key []byte) bool { return len(key) > 0 && key[0] == engine.NamespaceKey }
 
+// IsID reports whether a key is that of an id, settled or not.
 func IsID(key []byte) bool { return len(key) > 0 && key[0] == engine.NamespaceID }
 
+// AppendPath appends the path of a key, whose cluster.KeyHash is given.
 func AppendPath(b, key []byte, hash uint64) []byte {
 	if isClientKey(key) {
 		return append(appendScanPath(b, hash), key...)
@@ -59,6 +61,7 @@ func appendScanPath(b []byte, hash uint64) []byte {
 	return binary.BigEndian.AppendUint64(b, hash)
 }
 
+// KeyOfPath is the reverse of AppendPath.
 func KeyOfPath(path []byte) []byte {
 	if kindOfPath(path) == scannedKind {
 		return path[scannedHeadBytes:]
@@ -77,6 +80,7 @@ func (s span) has(path []byte) bool {
 	return bytes.Compare(path, s.Low) >= 0 && bytes.Compare(path, s.High) < 0
 }
 
+// PartitionSpan covers all records of a partition.
 func PartitionSpan(p cluster.Partition) span {
 	return span{[]byte{recordTag, byte(p)}, []byte{recordTag, byte(p), plainKind + 1}}
 }
@@ -105,7 +109,8 @@ func clientSpan(p cluster.Partition) span { return scanSpan(p.FirstHash()) }
 
 func accountSpan(p cluster.Partition) span { return namespaceSpan(p, engine.NamespaceAccount) }
 
-func IdSpan(p cluster.Partition) span { return namespaceSpan(p, engine.NamespaceID) }
+// IDSpan covers the ids of a partition.
+func IDSpan(p cluster.Partition) span { return namespaceSpan(p, engine.NamespaceID) }
 
 func namespaceSpan(p cluster.Partition, namespace byte) span {
 	return span{[]byte{recordTag, byte(p), plainKind, namespace}, []byte{recordTag, byte(p), plainKind, namespace + 1}}
@@ -144,11 +149,13 @@ type AppliedState struct {
 	Writes uint64
 }
 
+// Append appends the encoding of the state.
 func (state AppliedState) Append(b []byte) []byte {
 	b = engine.AppendTimes(voting.AppendPosition(b, state.Position), state.Times)
 	return codec.AppendUint(b, state.Writes)
 }
 
+// ReadAppliedState is the reverse of AppliedState.Append.
 func ReadAppliedState(r *codec.Reader) AppliedState {
 	state := AppliedState{Position: voting.ReadPosition(r)}
 	state.Times = engine.ReadTimes(r)
@@ -159,6 +166,7 @@ func ReadAppliedState(r *codec.Reader) AppliedState {
 // Genesis is the first entry of every log. The state after it is empty.
 const Genesis voting.Index = 1
 
+// Moment returns the state as a backup or a recovery names it.
 func (state AppliedState) Moment(active format.Version) backupfile.Moment {
 	return backupfile.Moment{Format: active, Term: state.Term, Index: state.Index, Mark: state.Mark, Times: state.Times, Writes: state.Writes}
 }

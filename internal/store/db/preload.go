@@ -20,6 +20,7 @@ const (
 	preloadPageBlocks  = 64
 )
 
+// ErrNotArchived says that the same Preload will succeed in a few seconds.
 var ErrNotArchived = errors.New("the store has not yet archived the ids up to that position")
 
 // Preload makes one page of what a log keeps in memory.

@@ -84,6 +84,7 @@ func (v *View) addAccountsOfHolds(f *wire.Fetch, answer *wire.Fetched, onward fu
 
 var errTooLarge = errors.New("the values pass the size limit")
 
+// NotOwnedError says that a view lacks a partition.
 func NotOwnedError(p cluster.Partition) error {
 	return fmt.Errorf("the store does not own partition %d at this position", p)
 }

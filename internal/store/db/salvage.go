@@ -1,9 +1,15 @@
 package db
 
 import (
+	"bytes"
 	"errors"
 
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"holdout/internal/cluster"
+	"holdout/internal/store/damage"
+	"holdout/internal/store/storeconf"
 )
 
 // Damage usually touches a few blocks, and leaves most partitions whole. So a damaged database that no peer can
@@ -22,24 +28,24 @@ type Salvage struct {
 func (d *DB) IsDamaged() bool { return errors.Is(d.Quarantined(), ErrDamaged) }
 
 // StartSalvage reads every partition, once and in the background.
-func (database *DB) StartSalvage() {
-	if database.salvaging.Swap(true) {
+func (d *DB) StartSalvage() {
+	if d.salvaging.Swap(true) {
 		return
 	}
 	go func() {
-		if !database.users.TryRLock() {
+		if !d.users.TryRLock() {
 			return
 		}
-		defer database.users.RUnlock()
-		d, err := database.readDurableOfDamaged()
-		if err != nil || d.Partitions == nil {
+		defer d.users.RUnlock()
+		state, err := d.readDurableOfDamaged()
+		if err != nil || state.Partitions == nil {
 			return
 		}
-		had := d.Partitions.Readable(d.Applied.Index)
-		sound := Filter(had, func(p cluster.Partition) bool { return database.closing.Err() == nil && database.readsThrough(p) })
-		if database.closing.Err() == nil {
-			database.Log.Info("has read through a database that is out of service", "sound_partitions", sound.Len(), "of", had.Len())
-			database.salvage.Store(&Salvage{d.Applied, sound})
+		had := state.Partitions.Readable(state.Applied.Index)
+		sound := Filter(had, func(p cluster.Partition) bool { return d.closing.Err() == nil && d.readsThrough(p) })
+		if d.closing.Err() == nil {
+			d.Log.Info("has read through a database that is out of service", "sound_partitions", sound.Len(), "of", had.Len())
+			d.salvage.Store(&Salvage{state.Applied, sound})
 		}
 	}()
 }
@@ -63,3 +69,78 @@ func (d *DB) CheckSendable(p cluster.Partition) error {
 
 // Salvaged is what StartSalvage has found, or nil if it has not finished.
 func (d *DB) Salvaged() *Salvage { return d.salvage.Load() }
+
+// OpenCorrupt opens a database that Open has refused, as when a file is missing or cut short. It is
+// quarantined from the start, and nothing in it changes. A read fails where it needs what is gone.
+func OpenCorrupt(env storeconf.Environment) (*DB, error) {
+	d, err := openWith(env, true, func(d *DB) error {
+		state, err := d.readDurableOfDamaged()
+		if err != nil {
+			return err
+		}
+		d.buffer.floor, d.buffer.applied = state.Applied, state.Applied
+		d.amended.Store(state.Partitions)
+		d.durable.Store(state.Partitions)
+		return d.openArchives(state.manifests)
+	})
+	if err != nil {
+		return nil, err
+	}
+	d.quarantineReason.CompareAndSwap(nil, new(Damaged("it does not open")))
+	close(d.written)
+	close(d.cleanedUp)
+	return d, nil
+}
+
+// openCorruptPebble does without the tables that are not what the MANIFEST describes.
+// Such a file may be another table, whose checksums hold, so none of it may be read.
+func (d *DB) openCorruptPebble(options *pebble.Options) error {
+	refused := map[string]error{}
+	options.FS = withoutTables{options.FS, refused}
+	if err := d.openForReading(options); err != nil {
+		return err
+	}
+	tables := d.tablesOfManifest()
+	for i, err := range eachTable(tables, d.compareWithManifest) {
+		if errors.Is(err, errOtherBounds) || err != nil && !damage.Is(err) { // a wrong MANIFEST would hide records that the tables have
+			return errors.Join(err, d.pebble.Close())
+		}
+		refused[tables[i].Name] = err
+	}
+	return nil
+}
+
+// withoutTables refuses to open some tables, each for its own reason.
+type withoutTables struct {
+	vfs.FS
+	refused map[string]error
+}
+
+func (w withoutTables) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	if why := w.refused[w.PathBase(path)]; why != nil {
+		return nil, why
+	}
+	return w.FS.Open(path, options...)
+}
+
+// readDurableOfDamaged is ReadDurable. In a corrupt database all is durable, so it can use Get, which
+// stops at the newest table that has the key, where an iterator would need the older ones too.
+func (d *DB) readDurableOfDamaged() (DurableState, error) {
+	if !d.corrupt {
+		return d.ReadDurable()
+	}
+	state, err := readState(func(key []byte) ([]byte, bool, error) {
+		value, closer, err := d.pebble.Get(key)
+		if errors.Is(err, pebble.ErrNotFound) {
+			return nil, false, nil
+		} else if err != nil {
+			return nil, false, err
+		}
+		value = bytes.Clone(value)
+		return value, true, closer.Close()
+	})
+	if err == nil && state.Partitions == nil {
+		err = pebble.ErrNotFound
+	}
+	return state, err
+}

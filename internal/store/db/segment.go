@@ -86,12 +86,14 @@ func (seg *Segment) bytes() int64 {
 	return int64(cap(seg.data) + seg.largeBytes + cap(seg.versions)*versionOverheadBytes + cap(seg.states)*stateBytes)
 }
 
+// UsedBytes is the memory that the segment's contents take.
 func (seg *Segment) UsedBytes() int64 {
 	return int64(len(seg.data) + seg.largeBytes + len(seg.versions)*versionOverheadBytes + len(seg.states)*stateBytes)
 }
 
 func (seg *Segment) first() voting.Index { return seg.states[0].Index }
 
+// Last is the state after the segment's last entry.
 func (seg *Segment) Last() AppliedState { return seg.states[len(seg.states)-1] }
 
 // add records an effect of the entry whose state was appended last.

@@ -74,6 +74,7 @@ func (d *DB) capture(at voting.Index) (*View, error) {
 // Has reports whether a partition is whole and exact in the view, which no later drop changes.
 func (v *View) Has(p cluster.Partition) bool { return v.Partitions.has(p, v.At.Index) }
 
+// Close releases what the view has pinned. The database cannot close before that.
 func (v *View) Close() {
 	_ = v.disk.Close() // only repeats an error that a read has reported
 	for _, snapshot := range v.archived {
@@ -187,7 +188,7 @@ func (v *View) Walk(s span, visit func(path []byte, r Record) bool) error {
 
 // WalkAccountsAndIDs visits the accounts of a partition, and those of its ids that are not in the archive, until visit returns false.
 func (v *View) WalkAccountsAndIDs(p cluster.Partition, visit func(key, value []byte) bool) error {
-	for _, s := range []span{accountSpan(p), IdSpan(p)} {
+	for _, s := range []span{accountSpan(p), IDSpan(p)} {
 		if err := v.Walk(s, func(path []byte, r Record) bool { return visit(KeyOfPath(path), r.Value) }); err != nil {
 			return err
 		}

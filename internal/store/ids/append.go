@@ -30,15 +30,15 @@ type Record = dataset.Record
 
 // appender is the state of Append and Seal.
 type appender struct {
-	now      int64
-	open     generation // without a file if the next block starts a new one
-	born     int64      // of open
-	unsynced bool
-	voidEnd  uint64   // no block from here on has a void record
-	salvage  extent   // the blocks still to be salvaged; those before them have been
-	blocks   []byte   // not yet written
-	hashes   []uint64 // of the block being filled
-	tail     tail
+	now        int64
+	open       generation // without a file if the next block starts a new one
+	born       int64      // of open
+	unsynced   bool
+	voidEnd    uint64   // no block from here on has a void record
+	compacting extent   // the blocks still to be compacted; those before them have been
+	blocks     []byte   // not yet written
+	hashes     []uint64 // of the block being filled
+	tail       tail
 }
 
 // Append adds those of the records that are live at now, for snapshots taken
@@ -127,12 +127,12 @@ func (w *appender) fillBlock(records []Record, order []hashed) []hashed {
 }
 
 // roll starts a new generation, if there is none open or that one has had its share.
-// One that has lapsed or is being salvaged always has, so a manifest never takes one back in.
+// One that has lapsed or is being compacted always has, so a manifest never takes one back in.
 func (a *Archive) roll() error {
 	w := &a.appender
 	end := a.head().end
 	size := max(minGenerationBlocks, (end-a.durable.Load().first)/generationsBySize)
-	if w.open.file != nil && w.open.first >= w.salvage.end && w.open.blocks() < size && w.now-w.born < (w.open.until-w.born)/generationsPerLife {
+	if w.open.file != nil && w.open.first >= w.compacting.end && w.open.blocks() < size && w.now-w.born < (w.open.until-w.born)/generationsPerLife {
 		return nil
 	}
 	if err := w.sync(); err != nil {
@@ -175,7 +175,7 @@ func (w *appender) sync() error {
 
 // Seal makes all that was appended durable, and gives the manifest that opens
 // the archive in this state. It leaves out the oldest generations, as far as
-// they have been salvaged, or have lapsed by the time last given to Append.
+// they have been compacted, or have lapsed by the time last given to Append.
 func (a *Archive) Seal() ([]byte, error) {
 	if err := a.appender.sync(); err != nil {
 		return nil, err
@@ -186,7 +186,7 @@ func (a *Archive) Seal() ([]byte, error) {
 
 func (w *appender) live(s *Snapshot) []generation {
 	live := s.generations
-	for len(live) > 0 && (live[0].until <= w.now || live[0].end <= w.salvage.first) {
+	for len(live) > 0 && (live[0].until <= w.now || live[0].end <= w.compacting.first) {
 		live = live[1:]
 	}
 	return live

@@ -147,14 +147,14 @@ func TestDamageIsFoundAndNeverGivesAWrongAnswer(t *testing.T) {
 				p := newPair(t, vfs.NewMem(), tinyMemory)
 				p.fill(6, forever)
 				p.awaitRest()
-				p.must(p.Patrol(func(int) bool { return true }))
+				p.must(p.VerifyAll(func(int) bool { return true }))
 				for _, f := range p.head().files() {
 					if strings.HasSuffix(f.Name, kind) {
 						replace(p.Files, f.Name, damage(readAll(p.Files, f.Name)))
 						break
 					}
 				}
-				found := p.Patrol(func(int) bool { return true })
+				found := p.VerifyAll(func(int) bool { return true })
 				var index *IndexError
 				if found == nil || errors.As(found, &index) != (kind == ".index") {
 					t.Fatalf("the patrol found: %v", found)

@@ -57,12 +57,9 @@ func (a SettledArchive) NeedsCompaction(freeBytes func() int64) bool {
 	return a.Wasteful() || a.RewriteUnsalted(freeBytes)
 }
 
-// Compact implements dataset.Archive.
-func (a SettledArchive) Compact() ([]Record, int, func(), error) { return a.Salvage() }
-
 // Verify implements dataset.Archive.
 func (a SettledArchive) Verify(wanted func(name string) bool, pause func(bytes int) bool) error {
-	return a.PatrolSome(wanted, pause)
+	return a.VerifySome(wanted, pause)
 }
 
 // DiskBytes implements dataset.Archive.

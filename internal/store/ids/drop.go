@@ -8,10 +8,10 @@ import (
 
 // Partitions share blocks, so one cannot be cut out. It is dropped by raising the
 // number of the first block that counts for it. Once enough of the archive is waste,
-// it is salvaged: what still counts is appended again, and the old generations go.
+// it is compacted: what still counts is appended again, and the old generations go.
 //
 // Calls of the methods in this file must not overlap with each other, Append or
-// Seal, except as Salvage says. Their effects are durable with the next manifest.
+// Seal, except as Compact says. Their effects are durable with the next manifest.
 
 // firstBlocks gives, for each partition, the block before which its records are void.
 type firstBlocks [cluster.Partitions]uint64
@@ -20,10 +20,10 @@ const (
 	// dropped is the first block of a partition that takes no records.
 	dropped = math.MaxUint64
 
-	// A salvage begins when one record in so many is void. A larger number would
+	// A compaction begins when one record in so many is void. A larger number would
 	// free the disk sooner, and write the rest more often while a store shrinks.
-	salvageAtOneIn = 5
-	salvageBlocks  = 256
+	compactAtOneIn   = 5
+	compactionBlocks = 256
 )
 
 func (s *Snapshot) isVoid(hash, block uint64) bool { return block < s.firsts[partitionOf(hash)] }
@@ -51,10 +51,10 @@ func (a *Archive) setFirsts(partitions cluster.PartitionSet, to func(uint64) uin
 	a.change(func(s *Snapshot) { s.firsts = &firsts })
 }
 
-// Wasteful reports whether Salvage has work to do.
+// Wasteful reports whether Compact has work to do.
 func (a *Archive) Wasteful() bool {
 	w, s := &a.appender, a.head()
-	if w.salvage.blocks() > 0 {
+	if w.compacting.blocks() > 0 {
 		return true
 	}
 	live := w.live(s)
@@ -62,10 +62,10 @@ func (a *Archive) Wasteful() bool {
 		return false
 	}
 	blocks := extent{live[0].first, s.end}
-	if void, all := s.waste(blocks); void == 0 || void*salvageAtOneIn < all {
+	if void, all := s.waste(blocks); void == 0 || void*compactAtOneIn < all {
 		return false
 	}
-	w.salvage = blocks
+	w.compacting = blocks
 	return true
 }
 
@@ -87,14 +87,14 @@ func (s *Snapshot) waste(blocks extent) (void, all float64) {
 	return void, all
 }
 
-// Salvage reads the next blocks of a wasteful archive, and gives the records in
+// Compact reads the next blocks of a wasteful archive, and gives the records in
 // them that still count. It may overlap with Append and Seal. The caller appends
 // those records and then calls done, with no Drop in between.
-func (a *Archive) Salvage() (records []Record, bytesRead int, done func(), err error) {
+func (a *Archive) Compact() (records []Record, bytesRead int, done func(), err error) {
 	s := a.Snapshot()
 	defer s.Close()
-	left := a.appender.salvage
-	step := extent{left.first, min(left.first+salvageBlocks, left.end)}
+	left := a.appender.compacting
+	step := extent{left.first, min(left.first+compactionBlocks, left.end)}
 	buffer := make([]byte, step.blocks()*blockBytes)
 	for number := step.first; number < step.end && err == nil; number++ {
 		err = s.readBlock(number, buffer[(number-step.first)*blockBytes:][:blockBytes], func(key, value []byte) bool {
@@ -104,5 +104,5 @@ func (a *Archive) Salvage() (records []Record, bytesRead int, done func(), err e
 			return true
 		})
 	}
-	return records, len(buffer), func() { a.appender.salvage.first = step.end }, err
+	return records, len(buffer), func() { a.appender.compacting.first = step.end }, err
 }

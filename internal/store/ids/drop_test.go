@@ -25,7 +25,7 @@ func TestDroppedRecordsNeverComeBackAndSalvageFreesTheirDisk(t *testing.T) {
 		p = openPair(t, options(t, files, tinyMemory), p.twin)
 		p.must(p.differences())
 	}
-	batches := 20 // for a salvage of several steps
+	batches := 20 // for a compaction of several steps
 	if testing.Short() {
 		batches = 7
 	}
@@ -50,7 +50,7 @@ func TestDroppedRecordsNeverComeBackAndSalvageFreesTheirDisk(t *testing.T) {
 	p.must(p.differences())
 
 	for step := 0; p.Wasteful(); step++ {
-		records, _, done, err := p.Salvage()
+		records, _, done, err := p.Compact()
 		p.must(err)
 		p.must(p.Append(records, p.twin.now))
 		done()

@@ -124,7 +124,7 @@ func TestAnotherStoresIDsFromBeforeTheRaiseAreNotBelieved(t *testing.T) {
 		t.Fatal("it begins a rewrite that the disk has no room for")
 	}
 	for p.Wasteful() || p.RewriteUnsalted(func() int64 { return 1 << 30 }) {
-		records, _, done, err := p.Salvage()
+		records, _, done, err := p.Compact()
 		p.must(errors.Join(err, p.Append(records, p.twin.now)))
 		done()
 		p.seal()

@@ -4,7 +4,7 @@ package ids
 // as it goes, so it needs room only for the largest one, and for what checkpoints still link.
 const rewriteRoomBytes = 8 << 30
 
-// RewriteUnsalted begins a salvage of the generations that have no salt, if there are any and the disk has
+// RewriteUnsalted begins a compaction of the generations that have no salt, if there are any and the disk has
 // room, and reports whether it has. Nothing tells such a file from another store's, and its records get a salt
 // by being appended again. Call it only while Wasteful is false, and under the rules of drop.go.
 func (a *Archive) RewriteUnsalted(room func() int64) bool {
@@ -19,6 +19,6 @@ func (a *Archive) RewriteUnsalted(room func() int64) bool {
 	if room() < min(2*int64(blocks.blocks())*blockBytes, rewriteRoomBytes) {
 		return false
 	}
-	a.appender.salvage = blocks
+	a.appender.compacting = blocks
 	return true
 }

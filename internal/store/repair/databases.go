@@ -73,6 +73,7 @@ func (s *Databases) Abandon(why error) {
 	}
 }
 
+// ErrRebuilding is why a store without a whole database does not serve.
 var ErrRebuilding = errors.New("the store is copying its partitions from other sites")
 
 // Serving gives the database if it may be read, or else the reason why not.

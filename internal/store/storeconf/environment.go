@@ -22,6 +22,7 @@ type Environment struct {
 	Stop   func(error) // ends the process
 }
 
+// NewEnvironment divides the memory that the cluster file gives a store.
 func NewEnvironment(config process.Config, on storedir.Dir, t Tuning, stop func(error)) (Environment, error) {
 	memoryBytes := config.Layout.Current().Settings.StoreMemoryBytes
 	if memoryBytes < MinMemoryBytes {
@@ -45,6 +46,7 @@ type Tuning struct {
 	ReconstructAfter time.Duration // how long a damaged store that no peer can offer waits before it tries its checkpoints
 }
 
+// DefaultTuning is what a real store runs with.
 var DefaultTuning = Tuning{
 	KeepVersions:     2 * time.Second,
 	FlushEvery:       5 * time.Second,

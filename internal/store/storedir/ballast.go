@@ -15,6 +15,7 @@ const (
 	dataPerBallast = 16 << 10 // the MANIFEST grows with the number of tables
 )
 
+// Ballast returns the path of that file, and its size.
 func (s Dir) Ballast() (path string, bytes uint64) {
 	path = s.Files.PathJoin(s.Root, ballastFile)
 	if info, err := s.Files.Stat(path); err == nil {
@@ -44,6 +45,7 @@ func (s Dir) KeepBallast(dataBytes uint64) {
 	_ = datadir.WriteFileOn(s.Files, path, noise)
 }
 
+// DropBallastIfFull deletes the ballast if the disk has less free than its size.
 func (s Dir) DropBallastIfFull() {
 	path, have := s.Ballast()
 	if usage, err := s.Files.GetDiskUsage(s.Root); err == nil && usage.AvailBytes < have {

@@ -23,6 +23,7 @@ type Dir struct {
 	UseCheckpoint string // or the view of one that is opened, only for reading, on the checkpoint in this directory
 }
 
+// Current is the path of the database in use.
 func (s Dir) Current() string {
 	if s.UseCheckpoint != "" {
 		return s.UseCheckpoint
@@ -33,6 +34,7 @@ func (s Dir) Current() string {
 	return s.Files.PathJoin(s.Root, "data")
 }
 
+// Previous is the path of the database that the current one has replaced.
 func (s Dir) Previous() string { return s.Files.PathJoin(s.Root, "previous") }
 
 // SetAside makes the current database the previous one, if the disk has room
@@ -69,12 +71,14 @@ func (s Dir) SetAsideWithoutDeleting(now time.Time) error {
 	return s.MakePrevious()
 }
 
+// PreviousIsAhead compares the receipts of the two databases.
 func (s Dir) PreviousIsAhead() bool {
 	current, _ := s.Receipt(s.Current())
 	previous, _ := s.Receipt(s.Previous())
 	return previous.Index > current.Index
 }
 
+// Lost is the path to which a database is moved if only an operator may delete it.
 func (s Dir) Lost(now time.Time) string {
 	return s.Files.PathJoin(s.Root, "lost-"+now.UTC().Format("20060102T150405.000"))
 }
@@ -104,11 +108,13 @@ func (s Dir) KeepForOperator(now time.Time) (aside string, err error) {
 	return aside, s.Rename(s.Current(), aside)
 }
 
+// HasPrevious reports whether there is a previous database.
 func (s Dir) HasPrevious() bool {
 	_, err := s.Files.Stat(s.Previous())
 	return err == nil
 }
 
+// DropCurrent deletes the current database, which must be closed.
 func (s Dir) DropCurrent() error { return s.drop(s.Current()) }
 
 // drop renames first, so that a crash cannot leave part of a database.
@@ -122,6 +128,7 @@ func (s Dir) drop(dir string) error {
 	return s.emptyTrash()
 }
 
+// DropPrevious deletes the previous database, if there is one.
 func (s Dir) DropPrevious() error {
 	if !s.HasPrevious() {
 		return s.emptyTrash()
@@ -133,6 +140,7 @@ func (s Dir) trash() string { return s.Files.PathJoin(s.Root, "trash") }
 
 func (s Dir) emptyTrash() error { return s.Files.RemoveAll(s.trash()) }
 
+// Rename moves a database to a name in the data directory, and makes that durable.
 func (s Dir) Rename(from, to string) error {
 	if err := s.Files.Rename(from, to); err != nil {
 		return err
@@ -151,6 +159,7 @@ func (s Dir) Size(dir string) (sum uint64) {
 	return sum
 }
 
+// WithPrefix returns the names that have a prefix, in the order of the numbers that follow it.
 func WithPrefix(names []string, prefix string) []string {
 	found := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !strings.HasPrefix(name, prefix) })
 	slices.SortFunc(found, func(a, b string) int { return cmp.Or(len(a)-len(b), strings.Compare(a, b)) }) // by their numbers
@@ -160,6 +169,7 @@ func WithPrefix(names []string, prefix string) []string {
 // CheckpointsDir has a database's checkpoints and its redo log. It is inside the database's directory, so it goes wherever that goes.
 const CheckpointsDir = "past"
 
+// Subdirectory returns a Dir inside this one, in which a database can be built.
 func (s Dir) Subdirectory(name string) Dir {
 	return Dir{Files: s.Files, Root: s.Files.PathJoin(s.Root, name)}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+// ErrNoHardLinks is why RequireHardLinks refuses.
 var ErrNoHardLinks = errors.New("the file system has no hard links, which a store needs for its checkpoints; " +
 	"move the data directory to one that has them, such as ext4 or XFS")
 

@@ -25,6 +25,7 @@ func receiptFor(at voting.Position) []byte {
 	return fmt.Appendf(nil, receiptTemplate, index, term, crc32.ChecksumIEEE(fmt.Append(nil, index, term)))
 }
 
+// WriteReceipt durably replaces the receipt of the current database.
 func (s Dir) WriteReceipt(at voting.Position) error {
 	return datadir.WriteFileOn(s.Files, s.Files.PathJoin(s.Current(), ReceiptFile), receiptFor(at))
 }
@@ -35,6 +36,7 @@ func (s Dir) Receipt(dir string) (at voting.Position, ok bool) {
 	return ParseReceipt(text)
 }
 
+// ParseReceipt decodes a receipt, and reports whether it is whole.
 func ParseReceipt(text []byte) (at voting.Position, ok bool) {
 	if n, _ := fmt.Sscanf(string(text), "%d %d %x %x", &at.Index, &at.Term, new(uint32), &at.Mark); n < 3 || !bytes.Equal(text, receiptFor(at)) {
 		return voting.Position{}, false

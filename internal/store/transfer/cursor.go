@@ -77,20 +77,20 @@ type received struct {
 	bytes     uint64       // received, up to the cursor
 }
 
-func (d received) append(b []byte) []byte {
-	return codec.AppendUint(codec.AppendUint(d.cursor.append(b), d.exactFrom), d.bytes)
+func (state received) append(b []byte) []byte {
+	return codec.AppendUint(codec.AppendUint(state.cursor.append(b), state.exactFrom), state.bytes)
 }
 
 // receivedOf reads how far a partition has come. It is zero if nothing has.
-func receivedOf(database *db.DB, p cluster.Partition) (d received, err error) {
-	err = database.ReadProgress(p, func(in *codec.Reader) {
-		d = received{cursor: readCursor(in), exactFrom: voting.Index(in.Uint()), bytes: in.Uint()}
+func receivedOf(d *db.DB, p cluster.Partition) (state received, err error) {
+	err = d.ReadProgress(p, func(in *codec.Reader) {
+		state = received{cursor: readCursor(in), exactFrom: voting.Index(in.Uint()), bytes: in.Uint()}
 	})
-	return d, err
+	return state, err
 }
 
-func (d received) progress() db.ArrivalProgress {
-	return db.ArrivalProgress{Encoded: d.append(nil), Complete: d.phase == finished, ExactFrom: d.exactFrom}
+func (state received) progress() db.ArrivalProgress {
+	return db.ArrivalProgress{Encoded: state.append(nil), Complete: state.phase == finished, ExactFrom: state.exactFrom}
 }
 
 func appendRecord(b, key []byte, r db.Record) []byte {

@@ -190,6 +190,7 @@ func (s *Peers) provePatch(ctx context.Context, q request, copies []cluster.Proc
 	return (&patchJob{Peers: s, request: q, copies: copies, take: func(chunkHead, *codec.Reader) error { return nil }}).run(ctx)
 }
 
+// MayPatch reports whether the active format lets stores ask for patches.
 func (s *Peers) MayPatch() bool { return s.layout.Current().Format >= format.Second }
 
 // SurveyForPatches is survey for when damaged copies have to complete each other. It counts the store's own, if there is one.
@@ -222,6 +223,7 @@ func (s *Peers) SurveyForPatches(ctx context.Context, wanted cluster.PartitionSe
 	return lowest, nil
 }
 
+// ErrNothingToPatch says that a patch was not even tried.
 var ErrNothingToPatch = errors.New("there are no two damaged copies")
 
 // copiesToPatch lists the damaged copies from which to put together a partition that nobody offers, if that may be tried now.

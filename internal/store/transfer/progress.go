@@ -51,9 +51,9 @@ func (m *meter) bytesPerSecond(now time.Duration, bytes uint64) uint64 {
 // those that have arrived are a good guide. Until then it goes by the sources' disks.
 func (m *scheduler) bytesEach() uint64 {
 	var sum, n, offered uint64
-	for _, d := range m.states {
-		if d.phase == finished {
-			sum, n = sum+d.bytes, n+1
+	for _, state := range m.states {
+		if state.phase == finished {
+			sum, n = sum+state.bytes, n+1
 		}
 	}
 	if n > 0 {
@@ -68,19 +68,19 @@ func (m *scheduler) bytesEach() uint64 {
 func (m *scheduler) publish(parts *db.PartitionState) {
 	a, each := &arrival{}, m.bytesEach()
 	a.BytesPerSecond = m.meter.bytesPerSecond(m.Clock.Monotonic(), m.progress.bytes.Load())
-	for partition, d := range m.states {
-		if d.incarnation != parts.Incarnation[partition] {
+	for partition, state := range m.states {
+		if state.incarnation != parts.Incarnation[partition] {
 			continue
 		}
 		if p := m.pulls[partition]; p != nil {
-			d.bytes += p.receivedBytes.Load()
+			state.bytes += p.receivedBytes.Load()
 			a.sources = append(a.sources, p.peer)
 		}
-		a.DoneBytes += d.bytes
+		a.DoneBytes += state.bytes
 		if parts.Arriving.Has(partition) {
-			d.bytes = max(d.bytes, each)
+			state.bytes = max(state.bytes, each)
 		}
-		a.TotalBytes += d.bytes
+		a.TotalBytes += state.bytes
 	}
 	slices.Sort(a.sources)
 	a.sources = slices.Compact(a.sources)

@@ -153,11 +153,11 @@ func (m *scheduler) loadProgress(parts *db.PartitionState) error {
 	}
 	for p := range counted.All() {
 		if known, ok := m.states[p]; !ok || known.incarnation != parts.Incarnation[p] {
-			d, err := receivedOf(m.into, p)
+			state, err := receivedOf(m.into, p)
 			if err != nil {
 				return err
 			}
-			m.states[p] = partitionProgress{d, parts.Incarnation[p]}
+			m.states[p] = partitionProgress{state, parts.Incarnation[p]}
 		}
 	}
 	return nil

@@ -38,7 +38,7 @@ type SenderHost interface {
 	// Report returns what the store tells the logs.
 	Report() *wire.Report
 	// DurableRanges says where the database's checkpoints would lead after a crash.
-	DurableRanges(*db.DB) []storeapi.Reach
+	DurableRanges(*db.DB) []storeapi.RecoverableRange
 }
 
 // A Sender answers the stores that ask what this one has, and sends them partitions.
@@ -112,6 +112,7 @@ func (s *Sender) meetRequest(ctx context.Context, out *stream) error {
 	return (&sendJob{Sender: s, from: d, out: out, request: q}).send()
 }
 
+// OfferOf says what can be copied from a database.
 func (s *Sender) OfferOf(d *db.DB) Offer {
 	o := Offer{At: d.Applied(), archive: d.ArchiveOpening(), busy: s.host.Busy()}
 	o.Partitions = d.Partitions().Readable(o.At.Index)

@@ -22,6 +22,7 @@ const (
 	MaxLagForBusy = engine.Time(time.Second)
 )
 
+// ErrLogFirst is why a store does not copy from the leader's site for now.
 var ErrLogFirst = errors.New("this site is behind in the log, which needs the link more")
 
 // source is what the scheduler knows of a peer.

@@ -162,11 +162,11 @@ func (s *stream) receiveAnswer() (*codec.Reader, error) {
 type Offer struct {
 	At         db.AppliedState
 	Partitions cluster.PartitionSet
-	Durable    cluster.PartitionSet // those of them that it is to keep, and has on its disk
-	bytesEach  uint64               // roughly; see Reliability for zero
-	archive    uint64               // as in a cursor
-	busy       bool                 // clients are waiting for its reads
-	Ranges     []storeapi.Reach     // of its disk; see askForOffer
+	Durable    cluster.PartitionSet        // those of them that it is to keep, and has on its disk
+	bytesEach  uint64                      // roughly; see Reliability for zero
+	archive    uint64                      // as in a cursor
+	busy       bool                        // clients are waiting for its reads
+	Ranges     []storeapi.RecoverableRange // of its disk; see askForOffer
 }
 
 // Reliability is how far an offer can be counted on. Of several, the highest counts.
@@ -206,7 +206,7 @@ func (s *stream) receiveOffer() (Offer, error) {
 	o := Offer{At: db.ReadAppliedState(r), Partitions: cluster.ReadPartitionSet(r), Durable: cluster.ReadPartitionSet(r)}
 	o.bytesEach, o.archive, o.busy = r.Uint(), r.Uint(), r.Bool()
 	for r.Len() > 0 {
-		o.Ranges = append(o.Ranges, storeapi.Reach{From: voting.Index(r.Uint()), Through: backupfile.Moment{Index: voting.Index(r.Uint())}, Partitions: cluster.ReadPartitionSet(r)})
+		o.Ranges = append(o.Ranges, storeapi.RecoverableRange{From: voting.Index(r.Uint()), Through: backupfile.Moment{Index: voting.Index(r.Uint())}, Partitions: cluster.ReadPartitionSet(r)})
 	}
 	return o, r.Finish()
 }

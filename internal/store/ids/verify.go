@@ -6,15 +6,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// Patrol checks every file against its checksums. After each step it calls rest
+// VerifyAll checks every file against its checksums. After each step it calls rest
 // with the bytes read, and stops if that returns false. It pins nothing, so it
 // may take hours, and the archive may be closed meanwhile.
-func (a *Archive) Patrol(rest func(bytes int) bool) error {
-	return a.PatrolSome(func(string) bool { return true }, rest)
+func (a *Archive) VerifyAll(rest func(bytes int) bool) error {
+	return a.VerifySome(func(string) bool { return true }, rest)
 }
 
-// PatrolSome is Patrol for the files that are wanted.
-func (a *Archive) PatrolSome(wanted func(name string) bool, rest func(bytes int) bool) error {
+// VerifySome is VerifyAll for the files that are wanted.
+func (a *Archive) VerifySome(wanted func(name string) bool, rest func(bytes int) bool) error {
 	s := a.head()
 	if s == nil {
 		return nil
