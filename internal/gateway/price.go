@@ -27,6 +27,9 @@ const (
 	guessHalfLife = 250 * time.Millisecond
 )
 
+// followedBytes is the price of a record that a read needs but does not name. A LOOKUP has two: a block of postings, and its refunds.
+const followedBytes = 768
+
 // quote sets the price of the next request, and the limit on the values that it may read.
 func (p *pipeline) quote(r *request) {
 	if r.Page != nil && r.Page.Postings != nil {
@@ -40,7 +43,7 @@ func (p *pipeline) quote(r *request) {
 		return
 	}
 	alone, values := p.next == p.requests.Head, r.Cost.Values
-	limit, bytes := 0, r.Cost.Fixed
+	limit, bytes := 0, r.Cost.Fixed+followedBytes*len(r.Followed)
 	switch {
 	case r.Need.Total > 0:
 		limit, bytes = 2*r.Need.Longest, bytes+r.Need.Total // the values may grow meanwhile

@@ -161,7 +161,7 @@ func (s *Reads) evaluate(a *attempt) {
 			replies[i] = Detached(replies[i], fetched)
 		}
 	}, func(a *attempt) {
-		for _, i := range outdated {
+		for _, i := range a.follow(outdated) {
 			switch t := a.tickets[i]; {
 			case !t.live():
 			case len(a.tickets) == 1 && !t.call().FitsLog():
@@ -181,6 +181,27 @@ func (s *Reads) evaluate(a *attempt) {
 		}
 		s.end(a)
 	})
+}
+
+// follow has the reads asked again that lack records which only other records name, such as the posting behind
+// a LOOKUP. The next attempt fetches all at one position. It returns the other outdated reads, and any that still lack something.
+func (a *attempt) follow(outdated []int) (rest []int) {
+	var again []Ticket
+	for _, i := range outdated {
+		if r := a.tickets[i].call(); r != nil && r.Page == nil && r.Followed == nil {
+			if r.Followed = engine.Missing(a.commands[i:i+1], a.records); r.Followed != nil {
+				again = append(again, a.tickets[i])
+				continue
+			}
+		}
+		rest = append(rest, i)
+	}
+	for _, t := range again {
+		if t.live() {
+			t.Connection.RetryReads(0)
+		}
+	}
+	return rest
 }
 
 // presents gives, for each read, the earliest present that any of its attempts has been told. Each is from after its arrival.

@@ -21,6 +21,7 @@ type Call struct {
 	Cost     engine.Cost
 	Need     engine.Need // once it has been deferred
 	Price    admission.Price
+	Followed [][]byte // keys that a read does not name, but that an earlier attempt found it to need
 
 	At      voting.Index // where the read path found the reply
 	present engine.Time  // the earliest that the read path has named for it, or zero: see reads.evaluate

@@ -109,7 +109,9 @@ func (s *Reads) send() {
 	}
 	a := attempt{tickets: s.waiting.Take(count), commands: commands, term: read.Term, floor: s.router.answered.position(), postings: read.Postings != nil, round: s.ask(), sentAt: s.router.now()}
 	timeouts, asked := 0, 0
+	var followed [][]byte
 	for _, t := range a.tickets {
+		followed = append(followed, t.call().Followed...)
 		timeouts = max(timeouts, t.Connection.ReadTimeouts())
 		a.bytes += t.call().Price.Bytes
 		asked += t.call().Cost.Fixed
@@ -124,6 +126,9 @@ func (s *Reads) send() {
 	s.aside(read.ID, s.heavy && asked > HeavyBytes && commands != nil, func() { // any others leave in order, and so get their positions in order
 		if commands != nil {
 			records = engine.Named(commands)
+			for _, key := range followed {
+				records.Want(key)
+			}
 			read.Keys, read.Limits = records.Keys(), records.Limits()
 		}
 		frame = wire.Encode(&read)
