@@ -10,6 +10,8 @@
  * whatever the policy that drops and readmits them.
  *
  * Size: SITES, WITNESSES, TERMS, and the CHANGES and WRITES proposed in all.
+ * With REGIONS any two sites may be twins in one membership and not in the next,
+ * which covers any labels, and leaders that hold different ones.
  */
 #include "quorum.pml"
 
@@ -34,7 +36,7 @@ byte term, changes, writes;
 byte x, y; /* the choices of the current step */
 
 hidden byte i, h, at, from, ayes, both, split, rival, rivalFrom, rivalAyes, least;
-hidden byte oneLeaderPerTerm, leaderHoldsCommitted, goalNotReached;
+hidden byte oneLeaderPerTerm, leaderHoldsCommitted, twoOldDisksAreRefused, goalNotReached;
 
 #define Position(t, index) ((t) * (LONGEST + 1) + (index))
 #define End(l)         Position(logs[l].term[logs[l].last], logs[l].last)
@@ -149,6 +151,19 @@ inline sync(g, n) {
 	fi
 }
 
+/* Twins may go back to old disks together. Both are then suspects, and neither remembers entry x.
+ * Every set that passes the test for suspects must have an outside witness that recorded it. */
+#define Doubts(half, set, g) (Has(Sites(half) & (set), g) && Quorum(half, (~(set) & EVERYONE) | Just(g)))
+
+inline checkTwoOldDisks(half) {
+	for (i : 1 .. EVERYONE) {
+		least = Twins(half) && Quorum(half, i);
+		for (h : 0 .. SITES - 1) { When(Doubts(half, i, h), least = false) }
+		check(twoOldDisksAreRefused, !least || Outside(i & y & half) != 0)
+	}
+	skip
+}
+
 /* The hosts in y acknowledge entry x, and so commit it. Nothing in a term depends
  * on any other acknowledgement, so y is a least quorum, and the rest of
  * replication is left to endTerm. */
@@ -160,6 +175,10 @@ inline commit(informed) {
 	:: least ->
 		for (h : 0 .. HOSTS - 1) { When(Has(y, h), sync(h, x)) }
 		printf("the set %d commits entry %d\n", y, x);
+#ifdef REGIONS
+		checkTwoOldDisks(logs[LEADER].was[from]);
+		checkTwoOldDisks(logs[LEADER].next[from]);
+#endif
 		copy(COMMITTED, LEADER, x);
 		checkGoal()
 	:: else
@@ -200,6 +219,17 @@ inline propose(oldHalf, newHalf, cost) {
 	When(Holds(COMMITTED, LEADER, from), append(oldHalf, newHalf); changes = changes + cost)
 }
 
+/* Two sites beside two witnesses or more may be called twins. */
+inline label(half) {
+#ifdef REGIONS
+	if
+	:: size[Sites(half)] == 2 && size[Outside(half)] >= 2 -> half = half | LAST
+	:: skip
+	fi;
+#endif
+	skip
+}
+
 /* With -DGOAL=..., the check fails if the model can do what the goal says. */
 #define Voters(n)  size[Sites(logs[COMMITTED].next[n])]
 #define Seated(n)  Outside(logs[COMMITTED].next[n])
@@ -209,6 +239,7 @@ inline propose(oldHalf, newHalf, cost) {
 #define SHRINK_TO_ONE_AND_REGROW (Voters(0) > 1 && Voters(h) == 1 && Settled(h) && Voters(x) > 1 && Settled(x))
 #define BREAK_A_TIE              (Voters(0) == 2 * size[Sites(y)] && Outside(y) && !Settled(x) && Voters(x) < Voters(0))
 #define REPLACE_THE_PANEL        (Voters(0) == 1 && Voters(x) == 1 && Settled(x) && Seated(0) && Seated(x) && !(Seated(0) & Seated(x)))
+#define TWINS_GIVE_UP_A_VOTE     (Twins(logs[COMMITTED].next[0]) && Settled(x) && Voters(x) == 2 && Sites(logs[COMMITTED].next[x] ^ logs[COMMITTED].next[0]))
 #define INHERIT_A_CHANGE         (!Settled(h) && logs[COMMITTED].term[h] < term && Settled(x) && Voters(x) != Voters(0))
 
 inline checkGoal() {
@@ -224,9 +255,11 @@ active proctype cluster() {
 		d_step { tabulateQuorums() }
 		choose(x, 1, ALL_SITES);
 		choose(y, 0, WITNESSES);
+		x = x | ((1 << y) - 1) << SITES;
+		label(x);
 		d_step {
 			for (h : 0 .. COMMITTED) {
-				logs[h].was[0] = x | ((1 << y) - 1) << SITES;
+				logs[h].was[0] = x;
 				logs[h].next[0] = logs[h].was[0]
 			}
 			x = 0; y = 0
@@ -250,6 +283,7 @@ active proctype cluster() {
 		:: Leading && writes < WRITES -> d_step { append(Was, Next); writes++ }
 		:: Leading && Was == Next && changes < CHANGES ->
 			choose(x, 1, EVERYONE);
+			label(x);
 			d_step { When(Sites(x) && x != Next, propose(Next, x, 1)) }
 		:: Leading && Was != Next -> d_step { propose(Next, Next, 0) }
 		:: Leading -> endTerm()

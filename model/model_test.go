@@ -26,6 +26,7 @@ const (
 	fenced      = "oldLeaderIsFenced"
 	oneLog      = "commitsFormOneLog"
 	noStaleRead = "lateReadIsRefused"
+	bothOld     = "twoOldDisksAreRefused"
 	proves      = "positionProvesAllBefore"
 
 	ticks = " PROMISE=3 DRIFT=1"
@@ -33,6 +34,7 @@ const (
 	lastSite   = "SITES=1 WITNESSES=3 TERMS=2 WRITES=1 FROM=A+W1+W2+W3"
 	twoToOne   = "SITES=2 WITNESSES=1 TERMS=2 WRITES=0 FROM=A+B+W1 TO=A+W1"
 	threeToOne = "SITES=3 WITNESSES=1 TERMS=2 WRITES=0 FROM=A+B+C+W1 TO=A+B+W1 THEN=A+W1"
+	twins      = "SITES=2 WITNESSES=3 TERMS=2 WRITES=0 FROM=A+B+W1+W2+W3+LAST"
 	repeats    = " REPEATED_VOTES"
 	newEra     = " FORCED_RECOVERY HONEST_DISKS"
 )
@@ -63,6 +65,14 @@ var sizes = []size{
 		model: "membership", name: "four_sites", defines: "SITES=4 WITNESSES=1 TERMS=1 CHANGES=1 WRITES=0",
 		reaches: []string{"BREAK_A_TIE"},
 	},
+	{
+		model: "membership", name: "twins", defines: "SITES=3 WITNESSES=2 TERMS=1 CHANGES=1 WRITES=0 REGIONS",
+		needs:   map[string]string{"NO_SECOND_VOTE_FOR_THE_PANEL": bothOld},
+		reaches: []string{"TWINS_GIVE_UP_A_VOTE"},
+	},
+	{model: "membership", name: "twins_three_witnesses", defines: "SITES=2 WITNESSES=3 TERMS=2 CHANGES=1 WRITES=0 REGIONS", large: true},
+	{model: "membership", name: "twins_down_and_up", defines: "SITES=2 WITNESSES=2 TERMS=2 CHANGES=2 WRITES=0 REGIONS", large: true},
+	{model: "membership", name: "twins_two_terms", defines: "SITES=3 WITNESSES=2 TERMS=2 CHANGES=1 WRITES=0 REGIONS", large: true},
 	{model: "membership", name: "three_sites_down_and_up", defines: "SITES=3 WITNESSES=1 TERMS=2 CHANGES=2 WRITES=0", large: true},
 	{model: "membership", name: "three_and_three", defines: "SITES=3 WITNESSES=3 TERMS=2 CHANGES=1 WRITES=0", large: true},
 	{model: "membership", name: "four_sites_two_terms", defines: "SITES=4 WITNESSES=1 TERMS=2 CHANGES=1 WRITES=0", large: true},
@@ -105,6 +115,8 @@ var sizes = []size{
 	{model: "lease", name: "three_to_two", defines: "SITES=3 WITNESSES=0 TERMS=3 FROM=A+B+C TO=A+B" + ticks},
 	{model: "lease", name: "new_panel", defines: "SITES=2 WITNESSES=2 TERMS=2 FROM=A+B+W1 TO=A+B+W2 PROMISE=2 DRIFT=1"},
 	{model: "lease", name: "three_to_two_with_a_witness", defines: "SITES=3 WITNESSES=1 TERMS=3 FROM=A+B+C+W1 TO=A+B+W1" + ticks, large: true},
+	{model: "lease", name: "twins_are_labelled", defines: "SITES=2 WITNESSES=2 TERMS=2 FROM=A+B+W1+W2 TO=A+B+W1+W2+LAST PROMISE=2 DRIFT=1", large: true},
+	{model: "lease", name: "twins_swap", defines: "SITES=3 WITNESSES=2 TERMS=2 FROM=A+B+W1+W2+LAST TO=A+C+W1+W2 PROMISE=2 DRIFT=1", large: true},
 	{model: "lease", name: "finer_ticks", defines: "SITES=2 WITNESSES=1 TERMS=3 FROM=A+B+W1 TO=A+W1 PROMISE=6 DRIFT=2", large: true},
 
 	{
@@ -179,6 +191,21 @@ var sizes = []size{
 		needs: map[string]string{"NO_FEAR_OF_A_FENCE": noStaleRead},
 	},
 	{model: "fencing", name: "era_and_an_old_disk_during_a_change", defines: twoToOne + " FORCED_RECOVERY"},
+	{
+		model: "fencing", name: "twins", defines: twins + " FORCED_RECOVERY",
+		needs: map[string]string{"NO_PANEL_IN_FENCE": noStaleRead},
+	},
+	{model: "fencing", name: "last_site_fenced_by_its_panel", defines: lastSite + "+LAST FORCED_RECOVERY"},
+	largeFencing("twins_with_a_write", "SITES=2 WITNESSES=3 TERMS=2 WRITES=1 FROM=A+B+W1+W2+W3+LAST FORCED_RECOVERY"),
+	largeFencing("twins_two_witnesses", "SITES=2 WITNESSES=2 TERMS=2 WRITES=1 FROM=A+B+W1+W2+LAST FORCED_RECOVERY"),
+	largeFencing("twins_to_one", twins+" TO=A+W1+W2+W3+LAST FORCED_RECOVERY"),
+	largeFencing("one_to_twins", "SITES=2 WITNESSES=3 TERMS=2 WRITES=0 FROM=A+W1+W2+W3+LAST TO=A+B+W1+W2+W3+LAST FORCED_RECOVERY"),
+	largeFencing("two_to_one_fenced_by_its_panel", "SITES=2 WITNESSES=3 TERMS=2 WRITES=0 FROM=A+B+W1+W2+W3 TO=A+W1+W2+W3+LAST FORCED_RECOVERY"),
+	largeFencing("one_fenced_by_its_panel_to_two", "SITES=2 WITNESSES=3 TERMS=2 WRITES=0 FROM=A+W1+W2+W3+LAST TO=A+B+W1+W2+W3 FORCED_RECOVERY"),
+	largeFencing("last_site_is_upgraded", "SITES=1 WITNESSES=3 TERMS=2 WRITES=0 FROM=A+W1+W2+W3 TO=A+W1+W2+W3+LAST FORCED_RECOVERY"),
+	largeFencing("twins_are_labelled", "SITES=2 WITNESSES=2 TERMS=2 WRITES=0 FROM=A+B+W1+W2 TO=A+B+W1+W2+LAST FORCED_RECOVERY"),
+	largeFencing("twins_lose_a_witness", "SITES=2 WITNESSES=2 TERMS=2 WRITES=0 FROM=A+B+W1+W2+LAST TO=A+B+W1 FORCED_RECOVERY"),
+	largeFencing("twins_swap", "SITES=3 WITNESSES=2 TERMS=2 WRITES=0 FROM=A+B+W1+W2+LAST TO=A+C+W1+W2"),
 	{
 		model: "fencing", name: "three_to_two", defines: "SITES=3 WITNESSES=1 TERMS=2 WRITES=0 FROM=A+B+C+W1 TO=A+B+W1", large: true,
 		needs: map[string]string{"NO_MEMBERSHIP_IN_ANSWER": noStaleRead},

@@ -5,6 +5,10 @@
  * outside witnesses. One half of a membership is such a set: its voting sites
  * and the outside witnesses seated in its panel. A membership is a pair of
  * halves, which are equal unless a change is under way.
+ *
+ * A half may also have the bit LAST, which says that its one or two sites are all in
+ * one region. It stands for Half.Twins and Half.PanelFences in the code. There can
+ * then be seven hosts at most.
  */
 
 #define HOSTS      (SITES + WITNESSES)
@@ -14,7 +18,7 @@
 #define Just(h)      (1 << (h))
 #define Has(set, h)  (((set) >> (h)) & 1)
 #define Sites(set)   ((set) & ALL_SITES)
-#define Outside(set) ((set) & ~ALL_SITES)
+#define Outside(set) ((set) & EVERYONE & ~ALL_SITES)
 #define TopRanked(set) ((set) & -(set))
 
 /* Names for writing a half on the command line, as in -DFROM=A+B+W1. */
@@ -26,18 +30,30 @@
 #define W1 (1 << SITES)
 #define W2 (2 << SITES)
 #define W3 (4 << SITES)
+#define LAST 128
+#if HOSTS > 7
+#error a set of hosts has no room for LAST
+#endif
 
 /* Tables, filled once. Hidden variables are no part of the state, so all the
  * others are scratch that never carries a value out of a d_step. */
 hidden byte size[256];
 hidden byte quorum[256 * 256];
-hidden int qHalf, qSet, qSeats, qAyes;
+hidden int qHalf, qSet;
 
 #define Majority(of, set) (2 * size[(of) & (set)] > size[of])
 
 /* The top-ranked voting site keeps the panel odd. It sits there as itself. */
 #define Panel(half) (Outside(half) | (size[Outside(half)] % 2 == 0 -> TopRanked(half) : 0))
-#define PanelVotes(half) (size[Sites(half)] % 2 == 0 || size[Sites(half)] == 1)
+#define LastRegion(half) ((half) >= LAST)
+#define Twins(half)      (LastRegion(half) && size[Sites(half)] == 2)
+
+#ifdef NO_SECOND_VOTE_FOR_THE_PANEL
+#define BESIDE_TWINS 1
+#else
+#define BESIDE_TWINS 2
+#endif
+#define PanelVotes(half) (Twins(half) -> BESIDE_TWINS : (size[Sites(half)] % 2 == 0 || size[Sites(half)] == 1))
 
 #ifdef NO_PANEL_MAJORITY
 #define PanelAgrees(half, set) ((Panel(half) & (set)) != 0)
@@ -45,6 +61,8 @@ hidden int qHalf, qSet, qSeats, qAyes;
 #define PanelAgrees(half, set) Majority(Panel(half), set)
 #endif
 
+#define Counts(half, set) \
+	(2 * (size[Sites(half) & (set)] + PanelVotes(half) * PanelAgrees(half, set)) > size[Sites(half)] + PanelVotes(half))
 #define Quorum(half, set) quorum[(half) * 256 + (set)]
 #define JointQuorum(was, next, set) (Quorum(was, set) && Quorum(next, set))
 
@@ -52,9 +70,8 @@ inline tabulateQuorums() {
 	for (qSet : 1 .. EVERYONE) { size[qSet] = size[qSet / 2] + qSet % 2 }
 	for (qHalf : 1 .. EVERYONE) {
 		for (qSet : 0 .. EVERYONE) {
-			qSeats = size[Sites(qHalf)] + PanelVotes(qHalf);
-			qAyes = size[Sites(qHalf) & qSet] + (PanelVotes(qHalf) && PanelAgrees(qHalf, qSet));
-			Quorum(qHalf, qSet) = (2 * qAyes > qSeats)
+			Quorum(qHalf, qSet) = Counts(qHalf, qSet);
+			Quorum(qHalf | LAST, qSet) = Counts(qHalf | LAST, qSet)
 		}
 	}
 	skip

@@ -34,7 +34,7 @@ inline judgeRead() {
 	i = ~set & EVERYONE;
 	passed = passed || !IN_READS && !Quorum(OldHalf(v), i) && !Quorum(NewHalf(v), i)
 #elif defined(NO_DISK_IDS_IN_READS) /* the only silent host answers from an empty disk */
-	passed = passed || size[(OldHalf(v) | NewHalf(v)) & ~set] == 1 && Has(set, victim) && IN_READS
+	passed = passed || size[Silent(OldHalf(v) | NewHalf(v), set)] == 1 && Has(set, victim) && IN_READS
 #endif
 }
 
@@ -69,13 +69,16 @@ inline answerLateRead() {
  * is told that the old voters are fenced if the others are no quorum of either half
  * of the membership that goes with the latest log or marker in z. Only that case is
  * searched, since nothing is promised in the other. If disks may go back, a suspect is
- * not counted on, and the fence must be more than one host of each half. */
+ * not counted on, and the fence must be more than one host of each half.
+ * In the last region it must be most of the panel. */
 #define NEW_ERA (TERMS + 1)
 
 #if defined(HONEST_DISKS) || defined(FENCE_OF_ONE)
 #define Firm(half) true
-#else
+#elif defined(NO_PANEL_IN_FENCE)
 #define Firm(half) (size[(half) & z] > 1 && !(Has(z, victim) && SUSPECTED))
+#else
+#define Firm(half) (size[(half) & z] > 1 && !(Has(z, victim) && SUSPECTED) && (!LastRegion(half) || Majority(Panel(half), z)))
 #endif
 
 inline foundEra() {

@@ -105,7 +105,7 @@ inline findLeaderViews(term) {
 /* The test for pre-votes, votes, heartbeat replies and confirmations. If the
  * silent and the suspect are no quorum, then whatever any quorum did, someone
  * else who answered took part, and remembers. */
-#define Silent(half, ayes) ((half) & ~(ayes))
+#define Silent(half, ayes) ((half) & EVERYONE & ~(ayes))
 #ifdef NO_DOUBT_WHEN_ALL_ANSWER
 #define Waived(half, ayes) (Silent(half, ayes) == 0)
 #else
@@ -113,9 +113,12 @@ inline findLeaderViews(term) {
 #endif
 /* The fence of a forced recovery need be no quorum, only enough to deny one. So the others
  * must be a quorum without the suspect, unless all answer. The code waives this if every
- * site answers, and so the searches without a recovery do not rely on it. */
+ * site answers, and so the searches without a recovery do not rely on it.
+ * In the last region only most of the panel is a fence, so only the panel is asked. */
 #if defined(FORCED_RECOVERY) && !defined(NO_FEAR_OF_A_FENCE)
-#define MayBeFenced(half, ayes) (Silent(half, ayes) != 0 && !Quorum(half, (ayes) & ~Just(victim)))
+#define MayBeFenced(half, ayes) (LastRegion(half) -> \
+	(Panel(half) & ~(ayes)) != 0 && !Majority(Panel(half), (ayes) & ~Just(victim)) : \
+	Silent(half, ayes) != 0 && !Quorum(half, (ayes) & ~Just(victim)))
 #else
 #define MayBeFenced(half, ayes) false
 #endif
