@@ -1,6 +1,7 @@
 package lognode
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -16,9 +17,7 @@ import (
 
 // askTime runs at every site, so that a new leader knows the time at once.
 func (s *Server) askTime() error {
-	peers := slices.DeleteFunc(s.layout.Current().Processes(), func(p cluster.Process) bool {
-		return p.Role() == cluster.RoleStore || p.Place() == s.site
-	})
+	peers := logtime.PeersOf(s.layout.Current(), s.site)
 	r := s.reign.Load()
 	sent, due := s.clocks.Tick(peers, r != nil)
 	if !due {
@@ -28,7 +27,7 @@ func (s *Server) askTime() error {
 	if r != nil && s.layout.Current().Format >= format.Second {
 		ties = r.pace.Load().Ties()
 	}
-	for _, peer := range peers {
+	for _, peer := range slices.Sorted(maps.Keys(peers)) {
 		ask := ties[peer]
 		ask.Sent = sent
 		send(s.net, peer, transport.Control, &ask)
