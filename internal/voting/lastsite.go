@@ -1,5 +1,7 @@
 package voting
 
+import "holdout/internal/format"
+
 // The last site's panel breaks no tie. It is there to speak for that site's disk after a restart, so the site keeps
 // its last witness, and stops while that is away. If it went on alone, a copy of its disk from that moment
 // could not be told from the disk itself. journal/bug-old-disk-second-leader.md has the proof.
@@ -61,6 +63,20 @@ func (n *Node) lastResort(p *plan) HostSet {
 		return (l.counsel.eligible & l.verdict.fit & witnesses &^ p.voters.Panel).Where(func(h Host) bool { return !l.counsel.unwanted[h].so })
 	}
 	return 0
+}
+
+// fencedByPanel reports whether a half should have FencedByPanel set. With fewer than three outside witnesses it would change nothing.
+// It waits for format.Third, because the `holdout recover` of release 1.1.0 calls the last site and one witness a fence.
+func (c *Config) fencedByPanel(h Half) bool {
+	return c.Format >= format.Third && h.Sites.Len() == 1 && (h.Panel&^h.Sites).Len() >= 3
+}
+
+// planFence comes after every other change to the sites and the panel.
+func (n *Node) planFence(p *plan) {
+	was := p.voters.FencedByPanel
+	if p.voters.FencedByPanel = n.cfg.fencedByPanel(p.voters); p.voters.FencedByPanel != was && len(p.reasons) == 0 {
+		p.because("the active format has changed what fences the last site")
+	}
 }
 
 // unfenced is those who answer, and so are in no later era. If all sites do, that stands for everybody:

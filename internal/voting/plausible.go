@@ -62,7 +62,7 @@ func (m *Membership) wellFormed() bool {
 		if half.Sites == 0 || half.Sites&^m.Sites != 0 || half.Panel == 0 || half.PanelID != 0 && half.PanelID&panelBit == 0 {
 			return false
 		}
-		if half.Twins && (half.Sites.Len() != 2 || half.PanelID == 0) {
+		if half.Twins && (half.Sites.Len() != 2 || half.PanelID == 0) || half.FencedByPanel && half.Sites.Len() != 1 {
 			return false
 		}
 	}

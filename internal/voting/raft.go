@@ -253,6 +253,20 @@ func (n *Node) raftProposeChange(next Membership) {
 	}
 }
 
+// assertChangeIsLogged checks the entries that a leader writes. Raft returns no error for a change that it refuses,
+// but logs an empty entry in its place, and the leader would wait for a membership that never comes.
+func (n *Node) assertChangeIsLogged(entries []*pb.Entry) {
+	l := n.lead
+	if l == nil || l.changeAt == l.first {
+		return
+	}
+	for _, e := range entries {
+		if at := positionOf(e); at.Index == l.changeAt && at.Term == l.term && e.GetType() != pb.EntryConfChangeV2 {
+			panic(fmt.Sprintf("voting: Raft has refused the change at %v, under membership %+v", at, n.members))
+		}
+	}
+}
+
 // raftApplyChange has Raft count by a membership that has been committed.
 func (n *Node) raftApplyChange(change *pb.ConfChangeV2, members Membership) {
 	if err := n.raft.ApplyConfChange(change).Equivalent(members.confState()); err != nil {

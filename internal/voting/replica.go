@@ -65,6 +65,7 @@ func (n *Node) write(w Write) {
 	w.State = State{Self: n.self, Term: n.term, Vote: n.vote, Commit: n.commit, Applied: n.applied.Index, Members: n.members}
 	p := pendingWrite{seq: w.Seq, started: n.awake, state: w.State, alters: n.last.Index + 1}
 	if len(w.Entries) > 0 {
+		n.assertChangeIsLogged(w.Entries)
 		n.extendLineage(w.Entries)
 		p.alters, n.last = Index(w.Entries[0].GetIndex()), n.lineage.Marked(positionOf(w.Entries[len(w.Entries)-1]))
 		if n.disowned = 0; n.lead != nil && n.lead.term == n.term {

@@ -37,7 +37,7 @@ var twinRules = []mutant{
 	without("the lead does not wait for a standby to get a seat", "standby_holds_up_no_move_of_the_lead", unexpected,
 		edit{"handover.go", " | n.standbys()", ""}),
 	without("only most of their panel fences twins", "twins_lose_power_and_one_returns", unexpected,
-		edit{"quorum/half.go", "if h.Twins {", "if false {"}),
+		edit{"quorum/half.go", "h.Twins || h.Fenced", "h.Fenced"}),
 	without("twins fear a fence by most of their panel", "twins_old_disk_opens_no_fence", unexpected,
 		edit{"quorum/half.go", "return h.Panel&^answered != 0 &&", "return false &&"}),
 }

@@ -18,7 +18,7 @@ var regionRules = []prose.Rule[action]{
 	// Hosts know nothing of these two until they learn the layout.
 	{Form: "{hosts} are labelled as one region", Means: func(t *telling) { t.relabel(append(slices.Clone(t.layout().regions), t.someone())) }},
 	{Form: "the labels are removed", Means: func(t *telling) { t.relabel(nil) }},
-	{Form: "the format is {number}", Means: func(t *telling) { t.format = format.Version(t.number()); t.foundWithout(0) }},
+	{Form: "the format is {number}", Means: func(t *telling) { t.format = format.Version(t.number()) }},
 	{Form: "the format is raised", Means: func(t *telling) { t.format = format.Newest; t.publish(t.layout()) }},
 }
 

@@ -18,7 +18,8 @@ func planAfterLoss(t *testing.T, sites, witnesses, lost string) *Recovery {
 		}
 		return set
 	}
-	last := voting.Seat(hosts(sites), hosts(witnesses))
+	last := voting.Seat(hosts(strings.ReplaceAll(sites, "+", " ")), hosts(witnesses))
+	last.Twins = strings.Contains(sites, "+")
 	for _, p := range f.Cluster.Processes() {
 		f.change(p, func(fake *fakeProcess) {
 			fake.remains.Bulletin.Voters, fake.bulletin.Voters, fake.down = last, last, strings.Contains(lost, p.Place())
@@ -29,12 +30,14 @@ func planAfterLoss(t *testing.T, sites, witnesses, lost string) *Recovery {
 
 func TestARecoveryIsRefusedUnlessTheVotersAreFencedOrDestroyed(t *testing.T) {
 	for name, c := range map[string]struct{ sites, witnesses, lost, needed string }{
-		"two witnesses fence the last site":       {"ash", "den nyc", "ash", ""},
-		"the fence rests on one witness's disk":   {"ash", "nyc", "ash chi den", "ash"},
-		"the lost sites are a quorum":             {"ash chi sea", "den nyc", "ash chi", "ash,chi"},
-		"the last site may have taken back chi":   {"ash", "nyc", "ash chi nyc", "ash,chi"},
-		"the fence rests on the last site's disk": {"ash", "nyc", "chi den nyc", "nyc"},
-		"the last site is itself the founder":     {"sea", "nyc", "ash chi den", ""},
+		"two witnesses fence the last site":         {"ash", "den nyc", "ash", ""},
+		"the fence rests on one witness's disk":     {"ash", "nyc", "ash chi den", "ash"},
+		"the lost sites are a quorum":               {"ash chi sea", "den nyc", "ash chi", "ash,chi"},
+		"the last site may have taken back chi":     {"ash", "nyc", "ash chi nyc", "ash,chi"},
+		"the fence rests on the last site's disk":   {"ash", "nyc", "chi den nyc", "nyc"},
+		"the last site is itself the founder":       {"sea", "nyc", "ash chi den", ""},
+		"twins are fenced by two witnesses":         {"ash+chi", "den nyc", "ash chi", ""},
+		"twins could go on with the lost witnesses": {"ash+chi", "den nyc", "den nyc", "den,nyc"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := planAfterLoss(t, c.sites, c.witnesses, c.lost)

@@ -35,6 +35,9 @@ func TestTheFenceIsNotOverstated(t *testing.T) {
 func TestTheVotersAreCalledFencedOnlyIfNoOneDiskCanUndoThat(t *testing.T) {
 	c := cluster.Loopback([]string{"ash", "chi", "dal", "sjc", "sea"}, []string{"nyc", "den", "lax"}, 1, 1)
 	all, last := voting.Seat(c.Voting().Sites, c.Voting().Witnesses), voting.Seat(voting.Hosts(c.HostOf("chi")), c.Voting().Witnesses)
+	byPanel, pair := last, voting.Hosts(c.HostOf("ash"), c.HostOf("chi"))
+	byPanel.FencedByPanel = true
+	twins := voting.Regions{pair}.Seat(pair, c.Voting().Witnesses)
 	for _, test := range []struct {
 		voters voting.Half
 		told   string // ? marks a suspect, and - an empty disk
@@ -54,6 +57,12 @@ func TestTheVotersAreCalledFencedOnlyIfNoOneDiskCanUndoThat(t *testing.T) {
 		{last, "sea? chi nyc", "MAY NOT STAY FENCED", "are fenced"},
 		{voting.Seat(last.Sites, voting.Hosts(c.HostOf("nyc"))), "sea? nyc", "MAY NOT STAY FENCED", ""},
 		{voting.Seat(voting.Hosts(c.HostOf("sea")), c.Voting().Witnesses), "sea nyc", "MAY NOT STAY FENCED", ""},
+		{byPanel, "sea? chi nyc", "MAY NOT STAY FENCED", ""},
+		{byPanel, "sea? nyc den", "MAY NOT STAY FENCED", "are fenced"},
+		{twins, "sea? nyc den lax", "are fenced", ""},
+		{twins, "sea? nyc den", "MAY NOT STAY FENCED", "are fenced"},
+		{twins, "sea? ash chi nyc", "MAY NOT STAY FENCED", ""},
+		{twins, "sea? ash nyc", "CANNOT BE FENCED", ""},
 		{voting.Half{}, "sea- nyc-", "CANNOT BE FENCED", ""},
 	} {
 		s := &survivors{

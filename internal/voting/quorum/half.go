@@ -25,6 +25,9 @@ type Half struct {
 	// power together, or go back to old disks together. It is part of the membership, because hosts
 	// may hold different layouts. Since format.Third.
 	Twins bool `json:",omitempty"`
+	// FencedByPanel means that this is the last site, and that only most of its panel counts as a fence, as with Twins.
+	// It can then restart while a witness is away. See mayBeFenced. Since format.Third.
+	FencedByPanel bool `json:",omitempty"`
 }
 
 // PanelVotes reports whether a set of so many sites needs the panel: to break a
@@ -109,10 +112,10 @@ func (h Half) ElectsAmong(answered, yes, suspects HostSet) bool {
 // forgotten it and some host that has not answered. Those who remember one answer nothing. A fence need be
 // no quorum, only enough to deny one. That is the same in every half but those of the last site and of twins.
 //
-// Either twin must be able to restart while the other stays down. So only most of their panel counts as a
-// fence. `holdout recover` asks this very function, and so calls nothing else one.
+// A twin must be able to restart while the other stays down, and the last site while a witness is away. So for them only
+// most of the panel counts as a fence. `holdout recover` asks this very function, and so calls nothing else one.
 func (h Half) mayBeFenced(answered, others HostSet) bool {
-	if h.Twins {
+	if h.Twins || h.FencedByPanel {
 		return h.Panel&^answered != 0 && !MostOf(h.Panel, others)
 	}
 	return h.Electors()&^answered != 0 && !h.IsQuorum(others)

@@ -35,6 +35,9 @@ func everyHalf(yield func(Half) bool) {
 			if twins := (Regions{testSites}).Seat(sites, outside); twins != half && !yield(twins) {
 				return
 			}
+			if half.FencedByPanel = true; sites.Len() == 1 && !yield(half) {
+				return
+			}
 		}
 	}
 }
@@ -64,8 +67,8 @@ func TestTrustMeansEveryEarlierQuorumIsRememberedByAnotherHost(t *testing.T) {
 					if half.IsQuorum(earlier) && earlier&yes.Without(suspect) == 0 {
 						want = false
 					}
-					// Or they were a fence, of more than one host. That of twins has most of their panel.
-					fence := !half.IsQuorum(half.Electors()&^earlier) && earlier.Len() > 1 && (!half.Twins || MostOf(half.Panel, earlier))
+					// Or they were a fence, of more than one host. That of twins, or of a last site that says so, has most of the panel.
+					fence := !half.IsQuorum(half.Electors()&^earlier) && earlier.Len() > 1 && (!half.Twins && !half.FencedByPanel || MostOf(half.Panel, earlier))
 					if fence && earlier&yes.Without(suspect) == 0 {
 						want = false
 					}

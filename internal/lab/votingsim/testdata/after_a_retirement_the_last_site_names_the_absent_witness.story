@@ -1,4 +1,6 @@
 # A stated limit, however long ago the retirement was: see old_disk_opens_no_fence_of_a_retired_site.
+# Format 7 has a narrower rule: see last_site_restarts_beside_two_of_three_witnesses.
+The format is 6.
 The cluster is down to chi and the witnesses.
 Sea is retired. Everyone learns the layout.
 Within 10 s, sea is gone.
