@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"testing"
@@ -40,6 +41,7 @@ func TestMain(m *testing.M) {
 	if rule == "" {
 		os.Exit(m.Run())
 	}
+	debug.SetGCPercent(1000) // as in the simulator's own tests
 	i := slices.IndexFunc(mutants, func(m mutant) bool { return m.rule == rule })
 	if err := mutants[i].catch(os.Stdout); err != nil && !(mutants[i].want == nothing && errors.Is(err, errUnnoticed)) {
 		fmt.Println(err)
@@ -65,33 +67,29 @@ func TestEachRuleIsMissed(t *testing.T) {
 	}
 }
 
-// The whole core must not be "caught", or a catch would prove nothing. This also
-// makes the test's cached result depend on the stories.
-func TestWholeCoreIsNotCaught(t *testing.T) {
-	told := map[string]bool{}
+// A catch proves something only if the whole core passes the story. The simulator's TestStories shows that of
+// every story in that directory, in every telling. Reading them here makes this test's cached result depend on them.
+func TestEachStoryIsOneThatTheWholeCoreMustPass(t *testing.T) {
 	for _, m := range mutants {
-		if told[m.story] {
-			continue
+		if _, err := m.readStory(); err != nil {
+			t.Error(err)
 		}
-		told[m.story] = true
-		t.Run(m.story, func(t *testing.T) {
-			t.Parallel()
-			if err := m.catch(io.Discard); !errors.Is(err, errUnnoticed) {
-				t.Errorf("got %v, want %v", err, errUnnoticed)
-			}
-		})
 	}
+}
+
+func (m mutant) readStory() (*votingsim.Story, error) {
+	text, err := os.ReadFile(filepath.Join("../votingsim/testdata", m.story+".story"))
+	if err != nil {
+		return nil, err
+	}
+	return votingsim.ParseStory(string(text))
 }
 
 var errUnnoticed = errors.New("every telling passes")
 
 // catch tells the story in one way after another, until the wanted check fails.
 func (m mutant) catch(out io.Writer) error {
-	text, err := os.ReadFile(filepath.Join("../votingsim/testdata", m.story+".story"))
-	if err != nil {
-		return err
-	}
-	story, err := votingsim.ParseStory(string(text))
+	story, err := m.readStory()
 	if err != nil {
 		return err
 	}

@@ -151,19 +151,27 @@ func (w *world) post(m voting.Message) {
 	})
 }
 
+// receive is input for a message. It makes a closure only for one that must wait, since messages are most of a run's work.
 func (h *host) receive(m voting.Message) {
-	h.input(func() {
-		if h.w.Messages {
-			h.w.tracef("    %s to %v: %s", placeNames[m.From.Host()], h, describeMessage(m))
-		}
-		if hb, ok := m.Body.(*voting.Heartbeat); ok {
-			h.markers[m.From.Host()] = hb.Marker
-		}
-		if h.site != nil {
-			h.site.heard[m.From.Host()] = h.w.now
-		}
-		h.process.Receive(h.now(), m)
-	})
+	if h.paused {
+		h.input(func() { h.read(m) })
+	} else if h.process != nil {
+		h.read(m)
+		h.output()
+	}
+}
+
+func (h *host) read(m voting.Message) {
+	if h.w.Messages {
+		h.w.tracef("    %s to %v: %s", placeNames[m.From.Host()], h, describeMessage(m))
+	}
+	if hb, ok := m.Body.(*voting.Heartbeat); ok {
+		h.markers[m.From.Host()] = hb.Marker
+	}
+	if h.site != nil {
+		h.site.heard[m.From.Host()] = h.w.now
+	}
+	h.process.Receive(h.now(), m)
 }
 
 func describeMessage(m voting.Message) string {
