@@ -33,9 +33,17 @@ func (d *damper) strikeHard(now, base time.Duration) {
 	}
 }
 
+// standing is the number of strikes that have not been forgiven.
+func (d *damper) standing(now, base time.Duration) int {
+	if now-d.last > forgivenAfter*base {
+		return 0
+	}
+	return d.strikes
+}
+
 // wait is base after one strike or none, and doubles with each further one.
 func (d *damper) wait(now, base time.Duration, longest int) time.Duration {
-	if d.strikes == 0 || now-d.last > forgivenAfter*base {
+	if d.standing(now, base) == 0 {
 		return base
 	}
 	return base * time.Duration(min(1<<(d.strikes-1), longest))
