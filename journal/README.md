@@ -16,6 +16,9 @@ Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage
 | [confirmed-reads](confirmed-reads.md) | reads that trust a lease against reads that ask a quorum: both measured |
 | [failover](failover.md) | what clients wait for after an election, and how the gateways throttled themselves |
 | [marking-every-batch](marking-every-batch.md) | sparing an operator after a power cut at two or three sites: built, measured, and not kept |
+| [twins](twins.md) | two sites in one region: the simple rules that lose writes, and the six that do not |
+| [fewer-needless-stops](fewer-needless-stops.md) | a restart of the last site beside an absent witness, a short probation, and the crash that still stops two sites |
+| [voting-packages](voting-packages.md) | splitting the voting core, one comparison of two histories, and what its tests cost |
 | [log-time](log-time.md) | whose clock decides expiry |
 | [retention](retention.md) | the clock by which ids are forgotten |
 | [planned-work](planned-work.md) | hosts that come and go, drains, planned stops and vouching |

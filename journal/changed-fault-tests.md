@@ -552,3 +552,16 @@ No limit, timing, workload or seed has changed. Tests that reached into the data
 | `TestACopySaysWhenItWasMade` | demands the full answer in format 5 too, where it demanded the short one that 1.0.0 needed |
 | the tests in `patch_test.go` that count attempts | compare the errors, where they compared pointers to them. Each attempt makes a new error |
 | the tests in `failed_test.go` that fail a write of a copy | look for `(*DB).Ingest` in the stack, the new name of `(*replica).merge` |
+
+## The fence of the last site, and the short probation
+
+Nobody else has read these changes yet.
+
+| test | change | why it is as strict |
+|---|---|---|
+| The stories `old_disk_opens_no_fence`, `last_site_restarts_while_a_witness_is_away` and `after_a_retirement_the_last_site_names_the_absent_witness` | They begin with "The format is 6", and are otherwise unchanged | They demand a refusal that [format 7 removes on purpose](fewer-needless-stops.md). The refusals that remain in format 7 are in `old_witness_opens_no_fence_of_the_panel`, `last_site_needs_two_witnesses_that_have_not_restarted` and `old_last_site_is_refused_by_two_of_three_witnesses` |
+| `TestTrustMeansEveryEarlierQuorumIsRememberedByAnotherHost` | It moved to `quorum`, and also visits the halves of twins and of a last site that its panel fences | Every half that it visited before has the same expectation |
+| The mutant "one change at a time" | It must now end in a panic, and not in a stall | A new assertion catches it earlier |
+| `TestWholeCoreIsNotCaught` | It only reads the stories now | `TestStories` tells every one of them in every way, on the same core |
+| `twins_crash_at_every_step_of_the_growth` | The twin stays down for 2 s longer | Otherwise the short probation ends the change before the story looks for it |
+| `twins_join_a_running_cluster` | It no longer says which of two new twins gets the vote, and instead kills the first region and demands that writes resume | Either twin is right |
