@@ -195,8 +195,22 @@ func testPostingsAreMovedAndCopiedWhileMoreAreMade(t *testing.T) {
 	r := newPostingRig(t, 3000)
 	r.tuning.KeepVersions, r.tuning.CopyRound, r.cluster.MoveRate = 2*time.Second, 50*time.Millisecond, 60_000
 	whole, stores := r.startSite("one")[0], r.startSite("two")
-	r.pay(80, 50*time.Millisecond)
+	const crowded = cluster.Partition(127) // its index takes seconds to send
+	for range 80 {
+		r.pay(1, 50*time.Millisecond)
+		var entries []engine.Effect
+		for range 200 {
+			e := stored.Entry{Account: crowded.FirstHash() | r.Random.Uint64()>>8, Number: r.postings.Times.Postings, Hours: 100}
+			entries = append(entries, engine.Effect{Key: e.AppendKey(nil), Value: e.AppendValue(nil)})
+		}
+		r.add(entries)
+	}
 	stores[1].await(r.Last())
+	r.place(stores[1].self, partitionRange(127, 256), stores...)
+	r.pay(10, 100*time.Millisecond)
+	stores[1].awaitPlaced()
+	r.expectOneDigest(whole, stores[1])
+
 	r.place(stores[0].self, partitionRange(0, 127).Union(partitionRange(128, 180)))
 	r.place(stores[1].self, partitionRange(127, 128).Union(partitionRange(180, 256)), stores...)
 	r.pay(20, 100*time.Millisecond)
@@ -208,7 +222,7 @@ func testPostingsAreMovedAndCopiedWhileMoreAreMade(t *testing.T) {
 	r.expectPostings(stores, r.Last())
 	r.expectOneDigest(whole, stores...)
 
-	r.postings.Pass(time.Hour - time.Minute)
+	r.postings.Pass(time.Hour - 70*time.Second)
 	r.pay(1, 0)
 	whole.await(r.Last())
 	r.trim("three")
