@@ -47,6 +47,10 @@ func TestStalls(t *testing.T) {
 	sweep(t, Stalls, 0, map[string]int{"batches parked": 2, "pipelines with an unknown outcome": 8})
 }
 
+func TestFeed(t *testing.T) {
+	sweep(t, Feed, 0, map[string]int{"pages compared with the feed": 2, "postings seen to have lapsed": 4})
+}
+
 func TestHugeWrites(t *testing.T) { sweep(t, HugeWrite, 1, nil) }
 
 // In the first two, one write would need 16 s and 8 s to cross. In the last, a new leader sent one twice.
