@@ -51,6 +51,19 @@ func ask(t *testing.T, d *demotest.Demo, steps []step) {
 	}
 }
 
+// expectPostings counts those that the history has made, in the formats that keep them.
+func expectPostings(t *testing.T, d *demotest.Demo, v format.Version) {
+	t.Helper()
+	if v < format.Third {
+		return
+	}
+	for command, want := range map[string]int{"XRANGE postings - +": 12, "STATEMENT bob": 4} {
+		if got := d.Do(command); strings.Count(got, "[kind ") != want {
+			t.Errorf("%s gave %s, want %d postings", command, got, want)
+		}
+	}
+}
+
 func holdout(t *testing.T, args ...string) {
 	t.Helper()
 	if output, err := demotest.Run(t, args...); err != nil {
@@ -97,6 +110,7 @@ func TestTheFoldersAndTheBackupOfEachFormatAreRead(t *testing.T) {
 		d := demotest.New(t)
 		tar(t, archive, d.Dir, "-x", "--no-same-owner")
 		d.Start("--no-delay")
+		expectPostings(t, d, v)
 		ask(t, d, questions)
 		status := d.AwaitStatus("the store that was behind to catch up", func(s admin.Status) bool { return s.Health == admin.Healthy })
 		holdout(t, "scrub", "--dir", d.Dir)
@@ -114,6 +128,7 @@ func TestTheFoldersAndTheBackupOfEachFormatAreRead(t *testing.T) {
 		backup := filepath.Join(d.Dir, "backup")
 		holdout(t, "backup", "verify", backup)
 		restored := demotest.Start(t, "--no-delay", "--stores=1", "--restore", backup)
+		expectPostings(t, restored, v)
 		ask(t, restored, questions)
 		if got := fmt.Sprint(status.Software.Format, restored.Status().Software.Format); got != fmt.Sprint(v, format.Newest) {
 			t.Errorf("the cluster and the restored one have the formats %s", got)
