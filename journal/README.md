@@ -46,6 +46,7 @@ Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage
 | [store](store.md) | old versions, expiry and copies |
 | [account-storage](account-storage.md) | a cache for reads, and compacting seldom |
 | [keyed-hash](keyed-hash.md) | a secret in every hash of what clients send |
+| [postings-archive](postings-archive.md) | how stores keep postings and the index of statements, and how they are read |
 | [id-storage](id-storage.md) | an archive for settled ids, against Pebble alone |
 | [scrub](scrub.md) | comparing copies that differ physically, and what that costs clients |
 | [backup](backup.md) | one position on many stores, and a restore that bypasses the log |

@@ -85,7 +85,7 @@ By arithmetic a payment takes about 157 bytes at each copy: 76 for its id, 64 fo
 | copies, checks and backups | differ with each site's stores | sealed files, which are the same at every site |
 
 A block belongs to the stripe of its first posting's number, and stripes are dealt to the 256 partitions in turn. So a cursor names its partition by arithmetic, and history needs no placement of its own.
-The price is that a statement needs several stores, and that one store at a time takes the whole stream: 19 MB a second at 300,000 commands. The size of a stripe is still to be measured.
+The price is that a statement needs several stores, and that one store at a time takes the whole stream: 19 MB a second at 300,000 commands. [The archive](postings-archive.md) has the size of a stripe, and keeps a block that straddles two stripes in both.
 
 **Compression waits.** Deflating each block would save 18 bytes a command of disk, and much of that comes from the generated names' common prefix. It can be added when a file is sealed, without touching the log.
 
@@ -95,3 +95,4 @@ The price is that a statement needs several stores, and that one store at a time
 
 Numbers have no gaps, so after a forced recovery or a restore new postings reuse the numbers of lost ones. The cluster therefore keeps one record for each such event: the last number that was kept, and the time of the first posting after it.
 That time must be later than any lost posting's. A cursor with a higher number and an earlier time gets FORKED. If clocks were wrong that may not hold, so a cursor whose number exists with another time, beyond such a point, must get FORKED too.
+[What was built](postings-archive.md#forks) does without the time, and so without the records.
