@@ -14,13 +14,15 @@ var fuzzLines = []string{
 	"SET k v FROB", "OPEN c 5 UNLIMITED", "BALANCE a", "TRANSFER t a b 1 b a 2", "HOLD g a b 5 EX 1", "CAPTURE h 3",
 	"RELEASE h", "LOOKUP h", "SETEX k 5 v", "GETEX k PXAT 5", "APPEND k v", "SETRANGE k 9 v", "GETRANGE k -5 2", "INCRBYFLOAT k 1e3",
 	"RENAME k l", "COPY k l REPLACE", "TIME",
+	"OPEN c -5 FLOOR -9 ASSET USD STRICT", "ALTER x a FLOOR NONE STATE FROZEN", "ACCOUNT a", "HOLD g a b 5 MEMO m", "ADJUST x h 20 EX 5",
+	"POST p FORCE MEMO m LEGS a b ALL b a 1", "POST q HOLD h KEEP LEGS a b 3", "POST r REFUND t LEGS b a 1", "LOOKUP t",
 }
 
 // runAmongMoney checks that a command, whatever it is, leaves 100 in the two
 // accounts it finds, unless it opens a third, and has a reply that can travel.
 func runAmongMoney(t *testing.T, c Command) {
-	w := newWorld(t)
-	for _, line := range []string{"OPEN a 100", "OPEN b 0", "HOLD h a b 10", "SET k 1 EX 5"} {
+	w := newLedgerWorld(t)
+	for _, line := range []string{"OPEN a 100", "OPEN b 0", "HOLD h a b 10", "TRANSFER t a b 2", "SET k 1 EX 5"} {
 		w.do(mustParse(t, line))
 	}
 	r := codec.NewReader(AppendReplies(nil, []Reply{w.do(c)}))
@@ -61,7 +63,7 @@ func FuzzReadCommand(f *testing.F) {
 		f.Add(Transaction([]Command{c}, []Watch{{Key: []byte("k"), Since: 2 * testEpoch, Account: 1}}).body)
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
-		r := codec.NewReader(codec.AppendBytes(nil, body))
+		r := codec.NewReader(Command{body: body, login: NewLogin("ann", false)}.Append(nil))
 		if c := ReadCommand(r); r.Err() == nil {
 			runAmongMoney(t, c)
 		}
@@ -75,14 +77,20 @@ func TestTheLeaderRefusesForgedCommands(t *testing.T) {
 	wrongNamespace := mustParse(t, "SET x 1")
 	wrongNamespace.body[4] = NamespaceAccount
 	for name, c := range map[string]Command{
-		"a negative amount":      pay("t a b", -1),
-		"a payment to oneself":   pay("t a a", 1),
-		"a leg without a payee":  pay("t a", 1),
-		"a SET of an account":    wrongNamespace,
-		"a script's stray id":    draft{code: opEval, names: words("a a b"), values: words("source")}.pack(),
-		"a sweep":                Sweep(words("kk")),
-		"a nested transaction":   Transaction([]Command{Transaction(nil, nil)}, nil),
-		"a write passed as read": draft{code: opExec, flags: flagReadOnly, values: [][]byte{pay("t a b", 1).body}}.pack(),
+		"a negative amount":          pay("t a b", -1),
+		"a payment to oneself":       pay("t a a", 1),
+		"a leg without a payee":      pay("t a", 1),
+		"a forced transfer":          draft{code: opTransfer, flags: flagForce, names: words("t a b"), numbers: []int64{1}}.pack(),
+		"a transfer of all":          pay("t a b", amountAll),
+		"a refund of all":            draft{code: opPostRefund, names: words("t r a b"), numbers: []int64{amountAll}}.pack(),
+		"a state that is none":       draft{code: opAlter, flags: flagState, names: words("t a"), numbers: []int64{0, 4}}.pack(),
+		"a hold adjusted below zero": draft{code: opAdjust, names: words("t h"), numbers: []int64{-1, 0}}.pack(),
+		"a balance below the floor":  draft{code: opOpen, names: words("a"), numbers: []int64{-2, -1}, values: words("USD")}.pack(),
+		"a SET of an account":        wrongNamespace,
+		"a script's stray id":        draft{code: opEval, names: words("a a b"), values: words("source")}.pack(),
+		"a sweep":                    Sweep(words("kk")),
+		"a nested transaction":       Transaction([]Command{Transaction(nil, nil)}, nil),
+		"a write passed as read":     draft{code: opExec, flags: flagReadOnly, values: [][]byte{pay("t a b", 1).body}}.pack(),
 	} {
 		if c.valid() {
 			t.Errorf("%s is accepted", name)
@@ -99,6 +107,11 @@ func FuzzDecodeEntry(f *testing.F) {
 		f.Fatalf("got %v, want %v", decoded, entry)
 	}
 	f.Add(entry.Append(nil))
+	w := newLedgerWorld(f)
+	for _, line := range []string{"OPEN a 100", "OPEN b 0", "HOLD h a b 10 EX 5", "TRANSFER t a b 2", "POST p LEGS a b 1", "CAPTURE h 3"} {
+		w.execute(mustParse(f, line))
+	}
+	f.Add(w.x.Finish().Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		header, _ := DecodeEntryHeader(data)
 		entry, err := DecodeEntry(data)
@@ -106,6 +119,7 @@ func FuzzDecodeEntry(f *testing.F) {
 			return
 		}
 		again, err := DecodeEntry(entry.Append(nil))
+		entry.Effects, again.Effects, entry.notes, again.notes = sortedEffects(entry), sortedEffects(again), nil, nil
 		if err != nil || !reflect.DeepEqual(again, entry) || header.Time != entry.Time || header.Writes != entry.Writes {
 			t.Fatalf("%v came back as %v with header %v: %v", entry, again, header, err)
 		}
@@ -113,7 +127,7 @@ func FuzzDecodeEntry(f *testing.F) {
 }
 
 func FuzzReadReplies(f *testing.F) {
-	f.Add(AppendReplies(nil, []Reply{OK, Nil(), Array(Integer(-1), Bulk(nil), Map(OK, replyNoHold)), {Kind: KindNilArray}}))
+	f.Add(AppendReplies(nil, []Reply{OK, Nil(), Array(Integer(-1), Bulk(nil), Map(OK, replyNoHold)), {Kind: kindReceipt, Text: receipt{}.append(nil)}, {Kind: KindNilArray}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		r := codec.NewReader(data)
 		replies := ReadReplies(r)

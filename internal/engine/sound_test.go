@@ -12,15 +12,16 @@ import (
 // FuzzSoundRecord has a store come up with any one record that Sound lets through, and
 // then does all that reads records. The answers may be nonsense, but nothing may panic.
 func FuzzSoundRecord(f *testing.F) {
-	w := newWorld(f)
-	w.x.Register()
-	for _, line := range fuzzLines {
-		w.do(mustParse(f, "OPEN a 100"))
-		w.do(mustParse(f, "OPEN b 0"))
-		w.do(mustParse(f, line))
-	}
-	for _, e := range w.stored {
-		f.Add(e.Key, e.Value)
+	for _, w := range []*world{newWorld(f), newLedgerWorld(f)} {
+		w.x.Register()
+		for _, line := range fuzzLines {
+			w.do(mustParse(f, "OPEN a 100"))
+			w.do(mustParse(f, "OPEN b 0"))
+			w.do(mustParse(f, line))
+		}
+		for _, e := range w.stored {
+			f.Add(e.Key, e.Value)
+		}
 	}
 	f.Add(LayoutKey(), make([]byte, layoutVersionBytes))
 	for _, e := range unsoundRecords() {
@@ -35,7 +36,7 @@ func FuzzSoundRecord(f *testing.F) {
 		}
 		Scan{}.Reply(0, [][]byte{key}, [][]byte{record}, testEpoch)
 		for _, use := range usesOf(t, key) {
-			w := newWorld(t)
+			w := newLedgerWorld(t)
 			if !w.plant(key, record) {
 				return
 			}
@@ -70,6 +71,8 @@ func usesOf(t *testing.T, key []byte) []func(*world) {
 		script("OPEN z 50", "OPEN * 1", "BALANCE *", "TRANSFER t * z 1 z * 2", "HOLD g * z 5", "RELEASE g", "HOLD h z * 5", "CAPTURE h", "HOLD i * z 5 EX 1"),
 		script("LOOKUP *", "TRANSFER * y z 1", "HOLD * y z 1", "CAPTURE * 1", "LOOKUP *"),
 		script("CAPTURE *"),
+		script("OPEN * 1 STRICT", "ACCOUNT *", "ALTER x * STATE CLOSED", "OPEN z 0", "POST p LEGS * z ALL"),
+		script("OPEN a 50", "OPEN b 50", "POST r REFUND * LEGS b a 1", "ADJUST x * 3", "POST p HOLD * LEGS a b 1", "LOOKUP *"),
 		script("RELEASE *", "LOOKUP *"),
 		func(w *world) {
 			w.fetched[string(LayoutKey())] = w.stored[string(LayoutKey())].Value

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"holdout/internal/format"
 )
 
 // A story in testdata has lines of "COMMAND => reply". An error's code may
@@ -15,6 +17,8 @@ import (
 // a second connection. These steps are not commands:
 //
 //	wait 10s       the leader's clock moves
+//	outage 10s     likewise, while the cluster is not writable
+//	upgrade        the newest format becomes active, and postings begin
 //	sweep => 2     every key is nominated; so many were due
 //	records => 3   so many records are stored
 //	drop           the store drops the ids that count as absent, and says how many
@@ -61,12 +65,19 @@ type session struct {
 
 func (s *session) step(line string) string {
 	switch verb, rest, _ := strings.Cut(line, " "); verb {
-	case "wait":
+	case "wait", "outage":
 		d, err := time.ParseDuration(rest)
 		if err != nil {
 			s.t.Fatal(err)
 		}
-		s.wait(d)
+		if verb == "wait" {
+			s.x.AddUptime(d)
+		}
+		s.waitUnwritable(d)
+		return ""
+	case "upgrade":
+		s.x.Activate(format.Newest)
+		s.commit()
 		return ""
 	case "failover":
 		s.failOver()

@@ -101,7 +101,7 @@ func (w *world) commit() Entry {
 }
 
 func sortedEffects(e Entry) []Effect {
-	return slices.SortedFunc(slices.Values(e.Effects), func(a, b Effect) int { return bytes.Compare(a.Key, b.Key) })
+	return slices.SortedStableFunc(slices.Values(e.Effects), func(a, b Effect) int { return bytes.Compare(a.Key, b.Key) })
 }
 
 // execute runs a command at the leader, and leaves the entry open.

@@ -1,0 +1,198 @@
+package engine
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"holdout/internal/format"
+	"holdout/internal/posting"
+)
+
+// Each of these is final, and would be different if alice's overdue hold had been released.
+func TestTheLedgersCommandsWaitForOverdueHolds(t *testing.T) {
+	for line, waits := range map[string]bool{
+		"POST t LEGS alice bob ALL":                  true,
+		"POST t LEGS alice bob 41":                   true,
+		"POST t HOLD g LEGS alice bob 42":            true,
+		"ADJUST t g 42":                              true,
+		"ALTER t carol STATE CLOSED":                 true,
+		"POST t LEGS bob alice ALL":                  false,
+		"POST t FORCE LEGS alice bob 41":             false,
+		"POST t LEGS alice bob 41 bob nobody 1":      false,
+		"POST t LEGS alice bob ALL bob nobody 1":     false,
+		"ALTER t alice STATE CLOSED":                 false,
+		"POST t REFUND nothing LEGS alice bob 41000": false,
+	} {
+		w := withOverdueHolds(t)
+		w.x.Activate(format.Newest)
+		w.expect("OPEN carol 0 UNLIMITED", "1")
+		w.expect("HOLD c carol bob 5", "-5")
+		w.expect("HOLD g alice bob 1", "39")
+		before := w.last.Postings
+		if reply := w.do(mustParse(t, line).Chained(1)); (reply.Kind == KindDeferred) != waits || waits && w.last.Postings != before {
+			t.Errorf("%s got %s, and made %d postings", line, show(reply), w.last.Postings-before)
+		}
+	}
+}
+
+// The largest MULTI of each kind that an older format accepts is accepted with postings too.
+func TestPostingsDoNotCountTowardsTheLimitOfACommand(t *testing.T) {
+	name := func(i int) string { return fmt.Sprintf("%0500d", i) }
+	for kind, line := range map[string]func(i int) string{
+		"opens":    func(i int) string { return fmt.Sprint("OPEN ", name(-1-i), " 7") },
+		"payments": func(i int) string { return fmt.Sprint("TRANSFER ", name(i), " ", name(0), " ", name(1), " 1") },
+		"refusals": func(i int) string { return fmt.Sprint("TRANSFER ", name(i), " ", name(1), " ", name(0), " 1") },
+		"holds":    func(i int) string { return fmt.Sprint("HOLD ", i, " ", name(0), " ", name(1), " 1") },
+	} {
+		var all []Command
+		for i := range MaxWeight {
+			all = append(all, mustParse(t, line(i)))
+		}
+		charged := func(v format.Version, count int) (accepted bool, bytes int) {
+			w := newWorld(t)
+			w.x.Activate(v)
+			w.expect("OPEN "+name(0)+" 1000000", "1")
+			w.expect("OPEN "+name(1)+" 0", "1")
+			reply := w.execute(Transaction(all[:count], nil))
+			return reply.Kind == KindArray, reply.Size() + w.x.changes.charged(&changesMark{})
+		}
+		_, one := charged(format.Second, 1000)
+		_, two := charged(format.Second, 2000)
+		count := (MaxLogBytes - 2*one + two) / ((two-one)/1000 + 1) * 995 / 1000
+		if accepted, bytes := charged(format.Second, count); !accepted || bytes < MaxLogBytes*98/100 {
+			t.Fatalf("%d %s come to %d bytes in the older format; accepted: %v", count, kind, bytes, accepted)
+		}
+		if accepted, _ := charged(format.Newest, count); !accepted {
+			t.Errorf("%d %s are refused", count, kind)
+		}
+	}
+}
+
+func TestALookupNeverNeedsALargeBlock(t *testing.T) {
+	w := newLedgerWorld(t)
+	w.expect("OPEN a 0 UNLIMITED", "1")
+	w.expect("OPEN b 0", "1")
+	long := strings.Repeat("n", MaxNameBytes-2)
+	sly := []Command{mustParse(t, "TRANSFER first a b 3")} // its size does not foretell that of its postings
+	for i := range 40 {
+		w.expect(fmt.Sprint("OPEN ", long, i, " 0"), "1")
+		w.do(mustParse(t, fmt.Sprint("HOLD h", i, " a ", long, i, " 1")))
+		sly = append(sly, mustParse(t, fmt.Sprint("CAPTURE h", i)))
+	}
+	w.execute(mustParse(t, "TRANSFER before a b 1"))
+	w.execute(mustParse(t, "POST huge MEMO payroll LEGS a b 2"+strings.Repeat(" a b 1", MaxWeight-1)))
+	w.execute(mustParse(t, "TRANSFER between a b 4"))
+	w.execute(Transaction(sly, nil))
+	w.execute(mustParse(t, "TRANSFER after a b 5"))
+	w.commit()
+	for id, amount := range map[string]int{"before": 1, "huge": 2, "first": 3, "between": 4, "after": 5} {
+		lookup, view := mustParse(t, "LOOKUP "+id), Records{"i" + id: w.stored["i"+id].Value}
+		for _, key := range Missing([]Command{lookup}, view) {
+			if size := len(w.stored[string(key)].Value); size > posting.BlockBytes {
+				t.Errorf("LOOKUP %s fetches %d bytes", id, size)
+			}
+		}
+		if got := show(w.do(lookup)); !strings.Contains(got, fmt.Sprintf(`"amount" "%d" "from" "a" "to" "b"`, amount)) {
+			t.Errorf("LOOKUP %s gives %s", id, got)
+		}
+	}
+	if got := plain(w.do(mustParse(t, "POST back REFUND huge LEGS b a 10001"))); !strings.Contains(got, "amount=10001") {
+		t.Errorf("the whole refund gives %s", got)
+	}
+	var refunds []Command
+	for i := range 500 {
+		refunds = append(refunds, mustParse(t, fmt.Sprint("POST again", i, " REFUND huge LEGS b a 1")))
+	}
+	if got := show(w.do(Transaction(refunds, nil))); got != show(replyTooCostly) {
+		t.Errorf("a MULTI that reads the huge block 500 times gives %.80s", got)
+	}
+}
+
+func TestARefundOfAnOriginalWhosePostingsAreMissingSpendsNothing(t *testing.T) {
+	w := newLedgerWorld(t)
+	w.expect("OPEN a 9", "1")
+	w.expect("OPEN b 0", "1")
+	w.expect("TRANSFER t a b 5", "4")
+	delete(w.stored, string(blockKey(3)))
+	w.expect("POST r REFUND t LEGS b a 1", show(replyPostingsGone))
+	w.expect("LOOKUP r", "nil")
+	w.expect("TRANSFER t a b 5", "4")
+}
+
+func TestACursorsTimeStandsStillWhenTheClocksAreSetBack(t *testing.T) {
+	w := newLedgerWorld(t)
+	for i, skew := range []time.Duration{0, -time.Hour, time.Second} {
+		w.x.SetSkew(Skew(skew))
+		w.do(mustParse(t, fmt.Sprint("OPEN ", i, " 0")))
+		w.failOver()
+	}
+	var got []string
+	w.eachPosting(1, func(p *posting.Posting) { got = append(got, p.Cursor.String()) })
+	if want := "[1800000000000-1 1800000000000-2 1800000001000-3]"; fmt.Sprint(got) != want {
+		t.Errorf("the cursors are %s", got)
+	}
+}
+
+func TestAMemoDoesNotMakeAHoldLarge(t *testing.T) {
+	w := newLedgerWorld(t)
+	payer := strings.Repeat("p", 390)
+	w.expect("OPEN "+payer+" 9", "1")
+	w.expect("OPEN b 0", "1")
+	w.expect("HOLD h "+payer+" b 1 EX 5 MEMO "+strings.Repeat("m", posting.MaxMemoBytes), "8")
+	if !Urgent(w.stored["ih"]) {
+		t.Error("its expiry would wait behind that of keys")
+	}
+	w.expect("HOLD g "+payer+" b 1 MEMO "+strings.Repeat("m", posting.MaxMemoBytes+1), show(replyLongMemo))
+}
+
+func TestACommandTouchesTheRecordsThatItsIDsLeadTo(t *testing.T) {
+	w := newLedgerWorld(t)
+	for _, line := range []string{"OPEN a 9", "OPEN b 0", "TRANSFER t a b 1", "HOLD h a b 1"} {
+		w.do(mustParse(t, line))
+	}
+	view := Records{"it": w.stored["it"].Value, "ih": w.stored["ih"].Value}
+	script, _ := Script(nil, words("a t h"), nil, false)
+	for name, tc := range map[string]struct {
+		command Command
+		keys    int
+	}{
+		"LOOKUP": {mustParse(t, "LOOKUP t"), 2}, "REFUND": {mustParse(t, "POST r REFUND t LEGS b a 1"), 5},
+		"ADJUST": {mustParse(t, "ADJUST x h 2"), 3}, "STRICT": {mustParse(t, "OPEN a 9 STRICT"), 2}, "a script": {script, 13},
+	} {
+		missing := Missing([]Command{tc.command}, view)
+		if len(missing) != tc.keys {
+			t.Errorf("%s needs %q", name, missing)
+		}
+		for _, fetched := range missing {
+			if !tc.command.Touches(func(key []byte) bool { return bytes.Equal(key, fetched) }, view) {
+				t.Errorf("%s fetches %q without touching it", name, fetched)
+			}
+		}
+	}
+}
+
+func TestACommandTravelsAsItsLoginAndTheActiveFormatAllow(t *testing.T) {
+	app := NewLogin("app", true)
+	script, _ := Script([]byte("OPEN a 1"), words("a"), nil, false)
+	for name, tc := range map[string]struct {
+		command       Command
+		before, after string
+	}{
+		"an empty account": {mustParse(t, "OPEN a 0"), "1", "1"},
+		"a floor":          {mustParse(t, "OPEN a 0 FLOOR 5"), "-ERR", "1"},
+		"a balance":        {mustParse(t, "OPEN a 1"), "-NOPERM", "-NOPERM"},
+		"a script":         {script, "-ERR", "-NOPERM"},
+	} {
+		for v, want := range map[format.Version]string{format.Second: tc.before, format.Newest: tc.after} {
+			w := newWorld(t)
+			w.x.Activate(v)
+			c := tc.command.By(app, v)
+			if got := plain(w.do(c)); got != want || v < format.Third && c.login != nil {
+				t.Errorf("%s in format %d gives %s, and carries the login %q", name, v, got, c.login)
+			}
+		}
+	}
+}
