@@ -2,7 +2,6 @@ package resident
 
 import (
 	"fmt"
-	"runtime"
 	"slices"
 
 	"holdout/internal/cluster"
@@ -40,16 +39,20 @@ func (c *Cache) prepareWrites(effects []engine.Effect, prints []fingerprint) {
 	for i := range effects {
 		prints[i] = c.fingerprintOf(effects[i].Key)
 	}
-	var sum byte
+	var lines prefetcher
 	for i := range effects {
-		key, hash := effects[i].Key, prints[i].hash
-		if t := c.partitionOf(hash).tableOf(key); t != nil {
-			if sum += t.touch(hash); key[0] == engine.NamespaceID {
-				sum += c.filter.touchNewest(hash)
-			}
+		c.prefetch(effects[i].Key, prints[i].hash, 1, &lines)
+	}
+	lines.flush()
+}
+
+// prefetch is for all that the cache has of a key, in so many generations of the filter.
+func (c *Cache) prefetch(key []byte, hash uint64, generations int, lines *prefetcher) {
+	if t := c.partitionOf(hash).tableOf(key); t != nil {
+		if t.prefetch(hash, lines); key[0] == engine.NamespaceID {
+			c.filter.prefetch(hash, generations, lines)
 		}
 	}
-	runtime.KeepAlive(sum)
 }
 
 // write applies one effect. A hold that is settled enters the filter before it leaves its table, since the leader may look in between.

@@ -69,20 +69,11 @@ func (f *filter) mayHave(hash uint64) bool {
 	return false
 }
 
-// touch is table.touch for mayHave.
-func (f *filter) touch(hash uint64) (sum byte) {
-	for i := range f.generations {
-		sum += byte(f.generations[i].lineOf(hash)[0])
+// prefetch is for the hash's line in so many of the newest generations: all before mayHave, and one before add.
+func (f *filter) prefetch(hash uint64, generations int, p *prefetcher) {
+	for i := max(0, len(f.generations)-generations); i < len(f.generations); i++ {
+		p.add((*byte)(unsafe.Pointer(f.generations[i].lineOf(hash))))
 	}
-	return sum
-}
-
-// touchNewest is table.touch for add.
-func (f *filter) touchNewest(hash uint64) byte {
-	if len(f.generations) == 0 {
-		return 0
-	}
-	return byte(f.newest().lineOf(hash)[0])
 }
 
 func (f *filter) newest() *generation { return &f.generations[len(f.generations)-1] }

@@ -2,6 +2,7 @@ package resident
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"syscall"
 
@@ -39,4 +40,27 @@ func (m memory) free() {
 	if len(m) >= leastMappedBytes {
 		_ = syscall.Munmap(m) // it fails only for what is no mapping
 	}
+}
+
+// prefetcher loads cache lines before they are needed. It gathers their addresses, and loads them in a loop that
+// does nothing else, so that the processor has as many misses under way as it can. The zero value is ready.
+type prefetcher struct {
+	lines [128]*byte
+	n     int
+}
+
+func (p *prefetcher) add(line *byte) {
+	p.lines[p.n%len(p.lines)] = line
+	if p.n++; p.n == len(p.lines) {
+		p.flush()
+	}
+}
+
+func (p *prefetcher) flush() {
+	var sum byte
+	for _, line := range p.lines[:p.n] {
+		sum += *line
+	}
+	runtime.KeepAlive(sum)
+	p.n = 0
 }

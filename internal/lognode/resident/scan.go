@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
 
 	"holdout/internal/cluster"
@@ -203,11 +202,11 @@ func (s *Scan) takeIDs(page *wire.Preloaded) (done bool, err error) {
 	}
 	for ids := range slices.Chunk(page.IDs, keysPerLock) {
 		c.unlocked(func() {
-			var sum byte
+			var lines prefetcher
 			for _, id := range ids {
-				sum += c.filter.touchNewest(id.Hash)
+				c.filter.prefetch(id.Hash, len(c.filter.generations), &lines)
 			}
-			runtime.KeepAlive(sum)
+			lines.flush()
 		})
 		for _, id := range ids {
 			switch {

@@ -3,7 +3,6 @@ package resident
 import (
 	"bytes"
 	"fmt"
-	"runtime"
 	"slices"
 
 	"holdout/internal/engine"
@@ -37,15 +36,11 @@ func (c *Cache) supplySome(records *engine.Table, numbers []uint32, from voting.
 		c.misses += uint64(len(numbers))
 		return append(others, numbers...)
 	}
-	var sum byte
+	var lines prefetcher
 	for i, number := range numbers {
-		if t := c.partitionOf(hashes[i]).tableOf(keys[number]); t != nil {
-			if sum += t.touch(hashes[i]); keys[number][0] == engine.NamespaceID {
-				sum += c.filter.touch(hashes[i])
-			}
-		}
+		c.prefetch(keys[number], hashes[i], len(c.filter.generations), &lines)
 	}
-	runtime.KeepAlive(sum)
+	lines.flush()
 
 	sample, sampling := Sample{At: c.at, horizon: c.horizon}, c.sampler.wanted && !c.advancing
 	for i, number := range numbers {

@@ -77,14 +77,13 @@ func (t *table) after(i int) int {
 	return i
 }
 
-// touch loads the memory at which a search for the hash begins, and the line after it. The processor
-// overlaps the misses of many such loads, which makes the searches that follow several times as fast.
-func (t *table) touch(hash uint64) byte {
-	if t.capacity == 0 {
-		return 0
+// prefetch is for the slot at which a search for the hash begins, and what follows it.
+func (t *table) prefetch(hash uint64, p *prefetcher) {
+	if t.capacity > 0 {
+		at := t.home(hash) * t.width
+		p.add(&t.slots[at])
+		p.add(&t.slots[min(at+max(lineBytes, t.width)+stateAt, len(t.slots)-1)])
 	}
-	at := t.home(hash) * t.width
-	return t.slots[at] + t.slots[min(at+64, len(t.slots)-1)]
 }
 
 // find gives the number of a key's slot, or else of the free one where it would go.
