@@ -53,6 +53,7 @@ type Cache struct {
 	partitions [cluster.Partitions]partition
 	excluded   cluster.PartitionSet
 	tableBytes int64
+	allocator  allocator
 	filter     filter
 	applied    atomic.Uint64 // at.Index, without a lock
 

@@ -80,20 +80,20 @@ func (f *filter) newest() *generation { return &f.generations[len(f.generations)
 
 // full reports whether a generation must begin before the next add.
 func (f *filter) full() bool {
-	return len(f.generations) == 0 || f.newest().count*bitsPerID >= 8*len(f.newest().memory)
+	return len(f.generations) == 0 || f.newest().count*bitsPerID >= 8*len(f.newest().memory.bytes)
 }
 
 // nextBytes is the size of the next generation.
 func (f *filter) nextBytes(most int64) int {
 	bytes := int64(firstGenerationBytes)
 	if len(f.generations) > 0 {
-		bytes = generationGrowth * int64(len(f.newest().memory))
+		bytes = generationGrowth * int64(len(f.newest().memory.bytes))
 	}
 	return int(max(min(bytes, most)/lineBytes, 1) * lineBytes)
 }
 
 func (f *filter) begin(m memory) {
-	f.generations = append(f.generations, generation{memory: m, lines: unsafe.Slice((*line)(unsafe.Pointer(&m[0])), len(m)/lineBytes)})
+	f.generations = append(f.generations, generation{memory: m, lines: unsafe.Slice((*line)(unsafe.Pointer(&m.bytes[0])), len(m.bytes)/lineBytes)})
 }
 
 // add must not skip an id that an older generation seems to have: that one may be dropped first.
@@ -118,7 +118,7 @@ func (f *filter) dropOldest() memory {
 
 func (f *filter) bytes() (bytes int64) {
 	for i := range f.generations {
-		bytes += int64(len(f.generations[i].memory))
+		bytes += int64(len(f.generations[i].memory.bytes))
 	}
 	return bytes
 }

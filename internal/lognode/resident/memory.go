@@ -5,40 +5,88 @@ import (
 	"runtime"
 	"slices"
 	"syscall"
+	"unsafe"
 
 	"holdout/internal/store/pages"
 )
 
 const (
-	// leastMappedBytes keeps small tables on Go's heap, where they need no page of their own.
-	leastMappedBytes = 32 << 10
-	// populatedAtOnce is small because the kernel lets the process map nothing else meanwhile.
-	populatedAtOnce = 2 << 20
+	// leastMappedBytes keeps small tables on Go's heap.
+	leastMappedBytes = 64 << 10
+	hugePageBytes    = 2 << 20
 )
 
-// memory is zeroed bytes. Large ones are outside Go's heap, where the
-// collector would let as much garbage pile up again beside them.
-type memory []byte
+// memory is zeroed bytes. Large ones are outside Go's heap, where the collector would let as much garbage
+// pile up again beside them. They are on huge pages, or nearly every lookup would also miss in the page tables.
+type memory struct {
+	bytes   []byte
+	mapping *mapping // nil on the heap
+}
 
-// allocate has the pages made at once, so that no fault happens later under the cache's lock.
-func allocate(bytes int) memory {
-	if bytes < leastMappedBytes {
-		return make(memory, bytes)
+// mapping is freed when the last memory that was carved from it is.
+type mapping struct {
+	whole, rest []byte
+	users       int
+}
+
+// allocator carves what is smaller than a huge page from a shared one, and never uses any part twice.
+// That wastes little, because all partitions are about equally large, and so outgrow their tables together.
+type allocator struct {
+	shared [hugePageBytes/leastMappedBytes + 1]*mapping // by how many such parts fit in one
+}
+
+// roundUp gives the size from bytes on that fills huge pages with the least waste.
+func roundUp(bytes int) int {
+	switch {
+	case bytes < leastMappedBytes:
+		return bytes
+	case bytes <= hugePageBytes:
+		return max(bytes, hugePageBytes/(hugePageBytes/bytes)/lineBytes*lineBytes)
 	}
-	mapped, err := syscall.Mmap(-1, 0, bytes, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_PRIVATE|syscall.MAP_ANON)
+	return (bytes + hugePageBytes - 1) / hugePageBytes * hugePageBytes
+}
+
+func (a *allocator) allocate(bytes int) memory {
+	if bytes < leastMappedBytes {
+		return memory{bytes: make([]byte, bytes)}
+	}
+	if bytes > hugePageBytes/2 {
+		return newMapping(bytes).carve(bytes)
+	}
+	shared := &a.shared[hugePageBytes/bytes]
+	if *shared == nil || len((*shared).rest) < bytes {
+		*shared = newMapping(hugePageBytes)
+	}
+	return (*shared).carve(bytes)
+}
+
+// newMapping has the pages made at once, so that no fault happens later under the cache's lock.
+func newMapping(bytes int) *mapping {
+	whole, err := syscall.Mmap(-1, 0, bytes+hugePageBytes, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_PRIVATE|syscall.MAP_ANON)
 	if err != nil {
 		panic(fmt.Sprintf("resident: the machine has no room for %d more bytes; lower log_memory: %v", bytes, err))
 	}
-	pages.Huge(mapped)
-	for part := range slices.Chunk(mapped, populatedAtOnce) {
-		pages.Populate(part)
+	aligned := whole[-uintptr(unsafe.Pointer(&whole[0]))%hugePageBytes:][:bytes]
+	pages.Huge(aligned)
+	for page := range slices.Chunk(aligned, hugePageBytes) { // one at a time, since the process can map nothing else meanwhile
+		pages.Populate(page)
 	}
-	return mapped
+	return &mapping{whole: whole, rest: aligned}
+}
+
+func (m *mapping) carve(bytes int) memory {
+	carved := memory{m.rest[:bytes:bytes], m}
+	m.rest, m.users = m.rest[min(len(m.rest), (bytes+lineBytes-1)/lineBytes*lineBytes):], m.users+1
+	return carved
 }
 
 func (m memory) free() {
-	if len(m) >= leastMappedBytes {
-		_ = syscall.Munmap(m) // it fails only for what is no mapping
+	if m.mapping == nil {
+		return
+	}
+	if m.mapping.users--; m.mapping.users == 0 {
+		_ = syscall.Munmap(m.mapping.whole) // it fails only for what is no mapping
+		*m.mapping = mapping{}
 	}
 }
 

@@ -13,7 +13,7 @@ const (
 	tableEighths   = 7
 
 	leastCapacity = 4
-	// A table doubles up to this many slots. Beyond that it grows by a fifth, so it is always over two thirds full.
+	// A table doubles up to this many slots. Beyond that it grows by a fifth, and up to the next huge page.
 	doubleUpTo = 4096
 	// Slots are widened once more than one record in so many is spilled.
 	recordsPerSpill = 256
@@ -96,23 +96,28 @@ func (c *Cache) grow(p *partition, t *table) bool {
 	if t.capacity >= doubleUpTo {
 		capacity = t.capacity + t.capacity/5
 	}
-	capacity = min(capacity, t.capacity+int(c.room(p, t)/int64(width)))
+	capacity = c.affordable(p, t, capacity, width)
 	if capacity > t.capacity+t.capacity/32 { // a smaller gain is not worth a copy
 		c.resize(t, capacity, width)
 	}
 	return !p.crowded(t)
 }
 
+// affordable is a capacity near the wanted one that fills its pages, or less if the table has no room for that.
+func (c *Cache) affordable(p *partition, t *table, capacity, width int) int {
+	return min(roundUp(capacity*width), len(t.slots.bytes)+int(c.room(p, t))) / width
+}
+
 func (c *Cache) widen(p *partition, t *table) {
 	for t.cramped > t.count/recordsPerSpill && c.room(p, t) >= int64(t.capacity*widthStep) {
-		c.resize(t, t.capacity, t.width+widthStep)
+		c.resize(t, c.affordable(p, t, t.capacity, t.width+widthStep), t.width+widthStep)
 	}
 }
 
 func (c *Cache) resize(t *table, capacity, width int) {
 	old := *t
 	var next table
-	c.unlocked(func() { next = old.resized(capacity, width) })
+	c.unlocked(func() { next = old.resized(capacity, width, &c.allocator) })
 	*t = next
 	c.tableBytes += next.bytes() - old.bytes()
 	c.unlocked(old.slots.free)
@@ -132,7 +137,7 @@ func (c *Cache) addID(hash uint64, forgetAt engine.Uptime) {
 		bytes := c.filter.nextBytes(c.budget * (8 - tableEighths) / 8)
 		c.makeRoom(bytes)
 		var lines memory
-		c.unlocked(func() { lines = allocate(bytes) })
+		c.unlocked(func() { lines = c.allocator.allocate(bytes) })
 		c.filter.begin(lines)
 	}
 	c.filter.add(hash, forgetAt)

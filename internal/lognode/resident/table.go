@@ -61,9 +61,9 @@ type table struct {
 	sweeping bool // the mark was flipped for a scan that has not ended
 }
 
-func (t *table) bytes() int64 { return int64(len(t.slots)) + t.spillBytes }
+func (t *table) bytes() int64 { return int64(len(t.slots.bytes)) + t.spillBytes }
 
-func (t *table) slot(i int) slot { return slot(t.slots[i*t.width:][:t.width]) }
+func (t *table) slot(i int) slot { return slot(t.slots.bytes[i*t.width:][:t.width]) }
 
 func (t *table) home(hash uint64) int {
 	i, _ := bits.Mul64(hash<<8, uint64(t.capacity))
@@ -81,8 +81,8 @@ func (t *table) after(i int) int {
 func (t *table) prefetch(hash uint64, p *prefetcher) {
 	if t.capacity > 0 {
 		at := t.home(hash) * t.width
-		p.add(&t.slots[at])
-		p.add(&t.slots[min(at+max(lineBytes, t.width)+stateAt, len(t.slots)-1)])
+		p.add(&t.slots.bytes[at])
+		p.add(&t.slots.bytes[min(at+max(lineBytes, t.width)+stateAt, len(t.slots.bytes)-1)])
 	}
 }
 
@@ -177,8 +177,8 @@ func (t *table) used() iter.Seq[int] {
 }
 
 // resized is a copy of the table with another shape, which must have room for all its keys.
-func (t *table) resized(capacity, width int) table {
-	next := table{slots: allocate(capacity * width), width: width, capacity: capacity, complete: t.complete, evicted: t.evicted, sweeping: t.sweeping}
+func (t *table) resized(capacity, width int, a *allocator) table {
+	next := table{slots: a.allocate(capacity * width), width: width, capacity: capacity, complete: t.complete, evicted: t.evicted, sweeping: t.sweeping}
 	for i := range t.used() {
 		s := t.slot(i)
 		to, _ := next.find(s.fingerprint())
