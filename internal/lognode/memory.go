@@ -117,7 +117,7 @@ func (s *Server) advanceMemory(released voting.Index) (more bool, err error) {
 		return false, diskError("read", err)
 	}
 	for _, e := range entries {
-		applied, _, err := s.decoded.whole(e)
+		applied, hashes, err := s.decoded.whole(e)
 		if err != nil {
 			return false, err
 		}
@@ -125,7 +125,7 @@ func (s *Server) advanceMemory(released voting.Index) (more bool, err error) {
 			s.memory.Reset(applied.Position) // a forced recovery may have changed the stores without an entry
 			return true, nil
 		}
-		s.memory.Apply(&applied)
+		s.memory.Apply(&applied, hashes)
 	}
 	return s.memory.Applied() < released, nil
 }

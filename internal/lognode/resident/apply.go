@@ -9,8 +9,9 @@ import (
 	"holdout/internal/wire"
 )
 
-// Apply takes the released entry that follows the cache's position. Only the goroutine that calls Reset may call it.
-func (c *Cache) Apply(e *wire.Applied) {
+// Apply takes the released entry that follows the cache's position, with the cluster.KeyHash of each effect's key.
+// Only the goroutine that calls Reset may call it.
+func (c *Cache) Apply(e *wire.Applied, hashes []uint64) {
 	defer c.change()()
 	if c.at.Index == 0 || e.Position.Index != c.at.Index+1 {
 		panic(fmt.Sprintf("resident: the cache is at %v, and was given the entry at %v", c.at, e.Position))
@@ -18,7 +19,8 @@ func (c *Cache) Apply(e *wire.Applied) {
 	c.advancing, c.latestTerm = true, e.Position.Term
 	var prints [keysPerLock]fingerprint
 	for effects := range slices.Chunk(e.Effects, keysPerLock) {
-		c.unlocked(func() { c.prepareWrites(effects, prints[:]) })
+		c.unlocked(func() { c.prepareWrites(effects, hashes, prints[:]) })
+		hashes = hashes[len(effects):]
 		for i := range effects {
 			c.write(effects[i].Key, prints[i], effects[i].Value)
 		}
@@ -30,17 +32,11 @@ func (c *Cache) Apply(e *wire.Applied) {
 	}
 }
 
-func (c *Cache) fingerprintOf(key []byte) fingerprint {
-	return fingerprint{c.secret.Hash(key), uint32(engine.Hash(key))}
-}
-
-// prepareWrites hashes the keys, and loads the memory that their writes will change.
-func (c *Cache) prepareWrites(effects []engine.Effect, prints []fingerprint) {
-	for i := range effects {
-		prints[i] = c.fingerprintOf(effects[i].Key)
-	}
+// prepareWrites gives the keys' fingerprints, and loads the memory that their writes will change.
+func (c *Cache) prepareWrites(effects []engine.Effect, hashes []uint64, prints []fingerprint) {
 	var lines prefetcher
 	for i := range effects {
+		prints[i] = fingerprint{hashes[i], uint32(engine.Hash(effects[i].Key))}
 		c.prefetch(effects[i].Key, prints[i].hash, 1, &lines)
 	}
 	lines.flush()

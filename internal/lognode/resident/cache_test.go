@@ -109,7 +109,14 @@ func (w *world) release(uptime time.Duration) {
 	for _, effect := range e.Effects {
 		w.state[string(effect.Key)] = effect.Value
 	}
-	w.cache.Apply(&w.last)
+	w.cache.Apply(&w.last, hashesOf(e.Effects))
+}
+
+func hashesOf(effects []engine.Effect) (hashes []uint64) {
+	for _, e := range effects {
+		hashes = append(hashes, cluster.KeyHash(secret, e.Key))
+	}
+	return hashes
 }
 
 // page answers as a store would, with at most so many records.
@@ -300,7 +307,7 @@ func TestACacheThatIsBehindOrOfALaterTermAnswersNothing(t *testing.T) {
 	if len(answers(w.cache, at, 1, account)) != 1 || len(answers(w.cache, at+1, 1, account)) != 0 {
 		t.Error("the cache must answer for its own position, and not for a later one")
 	}
-	w.cache.Apply(&wire.Applied{Position: voting.Position{Term: 2, Index: at + 1}})
+	w.cache.Apply(&wire.Applied{Position: voting.Position{Term: 2, Index: at + 1}}, nil)
 	if len(answers(w.cache, at, 2, account)) != 1 || len(answers(w.cache, at, 1, account)) != 0 {
 		t.Error("the cache must answer the new leader, and not the deposed one")
 	}

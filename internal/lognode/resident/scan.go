@@ -149,7 +149,11 @@ func (s *Scan) takeRecords(page *wire.Preloaded) (done bool, err error) {
 
 // prepareRecords is prepareWrites for what comes from another process.
 func (s *Scan) prepareRecords(records []engine.Effect, prints []fingerprint) error {
-	s.cache.prepareWrites(records, prints)
+	var hashes [keysPerLock]uint64
+	for i, r := range records {
+		hashes[i] = s.cache.secret.Hash(r.Key)
+	}
+	s.cache.prepareWrites(records, hashes[:], prints)
 	for i, r := range records {
 		belongs := cluster.PartitionOfHash(prints[i].hash) == s.lowest && s.cache.partitions[s.lowest].tableOf(r.Key) != nil
 		if !belongs || r.Value == nil || !engine.Sound(r.Key, r.Value) || r.Key[0] == engine.NamespaceID && engine.ForgetAt(r.Value) != 0 {

@@ -21,8 +21,8 @@ func numberedKey(namespace byte, n uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 17), namespace, 'n', 'a', 'm', 'e', 'd', ':'), n)
 }
 
-func (c *Cache) applyNext(effects []engine.Effect) {
-	c.Apply(&wire.Applied{Position: voting.Position{Term: 1, Index: c.Applied() + 1}, Effects: effects})
+func (c *Cache) applyNext(effects []engine.Effect, hashes []uint64) {
+	c.Apply(&wire.Applied{Position: voting.Position{Term: 1, Index: c.Applied() + 1}, Effects: effects}, hashes)
 }
 
 // filled gives a warm cache, and the records that it has for each account and had for each id.
@@ -35,7 +35,7 @@ func filled(t testing.TB, accounts, ids int) (c *Cache, account, id []byte) {
 	effects := make([]engine.Effect, 0, 4096)
 	for n := range accounts {
 		if effects = append(effects, engine.Effect{Key: numberedKey('a', uint64(n)), Value: account}); len(effects) == cap(effects) || n == accounts-1 {
-			c.applyNext(effects)
+			c.applyNext(effects, hashesOf(effects))
 			effects = effects[:0]
 		}
 	}
@@ -95,8 +95,9 @@ func BenchmarkPayments(b *testing.B) {
 		for done := 0; done < b.N; done += batch {
 			b.StopTimer()
 			effects := randomEffects()
+			hashes := hashesOf(effects)
 			b.StartTimer()
-			c.applyNext(effects)
+			c.applyNext(effects, hashes)
 		}
 	})
 }
