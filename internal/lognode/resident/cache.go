@@ -33,7 +33,7 @@ import (
 )
 
 // keysPerLock is how many keys are handled in one hold of the lock. It is enough for their
-// cache misses to overlap, and so few that a goroutine which wants the lock need not sleep.
+// cache misses to overlap, and so few that nobody waits long for the lock.
 const keysPerLock = 256
 
 // Cache is safe for concurrent use.
@@ -44,7 +44,7 @@ type Cache struct {
 	// Whoever changes the cache holds writing throughout, and mu for each short step. So the
 	// holder of either may read, and slow work, such as growing a table, does not delay the leader.
 	writing sync.Mutex
-	mu      sync.Mutex
+	mu      sync.RWMutex
 
 	at         voting.Position // zero while the cache follows no log
 	advancing  bool            // some effects of the entry after at are in the tables already
@@ -57,7 +57,7 @@ type Cache struct {
 	filter     filter
 	applied    atomic.Uint64 // at.Index, without a lock
 
-	hits, misses uint64
+	hits, misses atomic.Uint64
 	sampler      sampler
 }
 
@@ -156,8 +156,8 @@ func (c *Cache) Applied() voting.Index { return voting.Index(c.applied.Load()) }
 
 // Position is that entry's position.
 func (c *Cache) Position() voting.Position {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mu.RLock()
+	defer c.mu.RUnlock()
 	return c.at
 }
 
@@ -168,11 +168,11 @@ func (c *Cache) provesIDs(p *partition) bool {
 
 // Status tells how warm the cache is.
 func (c *Cache) Status() logapi.Memory {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mu.RLock()
+	defer c.mu.RUnlock()
 	status := logapi.Memory{
 		Bytes: c.tableBytes + c.filter.bytes(), Limit: c.budget, IDs: c.filter.count(),
-		Hits: c.hits, Misses: c.misses, Full: !c.filter.intact(c.horizon),
+		Hits: c.hits.Load(), Misses: c.misses.Load(), Full: !c.filter.intact(c.horizon),
 	}
 	for i := range c.partitions {
 		p := &c.partitions[i]

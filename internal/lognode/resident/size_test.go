@@ -49,7 +49,10 @@ func filled(t testing.TB, accounts, ids int) (c *Cache, account, id []byte) {
 	return c, account, id
 }
 
-func TestAnAccountTakesUnder48BytesAndFewNewIDsPassForOld(t *testing.T) {
+func TestTablesAreDenseAndFewNewIDsPassForOld(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the race detector makes it slow, and it has one goroutine")
+	}
 	const accounts, ids, probes = 1_200_000, 1_000_000, 200_000
 	c, _, _ := filled(t, accounts, ids)
 	if perAccount := float64(c.tableBytes) / accounts; perAccount > 48.5 {

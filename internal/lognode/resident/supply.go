@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"holdout/internal/engine"
 	"holdout/internal/voting"
@@ -19,6 +20,8 @@ func (c *Cache) Supply(records *engine.Table, numbers []uint32, from voting.Inde
 	for some := range slices.Chunk(numbers, keysPerLock) {
 		others = c.supplySome(records, some, from, term, others)
 	}
+	c.hits.Add(uint64(len(numbers) - len(others)))
+	c.misses.Add(uint64(len(others)))
 	return others
 }
 
@@ -30,10 +33,9 @@ func (c *Cache) supplySome(records *engine.Table, numbers []uint32, from voting.
 	}
 	space := make([]byte, 0, usualRecordBytes*len(numbers))
 
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mu.RLock()
+	defer c.mu.RUnlock()
 	if c.at.Index == 0 || c.at.Index < from || c.latestTerm > term {
-		c.misses += uint64(len(numbers))
 		return append(others, numbers...)
 	}
 	var lines prefetcher
@@ -42,12 +44,11 @@ func (c *Cache) supplySome(records *engine.Table, numbers []uint32, from voting.
 	}
 	lines.flush()
 
-	sample, sampling := Sample{At: c.at, horizon: c.horizon}, c.sampler.wanted && !c.advancing
+	sample, sampling := Sample{At: c.at, horizon: c.horizon}, c.sampler.wanted.Load() && !c.advancing
 	for i, number := range numbers {
 		record, known := c.lookUp(keys[number], fingerprint{hashes[i], uint32(checks[number])})
 		if !known {
 			others = append(others, number)
-			c.misses++
 			continue
 		}
 		if record != nil {
@@ -55,7 +56,7 @@ func (c *Cache) supplySome(records *engine.Table, numbers []uint32, from voting.
 			record = slices.Clip(space[len(space)-len(record):])
 		}
 		records.Set(number, record)
-		if c.hits++; sampling {
+		if sampling {
 			sample.Keys, sample.records = append(sample.Keys, keys[number]), append(sample.records, record)
 		}
 	}
@@ -113,7 +114,7 @@ func mismatch(key, cached, stored []byte) error {
 }
 
 type sampler struct {
-	wanted, always bool
+	wanted, always atomic.Bool
 	samples        chan Sample
 }
 
@@ -121,7 +122,7 @@ func (s *sampler) offer(sample Sample) {
 	if len(sample.Keys) == 0 {
 		return
 	}
-	s.wanted = s.always
+	s.wanted.Store(s.always.Load())
 	select {
 	case s.samples <- sample:
 	default:
@@ -133,7 +134,6 @@ func (c *Cache) Samples() <-chan Sample { return c.sampler.samples }
 
 // WantSample makes a Sample of the next answers that the leader is given, or of all from now on.
 func (c *Cache) WantSample(always bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.sampler.wanted, c.sampler.always = true, always
+	c.sampler.always.Store(always)
+	c.sampler.wanted.Store(true)
 }
