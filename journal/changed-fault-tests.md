@@ -565,3 +565,11 @@ Nobody else has read these changes yet.
 | `TestWholeCoreIsNotCaught` | It only reads the stories now | `TestStories` tells every one of them in every way, on the same core |
 | `twins_crash_at_every_step_of_the_growth` | The twin stays down for 2 s longer | Otherwise the short probation ends the change before the story looks for it |
 | `twins_join_a_running_cluster` | It no longer says which of two new twins gets the vote, and instead kills the first region and demands that writes resume | Either twin is right |
+
+## The ledger's records in a backup
+
+Nobody else has read this change yet.
+
+| test | change | why it is as strict |
+|---|---|---|
+| `TestBackupRestoreAndScrub` | A backup may also have openings, refunds, blocks of postings and entries of statements | Those are clients' data since format 7. Streams, replies, the layout and tombstones still fail the test, and its faults and forgeries are the same |

@@ -13,8 +13,10 @@ import (
 	"testing"
 
 	"holdout/internal/cluster"
+	"holdout/internal/engine"
 	"holdout/internal/lab/demotest"
 	"holdout/internal/lognode/scrub"
+	"holdout/internal/posting/stored"
 	"holdout/internal/storage/backupfile"
 )
 
@@ -99,6 +101,12 @@ func checkScrub(t *testing.T, d *demotest.Demo, backup string) {
 	expect(t, client, "EXISTS stowaway", 0)
 }
 
+// clientsNamespaces begin the keys of all that belongs in a backup.
+var clientsNamespaces = []byte{
+	engine.NamespaceAccount, engine.NamespaceID, engine.NamespaceKey,
+	engine.NamespaceOpening, engine.NamespaceRefunds, stored.BlockNamespace, stored.EntryNamespace,
+}
+
 // forge copies a backup with a wrong balance, a missing id, an extra id and an extra key, under valid checksums.
 func forge(t *testing.T, dir string) (forged *backupfile.Backup, planted cluster.PartitionSet) {
 	original, err := backupfile.Open(dir)
@@ -106,7 +114,7 @@ func forge(t *testing.T, dir string) (forged *backupfile.Backup, planted cluster
 	records := map[string][]byte{}
 	for p := range cluster.AllPartitions().All() {
 		must(t, original.Walk(t.Context(), p, func(key, value []byte) error {
-			if records[string(key)] = bytes.Clone(value); !strings.Contains("aik", string(key[:1])) || string(key) == "kempty-soon" {
+			if records[string(key)] = bytes.Clone(value); !slices.Contains(clientsNamespaces, key[0]) || string(key) == "kempty-soon" {
 				t.Errorf("%q has leaked into the backup", key)
 			}
 			return nil

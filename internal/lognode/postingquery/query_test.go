@@ -160,7 +160,11 @@ func (s *site) naive(q wire.PostingQuery) (want []postinggen.Posting, status wir
 }
 
 func TestEveryBoundGivesWhatANaiveSearchGives(t *testing.T) {
-	for seed := range uint64(8) {
+	seeds := uint64(8)
+	if testing.Short() {
+		seeds = 2
+	}
+	for seed := range seeds {
 		random, s := rand.New(rand.NewPCG(seed, 3)), newSite(seed, 1, 1)
 		if seed%2 == 1 {
 			s = newSite(seed, stored.StripePostings-700, 70) // the first of these have lapsed, like all before them

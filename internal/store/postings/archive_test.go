@@ -183,7 +183,11 @@ func (r *rig) copyAgain(random *rand.Rand) {
 }
 
 func TestTheArchiveAgreesWithANaiveTwinThroughCrashesAndCopies(t *testing.T) {
-	for seed := range uint64(12) {
+	seeds := uint64(12)
+	if testing.Short() {
+		seeds = 2
+	}
+	for seed := range seeds {
 		random := rand.New(rand.NewPCG(seed, 2))
 		r := newRig(t, seed, []uint64{1, stored.StripePostings - 3000, 256*stored.StripePostings - 800}[seed%3])
 		type sealed struct {

@@ -165,7 +165,11 @@ func (r *rig) compareWalk() {
 }
 
 func TestTheIndexAgreesWithANaiveTwinThroughCrashesAndCopies(t *testing.T) {
-	for seed := range uint64(4) {
+	seeds := uint64(4)
+	if testing.Short() {
+		seeds = 1
+	}
+	for seed := range seeds {
 		synctest.Test(t, func(t *testing.T) { compareWithTwin(newRig(t, seed), rand.New(rand.NewPCG(seed, 2))) })
 	}
 }
