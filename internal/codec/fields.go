@@ -144,10 +144,11 @@ func BeginSoleField(b []byte, tag byte) []byte {
 // EndSoleField ends the field that was begun when b had a length.
 func EndSoleField(b []byte, begunAt int) []byte {
 	value := begunAt + len(fieldsFollow) + 2
-	var space [binary.MaxVarintLen64]byte
-	length := AppendUint(space[:0], len(b)-value)
-	if b[value-1] = length[0]; len(length) > 1 {
-		b = slices.Insert(b, value, length[1:]...)
+	if length := len(b) - value; length < 0x80 {
+		b[value-1] = byte(length)
+	} else {
+		var space [binary.MaxVarintLen64]byte
+		b = slices.Replace(b, value-1, value, AppendUint(space[:0], length)...)
 	}
 	return append(b, 0)
 }

@@ -151,7 +151,7 @@ func (x *Executor) Run(c Command) (reply Reply) {
 
 func (x *Executor) run(c *Command, reply *Reply) {
 	if x.stamp(); opcode(c.body[0]) == opSweep { // its nominees are bounded where they are chosen
-		*reply = x.execute(c.body)
+		x.execute(c.body, reply)
 	} else {
 		var before savepoint
 		x.runInBlock(c, &before, reply)

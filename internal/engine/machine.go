@@ -101,12 +101,18 @@ func mustBeWhole(r *codec.Reader, key, value []byte) {
 	}
 }
 
-func (m *machine) execute(body []byte) Reply {
+// execute runs a command, or a part of one, and sets its reply.
+func (m *machine) execute(body []byte, reply *Reply) {
 	var o operation
-	if o.open(body); o.code.ofMoney() {
-		return m.executeMoney(body, &o)
+	if o.open(body); !o.code.ofMoney() {
+		*reply = m.executeOther(o)
+	} else if refusal := m.forbidden(&o); refusal != nil {
+		*reply = *refusal
+	} else if o.code.hasLegs() {
+		*reply = m.pay(&o, m.fingerprint(body))
+	} else {
+		*reply = m.executeMoney(body, &o)
 	}
-	return m.executeOther(o)
 }
 
 func (m *machine) executeOther(o operation) Reply {
@@ -164,18 +170,21 @@ func (m *machine) executeOther(o operation) Reply {
 	}
 }
 
-func (m *machine) executeMoney(body []byte, o *operation) Reply {
+// forbidden gives the error for a money command that must not run at all, and else nil.
+func (m *machine) forbidden(o *operation) *Reply {
 	if m.ledger != nil && (m.format < format.Third || m.login.onlyPayments()) { // the gateway cannot check what a script calls
 		if refusal := o.forbidden(m.login, m.format); refusal != nil {
-			return *refusal
+			return refusal
 		}
 	}
-	if id := o.keys; o.code.namespace(0) == NamespaceID && m.isEmptyID(id.bytes()) {
-		return replyEmptyID
+	if id := o.keys; o.code.ids() > 0 && m.isEmptyID(id.bytes()) {
+		return &replyEmptyID
 	}
+	return nil
+}
+
+func (m *machine) executeMoney(body []byte, o *operation) Reply {
 	switch o.code {
-	case opTransfer, opPost, opPostHold, opPostRefund:
-		return m.pay(o, m.fingerprint(body))
 	case opBalance:
 		return m.balance(o.keys)
 	case opHold:

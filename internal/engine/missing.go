@@ -168,8 +168,8 @@ func (s *shortfall) commands(cmds []Command) {
 }
 
 func (s *shortfall) command(c Command) {
-	var o operation
-	if o.open(c.body); o.code == opMSet || (o.code == opSet || o.code == opSetEx) && !o.flags.has(setReads) {
+	o := operation{code: c.code(), flags: flags(c.body[1]), keys: listAt(c.body[2:])} // the rest is seldom needed
+	if o.code == opMSet || (o.code == opSet || o.code == opSetEx) && !o.flags.has(setReads) {
 		return
 	}
 	for i := 0; o.keys.left > 0; i++ {
@@ -181,8 +181,10 @@ func (s *shortfall) command(c Command) {
 			s.need(sibling)
 		}
 	}
-	for o.code == opExec && o.values.left > 0 {
-		s.command(Command{body: o.values.bytes()})
+	if o.code == opExec {
+		for parts := c.unpack().values; parts.left > 0; {
+			s.command(Command{body: parts.bytes()})
+		}
 	}
 }
 

@@ -32,7 +32,7 @@ func (m *machine) exec(o operation) Reply {
 	}
 	replies := make([]Reply, o.values.left)
 	for i := 0; i < len(replies) && !m.mustStop(); i++ {
-		replies[i] = m.execute(o.values.bytes())
+		m.execute(o.values.bytes(), &replies[i])
 	}
 	return Array(replies...)
 }
