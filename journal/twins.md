@@ -46,6 +46,17 @@ The prototype had one fixed pair, in a global variable, and enforced one vote fo
 - **The replacement of a twin counted as a shrink.** The status would then have named the newcomer as a voter before that site knew it, and "can lose" would have forgotten that it still needed the old half.
 - **Twins had two votes on the log's time.** Two sites with one source of time are half of four places. They now count as one. The leader's own twin is still asked and tied to the log's time, because it is the likeliest next leader, but its answers confirm nothing.
 
+## What a wider search found
+
+The usual 400 random runs passed. The next 8,000, with 14,741 old or empty disks, lost no write, but two stopped for no good reason.
+
+- **Seed 5563: leaders without a lease, for ever.** One witness had lost its disk, and another had restarted. An answer from any disk rules out a fence, and a candidate counted it so, but a leader counted only seated disks.
+  Each election was won, and no heartbeat was ever enough. A last site had hidden the difference, since it lets new disks stand in. The leader now counts that answer too, if it is as recent as the others.
+- **Seed 4658: a sound standby beside a voter that could not outlive the leader.** The voter's links to two witnesses were cut. The policy saw no gain in dropping it, because it is shown no standby's seat.
+  Showing it every choice of twins would double its search for each region. So the core compares the two twins itself, and swaps them if the standby has been strictly better for 5 s. That also replaces a voter whose store is dead.
+
+With both fixes all 8,400 pass: `go test ./internal/lab/votingsim -run WithTwins -seeds 8400`.
+
 ## Wrong guesses
 
 - The first story of two old disks used backups that were 70 and 120 ms old, and passed even without the panel's second vote. An ordinary marker trails by about one heartbeat, so it had already caught those. At 25 and 40 ms the mutant is caught.
@@ -61,4 +72,3 @@ So a recovery that reaches both twins and one witness is not called fenced, and 
 - The twins' region dies during the change that replaces one of them. Growth from one site has the same window.
 - The only voter dies before its twin has a seat. That window is now [about 2 s](fewer-needless-stops.md).
 - Most of the panel loses its disks at once. A last site lets new disks stand in, because every quorum includes that site. No one twin is in every quorum.
-- A voter with a dead store keeps its seat although its standby is whole, unless two other whole voters stay. It loses no write, since the standby's stores serve meanwhile.

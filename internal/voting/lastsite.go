@@ -91,7 +91,13 @@ func (n *Node) unfenced(answered HostSet) HostSet {
 	return answered
 }
 
-// trusts is the test for the answers to heartbeats.
-func (n *Node) trusts(yes, suspects HostSet) bool {
-	return n.members.trustsAmong(n.unfenced(yes), yes, suspects)
+// trusts is the test for the recent answers to heartbeats. As in an election, a host that answers from
+// another disk than the seated one has no vote, but shows that it is in no later era.
+func (n *Node) trusts(recent func(*peer) bool) bool {
+	yes, suspects := n.answered(recent)
+	answered := yes
+	if suspects != 0 {
+		answered |= n.members.electors().Where(func(h Host) bool { return n.lead.peers[h].id != 0 && recent(n.lead.peers[h]) })
+	}
+	return n.members.trustsAmong(n.unfenced(answered), yes, suspects)
 }

@@ -51,6 +51,57 @@ func (n *Node) planStandingBy(p *plan) {
 	}
 }
 
+// noteBetterStandbys times for how long each standby has been better than the follower that has its region's vote.
+// The policy cannot tell, since it is shown no standby's seat. If that voter leads, the policy moves the lead first.
+func (n *Node) noteBetterStandbys() {
+	if len(n.cfg.Regions) == 0 {
+		return
+	}
+	ready := n.readyStandbys()
+	for h := range n.members.Sites.All() {
+		n.lead.peers[h].outdoesTwin.note(ready.Has(h) && n.whyOutdoesTwin(h) != "", n.awake)
+	}
+}
+
+// votingTwin is the voter in a standby's region.
+func (n *Node) votingTwin(standby Host) Host {
+	return (n.cfg.Regions.Of(standby) & n.members.Voters.Sites).First()
+}
+
+// whyOutdoesTwin is empty unless a standby is as good as its twin in every way, and better in one.
+func (n *Node) whyOutdoesTwin(standby Host) string {
+	twin := n.votingTwin(standby)
+	own, theirs := n.gossip(standby), n.gossip(twin)
+	if own == nil || theirs == nil || !n.syncsPromptly(standby) || n.measured.Capacity[standby].Out != 0 {
+		return ""
+	}
+	others := (n.members.Voters.Sites | n.members.Voters.Panel).Without(twin)
+	ownLinks, theirLinks := n.soundLinks(own.Reach)&others, n.soundLinks(theirs.Reach)&others
+	switch {
+	case theirLinks&^ownLinks != 0:
+		return ""
+	case ownLinks != theirLinks:
+		return "its links to " + n.cfg.names(ownLinks&^theirLinks) + " are cut, slow or lossy"
+	case n.awake-n.lead.peers[twin].whole > n.cfg.Timing.Probation:
+		return "its copy has a hole"
+	}
+	return ""
+}
+
+// planBetterStandby gives a region's vote to the standby that has long been the better twin. It is one joint change,
+// so that the number of copies never falls. Like any drop it is held against the twin that goes, which damps it.
+func (n *Node) planBetterStandby(p *plan) {
+	for h := range (n.standbys() &^ (p.drained | p.retired)).All() {
+		if why := n.whyOutdoesTwin(h); why != "" && n.earnedSeat(h) && n.lead.peers[h].outdoesTwin.lasted(n.cfg.Timing.Probation, n.awake) {
+			twin := n.votingTwin(h)
+			p.voters.Sites = p.voters.Sites.Without(twin).With(h)
+			p.because("gave the vote of %s to its twin %s: %s", n.cfg.name(twin), n.cfg.name(h), why)
+			n.planStandingBy(p) // in case a relabelling is still due
+			return
+		}
+	}
+}
+
 // planPanelWeight comes after every other change to the sites and the panel.
 func (n *Node) planPanelWeight(p *plan) {
 	was := p.voters.Twins
