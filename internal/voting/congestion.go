@@ -59,7 +59,7 @@ func (n *Node) deservesSeat(h Host) bool {
 		return false
 	}
 	limit := n.measured.Capacity[h].Out
-	return !n.lead.counsel.unwanted[h].so && (limit == 0 || WorthWaitingFor(limit, n.measured.Demand.Log))
+	return !n.lead.advice.unwanted[h].so && (limit == 0 || WorthWaitingFor(limit, n.measured.Demand.Log))
 }
 
 // waitsFor reports that no write can be released without one of these sites.
@@ -220,7 +220,7 @@ func (n *Node) linksFull() bool {
 		lacks := written - l.timeline.bytesUpTo(l.reached(h))
 		return float64(lacks) > float64(n.measured.Capacity[h].Out)*(n.links[h].RoundTrip()+queueTime).Seconds()
 	})
-	staying := (n.members.Voters.Sites & l.verdict.fit).Where(func(h Host) bool { return !l.counsel.unwanted[h].so })
+	staying := (n.members.Voters.Sites & l.verdict.fit).Where(func(h Host) bool { return !l.advice.unwanted[h].so })
 	return full&staying != 0 || n.waitsFor(full)
 }
 

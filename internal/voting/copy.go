@@ -42,11 +42,11 @@ func (n *Node) SetCopy(c Copy) { n.copy = c }
 // the word in the last heartbeat. To be taken back, it must first answer later ones.
 func (n *Node) Unseated() bool { return n.unseated && !n.isVoter() }
 
-// unseatedWord is the leader's word for Unseated. It is given only to a site that
+// tellsUnseated is the leader's word for Unseated. It is given only to a site that
 // has asked for it, and whose probation has therefore not begun.
-func (n *Node) unseatedWord(h Host) bool {
+func (n *Node) tellsUnseated(h Host) bool {
 	l, p := n.lead, n.lead.peers[h]
-	return p.copy.LogFull && n.awake-p.ailed <= n.cfg.Timing.Lately &&
+	return p.copy.LogFull && n.awake-p.lastUnhealthy <= n.cfg.Timing.Lately &&
 		!n.members.votingSites().Has(h) && n.applied.Index >= l.changeAt
 }
 

@@ -13,23 +13,23 @@ import (
 // Invariant: while dissent keeps a site from leading, either its log lacks a committed entry, or the keys of two places
 // are stolen, or it could not lead without the witness that dissents.
 
-// noteDissent keeps the latest word of a witness, a store or a gateway if this log lacks it, even though that one has agreed before.
-func (n *Node) noteDissent(w word) {
-	n.dissent = slices.DeleteFunc(n.dissent, func(old word) bool { return old.who == w.who || !n.holds(old) })
+// noteDissent keeps the latest report of a witness, a store or a gateway if this log lacks it, even though that one has agreed before.
+func (n *Node) noteDissent(w commitReport) {
+	n.dissent = slices.DeleteFunc(n.dissent, func(old commitReport) bool { return old.who == w.who || !n.holds(old) })
 	if n.holds(w) {
 		n.dissent = append(n.dissent, w)
 	}
 }
 
 // holds lets a dissent lapse once it is seen to be of a rival history, whose processes may have been stopped by then.
-func (n *Node) holds(dissent word) bool { return n.misses(dissent.at) && !n.rivals(dissent.at) }
+func (n *Node) holds(dissent commitReport) bool { return n.misses(dissent.at) && !n.rivals(dissent.at) }
 
-func (n *Node) misses(at Position) bool { return n.bearsOn(at) && n.lacks(word{at: at}) }
+func (n *Node) misses(at Position) bool { return n.bearsOn(at) && n.lacks(commitReport{at: at}) }
 
 // upheldDissent is the dissent that a second place confirms, or that comes from a witness whose silence would stop this site too.
-func (n *Node) upheldDissent() (all []word) {
+func (n *Node) upheldDissent() (all []commitReport) {
 	for _, w := range n.dissent {
-		seconded := slices.ContainsFunc(n.dissent, func(other word) bool {
+		seconded := slices.ContainsFunc(n.dissent, func(other commitReport) bool {
 			return (other.host == 0) == (w.host == 0) && other.place() != w.place() && n.holds(other)
 		})
 		if n.holds(w) && (seconded || w.host != 0 && !n.members.quorum(^Hosts(w.host))) {
@@ -39,7 +39,7 @@ func (n *Node) upheldDissent() (all []word) {
 	return all
 }
 
-func (w word) place() string {
+func (w commitReport) place() string {
 	place, _, _ := strings.Cut(w.who, "/")
 	return place
 }

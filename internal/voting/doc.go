@@ -9,6 +9,17 @@
 // never ticked: its timers cannot be seeded, and its notion of a lease reads no
 // clock. Everything that involves time or witnesses is here instead.
 //
+// Some terms, beside those that other systems use:
+//
+//	promise   a lease grant: a host's undertaking not to vote for a while. It is not the promise of Paxos
+//	suspect   a host whose disk is unverified since it restarted. It is not a host that seems dead
+//	seat      a place in the membership, as a voting site or on the panel of witnesses
+//	marker    the log position that a witness has recorded, in place of a log
+//	mark      a term's nonce, which tells two leaders of one term apart
+//	era       a recovery epoch: the cluster's life since a forced recovery
+//	released  committed, and synced on most of the voting sites
+//	hole      partitions that a site's stores lack
+//
 // The parts:
 //
 //	membership.go  who votes; package quorum says which of them are enough
@@ -38,7 +49,7 @@
 //	release.go     markers, and the released position
 //	confirm.go     the quorum with which a gateway confirms a read
 //	health.go      the leader's verdict on each host, by timeline.go and lag.go
-//	seats.go       dropping, taking back, and seating the panel, as damper.go allows
+//	seats.go       dropping, taking back, and seating the panel, as backoff.go allows
 //	handover.go    handing leadership to a better site
 //	survey.go      asking a Policy who should lead and vote, with what measure.go gathers
 //

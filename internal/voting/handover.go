@@ -54,9 +54,9 @@ func (n *Node) passLead() bool {
 		return n.giveWay("writes have been stalling for " + seconds(stuck))
 	}
 	// A leader that has yet to release anything may only be waiting to drop somebody, as its successor would.
-	for _, r := range l.counsel.Rivals {
+	for _, r := range l.advice.Rivals {
 		theirs := n.gossip(r.Host)
-		if l.counsel.urgent[r.Host].lasted(urgentPatience, n.awake) && stuck > t.Lately && max(l.marker, l.first) <= n.released.Index &&
+		if l.advice.urgent[r.Host].lasted(urgentPatience, n.awake) && stuck > t.Lately && max(l.marker, l.first) <= n.released.Index &&
 			n.inTouch(r.Host) && theirs != nil && n.members.quorum(theirs.Reach.Hears.Without(n.cfg.Host)) && !n.letsRivalCatchUp() {
 			n.gaveWayTil = n.awake + t.LagBound
 			return n.giveWay(r.Reason + "; no successor can catch up with it")
@@ -89,14 +89,14 @@ func (n *Node) persists(stuck time.Duration) bool {
 // awaitsRival reports that the lead may be about to move. Until that is known the leader does nothing
 // that would shut a rival out: it drops nobody, and lets no marker run ahead.
 func (n *Node) awaitsRival() bool {
-	c := &n.lead.counsel
+	c := &n.lead.advice
 	return c.contested.so && !c.contested.lasted(urgentPatience+n.cfg.Timing.Lately+2*consultEvery, n.awake)
 }
 
 // letsRivalCatchUp reports that this site has just resigned for a rival's sake, and has the lead back, as the rival's log was the shorter.
 // Each new write would keep it so, and two badly placed sites would take turns for ever. So it takes none while it awaits that rival.
 func (n *Node) letsRivalCatchUp() bool {
-	return n.awake < n.gaveWayTil && (n.lead.counsel.given == 0 || n.awaitsRival())
+	return n.awake < n.gaveWayTil && (n.lead.advice.given == 0 || n.awaitsRival())
 }
 
 // giveWay leaves it to an election. Its log is the longest, so it must not stand before the others have survived a split vote.
@@ -117,7 +117,7 @@ func (n *Node) makeWay() *handover {
 		if stalled && n.lead.reached(h) > n.lead.reached(n.cfg.Host) {
 			return &handover{to: h, reason: "its disk has stalled for " + seconds(n.diskWait()), started: n.awake}
 		}
-		if leaving != "" && !n.lead.verdict.holed.Has(h) {
+		if leaving != "" && !n.lead.verdict.incomplete.Has(h) {
 			return &handover{to: h, reason: leaving, started: n.awake}
 		}
 		if insufficient != "" && n.selfSufficient(Hosts(h)) != 0 {
@@ -130,14 +130,14 @@ func (n *Node) makeWay() *handover {
 // takeAdvice is the handover to the best rival that has been better for long enough.
 func (n *Node) takeAdvice() *handover {
 	l := n.lead
-	for _, r := range l.counsel.Rivals {
+	for _, r := range l.advice.Rivals {
 		if !n.couldLead(r.Host) {
 			continue
 		}
-		calm := (!l.kept || r.Urgent) && !n.seatsInFlux() && l.counsel.better[r.Host].lasted(n.links[r.Host].lead.wait(n.awake, n.cfg.Timing.Calm, longestWait), n.awake)
-		if calm || l.counsel.urgent[r.Host].lasted(urgentPatience, n.awake) {
+		calm := (!l.kept || r.Urgent) && !n.seatsInFlux() && l.advice.better[r.Host].lasted(n.links[r.Host].lead.wait(n.awake, n.cfg.Timing.Calm, longestWait), n.awake)
+		if calm || l.advice.urgent[r.Host].lasted(urgentPatience, n.awake) {
 			if r.Outside && r.Urgent {
-				n.lured.strike(n.awake, n.cfg.Timing.Calm)
+				n.outsideMoves.strike(n.awake, n.cfg.Timing.Calm)
 			}
 			return &handover{to: r.Host, reason: r.Reason, started: n.awake}
 		}
@@ -149,12 +149,12 @@ func (n *Node) takeAdvice() *handover {
 // restless reports that this site has lately given up the lead more than once for the sake
 // of an entry point. A fault that follows the lead around is not cured by moving it, so such a move is urgent no more.
 func (n *Node) restless() bool {
-	return n.lured.wait(n.awake, n.cfg.Timing.Calm, longestWait) > n.cfg.Timing.Calm
+	return n.outsideMoves.wait(n.awake, n.cfg.Timing.Calm, longestWait) > n.cfg.Timing.Calm
 }
 
 // successors is the sites that could take over now, best first.
 func (n *Node) successors() []Host {
-	all := slices.AppendSeq(slices.Clone(n.lead.counsel.Ranking), n.members.Voters.Sites.All())
+	all := slices.AppendSeq(slices.Clone(n.lead.advice.Ranking), n.members.Voters.Sites.All())
 	return slices.DeleteFunc(all, func(h Host) bool { return !n.couldLead(h) })
 }
 
@@ -184,9 +184,9 @@ func (n *Node) seatsInFlux() bool {
 	return m.Joint() || n.applied.Index < l.changeAt || n.others().Where(func(h Host) bool {
 		p := l.peers[h]
 		if seated.Has(h) {
-			return l.counsel.unwanted[h].so || n.cfg.Witnesses.Has(h) && n.awake-p.marked > n.cfg.Timing.Stall
+			return l.advice.unwanted[h].so || n.cfg.Witnesses.Has(h) && n.awake-p.marked > n.cfg.Timing.Stall
 		}
-		return p.ailed < n.awake && !(m.Drained | m.Retired | l.declined | n.standbys()).Has(h)
+		return p.lastUnhealthy < n.awake && !(m.Drained | m.Retired | l.declined | n.standbys()).Has(h)
 	}) != 0
 }
 

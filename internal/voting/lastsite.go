@@ -60,7 +60,7 @@ func (n *Node) lastResort(p *plan) HostSet {
 	case n.measured.Gateways == 0: // there is no client to go on for, as when everything is being shut down
 		return p.voters.Panel & witnesses
 	case p.voters.Sites.Len() <= 2 && n.members.Voters.Loner() == 0: // one that is still on probation will do
-		return (l.counsel.eligible & l.verdict.fit & witnesses &^ p.voters.Panel).Where(func(h Host) bool { return !l.counsel.unwanted[h].so })
+		return (l.advice.eligible & l.verdict.fit & witnesses &^ p.voters.Panel).Where(func(h Host) bool { return !l.advice.unwanted[h].so })
 	}
 	return 0
 }

@@ -24,7 +24,7 @@ func (n *Node) HandOver(now Time, to Host) (Host, error) {
 	if !n.couldLead(to) {
 		return 0, fmt.Errorf("%s cannot lead: only a healthy, current voter can, that is in touch with a quorum and not drained", n.cfg.name(to))
 	}
-	if n.lead.verdict.holed.Has(to) {
+	if n.lead.verdict.incomplete.Has(to) {
 		return 0, fmt.Errorf("%s has a hole in its copy, and would pass the lead on at once", n.cfg.name(to))
 	}
 	n.lead.handover = &handover{to: to, reason: "it was asked to", started: n.awake}
@@ -45,7 +45,7 @@ func (n *Node) KeepLead(now Time, keep bool) error {
 // bestSuccessor is zero if no site with a whole copy could take over.
 func (n *Node) bestSuccessor() Host {
 	for _, h := range n.successors() {
-		if !n.lead.verdict.holed.Has(h) {
+		if !n.lead.verdict.incomplete.Has(h) {
 			return h
 		}
 	}
@@ -116,7 +116,7 @@ func (n *Node) keepsUp(h Host) bool {
 
 // carriers are those of the sites that could serve with no other's copy, and mean to stay.
 func (n *Node) carriers(sites HostSet) HostSet {
-	return (sites &^ n.lead.verdict.holed).Where(func(h Host) bool { return n.keepsUp(h) && n.whyLeaving(h) == "" })
+	return (sites &^ n.lead.verdict.incomplete).Where(func(h Host) bool { return n.keepsUp(h) && n.whyLeaving(h) == "" })
 }
 
 // whyLeaving is empty unless the leader knows that a site is on its way out.

@@ -36,8 +36,8 @@ func (n *Node) canWinWithout(h Host, r *round) bool {
 	return !n.cfg.Sites.Has(h) && n.couldWin(r)
 }
 
-// agreeTacitly lets a witness that names no entry count as one that has agreed: see hear. One of release
-// 1.0.0 names none, and a thief could else stop every site at any time. No evidence is lost, because all
+// agreeTacitly lets a witness that names no entry count as one that has agreed: see hearReport. One whose
+// state was written by release 1.0.0 names none, and a thief could else stop every site at any time. No evidence is lost, because all
 // other sites must be heard and know no better, and it is from them that the witness would learn of more.
 func (n *Node) agreeTacitly(h Host, released Position) {
 	if n.cfg.Format >= format.Second || released != (Position{}) || n.currentLeader() == 0 {

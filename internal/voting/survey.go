@@ -68,7 +68,7 @@ func (n *Node) Survey() Survey {
 	s.Cold = n.cfg.Sites.Where(func(h Host) bool { return l.peers[h].copy.Cold })
 	s.Holed = n.cfg.Sites.Where(func(h Host) bool {
 		holeFor := n.awake - l.peers[h].whole
-		return holeFor > n.cfg.Timing.Stall || l.verdict.holed.Has(h) && (h != n.cfg.Host || holeFor > n.cfg.Timing.Lately)
+		return holeFor > n.cfg.Timing.Stall || l.verdict.incomplete.Has(h) && (h != n.cfg.Host || holeFor > n.cfg.Timing.Lately)
 	})
 	return s
 }
@@ -119,8 +119,8 @@ func (n *Node) advise(s *Survey) Advice {
 	return n.cfg.Policy(s)
 }
 
-// counsel is the leader's latest advice, and since when each part of it has stood.
-type counsel struct {
+// adviceState is the leader's latest advice, and since when each part of it has stood.
+type adviceState struct {
 	Advice
 	given    time.Duration
 	members  Index
@@ -135,7 +135,7 @@ type counsel struct {
 const consultEvery = 100 * time.Millisecond
 
 func (n *Node) consult() {
-	c := &n.lead.counsel
+	c := &n.lead.advice
 	if n.awake-c.given < consultEvery && c.members == n.members.Index && c.eligible == n.eligible() {
 		return
 	}

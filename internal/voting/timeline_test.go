@@ -35,9 +35,9 @@ func TestPaceJudgesTheTimeToDrain(t *testing.T) {
 	}
 }
 
-func TestDamperDoublesCapsAndForgives(t *testing.T) {
+func TestBackoffDoublesCapsAndForgives(t *testing.T) {
 	const base = 5 * time.Second
-	var d damper
+	var d backoff
 	now := time.Duration(0)
 	for _, want := range []time.Duration{base, 2 * base, 4 * base, 6 * base, 6 * base} {
 		now += 10 * time.Second

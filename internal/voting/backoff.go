@@ -2,7 +2,7 @@ package voting
 
 import "time"
 
-// Multiples of a damper's base wait.
+// Multiples of a backoff's base wait.
 const (
 	longestWait = 6
 	// With one or two voters another copy is worth more than a quiet log.
@@ -10,15 +10,15 @@ const (
 	forgivenAfter          = 24
 )
 
-// damper asks more patience of a host each time it lets the cluster down, so
+// backoff asks more patience of a host each time it lets the cluster down, so
 // that a fault with any short period soon stops causing changes. Every site
 // keeps its own from what it sees, so a new leader has the history too.
-type damper struct {
+type backoff struct {
 	strikes int
 	last    time.Duration
 }
 
-func (d *damper) strike(now, base time.Duration) {
+func (d *backoff) strike(now, base time.Duration) {
 	if now-d.last > forgivenAfter*base {
 		d.strikes = 0
 	}
@@ -27,14 +27,14 @@ func (d *damper) strike(now, base time.Duration) {
 
 // strikeHard counts a relapse double. The few milliseconds that a better leader
 // saves are not worth a handover for each cut of a slowly flapping link.
-func (d *damper) strikeHard(now, base time.Duration) {
+func (d *backoff) strikeHard(now, base time.Duration) {
 	if d.strike(now, base); d.strikes > 1 {
 		d.strike(now, base)
 	}
 }
 
 // standing is the number of strikes that have not been forgiven.
-func (d *damper) standing(now, base time.Duration) int {
+func (d *backoff) standing(now, base time.Duration) int {
 	if now-d.last > forgivenAfter*base {
 		return 0
 	}
@@ -42,7 +42,7 @@ func (d *damper) standing(now, base time.Duration) int {
 }
 
 // wait is base after one strike or none, and doubles with each further one.
-func (d *damper) wait(now, base time.Duration, longest int) time.Duration {
+func (d *backoff) wait(now, base time.Duration, longest int) time.Duration {
 	if d.standing(now, base) == 0 {
 		return base
 	}
