@@ -49,6 +49,8 @@ The parts first got types of their own inside the one package, where the compile
 | `Peak`, catching up | 3 | 1,227 (1,101 to 1,255) | 1,045 (966 to 1,310) |
 
 `Peak` ran with `-accounts 2000000 -seconds 5 -memory 1024`. A fetch makes as many allocations as before.
+Four of the medians are 5 to 12% worse, including that of `LayerAdd`, whose code has not changed. So the short benchmarks ran again, 30 times each with `-cpu 1 -benchtime 50ms`.
+Before and after, the medians were 44.1 and 41.6 µs for accounts, 51.6 and 53.1 µs for absent ids, and 73 and 67 ns for `LayerAdd`.
 
 ## Assertions between the log and the store
 
