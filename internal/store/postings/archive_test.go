@@ -356,6 +356,9 @@ func TestAPageEndsAtItsSizeLimit(t *testing.T) {
 		r.grow(1, 4000)
 	}
 	r.appendAll()
+	manifest := r.seal()
+	r.Close()
+	r.open(manifest) // so that the marks must be found among blocks of several megabytes
 	snapshot := r.Snapshot().(Snapshot)
 	defer snapshot.Close()
 	for number, backward := range map[uint64]bool{1: false, r.history.Times.Postings: true} {

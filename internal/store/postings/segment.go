@@ -114,16 +114,44 @@ func (s *segment) loadMarks() ([]mark, error) {
 			return nil, err
 		}
 	}
-	data, err := s.ReadStream(0, s.dataBytes(), &buffer)
-	if err != nil {
-		return nil, err
+	return s.scanMarks()
+}
+
+// scanMarks reads the data in steps, so that its memory does not grow with the segment.
+func (s *segment) scanMarks() (marks []mark, err error) {
+	var buffer []byte
+	for offset, step, next := int64(0), int64(readBytes), s.first; offset < s.dataBytes(); {
+		end := min(offset+step, s.dataBytes())
+		data, err := s.ReadStream(offset, end, &buffer)
+		if err != nil {
+			return nil, err
+		}
+		if end < s.dataBytes() {
+			data = wholeBlocks(data)
+		}
+		if len(data) == 0 {
+			step *= 2
+		}
+		_, err = s.parse(data, next, func(b stored.Block, within int) bool {
+			marks, next = addMark(marks, mark{uint32(b.First - s.first), uint32(offset) + uint32(within)}), b.End
+			return true
+		})
+		if offset += int64(len(data)); err != nil {
+			return nil, err
+		}
 	}
-	var marks []mark
-	_, err = s.parse(data, s.first, func(b stored.Block, offset int) bool {
-		marks = addMark(marks, mark{uint32(b.First - s.first), uint32(offset)})
-		return true
-	})
-	return marks, err
+	return marks, nil
+}
+
+// wholeBlocks cuts off a last block that is incomplete. A byte of padding reads as an empty block.
+func wholeBlocks(data []byte) []byte {
+	whole := 0
+	for r := codec.NewReader(data); r.Len() > 0; whole = len(data) - r.Len() {
+		if r.Bytes(); r.Err() != nil {
+			break
+		}
+	}
+	return data[:whole]
 }
 
 func addMark(marks []mark, next mark) []mark {
