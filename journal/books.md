@@ -40,4 +40,19 @@ An apostrophe goes only before a value that would run as a formula. Putting one 
 
 ## How fast
 
-Not measured yet.
+These are single runs on two cores of a busy machine, which the commands shared with a demo of one site. `holdout bench --accounts 500000 --writes 40000 --reads 0 --duration 25s --pipeline` had made 1.58 million postings.
+
+| command | seconds | its own CPU seconds | peak memory, MB |
+|---|--:|--:|--:|
+| export of postings as Parquet (42 MB), CSV (212 MB), JSON lines (526 MB) | 7.5, 8.0, 8.9 | 8.1, 8.2, 8.8 | 189, 92, 93 |
+| export of 500,000 balances | 5.7 | 2.2 | 139 |
+| audit, with its records in an indexed batch of Pebble | 31.0 | 27.6 | 322 |
+| audit, with a map in front, and each page's records read on all cores | 20.7 | 16.7 | 374 |
+| reconciliation of 700,000 rows, at first | 32.9 | 33.7 | 498 |
+| the same, without a new `strings.Replacer` and a call to the progress bar for each row | 13.7 | 14.6 | 450 |
+
+So an export reads about 200,000 postings a second, and an audit about 130,000 until it turns to the accounts. The peak makes about 170,000, so **on two cores an audit cannot keep up with the peak.**
+An export costs the same in all three formats, which points to go-redis, since it allocates each of a posting's two dozen strings. No profile was taken.
+A whole retention at the target size, 25 billion postings, would take days. Reading several ranges of the feed at once is the next step, and has not been tried. Nor has any ledger larger than this one.
+
+The same file was also rewritten in 67 ways, as people and spreadsheets save it. One was misread: lines that end with a carriage return alone looked like one long header with no rows. That is now refused, and so is a row called "Total".

@@ -26,7 +26,8 @@ var (
 		".": regexp.MustCompile(`^(\d*|[1-9]\d{0,2}(,\d{2,3})*,\d{3})$`),
 		",": regexp.MustCompile(`^(\d*|[1-9]\d{0,2}(\.\d{2,3})*\.\d{3})$`),
 	}
-	digits = regexp.MustCompile(`^\d*$`)
+	digits  = regexp.MustCompile(`^\d*$`)
+	ungroup = strings.NewReplacer(".", "", ",", "")
 )
 
 // parse gives an amount in minor units. It never rounds, and never guesses.
@@ -41,14 +42,14 @@ func (s AmountStyle) parse(cell string) (int64, error) {
 		return r
 	}, cell)
 	if scientific.MatchString(text) {
-		return 0, errors.New("a spreadsheet has rounded it to scientific notation; export the file again with that column as text")
+		return 0, errors.New("it is in scientific notation, in which a spreadsheet may have rounded it; export the file again with that column as text")
 	}
 	text, negative := cutSign(currencyCode.ReplaceAllString(text, ""))
 	var readings []string // as digits with a decimal point
 	for _, mark := range []string{".", ","} {
 		whole, fraction, _ := strings.Cut(text, mark)
 		if (s.DecimalMark == "" || s.DecimalMark == mark) && wholePart[mark].MatchString(whole) && digits.MatchString(fraction) && whole+fraction != "" {
-			readings = append(readings, strings.NewReplacer(".", "", ",", "").Replace(whole)+"."+fraction)
+			readings = append(readings, ungroup.Replace(whole)+"."+fraction)
 		}
 	}
 	if len(readings) == 0 {

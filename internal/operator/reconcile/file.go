@@ -61,6 +61,9 @@ func (l Layout) findHeader(start []byte) (header, error) {
 	h := header{line: 1}
 	for line := range bytes.Lines(start) {
 		h.line, h.offset = h.line+1, h.offset+len(line)
+		if bytes.Contains(bytes.TrimSpace(line), []byte("\r")) && !bytes.Contains(line, []byte{0}) {
+			return h, errors.New("its lines end with a carriage return alone, as on old Macs; save it as CSV in UTF-8")
+		}
 		for _, h.separator = range ",;\t|" {
 			names, _ := newReader(bytes.NewReader(line), h.separator).Read()
 			column := func(want string) (places []int) {
@@ -85,8 +88,6 @@ func (l Layout) findHeader(start []byte) (header, error) {
 		return h, errors.New("it is a workbook or an archive; save its sheet as CSV")
 	case bytes.Contains(first, []byte{0}):
 		return h, errors.New("it is not text, or is UTF-16 without a byte order mark; save it as CSV in UTF-8")
-	case bytes.Contains(bytes.TrimSpace(first), []byte("\r")):
-		return h, errors.New("its lines end with a carriage return alone, as on old Macs; save it as CSV in UTF-8")
 	}
 	return h, fmt.Errorf("no line has both the columns %q and %q; name them with --id-column and --amount-column. The first line is %.200q", l.IDColumn, l.AmountColumn, bytes.TrimSpace(first))
 }
@@ -161,6 +162,8 @@ func parseID(cell string) (string, error) {
 	switch id := unguard(cell); {
 	case id == "":
 		return "", errors.New("it is empty; remove the line if it is a total")
+	case strings.EqualFold(id, "total"):
+		return "", errors.New("this looks like a total and not a payment; remove the line")
 	case len(id) > engine.MaxNameBytes:
 		return "", fmt.Errorf("it is longer than the %d bytes that an id may have", engine.MaxNameBytes)
 	case !utf8.ValidString(id):

@@ -22,7 +22,10 @@ import (
 	"holdout/internal/operator/workdir"
 )
 
-const lookupsAtOnce = 1000
+const (
+	lookupsAtOnce  = 1000
+	linesPerReport = 4096 // to the progress bar, which is slow
+)
 
 // Scope says which of the ledger's payments the file should have.
 type Scope struct {
@@ -136,11 +139,13 @@ func (j *job) addFile(ctx context.Context, lines int) error {
 		} else if r.repeatedAt == 0 {
 			r.repeatedAt = p.line
 		}
-		if err := errors.Join(err, ctx.Err(), j.work.Put(p.id, r.encode())); err != nil {
+		if err := errors.Join(err, ctx.Err()); err != nil {
 			return err
 		}
-		j.state.Line = p.line
-		bar.Set(p.line)
+		j.work.Put(p.id, r.encode())
+		if j.state.Line = p.line; p.line%linesPerReport == 0 {
+			bar.Set(p.line)
+		}
 		return j.work.CheckpointIfDue()
 	})
 	if err != nil {
@@ -152,8 +157,18 @@ func (j *job) addFile(ctx context.Context, lines int) error {
 func (j *job) addLedger(ctx context.Context) error {
 	bar := j.work.Bar("postings", 0, j.state.Span.Left())
 	err := j.Client.Read(ctx, &j.state.Span, func(page []ledgerclient.Posting) error {
+		var payments []*ledgerclient.Posting
+		var ids []string
 		for i := range page {
-			if err := j.addPosting(&page[i]); err != nil {
+			if p := &page[i]; j.covers(p) {
+				payments, ids = append(payments, p), append(ids, p.ID)
+			}
+		}
+		if err := j.work.Prefetch(ids); err != nil {
+			return err
+		}
+		for _, p := range payments {
+			if err := j.addPosting(p); err != nil {
 				return err
 			}
 		}
@@ -166,10 +181,12 @@ func (j *job) addLedger(ctx context.Context) error {
 	return errors.Join(bar.Finish(), j.work.Checkpoint())
 }
 
+// covers reports whether a posting is a payment that the file should have.
+func (s Scope) covers(p *ledgerclient.Posting) bool {
+	return (p.Kind == "transfer" || p.Kind == "capture") && (s.Asset == "" || p.Asset == s.Asset) && (s.Account == "" || p.From == s.Account || p.To == s.Account)
+}
+
 func (j *job) addPosting(p *ledgerclient.Posting) error {
-	if p.Kind != "transfer" && p.Kind != "capture" || j.Asset != "" && p.Asset != j.Asset || j.Account != "" && p.From != j.Account && p.To != j.Account {
-		return nil
-	}
 	id := p.ID
 	data, err := j.work.Get(id)
 	if data == nil && err == nil && p.Hold != "" { // a processor may know a POST only by the id of the hold that it drew on
@@ -179,14 +196,15 @@ func (j *job) addPosting(p *ledgerclient.Posting) error {
 		}
 	}
 	r, amount := decode(data), big.NewInt(*p.Amount)
-	if p.From == j.Account {
+	if j.Account != "" && p.From == j.Account {
 		amount.Neg(amount)
 	}
 	if r.moved != nil {
 		amount.Add(amount, r.moved)
 	}
 	r.moved, r.refund = amount, p.Refund != ""
-	return errors.Join(err, j.work.Put(id, r.encode()))
+	j.work.Put(id, r.encode())
+	return err
 }
 
 // ledgerAmount is what an id moved in all, or what it changed the one account by. Only a refund's is negative.

@@ -77,5 +77,6 @@ func (r *Replay) applySide(p *ledgerclient.Posting, account string, factors post
 	if rec.last = after; counts {
 		rec.atInstant = after
 	}
-	return r.Work.Put(account, rec.encode())
+	r.Work.Put(account, rec.encode())
+	return nil
 }

@@ -153,6 +153,13 @@ func (r *Replay) catchUp(ctx context.Context, showProgress bool) (err error) {
 		defer bar.Finish()
 	}
 	return r.Client.Read(ctx, &r.Span, func(page []ledgerclient.Posting) error {
+		names := make([]string, 0, 2*len(page))
+		for i := range page {
+			names = append(names, page[i].From, page[i].To)
+		}
+		if err := r.Work.Prefetch(names); err != nil {
+			return err
+		}
 		for i := range page {
 			if err := r.apply(&page[i]); err != nil {
 				return err
@@ -165,6 +172,13 @@ func (r *Replay) catchUp(ctx context.Context, showProgress bool) (err error) {
 
 // page checks that each account had, at some moment while it was read, what its postings give.
 func (r *Replay) page(ctx context.Context, accounts []ledgerclient.Account, visit func(ledgerclient.Account) error) error {
+	names := make([]string, len(accounts))
+	for i, a := range accounts {
+		names[i] = a.Name
+	}
+	if err := r.Work.Prefetch(names); err != nil {
+		return err
+	}
 	r.unexplained = map[string]posting.Balances{}
 	for _, a := range accounts {
 		if rec, found, err := r.record(a.Name); err != nil {

@@ -25,12 +25,9 @@ import (
 )
 
 const (
-	jobFile    = "job"
-	cacheBytes = 128 << 20
-	// checkpointBytes is the memory that the records since the last checkpoint may take.
-	checkpointBytes = 16 << 20
-
-	stateKey, recordPrefix = "s", "r"
+	jobFile         = "job"
+	blockCacheBytes = 128 << 20
+	memTableBytes   = 64 << 20
 )
 
 // Options say where a job works.
@@ -47,9 +44,8 @@ type Dir struct {
 	// BeforeCheckpoint, if set, makes durable whatever else the state refers to.
 	BeforeCheckpoint func() error
 
-	state         any
-	db            *pebble.DB
-	batch         *pebble.Batch
+	state any
+	records
 	lastSaved     time.Time
 	hasCheckpoint bool
 }
@@ -60,14 +56,14 @@ func Open(o Options, job string, state any) (d *Dir, resumed bool, err error) {
 	if err := claim(o.Path, job); err != nil {
 		return nil, false, err
 	}
-	options := &pebble.Options{CacheSize: cacheBytes, MemTableSize: 4 * checkpointBytes, Logger: quiet{}}
+	options := &pebble.Options{CacheSize: blockCacheBytes, MemTableSize: memTableBytes, Logger: quiet{}}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	db, err := pebble.Open(filepath.Join(o.Path, "records"), options)
 	if err != nil {
 		return nil, false, fmt.Errorf("opening %s, which only one command can use at a time: %w", o.Path, err)
 	}
-	d = &Dir{Options: o, state: state, db: db, batch: db.NewIndexedBatch(), lastSaved: time.Now()}
-	saved, err := d.get(stateKey)
+	d = &Dir{Options: o, state: state, records: records{db: db, cached: map[string]cachedRecord{}}, lastSaved: time.Now()}
+	saved, err := d.read(stateKey)
 	if d.hasCheckpoint = saved != nil; d.hasCheckpoint {
 		fmt.Fprintf(o.Progress, "Going on with the work in %s.\n", o.Path)
 		err = json.Unmarshal(saved, state)
@@ -102,37 +98,6 @@ func (quiet) Infof(string, ...any)              {}
 func (quiet) Errorf(format string, args ...any) { slog.Error(fmt.Sprintf(format, args...)) }
 func (quiet) Fatalf(format string, args ...any) { pebble.DefaultLogger.Fatalf(format, args...) }
 
-func (d *Dir) get(key string) ([]byte, error) {
-	value, closer, err := d.batch.Get([]byte(key))
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	defer closer.Close()
-	return append([]byte{}, value...), nil
-}
-
-// Get gives a record, or nil.
-func (d *Dir) Get(name string) ([]byte, error) { return d.get(recordPrefix + name) }
-
-// Put sets a record.
-func (d *Dir) Put(name string, record []byte) error {
-	return d.batch.Set([]byte(recordPrefix+name), record, nil)
-}
-
-// Each visits the records in the order of their names.
-func (d *Dir) Each(visit func(name string, record []byte) error) error {
-	records, err := d.batch.NewIter(&pebble.IterOptions{LowerBound: []byte(recordPrefix), UpperBound: []byte(stateKey)})
-	if err != nil {
-		return err
-	}
-	for records.First(); records.Valid() && err == nil; records.Next() {
-		err = visit(string(records.Key()[len(recordPrefix):]), records.Value())
-	}
-	return errors.Join(err, records.Close())
-}
-
 // Checkpoint saves the state and the records. Call it only when they agree with each other.
 func (d *Dir) Checkpoint() error {
 	if d.BeforeCheckpoint != nil {
@@ -142,18 +107,15 @@ func (d *Dir) Checkpoint() error {
 	}
 	state, err := json.Marshal(d.state)
 	if err == nil {
-		err = d.batch.Set([]byte(stateKey), state, nil)
+		err = d.commit(state)
 	}
-	if err == nil {
-		err = errors.Join(d.batch.Commit(pebble.Sync), d.batch.Close())
-		d.batch, d.lastSaved, d.hasCheckpoint = d.db.NewIndexedBatch(), time.Now(), true
-	}
+	d.lastSaved, d.hasCheckpoint = time.Now(), d.hasCheckpoint || err == nil
 	return err
 }
 
 // CheckpointIfDue is Checkpoint, if enough has happened since the last.
 func (d *Dir) CheckpointIfDue() error {
-	if d.batch.Len() < checkpointBytes && time.Since(d.lastSaved) < cmp.Or(d.CheckpointEvery, 10*time.Second) {
+	if d.cachedBytes < maxCachedBytes && time.Since(d.lastSaved) < cmp.Or(d.CheckpointEvery, 10*time.Second) {
 		return nil
 	}
 	return d.Checkpoint()
@@ -170,7 +132,7 @@ func (d *Dir) Bar(step string, done, total uint64) *progressbar.ProgressBar {
 
 // Close ends the work. It deletes the directory if the job succeeded or saved nothing, and otherwise adds to its error how to go on.
 func (d *Dir) Close(outcome *error) {
-	closed := errors.Join(d.batch.Close(), d.db.Close())
+	closed := d.db.Close()
 	if *outcome == nil || !d.hasCheckpoint {
 		*outcome = errors.Join(*outcome, closed, os.RemoveAll(d.Path))
 	} else {
