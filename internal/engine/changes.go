@@ -16,8 +16,6 @@ type changes struct {
 	slots   []slot // by hash; a power of two long, at most half full
 	undo    []overwrite
 	size    int // bounds the encoding of effects
-	found [4]finding // of the latest calls of get, since a command nearly always goes on to write what it has read
-	finds uint
 	free    int // the part of size that does not count towards MaxLogBytes
 }
 
@@ -31,14 +29,6 @@ type note struct {
 type slot struct {
 	number int32 // 1 + the number of an effect, or 0
 	check  uint32
-}
-
-// finding is where a key was, or would have gone. It lapses when the command ends, or when slots move or are emptied.
-type finding struct {
-	key   *byte // the first of them; the keys of a running command neither change nor overlap
-	slot  *slot
-	check uint32
-	was int32 // the slot's number; if that has changed, another key may have taken the slot
 }
 
 // overwrite remembers an effect that a later one replaced.
@@ -63,15 +53,6 @@ func (c *changes) slot(key []byte) (s *slot, check uint32) {
 	}
 }
 
-func (c *changes) slotAgain(key []byte) (s *slot, check uint32) {
-	for i := range c.found {
-		if f := &c.found[i]; len(key) > 0 && f.key == &key[0] && f.slot.number == f.was {
-			return f.slot, f.check
-		}
-	}
-	return c.slot(key)
-}
-
 // warm loads the slots of some hashes, which the processor can do for many at a time.
 func (c *changes) warm(hashes []uint64) {
 	if len(c.slots) == 0 {
@@ -88,13 +69,7 @@ func (c *changes) get(key []byte) (value []byte, changed bool) {
 	if len(c.effects) == 0 {
 		return nil, false
 	}
-	s, check := c.slot(key)
-	if len(key) > 0 {
-		f := &c.found[c.finds%4]
-		f.key, f.slot, f.check, f.was = &key[0], s, check, s.number
-		c.finds++
-	}
-	if s.number != 0 {
+	if s, _ := c.slot(key); s.number != 0 {
 		return c.effects[s.number-1].Value, true
 	}
 	return nil, false
@@ -108,7 +83,7 @@ func (c *changes) place(key []byte, valueBytes int, n note) *Effect {
 	if 2*len(c.effects) >= len(c.slots) {
 		c.grow()
 	}
-	s, check := c.slotAgain(key)
+	s, check := c.slot(key)
 	if s.number == 0 {
 		c.size, c.free = c.size+effectOverhead+len(key)+valueBytes, c.free+int(n.free)
 		c.effects, c.notes = append(c.effects, Effect{}), append(c.notes, n)
@@ -132,7 +107,6 @@ func (c *changes) reserve(effects int) {
 func (c *changes) charged(since *changesMark) int { return c.size - since.size - (c.free - since.free) }
 
 func (c *changes) grow() {
-	clear(c.found[:])
 	c.slots = make([]slot, max(minSlots, 4*len(c.slots)))
 	for i := range c.effects {
 		s, check := c.slot(c.effects[i].Key)
@@ -145,7 +119,6 @@ func (c *changes) save() changesMark { return changesMark{len(c.effects), len(c.
 // rollBack empties slots in the reverse of the order that filled them, so no
 // key that stays has probed past one that goes.
 func (c *changes) rollBack(to changesMark) {
-	clear(c.found[:])
 	for i := len(c.undo) - 1; i >= to.undo; i-- {
 		o := &c.undo[i]
 		c.effects[o.number], c.notes[o.number] = o.old, o.note
@@ -166,7 +139,6 @@ func (c *changes) onlyDeletionsSince(from changesMark) bool {
 
 // commit gives up all marks.
 func (c *changes) commit() {
-	clear(c.found[:])
 	clear(c.undo)
 	c.undo = c.undo[:0]
 }
