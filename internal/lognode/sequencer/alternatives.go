@@ -10,10 +10,11 @@ import (
 type alternatives struct {
 	deferring bool          // a command that lacks a record goes back to its gateway, and is not parked
 	gatherFor time.Duration // fetches leave only this often
+	atOnce    bool          // an entry gathers batches only while an earlier one is unreleased
 	resident  Resident      // put aside
 }
 
-// Try switches to the design that some words name: whole, cold, defer, gather, serial, eager or patient.
+// Try switches to the design that some words name: whole, cold, defer, gather, serial, once, eager or patient.
 func (s *Sequencer) Try(words string) {
 	has := func(word string) bool { return strings.Contains(words, word) }
 	a := &s.alternatives
@@ -24,7 +25,7 @@ func (s *Sequencer) Try(words string) {
 		s.resident = nil
 	}
 	s.limits = DefaultLimits()
-	a.deferring, a.gatherFor = has("defer"), 0
+	a.deferring, a.atOnce, a.gatherFor = has("defer"), has("once"), 0
 	switch {
 	case has("whole"):
 		s.limits.ParkedKeys = 0
