@@ -100,10 +100,11 @@ func (s *Sequencer) resume() {
 }
 
 func (s *Sequencer) resumeJob(j *job) {
+	worthAPart := j.changed && j.rewritten < s.limits.RewrittenBytes
 	switch {
-	case j.awaited == 0 && j.first() && s.readyToRun(j):
-		s.run(j)
-	case j.changed && j.rewritten < s.limits.RewrittenBytes && (j.awaited == 0 || s.partIsDue(j)) && s.runReady(j):
+	case j.awaited == 0 && (j.first() || j.prepared && worthAPart) && s.readyToRun(j):
+		s.run(j) // which spares looking for each command's records
+	case worthAPart && (j.awaited == 0 || s.partIsDue(j)) && s.runReady(j):
 		j.partAt = s.now.Now + s.limits.ParkAfter
 	default:
 		return
