@@ -17,7 +17,6 @@ import (
 	"os"
 	"os/exec"
 	"slices"
-	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -59,12 +58,6 @@ func main() {
 	flag.Float64Var(&o.ReadRate, "reads", 0, "reads a second, for each kind of client")
 	flag.Parse()
 	phases := []*phase{{name: "calm"}, {name: "stalls", stalls: true}}
-	if flag.NArg() > 0 { // designs for sequencer.Try
-		phases = nil
-		for _, name := range flag.Args() {
-			phases = append(phases, &phase{name: name, stalls: strings.Contains(name, "stalls")})
-		}
-	}
 	if err := run(o, phases); err != nil {
 		fmt.Println("FAILED:", err)
 		os.Exit(1)
@@ -165,10 +158,6 @@ func floorOfDemo() (*load.Floor, error) {
 // play stops the store in the middle of each second, so that no stall reaches into the next phase.
 func play(start time.Time, phases []*phase, pid int) {
 	for _, p := range phases {
-		if file := os.Getenv("HOLDOUT_EXPERIMENT"); file != "" {
-			time.Sleep(time.Until(start.Add(-50 * time.Millisecond)))
-			os.WriteFile(file, []byte(p.name), 0o600)
-		}
 		for end := start.Add(*phaseLength); start.Before(end); start = start.Add(time.Second) {
 			if p.stalls {
 				time.Sleep(time.Until(start.Add(300 * time.Millisecond)))

@@ -21,9 +21,6 @@ import (
 // are in, but the stream's record lists their batches. A batch may run only if the Parking holds
 // all earlier ones on that list. A new leader fills its Parking as the gateway sends those batches again.
 type Parking struct {
-	// Defer sends a command that is not ready back to its gateway instead. It is for the comparison in journal/parking.md.
-	Defer bool
-
 	batches   []*parkedBatch            // the first few of stream.unfinished
 	lastLinks map[uint64]*parkedCommand // by chain
 	unblocked []uint64                  // see TakeUnblocked
@@ -218,12 +215,7 @@ func (p *part) answer(index int) bool {
 	case c.chain != 0 && p.stopped[c.chain]:
 		*reply = Need{}.reply()
 	case p.ready != nil && !p.ready(index):
-		if !p.parking.Defer {
-			return false
-		}
-		*reply = Need{}.reply()
-		p.noteStop(c.chain)
-		p.stream.addStop(stop{c.chain, p.batch.Number})
+		return false
 	case max(x.changes.size-p.sizeBefore, p.worked)+p.replied > maxBatchLogBytes:
 		*reply = replyBatchFull
 	default:

@@ -81,7 +81,7 @@ func (s *Server) handle(from cluster.Process, frame []byte) {
 // onRequest waits until the reign has room. If there is no reign, it tells the gateway so.
 func (s *Server) onRequest(in input) {
 	r := s.reign.Load()
-	if batch, ok := in.message.(*sequencer.Listed); ok && r != nil && !r.inline.Load() {
+	if batch, ok := in.message.(*sequencer.Listed); ok && r != nil {
 		batch.LookUp(s.memory, r.term, s.stores.routes.Load().Refused)
 	}
 	if r == nil || s.superseded() != "" || !r.put(r.requests, in) {

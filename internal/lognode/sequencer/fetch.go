@@ -89,15 +89,6 @@ func (s *Sequencer) countAwaited(j *job, change int) {
 
 // sendShared holds back only while an answer is due, which brings another Step unless that store stalls.
 func (s *Sequencer) sendShared() {
-	if gap := s.alternatives.gatherFor; gap > 0 && len(s.unsent) > 0 {
-		if s.now.Now < s.sendAt+gap {
-			s.wakeBy(s.sendAt + gap)
-			return
-		}
-		defer func() { s.sendAt = s.now.Now }()
-	} else if gap > 0 {
-		return
-	}
 	if s.now.Now < s.sendAt && s.fetchingKeys > len(s.unsent) {
 		if len(s.unsent) > 0 {
 			s.wakeBy(s.sendAt + s.limits.ParkAfter)
