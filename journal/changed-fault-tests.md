@@ -573,3 +573,11 @@ Nobody else has read this change yet.
 | test | change | why it is as strict |
 |---|---|---|
 | `TestBackupRestoreAndScrub` | A backup may also have openings, refunds, blocks of postings and entries of statements | Those are clients' data since format 7. Streams, replies, the layout and tombstones still fail the test, and its faults and forgeries are the same |
+
+## The sequencer's second core
+
+Nobody else has read this change yet.
+
+| test | change | why it is as strict |
+|---|---|---|
+| `TestOverlapChangesNoAnswer` | It is now `TestABacklogChangesNoAnswer`, and no longer demands that a second goroutine was used | That goroutine is gone. The seeds, the workload and the comparison of every answer are the same |

@@ -40,7 +40,7 @@ A third of the executing goroutine's time went to preparing batches: taking the 
 | Run batches that share no key side by side. | Not built. A fifth of credits go to ten merchants, so nearly any two batches share a key. |
 | Run each transfer ahead of time, and only validate it in order. | Not built. Validating and recording need the same table lookups that make up most of executing, and the transfers to merchants would run twice. |
 | A prefetching goroutine that runs freely. | Not built. It needs an overlay that is read while it changes, and the sequencer's tests would no longer be deterministic. |
-| **Fork and join within a step** ([overlap.go](../internal/lognode/sequencer/overlap.go)). | Kept. Nothing that the halves share changes while they run, so there is no lock, and the order of execution is as it was. |
+| **Fork and join within a step** (`overlap.go`). | Kept, until [lookups moved to the connections](parking.md#the-sequencers-goroutine). Nothing that the halves share changes while they run, so there is no lock, and the order of execution is as it was. |
 
 It forks only when over 32 KiB of batches are ready, so a leader that keeps up seldom wakes the second core. Writes a second, offered more than it can take, on a million accounts with hot merchants:
 

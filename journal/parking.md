@@ -38,6 +38,23 @@ Only the chosen options of these two tables were built.
 - **A part in which nothing runs is not worth an entry.** At low load it would also start the gap between entries, and so delay the real one. A batch is split only if it or a later one has a command that is ready.
 - **A gateway of release 1.1.0 sends payments outside any chain.** A batch with such a command always runs whole, so parking needed no flag in the batch.
 
+## The sequencer's goroutine
+With [accounts in the log's memory](../docs/log-memory.md), a payment needs no store, but its lookups fell to the one goroutine that all writes pass through.
+In a profile of one site at 120,000 writes a second, on four shared cores, that goroutine took 3.3 µs a write: 1.15 to execute, 0.75 to look records up, 0.4 to check what batches lack, 0.25 to refresh them, and 0.3 to propose.
+
+- **The lookup moved to the goroutine that reads the batch** (`Listed.LookUp`). Its result is treated like a store's answer, which the overlay corrects at the batch's turn. So the overlay is searched once and not twice, and holds are followed once and not three times.
+  The price is that the overlay must keep all that is written while a batch is queued.
+- **The fork and join for a backlog was deleted** (`overlap.go`, [built earlier](cpu.md#the-executor)). A warm log leaves it nothing to do.
+
+`go test ./internal/lognode/sequencer -run - -bench Transfers`, two runs each on shared cores, in ns on that goroutine:
+
+| | without the fork | with it |
+|---|---|---|
+| a warm log | 1,426; 1,468 | 1,393; 1,448 |
+| a cold log | 1,726; 1,737 | 1,471; 1,629 |
+
+So a cold log pays 6 to 17% for the simpler code. In the warm case 78% of the time is now the engine's, so the next gain must come from typed records.
+
 ## Planted faults
 `TestParkingUnderChaos` came first, with stories beside it. We then took out one rule at a time.
 

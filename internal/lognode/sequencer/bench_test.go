@@ -2,7 +2,6 @@ package sequencer
 
 import (
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -57,11 +56,8 @@ func (w *richWorld) Supply(records *engine.Table, numbers []uint32, _ voting.Ind
 // BenchmarkTransfers reports the time for a transfer on the sequencer's goroutine, with a backlog of
 // batches, and stores that are 40,000 transfers behind. A warm log has every record in memory, and a cold one none.
 func BenchmarkTransfers(b *testing.B) {
-	serial := func(l *Limits) { l.OverlapBytes = math.MaxInt }
-	b.Run("warm", func(b *testing.B) { runTransfers(b, newRig(b, serial), true) })
-	b.Run("warm,overlapped", func(b *testing.B) { runTransfers(b, newRig(b), true) })
-	b.Run("cold", func(b *testing.B) { runTransfers(b, newRig(b, serial), false) })
-	b.Run("cold,overlapped", func(b *testing.B) { runTransfers(b, newRig(b), false) })
+	b.Run("warm", func(b *testing.B) { runTransfers(b, newRig(b), true) })
+	b.Run("cold", func(b *testing.B) { runTransfers(b, newRig(b), false) })
 }
 
 func runTransfers(b *testing.B, r *rig, warm bool) {

@@ -84,7 +84,6 @@ func (s *Sequencer) park(j *job) {
 // resume runs the parked commands that no longer have to wait. It goes through
 // each queue from its oldest job, so one pass follows a chain through any number of batches.
 func (s *Sequencer) resume() {
-	s.takeArrived()
 	s.queues = slices.DeleteFunc(s.queues, func(q *queue) bool {
 		for i := 0; i < len(q.parked) && !s.entryFull(); {
 			j := q.parked[i]

@@ -77,7 +77,7 @@ func newParkingChaos(t *testing.T, seed uint64, seen *parkingSeen) *parkingChaos
 	random := rand.New(rand.NewPCG(seed, 2))
 	pick := func(usual, tiny int) int { return []int{usual, usual, 1 + random.IntN(tiny)}[random.IntN(3)] }
 	r := newRig(t, noCache, func(l *Limits) {
-		l.OverlayBytes, l.EntryBytes, l.OverlapBytes = pick(l.OverlayBytes, 20_000), pick(l.EntryBytes, 500), pick(l.OverlapBytes, 1)
+		l.OverlayBytes, l.EntryBytes = pick(l.OverlayBytes, 20_000), pick(l.EntryBytes, 500)
 		l.FetchingKeys, l.AheadKeys, l.ParkedKeys = pick(l.FetchingKeys, 30), pick(l.AheadKeys, 60), pick(l.ParkedKeys, 60)
 		l.FetchedBytes, l.RewrittenBytes = pick(l.FetchedBytes, 1000), pick(l.RewrittenBytes, 500)
 	})

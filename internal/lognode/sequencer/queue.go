@@ -24,8 +24,6 @@ type queue struct {
 
 	parked  []*job // by number
 	parking engine.Parking
-
-	claimed, ran int // so many of the first jobs, during an overlap
 }
 
 // job is a batch, a sweep or a swap on its way to the executor.

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -55,7 +54,6 @@ type rig struct {
 	replies    []*wire.Replies
 	registered []engine.StreamID
 	cancelled  []uint64
-	overlaps   int
 }
 
 func newRig(t testing.TB, tune ...func(*Limits)) *rig {
@@ -131,15 +129,6 @@ func (r *rig) Send(to cluster.Process, m wire.Message) {
 	default:
 		r.questions = append(r.questions, answer{to, m})
 	}
-}
-
-// Together really uses two goroutines, so that the race detector checks what the halves share.
-func (r *rig) Together(first, second func()) {
-	r.overlaps++
-	var other sync.WaitGroup
-	other.Go(second)
-	first()
-	other.Wait()
 }
 
 func (r *rig) conditions() Conditions {

@@ -9,7 +9,7 @@ import (
 
 // Batches of several streams pile up, contend for a few accounts, and capture holds that others make
 // meanwhile. Each must be answered as it is by a leader that is given them one by one in the same order.
-func TestOverlapChangesNoAnswer(t *testing.T) {
+func TestABacklogChangesNoAnswer(t *testing.T) {
 	for seed := range uint64(10) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { runBacklog(t, rand.New(rand.NewPCG(seed, 1))) })
 	}
@@ -18,7 +18,7 @@ func TestOverlapChangesNoAnswer(t *testing.T) {
 func runBacklog(t *testing.T, random *rand.Rand) {
 	const accounts, holds = 12, 40
 	r := newRig(t, noCache, func(l *Limits) {
-		l.OverlapBytes, l.EntryBytes, l.AheadKeys = 0, 1+random.IntN(1000), 40+random.IntN(100)
+		l.EntryBytes, l.AheadKeys = 1+random.IntN(1000), 40+random.IntN(100)
 	})
 	streams, serial := []*stream{r.register(), r.register(), r.register()}, newRig(t).register()
 	for account := range accounts {
@@ -51,8 +51,8 @@ func runBacklog(t *testing.T, random *rand.Rand) {
 	r.step()
 	r.settle()
 
-	if len(r.replies) != len(lines) || r.overlaps == 0 {
-		t.Fatalf("%d of %d batches were answered, after %d overlaps", len(r.replies), len(lines), r.overlaps)
+	if len(r.replies) != len(lines) {
+		t.Fatalf("%d of %d batches were answered", len(r.replies), len(lines))
 	}
 	for _, m := range r.replies {
 		line := lines[name{uint64(m.Stream), m.Number}]
