@@ -90,8 +90,11 @@ func (v Version) appendNil(b []byte, kind byte) []byte {
 }
 
 func appendNumber(b []byte, kind byte, n int64) []byte {
-	if uint64(n) < 10 { // as most lengths in a reply of postings are
+	switch { // A posting has thirty short lengths, and a reply has up to ten thousand postings.
+	case uint64(n) < 10:
 		return append(b, kind, '0'+byte(n), '\r', '\n')
+	case uint64(n) < 100:
+		return append(b, kind, '0'+byte(n/10), '0'+byte(n%10), '\r', '\n')
 	}
 	return append(strconv.AppendInt(append(b, kind), n, 10), '\r', '\n')
 }

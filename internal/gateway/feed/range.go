@@ -18,8 +18,8 @@ const (
 	maxReplyBytes = 4 << 20
 	// headingBytes is room for what stands before a reply's postings. That is written last, since it has their number.
 	headingBytes = 32
-	// renderedBytes is about what a posting with short names takes in a reply.
-	renderedBytes = 320
+	// renderedBytes is a little more than a posting takes in a reply, if its id and names are of the usual length.
+	renderedBytes = 384
 )
 
 var (
@@ -161,9 +161,9 @@ func eachOf(d *posting.Decoder, span wire.PostingSpan, visit func(*posting.Posti
 // reserve makes room for so many more postings.
 func (r *rangeReader) reserve(postings int) {
 	if r.text == nil {
-		r.text = make([]byte, headingBytes, headingBytes+min(postings*renderedBytes, maxReplyBytes))
+		r.text = make([]byte, headingBytes)
 	}
-	r.text = slices.Grow(r.text, max(min(postings*renderedBytes, maxReplyBytes-len(r.text)), 0))
+	r.text = slices.Grow(r.text, min(postings*renderedBytes, maxReplyBytes-len(r.text)))
 }
 
 func (r *rangeReader) add(p *posting.Posting) (full bool, err error) {
