@@ -6,7 +6,7 @@
 // That costs a round trip for each reply, and a query for each waiting reader. So a gateway's readers share two things:
 //
 //   - One poll for the last cursor, which wakes all that are blocked (head.go).
-//   - A cache that is filled ahead of those who read on from where their last reply ended (cache.go).
+//   - A cache that is filled ahead of those who read on from where their last reply ended (cache.go, prepared.go).
 //
 // Neither weakens linearizability, because a released posting never changes. A reply that has all the postings which were
 // asked for is the same at every later instant. A shorter one rests on a poll that was sent after its command arrived.

@@ -58,6 +58,7 @@ type Feed struct {
 	head       *head
 	cache      cache
 	recent     recentCursors
+	prepared   preparedReplies
 	blocked    atomic.Int64
 	lastFork   atomic.Uint64 // see engine.Times
 	background sync.WaitGroup
@@ -115,18 +116,49 @@ func (f *Feed) after(c *Command) (_ posting.Cursor, shared bool) {
 			return after, false
 		}
 	}
-	return after, !c.backward && !c.fromNow && f.recent.has(after, f.clock.Monotonic()) && f.layout.Current().Disputed.Len() == 0
+	return after, !c.backward && !c.fromNow && f.recent.has(after, f.clock.Monotonic()) && !f.anyDisputed()
 }
+
+// anyDisputed reports that the cluster must be asked for every posting, since it alone knows which lie in a partition whose copies differ.
+func (f *Feed) anyDisputed() bool { return f.layout.Current().Disputed.Len() > 0 }
 
 // answerInFull answers from the cache if the feed is known to have all the postings that a command may take.
 // Such a reply is the same whenever it is made, so it waits for no poll and for no earlier command.
 func (f *Feed) answerInFull(c Command, client Client) bool {
 	after, shared := f.after(&c)
-	return shared && f.head.latest().Number >= after.Number+uint64(c.count) && f.answerFromCache(c, after, client)
+	if !shared || !f.hasAll(c, after) {
+		return false
+	}
+	version := client.Version()
+	r := f.prepared.take(replyKeyOf(c, after, version))
+	if r == nil {
+		r = f.render(c, after, version, client.Reserve)
+	}
+	if r == nil {
+		return false
+	}
+	next := c
+	if next.start, next.inclusive = r.last, false; r.taken >= leastPrepared && f.hasAll(next, r.last) {
+		f.prepared.start(replyKeyOf(next, r.last, version), &f.background, func() *rangeReader {
+			return f.render(next, next.start, version, func(int) bool { return true })
+		})
+	}
+	f.answer(r, client)
+	return true
 }
 
-// answerFromCache answers with the postings that follow a real cursor, up to the last that is known. There must be one.
-func (f *Feed) answerFromCache(c Command, after posting.Cursor, client Client) bool {
+func (f *Feed) hasAll(c Command, after posting.Cursor) bool {
+	return f.head.latest().Number >= after.Number+uint64(c.count)
+}
+
+func (f *Feed) answer(r *rangeReader, client Client) {
+	f.noteReply(r)
+	client.Answer(r.Reply())
+}
+
+// render makes a reply from the cache, of the postings that follow a real cursor, up to the last that is known.
+// There must be one. It returns nil if the cache cannot help, or if reserve finds no memory.
+func (f *Feed) render(c Command, after posting.Cursor, version resp.Version, reserve func(bytes int) bool) *rangeReader {
 	head := f.head.latest()
 	first, wanted, size := after.Number+1, min(after.Number+uint64(c.firstLimit()), head.Number), max(c.count, leastPage)
 	ahead := min(wanted+uint64(pagesAhead*size), head.Number)
@@ -135,32 +167,30 @@ func (f *Feed) answerFromCache(c Command, after posting.Cursor, client Client) b
 	}
 	timeout := time.NewTimer(sharedPatience)
 	defer timeout.Stop()
-	r := &rangeReader{Command: c, version: client.Version()}
+	r := &rangeReader{Command: c, version: version}
 	for full := false; !full && first <= head.Number; {
 		f.cache.cover(first, max(first, wanted), max(first, ahead), size)
 		spans, ok := f.cache.get(first, head.Number, timeout.C)
 		if !ok {
-			return false
+			return nil
 		}
 		if len(spans) == 0 {
 			continue
 		}
 		if r.text == nil {
 			postings := int(wanted - after.Number)
-			if !client.Reserve(min(postings*renderedBytes, maxReplyBytes)) {
-				return false
+			if !reserve(min(postings*renderedBytes, maxReplyBytes)) {
+				return nil
 			}
 			r.reserve(postings)
 		}
 		var err error
 		if full, err = r.addSpans(spans); err != nil {
-			return false
+			return nil
 		}
 		first = spans[len(spans)-1].Last + 1
 	}
-	f.noteReply(r)
-	client.Answer(r.Reply())
-	return true
+	return r
 }
 
 // follow answers an XREAD that may block.
@@ -204,8 +234,14 @@ func (f *Feed) follow(c Command, client Client) {
 				seen = r.head // nothing up to there is kept
 			}
 		}
-		if !f.awaitPosting(seen, timeout, client) || shared && f.layout.Current().Disputed.Len() == 0 && f.answerFromCache(c, c.start, client) {
+		if !f.awaitPosting(seen, timeout, client) {
 			return
+		}
+		if shared && !f.anyDisputed() {
+			if r := f.render(c, c.start, client.Version(), client.Reserve); r != nil {
+				f.answer(r, client)
+				return
+			}
 		}
 	}
 }
