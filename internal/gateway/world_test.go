@@ -37,19 +37,20 @@ type world struct {
 	clock   *jumpingClock
 	stop    func()
 
-	mutex    sync.Mutex
-	networks map[cluster.Process]*transport.Network
-	leader   cluster.Process
-	term     voting.Term
-	refusal  string
-	callers  wire.Callers  // at other gateways
-	idle     time.Duration // since the last entry
-	executor *engine.Executor
-	parker   *parker // nil unless the leader parks commands
-	history  history
-	script   func(parcel) fate
-	held     []parcel
-	log      []parcel // all that the script has seen
+	mutex     sync.Mutex
+	networks  map[cluster.Process]*transport.Network
+	leader    cluster.Process
+	term      voting.Term
+	refusal   string
+	callers   wire.Callers  // at other gateways
+	idle      time.Duration // since the last entry
+	executor  *engine.Executor
+	parker    *parker // nil unless the leader parks commands
+	history   history
+	script    func(parcel) fate
+	held      []parcel
+	longPages bool     // see shortPage
+	log       []parcel // all that the script has seen
 }
 
 // parcel is a message between the gateway and a peer, either way.
@@ -266,6 +267,10 @@ func (w *world) holds(hello *wire.Hello) voting.Position {
 func (w *world) present() engine.Time { return w.executor.Time() + engine.Time(w.idle) }
 
 func (w *world) fetch(m *wire.Read) {
+	if m.Postings != nil {
+		w.fetchPostings(m)
+		return
+	}
 	at := w.history.last()
 	var answers [testStores]wire.Fetched
 	for slot, key := range m.Keys {

@@ -174,3 +174,48 @@ func testScanListsClientKeysInHashOrder(t *testing.T) {
 		t.Fatalf("scanned %d keys, want %d in hash order", len(got), len(want))
 	}
 }
+
+func TestEveryAccountIsListedOnceByAStoreThatRemembersItsCursorsAndByOneThatDoesNot(t *testing.T) {
+	simtest.Run(t, testEveryAccountIsListedOnce)
+}
+
+func testEveryAccountIsListedOnce(t *testing.T) {
+	r := newRig(t)
+	r.Churn(100)
+	stores := r.startSite("two")
+	for i, s := range stores { // some records in Pebble, and some in memory
+		stores[i] = s.restartOn(s.crashAfterFlush())
+	}
+	at := r.Churn(30)
+	var want, got []string
+	for key, value := range r.StateAt(at) {
+		if key[0] == engine.NamespaceAccount && value != nil {
+			want = append(want, key)
+		}
+	}
+	for from, pages := uint64(0), 0; ; pages++ {
+		n := cluster.PartitionOfHash(from).StoreNumber(len(stores))
+		if pages%100 == 50 {
+			stores[n] = stores[n].restartOn(stores[n].crashAfterFlush())
+		}
+		stores[n].await(at)
+		limit := 1 + pages%4
+		answer := stores[n].fetch(wire.Fetch{At: at, Scan: &wire.Scan{From: from, Limit: limit, Accounts: true}})
+		if err := r.Mismatch(answer.Keys, answer); err != nil || len(answer.Keys) > limit || answer.Next%(1<<wire.ScanSlackBits) != 0 {
+			t.Fatalf("%d accounts, up to %x: %v", len(answer.Keys), answer.Next, err)
+		}
+		for _, key := range answer.Keys {
+			got = append(got, string(key))
+		}
+		if from = answer.Next; from == 0 {
+			break
+		}
+	}
+	if !slices.Equal(slices.Sorted(slices.Values(got)), slices.Sorted(slices.Values(want))) {
+		t.Fatalf("%d accounts were listed, and there are %d", len(got), len(want))
+	}
+	madeUp := stores[0].fetch(wire.Fetch{At: at, Scan: &wire.Scan{From: 12345 << wire.ScanSlackBits, Limit: 1, Accounts: true}})
+	if string(madeUp.Keys[0]) != got[0] {
+		t.Errorf("a cursor that no page has ended at gives %q, and not the first of its partition", madeUp.Keys)
+	}
+}

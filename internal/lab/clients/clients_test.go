@@ -52,6 +52,19 @@ func TestClients(t *testing.T) {
 			at("lax").expectCLI(t, fmt.Sprintf("GET %sorder\nBALANCE %[1]sshop\nTTL %[1]ssession\n", p), `^paid 70 0 \d+$`)
 		})
 	}
+	for name, program := range map[string][]string{
+		"go-redis-2": {inGo, "feed-resp2"}, "go-redis-3": {inGo, "feed-resp3"}, "ioredis": {"node", "feed.js"}, "redis-py": {"/usr/bin/python3", "feed.py"},
+	} {
+		t.Run("feed/"+name, func(t *testing.T) {
+			g, p := at("nyc"), "feed:"+name+":"
+			g.expectCLI(t, fmt.Sprintf("OPEN %sann 100\nOPEN %[1]sshop 0\n", p), "^1 1$")
+			cmd := exec.Command(program[0], append(program[1:], g.host, g.port, p)...)
+			cmd.Dir = dir
+			if got, want := run(t, cmd), "postings "+p+"t 70 statement transfer open"; got != want {
+				t.Errorf("it printed\n%s\nand not\n%s", got, want)
+			}
+		})
+	}
 	t.Run("redis-cli", func(t *testing.T) { useRedisCLI(t, at("den")) })
 	t.Run("redis_exporter", func(t *testing.T) { useExporter(t, at("den")) })
 }
@@ -83,6 +96,7 @@ func useRedisCLI(t *testing.T, g gateway) {
 	g.expectCLI(t, "", `Biggest string found '"big"' has 10000 bytes`, "--bigkeys")
 
 	// Its help is made from COMMAND DOCS, as its hints are.
+	g.expectCLI(t, "", regexp.QuoteMeta("[COUNT count] [BLOCK milliseconds] STREAMS postings cursor"), "help", "xread")
 	g.expectCLI(t, "", regexp.QuoteMeta("id from to amount [from to amount ...]"), "help", "transfer")
 	g.expectCLI(t, "", regexp.QuoteMeta("key value [NX|XX] [GET] [EX seconds|PX milliseconds|"), "help", "set")
 

@@ -27,6 +27,7 @@ func TestMain(m *testing.M) { demotest.Main(m) }
 func TestAgainstRedis(t *testing.T) {
 	demotest.Require(t, "redis-server", "redis-cli", "redis-benchmark")
 	s := servers{redis: startRedis(t), gateways: startHoldout(t)}
+	t.Run("streams", func(t *testing.T) { compareStreams(t, s) })
 	t.Run("scan", func(t *testing.T) { compareScans(t, s) })
 	t.Run("scripts", func(t *testing.T) { compareScripts(t, s) })
 	t.Run("corners", func(t *testing.T) { compareCorners(t, s) })

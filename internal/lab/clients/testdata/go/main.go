@@ -19,6 +19,10 @@ var (
 )
 
 func main() {
+	if protocol, ok := map[string]int{"feed-resp2": 2, "feed-resp3": 3}[os.Args[1]]; ok {
+		followWithGoRedis(protocol)
+		return
+	}
 	map[string]func(){"go-redis": goRedis, "rueidis": useRueidis, "valkey-go": useValkey}[os.Args[1]]()
 	fmt.Println("locked twice")
 }
