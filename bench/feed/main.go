@@ -11,7 +11,6 @@ import (
 	"flag"
 	"fmt"
 	"log"
-	"math/rand/v2"
 	"net"
 	"slices"
 	"strconv"
@@ -23,11 +22,10 @@ import (
 
 var (
 	address = flag.String("at", "127.0.0.1:7001", "the gateway")
-	mode    = flag.String("mode", "follow", "follow the feed's end; catch-up from its start; statement, beside BALANCE")
+	mode    = flag.String("mode", "follow", "follow the feed's end, or catch-up from its start")
 	readers = flag.Int("readers", 1, "how many connections read")
 	count   = flag.String("count", "10000", "the COUNT of each XREAD")
 	length  = flag.Duration("for", 10*time.Second, "how long to measure")
-	hot     = flag.String("account", "", "the account of every statement; by default, each is that of a posting chosen at random")
 )
 
 // results are those of all readers.
@@ -35,22 +33,22 @@ type results struct {
 	mutex    sync.Mutex
 	postings int
 	bytes    int
-	times    map[string][]time.Duration
+	lags     []time.Duration
 }
 
-func (r *results) add(name string, times ...time.Duration) {
+func (r *results) add(lags []time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.times[name] = append(r.times[name], times...)
+	r.lags = append(r.lags, lags...)
 }
 
 func main() {
 	flag.Parse()
-	read := map[string]func(*client, *results, time.Time){"follow": follow, "catch-up": catchUp, "statement": readStatements}[*mode]
+	read := map[string]func(*client, *results, time.Time){"follow": follow, "catch-up": catchUp}[*mode]
 	if read == nil {
 		log.Fatalf("there is no mode %q", *mode)
 	}
-	all, began := &results{times: map[string][]time.Duration{}}, time.Now()
+	all, began := new(results), time.Now()
 	var running sync.WaitGroup
 	for range *readers {
 		running.Go(func() {
@@ -65,10 +63,10 @@ func main() {
 	took := time.Since(began).Seconds()
 	fmt.Printf("%s: %.0f postings a second for each of %d readers, over %.1f s, at %d bytes each\n",
 		*mode, float64(all.postings)/took/float64(*readers), *readers, took, all.bytes/max(all.postings, 1))
-	for name, times := range all.times {
+	if times := all.lags; len(times) > 0 {
 		slices.Sort(times)
 		at := func(share float64) float64 { return times[int(share*float64(len(times)-1))].Seconds() * 1000 }
-		fmt.Printf("  %s, ms: p50 %.1f, p99 %.1f, most %.1f (%d samples)\n", name, at(0.5), at(0.99), at(1), len(times))
+		fmt.Printf("  behind, ms: p50 %.1f, p99 %.1f, most %.1f (%d samples)\n", at(0.5), at(0.99), at(1), len(times))
 	}
 }
 
@@ -83,9 +81,7 @@ func follow(c *client, all *results, until time.Time) {
 			}
 		}
 		c.checkGapless(page)
-		if lags != nil {
-			all.add("behind", lags...)
-		}
+		all.add(lags)
 	}
 }
 
@@ -100,29 +96,11 @@ func catchUp(c *client, _ *results, until time.Time) {
 	}
 }
 
-// readStatements times a page of 50 beside the cheapest read of the same account.
-func readStatements(c *client, all *results, until time.Time) {
-	first := c.do("XRANGE", "postings", "-", "+", "COUNT", "1")[0]
-	last := c.do("XREVRANGE", "postings", "+", "-", "COUNT", "1")[0]
-	for time.Now().Before(until) {
-		when, account := strconv.FormatUint(first.Time+1+rand.Uint64N(last.Time-first.Time), 10), *hot
-		if c.do("XRANGE", "postings", when, "+", "COUNT", "1"); account == "" {
-			account = c.payee
-		}
-		for name, command := range map[string][]string{"BALANCE": {"BALANCE", account}, "STATEMENT": {"STATEMENT", account}, "STATEMENT BEFORE": {"STATEMENT", account, "BEFORE", when}} {
-			began := time.Now()
-			c.do(command...)
-			all.add(name, time.Since(began))
-		}
-	}
-}
-
 // client reads replies without keeping them, since a library would be slower than the gateway.
 type client struct {
 	conn            net.Conn
 	in              *bufio.Reader
 	page            []posting.Cursor
-	payee           string // of the last reply's first posting
 	last            uint64
 	postings, bytes int
 }
@@ -145,21 +123,18 @@ func (c *client) do(args ...string) []posting.Cursor {
 		log.Fatal(err)
 	}
 	c.page = c.page[:0]
-	for items, startsPair, isPayee := 1, false, false; items > 0; items-- {
+	for items, startsPair := 1, false; items > 0; items-- {
 		kind, n := c.line()
 		if kind == '$' && n >= 0 {
 			text, err := c.in.Peek(n + 2)
 			if err != nil {
 				log.Fatal(err)
 			}
-			if text = text[:n]; isPayee {
-				c.payee = string(text)
-			} else if startsPair {
-				if cursor, ok := posting.ParseCursor(text, 0); ok {
+			if startsPair {
+				if cursor, ok := posting.ParseCursor(text[:n], 0); ok {
 					c.page = append(c.page, cursor)
 				}
 			}
-			isPayee = len(c.page) == 1 && string(text) == "to"
 			c.in.Discard(n + 2)
 			c.bytes += n + 2
 		} else if kind == '*' {

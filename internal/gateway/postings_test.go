@@ -12,6 +12,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/format"
+	"holdout/internal/gateway/upstream"
 	"holdout/internal/net/transport"
 	"holdout/internal/posting"
 	"holdout/internal/wire"
@@ -254,5 +255,17 @@ func TestAReaderThatTakesNoRepliesCostsOnlyItsLimit(t *testing.T) {
 			t.Errorf("%s: its first reply has %d postings", name, got)
 		}
 		c.reset()
+	}
+}
+
+// A bound need not be a cursor, so a range may be far longer than the numbers in its bounds suggest.
+func TestNoLargePageOfPostingsTakesTheLightPath(t *testing.T) {
+	w := newLedgerWorld(t)
+	w.connect().send("TRANSFER t a b 1 a b 1 a b 1").expect("997")
+	w.connect().send("XRANGE postings 1-1 9999999999999-1").expectNumbers(1, 2, 3, 4, 5)
+	for i, read := range seen[*wire.Read](w) {
+		if large := read.Postings.Limit > upstream.LightPostings; large != read.Heavy || i == 0 && large {
+			t.Errorf("page %d is asked for %d postings, and heavy is %v", i, read.Postings.Limit, read.Heavy)
+		}
 	}
 }

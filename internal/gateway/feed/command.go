@@ -55,6 +55,7 @@ type Command struct {
 	backward  bool
 	count     int    // from 1 to wire.MaxPagePostings
 	account   []byte // the key of a statement's account
+	likelyFew bool   // see firstLimit
 
 	// These are XREAD's.
 	fromNow bool // its cursor is $

@@ -20,9 +20,7 @@ const (
 	pagesAhead, leastPage = 8, 512
 
 	// What a posting is expected to cost the cluster, in bytes. A statement's postings each lie in a block of their own.
-	postingCost, statementCost = 64, 256
-	// lightPostings is the most that a light path carries for one command. Their reply takes about upstream.HeavyBytes.
-	lightPostings = 200
+	postingCost, statementCost = 64, renderedBytes
 )
 
 // Asker sends a query to the cluster and waits for the answer, until the gateway's deadline.
@@ -93,8 +91,12 @@ func (f *Feed) Run(c Command, client Client) {
 
 // direct is the query with which the cluster answers a command that does not wait.
 func (f *Feed) direct(c Command, client Client) *upstream.PostingQuery {
+	// A reader that polls at the end of the feed would otherwise pay for its whole COUNT each time.
+	if after, recent := f.after(&c); recent && f.head.latest().Number < after.Number+upstream.LightPostings/2 {
+		c.likelyFew = true
+	}
 	limit, version := c.firstLimit(), client.Version()
-	q := &upstream.PostingQuery{Expected: limit * postingCost, Heavy: limit > lightPostings}
+	q := &upstream.PostingQuery{Expected: limit * postingCost, Heavy: limit > upstream.LightPostings}
 	if c.account != nil {
 		q.Expected = limit * statementCost
 	}
@@ -270,7 +272,7 @@ func (f *Feed) awaitPosting(after posting.Cursor, timeout <-chan time.Time, clie
 func pageQuery(query wire.PostingQuery) *upstream.PostingQuery {
 	return &upstream.PostingQuery{
 		Begin: func() upstream.PostingReader { return &pageReader{query: query} },
-		Fixed: query.Limit * postingCost, Heavy: query.Limit*postingCost > upstream.HeavyBytes,
+		Fixed: query.Limit * postingCost, Heavy: query.Limit > upstream.LightPostings,
 	}
 }
 

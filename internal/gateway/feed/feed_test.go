@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"holdout/internal/gateway/upstream"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/posting"
 	"holdout/internal/wire"
@@ -264,5 +265,21 @@ func testCacheLimits(t *testing.T) {
 	}
 	if background.Wait(); c.bytes < cacheBytes/2 {
 		t.Errorf("it holds only %d bytes", c.bytes)
+	}
+}
+
+func TestAReaderThatPollsAtTheEndAsksForLittleAndStillGetsAll(t *testing.T) {
+	simtest.Run(t, testPollingAtTheEnd)
+}
+
+func testPollingAtTheEnd(t *testing.T) {
+	r := newRig(t)
+	c, last := r.connect(), r.post(10)
+	c.read("XREAD STREAMS postings 0")
+	r.takeQueries()
+	r.post(1000)
+	r.expectRun(c.read("XREAD STREAMS postings %v", last), 11, 1010)
+	if asked := r.takeQueries(); len(asked) != 2 || asked[0].Limit > upstream.LightPostings {
+		t.Errorf("it asked %+v", asked)
 	}
 }

@@ -21,7 +21,7 @@ const (
 // a poll begin and succeed may take the cursor, as it is at any later time, for the last at an instant of its own command.
 type head struct {
 	poll       func() (refusal []byte) // asks the cluster, and calls advance
-	grace      time.Duration           // how long polls may fail before the watchers are told
+	grace      time.Duration           // how long the cluster may fail to answer before the watchers are told
 	hurry      chan struct{}
 	background *sync.WaitGroup
 
@@ -29,6 +29,7 @@ type head struct {
 	cursor             posting.Cursor
 	watchers           int
 	polling            bool
+	answeredAt         time.Time     // when the cluster last answered any query for postings, or the polls began
 	started, succeeded uint64        // the numbers of the latest such polls
 	polled             chan struct{} // closed when the next poll succeeds
 	change             *change
@@ -54,7 +55,7 @@ func (h *head) latest() posting.Cursor {
 func (h *head) advance(to posting.Cursor) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if to.Number > h.cursor.Number {
+	if h.answeredAt = time.Now(); to.Number > h.cursor.Number {
 		h.cursor = to
 		h.announce(nil)
 	}
@@ -71,7 +72,7 @@ func (h *head) watch() (nextPoll uint64) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.watchers++; !h.polling {
-		h.polling = true
+		h.polling, h.answeredAt = true, time.Now()
 		h.background.Go(h.run)
 	}
 	return h.started + 1
@@ -84,13 +85,9 @@ func (h *head) unwatch() {
 }
 
 func (h *head) run() {
-	for worked := time.Now(); h.startPoll(); {
+	for h.startPoll() {
 		began := time.Now()
-		refusal := h.poll()
-		if refusal == nil {
-			worked = time.Now()
-		}
-		h.endPoll(refusal, time.Since(worked) >= h.grace)
+		h.endPoll(h.poll())
 		time.Sleep(soonestPoll - time.Since(began))
 		select {
 		case <-h.hurry:
@@ -112,14 +109,14 @@ func (h *head) startPoll() bool {
 	return h.polling
 }
 
-func (h *head) endPoll(refusal []byte, graceIsOver bool) {
+func (h *head) endPoll(refusal []byte) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if refusal == nil {
 		h.succeeded = h.started
 		close(h.polled)
 		h.polled = make(chan struct{})
-	} else if graceIsOver {
+	} else if time.Since(h.answeredAt) >= h.grace {
 		h.announce(refusal)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"holdout/internal/engine"
+	"holdout/internal/gateway/upstream"
 	"holdout/internal/posting"
 	"holdout/internal/resp"
 	"holdout/internal/wire"
@@ -60,8 +61,12 @@ func (r *rangeReader) Query() wire.PostingQuery {
 	return q
 }
 
-// firstLimit spares a short range between two cursors the fetch of a whole page. It is only a guess, since a bound need not be a cursor.
+// firstLimit spares a short range the price and the fetch of a whole page. It is only a guess, since a
+// bound need not be a cursor, and the feed may have grown. If it is too low, a second page follows.
 func (c *Command) firstLimit() int {
+	if c.likelyFew {
+		return min(c.count, upstream.LightPostings)
+	}
 	distance := c.end.Number - c.start.Number
 	if c.backward {
 		distance = -distance

@@ -14,6 +14,9 @@ type PageQuery struct {
 	Refusal []byte        // if this is set, the rest is that of an attempt that was taken back
 }
 
+// LightPostings is the most that a light path may be asked for in one page. Their reply takes about HeavyBytes.
+const LightPostings = 200
+
 // PostingQuery is a command that is answered from pages of postings. Each page is a confirmed read of its own.
 type PostingQuery struct {
 	// Begin returns a reader that has had no page. It is called again whenever the connection has taken the call back.
@@ -23,7 +26,7 @@ type PostingQuery struct {
 
 	// What it costs in bytes beyond any command: for certain, and as expected. What it does not use of the second is given back.
 	Fixed, Expected int
-	Heavy           bool // it takes the heavy path
+	Heavy           bool // its first page takes the heavy path
 
 	epoch uint32 // of the ticket for which Reader was begun
 	pages int    // that Reader has had
@@ -90,10 +93,19 @@ func (s *Reads) evaluatePostings(a *attempt) {
 			if done {
 				t.Connection.Complete(t, engine.Bulk(text))
 			} else {
-				s.waiting.Push(t)
-				s.router.shard.Wake()
+				s.askAgain(t, reader.Query())
 			}
 		}
 		s.end(a)
 	})
+}
+
+// askAgain puts a call in line for its next page. A call that was expected to be small may turn out not to be.
+func (s *Reads) askAgain(t Ticket, next wire.PostingQuery) {
+	path := s
+	if next.Limit > LightPostings {
+		path = s.router.HeavyReads
+	}
+	path.Add(t)
+	s.router.shard.Wake()
 }
