@@ -6,6 +6,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
 	"holdout/internal/engine"
+	"holdout/internal/idceiling"
 	"holdout/internal/voting"
 )
 
@@ -28,8 +29,7 @@ type Preloaded struct {
 	Cursor  []byte // for the next page; empty after the last
 	Records []engine.Effect
 	IDs     []SettledID
-	// LastForgetAt is no earlier than the ForgetAt of any id that had settled by Preload.At, in this page or another.
-	LastForgetAt engine.Uptime
+	Ceiling idceiling.Ceiling // of IDs
 }
 
 // SettledID is what a filter needs to know of an id.
@@ -54,7 +54,7 @@ func (m *Preloaded) append(b []byte) []byte {
 	b = appendList(b, m.IDs, func(b []byte, id SettledID) []byte {
 		return codec.AppendInt(binary.LittleEndian.AppendUint64(b, id.Hash), id.ForgetAt)
 	})
-	return codec.AppendInt(b, m.LastForgetAt)
+	return m.Ceiling.Append(b)
 }
 
 func (m *Preloaded) read(r *codec.Reader) {
@@ -67,5 +67,5 @@ func (m *Preloaded) read(r *codec.Reader) {
 		id.ForgetAt = engine.Uptime(r.Int())
 		return id
 	})
-	m.LastForgetAt = engine.Uptime(r.Int())
+	m.Ceiling.Read(r)
 }

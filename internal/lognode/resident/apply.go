@@ -28,7 +28,7 @@ func (c *Cache) Apply(e *wire.Applied, hashes []uint64) {
 	c.moveTo(e.Position)
 	c.horizon = max(c.horizon, e.Horizon()) // the voting core's entries have none
 	for len(c.filter.generations) > 0 && c.filter.generations[0].until <= c.horizon {
-		c.unlocked(c.filter.dropOldest().free)
+		c.unlocked(c.filter.dropOldest(c.horizon).free)
 	}
 }
 
@@ -61,6 +61,7 @@ func (c *Cache) write(key []byte, f fingerprint, record []byte) {
 	if key[0] == engine.NamespaceID {
 		if forgetAt := engine.ForgetAt(record); forgetAt != 0 {
 			c.addID(f.hash, forgetAt)
+			c.filter.newest().ceiling.Raise(key)
 			record = nil
 		}
 	}

@@ -9,8 +9,8 @@
 //
 // Invariant: the cache calls a key absent only with proof. For an account or a stream, the
 // partition's table must be complete: it was loaded from a store, and has evicted nothing since.
-// For an id, the table of open holds must be complete, and the filter must have every settled
-// id of the partition that is not yet forgotten. In all other cases the stores are asked.
+// For an id, the table of open holds must be complete, and the filter must have been given every settled
+// id of the partition, and have lost none that could be this one. In all other cases the stores are asked.
 //
 //	apply.go    following the log
 //	supply.go   answering the leader, and sampling those answers for a check
@@ -120,7 +120,7 @@ func (c *Cache) Reset(at voting.Position) {
 	c.moveTo(voting.Position{})
 	c.forget(cluster.AllPartitions())
 	for len(c.filter.generations) > 0 {
-		c.unlocked(c.filter.dropOldest().free)
+		c.unlocked(c.filter.dropOldest(c.horizon).free)
 	}
 	c.filter, c.horizon = filter{}, 0
 	c.moveTo(at)
@@ -161,10 +161,8 @@ func (c *Cache) Position() voting.Position {
 	return c.at
 }
 
-// provesIDs reports whether an id of the partition is new if neither its holds nor the filter have it.
-func (c *Cache) provesIDs(p *partition) bool {
-	return p.holds.complete && p.hasIDs && c.filter.intact(c.horizon)
-}
+// knowsIDs reports whether each id of the partition is among its holds, or was given to the filter.
+func (p *partition) knowsIDs() bool { return p.holds.complete && p.hasIDs }
 
 // Status tells how warm the cache is.
 func (c *Cache) Status() logapi.Memory {
@@ -181,7 +179,7 @@ func (c *Cache) Status() logapi.Memory {
 		if p.accounts.complete {
 			status.AccountPartitions++
 		}
-		if c.provesIDs(p) {
+		if p.knowsIDs() && c.filter.intact(c.horizon) {
 			status.IDPartitions++
 		}
 	}

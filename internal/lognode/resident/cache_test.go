@@ -38,6 +38,8 @@ type world struct {
 	last     wire.Applied
 	accounts []string
 	ids      []string
+	rising   bool // names begin with a count
+	names    int
 }
 
 func newWorld(t testing.TB, seed uint64, budget int64) *world {
@@ -54,8 +56,12 @@ func (w *world) Lookup(key []byte) ([]byte, bool) { return w.state[string(key)],
 // name makes up a name in one of the two partitions. A few are so long that a hold which has them fits no slot.
 func (w *world) name(namespace byte) string {
 	padding := strings.Repeat("x", []int{0, 0, 0, 0, 0, 0, 20, 200}[w.dice.IntN(8)])
+	prefix := ""
+	if w.names++; w.rising {
+		prefix = fmt.Sprintf("%06d-", w.names)
+	}
 	for {
-		if name := fmt.Sprint(w.dice.Uint32(), padding); cluster.PartitionOf(secret, []byte(string(namespace)+name)) < 2 {
+		if name := fmt.Sprint(prefix, w.dice.Uint32(), padding); cluster.PartitionOf(secret, []byte(string(namespace)+name)) < 2 {
 			return name
 		}
 	}
@@ -125,9 +131,6 @@ func (w *world) page(q wire.Preload, most int) *wire.Preloaded {
 	var wanted []string
 	for key, record := range w.state {
 		settled := key[0] == engine.NamespaceID && engine.ForgetAt(record) != 0
-		if settled {
-			page.LastForgetAt = max(page.LastForgetAt, engine.ForgetAt(record))
-		}
 		kept := record != nil && new(partition).tableOf([]byte(key)) != nil
 		if kept && settled == q.IDs && key >= string(q.Cursor) && q.Partitions.Has(cluster.PartitionOf(secret, []byte(key))) {
 			wanted = append(wanted, key)
@@ -138,6 +141,7 @@ func (w *world) page(q wire.Preload, most int) *wire.Preloaded {
 	}
 	for _, key := range wanted {
 		if q.IDs {
+			page.Ceiling.Raise([]byte(key))
 			page.IDs = append(page.IDs, wire.SettledID{Hash: secret.Hash([]byte(key)), ForgetAt: engine.ForgetAt(w.state[key])})
 		} else {
 			page.Records = append(page.Records, engine.Effect{Key: []byte(key), Value: w.state[key]})
@@ -210,7 +214,7 @@ func (w *world) provenNew() int {
 }
 
 func TestNoAnswerIsWrongWhateverHappens(t *testing.T) {
-	for _, budget := range []int64{4 << 10, 512 << 10, 4 << 20, ample} {
+	for _, budget := range []int64{512, 4 << 10, 512 << 10, 4 << 20, ample} {
 		for seed := range uint64(*seeds) {
 			t.Run(fmt.Sprint(budget, "/", seed), func(t *testing.T) { randomHistory(newWorld(t, seed, budget)) })
 		}
@@ -219,6 +223,7 @@ func TestNoAnswerIsWrongWhateverHappens(t *testing.T) {
 
 // randomHistory lets entries come between the request for a page, its making and its arrival.
 func randomHistory(w *world) {
+	w.rising = w.dice.IntN(2) == 0
 	var scan *Scan
 	var request *wire.Preload
 	var page *wire.Preloaded
@@ -330,14 +335,14 @@ func TestAccountsThatDoNotFitAreUnknownButIDsAreStillProved(t *testing.T) {
 	}
 }
 
-func TestAFilterThatHasLostIDsProvesNothingUntilTheyAreForgotten(t *testing.T) {
-	for _, loading := range []bool{false, true} {
-		w := newWorld(t, 1, 1<<20)
-		w.cache.budget = 512 // room for eight generations of one line, and for no table
-		for range 400 {
+func TestAFilterThatHasLostIDsProvesOnlyHigherOnesNew(t *testing.T) {
+	for _, c := range []struct{ loading, rising bool }{{false, false}, {true, false}, {false, true}, {true, true}} {
+		w := newWorld(t, 1, 1024) // room for 16 generations of one line, and for no table
+		w.rising = c.rising
+		for range 3000 {
 			w.pay("TRANSFER")
 		}
-		if w.release(0); loading {
+		if w.release(0); c.loading {
 			w.cache.Reset(w.last.Position)
 		}
 		if err := w.scanAll(); err != nil {
@@ -345,11 +350,11 @@ func TestAFilterThatHasLostIDsProvesNothingUntilTheyAreForgotten(t *testing.T) {
 		}
 		w.executor.RaiseRetention(time.Minute)
 		w.release(50 * time.Second) // past the retention under which they settled
-		if w.verify(); w.provenNew() > 0 {
-			t.Fatal("a filter that lacks ids calls some new")
+		if w.verify(); !w.cache.Status().Full || c.rising != (w.provenNew() > 90) {
+			t.Fatalf("%+v: %d of 100 ids are proved new, and the status is %+v", c, w.provenNew(), w.cache.Status())
 		}
 		if w.release(20 * time.Second); w.provenNew() < 100 {
-			t.Fatalf("the filter has not recovered: %+v", w.cache.Status())
+			t.Fatalf("%+v: the filter has not recovered: %+v", c, w.cache.Status())
 		}
 	}
 }

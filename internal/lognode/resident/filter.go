@@ -5,6 +5,7 @@ import (
 	"unsafe"
 
 	"holdout/internal/engine"
+	"holdout/internal/idceiling"
 )
 
 const (
@@ -19,21 +20,24 @@ const (
 
 // filter is a series of blocked Bloom filters. It may take a new id for an old one, which costs a fetch.
 //
-// Invariant: an id that was added is in some generation, unless its time to be forgotten is at or before lostUntil.
+// Invariant: an id that was added is in some generation, or is forgotten, or else was lost for want
+// of room. The time at which a lost id is forgotten is at or before lostUntil, and lostCeiling is not below it.
 //
 // It goes by each id's own time and by the log's horizon, which never goes back. So it does
 // not depend on id_retention, and stays right when that is raised or lowered.
 type filter struct {
 	generations []generation // oldest first; only the last takes ids
 	lostUntil   engine.Uptime
+	lostCeiling idceiling.Ceiling // also of the ids that were loaded, which come without their keys
 }
 
 // generation is closed by its count, and dropped whole.
 type generation struct {
 	memory
-	lines []line
-	count int
-	until engine.Uptime // when the last of its ids is forgotten
+	lines   []line
+	count   int
+	until   engine.Uptime      // when the last of its ids is forgotten
+	ceiling *idceiling.Ceiling // of those that came from the log
 }
 
 // line is one cache line, with one bit of each of its ids in each word.
@@ -58,6 +62,11 @@ func (l *line) has(b uint64) bool {
 
 // intact reports whether every id that the filter has lost is forgotten at this horizon anyway.
 func (f *filter) intact(horizon engine.Uptime) bool { return f.lostUntil <= horizon }
+
+// provesNew reports whether no id with this key was added, or it is forgotten.
+func (f *filter) provesNew(key []byte, hash uint64, horizon engine.Uptime) bool {
+	return (f.intact(horizon) || f.lostCeiling.IsBelow(key)) && !f.mayHave(hash)
+}
 
 func (f *filter) mayHave(hash uint64) bool {
 	b := bitsOf(hash)
@@ -93,7 +102,7 @@ func (f *filter) nextBytes(most int64) int {
 }
 
 func (f *filter) begin(m memory) {
-	f.generations = append(f.generations, generation{memory: m, lines: unsafe.Slice((*line)(unsafe.Pointer(&m.bytes[0])), len(m.bytes)/lineBytes)})
+	f.generations = append(f.generations, generation{memory: m, ceiling: new(idceiling.Ceiling), lines: unsafe.Slice((*line)(unsafe.Pointer(&m.bytes[0])), len(m.bytes)/lineBytes)})
 }
 
 // add must not skip an id that an older generation seems to have: that one may be dropped first.
@@ -109,10 +118,13 @@ func (f *filter) add(hash uint64, forgetAt engine.Uptime) {
 }
 
 // dropOldest gives the memory for the caller to free.
-func (f *filter) dropOldest() memory {
+func (f *filter) dropOldest(horizon engine.Uptime) memory {
 	g := f.generations[0]
 	f.generations[0], f.generations = generation{}, f.generations[1:]
-	f.lostUntil = max(f.lostUntil, g.until)
+	if g.until > horizon {
+		f.lostUntil = max(f.lostUntil, g.until)
+		f.lostCeiling.Merge(g.ceiling)
+	}
 	return g.memory
 }
 

@@ -11,6 +11,8 @@ import (
 const (
 	accountEighths = 6
 	tableEighths   = 7
+	// generationsInBudget lets the filter keep at least one full generation while it begins another.
+	generationsInBudget = 16
 
 	leastCapacity = 4
 	// A table doubles up to this many slots. Beyond that it grows by a fifth, and up to the next huge page.
@@ -127,14 +129,14 @@ func (c *Cache) resize(t *table, capacity, width int) {
 // makeRoom drops the filter's oldest generations, until the budget has room for so many more bytes.
 func (c *Cache) makeRoom(bytes int) {
 	for c.tableBytes+c.filter.bytes()+int64(bytes) > c.budget && len(c.filter.generations) > 0 {
-		c.unlocked(c.filter.dropOldest().free)
+		c.unlocked(c.filter.dropOldest(c.horizon).free)
 	}
 }
 
 // addID remembers a settled id until the horizon reaches forgetAt.
 func (c *Cache) addID(hash uint64, forgetAt engine.Uptime) {
 	if c.filter.full() {
-		bytes := c.filter.nextBytes(c.budget * (8 - tableEighths) / 8)
+		bytes := c.filter.nextBytes(c.budget / generationsInBudget)
 		c.makeRoom(bytes)
 		var lines memory
 		c.unlocked(func() { lines = c.allocator.allocate(bytes) })

@@ -204,6 +204,7 @@ func (s *Scan) takeIDs(page *wire.Preloaded) (done bool, err error) {
 			return false, errObsolete
 		}
 	}
+	c.filter.lostCeiling.Merge(&page.Ceiling)
 	for ids := range slices.Chunk(page.IDs, keysPerLock) {
 		c.unlocked(func() {
 			var lines prefetcher
@@ -215,6 +216,8 @@ func (s *Scan) takeIDs(page *wire.Preloaded) (done bool, err error) {
 		for _, id := range ids {
 			switch {
 			case id.ForgetAt <= max(c.horizon, c.filter.lostUntil):
+			case !c.partitionOf(id.Hash).hasIDs && !c.filter.intact(c.horizon): // it would only push out a newer one
+				c.filter.lostUntil = id.ForgetAt
 			case !c.partitionOf(id.Hash).hasIDs:
 				c.addID(id.Hash, id.ForgetAt)
 			case !c.filter.mayHave(id.Hash):
@@ -222,16 +225,11 @@ func (s *Scan) takeIDs(page *wire.Preloaded) (done bool, err error) {
 			}
 		}
 	}
-	if len(page.Cursor) > 0 && c.filter.intact(c.horizon) {
+	if len(page.Cursor) > 0 {
 		return false, nil
 	}
-	// If the ids do not fit, there is no point in reading on. The filter is of use again once those that it lacks are forgotten.
 	for number := range s.request.Partitions.All() {
-		p := &c.partitions[number]
-		if len(page.Cursor) > 0 && !p.hasIDs {
-			c.filter.lostUntil = max(c.filter.lostUntil, page.LastForgetAt)
-		}
-		p.hasIDs, p.idsScanned = true, true
+		c.partitions[number].hasIDs, c.partitions[number].idsScanned = true, true
 	}
 	return true, nil
 }

@@ -84,10 +84,10 @@ func (v *View) preloadIDs(q *wire.Preload, page *wire.Preloaded) error {
 		}
 	}
 	archive := v.archived[SettledIDs].(ids.Scanner)
-	page.LastForgetAt = engine.Uptime(archive.LastUntil())
-	next, more, err := archive.Scan(first, preloadPageBlocks, func(hash uint64, until int64) {
+	next, more, err := archive.Scan(first, preloadPageBlocks, func(key []byte, hash uint64, until int64) {
 		if forgetAt := engine.Uptime(until); forgetAt > v.At.Horizon() && q.Partitions.Has(cluster.PartitionOfHash(hash)) {
 			page.IDs = append(page.IDs, wire.SettledID{Hash: hash, ForgetAt: forgetAt})
+			page.Ceiling.Raise(key)
 		}
 	})
 	if more {

@@ -3,13 +3,12 @@ package ids
 // Scanner is a snapshot that can be read from end to end. That reads each block once, whereas
 // partitions share blocks, so a walk through one after another would read each dozens of times.
 type Scanner interface {
-	Scan(first uint64, blocks int, visit func(hash uint64, until int64)) (next uint64, more bool, err error)
-	LastUntil() int64
+	Scan(first uint64, blocks int, visit func(key []byte, hash uint64, until int64)) (next uint64, more bool, err error)
 }
 
-// Scan visits the hash of each record in so many blocks from first on, with the time at which it lapses.
+// Scan visits the key of each record in so many blocks from first on, with its hash and the time at which it lapses.
 // While the archive stays open, a scan may go on from next in a later snapshot, as a walk may.
-func (s *Snapshot) Scan(first uint64, blocks int, visit func(hash uint64, until int64)) (next uint64, more bool, err error) {
+func (s *Snapshot) Scan(first uint64, blocks int, visit func(key []byte, hash uint64, until int64)) (next uint64, more bool, err error) {
 	var numbers []uint64
 	for _, g := range s.generations {
 		for number := max(first, g.first); number < g.end && len(numbers) < blocks; number++ {
@@ -21,7 +20,7 @@ func (s *Snapshot) Scan(first uint64, blocks int, visit func(hash uint64, until 
 	for _, number := range numbers {
 		err := s.readBlock(number, buffer, func(key, value []byte) bool {
 			if hash := s.archive.Secret.Hash(key); !s.isVoid(hash, number) {
-				visit(hash, s.archive.Until(value))
+				visit(key, hash, s.archive.Until(value))
 			}
 			return true
 		})
@@ -31,12 +30,4 @@ func (s *Snapshot) Scan(first uint64, blocks int, visit func(hash uint64, until 
 		next = number + 1
 	}
 	return next, len(numbers) == blocks, nil
-}
-
-// LastUntil is the time at which all the snapshot's records have lapsed.
-func (s *Snapshot) LastUntil() (until int64) {
-	for _, g := range s.generations {
-		until = max(until, g.until)
-	}
-	return until
 }
