@@ -140,7 +140,7 @@ func (w *world) lookAtLog(n *node, s lognode.Status) (summary string) {
 		w.fail(CopiesAgree, "the memory of %s disagrees with a store", n.Name)
 	}
 	w.count("records found in a leader's memory", int(s.Memory.Hits-min(s.Memory.Hits, before.Memory.Hits)))
-	w.count("of those, compared with a store's", int(s.Memory.Checked-min(s.Memory.Checked, before.Memory.Checked)))
+	w.count("records compared with a store's", int(s.Memory.Checked-min(s.Memory.Checked, before.Memory.Checked)))
 	w.countIf("memories loaded in full", s.Memory.Warmth() == 1 && before.Memory.Warmth() < 1)
 	w.countIf("memories that were too small", s.Memory.Full && !before.Memory.Full)
 	w.countIf("elections of a cold log", core.Leading && !before.Voting.Leading && s.Memory.Limit > 0 && s.Memory.Warmth() < 1)

@@ -23,6 +23,7 @@ const schedulesPerCore = 8
 // share of them that must have each thing, which is well below what they have.
 var mustHappen = map[string]int{
 	"trims of a log": 2, "flushes of a store": 2, "holds that expired": 2, "keys seen to have expired": 2, "orders paid by script": 2,
+	"memories loaded in full": 4, "records compared with a store's": 4, "elections of a cold log": 4, "memories that were too small": 10,
 	"ids seen to be forgotten": 3, "changes of membership": 3, "checks that writes resume": 3,
 	"fetches hedged": 5, "rebuilds of a store": 5, "partitions moved": 5, "writes that had to be refused": 5, "runs that came down to one voter": 5,
 	"payments sent again, safe only since outages do not count": 10, "sites destroyed": 25, "stores given up for a hot spare": 50,

@@ -46,6 +46,8 @@ var systemMutants = []systemMutant{
 		edit{"../lognode/hedge/hedge.go", "h.hedges++", "part.At -= min(part.At-1, 20)"}),
 	systemWithout("an account that comes with a hold is the one that it names", clustersim.Crashed, 2,
 		edit{"../lognode/sequencer/fetch.go", "came := len(extraKeys) > 0 && bytes.Equal(extraKeys[0], account)", "came := len(extraKeys) > 0 || bytes.Equal(nil, account)"}),
+	systemWithout("a log's filter has every settled id", clustersim.CopiesAgree, 1,
+		edit{"../lognode/resident/filter.go", "!l.has(b) {", "!l.has(b) && hash%4 != 0 {"}),
 	systemWithout("a dead site is voted out", clustersim.Resumes, 1,
 		edit{"seats.go", "range (before &^ l.verdict.fit).All()", "range (before &^ before).All()"}),
 	systemWithout("a hold that is due is released", clustersim.Expiry, 1,

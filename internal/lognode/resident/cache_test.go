@@ -339,6 +339,9 @@ func TestAFilterThatHasLostIDsProvesOnlyHigherOnesNew(t *testing.T) {
 	for _, c := range []struct{ loading, rising bool }{{false, false}, {true, false}, {false, true}, {true, true}} {
 		w := newWorld(t, 1, 1024) // room for 16 generations of one line, and for no table
 		w.rising = c.rising
+		if err := w.scanAll(); err != nil {
+			t.Fatal(err)
+		}
 		for range 3000 {
 			w.pay("TRANSFER")
 		}
