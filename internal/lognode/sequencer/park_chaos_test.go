@@ -24,10 +24,14 @@ var parkingSeeds = flag.Uint64("parking-seeds", 60, "how many schedules TestPark
 // a shared key and a key of its chain. So its reply shows how often it ran, on which state, and in which order.
 func TestParkingUnderChaos(t *testing.T) {
 	var seen parkingSeen
-	for seed := range *parkingSeeds {
+	seeds := *parkingSeeds
+	if testing.Short() { // one goroutine runs it all, so the race detector has nothing to find
+		seeds = min(seeds, 12)
+	}
+	for seed := range seeds {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { newParkingChaos(t, seed, &seen).run() })
 	}
-	if least := int(*parkingSeeds / 3); min(seen.parked, seen.inherited, seen.deferred, seen.givenUp) < least {
+	if least := int(seeds / 3); min(seen.parked, seen.inherited, seen.deferred, seen.givenUp) < least {
 		t.Errorf("the schedules had %+v, and not %d of each", seen, least)
 	}
 }
