@@ -38,6 +38,45 @@ Only the chosen options of these two tables were built.
 - **A part in which nothing runs is not worth an entry.** At low load it would also start the gap between entries, and so delay the real one. A batch is split only if it or a later one has a command that is ready.
 - **A gateway of release 1.1.0 sends payments outside any chain.** A batch with such a command always runs whole, so parking needed no flag in the batch.
 
+## What it gains
+The alternatives are in commit 684ce7d2, where `bench/stalls` switches between them under one load, and were removed by fda9abf9:
+
+    holdout demo --dir demo &           # with HOLDOUT_EXPERIMENT naming a file, for the demo and for the next command
+    go run ./bench/stalls -dir demo -accounts 300000 -phase 2s whole,stalls park,stalls defer,stalls cold,whole,stalls cold,stalls
+
+The load was 15,000 writes a second from ordinary clients and as many from deep pipelines, with hot merchants, 1% of old ids, and every answer checked. In a *stall*, one of the leader's stores is stopped for 100 ms in each second.
+A *warm* log has accounts and the filter of ids in memory, and a *cold* one fetches everything. Figures are in ms over the floor, for three runs of 2 s a design, which took turns.
+Two clusters at a time shared a 32-core virtual EPYC. Those with many stores nearly filled their cores, so compare only within a table.
+
+**Five sites with two stores each, on 16 cores, during stalls.** Hedging is on, and bounds a stall at about 30 ms.
+
+| design | ordinary clients: p90 | p99 | pipelines: p99 |
+|---|---|---|---|
+| cold, whole batches (as before) | 24, 24, 24 | 30, 29, 29 | 30, 28, 29 |
+| cold, parking | 14, 11, 14 | 35, 30, 31 | 35, 30, 31 |
+| warm, whole batches | 10, 15, 15 | 27, 30, 28 | 26, 29, 28 |
+| **warm, parking** (kept) | 8, 8, 11 | **11, 11, 16** | 25, 25, 29 |
+| warm, deferring to the gateway | 9, 8, 11 | 12, 12, 15 | 161, 167, 316 |
+
+**The last site, with 16 stores, on 10 cores, during stalls.** No second copy can stand in.
+
+| design | ordinary clients: p99 | pipelines: p99 |
+|---|---|---|
+| cold, whole batches (as before) | 109, 118, 114 | 107, 119, 114 |
+| cold, parking | 46, 62, 48 | 109, 111, 107 |
+| warm, whole batches | 97, 87, 68 | not valid (1) |
+| **warm, parking** (kept) | **27, 42, 31** | 28, 125, 46 |
+| warm, deferring to the gateway | 35, 37, 37 | 1,803, 1,747, 1,673 |
+
+(1) This phase followed one of deferring, and began with its backlog. Without stalls, this cluster's p99 was 28 to 41.
+
+- **Neither half is enough.** Memory alone leaves the p99 where it was, since most batches hold an old id. Parking alone helps the p90, and the p99 only where a stall meets few commands. Together they hide a stall from ordinary clients.
+- **Deep pipelines gain little.** Each of these carries thousands of writes a second, so it soon sends an old id to the stalled store, and all behind that must wait. Only a promise weaker than the order of a connection could change this.
+- **Deferring to the gateway lost.** It is the smaller change, and as good for ordinary clients. But each deferral takes back a pipeline's whole window for a round trip, and the next window has the next old id. With 16 stores, pipelines fell behind without any stall: their median was 129 to 393 ms.
+- **Splitting at once, without the wait of 1 ms,** could not be told from the noise (p99 of 11, 17 and 37 against 14, 15 and 51, with two stores and no stall). The wait stays, because it saves a record and a message for most batches.
+- **Gathering fetches for 4 ms** costs a cold log with two stores 2.5 to 2.8 ms at the median, and gains one with 64 stores 7 to 17, because the cores were full of small messages. A warm log sends a hundredth of those fetches, so it was not kept.
+- **Closing an entry at once when none is under way,** instead of after the gap, showed no gain without distance between the sites. The medians were 2.7 to 3.3 ms against 2.4 to 2.9 at 300 writes a second, and 4.0 to 7.7 against 6.4 to 7.3 at 2,000, on four shared cores.
+
 ## The sequencer's goroutine
 With [accounts in the log's memory](../docs/log-memory.md), a payment needs no store, but its lookups fell to the one goroutine that all writes pass through.
 In a profile of one site at 120,000 writes a second, on four shared cores, that goroutine took 3.3 µs a write: 1.15 to execute, 0.75 to look records up, 0.4 to check what batches lack, 0.25 to refresh them, and 0.3 to propose.
@@ -67,4 +106,6 @@ So a cold log pays 6 to 17% for the simpler code. In the warm case 78% of the ti
 | Later batches renew the stream's life; a part uses a disputed copy | a story each |
 | A stop ends too early; an unfinished batch is confirmed; a chain does not wake the next batch; a parked job does not pin the overlay | **nothing, at first.** Each has a story now |
 
-The first of those four would have run a write twice. The random schedules missed it because it needs a deferral to be released, heard and confirmed within the millisecond before the next parked link has its turn.
+With the first fault planted, every schedule of `TestStalls` that we looked at failed within six seconds of virtual time. With the third, 2 of 12 did.
+
+The first of those last four would have run a write twice. The random schedules missed it because it needs a deferral to be released, heard and confirmed within the millisecond before the next parked link has its turn.
