@@ -32,7 +32,8 @@ Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage
 | [neighbour-latency](neighbour-latency.md) | the others' p99 beside one bad client: three faults of the drill, ten of the system, and why a rate does not bound a wait |
 | [overload](overload.md) | retry storms: five policies for shedding load, and a window that did harm |
 | [engine](engine.md) | commands, records and their corners |
-| [entry-layout](entry-layout.md) | how an entry will hold postings: eight layouts weighed, and where history lives |
+| [entry-layout](entry-layout.md) | how an entry holds postings: eight layouts weighed, what changed when one was built, and where history lives |
+| [ledger-commands](ledger-commands.md) | POST, refunds and receipts in the executor, and what postings cost a transfer |
 | [scripts](scripts.md) | Lua on the one executor: a budget for a library that has none, and what a failed script leaves |
 | [compatibility](compatibility.md) | what clients need in order to work unchanged: caches that keep nothing, and a count of keys that nobody keeps |
 | [leader](leader.md) | the log process and its one executor |

@@ -1,6 +1,7 @@
 # The layout of a log entry that holds postings
 
-**This is a design. Only the program that weighs it has been built.** The ledger and a faster write path both change what the executor puts into an entry, so the layout is settled before either begins.
+The layout was first weighed with a program that only encodes, and then built, with the changes that are told below.
+[The ledger's commands](ledger-commands.md) has the executor's side, and what postings cost it.
 
 ## The problem
 
@@ -17,7 +18,7 @@ The layout that replaces it has five readers, which want different things:
 
 The leader also has to encode an entry on several cores.
 
-## What we measured
+## What we measured beforehand
 
 `go run ./bench/entrylayout` encodes a million commands on 40 million accounts: 75% transfers, 5% transfers of three legs, 10% holds, 8% partial captures and 2% releases.
 A third of the payments go to one account. Ids are 32 hexadecimal digits, names have about 14 bytes, and there are no memos. Each row adds one change to the row above it, except the last two, which each vary the chosen one.
@@ -43,27 +44,54 @@ the fingerprint of its arguments (12 bytes), the batch's replies (about 5), and 
 ## The layout
 
 ```text
-entry   = format, times, writes, effects, count, block...
-block   = length, first number, first time, postings, command..., length, id record...
-command = flags, time delta, user, id, [memo], [other id], [count], posting...
-posting = kind, amount, from, to, [terms of an open or alter]
-side    = name, [available, held, terms]
+entry   = format, times, writes, effects, item...
+effect  = a key and its new value; a block is one, under the number of its first posting
+item    = form, [fingerprint, forgetAt or deadline | the id's whole record]
+
+block   = first number, count, first time, last time, previous time, posting...
+posting = kind, [command], [asset], amount, [side of from], to's name or side
+command = flags, [time delta], id, [user], [memo], [other id]
+side    = name, flags, available, [held], [floor]
 ```
 
-- **The header** gains two tagged fields beside the log's times: the number of postings so far, and the time of the last one. Every store's position and every backup then has them too.
+- **The header** has the number of postings so far, and the time of the last one, beside the log's times. Every store's position and every backup then has them too.
   A posting's time is the later of the time of day and the previous posting's time, so a cursor never goes back when clocks are set back.
-- **Effects** stay as they are, for keys, streams, replies and the layout. No key is both an effect and part of a block, so their order does not matter.
-- **A block** decodes by itself. A user, a name or a set of terms is written in full the first time that the block has it, and afterwards as its ordinal.
-  So workers can encode blocks side by side, history can keep them byte for byte, and a statement reads one block for a posting.
-  A block ends at the first boundary between two client commands after 4 KiB. It never ends inside a MULTI or a script: 10,000 legs among 1,900 names of 1 KiB would otherwise grow from about 2 MB to 20.
-- **A side** has the account's balances just after the posting, if the posting changes them. It also has the account's terms: asset, floor and state. That costs one byte,
-  and lets a store write the account's whole record without reading it. Keeping the terms in a second record would save the byte, but double the keys that a leader with a cold cache must fetch.
-  The opening balance, floor and asset, which only OPEN with STRICT compares, do go into a second record. It is written once.
-- **The id records** at a block's end are not kept in history. For a new id, only the fingerprint and any deadline are logged, and the rest follows from the postings.
-  When a command changes an older id, as a capture or a refund does, that id's whole new record is logged.
-- **A refusal** makes no posting, and is an ordinary effect on its id. Its record holds what LOOKUP shows of it. So every command in a block has a cursor.
+- **A block** decodes by itself, so history keeps it byte for byte, and a statement reads one block for a posting.
+  It ends at the first boundary between two client commands after 4 KiB. It never ends inside a MULTI or a script: 10,000 legs among 1,900 names of 1 KiB would otherwise grow from about 2 MB to 20.
+- **A side** has the account's balances just after the posting, if the posting changes them. It also has the account's terms, which usually take one byte, so that a log can rebuild the whole record without reading the old one.
+  Keeping the terms in a second record would save the byte, but double the keys that a leader with a cold cache must fetch.
+- **An item** stands beside the blocks for each of their commands, and is not kept in history. For a plain TRANSFER, POST or HOLD it has the fingerprint and one number, and the rest of the id's record follows from the postings. Other commands log the whole record.
+- **A refusal** makes no posting, and is an ordinary effect on its id. So is the change that a POST or an ADJUST makes to a hold. If a key has both kinds of effect in one entry, the executor wrote the ordinary one last, so that one counts.
 
-One function expands an entry's blocks into effects. The log calls it before it splits an entry among its stores. A leader whose cluster is still on format 6 calls it before it proposes, so there is only one executor.
+The built layout, for 500 commands of one kind in an entry, with the ids and names of the table above, a login, and 17 billion earlier postings:
+
+| bytes a command | in the log, format 6 | in the log, format 7 | in history | the id's record, format 6 | format 7 |
+|---|---|---|---|---|---|
+| TRANSFER | 101.7 | 78.0 | 55.6 | 21 | 33 |
+| POST | | 92.1 | 55.5 | | 41 |
+| HOLD | 131.4 | 77.3 | 52.9 | 56 | 82 |
+
+An account's record grew from 6 bytes to 16. A POST costs the log 14 bytes more than a TRANSFER because its receipt is among the batch's replies.
+
+## What changed when it was built
+
+**A block is an ordinary effect.** The design had a list of blocks beside the effects. As an effect under a key of its own, a block passes through the leader's overlay, fetches and hedges with no special case.
+An id's record keeps the distance back to its block's first posting, which takes one byte, so a LOOKUP asks for an exact key.
+
+**The executor writes records and postings both.** The design had it write only postings, and one function expand them for the stores, for the overlay, and for a leader in format 6. But the executor needs the new records at once, for the next command.
+So it keeps them, marks those that its postings imply, and the entry's encoder leaves those out. Before format 7 it makes no postings and marks nothing, so there is still one executor.
+`DecodeEntry` works the marked effects out again, in about 310 ns a transfer at each log. Every test of the engine compares the result with what the executor saw.
+
+**An account's version is the number of its last posting.** WATCH needs a record that differs from all earlier ones. A counter of changes would have had to be logged in every side. The posting's number is free in the log, and costs about four bytes more in the record.
+
+**A repeated name refers to an offset, not to an ordinal.** That takes two bytes instead of one, but the decoder needs no table and allocates nothing. The encoder keeps only hints, which it checks against the block's bytes, so undoing a command does not touch them.
+
+That last idea had a bug. A hint left from an earlier block could point at the flags of the posting being written, which are zero until they are filled in, and a zero looks like an empty name. The block then failed to decode.
+Every log would have stopped at that entry. The encoder's own random test missed it; the comparison with a naive ledger found it in 3 of 150 histories, five minutes after it had reached the main branch (77eb33c9, fixed in c8903a5a).
+Hints may now point only into finished postings. The leader still does not decode an entry before it proposes it, because that would add about a third to its time for a transfer.
+
+**A command that makes a large block gets a block of its own.** LOOKUP is cheap for a client, so it must not pull megabytes. A command whose block passes 16 KiB keeps its user, memo and first leg in its id's record, and no small command shares that block.
+Its size usually foretells this. A script or a MULTI of captures does not, so that is stopped, undone and run again.
 
 ## Choices, and what lost
 
@@ -71,7 +99,7 @@ One function expands an entry's blocks into effects. The log calls it before it 
 A mistake in rebuilding the arguments would answer a correct retry with IDCONFLICT. By estimate it also costs more: about 80 ns at each of four followers, against 150 ns in all to send and sync the bytes. Reconsider this if the links between sites become the limit.
 
 **An id's record points at its postings, but does not depend on them.** It keeps its state, fingerprint and result, and gains the cursor of its first posting, which a receipt needs anyway.
-LOOKUP and REFUND follow that cursor for the memo and the legs. Dropping the fingerprint and the result would save about 16 bytes of disk, but every retry would then need a second read at another store, and retries come in storms just after a failure.
+LOOKUP and REFUND follow that cursor for the memo and the legs. A hold may outlive its first posting and a refusal has none, so their records keep what LOOKUP shows. Dropping the fingerprint and the result would save about 16 bytes of disk, but every retry would then need a second read at another store, and retries come in storms just after a failure.
 By arithmetic a payment takes about 157 bytes at each copy: 76 for its id, 64 for its postings, and 17 for the index of statements. The goal is 170.
 
 **History is divided by time, and its index by account.**

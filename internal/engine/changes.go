@@ -78,7 +78,7 @@ func (c *changes) get(key []byte) (value []byte, changed bool) {
 func (c *changes) put(e Effect) { *c.place(e.Key, len(e.Value), note{}) = e }
 
 // place makes room for the effect that gives a key a value of some length, and the caller must then fill it in.
-// Its Key is nil unless it replaces an earlier effect. Passing whole effects around took a tenth of a transfer's time.
+// Its Key is nil unless it replaces an earlier effect. This spares each payment the copying of whole effects.
 func (c *changes) place(key []byte, valueBytes int, n note) *Effect {
 	if 2*len(c.effects) >= len(c.slots) {
 		c.grow()

@@ -170,7 +170,7 @@ func (m *meter) valueOf(it item) (value []byte, ok bool) {
 
 // metered runs a command whole or not at all. What it reads, writes and returns may
 // come to most bytes. Past that, a read is deferred if it could be evaluated elsewhere.
-// The command and its reply are passed by reference, here and in the callers, since copying them took a sixth of a transfer's time.
+// The command and its reply are passed by reference, here and in the callers, since copying them was a large part of a transfer's time.
 func (m *machine) metered(c *Command, most int, before *savepoint, reply *Reply) {
 	m.meter, m.awaitsSweep, m.login = meter{}, false, c.login
 	m.meter.limit, m.meter.most = c.valueLimit(), most

@@ -12,6 +12,7 @@ import (
 func randomPostings(dice *rand.Rand, n int) []Posting {
 	pick := func(from ...string) []byte { return []byte(from[dice.IntN(len(from))]) }
 	number := func() int64 { return dice.Int64() >> dice.IntN(70) }
+	signed := func() int64 { return int64(dice.Uint64()) >> dice.IntN(70) }
 	name := func() []byte {
 		return pick("", "a", "merchant", fmt.Sprint("user:", dice.IntN(500)), strings.Repeat("x", 30+dice.IntN(20)))
 	}
@@ -30,7 +31,7 @@ func randomPostings(dice *rand.Rand, n int) []Posting {
 		}
 		asset, _ := AssetOf(pick("", "USD", "USD", "0123456789abcdef"))
 		side := func() Side {
-			return Side{name(), Balances{number() - number(), number()}, Terms{number() - number(), asset, State(dice.IntN(4)), dice.IntN(2) == 0, dice.IntN(2) == 0, dice.IntN(2) == 0}}
+			return Side{name(), Balances{signed(), number()}, Terms{signed(), asset, State(dice.IntN(4)), dice.IntN(2) == 0, dice.IntN(2) == 0, dice.IntN(2) == 0}}
 		}
 		if p.Kind.ChangesFrom() {
 			p.From = side()
