@@ -98,7 +98,8 @@ func (o operation) validArguments() bool {
 	case opOpen:
 		return o.validOpening()
 	case opAdjust:
-		return o.numbers.number() >= 0 && o.numbers.number() >= 0
+		amount, ms := o.numbers.number(), o.numbers.number()
+		return amount >= 0 && ms >= 0
 	case opAlter:
 		floor, state := o.numbers.number(), o.numbers.number()
 		return (floor == 0 || !o.flags.has(flagUnlimited)) && uint64(state) <= uint64(posting.StateClosed)
