@@ -40,7 +40,10 @@ Decoding a batch's replies expands it, so a gateway sees ordinary pairs. A resen
 **Refunds are a record of their own.** A settled id never changes, since stores keep those in immutable files, yet `refunded` grows. The second record has a sum for each pair of accounts that has been refunded.
 It names the original's first posting, so it means nothing to a later payment that reuses a forgotten id. Ids age by uptime and sweeps go by the log's time, so a sweep that comes early sets a new time instead of deleting it.
 
-**So is the opening balance.** Only OPEN with STRICT reads it, and in the account's record it would have been in every posting. It is left out if the balance and the floor are zero, as for most wallets.
+**A refund of a large original pays for reading it.** The first version put all of the original's pairs into a map, and decoded the sums into another. Timed on a payroll of 10,000 legs, a refund of one leg took 3.2 ms and a LOOKUP 0.8 ms, and both were charged as small commands.
+Now only the refund's own pairs are tracked, and the sums are merged as bytes, which takes 1.2 ms and 8 µs. The block counts as a stored value, so the refund is deferred until its gateway has paid, as a GET of a long value is.
+
+**The opening balance is a record of its own too.** Only OPEN with STRICT reads it, and in the account's record it would have been in every posting. It is left out if the balance and the floor are zero, as for most wallets.
 A script may call OPEN, so one more key is fetched for each name that it declares.
 
 **LOOKUP reads twice.** Keeping the first leg, the user and the time in every id would add about 40 bytes to a payment whose goal is 170 in all. So a gateway fetches the id, learns its block, and fetches all again at one position.

@@ -63,6 +63,8 @@ func (o operation) valuesRead() int {
 	switch {
 	case o.code == opEval:
 		return o.keys.left/len(scriptNamespaces) + scriptValues
+	case o.code == opPostRefund:
+		return 1 // see blockWork
 	case o.readsValues():
 		return o.keys.left
 	}
@@ -161,11 +163,17 @@ func (m *meter) runaway() bool {
 // valueOf gives an item's value if the command may have it. If not, the command goes on
 // without, so that its whole need is known, and whatever it did is undone afterwards.
 func (m *meter) valueOf(it item) (value []byte, ok bool) {
-	m.Longest, m.Total = max(m.Longest, it.length), m.Total+it.length
-	if m.short = m.short || it.length > m.limit || m.Total > m.most || it.abridged(); m.short {
+	if m.short = m.short || it.abridged(); !m.admits(it.length) {
 		return nil, false
 	}
 	return it.value, true
+}
+
+// admits counts a value of some length, and reports whether the command has paid for it.
+func (m *meter) admits(length int) bool {
+	m.Longest, m.Total = max(m.Longest, length), m.Total+length
+	m.short = m.short || length > m.limit || m.Total > m.most
+	return !m.short
 }
 
 // metered runs a command whole or not at all. What it reads, writes and returns may

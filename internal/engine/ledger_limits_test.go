@@ -99,6 +99,12 @@ func TestALookupNeverNeedsALargeBlock(t *testing.T) {
 			t.Errorf("LOOKUP %s gives %s", id, got)
 		}
 	}
+	if reply := w.do(mustParse(t, "POST back REFUND huge LEGS b a 1").Limited(4 << 10)); reply.Kind != KindDeferred || reply.Need().Longest < MaxWeight {
+		t.Errorf("a refund that has not paid for the huge block gives %s", show(reply))
+	}
+	if got := plain(w.do(mustParse(t, "POST after-back REFUND after LEGS b a 1").Limited(1))); !strings.Contains(got, "amount=1") {
+		t.Errorf("a refund of a small payment gives %s", got)
+	}
 	if got := plain(w.do(mustParse(t, "POST back REFUND huge LEGS b a 10001"))); !strings.Contains(got, "amount=10001") {
 		t.Errorf("the whole refund gives %s", got)
 	}

@@ -58,7 +58,7 @@ func (m *machine) listDetails(p *fieldList, id []byte, d *decision) {
 		p.bytes("cursor", posting.Cursor{Time: d.time, Number: d.number}.Append(nil))
 	}
 	if d.payment() != 0 {
-		p.number("refunded", m.refundsOf(id, d).of(firstPair))
+		p.number("refunded", m.refundsOf(id, d).ofFirstPair())
 	}
 	if d.state == stateHeld {
 		if p.number("held", d.amount); d.deadline != 0 {

@@ -1,7 +1,7 @@
 package engine
 
 import (
-	"maps"
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -17,7 +17,7 @@ type refunds struct {
 	payment  uint64 // see decision.payment; a record with another number is left from an earlier use of the id
 	forgetAt int64  // as in the original's record
 	checkAt  Time   // when to see whether the horizon has reached forgetAt
-	sums     map[pair]int64
+	sums     []byte // each pair that has been refunded, in rising order, and its sum
 }
 
 // pair stands for a payer and a payee of an original. It is the place, among the original's postings, of the first that has them.
@@ -25,20 +25,35 @@ type pair uint64
 
 const firstPair pair = 0
 
-func (r refunds) of(p pair) int64 { return r.sums[p] }
+// each yields the pairs and their sums.
+func (r refunds) each(yield func(pair, int64) bool) {
+	for in := codec.NewReader(r.sums); in.Len() > 0 && yield(pair(in.Uint()), in.Int()); {
+	}
+}
+
+// ofFirstPair is what has been refunded between the accounts of the original's first leg.
+func (r refunds) ofFirstPair() int64 {
+	if in := codec.NewReader(r.sums); in.Len() > 0 && pair(in.Uint()) == firstPair {
+		return in.Int()
+	}
+	return 0
+}
+
+func (r refunds) sound() bool {
+	for _, sum := range r.each {
+		if sum <= 0 { // as it also is where the encoding is malformed
+			return false
+		}
+	}
+	return true
+}
 
 func decodeRefunds(key, record []byte) refunds {
 	if record == nil {
 		return refunds{}
 	}
 	in := codec.NewReader(record)
-	r := refunds{payment: in.Uint(), forgetAt: in.Int(), checkAt: Time(in.Int()), sums: map[pair]int64{}}
-	for in.Len() > 0 {
-		p := pair(in.Uint())
-		if r.sums[p] = in.Int(); r.sums[p] <= 0 {
-			in.Fail()
-		}
-	}
+	r := refunds{payment: in.Uint(), forgetAt: in.Int(), checkAt: Time(in.Int()), sums: in.Rest()}
 	mustBeWhole(in, key, record)
 	return r
 }
@@ -46,11 +61,7 @@ func decodeRefunds(key, record []byte) refunds {
 // putRefunds has the record checked when its id will be forgotten, unless an outage or a longer retention delays that.
 func (m *machine) putRefunds(key []byte, r refunds) {
 	r.checkAt = m.now.add(max(time.Duration(seconds(r.forgetAt)-m.horizon), 0) + time.Second)
-	b := codec.AppendInt(codec.AppendInt(codec.AppendUint(nil, r.payment), r.forgetAt), r.checkAt)
-	for _, p := range slices.Sorted(maps.Keys(r.sums)) {
-		b = codec.AppendInt(codec.AppendUint(b, p), r.sums[p])
-	}
-	m.write(key, b, nil, r.checkAt)
+	m.write(key, codec.AppendInt(codec.AppendInt(codec.AppendUint(nil, r.payment), r.forgetAt), r.checkAt), r.sums, r.checkAt)
 }
 
 // payment is, for an original, the number of the posting with which it began to pay. For any other id it is zero.
@@ -73,58 +84,68 @@ func (m *machine) refundsOf(id []byte, original *decision) refunds {
 	} else {
 		record = m.readFollowed(key)
 	}
-	m.meter.copied += len(record)
 	if r := decodeRefunds(key, record); r.payment == original.payment() {
 		return r
 	}
-	return refunds{payment: original.payment(), forgetAt: original.forgetAt, sums: map[pair]int64{}}
+	return refunds{payment: original.payment(), forgetAt: original.forgetAt}
 }
 
 // addUpToMax adds two amounts, and stops at the largest.
 func addUpToMax(a, b int64) int64 { return a + min(b, math.MaxInt64-a) }
 
-// route is the names of a payer and a payee.
-type route struct{ from, to string }
+// route is a payer and a payee of an original, between whom a refund gives money back.
+type route struct {
+	found          bool // the original has it
+	pair           pair
+	paid, refunded int64
+}
 
-// payments is what an original paid on each route.
-type payments map[route]paid
+// routes holds those that a refund names, by the names of the original's payer and payee.
+type routes map[[2]string]*route
 
-type paid struct {
-	pair   pair
-	amount int64
+// count adds what the original paid in one of its postings.
+func (rs routes) count(from, to []byte, place pair, amount int64) {
+	if r := rs[[2]string{string(from), string(to)}]; r != nil {
+		if !r.found {
+			r.found, r.pair = true, place
+		}
+		r.paid = addUpToMax(r.paid, amount)
+	}
 }
 
 var replyPostingsGone = Error("ERR the postings of the original are missing, so what it paid is unknown")
 
-// paymentsOf reports false if the original's postings are needed and missing.
-func (m *machine) paymentsOf(original *decision) (payments, bool) {
-	if original.paysOnePair() || original.capture != 0 {
-		amount := original.first
-		if original.capture != 0 {
-			amount = original.captured
-		}
-		return payments{{string(original.from[1:]), string(original.to[1:])}: {firstPair, amount}}, true
+// countPayments finds what an original paid on some routes. It reports false if its postings are needed, and
+// are missing or have not been paid for.
+func (m *machine) countPayments(original *decision, rs routes) bool {
+	switch {
+	case original.capture != 0:
+		rs.count(original.from[1:], original.to[1:], firstPair, original.captured)
+		return true
+	case original.paysOnePair():
+		rs.count(original.from[1:], original.to[1:], firstPair, original.first)
+		return true
 	}
 	var block posting.Decoder
-	if !m.findPostings(original, &block) {
-		return nil, false
+	if original.described && !m.meter.admits(m.blockWork(original)) || !m.findPostings(original, &block) {
+		return false
 	}
-	all, p := payments{}, &block.Posting
-	for place := firstPair; place == firstPair || block.Next() && !p.StartsCommand; place++ {
+	for place, p := firstPair, &block.Posting; place == firstPair || block.Next() && !p.StartsCommand; place++ {
 		if p.Kind == posting.Transfer || p.Kind == posting.Capture {
-			r := route{string(p.From.Name), string(p.To.Name)}
-			sum, seen := all[r]
-			if !seen {
-				sum.pair = place
-			}
-			all[r] = paid{sum.pair, addUpToMax(sum.amount, p.Amount)}
-			m.meter.copied += len(r.from) + len(r.to)
+			rs.count(p.From.Name, p.To.Name, place, p.Amount)
 		}
 	}
-	// Reading a posting is about as much work as copying so many bytes. A MULTI must not read a huge block thousands of times.
-	const postingWork = 64
-	m.meter.copied += postingWork * int(p.Cursor.Number-original.block)
-	return all, true
+	return true
+}
+
+// blockWork is the cost of reading an original that has a large block. A refund pays for that as for a stored value, and is deferred until it has.
+func (m *machine) blockWork(original *decision) int {
+	const postingWork = 32
+	work := postingWork * int(min(original.number-original.block+uint64(original.legs), MaxValueBytes))
+	if block, fetched := m.view(blockKey(original.block)); fetched { // or else it is still being written
+		work = max(work, len(block))
+	}
+	return min(work, MaxValueBytes)
 }
 
 // judgeRefund checks legs against an original. If they pass, the record that it returns counts them.
@@ -134,21 +155,72 @@ func (m *machine) judgeRefund(id []byte, accounts, amounts list) (r refunds, v m
 	if m.recall(id, &original); original.payment() == 0 {
 		return r, money.Verdict{Refusal: money.NoOriginal}, true
 	}
-	all, ok := m.paymentsOf(&original)
-	if !ok {
+	rs, legs := routes{}, make([]*route, amounts.left)
+	for i := range legs {
+		from, to := accounts.bytes(), accounts.bytes()
+		back := [2]string{string(to[1:]), string(from[1:])}
+		if rs[back] == nil {
+			rs[back] = new(route)
+		}
+		legs[i] = rs[back]
+	}
+	if !m.countPayments(&original, rs) {
 		return r, v, false
 	}
 	r = m.refundsOf(id, &original)
-	for place := int64(0); accounts.left > 0; place += 2 {
-		from, to, amount := accounts.bytes(), accounts.bytes(), amounts.number()
-		switch paid, found := all[route{string(to[1:]), string(from[1:])}]; {
-		case !found:
-			v = v.Or(money.Verdict{Refusal: money.NoOriginal, Place: place})
-		case amount > paid.amount-r.of(paid.pair):
-			v = v.Or(money.Verdict{Refusal: money.Exceeds, Place: place})
+	ordered := rs.recall(r)
+	for i, leg := range legs {
+		switch amount := amounts.number(); {
+		case !leg.found:
+			v = v.Or(money.Verdict{Refusal: money.NoOriginal, Place: 2 * int64(i)})
+		case amount > leg.paid-leg.refunded:
+			v = v.Or(money.Verdict{Refusal: money.Exceeds, Place: 2 * int64(i)})
 		default:
-			r.sums[paid.pair] += amount
+			leg.refunded += amount
 		}
 	}
+	if !v.Refused() {
+		r.update(ordered)
+	}
 	return r, v, true
+}
+
+// recall gives the routes what has been refunded on them so far, and lists those that were found, in the order of their pairs.
+func (rs routes) recall(earlier refunds) (ordered []*route) {
+	for _, r := range rs {
+		if r.found {
+			ordered = append(ordered, r)
+		}
+	}
+	slices.SortFunc(ordered, func(a, b *route) int { return cmp.Compare(a.pair, b.pair) })
+	rest := ordered
+	for p, sum := range earlier.each {
+		for len(rest) > 0 && rest[0].pair < p {
+			rest = rest[1:]
+		}
+		if len(rest) > 0 && rest[0].pair == p {
+			rest[0].refunded = sum
+		}
+	}
+	return ordered
+}
+
+// update replaces the sums of some routes, which are in the order of their pairs.
+func (r *refunds) update(ordered []*route) {
+	sums := make([]byte, 0, len(r.sums)+8*len(ordered))
+	put := func(p pair, sum int64) { sums = codec.AppendInt(codec.AppendUint(sums, p), sum) }
+	for p, sum := range r.each {
+		replaced := false
+		for ; len(ordered) > 0 && ordered[0].pair <= p; ordered = ordered[1:] {
+			put(ordered[0].pair, ordered[0].refunded)
+			replaced = ordered[0].pair == p
+		}
+		if !replaced {
+			put(p, sum)
+		}
+	}
+	for _, later := range ordered {
+		put(later.pair, later.refunded)
+	}
+	r.sums = sums
 }

@@ -42,7 +42,7 @@ func Sound(key, record []byte) (sound bool) {
 	case NamespaceOpening:
 		decodeOpening(key, record)
 	case NamespaceRefunds:
-		decodeRefunds(key, record)
+		return decodeRefunds(key, record).sound()
 	case NamespaceStream:
 		return len(key) == streamKeyBytes && decodeStream(key, record).sound()
 	case NamespaceReplies:

@@ -76,4 +76,8 @@ func TestAWalletOutlivesItsLeaders(t *testing.T) {
 		t.Fatalf("the script gave %s", got)
 	}
 	expect("BALANCE rider driver", "[[1000 0] [0 0]]")
+
+	// A refund is deferred until it has paid for the postings of a large original.
+	expectPairs("nyc", "POST payroll FORCE LEGS"+strings.Repeat(" rider driver 1", 10_000), "balance=-9000")
+	expectPairs("nyc", "POST error REFUND payroll FORCE LEGS driver rider 10000", "balance=0 replayed=0")
 }
