@@ -85,6 +85,7 @@ func (v *View) accountsFrom(from uint64) (span, error) {
 		found := v.cursorOf(KeyOfPath(path)) == cursor
 		if found {
 			rest.Low = bytes.Clone(path)
+			v.DB.bookmarks.add(cursor, KeyOfPath(rest.Low)) // the gateway may have given up on so slow an answer, and will ask again
 		}
 		return !found
 	})
