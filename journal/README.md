@@ -47,6 +47,7 @@ Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage
 | [store](store.md) | old versions, expiry and copies |
 | [account-storage](account-storage.md) | a cache for reads, and compacting seldom |
 | [keyed-hash](keyed-hash.md) | a secret in every hash of what clients send |
+| [feed](feed.md) | how a gateway serves the feed and statements: reading ahead, one poll for all who wait, and the cursor of ACCOUNTS |
 | [postings-archive](postings-archive.md) | how stores keep postings and the index of statements, and how they are read |
 | [id-storage](id-storage.md) | an archive for settled ids, against Pebble alone |
 | [scrub](scrub.md) | comparing copies that differ physically, and what that costs clients |
@@ -60,6 +61,7 @@ Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage
 | [upgrades](upgrades.md) | one format number, and how its raise travels ahead of the data |
 | [books](books.md) | exports, reconciliation and the audit: all balances at one instant without a snapshot |
 | [format-7](format-7.md) | one way to add a field, and what became of the fixes that were written against format 6 |
+| [gateway-packages](gateway-packages.md) | the split of the gateway, and what it cost |
 | [store-packages](store-packages.md) | one interface for a kind of data, the split of the store, and the bug that an empty dataset brought |
 | [retiring-release-1-0-0](retiring-release-1-0-0.md) | the code that served a running 1.0.0 is gone, and which signs 1.1.0 still needs |
 | [layout](layout.md) | changing the cluster while it runs: one record, goals and steps, and what a move costs |

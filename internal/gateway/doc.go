@@ -3,6 +3,7 @@
 // A command passes through three parts:
 //
 //   - Package session reads a connection. It answers what concerns only that connection, and turns the rest into requests.
+//     Package feed does that for the commands that read postings.
 //   - This package keeps each connection's requests in order, and decides when each may leave. The policies that it
 //     applies, which need no connection to be tested, are in package admission.
 //   - Package upstream takes requests to the leader, and rides out lost messages and changes of leader.

@@ -14,7 +14,7 @@ import (
 )
 
 // A gateway must fit a machine of 4 GiB, whatever its clients do. The limits of flow.go come to 2.3 GiB with their
-// reserves. The rest is for what each connection keeps besides, which is up to some 60 KiB, and for garbage.
+// reserves, and those of package feed to 0.2. The rest is for what each connection keeps besides, which is up to some 60 KiB, and for garbage.
 const (
 	leastHeapLimit                      = 3400 << 20
 	connectionsPerGiB, leastConnections = 5_000, 20_000
