@@ -34,7 +34,7 @@ func (s *Server) healthOf(ctx context.Context, gateway cluster.Process) (health 
 	return health
 }
 
-// health takes the leader's word, unlike Status: it decides only where a client goes, and must be quick.
+// health believes what the leader says, unlike Status: it decides only where a client goes, and must be quick.
 func (s *Server) health() siblings.Health {
 	sh := s.shards.all[0]
 	sh.lock()

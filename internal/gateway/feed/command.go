@@ -267,7 +267,7 @@ func parseInfo(subcommand []byte, args [][]byte) (Command, error) {
 	c := Command{verb: verbInfo, count: 1}
 	switch name := lower(subcommand); {
 	case name != "stream" && name != "groups":
-		return c, fmt.Errorf("ERR unknown subcommand '%.128s'. Try XINFO STREAM or GROUPS.", subcommand) //lint:ignore ST1005 it is Redis's form
+		return c, fmt.Errorf("ERR unknown subcommand '%.128s'. Try XINFO STREAM or GROUPS", subcommand)
 	case len(args) == 0:
 		return c, engine.WrongArity("xinfo|" + name)
 	case len(args) > 1:
