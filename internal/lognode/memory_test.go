@@ -275,3 +275,26 @@ func TestAWrongMemoryRaisesTheAlarmAndIsLoadedAgain(t *testing.T) {
 		})
 	}
 }
+
+func TestFollowersNoticeAnIDThatTheLeaderTakesForNew(t *testing.T) {
+	simtest.Run(t, testFollowersNoticeAnIDThatTheLeaderTakesForNew)
+}
+
+func testFollowersNoticeAnIDThatTheLeaderTakesForNew(t *testing.T) {
+	b := newBank(t, nil, "ash", "chi")
+	b.awaitWarm()
+	b.batch("OPEN alice 100", "OPEN bob 0", "TRANSFER t alice bob 30")
+	b.restartLogs()
+	b.awaitWarm()
+	leader := b.leader()
+	leader.memory.Reset(leader.memory.Position())
+	plantAmnesia(leader)
+	b.stream, b.batches = b.register(2), 0
+	b.batch("RELEASE t") // the leader has forgotten the accounts too, and this needs none
+	time.Sleep(time.Second)
+	for _, log := range b.logs {
+		if events := fmt.Sprint(log.events.list()); log != leader && !strings.Contains(events, `took the id "t" for new`) {
+			t.Fatalf("%s reports only %s", log.self, events)
+		}
+	}
+}

@@ -20,18 +20,32 @@ const (
 	spotCheckPatience = 2 * time.Second
 )
 
-// runSpotChecks asks the stores for some of the records that the leader has found in its memory, and compares. No
-// payment waits for that, so it is an alarm: it limits what a bug or a failing memory chip can do, and prevents nothing.
+// runSpotChecks asks the stores for some of the records that the leader has found in its memory, and for the
+// ids that it may have taken for new wrongly, and compares. No payment waits for that,
+// so it is an alarm: it limits what a bug or a failing memory chip can do, and prevents nothing.
 func (s *Server) runSpotChecks(ctx context.Context) {
 	var checks sync.WaitGroup
 	defer checks.Wait()
+	check := func(sample resident.Sample, heavy bool) {
+		for store, fetch := range s.stores.routes.Load().Divide(&wire.Fetch{At: sample.At.Index, Exact: true, Keys: sample.Keys, Heavy: heavy}) {
+			checks.Go(func() { s.reportMismatch(store, s.spotCheck(ctx, sample, store, fetch)) })
+		}
+	}
+	checks.Go(func() {
+		for {
+			select {
+			case sample := <-s.memory.Reuses():
+				check(sample, true) // a light read would make a follower feed its store each entry at once
+			case <-ctx.Done():
+				return
+			}
+		}
+	})
 	for always := s.layout.Current().Settings.CheckEveryAnswer; always || clock.Sleep(ctx, spotCheckEvery); {
 		s.memory.WantSample(always)
 		select {
 		case sample := <-s.memory.Samples():
-			for store, fetch := range s.stores.routes.Load().Divide(&wire.Fetch{At: sample.At.Index, Exact: true, Keys: sample.Keys}) {
-				checks.Go(func() { s.reportMismatch(store, s.spotCheck(ctx, sample, store, fetch)) })
-			}
+			check(sample, false)
 		case <-ctx.Done():
 			return
 		}
@@ -42,7 +56,7 @@ func (s *Server) runSpotChecks(ctx context.Context) {
 func (s *Server) spotCheck(ctx context.Context, sample resident.Sample, store cluster.Process, fetch *wire.Fetch) error {
 	answer, ok := ask[*wire.Fetched](ctx, s, store, spotCheckPatience, func(id uint64) {
 		fetch.ID = id
-		send(s.net, store, transport.Reads, fetch)
+		send(s.net, store, transport.Reads.Or(fetch.Heavy), fetch)
 	})
 	if !ok || answer.At != sample.At.Index || answer.Term != sample.At.Term || answer.Mark != sample.At.Mark || !engine.AllSound(fetch.Keys, answer.Values) {
 		return nil

@@ -17,7 +17,7 @@ type Memory struct {
 	IDPartitions      int `json:"id_partitions"`
 
 	// The rest counts from the start of the process. Hits and Misses are the records that it found in memory
-	// while it led, and those that it did not. Checked are the hits that it has compared with a store's answer.
+	// while it led, and those that it did not. Checked are the records that it has compared with a store's answer.
 	Hits    uint64 `json:"hits"`
 	Misses  uint64 `json:"misses"`
 	Checked uint64 `json:"checked"`

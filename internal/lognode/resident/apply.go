@@ -1,6 +1,7 @@
 package resident
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 
@@ -17,36 +18,57 @@ func (c *Cache) Apply(e *wire.Applied, hashes []uint64) {
 		panic(fmt.Sprintf("resident: the cache is at %v, and was given the entry at %v", c.at, e.Position))
 	}
 	c.advancing, c.latestTerm = true, e.Position.Term
+	reuse := Sample{At: c.at, horizon: e.Horizon()}
 	var prints [keysPerLock]fingerprint
 	for effects := range slices.Chunk(e.Effects, keysPerLock) {
 		c.unlocked(func() { c.prepareWrites(effects, hashes, prints[:]) })
 		hashes = hashes[len(effects):]
 		for i := range effects {
+			if c.mayReuseID(effects[i].Key, prints[i]) {
+				reuse.Keys = append(reuse.Keys, bytes.Clone(effects[i].Key))
+			}
 			c.write(effects[i].Key, prints[i], effects[i].Value)
 		}
 	}
 	c.moveTo(e.Position)
+	offer(c.reuses, reuse)
 	c.horizon = max(c.horizon, e.Horizon()) // the voting core's entries have none
 	for len(c.filter.generations) > 0 && c.filter.generations[0].until <= c.horizon {
 		c.unlocked(c.filter.dropOldest(c.horizon).free)
 	}
 }
 
+// mayReuseID reports whether an effect is the first to write an id, though the filter seems to have that id.
+func (c *Cache) mayReuseID(key []byte, f fingerprint) bool {
+	p := c.partitionOf(f.hash)
+	if len(key) == 0 || key[0] != engine.NamespaceID || !p.holds.complete || !c.filter.mayHave(f.hash) {
+		return false
+	}
+	_, isOpenHold := p.holds.find(f)
+	return !isOpenHold
+}
+
+// Reuses delivers the ids that an entry has taken for new, and that the filter seemed to have. A store must
+// have no record of them at the sample's position. Nearly all are the filter's false positives.
+//
+// So every log checks every id against its own filter, and a leader whose filter has lost one is found out by the others.
+func (c *Cache) Reuses() <-chan Sample { return c.reuses }
+
 // prepareWrites gives the keys' fingerprints, and loads the memory that their writes will change.
 func (c *Cache) prepareWrites(effects []engine.Effect, hashes []uint64, prints []fingerprint) {
 	var lines prefetcher
 	for i := range effects {
 		prints[i] = fingerprint{hashes[i], uint32(engine.Hash(effects[i].Key))}
-		c.prefetch(effects[i].Key, prints[i].hash, 1, &lines)
+		c.prefetch(effects[i].Key, prints[i].hash, &lines)
 	}
 	lines.flush()
 }
 
-// prefetch is for all that the cache has of a key, in so many generations of the filter.
-func (c *Cache) prefetch(key []byte, hash uint64, generations int, lines *prefetcher) {
+// prefetch is for all that the cache has of a key.
+func (c *Cache) prefetch(key []byte, hash uint64, lines *prefetcher) {
 	if t := c.partitionOf(hash).tableOf(key); t != nil {
 		if t.prefetch(hash, lines); key[0] == engine.NamespaceID {
-			c.filter.prefetch(hash, generations, lines)
+			c.filter.prefetch(hash, lines)
 		}
 	}
 }

@@ -59,6 +59,7 @@ type Cache struct {
 
 	hits, misses atomic.Uint64
 	sampler      sampler
+	reuses       chan Sample
 }
 
 // partition has two tables, because their records differ in length, and so that
@@ -76,7 +77,7 @@ type partition struct {
 
 // New makes an empty cache that takes at most so many bytes. It answers nothing until Reset gives it a position.
 func New(secret keyhash.Secret, budget int64) *Cache {
-	return &Cache{secret: secret, budget: budget, sampler: sampler{samples: make(chan Sample, maxSamples)}}
+	return &Cache{secret: secret, budget: budget, reuses: make(chan Sample, maxSamples), sampler: sampler{samples: make(chan Sample, maxSamples)}}
 }
 
 // tableOf is the table in which a key belongs, or nil if such keys are not kept.

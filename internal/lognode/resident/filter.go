@@ -78,9 +78,9 @@ func (f *filter) mayHave(hash uint64) bool {
 	return false
 }
 
-// prefetch is for the hash's line in so many of the newest generations: all before mayHave, and one before add.
-func (f *filter) prefetch(hash uint64, generations int, p *prefetcher) {
-	for i := max(0, len(f.generations)-generations); i < len(f.generations); i++ {
+// prefetch is for the hash's line in each generation.
+func (f *filter) prefetch(hash uint64, p *prefetcher) {
+	for i := range f.generations {
 		p.add((*byte)(unsafe.Pointer(f.generations[i].lineOf(hash))))
 	}
 }

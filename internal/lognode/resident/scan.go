@@ -209,7 +209,7 @@ func (s *Scan) takeIDs(page *wire.Preloaded) (done bool, err error) {
 		c.unlocked(func() {
 			var lines prefetcher
 			for _, id := range ids {
-				c.filter.prefetch(id.Hash, len(c.filter.generations), &lines)
+				c.filter.prefetch(id.Hash, &lines)
 			}
 			lines.flush()
 		})

@@ -40,7 +40,7 @@ func (c *Cache) supplySome(records *engine.Table, numbers []uint32, from voting.
 	}
 	var lines prefetcher
 	for i, number := range numbers {
-		c.prefetch(keys[number], hashes[i], len(c.filter.generations), &lines)
+		c.prefetch(keys[number], hashes[i], &lines)
 	}
 	lines.flush()
 
@@ -60,7 +60,9 @@ func (c *Cache) supplySome(records *engine.Table, numbers []uint32, from voting.
 			sample.Keys, sample.records = append(sample.Keys, keys[number]), append(sample.records, record)
 		}
 	}
-	c.sampler.offer(sample)
+	if offer(c.sampler.samples, sample) {
+		c.sampler.wanted.Store(c.sampler.always.Load())
+	}
 	return others
 }
 
@@ -88,7 +90,7 @@ const maxSamples = 256
 type Sample struct {
 	At      voting.Position
 	Keys    [][]byte
-	records [][]byte
+	records [][]byte // nil in one from Reuses
 	horizon engine.Uptime
 }
 
@@ -96,6 +98,12 @@ type Sample struct {
 func (s Sample) Compare(i int, stored []byte) error {
 	if engine.Lapsed(s.Keys[i], stored, s.horizon) {
 		stored = nil
+	}
+	if s.records == nil {
+		if stored != nil {
+			return fmt.Errorf("%w: the leader took the id %.64q for new right after %v, and so may have paid twice", ErrMismatch, s.Keys[i][1:], s.At)
+		}
+		return nil
 	}
 	if (stored == nil) != (s.records[i] == nil) || !bytes.Equal(stored, s.records[i]) {
 		return mismatch(s.Keys[i], s.records[i], stored)
@@ -118,15 +126,16 @@ type sampler struct {
 	samples        chan Sample
 }
 
-func (s *sampler) offer(sample Sample) {
+// offer reports whether the sample has any keys. It drops the sample if too many wait.
+func offer(to chan<- Sample, sample Sample) bool {
 	if len(sample.Keys) == 0 {
-		return
+		return false
 	}
-	s.wanted.Store(s.always.Load())
 	select {
-	case s.samples <- sample:
+	case to <- sample:
 	default:
 	}
+	return true
 }
 
 // Samples delivers what WantSample has asked for.
