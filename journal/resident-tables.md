@@ -73,8 +73,6 @@ Both sides are d35c40a8, which has postings and parking, and none of the tuning 
 | then, µs for a write: the leader | 9.2, 8.6, 8.5 | 10.2, 10.2, 10.0 |
 | the busiest store, in cores | 2.2, 2.0, 1.9 | 1.5, 1.6, 1.6 |
 
-MORE
-
 ## Wrong guesses, and what is left
 
 **We expected 0.7 to 0.9 million writes a second, and got a tenth more than before.** The estimate took the fetches for the leader's limit. With postings, the one goroutine spends 3 µs on a write,
