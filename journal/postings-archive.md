@@ -89,6 +89,10 @@ Without it, two numbers in each entry's header are enough: the lowest and the hi
 That also refuses some bounds that a client has made up, but only after a fork. Three kinds are let through: a bare time, a time of zero, and a cursor plus one from after the last fork, which older Redis clients use to page.
 The first posting after a fork is at least a millisecond later than the last before it, so that it differs from a lost one even while the clocks are behind.
 
+**A bug: a recovery from a site that had missed `finish-upgrade` recorded no fork,** and did not pause expiry. A new leader noticed a recovery by comparing its era with that of the last entry, and an entry of format 6 has none.
+We had seen the case and taken it for too rare to matter. An independent test of the ledger produced it on real processes: a reader with a lost cursor was given the new postings from number 1.
+Now any cluster that has been recovered before it reaches format 7 begins its postings with a fork, which is safe in whatever order it learns of the upgrade. Expiry is paused if format 7 is active for the era's first entry.
+
 **Stores with the same writes can still differ in postings,** since an expiry is no client's write. A recovery or a leaderless backup used to join such stores where they stood.
 Both now go back to one position if they can. If they cannot, the postings in between are missing from some partitions, `holdout recover` says so, and a reader of the feed gets FORKED at the gap.
 

@@ -68,6 +68,10 @@ func (x *Executor) Advance(wall Time) { x.wall = wall }
 
 // Activate lets commands write the records of a format from now on.
 func (x *Executor) Activate(v format.Version) {
+	if v >= format.Third && !x.keepsLedger() && x.era != 0 {
+		// An earlier recovery may have given up postings that were made after an upgrade which this log had missed.
+		x.firstFork, x.lastFork = forksAfter(0, 0)
+	}
 	x.format = max(x.format, v)
 	x.RaiseRetention(x.ownRetention)
 }

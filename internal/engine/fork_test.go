@@ -30,3 +30,18 @@ func TestEachRecoveryAndRestoreIsRecordedAsAFork(t *testing.T) {
 		}
 	}
 }
+
+func TestARecoveryFromALogThatMissedTheUpgradeForksAndPauses(t *testing.T) {
+	for _, active := range []format.Version{format.Third, format.Second} { // when the era begins
+		w := newBank(t, format.Second)
+		w.failOver()
+		w.x.EnterEra(1)
+		w.x.BeginEra(active)
+		w.x.Activate(active)
+		w.commit()
+		w.x.Activate(format.Third)
+		if e := w.commit(); e.FirstFork != 1 || e.LastFork != 1 || e.ExpiryPaused != (active == format.Third) {
+			t.Errorf("an era that began in format %d has %+v", active, e.Times)
+		}
+	}
+}

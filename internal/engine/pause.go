@@ -1,6 +1,10 @@
 package engine
 
-import "cmp"
+import (
+	"cmp"
+
+	"holdout/internal/format"
+)
 
 // A restore or a forced recovery gives up acknowledged writes, which their clients must send again. By then the deadline
 // of a hold that was captured in time has often passed. If the hold expired, its CAPTURE could never be repeated.
@@ -29,6 +33,12 @@ func (x *Executor) EnterEra(era uint64) {
 		x.firstFork, x.lastFork = forksAfter(x.firstFork, x.lastPosting.Number)
 	}
 	x.era = era
+}
+
+// BeginEra says that no entry has been made since a forced recovery, and which format is active. It must come before Activate.
+// It pauses expiry where EnterEra could not tell: the log's last entry is from before format.Third, which the cluster has reached since.
+func (x *Executor) BeginEra(active format.Version) {
+	x.expiryPaused = x.expiryPaused || active >= format.Third && !x.keepsLedger()
 }
 
 // ExpiryPaused reports whether holds outlive their deadlines.
