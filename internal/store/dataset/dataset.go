@@ -159,4 +159,5 @@ type IndexDamage interface {
 
 // Buffered yields those records of a partition that a view has in memory, with keys
 // from low up to, but without, high. The newest comes first. The archive may have some of them too.
-type Buffered func(p cluster.Partition, low, high []byte) iter.Seq2[[]byte, []byte]
+// It may leave out records that concern only postings from the number end on.
+type Buffered func(p cluster.Partition, low, high []byte, end uint64) iter.Seq2[[]byte, []byte]

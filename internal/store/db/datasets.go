@@ -279,10 +279,20 @@ func (v *View) ArchiveEndAt(number int, index voting.Index) (end uint64, known b
 
 // bufferedRange yields the records of one partition that the view has in memory, and whose keys lie from low up to, but
 // without, high. The newest comes first. It is for the keys of datasets, which are never deleted or changed.
-func (v *View) bufferedRange(p cluster.Partition, low, high []byte) iter.Seq2[[]byte, []byte] {
+//
+// It passes over the segments that have only postings from the number end on. A busy account has tens of thousands of records in those.
+func (v *View) bufferedRange(p cluster.Partition, low, high []byte, end uint64) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
 		s := span{AppendPath(nil, low, p.FirstHash()), AppendPath(nil, high, p.FirstHash())}
-		for _, seg := range slices.Backward(v.snapshots()) {
+		segments := v.snapshots()
+		for i, seg := range slices.Backward(segments) {
+			before := v.floor
+			if i > 0 {
+				before = segments[i-1].Last()
+			}
+			if before.Index < seg.first() && before.Postings+1 >= end {
+				continue
+			}
 			for version := range seg.within(s) {
 				if seg.indexOf(version) <= v.At.Index && !yield(KeyOfPath(seg.path(version)), seg.record(version).Value) {
 					return

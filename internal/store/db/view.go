@@ -20,6 +20,7 @@ const Latest = ^voting.Index(0)
 // memory and files until it is closed.
 type View struct {
 	At          AppliedState
+	floor       AppliedState // of the buffer, when the view was opened
 	DB          *DB
 	Partitions  *PartitionState
 	segments    []*Segment // those that start at or before at, oldest first
@@ -52,7 +53,7 @@ func (d *DB) capture(at voting.Index) (*View, error) {
 	if at < buf.floor.Index || at > buf.applied.Index {
 		return nil, fmt.Errorf("the store can read from index %d to %d, not at %d", buf.floor.Index, buf.applied.Index, at)
 	}
-	v := &View{At: buf.floor, DB: d, Partitions: d.Partitions(), growing: buf.open}
+	v := &View{At: buf.floor, floor: buf.floor, DB: d, Partitions: d.Partitions(), growing: buf.open}
 	for i, seg := range buf.segments {
 		if seg.first() <= at {
 			v.segments = buf.segments[:i+1]

@@ -74,7 +74,7 @@ func (r *rig) seal() []byte {
 }
 
 // buffered overlaps the archive by a few records, as a view's does while a layer is being written.
-func (r *rig) buffered(p cluster.Partition, low, high []byte) iter.Seq2[[]byte, []byte] {
+func (r *rig) buffered(p cluster.Partition, low, high []byte, _ uint64) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
 		for _, record := range slices.Backward(r.records[max(0, r.taken-3):]) {
 			within := bytes.Compare(record.Key, low) >= 0 && bytes.Compare(record.Key, high) < 0

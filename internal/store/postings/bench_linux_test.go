@@ -115,7 +115,7 @@ func (s *benchStore) evict() {
 	}
 }
 
-func nothingBuffered(cluster.Partition, []byte, []byte) iter.Seq2[[]byte, []byte] {
+func nothingBuffered(cluster.Partition, []byte, []byte, uint64) iter.Seq2[[]byte, []byte] {
 	return func(func(key, value []byte) bool) {}
 }
 

@@ -61,8 +61,11 @@ func (r *Reader) blocks(first, end uint64, visit func(stored.Block) bool) error 
 }
 
 func (r *Reader) bufferedBlocks(first, end uint64) (found []stored.Block) {
+	if first >= end {
+		return nil
+	}
 	low, high := stored.AppendBlockKey(nil, stored.StripeStart(first)), stored.AppendBlockKey(nil, end)
-	for key, value := range r.buffered(cluster.PartitionOfPosting(first), low, high) {
+	for key, value := range r.buffered(cluster.PartitionOfPosting(first), low, high, end) {
 		b, ok := stored.ParseBlock(key, value)
 		if !ok || b.End <= first {
 			break
@@ -208,7 +211,7 @@ func (r *Reader) Seek(time uint64, partitions cluster.PartitionSet) (number uint
 	// The buffer has only the newest stripes, and only those whose last posting the archive lacks.
 	for last, left := r.last, cluster.Partitions; last >= max(number, 1) && left > 0; last, left = stored.StripeStart(last)-1, left-1 {
 		if partitions.Has(cluster.PartitionOfPosting(last)) && r.archived.find(last) == nil {
-			for _, b := range r.bufferedBlocks(stored.StripeStart(last), last+1) {
+			for _, b := range r.bufferedBlocks(stored.StripeStart(last), min(last, number-1)+1) {
 				if !take(b) {
 					break
 				}

@@ -92,7 +92,7 @@ func (r *rig) settle() []byte {
 	return manifest
 }
 
-func (r *rig) buffered(_ cluster.Partition, low, high []byte) iter.Seq2[[]byte, []byte] {
+func (r *rig) buffered(_ cluster.Partition, low, high []byte, _ uint64) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
 		for _, e := range slices.Backward(r.waiting) {
 			if key := e.AppendKey(nil); bytes.Compare(key, low) >= 0 && bytes.Compare(key, high) < 0 && !yield(key, e.AppendValue(nil)) {

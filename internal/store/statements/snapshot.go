@@ -122,7 +122,7 @@ func (s Snapshot) Before(buffered dataset.Buffered, at engine.Times, account, nu
 	}
 	p, horizon := cluster.PartitionOfHash(account), time.Duration(at.Horizon())
 	var found []uint64
-	for key, value := range buffered(p, stored.Entry{Account: account}.AppendKey(nil), stored.Entry{Account: account, Number: number}.AppendKey(nil)) {
+	for key, value := range buffered(p, stored.Entry{Account: account}.AppendKey(nil), stored.Entry{Account: account, Number: number}.AppendKey(nil), number) {
 		e, _ := stored.ParseEntry(key, value)
 		if len(found) == limit || e.Lapses() <= horizon {
 			break
