@@ -38,7 +38,10 @@ func testSharing(t *testing.T) {
 		t.Errorf("they had the postings after %v and %d queries", took, len(asked))
 	}
 	r.Wait()
-	if time.Sleep(idle); r.Blocked() > 0 || len(r.takeQueries()) > 1 || r.cache.bytes > 0 || len(r.cache.segments) > 0 {
+	time.Sleep(idle)
+	r.cache.mutex.Lock()
+	defer r.cache.mutex.Unlock()
+	if r.Blocked() > 0 || len(r.takeQueries()) > 1 || r.cache.bytes > 0 || len(r.cache.segments) > 0 {
 		t.Errorf("without readers the feed still polls, or keeps %d bytes", r.cache.bytes)
 	}
 }
@@ -263,7 +266,10 @@ func testCacheLimits(t *testing.T) {
 		}
 		c.mutex.Unlock()
 	}
-	if background.Wait(); c.bytes < cacheBytes/2 {
+	background.Wait()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.bytes < cacheBytes/2 {
 		t.Errorf("it holds only %d bytes", c.bytes)
 	}
 }
