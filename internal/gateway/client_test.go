@@ -2,13 +2,13 @@ package gateway
 
 import (
 	"bufio"
-	"fmt"
 	"io"
 	"net"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
+
+	"holdout/internal/lab/respclient"
 )
 
 // client speaks to the gateway at the level of bytes, so that tests decide
@@ -32,15 +32,11 @@ func (w *world) connectFrom(host byte) *client {
 
 // frames encodes commands, whose arguments are separated by spaces.
 func frames(commands ...string) string {
-	var b strings.Builder
+	var b []byte
 	for _, command := range commands {
-		args := strings.Split(command, " ")
-		fmt.Fprintf(&b, "*%d\r\n", len(args))
-		for _, arg := range args {
-			fmt.Fprintf(&b, "$%d\r\n%s\r\n", len(arg), arg)
-		}
+		b = respclient.AppendCommand(b, strings.Split(command, " ")...)
 	}
-	return b.String()
+	return string(b)
 }
 
 func (c *client) write(raw string) {
@@ -58,36 +54,31 @@ func (c *client) send(commands ...string) *client {
 // read words the next reply: nil, 7, OK, -ERR text, [a b], or {a b} for a map of RESP3.
 func (c *client) read() string {
 	c.t.Helper()
-	line, err := c.in.ReadString('\n')
+	reply, err := respclient.Read(c.in)
 	must(c.t, err)
-	kind, rest := line[0], strings.TrimSuffix(line[1:], "\r\n")
-	n, _ := strconv.Atoi(rest)
-	switch {
+	return word(reply)
+}
+
+func word(r respclient.Reply) string {
+	items := make([]string, len(r.Items))
+	for i, item := range r.Items {
+		items[i] = word(item)
+	}
+	switch kind, rest := r.Line[0], r.Line[1:]; {
 	case kind == '-':
-		return "-" + rest
+		return r.Line
 	case kind == '+' || kind == ':':
 		return rest
 	case kind == '_':
 		return "null"
-	case n < 0:
+	case rest == "-1":
 		return "nil"
 	case kind == '$':
-		bulk := make([]byte, n+2)
-		_, err := io.ReadFull(c.in, bulk)
-		must(c.t, err)
-		return string(bulk[:n])
+		return r.Bulk
 	case kind == '%':
-		return "{" + c.readItems(2*n) + "}"
+		return "{" + strings.Join(items, " ") + "}"
 	}
-	return "[" + c.readItems(n) + "]"
-}
-
-func (c *client) readItems(n int) string {
-	items := make([]string, n)
-	for i := range items {
-		items[i] = c.read()
-	}
-	return strings.Join(items, " ")
+	return "[" + strings.Join(items, " ") + "]"
 }
 
 // expect checks the next replies. One that ends in "..." need only start so.

@@ -2,13 +2,11 @@ package differential
 
 import (
 	"bufio"
-	"fmt"
-	"io"
 	"net"
-	"strconv"
-	"strings"
 	"testing"
 	"time"
+
+	"holdout/internal/lab/respclient"
 )
 
 // client speaks RESP with no code of Holdout's, and interprets nothing. A
@@ -19,22 +17,7 @@ type client struct {
 	in   *bufio.Reader
 }
 
-// reply keeps a reply's first line, type byte included, and what follows it.
-type reply struct {
-	line  string
-	bulk  string
-	items []reply
-}
-
-func (r reply) String() string {
-	switch {
-	case r.items != nil:
-		return fmt.Sprint(r.line, r.items)
-	case r.bulk != "":
-		return strconv.Quote(r.bulk)
-	}
-	return r.line
-}
+type reply = respclient.Reply
 
 func dial(t *testing.T, server endpoint, protocol int) *client {
 	conn, err := net.Dial(server.network, server.address)
@@ -44,7 +27,7 @@ func dial(t *testing.T, server endpoint, protocol int) *client {
 	t.Cleanup(func() { conn.Close() })
 	c := &client{t, conn, bufio.NewReader(conn)}
 	if protocol == 3 {
-		if hello := c.do("HELLO", "3"); hello.line[0] != '%' {
+		if hello := c.do("HELLO", "3"); hello.Line[0] != '%' {
 			t.Fatalf("HELLO 3: %v", hello)
 		}
 	}
@@ -57,10 +40,7 @@ func (c *client) do(args ...string) reply { return c.pipeline([][]string{args})[
 func (c *client) pipeline(commands [][]string) []reply {
 	var out []byte
 	for _, args := range commands {
-		out = fmt.Appendf(out, "*%d\r\n", len(args))
-		for _, arg := range args {
-			out = fmt.Appendf(out, "$%d\r\n%s\r\n", len(arg), arg)
-		}
+		out = respclient.AppendCommand(out, args...)
 	}
 	c.check(c.conn.SetDeadline(time.Now().Add(time.Minute)))
 	_, err := c.conn.Write(out)
@@ -73,24 +53,8 @@ func (c *client) pipeline(commands [][]string) []reply {
 }
 
 func (c *client) read() reply {
-	line, err := c.in.ReadString('\n')
+	r, err := respclient.Read(c.in)
 	c.check(err)
-	r := reply{line: strings.TrimSuffix(line, "\r\n")}
-	n, _ := strconv.Atoi(r.line[1:])
-	switch kind := r.line[0]; {
-	case (kind == '$' || kind == '=') && n >= 0:
-		bulk := make([]byte, n+2)
-		_, err = io.ReadFull(c.in, bulk)
-		c.check(err)
-		r.bulk = strings.TrimSuffix(string(bulk), "\r\n")
-	case kind == '%':
-		n *= 2
-		fallthrough
-	case kind == '*':
-		for range n {
-			r.items = append(r.items, c.read())
-		}
-	}
 	return r
 }
 

@@ -17,12 +17,12 @@ func same(a, b reply) bool {
 	if xOK && yOK {
 		return max(x-y, y-x) < lifetimeStep/10
 	}
-	return a.line == b.line && a.bulk == b.bulk && slices.EqualFunc(a.items, b.items, same)
+	return a.Line == b.Line && a.Bulk == b.Bulk && slices.EqualFunc(a.Items, b.Items, same)
 }
 
 func timeToLive(r reply) (int64, bool) {
-	n, err := strconv.ParseInt(r.line[1:], 10, 64)
-	return n, r.line[0] == ':' && err == nil && n > lifetimeStep/2 && n < 1e15
+	n, err := strconv.ParseInt(r.Line[1:], 10, 64)
+	return n, r.Line[0] == ':' && err == nil && n > lifetimeStep/2 && n < 1e15
 }
 
 // pair is a connection to each server.
@@ -81,13 +81,13 @@ func compareScans(t *testing.T, s servers) {
 func scanAll(c *client, pattern, count string) (names []string) {
 	for cursor := "0"; ; {
 		page := c.do("SCAN", cursor, "MATCH", pattern, "COUNT", count)
-		if len(page.items) != 2 {
+		if len(page.Items) != 2 {
 			c.t.Fatalf("SCAN %s: %v", cursor, page)
 		}
-		for _, name := range page.items[1].items {
-			names = append(names, name.bulk)
+		for _, name := range page.Items[1].Items {
+			names = append(names, name.Bulk)
 		}
-		if cursor = page.items[0].bulk; cursor == "0" {
+		if cursor = page.Items[0].Bulk; cursor == "0" {
 			slices.Sort(names)
 			return slices.Compact(names)
 		}

@@ -58,7 +58,7 @@ func TestPowersAgainstRedis(t *testing.T) {
 			source := fmt.Sprintf("local t = {} for i = %d, %d do t[#t + 1] = string.format('%%.17g', %s) end return table.concat(t, ' ')", first, last, formula)
 			switch got := runAlone(t, source); {
 			case !strings.Contains(got, "as its processor has it"):
-				if a, b := usual.do("EVAL", source, "0").bulk, withoutFMA.do("EVAL", source, "0").bulk; !agree(got, a) || !agree(got, b) {
+				if a, b := usual.do("EVAL", source, "0").Bulk, withoutFMA.do("EVAL", source, "0").Bulk; !agree(got, a) || !agree(got, b) {
 					t.Fatalf("%s, from %d:\n got %s\nwant %s\n and %s", formula, first, got, a, b)
 				}
 			case first == last:
@@ -89,7 +89,7 @@ func TestRedisItselfTreatsEqualTablesDifferently(t *testing.T) {
 			"return tostring(order(t) ~= order({a = 1, b = 1, c = 1, d = 1}) or order({a = 1, e = 1, i = 1}) ~= order({i = 1, e = 1, a = 1}))",
 		"return tostring(#{1, nil, 3} ~= #{[1] = 1, [3] = 3})",
 	} {
-		if got := redis.do("EVAL", source, "0"); got.bulk != "true" {
+		if got := redis.do("EVAL", source, "0"); got.Bulk != "true" {
 			t.Errorf("%s: %v", source, got)
 		}
 	}

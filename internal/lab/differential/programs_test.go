@@ -199,7 +199,7 @@ func TestRandomLuaAgainstRedis(t *testing.T) {
 				if x.Finish(); strings.Contains(got, "more than") || strings.Contains(got, "over its budget") {
 					continue
 				}
-				if want := redis.do("EVAL", source, "3", "a", "b", "c", "1", "2", "3", "4", "5"); got != want.bulk {
+				if want := redis.do("EVAL", source, "3", "a", "b", "c", "1", "2", "3", "4", "5"); got != want.Bulk {
 					differences = append(differences, fmt.Sprintf("%s\n got %q\nwant %v", body, got, want))
 				}
 				if compared++; i%1000 == 0 {

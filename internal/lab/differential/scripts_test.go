@@ -10,7 +10,7 @@ import (
 
 // sameOrBothFail leaves out the words of an error, which name a script's SHA-1 in Redis.
 func sameOrBothFail(a, b reply) bool {
-	return same(a, b) || strings.HasPrefix(a.line, "-ERR ") && strings.HasPrefix(b.line, "-ERR ")
+	return same(a, b) || strings.HasPrefix(a.Line, "-ERR ") && strings.HasPrefix(b.Line, "-ERR ")
 }
 
 func compareScripts(t *testing.T, s servers) {
@@ -44,7 +44,7 @@ func compareCorners(t *testing.T, s servers) {
 	}
 	holdout, redis := dial(t, s.gateways["den"], 2), dial(t, s.redis, 2)
 	for line := range strings.Lines(string(text)) {
-		if got, want := holdout.do("EVAL", line, "0"), redis.do("EVAL", line, "0"); !same(got, want) && !strings.HasPrefix(got.line, "-ERR ") {
+		if got, want := holdout.do("EVAL", line, "0"), redis.do("EVAL", line, "0"); !same(got, want) && !strings.HasPrefix(got.Line, "-ERR ") {
 			t.Errorf("%s got %v\nwant %v", line, got, want)
 		}
 	}

@@ -19,13 +19,13 @@ func compareStreams(t *testing.T, s servers) {
 	}
 	bounds := []string{"-", "+", "0", "0-0", "(0", "(0-0", "(-", "(+", "(", "$", "x", "5-", "-5", "5-*", "05-01", "1-2-3",
 		"18446744073709551615", "18446744073709551616", "18446744073709551615-18446744073709551615", "(18446744073709551615-18446744073709551615"}
-	for i, entry := range holdout.do("XRANGE", "postings", "-", "+").items {
-		cursor := entry.items[0].bulk
+	for i, entry := range holdout.do("XRANGE", "postings", "-", "+").Items {
+		cursor := entry.Items[0].Bulk
 		add := []string{"XADD", "postings", cursor}
-		for _, text := range entry.items[1].items {
-			add = append(add, text.bulk)
+		for _, text := range entry.Items[1].Items {
+			add = append(add, text.Bulk)
 		}
-		if added := redis.do(add...); added.bulk != cursor {
+		if added := redis.do(add...); added.Bulk != cursor {
 			t.Fatalf("%q: %v", add, added)
 		}
 		ms, _, _ := strings.Cut(cursor, "-")
@@ -68,9 +68,9 @@ XINFO GROUPS postings`, "\n")
 			}
 		}
 		got, want := holdout.do("XINFO", "STREAM", "postings"), redis.do("XINFO", "STREAM", "postings")
-		for i := 1; i < min(len(got.items), len(want.items)); i += 2 {
-			if strings.HasPrefix(want.items[i-1].bulk, "radix-tree-") { // these describe Redis's memory
-				got.items[i] = want.items[i]
+		for i := 1; i < min(len(got.Items), len(want.Items)); i += 2 {
+			if strings.HasPrefix(want.Items[i-1].Bulk, "radix-tree-") { // these describe Redis's memory
+				got.Items[i] = want.Items[i]
 			}
 		}
 		if !same(got, want) {

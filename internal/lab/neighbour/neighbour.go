@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"holdout/internal/lab/load"
+	"holdout/internal/lab/respclient"
 )
 
 // Attack is one kind of traffic.
@@ -141,7 +142,7 @@ func (a Attack) runOn(c *connection, next func() Script, tally Tally) {
 	reader.Go(func() {
 		for commands := range sent {
 			for ; commands > 0 && !a.Deaf && !a.Idle; commands-- {
-				if line, err := c.skipReply(); err != nil {
+				if line, err := respclient.Skip(c.replies); err != nil {
 					break
 				} else {
 					tally[kindOf(line)]++
@@ -197,7 +198,7 @@ func (c *connection) close() {
 func (c *connection) do(s Script) (line string, err error) {
 	go c.Write(s.text) // if it fails, so does a read
 	for range s.commands {
-		if line, err = c.skipReply(); err == nil && line[0] == '-' {
+		if line, err = respclient.Skip(c.replies); err == nil && line[0] == '-' {
 			err = fmt.Errorf("the reply is %s", line)
 		}
 		if err != nil {
@@ -205,26 +206,4 @@ func (c *connection) do(s Script) (line string, err error) {
 		}
 	}
 	return line, err
-}
-
-// skipReply reads a reply, and gives its last line that is not a value.
-func (c *connection) skipReply() (string, error) {
-	var line []byte
-	var err error
-	for left := 1; left > 0; left-- {
-		if line, err = c.replies.ReadSlice('\n'); err != nil {
-			return "", err
-		}
-		switch line = line[:len(line)-2]; line[0] {
-		case '*':
-			n, _ := strconv.Atoi(string(line[1:]))
-			left += max(n, 0)
-		case '$':
-			if n, _ := strconv.Atoi(string(line[1:])); n >= 0 {
-				line = []byte("$")
-				_, err = c.replies.Discard(n + 2)
-			}
-		}
-	}
-	return string(line), err
 }

@@ -5,21 +5,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"strconv"
 	"strings"
 	"time"
 
 	"holdout/internal/lab/load"
+	"holdout/internal/lab/respclient"
 )
 
 const (
 	// replyTimeout is longer than a gateway's default deadline, by which it must answer.
 	replyTimeout = 15 * time.Second
 	retryPause   = 100 * time.Millisecond
-	// maxReplyLength, of a string or an array, is above any that a trial asks for.
-	maxReplyLength = 1 << 16
 )
 
 // errNoEffect is a failure after which the command is sure never to take effect.
@@ -84,11 +82,7 @@ func (c *client) connect() (net.Conn, error) {
 func (c *client) exchange(commands []command) (replies []any, err error) {
 	var out []byte
 	for _, cmd := range commands {
-		out = fmt.Appendf(out, "*%d\r\n", len(cmd))
-		for _, word := range cmd {
-			text := fmt.Sprint(word)
-			out = fmt.Appendf(out, "$%d\r\n%s\r\n", len(text), text)
-		}
+		out = respclient.AppendCommand(out, cmd...)
 	}
 	if err := c.socket.SetDeadline(time.Now().Add(replyTimeout)); err != nil {
 		return nil, err
@@ -106,40 +100,47 @@ func (c *client) hangUp() {
 	}
 }
 
-func readValues(r *bufio.Reader, count int) (values []any, err error) {
-	values = make([]any, count)
-	for n := range values {
-		if values[n], err = readValue(r); err != nil {
+func readValues(in *bufio.Reader, count int) ([]any, error) {
+	replies := make([]respclient.Reply, count)
+	for n := range replies {
+		var err error
+		if replies[n], err = respclient.Read(in); err != nil {
+			return nil, err
+		}
+	}
+	return valuesOf(replies)
+}
+
+func valuesOf(replies []respclient.Reply) (values []any, err error) {
+	values = make([]any, len(replies))
+	for n, r := range replies {
+		switch kind, text := r.Line[0], r.Line[1:]; {
+		case kind == '+':
+			values[n] = text
+		case kind == '-':
+			code, _, _ := strings.Cut(text, " ")
+			values[n] = refusal(code)
+		case kind == ':':
+			values[n], err = strconv.ParseInt(text, 10, 64)
+		case r.Line == "$-1" || r.Line == "*-1":
+		case kind == '$':
+			values[n] = r.Bulk
+		case kind == '*':
+			values[n], err = valuesOf(r.Items)
+		default:
+			err = fmt.Errorf("%w, version 2: %.60q", respclient.ErrMalformed, r.Line)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
 	return values, nil
 }
 
-// readValue reads one value of the Redis protocol, version 2.
-func readValue(r *bufio.Reader) (any, error) {
-	line, err := r.ReadSlice('\n')
+func readValue(in *bufio.Reader) (any, error) {
+	values, err := readValues(in, 1)
 	if err != nil {
 		return nil, err
 	}
-	kind, text := line[0], strings.TrimSpace(string(line[1:]))
-	n, err := strconv.ParseInt(text, 10, 64)
-	switch {
-	case kind == '+':
-		return text, nil
-	case kind == '-':
-		code, _, _ := strings.Cut(text, " ")
-		return refusal(code), nil
-	case err == nil && kind == ':':
-		return n, nil
-	case err != nil || n > maxReplyLength || kind != '*' && kind != '$':
-		return nil, fmt.Errorf("not the Redis protocol: %.60q", line)
-	case n < 0:
-		return nil, nil
-	case kind == '*':
-		return readValues(r, int(n))
-	}
-	body := make([]byte, n+2)
-	_, err = io.ReadFull(r, body)
-	return string(body[:n]), err
+	return values[0], nil
 }
