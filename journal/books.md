@@ -28,6 +28,9 @@ The feed is read to its end after each page, which tells an account that has not
 **A mistake, found by reading before the first test.** The first version added an old account to the totals when its first posting was seen. If that posting came after the account's page, the account was counted twice.
 Only postings up to the instant add to the totals now. `TestBalancesAreOfOneInstantThoughTheLedgerIsBusyAndTheJobIsInterrupted` makes new postings during every call.
 
+**A bug, found by an independent test.** Without `--from`, a command noted the oldest posting and then asked for the page that begins with it. In a cluster older than its retention, that posting
+could lapse in between, and 1 run in 25 failed with TRIMMED. The first page is now asked for from `-` (`TestASpanFromTheOldestOutlivesItsFirstPostings`).
+
 ## Resuming
 
 One Pebble database holds a job's records and its state, and one batch saves both. A Parquet file cannot be appended to or cut short, since its index is at its end.

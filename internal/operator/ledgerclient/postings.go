@@ -13,7 +13,10 @@ import (
 	"holdout/internal/posting"
 )
 
-const postingsPerPage = 10_000
+const (
+	postingsPerPage = 10_000
+	fromOldest      = "-"
+)
 
 // Posting has the fields of one item of the feed. A number that it lacks is nil.
 type Posting struct {
@@ -129,7 +132,8 @@ func (c *Client) Newest(ctx context.Context) (posting.Cursor, error) {
 
 // A Span is the postings that a job has yet to read.
 //
-// Invariant: From, as a bound of XRANGE, gives posting number Next first. Next is zero, for unknown, if no posting was kept.
+// Invariant: From, as a bound of XRANGE, gives posting number Next first. The exception is fromOldest,
+// since the oldest postings lapse all the time: Next is then only the least that it can be.
 type Span struct {
 	From string
 	Next uint64
@@ -145,7 +149,7 @@ var ErrNotEnded = errors.New("that time has not come yet")
 // Period gives the postings from one moment until just before another. A zero from means the oldest that is kept,
 // and a zero until means now. It fails with the gateway's TRIMMED if some of them are no longer kept.
 func (c *Client) Period(ctx context.Context, from, until time.Time) (Span, error) {
-	lower, upper := "-", "+"
+	lower, upper := fromOldest, "+"
 	if !from.IsZero() {
 		lower = posting.Cursor{Time: uint64(max(1, from.UnixMilli()))}.String()
 	}
@@ -165,9 +169,9 @@ func (c *Client) Period(ctx context.Context, from, until time.Time) (Span, error
 		err = fmt.Errorf("the oldest posting that is kept is of %s, after that time", TimeOf(first).Format(time.RFC3339))
 	}
 	if first.Number != 0 && first.Number <= last.Number {
-		return Span{From: first.String(), Next: first.Number, Last: last}, err
+		return Span{From: lower, Next: first.Number, Last: last}, err
 	}
-	return Span{From: "-", Last: last}.Rest(), err
+	return Span{From: fromOldest, Last: last}.Rest(), err
 }
 
 func (c *Client) reached(ctx context.Context, moment time.Time) error {
@@ -224,12 +228,17 @@ func (c *Client) Read(ctx context.Context, span *Span, visit func([]Posting) err
 
 // pass moves the span past a page, which must be its next postings.
 func (s *Span) pass(page []Posting) error {
-	if len(page) == 0 {
+	if s.From == fromOldest && len(page) == 0 { // they have all lapsed since
+		*s = s.Rest()
+		return nil
+	} else if s.From == fromOldest {
+		s.Next = page[0].Cursor.Number
+	} else if len(page) == 0 {
 		return fmt.Errorf("the posting %v is no longer in the feed, as after a forced recovery or a restore; start again", s.Last)
 	}
 	for i := range page {
 		at := page[i].Cursor
-		if s.Next != 0 && at.Number != s.Next {
+		if at.Number != s.Next {
 			return fmt.Errorf("the feed has %v where posting %d should be", at, s.Next)
 		}
 		s.Next = at.Number + 1
