@@ -81,6 +81,37 @@ one moved too few entries to need a second view, and in the other a crash made t
 A statement needs the account's store and then the stripes' stores, and a time needs all stores. If the gateway took those steps, each would cost a round trip across the network, against a goal of 15 ms over one.
 Stores do not know the routes and cannot ask each other, so the leader takes the steps. Only the last step of the feed goes from a store straight to the gateway, which keeps the bulk out of the leader.
 
+## At the peak
+
+`SECONDS_EACH=15 ACCOUNTS=200000 PHASES="alone alone readers statements cold" bench/history/run` at 377f187, three runs on 32 cores of an AMD EPYC that all five sites and the clients shared.
+A third of the payments went to one account. The runs alternated with a build whose logs dropped the blocks instead of feeding them. The host took 228 s of CPU from the first run, against 20 and 32 from the others.
+
+| | run 1 | run 2 | run 3 | goal |
+|---|---|---|---|---|
+| disk for a payment: its id, its postings and their index, bytes | 81 + 60 + 9 | the same | the same | 170 |
+| CPU for a write at a follower's stores, without postings, µs | 4.9 | 4.7 | 4.6 | |
+| and with them | 6.5 | 5.7 | 5.9 | |
+| a write's p99 over the floor, at the worst entry point, without postings, ms | 21 | 21 | 22 | |
+| and with them | 35 | 22 | 21 | |
+| and beside three readers that are far behind | **303** | **32** | **30** | 2 more |
+| each of those readers, thousand postings a second | **145 to 183** | **367 to 395** | **294 to 363** | 750 |
+| cold: the p99 of BALANCE, ms | 43 | 37 | 38 | |
+| of an ordinary statement of 50 | 57 | **57** | 46 | 15 more |
+| of the hot account's newest | 49 | 45 | 39 | 15 more |
+| of the hot account's, before a time | **71** | **68** | **58** | 15 more |
+
+The archives account for 0.8 µs of the 1.1 to 1.6 that postings add at the stores, if their benchmark above holds here.
+
+**The readers missed their goal,** at the same rate from every entry point, so the round trip was not the cause. The gateway rendered each reply only after the reader had parsed the last.
+It [now overlaps the two](feed.md), and one reader on an idle cluster took 1.06 million postings a second (one run). We have not run that at the peak.
+
+**A statement of the hot account before a time missed it too,** and its median was 11 to 16 ms above that of BALANCE. The search walked all of the account's entries in the buffer, about 100,000, none of which could be old enough.
+It now passes over the segments of the buffer that are newer than its bound. The gain was not measured at the peak. Such a statement also takes four steps, where the newest page takes two.
+
+**One phase is unexplained.** In the phase of statements from the kernel's cache, the writes' p99 was 90 to 163 ms over the floor in all three runs. In the next phase, with the same statements from a cold disk, it was 22 to 37.
+So the statements are an unlikely cause, and we left that phase's figures out above: there BALANCE had a p99 of 46 to 82 ms, and an ordinary statement 9 to 31 more.
+One stall of a quarter of a second would explain it. Every log begins a larger filter of ids at 7.3 million, which fell into that phase, and the first scrub began just before it. We ruled out neither.
+
 ## Forks
 
 [The layout](entry-layout.md#what-a-recovery-does-to-cursors) proposed a record for each recovery or restore, with a number and a time. The time cannot be trusted, since the lost history's clocks may have been ahead.
