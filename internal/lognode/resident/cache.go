@@ -123,6 +123,7 @@ func (c *Cache) Reset(at voting.Position) {
 	for len(c.filter.generations) > 0 {
 		c.unlocked(c.filter.dropOldest(c.horizon).free)
 	}
+	c.unlocked(c.filter.next.free)
 	c.filter, c.horizon = filter{}, 0
 	c.moveTo(at)
 }

@@ -29,6 +29,9 @@ type filter struct {
 	generations []generation // oldest first; only the last takes ids
 	lostUntil   engine.Uptime
 	lostCeiling idceiling.Ceiling // also of the ids that were loaded, which come without their keys
+
+	next     memory // of the next generation, once that is being prepared
+	prepared int    // how many of its bytes have their pages
 }
 
 // generation is closed by its count, and dropped whole.
@@ -89,8 +92,10 @@ func (f *filter) newest() *generation { return &f.generations[len(f.generations)
 
 // full reports whether a generation must begin before the next add.
 func (f *filter) full() bool {
-	return len(f.generations) == 0 || f.newest().count*bitsPerID >= 8*len(f.newest().memory.bytes)
+	return len(f.generations) == 0 || f.newest().count >= f.newest().capacity()
 }
+
+func (g *generation) capacity() int { return 8 * len(g.memory.bytes) / bitsPerID }
 
 // nextBytes is the size of the next generation.
 func (f *filter) nextBytes(most int64) int {
@@ -129,6 +134,7 @@ func (f *filter) dropOldest(horizon engine.Uptime) memory {
 }
 
 func (f *filter) bytes() (bytes int64) {
+	bytes = int64(len(f.next.bytes))
 	for i := range f.generations {
 		bytes += int64(len(f.generations[i].memory.bytes))
 	}

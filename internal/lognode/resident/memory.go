@@ -46,21 +46,34 @@ func roundUp(bytes int) int {
 	return (bytes + hugePageBytes - 1) / hugePageBytes * hugePageBytes
 }
 
+// allocate has the pages made at once, so that no fault happens later under the cache's lock.
 func (a *allocator) allocate(bytes int) memory {
 	if bytes < leastMappedBytes {
 		return memory{bytes: make([]byte, bytes)}
 	}
 	if bytes > hugePageBytes/2 {
-		return newMapping(bytes).carve(bytes)
+		m := reserve(bytes)
+		m.populate(0, bytes)
+		return m
 	}
 	shared := &a.shared[hugePageBytes/bytes]
 	if *shared == nil || len((*shared).rest) < bytes {
 		*shared = newMapping(hugePageBytes)
+		pages.Populate((*shared).rest)
 	}
 	return (*shared).carve(bytes)
 }
 
-// newMapping has the pages made at once, so that no fault happens later under the cache's lock.
+// reserve gives memory that has no pages yet.
+func reserve(bytes int) memory { return newMapping(bytes).carve(bytes) }
+
+// populate makes the pages between two offsets, one at a time, since the process can map nothing else meanwhile.
+func (m memory) populate(from, to int) {
+	for page := range slices.Chunk(m.bytes[from:to], hugePageBytes) {
+		pages.Populate(page)
+	}
+}
+
 func newMapping(bytes int) *mapping {
 	whole, err := syscall.Mmap(-1, 0, bytes+hugePageBytes, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_PRIVATE|syscall.MAP_ANON)
 	if err != nil {
@@ -68,9 +81,6 @@ func newMapping(bytes int) *mapping {
 	}
 	aligned := whole[-uintptr(unsafe.Pointer(&whole[0]))%hugePageBytes:][:bytes]
 	pages.Huge(aligned)
-	for page := range slices.Chunk(aligned, hugePageBytes) { // one at a time, since the process can map nothing else meanwhile
-		pages.Populate(page)
-	}
 	return &mapping{whole: whole, rest: aligned}
 }
 

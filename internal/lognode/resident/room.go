@@ -13,6 +13,7 @@ const (
 	tableEighths   = 7
 	// generationsInBudget lets the filter keep at least one full generation while it begins another.
 	generationsInBudget = 16
+	idsPerPreparation   = 1024
 
 	leastCapacity = 4
 	// A table doubles up to this many slots. Beyond that it grows by a fifth, and up to the next huge page.
@@ -135,12 +136,43 @@ func (c *Cache) makeRoom(bytes int) {
 
 // addID remembers a settled id until the horizon reaches forgetAt.
 func (c *Cache) addID(hash uint64, forgetAt engine.Uptime) {
-	if c.filter.full() {
-		bytes := c.filter.nextBytes(c.budget / generationsInBudget)
-		c.makeRoom(bytes)
-		var lines memory
-		c.unlocked(func() { lines = c.allocator.allocate(bytes) })
-		c.filter.begin(lines)
+	f := &c.filter
+	if !f.full() && f.newest().count%idsPerPreparation == 0 {
+		c.prepareGeneration()
 	}
-	c.filter.add(hash, forgetAt)
+	if f.full() {
+		lines := f.next
+		if lines.bytes != nil {
+			c.unlocked(func() { lines.populate(f.prepared, len(lines.bytes)) })
+		} else {
+			bytes := f.nextBytes(c.budget / generationsInBudget)
+			c.makeRoom(bytes)
+			c.unlocked(func() { lines = c.allocator.allocate(bytes) })
+		}
+		f.next, f.prepared = memory{}, 0
+		f.begin(lines)
+	}
+	f.add(hash, forgetAt)
+}
+
+// prepareGeneration makes the pages of a large next generation little by little, while the second half of the newest
+// one fills. Every log reaches that point at the same entry, and to make them all at once stalls it for a long time.
+func (c *Cache) prepareGeneration() {
+	f := &c.filter
+	filled := float64(f.newest().count) / float64(f.newest().capacity())
+	if filled < 0.5 {
+		return
+	}
+	if f.next.bytes == nil {
+		bytes := f.nextBytes(c.budget / generationsInBudget)
+		if bytes <= hugePageBytes {
+			return
+		}
+		c.makeRoom(bytes)
+		f.next = reserve(bytes)
+	}
+	if due := int((2*filled-1)*float64(len(f.next.bytes))) / hugePageBytes * hugePageBytes; due > f.prepared {
+		c.unlocked(func() { f.next.populate(f.prepared, due) })
+		f.prepared = due
+	}
 }

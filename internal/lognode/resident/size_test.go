@@ -69,6 +69,26 @@ func TestTablesAreDenseAndFewNewIDsPassForOld(t *testing.T) {
 	}
 }
 
+func TestALargeGenerationGetsItsPagesLittleByLittle(t *testing.T) {
+	const budget = 128 << 20
+	c := New(secret, budget)
+	defer c.Reset(voting.Position{})
+	defer c.change()()
+	var hashes []uint64
+	for len(c.filter.generations) < 4 { // the fourth has 8 MiB
+		prepared := c.filter.prepared
+		hashes = append(hashes, rand.Uint64())
+		if c.addID(hashes[len(hashes)-1], 1); len(c.filter.generations) == 4 && prepared < budget/generationsInBudget-hugePageBytes {
+			t.Fatalf("only %d bytes were prepared", prepared)
+		}
+	}
+	for _, hash := range hashes {
+		if !c.filter.mayHave(hash) {
+			t.Fatal("the filter has lost an id")
+		}
+	}
+}
+
 // BenchmarkPayments times what a leader and a follower do for one transfer between random accounts.
 func BenchmarkPayments(b *testing.B) {
 	c, account, id := filled(b, *benchAccounts, *benchIDs)
