@@ -141,8 +141,8 @@ func onTheStatusWord(s *Stage) {
 	s.MustRefuse("kill "+status.Downfall[0]+", which the status said would stop writes", s.Wait(5*time.Second))
 }
 
-// eachMachine takes each process of the last region for a machine. It strikes the logs by
-// their roles, since the lead stays with whichever twin survived the loss before.
+// eachMachine takes each process of the last region for a machine. The log that follows
+// goes first. The other way round, the lead would move, and one log would be struck in both roles.
 func eachMachine(way loss, withDisk bool) func(*Stage) {
 	return func(s *Stage) {
 		last, _ := s.downToOneRegion()
@@ -160,10 +160,9 @@ func eachMachine(way loss, withDisk bool) func(*Stage) {
 			s.Wait(s.Pick(3*time.Second, time.Second))
 			s.expectShortPause(fmt.Sprint(way.verb, " ", p, role), s.Since(from), s.entriesOf(last)...)
 		}
-		leader, _ := s.Roles()
-		strike(cluster.LogAt(leader), ", which leads")
-		_, followers := s.Roles()
+		leader, followers := s.Roles()
 		strike(cluster.LogAt(followers[0]), ", which follows")
+		strike(cluster.LogAt(leader), ", which leads")
 		for _, p := range s.Demo.Cluster().ProcessesOf(last) {
 			if p.Role() != cluster.RoleLog {
 				strike(p, "")
