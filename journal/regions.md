@@ -54,3 +54,13 @@ A hand-written file with regions must state its format: `holdout format` takes a
 
 Commands fall back on the demo in `./holdout-demo`, which the README relies on. An environment variable for the real cluster was considered, and rejected: with it set, a pasted
 `holdout drain chi` or `holdout bench` that was meant for a demo would reach production. The command now says on standard error when it has fallen back.
+
+## What the tests found
+
+The rules held on real processes at the first attempt: [the drill](../docs/drills.md#results-regions) passed in all 14 variants, and so did 90 schedules of the real servers under virtual time
+(`go test ./internal/lab/clustersim -run TestRegions -schedules 45`). Two faults were in the tests.
+
+- The drill first struck the log that led, and then the one that followed. That was the same log, since the lead had moved, so the other never died. It now strikes the follower first.
+- Three of these clusters side by side on three cores, with 75 processes and one process for all their links, never kept a leader for six minutes. No fault had been made yet, and one cluster on the same cores is healthy.
+  Two of those runs were also called wrong, for a nil from LOOKUP. The checker took every nil for a malformed reply, and about 350 requests in each had never been answered, for which nil is right.
+  That is the likely cause, but it is not proved, because the checker did not say which id it was. [It does now](changed-fault-tests.md#regions).
