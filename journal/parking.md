@@ -77,6 +77,24 @@ Two clusters at a time shared a 32-core virtual EPYC. Those with many stores nea
 - **Gathering fetches for 4 ms** costs a cold log with two stores 2.5 to 2.8 ms at the median, and gains one with 64 stores 7 to 17, because the cores were full of small messages. A warm log sends a hundredth of those fetches, so it was not kept.
 - **Closing an entry at once when none is under way,** instead of after the gap, showed no gain without distance between the sites. The medians were 2.7 to 3.3 ms against 2.4 to 2.9 at 300 writes a second, and 4.0 to 7.7 against 6.4 to 7.3 at 2,000, on four shared cores.
 
+## Many stores, and what parking costs
+A second series gave one cluster all 32 cores, of which the leader's stores had 14 to themselves. It added 30,000 reads a second, and the log was warm. These are ordinary clients' writes, at commit 684ce7d2:
+
+| stores at the leader's site | parking, calm: p50 | p99 | whole batches, calm: p99 | parking, stalls: p99 | whole batches, stalls: p99 |
+|---|---|---|---|---|---|
+| 2 | 6.6, 6.5, 5.7 | 13, 18, 13 | 13, 12, 12 | **12, 13, 13** | 26, 25, 27 |
+| 16 | 12, 11, 10 | 31, 27, 21 | 23, 23, 19 | 33, 24, 22 | 22, 22, 25 |
+| 64 | 24, 18, 19 | 66, 43, 46 | 55, 54, 40 | 48, 44, 41 | 56, 54, 51 |
+
+Pipelines were within about 1 ms of these, except during stalls. With two stores they then had 25 with parking, and 27 to 30 without.
+
+**The goal that 16 and 64 stores come within 3 ms of two is missed,** by about 14 and 33 ms at the p99. Our wrong guess was that waiting for the slowest store made that difference. Now 99 writes in 100 ask no store, and yet the *median* rises from 6 ms to 19.
+So the cost is that of the messages themselves. The leader sends each entry to every store, hears a report from each, and divides every read among them, and on one machine all that shares cores, a kernel and a disk with the write's own path.
+We have not separated those causes, nor tried separate machines. The next thing to try is to feed a store only every 10 ms unless a read is waiting for it, which is possible now that writes do not depend on it.
+
+**Parking is not free when nothing stalls.** With two stores its p99 was worse than that of whole batches in all six pairs of runs, in either order: by 0.2 to 6 ms in five, and by 40 in one. With 16 it was worse in four of six. The medians were within 1 ms.
+Phases of 2 s are too short to say why. A part costs a record, a message and the gap after its entry, and on a busy machine a healthy store often takes over 1 ms. A longer wait before splitting is the first thing to measure.
+
 ## The sequencer's goroutine
 With [accounts in the log's memory](../docs/log-memory.md), a payment needs no store, but its lookups fell to the one goroutine that all writes pass through.
 In a profile of one site at 120,000 writes a second, on four shared cores, that goroutine took 3.3 µs a write: 1.15 to execute, 0.75 to look records up, 0.4 to check what batches lack, 0.25 to refresh them, and 0.3 to propose.
@@ -92,7 +110,18 @@ In a profile of one site at 120,000 writes a second, on four shared cores, that 
 | a warm log | 1,426; 1,468 | 1,393; 1,448 |
 | a cold log | 1,726; 1,737 | 1,471; 1,629 |
 
-So a cold log pays 6 to 17% for the simpler code. In the warm case 78% of the time is now the engine's, so the next gain must come from typed records.
+And in thousands of writes a second, on five sites and 32 cores, with a million accounts and 700,000 offered for 4.5 s (`holdout bench --pipeline --day 0`, commit 684ce7d2):
+
+| | three runs |
+|---|---|
+| warm, looked up by the sequencer, with the fork | 237, 275, 274 |
+| **warm, looked up by the connections, without the fork** (kept) | **294, 320, 313** |
+| cold, with the fork | 279, 289, 302 |
+| **cold, without the fork** (kept) | 233, 263, 282 |
+
+So a warm log gains 14 to 24%, and a cold one pays 7 to 16% for the simpler code, until it has loaded its memory. **Both are below the 404,000 to 421,000 of release 1.1.0,** which made no postings, and was not run again beside them.
+At the peak of 150,000 writes and 600,000 reads, a write's p99 was 96, 26 and 26 ms over the floor, against a goal of 10.
+In the warm benchmark 78% of the goroutine's time is the engine's, spread thinly over decoding and encoding records. So the next gain must come from typed records, and from workers that decode and encode them.
 
 ## Planted faults
 `TestParkingUnderChaos` came first, with stories beside it. We then took out one rule at a time.
