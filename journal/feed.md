@@ -33,7 +33,16 @@ The first row is far below the arithmetic. Such a reply is charged to the budget
 Rendering takes 450 to 580 ns a posting, and its profile is flat. A shortcut for short lengths made no difference that the noise would show.
 
 **A wrong guess.** We expected the prepared reply to give over a million, since rendering and parsing took about 6 ms each and now overlap. It gave a tenth more.
-The likely limit is now that one host may have only 2.5 MiB under way on a shard's heavy path, which is four pages in a round trip. The gateway spreads its own fetches over its shards, so a larger one should do better. That was not measured.
+We then blamed the 2.5 MiB that one host may have under way on a shard's heavy path. But a gateway with four shards has four times that, and was no faster on the same four cores. The reader's own parsing and the shared cores are what is left.
+
+**A larger gateway was slower.** At the peak on 32 cores, `bench/history/run` gave each of three readers 294,000 to 395,000 postings a second, whatever its distance from the leader.
+A rendered reply was charged to the budget for the gateway's own work, and a page to that for large reads. Both are divided among the shards, and rise only slowly beside other clients. Our four-core runs had one shard and no other client, and so showed neither.
+The least rates of those budgets were also below the peak, so a reader could have fallen behind for as long as payments were delayed. The feed now has two budgets of its own, which still give way to payments.
+
+| one gateway with `GOMAXPROCS=16`, and so four shards; 1.5 million postings; alternate runs | postings a second |
+|---|---|
+| the shared budgets | 482,000, 590,000, 638,000 |
+| the feed's own | 790,000, 776,000, 718,000 |
 
 **A wrong measurement.** The benchmark first started again whenever it reached the end, and so partly measured the cache. It now reads once.
 

@@ -70,7 +70,9 @@ func (p *pipeline) pay(r *request, streamed bool) bool {
 	}
 	if !r.Price.Free {
 		if p.meteredAt = q; r.Price.Bytes > ordinaryBytes {
-			kind, p.meteredAt = kind+1, nil
+			if kind, p.meteredAt = kind+1, nil; p.hostUsage == &p.shard.ownUsage {
+				kind = admission.FeedFetches
+			}
 		}
 		if owed := r.Price.Bytes - p.credit; owed > 0 {
 			c := claim{ticket: p.ticket(), kind: kind}
@@ -149,13 +151,13 @@ func (p *pipeline) owe(bytes int) {
 	}
 	d.bytes, d.at = max(d.bytes-int(forgivenBytes*(now-d.at).Seconds()), 0)+bytes, now
 	if d.bytes > forgivenBytes {
-		p.claimDebt(0)
+		p.claimDebt(admission.OwnWork, 0)
 	}
 }
 
-func (p *pipeline) claimDebt(until time.Duration) {
+func (p *pipeline) claimDebt(kind int, until time.Duration) {
 	d, now := &p.debt, p.shard.now
-	d.claiming = !p.shard.budgets[admission.OwnWork].Take(claim{ticket: ticket{pipeline: p}, kind: admission.OwnWork, ofDebt: true, until: until}, p.host.As16(), d.bytes, false, now)
+	d.claiming = !p.shard.budgets[kind].Take(claim{ticket: ticket{pipeline: p}, kind: kind, ofDebt: true, until: until}, p.host.As16(), d.bytes, false, now)
 	d.bytes, d.at = 0, now
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"holdout/internal/api/gatewayapi"
+	"holdout/internal/gateway/admission"
 	"holdout/internal/gateway/session"
 )
 
@@ -25,8 +26,18 @@ func (p *pipeline) PayForOwnWork(bytes int) {
 	p.shard.lock()
 	defer p.shard.unlock()
 	if p.debt.bytes += bytes; !p.debt.claiming {
-		p.claimDebt(0)
+		p.claimDebt(admission.OwnWork, 0)
 	}
+	p.awaitDebt()
+}
+
+// PayForFeedReply returns once so many bytes of a reply of postings are paid for.
+func (p *pipeline) PayForFeedReply(bytes int) {
+	p.shard.lock()
+	defer p.shard.unlock()
+	p.awaitDebt()
+	p.debt.bytes += bytes
+	p.claimDebt(admission.FeedReplies, 0)
 	p.awaitDebt()
 }
 
@@ -36,7 +47,7 @@ func (p *pipeline) PayInAdvance(bytes int, until time.Duration) bool {
 	defer p.shard.unlock()
 	p.awaitDebt()
 	p.debt.bytes += bytes
-	p.claimDebt(until)
+	p.claimDebt(admission.OwnWork, until)
 	waited := p.debt.claiming
 	p.awaitDebt()
 	return !waited || p.shard.now < until

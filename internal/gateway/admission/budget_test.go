@@ -65,3 +65,22 @@ func TestOneShardMayCarryAllTheLoadOfAFewPipelines(t *testing.T) {
 		t.Errorf("after a failover a shard may send only %.0f bytes a second", b.rate)
 	}
 }
+
+// The feed once shared the budgets of large reads and of the gateway's own work. With four shards, those held a reader to 300,000 postings a second.
+func TestWithAnyNumberOfShardsTheFeedCanBeFollowedAtThePeakAndCaughtUpWith(t *testing.T) {
+	const peak, fetched, rendered = 150_000, 64, 330 // postings a second, and the bytes of each
+	for shards := 1; shards <= 4; shards++ {
+		rates := DefaultRates.Share(shards)
+		// A gateway spreads its fetches over all shards, but a reader stays with one.
+		for kind, perPosting := range map[int]float64{FeedFetches: fetched / float64(shards), FeedReplies: rendered} {
+			b := NewBudget[Claimant](&rates[kind])
+			atFirst := b.rate / perPosting
+			for range 100 {
+				b.Adjust(time.Second, ManyUnpipelined)
+			}
+			if delayed := b.rate / perPosting; atFirst < 5*peak || delayed < 1.5*peak || delayed >= atFirst {
+				t.Errorf("with %d shards, budget %d carries %.0f postings a second, and %.0f while light work is delayed", shards, kind, atFirst, delayed)
+			}
+		}
+	}
+}

@@ -21,11 +21,13 @@ const (
 	LargeWrites
 	OrdinaryReads
 	LargeReads
-	OwnWork // what the gateway does by itself, such as reading a large command or answering a PING
+	OwnWork     // what the gateway does by itself, such as reading a large command or answering a PING
+	FeedFetches // the pages of postings that the gateway fetches for all its readers
+	FeedReplies // the large replies that it renders from those
 	KindsOfWork
 )
 
-// DefaultRates give ordinary commands at least twice a gateway's third of the peak, but see budget.terms.
+// DefaultRates give ordinary commands at least twice a gateway's third of the peak, but see Budget.terms.
 // Large ones may be slowed to what gets the largest through within the deadline, and thin links can carry.
 var DefaultRates = AllRates{
 	OrdinaryWrites: {Least: 24 << 20, ample: 24 << 20, Most: 256 << 20, Burst: 2 << 20, tolerance: 20 * time.Millisecond},
@@ -34,6 +36,10 @@ var DefaultRates = AllRates{
 	LargeReads:     {Least: 8 << 20, Usual: 32 << 20, ample: 32 << 20, Most: 256 << 20, Burst: 256 << 10, tolerance: 10 * time.Millisecond},
 	// A byte of this takes up to 25 ns, so at most it has about one of a shard's four cores.
 	OwnWork: {Least: 8 << 20, Usual: 16 << 20, ample: 16 << 20, Most: 32 << 20, Burst: 256 << 10, tolerance: 10 * time.Millisecond},
+	// However light work is delayed, readers can follow the feed at the peak. Otherwise one can read a million postings a second.
+	FeedFetches: {Least: 16 << 20, Usual: 64 << 20, ample: 64 << 20, Most: 256 << 20, Burst: 2 << 20, tolerance: 10 * time.Millisecond},
+	// These are each shard's, since a reader stays with one. A byte takes under 2 ns, so at most they have about one of its four cores.
+	FeedReplies: {Least: 160 << 20, Usual: 320 << 20, ample: 320 << 20, Most: 640 << 20, Burst: 8 << 20, tolerance: 10 * time.Millisecond},
 }
 
 // AllRates has those of each kind of work.
@@ -45,6 +51,9 @@ func (all AllRates) Share(shards int) AllRates {
 		all[kind].pipelinesOnly = all[kind].Least
 	}
 	for kind := range all {
+		if kind == FeedReplies {
+			continue
+		}
 		all[kind].Least /= float64(shards)
 		all[kind].ample /= float64(shards)
 		all[kind].Usual /= float64(shards)

@@ -8,7 +8,7 @@ import (
 	"holdout/internal/resp"
 )
 
-// renderedPerCharged is how many bytes of a reply of postings are made in the time for which one byte of the gateway's own work stands.
+// renderedPerCharged is how many bytes of a small reply of postings are made in the time for which one byte of the gateway's own work stands.
 const renderedPerCharged = 24
 
 // readPostings handles the commands of package feed.
@@ -42,7 +42,16 @@ func (s feedClient) Reserve(bytes int) bool { return s.charge(s.transaction.memo
 
 func (s feedClient) Answer(text []byte) {
 	s.settleMemory() // the pipeline counts it from here on
-	s.connection.answer(Request{Text: text, Bytes: len(text), discount: len(text) - len(text)/renderedPerCharged})
+	c := s.connection
+	if len(text) <= upstream.LargeReplyBytes {
+		c.answer(Request{Text: text, Bytes: len(text), discount: len(text) - len(text)/renderedPerCharged})
+		return
+	}
+	c.answer(Request{Text: text, Bytes: len(text), discount: len(text)})
+	c.submit() // the client parses the reply while its connection pays
+	since := c.clock.Monotonic()
+	c.pipeline.PayForFeedReply(len(text))
+	c.excuse(since)
 }
 
 func (s feedClient) Forward(q *upstream.PostingQuery) {

@@ -32,6 +32,8 @@ type Pipeline interface {
 
 	// PayForOwnWork returns once so many bytes of the reader's work are paid for.
 	PayForOwnWork(bytes int)
+	// PayForFeedReply does the same for a large reply of postings, which has a budget of its own.
+	PayForFeedReply(bytes int)
 	// PayInAdvance reports whether work that is yet to be done was paid for before a time, and waits no longer.
 	PayInAdvance(bytes int, until time.Duration) bool
 	// Outsized reports that the client's host has so many connections that none of its work is free.
