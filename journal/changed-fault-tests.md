@@ -581,3 +581,15 @@ Nobody else has read this change yet.
 | test | change | why it is as strict |
 |---|---|---|
 | `TestOverlapChangesNoAnswer` | It is now `TestABacklogChangesNoAnswer`, and no longer demands that a second goroutine was used | That goroutine is gone. The seeds, the workload and the comparison of every answer are the same |
+
+## The gateway's split
+
+Nobody else has read these changes yet. [The split](gateway-packages.md) put the state that they read into other packages.
+
+| test | change | why it is as strict |
+|---|---|---|
+| The tests on the model of a flood | The model has a path of its own, instead of filling a stream's private queue | The workloads and assertions are the same. The test of a bulk load beside a storm [has one more](bug-storm-not-recognised.md) |
+| `TestASlowQuorumIsNotTakenForAQueue` | It runs in `upstream`, on a router without goroutines | It checks the same wait, now for certain while the attempt is unconfirmed, and also before the stores have answered |
+| `TestUnderAShortRetentionSilenceCostsNoWrite` | It ages the stream by moving the clock. Its check of the time between renewals is now in `TestUnderAShortRetentionAStreamIsRenewedInTimeOrTriedFirst` | Both assertions remain, and the new test also shows that such a stream sends an empty batch first |
+| `TestAGatewayIsNotWritableWhileItRefusesAfterAFreeze` | It causes and ends the pause through the detector's methods | The assertions are the same |
+| `TestOnlyALeaderOfTheFirstReleaseNeedShowNothing` | It is now `TestALeaderThatShowsNothingIsNotFollowed` | The one case that allowed such a leader now demands that it is refused |
