@@ -118,7 +118,8 @@ One stall of a quarter of a second would explain it. Every log began a larger fi
 Without it, two numbers in each entry's header are enough: the lowest and the highest that followed a fork. A forward read from a bound at or above the lowest gets FORKED unless the bound is a real posting's cursor.
 
 That also refuses some bounds that a client has made up, but only after a fork. Three kinds are let through: a bare time, a time of zero, and a cursor plus one from after the last fork, which older Redis clients use to page.
-The first posting after a fork is at least a millisecond later than the last before it, so that it differs from a lost one even while the clocks are behind.
+If the clocks were once ahead, the postings' time stands still, and new postings would get the very cursors of lost ones. The first after a fork then steps ahead.
+That step was one millisecond, until an independent test restored one backup twice and got the same cursors for different postings. It is now up to ten seconds, by the time of day, so two such forks coincide once in 10,000.
 
 **A bug: a recovery from a site that had missed `finish-upgrade` recorded no fork,** and did not pause expiry. A new leader noticed a recovery by comparing its era with that of the last entry, and an entry of format 6 has none.
 We had seen the case and taken it for too rare to matter. An independent test of the ledger produced it on real processes: a reader with a lost cursor was given the new postings from number 1.

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"testing"
+	"time"
 
 	"holdout/internal/format"
 )
@@ -43,5 +44,23 @@ func TestARecoveryFromALogThatMissedTheUpgradeForksAndPauses(t *testing.T) {
 		if e := w.commit(); e.FirstFork != 1 || e.LastFork != 1 || e.ExpiryPaused != (active == format.Third) {
 			t.Errorf("an era that began in format %d has %+v", active, e.Times)
 		}
+	}
+}
+
+func TestTwoForksFromOnePositionGiveOtherCursorsWhileTheTimeStandsStill(t *testing.T) {
+	const ahead = 1 << 50
+	seen := map[uint64]bool{ahead: true}
+	for _, later := range []time.Duration{time.Second, 3 * time.Second} {
+		w := newBank(t, format.Third)
+		w.last.PostingTime = ahead
+		w.last.Times = w.last.Restored()
+		w.failOver()
+		w.x.Activate(format.Third)
+		w.wait(later)
+		w.expect("TRANSFER new a b 1", "99")
+		if made := w.last.PostingTime; made < ahead || seen[made] {
+			t.Errorf("the first posting after a restore has the time %d, and others have had %v", made, seen)
+		}
+		seen[w.last.PostingTime] = true
 	}
 }

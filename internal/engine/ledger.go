@@ -34,14 +34,18 @@ func (t Times) LastPosting() posting.Cursor {
 // keepsLedger reports whether the position is of format.Third or later. A read or a new leader may not know the format, but every such entry has a retention.
 func (m *machine) keepsLedger() bool { return m.retention != 0 }
 
+// maxForkStepMillis trades the chance that two forks take the same step against how much further ahead a step puts the postings' time.
+const maxForkStepMillis = 10_000
+
 // nextCursor is that of the next posting. Its time is the time of day, unless that has been set back.
-// The first after a fork is later than the last before it even then, so that it differs from a lost posting with its number.
 func (m *machine) nextCursor() posting.Cursor {
-	next := posting.Cursor{Time: m.lastPosting.Time, Number: m.lastPosting.Number + 1}
-	if next.Number == m.lastFork {
-		next.Time++
+	today := uint64(max(m.now.OfDay(m.skew).millis(), 1))
+	next := posting.Cursor{Time: max(m.lastPosting.Time, today), Number: m.lastPosting.Number + 1}
+	if next.Number == m.lastFork && today <= m.lastPosting.Time {
+		// The postings' time stands still, so only a step can tell the new ones from lost ones with their numbers.
+		// Its size depends on the time of day, since an earlier fork from the same position has taken a step too.
+		next.Time += 1 + today%maxForkStepMillis
 	}
-	next.Time = max(next.Time, uint64(max(m.now.OfDay(m.skew).millis(), 1)))
 	return next
 }
 
