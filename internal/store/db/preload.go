@@ -73,7 +73,7 @@ func (v *View) preloadRecords(p cluster.Partition, from []byte, page *wire.Prelo
 
 // preloadIDs reads only the archive, so that must have every id which had settled by the position asked for.
 func (v *View) preloadIDs(q *wire.Preload, page *wire.Preloaded) error {
-	if len(v.segments) > 0 && v.segments[0].first() <= q.At {
+	if v.firstBuffered != 0 && v.firstBuffered <= q.At {
 		return ErrNotArchived
 	}
 	var first uint64

@@ -19,15 +19,16 @@ const Latest = ^voting.Index(0)
 // View reads a database as of one index. It is for one goroutine, and pins
 // memory and files until it is closed.
 type View struct {
-	At          AppliedState
-	floor       AppliedState // of the buffer, when the view was opened
-	DB          *DB
-	Partitions  *PartitionState
-	segments    []*Segment // those that start at or before at, oldest first
-	growing     *Segment   // the one of them that needs the buffer's lock, if any
-	disk        *pebble.Iterator
-	archived    [DatasetCount]dataset.Snapshot
-	holdFilters *holdFilters
+	At            AppliedState
+	floor         AppliedState // of the buffer, when the view was opened
+	DB            *DB
+	Partitions    *PartitionState
+	segments      []*Segment   // those that start at or before at, oldest first
+	firstBuffered voting.Index // where the first of them starts, or zero
+	growing       *Segment     // the one of them that needs the buffer's lock, if any
+	disk          *pebble.Iterator
+	archived      [DatasetCount]dataset.Snapshot
+	holdFilters   *holdFilters
 }
 
 // View opens a view of an index that has been applied, or of latest.
@@ -56,7 +57,7 @@ func (d *DB) capture(at voting.Index) (*View, error) {
 	v := &View{At: buf.floor, floor: buf.floor, DB: d, Partitions: d.Partitions(), growing: buf.open}
 	for i, seg := range buf.segments {
 		if seg.first() <= at {
-			v.segments = buf.segments[:i+1]
+			v.segments, v.firstBuffered = buf.segments[:i+1], buf.segments[0].first()
 			v.At = seg.states[min(at, seg.Last().Index)-seg.first()]
 		}
 	}
