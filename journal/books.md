@@ -31,6 +31,10 @@ Only postings up to the instant add to the totals now. `TestBalancesAreOfOneInst
 **A bug, found by an independent test.** Without `--from`, a command noted the oldest posting and then asked for the page that begins with it. In a cluster older than its retention, that posting
 could lapse in between, and 1 run in 25 failed with TRIMMED. The first page is now asked for from `-` (`TestASpanFromTheOldestOutlivesItsFirstPostings`).
 
+**A period that had not ended.** The same test exported a period, set the clocks back by 3 s, and exported it again: 3 rows became 25. The commands had trusted TIME, which goes back with the clocks.
+Only a later posting proves that a period is over, since the time of postings never goes back. An idle cluster has none, so there the commands demand a minute's margin.
+A floor for later postings that TIME raises would close that too. It was not built, because one reading of a clock that is far ahead would then hold up the time of all postings.
+
 ## Resuming
 
 One Pebble database holds a job's records and its state, and one batch saves both. A Parquet file cannot be appended to or cut short, since its index is at its end.

@@ -51,6 +51,9 @@ and until then the work is in the directory FILE.partial.` + momentHelp + resuma
 			if err == nil {
 				fmt.Fprintf(cmd.OutOrStdout(), "%s has %d rows of %s, up to the posting %v.\n", o.File, summary.Rows, rows, summary.Last)
 			}
+			if err == nil && summary.Earlier {
+				fmt.Fprintln(cmd.OutOrStdout(), "The period begins before the cluster's first posting. If the cluster was upgraded, its payments from before `holdout finish-upgrade` have no postings.")
+			}
 			return err
 		},
 	}

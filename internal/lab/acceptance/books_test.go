@@ -162,8 +162,11 @@ func exportTheBooks(t *testing.T, d *demotest.Demo, beforeRefunds string) {
 		}
 	}
 	expectRefusal(t, "replaces no file", "export", "postings", filepath.Join(dir, "early.csv"), "--dir", d.Dir)
-	expectRefusal(t, "has not come yet", "export", "postings", filepath.Join(dir, "future.csv"), "--until", "2200-01-01", "--dir", d.Dir)
-	expectRefusal(t, "cannot be known", "export", "balances", filepath.Join(dir, "past.csv"), "--at", "2002-01-01", "--dir", d.Dir)
+	expectRefusal(t, "may yet be made", "export", "postings", filepath.Join(dir, "future.csv"), "--until", "2200-01-01", "--dir", d.Dir)
+	expectRefusal(t, "nothing is known of that time", "export", "balances", filepath.Join(dir, "past.csv"), "--at", "2002-01-01", "--dir", d.Dir)
+	expectRefusal(t, "nothing is known of that time", "export", "postings", filepath.Join(dir, "past.csv"), "--from", "2002-01-01", "--until", "2002-01-02", "--dir", d.Dir)
+	justNow := fmt.Sprint(time.Now().UnixMilli()) // with no posting since, so a clock that is set back could still add to the period
+	expectRefusal(t, "may yet be made", "export", "postings", filepath.Join(dir, "open.csv"), "--until", justNow, "--dir", d.Dir)
 	if left, _ := filepath.Glob(filepath.Join(dir, "*.partial")); len(left) > 0 {
 		t.Errorf("%v is left behind", left)
 	}

@@ -32,6 +32,8 @@ type Options struct {
 type Summary struct {
 	Rows uint64
 	Last posting.Cursor // the last posting that it covers
+	// Earlier says that the period begins before the cluster's very first posting.
+	Earlier bool
 }
 
 func (o Options) open(job string, state any) (*workdir.Dir, bool, error) {
@@ -74,7 +76,7 @@ func Postings(ctx context.Context, o Options, from, until time.Time) (summary Su
 		return Summary{}, err
 	}
 	bar.Finish()
-	return Summary{state.Parts.Rows, state.Span.Last}, out.join(ctx, o.File)
+	return Summary{Rows: state.Parts.Rows, Last: state.Span.Last, Earlier: !from.IsZero() && state.Parts.Rows == state.Span.Last.Number}, out.join(ctx, o.File)
 }
 
 // Balances exports every account as it was just before a moment. A zero moment means now.
@@ -109,5 +111,5 @@ func Balances(ctx context.Context, o Options, at time.Time) (summary Summary, er
 	if state.Replay.Faults > 0 {
 		return Summary{}, fmt.Errorf("the balances disagree with the postings, so nothing was exported; run `holdout audit`: %s", state.Replay.Listed[0])
 	}
-	return Summary{state.Parts.Rows, state.Replay.Instant}, out.join(ctx, o.File)
+	return Summary{Rows: state.Parts.Rows, Last: state.Replay.Instant}, out.join(ctx, o.File)
 }

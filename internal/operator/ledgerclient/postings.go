@@ -15,6 +15,7 @@ import (
 
 const (
 	postingsPerPage = 10_000
+	clockMargin     = time.Minute
 	fromOldest      = "-"
 )
 
@@ -143,18 +144,15 @@ type Span struct {
 // Left is the number of postings in the span.
 func (s Span) Left() uint64 { return max(s.Last.Number+1, s.Next) - s.Next }
 
-// ErrNotEnded is the error for a moment that the cluster has not reached. More postings may yet be made before it.
-var ErrNotEnded = errors.New("that time has not come yet")
-
 // Period gives the postings from one moment until just before another. A zero from means the oldest that is kept,
 // and a zero until means now. It fails with the gateway's TRIMMED if some of them are no longer kept.
 func (c *Client) Period(ctx context.Context, from, until time.Time) (Span, error) {
 	lower, upper := fromOldest, "+"
 	if !from.IsZero() {
-		lower = posting.Cursor{Time: uint64(max(1, from.UnixMilli()))}.String()
+		lower = boundAt(from)
 	}
 	if !until.IsZero() {
-		if err := c.reached(ctx, until); err != nil {
+		if err := c.checkEnded(ctx, until); err != nil {
 			return Span{}, err
 		}
 		upper = posting.Cursor{Time: uint64(max(1, until.UnixMilli()) - 1), Number: math.MaxUint64}.String()
@@ -165,8 +163,9 @@ func (c *Client) Period(ctx context.Context, from, until time.Time) (Span, error
 		return Span{}, err
 	}
 	first, err := c.one(ctx, "XRANGE", lower, "+")
-	if err == nil && last.Number == 0 && first.Number > 1 && !until.IsZero() {
-		err = fmt.Errorf("the oldest posting that is kept is of %s, after that time", TimeOf(first).Format(time.RFC3339))
+	// Payments from before the first posting may exist, in a cluster that was upgraded. An empty period would hide them.
+	if err == nil && last.Number == 0 && !until.IsZero() && (first.Number == 1 || from.IsZero() && first.Number != 0) {
+		err = fmt.Errorf("the oldest posting that is kept is of %s, so nothing is known of that time", TimeOf(first).Format(time.RFC3339))
 	}
 	if first.Number != 0 && first.Number <= last.Number {
 		return Span{From: lower, Next: first.Number, Last: last}, err
@@ -174,7 +173,17 @@ func (c *Client) Period(ctx context.Context, from, until time.Time) (Span, error
 	return Span{From: fromOldest, Last: last}.Rest(), err
 }
 
-func (c *Client) reached(ctx context.Context, moment time.Time) error {
+func boundAt(moment time.Time) string {
+	return posting.Cursor{Time: uint64(max(1, moment.UnixMilli()))}.String()
+}
+
+// checkEnded refuses a moment before which more postings may yet be made. The time of postings never goes back, so a later posting
+// settles that. The cluster's clock can be set back, so in an idle cluster the moment must be at least clockMargin in the past.
+func (c *Client) checkEnded(ctx context.Context, moment time.Time) error {
+	newest, err := c.Newest(ctx)
+	if err != nil || !TimeOf(newest).Before(moment.Truncate(time.Millisecond)) {
+		return err
+	}
 	replies, err := c.ask(ctx, []any{"TIME"})
 	if err != nil {
 		return err
@@ -183,8 +192,9 @@ func (c *Client) reached(ctx context.Context, moment time.Time) error {
 	if _, err := fmt.Sscan(fmt.Sprintln(list(replies[0])...), &seconds, &microseconds); err != nil {
 		return err
 	}
-	if now := time.Unix(seconds, microseconds*1000); now.Before(moment) {
-		return fmt.Errorf("%s: %w, for the cluster's clock says %s", moment.UTC().Format(time.RFC3339), ErrNotEnded, now.UTC().Format(time.RFC3339))
+	if now := time.Unix(seconds, microseconds*1000); now.Before(moment.Add(clockMargin)) {
+		return fmt.Errorf("postings may yet be made before %s, for the cluster's clock says %s; try again once it has a later posting, or a minute after that time",
+			moment.UTC().Format(time.RFC3339), now.UTC().Format(time.RFC3339))
 	}
 	return nil
 }
