@@ -73,13 +73,30 @@ Both sides are d35c40a8, which has postings and parking, and none of the tuning 
 | then, µs for a write: the leader | 9.2, 8.6, 8.5 | 10.2, 10.2, 10.0 |
 | the busiest store, in cores | 2.2, 2.0, 1.9 | 1.5, 1.6, 1.6 |
 
+Each step alone, with 16 stores a site, at 3932c44b. "Tables" is a build whose `knowsIDs` is false. The runs were short, and the host was busy with other guests.
+`STORES=16 bench/measure --accounts 2000000 --pipeline --day 0 --connections 36 --writes 30000 --reads 120000 --duration 6s --then --writes 400000 --reads 0 --duration 5s`
+
+| | nothing in memory | tables | tables and filter |
+|---|---|---|---|
+| at 30,000 writes a second: p50 over the floor, ms | 26, 27, 28 | 22, 26, 27 | 24, 23, 25 |
+| p99 over the floor | 58, 61, 72 | **195, 153**, 60 | **135, 131**, 63 |
+| the leader's cores | 2.2, 2.3, 2.2 | 2.3, 2.1, 2.1 | 1.8, 1.9, 1.8 |
+| most writes a second, in thousands | cut off by a time limit, 173, 186 | 202, 195, 189 | 210, 217, 217 |
+| then, µs for a write: the leader | 13.3, 12.4 | 12.4, 13.3, 13.7 | 12.9, 12.0, 12.0 |
+| all stores | 72, 68 | 70, 74, 75 | 62, 61, 62 |
+
+**The tail got worse in four runs of six, and we do not know why for certain.** Each of those answered more than was offered, so a stall of some 200 ms came around the start of the measurement.
+This machine takes 2.7 ms to make a MiB of huge pages, and all partitions outgrow their tables at about the same time. The first payments may lengthen the accounts' records, and so widen every table at once.
+The same cause was suspected for a stall at 7.3 million ids, where each log made a generation of 128 MiB. Since 3932c44b those pages are made little by little; that has not been measured on a cluster.
+A cache that is behind should delay no payment, so either the kernel stalls the whole process meanwhile, or that belief is wrong. The next thing to try is to pace the copying of tables in the same way.
+
 ## Wrong guesses, and what is left
 
 **We expected 0.7 to 0.9 million writes a second, and got a tenth more than before.** The estimate took the fetches for the leader's limit. With postings, the one goroutine spends 3 µs on a write,
 and 1.9 of those in `Executor.Run`, which finds, decodes and encodes byte strings whether they came from a store or from memory. That is the bottleneck now, and only typed operations on workers will move it.
 The cluster is still slower than 5d72934, which carried 404,000 to 421,000 a second on 2 million accounts and kept no postings.
 
-**In all, it saves no CPU with two stores.** One site's stores are spared their answers, but five logs now apply each entry. What it buys is that a payment does not depend on any store's pauses.
+**In all, it saves no CPU with two stores.** One site's stores are spared their answers, but five logs now apply each entry. What it should buy is that a payment does not depend on any store's pauses; no run here paused a store.
 
 **The filter's line was first chosen by the top of the hash,** which is the partition. Ids from the log spread evenly, so only the test's two partitions showed it. In a real load from one store after another, each generation would have been overfull in a few places.
 
