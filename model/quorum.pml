@@ -7,7 +7,7 @@
  * halves, which are equal unless a change is under way.
  *
  * A half may also have the bit LAST, which says that its one or two sites are all in
- * one region. It stands for Half.Twins and Half.PanelFences in the code. There can
+ * one region. It stands for Half.Twins and Half.FencedByPanel in the code. There can
  * then be seven hosts at most.
  */
 

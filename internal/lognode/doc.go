@@ -15,13 +15,18 @@
 //	voter.go       the voting core behind its lock
 //	disk.go        the core's writes, which share syncs
 //	feed.go        what one store is sent next; feeder.go runs one for each
+//	decoded.go     the latest entries, decoded once for all feeds; entry.go reads their headers
 //	stores.go      what the stores report
-//	reads.go       vouching for a read, and routing it
+//	reads.go       vouching for a read, and routing it; relay.go passes an answer on to a gateway that cannot hear the store
+//	postings.go    reads of the feed and of statements
 //
 // Around that path:
 //
 //	memory.go      the accounts and ids that a log keeps in memory; preload.go loads them, spotcheck.go checks them
 //	standing.go    telling gateways who leads
+//	time.go        asking the other places for the time
+//	retention.go   which id_retention counts
+//	evidence.go    what stores and gateways know of a log that has gone back
 //	links.go       what the links carry, and what is asked of them
 //	tail.go        the end of the log, which a new leader reads back
 //	readahead.go   old entries for a site that is behind; catchup.go paces it
@@ -32,6 +37,6 @@
 //	steward.go     making layouts
 //	scrubbing.go   having the copies compared
 //	maintenance.go handovers, drains and planned stops
-//	era.go         forced recovery
+//	era.go         forced recovery; expiry.go resumes the expiry of holds afterwards
 //	status.go      with outlook.go, events.go and history.go, what they are shown
 package lognode

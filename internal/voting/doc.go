@@ -32,8 +32,11 @@
 //	dissent.go     the same, for a site that is restored with its memory
 //	disown.go      the entries that such a site adds before it finds out
 //	lineage.go     the terms of a log, by which package logpos tells its history from another
+//	copy.go        why a vote needs a whole copy of the data behind it
+//	outbid.go      why a witness cannot stop the cluster by naming ever later terms
 //	congestion.go  slowing writes to what the voters' links carry
-//	node.go        a site's inputs and outputs
+//	node.go        a site's inputs and outputs; config.go has its settings
+//	message.go     what hosts send each other; plausible.go checks it
 //	raft.go        every call into Raft
 //	replica.go     writing the log, and applying what is committed
 //	links.go       who hears whom, and how quickly, by the statistics of package linkstat

@@ -1,5 +1,5 @@
 // Package drill breaks a demo cluster on a schedule, under load, and has package
-// check judge what its clients saw.
+// oracle judge what its clients saw.
 //
 // A schedule states two kinds of thing. The promises (Must...) hold on any
 // machine, and a broken one fails the drill. The aims (Aim...) are about speed and
