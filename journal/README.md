@@ -96,6 +96,7 @@ Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage
 | [model-without-clocks](model-without-clocks.md) | modelling tickets and confirmed reads: a hole in the first rules, and cheaper reads that are not safe |
 | [mutations](mutations.md) | taking each rule out of the core, to see the checks fail |
 | [changed-fault-tests](changed-fault-tests.md) | which fault tests changed and why, and where the new ones are weaker |
+| [newcomer-check](newcomer-check.md) | whether a model that had not seen the code could tell where five changes go, and what misled it |
 | [link-simulator](link-simulator.md) | the demo's delays, cuts and clocks |
 | [disk-faults](disk-faults.md) | failing the disk of a running process without root |
 | [load-generator](load-generator.md) | offering the peak, and checking every answer |
@@ -230,6 +231,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [scripts-with-many-arguments-stall](bug-scripts-with-many-arguments-stall.md) | an empty argument cost one byte |
 | [lua-silent-differences](bug-lua-silent-differences.md) | with argv-cut-short: long numbers, C's formats and strings, ties in a sort, and a short ARGV |
 | [last-bit-of-a-power](bug-last-bit-of-a-power.md) | a script's powers and logarithms could be the neighbour of Redis's |
+| [captures-are-undercharged](bug-captures-are-undercharged.md) | captures between long names allocate more than they are charged; open |
 | [neighbour-latency](bug-neighbour-latency.md) | one client's huge writes delay the others; partly open |
 
 | security | |

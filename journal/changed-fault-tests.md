@@ -540,7 +540,7 @@ It also read the wait that was added to the set-up in `store/reserve_test.go`, a
 **The cluster simulator's health** demanded a vote for every site. It now also accepts a twin that the leader calls ready. Its schedules without regions are unchanged.
 
 **The roll call of the load** took every nil from LOOKUP for a malformed reply. For a payment that never got an answer, nil is right, and a drill whose cluster never became writable again was called wrong for it.
-A nil for an id whose outcome a client was told is still a wrong answer, and now names the id. Nobody else has read these three changes yet.
+A nil for an id whose outcome a client was told is still a wrong answer, and now names the id.
 
 ## The split of the store
 
@@ -555,8 +555,6 @@ No limit, timing, workload or seed has changed. Tests that reached into the data
 
 ## The fence of the last site, and the short probation
 
-Nobody else has read these changes yet.
-
 | test | change | why it is as strict |
 |---|---|---|
 | The stories `old_disk_opens_no_fence`, `last_site_restarts_while_a_witness_is_away` and `after_a_retirement_the_last_site_names_the_absent_witness` | They begin with "The format is 6", and are otherwise unchanged | They demand a refusal that [format 7 removes on purpose](fewer-needless-stops.md). The refusals that remain in format 7 are in `old_witness_opens_no_fence_of_the_panel`, `last_site_needs_two_witnesses_that_have_not_restarted` and `old_last_site_is_refused_by_two_of_three_witnesses` |
@@ -568,15 +566,11 @@ Nobody else has read these changes yet.
 
 ## The ledger's records in a backup
 
-Nobody else has read this change yet.
-
 | test | change | why it is as strict |
 |---|---|---|
 | `TestBackupRestoreAndScrub` | A backup may also have openings, refunds, blocks of postings and entries of statements | Those are clients' data since format 7. Streams, replies, the layout and tombstones still fail the test, and its faults and forgeries are the same |
 
 ## The sequencer's second core
-
-Nobody else has read this change yet.
 
 | test | change | why it is as strict |
 |---|---|---|
@@ -584,7 +578,7 @@ Nobody else has read this change yet.
 
 ## The gateway's split
 
-Nobody else has read these changes yet. [The split](gateway-packages.md) put the state that they read into other packages.
+[The split](gateway-packages.md) put the state that they read into other packages.
 
 | test | change | why it is as strict |
 |---|---|---|
@@ -593,3 +587,48 @@ Nobody else has read these changes yet. [The split](gateway-packages.md) put the
 | `TestUnderAShortRetentionSilenceCostsNoWrite` | It ages the stream by moving the clock. Its check of the time between renewals is now in `TestUnderAShortRetentionAStreamIsRenewedInTimeOrTriedFirst` | Both assertions remain, and the new test also shows that such a stream sends an empty batch first |
 | `TestAGatewayIsNotWritableWhileItRefusesAfterAFreeze` | It causes and ends the pause through the detector's methods | The assertions are the same |
 | `TestOnlyALeaderOfTheFirstReleaseNeedShowNothing` | It is now `TestALeaderThatShowsNothingIsNotFollowed` | The one case that allowed such a leader now demands that it is refused |
+
+## A second reading of everything since 527025d
+
+A model that had made none of these changes read them, as of d53e64e2. Tests were matched by name across packages, and compared line by line with their identifiers masked, so that renames fell away.
+That shows any change of a number, an operator or a statement. It would not show one named constant put in the place of another.
+
+**No test vanished with its subject still there.** Fifteen names are gone. Seven were only renamed, and four were replaced, as the tables here and above say.
+Four tested code that served only [release 1.0.0](retiring-release-1-0-0.md), and went with it.
+
+### Weaker, and restored
+
+| test | what was lost | now |
+|---|---|---|
+| `TestNoCommandAllocatesMuchMoreThanItIsCharged` | In format 7, which every new cluster has, the limit for captures between long names had risen from 4.7 MB to 17 MB. They take 12.5 MB | The old limit is back, as [a known bug](bug-captures-are-undercharged.md) |
+| `TestAgainstRedis/redis-cli` | It looked only at LOOKUP's last field, and no longer at the state | It demands both |
+| `TestAProofThatWasOverheardIsVoid` | It is stricter about proofs, but was the only test of the mark on a new authority, by which release 1.1.0 stops taking old ones | `TestOnlyASuccessorHasTheMarkThatTheLastReleaseLooksFor` |
+| `FuzzDecodeEntry` | It ignored the order of effects in every format | It does so only from format 7 on |
+| The story `after_a_retirement_the_last_site_names_the_absent_witness` | Two of its three restarts are still refused in format 7, but no story demanded their reason and remedies there | `after_a_retirement_a_restarted_witness_waits_for_the_absent_one` does |
+
+### As strict as before
+
+| change | verdict |
+|---|---|
+| The other two fence stories in format 6 | Format 7 has stories for the refusals that remain, and the new rule has three mutants. The test of `holdout recover` demands that a site and one witness are no longer called a fence |
+| The mutant "one change at a time" | Any panic would now count, so it was run. The panic is that of `assertChangeIsLogged`, which is the right one |
+| `TestWholeCoreIsNotCaught` | `TestStories` tells every story of that folder in every way, and fails on any violation. Under `-short` it takes a sample |
+| `TestACopySaysWhenItWasMade` | Stricter. It has lost an exception for release 1.0.0 |
+| The gateway's split | As its entry above says |
+| `patch_test.go` | The same. If two attempts ever gave one error, the tests would wait in vain and fail |
+| `fullySeated`, `demandHealth` | The same without regions. The second takes the cluster's own word for which twin stands by, but only while the other twin votes |
+| The load's roll call | A nil is accepted only for an id whose outcome nobody was told |
+| `TestABacklogChangesNoAnswer`, `TestBackupRestoreAndScrub` | As their entries above say |
+| `TestABulkLoadOnManyConnectionsIsNotRefusedEvenBesideAStormFromItsHost` | Stricter: it also demands that every connection of the storm is recognised. Its model now stands in for the stream, whose sending it always bypassed. Capacities, lengths and limits are the same |
+| The quorum tests, the Spin models and `check` | Their exceptions apply only to twins, to a last site that its panel fences, and to the ledger's new clients |
+
+### Tests that a warm leader might bypass
+
+- The sequencer's rig has no memory unless a test gives it one, so the tests of prefetching, parking and disputes still fetch. The hedger's tests have no log at all.
+- The acceptance tests of stores and disputes, and the outsider's stuttering store, also use plain keys and reads, which always reach a store.
+- In the cluster simulator, one run in five has no memory and two have too little. `TestSchedules` still fails if hedges become rare. The seeds that once failed keep their faults, but now draw a memory too. Nobody has checked that each would still show its old bug.
+- The mutant "a hedge keeps the slots of its keys" is still caught by its first seed. "An account that comes with a hold" was caught by seed 13 and not by 2, so its search now begins there.
+
+**The mutant "a hedge is read at the position of its read" had all but stopped reaching its case.** It was not caught in four minutes of one core, nor by seeds 1 to 100 on 527025d, so the log's memory is not the cause.
+A gateway refuses an answer from before what it has itself answered, and a hedge that is 20 entries early nearly always is. The mutant now lacks that second line too, as the core's mutants lack `evidence.go`.
+Seed 3 then catches it at once, and passed twice with only the second line taken out. Nobody else has read this change yet.

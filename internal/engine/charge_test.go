@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"holdout/internal/format"
+	"holdout/internal/lab/known"
 	"time"
 )
 
@@ -103,7 +104,13 @@ func checkAllocations(t *testing.T, v format.Version) {
 	check("a constant of many items", repeated(2, Constant(Array(make([]Reply, 30000)...)), mustParse(t, "INCR j")))
 	check("scripts of many arguments", repeated(8, script("TIME", 30000)))
 	if v >= format.Third { // the ledger keeps both names of each capture, in its posting and in its record, and charges for neither
-		slack += 6 * len(captures) * 2 * MaxNameBytes
+		c := Transaction(captures, nil)
+		var excess error
+		if charged, got := c.Cost().Fixed, w.allocated(c); got > times*charged+slack {
+			excess = fmt.Errorf("the captures are charged %d bytes, and allocate %d", charged, got)
+		}
+		known.Bug(t, "captures-are-undercharged", "captures are charged", excess)
+		slack += 6 * len(captures) * 2 * MaxNameBytes // so that the bug cannot grow unnoticed
 	}
 	check("captures of holds between long names", Transaction(captures, nil))
 }

@@ -119,7 +119,10 @@ func FuzzDecodeEntry(f *testing.F) {
 			return
 		}
 		again, err := DecodeEntry(entry.Append(nil))
-		entry.Effects, again.Effects, entry.notes, again.notes = sortedEffects(entry), sortedEffects(again), nil, nil
+		if entry.Format >= format.Third { // effects that follow from postings come back in another order
+			entry.Effects, again.Effects = sortedEffects(entry), sortedEffects(again)
+		}
+		entry.notes, again.notes = nil, nil
 		if err != nil || !reflect.DeepEqual(again, entry) || header.Time != entry.Time || header.Writes != entry.Writes {
 			t.Fatalf("%v came back as %v with header %v: %v", entry, again, header, err)
 		}

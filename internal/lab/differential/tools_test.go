@@ -42,6 +42,9 @@ func useRedisCLI(t *testing.T, s servers) {
 			t.Errorf("%s: printed %q, want %q", step.commandLine, got, step.want)
 		}
 	}
+	if got, want := runTool(t, s.gateways["nyc"], "", "redis-cli -3 --no-raw LOOKUP t1"), `1# "state" => "posted" `; !strings.HasPrefix(got, want) {
+		t.Errorf("LOOKUP printed %q, which does not begin with %q", got, want)
+	}
 }
 
 func useRedisBenchmark(t *testing.T, s servers) {

@@ -42,9 +42,11 @@ var systemMutants = []systemMutant{
 		edit{"release.go", "n.withhold(n.durable())", "n.withhold(max(n.durable(), l.reached(n.cfg.Host)))"}),
 	systemWithout("a hedge keeps the slots of its keys", clustersim.Linearizable, 3,
 		edit{"../lognode/copies/routes.go", "part.Slots[i] = f.Slots[slot]", "part.Slots[i] = f.Slots[len(f.Slots)-1-int(slot)]"}),
+	// A gateway refuses an answer from before what it has itself answered. That hides nearly every such hedge, so it is taken out too.
 	systemWithout("a hedge is read at the position of its read", clustersim.Linearizable, 3,
+		edit{"../gateway/upstream/attempt.go", "!m.TooLarge && a.position().Lacks(a.floor)", "false"},
 		edit{"../lognode/hedge/hedge.go", "h.hedges++", "part.At -= min(part.At-1, 20)"}),
-	systemWithout("an account that comes with a hold is the one that it names", clustersim.Crashed, 2,
+	systemWithout("an account that comes with a hold is the one that it names", clustersim.Crashed, 13,
 		edit{"../lognode/sequencer/fetch.go", "came := len(extraKeys) > 0 && bytes.Equal(extraKeys[0], account)", "came := len(extraKeys) > 0 || bytes.Equal(nil, account)"}),
 	systemWithout("a log's filter has every settled id", clustersim.CopiesAgree, 1,
 		edit{"../lognode/resident/filter.go", "!l.has(b) {", "!l.has(b) && hash%4 != 0 {"}),
