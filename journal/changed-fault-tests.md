@@ -631,4 +631,4 @@ Four tested code that served only [release 1.0.0](retiring-release-1-0-0.md), an
 
 **The mutant "a hedge is read at the position of its read" had all but stopped reaching its case.** It was not caught in four minutes of one core, nor by seeds 1 to 100 on 527025d, so the log's memory is not the cause.
 A gateway refuses an answer from before what it has itself answered, and a hedge that is 20 entries early nearly always is. The mutant now lacks that second line too, as the core's mutants lack `evidence.go`.
-Seed 3 then catches it at once, and passed twice with only the second line taken out. Nobody else has read this change yet.
+Seed 3 then catches it at once, and passed twice with only the second line taken out. A second reader agrees: the mutant still has the fault that it is named for, and the judge that must catch it is unchanged.

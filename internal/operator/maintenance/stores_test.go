@@ -81,6 +81,26 @@ func TestARecoveryGoesOnFromStoresThatNoLogLeadsUpTo(t *testing.T) {
 	}
 }
 
+// The stores have the same writes, but one has the postings of three more expiries.
+func TestStoresThatDifferInPostingsGoBackOrTheLossIsNamed(t *testing.T) {
+	for floor, end := range map[voting.Index]voting.Index{190: 200, 230: 230} {
+		t.Run(fmt.Sprint(floor), func(t *testing.T) {
+			f := newFakeClusterOf(t, 2)
+			f.storeAt(0, 200, 200, 150)
+			f.storeAt(1, 230, floor, 150)
+			f.change("chi/store-1", func(p *fakeProcess) { p.holds.At.Postings = 3 })
+			f.change("chi/log", func(p *fakeProcess) { p.remains.Stores = nil })
+			r, err := planRecovery(t.Context(), f.Client, Choice{})
+			if err != nil {
+				t.Fatal(err)
+			}
+			if text := r.Warning(); r.era.End.Index != end || strings.Contains(text, "Up to 3 postings") != (end == 230) {
+				t.Errorf("with a store that can go back to %d, it would go on from %v, and says:\n%s", floor, r.era.End, text)
+			}
+		})
+	}
+}
+
 // The stores had flushed up to 200. Their redo logs go further.
 func TestARecoveryKeepsWhatEveryRedoLogHas(t *testing.T) {
 	f := newFakeClusterOf(t, 2)
