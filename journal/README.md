@@ -157,6 +157,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 |---|---|
 | [hold-outlives-a-recovery](bug-hold-outlives-a-recovery.md) | after a recovery some holds never expired |
 | [fenced-voters-revive](bug-fenced-voters-revive.md) | an old disk made fenced voters a quorum again |
+| [first-layouts-differ](bug-first-layouts-differ.md) | machines with different first cluster files counted different quorums |
 | [founder-copy](bug-founder-copy.md) | a copy of the founder's disk could found an era twice |
 | [recovery-with-stores-ahead](bug-recovery-with-stores-ahead.md) | intact stores were given up with their log, or out of reach |
 | [torn-recovery](bug-torn-recovery.md) | a recovery from stores that crashed apart left transfers half applied |

@@ -103,6 +103,16 @@ func (l *Layout) fingerprint() string {
 	return fmt.Sprintf("%016x", xxhash.Sum64String(b.String()))
 }
 
+// FirstFingerprint identifies a layout that has never changed. Each process takes that one from its own cluster file, and
+// each log derives the founding voters from it. Peers must compare it, or they could count different quorums.
+// It is empty once the log has changed the layout, and before format.Third, since release 1.1.0 could not read it.
+func (l *Layout) FirstFingerprint() string {
+	if l.Version != 0 || l.Format < format.Third {
+		return ""
+	}
+	return l.fingerprint()
+}
+
 // regionText is a place's region in a fingerprint. A place without one adds nothing, so that older files keep their fingerprints.
 func regionText(place, region string) string {
 	if region == "" {

@@ -37,14 +37,17 @@ type hello struct {
 	from, to       cluster.Process
 	lane           Lane
 	era            uint64
+	firstLayout    string // see cluster.Layout.FirstFingerprint; since format.Third
 }
+
+func (h *hello) fields(f *codec.Fields) { codec.TextField(f, 1, &h.firstLayout) }
 
 func (h hello) encode() []byte {
 	b := codec.AppendUint(codec.AppendUint(nil, h.active), h.newest)
 	b = codec.AppendBytes(b, h.clusterID)
 	b = codec.AppendBytes(b, h.from)
 	b = codec.AppendBytes(b, h.to)
-	return codec.AppendUint(append(b, byte(h.lane)), h.era)
+	return codec.AppendFields(codec.AppendUint(append(b, byte(h.lane)), h.era), h.fields)
 }
 
 func decodeHello(b []byte) (hello, error) {
@@ -56,6 +59,7 @@ func decodeHello(b []byte) (hello, error) {
 	h.newest = format.Version(r.Uint())
 	h.clusterID, h.from, h.to, h.lane = r.Text(), cluster.Process(r.Text()), cluster.Process(r.Text()), Lane(r.Byte())
 	h.era = r.Uint()
+	r.Fields(h.fields)
 	return h, r.Finish()
 }
 
@@ -112,6 +116,9 @@ func (n *Network) admit(greeting []byte) (hello, error) {
 		err = fmt.Errorf("%s starts from backup %s, and %.64q from backup %.64q: restore every store from one backup, with the same restored_from on every machine", n.self, c.RestoredFrom, h.from, origin)
 	case h.to != n.self:
 		err = fmt.Errorf("this is %s, not %.64q: use the same cluster file on every machine", n.self, h.to)
+	case h.firstLayout != "" && c.FirstFingerprint() != "" && h.firstLayout != c.FirstFingerprint():
+		err = fmt.Errorf("the cluster files of %s and %.64q have different places, regions or partitions: use the same file on every machine. "+
+			"A process that has run with the wrong one needs an empty folder", n.self, h.from)
 	case h.lane == layoutLane: // which is open even to those that have left, and so raises nothing
 		err = n.agree(h, format.First)
 	case h.era != n.era || c.Era.Number != n.era:

@@ -84,6 +84,36 @@ func TestPeersThatStartFromDifferentBackupsRefuseEachOther(t *testing.T) {
 	}
 }
 
+func TestPeersWhoseFirstLayoutsDifferRefuseEachOther(t *testing.T) {
+	for name, edit := range map[string]func(*cluster.Cluster){
+		"regions": func(c *cluster.Cluster) { c.Sites[0].Region, c.Sites[1].Region = "east", "east" },
+		"sites":   func(c *cluster.Cluster) { c.Sites = c.Sites[:2] },
+	} {
+		t.Run(name, func(t *testing.T) {
+			first := cluster.Loopback([]string{"ash", "chi", "sea"}, []string{"nyc"}, 1, ports.Reserve(t))
+			first.Format = format.Third
+			edited := first.Clone()
+			edit(edited)
+			log, same, other := start(t, first, ash), start(t, first, "nyc/witness"), start(t, edited, chi)
+			awaitDelivery(t, same, log, "hello")
+			for from, to := range map[*node]*node{log: other, other: log} {
+				for _, lane := range []Lane{Control, layoutLane} {
+					if _, err := from.connect(t.Context(), from.peer(to.self), lane); !errors.Is(err, ErrRefused) || !strings.Contains(err.Error(), "different places, regions") {
+						t.Errorf("%s called %s on lane %d: %v", from.self, to.self, lane, err)
+					}
+				}
+			}
+			// A file that is merely older than the cluster's layout is no reason to refuse.
+			changed := first.Clone()
+			changed.Version++
+			if err := log.layout.Adopt(changed); err != nil {
+				t.Fatal(err)
+			}
+			awaitDelivery(t, other, log, "hello again")
+		})
+	}
+}
+
 // missedRetirement starts a witness that was down while sea was retired, and has sea's key offer it a layout.
 // It reports whether that was taken. The other logs start only once the offer has come, or never.
 func missedRetirement(t *testing.T, othersAnswer bool) (taken bool) {
