@@ -632,3 +632,12 @@ Four tested code that served only [release 1.0.0](retiring-release-1-0-0.md), an
 **The mutant "a hedge is read at the position of its read" had all but stopped reaching its case.** It was not caught in four minutes of one core, nor by seeds 1 to 100 on 527025d, so the log's memory is not the cause.
 A gateway refuses an answer from before what it has itself answered, and a hedge that is 20 entries early nearly always is. The mutant now lacks that second line too, as the core's mutants lack `evidence.go`.
 Seed 3 then catches it at once, and passed twice with only the second line taken out. A second reader agrees: the mutant still has the fault that it is named for, and the judge that must catch it is unchanged.
+
+## `holdBack`, in the gateway's tests of unread input
+
+`TestWhatWasHeldBackUntilItsIdMayBeForgottenNeverRuns/plain` failed once under the race detector on a busy machine: the command that should have been refused ran.
+The test writes that command, and then moves the gateway's clock on by a whole retention. It took a PONG on a new connection as proof that the poller had dated the command first.
+But a new connection's first command is read without the poller if it is already there. The command was then dated after the jump, and was rightly taken for a new one.
+A real gateway dates input within milliseconds, or has been frozen, which it detects by other means.
+
+That cause comes from reading; the failure was not reproduced. The test now waits for two rounds of the poller itself, and passed 60 times under the detector. Its times, commands and expectations are the same.

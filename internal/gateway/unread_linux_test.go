@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"holdout/internal/engine"
 	"holdout/internal/gateway/session"
 	"holdout/internal/gateway/upstream"
+	"holdout/internal/net/socket"
 	"holdout/internal/wire"
 )
 
@@ -219,12 +221,33 @@ func (w *world) idleFor(d time.Duration) {
 	w.await("a writable gateway", func() bool { return w.server.Status().Writable })
 }
 
+// awaitPoller returns once the poller has noted all input that came before the call. A reply on another
+// connection would not show that, since a reader that finds input waiting takes it without the poller.
+func (w *world) awaitPoller() {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(w.t, err)
+	defer listener.Close()
+	near, err := net.Dial("tcp", listener.Addr().String())
+	must(w.t, err)
+	defer near.Close()
+	far, err := listener.Accept()
+	must(w.t, err)
+	w.server.shards.each(func(sh *shard) { far = sh.poller.Adopt(far) }) // there is one shard
+	defer far.Close()
+	var looks atomic.Int32
+	far.(socket.Observable).Observe(func() { looks.Add(1) })
+	for round := range int32(2) { // the second begins only when the first has ended
+		_, err = near.Write([]byte{0})
+		must(w.t, err)
+		w.await("a round of the poller", func() bool { return looks.Load() > round })
+	}
+}
+
 // holdBack stops the reader for a time, with more commands in its socket.
 func (d listenerKind) holdBack(c caller, more []string, held time.Duration) {
 	c.say("PING").expect("PONG")
 	var p *pipeline
 	d.server.shards.each(func(sh *shard) { p = sh.pipelines.all()[0] })
-	other := d.call()
 	fill := func(bytes int) {
 		d.server.shards.each(func(sh *shard) {
 			p.held += bytes
@@ -237,7 +260,7 @@ func (d listenerKind) holdBack(c caller, more []string, held time.Duration) {
 		p.staging.changed <- struct{}{}
 	}
 	c.say(more...)
-	other.say("PING").expect("PONG") // so the poller has seen those
+	d.awaitPoller()
 	d.idleFor(held)
 	fill(-defaultLimits.heldEach)
 	c.expect("PONG")
