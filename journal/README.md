@@ -77,6 +77,7 @@ Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage
 | [request-path](request-path.md) | making messages and the executor cheap enough for the peak |
 | [tail-waits](tail-waits.md) | where a slow write's time goes: the scheduler, catching up and the executor |
 | [earlier-comparisons](earlier-comparisons.md) | old against new, in earlier rounds |
+| [speed-with-postings](speed-with-postings.md) | postings, resident accounts and parking together against release 1.1.0: a fifth fewer writes, and a longer tail that is not explained |
 | [catching-up](catching-up.md) | what a returning site costs the others, and why |
 | [separate-machines](separate-machines.md) | one verdict from several machines, real power loss, and a store far beyond its memory |
 | [stalls](stalls.md) | a control beside the load: which stalls were ours, a cold leader, and a share for reads |

@@ -26,7 +26,7 @@ Shared, side by side, one run (`go test ./internal/store/db -run - -bench Peak -
 | a write at the pace of the peak | 3.1 µs | 2.7 µs |
 | a write while catching up | 1.7 µs | 1.2 µs |
 
-With both changes the ten stores take 5.1 to 5.8 cores at the peak, against 6.9 to 7.3 at `5e3d1a8`. [The performance page](../docs/performance.md#cpu) has the runs.
+With both changes the ten stores take 5.1 to 5.8 cores at the peak, against 6.9 to 7.3 at `5e3d1a8`. [The earlier comparisons](earlier-comparisons.md#saving-cpu) have the runs.
 Their largest item is now Pebble's skiplist, at about an eighth, which we cannot batch from outside.
 
 The logs and gateways have no large item of ours. At a quarter of the peak, half of a log's time and two fifths of a gateway's were system calls and Go's scheduler.

@@ -119,7 +119,7 @@ And in thousands of writes a second, on five sites and 32 cores, with a million 
 | cold, with the fork | 279, 289, 302 |
 | **cold, without the fork** (kept) | 233, 263, 282 |
 
-So a warm log gains 14 to 24%, and a cold one pays 7 to 16% for the simpler code, until it has loaded its memory. **Both are below the 404,000 to 421,000 of release 1.1.0,** which made no postings, and was not run again beside them.
+So a warm log gains 14 to 24%, and a cold one pays 7 to 16% for the simpler code, until it has loaded its memory. **Both are below the 404,000 to 421,000 of release 1.1.0,** which made no postings. [A later comparison](speed-with-postings.md) ran the two side by side.
 At the peak of 150,000 writes and 600,000 reads, a write's p99 was 96, 26 and 26 ms over the floor, against a goal of 10.
 In the warm benchmark 78% of the goroutine's time is the engine's, spread thinly over decoding and encoding records. So the next gain must come from typed records, and from workers that decode and encode them.
 

@@ -103,10 +103,10 @@ A third of the payments went to one account. The runs alternated with a build wh
 The archives account for 0.8 µs of the 1.1 to 1.6 that postings add at the stores, if their benchmark above holds here.
 
 **The readers missed their goal,** at the same rate from every entry point, so the round trip was not the cause. One reader on an idle cluster took 1.06 million a second (one run, at a later commit).
-We first blamed the gateway for rendering each reply only after the reader had parsed the last. But under load it also charged the pages to [budgets](feed.md) that were meant for other work. Both have changed since, and we have not run the readers at the peak again.
+We first blamed the gateway for rendering each reply only after the reader had parsed the last. But under load it also charged the pages to [budgets](feed.md) that were meant for other work. Both have changed since, and [the readers are now about 1.7 times as fast](speed-with-postings.md#readers-and-statements), which still misses.
 
 **A statement of the hot account before a time missed it too,** and its median was 11 to 16 ms above that of BALANCE. The search walked all of the account's entries in the buffer, about 100,000, none of which could be old enough.
-It now passes over the segments of the buffer that are newer than its bound. The gain was not measured at the peak. Such a statement also takes four steps, where the newest page takes two.
+It now passes over the segments of the buffer that are newer than its bound. That took [about 20 ms off its p99](speed-with-postings.md#readers-and-statements). Such a statement also takes four steps, where the newest page takes two.
 
 **One phase had a stall.** In the phase of statements from the kernel's cache, the writes' p99 was 90 to 163 ms over the floor in all three runs. In the next phase, with the same statements from a cold disk, it was 22 to 37.
 So the statements are an unlikely cause, and we left that phase's figures out above: there BALANCE had a p99 of 46 to 82 ms, and an ordinary statement 9 to 31 more.

@@ -87,14 +87,14 @@ Each step alone, with 16 stores a site, at 3932c44b. "Tables" is a build whose `
 
 **The tail got worse in four runs of six, and we do not know why for certain.** Each of those answered more than was offered, so a stall of some 200 ms came around the start of the measurement.
 This machine takes 2.7 ms to make a MiB of huge pages, and all partitions outgrow their tables at about the same time. The first payments may lengthen the accounts' records, and so widen every table at once.
-The same cause was suspected for a stall at 7.3 million ids, where each log made a generation of 128 MiB. Since 3932c44b those pages are made little by little; that has not been measured on a cluster.
+The same cause was suspected for a stall at 7.3 million ids, where each log made a generation of 128 MiB. Since 3932c44b those pages are made little by little; [three later runs](speed-with-postings.md#readers-and-statements) showed no stall there.
 A cache that is behind should delay no payment, so either the kernel stalls the whole process meanwhile, or that belief is wrong. The next thing to try is to pace the copying of tables in the same way.
 
 ## Wrong guesses, and what is left
 
 **We expected 0.7 to 0.9 million writes a second, and got a tenth more than before.** The estimate took the fetches for the leader's limit. With postings, the one goroutine spends 3 µs on a write,
 and 1.9 of those in `Executor.Run`, which finds, decodes and encodes byte strings whether they came from a store or from memory. That is the bottleneck now, and only typed operations on workers will move it.
-The cluster is still slower than 5d72934, which carried 404,000 to 421,000 a second on 2 million accounts and kept no postings.
+The cluster is still slower than 5d72934, which carried 404,000 to 421,000 a second on 2 million accounts and kept no postings. [A later comparison](speed-with-postings.md) ran the two side by side.
 
 **In all, it saves no CPU with two stores.** One site's stores are spared their answers, but five logs now apply each entry. What it should buy is that a payment does not depend on any store's pauses; no run here paused a store.
 
