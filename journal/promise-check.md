@@ -551,6 +551,37 @@ These are the rows that did not hold:
 - Stores, logs and witnesses survive torn writes, read errors and another process's files.
 - `holdout recover --destroyed` refuses as documented, and data directories are private.
 
+## At f98d341, with a fresh seed
+
+    SEED=245511632 OLD=holdout-1.1.0 check/run
+
+All 65 stories were played once, twelve at a time on 30 cores of an AMD EPYC machine, with 64 GiB of memory. The load average was about 140 to 200 when it was sampled. The run took 9 minutes, and recorded 6.7 million requests.
+**All 65 stories held. None showed a wrong answer or a lost write, and none was incomplete.** The longest wait for a write, where 10 s is promised, was 3.6 s, in `flood`.
+Of the promises, 63 held, 9 were BROKEN, and 2 were not checked (D34 and D52).
+
+- **The nine BROKEN rows come from the known issues, and from no story.** They are B3, B5, B13, B14, D21, D31, D40, D43 and D47.
+- `flood` and `laggard`, which were BROKEN at 3f83fcf, held. One run does not show that their causes are gone. No write of the flood of 256 KiB was acknowledged.
+- Six stories on old disks ended in a refusal, which they allow, so nothing was read back at their end.
+- The judge caught 32 of 32 doctored records, and 14 of 14 for the ledger.
+
+**The stories do not reach these promises,** besides those that are listed under the run at 3f83fcf:
+
+- No story has regions, twins or a witness without a gateway, so nothing of [regions.md](../docs/regions.md) is checked here. The list of promises has no row for them.
+- No story sets `log_memory` too small or makes a log's memory differ from its stores, so the behaviour of a full memory and its three checks are not judged.
+- No story meets TRIMMED, or sends ACCOUNTS, XLEN, XINFO, a bound that is a bare time, or an XREAD from `$`. None fills a page of 4 MiB.
+- No story tries STRICT, an overflow under the new rules, the role `payments`, or POST, ADJUST or ALTER in a MULTI or a script. None reuses the id of one of those with other arguments.
+- The wallets and the feed's readers run in no story with wrong clocks, old disks, full disks or an upgrade. So the rules for holds and ids from before format 7 are not checked.
+- Disks that lose what was not synced, and the peak load, are not played.
+
+**The ledger's judge has these weaknesses,** which were found by reading it:
+
+- It accepts the expiry of a wallet's hold at any time. So it would miss a wrong deadline after an ADJUST with EX, or after a POST with KEEP. Only the plain holds of the usual load are timed.
+- It judges nothing, and reports nothing, if the feed is empty at the end of a story. That did not happen here: each of the three stories with wallets under faults made over 45,000 checks of D55.
+- It sees LOOKUP only of ids that succeeded, and does not compare `user`, `deadline`, `captured` or a settled hold's `amount`. It takes an empty field and a missing one for the same.
+- It demands that a cursor's time never goes back, but not that it is near the time of day.
+- It accepts a page of the feed that is longer than COUNT, and one of XREVRANGE that is too short but not empty.
+- It accepts `replayed` 1 on any attempt of an id that was sent more than once, even the first.
+
 ## The cases that first showed the bugs
 
 All 81 were run at a74bd48, ten at a time and beside a run of CI: 79 held, the controls among them. At 79911d6, 72 were broken.
