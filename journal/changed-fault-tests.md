@@ -641,3 +641,6 @@ But a new connection's first command is read without the poller if it is already
 A real gateway dates input within milliseconds, or has been frozen, which it detects by other means.
 
 That cause comes from reading; the failure was not reproduced. The test now waits for two rounds of the poller itself, and passed 60 times under the detector. Its times, commands and expectations are the same.
+
+**A second reader finds both tests that use `holdBack` as strict as before.** Only the wait before the clock's jump has changed, and it waits on a connection of its own, so it cannot date the command itself.
+With the gateway's call of `Observe` taken out, the test of a forgotten id failed five times in five, with TLS and without, both before the change and after it. Without that fault, both tests passed ten times in ten.
