@@ -19,7 +19,7 @@ No profile was taken in these runs, so it says which causes are measured and whi
 
 ## The tail at the peak
 
-A write's p99 was 126, 127 and 149 ms over the floor, where 1.1.0 had 33, 17 and 21 on the same machine. The goal is 10. The host was calm in all three of the slow runs, so it is no excuse. **We have not found the cause.**
+A write's p99 was 126, 127 and 149 ms over the floor, where 1.1.0 had 33, 17 and 21 on the same machine. The goal is 10. The host was calm in all three of the slow runs, so it is no excuse. **We have not proved the cause.**
 
 Reads were late too, by about 50 ms at the p99, while their median stayed at 6 to 7. At nyc they were late by about 20 ms less, and there the way to the leader is 18 ms shorter than the floor. So the delay is probably at the leader's site, and not in confirming the leader.
 In two runs the writes' median rose to 30 ms, so it was not one short stall.
@@ -39,13 +39,25 @@ So we ran the present code once more, on another machine of the same kind, and t
 **The long tail did not come back, and the guess was not borne out.** Nothing changed at the tenth second, and the load without old ids was the worst of the three. Its slow seconds were scattered, and reads were slow in the same ones.
 The last load was the best, but it also came last, so it does not convict the plain keys. On 200,000 accounts, with no plain keys, the p99 is 24 to 27 on a calm host (see below).
 
-These suspects are left, and none has been tested:
+These suspects were left:
 
 - **The disk.** The stores write 350 MB/s, against 155 in 1.1.0, and share one disk with the logs' syncs. A disk that differs between the machines would explain why the tail does. It would not by itself explain the late reads.
 - **Background work at the stores.** The peak follows the opening of 10 million accounts at once, and the first scrub begins a minute after the start, at about the same time.
 - **The growth of the resident tables,** which is also suspected of [a stall with 16 stores](resident-tables.md#what-a-cluster-gains).
 
-The next step is to repeat the first load with `PROGRESS=1` and `PROFILE` until a machine shows the tail, and there to alternate it with `log_memory = "0B"` and with `--plain-keys 0`.
+We then ran the first load ten times on a third machine, at `5f09346a`, with three builds in turn. They differed only in one default setting. Every audit passed, and the host was calm.
+
+| a write's p99 over the floor, ms, run by run | |
+|---|---|
+| the defaults | 126; 46; 110; 137 |
+| no scrub | 53; 37; 39 |
+| no memory at the logs | 42; 73; 144 |
+
+**The logs' memory is not the cause, and the scrub is now the best suspect.** In each of the four runs over 100, the p99 stayed near its usual level for 16 to 19 s, and rose in the last three to six seconds.
+The first scrub begins at about that time, and now has postings and their index to read too. No run without it had that tail, but three runs do not prove the cause.
+Even without the scrub the p99 is about twice that of 1.1.0, and the stores still write 360 to 370 MB/s.
+
+The next step is a run of a minute with `PROGRESS=1` and `PROFILE`, which would show whether the tail lasts exactly as long as the scrub.
 
 ## The most writes a second
 
