@@ -2,6 +2,7 @@ package cluster
 
 import (
 	_ "embed"
+	"holdout/internal/voting/quorum"
 	"reflect"
 	"regexp"
 	"strings"
@@ -9,8 +10,6 @@ import (
 	"time"
 
 	"holdout/internal/format"
-
-	"holdout/internal/voting"
 )
 
 //go:embed testdata/two-sites.toml
@@ -42,8 +41,8 @@ func TestLookups(t *testing.T) {
 		{c.VoterAt(c.HostOf("nyc")), Process("nyc/witness")},
 		{c.VoterAt(2), Process("chi/log")},
 		{c.VoterAt(0), Process("")},
-		{c.Voting().Sites, voting.Hosts(1, 2)},
-		{c.Voting().Witnesses, voting.Hosts(6)},
+		{c.Voting().Sites, quorum.Hosts(1, 2)},
+		{c.Voting().Witnesses, quorum.Hosts(6)},
 	} {
 		if !reflect.DeepEqual(check[0], check[1]) {
 			t.Errorf("check %d: got %v, want %v", i, check[0], check[1])

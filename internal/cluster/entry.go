@@ -1,15 +1,14 @@
 package cluster
 
 import (
+	"holdout/internal/voting/quorum"
 	"slices"
-
-	"holdout/internal/voting"
 )
 
 // Entry is an entry point: a place near clients, with one witness and any number of gateways.
 type Entry struct {
 	Name     string      `toml:"name" json:"name"`
-	Host     voting.Host `toml:"host" json:"host"`
+	Host     quorum.Host `toml:"host" json:"host"`
 	Region   string      `toml:"region,omitempty" json:"region,omitempty"` // since format.Third
 	Proxy    string      `toml:"proxy,omitempty" json:"proxy,omitempty"`
 	Retiring bool        `toml:"retiring,omitempty" json:"retiring,omitempty"` // it is to be unseated, and then leave the layout

@@ -3,6 +3,8 @@ package cluster
 import (
 	"cmp"
 	"fmt"
+	"holdout/internal/logpos"
+	"holdout/internal/voting/quorum"
 	"slices"
 	"strings"
 
@@ -36,7 +38,7 @@ type Layout struct {
 // Retired is a place that has left for good. Its name and number are never used again.
 type Retired struct {
 	Name string      `toml:"name" json:"name"`
-	Host voting.Host `toml:"host" json:"host"`
+	Host quorum.Host `toml:"host" json:"host"`
 }
 
 const defaultMoveRate = 32 << 20
@@ -125,7 +127,7 @@ func regionText(place, region string) string {
 // the first line is as release 1.0.0 printed its struct, and what is newer adds nothing while it is zero.
 func eraText(e voting.Era) string {
 	var kept []string
-	marks := []voting.Mark{e.End.Mark}
+	marks := []logpos.Mark{e.End.Mark}
 	for _, s := range e.Kept {
 		kept, marks = append(kept, fmt.Sprintf("{%d %d %t}", s.Term, s.Index, s.Committed)), append(marks, s.Mark)
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"holdout/internal/logpos"
 	"reflect"
 	"slices"
 	"strings"
@@ -63,7 +64,7 @@ func TestAFileOfTheFirstReleaseIsReadAfterAForcedRecovery(t *testing.T) {
 	for name, edit := range map[string]func(*voting.Era){
 		"the end's mark":   func(e *voting.Era) { e.End.Mark = 7 },
 		"a stretch's mark": func(e *voting.Era) { e.Kept[1].Mark = 7 },
-		"a lineage":        func(e *voting.Era) { e.Lineage = voting.Lineage{{Term: 10, First: 1, Last: 9}} },
+		"a lineage":        func(e *voting.Era) { e.Lineage = logpos.Lineage{{Term: 10, First: 1, Last: 9}} },
 	} {
 		other := c.Layout
 		other.Era.Kept = slices.Clone(c.Era.Kept)

@@ -3,10 +3,10 @@ package cluster
 import (
 	"crypto/rand"
 	"fmt"
+	"holdout/internal/voting/quorum"
 
 	"holdout/internal/format"
 	"holdout/internal/keyhash"
-	"holdout/internal/voting"
 )
 
 // KnownSecret is no secret. It puts each key in the same partition in every run of a test.
@@ -25,14 +25,14 @@ func Loopback(sites, entries []string, storesPerSite, firstPort int) *Cluster {
 
 	c := &Cluster{Name: "loopback", ID: rand.Text(), HashSecret: KnownSecret, Layout: Layout{Format: format.Newest}, Settings: DefaultSettings()}
 	for i, name := range entries {
-		c.Entries = append(c.Entries, Entry{Name: name, Host: voting.Host(len(sites) + i + 1)})
+		c.Entries = append(c.Entries, Entry{Name: name, Host: quorum.Host(len(sites) + i + 1)})
 		c.Entries[i].AddGateway(Endpoint{}, address())
 	}
 	for i := range c.Entries {
 		c.Entries[i].Gateways[0].Endpoint, c.Entries[i].Witness = endpoint(), endpoint()
 	}
 	for i, name := range sites {
-		site := Site{Name: name, Host: voting.Host(i + 1), Log: endpoint()}
+		site := Site{Name: name, Host: quorum.Host(i + 1), Log: endpoint()}
 		for range storesPerSite {
 			site.Stores = append(site.Stores, Store{Endpoint: endpoint()})
 		}

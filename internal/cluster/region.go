@@ -3,11 +3,11 @@ package cluster
 import (
 	"errors"
 	"fmt"
+	"holdout/internal/voting/quorum"
 	"slices"
 	"strings"
 
 	"holdout/internal/format"
-	"holdout/internal/voting"
 )
 
 // A region is a group of places that can fail together, such as a data center. Two sites in one
@@ -49,15 +49,15 @@ func (c *Cluster) PlacesIn(region string) (places []string) {
 }
 
 // HostsIn gives the host numbers of a region's places.
-func (c *Cluster) HostsIn(region string) (hosts voting.HostSet) {
+func (c *Cluster) HostsIn(region string) (hosts quorum.HostSet) {
 	for _, place := range c.PlacesIn(region) {
-		hosts |= voting.Hosts(c.HostOf(place))
+		hosts |= quorum.Hosts(c.HostOf(place))
 	}
 	return hosts
 }
 
 // RegionHosts gives the host numbers of each region's places, in the order of Regions.
-func (c *Cluster) RegionHosts() (regions []voting.HostSet) {
+func (c *Cluster) RegionHosts() (regions []quorum.HostSet) {
 	for _, region := range c.Regions() {
 		regions = append(regions, c.HostsIn(region))
 	}
@@ -65,7 +65,7 @@ func (c *Cluster) RegionHosts() (regions []voting.HostSet) {
 }
 
 // FailureDomain names what is lost together with a host: its region, or else its place.
-func (c *Cluster) FailureDomain(h voting.Host) string {
+func (c *Cluster) FailureDomain(h quorum.Host) string {
 	place := c.VoterAt(h).Place()
 	if region := c.RegionOf(place); region != "" {
 		return region

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"errors"
+	"holdout/internal/voting/quorum"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -9,7 +10,6 @@ import (
 	"testing"
 
 	"holdout/internal/format"
-	"holdout/internal/voting"
 )
 
 // withRegions has the twins a and b with the entry point x, the site c by itself, and the lone witness y.
@@ -25,8 +25,8 @@ func TestRegionLookups(t *testing.T) {
 	for i, check := range [][2]any{
 		{c.Regions(), []string{"east", "south"}},
 		{c.SiteDomains(), []string{"east", "c"}},
-		{c.Voting().Regions, voting.Regions{voting.Hosts(1, 2, 4)}},
-		{c.WitnessOnly(), voting.Hosts(5)},
+		{c.Voting().Regions, quorum.Regions{quorum.Hosts(1, 2, 4)}},
+		{c.WitnessOnly(), quorum.Hosts(5)},
 		{[]string{c.TwinOf("a"), c.TwinOf("b"), c.TwinOf("c"), c.TwinOf("x")}, []string{"b", "a", "", ""}},
 		{c.ProcessesOf("east"), []Process{"a/log", "a/store-0", "b/log", "b/store-0", "x/gateway", "x/witness"}},
 		{c.ProcessesOf("south"), []Process{"y/witness"}},

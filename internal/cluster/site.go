@@ -1,9 +1,8 @@
 package cluster
 
 import (
+	"holdout/internal/voting/quorum"
 	"time"
-
-	"holdout/internal/voting"
 )
 
 // maxCopies is the most copies of a partition that one site can keep.
@@ -12,7 +11,7 @@ const maxCopies = 2
 // Site is a place with at least one whole copy of the data, and one vote.
 type Site struct {
 	Name     string      `toml:"name" json:"name"`
-	Host     voting.Host `toml:"host" json:"host"`
+	Host     quorum.Host `toml:"host" json:"host"`
 	Region   string      `toml:"region,omitempty" json:"region,omitempty"` // since format.Third
 	Proxy    string      `toml:"proxy,omitempty" json:"proxy,omitempty"`
 	Retiring bool        `toml:"retiring,omitempty" json:"retiring,omitempty"` // it is to be voted out, and then leave the layout

@@ -3,13 +3,13 @@ package cluster
 import (
 	"errors"
 	"fmt"
+	"holdout/internal/voting/quorum"
 	"net"
 	"regexp"
 	"slices"
 	"strconv"
 
 	"holdout/internal/keyhash"
-	"holdout/internal/voting"
 )
 
 // placeName keeps names usable in paths, process names and shell commands.
@@ -17,7 +17,7 @@ var placeName = regexp.MustCompile(`^[a-z0-9][a-z0-9-]{0,31}$`)
 
 // Validate reports everything that is wrong with the description, not only the first.
 func (c *Cluster) Validate() error {
-	v := validation{names: map[string]bool{}, hosts: map[voting.Host]string{}, addresses: map[string]string{}}
+	v := validation{names: map[string]bool{}, hosts: map[quorum.Host]string{}, addresses: map[string]string{}}
 	if c.Name == "" {
 		v.fail("name is missing")
 	}
@@ -58,7 +58,7 @@ func (c *Cluster) Validate() error {
 // validation remembers who has claimed what, to name both parties to a clash.
 type validation struct {
 	names     map[string]bool
-	hosts     map[voting.Host]string
+	hosts     map[quorum.Host]string
 	addresses map[string]string
 	problems  []error
 }
@@ -114,7 +114,7 @@ func (v *validation) entry(e Entry) {
 	}
 }
 
-func (v *validation) place(name string, host voting.Host, proxy string) {
+func (v *validation) place(name string, host quorum.Host, proxy string) {
 	if !placeName.MatchString(name) {
 		v.fail("%q cannot name a place: use up to 32 lower-case letters, digits and dashes", name)
 	}
@@ -123,8 +123,8 @@ func (v *validation) place(name string, host voting.Host, proxy string) {
 	}
 	v.names[name] = true
 
-	if host < 1 || host > voting.MaxHost {
-		v.fail("%s needs a host number from 1 to %d", name, voting.MaxHost)
+	if host < 1 || host > quorum.MaxHost {
+		v.fail("%s needs a host number from 1 to %d", name, quorum.MaxHost)
 	} else if other, taken := v.hosts[host]; taken {
 		v.fail("%s and %s both have host number %d", other, name, host)
 	}

@@ -1,19 +1,19 @@
 package gateway
 
 import (
+	"holdout/internal/logpos"
 	"strings"
 	"testing"
 
 	"holdout/internal/api/gatewayapi"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
 func TestLogsAreToldWhatWasAnswered(t *testing.T) {
 	w := newWorld(t)
 	w.connect().send("SET k v").expect("OK")
-	var written voting.Position
-	w.do(func() { written = voting.Position{Term: w.term, Index: w.history.last()} })
+	var written logpos.Position
+	w.do(func() { written = logpos.Position{Term: w.term, Index: w.history.last()} })
 	w.await("a hello with the write's position", func() bool {
 		hellos := seen[*wire.Hello](w)
 		return !hellos[len(hellos)-1].Answered.Before(written)
@@ -42,11 +42,11 @@ func TestAReadFromBeforeAnAnswerIsNotAnswered(t *testing.T) {
 
 func TestLogsAreToldWhatWasOnlyRead(t *testing.T) {
 	w := newWorld(t)
-	var read voting.Position
+	var read logpos.Position
 	w.do(func() {
 		w.executor.Register() // at another gateway
 		w.history.add(w.executor.Finish())
-		read = voting.Position{Term: w.term, Index: w.history.last()}
+		read = logpos.Position{Term: w.term, Index: w.history.last()}
 	})
 	w.connect().send("GET k").expect("nil")
 	if told := w.server.shards.upstream.Answered(); told.Before(read) {

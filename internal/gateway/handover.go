@@ -2,11 +2,11 @@ package gateway
 
 import (
 	"fmt"
+	"holdout/internal/logpos"
 
 	"holdout/internal/engine"
 	"holdout/internal/gateway/session"
 	"holdout/internal/gateway/upstream"
-	"holdout/internal/voting"
 )
 
 // This file is the pipeline's side of upstream.Connection. The shard's mutex is held in all of it.
@@ -71,6 +71,6 @@ func (p *pipeline) DivertReads() {
 
 func (p *pipeline) ReadTimeouts() int { return p.timeouts }
 
-func (p *pipeline) LastRead() voting.Index { return p.position }
+func (p *pipeline) LastRead() logpos.Index { return p.position }
 
 func (p *pipeline) Present() bool { return p.client == session.Present }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"holdout/internal/logpos"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -9,7 +10,6 @@ import (
 	"holdout/internal/engine"
 	"holdout/internal/format"
 	"holdout/internal/net/transport"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -17,7 +17,7 @@ import (
 type parker struct {
 	w       *world
 	lacks   func(engine.Command) bool
-	term    voting.Term
+	term    logpos.Term
 	parking *engine.Parking
 	batches []*wire.Batch
 }
@@ -49,7 +49,7 @@ func (p *parker) runPart(b *wire.Batch) (unfinished bool) {
 	w.history.add(w.executor.Finish())
 	if w.idle = 0; replies != nil || outcome == engine.Ran || outcome == engine.Replayed || outcome == engine.Forgotten {
 		w.send(w.leader, transport.Bulk, &wire.Replies{Stream: b.Stream, Number: b.Number, Replies: replies, Forgotten: outcome == engine.Forgotten,
-			Released: voting.Position{Term: w.term, Index: w.history.last()}})
+			Released: logpos.Position{Term: w.term, Index: w.history.last()}})
 	}
 	return outcome == engine.Parked
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"holdout/internal/logpos"
 	"net"
 	"net/netip"
 	"sync"
@@ -14,7 +15,6 @@ import (
 	"holdout/internal/gateway/fifo"
 	"holdout/internal/gateway/session"
 	"holdout/internal/gateway/upstream"
-	"holdout/internal/voting"
 )
 
 // returnToReadPath is how long after its last write a connection that is never
@@ -50,7 +50,7 @@ type pipeline struct {
 	lastHeavy   time.Duration
 	heavyUntil  uint64        // requests before this one are, or are ahead of, a heavy read or a page
 	reading     int           // requests on the read path
-	position    voting.Index  // of the last read that was answered from there
+	position    logpos.Index  // of the last read that was answered from there
 	timeouts    int           // of reads, since then
 	progressed  time.Duration // when a request was last answered, or came to an empty queue
 

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"holdout/internal/logpos"
 	"log/slog"
 	"math"
 	"net/netip"
@@ -16,7 +17,6 @@ import (
 	"holdout/internal/gateway/session"
 	"holdout/internal/gateway/upstream"
 	"holdout/internal/net/socket"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -49,7 +49,7 @@ type shard struct {
 	router       *upstream.Router
 	roster       wire.Roster   // the newest that a leader has told of
 	networkFloor time.Duration // likewise: the least since the floors were last forgotten for it
-	lastLed      voting.Term   // for the status
+	lastLed      logpos.Term   // for the status
 	ledAt        time.Time     // likewise: when a log last said that it leads or is about to, by the timers
 	chains       uint64        // the last that was given to a connection: see engine.Command.Chained
 	touched      []*pipeline   // to advance before the mutex is let go

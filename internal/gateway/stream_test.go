@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"holdout/internal/logpos"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -13,7 +14,6 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/gateway/upstream"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -289,7 +289,7 @@ func TestStoppingGatewayDoesNotWaitForADeadCluster(t *testing.T) {
 func TestALargeCommandIsNotSentToLeaderAfterLeader(t *testing.T) {
 	for _, c := range []struct {
 		name      string
-		failovers voting.Term
+		failovers logpos.Term
 		fall, run bool // each of those leaders goes silent; it has run the command
 		bytes     int
 		want      []string

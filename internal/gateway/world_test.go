@@ -3,6 +3,8 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"holdout/internal/logpos"
+	"holdout/internal/voting/quorum"
 	"log/slog"
 	"slices"
 	"sync"
@@ -40,7 +42,7 @@ type world struct {
 	mutex     sync.Mutex
 	networks  map[cluster.Process]*transport.Network
 	leader    cluster.Process
-	term      voting.Term
+	term      logpos.Term
 	refusal   string
 	callers   wire.Callers  // at other gateways
 	idle      time.Duration // since the last entry
@@ -75,13 +77,13 @@ type history struct {
 }
 
 type version struct {
-	index voting.Index
+	index logpos.Index
 	value []byte
 }
 
-func (h *history) last() voting.Index { return voting.Index(len(h.times) - 1) }
+func (h *history) last() logpos.Index { return logpos.Index(len(h.times) - 1) }
 
-func (h *history) at(index voting.Index, key []byte) []byte {
+func (h *history) at(index logpos.Index, key []byte) []byte {
 	versions := h.versions[string(key)]
 	for i := len(versions) - 1; i >= 0; i-- {
 		if versions[i].index <= index {
@@ -220,7 +222,7 @@ func (w *world) serve(self cluster.Process, message wire.Message) {
 		a := voting.Attestation{Round: m.Round, From: voting.ID(w.layout.HostOf(self.Place())), Term: w.term}
 		if self == w.leader {
 			sites := w.layout.Voting().Sites
-			a.Members = &voting.Membership{Voters: voting.Half{Sites: sites}}
+			a.Members = &voting.Membership{Voters: quorum.Half{Sites: sites}}
 			for h := range sites.All() {
 				a.Members.IDs = append(a.Members.IDs, voting.ID(h))
 			}
@@ -249,7 +251,7 @@ func (w *world) serve(self cluster.Process, message wire.Message) {
 		w.idle = 0
 		if outcome != engine.Early && outcome != engine.Confirmed {
 			w.send(self, transport.Bulk.Or(m.Heavy), &wire.Replies{Stream: m.Stream, Number: m.Number, Replies: replies, Forgotten: outcome == engine.Forgotten,
-				Released: voting.Position{Term: w.term, Index: w.history.last()}})
+				Released: logpos.Position{Term: w.term, Index: w.history.last()}})
 		}
 	case *wire.Read:
 		w.fetch(m)
@@ -257,11 +259,11 @@ func (w *world) serve(self cluster.Process, message wire.Message) {
 }
 
 // holds takes every term for a part of the one history.
-func (w *world) holds(hello *wire.Hello) voting.Position {
+func (w *world) holds(hello *wire.Hello) logpos.Position {
 	if hello.Answered.Term == 0 {
-		return voting.Position{}
+		return logpos.Position{}
 	}
-	return voting.Position{Term: hello.Answered.Term, Index: w.history.last()}
+	return logpos.Position{Term: hello.Answered.Term, Index: w.history.last()}
 }
 
 func (w *world) present() engine.Time { return w.executor.Time() + engine.Time(w.idle) }

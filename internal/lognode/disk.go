@@ -3,6 +3,7 @@ package lognode
 import (
 	"context"
 	"fmt"
+	"holdout/internal/logpos"
 	"slices"
 	"sync"
 	"time"
@@ -39,7 +40,7 @@ func (q *diskQueue) add(writes []voting.Write) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for _, w := range writes {
-		if n := len(q.waiting); n > 0 && len(w.Entries) == 0 && w.Reset == (voting.Position{}) {
+		if n := len(q.waiting); n > 0 && len(w.Entries) == 0 && w.Reset == (logpos.Position{}) {
 			q.waiting[n-1].Seq, q.waiting[n-1].State = w.Seq, w.State
 			continue
 		}

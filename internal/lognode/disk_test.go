@@ -2,6 +2,7 @@ package lognode
 
 import (
 	"errors"
+	"holdout/internal/logpos"
 	"os"
 	"path/filepath"
 	"slices"
@@ -37,7 +38,7 @@ func TestStalledDiskQueuesABoundedAmount(t *testing.T) {
 	// This voter has no core, so it would crash on a message that it did not drop.
 	(&voter{disk: q}).receive(voting.Message{Body: &voting.Append{Entries: entries}})
 
-	for term := range voting.Term(1000) {
+	for term := range logpos.Term(1000) {
 		q.add([]voting.Write{{Seq: seq + uint64(term), State: voting.State{Term: term}}})
 	}
 	writes, _ := q.take()

@@ -3,12 +3,12 @@ package lognode
 import (
 	"errors"
 	"fmt"
+	"holdout/internal/logpos"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"holdout/internal/engine"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -20,7 +20,7 @@ func ofTheCore(e *pb.Entry) bool { return e.GetType() != pb.EntryNormal || len(e
 
 // decodeEntry opens a log entry. One of the voting core's has only a position.
 func decodeEntry(e *pb.Entry) (wire.Applied, error) {
-	at := voting.Position{Term: voting.Term(e.GetTerm()), Index: voting.Index(e.GetIndex())}
+	at := logpos.Position{Term: logpos.Term(e.GetTerm()), Index: logpos.Index(e.GetIndex())}
 	if ofTheCore(e) {
 		return wire.Applied{Position: at}, nil
 	}

@@ -3,6 +3,7 @@ package lognode
 import (
 	"context"
 	"fmt"
+	"holdout/internal/logpos"
 	"time"
 
 	"holdout/internal/cluster"
@@ -16,7 +17,7 @@ import (
 
 // hearReleased passes on a position that a store has applied or a gateway has answered from.
 // Invariant: that comes before anything else is made of the message.
-func (s *Server) hearReleased(from cluster.Process, at voting.Position) {
+func (s *Server) hearReleased(from cluster.Process, at logpos.Position) {
 	beyond := at.Index > s.log.Last().Index
 	if wasBeyond, agreed := s.agreed.Load(from); !beyond && (wasBeyond == false || !agreed && at.Index == 0) {
 		return
@@ -29,11 +30,11 @@ func (s *Server) hearReleased(from cluster.Process, at voting.Position) {
 }
 
 // holdsFor is wire.Standing.Holds.
-func (s *Server) holdsFor(gateway cluster.Process) (at voting.Position) {
+func (s *Server) holdsFor(gateway cluster.Process) (at logpos.Position) {
 	if term, known := s.answered.Load(gateway); known {
-		s.voter.between(func() { at = s.voter.node.LastOf(term.(voting.Term)) })
+		s.voter.between(func() { at = s.voter.node.LastOf(term.(logpos.Term)) })
 	}
-	if at == (voting.Position{}) && s.layout.Current().Format < format.Second {
+	if at == (logpos.Position{}) && s.layout.Current().Format < format.Second {
 		return wire.HoldsNone
 	}
 	return at
@@ -41,7 +42,7 @@ func (s *Server) holdsFor(gateway cluster.Process) (at voting.Position) {
 
 // outgrown reports a store that the log has been trimmed past, and whose last entry is not known to have been the log's.
 // It must not be told to start over: see feed.contradicts.
-func (s *Server) outgrown(applied voting.Position) (so bool) {
+func (s *Server) outgrown(applied logpos.Position) (so bool) {
 	if applied.Index != 0 && applied.Index < s.log.Base().Index {
 		s.voter.between(func() { so = s.voter.node.Contradicts(applied) || s.voter.node.CannotProve(applied) })
 	}
@@ -49,7 +50,7 @@ func (s *Server) outgrown(applied voting.Position) (so bool) {
 }
 
 // whyForeign is why a store that has applied up to a position is neither fed nor started over, or empty.
-func (s *Server) whyForeign(applied voting.Position) (why string) {
+func (s *Server) whyForeign(applied logpos.Position) (why string) {
 	if applied.Index == 0 {
 		return ""
 	}

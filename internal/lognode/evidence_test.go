@@ -1,6 +1,7 @@
 package lognode
 
 import (
+	"holdout/internal/logpos"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -9,15 +10,14 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/net/transport"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
 func TestAStoreThatIsAheadStopsItsLog(t *testing.T) {
 	t.Parallel()
-	for from, tell := range map[cluster.Process]func(voting.Position) wire.Message{
-		"chi/store-0": func(at voting.Position) wire.Message { return &wire.Report{Applied: at} },
-		"nyc/gateway": func(at voting.Position) wire.Message { return &wire.Hello{Answered: at} },
+	for from, tell := range map[cluster.Process]func(logpos.Position) wire.Message{
+		"chi/store-0": func(at logpos.Position) wire.Message { return &wire.Report{Applied: at} },
+		"nyc/gateway": func(at logpos.Position) wire.Message { return &wire.Hello{Answered: at} },
 	} {
 		t.Run(string(from.Role()), simtest.Subtest(func(t *testing.T) {
 			r := newRig(t, 1<<20, "chi")
@@ -56,7 +56,7 @@ func testTheStartsOfTermsOutlastARestart(t *testing.T) {
 	log := r.logs["chi/log"]
 	r.await("it leads again", func() bool { return log.Status().Voting.Released.Term > before.Term })
 	state, _ := log.log.State()
-	if len(state.Lineage) < 3 || before.Mark == 0 || state.Lineage.Marked(voting.Position{Term: before.Term, Index: before.Index}) != before {
+	if len(state.Lineage) < 3 || before.Mark == 0 || state.Lineage.Marked(logpos.Position{Term: before.Term, Index: before.Index}) != before {
 		t.Errorf("it was at %+v, and has kept %+v", before, state.Lineage)
 	}
 }
@@ -75,10 +75,10 @@ func testARecoveryDoesNotKeepAStoreThatContradictsItsLog(t *testing.T) {
 	r.stop(append(r.cluster.Stores("chi"), "chi/log")...)
 	r.start("chi/log")
 	log := r.logs["chi/log"]
-	if genesis := (voting.Position{Term: 1, Index: 1}); !must(log.survey()).Era.Keeps(genesis) {
+	if genesis := (logpos.Position{Term: 1, Index: 1}); !must(log.survey()).Era.Keeps(genesis) {
 		t.Error("with one history, it does not keep an earlier term")
 	}
-	other := voting.Position{Term: 1, Index: 2}
+	other := logpos.Position{Term: 1, Index: 2}
 	log.handle("chi/store-0", wire.Encode(&wire.Report{Applied: other}))
 	if era := must(log.survey()).Era; era.Keeps(other) || !era.Keeps(era.End) {
 		t.Errorf("it keeps %v", era.Kept)
@@ -125,7 +125,7 @@ func testAStoreOfAnotherHistoryIsNamedWithItsRemedy(t *testing.T) {
 		return !seen.Serving && strings.Contains(seen.Foreign, "is of another history") && strings.Contains(seen.Foreign, "start it empty")
 	})
 	f := newFeed(log.log, other)
-	if apply := must(f.next(time.Minute, log.log.Last().Index)); apply.Prev != (voting.Position{}) || len(apply.Entries) > 0 {
+	if apply := must(f.next(time.Minute, log.log.Last().Index)); apply.Prev != (logpos.Position{}) || len(apply.Entries) > 0 {
 		t.Errorf("it is sent %+v", apply)
 	}
 }
@@ -139,7 +139,7 @@ func testALeaderShowsHowFarItHoldsTheTermThatAGatewayAnswered(t *testing.T) {
 	r := newRig(t, 1<<20, "chi")
 	r.start(r.cluster.Processes()...)
 	r.write(r.register(1), 1, "INCRBY n 7")
-	log, first := r.logs["chi/log"], voting.Position{Term: 1, Index: 1}
+	log, first := r.logs["chi/log"], logpos.Position{Term: 1, Index: 1}
 	log.handle("nyc/gateway", wire.Encode(&wire.Hello{Answered: first}))
 	r.await("it shows that", func() bool { return log.standingFor("nyc/gateway").Holds == first })
 }
@@ -190,7 +190,7 @@ func testAStoreOfAnotherHistoryIsNotToldOfATrim(t *testing.T) {
 			told.Add(1)
 		}
 	})
-	isTold := func(applied voting.Position) bool { // within some seconds of reports, after those that were under way
+	isTold := func(applied logpos.Position) bool { // within some seconds of reports, after those that were under way
 		for i := range 300 {
 			if log.onReport(store, wire.Report{Applied: applied}); i == 100 {
 				told.Store(0)

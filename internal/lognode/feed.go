@@ -1,6 +1,7 @@
 package lognode
 
 import (
+	"holdout/internal/logpos"
 	"slices"
 	"time"
 
@@ -23,7 +24,7 @@ const (
 // markedLog is a log that can name its entries in full.
 type markedLog interface {
 	voting.Log
-	Marked(voting.Position) voting.Position
+	Marked(logpos.Position) logpos.Position
 }
 
 // feed decides what to send one store of the own site. It reads the log, and
@@ -37,8 +38,8 @@ type feed struct {
 
 	report     wire.Report
 	heard      bool
-	sent       voting.Position
-	unanswered []voting.Index // the end of each Apply under way
+	sent       logpos.Position
+	unanswered []logpos.Index // the end of each Apply under way
 	probing    bool           // the last try timed out: send one Apply at a time
 	waitingAt  voting.Time    // since when progress has been due
 	spokeAt    voting.Time
@@ -55,7 +56,7 @@ func (f *feed) observe(now voting.Time, r wire.Report) {
 		return
 	}
 	f.probing, f.waitingAt = false, now
-	f.unanswered = slices.DeleteFunc(f.unanswered, func(end voting.Index) bool { return end <= r.Applied.Index })
+	f.unanswered = slices.DeleteFunc(f.unanswered, func(end logpos.Index) bool { return end <= r.Applied.Index })
 	if r.Start != old.Start || r.Applied.Index <= old.Applied.Index || len(f.unanswered) == 0 {
 		f.rewind()
 	}
@@ -64,7 +65,7 @@ func (f *feed) observe(now voting.Time, r wire.Report) {
 func (f *feed) rewind() { f.sent, f.unanswered = f.report.Applied, nil }
 
 // next returns the Apply to send now, or nil.
-func (f *feed) next(now voting.Time, released voting.Index) (*wire.Apply, error) {
+func (f *feed) next(now voting.Time, released logpos.Index) (*wire.Apply, error) {
 	if len(f.unanswered) > 0 && now-f.waitingAt > feedResend {
 		f.rewind()
 		f.probing = true
@@ -89,22 +90,22 @@ func (f *feed) next(now voting.Time, released voting.Index) (*wire.Apply, error)
 
 // contradicts reports that the store has applied another entry than the log's, in the log's own era. It may then have
 // the only copy of writes that the log has lost, so it is told nothing that would make it start over.
-func (f *feed) contradicts(prev voting.Position) bool {
+func (f *feed) contradicts(prev logpos.Position) bool {
 	return f.sent.Index != 0 && f.sent != prev && f.sent.Term.Era() == f.log.Last().Term.Era()
 }
 
 // logAt is the log's position at a store's index, if that is released and not trimmed.
-func (f *feed) logAt(i, released voting.Index) (voting.Position, bool) {
+func (f *feed) logAt(i, released logpos.Index) (logpos.Position, bool) {
 	if !wire.Reaches(i, f.log.Base().Index) {
-		return voting.Position{}, false
+		return logpos.Position{}, false
 	}
 	i = max(i, 1)
 	term, err := f.log.Term(i)
-	return f.log.Marked(voting.Position{Term: term, Index: i}), err == nil && i <= released
+	return f.log.Marked(logpos.Position{Term: term, Index: i}), err == nil && i <= released
 }
 
 // fill adds to an Apply the entries that are due, if the window has room.
-func (f *feed) fill(now voting.Time, apply *wire.Apply, released voting.Index) error {
+func (f *feed) fill(now voting.Time, apply *wire.Apply, released logpos.Index) error {
 	full := len(f.unanswered) >= feedWindow || f.probing && len(f.unanswered) > 0
 	shared := f.sent.Index == 0 || f.sent == apply.Prev
 	if full || !shared || apply.Prev.Index == released {

@@ -2,6 +2,7 @@ package lognode
 
 import (
 	"fmt"
+	"holdout/internal/logpos"
 	"slices"
 	"testing"
 
@@ -15,11 +16,11 @@ import (
 	"holdout/internal/wire"
 )
 
-func position(index voting.Index) voting.Position { return voting.Position{Term: 2, Index: index} }
+func position(index logpos.Index) logpos.Position { return logpos.Position{Term: 2, Index: index} }
 
 // makeLog has entries of term 2 after base, one for each letter: d has data,
 // whose time and count of writes are its index, and c is the voting core's.
-func makeLog(t *testing.T, base voting.Position, kinds string) *wal.Log {
+func makeLog(t *testing.T, base logpos.Position, kinds string) *wal.Log {
 	log, err := wal.Open("log", wal.Options{FS: vfs.NewMem(), LogBytes: 1})
 	if err != nil {
 		t.Fatal(err)
@@ -44,21 +45,21 @@ func makeLog(t *testing.T, base voting.Position, kinds string) *wal.Log {
 	return log
 }
 
-var genesis = voting.Position{Term: 1, Index: 1}
+var genesis = logpos.Position{Term: 1, Index: 1}
 
-func newFeed(log markedLog, applied voting.Position) *feed {
+func newFeed(log markedLog, applied logpos.Position) *feed {
 	f := &feed{log: log, decoded: &decodedEntries{secret: cluster.KnownSecret}}
 	f.observe(0, wire.Report{Applied: applied, Feed: cluster.AllPartitions()})
 	return f
 }
 
-func wantFed(t *testing.T, f *feed, now voting.Time, released voting.Index, want ...voting.Index) *wire.Apply {
+func wantFed(t *testing.T, f *feed, now voting.Time, released logpos.Index, want ...logpos.Index) *wire.Apply {
 	t.Helper()
 	apply, err := f.next(now, released)
 	if err != nil {
 		t.Fatal(err)
 	}
-	var got []voting.Index
+	var got []logpos.Index
 	for i := 0; apply != nil && i < len(apply.Entries); i++ {
 		got = append(got, apply.Entries[i].Position.Index)
 	}
@@ -69,7 +70,7 @@ func wantFed(t *testing.T, f *feed, now voting.Time, released voting.Index, want
 }
 
 func TestStoresGetOnlyReleasedEntries(t *testing.T) {
-	f := newFeed(makeLog(t, genesis, "cdddd"), voting.Position{})
+	f := newFeed(makeLog(t, genesis, "cdddd"), logpos.Position{})
 	wantFed(t, f, 0, 0)
 	if apply := wantFed(t, f, 0, 3, 2, 3); apply.Prev != genesis {
 		t.Fatalf("an empty store starts after %v", apply.Prev)
@@ -94,7 +95,7 @@ func TestStoresGetOnlyTheirPartitions(t *testing.T) {
 
 func TestFeedKeepsToItsWindowAndResends(t *testing.T) {
 	f := newFeed(makeLog(t, genesis, "dddddddd"), genesis)
-	for i := range voting.Index(feedWindow) {
+	for i := range logpos.Index(feedWindow) {
 		wantFed(t, f, 0, 2+i, 2+i)
 	}
 	wantFed(t, f, 0, 7)
@@ -112,11 +113,11 @@ func TestFeedKeepsToItsWindowAndResends(t *testing.T) {
 }
 
 func TestStoreOfAnotherHistoryIsNotFed(t *testing.T) {
-	log, theirs := makeLog(t, genesis, "dddd"), voting.Position{Term: 3, Index: 3}
-	if apply := wantFed(t, newFeed(log, theirs), feedKeepAlive, 5); apply.Prev != (voting.Position{}) {
+	log, theirs := makeLog(t, genesis, "dddd"), logpos.Position{Term: 3, Index: 3}
+	if apply := wantFed(t, newFeed(log, theirs), feedKeepAlive, 5); apply.Prev != (logpos.Position{}) {
 		t.Fatalf("it is told of %v, and would give up what may be the only copy of its writes", apply.Prev)
 	}
-	otherEra := voting.Position{Term: voting.Era{Number: 101}.FirstTerm() + 1, Index: 3}
+	otherEra := logpos.Position{Term: voting.Era{Number: 101}.FirstTerm() + 1, Index: 3}
 	if apply := wantFed(t, newFeed(log, otherEra), feedKeepAlive, 5); apply.Prev != position(3) {
 		t.Fatalf("a store of another era is told of %v, which does not show it the difference", apply.Prev)
 	}
@@ -127,7 +128,7 @@ func TestStoreOfAnotherHistoryIsNotFed(t *testing.T) {
 
 func TestStoreOutsideTheLogHearsOnlyTheBase(t *testing.T) {
 	log := makeLog(t, position(10), "dd")
-	for _, applied := range []voting.Position{{}, position(9), position(13)} {
+	for _, applied := range []logpos.Position{{}, position(9), position(13)} {
 		if apply := wantFed(t, newFeed(log, applied), feedKeepAlive, 12); apply.Base != 10 {
 			t.Fatalf("a store at %v is told of base %d", applied, apply.Base)
 		}
@@ -138,11 +139,11 @@ func TestNewLeaderReadsBackWhatTheStoresLack(t *testing.T) {
 	store := wire.Report{Applied: position(10), Times: engine.Times{Time: 9}, Writes: 9}
 	for _, test := range []struct {
 		name     string
-		base     voting.Position
+		base     logpos.Position
 		kinds    string
-		applied  voting.Index
+		applied  logpos.Index
 		furthest wire.Report
-		floor    voting.Index
+		floor    logpos.Index
 		time     engine.Time // or -1 if it must wait
 	}{
 		{"down to the stores", genesis, "ddddc", 3, store, 3, 5},
@@ -155,12 +156,12 @@ func TestNewLeaderReadsBackWhatTheStoresLack(t *testing.T) {
 		tail, ok, err := readTail(log, log.Last(), test.applied, test.furthest)
 		if err != nil || ok != (test.time >= 0) {
 			t.Errorf("%s: ok is %v, with error %v", test.name, ok, err)
-		} else if ok && (tail.Floor != test.floor || tail.Floor+voting.Index(len(tail.Entries)) != log.Last().Index ||
+		} else if ok && (tail.Floor != test.floor || tail.Floor+logpos.Index(len(tail.Entries)) != log.Last().Index ||
 			tail.Last.Time != test.time || tail.Last.Writes != uint64(test.time)) {
 			t.Errorf("%s: %d entries after %d, at time %d", test.name, len(tail.Entries), tail.Floor, tail.Last.Time)
 		}
 	}
-	if _, ok, _ := readTail(makeLog(t, genesis, "dd"), voting.Position{Term: 3, Index: 3}, 1, store); ok {
+	if _, ok, _ := readTail(makeLog(t, genesis, "dd"), logpos.Position{Term: 3, Index: 3}, 1, store); ok {
 		t.Error("it read an entry that an unsynced write replaces")
 	}
 }

@@ -2,6 +2,7 @@ package lognode
 
 import (
 	"context"
+	"holdout/internal/logpos"
 	"slices"
 	"time"
 
@@ -10,7 +11,6 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/format"
 	"holdout/internal/net/transport"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -63,7 +63,7 @@ func (s *Server) runFeed(ctx context.Context, store cluster.Process) error {
 			if addressed {
 				apply.For = f.report.Start
 			}
-			apply.Unwanted = voting.Index(s.unwanted.Load())
+			apply.Unwanted = logpos.Index(s.unwanted.Load())
 			send(s.net, store, transport.Bulk, apply)
 			gap := s.layout.Current().FanOutGap(s.site)
 			s.net.Gather(store, transport.Reads, gap)

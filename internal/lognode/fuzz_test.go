@@ -1,6 +1,7 @@
 package lognode
 
 import (
+	"holdout/internal/logpos"
 	"math"
 	"testing"
 
@@ -22,15 +23,15 @@ func FuzzPeer(f *testing.F) {
 		&wire.Read{Keys: [][]byte{nil, {0xff}}},
 		&wire.Read{Scan: &wire.Scan{From: math.MaxUint64, Limit: -1}},
 		&wire.Hello{Echo: 1},
-		&wire.Report{Applied: voting.Position{Term: 9, Index: math.MaxUint64}, Times: engine.Times{Time: -1}, Flushed: math.MaxUint64, Serving: true},
+		&wire.Report{Applied: logpos.Position{Term: 9, Index: math.MaxUint64}, Times: engine.Times{Time: -1}, Flushed: math.MaxUint64, Serving: true},
 		&wire.Fetched{At: math.MaxUint64, Slots: []uint32{9}, Values: [][]byte{{1}, nil}},
 		&wire.Nominees{Keys: [][]byte{nil, {engine.NamespaceKey}, {engine.NamespaceAccount, 'a'}}},
 		&wire.Voting{Message: voting.Message{From: 2, To: 1, Body: &voting.Heartbeat{Term: math.MaxUint64}}},
 		&wire.LinkMark{Number: 1, Lane: 9, Padding: []byte{0}},
 		&wire.LinkReport{Announced: 1, At: -1},
 		&wire.Digested{Sums: []wire.Sums{{}}},
-		&wire.Recall{Known: []voting.Position{{Term: 9}, {Term: 1}}},
-		&wire.Milestones{List: []wire.Milestone{{At: voting.Position{Term: math.MaxUint64}, Wall: -1, Kind: "?", Text: "\xff"}}},
+		&wire.Recall{Known: []logpos.Position{{Term: 9}, {Term: 1}}},
+		&wire.Milestones{List: []wire.Milestone{{At: logpos.Position{Term: math.MaxUint64}, Wall: -1, Kind: "?", Text: "\xff"}}},
 	} {
 		for sender := range senders {
 			f.Add(wire.Encode(m), uint8(sender))

@@ -3,6 +3,7 @@ package lognode
 import (
 	"cmp"
 	"fmt"
+	"holdout/internal/voting/quorum"
 	"maps"
 	"math"
 	"slices"
@@ -74,7 +75,7 @@ const standInPatience = 5 * time.Second
 
 // standIns is the witnesses in touch whose entry points have no gateway in touch. Their links are tried instead, but only
 // to prove them. A witness answers such a trial only from format.Third on.
-func standIns(layout *cluster.Cluster, gateways []cluster.Process, inTouch map[voting.Host]time.Duration) (witnesses []cluster.Process) {
+func standIns(layout *cluster.Cluster, gateways []cluster.Process, inTouch map[quorum.Host]time.Duration) (witnesses []cluster.Process) {
 	for h := range inTouch {
 		voter := layout.VoterAt(h)
 		served := slices.ContainsFunc(gateways, func(g cluster.Process) bool { return g.Place() == voter.Place() })
@@ -87,24 +88,24 @@ func standIns(layout *cluster.Cluster, gateways []cluster.Process, inTouch map[v
 
 // linkStateOf sums up by place. An entry point's link has a limit only if each of its gateways has met one.
 func linkStateOf(layout *cluster.Cluster, readings map[cluster.Process]bandwidth.Reading, log uint64) *linkState {
-	s := &linkState{Measurements: voting.Measurements{Capacity: map[voting.Host]voting.Capacity{}, GatewayTrips: map[voting.Host]time.Duration{}}}
-	var sites, slow, freeOut, freeIn voting.HostSet
+	s := &linkState{Measurements: voting.Measurements{Capacity: map[quorum.Host]voting.Capacity{}, GatewayTrips: map[quorum.Host]time.Duration{}}}
+	var sites, slow, freeOut, freeIn quorum.HostSet
 	for peer, r := range readings {
 		h := layout.HostOf(peer.Place())
 		if h == 0 || peer.Role() == cluster.RoleWitness { // see standIns
 			continue
 		}
 		if peer.Role() == cluster.RoleGateway {
-			s.Gateways |= voting.Hosts(h)
+			s.Gateways |= quorum.Hosts(h)
 			s.GatewayTrips[h] = min(cmp.Or(s.GatewayTrips[h], r.RoundTrip), r.RoundTrip)
-		} else if sites |= voting.Hosts(h); bandwidth.Full(r.Out, log) {
-			slow |= voting.Hosts(h)
+		} else if sites |= quorum.Hosts(h); bandwidth.Full(r.Out, log) {
+			slow |= quorum.Hosts(h)
 		}
 		if r.Out == 0 {
-			freeOut |= voting.Hosts(h)
+			freeOut |= quorum.Hosts(h)
 		}
 		if r.In == 0 {
-			freeIn |= voting.Hosts(h)
+			freeIn |= quorum.Hosts(h)
 		}
 		s.Capacity[h] = voting.Capacity{Out: s.Capacity[h].Out + r.Out, In: s.Capacity[h].In + r.In}
 	}
@@ -125,12 +126,12 @@ func linkStateOf(layout *cluster.Cluster, readings map[cluster.Process]bandwidth
 
 // unproven is the places to which no link is proven. One that is out of touch stays as it was, since
 // the gateway behind a thin link falls silent sooner than the witness beside it.
-func unproven(layout *cluster.Cluster, readings map[cluster.Process]bandwidth.Reading, before voting.HostSet) voting.HostSet {
-	var proven voting.HostSet
+func unproven(layout *cluster.Cluster, readings map[cluster.Process]bandwidth.Reading, before quorum.HostSet) quorum.HostSet {
+	var proven quorum.HostSet
 	for peer, r := range readings {
 		if h := layout.HostOf(peer.Place()); h != 0 {
-			if before |= voting.Hosts(h); r.Proven {
-				proven |= voting.Hosts(h)
+			if before |= quorum.Hosts(h); r.Proven {
+				proven |= quorum.Hosts(h)
 			}
 		}
 	}
@@ -139,7 +140,7 @@ func unproven(layout *cluster.Cluster, readings map[cluster.Process]bandwidth.Re
 
 // clearance tries the links to the other voters for an entry of some size, which must cross each within the lag bound.
 func (s *Server) clearance(bytes int) sequencer.Clearance {
-	var followers voting.HostSet
+	var followers quorum.HostSet
 	s.voter.between(func() { followers = s.voter.node.Followers() })
 	layout := s.layout.Current()
 	within := layout.Settings.LagBound

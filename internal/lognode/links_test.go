@@ -1,6 +1,7 @@
 package lognode
 
 import (
+	"holdout/internal/voting/quorum"
 	"maps"
 	"testing"
 
@@ -17,7 +18,7 @@ func TestReadingsAreSummedUpByPlace(t *testing.T) {
 		"nyc/gateway": {Out: 10, In: 20}, "nyc/gateway-1": {In: 30}, "den/gateway": {},
 	}
 	s := linkStateOf(c, readings, 1e6)
-	if want := map[voting.Host]voting.Capacity{chi: {Out: 500_000}, nyc: {In: 50}}; !maps.Equal(s.Capacity, want) || s.Gateways != voting.Hosts(nyc, den) || s.strained {
+	if want := map[quorum.Host]voting.Capacity{chi: {Out: 500_000}, nyc: {In: 50}}; !maps.Equal(s.Capacity, want) || s.Gateways != quorum.Hosts(nyc, den) || s.strained {
 		t.Errorf("got %+v", s)
 	}
 	readings["dal/log"] = bandwidth.Reading{Out: 900_000}
@@ -30,7 +31,7 @@ func TestAPlaceIsUnprovenUntilOneOfItsLinksIsProven(t *testing.T) {
 	c := cluster.Loopback([]string{"ash", "chi", "dal"}, []string{"nyc", "den", "lax"}, 1, 1000)
 	chi, nyc, den := c.HostOf("chi"), c.HostOf("nyc"), c.HostOf("den")
 	readings := map[cluster.Process]bandwidth.Reading{"chi/log": {}, "dal/log": {Proven: true}, "nyc/gateway": {}, "nyc/gateway-1": {Proven: true}}
-	if got := unproven(c, readings, voting.Hosts(nyc, den)); got != voting.Hosts(chi, den) {
+	if got := unproven(c, readings, quorum.Hosts(nyc, den)); got != quorum.Hosts(chi, den) {
 		t.Errorf("got %v", got)
 	}
 }

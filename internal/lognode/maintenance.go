@@ -2,6 +2,7 @@ package lognode
 
 import (
 	"context"
+	"holdout/internal/voting/quorum"
 	"net/http"
 	"time"
 
@@ -13,7 +14,7 @@ const makeWayLimit = 1500 * time.Millisecond
 
 func (s *Server) handleMaintenance(mux *http.ServeMux) {
 	v := s.voter
-	HandOver.Handle(mux, func(_ context.Context, to voting.Host) (successor voting.Host, err error) {
+	HandOver.Handle(mux, func(_ context.Context, to quorum.Host) (successor quorum.Host, err error) {
 		err = v.try(func(now voting.Time) (err error) {
 			successor, err = v.node.HandOver(now, to)
 			return err
@@ -23,10 +24,10 @@ func (s *Server) handleMaintenance(mux *http.ServeMux) {
 	KeepLead.Handle(mux, func(_ context.Context, keep bool) (struct{}, error) {
 		return struct{}{}, v.try(func(now voting.Time) error { return v.node.KeepLead(now, keep) })
 	})
-	Drain.Handle(mux, func(_ context.Context, site voting.Host) (struct{}, error) {
+	Drain.Handle(mux, func(_ context.Context, site quorum.Host) (struct{}, error) {
 		return struct{}{}, v.try(func(now voting.Time) error { return v.node.Drain(now, site, true) })
 	})
-	Undrain.Handle(mux, func(_ context.Context, site voting.Host) (struct{}, error) {
+	Undrain.Handle(mux, func(_ context.Context, site quorum.Host) (struct{}, error) {
 		return struct{}{}, v.try(func(now voting.Time) error { return v.node.Drain(now, site, false) })
 	})
 	Vouch.Handle(mux, func(_ context.Context, start uint64) (struct{}, error) {

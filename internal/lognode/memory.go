@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"holdout/internal/logpos"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -13,7 +14,6 @@ import (
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/lognode/resident"
-	"holdout/internal/voting"
 )
 
 // applyGap is how long released entries gather before the memory takes them. A leader's
@@ -53,7 +53,7 @@ func (s *Server) runMemory(ctx context.Context) error {
 	}
 	ctx, stop := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
-	defer s.memory.Reset(voting.Position{})
+	defer s.memory.Reset(logpos.Position{})
 	defer tasks.Wait()
 	defer stop()
 	s.memory.Exclude(layout.Ruled())
@@ -66,13 +66,13 @@ func (s *Server) runMemory(ctx context.Context) error {
 		if current != layout {
 			// A layout that this log never saw may have ruled against the copy that the cache was loaded from.
 			if current.Version > layout.Version+1 || current.Era.Number != layout.Era.Number {
-				s.memory.Reset(voting.Position{})
+				s.memory.Reset(logpos.Position{})
 			}
 			s.memory.Exclude(current.Ruled())
 			layout = current
 		}
 		if s.memory.distrusted.Swap(false) {
-			s.memory.Reset(voting.Position{})
+			s.memory.Reset(logpos.Position{})
 			clock.Sleep(ctx, s.memory.penalty())
 			continue
 		}
@@ -99,7 +99,7 @@ func (s *Server) runMemory(ctx context.Context) error {
 }
 
 // advanceMemory applies some released entries, and reports whether more are waiting.
-func (s *Server) advanceMemory(released voting.Index) (more bool, err error) {
+func (s *Server) advanceMemory(released logpos.Index) (more bool, err error) {
 	at := s.memory.Position()
 	if at.Index == 0 || !s.logHas(at) { // the entries that follow were trimmed, or skipped for a snapshot
 		if start, ok := s.positionAt(released); ok || at.Index != 0 {
@@ -131,15 +131,15 @@ func (s *Server) advanceMemory(released voting.Index) (more bool, err error) {
 }
 
 // positionAt is the position of the log's entry at an index, or zero if it has none.
-func (s *Server) positionAt(i voting.Index) (voting.Position, bool) {
+func (s *Server) positionAt(i logpos.Index) (logpos.Position, bool) {
 	term, err := s.log.Term(i)
 	if err != nil || i == 0 {
-		return voting.Position{}, false
+		return logpos.Position{}, false
 	}
-	return s.log.Marked(voting.Position{Term: term, Index: i}), true
+	return s.log.Marked(logpos.Position{Term: term, Index: i}), true
 }
 
-func (s *Server) logHas(p voting.Position) bool {
+func (s *Server) logHas(p logpos.Position) bool {
 	own, ok := s.positionAt(p.Index)
 	return ok && own == p
 }

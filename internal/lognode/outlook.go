@@ -1,6 +1,7 @@
 package lognode
 
 import (
+	"holdout/internal/voting/quorum"
 	"maps"
 	"sync"
 	"time"
@@ -8,7 +9,6 @@ import (
 	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
-	"holdout/internal/voting"
 	"holdout/internal/voting/policy"
 	"holdout/internal/wire"
 )
@@ -25,7 +25,7 @@ func (s *Server) lookAround(status *Status) {
 	if outlook.Sites == 0 {
 		return
 	}
-	status.Outlook = logapi.Outlook{Voting: outlook, Copies: map[voting.Host]cluster.PartitionSet{}, Regions: layout.RegionHosts()}
+	status.Outlook = logapi.Outlook{Voting: outlook, Copies: map[quorum.Host]cluster.PartitionSet{}, Regions: layout.RegionHosts()}
 	for _, site := range layout.Sites {
 		status.Outlook.Copies[site.Host] = s.currentCopy(site.Name)
 	}
@@ -62,7 +62,7 @@ type audience struct {
 }
 
 type hearing struct {
-	unheard voting.HostSet
+	unheard quorum.HostSet
 	heldUp  bool
 	callers wire.Callers
 	until   time.Duration // when the gateway is no longer taken to run
@@ -93,7 +93,7 @@ func (a *audience) callersBeside(now time.Duration, asker cluster.Process) (all 
 }
 
 // hears reports whether some gateway is in touch with a site, in both directions.
-func (a *audience) hears(now time.Duration, site voting.Host) bool {
+func (a *audience) hears(now time.Duration, site quorum.Host) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, h := range a.gateways {
@@ -105,14 +105,14 @@ func (a *audience) hears(now time.Duration, site voting.Host) bool {
 }
 
 // deaf reports whether a gateway last said that it cannot hear a site.
-func (a *audience) deaf(gateway cluster.Process, site voting.Host) bool {
+func (a *audience) deaf(gateway cluster.Process, site quorum.Host) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return a.gateways[gateway].unheard.Has(site)
 }
 
 // listeners gives the gateways that are in touch with a site in both directions, and whether writes are held up at any gateway.
-func (a *audience) listeners(now time.Duration, site voting.Host) (gateways []cluster.Process, heldUp bool) {
+func (a *audience) listeners(now time.Duration, site quorum.Host) (gateways []cluster.Process, heldUp bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	maps.DeleteFunc(a.gateways, func(_ cluster.Process, h hearing) bool { return now >= h.until })

@@ -2,6 +2,7 @@ package lognode
 
 import (
 	"context"
+	"holdout/internal/logpos"
 	"slices"
 	"sync"
 	"time"
@@ -9,7 +10,6 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"holdout/internal/storage/wal"
-	"holdout/internal/voting"
 )
 
 const (
@@ -29,23 +29,23 @@ const (
 // Invariant: a stretch holds only applied entries, which never change.
 type readAhead struct {
 	*wal.Log
-	wanted chan voting.Index
+	wanted chan logpos.Index
 
 	mu        sync.Mutex
 	stretches [][]*pb.Entry // oldest first
 }
 
 func newReadAhead(log *wal.Log) *readAhead {
-	return &readAhead{Log: log, wanted: make(chan voting.Index, maxStretches/2)}
+	return &readAhead{Log: log, wanted: make(chan logpos.Index, maxStretches/2)}
 }
 
 // Entries waits for the disk only if the entries are yet to be applied.
-func (r *readAhead) Entries(lo, hi voting.Index, maxBytes uint64) ([]*pb.Entry, error) {
+func (r *readAhead) Entries(lo, hi logpos.Index, maxBytes uint64) ([]*pb.Entry, error) {
 	if !r.onlyOnDisk(lo) {
 		return r.Log.Entries(lo, hi, maxBytes)
 	}
 	entries := r.from(lo)
-	if next := lo + voting.Index(len(entries)); r.from(next) == nil {
+	if next := lo + logpos.Index(len(entries)); r.from(next) == nil {
 		select {
 		case r.wanted <- next:
 		default:
@@ -66,17 +66,17 @@ func cutToSize(entries []*pb.Entry, maxBytes uint64) []*pb.Entry {
 	return entries
 }
 
-func (r *readAhead) onlyOnDisk(i voting.Index) bool {
+func (r *readAhead) onlyOnDisk(i logpos.Index) bool {
 	state, _ := r.State()
 	return r.Base().Index < i && i <= state.Applied && !r.Cached(i)
 }
 
 // from gives the rest of a stretch that has an index, or nil.
-func (r *readAhead) from(i voting.Index) []*pb.Entry {
+func (r *readAhead) from(i logpos.Index) []*pb.Entry {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, stretch := range r.stretches {
-		if first := voting.Index(stretch[0].GetIndex()); first <= i && i < first+voting.Index(len(stretch)) {
+		if first := logpos.Index(stretch[0].GetIndex()); first <= i && i < first+logpos.Index(len(stretch)) {
 			return stretch[i-first:]
 		}
 	}
@@ -101,7 +101,7 @@ func (r *readAhead) run(ctx context.Context) error {
 	}
 }
 
-func (r *readAhead) read(lo voting.Index) error {
+func (r *readAhead) read(lo logpos.Index) error {
 	if !r.onlyOnDisk(lo) || r.from(lo) != nil {
 		return nil
 	}

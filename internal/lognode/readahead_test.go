@@ -1,6 +1,7 @@
 package lognode
 
 import (
+	"holdout/internal/logpos"
 	"sync/atomic"
 	"testing"
 
@@ -26,11 +27,11 @@ func TestTheCoreNeverReadsAppliedEntriesFromTheDisk(t *testing.T) {
 	defer log.Close()
 	for i := range uint64(applied + 1) {
 		entry := &pb.Entry{Term: new(uint64(1)), Index: new(i + 1), Data: make([]byte, entryBytes)}
-		check(log.Append([]voting.Write{{Entries: []*pb.Entry{entry}, State: voting.State{Applied: voting.Index(i)}}}))
+		check(log.Append([]voting.Write{{Entries: []*pb.Entry{entry}, State: voting.State{Applied: logpos.Index(i)}}}))
 	}
 
 	r, misses := newReadAhead(log), 0
-	for next := voting.Index(1); next <= applied; {
+	for next := logpos.Index(1); next <= applied; {
 		before := reads.Load()
 		entries := must(r.Entries(next, applied+2, 3*entryBytes))
 		if reads.Load() != before || len(entries) > 3 {
@@ -40,7 +41,7 @@ func TestTheCoreNeverReadsAppliedEntriesFromTheDisk(t *testing.T) {
 			misses++
 		}
 		for _, e := range entries {
-			if next++; voting.Index(e.GetIndex()) != next-1 {
+			if next++; logpos.Index(e.GetIndex()) != next-1 {
 				t.Fatalf("got entry %d for %d", e.GetIndex(), next-1)
 			}
 		}

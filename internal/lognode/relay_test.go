@@ -2,13 +2,13 @@ package lognode
 
 import (
 	"fmt"
+	"holdout/internal/voting/quorum"
 	"testing"
 	"time"
 
 	"holdout/internal/engine"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/net/transport"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -27,7 +27,7 @@ func testReadsAreServedBehindACut(t *testing.T) {
 	r.write(r.register(1), 1, set)
 	r.stop("ash/store-1", "chi/store-0")
 	r.unheard.Store("ash")
-	hello := &wire.Hello{Unheard: voting.Hosts(r.cluster.HostOf("ash"))}
+	hello := &wire.Hello{Unheard: quorum.Hosts(r.cluster.HostOf("ash"))}
 	go every(t.Context(), 50*time.Millisecond, func() error {
 		for _, log := range r.cluster.Logs() {
 			send(r.gateway, log, transport.Control, hello)

@@ -3,6 +3,7 @@ package lognode
 import (
 	"context"
 	"errors"
+	"holdout/internal/logpos"
 	"net/http"
 
 	"holdout/internal/cluster"
@@ -10,7 +11,6 @@ import (
 	"holdout/internal/format"
 	"holdout/internal/lognode/scrub"
 	"holdout/internal/net/transport"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -28,7 +28,7 @@ func (s *Server) handleScrub(mux *http.ServeMux) {
 // scrubWorld implements scrub.World.
 type scrubWorld struct{ *Server }
 
-func (w scrubWorld) Released() voting.Index {
+func (w scrubWorld) Released() logpos.Index {
 	progress, _ := w.voter.watch()
 	return progress.released.Index
 }

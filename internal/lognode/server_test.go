@@ -1,6 +1,7 @@
 package lognode
 
 import (
+	"holdout/internal/logpos"
 	"os"
 	"strings"
 	"testing"
@@ -10,7 +11,6 @@ import (
 	"holdout/internal/engine"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/lognode/copies"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -28,7 +28,7 @@ func testRepeatIsAnsweredAfterTrimCopyAndFailover(t *testing.T) {
 	r.write(stream, 1, "INCRBY n 7")
 
 	r.stop(r.cluster.Stores("dal")...)
-	var written voting.Index
+	var written logpos.Index
 	for _, log := range r.logs {
 		written = max(written, log.Status().Voting.Last.Index)
 	}

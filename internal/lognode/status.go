@@ -2,6 +2,7 @@ package lognode
 
 import (
 	"cmp"
+	"holdout/internal/voting/quorum"
 
 	"holdout/internal/cluster"
 	"holdout/internal/cluster/planner"
@@ -93,7 +94,7 @@ func (s *Server) siteStatus(layout *cluster.Cluster, name string, core voting.Si
 	return site
 }
 
-func placesOf(layout *cluster.Cluster, hosts voting.HostSet) []string {
+func placesOf(layout *cluster.Cluster, hosts quorum.HostSet) []string {
 	names := []string{}
 	for h := range hosts.All() {
 		names = append(names, layout.VoterAt(h).Place())

@@ -3,6 +3,8 @@ package lognode
 import (
 	"context"
 	"fmt"
+	"holdout/internal/logpos"
+	"holdout/internal/voting/quorum"
 	"strings"
 	"time"
 
@@ -34,7 +36,7 @@ func (r *diskRoom) takesNoMore(leading bool) bool {
 }
 
 func (s *Server) runTrim(ctx context.Context) error {
-	var past [flushWithin / trimEvery]voting.Index // what the log wanted to trim at each of the last turns; stores flush only once they hear of that
+	var past [flushWithin / trimEvery]logpos.Index // what the log wanted to trim at each of the last turns; stores flush only once they hear of that
 	turn := 0
 	return every(ctx, trimEvery, func() error {
 		trimmable := s.voter.trimmable()
@@ -42,7 +44,7 @@ func (s *Server) runTrim(ctx context.Context) error {
 			s.events.addf("damaged log", "the log goes on with what follows %v, and has lost no vote; suspect the disk: %v", s.log.Base(), damage)
 		}
 		s.trim(trimmable, past[turn])
-		past[turn], turn = voting.Index(s.unwanted.Load()), (turn+1)%len(past)
+		past[turn], turn = logpos.Index(s.unwanted.Load()), (turn+1)%len(past)
 		if err := s.log.Err(); err != nil {
 			return diskError("use", err)
 		}
@@ -73,7 +75,7 @@ func (s *Server) limits() (usual, most int64) {
 //
 // A store that is alive is given time to flush what follows overdue, even beyond log_limit. Otherwise a
 // burst of writes, or a short pause, would have sites voted out one after another where nothing has failed.
-func (s *Server) trim(trimmable, overdue voting.Index) {
+func (s *Server) trim(trimmable, overdue logpos.Index) {
 	usual, most := s.limits()
 	wanted, forced := min(s.log.TrimPoint(usual), trimmable), min(s.log.TrimPoint(most), trimmable)
 	s.unwanted.Store(uint64(wanted))
@@ -124,7 +126,7 @@ func (s *Server) noteRoom(room diskRoom, usual, most int64) {
 }
 
 // whyFull is the leader's refusal while some voters' logs are full.
-func (s *Server) whyFull(hosts voting.HostSet) string {
+func (s *Server) whyFull(hosts quorum.HostSet) string {
 	culprit := "its disk at " + strings.Join(placesOf(s.layout.Current(), hosts), " and ") + " has no room, or a store there"
 	if room := s.room.Load(); room.Full {
 		culprit = string(room.KeptFor)

@@ -1,6 +1,7 @@
 package lognode
 
 import (
+	"holdout/internal/logpos"
 	"os"
 	"slices"
 	"strings"
@@ -12,7 +13,6 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/lab/simtest"
-	"holdout/internal/voting"
 )
 
 // crowdedDisk says that it has no free space while it is full.
@@ -66,7 +66,7 @@ func (p *pair) turnOver() {
 }
 
 // loseStore has a store of ash miss some writes, of which the other site's log then keeps nothing.
-func (p *pair) loseStore() (flushed voting.Index) {
+func (p *pair) loseStore() (flushed logpos.Index) {
 	p.stop("ash/store-0")
 	missed := p.ash().Voting.Last.Index
 	p.do("MSET a 1 b 2 c 3 d 4 e 5 f 6 g 7 h 8")
@@ -85,7 +85,7 @@ func (p *pair) proveAlone(start ...cluster.Process) {
 	p.do("INCR a")
 }
 
-func (p *pair) expectKept(flushed voting.Index) {
+func (p *pair) expectKept(flushed logpos.Index) {
 	p.await("ash says what it keeps its log for", func() bool { return p.ash().Room.KeptFor == "ash/store-0" })
 	if ash := p.ash(); ash.Base > flushed || ash.Room.Full {
 		p.t.Fatalf("its store has flushed %d, but its log begins after %d, with %+v", flushed, ash.Base, ash.Room)

@@ -3,6 +3,8 @@ package lognode
 import (
 	"context"
 	"errors"
+	"holdout/internal/logpos"
+	"holdout/internal/voting/quorum"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -51,18 +53,18 @@ type voter struct {
 	stillness stillness
 	ticked    time.Time               // by the timers that make the ticks
 	beaten    time.Time               // likewise: when the last heartbeat came
-	first     voting.Position         // of the first proposal in the last term that had one
-	flowing   [voting.MaxHost + 1]int // for how many more ticks each host can expect another entry
+	first     logpos.Position         // of the first proposal in the last term that had one
+	flowing   [quorum.MaxHost + 1]int // for how many more ticks each host can expect another entry
 }
 
 // progress is what the rest of the process needs to know of the core.
 type progress struct {
-	term     voting.Term
+	term     logpos.Term
 	leading  bool
-	invites  voting.Term // the term that it leads or is about to, or zero
+	invites  logpos.Term // the term that it leads or is about to, or zero
 	refusal  string      // why a proposal would be refused; empty if it would not
-	released voting.Position
-	fullLogs voting.HostSet // voters that have no room for more writes
+	released logpos.Position
+	fullLogs quorum.HostSet // voters that have no room for more writes
 	room     voting.Room    // on the links to the voters
 	yields   bool           // its clock stands still, and another site would lead
 }
@@ -151,7 +153,7 @@ func (v *voter) dispatch(m voting.Message) {
 }
 
 // withdraw follows the messages that wait to be encoded, as one without a body.
-func (v *voter) withdraw(to voting.Host) {
+func (v *voter) withdraw(to quorum.Host) {
 	select {
 	case v.bulk <- voting.Message{To: to}:
 	default:
@@ -227,7 +229,7 @@ func (v *voter) skippedTicks() int {
 }
 
 // needs gives the demand and the limit on the log as the core knows them, and a round trip for each host that is in touch.
-func (v *voter) needs() (demand voting.Demand, limit uint64, inTouch map[voting.Host]time.Duration) {
+func (v *voter) needs() (demand voting.Demand, limit uint64, inTouch map[quorum.Host]time.Duration) {
 	v.between(func() { demand, limit, inTouch = v.node.Demand(), v.node.LogLimit(), v.node.RoundTrips() })
 	return demand, limit, inTouch
 }
@@ -236,7 +238,7 @@ func (v *voter) synced(seq uint64) {
 	v.step(func(now voting.Time) { v.node.Synced(now, seq) })
 }
 
-func (v *voter) propose(term voting.Term, data []byte) (at voting.Position, err error) {
+func (v *voter) propose(term logpos.Term, data []byte) (at logpos.Position, err error) {
 	err = v.try(func(now voting.Time) (err error) {
 		if at, err = v.node.Propose(now, term, data); err == nil && v.first.Term != term {
 			v.first = at
@@ -249,7 +251,7 @@ func (v *voter) propose(term voting.Term, data []byte) (at voting.Position, err 
 // vouchForRead names a position at which a read that arrived before this call may be
 // served. The core's own first entry does not suffice: it carries no time, and
 // a read there would show keys that expired during the election.
-func (v *voter) vouchForRead() (at voting.Position, err error) {
+func (v *voter) vouchForRead() (at logpos.Position, err error) {
 	err = v.try(func(now voting.Time) (err error) {
 		if at, err = v.node.VouchForRead(now); err == nil && (v.first.Term != at.Term || at.Before(v.first)) {
 			return errNoOwnEntry
@@ -266,12 +268,12 @@ func (v *voter) attest(round uint64) (a voting.Attestation, ok bool) {
 	return v.node.Attest(round), !v.broken
 }
 
-func (v *voter) last() (at voting.Position) {
+func (v *voter) last() (at logpos.Position) {
 	v.between(func() { at = v.node.Last() })
 	return at
 }
 
-func (v *voter) trimmable() (upTo voting.Index) {
+func (v *voter) trimmable() (upTo logpos.Index) {
 	v.between(func() { upTo = v.node.Trimmable() })
 	return upTo
 }
@@ -286,7 +288,7 @@ func (v *voter) status() (s voting.Status) {
 }
 
 // surroundings is for operators only, unlike status, which gateways ask for all the time.
-func (v *voter) surroundings() (outlook voting.Survey, roundTrips map[voting.Host]time.Duration) {
+func (v *voter) surroundings() (outlook voting.Survey, roundTrips map[quorum.Host]time.Duration) {
 	v.between(func() { outlook, roundTrips = v.node.Survey(), v.node.RoundTrips() })
 	return outlook, roundTrips
 }

@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"holdout/internal/logpos"
 
 	"holdout/internal/cluster"
-	"holdout/internal/voting"
 )
 
 // A server belongs to one era from Open to the end of Run, so nothing in its memory
@@ -32,7 +32,7 @@ func (c Config) UntilNewEra(ctx context.Context, era uint64) (context.Context, c
 
 // CheckEra refuses data of a later era than the layout's, which would otherwise be
 // offered to voters that the recovery has shut out.
-func (c Config) CheckEra(onDisk voting.Term) error {
+func (c Config) CheckEra(onDisk logpos.Term) error {
 	if era := onDisk.Era(); era > c.Layout.Current().Era.Number {
 		return fmt.Errorf("%s holds data of era %d, but its layout is from before that recovery: start it with a new cluster file from `holdout layout`", c.Dir, era)
 	}

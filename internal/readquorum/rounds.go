@@ -9,6 +9,8 @@
 package readquorum
 
 import (
+	"holdout/internal/logpos"
+	"holdout/internal/voting/quorum"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -46,8 +48,8 @@ type Rounds struct {
 	next      uint64
 	sentAt    time.Time
 	scheduled bool           // a timer will send the next round
-	electors  voting.HostSet // as last heard; they decide only which witnesses are asked
-	term      voting.Term    // the one that callers last asked about
+	electors  quorum.HostSet // as last heard; they decide only which witnesses are asked
+	term      logpos.Term    // the one that callers last asked about
 	confirmed uint64         // the latest round that confirms it
 	advanced  chan struct{}  // nil unless somebody waits; closed when confirmed moves
 }
@@ -59,7 +61,7 @@ func New(network Sender, layout *cluster.Live) *Rounds {
 }
 
 // Next names a round that had not been sent when it was called, and sees to it that it is.
-func (r *Rounds) Next(term voting.Term) (round uint64) {
+func (r *Rounds) Next(term logpos.Term) (round uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if term != r.term {
@@ -121,7 +123,7 @@ func (r *Rounds) Receive(from cluster.Process, m *wire.Attested) (advanced bool)
 
 // Confirmed is the latest round that confirms term, or zero. No later term had
 // a leader when that round, or any before it, was sent.
-func (r *Rounds) Confirmed(term voting.Term) (round uint64) {
+func (r *Rounds) Confirmed(term logpos.Term) (round uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if term != r.term {
@@ -132,7 +134,7 @@ func (r *Rounds) Confirmed(term voting.Term) (round uint64) {
 
 // Await confirms term with a new round, for a status that must not take the
 // leader's word. It gives up after statusPatience, or once wanted reports false.
-func (r *Rounds) Await(term voting.Term, wanted func() bool) (confirmed bool) {
+func (r *Rounds) Await(term logpos.Term, wanted func() bool) (confirmed bool) {
 	round, again := r.Next(term), time.NewTicker(AskAgain)
 	defer again.Stop()
 	for began := time.Now(); ; {

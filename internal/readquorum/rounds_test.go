@@ -1,6 +1,7 @@
 package readquorum
 
 import (
+	"holdout/internal/voting/quorum"
 	"slices"
 	"sync"
 	"testing"
@@ -48,7 +49,7 @@ func (r *rig) takeAsked() (asked []cluster.Process) {
 func (r *rig) attested(by cluster.Process, round uint64) *wire.Attested {
 	m := &wire.Attested{Attestation: voting.Attestation{Round: round, From: voting.ID(r.cluster.HostOf(by.Place())), Term: term}}
 	if hosts := r.cluster.Voting(); by == "ash/log" {
-		m.Members = &voting.Membership{Voters: voting.Half{Sites: hosts.Sites, Panel: hosts.Witnesses, PanelID: 1}}
+		m.Members = &voting.Membership{Voters: quorum.Half{Sites: hosts.Sites, Panel: hosts.Witnesses, PanelID: 1}}
 		for h := range (hosts.Sites | hosts.Witnesses).All() {
 			m.Members.IDs = append(m.Members.IDs, voting.ID(h))
 		}

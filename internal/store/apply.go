@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"fmt"
+	"holdout/internal/logpos"
 	"sync/atomic"
 	"time"
 
@@ -13,7 +14,6 @@ import (
 	"holdout/internal/store/repair"
 	"holdout/internal/store/storeconf"
 	"holdout/internal/store/transfer"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -133,7 +133,7 @@ func (a *applier) follow(ctx context.Context, m *wire.Apply) (advanced bool) {
 	a.databases.Unobstruct()
 
 	a.subscribe(d, m.Partitions)
-	a.noteLogHolds(d, m.Prev.Index+voting.Index(len(m.Entries)))
+	a.noteLogHolds(d, m.Prev.Index+logpos.Index(len(m.Entries)))
 	goOn := a.agrees(d, m.Prev) && d.Partitions().Followed().Without(m.Partitions).Len() == 0
 	if goOn && m.Prev.Index == db.Genesis {
 		goOn = a.take(ctx, d, &wire.Applied{Position: m.Prev})
@@ -178,7 +178,7 @@ func (a *applier) strand(why error) {
 // agrees checks that a released position can be of the same history as ours.
 // It cannot if an operator has forced a recovery, and the log is the truth then.
 // Within one era a log shows no store such a position.
-func (a *applier) agrees(d *db.DB, theirs voting.Position) bool {
+func (a *applier) agrees(d *db.DB, theirs logpos.Position) bool {
 	ours := d.Applied().Position
 	if theirs.Index <= ours.Index && theirs.Term > ours.Term || theirs.Index >= ours.Index && theirs.Term < ours.Term ||
 		theirs.Term == ours.Term && theirs.Mark != ours.Mark {
@@ -202,7 +202,7 @@ func (a *applier) take(ctx context.Context, d *db.DB, e *wire.Applied) bool {
 }
 
 // noteLogHolds notes that the own log has shown that it holds all that the store has applied.
-func (a *applier) noteLogHolds(d *db.DB, held voting.Index) {
+func (a *applier) noteLogHolds(d *db.DB, held logpos.Index) {
 	if held >= d.Applied().Index {
 		a.logHeardAt.Store(int64(a.Clock.Monotonic()))
 		d.ResumeWriting()

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"holdout/internal/logpos"
 	"math/rand/v2"
 	"runtime"
 	"sync"
@@ -13,7 +14,6 @@ import (
 	"holdout/internal/lab/simtest"
 	"holdout/internal/lab/storetest"
 	"holdout/internal/store/db"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -98,7 +98,7 @@ func TestCachedReadsAreExactWhileEntriesAreApplied(t *testing.T) {
 	for range 4 {
 		readers.Go(func() {
 			for !done() {
-				at := r.Last() - rand.N[voting.Index](8)
+				at := r.Last() - rand.N[logpos.Index](8)
 				if answer := s.fetch(wire.Fetch{At: at, Exact: true, Keys: storetest.Universe}); answer.Failure != "" {
 					continue
 				} else if err := r.Mismatch(storetest.Universe, answer); err != nil || answer.At != at {

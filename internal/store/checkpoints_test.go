@@ -3,6 +3,7 @@ package store
 import (
 	"crypto/rand"
 	"errors"
+	"holdout/internal/logpos"
 	"os"
 	"path/filepath"
 	"strings"
@@ -22,7 +23,6 @@ import (
 	"holdout/internal/store/db"
 	"holdout/internal/store/storeconf"
 	"holdout/internal/store/storedir"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -37,7 +37,7 @@ func (l *ledger) crashedApart() []*running {
 	return []*running{stores[0].restartOn(ahead), stores[1].restartOn(behind)}
 }
 
-func (l *ledger) momentAt(at voting.Index) backupfile.Moment {
+func (l *ledger) momentAt(at logpos.Index) backupfile.Moment {
 	e := l.All()[at]
 	return backupfile.Moment{Term: e.Position.Term, Index: at, Times: engine.Times{Time: e.Time, Uptime: e.Uptime}, Writes: e.Writes}
 }
@@ -260,7 +260,7 @@ func TestOnARealDiskNeitherAStageNorTheDataChangesTheOthersFiles(t *testing.T) {
 					t.Fatalf("going back to %d, where the other stood at %d: %v", end.Index, stood, err)
 				}
 			}
-			expect := func(at voting.Index) {
+			expect := func(at logpos.Index) {
 				t.Helper()
 				s.expectStateAt(at)
 				if err := errors.Join(l.differs(s, wire.Fetch{At: at, Exact: true}), s.stop()); err != nil {
@@ -269,7 +269,7 @@ func TestOnARealDiskNeitherAStageNorTheDataChangesTheOthersFiles(t *testing.T) {
 			}
 			expect(l.Last())
 			before := l.cluster
-			l.recoverAt(voting.Position{Term: end.Term, Index: end.Index})
+			l.recoverAt(logpos.Position{Term: end.Term, Index: end.Index})
 			l.restartLog("two")
 			s = l.startOn(s.self, dir, vfs.Default)
 			expect(stood)

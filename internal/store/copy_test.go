@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"holdout/internal/logpos"
 	"slices"
 	"strings"
 	"testing"
@@ -14,12 +15,11 @@ import (
 	"holdout/internal/lab/storetest"
 	"holdout/internal/store/db"
 	"holdout/internal/store/transfer"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
 // trim makes a site's log forget all that it has so far.
-func (r *rig) trim(site string) voting.Index {
+func (r *rig) trim(site string) logpos.Index {
 	r.log(site).base.Store(uint64(r.Last()))
 	return r.Last()
 }
@@ -70,8 +70,8 @@ func testACopySaysWhenItWasMade(t *testing.T) {
 	s := r.start("one/store-0")
 	s.expectAll()
 	for _, active := range []format.Version{format.First, format.Second} {
-		for store, copied := range map[*running]voting.Index{source: 0, s: at} {
-			want := []voting.Index{copied}
+		for store, copied := range map[*running]logpos.Index{source: 0, s: at} {
+			want := []logpos.Index{copied}
 			if err := store.layout.Raise(active); err != nil {
 				t.Fatal(err)
 			}
@@ -80,7 +80,7 @@ func testACopySaysWhenItWasMade(t *testing.T) {
 				t.Errorf("in format %d, %s gave %+v, %v; want %v", active, store.self, got, err, want)
 			}
 			got, err = store.digest(t.Context(), &wire.Digest{ID: wire.DigestID(1), At: at, Partitions: db.Only(slices.Collect(source.owned().All())[0])})
-			if err != nil || !slices.Equal(got.Copied, []voting.Index{copied}) {
+			if err != nil || !slices.Equal(got.Copied, []logpos.Index{copied}) {
 				t.Errorf("in format %d, %s gave %+v, %v to a leader that asks; want %v", active, store.self, got, err, copied)
 			}
 		}
@@ -107,7 +107,7 @@ func TestACopyInManyRoundsLetsTheLogBeTrimmed(t *testing.T) {
 		}
 		r.Churn(1)
 		report := s.report()
-		if report.Needs > voting.Index(s.log.base.Load()) {
+		if report.Needs > logpos.Index(s.log.base.Load()) {
 			s.log.base.Store(uint64(report.Needs))
 		}
 		trimmedMeanwhile = trimmedMeanwhile || !report.Serving && report.Needs > first+20

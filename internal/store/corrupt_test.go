@@ -5,6 +5,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"holdout/internal/logpos"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -18,7 +19,6 @@ import (
 	"holdout/internal/store/checkpoint"
 	"holdout/internal/store/db"
 	"holdout/internal/store/storedir"
-	"holdout/internal/voting"
 )
 
 var wrecks = flag.Int("wrecks", 40, "how many damaged databases to compare with their history")
@@ -63,7 +63,7 @@ type pathRecord struct {
 // exactRecords is the records of each partition at an index, in path order.
 type exactRecords [cluster.Partitions][]pathRecord
 
-func exactAt(h *storetest.History, at voting.Index) *exactRecords {
+func exactAt(h *storetest.History, at logpos.Index) *exactRecords {
 	exact := new(exactRecords)
 	for key, value := range h.StateAt(at) {
 		if hash := cluster.KnownSecret.Hash([]byte(key)); value != nil {
@@ -132,7 +132,7 @@ func testADamagedDatabaseReadsExactlyOrNotAtAll(t *testing.T) {
 			}
 		}
 	}
-	sound, exact := storetest.Contents(s.crash(), s.Dir.Current()), map[voting.Index]*exactRecords{}
+	sound, exact := storetest.Contents(s.crash(), s.Dir.Current()), map[logpos.Index]*exactRecords{}
 	env, refused := s.Environment, 0
 	env.Log, env.Stop = slog.New(slog.DiscardHandler), func(err error) { t.Error(err) }
 	count := *wrecks

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"holdout/internal/logpos"
 	"strings"
 	"testing"
 
@@ -15,7 +16,7 @@ import (
 )
 
 // recoverAt has the rig's layout begin an era that keeps the log up to a position.
-func (r *rig) recoverAt(end voting.Position) {
+func (r *rig) recoverAt(end logpos.Position) {
 	kept := []voting.Stretch{{Term: end.Term, Index: end.Index, Committed: true}}
 	r.cluster = r.cluster.InEra(voting.Era{Number: 101, Founder: 1, End: end, Kept: kept})
 }
@@ -38,7 +39,7 @@ func testAStoreAheadOfARecoveryIsSetAsideBeforeItAnswers(t *testing.T) {
 	}
 	left = r.run(kept).crash()
 
-	r.recoverAt(voting.Position{Term: at.Term, Index: at.Index - 1})
+	r.recoverAt(logpos.Position{Term: at.Term, Index: at.Index - 1})
 	r.cluster.Version++
 	ahead := r.openOn(s.self, s.dir, left)
 	if got := ahead.Status().Applied; got.Index != 0 {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"holdout/internal/logpos"
 	"math/rand/v2"
 	"strings"
 	"sync/atomic"
@@ -17,7 +18,6 @@ import (
 	"holdout/internal/lab/storetest"
 	"holdout/internal/storage/backupfile"
 	"holdout/internal/store/db"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -30,7 +30,7 @@ func testRepeatsAndGapsChangeNothing(t *testing.T) {
 	r.log("one").silent.Store(true)
 	s := r.start("one/store-0")
 	last := r.Churn(30)
-	for _, stretch := range [][2]voting.Index{{1, 10}, {20, last}, {1, 5}, {7, 15}, {7, 9}, {16, last}, {15, 16}} {
+	for _, stretch := range [][2]logpos.Index{{1, 10}, {20, last}, {1, 5}, {7, 15}, {7, 9}, {16, last}, {15, 16}} {
 		s.send(r.Apply(stretch[0], stretch[1]))
 	}
 	s.await(16)
@@ -47,7 +47,7 @@ func TestTimeStandsStillAtAnEntryOfTheVotingCore(t *testing.T) {
 func testTimeStandsStillAtAnEntryOfTheVotingCore(t *testing.T) {
 	r := newRig(t)
 	last := r.Churn(3)
-	r.Entries = append(r.Entries, wire.Applied{Position: voting.Position{Term: 3, Index: last + 1}})
+	r.Entries = append(r.Entries, wire.Applied{Position: logpos.Position{Term: 3, Index: last + 1}})
 	s := r.start("one/store-0")
 	s.await(last + 1)
 	if report := s.report(); report.Time != storetest.TimeAt(last) || report.Writes != 10*uint64(last) {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"holdout/internal/logpos"
 	"math"
 	"testing"
 
@@ -8,7 +9,6 @@ import (
 	"holdout/internal/engine"
 	"holdout/internal/lab/storetest"
 	"holdout/internal/store/db"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -18,8 +18,8 @@ func FuzzPeer(f *testing.F) {
 	const entries = 3
 	all := cluster.PartitionSet{math.MaxUint64, math.MaxUint64, math.MaxUint64, math.MaxUint64}
 	next := func(effects ...engine.Effect) *wire.Apply {
-		return &wire.Apply{Base: db.Genesis, Partitions: all, Prev: voting.Position{Term: 2, Index: db.Genesis + entries}, Entries: []wire.Applied{
-			{Position: voting.Position{Term: 2, Index: db.Genesis + entries + 1}, Times: engine.Times{Time: -1}, Effects: effects},
+		return &wire.Apply{Base: db.Genesis, Partitions: all, Prev: logpos.Position{Term: 2, Index: db.Genesis + entries}, Entries: []wire.Applied{
+			{Position: logpos.Position{Term: 2, Index: db.Genesis + entries + 1}, Times: engine.Times{Time: -1}, Effects: effects},
 		}}
 	}
 	seeds := []wire.Message{

@@ -1,13 +1,13 @@
 package store
 
 import (
+	"holdout/internal/logpos"
 	"testing"
 
 	"holdout/internal/api/storeapi"
 	"holdout/internal/cluster"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/store/db"
-	"holdout/internal/voting"
 )
 
 func TestAStoreProvesJustThePositionsThatItHasPassed(t *testing.T) {
@@ -27,7 +27,7 @@ func testAStoreProvesJustThePositionsThatItHasPassed(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		for at, want := range map[voting.Position]bool{
+		for at, want := range map[logpos.Position]bool{
 			{Term: 3, Mark: 7, Index: first - 1}:     true,
 			{Term: 3, Mark: 7, Index: first}:         true,
 			{Term: 900, Mark: 8, Index: second}:      true,

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"flag"
 	"fmt"
+	"holdout/internal/logpos"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -15,7 +16,6 @@ import (
 	"holdout/internal/engine"
 	"holdout/internal/lab/storetest"
 	"holdout/internal/store/db"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -71,7 +71,7 @@ func (s *shuffle) write() {
 }
 
 // probe reads one partition at a recent position. The store may refuse, but never be wrong.
-func (s *shuffle) probe(store *running, p cluster.Partition, back voting.Index) (answered bool) {
+func (s *shuffle) probe(store *running, p cluster.Partition, back logpos.Index) (answered bool) {
 	d, err := store.databases.Serving()
 	if err != nil {
 		return false
@@ -155,7 +155,7 @@ func TestMovesAreExactAtEveryPositionAndAfterEveryCrash(t *testing.T) {
 					s.crash(i)
 				}
 				for _, store := range s.stores[:3] {
-					s.probe(store, cluster.Partition(s.dice.IntN(shuffled)), voting.Index(s.dice.IntN(3)*10))
+					s.probe(store, cluster.Partition(s.dice.IntN(shuffled)), logpos.Index(s.dice.IntN(3)*10))
 				}
 				time.Sleep(5 * time.Millisecond)
 			}

@@ -3,19 +3,19 @@ package store
 import (
 	"errors"
 	"fmt"
+	"holdout/internal/logpos"
 	"testing"
 
 	"holdout/internal/cluster"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/lab/storetest"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
 // A store fetches a partition from a peer that is ahead of it. Its own log then turns out to go another way.
 func TestAPartitionFromAnotherHistoryIsNeverServed(t *testing.T) {
 	t.Parallel()
-	for _, peersTerm := range []voting.Term{2, 3} {
+	for _, peersTerm := range []logpos.Term{2, 3} {
 		t.Run(fmt.Sprint("the peer is in term ", peersTerm), simtest.Subtest(func(t *testing.T) {
 			r := newRig(t)
 			other := *r
@@ -65,8 +65,8 @@ func testAStoreDoesNotStartOverOnWhatWasMeantForAnEarlierStart(t *testing.T) {
 	last := r.Churn(10)
 	s := r.startSite("one")[0]
 	s.log.silent.Store(true)
-	s.send(&wire.Apply{For: s.start + 2, Prev: voting.Position{Term: r.Term, Index: last + 5, Mark: 9}})
-	s.send(&wire.Apply{For: s.start + 2, Prev: voting.Position{Term: r.Term + 1, Index: last}})
+	s.send(&wire.Apply{For: s.start + 2, Prev: logpos.Position{Term: r.Term, Index: last + 5, Mark: 9}})
+	s.send(&wire.Apply{For: s.start + 2, Prev: logpos.Position{Term: r.Term + 1, Index: last}})
 	next := r.Apply(last, r.Churn(1))
 	next.For = s.start
 	s.send(next)

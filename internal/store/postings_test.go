@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"errors"
+	"holdout/internal/logpos"
 	"math"
 	"slices"
 	"strings"
@@ -20,7 +21,6 @@ import (
 	"holdout/internal/posting/stored"
 	"holdout/internal/storage/backupfile"
 	"holdout/internal/store/db"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -47,7 +47,7 @@ func newPostingRig(t *testing.T, accounts int) *postingRig {
 func (r *postingRig) add(effects []engine.Effect) {
 	r.Mu.Lock()
 	defer r.Mu.Unlock()
-	at := voting.Position{Term: r.Term, Index: voting.Index(len(r.Entries)), Mark: r.Mark}
+	at := logpos.Position{Term: r.Term, Index: logpos.Index(len(r.Entries)), Mark: r.Mark}
 	r.Entries = append(r.Entries, wire.Applied{Position: at, Times: r.postings.Times, Writes: uint64(at.Index), Effects: effects})
 }
 
@@ -63,7 +63,7 @@ func (r *postingRig) pay(entries int, pause time.Duration) {
 // siteAt answers the steps of queries as a log would, from some stores at one index.
 type siteAt struct {
 	stores    []*running
-	at        voting.Index
+	at        logpos.Index
 	forwarded *wire.Fetched
 }
 
@@ -119,7 +119,7 @@ func (r *postingRig) readAll(site *siteAt, q wire.PostingQuery) (all []postingge
 }
 
 // expectPostings compares the whole feed in both directions, and some whole statements, with the history.
-func (r *postingRig) expectPostings(stores []*running, at voting.Index) {
+func (r *postingRig) expectPostings(stores []*running, at logpos.Index) {
 	r.Helper()
 	site, want := &siteAt{stores: stores, at: at}, r.postings.Kept(r.All()[at].Times)
 	if got := r.readAll(site, wire.PostingQuery{Limit: 1000}); len(want) == 0 || !slices.Equal(got, want) {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"holdout/internal/logpos"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -15,7 +16,6 @@ import (
 	"holdout/internal/store/checkpoint"
 	"holdout/internal/store/db"
 	"holdout/internal/store/storeconf"
-	"holdout/internal/voting"
 )
 
 // The power fails before each sync, rename and removal of a store's first start, its flushes and a restart.
@@ -26,7 +26,7 @@ func TestNoPowerCutLeavesADatabaseShortOfItsReceipt(t *testing.T) {
 func testNoPowerCutLeavesADatabaseShortOfItsReceipt(t *testing.T) {
 	type cut struct {
 		disk *vfs.MemFS
-		told voting.Index
+		told logpos.Index
 	}
 	var (
 		mu     sync.Mutex
@@ -41,7 +41,7 @@ func testNoPowerCutLeavesADatabaseShortOfItsReceipt(t *testing.T) {
 		case errorfs.OpFileSync, errorfs.OpFileSyncData, errorfs.OpRename, errorfs.OpRemove:
 			mu.Lock()
 			defer mu.Unlock()
-			before := voting.Index(told.Load())
+			before := logpos.Index(told.Load())
 			for _, percent := range []int{0, 50, 50, 100} {
 				cuts = append(cuts, cut{memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}), before})
 			}

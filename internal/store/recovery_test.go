@@ -1,6 +1,7 @@
 package store
 
 import (
+	"holdout/internal/logpos"
 	"slices"
 	"testing"
 	"time"
@@ -20,7 +21,7 @@ import (
 )
 
 // apart has the log of site two die when it has sent its first store five entries more than the other.
-func (r *rig) apart() (ahead, behind *running, common voting.Index) {
+func (r *rig) apart() (ahead, behind *running, common logpos.Index) {
 	common = r.Churn(20)
 	stores := r.startSite("two")
 	r.log("two").silent.Store(true)
@@ -34,14 +35,14 @@ func (r *rig) apart() (ahead, behind *running, common voting.Index) {
 	return ahead, behind, common
 }
 
-func (s *running) feed(prev, last voting.Index) {
+func (s *running) feed(prev, last logpos.Index) {
 	s.log.eventually("the entries have arrived", func() bool {
 		s.send(s.log.Apply(prev, last))
 		return s.Status().Applied.Index == last
 	})
 }
 
-func (s *running) expectStateAt(at voting.Index) {
+func (s *running) expectStateAt(at logpos.Index) {
 	s.log.Helper()
 	keys := storetest.KeysIn(s.owned())
 	answer := s.fetch(wire.Fetch{Keys: keys})
@@ -134,7 +135,7 @@ func testAnAccountIsMadeToAgreeWithItsHoldsJustOnce(t *testing.T) {
 		t.Fatal(err)
 	}
 	left := s.crash()
-	r.cluster = r.cluster.InEra(voting.Era{Number: 101, Founder: 1, End: voting.Position{Index: at}}.Apart())
+	r.cluster = r.cluster.InEra(voting.Era{Number: 101, Founder: 1, End: logpos.Position{Index: at}}.Apart())
 	for range 2 {
 		s = s.restartOn(left)
 		if excesses, err := s.audit(t.Context(), share); err != nil || excesses != nil || s.Status().Applied != r.cluster.Era.End {

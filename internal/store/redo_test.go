@@ -1,6 +1,7 @@
 package store
 
 import (
+	"holdout/internal/logpos"
 	"testing"
 	"time"
 
@@ -11,7 +12,6 @@ import (
 	"holdout/internal/storage/datadir"
 	"holdout/internal/store/checkpoint"
 	"holdout/internal/store/db"
-	"holdout/internal/voting"
 )
 
 // startWithoutFlushes starts a site's stores on disks that have the whole history. They flush nothing more.
@@ -25,7 +25,7 @@ func (l *ledger) startWithoutFlushes(site string) []*running {
 }
 
 // workUntilLogged adds entries, and waits until the stores have synced them in their redo logs. A run then ends with the last.
-func (l *ledger) workUntilLogged(stores []*running) voting.Index {
+func (l *ledger) workUntilLogged(stores []*running) logpos.Index {
 	last := l.work(2)
 	for _, s := range stores {
 		l.eventually("Pebble has been given all", func() bool { return s.databases.Current().CommittedIndex() == last })
@@ -34,7 +34,7 @@ func (l *ledger) workUntilLogged(stores []*running) voting.Index {
 }
 
 // tearRunAfter zeroes the second half of the run that follows an index, and leaves its head and its length.
-func (s *running) tearRunAfter(disk vfs.FS, index voting.Index) {
+func (s *running) tearRunAfter(disk vfs.FS, index logpos.Index) {
 	path, offset, bytes, err := checkpoint.Of(s.databases.Current()).FindRun(disk, index)
 	if err != nil {
 		s.log.Fatal(err)
@@ -102,7 +102,7 @@ func testATailThatWasGivenUpIsNotOfferedAgain(t *testing.T) {
 	stores := l.startWithoutFlushes("two")
 	l.workUntilLogged(stores)
 	old, disk := checkpoint.Of(stores[0].databases.Current()), stores[0].crash()
-	elsewhere := db.AppliedState{Position: voting.Position{Term: l.All()[flushed+1].Position.Term + 1, Index: flushed + 1}}
+	elsewhere := db.AppliedState{Position: logpos.Position{Term: l.All()[flushed+1].Position.Term + 1, Index: flushed + 1}}
 	if end := old.OfferedEnd(disk, elsewhere, flushed); end.Index > elsewhere.Index {
 		t.Fatalf("a store that has flushed %v offers to go forward to %v", elsewhere.Position, end)
 	}

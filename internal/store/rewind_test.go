@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"holdout/internal/logpos"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -23,7 +24,6 @@ import (
 	"holdout/internal/store/checkpoint"
 	"holdout/internal/store/db"
 	"holdout/internal/store/storedir"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -42,7 +42,7 @@ func (r *rig) plan(stores []*running) (backupfile.Moment, map[cluster.Process]st
 }
 
 // recoverFrom gives the orders, cuts the power, and starts the stores in the new era.
-func (r *rig) recoverFrom(stores []*running) voting.Index {
+func (r *rig) recoverFrom(stores []*running) logpos.Index {
 	r.Helper()
 	end, shares := r.plan(stores)
 	if shares == nil {
@@ -57,7 +57,7 @@ func (r *rig) recoverFrom(stores []*running) voting.Index {
 		}
 		disks = append(disks, s.crash())
 	}
-	r.recoverAt(voting.Position{Term: end.Term, Index: end.Index})
+	r.recoverAt(logpos.Position{Term: end.Term, Index: end.Index})
 	r.restartLog(stores[0].self.Place())
 	for i, s := range stores {
 		stores[i] = s.restartOn(disks[i])
@@ -73,7 +73,7 @@ func (r *rig) restartLog(site string) {
 }
 
 // expectSiteAt checks every record that any store has, and that none is missing.
-func (l *ledger) expectSiteAt(stores []*running, at voting.Index) {
+func (l *ledger) expectSiteAt(stores []*running, at logpos.Index) {
 	l.Helper()
 	state, lacking := l.StateAt(at), cluster.AllPartitions()
 	for _, s := range stores {
@@ -111,7 +111,7 @@ func (s *running) powerCut() *vfs.MemFS {
 	return left
 }
 
-func (l *ledger) work(steps int) voting.Index {
+func (l *ledger) work(steps int) logpos.Index {
 	for range steps {
 		l.trade(2, 10)
 		l.Churn(1)
@@ -266,7 +266,7 @@ func testAPartitionThatIsHandedOnDuringARecoveryIsNotLost(t *testing.T) {
 		t.Fatal(err)
 	}
 	disk := s.crash()
-	l.recoverAt(voting.Position{Term: end.Term, Index: end.Index})
+	l.recoverAt(logpos.Position{Term: end.Term, Index: end.Index})
 	if lost := leaving.Without(s.restartOn(disk).databases.Current().Served()); lost.Len() > 0 {
 		t.Fatalf("the era begins without the partitions %v", lost)
 	}
@@ -417,7 +417,7 @@ func testAStoreGoesBackOnlyInTheEraThatItWasOrderedFor(t *testing.T) {
 	if _, err := (storedir.Dir{Files: halfway, Root: s.dir}).KeepForOperator(time.Unix(0, 0)); err != nil {
 		t.Fatal(err)
 	}
-	l.recoverAt(voting.Position{Term: end.Term, Index: end.Index})
+	l.recoverAt(logpos.Position{Term: end.Term, Index: end.Index})
 	l.restartLog("two")
 	for _, disk := range []*vfs.MemFS{left, halfway} {
 		for range 2 {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"holdout/internal/logpos"
 	"slices"
 	"strings"
 	"testing"
@@ -17,7 +18,6 @@ import (
 	"holdout/internal/store/storeconf"
 	"holdout/internal/store/storedir"
 	"holdout/internal/store/transfer"
-	"holdout/internal/voting"
 )
 
 // lastTwo is the only two copies, at different positions, each with flipped bits in its largest file of some kind.
@@ -276,7 +276,7 @@ func TestOfTwoDatabasesNeitherIsDeletedOnADoubtfulOffer(t *testing.T) {
 	for _, ahead := range []string{"data", "previous"} {
 		s := storedir.Dir{Files: vfs.NewMem(), Root: "/"}
 		for _, on := range []storedir.Dir{s, {Files: s.Files, Root: "/", UsePrevious: true}} {
-			at := voting.Position{Index: 5, Term: 1}
+			at := logpos.Position{Index: 5, Term: 1}
 			if on.Current() == "/"+ahead {
 				at.Index++
 			}

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"fmt"
+	"holdout/internal/logpos"
 	"slices"
 	"strings"
 	"testing"
@@ -18,7 +19,6 @@ import (
 	"holdout/internal/store/db"
 	"holdout/internal/store/storeconf"
 	"holdout/internal/store/transfer"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -55,7 +55,7 @@ func counted(value []byte, now engine.Uptime) []byte {
 }
 
 // trade adds entries in which free ids are posted or held, and open holds settle.
-func (l *ledger) trade(entries, each int) voting.Index {
+func (l *ledger) trade(entries, each int) logpos.Index {
 	for range entries {
 		var effects []engine.Effect
 		for i, from := 0, l.Random.IntN(len(l.keys)); i < each; i++ {
@@ -116,7 +116,7 @@ func TestIDsAreExactAtEveryPositionAndAfterEveryCrash(t *testing.T) {
 	s, exact := l.start("one/store-0"), 0
 	for round := range 12 {
 		s.await(l.trade(200, 10))
-		for _, back := range []voting.Index{0, 1, 30, 190} {
+		for _, back := range []logpos.Index{0, 1, 30, 190} {
 			err := l.differs(s, wire.Fetch{At: l.Last() - back, Exact: true})
 			if err == nil {
 				exact++
@@ -164,7 +164,7 @@ func testAnIDIsKeptForThePositionsThatCanStillBeRead(t *testing.T) {
 	if err := d.Whitebox().WriteOldest(); err != nil {
 		t.Fatal(err)
 	}
-	for at, found := range map[voting.Index]bool{posted: true, l.Last(): false} {
+	for at, found := range map[logpos.Index]bool{posted: true, l.Last(): false} {
 		answer, err := d.Read(&wire.Fetch{At: at, Exact: true, Keys: l.keys}, storetest.GoOn)
 		if err != nil || (answer.Values[0] != nil) != found {
 			t.Fatalf("at index %d: %+v, %v", at, answer, err)

@@ -7,7 +7,7 @@ import (
 	"holdout/internal/voting/quorum"
 )
 
-// These names moved to packages logpos, quorum and linkstat. They remain here until every importer has followed.
+// These are short names, for use inside this package, for what it takes from logpos, quorum and linkstat.
 
 type (
 	Term     = logpos.Term

@@ -2,6 +2,8 @@ package wire
 
 import (
 	"bytes"
+	"holdout/internal/logpos"
+	"holdout/internal/voting/quorum"
 	"reflect"
 	"testing"
 
@@ -25,7 +27,7 @@ func (f *filler) fill(v reflect.Value) {
 	case *engine.Owner: // it does not travel
 		return
 	case *voting.ID:
-		*target = voting.ID(f.next % voting.MaxHost)
+		*target = voting.ID(f.next % quorum.MaxHost)
 		return
 	case *voting.Message:
 		*target = voting.Message{From: 1, To: 2, Body: &voting.Heartbeat{Term: 3}}
@@ -103,14 +105,14 @@ func isEarlierForm(got, m Message) bool {
 		if earlier.Callers = NoCallers; reflect.DeepEqual(got, &earlier) {
 			return true
 		}
-		earlier.Answered = voting.Position{}
+		earlier.Answered = logpos.Position{}
 		return reflect.DeepEqual(got, &earlier)
 	case *Standing:
 		earlier := *m
 		if earlier.Callers = NoCallers; reflect.DeepEqual(got, &earlier) {
 			return true
 		}
-		earlier.Holds = voting.Position{}
+		earlier.Holds = logpos.Position{}
 		return reflect.DeepEqual(got, &earlier)
 	case *Apply:
 		earlier := *m
@@ -118,7 +120,7 @@ func isEarlierForm(got, m Message) bool {
 		return reflect.DeepEqual(got, &earlier)
 	case *Replies:
 		earlier := *m
-		earlier.Released = voting.Position{}
+		earlier.Released = logpos.Position{}
 		return reflect.DeepEqual(got, &earlier)
 	}
 	digested, ok := m.(*Digested)

@@ -1,7 +1,7 @@
 package wire
 
-import "holdout/internal/voting"
+import "holdout/internal/logpos"
 
 // HoldsNone is a Standing's Holds, before format.Second, where that would be zero.
 // In that format a gateway of release 1.1.0 follows a leader without any proof if it is sent zero.
-var HoldsNone = voting.Position{Index: 1}
+var HoldsNone = logpos.Position{Index: 1}

@@ -5,6 +5,8 @@
 package wire
 
 import (
+	"holdout/internal/logpos"
+	"holdout/internal/voting/quorum"
 	"math"
 	"time"
 
@@ -27,10 +29,10 @@ type Hello struct {
 	// HeldUp means that its clients' writes wait for longer than they should.
 	HeldUp bool
 	// Unheard is the sites whose logs have not answered it lately.
-	Unheard voting.HostSet
+	Unheard quorum.HostSet
 	Heavy   bool // the probe is of the heavy stream, and travels on its lane
 	// Answered is the furthest position that the gateway has answered from in this era.
-	Answered voting.Position
+	Answered logpos.Position
 	Callers  Callers // at this gateway, for its leader only. Since format.Second
 	// RetentionSetting is id_retention in the gateway's cluster file. Since format.Third.
 	RetentionSetting time.Duration
@@ -58,7 +60,7 @@ func (c Callers) And(other Callers) Callers {
 // Standing is a log's answer to Hello, and to a request that it cannot serve.
 // A log also sends it unasked to every gateway when it starts or stops leading.
 type Standing struct {
-	Term    voting.Term
+	Term    logpos.Term
 	Leading bool // it is the leader of Term, and takes batches and reads
 	// Opening means that it is about to be elected in Term, or has just been. It keeps
 	// whatever it is sent until it can serve it, so a gateway need not wait for that.
@@ -71,14 +73,14 @@ type Standing struct {
 	// Bottleneck says which of a leader's links are full, if writes wait for any.
 	Bottleneck string
 	// Holds is the last entry that a leader's log has in the term that the gateway last gave as Answered.
-	Holds   voting.Position
+	Holds   logpos.Position
 	Callers Callers // at all other gateways. Since format.Second
 }
 
 // Roster is the last completed voting set. It decides nothing: gateways recall it
 // so that status can name the sites to bring back once they are all down.
 type Roster struct {
-	Voters, Panel voting.HostSet
+	Voters, Panel quorum.HostSet
 	Changes       uint64
 }
 
@@ -156,14 +158,14 @@ type Replies struct {
 	Forgotten bool            // the stream is unknown: none of its batches will execute from now on
 	Replies   []engine.Reply  // one for each command of the form of the batch that ran
 	Heavy     bool            // as the batch was
-	Released  voting.Position // at or after the batch's entry
+	Released  logpos.Position // at or after the batch's entry
 }
 
 // Read asks the leader to vouch for a position and have Keys read there.
 // The stores answer the gateway directly, with one Fetched each.
 type Read struct {
 	ID   uint64      // new for each attempt, and never reused by a later start
-	Term voting.Term // only its leader may serve the read, since that is the term which the gateway confirms
+	Term logpos.Term // only its leader may serve the read, since that is the term which the gateway confirms
 	Keys [][]byte
 	Scan *Scan // instead of Keys
 	// Limits is the longest value wanted for each key. It is empty if none is.
@@ -197,7 +199,7 @@ const ScanSlackBits = 11
 type Fetch struct {
 	ID      uint64
 	ReplyTo cluster.Process
-	At      voting.Index
+	At      logpos.Index
 	Exact   bool // as of At itself; otherwise as of any position from At on
 	Keys    [][]byte
 	Slots   []uint32 // the asker's number for each key, returned as it is
@@ -236,9 +238,9 @@ type Fetched struct {
 	ID           uint64
 	Failure      string // if set, nothing else is: ask again
 	TooLarge     bool   // the values pass the size limit: ask for fewer
-	At           voting.Index
-	Term         voting.Term // of the entry at At
-	Mark         voting.Mark // of that term
+	At           logpos.Index
+	Term         logpos.Term // of the entry at At
+	Mark         logpos.Mark // of that term
 	engine.Times             // at At
 	Present      engine.Time // as in the Fetch
 	Slots        []uint32
@@ -254,12 +256,12 @@ type Fetched struct {
 // Apply feeds a store the released entries after Prev, cut down to the partitions
 // that it asked for. One without entries is a keep-alive.
 type Apply struct {
-	Base     voting.Index // the log holds only what follows; a store below it must copy from a peer
-	Unwanted voting.Index // the log would trim up to here, if the store had flushed as far
+	Base     logpos.Index // the log holds only what follows; a store below it must copy from a peer
+	Unwanted logpos.Index // the log would trim up to here, if the store had flushed as far
 	// Partitions is what Entries were cut down to. A store that follows any other
 	// partition takes none of them, so a stale feed cannot leave a hole.
 	Partitions cluster.PartitionSet
-	Prev       voting.Position
+	Prev       logpos.Position
 	Entries    []Applied
 	// For is the Start of the report that the log goes by. Another start may be on another disk, which the log has not judged. Since format.Second.
 	For uint64
@@ -267,7 +269,7 @@ type Apply struct {
 
 // Applied is one log entry as a store sees it.
 type Applied struct {
-	Position     voting.Position
+	Position     logpos.Position
 	engine.Times        // zero for an entry of the voting core: time stands still
 	Writes       uint64 // likewise zero
 	Effects      []engine.Effect
@@ -277,11 +279,11 @@ type Applied struct {
 // the store's own log after each Apply that moved it on.
 type Report struct {
 	Start        uint64          // names this start of the store
-	Applied      voting.Position // the next Apply should follow this
+	Applied      logpos.Position // the next Apply should follow this
 	engine.Times                 // of Applied
 	Writes       uint64          // of Applied
-	Flushed      voting.Index    // what a restart would keep; zero for a store that is damaged or rebuilding
-	Needs        voting.Index    // the log should hold what follows: Flushed, even of a store that is rebuilding
+	Flushed      logpos.Index    // what a restart would keep; zero for a store that is damaged or rebuilding
+	Needs        logpos.Index    // the log should hold what follows: Flushed, even of a store that is rebuilding
 	Serving      bool            // false while it rebuilds, or its disk hangs
 	Cold         bool            // it has yet to fill its cache with some of what it serves
 	Full         bool            // reads have been queueing for its workers without a break
@@ -334,7 +336,7 @@ type Nominate struct {
 
 	// From format.Third on, a question for holds has an ID, and its answer then says how much it proves.
 	ID uint64
-	At voting.Index // a store that has not applied this entry proves nothing
+	At logpos.Index // a store that has not applied this entry proves nothing
 }
 
 // Nominees is a slice of the answer to Nominate. The leader checks each again before it acts.

@@ -2,18 +2,18 @@ package wire
 
 import (
 	"encoding/binary"
+	"holdout/internal/logpos"
 
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
 	"holdout/internal/engine"
 	"holdout/internal/idceiling"
-	"holdout/internal/voting"
 )
 
 // Preload asks a store of the log's own site for one page of what the log keeps in memory. Since format.Third.
 type Preload struct {
 	ID uint64
-	At voting.Index // the answer must be as of this position or a later one
+	At logpos.Index // the answer must be as of this position or a later one
 	// Partitions has only one, whose accounts, open holds and streams are wanted, unless IDs is set.
 	Partitions cluster.PartitionSet
 	// IDs asks for the partitions' settled ids instead. All pages together have at least those that had settled by At.
@@ -25,7 +25,7 @@ type Preload struct {
 type Preloaded struct {
 	ID      uint64
 	Failure string // if set, nothing else is
-	At      voting.Position
+	At      logpos.Position
 	Cursor  []byte // for the next page; empty after the last
 	Records []engine.Effect
 	IDs     []SettledID
@@ -44,12 +44,12 @@ func (m *Preload) append(b []byte) []byte {
 }
 
 func (m *Preload) read(r *codec.Reader) {
-	m.ID, m.At, m.Partitions = r.Uint(), voting.Index(r.Uint()), cluster.ReadPartitionSet(r)
+	m.ID, m.At, m.Partitions = r.Uint(), logpos.Index(r.Uint()), cluster.ReadPartitionSet(r)
 	m.IDs, m.Cursor = r.Bool(), readValue(r)
 }
 
 func (m *Preloaded) append(b []byte) []byte {
-	b = voting.AppendPosition(codec.AppendBytes(codec.AppendUint(b, m.ID), m.Failure), m.At)
+	b = logpos.AppendPosition(codec.AppendBytes(codec.AppendUint(b, m.ID), m.Failure), m.At)
 	b = engine.AppendEffects(appendValue(b, m.Cursor), m.Records)
 	b = appendList(b, m.IDs, func(b []byte, id SettledID) []byte {
 		return codec.AppendInt(binary.LittleEndian.AppendUint64(b, id.Hash), id.ForgetAt)
@@ -58,7 +58,7 @@ func (m *Preloaded) append(b []byte) []byte {
 }
 
 func (m *Preloaded) read(r *codec.Reader) {
-	m.ID, m.Failure, m.At = r.Uint(), r.Text(), voting.ReadPosition(r)
+	m.ID, m.Failure, m.At = r.Uint(), r.Text(), logpos.ReadPosition(r)
 	m.Cursor, m.Records = readValue(r), engine.ReadEffects(r)
 	m.IDs = readList(r, func(r *codec.Reader) (id SettledID) {
 		for shift := 0; shift < 64; shift += 8 {

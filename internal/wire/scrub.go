@@ -3,14 +3,14 @@ package wire
 import (
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
-	"holdout/internal/voting"
+	"holdout/internal/logpos"
 )
 
 // Digest asks a store to sum up some partitions as of exactly one position. That
 // can take long, so the leader repeats it, and the store gives up if it does not.
 type Digest struct {
 	ID          uint64 // another one ends the work on the last
-	At          voting.Index
+	At          logpos.Index
 	Partitions  cluster.PartitionSet
 	RestPerWork int // the store rests so many times as long as it works
 }
@@ -32,7 +32,7 @@ type Digested struct {
 	Sums    []Sums // one for each of the partitions, in their order
 	// Copied has, for each too, the index as of which it was copied from another store, or 0
 	// if it never was. Before format 6 it is sent only to a leader that asks.
-	Copied []voting.Index
+	Copied []logpos.Index
 }
 
 // Outvoted tells a store that most copies contradict some of the Sums of its
@@ -81,7 +81,7 @@ func (m *Digest) append(b []byte) []byte {
 }
 
 func (m *Digest) read(r *codec.Reader) {
-	m.ID, m.At = r.Uint(), voting.Index(r.Uint())
+	m.ID, m.At = r.Uint(), logpos.Index(r.Uint())
 	m.Partitions, m.RestPerWork = cluster.ReadPartitionSet(r), readLimit(r)
 }
 
@@ -90,13 +90,13 @@ func (m *Digested) append(b []byte) []byte {
 	if len(m.Copied) == 0 {
 		return b
 	}
-	return appendList(b, m.Copied, codec.AppendUint[voting.Index])
+	return appendList(b, m.Copied, codec.AppendUint[logpos.Index])
 }
 
 func (m *Digested) read(r *codec.Reader) {
 	m.ID, m.Failure = r.Uint(), r.Text()
 	if m.Sums = readListOf(r, cluster.Partitions, readSums); r.Len() > 0 {
-		m.Copied = readList(r, func(r *codec.Reader) voting.Index { return voting.Index(r.Uint()) })
+		m.Copied = readList(r, func(r *codec.Reader) logpos.Index { return logpos.Index(r.Uint()) })
 		if len(m.Copied) == 0 || len(m.Copied) != len(m.Sums) {
 			r.Fail()
 		}

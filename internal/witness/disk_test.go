@@ -2,6 +2,8 @@ package witness
 
 import (
 	"errors"
+	"holdout/internal/logpos"
+	"holdout/internal/voting/quorum"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -31,7 +33,7 @@ func newFolder(t *testing.T) process.Config {
 }
 
 // putState writes a file whose second slot has a term, and whose first has the term before.
-func putState(t *testing.T, c process.Config, host voting.Host, term voting.Term, stamp uint32) {
+func putState(t *testing.T, c process.Config, host quorum.Host, term logpos.Term, stamp uint32) {
 	t.Helper()
 	older, newer := voting.WitnessGenesis(host), voting.WitnessGenesis(host)
 	older.Term, newer.Term = term-1, term
@@ -41,7 +43,7 @@ func putState(t *testing.T, c process.Config, host voting.Host, term voting.Term
 }
 
 // termAtStart is zero if the witness finds no state.
-func termAtStart(c process.Config, active format.Version, fs vfs.FS) (voting.Term, error) {
+func termAtStart(c process.Config, active format.Version, fs vfs.FS) (logpos.Term, error) {
 	d, err := openDisk(inFormat(c, active), fs)
 	if err != nil {
 		return 0, err
@@ -51,7 +53,7 @@ func termAtStart(c process.Config, active format.Version, fs vfs.FS) (voting.Ter
 
 func TestAnotherWitnesssStateIsRefused(t *testing.T) {
 	c := newFolder(t)
-	refused := func(what string, host voting.Host, stamp uint32, active format.Version) {
+	refused := func(what string, host quorum.Host, stamp uint32, active format.Version) {
 		t.Helper()
 		putState(t, c, host, 9, stamp)
 		if term, err := termAtStart(c, active, vfs.Default); !errors.Is(err, errForeignState) {
@@ -123,7 +125,7 @@ func (f badFile) WriteAt(b []byte, offset int64) (int, error) {
 }
 
 func TestAStartRewritesTheUnreadableSlotsAndNoOthers(t *testing.T) {
-	for bad, want := range map[[slotCount]bool]voting.Term{{}: 5, {true, false}: 5, {false, true}: 4, {true, true}: 0} {
+	for bad, want := range map[[slotCount]bool]logpos.Term{{}: 5, {true, false}: 5, {false, true}: 4, {true, true}: 0} {
 		for _, errno := range []error{syscall.EIO, syscall.EBADMSG} {
 			c, disk := newFolder(t), &badSlots{FS: vfs.Default, bad: bad, err: errno}
 			putState(t, c, hostOf(c), 5, c.Stamp())

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"holdout/internal/logpos"
 	"io"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -117,9 +118,9 @@ func (s *slots) close() error { return s.file.Close() }
 // The position and the stamp stand where earlier releases do not look, so that they need not wait for a format.
 func encodeSlot(generation uint64, state voting.WitnessState, stamp uint32) []byte {
 	slot, released := make([]byte, slotBytes), state.Bulletin.Released
-	state.Bulletin.Released = voting.Position{}
+	state.Bulletin.Released = logpos.Position{}
 	b := codec.AppendBytes(codec.AppendUint(nil, generation), state.Append(nil))
-	copy(slot[crc32.Size:], codec.AppendUint(voting.AppendPosition(b, released), stamp))
+	copy(slot[crc32.Size:], codec.AppendUint(logpos.AppendPosition(b, released), stamp))
 	binary.LittleEndian.PutUint32(slot, crc32.Checksum(slot[crc32.Size:], castagnoli))
 	return slot
 }
@@ -128,7 +129,7 @@ func decodeSlot(slot []byte) (generation uint64, state voting.WitnessState, stam
 	r := codec.NewReader(slot[crc32.Size:])
 	generation = r.Uint()
 	state, err := voting.DecodeWitnessState(r.Bytes())
-	if released := voting.ReadPosition(r); released != (voting.Position{}) {
+	if released := logpos.ReadPosition(r); released != (logpos.Position{}) {
 		state.Bulletin.Released = released
 	}
 	stamp = uint32(r.Uint())

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"hash/crc32"
+	"holdout/internal/logpos"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -75,7 +76,7 @@ func newLeader(t *testing.T, c process.Config) *leader {
 }
 
 // mark sends heartbeats with a marker until a reply to one of them satisfies done.
-func (l *leader) mark(i voting.Index, done func(*voting.HeartbeatReply) bool) *voting.HeartbeatReply {
+func (l *leader) mark(i logpos.Index, done func(*voting.HeartbeatReply) bool) *voting.HeartbeatReply {
 	l.Helper()
 	l.sent++
 	for deadline := time.Now().Add(30 * time.Second); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
@@ -85,7 +86,7 @@ func (l *leader) mark(i voting.Index, done func(*voting.HeartbeatReply) bool) *v
 		}
 		l.network.Send(l.config.Self, transport.Control, wire.Encode(&wire.Voting{Message: voting.Message{
 			From: voting.ID(l.config.Layout.Current().HostOf("ash")), To: hostOf(l.config),
-			Body: &voting.Heartbeat{Term: 2, Sent: l.sent, Echo: reply.Nonce, Marker: voting.Position{Term: 2, Index: i}},
+			Body: &voting.Heartbeat{Term: 2, Sent: l.sent, Echo: reply.Nonce, Marker: logpos.Position{Term: 2, Index: i}},
 		}}))
 	}
 	l.Fatalf("marking %d, the last reply was %+v", i, l.latest.Load())
@@ -94,7 +95,7 @@ func (l *leader) mark(i voting.Index, done func(*voting.HeartbeatReply) bool) *v
 
 func vouched(r *voting.HeartbeatReply) bool { return r.Vouched }
 
-func holds(i voting.Index) func(*voting.HeartbeatReply) bool {
+func holds(i logpos.Index) func(*voting.HeartbeatReply) bool {
 	return func(r *voting.HeartbeatReply) bool { return r.Marker.Index == i }
 }
 
@@ -146,7 +147,7 @@ func TestAStalledDiskDelaysMarkersButNotPromises(t *testing.T) {
 	l.mark(2, holds(2))
 	stalled.Store(true)
 	before := s.Status().Syncs
-	for i := voting.Index(3); i <= 50; i++ {
+	for i := logpos.Index(3); i <= 50; i++ {
 		if reply := l.mark(i, vouched); reply.Marker.Index != 2 {
 			t.Fatalf("claimed %v, which is not synced", reply.Marker)
 		}
@@ -217,13 +218,13 @@ func TestACrashDuringASaveLeavesTheOldStateOrTheNew(t *testing.T) {
 		}
 		saved = state
 		for range random.IntN(3) {
-			saved = voting.WitnessState{Self: 1, Term: voting.Term(random.Uint32())}
+			saved = voting.WitnessState{Self: 1, Term: logpos.Term(random.Uint32())}
 			if err := s.save(saved); err != nil {
 				t.Fatal(err)
 			}
 		}
 		if life%2 == 0 {
-			s.file, tried = tearing{s.file, random}, voting.WitnessState{Self: 1, Term: voting.Term(random.Uint32())}
+			s.file, tried = tearing{s.file, random}, voting.WitnessState{Self: 1, Term: logpos.Term(random.Uint32())}
 			s.save(tried)
 		}
 		disk = disk.CrashClone(vfs.CrashCloneCfg{})
@@ -257,9 +258,9 @@ func TestOneFalseWordKeepsARestartedWitnessOut(t *testing.T) {
 }
 
 func TestEvidenceIsKeptWhereTheFirstReleaseDoesNotLook(t *testing.T) {
-	bare := voting.WitnessState{Self: 1, Term: 2, Marker: voting.Position{Term: 2, Index: 9}}
+	bare := voting.WitnessState{Self: 1, Term: 2, Marker: logpos.Position{Term: 2, Index: 9}}
 	state := bare
-	state.Bulletin.Released = voting.Position{Term: 2, Index: 7}
+	state.Bulletin.Released = logpos.Position{Term: 2, Index: 7}
 	slot := encodeSlot(3, state, 0)
 	if _, got, _, ok := decodeSlot(slot); !ok || got != state {
 		t.Errorf("it is read back as %+v", got)

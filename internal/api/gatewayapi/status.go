@@ -2,9 +2,9 @@
 package gatewayapi
 
 import (
+	"holdout/internal/logpos"
 	"reflect"
 
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -15,8 +15,8 @@ type Status struct {
 	Reason   string      `json:"reason,omitempty"`   // why not
 	Starting bool        `json:"starting,omitempty"` // its port for clients is not open yet
 	Leader   string      `json:"leader"`             // the site that it hears leading, or ""
-	Term     voting.Term `json:"term"`
-	LastLed  voting.Term `json:"last_led,omitempty"` // the latest term in which it has heard a leader
+	Term     logpos.Term `json:"term"`
+	LastLed  logpos.Term `json:"last_led,omitempty"` // the latest term in which it has heard a leader
 	Era      uint64      `json:"era,omitempty"`      // of its layout
 	Roster   wire.Roster `json:"roster"`             // as the last leader told it, even if that one is gone
 

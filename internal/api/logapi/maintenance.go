@@ -2,17 +2,18 @@ package logapi
 
 import (
 	"holdout/internal/cluster/planner"
+	"holdout/internal/logpos"
 	"holdout/internal/net/adminrpc"
-	"holdout/internal/voting"
+	"holdout/internal/voting/quorum"
 )
 
 // These begin what they name, and Status shows how it went. All but Vouch are for the leader.
 const (
 	// HandOver takes zero for the best placed voter, and answers with the successor.
-	HandOver adminrpc.Operation[voting.Host, voting.Host] = "handover"
+	HandOver adminrpc.Operation[quorum.Host, quorum.Host] = "handover"
 	KeepLead adminrpc.Operation[bool, struct{}]           = "keep-lead"
-	Drain    adminrpc.Operation[voting.Host, struct{}]    = "drain"
-	Undrain  adminrpc.Operation[voting.Host, struct{}]    = "undrain"
+	Drain    adminrpc.Operation[quorum.Host, struct{}]    = "drain"
+	Undrain  adminrpc.Operation[quorum.Host, struct{}]    = "undrain"
 	// Vouch takes the Start of the status that the operator judged by.
 	Vouch adminrpc.Operation[uint64, struct{}] = "vouch"
 )
@@ -36,6 +37,6 @@ const Scrub adminrpc.Operation[struct{}, ScrubOrder] = "scrub"
 
 // ScrubOrder names the pass that was ordered. It is lost if the term ends first.
 type ScrubOrder struct {
-	Term voting.Term `json:"Term"`
+	Term logpos.Term `json:"Term"`
 	Pass uint64      `json:"Pass"`
 }

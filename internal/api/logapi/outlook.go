@@ -4,26 +4,27 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/voting"
 	"holdout/internal/voting/policy"
+	"holdout/internal/voting/quorum"
 )
 
 // Outlook is a leader's evidence on how many more sites or regions can be lost.
 type Outlook struct {
 	Voting voting.Survey                        `json:"voting"`
-	Copies map[voting.Host]cluster.PartitionSet `json:"copies"` // what each site could serve now
+	Copies map[quorum.Host]cluster.PartitionSet `json:"copies"` // what each site could serve now
 	// Regions has the places of every region, including those of a single place, which the survey leaves out.
-	Regions []voting.HostSet `json:"regions,omitempty"`
+	Regions []quorum.HostSet `json:"regions,omitempty"`
 }
 
 // Downfall is the shortest series of losses that could stop writes. Each is of a whole region,
 // or of a site that is in none: see policy.RegionDownfall.
-func (o Outlook) Downfall() []voting.Host {
+func (o Outlook) Downfall() []quorum.Host {
 	return policy.RegionDownfall(o.Voting, o.Regions, o.covers)
 }
 
 // SiteDownfall is Downfall where only sites are lost, each by itself.
-func (o Outlook) SiteDownfall() []voting.Host { return policy.Downfall(o.Voting, o.covers) }
+func (o Outlook) SiteDownfall() []quorum.Host { return policy.Downfall(o.Voting, o.covers) }
 
-func (o Outlook) covers(sites voting.HostSet) bool {
+func (o Outlook) covers(sites quorum.HostSet) bool {
 	missing := cluster.AllPartitions()
 	for h := range sites.All() {
 		missing = missing.Without(o.Copies[h])
@@ -32,13 +33,13 @@ func (o Outlook) covers(sites voting.HostSet) bool {
 }
 
 // Without is the outlook once a host has been taken out of service in good order.
-func (o Outlook) Without(h voting.Host) Outlook {
+func (o Outlook) Without(h quorum.Host) Outlook {
 	o.Voting = policy.Without(o.Voting, h)
 	return o
 }
 
 // AfterLosing is the outlook just after some places have been lost at once, without warning.
-func (o Outlook) AfterLosing(places voting.HostSet) Outlook {
+func (o Outlook) AfterLosing(places quorum.HostSet) Outlook {
 	o.Voting = policy.AfterLosing(o.Voting, places)
 	return o
 }

@@ -2,6 +2,7 @@ package logapi
 
 import (
 	"holdout/internal/cluster"
+	"holdout/internal/logpos"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/voting"
 )
@@ -20,7 +21,7 @@ const (
 // A Refounding is an order to go on from the stores.
 type Refounding struct {
 	Layout []byte          `json:"Layout"` // encoded
-	Last   voting.Position `json:"Last"`   // of the log that the operator agreed to give up
+	Last   logpos.Position `json:"Last"`   // of the log that the operator agreed to give up
 }
 
 // A Veto is of the eras after one number, up to and including another.
@@ -32,7 +33,7 @@ type Veto struct {
 // Remains is what one site has left.
 type Remains struct {
 	Era      voting.Era                       `json:"Era"`      // that it would found, but for the number
-	Base     voting.Index                     `json:"Base"`     // its log holds what follows
+	Base     logpos.Index                     `json:"Base"`     // its log holds what follows
 	Bulletin voting.Bulletin                  `json:"Bulletin"` // its membership, and the tally at the end of its log
 	Stores   map[cluster.Process]StoreRemains `json:"Stores"`
 	// Committed is a tally up to which its log is known to be the voters' too. Release 1.0.0 gives none.
@@ -41,7 +42,7 @@ type Remains struct {
 
 // StoreRemains describes a store, of any site, that is serving and in touch with the log.
 type StoreRemains struct {
-	Applied voting.Position      `json:"Applied"`
+	Applied logpos.Position      `json:"Applied"`
 	Tally   voting.Tally         `json:"Tally"`
 	Serves  cluster.PartitionSet `json:"Serves"`
 }

@@ -2,6 +2,7 @@
 package logapi
 
 import (
+	"holdout/internal/logpos"
 	"time"
 
 	"holdout/internal/api/scrubapi"
@@ -20,7 +21,7 @@ type Status struct {
 	Writable bool          `json:"writable"`         // this log leads, and would take a write now
 	Refusal  string        `json:"refusal"`          // why not
 	Damage   string        `json:"damage,omitempty"` // why its log is empty, if that was damaged
-	Base     voting.Index  `json:"base"`             // the log holds what follows
+	Base     logpos.Index  `json:"base"`             // the log holds what follows
 	LogBytes int64         `json:"log_bytes"`
 	Room     Room          `json:"room"`
 	// Writes counts the client writes known to be released since the cluster was made.
@@ -66,7 +67,7 @@ type Status struct {
 type SiteStatus struct {
 	// InTouch, Match and Problem are the voting core's. Only the leader has them.
 	InTouch bool         `json:"in_touch"`
-	Match   voting.Index `json:"match"`
+	Match   logpos.Index `json:"match"`
 	Problem string       `json:"problem,omitempty"`
 
 	Whole bool `json:"whole"` // serving stores in touch have every partition
@@ -81,8 +82,8 @@ type SiteStatus struct {
 type StoreStatus struct {
 	InTouch bool         `json:"in_touch"`
 	Serving bool         `json:"serving"`
-	Applied voting.Index `json:"applied"`
-	Flushed voting.Index `json:"flushed"`
+	Applied logpos.Index `json:"applied"`
+	Flushed logpos.Index `json:"flushed"`
 	Writes  uint64       `json:"writes"`
 	// Foreign says why the log does not take its data for a copy, and what to do about that.
 	Foreign string `json:"foreign,omitempty"`
@@ -98,7 +99,7 @@ type Event struct {
 // Milestone is an election, a resignation or a change of seats, with its reason.
 type Milestone struct {
 	Event
-	At voting.Position `json:"at"` // the same at every site; orders milestones, whatever the clocks say
+	At logpos.Position `json:"at"` // the same at every site; orders milestones, whatever the clocks say
 }
 
 // RetentionStatus tells how long ids are remembered. Only a leader has it, and only from format.Third on.

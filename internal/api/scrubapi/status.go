@@ -3,10 +3,10 @@ package scrubapi
 
 import (
 	"fmt"
+	"holdout/internal/logpos"
 	"time"
 
 	"holdout/internal/cluster"
-	"holdout/internal/voting"
 )
 
 // Status is what the scrubber has done since its process started.
@@ -53,7 +53,7 @@ type Finding struct {
 	State      State             `json:"state"`
 	Stores     []cluster.Process `json:"stores"` // the minority, or all parties to a dispute
 	Difference string            `json:"difference"`
-	Index      voting.Index      `json:"index"` // at which it was seen
+	Index      logpos.Index      `json:"index"` // at which it was seen
 	Since      time.Time         `json:"since"` // in this state
 }
 

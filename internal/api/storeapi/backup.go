@@ -2,6 +2,7 @@ package storeapi
 
 import (
 	"holdout/internal/cluster"
+	"holdout/internal/logpos"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/storage/backupfile"
 	"holdout/internal/voting"
@@ -23,18 +24,18 @@ const Evidence adminrpc.Operation[struct{}, Stock] = "evidence"
 
 // Stock is what a store could export now.
 type Stock struct {
-	Applied    voting.Index         `json:"Applied"`
+	Applied    logpos.Index         `json:"Applied"`
 	Partitions cluster.PartitionSet `json:"Partitions"`
 
 	// Position is that of the applied entry, and Era is the latest that the store has heard of. Release 1.1.0 gives neither.
-	Position voting.Position `json:"position,omitzero"`
+	Position logpos.Position `json:"position,omitzero"`
 	Era      voting.Era      `json:"era,omitzero"`
 }
 
 // PinRequest asks a store to keep a position readable.
 type PinRequest struct {
 	Backup     uint64               `json:"Backup"` // any number that tells this one from others
-	At         voting.Index         `json:"At"`
+	At         logpos.Index         `json:"At"`
 	Partitions cluster.PartitionSet `json:"Partitions"`
 	// Disputed asks for this store's copy even of the partitions whose copies disagree.
 	Disputed bool `json:"Disputed,omitempty"`

@@ -2,23 +2,23 @@ package storeapi
 
 import (
 	"cmp"
+	"holdout/internal/logpos"
 	"maps"
 	"slices"
 
 	"holdout/internal/cluster"
 	"holdout/internal/storage/backupfile"
-	"holdout/internal/voting"
 )
 
 // A RecoverableRange is some partitions that a store can give, exactly, as of any index in a range.
 type RecoverableRange struct {
-	From       voting.Index         `json:"From"`
+	From       logpos.Index         `json:"From"`
 	Through    backupfile.Moment    `json:"Through"`
 	Partitions cluster.PartitionSet `json:"Partitions"`
 }
 
 // Has reports whether an index is within the range.
-func (r RecoverableRange) Has(at voting.Index) bool { return r.From <= at && at <= r.Through.Index }
+func (r RecoverableRange) Has(at logpos.Index) bool { return r.From <= at && at <= r.Through.Index }
 
 // Common finds the latest moment at which some stores have every partition, each from one
 // of its ranges, and says which partitions each has then. The shares are nil if there is none.
@@ -39,7 +39,7 @@ func Common(stores map[cluster.Process][]RecoverableRange) (at backupfile.Moment
 }
 
 // sharesAt takes from each store the reach that has most of what no other store has.
-func sharesAt(stores map[cluster.Process][]RecoverableRange, at voting.Index) map[cluster.Process]Share {
+func sharesAt(stores map[cluster.Process][]RecoverableRange, at logpos.Index) map[cluster.Process]Share {
 	var once, twice, taken cluster.PartitionSet
 	for _, reaches := range stores {
 		var has cluster.PartitionSet

@@ -1,12 +1,12 @@
 package storeapi
 
 import (
+	"holdout/internal/logpos"
 	"slices"
 
 	"holdout/internal/cluster"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/storage/backupfile"
-	"holdout/internal/voting"
 )
 
 // A forced recovery can go on from a site's stores when no log leads up to them. It asks what
@@ -22,17 +22,17 @@ const (
 type RecoveryInventory struct {
 	At         backupfile.Moment    `json:"At"`
 	Partitions cluster.PartitionSet `json:"Partitions"`
-	Floor      voting.Index         `json:"Floor"`             // the lowest that it can still go back to in memory
+	Floor      logpos.Index         `json:"Floor"`             // the lowest that it can still go back to in memory
 	Past       []RecoverableRange   `json:"Past,omitempty"`    // where its checkpoints lead, which after a crash may be beyond At
 	Layout     []byte               `json:"Layout"`            // encoded
 	Origin     string               `json:"Origin"`            // the backup that its data started from, if any
-	Lineage    []voting.Position    `json:"Lineage,omitempty"` // where its earlier terms ended, as far as it knows
+	Lineage    []logpos.Position    `json:"Lineage,omitempty"` // where its earlier terms ended, as far as it knows
 	TableBytes uint64               `json:"TableBytes,omitempty"`
 }
 
 // A Share is some partitions as of an index that the store has applied.
 type Share struct {
-	At         voting.Index         `json:"At"`
+	At         logpos.Index         `json:"At"`
 	Partitions cluster.PartitionSet `json:"Partitions"`
 }
 
@@ -55,10 +55,10 @@ type Excess struct {
 // passed reports whether the store is known to have applied the entry at a moment.
 // A term with its mark names one leader, and a leader writes each index once.
 func (r RecoveryInventory) passed(m backupfile.Moment) bool {
-	reaches := func(end voting.Position) bool {
+	reaches := func(end logpos.Position) bool {
 		return end.Term == m.Term && end.Mark == m.Mark && end.Index >= m.Index
 	}
-	return reaches(voting.Position{Term: r.At.Term, Index: r.At.Index, Mark: r.At.Mark}) || slices.ContainsFunc(r.Lineage, reaches)
+	return reaches(logpos.Position{Term: r.At.Term, Index: r.At.Index, Mark: r.At.Mark}) || slices.ContainsFunc(r.Lineage, reaches)
 }
 
 // ProvesOneHistory reports whether any one of the surveyed stores, at whichever site, has passed through both moments.

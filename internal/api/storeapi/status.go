@@ -3,7 +3,7 @@ package storeapi
 
 import (
 	"holdout/internal/cluster"
-	"holdout/internal/voting"
+	"holdout/internal/logpos"
 	"holdout/internal/wire"
 )
 
@@ -12,8 +12,8 @@ type Status struct {
 	Store      cluster.Process `json:"store"`
 	Serving    bool            `json:"serving"`
 	Problem    string          `json:"problem,omitempty"` // why it is not serving
-	Applied    voting.Position `json:"applied"`
-	Flushed    voting.Index    `json:"flushed"`
+	Applied    logpos.Position `json:"applied"`
+	Flushed    logpos.Index    `json:"flushed"`
 	Writes     uint64          `json:"writes"`     // client writes up to Applied
 	Partitions int             `json:"partitions"` // that the layout gives it
 	Missing    int             `json:"missing"`    // of those, the ones not yet on its disk

@@ -3,13 +3,13 @@ package planner
 import (
 	"errors"
 	"fmt"
+	"holdout/internal/voting/quorum"
 	"maps"
 	"slices"
 	"strings"
 
 	"holdout/internal/cluster"
 	"holdout/internal/format"
-	"holdout/internal/voting"
 )
 
 // Change is what an operator asks of the layout. All that is set happens in one
@@ -179,15 +179,15 @@ func (e *edit) addEntry() (err error) {
 	return nil
 }
 
-func (e *edit) hostFor(name string) (voting.Host, error) {
+func (e *edit) hostFor(name string) (quorum.Host, error) {
 	host := e.next.NextHost()
 	switch {
 	case e.next.HostOf(name) != 0:
 		return 0, fmt.Errorf("the cluster has a place %q already", name)
 	case e.next.Gone(cluster.LogAt(name)):
 		return 0, fmt.Errorf("%s was retired, and can never rejoin: give the new place a name of its own", name)
-	case host > voting.MaxHost:
-		return 0, fmt.Errorf("a cluster can have %d places in its life, and this one has had them", voting.MaxHost)
+	case host > quorum.MaxHost:
+		return 0, fmt.Errorf("a cluster can have %d places in its life, and this one has had them", quorum.MaxHost)
 	}
 	return host, nil
 }

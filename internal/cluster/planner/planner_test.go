@@ -2,6 +2,7 @@ package planner
 
 import (
 	"fmt"
+	"holdout/internal/voting/quorum"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -10,7 +11,6 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -254,20 +254,20 @@ func TestTheOnlyCopyIsNeverDroppedUnderChaos(t *testing.T) {
 
 func TestAPlaceLeavesOnceItHasNoVoteAndNoOnlyCopy(t *testing.T) {
 	c, _, err := Change{Retire: "ash"}.Apply(cluster.Loopback([]string{"ash", "chi"}, []string{"nyc"}, 1, 1000))
-	if err != nil || c.Voting().Retired != voting.Hosts(1) {
+	if err != nil || c.Voting().Retired != quorum.Hosts(1) {
 		t.Fatal(c, err)
 	}
 	whole := wire.Report{Layout: 1, Serving: true, Times: engine.Times{Time: engine.Time(1)}, Serves: cluster.AllPartitions(), Durable: cluster.AllPartitions()}
 	for name, facts := range map[string]Facts{
 		"it votes":             {Reports: map[cluster.Process]wire.Report{"chi/store-0": whole}},
-		"it has the only copy": {Reports: map[cluster.Process]wire.Report{"ash/store-0": whole}, Gone: voting.Hosts(1)},
+		"it has the only copy": {Reports: map[cluster.Process]wire.Report{"ash/store-0": whole}, Gone: quorum.Hosts(1)},
 	} {
 		if next, what := Step(c, facts); next != nil {
 			t.Errorf("although %s: %s", name, what)
 		}
 	}
-	c, _ = Step(c, Facts{Reports: map[cluster.Process]wire.Report{"chi/store-0": whole}, Gone: voting.Hosts(1)})
-	if !c.Gone("ash/log") || c.Voting().Sites != voting.Hosts(2) || c.Voting().Retired != voting.Hosts(1) {
+	c, _ = Step(c, Facts{Reports: map[cluster.Process]wire.Report{"chi/store-0": whole}, Gone: quorum.Hosts(1)})
+	if !c.Gone("ash/log") || c.Voting().Sites != quorum.Hosts(2) || c.Voting().Retired != quorum.Hosts(1) {
 		t.Fatalf("%+v", c.Layout)
 	}
 	if _, _, err := (Change{AddSite: &cluster.Site{Name: "ash"}}).Apply(c); err == nil || !strings.Contains(err.Error(), "never rejoin") {

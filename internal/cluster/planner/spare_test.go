@@ -1,12 +1,12 @@
 package planner
 
 import (
+	"holdout/internal/voting/quorum"
 	"strings"
 	"testing"
 	"time"
 
 	"holdout/internal/cluster"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -44,7 +44,7 @@ func TestAStoreIsGivenUpOnlyIfItsSiteCanRebuildIt(t *testing.T) {
 		"not yet":                 {func(_ *cluster.Cluster, f *Facts) { f.Downtime[dead] -= time.Second }, false, ""},
 		"rebuilding":              {func(_ *cluster.Cluster, f *Facts) { f.Reports[dead] = wire.Report{} }, false, ""},
 		"switched off":            {func(c *cluster.Cluster, _ *Facts) { c.Settings.RebuildAfter = 0 }, false, ""},
-		"in a drain":              {func(c *cluster.Cluster, f *Facts) { f.Drained = voting.Hosts(c.HostOf("chi")) }, false, ""},
+		"in a drain":              {func(c *cluster.Cluster, f *Facts) { f.Drained = quorum.Hosts(c.HostOf("chi")) }, false, ""},
 		"the only copy":           {func(_ *cluster.Cluster, f *Facts) { delete(f.Reports, "dal/store-0") }, false, "no other store in touch has a current copy"},
 		"a neighbour is down too": {func(_ *cluster.Cluster, f *Facts) { delete(f.Reports, "chi/store-1") }, false, "chi/store-1 does not serve"},
 		"no room": {func(_ *cluster.Cluster, f *Facts) {

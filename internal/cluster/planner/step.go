@@ -11,12 +11,12 @@
 package planner
 
 import (
+	"holdout/internal/voting/quorum"
 	"slices"
 	"time"
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -31,8 +31,8 @@ const (
 // Facts is what the leader knows.
 type Facts struct {
 	Reports map[cluster.Process]wire.Report // of the stores that are not silent
-	Gone    voting.HostSet                  // retired hosts that have no part in any vote
-	Drained voting.HostSet                  // sites that an operator is working on
+	Gone    quorum.HostSet                  // retired hosts that have no part in any vote
+	Drained quorum.HostSet                  // sites that an operator is working on
 	// Downtime is how long stores have been down while their sites served: see copies.Table.Tick.
 	Downtime map[cluster.Process]time.Duration
 	// Finished are the leaving gateways that have had the time to answer their last commands.
@@ -165,7 +165,7 @@ func (s *step) removePlaces() {
 	c.Entries = slices.DeleteFunc(c.Entries, func(entry cluster.Entry) bool { return entry.Retiring && s.leaves(entry.Name, entry.Host) })
 }
 
-func (s *step) leaves(place string, host voting.Host) bool {
+func (s *step) leaves(place string, host quorum.Host) bool {
 	if !s.Gone.Has(host) {
 		return false
 	}

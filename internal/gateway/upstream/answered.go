@@ -1,10 +1,10 @@
 package upstream
 
 import (
+	"holdout/internal/logpos"
 	"sync"
 
 	"holdout/internal/api/gatewayapi"
-	"holdout/internal/voting"
 )
 
 // Invariant: a gateway never answers from a leader that lacks what it has already answered from. That holds however
@@ -16,10 +16,10 @@ import (
 // answeredPosition is the furthest position that any shard has answered from.
 type answeredPosition struct {
 	mutex sync.Mutex
-	at    voting.Position
+	at    logpos.Position
 }
 
-func (a *answeredPosition) note(at voting.Position) {
+func (a *answeredPosition) note(at logpos.Position) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.at.Before(at) {
@@ -27,15 +27,15 @@ func (a *answeredPosition) note(at voting.Position) {
 	}
 }
 
-func (a *answeredPosition) position() voting.Position {
+func (a *answeredPosition) position() logpos.Position {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	return a.at
 }
 
 // shows reports whether a log's status proves that it holds a position.
-func shows(holds, at voting.Position) bool {
-	return at == voting.Position{} || holds.Term == at.Term && holds.Mark == at.Mark && holds.Index >= at.Index
+func shows(holds, at logpos.Position) bool {
+	return at == logpos.Position{} || holds.Term == at.Term && holds.Mark == at.Mark && holds.Index >= at.Index
 }
 
 const whyBehind = gatewayapi.LeaderIsBehind + ", and may be on an old disk"

@@ -1,10 +1,10 @@
 package upstream
 
 import (
+	"holdout/internal/logpos"
 	"time"
 
 	"holdout/internal/engine"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -23,9 +23,9 @@ type attempt struct {
 	tickets    []Ticket
 	commands   []engine.Command // one for each ticket; nil for a page
 	records    *engine.Table    // nil for a page
-	term       voting.Term
-	mark       voting.Mark     // of the first answer
-	floor      voting.Position // what the gateway had answered from when it was sent
+	term       logpos.Term
+	mark       logpos.Mark     // of the first answer
+	floor      logpos.Position // what the gateway had answered from when it was sent
 	round      uint64          // that must confirm the term
 	last       *wire.Fetched   // set once the stores have said all
 	fetchedIn  time.Duration   // how long that took
@@ -34,7 +34,7 @@ type attempt struct {
 	postings   bool            // it asks for a page of them
 	evaluating bool
 	begun      bool         // some store has answered
-	at         voting.Index // of the records so far
+	at         logpos.Index // of the records so far
 	sentAt     time.Duration
 	patience   time.Duration
 	retryAt    time.Duration // set once it is known to have failed
@@ -88,8 +88,8 @@ func (s *Reads) fetched(m *wire.Fetched) {
 	s.trim()
 }
 
-func (a *attempt) position() voting.Position {
-	return voting.Position{Term: a.term, Index: a.at, Mark: a.mark}
+func (a *attempt) position() logpos.Position {
+	return logpos.Position{Term: a.term, Index: a.at, Mark: a.mark}
 }
 
 // add takes one store's records, unless they are of another position than the rest,

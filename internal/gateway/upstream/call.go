@@ -1,12 +1,12 @@
 package upstream
 
 import (
+	"holdout/internal/logpos"
 	"time"
 
 	"holdout/internal/engine"
 	"holdout/internal/gateway/admission"
 	"holdout/internal/gateway/fifo"
-	"holdout/internal/voting"
 )
 
 // Call is the part of a client's request that its path reads and writes.
@@ -23,7 +23,7 @@ type Call struct {
 	Price    admission.Price
 	Followed [][]byte // keys that a read does not name, but that an earlier attempt found it to need
 
-	At      voting.Index // where the read path found the reply
+	At      logpos.Index // where the read path found the reply
 	present engine.Time  // the earliest that the read path has named for it, or zero: see reads.evaluate
 }
 
@@ -50,7 +50,7 @@ type Connection interface {
 	// ReadTimeouts counts the timeouts since a read was last answered.
 	ReadTimeouts() int
 	// LastRead is the position of the last read that the read path answered.
-	LastRead() voting.Index
+	LastRead() logpos.Index
 	// Present reports that the client is still waiting for its replies.
 	Present() bool
 }

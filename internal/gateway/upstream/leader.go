@@ -2,12 +2,13 @@ package upstream
 
 import (
 	"fmt"
+	"holdout/internal/logpos"
+	"holdout/internal/voting/quorum"
 	"slices"
 	"strings"
 	"time"
 
 	"holdout/internal/cluster"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -22,7 +23,7 @@ const (
 // leader can acknowledge nothing, so among those that lack nothing the choice affects only speed.
 type Leader struct {
 	Log     cluster.Process
-	Term    voting.Term
+	Term    logpos.Term
 	refusal string
 	opening bool // see wire.Standing
 }
@@ -41,12 +42,12 @@ type logStatuses []logStatus
 type logStatus struct {
 	wire.Standing
 	log   cluster.Process
-	host  voting.Host
+	host  quorum.Host
 	until time.Duration // when it is no longer believed
 	// proven means that it leads or is about to, and has shown in this term that it holds all that was answered.
 	proven bool
-	shown  voting.Position         // the last Holds that was enough; a later status may have been overtaken
-	fell   [MostFallen]voting.Term // the last terms in which it went silent while it led
+	shown  logpos.Position         // the last Holds that was enough; a later status may have been overtaken
+	fell   [MostFallen]logpos.Term // the last terms in which it went silent while it led
 }
 
 // of gives the statuses of these sites' logs, with whatever was heard of them.
@@ -62,7 +63,7 @@ func (all logStatuses) of(sites []cluster.Site) logStatuses {
 	return next
 }
 
-func (all logStatuses) hear(from cluster.Process, said wire.Standing, answered voting.Position, now time.Duration) {
+func (all logStatuses) hear(from cluster.Process, said wire.Standing, answered logpos.Position, now time.Duration) {
 	for i := range all {
 		if s := &all[i]; s.log == from {
 			if s.Leading && now >= s.until && s.fell[0] != s.Term {
@@ -76,7 +77,7 @@ func (all logStatuses) hear(from cluster.Process, said wire.Standing, answered v
 			if shows(said.Holds, answered) {
 				s.shown = said.Holds
 			} else if !unbroken {
-				s.shown = voting.Position{}
+				s.shown = logpos.Position{}
 			}
 			s.proven = (said.Leading || said.Opening) && (shows(s.shown, answered) || unbroken && answered.Term == said.Term)
 			s.Standing, s.until = said, now+Silence
@@ -85,7 +86,7 @@ func (all logStatuses) hear(from cluster.Process, said wire.Standing, answered v
 }
 
 // fallen counts the leaders of these terms that went silent while they led, and those that have neither done so yet nor stepped down.
-func (all logStatuses) fallen(terms []voting.Term, now time.Duration) (fallen, inDoubt int) {
+func (all logStatuses) fallen(terms []logpos.Term, now time.Duration) (fallen, inDoubt int) {
 	for _, s := range all {
 		for _, term := range terms {
 			switch leads := s.Leading && s.Term == term; {
@@ -119,10 +120,10 @@ func (all logStatuses) bottleneck(log cluster.Process) string {
 }
 
 // unheard is the sites whose logs have been silent for too long to be believed.
-func (all logStatuses) unheard(now time.Duration) (sites voting.HostSet) {
+func (all logStatuses) unheard(now time.Duration) (sites quorum.HostSet) {
 	for _, s := range all {
 		if now >= s.until {
-			sites |= voting.Hosts(s.host)
+			sites |= quorum.Hosts(s.host)
 		}
 	}
 	return sites

@@ -1,27 +1,27 @@
 package upstream
 
 import (
+	"holdout/internal/logpos"
 	"strings"
 	"testing"
 	"time"
 
 	"holdout/internal/cluster"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
 func TestALeaderThatLacksWhatWasAnsweredIsNotFollowed(t *testing.T) {
 	all := logStatuses{{log: "ash/log"}}
-	answered := voting.Position{Term: 3, Index: 50}
+	answered := logpos.Position{Term: 3, Index: 50}
 	for name, test := range map[string]struct {
 		said     wire.Standing
 		followed bool
 	}{
 		"a successor":                 {wire.Standing{Term: 4, Opening: true, Holds: answered}, true},
-		"one that is further on":      {wire.Standing{Term: 5, Leading: true, Holds: voting.Position{Term: 3, Index: 51}}, true},
-		"one that lost the last":      {wire.Standing{Term: 6, Leading: true, Holds: voting.Position{Term: 3, Index: 49}}, false},
+		"one that is further on":      {wire.Standing{Term: 5, Leading: true, Holds: logpos.Position{Term: 3, Index: 51}}, true},
+		"one that lost the last":      {wire.Standing{Term: 6, Leading: true, Holds: logpos.Position{Term: 3, Index: 49}}, false},
 		"one that never had the term": {wire.Standing{Term: 7, Leading: true}, false},
-		"the same term, led again":    {wire.Standing{Term: 3, Leading: true, Holds: voting.Position{Term: 3, Index: 20}}, false},
+		"the same term, led again":    {wire.Standing{Term: 3, Leading: true, Holds: logpos.Position{Term: 3, Index: 20}}, false},
 	} {
 		all.hear("ash/log", wire.Standing{Term: 3, Leading: true, Holds: answered}, answered, 0)
 		all.hear("ash/log", test.said, answered, Silence)
@@ -36,16 +36,16 @@ func TestALeaderThatLacksWhatWasAnsweredIsNotFollowed(t *testing.T) {
 
 // With two histories, a leader can fall behind what the gateway has answered without ever falling silent.
 func TestALeaderMustShowWhatIsAnsweredFromAnother(t *testing.T) {
-	before := voting.Position{Term: 3, Index: 50}
+	before := logpos.Position{Term: 3, Index: 50}
 	for name, test := range map[string]struct {
-		answered, holds voting.Position
+		answered, holds logpos.Position
 		followed        bool
 	}{
-		"nothing more, and a late word":       {before, voting.Position{}, true},
-		"its own writes, and a late word":     {voting.Position{Term: 5, Index: 60}, before, true},
-		"a late reply that it holds":          {voting.Position{Term: 3, Index: 55}, voting.Position{Term: 3, Index: 55}, true},
-		"a late reply that it lacks":          {voting.Position{Term: 3, Index: 55}, before, false},
-		"the writes of a rival of later term": {voting.Position{Term: 9, Index: 60}, voting.Position{}, false},
+		"nothing more, and a late word":       {before, logpos.Position{}, true},
+		"its own writes, and a late word":     {logpos.Position{Term: 5, Index: 60}, before, true},
+		"a late reply that it holds":          {logpos.Position{Term: 3, Index: 55}, logpos.Position{Term: 3, Index: 55}, true},
+		"a late reply that it lacks":          {logpos.Position{Term: 3, Index: 55}, before, false},
+		"the writes of a rival of later term": {logpos.Position{Term: 9, Index: 60}, logpos.Position{}, false},
 	} {
 		all := logStatuses{{log: "ash/log"}}
 		all.hear("ash/log", wire.Standing{Term: 5, Leading: true, Holds: before}, before, 0)
@@ -58,20 +58,20 @@ func TestALeaderMustShowWhatIsAnsweredFromAnother(t *testing.T) {
 
 func TestAnotherLeaderOfTheSameTermIsNotFollowed(t *testing.T) {
 	all := logStatuses{}.of([]cluster.Site{{Name: "chi", Host: 1}})
-	other := wire.Standing{Term: 5, Leading: true, Holds: voting.Position{Term: 5, Index: 90, Mark: 8}}
-	all.hear("chi/log", other, voting.Position{}, 0)
-	if all.hear("chi/log", other, voting.Position{Term: 5, Index: 20, Mark: 8}, 1); !all.leader(1).Known() {
+	other := wire.Standing{Term: 5, Leading: true, Holds: logpos.Position{Term: 5, Index: 90, Mark: 8}}
+	all.hear("chi/log", other, logpos.Position{}, 0)
+	if all.hear("chi/log", other, logpos.Position{Term: 5, Index: 20, Mark: 8}, 1); !all.leader(1).Known() {
 		t.Error("it does not follow the leader that it has answered from")
 	}
-	if all.hear("chi/log", other, voting.Position{Term: 5, Index: 20, Mark: 7}, 2); all.leader(2).Known() {
+	if all.hear("chi/log", other, logpos.Position{Term: 5, Index: 20, Mark: 7}, 2); all.leader(2).Known() {
 		t.Error("it follows the other")
 	}
 }
 
 func TestALeaderThatShowsNothingIsNotFollowed(t *testing.T) {
-	for _, holds := range []voting.Position{{}, wire.HoldsNone} {
+	for _, holds := range []logpos.Position{{}, wire.HoldsNone} {
 		all := logStatuses{{log: "ash/log"}}
-		if all.hear("ash/log", wire.Standing{Term: 4, Leading: true, Holds: holds}, voting.Position{Term: 3, Index: 50}, 0); all.leader(0).Known() {
+		if all.hear("ash/log", wire.Standing{Term: 4, Leading: true, Holds: holds}, logpos.Position{Term: 3, Index: 50}, 0); all.leader(0).Known() {
 			t.Errorf("a leader that holds %v is followed", holds)
 		}
 	}
@@ -82,15 +82,15 @@ func TestALeaderIsInDoubtUntilItStepsDownOrFallsSilent(t *testing.T) {
 	all := logStatuses{{log: "ash/log"}, {log: "chi/log"}}
 	check := func(now time.Duration, want [2]int) {
 		t.Helper()
-		if fallen, inDoubt := all.fallen([]voting.Term{1, 2}, now); [2]int{fallen, inDoubt} != want {
+		if fallen, inDoubt := all.fallen([]logpos.Term{1, 2}, now); [2]int{fallen, inDoubt} != want {
 			t.Errorf("at %v: %d have fallen and %d are in doubt, want %v", now, fallen, inDoubt, want)
 		}
 	}
-	all.hear("ash/log", wire.Standing{Term: 1, Leading: true}, voting.Position{}, 0)
-	all.hear("chi/log", wire.Standing{Term: 2, Leading: true}, voting.Position{}, Silence/2)
+	all.hear("ash/log", wire.Standing{Term: 1, Leading: true}, logpos.Position{}, 0)
+	all.hear("chi/log", wire.Standing{Term: 2, Leading: true}, logpos.Position{}, Silence/2)
 	check(Silence/2, [2]int{0, 2})
 	check(Silence, [2]int{1, 1})
-	all.hear("ash/log", wire.Standing{Term: 3}, voting.Position{}, Silence)
-	all.hear("chi/log", wire.Standing{Term: 3}, voting.Position{}, Silence)
+	all.hear("ash/log", wire.Standing{Term: 3}, logpos.Position{}, Silence)
+	all.hear("chi/log", wire.Standing{Term: 3}, logpos.Position{}, Silence)
 	check(2*Silence, [2]int{1, 0})
 }

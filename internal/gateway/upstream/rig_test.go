@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"holdout/internal/logpos"
 	"log/slog"
 	"slices"
 	"testing"
@@ -14,7 +15,6 @@ import (
 	"holdout/internal/gateway/pause"
 	"holdout/internal/net/transport"
 	"holdout/internal/process"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -77,7 +77,7 @@ func (r *rig) Send(_ cluster.Process, _ transport.Lane, frame []byte) bool {
 	return true
 }
 
-func (r *rig) Next(voting.Term) uint64 {
+func (r *rig) Next(logpos.Term) uint64 {
 	r.round++
 	return r.round
 }
@@ -91,7 +91,7 @@ func (r *rig) Complete(t Ticket, reply engine.Reply) {
 	r.calls[t.Number], r.replies = nil, append(r.replies, reply)
 }
 
-func (r *rig) Confirmed(voting.Term) uint64       { return r.confirmed }
+func (r *rig) Confirmed(logpos.Term) uint64       { return r.confirmed }
 func (r *rig) Now() time.Duration                 { return r.now }
 func (r *rig) Wake()                              {}
 func (r *rig) ForgetFloors()                      {}
@@ -103,5 +103,5 @@ func (r *rig) GiveUp(_ Ticket, reason string)     { r.t.Errorf("a call was given
 func (r *rig) RetryReads(int)                     { r.t.Error("a read was retried") }
 func (r *rig) DivertReads()                       { r.t.Error("a read was diverted") }
 func (r *rig) ReadTimeouts() int                  { return 0 }
-func (r *rig) LastRead() voting.Index             { return 0 }
+func (r *rig) LastRead() logpos.Index             { return 0 }
 func (r *rig) Present() bool                      { return true }

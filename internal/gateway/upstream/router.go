@@ -2,6 +2,7 @@ package upstream
 
 import (
 	"fmt"
+	"holdout/internal/logpos"
 	"log/slog"
 	"time"
 
@@ -12,7 +13,6 @@ import (
 	"holdout/internal/gateway/fifo"
 	"holdout/internal/gateway/pause"
 	"holdout/internal/net/transport"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -23,8 +23,8 @@ type Network interface {
 
 // Rounds asks the voters whether a leader still leads: see readquorum.Rounds.
 type Rounds interface {
-	Next(voting.Term) (round uint64)
-	Confirmed(voting.Term) (round uint64)
+	Next(logpos.Term) (round uint64)
+	Confirmed(logpos.Term) (round uint64)
 }
 
 // Shared is what the routers of one gateway have in common. It is safe for concurrent use.
@@ -42,7 +42,7 @@ type Shared struct {
 }
 
 // Answered is the furthest position that the gateway has answered from.
-func (s *Shared) Answered() voting.Position { return s.answered.position() }
+func (s *Shared) Answered() logpos.Position { return s.answered.position() }
 
 // logTime is by this gateway's clock. It lets a leader that stood still, together with its clock, notice that it did.
 func (s *Shared) logTime() engine.Time { return engine.Time(s.Stopwatch.Read().LogTime()) }

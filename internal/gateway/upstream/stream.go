@@ -2,6 +2,7 @@ package upstream
 
 import (
 	"fmt"
+	"holdout/internal/logpos"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -10,7 +11,6 @@ import (
 	"holdout/internal/gateway/admission"
 	"holdout/internal/gateway/fifo"
 	"holdout/internal/net/transport"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -79,7 +79,7 @@ type batch struct {
 	deadline time.Duration // the last of its commands'
 	sentAt   time.Duration
 	proves   engine.StreamID // see stream.proved
-	sentTo   []voting.Term   // of the leaders that have had it, if it has a large command: see spareLeader
+	sentTo   []logpos.Term   // of the leaders that have had it, if it has a large command: see spareLeader
 	repeated bool
 	listed   bool // see listOriginals
 	emptied  bool // see emptyExpired
@@ -205,7 +205,7 @@ func (s *Stream) sendFrame(frame []byte, message *wire.Batch) bool {
 		r.Sent, b.deadline = true, max(b.deadline, r.Deadline)
 		b.bytes += r.Price.Bytes
 		if t.Large && b.sentTo == nil {
-			b.sentTo = []voting.Term{s.router.leader.Term}
+			b.sentTo = []logpos.Term{s.router.leader.Term}
 		}
 	}
 	s.sent.Push(b)

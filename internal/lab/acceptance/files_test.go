@@ -5,6 +5,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"holdout/internal/logpos"
 	"io/fs"
 	"maps"
 	"os"
@@ -26,7 +27,6 @@ import (
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/admin"
 	"holdout/internal/store"
-	"holdout/internal/voting"
 )
 
 var everyFile = flag.Bool("every-file", false, "harm every file of the last site in every way, which takes about a quarter of an hour")
@@ -149,7 +149,7 @@ func newLastSite(t *testing.T, shape siteShape) *lastSite {
 	})
 	s.pay(sweptPayments)
 	if shape.end == syscall.SIGTERM {
-		s.awaitStores("to apply all", func(own store.Status) voting.Index { return own.Applied.Index })
+		s.awaitStores("to apply all", func(own store.Status) logpos.Index { return own.Applied.Index })
 	}
 	s.stop(shape.end, c.Processes()...)
 	image := t.TempDir()
@@ -224,10 +224,10 @@ func (s *lastSite) awaitVoters(n int) {
 }
 
 func (s *lastSite) awaitFlush() {
-	s.awaitStores("to flush", func(own store.Status) voting.Index { return own.Flushed })
+	s.awaitStores("to flush", func(own store.Status) logpos.Index { return own.Flushed })
 }
 
-func (s *lastSite) awaitStores(what string, reached func(store.Status) voting.Index) {
+func (s *lastSite) awaitStores(what string, reached func(store.Status) logpos.Index) {
 	now := s.logStatus().Voting.Released.Index
 	for _, p := range s.cluster.Stores("chi") {
 		demotest.Await(s.t, string(p)+" "+what, func() error {

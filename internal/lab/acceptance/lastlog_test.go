@@ -3,6 +3,7 @@ package acceptance
 import (
 	"errors"
 	"fmt"
+	"holdout/internal/logpos"
 	"math/rand/v2"
 	"os"
 	"strings"
@@ -19,7 +20,6 @@ import (
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/admin"
 	"holdout/internal/store"
-	"holdout/internal/voting"
 )
 
 // The last site's log is lost twice: under load, and then for an old copy of itself, with a restart
@@ -128,7 +128,7 @@ func TestTheLastSiteIsKilledUnderLoadAndLosesItsLog(t *testing.T) {
 		return status
 	}
 	safe := paid.Load()
-	var after voting.Index
+	var after logpos.Index
 	d.AwaitStatus("the log to say how far that is", func(admin.Status) bool { after = logStatus(t, d, "chi").Voting.Last.Index; return after > 0 })
 	d.AwaitStatus("a store to have flushed that", func(admin.Status) bool { return storeStatus(1).Flushed >= after })
 	d.Fault("kill chi/store-1") // with its last seconds in memory, which the other then puts on its disk

@@ -3,6 +3,7 @@ package acceptance
 import (
 	"encoding/json"
 	"fmt"
+	"holdout/internal/logpos"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -17,7 +18,6 @@ import (
 	"holdout/internal/lognode"
 	"holdout/internal/operator/admin"
 	"holdout/internal/store"
-	"holdout/internal/voting"
 )
 
 // outage is a demo under traffic, with a log so small that it is soon trimmed.
@@ -79,7 +79,7 @@ func (o *outage) awaitStore(p cluster.Process, what string, holds func(store.Sta
 }
 
 // now is an index that no stopped process has reached.
-func (o *outage) now() voting.Index {
+func (o *outage) now() logpos.Index {
 	o.traffic.goOn(2)
 	leader := o.AwaitStatus("a leader", func(s admin.Status) bool { return s.Writable }).Leader
 	status, err := statusOf[lognode.Status](o, cluster.LogAt(leader))

@@ -1,6 +1,7 @@
 package clustersim
 
 import (
+	"holdout/internal/voting/linkstat"
 	"slices"
 	"time"
 
@@ -60,5 +61,5 @@ func (w *world) countsOn(place string) bool {
 		return false
 	}
 	links := w.leader.seen.log.Outlook.Voting.Reach[w.hostOf(w.leader)].Links
-	return slices.ContainsFunc(links, func(l voting.Link) bool { return l.To == w.layout.HostOf(place) && l.Loss < voting.DoubtfulLoss })
+	return slices.ContainsFunc(links, func(l voting.Link) bool { return l.To == w.layout.HostOf(place) && l.Loss < linkstat.DoubtfulLoss })
 }

@@ -2,12 +2,12 @@ package clustersim
 
 import (
 	"fmt"
+	"holdout/internal/voting/quorum"
 	"slices"
 	"time"
 
 	"holdout/internal/cluster"
 	"holdout/internal/lab/simnet"
-	"holdout/internal/voting"
 )
 
 // A fault lasts until it is repaired.
@@ -187,7 +187,7 @@ func (w *world) rollBackDisk(victims []*node) *fault {
 }
 
 func (w *world) loseDisk(kind string, n *node, replace func()) *fault {
-	alone := n.seen.log.Voting.Leading && n.seen.log.Voting.Voters == voting.Hosts(w.hostOf(n))
+	alone := n.seen.log.Voting.Leading && n.seen.log.Voting.Voters == quorum.Hosts(w.hostOf(n))
 	f := w.crash(kind, []*node{n}, func(n *node) { n.CutPower() })
 	if replace(); n.Name.Role() != cluster.RoleGateway {
 		n.lostAt = w.now()

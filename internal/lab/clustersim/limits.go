@@ -2,6 +2,8 @@ package clustersim
 
 import (
 	"cmp"
+	"holdout/internal/logpos"
+	"holdout/internal/voting/quorum"
 	"slices"
 	"strings"
 	"time"
@@ -16,10 +18,10 @@ import (
 // spacing is how far apart promises 1 and 5 take failures to be.
 const spacing = 15 * time.Second
 
-func mostOf(all, yes voting.HostSet) bool { return (all & yes).Len() > (all &^ yes).Len() }
+func mostOf(all, yes quorum.HostSet) bool { return (all & yes).Len() > (all &^ yes).Len() }
 
 // isQuorum is most of the sites, or half of them with most of the panel. The last site needs the panel too, and so do the last twins.
-func isQuorum(h voting.Half, yes voting.HostSet) bool {
+func isQuorum(h quorum.Half, yes quorum.HostSet) bool {
 	switch present := (h.Sites & yes).Len(); {
 	case present == 0:
 		return false
@@ -30,39 +32,39 @@ func isQuorum(h voting.Half, yes voting.HostSet) bool {
 }
 
 // trusted is a quorum in which no suspect is the only link to an earlier one.
-func trusted(h voting.Half, yes, suspects voting.HostSet) bool {
+func trusted(h quorum.Half, yes, suspects quorum.HostSet) bool {
 	silent := seats(h) &^ yes
 	for suspect := range (suspects & yes).All() {
-		if isQuorum(h, silent|voting.Hosts(suspect)) {
+		if isQuorum(h, silent|quorum.Hosts(suspect)) {
 			return false
 		}
 	}
 	return isQuorum(h, yes)
 }
 
-func seats(h voting.Half) voting.HostSet {
+func seats(h quorum.Half) quorum.HostSet {
 	if h.Sites.Len() > 1 && h.Sites.Len()%2 == 1 {
 		return h.Sites
 	}
 	return h.Sites | h.Panel
 }
 
-func canDecide(m voting.Membership, yes, suspects voting.HostSet) bool {
+func canDecide(m voting.Membership, yes, suspects quorum.HostSet) bool {
 	return trusted(m.Voters, yes, suspects) && (!m.Joint() || trusted(m.Outgoing, yes, suspects))
 }
 
 // hostOf is zero for a store or a gateway.
-func (w *world) hostOf(n *node) voting.Host {
+func (w *world) hostOf(n *node) quorum.Host {
 	if h := w.layout.HostOf(n.Name.Place()); w.layout.VoterAt(h) == n.Name {
 		return h
 	}
 	return 0
 }
 
-func (w *world) hostsOf(nodes []*node) (hosts voting.HostSet) {
+func (w *world) hostsOf(nodes []*node) (hosts quorum.HostSet) {
 	for _, n := range nodes {
 		if h := w.hostOf(n); h != 0 {
-			hosts |= voting.Hosts(h)
+			hosts |= quorum.Hosts(h)
 		}
 	}
 	return hosts
@@ -78,16 +80,16 @@ func (w *world) seated(n *node) bool {
 type standing struct {
 	at              time.Duration
 	membership      int // the newest, in watch.memberships
-	last            voting.Index
+	last            logpos.Index
 	able            []*node
-	hosts, suspects voting.HostSet
+	hosts, suspects quorum.HostSet
 	// holds has, for each site with a log that is able, what its able and current stores hold.
-	holds map[voting.Host]cluster.PartitionSet
+	holds map[quorum.Host]cluster.PartitionSet
 }
 
 // standingWithout is the standing as of the last look, less some nodes.
 func (w *world) standingWithout(victims []*node) standing {
-	s := standing{at: w.now(), membership: len(w.memberships) - 1, last: w.last, holds: map[voting.Host]cluster.PartitionSet{}}
+	s := standing{at: w.now(), membership: len(w.memberships) - 1, last: w.last, holds: map[quorum.Host]cluster.PartitionSet{}}
 	s.able = w.where(func(n *node) bool { return n.hampered == 0 && n.Server() != nil && !slices.Contains(victims, n) })
 	s.hosts = w.hostsOf(s.able)
 	for _, n := range s.able {
@@ -164,7 +166,7 @@ func (w *world) growthNeedsTheLastSite() bool {
 	})
 }
 
-func (w *world) emptiedSeats() voting.HostSet {
+func (w *world) emptiedSeats() quorum.HostSet {
 	m := w.members()
 	return w.hostsOf(w.where(func(n *node) bool {
 		return w.seated(n) && m.ID(w.hostOf(n)) != cmp.Or(n.seen.log.Voting.Self, n.seen.witness.Self)
@@ -201,7 +203,7 @@ func (w *world) mayLoseDisk(n *node) bool {
 // doubtedLoners are the logs that some log doubts, and rightly takes for a quorum by themselves.
 func (w *world) doubtedLoners() []*node {
 	return w.where(func(n *node) bool {
-		self := voting.Hosts(w.hostOf(n))
+		self := quorum.Hosts(w.hostOf(n))
 		return n.seen.log.Voting.Suspect && slices.ContainsFunc(w.inRole(cluster.RoleLog), func(log *node) bool {
 			core := log.seen.log.Voting
 			return core.Doubted&self != 0 && (isQuorum(core.Members.Voters, self) || isQuorum(core.Members.Outgoing, self))
@@ -212,7 +214,7 @@ func (w *world) doubtedLoners() []*node {
 // aLonerWentBack reports whether a site that is a quorum by itself is on an old disk. Nobody can know what it acknowledged.
 func (w *world) aLonerWentBack() bool {
 	return slices.ContainsFunc(w.inRole(cluster.RoleLog), func(n *node) bool {
-		self, m := voting.Hosts(w.hostOf(n)), w.members()
+		self, m := quorum.Hosts(w.hostOf(n)), w.members()
 		loner := isQuorum(m.Voters, self) || isQuorum(m.Outgoing, self) || slices.Contains(w.doubtedLoners(), n)
 		return loner && n.lostAt != 0 && n.seen.log.Voting.Suspect
 	})

@@ -2,6 +2,7 @@ package clustersim
 
 import (
 	"fmt"
+	"holdout/internal/voting/quorum"
 	"slices"
 	"time"
 
@@ -9,7 +10,6 @@ import (
 	"holdout/internal/cluster/planner"
 	"holdout/internal/format"
 	"holdout/internal/lognode"
-	"holdout/internal/voting"
 )
 
 // Reshaping adds and retires sites and entry points, moves partitions and raises the format,
@@ -139,12 +139,12 @@ func (w *world) reshape() {
 }
 
 // noteLeaving counts it as a failure if all voters but one are taken out, since nothing stands in for that one afterwards.
-func (w *world) noteLeaving(h voting.Host) {
+func (w *world) noteLeaving(h quorum.Host) {
 	m := w.members()
-	staying := m.Voters.Sites &^ (m.Drained | m.Retired | voting.Hosts(h))
+	staying := m.Voters.Sites &^ (m.Drained | m.Retired | quorum.Hosts(h))
 	for _, site := range w.layout.Sites {
 		if site.Retiring {
-			staying &^= voting.Hosts(site.Host)
+			staying &^= quorum.Hosts(site.Host)
 		}
 	}
 	if staying.Len() < 2 {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"holdout/internal/voting/quorum"
 	"net/http"
 	"net/http/httptest"
 	"time"
@@ -12,7 +13,6 @@ import (
 	"holdout/internal/cluster/planner"
 	"holdout/internal/lognode"
 	"holdout/internal/net/adminrpc"
-	"holdout/internal/voting"
 	"holdout/internal/witness"
 )
 
@@ -28,7 +28,7 @@ func (w *world) doUpkeep() {
 	stores, change := w.layout.Stores(site), planner.Change{Site: site}
 	switch n := w.dice.IntN(5); {
 	case n == 0:
-		ask(w, w.leader, lognode.HandOver, voting.Host(0))
+		ask(w, w.leader, lognode.HandOver, quorum.Host(0))
 		w.disturbed = w.now()
 		return
 	case n == 1 && len(stores) > 1:

@@ -3,6 +3,7 @@ package clustersim
 import (
 	"encoding/json"
 	"fmt"
+	"holdout/internal/logpos"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -21,7 +22,7 @@ const lookEvery = 250 * time.Millisecond
 type watch struct {
 	memberships []voting.Membership // each that was the newest when it was seen
 	leader      *node               // in the highest term, if it is up
-	last        voting.Index        // the furthest that any log has reached
+	last        logpos.Index        // the furthest that any log has reached
 	released    []release
 
 	lookedAt    time.Duration
@@ -33,7 +34,7 @@ type watch struct {
 }
 
 type release struct {
-	index voting.Index
+	index logpos.Index
 	at    time.Duration
 }
 
@@ -165,12 +166,12 @@ func (w *world) lookAtStore(n *node, s store.Status) (summary string) {
 	return fmt.Sprintf("serving %v, %d partitions, %d missing, problem %q, held up %q", s.Serving, s.Partitions, s.Missing, s.Problem, s.HeldUp)
 }
 
-func (w *world) hasCaughtUp(n *node, reached voting.Index) bool {
+func (w *world) hasCaughtUp(n *node, reached logpos.Index) bool {
 	return reached >= w.releasedBy(n.lostAt+lookEvery)
 }
 
 // releasedBy is the furthest index that had been seen released by some time.
-func (w *world) releasedBy(when time.Duration) voting.Index {
+func (w *world) releasedBy(when time.Duration) logpos.Index {
 	for _, r := range slices.Backward(w.released) {
 		if r.at <= when {
 			return r.index

@@ -3,6 +3,7 @@ package clustersim
 import (
 	"context"
 	"fmt"
+	"holdout/internal/voting/quorum"
 	"io"
 	"math/rand/v2"
 	"net"
@@ -177,10 +178,10 @@ func (w *world) widen(c *cluster.Cluster) {
 	}
 	if w.oneIn(2) {
 		for i := range c.Entries {
-			c.Entries[i].Host = voting.Host(1 + i)
+			c.Entries[i].Host = quorum.Host(1 + i)
 		}
 		for i := range c.Sites {
-			c.Sites[i].Host = voting.MaxHost - voting.Host(len(c.Sites)-1-i)
+			c.Sites[i].Host = quorum.MaxHost - quorum.Host(len(c.Sites)-1-i)
 		}
 	}
 	s := &c.Settings

@@ -3,6 +3,7 @@ package demo
 import (
 	"errors"
 	"fmt"
+	"holdout/internal/voting/quorum"
 	"net"
 	"net/netip"
 	"slices"
@@ -11,7 +12,6 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/lab/topology"
-	"holdout/internal/voting"
 )
 
 // PortCount is how many ports one demo takes, from its base port on.
@@ -22,11 +22,11 @@ const PortCount = 500
 // host number.
 const (
 	proxyOffset      = 490
-	firstProxyOffset = PortCount - voting.MaxHost - 1
+	firstProxyOffset = PortCount - quorum.MaxHost - 1
 )
 
 // proxyOffsetOf counts up from proxyOffset to the last port, and then down from it.
-func proxyOffsetOf(host voting.Host) int {
+func proxyOffsetOf(host quorum.Host) int {
 	if offset := proxyOffset + int(host); offset < PortCount {
 		return offset
 	}

@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"holdout/internal/logpos"
 	"slices"
 	"strings"
 	"time"
@@ -8,7 +9,6 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/lognode"
 	"holdout/internal/operator/admin"
-	"holdout/internal/voting"
 )
 
 // These are the variants of the machine drill in which a store is down for longer than its log usually covers.
@@ -18,13 +18,13 @@ func crampedLog(s *cluster.Settings) { s.LogBytes, s.LogLimitBytes = 2<<20, 32<<
 func promptRebuild(s *cluster.Settings) { s.LogBytes, s.RebuildAfter = 2<<20, 3*time.Second }
 
 // killStore returns an index that the store has not flushed.
-func (s *Stage) killStore(store cluster.Process) voting.Index {
+func (s *Stage) killStore(store cluster.Process) logpos.Index {
 	s.Do("kill %s", store)
 	return s.leaderStatus().Voting.Last.Index + 1
 }
 
 // awaitTrim waits until a site's log has dropped an entry.
-func (s *Stage) awaitTrim(site string, index voting.Index) {
+func (s *Stage) awaitTrim(site string, index logpos.Index) {
 	s.until(site+" to trim its log", func() bool {
 		own, _ := ask[lognode.Status](s, cluster.LogAt(site))
 		return own.Base >= index

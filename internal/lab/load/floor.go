@@ -1,10 +1,9 @@
 package load
 
 import (
+	"holdout/internal/voting/quorum"
 	"slices"
 	"time"
-
-	"holdout/internal/voting"
 )
 
 // Floor is the least that the network lets clients wait, with one voting set.
@@ -47,7 +46,7 @@ func FloorOf(voters, panel, entries []string, roundTrip func(a, b string) time.D
 // quorumTrip is how soon most of the seats can answer a place. A panel that votes is one seat.
 func quorumTrip(from string, voters, panel []string, roundTrip func(a, b string) time.Duration) time.Duration {
 	seats := tripsTo(from, voters, roundTrip)
-	if voting.PanelVotes(len(voters)) && len(panel) > 0 {
+	if quorum.PanelVotes(len(voters)) && len(panel) > 0 {
 		seats = append(seats, majorityOf(tripsTo(from, panel, roundTrip)))
 	}
 	return majorityOf(seats)

@@ -3,13 +3,13 @@ package storetest
 import (
 	"bytes"
 	"fmt"
+	"holdout/internal/logpos"
 	"math/rand/v2"
 	"sync"
 	"time"
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -18,35 +18,35 @@ import (
 type History struct {
 	Mu      sync.Mutex
 	Entries []wire.Applied // entries[i] has index i
-	Term    voting.Term
-	Mark    voting.Mark
+	Term    logpos.Term
+	Mark    logpos.Mark
 	Random  *rand.Rand
 }
 
 func NewHistory() *History {
 	return &History{
-		Entries: []wire.Applied{{}, {Position: voting.Position{Term: 1, Index: firstIndex}}},
+		Entries: []wire.Applied{{}, {Position: logpos.Position{Term: 1, Index: firstIndex}}},
 		Term:    2,
 		Random:  rand.New(rand.NewPCG(1, 2)),
 	}
 }
 
-func UptimeAt(i voting.Index) engine.Uptime { return engine.Uptime(TimeAt(i)) }
+func UptimeAt(i logpos.Index) engine.Uptime { return engine.Uptime(TimeAt(i)) }
 
-func TimeAt(i voting.Index) engine.Time { return engine.Time(i) * engine.Time(time.Millisecond) }
+func TimeAt(i logpos.Index) engine.Time { return engine.Time(i) * engine.Time(time.Millisecond) }
 
-func (h *History) Add(effects ...engine.Effect) voting.Index {
+func (h *History) Add(effects ...engine.Effect) logpos.Index {
 	h.Mu.Lock()
 	defer h.Mu.Unlock()
-	i := voting.Index(len(h.Entries))
+	i := logpos.Index(len(h.Entries))
 	h.Entries = append(h.Entries, wire.Applied{
-		Position: voting.Position{Term: h.Term, Index: i, Mark: h.Mark}, Times: engine.Times{Time: TimeAt(i), Uptime: UptimeAt(i)}, Writes: 10 * uint64(i), Effects: effects,
+		Position: logpos.Position{Term: h.Term, Index: i, Mark: h.Mark}, Times: engine.Times{Time: TimeAt(i), Uptime: UptimeAt(i)}, Writes: 10 * uint64(i), Effects: effects,
 	})
 	return i
 }
 
 // Churn adds entries that set and delete keys of the universe.
-func (h *History) Churn(entries int) (last voting.Index) {
+func (h *History) Churn(entries int) (last logpos.Index) {
 	for range entries {
 		effects := make([]engine.Effect, 40)
 		for i := range effects {
@@ -66,9 +66,9 @@ func (h *History) All() []wire.Applied {
 	return h.Entries
 }
 
-func (h *History) Last() voting.Index { return voting.Index(len(h.All()) - 1) }
+func (h *History) Last() logpos.Index { return logpos.Index(len(h.All()) - 1) }
 
-func (h *History) StateAt(at voting.Index) map[string][]byte {
+func (h *History) StateAt(at logpos.Index) map[string][]byte {
 	state := map[string][]byte{}
 	for _, entry := range h.All()[:at+1] {
 		for _, e := range entry.Effects {
@@ -79,7 +79,7 @@ func (h *History) StateAt(at voting.Index) map[string][]byte {
 }
 
 // Apply is the message that carries the entries after prev up to last.
-func (h *History) Apply(prev, last voting.Index) *wire.Apply {
+func (h *History) Apply(prev, last logpos.Index) *wire.Apply {
 	entries := h.All()
 	return &wire.Apply{Base: firstIndex, Partitions: cluster.AllPartitions(), Prev: entries[prev].Position, Entries: entries[prev+1 : last+1]}
 }
@@ -121,7 +121,7 @@ func KeysIn(partitions cluster.PartitionSet) (keys [][]byte) {
 }
 
 // ChurnSmall is churn with values that the cache takes, but for a few.
-func (h *History) ChurnSmall(entries int) (last voting.Index) {
+func (h *History) ChurnSmall(entries int) (last logpos.Index) {
 	for range entries {
 		effects := make([]engine.Effect, 40)
 		for i := range effects {
@@ -138,7 +138,7 @@ func (h *History) ChurnSmall(entries int) (last voting.Index) {
 }
 
 // BeginTerm has another leader write the entries that follow.
-func (h *History) BeginTerm(term voting.Term, mark voting.Mark) {
+func (h *History) BeginTerm(term logpos.Term, mark logpos.Mark) {
 	h.Mu.Lock()
 	defer h.Mu.Unlock()
 	h.Term, h.Mark = term, mark
@@ -169,6 +169,6 @@ func LastIDEffect(now engine.Uptime, retention time.Duration, commands ...string
 }
 
 // firstIndex is that of the entry with which every log begins.
-const firstIndex voting.Index = 1
+const firstIndex logpos.Index = 1
 
 func GoOn() error { return nil }

@@ -4,7 +4,8 @@ import (
 	"time"
 
 	"holdout/internal/lab/votingsim/prose"
-	"holdout/internal/voting"
+	"holdout/internal/logpos"
+	"holdout/internal/voting/quorum"
 )
 
 var setupRules = []prose.Rule[action]{
@@ -25,7 +26,7 @@ var setupRules = []prose.Rule[action]{
 		t.shrinkToThese(t.someone())
 	}},
 
-	{Form: "logs keep only {number} entries", Means: func(t *telling) { t.keepEntries = voting.Index(t.number()) }},
+	{Form: "logs keep only {number} entries", Means: func(t *telling) { t.keepEntries = logpos.Index(t.number()) }},
 	{Form: "each entry point sends a request every {time}", Means: func(t *telling) { t.clients.pace = t.time() }},
 	{Form: "each write has {number} bytes", Means: func(t *telling) { t.clients.writeBytes = t.number() }},
 	{Form: "the clients stop", Means: func(t *telling) { t.clients.idle = true }},
@@ -133,7 +134,7 @@ func stepClocks(direction time.Duration) action {
 }
 
 // makeLeader has leadership handed over, and tries again until that works.
-func (t *telling) makeLeader(to voting.HostSet) {
+func (t *telling) makeLeader(to quorum.HostSet) {
 	t.demand(maxGap, names(to)+" does not take the lead", func() bool {
 		t.each(t.serving()&^to, func(h *host) { h.handOver(listed(to)[0]) })
 		return t.serving()&to != 0 && t.settled()

@@ -4,7 +4,9 @@ import (
 	"slices"
 
 	"holdout/internal/lab/votingsim/prose"
+	"holdout/internal/logpos"
 	"holdout/internal/voting"
+	"holdout/internal/voting/quorum"
 )
 
 // These sentences aim at one step of an election, or at one late message.
@@ -36,14 +38,14 @@ var aimedRules = []prose.Rule[action]{
 	{Form: "{hosts} catch(es)? up", Means: func(t *telling) {
 		set, newest := t.someone(), t.judge.released
 		t.demand(maxGap, names(set)+" has not caught up", func() bool {
-			return set == where(set, func(h voting.Host) bool { return t.hosts[h].disk.holds(newest) })
+			return set == where(set, func(h quorum.Host) bool { return t.hosts[h].disk.holds(newest) })
 		})
 	}},
 }
 
 var aimedConditions = []prose.Rule[condition]{
 	{Form: "{hosts} stands? for election", Means: func(t *telling) func() bool {
-		var before [hostSlots]voting.Term
+		var before [hostSlots]logpos.Term
 		t.each(allSites, func(h *host) { before[h.id], _ = h.ballot() })
 		return all(func(h *host) bool {
 			term, vote := h.ballot()
@@ -54,7 +56,7 @@ var aimedConditions = []prose.Rule[condition]{
 		voters, candidate := t.someone(), t.hosts[listed(t.someone())[0]]
 		return func() bool {
 			standsIn, _ := candidate.ballot()
-			return voters == where(voters, func(h voting.Host) bool {
+			return voters == where(voters, func(h quorum.Host) bool {
 				term, vote := t.hosts[h].ballot()
 				return term == standsIn && vote == candidate.id
 			})
@@ -64,7 +66,7 @@ var aimedConditions = []prose.Rule[condition]{
 		hosts := listed(t.someone())
 		return func() bool {
 			first, _ := t.hosts[hosts[0]].ballot()
-			return !slices.ContainsFunc(hosts, func(h voting.Host) bool {
+			return !slices.ContainsFunc(hosts, func(h quorum.Host) bool {
 				term, _ := t.hosts[h].ballot()
 				return term != first
 			})
@@ -85,7 +87,7 @@ var aimedConditions = []prose.Rule[condition]{
 }
 
 // ballot is the term and the vote on the host's disk.
-func (h *host) ballot() (voting.Term, voting.Host) {
+func (h *host) ballot() (logpos.Term, quorum.Host) {
 	if allSites.Has(h.id) {
 		return h.disk.state.Term, h.disk.state.Vote.Host()
 	}

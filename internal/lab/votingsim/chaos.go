@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"holdout/internal/voting"
+	"holdout/internal/voting/quorum"
 )
 
 const chaosSteps = 20
@@ -32,7 +32,7 @@ var mischiefs = []mischief{
 	{1, func(s *schedule, h *host) { h.pause(); s.after(upTo(s.dice, 4*time.Second), h.resume) }},
 	{2, func(s *schedule, _ *host) { s.isolate(s.someOf(allHosts)) }},
 	{1, func(s *schedule, h *host) { s.cut(h.set(), allSites|s.someOf(allWitnesses)) }},
-	{2, func(s *schedule, h *host) { s.cut(h.set(), voting.Hosts(s.victim())) }},
+	{2, func(s *schedule, h *host) { s.cut(h.set(), quorum.Hosts(s.victim())) }},
 	{1, func(s *schedule, h *host) { s.cutOneWay(h.set(), s.someOf(allHosts)) }},
 	{1, func(s *schedule, h *host) { s.cutOneWay(s.someOf(allHosts), h.set()) }},
 	{1, func(s *schedule, h *host) {
@@ -91,7 +91,7 @@ func (s *schedule) awaitElection(limit time.Duration) {
 }
 
 // victim favours those who matter most.
-func (s *schedule) victim() voting.Host {
+func (s *schedule) victim() quorum.Host {
 	among := oneOf(s.world, s.leader(), s.voters(), s.judge.seating.hosts(), allHosts)
 	if among == 0 {
 		among = allSites
@@ -99,8 +99,8 @@ func (s *schedule) victim() voting.Host {
 	return listed(s.pick(among))[0]
 }
 
-func (s *schedule) someOf(set voting.HostSet) voting.HostSet {
-	return set & voting.HostSet(s.dice.Uint64())
+func (s *schedule) someOf(set quorum.HostSet) quorum.HostSet {
+	return set & quorum.HostSet(s.dice.Uint64())
 }
 
 func (s *schedule) upToSeconds(n time.Duration) time.Duration {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"holdout/internal/lab/votingsim/prose"
-	"holdout/internal/voting"
+	"holdout/internal/voting/quorum"
 )
 
 // A choice has the rest of the story told once for each of its options. Names
@@ -21,7 +21,7 @@ var choiceRules = []prose.Rule[action]{
 	}},
 	{Form: "for every half of {hosts}, called {name}", Means: func(t *telling) {
 		among := t.who()
-		withFirst := slices.DeleteFunc(subsets(among, among.Len()/2), func(half voting.HostSet) bool {
+		withFirst := slices.DeleteFunc(subsets(among, among.Len()/2), func(half quorum.HostSet) bool {
 			return !half.Has(listed(among)[0]) // the other half makes the same division
 		})
 		t.bind(t.words(), names(choose(t, withFirst)))
@@ -64,8 +64,8 @@ func choose[T any](t *telling, options []T) T {
 	return options[t.path.Choose(len(options))]
 }
 
-func subsets(of voting.HostSet, size int) []voting.HostSet {
-	var all []voting.HostSet
+func subsets(of quorum.HostSet, size int) []quorum.HostSet {
+	var all []quorum.HostSet
 	for set := range of + 1 {
 		if set&^of == 0 && set.Len() == size {
 			all = append(all, set)
@@ -86,9 +86,9 @@ func (t *telling) chooseOrder() {
 // chooseDivision deals each host to one of the names, which may get nobody.
 func (t *telling) chooseDivision() {
 	hosts, shares := t.who(), prose.Items(t.words())
-	dealt := make([]voting.HostSet, len(shares))
+	dealt := make([]quorum.HostSet, len(shares))
 	for h := range hosts.All() {
-		dealt[slices.Index(shares, choose(t, shares))] |= voting.Hosts(h)
+		dealt[slices.Index(shares, choose(t, shares))] |= quorum.Hosts(h)
 	}
 	for i, name := range shares {
 		t.bind(name, names(dealt[i]))

@@ -5,24 +5,26 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"holdout/internal/logpos"
 	"holdout/internal/voting"
+	"holdout/internal/voting/quorum"
 )
 
 // A chronicle is what the judge notes without judging, so that stories and
 // schedules can aim their faults and count what came of them.
 type chronicle struct {
 	seating  seating // the last that any site applied
-	seatedAt voting.Index
+	seatedAt logpos.Index
 	members  voting.Membership // which that seating is a reading of
 	// proposed is the last entry that a leader wrote to change the seating.
-	proposed voting.Position
+	proposed logpos.Position
 	// steps counts what a change does to any disk: an entry of it is written
 	// by the leader, synced, applied, or covered by a witness's marker.
 	steps int
 
 	changes       int // of the voting set
 	leaderChanges int
-	lastLeader    voting.Host
+	lastLeader    quorum.Host
 }
 
 func (j *judge) noteElection(s *site) {
@@ -96,6 +98,6 @@ func (w *world) settled() bool {
 }
 
 // serving is the site that holds the lease, or nobody.
-func (w *world) serving() voting.HostSet {
-	return where(w.leader(), func(h voting.Host) bool { return w.hosts[h].site.serves() })
+func (w *world) serving() quorum.HostSet {
+	return where(w.leader(), func(h quorum.Host) bool { return w.hosts[h].site.serves() })
 }

@@ -4,7 +4,8 @@ import (
 	"encoding/binary"
 	"time"
 
-	"holdout/internal/voting"
+	"holdout/internal/logpos"
+	"holdout/internal/voting/quorum"
 )
 
 const (
@@ -25,7 +26,7 @@ type clients struct {
 	pace         time.Duration
 	idle         bool
 	writeBytes   int
-	deadGateways voting.HostSet
+	deadGateways quorum.HostSet
 	readers      [hostSlots]reader
 
 	// newestCall is when the most recently sent of the acknowledged writes was sent.
@@ -35,7 +36,7 @@ type clients struct {
 	longestGap time.Duration
 }
 
-func (c *clients) run(entry voting.Host, write bool) {
+func (c *clients) run(entry quorum.Host, write bool) {
 	c.w.after(c.pace/2+upTo(c.w.dice, c.pace), func() {
 		if !c.idle && c.gateways().Has(entry) {
 			c.w.each(c.w.pick(c.w.elected()), func(h *host) { c.call(entry, h, write) })
@@ -44,7 +45,7 @@ func (c *clients) run(entry voting.Host, write bool) {
 	})
 }
 
-func (c *clients) call(entry voting.Host, to *host, write bool) {
+func (c *clients) call(entry quorum.Host, to *host, write bool) {
 	op := c.history.call(c.w.now, entry, write)
 	if !write {
 		c.confirm(op)
@@ -67,11 +68,11 @@ func (c *clients) call(entry voting.Host, to *host, write bool) {
 }
 
 // acknowledge sends the answer to a write.
-func (c *clients) acknowledge(from voting.Host, op *operation, version voting.Index) {
+func (c *clients) acknowledge(from quorum.Host, op *operation, version logpos.Index) {
 	c.w.net.send(from, op.client, controlLane, requestBytes, func() { c.finish(op, op.value, version) })
 }
 
-func (c *clients) finish(op *operation, value uint64, version voting.Index) {
+func (c *clients) finish(op *operation, value uint64, version logpos.Index) {
 	if op.answered != 0 {
 		return
 	}

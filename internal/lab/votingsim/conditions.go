@@ -2,7 +2,8 @@ package votingsim
 
 import (
 	"holdout/internal/lab/votingsim/prose"
-	"holdout/internal/voting"
+	"holdout/internal/logpos"
+	"holdout/internal/voting/quorum"
 )
 
 // A condition reads its slots once, when its sentence begins, and returns the
@@ -90,7 +91,7 @@ var conditionRules = []prose.Rule[condition]{
 	{Form: "{hosts} (is|are) clean", Means: all(func(h *host) bool { return !h.suspect() })},
 	{Form: "every voter can make itself whole", Means: func(t *telling) func() bool {
 		return func() bool {
-			return where(t.voters(), func(h voting.Host) bool { return !t.hosts[h].disk.whole() }) == 0
+			return where(t.voters(), func(h quorum.Host) bool { return !t.hosts[h].disk.whole() }) == 0
 		}
 	}},
 	{Form: "{hosts} (has|have) every acknowledged write", Means: func(t *telling) func() bool {
@@ -98,9 +99,9 @@ var conditionRules = []prose.Rule[condition]{
 		return all(func(h *host) bool { return h.disk.holds(newest) && h.stores.applied >= newest.Index })(t)
 	}},
 	{Form: "{hosts} (is|are) at least {number} entries behind", Means: func(t *telling) func() bool {
-		set, by := t.someone(), voting.Index(t.number())
+		set, by := t.someone(), logpos.Index(t.number())
 		return func() bool {
-			return where(set, func(h voting.Host) bool { return t.hosts[h].disk.Last().Index+by <= t.judge.released.Index }) == set
+			return where(set, func(h quorum.Host) bool { return t.hosts[h].disk.Last().Index+by <= t.judge.released.Index }) == set
 		}
 	}},
 
@@ -125,7 +126,7 @@ var conditionRules = []prose.Rule[condition]{
 	{Form: "{hosts} refuses? with {quote}", Means: func(t *telling) func() bool {
 		set, pattern := t.someone(), t.quote()
 		return func() bool {
-			return where(set, func(h voting.Host) bool { return resembles(t.hosts[h].refusal(), pattern) }) == set
+			return where(set, func(h quorum.Host) bool { return resembles(t.hosts[h].refusal(), pattern) }) == set
 		}
 	}},
 }
@@ -134,7 +135,7 @@ var conditionRules = []prose.Rule[condition]{
 func all(holds func(*host) bool) condition {
 	return func(t *telling) func() bool {
 		set := t.someone()
-		return func() bool { return where(set, func(h voting.Host) bool { return holds(t.hosts[h]) }) == set }
+		return func() bool { return where(set, func(h quorum.Host) bool { return holds(t.hosts[h]) }) == set }
 	}
 }
 

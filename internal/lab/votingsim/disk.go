@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"holdout/internal/logpos"
 	"holdout/internal/voting"
 )
 
@@ -15,10 +16,10 @@ import (
 // a site. Entries are never overwritten in place, so a plain copy of an image
 // is a backup.
 type image struct {
-	base    voting.Position
+	base    logpos.Position
 	entries []*pb.Entry
 	state   voting.State
-	stored  voting.Index // what the site's stores have flushed
+	stored  logpos.Index // what the site's stores have flushed
 
 	witness voting.WitnessState
 }
@@ -31,11 +32,11 @@ func (m *image) backup() image {
 }
 
 func (m *image) apply(w voting.Write) {
-	if w.Reset != (voting.Position{}) {
+	if w.Reset != (logpos.Position{}) {
 		m.base, m.entries = w.Reset, nil
 	}
 	if len(w.Entries) > 0 {
-		first, last := voting.Index(w.Entries[0].GetIndex()), m.Last()
+		first, last := logpos.Index(w.Entries[0].GetIndex()), m.Last()
 		if first <= m.base.Index || first > last.Index+1 {
 			panic(fmt.Sprintf("a write starts at %d, but the log runs from %v to %v", first, m.base, last))
 		}
@@ -47,42 +48,42 @@ func (m *image) apply(w voting.Write) {
 	m.state = w.State
 }
 
-func (m *image) trim(upTo voting.Index) {
+func (m *image) trim(upTo logpos.Index) {
 	if upTo > m.base.Index {
 		m.base, m.entries = m.state.Lineage.Marked(positionOf(m.entry(upTo))), m.entries[upTo-m.base.Index:]
 	}
 }
 
 // entry returns the entry at i, or nil.
-func (m *image) entry(i voting.Index) *pb.Entry {
-	if i <= m.base.Index || i > m.base.Index+voting.Index(len(m.entries)) {
+func (m *image) entry(i logpos.Index) *pb.Entry {
+	if i <= m.base.Index || i > m.base.Index+logpos.Index(len(m.entries)) {
 		return nil
 	}
 	return m.entries[i-m.base.Index-1]
 }
 
 // holds reports whether the log has a committed entry, or has left it to the stores.
-func (m *image) holds(p voting.Position) bool {
+func (m *image) holds(p logpos.Position) bool {
 	term, err := m.Term(p.Index)
-	return p.Index < m.base.Index || err == nil && m.state.Lineage.Marked(voting.Position{Term: term, Index: p.Index}) == p
+	return p.Index < m.base.Index || err == nil && m.state.Lineage.Marked(logpos.Position{Term: term, Index: p.Index}) == p
 }
 
 // whole reports whether the stores and the log meet, so that no write is missing between them.
 func (m *image) whole() bool { return m.stored >= m.base.Index }
 
-func (m *image) Base() voting.Position { return m.base }
+func (m *image) Base() logpos.Position { return m.base }
 
-func (m *image) Last() voting.Position {
+func (m *image) Last() logpos.Position {
 	if len(m.entries) == 0 {
 		return m.base
 	}
 	return m.state.Lineage.Marked(positionOf(m.entries[len(m.entries)-1]))
 }
 
-func (m *image) Term(i voting.Index) (voting.Term, error) {
+func (m *image) Term(i logpos.Index) (logpos.Term, error) {
 	switch e := m.entry(i); {
 	case e != nil:
-		return voting.Term(e.GetTerm()), nil
+		return logpos.Term(e.GetTerm()), nil
 	case i == m.base.Index:
 		return m.base.Term, nil
 	case i < m.base.Index:
@@ -91,7 +92,7 @@ func (m *image) Term(i voting.Index) (voting.Term, error) {
 	return 0, raft.ErrUnavailable
 }
 
-func (m *image) Entries(lo, hi voting.Index, maxBytes uint64) ([]*pb.Entry, error) {
+func (m *image) Entries(lo, hi logpos.Index, maxBytes uint64) ([]*pb.Entry, error) {
 	if lo <= m.base.Index {
 		return nil, raft.ErrCompacted
 	}
@@ -110,8 +111,8 @@ func (m *image) Entries(lo, hi voting.Index, maxBytes uint64) ([]*pb.Entry, erro
 
 const entryHeaderBytes = 16
 
-func positionOf(e *pb.Entry) voting.Position {
-	return voting.Position{Term: voting.Term(e.GetTerm()), Index: voting.Index(e.GetIndex())}
+func positionOf(e *pb.Entry) logpos.Position {
+	return logpos.Position{Term: logpos.Term(e.GetTerm()), Index: logpos.Index(e.GetIndex())}
 }
 
 // usualSync is the longest that a healthy disk takes to sync.

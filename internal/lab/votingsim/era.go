@@ -3,7 +3,9 @@ package votingsim
 import (
 	"time"
 
+	"holdout/internal/logpos"
 	"holdout/internal/voting"
+	"holdout/internal/voting/quorum"
 )
 
 // The servers keep eras apart below the core, and their own tests show that. Here
@@ -54,7 +56,7 @@ func (j *judge) rewind(founder *host) {
 	d := &founder.disk
 	clear(j.tooLate)
 	j.committed = j.committed[:min(len(j.committed), int(d.state.Commit)+1)]
-	for i := voting.Index(len(j.committed)); i <= d.Last().Index; i++ {
+	for i := logpos.Index(len(j.committed)); i <= d.Last().Index; i++ {
 		j.checkEntry(founder, d.entry(i))
 	}
 	j.released, j.acknowledged, j.due, j.recent = d.Last(), d.Last(), d.Last(), nil
@@ -62,11 +64,11 @@ func (j *judge) rewind(founder *host) {
 }
 
 func (c *chronicle) reseat(forced voting.State) {
-	c.seating, c.seatedAt, c.members, c.proposed = seatingOf(forced.Members), forced.Applied, forced.Members, voting.Position{}
+	c.seating, c.seatedAt, c.members, c.proposed = seatingOf(forced.Members), forced.Applied, forced.Members, logpos.Position{}
 }
 
 // rewind takes back every answer, and demands that clients see at least this version from now on.
-func (h *history) rewind(version voting.Index) {
+func (h *history) rewind(version logpos.Index) {
 	h.newest = version
 	for _, op := range h.operations {
 		op.answered = 0
@@ -81,7 +83,7 @@ func (s *schedule) forceRecovery() {
 	s.clients.idle = true
 	s.run(2 * maxStraggle) // for the last answers to reach their clients
 	l := s.layout()
-	founder := s.pick(where(allSites&l.listed&^l.retired, func(h voting.Host) bool {
+	founder := s.pick(where(allSites&l.listed&^l.retired, func(h quorum.Host) bool {
 		d := &s.hosts[h].disk
 		return d.Last().Index != 0 && d.whole()
 	}))

@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"holdout/internal/lab/votingsim/prose"
+	"holdout/internal/logpos"
 	"holdout/internal/voting"
 )
 
@@ -47,7 +48,7 @@ func TestBackupIsUntouchedByLaterWrites(t *testing.T) {
 	backup := disk.backup()
 	disk.apply(write(2, 3))
 	disk.trim(2)
-	if !backup.holds(voting.Position{Term: 1, Index: 3}) || backup.entry(1) == nil || disk.holds(backup.Last()) {
+	if !backup.holds(logpos.Position{Term: 1, Index: 3}) || backup.entry(1) == nil || disk.holds(backup.Last()) {
 		t.Errorf("the backup runs from %v to %v, and the disk to %v", backup.base, backup.Last(), disk.Last())
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"holdout/internal/voting"
+	"holdout/internal/voting/quorum"
 )
 
 // start does nothing to a host that is up, or that its own layout does not list.
@@ -135,27 +136,27 @@ func (h *host) mend() {
 
 // cutOneWay stops what some hosts send to others. Chance decides whether it is
 // lost, or arrives when the cut heals.
-func (w *world) cutOneWay(from, to voting.HostSet) {
+func (w *world) cutOneWay(from, to quorum.HostSet) {
 	holds := w.dice.IntN(3) == 0
 	w.tracef("cut from %s to %s (delivers on healing: %v)", names(from), names(to), holds)
 	w.net.cut(from, to, holds)
 }
 
-func (w *world) cut(a, b voting.HostSet) {
+func (w *world) cut(a, b quorum.HostSet) {
 	w.cutOneWay(a, b)
 	w.cutOneWay(b, a)
 }
 
-func (w *world) isolate(set voting.HostSet) { w.cut(set, allHosts&^set) }
+func (w *world) isolate(set quorum.HostSet) { w.cut(set, allHosts&^set) }
 
-func (w *world) heal(a, b voting.HostSet) {
+func (w *world) heal(a, b quorum.HostSet) {
 	w.tracef("links heal between %s and %s", names(a), names(b))
 	w.net.heal(a, b)
 	w.net.heal(b, a)
 }
 
 // flap cuts and heals links in turn, until the whole network is healed.
-func (w *world) flap(a, b voting.HostSet, down, up time.Duration) {
+func (w *world) flap(a, b quorum.HostSet, down, up time.Duration) {
 	heals := w.heals
 	w.cut(a, b)
 	w.after(down, func() {
@@ -171,23 +172,23 @@ func (w *world) flap(a, b voting.HostSet, down, up time.Duration) {
 }
 
 // shape changes links in both directions.
-func (w *world) shape(a, b voting.HostSet, change func(*link)) {
-	visit := func(_, _ voting.Host, l *link) { change(l) }
+func (w *world) shape(a, b quorum.HostSet, change func(*link)) {
+	visit := func(_, _ quorum.Host, l *link) { change(l) }
 	w.net.eachLink(a, b, visit)
 	w.net.eachLink(b, a, visit)
 }
 
-func (w *world) throttle(a, b voting.HostSet, bitsPerSecond float64) {
+func (w *world) throttle(a, b quorum.HostSet, bitsPerSecond float64) {
 	w.tracef("links between %s and %s carry %g bit/s", names(a), names(b), bitsPerSecond)
 	w.shape(a, b, func(l *link) { l.bitsPerSecond = bitsPerSecond })
 }
 
-func (w *world) delay(a, b voting.HostSet, roundTrip time.Duration) {
+func (w *world) delay(a, b quorum.HostSet, roundTrip time.Duration) {
 	w.tracef("round trips between %s and %s take %v", names(a), names(b), roundTrip)
 	w.shape(a, b, func(l *link) { l.delay = roundTrip / 2 })
 }
 
-func (w *world) spoil(a, b voting.HostSet, loss float64) {
+func (w *world) spoil(a, b quorum.HostSet, loss float64) {
 	w.tracef("links between %s and %s lose %g of their messages", names(a), names(b), loss)
 	w.shape(a, b, func(l *link) { l.loss = loss })
 }
@@ -208,7 +209,7 @@ func (w *world) healEverything() {
 }
 
 // handOver does what an operator might: it asks a leader to make way.
-func (h *host) handOver(to voting.Host) {
+func (h *host) handOver(to quorum.Host) {
 	h.input(func() {
 		_, err := h.site.node.HandOver(h.now(), to)
 		h.w.tracef("%v is asked to hand over to %s (error: %v)", h, placeNames[to], err)

@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"holdout/internal/logpos"
 	"holdout/internal/voting"
+	"holdout/internal/voting/quorum"
 )
 
 const twoHistorySeeds = 40
@@ -15,29 +17,29 @@ const twoHistorySeeds = 40
 // committed, and that nobody serves once they have met.
 type fork struct {
 	*telling
-	old, kept voting.HostSet // the sides
+	old, kept quorum.HostSet // the sides
 	writes    uint64
-	entries   map[voting.Position]step
-	committed [hostSlots]voting.Position
+	entries   map[logpos.Position]step
+	committed [hostSlots]logpos.Position
 }
 
 // step is what every log must agree on, for one position.
 type step struct {
-	before voting.Position
+	before logpos.Position
 	data   string
 }
 
 func TestTwoHistories(t *testing.T) {
 	runSeeds(t, func(seed uint64, options Options) (Outcome, error) {
 		options.Porcupine = false
-		f := &fork{telling: &telling{world: newWorld(seed, options)}, entries: map[voting.Position]step{}}
+		f := &fork{telling: &telling{world: newWorld(seed, options)}, entries: map[logpos.Position]step{}}
 		f.clients.idle = true
 		return Outcome{}, f.play(f.script)
 	}, twoHistorySeeds)
 }
 
 func (f *fork) script() {
-	f.keepEntries = oneOf[voting.Index](f.world, 0, 16)
+	f.keepEntries = oneOf[logpos.Index](f.world, 0, 16)
 	var backups [hostSlots]image
 	backUp := func() { f.each(allSites, func(h *host) { backups[h.id] = h.disk.backup() }) }
 	backUp() // from before the first election, disks skip no terms, and so both histories have the same
@@ -52,7 +54,7 @@ func (f *fork) script() {
 	f.cut(f.old, f.kept)
 	f.each(f.old, func(h *host) {
 		h.replaceDisk(backups[h.id])
-		f.committed[h.id] = voting.Position{}
+		f.committed[h.id] = logpos.Position{}
 		h.start()
 	})
 	f.write(f.old, "the old disks, once vouched for,", 1+f.dice.IntN(60))
@@ -86,7 +88,7 @@ func (f *fork) script() {
 }
 
 // offer has every site of a set take what writes it will, for a while.
-func (f *fork) offer(sites voting.HostSet, d time.Duration) (taken int) {
+func (f *fork) offer(sites quorum.HostSet, d time.Duration) (taken int) {
 	for end := f.now + d; f.now < end; f.run(2 * voting.TickEvery) {
 		f.each(sites&f.elected(), func(h *host) {
 			h.input(func() {
@@ -101,7 +103,7 @@ func (f *fork) offer(sites voting.HostSet, d time.Duration) (taken int) {
 }
 
 // write demands that a side takes so many writes. Its operator vouches for whoever asks.
-func (f *fork) write(side voting.HostSet, who string, count int) {
+func (f *fork) write(side quorum.HostSet, who string, count int) {
 	for end := f.now + 3*maxGap; count > 0; count -= f.offer(side, 100*time.Millisecond) {
 		if f.now > end {
 			f.fail(resumes, "%s takes no writes", who)
@@ -139,4 +141,4 @@ func (f *fork) inspect(h *host) {
 	f.committed[h.id] = committed
 }
 
-func spelled(p voting.Position) string { return fmt.Sprintf("%v, marked %x", p, uint64(p.Mark)) }
+func spelled(p logpos.Position) string { return fmt.Sprintf("%v, marked %x", p, uint64(p.Mark)) }

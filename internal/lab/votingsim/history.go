@@ -7,32 +7,33 @@ import (
 
 	"github.com/anishathalye/porcupine"
 
-	"holdout/internal/voting"
+	"holdout/internal/logpos"
+	"holdout/internal/voting/quorum"
 )
 
 // An operation is one client's write or read of the one register that the
 // simulated database holds. With a single register every operation constrains
 // every other, which is the hardest case for linearizability.
 type operation struct {
-	client   voting.Host
+	client   quorum.Host
 	write    bool
 	value    uint64 // written, or read; each write has its own, and 0 is the first value
 	called   time.Duration
 	answered time.Duration // 0 if the client never learned the outcome
-	floor    voting.Index  // the newest version that any client had seen at the call
+	floor    logpos.Index  // the newest version that any client had seen at the call
 
 	// Of a read:
 	round uint64
-	fence voting.Term // the latest in which a leader had served at the call
+	fence logpos.Term // the latest in which a leader had served at the call
 }
 
 // A history is what the clients saw.
 type history struct {
 	operations []*operation
-	newest     voting.Index
+	newest     logpos.Index
 }
 
-func (h *history) call(now time.Duration, client voting.Host, write bool) *operation {
+func (h *history) call(now time.Duration, client quorum.Host, write bool) *operation {
 	op := &operation{client: client, write: write, called: now, floor: h.newest}
 	h.operations = append(h.operations, op)
 	if write {
@@ -44,7 +45,7 @@ func (h *history) call(now time.Duration, client voting.Host, write bool) *opera
 // answer records an outcome. The version is the log index of the write that
 // was made or seen. Ordering operations by version is a linearization exactly
 // if none falls below one that was answered before it was called.
-func (h *history) answer(now time.Duration, op *operation, value uint64, version voting.Index) error {
+func (h *history) answer(now time.Duration, op *operation, value uint64, version logpos.Index) error {
 	op.answered, op.value = now, value
 	h.newest = max(h.newest, version)
 	switch {

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"holdout/internal/voting"
+	"holdout/internal/logpos"
 )
 
 // Both checks of the history must object to the same small examples.
@@ -29,7 +29,7 @@ func TestHistoryChecks(t *testing.T) {
 			var h history
 			ok := true
 			answer := func(at time.Duration, op *operation, write int) {
-				ok = h.answer(at, op, uint64(write), voting.Index(write)) == nil && ok
+				ok = h.answer(at, op, uint64(write), logpos.Index(write)) == nil && ok
 			}
 			answer(20, h.call(10, nyc, true), 1)
 			if write := h.call(30, nyc, true); test.answered != 0 {

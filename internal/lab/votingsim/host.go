@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"time"
 
+	"holdout/internal/logpos"
 	"holdout/internal/voting"
+	"holdout/internal/voting/quorum"
 )
 
 // maxUnread bounds the inputs that wait for a paused process, as a socket would.
@@ -21,10 +23,10 @@ type process interface {
 // A host is one machine. Its clock and disk outlast its processes.
 type host struct {
 	lie     lie                        // nil unless its key is stolen
-	markers [hostSlots]voting.Position // that each site last asked it to record
+	markers [hostSlots]logpos.Position // that each site last asked it to record
 
 	w       *world
-	id      voting.Host
+	id      quorum.Host
 	clock   clock
 	wildTil time.Duration // until when a lease may rest on an error of that clock
 	disk    disk
@@ -42,7 +44,7 @@ type host struct {
 	stores  stores
 }
 
-func newHost(w *world, id voting.Host) *host {
+func newHost(w *world, id quorum.Host) *host {
 	h := &host{w: w, id: id, disk: disk{slowest: usualSync}}
 	h.clock.reading = upTo(w.dice, 1000*time.Second)
 	if allSites.Has(id) {
@@ -62,7 +64,7 @@ func (h *host) now() voting.Time { return h.clock.read(h.w.now) }
 func (h *host) runs(start int) bool { return h.process != nil && h.starts == start }
 
 // term is the term that the host believes it leads, or 0.
-func (h *host) term() voting.Term {
+func (h *host) term() logpos.Term {
 	if h.site == nil {
 		return 0
 	}
@@ -125,7 +127,7 @@ func (h *host) self() voting.ID { return max(h.disk.state.Self, h.disk.witness.S
 
 // hasSynced reports whether an entry ever reached the host's disk. A leader
 // cannot know that the disk has since been taken away.
-func (h *host) hasSynced(p voting.Position) bool {
+func (h *host) hasSynced(p logpos.Position) bool {
 	for i := range h.lost {
 		if h.lost[i].holds(p) {
 			return true
@@ -155,4 +157,4 @@ func (h *host) describe() string {
 	return text
 }
 
-func (h *host) set() voting.HostSet { return voting.Hosts(h.id) }
+func (h *host) set() quorum.HostSet { return quorum.Hosts(h.id) }

@@ -7,7 +7,9 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"holdout/internal/format"
+	"holdout/internal/logpos"
 	"holdout/internal/voting"
+	"holdout/internal/voting/quorum"
 )
 
 // The checks, as a Violation names them.
@@ -46,42 +48,42 @@ type judge struct {
 	dismissed bool
 
 	committed []fact // by index
-	leaders   map[voting.Term]voting.Host
-	marks     map[voting.Term]voting.Mark             // as the first disk with an entry of each term had them
-	marked    map[voting.Term][hostSlots]voting.Index // the highest marker of each term that each witness ever synced
+	leaders   map[logpos.Term]quorum.Host
+	marks     map[logpos.Term]logpos.Mark             // as the first disk with an entry of each term had them
+	marked    map[logpos.Term][hostSlots]logpos.Index // the highest marker of each term that each witness ever synced
 	// The highest terms in which a site was ever willing to take a write, and to answer.
-	leased, served voting.Term
+	leased, served logpos.Term
 	// tooLate is the entries that a leader admitted after its successor had served.
-	tooLate      map[voting.Position]bool
-	released     voting.Position
-	acknowledged voting.Position
-	retired      voting.HostSet // by any committed membership
+	tooLate      map[logpos.Position]bool
+	released     logpos.Position
+	acknowledged logpos.Position
+	retired      quorum.HostSet // by any committed membership
 
 	// service adds up the time in which writes were being admitted. A voter's
 	// lag is measured in it, since holding writes back is a way to bound lag.
 	service      time.Duration
 	lastAdmitted time.Duration
 	recent       []release // not yet due on every voter
-	due          voting.Position
+	due          logpos.Position
 
 	chronicle
 }
 
 // A fact is a committed entry, with the register's state after it.
 type fact struct {
-	term    voting.Term
+	term    logpos.Term
 	value   uint64
-	version voting.Index // of the write that set the value
+	version logpos.Index // of the write that set the value
 }
 
 type release struct {
-	position voting.Position
+	position logpos.Position
 	service  time.Duration
 }
 
 func newJudge(w *world) judge {
 	first := &w.hosts[listed(w.layout().listed)[0]].disk
-	j := judge{w: w, marks: map[voting.Term]voting.Mark{}, marked: map[voting.Term][hostSlots]voting.Index{}, leaders: map[voting.Term]voting.Host{}, tooLate: map[voting.Position]bool{}, due: first.base}
+	j := judge{w: w, marks: map[logpos.Term]logpos.Mark{}, marked: map[logpos.Term][hostSlots]logpos.Index{}, leaders: map[logpos.Term]quorum.Host{}, tooLate: map[logpos.Position]bool{}, due: first.base}
 	j.committed = make([]fact, first.base.Index+1)
 	j.committed[first.base.Index].term = first.base.Term
 	j.seating, j.seatedAt = seatingOf(first.state.Members), first.base.Index
@@ -89,7 +91,7 @@ func newJudge(w *world) judge {
 	return j
 }
 
-func (j *judge) checkElection(h *host, term voting.Term) {
+func (j *judge) checkElection(h *host, term logpos.Term) {
 	if j.dismissed {
 		return
 	}
@@ -116,7 +118,7 @@ func (j *judge) checkSync(s *site, before voting.State, write voting.Write) {
 		s.checked = min(s.checked, positionOf(write.Entries[0]).Index-1)
 	}
 	j.checkCommitted(s, write.State.Commit)
-	if j.w.format >= format.Second && write.Reset != (voting.Position{}) || !slices.Equal(before.Lineage, write.State.Lineage) {
+	if j.w.format >= format.Second && write.Reset != (logpos.Position{}) || !slices.Equal(before.Lineage, write.State.Lineage) {
 		j.checkLineage(s, write.State)
 	}
 }
@@ -132,8 +134,8 @@ func (j *judge) checkLineage(s *site, state voting.State) {
 		j.marks[span.Term] = span.Mark
 	}
 	for i := min(int(state.Applied), len(j.committed)-1); i > 0 && j.committed[i].term != 0; i-- {
-		span, term := state.Lineage.Since(voting.Index(i)), j.committed[i].term
-		if len(span) == 0 || span[0].Term != term || span[0].First > voting.Index(i) {
+		span, term := state.Lineage.Since(logpos.Index(i)), j.committed[i].term
+		if len(span) == 0 || span[0].Term != term || span[0].First > logpos.Index(i) {
 			j.w.fail(oneLineage, "%v does not know that entry %d is of term %d: it has %v", s.host, i, term, state.Lineage)
 		}
 		i = int(span[0].First)
@@ -142,7 +144,7 @@ func (j *judge) checkLineage(s *site, state voting.State) {
 
 // checkCommitted compares the entries that a site takes to be committed with
 // those that any site ever did.
-func (j *judge) checkCommitted(s *site, upTo voting.Index) {
+func (j *judge) checkCommitted(s *site, upTo logpos.Index) {
 	if base := s.disk.base; s.checked < base.Index {
 		if int(base.Index) >= len(j.committed) || j.committed[base.Index].term != base.Term {
 			j.w.fail(oneEntry, "%v's log starts after %v, which was never committed", s.host, base)
@@ -157,12 +159,12 @@ func (j *judge) checkCommitted(s *site, upTo voting.Index) {
 // checkSnapshot runs when a leader sends a snapshot, which tells its receiver that a position is
 // committed. No disk may say so yet, and none ever will if the leader then loses its own. So the
 // judge counts for itself: a quorum must have synced the entry, or a marker that covers it.
-func (j *judge) checkSnapshot(s *site, at voting.Position) {
+func (j *judge) checkSnapshot(s *site, at logpos.Position) {
 	if j.dismissed {
 		return
 	}
 	if int(at.Index) >= len(j.committed) {
-		recorded := where(allHosts, func(h voting.Host) bool {
+		recorded := where(allHosts, func(h quorum.Host) bool {
 			return j.w.hosts[h].hasSynced(at) || j.marked[at.Term][h] >= at.Index
 		})
 		if !s.seating.quorumIn(recorded) && !seatingOf(s.disk.state.Members).quorumIn(recorded) {
@@ -192,7 +194,7 @@ func (j *judge) checkEntry(h *host, e *pb.Entry) {
 // checkRelease runs when a site's released position moves. The first site to
 // release an entry needs it synced on most sites of each half of a seating that it
 // held meanwhile.
-func (j *judge) checkRelease(s *site, p voting.Position, seatings []seating) {
+func (j *judge) checkRelease(s *site, p logpos.Position, seatings []seating) {
 	if j.dismissed {
 		return
 	}
@@ -203,7 +205,7 @@ func (j *judge) checkRelease(s *site, p voting.Position, seatings []seating) {
 	if p.Index <= j.released.Index {
 		return
 	}
-	holders := where(allSites, func(h voting.Host) bool { return j.w.hosts[h].hasSynced(p) })
+	holders := where(allSites, func(h quorum.Host) bool { return j.w.hosts[h].hasSynced(p) })
 	if !slices.ContainsFunc(seatings, func(st seating) bool { return st.mostSitesIn(holders) }) {
 		j.w.fail(durable, "%v releases %v, which only %s synced, under %v", s.host, p, names(holders), s.seating)
 	}
@@ -258,7 +260,7 @@ func (j *judge) checkLease(s *site) {
 		return
 	}
 	j.leased = s.leads
-	j.w.each(j.w.elected()&^voting.Hosts(s.id), func(old *host) {
+	j.w.each(j.w.elected()&^quorum.Hosts(s.id), func(old *host) {
 		if j.w.allKeepTime() && old.site.hasLease() {
 			j.w.fail(fenced, "%v serves in term %d while %v still does in term %d", s.host, s.leads, old, old.term())
 		}
@@ -275,19 +277,19 @@ func (j *judge) checkRead(f fetched) {
 
 // checkAdmission runs when a leader has taken a client's write. One that cannot
 // tell the time may take what it likes: checkRelease still wants a quorum for it.
-func (j *judge) checkAdmission(s *site, at voting.Position) {
+func (j *judge) checkAdmission(s *site, at logpos.Position) {
 	if j.dismissed {
 		return
 	}
 	if s.leads < j.served {
-		j.tooLate[voting.Position{Term: at.Term, Index: at.Index}] = true
+		j.tooLate[logpos.Position{Term: at.Term, Index: at.Index}] = true
 		return
 	}
 	if !s.keepsTime() {
 		return
 	}
 	lately := j.w.now - longTimeout
-	heard := where(allHosts, func(h voting.Host) bool { return h == s.id || s.heard[h] > max(0, lately) })
+	heard := where(allHosts, func(h quorum.Host) bool { return h == s.id || s.heard[h] > max(0, lately) })
 	if !s.seating.quorumIn(heard) {
 		j.w.fail(neverGuessed, "%v takes a write under %v, having lately heard only %s", s.host, s.seating, names(heard))
 	}
@@ -326,9 +328,9 @@ func (j *judge) checkLettingGo(s *site) {
 
 // checkSurvival is promise 1 right after a failure: a voter that it spared has
 // every acknowledged write on its disk.
-func (j *judge) checkSurvival(spared voting.HostSet) {
+func (j *judge) checkSurvival(spared quorum.HostSet) {
 	survivors := j.w.voters() & spared
-	holders := where(survivors, func(h voting.Host) bool {
+	holders := where(survivors, func(h quorum.Host) bool {
 		d := &j.w.hosts[h].disk
 		return d.whole() && d.holds(j.acknowledged)
 	})

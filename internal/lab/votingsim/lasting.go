@@ -7,6 +7,7 @@ import (
 
 	"holdout/internal/voting"
 	"holdout/internal/voting/policy"
+	"holdout/internal/voting/quorum"
 )
 
 // A lastingFault is one that nobody mends.
@@ -19,7 +20,7 @@ type lastingFault struct {
 const lastingWrite = 1000
 
 // lastingFaults lists every fault of one link, disk, store, gateway or witness. An entry point's links outlive its witness.
-func lastingFaults(up voting.HostSet) (all []lastingFault) {
+func lastingFaults(up quorum.HostSet) (all []lastingFault) {
 	add := func(do func(*world), format string, args ...any) {
 		all = append(all, lastingFault{fmt.Sprintf(format, args...), do})
 	}
@@ -28,7 +29,7 @@ func lastingFaults(up voting.HostSet) (all []lastingFault) {
 			if other <= site {
 				continue
 			}
-			a, b := voting.Hosts(site), voting.Hosts(other)
+			a, b := quorum.Hosts(site), quorum.Hosts(other)
 			between := placeNames[site] + "-" + placeNames[other]
 			add(func(w *world) { w.cut(a, b) }, "%s is cut", between)
 			add(func(w *world) { w.cutOneWay(a, b) }, "%s is cut outwards", between)
@@ -45,7 +46,7 @@ func lastingFaults(up voting.HostSet) (all []lastingFault) {
 		}
 	}
 	for entry := range allWitnesses.All() {
-		add(func(w *world) { w.killGateways(voting.Hosts(entry)) }, "the gateway of %s is dead", placeNames[entry])
+		add(func(w *world) { w.killGateways(quorum.Hosts(entry)) }, "the gateway of %s is dead", placeNames[entry])
 		if up.Has(entry) {
 			add(func(w *world) { w.hosts[entry].kill() }, "the witness of %s is dead", placeNames[entry])
 		}
@@ -54,7 +55,7 @@ func lastingFaults(up voting.HostSet) (all []lastingFault) {
 }
 
 // downfall is the leader's word on the losses that could stop writes, or nothing if none serves.
-func (w *world) downfall() []voting.Host {
+func (w *world) downfall() []quorum.Host {
 	if w.serving() == 0 {
 		return nil
 	}
@@ -62,13 +63,13 @@ func (w *world) downfall() []voting.Host {
 }
 
 // covers reports whether some sites have every partition between them. All dead stores had the same ones.
-func (w *world) covers(sites voting.HostSet) bool {
-	return where(sites, func(h voting.Host) bool { return !w.hosts[h].stores.dead }) != 0
+func (w *world) covers(sites quorum.HostSet) bool {
+	return where(sites, func(h quorum.Host) bool { return !w.hosts[h].stores.dead }) != 0
 }
 
 // survives kills a host, and reports whether writes resume as promised, and still go on when the next loss may come.
 // It allows for the slow disks of the endured hosts.
-func (w *world) survives(victim voting.Host, endured voting.HostSet) bool {
+func (w *world) survives(victim quorum.Host, endured quorum.HostSet) bool {
 	recently := maxGap / 2
 	for h := range endured.All() {
 		recently += 2 * w.hosts[h].disk.slowest // every write waits for that disk to end one sync, and to do the next
@@ -116,13 +117,13 @@ func RunBadPolicySeed(seed uint64, options Options) (Outcome, error) {
 		s.policy = func(*voting.Survey) (advice voting.Advice) {
 			// It sticks to its advice for long enough to be heeded.
 			dice := rand.New(rand.NewPCG(seed, uint64(s.now/(7*time.Second))))
-			advice.Without = map[voting.Host]string{}
+			advice.Without = map[quorum.Host]string{}
 			for range dice.IntN(6) {
-				h := voting.Host(dice.IntN(hostSlots + 1))
+				h := quorum.Host(dice.IntN(hostSlots + 1))
 				advice.Without[h], advice.Ranking = "by chance", append(advice.Ranking, h)
 			}
 			if dice.IntN(3) == 0 {
-				advice.Rivals = []voting.Rival{{Host: voting.Host(dice.IntN(hostSlots + 1)), Reason: "by chance", Urgent: dice.IntN(2) == 0}}
+				advice.Rivals = []voting.Rival{{Host: quorum.Host(dice.IntN(hostSlots + 1)), Reason: "by chance", Urgent: dice.IntN(2) == 0}}
 			}
 			return advice
 		}

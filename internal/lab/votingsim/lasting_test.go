@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"holdout/internal/voting"
+	"holdout/internal/voting/quorum"
 )
 
 // Each lasting fault is followed, 15 s later, by each further loss. The cluster
@@ -13,7 +13,7 @@ import (
 func TestEveryLastingFault(t *testing.T) {
 	for _, size := range [][2]int{{5, 3}, {4, 3}, {3, 3}, {2, 3}, {1, 3}, {4, 2}, {3, 2}, {2, 2}, {1, 2}, {3, 1}, {2, 1}, {1, 1}, {3, 0}, {2, 0}} {
 		sites, witnesses := size[0], size[1]
-		up := voting.Hosts(listed(allSites)[:sites]...) | voting.Hosts(listed(allWitnesses)[:witnesses]...)
+		up := quorum.Hosts(listed(allSites)[:sites]...) | quorum.Hosts(listed(allWitnesses)[:witnesses]...)
 		for i, fault := range lastingFaults(up) {
 			if testing.Short() && i%40 != sites {
 				continue
@@ -37,7 +37,7 @@ var faultsOfTheLastWitness = map[string]bool{
 }
 
 // tryFaultOfTheLastWitness demands that the witness keep its seat, that a refusal name it, and that mending the fault be enough.
-func tryFaultOfTheLastWitness(t *testing.T, up voting.HostSet, fault lastingFault, serves bool) {
+func tryFaultOfTheLastWitness(t *testing.T, up quorum.HostSet, fault lastingFault, serves bool) {
 	w := newWorld(0, Options{})
 	err := w.play(func() {
 		w.clients.writeBytes = lastingWrite
@@ -69,9 +69,9 @@ func tryFaultOfTheLastWitness(t *testing.T, up voting.HostSet, fault lastingFaul
 	}
 }
 
-func tryLastingFault(t *testing.T, up voting.HostSet, fault lastingFault) {
+func tryLastingFault(t *testing.T, up quorum.HostSet, fault lastingFault) {
 	var best, got merit
-	var downfall []voting.Host
+	var downfall []quorum.Host
 	var covered bool
 	for victim := range up.All() {
 		w := newWorld(0, Options{})
@@ -89,9 +89,9 @@ func tryLastingFault(t *testing.T, up voting.HostSet, fault lastingFault) {
 				w.fail(resumes, "writes paused for %v", gap)
 			}
 			best, got.served, downfall = w.bestArrangements(allHosts, w.endured())[0], w.servedBy(listed(w.serving())[0]), w.downfall()
-			covered = where(w.up()&allSites, func(h voting.Host) bool { return !w.covers(w.up() & allSites &^ voting.Hosts(h)) }) == 0
+			covered = where(w.up()&allSites, func(h quorum.Host) bool { return !w.covers(w.up() & allSites &^ quorum.Hosts(h)) }) == 0
 			if !w.survives(victim, w.endured()) {
-				got.fatal |= voting.Hosts(victim)
+				got.fatal |= quorum.Hosts(victim)
 			}
 		})
 		if err != nil {

@@ -5,20 +5,21 @@ import (
 
 	"holdout/internal/format"
 	"holdout/internal/voting"
+	"holdout/internal/voting/quorum"
 )
 
 // A layout is one version of the cluster's description. Hosts learn of versions
 // when a story or a schedule says so, which may be long after the others have.
 type layout struct {
-	listed, retired voting.HostSet
+	listed, retired quorum.HostSet
 	era             voting.Era
-	regions         voting.Regions
+	regions         quorum.Regions
 }
 
 func (w *world) layout() layout { return w.layouts[len(w.layouts)-1] }
 
 // foundWithout makes the cluster anew, before it starts. The absent have empty disks.
-func (w *world) foundWithout(absent voting.HostSet) {
+func (w *world) foundWithout(absent quorum.HostSet) {
 	w.layouts = []layout{{listed: allHosts &^ absent, regions: w.layout().regions}}
 	w.each(allSites&^absent, func(h *host) { h.disk.apply(voting.Genesis(w.config(h.id))) })
 	w.each(absent, func(h *host) { h.emptyDisk(); h.lost, h.swapped = nil, false })
@@ -31,7 +32,7 @@ func (w *world) publish(next layout) {
 }
 
 // join lists new hosts, and starts them. Nobody else knows of them yet.
-func (w *world) join(set voting.HostSet) {
+func (w *world) join(set quorum.HostSet) {
 	l := w.layout()
 	if set &^= l.listed | l.retired; set != 0 {
 		w.publish(layout{l.listed | set, l.retired, l.era, l.regions})
@@ -39,7 +40,7 @@ func (w *world) join(set voting.HostSet) {
 	}
 }
 
-func (w *world) retire(set voting.HostSet) {
+func (w *world) retire(set quorum.HostSet) {
 	l := w.layout()
 	w.publish(layout{l.listed, l.retired | set&l.listed, l.era, l.regions})
 }
@@ -84,17 +85,17 @@ func (w *world) fullySeated() bool {
 	if now == full {
 		return true
 	}
-	seat := func(witnesses voting.HostSet) half {
+	seat := func(witnesses quorum.HostSet) half {
 		h := seatsFor(full.sites | witnesses)
 		h.twins = w.format >= format.Third && l.makesTwins(h)
 		return h
 	}
 	fatalRegions := func(h half) int {
-		return len(slices.DeleteFunc(slices.Clone(l.regions), func(region voting.HostSet) bool { return h.quorumIn(allHosts &^ region) }))
+		return len(slices.DeleteFunc(slices.Clone(l.regions), func(region quorum.HostSet) bool { return h.quorumIn(allHosts &^ region) }))
 	}
 	seated := now.panel & full.panel & allWitnesses
 	return now == seat(seated) && now.twins == full.twins && seated != 0 &&
-		where(full.panel&allWitnesses&^seated, func(h voting.Host) bool { return fatalRegions(seat(seated|voting.Hosts(h))) <= fatalRegions(now) }) == 0
+		where(full.panel&allWitnesses&^seated, func(h quorum.Host) bool { return fatalRegions(seat(seated|quorum.Hosts(h))) <= fatalRegions(now) }) == 0
 }
 
 // fullSeating is where a healthy cluster ends up.

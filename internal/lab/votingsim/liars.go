@@ -1,12 +1,16 @@
 package votingsim
 
-import "holdout/internal/voting"
+import (
+	"holdout/internal/logpos"
+	"holdout/internal/voting"
+	"holdout/internal/voting/quorum"
+)
 
 // A lie is what a thief with a witness's key makes of that witness's answers.
-type lie func(h *host, to voting.Host, answer voting.Body) voting.Body
+type lie func(h *host, to quorum.Host, answer voting.Body) voting.Body
 
 // outbidding claims a later term than whoever asks.
-func outbidding(_ *host, _ voting.Host, answer voting.Body) voting.Body {
+func outbidding(_ *host, _ quorum.Host, answer voting.Body) voting.Body {
 	switch a := answer.(type) {
 	case *voting.HeartbeatReply:
 		return &voting.HeartbeatReply{Term: a.For + 1, For: a.For, Sent: a.Sent}
@@ -17,7 +21,7 @@ func outbidding(_ *host, _ voting.Host, answer voting.Body) voting.Body {
 }
 
 // posingAsASite says what only a site has any business saying.
-func posingAsASite(_ *host, _ voting.Host, answer voting.Body) voting.Body {
+func posingAsASite(_ *host, _ quorum.Host, answer voting.Body) voting.Body {
 	if a, ok := answer.(*voting.HeartbeatReply); ok {
 		forged := *a
 		forged.Lost = true
@@ -27,17 +31,17 @@ func posingAsASite(_ *host, _ voting.Host, answer voting.Body) voting.Body {
 }
 
 // knowingBetter claims that an entry was released which no log has.
-func knowingBetter(_ *host, _ voting.Host, answer voting.Body) voting.Body {
+func knowingBetter(_ *host, _ quorum.Host, answer voting.Body) voting.Body {
 	if a, ok := answer.(*voting.ProbeReply); ok {
 		forged := *a
-		forged.Released = voting.Position{Term: 1 << 20, Index: 1 << 30}
+		forged.Released = logpos.Position{Term: 1 << 20, Index: 1 << 30}
 		return &forged
 	}
 	return answer
 }
 
 // unmeasurable answers all but probes.
-func unmeasurable(_ *host, _ voting.Host, answer voting.Body) voting.Body {
+func unmeasurable(_ *host, _ quorum.Host, answer voting.Body) voting.Body {
 	if _, ok := answer.(*voting.ProbeReply); ok {
 		return nil
 	}
@@ -45,7 +49,7 @@ func unmeasurable(_ *host, _ voting.Host, answer voting.Body) voting.Body {
 }
 
 // snubbing answers the probes of all but the leader.
-func snubbing(h *host, to voting.Host, answer voting.Body) voting.Body {
+func snubbing(h *host, to quorum.Host, answer voting.Body) voting.Body {
 	if h.w.hosts[to].term() != 0 {
 		return unmeasurable(h, to, answer)
 	}
@@ -53,7 +57,7 @@ func snubbing(h *host, to voting.Host, answer voting.Body) voting.Body {
 }
 
 // agreeing follows every leader, records every marker, and votes for every candidate.
-func agreeing(h *host, to voting.Host, answer voting.Body) voting.Body {
+func agreeing(h *host, to quorum.Host, answer voting.Body) voting.Body {
 	switch a := answer.(type) {
 	case *voting.HeartbeatReply:
 		return &voting.HeartbeatReply{Term: a.For, For: a.For, Sent: a.Sent, Promise: a.Promise, Nonce: a.Nonce, Vouched: true, Marker: h.markers[to]}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"holdout/internal/voting"
+	"holdout/internal/voting/quorum"
 )
 
 // This file keeps random schedules within the stated limits on old and empty
@@ -64,7 +65,7 @@ func (s *schedule) empty(h *host) {
 }
 
 // takesStandIn reports whether a host is a witness of a last site that is clean, and so can do with any disk of it.
-func (w *world) takesStandIn(h voting.Host) bool {
+func (w *world) takesStandIn(h quorum.Host) bool {
 	st := w.judge.seating
 	return allWitnesses.Has(h) && !st.joint && st.new.sites.Len() == 1 && !w.hosts[listed(st.new.sites)[0]].suspect()
 }
@@ -88,7 +89,7 @@ func (w *world) seatingsInPlay() []seating {
 
 // seatingsProposed lists the changes that wait in the logs of the voters that
 // are not away. Whoever leads with one in its log has to go through with it.
-func (w *world) seatingsProposed(away voting.HostSet) []seating {
+func (w *world) seatingsProposed(away quorum.HostSet) []seating {
 	var all []seating
 	w.each(w.voters()&^away, func(h *host) {
 		for i := h.disk.state.Applied + 1; i <= h.disk.Last().Index; i++ {
@@ -101,40 +102,40 @@ func (w *world) seatingsProposed(away voting.HostSet) []seating {
 }
 
 // indispensable reports whether all the others together are no quorum.
-func (w *world) indispensable(h voting.Host) bool {
-	others := allHosts &^ voting.Hosts(h)
+func (w *world) indispensable(h quorum.Host) bool {
+	others := allHosts &^ quorum.Hosts(h)
 	return slices.ContainsFunc(w.seatingsInPlay(), func(st seating) bool { return !st.quorumIn(others) })
 }
 
 // mayBeStranded reports whether a lost disk, or a host that is still away,
 // excuses a healed cluster from resuming.
-func (w *world) mayBeStranded(away voting.HostSet) bool {
+func (w *world) mayBeStranded(away quorum.HostSet) bool {
 	return slices.ContainsFunc(append(w.seatingsInPlay(), w.seatingsProposed(away)...), func(st seating) bool {
-		gone := away | where(st.hosts(), func(h voting.Host) bool { return !st.seats(h, w.hosts[h].self()) })
+		gone := away | where(st.hosts(), func(h quorum.Host) bool { return !st.seats(h, w.hosts[h].self()) })
 		return w.lostOnlyCopy(st, gone) || w.lostOnlyLink(st, gone&st.hosts()) || w.lonerWentBack(st)
 	})
 }
 
 // lostOnlyCopy reports whether a witness has recorded an entry that no voter
 // has, although half of them had synced it, as a marker requires.
-func (w *world) lostOnlyCopy(st seating, gone voting.HostSet) bool {
+func (w *world) lostOnlyCopy(st seating, gone quorum.HostSet) bool {
 	voters := (st.old.sites | st.new.sites) &^ gone
-	beyondAll := where(allWitnesses, func(witness voting.Host) bool {
+	beyondAll := where(allWitnesses, func(witness quorum.Host) bool {
 		marker := w.hosts[witness].disk.witness.Marker
-		had := where(allSites, func(h voting.Host) bool { return w.hosts[h].hasSynced(marker) })
-		behind := where(voters, func(h voting.Host) bool { return w.hosts[h].disk.Last().Before(marker) })
+		had := where(allSites, func(h quorum.Host) bool { return w.hosts[h].hasSynced(marker) })
+		behind := where(voters, func(h quorum.Host) bool { return w.hosts[h].disk.Last().Before(marker) })
 		return behind == voters && halfOf(st.old.sites, had) && halfOf(st.new.sites, had)
 	})
 	return beyondAll != 0
 }
 
-func halfOf(all, set voting.HostSet) bool { return 2*(all&set).Len() >= all.Len() }
+func halfOf(all, set quorum.HostSet) bool { return 2*(all&set).Len() >= all.Len() }
 
 // lostOnlyLink reports whether a seated disk is gone, and with one
 // suspect, or alone, could have decided something that the others never heard of.
-func (w *world) lostOnlyLink(st seating, gone voting.HostSet) bool {
-	accomplices := where(st.hosts(), func(h voting.Host) bool {
-		both := gone | voting.Hosts(h)
+func (w *world) lostOnlyLink(st seating, gone quorum.HostSet) bool {
+	accomplices := where(st.hosts(), func(h quorum.Host) bool {
+		both := gone | quorum.Hosts(h)
 		return w.hosts[h].suspect() && (st.old.quorumIn(both) || st.new.quorumIn(both))
 	})
 	return gone != 0 && (accomplices != 0 || !st.quorumIn(allHosts&^gone))
@@ -143,5 +144,5 @@ func (w *world) lostOnlyLink(st seating, gone voting.HostSet) bool {
 // lonerWentBack reports whether a site that is a quorum by itself is on an old disk, and not yet clean.
 // Nobody can tell what it went on to acknowledge, so nobody may lead.
 func (w *world) lonerWentBack(st seating) bool {
-	return where(st.loners(), func(h voting.Host) bool { return w.hosts[h].swapped && w.hosts[h].suspect() }) != 0
+	return where(st.loners(), func(h quorum.Host) bool { return w.hosts[h].swapped && w.hosts[h].suspect() }) != 0
 }

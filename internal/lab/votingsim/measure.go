@@ -3,8 +3,10 @@ package votingsim
 import (
 	"time"
 
+	"holdout/internal/logpos"
 	"holdout/internal/net/bandwidth"
 	"holdout/internal/voting"
+	"holdout/internal/voting/quorum"
 )
 
 // measureEvery is how often a site looks at its links. What it sees reaches the core
@@ -25,10 +27,10 @@ func (s *site) measure(seen voting.Measurements) {
 	if !s.paused {
 		s.node.SetMeasurements(seen)
 	}
-	next := voting.Measurements{Gateways: where(s.w.clients.gateways(), func(entry voting.Host) bool {
+	next := voting.Measurements{Gateways: where(s.w.clients.gateways(), func(entry quorum.Host) bool {
 		return s.w.net.joins(s.id, entry) && s.w.net.links[entry][s.id].loss < stallingLoss
 	})}
-	next.GatewayTrips = map[voting.Host]time.Duration{}
+	next.GatewayTrips = map[quorum.Host]time.Duration{}
 	for entry := range next.Gateways.All() {
 		next.GatewayTrips[entry] = s.w.net.links[s.id][entry].delay + s.w.net.links[entry][s.id].delay
 	}
@@ -38,7 +40,7 @@ func (s *site) measure(seen voting.Measurements) {
 			continue
 		}
 		if next.Capacity == nil {
-			next.Capacity = map[voting.Host]voting.Capacity{}
+			next.Capacity = map[quorum.Host]voting.Capacity{}
 		}
 		next.Capacity[h] = voting.Capacity{Out: forEntries(out), In: forEntries(in)}
 	}
@@ -62,7 +64,7 @@ type estimate struct {
 }
 
 type lightWrite struct {
-	index voting.Index
+	index logpos.Index
 	bytes int
 	at    time.Duration
 }
@@ -103,7 +105,7 @@ func forEntries(bitsPerSecond float64) uint64 {
 }
 
 // gateways is the entry points whose gateway runs.
-func (c *clients) gateways() voting.HostSet { return allWitnesses &^ c.deadGateways }
+func (c *clients) gateways() quorum.HostSet { return allWitnesses &^ c.deadGateways }
 
 // demand is what the clients offer on average, of which every other request is a write. A flood counts through estimateDemand.
 func (c *clients) demand() voting.Demand {
@@ -119,7 +121,7 @@ func (c *clients) demand() voting.Demand {
 	}
 }
 
-func (w *world) killGateways(entries voting.HostSet) {
+func (w *world) killGateways(entries quorum.HostSet) {
 	w.tracef("the gateways of %s die", names(entries))
 	w.clients.deadGateways |= entries
 }

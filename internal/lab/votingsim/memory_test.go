@@ -8,7 +8,9 @@ import (
 
 	"holdout/internal/format"
 	"holdout/internal/lab/known"
+	"holdout/internal/logpos"
 	"holdout/internal/voting"
+	"holdout/internal/voting/quorum"
 )
 
 const memorySeeds = 60
@@ -36,7 +38,7 @@ func (w *world) putBack(old *host, bytes int) {
 	end := forgotten.Last().Index
 	for _, id := range listed(w.voters() &^ old.set())[:w.voters().Len()/2] {
 		h := w.hosts[id]
-		for _, released := range []voting.Index{0, end} {
+		for _, released := range []logpos.Index{0, end} {
 			w.after(time.Duration(min(released, 1))*4*usualSync, func() {
 				h.receive(voting.Message{From: old.self(), To: id, Body: &voting.Append{
 					Term: from.Term, Seat: h.self(), Prev: from, Entries: forgotten.entries[from.Index-forgotten.base.Index:], Commit: end, Released: released,
@@ -82,7 +84,7 @@ func TestAFollowerTakesWhatALeaderAddsThatComesBackWithItsMemory(t *testing.T) {
 		w.shrinkTo(3, 3)
 		old := w.hosts[listed(w.leader())[0]]
 		w.putBack(old, 0)
-		w.heal(old.set(), voting.Hosts(listed(w.voters() &^ old.set())[1]))
+		w.heal(old.set(), quorum.Hosts(listed(w.voters() &^ old.set())[1]))
 		w.run(maxGap)
 	}))
 }

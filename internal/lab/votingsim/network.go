@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"holdout/internal/voting"
+	"holdout/internal/voting/quorum"
 )
 
 // A lane is one of the connections that share a link.
@@ -55,12 +55,12 @@ type network struct {
 	agenda  *agenda
 	dice    *rand.Rand
 	weather weather
-	near    []voting.HostSet // each is a region, whatever the layout says
+	near    []quorum.HostSet // each is a region, whatever the layout says
 	links   [hostSlots][hostSlots]link
 }
 
 // send calls deliver when, and as often as, the message arrives.
-func (n *network) send(from, to voting.Host, via lane, bytes int, deliver func()) {
+func (n *network) send(from, to quorum.Host, via lane, bytes int, deliver func()) {
 	l := &n.links[from][to]
 	if l.cut {
 		l.hold(deliver)
@@ -89,7 +89,7 @@ func (n *network) send(from, to voting.Host, via lane, bytes int, deliver func()
 
 // reset does to the bulk lane what transport.Network.Reset does. What has not wholly left is lost, and what
 // follows waits for a new connection: a round trip each for TCP, TLS and the hello.
-func (n *network) reset(from, to voting.Host) {
+func (n *network) reset(from, to quorum.Host) {
 	l, now := &n.links[from][to], n.agenda.now
 	l.resets = append(l.resets, now)
 	l.drained[bulkLane] = max(now, l.drained[controlLane]) + 3*(l.delay+n.links[to][from].delay)
@@ -133,7 +133,7 @@ func (l *link) hold(deliver func()) {
 }
 
 // eachLink visits the links from each host of one set to each host of another.
-func (n *network) eachLink(from, to voting.HostSet, visit func(a, b voting.Host, l *link)) {
+func (n *network) eachLink(from, to quorum.HostSet, visit func(a, b quorum.Host, l *link)) {
 	for a := range from.All() {
 		for b := range to.All() {
 			if a != b {
@@ -143,13 +143,13 @@ func (n *network) eachLink(from, to voting.HostSet, visit func(a, b voting.Host,
 	}
 }
 
-func (n *network) cut(from, to voting.HostSet, holds bool) {
-	n.eachLink(from, to, func(_, _ voting.Host, l *link) { l.cut, l.holds = true, holds })
+func (n *network) cut(from, to quorum.HostSet, holds bool) {
+	n.eachLink(from, to, func(_, _ quorum.Host, l *link) { l.cut, l.holds = true, holds })
 }
 
 // heal undoes cuts, throttles and delays.
-func (n *network) heal(from, to voting.HostSet) {
-	n.eachLink(from, to, func(a, b voting.Host, l *link) {
+func (n *network) heal(from, to quorum.HostSet) {
+	n.eachLink(from, to, func(a, b quorum.Host, l *link) {
 		held := l.held
 		*l = link{delay: n.roundTrip(a, b) / 2, resets: l.resets}
 		for _, deliver := range held {
@@ -159,7 +159,7 @@ func (n *network) heal(from, to voting.HostSet) {
 }
 
 // joins reports whether messages pass both ways between two places.
-func (n *network) joins(a, b voting.Host) bool { return !n.links[a][b].cut && !n.links[b][a].cut }
+func (n *network) joins(a, b quorum.Host) bool { return !n.links[a][b].cut && !n.links[b][a].cut }
 
 // upTo draws a duration from 0 to limit.
 func upTo(dice *rand.Rand, limit time.Duration) time.Duration {

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"holdout/internal/lab/votingsim/prose"
-	"holdout/internal/voting"
+	"holdout/internal/voting/quorum"
 )
 
 var operatorRules = []prose.Rule[action]{
@@ -157,7 +157,7 @@ func (w *world) vouchForLoners() {
 const lookEvery = 500 * time.Millisecond
 
 // askingForVouch is the running sites that some site both doubts, and rightly takes for a quorum by itself.
-func (w *world) askingForVouch() (set voting.HostSet) {
+func (w *world) askingForVouch() (set quorum.HostSet) {
 	w.each(w.up()&allSites, func(h *host) {
 		if loners := h.site.seating.loners() & w.up(); loners != 0 && !h.paused {
 			set |= loners & h.site.node.Status(h.now()).Doubted
@@ -167,7 +167,7 @@ func (w *world) askingForVouch() (set voting.HostSet) {
 }
 
 // doubted is those whom the sites name as the ones to vouch for.
-func (w *world) doubted() (set voting.HostSet) {
+func (w *world) doubted() (set quorum.HostSet) {
 	w.each(w.up()&allSites, func(h *host) { set |= h.site.node.Status(h.now()).Doubted })
 	return set
 }

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"testing"
 
-	"holdout/internal/voting"
 	"holdout/internal/voting/policy"
+	"holdout/internal/voting/quorum"
 )
 
 // A leader says how many more sites can be lost. Here that many are lost.
@@ -33,7 +33,7 @@ func (w *world) tryOutlook(cuts bool) {
 	if w.serving() == 0 {
 		return
 	}
-	covers := func(sites voting.HostSet) bool { return sites&^w.holed() != 0 }
+	covers := func(sites quorum.HostSet) bool { return sites&^w.holed() != 0 }
 	downfall := policy.Downfall(w.hosts[listed(w.serving())[0]].site.node.Survey(), covers)
 	w.tracef("the downfall is %v", downfall)
 	exact := !cuts && w.oneIn(2)
@@ -74,6 +74,6 @@ func (w *world) ail(cuts bool) {
 	}
 }
 
-func (w *world) holed() voting.HostSet {
-	return where(w.up()&allSites, func(h voting.Host) bool { return w.hosts[h].site.stores.dead })
+func (w *world) holed() quorum.HostSet {
+	return where(w.up()&allSites, func(h quorum.Host) bool { return w.hosts[h].site.stores.dead })
 }

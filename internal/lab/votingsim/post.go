@@ -5,7 +5,9 @@ import (
 	"slices"
 
 	"holdout/internal/format"
+	"holdout/internal/logpos"
 	"holdout/internal/voting"
+	"holdout/internal/voting/quorum"
 )
 
 // A kind is a set of sorts of message. One message may be of several.
@@ -38,7 +40,7 @@ var kindsByName = map[string]kind{
 	"commit notices": commitNews, "later entries": laterEntries,
 }
 
-func kindOf(m voting.Message, change voting.Index) kind {
+func kindOf(m voting.Message, change logpos.Index) kind {
 	when := func(so bool, k kind) kind {
 		if so {
 			return k
@@ -61,7 +63,7 @@ func kindOf(m voting.Message, change voting.Index) kind {
 	case *voting.ProbeReply:
 		return probes
 	case *voting.Append:
-		last := body.Prev.Index + voting.Index(len(body.Entries))
+		last := body.Prev.Index + logpos.Index(len(body.Entries))
 		return appends | when(body.Commit >= change, commitNews) | when(last > change, laterEntries)
 	case *voting.AppendReply:
 		return appendReplies
@@ -74,14 +76,14 @@ func kindOf(m voting.Message, change voting.Index) kind {
 // A filter stops some messages as they are sent, and may keep them for later.
 type filter struct {
 	kinds    kind
-	from, to voting.HostSet
-	change   voting.Index
+	from, to quorum.HostSet
+	change   logpos.Index
 	holds    bool
 	held     []voting.Message
 	gaps     []filter // what it has since been told to let through
 }
 
-func (w *world) addFilter(kinds kind, from, to voting.HostSet, holds bool) {
+func (w *world) addFilter(kinds kind, from, to quorum.HostSet, holds bool) {
 	var sorts []string
 	for name, k := range kindsByName {
 		if k == kinds || k&kinds == k && kinds != ^kind(0) {
@@ -93,9 +95,9 @@ func (w *world) addFilter(kinds kind, from, to voting.HostSet, holds bool) {
 	w.filters = append(w.filters, &filter{kinds: kinds, from: from, to: to, change: w.judge.proposed.Index, holds: holds})
 }
 
-func (w *world) lose(kinds kind, from, to voting.HostSet) { w.addFilter(kinds, from, to, false) }
+func (w *world) lose(kinds kind, from, to quorum.HostSet) { w.addFilter(kinds, from, to, false) }
 
-func (w *world) holdBack(kinds kind, from, to voting.HostSet) { w.addFilter(kinds, from, to, true) }
+func (w *world) holdBack(kinds kind, from, to quorum.HostSet) { w.addFilter(kinds, from, to, true) }
 
 func (w *world) dropFilters() {
 	filters := w.filters
@@ -182,8 +184,8 @@ func describeMessage(m voting.Message) string {
 }
 
 func describeWrite(w voting.Write) string {
-	text := fmt.Sprintf("term %d, vote for %s, commit %d", w.State.Term, names(voting.Hosts(w.State.Vote.Host())&allSites), w.State.Commit)
-	if w.Reset != (voting.Position{}) {
+	text := fmt.Sprintf("term %d, vote for %s, commit %d", w.State.Term, names(quorum.Hosts(w.State.Vote.Host())&allSites), w.State.Commit)
+	if w.Reset != (logpos.Position{}) {
 		text += fmt.Sprintf(", a new log after %v", w.Reset)
 	}
 	if n := len(w.Entries); n > 0 {
@@ -197,7 +199,7 @@ func withoutEvidence(body voting.Body) voting.Body {
 	switch b := body.(type) {
 	case *voting.Heartbeat:
 		bare := *b
-		bare.Bulletin.Released = voting.Position{}
+		bare.Bulletin.Released = logpos.Position{}
 		return &bare
 	case *voting.ProbeReply:
 		return &voting.ProbeReply{Sent: b.Sent, Disk: b.Disk}

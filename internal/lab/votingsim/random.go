@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"holdout/internal/format"
+	"holdout/internal/logpos"
 	"holdout/internal/voting"
+	"holdout/internal/voting/quorum"
 )
 
 // An Outcome says what a random run that kept every promise came across.
@@ -34,10 +36,10 @@ type schedule struct {
 	outcome Outcome
 	backups [hostSlots][]backup
 	// damaged is the host that last lost its disk, and lostID what that disk was called.
-	damaged    voting.Host
+	damaged    quorum.Host
 	lostID     voting.ID
-	failed     voting.HostSet // one by one, and not yet repaired
-	brownedOut voting.HostSet
+	failed     quorum.HostSet // one by one, and not yet repaired
+	brownedOut quorum.HostSet
 	repaired   [hostSlots]time.Duration // when, last
 	steppedAt  time.Duration
 	maxStep    time.Duration
@@ -96,7 +98,7 @@ func oneOf[T any](w *world, options ...T) T { return options[w.dice.IntN(len(opt
 
 // drawConditions sets what stays the same throughout a run.
 func (s *schedule) drawConditions() {
-	s.keepEntries = oneOf[voting.Index](s.world, 0, 0, 16, 64)
+	s.keepEntries = oneOf[logpos.Index](s.world, 0, 0, 16, 64)
 	s.encodes = s.oneIn(8)
 	s.clients.writeBytes = oneOf(s.world, 8, 8, 1000)
 	s.timing.Promise = oneOf(s.world, s.timing.Promise, s.timing.Promise, s.timing.Promise, longTimeout)
@@ -130,25 +132,25 @@ func (w *world) shrinkTo(sites, witnesses int) {
 }
 
 // shrinkToThese is shrinkTo for given hosts, in rank order.
-func (w *world) shrinkToThese(left voting.HostSet) {
-	var last voting.HostSet
+func (w *world) shrinkToThese(left quorum.HostSet) {
+	var last quorum.HostSet
 	if left.Len() == 1 {
-		last = voting.Hosts(slices.Max(listed(allSites &^ left)))
+		last = quorum.Hosts(slices.Max(listed(allSites &^ left)))
 	}
 	for h := range (allHosts &^ left &^ last).All() {
-		w.killAndSettle(voting.Hosts(h))
+		w.killAndSettle(quorum.Hosts(h))
 	}
 	if last != 0 {
 		w.stopAndSettle(last)
 	}
 }
 
-func (w *world) stopAndSettle(victim voting.HostSet) {
+func (w *world) stopAndSettle(victim quorum.HostSet) {
 	w.each(victim, (*host).stop)
 	w.demand(maxGap, "the cluster does not settle without "+names(victim), func() bool { return w.up()&victim == 0 && w.settled() })
 }
 
-func (w *world) killAndSettle(victim voting.HostSet) {
+func (w *world) killAndSettle(victim quorum.HostSet) {
 	w.each(victim, (*host).kill)
 	w.demand(maxGap, "the cluster does not settle without "+names(victim), w.settled)
 }
@@ -228,7 +230,7 @@ func (w *world) demandRegrowth() {
 
 // stepSomeClock steps one clock, unless that could take two clocks further apart
 // than clockStep within one promise.
-func (s *schedule) stepSomeClock(target voting.HostSet, direction time.Duration) {
+func (s *schedule) stepSomeClock(target quorum.HostSet, direction time.Duration) {
 	if s.now < s.steppedAt+longTimeout+2*clockStep {
 		return
 	}

@@ -4,7 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"holdout/internal/logpos"
 	"holdout/internal/voting"
+	"holdout/internal/voting/quorum"
 )
 
 const (
@@ -25,7 +27,7 @@ type reader struct {
 // fetched is a leader's answer to a read.
 type fetched struct {
 	op     *operation
-	term   voting.Term
+	term   logpos.Term
 	record fact
 }
 
@@ -53,7 +55,7 @@ func (c *clients) confirm(op *operation) {
 }
 
 // fetch sends a leader's answer to the entry point.
-func (c *clients) fetch(from voting.Host, f fetched) {
+func (c *clients) fetch(from quorum.Host, f fetched) {
 	c.w.net.send(from, f.op.client, controlLane, requestBytes, func() {
 		r := &c.readers[f.op.client]
 		r.fetched = append(r.fetched, f)

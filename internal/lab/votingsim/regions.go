@@ -9,6 +9,7 @@ import (
 	"holdout/internal/format"
 	"holdout/internal/lab/votingsim/prose"
 	"holdout/internal/voting"
+	"holdout/internal/voting/quorum"
 )
 
 var regionRules = []prose.Rule[action]{
@@ -30,7 +31,7 @@ var regionConditions = []prose.Rule[condition]{
 		return func() bool { return !t.judge.seating.old.twins && !t.judge.seating.new.twins }
 	}},
 	{Form: "{hosts} (is|are) ready to take over", Means: all(func(h *host) bool {
-		return where(h.w.serving(), func(id voting.Host) bool {
+		return where(h.w.serving(), func(id quorum.Host) bool {
 			leader := h.w.hosts[id]
 			return leader.site.node.Status(leader.now()).Sites[h.id].Ready
 		}) != 0
@@ -41,30 +42,30 @@ var regionConditions = []prose.Rule[condition]{
 const regionTrip = time.Millisecond
 
 // roundTrip puts all hosts of a region where its first one is.
-func (n *network) roundTrip(a, b voting.Host) time.Duration {
-	first := func(h voting.Host) voting.Host { return listed(regionOf(n.near, h))[0] }
+func (n *network) roundTrip(a, b quorum.Host) time.Duration {
+	first := func(h quorum.Host) quorum.Host { return listed(regionOf(n.near, h))[0] }
 	if a != b && first(a) == first(b) {
 		return regionTrip
 	}
 	return usualRoundTrip(first(a), first(b))
 }
 
-func regionOf(regions []voting.HostSet, h voting.Host) voting.HostSet {
-	if i := slices.IndexFunc(regions, func(region voting.HostSet) bool { return region.Has(h) }); i >= 0 {
+func regionOf(regions []quorum.HostSet, h quorum.Host) quorum.HostSet {
+	if i := slices.IndexFunc(regions, func(region quorum.HostSet) bool { return region.Has(h) }); i >= 0 {
 		return regions[i]
 	}
-	return voting.Hosts(h)
+	return quorum.Hosts(h)
 }
 
 // foundWithRegion makes the cluster anew, before it starts, with these hosts side by side and labelled so.
-func (w *world) foundWithRegion(hosts voting.HostSet) {
+func (w *world) foundWithRegion(hosts quorum.HostSet) {
 	w.net.near = append(w.net.near, hosts)
 	w.net.heal(allHosts, allHosts)
 	w.layouts[0].regions = slices.Clone(w.net.near)
 	w.foundWithout(allHosts &^ w.layout().listed)
 }
 
-func (w *world) relabel(regions voting.Regions) {
+func (w *world) relabel(regions quorum.Regions) {
 	l := w.layout()
 	l.regions = regions
 	w.publish(l)
@@ -74,18 +75,18 @@ func (w *world) relabel(regions voting.Regions) {
 }
 
 // standbys is the sites without a vote whose twin has one.
-func (w *world) standbys() voting.HostSet {
-	return where(allSites&^w.voters(), func(h voting.Host) bool { return regionOf(w.layout().regions, h)&w.voters() != 0 })
+func (w *world) standbys() quorum.HostSet {
+	return where(allSites&^w.voters(), func(h quorum.Host) bool { return regionOf(w.layout().regions, h)&w.voters() != 0 })
 }
 
 // inOneRegion reports whether the layout puts all of some sites together.
-func (l layout) inOneRegion(sites voting.HostSet) bool {
+func (l layout) inOneRegion(sites quorum.HostSet) bool {
 	return sites&^regionOf(l.regions, listed(sites)[0]) == 0
 }
 
 // mayVoteTogether is the first rule for twins in docs/protocol.md.
-func (l layout) mayVoteTogether(sites voting.HostSet) bool {
-	return sites.Len() <= 2 || !slices.ContainsFunc(l.regions, func(region voting.HostSet) bool { return (region & sites).Len() > 1 })
+func (l layout) mayVoteTogether(sites quorum.HostSet) bool {
+	return sites.Len() <= 2 || !slices.ContainsFunc(l.regions, func(region quorum.HostSet) bool { return (region & sites).Len() > 1 })
 }
 
 // makesTwins is the second.
@@ -94,10 +95,10 @@ func (l layout) makesTwins(h half) bool {
 }
 
 // oneOfEachRegion is those of the sites that should vote. Either twin will do, so it takes the one that has the vote.
-func (l layout) oneOfEachRegion(sites, present voting.HostSet) (voters voting.HostSet) {
+func (l layout) oneOfEachRegion(sites, present quorum.HostSet) (voters quorum.HostSet) {
 	for _, h := range slices.Concat(listed(sites&present), listed(sites&^present)) {
 		if regionOf(l.regions, h)&voters == 0 || l.inOneRegion(sites) && voters.Len() < 2 {
-			voters |= voting.Hosts(h)
+			voters |= quorum.Hosts(h)
 		}
 	}
 	return voters
@@ -122,7 +123,7 @@ func (j *judge) checkProposals(s *site, entries []*pb.Entry) {
 }
 
 // shrinkToTwins kills the other sites one by one, each once every site that should vote does.
-func (w *world) shrinkToTwins(left voting.HostSet) {
+func (w *world) shrinkToTwins(left quorum.HostSet) {
 	w.each(allSites&w.up()&^left, func(h *host) {
 		h.kill()
 		w.demand(2*maxGap, "the cluster does not settle without "+h.String(), func() bool {
@@ -132,12 +133,12 @@ func (w *world) shrinkToTwins(left voting.HostSet) {
 }
 
 // labellings are the regions that random runs choose from. One has three sites, and two have a witness beside the twins.
-var labellings = []voting.Regions{
-	{voting.Hosts(1, 2)},
-	{voting.Hosts(2, 4)},
-	{voting.Hosts(1, 2), voting.Hosts(3, 4)},
-	{voting.Hosts(1, 3, 6), voting.Hosts(2, 5, 7)},
-	{voting.Hosts(2, 3, 5), voting.Hosts(1, 4, 8)},
+var labellings = []quorum.Regions{
+	{quorum.Hosts(1, 2)},
+	{quorum.Hosts(2, 4)},
+	{quorum.Hosts(1, 2), quorum.Hosts(3, 4)},
+	{quorum.Hosts(1, 3, 6), quorum.Hosts(2, 5, 7)},
+	{quorum.Hosts(2, 3, 5), quorum.Hosts(1, 4, 8)},
 }
 
 // regionalMischiefs are on in every run of chaos with twins.
@@ -155,7 +156,7 @@ var regionalMischiefs = []mischief{
 
 // relabelling changes the labels to any others, true or not, and tells only some hosts.
 var relabelling = mischief{3, func(s *schedule, _ *host) {
-	s.relabel(oneOf(s.world, slices.Concat(labellings, []voting.Regions{nil})...))
+	s.relabel(oneOf(s.world, slices.Concat(labellings, []quorum.Regions{nil})...))
 	s.spreadLayout()
 }}
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"holdout/internal/voting"
+	"holdout/internal/voting/quorum"
 )
 
 // A seating is the judge's own reading of a voting.Membership, with the quorum
@@ -15,11 +16,11 @@ type seating struct {
 }
 
 type half struct {
-	sites, panel voting.HostSet
+	sites, panel quorum.HostSet
 	twins        bool
 }
 
-func halfOfMembership(h voting.Half) half { return half{h.Sites, h.Panel, h.Twins} }
+func halfOfMembership(h quorum.Half) half { return half{h.Sites, h.Panel, h.Twins} }
 
 func seatingOf(m voting.Membership) seating {
 	st := seating{new: halfOfMembership(m.Voters), old: halfOfMembership(m.Outgoing)}
@@ -33,33 +34,33 @@ func seatingOf(m voting.Membership) seating {
 }
 
 // hosts are all that have a seat in either half, as a voter or on the panel.
-func (st seating) hosts() voting.HostSet {
+func (st seating) hosts() quorum.HostSet {
 	return st.old.sites | st.old.panel | st.new.sites | st.new.panel
 }
 
 // seats reports whether the host has a seat, and with that very disk.
-func (st seating) seats(h voting.Host, disk voting.ID) bool {
+func (st seating) seats(h quorum.Host, disk voting.ID) bool {
 	return st.hosts().Has(h) && st.disks[h] == disk
 }
 
-func (st seating) quorumIn(set voting.HostSet) bool {
+func (st seating) quorumIn(set quorum.HostSet) bool {
 	return st.old.quorumIn(set) && st.new.quorumIn(set)
 }
 
 // loners are the sites that are a quorum of either half by themselves.
-func (st seating) loners() voting.HostSet {
-	return where(st.old.sites|st.new.sites, func(h voting.Host) bool {
-		return st.old.quorumIn(voting.Hosts(h)) || st.new.quorumIn(voting.Hosts(h))
+func (st seating) loners() quorum.HostSet {
+	return where(st.old.sites|st.new.sites, func(h quorum.Host) bool {
+		return st.old.quorumIn(quorum.Hosts(h)) || st.new.quorumIn(quorum.Hosts(h))
 	})
 }
 
-func (st seating) mostSitesIn(set voting.HostSet) bool {
+func (st seating) mostSitesIn(set quorum.HostSet) bool {
 	return most(st.old.sites, set) && most(st.new.sites, set)
 }
 
 // quorumIn is most of the sites; or half of them with most of the panel; but
 // the last site needs most of the panel too, and so do twins.
-func (h half) quorumIn(set voting.HostSet) bool {
+func (h half) quorumIn(set quorum.HostSet) bool {
 	switch present := (h.sites & set).Len(); {
 	case h.sites.Len() == 1 || h.twins:
 		return present > 0 && most(h.panel, set)
@@ -69,7 +70,7 @@ func (h half) quorumIn(set voting.HostSet) bool {
 	return most(h.sites, set)
 }
 
-func most(of, set voting.HostSet) bool { return (of & set).Len() > (of &^ set).Len() }
+func most(of, set quorum.HostSet) bool { return (of & set).Len() > (of &^ set).Len() }
 
 func (st seating) String() string {
 	if st.joint {

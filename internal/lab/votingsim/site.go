@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"holdout/internal/logpos"
 	"holdout/internal/voting"
 )
 
@@ -12,20 +13,20 @@ import (
 type site struct {
 	*host
 	node     *voting.Node
-	leads    voting.Term // 0 unless it is elected
-	released voting.Position
+	leads    logpos.Term // 0 unless it is elected
+	released logpos.Position
 	seating  seating // as last applied
 	waiting  []proposal
 	stopping bool
 	offered  []voting.Demand // the latest samples
 	estimate
-	checked voting.Index             // the judge has compared its log with the others up to here
+	checked logpos.Index             // the judge has compared its log with the others up to here
 	heard   [hostSlots]time.Duration // when each host's latest message arrived, in true time
 }
 
 // A proposal is a client's write that is in the log and not yet answered.
 type proposal struct {
-	position voting.Position
+	position logpos.Position
 	op       *operation
 }
 
@@ -133,13 +134,13 @@ func (s *site) serve(op *operation) {
 	}
 }
 
-func (s *site) propose(data []byte) (voting.Position, bool) {
+func (s *site) propose(data []byte) (logpos.Position, bool) {
 	if s.node.Admit(s.now()) != nil || s.node.FullLogs() != 0 {
-		return voting.Position{}, false
+		return logpos.Position{}, false
 	}
 	if room := s.node.Room(); room == voting.Congested || room == voting.Crowded && len(data) > heavyWrite {
 		s.heldUp = true
-		return voting.Position{}, false
+		return logpos.Position{}, false
 	}
 	position, err := s.node.Propose(s.now(), s.leads, data)
 	if err == nil {

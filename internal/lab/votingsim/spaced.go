@@ -3,7 +3,7 @@ package votingsim
 import (
 	"time"
 
-	"holdout/internal/voting"
+	"holdout/internal/voting/quorum"
 )
 
 const (
@@ -83,7 +83,7 @@ func (s *schedule) failOne(victim *host, f failure) {
 		s.judge.checkSurvival(allHosts &^ victim.set())
 	}
 	if s.oneIn(3) {
-		s.stepSomeClock(voting.Hosts(s.victim()), oneOf[time.Duration](s.world, 1, -1))
+		s.stepSomeClock(quorum.Hosts(s.victim()), oneOf[time.Duration](s.world, 1, -1))
 	}
 	if s.oneIn(3) {
 		s.after(upTo(s.dice, quickRepair), func() { s.repair(victim) })

@@ -3,6 +3,7 @@ package votingsim
 import (
 	"time"
 
+	"holdout/internal/logpos"
 	"holdout/internal/voting"
 )
 
@@ -16,7 +17,7 @@ const (
 // stores models a site's copy of the data by how far it has got. What it holds
 // at an index is what the judge saw committed up to there.
 type stores struct {
-	applied   voting.Index
+	applied   logpos.Index
 	dead      bool // one of them is down, which leaves a hole in the copy
 	stalled   bool // they answer, but apply nothing
 	cold      bool // their caches are empty

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"holdout/internal/lab/votingsim/prose"
-	"holdout/internal/voting"
+	"holdout/internal/voting/quorum"
 )
 
 // A Story is a scenario in plain English. Its sentences are choices
@@ -74,24 +74,24 @@ func (t *telling) bind(name, words string) {
 
 // groups are the names for hosts that depend on the moment. A sentence looks
 // them up once, as it begins.
-var groups = map[string]func(*world) voting.HostSet{
-	"nobody":             func(*world) voting.HostSet { return 0 },
-	"everyone":           func(*world) voting.HostSet { return allHosts },
-	"the sites":          func(*world) voting.HostSet { return allSites },
-	"the witnesses":      func(*world) voting.HostSet { return allWitnesses },
-	"the entry points":   func(*world) voting.HostSet { return allWitnesses },
+var groups = map[string]func(*world) quorum.HostSet{
+	"nobody":             func(*world) quorum.HostSet { return 0 },
+	"everyone":           func(*world) quorum.HostSet { return allHosts },
+	"the sites":          func(*world) quorum.HostSet { return allSites },
+	"the witnesses":      func(*world) quorum.HostSet { return allWitnesses },
+	"the entry points":   func(*world) quorum.HostSet { return allWitnesses },
 	"the living":         (*world).up,
-	"the dead":           func(w *world) voting.HostSet { return allHosts &^ w.up() },
-	"the dead sites":     func(w *world) voting.HostSet { return allSites &^ w.up() },
-	"the dead witnesses": func(w *world) voting.HostSet { return allWitnesses &^ w.up() },
+	"the dead":           func(w *world) quorum.HostSet { return allHosts &^ w.up() },
+	"the dead sites":     func(w *world) quorum.HostSet { return allSites &^ w.up() },
+	"the dead witnesses": func(w *world) quorum.HostSet { return allWitnesses &^ w.up() },
 	"the leader":         (*world).leader,
 	"the doubted":        (*world).doubted,
 	"the voters":         (*world).voters,
-	"the followers":      func(w *world) voting.HostSet { return w.voters() &^ w.leader() },
+	"the followers":      func(w *world) quorum.HostSet { return w.voters() &^ w.leader() },
 	"the standbys":       (*world).standbys,
-	"the panel":          func(w *world) voting.HostSet { return w.judge.seating.old.panel },
-	"the top-ranked voter": func(w *world) voting.HostSet {
-		return voting.Hosts(listed(w.voters())[0])
+	"the panel":          func(w *world) quorum.HostSet { return w.judge.seating.old.panel },
+	"the top-ranked voter": func(w *world) quorum.HostSet {
+		return quorum.Hosts(listed(w.voters())[0])
 	},
 }
 
@@ -157,16 +157,16 @@ func (t *telling) words() string {
 
 func (t *telling) quote() string { return strings.Trim(t.words(), `"`) }
 
-func (t *telling) who() voting.HostSet {
+func (t *telling) who() quorum.HostSet {
 	these, those, _ := strings.Cut(strings.ToLower(t.words()), " but ")
 	return t.union(these) &^ t.union(those)
 }
 
-func (t *telling) union(list string) voting.HostSet {
-	var set voting.HostSet
+func (t *telling) union(list string) quorum.HostSet {
+	var set quorum.HostSet
 	for _, item := range prose.Items(list) {
 		if h, ok := hostNamed(item); ok {
-			set |= voting.Hosts(h)
+			set |= quorum.Hosts(h)
 		} else if item != "" {
 			set |= groups[item](t.world)
 		}
@@ -175,7 +175,7 @@ func (t *telling) union(list string) voting.HostSet {
 }
 
 // someone reads hosts where an empty set would make the sentence say nothing.
-func (t *telling) someone() voting.HostSet {
+func (t *telling) someone() quorum.HostSet {
 	set := t.who()
 	if set == 0 {
 		t.disappoint("it names nobody")

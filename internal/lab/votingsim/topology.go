@@ -5,7 +5,7 @@ import (
 	"strings"
 	"time"
 
-	"holdout/internal/voting"
+	"holdout/internal/voting/quorum"
 )
 
 // Every run has the places of the demo cluster, numbered from 1: five sites in
@@ -16,8 +16,8 @@ var placeNames = [...]string{"", "ash", "chi", "dal", "sjc", "sea", "nyc", "den"
 const hostSlots = len(placeNames)
 
 var (
-	allSites     = voting.Hosts(1, 2, 3, 4, 5)
-	allWitnesses = voting.Hosts(6, 7, 8)
+	allSites     = quorum.Hosts(1, 2, 3, 4, 5)
+	allWitnesses = quorum.Hosts(6, 7, 8)
 	allHosts     = allSites | allWitnesses
 )
 
@@ -32,7 +32,7 @@ var roundTripsMs = [hostSlots][]int{
 	7: {28},
 }
 
-func usualRoundTrip(a, b voting.Host) time.Duration {
+func usualRoundTrip(a, b quorum.Host) time.Duration {
 	if a == b {
 		return 0
 	}
@@ -40,12 +40,12 @@ func usualRoundTrip(a, b voting.Host) time.Duration {
 	return time.Duration(roundTripsMs[a][b-a-1]) * time.Millisecond
 }
 
-func hostNamed(name string) (voting.Host, bool) {
+func hostNamed(name string) (quorum.Host, bool) {
 	i := slices.Index(placeNames[:], name)
-	return voting.Host(i), i > 0
+	return quorum.Host(i), i > 0
 }
 
-func names(set voting.HostSet) string {
+func names(set quorum.HostSet) string {
 	if set == 0 {
 		return "nobody"
 	}
@@ -56,13 +56,13 @@ func names(set voting.HostSet) string {
 	return strings.Join(all, ", ")
 }
 
-func listed(set voting.HostSet) []voting.Host { return slices.Collect(set.All()) }
+func listed(set quorum.HostSet) []quorum.Host { return slices.Collect(set.All()) }
 
-func where(set voting.HostSet, keep func(voting.Host) bool) voting.HostSet {
-	var kept voting.HostSet
+func where(set quorum.HostSet, keep func(quorum.Host) bool) quorum.HostSet {
+	var kept quorum.HostSet
 	for h := range set.All() {
 		if keep(h) {
-			kept |= voting.Hosts(h)
+			kept |= quorum.Hosts(h)
 		}
 	}
 	return kept

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"holdout/internal/voting"
+	"holdout/internal/voting/quorum"
 )
 
 // This file does to clocks what no lease can allow for, and tells the judge when it has.
@@ -66,7 +66,7 @@ func (h *host) keepsTime() bool {
 }
 
 func (w *world) allKeepTime() bool {
-	return where(allHosts, func(h voting.Host) bool { return w.hosts[h].keepsTime() }) == allHosts
+	return where(allHosts, func(h quorum.Host) bool { return w.hosts[h].keepsTime() }) == allHosts
 }
 
 // mendClock sets a wild clock going again, at true speed, from where it stands.

@@ -16,8 +16,10 @@ import (
 	"time"
 
 	"holdout/internal/format"
+	"holdout/internal/logpos"
 	"holdout/internal/voting"
 	"holdout/internal/voting/policy"
+	"holdout/internal/voting/quorum"
 )
 
 // Options say how closely a run is watched. They never change what happens in it.
@@ -53,7 +55,7 @@ type world struct {
 	layouts []layout       // by version
 	knows   [hostSlots]int // the version that each host holds
 
-	keepEntries voting.Index // sites trim their logs to this many; 0 keeps all
+	keepEntries logpos.Index // sites trim their logs to this many; 0 keeps all
 	encodes     bool         // messages pass through their codec
 	filters     []*filter
 	lastStep    time.Duration // of any clock
@@ -64,7 +66,7 @@ type world struct {
 
 // A saying is a reason that the core gave for something it did.
 type saying struct {
-	host voting.Host
+	host quorum.Host
 	text string
 }
 
@@ -85,15 +87,15 @@ func newWorld(seed uint64, options Options) *world {
 	return w
 }
 
-var hostNames = func() map[voting.Host]string {
-	all := map[voting.Host]string{}
+var hostNames = func() map[quorum.Host]string {
+	all := map[quorum.Host]string{}
 	for h := range allHosts.All() {
 		all[h] = placeNames[h]
 	}
 	return all
 }()
 
-func (w *world) config(h voting.Host) voting.Config {
+func (w *world) config(h quorum.Host) voting.Config {
 	l := w.layouts[w.knows[h]]
 	return voting.Config{
 		Host: h, Sites: allSites & l.listed, Witnesses: allWitnesses & l.listed, Retired: l.retired, Regions: l.regions,
@@ -140,33 +142,33 @@ func (w *world) traceHosts() {
 }
 
 // up is the set of hosts that have been started and not killed.
-func (w *world) up() voting.HostSet {
-	return where(allHosts, func(h voting.Host) bool { return w.hosts[h].process != nil })
+func (w *world) up() quorum.HostSet {
+	return where(allHosts, func(h quorum.Host) bool { return w.hosts[h].process != nil })
 }
 
 // elected is the set of sites that believe they lead, rightly or not.
-func (w *world) elected() voting.HostSet {
-	return where(allSites, func(h voting.Host) bool { return w.hosts[h].term() != 0 })
+func (w *world) elected() quorum.HostSet {
+	return where(allSites, func(h quorum.Host) bool { return w.hosts[h].term() != 0 })
 }
 
 // leader is the elected site with the highest term, or nobody.
-func (w *world) leader() voting.HostSet {
-	var leader voting.HostSet
-	var newest voting.Term
+func (w *world) leader() quorum.HostSet {
+	var leader quorum.HostSet
+	var newest logpos.Term
 	for h := range allSites.All() {
 		if term := w.hosts[h].term(); term > newest {
-			leader, newest = voting.Hosts(h), term
+			leader, newest = quorum.Hosts(h), term
 		}
 	}
 	return leader
 }
 
 // voters is the last committed voting set; during a change, the old one.
-func (w *world) voters() voting.HostSet { return w.judge.seating.old.sites }
+func (w *world) voters() quorum.HostSet { return w.judge.seating.old.sites }
 
 // hasSaid reports whether one of the hosts gave a reason that holds each part
 // of the pattern in order. The parts are separated by "...".
-func (w *world) hasSaid(hosts voting.HostSet, pattern string, since int) bool {
+func (w *world) hasSaid(hosts quorum.HostSet, pattern string, since int) bool {
 	for _, s := range w.said[since:] {
 		if hosts.Has(s.host) && resembles(s.text, pattern) {
 			return true
@@ -186,15 +188,15 @@ func resembles(text, pattern string) bool {
 }
 
 // pick draws one host of a set, as a set; from nobody, nobody.
-func (w *world) pick(set voting.HostSet) voting.HostSet {
+func (w *world) pick(set quorum.HostSet) quorum.HostSet {
 	if set.Len() <= 1 {
 		return set
 	}
-	return voting.Hosts(listed(set)[w.dice.IntN(set.Len())])
+	return quorum.Hosts(listed(set)[w.dice.IntN(set.Len())])
 }
 
 // each does something to every host of a set.
-func (w *world) each(set voting.HostSet, do func(*host)) {
+func (w *world) each(set quorum.HostSet, do func(*host)) {
 	for h := range set.All() {
 		do(w.hosts[h])
 	}

@@ -1,15 +1,15 @@
 package copies
 
 import (
+	"holdout/internal/logpos"
 	"testing"
 	"time"
 
 	"holdout/internal/cluster"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
-func coldAt(index voting.Index) wire.Report {
+func coldAt(index logpos.Index) wire.Report {
 	r := at(index)
 	r.Cold = true
 	return r

@@ -1,6 +1,7 @@
 package copies
 
 import (
+	"holdout/internal/logpos"
 	"testing"
 	"time"
 
@@ -19,14 +20,14 @@ func newTable() *Table {
 }
 
 // at is the report of a serving store, in a log that has one entry a millisecond.
-func at(index voting.Index) wire.Report {
+func at(index logpos.Index) wire.Report {
 	return wire.Report{
-		Applied: voting.Position{Term: 2, Index: index}, Times: engine.Times{Time: engine.Time(index) * engine.Time(time.Millisecond)},
+		Applied: logpos.Position{Term: 2, Index: index}, Times: engine.Times{Time: engine.Time(index) * engine.Time(time.Millisecond)},
 		Flushed: index, Needs: index, Serving: true,
 	}
 }
 
-func copying(needs voting.Index) wire.Report { return wire.Report{Needs: needs} }
+func copying(needs logpos.Index) wire.Report { return wire.Report{Needs: needs} }
 
 type reports map[cluster.Process]wire.Report
 
@@ -94,9 +95,9 @@ func TestAStoreThatCannotCatchUpIsNoCopy(t *testing.T) {
 	for behind, uncovered := range map[time.Duration]bool{time.Second: false, 4 * time.Second: false, 6 * time.Second: true, 50 * time.Second: true} {
 		table := newTable()
 		for now := time.Duration(0); now <= time.Minute; now += voting.TickEvery {
-			table.SetReleased(now, voting.Index(now.Milliseconds()))
+			table.SetReleased(now, logpos.Index(now.Milliseconds()))
 		}
-		routes := table.Routes(hear(table, nil, reports{"ash/store-0": at(voting.Index((time.Minute - behind).Milliseconds()))}), nil)
+		routes := table.Routes(hear(table, nil, reports{"ash/store-0": at(logpos.Index((time.Minute - behind).Milliseconds()))}), nil)
 		if routes.Uncovered.Has(0) != uncovered || uncovered && routes.StoreOf(0) != "chi/store-0" {
 			t.Errorf("with ash's store %v behind, partition 0 is at %s, and uncovered is %v", behind, routes.StoreOf(0), !uncovered)
 		}
@@ -131,7 +132,7 @@ func TestOwnCopyHasAHoleUnlessEveryStoreCanFollow(t *testing.T) {
 const base, wanted, forced = 50, 800, 400
 
 type trim struct {
-	upTo   voting.Index
+	upTo   logpos.Index
 	heldBy cluster.Process
 }
 
@@ -143,7 +144,7 @@ func trimOf(table *Table, now voting.Time, unseated bool) trim {
 type trimCase struct {
 	name          string
 	silent, heard reports // chi/store-1 is current throughout
-	upTo          voting.Index
+	upTo          logpos.Index
 }
 
 func expectTrims(t *testing.T, unseated bool, cases []trimCase) {
@@ -189,8 +190,8 @@ func TestTrimKeepsWhatTheLastCopyNeeds(t *testing.T) {
 func TestAStoreWithNoPartitionsIsNotLeftBehind(t *testing.T) {
 	table := NewTable(cluster.Loopback([]string{"chi"}, []string{"nyc"}, 2, 1000), "chi")
 	all := cluster.AllPartitions()
-	table.Observe(0, "chi/store-0", wire.Report{Applied: voting.Position{Index: 900}, Flushed: 900, Needs: 900, Serving: true, Feed: all, Serves: all, Durable: all})
-	table.Observe(0, "chi/store-1", wire.Report{Applied: voting.Position{Index: 800}})
+	table.Observe(0, "chi/store-0", wire.Report{Applied: logpos.Position{Index: 900}, Flushed: 900, Needs: 900, Serving: true, Feed: all, Serves: all, Durable: all})
+	table.Observe(0, "chi/store-1", wire.Report{Applied: logpos.Position{Index: 800}})
 	table.byName["chi/store-0"].layout.Partitions, table.byName["chi/store-1"].layout.Partitions = all, cluster.PartitionSet{}
 	if got := table.Needs(0, 700).Useful; got != (Need{800, "chi/store-1"}) {
 		t.Fatalf("the log is kept for %+v", got)

@@ -1,13 +1,13 @@
 package copies
 
 import (
+	"holdout/internal/logpos"
 	"math"
 	"slices"
 	"testing"
 	"time"
 
 	"holdout/internal/cluster"
-	"holdout/internal/voting"
 )
 
 // Each site can answer one unit of reads. The table hears from each store whether it got more.
@@ -17,12 +17,12 @@ func TestReadsSpillOverOnlyAsFarAsTheOwnStoresAreFull(t *testing.T) {
 	var routes *Routes
 	now, got := time.Minute, map[string]float64{}
 	// offer gives each site's mean load in the last third of half a minute.
-	offer := func(demand float64, ashLag voting.Index) map[string]float64 {
+	offer := func(demand float64, ashLag logpos.Index) map[string]float64 {
 		mean := map[string]float64{}
 		for n := range 3000 {
 			now += tick
 			for _, s := range table.all {
-				report := at(voting.Index(now / time.Millisecond))
+				report := at(logpos.Index(now / time.Millisecond))
 				if s.name.Place() == "ash" {
 					report = at(report.Applied.Index - ashLag)
 				}
@@ -49,7 +49,7 @@ func TestReadsSpillOverOnlyAsFarAsTheOwnStoresAreFull(t *testing.T) {
 	}
 	for _, c := range []struct {
 		demand        float64
-		ashLag        voting.Index
+		ashLag        logpos.Index
 		chi, ash, dal float64
 	}{{0.9, 0, 0.9, 0, 0}, {2, 0, 1, 0.5, 0.5}, {1.5, 200, 1, 0, 0.5}, {0.9, 0, 0.9, 0, 0}} {
 		load := offer(c.demand, c.ashLag)

@@ -8,6 +8,7 @@ package copies
 
 import (
 	"cmp"
+	"holdout/internal/logpos"
 	"slices"
 	"time"
 
@@ -80,7 +81,7 @@ func (s *store) serving(now voting.Time) bool { return s.inTouch(now) && s.repor
 
 // recoverable is the partitions that a log with this base can bring up to date from the
 // store's disk. One that has not been heard since the log started may have all that it should.
-func (s *store) recoverable(base voting.Index) cluster.PartitionSet {
+func (s *store) recoverable(base logpos.Index) cluster.PartitionSet {
 	switch {
 	case !s.heard:
 		return s.layout.Partitions
@@ -156,7 +157,7 @@ func (t *Table) Furthest() wire.Report {
 //
 // A store that misses a few reports loses its traffic at once, which is cheap.
 // It makes a hole, which can cost the site its lead, only after a longer silence.
-func (t *Table) Own(now voting.Time, base voting.Index) voting.Copy {
+func (t *Table) Own(now voting.Time, base logpos.Index) voting.Copy {
 	slowest, whole := slowestOf(t.own(), func(s *store) bool {
 		return s.alive(now) && s.report.Serving && wire.Reaches(s.report.Applied.Index, base)
 	})

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"holdout/internal/logpos"
 	"io/fs"
 	"slices"
 	"sync"
@@ -21,7 +22,6 @@ import (
 
 	"holdout/internal/codec"
 	"holdout/internal/storage/datadir"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -66,7 +66,7 @@ func (h *History) Add(list ...wire.Milestone) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, m := range list {
-		i, known := slices.BinarySearchFunc(h.list, m.At, func(m wire.Milestone, at voting.Position) int { return compare(m.At, at) })
+		i, known := slices.BinarySearchFunc(h.list, m.At, func(m wire.Milestone, at logpos.Position) int { return compare(m.At, at) })
 		if known || i == 0 && len(h.list) == Kept || len(m.Text)+len(m.Kind) > maxTextBytes {
 			continue
 		}
@@ -83,7 +83,7 @@ func (h *History) Latest(n int) []wire.Milestone {
 }
 
 // Known names all the milestones, in order.
-func (h *History) Known() (known []voting.Position) {
+func (h *History) Known() (known []logpos.Position) {
 	for _, m := range h.Latest(Kept) {
 		known = append(known, m.At)
 	}
@@ -91,7 +91,7 @@ func (h *History) Known() (known []voting.Position) {
 }
 
 // Beyond lists up to limit milestones that a peer lacks and would keep, newest first.
-func (h *History) Beyond(known []voting.Position, limit int) (lacking []wire.Milestone) {
+func (h *History) Beyond(known []logpos.Position, limit int) (lacking []wire.Milestone) {
 	for _, m := range slices.Backward(h.Latest(Kept)) {
 		i, has := slices.BinarySearchFunc(known, m.At, compare)
 		if len(lacking) == limit || i == 0 && len(known) >= Kept {
@@ -117,7 +117,7 @@ func (h *History) Save() error {
 	return nil
 }
 
-func compare(a, b voting.Position) int {
+func compare(a, b logpos.Position) int {
 	return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Index, b.Index))
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"holdout/internal/logpos"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -18,7 +19,7 @@ import (
 )
 
 func milestone(n int) wire.Milestone {
-	at := voting.Position{Term: voting.Term(n / 3), Index: voting.Index(1000 - n/3*2 + n%3)} // a later term may have lower indexes
+	at := logpos.Position{Term: logpos.Term(n / 3), Index: logpos.Index(1000 - n/3*2 + n%3)} // a later term may have lower indexes
 	return wire.Milestone{At: at, Kind: voting.Shrank, Text: fmt.Sprint("number ", n)}
 }
 

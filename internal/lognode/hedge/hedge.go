@@ -11,6 +11,7 @@
 package hedge
 
 import (
+	"holdout/internal/logpos"
 	"slices"
 	"sync"
 	"time"
@@ -68,7 +69,7 @@ type queue struct {
 	hedged   int // so many of the first need no hedge any more
 	usual    time.Duration
 	probedAt voting.Time
-	unprobed voting.Index // the position of the last read, unless a probe has followed it
+	unprobed logpos.Index // the position of the last read, unless a probe has followed it
 }
 
 type owed struct {

@@ -22,6 +22,7 @@
 package resident
 
 import (
+	"holdout/internal/logpos"
 	"sync"
 	"sync/atomic"
 
@@ -29,7 +30,6 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/keyhash"
-	"holdout/internal/voting"
 )
 
 // keysPerLock is how many keys are handled in one hold of the lock. It is enough for their
@@ -46,9 +46,9 @@ type Cache struct {
 	writing sync.Mutex
 	mu      sync.RWMutex
 
-	at         voting.Position // zero while the cache follows no log
+	at         logpos.Position // zero while the cache follows no log
 	advancing  bool            // some effects of the entry after at are in the tables already
-	latestTerm voting.Term     // of any entry that has effects in the tables
+	latestTerm logpos.Term     // of any entry that has effects in the tables
 	horizon    engine.Uptime
 	partitions [cluster.Partitions]partition
 	excluded   cluster.PartitionSet
@@ -116,9 +116,9 @@ func (c *Cache) unlocked(slow func()) {
 }
 
 // Reset forgets everything and frees the memory. The cache then expects the entry after a released position, or none if that is zero.
-func (c *Cache) Reset(at voting.Position) {
+func (c *Cache) Reset(at logpos.Position) {
 	defer c.change()()
-	c.moveTo(voting.Position{})
+	c.moveTo(logpos.Position{})
 	c.forget(cluster.AllPartitions())
 	for len(c.filter.generations) > 0 {
 		c.unlocked(c.filter.dropOldest(c.horizon).free)
@@ -128,7 +128,7 @@ func (c *Cache) Reset(at voting.Position) {
 	c.moveTo(at)
 }
 
-func (c *Cache) moveTo(at voting.Position) {
+func (c *Cache) moveTo(at logpos.Position) {
 	c.at, c.latestTerm, c.advancing = at, at.Term, false
 	c.applied.Store(uint64(at.Index))
 }
@@ -154,10 +154,10 @@ func (c *Cache) forget(partitions cluster.PartitionSet) {
 }
 
 // Applied is the index of the last entry that the cache has in full, or zero.
-func (c *Cache) Applied() voting.Index { return voting.Index(c.applied.Load()) }
+func (c *Cache) Applied() logpos.Index { return logpos.Index(c.applied.Load()) }
 
 // Position is that entry's position.
-func (c *Cache) Position() voting.Position {
+func (c *Cache) Position() logpos.Position {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	return c.at

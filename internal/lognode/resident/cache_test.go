@@ -5,6 +5,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"holdout/internal/logpos"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -16,7 +17,6 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/format"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -45,9 +45,9 @@ type world struct {
 func newWorld(t testing.TB, seed uint64, budget int64) *world {
 	w := &world{t: t, dice: rand.New(rand.NewPCG(seed, 0)), cache: New(secret, budget), state: map[string][]byte{}}
 	w.executor = engine.NewExecutor(w, engine.Entry{Format: format.Newest}, 20*time.Second, secret)
-	w.last.Position = voting.Position{Term: 1, Index: 1}
+	w.last.Position = logpos.Position{Term: 1, Index: 1}
 	w.cache.Reset(w.last.Position)
-	t.Cleanup(func() { w.cache.Reset(voting.Position{}) })
+	t.Cleanup(func() { w.cache.Reset(logpos.Position{}) })
 	return w
 }
 
@@ -111,7 +111,7 @@ func (w *world) randomCommand() {
 func (w *world) release(uptime time.Duration) {
 	w.executor.AddUptime(uptime)
 	e := w.executor.Finish()
-	w.last = wire.Applied{Position: voting.Position{Term: 1, Index: w.last.Position.Index + 1}, Times: e.Times, Effects: e.Effects}
+	w.last = wire.Applied{Position: logpos.Position{Term: 1, Index: w.last.Position.Index + 1}, Times: e.Times, Effects: e.Effects}
 	for _, effect := range e.Effects {
 		w.state[string(effect.Key)] = effect.Value
 	}
@@ -167,7 +167,7 @@ func (w *world) scanAll() error {
 }
 
 // answers gives what the cache knows of some keys.
-func answers(c *Cache, from voting.Index, term voting.Term, keys ...string) map[string][]byte {
+func answers(c *Cache, from logpos.Index, term logpos.Term, keys ...string) map[string][]byte {
 	var records engine.Table
 	var numbers []uint32
 	for _, key := range keys {
@@ -312,7 +312,7 @@ func TestACacheThatIsBehindOrOfALaterTermAnswersNothing(t *testing.T) {
 	if len(answers(w.cache, at, 1, account)) != 1 || len(answers(w.cache, at+1, 1, account)) != 0 {
 		t.Error("the cache must answer for its own position, and not for a later one")
 	}
-	w.cache.Apply(&wire.Applied{Position: voting.Position{Term: 2, Index: at + 1}}, nil)
+	w.cache.Apply(&wire.Applied{Position: logpos.Position{Term: 2, Index: at + 1}}, nil)
 	if len(answers(w.cache, at, 2, account)) != 1 || len(answers(w.cache, at, 1, account)) != 0 {
 		t.Error("the cache must answer the new leader, and not the deposed one")
 	}

@@ -3,12 +3,12 @@ package resident
 import (
 	"encoding/binary"
 	"flag"
+	"holdout/internal/logpos"
 	"math/rand/v2"
 	"testing"
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -22,7 +22,7 @@ func numberedKey(namespace byte, n uint64) []byte {
 }
 
 func (c *Cache) applyNext(effects []engine.Effect, hashes []uint64) {
-	c.Apply(&wire.Applied{Position: voting.Position{Term: 1, Index: c.Applied() + 1}, Effects: effects}, hashes)
+	c.Apply(&wire.Applied{Position: logpos.Position{Term: 1, Index: c.Applied() + 1}, Effects: effects}, hashes)
 }
 
 // filled gives a warm cache, and the records that it has for each account and had for each id.
@@ -72,7 +72,7 @@ func TestTablesAreDenseAndFewNewIDsPassForOld(t *testing.T) {
 func TestALargeGenerationGetsItsPagesLittleByLittle(t *testing.T) {
 	const budget = 128 << 20
 	c := New(secret, budget)
-	defer c.Reset(voting.Position{})
+	defer c.Reset(logpos.Position{})
 	defer c.change()()
 	var hashes []uint64
 	for len(c.filter.generations) < 4 { // the fourth has 8 MiB

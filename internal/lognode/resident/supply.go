@@ -3,11 +3,11 @@ package resident
 import (
 	"bytes"
 	"fmt"
+	"holdout/internal/logpos"
 	"slices"
 	"sync/atomic"
 
 	"holdout/internal/engine"
-	"holdout/internal/voting"
 )
 
 // usualRecordBytes is the room that is made for each key's record at first.
@@ -15,7 +15,7 @@ const usualRecordBytes = 16
 
 // Supply implements sequencer.Resident. While an entry is being applied, a record may be as of
 // that entry or of the one before. Both are released, so either will do.
-func (c *Cache) Supply(records *engine.Table, numbers []uint32, from voting.Index, term voting.Term) (others []uint32) {
+func (c *Cache) Supply(records *engine.Table, numbers []uint32, from logpos.Index, term logpos.Term) (others []uint32) {
 	others = numbers[:0]
 	for some := range slices.Chunk(numbers, keysPerLock) {
 		others = c.supplySome(records, some, from, term, others)
@@ -25,7 +25,7 @@ func (c *Cache) Supply(records *engine.Table, numbers []uint32, from voting.Inde
 	return others
 }
 
-func (c *Cache) supplySome(records *engine.Table, numbers []uint32, from voting.Index, term voting.Term, others []uint32) []uint32 {
+func (c *Cache) supplySome(records *engine.Table, numbers []uint32, from logpos.Index, term logpos.Term, others []uint32) []uint32 {
 	keys, checks := records.Keys(), records.Hashes()
 	var hashes [keysPerLock]uint64
 	for i, number := range numbers {
@@ -88,7 +88,7 @@ const maxSamples = 256
 
 // Sample is some answers that the leader was given, for comparing with what a store has at exactly that position.
 type Sample struct {
-	At      voting.Position
+	At      logpos.Position
 	Keys    [][]byte
 	records [][]byte // nil in one from Reuses
 	horizon engine.Uptime

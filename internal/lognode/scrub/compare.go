@@ -3,12 +3,12 @@ package scrub
 import (
 	"context"
 	"fmt"
+	"holdout/internal/logpos"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"holdout/internal/cluster"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -35,11 +35,11 @@ func (s *Scrubber) Receive(from cluster.Process, m *wire.Digested) {
 // comparison is what the copies of some partitions said of one position.
 type comparison struct {
 	id         uint64
-	at         voting.Index
+	at         logpos.Index
 	partitions cluster.PartitionSet
 	copies     map[cluster.Process]Copy // when it began
 	sums       map[cluster.Partition]map[cluster.Process]wire.Sums
-	copied     map[replica]voting.Index // of the stores that say
+	copied     map[replica]logpos.Index // of the stores that say
 	failures   map[cluster.Process]string
 }
 
@@ -47,7 +47,7 @@ type comparison struct {
 func (s *Scrubber) compare(ctx context.Context, partitions cluster.PartitionSet, rest int) *comparison {
 	c := &comparison{
 		id: wire.DigestID(rand.Uint32()), partitions: partitions, copies: s.world.Copies(), at: s.world.Released(),
-		sums: map[cluster.Partition]map[cluster.Process]wire.Sums{}, copied: map[replica]voting.Index{}, failures: map[cluster.Process]string{},
+		sums: map[cluster.Partition]map[cluster.Process]wire.Sums{}, copied: map[replica]logpos.Index{}, failures: map[cluster.Process]string{},
 	}
 	waiting := map[cluster.Process]*wire.Digest{}
 	for store, has := range c.copies {

@@ -2,12 +2,12 @@ package scrub
 
 import (
 	"fmt"
+	"holdout/internal/logpos"
 	"maps"
 	"slices"
 	"strings"
 
 	"holdout/internal/cluster"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -37,7 +37,7 @@ func (c *comparison) camps(p cluster.Partition) (camps []camp) {
 
 // verdict is what a comparison shows of one partition.
 type verdict struct {
-	at       voting.Index
+	at       logpos.Index
 	camps    []camp
 	outvoted []cluster.Process // empty unless the first camp is a majority, or trusted
 	majority bool              // the first camp is one

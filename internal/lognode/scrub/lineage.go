@@ -1,10 +1,10 @@
 package scrub
 
 import (
+	"holdout/internal/logpos"
 	"slices"
 
 	"holdout/internal/cluster"
-	"holdout/internal/voting"
 )
 
 // replica is one store's copy of one partition.
@@ -19,7 +19,7 @@ type replica struct {
 //
 // What a new leader does not know of earlier comparisons can make it refuse a repair, but not make one.
 type lineage struct {
-	agreed map[agreement]voting.Index // the last index at which they did
+	agreed map[agreement]logpos.Index // the last index at which they did
 }
 
 type agreement struct {
@@ -28,7 +28,7 @@ type agreement struct {
 }
 
 func newLineage() lineage {
-	return lineage{map[agreement]voting.Index{}}
+	return lineage{map[agreement]logpos.Index{}}
 }
 
 func (l lineage) learn(p cluster.Partition, v verdict) {

@@ -15,6 +15,7 @@ package scrub
 
 import (
 	"context"
+	"holdout/internal/logpos"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -23,7 +24,6 @@ import (
 
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -45,7 +45,7 @@ const (
 // World is all that a Scrubber acts on.
 type World interface {
 	// Released is a position that the stores have reached a moment ago, or soon will.
-	Released() voting.Index
+	Released() logpos.Index
 	// Copies describes every store of the layout.
 	Copies() map[cluster.Process]Copy
 	// Send may lose the message.

@@ -3,6 +3,7 @@ package scrub
 import (
 	"context"
 	"fmt"
+	"holdout/internal/logpos"
 	"log/slog"
 	"slices"
 	"strings"
@@ -11,7 +12,6 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -28,13 +28,13 @@ type fakeStores struct {
 	told     []cluster.Process
 	deaf     int // to so many Outvoted
 	// copied is when each store copied its partitions. If it is nil they do not say, as in release 1.0.0.
-	copied map[cluster.Process]voting.Index
-	writes voting.Index
+	copied map[cluster.Process]logpos.Index
+	writes logpos.Index
 	// rulings is the layout's. If it is nil none are recorded, as before format 7.
 	rulings map[cluster.Partition]cluster.Ruling
 }
 
-func (f *fakeStores) Released() voting.Index { return 9 + f.writes }
+func (f *fakeStores) Released() logpos.Index { return 9 + f.writes }
 
 func (f *fakeStores) Copies() map[cluster.Process]Copy {
 	f.mu.Lock()
@@ -84,7 +84,7 @@ func (f *fakeStores) digest(store cluster.Process, m *wire.Digest) *wire.Digeste
 
 // newStores takes words such as "ash=a". A site that comes twice has two copies.
 func newStores(words string, every time.Duration) *fakeStores {
-	f := &fakeStores{scripts: map[cluster.Process]string{}, last: map[cluster.Process]uint64{}, copied: map[cluster.Process]voting.Index{}}
+	f := &fakeStores{scripts: map[cluster.Process]string{}, last: map[cluster.Process]uint64{}, copied: map[cluster.Process]logpos.Index{}}
 	for n, word := range strings.Fields(words) {
 		site, script, _ := strings.Cut(word, "=")
 		f.scripts[cluster.StoreAt(site, n)] = script

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"fmt"
+	"holdout/internal/logpos"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -10,19 +11,18 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/format"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
 // richWorld is a log that takes everything, and stores that know every account and no id.
 type richWorld struct {
 	*rig
-	last    voting.Index
+	last    logpos.Index
 	account []byte
 	answers []*wire.Fetched
 }
 
-func (w *richWorld) Propose([]byte) (voting.Index, error) {
+func (w *richWorld) Propose([]byte) (logpos.Index, error) {
 	w.last++
 	return w.last, nil
 }
@@ -39,9 +39,9 @@ func (w *richWorld) Send(_ cluster.Process, m wire.Message) {
 	}
 }
 
-func (w *richWorld) Applied() voting.Index { return w.released }
+func (w *richWorld) Applied() logpos.Index { return w.released }
 
-func (w *richWorld) Supply(records *engine.Table, numbers []uint32, _ voting.Index, _ voting.Term) []uint32 {
+func (w *richWorld) Supply(records *engine.Table, numbers []uint32, _ logpos.Index, _ logpos.Term) []uint32 {
 	return slices.DeleteFunc(numbers, func(number uint32) bool {
 		namespace := records.Keys()[number][0]
 		if namespace == engine.NamespaceAccount {

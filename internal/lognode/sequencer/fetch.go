@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"bytes"
+	"holdout/internal/logpos"
 	"maps"
 	"slices"
 	"time"
@@ -105,7 +106,7 @@ func (s *Sequencer) sendShared() {
 
 // sendFetches sends one to each store that answers for some of the keys.
 func (s *Sequencer) sendFetches(wants []want) {
-	keys, at := s.asking[:0], voting.Index(0)
+	keys, at := s.asking[:0], logpos.Index(0)
 	for _, w := range wants {
 		keys, at = append(keys, w.key()), max(at, w.job.asOf)
 	}

@@ -2,7 +2,7 @@ package sequencer
 
 import (
 	"holdout/internal/cluster"
-	"holdout/internal/voting"
+	"holdout/internal/logpos"
 )
 
 // heavyWork is the jobs that go behind all others. They have queues, memory and a worker
@@ -18,7 +18,7 @@ type heavyWork struct {
 
 // slice is the entry of one heavy job.
 type slice struct {
-	index voting.Index
+	index logpos.Index
 	bytes int
 }
 
@@ -35,7 +35,7 @@ func (h *heavyWork) bytesOf(gateway cluster.Process) (bytes int) {
 }
 
 // hasRoom forgets the slices that have been applied, and reports whether another may follow the rest.
-func (h *heavyWork) hasRoom(applied voting.Index, limit int) bool {
+func (h *heavyWork) hasRoom(applied logpos.Index, limit int) bool {
 	for len(h.underWay) > 0 && h.underWay[0].index <= applied {
 		h.underWay = h.underWay[1:]
 	}

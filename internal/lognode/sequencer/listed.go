@@ -3,7 +3,7 @@ package sequencer
 import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
-	"holdout/internal/voting"
+	"holdout/internal/logpos"
 	"holdout/internal/wire"
 )
 
@@ -15,7 +15,7 @@ type Listed struct {
 	lacking  []uint32      // the numbers of those that have no record yet
 	indirect engine.Batch  // the commands that may need keys which they do not name
 
-	asOf    voting.Index         // unless zero, LookUp has set records as of this position or later
+	asOf    logpos.Index         // unless zero, LookUp has set records as of this position or later
 	refused cluster.PartitionSet // at that time: see refuseDisputed
 }
 
@@ -42,7 +42,7 @@ func (l *Listed) LeastSize() int { return 16 * (len(l.records.Keys()) + len(l.Co
 // It may run on any goroutine, before the batch goes to the sequencer of the given term.
 //
 // The records are treated like a store's answer. They may be old by the batch's turn, and the overlay then corrects them.
-func (l *Listed) LookUp(resident Resident, term voting.Term, refused cluster.PartitionSet) {
+func (l *Listed) LookUp(resident Resident, term logpos.Term, refused cluster.PartitionSet) {
 	if l.Heavy { // it may wait for long, and the overlay would have to keep all that follows
 		return
 	}

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"holdout/internal/logpos"
 	"slices"
 	"sort"
 
@@ -13,7 +14,7 @@ const effectOverhead = 128
 
 // overlay holds the latest value of every key written after floor.
 type overlay struct {
-	floor  voting.Index
+	floor  logpos.Index
 	values versions
 	layers []layer // the entries that have effects, oldest first
 	bytes  int
@@ -21,14 +22,14 @@ type overlay struct {
 }
 
 type layer struct {
-	index        voting.Index
+	index        logpos.Index
 	proposedAt   voting.Time
 	stampedAfter engine.Time // none of its commands ran earlier
 	effects      int
 	bytes        int
 }
 
-func (o *overlay) add(index voting.Index, now voting.Time, stampedAfter engine.Time, effects []engine.Effect) {
+func (o *overlay) add(index logpos.Index, now voting.Time, stampedAfter engine.Time, effects []engine.Effect) {
 	if len(effects) == 0 {
 		return
 	}
@@ -42,7 +43,7 @@ func (o *overlay) add(index voting.Index, now voting.Time, stampedAfter engine.T
 }
 
 // shrink raises the floor, at most to upTo, until no more than keepBytes are left.
-func (o *overlay) shrink(upTo voting.Index, keepBytes int) {
+func (o *overlay) shrink(upTo logpos.Index, keepBytes int) {
 	for o.bytes > keepBytes && o.layers[0].index <= upTo {
 		l := o.layers[0]
 		o.values.drop(l.effects)
@@ -51,7 +52,7 @@ func (o *overlay) shrink(upTo voting.Index, keepBytes int) {
 }
 
 // firstAfter is the oldest layer above an index, or nil.
-func (o *overlay) firstAfter(index voting.Index) *layer {
+func (o *overlay) firstAfter(index logpos.Index) *layer {
 	if i := sort.Search(len(o.layers), func(i int) bool { return o.layers[i].index > index }); i < len(o.layers) {
 		return &o.layers[i]
 	}
@@ -95,10 +96,10 @@ func (o *overlay) refresh(records *engine.Table) {
 // it is one more store, which answers at once, but only for some keys.
 type Resident interface {
 	// Applied is the position that it has reached, or zero if it has none.
-	Applied() voting.Index
+	Applied() logpos.Index
 	// Supply sets those of the numbered records that it knows, and returns the other numbers.
 	// It sets none unless its position is at least from, and of no later term than the given one.
-	Supply(records *engine.Table, numbers []uint32, from voting.Index, term voting.Term) (others []uint32)
+	Supply(records *engine.Table, numbers []uint32, from logpos.Index, term logpos.Term) (others []uint32)
 }
 
 // supply gives a job those of the numbered records that the log has in memory, and returns the numbers that must be fetched.
@@ -111,7 +112,7 @@ func (s *Sequencer) supply(j *job, numbers []uint32) (others []uint32) {
 
 // applied is a position that the stores have reached. The resident tables have
 // reached it too, unless they are so far behind that the overlay no longer covers the gap.
-func (s *Sequencer) applied() voting.Index {
+func (s *Sequencer) applied() logpos.Index {
 	if s.resident != nil {
 		if at := s.resident.Applied(); at != 0 && at >= s.overlay.floor {
 			return min(at, s.now.Routes.Applied)

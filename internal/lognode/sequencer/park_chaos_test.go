@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"hash/crc32"
+	"holdout/internal/logpos"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -13,7 +14,6 @@ import (
 
 	"holdout/internal/engine"
 	"holdout/internal/format"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -102,7 +102,7 @@ func newParkingChaos(t *testing.T, seed uint64, seen *parkingSeen) *parkingChaos
 }
 
 func (c *parkingChaos) run() {
-	between := func(lo, hi voting.Index) voting.Index { return lo + voting.Index(c.random.IntN(int(hi-lo)+1)) }
+	between := func(lo, hi logpos.Index) logpos.Index { return lo + logpos.Index(c.random.IntN(int(hi-lo)+1)) }
 	for range 500 {
 		g := c.gateways[c.random.IntN(len(c.gateways))]
 		switch roll := c.random.IntN(100); {

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"cmp"
+	"holdout/internal/logpos"
 	"slices"
 
 	"holdout/internal/cluster"
@@ -36,7 +37,7 @@ type job struct {
 	bytes    int
 
 	fetched      *engine.Table // nil before the first round
-	asOf         voting.Index  // each fetched record is as of this position or later
+	asOf         logpos.Index  // each fetched record is as of this position or later
 	owed         int           // records of this round that have not come
 	narrow       *engine.Batch // unless a round has fallen short: the only commands that may need more
 	namedKeys    int           // its part of Sequencer.aheadKeys
@@ -44,7 +45,7 @@ type job struct {
 	awaited      int           // records that it has asked for, and that may yet come
 	keysPerRound int           // unless 0, the values have proved large: fetch only when first in line, and this many keys
 	large        *large        // if it has made too large an entry, which was discarded
-	refreshedAt  voting.Index  // the end of the log when its records were last brought up to date; zero if older ones have come since
+	refreshedAt  logpos.Index  // the end of the log when its records were last brought up to date; zero if older ones have come since
 	prepared     bool          // it had all its records when that was last checked
 	done         bool          // it has left its queue
 

@@ -3,6 +3,7 @@ package sequencer
 import (
 	"cmp"
 	"errors"
+	"holdout/internal/logpos"
 	"maps"
 	"slices"
 	"strings"
@@ -34,8 +35,8 @@ type rig struct {
 	wallOffset      engine.Time
 	active, stamped format.Version // stamped is that of the last entry
 	log             []wire.Applied // entry i is log[i-2]: 1 is the genesis
-	released        voting.Index
-	applied         voting.Index
+	released        logpos.Index
+	applied         logpos.Index
 	table           *copies.Table
 	deadSite        string
 	storeLimit      int // the bytes of values above which a store says TooLarge
@@ -48,7 +49,7 @@ type rig struct {
 	storesHaveAll              bool       // so each sends the accounts of its holds along
 
 	resident   func(key []byte) bool // which keys the log has in memory, or nil for none
-	residentAt voting.Index
+	residentAt logpos.Index
 
 	questions  []answer // to stores, not yet answered
 	replies    []*wire.Replies
@@ -69,10 +70,10 @@ func newRig(t testing.TB, tune ...func(*Limits)) *rig {
 // noCache makes every key that the stores have need a fetch.
 func noCache(l *Limits) { l.CachedBytes = 0 }
 
-func (r *rig) last() voting.Index { return voting.Index(len(r.log)) + 1 }
+func (r *rig) last() logpos.Index { return logpos.Index(len(r.log)) + 1 }
 
 // elect starts a new leader, whose log ends at last.
-func (r *rig) elect(last voting.Index) {
+func (r *rig) elect(last logpos.Index) {
 	r.log = r.log[:last-1]
 	tail := Tail{Floor: r.applied, Entries: slices.Clone(r.log[r.applied-1:])}
 	if last > 1 {
@@ -84,9 +85,9 @@ func (r *rig) elect(last voting.Index) {
 
 func (r *rig) clear(bytes int) Clearance { return *cmp.Or(r.clearance, &Clearance{Bytes: bytes}) }
 
-func (r *rig) Applied() voting.Index { return r.residentAt }
+func (r *rig) Applied() logpos.Index { return r.residentAt }
 
-func (r *rig) Supply(records *engine.Table, numbers []uint32, from voting.Index, _ voting.Term) []uint32 {
+func (r *rig) Supply(records *engine.Table, numbers []uint32, from logpos.Index, _ logpos.Term) []uint32 {
 	if r.resident == nil || r.residentAt < from {
 		return numbers
 	}
@@ -100,7 +101,7 @@ func (r *rig) Supply(records *engine.Table, numbers []uint32, from voting.Index,
 	})
 }
 
-func (r *rig) Propose(data []byte) (voting.Index, error) {
+func (r *rig) Propose(data []byte) (logpos.Index, error) {
 	if r.refusing {
 		return 0, errors.New("refused")
 	}
@@ -112,7 +113,7 @@ func (r *rig) Propose(data []byte) (voting.Index, error) {
 		r.t.Fatalf("time %d and %d writes follow time %d and %d writes", e.Time, e.Writes, r.log[n-1].Time, r.log[n-1].Writes)
 	}
 	r.stamped = e.Format
-	r.log = append(r.log, wire.Applied{Position: voting.Position{Index: r.last() + 1}, Times: engine.Times{Time: e.Time, Uptime: e.Uptime}, Writes: e.Writes, Effects: e.Effects})
+	r.log = append(r.log, wire.Applied{Position: logpos.Position{Index: r.last() + 1}, Times: engine.Times{Time: e.Time, Uptime: e.Uptime}, Writes: e.Writes, Effects: e.Effects})
 	return r.last(), nil
 }
 
@@ -134,7 +135,7 @@ func (r *rig) Send(to cluster.Process, m wire.Message) {
 func (r *rig) conditions() Conditions {
 	for _, p := range r.cluster.Processes() {
 		if p.Place() != r.deadSite {
-			r.table.Observe(r.now, p, wire.Report{Applied: voting.Position{Index: r.applied}, Serving: true, Serves: r.cluster.PartitionsOf(p)})
+			r.table.Observe(r.now, p, wire.Report{Applied: logpos.Position{Index: r.applied}, Serving: true, Serves: r.cluster.PartitionsOf(p)})
 		}
 	}
 	return Conditions{
@@ -165,7 +166,7 @@ func (r *rig) apply() {
 	r.step()
 }
 
-func (r *rig) stateAt(index voting.Index) map[string]engine.Effect {
+func (r *rig) stateAt(index logpos.Index) map[string]engine.Effect {
 	state := map[string]engine.Effect{}
 	for _, entry := range r.log[:index-1] {
 		for _, e := range entry.Effects {
@@ -176,7 +177,7 @@ func (r *rig) stateAt(index voting.Index) map[string]engine.Effect {
 }
 
 // answerTo is what a store at the given position would say.
-func (r *rig) answerTo(q answer, at voting.Index) answer {
+func (r *rig) answerTo(q answer, at logpos.Index) answer {
 	state := r.stateAt(at)
 	if n, ok := q.message.(*wire.Nominate); ok {
 		return answer{q.to, nomineesIn(state, n)}

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"fmt"
+	"holdout/internal/logpos"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -9,7 +10,6 @@ import (
 
 	"holdout/internal/engine"
 	"holdout/internal/format"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -291,7 +291,7 @@ func runChaos(t *testing.T, random *rand.Rand) {
 			}
 		}
 	}
-	between := func(lo, hi voting.Index) voting.Index { return lo + voting.Index(random.IntN(int(hi-lo)+1)) }
+	between := func(lo, hi logpos.Index) logpos.Index { return lo + logpos.Index(random.IntN(int(hi-lo)+1)) }
 	for range 400 {
 		switch roll := random.IntN(100); {
 		case roll < 15:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"holdout/internal/logpos"
 	"io"
 	"net"
 	"slices"
@@ -12,7 +13,6 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
 	"holdout/internal/format"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -162,7 +162,7 @@ func (n *Network) compareLayouts(conn net.Conn, with cluster.Process) error {
 			n.takeAbandoned(with, shown.abandoned)
 		}
 		if p := n.peer(with); p != nil && err == nil {
-			era := voting.Term(theirs).Era()
+			era := logpos.Term(theirs).Era()
 			later := era > n.era
 			if !later {
 				era = 0

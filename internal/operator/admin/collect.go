@@ -13,8 +13,8 @@ import (
 	"holdout/internal/api/witnessapi"
 	"holdout/internal/auth/certs"
 	"holdout/internal/cluster"
+	"holdout/internal/logpos"
 	"holdout/internal/net/adminrpc"
-	"holdout/internal/voting"
 )
 
 // askTimeout is how long a process has to answer before it counts as down.
@@ -38,14 +38,14 @@ type answers struct {
 	keys     map[cluster.Process]*certs.Status   // of those that have any
 	denials  map[cluster.Process]error           // by those that run, but would not answer this asker
 	ailments map[cluster.Process]string          // why a log or a store that is up has no data to serve
-	markers  map[cluster.Process]voting.Position // of the witnesses
+	markers  map[cluster.Process]logpos.Position // of the witnesses
 }
 
 func newAnswers() answers {
 	return answers{
 		up:       map[cluster.Process]bool{},
 		ailments: map[cluster.Process]string{},
-		markers:  map[cluster.Process]voting.Position{},
+		markers:  map[cluster.Process]logpos.Position{},
 		running:  map[cluster.Process]Running{},
 		keys:     map[cluster.Process]*certs.Status{},
 		denials:  map[cluster.Process]error{},

@@ -14,16 +14,17 @@ import (
 	"holdout/internal/cluster/planner"
 	"holdout/internal/voting"
 	"holdout/internal/voting/policy"
+	"holdout/internal/voting/quorum"
 	"holdout/internal/wire"
 )
 
 // healthy is what a cluster of sites a, b and c and entry point x says when all is well.
 func healthy(c *cluster.Cluster) answers {
 	a := newAnswers()
-	hosts := voting.Hosts(c.HostOf("a"), c.HostOf("b"), c.HostOf("c"))
+	hosts := quorum.Hosts(c.HostOf("a"), c.HostOf("b"), c.HostOf("c"))
 	outlook := logapi.Outlook{
-		Voting: policy.Sound(hosts, voting.Hosts(c.HostOf("x"))),
-		Copies: map[voting.Host]cluster.PartitionSet{},
+		Voting: policy.Sound(hosts, quorum.Hosts(c.HostOf("x"))),
+		Copies: map[quorum.Host]cluster.PartitionSet{},
 	}
 	whole := logapi.SiteStatus{InTouch: true, Whole: true}
 	for _, site := range everybody {
@@ -138,13 +139,13 @@ func TestWhatTheOperatorIsTold(t *testing.T) {
 			Degraded, []string{"3 of 3 sites voting, losing a stops writes", "No answer crosses b-c,"},
 		},
 		"a drain": {
-			func(a answers) { a.logs["a"].Voting.Members.Drained = voting.Hosts(c.HostOf("c")) },
+			func(a answers) { a.logs["a"].Voting.Members.Drained = quorum.Hosts(c.HostOf("c")) },
 			Degraded, []string{"`holdout undrain c`"},
 		},
 		"doubt that only one log can name": {
 			func(a answers) {
 				a.logs["a"].Writable = false
-				a.logs["b"].Voting.Doubted = voting.Hosts(c.HostOf("a"), c.HostOf("b"))
+				a.logs["b"].Voting.Doubted = quorum.Hosts(c.HostOf("a"), c.HostOf("b"))
 				delete(a.logs, "c")
 				delete(a.up, "c/log")
 			},
@@ -152,13 +153,13 @@ func TestWhatTheOperatorIsTold(t *testing.T) {
 		},
 		"the last site beside one witness": {
 			func(a answers) {
-				a.logs["a"].Outlook.Voting.Voters = voting.Seat(voting.Hosts(c.HostOf("a")), voting.Hosts(c.HostOf("x")))
+				a.logs["a"].Outlook.Voting.Voters = quorum.Seat(quorum.Hosts(c.HostOf("a")), quorum.Hosts(c.HostOf("x")))
 			},
 			Healthy, []string{"a cannot lose its last witness"},
 		},
 		"two sites with no witness": {
 			func(a answers) {
-				a.logs["a"].Outlook.Voting.Voters = voting.Seat(voting.Hosts(c.HostOf("a"), c.HostOf("b")), 0)
+				a.logs["a"].Outlook.Voting.Voters = quorum.Seat(quorum.Hosts(c.HostOf("a"), c.HostOf("b")), 0)
 			},
 			Healthy, []string{"nobody can speak for the disk of a"},
 		},

@@ -9,8 +9,8 @@ import (
 
 	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
+	"holdout/internal/logpos"
 	"holdout/internal/net/adminrpc"
-	"holdout/internal/voting"
 )
 
 const historyPath = "/history"
@@ -54,7 +54,7 @@ func merge(histories [][]logapi.Milestone) []logapi.Milestone {
 // shown gives milestones the terms that Status has, which keeps their order.
 func shown(milestones []logapi.Milestone) []logapi.Milestone {
 	for i, m := range milestones {
-		milestones[i].At.Term = voting.Term(m.At.Term.Shown())
+		milestones[i].At.Term = logpos.Term(m.At.Term.Shown())
 	}
 	return milestones
 }

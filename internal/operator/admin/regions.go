@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"holdout/internal/cluster"
-	"holdout/internal/voting"
+	"holdout/internal/voting/quorum"
 )
 
 // RegionStatus describes one region.
@@ -80,7 +80,7 @@ func (s Status) regionsWithout(entry string) string {
 		return ""
 	}
 	host := s.cluster.HostOf(entry)
-	if left := max(0, len(s.outlook.Without(host).AfterLosing(voting.Hosts(host)).Downfall())-1); left < s.CanLose {
+	if left := max(0, len(s.outlook.Without(host).AfterLosing(quorum.Hosts(host)).Downfall())-1); left < s.CanLose {
 		return fmt.Sprintf(" The number of regions that can be lost falls from %d to %d.", s.CanLose, left)
 	}
 	return ""

@@ -6,6 +6,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/voting"
+	"holdout/internal/voting/quorum"
 )
 
 // Here c is the twin of a, and stands by.
@@ -38,7 +39,7 @@ func TestWhatTheOperatorIsToldOfRegions(t *testing.T) {
 		a := healthy(c)
 		lead := a.logs["a"]
 		lead.Voters, lead.Downfall = []string{"a", "b"}, []string{"east", "b"}
-		lead.Voting.Sites = map[voting.Host]voting.SiteStatus{c.HostOf("c"): {Standby: true, Ready: true}}
+		lead.Voting.Sites = map[quorum.Host]voting.SiteStatus{c.HostOf("c"): {Standby: true, Ready: true}}
 		story.happen(a)
 		status := a.sumUp(c)
 		for _, word := range story.words {

@@ -10,6 +10,7 @@ import (
 	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
 	"holdout/internal/voting"
+	"holdout/internal/voting/quorum"
 )
 
 // remedy turns a refusal into things to do. The refusal itself says how many of them are needed.
@@ -146,7 +147,7 @@ func (s Status) needed(view *logapi.Status) (needed []cluster.Process) {
 
 // vouchable asks every log, since the best informed need not be the one that could be elected.
 func (a answers) vouchable(c *cluster.Cluster) []string {
-	var doubted voting.HostSet
+	var doubted quorum.HostSet
 	for _, log := range a.logs {
 		doubted |= log.Voting.Doubted
 	}

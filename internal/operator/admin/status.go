@@ -10,7 +10,8 @@ import (
 	"holdout/internal/api/logapi"
 	"holdout/internal/api/scrubapi"
 	"holdout/internal/cluster"
-	"holdout/internal/voting"
+	"holdout/internal/logpos"
+	"holdout/internal/voting/quorum"
 )
 
 // Status is the state of the whole cluster. Scripts rely on its JSON form.
@@ -34,7 +35,7 @@ type Status struct {
 	Concerns     []Concern `json:"concerns"`
 
 	Leader string `json:"leader"` // empty if there is none
-	// Term is the leader's, or else the last that is known to have had one. It is as voting.Term shows it, like Layout and the terms in History.
+	// Term is the leader's, or else the last that is known to have had one. It is as logpos.Term shows it, like Layout and the terms in History.
 	Term uint64 `json:"term"`
 	// Voters is the last committed voting set, as far as any process that answered knows.
 	Voters             []string                `json:"voters"`
@@ -80,7 +81,7 @@ func (a answers) sumUp(c *cluster.Cluster) Status {
 	s := Status{
 		Cluster: c.Name, Time: time.Now(), Downfall: []string{},
 		Term: a.lastLed().Shown(), Voters: sorted(view.Voters), Panel: sorted(view.Panel),
-		PanelVotes:       voting.PanelVotes(len(view.Voters)),
+		PanelVotes:       quorum.PanelVotes(len(view.Voters)),
 		VotingSetChanges: view.Voting.Changes,
 		Writes:           view.Writes,
 		Sites:            map[string]SiteStatus{},
@@ -88,7 +89,7 @@ func (a answers) sumUp(c *cluster.Cluster) Status {
 		Links:            a.links(c),
 		History:          a.history(),
 		Events:           append([]logapi.Event{}, view.Events...),
-		Layout:           voting.Term(c.Version).Shown(), LeadKept: view.Voting.Kept, Scrub: view.Scrub,
+		Layout:           logpos.Term(c.Version).Shown(), LeadKept: view.Voting.Kept, Scrub: view.Scrub,
 		Software: a.software(c), HoldsSlowed: view.HoldsSlowed,
 		outlook: view.Outlook, cluster: c,
 	}
@@ -156,7 +157,7 @@ func (a answers) bestInformed(c *cluster.Cluster) *logapi.Status {
 
 // lastLed is the latest term in which anybody who answers knows of a leader, and so one that a quorum has held.
 // A candidate's term may be known to nobody else, and would be gone from the status while that log is silent.
-func (a answers) lastLed() (term voting.Term) {
+func (a answers) lastLed() (term logpos.Term) {
 	for _, log := range a.logs {
 		if term = max(term, log.Voting.Last.Term); log.Voting.Leading {
 			term = max(term, log.Voting.Term)
@@ -189,7 +190,7 @@ func (a answers) correctOutdated(c *cluster.Cluster, view *logapi.Status) {
 	}
 }
 
-func placesOf(c *cluster.Cluster, hosts voting.HostSet) []string {
+func placesOf(c *cluster.Cluster, hosts quorum.HostSet) []string {
 	var places []string
 	for h := range hosts.All() {
 		places = append(places, c.VoterAt(h).Place())

@@ -12,9 +12,11 @@ import (
 	"holdout/internal/api/storeapi"
 	"holdout/internal/cluster"
 	"holdout/internal/lab/ports"
+	"holdout/internal/logpos"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/process"
 	"holdout/internal/voting"
+	"holdout/internal/voting/quorum"
 	"holdout/internal/wire"
 )
 
@@ -137,7 +139,7 @@ func TestARefusalIsPassedOn(t *testing.T) {
 func TestGatewaysRecallASetThatNoLogKnows(t *testing.T) {
 	s := newScene(t)
 	s.logSays(deposed)
-	s.says("x/gateway", gatewayapi.Status{Roster: wire.Roster{Voters: voting.Hosts(s.HostOf("b")), Changes: 2}})
+	s.says("x/gateway", gatewayapi.Status{Roster: wire.Roster{Voters: quorum.Hosts(s.HostOf("b")), Changes: 2}})
 	status := s.expect("NOT WRITABLE: no site that answers is known to be current", "", []string{"b"}, CatchingUp, Down, Down)
 	if status.VotingSetChanges != 2 {
 		t.Errorf("%d changes, want 2", status.VotingSetChanges)
@@ -191,9 +193,9 @@ func TestEveryLastingRefusalOverOldDisksNamesItsRemedy(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScene(t)
-			for site, end := range map[string]voting.Index{"a": 10, "b": 20, "c": 10} {
+			for site, end := range map[string]logpos.Index{"a": 10, "b": 20, "c": 10} {
 				log := logapi.Status{Site: site, Voters: everybody, Refusal: "no leader", RoundTrips: map[string]float64{"a": 1, "b": 1, "c": 1}}
-				log.Voting = voting.Status{Last: voting.Position{Term: 2, Index: end}, Behind: strings.Contains(test.behind, site), Members: voting.Membership{Sites: 1}}
+				log.Voting = voting.Status{Last: logpos.Position{Term: 2, Index: end}, Behind: strings.Contains(test.behind, site), Members: voting.Membership{Sites: 1}}
 				s.logSays(log)
 				s.says(cluster.StoreAt(site, 0), storeapi.Status{})
 			}

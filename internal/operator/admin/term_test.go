@@ -10,6 +10,7 @@ import (
 	"holdout/internal/api/witnessapi"
 	"holdout/internal/cluster"
 	"holdout/internal/lab/known"
+	"holdout/internal/logpos"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/voting"
 )
@@ -24,8 +25,8 @@ func (said sayings) status(t *testing.T) Status {
 	return Collect(t.Context(), adminrpc.NewClient(s.Cluster))
 }
 
-func logIn(site string, term, last voting.Term) logapi.Status {
-	return logapi.Status{Site: site, Voting: voting.Status{Term: term, Last: voting.Position{Term: last, Index: 1}}}
+func logIn(site string, term, last logpos.Term) logapi.Status {
+	return logapi.Status{Site: site, Voting: voting.Status{Term: term, Last: logpos.Position{Term: last, Index: 1}}}
 }
 
 func TestTheTermDoesNotFallWhenACandidateStopsAnswering(t *testing.T) {
@@ -39,7 +40,7 @@ func TestTheTermDoesNotFallWhileAnybodyRecallsItsLeader(t *testing.T) {
 	for p, recalls := range (sayings{
 		"b/log":     logIn("b", 8, 8),
 		"x/gateway": gatewayapi.Status{LastLed: 8},
-		"x/witness": witnessapi.Status{Voting: voting.WitnessStatus{Term: 9, Marker: voting.Position{Term: 8, Index: 1}}},
+		"x/witness": witnessapi.Status{Voting: voting.WitnessStatus{Term: 9, Marker: logpos.Position{Term: 8, Index: 1}}},
 	}) {
 		if status := (sayings{"a/log": deposed, p: recalls}).status(t); status.Term != 8 || status.Leader != "" {
 			t.Errorf("%s recalls term 8, and the status has %q leading term %d", p, status.Leader, status.Term)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"holdout/internal/logpos"
 	"io"
 	"maps"
 	"slices"
@@ -14,7 +15,6 @@ import (
 	"holdout/internal/engine"
 	"holdout/internal/operator/holdaudit"
 	"holdout/internal/storage/backupfile"
-	"holdout/internal/voting"
 )
 
 // pinApart pins stores that stand at different positions, with no log to bring them to one.
@@ -50,7 +50,7 @@ func (s *source) pinApart(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := s.pinEach(ctx, func(name cluster.Process) voting.Index { return shares[name].At }); err != nil {
+	if err := s.pinEach(ctx, func(name cluster.Process) logpos.Index { return shares[name].At }); err != nil {
 		return err
 	}
 	for name, r := range stores {

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"holdout/internal/logpos"
 	"net/http/httptest"
 	"strings"
 	"testing"
@@ -14,12 +15,12 @@ import (
 // A recovery went on from index 100. Ash has not heard of it and has entries that were given up.
 // Neither has dal, but all that it has was kept.
 func TestACopyThatARecoveryGaveUpIsTakenOnlyByName(t *testing.T) {
-	end := voting.Position{Term: term, Index: 100}
+	end := logpos.Position{Term: term, Index: 100}
 	era := voting.Era{Number: 101, End: end, Kept: []voting.Stretch{{Term: end.Term, Index: end.Index, Committed: true}}}
 	c, f := cluster.Loopback([]string{"ash", "chi", "dal"}, []string{"nyc"}, 1, 1), new(pretence)
 	for i, stock := range []storeapi.Stock{{Applied: 500}, {Applied: 80, Era: era}, {Applied: 90}} {
 		p := c.Stores(c.Sites[i].Name)[0]
-		stock.Partitions, stock.Position = cluster.AllPartitions(), voting.Position{Term: term, Index: stock.Applied}
+		stock.Partitions, stock.Position = cluster.AllPartitions(), logpos.Position{Term: term, Index: stock.Applied}
 		server := httptest.NewServer(adminrpc.Identify(c, p, f.store(p, stock)))
 		t.Cleanup(server.Close)
 		c.Sites[i].Stores[0].Admin = server.Listener.Addr().String()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"holdout/internal/logpos"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -22,8 +23,8 @@ import (
 )
 
 const (
-	term     voting.Term  = 5
-	released voting.Index = 100
+	term     logpos.Term  = 5
+	released logpos.Index = 100
 )
 
 // pretence is three sites of two empty stores. ash leads, and dal is the further along of the others.
@@ -36,7 +37,7 @@ type pretence struct {
 	leaderless bool
 	empty      string // a site whose stores have never been fed
 	astray     string // a site whose stores went on with a history that the leader does not have
-	pinned     map[cluster.Process]voting.Index
+	pinned     map[cluster.Process]logpos.Index
 	read       map[string]bool // sites
 }
 
@@ -44,7 +45,7 @@ var errCut = errors.New("the connection breaks")
 
 func pretend(t *testing.T, trouble func(cluster.Process, string) error) *pretence {
 	c := cluster.Loopback([]string{"ash", "chi", "dal"}, []string{"nyc"}, 2, 1)
-	f := &pretence{client: adminrpc.NewClient(c), trouble: trouble, pinned: map[cluster.Process]voting.Index{}, read: map[string]bool{}}
+	f := &pretence{client: adminrpc.NewClient(c), trouble: trouble, pinned: map[cluster.Process]logpos.Index{}, read: map[string]bool{}}
 	listen := func(p cluster.Process, mux *http.ServeMux) string {
 		server := httptest.NewServer(adminrpc.Identify(c, p, mux))
 		t.Cleanup(server.Close)
@@ -54,10 +55,10 @@ func pretend(t *testing.T, trouble func(cluster.Process, string) error) *pretenc
 	leader.HandleFunc("/status", func(w http.ResponseWriter, _ *http.Request) {
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		adminrpc.WriteJSON(w, logapi.Status{Voting: voting.Status{Leading: !f.leaderless, Released: voting.Position{Term: term, Index: released}}})
+		adminrpc.WriteJSON(w, logapi.Status{Voting: voting.Status{Leading: !f.leaderless, Released: logpos.Position{Term: term, Index: released}}})
 	})
 	c.Sites[0].Log.Admin = listen("ash/log", leader)
-	for i, applied := range []voting.Index{released, released - 20, released - 10} {
+	for i, applied := range []logpos.Index{released, released - 20, released - 10} {
 		for n, p := range c.Stores(c.Sites[i].Name) {
 			c.Sites[i].Stores[n].Admin = listen(p, f.store(p, storeapi.Stock{Applied: applied, Partitions: c.PartitionsOf(p)}))
 		}

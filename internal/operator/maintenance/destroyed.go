@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"holdout/internal/cluster"
-	"holdout/internal/voting"
+	"holdout/internal/voting/quorum"
 )
 
 // ErrUnfenced marks the refusal of a recovery after which two histories could both take writes.
@@ -39,7 +39,7 @@ func (r *Recovery) excusesOldScript() bool {
 }
 
 // mustBeDestroyed lists the hosts that do not answer, and with which the old voters could be a quorum again.
-func (r *Recovery) mustBeDestroyed() (hosts voting.HostSet) {
+func (r *Recovery) mustBeDestroyed() (hosts quorum.HostSet) {
 	f := r.checkFence(r.up, 0)
 	if f.holds() {
 		return 0
@@ -47,11 +47,11 @@ func (r *Recovery) mustBeDestroyed() (hosts voting.HostSet) {
 	for _, site := range r.layout.Sites {
 		// Voters that may have gone on may also have taken back any other site.
 		if r.up[cluster.LogAt(site.Name)] == nil && (f.mayGoOn() || f.voters.Has(site.Host)) {
-			hosts |= voting.Hosts(site.Host)
+			hosts |= quorum.Hosts(site.Host)
 		}
 	}
 	// An old voter that answers could still go back to an old disk, and lead with the witnesses that were not told.
-	others := f.voters &^ f.loose &^ voting.Hosts(r.layout.HostOf(r.founder.Place()))
+	others := f.voters &^ f.loose &^ quorum.Hosts(r.layout.HostOf(r.founder.Place()))
 	if rest := r.checkFence(r.up, hosts); others != 0 && !rest.holds() {
 		hosts |= rest.loose & r.layout.Voting().Witnesses
 	}

@@ -6,19 +6,19 @@ import (
 	"testing"
 
 	"holdout/internal/lab/known"
-	"holdout/internal/voting"
+	"holdout/internal/voting/quorum"
 )
 
 // planAfterLoss plans to go on from sea. Every survivor knows the last voting set, and the lost places do not answer.
 func planAfterLoss(t *testing.T, sites, witnesses, lost string) *Recovery {
 	f := newFakeCluster(t)
-	hosts := func(names string) (set voting.HostSet) {
+	hosts := func(names string) (set quorum.HostSet) {
 		for name := range strings.FieldsSeq(names) {
-			set |= voting.Hosts(f.Cluster.HostOf(name))
+			set |= quorum.Hosts(f.Cluster.HostOf(name))
 		}
 		return set
 	}
-	last := voting.Seat(hosts(strings.ReplaceAll(sites, "+", " ")), hosts(witnesses))
+	last := quorum.Seat(hosts(strings.ReplaceAll(sites, "+", " ")), hosts(witnesses))
 	last.Twins = strings.Contains(sites, "+")
 	for _, p := range f.Cluster.Processes() {
 		f.change(p, func(fake *fakeProcess) {

@@ -8,12 +8,13 @@ import (
 	"holdout/internal/api/logapi"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/voting"
+	"holdout/internal/voting/quorum"
 )
 
 // Drain returns once a site neither leads nor votes, and every voter has that on
 // its disk. Before then a voter that restarted could still wait for the site.
 func Drain(ctx context.Context, client *adminrpc.Client, site string) error {
-	return ask(ctx, client, logapi.Drain, site, func(s voting.Status, h voting.Host) (taken bool, err error) {
+	return ask(ctx, client, logapi.Drain, site, func(s voting.Status, h quorum.Host) (taken bool, err error) {
 		switch {
 		case !s.Members.Drained.Has(h) || s.Voters.Has(h):
 			err = fmt.Errorf("%s waits until the others can do without it, and will then be voted out; see `holdout status`, or call it off with `holdout undrain %[1]s`", site)
@@ -26,7 +27,7 @@ func Drain(ctx context.Context, client *adminrpc.Client, site string) error {
 
 // Undrain lets a site vote again, as soon as it is healthy and current.
 func Undrain(ctx context.Context, client *adminrpc.Client, site string) error {
-	return ask(ctx, client, logapi.Undrain, site, func(s voting.Status, h voting.Host) (taken bool, err error) {
+	return ask(ctx, client, logapi.Undrain, site, func(s voting.Status, h quorum.Host) (taken bool, err error) {
 		if s.Members.Drained.Has(h) {
 			return false, errors.New("the leader cannot change the membership just now; see `holdout status`")
 		}
@@ -37,8 +38,8 @@ func Undrain(ctx context.Context, client *adminrpc.Client, site string) error {
 // ask puts a request about a site to each leader until one has taken it into the
 // membership, and waits until pending has no complaint. If it is refused at
 // the outset, nothing has changed, and that is the answer.
-func ask(ctx context.Context, client *adminrpc.Client, op adminrpc.Operation[voting.Host, struct{}], site string,
-	pending func(voting.Status, voting.Host) (taken bool, err error)) error {
+func ask(ctx context.Context, client *adminrpc.Client, op adminrpc.Operation[quorum.Host, struct{}], site string,
+	pending func(voting.Status, quorum.Host) (taken bool, err error)) error {
 	host, err := hostOfSite(client.Cluster, site)
 	if err != nil {
 		return err

@@ -9,15 +9,16 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/format"
 	"holdout/internal/voting"
+	"holdout/internal/voting/quorum"
 )
 
 // A fenceCheck says whether the last voters can still be a quorum, if only some processes shun them.
 type fenceCheck struct {
 	last   voting.Bulletin // the last voting set that any survivor knows of
-	voters voting.HostSet  // its sites; none if no survivor knows
-	loose  voting.HostSet  // its hosts that are not told of the recovery
-	unsure voting.HostSet  // those that are told, but may have forgotten a change that let the voters do without them
-	frail  voting.HostSet  // those that would make the voters a quorum again by going back to an old disk
+	voters quorum.HostSet  // its sites; none if no survivor knows
+	loose  quorum.HostSet  // its hosts that are not told of the recovery
+	unsure quorum.HostSet  // those that are told, but may have forgotten a change that let the voters do without them
+	frail  quorum.HostSet  // those that would make the voters a quorum again by going back to an old disk
 }
 
 // mayGoOn reports whether the voters may be a quorum now, with no further fault.
@@ -27,22 +28,22 @@ func (f fenceCheck) mayGoOn() bool { return f.voters == 0 || f.last.CouldGoOn(f.
 func (f fenceCheck) holds() bool { return !f.mayGoOn() && f.frail == 0 }
 
 // checkFence takes it that the told processes shun the old voters, and that the destroyed hosts never run again.
-func (r *Recovery) checkFence(told map[cluster.Process]*cluster.Cluster, destroyed voting.HostSet) fenceCheck {
+func (r *Recovery) checkFence(told map[cluster.Process]*cluster.Cluster, destroyed quorum.HostSet) fenceCheck {
 	last := lastKnown(r.traces(r.founder)).Bulletin
 	f := fenceCheck{last: last, voters: last.Voters.Sites | last.Outgoing.Sites}
 	hosts := last.Electors() &^ destroyed
 	for h := range hosts.All() {
 		if voter := r.layout.VoterAt(h); told[voter] == nil {
-			f.loose |= voting.Hosts(h)
+			f.loose |= quorum.Hosts(h)
 		} else if !r.remembers(voter) {
-			f.unsure |= voting.Hosts(h)
+			f.unsure |= quorum.Hosts(h)
 		}
 	}
 	for h := range (hosts &^ f.loose).All() {
 		// Voters of release 1.0.0 do not fear a fence. Nor do any that hear all sites, as they may if the founder alone was told.
 		heedless := r.layout.Format < format.Second || r.layout.VoterAt(h) == r.founder && !r.anotherLogIn(told)
-		if last.CouldRevive(f.loose|f.unsure, h) || heedless && last.CouldGoOn(f.loose|f.unsure|voting.Hosts(h)) {
-			f.frail |= voting.Hosts(h)
+		if last.CouldRevive(f.loose|f.unsure, h) || heedless && last.CouldGoOn(f.loose|f.unsure|quorum.Hosts(h)) {
+			f.frail |= quorum.Hosts(h)
 		}
 	}
 	return f
@@ -95,7 +96,7 @@ func (s *survivors) remembers(voter cluster.Process) bool {
 	return ok && !status.Voting.Suspect && s.logs[voter].Bulletin.Voters.Sites != 0
 }
 
-func (r *Recovery) places(hosts voting.HostSet) (names []string) {
+func (r *Recovery) places(hosts quorum.HostSet) (names []string) {
 	for h := range hosts.All() {
 		names = append(names, cmp.Or(r.layout.VoterAt(h).Place(), fmt.Sprint("host ", h)))
 	}

@@ -8,13 +8,13 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/admin"
-	"holdout/internal/voting"
+	"holdout/internal/voting/quorum"
 )
 
 // HandOver moves the lead to a site, or if that is "" to the best placed other
 // voter, and has it stay there although another site might be faster.
 func HandOver(ctx context.Context, client *adminrpc.Client, site string) (newLeader string, err error) {
-	var host voting.Host
+	var host quorum.Host
 	if site != "" {
 		if host, err = hostOfSite(client.Cluster, site); err != nil {
 			return "", err

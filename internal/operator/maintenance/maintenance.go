@@ -14,6 +14,7 @@ import (
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/admin"
 	"holdout/internal/voting"
+	"holdout/internal/voting/quorum"
 )
 
 const (
@@ -56,7 +57,7 @@ func leadersView(ctx context.Context, client *adminrpc.Client) (voting.Status, e
 	return status.Voting, err
 }
 
-func hostOfSite(c *cluster.Cluster, name string) (voting.Host, error) {
+func hostOfSite(c *cluster.Cluster, name string) (quorum.Host, error) {
 	site, ok := c.Site(name)
 	if !ok {
 		var sites []string

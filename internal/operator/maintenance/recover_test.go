@@ -9,6 +9,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/lab/known"
+	"holdout/internal/logpos"
 	"holdout/internal/voting"
 )
 
@@ -23,8 +24,8 @@ func (f *fakeCluster) plan(t *testing.T, site string) *Recovery {
 
 func TestARecoveryGoesOnFromTheFurthestLogThatHasItsData(t *testing.T) {
 	f := newFakeCluster(t)
-	f.logEndsAt("ash", voting.Position{Term: 2, Index: 300}, 300)
-	f.logEndsAt("chi", voting.Position{Term: 3, Index: 200}, 200)
+	f.logEndsAt("ash", logpos.Position{Term: 2, Index: 300}, 300)
+	f.logEndsAt("chi", logpos.Position{Term: 3, Index: 200}, 200)
 	if got := f.plan(t, "").Phrase(); got != "recover from chi" {
 		t.Errorf("the latest term must win over the longest log, but the phrase is %q", got)
 	}
@@ -59,7 +60,7 @@ func TestNoEraIsFoundedWhereTheClockStandsStill(t *testing.T) {
 	_, err := planRecovery(t.Context(), f.Client, Choice{Site: "ash"})
 	wantError(t, err, "the clock of ash stands still")
 
-	f.logEndsAt("ash", voting.Position{Term: 3, Index: 300}, 300) // only the operator may give those up
+	f.logEndsAt("ash", logpos.Position{Term: 3, Index: 300}, 300) // only the operator may give those up
 	_, err = planRecovery(t.Context(), f.Client, Choice{})
 	wantError(t, err, "the clock of ash stands still")
 	f.change("ash/log", func(p *fakeProcess) { p.still = false })
@@ -75,7 +76,7 @@ func TestTheWarningCountsWritesThatOnlyAWitnessHeardOf(t *testing.T) {
 	if text := f.plan(t, "").Warning(); strings.Contains(text, "AT LEAST") || !strings.Contains(text, "WILL BE LOST") {
 		t.Errorf("no loss is known, and none can be ruled out, but it says:\n%s", text)
 	}
-	f.change("nyc/witness", func(p *fakeProcess) { p.marker, p.bulletin.Writes = voting.Position{Term: 2, Index: 150}, 142 })
+	f.change("nyc/witness", func(p *fakeProcess) { p.marker, p.bulletin.Writes = logpos.Position{Term: 2, Index: 150}, 142 })
 	if text := f.plan(t, "").Warning(); !strings.Contains(text, "AT LEAST 42 WRITES WILL BE LOST") {
 		t.Errorf("nyc's witness knows of 42 more writes, but it says:\n%s", text)
 	}
@@ -96,7 +97,7 @@ func TestNoRecoveryIsForcedWhileOnlyAGatewayHearsALeader(t *testing.T) {
 func TestAPlanForALogThatHasMovedOnChangesNothing(t *testing.T) {
 	f := newFakeCluster(t)
 	r := f.plan(t, "sea")
-	f.logEndsAt("sea", voting.Position{Term: 2, Index: 101}, 101)
+	f.logEndsAt("sea", logpos.Position{Term: 2, Index: 101}, 101)
 	_, err := r.Force(t.Context())
 	wantError(t, err, "sea/log has changed")
 	f.wantNoOrders(t)
@@ -240,7 +241,7 @@ func TestARecoveryIsAbandonedThoughEveryGatewayThatItFencedHasDied(t *testing.T)
 // A gateway's key is enough to name any era, and what is abandoned is kept for good.
 func TestAFalseEraThatIsAbandonedDoesNotBarEveryRecovery(t *testing.T) {
 	f := newFakeCluster(t)
-	f.layouts["ash/log"].NoteFence((^voting.Term(0)).Era())
+	f.layouts["ash/log"].NoteFence((^logpos.Term(0)).Era())
 	_, _ = AbandonRecovery(t.Context(), f.Client)
 	f.interrupt(t)
 	if _, err := AbandonRecovery(t.Context(), f.Client); err != nil || f.eraOf("nyc/gateway") != 0 {
@@ -292,7 +293,7 @@ func TestALossIsNotDeniedByCountingAnotherHistorysWrites(t *testing.T) {
 		p.remains.Bulletin.Time = uint64(parted.Add(time.Minute).UnixNano())
 	})
 	for _, writes := range []uint64{51, 120} {
-		f.change("nyc/witness", func(p *fakeProcess) { p.marker, p.bulletin.Writes = voting.Position{Term: 3, Index: 60}, writes })
+		f.change("nyc/witness", func(p *fakeProcess) { p.marker, p.bulletin.Writes = logpos.Position{Term: 3, Index: 60}, writes })
 		if text := f.plan(t, "").Warning(); strings.Contains(text, "No survivor knows of a write") || !strings.Contains(text, "acknowledged after 2027-01-01 10:00:00") {
 			t.Errorf("a witness has counted %d writes of a later leader, and it says:\n%s", writes, text)
 		}
@@ -302,16 +303,16 @@ func TestALossIsNotDeniedByCountingAnotherHistorysWrites(t *testing.T) {
 // Two old disks have elected a leader, whose term is the latest. Then the site returned that has what they lost.
 func TestARecoveryPassesOverALogThatLacksCommittedWrites(t *testing.T) {
 	f := newFakeCluster(t)
-	f.logEndsAt("ash", voting.Position{Term: 900, Index: 400}, 50)
-	f.logEndsAt("chi", voting.Position{Term: 900, Index: 400}, 50)
-	f.logEndsAt("sea", voting.Position{Term: 2, Index: 300}, 300)
+	f.logEndsAt("ash", logpos.Position{Term: 900, Index: 400}, 50)
+	f.logEndsAt("chi", logpos.Position{Term: 900, Index: 400}, 50)
+	f.logEndsAt("sea", logpos.Position{Term: 2, Index: 300}, 300)
 	for committed, want := range map[uint64]string{50: "recover from ash", 51: "recover from sea"} {
 		f.change("sea/log", func(p *fakeProcess) { p.remains.Committed = &voting.Tally{Writes: committed} })
 		if got := f.plan(t, "").Phrase(); got != want {
 			t.Errorf("sea knows %d writes to be committed, and the phrase is %q", committed, got)
 		}
 	}
-	f.logEndsAt("ash", voting.Position{Term: voting.Era{Number: 101}.FirstTerm() + 1, Index: 400}, 50)
+	f.logEndsAt("ash", logpos.Position{Term: voting.Era{Number: 101}.FirstTerm() + 1, Index: 400}, 50)
 	f.change("sea/log", func(p *fakeProcess) { p.remains.Committed = &voting.Tally{Writes: 300} })
 	if got := f.plan(t, "").Phrase(); got != "recover from ash" {
 		t.Errorf("an earlier recovery gave up sea's writes, but the phrase is %q", got)

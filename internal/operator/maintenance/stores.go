@@ -11,6 +11,7 @@ import (
 
 	"holdout/internal/api/storeapi"
 	"holdout/internal/cluster"
+	"holdout/internal/logpos"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/holdaudit"
 	"holdout/internal/storage/backupfile"
@@ -45,8 +46,8 @@ func (c *wholeCopy) postingsInDoubt() uint64 {
 	return 0
 }
 
-func positionOf(m backupfile.Moment) voting.Position {
-	return voting.Position{Term: m.Term, Index: m.Index, Mark: m.Mark}
+func positionOf(m backupfile.Moment) logpos.Position {
+	return logpos.Position{Term: m.Term, Index: m.Index, Mark: m.Mark}
 }
 
 func tallyOf(m backupfile.Moment) voting.Tally {

@@ -8,12 +8,13 @@ import (
 
 	"holdout/internal/api/storeapi"
 	"holdout/internal/cluster"
+	"holdout/internal/logpos"
 	"holdout/internal/storage/backupfile"
 	"holdout/internal/voting"
 )
 
 // storeAt has a store of chi hold its partitions as of an index of term 2.
-func (f *fakeCluster) storeAt(n int, index, floor voting.Index, writes uint64) {
+func (f *fakeCluster) storeAt(n int, index, floor logpos.Index, writes uint64) {
 	p := cluster.StoreAt("chi", n)
 	f.change(p, func(fake *fakeProcess) {
 		fake.holds = &storeapi.RecoveryInventory{At: backupfile.Moment{Term: 2, Index: index, Writes: writes}, Floor: floor, Partitions: f.Cluster.PartitionsOf(p)}
@@ -23,13 +24,13 @@ func (f *fakeCluster) storeAt(n int, index, floor voting.Index, writes uint64) {
 // Every log ends at 100, after 100 writes. The stores of chi have gone on, to 200 and beyond.
 func TestARecoveryGoesOnFromStoresThatNoLogLeadsUpTo(t *testing.T) {
 	for name, c := range map[string]struct {
-		index, floor voting.Index    // of the second store; the first is at 200, after 150 writes
-		past         [2]voting.Index // its checkpoint, and how far that leads
+		index, floor logpos.Index    // of the second store; the first is at 200, after 150 writes
+		past         [2]logpos.Index // its checkpoint, and how far that leads
 		writes       uint64
 		tornHold     bool
 		logDown      bool
 		choice       Choice
-		end          voting.Index // zero if it must refuse
+		end          logpos.Index // zero if it must refuse
 		says         string
 	}{
 		"at one position":          {index: 200, floor: 200, writes: 150, end: 200, says: "Every write that they have is kept"},
@@ -38,9 +39,9 @@ func TestARecoveryGoesOnFromStoresThatNoLogLeadsUpTo(t *testing.T) {
 		"an expiry apart":          {index: 230, floor: 230, writes: 150, tornHold: true, end: 230, says: "In 1 accounts"},
 		"writes apart":             {index: 230, floor: 230, writes: 157, says: "7 writes apart"},
 		"writes apart, by name":    {index: 230, floor: 230, writes: 157, choice: Choice{"chi"}, says: "cannot go back to one position"},
-		"crashed apart":            {index: 230, floor: 230, past: [2]voting.Index{120, 230}, writes: 157, end: 200, says: "the last 7 writes"},
-		"a checkpoint too late":    {index: 230, floor: 230, past: [2]voting.Index{201, 230}, writes: 157, says: "7 writes apart"},
-		"a redo log with a gap":    {index: 230, floor: 230, past: [2]voting.Index{120, 199}, writes: 157, says: "7 writes apart"},
+		"crashed apart":            {index: 230, floor: 230, past: [2]logpos.Index{120, 230}, writes: 157, end: 200, says: "the last 7 writes"},
+		"a checkpoint too late":    {index: 230, floor: 230, past: [2]logpos.Index{201, 230}, writes: 157, says: "7 writes apart"},
+		"a redo log with a gap":    {index: 230, floor: 230, past: [2]logpos.Index{120, 199}, writes: 157, says: "7 writes apart"},
 		"their log is not started": {index: 200, floor: 200, writes: 150, logDown: true, says: "start chi/log"},
 		"given up by name":         {index: 200, floor: 200, writes: 150, choice: Choice{Site: "ash"}, end: 100, says: "THE STORES OF chi HAVE A WHOLE COPY"},
 	} {
@@ -83,7 +84,7 @@ func TestARecoveryGoesOnFromStoresThatNoLogLeadsUpTo(t *testing.T) {
 
 // The stores have the same writes, but one has the postings of three more expiries.
 func TestStoresThatDifferInPostingsGoBackOrTheLossIsNamed(t *testing.T) {
-	for floor, end := range map[voting.Index]voting.Index{190: 200, 230: 230} {
+	for floor, end := range map[logpos.Index]logpos.Index{190: 200, 230: 230} {
 		t.Run(fmt.Sprint(floor), func(t *testing.T) {
 			f := newFakeClusterOf(t, 2)
 			f.storeAt(0, 200, 200, 150)
@@ -123,8 +124,8 @@ func TestARecoveryKeepsWhatEveryRedoLogHas(t *testing.T) {
 // The old log has all that the stores had flushed. It ends at 100, after 100 writes.
 func TestAnOldLogIsNotPreferredToWhatTheStoresRedoLogsHave(t *testing.T) {
 	for name, c := range map[string]struct {
-		from, through voting.Index // of the second store's past; the first one's is from 50 to 130
-		end           voting.Index
+		from, through logpos.Index // of the second store's past; the first one's is from 50 to 130
+		end           logpos.Index
 	}{
 		"both have more":        {50, 120, 120},
 		"only one has more":     {50, 98, 100},
@@ -145,7 +146,7 @@ func TestAnOldLogIsNotPreferredToWhatTheStoresRedoLogsHave(t *testing.T) {
 }
 
 // pastOf has a store reach some indexes of term 2, each of which is one write.
-func (f *fakeCluster) pastOf(name cluster.Process, from, through voting.Index) {
+func (f *fakeCluster) pastOf(name cluster.Process, from, through logpos.Index) {
 	f.change(name, func(p *fakeProcess) {
 		p.holds.Past = []storeapi.RecoverableRange{{From: from, Through: backupfile.Moment{Term: 2, Index: through, Writes: uint64(through)}, Partitions: p.holds.Partitions}}
 	})
@@ -153,7 +154,7 @@ func (f *fakeCluster) pastOf(name cluster.Process, from, through voting.Index) {
 
 // redoLogsAhead has the stores of chi flush more than those of ash, which have more in their redo logs.
 func (f *fakeCluster) redoLogsAhead() {
-	for site, at := range map[string][2]voting.Index{"chi": {200, 210}, "ash": {190, 260}} {
+	for site, at := range map[string][2]logpos.Index{"chi": {200, 210}, "ash": {190, 260}} {
 		for _, name := range f.Cluster.Stores(site) {
 			f.change(name, func(p *fakeProcess) {
 				p.holds = &storeapi.RecoveryInventory{At: backupfile.Moment{Term: 2, Index: at[0], Writes: uint64(at[0])}, Floor: at[0], Partitions: f.Cluster.PartitionsOf(name)}
@@ -205,7 +206,7 @@ func TestStoresAreNotPreferredToALogThatLeadsUpToThem(t *testing.T) {
 
 // The second store may have left the first one's history, and taken as many writes of its own. Going back shows that, and so does its lineage.
 func TestStoresOfTwoTermsGoBackToOnePosition(t *testing.T) {
-	for floor, end := range map[voting.Index]voting.Index{190: 200, 230: 230} { // one that cannot go back is still of use
+	for floor, end := range map[logpos.Index]logpos.Index{190: 200, 230: 230} { // one that cannot go back is still of use
 		t.Run(fmt.Sprint(floor), func(t *testing.T) {
 			f := newFakeClusterOf(t, 2)
 			f.storeAt(0, 200, 200, 150)
@@ -213,7 +214,7 @@ func TestStoresOfTwoTermsGoBackToOnePosition(t *testing.T) {
 			f.change("chi/log", func(p *fakeProcess) { p.remains.Stores = nil })
 			f.change("chi/store-1", func(p *fakeProcess) { p.holds.At.Term = 5000 })
 			if floor > 200 {
-				f.lineageOf("chi/store-1", voting.Position{Term: 2, Index: 210})
+				f.lineageOf("chi/store-1", logpos.Position{Term: 2, Index: 210})
 			}
 			r, err := planRecovery(t.Context(), f.Client, Choice{"chi"})
 			if err != nil {
@@ -233,7 +234,7 @@ func TestStoresOfTwoHistoriesThatCannotGoBack(t *testing.T) {
 	f.storeAt(1, 230, 230, 150)
 	f.change("chi/log", func(p *fakeProcess) { p.remains.Stores = nil })
 	f.change("chi/store-1", func(p *fakeProcess) { p.holds.At.Term = 5000 })
-	for _, lineage := range [][]voting.Position{nil, {{Term: 2, Index: 190}}, {{Term: 2, Index: 210, Mark: 7}}} {
+	for _, lineage := range [][]logpos.Position{nil, {{Term: 2, Index: 190}}, {{Term: 2, Index: 210, Mark: 7}}} {
 		f.lineageOf("chi/store-1", lineage...)
 		for _, choice := range []Choice{{}, {"chi"}} {
 			_, err := planRecovery(t.Context(), f.Client, choice)
@@ -244,7 +245,7 @@ func TestStoresOfTwoHistoriesThatCannotGoBack(t *testing.T) {
 	}
 }
 
-func (f *fakeCluster) lineageOf(name cluster.Process, ends ...voting.Position) {
+func (f *fakeCluster) lineageOf(name cluster.Process, ends ...logpos.Position) {
 	f.change(name, func(p *fakeProcess) { p.holds.Lineage = ends })
 }
 
@@ -256,7 +257,7 @@ func TestAStoreOfAnotherSiteCanProveOneHistory(t *testing.T) {
 	f.change("chi/log", func(p *fakeProcess) { p.remains.Stores = nil })
 	f.change("chi/store-1", func(p *fakeProcess) { p.holds.At.Term = 5000 })
 	f.change("ash/store-0", func(p *fakeProcess) {
-		p.holds = &storeapi.RecoveryInventory{At: backupfile.Moment{Term: 5000, Index: 235, Writes: 150}, Lineage: []voting.Position{{Term: 2, Index: 210}}}
+		p.holds = &storeapi.RecoveryInventory{At: backupfile.Moment{Term: 5000, Index: 235, Writes: 150}, Lineage: []logpos.Position{{Term: 2, Index: 210}}}
 	})
 	if r := f.plan(t, ""); r.era.End.Index != 230 {
 		t.Errorf("it would go on from %v", r.era.End)
@@ -264,8 +265,8 @@ func TestAStoreOfAnotherSiteCanProveOneHistory(t *testing.T) {
 }
 
 func TestFewerWritesOfAnotherLeaderOfTheTermAreLost(t *testing.T) {
-	end := voting.Position{Term: 2, Index: 200, Mark: 7}
-	other := trace{at: voting.Position{Term: 2, Index: 190, Mark: 8}, Bulletin: voting.Bulletin{Tally: voting.Tally{Writes: 140}}}
+	end := logpos.Position{Term: 2, Index: 200, Mark: 7}
+	other := trace{at: logpos.Position{Term: 2, Index: 190, Mark: 8}, Bulletin: voting.Bulletin{Tally: voting.Tally{Writes: 140}}}
 	if !lacks(voting.Era{}.SuccessorAt(1, end), voting.Tally{Writes: 150}, other) {
 		t.Error("they pass for the first of the era's own")
 	}
@@ -307,7 +308,7 @@ func TestALogIsNotSetAsideForStoresThatComeLessFar(t *testing.T) {
 // The log of chi has just started. Its stores run, and it leads up to them.
 func TestALogThatHasYetToHearItsStoresIsNotPassedOver(t *testing.T) {
 	f := newFakeClusterOf(t, 2)
-	f.logEndsAt("chi", voting.Position{Term: 2, Index: 120}, 120)
+	f.logEndsAt("chi", logpos.Position{Term: 2, Index: 120}, 120)
 	f.storeAt(0, 110, 110, 110)
 	f.storeAt(1, 110, 110, 110)
 	f.change("chi/log", func(p *fakeProcess) { p.remains.Stores = nil })
@@ -316,7 +317,7 @@ func TestALogThatHasYetToHearItsStoresIsNotPassedOver(t *testing.T) {
 	if r := f.plan(t, "ash"); r.era.End.Index != 100 {
 		t.Errorf("by name, it would go on from %v", r.era.End)
 	}
-	f.logEndsAt("chi", voting.Position{Term: 2, Index: 120}, 120)
+	f.logEndsAt("chi", logpos.Position{Term: 2, Index: 120}, 120)
 	if r := f.plan(t, ""); r.era.End.Index != 120 {
 		t.Errorf("once they are in touch, it would go on from %v", r.era.End)
 	}

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"holdout/internal/voting"
+	"holdout/internal/logpos"
 )
 
 // chi has lost only its log, and its store has 50 writes that no log has.
@@ -18,7 +18,7 @@ func newClusterWithAStoreAhead(t *testing.T) *fakeCluster {
 
 func TestALogThatFallsSilentHidesNoOtherSurvivor(t *testing.T) {
 	f := newClusterWithAStoreAhead(t)
-	f.change("nyc/witness", func(p *fakeProcess) { p.marker, p.bulletin.Writes = voting.Position{Term: 2, Index: 210}, 153 })
+	f.change("nyc/witness", func(p *fakeProcess) { p.marker, p.bulletin.Writes = logpos.Position{Term: 2, Index: 210}, 153 })
 	f.change("sea/log", func(p *fakeProcess) { p.hangsOn, p.thenDies = "survey", true })
 	r := f.plan(t, "")
 	if text := r.Warning(); r.era.End.Index != 200 || !strings.Contains(text, "AT LEAST 3 WRITES") || !strings.Contains(text, "not counted: [sea/log]") {

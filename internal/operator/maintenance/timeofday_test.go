@@ -11,6 +11,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/format"
+	"holdout/internal/logpos"
 	"holdout/internal/storage/backupfile"
 	"holdout/internal/voting"
 )
@@ -35,7 +36,7 @@ func TestTheTimeOfTheLossIsATimeOfDayAndNeverTooLate(t *testing.T) {
 	} {
 		layout := cluster.Loopback([]string{"ash", "sea"}, []string{"nyc"}, 1, 1)
 		layout.Format = c.format
-		at, end := parted.UnixNano()+c.stopwatch, voting.Position{Term: 2, Index: 100}
+		at, end := parted.UnixNano()+c.stopwatch, logpos.Position{Term: 2, Index: 100}
 		era := voting.Era{}.SuccessorAt(2, end)
 		r := &Recovery{founder: "sea/log", era: era, survivors: &survivors{
 			layout: layout,
@@ -44,7 +45,7 @@ func TestTheTimeOfTheLossIsATimeOfDayAndNeverTooLate(t *testing.T) {
 				At: backupfile.Moment{Term: 2, Index: 100, Writes: 5, Times: engine.Times{Time: engine.Time(at), Skew: engine.Skew(c.store)}},
 			}},
 			witnesses: map[cluster.Process]witnessapi.Status{"nyc/witness": {Voting: voting.WitnessStatus{
-				Marker:   voting.Position{Term: 2, Index: 200},
+				Marker:   logpos.Position{Term: 2, Index: 200},
 				Bulletin: voting.Bulletin{Tally: voting.Tally{Writes: 6, Time: uint64(at + int64(10*time.Second)), Skew: c.witness}},
 			}}},
 		}}

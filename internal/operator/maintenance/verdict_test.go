@@ -10,6 +10,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/format"
 	"holdout/internal/voting"
+	"holdout/internal/voting/quorum"
 )
 
 // Every gateway in the survivor's layout answers. But the lost voters are a quorum, and may have added another.
@@ -17,7 +18,7 @@ func TestTheFenceIsNotOverstated(t *testing.T) {
 	c := cluster.Loopback([]string{"ash", "chi", "sea"}, []string{"nyc"}, 1, 1)
 	r := &Recovery{founder: "sea/log", survivors: &survivors{
 		layout: c, up: map[cluster.Process]*cluster.Cluster{"sea/log": c, "nyc/gateway": c},
-		logs: map[cluster.Process]logapi.Remains{"sea/log": {Bulletin: voting.Bulletin{Voters: voting.Half{Sites: c.Voting().Sites}}}},
+		logs: map[cluster.Process]logapi.Remains{"sea/log": {Bulletin: voting.Bulletin{Voters: quorum.Half{Sites: c.Voting().Sites}}}},
 	}}
 	if text := r.Warning(); strings.Contains(text, "no client") || !strings.Contains(text, "Make sure that they are off") {
 		t.Errorf("with no word of another entry point, it says:\n%s", text)
@@ -34,12 +35,12 @@ func TestTheFenceIsNotOverstated(t *testing.T) {
 
 func TestTheVotersAreCalledFencedOnlyIfNoOneDiskCanUndoThat(t *testing.T) {
 	c := cluster.Loopback([]string{"ash", "chi", "dal", "sjc", "sea"}, []string{"nyc", "den", "lax"}, 1, 1)
-	all, last := voting.Seat(c.Voting().Sites, c.Voting().Witnesses), voting.Seat(voting.Hosts(c.HostOf("chi")), c.Voting().Witnesses)
-	byPanel, pair := last, voting.Hosts(c.HostOf("ash"), c.HostOf("chi"))
+	all, last := quorum.Seat(c.Voting().Sites, c.Voting().Witnesses), quorum.Seat(quorum.Hosts(c.HostOf("chi")), c.Voting().Witnesses)
+	byPanel, pair := last, quorum.Hosts(c.HostOf("ash"), c.HostOf("chi"))
 	byPanel.FencedByPanel = true
-	twins := voting.Regions{pair}.Seat(pair, c.Voting().Witnesses)
+	twins := quorum.Regions{pair}.Seat(pair, c.Voting().Witnesses)
 	for _, test := range []struct {
-		voters voting.Half
+		voters quorum.Half
 		told   string // ? marks a suspect, and - an empty disk
 		want   string // in format 5, whose voters may be of release 1.0.0
 		since  string // if the verdict is another in later formats
@@ -55,15 +56,15 @@ func TestTheVotersAreCalledFencedOnlyIfNoOneDiskCanUndoThat(t *testing.T) {
 		{last, "sea? nyc den-", "MAY NOT BE FENCED", ""},
 		{last, "sea? chi", "MAY NOT STAY FENCED", ""},
 		{last, "sea? chi nyc", "MAY NOT STAY FENCED", "are fenced"},
-		{voting.Seat(last.Sites, voting.Hosts(c.HostOf("nyc"))), "sea? nyc", "MAY NOT STAY FENCED", ""},
-		{voting.Seat(voting.Hosts(c.HostOf("sea")), c.Voting().Witnesses), "sea nyc", "MAY NOT STAY FENCED", ""},
+		{quorum.Seat(last.Sites, quorum.Hosts(c.HostOf("nyc"))), "sea? nyc", "MAY NOT STAY FENCED", ""},
+		{quorum.Seat(quorum.Hosts(c.HostOf("sea")), c.Voting().Witnesses), "sea nyc", "MAY NOT STAY FENCED", ""},
 		{byPanel, "sea? chi nyc", "MAY NOT STAY FENCED", ""},
 		{byPanel, "sea? nyc den", "MAY NOT STAY FENCED", "are fenced"},
 		{twins, "sea? nyc den lax", "are fenced", ""},
 		{twins, "sea? nyc den", "MAY NOT STAY FENCED", "are fenced"},
 		{twins, "sea? ash chi nyc", "MAY NOT STAY FENCED", ""},
 		{twins, "sea? ash nyc", "CANNOT BE FENCED", ""},
-		{voting.Half{}, "sea- nyc-", "CANNOT BE FENCED", ""},
+		{quorum.Half{}, "sea- nyc-", "CANNOT BE FENCED", ""},
 	} {
 		s := &survivors{
 			layout: c, up: map[cluster.Process]*cluster.Cluster{}, logs: map[cluster.Process]logapi.Remains{},

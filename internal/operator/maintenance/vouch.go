@@ -10,9 +10,10 @@ import (
 	"holdout/internal/api/logapi"
 	"holdout/internal/api/witnessapi"
 	"holdout/internal/cluster"
+	"holdout/internal/logpos"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/admin"
-	"holdout/internal/voting"
+	"holdout/internal/voting/quorum"
 )
 
 // Doubt is the starts of some logs and witnesses, as an operator is asked to vouch for them.
@@ -21,7 +22,7 @@ type Doubt []suspect
 type suspect struct {
 	process cluster.Process
 	start   uint64
-	holds   voting.Position
+	holds   logpos.Position
 }
 
 // FindDoubt looks at the logs and witnesses of some places. It refuses unless an
@@ -47,7 +48,7 @@ func FindDoubt(ctx context.Context, client *adminrpc.Client, places []string) (D
 }
 
 // doubtedBy is the suspects that keep some site from being elected.
-func doubtedBy(ctx context.Context, client *adminrpc.Client) (doubted voting.HostSet) {
+func doubtedBy(ctx context.Context, client *adminrpc.Client) (doubted quorum.HostSet) {
 	for _, status := range askAll[logapi.Status](ctx, client, client.Cluster.Logs()) {
 		doubted |= status.Voting.Doubted
 	}

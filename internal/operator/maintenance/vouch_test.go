@@ -5,14 +5,14 @@ import (
 	"strings"
 	"testing"
 
-	"holdout/internal/voting"
+	"holdout/internal/voting/quorum"
 )
 
 func (f *fakeCluster) doubt(places ...string) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, place := range places {
-		f.doubted |= voting.Hosts(f.Cluster.HostOf(place))
+		f.doubted |= quorum.Hosts(f.Cluster.HostOf(place))
 	}
 }
 

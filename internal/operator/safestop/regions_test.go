@@ -1,6 +1,7 @@
 package safestop
 
 import (
+	"holdout/internal/voting/quorum"
 	"strings"
 	"testing"
 
@@ -32,7 +33,7 @@ func TestRegionsAndStandbys(t *testing.T) {
 		}
 		cfg := s.cluster.Voting()
 		lead.Outlook.Voting = policy.Planned(cfg.Sites, cfg.Witnesses, 0, cfg.Regions)
-		lead.Voting.Sites = map[voting.Host]voting.SiteStatus{s.cluster.HostOf("dal"): {Standby: true, Ready: c.ready}}
+		lead.Voting.Sites = map[quorum.Host]voting.SiteStatus{s.cluster.HostOf("dal"): {Standby: true, Ready: c.ready}}
 		err := CheckNames(s.cluster, cluster.Process(c.stop), strings.Fields(c.ignored))
 		if err == nil {
 			err = s.mayStop(cluster.Process(c.stop), strings.Fields(c.ignored))

@@ -1,6 +1,7 @@
 package safestop
 
 import (
+	"holdout/internal/voting/quorum"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -36,10 +37,10 @@ func settled(voters int) (scene, *logapi.Status) {
 	}
 	lead := s.said[s.leader].(*logapi.Status)
 	lead.Writable, lead.Voters, lead.Panel = true, c.Places()[:voters], c.Places()[3:]
-	var sites voting.HostSet
-	lead.Outlook.Copies = map[voting.Host]cluster.PartitionSet{}
+	var sites quorum.HostSet
+	lead.Outlook.Copies = map[quorum.Host]cluster.PartitionSet{}
 	for _, site := range c.Sites[:voters] {
-		sites |= voting.Hosts(site.Host)
+		sites |= quorum.Hosts(site.Host)
 		lead.Outlook.Copies[site.Host] = cluster.AllPartitions()
 	}
 	lead.Outlook.Voting = policy.Sound(sites, c.Voting().Witnesses)
@@ -54,14 +55,14 @@ func TestEachReasonToWait(t *testing.T) {
 	// The panel is ash and two witnesses, of which chi reaches only one.
 	cutOff := func(s scene, l *logapi.Status) {
 		chi, den := s.cluster.HostOf("chi"), s.cluster.HostOf("den")
-		l.Outlook.Voting = policy.Sound(l.Outlook.Voting.Voters.Sites, voting.Hosts(den, s.cluster.HostOf("nyc")))
+		l.Outlook.Voting = policy.Sound(l.Outlook.Voting.Voters.Sites, quorum.Hosts(den, s.cluster.HostOf("nyc")))
 		reach := l.Outlook.Voting.Reach[chi]
-		reach.Hears, reach.Gateways = reach.Hears&^voting.Hosts(den), reach.Gateways&^voting.Hosts(den)
+		reach.Hears, reach.Gateways = reach.Hears&^quorum.Hosts(den), reach.Gateways&^quorum.Hosts(den)
 		reach.Links = slices.DeleteFunc(reach.Links, func(l voting.Link) bool { return l.To == den })
 		l.Outlook.Voting.Reach[chi] = reach
 	}
 	// The last site reaches two of its three witnesses.
-	shortPanel := func(s scene, l *logapi.Status) { l.Outlook.Voting.Fit &^= voting.Hosts(s.cluster.HostOf("lax")) }
+	shortPanel := func(s scene, l *logapi.Status) { l.Outlook.Voting.Fit &^= quorum.Hosts(s.cluster.HostOf("lax")) }
 	for _, c := range []struct {
 		voters        int
 		stop, ignored string
@@ -80,7 +81,7 @@ func TestEachReasonToWait(t *testing.T) {
 		{3, "ash/store-0", "", behind, "chi/store-0 is catching up"},
 		{2, "ash/log", "", nil, "dal/log does not vote yet"},
 		{2, "ash/log", "dal", nil, ""},
-		{2, "ash/log", "", func(s scene, l *logapi.Status) { l.Voting.Members.Drained = voting.Hosts(s.cluster.HostOf("dal")) }, ""},
+		{2, "ash/log", "", func(s scene, l *logapi.Status) { l.Voting.Members.Drained = quorum.Hosts(s.cluster.HostOf("dal")) }, ""},
 		{2, "ash/store-0", "dal chi/store-0", behind, "128 partitions"},
 		{2, "ash/store-1", "dal chi/store-0", behind, ""},
 		{2, "ash/log", "dal chi/store-0", behind, "128 partitions"}, // though dal, which has no vote, has them

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"holdout/internal/voting/quorum"
 	"io/fs"
 	"net"
 	"os"
@@ -16,7 +17,6 @@ import (
 	"holdout/internal/format"
 	"holdout/internal/storage/backupfile"
 	"holdout/internal/storage/datadir"
-	"holdout/internal/voting"
 )
 
 // Plan says where a new cluster's processes run.
@@ -51,7 +51,7 @@ func (p Plan) Cluster() (*cluster.Cluster, error) {
 		p.Backup.Seed(c)
 	}
 	processes, clients := ports{p.FirstPort, map[string]int{}}, ports{p.ClientPort, map[string]int{}}
-	nextHost := func() voting.Host { return voting.Host(len(c.Places()) + 1) }
+	nextHost := func() quorum.Host { return quorum.Host(len(c.Places()) + 1) }
 	for _, given := range p.Sites {
 		name, hosts, ok := parsePlace(given)
 		if !ok {

@@ -2,10 +2,10 @@ package setup
 
 import (
 	"fmt"
+	"holdout/internal/voting/quorum"
 	"strings"
 
 	"holdout/internal/cluster"
-	"holdout/internal/voting"
 	"holdout/internal/voting/policy"
 )
 
@@ -17,7 +17,7 @@ func Survives(c *cluster.Cluster) string {
 	cfg := c.Voting()
 	survey := policy.Planned(cfg.Sites, cfg.Witnesses, c.WitnessOnly(), cfg.Regions)
 	var downfall []string
-	for _, h := range policy.RegionDownfall(survey, c.RegionHosts(), func(sites voting.HostSet) bool { return sites != 0 }) {
+	for _, h := range policy.RegionDownfall(survey, c.RegionHosts(), func(sites quorum.HostSet) bool { return sites != 0 }) {
 		downfall = append(downfall, c.FailureDomain(h))
 	}
 	var text strings.Builder

@@ -16,6 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"hash"
+	"holdout/internal/logpos"
 	"io"
 	"slices"
 
@@ -24,7 +25,6 @@ import (
 	"holdout/internal/engine"
 	"holdout/internal/format"
 	"holdout/internal/keyhash"
-	"holdout/internal/voting"
 )
 
 // A file is a row of pairs, and then the SHA-256 of them all:
@@ -43,9 +43,9 @@ const (
 // Moment is the one position in the log that a backup shows.
 type Moment struct {
 	Format       format.Version `json:"format"` // the active one, which no record is beyond
-	Term         voting.Term    `json:"term"`
-	Index        voting.Index   `json:"index"`
-	Mark         voting.Mark    `json:"mark,omitzero"`
+	Term         logpos.Term    `json:"term"`
+	Index        logpos.Index   `json:"index"`
+	Mark         logpos.Mark    `json:"mark,omitzero"`
 	engine.Times                // a restored cluster goes on from these
 	Writes       uint64         `json:"writes"` // client writes up to here
 }

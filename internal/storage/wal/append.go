@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"holdout/internal/logpos"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -114,18 +115,18 @@ func (l *Log) plan(writes []voting.Write) []change {
 	last := l.index.last()
 	for n, w := range writes {
 		c := &changes[n]
-		if c.reset = w.Reset != (voting.Position{}); c.reset {
-			last = voting.Position{Term: w.Reset.Term, Index: w.Reset.Index}
+		if c.reset = w.Reset != (logpos.Position{}); c.reset {
+			last = logpos.Position{Term: w.Reset.Term, Index: w.Reset.Index}
 		}
 		c.after = last
 		for k, e := range w.Entries {
-			i := voting.Index(e.GetIndex())
+			i := logpos.Index(e.GetIndex())
 			if k == 0 && i <= last.Index && !c.reset {
 				c.after = l.positionAfter(writes[:n], i-1)
 			} else if i != last.Index+1 {
 				panic(fmt.Sprintf("wal: entry %d cannot follow %v", i, last))
 			}
-			last = voting.Position{Term: voting.Term(e.GetTerm()), Index: i}
+			last = logpos.Position{Term: logpos.Term(e.GetTerm()), Index: i}
 		}
 	}
 	return changes
@@ -133,16 +134,16 @@ func (l *Log) plan(writes []voting.Write) []change {
 
 // positionAfter is the position at i as it will be after some pending writes,
 // which leave the log longer than that.
-func (l *Log) positionAfter(pending []voting.Write, i voting.Index) voting.Position {
+func (l *Log) positionAfter(pending []voting.Write, i logpos.Index) logpos.Position {
 	for _, w := range slices.Backward(pending) {
 		if len(w.Entries) > 0 && w.Entries[0].GetIndex() <= uint64(i) {
-			return voting.Position{Term: voting.Term(w.Entries[uint64(i)-w.Entries[0].GetIndex()].GetTerm()), Index: i}
+			return logpos.Position{Term: logpos.Term(w.Entries[uint64(i)-w.Entries[0].GetIndex()].GetTerm()), Index: i}
 		}
-		if w.Reset != (voting.Position{}) {
+		if w.Reset != (logpos.Position{}) {
 			if i != w.Reset.Index {
 				panic(fmt.Sprintf("wal: entry %d is not after the new base %v", i+1, w.Reset))
 			}
-			return voting.Position{Term: w.Reset.Term, Index: i}
+			return logpos.Position{Term: w.Reset.Term, Index: i}
 		}
 	}
 	if !l.index.holds(i) {

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"fmt"
+	"holdout/internal/logpos"
 	"os"
 	"path/filepath"
 	"slices"
@@ -9,8 +10,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"holdout/internal/voting"
 )
 
 func reportWaits(b *testing.B, waits []time.Duration) {
@@ -66,7 +65,7 @@ func BenchmarkAppendThenOpen(b *testing.B) {
 	}
 	b.SetBytes(size)
 	var waits []time.Duration
-	for i := voting.Index(1); b.Loop(); i++ {
+	for i := logpos.Index(1); b.Loop(); i++ {
 		write := single(i, size)
 		began := time.Now()
 		mustAppend(b, l, write)

@@ -1,9 +1,9 @@
 package wal
 
 import (
-	pb "go.etcd.io/raft/v3/raftpb"
+	"holdout/internal/logpos"
 
-	"holdout/internal/voting"
+	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 // cache holds the last entries of the log, so that replication and the stores'
@@ -21,7 +21,7 @@ func cachedBytes(e *pb.Entry) int64 { return int64(len(e.GetData())) + cachedOve
 
 // apply mirrors index.apply.
 func (c *cache) apply(ch change, entries []*pb.Entry) {
-	for n := len(c.entries) - 1; n >= 0 && (ch.reset || voting.Index(c.entries[n].GetIndex()) > ch.after.Index); n-- {
+	for n := len(c.entries) - 1; n >= 0 && (ch.reset || logpos.Index(c.entries[n].GetIndex()) > ch.after.Index); n-- {
 		c.bytes -= cachedBytes(c.entries[n])
 		c.entries[n], c.entries = nil, c.entries[:n]
 	}

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"errors"
+	"holdout/internal/logpos"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -19,7 +20,7 @@ type story struct {
 
 	mu       sync.Mutex
 	possible []twin // the first is synced; each further one adds a write under way
-	trimmed  voting.Index
+	trimmed  logpos.Index
 }
 
 func newStory(seed uint64) *story {

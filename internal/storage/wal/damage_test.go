@@ -2,6 +2,7 @@ package wal
 
 import (
 	"errors"
+	"holdout/internal/logpos"
 	"io"
 	"math"
 	"math/rand/v2"
@@ -19,7 +20,7 @@ func written(t testing.TB) (*vfs.MemFS, twin, []extent) {
 	disk := vfs.NewCrashableMem()
 	l := mustOpen(t, roomy(disk))
 	var w twin
-	for i := voting.Index(1); i <= 40; i++ {
+	for i := logpos.Index(1); i <= 40; i++ {
 		mustAppend(t, l, single(i, 900))
 		w = w.after(single(i, 900))
 	}
@@ -111,7 +112,7 @@ func TestALostVoteAtTheEndOfASegmentIsNeverTakenBack(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	l := mustOpen(t, small(disk))
 	var w twin
-	for term := voting.Term(1); len(l.segments) < 2; term++ {
+	for term := logpos.Term(1); len(l.segments) < 2; term++ {
 		vote := voting.Write{State: voting.State{Term: term}}
 		mustAppend(t, l, vote)
 		w = w.after(vote)

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"holdout/internal/logpos"
 	"strings"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -110,7 +111,7 @@ type header struct {
 	salt    uint64
 	stamp   uint32
 	prevEnd int64
-	last    voting.Position
+	last    logpos.Position
 	state   *voting.State // nil before the first write
 }
 
@@ -137,7 +138,7 @@ func (h header) paddedRecord(padding int) []byte {
 	b = codec.AppendUint(b, h.number)
 	b = codec.AppendUint(b, h.salt)
 	b = codec.AppendInt(b, h.prevEnd)
-	b = voting.AppendPosition(b, h.last)
+	b = logpos.AppendPosition(b, h.last)
 	if b = codec.AppendBool(b, h.state != nil); h.state != nil {
 		b = appendState(b, *h.state)
 	}
@@ -154,7 +155,7 @@ func decodeHeader(payload []byte) (header, error) {
 	} else if err := format.Check(version); err != nil {
 		return header{}, err
 	}
-	h := header{stamp: stamp, number: segmentNumber(r.Uint()), salt: r.Uint(), prevEnd: r.Int(), last: voting.ReadPosition(r)}
+	h := header{stamp: stamp, number: segmentNumber(r.Uint()), salt: r.Uint(), prevEnd: r.Int(), last: logpos.ReadPosition(r)}
 	if r.Bool() {
 		h.state = readState(r)
 	}
@@ -166,21 +167,21 @@ func decodeHeader(payload []byte) (header, error) {
 type change struct {
 	reset   bool
 	resumes bool // in recovery: the changes just before it could not be read
-	after   voting.Position
+	after   logpos.Position
 	entries []located
 }
 
 // last is the position at which the change leaves the log.
-func (c change) last() voting.Position {
+func (c change) last() logpos.Position {
 	if len(c.entries) == 0 {
 		return c.after
 	}
-	return voting.Position{Term: c.entries[len(c.entries)-1].term, Index: c.after.Index + voting.Index(len(c.entries))}
+	return logpos.Position{Term: c.entries[len(c.entries)-1].term, Index: c.after.Index + logpos.Index(len(c.entries))}
 }
 
 // located is an entry without its content.
 type located struct {
-	term voting.Term
+	term logpos.Term
 	spot
 }
 
@@ -188,12 +189,12 @@ type located struct {
 // start.offset, and notes in c where each entry will lie.
 func appendChange(record []byte, start spot, c *change, entries []*pb.Entry) []byte {
 	record = codec.AppendBool(record, c.reset)
-	record = voting.AppendPosition(record, c.after)
+	record = logpos.AppendPosition(record, c.after)
 	record = codec.AppendUint(record, len(entries))
 	for _, e := range entries {
 		from := len(record)
 		record = appendEntry(record, e.GetTerm(), e.GetType(), e.GetData())
-		c.entries = append(c.entries, located{voting.Term(e.GetTerm()), start.within(record, from, len(record))})
+		c.entries = append(c.entries, located{logpos.Term(e.GetTerm()), start.within(record, from, len(record))})
 	}
 	return record
 }
@@ -202,9 +203,9 @@ func appendChange(record []byte, start spot, c *change, entries []*pb.Entry) []b
 const paddingChanges = 2
 
 // appendPadding ends a group that has left the log at last. It adds an entry of zeros, and drops it again.
-func appendPadding(record []byte, last voting.Position) []byte {
+func appendPadding(record []byte, last logpos.Position) []byte {
 	follow := func(entries int) {
-		record = codec.AppendUint(voting.AppendPosition(codec.AppendBool(record, false), last), entries)
+		record = codec.AppendUint(logpos.AppendPosition(codec.AppendBool(record, false), last), entries)
 	}
 	pad := func(bytes int) {
 		follow(1)
@@ -224,11 +225,11 @@ func decodeGroup(payload []byte, start spot, changes []change) ([]change, *votin
 	r := codec.NewReader(payload)
 	state := readState(r)
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
-		c := change{reset: r.Bool(), after: voting.ReadPosition(r)}
+		c := change{reset: r.Bool(), after: logpos.ReadPosition(r)}
 		for m := r.Count(); m > 0 && r.Err() == nil; m-- {
 			from := len(payload) - r.Len()
 			term, _, _ := readEntry(r)
-			c.entries = append(c.entries, located{voting.Term(term), start.within(payload, from, len(payload)-r.Len())})
+			c.entries = append(c.entries, located{logpos.Term(term), start.within(payload, from, len(payload)-r.Len())})
 		}
 		changes = append(changes, c)
 	}

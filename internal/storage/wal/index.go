@@ -1,10 +1,9 @@
 package wal
 
 import (
+	"holdout/internal/logpos"
 	"slices"
 	"sort"
-
-	"holdout/internal/voting"
 )
 
 // spot says where an entry lies, and how to know it again: 16 bytes, and no
@@ -29,18 +28,18 @@ func (p spot) overlaps(blocks []int64) bool {
 
 // index locates the entries that count. Replaced ones stay on disk, unindexed.
 type index struct {
-	base  voting.Position
+	base  logpos.Position
 	spots []spot            // of the entries after base; their segments never go down
-	terms []voting.Position // the first entry of each term, among those ever in spots
+	terms []logpos.Position // the first entry of each term, among those ever in spots
 }
 
-func (x *index) lastIndex() voting.Index { return x.base.Index + voting.Index(len(x.spots)) }
+func (x *index) lastIndex() logpos.Index { return x.base.Index + logpos.Index(len(x.spots)) }
 
-func (x *index) last() voting.Position { return x.position(x.lastIndex()) }
+func (x *index) last() logpos.Position { return x.position(x.lastIndex()) }
 
-func (x *index) holds(i voting.Index) bool { return x.base.Index <= i && i <= x.lastIndex() }
+func (x *index) holds(i logpos.Index) bool { return x.base.Index <= i && i <= x.lastIndex() }
 
-func (x *index) has(p voting.Position) bool { return x.holds(p.Index) && x.position(p.Index) == p }
+func (x *index) has(p logpos.Position) bool { return x.holds(p.Index) && x.position(p.Index) == p }
 
 // resuming fits a change that comes after lost ones. Logs that share a position share
 // all before it, so if x has the one that the change follows, no entry was lost.
@@ -50,15 +49,15 @@ func (x *index) resuming(c change) change {
 }
 
 // position requires that the index holds i.
-func (x *index) position(i voting.Index) voting.Position {
+func (x *index) position(i logpos.Index) logpos.Position {
 	if i == x.base.Index {
 		return x.base
 	}
-	return voting.Position{Term: x.terms[x.termsUpTo(i)-1].Term, Index: i}
+	return logpos.Position{Term: x.terms[x.termsUpTo(i)-1].Term, Index: i}
 }
 
 // termsUpTo counts the terms that begin at or before i.
-func (x *index) termsUpTo(i voting.Index) int {
+func (x *index) termsUpTo(i logpos.Index) int {
 	return sort.Search(len(x.terms), func(n int) bool { return x.terms[n].Index > i })
 }
 
@@ -72,18 +71,18 @@ func (x *index) apply(c change) {
 	for _, e := range c.entries {
 		x.spots = append(x.spots, e.spot)
 		if len(x.terms) == 0 || x.terms[len(x.terms)-1].Term != e.term {
-			x.terms = append(x.terms, voting.Position{Term: e.term, Index: x.lastIndex()})
+			x.terms = append(x.terms, logpos.Position{Term: e.term, Index: x.lastIndex()})
 		}
 	}
 }
 
 // lastUpTo is the last index that would go if all segments up to s did.
-func (x *index) lastUpTo(s segmentNumber) voting.Index {
-	return x.base.Index + voting.Index(sort.Search(len(x.spots), func(n int) bool { return x.spots[n].segment > s }))
+func (x *index) lastUpTo(s segmentNumber) logpos.Index {
+	return x.base.Index + logpos.Index(sort.Search(len(x.spots), func(n int) bool { return x.spots[n].segment > s }))
 }
 
 // trim makes i the base.
-func (x *index) trim(i voting.Index) {
+func (x *index) trim(i logpos.Index) {
 	x.base, x.spots = x.position(i), x.spots[i-x.base.Index:]
 	x.terms = x.terms[max(x.termsUpTo(i)-1, 0):]
 }

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"holdout/internal/logpos"
 	"slices"
 	"testing"
 
@@ -11,12 +12,12 @@ import (
 )
 
 // elections writes a term for each entry, and applies it a write later. Each first gets another term's entry, which is replaced.
-func elections(t *testing.T, l *Log, from, to voting.Index, after func(voting.Lineage)) {
+func elections(t *testing.T, l *Log, from, to logpos.Index, after func(logpos.Lineage)) {
 	state, _ := l.State()
 	for i := from; i <= to; i++ {
 		before := state.Lineage
-		for _, term := range []voting.Term{voting.Term(2 * i), voting.Term(2*i + 1)} {
-			state.Applied, state.Lineage = i-1, append(slices.Clip(before), voting.Span{Term: term, Mark: voting.Mark(term), First: i, Last: i})
+		for _, term := range []logpos.Term{logpos.Term(2 * i), logpos.Term(2*i + 1)} {
+			state.Applied, state.Lineage = i-1, append(slices.Clip(before), logpos.Span{Term: term, Mark: logpos.Mark(term), First: i, Last: i})
 			mustAppend(t, l, voting.Write{Entries: []*pb.Entry{entry(term, i, 900)}, State: state})
 		}
 		after(state.Lineage)
@@ -26,7 +27,7 @@ func elections(t *testing.T, l *Log, from, to voting.Index, after func(voting.Li
 func TestTheLineageOutlastsTrimsAndPowerCuts(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	l := mustOpen(t, small(disk))
-	recalls := func(want voting.Lineage) {
+	recalls := func(want logpos.Lineage) {
 		t.Helper()
 		l.Trim(want[len(want)-1].First - 1)
 		again := mustOpen(t, small(crash(disk, 0, nil)))
@@ -53,8 +54,8 @@ func TestTheLineageOutlastsTrimsAndPowerCuts(t *testing.T) {
 func TestTheLineageOutlastsSegmentsThatStayEmpty(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	l := mustOpen(t, small(disk))
-	var want voting.Lineage
-	elections(t, l, 1, 20, func(all voting.Lineage) { want = all })
+	var want logpos.Lineage
+	elections(t, l, 1, 20, func(all logpos.Lineage) { want = all })
 	for range 2 {
 		if err := l.rotate(freshSpare); err != nil {
 			t.Fatal(err)
@@ -71,8 +72,8 @@ func TestTheLineageOutlastsSegmentsThatStayEmpty(t *testing.T) {
 func TestDamageLeavesNothingFalseInTheLineage(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	l := mustOpen(t, small(disk))
-	var want voting.Lineage
-	elections(t, l, 1, 20, func(all voting.Lineage) { want = all })
+	var want logpos.Lineage
+	elections(t, l, 1, 20, func(all logpos.Lineage) { want = all })
 	l.Close()
 	opened := 0
 	for _, s := range l.segments {
@@ -93,7 +94,7 @@ func TestDamageLeavesNothingFalseInTheLineage(t *testing.T) {
 					}
 				}
 				for i := max(again.Base().Index, 1); i <= again.Last().Index; i++ {
-					if term, _ := again.Term(i); again.Marked(voting.Position{Term: term}).Mark != voting.Mark(term) {
+					if term, _ := again.Term(i); again.Marked(logpos.Position{Term: term}).Mark != logpos.Mark(term) {
 						t.Fatalf("after damage at byte %d of segment %d, entry %d has lost its mark", at, s.number, i)
 					}
 				}
@@ -111,12 +112,12 @@ func TestALineageLongerThanASegmentIsNotWrittenWithEveryRecord(t *testing.T) {
 	l := mustOpen(t, small(vfs.NewMem()))
 	state, _ := l.State()
 	const terms = 5000
-	for i := range voting.Index(terms) {
-		state.Lineage = append(state.Lineage, voting.Span{Term: voting.Term(i + 1), Mark: 7, First: i + 1, Last: i + 1})
+	for i := range logpos.Index(terms) {
+		state.Lineage = append(state.Lineage, logpos.Span{Term: logpos.Term(i + 1), Mark: 7, First: i + 1, Last: i + 1})
 	}
 	state.Applied = terms
-	mustAppend(t, l, voting.Write{Reset: voting.Position{Term: terms, Index: terms}, State: state})
-	for i := range voting.Index(20) {
+	mustAppend(t, l, voting.Write{Reset: logpos.Position{Term: terms, Index: terms}, State: state})
+	for i := range logpos.Index(20) {
 		mustAppend(t, l, voting.Write{Entries: []*pb.Entry{entry(terms, terms+1+i, 10)}, State: state})
 	}
 	if len(l.segments) > 2 {

@@ -28,6 +28,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"holdout/internal/logpos"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -84,7 +85,7 @@ type Log struct {
 	poison   error
 
 	damage     error        // that the log has outlived, until Shed has told of it
-	unreadable voting.Index // the last applied entry that a read has found damaged
+	unreadable logpos.Index // the last applied entry that a read has found damaged
 }
 
 var _ voting.Log = (*Log)(nil)

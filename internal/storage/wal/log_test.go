@@ -2,6 +2,7 @@ package wal
 
 import (
 	"errors"
+	"holdout/internal/logpos"
 	"math"
 	"runtime"
 	"strings"
@@ -48,10 +49,10 @@ func TestOneSyncForAGroupAndNoReadForRecentEntries(t *testing.T) {
 
 func TestEntriesAreCutShortButNeverToNothing(t *testing.T) {
 	l := mustOpen(t, small(vfs.NewMem()))
-	for i := voting.Index(1); i <= 30; i++ {
+	for i := logpos.Index(1); i <= 30; i++ {
 		mustAppend(t, l, single(i, 1000))
 	}
-	for lo := voting.Index(1); lo <= 28; lo++ {
+	for lo := logpos.Index(1); lo <= 28; lo++ {
 		for maxBytes, want := range map[uint64]int{0: 1, 1500: 1, 3500: 3} {
 			got, err := l.Entries(lo, 31, maxBytes)
 			if err != nil || len(got) != want || !sameEntry(got[0], entry(1, lo, 1000)) {
@@ -114,7 +115,7 @@ func TestTrimmingBoundsTheDiskBesideReaders(t *testing.T) {
 			}
 		})
 	}
-	for i := voting.Index(1); i <= 200 && !t.Failed(); i++ {
+	for i := logpos.Index(1); i <= 200 && !t.Failed(); i++ {
 		err := l.Append([]voting.Write{single(i, 3500)})
 		l.Trim(l.TrimPoint(keepBytes))
 		if bytes := l.Bytes(); err != nil || bytes > keepBytes || i > 20 && bytes < keepBytes-minSegmentBytes {
@@ -134,7 +135,7 @@ func TestTrimmingBoundsTheDiskBesideReaders(t *testing.T) {
 func TestASpareGrowsInStepWithTheTail(t *testing.T) {
 	const segmentBytes, entryBytes = 8 * fillStepBytes, fillStepBytes / 4
 	l := mustOpen(t, Options{FS: vfs.NewMem(), LogBytes: segmentsPerLog * segmentBytes})
-	for i := voting.Index(1); l.Bytes() < segmentBytes*7/8; i++ {
+	for i := logpos.Index(1); l.Bytes() < segmentBytes*7/8; i++ {
 		mustAppend(t, l, single(i, entryBytes))
 		for _, step := l.keeper.nextStep(); step > 0 && l.Err() == nil; _, step = l.keeper.nextStep() {
 			runtime.Gosched()
@@ -160,7 +161,7 @@ func TestALogGoesOnWithoutASpareThatTheDiskHasNoRoomFor(t *testing.T) {
 		return nil
 	}))
 	l := mustOpen(t, Options{FS: full, LogBytes: segmentsPerLog * segmentBytes})
-	for i := voting.Index(1); l.Bytes() < 2*segmentBytes || refused.Load() < 2; i++ {
+	for i := logpos.Index(1); l.Bytes() < 2*segmentBytes || refused.Load() < 2; i++ {
 		mustAppend(t, l, single(i, fillStepBytes/4))
 	}
 	if names, _ := full.List(testDir); strings.Count(strings.Join(names, " "), spareSuffix) > 1 {

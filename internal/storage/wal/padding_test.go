@@ -2,6 +2,7 @@ package wal
 
 import (
 	"fmt"
+	"holdout/internal/logpos"
 	"slices"
 	"strings"
 	"sync"
@@ -11,14 +12,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"holdout/internal/codec"
-	"holdout/internal/voting"
 )
 
 // unpadded is the disk of a log of a few entries, as release 1.1.0 writes it. It also says where the log ends.
-func unpadded(t *testing.T, entries voting.Index) (disk *vfs.MemFS, w twin, end int64) {
+func unpadded(t *testing.T, entries logpos.Index) (disk *vfs.MemFS, w twin, end int64) {
 	const salt = 7
 	segment := sealed(nil, header{number: 1, salt: salt}.paddedRecord(0)[prefixBytes:], headerSalt)
-	for i := voting.Index(1); i <= entries; i++ {
+	for i := logpos.Index(1); i <= entries; i++ {
 		write := applying(i)
 		group := codec.AppendUint(appendState(nil, write.State), 1)
 		segment = sealed(segment, appendChange(group, spot{}, &change{after: w.last()}, write.Entries), salt)
@@ -60,7 +60,7 @@ func TestNoBlockWithASyncedRecordIsWrittenAgain(t *testing.T) {
 }
 
 func TestARecordOfAnyLengthIsPaddedToTheEndOfItsBlock(t *testing.T) {
-	last := voting.Position{Term: 1 << 60, Index: 1 << 60}
+	last := logpos.Position{Term: 1 << 60, Index: 1 << 60}
 	for length := range 2 * blockBytes {
 		padded := int64(len(appendPadding(make([]byte, length), last)))
 		if end := roundUp(padded, sectorBytes); end%blockBytes != 0 || end > roundUp(int64(length)+64, blockBytes) {
@@ -83,7 +83,7 @@ func TestAnUnpaddedSegmentIsStillReadWithoutItsHeader(t *testing.T) {
 // Upgraded logs keep such segments until they are trimmed. The last record is spared, since nothing tells damage to it from a tear.
 func TestDamageToAnUnpaddedSegmentCostsOnlyWhatATrimWould(t *testing.T) {
 	const entries = 8
-	for lost := range voting.Index(entries) {
+	for lost := range logpos.Index(entries) {
 		_, _, from := unpadded(t, max(lost, 1)-1)
 		_, _, to := unpadded(t, lost)
 		if lost == 0 { // the header

@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"holdout/internal/logpos"
 	"io"
 	"io/fs"
 	"slices"
@@ -11,7 +12,6 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"holdout/internal/codec"
-	"holdout/internal/voting"
 )
 
 // entryOverheadBytes is added to each entry's size on disk when counting toward
@@ -19,28 +19,28 @@ import (
 const entryOverheadBytes = 16
 
 // Base is the position just before the first entry.
-func (l *Log) Base() voting.Position {
+func (l *Log) Base() logpos.Position {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	return l.marked(l.index.base)
 }
 
 // Last is the position of the last entry, or Base if there is none.
-func (l *Log) Last() voting.Position {
+func (l *Log) Last() logpos.Position {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	return l.marked(l.index.last())
 }
 
 // Marked gives a position of the log the mark of its term.
-func (l *Log) Marked(p voting.Position) voting.Position {
+func (l *Log) Marked(p logpos.Position) logpos.Position {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	return l.marked(p)
 }
 
 // marked is needed since the index and the changes on disk have no marks.
-func (l *Log) marked(p voting.Position) voting.Position {
+func (l *Log) marked(p logpos.Position) logpos.Position {
 	if l.state == nil {
 		return p
 	}
@@ -48,7 +48,7 @@ func (l *Log) marked(p voting.Position) voting.Position {
 }
 
 // Term is the term of the entry at i, from Base to Last.
-func (l *Log) Term(i voting.Index) (voting.Term, error) {
+func (l *Log) Term(i logpos.Index) (logpos.Term, error) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	switch {
@@ -64,7 +64,7 @@ func (l *Log) Term(i voting.Index) (voting.Term, error) {
 // maxBytes but never to nothing. The slice is the caller's; the entries are
 // shared, and must not be changed. A damaged entry that was applied counts as
 // trimmed, and Shed makes it so. Any other damage poisons the log.
-func (l *Log) Entries(lo, hi voting.Index, maxBytes uint64) ([]*pb.Entry, error) {
+func (l *Log) Entries(lo, hi logpos.Index, maxBytes uint64) ([]*pb.Entry, error) {
 	for {
 		cold, cached, err := l.locate(lo, hi, maxBytes)
 		if err != nil || len(cold) == 0 {
@@ -82,7 +82,7 @@ func (l *Log) Entries(lo, hi voting.Index, maxBytes uint64) ([]*pb.Entry, error)
 	}
 }
 
-func (l *Log) failToRead(i voting.Index, err error) error {
+func (l *Log) failToRead(i logpos.Index, err error) error {
 	if state, _ := l.State(); !errors.Is(err, ErrDamaged) || i > state.Applied {
 		return l.fail(err)
 	}
@@ -95,14 +95,14 @@ func (l *Log) failToRead(i voting.Index, err error) error {
 }
 
 // Cached reports whether the entries from i on can be read without the disk.
-func (l *Log) Cached(i voting.Index) bool {
+func (l *Log) Cached(i logpos.Index) bool {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
-	return i+voting.Index(len(l.cache.entries)) > l.index.lastIndex()
+	return i+logpos.Index(len(l.cache.entries)) > l.index.lastIndex()
 }
 
 // locate splits a range into the entries to read from disk and the cached ones after them.
-func (l *Log) locate(lo, hi voting.Index, maxBytes uint64) (cold []spot, cached []*pb.Entry, err error) {
+func (l *Log) locate(lo, hi logpos.Index, maxBytes uint64) (cold []spot, cached []*pb.Entry, err error) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	x := &l.index
@@ -144,7 +144,7 @@ func (l *Log) hasSegment(s segmentNumber) bool {
 }
 
 // readCold reads entries from index lo on, with one read for each segment. With ErrDamaged it names an entry that is.
-func (l *Log) readCold(lo voting.Index, spots []spot) (entries []*pb.Entry, bad voting.Index, err error) {
+func (l *Log) readCold(lo logpos.Index, spots []spot) (entries []*pb.Entry, bad logpos.Index, err error) {
 	entries = make([]*pb.Entry, 0, len(spots))
 	for len(spots) > 0 {
 		first, n := spots[0], 1
@@ -154,13 +154,13 @@ func (l *Log) readCold(lo voting.Index, spots []spot) (entries []*pb.Entry, bad 
 		span := make([]byte, spots[n-1].offset+spots[n-1].bytes-first.offset)
 		unreadable, err := l.files.readAt(first.segment, span, int64(first.offset))
 		if errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) {
-			return nil, lo + voting.Index(len(entries)+n-1), damaged(first.segment, "it is missing or cut short")
+			return nil, lo + logpos.Index(len(entries)+n-1), damaged(first.segment, "it is missing or cut short")
 		} else if err != nil {
 			return nil, 0, fmt.Errorf("reading the log: %w", err)
 		}
 		for k, p := range slices.Backward(spots[:n]) { // the last, so that one Shed gets past them all
 			if p.overlaps(unreadable) {
-				i := lo + voting.Index(len(entries)+k)
+				i := lo + logpos.Index(len(entries)+k)
 				return nil, i, damaged(p.segment, "the disk cannot read entry %d, at byte %d", i, p.offset)
 			}
 		}
@@ -168,7 +168,7 @@ func (l *Log) readCold(lo voting.Index, spots []spot) (entries []*pb.Entry, bad 
 			i := uint64(lo) + uint64(len(entries))
 			encoded := span[p.offset-first.offset:][:p.bytes]
 			if checksum(encoded) != p.checksum {
-				return nil, voting.Index(i), damaged(p.segment, "entry %d, at byte %d, fails its checksum", i, p.offset)
+				return nil, logpos.Index(i), damaged(p.segment, "entry %d, at byte %d, fails its checksum", i, p.offset)
 			}
 			term, kind, data := readEntry(codec.NewReader(encoded))
 			if len(data) == 0 {

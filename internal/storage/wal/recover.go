@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"holdout/internal/logpos"
 	"slices"
 	"sync"
 
@@ -22,7 +23,7 @@ type scanned struct {
 	endLost   bool  // no whole record follows the last damage
 	changes   []change
 	latest    *voting.State
-	lineage   voting.Lineage // as far back as this segment tells
+	lineage   logpos.Lineage // as far back as this segment tells
 	end       int64          // of its last whole record, which may be the header
 	alignment int64          // of the records that may follow that one
 }
@@ -169,7 +170,7 @@ func headless(number segmentNumber, why string) scanned {
 	return scanned{header: header{number: number}, headless: true, endLost: true, damage: damaged(number, "%s", why)}
 }
 
-func appliedIn(s *voting.State) voting.Index {
+func appliedIn(s *voting.State) logpos.Index {
 	if s == nil {
 		return 0
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"holdout/internal/logpos"
 	"math"
 	"math/rand/v2"
 	"strings"
@@ -16,7 +17,7 @@ import (
 )
 
 // applying is a write of one entry, by a site that has applied the one before.
-func applying(i voting.Index) voting.Write {
+func applying(i logpos.Index) voting.Write {
 	w := single(i, 900)
 	w.State.Applied = i - 1
 	return w
@@ -27,7 +28,7 @@ func applied(t *testing.T) (*vfs.MemFS, twin, *Log) {
 	disk := vfs.NewCrashableMem()
 	l := mustOpen(t, roomy(disk))
 	var w twin
-	for i := voting.Index(1); i <= 40; i++ {
+	for i := logpos.Index(1); i <= 40; i++ {
 		mustAppend(t, l, applying(i))
 		w = w.after(applying(i))
 	}
@@ -36,7 +37,7 @@ func applied(t *testing.T) (*vfs.MemFS, twin, *Log) {
 }
 
 // outlives demands a log that has lost no more than the entries up to an index, and no file, and that goes on.
-func outlives(t *testing.T, what string, fs vfs.FS, w twin, lost voting.Index) {
+func outlives(t *testing.T, what string, fs vfs.FS, w twin, lost logpos.Index) {
 	t.Helper()
 	before, _ := fs.List(testDir)
 	for range 2 {
@@ -68,10 +69,10 @@ func TestDamageToAppliedEntriesCostsOnlyWhatATrimWould(t *testing.T) {
 			b := readSegment(t, fs, s.number)
 			b[at] ^= 1 << (at % 8)
 			writeSegment(t, fs, s.number, b)
-			var lost voting.Index // the entry of the record that was hit. A header has none.
+			var lost logpos.Index // the entry of the record that was hit. A header has none.
 			for n, p := range l.index.spots {
 				if p.segment == s.number && int64(p.offset)/sectorBytes*sectorBytes <= at {
-					lost = voting.Index(n + 1)
+					lost = logpos.Index(n + 1)
 				}
 			}
 			outlives(t, fmt.Sprintf("byte %d of segment %d", at, s.number), fs, w, lost)

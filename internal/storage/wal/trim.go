@@ -1,10 +1,10 @@
 package wal
 
 import (
+	"holdout/internal/logpos"
 	"slices"
 
 	"holdout/internal/storage/datadir"
-	"holdout/internal/voting"
 )
 
 // Bytes is the size of the log. The disk also holds the unused end of the tail,
@@ -27,7 +27,7 @@ func (l *Log) Room() int64 { return datadir.Room(l.files.fs, l.files.dir) }
 
 // TrimPoint is the lowest index that Trim must be given to bring the log within
 // keepBytes, or as near as it can come while keeping the tail.
-func (l *Log) TrimPoint(keepBytes int64) voting.Index {
+func (l *Log) TrimPoint(keepBytes int64) logpos.Index {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	point, bytes := l.index.base.Index, l.bytes()
@@ -43,7 +43,7 @@ func (l *Log) TrimPoint(keepBytes int64) voting.Index {
 // Trim drops the oldest segments that hold no entry after upTo, which must be
 // one that no write will replace. It does not wait for the disk, so a crash may
 // bring some of the entries back. The last segment that has the whole lineage stays.
-func (l *Log) Trim(upTo voting.Index) {
+func (l *Log) Trim(upTo logpos.Index) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for len(l.segments) > 1 {
@@ -62,7 +62,7 @@ func (l *Log) Trim(upTo voting.Index) {
 
 // Shed has the log begin behind any entry that a read has found damaged, as far as Trim could
 // be given upTo. It removes no file. It returns, once, the damage that it or Open has got past.
-func (l *Log) Shed(upTo voting.Index) (damage error) {
+func (l *Log) Shed(upTo logpos.Index) (damage error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.unreadable > l.index.base.Index {

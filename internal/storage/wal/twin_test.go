@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"holdout/internal/logpos"
 	"math"
 	"math/rand/v2"
 	"reflect"
@@ -58,35 +59,35 @@ func mustAppend(t testing.TB, l *Log, writes ...voting.Write) {
 }
 
 // entry has data that depends on its position, so that no other passes for it.
-func entry(term voting.Term, i voting.Index, size int) *pb.Entry {
+func entry(term logpos.Term, i logpos.Index, size int) *pb.Entry {
 	data := bytes.Repeat(fmt.Appendf(nil, "%d@%d ", i, term), size/4+1)[:size]
 	return &pb.Entry{Term: new(uint64(term)), Index: new(uint64(i)), Type: new(pb.EntryType(i % 3)), Data: data}
 }
 
 // single is a write of one entry in term 1.
-func single(i voting.Index, size int) voting.Write {
+func single(i logpos.Index, size int) voting.Write {
 	return voting.Write{Entries: []*pb.Entry{entry(1, i, size)}, State: voting.State{Commit: i}}
 }
 
 // twin is the log done naively. It is a value, and never trims.
 type twin struct {
-	base    voting.Position
+	base    logpos.Position
 	entries []*pb.Entry
 	state   voting.State
 	written bool
 }
 
-func (w twin) position(i voting.Index) voting.Position {
+func (w twin) position(i logpos.Index) logpos.Position {
 	if i == w.base.Index {
 		return w.base
 	}
-	return voting.Position{Term: voting.Term(w.entries[i-w.base.Index-1].GetTerm()), Index: i}
+	return logpos.Position{Term: logpos.Term(w.entries[i-w.base.Index-1].GetTerm()), Index: i}
 }
 
-func (w twin) last() voting.Position { return w.position(w.base.Index + voting.Index(len(w.entries))) }
+func (w twin) last() logpos.Position { return w.position(w.base.Index + logpos.Index(len(w.entries))) }
 
 func (w twin) after(write voting.Write) twin {
-	if write.Reset != (voting.Position{}) {
+	if write.Reset != (logpos.Position{}) {
 		w.base, w.entries = write.Reset, nil
 	}
 	if len(write.Entries) > 0 {
@@ -104,15 +105,15 @@ func (w twin) randomWrite(random *rand.Rand) voting.Write {
 	switch dice := random.IntN(30); {
 	case dice == 0 || !w.written:
 		write.State.Term++
-		write.Reset = voting.Position{Term: write.State.Term, Index: w.state.Commit + 1 + voting.Index(random.IntN(20))}
+		write.Reset = logpos.Position{Term: write.State.Term, Index: w.state.Commit + 1 + logpos.Index(random.IntN(20))}
 		write.State.Commit, next = write.Reset.Index, write.Reset.Index+1
 	case dice < 5:
 		write.State.Term++
-		next = w.state.Commit + 1 + voting.Index(random.IntN(int(next-w.state.Commit)))
+		next = w.state.Commit + 1 + logpos.Index(random.IntN(int(next-w.state.Commit)))
 	case dice < 10:
-		write.State.Commit += voting.Index(random.IntN(int(next - w.state.Commit)))
+		write.State.Commit += logpos.Index(random.IntN(int(next - w.state.Commit)))
 	}
-	for n := range voting.Index(count) {
+	for n := range logpos.Index(count) {
 		sizes := []int{0, 10, 300, 2000, 2000, 9000}
 		if random.IntN(40) == 0 {
 			sizes = []int{2 * minSegmentBytes}
@@ -123,7 +124,7 @@ func (w twin) randomWrite(random *rand.Rand) voting.Write {
 }
 
 // differs says how l is not the twin, trimmed no further than trimmed.
-func (w twin) differs(l *Log, trimmed voting.Index) error {
+func (w twin) differs(l *Log, trimmed logpos.Index) error {
 	if state, ok := l.State(); ok != w.written || !reflect.DeepEqual(state.Append(nil), w.state.Append(nil)) {
 		return fmt.Errorf("state %+v, want %+v", state, w.state)
 	}

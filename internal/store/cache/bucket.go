@@ -2,8 +2,7 @@ package cache
 
 import (
 	"bytes"
-
-	"holdout/internal/voting"
+	"holdout/internal/logpos"
 )
 
 const (
@@ -18,9 +17,9 @@ const (
 // bucket is a header of one cache line, and records packed oldest first.
 // All zeros is an empty bucket.
 type bucket struct {
-	changed voting.Index // of the last write to any key that belongs here
+	changed logpos.Index // of the last write to any key that belongs here
 	// forgotten is no lower than the last write to any key that is missing here.
-	forgotten voting.Index
+	forgotten logpos.Index
 	used      uint32 // a bit for each slot that was read since eviction last passed it
 	bytes     uint16 // of data
 	count     uint8

@@ -9,6 +9,7 @@ package cache
 
 import (
 	"fmt"
+	"holdout/internal/logpos"
 	"math/bits"
 	"runtime"
 	"sync"
@@ -19,7 +20,6 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/keyhash"
 	"holdout/internal/store/pages"
-	"holdout/internal/voting"
 )
 
 const (
@@ -137,7 +137,7 @@ const (
 
 // Get appends the value that a key had at an index to dst, if it is Found.
 // Put must have been told of every write up to that index.
-func (c *Cache) Get(dst, key []byte, hash uint64, at voting.Index) ([]byte, Answer) {
+func (c *Cache) Get(dst, key []byte, hash uint64, at logpos.Index) ([]byte, Answer) {
 	filled := c.filled[cluster.PartitionOfHash(hash)].Load() // before the bucket is looked at, which may be filled next
 	key = filedAs(key, hash)
 	s, b := c.lock(hash)
@@ -157,7 +157,7 @@ func (c *Cache) Get(dst, key []byte, hash uint64, at voting.Index) ([]byte, Answ
 
 // Put takes a write of the log's entry at an index; a nil value deletes.
 // Writes must come in the log's order.
-func (c *Cache) Put(key []byte, hash uint64, value []byte, index voting.Index) {
+func (c *Cache) Put(key []byte, hash uint64, value []byte, index logpos.Index) {
 	key = filedAs(key, hash)
 	s, b := c.lock(hash)
 	defer s.mu.Unlock()
@@ -169,12 +169,12 @@ func (c *Cache) Put(key []byte, hash uint64, value []byte, index voting.Index) {
 
 // Offer takes the value that a reader found elsewhere for a key at an index,
 // unless a later write may have replaced it. It evicts to make room.
-func (c *Cache) Offer(key []byte, hash uint64, value []byte, at voting.Index) {
+func (c *Cache) Offer(key []byte, hash uint64, value []byte, at logpos.Index) {
 	c.offer(key, hash, value, at, true)
 }
 
 // Fill is Offer for a record that nobody has asked for, so it evicts nothing.
-func (c *Cache) Fill(key []byte, hash uint64, value []byte, at voting.Index) {
+func (c *Cache) Fill(key []byte, hash uint64, value []byte, at logpos.Index) {
 	c.offer(key, hash, value, at, false)
 }
 
@@ -206,7 +206,7 @@ func (c *Cache) Forget(partitions cluster.PartitionSet, pause func()) {
 	}
 }
 
-func (c *Cache) offer(key []byte, hash uint64, value []byte, at voting.Index, evict bool) {
+func (c *Cache) offer(key []byte, hash uint64, value []byte, at logpos.Index, evict bool) {
 	key = filedAs(key, hash)
 	s, b := c.lock(hash)
 	defer s.mu.Unlock()

@@ -3,13 +3,13 @@ package cache
 import (
 	"bytes"
 	"fmt"
+	"holdout/internal/logpos"
 	"math/rand/v2"
 	"sort"
 	"testing"
 	"unsafe"
 
 	"holdout/internal/cluster"
-	"holdout/internal/voting"
 )
 
 func newCache(t testing.TB, maxBytes int64) *Cache {
@@ -36,11 +36,11 @@ func TestABucketFillsItsCacheLines(t *testing.T) {
 type twin map[int][]version
 
 type version struct {
-	index voting.Index
+	index logpos.Index
 	value []byte
 }
 
-func (w twin) valueAt(key int, at voting.Index) []byte {
+func (w twin) valueAt(key int, at logpos.Index) []byte {
 	versions := w[key]
 	if n := sort.Search(len(versions), func(i int) bool { return versions[i].index > at }); n > 0 {
 		return versions[n-1].value
@@ -72,11 +72,11 @@ func TestAnswersAreThoseOfTheirIndex(t *testing.T) {
 			w[i] = []version{{0, randomValue(random)}}
 		}
 		var answers [3]int
-		for index := voting.Index(1); index < 150_000; index++ {
-			late := func() voting.Index {
-				return index - 1 - voting.Index(random.Uint64N(min(uint64(index), 1<<random.IntN(13))))
+		for index := logpos.Index(1); index < 150_000; index++ {
+			late := func() logpos.Index {
+				return index - 1 - logpos.Index(random.Uint64N(min(uint64(index), 1<<random.IntN(13))))
 			}
-			offer := func(i int, how func([]byte, uint64, []byte, voting.Index)) {
+			offer := func(i int, how func([]byte, uint64, []byte, logpos.Index)) {
 				at := late()
 				if key, hash := keyOf(i); w.valueAt(i, at) != nil {
 					how(key, hash, w.valueAt(i, at), at)

@@ -1,19 +1,19 @@
 package checkpoint
 
 import (
+	"holdout/internal/logpos"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/cluster"
 	"holdout/internal/store/db"
-	"holdout/internal/voting"
 )
 
 func TestTheRedoLogOfOldCheckpointsIsBounded(t *testing.T) {
 	s := &Set{files: vfs.NewMem()}
 	at := func(i int) db.AppliedState {
-		return db.AppliedState{Position: voting.Position{Term: 2, Index: voting.Index(i)}}
+		return db.AppliedState{Position: logpos.Position{Term: 2, Index: logpos.Index(i)}}
 	}
 	for i := range 100 {
 		s.checkpoints = append(s.checkpoints, Checkpoint{at(i), cluster.AllPartitions()})

@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"context"
+	"holdout/internal/logpos"
 	"sync/atomic"
 	"time"
 
@@ -10,7 +11,6 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/store/db"
 	"holdout/internal/store/storeconf"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -86,7 +86,7 @@ func (k *Keeper) Run(ctx context.Context) {
 
 // CommonIndex asks the neighbours for the highest index at which the site's disks have every partition.
 // It also gives how far the slowest of those that answer has come, which may be a second copy.
-func (k *Keeper) CommonIndex(ctx context.Context, d *db.DB) (common, slowest voting.Index, ok bool) {
+func (k *Keeper) CommonIndex(ctx context.Context, d *db.DB) (common, slowest logpos.Index, ok bool) {
 	all := map[cluster.Process][]storeapi.RecoverableRange{k.self: Of(d).DurableRanges()}
 	slowest = db.Latest
 	for peer, reaches := range k.host.NeighbourRanges(ctx) {

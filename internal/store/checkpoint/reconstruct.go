@@ -3,6 +3,7 @@ package checkpoint
 import (
 	"context"
 	"errors"
+	"holdout/internal/logpos"
 	"io/fs"
 	"slices"
 
@@ -11,7 +12,6 @@ import (
 	"holdout/internal/store/db"
 	"holdout/internal/store/storeconf"
 	"holdout/internal/store/storedir"
-	"holdout/internal/voting"
 )
 
 // A checkpoint has a MANIFEST of its own and its own names for the other files, and the redo log has all that
@@ -31,7 +31,7 @@ const (
 var ErrNoCheckpointLeft = errors.New("no intact checkpoint leads up to the last flush")
 
 // DraftReconstruction tries the checkpoints, newest first, and returns the one that served.
-func DraftReconstruction(ctx context.Context, env storeconf.Environment, receipt voting.Position, wanted cluster.PartitionSet) (Checkpoint, error) {
+func DraftReconstruction(ctx context.Context, env storeconf.Environment, receipt logpos.Position, wanted cluster.PartitionSet) (Checkpoint, error) {
 	s, failures := setIn(env.Dir), ErrNoCheckpointLeft
 	s.scan(db.AppliedState{Position: receipt})
 	flushed, leadsUp := s.stateOfFlush(receipt)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"holdout/internal/logpos"
 	"io"
 	"slices"
 	"syscall"
@@ -16,7 +17,6 @@ import (
 	"holdout/internal/engine"
 	"holdout/internal/storage/datadir"
 	"holdout/internal/store/db"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -38,7 +38,7 @@ var redoChecksums = crc32.MakeTable(crc32.Castagnoli)
 
 // extent is which entries a run or a redo file has.
 type extent struct {
-	after    voting.Position
+	after    logpos.Position
 	last     db.AppliedState
 	followed cluster.PartitionSet // it has every effect on these
 	bytes    int64
@@ -49,11 +49,11 @@ type redoFile struct {
 	open bool
 }
 
-func redoFileName(after voting.Index) string { return fmt.Sprintf("%s%020d", RedoPrefix, after) }
+func redoFileName(after logpos.Index) string { return fmt.Sprintf("%s%020d", RedoPrefix, after) }
 
 // redoWriter is the writer's.
 type redoWriter struct {
-	written voting.Position // by the last segment of the buffer, whether or not it went to a redo file
+	written logpos.Position // by the last segment of the buffer, whether or not it went to a redo file
 	file    vfs.File        // nil unless a redo file is open
 	current *redoFile
 	body    []byte
@@ -83,7 +83,7 @@ func (s *Set) Append(seg *db.Segment) error {
 	return nil
 }
 
-func (s *Set) write(after voting.Position, seg *db.Segment) (err error) {
+func (s *Set) write(after logpos.Position, seg *db.Segment) (err error) {
 	w := &s.writer
 	if w.file == nil {
 		if err := s.createRedoFile(after, seg.Partitions()); err != nil {
@@ -119,7 +119,7 @@ func (s *Set) write(after voting.Position, seg *db.Segment) (err error) {
 	return nil
 }
 
-func (s *Set) createRedoFile(after voting.Position, fed cluster.PartitionSet) error {
+func (s *Set) createRedoFile(after logpos.Position, fed cluster.PartitionSet) error {
 	if err := s.makeDir(); err != nil {
 		return err
 	}
@@ -147,7 +147,7 @@ func (s *Set) CloseFile() {
 }
 
 func encodeHead(run extent, checksum uint32) []byte {
-	b := run.followed.Append(run.last.Append(voting.AppendPosition([]byte{0}, run.after)))
+	b := run.followed.Append(run.last.Append(logpos.AppendPosition([]byte{0}, run.after)))
 	b = codec.AppendUint(codec.AppendInt(b, run.bytes), checksum)
 	b[0] = byte(len(b) - 1)
 	return withChecksum(b)
@@ -180,7 +180,7 @@ func (r run) readBody(file vfs.File, buffer []byte) (body []byte, whole bool) {
 }
 
 // readRuns reads the heads of a redo file up to an index, or as far as they are whole.
-func readRuns(file vfs.File, through voting.Index) (runs []run, err error) {
+func readRuns(file vfs.File, through logpos.Index) (runs []run, err error) {
 	info, err := file.Stat()
 	if err != nil {
 		return nil, err
@@ -195,7 +195,7 @@ func readRuns(file vfs.File, through voting.Index) (runs []run, err error) {
 			break
 		}
 		in := codec.NewReader(head[1:])
-		next := run{extent{voting.ReadPosition(in), db.ReadAppliedState(in), cluster.ReadPartitionSet(in), in.Int()}, offset + int64(len(head)) + 4, uint32(in.Uint())}
+		next := run{extent{logpos.ReadPosition(in), db.ReadAppliedState(in), cluster.ReadPartitionSet(in), in.Int()}, offset + int64(len(head)) + 4, uint32(in.Uint())}
 		if in.Finish() != nil || next.bytes < 0 || next.bytes > info.Size()-next.offset || next.last.Index > through ||
 			len(runs) > 0 && next.after != runs[len(runs)-1].last.Position {
 			break
@@ -206,7 +206,7 @@ func readRuns(file vfs.File, through voting.Index) (runs []run, err error) {
 }
 
 // readRedoFile finds what a redo file has up to an index. That is nothing if it cannot be read.
-func (s *Set) readRedoFile(name string, through voting.Index) *redoFile {
+func (s *Set) readRedoFile(name string, through logpos.Index) *redoFile {
 	file, err := s.files.Open(s.Path(name))
 	if err != nil {
 		return nil
@@ -228,7 +228,7 @@ func (s *Set) readRedoFile(name string, through voting.Index) *redoFile {
 // A power cut can leave the head of a run without all of its entries. The runs up to the flush were synced, so they
 // are not read here. Every flush ends where a run does, so a run that passes over the flush is left from a tail
 // that CutTail gave up, and may be of another history.
-func withoutBadTail(file vfs.File, runs []run, flushed voting.Position) []run {
+func withoutBadTail(file vfs.File, runs []run, flushed logpos.Position) []run {
 	var buffer []byte
 	for i, run := range runs {
 		if run.last.Index <= flushed.Index {
@@ -260,7 +260,7 @@ func (set *Set) endRedoFileAt(damaged extent, last db.AppliedState) {
 var errRedoDamaged = errors.New("its redo log is damaged")
 
 // replay gives take the entries of a redo file that follow one index, up to another.
-func (set *Set) replay(s extent, after, through voting.Index, take func(*wire.Applied) error) error {
+func (set *Set) replay(s extent, after, through logpos.Index, take func(*wire.Applied) error) error {
 	file, err := set.files.Open(set.Path(redoFileName(s.after.Index)))
 	if err != nil {
 		return fmt.Errorf("%w: %w", errRedoDamaged, err)

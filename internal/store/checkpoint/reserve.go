@@ -2,13 +2,13 @@ package checkpoint
 
 import (
 	"context"
+	"holdout/internal/logpos"
 	"slices"
 	"time"
 
 	"holdout/internal/clock"
 	"holdout/internal/store/db"
 	"holdout/internal/store/storedir"
-	"holdout/internal/voting"
 )
 
 // Writes are refused long before a store's disk is full: see wire.Report.Cramped. What is still free then is the
@@ -33,7 +33,7 @@ const (
 type reserveWatch struct {
 	ampleAt  time.Duration // the disk was not short of space, or the checkpoints took none to speak of
 	movingAt time.Duration // the store was not low on space, or its oldest checkpoint went
-	oldest   voting.Index
+	oldest   logpos.Index
 }
 
 // mustGiveUp reports whether the space of the set is needed.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"holdout/internal/logpos"
 	"slices"
 	"time"
 
@@ -29,7 +30,7 @@ const StagingDraft = storedir.StagingPrefix + "draft"
 // stagingMoment is when a staging database was last made, or the store started, and how far the store was then.
 type stagingMoment struct {
 	at      time.Duration
-	applied voting.Index
+	applied logpos.Index
 }
 
 // Rewind builds the staging database for an alignment. A checkpoint or a part of the redo log that turns out to be

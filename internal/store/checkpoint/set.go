@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"fmt"
+	"holdout/internal/logpos"
 	"slices"
 	"strings"
 	"sync"
@@ -19,7 +20,6 @@ import (
 	"holdout/internal/store/db"
 	"holdout/internal/store/storeconf"
 	"holdout/internal/store/storedir"
-	"holdout/internal/voting"
 )
 
 // Each store flushes at its own pace, so a crash leaves a site's stores at different positions, and only the log can
@@ -162,7 +162,7 @@ func (set *Set) scan(flushed db.AppliedState) (useless []string) {
 
 // stateOfFlush finds the applied state of a flush that was made while this set was kept. Each such flush ends where a
 // run of the redo log does.
-func (set *Set) stateOfFlush(flushed voting.Position) (state db.AppliedState, found bool) {
+func (set *Set) stateOfFlush(flushed logpos.Position) (state db.AppliedState, found bool) {
 	for _, s := range set.redoFiles {
 		if s.after.Index < flushed.Index && flushed.Index <= s.last.Index {
 			if head := set.readRedoFile(redoFileName(s.after.Index), flushed.Index); head != nil {
@@ -300,7 +300,7 @@ func (set *Set) rangesOf(c Checkpoint) (reaches []storeapi.RecoverableRange) {
 }
 
 // partitionsAt is what a checkpoint can give as of an index.
-func (s *Set) partitionsAt(c Checkpoint, at voting.Index) cluster.PartitionSet {
+func (s *Set) partitionsAt(c Checkpoint, at logpos.Index) cluster.PartitionSet {
 	for _, reach := range s.rangesOf(c) {
 		if reach.Has(at) {
 			return reach.Partitions
@@ -353,7 +353,7 @@ func (set *Set) checkpointIsDue(since time.Duration, cramped bool) bool {
 
 // dropBefore drops each checkpoint that gives no more at the common index than a later one.
 // While there are few, that one must also be early enough for the slowest neighbour.
-func (s *Set) dropBefore(common, slowest voting.Index) {
+func (s *Set) dropBefore(common, slowest logpos.Index) {
 	all := s.List()
 	if slowest = min(common, slowest); len(all) >= MaxCheckpoints/2 {
 		slowest = common
@@ -387,7 +387,7 @@ func (s *Set) forget(c Checkpoint) {
 }
 
 // bound keeps the checkpoints within their number, and removes the redo files that none needs or may have.
-func (set *Set) bound(flushed voting.Index) {
+func (set *Set) bound(flushed logpos.Index) {
 	if all := set.List(); len(all) > MaxCheckpoints {
 		set.drop(func(c Checkpoint) bool { return c == all[MaxCheckpoints/2] })
 	}

@@ -2,11 +2,11 @@ package checkpoint
 
 import (
 	"fmt"
+	"holdout/internal/logpos"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/store/db"
-	"holdout/internal/voting"
 )
 
 // The declarations here let the tests of a whole store steer its checkpoints, and find what to damage. Nothing else may use them.
@@ -26,7 +26,7 @@ func (s *Set) Freeze() (thaw func()) {
 }
 
 // FindRun says where on a copy of the disk the newest redo file has the entries of the run that follows an index.
-func (s *Set) FindRun(disk vfs.FS, after voting.Index) (path string, offset, bytes int64, err error) {
+func (s *Set) FindRun(disk vfs.FS, after logpos.Index) (path string, offset, bytes int64, err error) {
 	path = s.Path(redoFileName(s.redoFiles[len(s.redoFiles)-1].after.Index))
 	file, err := disk.Open(path)
 	if err != nil {
@@ -44,9 +44,9 @@ func (s *Set) FindRun(disk vfs.FS, after voting.Index) (path string, offset, byt
 
 // OfferedEnd is how far a database that had been opened at flushed, on a copy of the disk,
 // would find the redo file after an index to lead. It is zero if that would be of no use.
-func (set *Set) OfferedEnd(disk vfs.FS, flushed db.AppliedState, after voting.Index) voting.Position {
+func (set *Set) OfferedEnd(disk vfs.FS, flushed db.AppliedState, after logpos.Index) logpos.Position {
 	if s := (&Set{files: disk, dir: set.dir, opened: &flushed}).readRedoFile(redoFileName(after), db.Latest); s != nil {
 		return s.last.Position
 	}
-	return voting.Position{}
+	return logpos.Position{}
 }

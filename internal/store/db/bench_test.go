@@ -3,6 +3,7 @@ package db
 import (
 	"context"
 	"encoding/binary"
+	"holdout/internal/logpos"
 	"log/slog"
 	"math/rand/v2"
 	"testing"
@@ -16,7 +17,6 @@ import (
 	"holdout/internal/lab/storetest"
 	"holdout/internal/store/storeconf"
 	"holdout/internal/store/storedir"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -52,7 +52,7 @@ func account(i int) []byte {
 // accounts, and a fifth of the credits go to ten merchants.
 func applyTransfers(b *testing.B, d *DB) {
 	index := d.Applied().Index + 1
-	e := wire.Applied{Position: voting.Position{Term: 1, Index: index}, Times: engine.Times{Time: storetest.TimeAt(index), Uptime: storetest.UptimeAt(index)}}
+	e := wire.Applied{Position: logpos.Position{Term: 1, Index: index}, Times: engine.Times{Time: storetest.TimeAt(index), Uptime: storetest.UptimeAt(index)}}
 	for i := range transfersPerEntry {
 		payee := rand.IntN(benchAccounts)
 		if i%5 == 0 {

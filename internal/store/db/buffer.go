@@ -2,13 +2,13 @@ package db
 
 import (
 	"fmt"
+	"holdout/internal/logpos"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"holdout/internal/cluster"
 	"holdout/internal/keyhash"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -40,7 +40,7 @@ type buffer struct {
 }
 
 // keepAt reports false if the index is out of the buffer already.
-func (buf *buffer) keepAt(i voting.Index) bool {
+func (buf *buffer) keepAt(i logpos.Index) bool {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
 	if i < buf.floor.Index {
@@ -113,7 +113,7 @@ func (buf *buffer) retire(now time.Duration, everything bool) *Segment {
 	if !everything && (now-seg.born < buf.keep || buf.agingPaused.Load()) && buf.bytesLocked() < buf.maxBytes*3/4 {
 		return nil
 	}
-	if kept := voting.Index(buf.kept.Load()); kept != 0 && kept >= buf.floor.Index && kept < seg.Last().Index && (everything || buf.bytesLocked() < buf.maxBytes) {
+	if kept := logpos.Index(buf.kept.Load()); kept != 0 && kept >= buf.floor.Index && kept < seg.Last().Index && (everything || buf.bytesLocked() < buf.maxBytes) {
 		if kept == buf.floor.Index {
 			return nil
 		}

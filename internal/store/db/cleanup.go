@@ -2,6 +2,7 @@ package db
 
 import (
 	"errors"
+	"holdout/internal/logpos"
 	"runtime"
 	"time"
 
@@ -10,7 +11,6 @@ import (
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/store/storeconf"
-	"holdout/internal/voting"
 )
 
 const (
@@ -31,7 +31,7 @@ func (d *DB) cleanUp() {
 	for pause := time.Duration(0); clock.Sleep(d.closing, pause) && d.Quarantined() == nil; {
 		parts := d.Partitions()
 		// The buffer may have effects on a stale partition until Pebble has passed the drop.
-		passed := voting.Index(d.committed.Load())
+		passed := logpos.Index(d.committed.Load())
 		if ripe := Filter(parts.Stale, func(p cluster.Partition) bool { return parts.Since[p] <= passed }); ripe.Len() > 0 {
 			if warm = warm.Without(ripe); d.Check(d.clear(ripe)) != nil {
 				return

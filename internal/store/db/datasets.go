@@ -1,6 +1,7 @@
 package db
 
 import (
+	"holdout/internal/logpos"
 	"iter"
 	"math/rand/v2"
 	"slices"
@@ -15,7 +16,6 @@ import (
 	"holdout/internal/store/postings"
 	"holdout/internal/store/statements"
 	"holdout/internal/store/storeconf"
-	"holdout/internal/voting"
 )
 
 // datasets lists every kind of data that is kept outside Pebble, each with its share of the store's memory.
@@ -269,7 +269,7 @@ func (v *View) Archive(number int) dataset.Snapshot { return v.archived[number] 
 
 // ArchiveEndAt returns a block before which a dataset's archive has all the records that were written up to an index.
 // If that is not known, it returns the end of the snapshot, and some of those records may be only in memory.
-func (v *View) ArchiveEndAt(number int, index voting.Index) (end uint64, known bool) {
+func (v *View) ArchiveEndAt(number int, index logpos.Index) (end uint64, known bool) {
 	end = v.archived[number].End()
 	if m, ok := v.DB.archives.each[number].milestones.after(index); ok && m.end <= end && !IsSorted(number) {
 		return m.end, true
@@ -314,7 +314,7 @@ type milestones struct {
 
 // milestone says that every id that settled up to index is in a block before end.
 type milestone struct {
-	index voting.Index
+	index logpos.Index
 	end   uint64
 }
 
@@ -338,7 +338,7 @@ func (m *milestones) forget() {
 }
 
 // after finds the first milestone at or after an index.
-func (m *milestones) after(index voting.Index) (milestone, bool) {
+func (m *milestones) after(index logpos.Index) (milestone, bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if i := sort.Search(len(m.list), func(i int) bool { return m.list[i].index >= index }); i < len(m.list) {

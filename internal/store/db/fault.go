@@ -3,10 +3,10 @@ package db
 import (
 	"errors"
 	"fmt"
+	"holdout/internal/logpos"
 	"syscall"
 
 	"holdout/internal/store/damage"
-	"holdout/internal/voting"
 )
 
 // ErrClosing is returned by whatever finds the database closing. It is no fault.
@@ -77,7 +77,7 @@ func (d *DB) Quarantined() error {
 }
 
 // BehindError says that a store has not applied an index yet.
-func BehindError(at, wanted voting.Index) error {
+func BehindError(at, wanted logpos.Index) error {
 	return fmt.Errorf("the store is at index %d, behind %d", at, wanted)
 }
 

@@ -3,13 +3,13 @@ package db
 import (
 	"bytes"
 	"errors"
+	"holdout/internal/logpos"
 	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"holdout/internal/codec"
-	"holdout/internal/voting"
 )
 
 // DurableState is what a crash would leave: Pebble has no log, so only what it has flushed.
@@ -67,7 +67,7 @@ func readState(get func(key []byte) (value []byte, found bool, err error)) (stat
 }
 
 // FlushedIndex is the index that a crash would leave.
-func (d *DB) FlushedIndex() voting.Index { return voting.Index(d.flushed.Load()) }
+func (d *DB) FlushedIndex() logpos.Index { return logpos.Index(d.flushed.Load()) }
 
 // flushIfDue learns how far Pebble has flushed, and asks for a flush if the
 // last is too long ago. It returns the time of the last.
@@ -125,7 +125,7 @@ func (d *DB) noteFlush() error {
 func (d *DB) vouchFor(state DurableState) error {
 	receipt := state.Applied.Position
 	if state.Partitions.Rebuilding {
-		receipt = voting.Position{}
+		receipt = logpos.Position{}
 	}
 	if err := d.Dir.WriteReceipt(receipt); err != nil {
 		return err

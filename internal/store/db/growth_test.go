@@ -3,6 +3,7 @@ package db
 import (
 	"encoding/binary"
 	"flag"
+	"holdout/internal/logpos"
 	"log/slog"
 	"math/rand/v2"
 	"syscall"
@@ -17,7 +18,6 @@ import (
 	"holdout/internal/lab/storetest"
 	"holdout/internal/store/storeconf"
 	"holdout/internal/store/storedir"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -90,7 +90,7 @@ func (g *growth) storeUpTo(ids int) {
 	var space []byte
 	var e wire.Applied
 	for g.stored < ids {
-		e = wire.Applied{Position: voting.Position{Term: 1, Index: g.replica.Applied().Index + 1}, Effects: e.Effects[:0]}
+		e = wire.Applied{Position: logpos.Position{Term: 1, Index: g.replica.Applied().Index + 1}, Effects: e.Effects[:0]}
 		e.Time = engine.Time(1_800_000_000*time.Second + time.Duration(g.stored)*idEvery)
 		if posted.Key == nil || e.Position.Index%100 == 0 {
 			posted = storetest.LastIDEffect(e.Uptime, time.Duration(*growthIDs)*idEvery, "OPEN a 1000000", "OPEN b 0", "TRANSFER t a b 250")

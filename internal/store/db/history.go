@@ -3,11 +3,11 @@ package db
 import (
 	"errors"
 	"fmt"
+	"holdout/internal/logpos"
 	"slices"
 
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
-	"holdout/internal/voting"
 )
 
 // After several old disks, a peer may be of another history than this store's log. Since format.Second each chunk names
@@ -20,8 +20,8 @@ var ErrOtherHistory = errors.New("its records are of another history than this s
 
 // positionChecks is what a store keeps for that. Like the partition state that it is part of, it is never changed in place.
 type positionChecks struct {
-	ends    []voting.Position // of the terms that it has left while partitions were arriving, if the next had a mark
-	awaited []voting.Position // that chunks have named, and that a crash may leave it short of
+	ends    []logpos.Position // of the terms that it has left while partitions were arriving, if the next had a mark
+	awaited []logpos.Position // that chunks have named, and that a crash may leave it short of
 }
 
 // append ends an encoding with lists that format.First lacks.
@@ -29,10 +29,10 @@ func (c positionChecks) append(b []byte) []byte {
 	if len(c.ends)+len(c.awaited) == 0 {
 		return b
 	}
-	for _, list := range [][]voting.Position{c.ends, c.awaited} {
+	for _, list := range [][]logpos.Position{c.ends, c.awaited} {
 		b = codec.AppendUint(b, len(list))
 		for _, at := range list {
-			b = voting.AppendPosition(b, at)
+			b = logpos.AppendPosition(b, at)
 		}
 	}
 	return b
@@ -42,25 +42,25 @@ func readPositionChecks(r *codec.Reader) (c positionChecks) {
 	if r.Len() == 0 {
 		return c
 	}
-	for _, list := range []*[]voting.Position{&c.ends, &c.awaited} {
+	for _, list := range []*[]logpos.Position{&c.ends, &c.awaited} {
 		for left := r.Count(); left > 0 && r.Err() == nil; left-- {
-			*list = append(*list, voting.ReadPosition(r))
+			*list = append(*list, logpos.ReadPosition(r))
 		}
 	}
 	return c
 }
 
 // had reports whether a store that is now at applied has been at a position, since its partitions began to arrive.
-func (c positionChecks) had(at, applied voting.Position) bool {
+func (c positionChecks) had(at, applied logpos.Position) bool {
 	end := applied
-	if k := slices.IndexFunc(c.ends, func(end voting.Position) bool { return end.Index >= at.Index }); k >= 0 {
+	if k := slices.IndexFunc(c.ends, func(end logpos.Position) bool { return end.Index >= at.Index }); k >= 0 {
 		end = c.ends[k]
 	}
 	return at.Mark == end.Mark && (at.Term == end.Term || at.Mark == 0 && at.Term < end.Term)
 }
 
 // CheckChunkPosition checks the position of a chunk that is about to be written, or leaves that to checkNextEntry.
-func (d *DB) CheckChunkPosition(at voting.Position) error {
+func (d *DB) CheckChunkPosition(at logpos.Position) error {
 	if at.Term == 0 {
 		return nil
 	}
@@ -72,7 +72,7 @@ func (d *DB) CheckChunkPosition(at voting.Position) error {
 	}
 	if flushed := d.FlushedIndex(); at.Index > applied.Index && !slices.Contains(c.awaited, at) {
 		d.Amend(func(parts *PartitionState) {
-			parts.awaited = append(slices.DeleteFunc(slices.Clone(parts.awaited), func(p voting.Position) bool { return p.Index <= flushed }), at)
+			parts.awaited = append(slices.DeleteFunc(slices.Clone(parts.awaited), func(p logpos.Position) bool { return p.Index <= flushed }), at)
 		})
 	}
 	return nil
@@ -80,13 +80,13 @@ func (d *DB) CheckChunkPosition(at voting.Position) error {
 
 // checkNextEntry comes before an entry is applied, under the lock. It drops all that is not yet exact if a chunk has named
 // another entry there, and returns those partitions.
-func (d *DB) checkNextEntry(next voting.Position) (dropped cluster.PartitionSet) {
+func (d *DB) checkNextEntry(next logpos.Position) (dropped cluster.PartitionSet) {
 	parts := d.Partitions()
 	if parts.Arriving.Len() == 0 && len(parts.awaited) == 0 {
 		return dropped
 	}
 	applied := d.Applied().Position
-	if slices.ContainsFunc(parts.awaited, func(at voting.Position) bool { return at.Index == next.Index && at != next }) {
+	if slices.ContainsFunc(parts.awaited, func(at logpos.Position) bool { return at.Index == next.Index && at != next }) {
 		d.Amend(func(parts *PartitionState) {
 			dropped = parts.Followed().Without(parts.Readable(applied.Index))
 			parts.Drop(dropped, applied.Index)
@@ -94,7 +94,7 @@ func (d *DB) checkNextEntry(next voting.Position) (dropped cluster.PartitionSet)
 		})
 	} else if parts.Arriving.Len() > 0 && next.Term != applied.Term && next.Mark != 0 && !slices.Contains(parts.ends, applied) {
 		d.Amend(func(parts *PartitionState) { parts.ends = append(slices.Clip(parts.ends), applied) })
-	} else if flushed := d.FlushedIndex(); len(parts.awaited) > 0 && !slices.ContainsFunc(parts.awaited, func(at voting.Position) bool { return at.Index > flushed }) {
+	} else if flushed := d.FlushedIndex(); len(parts.awaited) > 0 && !slices.ContainsFunc(parts.awaited, func(at logpos.Position) bool { return at.Index > flushed }) {
 		d.Amend(func(parts *PartitionState) { parts.awaited = nil })
 	}
 	return dropped

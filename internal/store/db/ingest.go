@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"holdout/internal/logpos"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -13,7 +14,6 @@ import (
 	"holdout/internal/codec"
 	"holdout/internal/engine"
 	"holdout/internal/storage/backupfile"
-	"holdout/internal/voting"
 )
 
 // A Chunk is some records that come from a peer or a backup. Their values point into the memory that they came in.
@@ -127,7 +127,7 @@ func (c *Chunk) TouchesPebble() bool { return len(c.changes) > 0 }
 type ArrivalProgress struct {
 	Encoded   []byte // saved with the chunk, for ReadProgress
 	Complete  bool
-	ExactFrom voting.Index // the highest index at which any of the partition was read
+	ExactFrom logpos.Index // the highest index at which any of the partition was read
 }
 
 // ReadProgress calls decode with the progress that merge last saved for a partition, if it has saved any.

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"holdout/internal/logpos"
 	"io"
 	"slices"
 	"strings"
@@ -18,7 +19,6 @@ import (
 
 	"holdout/internal/storage/datadir"
 	"holdout/internal/store/damage"
-	"holdout/internal/voting"
 )
 
 // Pebble takes a bad record in its MANIFEST for the end, and a directory without a marker for a new one.
@@ -36,7 +36,7 @@ const (
 )
 
 // RolledBackError is damage that has left a whole database, as of an earlier index.
-type RolledBackError struct{ To voting.Position }
+type RolledBackError struct{ To logpos.Position }
 
 func (e RolledBackError) Error() string {
 	return fmt.Sprintf("Pebble's MANIFEST is readable only as far as index %d", e.To.Index)

@@ -1,17 +1,17 @@
 package db
 
 import (
+	"holdout/internal/logpos"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
 func TestABrokenInvariantPanicsBeforeAnythingIsWritten(t *testing.T) {
-	add := func(d *DB, term voting.Term, index voting.Index) {
-		d.Whitebox().AddToBuffer(0, &wire.Applied{Position: voting.Position{Term: term, Index: index}})
+	add := func(d *DB, term logpos.Term, index logpos.Index) {
+		d.Whitebox().AddToBuffer(0, &wire.Applied{Position: logpos.Position{Term: term, Index: index}})
 	}
 	for name, mistake := range map[string]func(*DB){
 		"a gap in the entries":      func(d *DB) { add(d, 2, 3) },

@@ -2,10 +2,10 @@ package db
 
 import (
 	"encoding/binary"
+	"holdout/internal/logpos"
 	"slices"
 
 	"holdout/internal/codec"
-	"holdout/internal/voting"
 )
 
 // A store's lineage is the last position that it applied in each term before its current one.
@@ -25,7 +25,7 @@ const termEndPrefix = "mterm"
 const reportedTerms = 4096
 
 // termEnds lists the terms that end as a store goes from one position through some later ones.
-func termEnds(from voting.Position, marks []AppliedState) (ends []voting.Position) {
+func termEnds(from logpos.Position, marks []AppliedState) (ends []logpos.Position) {
 	for _, state := range marks {
 		if state.Index <= from.Index {
 			continue
@@ -39,18 +39,18 @@ func termEnds(from voting.Position, marks []AppliedState) (ends []voting.Positio
 }
 
 // extendLineage records the terms that end as the store goes from a position through the segment that follows it.
-func (b *batch) extendLineage(from voting.Position, seg *Segment) {
+func (b *batch) extendLineage(from logpos.Position, seg *Segment) {
 	if from.Term == seg.Last().Term {
 		return
 	}
 	for _, end := range termEnds(from, seg.states) {
-		b.set(binary.BigEndian.AppendUint64([]byte(termEndPrefix), uint64(end.Index)), voting.AppendPosition(nil, end))
+		b.set(binary.BigEndian.AppendUint64([]byte(termEndPrefix), uint64(end.Index)), logpos.AppendPosition(nil, end))
 	}
 }
 
 // Lineage lists the latest terms first. It leaves out what cannot be read, since the store may be needed all the same.
-func (v *View) Lineage() []voting.Position {
-	var ends []voting.Position
+func (v *View) Lineage() []logpos.Position {
+	var ends []logpos.Position
 	if v.disk.SeekGE(appliedKey) && slices.Equal(v.disk.Key(), appliedKey) {
 		ends = termEnds(ReadAppliedState(codec.NewReader(v.disk.Value())).Position, v.recentStates())
 		slices.Reverse(ends)
@@ -59,7 +59,7 @@ func (v *View) Lineage() []voting.Position {
 	defer v.disk.SetBounds(nil, nil)
 	for ok := v.disk.Last(); ok && len(ends) < reportedTerms; ok = v.disk.Prev() {
 		in := codec.NewReader(v.disk.Value())
-		if end := voting.ReadPosition(in); in.Finish() == nil {
+		if end := logpos.ReadPosition(in); in.Finish() == nil {
 			ends = append(ends, end)
 		}
 	}

@@ -2,9 +2,9 @@ package db
 
 import (
 	"context"
+	"holdout/internal/logpos"
 
 	"holdout/internal/cluster"
-	"holdout/internal/voting"
 )
 
 // The methods here tell the rest of the store about a database, and take its hints. Any goroutine may call them.
@@ -13,7 +13,7 @@ import (
 func (d *DB) ReadableRange() (floor, applied AppliedState) { return d.buffer.readableRange() }
 
 // CommittedIndex is the last index that Pebble has been given.
-func (d *DB) CommittedIndex() voting.Index { return voting.Index(d.committed.Load()) }
+func (d *DB) CommittedIndex() logpos.Index { return logpos.Index(d.committed.Load()) }
 
 // DurablePartitions is the state of the partitions as a crash would leave it.
 func (d *DB) DurablePartitions() *PartitionState { return d.durable.Load() }
@@ -52,7 +52,7 @@ func (d *DB) TakeFreedSpace() bool { return d.deleted.Swap(false) }
 
 // KeepInMemoryAfter keeps the entries after an index off the disk, for as long as memory allows.
 // It reports false if some of them are on their way there already.
-func (d *DB) KeepInMemoryAfter(i voting.Index) bool { return d.buffer.keepAt(i) }
+func (d *DB) KeepInMemoryAfter(i logpos.Index) bool { return d.buffer.keepAt(i) }
 
 // KeepsInMemory reports whether KeepInMemoryAfter is in force.
 func (d *DB) KeepsInMemory() bool { return d.buffer.kept.Load() != 0 }

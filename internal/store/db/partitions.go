@@ -2,10 +2,10 @@ package db
 
 import (
 	"fmt"
+	"holdout/internal/logpos"
 
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
-	"holdout/internal/voting"
 )
 
 // PartitionState says what a database has of each partition. A partition goes through these states:
@@ -28,7 +28,7 @@ type PartitionState struct {
 
 	// Since is an index for each partition. An arriving one has had every effect after
 	// it; a held one is exact from it on; a stale one has had no effect after it.
-	Since [cluster.Partitions]voting.Index
+	Since [cluster.Partitions]logpos.Index
 	// Incarnation counts how often a partition has been dropped, so that a late chunk of an earlier copy is not taken for
 	// the present one.
 	Incarnation [cluster.Partitions]uint32
@@ -45,12 +45,12 @@ func HoldingAll(layout uint64, assigned cluster.PartitionSet) *PartitionState {
 func (parts *PartitionState) Followed() cluster.PartitionSet { return parts.Held.Union(parts.Arriving) }
 
 // has reports whether a partition can be read at an index.
-func (parts *PartitionState) has(p cluster.Partition, at voting.Index) bool {
+func (parts *PartitionState) has(p cluster.Partition, at logpos.Index) bool {
 	return parts.Held.Has(p) && parts.Since[p] <= at
 }
 
 // Readable returns the partitions that can be read at an index.
-func (parts *PartitionState) Readable(at voting.Index) cluster.PartitionSet {
+func (parts *PartitionState) Readable(at logpos.Index) cluster.PartitionSet {
 	return Filter(parts.Held, func(p cluster.Partition) bool { return parts.has(p, at) })
 }
 
@@ -60,7 +60,7 @@ func (parts *PartitionState) HeldIn(earlier *PartitionState) cluster.PartitionSe
 }
 
 // HighestSince returns the highest Since of some partitions.
-func (parts *PartitionState) HighestSince(partitions cluster.PartitionSet) (highest voting.Index) {
+func (parts *PartitionState) HighestSince(partitions cluster.PartitionSet) (highest logpos.Index) {
 	for p := range partitions.All() {
 		highest = max(highest, parts.Since[p])
 	}
@@ -68,7 +68,7 @@ func (parts *PartitionState) HighestSince(partitions cluster.PartitionSet) (high
 }
 
 // BeginArrival makes absent partitions arrive. Their effects after an index are applied.
-func (parts *PartitionState) BeginArrival(partitions cluster.PartitionSet, applied voting.Index) {
+func (parts *PartitionState) BeginArrival(partitions cluster.PartitionSet, applied logpos.Index) {
 	if parts.Arriving.Len() == 0 {
 		parts.ends = nil
 	}
@@ -79,7 +79,7 @@ func (parts *PartitionState) BeginArrival(partitions cluster.PartitionSet, appli
 }
 
 // Drop makes those of the partitions stale that are followed. They get no effect after an index.
-func (parts *PartitionState) Drop(partitions cluster.PartitionSet, applied voting.Index) {
+func (parts *PartitionState) Drop(partitions cluster.PartitionSet, applied logpos.Index) {
 	partitions = partitions.Intersect(parts.Followed())
 	parts.Held, parts.Arriving, parts.Stale = parts.Held.Without(partitions), parts.Arriving.Without(partitions), parts.Stale.Union(partitions)
 	for p := range partitions.All() {
@@ -101,7 +101,7 @@ func readPartitionState(r *codec.Reader) *PartitionState {
 	parts := &PartitionState{Layout: r.Uint(), Assigned: cluster.ReadPartitionSet(r), Rebuilding: r.Bool()}
 	parts.Arriving, parts.Held, parts.Stale = cluster.ReadPartitionSet(r), cluster.ReadPartitionSet(r), cluster.ReadPartitionSet(r)
 	for p := range cluster.Partitions {
-		parts.Since[p], parts.Incarnation[p] = voting.Index(r.Uint()), uint32(r.Uint())
+		parts.Since[p], parts.Incarnation[p] = logpos.Index(r.Uint()), uint32(r.Uint())
 	}
 	parts.positionChecks = readPositionChecks(r)
 	return parts

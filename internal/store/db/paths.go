@@ -3,13 +3,13 @@ package db
 import (
 	"bytes"
 	"encoding/binary"
+	"holdout/internal/logpos"
 
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
 	"holdout/internal/engine"
 	"holdout/internal/format"
 	"holdout/internal/storage/backupfile"
-	"holdout/internal/voting"
 )
 
 // The keys in Pebble:
@@ -144,27 +144,27 @@ func splitExpiryKey(key []byte) (due engine.Time, path []byte) {
 
 // AppliedState says how far into the log some state is.
 type AppliedState struct {
-	voting.Position
+	logpos.Position
 	engine.Times
 	Writes uint64
 }
 
 // Append appends the encoding of the state.
 func (state AppliedState) Append(b []byte) []byte {
-	b = engine.AppendTimes(voting.AppendPosition(b, state.Position), state.Times)
+	b = engine.AppendTimes(logpos.AppendPosition(b, state.Position), state.Times)
 	return codec.AppendUint(b, state.Writes)
 }
 
 // ReadAppliedState is the reverse of AppliedState.Append.
 func ReadAppliedState(r *codec.Reader) AppliedState {
-	state := AppliedState{Position: voting.ReadPosition(r)}
+	state := AppliedState{Position: logpos.ReadPosition(r)}
 	state.Times = engine.ReadTimes(r)
 	state.Writes = r.Uint()
 	return state
 }
 
 // Genesis is the first entry of every log. The state after it is empty.
-const Genesis voting.Index = 1
+const Genesis logpos.Index = 1
 
 // Moment returns the state as a backup or a recovery names it.
 func (state AppliedState) Moment(active format.Version) backupfile.Moment {

@@ -3,6 +3,7 @@ package db
 import (
 	"context"
 	"flag"
+	"holdout/internal/logpos"
 	"log/slog"
 	"math/rand/v2"
 	"strconv"
@@ -19,7 +20,6 @@ import (
 	"holdout/internal/lab/storetest"
 	"holdout/internal/store/storeconf"
 	"holdout/internal/store/storedir"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -118,7 +118,7 @@ func (p *peak) write(accounts int, draw func() int) {
 		p.effects = append(p.effects, engine.Effect{Key: key, Value: p.space[start:]})
 	}
 	index := p.replica.Applied().Index + 1
-	e := wire.Applied{Position: voting.Position{Term: 1, Index: index}, Times: engine.Times{Time: storetest.TimeAt(index), Uptime: storetest.UptimeAt(index)}, Effects: p.effects}
+	e := wire.Applied{Position: logpos.Position{Term: 1, Index: index}, Times: engine.Times{Time: storetest.TimeAt(index), Uptime: storetest.UptimeAt(index)}, Effects: p.effects}
 	if err := p.replica.Apply(context.Background(), &e); err != nil {
 		p.Fatal(err)
 	}

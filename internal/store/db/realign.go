@@ -4,17 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"holdout/internal/logpos"
 
 	"holdout/internal/api/storeapi"
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/store/storeconf"
-	"holdout/internal/voting"
 )
 
 // Realign writes an alignment in one batch. The database must then be closed, since its buffer knows nothing of that.
-func (d *DB) Realign(a storeapi.Alignment, end voting.Position) error {
+func (d *DB) Realign(a storeapi.Alignment, end logpos.Position) error {
 	v, err := d.View(Latest)
 	if err != nil {
 		return err
@@ -35,7 +35,7 @@ func (d *DB) Realign(a storeapi.Alignment, end voting.Position) error {
 }
 
 // FlushAt writes the entries up to an index to the disk, and keeps all later ones in memory.
-func (d *DB) FlushAt(ctx context.Context, at voting.Index) error {
+func (d *DB) FlushAt(ctx context.Context, at logpos.Index) error {
 	d.buffer.keepAt(at)
 	d.buffer.agingPaused.Store(false)
 	for d.CommittedIndex() < at && d.closing.Err() == nil && d.Quarantined() == nil && clock.Sleep(ctx, storeconf.PollEvery) {

@@ -5,15 +5,15 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"holdout/internal/logpos"
 	"time"
 
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
-	"holdout/internal/voting"
 )
 
 // ViewHolding fails unless the view has all the partitions.
-func (d *DB) ViewHolding(at voting.Index, partitions cluster.PartitionSet) (*View, error) {
+func (d *DB) ViewHolding(at logpos.Index, partitions cluster.PartitionSet) (*View, error) {
 	v, err := d.View(at)
 	if err != nil {
 		return nil, err

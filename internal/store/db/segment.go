@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"holdout/internal/logpos"
 	"iter"
 	"math"
 	"math/bits"
@@ -13,7 +14,6 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/keyhash"
-	"holdout/internal/voting"
 )
 
 // Segment holds every version that a run of consecutive entries wrote. It only
@@ -91,7 +91,7 @@ func (seg *Segment) UsedBytes() int64 {
 	return int64(len(seg.data) + seg.largeBytes + len(seg.versions)*versionOverheadBytes + len(seg.states)*stateBytes)
 }
 
-func (seg *Segment) first() voting.Index { return seg.states[0].Index }
+func (seg *Segment) first() logpos.Index { return seg.states[0].Index }
 
 // Last is the state after the segment's last entry.
 func (seg *Segment) Last() AppliedState { return seg.states[len(seg.states)-1] }
@@ -126,7 +126,7 @@ func (seg *Segment) add(e engine.Effect, hash uint64) {
 }
 
 // part makes a segment of the entries from one index through another.
-func (seg *Segment) part(secret keyhash.Secret, from, through voting.Index) *Segment {
+func (seg *Segment) part(secret keyhash.Secret, from, through logpos.Index) *Segment {
 	part, versions := newSegment(seg.born, &Segment{}), seg.versions
 	part.followed = seg.followed
 	for _, state := range seg.states[from-seg.first() : through-seg.first()+1] {
@@ -153,10 +153,10 @@ func (seg *Segment) record(v *version) Record {
 	return Record{Value: rest[:v.valueBytes:v.valueBytes], Due: v.due}
 }
 
-func (seg *Segment) indexOf(v *version) voting.Index { return seg.first() + voting.Index(v.entry) }
+func (seg *Segment) indexOf(v *version) logpos.Index { return seg.first() + logpos.Index(v.entry) }
 
 // find gives the last version of a path that was written up to an index.
-func (seg *Segment) find(path []byte, hash uint64, at voting.Index) (Record, bool) {
+func (seg *Segment) find(path []byte, hash uint64, at logpos.Index) (Record, bool) {
 	for i := *seg.chain(uint32(hash)); i != 0; i = seg.versions[i-1].older {
 		if v := &seg.versions[i-1]; v.hash == uint32(hash) && seg.indexOf(v) <= at && bytes.Equal(seg.path(v), path) {
 			return seg.record(v), true

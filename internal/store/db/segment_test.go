@@ -2,6 +2,7 @@ package db
 
 import (
 	"bytes"
+	"holdout/internal/logpos"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -12,7 +13,6 @@ import (
 
 	"holdout/internal/engine"
 	"holdout/internal/lab/storetest"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -20,7 +20,7 @@ import (
 func TestALayerGivesTheLastVersionOfEachPathInOrder(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	seg := newSegment(0, &Segment{})
-	seg.states = []AppliedState{{Position: voting.Position{Index: 2}}}
+	seg.states = []AppliedState{{Position: logpos.Position{Index: 2}}}
 	want := map[string][]byte{}
 	const hash = 7
 	for i := range 3000 {
@@ -52,7 +52,7 @@ func peakWindow(t testing.TB, entries int) *DB {
 	d.buffer.maxBytes, d.buffer.keep = 1<<30, time.Hour
 	d.buffer.mu.Unlock()
 	for i := range entries {
-		e := &wire.Applied{Position: voting.Position{Term: 1, Index: voting.Index(i + 1)}}
+		e := &wire.Applied{Position: logpos.Position{Term: 1, Index: logpos.Index(i + 1)}}
 		for n := range 450 {
 			e.Effects = append(e.Effects, engine.Effect{Key: storetest.Key(engine.NamespaceAccount, 450*i+n), Value: make([]byte, 20)})
 		}
@@ -106,7 +106,7 @@ func BenchmarkLayerAdd(b *testing.B) {
 func TestKeysThatShareAHashAreKeptApart(t *testing.T) {
 	const hash = 7
 	seg := newSegment(0, &Segment{})
-	seg.states = []AppliedState{{Position: voting.Position{Index: 2}}}
+	seg.states = []AppliedState{{Position: logpos.Position{Index: 2}}}
 	for _, key := range storetest.Universe[:3] {
 		seg.add(engine.Effect{Key: key, Value: key}, hash)
 	}

@@ -4,17 +4,17 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"holdout/internal/logpos"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"holdout/internal/cluster"
 	"holdout/internal/store/dataset"
-	"holdout/internal/voting"
 )
 
 // Latest asks for a view of whatever has been applied.
-const Latest = ^voting.Index(0)
+const Latest = ^logpos.Index(0)
 
 // View reads a database as of one index. It is for one goroutine, and pins
 // memory and files until it is closed.
@@ -24,7 +24,7 @@ type View struct {
 	DB            *DB
 	Partitions    *PartitionState
 	segments      []*Segment   // those that start at or before at, oldest first
-	firstBuffered voting.Index // where the first of them starts, or zero
+	firstBuffered logpos.Index // where the first of them starts, or zero
 	growing       *Segment     // the one of them that needs the buffer's lock, if any
 	disk          *pebble.Iterator
 	archived      [DatasetCount]dataset.Snapshot
@@ -32,7 +32,7 @@ type View struct {
 }
 
 // View opens a view of an index that has been applied, or of latest.
-func (d *DB) View(at voting.Index) (*View, error) {
+func (d *DB) View(at logpos.Index) (*View, error) {
 	if !d.users.TryRLock() {
 		return nil, ErrClosing
 	}
@@ -44,7 +44,7 @@ func (d *DB) View(at voting.Index) (*View, error) {
 }
 
 // capture takes all parts of a view under one hold of the buffer's lock.
-func (d *DB) capture(at voting.Index) (*View, error) {
+func (d *DB) capture(at logpos.Index) (*View, error) {
 	buf := &d.buffer
 	buf.mu.RLock()
 	defer buf.mu.RUnlock()

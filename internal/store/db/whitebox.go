@@ -1,6 +1,7 @@
 package db
 
 import (
+	"holdout/internal/logpos"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -8,7 +9,6 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/store/dataset"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -41,7 +41,7 @@ func (w Whitebox) PlantInArchive(records ...dataset.Record) error {
 }
 
 // PlantInCache puts a record into the cache alone.
-func (w Whitebox) PlantInCache(key, value []byte, at voting.Index) {
+func (w Whitebox) PlantInCache(key, value []byte, at logpos.Index) {
 	w.db.cache.Put(key, cluster.KeyHash(w.db.Secret, key), value, at)
 }
 
@@ -72,7 +72,7 @@ func (w Whitebox) WriteOldest() error {
 func (w Whitebox) BufferBytes() (used, limit int64) { return w.db.buffer.bytes(), w.db.buffer.maxBytes }
 
 // KeptAt is the index that KeepInMemoryAfter was given, or zero.
-func (w Whitebox) KeptAt() voting.Index { return voting.Index(w.db.buffer.kept.Load()) }
+func (w Whitebox) KeptAt() logpos.Index { return logpos.Index(w.db.buffer.kept.Load()) }
 
 // HoldsInFilter counts what has been added to a partition's filter of open holds. The writer must have ended.
 func (w Whitebox) HoldsInFilter(p cluster.Partition) int { return w.db.holdFilters.Load()[p].added }

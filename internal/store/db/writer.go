@@ -3,12 +3,12 @@ package db
 import (
 	"errors"
 	"fmt"
+	"holdout/internal/logpos"
 	"math/rand/v2"
 	"time"
 
 	"holdout/internal/clock"
 	"holdout/internal/engine"
-	"holdout/internal/voting"
 )
 
 const writerTick = 25 * time.Millisecond
@@ -113,7 +113,7 @@ func (d *DB) writeOldest(now time.Duration, everything bool) (wrote bool, err er
 	return true, nil
 }
 
-func (d *DB) commitSegment(b *batch, last voting.Index) error {
+func (d *DB) commitSegment(b *batch, last logpos.Index) error {
 	d.committing.Lock()
 	defer d.committing.Unlock()
 	if err := d.commitLocked(b, true); err != nil {

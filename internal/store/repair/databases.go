@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"holdout/internal/logpos"
 	"sync/atomic"
 	"time"
 
@@ -11,7 +12,6 @@ import (
 	"holdout/internal/store/db"
 	"holdout/internal/store/storeconf"
 	"holdout/internal/store/transfer"
-	"holdout/internal/voting"
 )
 
 // Databases says which database a store has in use, and whether that may be read. Any goroutine may ask it.
@@ -25,7 +25,7 @@ type Databases struct {
 	// fallback is the previous database, if it is open. See LastResort.
 	fallback atomic.Pointer[db.DB]
 	// reached is how far a damaged database had come, while the store waits to make it again. See logHas.
-	reached atomic.Pointer[voting.Position]
+	reached atomic.Pointer[logpos.Position]
 	// obstacle is set while it is known that the log cannot carry on from the database.
 	obstacle atomic.Pointer[error]
 	failed   atomic.Bool // the process is about to end, and the database is not at fault
@@ -49,7 +49,7 @@ func (s *Databases) HasFallback() bool { return s.OpenPrevious() != nil }
 func (s *Databases) OpenPrevious() *db.DB { return s.fallback.Load() }
 
 // ReachedBeforeDamage is how far a damaged database had come, or nil unless the store needs the log to confirm that.
-func (s *Databases) ReachedBeforeDamage() *voting.Position { return s.reached.Load() }
+func (s *Databases) ReachedBeforeDamage() *logpos.Position { return s.reached.Load() }
 
 // Obstruct takes the store out of service, and reports whether it was unobstructed until now.
 func (s *Databases) Obstruct(why error) (first bool) { return s.obstacle.Swap(&why) == nil }
@@ -83,7 +83,7 @@ func (s *Databases) Serving() (*db.DB, error) {
 }
 
 // ServingAt is Serving, but first waits a while for an index. The database may still be behind it.
-func (s *Databases) ServingAt(ctx context.Context, index voting.Index, patience time.Duration) (*db.DB, error) {
+func (s *Databases) ServingAt(ctx context.Context, index logpos.Index, patience time.Duration) (*db.DB, error) {
 	for deadline := s.clock.Monotonic() + patience; ; {
 		d, err := s.Serving()
 		if err != nil || d.Applied().Index >= index || s.clock.Monotonic() >= deadline {
@@ -112,7 +112,7 @@ func (s *Databases) problemOf(d *db.DB) error {
 }
 
 // Stranded is the obstacle of a database that is sound, but that its own log cannot carry on from.
-type Stranded struct{ At, Base voting.Index }
+type Stranded struct{ At, Base logpos.Index }
 
 func (s Stranded) Error() string {
 	return fmt.Sprintf("the store is at index %d, and its log holds only what follows %d", s.At, s.Base)

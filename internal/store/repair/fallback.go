@@ -2,11 +2,11 @@ package repair
 
 import (
 	"errors"
+	"holdout/internal/logpos"
 
 	"holdout/internal/cluster"
 	"holdout/internal/store/db"
 	"holdout/internal/store/storeconf"
-	"holdout/internal/voting"
 )
 
 // A store that is out of service may still have the last copy of a partition, and the log of whoever asks for it may
@@ -15,7 +15,7 @@ import (
 // has been salvaged. The asker checks the position, as with any source.
 
 // LastResort gives the database from which a store that does not serve can meet a request, or nil.
-func (s *Databases) LastResort(since voting.Index, wanted cluster.PartitionSet, d *db.DB, problem error) *db.DB {
+func (s *Databases) LastResort(since logpos.Index, wanted cluster.PartitionSet, d *db.DB, problem error) *db.DB {
 	old := s.fallback.Load()
 	switch {
 	case d == nil:
@@ -77,7 +77,7 @@ func (a *Repairer) closeFallback() error {
 
 // ownSalvage is what a rebuild that began now could fetch from the database that would then be the previous one.
 // A database with nothing wrong in any partition has none: that would be a copy for no known gain.
-func (a *Repairer) ownSalvage(old *db.DB, atLeast voting.Index) *db.Salvage {
+func (a *Repairer) ownSalvage(old *db.DB, atLeast logpos.Index) *db.Salvage {
 	var own *db.Salvage
 	switch fallback := a.databases.fallback.Load(); {
 	case old == nil || old.IsEmptyOrUnfinished():

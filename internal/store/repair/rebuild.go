@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"holdout/internal/logpos"
 	"sync/atomic"
 	"time"
 
@@ -14,7 +15,6 @@ import (
 	"holdout/internal/store/db"
 	"holdout/internal/store/storeconf"
 	"holdout/internal/store/transfer"
-	"holdout/internal/voting"
 )
 
 // A rebuild starts a new database at a peer's position, with all its partitions arriving. From then on the store
@@ -44,8 +44,8 @@ type Repairer struct {
 	progress  *transfer.Progress
 	openAgain func() error // opens the current database as a start does
 
-	base           voting.Index    // as the log last told
-	shown          voting.Position // by the log, in answer to the last report
+	base           logpos.Index    // as the log last told
+	shown          logpos.Position // by the log, in answer to the last report
 	nextCopy       time.Duration   // no attempt at a rebuild before this time
 	failedSurveys  int             // attempts in a row that found no source for some partition
 	inService      bool            // and so the previous database has been cleared away
@@ -62,7 +62,7 @@ func NewRepairer(env storeconf.Environment, layout *cluster.Live, self cluster.P
 }
 
 // HearLog notes the index after which the log has every entry, and the position that it has last shown the store.
-func (a *Repairer) HearLog(base voting.Index, shown voting.Position) { a.base, a.shown = base, shown }
+func (a *Repairer) HearLog(base logpos.Index, shown logpos.Position) { a.base, a.shown = base, shown }
 
 // IsSurveying reports whether the repairer is waiting for peers, which may take seconds. Any goroutine may ask.
 func (a *Repairer) IsSurveying() bool { return a.surveying.Load() }
@@ -136,7 +136,7 @@ func (a *Repairer) remedy(d *db.DB, problem error) (mend func() error) {
 // logHas reports whether the log has shown a position that the damaged database had reached. A log that has gone
 // back must not make the data again without its end. Until then the reports name the position, as those of a
 // sound store would: a log that has it answers with it, and one that lacks it does not lead.
-func (a *Repairer) logHas(had voting.Position) bool {
+func (a *Repairer) logHas(had logpos.Position) bool {
 	a.databases.reached.Store(&had)
 	return had.Index <= db.Genesis || a.shown == had
 }
@@ -260,7 +260,7 @@ func (a *Repairer) disposal(old *db.DB, sources transfer.Reliability) func() err
 	return a.Dir.SetAside
 }
 
-func (a *Repairer) keepForOperator(at voting.Position) func() error {
+func (a *Repairer) keepForOperator(at logpos.Position) func() error {
 	return func() error {
 		aside, err := a.Dir.KeepForOperator(a.Clock.Wall())
 		a.Log.Warn("keeping data that is not of the log's history", "position", at, "moved_to", aside)

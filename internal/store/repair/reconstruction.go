@@ -3,12 +3,12 @@ package repair
 import (
 	"context"
 	"errors"
+	"holdout/internal/logpos"
 
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/store/checkpoint"
 	"holdout/internal/store/db"
-	"holdout/internal/voting"
 )
 
 // A reconstruction runs in the background, because it reads the whole database, and a peer may come back meanwhile.
@@ -23,7 +23,7 @@ type reconstruction struct {
 
 // reconstruct begins a reconstruction unless one has begun. Once that has succeeded, it returns the remedy that installs it.
 // The damaged database is nil if the database did not open.
-func (a *Repairer) reconstruct(old *db.DB, receipt voting.Position) (mend func() error) {
+func (a *Repairer) reconstruct(old *db.DB, receipt logpos.Position) (mend func() error) {
 	if a.reconstruction == nil {
 		_, wanted := db.Assignment(a.layout.Current(), a.self, old)
 		if old != nil {
@@ -47,7 +47,7 @@ func (a *Repairer) reconstruct(old *db.DB, receipt voting.Position) (mend func()
 	return func() error { return checkpoint.StageReconstruction(a.Dir, job.from) }
 }
 
-func (a *Repairer) beginReconstruction(receipt voting.Position, wanted cluster.PartitionSet) *reconstruction {
+func (a *Repairer) beginReconstruction(receipt logpos.Position, wanted cluster.PartitionSet) *reconstruction {
 	ctx, cancel := context.WithCancel(context.Background())
 	job := &reconstruction{cancel: cancel, done: make(chan struct{})}
 	go func() {

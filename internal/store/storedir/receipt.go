@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"fmt"
 	"hash/crc32"
+	"holdout/internal/logpos"
 
 	"holdout/internal/storage/datadir"
-	"holdout/internal/voting"
 )
 
 // A receipt is a small file beside a database, which says how far into the log its last flush had come.
@@ -17,7 +17,7 @@ const (
 	markedReceiptTemplate = "%d %d %08x %016x\n"
 )
 
-func receiptFor(at voting.Position) []byte {
+func receiptFor(at logpos.Position) []byte {
 	index, term := uint64(at.Index), uint64(at.Term)
 	if mark := uint64(at.Mark); mark != 0 {
 		return fmt.Appendf(nil, markedReceiptTemplate, index, term, crc32.ChecksumIEEE(fmt.Append(nil, index, term, mark)), mark)
@@ -26,20 +26,20 @@ func receiptFor(at voting.Position) []byte {
 }
 
 // WriteReceipt durably replaces the receipt of the current database.
-func (s Dir) WriteReceipt(at voting.Position) error {
+func (s Dir) WriteReceipt(at logpos.Position) error {
 	return datadir.WriteFileOn(s.Files, s.Files.PathJoin(s.Current(), ReceiptFile), receiptFor(at))
 }
 
 // Receipt is how far the database in dir is known to have come. Release 1.0.0 wrote none.
-func (s Dir) Receipt(dir string) (at voting.Position, ok bool) {
+func (s Dir) Receipt(dir string) (at logpos.Position, ok bool) {
 	text, _ := datadir.ReadFileOn(s.Files, s.Files.PathJoin(dir, ReceiptFile))
 	return ParseReceipt(text)
 }
 
 // ParseReceipt decodes a receipt, and reports whether it is whole.
-func ParseReceipt(text []byte) (at voting.Position, ok bool) {
+func ParseReceipt(text []byte) (at logpos.Position, ok bool) {
 	if n, _ := fmt.Sscanf(string(text), "%d %d %x %x", &at.Index, &at.Term, new(uint32), &at.Mark); n < 3 || !bytes.Equal(text, receiptFor(at)) {
-		return voting.Position{}, false
+		return logpos.Position{}, false
 	}
 	return at, true
 }

@@ -4,12 +4,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"holdout/internal/logpos"
 	"io/fs"
 
 	"holdout/internal/api/storeapi"
 	"holdout/internal/storage/blockio"
 	"holdout/internal/storage/datadir"
-	"holdout/internal/voting"
 )
 
 // StagingPrefix begins the name of each staging database: one that is built beside the current one, to take its place.
@@ -17,7 +17,7 @@ const StagingPrefix = "stage-"
 
 // StagingPath is named for the era's end too. An attempt that was given up may have had the same number as one
 // that ends elsewhere: both were made within a second, or by a clock that is behind the last era.
-func (s Dir) StagingPath(era uint64, end voting.Index) string {
+func (s Dir) StagingPath(era uint64, end logpos.Index) string {
 	return s.Files.PathJoin(s.Root, fmt.Sprint(StagingPrefix, era, "-", end))
 }
 

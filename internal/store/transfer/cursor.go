@@ -8,8 +8,8 @@ import (
 	"holdout/internal/codec"
 	"holdout/internal/engine"
 	"holdout/internal/keyhash"
+	"holdout/internal/logpos"
 	"holdout/internal/store/db"
-	"holdout/internal/voting"
 )
 
 // A partition arrives while the store follows the log. From some index on, its effects are applied like any others,
@@ -73,7 +73,7 @@ func readCursor(r *codec.Reader) cursor {
 // received is the state of an arriving partition. It is saved with each chunk.
 type received struct {
 	cursor
-	exactFrom voting.Index // the highest that any chunk was read at
+	exactFrom logpos.Index // the highest that any chunk was read at
 	bytes     uint64       // received, up to the cursor
 }
 
@@ -84,7 +84,7 @@ func (state received) append(b []byte) []byte {
 // receivedOf reads how far a partition has come. It is zero if nothing has.
 func receivedOf(d *db.DB, p cluster.Partition) (state received, err error) {
 	err = d.ReadProgress(p, func(in *codec.Reader) {
-		state = received{cursor: readCursor(in), exactFrom: voting.Index(in.Uint()), bytes: in.Uint()}
+		state = received{cursor: readCursor(in), exactFrom: logpos.Index(in.Uint()), bytes: in.Uint()}
 	})
 	return state, err
 }

@@ -10,9 +10,9 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
 	"holdout/internal/format"
+	"holdout/internal/logpos"
 	"holdout/internal/store/dataset"
 	"holdout/internal/store/db"
-	"holdout/internal/voting"
 )
 
 // A partition that is damaged in every copy is patched together from what each can still read.
@@ -194,7 +194,7 @@ func (s *Peers) provePatch(ctx context.Context, q request, copies []cluster.Proc
 func (s *Peers) MayPatch() bool { return s.layout.Current().Format >= format.Second }
 
 // SurveyForPatches is survey for when damaged copies have to complete each other. It counts the store's own, if there is one.
-func (s *Peers) SurveyForPatches(ctx context.Context, wanted cluster.PartitionSet, own *db.Salvage, atLeast voting.Index) (lowest db.AppliedState, err error) {
+func (s *Peers) SurveyForPatches(ctx context.Context, wanted cluster.PartitionSet, own *db.Salvage, atLeast logpos.Index) (lowest db.AppliedState, err error) {
 	answers := slices.Collect(s.AskAll(ctx, s.PossibleSources(wanted, true), atLeast))
 	if own != nil {
 		answers = append(answers, Answer{Peer: s.self, Offer: Offer{At: own.At, Partitions: own.Sound}})

@@ -9,9 +9,9 @@ import (
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
+	"holdout/internal/logpos"
 	"holdout/internal/store/db"
 	"holdout/internal/store/storeconf"
-	"holdout/internal/voting"
 )
 
 // pull is the fetching of the rest of one partition from one source.
@@ -23,7 +23,7 @@ type pull struct {
 	copies        []cluster.Process // instead, to patch it together from
 	partition     cluster.Partition
 	incarnation   uint32
-	since         voting.Index
+	since         logpos.Index
 	move          bool
 	began         time.Duration
 	cancel        context.CancelFunc

@@ -10,9 +10,9 @@ import (
 	"holdout/internal/api/storeapi"
 	"holdout/internal/cluster"
 	"holdout/internal/format"
+	"holdout/internal/logpos"
 	"holdout/internal/store/db"
 	"holdout/internal/store/storeconf"
-	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -30,9 +30,9 @@ var errFull = errors.New("it is sending all the partitions that it can")
 // SenderHost is what a sender needs to know of its store.
 type SenderHost interface {
 	// ServingAt returns the database in use after a short wait for an index, and the reason if it does not serve.
-	ServingAt(ctx context.Context, index voting.Index, patience time.Duration) (*db.DB, error)
+	ServingAt(ctx context.Context, index logpos.Index, patience time.Duration) (*db.DB, error)
 	// LastResort returns a database that can still be copied from while the store does not serve, or nil.
-	LastResort(since voting.Index, wanted cluster.PartitionSet, d *db.DB, problem error) *db.DB
+	LastResort(since logpos.Index, wanted cluster.PartitionSet, d *db.DB, problem error) *db.DB
 	// Busy reports whether the leader has lately been reading from the store.
 	Busy() bool
 	// Report returns what the store tells the logs.

@@ -13,10 +13,10 @@ import (
 	"holdout/internal/api/storeapi"
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
+	"holdout/internal/logpos"
 	"holdout/internal/net/transport"
 	"holdout/internal/storage/backupfile"
 	"holdout/internal/store/db"
-	"holdout/internal/voting"
 )
 
 // A stream between stores carries any number of requests, one after another:
@@ -107,7 +107,7 @@ func (s *stream) receiveUpTo(most uint32) (*codec.Reader, error) {
 
 // request asks for an offer or, if pull is set, for a partition.
 type request struct {
-	since     voting.Index // nothing from before this index is of use
+	since     logpos.Index // nothing from before this index is of use
 	pull      bool
 	partition cluster.Partition
 	move      bool // it is to share the source's rate for moves
@@ -124,7 +124,7 @@ func (q request) encode() []byte {
 }
 
 // askForOffer sets the flag without which release 1.1.0 leaves the recoverable ranges out of an offer at format.First.
-func askForOffer(since voting.Index) request { return request{since: since, move: true} }
+func askForOffer(since logpos.Index) request { return request{since: since, move: true} }
 
 // wholePartitions is the partition that the request needs all of, if there is one.
 func (q request) wholePartitions() (set cluster.PartitionSet) {
@@ -135,7 +135,7 @@ func (q request) wholePartitions() (set cluster.PartitionSet) {
 }
 
 func decodeRequest(r *codec.Reader) (request, error) {
-	q := request{since: voting.Index(r.Uint()), pull: r.Bool(), partition: cluster.Partition(r.Byte()), move: r.Bool(), cursor: readCursor(r)}
+	q := request{since: logpos.Index(r.Uint()), pull: r.Bool(), partition: cluster.Partition(r.Byte()), move: r.Bool(), cursor: readCursor(r)}
 	if r.Len() > 0 {
 		if q.patch = patchMode(r.Byte()); q.patch != patchForReal && q.patch != patchDryRun {
 			r.Fail()
@@ -206,7 +206,7 @@ func (s *stream) receiveOffer() (Offer, error) {
 	o := Offer{At: db.ReadAppliedState(r), Partitions: cluster.ReadPartitionSet(r), Durable: cluster.ReadPartitionSet(r)}
 	o.bytesEach, o.archive, o.busy = r.Uint(), r.Uint(), r.Bool()
 	for r.Len() > 0 {
-		o.Ranges = append(o.Ranges, storeapi.RecoverableRange{From: voting.Index(r.Uint()), Through: backupfile.Moment{Index: voting.Index(r.Uint())}, Partitions: cluster.ReadPartitionSet(r)})
+		o.Ranges = append(o.Ranges, storeapi.RecoverableRange{From: logpos.Index(r.Uint()), Through: backupfile.Moment{Index: logpos.Index(r.Uint())}, Partitions: cluster.ReadPartitionSet(r)})
 	}
 	return o, r.Finish()
 }
@@ -214,22 +214,22 @@ func (s *stream) receiveOffer() (Offer, error) {
 // chunkHead starts a chunk of a partition. Records follow to the end of the frame.
 type chunkHead struct {
 	partition cluster.Partition
-	at        voting.Index // that the records were read at
+	at        logpos.Index // that the records were read at
 	next      cursor
-	term      voting.Term // of that index, since format.Second
-	mark      voting.Mark
+	term      logpos.Term // of that index, since format.Second
+	mark      logpos.Mark
 }
 
 // termFollows is a one in two bytes, with which no number is ever written.
 const termFollows = "\x81\x00"
 
-func (h chunkHead) position() voting.Position {
-	return voting.Position{Term: h.term, Index: h.at, Mark: h.mark}
+func (h chunkHead) position() logpos.Position {
+	return logpos.Position{Term: h.term, Index: h.at, Mark: h.mark}
 }
 
 func (h chunkHead) append(b []byte) []byte {
 	if b = append(codec.AppendBool(b, false), byte(h.partition)); h.term != 0 {
-		b = codec.AppendUint(voting.AppendMark(append(b, termFollows...), h.mark), h.term)
+		b = codec.AppendUint(logpos.AppendMark(append(b, termFollows...), h.mark), h.term)
 	}
 	return h.next.append(codec.AppendUint(b, h.at))
 }
@@ -241,8 +241,8 @@ func (s *stream) receiveChunk() (chunkHead, *codec.Reader, error) {
 	}
 	h := chunkHead{partition: cluster.Partition(r.Byte())}
 	if r.Skip(termFollows) {
-		h.mark, h.term = voting.ReadMark(r), voting.Term(r.Uint())
+		h.mark, h.term = logpos.ReadMark(r), logpos.Term(r.Uint())
 	}
-	h.at, h.next = voting.Index(r.Uint()), readCursor(r)
+	h.at, h.next = logpos.Index(r.Uint()), readCursor(r)
 	return h, r, r.Err()
 }

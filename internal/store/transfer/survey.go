@@ -9,10 +9,10 @@ import (
 	"strings"
 
 	"holdout/internal/cluster"
+	"holdout/internal/logpos"
 	"holdout/internal/net/transport"
 	"holdout/internal/store/db"
 	"holdout/internal/store/storeconf"
-	"holdout/internal/voting"
 )
 
 // Answer is what a peer said when it was asked for an offer.
@@ -60,7 +60,7 @@ func (s *Peers) PossibleSources(partitions cluster.PartitionSet, failed bool) []
 }
 
 // AskAll asks peers at once, and gives their answers as they come. An offer from before the index counts as a refusal.
-func (s *Peers) AskAll(ctx context.Context, asked []cluster.Process, atLeast voting.Index) iter.Seq[Answer] {
+func (s *Peers) AskAll(ctx context.Context, asked []cluster.Process, atLeast logpos.Index) iter.Seq[Answer] {
 	return func(yield func(Answer) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
@@ -82,8 +82,8 @@ func (s *Peers) AskAll(ctx context.Context, asked []cluster.Process, atLeast vot
 
 // Survey asks peers at once, until they have offered all the wanted partitions from
 // an index on. It gives an applied state that none of those offers is before, and the worst reliability among them.
-func (s *Peers) Survey(ctx context.Context, asked []cluster.Process, wanted cluster.PartitionSet, atLeast voting.Index) (lowest db.AppliedState, worst Reliability, err error) {
-	lowest = db.AppliedState{Position: voting.Position{Index: db.Latest}}
+func (s *Peers) Survey(ctx context.Context, asked []cluster.Process, wanted cluster.PartitionSet, atLeast logpos.Index) (lowest db.AppliedState, worst Reliability, err error) {
+	lowest = db.AppliedState{Position: logpos.Position{Index: db.Latest}}
 	var refusals []string
 	for a := range s.AskAll(ctx, asked, atLeast) {
 		if a.Refusal != nil {
@@ -104,14 +104,14 @@ func (s *Peers) Survey(ctx context.Context, asked []cluster.Process, wanted clus
 	return db.AppliedState{}, SourceDurable, errNoSource(wanted, atLeast, refusals)
 }
 
-func errNoSource(partitions cluster.PartitionSet, atLeast voting.Index, refusals []string) error {
+func errNoSource(partitions cluster.PartitionSet, atLeast logpos.Index, refusals []string) error {
 	slices.Sort(refusals)
 	return fmt.Errorf("no other site can supply %d of its partitions from index %d on; bring back one that holds them (%s)",
 		partitions.Len(), atLeast, strings.Join(refusals, "; "))
 }
 
 // ask gets a peer's offer. The peer waits a moment if it is not yet at the index.
-func (s *Peers) ask(ctx context.Context, peer cluster.Process, index voting.Index) Answer {
+func (s *Peers) ask(ctx context.Context, peer cluster.Process, index logpos.Index) Answer {
 	ctx, cancel := context.WithTimeout(ctx, s.Tuning.CopyStall)
 	defer cancel()
 	a := Answer{Peer: peer}

@@ -11,6 +11,7 @@ package policy
 import (
 	"cmp"
 	"fmt"
+	"holdout/internal/voting/quorum"
 	"slices"
 	"time"
 
@@ -154,7 +155,7 @@ const mostDoubtful = 8
 
 // arrange finds the seats with the fewest fatal losses, and then the most copies, among those that
 // serve all the demand that can reach the leader. So no voter's link may be too thin for the log.
-func (g *graph) arrange(leader host, now voting.Half, eligible hosts) arrangement {
+func (g *graph) arrange(leader host, now quorum.Half, eligible hosts) arrangement {
 	all := eligible&g.usable(leader) | one(leader)
 	a := arrangement{
 		leader: leader, seated: all, fatal: g.fatalLosses(g.voting(leader, all)),

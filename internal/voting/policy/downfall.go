@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"holdout/internal/voting/quorum"
 	"slices"
 	"time"
 
@@ -13,13 +14,13 @@ import (
 //
 // The answer errs only on the low side. It counts on no host that the leader doubts, and on no
 // repair: no site is taken back, no link heals, and no hole is filled.
-func Downfall(s voting.Survey, covers func(voting.HostSet) bool) []voting.Host {
+func Downfall(s voting.Survey, covers func(quorum.HostSet) bool) []quorum.Host {
 	return downfall(s, nil, covers)
 }
 
 // RegionDownfall is Downfall where each loss is of a whole region, with its witnesses and gateways, or of a site
 // that is in none of them. Each is given by one of its hosts. It is never longer than the Downfall of sites.
-func RegionDownfall(s voting.Survey, regions []voting.HostSet, covers func(voting.HostSet) bool) []voting.Host {
+func RegionDownfall(s voting.Survey, regions []quorum.HostSet, covers func(quorum.HostSet) bool) []quorum.Host {
 	if len(regions) == 0 {
 		return Downfall(s, covers)
 	}
@@ -78,15 +79,15 @@ func graphAt(s voting.Survey, demand, margin float64) *graph {
 const steadiestLog = 200 * time.Millisecond
 
 // Without is the survey once a host has been taken out of service in good order.
-func Without(s voting.Survey, h voting.Host) voting.Survey {
+func Without(s voting.Survey, h quorum.Host) voting.Survey {
 	s.Fit &^= one(h)
-	s.Voters, s.Outgoing = s.Regions.Seat(s.Voters.Sites&s.Fit, s.Voters.Panel&s.Fit&^s.Sites), voting.Half{}
+	s.Voters, s.Outgoing = s.Regions.Seat(s.Voters.Sites&s.Fit, s.Voters.Panel&s.Fit&^s.Sites), quorum.Half{}
 	return s
 }
 
 // situation is a point in a series of losses.
 type situation struct {
-	voters, outgoing voting.Half
+	voters, outgoing quorum.Half
 	alive, suspects  hosts
 }
 

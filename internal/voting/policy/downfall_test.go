@@ -1,6 +1,8 @@
 package policy
 
 import (
+	"holdout/internal/voting/linkstat"
+	"holdout/internal/voting/quorum"
 	"slices"
 	"testing"
 	"time"
@@ -37,13 +39,13 @@ func TestDownfall(t *testing.T) {
 	halves := func(sites hosts) bool { return sites.Has(1) || sites.Has(2) && sites.Has(3) }
 	unwitnessed := Without(sound(40, 1), 41) // its gateway still runs
 	dying, holed := sound(3, 3), sound(3, 3)
-	dying.Fit, holed.Holed = dying.Fit&^one(3), voting.Hosts(2, 3)
+	dying.Fit, holed.Holed = dying.Fit&^one(3), quorum.Hosts(2, 3)
 	// Site 3 reaches every witness, and no gateway.
 	stranded := sound(5, 3)
 	stranded.Reach[3] = voting.Reach{Hears: stranded.Fit, Links: stranded.Reach[3].Links}
 	// If 2 were voted out before 3, and then 1 were lost, 3 and 4 would be left, which cannot hear each other.
 	uneven := sound(4, 2)
-	uneven.Holed = voting.Hosts(2, 3)
+	uneven.Holed = quorum.Hosts(2, 3)
 	cut(uneven, 3, 4)
 	sluggish := sound(3, 3)
 	sluggish.Disks = map[host]time.Duration{3: 300 * time.Millisecond}
@@ -56,17 +58,17 @@ func TestDownfall(t *testing.T) {
 		}
 	}
 	paused, resending := sound(2, 1), sound(2, 1)
-	paused.Reach[1].Links[0].Loss = voting.SlightLoss
-	resending.Reach[1].Links[0].Loss, resending.Reach[2].Links[0].Loss = voting.SlightLoss, voting.SlightLoss
+	paused.Reach[1].Links[0].Loss = linkstat.SlightLoss
+	resending.Reach[1].Links[0].Loss, resending.Reach[2].Links[0].Loss = linkstat.SlightLoss, linkstat.SlightLoss
 	// Site 2 has two sound witnesses, but their gateways are down.
 	unproven := sound(2, 3)
 	for site, reach := range unproven.Reach {
 		reach.Gateways = one(3)
 		unproven.Reach[site] = reach
 	}
-	unproven.Reach[2].Links[1].Loss = voting.DoubtfulLoss
+	unproven.Reach[2].Links[1].Loss = linkstat.DoubtfulLoss
 	riddled := sound(20, 3)
-	riddled.Holed = riddled.Sites &^ voting.Hosts(1, 2)
+	riddled.Holed = riddled.Sites &^ quorum.Hosts(1, 2)
 	for name, test := range map[string]struct {
 		voting.Survey
 		covers func(hosts) bool
@@ -86,7 +88,7 @@ func TestDownfall(t *testing.T) {
 		"a link that may be kept":            {marginal, anyCopy, 2},
 		"a witness that missed one probe":    {spoiled(func(l *voting.Link) { l.Loss = 3 }), anyCopy, 2},
 		"a witness behind a lossy link":      {spoiled(func(l *voting.Link) { l.Loss = 12 }), anyCopy, 1},
-		"a link that is not proven":          {spoiled(func(l *voting.Link) { l.Loss = voting.DoubtfulLoss }), anyCopy, 1},
+		"a link that is not proven":          {spoiled(func(l *voting.Link) { l.Loss = linkstat.DoubtfulLoss }), anyCopy, 1},
 		"no proven link to a gateway":        {unproven, anyCopy, 1},
 		"a site that pauses now and then":    {paused, anyCopy, 2},
 		"a link that keeps resending":        {resending, anyCopy, 1},

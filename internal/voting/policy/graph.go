@@ -2,14 +2,16 @@ package policy
 
 import (
 	"fmt"
+	"holdout/internal/voting/linkstat"
+	"holdout/internal/voting/quorum"
 	"time"
 
 	"holdout/internal/voting"
 )
 
 type (
-	host  = voting.Host
-	hosts = voting.HostSet
+	host  = quorum.Host
+	hosts = quorum.HostSet
 )
 
 const (
@@ -19,7 +21,7 @@ const (
 	lossiest = 20
 	// steadiestLink is the highest percentage that Downfall counts on: one probe of the last thirty. The estimate of a link
 	// that loses a fifth of its packets wavers down to a third of that, and a few percent can stall it for a second.
-	steadiestLink = voting.DoubtfulLoss - 1
+	steadiestLink = linkstat.DoubtfulLoss - 1
 	// heartbeats is the bytes a second that a witness is sent once it has a seat. Until then, a thinner link looks quick.
 	heartbeats = 1500
 	// headroom is the margin by which a link must carry the log for a site to get a seat, as against keeping one.
@@ -34,16 +36,16 @@ const (
 type graph struct {
 	*voting.Survey
 	quick  hosts                     // whose disks sync in time
-	joined [voting.MaxHost + 1]hosts // by site: whom it can exchange votes and heartbeats with, and itself
-	feeds  [voting.MaxHost + 1]hosts // by site: those of them to which its link also carries the log
-	ample  [voting.MaxHost + 1]hosts // by site: those of them whose link also has headroom, both ways
-	served [voting.MaxHost + 1]int   // by site: 2 for each entry point that it could serve in full, and 1 for each in part
+	joined [quorum.MaxHost + 1]hosts // by site: whom it can exchange votes and heartbeats with, and itself
+	feeds  [quorum.MaxHost + 1]hosts // by site: those of them to which its link also carries the log
+	ample  [quorum.MaxHost + 1]hosts // by site: those of them whose link also has headroom, both ways
+	served [quorum.MaxHost + 1]int   // by site: 2 for each entry point that it could serve in full, and 1 for each in part
 	// entries is the entry points with a gateway that some site hears.
 	entries hosts
-	serves  [voting.MaxHost + 1]hosts // by site: the entry points that it could serve, in full or in part
+	serves  [quorum.MaxHost + 1]hosts // by site: the entry points that it could serve, in full or in part
 	// witnessOnly is the entry points that are known never to have a gateway.
 	witnessOnly hosts
-	fatal       map[voting.Half]losses // remembers fatalLosses
+	fatal       map[quorum.Half]losses // remembers fatalLosses
 }
 
 // newGraph counts only on what is better than the limits by a factor of margin.
@@ -52,7 +54,7 @@ type graph struct {
 // in part, but a promise counts on none that is unproven or loses probes, or is known to be a trickle in either direction, or to carry only some requests.
 func newGraph(s *voting.Survey, margin float64) *graph {
 	wary := margin > 1
-	g := &graph{Survey: s, quick: ^hosts(0), fatal: map[voting.Half]losses{}}
+	g := &graph{Survey: s, quick: ^hosts(0), fatal: map[quorum.Half]losses{}}
 	for h, latency := range s.Disks {
 		if latency > time.Duration(float64(slowest)/margin) {
 			g.quick &^= one(h)
@@ -63,13 +65,13 @@ func newGraph(s *voting.Survey, margin float64) *graph {
 		g.joined[site], g.feeds[site], g.ample[site] = one(site), one(site), one(site)
 		for _, l := range reach.Links {
 			l, answers := g.bothEnds(site, l), reach.Hears.Has(l.To)
-			if margin < 1 && l.Loss >= voting.DoubtfulLoss { // the limit of such a link shows only at times
+			if margin < 1 && l.Loss >= linkstat.DoubtfulLoss { // the limit of such a link shows only at times
 				l.Capacity = voting.Capacity{}
 			}
 			timely := g.timely(site, l, margin) && (g.Sites.Has(l.To) || carries(l.Capacity.Out, heartbeats, 1))
 			trickles := wary && !(carries(l.Capacity.Out, voting.Trickle, 1) && carries(l.Capacity.In, voting.Trickle, 1))
 			// A host that pauses looks lossy from the other end only, and a link that resends from both.
-			lossy := l.Loss > steadiestLink || min(l.Loss, g.link(l.To, site).Loss) >= voting.SlightLoss
+			lossy := l.Loss > steadiestLink || min(l.Loss, g.link(l.To, site).Loss) >= linkstat.SlightLoss
 			if wary && lossy || trickles {
 				continue
 			}
@@ -183,7 +185,7 @@ func mbits(bytes uint64) float64 { return float64(bytes) * 8 / 1e6 }
 
 func (g *graph) name(h host) string { return g.Named(one(h)) }
 
-func one(h host) hosts { return voting.Hosts(h) }
+func one(h host) hosts { return quorum.Hosts(h) }
 
 func where(set hosts, keep func(host) bool) (kept hosts) {
 	for h := range set.All() {

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"holdout/internal/voting/quorum"
 	"maps"
 
 	"holdout/internal/voting"
@@ -8,7 +9,7 @@ import (
 
 // For gives the policy of a cluster in which some entry points have only a witness.
 // No client is there, so the distance to those does not count when a leader is chosen.
-func For(witnessOnly voting.HostSet) voting.Policy {
+func For(witnessOnly quorum.HostSet) voting.Policy {
 	return func(s *voting.Survey) voting.Advice { return advise(s, witnessOnly) }
 }
 
@@ -17,7 +18,7 @@ func (g *graph) voting(leader host, seated hosts) hosts {
 	return g.Regions.Voting(seated&g.Sites, one(leader)) | seated&^g.Sites
 }
 
-func (g *graph) seat(seated hosts) voting.Half {
+func (g *graph) seat(seated hosts) quorum.Half {
 	return g.Regions.Seat(seated&g.Sites, seated&^g.Sites)
 }
 
@@ -41,7 +42,7 @@ func (g *graph) fewestWitnesses(leader host, seated hosts) int {
 
 // SurplusWitnesses is the healthy witnesses that the leader keeps off the panel on purpose,
 // because with one more seat a region would hold so much of it that its loss would stop writes.
-func SurplusWitnesses(s voting.Survey) voting.HostSet {
+func SurplusWitnesses(s voting.Survey) quorum.HostSet {
 	if len(s.Regions) == 0 || s.Leader == 0 {
 		return 0
 	}
@@ -56,7 +57,7 @@ func (g *graph) crowds(leader host, seated hosts, witness host) bool {
 }
 
 // AfterLosing is the survey just after some places have been lost at once, gateways included, and before the leader has acted.
-func AfterLosing(s voting.Survey, lost voting.HostSet) voting.Survey {
+func AfterLosing(s voting.Survey, lost quorum.HostSet) voting.Survey {
 	s.Fit &^= lost
 	return withoutGateways(s, lost)
 }
@@ -71,7 +72,7 @@ func withoutGateways(s voting.Survey, entries hosts) voting.Survey {
 }
 
 // Planned is the survey of a cluster in which nothing is wrong, once its leader has arranged the seats.
-func Planned(sites, witnesses, witnessOnly voting.HostSet, regions voting.Regions) voting.Survey {
+func Planned(sites, witnesses, witnessOnly quorum.HostSet, regions quorum.Regions) voting.Survey {
 	s := withoutGateways(Sound(regions.Voting(sites, 0), witnesses), witnessOnly)
 	s.Regions = regions
 	g := newGraph(&s, 1)

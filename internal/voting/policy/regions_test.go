@@ -2,6 +2,7 @@ package policy
 
 import (
 	"fmt"
+	"holdout/internal/voting/quorum"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -15,7 +16,7 @@ import (
 type layout struct {
 	sites, witnesses, witnessOnly hosts
 	all                           []hosts        // every region
-	shared                        voting.Regions // those of two places or more
+	shared                        quorum.Regions // those of two places or more
 }
 
 // layOut numbers the sites first, so that they rank in the order of the words.
@@ -70,7 +71,7 @@ func TestNoRegionKeepsMostOfThePanel(t *testing.T) {
 	if len(RegionDownfall(s, l.all, anySite)) != 1 || len(Advise(&s).Without) != 1 {
 		t.Errorf("with every witness seated, the advice is %v", Advise(&s).Without)
 	}
-	if surplus := SurplusWitnesses(l.planned()); surplus != voting.Hosts(4) {
+	if surplus := SurplusWitnesses(l.planned()); surplus != quorum.Hosts(4) {
 		t.Errorf("the surplus witnesses are %v", surplus)
 	}
 	dead := l.planned()
@@ -91,7 +92,7 @@ func TestTheLastRegionKeepsTwoWitnessesWhereverTheyAre(t *testing.T) {
 func TestTwinsWelcomeAFarSite(t *testing.T) {
 	l := layOut("sse se w")
 	s := withoutGateways(Sound(l.sites, l.witnesses), l.witnessOnly)
-	s.Leader, s.Regions, s.Contenders = 2, l.shared, voting.Hosts(1, 2)
+	s.Leader, s.Regions, s.Contenders = 2, l.shared, quorum.Hosts(1, 2)
 	s.Voters = l.shared.Seat(s.Contenders, l.witnesses)
 	if advice := Advise(&s); len(advice.Without)+len(advice.Rivals) > 0 {
 		t.Errorf("the advice is %+v", advice)
@@ -125,7 +126,7 @@ func (l layout) settled(lost, voters hosts) voting.Survey {
 }
 
 // survivesAny tries every series of so many losses, each of a region or of one site, and describes one that stops writes.
-func (l layout) survivesAny(losses int, lost hosts, voters voting.Half) error {
+func (l layout) survivesAny(losses int, lost hosts, voters quorum.Half) error {
 	victims := slices.Clone(l.all)
 	for h := range l.sites.All() {
 		victims = append(victims, one(h))

@@ -1,11 +1,13 @@
 package policy
 
+import "holdout/internal/voting/quorum"
+
 import "holdout/internal/voting"
 
 // Sound is the survey of a cluster in which all of these hosts have seats, and nothing is wrong.
-func Sound(sites, witnesses voting.HostSet) voting.Survey {
+func Sound(sites, witnesses quorum.HostSet) voting.Survey {
 	all := sites | witnesses
-	s := voting.Survey{Voters: voting.Seat(sites, witnesses), Sites: sites, Fit: all, Eligible: all, Contenders: sites, Reach: map[host]voting.Reach{}}
+	s := voting.Survey{Voters: quorum.Seat(sites, witnesses), Sites: sites, Fit: all, Eligible: all, Contenders: sites, Reach: map[host]voting.Reach{}}
 	for site := range sites.All() {
 		reach := voting.Reach{Hears: all, Gateways: witnesses, Whole: true}
 		for h := range (all &^ one(site)).All() {
