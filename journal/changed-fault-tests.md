@@ -644,3 +644,11 @@ That cause comes from reading; the failure was not reproduced. The test now wait
 
 **A second reader finds both tests that use `holdBack` as strict as before.** Only the wait before the clock's jump has changed, and it waits on a connection of its own, so it cannot date the command itself.
 With the gateway's call of `Observe` taken out, the test of a forgotten id failed five times in five, with TLS and without, both before the change and after it. Without that fault, both tests passed ten times in ten.
+
+## Tests that depended on luck or on the machine's speed
+
+These changes await a second reader.
+
+| test | what was wrong | change | why it is as strict |
+|---|---|---|---|
+| `load.TestAnHonestBankPassesEveryKindOfLoadAgainAndAgain` | The load itself. Top-ups of the hot payer ignored the 40% that a hold gives back, so with half the payments as holds the payer gained 4 cents a payment. Each of the test's ten further tries inherited that balance, and was less likely to see NOFUNDS than the last | Top-ups allow for holds, and begin only after the first refusal. The test's loop of tries is gone | It demands the same counts, now of its first run |

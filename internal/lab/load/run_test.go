@@ -36,10 +36,7 @@ func TestAnHonestBankPassesEveryKindOfLoadAgainAndAgain(t *testing.T) {
 	t.Parallel()
 	o := optionsFor(t, newBank())
 	o.Holds, o.HotPayer, o.HotPayee, o.Duration, o.RollCall = 0.5, 0.33, 0.1, time.Second, true
-	report := mustPass(t, o)
-	for tries := 0; report.Counts.NoFunds == 0 && tries < 10; tries++ { // the hot payer may be topped up in time, by luck
-		report = mustPass(t, o)
-	}
+	report := mustPass(t, o) // the hot payer starts empty, so its first payment is always refused
 	c := report.Counts
 	if min(c.Transfers, c.Holds, c.Captures, c.Releases, c.Expiries, c.NoFunds, c.Sets, c.Gets) == 0 || c.Holds != c.Captures+c.Releases+c.Expiries {
 		t.Errorf("counts: %+v", c)

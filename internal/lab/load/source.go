@@ -54,7 +54,7 @@ func newSource(r *run, entry int, route route, writeRate, readRate float64) *sou
 	gap := float64(time.Second) / rate
 	return &source{
 		run: r, entry: entry, route: route, gap: gap, writeShare: writeRate / rate, next: gap * rand.Float64(),
-		figures: newFigures(&r.Options), traffic: newTraffic(&r.Options, r.hotSeed),
+		figures: newFigures(&r.Options), traffic: newTraffic(&r.Options, &r.hot),
 	}
 }
 
@@ -184,6 +184,9 @@ func (s *source) attempted(r *Request) {
 	case r.Kind == Lookup && r.Outcome == Answered && r.Text == "held":
 		s.later(&s.lookups, r, r.Done+lookupAgain)
 		return
+	}
+	if r.Outcome == NoFunds && r.From == HotPayer {
+		s.run.hot.payerRanDry.Store(true)
 	}
 	switch err := s.run.conclude(r); {
 	case err != nil:

@@ -3,12 +3,13 @@ package load
 import (
 	cryptorand "crypto/rand"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 )
 
 // The first accounts are set aside, and take part only when they are hot.
 const (
-	// HotPayer is opened empty, and topped up a little more slowly than it pays.
+	// HotPayer is opened empty. Once it has run dry, it is topped up a little more slowly than it pays.
 	HotPayer Account = iota
 	// HotPayee only receives.
 	HotPayee
@@ -18,8 +19,8 @@ const (
 const (
 	openingBalance = 1_000_000
 	maxAmount      = 100
-	// One in topUpEvery of the hot payer's payments is to it instead, and
-	// topUpFactor times as large. So about one in nine of the others is refused.
+	// One in topUpEvery of the hot payer's payments is to it instead, and topUpFactor
+	// times what a payment costs it. So about one in nine of the others is refused.
 	topUpEvery  = 10
 	topUpFactor = 8
 	// Of ten holds, one expires, two are released, two are captured in part and five whole.
@@ -33,18 +34,26 @@ func openingBalanceOf(a Account) int64 {
 	return openingBalance
 }
 
+// hotAccounts is what all the traffic of one run shares.
+type hotAccounts struct {
+	merchantSeed uint64
+	// payerRanDry is set when the hot payer is first refused. It gets no top-up until then,
+	// so every run brings it to zero, whatever earlier runs have left in it.
+	payerRanDry atomic.Bool
+}
+
 // traffic makes up requests. It is not safe for concurrent use.
 type traffic struct {
 	*Options
-	random  *rand.Rand
-	roll    *roll
-	hotSeed uint64 // the same throughout a run
+	random *rand.Rand
+	roll   *roll
+	hot    *hotAccounts
 }
 
-func newTraffic(o *Options, hotSeed uint64) *traffic {
+func newTraffic(o *Options, hot *hotAccounts) *traffic {
 	var seed [32]byte
 	cryptorand.Read(seed[:]) // never fails
-	return &traffic{o, rand.New(rand.NewChaCha8(seed)), newRoll(), hotSeed}
+	return &traffic{o, rand.New(rand.NewChaCha8(seed)), newRoll(), hot}
 }
 
 func (t *traffic) chance(share float64) bool { return share > 0 && t.random.Float64() < share }
@@ -74,7 +83,7 @@ func (t *traffic) partner(a Account) Account {
 func (t *traffic) merchant(at time.Duration) Account {
 	retired := uint64(at.Seconds() / t.MerchantLife.Seconds() * float64(t.Merchants))
 	var scramble rand.PCG
-	scramble.Seed(t.hotSeed, retired+t.random.Uint64N(uint64(t.Merchants)))
+	scramble.Seed(t.hot.merchantSeed, retired+t.random.Uint64N(uint64(t.Merchants)))
 	return t.ordinary(scramble.Uint64())
 }
 
@@ -92,8 +101,8 @@ func (t *traffic) payment(r *Request) {
 	}
 	r.From = t.partner(r.To)
 	if t.chance(t.HotPayer) {
-		if t.random.IntN(topUpEvery) == 0 {
-			r.From, r.To, r.Amount = t.partner(HotPayer), HotPayer, r.Amount*topUpFactor
+		if t.hot.payerRanDry.Load() && t.random.IntN(topUpEvery) == 0 {
+			r.From, r.To, r.Amount = t.partner(HotPayer), HotPayer, t.topUp(r.Amount)
 			return
 		}
 		if r.From = HotPayer; t.Circle > 0 && int(r.To) >= t.Circle {
@@ -103,6 +112,13 @@ func (t *traffic) payment(r *Request) {
 	if t.chance(t.Holds) {
 		r.Kind, r.Expires = Hold, t.random.IntN(allHolds) < expiringHolds
 	}
+}
+
+// topUp is what the hot payer receives in place of a payment of amount. It allows for what
+// holds give back. Otherwise the payer would grow rich once 28% of the payments were holds.
+func (t *traffic) topUp(amount int64) int64 {
+	const givenBack = (expiringHolds + releasedHolds + partialHolds/2.0) / allHolds
+	return int64(float64(amount*topUpFactor) * (1 - t.Holds*givenBack))
 }
 
 // settlement turns a Capture of nothing yet into a hold's last step.

@@ -2,6 +2,7 @@ package load
 
 import (
 	"math"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -12,7 +13,8 @@ func TestTrafficHasTheSharesAskedFor(t *testing.T) {
 	const samples = 100_000
 	o := DefaultOptions()
 	o.Accounts, o.HotPayer = 40_000_000, 1.0/3
-	traffic := newTraffic(&o, 1)
+	traffic := newTraffic(&o, &hotAccounts{merchantSeed: 1})
+	traffic.hot.payerRanDry.Store(true)
 	ids, credits := map[ID]bool{}, map[Account]int{}
 	var onHotPayer, wide, toMerchants, merchants int
 	for range samples {
@@ -39,6 +41,37 @@ func TestTrafficHasTheSharesAskedFor(t *testing.T) {
 	for range 100 {
 		if credits[traffic.merchant(o.MerchantLife+time.Second)] > 100 {
 			t.Fatal("a merchant outlived its time")
+		}
+	}
+}
+
+func TestTheHotPayerKeepsRunningDryAtAnyShareOfHolds(t *testing.T) {
+	const payments = 100_000
+	for _, holds := range []float64{0, 0.2, 0.5, 1} {
+		o := DefaultOptions()
+		o.HotPayer, o.Holds = 1, holds
+		traffic := newTraffic(&o, new(hotAccounts))
+		traffic.random = rand.New(rand.NewPCG(1, 1))
+		balance, refusals := int64(10_000), 0 // an earlier run has left it some money
+		for range payments {
+			var r Request
+			switch traffic.payment(&r); {
+			case r.To == HotPayer && refusals == 0:
+				t.Fatal("the hot payer was topped up before it had run dry")
+			case r.To == HotPayer:
+				balance += r.Amount
+			case r.Amount > balance:
+				refusals++
+				traffic.hot.payerRanDry.Store(true)
+			case r.Kind == Transfer:
+				balance -= r.Amount
+			case !r.Expires:
+				traffic.settlement(&r)
+				balance -= r.Captured
+			}
+		}
+		if refusals < payments/20 || refusals > payments/7 {
+			t.Errorf("with %v of the payments as holds, %d of %d were refused", holds, refusals, payments)
 		}
 	}
 }
