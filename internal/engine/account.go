@@ -83,18 +83,18 @@ func appendAccount(b []byte, a *money.Account, version uint64) (_ []byte, added 
 	return whole, len(whole) - len(b)
 }
 
-// load reads an account into a, and reports whether it exists.
-func (m *machine) load(key []byte, a *money.Account) bool {
-	record := m.read(key)
+// load reads an account into a. It gives the Hash of its key, and reports whether it exists.
+func (m *machine) load(key []byte, a *money.Account) (hash uint64, exists bool) {
+	record, hash := m.readHashed(key)
 	if record != nil {
 		decodeAccount(key, record, a)
 	}
-	return record != nil
+	return hash, record != nil
 }
 
 // inspect is load for a command that shows the balances.
 func (m *machine) inspect(key []byte, a *money.Account) bool {
-	exists := m.load(key, a)
+	_, exists := m.load(key, a)
 	// A script may refuse a payment on its own. But one that captures a hold must be able to run before expiry is resumed.
 	if exists && a.Held > 0 && m.meter.scripts && !m.expiryPaused {
 		m.dependOnHolds()

@@ -20,11 +20,8 @@ func (a *arena) take(size int) (b []byte) {
 	return b
 }
 
-// join copies head and tail into one slice.
-func (a *arena) join(head, tail []byte) []byte {
-	b := a.take(len(head) + len(tail))
-	if copy(b, head); len(tail) > 0 {
-		copy(b[len(head):], tail)
-	}
+func (a *arena) clone(record []byte) []byte {
+	b := a.take(len(record))
+	copy(b, record)
 	return b
 }

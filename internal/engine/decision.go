@@ -6,6 +6,7 @@ import (
 	"holdout/internal/codec"
 	"holdout/internal/engine/money"
 	"holdout/internal/format"
+	"holdout/internal/keyhash"
 )
 
 // state is what became of an id. The numbers are stored: add only at the end.
@@ -64,9 +65,16 @@ func (s state) refused() bool { return s == stateNoFunds || s == stateNoAccount 
 // two transfers that pass for one. Records thus depend on how commands with an id are packed.
 type fingerprint [12]byte
 
-func (m *machine) fingerprint(body []byte) fingerprint {
-	sum := m.secret.WideHash(body)
+func fingerprintOf(secret keyhash.Secret, body []byte) fingerprint {
+	sum := secret.WideHash(body)
 	return fingerprint(sum[:])
+}
+
+func (m *machine) fingerprint(body []byte) fingerprint {
+	if m.prepared.body == &body[0] {
+		return m.prepared.arguments
+	}
+	return fingerprintOf(m.secret, body)
 }
 
 // decision is the record of an id. These are most of the data, so one keeps what a repeat needs,
@@ -300,7 +308,7 @@ func (m *machine) describe(d *decision, memo []byte) {
 // decide records an id that the running command's postings do not name, or that has none.
 func (m *machine) decide(key []byte, d *decision) { m.putDecision(key, d, false) }
 
-// putDecision starts the retention of an id, unless it is now held. It returns the record.
+// putDecision starts the retention of an id, unless it is now held. It returns the record, which is valid until the next write.
 func (m *machine) putDecision(key []byte, d *decision, implied bool) []byte {
 	if d.state != stateHeld {
 		d.forgetAt = m.forgetAt()
@@ -309,6 +317,7 @@ func (m *machine) putDecision(key []byte, d *decision, implied bool) []byte {
 		d.details = details{}
 	}
 	var detailBytes int
-	m.ledger.record, detailBytes = d.append(m.ledger.record[:0])
-	return m.store(key, m.ledger.record, nil, d.due(), note{implied: implied, free: int32(detailBytes)})
+	m.record, detailBytes = d.append(m.record[:0])
+	m.store(key, Hash(key), m.record, d.due(), note{implied: implied, free: int32(detailBytes)})
+	return m.record
 }

@@ -38,7 +38,8 @@ func (e Entry) Append(b []byte) []byte {
 	b = codec.AppendUint(b, max(e.Format, format.First))
 	b = AppendTimes(b, e.Times)
 	b = codec.AppendUint(b, e.Writes)
-	return codec.AppendSoleField(appendEffects(b, e.Effects, e.notes), idsTag, e.ids)
+	const idsOverhead = 16
+	return codec.AppendSoleField(appendEffects(b, e.Effects, e.notes, len(e.ids)+idsOverhead), idsTag, e.ids)
 }
 
 // idsTag is that of the tagged field at the end of an entry.
@@ -47,14 +48,24 @@ const idsTag = 1
 // DecodeEntry decodes what Append wrote, and works out the effects that its postings imply.
 // All other keys and values alias data, so splitting an entry among stores copies none of them.
 func DecodeEntry(data []byte) (Entry, error) {
+	e, err := DecodeExplicit(data)
+	if err == nil {
+		err = e.expand()
+	}
+	if err != nil {
+		return Entry{}, err
+	}
+	return e, nil
+}
+
+// DecodeExplicit is DecodeEntry without the implied effects: see VisitImplied.
+func DecodeExplicit(data []byte) (Entry, error) {
 	r := codec.NewReader(data)
 	e, err := readHeader(r)
 	if err != nil {
 		return Entry{}, err
 	}
-	if e.Effects, e.ids = ReadEffects(r), r.SoleField(idsTag); e.ids != nil && !e.expand() {
-		r.Fail()
-	}
+	e.Effects, e.ids = ReadEffects(r), r.SoleField(idsTag)
 	if err := r.Finish(); err != nil {
 		return Entry{}, fmt.Errorf("log entry: %w", err)
 	}
@@ -85,17 +96,17 @@ const (
 )
 
 // AppendEffects appends the encoding of a list of effects.
-func AppendEffects(b []byte, effects []Effect) []byte { return appendEffects(b, effects, nil) }
+func AppendEffects(b []byte, effects []Effect) []byte { return appendEffects(b, effects, nil, 0) }
 
-// appendEffects leaves out those whose notes say that they are implied.
-func appendEffects(b []byte, effects []Effect, notes []note) []byte {
+// appendEffects leaves out those whose notes say that they are implied. It leaves room for so many more bytes.
+func appendEffects(b []byte, effects []Effect, notes []note, room int) []byte {
 	count, size := 0, 0
 	for i := range effects {
 		if notes == nil || !notes[i].implied {
 			count, size = count+1, size+effects[i].Size()
 		}
 	}
-	b = codec.AppendUint(slices.Grow(b, size), count)
+	b = codec.AppendUint(slices.Grow(b, size+room), count)
 	for i := range effects {
 		if notes != nil && notes[i].implied {
 			continue

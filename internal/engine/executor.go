@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"holdout/internal/engine/overlay"
 	"holdout/internal/format"
 	"holdout/internal/keyhash"
 	"holdout/internal/posting"
@@ -13,8 +14,8 @@ import (
 // Executor runs commands in order and gathers their effects into log entries.
 // It serves one leader for one term, from one goroutine.
 //
-// It sees its base View with the unfinished entry on top. After Finish it has
-// forgotten that entry's effects: the base must show them from then on.
+// It sees its base View with its overlay on top. The overlay has the unfinished entry, and each entry
+// that Seal has closed until the caller drops it. The base must show whatever has been dropped.
 type Executor struct {
 	machine
 	wall     Time
@@ -99,7 +100,7 @@ func (x *Executor) Bound(bytes int, why string) { x.bound = bound{bytes, why} }
 // Discard undoes all that has run since the last Finish.
 func (x *Executor) Discard() {
 	x.endBlock(0)
-	x.changes.take()
+	x.changes.rollBack(changesMark{})
 	x.writes, x.lastPosting, x.ledger.ids = x.finished, x.ledger.entryStart, nil
 }
 
@@ -116,11 +117,28 @@ func (x *Executor) Lookup(key []byte) ([]byte, bool) {
 	return x.view(key)
 }
 
-// Warm loads what running commands on the records in t will need. It changes nothing.
-func (x *Executor) Warm(t *Table) {
-	x.changes.warm(t.hashes)
-	t.warm()
+// Show makes a table the base, and loads what running commands on its records will need.
+func (x *Executor) Show(t *Table) {
+	x.table = t
+	x.changes.overlay.Prefetch(t.hashes)
+	t.prefetch()
 }
+
+// Overlay holds the writes that the executor sees above its base. The caller may read it, and drop what Seal or Inherit has closed.
+func (x *Executor) Overlay() *overlay.Overlay { return &x.changes.overlay }
+
+// Inherit puts into the overlay the effects of an entry that an earlier leader made. No command may have run yet.
+func (x *Executor) Inherit(effects []Effect) {
+	o := x.Overlay()
+	for _, e := range effects {
+		hash := Hash(e.Key)
+		o.Adopt(e.Key, hash, o.Find(e.Key, hash), e.Value, 0)
+	}
+	x.changes.start = o.End()
+}
+
+// Memory is what the unfinished entry takes in the overlay. That includes the writes which it has replaced or undone.
+func (x *Executor) Memory() int { return x.Overlay().End().BytesSince(x.changes.start) }
 
 // Size bounds the encoding of the unfinished entry's effects. It is zero if there are none.
 func (x *Executor) Size() int {
@@ -133,13 +151,25 @@ func (x *Executor) Size() int {
 // blockOverhead bounds the encoding of a block's key and header, and the framing of the items beside the blocks.
 const blockOverhead = 96
 
-// Finish closes the entry, which may be empty, and begins the next. The effects are the caller's to keep.
+// Seal closes the entry, which may be empty, and begins the next. It gives the entry's encoding. The effects stay in the overlay.
+func (x *Executor) Seal() (data []byte, header Entry) {
+	e := x.closeEntry(false)
+	return e.Append(nil), Entry{Format: e.Format, Times: e.Times, Writes: e.Writes}
+}
+
+// Finish is Seal for a caller that keeps all effects in the base. It hands them over, and empties the overlay.
 func (x *Executor) Finish() Entry {
+	e := x.closeEntry(true)
+	x.Overlay().DropBefore(x.changes.start)
+	return e
+}
+
+func (x *Executor) closeEntry(withImplied bool) Entry {
 	x.stamp()
 	x.finished = x.writes
 	x.endBlock(0)
 	e, l := Entry{Format: x.format, Times: x.times(), Writes: x.writes}, x.ledger
-	if e.Effects, e.notes = x.changes.take(); len(l.ids) > 0 {
+	if e.Effects, e.notes = x.changes.take(withImplied); len(l.ids) > 0 {
 		e.ids, l.ids = l.ids, make([]byte, 0, min(len(l.ids)+len(l.ids)/8, MaxValueBytes))
 	}
 	l.entryStart = x.lastPosting

@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"fmt"
+
 	"holdout/internal/codec"
 	"holdout/internal/posting"
 )
@@ -22,12 +24,17 @@ const (
 	idHold                   // a new hold; its fingerprint and its deadline follow
 )
 
+// EffectVisitor is given an effect whose bytes are valid only during the call.
+// For that of an account, it is also given the number of the posting that implies it.
+type EffectVisitor func(key, value []byte, due Time, posting uint64)
+
 // expansion works out the effects of an entry's blocks.
 type expansion struct {
-	writer
+	visit    EffectVisitor
 	items    *codec.Reader
 	block    posting.Decoder
-	from, to []byte // the keys of the accounts of the posting that has been read
+	from, to []byte // the keys of the accounts of the command's first posting, if that grants a hold
+	account  []byte // the key of the account that is being visited
 
 	// The command whose postings are being read.
 	form       idForm
@@ -38,34 +45,72 @@ type expansion struct {
 	scratch    []byte
 }
 
-// expand adds to an entry's effects those that its blocks imply, and reports whether blocks and items fit together.
-// If a key has both kinds of effect, the executor wrote the explicit one last.
-func (e *Entry) expand() bool {
-	x := expansion{items: codec.NewReader(e.ids)}
-	x.arena.expect(8 * len(e.ids))
-	x.changes.reserve(len(e.Effects) + len(e.ids)/5) // an item of 16 bytes usually stands for three effects
+// VisitImplied visits the effects that the blocks of an entry from DecodeExplicit imply, in the order in which the executor wrote them.
+// A key may come more than once. If it also has an explicit effect, the executor wrote that one last.
+func (e *Entry) VisitImplied(visit EffectVisitor) error {
+	if e.ids == nil {
+		return nil
+	}
+	x := expansion{visit: visit, items: codec.NewReader(e.ids)}
 	for _, effect := range e.Effects {
 		if _, isBlock := posting.ParseKey(effect.Key); isBlock && !x.readBlock(effect.Value) {
-			return false
+			x.items.Fail()
+			break
 		}
 	}
-	for _, effect := range e.Effects {
-		x.changes.put(effect)
+	if err := x.items.Finish(); err != nil {
+		return fmt.Errorf("log entry: %w", err)
 	}
-	e.Effects, e.notes = x.changes.effects, x.changes.notes
-	return x.items.Finish() == nil
+	return nil
+}
+
+// expand adds the implied effects to the explicit ones, and keeps only the last effect of each key.
+func (e *Entry) expand() error {
+	if e.ids == nil {
+		return nil
+	}
+	var keys keySet
+	var copies arena
+	expected := len(e.Effects) + len(e.ids)/5 // an item of 16 bytes usually stands for three effects
+	keys.reserve(expected)
+	copies.expect(8 * len(e.ids))
+	effects, notes := make([]Effect, 0, expected), make([]note, 0, expected)
+	put := func(effect Effect, n note) {
+		if number := keys.add(effect.Key); int(number) < len(effects) {
+			effects[number], notes[number] = effect, n
+		} else {
+			effects, notes = append(effects, effect), append(notes, n)
+		}
+	}
+	err := e.VisitImplied(func(key, value []byte, due Time, _ uint64) {
+		put(Effect{copies.clone(key), copies.clone(value), due}, note{implied: true})
+	})
+	for _, effect := range e.Effects {
+		put(effect, note{})
+	}
+	e.Effects, e.notes = effects, notes
+	return err
+}
+
+func (x *expansion) visitAccount(a *posting.Side, number uint64) {
+	x.account = append(append(x.account[:0], NamespaceAccount), a.Name...)
+	x.scratch, _ = appendAccount(x.scratch[:0], a, number)
+	x.visit(x.account, x.scratch, 0, number)
 }
 
 func (x *expansion) readBlock(block []byte) bool {
 	header, p := x.block.Reset(block), &x.block.Posting
 	for x.block.Next() {
-		x.from, x.to = append(append(x.from[:0], NamespaceAccount), p.From.Name...), append(append(x.to[:0], NamespaceAccount), p.To.Name...)
 		if p.StartsCommand {
 			x.endCommand()
 			x.startCommand(p, header.First)
 		}
-		x.putAccounts(p, x.from, x.to, p.Cursor.Number)
-		x.changes.commit()
+		if p.Kind.ChangesFrom() {
+			x.visitAccount(&p.From, p.Cursor.Number)
+		}
+		if p.Kind.ChangesTo() {
+			x.visitAccount(&p.To, p.Cursor.Number)
+		}
 		if x.decision.legs++; string(p.From.Name) == string(x.firstPayer) {
 			x.decision.result = p.From.Available
 		} else if string(p.To.Name) == string(x.firstPayer) {
@@ -97,7 +142,8 @@ func (x *expansion) startCommand(p *posting.Posting, block uint64) {
 	case idHold:
 		d.state, d.deadline, d.verb, d.time, d.first, d.amount = stateHeld, deadline(x.items.Int()), verbHold, p.Cursor.Time, p.Amount, p.Amount
 		d.described, d.user, d.memo = true, p.User, p.Memo
-		d.from, d.to = x.arena.join(x.from, nil), x.arena.join(x.to, nil)
+		x.from, x.to = append(append(x.from[:0], NamespaceAccount), p.From.Name...), append(append(x.to[:0], NamespaceAccount), p.To.Name...)
+		d.from, d.to = x.from, x.to
 	default:
 		x.items.Fail()
 	}
@@ -108,13 +154,13 @@ func (x *expansion) endCommand() {
 	case idNone:
 	case idWhole:
 		if Sound(x.key, x.whole) {
-			x.store(x.key, x.whole, nil, DueOf(x.key, x.whole), note{implied: true})
+			x.visit(x.key, x.whole, DueOf(x.key, x.whole), 0)
 		} else {
 			x.items.Fail()
 		}
 	default:
 		x.scratch, _ = x.decision.append(x.scratch[:0])
-		x.store(x.key, x.scratch, nil, x.decision.due(), note{implied: true})
+		x.visit(x.key, x.scratch, x.decision.due(), 0)
 	}
 	x.form = idNone
 }

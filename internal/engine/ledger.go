@@ -13,10 +13,9 @@ import (
 // ledger is the executor's state for making postings.
 type ledger struct {
 	posting    posting.Posting // the next one; its sides are the accounts that the running command has loaded
-	from, to   []byte          // the keys of those accounts
+	from, to   hashedKey       // the keys of those accounts
 	block      posting.Encoder // finished blocks are among the changes, like any record
 	ids        []byte          // an item for each command in the entry's blocks: see idForm
-	record     []byte          // for encoding that of an id
 	entryStart posting.Cursor  // of the last posting before the unfinished entry
 
 	// largeCommand tells that the running command has a block to itself, which may be huge. Its ids are then
@@ -63,15 +62,19 @@ func (m *machine) link(link posting.Link, other []byte) {
 }
 
 // loadFrom reads the payer of the next posting, and reports whether it exists.
-func (m *machine) loadFrom(key []byte) bool {
-	m.ledger.from = key
-	return m.load(key, &m.ledger.posting.From)
+func (m *machine) loadFrom(key []byte) (exists bool) {
+	l := m.ledger
+	l.from.key = key
+	l.from.hash, exists = m.load(key, &l.posting.From)
+	return exists
 }
 
 // loadTo does the same for its payee, or the account that it opens or alters.
-func (m *machine) loadTo(key []byte) bool {
-	m.ledger.to = key
-	return m.load(key, &m.ledger.posting.To)
+func (m *machine) loadTo(key []byte) (exists bool) {
+	l := m.ledger
+	l.to.key = key
+	l.to.hash, exists = m.load(key, &l.posting.To)
+	return exists
 }
 
 // post moves an amount between the accounts that are loaded into the next posting. On an overflow it reports false and writes nothing.
@@ -88,30 +91,22 @@ func (m *machine) post(kind posting.Kind, amount int64) bool {
 		m.lastPosting, version = p.Cursor, p.Cursor.Number
 		p.StartsCommand, p.Cursor.Number = false, version+1
 	}
-	m.putAccounts(p, l.from, l.to, version)
+	if kind.ChangesFrom() && kind != posting.Capture {
+		m.putAccount(&l.from, &p.From, version)
+	}
+	if kind.ChangesTo() {
+		m.putAccount(&l.to, &p.To, version)
+	}
+	if kind == posting.Capture { // an entry of an older format must have its effects in the order in which its release wrote them
+		m.putAccount(&l.from, &p.From, version)
+	}
 	return true
 }
 
-// putAccounts writes the records of the accounts that a posting changes, under their keys.
-func (w *writer) putAccounts(p *posting.Posting, from, to []byte, version uint64) {
-	switch {
-	case p.Kind == posting.Transfer:
-		w.putAccount(from, &p.From, version)
-		w.putAccount(to, &p.To, version)
-	case p.Kind == posting.Capture: // an entry of an older format must have the very bytes that its release wrote
-		w.putAccount(to, &p.To, version)
-		w.putAccount(from, &p.From, version)
-	case p.Kind.ChangesFrom():
-		w.putAccount(from, &p.From, version)
-	default:
-		w.putAccount(to, &p.To, version)
-	}
-}
-
-func (w *writer) putAccount(key []byte, a *money.Account, version uint64) {
-	var space [maxAccountBytes]byte
-	record, added := appendAccount(space[:0], a, version)
-	w.store(key, record, nil, 0, note{implied: version != 0, free: int32(added)})
+func (m *machine) putAccount(at *hashedKey, a *money.Account, version uint64) {
+	var added int
+	m.record, added = appendAccount(m.record[:0], a, version)
+	m.store(at.key, at.hash, m.record, 0, note{implied: version != 0, free: int32(added)})
 }
 
 // conclude ends a command that has made postings, and records the id that they name.
@@ -147,7 +142,7 @@ func (m *machine) concludeWithoutID() {
 func (m *machine) endBlock(atLeast int) {
 	if b := &m.ledger.block; b.Size() >= max(atLeast, 1) {
 		key := blockKey(b.Header().First)
-		m.changes.put(Effect{Key: key, Value: b.Finish()})
+		m.changes.put(key, Hash(key), b.Finish(), 0, note{lasting: true})
 	}
 }
 

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"fmt"
 	"time"
 
@@ -13,8 +14,10 @@ import (
 // machine is what a command sees while it runs.
 type machine struct {
 	base         View
-	format       format.Version // the active one; no record of a later format may be written
-	now          Time           // the command's stamp
+	table        *Table          // stands in for base, unless it is nil: see Executor.Show
+	prepared     preparedCommand // what table knows of the running command
+	format       format.Version  // the active one; no record of a later format may be written
+	now          Time            // the command's stamp
 	skew         Skew
 	uptime       Uptime
 	horizon      Uptime // see Times.Horizon
@@ -24,7 +27,10 @@ type machine struct {
 	ownRetention time.Duration // by this process's cluster file
 	secret       keyhash.Secret
 	interpreter  Interpreter
-	writer
+	changes      changes
+	arena        arena // for replies
+	meter        meter
+	record       []byte // for encoding one
 
 	ledger              *ledger // nil for a read
 	lastPosting         posting.Cursor
@@ -42,39 +48,65 @@ type machine struct {
 	sweepDisputed bool // see Executor.SetSweepDisputed
 }
 
-// writer gathers new records.
-type writer struct {
-	changes changes
-	arena   arena
-	meter   meter
+// hashedKey is a key with its Hash.
+type hashedKey struct {
+	key  []byte
+	hash uint64
 }
 
-// store puts a copy of head and tail, joined, under a copy of key. It returns that record.
-func (w *writer) store(key, head, tail []byte, due Time, n note) []byte {
-	w.meter.copied += len(key) + len(head) + len(tail)
-	e := w.changes.place(key, len(head)+len(tail), n)
-	if e.Key == nil {
-		e.Key = w.arena.join(key, nil)
-	}
-	e.Value, e.Due = w.arena.join(head, tail), due
-	return e.Value
+// store puts a copy of a record under a key that has this Hash.
+func (m *machine) store(key []byte, hash uint64, record []byte, due Time, n note) {
+	m.meter.copied += len(key) + len(record)
+	m.changes.put(key, hash, record, due, n)
 }
 
 func (m *machine) view(key []byte) ([]byte, bool) {
-	if value, changed := m.changes.get(key); changed {
-		return value, true
+	value, _, fetched := m.find(key)
+	return value, fetched
+}
+
+// find is view, and also gives the key's Hash. A command usually reads its keys in the order
+// in which it names them, and then the table already has their hashes and their numbers.
+func (m *machine) find(key []byte) (value []byte, hash uint64, fetched bool) {
+	t := m.table
+	if p := &m.prepared; p.nextKey < p.endKey {
+		if number := t.named[p.nextKey]; string(t.keys[number]) == string(key) {
+			p.nextKey++
+			if value, fetched = m.changes.overlay.Get(key, t.hashes[number]); !fetched {
+				value, fetched = t.values[number], t.fetched[number]
+			}
+			return value, t.hashes[number], fetched
+		}
 	}
-	return m.base.Lookup(key)
+	if m.ledger == nil { // a read has no overlay
+		value, fetched = m.base.Lookup(key)
+		return value, 0, fetched
+	}
+	hash = Hash(key)
+	switch value, fetched = m.changes.overlay.Get(key, hash); {
+	case fetched:
+	case t != nil:
+		value, fetched = t.lookUpHashed(key, hash)
+	default:
+		value, fetched = m.base.Lookup(key)
+	}
+	return value, hash, fetched
 }
 
 // read gives the record under key, or nil. To take "not fetched" for "absent"
 // could pay a transfer twice, so it stops the process instead.
 func (m *machine) read(key []byte) []byte {
-	value, fetched := m.view(key)
+	value, _ := m.readHashed(key)
+	return value
+}
+
+// readHashed is read, and also gives the key's Hash.
+func (m *machine) readHashed(key []byte) (value []byte, hash uint64) {
+	value, hash, fetched := m.find(key)
 	if !fetched {
 		panic(fmt.Sprintf("engine: key %q was not fetched", key))
 	}
-	return value
+	return value, hash
 }
 
 // readFollowed is read for a key that only another record names. A gateway fetches what a read names and no more,
@@ -89,9 +121,17 @@ func (m *machine) readFollowed(key []byte) []byte {
 }
 
 // write stores a copy of head and tail, joined, under key.
-func (m *machine) write(key, head, tail []byte, due Time) { m.store(key, head, tail, due, note{}) }
+func (m *machine) write(key, head, tail []byte, due Time) {
+	const longestReused = 4 << 10
+	if len(head)+len(tail) > longestReused {
+		m.store(key, Hash(key), bytes.Join([][]byte{head, tail}, nil), due, note{lasting: true})
+		return
+	}
+	m.record = append(append(m.record[:0], head...), tail...)
+	m.store(key, Hash(key), m.record, due, note{})
+}
 
-func (m *machine) erase(key []byte) { m.changes.put(Effect{Key: m.arena.join(key, nil)}) }
+func (m *machine) erase(key []byte) { m.changes.put(key, Hash(key), nil, 0, note{}) }
 
 // mustBeWhole ends the decoding of a record. Disks and links are checksummed,
 // so a bad record is a bug, and no answer made from it could be trusted.

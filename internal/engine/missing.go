@@ -1,5 +1,7 @@
 package engine
 
+import "holdout/internal/keyhash"
+
 // Missing lists, once each, the stored keys that the commands need and that
 // view has not fetched. Fetch them and ask again until it lists none: the
 // accounts of a hold, or the postings of a payment, are known only from its record.
@@ -14,26 +16,52 @@ func Missing(cmds []Command, view View) [][]byte {
 }
 
 // Named is a table that wants what Missing lists when nothing has been fetched.
-func Named(cmds []Command) *Table { return named(nil, cmds) }
+func Named(cmds []Command) *Table {
+	s := shortfallFor(cmds)
+	s.commands(cmds)
+	return s.table(cmds)
+}
 
-// Named is a table that wants what MissingForBatch lists when nothing has been fetched.
-func (b Batch) Named() *Table { return named(streamKey(b.Stream), b.Commands) }
+// Prepare gives a table that wants what MissingForBatch lists when nothing has been fetched. The table
+// also spares an Executor with the same secret most of the hashing for this batch: see Executor.Show.
+func (b Batch) Prepare(secret keyhash.Secret) *Table {
+	s := shortfallFor(b.Commands)
+	s.need(streamKey(b.Stream))
+	commands, named := make([]preparedCommand, len(b.Commands)), make([]uint32, 0, cap(s.missing.keys))
+	for i := range b.Commands {
+		c, p := &b.Commands[i], &commands[i]
+		if c.code().ids() == 0 {
+			s.command(*c)
+			continue
+		}
+		p.body, p.arguments, p.nextKey = &c.body[0], fingerprintOf(secret, c.body), uint32(len(named))
+		for keys := listAt(c.body[2:]); keys.left > 0; { // a command with an id needs every key that it names
+			named = append(named, s.missing.add(keys.bytes()))
+		}
+		p.endKey = uint32(len(named))
+	}
+	t := s.table(b.Commands)
+	t.commands, t.named = commands, named
+	return t
+}
 
-func named(stream []byte, cmds []Command) *Table {
+// shortfallFor has nothing fetched, and has room for the keys of some commands and of their stream.
+func shortfallFor(cmds []Command) shortfall {
 	s, room := shortfall{view: Records(nil)}, 1
-	for _, c := range cmds {
-		if room += listAt(c.body[2:]).left; c.code().mayFollow() {
+	for i := range cmds {
+		if room += listAt(cmds[i].body[2:]).left; cmds[i].code().mayFollow() {
 			room += 2 // what the record of its id names, for a second round
 		}
 	}
 	s.missing.reserve(room)
-	if stream != nil {
-		s.need(stream)
-	}
-	s.commands(cmds)
+	return s
+}
+
+// table wants the keys that the commands have been found to lack.
+func (s *shortfall) table(cmds []Command) *Table {
 	t := tableOf(s.missing)
-	for _, c := range cmds {
-		t.allow(c)
+	for i := range cmds {
+		t.allow(&cmds[i])
 	}
 	return t
 }

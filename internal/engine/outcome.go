@@ -38,7 +38,7 @@ func (m *machine) success(d *decision, replayed bool) Reply {
 		r.amount = noAmount
 	}
 	var space [5 * binary.MaxVarintLen64]byte
-	return Reply{Kind: kindReceipt, Text: m.arena.join(r.append(space[:0]), nil)}
+	return Reply{Kind: kindReceipt, Text: m.arena.clone(r.append(space[:0]))}
 }
 
 // refuse spends an id on a refusal, and gives the reply. An overflow is no outcome: it leaves the id unspent.

@@ -219,7 +219,9 @@ func (p *part) answer(index int) bool {
 	case max(x.changes.size-p.sizeBefore, p.worked)+p.replied > maxBatchLogBytes:
 		*reply = replyBatchFull
 	default:
-		if x.run(c, reply); reply.Kind == KindDeferred && c.chain != 0 {
+		x.prepared = x.table.preparedFor(index, c)
+		x.run(c, reply)
+		if x.prepared = (preparedCommand{}); reply.Kind == KindDeferred && c.chain != 0 {
 			p.noteStop(c.chain)
 			p.stream.addStop(stop{c.chain, p.batch.Number})
 		}

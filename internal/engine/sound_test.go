@@ -116,7 +116,7 @@ func (w *world) plant(key, record []byte) bool {
 }
 
 func (m *machine) putBalances(key []byte, available, held int64) {
-	m.putAccount(key, &money.Account{Balances: posting.Balances{Available: available, Held: held}}, 0)
+	m.putAccount(&hashedKey{key, Hash(key)}, &money.Account{Balances: posting.Balances{Available: available, Held: held}}, 0)
 }
 
 // unsoundRecords all decode, and no command writes any of them.
@@ -129,7 +129,7 @@ func unsoundRecords() map[string]Effect {
 	written := func(write func(*machine)) Effect {
 		m := machine{now: testEpoch - Time(time.Hour)}
 		write(&m)
-		return m.changes.effects[0]
+		return m.changes.effect(m.changes.list[0])
 	}
 	return map[string]Effect{
 		"a hold without a payer":            hold(nil, b, 5),

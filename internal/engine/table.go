@@ -67,6 +67,25 @@ type Table struct {
 	fetched []bool
 	limits  []uint32 // by number, as far as any is above zero
 	lacking int
+
+	// Of a table that Batch.Prepare has made.
+	commands []preparedCommand
+	named    []uint32 // the numbers of the keys that those name, in their order
+}
+
+// preparedCommand is what has been worked out for a command on money before its turn.
+type preparedCommand struct {
+	body            *byte // tells the command from a refusal that has taken its place
+	arguments       fingerprint
+	nextKey, endKey uint32 // its part of Table.named
+}
+
+// preparedFor is zero unless the table was prepared for this command at this index of its batch. The table may be nil.
+func (t *Table) preparedFor(index int, c *Command) preparedCommand {
+	if t == nil || index >= len(t.commands) || t.commands[index].body != &c.body[0] {
+		return preparedCommand{}
+	}
+	return t.commands[index]
 }
 
 // tableOf wants the keys of a set, and has as much room.
@@ -89,7 +108,7 @@ func (t *Table) Want(key []byte) uint32 {
 func (t *Table) Keys() [][]byte { return t.keys }
 
 // allow raises the limits of the keys whose values a command reads.
-func (t *Table) allow(c Command) {
+func (t *Table) allow(c *Command) {
 	if code := c.code(); code != opExec && code.namespace(0) != NamespaceKey {
 		return
 	}
@@ -131,18 +150,14 @@ func (t *Table) Set(number uint32, value []byte) {
 	}
 }
 
-// warm loads what Lookup will need, which other cores wrote some time ago. These loads
+// prefetch loads the keys and the records, which other cores wrote some time ago. These loads
 // do not depend on each other, so the processor waits for many at a time.
-func (t *Table) warm() {
-	const slotsPerLine = 16
-	var sum uint64
-	for i := 0; i < len(t.slots); i += slotsPerLine {
-		sum += uint64(t.slots[i])
-	}
+func (t *Table) prefetch() {
+	var sum byte
 	for _, list := range [...][][]byte{t.keys, t.values} {
 		for _, b := range list {
 			if len(b) > 0 {
-				sum += uint64(b[0])
+				sum += b[0]
 			}
 		}
 	}
@@ -150,9 +165,11 @@ func (t *Table) warm() {
 }
 
 // Lookup implements View.
-func (t *Table) Lookup(key []byte) ([]byte, bool) {
+func (t *Table) Lookup(key []byte) ([]byte, bool) { return t.lookUpHashed(key, Hash(key)) }
+
+func (t *Table) lookUpHashed(key []byte, hash uint64) ([]byte, bool) {
 	if len(t.keys) > 0 {
-		if number := *t.slot(key, Hash(key)); number != 0 {
+		if number := *t.slot(key, hash); number != 0 {
 			return t.values[number-1], t.fetched[number-1]
 		}
 	}

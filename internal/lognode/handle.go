@@ -25,7 +25,7 @@ func (s *Server) handle(from cluster.Process, frame []byte) {
 	}
 	switch m := message.(type) {
 	case *wire.Batch:
-		listed := sequencer.List(m)
+		listed := sequencer.List(m, s.layout.Current().HashSecret)
 		s.onRequest(input{from: from, message: listed, size: max(len(frame), listed.LeastSize())})
 	case *wire.LinkMark:
 		s.meter.Marked(from, m)

@@ -35,7 +35,7 @@ func runBacklog(t *testing.T, random *rand.Rand) {
 		line := []string{fmt.Sprintf("TRANSFER t%d %s", i, legs), fmt.Sprintf("HOLD h%d %s", hold, legs), fmt.Sprintf("CAPTURE h%d", hold)}[random.IntN(3)]
 		b := streams[random.IntN(len(streams))].batch(line)
 		lines[name{uint64(b.Stream), b.Number}] = line
-		r.seq.Receive(gateway, List(b), len(line))
+		r.seq.Receive(gateway, List(b, r.seq.secret), len(line))
 		if random.IntN(8) > 0 {
 			continue
 		}

@@ -53,50 +53,76 @@ func (w *richWorld) Supply(records *engine.Table, numbers []uint32, _ logpos.Ind
 	})
 }
 
-// BenchmarkTransfers reports the time for a transfer on the sequencer's goroutine, with a backlog of
-// batches, and stores that are 40,000 transfers behind. A warm log has every record in memory, and a cold one none.
+// BenchmarkTransfers reports the time for a payment on the sequencer's goroutine, and on the other goroutine that decodes and lists its batch.
+// There is a backlog of batches, and the stores are 40,000 payments behind. A warm log has every record in memory, and a cold one none.
 func BenchmarkTransfers(b *testing.B) {
-	b.Run("warm", func(b *testing.B) { runTransfers(b, newRig(b), true) })
-	b.Run("cold", func(b *testing.B) { runTransfers(b, newRig(b), false) })
+	b.Run("warm", func(b *testing.B) { runPayments(b, "TRANSFER %016x%016x bench:%d bench:%d 1", true) })
+	b.Run("cold", func(b *testing.B) { runPayments(b, "TRANSFER %016x%016x bench:%d bench:%d 1", false) })
+	b.Run("post", func(b *testing.B) { runPayments(b, "POST %016x%016x LEGS bench:%d bench:%d 1", true) })
 }
 
-func runTransfers(b *testing.B, r *rig, warm bool) {
-	const batchSize, batchesPerStep, storesBehind = 200, 8, 25
+// paymentFrames gives so many batches that the overlay has forgotten the first when the last has run.
+func paymentFrames(stream *stream, pattern string) (frames [][]byte) {
+	for range 1500 {
+		lines := make([]string, 200)
+		for i := range lines {
+			payee := rand.IntN(40_000_000)
+			if i%5 == 0 {
+				payee %= 10
+			}
+			lines[i] = fmt.Sprintf(pattern, rand.Uint64(), rand.Uint64(), rand.IntN(40_000_000), payee)
+		}
+		batch := stream.batch(lines...)
+		for i, c := range batch.Commands {
+			batch.Commands[i] = c.Chained(uint64(1 + i/16))
+		}
+		frames = append(frames, wire.Encode(batch))
+	}
+	return frames
+}
+
+func runPayments(b *testing.B, pattern string, warm bool) {
+	const batchesPerStep, storesBehind = 8, 25
+	r := newRig(b)
 	r.active = format.Third
 	stream := r.register()
 	stream.do("OPEN a 1000000000")
 	w := &richWorld{rig: r, last: r.last(), account: r.stateAt(r.last())["aa"].Value}
 	r.seq.world = w
-	var spent time.Duration
-	for n := 0; b.Loop(); n++ {
+	sent := stream.sent
+	frames := paymentFrames(stream, pattern)
+
+	var listing, running time.Duration
+	list := func() (batches []*Listed) {
+		began := time.Now()
 		for range batchesPerStep {
-			lines := make([]string, batchSize)
-			for i := range lines {
-				payee := rand.IntN(40_000_000)
-				if i%5 == 0 {
-					payee %= 10
-				}
-				lines[i] = fmt.Sprintf("TRANSFER %x%x bench:%d bench:%d 1", rand.Uint64(), rand.Uint64(), rand.IntN(40_000_000), payee)
-			}
-			batch := stream.batch(lines...)
-			batch.Confirmed = batch.Number - min(batch.Number, 200)
-			for i, c := range batch.Commands {
-				batch.Commands[i] = c.Chained(uint64(1 + i/16))
-			}
-			frame := wire.Encode(batch)
-			decoded, _ := wire.Decode(frame)
-			listed := List(decoded.(*wire.Batch))
+			sent++
+			decoded, _ := wire.Decode(slices.Clone(frames[sent%uint64(len(frames))]))
+			batch := decoded.(*wire.Batch)
+			batch.Number, batch.Confirmed = sent, sent-min(sent, 200)
+			listed := List(batch, r.seq.secret)
 			if warm {
 				listed.LookUp(w, r.seq.term, cluster.PartitionSet{})
 			}
-			r.seq.Receive(gateway, listed, len(frame))
+			batches = append(batches, listed)
 		}
-		r.now += 2 * time.Millisecond
+		listing += time.Since(began)
+		return batches
+	}
+	listed := make(chan []*Listed, 1)
+	listed <- nil
+	for n := 0; b.Loop(); n++ {
+		batches := <-listed
+		r.now += 500 * time.Microsecond
 		r.released, r.applied = w.last, max(w.last, r.applied+storesBehind)-storesBehind
 		now := r.conditions()
-		now.Admitted = n > 1 // which makes the backlog
+		now.Admitted = n > 2 // which makes the backlog
+		go func() { listed <- list() }()
 
 		began := time.Now()
+		for _, batch := range batches {
+			r.seq.Receive(gateway, batch, 0)
+		}
 		for ; len(w.answers) > 0; w.answers = w.answers[1:] {
 			r.seq.Receive("chi/store-0", w.answers[0], 0)
 		}
@@ -105,9 +131,12 @@ func runTransfers(b *testing.B, r *rig, warm bool) {
 		}
 		for r.seq.Step(now) {
 		}
-		spent += time.Since(began)
+		running += time.Since(began)
 	}
-	b.ReportMetric(float64(spent)/float64(max(1, r.seq.ReleasedWrites())), "ns/transfer")
+	<-listed
+	writes := float64(max(1, r.seq.ReleasedWrites()))
+	b.ReportMetric(float64(running)/writes, "ns/run")
+	b.ReportMetric(float64(listing)/writes, "ns/list")
 }
 
 // BenchmarkTheHeaviestBatch reports for how long a MULTI of 10,000 transfers keeps the sequencer from all else.
@@ -125,7 +154,7 @@ func BenchmarkTheHeaviestBatch(b *testing.B) {
 		}
 		batch := stream.batch()
 		batch.Commands, batch.Heavy = []engine.Command{engine.Transaction(commands, nil)}, true
-		r.seq.Receive(gateway, List(batch), 0)
+		r.seq.Receive(gateway, List(batch, r.seq.secret), 0)
 		r.released, r.applied = w.last, w.last
 		now := r.conditions()
 		r.seq.Tick(now)

@@ -229,7 +229,6 @@ func (s *Sequencer) follow(j *job, account []byte, extras [][]byte, came bool) {
 
 func (s *Sequencer) keep(j *job, number uint32, value []byte) {
 	j.fetched.Set(number, value)
-	j.refreshedAt = 0
 	j.fetchedBytes, j.changed = j.fetchedBytes+len(value), true
 	s.fetchedBytes += len(value)
 }

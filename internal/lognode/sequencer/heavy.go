@@ -5,6 +5,9 @@ import (
 	"holdout/internal/logpos"
 )
 
+// keyOverhead is what each key of a heavy job weighs beside its bytes.
+const keyOverhead = 128
+
 // heavyWork is the jobs that go behind all others. They have queues, memory and a worker
 // at each store to themselves, so a light job never waits for their records. They share
 // only the executor and the log, and take those in slices: one job at a time, in an
@@ -56,7 +59,7 @@ func (s *Sequencer) executeHeavy() bool {
 		j := q.jobs[0]
 		ran := j.awaited == 0 && (room && !s.awaitsClearance(j) || !room && j.fetched == nil) && s.readyToRun(j) && room && s.runCleared(j)
 		if ran {
-			s.open.heavyBytes = requestOverhead + j.bytes + effectOverhead*len(j.fetched.Keys())
+			s.open.heavyBytes = requestOverhead + j.bytes + keyOverhead*len(j.fetched.Keys())
 			s.dequeue(q)
 		}
 		if len(q.jobs) > 0 {

@@ -3,6 +3,7 @@ package sequencer
 import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/keyhash"
 	"holdout/internal/logpos"
 	"holdout/internal/wire"
 )
@@ -19,9 +20,9 @@ type Listed struct {
 	refused cluster.PartitionSet // at that time: see refuseDisputed
 }
 
-// List may run on any goroutine.
-func List(b *wire.Batch) *Listed {
-	l := &Listed{Batch: b, records: engine.Batch(*b).Named(), indirect: engine.Batch(*b).Indirect()}
+// List may run on any goroutine. The secret is the cluster's.
+func List(b *wire.Batch, secret keyhash.Secret) *Listed {
+	l := &Listed{Batch: b, records: engine.Batch(*b).Prepare(secret), indirect: engine.Batch(*b).Indirect()}
 	l.lacking = numbersFrom(0, l.records)
 	return l
 }

@@ -84,7 +84,7 @@ func TestABatchThatWaitsForRoomKeepsWhatWasLookedUp(t *testing.T) {
 func TestNothingRunsOnWhatWasLookedUpDuringADispute(t *testing.T) {
 	s := warmStream(t)
 	b := s.batch("TRANSFER t a b 5")
-	listed := List(b)
+	listed := List(b, s.seq.secret)
 	listed.LookUp(s.rig, s.seq.term, cluster.AllPartitions())
 	s.seq.Receive(gateway, listed, 0)
 	s.step()

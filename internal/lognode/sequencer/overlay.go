@@ -6,17 +6,16 @@ import (
 	"sort"
 
 	"holdout/internal/engine"
+	"holdout/internal/engine/overlay"
 	"holdout/internal/voting"
 )
 
-// effectOverhead is what an effect costs in the overlay beside its key and value.
-const effectOverhead = 128
-
-// overlay holds the latest value of every key written after floor.
-type overlay struct {
+// layers tells which entry each part of the executor's overlay is from. The overlay has the latest value of every key written after floor.
+type layers struct {
+	values *overlay.Overlay
 	floor  logpos.Index
-	values versions
-	layers []layer // the entries that have effects, oldest first
+	layers []layer      // the entries that have written anything, oldest first
+	end    overlay.Mark // of the last entry
 	bytes  int
 	wanted []uint64 // scratch
 }
@@ -25,34 +24,31 @@ type layer struct {
 	index        logpos.Index
 	proposedAt   voting.Time
 	stampedAfter engine.Time // none of its commands ran earlier
-	effects      int
+	end          overlay.Mark
 	bytes        int
 }
 
-func (o *overlay) add(index logpos.Index, now voting.Time, stampedAfter engine.Time, effects []engine.Effect) {
-	if len(effects) == 0 {
+// add makes a layer of all that was written since the last one.
+func (o *layers) add(index logpos.Index, now voting.Time, stampedAfter engine.Time) {
+	end := o.values.End()
+	if end == o.end {
 		return
 	}
-	l := layer{index: index, proposedAt: now, stampedAfter: stampedAfter, effects: len(effects)}
-	o.values.pushAll(effects)
-	for _, e := range effects {
-		l.bytes += effectOverhead + len(e.Key) + len(e.Value)
-	}
-	o.layers = append(o.layers, l)
-	o.bytes += l.bytes
+	l := layer{index: index, proposedAt: now, stampedAfter: stampedAfter, end: end, bytes: end.BytesSince(o.end)}
+	o.layers, o.end, o.bytes = append(o.layers, l), end, o.bytes+l.bytes
 }
 
 // shrink raises the floor, at most to upTo, until no more than keepBytes are left.
-func (o *overlay) shrink(upTo logpos.Index, keepBytes int) {
+func (o *layers) shrink(upTo logpos.Index, keepBytes int) {
 	for o.bytes > keepBytes && o.layers[0].index <= upTo {
 		l := o.layers[0]
-		o.values.drop(l.effects)
+		o.values.DropBefore(l.end)
 		o.layers, o.floor, o.bytes = o.layers[1:], l.index, o.bytes-l.bytes
 	}
 }
 
 // firstAfter is the oldest layer above an index, or nil.
-func (o *overlay) firstAfter(index logpos.Index) *layer {
+func (o *layers) firstAfter(index logpos.Index) *layer {
 	if i := sort.Search(len(o.layers), func(i int) bool { return o.layers[i].index > index }); i < len(o.layers) {
 		return &o.layers[i]
 	}
@@ -63,33 +59,22 @@ func (o *overlay) firstAfter(index logpos.Index) *layer {
 // returns the other numbers. A job keeps what it is given, which may leave the
 // overlay while it waits. It would otherwise need another round, and with a
 // distant store and a busy overlay, yet another.
-func (o *overlay) supply(records *engine.Table, numbers []uint32) (others []uint32) {
+func (o *layers) supply(records *engine.Table, numbers []uint32) (others []uint32) {
 	keys, hashes := records.Keys(), records.Hashes()
 	o.wanted = o.wanted[:0]
 	for _, number := range numbers {
 		o.wanted = append(o.wanted, hashes[number])
 	}
-	o.values.warm(o.wanted)
+	o.values.Prefetch(o.wanted)
 	others = numbers[:0]
 	for _, number := range numbers {
-		if w := o.values.latest(keys[number], hashes[number]); w != nil {
-			records.Set(number, w.Value)
+		if value, found := o.values.Get(keys[number], hashes[number]); found {
+			records.Set(number, value)
 		} else {
 			others = append(others, number)
 		}
 	}
 	return others
-}
-
-// refresh brings records that are as of the floor, or later, up to the end of the log.
-func (o *overlay) refresh(records *engine.Table) {
-	keys, hashes := records.Keys(), records.Hashes()
-	o.values.warm(hashes)
-	for number, hash := range hashes {
-		if w := o.values.latest(keys[number], hash); w != nil {
-			records.Set(uint32(number), w.Value)
-		}
-	}
 }
 
 // Resident is what the log keeps in memory of the released state. To the sequencer
@@ -120,9 +105,6 @@ func (s *Sequencer) applied() logpos.Index {
 	}
 	return s.now.Routes.Applied
 }
-
-// view is the records of the job at hand. Right after a refresh, they are as at the end of the log.
-type view struct{ *job }
 
 // shed drops from the overlay what the stores have. It spares what waiting jobs
 // rely on, unless the overlay is full: those then fetch again.

@@ -36,7 +36,7 @@ func newStall(t *testing.T, tune ...func(*Limits)) *stall {
 	return s
 }
 
-func (s *stall) streamKey() []byte { return engine.Batch{Stream: s.id}.Named().Keys()[0] }
+func (s *stall) streamKey() []byte { return engine.Batch{Stream: s.id}.Prepare(s.seq.secret).Keys()[0] }
 
 // name finds a name in a namespace that is on the stalled store, or on the other.
 func (s *stall) name(namespace byte, prefix string, stalled bool) string {

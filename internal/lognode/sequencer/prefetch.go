@@ -39,13 +39,10 @@ func (s *Sequencer) readyToRun(j *job) bool {
 	return s.askForMissing(j, s.executor)
 }
 
-// show makes j's records the executor's view, and brings them up to date.
+// show makes j's records the executor's base. They may be old, but the executor's overlay has all that came after them.
 func (s *Sequencer) show(j *job) {
-	if s.view.job = j; j.refreshedAt != s.lastIndex {
-		s.overlay.refresh(j.fetched)
-		j.refreshedAt = s.lastIndex
-	}
-	s.executor.Warm(j.fetched)
+	s.shown = j.fetched
+	s.executor.Show(j.fetched)
 }
 
 // askForMissing goes by a view of j's records, which may be old, and reports whether j needs no more.
@@ -72,7 +69,7 @@ func (s *Sequencer) startOverIfStale(j *job) {
 	s.forgetFetched(j)
 	j.asOf, j.partAt = max(s.pin, s.applied()), s.now.Now+s.limits.ParkAfter
 	if l := j.listed; l == nil || l.asOf != 0 && l.asOf < s.overlay.floor {
-		j.listed = List(new(wire.Batch(j.batch)))
+		j.listed = List(new(wire.Batch(j.batch)), s.secret)
 	} else if l.asOf != 0 {
 		j.asOf, j.refused = min(j.asOf, l.asOf), l.refused
 	}
@@ -169,5 +166,5 @@ func (s *Sequencer) forgetFetched(j *job) {
 	s.fetchedBytes -= j.fetchedBytes
 	s.aheadKeys -= j.namedKeys
 	j.fetched, j.fetchedBytes, j.namedKeys = nil, 0, 0
-	j.owed, j.narrow, j.refreshedAt = 0, nil, 0
+	j.owed, j.narrow = 0, nil
 }

@@ -45,7 +45,6 @@ type job struct {
 	awaited      int           // records that it has asked for, and that may yet come
 	keysPerRound int           // unless 0, the values have proved large: fetch only when first in line, and this many keys
 	large        *large        // if it has made too large an entry, which was discarded
-	refreshedAt  logpos.Index  // the end of the log when its records were last brought up to date; zero if older ones have come since
 	prepared     bool          // it had all its records when that was last checked
 	done         bool          // it has left its queue
 

@@ -300,7 +300,7 @@ func (s *stream) batch(lines ...string) *wire.Batch {
 func (r *rig) list(b *wire.Batch) *Listed {
 	sent := *b
 	sent.Commands = slices.Clone(b.Commands)
-	listed := List(&sent)
+	listed := List(&sent, r.seq.secret)
 	listed.LookUp(r, r.seq.term, cluster.PartitionSet{})
 	return listed
 }

@@ -11,7 +11,7 @@ func TestAGatewayCannotAnswerOnAnothersStream(t *testing.T) {
 	s := newRig(t).register()
 	forge := func(number uint64) {
 		forged := &wire.Batch{Stream: s.id, Number: number, Commands: []engine.Command{engine.Constant(engine.Integer(70))}}
-		s.seq.Receive("den/gateway", List(forged), 0)
+		s.seq.Receive("den/gateway", List(forged, s.seq.secret), 0)
 	}
 	forge(1)
 	s.step()
@@ -28,7 +28,7 @@ func TestOneGatewayCannotFillTheHeavyQueue(t *testing.T) {
 	s := r.register()
 	r.unleased = true
 	for number := range uint64(100) {
-		r.seq.Receive("den/gateway", List(&wire.Batch{Stream: 1, Number: number, Heavy: true}), 0)
+		r.seq.Receive("den/gateway", List(&wire.Batch{Stream: 1, Number: number, Heavy: true}, r.seq.secret), 0)
 	}
 	b := s.sendHeavy("INCR n")
 	r.unleased = false

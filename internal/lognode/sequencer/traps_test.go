@@ -81,7 +81,7 @@ func TestFetchFromBelowTheOverlayIsNotUsed(t *testing.T) {
 	b := r.send(slow.batch("INCR n"))
 	late := r.takeAnswers()
 	fast.do("INCR n")
-	if r.seq.overlay.values.len() > 0 {
+	if r.seq.overlay.values.Len() > 0 {
 		t.Fatal("a full overlay kept what the stores have")
 	}
 
