@@ -58,6 +58,9 @@ func (s state) String() string {
 
 func (s state) granted() bool { return s >= stateHeld && s <= stateExpired }
 
+// ended reports whether the id is a hold that was granted, and is no longer open.
+func (s state) ended() bool { return s > stateHeld && s <= stateExpired }
+
 func (s state) refused() bool { return s == stateNoFunds || s == stateNoAccount || s > stateExpired }
 
 // fingerprint stands for the arguments of a command in the record of its id, so the record
@@ -89,7 +92,7 @@ type decision struct {
 	amount   int64 // what is still held, or was when the hold ended
 	captured int64 // by CAPTURE
 
-	deadline deadline // while held
+	deadline deadline // since format.Third also after the hold has ended, so that a store can take it out of its index
 	from, to []byte   // the keys of the first leg's accounts, while held or if the details have them
 
 	details
@@ -152,6 +155,7 @@ const (
 	hasDrawn
 	hasCapture
 	isEndedElsewhere
+	hasDeadline // and the hold has ended, for otherwise it stands before the details
 )
 
 // decodeDecision fills in d. It returns the length of the details, with their framing.
@@ -203,7 +207,10 @@ func (d *decision) readDetails(r *codec.Reader) {
 		d.from, d.to = r.Bytes(), r.Bytes()
 	}
 	d.drawn, d.capture, d.endedElsewhere = int64(optional(hasDrawn, 0)), optional(hasCapture, 0), flags&isEndedElsewhere != 0
-	if d.verb == verbUnknown || flags >= 2*isEndedElsewhere {
+	if flags&hasDeadline != 0 {
+		d.deadline = deadline(r.Uint())
+	}
+	if d.verb == verbUnknown || flags >= 2*hasDeadline || flags&hasDeadline != 0 && !d.state.ended() {
 		r.Fail()
 	}
 }
@@ -235,7 +242,7 @@ func (d *decision) appendDetails(b []byte) []byte {
 	flags := uint64(d.verb) | when(d.number != 0, hasNumber) | when(d.block != 0, hasBlock) | when(d.time != 0, hasTime) |
 		when(d.first != 0, hasFirst) | when(d.legs != 1, hasLegs) | when(d.described, isDescribed) |
 		when(d.from != nil && d.state != stateHeld, hasAccounts) | when(d.drawn != 0, hasDrawn) |
-		when(d.capture != 0, hasCapture) | when(d.endedElsewhere, isEndedElsewhere)
+		when(d.capture != 0, hasCapture) | when(d.endedElsewhere, isEndedElsewhere) | when(d.deadline != 0 && d.state.ended(), hasDeadline)
 	b = codec.AppendUint(b, flags)
 	optional := func(flag, n uint64) {
 		if flags&flag != 0 {
@@ -255,6 +262,7 @@ func (d *decision) appendDetails(b []byte) []byte {
 	}
 	optional(hasDrawn, uint64(d.drawn))
 	optional(hasCapture, d.capture)
+	optional(hasDeadline, uint64(d.deadline))
 	return b
 }
 
