@@ -28,6 +28,7 @@ func serve(ctx context.Context, p process.Config) error {
 	switch p.Self.Role() {
 	case cluster.RoleLog:
 		defer runtime.KeepAlive(ballast(256 << 20))
+		lognode.PaceCollections()
 		return runEras(ctx, p, lognode.Open)
 	case cluster.RoleStore:
 		storeconf.LimitHeap(p.Layout.Current().Settings.StoreMemoryBytes)
