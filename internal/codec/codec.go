@@ -107,6 +107,11 @@ func (r *Reader) Count() int {
 
 // Bytes reads length-prefixed bytes without copying them.
 func (r *Reader) Bytes() []byte {
+	if b := r.rest; len(b) > 0 && b[0] < 0x80 && int(b[0]) < len(b) { // most are short, and need no call
+		end := 1 + int(b[0])
+		r.rest = b[end:]
+		return b[1:end:end]
+	}
 	n := r.Count()
 	v := r.rest[:n:n]
 	r.rest = r.rest[n:]

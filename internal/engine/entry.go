@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -38,8 +39,18 @@ func (e Entry) Append(b []byte) []byte {
 	b = codec.AppendUint(b, max(e.Format, format.First))
 	b = AppendTimes(b, e.Times)
 	b = codec.AppendUint(b, e.Writes)
+	explicit := e.Effects
+	if e.notes != nil {
+		explicit = nil
+		for i, effect := range e.Effects {
+			if !e.notes[i].implied {
+				explicit = append(explicit, effect)
+			}
+		}
+	}
 	const idsOverhead = 16
-	return codec.AppendSoleField(appendEffects(b, e.Effects, e.notes, len(e.ids)+idsOverhead), idsTag, e.ids)
+	b = slices.Grow(b, SizeOfEffects(explicit, nil)+len(e.ids)+idsOverhead)
+	return codec.AppendSoleField(AppendEffects(b, explicit), idsTag, e.ids)
 }
 
 // idsTag is that of the tagged field at the end of an entry.
@@ -95,33 +106,55 @@ const (
 	hasDue
 )
 
-// AppendEffects appends the encoding of a list of effects.
-func AppendEffects(b []byte, effects []Effect) []byte { return appendEffects(b, effects, nil, 0) }
+// EncodedEffects is effects that are kept as AppendEffect has written them.
+type EncodedEffects interface {
+	Count() int
+	Size() int // of what Append appends
+	Append(b []byte) []byte
+}
 
-// appendEffects leaves out those whose notes say that they are implied. It leaves room for so many more bytes.
-func appendEffects(b []byte, effects []Effect, notes []note, room int) []byte {
-	count, size := 0, 0
-	for i := range effects {
-		if notes == nil || !notes[i].implied {
-			count, size = count+1, size+effects[i].Size()
-		}
+// AppendEffects appends the encoding of a list of effects.
+func AppendEffects(b []byte, effects []Effect) []byte { return AppendJoinedEffects(b, effects, nil) }
+
+// AppendJoinedEffects is AppendEffects for a list that goes on with some encoded effects, unless those are nil.
+func AppendJoinedEffects(b []byte, effects []Effect, more EncodedEffects) []byte {
+	count := len(effects)
+	if more != nil {
+		count += more.Count()
 	}
-	b = codec.AppendUint(slices.Grow(b, size+room), count)
+	b = codec.AppendUint(slices.Grow(b, SizeOfEffects(effects, more)), count)
 	for i := range effects {
-		if notes != nil && notes[i].implied {
-			continue
-		}
-		e := &effects[i]
-		b = append(codec.AppendBytes(b, e.Key), 0)
-		parts := len(b) - 1
-		if e.Value != nil {
-			b[parts] |= hasValue
-			b = codec.AppendBytes(b, e.Value)
-		}
-		if e.Due != 0 {
-			b[parts] |= hasDue
-			b = codec.AppendUint(b, uint64(e.Due))
-		}
+		b = AppendEffect(b, effects[i].Key, effects[i].Value, effects[i].Due)
+	}
+	if more != nil {
+		b = more.Append(b)
+	}
+	return b
+}
+
+// SizeOfEffects bounds what AppendJoinedEffects appends.
+func SizeOfEffects(effects []Effect, more EncodedEffects) int {
+	size := binary.MaxVarintLen32
+	for i := range effects {
+		size += effects[i].Size()
+	}
+	if more != nil {
+		size += more.Size()
+	}
+	return size
+}
+
+// AppendEffect appends one item of such a list.
+func AppendEffect(b, key, value []byte, due Time) []byte {
+	b = append(codec.AppendBytes(b, key), 0)
+	parts := len(b) - 1
+	if value != nil {
+		b[parts] |= hasValue
+		b = codec.AppendBytes(b, value)
+	}
+	if due != 0 {
+		b[parts] |= hasDue
+		b = codec.AppendUint(b, uint64(due))
 	}
 	return b
 }
@@ -134,18 +167,22 @@ func ReadEffects(r *codec.Reader) []Effect {
 	}
 	effects := make([]Effect, n)
 	for i := range effects {
-		e := &effects[i]
-		e.Key = r.Bytes()
-		parts := r.Byte()
-		if parts&hasValue != 0 {
-			e.Value = r.Bytes()
-		}
-		if parts&hasDue != 0 {
-			e.Due = Time(r.Uint())
-		}
-		if parts > hasValue|hasDue {
-			r.Fail()
-		}
+		ReadEffect(r, &effects[i])
 	}
 	return effects
+}
+
+// ReadEffect decodes what AppendEffect wrote into e, which must be zero.
+func ReadEffect(r *codec.Reader, e *Effect) {
+	e.Key = r.Bytes()
+	parts := r.Byte()
+	if parts&hasValue != 0 {
+		e.Value = r.Bytes()
+	}
+	if parts&hasDue != 0 {
+		e.Due = Time(r.Uint())
+	}
+	if parts > hasValue|hasDue {
+		r.Fail()
+	}
 }

@@ -2,119 +2,96 @@ package lognode
 
 import (
 	"fmt"
-	"slices"
 	"sync"
-	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"holdout/internal/cluster"
-	"holdout/internal/engine"
 	"holdout/internal/keyhash"
-	"holdout/internal/posting"
-	"holdout/internal/posting/stored"
+	"holdout/internal/lognode/expanded"
 	"holdout/internal/wire"
 )
 
-// maxSharedBytes bounds an entry that decodedEntries keeps.
-const maxSharedBytes = 512 << 10
+const (
+	// sharedEntries and sharedBytes bound what decodedEntries keeps. They last for 150 ms at 1.5 million payments a second.
+	// The bytes are those of the log, and an entry takes up to four times as many once it is expanded.
+	sharedEntries = 256
+	sharedBytes   = 16 << 20
+)
 
-// decodedEntries lets all the feeds share the decoding of the latest released entries, and the
-// hashing of their keys. Otherwise that work would grow with the number of stores.
+// decodedEntries lets all the feeds and the log's memory share the decoding of the latest released
+// entries, and the hashing of their keys. Otherwise that work would grow with the number of stores.
 type decodedEntries struct {
 	secret keyhash.Secret
 
 	mu     sync.Mutex
-	latest [64]*decodedEntry // by index, which names a released entry
+	latest [sharedEntries]*decodedEntry // by index, which names a released entry
+	newest uint64                       // the highest index so far
+	oldest uint64                       // no lower index is kept
+	bytes  int
 }
 
 type decodedEntry struct {
-	index uint64
+	bytes int
 	once  sync.Once
-	// applied has the effects as stores take them. The records that stand for its blocks of postings come last.
-	applied wire.Applied
-	hashes  []uint64 // of each effect's key
-	plain   int      // how many effects come before those records
-	err     error
+	entry *expanded.Entry
+	err   error
 }
 
-func (d *decodedEntries) decode(e *pb.Entry) *decodedEntry {
+func (d *decodedEntries) decode(e *pb.Entry) (*expanded.Entry, error) {
+	if ofTheCore(e) {
+		return new(expanded.Entry), nil
+	}
 	shared := d.find(e)
 	shared.once.Do(func() {
-		if shared.applied, shared.err = decodeEntry(e); shared.err == nil {
-			shared.err = shared.replaceBlocks(d.secret)
-		}
-		shared.hashes = make([]uint64, len(shared.applied.Effects))
-		for i, effect := range shared.applied.Effects {
-			shared.hashes[i] = cluster.KeyHash(d.secret, effect.Key)
+		if shared.entry, shared.err = expanded.Expand(e.Data, d.secret); shared.err != nil {
+			shared.err = fmt.Errorf("log entry %v passes its checksum but cannot be decoded: %w", positionOfEntry(e), shared.err)
 		}
 	})
-	return shared
+	return shared.entry, shared.err
 }
 
-// whole gives a released entry without its postings, and the hash of each effect's key. The caller must change neither.
-func (d *decodedEntries) whole(e *pb.Entry) (wire.Applied, []uint64, error) {
-	shared := d.decode(e)
-	applied := shared.applied
-	applied.Effects = applied.Effects[:shared.plain:shared.plain]
-	return applied, shared.hashes[:shared.plain], shared.err
+// read gives a released entry without its postings.
+func (d *decodedEntries) read(e *pb.Entry, records *expanded.Records) error {
+	entry, err := d.decode(e)
+	if err == nil {
+		entry.ReadRecords(records)
+		records.Position = positionOfEntry(e)
+	}
+	return err
 }
 
 // cut gives a released entry with only the effects in some partitions.
-func (d *decodedEntries) cut(e *pb.Entry, wanted cluster.PartitionSet) (wire.Applied, error) {
-	shared := d.decode(e)
-	part := shared.applied
-	part.Effects = make([]engine.Effect, 0, len(shared.hashes)*wanted.Len()/cluster.Partitions*9/8+4)
-	for i, hash := range shared.hashes {
-		if wanted.Has(cluster.PartitionOfHash(hash)) {
-			part.Effects = append(part.Effects, shared.applied.Effects[i])
-		}
+func (d *decodedEntries) cut(e *pb.Entry, wanted cluster.PartitionSet) (part wire.Applied, err error) {
+	entry, err := d.decode(e)
+	if err == nil {
+		part = entry.Cut(wanted)
+		part.Position = positionOfEntry(e)
 	}
-	return part, shared.err
-}
-
-// replaceBlocks turns each block of postings into the records in which stores keep it.
-func (d *decodedEntry) replaceBlocks(secret keyhash.Secret) error {
-	e := &d.applied
-	var blocks [][]byte
-	records := 0
-	e.Effects = slices.DeleteFunc(e.Effects, func(effect engine.Effect) bool {
-		_, isBlock := posting.ParseKey(effect.Key)
-		if isBlock {
-			h, _ := posting.ReadHeader(effect.Value) // Records reports an error
-			blocks, records = append(blocks, effect.Value), records+1+2*int(h.Count)
-		}
-		return isBlock
-	})
-	if d.plain = len(e.Effects); len(blocks) == 0 {
-		return nil
-	}
-	e.Effects = slices.Grow(e.Effects, records)
-	add := func(key, value []byte) { e.Effects = append(e.Effects, engine.Effect{Key: key, Value: value}) }
-	account := append(make([]byte, 0, 64), engine.NamespaceAccount)
-	hashAccount := func(name []byte) uint64 {
-		account = append(account[:1], name...)
-		return cluster.KeyHash(secret, account)
-	}
-	for _, block := range blocks {
-		if err := stored.Records(block, time.Duration(e.Uptime), hashAccount, add); err != nil {
-			return fmt.Errorf("log entry %v has a malformed block of postings: %w", e.Position, err)
-		}
-	}
-	return nil
+	return part, err
 }
 
 // find leaves the latest entries in place for a feed that is far behind.
 func (d *decodedEntries) find(e *pb.Entry) *decodedEntry {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	slot := &d.latest[e.GetIndex()%uint64(len(d.latest))]
-	if *slot != nil && (*slot).index == e.GetIndex() {
-		return *slot
+	index := e.GetIndex()
+	if index >= d.newest+sharedEntries {
+		d.latest, d.bytes, d.oldest = [sharedEntries]*decodedEntry{}, 0, index-sharedEntries
 	}
-	fresh := &decodedEntry{index: e.GetIndex()}
-	if len(e.Data) <= maxSharedBytes && (*slot == nil || (*slot).index < fresh.index) {
-		*slot = fresh
+	d.newest = max(d.newest, index)
+	for ; d.oldest < d.newest && (d.oldest+sharedEntries <= d.newest || d.bytes > sharedBytes); d.oldest++ {
+		if slot := &d.latest[d.oldest%sharedEntries]; *slot != nil {
+			d.bytes -= (*slot).bytes
+			*slot = nil
+		}
 	}
-	return fresh
+	if index < d.oldest {
+		return new(decodedEntry)
+	}
+	slot := &d.latest[index%sharedEntries]
+	if *slot == nil {
+		*slot, d.bytes = &decodedEntry{bytes: len(e.Data)}, d.bytes+len(e.Data)
+	}
+	return *slot
 }

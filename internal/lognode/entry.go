@@ -18,9 +18,13 @@ const entryOverhead = 256
 // ofTheCore tells the voting core's own entries from those that a sequencer proposed.
 func ofTheCore(e *pb.Entry) bool { return e.GetType() != pb.EntryNormal || len(e.Data) == 0 }
 
+func positionOfEntry(e *pb.Entry) logpos.Position {
+	return logpos.Position{Term: logpos.Term(e.GetTerm()), Index: logpos.Index(e.GetIndex())}
+}
+
 // decodeEntry opens a log entry. One of the voting core's has only a position.
 func decodeEntry(e *pb.Entry) (wire.Applied, error) {
-	at := logpos.Position{Term: logpos.Term(e.GetTerm()), Index: logpos.Index(e.GetIndex())}
+	at := positionOfEntry(e)
 	if ofTheCore(e) {
 		return wire.Applied{Position: at}, nil
 	}

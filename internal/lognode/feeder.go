@@ -88,7 +88,7 @@ func (s *Server) runFeed(ctx context.Context, store cluster.Process) error {
 // followerGap is how long a follower lets entries pile up for a store that has
 // them all, and that nobody reads from.
 func followerGap(last *wire.Apply) time.Duration {
-	if slices.ContainsFunc(last.Entries, func(e wire.Applied) bool { return len(e.Effects) > 0 }) {
+	if slices.ContainsFunc(last.Entries, func(e wire.Applied) bool { return e.HasEffects() }) {
 		return 10 * time.Millisecond
 	}
 	return 40 * time.Millisecond

@@ -13,6 +13,7 @@ import (
 	"holdout/internal/api/logapi"
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
+	"holdout/internal/lognode/expanded"
 	"holdout/internal/lognode/resident"
 )
 
@@ -24,7 +25,8 @@ const applyGap = 10 * time.Millisecond
 // (preload.go) and compares it with the stores (spotcheck.go).
 type memory struct {
 	*resident.Cache
-	hurry chan struct{} // signalled when something waits for runMemory
+	hurry    chan struct{}    // signalled when something waits for runMemory
+	applying expanded.Records // scratch, of runMemory
 
 	questions questions
 	checked   atomic.Uint64
@@ -117,15 +119,16 @@ func (s *Server) advanceMemory(released logpos.Index) (more bool, err error) {
 		return false, diskError("read", err)
 	}
 	for _, e := range entries {
-		applied, hashes, err := s.decoded.whole(e)
-		if err != nil {
+		applied := &s.memory.applying
+		if err := s.decoded.read(e, applied); err != nil {
 			return false, err
 		}
 		if applied.Position = s.log.Marked(applied.Position); applied.Position.Term.Era() != at.Term.Era() {
 			s.memory.Reset(applied.Position) // a forced recovery may have changed the stores without an entry
 			return true, nil
 		}
-		s.memory.Apply(&applied, hashes)
+		s.memory.Apply(&applied.Applied, applied.Hashes)
+		clear(applied.Effects) // or they would keep a large entry in memory
 	}
 	return s.memory.Applied() < released, nil
 }

@@ -34,6 +34,7 @@ func (f *filler) fill(v reflect.Value) {
 		return
 	}
 	switch v.Kind() {
+	case reflect.Interface: // Applied.Encoded, which arrives among the effects: package expanded tests that
 	case reflect.Struct:
 		for i := range v.NumField() {
 			f.fill(v.Field(i))

@@ -11,22 +11,37 @@ import (
 // An id lapses at the next whole second, and LOOKUP must find the postings of any id that it finds.
 const outlastsIDs = 2 * time.Second
 
-// Records visits the records that stand for a block, in a log entry of this uptime. hashAccount gives
-// the hash of the key of the account with a name. What visit gets is never changed afterwards.
-func Records(block []byte, uptime time.Duration, hashAccount func(name []byte) uint64, visit func(key, value []byte)) error {
-	var d posting.Decoder
-	h := d.Reset(block)
-	if d.Err() != nil {
-		return d.Err()
+func lapsesAt(uptime time.Duration) time.Duration {
+	return (uptime + outlastsIDs).Truncate(time.Second)
+}
+
+// EntryAt is an Entry for a posting in a log entry of this uptime, without its account and its number.
+func EntryAt(uptime time.Duration) Entry { return Entry{Hours: uint32(lapsesAt(uptime)/time.Hour + 1)} }
+
+// BlockRecords is Records without the entries. It reads only the block's header, which it returns.
+func BlockRecords(block []byte, uptime time.Duration, visit func(key, value []byte)) (posting.Header, error) {
+	h, err := posting.ReadHeader(block)
+	if err != nil {
+		return h, err
 	}
-	lapses := (uptime + outlastsIDs).Truncate(time.Second)
-	value := Block{Lapses: lapses, Data: block}.AppendValue(make([]byte, 0, binary.MaxVarintLen64+len(block)))
+	value := Block{Lapses: lapsesAt(uptime), Data: block}.AppendValue(make([]byte, 0, binary.MaxVarintLen64+len(block)))
 	for first := h.First; h.Has(first); first = StripeEnd(first) {
 		visit(AppendBlockKey(make([]byte, 0, blockKeyBytes), first), value)
 	}
+	return h, nil
+}
 
-	entry := Entry{Hours: uint32(lapses/time.Hour + 1)}
-	value = entry.AppendValue(nil)
+// Records visits the records that stand for a block, in a log entry of this uptime. hashAccount gives
+// the hash of the key of the account with a name. What visit gets is never changed afterwards.
+func Records(block []byte, uptime time.Duration, hashAccount func(name []byte) uint64, visit func(key, value []byte)) error {
+	h, err := BlockRecords(block, uptime, visit)
+	if err != nil {
+		return err
+	}
+	var d posting.Decoder
+	d.Reset(block)
+	entry := EntryAt(uptime)
+	value := entry.AppendValue(nil)
 	keys := make([]byte, 0, 2*h.Count*entryKeyBytes)
 	for d.Next() {
 		entry.Number = d.Posting.Cursor.Number
