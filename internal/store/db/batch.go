@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"holdout/internal/cluster"
 	"holdout/internal/codec"
 	"holdout/internal/engine"
 )
@@ -15,18 +16,27 @@ import (
 // Pebble's batches fail only when indexed, and ours are not.
 type batch struct {
 	pebble   *pebble.Batch
-	expiries []expiryEntry
+	expiries []expiryEntry  // until addExpiries
+	earliest [queues][]byte // the lowest key of the due time of each queue's first entry, after addExpiries
+	holds    [][]byte       // the keys of the open holds in it
 	archived datasetRecords // for commit
 	scratch  []byte
 }
 
 type expiryEntry struct {
-	queue queue
-	due   engine.Time
-	path  []byte
+	queue   queue
+	removes bool
+	due     engine.Time
+	path    []byte
 }
 
-func (d *DB) newBatch(bytes int) *batch { return &batch{pebble: d.pebble.NewBatchWithSize(bytes)} }
+type keyValue struct{ key, value []byte }
+
+// newBatch makes room for exactly so many bytes. Pebble would round them up to a power of two.
+func (d *DB) newBatch(bytes int) *batch {
+	const leastBytes = 1 << 10
+	return &batch{pebble: d.pebble.NewBatch(pebble.WithInitialSizeBytes(max(bytes, leastBytes)))}
+}
 
 func (b *batch) set(key, value []byte) { _ = b.pebble.Set(key, value, nil) }
 
@@ -40,8 +50,11 @@ func (b *batch) put(path []byte, r Record) {
 	}
 	b.scratch = r.append(b.scratch[:0])
 	b.set(path, b.scratch)
+	if key := KeyOfPath(path); IsID(key) {
+		b.holds = append(b.holds, key)
+	}
 	if r.Due != 0 {
-		b.expiries = append(b.expiries, expiryEntry{queueOf(path, r), r.Due, path})
+		b.expiries = append(b.expiries, expiryEntry{queue: queueOf(path, r), due: r.Due, path: path})
 	}
 }
 
@@ -68,65 +81,107 @@ func (d *DB) commit(b *batch, seal bool) error {
 // seal commits the partition state and the archive as they stand, without waiting for a segment.
 func (d *DB) seal() error { return d.commit(d.newBatch(0), true) }
 
-// commitLocked also saves the partition state, if that has changed. Once a commit has failed, every later one fails
-// too, because it would seal whatever the failed one had written.
+// commitLocked first writes back what has left the buffer, and also saves the partition state if that has changed.
+// Once a commit has failed, every later one fails too, because it would seal whatever the failed one had written.
 func (d *DB) commitLocked(b *batch, seal bool) (err error) {
-	if d.commitFailure != nil {
-		return d.commitFailure
+	if err := d.writeBackLocked(); err != nil {
+		return err
 	}
 	defer func() { d.commitFailure = err }()
-	if parts := d.Partitions(); d.saved.Swap(parts) != parts {
-		for _, archive := range d.archives.all {
-			archive.Admit(parts.Followed())
-		}
-		seal = true
-	}
-	floor, _ := d.buffer.readableRange() // no view will be of an earlier time
-	for i, archive := range d.archives.all {
-		err := archive.Append(b.archived[i], floor.Times)
-		if clear(b.archived[i]); err != nil { // or they would keep their segment in memory
-			return err
-		}
+	seal = d.savePartitionState() || seal
+	if err := d.appendToArchives(&b.archived); err != nil {
+		return err
 	}
 	if seal {
 		d.unsealed.Store(false)
-		var sealed datasetSet
-		for i, archive := range d.archives.all {
-			if manifest, err := archive.Seal(); err != nil {
-				return err
-			} else if len(manifest) > 0 {
-				b.set(manifestKey(i), manifest)
-				sealed.add(i)
-			}
+		own, err := d.sealArchives()
+		if err != nil {
+			return err
 		}
-		b.set(partitionsKey, d.saved.Load().append(codec.AppendFields(nil, sealed.fields))) // each time, so that a corrupt database can do without its oldest table
+		for _, r := range own {
+			b.set(r.key, r.value)
+		}
 	}
+	for _, key := range b.holds {
+		d.noteHold(cluster.KeyHash(d.Secret, key))
+	}
+	b.addExpiries()
 	return d.writeBatch(b)
+}
+
+// savePartitionState makes the present partition state the one that sealArchives returns, and reports whether it is new.
+func (d *DB) savePartitionState() bool {
+	parts := d.Partitions()
+	if d.saved.Swap(parts) == parts {
+		return false
+	}
+	for _, archive := range d.archives.all {
+		archive.Admit(parts.Followed())
+	}
+	return true
+}
+
+func (d *DB) appendToArchives(records *datasetRecords) error {
+	floor, _ := d.buffer.readableRange() // no view will be of an earlier time
+	for i, archive := range d.archives.all {
+		err := archive.Append(records[i], floor.Times)
+		if clear(records[i]); err != nil { // or they would keep their segment in memory
+			return err
+		}
+	}
+	return nil
+}
+
+// sealArchives syncs the archives. It returns the records that have their manifests and the partition state.
+// The partition state is always among them, so that a corrupt database can do without its oldest table.
+func (d *DB) sealArchives() (own []keyValue, err error) {
+	d.absorber.unsyncedBytes = 0
+	var sealed datasetSet
+	for i, archive := range d.archives.all {
+		if manifest, err := archive.Seal(); err != nil {
+			return nil, err
+		} else if len(manifest) > 0 {
+			own = append(own, keyValue{manifestKey(i), manifest})
+			sealed.add(i)
+		}
+	}
+	return append(own, keyValue{partitionsKey, d.saved.Load().append(codec.AppendFields(nil, sealed.fields))}), nil
+}
+
+// addExpiries moves the batch's index entries into Pebble's batch in rising order, which a memtable takes several times faster.
+// If an entry is both added and removed, it stays: a stale entry only costs a read.
+func (b *batch) addExpiries() {
+	compare := func(x, y expiryEntry) int {
+		if x.queue != y.queue {
+			return cmp.Compare(x.queue, y.queue)
+		} else if x.due != y.due {
+			return cmp.Compare(x.due, y.due)
+		}
+		return bytes.Compare(x.path, y.path)
+	}
+	slices.SortFunc(b.expiries, compare)
+	for rest := b.expiries; len(rest) > 0; {
+		entry := rest[0]
+		for rest = rest[1:]; len(rest) > 0 && compare(entry, rest[0]) == 0; rest = rest[1:] {
+			entry.removes = entry.removes && rest[0].removes
+		}
+		if b.scratch = appendExpiryKey(b.scratch[:0], entry.queue, entry.due, entry.path); entry.removes {
+			_ = b.pebble.Delete(b.scratch, nil)
+			continue
+		}
+		if b.set(b.scratch, nil); b.earliest[entry.queue] == nil {
+			b.earliest[entry.queue] = appendExpiryKey(nil, entry.queue, entry.due, nil)
+		}
+	}
+	b.expiries = nil
 }
 
 // writeBatch is the part of a commit that concerns Pebble.
 func (d *DB) writeBatch(b *batch) error {
 	defer b.pebble.Close()
-	// A memtable takes keys in order several times faster than at random.
-	slices.SortFunc(b.expiries, func(x, y expiryEntry) int {
-		if order := cmp.Or(cmp.Compare(x.queue, y.queue), cmp.Compare(x.due, y.due)); order != 0 {
-			return order
-		}
-		return bytes.Compare(x.path, y.path)
-	})
-	for _, entry := range b.expiries {
-		b.scratch = appendExpiryKey(b.scratch[:0], entry.queue, entry.due, entry.path)
-		b.set(b.scratch, nil)
-	}
-
 	d.expiry.mu.Lock()
 	defer d.expiry.mu.Unlock()
-	for _, entry := range b.expiries {
-		b.scratch = appendExpiryKey(b.scratch[:0], entry.queue, entry.due, nil)
-		if cleanBefore := &d.expiry.cleanBefore[entry.queue]; bytes.Compare(b.scratch, *cleanBefore) < 0 {
-			*cleanBefore = bytes.Clone(b.scratch)
-		}
-	}
+	d.expiry.expect(b)
 	defer d.unflushed.Store(true)
 	return d.pendingBytes.commit(b.pebble)
 }

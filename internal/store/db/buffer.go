@@ -18,12 +18,10 @@ const segmentsPerBuffer = 8
 
 // buffer is the MVCC buffer. It holds every version from the last seconds of the log in memory, in front of Pebble.
 //
-// Old versions cost nothing extra this way, because Pebble simply runs a little late. Applying an entry reads nothing,
-// a key that is written many times in a segment reaches Pebble once, and Pebble gets large sorted batches.
+// Old versions cost nothing extra this way, because the layers below simply run a little late. Applying an entry reads nothing.
 //
-// Invariant: Pebble is at floor, or one segment before it while that segment is being written, and segments has every
-// entry that Pebble may lack. So any index from floor to applied can be read, first from the segments and then from
-// Pebble.
+// Invariant: the layers below are at floor, or one segment before it while that segment is being written, and segments has
+// every entry that they may lack. So any index from floor to applied can be read, first from the segments and then from below.
 type buffer struct {
 	secret   keyhash.Secret
 	maxBytes int64
@@ -34,6 +32,8 @@ type buffer struct {
 	open     *Segment   // the last of segments while it still grows, or nil
 	floor    AppliedState
 	applied  AppliedState
+	// unwritten lies between the segments and Pebble. It is here so that a view takes all three under one lock.
+	unwritten unwritten
 	// kept, unless zero, is an index that floor does not pass while there is room: see KeepInMemoryAfter.
 	kept        atomic.Uint64
 	agingPaused atomic.Bool // no segment retires for its age
@@ -130,7 +130,13 @@ func (buf *buffer) retire(now time.Duration, everything bool) *Segment {
 	return seg
 }
 
-// drop forgets the retired segment, once Pebble has it.
+func (buf *buffer) setUnwritten(u unwritten) {
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	buf.unwritten = u
+}
+
+// drop forgets the retired segment, once the layers below have it.
 func (buf *buffer) drop() {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()

@@ -119,10 +119,6 @@ func (s datasetSet) has(number int) bool { return s&(1<<number) != 0 }
 type archives struct {
 	each    [DatasetCount]archive
 	opening uint64 // names this opening of the archives, because a crash gives block numbers new contents
-
-	// The writer uses this memory again for each segment.
-	versions []version
-	records  datasetRecords
 }
 
 type archive struct {
@@ -182,29 +178,6 @@ func (a *archives) diskBytes() (sum uint64) {
 // IDStats describes the archive of settled ids.
 func (d *DB) IDStats() ids.Stats {
 	return d.archives.each[SettledIDs].Archive.(ids.SettledArchive).Stats()
-}
-
-// divert gives the batch those of a segment's records that belong to datasets, in the order of the log, and returns
-// the versions that are for Pebble. Where a settled id may have been an open hold, those include its deletion.
-// Only the writer calls it.
-func (d *DB) divert(b *batch, seg *Segment) *Segment {
-	filters := d.holdFilters.Load()
-	rest := &Segment{data: seg.data, large: seg.large, versions: d.archives.versions[:0]}
-	b.archived = d.archives.records.emptied()
-	for _, v := range seg.versions {
-		key := KeyOfPath(seg.path(&v))
-		if b.archived.take(key, seg.record(&v).Value) {
-			if !IsID(key) || !filters.mayHave(cluster.KeyHash(d.Secret, key)) {
-				continue
-			}
-			v.valueBytes = deleted
-		} else if IsID(key) {
-			filters.add(cluster.KeyHash(d.Secret, key))
-		}
-		rest.versions = append(rest.versions, v)
-	}
-	d.archives.versions, d.archives.records = rest.versions, b.archived
-	return rest
 }
 
 // archiveSearch gathers the keys of a Fetch that one dataset may have, since an archive is faster with many at once.

@@ -13,6 +13,7 @@ import (
 	"holdout/internal/store/cache"
 	"holdout/internal/store/storeconf"
 	"holdout/internal/store/tablelist"
+	"holdout/internal/store/writeback"
 	"holdout/internal/wire"
 )
 
@@ -49,10 +50,10 @@ type DB struct {
 	// The log, likewise.
 	committing    sync.Mutex    // keeps batches, and the manifests and partition state in them, in order
 	commitFailure error         // why a commit failed, under committing. The archive can then only be closed.
-	committed     atomic.Uint64 // the index that Pebble has
+	committed     atomic.Uint64 // the last index that has left the buffer
 	flushed       atomic.Uint64 // the index that a crash would leave
 	unsealed      atomic.Bool   // the archive has changed, and no segment may come to seal it
-	unflushed     atomic.Bool   // Pebble has had a batch since it was last asked to flush
+	unflushed     atomic.Bool   // something has been written since Pebble was last asked to flush
 	flushEnded    atomic.Bool   // so flushed may be out of date
 	hurry         atomic.Bool   // the log is waiting for a flush, to trim
 	bufferFull    chan struct{} // wakes the writer
@@ -63,7 +64,12 @@ type DB struct {
 	deleted      atomic.Bool // Pebble may have space to give back
 	diskFull     atomic.Bool // so nothing is written to it
 
-	deletionsUnflushed bool // the writer's own: see deletionsAreDue
+	absorber      absorber
+	filterRenewal filterRenewal
+
+	// These are the writer's own.
+	deletionsUnflushed bool // see deletionsAreDue
+	flushWanted        bool // a flush is due whatever the time
 
 	checkingPosition sync.Mutex // held while an entry is applied, or a chunk admitted: see history.go
 
@@ -103,7 +109,7 @@ func openWith(env storeconf.Environment, corrupt bool, load func(*DB) error) (*D
 	d := &DB{
 		Environment: env,
 		corrupt:     corrupt,
-		buffer:      buffer{secret: env.Secret, maxBytes: env.Budget.Buffer, keep: env.Tuning.KeepVersions},
+		buffer:      buffer{secret: env.Secret, maxBytes: env.Budget.Buffer, keep: env.Tuning.KeepVersions, unwritten: unwritten{records: writeback.New(writeBackShards)}},
 		pebbleFS:    pebbleFS{FS: env.Dir.Files, clock: env.Clock},
 		bufferFull:  make(chan struct{}, 1),
 		bufferFreed: make(chan struct{}, 1),

@@ -2,6 +2,7 @@ package db
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"math"
 	"slices"
@@ -12,6 +13,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/store/writeback"
 	"holdout/internal/wire"
 )
 
@@ -59,6 +61,113 @@ type expiryIndex struct {
 	// cleanBefore is a key before which a queue is empty, or nil. Starting there spares
 	// each pass the Pebble tombstones that earlier passes left.
 	cleanBefore [queues][]byte
+
+	unwrittenIndex
+}
+
+// expect lowers cleanBefore to the entries of a batch. The caller holds mu until it has committed that.
+func (x *expiryIndex) expect(b *batch) {
+	for q, key := range b.earliest {
+		if key != nil && bytes.Compare(key, x.cleanBefore[q]) < 0 {
+			x.cleanBefore[q] = key
+		}
+	}
+}
+
+// unwrittenIndex is the part of the index that belongs to the write-back table. An entry goes to Pebble with its
+// record, or earlier if a search asks for its time. So a record that is soon replaced, as most holds are, never has one there.
+type unwrittenIndex struct {
+	lock    sync.Mutex
+	table   *writeback.Table
+	added   [queues]writeback.Deadlines
+	removed [queues][]writeback.Deadline
+}
+
+// putUnwritten changes the table and its index under one lock, since a write can make an older entry of its key stale.
+func (u *unwrittenIndex) putUnwritten(table *writeback.Table, writes []writeback.Write, changes []indexChange) {
+	u.lock.Lock()
+	defer u.lock.Unlock()
+	u.table = table
+	table.Put(writes)
+	for _, c := range changes {
+		if entry := (writeback.Deadline{Due: int64(c.due), Ref: writes[c.write].Ref}); c.removes {
+			u.removed[c.queue] = append(u.removed[c.queue], entry)
+		} else {
+			u.added[c.queue].Push(entry)
+		}
+	}
+}
+
+// unwrittenBytes is the memory that the entries will take when they are written back.
+func (u *unwrittenIndex) unwrittenBytes() (sum int64) {
+	const bytesPerEntry = 64
+	u.lock.Lock()
+	defer u.lock.Unlock()
+	for q := range queues {
+		sum += bytesPerEntry * int64(len(u.added[q])+len(u.removed[q]))
+	}
+	return sum
+}
+
+// appendIfLive appends an entry, unless its record has been given another due time since.
+func (u *unwrittenIndex) appendIfLive(entries []expiryEntry, q queue, entry writeback.Deadline) []expiryEntry {
+	u.table.Current(entry.Ref, func(path, value []byte) {
+		if due, _ := binary.Varint(value); due == entry.Due {
+			entries = append(entries, expiryEntry{queue: q, due: engine.Time(due), path: path})
+		}
+	})
+	return entries
+}
+
+// unwrittenEntries also returns the bytes that they take in a batch. They stay here until Pebble has them, so that no search misses one.
+func (u *unwrittenIndex) unwrittenEntries() (entries []expiryEntry, batchBytes int) {
+	u.lock.Lock()
+	defer u.lock.Unlock()
+	for q := range queues {
+		for _, entry := range u.added[q] {
+			entries = u.appendIfLive(entries, q, entry)
+		}
+		for _, entry := range u.removed[q] {
+			u.table.Current(entry.Ref, func(path, _ []byte) {
+				entries = append(entries, expiryEntry{queue: q, removes: true, due: engine.Time(entry.Due), path: path})
+			})
+		}
+	}
+	for _, entry := range entries {
+		batchBytes += expiryHeadBytes + len(entry.path) + binary.MaxVarintLen32
+	}
+	return entries, batchBytes
+}
+
+func (u *unwrittenIndex) forgetUnwritten() {
+	u.lock.Lock()
+	defer u.lock.Unlock()
+	u.table, u.added, u.removed = nil, [queues]writeback.Deadlines{}, [queues][]writeback.Deadline{}
+}
+
+// takeDue removes the entries of a queue that are due by some time, and returns those that are not stale.
+func (u *unwrittenIndex) takeDue(q queue, until engine.Time) (entries []expiryEntry) {
+	u.lock.Lock()
+	defer u.lock.Unlock()
+	for added := &u.added[q]; len(*added) > 0 && added.Earliest().Due <= int64(until); {
+		entries = u.appendIfLive(entries, q, added.Pop())
+	}
+	return entries
+}
+
+// indexDue gives Pebble the unwritten entries of a queue that are due by some time. The caller holds the index's lock.
+// A crash may keep such an entry and lose its record. It is then stale, and the log brings both again.
+func (d *DB) indexDue(q queue, until engine.Time) error {
+	entries := d.expiry.takeDue(q, until)
+	if len(entries) == 0 {
+		return nil
+	}
+	b := d.newBatch(0)
+	defer b.pebble.Close()
+	b.expiries = entries
+	b.addExpiries()
+	d.expiry.expect(b)
+	return b.pebble.Commit(pebble.NoSync)
 }
 
 // reindex enters every record that has a due time again. It is for a store that enters an era,
@@ -74,7 +183,7 @@ func (d *DB) reindex() error {
 		for _, s := range []span{{all.Low, accounts.Low}, {accounts.High, all.High}} {
 			err := v.Walk(s, func(path []byte, found Record) bool {
 				if found.Due != 0 {
-					b.expiries = append(b.expiries, expiryEntry{queueOf(path, found), found.Due, bytes.Clone(path)})
+					b.expiries = append(b.expiries, expiryEntry{queue: queueOf(path, found), due: found.Due, path: bytes.Clone(path)})
 				}
 				return true
 			})
@@ -188,7 +297,11 @@ func (p *expiryScan) searchIndex(q queue, from []byte, upTo int) (next []byte) {
 	d := p.replica
 	d.expiry.mu.Lock()
 	defer d.expiry.mu.Unlock()
-	v, err := d.View(Latest)
+	var v *View // it is taken after the entries, or it might lack their records and take them for stale
+	err := ErrClosing
+	if d.WhileOpen(func() { err = d.Check(d.indexDue(q, p.Until)) }); err == nil {
+		v, err = d.View(Latest)
+	}
 	if err != nil {
 		p.failed = true
 		return nil

@@ -79,10 +79,15 @@ func (d *DB) flushIfDue(now, last time.Duration, u urgency) (time.Duration, erro
 		d.tableBytes.Store(uint64(m.Total().TablesSize))
 		return now, err
 	}
-	if u == flushLate && !d.hurry.Load() && !d.deletionsAreDue(now-last) || u != flushNow && now-last < d.flushInterval() || !d.unflushed.Swap(false) {
+	putOff := u == flushLate && !d.hurry.Load() && !d.deletionsAreDue(now-last) || u != flushNow && now-last < d.flushInterval()
+	if putOff && !d.flushWanted || !d.unflushed.Load() {
 		return last, nil
 	}
-	d.deletionsUnflushed = false
+	if err := d.writeBack(); err != nil {
+		return last, err
+	}
+	d.unflushed.Store(false)
+	d.deletionsUnflushed, d.flushWanted = false, false
 	_, err := d.pebble.AsyncFlush()
 	return now, err
 }

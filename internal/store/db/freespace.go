@@ -90,6 +90,9 @@ func (d *DB) Compact(ctx context.Context, pause func(context.Context) bool) (fin
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(d.closing, cancel)()
+	if d.Check(d.writeBack()) != nil {
+		return false
+	}
 	flushed, err := d.pebble.AsyncFlush() // or the first steps might copy what has been deleted
 	if d.Check(err) != nil {
 		return false
@@ -109,7 +112,7 @@ func (d *DB) Compact(ctx context.Context, pause func(context.Context) bool) (fin
 	return true
 }
 
-// pendingBytes counts what Pebble has been given and has not flushed, which the disk must still find room for.
+// pendingBytes counts what has left the buffer and has not been flushed, which the disk must still find room for.
 // The end of a flush does not bring it to zero, because batches go on arriving while a flush runs.
 type pendingBytes struct {
 	atomic.Int64

@@ -49,6 +49,9 @@ func (d *DB) Ingest(p cluster.Partition, incarnation uint32, c Chunk, progress A
 	if !current(d.Partitions()) {
 		return ErrDropped
 	}
+	if err := d.writeBackLocked(); err != nil { // putUntouched looks only at Pebble
+		return d.Check(err)
+	}
 
 	b := d.newBatch(2 * len(c.paths))
 	b.archived = c.archived

@@ -38,21 +38,20 @@ func termEnds(from logpos.Position, marks []AppliedState) (ends []logpos.Positio
 	return ends
 }
 
-// extendLineage records the terms that end as the store goes from a position through the segment that follows it.
-func (b *batch) extendLineage(from logpos.Position, seg *Segment) {
-	if from.Term == seg.Last().Term {
-		return
-	}
-	for _, end := range termEnds(from, seg.states) {
-		b.set(binary.BigEndian.AppendUint64([]byte(termEndPrefix), uint64(end.Index)), logpos.AppendPosition(nil, end))
-	}
+// termEndRecord is how Pebble keeps the end of a term.
+func termEndRecord(end logpos.Position) keyValue {
+	return keyValue{binary.BigEndian.AppendUint64([]byte(termEndPrefix), uint64(end.Index)), logpos.AppendPosition(nil, end)}
 }
 
 // Lineage lists the latest terms first. It leaves out what cannot be read, since the store may be needed all the same.
 func (v *View) Lineage() []logpos.Position {
 	var ends []logpos.Position
 	if v.disk.SeekGE(appliedKey) && slices.Equal(v.disk.Key(), appliedKey) {
-		ends = termEnds(ReadAppliedState(codec.NewReader(v.disk.Value())).Position, v.recentStates())
+		from := ReadAppliedState(codec.NewReader(v.disk.Value())).Position
+		if v.unwritten.through.Index > from.Index {
+			from, ends = v.unwritten.through.Position, v.unwritten.termEnds
+		}
+		ends = slices.Concat(ends, termEnds(from, v.recentStates()))
 		slices.Reverse(ends)
 	}
 	v.disk.SetBounds([]byte(termEndPrefix), []byte(termEndPrefix+"\xff"))

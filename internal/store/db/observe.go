@@ -12,7 +12,7 @@ import (
 // ReadableRange returns the lowest and the highest state that can be read.
 func (d *DB) ReadableRange() (floor, applied AppliedState) { return d.buffer.readableRange() }
 
-// CommittedIndex is the last index that Pebble has been given.
+// CommittedIndex is the last index that has left the buffer for the write-back table and the archives.
 func (d *DB) CommittedIndex() logpos.Index { return logpos.Index(d.committed.Load()) }
 
 // DurablePartitions is the state of the partitions as a crash would leave it.

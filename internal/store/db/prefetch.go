@@ -90,23 +90,3 @@ func (seg *Segment) prefetchHeads(hashes []uint64) {
 	}
 	runtime.KeepAlive(sum)
 }
-
-// prefetching gives the numbers from 0 to n with their versions, and loads each one's path and the start of its value a little ahead.
-func (seg *Segment) prefetching(n int, at func(int) *version) iter.Seq2[int, *version] {
-	return func(yield func(int, *version) bool) {
-		for first := 0; first < n; first += cache.PrefetchBatch {
-			end := min(first+cache.PrefetchBatch, n)
-			var sum byte
-			for i := first; i < end; i++ {
-				v := at(i)
-				sum += seg.data[v.offset] + seg.data[min(v.offset+int(v.pathBytes), len(seg.data)-1)]
-			}
-			runtime.KeepAlive(sum)
-			for i := first; i < end; i++ {
-				if !yield(i, at(i)) {
-					return
-				}
-			}
-		}
-	}
-}

@@ -43,7 +43,7 @@ func (d *DB) FlushAt(ctx context.Context, at logpos.Index) error {
 	if err := errors.Join(d.Quarantined(), d.closing.Err(), ctx.Err()); err != nil {
 		return err
 	}
-	if err := d.Check(d.pebble.Flush()); err != nil {
+	if err := d.Check(errors.Join(d.writeBack(), d.pebble.Flush())); err != nil {
 		return err
 	}
 	if committed := d.CommittedIndex(); committed != at {

@@ -2,13 +2,11 @@ package db
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"holdout/internal/logpos"
 	"iter"
 	"math"
 	"math/bits"
-	"slices"
 	"time"
 
 	"holdout/internal/cluster"
@@ -180,53 +178,6 @@ func (seg *Segment) within(s span) iter.Seq[*version] {
 			}
 		}
 	}
-}
-
-// outcome lists the last version of each path, in path order.
-func (seg *Segment) outcome() []*version {
-	order := make([]sortable, len(seg.versions))
-	for i := range order {
-		order[i].version = int32(i)
-	}
-	return seg.appendOutcome(make([]*version, 0, len(order)), order, 1) // all paths begin with recordTag
-}
-
-// sortable is a version with eight bytes of its path. Sorting on those keeps the
-// comparisons in cache, even where names share a long beginning.
-type sortable struct {
-	digits  uint64
-	length  int32 // how many of them the path has
-	version int32
-}
-
-// appendOutcome orders versions whose paths agree in their first depth bytes.
-func (seg *Segment) appendOutcome(last []*version, order []sortable, depth int) []*version {
-	for i, v := range seg.prefetching(len(order), func(i int) *version { return &seg.versions[order[i].version] }) {
-		var digits [8]byte
-		order[i].length = int32(copy(digits[:], seg.path(v)[depth:]))
-		order[i].digits = binary.BigEndian.Uint64(digits[:])
-	}
-	slices.SortFunc(order, compareDigits)
-	for len(order) > 0 {
-		newest, n := order[0].version, 1
-		for ; n < len(order) && compareDigits(order[0], order[n]) == 0; n++ {
-			newest = max(newest, order[n].version)
-		}
-		if n == 1 || order[0].length < 8 {
-			last = append(last, &seg.versions[newest])
-		} else {
-			last = seg.appendOutcome(last, order[:n], depth+8)
-		}
-		order = order[n:]
-	}
-	return last
-}
-
-func compareDigits(a, b sortable) int {
-	if a.digits != b.digits {
-		return cmp.Compare(a.digits, b.digits)
-	}
-	return int(a.length - b.length)
 }
 
 // Partitions is those of which the segment has every effect.

@@ -3,8 +3,6 @@ package db
 import (
 	"bytes"
 	"holdout/internal/logpos"
-	"maps"
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -15,31 +13,6 @@ import (
 	"holdout/internal/lab/storetest"
 	"holdout/internal/wire"
 )
-
-// The names share long beginnings, and many differ only by zeros at the end.
-func TestALayerGivesTheLastVersionOfEachPathInOrder(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
-	seg := newSegment(0, &Segment{})
-	seg.states = []AppliedState{{Position: logpos.Position{Index: 2}}}
-	want := map[string][]byte{}
-	const hash = 7
-	for i := range 3000 {
-		name := make([]byte, 1+random.IntN(30))
-		name[random.IntN(len(name))] = byte(random.IntN(3))
-		seg.add(engine.Effect{Key: name, Value: storetest.Key('v', i)}, hash)
-		want[string(AppendPath(nil, name, hash))] = storetest.Key('v', i)
-	}
-	outcome := seg.outcome()
-	if len(outcome) != len(want) {
-		t.Fatalf("%d versions for %d paths", len(outcome), len(want))
-	}
-	for i, path := range slices.Sorted(maps.Keys(want)) {
-		found, _ := seg.find([]byte(path), hash, 2)
-		if v := outcome[i]; string(seg.path(v)) != path || !bytes.Equal(seg.record(v).Value, want[path]) || !bytes.Equal(found.Value, want[path]) {
-			t.Fatalf("number %d is %q = %s, want %q = %s; find gives %s", i, seg.path(v), seg.record(v).Value, path, want[path], found.Value)
-		}
-	}
-}
 
 // peakWindow holds two seconds of the peak's transfers, or fewer, and one client key.
 func peakWindow(t testing.TB, entries int) *DB {
@@ -114,8 +87,5 @@ func TestKeysThatShareAHashAreKeptApart(t *testing.T) {
 		if r, found := seg.find(AppendPath(nil, key, hash), hash, 2); found != (i < 3) || found && !bytes.Equal(r.Value, key) {
 			t.Errorf("%q has %q", key, r.Value)
 		}
-	}
-	if n := len(seg.outcome()); n != 3 {
-		t.Errorf("%d records would be written", n)
 	}
 }

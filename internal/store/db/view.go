@@ -11,6 +11,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/store/dataset"
+	"holdout/internal/store/writeback"
 )
 
 // Latest asks for a view of whatever has been applied.
@@ -28,7 +29,9 @@ type View struct {
 	growing       *Segment     // the one of them that needs the buffer's lock, if any
 	disk          *pebble.Iterator
 	archived      [DatasetCount]dataset.Snapshot
-	holdFilters   *holdFilters
+	holdFilters   holdsOfView
+	unwritten     unwritten
+	table         writeback.Snapshot // of the unwritten records
 }
 
 // View opens a view of an index that has been applied, or of latest.
@@ -69,7 +72,8 @@ func (d *DB) capture(at logpos.Index) (*View, error) {
 	for i, archive := range d.archives.all {
 		v.archived[i] = archive.Snapshot()
 	}
-	v.holdFilters = d.holdFilters.Load()
+	v.unwritten, v.holdFilters = buf.unwritten, holdsOfView{d.holdFilters.Load(), &v.table}
+	v.unwritten.records.Snapshot(&v.table, at)
 	return v, nil
 }
 
@@ -82,6 +86,7 @@ func (v *View) Close() {
 	for _, snapshot := range v.archived {
 		snapshot.Close()
 	}
+	v.table.Close()
 	v.DB.users.RUnlock()
 }
 
@@ -110,12 +115,29 @@ func (v *View) recent(path []byte, hash uint64) (r Record, ok bool) {
 	return r, ok
 }
 
-// stored looks in Pebble alone. It is fastest with paths in rising order.
+// stored looks below the segments, which must not have the path. It is fastest with paths in rising order.
 func (v *View) stored(path []byte) (Record, error) {
+	if r, ok := v.unwrittenRecord(path, cluster.KeyHash(v.DB.Secret, KeyOfPath(path))); ok {
+		return r, nil
+	}
 	if !v.disk.SeekPrefixGE(path) {
 		return Record{}, v.DB.Check(v.disk.Error())
 	}
 	return v.current()
+}
+
+// unwrittenRecord looks in the write-back table alone. The segments must not have the path.
+func (v *View) unwrittenRecord(path []byte, hash uint64) (Record, bool) {
+	value, ok := v.table.Get(shardOf(path), path, uint32(hash))
+	return recordInTable(value), ok
+}
+
+// recordInTable decodes a value of the write-back table. That has never been on a disk, so it cannot be damaged.
+func recordInTable(value []byte) (r Record) {
+	if value != nil {
+		r, _ = decodeRecord(value)
+	}
+	return r
 }
 
 func (v *View) current() (Record, error) {
@@ -162,22 +184,21 @@ func (v *View) changes(s span) []change {
 // Walk visits the records of a span within one partition in path order, until
 // visit returns false. What visit gets is valid only during the call.
 func (v *View) Walk(s span, visit func(path []byte, r Record) bool) error {
-	changes := v.changes(s)
+	inMemory := changeCursor{recent: v.changes(s), unwritten: v.table.Range(shardOf(s.Low), shardOf(s.High), s.Low, s.High)}
 	v.disk.SetBounds(s.Low, s.High)
 	defer v.disk.SetBounds(nil, nil)
-	for onDisk := v.disk.First(); ; {
-		if !onDisk && (len(changes) == 0 || v.disk.Error() != nil) {
+	for onDisk, c := v.disk.First(), inMemory.next(); ; {
+		if !onDisk && (c.path == nil || v.disk.Error() != nil) {
 			return v.DB.Check(v.disk.Error())
 		}
-		if len(changes) > 0 && (!onDisk || bytes.Compare(changes[0].path, v.disk.Key()) <= 0) {
-			c := changes[0]
-			changes = changes[1:]
+		if c.path != nil && (!onDisk || bytes.Compare(c.path, v.disk.Key()) <= 0) {
 			if c.Value != nil && !visit(c.path, c.Record) {
 				return nil
 			}
 			if onDisk && bytes.Equal(c.path, v.disk.Key()) {
 				onDisk = v.disk.Next()
 			}
+			c = inMemory.next()
 			continue
 		}
 		r, err := v.current()
@@ -186,6 +207,26 @@ func (v *View) Walk(s span, visit func(path []byte, r Record) bool) error {
 		}
 		onDisk = v.disk.Next()
 	}
+}
+
+// changeCursor merges the changes in a view's segments with the older ones in its write-back table.
+type changeCursor struct {
+	recent    []change
+	unwritten *writeback.Cursor
+}
+
+// next returns a change without a path at the end.
+func (c *changeCursor) next() (next change) {
+	path := c.unwritten.Key()
+	if len(c.recent) > 0 && (path == nil || bytes.Compare(c.recent[0].path, path) <= 0) {
+		next, c.recent = c.recent[0], c.recent[1:]
+	} else if path != nil {
+		next = change{path, recordInTable(c.unwritten.Value())}
+	}
+	if path != nil && bytes.Equal(path, next.path) {
+		c.unwritten.Next()
+	}
+	return next
 }
 
 // WalkAccountsAndIDs visits the accounts of a partition, and those of its ids that are not in the archive, until visit returns false.

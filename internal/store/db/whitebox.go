@@ -62,7 +62,7 @@ func (w Whitebox) AddToBuffer(now time.Duration, e *wire.Applied) {
 	w.db.buffer.add(now, e, w.db.Served())
 }
 
-// WriteOldest moves the oldest segment to Pebble, whatever its age.
+// WriteOldest moves the oldest segment out of the buffer, whatever its age.
 func (w Whitebox) WriteOldest() error {
 	_, err := w.db.writeOldest(0, true)
 	return err
@@ -75,7 +75,9 @@ func (w Whitebox) BufferBytes() (used, limit int64) { return w.db.buffer.bytes()
 func (w Whitebox) KeptAt() logpos.Index { return logpos.Index(w.db.buffer.kept.Load()) }
 
 // HoldsInFilter counts what has been added to a partition's filter of open holds. The writer must have ended.
-func (w Whitebox) HoldsInFilter(p cluster.Partition) int { return w.db.holdFilters.Load()[p].added }
+func (w Whitebox) HoldsInFilter(p cluster.Partition) int {
+	return int(w.db.holdFilters.Load()[p].added.Load())
+}
 
 // Tables lists Pebble's tables.
 func (w Whitebox) Tables() []Table { return w.db.tables() }
@@ -96,7 +98,7 @@ func (w Whitebox) CachedIn(v *View, key []byte) (value []byte, ok bool) {
 	return v.cached(new([]byte), key, cluster.KeyHash(w.db.Secret, key))
 }
 
-// StoredIn looks for a key in Pebble alone.
+// StoredIn looks for a key below the buffer.
 func (w Whitebox) StoredIn(v *View, key []byte) (Record, error) {
 	return v.stored(AppendPath(nil, key, cluster.KeyHash(w.db.Secret, key)))
 }

@@ -3,19 +3,16 @@ package db
 import (
 	"errors"
 	"fmt"
-	"holdout/internal/logpos"
 	"math/rand/v2"
 	"time"
 
 	"holdout/internal/clock"
-	"holdout/internal/engine"
 )
 
 const writerTick = 25 * time.Millisecond
 
-// writeSegments moves retired segments into Pebble, and has Pebble flush by time;
-// by size it flushes unasked. Each segment is one batch with its applied state, and
-// Pebble flushes batches in order, so a crash leaves the state of one position.
+// writeSegments moves retired segments into the write-back table, and flushes that when it is full or its time has come.
+// Each write-back is one batch with its applied state, and Pebble flushes batches in order, so a crash leaves the state of one position.
 func (d *DB) writeSegments() {
 	defer close(d.written)
 	ticker := time.NewTicker(writerTick)
@@ -42,12 +39,10 @@ func (d *DB) writeSegments() {
 		if err == nil {
 			lastFlush, err = d.flushIfDue(now, lastFlush, flush)
 		}
-		if err == nil {
-			err = d.renewHoldFilters()
-		}
 		if d.Check(err) != nil {
 			return
 		}
+		d.renewHoldFilters()
 		if wrote {
 			d.fitBlockCache()
 			nextCheck = now
@@ -88,42 +83,12 @@ func (d *DB) writeOldest(now time.Duration, everything bool) (wrote bool, err er
 			return false, err
 		}
 	}
-	b := d.newBatch(len(seg.data) + seg.largeBytes + 16*len(seg.versions))
-	arriving, deletes := d.Partitions().Arriving, false
-	outcome := d.divert(b, seg).outcome()
-	for _, v := range seg.prefetching(len(outcome), func(i int) *version { return outcome[i] }) {
-		path, record := seg.path(v), seg.record(v)
-		deletes = deletes || kindOfPath(path) == scannedKind && engine.IsDeletion(KeyOfPath(path), record.Value)
-		if b.put(path, record); record.Value == nil && arriving.Has(partitionOfPath(path)) {
-			b.scratch = appendTombstone(b.scratch[:0], path)
-			b.set(b.scratch, nil)
-		}
-	}
-	b.set(appliedKey, seg.Last().Append(nil))
-	b.extendLineage(before.Position, seg)
-	if err := d.commitSegment(b, seg.Last().Index); err != nil {
+	if err := d.absorb(before.Position, seg); err != nil {
 		return false, err
-	}
-	if deletes {
-		d.deletionsUnflushed = true
-		d.deleted.Store(true)
 	}
 	d.buffer.drop()
 	Signal(d.bufferFreed)
 	return true, nil
-}
-
-func (d *DB) commitSegment(b *batch, last logpos.Index) error {
-	d.committing.Lock()
-	defer d.committing.Unlock()
-	if err := d.commitLocked(b, true); err != nil {
-		return err
-	}
-	d.committed.Store(uint64(last))
-	for _, archive := range d.archives.all {
-		archive.milestones.add(milestone{last, archive.End()})
-	}
-	return nil
 }
 
 // A RedoLog is given each segment before Pebble is. Only one goroutine calls it at a time.

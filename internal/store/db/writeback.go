@@ -1,0 +1,244 @@
+package db
+
+import (
+	"bytes"
+	"slices"
+
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/logpos"
+	"holdout/internal/store/writeback"
+)
+
+// unwritten is what has left the MVCC buffer, and what Pebble has not been given yet. Pebble gets all of it in one sorted
+// batch, together with the applied state and the archives' manifests, just before a flush or any other commit.
+//
+// Its fields change under both the committing lock and the buffer's lock, so either is enough to read them.
+type unwritten struct {
+	records  *writeback.Table
+	through  AppliedState      // after the last segment in the table, or zero if it has none
+	termEnds []logpos.Position // of the terms that ended in those segments, oldest first
+}
+
+const (
+	// Each partition has three shards in the table: its client keys, its accounts, and all that sorts after those.
+	// A walk sorts only the shards that it needs, so a SCAN does not pay for millions of changed accounts.
+	shardsPerPartition = 3
+	writeBackShards    = cluster.Partitions * shardsPerPartition
+
+	// syncArchivesEveryBytes of segments, the archives are synced although no manifest is needed yet.
+	// One large sync before a flush would hold up a log that shares the disk.
+	syncArchivesEveryBytes = 8 << 20
+	// writesPerPut keeps the writes that are on their way into the table in the processor's cache.
+	writesPerPut = 256
+)
+
+// shardOf takes a path, or a bound of a span within a partition.
+func shardOf(path []byte) uint32 {
+	first := uint32(partitionOfPath(path)) * shardsPerPartition
+	switch {
+	case len(path) < plainHeadBytes || kindOfPath(path) == scannedKind:
+		return first
+	case kindOfPath(path) == plainKind && (len(path) == plainHeadBytes || path[plainHeadBytes] <= engine.NamespaceAccount):
+		return first + 1
+	}
+	return first + 2
+}
+
+func shardOfIDs(p cluster.Partition) uint32 { return uint32(p)*shardsPerPartition + 2 }
+
+// absorber divides segments between the write-back table and the archives. It is used under the committing lock.
+type absorber struct {
+	archived      datasetRecords
+	writes        []writeback.Write
+	values        []byte        // the memory of their values
+	indexChanges  []indexChange // that those writes bring
+	unsyncedBytes int
+}
+
+// indexChange adds the record of a write to the expiry index, or takes it out.
+type indexChange struct {
+	write   int
+	queue   queue
+	due     engine.Time
+	removes bool
+}
+
+// absorb takes over a segment that the buffer has retired. It follows the given position.
+func (d *DB) absorb(after logpos.Position, seg *Segment) (err error) {
+	d.committing.Lock()
+	defer d.committing.Unlock()
+	if d.saved.Load() != d.Partitions() { // the archives must admit new partitions before they get their records
+		d.commitFailure = d.commitLocked(d.newBatch(0), true)
+	}
+	if d.commitFailure != nil {
+		return d.commitFailure
+	}
+	defer func() { d.commitFailure = err }()
+
+	a, next := &d.absorber, d.buffer.unwritten
+	bytesBefore := next.records.Bytes()
+	next.records.Begin(seg.Last().Index)
+	d.divide(seg)
+	if err := d.appendToArchives(&a.archived); err != nil {
+		return err
+	}
+	next.records.End()
+	if next.through = seg.Last(); after.Term != seg.Last().Term {
+		next.termEnds = slices.Concat(next.termEnds, termEnds(after, seg.states))
+	}
+	d.buffer.setUnwritten(next)
+	d.pendingBytes.Add(next.records.Bytes() - bytesBefore)
+	d.unflushed.Store(true)
+	d.committed.Store(uint64(seg.Last().Index))
+	for _, archive := range d.archives.all {
+		archive.milestones.add(milestone{seg.Last().Index, archive.End()})
+	}
+
+	if next.records.Bytes()+d.expiry.unwrittenBytes() >= d.Budget.Memtable || next.records.IsExhausted() {
+		d.flushWanted = true
+		return d.writeBackLocked()
+	}
+	if a.unsyncedBytes += len(seg.data); a.unsyncedBytes >= syncArchivesEveryBytes {
+		_, err = d.sealArchives()
+	}
+	return err
+}
+
+// divide puts a segment's records into the table, except those of datasets, which it lists in the order of the log.
+// The record of a hold that has ended goes to its archive, and also deletes the open hold.
+func (d *DB) divide(seg *Segment) {
+	a, arriving, filters := &d.absorber, d.Partitions().Arriving, d.holdFilters.Load()
+	a.archived = a.archived.emptied()
+	for i := range seg.versions {
+		v := &seg.versions[i]
+		path, record := seg.path(v), seg.record(v)
+		key := KeyOfPath(path)
+		if a.archived.take(key, record.Value) {
+			if !IsID(key) || !engine.IsEndedHold(record.Value) {
+				continue
+			}
+			if filters.mayHave(cluster.KeyHash(d.Secret, key)) {
+				a.removeFromIndex(key, record.Value)
+			}
+			record = Record{}
+		} else if kindOfPath(path) == scannedKind && engine.IsDeletion(key, record.Value) {
+			d.noteDeletion()
+		}
+		a.add(path, v.hash, record)
+		if record.Value == nil && arriving.Has(partitionOfPath(path)) {
+			tombstone := appendTombstone(nil, path)
+			a.writes = append(a.writes, writeback.Write{Key: tombstone, Value: []byte{}, Hash: v.hash, Ref: writeback.Ref{Shard: shardOf(tombstone)}})
+		}
+		if len(a.writes) >= writesPerPut || len(a.values) >= uncopiedBytes {
+			d.putWrites()
+		}
+	}
+	d.putWrites()
+}
+
+func (a *absorber) add(path []byte, hash uint32, r Record) {
+	w := writeback.Write{Key: path, Hash: hash, Ref: writeback.Ref{Shard: shardOf(path)}}
+	if r.Value != nil {
+		start := len(a.values)
+		a.values = r.append(a.values)
+		w.Value = a.values[start:]
+	}
+	if r.Due != 0 {
+		a.indexChanges = append(a.indexChanges, indexChange{write: len(a.writes), queue: queueOf(path, r), due: r.Due})
+	}
+	a.writes = append(a.writes, w)
+}
+
+// removeFromIndex takes the record of a hold that has ended, just before the write that deletes the open one.
+func (a *absorber) removeFromIndex(key, ended []byte) {
+	// A hold with very long names is in the last queue, and the record that ends it is not much shorter than its own.
+	const mayBeLargeBytes = 256
+	due := engine.EndedHoldDue(key, ended)
+	if due == 0 {
+		return
+	}
+	a.indexChanges = append(a.indexChanges, indexChange{len(a.writes), holdQueue, due, true})
+	if len(key)+len(ended) > mayBeLargeBytes {
+		a.indexChanges = append(a.indexChanges, indexChange{len(a.writes), restQueue, due, true})
+	}
+}
+
+func (d *DB) putWrites() {
+	a := &d.absorber
+	d.expiry.putUnwritten(d.buffer.unwritten.records, a.writes, a.indexChanges)
+	clear(a.writes) // or they would keep their segment in memory
+	a.writes, a.values, a.indexChanges = a.writes[:0], a.values[:0], a.indexChanges[:0]
+}
+
+// noteDeletion says that a client has deleted a key, so that a flush and a compaction may give some room back.
+func (d *DB) noteDeletion() {
+	if d.deletionsUnflushed = true; !d.deleted.Load() {
+		d.deleted.Store(true)
+	}
+}
+
+// writeBack gives Pebble all that has left the buffer.
+func (d *DB) writeBack() error {
+	d.committing.Lock()
+	defer d.committing.Unlock()
+	return d.writeBackLocked()
+}
+
+// writeBackLocked adds the keys to its batch in rising order. Pebble uses a large batch in place of a
+// memtable, and then only has to check that order. A single key out of place would make it sort them all.
+func (d *DB) writeBackLocked() (err error) {
+	u := d.buffer.unwritten
+	if d.commitFailure != nil || u.through.Index == 0 {
+		return d.commitFailure
+	}
+	defer func() { d.commitFailure = err }()
+	d.savePartitionState()
+	d.unsealed.Store(false)
+	own, err := d.sealArchives()
+	if err != nil {
+		return err
+	}
+	own = append(own, keyValue{appliedKey, u.through.Append(nil)})
+	for _, end := range u.termEnds {
+		own = append(own, termEndRecord(end))
+	}
+	slices.SortFunc(own, func(a, b keyValue) int { return bytes.Compare(a.key, b.key) })
+
+	// The table's headers and slots are larger than the batch's, which leaves room for a few of the database's own records.
+	const ownBytes, savedPerRecord = 128 << 10, 16
+	entries, indexBytes := d.expiry.unwrittenEntries()
+	b := d.newBatch(int(u.records.Bytes()) - savedPerRecord*u.records.Count() + indexBytes + ownBytes)
+	b.expiries = entries
+	b.addExpiries()
+	for _, r := range own {
+		b.set(r.key, r.value)
+	}
+	d.addRecords(b, u.records)
+	if err := d.writeBatch(b); err != nil {
+		return err
+	}
+	d.expiry.forgetUnwritten()
+	d.pendingBytes.Add(-u.records.Bytes())
+	d.buffer.setUnwritten(unwritten{records: u.records.Successor()})
+	return nil
+}
+
+// addRecords leaves out the deletion of a hold that Pebble has never had. Most holds end within one flush.
+func (d *DB) addRecords(b *batch, records *writeback.Table) {
+	filters := d.holdFilters.Load()
+	for path, value := range records.Sorted() {
+		if kindOfPath(path) == plainKind && IsID(KeyOfPath(path)) {
+			if hash := cluster.KeyHash(d.Secret, KeyOfPath(path)); value != nil {
+				d.noteHold(hash)
+			} else if !filters.mayHave(hash) {
+				continue
+			}
+		}
+		if value == nil {
+			_ = b.pebble.Delete(path, nil)
+		} else {
+			b.set(path, value)
+		}
+	}
+}

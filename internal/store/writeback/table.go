@@ -1,0 +1,284 @@
+// Package writeback gathers a store's changed records in memory between two flushes.
+//
+// Pebble's own memtable is a skiplist, which keeps every version in order and costs several cache misses for each
+// write. A Table is a hash table instead. It overwrites a record in place, and sorts its contents once, when they
+// are written back. So an account that is written many times reaches Pebble once. See journal/store-write-path.md.
+package writeback
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"iter"
+	"math"
+	"math/bits"
+	"runtime"
+	"slices"
+	"sync"
+
+	"holdout/internal/logpos"
+)
+
+// A Table maps keys to values or deletions. It is divided into shards, which the caller chooses so that all keys of a
+// shard sort before those of the next.
+//
+// Writes come in generations, each from Begin to End. Only one goroutine at a time may call the methods
+// that write, or Bytes, Count, IsExhausted and Sorted. Any number may call Snapshot and Current beside it.
+type Table struct {
+	mu     sync.RWMutex // guards the shards' contents
+	shards []shard
+	bytes  int64
+	count  int
+
+	writing generation // the one that Begin has started
+	// protected is the newest generation whose records an open snapshot may still need. Those are not overwritten.
+	protected generation
+
+	snapshots snapshotList
+}
+
+type generation uint16
+
+const (
+	// never stands in a record's "replaced" field while it is the newest of its key.
+	never generation = math.MaxUint16
+
+	minSlots = 16
+	// writesPerLock is few enough that their slots stay in the processor's cache, and that readers hardly wait.
+	writesPerLock = 32
+)
+
+type shard struct {
+	// slots is a hash table with linear probing. A slot that is in use has a record's hash in its upper half, and one more
+	// than its offset in the lower. A key has several slots while snapshots need its older records.
+	slots     []uint64
+	usedSlots int
+	data      []byte // the records, one after another
+
+	expectedBytes, expectedSlots int // what the shard came to in the previous table
+}
+
+// record is a header, a key and a value, padded to a multiple of four bytes. The padding
+// lets most values that grow by a byte stay in place. The header has these numbers:
+//
+//	written   2 bytes  the generation that wrote the value
+//	replaced  2 bytes  the generation that wrote a newer record of the key, or never
+//	key       4 bytes  its length
+//	value     4 bytes  one more than its length, or zero for a deletion
+type record []byte
+
+const headerBytes = 12
+
+func recordBytes(keyBytes, valueBytes int) int { return (headerBytes + keyBytes + valueBytes + 3) &^ 3 }
+
+func (r record) written() generation  { return generation(binary.LittleEndian.Uint16(r)) }
+func (r record) replaced() generation { return generation(binary.LittleEndian.Uint16(r[2:])) }
+func (r record) keyBytes() int        { return int(binary.LittleEndian.Uint32(r[4:])) }
+func (r record) valueBytes() int      { return int(binary.LittleEndian.Uint32(r[8:])) - 1 }
+func (r record) size() int            { return recordBytes(r.keyBytes(), max(r.valueBytes(), 0)) }
+func (r record) key() []byte          { return slices.Clip(r[headerBytes:][:r.keyBytes()]) }
+
+func (r record) value() []byte {
+	if r.valueBytes() < 0 {
+		return nil
+	}
+	return slices.Clip(r[headerBytes+r.keyBytes():][:r.valueBytes()])
+}
+
+func (r record) isVisibleIn(g generation) bool { return r.written() <= g && g < r.replaced() }
+
+func (r record) setValue(value []byte, g generation) {
+	length := uint32(0)
+	if value != nil {
+		length = uint32(len(value)) + 1
+	}
+	binary.LittleEndian.PutUint16(r, uint16(g))
+	binary.LittleEndian.PutUint32(r[8:], length)
+	copy(r[headerBytes+r.keyBytes():], value)
+}
+
+func (r record) setReplaced(g generation) { binary.LittleEndian.PutUint16(r[2:], uint16(g)) }
+
+// New returns an empty table.
+func New(shards int) *Table { return &Table{shards: make([]shard, shards)} }
+
+// Successor returns an empty table that expects as much in each shard as this one has. That saves growing them again.
+func (t *Table) Successor() *Table {
+	next := New(len(t.shards))
+	for i := range t.shards {
+		next.shards[i].expectedBytes, next.shards[i].expectedSlots = len(t.shards[i].data), t.shards[i].usedSlots
+	}
+	return next
+}
+
+// Bytes is the memory that the records and their slots take.
+func (t *Table) Bytes() int64 { return t.bytes }
+
+// Count is the number of keys.
+func (t *Table) Count() int { return t.count }
+
+// IsExhausted reports whether the table can take no further generation.
+func (t *Table) IsExhausted() bool { return t.writing == never-1 }
+
+// Begin starts a generation with the writes of the log up to an index. From now on, no snapshot may be taken for a lower index.
+func (t *Table) Begin(through logpos.Index) {
+	if t.IsExhausted() {
+		panic("writeback: the table has run out of generations")
+	}
+	t.writing++
+	t.protected = t.snapshots.newestBefore(through)
+}
+
+// End shows the generation to the snapshots that are taken from now on.
+func (t *Table) End() { t.snapshots.publish(t.writing) }
+
+// A Write sets or deletes a key.
+type Write struct {
+	Key   []byte
+	Value []byte // nil deletes the key
+	Hash  uint32 // of the key
+	Ref   Ref    // the caller sets its Shard, and Put the rest
+}
+
+// A Ref names the record that a write has made or changed.
+type Ref struct {
+	Shard  uint32
+	offset uint32
+}
+
+// Put copies some writes into the table, in order.
+func (t *Table) Put(writes []Write) {
+	for some := range slices.Chunk(writes, writesPerLock) {
+		t.prefetch(some)
+		t.mu.Lock()
+		for i := range some {
+			t.put(&some[i])
+		}
+		t.mu.Unlock()
+	}
+}
+
+// prefetch loads the slots of some writes, and then the records in those slots or else the end of the shard's data.
+// The loads of each loop do not depend on each other, so the processor waits for many at once.
+func (t *Table) prefetch(writes []Write) {
+	var slots [writesPerLock]uint64
+	for i := range writes {
+		if s := &t.shards[writes[i].Ref.Shard]; len(s.slots) > 0 {
+			slots[i] = s.slots[int(writes[i].Hash)&(len(s.slots)-1)]
+		}
+	}
+	var sum byte
+	for i := range writes {
+		if data := t.shards[writes[i].Ref.Shard].data; len(data) > 0 {
+			offset := min(len(data)+headerBytes, cap(data)-1)
+			if uint32(slots[i]>>32) == writes[i].Hash {
+				offset = int(uint32(slots[i]))
+			}
+			sum += data[:cap(data)][offset]
+		}
+	}
+	runtime.KeepAlive(sum)
+}
+
+func (t *Table) put(w *Write) {
+	s := &t.shards[w.Ref.Shard]
+	if 4*s.usedSlots >= 3*len(s.slots) {
+		t.bytes += s.growSlots()
+	}
+	size := recordBytes(len(w.Key), len(w.Value))
+	slot, old := s.find(w.Key, w.Hash, t.writing)
+	switch {
+	case old == nil:
+		t.count++
+	case old.written() <= t.protected:
+		old.setReplaced(t.writing)
+		slot = s.freeSlot(w.Hash)
+	case old.size() != size:
+		old.setReplaced(t.writing)
+	default:
+		old.setValue(w.Value, t.writing)
+		w.Ref.offset = uint32(*slot) - 1
+		return
+	}
+	if *slot == 0 {
+		s.usedSlots++
+	}
+	offset := len(s.data)
+	if offset+size >= math.MaxUint32 {
+		panic(fmt.Sprintf("writeback: shard %d has grown to %d bytes", w.Ref.Shard, offset))
+	}
+	s.data = slices.Grow(s.data, size)[:offset+size]
+	r := record(s.data[offset:])
+	binary.LittleEndian.PutUint32(r[4:], uint32(len(w.Key)))
+	copy(r[headerBytes:], w.Key)
+	r.setReplaced(never)
+	r.setValue(w.Value, t.writing)
+	*slot, w.Ref.offset = uint64(w.Hash)<<32|uint64(offset+1), uint32(offset)
+	t.bytes += int64(size)
+}
+
+// find returns the record that a key has in a generation, with its slot. If there is none, it returns a free slot for the key.
+func (s *shard) find(key []byte, hash uint32, g generation) (*uint64, record) {
+	for i, mask := int(hash), len(s.slots)-1; ; i++ {
+		slot := &s.slots[i&mask]
+		if *slot == 0 {
+			return slot, nil
+		}
+		if uint32(*slot>>32) == hash {
+			if r := record(s.data[uint32(*slot)-1:]); r.isVisibleIn(g) && bytes.Equal(r.key(), key) {
+				return slot, r
+			}
+		}
+	}
+}
+
+func (s *shard) freeSlot(hash uint32) *uint64 {
+	for i, mask := int(hash), len(s.slots)-1; ; i++ {
+		if slot := &s.slots[i&mask]; *slot == 0 {
+			return slot
+		}
+	}
+}
+
+// growSlots doubles the slots, or makes the first ones. It returns how many bytes it has added.
+func (s *shard) growSlots() int64 {
+	old, size := s.slots, 2*len(s.slots)
+	if old == nil {
+		size = max(minSlots, 1<<bits.Len(uint(s.expectedSlots*4/3)))
+		s.data = make([]byte, 0, s.expectedBytes*9/8)
+	}
+	s.slots = make([]uint64, size)
+	for _, slot := range old {
+		if slot != 0 {
+			*s.freeSlot(uint32(slot >> 32)) = slot
+		}
+	}
+	return 8 * int64(size-len(old))
+}
+
+// Current returns the key of a record, and its value if that is still the key's newest. Otherwise the value is nil.
+// The key never changes. The value is valid only during the call of use.
+func (t *Table) Current(ref Ref, use func(key, value []byte)) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	if r := record(t.shards[ref.Shard].data[ref.offset:]); r.replaced() == never {
+		use(r.key(), r.value())
+	} else {
+		use(r.key(), nil)
+	}
+}
+
+// Sorted yields every key in order, with its newest value, or nil if it was deleted.
+func (t *Table) Sorted() iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		var s sorter
+		for i := range t.shards {
+			s.collect(t.shards[i].data, t.writing, nil, nil)
+			for _, item := range s.sort() {
+				if r := s.record(item); !yield(r.key(), r.value()) {
+					return
+				}
+			}
+		}
+	}
+}
