@@ -1,6 +1,6 @@
 // Package db is one database of a store. It knows nothing of the network.
 //
-//	Apply -> MVCC buffer (every version of the last seconds) -> Pebble (without a write-ahead log)
+//	Apply -> MVCC buffer (every version of the last seconds) -> write-back table -> Pebble (without a write-ahead log)
 //	                                                         -> the archives of the datasets
 //	Read  <- a View of all of them, as of one index
 //
@@ -9,7 +9,7 @@
 // # Files
 //
 //	opening and closing     db, inspect, tables
-//	a write                 buffer, segment, writer, datasets, batch, flush, lineage
+//	a write                 buffer, segment, writer, writeback, datasets, batch, flush, lineage
 //	a read                  view, read, cached, holds, prefetch, scan
 //	special reads           accounts, postings, preload
 //	the keys in Pebble      paths, expiry
@@ -24,6 +24,6 @@
 // One goroutine of the caller's calls Apply. The writer moves the buffer's segments to Pebble, and a second
 // goroutine clears away dropped partitions. Any number of goroutines may read, or call Ingest.
 //
-// Locks are taken in this order: committing, the expiry index's, the buffer's.
+// Locks are taken in this order: committing, the expiry index's two, the buffer's, the write-back table's.
 // The lock named users is only ever tried, except by Close and the writer.
 package db
