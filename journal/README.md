@@ -13,6 +13,7 @@ Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage
 | [voting-core](voting-core.md) | what is Raft's, what is ours, and why |
 | [one-policy](one-policy.md) | one function for who leads and who votes, in place of a rule for each kind of bad link |
 | [regions](regions.md) | counting whole regions in "can lose", and why a healthy witness may be left off the panel |
+| [local-reads](local-reads.md) | how a gateway knows that the nearest site is under a second behind, without comparing clocks |
 | [confirmed-reads](confirmed-reads.md) | reads that trust a lease against reads that ask a quorum: both measured |
 | [failover](failover.md) | what clients wait for after an election, and how the gateways throttled themselves |
 | [marking-every-batch](marking-every-batch.md) | sparing an operator after a power cut at two or three sites: built, measured, and not kept |

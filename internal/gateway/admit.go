@@ -165,10 +165,10 @@ func (p *pipeline) waited() time.Duration {
 	return p.shard.now - p.requests.At(p.next).Came
 }
 
-// tickQueues gives both windows the log's time, which is the same at all gateways.
+// tickQueues gives the windows the log's time, which is the same at all gateways.
 func (sh *shard) tickQueues() {
 	logTime := time.Duration(sh.stopwatch.Read().LogTime())
-	for _, q := range [...]*admissionQueue{sh.writeQueue, sh.readQueue} {
+	for _, q := range [...]*admissionQueue{sh.writeQueue, sh.readQueue, sh.localQueues[0], sh.localQueues[1]} {
 		q.window.ProbeFloor(logTime)
 		q.tick()
 	}

@@ -36,6 +36,7 @@ func (p *pipeline) Resolve(t upstream.Ticket) {
 	if t.Epoch != p.epoch {
 		return
 	}
+	p.noteShown()
 	if p.streamed--; t.Write {
 		p.writes--
 	}

@@ -19,6 +19,7 @@ func (p *pipeline) join(r *request) bool {
 		return false
 	}
 	p.shard.counts.Joined++
+	p.noteShown()
 	r.done, r.reply = true, reply
 	p.settle()
 	p.shard.touch(p)

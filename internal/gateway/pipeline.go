@@ -50,9 +50,11 @@ type pipeline struct {
 	lastHeavy   time.Duration
 	heavyUntil  uint64        // requests before this one are, or are ahead of, a heavy read or a page
 	reading     int           // requests on the read path
-	position    logpos.Index  // of the last read that was answered from there
-	timeouts    int           // of reads, since then
+	position    logpos.Index  // the furthest that it has read or written: see localreads.go
+	timeouts    int           // of reads, since one was answered
 	progressed  time.Duration // when a request was last answered, or came to an empty queue
+
+	ordinaryUntil uint64 // requests before this one are, or are ahead of, a read that cannot be local
 
 	held    int // memory of the requests
 	spare   int // and of the empty places in their queue
@@ -182,7 +184,7 @@ func (p *pipeline) sendInStream(r *request) bool {
 }
 
 func (p *pipeline) sendRead(r *request) bool {
-	if !r.Price.Heavy && !p.shard.readQueue.pass(p, r) {
+	if !r.Price.Heavy && !p.queueFor(r).pass(p, r) {
 		return false
 	}
 	if !p.pay(r, false) {
@@ -198,10 +200,10 @@ func (p *pipeline) enterRead(r *request) {
 	if r.Price.Heavy || r.Page != nil {
 		p.heavyUntil = p.next + 1
 	}
-	if r.Price.Heavy {
+	if q := p.queueFor(r); r.Price.Heavy {
 		p.handOver(r, p.shard.router.HeavyReads)
 	} else {
-		p.handOver(r, p.shard.readQueue.path)
+		p.handOver(r, q.path)
 	}
 	p.reading++
 	r.reading = true
@@ -226,6 +228,7 @@ func (p *pipeline) rewind() {
 	}
 	p.epoch, p.turns = p.epoch+1, upstream.Turns{}
 	p.hostUsage.heavy -= p.flying.heavy
+	p.ordinaryUntil = 0
 	p.next, p.streamed, p.reading, p.flying, p.heavyUntil = p.requests.Head, 0, 0, underWay{}, 0
 	p.shard.touch(p)
 }
@@ -268,6 +271,8 @@ func (p *pipeline) settle() {
 				return
 			}
 			p.position, p.timeouts = r.At, 0
+		} else if r.FromCache {
+			p.position = max(p.position, r.At)
 		}
 		p.answer(r)
 	}

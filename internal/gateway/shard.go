@@ -60,6 +60,7 @@ type shard struct {
 	tickedAt     time.Duration
 
 	writeQueue, readQueue *admissionQueue
+	localQueues           [2]*admissionQueue
 	timeouts              admission.Timeouts
 	readsYieldUntil       time.Duration      // see tickWindows
 	retries               fifo.Queue[ticket] // that wait for their originals
@@ -97,6 +98,7 @@ func newShard(shared *common, logger, leaderLog *slog.Logger, l limits) *shard {
 	sh.router = upstream.NewRouter(shared.upstream, sh, &sh.counts, logger, leaderLog)
 	sh.router.SetSites(shared.layout.Current().Sites)
 	sh.writeQueue, sh.readQueue = newAdmissionQueue(sh, sh.router.Stream, &sh.router.Stream.Window), newAdmissionQueue(sh, sh.router.Reads, &sh.router.Reads.Window)
+	sh.openLocalQueues()
 	for kind := range sh.budgets {
 		sh.budgets[kind] = admission.NewBudget[claim](&sh.limits.rates[kind])
 	}
@@ -186,6 +188,9 @@ func (sh *shard) flush() int {
 	sh.router.ChooseLeader()
 	sh.writeQueue.serve()
 	sh.readQueue.serve()
+	for _, q := range sh.localQueues {
+		q.serve()
+	}
 	for kind := range sh.budgets {
 		sh.budgets[kind].Serve(sh.now)
 	}
@@ -206,6 +211,7 @@ func (sh *shard) tick() {
 	sh.readLatency.tick(sh.now)
 	sh.tickWindows()
 	sh.router.Tick()
+	sh.tickLocalQueues()
 	sh.tickQueues()
 	sh.tickJoining()
 	if sh.now >= sh.adjustAt {
@@ -229,7 +235,7 @@ func (sh *shard) receive(from cluster.Process, message wire.Message) {
 	if isStatus && from == sh.router.Leader().Log {
 		sh.census.elsewhere = status.Callers
 	}
-	if flush || !sh.writeQueue.waiting.Empty() || !sh.readQueue.waiting.Empty() {
+	if flush || !sh.writeQueue.waiting.Empty() || !sh.readQueue.waiting.Empty() || sh.queuesForLocalReads() {
 		sh.Wake()
 	}
 }

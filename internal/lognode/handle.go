@@ -56,7 +56,13 @@ func (s *Server) handle(from cluster.Process, frame []byte) {
 	case *wire.Report:
 		s.onReport(from, *m)
 	case *wire.Read:
-		s.onRead(from, m)
+		if m.Local != nil {
+			s.onLocalRead(from, m)
+		} else {
+			s.onRead(from, m)
+		}
+	case *wire.AskOffer:
+		s.onAskOffer(from, m)
 	case *wire.Confirm:
 		s.onConfirm(from, m)
 	case *wire.Attested:

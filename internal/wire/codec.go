@@ -52,6 +52,8 @@ const (
 	tagTellTime
 	tagPreload
 	tagPreloaded
+	tagAskOffer
+	tagOffer
 )
 
 var blanks = [...]func() Message{
@@ -83,6 +85,8 @@ var blanks = [...]func() Message{
 	tagTellTime:   func() Message { return new(TellTime) },
 	tagPreload:    func() Message { return new(Preload) },
 	tagPreloaded:  func() Message { return new(Preloaded) },
+	tagAskOffer:   func() Message { return new(AskOffer) },
+	tagOffer:      func() Message { return new(Offer) },
 }
 
 func (*Voting) tag() tag     { return tagVoting }

@@ -174,6 +174,7 @@ type Read struct {
 	Made   engine.Time // as in a Batch
 
 	Postings *PostingQuery // instead of Keys. Since format.Third
+	Local    *LocalRead    // instead of Term. Since format.Third
 }
 
 // Confirm asks a log or a witness for its term. It is one round of a voting.ReadQuorum.

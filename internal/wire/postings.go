@@ -147,7 +147,10 @@ func optionalField[T any, P interface {
 	})
 }
 
-func (m *Read) fields(f *codec.Fields) { optionalField(f, 1, &m.Postings) }
+func (m *Read) fields(f *codec.Fields) {
+	optionalField(f, 1, &m.Postings)
+	optionalField(f, 2, &m.Local)
+}
 
 func (m *Fetch) fields(f *codec.Fields) { optionalField(f, 1, &m.Postings) }
 

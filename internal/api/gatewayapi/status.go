@@ -47,6 +47,7 @@ type Counts struct {
 	Batches     uint64 `json:"batches"`
 	Resends     uint64 `json:"resends"` // of batches
 	ReadRetries uint64 `json:"read_retries"`
+	LocalReads  uint64 `json:"local_reads"`
 	Deferred    uint64 `json:"deferred"`  // sent again because their values were longer than expected, or holds were overdue
 	Evictions   uint64 `json:"evictions"` // connections closed for not reading their replies
 }

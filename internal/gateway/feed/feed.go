@@ -98,7 +98,7 @@ func (f *Feed) direct(c Command, client Client) *upstream.PostingQuery {
 	limit, version := c.firstLimit(), client.Version()
 	q := &upstream.PostingQuery{Expected: limit * postingCost, Heavy: limit > upstream.LightPostings}
 	if c.account != nil {
-		q.Expected = limit * statementCost
+		q.Expected, q.Statement = limit*statementCost, true
 	}
 	q.Begin = func() upstream.PostingReader {
 		if c.verb == verbLength || c.verb == verbInfo {

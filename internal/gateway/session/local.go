@@ -54,6 +54,8 @@ func init() {
 		{name: "info", arity: -1, reply: (*session).info},
 		{name: "dbsize", arity: 1, act: (*session).dbsize},
 		{name: "cluster", arity: -2, reply: (*session).cluster},
+		{name: "readonly", arity: 1, reply: (*session).readOnly},
+		{name: "readwrite", arity: 1, reply: (*session).readWrite},
 		{name: "config", arity: -2, reply: (*session).config},
 		{name: "sentinel", arity: -2, reply: (*session).sentinel},
 		{name: "role", arity: 1, reply: (*session).role},

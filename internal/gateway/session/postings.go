@@ -44,10 +44,10 @@ func (s feedClient) Answer(text []byte) {
 	s.settleMemory() // the pipeline counts it from here on
 	c := s.connection
 	if len(text) <= upstream.LargeReplyBytes {
-		c.answer(Request{Text: text, Bytes: len(text), discount: len(text) - len(text)/renderedPerCharged})
+		c.answer(Request{Text: text, FromCache: true, Bytes: len(text), discount: len(text) - len(text)/renderedPerCharged})
 		return
 	}
-	c.answer(Request{Text: text, Bytes: len(text), discount: len(text)})
+	c.answer(Request{Text: text, FromCache: true, Bytes: len(text), discount: len(text)})
 	c.submit() // the client parses the reply while its connection pays
 	since := c.clock.Monotonic()
 	c.pipeline.PayForFeedReply(len(text))
@@ -56,7 +56,9 @@ func (s feedClient) Answer(text []byte) {
 
 func (s feedClient) Forward(q *upstream.PostingQuery) {
 	s.settleMemory()
-	s.connection.answer(Request{Call: q.Call()})
+	call := q.Call()
+	call.Local = q.Statement && s.mayReadLocally()
+	s.connection.answer(Request{Call: call})
 }
 
 func (s feedClient) Ask(q *upstream.PostingQuery) (refusal []byte) {

@@ -20,12 +20,13 @@ type Request struct {
 	Answers uint64
 
 	// render, if set, replaces the plain rendering of the command's reply.
-	Render   func(out []byte, reply engine.Reply) []byte
-	Version  resp.Version
-	Pauses   uint32        // that were over when it came: see package pause
-	Bytes    int           // of its arguments
-	discount int           // the bytes of the text that are not charged as the gateway's own work
-	Came     time.Duration // when it reached the socket, which may be long before it was read
+	Render    func(out []byte, reply engine.Reply) []byte
+	Version   resp.Version
+	FromCache bool          // the text shows postings that the gateway has read earlier
+	Pauses    uint32        // that were over when it came: see package pause
+	Bytes     int           // of its arguments
+	discount  int           // the bytes of the text that are not charged as the gateway's own work
+	Came      time.Duration // when it reached the socket, which may be long before it was read
 }
 
 // RequestBytes is what a request costs beyond its arguments.

@@ -88,7 +88,8 @@ type Service struct {
 	Status   func() gatewayapi.Status
 	Started  time.Duration // by the monotonic clock
 
-	Memory Memory // of all sessions
+	Memory       Memory       // of all sessions
+	LocalReaders atomic.Int64 // the sessions that are in READONLY
 
 	lastClient   atomic.Int64       // the id of the latest
 	asking       singleflight.Group // for the status

@@ -35,16 +35,18 @@ type session struct {
 	Login
 	subscriber
 	clientSettings
-	introduced gatewayapi.Client // to the pipeline
+	introduced  gatewayapi.Client // to the pipeline
+	localReader bool              // it counts in Service.LocalReaders
 
 	transaction   transaction
 	large, modest share // of the server's memory for assembling
 }
 
-// clientSettings is what CLIENT can change.
+// clientSettings is what CLIENT and READONLY can change.
 type clientSettings struct {
 	name, library, libraryVersion string
 	tracking                      tracking
+	localReads                    bool // after READONLY
 }
 
 func newSession(service *Service, c *connection, id int64, who Login, ofHost *Memory) *session {
@@ -105,6 +107,7 @@ func (s *session) settleMemory() { s.charge(s.transaction.memory()) }
 func (s *session) close() {
 	s.endAnnouncements()
 	s.charge(0)
+	s.countAsLocalReader(false)
 }
 
 func (s *session) handle(args [][]byte) {
@@ -118,6 +121,7 @@ func (s *session) handle(args [][]byte) {
 	}
 	if local, ok := findLocal(args[0]); ok {
 		s.handleLocal(local, args)
+		s.countAsLocalReader(s.localReads)
 		return
 	}
 	s.take(engine.Parse(args))
@@ -164,7 +168,8 @@ func (s *session) forward(command engine.Command, render func([]byte, engine.Rep
 		s.reply(reply)
 		return
 	}
-	s.connection.answer(Request{Call: upstream.Call{Command: command, Write: !command.ReadOnly(), Cost: command.Cost()}, Render: render, Version: s.version, Bytes: command.Size()})
+	local := s.mayReadLocally() && command.MayBeLocal()
+	s.connection.answer(Request{Call: upstream.Call{Command: command, Write: !command.ReadOnly(), Local: local, Cost: command.Cost()}, Render: render, Version: s.version, Bytes: command.Size()})
 	if s.tracking.on {
 		s.invalidate(command)
 	}

@@ -3,6 +3,7 @@ package upstream
 import (
 	"holdout/internal/logpos"
 	"sync"
+	"sync/atomic"
 
 	"holdout/internal/api/gatewayapi"
 )
@@ -17,6 +18,7 @@ import (
 type answeredPosition struct {
 	mutex sync.Mutex
 	at    logpos.Position
+	index atomic.Uint64 // of at
 }
 
 func (a *answeredPosition) note(at logpos.Position) {
@@ -24,6 +26,7 @@ func (a *answeredPosition) note(at logpos.Position) {
 	defer a.mutex.Unlock()
 	if a.at.Before(at) {
 		a.at = at
+		a.index.Store(uint64(at.Index))
 	}
 }
 

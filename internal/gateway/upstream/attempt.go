@@ -4,6 +4,7 @@ import (
 	"holdout/internal/logpos"
 	"time"
 
+	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/wire"
 )
@@ -38,6 +39,9 @@ type attempt struct {
 	sentAt     time.Duration
 	patience   time.Duration
 	retryAt    time.Duration // set once it is known to have failed
+
+	site  cluster.Process // the log that was asked, if the read is local
+	least logpos.Index    // that a local read may be answered at
 }
 
 // live is the attempt with an id, or nil if that is over.
@@ -95,6 +99,9 @@ func (a *attempt) position() logpos.Position {
 // add takes one store's records, unless they are of another position than the rest,
 // or of another term than the one that is being confirmed.
 func (a *attempt) add(m *wire.Fetched) bool {
+	if a.site != "" && !a.begun {
+		a.term = m.Term
+	}
 	if m.Term != a.term || a.begun && m.Mark != a.mark {
 		return false
 	}
@@ -122,6 +129,8 @@ func (a *attempt) add(m *wire.Fetched) bool {
 func (s *Reads) finish(a *attempt) {
 	switch {
 	case a.last == nil || a.evaluating || a.round > s.router.Rounds.Confirmed(a.term):
+	case s.local != nil && !s.local.admits(a):
+		s.fail(a, "the site is too far behind")
 	case a.last.TooLarge:
 		s.tooLarge(a)
 	default:
@@ -142,6 +151,9 @@ func (s *Reads) evaluate(a *attempt) {
 	s.failure = ""
 	a.evaluating = true
 	s.router.answered.note(a.position())
+	if s.local != nil {
+		s.router.counts.LocalReads += uint64(len(a.tickets))
+	}
 	if a.postings {
 		s.evaluatePostings(a)
 		return
@@ -205,10 +217,13 @@ func (a *attempt) follow(outdated []int) (rest []int) {
 }
 
 // presents gives, for each read, the earliest present that any of its attempts has been told. Each is from after its arrival.
+// A local read has no other present than the time of its position.
 func (a *attempt) presents() []engine.Time {
 	presents := make([]engine.Time, len(a.tickets))
 	for i, t := range a.tickets {
-		if r := t.call(); r != nil {
+		if a.site != "" {
+			presents[i] = a.last.Time
+		} else if r := t.call(); r != nil {
 			if r.present == 0 || a.last.Present < r.present {
 				r.present = a.last.Present
 			}
@@ -226,7 +241,7 @@ func (s *Reads) tooLarge(a *attempt) {
 	case r.Page != nil:
 		r.Page.Limit = max(1, r.Page.Limit/2)
 	case len(a.tickets) == 1:
-		r.At = first.Connection.LastRead()
+		r.At = max(first.Connection.LastRead(), a.last.At)
 		first.Connection.Complete(first, engine.ReplyTooLarge)
 		s.end(a)
 		return

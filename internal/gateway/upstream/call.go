@@ -15,13 +15,15 @@ type Call struct {
 	Command engine.Command
 	Page    *PageQuery
 
-	Write    bool
-	Sent     bool // a batch that holds it has left the gateway
-	Deadline time.Duration
-	Cost     engine.Cost
-	Need     engine.Need // once it has been deferred
-	Price    admission.Price
-	Followed [][]byte // keys that a read does not name, but that an earlier attempt found it to need
+	Write         bool
+	Local         bool // it is a read that the nearest site may answer
+	localFailures uint8
+	Sent          bool // a batch that holds it has left the gateway
+	Deadline      time.Duration
+	Cost          engine.Cost
+	Need          engine.Need // once it has been deferred
+	Price         admission.Price
+	Followed      [][]byte // keys that a read does not name, but that an earlier attempt found it to need
 
 	At      logpos.Index // where the read path found the reply
 	present engine.Time  // the earliest that the read path has named for it, or zero: see reads.evaluate
@@ -49,7 +51,7 @@ type Connection interface {
 	DivertReads()
 	// ReadTimeouts counts the timeouts since a read was last answered.
 	ReadTimeouts() int
-	// LastRead is the position of the last read that the read path answered.
+	// LastRead is the furthest position that the connection has read or written.
 	LastRead() logpos.Index
 	// Present reports that the client is still waiting for its replies.
 	Present() bool

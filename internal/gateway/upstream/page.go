@@ -27,6 +27,7 @@ type PostingQuery struct {
 	// What it costs in bytes beyond any command: for certain, and as expected. What it does not use of the second is given back.
 	Fixed, Expected int
 	Heavy           bool // its first page takes the heavy path
+	Statement       bool // it is for one account, and so may be a local read
 
 	epoch uint32 // of the ticket for which Reader was begun
 	pages int    // that Reader has had

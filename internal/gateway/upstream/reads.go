@@ -28,11 +28,12 @@ const (
 // This file sends the reads and keeps time for them. What becomes of each
 // is in attempt.go, and why its answer can be trusted is in confirm.go.
 //
-// A shard has a second one for heavy reads.
+// A shard has a second one for heavy reads, and two for local reads.
 type Reads struct {
 	router      *Router
 	heavy       bool
-	bytes       int // the prices of the commands in attempts
+	local       *LocalReads // nil unless it is one of their paths
+	bytes       int         // the prices of the commands in attempts
 	Delay       admission.DelayMeter
 	waiting     fifo.Queue[Ticket]
 	attempts    fifo.Queue[attempt]
@@ -60,8 +61,13 @@ func (s *Reads) Waited() time.Duration {
 	return 0
 }
 
-// Serving reports that there is a leader to ask.
-func (s *Reads) Serving() bool { return s.router.leader.Known() }
+// Serving reports that there is a log to ask.
+func (s *Reads) Serving() bool {
+	if s.local != nil {
+		return s.local.chosen.log != ""
+	}
+	return s.router.leader.Known()
+}
 
 // Queued counts the reads that have been added and not answered.
 func (s *Reads) Queued() int { return s.waiting.Len() + s.commands }
@@ -77,12 +83,15 @@ func (s *Reads) Add(t Ticket) {
 	if c := t.call(); c == nil || c.Write { // it would be evaluated here, and acknowledged without any effect
 		panic(fmt.Sprintf("upstream: call %d has lapsed (%v), or is a write on the read path", t.Number, c == nil))
 	}
+	if s.local != nil {
+		assertLocal(t)
+	}
 	s.waiting.Push(t)
 }
 
 // flush sends what can be sent.
 func (s *Reads) flush() {
-	for s.router.leader.Known() && s.attempts.Len() < windowAttempts && s.commands < windowReads &&
+	for s.Serving() && s.attempts.Len() < windowAttempts && s.commands < windowReads &&
 		(!s.heavy || s.bytes < windowHeavyBytes) && s.dropLapsed() {
 		s.send()
 	}
@@ -107,7 +116,7 @@ func (s *Reads) send() {
 		count = len(commands)
 		refuseDisputed(s.router.Layout.Current(), commands)
 	}
-	a := attempt{tickets: s.waiting.Take(count), commands: commands, term: read.Term, floor: s.router.answered.position(), postings: read.Postings != nil, round: s.ask(), sentAt: s.router.now()}
+	a := attempt{tickets: s.waiting.Take(count), commands: commands, term: read.Term, floor: s.router.answered.position(), postings: read.Postings != nil, sentAt: s.router.now()}
 	timeouts, asked := 0, 0
 	var followed [][]byte
 	for _, t := range a.tickets {
@@ -118,6 +127,12 @@ func (s *Reads) send() {
 	}
 	s.bytes += a.bytes
 	a.patience = s.roundTrip.patience(timeouts)
+	log, lane := s.router.leader.Log, transport.Reads.Or(s.heavy)
+	if s.local != nil {
+		log, lane = s.local.address(&read, &a), transport.Local
+	} else {
+		a.round = s.ask()
+	}
 	s.attempts.Push(a)
 	s.commands += count
 
@@ -134,7 +149,7 @@ func (s *Reads) send() {
 		frame = wire.Encode(&read)
 	}, func(a *attempt) {
 		a.records = records
-		if !s.router.Network.Send(s.router.leader.Log, transport.Reads.Or(s.heavy), frame) {
+		if !s.router.Network.Send(log, lane, frame) {
 			s.fail(a, "overload: the link to the leader is full")
 		}
 	})

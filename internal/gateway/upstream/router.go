@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"holdout/internal/logpos"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"holdout/internal/api/gatewayapi"
@@ -37,12 +38,17 @@ type Shared struct {
 	// StaleAfter is how long a stream may go without a batch and be sure that the cluster still knows it.
 	StaleAfter time.Duration
 	Originals  Originals
+	// LocalReaders counts the connections that are in READONLY. Nil stands for none.
+	LocalReaders *atomic.Int64
 
 	answered answeredPosition
 }
 
 // Answered is the furthest position that the gateway has answered from.
 func (s *Shared) Answered() logpos.Position { return s.answered.position() }
+
+// AnsweredIndex is the index of Answered. It takes no lock.
+func (s *Shared) AnsweredIndex() logpos.Index { return logpos.Index(s.answered.index.Load()) }
 
 // logTime is by this gateway's clock. It lets a leader that stood still, together with its clock, notice that it did.
 func (s *Shared) logTime() engine.Time { return engine.Time(s.Stopwatch.Read().LogTime()) }
@@ -66,6 +72,7 @@ type Router struct {
 	*Shared
 	Stream, HeavyStream *Stream
 	Reads, HeavyReads   *Reads
+	Local               *LocalReads
 
 	shard             Shard
 	counts            *gatewayapi.Counts
@@ -81,6 +88,7 @@ func NewRouter(shared *Shared, shard Shard, counts *gatewayapi.Counts, logger, l
 	r := &Router{Shared: shared, shard: shard, counts: counts, logger: logger, leaderLog: leaderLog}
 	r.Stream, r.Reads = newStream(r, false), newReads(r, false)
 	r.HeavyStream, r.HeavyReads = newStream(r, true), newReads(r, true)
+	r.Local = newLocalReads(r)
 	return r
 }
 
@@ -93,7 +101,9 @@ type route interface {
 }
 
 // paths lists the light ones first.
-func (r *Router) paths() [4]route { return [...]route{r.Stream, r.Reads, r.HeavyStream, r.HeavyReads} }
+func (r *Router) paths() [5]route {
+	return [...]route{r.Stream, r.Reads, r.Local, r.HeavyStream, r.HeavyReads}
+}
 
 func (r *Router) now() time.Duration { return r.shard.Now() }
 
@@ -105,11 +115,11 @@ func (r *Router) Leader() Leader { return r.leader }
 
 // Flush sends what can be sent, and counts the light commands in that.
 func (r *Router) Flush() int {
-	before := r.Stream.commands + r.Reads.commands
+	before := r.Stream.commands + r.Reads.commands + r.Local.inFlight()
 	for _, path := range r.paths() {
 		path.flush()
 	}
-	return r.Stream.commands + r.Reads.commands - before
+	return r.Stream.commands + r.Reads.commands + r.Local.inFlight() - before
 }
 
 // Tick repeats what has been lost. It must be called every few milliseconds.
@@ -136,6 +146,7 @@ func (r *Router) Greet(heldUp bool, callers wire.Callers) {
 		}
 		r.Network.Send(s.log, transport.Control, wire.Encode(&hello))
 	}
+	r.Local.askForOffers()
 }
 
 // HeardLogs lists the logs that have answered lately.
@@ -174,7 +185,8 @@ func (r *Router) Expects(message wire.Message) bool {
 		return uint64(m.Stream) == r.Stream.shownID.Load() || uint64(m.Stream) == r.HeavyStream.shownID.Load()
 	case *wire.Fetched:
 		const moreThanEver = 1 << 48
-		return m.ID-r.Reads.firstID < moreThanEver || m.ID-r.HeavyReads.firstID < moreThanEver
+		return m.ID-r.Reads.firstID < moreThanEver || m.ID-r.HeavyReads.firstID < moreThanEver ||
+			m.ID-r.Local.Ready.firstID < moreThanEver || m.ID-r.Local.Waiting.firstID < moreThanEver
 	case *wire.Attested:
 		return r.Reads.awaitsRound.Load() || r.HeavyReads.awaitsRound.Load()
 	}
@@ -201,12 +213,16 @@ func (r *Router) Receive(from cluster.Process, message wire.Message) (flush bool
 	case *wire.Fetched:
 		r.Reads.fetched(m)
 		r.HeavyReads.fetched(m)
+		r.Local.Ready.fetched(m)
+		r.Local.Waiting.fetched(m)
+	case *wire.Offer:
+		r.Local.offered(from, m)
 	case *wire.Attested:
 		r.Reads.confirmed()
 		r.HeavyReads.confirmed()
 	}
 	waiting := r.Stream.waiting.Len() + r.Reads.waiting.Len() + r.HeavyStream.waiting.Len() + r.HeavyReads.waiting.Len()
-	return waiting > 0 || r.Stream.again < r.Stream.sent.Tail || r.HeavyStream.again < r.HeavyStream.sent.Tail
+	return waiting+r.Local.unsent() > 0 || r.Stream.again < r.Stream.sent.Tail || r.HeavyStream.again < r.HeavyStream.sent.Tail
 }
 
 // ChooseLeader brings the leader up to date, and tells the paths of a change.

@@ -28,6 +28,7 @@ const (
 	Expiry       = "expiry is on time"
 	Heals        = "the cluster heals"
 	CopiesAgree  = "copies agree"
+	LocalPromise = "local reads keep their promise"
 	Crashed      = "no process stops by itself"
 )
 

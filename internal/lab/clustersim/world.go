@@ -94,7 +94,11 @@ var Clocks Plot = (*world).playClocks
 // synctest bubble, and end must not return, since the servers are not stopped.
 func Run(plot Plot, seed uint64, out io.Writer, end func(Result)) {
 	w := &world{trace: newTrace(seed, out, end), seed: seed, dice: rand.New(rand.NewPCG(seed, 0))}
-	w.layOut()
+	if seed == DemoSeed {
+		w.layOutDemo()
+	} else {
+		w.layOut()
+	}
 	for _, p := range w.layout.Processes() {
 		n := w.addNode(p)
 		if err := n.Format(w.layout); err != nil {
@@ -146,13 +150,29 @@ func (w *world) layOut() {
 		c.Format = format.First
 	}
 	w.drawRegions(c)
+	w.drift = oneOf(w.dice, 0, 0, 0.1) // the most that promise 3 calls ordinary
+	w.connectUp(c, oneOf(w.dice, 0, time.Millisecond, 10*time.Millisecond))
+}
+
+// DemoSeed has the demo's five sites and three entry points, with exact clocks and links. It is for plots that tell one story.
+const DemoSeed = 0
+
+func (w *world) layOutDemo() {
+	c := cluster.Loopback(topology.Sites(), topology.Entries(), 2, 1000)
+	c.HashSecret = keyhash.Secret{1, 2}
+	c.Settings.StoreMemoryBytes, c.Settings.IDRetention, c.Settings.CommandDeadline = 8<<20, 20*time.Second, 3*time.Second
+	w.connectUp(c, 0)
+}
+
+// connectUp takes the layout, and makes its network.
+func (w *world) connectUp(c *cluster.Cluster, jitter time.Duration) {
+	s := &c.Settings
 	if err := c.Validate(); err != nil {
 		w.fail(Crashed, "the layout is not valid: %v", err)
 	}
 	w.layout, w.settings, w.gateways, w.served = c, *s, load.GatewaysOf(c), c.AllGateways()
 
-	w.drift = oneOf(w.dice, 0, 0, 0.1) // the most that promise 3 calls ordinary
-	jitter, dice := oneOf(w.dice, 0, time.Millisecond, 10*time.Millisecond), w.newDice()
+	dice := w.newDice()
 	w.network = simnet.New(func(from, to string) time.Duration {
 		paused := max(w.pauseLeft(from), w.pauseLeft(to))
 		if from, to = placeOf(from), placeOf(to); from != to {

@@ -24,7 +24,7 @@ const (
 
 var largestFrames = map[cluster.Role][laneCount]int{
 	cluster.RoleLog:     {MaxFrameBytes, MaxFrameBytes, MaxFrameBytes, MaxFrameBytes, MaxFrameBytes},
-	cluster.RoleGateway: {Reads: lightFrameBytes, Bulk: lightFrameBytes, Heavy: LargeFrameBytes},
+	cluster.RoleGateway: {Reads: lightFrameBytes, Bulk: lightFrameBytes, Heavy: LargeFrameBytes, Local: lightFrameBytes},
 	cluster.RoleStore:   {Reads: LargeFrameBytes, Heavy: LargeFrameBytes, Huge: lightFrameBytes},
 }
 

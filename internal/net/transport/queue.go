@@ -7,7 +7,7 @@ import (
 )
 
 // queueBytes is where each lane's queue to one peer stops taking frames.
-var queueBytes = [laneCount]int{Control: 4 << 20, Reads: 32 << 20, Bulk: 64 << 20, Heavy: 64 << 20, Huge: 128 << 20}
+var queueBytes = [laneCount]int{Control: 4 << 20, Reads: 32 << 20, Bulk: 64 << 20, Heavy: 64 << 20, Huge: 128 << 20, Local: 8 << 20}
 
 // frameOverheadBytes is charged for each queued frame, to bound tiny ones too.
 const frameOverheadBytes = 64

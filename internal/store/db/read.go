@@ -56,7 +56,7 @@ func (d *DB) Read(f *wire.Fetch, onward func() error) (*wire.Fetched, error) {
 		err = v.addAccountsOfHolds(f, answer, onward)
 	}
 	if err == errTooLarge {
-		return &wire.Fetched{ID: f.ID, TooLarge: true}, nil
+		return &wire.Fetched{ID: f.ID, TooLarge: true, At: v.At.Index}, nil
 	}
 	return answer, err
 }

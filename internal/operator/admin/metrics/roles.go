@@ -121,6 +121,7 @@ func (s sink) gateway(g *gatewayapi.Status) {
 	s.counter("gateway_deserted_total", "Commands dropped because their client had closed the connection.", g.Counts.Deserted)
 	s.counter("gateway_joined_total", "Retries of payments that got the answer to their original.", g.Counts.Joined)
 	s.counter("gateway_read_retries_total", "Reads asked again.", g.Counts.ReadRetries)
+	s.counter("gateway_local_reads_total", "Reads that a nearby site answered, after READONLY.", g.Counts.LocalReads)
 	s.counter("gateway_deferred_total", "Commands sent again because their values were longer than expected.", g.Counts.Deferred)
 	s.flag("gateway_holding_back", "Whether a client has lately waited a second in all for its share.", g.CostlyClient != nil)
 	s.counter("gateway_evictions_total", "Connections closed for not reading their replies.", g.Counts.Evictions)
