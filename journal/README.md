@@ -28,6 +28,7 @@ Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage
 | from a command to its reply | |
 |---|---|
 | [resident-tables](resident-tables.md) | accounts, holds and a filter of ids in every log: why they hold only released state, and why they gained a tenth and not threefold |
+| [log-restart](log-restart.md) | opening a log of any length from the headers of its segments |
 | [gateway](gateway.md) | order on a connection, and retries |
 | [costs](costs.md) | why no client can stall the others: prices, deferral, budgets, and holds that expire on time |
 | [second-attack](second-attack.md) | attacking those rules from their documents: why a client is a host and not a connection |

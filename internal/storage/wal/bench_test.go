@@ -3,6 +3,7 @@ package wal
 import (
 	"fmt"
 	"holdout/internal/logpos"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -55,7 +56,7 @@ func BenchmarkSync(b *testing.B) {
 	}
 }
 
-// BenchmarkAppendThenOpen writes 64 KiB a sync, and opens the result.
+// BenchmarkAppendThenOpen writes 64 KiB a sync, and opens the result from a cold cache. -benchtime=16384x gives a log of 1 GiB.
 func BenchmarkAppendThenOpen(b *testing.B) {
 	const size = 64 << 10
 	dir := b.TempDir()
@@ -67,16 +68,24 @@ func BenchmarkAppendThenOpen(b *testing.B) {
 	var waits []time.Duration
 	for i := logpos.Index(1); b.Loop(); i++ {
 		write := single(i, size)
+		write.State.Applied = i - 1
 		began := time.Now()
 		mustAppend(b, l, write)
 		waits = append(waits, time.Since(began))
 	}
 	reportWaits(b, waits)
 	l.Close()
-	began := time.Now()
-	if l, err = Open(dir, Options{}); err != nil {
-		b.Fatal(err)
+	for unit, checkBytes := range map[string]int64{"open-s": 0, "open-reading-all-s": math.MaxInt64} {
+		for _, s := range l.segments {
+			if err := l.files.syncBeforeReading(s.number); err != nil { // which drops it from the kernel's cache
+				b.Fatal(err)
+			}
+		}
+		began := time.Now()
+		if l, err = Open(dir, Options{CheckBytes: checkBytes}); err != nil {
+			b.Fatal(err)
+		}
+		b.ReportMetric(time.Since(began).Seconds(), unit)
+		l.Close()
 	}
-	b.ReportMetric(time.Since(began).Seconds(), "open-s")
-	l.Close()
 }

@@ -50,6 +50,8 @@ type Options struct {
 	LogBytes int64
 	// CacheBytes bounds the recent entries kept in memory.
 	CacheBytes int64
+	// CheckBytes is how much of the end of the log Open reads, even if all of that was applied.
+	CheckBytes int64
 	// Stamp names the log's owner in each new segment. Unless it is zero, another owner's segment is damage.
 	Stamp uint32
 }
@@ -76,6 +78,8 @@ type Log struct {
 	tail   *tail // the writer's own
 	keeper *keeper
 
+	skippedReader sync.Mutex // held while a segment that Open skipped is read, so that it is read once
+
 	mu       sync.RWMutex // never held across I/O
 	index    index
 	cache    cache
@@ -97,14 +101,15 @@ type extent struct {
 	empty  bool // it has no record after its header
 }
 
-// Open reads and checks the whole log in dir, which it creates if need be.
+// Open recovers the log in dir, which it creates if need be. It checks every entry that has not been
+// applied, and leaves older segments until they are read.
 // The caller must keep other processes out of dir.
 func Open(dir string, o Options) (*Log, error) {
 	l := &Log{
 		files: &files{fs: cmp.Or(o.FS, vfs.Default), dir: dir, stamp: o.Stamp, segmentBytes: o.segmentBytes()},
 		cache: cache{limitBytes: cmp.Or(o.CacheBytes, defaultCacheBytes)},
 	}
-	if err := l.recover(); err != nil {
+	if err := l.recover(cmp.Or(o.CheckBytes, defaultCheckBytes)); err != nil {
 		return nil, fmt.Errorf("opening the log in %s: %w", dir, err)
 	}
 	l.keeper = startKeeper(l.files, l.fail)

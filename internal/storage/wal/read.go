@@ -70,8 +70,13 @@ func (l *Log) Entries(lo, hi logpos.Index, maxBytes uint64) ([]*pb.Entry, error)
 		if err != nil || len(cold) == 0 {
 			return cached, err
 		}
-		entries, bad, err := l.readCold(lo, cold)
-		if err == nil {
+		var entries []*pb.Entry
+		var bad logpos.Index
+		if n := slices.IndexFunc(cold, spot.isUnread); n >= 0 {
+			if bad, err = l.readSkipped(cold[n].segment, lo+logpos.Index(n)); err == nil {
+				continue
+			}
+		} else if entries, bad, err = l.readCold(lo, cold); err == nil {
 			return append(entries, cached...), nil
 		}
 		// No lock keeps a segment from being trimmed and reused under a reader.

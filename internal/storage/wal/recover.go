@@ -22,6 +22,7 @@ type scanned struct {
 	damage    error // the first that was met
 	endLost   bool  // no whole record follows the last damage
 	changes   []change
+	unread    int // how many entries it has, if only its header was read
 	latest    *voting.State
 	lineage   logpos.Lineage // as far back as this segment tells
 	end       int64          // of its last whole record, which may be the header
@@ -29,7 +30,7 @@ type scanned struct {
 }
 
 // recover rebuilds the index from the segments, and readies the tail.
-func (l *Log) recover() error {
+func (l *Log) recover(checkBytes int64) error {
 	numbers, err := l.files.prepare()
 	if err != nil {
 		return err
@@ -40,6 +41,10 @@ func (l *Log) recover() error {
 	if err := l.files.syncBeforeReading(numbers[len(numbers)-1]); err != nil {
 		return err
 	}
+	skipped, err := l.files.skippable(numbers, checkBytes)
+	if err != nil {
+		return err
+	}
 	var last scanned
 	var buffers [scanners][]byte
 	for batch := range slices.Chunk(numbers, scanners) {
@@ -47,7 +52,9 @@ func (l *Log) recover() error {
 		var errs [scanners]error
 		var scanning sync.WaitGroup
 		for n, number := range batch {
-			scanning.Go(func() { segments[n], errs[n] = l.files.scan(number, &buffers[n]) })
+			if segments[n] = skipped[number]; segments[n].unread == 0 {
+				scanning.Go(func() { segments[n], errs[n] = l.files.scan(number, &buffers[n]) })
+			}
 		}
 		scanning.Wait()
 		for n := range batch {
@@ -215,7 +222,8 @@ func (l *Log) replay(s *scanned, prev scanned) error {
 		}
 		x.apply(c)
 	}
-	l.segments = append(l.segments, extent{number: s.number, bytes: s.end, empty: len(s.changes) == 0})
+	x.addUnread(s.number, s.unread)
+	l.segments = append(l.segments, extent{number: s.number, bytes: s.end, empty: len(s.changes)+s.unread == 0})
 	if s.latest != nil {
 		if l.state != nil {
 			s.lineage = l.state.Lineage.Then(l.state.Applied, s.lineage)
