@@ -46,8 +46,38 @@ const (
 type operation struct {
 	commands []command // the last one's reply is the answer
 	readOnly bool
-	// model does to a world what the commands must, and gives their answer.
-	model func(*world) any
+	model    model
+	// trim, if set, drops from a reply what the model cannot know, such as a time.
+	trim func(reply any) any
+}
+
+// model gives the answer that some commands must get in a state, and the state that they leave. A new round's state is nil.
+type model func(state any) (answer, next any)
+
+// modelOf makes a model of a function that changes a state in place. The zero State must be a new round's.
+func modelOf[State comparable](apply func(*State) any) model {
+	return func(state any) (answer, next any) {
+		s, _ := state.(State)
+		answer = apply(&s)
+		return answer, s
+	}
+}
+
+func read[State comparable](answer func(*State) any, commands ...command) operation {
+	return operation{commands: commands, readOnly: true, model: modelOf(answer)}
+}
+
+func write[State comparable](apply func(*State) any, commands ...command) operation {
+	return operation{commands: commands, model: modelOf(apply)}
+}
+
+// answerIn gives the reply to the operation in the form that its model does.
+func (op operation) answerIn(replies []any) string {
+	reply := replies[len(replies)-1]
+	if op.trim != nil {
+		reply = op.trim(reply)
+	}
+	return shown(reply)
 }
 
 func (r *round) key(n int) string     { return r.prefix + "key" + strconv.Itoa(n) }
@@ -67,7 +97,7 @@ func (w *world) incr(key int) any {
 }
 
 func (r *round) readKeys() operation {
-	return operation{[]command{{"MGET", r.key(0), r.key(1)}}, true, func(w *world) any { return []any{w.get(0), w.get(1)} }}
+	return read(func(w *world) any { return []any{w.get(0), w.get(1)} }, command{"MGET", r.key(0), r.key(1)})
 }
 
 func (r *round) writeKeys() operation {
@@ -84,10 +114,6 @@ func (r *round) writeKeys() operation {
 	}
 	return write(func(w *world) any { return []any{w.incr(0), w.incr(1)} },
 		command{"MULTI"}, command{"INCR", r.key(0)}, command{"INCR", r.key(1)}, command{"EXEC"})
-}
-
-func write(model func(*world) any, commands ...command) operation {
-	return operation{commands: commands, model: model}
 }
 
 func (r *round) open() operation {
@@ -114,7 +140,7 @@ func (r *round) readAccounts() operation {
 	for a := range roundAccounts {
 		balance = append(balance, r.account(a))
 	}
-	return operation{[]command{balance}, true, func(w *world) any {
+	return read(func(w *world) any {
 		answers := make([]any, roundAccounts)
 		for a, account := range w.accounts {
 			if w.opened {
@@ -122,7 +148,7 @@ func (r *round) readAccounts() operation {
 			}
 		}
 		return answers
-	}}
+	}, balance)
 }
 
 // payment is what an id stands for, whichever client sends it.

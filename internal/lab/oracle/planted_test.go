@@ -55,6 +55,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		trial.MustRefuse("lax has no majority", span)
 		wantBroken(t, trial.Finish(), finder{OneLeader, "tickets"}, finder{OneLeader, "sides"}, finder{NeverGuess, "refusal"})
 	})
+	t.Run("the ledger's rules", func(t *testing.T) { testTheBooks(t, d) })
 	t.Run("no bug", func(t *testing.T) {
 		t.Parallel()
 		trial := beginWith(t, d, truth)

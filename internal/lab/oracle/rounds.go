@@ -22,6 +22,8 @@ import (
 const (
 	// maxRoundOperations keeps a history short enough to search.
 	maxRoundOperations = 600
+	// maxUnsureOrders does the same for the ledger, where every order of such operations leaves another state.
+	maxUnsureOrders = 4
 	// recentIDs is how far back a client reaches for an id to repeat or settle.
 	recentIDs     = 5
 	roundPace     = 10 * time.Millisecond
@@ -53,17 +55,19 @@ type round struct {
 	prefix   string
 	dice     *rand.Rand
 	began    time.Duration // of its first operation
-	unsure   int
+	unsure   [3]int        // of each history, the operations without an outcome
 	payments []payment
+	orders   []order
 	begun    int
 	underWay int
-	// Keys and money do not affect each other, so each has its own, shorter search.
-	histories [2][]porcupine.Operation
+	// Keys, payments and the ledger's orders share no name, so each has its own, shorter search.
+	histories [3][]porcupine.Operation
 }
 
 const (
 	keyHistory = iota
 	moneyHistory
+	ledgerHistory
 )
 
 // part is what one client does.
@@ -121,6 +125,10 @@ func (rs *rounds) closeIfOver(r *round) {
 
 func (rs *rounds) run(ctx context.Context) {
 	var clients sync.WaitGroup
+	parts := parts
+	if rs.contest.Ledger {
+		parts = slices.Concat(parts, ledgerParts)
+	}
 	for _, gateway := range rs.contest.Gateways {
 		for _, p := range parts {
 			clients.Go(func() { rs.play(ctx, gateway, p) })
@@ -148,7 +156,7 @@ func (rs *rounds) play(ctx context.Context, gateway load.Gateway, p part) {
 		replies, err := c.call(op.commands...)
 		switch last, rest = r, max(retryPause, rs.contest.Pace); {
 		case err == nil && (p.history == keyHistory || rs.remembered(r)):
-			record.Output, record.Return, rest = shown(replies[len(replies)-1]), int64(rs.trial.Now()), rs.contest.Pace
+			record.Output, record.Return, rest = op.answerIn(replies), int64(rs.trial.Now()), rs.contest.Pace
 		case op.readOnly || errors.Is(err, errNoEffect):
 			record = nil
 		default:
@@ -167,8 +175,8 @@ func (rs *rounds) remembered(r *round) bool {
 
 func (rs *rounds) full(r *round) bool {
 	old := rs.contest.IDRetention > 0 && r.begun > 0 && rs.trial.Now()-r.began > rs.contest.IDRetention/2
-	vague := rs.contest.MaxUnsure > 0 && r.unsure >= rs.contest.MaxUnsure
-	return old || vague || r.begun == maxRoundOperations || len(r.payments) == roundIDs
+	vague := rs.contest.MaxUnsure > 0 && r.unsure[keyHistory]+r.unsure[moneyHistory] >= rs.contest.MaxUnsure || r.unsure[ledgerHistory] >= maxUnsureOrders
+	return old || vague || r.begun == maxRoundOperations || len(r.payments) == roundIDs || len(r.orders) == roundIDs
 }
 
 func (rs *rounds) begin(p part, last *round) (*round, operation) {
@@ -191,7 +199,7 @@ func (rs *rounds) end(r *round, p part, record *porcupine.Operation) {
 	if record != nil {
 		r.histories[p.history] = append(r.histories[p.history], *record)
 		if record.Return == never {
-			r.unsure++
+			r.unsure[p.history]++
 		}
 	}
 	r.underWay--
@@ -199,11 +207,10 @@ func (rs *rounds) end(r *round, p part, record *porcupine.Operation) {
 }
 
 var contract = porcupine.Model{
-	Init: func() any { return world{} },
+	Init: func() any { return nil },
 	Step: func(state, input, output any) (bool, any) {
-		w := state.(world)
-		answer := input.(step).model(&w)
-		return output == nil || output == shown(answer), w
+		answer, next := input.(step).model(state)
+		return output == nil || output == shown(answer), next
 	},
 }
 

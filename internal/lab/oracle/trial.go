@@ -102,10 +102,17 @@ func (t *Trial) begin(ctx context.Context) (*Trial, error) {
 		t.stop()
 		return nil, errors.Join(errors.New("the load did not run"), t.loadErr)
 	}
-	for _, run := range []func(context.Context){t.rounds.run, t.snapshots.run, t.replays.run, t.tickets.run} {
+	for _, run := range []func(context.Context){t.playRounds, t.snapshots.run, t.replays.run, t.tickets.run} {
 		t.running.Go(func() { run(ctx) })
 	}
 	return t, nil
+}
+
+// playRounds includes the ledger's commands, unless the cluster is still on a format without them.
+func (t *Trial) playRounds(ctx context.Context) {
+	replies, err := t.persist(0, command{"STATEMENT", t.prefix + "nobody"})
+	t.rounds.contest.Ledger = err == nil && replies[0] == refusal("NOACCOUNT")
+	t.rounds.run(ctx)
 }
 
 // Now is the time since the load began. All of a trial's times count from then.
