@@ -68,6 +68,7 @@ func (s *Server) digest(ctx context.Context, m *wire.Digest) (*wire.Digested, er
 		return nil, err
 	}
 	defer v.Close()
+	v.Narrow(m.Partitions)
 	walk, scratch := v.ThrottledScan(ctx, m.RestPerWork), s.Dir.Files.PathJoin(s.Dir.Root, fmt.Sprintf("digest-%x", m.ID))
 	answer := &wire.Digested{ID: m.ID}
 	for p := range m.Partitions.All() {

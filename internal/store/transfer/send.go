@@ -191,6 +191,7 @@ func (s *sendJob) openView() (v *db.View, err error) {
 	case v.At.Index < s.since:
 		err = db.BehindError(v.At.Index, s.since)
 	default:
+		v.Narrow(db.Only(s.partition))
 		s.view = v
 		return v, nil
 	}
