@@ -4,10 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
+	"slices"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"holdout/internal/cluster"
+	"holdout/internal/logpos"
 	"holdout/internal/net/transport"
 	"holdout/internal/store/db"
 	"holdout/internal/store/digest"
@@ -16,6 +21,12 @@ import (
 
 // digestLease is how long work on a digest goes on after it was last asked for.
 const digestLease = 5 * time.Second
+
+const (
+	// coresForDigestWithoutRest is how many cores a store must have to spare a whole one for a digest.
+	coresForDigestWithoutRest = 4
+	maxDigestWorkers          = 4
+)
 
 var errOutvoted = errors.New("most other copies contradict it")
 
@@ -62,25 +73,57 @@ func (s *Server) answerDigest(ctx context.Context, job *digestJob) {
 	s.network.Send(job.asker, transport.Reads, job.answer)
 }
 
-func (s *Server) digest(ctx context.Context, m *wire.Digest) (*wire.Digested, error) {
-	v, err := s.viewWhenReached(ctx, m.At, m.Partitions)
-	if err != nil {
-		return nil, err
+// digestWorkers is how many partitions are summed at once. A scrub that does not rest gets
+// half of the cores, or a quarter while clients are waiting for the store.
+func (s *Server) digestWorkers(m *wire.Digest) int {
+	share := runtime.GOMAXPROCS(0) / 2
+	if s.busy() {
+		share /= 2
 	}
-	defer v.Close()
-	v.Narrow(m.Partitions)
-	walk, scratch := v.ThrottledScan(ctx, m.RestPerWork), s.Dir.Files.PathJoin(s.Dir.Root, fmt.Sprintf("digest-%x", m.ID))
-	answer := &wire.Digested{ID: m.ID}
-	for p := range m.Partitions.All() {
-		summer := digest.New(s.Secret, v.At.Horizon(), s.Dir.Files, scratch, walk.Step)
-		var sums wire.Sums
-		if err = walk.Partition(p, func(key []byte, r db.Record) error { return summer.Add(key, r.Value, r.Due) }); err == nil {
-			sums, err = summer.Sum()
-		}
-		if summer.Close(); err != nil {
+	if m.RestPerWork > 0 {
+		share = 1
+	}
+	return max(1, min(share, maxDigestWorkers, m.Partitions.Len()))
+}
+
+func (s *Server) digest(ctx context.Context, m *wire.Digest) (*wire.Digested, error) {
+	partitions := slices.Collect(m.Partitions.All())
+	shares := make([]cluster.PartitionSet, s.digestWorkers(m))
+	for i, p := range partitions {
+		shares[i%len(shares)].Add(p)
+	}
+	var views []*db.View
+	for _, share := range shares { // all at once, since the position soon leaves the buffer
+		v, err := s.viewWhenReached(ctx, m.At, share)
+		if err != nil {
 			return nil, err
 		}
-		answer.Sums, answer.Copied = append(answer.Sums, sums), append(answer.Copied, v.Partitions.Since[p])
+		defer v.Close()
+		views = append(views, v)
+	}
+	rest := m.RestPerWork
+	if runtime.GOMAXPROCS(0) < coresForDigestWithoutRest {
+		rest = max(rest, 1)
+	}
+	answer := &wire.Digested{ID: m.ID, Sums: make([]wire.Sums, len(partitions)), Copied: make([]logpos.Index, len(partitions))}
+	workers, ctx := errgroup.WithContext(ctx)
+	for first, v := range views {
+		workers.Go(func() (err error) {
+			v.Narrow(shares[first])
+			scan, scratch := v.ThrottledScan(ctx, rest), s.Dir.Files.PathJoin(s.Dir.Root, fmt.Sprintf("digest-%x-%d", m.ID, first))
+			for i := first; i < len(partitions) && err == nil; i += len(views) {
+				summer := digest.New(s.Secret, v.At.Horizon(), s.Dir.Files, scratch, scan.Step)
+				if err = scan.Partition(partitions[i], func(key []byte, r db.Record) error { return summer.Add(key, r.Value, r.Due) }); err == nil {
+					answer.Sums[i], err = summer.Sum()
+				}
+				summer.Close()
+				answer.Copied[i] = v.Partitions.Since[partitions[i]]
+			}
+			return err
+		})
+	}
+	if err := workers.Wait(); err != nil {
+		return nil, err
 	}
 	return answer, nil
 }

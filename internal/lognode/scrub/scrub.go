@@ -28,14 +28,15 @@ import (
 )
 
 const (
-	// steps divide a pass. Each is spread over all stores, and has them hold a view open.
-	steps = 16
+	// Steps divide a pass. Each is spread over all stores, and has them hold a view open.
+	// An ordered pass has larger steps, so that each store has enough partitions for several cores.
+	backgroundSteps, orderedSteps = 16, 4
 	// firstPassAfter leaves a new leader time to recover from whatever made it one.
 	firstPassAfter = time.Minute
 
-	// A store rests so many times as long as it works.
+	// A store rests so many times as long as it works. One that is not to rest works on several cores, and leaves the others free.
 	backgroundRest = 19
-	orderedRest    = 3
+	orderedRest    = 0
 
 	// What is found is looked at again, less and less often, until it has gone.
 	firstRecheck = 500 * time.Millisecond
@@ -160,6 +161,10 @@ func (s *Scrubber) pass(ctx context.Context) {
 	defer cancel()
 	rest := s.begin(cancel)
 	defer s.end()
+	steps := backgroundSteps
+	if rest == orderedRest {
+		steps = orderedSteps
+	}
 	for i, first := 0, rand.IntN(steps); i < steps && ctx.Err() == nil; i++ {
 		var partitions cluster.PartitionSet
 		for p := (first + i) % steps; p < cluster.Partitions; p += steps {
