@@ -33,6 +33,10 @@ type Kind interface {
 	// It is not asked about deletions: a record leaves an archive only by lapsing, or with its partition.
 	Claims(key, value []byte) bool
 
+	// MayFollow reports whether a record may have been written after the position in the log that has these times.
+	// It is true of every such record of the same era, and of few others. Every copy gives the same answer.
+	MayFollow(key, value []byte, at engine.Times) bool
+
 	// Open opens the archive as of a manifest, and removes all that was written after it. An empty manifest is
 	// that of an empty archive. An error for which damage.Is holds makes the store copy its data from a peer.
 	Open(o Options, manifest []byte) (Archive, error)
@@ -133,6 +137,10 @@ type Snapshot interface {
 	// and engine.Lasting keep out of digests and backups. If it may visit a record twice, package digest
 	// and a backup's export must count that kind of record once, as they do settled ids.
 	Walk(p cluster.Partition, first, end uint64, visit func(block uint64, key, value []byte) bool) error
+
+	// WalkRecent is Walk, but it does not read the files in which no record may follow a position: see Kind.MayFollow.
+	// It still visits the older records of the other files, so that the caller can pace all the work.
+	WalkRecent(p cluster.Partition, after engine.Times, first, end uint64, visit func(block uint64, key, value []byte) bool) error
 
 	// WalkPastDamage visits every record of a partition that can still be read, and says what the rest may have been.
 	WalkPastDamage(p cluster.Partition, visit func(key, value []byte) bool) (Losses, error)

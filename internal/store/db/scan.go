@@ -10,6 +10,7 @@ import (
 
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
+	"holdout/internal/engine"
 )
 
 // ViewHolding fails unless the view has all the partitions.
@@ -53,9 +54,24 @@ func (s *ThrottledScan) Step() error {
 // Partition visits every record of a partition, which the view must have.
 // A settled id may come twice, or after it was forgotten.
 func (s *ThrottledScan) Partition(p cluster.Partition, visit func(key []byte, r Record) error) error {
+	return s.PartitionSince(p, engine.Times{}, visit)
+}
+
+// MayFollow reports whether a record may have been written after the position that has these times. Only the records of
+// datasets tell when they were written, so it is true of all others. Zero times stand for the start of the log.
+func MayFollow(key, value []byte, at engine.Times) bool {
+	if at.Uptime == 0 && at.Postings == 0 {
+		return true
+	}
+	number, archived := datasetOf(key, value)
+	return !archived || datasets[number].MayFollow(key, value, at)
+}
+
+// PartitionSince is Partition for the records that may follow a position of the view's own era and history.
+func (s *ThrottledScan) PartitionSince(p cluster.Partition, after engine.Times, visit func(key []byte, r Record) error) error {
 	var failure error
 	goOn := func(key []byte, r Record) bool {
-		if failure = s.Step(); failure == nil {
+		if failure = s.Step(); failure == nil && MayFollow(key, r.Value, after) {
 			failure = visit(key, r)
 		}
 		return failure == nil
@@ -68,7 +84,7 @@ func (s *ThrottledScan) Partition(p cluster.Partition, visit func(key []byte, r 
 			visited[string(r.Key)] = r.Value
 		}
 		archived := v.archived[number]
-		err = v.DB.Check(archived.Walk(p, 0, archived.End(), func(_ uint64, key, value []byte) bool {
+		err = v.DB.Check(archived.WalkRecent(p, after, 0, archived.End(), func(_ uint64, key, value []byte) bool {
 			earlier, ok := visited[string(key)]
 			return ok && bytes.Equal(earlier, value) || goOn(key, Record{Value: value})
 		}))

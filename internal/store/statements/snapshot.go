@@ -30,13 +30,18 @@ func blockOf(account uint64) uint64 { return account >> 1 }
 
 // Walk visits each entry of a partition once, in the order of the accounts.
 func (s Snapshot) Walk(p cluster.Partition, first, end uint64, visit func(block uint64, key, value []byte) bool) error {
+	return s.WalkRecent(p, engine.Times{}, first, end, visit)
+}
+
+// WalkRecent leaves out the runs that have no entry from after the position.
+func (s Snapshot) WalkRecent(p cluster.Partition, after engine.Times, first, end uint64, visit func(block uint64, key, value []byte) bool) error {
 	from, through := max(p.FirstHash(), first<<1), min(lastHash(p), end<<1-1)
 	if first >= end {
 		return nil
 	}
 	var cursors []*cursor
 	for _, r := range s.version.State {
-		if !r.void.Has(p) {
+		if !r.void.Has(p) && r.top.Number > after.Postings {
 			c, _, err := r.cursorOver(from, through)
 			if err != nil {
 				return err
