@@ -77,6 +77,12 @@ func (c *conn) readWithin(b []byte, limit time.Duration) (int, error) {
 }
 
 func appendLine(b []byte, kind byte, n int) []byte {
+	switch { // a transfer has six of these, all short
+	case n < 10:
+		return append(b, kind, '0'+byte(n), '\r', '\n')
+	case n < 100:
+		return append(b, kind, '0'+byte(n/10), '0'+byte(n%10), '\r', '\n')
+	}
 	return append(strconv.AppendInt(append(b, kind), int64(n), 10), '\r', '\n')
 }
 

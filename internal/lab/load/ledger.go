@@ -2,7 +2,11 @@ package load
 
 import (
 	"fmt"
+	"runtime"
 	"sync"
+	"unsafe"
+
+	"holdout/internal/store/pages"
 )
 
 // ledger knows the least and the most that each account can hold.
@@ -15,18 +19,24 @@ import (
 // under way on the account, which is usual, that is one exact number.
 type ledger struct {
 	prefix   string
-	accounts []books // no pointers: 48 bytes each, which the collector skips
-	locks    [1024]struct {
-		sync.Mutex
-		_ [56]byte // a cache line each
-	}
+	accounts []books // no pointers, so the collector skips them
+}
+
+// newLedger asks for huge pages, without which each random account would also cost a walk of the page tables.
+func newLedger(prefix string, accounts int) *ledger {
+	all := make([]books, accounts)
+	pages.Huge(unsafe.Slice((*byte)(unsafe.Pointer(&all[0])), accounts*int(unsafe.Sizeof(all[0]))))
+	return &ledger{prefix, all}
 }
 
 // books are one account's running totals. Those of held may wrap around: only
 // their differences are used, and those are small.
+// They fill one cache line together with their lock, so an account costs one wait for memory.
 type books struct {
+	sync.Mutex
 	available gauge[int64]
 	held      gauge[int32]
+	padding   uint64 // never written, so that prefetch may read it without the lock
 }
 
 type totals[T int32 | int64] struct{ gains, losses T }
@@ -79,10 +89,24 @@ func (s span) String() string {
 	return fmt.Sprintf("%d to %d", s.least, s.most)
 }
 
-func (l *ledger) lock(a Account) *sync.Mutex {
-	m := &l.locks[int(a)%len(l.locks)].Mutex
-	m.Lock()
-	return m
+// prefetch loads the accounts of many requests. These loads do not depend on each other, so the
+// processor waits for many at a time, whereas taking a lock waits for that one account alone.
+func (l *ledger) prefetch(requests []Request) {
+	var sum uint64
+	for i := range requests {
+		if r := &requests[i]; r.Kind == Read {
+			sum += l.accounts[r.accounts[0]].padding + l.accounts[r.accounts[r.wide-1]].padding
+		} else {
+			sum += l.accounts[r.From].padding + l.accounts[r.To].padding
+		}
+	}
+	runtime.KeepAlive(sum)
+}
+
+func (l *ledger) lock(a Account) *books {
+	b := &l.accounts[a]
+	b.Lock()
+	return b
 }
 
 // begin sets an account's balance before the run.
@@ -93,19 +117,22 @@ func (l *ledger) begin(a Account, b Balance) {
 }
 
 func (l *ledger) move(a Account, by Balance, s stage) {
-	defer l.lock(a).Unlock()
-	l.accounts[a].available.move(by.Available, s)
-	l.accounts[a].held.move(by.Held, s)
+	b := l.lock(a)
+	defer b.Unlock()
+	b.available.move(by.Available, s)
+	b.held.move(by.Held, s)
 }
 
 func (l *ledger) certainty(a Account) certainty {
-	defer l.lock(a).Unlock()
-	return certainty{l.accounts[a].available.sure, l.accounts[a].held.sure}
+	b := l.lock(a)
+	defer b.Unlock()
+	return certainty{b.available.sure, b.held.sure}
 }
 
 func (l *ledger) since(a Account, then certainty) (available, held span) {
-	defer l.lock(a).Unlock()
-	return l.accounts[a].available.since(then.available), l.accounts[a].held.since(then.held)
+	b := l.lock(a)
+	defer b.Unlock()
+	return b.available.since(then.available), b.held.since(then.held)
 }
 
 // book records a request's movements. The return of a hold that is to expire is

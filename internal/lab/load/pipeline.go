@@ -86,8 +86,9 @@ func (v *conversation) send(ctx context.Context) {
 		}
 		full, taken := len(*batch) == limit, v.source.run.now()
 		out = out[:0]
+		v.source.run.ledger.prefetch(*batch)
 		for n := range *batch {
-			v.source.prepare(&(*batch)[n])
+			v.source.prepare(&(*batch)[n], taken)
 			out = (*batch)[n].encode(out, v.source.run.Prefix)
 		}
 		v.underWay.Add(int64(len(*batch)))
@@ -119,6 +120,9 @@ func (v *conversation) receive(stopSending func()) {
 				// Move on to another gateway, but take the replies that are owed:
 				// or a request that keeps failing would starve those behind it.
 				stopSending()
+			}
+			if v.answered == 0 { // the other replies have usually come with the first
+				run.ledger.prefetch(*batch)
 			}
 			if v.abandoned == 0 {
 				r.source.attempted(r)

@@ -12,6 +12,9 @@ const (
 	// poolRate and pipelineRate are how many requests a second one source is given.
 	poolRate     = 20_000
 	pipelineRate = 50_000
+	// Beyond fewPipelines of a kind at an entry point, each is given up to fullPipelineRate. A pipeline
+	// costs a system call and a wake-up every batchEvery, whatever it carries.
+	fewPipelines, fullPipelineRate = 4, 125_000
 	// easyPoolRate is what a pool is given while there are cores to spare. Each request may have to wake a
 	// gateway's thread, and near poolRate the pool's one goroutine then adds a queue of its own to the latencies.
 	easyPoolRate = 7_000
@@ -66,7 +69,8 @@ func (r *run) clientsFor(entry int, route route, writes, reads float64) (clients
 	weight := (2*writes + reads) / (2*r.WriteRate + r.ReadRate)
 	count := max(math.Ceil((writes+reads)/poolRate), min(math.Ceil((writes+reads)/easyPoolRate), float64(runtime.NumCPU()/4)))
 	if r.Pipeline {
-		if count = math.Ceil((writes + reads) / pipelineRate); r.Connections > 0 {
+		count = max(min(math.Ceil((writes+reads)/pipelineRate), fewPipelines), math.Ceil((writes+reads)/fullPipelineRate))
+		if r.Connections > 0 {
 			count = max(math.Round(weight*float64(r.Connections)), 1)
 		}
 	}

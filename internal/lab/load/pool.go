@@ -180,7 +180,7 @@ func (p *pool) send(ctx context.Context) time.Duration {
 		if found, pause := p.source.collect(&s.request, p.source.run.now()); !found {
 			return pause
 		}
-		p.source.prepare(&s.request)
+		p.source.prepare(&s.request, p.source.run.now())
 		s.busy, p.underWay = true, append(p.underWay, s.nextUse())
 		p.out = s.request.encode(p.out[:0], p.source.run.Prefix)
 		if _, err := s.link.stream.Write(p.out); err != nil {

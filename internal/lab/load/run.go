@@ -44,7 +44,7 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 	if err := o.validate(); err != nil {
 		return nil, err
 	}
-	r := &run{Options: o, hot: hotAccounts{merchantSeed: rand.Uint64()}, ledger: &ledger{prefix: o.Prefix, accounts: make([]books, o.Accounts)}}
+	r := &run{Options: o, hot: hotAccounts{merchantSeed: rand.Uint64()}, ledger: newLedger(o.Prefix, o.Accounts)}
 	r.entries, r.keys = o.Entries(), newKeyBook(o.Accounts)
 	r.endsAt.Store(int64(o.Warmup + o.Duration))
 	began := time.Now()

@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -67,16 +68,26 @@ func (s *source) later(w *waiting, r *Request, until time.Duration) {
 // take waits for requests to fall due, and returns up to limit of them. It returns
 // none once ctx has ended.
 func (s *source) take(ctx context.Context, batch []Request, limit int) []Request {
-	for ctx.Err() == nil && len(batch) < limit {
-		batch = append(batch, Request{})
-		if found, pause := s.collect(&batch[len(batch)-1], s.run.now()); !found {
-			if batch = batch[:len(batch)-1]; len(batch) > 0 {
-				break
-			}
-			time.Sleep(pause)
+	for pause := time.Duration(0); ctx.Err() == nil; time.Sleep(pause) {
+		if batch, pause = s.collectAll(batch, limit); len(batch) > 0 {
+			break
 		}
 	}
 	return batch
+}
+
+// collectAll appends the requests that are due, up to limit, with one lock and one reading of the clock.
+func (s *source) collectAll(batch []Request, limit int) (_ []Request, pause time.Duration) {
+	now := s.run.now()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for n := len(batch); n < limit; n++ {
+		batch = slices.Grow(batch, 1)[:n+1]
+		if found, pause := s.fillNext(&batch[n], now); !found {
+			return batch[:n], pause
+		}
+	}
+	return batch, 0
 }
 
 // scheduling reports whether new requests are still to be made. The caller holds mu.
@@ -95,6 +106,11 @@ func (s *source) busy() bool {
 func (s *source) collect(r *Request, now time.Duration) (found bool, pause time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	return s.fillNext(r, now)
+}
+
+// fillNext is collect for a caller that holds mu.
+func (s *source) fillNext(r *Request, now time.Duration) (found bool, pause time.Duration) {
 	for {
 		*r = Request{}
 		switch scheduling := s.scheduling(now); {
@@ -157,13 +173,13 @@ func (s *source) advance() time.Duration {
 }
 
 // prepare must come just before each sending of a request.
-func (s *source) prepare(r *Request) {
+func (s *source) prepare(r *Request, now time.Duration) {
 	if r.Attempt == 0 && r.Kind == Get {
 		s.run.keys.offer(r)
 	} else if r.Attempt == 0 {
 		s.run.ledger.offer(r)
 	}
-	r.Sent = s.run.now()
+	r.Sent = now
 	if r.Attempt++; r.Attempt == 1 {
 		r.FirstSent = r.Sent
 	}
