@@ -54,6 +54,7 @@ Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage
 | [postings-archive](postings-archive.md) | how stores keep postings and the index of statements, and how they are read |
 | [id-storage](id-storage.md) | an archive for settled ids, against Pebble alone |
 | [scrub](scrub.md) | comparing copies that differ physically, and what that costs clients |
+| [backup-repository](backup-repository.md) | incremental snapshots without the reading key, an archive of the log without a coordinator, and pruning without a lock |
 | [backup](backup.md) | one position on many stores, and a restore that bypasses the log |
 
 | running it, and changing it | |

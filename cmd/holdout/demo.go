@@ -8,10 +8,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"holdout/internal/lab/demo"
+	"holdout/internal/operator/backup"
 )
 
 func demoCommand() *cobra.Command {
 	var options demo.Options
+	var restore backup.Choice
+	var backupTo repositoryFlags
 	cmd := &cobra.Command{
 		Use:   "demo",
 		Short: "Run five sites and three entry points on this machine",
@@ -25,6 +28,21 @@ data that it finds in its folder, and runs until it is interrupted.`,
 			}
 			if cmd.Flags().Changed("gateways") && options.Gateways == 0 {
 				return errors.New("an entry point needs at least one gateway")
+			}
+			var err error
+			if options.BackupTo, err = backupTo.forCluster(); err != nil {
+				return err
+			}
+			if err := checkRestoreFlags(restore); err != nil {
+				return err
+			}
+			if restore.From != "" {
+				source, err := restore.Open(cmd.Context())
+				if err != nil {
+					return err
+				}
+				describePoint(cmd.OutOrStdout(), source)
+				options.Restore, options.Until, options.Identity = restore.From, source.About().ID, restore.Identity
 			}
 			// The link simulator runs here. More threads would only wake each other.
 			runtime.GOMAXPROCS(max(1, runtime.GOMAXPROCS(0)/8))
@@ -46,7 +64,10 @@ data that it finds in its folder, and runs until it is interrupted.`,
 	// This makes the demo behave as production does, for about one core in 22 at the peak. It is off so that a plain
 	// redis-cli works, and the demo listens only on loopback. Turn it on to try logins or TLS. See journal/security.md.
 	flags.BoolVar(&options.Secure, "secure", false, "use TLS and logins everywhere, as a real cluster does")
-	flags.StringVar(&options.Restore, "restore", "", "start a new demo from the backup in this folder")
+	backupTo.registerForCluster(cmd)
+	flags.StringVar(&restore.From, "restore", "", "start a new demo from the backup at this `location`")
+	flags.StringVar(&restore.Until, "until", "", untilUsage)
+	flags.StringVar(&restore.Identity, "identity", "", identityUsage)
 	flags.StringVar(&options.Binary, "binary", "", "the holdout executable that runs the servers; replace it to rehearse an upgrade (default: this one)")
 	return cmd
 }

@@ -7,8 +7,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"holdout/internal/auth/certs"
+	"holdout/internal/operator/backup"
 	"holdout/internal/operator/setup"
-	"holdout/internal/storage/backupfile"
 )
 
 const initReport = `Cluster %[1]s has %[2]d processes. In %[3]s:
@@ -25,7 +25,8 @@ Format each log and witness once, then serve every process. See docs/deployment.
 
 func initCommand() *cobra.Command {
 	var plan setup.Plan
-	var backup string
+	var restore backup.Choice
+	var backupTo repositoryFlags
 	cmd := &cobra.Command{
 		Use:   "init DIR",
 		Short: "Write the cluster file, the keys and the first admin of a new cluster",
@@ -44,12 +45,20 @@ It ends by saying which losses the layout survives.`,
     --witness dal=10.0.3.1 --region south=dal`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if backup != "" {
-				b, err := backupfile.Open(backup)
+			var err error
+			if plan.BackupTo, err = backupTo.forCluster(); err != nil {
+				return err
+			}
+			if err := checkRestoreFlags(restore); err != nil {
+				return err
+			}
+			if restore.From != "" {
+				source, err := restore.Open(cmd.Context())
 				if err != nil {
 					return err
 				}
-				plan.Backup = b
+				describePoint(cmd.OutOrStdout(), source)
+				plan.Backup = new(source.About())
 			}
 			clusterFile := filepath.Join(args[0], "cluster.toml")
 			c, err := setup.ClusterToFound(clusterFile, plan)
@@ -74,6 +83,9 @@ It ends by saying which losses the layout survives.`,
 	flags.IntVar(&plan.Copies, "copies", 1, "copies of each partition within a site")
 	flags.IntVar(&plan.FirstPort, "first-port", 7100, "each host's processes take two ports each from here on: for peers, and for admin")
 	flags.IntVar(&plan.ClientPort, "client-port", 6379, "where gateways take clients")
-	flags.StringVar(&backup, "restore", "", "the `folder` of a backup that the cluster will start from: see holdout restore")
+	backupTo.registerForCluster(cmd)
+	flags.StringVar(&restore.From, "restore", "", "the `location` of the backup that the cluster will start from: see holdout restore")
+	flags.StringVar(&restore.Until, "until", "", untilUsage)
+	flags.StringVar(&restore.Identity, "identity", "", identityUsage)
 	return cmd
 }

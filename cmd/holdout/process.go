@@ -13,6 +13,7 @@ import (
 	"holdout/internal/lab/demo"
 	"holdout/internal/lab/skew"
 	"holdout/internal/process"
+	"holdout/internal/storage/backuprepo"
 	"holdout/internal/storage/datadir"
 )
 
@@ -41,6 +42,11 @@ func (f *processFlags) processFrom(load func(path string) (*cluster.Cluster, err
 	}
 	if !cluster.Process(name).WellFormed() {
 		return process.Config{}, fmt.Errorf("%q is not the name of a process; there are %v", name, c.Processes())
+	}
+	if c.Backup != nil {
+		if err := backuprepo.CheckSettings(*c.Backup); err != nil {
+			return process.Config{}, fmt.Errorf("cluster file %s: [backup]: %w", f.clusterFile, err)
+		}
 	}
 	p := process.Config{Layout: cluster.NewLive(c), Self: cluster.Process(name), Dir: f.dir, Clock: clock.System()}
 	if p.Logger, err = f.log.logger(); err != nil {

@@ -180,6 +180,22 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "No hold expires in {{ $labels.cluster }} until an operator runs holdout resume-expiry."}
 
+  - name: holdout-backups
+    rules:
+      - alert: HoldoutBackupBehind
+        expr: >-
+          time() - max by (cluster) (holdout_backup_restorable_timestamp_seconds) > 60
+          and max by (cluster) (holdout_backup_enabled) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "The latest writes of {{ $labels.cluster }} cannot be restored from its backups."}
+
+      - alert: HoldoutBackupFailing
+        expr: holdout_backup_failing == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.process }} cannot use the backup repository."}
+
   - name: holdout-keys
     rules:
       - alert: HoldoutCertificateExpiring

@@ -16,6 +16,8 @@ type Cluster struct {
 	RestoredFrom string `toml:"restored_from,omitempty"`
 	Layout
 	Settings Settings `toml:"-"` // the file spells these with units: see settingsText
+	// Backup is nil if the servers keep no backups.
+	Backup *Backup `toml:"backup,omitempty" json:"-"`
 	// Amendments says which of the file's settings are not used as they stand. Whoever loads a file should tell the operator.
 	Amendments []string `toml:"-" json:"-"`
 }

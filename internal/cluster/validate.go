@@ -46,6 +46,9 @@ func (c *Cluster) Validate() error {
 		v.fail("no entry point has a gateway: the cluster needs at least one")
 	}
 	v.regions(c)
+	if c.Backup != nil && c.Backup.Validate() != nil {
+		v.fail("[backup]: %w", c.Backup.Validate())
+	}
 	if err := c.Era.Validate(); err != nil {
 		v.fail("%w", err)
 	}

@@ -52,6 +52,7 @@ func (s *Server) describe(core voting.Status) Status {
 		Writable: standing.Leading && refusal == "",
 		Refusal:  refusal,
 		Memory:   s.memory.status(),
+		Backup:   s.backupStatus(),
 		Damage:   s.damage(core),
 		Base:     s.log.Base().Index,
 		LogBytes: s.log.Bytes(),

@@ -218,7 +218,7 @@ func testARestoreRefusesTooLittleMemory(t *testing.T) {
 	r := newRig(t)
 	r.cluster.RestoredFrom, r.cluster.Settings.StoreMemoryBytes = "backup", 512<<10
 	config := r.config("one/store-0", t.TempDir())
-	if err := Restore(t.Context(), config, &backupfile.Backup{Manifest: backupfile.Manifest{Format: r.cluster.Format, HashSecret: cluster.KnownSecret, ID: "backup", ClusterID: "another"}}); err == nil || !strings.Contains(err.Error(), "store_memory") {
+	if err := Restore(t.Context(), config, &backupfile.Backup{Manifest: backupfile.Manifest{Summary: backupfile.Summary{Format: r.cluster.Format, HashSecret: cluster.KnownSecret, ID: "backup", ClusterID: "another"}}}); err == nil || !strings.Contains(err.Error(), "store_memory") {
 		t.Error(err)
 	}
 }

@@ -22,7 +22,8 @@ import (
 // Restore gives a store of a new cluster its partitions of a backup, as the state
 // at voting.Restored. The time there is the backup's, and the first leader goes
 // on from it, with the expiry of holds paused.
-func Restore(ctx context.Context, config process.Config, b *backupfile.Backup) error {
+func Restore(ctx context.Context, config process.Config, from backupfile.Source) error {
+	b := from.About()
 	if err := mayRestore(config.Layout.Current(), b); err != nil {
 		return err
 	}
@@ -31,12 +32,7 @@ func Restore(ctx context.Context, config process.Config, b *backupfile.Backup) e
 		at.Times = at.Restored()
 	}
 	return Build(ctx, config, at, func(visit backupfile.Visitor) error {
-		for p := range config.Layout.Current().PartitionsOf(config.Self).All() {
-			if err := b.Walk(ctx, p, visit); err != nil {
-				return err
-			}
-		}
-		return nil
+		return from.Records(ctx, config.Layout.Current().PartitionsOf(config.Self), visit)
 	})
 }
 
@@ -65,7 +61,7 @@ func Build(ctx context.Context, config process.Config, at backupfile.Moment, rec
 	return errors.Join(err, files.RemoveAll(aside.Root))
 }
 
-func mayRestore(c *cluster.Cluster, b *backupfile.Backup) error {
+func mayRestore(c *cluster.Cluster, b backupfile.Summary) error {
 	switch {
 	case c.ID == b.ClusterID:
 		return errors.New("the backup is of this very cluster; a restore makes a new one, which needs another id, so that no disk or process of the old one can join it")
@@ -74,7 +70,7 @@ func mayRestore(c *cluster.Cluster, b *backupfile.Backup) error {
 	case c.RestoredFrom != b.ID:
 		return fmt.Errorf("the cluster file is for backup %s, and this is backup %s", c.RestoredFrom, b.ID)
 	case c.HashSecret != b.HashSecret:
-		return errors.New("copy hash_secret from the backup's manifest.json to the cluster file, on every machine, before any log is formatted")
+		return errors.New("the cluster file needs the backup's hash_secret, on every machine, before any log is formatted; `holdout init --restore` writes it, and a folder has it in its manifest.json")
 	case c.Format < b.Format:
 		return fmt.Errorf("put format = %d, the backup's, or a later one in the cluster file, on every machine, before any log is formatted", b.Format)
 	case engine.Retention(c.Settings.IDRetention) < b.At.IDRetention:

@@ -55,6 +55,7 @@ type Status struct {
 	HoldsSlowed bool `json:"holds_slowed,omitempty"`
 
 	Memory Memory `json:"memory,omitzero"`
+	Backup Backup `json:"backup,omitzero"`
 
 	Hedges uint64 `json:"hedges,omitempty"` // fetches that a leader has sent to second copies in its term
 	// ParkedBatches counts the batches that a leader has run in parts in its term, because a store was late.

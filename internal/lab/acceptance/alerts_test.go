@@ -187,6 +187,8 @@ var provocations = map[string]struct {
 	"HoldoutUpgradeUnfinished":   {`^holdout_format_newest.*sea`, steady("99"), 250},
 	"HoldoutRetentionDiffers":    {`^holdout_cluster_id_retention_differing_processes`, steady("1"), 250},
 	"HoldoutExpiryPaused":        {`^holdout_cluster_expiry_paused`, steady("1"), 20},
+	"HoldoutBackupBehind":        {`^holdout_backup_enabled`, steady("1"), 4},
+	"HoldoutBackupFailing":       {`^holdout_backup_failing.*sea`, steady("1"), 6},
 	"HoldoutCertificateExpiring": {`^holdout_certificate_expiry_timestamp_seconds.*sea`, steady("86400"), 1},
 	"HoldoutKeysRejected":        {`^holdout_keys_rejected.*sea`, steady("1"), 6},
 	"HoldoutLoginsFailing":       {`^holdout_gateway_failed_logins_total.*nyc`, "0+60x30", 20},

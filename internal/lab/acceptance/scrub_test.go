@@ -126,7 +126,7 @@ func forge(t *testing.T, dir string) (forged *backupfile.Backup, planted cluster
 		planted.Add(cluster.PartitionOf(original.HashSecret, []byte(key)))
 	}
 
-	forged = &backupfile.Backup{Dir: t.TempDir(), Manifest: backupfile.Manifest{HashSecret: original.HashSecret, At: original.At}}
+	forged = &backupfile.Backup{Dir: t.TempDir(), Manifest: backupfile.Manifest{Summary: backupfile.Summary{HashSecret: original.HashSecret, At: original.At}}}
 	for p := range cluster.AllPartitions().All() {
 		var file bytes.Buffer
 		w := backupfile.NewWriter(&file, p, forged.At)

@@ -3,6 +3,7 @@ package demo
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -16,7 +17,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/format"
 	"holdout/internal/lab/topology"
-	"holdout/internal/storage/backupfile"
+	"holdout/internal/operator/backup"
 	"holdout/internal/storage/datadir"
 )
 
@@ -58,6 +59,7 @@ func (d *Demo) beginWith(c *cluster.Cluster) error {
 	if d.options.Settings != nil {
 		c.Settings = *d.options.Settings
 	}
+	c.Backup = cmp.Or(d.options.BackupTo, c.Backup)
 	if err := c.Validate(); err != nil {
 		return err
 	}
@@ -83,11 +85,11 @@ func (d *Demo) create() error {
 	}
 	c.HashSecret, c.Format = cluster.NewHashSecret(), build.Newest
 	if d.options.Restore != "" {
-		backup, err := backupfile.Open(d.options.Restore)
+		source, err := backup.Choice{From: d.options.Restore, Until: d.options.Until, Identity: d.options.Identity}.Open(context.Background())
 		if err != nil {
 			return err
 		}
-		backup.Seed(c)
+		source.About().Seed(c)
 	}
 	if err := d.beginWith(c); err != nil {
 		return err
@@ -98,12 +100,16 @@ func (d *Demo) create() error {
 	if err := d.writeCluster(draftFile, c); err != nil {
 		return err
 	}
+	restore := []string{"restore", "--from", d.options.Restore}
+	if d.options.Identity != "" {
+		restore = append(restore, "--identity", d.options.Identity)
+	}
 	var formatting errgroup.Group
 	for _, p := range d.Cluster().Processes() {
 		if p.Role() == cluster.RoleLog || p.Role() == cluster.RoleWitness {
 			formatting.Go(func() error { return d.prepare(p, "format") })
 		} else if p.Role() == cluster.RoleStore && d.options.Restore != "" {
-			formatting.Go(func() error { return d.prepare(p, "restore", "--from", d.options.Restore) })
+			formatting.Go(func() error { return d.prepare(p, restore...) })
 		}
 	}
 	if err := formatting.Wait(); err != nil {

@@ -58,8 +58,11 @@ type Options struct {
 	Secure   bool // with keys: TLS and logins everywhere
 	// FaultyDisks gives each process a Disk. Every read, write and sync of a file then takes longer.
 	FaultyDisks bool
-	// Restore is the folder of a backup, for a new demo to start from.
-	Restore string
+	// Restore is the folder of a backup or the location of a repository, for a new demo to start from.
+	// Until is the moment in that repository, and Identity the file with its secret key.
+	Restore, Until, Identity string
+	// BackupTo is where the demo is to keep its own backups. Nil leaves that as the cluster file has it.
+	BackupTo *cluster.Backup
 	// Binary is the holdout executable that runs the servers; by default this one. It is
 	// looked up at each start, so an upgrade can replace it. A new cluster has its newest format.
 	Binary string

@@ -52,7 +52,11 @@ func (s *sender) Write(b []byte) (int, error) {
 	if err := s.setDeadline(writePatience); err != nil {
 		return 0, err
 	}
-	return s.to.Write(b)
+	n, err := s.to.Write(b)
+	if err != nil {
+		return n, err
+	}
+	return n, http.NewResponseController(s.to).Flush() // a small write may be the only sign of life for a long time
 }
 
 func (s *sender) Close() error { return s.setDeadline(0) }

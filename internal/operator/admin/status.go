@@ -59,7 +59,8 @@ type Status struct {
 
 	IDRetention logapi.RetentionStatus `json:"id_retention,omitzero"`
 	// ExpiryPaused means that no hold expires until `holdout resume-expiry`.
-	ExpiryPaused bool `json:"expiry_paused,omitempty"`
+	ExpiryPaused bool         `json:"expiry_paused,omitempty"`
+	Backup       BackupStatus `json:"backup,omitzero"`
 
 	outlook logapi.Outlook
 	cluster *cluster.Cluster
@@ -115,6 +116,7 @@ func (a answers) sumUp(c *cluster.Cluster) Status {
 		}
 	}
 	s.IDRetention, s.ExpiryPaused = view.IDRetention, view.ExpiryPaused
+	s.Backup = a.backup(c)
 	s.CertificatesExpire = a.firstExpiry()
 	s.Concerns = append(s.concerns(), a.keyConcerns(c, s.Time)...)
 	s.Health = s.health()

@@ -94,9 +94,9 @@ func (s Status) facts() string {
 	return strings.TrimSpace(facts + "\n" + s.Upkeep())
 }
 
-// Upkeep tells in one line of the slower things: the releases, the layout, the scrub and the certificates.
+// Upkeep tells in one line of the slower things: the releases, the layout, the scrub, the backups and the certificates.
 func (s Status) Upkeep() string {
-	return notes(s.Software.String(), when(s.Layout > 0, fmt.Sprint("layout version ", s.Layout)), s.scrubbing(),
+	return notes(s.Software.String(), when(s.Layout > 0, fmt.Sprint("layout version ", s.Layout)), s.scrubbing(), s.Backup.upkeep(s.Time),
 		when(!s.CertificatesExpire.IsZero(), "certificates last until "+s.CertificatesExpire.Format(time.DateOnly)))
 }
 

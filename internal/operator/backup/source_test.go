@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"holdout/internal/cluster"
-	"holdout/internal/storage/backupfile"
 )
 
 // The stores of chi and dal run on without their logs, so they never reach the leader's position.
@@ -36,7 +35,7 @@ func TestAURLIsNotTakenForAFolder(t *testing.T) {
 	f := pretend(t, func(cluster.Process, string) error { return nil })
 	for _, url := range []string{"nosuchscheme://bucket/monday", "no3:/bucket/monday"} {
 		_, taking := Take(t.Context(), f.client, Options{Dir: url, Log: io.Discard})
-		_, opening := backupfile.Open(url)
+		_, opening := Choice{From: url}.Open(t.Context())
 		for _, err := range []error{taking, opening} {
 			if err == nil || !strings.Contains(err.Error(), "is a URL") {
 				t.Errorf("%s gave %v", url, err)

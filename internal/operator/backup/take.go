@@ -1,5 +1,5 @@
-// Package backup takes a backup of a running cluster. Package backupfile is its format,
-// and store.Restore fills a new cluster from it.
+// Package backup takes a backup of a running cluster. Take writes a plain folder, in the format of package
+// backupfile, and Snapshot adds to a repository, in that of backuprepo. store.Restore fills a new cluster from either.
 //
 // Invariant: all partitions are read at one position, which the leader had released
 // after the backup was asked for. So it holds every write acknowledged before then,
@@ -25,6 +25,7 @@ import (
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/storage/backupfile"
 	"holdout/internal/storage/datadir"
+	"holdout/internal/storage/objstore"
 )
 
 const (
@@ -47,6 +48,10 @@ type Options struct {
 	// by default, since such a backup is only evidence for settling the dispute: see journal/bug-disputed-partition-is-served.md.
 	Disputed bool
 	Log      io.Writer
+
+	failures map[string]int // by site, in earlier attempts at the same snapshot
+	readers  int            // of each store's pin
+	pinID    uint64         // the same for all those attempts, so that each can replace the pins of the last
 }
 
 // taking is a backup under way.
@@ -63,8 +68,8 @@ type taking struct {
 // Take returns once the backup is on the disk, synced. Every record has been
 // checked on its way there. After a failure the folder has no manifest.
 func Take(ctx context.Context, client *adminrpc.Client, o Options) (*backupfile.Backup, error) {
-	if err := backupfile.CheckPath(o.Dir); err != nil {
-		return nil, err
+	if objstore.IsURL(o.Dir) { // the file system would take it for a local folder such as "s3:"
+		return nil, errors.New("the location is a URL, but a plain backup must be a folder on this machine")
 	}
 	dir, err := datadir.Lock(o.Dir)
 	if err != nil {
@@ -110,12 +115,16 @@ func (t *taking) fetchAll(ctx context.Context) error {
 
 func (t *taking) report(ctx context.Context) {
 	for began := time.Now(); clock.Sleep(ctx, reportEvery); {
-		files, left := t.files.Load(), "unknown"
-		if files > 0 { // partitions are much of a size
-			left = (time.Since(began) / time.Duration(files) * time.Duration(cluster.Partitions-files)).Round(time.Second).String()
-		}
-		t.logf("%d of %d partitions, %d MiB; time left: %s", files, cluster.Partitions, t.bytes.Load()>>20, left)
+		t.logf("%s", progressLine(began, t.files.Load(), t.bytes.Load()))
 	}
+}
+
+func progressLine(began time.Time, partitions, bytes int64) string {
+	left := "unknown"
+	if partitions > 0 { // partitions are much of a size
+		left = (time.Since(began) / time.Duration(partitions) * time.Duration(cluster.Partitions-partitions)).Round(time.Second).String()
+	}
+	return fmt.Sprintf("%d of %d partitions, %d MiB; time left: %s", partitions, cluster.Partitions, bytes>>20, left)
 }
 
 func (t *taking) logf(format string, args ...any) {

@@ -53,7 +53,7 @@ func encode(t testing.TB, p cluster.Partition, at Moment, effects []engine.Effec
 }
 
 func write(t *testing.T, effects []engine.Effect) (*Backup, error) {
-	b := &Backup{Dir: t.TempDir(), Manifest: Manifest{HashSecret: cluster.KnownSecret, At: moment}}
+	b := &Backup{Dir: t.TempDir(), Manifest: Manifest{Summary: Summary{HashSecret: cluster.KnownSecret, At: moment}}}
 	for p := range cluster.AllPartitions().All() {
 		file := encode(t, p, moment, effects)
 		var err error

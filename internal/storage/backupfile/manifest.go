@@ -24,15 +24,30 @@ import (
 
 const manifestName = "manifest.json"
 
-// Manifest describes a backup. A folder without one holds no backup.
-type Manifest struct {
+// A Source is what a new cluster can be filled from: a folder, or a point in a backup repository.
+type Source interface {
+	About() Summary
+	// Records visits the records of some partitions. A key may come several times, and the last counts. A nil value deletes it.
+	Records(ctx context.Context, partitions cluster.PartitionSet, visit Visitor) error
+}
+
+// A Summary says which cluster and moment a Source is of.
+type Summary struct {
 	Format     format.Version `json:"format"`
-	ID         string         `json:"id"` // the hash of all the other fields
+	ID         string         `json:"id"` // for a folder, the hash of the rest of its manifest
 	Cluster    string         `json:"cluster"`
 	ClusterID  string         `json:"cluster_id"`
 	HashSecret keyhash.Secret `json:"hash_secret"` // it placed the records, and is part of those of ids
 	At         Moment         `json:"at"`
-	Tally      engine.Tally   `json:"tally"`
+}
+
+// About implements Source for whatever embeds a Summary.
+func (s Summary) About() Summary { return s }
+
+// Manifest describes a backup. A folder without one holds no backup.
+type Manifest struct {
+	Summary
+	Tally engine.Tally `json:"tally"`
 	// MayLackWrites says that no leader vouched for the copy that was read.
 	MayLackWrites bool `json:"may_lack_writes,omitempty"`
 
@@ -52,9 +67,9 @@ func (b *Backup) Path(p cluster.Partition) string {
 
 // Seed makes a new cluster one that starts from this backup.
 // The cluster keeps its own format if that is later, since an older one cannot pause the expiry of holds.
-func (m *Manifest) Seed(c *cluster.Cluster) {
-	c.RestoredFrom, c.HashSecret, c.Format = m.ID, m.HashSecret, max(c.Format, m.Format)
-	c.Settings.IDRetention = cmp.Or(m.At.IDRetention, c.Settings.IDRetention)
+func (s Summary) Seed(c *cluster.Cluster) {
+	c.RestoredFrom, c.HashSecret, c.Format = s.ID, s.HashSecret, max(c.Format, s.Format)
+	c.Settings.IDRetention = cmp.Or(s.At.IDRetention, c.Settings.IDRetention)
 }
 
 // DistinctIDs is how many settled ids a partition's file can have, and still have each only once.
@@ -87,7 +102,7 @@ func (m *Manifest) hash() string {
 
 // Seal makes the folder a backup. Its files must have been synced.
 func (b *Backup) Seal() error {
-	if err := balanced(&b.Tally); err != nil {
+	if err := CheckBalanced(&b.Tally); err != nil {
 		return err
 	}
 	b.Format = b.At.Format
@@ -102,9 +117,9 @@ func (b *Backup) Seal() error {
 	return datadir.WriteSecret(filepath.Join(b.Dir, manifestName), append(text, '\n'))
 }
 
-// balanced checks the one equation that spans partitions. A hold and its payer
+// CheckBalanced checks the one equation that spans partitions. A hold and its payer
 // are seldom in the same, so files of different moments would hardly meet it.
-func balanced(t *engine.Tally) error {
+func CheckBalanced(t *engine.Tally) error {
 	if t.Held.Cmp(&t.InHolds) != 0 {
 		return fmt.Errorf("the accounts have %v held, and the open holds add up to %v: the copy that was read is wrong; run `holdout scrub`", &t.Held, &t.InHolds)
 	}
@@ -113,9 +128,6 @@ func balanced(t *engine.Tally) error {
 
 // Open reads and checks a backup's manifest, and none of its files.
 func Open(dir string) (*Backup, error) {
-	if err := CheckPath(dir); err != nil {
-		return nil, err
-	}
 	path := filepath.Join(dir, manifestName)
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -164,6 +176,16 @@ func (b *Backup) Walk(ctx context.Context, p cluster.Partition, visit Visitor) e
 	return nil
 }
 
+// Records implements Source.
+func (b *Backup) Records(ctx context.Context, partitions cluster.PartitionSet, visit Visitor) error {
+	for p := range partitions.All() {
+		if err := b.Walk(ctx, p, visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Verify reads every record as a restore would, and names each file that is wrong.
 func (b *Backup) Verify(ctx context.Context) error {
 	var tallies [cluster.Partitions]engine.Tally
@@ -190,5 +212,5 @@ func (b *Backup) Verify(ctx context.Context) error {
 	if found.hash() != b.ID {
 		return errors.New("the records do not add up to what the manifest says")
 	}
-	return balanced(&found.Tally)
+	return CheckBalanced(&found.Tally)
 }

@@ -154,7 +154,7 @@ func (d *DB) ReadProgress(p cluster.Partition, decode func(*codec.Reader)) error
 // restoreBatchBytes is large enough that a partition's ids fill their blocks.
 const restoreBatchBytes = 1 << 20
 
-// Restore writes records into a new database that follows no log.
+// Restore writes records into a new database that follows no log. A key may come several times, and the last counts. A nil value deletes it.
 func (d *DB) Restore(ctx context.Context, records func(backupfile.Visitor) error) error {
 	var c Chunk
 	var size int
@@ -169,7 +169,11 @@ func (d *DB) Restore(ctx context.Context, records func(backupfile.Visitor) error
 	}
 	err := records(func(key, value []byte) error {
 		size += len(key) + len(value)
-		c.Add(bytes.Clone(key), cluster.KeyHash(d.Secret, key), Record{append([]byte{}, value...), engine.DueOf(key, value)})
+		var r Record
+		if value != nil {
+			r = Record{bytes.Clone(value), engine.DueOf(key, value)}
+		}
+		c.Add(bytes.Clone(key), cluster.KeyHash(d.Secret, key), r)
 		if size < restoreBatchBytes {
 			return nil
 		}

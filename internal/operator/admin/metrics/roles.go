@@ -24,6 +24,7 @@ func (s sink) log(layout *cluster.Cluster, log *logapi.Status) {
 	s.gauge("log_room_bytes", "By how much its log can still grow, on its disk and within log_limit.", float64(log.Room.Bytes))
 	s.gauge("log_room_seconds", "How long that room will last while the log is kept for a store, or 0.", log.Room.SecondsLeft)
 	s.memory(log.Memory)
+	s.backup(log.Backup)
 	for _, place := range layout.Places() {
 		if place == log.Site {
 			continue
@@ -49,6 +50,15 @@ func (s sink) memory(m logapi.Memory) {
 	s.counter("log_memory_hits_total", "Records that it has found in its memory while it led.", m.Hits)
 	s.counter("log_memory_misses_total", "Records that it has had to ask a store for while it led.", m.Misses)
 	s.counter("log_memory_mismatches_total", "Times that its memory and a store have disagreed.", m.Mismatches)
+}
+
+func (s sink) backup(b logapi.Backup) {
+	s.flag("backup_enabled", "Whether its cluster file names a backup repository.", b.Repository != "")
+	s.flag("backup_archiving", "Whether it is the log that archives at present.", b.Archiving)
+	s.flag("backup_failing", "Whether its last attempt to use the repository failed.", b.Error != "")
+	s.flag("backup_gap", "Whether no snapshot leads to the newest archived entries.", b.Gap)
+	s.gauge("backup_restorable_timestamp_seconds", "The newest moment that it knows can be restored, or 0.", float64(max(b.Restorable.UnixMilli(), 0))/1000)
+	s.gauge("backup_snapshot_timestamp_seconds", "The moment of the newest snapshot, or 0.", float64(max(b.Snapshot.UnixMilli(), 0))/1000)
 }
 
 // leader describes the whole cluster. Only a leader under its lease is sure to be right about that.

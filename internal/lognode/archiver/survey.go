@@ -1,0 +1,116 @@
+package archiver
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"holdout/internal/api/logapi"
+	"holdout/internal/logpos"
+	"holdout/internal/storage/backuprepo"
+)
+
+const (
+	// resurveyEvery is how often all segments since the newest snapshot are listed again, in case one has been lost.
+	resurveyEvery = 10 * time.Minute
+	// surveyTimeout allows for a listing of a million segments.
+	surveyTimeout = 5 * time.Minute
+)
+
+// A survey is what an archiver has seen of the repository. It is kept current by listing only the newest names.
+type survey struct {
+	repository *backuprepo.Repository
+	began      time.Time
+
+	snapshot backuprepo.Snapshot // the newest that the log can be applied to
+	reach    backuprepo.Stamp    // how far the archive leads from there without a gap
+	head     backuprepo.Segment  // the one that ends last
+}
+
+// refresh brings the survey up to date.
+func (a *Archiver) refresh(ctx context.Context, released logpos.Position) error {
+	// The site that archives puts off the long listing, during which the archive would stand still. The other sites make it.
+	if s := a.survey; s != nil && (time.Since(s.began) < resurveyEvery || a.archiving() && time.Since(s.began) < 6*resurveyEvery) {
+		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+		defer cancel()
+		if consistent, err := s.update(ctx); err != nil || consistent {
+			return err
+		}
+	}
+	opening, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	c := a.Layout.Current()
+	repository, err := backuprepo.Create(opening, a.Bucket, c, *c.Backup)
+	if err != nil {
+		return err
+	}
+	ctx, cancel = context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	s := &survey{repository: repository, began: time.Now()}
+	if _, err := s.findSnapshot(ctx); err != nil {
+		return err
+	}
+	if s.snapshot.ID != "" {
+		err = s.listSegments(ctx, s.snapshot.Stamp)
+	}
+	if err == nil && s.head.Site == "" { // the archive may end before the snapshot, and this log may be able to go on from there
+		err = s.listSegments(ctx, backuprepo.Stamp{Era: released.Term.Era(), Index: a.Log.Base().Index})
+	}
+	if err == nil {
+		a.survey = s
+	}
+	return err
+}
+
+// update lists what is new. It reports false if the newest snapshot or segment that it knew of has vanished.
+func (s *survey) update(ctx context.Context) (consistent bool, err error) {
+	next := *s
+	if consistent, err = next.findSnapshot(ctx); err != nil || !consistent {
+		return false, err
+	}
+	from := s.head.Last
+	if next.snapshot != s.snapshot && next.snapshot.Compare(from) < 0 {
+		from = next.snapshot.Stamp
+	}
+	next.head = backuprepo.Segment{}
+	if err := next.listSegments(ctx, from); err != nil || next.head.Last.Compare(s.head.Last) < 0 {
+		return false, err
+	}
+	*s = next
+	return true, nil
+}
+
+// findSnapshot moves on to the newest snapshot, and reports whether the one before is still there.
+func (s *survey) findSnapshot(ctx context.Context) (consistent bool, err error) {
+	snapshots, err := s.repository.SnapshotsFrom(ctx, s.snapshot.Stamp)
+	consistent = s.snapshot.ID == "" || slices.Contains(snapshots, s.snapshot)
+	for _, snapshot := range snapshots {
+		if !snapshot.Leaderless && snapshot.Compare(s.snapshot.Stamp) > 0 {
+			s.snapshot, s.reach = snapshot, snapshot.Stamp
+		}
+	}
+	return consistent, err
+}
+
+func (s *survey) listSegments(ctx context.Context, from backuprepo.Stamp) error {
+	return s.repository.Segments(ctx, from, func(segment backuprepo.Segment) bool {
+		s.add(segment)
+		return true
+	})
+}
+
+// add takes a segment that ends no earlier than any before it.
+func (s *survey) add(segment backuprepo.Segment) {
+	if s.head = segment; s.snapshot.ID != "" && segment.Extends(s.reach) {
+		s.reach = segment.Last
+	}
+}
+
+func (s *survey) describe(status *logapi.Backup) {
+	if s.snapshot.ID != "" {
+		status.Snapshot, status.Restorable = s.snapshot.Time(), s.reach.Time()
+	}
+	if s.head.Site != "" {
+		status.Archived, status.Gap = s.head.Last.Time(), s.head.Last.Compare(s.reach) > 0
+	}
+}

@@ -1,0 +1,90 @@
+package backuprepo
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+)
+
+// A Catalog is what the names of a repository's objects say.
+type Catalog struct {
+	Snapshots []Snapshot // oldest first
+	Segments  []Segment  // in the order of their ends
+}
+
+// Catalog lists the repository. It needs no key.
+func (r *Repository) Catalog(ctx context.Context) (c Catalog, err error) {
+	if c.Snapshots, err = r.Snapshots(ctx); err != nil {
+		return c, err
+	}
+	err = r.Segments(ctx, Stamp{}, func(s Segment) bool {
+		c.Segments = append(c.Segments, s)
+		return true
+	})
+	return c, err
+}
+
+// A Span is a stretch of the cluster's life. If it is restorable, every moment in it is, with both its ends. Otherwise none between its ends is.
+type Span struct {
+	From, To   Stamp
+	Restorable bool
+}
+
+// Timeline divides the time from the oldest snapshot to the end of the archive into restorable spans and the gaps between them.
+func (c Catalog) Timeline() (spans []Span) {
+	addGapUntil := func(to Stamp) {
+		if n := len(spans); n > 0 && to.Compare(spans[n-1].To) > 0 {
+			spans = append(spans, Span{From: spans[n-1].To, To: to})
+		}
+	}
+	for _, ch := range c.chains() {
+		addGapUntil(ch.snapshot.Stamp)
+		spans = append(spans, Span{ch.snapshot.Stamp, ch.reach, true})
+	}
+	if n := len(c.Segments); n > 0 {
+		addGapUntil(c.Segments[n-1].Last)
+	}
+	return spans
+}
+
+// chains follows the archive from each snapshot that the chain before it does not pass.
+func (c Catalog) chains() (all []chain) {
+	for _, s := range c.Snapshots {
+		if n := len(all); n > 0 && s.Compare(all[n-1].reach) <= 0 && !all[n-1].snapshot.Leaderless {
+			continue
+		}
+		ch := chain{snapshot: s, reach: s.Stamp}
+		for _, segment := range c.segmentsAfter(s.Stamp) {
+			if !s.Leaderless && segment.Extends(ch.reach) {
+				ch.links, ch.reach = append(ch.links, link{segment, ch.reach.Index, segment.Last.Index}), segment.Last
+			}
+		}
+		all = append(all, ch)
+	}
+	return all
+}
+
+// segmentsAfter returns the segments of a position's era that end after it.
+func (c Catalog) segmentsAfter(at Stamp) []Segment {
+	place := func(s Stamp) int {
+		i, _ := slices.BinarySearchFunc(c.Segments, s, func(segment Segment, s Stamp) int { return segment.Last.Compare(s) })
+		return i
+	}
+	return c.Segments[place(Stamp{Era: at.Era, Index: at.Index + 1}):place(Stamp{Era: at.Era + 1})]
+}
+
+// lostSegments finds the holes in the archive that no archiver has declared. Each was an object once.
+func (r *Repository) lostSegments(c Catalog) (lost []error) {
+	for _, oldest := range slices.CompactFunc(vouched(c.Snapshots), func(a, b Snapshot) bool { return a.Era == b.Era }) {
+		covered := oldest.Index
+		byStart := slices.SortedStableFunc(slices.Values(c.segmentsAfter(oldest.Stamp)), func(a, b Segment) int { return cmp.Compare(a.After, b.After) })
+		for _, s := range byStart {
+			if s.After > covered && !s.Fresh {
+				lost = append(lost, r.blame(segmentsFrom(oldest.Era, s.After)+"-*", fmt.Errorf("%w, with the entries from %d to %d", errMissing, covered+1, s.After)))
+			}
+			covered = max(covered, s.Last.Index)
+		}
+	}
+	return lost
+}

@@ -1,0 +1,142 @@
+package backuprepo
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"regexp"
+
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/format"
+	"holdout/internal/storage/backupfile"
+	"holdout/internal/storage/objstore"
+)
+
+const snapshotsDir = "snapshots/"
+
+// A Snapshot is the state at one position, as the name of its manifest describes it.
+type Snapshot struct {
+	ID string
+	Stamp
+	// Leaderless means that the stores were read as they stood. They may have been joined from
+	// several positions, so neither the log nor a later snapshot is ever applied on top of it.
+	Leaderless bool
+}
+
+func (s Snapshot) name() string {
+	kind := ""
+	if s.Leaderless {
+		kind = "-leaderless"
+	}
+	return fmt.Sprintf("%s%012d/%s-%s%s.json", snapshotsDir, s.Era, s.inName(), s.ID, kind)
+}
+
+var snapshotName = regexp.MustCompile(`^` + snapshotsDir + `(\d+)/` + stampPattern + `-` + idPattern + `(-leaderless)?\.json$`)
+
+// Snapshots lists the snapshots, oldest first.
+func (r *Repository) Snapshots(ctx context.Context) ([]Snapshot, error) {
+	return r.SnapshotsFrom(ctx, Stamp{})
+}
+
+// SnapshotsFrom lists the snapshots at or after a position, oldest first.
+func (r *Repository) SnapshotsFrom(ctx context.Context, from Stamp) (all []Snapshot, err error) {
+	err = r.bucket.List(ctx, snapshotsDir, fmt.Sprintf("%s%012d/%016d", snapshotsDir, from.Era, from.Index), func(o objstore.Object) bool {
+		if m := snapshotName.FindStringSubmatch(o.Name); m != nil {
+			if s := (Snapshot{ID: m[6], Stamp: parseStamp(m[1:]), Leaderless: m[7] != ""}); s.name() == o.Name {
+				all = append(all, s)
+			}
+		}
+		return true
+	})
+	return all, r.blame(snapshotsDir, err)
+}
+
+// A Manifest lists all that a snapshot consists of. It never refers to another manifest, so any snapshot can be deleted.
+type Manifest struct {
+	Snapshot      `json:"-"`
+	At            backupfile.Moment        `json:"at"`
+	Keys          string                   `json:"keys"` // a hash of the recipients of all its objects
+	MayLackWrites bool                     `json:"may_lack_writes,omitempty"`
+	Parts         [cluster.Partitions]Part `json:"parts"`
+
+	// Tally counts the accounts, open holds and keys, and their money. It is kept under seal, so it is zero until unsealTally.
+	Tally engine.Tally `json:"-"`
+
+	checksum string
+	sealed   []byte
+}
+
+// Bytes is the size of the snapshot's records in the repository. Other snapshots may share them.
+func (m *Manifest) Bytes() (sum int64) {
+	for _, part := range m.Parts {
+		for _, l := range part.layers() {
+			sum += l.Bytes
+		}
+	}
+	return sum
+}
+
+// A document is JSON that can be read and checked without a key: a manifest, or a finished partition of a draft.
+type document struct {
+	Checksum string          `json:"checksum"` // the SHA-256 of the object's name and of Content
+	Content  json.RawMessage `json:"content"`
+	// Sealed is a manifest's tally. It is sealed under the checksum as its name, and so vouches for the content.
+	Sealed []byte `json:"sealed,omitempty"`
+}
+
+func checksumOf(name string, content []byte) string {
+	sum := sha256.Sum256(append([]byte(name), content...))
+	return hex.EncodeToString(sum[:])
+}
+
+func (r *Repository) putDocument(ctx context.Context, name string, content any, tally *engine.Tally) (bytes int64, err error) {
+	var d document
+	if d.Content, err = json.Marshal(content); err != nil {
+		return 0, err
+	}
+	if d.Checksum = checksumOf(name, d.Content); tally != nil {
+		text, _ := json.Marshal(tally) // it holds only numbers
+		if d.Sealed, err = r.seal(d.Checksum, text); err != nil {
+			return 0, err
+		}
+	}
+	text, err := json.Marshal(d)
+	if err != nil {
+		return 0, err
+	}
+	return int64(len(text)), r.put(ctx, name, text)
+}
+
+func (r *Repository) getDocument(ctx context.Context, name string, content any) (d document, err error) {
+	text, err := r.get(ctx, name)
+	if err != nil {
+		return d, err
+	}
+	if json.Unmarshal(text, &d) != nil || d.Checksum != checksumOf(name, d.Content) || json.Unmarshal(d.Content, content) != nil {
+		return d, r.blame(name, errDamaged)
+	}
+	return d, nil
+}
+
+// manifest reads all of a manifest but its tally. It needs no key.
+func (r *Repository) manifest(ctx context.Context, s Snapshot) (*Manifest, error) {
+	m := &Manifest{Snapshot: s}
+	d, err := r.getDocument(ctx, s.name(), m)
+	if err != nil {
+		return nil, err
+	}
+	m.checksum, m.sealed = d.Checksum, d.Sealed
+	return m, r.blame(s.name(), format.Check(m.At.Format))
+}
+
+// unsealTally fills in a manifest's tally, and so proves that the cluster wrote the manifest.
+func (r *Repository) unsealTally(m *Manifest) error {
+	text, err := r.unseal(m.checksum, m.sealed)
+	if err == nil {
+		err = json.Unmarshal(text, &m.Tally)
+	}
+	return r.blame(m.name(), err)
+}

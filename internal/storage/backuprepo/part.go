@@ -1,0 +1,244 @@
+package backuprepo
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"holdout/internal/cluster"
+	"holdout/internal/codec"
+	"holdout/internal/engine"
+	"holdout/internal/logpos"
+	"holdout/internal/posting/stored"
+	"holdout/internal/storage/backupfile"
+)
+
+const dataDir = "data/"
+
+// A Part is one partition of a snapshot. It is a list of layers, most of which an earlier snapshot wrote.
+type Part struct {
+	// History has the records that never change: settled ids, postings and their index. Each snapshot
+	// adds a layer with those that were made since the last, and drops the layers that have lapsed.
+	History []Layer `json:"history,omitempty"`
+	// State has all other records. Each snapshot adds a layer with those that no earlier layer has.
+	State []Layer `json:"state,omitempty"`
+	// Outdated names a bitmap over the records of State, in order, of those that have since changed or gone. It is empty if none has.
+	Outdated        string `json:"outdated,omitempty"`
+	OutdatedRecords int    `json:"outdated_records,omitempty"`
+}
+
+// A Layer is some records of one partition, in a row of objects.
+type Layer struct {
+	ID      string `json:"id"`
+	Objects int    `json:"objects"`
+	Records int    `json:"records"`
+	Bytes   int64  `json:"bytes"` // of those objects
+	// Lapses is the horizon at which every record of a layer of history counts as absent.
+	Lapses engine.Uptime `json:"lapses,omitempty"`
+}
+
+// A Base is a partition as an earlier snapshot or attempt saved it, for the next to build on.
+type Base struct {
+	At   backupfile.Moment `json:"at"`
+	Keys string            `json:"keys"`
+	Part Part              `json:"part"`
+}
+
+// precedes reports whether the history up to the base is also that of a moment. A forced recovery gives up
+// postings and uses their numbers again, so the first snapshot of each era is whole.
+func (b *Base) precedes(at backupfile.Moment) bool {
+	relation := logpos.History{End: positionOf(at)}.Compare(positionOf(b.At))
+	return b.At.Term.Era() == at.Term.Era() && (relation == logpos.Contained || relation == logpos.Unknown) &&
+		b.At.Uptime <= at.Uptime && b.At.Postings <= at.Postings
+}
+
+func positionOf(at backupfile.Moment) logpos.Position {
+	return logpos.Position{Term: at.Term, Index: at.Index, Mark: at.Mark}
+}
+
+// An origin says when a record that never changes was made, and when it lapses. Every site works out the same.
+type origin struct {
+	posting uint64        // the number of its posting, or zero for an id
+	lapses  engine.Uptime // zero for a record that can change
+}
+
+func originOf(key, value []byte) origin {
+	switch key[0] {
+	case engine.NamespaceID:
+		return origin{lapses: engine.ForgetAt(value)}
+	case stored.BlockNamespace:
+		block, _ := stored.ParseBlock(key, value)
+		return origin{block.First, engine.Uptime(block.Lapses)}
+	case stored.EntryNamespace:
+		entry, _ := stored.ParseEntry(key, value)
+		return origin{entry.Number, engine.Uptime(entry.Lapses())}
+	}
+	return origin{}
+}
+
+// inHistory reports whether the record belongs to the layers of history of a snapshot at this moment.
+//
+// Invariant: no record that is made after the moment does. An id tells its age only by when it is forgotten, which is
+// always later than the uptime at which it settled. So the ids of the last second count as state until the next snapshot.
+func (o origin) inHistory(at *engine.Times) bool {
+	if o.posting != 0 {
+		return o.posting <= at.Postings
+	}
+	return o.lapses != 0 && o.lapses <= at.Uptime
+}
+
+func (p Part) layers() []Layer { return slices.Concat(p.History, p.State) }
+
+func (p Part) stateRecords() (sum int) {
+	for _, l := range p.State {
+		sum += l.Records
+	}
+	return sum
+}
+
+func (l Layer) objectName(p cluster.Partition, i int) string {
+	return fmt.Sprintf("%s%03d/%s-%d", dataDir, p, l.ID, i)
+}
+
+func (l Layer) fingerprintsName(p cluster.Partition, i int) string {
+	return l.objectName(p, i) + ".fingerprints"
+}
+
+func (p Part) outdatedName(partition cluster.Partition) string {
+	return fmt.Sprintf("%s%03d/%s.outdated", dataDir, partition, p.Outdated)
+}
+
+// objects yields the name of every object that the part refers to.
+func (p Part) objects(partition cluster.Partition, yield func(name string)) {
+	for n, l := range p.layers() {
+		for i := range l.Objects {
+			if yield(l.objectName(partition, i)); n >= len(p.History) {
+				yield(l.fingerprintsName(partition, i))
+			}
+		}
+	}
+	if p.Outdated != "" {
+		yield(p.outdatedName(partition))
+	}
+}
+
+// inventory has the size of each object under data/.
+type inventory map[string]int64
+
+func (r *Repository) inventory(ctx context.Context) (inventory, error) {
+	objects, err := r.list(ctx, dataDir)
+	sizes := make(inventory, len(objects))
+	for _, o := range objects {
+		sizes[o.Name] = o.Bytes
+	}
+	return sizes, err
+}
+
+// checkPresent checks that the repository has what a restore of a part would read, at the right size.
+func (r *Repository) checkPresent(sizes inventory, p cluster.Partition, part Part) error {
+	for _, l := range part.layers() {
+		var bytes int64
+		for i := range l.Objects {
+			size, ok := sizes[l.objectName(p, i)]
+			if bytes += size; !ok {
+				return r.blame(l.objectName(p, i), errMissing)
+			}
+		}
+		if name := l.objectName(p, 0); bytes != l.Bytes {
+			if l.Objects > 1 {
+				name += fmt.Sprintf(", or one of the next %d", l.Objects-1)
+			}
+			return r.blame(name, errDamaged)
+		}
+	}
+	if _, ok := sizes[part.outdatedName(p)]; !ok && part.Outdated != "" {
+		return r.blame(part.outdatedName(p), errMissing)
+	}
+	return nil
+}
+
+// A piece is one object that a restore of a part reads.
+type piece struct {
+	name      string
+	partition cluster.Partition
+	kind      pieceKind
+}
+
+type pieceKind int
+
+const (
+	historyPiece pieceKind = iota
+	outdatedPiece
+	statePiece
+)
+
+// pieces lists the objects of a part in the order in which they must be read.
+func (p Part) pieces(partition cluster.Partition) (all []piece) {
+	add := func(layers []Layer, kind pieceKind) {
+		for _, l := range layers {
+			for i := range l.Objects {
+				all = append(all, piece{l.objectName(partition, i), partition, kind})
+			}
+		}
+	}
+	if add(p.History, historyPiece); p.Outdated != "" {
+		all = append(all, piece{p.outdatedName(partition), partition, outdatedPiece})
+	}
+	add(p.State, statePiece)
+	return all
+}
+
+// getPiece fetches a piece, and checks that each of its records is sound and in the right partition.
+func (r *Repository) getPiece(ctx context.Context, p piece) ([]byte, error) {
+	payload, err := r.getSealed(ctx, p.name)
+	if err != nil || p.kind == outdatedPiece {
+		return payload, err
+	}
+	secret := *r.secret.Load()
+	for in := codec.NewReader(payload); in.Len() > 0; {
+		key, value := in.Bytes(), in.Bytes()
+		if in.Err() != nil || len(key) == 0 || !engine.Sound(key, value) || cluster.PartitionOf(secret, key) != p.partition {
+			return nil, r.blame(p.name, fmt.Errorf("it has something that is no record of partition %d", p.partition))
+		}
+	}
+	return payload, nil
+}
+
+func (m *Manifest) pieces(partitions cluster.PartitionSet) (all []piece) {
+	for p := range partitions.All() {
+		all = append(all, m.Parts[p].pieces(p)...)
+	}
+	return all
+}
+
+// readPieces visits the records of whole parts, except for those that are outdated, or that have lapsed or expired by a moment.
+func (r *Repository) readPieces(ctx context.Context, pieces []piece, at engine.Times, step func(), visit backupfile.Visitor) error {
+	var current cluster.Partition
+	var outdated bitmap
+	ordinal := 0
+	return inOrder(ctx, pieces, transfersAtOnce, r.getPiece, func(p piece, payload []byte) error {
+		defer step()
+		if p.partition != current {
+			current, outdated, ordinal = p.partition, nil, 0
+		}
+		if p.kind == outdatedPiece {
+			outdated = payload
+			return nil
+		}
+		for in := codec.NewReader(payload); in.Len() > 0; {
+			key, value := in.Bytes(), in.Bytes()
+			if p.kind == statePiece {
+				if ordinal++; outdated.has(ordinal - 1) {
+					continue
+				}
+			}
+			if !engine.Lasting(key, value, at) {
+				continue
+			}
+			if err := visit(key, value); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}

@@ -1,0 +1,201 @@
+// Package backuprepo is the format of a backup repository: incremental snapshots and an archive of the
+// log, compressed and encrypted, in object storage. journal/backup-repository.md gives the reasons.
+//
+// A repository belongs to one cluster. Its objects are:
+//
+//	repository.json            which cluster that is, and whether the objects are encrypted
+//	snapshots/STAMP-ID.json    the manifest of a snapshot, which lists the layers of each partition (manifest.go)
+//	data/PARTITION/LAYER-N     a layer's records (part.go); beside them their fingerprints, and which of them still count
+//	log/ERA/SHARD/STAMP-...    a segment: some consecutive entries of the released log (segment.go)
+//	pending/ID/...             a snapshot that is being made, and the partitions that it has finished (draft.go)
+//
+// Invariant: a manifest is written after all that it lists, and deleted before any of it. So whatever
+// is interrupted, each snapshot that can be listed can be restored. Only the objects under pending/ are ever replaced.
+//
+// Names and manifests show positions, times and sizes, but nothing of clients' data. So making, listing and
+// pruning backups need no key that can read them. A restore resolves a Point (point.go) and reads its records (replay.go).
+package backuprepo
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"filippo.io/age"
+
+	"holdout/internal/clock"
+	"holdout/internal/cluster"
+	"holdout/internal/keyhash"
+	"holdout/internal/storage/objstore"
+)
+
+const (
+	ownerName = "repository.json"
+	// layoutVersion numbers the form of the objects. The records and entries in them have the cluster's own format.
+	layoutVersion = 1
+
+	// A transfer is tried again for this long while the object store is unavailable.
+	retryFor   = time.Minute
+	retryPause = time.Second
+)
+
+// Owner is the content of repository.json.
+type Owner struct {
+	Version   int    `json:"version"`
+	Cluster   string `json:"cluster"`
+	ClusterID string `json:"cluster_id"`
+	// SecretFingerprint is that of the cluster's hash secret.
+	SecretFingerprint string `json:"secret_fingerprint"`
+	Encrypted         bool   `json:"encrypted"`
+}
+
+// A Repository may be used from several goroutines.
+type Repository struct {
+	Owner
+	// Progress, if it is set, is told how far a restore, a verification or a pruning has come. The calls do not overlap.
+	Progress func(done, total int)
+
+	bucket objstore.Bucket
+	// secret is the cluster's hash secret. A writer has it from the cluster file, and a reader from the first object that it opens.
+	secret atomic.Pointer[keyhash.Secret]
+
+	recipients []age.Recipient
+	keys       string // a hash of the recipients
+	identities []age.Identity
+}
+
+// ErrNoRepository says that a location has no repository.json.
+var ErrNoRepository = errors.New("there is no backup repository")
+
+// Open opens a repository for listing and pruning. With an identity, or if it is not encrypted, its data can be read too.
+func Open(ctx context.Context, bucket objstore.Bucket, identities ...age.Identity) (*Repository, error) {
+	r := &Repository{bucket: bucket, identities: identities}
+	text, err := bucket.Get(ctx, ownerName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w in %s: it has no %s", ErrNoRepository, bucket, ownerName)
+	} else if err != nil {
+		return nil, r.blame(ownerName, err)
+	}
+	if json.Unmarshal(text, &r.Owner) != nil || r.Version == 0 || r.ClusterID == "" {
+		return nil, r.blame(ownerName, errDamaged)
+	}
+	if r.Version != layoutVersion {
+		return nil, r.blame(ownerName, fmt.Errorf("it has version %d, and this release reads only version %d; use a later release", r.Version, layoutVersion))
+	}
+	return r, nil
+}
+
+// Attach opens a cluster's existing repository for writing.
+func Attach(ctx context.Context, bucket objstore.Bucket, c *cluster.Cluster, settings cluster.Backup) (*Repository, error) {
+	recipients, err := recipientsOf(settings)
+	if err != nil {
+		return nil, err
+	}
+	r, err := Open(ctx, bucket)
+	switch {
+	case err != nil:
+		return nil, err
+	case r.ClusterID != c.ID || r.SecretFingerprint != c.HashSecret.Fingerprint():
+		return nil, fmt.Errorf("%s holds the backups of another cluster, %.64q with the id %.64q. Each cluster needs a location of its own, a restored one too", bucket, r.Cluster, r.ClusterID)
+	case r.Encrypted && settings.Unencrypted:
+		return nil, fmt.Errorf("%s holds encrypted backups, so it takes no unencrypted ones", bucket)
+	case !r.Encrypted && !settings.Unencrypted:
+		return nil, fmt.Errorf("%s holds unencrypted backups; encrypted ones need a location of their own", bucket)
+	}
+	r.secret.Store(new(c.HashSecret))
+	r.recipients, r.keys = recipients, keysOf(settings)
+	return r, nil
+}
+
+// Create is Attach, but first makes the repository if the location is empty.
+func Create(ctx context.Context, bucket objstore.Bucket, c *cluster.Cluster, settings cluster.Backup) (*Repository, error) {
+	if r, err := Attach(ctx, bucket, c, settings); !errors.Is(err, ErrNoRepository) {
+		return r, err
+	}
+	empty := true
+	if err := bucket.List(ctx, "", "", func(objstore.Object) bool { empty = false; return false }); err != nil {
+		return nil, fmt.Errorf("%s: %w", bucket, err)
+	}
+	if empty { // several logs may get here at once, and they write the same
+		text, _ := json.MarshalIndent(Owner{layoutVersion, c.Name, c.ID, c.HashSecret.Fingerprint(), !settings.Unencrypted}, "", "  ")
+		if err := bucket.Put(ctx, ownerName, append(text, '\n')); err != nil {
+			return nil, fmt.Errorf("%s: %w", bucket, err)
+		}
+	}
+	r, err := Attach(ctx, bucket, c, settings)
+	if errors.Is(err, ErrNoRepository) {
+		return nil, fmt.Errorf("%s is not empty, and has no %s; a backup repository needs a location of its own", bucket, ownerName)
+	}
+	return r, err
+}
+
+// CheckSettings finds the mistakes in a cluster file's table [backup] that show without any I/O.
+func CheckSettings(settings cluster.Backup) error {
+	if _, err := recipientsOf(settings); err != nil {
+		return err
+	}
+	if !objstore.IsURL(settings.URL) && !filepath.IsAbs(settings.URL) {
+		return errors.New("the location of the backups must be s3://BUCKET/PREFIX or an absolute path")
+	}
+	_, err := objstore.Open(settings.URL)
+	return err
+}
+
+func (r *Repository) String() string { return r.bucket.String() }
+
+// blame names the object that an error concerns.
+func (r *Repository) blame(name string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s/%s: %w", strings.TrimSuffix(r.String(), "/"), name, err)
+}
+
+var (
+	errMissing = errors.New("it is missing")
+	errDamaged = errors.New("it is damaged: it was altered or cut short")
+	errForeign = errors.New("it belongs to another cluster's backups, or was written under another name")
+)
+
+// isDamage tells what is wrong with an object itself from a failure to fetch it.
+func isDamage(err error) bool {
+	return errors.Is(err, errMissing) || errors.Is(err, errDamaged) || errors.Is(err, errForeign)
+}
+
+// persist repeats a call while the object store is unavailable.
+func persist(ctx context.Context, call func() error) error {
+	for began := time.Now(); ; {
+		if err := call(); !errors.Is(err, objstore.ErrUnavailable) || time.Since(began) > retryFor || !clock.Sleep(ctx, retryPause) {
+			return err
+		}
+	}
+}
+
+func (r *Repository) put(ctx context.Context, name string, data []byte) error {
+	return r.blame(name, persist(ctx, func() error { return r.bucket.Put(ctx, name, data) }))
+}
+
+func (r *Repository) get(ctx context.Context, name string) (data []byte, err error) {
+	err = persist(ctx, func() error {
+		data, err = r.bucket.Get(ctx, name)
+		return err
+	})
+	if errors.Is(err, fs.ErrNotExist) {
+		err = errMissing
+	}
+	return data, r.blame(name, err)
+}
+
+func (r *Repository) list(ctx context.Context, dir string) (all []objstore.Object, err error) {
+	err = persist(ctx, func() error {
+		all, err = objstore.All(ctx, r.bucket, dir)
+		return err
+	})
+	return all, r.blame(dir, err)
+}

@@ -1,0 +1,130 @@
+package backuprepo
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"regexp"
+
+	"holdout/internal/codec"
+	"holdout/internal/engine"
+	"holdout/internal/logpos"
+	"holdout/internal/storage/objstore"
+)
+
+const (
+	logDir = "log/"
+	// shardEntries is how many indexes share a directory, which keeps a file system's listings short.
+	shardEntries = 100_000
+)
+
+// A Segment is an object with consecutive entries of the released log, as its name describes it.
+//
+// Segments may overlap, because two sites may archive at once. Released entries are the same at every site, so either will do.
+type Segment struct {
+	After logpos.Index // the index before its first entry
+	Last  Stamp
+	// Fresh means that its writer knew of no segment that reaches After, as at the start of the archive or after a gap.
+	// Before any other segment there was one, so a hole there is an object that has been lost.
+	Fresh bool
+	Site  string // that wrote it
+	Bytes int64
+}
+
+// segmentsFrom sorts before the name of every segment that ends at or after a position, and after all others.
+func segmentsFrom(era uint64, index logpos.Index) string {
+	return fmt.Sprintf("%s%012d/%011d/%016d", logDir, era, index/shardEntries, index)
+}
+
+func (s Segment) name() string {
+	relation := "after"
+	if s.Fresh {
+		relation = "fresh"
+	}
+	return fmt.Sprintf("%s%012d/%011d/%s-%s-%d-%s", logDir, s.Last.Era, s.Last.Index/shardEntries, s.Last.inName(), relation, s.After, s.Site)
+}
+
+var segmentName = regexp.MustCompile(`^` + logDir + `(\d+)/\d+/` + stampPattern + `-(after|fresh)-(\d+)-([a-z0-9-]+)$`)
+
+// Extends reports whether the segment has the entry that follows a position.
+func (s Segment) Extends(reach Stamp) bool {
+	return s.Last.Era == reach.Era && s.After <= reach.Index && reach.Index < s.Last.Index
+}
+
+// Segments visits the segments that end at or after a position, in the order of their ends, until visit returns false.
+func (r *Repository) Segments(ctx context.Context, from Stamp, visit func(Segment) bool) error {
+	return r.blame(logDir, r.bucket.List(ctx, logDir, segmentsFrom(from.Era, from.Index), func(o objstore.Object) bool {
+		m := segmentName.FindStringSubmatch(o.Name)
+		if m == nil {
+			return true
+		}
+		s := Segment{After: logpos.Index(number(m[7])), Last: parseStamp(m[1:]), Fresh: m[6] == "fresh", Site: m[8], Bytes: o.Bytes}
+		return s.name() != o.Name || visit(s)
+	}))
+}
+
+// An Entry is one entry of the log.
+type Entry struct {
+	logpos.Position
+	Data []byte // an encoded engine.Entry, or nothing for one of the voting core's own
+}
+
+// A Run is the content of a segment.
+type Run struct {
+	After   logpos.Position
+	Entries []Entry
+}
+
+// WriteSegment archives a run of released entries. The last of them must have data, since its time goes into the name.
+func (r *Repository) WriteSegment(ctx context.Context, era uint64, site string, fresh bool, run Run) (Segment, error) {
+	last := run.Entries[len(run.Entries)-1]
+	header, err := engine.DecodeEntryHeader(last.Data)
+	if err != nil {
+		return Segment{}, err
+	}
+	size := 0
+	for _, e := range run.Entries {
+		size += len(e.Data) + 40
+	}
+	payload := logpos.AppendPosition(make([]byte, 0, size+40), run.After)
+	for i, e := range run.Entries {
+		if e.Index != run.After.Index+logpos.Index(i+1) {
+			panic(fmt.Sprintf("backuprepo: entry %v is number %d after %v", e.Position, i+1, run.After))
+		}
+		payload = codec.AppendBytes(logpos.AppendPosition(payload, e.Position), e.Data)
+	}
+	s := Segment{After: run.After.Index, Last: stampOf(era, last.Index, header.Times), Fresh: fresh, Site: site}
+	s.Bytes, err = r.putSealed(ctx, s.name(), payload)
+	return s, err
+}
+
+func (r *Repository) readSegment(ctx context.Context, s Segment) (Run, error) {
+	payload, err := r.getSealed(ctx, s.name())
+	if err != nil {
+		return Run{}, err
+	}
+	in := codec.NewReader(payload)
+	run := Run{After: logpos.ReadPosition(in)}
+	for in.Len() > 0 {
+		run.Entries = append(run.Entries, Entry{logpos.ReadPosition(in), in.Bytes()})
+	}
+	if in.Err() != nil || run.After.Index != s.After || s.After+logpos.Index(len(run.Entries)) != s.Last.Index {
+		return Run{}, r.blame(s.name(), errDamaged)
+	}
+	return run, nil
+}
+
+// at returns the position of an index, which must be that of After or of one of the entries.
+func (run Run) at(index logpos.Index) logpos.Position {
+	if index == run.After.Index {
+		return run.After
+	}
+	return run.Entries[index-run.After.Index-1].Position
+}
+
+// between returns the entries that follow one index, up to and including another.
+func (run Run) between(after, through logpos.Index) []Entry {
+	return run.Entries[after-run.After.Index : through-run.After.Index]
+}
+
+var errOtherHistory = errors.New("it continues another history of the log than the one before it; restore to an earlier moment, or from a later snapshot")

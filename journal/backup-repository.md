@@ -1,0 +1,69 @@
+# A backup repository: continuous, incremental and encrypted
+
+## The problem
+
+[The first backups](backup.md) were one process that wrote everything to one local folder. It took 4 core-seconds for each GB, which is 6.7 hours for 3 TB on 1 Gbit/s, and a store's restart made it start again.
+A restore lost every payment since the backup. The faults that need a backup, such as a bad deploy, also need the moment just before them.
+
+We wanted any moment to be restorable from object storage, up to a few seconds ago. The machines that make backups should not be able to read them.
+
+## What is new since the last snapshot
+
+| option | why not, or why |
+|---|---|
+| Upload the stores' files, each once | This was our first plan. But the files differ from site to site by their salt and padding, and merges write them again. A failover or a move would have cost a whole backup, and a restore to another number of stores would have had to read every file. |
+| Cut the records into chunks by their content, as restic does | Payments touch accounts at random. If 1% of the accounts change, a chunk of 1,000 accounts stays the same with a chance of 4 in 100,000. |
+| One whole snapshot, and then only the log | The log is the smallest increment, and we keep it anyway. But pruning and short restores need new snapshots, and each would be whole. |
+| Have the stores track which keys changed | It adds work to every write, needs tombstones, and is lost with a rebuild. |
+| **Stamps for records that never change, and fingerprints for the rest** | It needs nothing of the stores, and gives the same answer at every site. |
+
+Only the last was built; the others were ruled out on paper.
+
+Nearly all data is settled ids, postings and their index. A posting has its number. An id has only the uptime at which it is forgotten, in whole seconds, so the ids of the snapshot's own second could be from before it or after it.
+Sending those twice would have been harmless, but we count them as changeable records until the next snapshot, and so each is restored once. A layer of history is dropped from the manifest once all of it has lapsed.
+
+For accounts, open holds and keys, each layer has a list of 12-byte keyed fingerprints beside it. The next writer downloads those, and uploads the records that match none. A bitmap marks the old records that it no longer saw, which covers both changes and deletions.
+The writer cannot read the layers themselves, and the fingerprints tell an outsider only how many records there are. They cost 12 bytes for each such record, which is a lot beside an account of 25 bytes.
+With 8 bytes, a changed record would be missed in about one snapshot of 37,000 at the target size (5 million records in a partition, 100 million changed). A partition's state is written whole again once half of it is outdated, or after 100 layers.
+
+## A restart in the middle
+
+A store that restarts has lost the position that it held. FoundationDB's answer is a snapshot whose ranges are of different moments, which the log makes consistent. That would make every snapshot depend on an archive without gaps, and a snapshot is what ends a gap.
+
+So all partitions are still of one position. After a failure the command pins a later one, and passes over all partitions again, each building on what was already saved. The second pass reads the changeable records again, but sends only what changed.
+
+## Who archives the log
+
+| option | why not, or why |
+|---|---|
+| The leader | Its site may be the one that cannot reach the bucket, and payments wait for its processor. |
+| A separate agent that follows the log | It is one more kind of process that must survive down to the last site. |
+| A lease in the log | It needs a new format, and still does not know who can reach the bucket. |
+| **Every log watches the repository** | The site that wrote the newest segment goes on. Any other takes over once an entry has been released for 3 s (the leader: 5 s) and the archive is not catching up. Two writers only make overlapping segments. |
+
+The log is not kept for the archiver. A full log stops payments, and a backup must never do that. A segment's name says whether its writer knew of the one before, so `verify` can tell a gap that an outage left from an object that was lost.
+
+A forced recovery may join stores and change accounts outside the log. So each era has its own archive, and needs its own snapshot. The old era's last entries stay restorable, though the recovery gave them up.
+
+## Restoring to a cursor
+
+An entry merges the effects of its commands by key, so there is no state between two commands of one entry, and no client ever saw one. Postings could be cut, but keys and refusals could not, and a transaction would be torn.
+A cursor inside an entry therefore restores to just before that entry, and the command says so. Rounding up would let in the first bad payment.
+
+## Objects
+
+Each object holds at most about 8 MiB, and is sent in one request. So there are no multipart uploads to abort, and a retry is trivial. 5 TB make about 650,000 objects.
+
+age proves that an object was not altered, but anybody with the public key can make another. Each object therefore has an HMAC of its name and content under the cluster's secret, inside the encryption. That also catches an object that was copied to another name.
+The secret is in every object and not in one key object, since otherwise the first recipient's key would be needed for ever.
+
+We chose minio-go over Amazon's SDK because it is one module with few dependencies; we did not time the SDK's build. Reading its source showed three things that we had assumed otherwise:
+
+- A listing whose context is cancelled just ends, without an error. A prune that took such a listing of manifests for complete would have deleted live data.
+- It ignores `AWS_EC2_METADATA_DISABLED`.
+- Without credentials it goes on anonymously.
+
+## Pruning without a lock
+
+A lock needs a timeout, and a paused holder outlives any timeout. Instead a backup writes a marker before it looks for something to build on, and checks that the marker is still there after it has written its manifest.
+A prune deletes manifests first, lists the data, and only then looks for markers; if there is one, it deletes no data. [prune.go](../internal/storage/backuprepo/prune.go) has the argument.
