@@ -60,8 +60,8 @@ func (s *Server) savePart(ctx context.Context, q storeapi.UploadRequest, p *pinn
 	if q.BytesPerSecond == 0 {
 		rest = 0
 	}
-	report.Saved, err = repository.WritePart(ctx, q.PartOrder, p.moment, func(_ engine.Times, visit backupfile.Visitor) error {
-		return v.ThrottledScan(ctx, rest).Partition(q.Partition, lastingOnly(v, visit))
+	report.Saved, err = repository.WritePart(ctx, q.PartOrder, p.moment, func(since engine.Times, visit backupfile.Visitor) error {
+		return v.ThrottledScan(ctx, rest).PartitionSince(q.Partition, since, lastingOnly(v, visit))
 	})
 	return report, err
 }
