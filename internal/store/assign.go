@@ -26,8 +26,8 @@ func (a *applier) obey(d *db.DB) {
 	}
 	parts := d.Partitions()
 	a.drop(d, parts.Arriving.Without(parts.Assigned), "the layout has taken them away")
-	if parts.Rebuilding && parts.Assigned.Without(parts.Readable(applied)).Len() == 0 {
-		d.Amend(func(parts *db.PartitionState) { parts.Rebuilding = false })
+	if parts.Rebuilding && !parts.Inherited.Unverified && parts.Assigned.Without(parts.Readable(applied)).Len() == 0 {
+		d.Amend(func(parts *db.PartitionState) { parts.Rebuilding, parts.Inherited = false, db.Inheritance{} })
 	}
 }
 

@@ -21,6 +21,7 @@ type Chunk struct {
 	changes  []change
 	paths    []byte // the memory of their paths
 	archived datasetRecords
+	replaced span // see Replaces
 }
 
 // Add adds a record, whose key has the hash. Those for Pebble must come in path order.
@@ -60,7 +61,12 @@ func (d *DB) Ingest(p cluster.Partition, incarnation uint32, c Chunk, progress A
 			archive.milestones.forget()
 		}
 	}
-	err := d.putUntouched(b, c.changes)
+	var err error
+	if d.Partitions().Inherited.Partitions.Has(p) {
+		err = d.replaceUnmarked(b, c)
+	} else {
+		err = d.putUntouched(b, c.changes)
+	}
 	if err == nil && progress.Complete {
 		err = d.deleteSpan(b, tombstoneSpan(p))
 	}
@@ -124,7 +130,7 @@ func (c *Chunk) IsSorted() bool {
 }
 
 // TouchesPebble reports whether any of the records belongs to no dataset.
-func (c *Chunk) TouchesPebble() bool { return len(c.changes) > 0 }
+func (c *Chunk) TouchesPebble() bool { return len(c.changes) > 0 || c.replaced.Low != nil }
 
 // ArrivalProgress says how far the copy of a partition has come with a chunk.
 type ArrivalProgress struct {

@@ -21,6 +21,8 @@ type PartitionState struct {
 	// Rebuilding is set from the start of a copy of everything until all that is
 	// assigned can be read. Meanwhile the store serves nothing.
 	Rebuilding bool
+	// Inherited is zero unless a rebuild is under way that began with the files of an outdated database.
+	Inherited Inheritance
 
 	Arriving cluster.PartitionSet // followed in the log, while what came before is fetched from peers
 	Held     cluster.PartitionSet // followed in the log, and complete
@@ -82,6 +84,7 @@ func (parts *PartitionState) BeginArrival(partitions cluster.PartitionSet, appli
 func (parts *PartitionState) Drop(partitions cluster.PartitionSet, applied logpos.Index) {
 	partitions = partitions.Intersect(parts.Followed())
 	parts.Held, parts.Arriving, parts.Stale = parts.Held.Without(partitions), parts.Arriving.Without(partitions), parts.Stale.Union(partitions)
+	parts.Inherited.Partitions = parts.Inherited.Partitions.Without(partitions)
 	for p := range partitions.All() {
 		parts.Since[p] = applied
 		parts.Incarnation[p]++
@@ -91,6 +94,7 @@ func (parts *PartitionState) Drop(partitions cluster.PartitionSet, applied logpo
 func (parts *PartitionState) append(b []byte) []byte {
 	b = codec.AppendBool(parts.Assigned.Append(codec.AppendUint(b, parts.Layout)), parts.Rebuilding)
 	b = parts.Stale.Append(parts.Held.Append(parts.Arriving.Append(b)))
+	b = codec.AppendFields(b, parts.Inherited.fields)
 	for p := range cluster.Partitions {
 		b = codec.AppendUint(codec.AppendUint(b, parts.Since[p]), parts.Incarnation[p])
 	}
@@ -100,6 +104,7 @@ func (parts *PartitionState) append(b []byte) []byte {
 func readPartitionState(r *codec.Reader) *PartitionState {
 	parts := &PartitionState{Layout: r.Uint(), Assigned: cluster.ReadPartitionSet(r), Rebuilding: r.Bool()}
 	parts.Arriving, parts.Held, parts.Stale = cluster.ReadPartitionSet(r), cluster.ReadPartitionSet(r), cluster.ReadPartitionSet(r)
+	r.Fields(parts.Inherited.fields)
 	for p := range cluster.Partitions {
 		parts.Since[p], parts.Incarnation[p] = logpos.Index(r.Uint()), uint32(r.Uint())
 	}

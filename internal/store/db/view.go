@@ -2,7 +2,6 @@ package db
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"holdout/internal/logpos"
 	"slices"
@@ -237,19 +236,4 @@ func (v *View) WalkAccountsAndIDs(p cluster.Partition, visit func(key, value []b
 		}
 	}
 	return nil
-}
-
-// WalkFrom visits, in path order, the records of a partition that belong to no dataset. It begins at a place, which
-// is a path without its tag and partition. It passes each record's place to reached, also that of one which it leaves out.
-func (v *View) WalkFrom(p cluster.Partition, place []byte, reached func(place []byte), visit func(key []byte, r Record) bool) error {
-	rest := PartitionSpan(p)
-	if rest.Low = append(rest.Low, place...); bytes.Compare(rest.Low, rest.High) >= 0 {
-		return errors.New("the cursor is outside the partition")
-	}
-	return v.Walk(rest, func(path []byte, found Record) bool {
-		reached(path[2:])
-		key := KeyOfPath(path)
-		_, archived := datasetOf(key, found.Value)
-		return archived || visit(key, found)
-	})
 }

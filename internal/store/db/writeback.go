@@ -109,6 +109,7 @@ func (d *DB) absorb(after logpos.Position, seg *Segment) (err error) {
 // The record of a hold that has ended goes to its archive, and also deletes the open hold.
 func (d *DB) divide(seg *Segment) {
 	a, arriving, filters := &d.absorber, d.Partitions().Arriving, d.holdFilters.Load()
+	marksWrites := d.Partitions().MarksWrites()
 	a.archived = a.archived.emptied()
 	for i := range seg.versions {
 		v := &seg.versions[i]
@@ -126,7 +127,7 @@ func (d *DB) divide(seg *Segment) {
 			d.noteDeletion()
 		}
 		a.add(path, v.hash, record)
-		if record.Value == nil && arriving.Has(partitionOfPath(path)) {
+		if p := partitionOfPath(path); record.Value == nil && arriving.Has(p) || marksWrites.Has(p) {
 			tombstone := appendTombstone(nil, path)
 			a.writes = append(a.writes, writeback.Write{Key: tombstone, Value: []byte{}, Hash: v.hash, Ref: writeback.Ref{Shard: shardOf(tombstone)}})
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"holdout/internal/logpos"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -51,6 +52,11 @@ type Repairer struct {
 	inService      bool            // and so the previous database has been cleared away
 	triedFallback  bool
 	reconstruction *reconstruction // nil unless one has begun for the present database
+	verifying      *db.DB          // the last database whose inherited files it has begun to check
+
+	running    context.Context // ends with ShutDown
+	stop       context.CancelFunc
+	background sync.WaitGroup
 
 	surveying atomic.Bool // it is talking to peers, and not to the log
 	rebuilds  atomic.Uint64
@@ -58,7 +64,8 @@ type Repairer struct {
 
 // NewRepairer returns the repairer of a store. It calls openAgain to open the current database after it has mended the files.
 func NewRepairer(env storeconf.Environment, layout *cluster.Live, self cluster.Process, d *Databases, from *transfer.Peers, openAgain func() error) *Repairer {
-	return &Repairer{Environment: env, layout: layout, self: self, databases: d, peers: from, progress: d.progress, openAgain: openAgain}
+	running, stop := context.WithCancel(context.Background())
+	return &Repairer{running: running, stop: stop, Environment: env, layout: layout, self: self, databases: d, peers: from, progress: d.progress, openAgain: openAgain}
 }
 
 // HearLog notes the index after which the log has every entry, and the position that it has last shown the store.
@@ -72,6 +79,8 @@ func (a *Repairer) RebuildsBegun() uint64 { return a.rebuilds.Load() }
 
 // ShutDown ends the work in the background, and closes the previous database.
 func (a *Repairer) ShutDown() {
+	a.stop()
+	a.background.Wait()
 	a.abandonReconstruction()
 	_ = a.closeFallback() // nothing in it has changed
 }
@@ -86,6 +95,7 @@ func (a *Repairer) Step(ctx context.Context) error {
 	if a.databases.failed.Load() {
 		return nil
 	}
+	a.verifyInheritance(d)
 	if mend := a.remedy(d, problem); mend != nil {
 		a.Log.Warn("making again what is damaged; suspect the disk", "damage", problem)
 		return a.reopen(d, mend)
@@ -168,7 +178,7 @@ func (a *Repairer) enterService(d *db.DB) error {
 	if err := a.closeFallback(); err != nil {
 		return err
 	}
-	if err := a.Dir.DropPrevious(); err != nil {
+	if err := errors.Join(a.Dir.DropPrevious(), a.removeHeirDraft()); err != nil {
 		return db.DiskFailed(err)
 	}
 	return nil
@@ -187,7 +197,8 @@ func (a *Repairer) rebuild(ctx context.Context, old *db.DB, mayGoBack bool) erro
 	if old != nil {
 		wanted = wanted.Union(old.Partitions().Held) // also those that were rebuilt elsewhere while the store was down
 	}
-	start, sources, err := a.peers.Survey(ctx, a.peers.PossibleSources(wanted, a.failedSurveys > 0), wanted, atLeast)
+	asked := a.peers.PossibleSources(wanted, a.failedSurveys > 0)
+	start, sources, err := a.peers.Survey(ctx, asked, wanted, atLeast)
 	dispose := a.disposal(old, sources)
 	own := a.ownSalvage(old, atLeast)
 	if err != nil && own != nil {
@@ -220,7 +231,10 @@ func (a *Repairer) rebuild(ctx context.Context, old *db.DB, mayGoBack bool) erro
 		return nil
 	}
 
-	if a.databases.failed.Load() {
+	if heir := a.planInheritance(ctx, old, start, parts, asked); heir != nil {
+		dispose = a.inheriting(*heir, dispose)
+	}
+	if a.databases.failed.Load() || ctx.Err() != nil {
 		return nil
 	}
 	if err := a.discard(old, dispose); err != nil {
@@ -228,7 +242,11 @@ func (a *Repairer) rebuild(ctx context.Context, old *db.DB, mayGoBack bool) erro
 	}
 	parts.BeginArrival(parts.Assigned, start.Index)
 	d, err := checkpoint.OpenDB(a.Environment, start, parts)
-	if err != nil {
+	if errors.Is(err, db.ErrDamaged) { // in what it has inherited; the next rebuild copies everything
+		a.Log.Error("out of service until a peer supplies a copy", "why", err)
+		a.databases.Obstruct(err)
+		return nil
+	} else if err != nil {
 		return err
 	}
 	a.failedSurveys = 0
@@ -285,6 +303,8 @@ func (a *Repairer) discard(old *db.DB, remove func() error) error {
 		if err := old.Close(false); err != nil {
 			return err
 		}
+		a.background.Wait()
+		a.verifying = nil
 	}
 	if err := remove(); err != nil {
 		return db.DiskFailed(err)

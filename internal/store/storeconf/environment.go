@@ -31,7 +31,7 @@ func NewEnvironment(config process.Config, on storedir.Dir, t Tuning, stop func(
 	return Environment{Dir: on, Secret: config.Layout.Current().HashSecret, Budget: DivideMemory(memoryBytes), Tuning: t, Clock: config.Clock, Log: config.Logger, Stop: stop}, nil
 }
 
-// Tuning holds the times that tests shorten or lengthen.
+// Tuning holds the times and sizes that tests change.
 type Tuning struct {
 	KeepVersions     time.Duration // how far back an exact Fetch reaches, memory allowing
 	FlushEvery       time.Duration // of a small database; bounds what a restart replays, and what the log must keep
@@ -44,6 +44,8 @@ type Tuning struct {
 	ChecksumScanRest time.Duration // the pause before each check of all tables
 
 	ReconstructAfter time.Duration // how long a damaged store that no peer can offer waits before it tries its checkpoints
+
+	CompareRecords int // how many records a catch-up compares with a peer's at a time, at most
 }
 
 // DefaultTuning is what a real store runs with.
@@ -59,6 +61,8 @@ var DefaultTuning = Tuning{
 	ChecksumScanRest: time.Minute,
 
 	ReconstructAfter: time.Second,
+
+	CompareRecords: 64 << 10,
 }
 
 // PollEvery is how often the loops look for what no message announces.

@@ -56,7 +56,7 @@ func (s *sendJob) readPastDamage() (losses dataset.Losses, err error) {
 		return losses, err
 	}
 	defer v.Close()
-	if s.until = math.MaxInt64; s.cursor.phase == recordPhase {
+	if s.viewEnd = math.MaxInt64; s.cursor.phase == recordPhase {
 		if err = s.sendRecords(); errors.Is(err, db.ErrDamaged) {
 			err = nil // the cursor tells how far it came
 		}

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"sync/atomic"
@@ -9,6 +10,7 @@ import (
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
+	"holdout/internal/engine"
 	"holdout/internal/logpos"
 	"holdout/internal/store/db"
 	"holdout/internal/store/storeconf"
@@ -25,6 +27,8 @@ type pull struct {
 	incarnation   uint32
 	since         logpos.Index
 	move          bool
+	inherited     bool         // the database has the partition as of an earlier position
+	after         engine.Times // of that position
 	began         time.Duration
 	cancel        context.CancelFunc
 	receivedBytes atomic.Uint64 // by this pull
@@ -36,13 +40,15 @@ type pull struct {
 }
 
 func (p *pull) run(ctx context.Context) (err error) {
-	q := request{pull: true, partition: p.partition, since: p.since, move: p.move, cursor: p.state.cursor}
-	take := p.chunkWriter(ctx)
+	q := request{pull: true, partition: p.partition, since: p.since, move: p.move, cursor: p.state.cursor, after: p.after}
+	// The pull before this one may have broken off with ids that no seal has covered yet.
+	w := &chunkWriter{pull: p, sealed: p.state, sealedAt: p.Clock.Monotonic(), mustSeal: p.state.phase.sendsDataset()}
 	if p.copies != nil {
 		if err := p.provePatch(ctx, q, p.copies); err != nil {
 			return err
 		}
 		q.patch = patchForReal
+		take := func(head chunkHead, chunk *codec.Reader) error { return w.write(ctx, head, chunk, p.replaceRange) }
 		return (&patchJob{Peers: p.Peers, request: q, copies: p.copies, take: take}).run(ctx)
 	}
 	if p.in == nil {
@@ -52,46 +58,77 @@ func (p *pull) run(ctx context.Context) (err error) {
 	}
 	conn := p.in.conn
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	if !p.inherited || p.state.phase != recordPhase {
+		return p.fetch(ctx, q, w)
+	}
+	for ; err == nil && q.cursor.phase == recordPhase; q.cursor = p.state.cursor {
+		err = p.catchUpRange(ctx, q, w)
+	}
+	return err
+}
+
+// fetch asks for all the records that a request covers.
+func (p *pull) fetch(ctx context.Context, q request, w *chunkWriter) error {
 	if err := p.in.send(q.encode()); err != nil {
 		return err
 	}
+	return p.receiveChunks(ctx, q, w, p.replaceRange)
+}
+
+func (p *pull) receiveChunks(ctx context.Context, q request, w *chunkWriter, complete completer) error {
 	for {
 		head, chunk, err := p.in.receiveChunk()
 		if err == nil {
-			err = take(head, chunk)
+			err = w.write(ctx, head, chunk, complete)
 		}
-		if err != nil || head.next.phase == finished {
+		if err != nil || q.isMetAt(head.next) {
 			return err
 		}
 	}
 }
 
-// chunkWriter gives the function that writes the chunks of this pull.
-func (p *pull) chunkWriter(ctx context.Context) func(chunkHead, *codec.Reader) error {
-	var c db.Chunk
-	sealed, sealedAt := p.state, p.Clock.Monotonic()
-	// The pull before this one may have broken off with ids that no seal has covered yet.
-	inherited := p.state.phase.sendsDataset()
-	return func(head chunkHead, chunk *codec.Reader) error {
-		size := uint64(chunk.Len())
-		if err := p.unpack(ctx, head, chunk, &c); err != nil {
-			return err
+// A completer tells a chunk of an inherited partition which records are outdated. The chunk moves the cursor to next.
+type completer func(c *db.Chunk, next cursor) error
+
+// replaceRange is the completer for a chunk that has all of the source's records up to its cursor.
+func (p *pull) replaceRange(c *db.Chunk, next cursor) error {
+	r := db.Range{Partition: p.partition, Low: p.state.path}
+	if next.phase == recordPhase {
+		if r.High = next.path; bytes.Equal(r.Low, r.High) {
+			return nil
 		}
-		next := received{cursor: head.next, exactFrom: max(p.state.exactFrom, head.at), bytes: p.state.bytes + size}
-		// A seal costs a sync, which chunks without ids can do without.
-		seal := inherited || next.phase == finished || p.Clock.Monotonic()-sealedAt >= p.Tuning.FlushEvery/2
-		if seal || next.phase == recordPhase {
-			sealed, sealedAt = next, p.Clock.Monotonic()
-		}
-		sealed.exactFrom = next.exactFrom
-		if err := p.into.Ingest(p.partition, p.incarnation, c, sealed.progress(), seal && next.phase != recordPhase); err != nil {
-			return err
-		}
-		p.state, inherited = next, false
-		p.receivedBytes.Add(size)
-		p.progress.bytes.Add(size)
-		return nil
 	}
+	return c.Replaces(r)
+}
+
+// A chunkWriter writes the chunks of one pull.
+type chunkWriter struct {
+	*pull
+	chunk    db.Chunk
+	sealed   received // the progress that a crash may leave
+	sealedAt time.Duration
+	mustSeal bool
+}
+
+func (w *chunkWriter) write(ctx context.Context, head chunkHead, chunk *codec.Reader, complete completer) error {
+	size := uint64(chunk.Len())
+	if err := w.unpack(ctx, head, chunk, &w.chunk, complete); err != nil {
+		return err
+	}
+	next := received{cursor: head.next, exactFrom: max(w.state.exactFrom, head.at), bytes: w.state.bytes + size}
+	// A seal costs a sync, which chunks without ids can do without.
+	seal := w.mustSeal || next.phase == finished || w.Clock.Monotonic()-w.sealedAt >= w.Tuning.FlushEvery/2
+	if seal || next.phase == recordPhase {
+		w.sealed, w.sealedAt = next, w.Clock.Monotonic()
+	}
+	w.sealed.exactFrom = next.exactFrom
+	if err := w.into.Ingest(w.partition, w.incarnation, w.chunk, w.sealed.progress(), seal && next.phase != recordPhase); err != nil {
+		return err
+	}
+	w.state, w.mustSeal = next, false
+	w.receivedBytes.Add(size)
+	w.progress.bytes.Add(size)
+	return nil
 }
 
 func (p *pull) hangUp() {
@@ -105,7 +142,7 @@ func (p *pull) bytesPerSecond(now time.Duration) float64 {
 }
 
 // unpack reads a chunk, and waits until it may be written.
-func (p *pull) unpack(ctx context.Context, head chunkHead, chunk *codec.Reader, c *db.Chunk) error {
+func (p *pull) unpack(ctx context.Context, head chunkHead, chunk *codec.Reader, c *db.Chunk, complete completer) error {
 	if head.partition != p.partition || head.at < p.since {
 		return fmt.Errorf("asked for partition %d from index %d on, and got %d at %d", p.partition, p.since, head.partition, head.at)
 	}
@@ -114,6 +151,11 @@ func (p *pull) unpack(ctx context.Context, head chunkHead, chunk *codec.Reader, 
 	}
 	if err := decodeChunk(c, chunk, p.into.Secret, p.partition); err != nil {
 		return err
+	}
+	if p.inherited && p.state.phase == recordPhase {
+		if err := complete(c, head.next); err != nil {
+			return err
+		}
 	}
 	for c.TouchesPebble() && p.into.MustDelayCopies() {
 		if !clock.Sleep(ctx, storeconf.PollEvery) {

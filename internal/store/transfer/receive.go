@@ -27,9 +27,10 @@ type ReceiverHost interface {
 // A Receiver copies the partitions that are arriving in whichever database a store has in use.
 type Receiver struct {
 	*Peers
-	host     ReceiverHost
-	progress *Progress
-	inflow   throttle // of moves
+	host      ReceiverHost
+	progress  *Progress
+	inflow    throttle // of moves
+	differing differenceRate
 	// trusted has, for a quarantined partition, the peers that may supply it. None means all.
 	trusted [cluster.Partitions]atomic.Pointer[[]cluster.Process]
 }
@@ -167,6 +168,9 @@ func (m *scheduler) start(ctx context.Context, parts *db.PartitionState, partiti
 	p := &pull{
 		Receiver: m.Receiver, into: m.into, source: s, peer: s.Peer, copies: copies, partition: partition, incarnation: parts.Incarnation[partition], since: parts.Since[partition],
 		move: m.isLocal(s), began: m.Clock.Monotonic(), state: m.states[partition].received,
+	}
+	if p.inherited = parts.Inherited.Partitions.Has(partition); p.inherited {
+		p.after = parts.Inherited.From.Times
 	}
 	if n := len(s.idle); n > 0 {
 		p.in, s.idle = s.idle[n-1], s.idle[:n-1]

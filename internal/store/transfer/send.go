@@ -10,6 +10,7 @@ import (
 	"holdout/internal/api/storeapi"
 	"holdout/internal/cluster"
 	"holdout/internal/format"
+	"holdout/internal/keyhash"
 	"holdout/internal/logpos"
 	"holdout/internal/store/db"
 	"holdout/internal/store/storeconf"
@@ -77,6 +78,15 @@ func (s *Sender) meetRequest(ctx context.Context, out *stream) error {
 	if err != nil {
 		return err
 	}
+	var theirs sketch
+	if q.salt != (keyhash.Secret{}) {
+		if in, err = out.receiveUpTo(maxCells * cellBytes); err != nil {
+			return err
+		}
+		if theirs, err = decodeSketch(in.Rest()); err != nil {
+			return err
+		}
+	}
 	d, err := s.host.ServingAt(ctx, q.since, s.Tuning.FetchWait) // sites are a little apart in the log
 	if err != nil {
 		if d = s.host.LastResort(q.since, q.wholePartitions(), d, err); d == nil {
@@ -97,6 +107,9 @@ func (s *Sender) meetRequest(ctx context.Context, out *stream) error {
 		} else {
 			o.Ranges = s.host.DurableRanges(d)
 		}
+		if q.wantsLineage && err == nil {
+			o.lineage = lineageOf(d)
+		}
 		return out.send(o.encode())
 	}
 	if refusal := CheckNotWithheld(s.layout.Current(), s.self, db.Only(q.partition)); refusal != nil && err == nil {
@@ -109,7 +122,7 @@ func (s *Sender) meetRequest(ctx context.Context, out *stream) error {
 		return out.refuse(errFull)
 	}
 	defer context.AfterFunc(d.Lifetime(), func() { out.conn.Close() })()
-	return (&sendJob{Sender: s, from: d, out: out, request: q}).send()
+	return (&sendJob{Sender: s, from: d, out: out, request: q, sketch: theirs}).send()
 }
 
 // OfferOf says what can be copied from a database.
@@ -127,17 +140,20 @@ func (s *Sender) OfferOf(d *db.DB) Offer {
 type sendJob struct {
 	*Sender
 	request
-	from *db.DB
-	out  *stream
+	from   *db.DB
+	out    *stream
+	sketch sketch // of the receiver's records, if it wants only the difference
 
-	view    *db.View
-	pace    *db.Pacer
-	payload []byte
-	frame   []byte
-	sentAt  time.Duration
-	until   time.Duration // when to give up the view
-	limit   int           // of the bytes in a chunk
-	err     error         // of the stream
+	view       *db.View
+	pace       *db.Pacer
+	payload    []byte
+	frame      []byte
+	sentAt     time.Duration
+	viewEnd    time.Duration // when to give up the view
+	limit      int           // of the bytes in a chunk
+	err        error         // of the stream
+	ended      bool          // the last frame of the answer has been sent
+	passedOver int           // the bytes of records that it has read since the last chunk, and that the receiver has already
 
 	following phase // see patchMode
 }
@@ -151,7 +167,7 @@ func (s *sendJob) send() error {
 	if s.cursor.phase == finished { // the receiver crashed before it had noted so
 		return s.out.send(chunkHead{partition: s.partition, at: s.since, next: s.cursor}.append(nil))
 	}
-	for s.cursor.phase != finished && s.err == nil {
+	for !s.ended && s.err == nil {
 		if refusal := s.sendFromOneView(); refusal != nil {
 			return s.out.refuse(refusal)
 		}
@@ -168,8 +184,10 @@ func (s *sendJob) sendFromOneView() (refusal error) {
 		return err
 	}
 	defer v.Close()
-	s.until = s.Clock.Monotonic() + s.Tuning.CopyRound
-	if s.cursor.phase == recordPhase {
+	s.viewEnd = s.Clock.Monotonic() + s.Tuning.CopyRound
+	if s.cursor.phase == recordPhase && s.sketch != nil {
+		err = s.sendDifference()
+	} else if s.cursor.phase == recordPhase {
 		err = s.sendRecords()
 	}
 	for done := recordPhase; s.cursor.phase != done && s.cursor.phase.sendsDataset() && err == nil && s.err == nil; {
@@ -202,12 +220,12 @@ func (s *sendJob) openView() (v *db.View, err error) {
 func (s *sendJob) sendRecords() error {
 	goOn := true
 	reached := func(place []byte) { s.cursor.path = append(append(s.cursor.path[:0], place...), 0) }
-	err := s.view.WalkFrom(s.partition, s.cursor.path, reached, func(key []byte, found db.Record) bool {
+	err := s.view.WalkRange(s.wantedRange(), reached, func(key []byte, found db.Record) bool {
 		goOn = s.add(key, found)
 		return goOn
 	})
 	if goOn && err == nil {
-		s.cursor = cursor{phase: firstDatasetPhase}
+		s.cursor = s.afterRange()
 	}
 	return err
 }
@@ -228,7 +246,7 @@ func (s *sendJob) sendDataset() error {
 			s.addBuffered(number)
 		}
 	}
-	err := archived.Walk(s.partition, first, end, func(block uint64, key, value []byte) bool {
+	err := archived.WalkRecent(s.partition, s.after, first, end, func(block uint64, key, value []byte) bool {
 		s.cursor.block = block
 		goOn = s.add(key, db.Record{Value: value}) || block == first && s.err == nil // or the next view would get no further
 		return goOn
@@ -261,22 +279,28 @@ func (s *sendJob) addBuffered(number int) {
 
 // add reports whether to go on with this view.
 func (s *sendJob) add(key []byte, r db.Record) bool {
-	if s.patch != patchDryRun {
+	if !db.MayFollow(key, r.Value, s.after) {
+		s.passedOver += len(key) + len(r.Value)
+	} else if s.patch != patchDryRun {
 		s.payload = appendRecord(s.payload, key, r)
 	}
-	// Cold ids can take longer to fill a chunk than the receiver waits.
-	overdue := s.pace.Step() && s.Clock.Monotonic()-s.sentAt >= s.Tuning.CopyStall/4
-	if len(s.payload) < s.limit && !overdue {
+	if overdue := s.isOverdue(); len(s.payload) < s.limit && !overdue {
 		return true
 	}
 	s.flush()
-	return s.err == nil && s.sentAt < s.until
+	return s.err == nil && s.sentAt < s.viewEnd
+}
+
+// isOverdue is called for each record, and may rest. Cold records can take longer to fill a chunk than the receiver waits.
+func (s *sendJob) isOverdue() bool {
+	return s.pace.Step() && s.Clock.Monotonic()-s.sentAt >= s.Tuning.CopyStall/4
 }
 
 // flush paces a chunk as it goes, not before: one large record may take
 // longer at the rate for moves than the receiver waits for a silent source.
 func (s *sendJob) flush() {
-	if s.err == nil {
+	if s.err == nil && !s.ended {
+		s.ended = s.isMetAt(s.cursor)
 		head := chunkHead{partition: s.partition, at: s.view.At.Index, next: s.cursor}
 		if at := s.view.At; at.Mark != 0 || s.layout.Current().Format >= format.Second {
 			head.term, head.mark = at.Term, at.Mark

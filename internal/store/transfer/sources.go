@@ -62,7 +62,7 @@ func (m *scheduler) surveyIfDue(ctx context.Context, parts *db.PartitionState, s
 			s.asking, s.askedAt = true, now
 			m.tasks.Go(func() {
 				select {
-				case m.answers <- m.ask(ctx, peer, since):
+				case m.answers <- m.ask(ctx, peer, askForOffer(since)):
 				case <-ctx.Done():
 				}
 			})

@@ -13,6 +13,8 @@ import (
 	"holdout/internal/api/storeapi"
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
+	"holdout/internal/engine"
+	"holdout/internal/keyhash"
 	"holdout/internal/logpos"
 	"holdout/internal/net/transport"
 	"holdout/internal/storage/backupfile"
@@ -113,10 +115,43 @@ type request struct {
 	move      bool // it is to share the source's rate for moves
 	cursor    cursor
 	patch     patchMode
+
+	// The rest needs format.Third.
+
+	wantsLineage bool           // in the offer
+	after        engine.Times   // the receiver has the datasets' records up to the position with these times
+	until        []byte         // the request is only for the records before this place
+	salt         keyhash.Secret // unless it is zero, a sketch follows whose hashes were made with it: see difference.go
+}
+
+func (q *request) fields(f *codec.Fields) {
+	codec.BoolField(f, 1, &q.wantsLineage)
+	codec.ValueField(f, 2, &q.after, engine.AppendTimes, engine.ReadTimes)
+	codec.Field(f, 3, len(q.until) > 0, func(b []byte) []byte { return append(b, q.until...) }, func(r *codec.Reader) { q.until = bytes.Clone(r.Rest()) })
+	codec.UintField(f, 4, &q.salt[0])
+	codec.UintField(f, 5, &q.salt[1])
+}
+
+// isMetAt reports whether a chunk with this cursor is the last of the answer.
+func (q request) isMetAt(next cursor) bool {
+	return next.phase == finished || next.phase == recordPhase && len(q.until) > 0 && bytes.Equal(next.path, q.until)
+}
+
+// wantedRange is the records that are still to be sent, in the phase of the records.
+func (q request) wantedRange() db.Range {
+	return db.Range{Partition: q.partition, Low: q.cursor.path, High: q.until}
+}
+
+// afterRange is the cursor once those have been sent.
+func (q request) afterRange() cursor {
+	if len(q.until) > 0 {
+		return cursor{path: q.until}
+	}
+	return cursor{phase: firstDatasetPhase}
 }
 
 func (q request) encode() []byte {
-	b := codec.AppendBool(codec.AppendUint(nil, q.since), q.pull)
+	b := codec.AppendBool(codec.AppendUint(codec.AppendFields(nil, q.fields), q.since), q.pull)
 	if b = q.cursor.append(codec.AppendBool(append(b, byte(q.partition)), q.move)); q.patch != noPatch {
 		b = append(b, byte(q.patch))
 	}
@@ -135,7 +170,9 @@ func (q request) wholePartitions() (set cluster.PartitionSet) {
 }
 
 func decodeRequest(r *codec.Reader) (request, error) {
-	q := request{since: logpos.Index(r.Uint()), pull: r.Bool(), partition: cluster.Partition(r.Byte()), move: r.Bool(), cursor: readCursor(r)}
+	var q request
+	r.Fields(q.fields)
+	q.since, q.pull, q.partition, q.move, q.cursor = logpos.Index(r.Uint()), r.Bool(), cluster.Partition(r.Byte()), r.Bool(), readCursor(r)
 	if r.Len() > 0 {
 		if q.patch = patchMode(r.Byte()); q.patch != patchForReal && q.patch != patchDryRun {
 			r.Fail()
@@ -167,6 +204,21 @@ type Offer struct {
 	archive    uint64                      // as in a cursor
 	busy       bool                        // clients are waiting for its reads
 	Ranges     []storeapi.RecoverableRange // of its disk; see askForOffer
+	lineage    []logpos.Position           // where its earlier terms ended, if that was asked for
+}
+
+func (o *Offer) fields(f *codec.Fields) {
+	write := func(b []byte) []byte {
+		for _, end := range o.lineage {
+			b = logpos.AppendPosition(b, end)
+		}
+		return b
+	}
+	codec.Field(f, 1, len(o.lineage) > 0, write, func(r *codec.Reader) {
+		for r.Len() > 0 && r.Err() == nil {
+			o.lineage = append(o.lineage, logpos.ReadPosition(r))
+		}
+	})
 }
 
 // Reliability is how far an offer can be counted on. Of several, the highest counts.
@@ -191,7 +243,7 @@ func (o Offer) Reliability() Reliability {
 
 func (o Offer) encode() []byte {
 	b := o.Durable.Append(o.Partitions.Append(o.At.Append(codec.AppendBool(nil, false))))
-	b = codec.AppendBool(codec.AppendUint(codec.AppendUint(b, o.bytesEach), o.archive), o.busy)
+	b = codec.AppendBool(codec.AppendUint(codec.AppendUint(codec.AppendFields(b, o.fields), o.bytesEach), o.archive), o.busy)
 	for _, reach := range o.Ranges {
 		b = reach.Partitions.Append(codec.AppendUint(codec.AppendUint(b, reach.From), reach.Through.Index))
 	}
@@ -204,6 +256,7 @@ func (s *stream) receiveOffer() (Offer, error) {
 		return Offer{}, err
 	}
 	o := Offer{At: db.ReadAppliedState(r), Partitions: cluster.ReadPartitionSet(r), Durable: cluster.ReadPartitionSet(r)}
+	r.Fields(o.fields)
 	o.bytesEach, o.archive, o.busy = r.Uint(), r.Uint(), r.Bool()
 	for r.Len() > 0 {
 		o.Ranges = append(o.Ranges, storeapi.RecoverableRange{From: logpos.Index(r.Uint()), Through: backupfile.Moment{Index: logpos.Index(r.Uint())}, Partitions: cluster.ReadPartitionSet(r)})

@@ -61,17 +61,21 @@ func (s *Peers) PossibleSources(partitions cluster.PartitionSet, failed bool) []
 
 // AskAll asks peers at once, and gives their answers as they come. An offer from before the index counts as a refusal.
 func (s *Peers) AskAll(ctx context.Context, asked []cluster.Process, atLeast logpos.Index) iter.Seq[Answer] {
+	return s.askAll(ctx, asked, askForOffer(atLeast))
+}
+
+func (s *Peers) askAll(ctx context.Context, asked []cluster.Process, q request) iter.Seq[Answer] {
 	return func(yield func(Answer) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		answers := make(chan Answer, len(asked))
 		for _, peer := range asked {
-			go func() { answers <- s.ask(ctx, peer, atLeast) }()
+			go func() { answers <- s.ask(ctx, peer, q) }()
 		}
 		for range asked {
 			a := <-answers
-			if a.Refusal == nil && a.At.Index < atLeast {
-				a.Refusal = db.BehindError(a.At.Index, atLeast)
+			if a.Refusal == nil && a.At.Index < q.since {
+				a.Refusal = db.BehindError(a.At.Index, q.since)
 			}
 			if !yield(a) {
 				return
@@ -111,7 +115,7 @@ func errNoSource(partitions cluster.PartitionSet, atLeast logpos.Index, refusals
 }
 
 // ask gets a peer's offer. The peer waits a moment if it is not yet at the index.
-func (s *Peers) ask(ctx context.Context, peer cluster.Process, index logpos.Index) Answer {
+func (s *Peers) ask(ctx context.Context, peer cluster.Process, q request) Answer {
 	ctx, cancel := context.WithTimeout(ctx, s.Tuning.CopyStall)
 	defer cancel()
 	a := Answer{Peer: peer}
@@ -122,7 +126,7 @@ func (s *Peers) ask(ctx context.Context, peer cluster.Process, index logpos.Inde
 	}
 	defer in.conn.Close()
 	defer context.AfterFunc(ctx, func() { in.conn.Close() })()
-	if a.Refusal = in.send(askForOffer(index).encode()); a.Refusal == nil {
+	if a.Refusal = in.send(q.encode()); a.Refusal == nil {
 		a.Offer, a.Refusal = in.receiveOffer()
 	}
 	return a

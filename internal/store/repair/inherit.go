@@ -1,0 +1,94 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"hash/crc32"
+
+	"golang.org/x/sync/errgroup"
+
+	"holdout/internal/cluster"
+	"holdout/internal/format"
+	"holdout/internal/store/db"
+	"holdout/internal/store/storedir"
+)
+
+// A store that is sound, but that its log has left behind, is rebuilt on top of its old files: see db.Inheritance.
+//
+// Invariant: it inherits only if a peer proves that the old database is of the history that the new one follows,
+// and it serves only once every inherited file has passed its checksums. In any other case all is copied.
+// The old database is set aside exactly as before a whole copy, so a recovery finds the same in both cases.
+
+// verifiers is how many files are checked at once. One reader does not keep a solid-state disk busy.
+const verifiers = 4
+
+// heirDraft is where the new database is made, before the old one has left its place.
+func (a *Repairer) heirDraft() storedir.Dir { return a.Dir.Subdirectory("heir") }
+
+// planInheritance returns nil unless a rebuild from start can begin with some of the old database's partitions.
+func (a *Repairer) planInheritance(ctx context.Context, old *db.DB, start db.AppliedState, parts *db.PartitionState, peers []cluster.Process) *db.Heir {
+	layout := a.layout.Current()
+	if layout.Format < format.Third || old == nil || old.Quarantined() != nil || old.FlushedIndex() <= db.Genesis {
+		return nil
+	}
+	offered, positions := old.Bequest()
+	eligible := offered.Intersect(parts.Assigned).Without(layout.Ruled()) // the scrub has found a wrong copy of those
+	if eligible.Len() == 0 {
+		return nil
+	}
+	lineage, proved := a.peers.ProveHistory(ctx, peers, start.Position, positions)
+	if !proved {
+		a.Log.Info("copying everything, since no peer proves that the old data is of its history", "position", old.Applied().Position)
+		return nil
+	}
+	return &db.Heir{Start: start, Lineage: lineage, Layout: parts.Layout, Assigned: parts.Assigned, Eligible: eligible, Incarnations: old.Partitions().Incarnation}
+}
+
+// inheriting wraps the disposal of the old database, so that its heir takes its place.
+// If the heir cannot be made, the place stays empty, and the rebuild copies everything.
+func (a *Repairer) inheriting(heir db.Heir, dispose func() error) func() error {
+	return func() error {
+		if err := a.removeHeirDraft(); err != nil {
+			return err
+		}
+		in, failure := db.Inherit(a.Environment, a.heirDraft(), heir)
+		if failure != nil {
+			a.Log.Warn("copying everything, since the old data cannot be used", "why", failure)
+			return errors.Join(a.removeHeirDraft(), dispose())
+		}
+		if err := dispose(); err != nil {
+			return err
+		}
+		a.Log.Info("catching up by difference", "partitions", in.Partitions.Len(), "from", in.From.Position)
+		return errors.Join(a.Dir.Rename(a.heirDraft().Current(), a.Dir.Current()), a.removeHeirDraft())
+	}
+}
+
+func (a *Repairer) removeHeirDraft() error { return a.Dir.Files.RemoveAll(a.heirDraft().Root) }
+
+// verifyInheritance checks the inherited files in the background, while the difference arrives. The disk may have been
+// away for long, and the comparison with a peer does not read the archives. Damage quarantines the database.
+func (a *Repairer) verifyInheritance(d *db.DB) {
+	if a.verifying == d || d == nil || d.Quarantined() != nil || !d.Partitions().Inherited.Unverified {
+		return
+	}
+	a.verifying = d
+	a.background.Go(func() {
+		workers, ctx := errgroup.WithContext(d.Lifetime())
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(a.running, cancel)()
+		for share := range uint32(verifiers) {
+			workers.Go(func() error {
+				return d.VerifyFiles(ctx, func(name string) bool { return crc32.ChecksumIEEE([]byte(name))%verifiers == share })
+			})
+		}
+		switch err := workers.Wait(); {
+		case d.Lifetime().Err() != nil || a.running.Err() != nil:
+		case err != nil:
+			_ = d.Check(err)
+		default:
+			d.Amend(func(parts *db.PartitionState) { parts.Inherited.Unverified = false })
+		}
+	})
+}

@@ -1,0 +1,267 @@
+package transfer
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"sync/atomic"
+
+	"holdout/internal/cluster"
+	"holdout/internal/codec"
+	"holdout/internal/keyhash"
+	"holdout/internal/store/db"
+)
+
+// An inherited partition has outdated records, which do not say when they were written. So the receiver
+// compares them with a source's, one range at a time:
+//
+//	->  request    for the range
+//	->  sketch     of the hashes of the receiver's records in it
+//	<-  verdict    the hashes that only the receiver has, and a digest of the source's records
+//	<-  chunk...   the records that only the source has
+//
+// If the sketch is too small for the difference, the verdict says so, and the receiver asks again with a larger one.
+// Once a sketch would cost a good part of the range itself, it asks for the whole range instead.
+// The datasets follow the last range as in any copy, but without the records from before the inherited position.
+//
+// Invariant: the cursor passes a range only if the receiver's records, with the difference applied, have the source's
+// digest. So that range is as if the source had sent all of it. The digest shares no bits with the sketch's hashes.
+//
+// journal/catching-up-by-difference.md has the alternatives and the measurements.
+
+const (
+	// A range ends at Tuning.CompareRecords, or at one of these limits. They bound each side's memory, and what a failed sketch costs.
+	rangeKeyBytes = 2 << 20
+	rangeBytes    = 64 << 20
+
+	// maxSketchShare is the share of a range's bytes above which its sketch is not worth sending.
+	maxSketchShare = 0.5
+	// freeSketchShare is the share that a sketch may always take, since a larger one saves round trips.
+	freeSketchShare = 0.002
+)
+
+var errUnequal = errors.New("the records are not the source's after their difference has been applied")
+
+// A listing has the keys and hashes of the records in a range, in path order.
+type listing struct {
+	salt    keyhash.Secret
+	hashes  []recordHash
+	keys    []byte
+	keyEnds []uint32
+	bytes   int // that the records would take in chunks
+	digest  rangeDigest
+	scratch []byte
+}
+
+// A recordHash has two independent halves: one for sketches, and one for digests.
+type recordHash struct{ sketched, summed uint64 }
+
+type rangeDigest struct{ records, sum uint64 }
+
+func (d *rangeDigest) add(h recordHash)    { d.records, d.sum = d.records+1, d.sum+h.summed }
+func (d *rangeDigest) remove(h recordHash) { d.records, d.sum = d.records-1, d.sum-h.summed }
+
+func (l *listing) hashOf(key []byte, r db.Record) recordHash {
+	l.scratch = appendRecord(l.scratch[:0], key, r)
+	wide := l.salt.WideHash(l.scratch)
+	return recordHash{binary.LittleEndian.Uint64(wide[:]), binary.LittleEndian.Uint64(wide[8:])}
+}
+
+func (l *listing) add(key []byte, r db.Record) {
+	h := l.hashOf(key, r)
+	l.hashes, l.keys, l.bytes = append(l.hashes, h), append(l.keys, key...), l.bytes+len(l.scratch)
+	l.keyEnds = append(l.keyEnds, uint32(len(l.keys)))
+	l.digest.add(h)
+}
+
+// exceeds reports whether the listing has reached so many times the size of a range.
+func (l *listing) exceeds(times, records int) bool {
+	return len(l.hashes) >= times*records || len(l.keys) >= times*rangeKeyBytes
+}
+
+func (l *listing) key(i int) []byte {
+	if i == 0 {
+		return l.keys[:l.keyEnds[0]]
+	}
+	return l.keys[l.keyEnds[i-1]:l.keyEnds[i]]
+}
+
+func (l *listing) toggleInto(s sketch) sketch {
+	for _, h := range l.hashes {
+		s.toggle(h.sketched)
+	}
+	return s
+}
+
+// find returns the numbers of the records that have some of the hashes, in order, and the hashes that none has.
+func (l *listing) find(hashes []uint64) (numbers []int, unknown []uint64) {
+	wanted := make(map[uint64]struct{}, len(hashes))
+	for _, h := range hashes {
+		wanted[h] = struct{}{}
+	}
+	for i := 0; i < len(l.hashes) && len(wanted) > 0; i++ {
+		if _, ok := wanted[l.hashes[i].sketched]; ok {
+			numbers = append(numbers, i)
+			delete(wanted, l.hashes[i].sketched)
+		}
+	}
+	for h := range wanted {
+		unknown = append(unknown, h)
+	}
+	return numbers, unknown
+}
+
+// A verdict is a source's answer to a sketch.
+type verdict struct {
+	outcome outcome
+	digest  rangeDigest // of the source's records; if the sketch was too small, of some of them
+	surplus []uint64    // the hashes that only the receiver has
+}
+
+type outcome uint8
+
+const (
+	stillReading outcome = iota // another verdict follows; this one only keeps the receiver waiting
+	sketchTooSmall
+	differenceFound
+)
+
+func (v verdict) encode() []byte {
+	b := append(codec.AppendBool(nil, false), byte(v.outcome))
+	b = codec.AppendUint(codec.AppendUint(b, v.digest.records), v.digest.sum)
+	for _, h := range v.surplus {
+		b = binary.LittleEndian.AppendUint64(b, h)
+	}
+	return b
+}
+
+func (s *stream) receiveVerdict() (v verdict, err error) {
+	for v.outcome == stillReading {
+		r, err := s.receiveAnswer()
+		if err != nil {
+			return v, err
+		}
+		v = verdict{outcome: outcome(r.Byte()), digest: rangeDigest{r.Uint(), r.Uint()}}
+		rest := r.Rest()
+		if r.Finish() != nil || v.outcome > differenceFound || len(rest)%8 != 0 {
+			return v, errors.New("the answer to a sketch is malformed")
+		}
+		for ; len(rest) > 0; rest = rest[8:] {
+			v.surplus = append(v.surplus, binary.LittleEndian.Uint64(rest))
+		}
+	}
+	return v, nil
+}
+
+// sendDifference takes the place of sendRecords for a request with a sketch. It keeps to one view, since a range is small.
+func (s *sendJob) sendDifference() error {
+	own := listing{salt: s.salt}
+	tooMany := func() bool { return own.exceeds(3, s.Tuning.CompareRecords) }
+	err := s.view.WalkRange(s.wantedRange(), func([]byte) {}, func(key []byte, r db.Record) bool {
+		if own.add(key, r); s.isOverdue() {
+			s.err, s.sentAt = s.out.send(verdict{}.encode()), s.Clock.Monotonic()
+		}
+		return s.err == nil && !tooMany()
+	})
+	if err != nil || s.err != nil {
+		return err
+	}
+	s.passedOver += own.bytes
+	difference, ok := own.toggleInto(s.sketch).drain()
+	if !ok || tooMany() {
+		s.err, s.ended = s.out.send(verdict{outcome: sketchTooSmall, digest: own.digest}.encode()), true
+		return nil
+	}
+	missing, surplus := own.find(difference)
+	s.err = s.out.send(verdict{differenceFound, own.digest, surplus}.encode())
+	for _, i := range missing {
+		r, err := s.view.Record(own.key(i))
+		if err != nil || s.err != nil {
+			return err
+		}
+		s.add(own.key(i), r)
+	}
+	s.cursor = s.afterRange()
+	return nil
+}
+
+// A differenceRate remembers how many hashes have lately differed for each record, to size the next sketch.
+// Keys are spread over the partitions by their hashes, so one partition is a good guide to the next.
+type differenceRate struct{ bits atomic.Uint64 }
+
+func (r *differenceRate) get() float64     { return math.Float64frombits(r.bits.Load()) }
+func (r *differenceRate) set(rate float64) { r.bits.Store(math.Float64bits(rate)) }
+
+// note lets the rate rise at once and fall slowly, because a sketch that is too small is wasted altogether.
+func (r *differenceRate) note(rate float64) { r.set(max(rate, 0.8*r.get()+0.2*rate)) }
+
+// catchUpRange brings the next range of an inherited partition up to date. After the last, it also fetches the datasets.
+func (p *pull) catchUpRange(ctx context.Context, q request, w *chunkWriter) error {
+	own := listing{salt: keyhash.Secret{rand.Uint64() | 1, rand.Uint64()}}
+	pace, deadline := db.NewPacer(p.Clock, 0), p.Clock.Monotonic()+p.Tuning.CopyStall/8
+	err := p.into.ListInherited(p.partition, q.cursor.path, func(place, key []byte, r db.Record) bool {
+		if own.add(key, r); own.exceeds(1, p.Tuning.CompareRecords) || own.bytes >= rangeBytes || pace.Step() && p.Clock.Monotonic() >= deadline {
+			q.until = append(bytes.Clone(place), 0)
+		}
+		return q.until == nil
+	})
+	if err != nil {
+		return err
+	}
+	records := float64(len(own.hashes))
+	cells := max(cellsFor(p.differing.get()*records), int(freeSketchShare*float64(own.bytes))/cellBytes)
+	for cells <= maxCells && float64(cells*cellBytes) <= maxSketchShare*float64(own.bytes) {
+		q.salt = own.salt
+		if err := errors.Join(p.in.send(q.encode()), p.in.send(own.toggleInto(newSketch(cells)).encode())); err != nil {
+			return err
+		}
+		v, err := p.in.receiveVerdict()
+		if err != nil {
+			return err
+		}
+		p.progress.bytes.Add(uint64(8 * len(v.surplus)))
+		if v.outcome == differenceFound {
+			missing := float64(v.digest.records) - records + float64(len(v.surplus))
+			p.differing.note(max(0, missing+float64(len(v.surplus))) / records)
+			return p.receiveDifference(ctx, q, w, &own, v)
+		}
+		p.differing.note(float64(cells) / records)
+		cells = max(3*cells, cellsFor(math.Abs(float64(v.digest.records)-records)))
+	}
+	p.differing.set(0.9 * p.differing.get()) // so that a sketch is tried again now and then
+	q.salt = keyhash.Secret{}
+	return p.fetch(ctx, q, w)
+}
+
+// receiveDifference writes the records that the source sends. With the last it removes the
+// outdated ones that those have not replaced, if the digests show that nothing else differs.
+func (p *pull) receiveDifference(ctx context.Context, q request, w *chunkWriter, own *listing, v verdict) error {
+	numbers, _ := own.find(v.surplus)
+	outdated, digest := make(map[string]struct{}, len(numbers)), own.digest
+	for _, i := range numbers {
+		outdated[string(own.key(i))] = struct{}{}
+		digest.remove(own.hashes[i])
+	}
+	return p.receiveChunks(ctx, q, w, func(c *db.Chunk, next cursor) error {
+		for key, r := range c.Records {
+			delete(outdated, string(key))
+			digest.add(own.hashOf(key, r))
+		}
+		if next.phase == recordPhase && bytes.Equal(next.path, q.cursor.path) {
+			return nil
+		}
+		if digest != v.digest {
+			return fmt.Errorf("partition %d: %w", p.partition, errUnequal)
+		}
+		keys := make([][]byte, 0, len(outdated))
+		for key := range outdated {
+			keys = append(keys, []byte(key))
+		}
+		c.Remove(keys, func(key []byte) uint64 { return cluster.KeyHash(p.Secret, key) })
+		return nil
+	})
+}
