@@ -335,3 +335,43 @@ func TestAHoldThatEndedMeanwhileIsGoneAndAnInheritedOneStillExpires(t *testing.T
 		}
 	})
 }
+
+func TestOfTwoSitesThatReturnOneFinishesFirstAndSuppliesTheOther(t *testing.T) {
+	simtest.Run(t, testOfTwoSitesThatReturnOneFinishesFirstAndSuppliesTheOther)
+}
+
+func testOfTwoSitesThatReturnOneFinishesFirstAndSuppliesTheOther(t *testing.T) {
+	r := newRig(t)
+	r.cluster.MoveRate, r.tuning.CopyRetry = 50_000, 200*time.Millisecond // a busy source keeps to that rate, so a copy takes 10 s
+	r.Churn(200)
+	last := r.startSite("one")[0]
+	sites := map[string][]*running{}
+	for _, site := range []string{"two", "three"} {
+		r.trim(site)
+		for _, p := range r.cluster.Stores(site) {
+			sites[site] = append(sites[site], r.start(p))
+		}
+	}
+	missing := func(site string) (partitions int) {
+		for _, s := range sites[site] {
+			status := s.Status()
+			if partitions += status.Missing; status.Copies == 0 {
+				partitions += status.Partitions
+			}
+		}
+		return partitions
+	}
+	waited := false
+	r.eventually("a site has everything", func() bool {
+		last.fetchedAt.Store(int64(last.Clock.Monotonic()))
+		waited = waited || sites["two"][0].Status().WaitingBehind == "three"
+		return missing("two") == 0 || missing("three") == 0
+	})
+	if lacking := missing("two"); lacking < cluster.Partitions*3/4 || !waited {
+		t.Fatalf("site two lacks only %d partitions when the first has finished; it said that it was waiting: %v", lacking, waited)
+	}
+	last.crash()
+	for _, s := range slices.Concat(sites["three"], sites["two"]) {
+		s.expectAll()
+	}
+}

@@ -39,6 +39,7 @@ func (s *Server) Status() storeapi.Status {
 		parts := d.Partitions()
 		status.Missing = assigned.Without(parts.HeldIn(d.DurablePartitions())).Len()
 		status.Leaving, status.Rebuilding = parts.Followed().Union(parts.Stale).Without(assigned).Len(), parts.Rebuilding
+		status.CatchUp = storeapi.CatchUp{ByDifference: parts.Inherited.Partitions.Len() > 0, Verifying: parts.Inherited.Unverified, WaitingBehind: s.progress.WaitingBehind()}
 		status.IDs = storeapi.IDStats(d.IDStats())
 		status.PostingBytes, status.StatementBytes = d.ArchiveBytes(db.PostingBlocks), d.ArchiveBytes(db.StatementIndex)
 	}

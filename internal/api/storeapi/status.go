@@ -24,10 +24,11 @@ type Status struct {
 	PostingBytes   int64 `json:"posting_bytes"`
 	StatementBytes int64 `json:"statement_bytes"`
 
-	Rebuilding bool              `json:"rebuilding"` // it copies everything, and serves nothing meanwhile
+	Rebuilding bool              `json:"rebuilding"` // it copies or catches up all its partitions, and serves nothing meanwhile
 	Arrival    wire.Arrival      `json:"arrival"`
 	Sources    []cluster.Process `json:"sources,omitempty"` // that are sending now
 	HeldUp     string            `json:"held_up,omitempty"` // why nothing is arriving
+	CatchUp
 
 	// Since the process started.
 	Effects     uint64 `json:"effects"`
@@ -36,6 +37,13 @@ type Status struct {
 	Refusals    uint64 `json:"refusals"`
 	Copies      uint64 `json:"copies"` // rebuilds begun
 	CopiedBytes uint64 `json:"copied_bytes"`
+}
+
+// CatchUp says in which way a rebuild is getting its data.
+type CatchUp struct {
+	ByDifference  bool   `json:"by_difference,omitempty"`  // it has kept its old data, and is sent what has changed
+	Verifying     bool   `json:"verifying,omitempty"`      // it is checking that data against its checksums
+	WaitingBehind string `json:"waiting_behind,omitempty"` // the site that its sources are supplying first
 }
 
 // IDStats describes a store's archive of settled ids.

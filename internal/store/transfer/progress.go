@@ -24,6 +24,7 @@ type Progress struct {
 type arrival struct {
 	wire.Arrival
 	sources []cluster.Process
+	behind  string // the site that its sources are supplying first, if none is supplying this store
 }
 
 // meter measures a rate over the last few seconds.
@@ -49,15 +50,16 @@ func (m *meter) bytesPerSecond(now time.Duration, bytes uint64) uint64 {
 
 // bytesEach estimates the size of a partition. Keys are spread by their hash, so
 // those that have arrived are a good guide. Until then it goes by the sources' disks.
-func (m *scheduler) bytesEach() uint64 {
+// Inherited partitions are estimated apart, and count as nothing until the first has arrived.
+func (m *scheduler) bytesEach(parts *db.PartitionState, inherited bool) uint64 {
 	var sum, n, offered uint64
-	for _, state := range m.states {
-		if state.phase == finished {
+	for p, state := range m.states {
+		if state.phase == finished && parts.Inherited.Partitions.Has(p) == inherited {
 			sum, n = sum+state.bytes, n+1
 		}
 	}
-	if n > 0 {
-		return sum / n
+	if n > 0 || inherited {
+		return sum / max(n, 1)
 	}
 	for _, s := range m.sources {
 		offered = max(offered, s.bytesEach)
@@ -66,7 +68,7 @@ func (m *scheduler) bytesEach() uint64 {
 }
 
 func (m *scheduler) publish(parts *db.PartitionState) {
-	a, each := &arrival{}, m.bytesEach()
+	a, each := &arrival{}, map[bool]uint64{false: m.bytesEach(parts, false), true: m.bytesEach(parts, true)}
 	a.BytesPerSecond = m.meter.bytesPerSecond(m.Clock.Monotonic(), m.progress.bytes.Load())
 	for partition, state := range m.states {
 		if state.incarnation != parts.Incarnation[partition] {
@@ -74,16 +76,23 @@ func (m *scheduler) publish(parts *db.PartitionState) {
 		}
 		if p := m.pulls[partition]; p != nil {
 			state.bytes += p.receivedBytes.Load()
-			a.sources = append(a.sources, p.peer)
+			if p.source.turnOf == "" || p.receivedBytes.Load() > 0 {
+				a.sources = append(a.sources, p.peer)
+			}
 		}
 		a.DoneBytes += state.bytes
 		if parts.Arriving.Has(partition) {
-			state.bytes = max(state.bytes, each)
+			state.bytes = max(state.bytes, each[parts.Inherited.Partitions.Has(partition)])
 		}
 		a.TotalBytes += state.bytes
 	}
 	slices.Sort(a.sources)
 	a.sources = slices.Compact(a.sources)
+	for _, s := range m.sources {
+		if len(a.sources) == 0 && s.Refusal == nil {
+			a.behind = max(a.behind, s.turnOf)
+		}
+	}
 	m.progress.arrival.Store(a)
 }
 
@@ -145,4 +154,12 @@ func (p *Progress) Arriving() (wire.Arrival, []cluster.Process) {
 		return a.Arrival, a.sources
 	}
 	return wire.Arrival{}, nil
+}
+
+// WaitingBehind names the site that the store's sources are supplying first, if the store is waiting for its turn.
+func (p *Progress) WaitingBehind() string {
+	if a := p.arrival.Load(); a != nil {
+		return a.behind
+	}
+	return ""
 }

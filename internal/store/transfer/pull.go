@@ -29,6 +29,7 @@ type pull struct {
 	move          bool
 	inherited     bool         // the database has the partition as of an earlier position
 	after         engine.Times // of that position
+	need          need
 	began         time.Duration
 	cancel        context.CancelFunc
 	receivedBytes atomic.Uint64 // by this pull
@@ -40,7 +41,7 @@ type pull struct {
 }
 
 func (p *pull) run(ctx context.Context) (err error) {
-	q := request{pull: true, partition: p.partition, since: p.since, move: p.move, cursor: p.state.cursor, after: p.after}
+	q := request{pull: true, partition: p.partition, since: p.since, move: p.move, cursor: p.state.cursor, after: p.after, need: p.need}
 	// The pull before this one may have broken off with ids that no seal has covered yet.
 	w := &chunkWriter{pull: p, sealed: p.state, sealedAt: p.Clock.Monotonic(), mustSeal: p.state.phase.sendsDataset()}
 	if p.copies != nil {

@@ -172,6 +172,7 @@ func (m *scheduler) start(ctx context.Context, parts *db.PartitionState, partiti
 	if p.inherited = parts.Inherited.Partitions.Has(partition); p.inherited {
 		p.after = parts.Inherited.From.Times
 	}
+	p.need = m.needAt(s, parts)
 	if n := len(s.idle); n > 0 {
 		p.in, s.idle = s.idle[n-1], s.idle[:n-1]
 	}
@@ -196,6 +197,9 @@ func (m *scheduler) finish(p *pull) {
 		m.states[p.partition] = partitionProgress{p.state, p.incarnation}
 	}
 	s, now := p.source, m.Clock.Monotonic()
+	if p.err == nil || p.receivedBytes.Load() > 0 {
+		s.suppliedAt, s.turnOf = now, ""
+	}
 	if p.err == nil {
 		if s.failures, s.bytesPerSecond = 0, p.bytesPerSecond(now); p.in != nil {
 			s.idle = append(s.idle, p.in)
@@ -203,7 +207,10 @@ func (m *scheduler) finish(p *pull) {
 		m.trusted[p.partition].Store(nil)
 		return
 	}
-	if p.hangUp(); !errors.Is(p.err, db.ErrDropped) {
+	var other turnError
+	if p.hangUp(); errors.As(p.err, &other) {
+		s.turnOf, s.askTurnAt = string(other), now+m.Tuning.CopyRetry
+	} else if !errors.Is(p.err, db.ErrDropped) {
 		m.backOff(s, p.err)
 	}
 }
@@ -211,11 +218,12 @@ func (m *scheduler) finish(p *pull) {
 // replaceSlowSources takes a partition from a slow source once a fast one has nothing left to
 // do, if that could fetch all of it well before the slow one has fetched the rest.
 func (m *scheduler) replaceSlowSources(parts *db.PartitionState) {
-	now, size := m.Clock.Monotonic(), float64(m.bytesEach())
+	now := m.Clock.Monotonic()
 	for _, p := range m.pulls {
 		if p.move || now-p.began < m.Tuning.CopyRound/10 {
 			continue
 		}
+		size := float64(m.bytesEach(parts, p.inherited))
 		left := size - float64(m.states[p.partition].bytes+p.receivedBytes.Load())
 		faster := slices.DeleteFunc(m.able(parts, p.partition), func(s *source) bool {
 			return s == p.source || left*s.bytesPerSecond < 2*size*p.bytesPerSecond(now)+1

@@ -9,6 +9,7 @@ import (
 
 	"holdout/internal/api/storeapi"
 	"holdout/internal/cluster"
+	"holdout/internal/codec"
 	"holdout/internal/format"
 	"holdout/internal/keyhash"
 	"holdout/internal/logpos"
@@ -50,11 +51,16 @@ type Sender struct {
 	host    SenderHost
 	sending chan struct{} // a token for each partition being sent
 	outflow throttle      // of moves
+	turns   turns
+	routes  routes
 }
 
 // NewSender returns a sender for a store.
 func NewSender(env storeconf.Environment, layout *cluster.Live, self cluster.Process, host SenderHost) *Sender {
-	return &Sender{Environment: env, layout: layout, self: self, host: host, sending: make(chan struct{}, MaxPartitionsSent)}
+	return &Sender{
+		Environment: env, layout: layout, self: self, host: host, sending: make(chan struct{}, MaxPartitionsSent),
+		turns: turns{tuning: env.Tuning, claims: map[string]*claim{}}, routes: routes{bySite: map[string]*route{}},
+	}
 }
 
 // Serve serves one stream of a store that lacks partitions.
@@ -62,14 +68,14 @@ func (s *Sender) Serve(ctx context.Context, from cluster.Process, conn net.Conn)
 	out := &stream{conn: conn, patience: sourcePatience * s.Tuning.CopyStall}
 	var err error
 	for err == nil {
-		err = s.meetRequest(ctx, out)
+		err = s.meetRequest(ctx, from, out)
 	}
 	if err != io.EOF {
 		s.Log.Debug("a copy ended early", "to", from, "error", err)
 	}
 }
 
-func (s *Sender) meetRequest(ctx context.Context, out *stream) error {
+func (s *Sender) meetRequest(ctx context.Context, from cluster.Process, out *stream) error {
 	in, err := out.receiveUpTo(maxRequestBytes)
 	if err != nil {
 		return err
@@ -77,6 +83,9 @@ func (s *Sender) meetRequest(ctx context.Context, out *stream) error {
 	q, err := decodeRequest(in)
 	if err != nil {
 		return err
+	}
+	if q.echo {
+		return out.send(codec.AppendBool(nil, false))
 	}
 	var theirs sketch
 	if q.salt != (keyhash.Secret{}) {
@@ -122,7 +131,14 @@ func (s *Sender) meetRequest(ctx context.Context, out *stream) error {
 		return out.refuse(errFull)
 	}
 	defer context.AfterFunc(d.Lifetime(), func() { out.conn.Close() })()
-	return (&sendJob{Sender: s, from: d, out: out, request: q, sketch: theirs}).send()
+	job := &sendJob{Sender: s, from: d, to: from, out: out, request: q, sketch: theirs}
+	if job.takesTurns() {
+		if holder := s.turns.ask(s.Clock.Monotonic(), from, q.need); holder != from.Place() {
+			return out.refuse(turnError(holder))
+		}
+		defer func() { s.turns.end(from, job.cursor.phase == finished) }()
+	}
+	return job.send()
 }
 
 // OfferOf says what can be copied from a database.
@@ -141,6 +157,7 @@ type sendJob struct {
 	*Sender
 	request
 	from   *db.DB
+	to     cluster.Process
 	out    *stream
 	sketch sketch // of the receiver's records, if it wants only the difference
 
@@ -306,28 +323,41 @@ func (s *sendJob) flush() {
 			head.term, head.mark = at.Term, at.Mark
 		}
 		s.frame = append(head.append(s.frame[:0]), s.payload...)
-		s.err = s.out.sendInSteps(s.frame, min(s.limit, writeStepBytes), s.awaitTurn)
+		s.err = s.out.sendInSteps(s.frame, min(s.limit, writeStepBytes), s.awaitRoom)
+		if s.takesTurns() && s.err == nil {
+			if holder := s.turns.advance(s.Clock.Monotonic(), s.to, s.need, len(s.frame)+s.passedOver); holder != s.to.Place() && !s.ended {
+				s.err = s.out.refuse(turnError(holder))
+			}
+		}
 	}
 	s.beginChunk()
 }
 
-func (s *sendJob) awaitTurn(bytes int) error {
-	if s.paced() && !s.outflow.pass(s.from.Lifetime(), bytes, s.moveRate) {
+func (s *sendJob) awaitRoom(bytes int) error {
+	if s.paced() && !s.outflow.pass(s.from.Lifetime(), bytes, s.moveRate) || s.takesTurns() && !s.routes.pass(s.from.Lifetime(), s.to, bytes) {
 		return db.ErrClosing
 	}
 	return nil
 }
 
-// paced reports whether this job shares the store's rate for moves. A rebuild
-// does only at a store that clients are waiting for.
-func (s *sendJob) paced() bool { return s.move || s.host.Busy() }
+// takesTurns reports whether the job is for another site, in a cluster at format.Third or later.
+func (s *sendJob) takesTurns() bool { return s.need.work > 0 }
+
+// paced reports whether this job shares the store's rate for moves. A copy for another site does only at a store that
+// clients are waiting for, and only if an operator has set that rate or the copy cannot find its own.
+func (s *sendJob) paced() bool {
+	return s.move || s.host.Busy() && (s.layout.Current().MoveRate != 0 || !s.takesTurns())
+}
 
 // beginChunk makes a paced chunk small, so that neither end works on it for long, and
 // so that chunks keep coming, however low the rate and however many share it.
 func (s *sendJob) beginChunk() {
 	s.payload, s.sentAt, s.limit, s.pace = s.payload[:0], s.Clock.Monotonic(), ChunkBytes, db.NewPacer(s.Clock, 0)
-	if s.paced() {
-		s.limit, s.pace = int(min(pacedChunkBytes, 1+s.moveRate()/(2*MaxPartitionsSent))), db.NewPacer(s.Clock, 1)
+	if s.passedOver = 0; s.paced() {
+		s.limit = int(min(pacedChunkBytes, 1+s.moveRate()/(2*MaxPartitionsSent)))
+	}
+	if s.move || s.host.Busy() {
+		s.pace = db.NewPacer(s.Clock, 1)
 	}
 }
 

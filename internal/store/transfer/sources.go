@@ -9,6 +9,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/format"
 	"holdout/internal/store/db"
 )
 
@@ -31,9 +32,12 @@ type source struct {
 	asking         bool
 	askedAt        time.Duration
 	restUntil      time.Duration
-	failures       int       // since it last finished a partition
-	bytesPerSecond float64   // of its last pull that finished
-	idle           []*stream // from pulls that have just finished
+	suppliedAt     time.Duration // when a pull last ended that had brought something
+	turnOf         string        // the site that it was supplying when it last refused this one
+	askTurnAt      time.Duration // it is not asked again before then
+	failures       int           // since it last finished a partition
+	bytesPerSecond float64       // of its last pull that finished
+	idle           []*stream     // from pulls that have just finished
 }
 
 // surveyIfDue asks for offers: at once for new partitions, soon if some have no
@@ -157,11 +161,37 @@ func (m *scheduler) freest(candidates []*source) (best *source) {
 				ofSite++
 			}
 		}
-		if ofSource < StreamsPerSource && ofSite < fewest && (m.isLocal(s) || !awaited) {
+		if m.Clock.Monotonic() >= s.askTurnAt && ofSource < StreamsPerSource && ofSite < fewest && (m.isLocal(s) || !awaited) {
 			best, fewest = s, ofSite
 		}
 	}
 	return best
+}
+
+// needAt is what to tell a source, so that it can decide whose turn it is. It is zero for one that takes no turns.
+func (m *scheduler) needAt(s *source, parts *db.PartitionState) (n need) {
+	if s.Peer.Place() == m.self.Place() || m.layout.Current().Format < format.Third {
+		return n
+	}
+	left := parts.Arriving.Intersect(s.Partitions)
+	whole := left.Without(parts.Inherited.Partitions).Len()
+	n.work = uint64(left.Len() - whole + wholeWork*whole)
+	// Only a preferred site counts, or two sources could each leave the store to the other. The leader's site comes last.
+	for _, other := range m.sources {
+		preferred := other.busy != s.busy && s.busy || other.busy == s.busy && other.Peer.Place() < s.Peer.Place()
+		elsewhere := other.Peer.Place() != s.Peer.Place() && other.Peer.Place() != m.self.Place()
+		n.supplied = n.supplied || preferred && elsewhere && m.isSupplying(other) && other.Partitions.Intersect(left).Len() > 0
+	}
+	return n
+}
+
+func (m *scheduler) isSupplying(s *source) bool {
+	for _, p := range m.pulls {
+		if p.source == s && p.receivedBytes.Load() > 0 {
+			return true
+		}
+	}
+	return s.turnOf == "" && s.suppliedAt != 0 && m.Clock.Monotonic()-s.suppliedAt < m.Tuning.CopyRetry
 }
 
 // backOff leaves a source's partitions to the others, for longer each time.

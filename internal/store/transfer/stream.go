@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"io"
 	"net"
+	"strings"
 	"time"
 
 	"holdout/internal/api/storeapi"
@@ -122,6 +123,8 @@ type request struct {
 	after        engine.Times   // the receiver has the datasets' records up to the position with these times
 	until        []byte         // the request is only for the records before this place
 	salt         keyhash.Secret // unless it is zero, a sketch follows whose hashes were made with it: see difference.go
+	need         need           // see turns.go
+	echo         bool           // it asks only for an empty answer: see congestion.go
 }
 
 func (q *request) fields(f *codec.Fields) {
@@ -130,6 +133,9 @@ func (q *request) fields(f *codec.Fields) {
 	codec.Field(f, 3, len(q.until) > 0, func(b []byte) []byte { return append(b, q.until...) }, func(r *codec.Reader) { q.until = bytes.Clone(r.Rest()) })
 	codec.UintField(f, 4, &q.salt[0])
 	codec.UintField(f, 5, &q.salt[1])
+	codec.UintField(f, 6, &q.need.work)
+	codec.BoolField(f, 7, &q.need.supplied)
+	codec.BoolField(f, 8, &q.echo)
 }
 
 // isMetAt reports whether a chunk with this cursor is the last of the answer.
@@ -190,7 +196,11 @@ func (s *stream) refuse(why error) error {
 func (s *stream) receiveAnswer() (*codec.Reader, error) {
 	r, err := s.receive()
 	if err == nil && r.Bool() {
-		err = errors.New(r.Text())
+		why := r.Text()
+		if site, ok := strings.CutPrefix(why, turnErrorPrefix); ok {
+			return r, turnError(site)
+		}
+		err = errors.New(why)
 	}
 	return r, err
 }

@@ -33,7 +33,8 @@ type Peers struct {
 
 // NewPeers returns the peers of the store that own belongs to.
 func NewPeers(network *transport.Network, own *Sender) *Peers {
-	return &Peers{Environment: own.Environment, layout: own.layout, self: own.self, network: network, own: own}
+	own.routes.peers = &Peers{Environment: own.Environment, layout: own.layout, self: own.self, network: network, own: own}
+	return own.routes.peers
 }
 
 // Holders lists the other stores, of any site, that the layout gives some of the

@@ -1,0 +1,164 @@
+package transfer
+
+import (
+	"context"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"holdout/internal/clock"
+	"holdout/internal/cluster"
+)
+
+// A copy to another site should take all that the link has to spare, and no more. TCP would fill the queue in front
+// of the link, and every payment would wait in that queue. So a source times small probes to the site that it
+// supplies, and keeps its rate just below that at which they begin to take longer. It needs format.Third.
+
+const (
+	probeEvery = 10 * time.Millisecond
+	// probesPerStep are taken for each change of the rate. Only the quickest counts, since a standing
+	// queue delays them all, whereas jitter or a busy processor delays only some.
+	probesPerStep = 4
+	// toleratedQueue is half of what a copy may add to a payment's wait.
+	toleratedQueue = 5 * time.Millisecond
+	// baseWindow is half of the time after which a longer route is no longer taken for a queue.
+	baseWindow = 30 * time.Second
+
+	firstBytesPerSecond = 32 << 20
+	// leastBytesPerSecond keeps a copy going on a link that others have filled.
+	leastBytesPerSecond = 4 << 20
+)
+
+// A rateControl derives the rate of a copy from round-trip times. It does no I/O.
+type rateControl struct {
+	bytesPerSecond float64
+	base           [2]time.Duration // the quickest round trips of this window and of the one before
+	windowBegan    time.Duration
+	lastQueue      time.Duration
+	limit          float64 // the rate at which a queue last formed, or zero
+}
+
+func newRateControl(now time.Duration) *rateControl {
+	return &rateControl{bytesPerSecond: firstBytesPerSecond, base: [2]time.Duration{math.MaxInt64, math.MaxInt64}, windowBegan: now}
+}
+
+// step takes the quickest of the last probes, and the bytes a second that were sent meanwhile.
+func (c *rateControl) step(now, roundTrip time.Duration, achieved float64) {
+	if now-c.windowBegan >= baseWindow {
+		c.base, c.windowBegan = [2]time.Duration{math.MaxInt64, c.base[0]}, now
+	}
+	c.base[0] = min(c.base[0], roundTrip)
+	queue := roundTrip - min(c.base[0], c.base[1])
+	switch {
+	case queue > toleratedQueue && queue < c.lastQueue*3/4: // it is draining already
+	case queue > toleratedQueue:
+		c.limit = min(c.bytesPerSecond, max(achieved, c.bytesPerSecond/2))
+		c.bytesPerSecond = max(0.75*c.limit, leastBytesPerSecond)
+	case achieved < 0.7*c.bytesPerSecond: // something else is the limit, so a higher rate would be untried
+	case c.bytesPerSecond > 0.8*c.limit && c.bytesPerSecond < 1.2*c.limit:
+		c.bytesPerSecond *= 1.01
+	case c.limit > 0:
+		c.bytesPerSecond *= 1.05
+	default:
+		c.bytesPerSecond *= 1.25
+	}
+	c.lastQueue = queue
+}
+
+// A route is the way to one site that the store is supplying.
+type route struct {
+	throttle
+	bytesPerSecond atomic.Int64
+	sent           atomic.Int64
+}
+
+// routes keeps a route, and probes it, for as long as it is in use.
+type routes struct {
+	peers *Peers
+
+	mu     sync.Mutex
+	bySite map[string]*route
+}
+
+// pass waits until some bytes may be sent to a store, and reports whether ctx has outlasted that.
+func (all *routes) pass(ctx context.Context, to cluster.Process, bytes int) bool {
+	all.mu.Lock()
+	r := all.bySite[to.Place()]
+	if r == nil {
+		r = &route{}
+		r.bytesPerSecond.Store(leastBytesPerSecond) // until the first probes have timed the empty link
+		all.bySite[to.Place()] = r
+		go all.probe(ctx, to, r)
+	}
+	all.mu.Unlock()
+	defer r.sent.Add(int64(bytes))
+	return r.pass(ctx, bytes, r.bytesPerSecond.Load)
+}
+
+// probe ends, and forgets the route, once nothing has been sent on it for a while. Without answers the rate stays as it is.
+func (all *routes) probe(ctx context.Context, to cluster.Process, r *route) {
+	defer func() {
+		all.mu.Lock()
+		defer all.mu.Unlock()
+		delete(all.bySite, to.Place())
+	}()
+	p := prober{Peers: all.peers, to: to}
+	defer p.hangUp()
+	control := newRateControl(p.Clock.Monotonic())
+	for usedAt := p.Clock.Monotonic(); ctx.Err() == nil && p.Clock.Monotonic()-usedAt < p.Tuning.CopyStall; {
+		began := p.Clock.Monotonic()
+		roundTrip, err := p.quickest(ctx)
+		if err != nil {
+			p.hangUp()
+			clock.Sleep(ctx, p.Tuning.CopyRetry)
+		}
+		now, sent := p.Clock.Monotonic(), r.sent.Swap(0)
+		if sent > 0 {
+			usedAt = now
+		}
+		if err == nil {
+			control.step(now, roundTrip, float64(sent)/(now-began).Seconds())
+		}
+		r.bytesPerSecond.Store(int64(control.bytesPerSecond))
+	}
+}
+
+// A prober times round trips on a stream of its own, which shares only the link's queue with the copy.
+type prober struct {
+	*Peers
+	to cluster.Process
+	on *stream
+}
+
+func (p *prober) quickest(ctx context.Context) (quickest time.Duration, err error) {
+	if p.on == nil {
+		if p.on, err = p.dial(ctx, p.to); err != nil {
+			return 0, err
+		}
+	}
+	conn := p.on.conn
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	quickest = math.MaxInt64
+	for range probesPerStep {
+		began := p.Clock.Monotonic()
+		if err := p.on.send(request{echo: true}.encode()); err != nil {
+			return 0, err
+		}
+		if _, err := p.on.receiveAnswer(); err != nil {
+			return 0, err
+		}
+		took := p.Clock.Monotonic() - began
+		if quickest = min(quickest, took); !clock.Sleep(ctx, probeEvery-took) {
+			return 0, ctx.Err()
+		}
+	}
+	return quickest, nil
+}
+
+func (p *prober) hangUp() {
+	if p.on != nil {
+		p.on.conn.Close()
+		p.on = nil
+	}
+}

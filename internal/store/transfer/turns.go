@@ -1,0 +1,191 @@
+package transfer
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/store/storeconf"
+)
+
+// When several sites need copies, a source supplies one at a time. They would otherwise share its link and finish
+// together, and the cluster would have a single copy until then. The first to finish is a source for the rest.
+//
+// A site is whole only when all its stores are, so all sources should choose the same site. They do not talk to each
+// other. Each applies the same rule to about the same facts, and rounds those so coarsely that small differences
+// do not count. A wrong choice only costs time. Among the sites that are asking, the rule keeps:
+//
+//  1. those that no other site is supplying, if there are any;
+//  2. of these, those that are not far slower than the rest, so that a thin link holds up nobody;
+//  3. of these, those that have about the least work left;
+//  4. of these, the first by name.
+//
+// journal/regrowth.md has the alternatives and the measurements.
+
+const (
+	// wholeWork is the work for a partition that must be copied. An inherited one counts as 1.
+	wholeWork = 16
+	// A site is far slower than another if it takes so many times as long.
+	farSlower = 3
+	// untriedBytesPerSecond is assumed of a site that has not had a turn yet.
+	untriedBytesPerSecond = 96 << 20
+	// A site's speed is not held against it if it will be done within so many trials.
+	trialsToFinish = 10
+)
+
+// A need is what a store tells a source of its whole copy, with each request.
+type need struct {
+	work     uint64 // that is left, among the partitions that the source offers. Zero asks for no turn.
+	supplied bool   // another site is sending to it
+}
+
+// turns is safe for concurrent use.
+type turns struct {
+	tuning storeconf.Tuning
+
+	mu     sync.Mutex
+	claims map[string]*claim // by site
+	holder string
+	asOf   time.Duration // the time up to which the holder has been charged
+}
+
+// A claim is what a source knows of one site that wants its data.
+type claim struct {
+	needs   map[cluster.Process]heardNeed
+	sending int           // requests that are being answered
+	seenAt  time.Duration // of the last request or chunk
+
+	// While it has had the turn:
+	held       time.Duration
+	bytes      uint64 // read for it, whether or not they had to be sent
+	partitions uint64
+}
+
+type heardNeed struct {
+	need
+	at time.Duration
+}
+
+// trial is how long a site must have had the turn for its speed to be known.
+func (t *turns) trial() time.Duration { return t.tuning.CopyRound / 5 }
+
+// ask notes a request, and returns the site whose turn it is. If that is the asker's, end must be called later.
+func (t *turns) ask(now time.Duration, store cluster.Process, n need) (holder string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.age(now)
+	c := t.claims[store.Place()]
+	if c == nil {
+		c = &claim{needs: map[cluster.Process]heardNeed{}}
+		t.claims[store.Place()] = c
+	}
+	c.needs[store], c.seenAt = heardNeed{n, now}, now
+	if t.holder = t.choose(now); t.holder == store.Place() {
+		c.sending++
+	}
+	return t.holder
+}
+
+// advance notes a chunk of a request that is being answered, and returns the site whose turn it is now.
+func (t *turns) advance(now time.Duration, store cluster.Process, n need, bytes int) (holder string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.age(now)
+	c := t.claims[store.Place()]
+	if latest, ok := c.needs[store]; ok {
+		n = latest.need
+	}
+	c.needs[store], c.seenAt, c.bytes = heardNeed{n, now}, now, c.bytes+uint64(bytes)
+	t.holder = t.choose(now)
+	return t.holder
+}
+
+func (t *turns) end(store cluster.Process, finishedPartition bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	c := t.claims[store.Place()]
+	if c.sending--; finishedPartition {
+		c.partitions++
+	}
+}
+
+// patience is how long a site may be silent and keep its place. One that waits asks again after each CopyRetry.
+func (t *turns) patience(c *claim) time.Duration {
+	if c.sending > 0 {
+		return t.tuning.CopyStall
+	}
+	return 3 * t.tuning.CopyRetry
+}
+
+func (t *turns) age(now time.Duration) {
+	if c := t.claims[t.holder]; c != nil {
+		c.held += max(0, now-t.asOf)
+	}
+	t.asOf = max(t.asOf, now)
+	for site, c := range t.claims {
+		maps.DeleteFunc(c.needs, func(_ cluster.Process, n heardNeed) bool { return now-n.at > t.tuning.CopyStall })
+		if c.sending == 0 && now-c.seenAt > t.tuning.CopyRound {
+			delete(t.claims, site)
+		}
+	}
+}
+
+// choose is called just after a site has been seen, so there is one to choose.
+func (t *turns) choose(now time.Duration) string {
+	sites := slices.Sorted(maps.Keys(t.claims))
+	keep := func(wanted func(*claim) bool) {
+		if rest := slices.DeleteFunc(slices.Clone(sites), func(site string) bool { return !wanted(t.claims[site]) }); len(rest) > 0 {
+			sites = rest
+		}
+	}
+	keep(func(c *claim) bool { return now-c.seenAt <= t.patience(c) })
+	keep(func(c *claim) bool { return !c.isSupplied() })
+
+	var fastest float64
+	for _, site := range sites {
+		fastest = max(fastest, t.bytesPerSecond(t.claims[site]))
+	}
+	keep(func(c *claim) bool {
+		nearlyDone := c.held.Seconds()*float64(c.work()) <= trialsToFinish*t.trial().Seconds()*float64(c.partitions*wholeWork)
+		return c.held < t.trial() || nearlyDone || farSlower*t.bytesPerSecond(c) >= fastest
+	})
+
+	least := t.claims[sites[0]].work()
+	for _, site := range sites {
+		least = min(least, t.claims[site].work())
+	}
+	keep(func(c *claim) bool { return c.work() <= least+least/8 })
+	return sites[0]
+}
+
+func (t *turns) bytesPerSecond(c *claim) float64 {
+	if c.held < t.trial() {
+		return untriedBytesPerSecond
+	}
+	return float64(c.bytes) / c.held.Seconds()
+}
+
+func (c *claim) work() (sum uint64) {
+	for _, n := range c.needs {
+		sum += n.work
+	}
+	return sum
+}
+
+func (c *claim) isSupplied() bool {
+	for _, n := range c.needs {
+		if !n.supplied {
+			return false
+		}
+	}
+	return true
+}
+
+// A turnError is the refusal of a source that is supplying another site, whose name it is. It is no failure.
+type turnError string
+
+const turnErrorPrefix = "it is first supplying "
+
+func (site turnError) Error() string { return turnErrorPrefix + string(site) }
