@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"holdout/internal/api/logapi"
+	"holdout/internal/api/storeapi"
 	"holdout/internal/cluster"
 	"holdout/internal/wire"
 )
@@ -12,6 +13,7 @@ import (
 // Copying is the progress of a rebuild, or of a move of partitions.
 type Copying struct {
 	wire.Arrival
+	storeapi.CatchUp
 	SecondsLeft float64           `json:"seconds_left"` // zero while there is no rate to go by
 	Sources     []cluster.Process `json:"sources,omitempty"`
 	HeldUp      string            `json:"held_up,omitempty"` // why nothing is arriving
@@ -23,7 +25,7 @@ func (a answers) copying(name cluster.Process, view *logapi.Status) *Copying {
 	var c Copying
 	own := a.stores[name]
 	if own != nil {
-		c = Copying{Arrival: own.Arrival, Sources: own.Sources, HeldUp: own.HeldUp}
+		c = Copying{Arrival: own.Arrival, CatchUp: own.CatchUp, Sources: own.Sources, HeldUp: own.HeldUp}
 	}
 	for _, move := range view.Moves {
 		if move.Store == name && move.Coming > c.Partitions {
@@ -33,7 +35,7 @@ func (a answers) copying(name cluster.Process, view *logapi.Status) *Copying {
 			}
 		}
 	}
-	if c.Partitions == 0 {
+	if c.Partitions == 0 && !c.Verifying {
 		return nil
 	}
 	c.SecondsLeft = c.Left().Seconds()
@@ -46,10 +48,17 @@ func (c Copying) String() string {
 	switch {
 	case c.HeldUp != "":
 		return waiting + ", but " + c.HeldUp
+	case c.Partitions == 0 && c.Verifying:
+		return "caught up, and checking its old files"
+	case c.WaitingBehind != "":
+		return waiting + ", once " + c.WaitingBehind + " has its copy"
 	case c.TotalBytes == 0:
 		return waiting
 	}
 	progress := fmt.Sprintf("%d%% of %s", min(99, 100*c.DoneBytes/c.TotalBytes), size(c.TotalBytes))
+	if c.ByDifference {
+		progress += " of changes"
+	}
 	if c.SecondsLeft == 0 {
 		return progress + ", " + waiting
 	}

@@ -65,7 +65,10 @@ function progress(stores) {
   const sum = field => stores.reduce((total, store) => total + store.copying[field], 0);
   const share = Math.min(0.99, sum("done_bytes") / Math.max(1, sum("total_bytes")));
   const left = stores.every(store => store.copying.seconds_left > 0) && Math.max(...stores.map(store => store.copying.seconds_left));
-  const verb = stores.some(store => store.state === "rebuilding") ? "rebuilding" : "moving";
+  const behind = stores.every(store => store.copying.waiting_behind) && stores[0].copying.waiting_behind;
+  const verb = behind ? `waiting for ${behind}`
+    : stores.some(store => store.copying.by_difference) ? "catching up"
+    : stores.some(store => store.state === "rebuilding") ? "rebuilding" : "moving";
   return h("div.copying", h("progress", { value: share }), h("p", verb, " ", h("span", left ? `${span(left)} left` : `${Math.floor(100 * share)}%`)));
 }
 
