@@ -27,16 +27,23 @@ type Cost struct {
 // Cost takes time in proportion to the number of keys.
 func (c Command) Cost() Cost {
 	cost := Cost{Fixed: c.Size()}
+	if code := c.code(); code.ofMoney() && code != opPostRefund { // these have no surcharge and read no value, so they need not be unpacked
+		cost.Fixed += costOfKeys(listAt(c.body[2:]).left)
+		return cost
+	}
 	c.eachPart(func(o operation) {
 		keys := o.keys.left
 		if o.watchesAccounts() {
 			keys *= 2
 		}
-		cost.Fixed += CommandCost*(1+max(keys-usualKeys, 0)) + keyCost*keys + o.surcharge()
+		cost.Fixed += costOfKeys(keys) + o.surcharge()
 		cost.Values += o.valuesRead()
 	})
 	return cost
 }
+
+// costOfKeys is the charge for a command with so many keys.
+func costOfKeys(keys int) int { return CommandCost*(1+max(keys-usualKeys, 0)) + keyCost*keys }
 
 // eachPart visits the command and, if it is a transaction, the commands in it.
 func (c Command) eachPart(visit func(operation)) {

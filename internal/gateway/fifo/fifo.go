@@ -15,12 +15,15 @@ func (q *Queue[T]) At(number uint64) *T { return &q.ring[number&uint64(len(q.rin
 
 func (q *Queue[T]) First() *T { return q.At(q.Head) }
 
-func (q *Queue[T]) Push(item T) {
+func (q *Queue[T]) Push(item T) { *q.PushZero() = item }
+
+// PushZero pushes the zero value, for the caller to fill in. That spares a large item its copies.
+func (q *Queue[T]) PushZero() *T {
 	if q.Len() == len(q.ring) {
 		q.Resize(max(1, 2*len(q.ring)))
 	}
-	*q.At(q.Tail) = item
 	q.Tail++
+	return q.At(q.Tail - 1)
 }
 
 func (q *Queue[T]) Pop() {
@@ -31,10 +34,13 @@ func (q *Queue[T]) Pop() {
 
 // Take pops n items into a slice of their own.
 func (q *Queue[T]) Take(n int) []T {
-	items := make([]T, n)
-	for i := range items {
-		items[i] = *q.First()
-		q.Pop()
+	items := make([]T, 0, n)
+	for len(items) < n { // twice if they wrap around
+		from := int(q.Head & uint64(len(q.ring)-1))
+		part := q.ring[from:min(from+n-len(items), len(q.ring))]
+		items = append(items, part...)
+		clear(part)
+		q.Head += uint64(len(part))
 	}
 	return items
 }

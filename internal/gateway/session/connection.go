@@ -223,12 +223,12 @@ func (c *connection) excuse(since time.Duration) {
 }
 
 // answer stages the request whose reply is that of the present command.
-func (c *connection) answer(r Request) {
+func (c *connection) answer(r *Request) {
 	r.Answers = c.handled + 1
 	c.stage(r)
 }
 
-func (c *connection) stage(r Request) {
+func (c *connection) stage(r *Request) {
 	r.Deadline, r.Pauses = min(c.arrived+c.service.Limits.Deadline, c.came+c.service.Limits.LongestWait), c.pauses
 	r.Came = c.dates.ofCommand(c.commands.Unparsed(), c.came)
 	if c.unblocked > 0 { // the command that blocked begins anew
@@ -237,7 +237,7 @@ func (c *connection) stage(r Request) {
 	if r.Text != nil {
 		c.unpaid += engine.CommandCost + c.unparsed + len(r.Text) - r.discount
 	}
-	c.staged, c.unparsed = AppendRequests(c.staged, r), 0
+	c.staged, c.unparsed = append(withRoom(c.staged, 1), *r), 0
 	c.count++
 	if c.stagedBytes += r.Memory(); int64(c.stagedBytes) > c.pipeline.Allowance() {
 		c.submit()

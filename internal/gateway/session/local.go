@@ -65,9 +65,19 @@ func init() {
 		{name: "punsubscribe", arity: -1, act: (*session).subscribe},
 		{name: "quit", arity: -1, act: (*session).leave},
 	}
+	for _, c := range localCommands {
+		localLengths[c.name[0]%32] |= 1 << len(c.name)
+	}
 }
 
+// localLengths has, for each first letter, a bit for the length of each name in localCommands.
+// It tells of most other commands at once that they are not among those.
+var localLengths [32]uint64
+
 func findLocal(name []byte) (*localCommand, bool) {
+	if len(name) == 0 || localLengths[name[0]%32]>>len(name)&1 == 0 {
+		return nil, false
+	}
 	for i := range localCommands {
 		if c := &localCommands[i]; len(name) == len(c.name) && bytes.EqualFold(name, []byte(c.name)) {
 			return c, true

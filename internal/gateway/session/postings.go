@@ -44,10 +44,10 @@ func (s feedClient) Answer(text []byte) {
 	s.settleMemory() // the pipeline counts it from here on
 	c := s.connection
 	if len(text) <= upstream.LargeReplyBytes {
-		c.answer(Request{Text: text, FromCache: true, Bytes: len(text), discount: len(text) - len(text)/renderedPerCharged})
+		c.answer(&Request{Text: text, FromCache: true, Bytes: len(text), discount: len(text) - len(text)/renderedPerCharged})
 		return
 	}
-	c.answer(Request{Text: text, FromCache: true, Bytes: len(text), discount: len(text)})
+	c.answer(&Request{Text: text, FromCache: true, Bytes: len(text), discount: len(text)})
 	c.submit() // the client parses the reply while its connection pays
 	since := c.clock.Monotonic()
 	c.pipeline.PayForFeedReply(len(text))
@@ -58,13 +58,13 @@ func (s feedClient) Forward(q *upstream.PostingQuery) {
 	s.settleMemory()
 	call := q.Call()
 	call.Local = q.Statement && s.mayReadLocally()
-	s.connection.answer(Request{Call: call})
+	s.connection.answer(&Request{Call: call})
 }
 
 func (s feedClient) Ask(q *upstream.PostingQuery) (refusal []byte) {
 	s.settleMemory()
 	call, number := q.Call(), s.connection.count
-	s.connection.stage(Request{Call: call})
+	s.connection.stage(&Request{Call: call})
 	s.connection.await(number)
 	return call.Page.Refusal
 }

@@ -42,12 +42,17 @@ var longLists sync.Pool // of *[]Request
 
 // AppendRequests is append for a list that goes to Emptied afterwards.
 func AppendRequests(list []Request, more ...Request) []Request {
-	if cap(list) <= keptRequests && len(list)+len(more) > keptRequests {
+	return append(withRoom(list, len(more)), more...)
+}
+
+// withRoom moves a list to a borrowed one if so many more requests would make it long.
+func withRoom(list []Request, more int) []Request {
+	if cap(list) <= keptRequests && len(list)+more > keptRequests {
 		if long, ok := longLists.Get().(*[]Request); ok {
-			list = append(*long, list...)
+			return append(*long, list...)
 		}
 	}
-	return append(list, more...)
+	return list
 }
 
 // Emptied returns what is to be kept of a list whose requests have been passed on.

@@ -56,7 +56,7 @@ func (s *session) fetchPage(from uint64, options engine.Scan, quiet bool) *wire.
 		return nil
 	}
 	asked, number := &upstream.PageQuery{Scan: wire.Scan{From: from, Limit: options.Count, Accounts: options.Accounts}}, s.connection.count
-	s.connection.stage(Request{Call: upstream.Call{Page: asked, Cost: engine.Cost{Fixed: options.Cost()}}})
+	s.connection.stage(&Request{Call: upstream.Call{Page: asked, Cost: engine.Cost{Fixed: options.Cost()}}})
 	s.connection.await(number)
 	if asked.Refusal == nil {
 		if asked.Answer != nil {

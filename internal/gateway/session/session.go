@@ -102,7 +102,11 @@ func (s *share) set(bytes, limit, shards int) bool {
 }
 
 // settleMemory gives back what reading the last command took.
-func (s *session) settleMemory() { s.charge(s.transaction.memory()) }
+func (s *session) settleMemory() {
+	if bytes := s.transaction.memory(); bytes > 0 || s.modest.bytes > 0 {
+		s.charge(bytes)
+	}
+}
 
 func (s *session) close() {
 	s.endAnnouncements()
@@ -169,7 +173,7 @@ func (s *session) forward(command engine.Command, render func([]byte, engine.Rep
 		return
 	}
 	local := s.mayReadLocally() && command.MayBeLocal()
-	s.connection.answer(Request{Call: upstream.Call{Command: command, Write: !command.ReadOnly(), Local: local, Cost: command.Cost()}, Render: render, Version: s.version, Bytes: command.Size()})
+	s.connection.answer(&Request{Call: upstream.Call{Command: command, Write: !command.ReadOnly(), Local: local, Cost: command.Cost()}, Render: render, Version: s.version, Bytes: command.Size()})
 	if s.tracking.on {
 		s.invalidate(command)
 	}
@@ -178,10 +182,10 @@ func (s *session) forward(command engine.Command, render func([]byte, engine.Rep
 func (s *session) reply(reply engine.Reply) { s.answer(s.version.AppendReply(nil, reply)) }
 
 // answer gives the present command its reply. Each must get exactly one, from here or from forward.
-func (s *session) answer(text []byte) { s.connection.answer(Request{Text: text, Bytes: len(text)}) }
+func (s *session) answer(text []byte) { s.connection.answer(&Request{Text: text, Bytes: len(text)}) }
 
 // follow sends a message behind the present command's reply.
-func (s *session) follow(text []byte) { s.connection.stage(Request{Text: text, Bytes: len(text)}) }
+func (s *session) follow(text []byte) { s.connection.stage(&Request{Text: text, Bytes: len(text)}) }
 
 // reject answers a command that could not even be queued, which dooms an open MULTI.
 func (s *session) reject(text string) {
