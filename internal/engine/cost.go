@@ -16,6 +16,8 @@ const (
 	keyCost     = 32
 	// Each key beyond a transfer's three is as much work as a command of its own.
 	usualKeys = 3
+	// NameCost is the most that one more name adds to the cost of a command, besides its own bytes.
+	NameCost = CommandCost + keyCost + 3
 )
 
 // Cost is the part of a command's cost that shows in the command.

@@ -108,10 +108,12 @@ func (r Reply) Longest() int {
 const itemBytes = 64
 
 // Memory is what the reply keeps until it is rendered. For one of many short items that is several times its Size.
-func (r Reply) Memory() int {
+func (r Reply) Memory() int { return r.memory() }
+
+func (r *Reply) memory() int {
 	bytes := replyOverhead + len(r.Text)
 	for i := range r.Items {
-		bytes += itemBytes - replyOverhead + r.Items[i].Memory()
+		bytes += itemBytes - replyOverhead + r.Items[i].memory()
 	}
 	return bytes
 }

@@ -61,7 +61,7 @@ func (q *admissionQueue) pass(p *pipeline, r *request) bool {
 	case r.admitted:
 	case q.shed(p, r, p.profile.Class()):
 	case p.turn > 0 && p.turnAt == q:
-		p.turn--
+		p.turn -= r.Commands()
 		r.admitted = true
 	case q.waiting.Empty() && q.hasRoom():
 		r.admitted = true
@@ -79,7 +79,7 @@ func (q *admissionQueue) shed(p *pipeline, r *request, class admission.Class) bo
 	if class == admission.Retrying {
 		q.shard.timeouts.Prolong(q.shard.now)
 	}
-	q.shard.counts.Overloaded++
+	q.shard.counts.Overloaded += uint64(r.Commands())
 	q.shard.noteFailure(r, "it is overloaded")
 	if p.refuse(r, q.refusal()); p.deep() {
 		p.oweForRefusal(r)
@@ -130,16 +130,16 @@ func (p *pipeline) setWait(to wait) {
 	}
 }
 
-// serve fills the room in the window.
+// serve fills the room in the window. A merged request may take a connection beyond its turn, and its next turns are then shorter by as much.
 func (q *admissionQueue) serve() {
 	for !q.waiting.Empty() && q.hasRoom() {
 		flow := q.waiting.Next()
 		for left := turnCommands; left > 0 && !flow.Empty(); {
 			p := q.nextOf(flow, left)
 			p.setWait(wait{})
-			p.turnAt, p.turn = q, left
+			p.turnAt, p.turn = q, left-p.overrun
 			p.advance()
-			left, p.turn = min(p.turn, left-1), 0
+			left, p.turn, p.overrun = min(p.turn, left-1), 0, max(-p.turn, 0)
 		}
 	}
 }

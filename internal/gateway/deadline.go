@@ -25,7 +25,7 @@ func (p *pipeline) expire() {
 	for p.settle(); p.requests.Len() > 0; {
 		switch r := p.requests.First(); {
 		case p.cancelled(r):
-			p.shard.counts.Deserted++
+			p.shard.counts.Deserted += uint64(r.Commands())
 			p.fail(r, "the client closed the connection while the command waited")
 		case p.shard.late(r):
 			p.giveUp(r, p.whyLate(r))
@@ -64,7 +64,7 @@ func (p *pipeline) giveUp(r *request, reason string) {
 	if r.Write && r.Sent {
 		p.shard.counts.Unknown++
 	} else {
-		p.shard.counts.Unavailable++
+		p.shard.counts.Unavailable += uint64(r.Commands())
 	}
 	p.fail(r, reason)
 }
@@ -101,7 +101,7 @@ func (p *pipeline) whyLate(late *request) string {
 
 // tooLate is the refusal for a request whose time was over before it was read.
 func (sh *shard) tooLate(asked *request) []byte {
-	sh.counts.Unavailable++
+	sh.counts.Unavailable += uint64(asked.Commands())
 	if sh.stale(asked) {
 		return refusalStale
 	}

@@ -13,7 +13,7 @@ import (
 
 // handOver gives the next request to a path.
 func (p *pipeline) handOver(r *request, to path) {
-	to.Add(upstream.Ticket{Connection: p, Number: p.next, Epoch: p.epoch, Write: r.Write, Large: r.Price.Bytes > ordinaryBytes, Alone: p.alone()})
+	to.Add(upstream.Ticket{Connection: p, Number: p.next, Epoch: p.epoch, Write: r.Write, Large: r.Price.Bytes > ordinaryBytes, Alone: p.alone(), Merged: r.Merged})
 	p.shard.Wake()
 	p.next++
 }

@@ -80,4 +80,5 @@ func (sh *shard) timeAnswer(answered *request) {
 		meter = &sh.writeLatency
 	}
 	meter.observe(sh.now - answered.Came)
+	meter.run += uint64(answered.Merged)
 }

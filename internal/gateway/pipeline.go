@@ -39,6 +39,8 @@ type pipeline struct {
 	next     uint64              // the first request that is not on its way
 	epoch    uint32              // counts rewinds
 
+	unanswered int // the client's commands that the requests stand for
+
 	inHeavy     bool   // its tickets are in the heavy stream
 	chain       uint64 // of those, since any may be deferred: see engine.Command.Chained
 	turns       upstream.Turns
@@ -84,6 +86,7 @@ type pipeline struct {
 	stoppedAt *admissionQueue // during advance: where the next request has to queue
 	turnAt    *admissionQueue // and where it may pass, with so many commands
 	turn      int
+	overrun   int // by how many commands it went beyond its last turn
 
 	staging     staging
 	sender      sender
@@ -109,7 +112,7 @@ func (p *pipeline) advance() {
 	p.sendReplies()
 	full := !p.ended && !p.hasRoom()
 	p.staging.setClosed(full)
-	p.profile.HoldBack(full, p.requests.Len(), p.shard.now)
+	p.profile.HoldBack(full, p.unanswered, p.shard.now)
 	p.noteSpare()
 	p.noteOverdraft()
 	p.setTimer()
@@ -123,7 +126,7 @@ func (p *pipeline) dispatch(r *request) bool {
 		return true
 	}
 	if p.client != session.Present {
-		p.shard.counts.Deserted++
+		p.shard.counts.Deserted += uint64(r.Commands())
 		p.refuse(r, refusalGone)
 		return true
 	}
@@ -293,8 +296,9 @@ func (p *pipeline) answer(r *request) {
 	}
 	p.dropReply(r)
 	p.hold(-r.Memory())
+	p.unanswered -= r.Commands()
+	p.shard.waiting -= r.Commands()
 	p.requests.Pop()
 	p.next = max(p.next, p.requests.Head)
 	p.progressed = p.shard.now
-	p.shard.waiting--
 }

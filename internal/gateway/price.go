@@ -18,7 +18,7 @@ import (
 // The heavy paths have a lane, a stream, a queue at the leader and a worker at each store to themselves.
 const (
 	freeBytes     = 512
-	ordinaryBytes = 2 << 10
+	ordinaryBytes = upstream.OrdinaryBytes
 
 	// The lengths of stored values are guessed from the connection's recent ones. A guess
 	// that is too low costs that connection a round trip, and one too high some of its share.
@@ -65,7 +65,7 @@ func (p *pipeline) pay(r *request, streamed bool) bool {
 	if streamed {
 		kind, q = admission.OrdinaryWrites, p.shard.writeQueue
 	}
-	if p.pipelines = p.pipelines || p.requests.Len() > 1; r.Price.Free && !p.pipelines {
+	if p.pipelines = p.pipelines || p.unanswered > 1; r.Price.Free && !p.pipelines {
 		p.countUnpipelined(kind, r.Price.Bytes)
 	}
 	if !r.Price.Free {

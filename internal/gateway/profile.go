@@ -16,7 +16,7 @@ const (
 	muchUnread = 32 << 10
 )
 
-func (p *pipeline) deep() bool { return p.requests.Len() >= admission.DeepPipeline }
+func (p *pipeline) deep() bool { return p.unanswered >= admission.DeepPipeline }
 
 // noteArrival comes before the requests are admitted.
 func (p *pipeline) noteArrival(requests []session.Request) {
@@ -24,15 +24,19 @@ func (p *pipeline) noteArrival(requests []session.Request) {
 	if p.requests.Tail == 0 {
 		p.profile.Inherit(p.hostUsage.closes, now)
 	}
-	unread, size := int(p.staging.unread.Load()), last.Bytes+framingBytes // the last stands for all
+	commands := 0
+	for i := range requests {
+		commands += requests[i].Commands()
+	}
+	unread, size := int(p.staging.unread.Load()), last.Bytes/last.Commands()+framingBytes // the last stands for all
 	p.profile.Arrive(admission.Arrival{
 		Came:         last.Came,
-		Commands:     len(requests),
+		Commands:     commands,
 		CommandBytes: size,
 		UnreadCame:   time.Duration(p.staging.unreadCame.Load()),
 		Idle:         p.requests.Len() == 0 && requests[0].Came >= p.progressed,
 		Waiting:      p.next < p.requests.Tail || unread > muchUnread,
-		Unanswered:   p.requests.Len() + len(requests),
+		Unanswered:   p.unanswered + commands,
 		Unread:       unread / size,
 	}, now)
 }

@@ -94,3 +94,21 @@ func FuzzCuts(f *testing.F) {
 		}
 	})
 }
+
+// A command that comes a byte at a time is never whole in the buffer, so it goes through the general parser.
+func FuzzBothParsersAgree(f *testing.F) {
+	for at := range setOfACommand {
+		for _, other := range []string{"", "\r", "\n", "$", "*", "-", "0", "9", "000000"} {
+			f.Add(setOfACommand[:at] + other + setOfACommand[at+1:] + setOfACommand)
+		}
+	}
+	f.Fuzz(func(t *testing.T, input string) {
+		cuts := make([]int, len(input))
+		for i := range cuts {
+			cuts[i] = i
+		}
+		if got, want := readInPieces(input), readInPieces(input, cuts...); !slices.Equal(got, want) {
+			t.Fatalf("got %q, want %q", got, want)
+		}
+	})
+}

@@ -33,7 +33,7 @@ func (v Version) AppendReply(b []byte, r engine.Reply) []byte {
 	case engine.KindBulk:
 		return AppendBulk(b, r.Text)
 	case engine.KindArray, engine.KindMap:
-		return v.appendItems(b, r)
+		return v.AppendItems(v.appendCount(b, r), r.Items)
 	}
 	panic(fmt.Sprintf("resp: a reply of unknown kind %d", r.Kind))
 }
@@ -74,10 +74,19 @@ func (v Version) appendCount(b []byte, r engine.Reply) []byte {
 	return AppendArray(b, len(r.Items))
 }
 
-func (v Version) appendItems(b []byte, r engine.Reply) []byte {
-	b = v.appendCount(b, r)
-	for _, item := range r.Items {
-		b = v.AppendReply(b, item)
+// AppendItems appends replies one after another. It spells the usual kinds itself, so as not to copy each item for a call.
+func (v Version) AppendItems(b []byte, items []engine.Reply) []byte {
+	for i := range items {
+		switch item := &items[i]; item.Kind {
+		case engine.KindInteger:
+			b = appendNumber(b, ':', item.Int)
+		case engine.KindBulk:
+			b = AppendBulk(b, item.Text)
+		case engine.KindArray:
+			b = v.AppendItems(AppendArray(b, len(item.Items)), item.Items)
+		default:
+			b = v.AppendReply(b, *item)
+		}
 	}
 	return b
 }

@@ -89,6 +89,7 @@ func (c *connection) serve() {
 		c.suspender.Suspend(c.resume)
 		return
 	}
+	c.session.stageBalances()
 	c.session.close()
 	c.submit()
 	delivered := c.pipeline.End(c.client)
@@ -120,6 +121,12 @@ func (c *connection) readCommands(s *session) (more bool) {
 	for reader := c.commands; !s.quit && !c.pipeline.IsReset(); {
 		c.between = !reader.Buffered()
 		args, err := reader.Read()
+		if err == nil && s.mergeBalance(args) {
+			c.handled++
+			s.settleMemory()
+			continue
+		}
+		s.stageBalances()
 		if c.pipeline.OneAtATime() && c.count > 0 && (err == nil || resp.Skips(err)) {
 			c.await(c.count - 1)
 		}
@@ -149,6 +156,7 @@ func (c *connection) readCommands(s *session) (more bool) {
 // Read is what the parser calls when it runs out of input: the moment to pass
 // on what it has, since the client may send no more until that is answered.
 func (c *connection) Read(p []byte) (int, error) {
+	c.session.stageBalances()
 	if c.submit(); c.unparsed >= c.slice {
 		c.unpaid, c.unparsed = c.unpaid+c.unparsed, 0
 		c.payUp()
@@ -229,8 +237,13 @@ func (c *connection) answer(r *Request) {
 }
 
 func (c *connection) stage(r *Request) {
-	r.Deadline, r.Pauses = min(c.arrived+c.service.Limits.Deadline, c.came+c.service.Limits.LongestWait), c.pauses
 	r.Came = c.dates.ofCommand(c.commands.Unparsed(), c.came)
+	c.stageDated(r)
+}
+
+// stageDated is stage for a request whose Came is set.
+func (c *connection) stageDated(r *Request) {
+	r.Deadline, r.Pauses = min(c.arrived+c.service.Limits.Deadline, c.came+c.service.Limits.LongestWait), c.pauses
 	if c.unblocked > 0 { // the command that blocked begins anew
 		r.Deadline, r.Came = c.unblocked+c.service.Limits.Deadline, c.unblocked
 	}

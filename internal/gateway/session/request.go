@@ -15,8 +15,8 @@ type Request struct {
 	upstream.Call
 	Text []byte // the finished reply to a command that needs no cluster
 
-	// Answers is the number of the client's command that this is the reply to, from 1. It is zero for
-	// a page, which its session answers for, and for a message that the client did not ask for.
+	// Answers is the number of the client's command that this is the reply to, from 1, or of the last if it stands for several.
+	// It is zero for a page, which its session answers for, and for a message that the client did not ask for.
 	Answers uint64
 
 	// render, if set, replaces the plain rendering of the command's reply.
@@ -33,7 +33,7 @@ type Request struct {
 const RequestBytes = 400
 
 // Memory is what the request is counted as while it waits.
-func (r *Request) Memory() int { return RequestBytes + r.Bytes }
+func (r *Request) Memory() int { return r.Commands()*RequestBytes + r.Bytes }
 
 // A connection keeps a list for keptRequests. Longer ones are borrowed, or each that has had a burst would keep hundreds of KiB.
 const keptRequests = 4

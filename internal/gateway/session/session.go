@@ -8,7 +8,6 @@ import (
 	"holdout/internal/api/gatewayapi"
 	"holdout/internal/engine"
 	"holdout/internal/gateway/admission"
-	"holdout/internal/gateway/upstream"
 	"holdout/internal/resp"
 )
 
@@ -39,6 +38,7 @@ type session struct {
 	localReader bool              // it counts in Service.LocalReaders
 
 	transaction   transaction
+	balances      balances
 	large, modest share // of the server's memory for assembling
 }
 
@@ -172,11 +172,17 @@ func (s *session) forward(command engine.Command, render func([]byte, engine.Rep
 		s.reply(reply)
 		return
 	}
-	local := s.mayReadLocally() && command.MayBeLocal()
-	s.connection.answer(&Request{Call: upstream.Call{Command: command, Write: !command.ReadOnly(), Local: local, Cost: command.Cost()}, Render: render, Version: s.version, Bytes: command.Size()})
+	r := s.requestFor(command, render)
+	s.connection.answer(&r)
 	if s.tracking.on {
 		s.invalidate(command)
 	}
+}
+
+func (s *session) requestFor(command engine.Command, render func([]byte, engine.Reply) []byte) (r Request) {
+	r.Command, r.Write, r.Cost, r.Bytes = command, !command.ReadOnly(), command.Cost(), command.Size()
+	r.Local, r.Render, r.Version = s.mayReadLocally() && command.MayBeLocal(), render, s.version
+	return r
 }
 
 func (s *session) reply(reply engine.Reply) { s.answer(s.version.AppendReply(nil, reply)) }

@@ -22,6 +22,7 @@ const (
 // their reads and dispatch them afresh, which keeps them in order.
 type attempt struct {
 	tickets    []Ticket
+	reads      int              // of clients, that those stand for
 	commands   []engine.Command // one for each ticket; nil for a page
 	records    *engine.Table    // nil for a page
 	term       logpos.Term
@@ -147,12 +148,12 @@ func (s *Reads) evaluate(a *attempt) {
 	s.roundTrip.observe(s.router.now() - a.sentAt)
 	// A round waits in no queue of reads. When it takes longer, a voter has died, and holding reads back would not help.
 	s.Delay.Observe(a.fetchedIn, s.router.now())
-	s.Window.Observe(len(a.tickets), a.fetchedIn, s.router.now())
+	s.Window.Observe(a.reads, a.fetchedIn, s.router.now())
 	s.failure = ""
 	a.evaluating = true
 	s.router.answered.note(a.position())
 	if s.local != nil {
-		s.router.counts.LocalReads += uint64(len(a.tickets))
+		s.router.counts.LocalReads += uint64(a.reads)
 	}
 	if a.postings {
 		s.evaluatePostings(a)
@@ -161,7 +162,7 @@ func (s *Reads) evaluate(a *attempt) {
 	commands, records, last, replies := a.commands, a.records, a.last, make([]engine.Reply, len(a.tickets))
 	presents, fetched := a.presents(), a.fetched
 	var outdated []int
-	s.aside(last.ID, s.heavy || len(commands) >= manyReads, func() {
+	s.aside(last.ID, s.heavy || a.reads >= manyReads, func() {
 		if records == nil && engine.PageOutdated(last.Keys, last.Values, last.Time, presents[0]) {
 			outdated = []int{0}
 		}
@@ -266,6 +267,6 @@ func (s *Reads) retry(a *attempt, timeouts int) {
 }
 
 func (s *Reads) end(a *attempt) {
-	s.commands, s.bytes = s.commands-len(a.tickets), s.bytes-a.bytes
+	s.commands, s.bytes = s.commands-a.reads, s.bytes-a.bytes
 	*a = attempt{}
 }

@@ -18,7 +18,8 @@ type Call struct {
 	Write         bool
 	Local         bool // it is a read that the nearest site may answer
 	localFailures uint8
-	Sent          bool // a batch that holds it has left the gateway
+	Sent          bool  // a batch that holds it has left the gateway
+	Merged        uint8 // how many of the client's commands it stands for, beyond the first; only reads are merged
 	Deadline      time.Duration
 	Cost          engine.Cost
 	Need          engine.Need // once it has been deferred
@@ -28,6 +29,9 @@ type Call struct {
 	At      logpos.Index // where the read path found the reply
 	present engine.Time  // the earliest that the read path has named for it, or zero: see reads.evaluate
 }
+
+// Commands is how many of the client's commands the call stands for.
+func (r *Call) Commands() int { return 1 + int(r.Merged) }
 
 // FitsLog reports whether a read may travel in the stream, at its present price.
 func (r *Call) FitsLog() bool { return r.Page == nil && r.Price.Bytes <= engine.MaxLogBytes }
@@ -63,12 +67,45 @@ type Ticket struct {
 	Number     uint64
 	Epoch      uint32 // rises whenever the connection takes its calls back
 	Write      bool
-	Large      bool // the call might exhaust a leader: see stream.spareLeader
-	Alone      bool // nothing of the connection comes before the call, and little behind it
+	Large      bool  // the call might exhaust a leader: see stream.spareLeader
+	Alone      bool  // nothing of the connection comes before the call, and little behind it
+	Merged     uint8 // as in the call
 
 	answered bool      // by the stream
 	turn     uint32    // once it has been sent: see Turns
 	original *Original // once retries can join it
+}
+
+// commandsOf counts the clients' commands that some tickets stand for.
+func commandsOf(tickets []Ticket) int {
+	commands := len(tickets)
+	for i := range tickets {
+		commands += int(tickets[i].Merged)
+	}
+	return commands
+}
+
+// line is the tickets that wait to be sent on a path.
+type line struct {
+	fifo.Queue[Ticket]
+	commands int // that they stand for
+}
+
+func (l *line) Push(t Ticket) {
+	l.Queue.Push(t)
+	l.commands += 1 + int(t.Merged)
+}
+
+func (l *line) Pop() {
+	l.commands -= 1 + int(l.First().Merged)
+	l.Queue.Pop()
+}
+
+func (l *line) Take(n int) (tickets []Ticket, commands int) {
+	tickets = l.Queue.Take(n)
+	commands = commandsOf(tickets)
+	l.commands -= commands
+	return tickets, commands
 }
 
 // call is nil once the ticket has lapsed.
@@ -84,7 +121,7 @@ const (
 )
 
 // nextBatch lists the first waiting commands, as many as should travel together.
-func nextBatch(waiting *fifo.Queue[Ticket]) []engine.Command {
+func nextBatch(waiting *line) []engine.Command {
 	commands := make([]engine.Command, 0, min(waiting.Len(), MaxBatchCommands))
 	for n, size := waiting.Head, 0; len(commands) < cap(commands) && size < maxBatchBytes; n++ {
 		t := waiting.At(n)
@@ -105,6 +142,8 @@ const HeavyWindow = 5 * engine.MaxValueBytes / 2
 
 // What is known of the size of a call, in bytes of its price.
 const (
+	// OrdinaryBytes is the most that the budget of ordinary commands pays for.
+	OrdinaryBytes = 2 << 10
 	// HeavyBytes is the most that a light path carries.
 	HeavyBytes = 64 << 10
 	// LeastGuess is the least that is allowed for a stored value of unknown length.

@@ -35,7 +35,7 @@ type Reads struct {
 	local       *LocalReads // nil unless it is one of their paths
 	bytes       int         // the prices of the commands in attempts
 	Delay       admission.DelayMeter
-	waiting     fifo.Queue[Ticket]
+	waiting     line
 	attempts    fifo.Queue[attempt]
 	firstID     uint64 // random, so that an answer meant for an earlier start fits no attempt
 	commands    int    // in attempts
@@ -70,7 +70,7 @@ func (s *Reads) Serving() bool {
 }
 
 // Queued counts the reads that have been added and not answered.
-func (s *Reads) Queued() int { return s.waiting.Len() + s.commands }
+func (s *Reads) Queued() int { return s.waiting.commands + s.commands }
 
 // InFlight counts those of them that have been sent.
 func (s *Reads) InFlight() int { return s.commands }
@@ -116,14 +116,16 @@ func (s *Reads) send() {
 		count = len(commands)
 		refuseDisputed(s.router.Layout.Current(), commands)
 	}
-	a := attempt{tickets: s.waiting.Take(count), commands: commands, term: read.Term, floor: s.router.answered.position(), postings: read.Postings != nil, sentAt: s.router.now()}
+	tickets, reads := s.waiting.Take(count)
+	a := attempt{tickets: tickets, reads: reads, commands: commands, term: read.Term, floor: s.router.answered.position(), postings: read.Postings != nil, sentAt: s.router.now()}
 	timeouts, asked := 0, 0
 	var followed [][]byte
 	for _, t := range a.tickets {
-		followed = append(followed, t.call().Followed...)
+		r := t.call()
+		followed = append(followed, r.Followed...)
 		timeouts = max(timeouts, t.Connection.ReadTimeouts())
-		a.bytes += t.call().Price.Bytes
-		asked += t.call().Cost.Fixed
+		a.bytes += r.Price.Bytes
+		asked += r.Cost.Fixed
 	}
 	s.bytes += a.bytes
 	a.patience = s.roundTrip.patience(timeouts)
@@ -134,7 +136,7 @@ func (s *Reads) send() {
 		a.round = s.ask()
 	}
 	s.attempts.Push(a)
-	s.commands += count
+	s.commands += reads
 
 	var records *engine.Table
 	var frame []byte

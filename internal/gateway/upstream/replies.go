@@ -126,7 +126,7 @@ func (s *Stream) settle(t *Ticket, reply engine.Reply) {
 		turns.taken++
 	}
 	t.answered = true
-	s.commands--
+	s.commands -= 1 + int(t.Merged)
 	t.resolve()
 	if t.original != nil {
 		s.router.conclude(t.original, reply, t.live() && t.Connection.Present())

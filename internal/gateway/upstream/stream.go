@@ -36,7 +36,7 @@ type Stream struct {
 	heavy     bool
 	encoding  bool // see sendNext
 	Delay     admission.DelayMeter
-	waiting   fifo.Queue[Ticket] // never sent
+	waiting   line // never sent
 	Window    admission.Window
 	RoundTrip RoundTrip
 	nonce     uint64 // tells the answer to this registration from those to earlier ones
@@ -109,7 +109,7 @@ func (s *Stream) lane() transport.Lane { return transport.Bulk.Or(s.heavy) }
 func (s *Stream) Serving() bool { return s.open && s.router.leader.takesWrites() }
 
 // Queued counts the commands that have been added and not answered.
-func (s *Stream) Queued() int { return s.waiting.Len() + s.commands }
+func (s *Stream) Queued() int { return s.waiting.commands + s.commands }
 
 // InFlight counts those of them that have been sent.
 func (s *Stream) InFlight() int { return s.commands }
@@ -198,7 +198,8 @@ func (s *Stream) sendFrame(frame []byte, message *wire.Batch) bool {
 	if !s.router.Network.Send(s.router.leader.Log, s.lane(), b.frame) {
 		return false
 	}
-	b.tickets = s.waiting.Take(len(message.Commands))
+	var commands int
+	b.tickets, commands = s.waiting.Take(len(message.Commands))
 	for i, t := range b.tickets {
 		b.tickets[i].turn = t.Connection.Turns(t.Epoch).give()
 		r := t.call()
@@ -210,7 +211,7 @@ func (s *Stream) sendFrame(frame []byte, message *wire.Batch) bool {
 	}
 	s.sent.Push(b)
 	s.proving = b.proves
-	s.again, s.commands, s.bytes = s.sent.Tail, s.commands+len(b.tickets), s.bytes+b.bytes
+	s.again, s.commands, s.bytes = s.sent.Tail, s.commands+commands, s.bytes+b.bytes
 	s.router.counts.Batches++
 	if s.sent.Len() == 1 {
 		s.startWaiting()

@@ -1,0 +1,106 @@
+package gateway
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"holdout/internal/engine"
+	"holdout/internal/gateway/session"
+	"holdout/internal/gateway/upstream"
+	"holdout/internal/wire"
+)
+
+// Sessions merge BALANCE commands that arrive together. However the input is cut and merged, a client must not be able to tell.
+func TestPipelinedBalancesEachGetTheirOwnReply(t *testing.T) {
+	const accounts = 20
+	w := newWorld(t)
+	c, dice := w.connect(), rand.New(rand.NewPCG(1, 2))
+	name := func(n int) string { return fmt.Sprint(strings.Repeat("a", n*n), n) }
+	var commands, replies []string
+	add := func(command, reply string) { commands, replies = append(commands, command), append(replies, reply) }
+	available, missing := slices.Repeat([]int{1000}, accounts), "nil"
+	for n := range accounts {
+		add("OPEN "+name(n)+" 1000", "1")
+	}
+	balance := func() (command, reply string) {
+		var names, items []string
+		for range 1 + dice.IntN(4)*dice.IntN(2) {
+			n := dice.IntN(accounts + 2)
+			if names, items = append(names, name(n)), append(items, missing); n < accounts {
+				items[len(items)-1] = fmt.Sprintf("[%d 0]", available[n])
+			}
+		}
+		return []string{"BALANCE ", "balance "}[dice.IntN(2)] + strings.Join(names, " "), "[" + strings.Join(items, " ") + "]"
+	}
+	for i := range 2000 {
+		switch roll := dice.IntN(100); {
+		case i == 1000:
+			add("HELLO 3", "{server...")
+			missing = "null"
+		case roll == 0 && i > 500: // until then they take the read path
+			available[0], available[1] = available[0]-1, available[1]+1
+			add(fmt.Sprint("TRANSFER id", i, " ", name(0), " ", name(1), " 1"), fmt.Sprint(available[0]))
+		case roll == 1:
+			add("PING", "PONG")
+		case roll == 2:
+			add("BALANCE", "-ERR wrong number...")
+		case roll == 3:
+			command, reply := balance()
+			add("MULTI", "OK")
+			add(command, "QUEUED")
+			add(command, "QUEUED")
+			add("EXEC", "["+reply+" "+reply+"]")
+		default:
+			add(balance())
+		}
+	}
+	c.send(commands[:accounts]...).expect(replies[:accounts]...)
+	for from := accounts; from < len(commands); from += 100 {
+		to := min(from+100, len(commands))
+		c.send(commands[from:to]...).expect(replies[from:to]...)
+	}
+	if counted := w.server.Status().Counts.Commands; counted != uint64(len(commands)) {
+		t.Errorf("%d commands were counted, of %d", counted, len(commands))
+	}
+}
+
+func TestEachOfThePipelinedBalancesIsRefusedAtTheirDeadline(t *testing.T) {
+	const reads = 40
+	w := newWorld(t)
+	w.direct(func(p parcel) fate { return max(every[*wire.Read](drop)(p), every[*wire.Batch](drop)(p)) })
+	c := w.connect().send(append(slices.Repeat([]string{"BALANCE a"}, reads), "PING")...)
+	w.awaitWaiting(reads + 1)
+	w.passDeadline()
+	c.expect(append(slices.Repeat([]string{"-UNAVAILABLE..."}, reads), "PONG")...)
+	if counted := w.server.Status().Counts.Unavailable; counted != reads {
+		t.Errorf("%d refusals were counted, of %d", counted, reads)
+	}
+}
+
+func TestMergingGainsAHostNoLargerShareOfAQueue(t *testing.T) {
+	const merged, room = 14, 3000
+	sh, path := newBareShard(t), &modelPath{leaderless: true}
+	sh.now, sh.readQueue.path = time.Hour, path
+	for kind := range sh.budgets {
+		sh.budgets[kind] = steadyBudget(1e12)
+	}
+	queueUp := func(host byte, beyondFirst uint8) *pipeline {
+		p := &pipeline{shard: sh, host: netip.AddrFrom4([4]byte{10, 0, 0, host}), hostUsage: new(hostUsage)}
+		call := upstream.Call{Command: engine.Constant(engine.OK), Merged: beyondFirst, Deadline: sh.now + sh.deadline}
+		p.admitAll(slices.Repeat([]session.Request{{Call: call, Came: sh.now}}, room))
+		p.advance()
+		return p
+	}
+	merging, plain := queueUp(1, merged-1), queueUp(2, 0)
+	path.leaderless = false
+	sh.readQueue.window.SetSize(room)
+	sh.readQueue.serve()
+	if a, b := int(merging.next)*merged, int(plain.next); a < room/2 || max(a-b, b-a) > merged+turnCommands {
+		t.Errorf("the host that merges has sent %d commands, and the other %d", a, b)
+	}
+}

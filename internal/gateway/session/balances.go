@@ -1,0 +1,108 @@
+package session
+
+import (
+	"bytes"
+	"math/bits"
+	"time"
+
+	"holdout/internal/engine"
+	"holdout/internal/gateway/upstream"
+	"holdout/internal/resp"
+)
+
+// BALANCE commands that follow each other in one read from the socket are merged into one request: a BALANCE of all
+// their accounts, whose reply is cut into theirs. Most of the gateway's work is for each request, so this saves most of it.
+//
+// That is linearizable and keeps the connection's order, because all of them have arrived before any is
+// sent, and all are answered at one position. They share a deadline, and a refusal refuses each of them.
+// The windows, the fair queues and the counters go by Call.Commands, so merging gains a client no share.
+// journal/gateway-cpu.md has the measurements.
+
+// mostMergedAccounts follows from the price: a merged request must still be an ordinary one.
+const mostMergedAccounts = upstream.OrdinaryBytes / engine.NameCost
+
+var balanceName = []byte("balance")
+
+// balances is the BALANCE commands that have been read, and are yet to be staged.
+type balances struct {
+	commands int
+	args     [][]byte // of the merged command, with its name
+	names    []byte   // holds the accounts in args
+	ends     uint32   // has bit n if account n is the last of a command
+	cost     int
+	came     time.Duration
+}
+
+var _ = uint32(1 << mostMergedAccounts) // they fit in ends
+
+// mergeBalance reports whether it has taken a command. If not, the caller must call stageBalances before it handles the command.
+func (s *session) mergeBalance(args [][]byte) bool {
+	c, b := s.connection, &s.balances
+	if len(args) < 2 || len(args[0]) != len(balanceName) || string(args[0]) != "BALANCE" && !bytes.EqualFold(args[0], balanceName) {
+		return false
+	}
+	cost := 0
+	for _, name := range args[1:] {
+		if cost += engine.NameCost + len(name); cost > upstream.OrdinaryBytes/2 || len(name) > engine.MaxNameBytes {
+			return false
+		}
+	}
+	came := c.dates.ofCommand(c.commands.Unparsed(), c.came)
+	if b.cost+cost > upstream.OrdinaryBytes || came != b.came {
+		s.stageBalances()
+	}
+	if b.commands == 0 {
+		if !c.commands.Buffered() || !s.mayMerge() {
+			return false
+		}
+		s.introduce()
+		b.args, b.came = append(b.args, balanceName), came
+	}
+	for _, name := range args[1:] {
+		b.names = append(b.names, name...)
+		b.args = append(b.args, b.names[len(b.names)-len(name):])
+	}
+	b.commands, b.cost = b.commands+1, b.cost+cost
+	b.ends |= 1 << (len(b.args) - 2)
+	return true
+}
+
+// mayMerge reports that handle would do nothing with a BALANCE but forward it.
+// While a partition is disputed, each command must be refused or answered by itself.
+func (s *session) mayMerge() bool {
+	cfg := s.service.Config
+	loggedIn := cfg.Keys == nil || !s.unauthenticated() && cfg.Keys.Users() == s.list
+	return loggedIn && !s.onlyListens() && !s.transaction.open && !s.tracking.on &&
+		!s.connection.pipeline.OneAtATime() && cfg.Layout.Current().Disputed.Len() == 0
+}
+
+// stageBalances makes a request of the commands that mergeBalance has taken, if there are any.
+func (s *session) stageBalances() {
+	c, b := s.connection, &s.balances
+	if b.commands == 0 {
+		return
+	}
+	command, err := engine.Parse(b.args)
+	if err != nil {
+		panic("session: merged BALANCE commands do not parse: " + err.Error())
+	}
+	r := s.requestFor(command, splitBalances(s.version, b.ends))
+	r.Merged, r.Answers, r.Came = uint8(b.commands-1), c.handled, b.came
+	*b = balances{args: b.args[:0], names: b.names[:0]}
+	c.stageDated(&r)
+}
+
+// splitBalances renders the reply to a merged request as the replies to its commands.
+func splitBalances(v resp.Version, ends uint32) func([]byte, engine.Reply) []byte {
+	return func(out []byte, reply engine.Reply) []byte {
+		for left, items := ends, reply.Items; left != 0; {
+			accounts := bits.TrailingZeros32(left) + 1
+			if left >>= accounts; reply.Kind != engine.KindArray {
+				out = v.AppendReply(out, reply)
+				continue
+			}
+			out, items = v.AppendItems(resp.AppendArray(out, accounts), items[:accounts]), items[accounts:]
+		}
+		return out
+	}
+}
