@@ -157,24 +157,36 @@ func (n *Network) Serve(h Handler) {
 	})
 }
 
-// Send queues a frame, and never blocks. The frame must not change afterwards,
+// Send writes or queues a frame, and never blocks. The frame must not change afterwards,
 // but may be sent to others too. It reports false if the frame was not taken:
 // the queue is full, the frame is too large (see calls.go), the cluster has no such
 // process, or the network is closed. True is no promise of delivery.
 func (n *Network) Send(to cluster.Process, lane Lane, frame []byte) bool {
+	s := n.enqueue(to, lane, frame)
+	if s != nil {
+		s.flush()
+	}
+	return s != nil
+}
+
+// enqueue returns the sender that has taken the frame and must be flushed, or nil.
+func (n *Network) enqueue(to cluster.Process, lane Lane, frame []byte) *sender {
 	p := n.peer(to)
 	if p == nil || n.ctx.Err() != nil {
-		return false
+		return nil
 	}
 	if len(frame) > largestFrame(n.self, lane) { // no resending will cure that
 		if n.oversized.due(n.clock.Monotonic(), complainEvery) {
 			n.log.Error("a frame is too large to send, which is a bug", "to", to, "type", frame[0], "bytes", len(frame))
 		}
-		return false
+		return nil
 	}
 	s := &p.out[lane]
 	s.start()
-	return s.queue.push(frame, n.clock.Monotonic())
+	if !s.queue.push(frame, n.clock.Monotonic()) {
+		return nil
+	}
+	return s
 }
 
 // Reset drops all frames of a lane that have yet to cross to a peer, so that later ones need not wait for them.

@@ -17,7 +17,6 @@ const frameOverheadBytes = 64
 // stricter rule would let a stream of small frames starve a large one.
 type queue struct {
 	limitBytes int
-	filled     chan struct{} // signalled when the queue stops being empty
 	taken      atomic.Uint64 // bytes, in all
 
 	mu     sync.Mutex
@@ -30,21 +29,11 @@ type queued struct {
 	since time.Duration
 }
 
-func newQueue(limitBytes int) *queue {
-	return &queue{limitBytes: limitBytes, filled: make(chan struct{}, 1)}
-}
-
 func (q *queue) push(frame []byte, now time.Duration) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.bytes >= q.limitBytes {
 		return false
-	}
-	if len(q.frames) == 0 {
-		select {
-		case q.filled <- struct{}{}:
-		default:
-		}
 	}
 	q.frames = append(q.frames, queued{frame, now})
 	q.bytes += len(frame) + frameOverheadBytes
@@ -60,6 +49,16 @@ func (q *queue) take(batch []queued) []queued {
 		batch = append(batch, q.pop())
 	}
 	return batch
+}
+
+// takeAllIfSmall moves all frames to batch, if they fit one buffer.
+func (q *queue) takeAllIfSmall(batch []queued) (_ []queued, small bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for small = q.bytes <= bufferBytes; small && len(q.frames) > 0; {
+		batch = append(batch, q.pop())
+	}
+	return batch, small
 }
 
 // expire drops the frames queued before a time, and reports whether any are left.

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"sync"
@@ -9,7 +8,6 @@ import (
 	"time"
 
 	"holdout/internal/auth/certs"
-	"holdout/internal/format"
 	"holdout/internal/net/socket"
 )
 
@@ -22,9 +20,11 @@ type sender struct {
 	queue   *queue
 	started sync.Once
 	kept    atomic.Bool
-	current atomic.Pointer[admitted] // set before it takes a frame
-	gap     atomic.Int64             // see Network.Gather
-	pace    time.Time                // no attempt starts before this
+	current atomic.Pointer[admitted]    // set before it takes a frame
+	writer  atomic.Pointer[frameWriter] // nil without a connection
+	wake    chan struct{}               // signalled when frames are left for the pump
+	gap     atomic.Int64                // see Network.Gather
+	pace    time.Time                   // no attempt starts before this
 }
 
 func (s *sender) start() { s.started.Do(func() { s.network.spawn(s.run) }) }
@@ -50,7 +50,7 @@ func (s *sender) awaitNeed() bool {
 			return true
 		}
 		select {
-		case <-s.queue.filled:
+		case <-s.wake:
 		case <-s.peer.ctx.Done():
 		}
 	}
@@ -154,6 +154,10 @@ func (s *sender) reportReached() {
 func (s *sender) pump(to *admitted) *admitted {
 	n, conn := s.network, to.Conn
 	s.current.Store(to)
+	w := newFrameWriter(conn, s.queue, n.layout)
+	s.writer.Store(w)
+	defer s.writer.Store(nil)
+	defer w.end()
 	ctx, hangUp := context.WithCancel(s.peer.ctx)
 	defer hangUp()
 	context.AfterFunc(ctx, func() { conn.Close() })
@@ -162,45 +166,19 @@ func (s *sender) pump(to *admitted) *admitted {
 		awaitSilence(&impatientReader{conn, socket.Reader(conn), n.timing.silence, n.timing.silence})
 	})
 
-	pulseDue, spoke, renewed := n.nextPulse(), false, s.renewal(ctx, conn)
-	// A bufio.Writer keeps its first error, so not every write needs checking.
-	w := bufio.NewWriterSize(socket.Writer(conn), bufferBytes)
-	header := make([]byte, 0, headerBytes)
-	var batch []queued
-	var told format.Version
-	for ctx.Err() == nil {
-		if batch = s.queue.take(batch[:0]); len(batch) > 0 {
-			if active := n.layout.Current().Format; active != told {
-				told = active
-				w.Write(pulse(told))
-			}
-			for _, q := range batch {
-				w.Write(appendHeaderOf(header, q.frame))
-				if _, err := w.Write(q.frame); err != nil {
-					return nil
-				}
-			}
-			clear(batch)
-			spoke = true
-			continue
-		}
-		wrote := w.Buffered() > 0
-		if w.Flush() != nil {
-			return nil
-		}
-		if gap := time.Duration(s.gap.Load()); wrote && gap > 0 {
+	nextPulse, renewed := n.nextPulse(), s.renewal(ctx, conn)
+	for pulseDue := false; ctx.Err() == nil && w.write(pulseDue) == nil; {
+		if gap := time.Duration(s.gap.Load()); gap > 0 {
 			time.Sleep(gap)
 		}
+		pulseDue = false
 		select {
-		case <-s.queue.filled:
-		case <-pulseDue:
-			if !spoke { // frames are signs of life too
-				w.Write(pulse(n.layout.Current().Format))
-			}
-			pulseDue, spoke = n.nextPulse(), false
+		case <-s.wake:
+		case <-nextPulse:
+			nextPulse, pulseDue = n.nextPulse(), true
 		case next := <-renewed:
 			// The receiver hangs up once it has all, so the change loses no frame.
-			if conn.(*secured).CloseWrite() == nil {
+			if w.closeWrite(conn.(*secured)) == nil {
 				<-ctx.Done()
 			}
 			return next
@@ -208,4 +186,18 @@ func (s *sender) pump(to *admitted) *admitted {
 		}
 	}
 	return nil
+}
+
+// flush writes what is queued, on the caller's goroutine if that needs no waiting.
+func (s *sender) flush() {
+	if w := s.writer.Load(); w == nil || s.gap.Load() > 0 || !w.tryWrite() {
+		s.wakePump()
+	}
+}
+
+func (s *sender) wakePump() {
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
 }
