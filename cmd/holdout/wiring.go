@@ -18,6 +18,7 @@ import (
 	"holdout/internal/operator/maintenance"
 	"holdout/internal/operator/reshape"
 	"holdout/internal/process"
+	"holdout/internal/sched"
 	"holdout/internal/store"
 	"holdout/internal/store/storeconf"
 	"holdout/internal/witness"
@@ -25,6 +26,7 @@ import (
 
 // serve runs the server of a process's role, with its admin address, until ctx ends.
 func serve(ctx context.Context, p process.Config) error {
+	sched.UseKernelTimer()
 	switch p.Self.Role() {
 	case cluster.RoleLog:
 		defer runtime.KeepAlive(ballast(256 << 20))

@@ -14,6 +14,7 @@ import (
 	"holdout/internal/net/preauth"
 	"holdout/internal/net/socket"
 	"holdout/internal/resp"
+	"holdout/internal/sched"
 )
 
 // How many new connections, and how many TLS handshakes, pass in one round of a shard: see admission.Quota.
@@ -118,7 +119,7 @@ func (sh *shard) awaitTurn(q *admission.Quota) {
 
 // limitBacklog returns when ctx ends.
 func (s *Server) limitBacklog(ctx context.Context, listener net.Listener) {
-	ticker := time.NewTicker(admission.BacklogEvery)
+	ticker := sched.NewTicker(admission.BacklogEvery)
 	defer ticker.Stop()
 	for b := (admission.AcceptBacklog{}); ; {
 		timingOut := false

@@ -35,9 +35,10 @@ type shard struct {
 	inbox                chan envelope
 	ended                chan struct{} // closed once nothing is taken from the inbox
 	pipelines            pipelineSet
-	work                 chan struct{} // there may be something to flush
-	woken                atomic.Bool   // work has been signalled since the last flush
-	exhausted            atomic.Bool   // see noteExhaustion
+	undelivered          atomic.Int64 // messages that are in the inbox, or on their way in or out
+	busy                 atomic.Bool  // its last round was not a light one
+	woken                atomic.Bool  // work has been signalled since the last flush
+	exhausted            atomic.Bool  // see noteExhaustion
 	intake               intake
 	poller               *socket.Poller // of its clients' connections
 	arrivals, handshakes *admission.Quota
@@ -87,7 +88,6 @@ func newShard(shared *common, logger, leaderLog *slog.Logger, l limits) *shard {
 		common: shared, logger: logger, leaderLog: leaderLog, limits: l,
 		inbox:      make(chan envelope, inboxMessages),
 		ended:      make(chan struct{}),
-		work:       make(chan struct{}, 1),
 		poller:     socket.NewPoller(),
 		arrivals:   admission.NewQuota(mostArrivals, leastArrivals),
 		handshakes: admission.NewQuota(mostHandshakes, leastHandshakes),
@@ -95,6 +95,7 @@ func newShard(shared *common, logger, leaderLog *slog.Logger, l limits) *shard {
 		sharers:    sharers{},
 		pipelines:  pipelineSet{set: map[*pipeline]struct{}{}, hosts: map[netip.Addr]*hostUsage{}},
 	}
+	sh.poller.SignalOn(shared.work)
 	sh.router = upstream.NewRouter(shared.upstream, sh, &sh.counts, logger, leaderLog)
 	sh.router.SetSites(shared.layout.Current().Sites)
 	sh.writeQueue, sh.readQueue = newAdmissionQueue(sh, sh.router.Stream, &sh.router.Stream.Window), newAdmissionQueue(sh, sh.router.Reads, &sh.router.Reads.Window)
@@ -175,10 +176,7 @@ func (sh *shard) touch(p *pipeline) {
 // Wake has the shard flush soon. It needs no mutex.
 func (sh *shard) Wake() {
 	if !sh.woken.Load() && sh.woken.CompareAndSwap(false, true) {
-		select {
-		case sh.work <- struct{}{}:
-		default:
-		}
+		sh.signalWork()
 	}
 }
 

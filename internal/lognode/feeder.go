@@ -11,6 +11,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/format"
 	"holdout/internal/net/transport"
+	"holdout/internal/sched"
 	"holdout/internal/wire"
 )
 
@@ -44,7 +45,7 @@ func (s *Server) runFeed(ctx context.Context, store cluster.Process) error {
 	reported, stop := s.stores.watch(store)
 	defer stop()
 	f := &feed{log: s.log, decoded: s.decoded}
-	ticker := time.NewTicker(feedKeepAlive / 2)
+	ticker := sched.NewTicker(feedKeepAlive / 2)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
 		now := s.clock.Monotonic()

@@ -8,6 +8,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/lognode/elections"
 	"holdout/internal/net/transport"
+	"holdout/internal/sched"
 	"holdout/internal/wire"
 )
 
@@ -24,7 +25,7 @@ const (
 // runHistory tells the other logs of each milestone at once, since the site that
 // saw it may be about to die. It asks them in turn for any that it has missed.
 func (s *Server) runHistory(ctx context.Context) error {
-	ticker := time.NewTicker(recallEvery)
+	ticker := sched.NewTicker(recallEvery)
 	defer ticker.Stop()
 	for turn := 0; ; {
 		select {

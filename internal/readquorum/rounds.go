@@ -17,14 +17,15 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/net/transport"
+	"holdout/internal/sched"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
 const (
-	// gap is the least time between two rounds. It bounds their cost at any load,
-	// and adds half as much to the mean latency of a read that waits for one.
-	gap = 2 * time.Millisecond
+	// gap is the least time from a round that is still under way to the next, which bounds their cost at any load.
+	// It is shorter than the gap between a busy gateway's batches, so that each of those has its round at once.
+	gap = sched.LongestGap * 3 / 4
 	// AskAgain is how often a caller that waits for a round should start another.
 	AskAgain = 50 * time.Millisecond
 	// statusPatience is less than the second for which an operator's tools wait.
@@ -47,7 +48,10 @@ type Rounds struct {
 	first     uint64 // random, so that an answer to an earlier start fits no round
 	next      uint64
 	sentAt    time.Time
-	scheduled bool           // a timer will send the next round
+	wanted    bool           // Next has named the next round
+	holds     int            // see Hold
+	timer     *sched.Timer   // sends the next round
+	scheduled bool           // the timer is running
 	electors  quorum.HostSet // as last heard; they decide only which witnesses are asked
 	term      logpos.Term    // the one that callers last asked about
 	confirmed uint64         // the latest round that confirms it
@@ -57,7 +61,15 @@ type Rounds struct {
 // New sends nothing yet.
 func New(network Sender, layout *cluster.Live) *Rounds {
 	first := rand.Uint64()>>1 + 1
-	return &Rounds{network: network, layout: layout, first: first, next: first}
+	r := &Rounds{network: network, layout: layout, first: first, next: first}
+	r.timer = sched.NewFuncTimer(func() {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		if r.scheduled {
+			r.send()
+		}
+	})
+	return r
 }
 
 // Next names a round that had not been sent when it was called, and sees to it that it is.
@@ -67,27 +79,53 @@ func (r *Rounds) Next(term logpos.Term) (round uint64) {
 	if term != r.term {
 		r.term, r.confirmed = term, 0
 	}
-	round = r.next
-	switch wait := gap - time.Since(r.sentAt); {
-	case r.scheduled:
-	case wait <= 0:
-		r.send()
-	default:
-		r.scheduled = true
-		time.AfterFunc(wait, func() {
-			r.mutex.Lock()
-			defer r.mutex.Unlock()
-			r.scheduled = false
-			r.send()
-		})
+	round, r.wanted = r.next, true
+	if r.holds == 0 {
+		r.sendSoon()
 	}
 	return round
+}
+
+// Hold keeps the next round back until Release, so that all who call Next meanwhile share it.
+// If several hold it, it waits for the last of them, but for no longer than a gap after the first.
+func (r *Rounds) Hold() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.holds++
+}
+
+// Release ends a Hold.
+func (r *Rounds) Release() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.holds--
+	r.sendSoon()
+}
+
+// sendSoon sends the next round, if it is wanted: at once if none is under way, and otherwise after the gap.
+func (r *Rounds) sendSoon() {
+	wait := gap
+	if r.holds == 0 {
+		wait -= time.Since(r.sentAt)
+	}
+	switch {
+	case !r.wanted:
+	case wait <= 0, r.holds == 0 && r.confirmed == r.next-1:
+		r.send()
+	case !r.scheduled:
+		r.scheduled = true
+		r.timer.Reset(wait)
+	}
 }
 
 // send asks every log, since any may lead or vote by now, and the witnesses only while the panel votes.
 func (r *Rounds) send() {
 	frame, layout := wire.Encode(&wire.Confirm{Round: r.next}), r.layout.Current()
-	r.next, r.sentAt = r.next+1, time.Now()
+	r.next, r.sentAt, r.wanted = r.next+1, time.Now(), false
+	if r.scheduled {
+		r.scheduled = false
+		r.timer.Stop()
+	}
 	for i := range layout.Sites {
 		r.network.Send(cluster.LogAt(layout.Sites[i].Name), transport.Control, frame)
 	}
@@ -114,6 +152,9 @@ func (r *Rounds) Receive(from cluster.Process, m *wire.Attested) (advanced bool)
 		return false
 	}
 	r.confirmed = round
+	if r.holds == 0 {
+		r.sendSoon()
+	}
 	if r.advanced != nil {
 		close(r.advanced)
 		r.advanced = nil

@@ -29,7 +29,9 @@ func (a *Alarm) Sleep(d time.Duration) {
 	}
 }
 
-func (a *Alarm) ring(after time.Duration) (rang bool) {
+func (a *Alarm) ring(after time.Duration) (rang bool) { return a.open() && a.set(after) && a.wait() }
+
+func (a *Alarm) open() bool {
 	if a.file == nil {
 		fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
 		if err != nil {
@@ -38,12 +40,50 @@ func (a *Alarm) ring(after time.Duration) (rang bool) {
 		a.fd, a.file = fd, os.NewFile(uintptr(fd), "timerfd")
 		a.from = socket.Reader(a.file)
 	}
+	return true
+}
+
+// set may be called during wait. Zero turns the alarm off.
+func (a *Alarm) set(after time.Duration) bool {
 	spec := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(after))}
-	if _, _, err := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(a.fd), 0, uintptr(unsafe.Pointer(&spec)), 0, 0, 0); err != 0 {
-		return false
-	}
+	_, _, err := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(a.fd), 0, uintptr(unsafe.Pointer(&spec)), 0, 0, 0)
+	return err == 0
+}
+
+func (a *Alarm) wait() bool {
 	_, err := a.from.Read(a.rang[:])
 	return err == nil
+}
+
+// UseKernelTimer has each later Timer and Ticker of this process run on one Alarm, if the system gives it one.
+// A test in virtual time must not call it.
+func UseKernelTimer() {
+	if precise.Load() == nil {
+		precise.Store(startSchedule())
+	}
+}
+
+// startSchedule returns nil if the system gives no alarm.
+func startSchedule() *schedule {
+	alarm, began := new(Alarm), time.Now()
+	if !alarm.ring(1) {
+		alarm.Close()
+		return nil
+	}
+	const broken = "sched: the kernel's timer has failed, so this process would miss its deadlines"
+	s := &schedule{now: func() time.Duration { return time.Since(began) }}
+	s.arm = func(in time.Duration) {
+		if !alarm.set(in) {
+			panic(broken)
+		}
+	}
+	go func() {
+		for alarm.wait() {
+			s.fire()
+		}
+		panic(broken)
+	}()
+	return s
 }
 
 // Close gives back the descriptor.

@@ -13,3 +13,6 @@ func (*Alarm) Close() {}
 
 // TakeShortTurns has no counterpart on macOS.
 func TakeShortTurns() {}
+
+// UseKernelTimer leaves the timers to Go, for the same reason as Alarm does.
+func UseKernelTimer() {}

@@ -9,6 +9,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/keyhash"
+	"holdout/internal/sched"
 	"holdout/internal/store/checkpoint"
 	"holdout/internal/store/db"
 	"holdout/internal/store/repair"
@@ -53,6 +54,11 @@ func newApplier(env storeconf.Environment, layout *cluster.Live, self cluster.Pr
 // queueApply makes the log wait for a store that is merely busy. One that is
 // looking for sources may not look at its queue for long, and the log sends again.
 func (a *applier) queueApply(ctx context.Context, m *wire.Apply) {
+	select {
+	case a.applies <- m:
+		return
+	default:
+	}
 	ticker := time.NewTicker(storeconf.PollEvery)
 	defer ticker.Stop()
 	for {
@@ -71,7 +77,7 @@ func (a *applier) queueApply(ctx context.Context, m *wire.Apply) {
 
 func (a *applier) run(ctx context.Context) {
 	defer a.repairer.ShutDown()
-	ticker := time.NewTicker(storeconf.PollEvery)
+	ticker := sched.NewTicker(storeconf.PollEvery)
 	defer ticker.Stop()
 	for {
 		select {

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"holdout/internal/api/storeapi"
-	"holdout/internal/clock"
 	"holdout/internal/cluster"
+	"holdout/internal/sched"
 	"holdout/internal/store/db"
 	"holdout/internal/store/transfer"
 )
@@ -27,7 +27,7 @@ const (
 // buffer covers. If a neighbour does not answer, the buffer stops aging for a few seconds to wait for it.
 func (s *Server) keepCommonPosition(ctx context.Context) {
 	orphanedAfter, waitUntil := s.Tuning.KeepVersions/4, 5*s.Tuning.KeepVersions
-	for clock.Sleep(ctx, commonPositionEvery) {
+	for range sched.Ticks(ctx, commonPositionEvery) {
 		d, err := s.databases.Serving()
 		if err != nil {
 			continue

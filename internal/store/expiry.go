@@ -7,6 +7,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/net/transport"
+	"holdout/internal/sched"
 	"holdout/internal/store/db"
 	"holdout/internal/wire"
 )
@@ -31,7 +32,7 @@ func (s *Server) expiryRequestsFor(holds bool) chan expiryRequest {
 
 // serveExpiryIndex answers Nominate, and sweeps in between, either for the holds or for all the rest.
 func (s *Server) serveExpiryIndex(ctx context.Context, holds bool) {
-	ticker := time.NewTicker(sweepEvery)
+	ticker := sched.NewTicker(sweepEvery)
 	defer ticker.Stop()
 	backlog := make(chan struct{}, 1)
 	for {

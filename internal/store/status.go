@@ -7,6 +7,7 @@ import (
 
 	"holdout/internal/api/storeapi"
 	"holdout/internal/net/transport"
+	"holdout/internal/sched"
 	"holdout/internal/store/db"
 	"holdout/internal/wire"
 )
@@ -93,7 +94,7 @@ func (s *Server) report() *wire.Report {
 
 // reportToLogs also times out the waiting fetches, since the applier may be busy.
 func (s *Server) reportToLogs(ctx context.Context) {
-	ticker := time.NewTicker(reportEvery)
+	ticker := sched.NewTicker(reportEvery)
 	defer ticker.Stop()
 	for round := 0; ; round++ {
 		frame := wire.Encode(s.report())

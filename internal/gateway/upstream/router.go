@@ -122,6 +122,9 @@ func (r *Router) Flush() int {
 	return r.Stream.commands + r.Reads.commands + r.Local.inFlight() - before
 }
 
+// UnderWay counts the light batches that await their answers, or the light requests for reads, if those are more.
+func (r *Router) UnderWay() int { return max(r.Stream.sent.Len(), r.Reads.attempts.Len()) }
+
 // Tick repeats what has been lost. It must be called every few milliseconds.
 func (r *Router) Tick() {
 	for _, path := range r.paths() {

@@ -39,6 +39,9 @@ func NewPoller() *Poller {
 // Ready is signalled whenever Poll should be called.
 func (p *Poller) Ready() <-chan struct{} { return p.ready }
 
+// SignalOn replaces the channel of Ready, which must have room for one signal, so that several Pollers can share it. Call it first.
+func (p *Poller) SignalOn(ready chan struct{}) { p.ready = ready }
+
 func (p *Poller) signal() {
 	select {
 	case p.ready <- struct{}{}:
@@ -130,9 +133,11 @@ func takeEvents(set int, into []unix.EpollEvent) []unix.EpollEvent {
 
 // Poll is one round. It returns once every reader that it has woken is running, which
 // keeps a backlog in the sockets and out of the scheduler. One goroutine may call it at a time.
-func (p *Poller) Poll() {
+//
+// Unless all the suspended readers that it has resumed have returned by then, it gives a channel that is closed when they have.
+func (p *Poller) Poll() (finished <-chan struct{}) {
 	p.wakeAll()
-	p.round.run()
+	return p.round.run()
 }
 
 func (p *Poller) wakeAll() {

@@ -17,7 +17,10 @@ func (*Poller) Ready() <-chan struct{} { return nil }
 func (*Poller) Adopt(conn net.Conn) net.Conn { return conn }
 
 // Poll does nothing.
-func (*Poller) Poll() {}
+func (*Poller) Poll() (finished <-chan struct{}) { return nil }
+
+// SignalOn does nothing, since there is never anything to poll.
+func (*Poller) SignalOn(chan struct{}) {}
 
 // Close does nothing.
 func (*Poller) Close() {}

@@ -74,21 +74,33 @@ func (w *waiter) wake(r *round) {
 	}
 }
 
-// run returns once all that were woken are running.
-func (r *round) run() {
+// run returns once all that were woken are running. See Poller.Poll for its result.
+func (r *round) run() <-chan struct{} {
 	for _, look := range r.looks {
 		look()
 	}
 	clear(r.looks)
 	r.looks = r.looks[:0]
+	if len(r.resumes) == 0 {
+		r.unstarted.Wait()
+		return nil
+	}
+	var running atomic.Int64
+	running.Store(int64(len(r.resumes)))
+	finished := make(chan struct{})
 	r.unstarted.Add(len(r.resumes))
 	Each(r.resumes, func(resume func()) {
 		r.unstarted.Done()
-		resume()
+		if resume(); running.Add(-1) == 0 {
+			close(finished)
+		}
 	})
 	r.unstarted.Wait()
 	clear(r.resumes)
-	r.resumes = r.resumes[:0]
+	if r.resumes = r.resumes[:0]; running.Load() == 0 {
+		return nil
+	}
+	return finished
 }
 
 func (w *waiter) setDeadline(at time.Time) {

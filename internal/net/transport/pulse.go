@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"holdout/internal/net/socket"
+	"holdout/internal/sched"
 )
 
 // A cut gives no reset, so each end of a connection sends pulses, and gives up on
@@ -14,7 +15,7 @@ import (
 
 // timePulses has all connections pulse together, so that an idle process wakes once for them all.
 func (n *Network) timePulses() {
-	ticker := time.NewTicker(n.timing.pulse)
+	ticker := sched.NewTicker(n.timing.pulse)
 	defer ticker.Stop()
 	for {
 		select {
@@ -53,17 +54,25 @@ func awaitSilence(r *impatientReader) {
 	}
 }
 
-// impatientReader fails a read that gets no byte at all within its patience.
+// impatientReader fails a read that gets no byte at all within its patience, or up to an eighth less.
+//
+// A deadline that is put off still wakes the process at its old time. So deadlines are rounded
+// down to a grid, on which those of all connections share their wake-ups, and most reads change none.
 type impatientReader struct {
 	conn          net.Conn
 	from          io.Reader
 	patience      time.Duration // for the next read
 	laterPatience time.Duration
+	deadline      time.Time // as last set
 }
 
 func (r *impatientReader) Read(b []byte) (int, error) {
-	if err := r.conn.SetReadDeadline(time.Now().Add(r.patience)); err != nil {
-		return 0, err
+	latest, step := time.Now().Add(r.patience), r.patience/8
+	if r.deadline.After(latest) || latest.Sub(r.deadline) > step {
+		r.deadline = latest.Add(-time.Duration(uint64(latest.UnixNano()) % uint64(step))) // unlike Truncate, this keeps the monotonic reading
+		if err := r.conn.SetReadDeadline(r.deadline); err != nil {
+			return 0, err
+		}
 	}
 	r.patience = r.laterPatience
 	return r.from.Read(b)

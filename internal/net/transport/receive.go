@@ -137,7 +137,7 @@ func (n *Network) receiveFrames(ctx context.Context, conn net.Conn, p *peer, h h
 		return
 	}
 	// The first byte takes a round trip. Later ones keep the pulses' pace, however long the link is.
-	incoming := &impatientReader{conn, socket.CountingReader(conn, &lane.received), n.timing.patient, n.timing.silence}
+	incoming := &impatientReader{conn: conn, from: socket.CountingReader(conn, &lane.received), patience: n.timing.patient, laterPatience: n.timing.silence}
 	frames := frameReader{from: bufio.NewReaderSize(incoming, bufferBytes), maxBytes: uint32(largestFrame(h.from, h.lane))}
 	frames.onFirst = func() { n.calls.carry(c) }
 	frames.onPulse = func(active format.Version) error { return n.agree(h, active) }

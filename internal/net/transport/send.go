@@ -163,7 +163,7 @@ func (s *sender) pump(to *admitted) *admitted {
 	context.AfterFunc(ctx, func() { conn.Close() })
 	n.spawn(func() {
 		defer hangUp()
-		awaitSilence(&impatientReader{conn, socket.Reader(conn), n.timing.silence, n.timing.silence})
+		awaitSilence(&impatientReader{conn: conn, from: socket.Reader(conn), patience: n.timing.silence, laterPatience: n.timing.silence})
 	})
 
 	nextPulse, renewed := n.nextPulse(), s.renewal(ctx, conn)

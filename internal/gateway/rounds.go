@@ -1,0 +1,191 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/net/transport"
+	"holdout/internal/sched"
+)
+
+// In a round, the connections that have input read it, and then all that can be sent is flushed. All shards have their
+// rounds at the same instants. Their frames then share a system call, and wake the leader and the stores once for them all.
+
+const (
+	// A shard whose last round had more than lightCommands, or took longer than lightRound, has its next on a
+	// goroutine of its own. Lighter rounds are done sooner than another thread is woken.
+	lightCommands = 64
+	lightRound    = time.Millisecond
+	// readerPatience is how long a round waits for the commands that its readers are still parsing.
+	// Those would otherwise wait for the next round. A reader may be blocked, so there must be a limit.
+	readerPatience = 500 * time.Microsecond
+	// arrivalGap is the least gap after a round that has let in new connections, whose quotas are for each round.
+	arrivalGap = time.Millisecond
+)
+
+// roundOutcome is what a shard's round has found.
+type roundOutcome struct {
+	commands int // that it sent
+	underWay int // messages of one kind that await their answers
+	arrivals int // new connections and handshakes that it let in
+}
+
+// roundRunner runs the rounds of one shard, one at a time.
+type roundRunner struct {
+	shard    *shard
+	patience *sched.Timer
+	running  bool              // in the background
+	finished chan roundOutcome // of that round
+	last     roundOutcome
+}
+
+// runRounds starts a round at every shard whenever there is work, and then rests for a gap.
+func (s *shards) runRounds(ctx context.Context) {
+	runners := make([]*roundRunner, len(s.all))
+	for i, sh := range s.all {
+		defer sh.poller.Close()
+		runners[i] = &roundRunner{shard: sh, patience: sched.NewTimer(), finished: make(chan roundOutcome, 1)}
+	}
+	var background sync.WaitGroup
+	defer background.Wait()
+	rest := sched.NewTimer()
+	for overslept := time.Duration(0); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.work:
+		}
+		var all roundOutcome
+		s.holdFrames()
+		for _, r := range runners {
+			r.start(&background, overslept, len(runners) == 1)
+			all.commands, all.arrivals = all.commands+r.last.commands, all.arrivals+r.last.arrivals
+			all.underWay = max(all.underWay, r.last.underWay)
+		}
+		s.releaseFrames()
+		overslept = 0
+		if gap, began := all.gap(), time.Now(); gap > 0 {
+			rest.Reset(gap)
+			<-rest.C
+			overslept = time.Since(began) - gap
+		}
+	}
+}
+
+// gap is how long to gather commands after a round.
+func (o roundOutcome) gap() (gap time.Duration) {
+	const perCommand = 2 * time.Microsecond
+	if o.commands > 0 {
+		gap = sched.Gap(o.underWay, time.Duration(o.commands)*perCommand)
+	}
+	if o.arrivals > 0 {
+		gap = max(gap, arrivalGap)
+	}
+	return gap
+}
+
+// start runs a round, or has it run in the background. It does nothing while the last one is still running.
+func (r *roundRunner) start(background *sync.WaitGroup, late time.Duration, alone bool) {
+	select {
+	case r.last = <-r.finished:
+		r.running = false
+	default:
+	}
+	switch sh := r.shard; {
+	case r.running:
+	case alone || !sh.busy.Load():
+		r.last = r.run(late)
+	default:
+		r.running = true
+		sh.holdFrames()
+		background.Go(func() {
+			outcome := r.run(late)
+			sh.releaseFrames()
+			r.finished <- outcome
+			sh.signalWork() // the signals that came meanwhile have started no round here
+		})
+	}
+}
+
+// run is one round, which was due so long ago.
+func (r *roundRunner) run(late time.Duration) (o roundOutcome) {
+	sh, began := r.shard, time.Now()
+	reading := sh.poller.Poll()
+	late -= r.awaitReaders(reading)
+	sh.lock()
+	sh.woken.Store(false)
+	sh.takeIn() // what was left since the mutex was taken has woken nobody
+	o.commands = sh.flush()
+	o.underWay = sh.router.UnderWay()
+	sh.unlock()
+	took := time.Since(began)
+	sh.busy.Store(o.commands > lightCommands || took > lightRound)
+	o.arrivals = sh.arrivals.Renew(late+took) + sh.handshakes.Renew(late+took)
+	return o
+}
+
+func (r *roundRunner) awaitReaders(finished <-chan struct{}) (waited time.Duration) {
+	if finished == nil {
+		return 0
+	}
+	began := time.Now()
+	r.patience.Reset(readerPatience)
+	select {
+	case <-finished:
+		r.patience.Stop()
+	case <-r.patience.C:
+	}
+	return time.Since(began)
+}
+
+func (c *common) signalWork() {
+	select {
+	case c.work <- struct{}{}:
+	default:
+	}
+}
+
+// holdFrames keeps back what the shards send, and the confirmation of their reads, until releaseFrames.
+func (c *common) holdFrames() {
+	c.outgoing.hold()
+	c.rounds.Hold()
+}
+
+func (c *common) releaseFrames() {
+	c.outgoing.release()
+	c.rounds.Release()
+}
+
+// outgoing is the shards' way to the network. While any round is running, it gathers their frames,
+// so that no shard makes a system call under its mutex. Each round that ends sends all that is there.
+type outgoing struct {
+	mutex sync.Mutex
+	batch *transport.Batch
+	holds int
+}
+
+// Send implements upstream.Network.
+func (o *outgoing) Send(to cluster.Process, lane transport.Lane, frame []byte) bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	taken := o.batch.Send(to, lane, frame)
+	if o.holds == 0 {
+		o.batch.Flush()
+	}
+	return taken
+}
+
+func (o *outgoing) hold() {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.holds++
+}
+
+func (o *outgoing) release() {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.holds--
+	o.batch.Flush()
+}
