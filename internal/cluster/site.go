@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"holdout/internal/voting/quorum"
-	"time"
 )
 
 // maxCopies is the most copies of a partition that one site can keep.
@@ -95,14 +94,4 @@ func (c *Cluster) PartitionsOf(name Process) PartitionSet {
 		return store.Partitions
 	}
 	return PartitionSet{}
-}
-
-// FanOutGap is how long messages to and from one of a site's stores are gathered. Nearly every entry, batch and
-// read concerns all of them, so without it the system calls of the leader and the gateways would grow with their number.
-func (c *Cluster) FanOutGap(site string) time.Duration {
-	const few, each, most = 4, 30 * time.Microsecond, 2 * time.Millisecond
-	if s, ok := c.Site(site); ok && len(s.Stores) > few {
-		return min(time.Duration(len(s.Stores))*each, most)
-	}
-	return 0
 }

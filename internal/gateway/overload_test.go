@@ -356,7 +356,7 @@ func TestWhatIsAdmittedIsAnsweredInTimeForClientsThatTimeOut(t *testing.T) {
 
 func TestARoundLetsInAFewConnectionsAndALateOneFewer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		sh, q := &shard{work: make(chan struct{}, 1)}, admission.NewQuota(8, 1)
+		sh, q := &shard{common: &common{work: make(chan struct{}, 1)}}, admission.NewQuota(8, 1)
 		for range 8 + 2 + 1 + 8 + 3 {
 			go sh.awaitTurn(q)
 		}

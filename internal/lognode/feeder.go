@@ -3,8 +3,6 @@ package lognode
 import (
 	"context"
 	"holdout/internal/logpos"
-	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -12,7 +10,7 @@ import (
 	"holdout/internal/format"
 	"holdout/internal/net/transport"
 	"holdout/internal/sched"
-	"holdout/internal/wire"
+	"holdout/internal/voting"
 )
 
 // runFeeds runs a feed for each store that the layout gives the own site. A
@@ -38,17 +36,24 @@ func (s *Server) runFeeds(ctx context.Context) error {
 	return feeds.Wait()
 }
 
-// runFeed feeds one store of the own site, whenever an entry is released or
-// the store reports. Each store has a goroutine, so one that catches up from
-// the disk delays neither the others nor the voting core.
+// lazyFeedEvery is how often a follower feeds a store that nobody reads from. Together with the time between a store's
+// reports to other sites, it must stay well under the lag at which the leader no longer counts that store as current.
+const lazyFeedEvery = 2 * voting.TickEvery
+
+// runFeed feeds one store of the own site. Each store has a goroutine, so one that
+// catches up from the disk delays neither the others nor the voting core.
+//
+// A leader sends each entry as it is released. A follower does so only while the store
+// is being read, which the store reports as soon as a fetch has to wait for an entry.
 func (s *Server) runFeed(ctx context.Context, store cluster.Process) error {
-	reported, stop := s.stores.watch(store)
+	watcher, stop := s.stores.watch(store)
 	defer stop()
 	f := &feed{log: s.log, decoded: s.decoded}
-	ticker := sched.NewTicker(feedKeepAlive / 2)
+	ticker := sched.NewTicker(lazyFeedEvery)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
 		now := s.clock.Monotonic()
+		watcher.markSeen()
 		report, inTouch := s.stores.last(store)
 		if inTouch {
 			f.observe(now, report)
@@ -66,31 +71,20 @@ func (s *Server) runFeed(ctx context.Context, store cluster.Process) error {
 			}
 			apply.Unwanted = logpos.Index(s.unwanted.Load())
 			send(s.net, store, transport.Bulk, apply)
-			gap := s.layout.Current().FanOutGap(s.site)
-			s.net.Gather(store, transport.Reads, gap)
-			if !progress.leading && !f.report.Asked {
-				gap = followerGap(apply)
+			if len(apply.Entries) > 0 && f.sent.Index < progress.released.Index {
+				continue
 			}
-			if gap > 0 && f.sent == progress.released {
-				time.Sleep(gap)
-			}
-			continue
 		}
+		if !progress.leading && !f.report.Asked {
+			changed = nil
+		}
+		watcher.wantProgress(f.sent.Index != progress.released.Index)
 		select {
 		case <-changed:
-		case <-reported:
+		case <-watcher.reported:
 		case <-ticker.C:
 		case <-ctx.Done():
 		}
 	}
 	return nil
-}
-
-// followerGap is how long a follower lets entries pile up for a store that has
-// them all, and that nobody reads from.
-func followerGap(last *wire.Apply) time.Duration {
-	if slices.ContainsFunc(last.Entries, func(e wire.Applied) bool { return e.HasEffects() }) {
-		return 10 * time.Millisecond
-	}
-	return 40 * time.Millisecond
 }

@@ -15,11 +15,12 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/lognode/expanded"
 	"holdout/internal/lognode/resident"
+	"holdout/internal/sched"
 )
 
 // applyGap is how long released entries gather before the memory takes them. A leader's
 // overlay covers that time, so it costs no fetch, and it saves a wake-up for each entry.
-const applyGap = 10 * time.Millisecond
+const applyGap = 20 * time.Millisecond
 
 // memory is the log's resident.Cache, with what keeps it current (this file), loads it
 // (preload.go) and compares it with the stores (spotcheck.go).
@@ -62,6 +63,8 @@ func (s *Server) runMemory(ctx context.Context) error {
 	tasks.Go(func() { s.runPreloads(ctx) })
 	tasks.Go(func() { s.runSpotChecks(ctx) })
 
+	gap := sched.NewTicker(applyGap)
+	defer gap.Stop()
 	for ctx.Err() == nil {
 		progress, changed := s.voter.watch()
 		current, outdated := s.layout.Watch()
@@ -86,7 +89,7 @@ func (s *Server) runMemory(ctx context.Context) error {
 			continue
 		}
 		select {
-		case <-time.After(applyGap):
+		case <-gap.C:
 		case <-s.memory.hurry:
 			continue
 		}

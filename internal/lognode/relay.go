@@ -55,11 +55,18 @@ func (r *relay) askedFor(id uint64) (read relayedRead, ok bool) {
 	return read, ok
 }
 
+// fewStores is the most to which one goroutine writes the parts of a read in turn. With more, the last part would wait too long.
+const fewStores = 8
+
 func (s *Server) sendFetch(to cluster.Process, f *wire.Fetch) {
 	if f.ReplyTo != "" && to.Place() != s.site && s.audience.deaf(f.ReplyTo, s.layout.Current().HostOf(to.Place())) {
 		f = s.relay.ask(f)
 	}
-	send(s.net, to, transport.Reads.Or(f.Heavy), f)
+	if len(s.stores.routes.Load().Stores) > fewStores {
+		s.net.SendInBackground(to, transport.Reads.Or(f.Heavy), wire.Encode(f))
+	} else {
+		send(s.net, to, transport.Reads.Or(f.Heavy), f)
+	}
 }
 
 // relayed passes an answer on if it is a gateway's, and reports whether it is.

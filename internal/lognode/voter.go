@@ -1,7 +1,6 @@
 package lognode
 
 import (
-	"context"
 	"errors"
 	"holdout/internal/logpos"
 	"holdout/internal/voting/quorum"
@@ -17,8 +16,6 @@ import (
 )
 
 const (
-	// maxUnsentBulk bounds the messages with entries that wait to be encoded.
-	maxUnsentBulk = 1024
 	// flowingTicks is longer than an idle leader's time between entries, and shorter than a heartbeat's.
 	flowingTicks = 3
 )
@@ -40,7 +37,7 @@ type voter struct {
 	logErr func() error // why the log cannot be used any more, or nil
 	disk   *diskQueue
 	events *eventLog
-	bulk   chan voting.Message
+	bulk   *bulkQueue
 	noRoom atomic.Bool // it has no vote, and its log is full of what no other site has
 
 	wasCongested atomic.Bool // since the demand was last measured
@@ -71,6 +68,11 @@ type progress struct {
 
 // step runs f on the core, and sends on their way the messages and writes that result.
 func (v *voter) step(f func(now voting.Time)) {
+	v.stepCore(f)
+	v.bulk.flush()
+}
+
+func (v *voter) stepCore(f func(now voting.Time)) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.broken {
@@ -85,7 +87,7 @@ func (v *voter) step(f func(now voting.Time)) {
 		v.dispatch(m)
 	}
 	for h := range out.Withdrawn.All() {
-		v.withdraw(h)
+		v.bulk.withdraw(h)
 	}
 	for _, e := range out.Events {
 		v.events.addDecision(e)
@@ -143,21 +145,8 @@ func (v *voter) dispatch(m voting.Message) {
 		send(v.net, v.layout.Current().VoterAt(m.To), transport.Control, &wire.Voting{Message: m})
 		return
 	}
-	if v.needless(m) {
-		return
-	}
-	select {
-	case v.bulk <- m:
-	default:
-	}
-}
-
-// withdraw follows the messages that wait to be encoded, as one without a body.
-func (v *voter) withdraw(to quorum.Host) {
-	select {
-	case v.bulk <- voting.Message{To: to}:
-	default:
-		v.net.Reset(v.layout.Current().VoterAt(to), transport.Bulk)
+	if !v.needless(m) {
+		v.bulk.add(m)
 	}
 }
 
@@ -172,22 +161,6 @@ func (v *voter) needless(m voting.Message) bool {
 		return false
 	}
 	return ok && v.flowing[m.To] > 0
-}
-
-// sendBulk encodes messages with entries outside the lock.
-func (v *voter) sendBulk(ctx context.Context) error {
-	for {
-		select {
-		case m := <-v.bulk:
-			if to := v.layout.Current().VoterAt(m.To); m.Body == nil {
-				v.net.Reset(to, transport.Bulk)
-			} else {
-				send(v.net, to, transport.Bulk, &wire.Voting{Message: m})
-			}
-		case <-ctx.Done():
-			return nil
-		}
-	}
 }
 
 // receive drops entries while the disk is behind, because the core would keep

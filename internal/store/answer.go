@@ -1,7 +1,6 @@
 package store
 
 import (
-	"holdout/internal/cluster"
 	"holdout/internal/net/transport"
 	"holdout/internal/wire"
 )
@@ -16,9 +15,6 @@ func (s *Server) sendAnswer(f *wire.Fetch, answer *wire.Fetched) {
 	lane, chunks := transport.Reads.Or(f.Heavy), []*wire.Fetched{answer}
 	if f.Exact && isHuge(answer) {
 		lane, chunks = transport.Huge, chunksOf(answer)
-	}
-	if f.ReplyTo.Role() == cluster.RoleGateway {
-		s.network.Gather(f.ReplyTo, transport.Reads, s.layout.Current().FanOutGap(s.self.Place()))
 	}
 	for _, chunk := range chunks {
 		s.network.Send(f.ReplyTo, lane, wire.Encode(chunk))

@@ -59,6 +59,7 @@ func (s *Server) admit(f *wire.Fetch) {
 		s.refuseFetch(f, errOverloaded)
 	default:
 		s.waiting.fetches = append(s.waiting.fetches, waitingFetch{f, s.Clock.Monotonic() + s.Tuning.FetchWait})
+		s.askForEntries()
 	}
 }
 

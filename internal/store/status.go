@@ -86,10 +86,23 @@ func (s *Server) report() *wire.Report {
 	report.Arrival.Partitions = parts.Assigned.Without(parts.Held).Len()
 	if problem == nil {
 		report.Serving, report.Serves = !s.stalled() && !s.leaving.Load() && !d.OutOfSpace(), parts.Readable(applied.Index).Intersect(parts.Assigned)
-		report.Full, report.Asked = s.full(), s.Clock.Monotonic()-time.Duration(s.fetchedAt.Load()) < reportEvery
+		report.Full, report.Asked = s.full(), s.isBeingRead()
 		report.Cold = report.Serves.Without(d.WarmPartitions()).Len() > 0
 	}
 	return report
+}
+
+func (s *Server) isBeingRead() bool {
+	return s.Clock.Monotonic()-time.Duration(s.fetchedAt.Load()) < reportEvery
+}
+
+// askForEntries is for when a fetch has to wait. A follower's log is in no hurry to feed a store until it hears that the store is being read.
+func (s *Server) askForEntries() {
+	if now := s.Clock.Monotonic(); now-time.Duration(s.askedAt.Load()) >= reportEvery {
+		s.askedAt.Store(int64(now))
+		s.fetchedAt.Store(int64(now))
+		s.network.Send(s.ownLog(), transport.Control, wire.Encode(s.report()))
+	}
 }
 
 // reportToLogs also times out the waiting fetches, since the applier may be busy.

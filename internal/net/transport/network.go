@@ -169,6 +169,15 @@ func (n *Network) Send(to cluster.Process, lane Lane, frame []byte) bool {
 	return s != nil
 }
 
+// SendInBackground is Send, but leaves the system call to another goroutine. It is for a caller that sends to many peers at once.
+func (n *Network) SendInBackground(to cluster.Process, lane Lane, frame []byte) bool {
+	s := n.enqueue(to, lane, frame)
+	if s != nil {
+		s.wakePump()
+	}
+	return s != nil
+}
+
 // enqueue returns the sender that has taken the frame and must be flushed, or nil.
 func (n *Network) enqueue(to cluster.Process, lane Lane, frame []byte) *sender {
 	p := n.peer(to)

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"holdout/internal/cluster"
 	"holdout/internal/format"
@@ -216,21 +215,6 @@ func TestKeptLaneConnectsWithoutFramesAndAfterARestart(t *testing.T) {
 		receiver := open(t, c, chi, testTiming)
 		await(t, "the lane is connected", func() bool { return receiver.peer(ash).in[Bulk].admitted.Load() > 0 })
 		receiver.Close()
-	}
-}
-
-func TestAGatheringLaneRestsBetweenWrites(t *testing.T) {
-	const gap = 200 * time.Millisecond
-	c, _ := newCluster(t)
-	from, to := startSteady(t, c, ash), startSteady(t, c, chi)
-	from.Gather(chi, Reads, gap)
-	began := time.Now()
-	for n := 1; n <= 3; n++ {
-		from.Send(chi, Reads, []byte("frame"))
-		await(t, "the frame", func() bool { return len(to.received()) == n })
-	}
-	if took := time.Since(began); took < 2*gap {
-		t.Fatalf("three writes took %v", took)
 	}
 }
 

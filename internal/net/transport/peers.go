@@ -3,7 +3,6 @@ package transport
 import (
 	"context"
 	"sync/atomic"
-	"time"
 
 	"holdout/internal/cluster"
 )
@@ -74,14 +73,6 @@ func (n *Network) KeepOpen(role cluster.Role, lanes ...Lane) {
 	n.kept[role] = append(n.kept[role], lanes...)
 	for _, p := range *n.peers.Load() {
 		n.keepOpen(p)
-	}
-}
-
-// Gather has a lane to a peer rest for gap after each write, so that the frames of that time share
-// a system call here and a wake-up there. The first frame after a pause still leaves at once.
-func (n *Network) Gather(to cluster.Process, lane Lane, gap time.Duration) {
-	if p := n.peer(to); p != nil {
-		p.out[lane].gap.Store(int64(gap))
 	}
 }
 

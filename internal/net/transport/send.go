@@ -23,7 +23,6 @@ type sender struct {
 	current atomic.Pointer[admitted]    // set before it takes a frame
 	writer  atomic.Pointer[frameWriter] // nil without a connection
 	wake    chan struct{}               // signalled when frames are left for the pump
-	gap     atomic.Int64                // see Network.Gather
 	pace    time.Time                   // no attempt starts before this
 }
 
@@ -168,9 +167,6 @@ func (s *sender) pump(to *admitted) *admitted {
 
 	nextPulse, renewed := n.nextPulse(), s.renewal(ctx, conn)
 	for pulseDue := false; ctx.Err() == nil && w.write(pulseDue) == nil; {
-		if gap := time.Duration(s.gap.Load()); gap > 0 {
-			time.Sleep(gap)
-		}
 		pulseDue = false
 		select {
 		case <-s.wake:
@@ -190,7 +186,7 @@ func (s *sender) pump(to *admitted) *admitted {
 
 // flush writes what is queued, on the caller's goroutine if that needs no waiting.
 func (s *sender) flush() {
-	if w := s.writer.Load(); w == nil || s.gap.Load() > 0 || !w.tryWrite() {
+	if w := s.writer.Load(); w == nil || !w.tryWrite() {
 		s.wakePump()
 	}
 }

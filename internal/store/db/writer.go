@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"holdout/internal/clock"
+	"holdout/internal/sched"
 )
 
 const writerTick = 25 * time.Millisecond
@@ -15,7 +16,7 @@ const writerTick = 25 * time.Millisecond
 // Each write-back is one batch with its applied state, and Pebble flushes batches in order, so a crash leaves the state of one position.
 func (d *DB) writeSegments() {
 	defer close(d.written)
-	ticker := time.NewTicker(writerTick)
+	ticker := sched.NewTicker(writerTick)
 	defer ticker.Stop()
 	lastFlush := d.Clock.Monotonic() - rand.N(d.Tuning.FlushEvery) // so that stores which start together do not flush in step
 	var nextCheck time.Duration

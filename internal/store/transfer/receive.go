@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"holdout/internal/clock"
 	"holdout/internal/cluster"
+	"holdout/internal/sched"
 	"holdout/internal/store/db"
 	"holdout/internal/store/storeconf"
 )
@@ -72,7 +72,7 @@ type partitionProgress struct {
 
 // Run runs a scheduler whenever partitions are arriving.
 func (s *Receiver) Run(ctx context.Context) {
-	for clock.Sleep(ctx, storeconf.PollEvery) {
+	for range sched.Ticks(ctx, storeconf.PollEvery) {
 		if d := s.host.Current(); s.lacks(d) {
 			m := &scheduler{
 				Receiver: s, into: d, answers: make(chan Answer), ended: make(chan *pull),
