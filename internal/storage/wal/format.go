@@ -150,7 +150,8 @@ func decodeHeader(payload []byte) (header, error) {
 	r := codec.NewReader(payload)
 	var version format.Version
 	var stamp uint32
-	if n, _ := fmt.Sscanf(r.Text(), magic+stampText, &version, &stamp); n == 0 {
+	text := strings.TrimRight(r.Text(), " ") // Sscanf would read the block's padding one rune at a time
+	if n, _ := fmt.Sscanf(text, magic+stampText, &version, &stamp); n == 0 {
 		r.Fail()
 	} else if err := format.Check(version); err != nil {
 		return header{}, err
