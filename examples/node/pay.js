@@ -38,9 +38,9 @@ const tooOld = new Error("the cluster may have forgotten the id, so sending it a
 // again is the way to learn a lost outcome, for retryWindow since the first attempt.
 async function transfer(id, from, to, amount, since) {
   for (const deadline = Date.now() + 60_000; ; await sleep(100)) {
-    if (Date.now() / 1000 - since > retryWindow) throw tooOld;
+    if (Date.now() / 1000 - Number(since) > retryWindow) throw tooOld;
     try {
-      return BigInt(await gateways[0].call("TRANSFER", id, from, to, amount));
+      return BigInt(String(await gateways[0].call("TRANSFER", id, from, to, amount)));
     } catch (error) {
       if (refused(error) || invalid(error)) throw error;
       if (error.message === "Command timed out") gateways[0].disconnect(true); // or the attempt could run much later
@@ -52,7 +52,7 @@ async function transfer(id, from, to, amount, since) {
 
 if (gateways.length === 0) throw new Error("give each gateway's HOST:PORT, the nearest first");
 for await (const line of createInterface({ input: process.stdin })) {
-  const [id, from, to, amount, since = Math.floor(Date.now() / 1000), extra] = line.trim().split(/\s+/);
+  const [id, from, to, amount, since = String(Math.floor(Date.now() / 1000)), extra] = line.trim().split(/\s+/);
   if (!/^[1-9]\d*$/.test(amount) || !/^[1-9]\d*$/.test(since) || extra) throw new Error(`"${line}" is not ID FROM TO AMOUNT [SINCE]`);
   try {
     console.log(`${id} posted ${await transfer(id, from, to, amount, since)}`);

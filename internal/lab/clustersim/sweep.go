@@ -164,7 +164,7 @@ func (s Sweep) runOne(ctx context.Context, seed uint64) (o Outcome) {
 	defer func() { <-cores }()
 	var trace bytes.Buffer
 	child := exec.CommandContext(ctx, s.Binary, "-test.run=^"+s.Test+"$")
-	child.Env = slices.Concat(os.Environ(), s.Env, []string{fmt.Sprint(seedVariable, "=", seed), "GOMAXPROCS=1", "GOGC=400", "GORACE=halt_on_error=1"})
+	child.Env = slices.Concat([]string{"GOGC=400"}, os.Environ(), s.Env, []string{fmt.Sprint(seedVariable, "=", seed), "GOMAXPROCS=1", "GORACE=halt_on_error=1"})
 	child.Stdout, child.Stderr = &trace, &trace
 	err := spawn.Run(child)
 	if child.ProcessState != nil {

@@ -14,6 +14,7 @@ const [[stream, [[cursor, fields]]]] = await next;
 console.log(stream, field(fields, "id"), field(fields, "amount"));
 
 assert.deepEqual(await r.xrange("postings", "(" + start, "+"), [[cursor, fields]]);
+// @ts-expect-error: ioredis cannot know that this reply is an array.
 console.log("statement", ...(await r.call("STATEMENT", p + "shop")).map(([, fields]) => field(fields, "kind")));
 assert.equal(field(await r.xinfo("STREAM", "postings"), "length"), await r.xlen("postings"));
 await Promise.all([r.quit(), waiting.quit()]);

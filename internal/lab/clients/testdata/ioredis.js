@@ -12,6 +12,7 @@ const replies = await r.multi().incr(p + "n").incr(p + "n").exec();
 console.log("multi", ...replies.map(([, reply]) => reply));
 
 r.defineCommand("pay", { numberOfKeys: 4, lua: readFileSync("pay.lua", "utf8") });
+// @ts-expect-error: defineCommand has added the method pay.
 console.log("paid", await r.pay(p + "order", p + "t1", p + "ann", p + "shop", 70));
 await r.call("TRANSFER", p + "t2", p + "ann", p + "shop", 70).catch((refusal) => console.log("refused", refusal.message));
 

@@ -33,7 +33,7 @@ function choose(place) {
 }
 
 document.addEventListener("click", async event => {
-  const target = event.target.closest("[data-do], [data-link], [data-place]");
+  const target = /** @type {HTMLElement} */ (/** @type {Element} */ (event.target).closest("[data-do], [data-link], [data-place]"));
   if (!target) return;
   const { do: action, on, link, place } = target.dataset;
   try {

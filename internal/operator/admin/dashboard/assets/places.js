@@ -82,7 +82,7 @@ export function entryPoints(status, extension) {
 function door(status, entry, extension) {
   const gateway = g => g.leaving ? ["warn", "leaving"] : g.writable ? ["good", "takes writes"] : g.up ? ["warn", "waiting"] : ["bad", "down"];
   const witness = !entry.witness_up ? ["bad", "down"] : entry.surplus ? ["good", "not needed"] : !entry.seated ? ["warn", "not seated"] : ["good", status.panel_votes ? "votes" : "stands by"];
-  const part = (name, [tone, state], title) => h(`p.part.${tone}`, { title }, h("i.led"), name, h("span", state));
+  const part = (name, /** @type {string[]} */ [tone, state], title) => h(`p.part.${tone}`, { title }, h("i.led"), name, h("span", state));
   const flow = (name, f) => h("p.flow", h("span", `${number(f.per_second)} ${name}/s`), h("span", f.per_second > 0 ? `p99 ${wait(f.p99_ms)}` : ""));
   const address = entry.retiring ? "retiring" : entry.address || "no gateway";
   return h("article.door.card", { "data-entry": entry.name },
