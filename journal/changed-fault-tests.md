@@ -652,3 +652,8 @@ These changes await a second reader.
 | test | what was wrong | change | why it is as strict |
 |---|---|---|---|
 | `load.TestAnHonestBankPassesEveryKindOfLoadAgainAndAgain` | The load itself. Top-ups of the hot payer ignored the 40% that a hold gives back, so with half the payments as holds the payer gained 4 cents a payment. Each of the test's ten further tries inherited that balance, and was less likely to see NOFUNDS than the last | Top-ups allow for holds, and begin only after the first refusal. The test's loop of tries is gone | It demands the same counts, now of its first run |
+| `transport.TestASlowLinkIsNotSilent` | A pause of the test's process for over 500 ms is a real silence. It failed three times under pauses of up to 700 ms | It runs in virtual time, on a simulated link | The rate, the frame, the limit on silence and the demand for a single connection are the same |
+| `gateway.TestADeadlineCountsWhileTheReaderWaits` and `TestTheReportedLatencyIncludesTheTimeInTheSocket` | They slept 250 ms for the poller to date a command, and then moved the clock. We found this by reading | They wait for the poller itself. The second uses `holdBack` | The commands, the jumps of the clock and the assertions are the same |
+| `acceptance.TestStatus` | It took for granted that no site is dropped while a cluster starts, and that all witnesses are seated at once. We found this by reading | It first waits for health, and for a count of changes that equals the history's | The loss of a site must still add exactly one change. After a calm start the count must still be 0 before it and 1 after it |
+| `acceptance.TestAWalletOutlivesItsLeaders` | It killed the leader that one status named, which may be none during an election. We found this by reading | It waits for a status that names a leader | It still kills two leaders, at the same steps |
+| `acceptance.TestPaymentsAreRightWhetherTheLeaderIsWarmColdOrShortOfMemory` | Its load ended after 16 s, and a later step would have waited in vain for payments. We found this by reading | The load runs until the last step is over, and for at least as long as before | Every fault now happens under load for certain |

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"holdout/internal/gateway/session"
 )
 
 func TestTheReportedLatencyIncludesTheTimeInTheSocket(t *testing.T) {
@@ -13,21 +11,7 @@ func TestTheReportedLatencyIncludesTheTimeInTheSocket(t *testing.T) {
 		const count, held = 100, 4 * time.Second
 		c := d.call()
 		began := d.clock.Monotonic()
-		allow := func(bytes int) {
-			d.server.shards.each(func(sh *shard) {
-				sh.limits.heldEach = bytes
-				sh.touch(sh.pipelines.all()[0])
-			})
-		}
-		c.say("PING").expect("PONG")
-		allow(0)
-		c.say("PING") // the reader stops before this command or after it
-		time.Sleep(5 * session.ClosedLate)
-		c.say(slices.Repeat([]string{"SET k v"}, count)...)
-		time.Sleep(5 * session.ClosedLate) // for the poller to see them
-		d.idleFor(held)
-		allow(defaultLimits.heldEach)
-		c.expect("PONG")
+		d.holdBack(c, slices.Repeat([]string{"SET k v"}, count), held)
 		for range count {
 			c.expect("OK")
 		}

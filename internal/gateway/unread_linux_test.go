@@ -200,7 +200,7 @@ func TestADeadlineCountsWhileTheReaderWaits(t *testing.T) {
 			d.await("the wait", func() bool { return d.server.Status().Waiting > 0 })
 			time.Sleep(session.ClosedLate)
 			c.say("INCR n")
-			time.Sleep(5 * session.ClosedLate) // for the poller to see it
+			d.awaitPoller()
 			d.clock.jump(deadline)
 			for range wait {
 				c.read()

@@ -44,10 +44,7 @@ func TestAWalletOutlivesItsLeaders(t *testing.T) {
 		}
 		return got
 	}
-	killLeader := func() {
-		status := d.Status()
-		d.Fault("kill", status.Leader)
-	}
+	killLeader := func() { d.Fault("kill", awaitLeader(d)) }
 
 	expect("OPEN rider 1000 ASSET USD", "1")
 	expect("OPEN driver 0 ASSET USD", "1")

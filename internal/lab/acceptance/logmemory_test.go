@@ -29,7 +29,7 @@ func TestPaymentsAreRightWhetherTheLeaderIsWarmColdOrShortOfMemory(t *testing.T)
 	d.Stop(syscall.SIGTERM)
 	setLogMemory(t, d, 1<<30)
 	d.Start("--no-delay")
-	load := demotest.Background(t, "bench", "--dir", d.Dir, "--accounts=20000", "--writes=500", "--reads=100", "--duration=14s")
+	load := demotest.Background(t, "bench", "--dir", d.Dir, "--accounts=20000", "--writes=500", "--reads=100", "--duration=1h") // until it is interrupted
 	warm := func(s admin.Status, site string) bool {
 		m := s.Sites[site].LogMemory
 		return m.Warmth() == 1 && m.Accounts >= accounts
@@ -46,6 +46,7 @@ func TestPaymentsAreRightWhetherTheLeaderIsWarmColdOrShortOfMemory(t *testing.T)
 
 	// One log has room for a quarter of the accounts, and leads as soon as it can.
 	d.AwaitStatus("all accounts to be open", func(s admin.Status) bool { return warm(s, "ash") && warm(s, "chi") })
+	leastLoad := time.After(16 * time.Second)
 	setLogMemory(t, d, 256<<10)
 	d.Fault("kill", "dal/log")
 	d.Fault("start", "dal/log")
@@ -60,6 +61,8 @@ func TestPaymentsAreRightWhetherTheLeaderIsWarmColdOrShortOfMemory(t *testing.T)
 	d.Fault("heal")
 	leadAt("chi")
 	time.Sleep(time.Second)
+	<-leastLoad
+	must(t, load.Process.Signal(os.Interrupt))
 
 	if err := load.Wait(); err != nil || !strings.Contains(load.Output(), "Passed") {
 		t.Fatalf("the load ended with %v:\n%s", err, load.Output())

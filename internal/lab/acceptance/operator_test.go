@@ -8,11 +8,13 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"holdout/internal/api/logapi"
 	"holdout/internal/lab/demotest"
 	"holdout/internal/lab/topology"
 	"holdout/internal/operator/admin"
@@ -55,6 +57,11 @@ func TestStatus(t *testing.T) {
 		must(t, err)
 		return output
 	}
+	// On a busy machine a site may start so late that it is dropped and taken back. Nothing else may count as a change.
+	before := d.AwaitStatus("health, and a history that accounts for every change", func(s admin.Status) bool {
+		changes := slices.DeleteFunc(slices.Clone(s.History), func(m logapi.Milestone) bool { return m.Kind != "shrank" && m.Kind != "grew" })
+		return s.Health == admin.Healthy && s.VotingSetChanges == uint64(len(changes))
+	})
 	d.Fault("kill sea")
 	for i := range 7 {
 		expect(t, d.Client("nyc"), "INCR n", i+1)
@@ -64,7 +71,7 @@ func TestStatus(t *testing.T) {
 	})
 	expectFields(t, status("--dir", d.Dir, "--json"), map[string]string{
 		"writable": `true`, "leader": `"` + settled.Leader + `"`, "term": fmt.Sprint(settled.Term),
-		"voters": `["ash","chi","dal","sjc"]`, "panel": `["den","lax","nyc"]`, "voting_set_changes": `1`,
+		"voters": `["ash","chi","dal","sjc"]`, "panel": `["den","lax","nyc"]`, "voting_set_changes": fmt.Sprint(before.VotingSetChanges + 1),
 		"sites.sea.state": `"down"`, "sites.sea.lag_writes": `7`, "sites.dal.state": `"voting"`, "sites.dal.lag_writes": `0`,
 	})
 	const headline = "DEGRADED: writable, 4 of 5 sites voting, can lose 3 more"
@@ -90,7 +97,7 @@ func TestStatus(t *testing.T) {
 
 	d.Fault("kill lax")
 	d.AwaitStatus("a built-in witness to take lax's seat", func(s admin.Status) bool {
-		return fmt.Sprint(s.Panel) == "[ash den nyc]" && s.VotingSetChanges == 1
+		return fmt.Sprint(s.Panel) == "[ash den nyc]" && s.VotingSetChanges == before.VotingSetChanges+1
 	})
 	d.Fault("isolate nyc")
 	d.Fault("kill den/gateway")

@@ -130,9 +130,15 @@ func open(t *testing.T, c *cluster.Cluster, self cluster.Process, timing timing)
 
 func openWithKeys(t *testing.T, c *cluster.Cluster, self cluster.Process, timing timing, ring *certs.Ring) *node {
 	t.Helper()
+	return openWithConfig(t, process.Config{Layout: cluster.NewLive(c), Self: self, Keys: ring, Clock: clock.System()}, timing)
+}
+
+func openWithConfig(t *testing.T, config process.Config, timing timing) *node {
+	t.Helper()
 	n := new(node)
+	config.Logger = slog.New(slog.NewTextHandler(n, nil))
 	var err error
-	if n.Network, err = listen(process.Config{Layout: cluster.NewLive(c), Self: self, Keys: ring, Clock: clock.System(), Logger: slog.New(slog.NewTextHandler(n, nil))}, timing); err != nil {
+	if n.Network, err = listen(config, timing); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { n.Close() })

@@ -12,6 +12,8 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/format"
+	"holdout/internal/lab/simnet"
+	"holdout/internal/lab/simtest"
 	"holdout/internal/process"
 )
 
@@ -77,17 +79,21 @@ func TestFramesForADeadPeerGoStale(t *testing.T) {
 	}
 }
 
-func TestASlowLinkIsNotSilent(t *testing.T) {
-	c, proxy := newCluster(t)
-	proxy.slow.Store(true)
+func TestASlowLinkIsNotSilent(t *testing.T) { simtest.Run(t, testASlowLinkIsNotSilent) }
+
+func testASlowLinkIsNotSilent(t *testing.T) {
+	env := simtest.NewEnv(t)
+	env.Network().Impose(simnet.Fault{Between: func(_, _ string) bool { return true }, BytesPerSecond: 100 << 10})
+	c := cluster.Loopback([]string{"ash", "chi"}, []string{"nyc"}, 1, env.FirstPort)
 	timing := testTiming
 	timing.stale = timing.patient
-	from, to := open(t, c, ash, timing), start(t, c, chi)
+	from, to := openWithConfig(t, env.Config(c, ash), timing), openWithConfig(t, env.Config(c, chi), testTiming)
+	to.Serve(to.keep)
 	from.Send(chi, Bulk, make([]byte, 150<<10)) // three times the silence
 	await(t, "the frame", func() bool { return len(to.received()) == 1 })
 	from.Send(chi, Bulk, nil)
 	await(t, "another", func() bool { return len(to.received()) == 2 })
-	if n := proxy.tunnels.Load(); n != 1 {
+	if n := to.peer(ash).in[Bulk].admitted.Load(); n != 1 {
 		t.Errorf("it took %d connections", n)
 	}
 }
