@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"runtime"
 	"time"
 
 	"holdout/internal/api/storeapi"
@@ -357,8 +358,14 @@ func (s *sendJob) beginChunk() {
 		s.limit = int(min(pacedChunkBytes, 1+s.moveRate()/(2*MaxPartitionsSent)))
 	}
 	if s.move || s.host.Busy() {
-		s.pace = db.NewPacer(s.Clock, 1)
+		s.pace = db.NewPacer(s.Clock, s.restPerWork())
 	}
+}
+
+// restPerWork has each job rest at least half of the time, and keeps all of them together to a quarter of the cores, or to one.
+func (s *Sender) restPerWork() int {
+	cores := max(1, min(runtime.NumCPU(), runtime.GOMAXPROCS(0))/4)
+	return max(1, len(s.sending)/cores-1)
 }
 
 func (s *Sender) moveRate() int64 { return s.layout.Current().MoveBytesPerSecond() }

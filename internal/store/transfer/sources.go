@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// Two streams keep a link full while one of them waits for its next partition.
-	StreamsPerSource = 2
-	streamsPerSite   = 4
+	// A stream reads, sends and writes in turn, and TCP's window limits it on a long link. Four keep one store's writer busy.
+	StreamsPerSource = 4
+	streamsPerSite   = 2 * StreamsPerSource
 	// maxBackOff bounds how often a source's rest doubles.
 	maxBackOff = 4
 	// MaxLagForBusy is how far the store may be behind the leader's site, and still copy from it.
