@@ -48,7 +48,12 @@ func (w scrubWorld) Copies() map[cluster.Process]scrub.Copy {
 	return copies
 }
 
-func (w scrubWorld) Send(to cluster.Process, m wire.Message) { send(w.net, to, transport.Reads, m) }
+func (w scrubWorld) Send(to cluster.Process, m wire.Message) {
+	if digest, ok := m.(*wire.Digest); ok && w.layout.Current().Format < format.Third {
+		digest.SkipsSealed = false // release 1.1.0 could not read it
+	}
+	send(w.net, to, transport.Reads, m)
+}
 
 func (w scrubWorld) Rulings() map[cluster.Partition]cluster.Ruling {
 	c, rulings := w.layout.Current(), map[cluster.Partition]cluster.Ruling{}

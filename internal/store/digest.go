@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -34,6 +35,14 @@ var errOutvoted = errors.New("most other copies contradict it")
 type digests struct {
 	mu   sync.Mutex
 	last *digestJob
+
+	sealed [cluster.Partitions]atomic.Pointer[sealedSums]
+}
+
+// sealedSums is what the last digest of a partition has left for the next.
+type sealedSums struct {
+	*digest.Sealed
+	edition db.Edition // from before its view was opened
 }
 
 type digestJob struct {
@@ -92,6 +101,10 @@ func (s *Server) digest(ctx context.Context, m *wire.Digest) (*wire.Digested, er
 	for i, p := range partitions {
 		shares[i%len(shares)].Add(p)
 	}
+	var before db.Edition
+	if d := s.databases.Current(); d != nil {
+		before = d.Edition()
+	}
 	var views []*db.View
 	for _, share := range shares { // all at once, since the position soon leaves the buffer
 		v, err := s.viewWhenReached(ctx, m.At, share)
@@ -101,7 +114,7 @@ func (s *Server) digest(ctx context.Context, m *wire.Digest) (*wire.Digested, er
 		defer v.Close()
 		views = append(views, v)
 	}
-	rest := m.RestPerWork
+	edition, rest := views[0].DB.Edition(), m.RestPerWork
 	if runtime.GOMAXPROCS(0) < coresForDigestWithoutRest {
 		rest = max(rest, 1)
 	}
@@ -113,8 +126,12 @@ func (s *Server) digest(ctx context.Context, m *wire.Digest) (*wire.Digested, er
 			scan, scratch := v.ThrottledScan(ctx, rest), s.Dir.Files.PathJoin(s.Dir.Root, fmt.Sprintf("digest-%x-%d", m.ID, first))
 			for i := first; i < len(partitions) && err == nil; i += len(views) {
 				summer := digest.New(s.Secret, v.At.Horizon(), s.Dir.Files, scratch, scan.Step)
-				if err = scan.Partition(partitions[i], func(key []byte, r db.Record) error { return summer.Add(key, r.Value, r.Due) }); err == nil {
-					answer.Sums[i], err = summer.Sum()
+				var sealed *digest.Sealed
+				if last := s.digests.sealed[partitions[i]].Load(); m.SkipsSealed && last != nil && last.edition == edition {
+					sealed = last.Sealed
+				}
+				if answer.Sums[i], sealed, err = summer.Partition(scan, v.At, partitions[i], sealed); err == nil {
+					s.digests.sealed[partitions[i]].Store(&sealedSums{sealed, before})
 				}
 				summer.Close()
 				answer.Copied[i] = v.Partitions.Since[partitions[i]]

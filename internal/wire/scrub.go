@@ -13,7 +13,11 @@ type Digest struct {
 	At          logpos.Index
 	Partitions  cluster.PartitionSet
 	RestPerWork int // the store rests so many times as long as it works
+	// SkipsSealed lets the store use the sums that it remembers of its sealed files, instead of reading them. It needs format.Third.
+	SkipsSealed bool
 }
+
+func (m *Digest) fields(f *codec.Fields) { codec.BoolField(f, 1, &m.SkipsSealed) }
 
 // An ID that begins with these 32 bits shows that the asker can read Digested.Copied, whichever
 // format is active. Release 1.0.0 draws its IDs at random, and gives them no meaning.

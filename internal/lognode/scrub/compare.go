@@ -44,7 +44,7 @@ type comparison struct {
 }
 
 // compare waits for as long as a store that has not answered stays in service.
-func (s *Scrubber) compare(ctx context.Context, partitions cluster.PartitionSet, rest int) *comparison {
+func (s *Scrubber) compare(ctx context.Context, partitions cluster.PartitionSet, rest int, skipsSealed bool) *comparison {
 	c := &comparison{
 		id: wire.DigestID(rand.Uint32()), partitions: partitions, copies: s.world.Copies(), at: s.world.Released(),
 		sums: map[cluster.Partition]map[cluster.Process]wire.Sums{}, copied: map[replica]logpos.Index{}, failures: map[cluster.Process]string{},
@@ -52,7 +52,7 @@ func (s *Scrubber) compare(ctx context.Context, partitions cluster.PartitionSet,
 	waiting := map[cluster.Process]*wire.Digest{}
 	for store, has := range c.copies {
 		if share := has.Serves.Intersect(partitions); share.Len() > 0 {
-			waiting[store] = &wire.Digest{ID: c.id, At: c.at, Partitions: share, RestPerWork: rest}
+			waiting[store] = &wire.Digest{ID: c.id, At: c.at, Partitions: share, RestPerWork: rest, SkipsSealed: skipsSealed}
 			s.world.Send(store, waiting[store])
 		}
 	}

@@ -177,9 +177,10 @@ func (s *Scrubber) pass(ctx context.Context) {
 }
 
 // examine compares partitions, looks again at those that differ, and acts on that.
+// The second look reads everything, so no copy is condemned for a sum that its store has only remembered.
 func (s *Scrubber) examine(ctx context.Context, partitions cluster.PartitionSet, rest int) *comparison {
-	first := s.compare(ctx, partitions, rest)
-	second := s.compare(ctx, first.differing(), rest)
+	first := s.compare(ctx, partitions, rest, true)
+	second := s.compare(ctx, first.differing(), rest, false)
 	if ctx.Err() != nil {
 		return first
 	}

@@ -2,6 +2,7 @@ package digest
 
 import (
 	"bufio"
+	"cmp"
 	"container/heap"
 	"encoding/binary"
 	"errors"
@@ -12,12 +13,20 @@ import (
 )
 
 const (
-	hashBytes = 8
+	datedBytes = 8 + 4
 	// defaultRunHashes sort in a few milliseconds, which cannot be paced. A day's ids
 	// at peak, 50 million a partition, then make 800 runs and need 13 MiB to merge.
 	defaultRunHashes = 64 << 10
 	runBufferBytes   = 16 << 10
 )
+
+// dated is the hash of a settled id, and the hour in which it lapses. The hash covers that time too.
+type dated struct {
+	hash uint64
+	hour hour
+}
+
+func compareDated(a, b dated) int { return cmp.Compare(a.hash, b.hash) }
 
 // distinct drops the repeats among more hashes than fit in memory: it writes
 // them in sorted runs, and merges those.
@@ -27,14 +36,14 @@ type distinct struct {
 	goOn      func() error
 	runHashes int
 
-	pending []uint64
+	pending []dated
 	encoded []byte
 	file    vfs.File // nil until the first run
 	ends    []int64  // of the runs in it
 	size    int64
 }
 
-func (d *distinct) add(hash uint64) error {
+func (d *distinct) add(hash dated) error {
 	if d.pending = append(d.pending, hash); len(d.pending) < d.runHashes {
 		return nil
 	}
@@ -50,10 +59,10 @@ func (d *distinct) writeRun() (err error) {
 			return err
 		}
 	}
-	slices.Sort(d.pending)
+	slices.SortFunc(d.pending, compareDated)
 	d.encoded = d.encoded[:0]
 	for _, hash := range d.pending {
-		d.encoded = binary.LittleEndian.AppendUint64(d.encoded, hash)
+		d.encoded = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(d.encoded, hash.hash), uint32(hash.hour))
 	}
 	d.pending, d.size = d.pending[:0], d.size+int64(len(d.encoded))
 	d.ends = append(d.ends, d.size)
@@ -62,9 +71,9 @@ func (d *distinct) writeRun() (err error) {
 }
 
 // each visits every hash that was added, once.
-func (d *distinct) each(visit func(uint64)) error {
+func (d *distinct) each(visit func(dated)) error {
 	if d.file == nil {
-		slices.Sort(d.pending)
+		slices.SortFunc(d.pending, compareDated)
 		for _, hash := range slices.Compact(d.pending) {
 			visit(hash)
 		}
@@ -78,7 +87,7 @@ func (d *distinct) each(visit func(uint64)) error {
 	return d.merge(visit)
 }
 
-func (d *distinct) merge(visit func(uint64)) error {
+func (d *distinct) merge(visit func(dated)) error {
 	var all runs
 	var start int64
 	for _, end := range d.ends {
@@ -89,8 +98,8 @@ func (d *distinct) merge(visit func(uint64)) error {
 		heap.Push(&all, r)
 		start = end
 	}
-	for last, first := uint64(0), true; len(all) > 0; first = false {
-		if hash := all[0].hash; first || hash != last {
+	for last, first := (dated{}), true; len(all) > 0; first = false {
+		if hash := all[0].dated; first || hash != last {
 			visit(hash)
 			last = hash
 		}
@@ -117,14 +126,14 @@ func (d *distinct) close() {
 // run is a sorted stretch of the file, and its lowest hash that is not yet merged.
 type run struct {
 	from *bufio.Reader
-	hash uint64
+	dated
 }
 
 func (r *run) advance() error {
-	b, err := r.from.Peek(hashBytes)
+	b, err := r.from.Peek(datedBytes)
 	if err == nil {
-		r.hash = binary.LittleEndian.Uint64(b)
-		_, err = r.from.Discard(hashBytes)
+		r.dated = dated{binary.LittleEndian.Uint64(b), hour(binary.LittleEndian.Uint32(b[8:]))}
+		_, err = r.from.Discard(datedBytes)
 	}
 	return err
 }
