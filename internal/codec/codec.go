@@ -35,6 +35,25 @@ func AppendBytes[T ~string | ~[]byte](b []byte, v T) []byte {
 	return append(AppendUint(b, len(v)), v...)
 }
 
+// UintAt reads the varint at an offset, and gives the offset after it. That is beyond the end
+// of b if there is no such varint, so a decoder may read several and check once, as with a Reader.
+func UintAt(b []byte, at int) (v uint64, next int) {
+	for shift := uint(0); at < len(b) && shift < 64; shift += 7 {
+		c := b[at]
+		at++
+		if v |= uint64(c&0x7f) << shift; c < 0x80 && (shift < 63 || c < 2) {
+			return v, at
+		}
+	}
+	return 0, len(b) + 1
+}
+
+// IntAt is UintAt for a zigzag varint.
+func IntAt(b []byte, at int) (int64, int) {
+	v, next := UintAt(b, at)
+	return int64(v>>1) ^ -int64(v&1), next
+}
+
 // Reader decodes what the Append functions wrote.
 type Reader struct {
 	rest []byte

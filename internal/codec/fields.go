@@ -166,6 +166,16 @@ func (r *Reader) SoleField(tag byte) []byte {
 	return value
 }
 
+// FinalShortField is Reader.SoleField for a field of under 128 bytes that is all of b. It gives nil if b is anything else.
+func FinalShortField(b []byte, tag byte) []byte {
+	const value = len(fieldsFollow) + 2
+	end := len(b) - 1
+	if end <= value || string(b[:len(fieldsFollow)]) != fieldsFollow || b[value-2] != tag || int(int8(b[value-1])) != end-value || b[end] != 0 {
+		return nil
+	}
+	return b[value:end]
+}
+
 // AppendSoleUintField is AppendSoleField for a UintField.
 func AppendSoleUintField(b []byte, tag byte, v uint64) []byte {
 	if v == 0 {

@@ -32,19 +32,27 @@ const (
 
 // decodeAccount fills in a from a record, which must not be nil. The version is zero for a record from before format.Third.
 func decodeAccount(key, record []byte, a *money.Account) (version uint64) {
-	r := codec.NewReader(record)
-	unlimited := r.Bool()
-	a.Name, a.Available, a.Held = key[1:], r.Int(), r.Int()
-	field := codec.NewReader(r.SoleField(ledgerTag))
-	mustBeWhole(r, key, record)
-	a.Terms = posting.Terms{Unlimited: unlimited, OpenedUnlimited: unlimited, Predates: field.Len() == 0}
-	if a.Terms.Predates {
+	// Every payment decodes two of these, so it is done without a codec.Reader, which takes three times as long.
+	available, at := codec.IntAt(record, 1)
+	held, at := codec.IntAt(record, at)
+	if at > len(record) {
+		panicMalformed(key, record)
+	}
+	t := &a.Terms
+	a.Name, a.Available, a.Held, *t = key[1:], available, held, posting.Terms{}
+	t.Unlimited, t.OpenedUnlimited, t.Predates = record[0] != 0, record[0] != 0, at == len(record)
+	if at == len(record) {
 		return 0
 	}
-	if version = field.Uint(); field.Len() > 0 {
-		readTerms(field, &a.Terms)
+	field := codec.FinalShortField(record[at:], ledgerTag)
+	if version, at = codec.UintAt(field, 0); at > len(field) {
+		panicMalformed(key, record)
 	}
-	mustBeWhole(field, key, record)
+	if at < len(field) {
+		terms := codec.NewReader(field[at:])
+		readTerms(terms, t)
+		mustBeWhole(terms, key, record)
+	}
 	return version
 }
 

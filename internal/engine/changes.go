@@ -15,6 +15,8 @@ type changes struct {
 	undo    []overwrite
 	size    int // bounds the encoding of the effects
 	free    int // the part of size that does not count towards MaxLogBytes
+
+	explicit int // bounds the part of size that the log will carry; it counts the writes that were replaced or undone too
 }
 
 // change is an Effect whose bytes are in the overlay.
@@ -43,25 +45,26 @@ type changesMark struct{ list, undo, size, free int }
 
 // put gives a key a copy of a value. A nil value deletes the key.
 func (c *changes) put(key []byte, hash uint64, value []byte, due Time, n note) {
-	latest := c.overlay.Find(key, hash)
-	if !c.start.Precedes(latest) {
-		c.size, c.free = c.size+effectOverhead+len(key)+len(value), c.free+int(n.free)
-		c.list = append(c.list, change{c.write(key, hash, latest, value, uint32(len(c.list)), n), latest, due, n})
-		return
+	if !n.lasting && !overlay.Copies(key, value) {
+		value = slices.Clone(value)
 	}
-	number := c.overlay.Tag(latest)
-	old := c.list[number]
-	_, oldValue := c.overlay.Read(latest)
-	c.undo = append(c.undo, overwrite{number, old})
-	c.size, c.free = c.size+len(value)-len(oldValue), c.free+int(n.free-old.free)
-	c.list[number] = change{c.write(key, hash, latest, value, number, n), old.before, due, n}
-}
-
-func (c *changes) write(key []byte, hash uint64, latest overlay.Position, value []byte, number uint32, n note) overlay.Position {
-	if n.lasting {
-		return c.overlay.Adopt(key, hash, latest, value, number)
+	latest, number := c.overlay.Find(key, hash), uint32(len(c.list))
+	if c.start.Precedes(latest) {
+		number = c.overlay.Tag(latest)
+		_, old := c.overlay.Read(latest)
+		c.undo = append(c.undo, overwrite{number, c.list[number]})
+		c.size, c.free = c.size-len(old), c.free-int(c.list[number].free)
+	} else {
+		c.list = append(c.list, change{})
+		c.list[number].before, c.size = latest, c.size+effectOverhead+len(key)
 	}
-	return c.overlay.Put(key, hash, latest, value, number)
+	ch := &c.list[number]
+	ch.due, ch.implied, ch.free = due, n.implied, n.free
+	c.size, c.free = c.size+len(value), c.free+int(n.free)
+	if !n.implied {
+		c.explicit += effectOverhead + len(key) + len(value)
+	}
+	ch.latest = c.overlay.Put(key, hash, latest, value, number)
 }
 
 func (c *changes) effect(ch change) Effect {
@@ -72,7 +75,9 @@ func (c *changes) effect(ch change) Effect {
 // charged is the size that has been added since a mark, as far as it counts towards MaxLogBytes.
 func (c *changes) charged(since *changesMark) int { return c.size - since.size - (c.free - since.free) }
 
-func (c *changes) save() changesMark { return changesMark{len(c.list), len(c.undo), c.size, c.free} }
+func (c *changes) save(m *changesMark) {
+	m.list, m.undo, m.size, m.free = len(c.list), len(c.undo), c.size, c.free
+}
 
 func (c *changes) rollBack(to changesMark) {
 	for _, o := range slices.Backward(c.undo[to.undo:]) {
@@ -112,6 +117,6 @@ func (c *changes) take(withImplied bool) (effects []Effect, notes []note) {
 			effects, notes = append(effects, c.effect(*ch)), append(notes, ch.note)
 		}
 	}
-	c.start, c.list, c.size, c.free = c.overlay.End(), c.list[:0], 0, 0
+	c.start, c.list, c.size, c.free, c.explicit = c.overlay.End(), c.list[:0], 0, 0, 0
 	return effects, notes
 }

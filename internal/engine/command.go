@@ -12,6 +12,7 @@ type Command struct {
 	body  []byte
 	chain uint64 // see Chained
 	limit uint32 // see Limited; zero for none
+	index uint32 // in its batch, once that has been prepared; it does not travel
 	login Login  // see By
 }
 

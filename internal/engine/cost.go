@@ -189,7 +189,8 @@ func (m *meter) admits(length int) bool {
 // come to most bytes. Past that, a read is deferred if it could be evaluated elsewhere.
 // The command and its reply are passed by reference, here and in the callers, since copying them was a large part of a transfer's time.
 func (m *machine) metered(c *Command, most int, before *savepoint, reply *Reply) {
-	m.meter, m.awaitsSweep, m.login = meter{}, false, c.login
+	m.meter = meter{}
+	m.awaitsSweep, m.login = false, c.login
 	m.meter.limit, m.meter.most = c.valueLimit(), most
 	m.execute(c.body, reply)
 	total := max(m.meter.Total, reply.size()+m.changes.charged(&before.changes))

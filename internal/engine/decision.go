@@ -74,8 +74,8 @@ func fingerprintOf(secret keyhash.Secret, body []byte) fingerprint {
 }
 
 func (m *machine) fingerprint(body []byte) fingerprint {
-	if m.prepared.body == &body[0] {
-		return m.prepared.arguments
+	if p := m.prepared; p != nil && p.body == &body[0] {
+		return p.arguments
 	}
 	return fingerprintOf(m.secret, body)
 }
@@ -324,8 +324,7 @@ func (m *machine) putDecision(key []byte, d *decision, implied bool) []byte {
 	if m.format < format.Third {
 		d.details = details{}
 	}
-	var detailBytes int
-	m.record, detailBytes = d.append(m.record[:0])
-	m.store(key, Hash(key), m.record, d.due(), note{implied: implied, free: int32(detailBytes)})
-	return m.record
+	record, detailBytes := d.append(m.changes.overlay.Room(key))
+	m.store(key, m.hashOf(key), record, d.due(), note{implied: implied, free: int32(detailBytes)})
+	return record
 }

@@ -117,12 +117,8 @@ func (x *Executor) Lookup(key []byte) ([]byte, bool) {
 	return x.view(key)
 }
 
-// Show makes a table the base, and loads what running commands on its records will need.
-func (x *Executor) Show(t *Table) {
-	x.table = t
-	x.changes.overlay.Prefetch(t.hashes)
-	t.prefetch()
-}
+// Show makes a table the base.
+func (x *Executor) Show(t *Table) { x.table, x.prepared, x.nextKey, x.endKey = t, nil, 0, 0 }
 
 // Overlay holds the writes that the executor sees above its base. The caller may read it, and drop what Seal or Inherit has closed.
 func (x *Executor) Overlay() *overlay.Overlay { return &x.changes.overlay }
@@ -132,7 +128,7 @@ func (x *Executor) Inherit(effects []Effect) {
 	o := x.Overlay()
 	for _, e := range effects {
 		hash := Hash(e.Key)
-		o.Adopt(e.Key, hash, o.Find(e.Key, hash), e.Value, 0)
+		o.Put(e.Key, hash, o.Find(e.Key, hash), e.Value, 0)
 	}
 	x.changes.start = o.End()
 }
@@ -146,6 +142,11 @@ func (x *Executor) Size() int {
 		return x.changes.size + len(l.ids) + l.block.Size() + blockOverhead
 	}
 	return x.changes.size
+}
+
+// LoggedSize is about the length of the unfinished entry's encoding. Unlike Size, it leaves out the effects that its postings imply.
+func (x *Executor) LoggedSize() int {
+	return x.Size() - x.changes.size + min(x.changes.size, x.changes.explicit)
 }
 
 // blockOverhead bounds the encoding of a block's key and header, and the framing of the items beside the blocks.
@@ -184,6 +185,7 @@ func (x *Executor) Run(c Command) (reply Reply) {
 }
 
 func (x *Executor) run(c *Command, reply *Reply) {
+	x.usePreparation(c)
 	if x.stamp(); opcode(c.body[0]) == opSweep { // its nominees are bounded where they are chosen
 		x.execute(c.body, reply)
 	} else {

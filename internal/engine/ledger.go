@@ -104,9 +104,8 @@ func (m *machine) post(kind posting.Kind, amount int64) bool {
 }
 
 func (m *machine) putAccount(at *hashedKey, a *money.Account, version uint64) {
-	var added int
-	m.record, added = appendAccount(m.record[:0], a, version)
-	m.store(at.key, at.hash, m.record, 0, note{implied: version != 0, free: int32(added)})
+	record, added := appendAccount(m.changes.overlay.Room(at.key), a, version)
+	m.store(at.key, at.hash, record, 0, note{implied: version != 0, free: int32(added)})
 }
 
 // conclude ends a command that has made postings, and records the id that they name.
@@ -165,8 +164,9 @@ type savepoint struct {
 }
 
 func (m *machine) save(s *savepoint) {
-	s.changes, s.lastPosting = m.changes.save(), m.lastPosting
-	s.block, s.ids = m.ledger.block.Save(), len(m.ledger.ids)
+	m.changes.save(&s.changes)
+	m.ledger.block.Save(&s.block)
+	s.ids, s.lastPosting = len(m.ledger.ids), m.lastPosting
 }
 
 func (m *machine) rollBack(to *savepoint) {

@@ -13,24 +13,25 @@ import (
 
 // machine is what a command sees while it runs.
 type machine struct {
-	base         View
-	table        *Table          // stands in for base, unless it is nil: see Executor.Show
-	prepared     preparedCommand // what table knows of the running command
-	format       format.Version  // the active one; no record of a later format may be written
-	now          Time            // the command's stamp
-	skew         Skew
-	uptime       Uptime
-	horizon      Uptime // see Times.Horizon
-	present      Time   // of a read, if that is later: see Evaluate
-	outdated     bool
-	retention    time.Duration // the log's; zero before format.Third
-	ownRetention time.Duration // by this process's cluster file
-	secret       keyhash.Secret
-	interpreter  Interpreter
-	changes      changes
-	arena        arena // for replies
-	meter        meter
-	record       []byte // for encoding one
+	base            View
+	table           *Table           // stands in for base, unless it is nil: see Executor.Show
+	prepared        *preparedCommand // what table knows of the running command, or nil
+	nextKey, endKey uint32           // the part of Table.needed that the running command has yet to read
+	format          format.Version   // the active one; no record of a later format may be written
+	now             Time             // the command's stamp
+	skew            Skew
+	uptime          Uptime
+	horizon         Uptime // see Times.Horizon
+	present         Time   // of a read, if that is later: see Evaluate
+	outdated        bool
+	retention       time.Duration // the log's; zero before format.Third
+	ownRetention    time.Duration // by this process's cluster file
+	secret          keyhash.Secret
+	interpreter     Interpreter
+	changes         changes
+	arena           arena // for replies
+	meter           meter
+	record          []byte // for encoding one
 
 	ledger              *ledger // nil for a read
 	lastPosting         posting.Cursor
@@ -69,13 +70,15 @@ func (m *machine) view(key []byte) ([]byte, bool) {
 // in which it names them, and then the table already has their hashes and their numbers.
 func (m *machine) find(key []byte) (value []byte, hash uint64, fetched bool) {
 	t := m.table
-	if p := &m.prepared; p.nextKey < p.endKey {
-		if number := t.named[p.nextKey]; string(t.keys[number]) == string(key) {
-			p.nextKey++
-			if value, fetched = m.changes.overlay.Get(key, t.hashes[number]); !fetched {
-				value, fetched = t.values[number], t.fetched[number]
+	if m.nextKey < m.endKey {
+		if number := t.needed[m.nextKey]; sameKey(t.keys[number], key) {
+			m.nextKey++
+			hash = t.hashes[number]
+			if at := m.changes.overlay.Find(key, hash); at != 0 {
+				_, value = m.changes.overlay.Read(at)
+				return value, hash, true
 			}
-			return value, t.hashes[number], fetched
+			return t.values[number], hash, t.fetched[number]
 		}
 	}
 	if m.ledger == nil { // a read has no overlay
@@ -91,6 +94,19 @@ func (m *machine) find(key []byte) (value []byte, hash uint64, fetched bool) {
 		value, fetched = m.base.Lookup(key)
 	}
 	return value, hash, fetched
+}
+
+// sameKey compares two keys that are not empty, and that often are the very same bytes.
+func sameKey(a, b []byte) bool { return len(a) == len(b) && (&a[0] == &b[0] || string(a) == string(b)) }
+
+// hashOf is Hash, for a key that is usually the first of the running command.
+func (m *machine) hashOf(key []byte) uint64 {
+	if p, t := m.prepared, m.table; p != nil && p.firstKey < p.endKey {
+		if number := t.needed[p.firstKey]; sameKey(t.keys[number], key) {
+			return t.hashes[number]
+		}
+	}
+	return Hash(key)
 }
 
 // read gives the record under key, or nil. To take "not fetched" for "absent"
@@ -137,8 +153,12 @@ func (m *machine) erase(key []byte) { m.changes.put(key, Hash(key), nil, 0, note
 // so a bad record is a bug, and no answer made from it could be trusted.
 func mustBeWhole(r *codec.Reader, key, value []byte) {
 	if r.Finish() != nil {
-		panic(malformedRecord(fmt.Sprintf("engine: malformed record under %q: %.64x", key, value)))
+		panicMalformed(key, value)
 	}
+}
+
+func panicMalformed(key, value []byte) {
+	panic(malformedRecord(fmt.Sprintf("engine: malformed record under %q: %.64x", key, value)))
 }
 
 // execute runs a command, or a part of one, and sets its reply.
@@ -149,7 +169,7 @@ func (m *machine) execute(body []byte, reply *Reply) {
 	} else if refusal := m.forbidden(&o); refusal != nil {
 		*reply = *refusal
 	} else if o.code.hasLegs() {
-		*reply = m.pay(&o, m.fingerprint(body))
+		m.pay(&o, m.fingerprint(body), reply)
 	} else {
 		*reply = m.executeMoney(body, &o)
 	}

@@ -1,7 +1,5 @@
 package engine
 
-import "holdout/internal/keyhash"
-
 // Missing lists, once each, the stored keys that the commands need and that
 // view has not fetched. Fetch them and ask again until it lists none: the
 // accounts of a hold, or the postings of a payment, are known only from its record.
@@ -17,52 +15,10 @@ func Missing(cmds []Command, view View) [][]byte {
 
 // Named is a table that wants what Missing lists when nothing has been fetched.
 func Named(cmds []Command) *Table {
-	s := shortfallFor(cmds)
+	t := tableFor(cmds)
+	s := shortfall{preparing: t}
 	s.commands(cmds)
-	return s.table(cmds)
-}
-
-// Prepare gives a table that wants what MissingForBatch lists when nothing has been fetched. The table
-// also spares an Executor with the same secret most of the hashing for this batch: see Executor.Show.
-func (b Batch) Prepare(secret keyhash.Secret) *Table {
-	s := shortfallFor(b.Commands)
-	s.need(streamKey(b.Stream))
-	commands, named := make([]preparedCommand, len(b.Commands)), make([]uint32, 0, cap(s.missing.keys))
-	for i := range b.Commands {
-		c, p := &b.Commands[i], &commands[i]
-		if c.code().ids() == 0 {
-			s.command(*c)
-			continue
-		}
-		p.body, p.arguments, p.nextKey = &c.body[0], fingerprintOf(secret, c.body), uint32(len(named))
-		for keys := listAt(c.body[2:]); keys.left > 0; { // a command with an id needs every key that it names
-			named = append(named, s.missing.add(keys.bytes()))
-		}
-		p.endKey = uint32(len(named))
-	}
-	t := s.table(b.Commands)
-	t.commands, t.named = commands, named
-	return t
-}
-
-// shortfallFor has nothing fetched, and has room for the keys of some commands and of their stream.
-func shortfallFor(cmds []Command) shortfall {
-	s, room := shortfall{view: Records(nil)}, 1
-	for i := range cmds {
-		if room += listAt(cmds[i].body[2:]).left; cmds[i].code().mayFollow() {
-			room += 2 // what the record of its id names, for a second round
-		}
-	}
-	s.missing.reserve(room)
-	return s
-}
-
-// table wants the keys that the commands have been found to lack.
-func (s *shortfall) table(cmds []Command) *Table {
-	t := tableOf(s.missing)
-	for i := range cmds {
-		t.allow(&cmds[i])
-	}
+	t.allow(cmds)
 	return t
 }
 
@@ -87,7 +43,7 @@ func MissingForBatch(b Batch, view View) [][]byte {
 
 // Lacks reports whether Missing would list anything for the command. It passes
 // each such key to visit, unless that is nil, and allocates nothing.
-func (c Command) Lacks(view View, visit func(key []byte)) bool {
+func (c *Command) Lacks(view View, visit func(key []byte)) bool {
 	s := shortfall{view: view, unlisted: true, visit: visit}
 	s.command(c)
 	return s.found
@@ -107,16 +63,21 @@ func MayRun(b Batch, view View) bool {
 func (b Batch) Indirect() Batch {
 	all := b.Commands
 	b.Commands = nil
-	for _, c := range all {
-		follows := c.code().mayFollow()
-		if c.code() == opExec {
-			c.eachPart(func(o operation) { follows = follows || o.code.mayFollow() })
-		}
-		if follows {
-			b.Commands = append(b.Commands, c)
+	for i := range all {
+		if all[i].mayFollow() {
+			b.Commands = append(b.Commands, all[i])
 		}
 	}
 	return b
+}
+
+func (c *Command) mayFollow() bool {
+	if code := opcode(c.body[0]); code != opExec {
+		return code.mayFollow()
+	}
+	follows := false
+	c.eachPart(func(o operation) { follows = follows || o.code.mayFollow() })
+	return follows
 }
 
 // follows reports whether a command may need keys that only the record under its key number i names.
@@ -172,12 +133,19 @@ type shortfall struct {
 	view    View
 	missing keySet
 
+	preparing *Table // unless it is nil, it stands in for both, and notes every key that is needed
+
 	// For Command.Lacks, which wants no list.
 	unlisted, found bool
 	visit           func(key []byte)
 }
 
 func (s *shortfall) need(key []byte) (record []byte, fetched bool) {
+	if t := s.preparing; t != nil {
+		number := t.Want(key)
+		t.needed = append(t.needed, number)
+		return t.values[number], t.fetched[number]
+	}
 	if record, fetched = s.view.Lookup(key); fetched {
 		return record, true
 	}
@@ -190,12 +158,15 @@ func (s *shortfall) need(key []byte) (record []byte, fetched bool) {
 }
 
 func (s *shortfall) commands(cmds []Command) {
-	for _, c := range cmds {
-		s.command(c)
+	for i := range cmds {
+		s.command(&cmds[i])
 	}
 }
 
-func (s *shortfall) command(c Command) {
+func (s *shortfall) command(c *Command) {
+	if x, isExecutor := s.view.(*Executor); isExecutor && x.isReady(c) {
+		return
+	}
 	o := operation{code: c.code(), flags: flags(c.body[1]), keys: listAt(c.body[2:])} // the rest is seldom needed
 	if o.code == opMSet || (o.code == opSet || o.code == opSetEx) && !o.flags.has(setReads) {
 		return
@@ -211,7 +182,7 @@ func (s *shortfall) command(c Command) {
 	}
 	if o.code == opExec {
 		for parts := c.unpack().values; parts.left > 0; {
-			s.command(Command{body: parts.bytes()})
+			s.command(&Command{body: parts.bytes()})
 		}
 	}
 }

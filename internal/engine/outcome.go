@@ -29,16 +29,23 @@ func (m *machine) repeat(d *decision, arguments fingerprint, accounts list) Repl
 }
 
 // success is the reply to the command that decided an id, if that was not refused.
-func (m *machine) success(d *decision, replayed bool) Reply {
-	if !d.verb.givesReceipt() {
-		return Reply{Kind: KindInteger, Int: d.result}
+func (m *machine) success(d *decision, replayed bool) (reply Reply) {
+	m.succeed(d, replayed, &reply)
+	return reply
+}
+
+// succeed is success, and spares each payment the copying of its reply.
+func (m *machine) succeed(d *decision, replayed bool, reply *Reply) {
+	if *reply = (Reply{}); !d.verb.givesReceipt() {
+		reply.Kind, reply.Int = KindInteger, d.result
+		return
 	}
 	r := receipt{posting.Cursor{Time: d.time, Number: d.number}, d.result, d.first, replayed}
 	if d.verb == verbAlter {
 		r.amount = noAmount
 	}
 	var space [5 * binary.MaxVarintLen64]byte
-	return Reply{Kind: kindReceipt, Text: m.arena.clone(r.append(space[:0]))}
+	reply.Kind, reply.Text = kindReceipt, m.arena.clone(r.append(space[:0]))
 }
 
 // refuse spends an id on a refusal, and gives the reply. An overflow is no outcome: it leaves the id unspent.

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"encoding/binary"
 	"math/bits"
 
 	"holdout/internal/codec"
@@ -89,23 +88,31 @@ type list struct {
 	rest []byte
 }
 
+// lengthAt reads a count or a length of a valid command, and tells how many bytes that took.
+func lengthAt(b []byte) (length, n int) {
+	for ; b[n] >= 0x80; n++ {
+		length |= int(b[n]&0x7f) << (7 * n & 63)
+	}
+	return length | int(b[n])<<(7*n&63), n + 1
+}
+
 func (l *list) bytes() []byte {
-	size, n := binary.Uvarint(l.rest)
-	end := n + int(size)
+	size, n := lengthAt(l.rest)
+	end := n + size
 	value := l.rest[n:end:end]
 	l.left, l.rest = l.left-1, l.rest[end:]
 	return value
 }
 
 func (l *list) number() int64 {
-	value, n := binary.Varint(l.rest)
+	value, n := codec.IntAt(l.rest, 0)
 	l.left, l.rest = l.left-1, l.rest[n:]
 	return value
 }
 
 func listAt(b []byte) list {
-	count, n := binary.Uvarint(b)
-	return list{left: int(count), rest: b[n:]}
+	count, n := lengthAt(b)
+	return list{left: count, rest: b[n:]}
 }
 
 func (c Command) unpack() (o operation) {
@@ -118,8 +125,8 @@ func (o *operation) open(body []byte) {
 	o.code, o.flags, o.keys = opcode(body[0]), flags(body[1]), listAt(body[2:])
 	rest := o.keys.rest
 	for range o.keys.left {
-		size, n := binary.Uvarint(rest)
-		rest = rest[n+int(size):]
+		size, n := lengthAt(rest)
+		rest = rest[n+size:]
 	}
 	o.numbers = listAt(rest)
 	rest = o.numbers.rest

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"holdout/internal/codec"
 	"holdout/internal/format"
 )
 
@@ -34,6 +35,7 @@ type parkedBatch struct {
 type parkedCommand struct {
 	batch   uint64
 	index   int
+	offset  int // of its placeholder in the record of the batch's replies
 	chain   uint64
 	blocked bool           // an earlier command of its chain is parked
 	next    *parkedCommand // in its chain
@@ -101,11 +103,14 @@ type part struct {
 	parking *Parking
 	ready   func(index int) bool
 
-	replies  []Reply      // of this part and all earlier ones
-	parked   *parkedBatch // what is left afterwards, or nil
-	answered int          // commands, by this part
-	wasHeld  bool         // this leader has run an earlier part
+	replies  []byte          // of this part and all earlier ones, encoded as far as it has got
+	reply    Reply           // of the command at hand
+	spare    []parkedCommand // saves an allocation for each
+	parked   *parkedBatch    // what is left afterwards, or nil
+	answered int             // commands, by this part
+	wasHeld  bool            // this leader has run an earlier part
 
+	prefetched int             // the index up to which commands have been
 	stopped    map[uint64]bool // chains
 	sizeBefore int             // of the unfinished entry
 	replied    int             // the size of replies
@@ -114,7 +119,7 @@ type part struct {
 
 // begin runs the first part.
 func (p *part) begin() {
-	if len(p.batch.Commands) == 0 {
+	if p.replies = codec.AppendUint(p.replies, len(p.batch.Commands)); len(p.batch.Commands) == 0 {
 		return // a gateway of release 1.1.0 may have emptied it, and then it confirms more than the batches behind it do
 	}
 	confirmed := p.batch.Confirmed
@@ -122,7 +127,8 @@ func (p *part) begin() {
 		confirmed = min(confirmed, p.parking.batches[0].confirmed)
 	}
 	p.stream.stops = slices.DeleteFunc(p.stream.stops, func(old stop) bool { return old.batch <= confirmed })
-	p.start(make([]Reply, len(p.batch.Commands)))
+	p.start(0)
+	p.x.prefetchLists(p.batch.Commands)
 	for i := range p.batch.Commands {
 		p.answerOrPark(i)
 	}
@@ -132,36 +138,46 @@ var replyGivenUp = Error("UNAVAILABLE the command's deadline passed while it wai
 
 // resume runs a later part.
 func (p *part) resume() {
-	p.start(p.x.recordedReplies(repliesKey(p.batch.Stream, p.batch.Number)))
+	key := repliesKey(p.batch.Stream, p.batch.Number)
+	recorded := p.x.read(key)
+	p.start(len(recorded))
 	at, held := p.parking.find(p.batch.Number)
 	if p.wasHeld = held; held {
-		p.resumeHeld(at)
+		p.resumeHeld(at, recorded)
 		return
 	}
-	emptied := len(p.batch.Commands) != len(p.replies) // by its gateway, since nobody waits for its commands any more
-	for i := range p.replies {
-		switch {
-		case p.replies[i].Kind != KindParked:
+	r, budget := codec.NewReader(recorded), len(recorded)
+	count := r.Count()
+	p.replies = codec.AppendUint(p.replies, count)
+	emptied := len(p.batch.Commands) != count // by its gateway, since nobody waits for its commands any more
+	for i := range count {
+		switch from := len(recorded) - r.Len(); {
+		case readReply(r, maxReplyDepth, &budget).Kind != KindParked:
+			p.replies = append(p.replies, recorded[from:len(recorded)-r.Len()]...)
 		case emptied:
-			p.replies[i] = replyGivenUp
+			p.replies = appendReply(p.replies, &replyGivenUp)
 		default:
 			p.answerOrPark(i)
 		}
 	}
+	mustBeWhole(r, key, recorded)
 }
 
-func (p *part) resumeHeld(at int) {
-	held := p.parking.batches[at]
+func (p *part) resumeHeld(at int, recorded []byte) {
+	held, copied := p.parking.batches[at], 0
 	held.commands = slices.DeleteFunc(held.commands, func(c *parkedCommand) bool {
-		if kind := p.replies[c.index].Kind; kind != KindParked {
+		if kind := Kind(recorded[c.offset]); kind != KindParked {
 			panic(fmt.Sprintf("engine: command %d of batch %d is parked, but has a recorded reply of kind %d", c.index, c.batch, kind))
 		}
-		answered := !c.blocked && p.answer(c.index)
-		if answered {
-			p.parking.unlink(c)
+		p.replies, copied = append(p.replies, recorded[copied:c.offset]...), c.offset+1
+		if c.blocked || !p.answer(c.index) {
+			p.holdPlace(c)
+			return false
 		}
-		return answered
+		p.parking.unlink(c)
+		return true
 	})
+	p.replies = append(p.replies, recorded[copied:]...)
 	if len(held.commands) > 0 {
 		p.parked = held
 	} else {
@@ -169,11 +185,13 @@ func (p *part) resumeHeld(at int) {
 	}
 }
 
-func (p *part) start(replies []Reply) {
-	p.replies, p.sizeBefore = replies, p.x.changes.size
-	if p.batch.Number <= p.stream.last {
-		p.replied = Array(replies...).Size()
-	}
+func (p *part) holdPlace(c *parkedCommand) {
+	c.offset, p.replies = len(p.replies), append(p.replies, byte(KindParked))
+}
+
+// start takes the size of the replies that earlier parts have recorded.
+func (p *part) start(replied int) {
+	p.replied, p.sizeBefore = replied, p.x.changes.size
 	for _, stop := range p.stream.stops {
 		if stop.batch > p.batch.Confirmed {
 			p.noteStop(stop.chain)
@@ -198,9 +216,14 @@ func (p *part) answerOrPark(index int) {
 		p.parked = &parkedBatch{number: p.batch.Number, confirmed: p.batch.Confirmed}
 		p.parking.batches = append(p.parking.batches, p.parked)
 	}
-	c := &parkedCommand{batch: p.batch.Number, index: index, chain: chain}
+	if len(p.spare) == 0 {
+		p.spare = make([]parkedCommand, min(len(p.batch.Commands)-index, 32))
+	}
+	c := &p.spare[0]
+	p.spare, c.batch, c.index, c.chain = p.spare[1:], p.batch.Number, index, chain
 	p.parking.link(c)
-	p.parked.commands, p.replies[index] = append(p.parked.commands, c), Reply{Kind: KindParked}
+	p.holdPlace(c)
+	p.parked.commands = append(p.parked.commands, c)
 }
 
 var replyBatchFull = Error("UNAVAILABLE overload: too much for one entry of the log; send it again")
@@ -210,7 +233,7 @@ var replyBatchFull = Error("UNAVAILABLE overload: too much for one entry of the 
 // It stops the chain of a command that is deferred, so that the links which the gateway sent
 // before it knew cannot overtake that one. All other commands go on as if nothing had happened.
 func (p *part) answer(index int) bool {
-	x, c, reply := p.x, &p.batch.Commands[index], &p.replies[index]
+	x, c, reply := p.x, &p.batch.Commands[index], &p.reply
 	switch {
 	case c.chain != 0 && p.stopped[c.chain]:
 		*reply = Need{}.reply()
@@ -219,15 +242,17 @@ func (p *part) answer(index int) bool {
 	case max(x.changes.size-p.sizeBefore, p.worked)+p.replied > maxBatchLogBytes:
 		*reply = replyBatchFull
 	default:
-		x.prepared = x.table.preparedFor(index, c)
-		x.run(c, reply)
-		if x.prepared = (preparedCommand{}); reply.Kind == KindDeferred && c.chain != 0 {
+		if index >= p.prefetched {
+			p.prefetched = min(index+prefetchedCommands, len(p.batch.Commands))
+			x.prefetch(p.batch.Commands[index:p.prefetched])
+		}
+		if x.run(c, reply); reply.Kind == KindDeferred && c.chain != 0 {
 			p.noteStop(c.chain)
 			p.stream.addStop(stop{c.chain, p.batch.Number})
 		}
 		p.worked += x.meter.copied + x.meter.granted
 	}
-	p.answered, p.replied = p.answered+1, p.replied+reply.size()
+	p.answered, p.replied, p.replies = p.answered+1, p.replied+reply.size(), appendReply(p.replies, reply)
 	return true
 }
 

@@ -34,7 +34,8 @@ func (s *parkingStream) batch(number, confirmed uint64, lines ...string) Batch {
 func (s *parkingStream) part(b Batch, lacking []int, want Outcome, kinds ...Kind) {
 	s.t.Helper()
 	s.fetch(func() [][]byte { return MissingForBatch(b, s.x) })
-	replies, outcome := s.x.RunPart(b, &s.parking, func(index int) bool { return !slices.Contains(lacking, index) })
+	recorded, outcome := s.x.RunPart(b, &s.parking, func(index int) bool { return !slices.Contains(lacking, index) })
+	replies := recorded.Decode()
 	if outcome != want || !slices.EqualFunc(replies, kinds, func(r Reply, kind Kind) bool { return r.Kind == kind }) {
 		s.t.Fatalf("batch %d: outcome %d with %+v, want %d with the kinds %v", b.Number, outcome, replies, want, kinds)
 	}

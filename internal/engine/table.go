@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"hash/maphash"
 	"math/bits"
-	"runtime"
 	"slices"
 )
 
@@ -70,28 +69,20 @@ type Table struct {
 
 	// Of a table that Batch.Prepare has made.
 	commands []preparedCommand
-	named    []uint32 // the numbers of the keys that those name, in their order
+	needed   []uint32 // the numbers of the keys that each of those needs, in its order
 }
 
-// preparedCommand is what has been worked out for a command on money before its turn.
-type preparedCommand struct {
-	body            *byte // tells the command from a refusal that has taken its place
-	arguments       fingerprint
-	nextKey, endKey uint32 // its part of Table.named
-}
-
-// preparedFor is zero unless the table was prepared for this command at this index of its batch. The table may be nil.
-func (t *Table) preparedFor(index int, c *Command) preparedCommand {
-	if t == nil || index >= len(t.commands) || t.commands[index].body != &c.body[0] {
-		return preparedCommand{}
+// tableFor is empty, and has room for the keys of some commands and of their stream.
+func tableFor(cmds []Command) *Table {
+	room := 1
+	for i := range cmds {
+		if room += listAt(cmds[i].body[2:]).left; opcode(cmds[i].body[0]).mayFollow() {
+			room += 2 // what the record of its id names, for a second round
+		}
 	}
-	return t.commands[index]
-}
-
-// tableOf wants the keys of a set, and has as much room.
-func tableOf(s keySet) *Table {
-	n, room := len(s.keys), cap(s.keys)
-	return &Table{keySet: s, values: make([][]byte, n, room), fetched: make([]bool, n, room), lacking: n}
+	t := &Table{values: make([][]byte, 0, room), fetched: make([]bool, 0, room), needed: make([]uint32, 0, room+room/4)}
+	t.reserve(room)
+	return t
 }
 
 // Want gives the number of a key, which it lists if need be.
@@ -107,11 +98,16 @@ func (t *Table) Want(key []byte) uint32 {
 // Keys lists the keys by number. The list is the table's own.
 func (t *Table) Keys() [][]byte { return t.keys }
 
-// allow raises the limits of the keys whose values a command reads.
-func (t *Table) allow(c *Command) {
-	if code := c.code(); code != opExec && code.namespace(0) != NamespaceKey {
-		return
+// allow raises the limits of the keys whose values some commands read.
+func (t *Table) allow(cmds []Command) {
+	for i := range cmds {
+		if !opcode(cmds[i].body[0]).ofMoney() {
+			t.allowValues(&cmds[i])
+		}
 	}
+}
+
+func (t *Table) allowValues(c *Command) {
 	c.eachPart(func(o operation) {
 		for o.readsValues() && o.keys.left > 0 {
 			if t.limits == nil {
@@ -147,21 +143,9 @@ func (t *Table) Set(number uint32, value []byte) {
 	if t.values[number] = value; !t.fetched[number] {
 		t.fetched[number] = true
 		t.lacking--
+	} else {
+		t.commands = nil // the other record may name other keys
 	}
-}
-
-// prefetch loads the keys and the records, which other cores wrote some time ago. These loads
-// do not depend on each other, so the processor waits for many at a time.
-func (t *Table) prefetch() {
-	var sum byte
-	for _, list := range [...][][]byte{t.keys, t.values} {
-		for _, b := range list {
-			if len(b) > 0 {
-				sum += b[0]
-			}
-		}
-	}
-	runtime.KeepAlive(sum)
 }
 
 // Lookup implements View.

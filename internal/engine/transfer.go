@@ -28,7 +28,7 @@ func (p *payment) draw(from []byte, amount int64) (drawn int64) {
 }
 
 // pay runs a TRANSFER or a POST: all the legs or none. It records the outcome under the id.
-func (m *machine) pay(o *operation, arguments fingerprint) Reply {
+func (m *machine) pay(o *operation, arguments fingerprint, reply *Reply) {
 	id := o.keys.bytes()
 	var other []byte
 	if o.code == opPostHold || o.code == opPostRefund {
@@ -36,10 +36,12 @@ func (m *machine) pay(o *operation, arguments fingerprint) Reply {
 	}
 	var d decision
 	if m.recall(id, &d) {
-		return m.repeat(&d, arguments, o.keys)
+		*reply = m.repeat(&d, arguments, o.keys)
+		return
 	}
 	d.arguments, d.verb, d.legs, d.memo = arguments, verbPost, int64(o.numbers.left), o.memo()
-	p := payment{accounts: o.keys, amounts: o.numbers, forced: o.flags.has(flagForce)}
+	var p payment
+	p.accounts, p.amounts, p.forced = o.keys, o.numbers, o.flags.has(flagForce)
 	awaitedSweep := m.awaitsSweep
 	var v money.Verdict
 	switch {
@@ -50,31 +52,34 @@ func (m *machine) pay(o *operation, arguments fingerprint) Reply {
 		d.number = m.begin(id, d.memo)
 		v = m.postLegs(&p, &d)
 	case m.isEmptyID(other):
-		return replyEmptyID
+		*reply = replyEmptyID
+		return
 	case o.code == opPostHold:
 		v = m.postOnHold(&p, &d, id, other, o.flags.has(flagKeep))
 	default:
 		var ok bool
 		if v, ok = m.postRefund(&p, &d, id, other); !ok {
-			return replyPostingsGone
+			*reply = replyPostingsGone
+			return
 		}
 	}
 	if !v.Refused() {
 		m.concludePayment(id, &d, &o.keys, o.code == opPostHold || o.code == opPostRefund)
-		return m.success(&d, false)
+		m.succeed(&d, false, reply)
+		return
 	}
 	// The later legs are looked at only now, so that a good payment reads each account once.
 	if worst := m.screen(p).Or(v); worst.Refusal < money.NoFunds {
 		v, m.awaitsSweep = worst, awaitedSweep // no release of a hold would change this
 	}
 	d.from, d.to, d.first = p.accounts.bytes(), p.accounts.bytes(), p.amounts.number()
-	return m.refuse(id, &d, v, o.keys)
+	*reply = m.refuse(id, &d, v, o.keys)
 }
 
 // concludePayment records the id of a payment that has been posted.
 func (m *machine) concludePayment(id []byte, d *decision, accounts *list, linked bool) {
 	l := m.ledger
-	d.state, d.block = statePosted, l.block.Header().First
+	d.state, d.block = statePosted, l.block.First()
 	if l.largeCommand {
 		m.describe(d, d.memo)
 		d.from, d.to = accounts.bytes(), accounts.bytes()

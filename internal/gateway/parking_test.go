@@ -45,7 +45,8 @@ func (p *parker) take(b *wire.Batch) {
 func (p *parker) runPart(b *wire.Batch) (unfinished bool) {
 	w := p.w
 	w.executor.Advance(w.present())
-	replies, outcome := w.executor.RunPart(engine.Batch(*b), p.parking, func(index int) bool { return !p.lacks(b.Commands[index]) })
+	recorded, outcome := w.executor.RunPart(engine.Batch(*b), p.parking, func(index int) bool { return !p.lacks(b.Commands[index]) })
+	replies := recorded.Decode()
 	w.history.add(w.executor.Finish())
 	if w.idle = 0; replies != nil || outcome == engine.Ran || outcome == engine.Replayed || outcome == engine.Forgotten {
 		w.send(w.leader, transport.Bulk, &wire.Replies{Stream: b.Stream, Number: b.Number, Replies: replies, Forgotten: outcome == engine.Forgotten,

@@ -50,14 +50,17 @@ type Savepoint struct {
 // Follow sets the PreviousTime of the next block that is begun. Finish does the same, for a block that follows its own.
 func (e *Encoder) Follow(previousTime uint64) { e.previous = previousTime }
 
-// Save gives the present state.
-func (e *Encoder) Save() Savepoint { return Savepoint{len(e.body), e.encoderState} }
+// Save notes the present state.
+func (e *Encoder) Save(s *Savepoint) { s.size, s.encoderState = len(e.body), e.encoderState }
 
 // RollBack takes back the postings that were added since a Save.
 func (e *Encoder) RollBack(to Savepoint) { e.body, e.encoderState = e.body[:to.size], to.encoderState }
 
 // Header is that of the unfinished block. Its Count is zero if the block is empty.
 func (e *Encoder) Header() Header { return e.header }
+
+// First is the number of the unfinished block's first posting, or zero if it is empty.
+func (e *Encoder) First() uint64 { return e.header.First }
 
 // Size is the length of the unfinished block without its header.
 func (e *Encoder) Size() int { return len(e.body) }

@@ -1,6 +1,6 @@
 package posting
 
-import "encoding/hex"
+import "encoding/binary"
 
 // Most ids are 128 random bits, written as hexadecimal digits or as a UUID. A block keeps only the bits.
 const (
@@ -9,58 +9,76 @@ const (
 	uuidBytes     = 36
 )
 
-// uuidGroups are the bounds, in packed bytes, of the groups of digits in a UUID.
-var uuidGroups = [...]int{0, 4, 6, 8, 10, 16}
-
-// digitValues is above 15 for all bytes but the hexadecimal digits in lower case. Package hex accepts upper case too, which would not come back.
-var digitValues = func() (values [256]byte) {
-	for i := range values {
-		values[i] = 0xff
-	}
-	for value, digit := range "0123456789abcdef" {
-		values[digit] = byte(value)
-	}
-	return values
-}()
+// uuidGroups are the bounds, in digits, of the groups in a UUID.
+var uuidGroups = [...]int{0, 8, 12, 16, 20, 32}
 
 // packID gives the flags of the form that an id has, or zero if it cannot be packed.
 func packID(packed *[packedIDBytes]byte, id []byte) (flags byte) {
 	switch len(id) {
 	case hexIDBytes:
-		if packDigits(packed[:], id) {
+		if packDigits(packed, (*[hexIDBytes]byte)(id)) {
 			return commandHex
 		}
 	case uuidBytes:
+		var digits [hexIDBytes]byte
 		for i := range len(uuidGroups) - 1 {
 			from, to := uuidGroups[i], uuidGroups[i+1]
-			if i > 0 && id[2*from+i-1] != '-' || !packDigits(packed[from:to], id[2*from+i:]) {
+			if copy(digits[from:to], id[from+i:]); i > 0 && id[from+i-1] != '-' {
 				return 0
 			}
 		}
-		return commandHex | commandUUID
+		if packDigits(packed, &digits) {
+			return commandHex | commandUUID
+		}
 	}
 	return 0
 }
 
-func packDigits(packed, digits []byte) (ok bool) {
-	var all byte
-	for i := range packed {
-		high, low := digitValues[digits[2*i]], digitValues[digits[2*i+1]]
-		packed[i], all = high<<4|low, all|high|low
+// Every payment's id is packed by the one executing goroutine, and unpacked at every site. So the two
+// functions below work on eight digits at a time, as the bytes of one number. eachByte has a 1 in each of those.
+const eachByte = 0x0101010101010101
+
+// packDigits reports whether all the digits are hexadecimal and in lower case. Upper case would not come back.
+func packDigits(packed *[packedIDBytes]byte, digits *[hexIDBytes]byte) (ok bool) {
+	var wrong uint64
+	for i := 0; i < packedIDBytes; i += 4 {
+		eight := binary.BigEndian.Uint64(digits[2*i:])
+		values := (eight + eight>>6&eachByte*9) & (15 * eachByte) // a letter has bit 6 set, and its low bits count from 1
+		wrong |= eight ^ digitsOf(values)
+		values = (values | values>>4) & 0x00ff00ff00ff00ff
+		values = (values | values>>8) & 0x0000ffff0000ffff
+		binary.BigEndian.PutUint32(packed[i:], uint32(values|values>>16))
 	}
-	return all <= 15
+	return wrong == 0
+}
+
+// digitsOf turns eight values from 0 to 15 into their digits.
+func digitsOf(values uint64) uint64 {
+	letters := (values + 6*eachByte) >> 4 & eachByte
+	return values + '0'*eachByte + letters*('a'-'0'-10)
 }
 
 // appendUnpackedID reverses packID.
 func appendUnpackedID(b, packed []byte, flags byte) []byte {
 	if flags&commandUUID == 0 {
-		return hex.AppendEncode(b, packed)
+		return appendDigits(b, packed)
 	}
+	digits := appendDigits(make([]byte, 0, hexIDBytes), packed)
 	for i := range len(uuidGroups) - 1 {
 		if i > 0 {
 			b = append(b, '-')
 		}
-		b = hex.AppendEncode(b, packed[uuidGroups[i]:uuidGroups[i+1]])
+		b = append(b, digits[uuidGroups[i]:uuidGroups[i+1]]...)
+	}
+	return b
+}
+
+func appendDigits(b, packed []byte) []byte {
+	for i := 0; i < packedIDBytes; i += 4 {
+		values := uint64(binary.BigEndian.Uint32(packed[i:]))
+		values = (values | values<<16) & 0x0000ffff0000ffff
+		values = (values | values<<8) & 0x00ff00ff00ff00ff
+		b = binary.BigEndian.AppendUint64(b, digitsOf((values|values<<4)&(15*eachByte)))
 	}
 	return b
 }

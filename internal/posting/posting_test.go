@@ -60,7 +60,8 @@ func TestABlockGivesBackWhatWasNotRolledBack(t *testing.T) {
 		previous := dice.Uint64N(want[0].Cursor.Time)
 		e.Follow(previous)
 		for i := range want {
-			before := e.Save()
+			var before Savepoint
+			e.Save(&before)
 			for _, undone := range randomPostings(dice, dice.IntN(2)) {
 				undone.Cursor = Cursor{want[i].Cursor.Time + 5, want[i].Cursor.Number}
 				e.Add(&undone)

@@ -26,6 +26,8 @@ func (f *filler) fill(v reflect.Value) {
 		return
 	case *engine.Owner: // it does not travel
 		return
+	case *engine.RecordedReplies, *engine.EncodedEffects: // these arrive decoded, as the tests of their senders check
+		return
 	case *voting.ID:
 		*target = voting.ID(f.next % quorum.MaxHost)
 		return
@@ -34,7 +36,6 @@ func (f *filler) fill(v reflect.Value) {
 		return
 	}
 	switch v.Kind() {
-	case reflect.Interface: // Applied.Encoded, which arrives among the effects: package expanded tests that
 	case reflect.Struct:
 		for i := range v.NumField() {
 			f.fill(v.Field(i))

@@ -159,6 +159,8 @@ type Replies struct {
 	Replies   []engine.Reply  // one for each command of the form of the batch that ran
 	Heavy     bool            // as the batch was
 	Released  logpos.Position // at or after the batch's entry
+	// Recorded stands in for Replies, unless it is nil. Only a sender sets it.
+	Recorded engine.RecordedReplies
 }
 
 // Read asks the leader to vouch for a position and have Keys read there.

@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math"
 	"math/bits"
@@ -9,9 +10,9 @@ import (
 )
 
 const (
-	slotsPerLine = 7
-	// mostPerLine is the average at which the index doubles. One line in twenty has overflowed by then.
-	mostPerLine = 4
+	slotsPerLine = 6
+	// mostPerLine is the average at which the index doubles. One line in thirty has overflowed by then.
+	mostPerLine = 3
 	leastLines  = 16
 
 	// rebaseAfter is how far the floor may get ahead of the base. It leaves room for an overlay of 8 GiB.
@@ -25,6 +26,9 @@ type slot uint64
 // line is one cache line, so a search usually waits for memory once.
 type line struct {
 	slots [slotsPerLine]slot
+	// marks has a byte of each slot's hash, so that all can be compared at once. The byte after those
+	// names the slot that is taken next. Slots are taken in turn, so it is usually the oldest.
+	marks [8]byte
 	// overflow is at or above each slot that has had to pass this line on the way from its home.
 	overflow slot
 }
@@ -38,40 +42,62 @@ type index struct {
 
 // Find gives the position of a key's latest version, or zero.
 func (o *Overlay) Find(key []byte, hash uint64) Position {
-	lines, floor := o.lines, o.floor
-	for step := range uint64(len(lines)) {
-		l := &lines[(hash+step)&uint64(len(lines)-1)]
-		for matches := l.match(uint32(hash)); matches != 0; matches &= matches - 1 {
-			if s := l.slots[bits.TrailingZeros8(matches)]; s >= floor {
+	if len(o.lines) == 0 {
+		return 0
+	}
+	if l := o.lineOf(hash); l.match(hash) == 0 && l.overflow < o.floor { // as for most keys
+		return 0
+	}
+	return o.search(key, hash)
+}
+
+func (o *Overlay) search(key []byte, hash uint64) Position {
+	for step := range uint64(len(o.lines)) {
+		l := o.lineOf(hash + step)
+		for matches := l.match(hash); matches != 0; matches &= matches - 1 {
+			if s := l.first(matches); s >= o.floor && uint32(s) == uint32(hash) {
 				at := o.base + Position(s>>32)
 				if found, _ := o.Read(at); string(found) == string(key) {
 					return at
 				}
 			}
 		}
-		if l.overflow < floor {
+		if l.overflow < o.floor {
 			break
 		}
 	}
 	return 0
 }
 
-// match has a bit for each slot that has a hash. It does not branch, since the processor could not foresee which slot that is.
-func (l *line) match(hash uint32) uint8 {
-	is := func(s slot) (bit uint8) {
-		if uint32(s) == hash {
-			bit = 1
-		}
-		return bit
-	}
-	s := &l.slots
-	return is(s[0]) | is(s[1])<<1 | is(s[2])<<2 | is(s[3])<<3 | is(s[4])<<4 | is(s[5])<<5 | is(s[6])<<6
+func (x *index) lineOf(hash uint64) *line { return &x.lines[hash&uint64(len(x.lines)-1)] }
+
+func markOf(hash uint64) byte { return byte(hash >> 24) }
+
+// match has a byte for each slot, whose top bit is set if the slot may have a hash.
+func (l *line) match(hash uint64) uint64 {
+	const ones = 0x0101010101010101
+	differences := binary.LittleEndian.Uint64(l.marks[:]) ^ ones*uint64(markOf(hash))
+	return (differences - ones) &^ differences & (0x80 * ones >> (64 - 8*slotsPerLine))
 }
 
-// oldest is the slot that is free if any is. Like match, it does not branch.
-func (l *line) oldest() *slot {
-	s := &l.slots
-	return &s[min(min(s[0]&^7, s[1]&^7|1), min(s[2]&^7|2, s[3]&^7|3), min(s[4]&^7|4, s[5]&^7|5), s[6]&^7|6)&7]
+// first gives the first slot of those that match has found.
+func (l *line) first(matches uint64) slot { return l.slots[bits.TrailingZeros64(matches)/8] }
+
+// insert reports false if no slot is free.
+func (l *line) insert(s, floor slot) bool {
+	i := l.marks[slotsPerLine]
+	for range slotsPerLine {
+		next := i + 1
+		if next == slotsPerLine {
+			next = 0
+		}
+		if l.slots[i] < floor {
+			l.slots[i], l.marks[i], l.marks[slotsPerLine] = s, markOf(uint64(s)), next
+			return true
+		}
+		i = next
+	}
+	return false
 }
 
 func (x *index) slotOf(hash uint64, at Position) slot {
@@ -86,24 +112,20 @@ func (x *index) replace(hash uint64, from, to Position) {
 	if to > x.base+math.MaxUint32 {
 		panic(fmt.Sprintf("overlay: position %d is too far from the base %d", to, x.base))
 	}
-	x.replaceSlot(hash, x.slotOf(hash, from), x.slotOf(hash, to))
-}
-
-func (x *index) replaceSlot(hash uint64, from, to slot) {
+	old, replacement := x.slotOf(hash, from), x.slotOf(hash, to)
 	for step := range uint64(len(x.lines)) {
-		l := &x.lines[(hash+step)&uint64(len(x.lines)-1)]
+		l := x.lineOf(hash + step)
 		if from == 0 {
-			if s := l.oldest(); *s < x.floor {
-				*s = to
+			if l.insert(replacement, x.floor) {
 				return
 			}
-		} else if i := slices.Index(l.slots[:], from); i >= 0 {
-			l.slots[i] = to
+		} else if i := slices.Index(l.slots[:], old); i >= 0 {
+			l.slots[i] = replacement
 			return
 		}
-		l.overflow = max(l.overflow, to)
+		l.overflow = max(l.overflow, replacement)
 	}
-	panic(fmt.Sprintf("overlay: the index has no slot %x", from))
+	panic(fmt.Sprintf("overlay: the index has no slot for position %d", from))
 }
 
 // raiseFloor frees the slots of all versions below a position, after which so many versions are left.
@@ -148,8 +170,8 @@ func (o *Overlay) Prefetch(hashes []uint64) {
 		found := make([]Position, 0, atOnce)
 		for _, hash := range some {
 			l := &lines[hash&mask]
-			if matches := l.match(uint32(hash)); matches != 0 {
-				if s := l.slots[bits.TrailingZeros8(matches)]; s >= o.floor {
+			if matches := l.match(hash); matches != 0 {
+				if s := l.first(matches); s >= o.floor && uint32(s) == uint32(hash) {
 					found = append(found, o.base+Position(s>>32))
 				}
 			}

@@ -108,20 +108,23 @@ func (o *Overlay) Get(key []byte, hash uint64) (value []byte, found bool) {
 	return value, true
 }
 
-// Put appends a copy of a key and its value, which is nil for a deletion. latest must be what Find gives for the key.
-func (o *Overlay) Put(key []byte, hash uint64, latest Position, value []byte, tag uint32) Position {
-	if len(key)+len(value) > longestInline {
-		value = slices.Clone(value)
+// Room gives an empty slice at the place where the next Put of a key will copy its value. A value that is appended to it need not be copied.
+func (o *Overlay) Room(key []byte) []byte {
+	if start := headerBytes + len(key); start < len(o.free) {
+		return o.free[start:start]
 	}
-	return o.Adopt(key, hash, latest, value, tag)
+	return nil
 }
 
-// Adopt is Put for a value that will never change, which it need not copy.
-func (o *Overlay) Adopt(key []byte, hash uint64, latest Position, value []byte, tag uint32) Position {
+// Copies reports whether Put would copy a value. If not, that value must never change afterwards.
+func Copies(key, value []byte) bool { return len(key)+len(value) <= longestInline }
+
+// Put appends a version of a key. Its value is nil for a deletion. latest must be what Find gives for the key.
+func (o *Overlay) Put(key []byte, hash uint64, latest Position, value []byte, tag uint32) Position {
 	if o.Len() >= len(o.lines)*mostPerLine {
 		o.rebuild(max(leastLines, 2*len(o.lines)), o.start.position)
 	}
-	size, inline := headerBytes, len(key)+len(value) <= longestInline
+	size, inline := headerBytes, Copies(key, value)
 	if inline {
 		size = (size + len(key) + len(value) + wordBytes - 1) &^ (wordBytes - 1)
 	}
@@ -129,7 +132,8 @@ func (o *Overlay) Adopt(key []byte, hash uint64, latest Position, value []byte, 
 		o.beginChunk()
 	}
 	b, at := o.free[:size], o.end.position
-	o.free, o.end = o.free[size:], Mark{at + Position(size)/wordBytes, o.end.versions + 1, o.end.bytes + size + indexBytes}
+	o.free, o.end.position = o.free[size:], at+Position(size)/wordBytes
+	o.end.versions, o.end.bytes = o.end.versions+1, o.end.bytes+size+indexBytes
 
 	keyBytes, valueBytes := uint32(len(key)), uint32(len(value))
 	if inline {

@@ -27,7 +27,9 @@ func (w *twin) put(key, value []byte) (revert func()) {
 	earlier, write := w.overlay.Find(key, w.hash(key)), len(w.marks)
 	at := w.overlay.Put(key, w.hash(key), earlier, value, uint32(write))
 	w.byKey[string(key)], w.marks = append(w.byKey[string(key)], twinVersion{write, bytes.Clone(value)}), append(w.marks, w.overlay.End())
-	clear(value) // the overlay must have copied it
+	if Copies(key, value) {
+		clear(value)
+	}
 	return func() {
 		w.overlay.Revert(w.hash(key), at, earlier)
 		versions := w.byKey[string(key)]

@@ -52,8 +52,6 @@ func (l *Listed) LookUp(resident Resident, term logpos.Term, refused cluster.Par
 	}
 	l.lacking = resident.Supply(l.records, l.lacking, l.asOf, term)
 	named := len(l.records.Keys())
-	for _, c := range l.indirect.Commands {
-		c.Lacks(l.records, func(key []byte) { l.records.Want(key) })
-	}
+	l.records.Follow(l.indirect.Commands)
 	l.lacking = append(l.lacking, resident.Supply(l.records, numbersFrom(named, l.records), l.asOf, term)...)
 }

@@ -121,7 +121,11 @@ func (r *rig) Send(to cluster.Process, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Replies:
 		if to == gateway {
-			r.replies = append(r.replies, m)
+			sent, err := wire.Decode(wire.Encode(m))
+			if err != nil {
+				r.t.Fatal(err)
+			}
+			r.replies = append(r.replies, sent.(*wire.Replies))
 		}
 	case *wire.Cancel:
 		r.cancelled = append(r.cancelled, m.IDs...)

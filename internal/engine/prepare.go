@@ -1,0 +1,149 @@
+package engine
+
+import (
+	"runtime"
+	"unsafe"
+
+	"holdout/internal/keyhash"
+)
+
+// All writes of a cluster pass through the executor's one goroutine. So whatever can be known of a
+// batch before its turn is worked out by the goroutine that has read it, and is kept in the batch's Table.
+//
+// Invariant: a preparation changes no outcome. The executor works out again whatever it does not find prepared.
+
+// preparedCommand is what has been worked out for one command.
+type preparedCommand struct {
+	body             *byte       // tells the command from a refusal that has taken its place
+	arguments        fingerprint // if it has an id
+	firstKey, endKey uint32      // its part of Table.needed
+	follows          bool        // the records of its ids may name further keys
+	followed         bool        // its part has those too, by the records that the table has
+}
+
+// Prepare gives a table that wants what MissingForBatch lists when nothing has been fetched.
+// It is for an Executor with the same secret: see Executor.Show.
+func (b Batch) Prepare(secret keyhash.Secret) *Table {
+	t := tableFor(b.Commands)
+	t.Want(streamKey(b.Stream))
+	t.commands = make([]preparedCommand, len(b.Commands))
+	for i := range b.Commands {
+		c, p := &b.Commands[i], &t.commands[i]
+		c.index, p.body, p.follows = uint32(i), &c.body[0], c.mayFollow()
+		if opcode(c.body[0]).ids() > 0 {
+			p.arguments = fingerprintOf(secret, c.body)
+		}
+		t.listNeeded(c, p)
+	}
+	t.allow(b.Commands)
+	return t
+}
+
+func (t *Table) listNeeded(c *Command, p *preparedCommand) {
+	p.firstKey = uint32(len(t.needed))
+	if code := opcode(c.body[0]); code.ids() > 0 && !code.mayFollow() { // as most commands, it needs just the keys that it names
+		for keys := listAt(c.body[2:]); keys.left > 0; {
+			t.needed = append(t.needed, t.Want(keys.bytes()))
+		}
+	} else {
+		(&shortfall{preparing: t}).command(c)
+	}
+	p.endKey = uint32(len(t.needed))
+}
+
+// Follow wants the keys that some commands of the table's batch need because of the records that the table has, such as the accounts of a hold.
+func (t *Table) Follow(cmds []Command) {
+	for i := range cmds {
+		if p := t.preparedFor(&cmds[i]); p != nil && p.follows {
+			p.followed = true
+			for _, number := range t.needed[p.firstKey:p.endKey] {
+				p.followed = p.followed && (t.fetched[number] || t.keys[number][0] != NamespaceID)
+			}
+			t.listNeeded(&cmds[i], p)
+		}
+	}
+}
+
+// preparedFor is nil unless the table was prepared for this very command. The table may be nil.
+func (t *Table) preparedFor(c *Command) *preparedCommand {
+	if t == nil || int(c.index) >= len(t.commands) || t.commands[c.index].body != &c.body[0] {
+		return nil
+	}
+	return &t.commands[c.index]
+}
+
+// isReady reports whether a command's preparation shows that it lacks no record.
+func (x *Executor) isReady(c *Command) bool {
+	t := x.table
+	p := t.preparedFor(c)
+	if p == nil || p.follows && !p.followed {
+		return false
+	}
+	for _, number := range t.needed[p.firstKey:p.endKey] {
+		if !t.fetched[number] {
+			return false
+		}
+		if p.follows && t.keys[number][0] == NamespaceID && x.changes.overlay.Find(t.keys[number], t.hashes[number]) != 0 {
+			return false // the newer record may name other keys
+		}
+	}
+	return true
+}
+
+// usePreparation lets the machine use what the table knows of the command that is about to run.
+func (m *machine) usePreparation(c *Command) {
+	m.prepared, m.nextKey, m.endKey = m.table.preparedFor(c), 0, 0
+	if p := m.prepared; p != nil {
+		m.nextKey, m.endKey = p.firstKey, p.endKey
+	}
+}
+
+// prefetchedCommands is how many commands are prefetched together. Their memory must fit into the processor's first cache.
+const prefetchedCommands = 32
+
+// prefetch loads what some consecutive commands of the table's batch will read, which other cores wrote some time ago.
+// It changes nothing. The loads of each loop do not depend on each other, so the processor waits for many at a time.
+func (x *Executor) prefetch(cmds []Command) {
+	t := x.table
+	if t == nil {
+		return
+	}
+	var sum byte
+	for i := range cmds {
+		body := cmds[i].body
+		sum += body[0] + body[len(body)/2] + body[len(body)-1]
+	}
+	numbers := make([]uint32, 0, 4*prefetchedCommands)
+	for i := range cmds {
+		if p := t.preparedFor(&cmds[i]); p != nil {
+			for _, number := range t.needed[p.firstKey:p.endKey] {
+				numbers = append(numbers, number)
+			}
+		}
+	}
+	hashes := make([]uint64, 0, 4*prefetchedCommands)
+	for _, number := range numbers {
+		if hashes = append(hashes, t.hashes[number]); len(t.values[number]) > 0 {
+			sum += t.values[number][0]
+		}
+	}
+	x.changes.overlay.Prefetch(hashes)
+	runtime.KeepAlive(sum)
+}
+
+// prefetchLists loads a batch's commands, and the lists of the table.
+func (x *Executor) prefetchLists(cmds []Command) {
+	if t := x.table; t != nil {
+		runtime.KeepAlive(touch(cmds) + touch(t.commands) + touch(t.needed) + touch(t.keys) + touch(t.hashes) + touch(t.values) + touch(t.fetched))
+	}
+}
+
+// touch reads a byte from each cache line of a list.
+func touch[T any](list []T) (sum byte) {
+	const lineBytes = 64
+	bytes := unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(list))), len(list)*int(unsafe.Sizeof(list[0])))
+	for i := 0; i < len(bytes); i += lineBytes {
+		sum += bytes[i]
+	}
+	return sum
+}
