@@ -6,6 +6,7 @@ import (
 
 	"holdout/internal/codec"
 	"holdout/internal/engine/money"
+	"holdout/internal/engine/overlay"
 	"holdout/internal/posting"
 )
 
@@ -68,12 +69,10 @@ func readTerms(r *codec.Reader, t *posting.Terms) {
 	}
 }
 
-// appendAccount also tells how many of the bytes a record of format.Second would not have had.
-func appendAccount(b []byte, a *money.Account, version uint64) (_ []byte, added int) {
-	t := &a.Terms
+func appendAccount(b []byte, a *posting.Balances, t *posting.Terms, version uint64) []byte {
 	b = codec.AppendInt(codec.AppendInt(codec.AppendBool(b, t.Unlimited), a.Available), a.Held)
 	if version == 0 {
-		return b, 0
+		return b
 	}
 	field, flags := codec.AppendUint(codec.BeginSoleField(b, ledgerTag), version), byte(t.State)
 	if t.Predates {
@@ -87,22 +86,56 @@ func appendAccount(b []byte, a *money.Account, version uint64) (_ []byte, added 
 	} else if flags != 0 || len(asset) > 0 {
 		field = append(append(field, flags), asset...)
 	}
-	whole := codec.EndSoleField(field, len(b))
-	return whole, len(whole) - len(b)
+	return codec.EndSoleField(field, len(b))
 }
 
-// load reads an account into a. It gives the Hash of its key, and reports whether it exists.
-func (m *machine) load(key []byte, a *money.Account) (hash uint64, exists bool) {
-	record, hash := m.readHashed(key)
+// chargedAccountBytes is the length of the record that format.Second would have had.
+func chargedAccountBytes(a *posting.Balances) int {
+	return 1 + intBytes(a.Available) + intBytes(a.Held)
+}
+
+// load reads the account under at.key into a, and reports whether it exists. It fills in the rest of at.
+func (m *machine) load(at *hashedKey, a *money.Account) bool {
+	hashes, latest, record, fetched := m.find(at.key)
+	mustBeFetched(at.key, fetched)
+	at.hashes = hashes
+	return m.loadFound(at.key, latest, record, a)
+}
+
+// loadFound is load for an account's latest version in the overlay, or else for its record in the base.
+func (m *machine) loadFound(key []byte, latest overlay.Position, record []byte, a *money.Account) bool {
+	if latest != 0 {
+		if v := m.changes.overlay.At(latest); v.Kind == overlay.KindAccount {
+			a.Name, a.Balances = key[1:], v.Account().Balances
+			a.Terms = v.Account().Terms
+			return true
+		}
+		record = m.changes.recordAt(latest)
+	}
 	if record != nil {
 		decodeAccount(key, record, a)
 	}
-	return hash, record != nil
+	return record != nil
+}
+
+// putAccount writes an account that the posting with a number has changed. The number is zero before format.Third.
+func (m *machine) putAccount(at *hashedKey, a *money.Account, number uint64) {
+	if number == 0 {
+		m.record = appendAccount(m.record[:0], &a.Balances, &a.Terms, 0)
+		m.meter.copied += len(at.key) + len(m.record)
+		m.changes.put(at.key, at.hashes, m.record, 0, note{})
+		return
+	}
+	size := chargedAccountBytes(&a.Balances)
+	m.meter.copied += len(at.key) + size + typedFreeBytes
+	v := m.changes.putTyped(at.hashes, overlay.KindAccount, len(at.key), size).Account()
+	v.Available, v.Held, v.Posting = a.Available, a.Held, number
+	v.Terms = a.Terms
 }
 
 // inspect is load for a command that shows the balances.
 func (m *machine) inspect(key []byte, a *money.Account) bool {
-	_, exists := m.load(key, a)
+	exists := m.loadFound(key, 0, m.read(key), a)
 	// A script may refuse a payment on its own. But one that captures a hold must be able to run before expiry is resumed.
 	if exists && a.Held > 0 && m.meter.scripts && !m.expiryPaused {
 		m.dependOnHolds()

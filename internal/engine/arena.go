@@ -4,13 +4,16 @@ package engine
 // It never reuses a byte, so what it returns stays valid.
 type arena struct{ free []byte }
 
-const chunkBytes = 32 << 10
+const (
+	chunkBytes    = 32 << 10
+	largestShared = chunkBytes / 8 // a larger record has its own memory
+)
 
 // expect sizes the first chunk of an arena that may need less than a whole one.
 func (a *arena) expect(bytes int) { a.free = make([]byte, min(bytes, chunkBytes)) }
 
 func (a *arena) take(size int) (b []byte) {
-	if size > chunkBytes/8 {
+	if size > largestShared {
 		return make([]byte, size)
 	}
 	if size > len(a.free) {

@@ -1,122 +1,163 @@
 package engine
 
 import (
+	"cmp"
 	"slices"
 
 	"holdout/internal/engine/overlay"
 )
 
-// changes lists the keys that the entry being built has written, and can take back the latest writes.
-// The keys and their values are in the overlay, above those of the earlier entries.
+// changes is the writes of the entry being built, and can take back the latest of them.
+// They are the versions at the end of the overlay, above those of the earlier entries.
 type changes struct {
-	overlay overlay.Overlay
-	start   overlay.Mark // of this entry's versions, each of which is tagged with the number of its change
-	list    []change     // one for a key, in the order of their first writes
-	undo    []overwrite
-	size    int // bounds the encoding of the effects
-	free    int // the part of size that does not count towards MaxLogBytes
+	overlay  overlay.Overlay
+	start    overlay.Position   // the last version before this entry
+	records  []overlay.Position // this entry's versions of overlay.KindRecord
+	replaced []overlay.Position // the large ones among those that the running command has replaced
+	arena    arena
 
+	size     int // bounds the encoding of the effects
+	free     int // the part of size that does not count towards MaxLogBytes
 	explicit int // bounds the part of size that the log will carry; it counts the writes that were replaced or undone too
-}
-
-// change is an Effect whose bytes are in the overlay.
-type change struct {
-	latest overlay.Position
-	before overlay.Position // the key's version from an earlier entry, if there is one
-	due    Time
-	note
 }
 
 // note is what the executor knows of an effect besides its bytes.
 type note struct {
 	implied bool  // it follows from the entry's postings, so the log need not carry it
-	lasting bool  // its value will never change, so the overlay need not copy it
+	lasting bool  // its value will never change, so it need not be copied
 	free    int32 // so many of its bytes serve only the ledger, and no command is refused for them
 }
 
-// overwrite remembers a change that a later write of the same key has replaced.
-type overwrite struct {
-	number uint32
-	old    change
-}
-
 // changesMark is a state of changes that rollBack can return to, until the next commit.
-type changesMark struct{ list, undo, size, free int }
+type changesMark struct {
+	last       overlay.Position
+	size, free int
+}
 
 // put gives a key a copy of a value. A nil value deletes the key.
-func (c *changes) put(key []byte, hash uint64, value []byte, due Time, n note) {
-	if !n.lasting && !overlay.Copies(key, value) {
-		value = slices.Clone(value)
+func (c *changes) put(key []byte, hashes overlay.Key, value []byte, due Time, n note) {
+	if !n.lasting && value != nil {
+		value = c.arena.clone(value)
 	}
-	latest, number := c.overlay.Find(key, hash), uint32(len(c.list))
-	if c.start.Precedes(latest) {
-		number = c.overlay.Tag(latest)
-		_, old := c.overlay.Read(latest)
-		c.undo = append(c.undo, overwrite{number, c.list[number]})
-		c.size, c.free = c.size-len(old), c.free-int(c.list[number].free)
-	} else {
-		c.list = append(c.list, change{})
-		c.list[number].before, c.size = latest, c.size+effectOverhead+len(key)
-	}
-	ch := &c.list[number]
-	ch.due, ch.implied, ch.free = due, n.implied, n.free
-	c.size, c.free = c.size+len(value), c.free+int(n.free)
-	if !n.implied {
+	latest := c.replace(hashes, len(key), len(value), int(n.free))
+	r := c.overlay.AppendRecord(hashes, latest, c.arena.clone(key), value)
+	r.Due, r.Free, r.Implied = int64(due), n.free, n.implied
+	if c.records = append(c.records, c.overlay.Last()); !n.implied {
 		c.explicit += effectOverhead + len(key) + len(value)
 	}
-	ch.latest = c.overlay.Put(key, hash, latest, value, number)
 }
 
-func (c *changes) effect(ch change) Effect {
-	key, value := c.overlay.Read(ch.latest)
-	return Effect{key, value, ch.due}
+// typedFreeBytes is about what the ledger adds to the record of an account or a payment. The log never carries those bytes.
+const typedFreeBytes = 12
+
+// putTyped is put for a value that the caller fills in. Its record would have so many bytes that count towards MaxLogBytes.
+func (c *changes) putTyped(hashes overlay.Key, kind overlay.Kind, keyBytes, chargedBytes int) *overlay.Version {
+	return c.overlay.Append(hashes, c.replace(hashes, keyBytes, chargedBytes+typedFreeBytes, typedFreeBytes), kind)
+}
+
+// replace counts a new value for a key in the place of any that it has in this entry. It gives the key's latest version.
+func (c *changes) replace(hashes overlay.Key, keyBytes, valueBytes, free int) overlay.Position {
+	latest := c.overlay.Find(hashes)
+	if c.size, c.free = c.size+valueBytes, c.free+free; latest <= c.start {
+		c.size += effectOverhead + keyBytes
+		return latest
+	}
+	switch v := c.overlay.At(latest); v.Kind {
+	case overlay.KindAccount:
+		valueBytes, free = chargedAccountBytes(&v.Account().Balances)+typedFreeBytes, typedFreeBytes
+	case overlay.KindPayment:
+		valueBytes, free = chargedPaymentBytes(v.Payment().Result, v.Payment().ForgetAt)+typedFreeBytes, typedFreeBytes
+	default:
+		r := c.overlay.RecordAt(latest)
+		if valueBytes, free = len(r.Value), int(r.Free); valueBytes > largestShared {
+			c.replaced = append(c.replaced, latest)
+		}
+	}
+	c.size, c.free = c.size-valueBytes, c.free-free
+	return latest
+}
+
+// recordAt gives the record of a version. That of a typed one is encoded anew.
+func (c *changes) recordAt(at overlay.Position) []byte {
+	var space [128]byte
+	switch v := c.overlay.At(at); v.Kind {
+	case overlay.KindAccount:
+		a := v.Account()
+		return c.arena.clone(appendAccount(space[:0], &a.Balances, &a.Terms, a.Posting))
+	case overlay.KindPayment:
+		var d decision
+		d.setPayment(v.Payment())
+		record, _ := d.append(space[:0])
+		return c.arena.clone(record)
+	}
+	return c.overlay.RecordAt(at).Value
 }
 
 // charged is the size that has been added since a mark, as far as it counts towards MaxLogBytes.
 func (c *changes) charged(since *changesMark) int { return c.size - since.size - (c.free - since.free) }
 
-func (c *changes) save(m *changesMark) {
-	m.list, m.undo, m.size, m.free = len(c.list), len(c.undo), c.size, c.free
-}
+func (c *changes) save(m *changesMark) { m.last, m.size, m.free = c.overlay.Last(), c.size, c.free }
 
 func (c *changes) rollBack(to changesMark) {
-	for _, o := range slices.Backward(c.undo[to.undo:]) {
-		c.revert(c.list[o.number].latest, o.old.latest)
-		c.list[o.number] = o.old
-	}
-	for _, ch := range c.list[to.list:] {
-		c.revert(ch.latest, ch.before)
-	}
-	c.list, c.undo, c.size, c.free = c.list[:to.list], c.undo[:to.undo], to.size, to.free
-}
-
-func (c *changes) revert(latest, earlier overlay.Position) {
-	key, _ := c.overlay.Read(latest)
-	c.overlay.Revert(Hash(key), latest, earlier)
+	c.overlay.TakeBack(to.last)
+	kept, _ := slices.BinarySearch(c.records, to.last+1)
+	c.records, c.size, c.free = c.records[:kept], to.size, to.free
 }
 
 func (c *changes) onlyDeletionsSince(from changesMark) bool {
-	stores := func(ch change) bool { return !IsDeletion(c.overlay.Read(ch.latest)) }
-	return !slices.ContainsFunc(c.list[from.list:], stores) &&
-		!slices.ContainsFunc(c.undo[from.undo:], func(o overwrite) bool { return stores(c.list[o.number]) })
+	for at := from.last + 1; at <= c.overlay.Last(); at++ {
+		if v := c.overlay.At(at); v.Kind != overlay.KindRecord || !v.Replaced() && !IsDeletion(c.overlay.RecordAt(at).Key, c.recordAt(at)) {
+			return false
+		}
+	}
+	return true
 }
 
 // commit gives up all marks.
 func (c *changes) commit() {
-	for i := range c.undo {
-		c.overlay.Release(c.undo[i].old.latest)
-	}
-	c.undo = c.undo[:0]
-}
-
-// take hands over the effects with their notes, but the implied ones only if they are wanted. It begins the next entry.
-func (c *changes) take(withImplied bool) (effects []Effect, notes []note) {
-	c.commit()
-	for i := range c.list {
-		if ch := &c.list[i]; withImplied || !ch.implied {
-			effects, notes = append(effects, c.effect(*ch)), append(notes, ch.note)
+	for _, at := range c.replaced {
+		if at <= c.overlay.Last() && c.overlay.At(at).Kind == overlay.KindRecord && c.overlay.At(at).Replaced() { // or else that was undone
+			c.overlay.Release(at)
 		}
 	}
-	c.start, c.list, c.size, c.free, c.explicit = c.overlay.End(), c.list[:0], 0, 0, 0
+	c.replaced = c.replaced[:0]
+}
+
+// ordered is an effect with the position of the entry's first write of its key. An entry has its effects in the order of those.
+type ordered struct {
+	Effect
+	first   overlay.Position
+	implied bool
+}
+
+func (c *changes) effectAt(at overlay.Position, key []byte, due Time, implied bool) ordered {
+	e := ordered{Effect{key, c.recordAt(at), due}, at, implied}
+	for before := c.overlay.Before(at); before > c.start; before = c.overlay.Before(before) {
+		e.first = before
+	}
+	return e
+}
+
+// effects lists the entry's records, but the implied ones only if they are wanted, and then some more.
+func (c *changes) effects(withImplied bool, more []ordered) (effects []Effect, notes []note) {
+	for _, at := range c.records {
+		if r := c.overlay.RecordAt(at); (withImplied || !r.Implied) && !c.overlay.At(at).Replaced() {
+			more = append(more, c.effectAt(at, r.Key, Time(r.Due), r.Implied))
+		}
+	}
+	if len(more) == 0 {
+		return nil, nil
+	}
+	slices.SortFunc(more, func(a, b ordered) int { return cmp.Compare(a.first, b.first) })
+	effects, notes = make([]Effect, len(more)), make([]note, len(more))
+	for i := range more {
+		effects[i], notes[i].implied = more[i].Effect, more[i].implied
+	}
 	return effects, notes
+}
+
+// endEntry begins the next entry.
+func (c *changes) endEntry() {
+	c.commit()
+	c.start, c.records, c.size, c.free, c.explicit = c.overlay.Last(), c.records[:0], 0, 0, 0
 }

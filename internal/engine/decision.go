@@ -5,6 +5,7 @@ import (
 
 	"holdout/internal/codec"
 	"holdout/internal/engine/money"
+	"holdout/internal/engine/overlay"
 	"holdout/internal/format"
 	"holdout/internal/keyhash"
 )
@@ -324,7 +325,31 @@ func (m *machine) putDecision(key []byte, d *decision, implied bool) []byte {
 	if m.format < format.Third {
 		d.details = details{}
 	}
-	record, detailBytes := d.append(m.changes.overlay.Room(key))
-	m.store(key, m.hashOf(key), record, d.due(), note{implied: implied, free: int32(detailBytes)})
-	return record
+	var detailBytes int
+	m.record, detailBytes = d.append(m.record[:0])
+	m.store(key, m.record, d.due(), note{implied: implied, free: int32(detailBytes)})
+	return m.record
+}
+
+// putPayment is putDecision for a posted TRANSFER or POST that points at its block.
+func (m *machine) putPayment(key []byte, d *decision) {
+	d.forgetAt = m.forgetAt()
+	size := chargedPaymentBytes(d.result, d.forgetAt)
+	m.meter.copied += len(key) + size + typedFreeBytes
+	p := m.changes.putTyped(m.hashesOf(key), overlay.KindPayment, len(key), size).Payment()
+	p.Arguments = d.arguments
+	p.Legs, p.Verb, p.Result, p.ForgetAt, p.First = uint32(d.legs), uint8(d.verb), d.result, d.forgetAt, d.first
+	p.Number, p.Time, p.PlaceInBlock = d.number, d.time, uint32(d.number-d.block)
+}
+
+// setPayment reverses putPayment.
+func (d *decision) setPayment(p *overlay.Payment) {
+	*d = decision{state: statePosted, arguments: p.Arguments, result: p.Result, forgetAt: p.ForgetAt, details: details{
+		verb: verb(p.Verb), number: p.Number, block: p.Number - uint64(p.PlaceInBlock), time: p.Time, first: p.First, legs: int64(p.Legs),
+	}}
+}
+
+// chargedPaymentBytes is the length of such a record without its details.
+func chargedPaymentBytes(result, forgetAt int64) int {
+	return 1 + len(fingerprint{}) + intBytes(result) + intBytes(forgetAt)
 }

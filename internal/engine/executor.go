@@ -2,6 +2,7 @@ package engine
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -100,7 +101,8 @@ func (x *Executor) Bound(bytes int, why string) { x.bound = bound{bytes, why} }
 // Discard undoes all that has run since the last Finish.
 func (x *Executor) Discard() {
 	x.endBlock(0)
-	x.changes.rollBack(changesMark{})
+	x.changes.rollBack(changesMark{last: x.changes.start})
+	x.changes.endEntry()
 	x.writes, x.lastPosting, x.ledger.ids = x.finished, x.ledger.entryStart, nil
 }
 
@@ -117,8 +119,34 @@ func (x *Executor) Lookup(key []byte) ([]byte, bool) {
 	return x.view(key)
 }
 
-// Show makes a table the base.
-func (x *Executor) Show(t *Table) { x.table, x.prepared, x.nextKey, x.endKey = t, nil, 0, 0 }
+// Show makes a table the base. It must have been prepared with the executor's secret.
+func (x *Executor) Show(t *Table) {
+	if !t.prepared || t.secret != x.secret {
+		panic("engine: the table was not prepared for this executor") // it would miss what the overlay has of its keys
+	}
+	x.table, x.prepared, x.nextKey, x.endKey = t, nil, 0, 0
+}
+
+// Supply takes keys of a prepared table by their numbers. It sets the records of those that the overlay has, and returns the other numbers.
+func (x *Executor) Supply(t *Table, numbers []uint32) (others []uint32) {
+	others = numbers[:0]
+	const atOnce = 128
+	for some := range slices.Chunk(numbers, atOnce) {
+		hashes := make([]uint32, 0, atOnce)
+		for _, number := range some {
+			hashes = append(hashes, t.hashesOf(number).Hash)
+		}
+		x.Overlay().Prefetch(hashes)
+		for _, number := range some {
+			if at := x.Overlay().Find(t.hashesOf(number)); at != 0 {
+				t.Set(number, x.changes.recordAt(at))
+			} else {
+				others = append(others, number)
+			}
+		}
+	}
+	return others
+}
 
 // Overlay holds the writes that the executor sees above its base. The caller may read it, and drop what Seal or Inherit has closed.
 func (x *Executor) Overlay() *overlay.Overlay { return &x.changes.overlay }
@@ -127,14 +155,11 @@ func (x *Executor) Overlay() *overlay.Overlay { return &x.changes.overlay }
 func (x *Executor) Inherit(effects []Effect) {
 	o := x.Overlay()
 	for _, e := range effects {
-		hash := Hash(e.Key)
-		o.Put(e.Key, hash, o.Find(e.Key, hash), e.Value, 0)
+		hashes := overlayKey(x.secret, e.Key)
+		o.AppendRecord(hashes, o.Find(hashes), e.Key, e.Value)
 	}
-	x.changes.start = o.End()
+	x.changes.endEntry()
 }
-
-// Memory is what the unfinished entry takes in the overlay. That includes the writes which it has replaced or undone.
-func (x *Executor) Memory() int { return x.Overlay().End().BytesSince(x.changes.start) }
 
 // Size bounds the encoding of the unfinished entry's effects. It is zero if there are none.
 func (x *Executor) Size() int {
@@ -154,27 +179,55 @@ const blockOverhead = 96
 
 // Seal closes the entry, which may be empty, and begins the next. It gives the entry's encoding. The effects stay in the overlay.
 func (x *Executor) Seal() (data []byte, header Entry) {
-	e := x.closeEntry(false)
-	return e.Append(nil), Entry{Format: e.Format, Times: e.Times, Writes: e.Writes}
+	header = x.closeEntry()
+	e := header
+	e.Effects, _ = x.changes.effects(false, nil)
+	e.ids = x.ledger.ids
+	data = e.Append(nil)
+	if x.changes.endEntry(); cap(e.ids) <= MaxValueBytes {
+		x.ledger.ids = e.ids[:0]
+	} else {
+		x.ledger.ids = nil
+	}
+	return data, header
 }
 
 // Finish is Seal for a caller that keeps all effects in the base. It hands them over, and empties the overlay.
 func (x *Executor) Finish() Entry {
-	e := x.closeEntry(true)
-	x.Overlay().DropBefore(x.changes.start)
+	e, c := x.closeEntry(), &x.changes
+	if e.Effects, e.notes = c.effects(true, nil); len(x.ledger.ids) > 0 {
+		e.ids, x.ledger.ids = x.ledger.ids, nil
+		e.Effects, e.notes = c.effects(true, x.typedEffects(&e))
+	}
+	c.endEntry()
+	c.overlay.Drop(c.start)
 	return e
 }
 
-func (x *Executor) closeEntry(withImplied bool) Entry {
-	x.stamp()
-	x.finished = x.writes
-	x.endBlock(0)
-	e, l := Entry{Format: x.format, Times: x.times(), Writes: x.writes}, x.ledger
-	if e.Effects, e.notes = x.changes.take(withImplied); len(l.ids) > 0 {
-		e.ids, l.ids = l.ids, make([]byte, 0, min(len(l.ids)+len(l.ids)/8, MaxValueBytes))
+// typedEffects lists the accounts and payments of the entry that is being closed. The overlay
+// has only the hashes of their keys, so those come from the postings. The values are the executor's.
+func (x *Executor) typedEffects(e *Entry) (effects []ordered) {
+	c := &x.changes
+	listed := make([]bool, c.overlay.Last()-c.start)
+	err := e.VisitImplied(func(key, _ []byte, _ Time, _ uint64) {
+		if at := c.overlay.Find(overlayKey(x.secret, key)); !listed[at-c.start-1] && c.overlay.At(at).Kind != overlay.KindRecord {
+			effects, listed[at-c.start-1] = append(effects, c.effectAt(at, c.arena.clone(key), 0, true)), true
+		}
+	})
+	for i, isListed := range listed {
+		if v := c.overlay.At(c.start + overlay.Position(i+1)); err != nil || !isListed && v.Kind != overlay.KindRecord && !v.Replaced() {
+			panic(fmt.Sprintf("engine: write %d of an entry does not follow from its postings: %v", i, err))
+		}
 	}
-	l.entryStart = x.lastPosting
-	return e
+	return effects
+}
+
+// closeEntry ends the entry's last block, and gives its header.
+func (x *Executor) closeEntry() Entry {
+	x.stamp()
+	x.endBlock(0)
+	x.finished, x.ledger.entryStart = x.writes, x.lastPosting
+	return Entry{Format: x.format, Times: x.times(), Writes: x.writes}
 }
 
 // Run runs one command, such as a Sweep, whole or not at all.
@@ -188,6 +241,8 @@ func (x *Executor) run(c *Command, reply *Reply) {
 	x.usePreparation(c)
 	if x.stamp(); opcode(c.body[0]) == opSweep { // its nominees are bounded where they are chosen
 		x.execute(c.body, reply)
+	} else if x.payPlainly(c, reply) {
+		x.writes++
 	} else {
 		var before savepoint
 		x.runInBlock(c, &before, reply)

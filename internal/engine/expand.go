@@ -94,7 +94,7 @@ func (e *Entry) expand() error {
 
 func (x *expansion) visitAccount(a *posting.Side, number uint64) {
 	x.account = append(append(x.account[:0], NamespaceAccount), a.Name...)
-	x.scratch, _ = appendAccount(x.scratch[:0], a, number)
+	x.scratch = appendAccount(x.scratch[:0], &a.Balances, &a.Terms, number)
 	x.visit(x.account, x.scratch, 0, number)
 }
 

@@ -108,6 +108,6 @@ func Rebalanced(key, record []byte, excess int64) []byte {
 		version = decodeAccount(key, record, &a)
 	}
 	a.Available, a.Held = a.Available+excess, a.Held-excess
-	record, _ = appendAccount(nil, &a, version)
+	record = appendAccount(nil, &a.Balances, &a.Terms, version)
 	return record
 }

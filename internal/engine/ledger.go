@@ -62,19 +62,15 @@ func (m *machine) link(link posting.Link, other []byte) {
 }
 
 // loadFrom reads the payer of the next posting, and reports whether it exists.
-func (m *machine) loadFrom(key []byte) (exists bool) {
-	l := m.ledger
-	l.from.key = key
-	l.from.hash, exists = m.load(key, &l.posting.From)
-	return exists
+func (m *machine) loadFrom(key []byte) bool {
+	m.ledger.from.key = key
+	return m.load(&m.ledger.from, &m.ledger.posting.From)
 }
 
 // loadTo does the same for its payee, or the account that it opens or alters.
-func (m *machine) loadTo(key []byte) (exists bool) {
-	l := m.ledger
-	l.to.key = key
-	l.to.hash, exists = m.load(key, &l.posting.To)
-	return exists
+func (m *machine) loadTo(key []byte) bool {
+	m.ledger.to.key = key
+	return m.load(&m.ledger.to, &m.ledger.posting.To)
 }
 
 // post moves an amount between the accounts that are loaded into the next posting. On an overflow it reports false and writes nothing.
@@ -103,11 +99,6 @@ func (m *machine) post(kind posting.Kind, amount int64) bool {
 	return true
 }
 
-func (m *machine) putAccount(at *hashedKey, a *money.Account, version uint64) {
-	record, added := appendAccount(m.changes.overlay.Room(at.key), a, version)
-	m.store(at.key, at.hash, record, 0, note{implied: version != 0, free: int32(added)})
-}
-
 // conclude ends a command that has made postings, and records the id that they name.
 func (m *machine) conclude(id []byte, d *decision, form idForm) {
 	if m.format < format.Third {
@@ -118,14 +109,16 @@ func (m *machine) conclude(id []byte, d *decision, form idForm) {
 	if l.largeCommand && form == idWhole {
 		form = idNone // an ordinary effect repeats the id, but spares a copy of a record that may be long
 	}
-	record := m.putDecision(id, d, form != idNone)
 	switch l.ids = append(l.ids, byte(form)); form {
 	case idNone:
+		m.decide(id, d)
 	case idWhole:
-		l.ids = codec.AppendBytes(l.ids, record)
+		l.ids = codec.AppendBytes(l.ids, m.putDecision(id, d, true))
 	case idHold:
+		m.putDecision(id, d, true)
 		l.ids = codec.AppendInt(append(l.ids, d.arguments[:]...), d.deadline)
 	default:
+		m.putPayment(id, d)
 		l.ids = codec.AppendInt(append(l.ids, d.arguments[:]...), d.forgetAt)
 	}
 }
@@ -141,7 +134,7 @@ func (m *machine) concludeWithoutID() {
 func (m *machine) endBlock(atLeast int) {
 	if b := &m.ledger.block; b.Size() >= max(atLeast, 1) {
 		key := blockKey(b.Header().First)
-		m.changes.put(key, Hash(key), b.Finish(), 0, note{lasting: true})
+		m.changes.put(key, m.hashesOf(key), b.Finish(), 0, note{lasting: true})
 	}
 }
 

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"fmt"
 	"time"
+	"unsafe"
 
 	"holdout/internal/codec"
+	"holdout/internal/engine/overlay"
 	"holdout/internal/format"
 	"holdout/internal/keyhash"
 	"holdout/internal/posting"
@@ -29,7 +31,6 @@ type machine struct {
 	secret          keyhash.Secret
 	interpreter     Interpreter
 	changes         changes
-	arena           arena // for replies
 	meter           meter
 	record          []byte // for encoding one
 
@@ -49,80 +50,80 @@ type machine struct {
 	sweepDisputed bool // see Executor.SetSweepDisputed
 }
 
-// hashedKey is a key with its Hash.
+// hashedKey is a key with the hashes that stand for it in the overlay.
 type hashedKey struct {
-	key  []byte
-	hash uint64
+	key    []byte
+	hashes overlay.Key
 }
 
-// store puts a copy of a record under a key that has this Hash.
-func (m *machine) store(key []byte, hash uint64, record []byte, due Time, n note) {
+// store puts a copy of a record under a key.
+func (m *machine) store(key, record []byte, due Time, n note) {
 	m.meter.copied += len(key) + len(record)
-	m.changes.put(key, hash, record, due, n)
+	m.changes.put(key, m.hashesOf(key), record, due, n)
 }
 
 func (m *machine) view(key []byte) ([]byte, bool) {
-	value, _, fetched := m.find(key)
+	if m.ledger == nil { // a read has no overlay
+		return m.base.Lookup(key)
+	}
+	_, at, value, fetched := m.find(key)
+	if at != 0 {
+		return m.changes.recordAt(at), true
+	}
 	return value, fetched
 }
 
-// find is view, and also gives the key's Hash. A command usually reads its keys in the order
-// in which it names them, and then the table already has their hashes and their numbers.
-func (m *machine) find(key []byte) (value []byte, hash uint64, fetched bool) {
+// find gives a key's latest version in the overlay, or else its record in the base. A command usually reads
+// its keys in the order in which it names them, and then the table already has their hashes and their numbers.
+func (m *machine) find(key []byte) (hashes overlay.Key, at overlay.Position, value []byte, fetched bool) {
 	t := m.table
-	if m.nextKey < m.endKey {
-		if number := t.needed[m.nextKey]; sameKey(t.keys[number], key) {
-			m.nextKey++
-			hash = t.hashes[number]
-			if at := m.changes.overlay.Find(key, hash); at != 0 {
-				_, value = m.changes.overlay.Read(at)
-				return value, hash, true
-			}
-			return t.values[number], hash, t.fetched[number]
+	var number uint32
+	if m.nextKey < m.endKey && sameKey(t.keys[t.needed[m.nextKey]], key) {
+		number = t.needed[m.nextKey]
+		m.nextKey++
+	} else if number, fetched = t.numberOf(key); !fetched {
+		hashes = overlayKey(m.secret, key)
+		if at = m.changes.overlay.Find(hashes); at == 0 && t == nil {
+			value, fetched = m.base.Lookup(key)
 		}
+		return hashes, at, value, fetched || at != 0
 	}
-	if m.ledger == nil { // a read has no overlay
-		value, fetched = m.base.Lookup(key)
-		return value, 0, fetched
-	}
-	hash = Hash(key)
-	switch value, fetched = m.changes.overlay.Get(key, hash); {
-	case fetched:
-	case t != nil:
-		value, fetched = t.lookUpHashed(key, hash)
-	default:
-		value, fetched = m.base.Lookup(key)
-	}
-	return value, hash, fetched
+	hashes = t.hashesOf(number)
+	at = m.changes.overlay.Find(hashes)
+	return hashes, at, t.values[number], at != 0 || t.fetched[number]
 }
 
-// sameKey compares two keys that are not empty, and that often are the very same bytes.
-func sameKey(a, b []byte) bool { return len(a) == len(b) && (&a[0] == &b[0] || string(a) == string(b)) }
+// sameKey compares two keys that often are the very same bytes.
+func sameKey(a, b []byte) bool {
+	return len(a) == len(b) && (unsafe.SliceData(a) == unsafe.SliceData(b) || string(a) == string(b))
+}
 
-// hashOf is Hash, for a key that is usually the first of the running command.
-func (m *machine) hashOf(key []byte) uint64 {
+func overlayKey(secret keyhash.Secret, key []byte) overlay.Key {
+	return overlay.Key{Keyed: secret.Hash(key), Hash: uint32(Hash(key))}
+}
+
+// hashesOf is overlayKey, for a key that is usually the first of the running command.
+func (m *machine) hashesOf(key []byte) overlay.Key {
 	if p, t := m.prepared, m.table; p != nil && p.firstKey < p.endKey {
 		if number := t.needed[p.firstKey]; sameKey(t.keys[number], key) {
-			return t.hashes[number]
+			return t.hashesOf(number)
 		}
 	}
-	return Hash(key)
+	return overlayKey(m.secret, key)
 }
 
-// read gives the record under key, or nil. To take "not fetched" for "absent"
-// could pay a transfer twice, so it stops the process instead.
+// read gives the record under key, or nil.
 func (m *machine) read(key []byte) []byte {
-	value, _ := m.readHashed(key)
+	value, fetched := m.view(key)
+	mustBeFetched(key, fetched)
 	return value
 }
 
-// readHashed is read, and also gives the key's Hash.
-func (m *machine) readHashed(key []byte) (value []byte, hash uint64) {
-	value, hash, fetched := m.find(key)
+// mustBeFetched stops the command. To take "not fetched" for "absent" could pay a transfer twice.
+func mustBeFetched(key []byte, fetched bool) {
 	if !fetched {
 		panic(fmt.Sprintf("engine: key %q was not fetched", key))
 	}
-	return value, hash
 }
 
 // readFollowed is read for a key that only another record names. A gateway fetches what a read names and no more,
@@ -140,14 +141,14 @@ func (m *machine) readFollowed(key []byte) []byte {
 func (m *machine) write(key, head, tail []byte, due Time) {
 	const longestReused = 4 << 10
 	if len(head)+len(tail) > longestReused {
-		m.store(key, Hash(key), bytes.Join([][]byte{head, tail}, nil), due, note{lasting: true})
+		m.store(key, bytes.Join([][]byte{head, tail}, nil), due, note{lasting: true})
 		return
 	}
 	m.record = append(append(m.record[:0], head...), tail...)
-	m.store(key, Hash(key), m.record, due, note{})
+	m.store(key, m.record, due, note{})
 }
 
-func (m *machine) erase(key []byte) { m.changes.put(key, Hash(key), nil, 0, note{}) }
+func (m *machine) erase(key []byte) { m.changes.put(key, m.hashesOf(key), nil, 0, note{}) }
 
 // mustBeWhole ends the decoding of a record. Disks and links are checksummed,
 // so a bad record is a bug, and no answer made from it could be trusted.

@@ -45,7 +45,7 @@ func (m *machine) succeed(d *decision, replayed bool, reply *Reply) {
 		r.amount = noAmount
 	}
 	var space [5 * binary.MaxVarintLen64]byte
-	reply.Kind, reply.Text = kindReceipt, m.arena.clone(r.append(space[:0]))
+	reply.Kind, reply.Text = kindReceipt, m.changes.arena.clone(r.append(space[:0]))
 }
 
 // refuse spends an id on a refusal, and gives the reply. An overflow is no outcome: it leaves the id unspent.

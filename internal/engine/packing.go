@@ -21,11 +21,14 @@ type draft struct {
 // varintBytes is the length of n's encoding.
 func varintBytes(n uint64) int { return (bits.Len64(n|1) + 6) / 7 }
 
+// intBytes is the same for a signed number.
+func intBytes(n int64) int { return varintBytes(uint64(n<<1 ^ n>>63)) }
+
 // pack leaves little spare room, since a command that waits is counted by its Size.
 func (d draft) pack() Command {
 	size := 2 + 3*3
 	for _, n := range d.numbers {
-		size += varintBytes(uint64(n<<1 ^ n>>63))
+		size += intBytes(n)
 	}
 	for _, name := range d.names {
 		size += 3 + len(name)

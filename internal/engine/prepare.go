@@ -19,12 +19,14 @@ type preparedCommand struct {
 	firstKey, endKey uint32      // its part of Table.needed
 	follows          bool        // the records of its ids may name further keys
 	followed         bool        // its part has those too, by the records that the table has
+	plainPayment
 }
 
 // Prepare gives a table that wants what MissingForBatch lists when nothing has been fetched.
 // It is for an Executor with the same secret: see Executor.Show.
 func (b Batch) Prepare(secret keyhash.Secret) *Table {
 	t := tableFor(b.Commands)
+	t.secret, t.prepared, t.keyed = secret, true, make([]uint64, 0, cap(t.keys))
 	t.Want(streamKey(b.Stream))
 	t.commands = make([]preparedCommand, len(b.Commands))
 	for i := range b.Commands {
@@ -32,6 +34,9 @@ func (b Batch) Prepare(secret keyhash.Secret) *Table {
 		c.index, p.body, p.follows = uint32(i), &c.body[0], c.mayFollow()
 		if opcode(c.body[0]).ids() > 0 {
 			p.arguments = fingerprintOf(secret, c.body)
+		}
+		if code := opcode(c.body[0]); code == opTransfer || code == opPost {
+			p.plainPayment.prepare(c)
 		}
 		t.listNeeded(c, p)
 	}
@@ -83,7 +88,7 @@ func (x *Executor) isReady(c *Command) bool {
 		if !t.fetched[number] {
 			return false
 		}
-		if p.follows && t.keys[number][0] == NamespaceID && x.changes.overlay.Find(t.keys[number], t.hashes[number]) != 0 {
+		if p.follows && t.keys[number][0] == NamespaceID && x.changes.overlay.Find(t.hashesOf(number)) != 0 {
 			return false // the newer record may name other keys
 		}
 	}
@@ -121,9 +126,9 @@ func (x *Executor) prefetch(cmds []Command) {
 			}
 		}
 	}
-	hashes := make([]uint64, 0, 4*prefetchedCommands)
+	hashes := make([]uint32, 0, 4*prefetchedCommands)
 	for _, number := range numbers {
-		if hashes = append(hashes, t.hashes[number]); len(t.values[number]) > 0 {
+		if hashes = append(hashes, uint32(t.hashes[number])); len(t.values[number]) > 0 {
 			sum += t.values[number][0]
 		}
 	}
@@ -134,7 +139,7 @@ func (x *Executor) prefetch(cmds []Command) {
 // prefetchLists loads a batch's commands, and the lists of the table.
 func (x *Executor) prefetchLists(cmds []Command) {
 	if t := x.table; t != nil {
-		runtime.KeepAlive(touch(cmds) + touch(t.commands) + touch(t.needed) + touch(t.keys) + touch(t.hashes) + touch(t.values) + touch(t.fetched))
+		runtime.KeepAlive(touch(cmds) + touch(t.commands) + touch(t.needed) + touch(t.keys) + touch(t.hashes) + touch(t.keyed) + touch(t.values) + touch(t.fetched))
 	}
 }
 

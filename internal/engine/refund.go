@@ -80,7 +80,9 @@ func (m *machine) refundsOf(id []byte, original *decision) refunds {
 	key := siblingKey(NamespaceRefunds, id)
 	var record []byte
 	if m.ledger != nil && original.payment() > m.ledger.entryStart.Number {
-		record, _ = m.changes.overlay.Get(key, Hash(key)) // the original may be of the running batch, and then nobody has fetched this
+		if at := m.changes.overlay.Find(m.hashesOf(key)); at != 0 { // the original may be of the running batch, and then nobody has fetched this
+			record = m.changes.recordAt(at)
+		}
 	} else {
 		record = m.readFollowed(key)
 	}

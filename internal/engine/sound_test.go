@@ -116,7 +116,7 @@ func (w *world) plant(key, record []byte) bool {
 }
 
 func (m *machine) putBalances(key []byte, available, held int64) {
-	m.putAccount(&hashedKey{key, Hash(key)}, &money.Account{Balances: posting.Balances{Available: available, Held: held}}, 0)
+	m.putAccount(&hashedKey{key, overlayKey(m.secret, key)}, &money.Account{Balances: posting.Balances{Available: available, Held: held}}, 0)
 }
 
 // unsoundRecords all decode, and no command writes any of them.
@@ -129,7 +129,8 @@ func unsoundRecords() map[string]Effect {
 	written := func(write func(*machine)) Effect {
 		m := machine{now: testEpoch - Time(time.Hour)}
 		write(&m)
-		return m.changes.effect(m.changes.list[0])
+		effects, _ := m.changes.effects(true, nil)
+		return effects[0]
 	}
 	return map[string]Effect{
 		"a hold without a payer":            hold(nil, b, 5),

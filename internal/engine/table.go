@@ -5,6 +5,9 @@ import (
 	"hash/maphash"
 	"math/bits"
 	"slices"
+
+	"holdout/internal/engine/overlay"
+	"holdout/internal/keyhash"
 )
 
 var hashSeed = maphash.MakeSeed()
@@ -68,6 +71,9 @@ type Table struct {
 	lacking int
 
 	// Of a table that Batch.Prepare has made.
+	secret   keyhash.Secret
+	prepared bool
+	keyed    []uint64 // by number: the hash of each key under the secret
 	commands []preparedCommand
 	needed   []uint32 // the numbers of the keys that each of those needs, in its order
 }
@@ -90,7 +96,9 @@ func (t *Table) Want(key []byte) uint32 {
 	number := t.add(key)
 	if int(number) == len(t.values) {
 		t.values, t.fetched = append(t.values, nil), append(t.fetched, false)
-		t.lacking++
+		if t.lacking++; t.prepared {
+			t.keyed = append(t.keyed, t.secret.Hash(key))
+		}
 	}
 	return number
 }
@@ -149,13 +157,31 @@ func (t *Table) Set(number uint32, value []byte) {
 }
 
 // Lookup implements View.
-func (t *Table) Lookup(key []byte) ([]byte, bool) { return t.lookUpHashed(key, Hash(key)) }
-
-func (t *Table) lookUpHashed(key []byte, hash uint64) ([]byte, bool) {
-	if len(t.keys) > 0 {
-		if number := *t.slot(key, hash); number != 0 {
-			return t.values[number-1], t.fetched[number-1]
-		}
+func (t *Table) Lookup(key []byte) ([]byte, bool) {
+	if number, listed := t.numberOf(key); listed {
+		return t.values[number], t.fetched[number]
 	}
 	return nil, false
+}
+
+// numberOf is for a table that may be nil.
+func (t *Table) numberOf(key []byte) (number uint32, listed bool) {
+	if t == nil || len(t.keys) == 0 {
+		return 0, false
+	}
+	slot := *t.slot(key, Hash(key))
+	return slot - 1, slot != 0
+}
+
+// KeyedHash is the hash of the key with this number under the cluster's secret.
+func (t *Table) KeyedHash(number uint32, secret keyhash.Secret) uint64 {
+	if t.prepared && t.secret == secret {
+		return t.keyed[number]
+	}
+	return secret.Hash(t.keys[number])
+}
+
+// hashesOf is overlayKey for a key of a prepared table.
+func (t *Table) hashesOf(number uint32) overlay.Key {
+	return overlay.Key{Keyed: t.keyed[number], Hash: uint32(t.hashes[number])}
 }

@@ -63,7 +63,7 @@ func (m *machine) open(o operation) Reply {
 	m.concludeWithoutID()
 	if start != (opening{}) && m.format >= format.Third {
 		e := Effect{Key: siblingKey(NamespaceOpening, key), Value: codec.AppendInt(codec.AppendInt(nil, start.balance), start.floor)}
-		m.store(e.Key, Hash(e.Key), e.Value, 0, note{free: int32(e.Size())})
+		m.store(e.Key, e.Value, 0, note{free: int32(e.Size())})
 	}
 	return Integer(1)
 }

@@ -3,7 +3,6 @@ package overlay
 import (
 	"encoding/binary"
 	"fmt"
-	"math"
 	"math/bits"
 	"runtime"
 	"slices"
@@ -15,7 +14,7 @@ const (
 	mostPerLine = 3
 	leastLines  = 16
 
-	// rebaseAfter is how far the floor may get ahead of the base. It leaves room for an overlay of 8 GiB.
+	// rebaseAfter is how far the floor may get ahead of the base. It leaves room for two billion versions.
 	rebaseAfter = 1 << 31
 )
 
@@ -41,23 +40,22 @@ type index struct {
 }
 
 // Find gives the position of a key's latest version, or zero.
-func (o *Overlay) Find(key []byte, hash uint64) Position {
+func (o *Overlay) Find(key Key) Position {
 	if len(o.lines) == 0 {
 		return 0
 	}
-	if l := o.lineOf(hash); l.match(hash) == 0 && l.overflow < o.floor { // as for most keys
+	if l := o.lineOf(key.Hash); l.match(key.Hash) == 0 && l.overflow < o.floor { // as for most keys
 		return 0
 	}
-	return o.search(key, hash)
+	return o.search(key)
 }
 
-func (o *Overlay) search(key []byte, hash uint64) Position {
-	for step := range uint64(len(o.lines)) {
-		l := o.lineOf(hash + step)
-		for matches := l.match(hash); matches != 0; matches &= matches - 1 {
-			if s := l.first(matches); s >= o.floor && uint32(s) == uint32(hash) {
-				at := o.base + Position(s>>32)
-				if found, _ := o.Read(at); string(found) == string(key) {
+func (o *Overlay) search(key Key) Position {
+	for step := range uint32(len(o.lines)) {
+		l := o.lineOf(key.Hash + step)
+		for matches := l.match(key.Hash); matches != 0; matches &= matches - 1 {
+			if s := l.first(matches); s >= o.floor && uint32(s) == key.Hash {
+				if at := o.base + Position(s>>32); o.At(at).keyed == key.Keyed {
 					return at
 				}
 			}
@@ -69,12 +67,12 @@ func (o *Overlay) search(key []byte, hash uint64) Position {
 	return 0
 }
 
-func (x *index) lineOf(hash uint64) *line { return &x.lines[hash&uint64(len(x.lines)-1)] }
+func (x *index) lineOf(hash uint32) *line { return &x.lines[hash&uint32(len(x.lines)-1)] }
 
-func markOf(hash uint64) byte { return byte(hash >> 24) }
+func markOf(hash uint32) byte { return byte(hash >> 24) }
 
 // match has a byte for each slot, whose top bit is set if the slot may have a hash.
-func (l *line) match(hash uint64) uint64 {
+func (l *line) match(hash uint32) uint64 {
 	const ones = 0x0101010101010101
 	differences := binary.LittleEndian.Uint64(l.marks[:]) ^ ones*uint64(markOf(hash))
 	return (differences - ones) &^ differences & (0x80 * ones >> (64 - 8*slotsPerLine))
@@ -92,7 +90,7 @@ func (l *line) insert(s, floor slot) bool {
 			next = 0
 		}
 		if l.slots[i] < floor {
-			l.slots[i], l.marks[i], l.marks[slotsPerLine] = s, markOf(uint64(s)), next
+			l.slots[i], l.marks[i], l.marks[slotsPerLine] = s, markOf(uint32(s)), next
 			return true
 		}
 		i = next
@@ -100,20 +98,17 @@ func (l *line) insert(s, floor slot) bool {
 	return false
 }
 
-func (x *index) slotOf(hash uint64, at Position) slot {
+func (x *index) slotOf(hash uint32, at Position) slot {
 	if at == 0 {
 		return 0
 	}
-	return slot(at-x.base)<<32 | slot(uint32(hash))
+	return slot(at-x.base)<<32 | slot(hash)
 }
 
 // replace lets a key lead to another version. Either position may be zero, for none.
-func (x *index) replace(hash uint64, from, to Position) {
-	if to > x.base+math.MaxUint32 {
-		panic(fmt.Sprintf("overlay: position %d is too far from the base %d", to, x.base))
-	}
+func (x *index) replace(hash uint32, from, to Position) {
 	old, replacement := x.slotOf(hash, from), x.slotOf(hash, to)
-	for step := range uint64(len(x.lines)) {
+	for step := range uint32(len(x.lines)) {
 		l := x.lineOf(hash + step)
 		if from == 0 {
 			if l.insert(replacement, x.floor) {
@@ -143,12 +138,11 @@ func (x *index) raiseFloor(first Position, left int) {
 // rebuild moves the slots of the versions from first on to so many new lines.
 func (x *index) rebuild(lines int, first Position) {
 	old := *x
-	first = max(first, 1)
 	*x = index{lines: make([]line, lines), base: first - 1, floor: 1 << 32}
 	for i := range old.lines {
 		for _, s := range &old.lines[i].slots {
 			if at := old.base + Position(s>>32); at >= first {
-				x.replace(uint64(uint32(s)), 0, at)
+				x.replace(uint32(s), 0, at)
 			}
 		}
 	}
@@ -156,12 +150,12 @@ func (x *index) rebuild(lines int, first Position) {
 
 // Prefetch makes Find several times as fast for some hashes. It loads their lines, and then the versions
 // that those lead to. Within each step the loads do not depend on each other, so the processor waits for many at a time.
-func (o *Overlay) Prefetch(hashes []uint64) {
+func (o *Overlay) Prefetch(hashes []uint32) {
 	if o.Len() == 0 {
 		return
 	}
 	const atOnce = 128
-	lines, mask := o.lines, uint64(len(o.lines)-1)
+	lines, mask := o.lines, uint32(len(o.lines)-1)
 	var sum slot
 	for some := range slices.Chunk(hashes, atOnce) {
 		for _, hash := range some {
@@ -177,8 +171,7 @@ func (o *Overlay) Prefetch(hashes []uint64) {
 			}
 		}
 		for _, at := range found {
-			_, version := o.locate(at)
-			sum += slot(version[0])
+			sum += slot(o.At(at).hash) + slot(o.At(at).Kind)
 		}
 	}
 	runtime.KeepAlive(sum)

@@ -1,191 +1,211 @@
 // Package overlay holds the latest writes of a leader, which the stores may not have yet. It does no I/O.
 //
-// An Overlay is a queue of versions with an index by key. Each write appends a version, and the oldest
-// versions are dropped in bulk, without a search. Neither the versions nor the index hold pointers, so the garbage
-// collector does not read them. That matters, because all writes of a cluster pass through the one goroutine that uses it.
-//
-// Invariant: no byte of a version is ever changed or used again, so a key or a value that has been read stays valid.
+// An Overlay is a queue of versions with an index by key. Each write appends a version, the latest versions can be
+// taken back, and the oldest are dropped in bulk, without a search. All writes of a cluster pass through the one goroutine that uses it.
+// So an account or a payment is a typed value inside its version. To write one takes no encoding, no allocation and no pointer.
 //
 // journal/executor-pipeline.md has the reasons and the measurements.
 package overlay
 
 import (
-	"encoding/binary"
-	"slices"
+	"unsafe"
+
+	"holdout/internal/posting"
 )
 
-// Position names a version. Later versions have higher positions, and zero is none.
-// Its high bits number a chunk, and its low bits count the words before the version in that chunk.
+// Key stands for a key by two hashes with independent secrets, as in the log's resident tables.
+// The chance that a key agrees in both with any of a million others is 10^-23.
+type Key struct {
+	Keyed uint64 // by the cluster's secret
+	Hash  uint32 // by the secret of the process
+}
+
+// Position numbers the versions from 1. Zero is none.
 type Position uint64
 
-// A version is a header of three words, followed by its key and its value:
-// the length of the key, the length of the value, and a tag that the caller chooses.
+// Kind tells what a version holds.
+type Kind uint8
+
+// The kinds of version.
 const (
-	wordBytes   = 4
-	headerBytes = 3 * wordBytes
-	offsetBits  = 13
-	chunkBytes  = wordBytes << offsetBits
-
-	// longestInline bounds a key and a value that lie in the chunk, and so the room that the end of a chunk wastes.
-	longestInline = 2 << 10
-
-	// These two stand in the place of the value's length.
-	deleted = 1<<32 - 1
-	outside = 1<<32 - 2 // the place of the key's length then has an index into chunk.outside
-
-	// indexBytes is about what the index takes for each version.
-	indexBytes = 28
+	KindRecord Kind = iota
+	KindAccount
+	KindPayment
 )
 
-type chunk struct {
-	bytes   *[chunkBytes]byte
-	outside []pair
+// Account is the record of an account that a posting has changed.
+type Account struct {
+	posting.Balances
+	Terms   posting.Terms
+	Posting uint64 // the number of that posting
 }
 
-type pair struct{ key, value []byte }
-
-// Mark is a point in the queue of versions.
-type Mark struct {
-	position Position // all later versions are at or above it
-	versions int      // that came before it
-	bytes    int      // that those took
+// Payment is the record of the id of a posted TRANSFER or POST. Package engine gives the fields their meaning.
+type Payment struct {
+	Arguments               [12]byte
+	Legs                    uint32
+	Result, ForgetAt, First int64
+	Number, Time            uint64
+	PlaceInBlock            uint32
+	Verb                    uint8
 }
 
-// Precedes reports whether the version at a position was written after the mark. It is false for no version.
-func (m Mark) Precedes(at Position) bool { return at != 0 && m.position <= at }
+// Record is any other write. Its bytes must never change.
+type Record struct {
+	Key, Value []byte // a nil value deletes the key
+	Due        int64
+	Free       int32 // the caller's
+	Implied    bool  // likewise
+}
 
-// BytesSince is the memory that the versions between an earlier mark and m take.
-func (m Mark) BytesSince(earlier Mark) int { return m.bytes - earlier.bytes }
+// Version is one write. A pointer to it is valid until it is dropped or taken back.
+type Version struct {
+	keyed    uint64
+	hash     uint32
+	back     uint32 // the distance to the version that it has replaced, or zero
+	body     Payment
+	Kind     Kind
+	replaced bool
+}
 
-// Overlay finds the latest version of a key. The zero value is empty. The caller supplies
-// the hash of each key, which clients must not be able to predict.
+// An Account takes the place of the Payment.
+var _ [unsafe.Sizeof(Payment{}) - unsafe.Sizeof(Account{})]byte
+
+// Account is for a version of KindAccount.
+func (v *Version) Account() *Account { return (*Account)(unsafe.Pointer(&v.body)) }
+
+// Payment is for a version of KindPayment.
+func (v *Version) Payment() *Payment { return &v.body }
+
+// Replaced reports whether the key has a later version.
+func (v *Version) Replaced() bool { return v.replaced }
+
+const (
+	segmentVersions = 256
+	// spareSegments are kept for later versions. Under a steady load they come free as fast as they are needed, but in bursts.
+	spareSegments = 1024
+
+	// What a version takes with its part of the index, and what a Record takes on top of that beside its bytes.
+	versionBytes = int(unsafe.Sizeof(Version{})) + 32
+	recordBytes  = int(unsafe.Sizeof(Record{}))
+)
+
+type segment struct {
+	versions *[segmentVersions]Version
+	records  []Record // a version of KindRecord has an index into these as its body's Number
+}
+
+// Overlay finds the latest version of a key. The zero value is empty.
 type Overlay struct {
-	chunks     []chunk
-	firstChunk Position // the number of chunks[0]
-	free       []byte   // the rest of the last chunk
-	start, end Mark
+	segments     []segment
+	firstSegment Position // the number of segments[0]
+	spare        []segment
+	dropped      Position // the versions up to this one are gone
+	last         Position
+	written      int
 	index
 }
 
-// End is the point after the latest version.
-func (o *Overlay) End() Mark { return o.end }
+// Last is the position of the latest version, which may have been dropped.
+func (o *Overlay) Last() Position { return o.last }
 
 // Len counts the versions that have not been dropped.
-func (o *Overlay) Len() int { return o.end.versions - o.start.versions }
+func (o *Overlay) Len() int { return int(o.last - o.dropped) }
 
-func (o *Overlay) locate(at Position) (*chunk, []byte) {
-	c := &o.chunks[at>>offsetBits-o.firstChunk]
-	return c, c.bytes[at%(1<<offsetBits)*wordBytes:]
+// Written is the memory that all versions so far have taken, including those that have been dropped.
+func (o *Overlay) Written() int { return o.written + int(o.last)*versionBytes }
+
+func (o *Overlay) segmentOf(at Position) *segment {
+	return &o.segments[at/segmentVersions-o.firstSegment]
 }
 
-// Read gives a version that has not been dropped. The value is nil for a deletion.
-func (o *Overlay) Read(at Position) (key, value []byte) {
-	c, b := o.locate(at)
-	keyBytes, valueBytes := binary.LittleEndian.Uint32(b), binary.LittleEndian.Uint32(b[wordBytes:])
-	if valueBytes == outside {
-		return c.outside[keyBytes].key, c.outside[keyBytes].value
+// At gives a version that has not been dropped.
+func (o *Overlay) At(at Position) *Version { return &o.segmentOf(at).versions[at%segmentVersions] }
+
+// RecordAt is for a version of KindRecord. The pointer is valid until the next append.
+func (o *Overlay) RecordAt(at Position) *Record {
+	return &o.segmentOf(at).records[o.At(at).body.Number]
+}
+
+// Before gives the version that another has replaced, or zero if the overlay has none.
+func (o *Overlay) Before(at Position) Position {
+	if back := Position(o.At(at).back); back != 0 && at-back > o.dropped {
+		return at - back
 	}
-	b = b[headerBytes:]
-	if valueBytes == deleted {
-		return b[:keyBytes:keyBytes], nil
-	}
-	return b[:keyBytes:keyBytes], b[keyBytes:][:valueBytes:valueBytes]
+	return 0
 }
 
-// Tag gives the tag with which a version was written.
-func (o *Overlay) Tag(at Position) uint32 {
-	_, b := o.locate(at)
-	return binary.LittleEndian.Uint32(b[2*wordBytes:])
-}
-
-// Get gives the latest value of a key, and reports whether the overlay has one.
-func (o *Overlay) Get(key []byte, hash uint64) (value []byte, found bool) {
-	at := o.Find(key, hash)
-	if at == 0 {
-		return nil, false
-	}
-	_, value = o.Read(at)
-	return value, true
-}
-
-// Room gives an empty slice at the place where the next Put of a key will copy its value. A value that is appended to it need not be copied.
-func (o *Overlay) Room(key []byte) []byte {
-	if start := headerBytes + len(key); start < len(o.free) {
-		return o.free[start:start]
-	}
-	return nil
-}
-
-// Copies reports whether Put would copy a value. If not, that value must never change afterwards.
-func Copies(key, value []byte) bool { return len(key)+len(value) <= longestInline }
-
-// Put appends a version of a key. Its value is nil for a deletion. latest must be what Find gives for the key.
-func (o *Overlay) Put(key []byte, hash uint64, latest Position, value []byte, tag uint32) Position {
+// Append adds a version, all of whose Account or Payment the caller must then fill in. latest must be what Find gives for the key.
+func (o *Overlay) Append(key Key, latest Position, kind Kind) *Version {
 	if o.Len() >= len(o.lines)*mostPerLine {
-		o.rebuild(max(leastLines, 2*len(o.lines)), o.start.position)
+		o.rebuild(max(leastLines, 2*len(o.lines)), o.dropped+1)
 	}
-	size, inline := headerBytes, Copies(key, value)
-	if inline {
-		size = (size + len(key) + len(value) + wordBytes - 1) &^ (wordBytes - 1)
+	if o.last++; int(o.last/segmentVersions-o.firstSegment) == len(o.segments) {
+		o.addSegment()
 	}
-	if size > len(o.free) {
-		o.beginChunk()
+	v := o.At(o.last)
+	v.keyed, v.hash, v.back, v.Kind, v.replaced = key.Keyed, key.Hash, 0, kind, false
+	if latest != 0 {
+		v.back, o.At(latest).replaced = uint32(o.last-latest), true
 	}
-	b, at := o.free[:size], o.end.position
-	o.free, o.end.position = o.free[size:], at+Position(size)/wordBytes
-	o.end.versions, o.end.bytes = o.end.versions+1, o.end.bytes+size+indexBytes
+	o.replace(key.Hash, latest, o.last)
+	return v
+}
 
-	keyBytes, valueBytes := uint32(len(key)), uint32(len(value))
-	if inline {
-		if copy(b[headerBytes:], key); value == nil {
-			valueBytes = deleted
-		}
-		copy(b[headerBytes+len(key):], value)
+// AppendRecord adds a version of KindRecord. The result is as that of RecordAt.
+func (o *Overlay) AppendRecord(key Key, latest Position, name, value []byte) *Record {
+	v := o.Append(key, latest, KindRecord)
+	s := o.segmentOf(o.last)
+	v.body.Number, s.records = uint64(len(s.records)), append(s.records, Record{})
+	r := &s.records[len(s.records)-1]
+	r.Key, r.Value, o.written = name, value, o.written+recordBytes+len(name)+len(value)
+	return r
+}
+
+func (o *Overlay) addSegment() {
+	if n := len(o.spare) - 1; n >= 0 {
+		o.segments, o.spare[n], o.spare = append(o.segments, o.spare[n]), segment{}, o.spare[:n]
 	} else {
-		c := &o.chunks[len(o.chunks)-1]
-		keyBytes, valueBytes = uint32(len(c.outside)), outside
-		c.outside = append(c.outside, pair{slices.Clone(key), slices.Clip(value)})
-		o.end.bytes += len(key) + len(value)
+		o.segments = append(o.segments, segment{versions: new([segmentVersions]Version)})
 	}
-	binary.LittleEndian.PutUint32(b[2*wordBytes:], tag)
-	binary.LittleEndian.PutUint32(b[wordBytes:], valueBytes)
-	binary.LittleEndian.PutUint32(b, keyBytes)
-	o.replace(hash, latest, at)
-	return at
 }
 
-func (o *Overlay) beginChunk() {
-	o.firstChunk = max(o.firstChunk, 1)
-	o.end.position = (o.firstChunk + Position(len(o.chunks))) << offsetBits
-	o.chunks = append(o.chunks, chunk{bytes: new([chunkBytes]byte)})
-	o.free = o.chunks[len(o.chunks)-1].bytes[:]
-}
-
-// Revert takes back the latest version of a key, so that Find gives an earlier one again, unless that has been dropped.
-func (o *Overlay) Revert(hash uint64, latest, earlier Position) {
-	if earlier < o.start.position {
-		earlier = 0
-	}
-	o.replace(hash, latest, earlier)
-	o.Release(latest)
-}
-
-// Release frees what it can of a version that will not be read again. That version must be later than any Mark that is still in use.
+// Release frees the value of a record that has been replaced for good, and takes it out of Written.
 func (o *Overlay) Release(at Position) {
-	if c, b := o.locate(at); binary.LittleEndian.Uint32(b[wordBytes:]) == outside {
-		large := &c.outside[binary.LittleEndian.Uint32(b)]
-		o.end.bytes -= len(large.key) + len(large.value)
-		*large = pair{}
+	r := o.RecordAt(at)
+	o.written, r.Value = o.written-len(r.Value), nil
+}
+
+// TakeBack removes the versions after a position, so that Find gives the earlier ones again.
+func (o *Overlay) TakeBack(after Position) {
+	for ; o.last > after; o.last-- {
+		v, before := o.At(o.last), o.Before(o.last)
+		if o.replace(v.hash, o.last, before); before != 0 {
+			o.At(before).replaced = false
+		}
+		if s := o.segmentOf(o.last); v.Kind == KindRecord {
+			s.records[v.body.Number], s.records = Record{}, s.records[:v.body.Number] // it stays in Written, since it may share its memory with others
+		}
 	}
 }
 
-// DropBefore forgets the versions that came before a mark.
-func (o *Overlay) DropBefore(m Mark) {
-	if m.position <= o.start.position {
+// Drop forgets the versions up to a position.
+func (o *Overlay) Drop(upTo Position) {
+	if upTo <= o.dropped {
 		return
 	}
-	unused := m.position>>offsetBits - o.firstChunk
-	clear(o.chunks[:unused])
-	o.chunks, o.firstChunk, o.start = o.chunks[unused:], o.firstChunk+unused, m
-	o.raiseFloor(m.position, o.Len())
+	for ; o.firstSegment < upTo/segmentVersions; o.firstSegment++ {
+		if s := o.segments[0]; len(o.spare) < spareSegments {
+			clear(s.records)
+			o.spare = append(o.spare, segment{s.versions, s.records[:0]})
+		}
+		o.segments[0], o.segments = segment{}, o.segments[1:]
+	}
+	for at := max(o.dropped+1, o.firstSegment*segmentVersions); at <= upTo; at++ {
+		if o.At(at).Kind == KindRecord {
+			*o.RecordAt(at) = Record{} // it may be large, and the rest of its segment may stay for long
+		}
+	}
+	o.dropped = upTo
+	o.raiseFloor(upTo+1, o.Len())
 }

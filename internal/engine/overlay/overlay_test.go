@@ -1,77 +1,80 @@
 package overlay
 
 import (
-	"bytes"
-	"fmt"
-	"hash/fnv"
 	"math/rand/v2"
 	"testing"
 )
 
-// twin is a naive overlay, which keeps every version that was not taken back.
+// twin is a naive overlay, which keeps the position of every version that was not taken back. Each version holds its own position.
 type twin struct {
 	t       *testing.T
 	overlay Overlay
-	hash    func(key []byte) uint64
-	byKey   map[string][]twinVersion
-	marks   []Mark // after each write
-	dropped int    // writes
+	hashes  uint32 // how many there are
+	byKey   map[Key][]Position
+	keys    []Key // in the order of their writes
 }
 
-type twinVersion struct {
-	write int
-	value []byte
+func (w *twin) write(key Key, kind Kind) {
+	o := &w.overlay
+	switch latest, at := o.Find(key), o.Last()+1; kind {
+	case KindAccount:
+		o.Append(key, latest, kind).Account().Posting = uint64(at)
+	case KindPayment:
+		o.Append(key, latest, kind).Payment().Number = uint64(at)
+	default:
+		o.AppendRecord(key, latest, nil, nil).Due = int64(at)
+	}
+	w.byKey[key], w.keys = append(w.byKey[key], o.Last()), append(w.keys, key)
 }
 
-func (w *twin) put(key, value []byte) (revert func()) {
-	earlier, write := w.overlay.Find(key, w.hash(key)), len(w.marks)
-	at := w.overlay.Put(key, w.hash(key), earlier, value, uint32(write))
-	w.byKey[string(key)], w.marks = append(w.byKey[string(key)], twinVersion{write, bytes.Clone(value)}), append(w.marks, w.overlay.End())
-	if Copies(key, value) {
-		clear(value)
+func (w *twin) takeBack(count int) {
+	w.overlay.TakeBack(w.overlay.Last() - Position(count))
+	undone := w.keys[len(w.keys)-count:]
+	w.keys = w.keys[:len(w.keys)-count]
+	for _, key := range undone {
+		w.byKey[key] = w.byKey[key][:len(w.byKey[key])-1]
 	}
-	return func() {
-		w.overlay.Revert(w.hash(key), at, earlier)
-		versions := w.byKey[string(key)]
-		w.byKey[string(key)] = versions[:len(versions)-1]
+	for _, key := range undone {
+		w.check(key)
 	}
 }
 
-func (w *twin) check(key []byte) {
-	var want twinVersion
-	versions := w.byKey[string(key)]
-	kept := len(versions) > 0 && versions[len(versions)-1].write >= w.dropped
-	if kept {
-		want = versions[len(versions)-1]
+func (w *twin) check(key Key) {
+	o, versions := &w.overlay, w.byKey[key]
+	var got, want Position
+	if n := len(versions); n > 0 && versions[n-1] > o.dropped {
+		want = versions[n-1]
 	}
-	got, found := w.overlay.Get(key, w.hash(key))
-	if found != kept || !bytes.Equal(got, want.value) || (got == nil) != (want.value == nil) ||
-		found && w.overlay.Tag(w.overlay.Find(key, w.hash(key))) != uint32(want.write) {
-		w.t.Fatalf("with the writes %d to %d left, %s is %.20q, %v; want %.20q, %v", w.dropped, len(w.marks)-1, key, got, found, want.value, kept)
+	o.Prefetch([]uint32{0, key.Hash})
+	if at := o.Find(key); at != 0 && !o.At(at).Replaced() {
+		switch v := o.At(at); v.Kind {
+		case KindAccount:
+			got = Position(v.Account().Posting)
+		case KindPayment:
+			got = Position(v.Payment().Number)
+		default:
+			got = Position(o.RecordAt(at).Due)
+		}
+	}
+	if got != want || o.Find(key) != want {
+		w.t.Fatalf("with %d to %d left, key %d is at %d and holds %d; want %d", o.dropped+1, o.Last(), key.Keyed, o.Find(key), got, want)
 	}
 }
 
 func (w *twin) run(keeps []int, steps int) {
-	random := rand.New(rand.NewPCG(1, 2))
-	someKey := func() []byte { return fmt.Append(nil, random.IntN(1<<random.IntN(16))) }
+	random, o := rand.New(rand.NewPCG(1, 2)), &w.overlay
+	someKey := func() Key {
+		n := random.Uint64N(1 << random.IntN(16))
+		return Key{Keyed: n, Hash: uint32(n*0x9e3779b97f4a7c15>>32) % w.hashes * 7}
+	}
+	w.byKey = map[Key][]Position{}
 	for _, keep := range keeps {
 		for range steps {
-			key, value := someKey(), fmt.Append(nil, len(w.marks))
-			switch random.IntN(50) {
-			case 0:
-				value = nil
-			case 1:
-				value = value[:0]
-			case 2:
-				value = append(value, make([]byte, random.IntN(2*longestInline))...)
-			}
-			revert := w.put(key, value)
-			if excess := min(w.overlay.Len()-keep, 3); excess > 0 {
-				w.dropped += excess
-				w.overlay.DropBefore(w.marks[w.dropped-1])
-			}
-			if w.overlay.Len() > 0 && random.IntN(10) == 0 {
-				revert()
+			key := someKey()
+			w.write(key, Kind(random.IntN(3)))
+			o.Drop(o.dropped + Position(min(max(o.Len()-keep, 0), 3)))
+			if random.IntN(10) == 0 {
+				w.takeBack(min(random.IntN(6), o.Len()))
 			}
 			w.check(key)
 			w.check(someKey())
@@ -79,30 +82,24 @@ func (w *twin) run(keeps []int, steps int) {
 	}
 }
 
-func goodHash(key []byte) uint64 {
-	h := fnv.New64a()
-	h.Write(key)
-	return h.Sum64() * 0x9e3779b97f4a7c15 >> 32
-}
-
 func TestTheOverlayAgreesWithANaiveTwinAsItGrowsAndShrinks(t *testing.T) {
-	w := &twin{t: t, hash: goodHash, byKey: map[string][]twinVersion{}}
-	w.run([]int{0, 10, 30_000, 100, 3000, 0}, 40_000)
-	if len(w.overlay.lines) != leastLines || len(w.overlay.chunks) > 1 {
-		t.Errorf("empty again, it keeps %d lines and %d chunks", len(w.overlay.lines), len(w.overlay.chunks))
+	w := &twin{t: t, hashes: 1 << 31}
+	w.run([]int{0, 10, 20_000, 100, 3000, 0}, 40_000)
+	if len(w.overlay.lines) != leastLines || len(w.overlay.segments) > 2 {
+		t.Errorf("empty again, it keeps %d lines and %d segments", len(w.overlay.lines), len(w.overlay.segments))
 	}
 }
 
 func TestKeysWithTheSameHashOverflowIntoLaterLines(t *testing.T) {
-	w := &twin{t: t, hash: func(key []byte) uint64 { return goodHash(key) % 5 * 7 }, byKey: map[string][]twinVersion{}}
-	w.run([]int{60, 500, 10, 63}, 5000)
+	(&twin{t: t, hashes: 5}).run([]int{45, 500, 10, 47}, 5000)
 }
 
 func TestPositionsMayOutgrowTheirSlots(t *testing.T) {
-	w := &twin{t: t, hash: goodHash, byKey: map[string][]twinVersion{}}
-	w.overlay.firstChunk = rebaseAfter>>offsetBits - 20 // as if nearly 8 GiB had been written and dropped
-	w.run([]int{1000}, 40_000)
-	if w.overlay.base < rebaseAfter-1<<20 {
+	const first = 1<<40 + rebaseAfter - 5000 // as if so many had been written and dropped, and the base were about to move
+	w := &twin{t: t, hashes: 1 << 31}
+	w.overlay = Overlay{firstSegment: first / segmentVersions, dropped: first, last: first}
+	w.overlay.index = index{lines: make([]line, leastLines), base: 1 << 40, floor: (first + 1 - 1<<40) << 32}
+	if w.run([]int{40}, 20_000); w.overlay.base < first {
 		t.Errorf("the base is still %d", w.overlay.base)
 	}
 }

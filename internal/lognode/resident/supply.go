@@ -29,7 +29,7 @@ func (c *Cache) supplySome(records *engine.Table, numbers []uint32, from logpos.
 	keys, checks := records.Keys(), records.Hashes()
 	var hashes [keysPerLock]uint64
 	for i, number := range numbers {
-		hashes[i] = c.secret.Hash(keys[number])
+		hashes[i] = records.KeyedHash(number, c.secret)
 	}
 	space := make([]byte, 0, usualRecordBytes*len(numbers))
 

@@ -12,37 +12,39 @@ import (
 
 // layers tells which entry each part of the executor's overlay is from. The overlay has the latest value of every key written after floor.
 type layers struct {
-	values *overlay.Overlay
-	floor  logpos.Index
-	layers []layer      // the entries that have written anything, oldest first
-	end    overlay.Mark // of the last entry
-	bytes  int
-	wanted []uint64 // scratch
+	values  *overlay.Overlay
+	floor   logpos.Index
+	layers  []layer // the entries that have written anything, oldest first
+	written int     // the overlay's, as of the last entry
+	bytes   int
 }
 
 type layer struct {
 	index        logpos.Index
 	proposedAt   voting.Time
 	stampedAfter engine.Time // none of its commands ran earlier
-	end          overlay.Mark
+	end          overlay.Position
 	bytes        int
 }
 
 // add makes a layer of all that was written since the last one.
 func (o *layers) add(index logpos.Index, now voting.Time, stampedAfter engine.Time) {
-	end := o.values.End()
-	if end == o.end {
+	bytes := o.openBytes()
+	if bytes == 0 {
 		return
 	}
-	l := layer{index: index, proposedAt: now, stampedAfter: stampedAfter, end: end, bytes: end.BytesSince(o.end)}
-	o.layers, o.end, o.bytes = append(o.layers, l), end, o.bytes+l.bytes
+	o.layers = append(o.layers, layer{index: index, proposedAt: now, stampedAfter: stampedAfter, end: o.values.Last(), bytes: bytes})
+	o.written, o.bytes = o.written+bytes, o.bytes+bytes
 }
+
+// openBytes is the memory that the open entry takes. That includes the writes which it has replaced or undone.
+func (o *layers) openBytes() int { return o.values.Written() - o.written }
 
 // shrink raises the floor, at most to upTo, until no more than keepBytes are left.
 func (o *layers) shrink(upTo logpos.Index, keepBytes int) {
 	for o.bytes > keepBytes && o.layers[0].index <= upTo {
 		l := o.layers[0]
-		o.values.DropBefore(l.end)
+		o.values.Drop(l.end)
 		o.layers, o.floor, o.bytes = o.layers[1:], l.index, o.bytes-l.bytes
 	}
 }
@@ -53,28 +55,6 @@ func (o *layers) firstAfter(index logpos.Index) *layer {
 		return &o.layers[i]
 	}
 	return nil
-}
-
-// supply takes keys by their numbers. It sets the records of those that the overlay has, and
-// returns the other numbers. A job keeps what it is given, which may leave the
-// overlay while it waits. It would otherwise need another round, and with a
-// distant store and a busy overlay, yet another.
-func (o *layers) supply(records *engine.Table, numbers []uint32) (others []uint32) {
-	keys, hashes := records.Keys(), records.Hashes()
-	o.wanted = o.wanted[:0]
-	for _, number := range numbers {
-		o.wanted = append(o.wanted, hashes[number])
-	}
-	o.values.Prefetch(o.wanted)
-	others = numbers[:0]
-	for _, number := range numbers {
-		if value, found := o.values.Get(keys[number], hashes[number]); found {
-			records.Set(number, value)
-		} else {
-			others = append(others, number)
-		}
-	}
-	return others
 }
 
 // Resident is what the log keeps in memory of the released state. To the sequencer
@@ -88,8 +68,10 @@ type Resident interface {
 }
 
 // supply gives a job those of the numbered records that the log has in memory, and returns the numbers that must be fetched.
+// A job keeps what it is given, which may leave the overlay while it waits. It would otherwise need
+// another round, and with a distant store and a busy overlay, yet another.
 func (s *Sequencer) supply(j *job, numbers []uint32) (others []uint32) {
-	if others = s.overlay.supply(j.fetched, numbers); s.resident != nil && len(others) > 0 {
+	if others = s.executor.Supply(j.fetched, numbers); s.resident != nil && len(others) > 0 {
 		others = s.resident.Supply(j.fetched, others, j.asOf, s.term)
 	}
 	return others

@@ -124,7 +124,7 @@ func (s *Sequencer) lacking(j *job, keys [][]byte) []uint32 {
 func (s *Sequencer) firstRound(j *job, listed *Listed, view engine.View) []uint32 {
 	var numbers []uint32
 	if listed.asOf != 0 {
-		numbers = s.overlay.supply(j.fetched, listed.lacking)
+		numbers = s.executor.Supply(j.fetched, listed.lacking)
 	} else {
 		numbers = s.supply(j, listed.lacking)
 	}
