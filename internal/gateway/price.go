@@ -16,6 +16,7 @@ import (
 //	more than HeavyBytes                           and then it takes a heavy path
 //
 // The heavy paths have a lane, a stream, a queue at the leader and a worker at each store to themselves.
+// While the stores are behind with their compactions, writes other than ordinary payments wait for a slower budget instead.
 const (
 	freeBytes     = 512
 	ordinaryBytes = upstream.OrdinaryBytes
@@ -73,6 +74,9 @@ func (p *pipeline) pay(r *request, streamed bool) bool {
 			if kind, p.meteredAt = kind+1, nil; p.hostUsage == &p.shard.ownUsage {
 				kind = admission.FeedFetches
 			}
+		}
+		if r.Write && p.shard.budgets[admission.WritesInDebt].InDebt() && (r.Price.Bytes > ordinaryBytes || !r.Command.MayPay()) {
+			kind, p.meteredAt = admission.WritesInDebt, nil
 		}
 		if owed := r.Price.Bytes - p.credit; owed > 0 {
 			c := claim{ticket: p.ticket(), kind: kind}

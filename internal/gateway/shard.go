@@ -252,6 +252,7 @@ func (sh *shard) noteLogStatus(m *wire.Standing) {
 		}
 		sh.roster = m.Roster
 		sh.noteNetworkFloor(m.Floor)
+		sh.budgets[admission.WritesInDebt].SetDebt(m.CompactionDebt)
 	}
 }
 

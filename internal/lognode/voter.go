@@ -64,6 +64,7 @@ type progress struct {
 	fullLogs quorum.HostSet // voters that have no room for more writes
 	room     voting.Room    // on the links to the voters
 	yields   bool           // its clock stands still, and another site would lead
+	voters   int            // see voting.Node.FewestVoters
 }
 
 // step runs f on the core, and sends on their way the messages and writes that result.
@@ -114,7 +115,7 @@ func (v *voter) survive() {
 }
 
 func (v *voter) publish(now voting.Time) {
-	next := progress{invites: v.node.Candidacy(), released: v.node.Released(), fullLogs: v.node.FullLogs()}
+	next := progress{invites: v.node.Candidacy(), released: v.node.Released(), fullLogs: v.node.FullLogs(), voters: v.node.FewestVoters()}
 	if next.term, next.leading = v.node.Leading(); next.leading {
 		next.invites, next.room = next.term, v.node.Room()
 		if next.room == voting.Congested {

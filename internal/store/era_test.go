@@ -17,7 +17,7 @@ import (
 
 // recoverAt has the rig's layout begin an era that keeps the log up to a position.
 func (r *rig) recoverAt(end logpos.Position) {
-	kept := []voting.Stretch{{Term: end.Term, Index: end.Index, Committed: true}}
+	kept := []voting.Stretch{{Term: end.Term, Index: end.Index, Mark: end.Mark, Committed: true}}
 	r.cluster = r.cluster.InEra(voting.Era{Number: 101, Founder: 1, End: end, Kept: kept})
 }
 

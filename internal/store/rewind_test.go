@@ -57,7 +57,7 @@ func (r *rig) recoverFrom(stores []*running) logpos.Index {
 		}
 		disks = append(disks, s.crash())
 	}
-	r.recoverAt(logpos.Position{Term: end.Term, Index: end.Index})
+	r.recoverAt(logpos.Position{Term: end.Term, Index: end.Index, Mark: end.Mark})
 	r.restartLog(stores[0].self.Place())
 	for i, s := range stores {
 		stores[i] = s.restartOn(disks[i])

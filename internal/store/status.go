@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"holdout/internal/api/storeapi"
+	"holdout/internal/format"
 	"holdout/internal/net/transport"
 	"holdout/internal/sched"
 	"holdout/internal/store/db"
@@ -87,6 +88,9 @@ func (s *Server) report() *wire.Report {
 	if problem == nil {
 		report.Serving, report.Serves = !s.stalled() && !s.leaving.Load() && !d.OutOfSpace(), parts.Readable(applied.Index).Intersect(parts.Assigned)
 		report.Full, report.Asked = s.full(), s.isBeingRead()
+		if s.layout.Current().Format >= format.Third {
+			report.CompactionDebt = d.CompactionDebt()
+		}
 		report.Cold = report.Serves.Without(d.WarmPartitions()).Len() > 0
 	}
 	return report

@@ -75,7 +75,11 @@ type Standing struct {
 	// Holds is the last entry that a leader's log has in the term that the gateway last gave as Answered.
 	Holds   logpos.Position
 	Callers Callers // at all other gateways. Since format.Second
+	// CompactionDebt is the highest that a store of a voting site has reported. Since format.Third.
+	CompactionDebt uint8
 }
+
+func (m *Standing) fields(f *codec.Fields) { codec.UintField(f, 1, &m.CompactionDebt) }
 
 // Roster is the last completed voting set. It decides nothing: gateways recall it
 // so that status can name the sites to bring back once they are all down.
@@ -268,7 +272,11 @@ type Apply struct {
 	Entries    []Applied
 	// For is the Start of the report that the log goes by. Another start may be on another disk, which the log has not judged. Since format.Second.
 	For uint64
+	// Redundant says that at least three sites vote, so that the store need not prepare for the loss of the last log. Since format.Third.
+	Redundant bool
 }
+
+func (m *Apply) fields(f *codec.Fields) { codec.BoolField(f, 1, &m.Redundant) }
 
 // Applied is one log entry as a store sees it.
 type Applied struct {
@@ -306,9 +314,13 @@ type Report struct {
 	Bytes, Room uint64 // what its data takes on its disk, and how much more would fit
 
 	RetentionSetting time.Duration // id_retention in the store's cluster file. Since format.Third
+	CompactionDebt   uint8         // how many more sorted runs it has than it should. Since format.Third
 }
 
-func (m *Report) fields(f *codec.Fields) { codec.IntField(f, 1, &m.RetentionSetting) }
+func (m *Report) fields(f *codec.Fields) {
+	codec.IntField(f, 1, &m.RetentionSetting)
+	codec.UintField(f, 2, &m.CompactionDebt)
+}
 
 // Headroom is the room that the store needs for what is on its way to its disk, and to compact.
 func (r Report) Headroom() uint64 { return min(2*r.Bytes, 1<<30) }

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"cmp"
+	"math"
 	"math/bits"
 	"slices"
 	"time"
@@ -43,6 +44,7 @@ type Budget[C Claimant] struct {
 	harmful     float64 // the rate that it fell to when it last delayed light work, or zero
 	unpipelined float64 // what unpipelined clients would cost it a second, smoothed
 	delayed     bool    // at the last adjustment
+	debt        uint8   // see SetDebt
 	tokens      float64
 	filled      time.Duration // when tokens were last added
 	lines       []*line[C]
@@ -218,9 +220,21 @@ func (b *Budget[C]) Adjust(delay time.Duration, beside Neighbours) {
 	default:
 		b.rate, b.harmful = max(b.rate/quickly, b.Usual), 0
 	}
-	b.rate, b.delayed = min(max(b.rate, least), b.Most), delay > tolerance
+	b.rate, b.delayed = min(max(b.rate, least), b.most()), delay > tolerance
 	b.limited, b.blocked, b.spent, b.unpaid = b.claims > 0, false, 0, 0
 }
+
+// SetDebt lowers the highest rate by the stores' compaction debt. The rate halves with each few sorted runs, so that the
+// debt settles wherever the writes of all gateways together match what the stores can compact.
+func (b *Budget[C]) SetDebt(runs uint8) { b.debt = runs }
+
+func (b *Budget[C]) most() float64 {
+	const runsPerHalving, mostHalvings = 3, 9
+	return b.Most * math.Exp2(-min(float64(b.debt)/runsPerHalving, mostHalvings))
+}
+
+// InDebt reports whether SetDebt has lowered the rate.
+func (b *Budget[C]) InDebt() bool { return b.debt > 0 }
 
 // terms gives the rate that no delay takes away, and the delay at which to slow down. Pipelines may
 // be all of a gateway's load, and holding that back would help nobody. But beside

@@ -21,9 +21,10 @@ const (
 	LargeWrites
 	OrdinaryReads
 	LargeReads
-	OwnWork     // what the gateway does by itself, such as reading a large command or answering a PING
-	FeedFetches // the pages of postings that the gateway fetches for all its readers
-	FeedReplies // the large replies that it renders from those
+	OwnWork      // what the gateway does by itself, such as reading a large command or answering a PING
+	FeedFetches  // the pages of postings that the gateway fetches for all its readers
+	FeedReplies  // the large replies that it renders from those
+	WritesInDebt // all writes but payments, while the stores are behind with their compactions
 	KindsOfWork
 )
 
@@ -40,6 +41,8 @@ var DefaultRates = AllRates{
 	FeedFetches: {Least: 16 << 20, Usual: 64 << 20, ample: 64 << 20, Most: 256 << 20, Burst: 2 << 20, tolerance: 10 * time.Millisecond},
 	// These are each shard's, since a reader stays with one. A byte takes under 2 ns, so at most they have about one of its four cores.
 	FeedReplies: {Least: 160 << 20, Usual: 320 << 20, ample: 320 << 20, Most: 640 << 20, Burst: 8 << 20, tolerance: 10 * time.Millisecond},
+	// Budget.SetDebt lowers all three rates.
+	WritesInDebt: {Least: 4 << 20, Usual: 32 << 20, ample: 32 << 20, Most: 64 << 20, Burst: 256 << 10, tolerance: 20 * time.Millisecond},
 }
 
 // AllRates has those of each kind of work.

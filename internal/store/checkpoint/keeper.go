@@ -55,6 +55,7 @@ func (k *Keeper) Run(ctx context.Context) {
 		// need them.
 		fed := k.host.LogSilence() < k.Tuning.KeepVersions || d.OutOfSpace()
 		cramped := d.IsDiskFull() || k.host.Report().Cramped()
+		s.cramped.Store(cramped)
 		mustGo := k.mustGiveUp(&reserve, d, cramped)
 		if !cramped || !mustGo && !d.IsLowOnSpace(d.FreeSpace()) {
 			s.outOfSpace.Store(false)

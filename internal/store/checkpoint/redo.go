@@ -59,12 +59,16 @@ type redoWriter struct {
 	body    []byte
 }
 
-// Append comes before a segment of the buffer is committed. Short of space it leaves a gap, which no replay crosses.
+// Append comes before a segment of the buffer is committed. While the redo log is paused, or short of space, it leaves a gap, which no replay crosses.
 func (s *Set) Append(seg *db.Segment) error {
 	w, after := &s.writer, s.writer.written
 	w.written = seg.Last().Position
 	s.CutTail()
-	keep := s.isKept() && s.db.FreeSpace() > 4*seg.UsedBytes()
+	paused := s.db.IsRedoLogPaused()
+	if paused {
+		s.pausedThrough.Store(uint64(w.written.Index))
+	}
+	keep := !paused && s.isKept() && s.db.FreeSpace() > 4*seg.UsedBytes()
 	if w.file != nil && (!keep || s.rotate.Swap(false) || w.current.followed != seg.Partitions() || w.current.bytes >= redoFileBytes) {
 		s.CloseFile()
 	}

@@ -21,7 +21,7 @@ import (
 
 // The store relies on some things that Pebble does not promise. These tests fail if a new version changes one of them.
 
-func must(t *testing.T, errs ...error) {
+func must(t testing.TB, errs ...error) {
 	t.Helper()
 	if err := errors.Join(errs...); err != nil {
 		t.Fatal(err)

@@ -23,9 +23,11 @@ const segmentsPerBuffer = 8
 // Invariant: the layers below are at floor, or one segment before it while that segment is being written, and segments has
 // every entry that they may lack. So any index from floor to applied can be read, first from the segments and then from below.
 type buffer struct {
-	secret   keyhash.Secret
-	maxBytes int64
-	keep     time.Duration
+	secret        keyhash.Secret
+	maxBytes      int64
+	keep          time.Duration
+	sharedFlushes sharedFlushes
+	lastSize      segmentSize // of the newest segment; only add uses it
 
 	mu       sync.RWMutex
 	segments []*Segment // oldest first; replaced, never changed in place
@@ -37,6 +39,7 @@ type buffer struct {
 	// kept, unless zero, is an index that floor does not pass while there is room: see KeepInMemoryAfter.
 	kept        atomic.Uint64
 	agingPaused atomic.Bool // no segment retires for its age
+	redundant   atomic.Bool // segments end at the shared flushes
 }
 
 // keepAt reports false if the index is out of the buffer already.
@@ -56,14 +59,14 @@ func (buf *buffer) release() {
 }
 
 // add applies the entry that follows applied, as far as it touches the partitions that are followed.
-func (buf *buffer) add(now time.Duration, e *wire.Applied, fed cluster.PartitionSet) {
+func (buf *buffer) add(now time.Duration, e *wire.Applied, hashes []uint64, fed cluster.PartitionSet) {
 	next := buf.nextSegment(now)
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
 	if e.Position.Index != buf.applied.Index+1 || e.Position.Term < buf.applied.Term {
 		panic(fmt.Sprintf("store: entry %v does not follow %v", e.Position, buf.applied.Position))
 	}
-	times := buf.applied.Times
+	before, times := buf.applied.Time, buf.applied.Times
 	if e.Time != 0 { // an entry of the voting core has no times
 		times = e.Times
 	}
@@ -71,18 +74,19 @@ func (buf *buffer) add(now time.Duration, e *wire.Applied, fed cluster.Partition
 	buf.applied = AppliedState{e.Position, times, max(buf.applied.Writes, e.Writes)}
 
 	if next == nil && buf.open == nil { // it was retired just now
-		next = newSegment(now, &Segment{})
+		next = newSegment(now, segmentSize{})
 	}
 	if next != nil {
 		buf.open, buf.segments = next, append(buf.segments[:len(buf.segments):len(buf.segments)], next)
 	}
 	seg := buf.open
 	seg.states, seg.followed = append(seg.states, buf.applied), seg.followed.Intersect(fed)
-	prefetch := func(cached, others []uint64) { seg.prefetchChains(cached); seg.prefetchChains(others) }
-	for i, hash := range hashAhead(buf.secret, len(e.Effects), keysOf(e.Effects), prefetch) {
-		if fed.Has(cluster.PartitionOfHash(hash)) {
-			seg.add(e.Effects[i], hash)
-		}
+	seg.addAll(e.Effects, hashes, fed)
+	if buf.lastSize = seg.size(); seg.UsedBytes() > 2*buf.maxBytes/segmentsPerBuffer { // one huge entry is no guide
+		buf.lastSize = segmentSize{}
+	}
+	if buf.redundant.Load() && buf.sharedFlushes.isDueBetween(before, buf.applied.Time) {
+		seg.endsAtSharedFlush, buf.open = true, nil
 	}
 }
 
@@ -92,11 +96,8 @@ func (buf *buffer) nextSegment(now time.Duration) *Segment {
 	buf.mu.RLock()
 	open := buf.open // only the caller changes its contents
 	buf.mu.RUnlock()
-	switch share := buf.maxBytes / segmentsPerBuffer; {
-	case open == nil || open.UsedBytes() > 2*share: // one huge entry is no guide
-		return newSegment(now, &Segment{})
-	case now-open.born >= buf.keep/segmentsPerBuffer || open.UsedBytes() >= share:
-		return newSegment(now, open)
+	if open == nil || now-open.born >= buf.keep/segmentsPerBuffer || open.UsedBytes() >= buf.maxBytes/segmentsPerBuffer {
+		return newSegment(now, buf.lastSize)
 	}
 	return nil
 }

@@ -34,11 +34,20 @@ func suffices(key, record []byte, limit int) bool {
 
 // updateCache must come before the entry can be read. Every site does it, read
 // or not, so that any copy can take over the reads at once.
-func (d *DB) updateCache(e *wire.Applied, fed cluster.PartitionSet) {
-	prefetch := func(cached, _ []uint64) { d.cache.Prefetch(cached) }
-	for i, hash := range hashAhead(d.Secret, len(e.Effects), keysOf(e.Effects), prefetch) {
-		if effect := &e.Effects[i]; cacheable(effect.Key) && fed.Has(cluster.PartitionOfHash(hash)) {
-			d.cache.Put(effect.Key, hash, cachedForm(effect.Key, effect.Value), e.Position.Index)
+func (d *DB) updateCache(e *wire.Applied, hashes []uint64, fed cluster.PartitionSet) {
+	var effects [cache.PrefetchBatch]*engine.Effect
+	var picked [cache.PrefetchBatch]uint64
+	for next := 0; next < len(hashes); {
+		n := 0
+		for ; next < len(hashes) && n < len(picked); next++ {
+			if cacheable(e.Effects[next].Key) && fed.Has(cluster.PartitionOfHash(hashes[next])) {
+				effects[n], picked[n] = &e.Effects[next], hashes[next]
+				n++
+			}
+		}
+		d.cache.Prefetch(picked[:n])
+		for i, effect := range effects[:n] {
+			d.cache.Put(effect.Key, picked[i], cachedForm(effect.Key, effect.Value), e.Position.Index)
 		}
 	}
 }

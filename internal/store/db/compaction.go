@@ -1,6 +1,8 @@
 package db
 
 import (
+	"context"
+	"math"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"holdout/internal/clock"
 	"holdout/internal/storage/datadir"
 	"holdout/internal/store/storedir"
+	"holdout/internal/wire"
 )
 
 const (
@@ -21,7 +24,15 @@ const (
 	hurryAtRuns = CompactAtRuns * 3 / 2
 	// yieldAtRuns is where copies from peers wait, to leave the rest to the log.
 	yieldAtRuns = CompactAtRuns * 2
-	stallAtRuns = CompactAtRuns * 4
+	// debtAtRuns is where the store begins to report a debt, by which gateways slow all writes but payments.
+	debtAtRuns = hurryAtRuns
+	// paceAtRuns is where the store itself applies the log more and more slowly. It gets there only if
+	// payments alone outrun the compactions, or before format.Third, when it cannot report a debt.
+	paceAtRuns = CompactAtRuns * 4
+	// pacedBytesPerSecond is the rate there. It halves with every runsPerHalving more.
+	pacedBytesPerSecond, runsPerHalving = 128 << 20, 4
+	// stallAtRuns is where Pebble stops all writes until a compaction ends, which can take many seconds.
+	stallAtRuns = CompactAtRuns * 8
 
 	// A compaction rests for compactionRestPerWork times as long as it has worked.
 	compactionRestPerWork = 2
@@ -38,7 +49,7 @@ type pebbleFS struct {
 	vfs.FS
 	clock     clock.Clock
 	freeSpace func() int64 // see FreeSpace
-	behind    atomic.Bool  // runs are piling up
+	runs      atomic.Int32 // sorted runs in level 0, as last seen
 	barred    atomic.Bool  // Pebble is opening or closing, and would wait for a compaction to finish: so it must fail
 }
 
@@ -76,11 +87,34 @@ func (f *pacedFile) Write(b []byte) (int, error) {
 			return 0, ErrNoSpaceToCompact
 		}
 	}
-	if worked := f.fs.clock.Monotonic() - f.rested; worked >= workSlice && !f.fs.behind.Load() {
+	if worked := f.fs.clock.Monotonic() - f.rested; worked >= workSlice && f.fs.runs.Load() < hurryAtRuns {
 		time.Sleep(min(compactionRestPerWork*worked, maxRest))
 		f.rested = f.fs.clock.Monotonic()
 	}
 	return f.File.Write(b)
+}
+
+// CompactionDebt is how many more sorted runs the database has than compactions that keep up would leave.
+func (d *DB) CompactionDebt() uint8 {
+	return uint8(min(max(d.pebbleFS.runs.Load()-debtAtRuns, 0), math.MaxUint8))
+}
+
+// pace delays an entry by its size, while compactions are far behind. Many short waits harm clients less than one long stall.
+func (d *DB) pace(ctx context.Context, e *wire.Applied) {
+	if d.pebbleFS.runs.Load() < paceAtRuns {
+		return
+	}
+	for i := range e.Effects {
+		d.unpacedBytes += float64(e.Effects[i].Size())
+	}
+	for d.closing.Err() == nil && d.Quarantined() == nil {
+		rate := pacedBytesPerSecond * math.Exp2(float64(paceAtRuns-d.pebbleFS.runs.Load())/runsPerHalving)
+		rest := min(time.Duration(d.unpacedBytes/rate*float64(time.Second)), maxRest)
+		if rest < time.Millisecond || !clock.Sleep(ctx, rest) {
+			return
+		}
+		d.unpacedBytes -= rate * rest.Seconds()
+	}
 }
 
 // MustDelayCopies reports whether compactions are so far behind, or the disk so full, that a copy
@@ -89,7 +123,7 @@ func (d *DB) MustDelayCopies() bool {
 	if d.diskFull.Load() {
 		return true
 	}
-	if !d.pebbleFS.behind.Load() || !d.users.TryRLock() {
+	if d.pebbleFS.runs.Load() < hurryAtRuns || !d.users.TryRLock() {
 		return false
 	}
 	defer d.users.RUnlock()

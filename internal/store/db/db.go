@@ -64,8 +64,17 @@ type DB struct {
 	deleted      atomic.Bool // Pebble may have space to give back
 	diskFull     atomic.Bool // so nothing is written to it
 
+	// Whether the redo log is needed: see redolog.go.
+	redundantUntil atomic.Int64
+	redoPaused     atomic.Bool // only the writer changes it
+	sharedFlush    atomic.Uint64
+
 	absorber      absorber
 	filterRenewal filterRenewal
+
+	// These are Apply's own.
+	hashes       []uint64 // of an entry's keys
+	unpacedBytes float64  // see pace
 
 	// These are the writer's own.
 	deletionsUnflushed bool // see deletionsAreDue
@@ -109,7 +118,7 @@ func openWith(env storeconf.Environment, corrupt bool, load func(*DB) error) (*D
 	d := &DB{
 		Environment: env,
 		corrupt:     corrupt,
-		buffer:      buffer{secret: env.Secret, maxBytes: env.Budget.Buffer, keep: env.Tuning.KeepVersions, unwritten: unwritten{records: writeback.New(writeBackShards)}},
+		buffer:      buffer{secret: env.Secret, maxBytes: env.Budget.Buffer, keep: env.Tuning.KeepVersions, sharedFlushes: sharedFlushesOf(env), unwritten: unwritten{records: writeback.New(writeBackShards)}},
 		pebbleFS:    pebbleFS{FS: env.Dir.Files, clock: env.Clock},
 		bufferFull:  make(chan struct{}, 1),
 		bufferFreed: make(chan struct{}, 1),
@@ -178,6 +187,7 @@ func (d *DB) Applied() AppliedState {
 // Apply adds the next entry. It waits while the buffer is full, and so passes
 // the disk's pace back to the log.
 func (d *DB) Apply(ctx context.Context, e *wire.Applied) error {
+	d.pace(ctx, e)
 	for d.buffer.bytes() >= d.buffer.maxBytes {
 		Signal(d.bufferFull)
 		select {
@@ -194,9 +204,17 @@ func (d *DB) Apply(ctx context.Context, e *wire.Applied) error {
 		d.Log.Warn("dropping partitions", "partitions", dropped, "why", ErrOtherHistory)
 	}
 	fed := d.Partitions().Followed()
-	d.updateCache(e, fed)
-	d.buffer.add(d.Clock.Monotonic(), e, fed)
+	d.hashes = d.appendHashes(d.hashes[:0], e)
+	d.updateCache(e, d.hashes, fed)
+	d.buffer.add(d.Clock.Monotonic(), e, d.hashes, fed)
 	return nil
+}
+
+func (d *DB) appendHashes(hashes []uint64, e *wire.Applied) []uint64 {
+	for i := range e.Effects {
+		hashes = append(hashes, cluster.KeyHash(d.Secret, e.Effects[i].Key))
+	}
+	return hashes
 }
 
 // Close waits for the views, and closes Pebble. With save set it first makes

@@ -423,8 +423,8 @@ func (d *DB) readAhead(it *pebble.Iterator) []Record {
 func (p *expiryScan) searchSegments(view *View, q queue, upTo int) {
 	for _, seg := range view.snapshots() {
 		for i := 0; seg.earliestExpiry <= p.Until && i < len(seg.expiring) && len(p.seen) < upTo; i++ {
-			v := &seg.versions[seg.expiring[i]]
-			if v.due > p.Until || queueOf(seg.path(v), seg.record(v)) != q {
+			v := &seg.versions[seg.expiring[i].version]
+			if seg.expiring[i].due > p.Until || queueOf(seg.path(v), seg.record(v)) != q {
 				continue
 			}
 			path := seg.path(v)

@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"holdout/internal/codec"
+	"holdout/internal/engine"
+	"holdout/internal/store/storeconf"
 )
 
 // DurableState is what a crash would leave: Pebble has no log, so only what it has flushed.
@@ -75,9 +77,11 @@ func (d *DB) flushIfDue(now, last time.Duration, u urgency) (time.Duration, erro
 	if d.flushEnded.Swap(false) {
 		err := d.noteFlush()
 		m := d.pebble.Metrics()
-		d.pebbleFS.behind.Store(m.Levels[0].Sublevels >= hurryAtRuns)
+		d.pebbleFS.runs.Store(m.Levels[0].Sublevels)
 		d.tableBytes.Store(uint64(m.Total().TablesSize))
-		return now, err
+		if last = now; err != nil || !d.flushWanted {
+			return last, err
+		}
 	}
 	putOff := u == flushLate && !d.hurry.Load() && !d.deletionsAreDue(now-last) || u != flushNow && now-last < d.flushInterval()
 	if putOff && !d.flushWanted || !d.unflushed.Load() {
@@ -142,7 +146,7 @@ func (d *DB) vouchFor(state DurableState) error {
 // flushInterval is longer for a large database. Every flush brings the next
 // compaction nearer, and that costs by the size of the database, not of the flush.
 func (d *DB) flushInterval() time.Duration {
-	const bytesPerStep, maxSteps = 32 << 20, 6
+	const bytesPerStep = 32 << 20
 	parts, durable := d.Partitions(), d.durable.Load()
 	// A partition's old store may drop it only once it is durable here.
 	awaited := parts.HeldIn(durable).Intersect(durable.Readable(d.FlushedIndex())) != parts.Held || durable.Rebuilding != parts.Rebuilding
@@ -151,7 +155,24 @@ func (d *DB) flushInterval() time.Duration {
 	} else if awaited {
 		return d.Tuning.FlushEvery
 	}
-	return d.Tuning.FlushEvery * time.Duration(min(1+d.tableBytes.Load()/bytesPerStep, maxSteps))
+	return d.Tuning.FlushEvery * time.Duration(min(1+d.tableBytes.Load()/bytesPerStep, maxFlushSteps))
+}
+
+// maxFlushSteps times Tuning.FlushEvery is the longest time between two flushes.
+const maxFlushSteps = 6
+
+// sharedFlushes divides the log's time into periods. While their redo logs are paused, all stores of a site flush after
+// the first entry of each period. Each site has its own phase, so that the whole cluster never flushes at once.
+type sharedFlushes struct{ period, phase engine.Time }
+
+func sharedFlushesOf(env storeconf.Environment) sharedFlushes {
+	period := engine.Time(max(1, maxFlushSteps*env.Tuning.FlushEvery))
+	return sharedFlushes{period, engine.Time(env.Secret.Hash([]byte(env.Site)) % uint64(period))}
+}
+
+// isDueBetween reports whether an entry is the first of a period, given its time and that of the entry before it.
+func (s sharedFlushes) isDueBetween(before, after engine.Time) bool {
+	return (before+s.phase)/s.period != (after+s.phase)/s.period
 }
 
 // Equal reports whether two states are those of the same flush.

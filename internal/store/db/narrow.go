@@ -34,7 +34,7 @@ func (seg *Segment) only(secret keyhash.Secret, partitions cluster.PartitionSet)
 		versions = slices.AppendSeq(versions, seg.within(PartitionSpan(p)))
 	}
 	slices.SortFunc(versions, func(a, b *version) int { return cmp.Compare(a.offset, b.offset) })
-	narrow := newSegment(seg.born, &Segment{})
+	narrow := newSegment(seg.born, segmentSize{})
 	narrow.followed = seg.followed.Intersect(partitions)
 	for _, state := range seg.states {
 		for narrow.states = append(narrow.states, state); len(versions) > 0 && seg.indexOf(versions[0]) == state.Index; versions = versions[1:] {

@@ -143,7 +143,7 @@ type blockCache struct {
 	budget   int64
 	heldBack int64
 	release  func()
-	// fitsWanted counts the calls of fitBlockCache that are yet to be served. One goroutine runs while it is above zero.
+	// fitsWanted counts the calls of observePebble that are yet to be served. One goroutine runs while it is above zero.
 	fitsWanted atomic.Int64
 }
 
@@ -168,9 +168,10 @@ func (c *blockCache) fit(memtableBytes int64) {
 	}
 }
 
-// fitBlockCache works in the background, because Metrics waits for any flush or compaction
+// observePebble counts the sorted runs, and fits the block cache to the memtables.
+// It works in the background, because Metrics waits for any flush or compaction
 // that is syncing the MANIFEST, and the writer must not. Only the writer may call it.
-func (d *DB) fitBlockCache() {
+func (d *DB) observePebble() {
 	if d.blocks.fitsWanted.Add(1) > 1 {
 		return
 	}
@@ -178,8 +179,9 @@ func (d *DB) fitBlockCache() {
 	go func() {
 		defer d.users.RUnlock()
 		for wanted := int64(1); wanted > 0; wanted = d.blocks.fitsWanted.Add(-wanted) {
-			m := d.pebble.Metrics().MemTable
-			d.blocks.fit(int64(m.Size + m.ZombieSize))
+			m := d.pebble.Metrics()
+			d.blocks.fit(int64(m.MemTable.Size + m.MemTable.ZombieSize))
+			d.pebbleFS.runs.Store(m.Levels[0].Sublevels)
 		}
 	}()
 }

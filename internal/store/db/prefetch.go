@@ -5,7 +5,6 @@ import (
 	"runtime"
 
 	"holdout/internal/cluster"
-	"holdout/internal/engine"
 	"holdout/internal/keyhash"
 	"holdout/internal/store/cache"
 )
@@ -38,10 +37,6 @@ func hashAhead(secret keyhash.Secret, n int, key func(int) []byte, prefetch func
 			}
 		}
 	}
-}
-
-func keysOf(effects []engine.Effect) func(int) []byte {
-	return func(i int) []byte { return effects[i].Key }
 }
 
 // prefetch prepares for lookUp. The keys that are not cached are mostly new ids, which every segment must deny.

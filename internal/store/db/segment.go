@@ -7,11 +7,13 @@ import (
 	"iter"
 	"math"
 	"math/bits"
+	"slices"
 	"time"
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/keyhash"
+	"holdout/internal/posting/stored"
 )
 
 // Segment holds every version that a run of consecutive entries wrote. It only
@@ -23,12 +25,14 @@ type Segment struct {
 	followed cluster.PartitionSet // by all of them
 	data     []byte               // paths and values
 	// large values are not copied, since that would be under the buffer's lock. In data, each has its number here.
-	large          [][]byte
-	largeBytes     int
-	versions       []version
-	chains         []link  // a hash table of the versions: the newest in each slot
-	expiring       []int32 // the versions that come due
-	earliestExpiry engine.Time
+	large             [][]byte
+	largeBytes        int
+	versions          []version
+	chains            []link // a hash table of the versions: the newest in each slot
+	chained           int    // how many versions are in it: see isChained
+	expiring          []expiringVersion
+	earliestExpiry    engine.Time
+	endsAtSharedFlush bool // see sharedFlushes
 	// newest begins a list of the versions of each partition and kind, so that a walk need not go through all.
 	newest [cluster.Partitions][plainKind + 1]link
 }
@@ -45,6 +49,17 @@ type version struct {
 	valueBytes int32 // or deleted
 }
 
+type expiringVersion struct {
+	due     engine.Time
+	version int
+}
+
+// isChained reports whether a version is put into the hash table. The entries of the statements' index are
+// two fifths of all versions, and are read only by range. So they are left out, and find goes through their partition's list.
+func isChained(path []byte) bool {
+	return kindOfPath(path) != plainKind || len(path) == plainHeadBytes || path[plainHeadBytes] != stored.EntryNamespace
+}
+
 // link is one more than the number of a version, or zero at the end of a chain.
 type link int32
 
@@ -58,14 +73,22 @@ const (
 	stateBytes           = 32
 )
 
-// newSegment makes a segment with the room that the one before needed.
-func newSegment(now time.Duration, before *Segment) *Segment {
+type segmentSize struct{ data, versions, chained, expiring, states int }
+
+func (seg *Segment) size() segmentSize {
+	return segmentSize{len(seg.data), len(seg.versions), seg.chained, len(seg.expiring), len(seg.states)}
+}
+
+// newSegment makes a segment with a little more room than the one before needed.
+func newSegment(now time.Duration, before segmentSize) *Segment {
 	return &Segment{
 		born:           now,
 		followed:       cluster.AllPartitions(),
-		data:           make([]byte, 0, len(before.data)*9/8),
-		versions:       make([]version, 0, len(before.versions)*9/8),
-		chains:         makeChains(len(before.versions)),
+		states:         make([]AppliedState, 0, before.states*9/8),
+		data:           make([]byte, 0, before.data*9/8),
+		versions:       make([]version, 0, before.versions*9/8),
+		chains:         makeChains(before.chained),
+		expiring:       make([]expiringVersion, 0, before.expiring*9/8),
 		earliestExpiry: Never,
 	}
 }
@@ -94,6 +117,15 @@ func (seg *Segment) first() logpos.Index { return seg.states[0].Index }
 // Last is the state after the segment's last entry.
 func (seg *Segment) Last() AppliedState { return seg.states[len(seg.states)-1] }
 
+// addAll records those effects of the entry whose state was appended last that are in the given partitions.
+func (seg *Segment) addAll(effects []engine.Effect, hashes []uint64, partitions cluster.PartitionSet) {
+	for i, hash := range hashes {
+		if partitions.Has(cluster.PartitionOfHash(hash)) {
+			seg.add(effects[i], hash)
+		}
+	}
+}
+
 // add records an effect of the entry whose state was appended last.
 func (seg *Segment) add(e engine.Effect, hash uint64) {
 	v := version{offset: len(seg.data), entry: int32(len(seg.states) - 1), hash: uint32(hash), valueBytes: deleted}
@@ -111,21 +143,27 @@ func (seg *Segment) add(e engine.Effect, hash uint64) {
 		v.valueBytes, v.due = int32(len(e.Value)), e.Due
 	}
 	if v.due != 0 {
-		seg.expiring, seg.earliestExpiry = append(seg.expiring, int32(len(seg.versions))), min(seg.earliestExpiry, v.due)
+		seg.expiring, seg.earliestExpiry = append(seg.expiring, expiringVersion{v.due, len(seg.versions)}), min(seg.earliestExpiry, v.due)
 	}
-	if 2*len(seg.versions) >= len(seg.chains) {
-		seg.chains = makeChains(len(seg.versions))
-		for i := range seg.versions {
+	seg.versions = append(seg.versions, v)
+	if !isChained(seg.path(&v)) {
+		return
+	}
+	if seg.chained++; 2*seg.chained <= len(seg.chains) {
+		seg.link(len(seg.versions) - 1)
+		return
+	}
+	seg.chains = makeChains(seg.chained)
+	for i := range seg.versions {
+		if isChained(seg.path(&seg.versions[i])) {
 			seg.link(i)
 		}
 	}
-	seg.versions = append(seg.versions, v)
-	seg.link(len(seg.versions) - 1)
 }
 
 // part makes a segment of the entries from one index through another.
 func (seg *Segment) part(secret keyhash.Secret, from, through logpos.Index) *Segment {
-	part, versions := newSegment(seg.born, &Segment{}), seg.versions
+	part, versions := newSegment(seg.born, segmentSize{}), seg.versions
 	part.followed = seg.followed
 	for _, state := range seg.states[from-seg.first() : through-seg.first()+1] {
 		for part.states = append(part.states, state); len(versions) > 0 && seg.indexOf(&versions[0]) <= state.Index; versions = versions[1:] {
@@ -155,6 +193,14 @@ func (seg *Segment) indexOf(v *version) logpos.Index { return seg.first() + logp
 
 // find gives the last version of a path that was written up to an index.
 func (seg *Segment) find(path []byte, hash uint64, at logpos.Index) (Record, bool) {
+	if !isChained(path) {
+		for v := range seg.within(span{path, append(slices.Clip(path), 0)}) {
+			if seg.indexOf(v) <= at {
+				return seg.record(v), true
+			}
+		}
+		return Record{}, false
+	}
 	for i := *seg.chain(uint32(hash)); i != 0; i = seg.versions[i-1].older {
 		if v := &seg.versions[i-1]; v.hash == uint32(hash) && seg.indexOf(v) <= at && bytes.Equal(seg.path(v), path) {
 			return seg.record(v), true

@@ -70,7 +70,7 @@ func BenchmarkLayerAdd(b *testing.B) {
 	seg, value := &Segment{}, make([]byte, 20)
 	for i := 0; b.Loop(); i++ {
 		if i%100_000 == 0 {
-			seg = newSegment(0, seg)
+			seg = newSegment(0, seg.size())
 		}
 		seg.add(engine.Effect{Key: storetest.Universe[1], Value: value}, uint64(i)*0x9e3779b97f4a7c15)
 	}
@@ -78,7 +78,7 @@ func BenchmarkLayerAdd(b *testing.B) {
 
 func TestKeysThatShareAHashAreKeptApart(t *testing.T) {
 	const hash = 7
-	seg := newSegment(0, &Segment{})
+	seg := newSegment(0, segmentSize{})
 	seg.states = []AppliedState{{Position: logpos.Position{Index: 2}}}
 	for _, key := range storetest.Universe[:3] {
 		seg.add(engine.Effect{Key: key, Value: key}, hash)

@@ -59,7 +59,7 @@ func (w Whitebox) StopWriter() {
 
 // AddToBuffer applies an entry as if the clock showed now, and leaves out the cache.
 func (w Whitebox) AddToBuffer(now time.Duration, e *wire.Applied) {
-	w.db.buffer.add(now, e, w.db.Served())
+	w.db.buffer.add(now, e, w.db.appendHashes(nil, e), w.db.Served())
 }
 
 // WriteOldest moves the oldest segment out of the buffer, whatever its age.

@@ -33,6 +33,7 @@ func (d *DB) writeSegments() {
 			clock.Sleep(d.closing, writerTick)
 			continue
 		}
+		d.pauseOrResumeRedoLog(now)
 		wrote, err := d.writeOldest(now, false)
 		if err == nil && (d.unsealed.Load() || d.saved.Load() != d.Partitions()) {
 			err = d.seal()
@@ -44,8 +45,10 @@ func (d *DB) writeSegments() {
 			return
 		}
 		d.renewHoldFilters()
+		if wrote || d.CompactionDebt() > 0 {
+			d.observePebble()
+		}
 		if wrote {
-			d.fitBlockCache()
 			nextCheck = now
 		} else {
 			select {
@@ -87,20 +90,11 @@ func (d *DB) writeOldest(now time.Duration, everything bool) (wrote bool, err er
 	if err := d.absorb(before.Position, seg); err != nil {
 		return false, err
 	}
+	if seg.endsAtSharedFlush && d.IsRedoLogPaused() {
+		d.sharedFlush.Store(uint64(seg.Last().Index))
+		d.flushWanted = true
+	}
 	d.buffer.drop()
 	Signal(d.bufferFreed)
 	return true, nil
 }
-
-// A RedoLog is given each segment before Pebble is. Only one goroutine calls it at a time.
-type RedoLog interface {
-	// Append makes the segment durable if it can. An error stops the store.
-	Append(*Segment) error
-	// IsOutOfSpace reports whether the redo log's room is needed for other things.
-	IsOutOfSpace() bool
-	// CloseFile closes the open file, so that it can be deleted.
-	CloseFile()
-}
-
-// AttachedRedoLog returns what the database was opened with, or nil.
-func (d *DB) AttachedRedoLog() RedoLog { return d.redo }

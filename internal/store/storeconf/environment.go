@@ -13,6 +13,7 @@ import (
 
 // An Environment is what every part of a store is given by the process.
 type Environment struct {
+	Site   string
 	Dir    storedir.Dir
 	Secret keyhash.Secret
 	Budget Budget
@@ -28,7 +29,7 @@ func NewEnvironment(config process.Config, on storedir.Dir, t Tuning, stop func(
 	if memoryBytes < MinMemoryBytes {
 		return Environment{}, fmt.Errorf("store_memory must be at least %d MiB", MinMemoryBytes>>20)
 	}
-	return Environment{Dir: on, Secret: config.Layout.Current().HashSecret, Budget: DivideMemory(memoryBytes), Tuning: t, Clock: config.Clock, Log: config.Logger, Stop: stop}, nil
+	return Environment{Site: config.Self.Place(), Dir: on, Secret: config.Layout.Current().HashSecret, Budget: DivideMemory(memoryBytes), Tuning: t, Clock: config.Clock, Log: config.Logger, Stop: stop}, nil
 }
 
 // Tuning holds the times and sizes that tests change.
