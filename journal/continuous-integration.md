@@ -71,3 +71,56 @@ Each sweep of the simulated cluster ran one schedule for every core, and the swe
 On 20 cores they passed 44 GiB within half a minute, and were still growing. A schedule takes 0.25 to 0.7 GB, and 1 to 2.6 GB under the race detector. In release 1.1.0 it was up to 0.4 and 1.9 GB.
 We first suspected Spin, whose searches may take 0.9 GB each. The sweeps of one process now share the cores, and half as many schedules run at once under the detector. The same seeds are run as before.
 With a third as many, the machine used at most about 40 GB, but that step took 539 s on 32 cores while the others were done in under 300.
+
+## When the suite took 25 minutes
+
+One run on 32 cores took 1,428 s: 32 s to compile, 581 s for the sweeps, 172 s for the drills, 216 s for the other tests and 426 s under the race detector.
+
+**We first looked for waste, and found little.** We suspected the logs' resident memory and other large tables, which the detector must shadow. That guess was wrong.
+The profile of a schedule is flat. Page faults take 7% with the detector and without it, and the largest single job, which is a log's choice of routes, takes 5%.
+
+| Seed 2 of `TestSchedules`, one run each | seconds | peak memory |
+|---|---|---|
+| without the detector | 8 | 0.7 GB |
+| with it, and `GOGC=400` | 56 | 2.4 GB |
+| with `clear_shadow_mmap_threshold` too, which the schedules had never been given | 60 | 2.4 GB |
+| with that, and `GOGC=100` | 53 | 1.5 GB |
+
+So the schedules under the detector now have `GOGC=100`, which saves memory and little time. The one real waste was in `wal`: under the detector,
+53% of its crash test went to `fmt.Sscanf`, which read the padding of each header one rune at a time.
+
+**Most of the time was lost to poor packing.** For the last 280 s of the sweeps, only the 16 schedules under the detector ran. The next 800 s left most cores idle,
+while packages that only compute, such as `store/ids` (177 s), took turns with packages that only wait. Small packages also waited for the 16 port ranges that the acceptance tests held: `cmd/holdout` took 50 s.
+
+- *Run fewer schedules under the detector.* That would check less.
+- *Run all of them at once.* That shortens one step, but the later steps still leave the cores idle.
+- *Run them on a third of the cores, beside every later step.* Chosen. Packages that mostly compute now run beside the sweeps, and those that need no cluster run beside the drills.
+  The acceptance tests, which used to share the machine with 32 tests of `store` under the detector, now share it with at most ten busy threads.
+
+The sweeps run at `nice 8`. At `nice 15` a schedule could get about 1% of a core, which is close to the 0.5% at which its watchdog calls it idle.
+From the CPU time of the steps we expect about 16 minutes. That figure is an estimate.
+
+## A search for tests that depend on luck
+
+Two runs in a row had each failed in one test. The second was a real defect of the load: its hot payer was meant to stay near zero, but the top-ups ignored what holds give back.
+With half of the payments as holds, the payer received 40.4 cents for every 36.4 that it paid. The test's loop of tries hid this, and could not cure it, since each try began with the last one's balance.
+
+We then read the tests that use a real clock in `gateway`, `net`, `witness` and most of `lab`, and stressed these:
+
+| tests | stress | result |
+|---|---|---|
+| `gateway`, under the detector | the process is stopped for about 40% of the time, in pauses of up to 120, 400 and 700 ms | 504 of 504 passed |
+| `gateway` | six copies beside six busy loops, on two cores | 860 of 860 passed |
+| `lab/load`, under the detector | pauses of up to 400 ms | 197 of 197 passed |
+| `net/transport`, under the detector | pauses of up to 700 ms | 148 of 152 passed |
+| those of `store` on the real clock, under the detector | four at a time on three cores, beside twelve busy loops at `nice 8` | all 45 that ended in the time allowed passed |
+| seven of `lab/acceptance` | four clusters at a time on three cores | 14 of 14 passed |
+
+The runs of `gateway` left out its longest tests. [The tests that changed](changed-fault-tests.md#tests-that-depended-on-luck-or-on-the-machines-speed) are listed apart. These margins remain, smallest first:
+
+| tests | what would fail them |
+|---|---|
+| The gateway's tests of a script that closes behind its last command | a pause of 50 ms between two system calls that follow each other |
+| `TestAConnectionMayIdleBeforeItsFirstCommand` | a gateway that takes over 100 ms to begin reading after a handshake |
+| Acceptance tests that look at one status, such as `TestStatus` and `TestDrainAndHandOver` | a pause long enough for an election, at that moment |
+| `TestBackPressureFillsTheQueueAndLosesNothing`, which failed once above | a pause of the whole process for 500 ms. It needs a write that blocks, which the simulated network does not model |
