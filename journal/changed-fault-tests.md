@@ -657,3 +657,5 @@ These changes await a second reader.
 | `acceptance.TestStatus` | It took for granted that no site is dropped while a cluster starts, and that all witnesses are seated at once. We found this by reading | It first waits for health, and for a count of changes that equals the history's | The loss of a site must still add exactly one change. After a calm start the count must still be 0 before it and 1 after it |
 | `acceptance.TestAWalletOutlivesItsLeaders` | It killed the leader that one status named, which may be none during an election. We found this by reading | It waits for a status that names a leader | It still kills two leaders, at the same steps |
 | `acceptance.TestPaymentsAreRightWhetherTheLeaderIsWarmColdOrShortOfMemory` | Its load ended after 16 s, and a later step would have waited in vain for payments. We found this by reading | The load runs until the last step is over, and for at least as long as before | Every fault now happens under load for certain |
+| The gateway's tests on the model of a flood | The order of their clients was drawn without a seed, so a failure could not be replayed. None was failing | The seed is 1, or what `-flood-seed` says | Each run still tries one order, with the same demands. Repeated runs no longer try new orders |
+| `mutants.TestEachRuleIsMissed` | A mutant had two minutes of real time, on cores that it shares with the other sweeps. We found this by reading | It has two minutes of CPU time | A mutant tells its story in one thread and never waits, so on an idle core the limit is the same |

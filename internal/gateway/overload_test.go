@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"flag"
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
@@ -25,6 +26,7 @@ type flood struct {
 	*shard
 	writes   *modelPath
 	capacity int
+	dice     *rand.Rand // chooses which client sends first
 	underWay fifo.Queue[flight]
 	clients  []*floodClient
 	others   func() // runs once a millisecond, for clients of other kinds
@@ -75,13 +77,15 @@ type floodClient struct {
 	sentAt          fifo.Queue[time.Duration]
 }
 
+var floodSeed = flag.Uint64("flood-seed", 1, "decides the order in which the clients of a flood send")
+
 const floodFloor = 40 * time.Millisecond
 
 func newFlood(t *testing.T, capacity int) *flood {
 	if testing.Short() {
 		t.Skip("it has one goroutine, and is slow under the race detector")
 	}
-	f := &flood{shard: newBareShard(t), writes: new(modelPath), capacity: capacity}
+	f := &flood{shard: newBareShard(t), writes: new(modelPath), capacity: capacity, dice: rand.New(rand.NewPCG(*floodSeed, 0))}
 	f.now, f.stopBy, f.writeQueue.path = time.Hour, 2*time.Hour, f.writes
 	f.budgets[admission.OrdinaryWrites] = steadyBudget(1e12)
 	return f
@@ -122,7 +126,7 @@ func (f *flood) run(length time.Duration) {
 			p.advance()
 		}
 		f.touched, f.ready = f.touched[:0], f.ready[:0]
-		first := rand.IntN(len(f.clients))
+		first := f.dice.IntN(len(f.clients))
 		for n := range f.clients {
 			f.clients[(first+n)%len(f.clients)].goOn()
 		}

@@ -1,7 +1,6 @@
 package mutants
 
 import (
-	"context"
 	"errors"
 	"flag"
 	"fmt"
@@ -12,6 +11,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -22,6 +22,7 @@ import (
 var trace = flag.Bool("tell", false, "trace the tellings")
 
 // patience ends a mutant that spins. Most are caught in a fraction of a second.
+// It is CPU time, since the mutants share their cores with the other sweeps.
 const patience = 2 * time.Minute
 
 // A mutant is the core without one rule, or without rules that cover each other.
@@ -41,6 +42,10 @@ func TestMain(m *testing.M) {
 	if rule == "" {
 		os.Exit(m.Run())
 	}
+	seconds := uint64(patience.Seconds())
+	if err := syscall.Setrlimit(syscall.RLIMIT_CPU, &syscall.Rlimit{Cur: seconds, Max: seconds}); err != nil {
+		panic(err)
+	}
 	debug.SetGCPercent(1000) // as in the simulator's own tests
 	i := slices.IndexFunc(mutants, func(m mutant) bool { return m.rule == rule })
 	if err := mutants[i].catch(os.Stdout); err != nil && !(mutants[i].want == nothing && errors.Is(err, errUnnoticed)) {
@@ -54,9 +59,7 @@ func TestEachRuleIsMissed(t *testing.T) {
 	for _, m := range mutants {
 		t.Run(m.rule, func(t *testing.T) {
 			t.Parallel()
-			ctx, cancel := context.WithTimeout(t.Context(), patience)
-			defer cancel()
-			run := exec.CommandContext(ctx, binary, fmt.Sprint("-tell=", *trace))
+			run := exec.CommandContext(t.Context(), binary, fmt.Sprint("-tell=", *trace))
 			run.Env = append(os.Environ(), mutantVariable+"="+m.rule)
 			out, err := run.CombinedOutput()
 			t.Log(strings.TrimSpace(string(out)))
