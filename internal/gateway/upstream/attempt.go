@@ -41,6 +41,9 @@ type attempt struct {
 	patience   time.Duration
 	retryAt    time.Duration // set once it is known to have failed
 
+	heldUntil    time.Duration // see noteTakeover
+	pastTakeover bool
+
 	site  cluster.Process // the log that was asked, if the read is local
 	least logpos.Index    // that a local read may be answered at
 }

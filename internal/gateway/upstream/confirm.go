@@ -24,6 +24,11 @@ func (s *Reads) confirmed() {
 // confirmByLog sends an attempt's reads through the stream, where the release of an entry confirms them.
 // That is slow and costly, but serves a gateway that reaches the leader and no quorum.
 func (s *Reads) confirmByLog(a *attempt) {
+	// A leader that died between a read and its round also leaves the read unconfirmed, but has said nothing since.
+	// In the stream, such reads would wait behind the whole backlog of writes at the next leader.
+	if !s.router.logs.heardSince(s.router.leader.Log, a.sentAt+a.fetchedIn+readquorum.AskAgain) {
+		return
+	}
 	for _, t := range a.tickets {
 		if r := t.call(); r != nil && r.Page == nil && s.router.leader.takesWrites() {
 			s.router.counts.ReadRetries++
@@ -39,4 +44,14 @@ func (s *Reads) wantsAnotherRound(a *attempt) bool {
 		return true
 	}
 	return a.last != nil && now >= s.askedAt+readquorum.AskAgain && leader.Known()
+}
+
+// noteTakeover keeps an attempt's patience from running while its leader is taking over. That leader holds
+// the read until its first entry is released, so asking again would only double its backlog.
+// A takeover that was interrupted has dropped the read, and does not count again.
+func (s *Reads) noteTakeover(a *attempt) {
+	leader := s.router.leader
+	if a.pastTakeover = a.pastTakeover || !leader.opening || a.term != leader.Term || a.site != ""; !a.pastTakeover {
+		a.heldUntil = s.router.now()
+	}
 }

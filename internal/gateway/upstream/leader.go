@@ -119,6 +119,11 @@ func (all logStatuses) bottleneck(log cluster.Process) string {
 	return ""
 }
 
+// heardSince reports whether a log has sent a status after a time.
+func (all logStatuses) heardSince(log cluster.Process, t time.Duration) bool {
+	return slices.ContainsFunc(all, func(s logStatus) bool { return s.log == log && s.until-Silence > t })
+}
+
 // unheard is the sites whose logs have been silent for too long to be believed.
 func (all logStatuses) unheard(now time.Duration) (sites quorum.HostSet) {
 	for _, s := range all {

@@ -179,13 +179,14 @@ func (s *Reads) tick() {
 	for n, now := s.attempts.Head, s.router.now(); n < s.attempts.Tail; n++ {
 		a := s.attempts.At(n)
 		unanswered := a.tickets != nil && a.last == nil
+		s.noteTakeover(a)
 		switch {
 		case a.tickets == nil:
 		case !slices.ContainsFunc(a.tickets, Ticket.live):
 			s.end(a)
 		case a.retryAt != 0 && now >= a.retryAt:
 			s.retry(a, 0)
-		case now >= max(a.sentAt, s.moved)+a.patience+s.allowance():
+		case now >= max(a.sentAt, a.heldUntil, s.moved)+a.patience+s.allowance():
 			s.failure = "no store answered in time"
 			if a.last != nil {
 				s.failure = s.router.lastKnown.Unconfirmed()
