@@ -3,9 +3,11 @@
 // package sends its rounds.
 //
 // One round serves all the reads that arrived before it was sent, and so does
-// any later round, which makes up for a lost one. Every host that may count is
-// asked, so the quickest quorum decides, and the death of any one host costs no
-// timeout. Without reads, nothing is sent.
+// any later round, which makes up for a lost one. Without reads, nothing is sent.
+//
+// A full round asks every host that may count, so the quickest quorum decides, and the death of a host costs no
+// timeout. While rounds follow each other closely, most ask only the hosts that confirmed the last full one. If one of
+// those dies, the next full round makes up for them, at most fullGap later. Who is asked has no bearing on safety.
 package readquorum
 
 import (
@@ -26,6 +28,9 @@ const (
 	// gap is the least time from a round that is still under way to the next, which bounds their cost at any load.
 	// It is shorter than the gap between a busy gateway's batches, so that each of those has its round at once.
 	gap = sched.LongestGap * 3 / 4
+	// Every round whose number is a multiple of fullEvery is full, and so is any that leaves fullGap after the last full one.
+	fullEvery = 5
+	fullGap   = (fullEvery + 1) * sched.LongestGap
 	// AskAgain is how often a caller that waits for a round should start another.
 	AskAgain = 50 * time.Millisecond
 	// statusPatience is less than the second for which an operator's tools wait.
@@ -52,6 +57,10 @@ type Rounds struct {
 	holds     int            // see Hold
 	timer     *sched.Timer   // sends the next round
 	scheduled bool           // the timer is running
+	fullAt    time.Time      // when the last full round left
+	lastFull  bool           // no other has left since
+	followUp  *sched.Timer   // sends a full round after the last of the others
+	quickest  quorum.HostSet // the hosts that confirmed a recent full round, or none
 	electors  quorum.HostSet // as last heard; they decide only which witnesses are asked
 	term      logpos.Term    // the one that callers last asked about
 	confirmed uint64         // the latest round that confirms it
@@ -69,6 +78,13 @@ func New(network Sender, layout *cluster.Live) *Rounds {
 			r.send()
 		}
 	})
+	r.followUp = sched.NewFuncTimer(func() {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		if !r.lastFull && r.underWay() {
+			r.send()
+		}
+	})
 	return r
 }
 
@@ -77,7 +93,7 @@ func (r *Rounds) Next(term logpos.Term) (round uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if term != r.term {
-		r.term, r.confirmed = term, 0
+		r.term, r.confirmed, r.quickest = term, 0, 0
 	}
 	round, r.wanted = r.next, true
 	if r.holds == 0 {
@@ -110,7 +126,7 @@ func (r *Rounds) sendSoon() {
 	}
 	switch {
 	case !r.wanted:
-	case wait <= 0, r.holds == 0 && r.confirmed == r.next-1:
+	case wait <= 0, r.holds == 0 && !r.underWay():
 		r.send()
 	case !r.scheduled:
 		r.scheduled = true
@@ -118,19 +134,31 @@ func (r *Rounds) sendSoon() {
 	}
 }
 
-// send asks every log, since any may lead or vote by now, and the witnesses only while the panel votes.
+func (r *Rounds) underWay() bool { return r.confirmed != r.next-1 }
+
+// send sends the next round. A full one asks every log, since any may lead or vote by now, and the witnesses only while the panel votes.
 func (r *Rounds) send() {
 	frame, layout := wire.Encode(&wire.Confirm{Round: r.next}), r.layout.Current()
+	full := r.next%fullEvery == 0 || r.quickest == 0 || !r.underWay() || time.Since(r.fullAt) >= fullGap
+	if full {
+		r.fullAt = time.Now()
+		r.followUp.Stop()
+	} else if r.lastFull {
+		r.followUp.Reset(fullGap - time.Since(r.fullAt))
+	}
+	r.lastFull = full
 	r.next, r.sentAt, r.wanted = r.next+1, time.Now(), false
 	if r.scheduled {
 		r.scheduled = false
 		r.timer.Stop()
 	}
 	for i := range layout.Sites {
-		r.network.Send(cluster.LogAt(layout.Sites[i].Name), transport.Control, frame)
+		if site := &layout.Sites[i]; full || r.quickest.Has(site.Host) {
+			r.network.Send(cluster.LogAt(site.Name), transport.Control, frame)
+		}
 	}
 	for i := range layout.Entries {
-		if entry := &layout.Entries[i]; r.electors.Has(entry.Host) {
+		if entry := &layout.Entries[i]; full && r.electors.Has(entry.Host) || r.quickest.Has(entry.Host) {
 			r.network.Send(cluster.WitnessAt(entry.Name), transport.Control, frame)
 		}
 	}
@@ -151,7 +179,9 @@ func (r *Rounds) Receive(from cluster.Process, m *wire.Attested) (advanced bool)
 	if round <= r.confirmed {
 		return false
 	}
-	r.confirmed = round
+	if r.confirmed = round; round%fullEvery == 0 {
+		r.quickest = r.quorum.Answered(round)
+	}
 	if r.holds == 0 {
 		r.sendSoon()
 	}

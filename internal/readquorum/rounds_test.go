@@ -4,12 +4,14 @@ import (
 	"holdout/internal/voting/quorum"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"holdout/internal/cluster"
 	"holdout/internal/net/transport"
+	"holdout/internal/sched"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
@@ -111,4 +113,78 @@ func TestOnlyAHostsOwnAnswerToARoundOfThisStartCounts(t *testing.T) {
 			t.Error("the round does not confirm exactly its leader's term")
 		}
 	})
+}
+
+func TestARoundLeavesAtOnceWhenNoneIsUnderWay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig()
+		for range 2 * fullEvery {
+			round := r.Next(term)
+			if r.answer(round, "ash/log", "chi/log"); r.Confirmed(term) != round {
+				t.Fatalf("round %d had not been sent", round-r.first)
+			}
+		}
+	})
+}
+
+func TestAHeldRoundIsSharedAndDoesNotWaitLongForASlowHolder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig()
+		r.Hold()
+		r.Hold()
+		round := r.Next(term)
+		if r.Release(); r.Next(term) != round {
+			t.Error("the round left while it was held")
+		}
+		time.Sleep(gap)
+		synctest.Wait()
+		if r.answer(round, "ash/log", "chi/log"); r.Confirmed(term) != round {
+			t.Error("the round still waits for its second holder")
+		}
+	})
+}
+
+// hosts answers each question after that host's round trip, unless the host has died.
+type hosts struct {
+	*rig
+	trips     map[cluster.Process]time.Duration
+	dead      atomic.Value
+	questions atomic.Int64
+}
+
+func (h *hosts) Send(to cluster.Process, _ transport.Lane, _ []byte) bool {
+	if h.questions.Add(1); h.dead.Load() != to {
+		round := h.next - 1
+		time.AfterFunc(h.trips[to], func() { h.answer(round, to) })
+	}
+	return true
+}
+
+func TestBusyRoundsAskTheQuickestQuorumAndOutliveItsMembers(t *testing.T) {
+	const ms, readsBefore = time.Millisecond, 500
+	for readsAfter := 1; readsAfter <= 2*fullEvery; readsAfter++ {
+		synctest.Test(t, func(t *testing.T) {
+			defer time.Sleep(time.Second)
+			h := &hosts{rig: newRig(), trips: map[cluster.Process]time.Duration{
+				"ash/log": 5 * ms, "chi/log": 9 * ms, "nyc/witness": 20 * ms, "den/witness": 30 * ms, "lax/witness": 40 * ms,
+			}}
+			h.Rounds = New(h, cluster.NewLive(h.cluster))
+			read := func(count int) (round uint64) {
+				for range count {
+					time.Sleep(sched.LongestGap)
+					round = h.Next(term)
+				}
+				return round
+			}
+			if read(readsBefore); h.questions.Load() > 3*readsBefore {
+				t.Errorf("%d rounds asked %d questions, where two hosts are a quorum", readsBefore, h.questions.Load())
+			}
+			h.dead.Store(cluster.Process("chi/log"))
+			last := read(readsAfter)
+			time.Sleep(fullGap + h.trips["den/witness"])
+			if synctest.Wait(); h.Confirmed(term) < last {
+				t.Errorf("read %d after chi's death is not confirmed by the next quickest quorum", readsAfter)
+			}
+		})
+	}
 }

@@ -68,6 +68,11 @@ func (q *ReadQuorum) Confirmed(term Term) (round uint64) {
 	return round
 }
 
+// Answered gives the hosts that have answered a round, or a later one.
+func (q *ReadQuorum) Answered(round uint64) HostSet {
+	return q.answered.Where(func(h Host) bool { return q.latest[h].Round >= round })
+}
+
 // Electors are the hosts whose answers count, as the leader of term last told.
 func (q *ReadQuorum) Electors(term Term) HostSet {
 	if leader := q.leaderOf(term); leader != nil {
