@@ -8,15 +8,13 @@ import (
 	"holdout/internal/logpos"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"holdout/internal/codec"
 	"holdout/internal/voting"
 )
 
 // tail is the segment being written.
 type tail struct {
-	file    vfs.File
+	file    tailFile
 	number  segmentNumber
 	salt    uint64
 	end     int64            // where the next record goes
@@ -161,10 +159,7 @@ func (t *tail) write(record []byte) error {
 	if cap(record) <= maxSegmentBytes {
 		t.buffer = record
 	}
-	if _, err := t.file.WriteAt(record, t.end); err != nil {
-		return err
-	}
-	if err := t.file.SyncData(); err != nil {
+	if err := t.file.writeAndSync(record, t.end); err != nil {
 		return err
 	}
 	t.end, t.empty = roundUp(end, sectorBytes), false

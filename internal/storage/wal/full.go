@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"holdout/internal/sched"
+
 	"holdout/internal/voting"
 )
 
@@ -72,7 +74,7 @@ type tailFile struct {
 	files *files
 }
 
-func (f *files) openTail(s segmentNumber) (vfs.File, error) {
+func (f *files) openTail(s segmentNumber) (tailFile, error) {
 	file, err := f.openToWrite(s.fileName())
 	return tailFile{file, f}, err
 }
@@ -83,4 +85,17 @@ func (t tailFile) WriteAt(b []byte, offset int64) (n int, err error) {
 		return err
 	})
 	return n, err
+}
+
+// writeAndSync makes the same two system calls on a real disk as WriteAt and SyncData would, in the way that wakes fewest threads.
+func (t tailFile) writeAndSync(b []byte, offset int64) error {
+	if t.files.fs == vfs.Default {
+		if written, err := sched.WriteAndSync(t.Fd(), b, offset); written {
+			return err
+		}
+	}
+	if _, err := t.WriteAt(b, offset); err != nil {
+		return err
+	}
+	return t.SyncData()
 }
