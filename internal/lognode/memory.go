@@ -29,8 +29,9 @@ type memory struct {
 	hurry    chan struct{}    // signalled when something waits for runMemory
 	applying expanded.Records // scratch, of runMemory
 
-	questions questions
-	checked   atomic.Uint64
+	questions    questions
+	loadingUntil atomic.Int64 // see isLoading
+	checked      atomic.Uint64
 
 	mismatches atomic.Uint64
 	distrusted atomic.Bool // the cache must be reset before its next entry

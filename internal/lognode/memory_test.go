@@ -298,3 +298,20 @@ func testFollowersNoticeAnIDThatTheLeaderTakesForNew(t *testing.T) {
 		}
 	}
 }
+
+func TestASiteCountsAsColdOnlyWhileItsLogLoads(t *testing.T) {
+	simtest.Run(t, testASiteCountsAsColdOnlyWhileItsLogLoads)
+}
+
+func testASiteCountsAsColdOnlyWhileItsLogLoads(t *testing.T) {
+	b := newBank(t, nil, "ash")
+	isWarm := func() bool { return !b.leader().refreshCopy().Cold }
+	b.awaitWarm()
+	b.await("the new site counts as warm", isWarm)
+	b.restartLogs()
+	b.await("the site counts as cold, though its stores are warm", func() bool { return !isWarm() })
+	b.await("the site counts as warm again", isWarm)
+	if status := b.leader().memory.status(); status.AccountPartitions < cluster.Partitions || status.IDPartitions < cluster.Partitions {
+		t.Errorf("the site counts as warm with %+v", status)
+	}
+}

@@ -17,6 +17,8 @@ import (
 const (
 	// preloadEvery is how often a log looks for partitions that it has yet to load or compare.
 	preloadEvery = 500 * time.Millisecond
+	// loadingLasts is how long after its last page the memory counts as still loading.
+	loadingLasts = 4 * preloadEvery
 	// pagePatience is longer than a store waits to reach a position.
 	pagePatience = 6 * time.Second
 	// A scan rests so many times as long as a page took: little while payments
@@ -52,6 +54,13 @@ func (s *Server) runPreloads(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// isLoading reports that the memory is being filled. The lead does not move to such a log for the sake of speed. This goes
+// by progress and not by what is missing, or a memory that can never hold everything would keep the lead away for good.
+func (s *Server) isLoading() bool {
+	until := time.Duration(s.memory.loadingUntil.Load())
+	return until != 0 && s.clock.Monotonic() < until
 }
 
 // preloadable is the partitions that a store serves, and for which the routes prefer no other.
@@ -95,6 +104,9 @@ func (s *Server) runScan(ctx context.Context, store cluster.Process, scan *resid
 		took := min(s.clock.Monotonic()-began, longestPage)
 		if !ok || page.Failure != "" || !s.memoryReaches(ctx, page) {
 			return errNoPage
+		}
+		if !scan.OnlyCompares() {
+			s.memory.loadingUntil.Store(int64(s.clock.Monotonic() + loadingLasts))
 		}
 		if done, err := scan.Take(page); done || err != nil {
 			return err

@@ -11,7 +11,7 @@ package voting
 // Copy is the state of a site's stores.
 type Copy struct {
 	Whole   bool  // every partition is served, and on a disk from which the log can carry on
-	Cold    bool  // some store is still filling its cache
+	Cold    bool  // some store is still filling its cache, or the log its memory
 	Applied Index // of the slowest store
 
 	// Dependent means that some partition can only be had from another site, even if
