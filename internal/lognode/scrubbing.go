@@ -41,6 +41,8 @@ func (w scrubWorld) Copies() map[cluster.Process]scrub.Copy {
 			has := scrub.Copy{Placed: c.PartitionsOf(store)}
 			if report := living[store]; report.Serving {
 				has.Serves = report.Serves
+			} else {
+				has.Rebuilding = report.Arrival.Partitions > 0
 			}
 			copies[store] = has
 		}

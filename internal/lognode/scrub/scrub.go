@@ -20,6 +20,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"holdout/internal/clock"
@@ -59,8 +60,9 @@ type World interface {
 
 // Copy is what one store has.
 type Copy struct {
-	Placed cluster.PartitionSet // by the layout
-	Serves cluster.PartitionSet // empty if it is out of touch
+	Placed     cluster.PartitionSet // by the layout
+	Serves     cluster.PartitionSet // empty if it is out of touch
+	Rebuilding bool
 }
 
 // Scrubber is safe for concurrent use.
@@ -107,9 +109,12 @@ func (s *Scrubber) Order() uint64 {
 func (s *Scrubber) Run(ctx context.Context) {
 	var following sync.WaitGroup
 	defer following.Wait()
+	var rebuilt atomic.Bool
 	following.Go(func() { // apart from the comparisons, of which one can take hours
-		for clock.Sleep(ctx, firstRecheck) {
-			s.followService(ctx)
+		for rebuilding := (rebuilds{}); clock.Sleep(ctx, firstRecheck); {
+			if s.followService(ctx); rebuilding.haveEnded(s.world.Copies()) {
+				rebuilt.Store(true)
+			}
 		}
 	})
 	due, ticker := s.after(min(s.every, firstPassAfter)), time.NewTicker(firstRecheck)
@@ -120,7 +125,9 @@ func (s *Scrubber) Run(ctx context.Context) {
 		case <-due:
 		case <-s.orders:
 		case <-ticker.C:
-			s.recheck(ctx, &again)
+			if s.recheck(ctx, &again); rebuilt.Swap(false) && s.every > firstPassAfter {
+				due = s.after(firstPassAfter)
+			}
 			continue
 		case <-ctx.Done():
 			return
@@ -128,6 +135,22 @@ func (s *Scrubber) Run(ctx context.Context) {
 		s.pass(ctx)
 		due, again = s.after(s.every), rechecks{}
 	}
+}
+
+// rebuilds has the stores that were rebuilding when they last reported. A pass follows soon after one has ended,
+// since a store that has caught up by difference has kept ids and postings that nobody compared while it was away.
+type rebuilds map[cluster.Process]bool
+
+func (r rebuilds) haveEnded(copies map[cluster.Process]Copy) (some bool) {
+	for store, has := range copies {
+		if has.Rebuilding {
+			r[store] = true
+		} else if r[store] && has.Serves.Len() > 0 {
+			delete(r, store)
+			some = true
+		}
+	}
+	return some
 }
 
 // rechecks paces the looks at the open findings.

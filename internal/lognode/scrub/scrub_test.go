@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"holdout/internal/cluster"
@@ -19,7 +20,7 @@ const odd cluster.Partition = 77
 
 // fakeStores hold every partition. What they say of the odd one follows a script:
 // a letter for each time that they are asked, the last for ever. 'a' is right, any
-// other letter a wrong digest, '!' a failure, and '-' a store that is out of touch.
+// other letter a wrong digest, '!' a failure, '+' a store that is rebuilding, and '-' a store that is out of touch.
 type fakeStores struct {
 	scrubber *Scrubber
 	mu       sync.Mutex
@@ -41,8 +42,8 @@ func (f *fakeStores) Copies() map[cluster.Process]Copy {
 	defer f.mu.Unlock()
 	copies := map[cluster.Process]Copy{}
 	for store, script := range f.scripts {
-		c := Copy{Placed: cluster.AllPartitions()}
-		if script != "-" {
+		c := Copy{Placed: cluster.AllPartitions(), Rebuilding: script == "+"}
+		if script != "-" && !c.Rebuilding {
 			c.Serves = c.Placed
 		}
 		copies[store] = c
@@ -209,4 +210,23 @@ func TestPassesComeUnasked(t *testing.T) {
 	f := newStores("ash=a chi=a", time.Millisecond)
 	f.run(t)
 	f.await(t, func(s Status) bool { return s.Last.Number >= 2 })
+}
+
+func TestAPassFollowsTheEndOfARebuild(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newStores("ash=a chi=a", 6*time.Hour)
+		f.run(t)
+		for _, step := range []struct {
+			script string
+			passes uint64
+		}{{"a", 1}, {"-", 1}, {"a", 1}, {"+", 1}, {"-", 1}, {"a", 2}, {"a", 2}} {
+			f.mu.Lock()
+			f.scripts["chi/store-1"] = step.script
+			f.mu.Unlock()
+			time.Sleep(2 * firstPassAfter)
+			if begun := f.scrubber.Status().Begun; begun != step.passes {
+				t.Fatalf("%d passes have begun at %+v", begun, step)
+			}
+		}
+	})
 }
