@@ -76,7 +76,7 @@ func (m *scheduler) publish(parts *db.PartitionState) {
 		}
 		if p := m.pulls[partition]; p != nil {
 			state.bytes += p.receivedBytes.Load()
-			if p.source.turnOf == "" || p.receivedBytes.Load() > 0 {
+			if p.source.turnOf == "" {
 				a.sources = append(a.sources, p.peer)
 			}
 		}

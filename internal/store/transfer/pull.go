@@ -33,6 +33,7 @@ type pull struct {
 	began         time.Duration
 	cancel        context.CancelFunc
 	receivedBytes atomic.Uint64 // by this pull
+	answered      atomic.Bool   // some chunk has come
 
 	// The scheduler's, before and after the pull runs.
 	in    *stream // nil if it must be dialled
@@ -127,6 +128,7 @@ func (w *chunkWriter) write(ctx context.Context, head chunkHead, chunk *codec.Re
 		return err
 	}
 	w.state, w.mustSeal = next, false
+	w.answered.Store(true)
 	w.receivedBytes.Add(size)
 	w.progress.bytes.Add(size)
 	return nil

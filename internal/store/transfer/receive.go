@@ -121,6 +121,9 @@ func (m *scheduler) step(ctx context.Context) error {
 		if parts.Incarnation[p.partition] != p.incarnation {
 			p.cancel()
 		}
+		if p.answered.Load() && p.began >= p.source.askTurnAt {
+			p.source.turnOf = ""
+		}
 	}
 	var sourceless cluster.PartitionSet
 	for p := range parts.Arriving.All() {
@@ -197,7 +200,7 @@ func (m *scheduler) finish(p *pull) {
 		m.states[p.partition] = partitionProgress{p.state, p.incarnation}
 	}
 	s, now := p.source, m.Clock.Monotonic()
-	if p.err == nil || p.receivedBytes.Load() > 0 {
+	if p.answered.Load() {
 		s.suppliedAt, s.turnOf = now, ""
 	}
 	if p.err == nil {

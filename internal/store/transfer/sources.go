@@ -161,7 +161,10 @@ func (m *scheduler) freest(candidates []*source) (best *source) {
 				ofSite++
 			}
 		}
-		if m.Clock.Monotonic() >= s.askTurnAt && ofSource < StreamsPerSource && ofSite < fewest && (m.isLocal(s) || !awaited) {
+		if s.turnOf != "" && (ofSource > 0 || m.Clock.Monotonic() < s.askTurnAt) {
+			continue // one request now and then keeps the store's place
+		}
+		if ofSource < StreamsPerSource && ofSite < fewest && (m.isLocal(s) || !awaited) {
 			best, fewest = s, ofSite
 		}
 	}
@@ -187,7 +190,7 @@ func (m *scheduler) needAt(s *source, parts *db.PartitionState) (n need) {
 
 func (m *scheduler) isSupplying(s *source) bool {
 	for _, p := range m.pulls {
-		if p.source == s && p.receivedBytes.Load() > 0 {
+		if p.source == s && p.answered.Load() {
 			return true
 		}
 	}
