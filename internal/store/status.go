@@ -42,6 +42,8 @@ func (s *Server) Status() storeapi.Status {
 		status.Missing = assigned.Without(parts.HeldIn(d.DurablePartitions())).Len()
 		status.Leaving, status.Rebuilding = parts.Followed().Union(parts.Stale).Without(assigned).Len(), parts.Rebuilding
 		status.CatchUp = storeapi.CatchUp{ByDifference: parts.Inherited.Partitions.Len() > 0, Verifying: parts.Inherited.Unverified, WaitingBehind: s.progress.WaitingBehind()}
+		verified, left := s.repairer.Verified()
+		status.VerifiedShare, status.VerifySecondsLeft = verified, left.Seconds()
 		status.IDs = storeapi.IDStats(d.IDStats())
 		status.PostingBytes, status.StatementBytes = d.ArchiveBytes(db.PostingBlocks), d.ArchiveBytes(db.StatementIndex)
 	}

@@ -44,6 +44,18 @@ type CatchUp struct {
 	ByDifference  bool   `json:"by_difference,omitempty"`  // it has kept its old data, and is sent what has changed
 	Verifying     bool   `json:"verifying,omitempty"`      // it is checking that data against its checksums
 	WaitingBehind string `json:"waiting_behind,omitempty"` // the site that its sources are supplying first
+
+	// While it is verifying:
+	VerifiedShare     float64 `json:"verified_share,omitempty"`
+	VerifySecondsLeft float64 `json:"verify_seconds_left,omitempty"`
+}
+
+// TimeLeft is for a copy with this arrival. It is zero if partitions are missing and nothing is coming.
+func (c CatchUp) TimeLeft(a wire.Arrival) (seconds float64) {
+	if a.Partitions > 0 && a.Left() == 0 {
+		return 0
+	}
+	return max(a.Left().Seconds(), c.VerifySecondsLeft)
 }
 
 // IDStats describes a store's archive of settled ids.

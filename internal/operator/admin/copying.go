@@ -38,7 +38,7 @@ func (a answers) copying(name cluster.Process, view *logapi.Status) *Copying {
 	if c.Partitions == 0 && !c.Verifying {
 		return nil
 	}
-	c.SecondsLeft = c.Left().Seconds()
+	c.SecondsLeft = c.TimeLeft(c.Arrival)
 	return &c
 }
 
@@ -48,6 +48,8 @@ func (c Copying) String() string {
 	switch {
 	case c.HeldUp != "":
 		return waiting + ", but " + c.HeldUp
+	case c.Partitions == 0 && c.Verifying && c.SecondsLeft > 0:
+		return fmt.Sprintf("caught up, and has checked %.0f%% of its old files, %v left", 100*c.VerifiedShare, time.Duration(c.SecondsLeft)*time.Second)
 	case c.Partitions == 0 && c.Verifying:
 		return "caught up, and checking its old files"
 	case c.WaitingBehind != "":

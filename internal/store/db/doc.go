@@ -13,7 +13,7 @@
 //	a read                  view, read, cached, holds, prefetch, scan
 //	special reads           accounts, postings, preload
 //	the keys in Pebble      paths, expiry
-//	which partitions        partitions, ingest, history, cleanup
+//	which partitions        partitions, ingest, inherit, history, cleanup
 //	Pebble and the disk     pebble, compaction, freespace
 //	damage                  fault, verify, salvage
 //	checkpoints, recovery   link, realign

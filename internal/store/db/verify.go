@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+	"sync/atomic"
 
 	"holdout/internal/storage/blockio"
 
@@ -48,14 +49,24 @@ func (d *DB) verify(name string) error {
 
 // VerifyFiles reads some of the tables and files of ids to their ends.
 func (d *DB) VerifyFiles(ctx context.Context, suspect func(name string) bool) error {
+	return d.VerifyFilesCounting(ctx, suspect, new(atomic.Uint64))
+}
+
+// VerifyFilesCounting is VerifyFiles, and adds the bytes to a counter as it reads them.
+func (d *DB) VerifyFilesCounting(ctx context.Context, suspect func(name string) bool, read *atomic.Uint64) error {
 	for _, t := range d.tables() {
 		if ctx.Err() == nil && suspect(t.Name) {
 			if err := d.verify(t.Name); err != nil {
 				return Classify(err)
 			}
+			read.Add(t.bytes)
 		}
 	}
-	if err := d.archives.verify(suspect, func(int) bool { return ctx.Err() == nil }); err != nil {
+	goOn := func(bytes int) bool {
+		read.Add(uint64(bytes))
+		return ctx.Err() == nil
+	}
+	if err := d.archives.verify(suspect, goOn); err != nil {
 		return Classify(err)
 	}
 	return ctx.Err()

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"hash/crc32"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -73,14 +75,18 @@ func (a *Repairer) verifyInheritance(d *db.DB) {
 		return
 	}
 	a.verifying = d
+	check := &verification{began: a.Clock.Monotonic(), total: max(1, d.DiskBytes())}
+	a.verification.Store(check)
 	a.background.Go(func() {
+		defer a.verification.Store(nil)
 		workers, ctx := errgroup.WithContext(d.Lifetime())
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		defer context.AfterFunc(a.running, cancel)()
 		for share := range uint32(verifiers) {
 			workers.Go(func() error {
-				return d.VerifyFiles(ctx, func(name string) bool { return crc32.ChecksumIEEE([]byte(name))%verifiers == share })
+				mine := func(name string) bool { return crc32.ChecksumIEEE([]byte(name))%verifiers == share }
+				return d.VerifyFilesCounting(ctx, mine, &check.done)
 			})
 		}
 		switch err := workers.Wait(); {
@@ -91,4 +97,23 @@ func (a *Repairer) verifyInheritance(d *db.DB) {
 			d.Amend(func(parts *db.PartitionState) { parts.Inherited.Unverified = false })
 		}
 	})
+}
+
+// A verification is the progress of verifyInheritance, in bytes.
+type verification struct {
+	began time.Duration
+	total uint64
+	done  atomic.Uint64
+}
+
+// Verified estimates the share of the inherited files that has been checked, and how long the rest will take.
+// Both are zero unless a check is under way. Any goroutine may ask.
+func (a *Repairer) Verified() (share float64, left time.Duration) {
+	check := a.verification.Load()
+	if check == nil || check.done.Load() == 0 {
+		return 0, 0
+	}
+	share = min(0.99, float64(check.done.Load())/float64(check.total))
+	left = time.Duration(float64(a.Clock.Monotonic()-check.began) * (1 - share) / share)
+	return share, left.Truncate(time.Second) + time.Second
 }

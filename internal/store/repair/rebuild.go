@@ -58,8 +58,9 @@ type Repairer struct {
 	stop       context.CancelFunc
 	background sync.WaitGroup
 
-	surveying atomic.Bool // it is talking to peers, and not to the log
-	rebuilds  atomic.Uint64
+	surveying    atomic.Bool // it is talking to peers, and not to the log
+	rebuilds     atomic.Uint64
+	verification atomic.Pointer[verification] // nil unless inherited files are being checked
 }
 
 // NewRepairer returns the repairer of a store. It calls openAgain to open the current database after it has mended the files.

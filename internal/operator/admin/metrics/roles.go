@@ -105,7 +105,7 @@ func (s sink) store(store *storeapi.Status) {
 	s.flag("store_serving", "Whether the store answers for its partitions.", store.Serving)
 	s.gauge("store_partitions", "Partitions that it is to hold.", float64(store.Partitions))
 	s.gauge("store_missing_partitions", "Partitions that it is to hold, and has yet to copy.", float64(store.Missing))
-	s.gauge("store_copy_left_seconds", "How long its missing partitions will take at the present rate, or 0 if nothing is arriving.", store.Arrival.Left().Seconds())
+	s.gauge("store_copy_left_seconds", "How long its missing partitions will take at the present rate, or 0 if nothing is arriving.", store.TimeLeft(store.Arrival))
 	s.gauge("store_copy_done_bytes", "What it has received of the copy that is under way.", float64(store.Arrival.DoneBytes))
 	s.gauge("store_copy_expected_bytes", "An estimate of all that the copy under way will bring.", float64(store.Arrival.TotalBytes))
 	s.flag("store_copy_by_difference", "Whether it has kept its old data, and is sent only what has changed.", store.ByDifference)
