@@ -2,8 +2,6 @@ package db
 
 import (
 	"bytes"
-	"cmp"
-	"context"
 	"errors"
 	"holdout/internal/logpos"
 	"slices"
@@ -12,8 +10,6 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
-	"holdout/internal/engine"
-	"holdout/internal/storage/backupfile"
 )
 
 // A Chunk is some records that come from a peer or a backup. Their values point into the memory that they came in.
@@ -155,38 +151,4 @@ func (d *DB) ReadProgress(p cluster.Partition, decode func(*codec.Reader)) error
 	in := codec.NewReader(value)
 	decode(in)
 	return d.Check(in.Finish())
-}
-
-// restoreBatchBytes is large enough that a partition's ids fill their blocks.
-const restoreBatchBytes = 1 << 20
-
-// Restore writes records into a new database that follows no log. A key may come several times, and the last counts. A nil value deletes it.
-func (d *DB) Restore(ctx context.Context, records func(backupfile.Visitor) error) error {
-	var c Chunk
-	var size int
-	commit := func() error {
-		b := d.newBatch(2 * len(c.paths))
-		for _, change := range c.changes {
-			b.put(change.path, change.Record)
-		}
-		b.archived, c, size = c.archived, Chunk{}, 0
-		defer d.unsealed.Store(true) // the archive merges only what a flush has made durable
-		return cmp.Or(d.commit(b, false), ctx.Err())
-	}
-	err := records(func(key, value []byte) error {
-		size += len(key) + len(value)
-		var r Record
-		if value != nil {
-			r = Record{bytes.Clone(value), engine.DueOf(key, value)}
-		}
-		c.Add(bytes.Clone(key), cluster.KeyHash(d.Secret, key), r)
-		if size < restoreBatchBytes {
-			return nil
-		}
-		return commit()
-	})
-	if err != nil {
-		return err
-	}
-	return commit()
 }
