@@ -35,7 +35,7 @@ const secretTextBytes = 32
 var (
 	compressor = sync.OnceValue(func() *zstd.Encoder {
 		e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(1<<20), // the options are valid
-			zstd.WithEncoderConcurrency(transfersAtOnce), zstd.WithEncoderCRC(false))
+			zstd.WithEncoderConcurrency(transfersAtOnce), zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true))
 		return e
 	})
 	decompressor = sync.OnceValue(func() *zstd.Decoder {

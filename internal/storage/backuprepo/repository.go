@@ -62,6 +62,7 @@ type Repository struct {
 	Progress func(done, total int)
 
 	bucket objstore.Bucket
+	limits limits
 	// secret is the cluster's hash secret. A writer has it from the cluster file, and a reader from the first object that it opens.
 	secret atomic.Pointer[keyhash.Secret]
 
@@ -70,12 +71,18 @@ type Repository struct {
 	identities []age.Identity
 }
 
+// limits are sizes that a test can lower.
+type limits struct {
+	pieceBytes  int
+	mergedBytes int // of the changes that a replay keeps in memory
+}
+
 // ErrNoRepository says that a location has no repository.json.
 var ErrNoRepository = errors.New("there is no backup repository")
 
 // Open opens a repository for listing and pruning. With an identity, or if it is not encrypted, its data can be read too.
 func Open(ctx context.Context, bucket objstore.Bucket, identities ...age.Identity) (*Repository, error) {
-	r := &Repository{bucket: bucket, identities: identities}
+	r := &Repository{bucket: bucket, limits: limits{pieceBytes: PieceBytes, mergedBytes: 96 << 20}, identities: identities}
 	text, err := bucket.Get(ctx, ownerName)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w in %s: it has no %s", ErrNoRepository, bucket, ownerName)

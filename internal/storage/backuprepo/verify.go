@@ -141,7 +141,7 @@ func (v *verifier) readChain(ctx context.Context, c chain, step func()) error {
 	}
 	reached, known := v.positions[c.snapshot.ID]
 	return inOrder(ctx, c.links, transfersAtOnce, func(ctx context.Context, l link) (outcome, error) {
-		s, problem := v.readLink(ctx, l, cluster.PartitionSet{})
+		s, problem := v.readLink(ctx, l, cluster.PartitionSet{}, engine.Times{})
 		return outcome{s, problem}, nil
 	}, func(l link, o outcome) error {
 		if step(); o.problem == nil && known && o.from != reached {

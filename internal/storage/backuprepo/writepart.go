@@ -177,7 +177,7 @@ func (w *layerWriter) add(key, value []byte) error {
 	w.piece = codec.AppendBytes(codec.AppendBytes(w.piece, key), value)
 	w.Records++
 	u := w.upload
-	if u.written += int64(len(key) + len(value)); len(w.piece) >= PieceBytes {
+	if u.written += int64(len(key) + len(value)); len(w.piece) >= u.repository.limits.pieceBytes {
 		w.flush()
 	} else if u.written-u.paced >= paceBytes {
 		u.pace()
