@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -63,7 +64,8 @@ type Config struct {
 // An Archiver is run by one goroutine. Any goroutine may ask for its status.
 type Archiver struct {
 	Config
-	status atomic.Pointer[logapi.Backup]
+	status     atomic.Pointer[logapi.Backup]
+	resurveyed atomic.Pointer[survey] // for the next turn to take up
 
 	survey   *survey // nil until the repository has been opened
 	releases []release
@@ -89,6 +91,9 @@ func (a *Archiver) Status() logapi.Backup { return *a.status.Load() }
 
 // Run archives until ctx ends. No failure stops it.
 func (a *Archiver) Run(ctx context.Context) {
+	var background sync.WaitGroup
+	defer background.Wait()
+	background.Go(func() { a.resurvey(ctx) })
 	for pause := time.Duration(0); clock.Sleep(ctx, pause); {
 		began := time.Now()
 		more, err := a.turn(ctx)
@@ -106,7 +111,7 @@ func (a *Archiver) Run(ctx context.Context) {
 func (a *Archiver) turn(ctx context.Context) (more bool, err error) {
 	released, leading := a.Released()
 	a.noteRelease(released.Index)
-	err = a.refresh(ctx, released)
+	err = a.refresh(ctx)
 	catchingUp := a.noteBacklog(released.Index)
 	if err != nil {
 		return false, err

@@ -2,12 +2,14 @@ package archiver
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"holdout/internal/api/logapi"
-	"holdout/internal/logpos"
+	"holdout/internal/clock"
 	"holdout/internal/storage/backuprepo"
+	"holdout/internal/storage/objstore"
 )
 
 const (
@@ -20,7 +22,6 @@ const (
 // A survey is what an archiver has seen of the repository. It is kept current by listing only the newest names.
 type survey struct {
 	repository *backuprepo.Repository
-	began      time.Time
 
 	snapshot backuprepo.Snapshot // the newest that the log can be applied to
 	reach    backuprepo.Stamp    // how far the archive leads from there without a gap
@@ -28,38 +29,59 @@ type survey struct {
 }
 
 // refresh brings the survey up to date.
-func (a *Archiver) refresh(ctx context.Context, released logpos.Position) error {
-	// The site that archives puts off the long listing, during which the archive would stand still. The other sites make it.
-	if s := a.survey; s != nil && (time.Since(s.began) < resurveyEvery || a.archiving() && time.Since(s.began) < 6*resurveyEvery) {
+func (a *Archiver) refresh(ctx context.Context) error {
+	if newer := a.resurveyed.Swap(nil); newer != nil {
+		a.survey = newer
+	}
+	if a.survey != nil && a.survey.repository != nil {
 		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 		defer cancel()
-		if consistent, err := s.update(ctx); err != nil || consistent {
+		if consistent, err := a.survey.update(ctx); err != nil || consistent {
 			return err
 		}
 	}
+	var err error
+	a.survey, err = a.newSurvey(ctx)
+	return err
+}
+
+// resurvey runs beside the turns, because the archive must not stand still during a long listing.
+func (a *Archiver) resurvey(ctx context.Context) {
+	for clock.Sleep(ctx, resurveyEvery) {
+		if s, err := a.newSurvey(ctx); err == nil {
+			a.resurveyed.Store(s)
+		} else if !errors.Is(err, objstore.ErrUnavailable) {
+			a.resurveyed.Store(new(survey)) // the next turn tries for itself, and reports the error
+		}
+	}
+}
+
+// newSurvey opens the repository, and lists all that follows its newest snapshot.
+func (a *Archiver) newSurvey(ctx context.Context) (*survey, error) {
 	opening, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	c := a.Layout.Current()
 	repository, err := backuprepo.Create(opening, a.Bucket, c, *c.Backup)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	ctx, cancel = context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
-	s := &survey{repository: repository, began: time.Now()}
+	s := &survey{repository: repository}
 	if _, err := s.findSnapshot(ctx); err != nil {
-		return err
+		return nil, err
 	}
 	if s.snapshot.ID != "" {
 		err = s.listSegments(ctx, s.snapshot.Stamp)
 	}
 	if err == nil && s.head.Site == "" { // the archive may end before the snapshot, and this log may be able to go on from there
+		released, _ := a.Released()
 		err = s.listSegments(ctx, backuprepo.Stamp{Era: released.Term.Era(), Index: a.Log.Base().Index})
 	}
-	if err == nil {
-		a.survey = s
+	if err != nil {
+		return nil, err
 	}
-	return err
+	return s, nil
 }
 
 // update lists what is new. It reports false if the newest snapshot or segment that it knew of has vanished.

@@ -56,7 +56,7 @@ func (r *Repository) listPending(ctx context.Context) (map[string]pending, error
 
 // withdraw deletes a draft's marker, so that it can never be committed, and then its list of finished partitions.
 func (r *Repository) withdraw(ctx context.Context, id string, p pending) error {
-	if err := r.deleteAll(ctx, []string{markerName(id)}, func() {}); err != nil {
+	if err := r.delete(ctx, markerName(id)); err != nil {
 		return err
 	}
 	var names []string
@@ -208,7 +208,10 @@ func (d *Draft) Commit(ctx context.Context, at backupfile.Moment, mayLackWrites 
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	r := d.repository
-	m := &Manifest{Snapshot: Snapshot{d.ID, stampOf(at.Term.Era(), at.Index, at.Times), d.options.Leaderless}, At: at, Keys: r.keys, MayLackWrites: mayLackWrites}
+	m := &Manifest{
+		Snapshot: Snapshot{ID: d.ID, Stamp: stampOf(at.Term.Era(), at.Index, at.Times), Leaderless: d.options.Leaderless},
+		At:       at, Keys: r.keys, MayLackWrites: mayLackWrites,
+	}
 	sizes, err := r.inventory(ctx)
 	if err != nil {
 		return nil, err
@@ -223,26 +226,42 @@ func (d *Draft) Commit(ctx context.Context, at backupfile.Moment, mayLackWrites 
 		m.Parts[p] = saved.Part
 		m.Tally.Add(&saved.Tally)
 	}
-	if err := errors.Join(backupfile.CheckBalanced(&m.Tally), d.checkMarked(ctx)); err != nil {
+	if err := backupfile.CheckBalanced(&m.Tally); err != nil {
 		return nil, err
 	}
-	bytes, err := r.putDocument(ctx, m.name(), m, &m.Tally)
-	if err != nil {
+	if err := d.publish(ctx, m); err != nil {
 		return nil, err
-	}
-	d.sentBytes += bytes
-	// If the marker is still there, any Prune that does not see it will see the manifest.
-	if err := d.checkMarked(ctx); err != nil {
-		return nil, errors.Join(err, r.deleteAll(context.WithoutCancel(ctx), []string{m.name()}, func() {}))
 	}
 	d.tidy(ctx)
 	return m, nil
 }
 
-func (d *Draft) checkMarked(ctx context.Context) error {
-	err := d.repository.CheckDraft(ctx, d.ID)
+// publish writes the manifest twice. Each copy counts only if what protected the data until then is still there afterwards.
+//
+// One copy would not do. If the marker were gone, that copy would have to be deleted, but Prune might have deleted the older snapshots for its sake.
+// Prune deletes a provisional manifest only if it keeps a later snapshot, so then nothing is lost with the final one.
+func (d *Draft) publish(ctx context.Context, m *Manifest) error {
+	provisional := m.Snapshot
+	provisional.provisional = true
+	err := d.putProtected(ctx, m, provisional.name(), markerName(d.ID))
+	if err == nil {
+		err = d.putProtected(ctx, m, m.name(), provisional.name())
+	}
+	if err == nil {
+		_ = d.repository.delete(ctx, provisional.name()) // otherwise it is pruned with the snapshot
+	}
+	return err
+}
+
+func (d *Draft) putProtected(ctx context.Context, m *Manifest, name, protector string) error {
+	r := d.repository
+	bytes, err := r.putDocument(ctx, name, m, &m.Tally)
+	if d.sentBytes += bytes; err == nil {
+		_, err = r.get(ctx, protector)
+	}
 	if errors.Is(err, errMissing) {
-		return errors.New("this backup stood still for so long that a later backup or a prune has taken it for dead; run it again")
+		err = errors.New("this backup stood still for so long that a later backup or a prune has taken it for dead; run it again")
+		return errors.Join(err, r.delete(context.WithoutCancel(ctx), name))
 	}
 	return err
 }

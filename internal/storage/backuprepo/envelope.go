@@ -12,7 +12,6 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"sync"
 
 	"filippo.io/age"
 	"github.com/klauspost/compress/zstd"
@@ -32,17 +31,16 @@ import (
 
 const secretTextBytes = 32
 
-var (
-	compressor = sync.OnceValue(func() *zstd.Encoder {
-		e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(1<<20), // the options are valid
-			zstd.WithEncoderConcurrency(transfersAtOnce), zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true))
-		return e
-	})
-	decompressor = sync.OnceValue(func() *zstd.Decoder {
-		d, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(objstore.MaxObjectBytes), zstd.WithDecoderConcurrency(transfersAtOnce))
-		return d
-	})
-)
+func newCompressor() *zstd.Encoder {
+	e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(1<<20), // the options are valid
+		zstd.WithEncoderConcurrency(transfersAtOnce), zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true))
+	return e
+}
+
+func newDecompressor() *zstd.Decoder {
+	d, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(objstore.MaxObjectBytes), zstd.WithDecoderConcurrency(transfersAtOnce))
+	return d
+}
 
 // recipientsOf never quotes a recipient, since a secret key may have been given by mistake.
 func recipientsOf(settings cluster.Backup) (all []age.Recipient, err error) {
@@ -105,7 +103,7 @@ func (r *Repository) checkSigned(secret keyhash.Secret, name string, signed []by
 func (r *Repository) seal(name string, payload []byte) ([]byte, error) {
 	secret := *r.secret.Load()
 	text, _ := secret.MarshalText()
-	plain := compressor().EncodeAll(payload, append(make([]byte, 0, len(payload)*3/4+128), text...))
+	plain := r.compressor().EncodeAll(payload, append(make([]byte, 0, len(payload)*3/4+128), text...))
 	plain = append(plain, r.signature(secret, name, plain[secretTextBytes:])...)
 	if !r.Encrypted {
 		return plain, nil
@@ -143,7 +141,7 @@ func (r *Repository) unseal(name string, sealed []byte) ([]byte, error) {
 	if r.secret.CompareAndSwap(nil, &secret); *r.secret.Load() != secret {
 		return nil, errForeign
 	}
-	return decompressor().DecodeAll(compressed, nil)
+	return r.decompressor().DecodeAll(compressed, nil)
 }
 
 func (r *Repository) decrypt(sealed []byte) ([]byte, error) {

@@ -15,7 +15,10 @@ import (
 	"holdout/internal/storage/objstore"
 )
 
-const snapshotsDir = "snapshots/"
+const (
+	snapshotsDir   = "snapshots/"
+	provisionalDir = "provisional/"
+)
 
 // A Snapshot is the state at one position, as the name of its manifest describes it.
 type Snapshot struct {
@@ -24,34 +27,48 @@ type Snapshot struct {
 	// Leaderless means that the stores were read as they stood. They may have been joined from
 	// several positions, so neither the log nor a later snapshot is ever applied on top of it.
 	Leaderless bool
+
+	// A provisional manifest keeps its data from being pruned, but nothing may rely on it. See Draft.publish.
+	provisional bool
 }
 
 func (s Snapshot) name() string {
-	kind := ""
+	dir, kind := snapshotsDir, ""
+	if s.provisional {
+		dir = provisionalDir
+	}
 	if s.Leaderless {
 		kind = "-leaderless"
 	}
-	return fmt.Sprintf("%s%012d/%s-%s%s.json", snapshotsDir, s.Era, s.inName(), s.ID, kind)
+	return fmt.Sprintf("%s%012d/%s-%s%s.json", dir, s.Era, s.inName(), s.ID, kind)
 }
 
-var snapshotName = regexp.MustCompile(`^` + snapshotsDir + `(\d+)/` + stampPattern + `-` + idPattern + `(-leaderless)?\.json$`)
+var snapshotName = regexp.MustCompile(`^\w+/(\d+)/` + stampPattern + `-` + idPattern + `(-leaderless)?\.json$`)
 
 // Snapshots lists the snapshots, oldest first.
-func (r *Repository) Snapshots(ctx context.Context) ([]Snapshot, error) {
-	return r.SnapshotsFrom(ctx, Stamp{})
+func (r *Repository) Snapshots(ctx context.Context) (all []Snapshot, err error) {
+	err = persist(ctx, func() error {
+		all, err = r.SnapshotsFrom(ctx, Stamp{})
+		return err
+	})
+	return all, err
 }
 
 // SnapshotsFrom lists the snapshots at or after a position, oldest first.
-func (r *Repository) SnapshotsFrom(ctx context.Context, from Stamp) (all []Snapshot, err error) {
-	err = r.bucket.List(ctx, snapshotsDir, fmt.Sprintf("%s%012d/%016d", snapshotsDir, from.Era, from.Index), func(o objstore.Object) bool {
+func (r *Repository) SnapshotsFrom(ctx context.Context, from Stamp) ([]Snapshot, error) {
+	return r.listManifests(ctx, snapshotsDir, from)
+}
+
+func (r *Repository) listManifests(ctx context.Context, dir string, from Stamp) (all []Snapshot, err error) {
+	err = r.bucket.List(ctx, dir, fmt.Sprintf("%s%012d/%016d", dir, from.Era, from.Index), func(o objstore.Object) bool {
 		if m := snapshotName.FindStringSubmatch(o.Name); m != nil {
-			if s := (Snapshot{ID: m[6], Stamp: parseStamp(m[1:]), Leaderless: m[7] != ""}); s.name() == o.Name {
+			if s := (Snapshot{ID: m[6], Stamp: parseStamp(m[1:]), Leaderless: m[7] != "", provisional: dir == provisionalDir}); s.name() == o.Name {
 				all = append(all, s)
 			}
 		}
 		return true
 	})
-	return all, r.blame(snapshotsDir, err)
+	return all, r.blame(dir, err)
 }
 
 // A Manifest lists all that a snapshot consists of. It never refers to another manifest, so any snapshot can be deleted.

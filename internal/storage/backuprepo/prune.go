@@ -2,6 +2,7 @@ package backuprepo
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"regexp"
@@ -40,7 +41,7 @@ type Pruned struct {
 //  1. It deletes the manifests that are not kept, and the markers of dead drafts.
 //  2. It lists the data. Nothing that is written later is deleted.
 //  3. It lists the markers, and stops if there is any. A draft that begins after this finds only kept manifests to build on.
-//  4. It reads the manifests again. A draft that ended before step 3 wrote its manifest before it removed its marker.
+//  4. It reads the provisional manifests, and then the final ones. A draft without a marker in step 3 has written one of them, or will fail.
 //  5. It deletes the data of step 2 that no manifest of step 4 refers to.
 func (r *Repository) Prune(ctx context.Context, o PruneOptions) (Pruned, error) {
 	catalog, err := r.Catalog(ctx)
@@ -51,9 +52,19 @@ func (r *Repository) Prune(ctx context.Context, o PruneOptions) (Pruned, error) 
 	if err != nil {
 		return Pruned{}, err
 	}
+	provisional, err := r.listManifests(ctx, provisionalDir, Stamp{})
+	if err != nil {
+		return Pruned{}, err
+	}
 	done := Pruned{Oldest: oldest}
 	var manifests, unneeded []string
 	for _, s := range catalog.Snapshots {
+		if s.Compare(oldest.Stamp) < 0 {
+			manifests = append(manifests, s.name())
+		}
+	}
+	done.Snapshots = len(manifests)
+	for _, s := range provisional {
 		if s.Compare(oldest.Stamp) < 0 {
 			manifests = append(manifests, s.name())
 		}
@@ -63,7 +74,7 @@ func (r *Repository) Prune(ctx context.Context, o PruneOptions) (Pruned, error) 
 			unneeded, done.Bytes = append(unneeded, s.name()), done.Bytes+s.Bytes
 		}
 	}
-	done.Snapshots, done.Segments = len(manifests), len(unneeded)
+	done.Segments = len(unneeded)
 	if !o.DryRun {
 		if err := r.deleteAll(ctx, manifests, func() {}); err != nil {
 			return done, err
@@ -139,13 +150,24 @@ func (r *Repository) findGarbage(ctx context.Context, dropped []string, o PruneO
 			return nil, true, nil
 		}
 	}
-	snapshots, err := r.Snapshots(ctx)
-	if err != nil {
-		return nil, false, err
-	}
-	snapshots = slices.DeleteFunc(snapshots, func(s Snapshot) bool { return o.DryRun && slices.Contains(dropped, s.name()) })
 	maps.DeleteFunc(garbage, func(name string, _ int64) bool { return !dataName.MatchString(name) })
-	return garbage, false, inOrder(ctx, snapshots, transfersAtOnce, r.manifest, func(_ Snapshot, m *Manifest) error {
+	for _, dir := range []string{provisionalDir, snapshotsDir} {
+		kept, err := r.listManifests(ctx, dir, Stamp{})
+		if err == nil {
+			err = r.spare(ctx, garbage, slices.DeleteFunc(kept, func(s Snapshot) bool { return o.DryRun && slices.Contains(dropped, s.name()) }))
+		}
+		if errors.Is(err, errMissing) { // a backup or another prune is at work, and may have made a manifest that the listing lacks
+			return nil, true, nil
+		} else if err != nil {
+			return nil, false, err
+		}
+	}
+	return garbage, false, nil
+}
+
+// spare takes out of the garbage all that some snapshots refer to.
+func (r *Repository) spare(ctx context.Context, garbage inventory, snapshots []Snapshot) error {
+	return inOrder(ctx, snapshots, transfersAtOnce, r.manifest, func(_ Snapshot, m *Manifest) error {
 		for p, part := range m.Parts {
 			part.objects(cluster.Partition(p), func(name string) { delete(garbage, name) })
 		}
@@ -153,9 +175,13 @@ func (r *Repository) findGarbage(ctx context.Context, dropped []string, o PruneO
 	})
 }
 
+func (r *Repository) delete(ctx context.Context, name string) error {
+	return r.blame(name, persist(ctx, func() error { return r.bucket.Delete(ctx, name) }))
+}
+
 func (r *Repository) deleteAll(ctx context.Context, names []string, step func()) error {
 	return inOrder(ctx, names, requestsAtOnce, func(ctx context.Context, name string) (struct{}, error) {
-		return struct{}{}, r.blame(name, persist(ctx, func() error { return r.bucket.Delete(ctx, name) }))
+		return struct{}{}, r.delete(ctx, name)
 	}, func(string, struct{}) error {
 		step()
 		return nil

@@ -8,6 +8,7 @@
 //	data/PARTITION/LAYER-N     a layer's records (part.go); beside them their fingerprints, and which of them still count
 //	log/ERA/SHARD/STAMP-...    a segment: some consecutive entries of the released log (segment.go)
 //	pending/ID/...             a snapshot that is being made, and the partitions that it has finished (draft.go)
+//	provisional/STAMP-ID.json  a copy of a manifest, during its commit
 //
 // Invariant: a manifest is written after all that it lists, and deleted before any of it. So whatever
 // is interrupted, each snapshot that can be listed can be restored. Only the objects under pending/ are ever replaced.
@@ -24,10 +25,12 @@ import (
 	"io/fs"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"filippo.io/age"
+	"github.com/klauspost/compress/zstd"
 
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
@@ -63,6 +66,10 @@ type Repository struct {
 
 	bucket objstore.Bucket
 	limits limits
+
+	compressor   func() *zstd.Encoder
+	decompressor func() *zstd.Decoder
+
 	// secret is the cluster's hash secret. A writer has it from the cluster file, and a reader from the first object that it opens.
 	secret atomic.Pointer[keyhash.Secret]
 
@@ -83,6 +90,7 @@ var ErrNoRepository = errors.New("there is no backup repository")
 // Open opens a repository for listing and pruning. With an identity, or if it is not encrypted, its data can be read too.
 func Open(ctx context.Context, bucket objstore.Bucket, identities ...age.Identity) (*Repository, error) {
 	r := &Repository{bucket: bucket, limits: limits{pieceBytes: PieceBytes, mergedBytes: 96 << 20}, identities: identities}
+	r.compressor, r.decompressor = sync.OnceValue(newCompressor), sync.OnceValue(newDecompressor)
 	text, err := bucket.Get(ctx, ownerName)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w in %s: it has no %s", ErrNoRepository, bucket, ownerName)

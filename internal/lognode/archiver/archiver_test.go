@@ -1,0 +1,310 @@
+package archiver
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"holdout/internal/api/logapi"
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/lab/backuptest"
+	"holdout/internal/lab/simtest"
+	"holdout/internal/logpos"
+	"holdout/internal/storage/backupfile"
+	"holdout/internal/storage/backuprepo"
+	"holdout/internal/storage/objstore"
+)
+
+// A rig is three sites with one history, of which ash leads.
+type rig struct {
+	t      *testing.T
+	bucket backuptest.Bucket
+	sites  map[string]*site
+
+	mu      sync.Mutex
+	history *backuptest.History
+}
+
+// A site is a Log that has the rig's history from its base on. The newest entry is never released.
+type site struct {
+	*rig
+	*Archiver
+	stop       func()
+	base, held atomic.Uint64 // held is how far it knows the log, or zero if it is current
+	cutOff     atomic.Bool   // from the object store
+}
+
+func newRig(t *testing.T) *rig {
+	r := &rig{t: t, bucket: backuptest.NewBucket(), sites: map[string]*site{}, history: backuptest.NewHistory()}
+	for _, name := range []string{"ash", "chi", "dal"} {
+		r.sites[name] = &site{rig: r}
+		r.sites[name].start(name)
+		r.pass(300 * time.Millisecond)
+	}
+	return r
+}
+
+func (s *site) start(name string) {
+	s.Archiver = New(Config{
+		Layout: cluster.NewLive(s.history.Cluster), Site: name, Log: s, Logger: slog.New(slog.DiscardHandler),
+		Bucket: s.bucket.With(func(_, _ string) error {
+			if time.Sleep(31 * time.Millisecond); s.cutOff.Load() {
+				return objstore.ErrUnavailable
+			}
+			return nil
+		}),
+		Released: func() (logpos.Position, bool) {
+			entries := s.entries()
+			if held := s.held.Load(); held != 0 {
+				return entries[held].Position(), false
+			}
+			return entries[len(entries)-2].Position(), name == "ash"
+		},
+	})
+	ctx, cancel := context.WithCancel(s.t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { time.Sleep(time.Microsecond); s.Run(ctx) }) // so that no turn falls on the instant of an entry
+	s.stop = func() { cancel(); running.Wait() }
+	s.t.Cleanup(s.stop)
+}
+
+func (r *rig) entries() []backuptest.Entry {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.history.Entries
+}
+
+func (r *rig) released() backuptest.Entry { return r.entries()[len(r.entries())-2] }
+
+func (s *site) Base() logpos.Position { return s.entries()[s.base.Load()].Position() }
+
+func (s *site) Marked(p logpos.Position) logpos.Position { return s.entries()[p.Index].Position() }
+
+func (s *site) Term(i logpos.Index) (logpos.Term, error) {
+	if i < s.Base().Index {
+		return 0, raft.ErrCompacted
+	}
+	return s.entries()[i].Term, nil
+}
+
+// Entries gives at most 100, as if they were large.
+func (s *site) Entries(low, high logpos.Index, _ uint64) (entries []*pb.Entry, err error) {
+	if high-1 > s.released().Index {
+		s.t.Errorf("%s reads entry %d, which is not released", s.Site, high-1)
+	}
+	for _, e := range s.entries()[low:min(high, low+100)] {
+		entries = append(entries, &pb.Entry{Term: new(uint64(e.Term)), Index: new(uint64(e.Index)), Data: e.Data})
+	}
+	return entries, nil
+}
+
+// pass makes an entry every 100 ms, and returns the greatest age that the newest restorable moment has had.
+func (r *rig) pass(d time.Duration) (oldest time.Duration) {
+	for range d / (100 * time.Millisecond) {
+		time.Sleep(100 * time.Millisecond)
+		r.mu.Lock()
+		r.history.Run(time.Now(), "INCR n")
+		r.mu.Unlock()
+		oldest = max(oldest, time.Since(r.best().Restorable))
+	}
+	return oldest
+}
+
+// best is the status of the site that knows the most.
+func (r *rig) best() (best logapi.Backup) {
+	for _, s := range r.sites {
+		if status := s.Status(); status.Archived.After(best.Archived) {
+			best = status
+		}
+	}
+	return best
+}
+
+func (r *rig) must(err error) {
+	r.t.Helper()
+	if err != nil {
+		r.t.Fatal(err)
+	}
+}
+
+func (r *rig) repository() *backuprepo.Repository {
+	repository, err := backuprepo.Create(r.t.Context(), r.bucket, r.history.Cluster, *r.history.Cluster.Backup)
+	r.must(err)
+	return repository
+}
+
+// snapshot adds one without records, since only its position matters here.
+func (r *rig) snapshot() {
+	ctx, repository, at := r.t.Context(), r.repository(), r.released().Moment
+	draft, err := repository.Begin(ctx, backuprepo.DraftOptions{})
+	r.must(err)
+	for p := range cluster.AllPartitions().All() {
+		saved, err := repository.WritePart(ctx, backuprepo.PartOrder{Partition: p}, at, func(engine.Times, backupfile.Visitor) error { return nil })
+		r.must(err)
+		r.must(draft.Add(ctx, p, saved))
+	}
+	_, err = draft.Commit(ctx, at, false)
+	r.must(err)
+}
+
+// expectTimeline verifies the repository, and checks which of its spans are restorable.
+func (r *rig) expectTimeline(want ...bool) backuprepo.Catalog {
+	r.t.Helper()
+	v, err := r.repository().Verify(r.t.Context(), true)
+	r.must(err)
+	if !slices.EqualFunc(v.Timeline(), want, func(s backuprepo.Span, restorable bool) bool { return s.Restorable == restorable }) {
+		r.t.Fatalf("the timeline is %+v, want %v", v.Timeline(), want)
+	}
+	return v.Catalog
+}
+
+func (r *rig) expectArchiver(want string, among ...string) {
+	r.t.Helper()
+	for _, name := range append(among, want) {
+		if status := r.sites[name].Status(); status.Archiving != (name == want) {
+			r.t.Fatalf("%s should archive, but %s has %+v", want, name, status)
+		}
+	}
+}
+
+func (r *rig) expectFresh(over, limit time.Duration) {
+	r.t.Helper()
+	if oldest := r.pass(over); oldest > limit || r.best().Gap {
+		r.t.Fatalf("the newest restorable moment was once %v old, and the status is %+v", oldest, r.best())
+	}
+}
+
+// settled returns a rig with a snapshot, in which chi archives.
+func settled(t *testing.T) *rig {
+	r := newRig(t)
+	if r.pass(10 * time.Second); !r.best().Gap || !r.best().Restorable.IsZero() {
+		t.Errorf("without a snapshot, the status is %+v", r.best())
+	}
+	r.snapshot()
+	r.pass(3 * time.Second)
+	r.expectFresh(20*time.Second, 3*time.Second)
+	r.expectArchiver("chi", "ash", "dal")
+	return r
+}
+
+func (r *rig) cutOffAll(cut bool) {
+	for _, s := range r.sites {
+		s.cutOff.Store(cut)
+	}
+}
+
+func TestWhicheverSiteCanArchivesDownToTheLast(t *testing.T) {
+	for name, fault := range map[string]func(*site){
+		"dies":                   func(s *site) { s.stop() },
+		"loses the object store": func(s *site) { s.cutOff.Store(true) },
+		"loses the leader":       func(s *site) { s.held.Store(uint64(s.released().Index)) },
+	} {
+		t.Run("when the archiver "+name, simtest.Subtest(func(t *testing.T) {
+			r := settled(t)
+			fault(r.sites["chi"])
+			r.expectFresh(20*time.Second, 8*time.Second)
+			r.expectArchiver("dal", "ash")
+			fault(r.sites["dal"])
+			r.expectFresh(20*time.Second, 9*time.Second)
+			r.expectArchiver("ash")
+
+			r.sites["ash"].stop()
+			r.sites["ash"].start("ash")
+			r.pass(10 * time.Second)
+			r.expectFresh(resurveyEvery+time.Minute, 3*time.Second)
+			r.expectTimeline(true)
+		}))
+	}
+}
+
+func TestAnOutageIsReportedAndMadeUpFor(t *testing.T) {
+	simtest.Run(t, testAnOutageIsReportedAndMadeUpFor)
+}
+
+func testAnOutageIsReportedAndMadeUpFor(t *testing.T) {
+	r := settled(t)
+	r.cutOffAll(true)
+	if r.pass(5 * time.Minute); !strings.Contains(r.best().Error, "unavailable") || time.Since(r.best().Restorable) < 5*time.Minute {
+		t.Errorf("during the outage, the status is %+v", r.best())
+	}
+	for _, name := range []string{"chi", "dal"} { // only the leader still has the entries
+		r.sites[name].base.Store(uint64(r.released().Index - 10))
+	}
+	r.cutOffAll(false)
+	r.pass(10 * time.Second)
+	r.expectFresh(30*time.Second, 3*time.Second)
+	segments := r.expectTimeline(true).Segments
+	for i, s := range segments[1:] {
+		if s.After != segments[i].Last.Index {
+			t.Errorf("%+v follows %+v", s, segments[i])
+		}
+	}
+}
+
+func TestAGapIsReportedUntilTheNextSnapshot(t *testing.T) {
+	for name, interrupt := range map[string]func(*rig){
+		"an outage that outlasts the logs": func(r *rig) {
+			r.cutOffAll(true)
+			r.pass(time.Minute)
+			for _, s := range r.sites {
+				s.base.Store(uint64(r.released().Index - 10))
+			}
+			r.cutOffAll(false)
+		},
+		"a forced recovery": func(r *rig) {
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			r.history.Elect(logpos.FirstEra * logpos.EraTerms)
+		},
+	} {
+		t.Run("after "+name, simtest.Subtest(func(t *testing.T) {
+			r := settled(t)
+			began := time.Now()
+			interrupt(r)
+			r.pass(30 * time.Second)
+			r.sites["dal"].stop()
+			r.sites["dal"].start("dal")
+			r.pass(time.Second)
+			for name, s := range r.sites {
+				if status := s.Status(); !status.Gap || status.Restorable.After(began) || time.Since(status.Archived) > 5*time.Second {
+					t.Errorf("%s has the status %+v", name, status)
+				}
+			}
+			r.expectTimeline(true, false)
+			r.snapshot()
+			r.pass(3 * time.Second)
+			r.expectFresh(10*time.Second, 3*time.Second)
+			r.expectTimeline(true, false, true)
+		}))
+	}
+}
+
+func TestObjectsThatVanishAreNoticed(t *testing.T) { simtest.Run(t, testObjectsThatVanishAreNoticed) }
+
+func testObjectsThatVanishAreNoticed(t *testing.T) {
+	r := settled(t)
+	expectAll := func(what string, holds func(logapi.Backup) bool) {
+		for name, s := range r.sites {
+			if !holds(s.Status()) {
+				t.Fatal(fmt.Sprintf("after the loss of %s, %s has the status", what, name), s.Status())
+			}
+		}
+	}
+	segments := r.bucket.Names("log/")
+	r.must(r.bucket.Delete(t.Context(), segments[len(segments)-4]))
+	r.pass(resurveyEvery + 10*time.Second)
+	expectAll("a segment", func(s logapi.Backup) bool { return s.Gap && time.Since(s.Restorable) > resurveyEvery })
+	r.must(r.bucket.Delete(t.Context(), r.bucket.Names("snapshots/")[0]))
+	r.pass(3 * time.Second)
+	expectAll("the snapshot", func(s logapi.Backup) bool { return s.Restorable.IsZero() })
+}
