@@ -54,6 +54,7 @@ type Server struct {
 }
 
 // Start skips the test if SeaweedFS is not installed. In CI it fails instead.
+// One of the first uploads may wait for 20 s, while the server warms up.
 func Start(t testing.TB) *Server {
 	t.Helper()
 	if _, err := exec.LookPath("weed"); err != nil {

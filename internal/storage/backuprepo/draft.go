@@ -112,6 +112,9 @@ func (r *Repository) CheckDraft(ctx context.Context, id string) error {
 		return errors.New("the backup's id is malformed")
 	}
 	_, err := r.get(ctx, markerName(id))
+	if errors.Is(err, errMissing) {
+		return fmt.Errorf("%s is not where this backup was begun: the command and the stores need the same [backup], and a directory must be shared by their machines", r)
+	}
 	return err
 }
 
