@@ -85,6 +85,7 @@ func (a *applier) run(ctx context.Context) {
 			if a.follow(ctx, m) {
 				a.advanced()
 			}
+			m.Release()
 		case c := <-a.quarantines:
 			if d := a.databases.Current(); d != nil {
 				a.drop(d, db.Only(c.partition), c.why)

@@ -16,6 +16,9 @@ import (
 // the steps in which the buffer moves.
 const segmentsPerBuffer = 8
 
+// spareSegments covers the quarter of the buffer that fills while the writer is busy with a flush.
+const spareSegments = segmentsPerBuffer/4 + 1
+
 // buffer is the MVCC buffer. It holds every version from the last seconds of the log in memory, in front of Pebble.
 //
 // Old versions cost nothing extra this way, because the layers below simply run a little late. Applying an entry reads nothing.
@@ -27,7 +30,8 @@ type buffer struct {
 	maxBytes      int64
 	keep          time.Duration
 	sharedFlushes sharedFlushes
-	lastSize      segmentSize // of the newest segment; only add uses it
+	lastSize      segmentSize   // of the newest segment; only add uses it
+	spares        chan *Segment // that nobody uses any more
 
 	mu       sync.RWMutex
 	segments []*Segment // oldest first; replaced, never changed in place
@@ -97,7 +101,12 @@ func (buf *buffer) nextSegment(now time.Duration) *Segment {
 	open := buf.open // only the caller changes its contents
 	buf.mu.RUnlock()
 	if open == nil || now-open.born >= buf.keep/segmentsPerBuffer || open.UsedBytes() >= buf.maxBytes/segmentsPerBuffer {
-		return newSegment(now, buf.lastSize)
+		select {
+		case spare := <-buf.spares:
+			return spare.successor(now, buf.lastSize)
+		default:
+			return newSegment(now, buf.lastSize)
+		}
 	}
 	return nil
 }
@@ -141,7 +150,21 @@ func (buf *buffer) setUnwritten(u unwritten) {
 func (buf *buffer) drop() {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
+	buf.unpin(buf.segments[:1])
 	buf.segments = append([]*Segment(nil), buf.segments[1:]...)
+}
+
+// unpin ends one use of each segment.
+func (buf *buffer) unpin(segments []*Segment) {
+	for _, seg := range segments {
+		if seg.users.Add(-1) > 0 {
+			continue
+		}
+		select {
+		case buf.spares <- &Segment{data: seg.data, versions: seg.versions, chains: seg.chains, expiring: seg.expiring}:
+		default:
+		}
+	}
 }
 
 func (buf *buffer) bytes() int64 {

@@ -216,7 +216,7 @@ func (v *View) findArchived(searches *[DatasetCount]archiveSearch, values [][]by
 }
 
 // Buffered lists a dataset's records of one partition that the view has in memory, in the order of their keys.
-// The archive may have some of them too.
+// The archive may have some of them too. They are valid until the view is narrowed or closed.
 func (v *View) Buffered(number int, p cluster.Partition) (records []dataset.Record) {
 	for _, c := range v.changes(namespaceSpan(p, datasets[number].Namespace())) {
 		if key := KeyOfPath(c.path); c.Value != nil && datasets[number].Claims(key, c.Value) {

@@ -118,7 +118,11 @@ func openWith(env storeconf.Environment, corrupt bool, load func(*DB) error) (*D
 	d := &DB{
 		Environment: env,
 		corrupt:     corrupt,
-		buffer:      buffer{secret: env.Secret, maxBytes: env.Budget.Buffer, keep: env.Tuning.KeepVersions, sharedFlushes: sharedFlushesOf(env), unwritten: unwritten{records: writeback.New(writeBackShards)}},
+		buffer: buffer{
+			secret: env.Secret, maxBytes: env.Budget.Buffer, keep: env.Tuning.KeepVersions,
+			spares: make(chan *Segment, spareSegments), sharedFlushes: sharedFlushesOf(env),
+			unwritten: unwritten{records: writeback.New(writeBackShards)},
+		},
 		pebbleFS:    pebbleFS{FS: env.Dir.Files, clock: env.Clock},
 		bufferFull:  make(chan struct{}, 1),
 		bufferFreed: make(chan struct{}, 1),

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -139,7 +140,10 @@ func (u *unwrittenIndex) unwrittenEntries() (entries []expiryEntry, batchBytes i
 	return entries, batchBytes
 }
 
-func (u *unwrittenIndex) forgetUnwritten() {
+// forgetUnwritten waits for a search that has taken entries, because their paths lie in the table's memory.
+func (u *expiryIndex) forgetUnwritten() {
+	u.mu.Lock()
+	defer u.mu.Unlock()
 	u.lock.Lock()
 	defer u.lock.Unlock()
 	u.table, u.added, u.removed = nil, [queues]writeback.Deadlines{}, [queues][]writeback.Deadline{}
@@ -341,20 +345,31 @@ func (p *expiryScan) searchSlice(v *View, q queue, s span, upTo int) (firstLeft,
 	defer stale.Close()
 
 	var ahead []Record
+	trusted := false
 	if q == holdQueue && upTo-len(p.seen) >= SliceEntries {
-		ahead = d.readAhead(it)
+		if trusted, err = v.sampleIsLive(it); err != nil {
+			return nil, nil, err
+		} else if !trusted {
+			ahead = d.readAhead(it)
+		}
 	}
 	entries, size, ok := 0, 0, it.First()
 	for ; ok && len(p.seen) < upTo && entries < SliceEntries && size < sliceBytes; ok = it.Next() {
 		due, path := splitExpiryKey(it.Key())
+		hash := cluster.KeyHash(d.Secret, KeyOfPath(path))
 		var current Record
-		if entries < len(ahead) {
+		if trusted {
+			var found bool
+			if current, found = v.inMemory(path, hash); !found {
+				current = Record{Due: due}
+			}
+		} else if entries < len(ahead) {
 			current = ahead[entries]
-		} else if current, err = v.get(path, cluster.KeyHash(d.Secret, KeyOfPath(path))); err != nil {
+		} else if current, err = v.get(path, hash); err != nil {
 			return nil, nil, err
 		}
 		entries, size = entries+1, size+len(current.Value)
-		if current.Due == 0 || max(current.Due, 0) != due {
+		if !current.isDueAt(due) {
 			_ = stale.Delete(it.Key(), nil)
 			p.deleted++
 			continue
@@ -376,6 +391,41 @@ func (p *expiryScan) searchSlice(v *View, q queue, s span, upTo int) (firstLeft,
 		return nil, nil, err
 	}
 	return firstLeft, next, stale.Commit(pebble.NoSync)
+}
+
+// isDueAt reports whether an entry of the index with this time belongs to the record.
+func (r Record) isDueAt(due engine.Time) bool { return r.Due != 0 && max(r.Due, 0) == due }
+
+// inMemory looks in the segments and in the write-back table.
+func (v *View) inMemory(path []byte, hash uint64) (Record, bool) {
+	if r, ok := v.recent(path, hash); ok {
+		return r, true
+	}
+	return v.unwrittenRecord(path, hash)
+}
+
+// sampleIsLive reports whether the iterator has a full slice of holds, and a sample of those has no stale entry.
+//
+// A hold that ends takes its entry along, so nearly all entries are live, and reading each record would cost
+// a random read of the disk. Such a slice is therefore named without that. A stale entry that is named does no harm,
+// since the leader checks each hold. It is then the first of the next search, which is always in the sample.
+func (v *View) sampleIsLive(it *pebble.Iterator) (bool, error) {
+	const sampleEvery = 64
+	entries, onDisk, chosen := 0, 0, rand.N(sampleEvery)
+	for ok := it.First(); ok && entries < SliceEntries; ok = it.Next() {
+		entries++
+		due, path := splitExpiryKey(it.Key())
+		if _, found := v.inMemory(path, cluster.KeyHash(v.DB.Secret, KeyOfPath(path))); found {
+			continue
+		}
+		if onDisk++; onDisk > 1 && onDisk%sampleEvery != chosen {
+			continue
+		}
+		if r, err := v.stored(path); err != nil || !r.isDueAt(due) {
+			return false, err
+		}
+	}
+	return entries == SliceEntries, it.Error()
 }
 
 // readAhead reads the records of the iterator's first slice on several cores, since one finds

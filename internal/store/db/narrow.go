@@ -24,7 +24,8 @@ func (v *View) Narrow(partitions cluster.PartitionSet) {
 	}
 	parts := *v.Partitions
 	parts.Held, parts.Arriving = parts.Held.Intersect(partitions), parts.Arriving.Intersect(partitions)
-	v.segments, v.growing, v.Partitions = narrow, nil, &parts
+	v.DB.buffer.unpin(v.pinned)
+	v.segments, v.pinned, v.growing, v.Partitions = narrow, nil, nil, &parts
 }
 
 // only makes a segment of the same entries, with their effects on some partitions.

@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"holdout/internal/cluster"
@@ -20,6 +21,8 @@ import (
 // grows, so a copy of the struct is a snapshot of everything but the chains. Its
 // bulk has no pointers, which keeps it out of the garbage collector's way.
 type Segment struct {
+	// users counts the buffer and the views that have the segment. After the last, its memory is used for another.
+	users    *atomic.Int32
 	born     time.Duration
 	states   []AppliedState       // one for each entry
 	followed cluster.PartitionSet // by all of them
@@ -64,8 +67,9 @@ func isChained(path []byte) bool {
 type link int32
 
 const (
-	deleted = -1
-	Never   = engine.Time(math.MaxInt64)
+	deleted        = -1
+	unchained link = -1 // in place of version.older: see isChained
+	Never          = engine.Time(math.MaxInt64)
 
 	uncopiedBytes = 32 << 10 // from which a value is large
 
@@ -81,26 +85,54 @@ func (seg *Segment) size() segmentSize {
 
 // newSegment makes a segment with a little more room than the one before needed.
 func newSegment(now time.Duration, before segmentSize) *Segment {
-	return &Segment{
+	return new(Segment).successor(now, before)
+}
+
+// successor is newSegment in the memory of a segment that nobody uses any more, as far as that has about the right size.
+// Fresh memory would cost a page fault for every 4 KiB, and keep the collector busy.
+func (seg *Segment) successor(now time.Duration, before segmentSize) *Segment {
+	next := &Segment{
+		users:          new(atomic.Int32),
 		born:           now,
 		followed:       cluster.AllPartitions(),
 		states:         make([]AppliedState, 0, before.states*9/8),
-		data:           make([]byte, 0, before.data*9/8),
-		versions:       make([]version, 0, before.versions*9/8),
-		chains:         makeChains(before.chained),
-		expiring:       make([]expiringVersion, 0, before.expiring*9/8),
+		data:           reuse(seg.data, before.data),
+		versions:       reuse(seg.versions, before.versions),
+		chains:         seg.chains,
+		expiring:       reuse(seg.expiring, before.expiring),
 		earliestExpiry: Never,
 	}
+	if next.users.Store(1); len(next.chains) == chainsFor(before.chained) {
+		clear(next.chains)
+	} else {
+		next.chains = make([]link, chainsFor(before.chained))
+	}
+	return next
 }
 
-// makeChains makes a table that so many versions leave at least half empty.
-func makeChains(versions int) []link { return make([]link, 2<<bits.Len(uint(versions))) }
+func reuse[T any](old []T, needed int) []T {
+	if needed <= cap(old) && cap(old) <= needed*3/2 {
+		return old[:0]
+	}
+	return make([]T, 0, needed*9/8)
+}
+
+// chainsFor is the size of a hash table that so many versions leave at least half empty.
+func chainsFor(versions int) int { return 2 << bits.Len(uint(versions)) }
 
 func (seg *Segment) chain(hash uint32) *link { return &seg.chains[int(hash)&(len(seg.chains)-1)] }
 
-func (seg *Segment) link(i int) {
-	chain := seg.chain(seg.versions[i].hash)
-	seg.versions[i].older, *chain = *chain, link(i+1)
+// linkFrom enters the versions from a number on into the hash table. In a loop of their own, the cache misses overlap.
+func (seg *Segment) linkFrom(first int) {
+	if 2*seg.chained > len(seg.chains) {
+		seg.chains, first = make([]link, chainsFor(seg.chained)), 0
+	}
+	for i := first; i < len(seg.versions); i++ {
+		if v := &seg.versions[i]; v.older != unchained {
+			chain := seg.chain(v.hash)
+			v.older, *chain = *chain, link(i+1)
+		}
+	}
 }
 
 func (seg *Segment) bytes() int64 {
@@ -119,15 +151,23 @@ func (seg *Segment) Last() AppliedState { return seg.states[len(seg.states)-1] }
 
 // addAll records those effects of the entry whose state was appended last that are in the given partitions.
 func (seg *Segment) addAll(effects []engine.Effect, hashes []uint64, partitions cluster.PartitionSet) {
+	first := len(seg.versions)
 	for i, hash := range hashes {
 		if partitions.Has(cluster.PartitionOfHash(hash)) {
-			seg.add(effects[i], hash)
+			seg.append(&effects[i], hash)
 		}
 	}
+	seg.linkFrom(first)
 }
 
 // add records an effect of the entry whose state was appended last.
 func (seg *Segment) add(e engine.Effect, hash uint64) {
+	seg.append(&e, hash)
+	seg.linkFrom(len(seg.versions) - 1)
+}
+
+// append is add without the hash table.
+func (seg *Segment) append(e *engine.Effect, hash uint64) {
 	v := version{offset: len(seg.data), entry: int32(len(seg.states) - 1), hash: uint32(hash), valueBytes: deleted}
 	seg.data = AppendPath(seg.data, e.Key, hash)
 	v.pathBytes = uint32(len(seg.data) - v.offset)
@@ -145,20 +185,11 @@ func (seg *Segment) add(e engine.Effect, hash uint64) {
 	if v.due != 0 {
 		seg.expiring, seg.earliestExpiry = append(seg.expiring, expiringVersion{v.due, len(seg.versions)}), min(seg.earliestExpiry, v.due)
 	}
+	if v.older = unchained; isChained(seg.path(&v)) {
+		v.older = 0
+		seg.chained++
+	}
 	seg.versions = append(seg.versions, v)
-	if !isChained(seg.path(&v)) {
-		return
-	}
-	if seg.chained++; 2*seg.chained <= len(seg.chains) {
-		seg.link(len(seg.versions) - 1)
-		return
-	}
-	seg.chains = makeChains(seg.chained)
-	for i := range seg.versions {
-		if isChained(seg.path(&seg.versions[i])) {
-			seg.link(i)
-		}
-	}
 }
 
 // part makes a segment of the entries from one index through another.

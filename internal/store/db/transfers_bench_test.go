@@ -62,6 +62,7 @@ func BenchmarkTransfers(b *testing.B) {
 		must(b, err)
 		apply := message.(*wire.Apply)
 		must(b, d.Apply(b.Context(), &apply.Entries[0]))
+		apply.Release()
 	}
 	count := float64(*transferCount)
 	b.ReportMetric(count/time.Since(began).Seconds(), "transfers/s")

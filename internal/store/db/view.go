@@ -24,6 +24,7 @@ type View struct {
 	DB            *DB
 	Partitions    *PartitionState
 	segments      []*Segment   // those that start at or before at, oldest first
+	pinned        []*Segment   // those of the buffer among them, whose memory it keeps from being used again
 	firstBuffered logpos.Index // where the first of them starts, or zero
 	growing       *Segment     // the one of them that needs the buffer's lock, if any
 	disk          *pebble.Iterator
@@ -73,6 +74,10 @@ func (d *DB) capture(at logpos.Index) (*View, error) {
 	}
 	v.unwritten, v.holdFilters = buf.unwritten, holdsOfView{d.holdFilters.Load(), &v.table}
 	v.unwritten.records.Snapshot(&v.table, at)
+	v.pinned = v.segments
+	for _, seg := range v.pinned {
+		seg.users.Add(1)
+	}
 	return v, nil
 }
 
@@ -86,6 +91,7 @@ func (v *View) Close() {
 		snapshot.Close()
 	}
 	v.table.Close()
+	v.DB.buffer.unpin(v.pinned)
 	v.DB.users.RUnlock()
 }
 
@@ -97,7 +103,7 @@ func (v *View) get(path []byte, hash uint64) (Record, error) {
 	return v.stored(path)
 }
 
-// recent looks in the segments alone. What it finds stays valid.
+// recent looks in the segments alone. What it finds stays valid, even after the view is closed.
 func (v *View) recent(path []byte, hash uint64) (r Record, ok bool) {
 	for _, seg := range slices.Backward(v.segments) {
 		if seg == v.growing {
@@ -110,6 +116,9 @@ func (v *View) recent(path []byte, hash uint64) (r Record, ok bool) {
 		if ok {
 			break
 		}
+	}
+	if len(r.Value) < uncopiedBytes { // a larger one does not lie in the segment's own memory
+		r.Value = bytes.Clone(r.Value)
 	}
 	return r, ok
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -112,6 +113,7 @@ func (a *Archive) arrange(records []Record) (order []hashed, until int64, err er
 func (w *appender) fillBlock(records []Record, order []hashed) []hashed {
 	start := len(w.blocks)
 	w.blocks, w.hashes = slices.Grow(w.blocks, blockBytes), w.hashes[:0]
+	prefetchRecords(records, order)
 	for ; len(order) > 0; order = order[1:] {
 		r := records[order[0].number]
 		if len(w.blocks)-start+len(r.Key)+len(r.Value) > maxRecordBytes {
@@ -124,6 +126,19 @@ func (w *appender) fillBlock(records []Record, order []hashed) []hashed {
 	pagefile.Sign(w.open.file.Name, w.open.salt, int64(w.open.blocks()), w.blocks[start:])
 	w.open.end++
 	return order
+}
+
+// prefetchRecords loads about a block's records, which lie all over a segment of the buffer. In a loop of their own, the misses overlap.
+func prefetchRecords(records []Record, order []hashed) {
+	const perBlock = 64
+	var sum byte
+	for _, next := range order[:min(len(order), perBlock)] {
+		r := &records[next.number]
+		if sum += r.Key[0]; len(r.Value) > 0 {
+			sum += r.Value[len(r.Value)-1]
+		}
+	}
+	runtime.KeepAlive(sum)
 }
 
 // roll starts a new generation, if there is none open or that one has had its share.

@@ -5,12 +5,12 @@ import (
 	"runtime/debug"
 )
 
-// Budget divides a store's memory. Only the buffer is on Go's heap, beside
+// Budget divides a store's memory. Only the buffer and the write-back table are on Go's heap, beside
 // messages under way and garbage. Pebble takes its memtables out of its cache.
 type Budget struct {
 	Records  int64 // the cache of small records
 	Cache    int64 // Pebble's
-	Memtable int64
+	Memtable int64 // the size of one, and the limit of the write-back table
 	IDs      int64 // the index of settled ids, and the filters of open holds
 	heap     int64
 	Buffer   int64
@@ -36,12 +36,13 @@ func DivideMemory(memoryBytes int64) Budget {
 	heap := max(memoryBytes/4, minHeapBytes)
 	caches := max(memoryBytes-heap-programBytes-memoryBytes/32, min(memoryBytes*3/4, leastCachesBytes))
 	twelfth := caches / 12
+	memtable := min(twelfth, 128<<20)
 	return Budget{
 		Records:  5 * twelfth,
-		Cache:    max(4*twelfth, leastPebbleBytes),
-		Memtable: min(twelfth, 128<<20),
-		IDs:      3 * twelfth,
-		heap:     heap,
+		Cache:    max(4*twelfth-memtable, leastPebbleBytes),
+		Memtable: memtable,
+		IDs:      3*twelfth - memtable,
+		heap:     heap + 2*memtable, // for the write-back table, and the batch that is made of it
 		Buffer:   memoryBytes / 8,
 	}
 }

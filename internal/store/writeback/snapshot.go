@@ -60,6 +60,12 @@ func (list *snapshotList) publish(ended generation) {
 	list.ended = ended
 }
 
+func (list *snapshotList) isEmpty() bool {
+	list.mu.Lock()
+	defer list.mu.Unlock()
+	return list.newest == nil
+}
+
 // newestBefore returns the newest generation that a reader of a lower index has, or zero.
 func (list *snapshotList) newestBefore(index logpos.Index) generation {
 	list.mu.Lock()

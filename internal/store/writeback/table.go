@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"iter"
 	"math"
-	"math/bits"
 	"runtime"
 	"slices"
 	"sync"
@@ -35,6 +34,7 @@ type Table struct {
 	protected generation
 
 	snapshots snapshotList
+	previous  *Table // see Successor
 }
 
 type generation uint16
@@ -51,11 +51,10 @@ const (
 type shard struct {
 	// slots is a hash table with linear probing. A slot that is in use has a record's hash in its upper half, and one more
 	// than its offset in the lower. A key has several slots while snapshots need its older records.
-	slots     []uint64
-	usedSlots int
-	data      []byte // the records, one after another
-
-	expectedBytes, expectedSlots int // what the shard came to in the previous table
+	slots      []uint64
+	usedSlots  int
+	spareSlots []uint64 // from the previous table, until the first write
+	data       []byte   // the records, one after another
 }
 
 // record is a header, a key and a value, padded to a multiple of four bytes. The padding
@@ -102,13 +101,26 @@ func (r record) setReplaced(g generation) { binary.LittleEndian.PutUint16(r[2:],
 // New returns an empty table.
 func New(shards int) *Table { return &Table{shards: make([]shard, shards)} }
 
-// Successor returns an empty table that expects as much in each shard as this one has. That saves growing them again.
+// Successor returns an empty table. When its first generation begins, it takes over the memory of this one, unless a
+// snapshot is still open. By then nothing else may use this table. Fresh memory would cost a page fault for every 4 KiB.
 func (t *Table) Successor() *Table {
 	next := New(len(t.shards))
-	for i := range t.shards {
-		next.shards[i].expectedBytes, next.shards[i].expectedSlots = len(t.shards[i].data), t.shards[i].usedSlots
-	}
+	next.previous = t
 	return next
+}
+
+// inherit leaves the shards that were mostly empty to the collector, so that the memory follows the load.
+func (t *Table) inherit(previous *Table) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for i, old := range previous.shards {
+		if 2*len(old.data) > cap(old.data) {
+			t.shards[i].data = old.data[:0]
+		}
+		if 4*old.usedSlots > len(old.slots) {
+			t.shards[i].spareSlots = old.slots
+		}
+	}
 }
 
 // Bytes is the memory that the records and their slots take.
@@ -125,6 +137,10 @@ func (t *Table) Begin(through logpos.Index) {
 	if t.IsExhausted() {
 		panic("writeback: the table has run out of generations")
 	}
+	if t.previous != nil && t.previous.snapshots.isEmpty() {
+		t.inherit(t.previous)
+	}
+	t.previous = nil
 	t.writing++
 	t.protected = t.snapshots.newestBefore(through)
 }
@@ -242,18 +258,18 @@ func (s *shard) freeSlot(hash uint32) *uint64 {
 
 // growSlots doubles the slots, or makes the first ones. It returns how many bytes it has added.
 func (s *shard) growSlots() int64 {
-	old, size := s.slots, 2*len(s.slots)
-	if old == nil {
-		size = max(minSlots, 1<<bits.Len(uint(s.expectedSlots*4/3)))
-		s.data = make([]byte, 0, s.expectedBytes*9/8)
+	old := s.slots
+	if s.slots, s.spareSlots = s.spareSlots, nil; s.slots != nil {
+		clear(s.slots)
+	} else {
+		s.slots = make([]uint64, max(minSlots, 2*len(old)))
 	}
-	s.slots = make([]uint64, size)
 	for _, slot := range old {
 		if slot != 0 {
 			*s.freeSlot(uint32(slot >> 32)) = slot
 		}
 	}
-	return 8 * int64(size-len(old))
+	return 8 * int64(len(s.slots)-len(old))
 }
 
 // Current returns the key of a record, and its value if that is still the key's newest. Otherwise the value is nil.

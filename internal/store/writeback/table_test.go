@@ -63,7 +63,8 @@ func sameValue(a, b []byte) bool { return bytes.Equal(a, b) && (a == nil) == (b 
 
 func TestATableAndItsSnapshotsAgreeWithMaps(t *testing.T) {
 	random, table := rand.New(rand.NewPCG(1, 2)), New(testShards)
-	for range 3 {
+	var late *reader // of the table before
+	for round := range 4 {
 		want := map[string][]byte{}
 		var readers []*reader
 		for index := logpos.Index(1); index <= 60; index++ {
@@ -106,6 +107,16 @@ func TestATableAndItsSnapshotsAgreeWithMaps(t *testing.T) {
 		}
 		if !slices.Equal(keys, slices.Sorted(maps.Keys(want))) || table.Count() != len(want) {
 			t.Fatalf("%d keys would be written back, want %d in order", len(keys), len(want))
+		}
+		for _, r := range readers {
+			r.Close()
+		}
+		if late != nil {
+			late.check(t, random)
+		}
+		if late = nil; round == 1 {
+			late = &reader{want: want}
+			table.Snapshot(&late.Snapshot, 60)
 		}
 		table = table.Successor()
 	}
