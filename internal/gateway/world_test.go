@@ -45,6 +45,7 @@ type world struct {
 	term      logpos.Term
 	refusal   string
 	callers   wire.Callers  // at other gateways
+	debt      uint8         // of the stores
 	idle      time.Duration // since the last entry
 	executor  *engine.Executor
 	parker    *parker // nil unless the leader parks commands
@@ -216,7 +217,7 @@ func (w *world) serve(self cluster.Process, message wire.Message) {
 		if hello.Echo != 0 {
 			lane = transport.Bulk.Or(hello.Heavy)
 		}
-		w.send(self, lane, &wire.Standing{Term: w.term, Leading: self == w.leader, Refusal: w.refusal, Echo: hello.Echo, Holds: w.holds(hello), Callers: w.callers})
+		w.send(self, lane, &wire.Standing{Term: w.term, Leading: self == w.leader, Refusal: w.refusal, Echo: hello.Echo, Holds: w.holds(hello), Callers: w.callers, CompactionDebt: w.debt})
 	}
 	if m, ok := message.(*wire.Confirm); ok {
 		a := voting.Attestation{Round: m.Round, From: voting.ID(w.layout.HostOf(self.Place())), Term: w.term}

@@ -84,3 +84,20 @@ func TestWithAnyNumberOfShardsTheFeedCanBeFollowedAtThePeakAndCaughtUpWith(t *te
 		}
 	}
 }
+
+func TestCompactionDebtLowersTheRateStepByStepAndNeverToZero(t *testing.T) {
+	b := NewBudget[Claimant](&new(DefaultRates.Share(1))[WritesInDebt])
+	for _, c := range []struct {
+		debt uint8
+		want float64
+	}{{3, 32 << 20}, {12, 4 << 20}, {255, 128 << 10}, {6, 16 << 20}} {
+		b.SetDebt(c.debt)
+		for range 3 * time.Second / AdjustEvery {
+			b.limited = true
+			b.Adjust(0, NoNeighbours)
+		}
+		if b.rate != c.want {
+			t.Errorf("with a debt of %d the rate is %.0f, want %.0f", c.debt, b.rate, c.want)
+		}
+	}
+}

@@ -301,6 +301,7 @@ func (p *expiryScan) searchIndex(q queue, from []byte, upTo int) (next []byte) {
 	d := p.replica
 	d.expiry.mu.Lock()
 	defer d.expiry.mu.Unlock()
+	defer d.cacheUsers.enter().Add(-1)
 	var v *View // it is taken after the entries, or it might lack their records and take them for stale
 	err := ErrClosing
 	if d.WhileOpen(func() { err = d.Check(d.indexDue(q, p.Until)) }); err == nil {
@@ -365,7 +366,7 @@ func (p *expiryScan) searchSlice(v *View, q queue, s span, upTo int) (firstLeft,
 			}
 		} else if entries < len(ahead) {
 			current = ahead[entries]
-		} else if current, err = v.get(path, hash); err != nil {
+		} else if current, err = v.getForExpiry(path, hash); err != nil {
 			return nil, nil, err
 		}
 		entries, size = entries+1, size+len(current.Value)
@@ -395,6 +396,17 @@ func (p *expiryScan) searchSlice(v *View, q queue, s span, upTo int) (firstLeft,
 
 // isDueAt reports whether an entry of the index with this time belongs to the record.
 func (r Record) isDueAt(due engine.Time) bool { return r.Due != 0 && max(r.Due, 0) == due }
+
+// getForExpiry is get, but leaves out a large value whose head is in the cache. Every store checks each key that
+// comes due, and would otherwise read gigabytes from its disk when many large ones expire together.
+func (v *View) getForExpiry(path []byte, hash uint64) (Record, error) {
+	if key := KeyOfPath(path); isClientKey(key) && v.Has(partitionOfPath(path)) {
+		if head, ok := v.cached(new([]byte), key, hash); ok && engine.Omitted(key, head) > 0 {
+			return Record{Value: head, Due: engine.DueOf(key, head)}, nil
+		}
+	}
+	return v.get(path, hash)
+}
 
 // inMemory looks in the segments and in the write-back table.
 func (v *View) inMemory(path []byte, hash uint64) (Record, bool) {

@@ -1,0 +1,30 @@
+package lognode
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/format"
+	"holdout/internal/wire"
+)
+
+func TestOnlyTheDebtOfServingStoresAtVotingSitesSlowsTheCluster(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := cluster.Loopback([]string{"ash", "chi", "dal"}, nil, 2, 7000)
+		c.Format = format.Third
+		s, voters := newStores(cluster.NewLive(c), "ash", racingClock{time.Now(), 1}), c.Voting().Sites.Without(c.HostOf("dal"))
+		s.observe("ash/store-0", wire.Report{Serving: true, CompactionDebt: 2})
+		s.observe("chi/store-0", wire.Report{Serving: true, CompactionDebt: 5})
+		s.observe("chi/store-1", wire.Report{CompactionDebt: 7})
+		s.observe("dal/store-0", wire.Report{Serving: true, CompactionDebt: 9})
+		if debt := s.compactionDebt(voters); debt != 5 {
+			t.Errorf("the debt is %d, want 5", debt)
+		}
+		time.Sleep(time.Minute)
+		if debt := s.compactionDebt(voters); debt != 0 {
+			t.Errorf("silent stores leave a debt of %d", debt)
+		}
+	})
+}
