@@ -21,6 +21,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"holdout/internal/auth/certs"
@@ -138,22 +139,24 @@ func (c *client) alone(each *benchCase, bytes int) time.Duration {
 
 // pipelined is how often a second the case is answered.
 func (c *client) pipelined(each *benchCase, bytes int) float64 {
-	perPiece, began, answered := max(pieceBytes/bytes, 1), time.Now(), 0
-	sent := make(chan struct{}, max(piecesUnderWay*pieceBytes/max(bytes, pieceBytes), 1))
+	perPiece, began := max(pieceBytes/bytes, 1), time.Now()
+	var answered atomic.Int64
+	sent := make(chan int, max(piecesUnderWay*pieceBytes/max(bytes, pieceBytes), 1))
 	go func() {
 		defer close(sent)
 		for piece := []byte(nil); time.Since(began) < *length; piece = piece[:0] {
-			for range perPiece {
+			count := min(perPiece, int(answered.Load())+1) // or a slow command would pass its deadline in the pipeline
+			for range count {
 				piece = each.appendNext(piece)
 			}
-			sent <- struct{}{}
+			sent <- count
 			_, err := c.socket.Write(piece)
 			check(err)
 		}
 	}()
-	for range sent {
-		check(c.skip(perPiece * len(each.commands)))
-		answered += perPiece
+	for count := range sent {
+		check(c.skip(count * len(each.commands)))
+		answered.Add(int64(count))
 	}
-	return float64(answered) / time.Since(began).Seconds()
+	return float64(answered.Load()) / time.Since(began).Seconds()
 }
