@@ -46,7 +46,6 @@ type rangeReader struct {
 	last    posting.Cursor // of those
 	head    posting.Cursor // the feed's last cursor, as the latest page showed it
 	refusal *engine.Reply
-	fields  posting.Fields
 }
 
 // Query is for the next page.
@@ -179,7 +178,7 @@ func (r *rangeReader) add(p *posting.Posting) (full bool, err error) {
 	if beyondEnd > 0 {
 		return true, nil
 	}
-	longer := appendPosting(r.text, p, &r.fields)
+	longer := appendPosting(r.text, p)
 	if len(longer) > maxReplyBytes {
 		return true, nil
 	}
@@ -206,17 +205,6 @@ func (r *rangeReader) checkOrder(p *posting.Posting) error {
 		return fmt.Errorf("a store has sent posting %v right after %v", p.Cursor, r.last)
 	}
 	return nil
-}
-
-// appendPosting spells a posting as Redis does an entry of a stream, which is the same in both versions of the protocol.
-func appendPosting(b []byte, p *posting.Posting, fields *posting.Fields) []byte {
-	var cursor [41]byte
-	pairs := fields.Of(p)
-	b = resp.AppendArray(resp.AppendBulk(resp.AppendArray(b, 2), p.Cursor.Append(cursor[:0])), 2*len(pairs))
-	for i := range pairs {
-		b = resp.AppendBulk(resp.AppendBulk(b, pairs[i].Name), pairs[i].Value)
-	}
-	return b
 }
 
 // empty reports a complete reply that has neither a posting nor an error.
