@@ -228,7 +228,7 @@ func (r *Reader) Seek(time uint64, partitions cluster.PartitionSet) (number uint
 func (r *Reader) seekIn(s *segment, wanted, visit func(stored.Block) bool) error {
 	marks, err := s.marks()
 	numberAt := func(i int) uint64 { return s.first + uint64(marks[i].number) }
-	after := sort.Search(len(marks), func(i int) (found bool) {
+	after := searchAhead(len(marks), func(i int) { s.announce(numberAt(i)) }, func(i int) (found bool) {
 		if err == nil {
 			_, err = s.blocks(numberAt(i), numberAt(i)+1, &r.buffer, func(b stored.Block) bool { found = wanted(b); return true })
 		}
@@ -243,4 +243,25 @@ func (r *Reader) seekIn(s *segment, wanted, visit func(stored.Block) bool) error
 	}
 	_, err = s.blocks(numberAt(max(after-1, 0)), end, &r.buffer, visit)
 	return err
+}
+
+// searchAhead is sort.Search for a condition that reads the disk. It announces all places that its next three probes
+// may need, so that the disk reads them side by side. A cold search of a whole stripe then waits five times, and not thirteen.
+func searchAhead(n int, announce func(int), found func(int) bool) int {
+	const ways = 8
+	low, high := 0, n // the result lies from one through the other
+	for low < high {
+		step := (high-low)/ways + 1
+		places := (high - low) / step
+		place := func(i int) int { return low + (i+1)*step - 1 }
+		for i := range places {
+			announce(place(i))
+		}
+		first := sort.Search(places, func(i int) bool { return found(place(i)) })
+		if first < places {
+			high = place(first)
+		}
+		low += first * step
+	}
+	return low
 }
