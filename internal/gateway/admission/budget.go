@@ -47,6 +47,7 @@ type Budget[C Claimant] struct {
 	debt        uint8   // see SetDebt
 	tokens      float64
 	filled      time.Duration // when tokens were last added
+	usedAt      time.Duration // when it last granted a claim, or had one waiting
 	lines       []*line[C]
 	lineOf      map[Host]*line[C]
 	claims      int // in all lines
@@ -103,8 +104,8 @@ func (b *Budget[C]) ForgetLimit() { b.harmful = 0 }
 // may then be granted more than it asked for. It is alone if its connection has no other command waiting.
 func (b *Budget[C]) Take(c C, host Host, bytes int, alone bool, now time.Duration) bool {
 	if b.spent += float64(bytes); b.claims == 0 {
-		if b.fill(now); b.tokens >= float64(bytes) && c.TakeTurn() {
-			b.tokens -= float64(bytes)
+		if b.fill(now); (b.tokens >= float64(bytes) || b.restedFor(bytes, now)) && c.TakeTurn() {
+			b.tokens, b.usedAt = max(b.tokens-float64(bytes), 0), now
 			return true
 		}
 	}
@@ -119,6 +120,13 @@ func (b *Budget[C]) Take(c C, host Host, bytes int, alone bool, now time.Duratio
 	b.claims++
 	b.limited = true
 	return false
+}
+
+// restedFor reports that the budget has been unused for as long as it takes to save up so many bytes. One claim may then
+// go at once, even if it is over the burst. It leaves no sooner than if it had come right behind the last and had waited,
+// so the cluster sees nothing that it could not see anyway. But a client that seldom sends a large command waits for nothing.
+func (b *Budget[C]) restedFor(bytes int, now time.Duration) bool {
+	return b.countsRest && b.rate*(now-b.usedAt).Seconds() >= float64(bytes)
 }
 
 // Refund takes back what was paid and not used.
@@ -147,6 +155,7 @@ func (b *Budget[C]) Serve(now time.Duration) {
 	if b.claims == 0 {
 		return
 	}
+	b.usedAt = now
 	for b.fill(now); b.claims > 0 && b.tokens >= 1; {
 		part := b.tokens / float64(len(b.lines))
 		b.tokens = 0

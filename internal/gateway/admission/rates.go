@@ -11,6 +11,7 @@ type Rates struct {
 	pipelinesOnly float64
 	Burst         float64       // what it saves up while nobody waits
 	tolerance     time.Duration // the delay of light work at which it slows down
+	countsRest    bool          // see Budget.restedFor
 }
 
 func (r *Rates) Ordinary() bool { return r.pipelinesOnly > 0 }
@@ -32,9 +33,9 @@ const (
 // Large ones may be slowed to what gets the largest through within the deadline, and thin links can carry.
 var DefaultRates = AllRates{
 	OrdinaryWrites: {Least: 24 << 20, ample: 24 << 20, Most: 256 << 20, Burst: 2 << 20, tolerance: 20 * time.Millisecond},
-	LargeWrites:    {Least: 4 << 20, Usual: 8 << 20, ample: 8 << 20, Most: 64 << 20, Burst: 256 << 10, tolerance: 10 * time.Millisecond},
+	LargeWrites:    {Least: 4 << 20, Usual: 8 << 20, ample: 8 << 20, Most: 64 << 20, Burst: 256 << 10, tolerance: 10 * time.Millisecond, countsRest: true},
 	OrdinaryReads:  {Least: 64 << 20, ample: 64 << 20, Most: 1 << 30, Burst: 2 << 20, tolerance: 20 * time.Millisecond},
-	LargeReads:     {Least: 8 << 20, Usual: 32 << 20, ample: 32 << 20, Most: 256 << 20, Burst: 256 << 10, tolerance: 10 * time.Millisecond},
+	LargeReads:     {Least: 8 << 20, Usual: 32 << 20, ample: 32 << 20, Most: 256 << 20, Burst: 256 << 10, tolerance: 10 * time.Millisecond, countsRest: true},
 	// A byte of this takes up to 25 ns, so at most it has about one of a shard's four cores.
 	OwnWork: {Least: 8 << 20, Usual: 16 << 20, ample: 16 << 20, Most: 32 << 20, Burst: 256 << 10, tolerance: 10 * time.Millisecond},
 	// However light work is delayed, readers can follow the feed at the peak. Otherwise one can read a million postings a second.
