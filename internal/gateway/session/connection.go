@@ -17,6 +17,8 @@ const (
 	// A connection pays for the gateway's own work a slice at a time. The first is small, since thousands of new
 	// connections may each take one at once. They double, so that a large command need not wait for many turns.
 	firstSliceBytes, largestSliceBytes = 4 << 10, 128 << 10
+	// A long argument is only copied, which is quicker than parsing short ones by more than copiedPerCharged times.
+	copiedPerCharged = 8
 	// idleBytes a second of that work are free, which is enough for health checks.
 	idleBytes = 1 << 10
 	// The cost of opening a connection includes its first slice.
@@ -174,7 +176,11 @@ func (c *connection) Read(p []byte) (int, error) {
 		err = nil // TLS has looked ahead, for the end of the connection
 	}
 	now := c.clock.Monotonic()
-	if c.unparsed += n; c.unpaid > 0 && !c.pipeline.Outsized() {
+	work := n
+	if c.commands.InLongArgument() {
+		work = min(n, n/copiedPerCharged+engine.CommandCost)
+	}
+	if c.unparsed += work; c.unpaid > 0 && !c.pipeline.Outsized() {
 		c.unpaid = max(c.unpaid-int(idleBytes*(now-c.readAt).Seconds()), 0)
 	}
 	c.found = c.found || c.service.Pauses.Found()
