@@ -230,8 +230,8 @@ func (sh *shard) adjustBudgets() {
 	sh.takeCensus()
 	for kind := range sh.budgets {
 		delay := max(writes.Mean, reads.Mean)
-		if sh.census.neighbours < admission.ManyUnpipelined && sh.budgets[kind].Ordinary() {
-			// Pipelines are the whole load here. Slowing them for every pause would leave the rate at its least.
+		if sh.census.neighbours < admission.ManyUnpipelined && (sh.budgets[kind].Ordinary() || kind == admission.FeedFetches || kind == admission.FeedReplies) {
+			// Pipelines and readers of the feed are the whole load here. Slowing them for every pause would leave the rate at its least.
 			delay = max(writes.Standing, reads.Standing)
 		}
 		sh.budgets[kind].Adjust(delay, sh.census.neighbours)
