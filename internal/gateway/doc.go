@@ -12,6 +12,7 @@
 //
 //	server.go, listener.go     starting, stopping, and letting in new connections
 //	shards.go, shard.go        the state machines among which connections are divided, each under one mutex
+//	rounds.go                  when the shards read their connections, and send
 //	pipeline.go, request.go    one connection's requests, and the choice of a path for each
 //	intake.go, reader.go       the pipeline as its session sees it
 //	handover.go                the pipeline as the paths see it

@@ -13,6 +13,7 @@
 //	handle.go      where each message goes
 //	reign.go       one term of leadership, which drives the sequencer
 //	voter.go       the voting core behind its lock
+//	bulk.go        sending its entries to the other sites
 //	disk.go        the core's writes, which share syncs
 //	feed.go        what one store is sent next; feeder.go runs one for each
 //	decoded.go     the latest entries, decoded once for all feeds; entry.go reads their headers
