@@ -63,6 +63,9 @@ func UseKernelTimer() {
 	}
 }
 
+// monitorEvery is about the longest that one busy goroutine can hold up the timers and the messages of a process that ticks more often than that.
+const monitorEvery = 30 * time.Millisecond
+
 // startSchedule returns nil if the system gives no alarm.
 func startSchedule() *schedule {
 	alarm, began := new(Alarm), time.Now()
@@ -78,7 +81,11 @@ func startSchedule() *schedule {
 		}
 	}
 	go func() {
+		// While the thread that the poller woke is busy, no other polls, so the alarm goes unheard until Go's
+		// monitor steps in. The monitor sleeps until the next of Go's own timers, so one must always be near.
+		monitor := time.AfterFunc(monitorEvery, func() {})
 		for alarm.wait() {
+			monitor.Reset(monitorEvery)
 			s.fire()
 		}
 		panic(broken)

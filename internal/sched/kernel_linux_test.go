@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -26,6 +27,35 @@ func TestTimersOnTheKernelsTimerAllFireAndNoneEarly(t *testing.T) {
 		})
 	}
 	all.Wait()
+}
+
+// The thread that the network poller wakes runs its goroutine itself, and meanwhile no other thread polls.
+func TestATickerGoesOnBesideAGoroutineThatThePollerWokeAndThatNeverBlocks(t *testing.T) {
+	const period = 20 * time.Millisecond
+	ticker, ended := startSchedule().newTicker(period), make(chan struct{})
+	defer ticker.Stop()
+	defer close(ended)
+	var ticks atomic.Int64
+	go func() {
+		for {
+			select {
+			case <-ticker.C:
+				ticks.Add(1)
+			case <-ended:
+				return
+			}
+		}
+	}()
+	var message Alarm // wakes this goroutine as a frame would
+	defer message.Close()
+	for range 3 {
+		message.Sleep(period * 5 / 2)
+		for before, began := ticks.Load(), time.Now(); ticks.Load() == before; {
+			if time.Since(began) > 30*time.Second {
+				t.Fatal("the ticker has stopped")
+			}
+		}
+	}
 }
 
 func TestWriteAndSyncTellsAFailedWriteFromAFailedSync(t *testing.T) {
