@@ -89,6 +89,7 @@ Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage
 | [gateway-cores](gateway-cores.md) | a gateway on all its cores: why the mutex was not slow but its queue was, and what shards cost the leader |
 | [rounds](rounds.md) | an event loop against a goroutine for each connection: little CPU saved, but the collector no longer stalls the clients |
 | [cpu](cpu.md) | compactions that nobody asked for, a second core for the executor, and each trick measured alone |
+| [wake-ups](wake-ups.md) | what messages and timers cost in threads woken, gaps that follow the round trip, and why one thread a process lost |
 | [short-timers](short-timers.md) | a promise of 200 ms that grows with the delays, and what it costs in false alarms |
 | [floods-and-copies](floods-and-copies.md) | why the demand is what was served, so that no flood costs a copy; and a leader that shrank onto its thin links |
 | [measuring-links](measuring-links.md) | finding what a link carries without loading it, and admitting no more than that |

@@ -119,3 +119,25 @@ the 250 ms for which a gateway waits before it asks again. A second trace showed
 
 We looked at the handover again too. The old leader could tell its successor at once, and go on counting acknowledgements without a lease. That would save 22 to 62 ms, and still miss 200 ms between the coasts.
 But the term after a resignation is the one that needs no tickets, and the model's argument for that starts from a leader that has resigned. We left it: a planned pause of a quarter of a second is not worth a new case in that argument.
+
+## Why reads came late: the cause
+
+The timer was only the trigger. A read leaves at once and its confirmation round a little later, and a leader can die between the two. The gateway then has the stores' answer, and will never have the confirmation.
+After 250 ms it took that for the case in which it reaches the leader but no quorum, and moved every outstanding read of that connection into the write stream. At the peak those were 46,000 reads, behind the backlog of writes.
+That strikes only a gateway whose read fell into that gap, which is why one entry point was late at a time.
+
+We found this with the real servers at the peak in virtual time, at three sites and with seven seeds, on the code of release 1.1.0:
+
+| | the worst read, ms |
+|---|---|
+| at the 10 entry points that moved their reads | 592 to 728 |
+| at the 11 that did not | 403 to 499 |
+| with the timer stopped during a takeover, as proposed above; three seeds | 612 to 708 |
+| **moving reads only if the leader has spoken since the stores answered** (kept), at all 21 | 396 to 499 |
+
+Commit ef9e3ae4 has that fix. It also starts a read's timer again when the takeover ends, since at two sites every waiting read was sent twice. `internal/gateway/upstream/failover_test.go` tests both.
+
+## A warm leader
+
+A site whose stores were filling their caches already counted as cold, and the lead did not move to it merely for a shorter wait. Since 47a64287, so does a site whose log is loading its memory.
+The election after a death still ignores that. Usually only the sites with the longest log can win it, and passing over a cold one would delay every payment, where a cold leader only has to fetch.
