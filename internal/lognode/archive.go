@@ -2,6 +2,8 @@ package lognode
 
 import (
 	"context"
+	"net/http"
+	"time"
 
 	"holdout/internal/api/logapi"
 	"holdout/internal/lognode/archiver"
@@ -28,8 +30,23 @@ func (s *Server) runArchiver(ctx context.Context) error {
 		},
 	})
 	s.archiver.Store(a)
-	a.Run(ctx)
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		a.Run(ctx)
+	}()
+	<-ctx.Done()
+	select {
+	case <-ended:
+	case <-time.After(time.Second): // a shared directory that hangs must not keep the log from stopping, or from beginning a new era
+	}
 	return nil
+}
+
+func (s *Server) handleBackups(mux *http.ServeMux) {
+	logapi.MarkOf.Handle(mux, func(_ context.Context, term logpos.Term) (logpos.Mark, error) {
+		return s.log.Marked(logpos.Position{Term: term}).Mark, nil
+	})
 }
 
 func (s *Server) backupStatus() logapi.Backup {

@@ -107,4 +107,5 @@ func (s *Server) Operations(mux *http.ServeMux) {
 	ChangeLayout.Handle(mux, s.changeLayout)
 	s.handleRecovery(mux)
 	ResumeExpiry.Handle(mux, s.resumeExpiry)
+	s.handleBackups(mux)
 }

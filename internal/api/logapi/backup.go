@@ -1,6 +1,15 @@
 package logapi
 
-import "time"
+import (
+	"time"
+
+	"holdout/internal/logpos"
+	"holdout/internal/net/adminrpc"
+)
+
+// MarkOf returns the mark that a term has in the log, or zero if the log knows of no entry of that term.
+// It shows whether an earlier snapshot is of this log's history.
+const MarkOf adminrpc.Operation[logpos.Term, logpos.Mark] = "mark-of"
 
 // Backup is what one log knows of the backup repository. It is zero if the log's cluster file names none.
 type Backup struct {

@@ -32,6 +32,7 @@ func TestABadBatchIsUndoneAsTheRunbookSays(t *testing.T) {
 	expect(t, client, "OPEN alice 100", 1)
 	expect(t, client, "OPEN bob 0", 1)
 	mustRun(t, "backup", "--dir", old.Dir)
+	firstObjects, _ := filepath.Glob(filepath.Join(location, "data/*/*"))
 	pay("HOLD order alice bob 5", "95")
 	mustRun(t, "backup", location, "--dir", old.Dir)
 	pay("TRANSFER early alice bob 10", "85")
@@ -50,6 +51,9 @@ func TestABadBatchIsUndoneAsTheRunbookSays(t *testing.T) {
 	old.Stop(syscall.SIGTERM)
 	if pruned := mustRun(t, "backup", "prune", location, "--keep", "0s"); !strings.Contains(pruned, "Deleted 1 snapshot") {
 		t.Errorf("the prune says: %s", pruned)
+	}
+	if kept, _ := filepath.Glob(filepath.Join(location, "data/*/*")); !slices.Contains(kept, firstObjects[0]) {
+		t.Errorf("the second snapshot did not build on %s", firstObjects[0])
 	}
 	expectRefusal(t, "--identity", "backup", "verify", location)
 	mustRun(t, "backup", "verify", location, "--quick")

@@ -137,6 +137,11 @@ func (a *Archiver) turn(ctx context.Context) (more bool, err error) {
 		return false, nil
 	}
 	run, err := a.read(after, released.Index)
+	if !fresh && len(run.Entries) > 0 && run.After.Mark != a.survey.head.Mark {
+		// The archive is of another history, as after the cluster was formatted again. Leaving out an entry makes that a gap.
+		run, err = a.read(after+1, released.Index)
+		fresh = true
+	}
 	if err != nil || len(run.Entries) == 0 {
 		return false, err
 	}

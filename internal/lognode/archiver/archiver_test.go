@@ -261,6 +261,19 @@ func TestAGapIsReportedUntilTheNextSnapshot(t *testing.T) {
 			}
 			r.cutOffAll(false)
 		},
+		"the cluster was formatted again": func(r *rig) {
+			r.cutOffAll(true)
+			r.pass(time.Second)
+			defer r.cutOffAll(false)
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			again := backuptest.NewHistory()
+			for again.Elect(2); len(again.Entries) < len(r.history.Entries); {
+				again.Run(time.Now())
+			}
+			again.Cluster = r.history.Cluster
+			r.history = again
+		},
 		"a forced recovery": func(r *rig) {
 			r.mu.Lock()
 			defer r.mu.Unlock()

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -13,10 +14,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"holdout/internal/api/logapi"
 	"holdout/internal/api/storeapi"
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/logpos"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/storage/backupfile"
 	"holdout/internal/storage/backuprepo"
@@ -75,6 +78,9 @@ func Snapshot(ctx context.Context, client *adminrpc.Client, repository *backupre
 }
 
 func (s *snapshotting) run(ctx context.Context) (*backuprepo.Manifest, error) {
+	if err := s.draft.CheckBases(func(at logpos.Position) (bool, error) { return s.inHistory(ctx, at) }); err != nil {
+		return nil, err
+	}
 	var advanced time.Time // when a pass last ended that had saved something
 	for passes := 0; ; {
 		from, err := pinSource(ctx, s.client, s.Options)
@@ -97,6 +103,26 @@ func (s *snapshotting) run(ctx context.Context) (*backuprepo.Manifest, error) {
 	}
 }
 
+// inHistory asks the leader whether its log has passed through the position of an earlier snapshot. The cluster's
+// id does not prove that, because a cluster keeps its id when it is formatted or restored again from the same file.
+func (s *snapshotting) inHistory(ctx context.Context, at logpos.Position) (bool, error) {
+	leader, err := confirmedLeader(ctx, s.client)
+	if err != nil {
+		return false, err
+	}
+	if cmp.Or(cmp.Compare(at.Term.Era(), leader.released.Term.Era()), cmp.Compare(at.Index, leader.released.Index)) > 0 {
+		return false, fmt.Errorf("%s has a backup of position %d, which this cluster has not reached. If the cluster was formatted or restored again, "+
+			"it needs a new location for its backups", s.repository, at.Index)
+	}
+	ctx, cancel := context.WithTimeout(ctx, pinTimeout)
+	defer cancel()
+	mark, err := logapi.MarkOf.Call(ctx, s.client, cluster.LogAt(leader.site), at.Term)
+	if errors.Is(err, adminrpc.ErrUnknownOperation) { // release 1.1.0 tells only the mark of its present term
+		return at.Term == leader.released.Term && at.Mark == leader.released.Mark, nil
+	}
+	return mark == at.Mark, err
+}
+
 func hopeless(err error) bool {
 	_, ourDisk := errors.AsType[*fs.PathError](err)
 	return ourDisk || errors.Is(err, errMisconfigured) || errors.Is(err, backuprepo.ErrOtherRecipients) ||
@@ -110,7 +136,7 @@ func (s *snapshotting) pass(ctx context.Context, from *source) error {
 	for name, share := range from.shares {
 		stores.Go(func() error {
 			defer from.unpin(ctx, name)
-			// Twice as many requests as readers keep the store reading while the last objects of a partition are on their way.
+			// Twice as many requests as readers keep the store reading while this process records a finished partition.
 			partitions, ctx := errgroup.WithContext(ctx)
 			partitions.SetLimit(max(1, 2*s.readers))
 			for p := range share.All() {

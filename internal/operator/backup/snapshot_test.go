@@ -3,10 +3,12 @@ package backup
 import (
 	"errors"
 	"io"
+	"strings"
 	"testing"
 
 	"holdout/internal/cluster"
 	"holdout/internal/lab/backuptest"
+	"holdout/internal/logpos"
 	"holdout/internal/storage/backuprepo"
 )
 
@@ -32,5 +34,22 @@ func TestASnapshotGoesOnAtAnotherSiteAfterAStoreHasRestarted(t *testing.T) {
 	defer f.mu.Unlock()
 	if err != nil || !f.read["dal"] || !f.read["chi"] || f.read["ash"] {
 		t.Errorf("it read %v, and gave %v", f.read, err)
+	}
+}
+
+func TestASnapshotBuildsOnlyOnItsOwnHistory(t *testing.T) {
+	f := pretend(t, func(cluster.Process, string) error { return nil })
+	r, err := backuprepo.Create(t.Context(), backuptest.NewBucket(), f.client.Cluster, cluster.Backup{URL: "/memory", Unencrypted: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := &snapshotting{client: f.client, repository: r}
+	for at, want := range map[logpos.Position]bool{{Term: 2, Index: 9, Mark: 102}: true, {Term: 2, Index: 9, Mark: 7}: false} {
+		if got, err := s.inHistory(t.Context(), at); got != want || err != nil {
+			t.Errorf("the mark %d gives %v, %v", at.Mark, got, err)
+		}
+	}
+	if _, err := s.inHistory(t.Context(), logpos.Position{Term: 2, Index: released + 1, Mark: 102}); err == nil || !strings.Contains(err.Error(), "new location") {
+		t.Errorf("a backup from beyond the end of the log gives %v", err)
 	}
 }

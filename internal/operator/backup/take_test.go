@@ -57,6 +57,7 @@ func pretend(t *testing.T, trouble func(cluster.Process, string) error) *pretenc
 		defer f.mu.Unlock()
 		adminrpc.WriteJSON(w, logapi.Status{Voting: voting.Status{Leading: !f.leaderless, Released: logpos.Position{Term: term, Index: released}}})
 	})
+	logapi.MarkOf.Handle(leader, func(_ context.Context, of logpos.Term) (logpos.Mark, error) { return logpos.Mark(100 + of), nil })
 	c.Sites[0].Log.Admin = listen("ash/log", leader)
 	for i, applied := range []logpos.Index{released, released - 20, released - 10} {
 		for n, p := range c.Stores(c.Sites[i].Name) {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/logpos"
 	"holdout/internal/storage/backupfile"
 )
 
@@ -169,6 +170,30 @@ func (d *Draft) findBases(ctx context.Context) error {
 // vouched leaves out the leaderless snapshots.
 func vouched(all []Snapshot) []Snapshot {
 	return slices.DeleteFunc(slices.Clone(all), func(s Snapshot) bool { return s.Leaderless })
+}
+
+// CheckBases drops every base whose position is not known to be of the cluster's present history. It asks once for each position.
+func (d *Draft) CheckBases(inHistory func(logpos.Position) (bool, error)) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	verdicts := map[logpos.Position]bool{}
+	for p, b := range d.bases {
+		if b == nil {
+			continue
+		}
+		at := positionOf(b.At)
+		if _, asked := verdicts[at]; !asked {
+			verdict, err := inHistory(at)
+			if err != nil {
+				return err
+			}
+			verdicts[at] = verdict
+		}
+		if !verdicts[at] {
+			d.bases[p] = nil
+		}
+	}
+	return nil
 }
 
 // Base returns what a partition can build on, or nil.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"strconv"
 
 	"holdout/internal/codec"
 	"holdout/internal/engine"
@@ -24,6 +25,7 @@ const (
 type Segment struct {
 	After logpos.Index // the index before its first entry
 	Last  Stamp
+	Mark  logpos.Mark // of the last entry
 	// Fresh means that its writer knew of no segment that reaches After, as at the start of the archive or after a gap.
 	// Before any other segment there was one, so a hole there is an object that has been lost.
 	Fresh bool
@@ -41,10 +43,10 @@ func (s Segment) name() string {
 	if s.Fresh {
 		relation = "fresh"
 	}
-	return fmt.Sprintf("%s%012d/%011d/%s-%s-%d-%s", logDir, s.Last.Era, s.Last.Index/shardEntries, s.Last.inName(), relation, s.After, s.Site)
+	return fmt.Sprintf("%s%012d/%011d/%s-%x-%s-%d-%s", logDir, s.Last.Era, s.Last.Index/shardEntries, s.Last.inName(), uint64(s.Mark), relation, s.After, s.Site)
 }
 
-var segmentName = regexp.MustCompile(`^` + logDir + `(\d+)/\d+/` + stampPattern + `-(after|fresh)-(\d+)-([a-z0-9-]+)$`)
+var segmentName = regexp.MustCompile(`^` + logDir + `(\d+)/\d+/` + stampPattern + `-([0-9a-f]+)-(after|fresh)-(\d+)-([a-z0-9-]+)$`)
 
 // Extends reports whether the segment has the entry that follows a position.
 func (s Segment) Extends(reach Stamp) bool {
@@ -58,7 +60,8 @@ func (r *Repository) Segments(ctx context.Context, from Stamp, visit func(Segmen
 		if m == nil {
 			return true
 		}
-		s := Segment{After: logpos.Index(number(m[7])), Last: parseStamp(m[1:]), Fresh: m[6] == "fresh", Site: m[8], Bytes: o.Bytes}
+		mark, _ := strconv.ParseUint(m[6], 16, 64) // the name is compared below
+		s := Segment{After: logpos.Index(number(m[8])), Last: parseStamp(m[1:]), Mark: logpos.Mark(mark), Fresh: m[7] == "fresh", Site: m[9], Bytes: o.Bytes}
 		return s.name() != o.Name || visit(s)
 	}))
 }
@@ -93,7 +96,7 @@ func (r *Repository) WriteSegment(ctx context.Context, era uint64, site string, 
 		}
 		payload = codec.AppendBytes(logpos.AppendPosition(payload, e.Position), e.Data)
 	}
-	s := Segment{After: run.After.Index, Last: stampOf(era, last.Index, header.Times), Fresh: fresh, Site: site}
+	s := Segment{After: run.After.Index, Last: stampOf(era, last.Index, header.Times), Mark: last.Mark, Fresh: fresh, Site: site}
 	s.Bytes, err = r.putSealed(ctx, s.name(), payload)
 	return s, err
 }
