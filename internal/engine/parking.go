@@ -247,13 +247,27 @@ func (p *part) answer(index int) bool {
 			x.prefetch(p.batch.Commands[index:p.prefetched])
 		}
 		if x.run(c, reply); reply.Kind == KindDeferred && c.chain != 0 {
-			p.noteStop(c.chain)
-			p.stream.addStop(stop{c.chain, p.batch.Number})
+			p.stopChain(c.chain, reply)
 		}
 		p.worked += x.meter.copied + x.meter.granted
 	}
 	p.answered, p.replied, p.replies = p.answered+1, p.replied+reply.size(), appendReply(p.replies, reply)
 	return true
+}
+
+var replyManyStops = Error("UNAVAILABLE overload: too many commands wait to be sent again behind one that waits for a store; send it again")
+
+// stopChain is for a command that has been deferred. If the stream has no room for another stop, it refuses that command instead.
+//
+// A gateway can confirm nothing beyond a parked batch, so any number of stops can gather behind one. The next batch would
+// then be early for good, because each copy of a batch confirms only what the first did.
+func (p *part) stopChain(chain uint64, reply *Reply) {
+	if p.x.format >= format.Third && len(p.stream.stops) >= maxStops {
+		*reply = replyManyStops
+		return
+	}
+	p.noteStop(chain)
+	p.stream.addStop(stop{chain, p.batch.Number})
 }
 
 // addStop keeps the stops in the order of their batches.

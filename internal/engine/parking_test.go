@@ -42,6 +42,30 @@ func (s *parkingStream) part(b Batch, lacking []int, want Outcome, kinds ...Kind
 	s.commit()
 }
 
+// A gateway confirms nothing beyond a parked batch, and sends each deferred command again in a new chain.
+func TestDeferralsBehindAParkedBatchDoNotStallTheStream(t *testing.T) {
+	s := newParkingStream(t)
+	s.part(s.batch(1, 0, "z: SET long "+strings.Repeat("v", 1000)), nil, Ran, KindStatus)
+	parked := s.batch(2, 1, "a: INCR n")
+	s.part(parked, []int{0}, Parked, KindParked)
+	deferred, number := mustParse(t, "GETDEL long").Limited(1), uint64(3)
+	for sent := 0; sent < maxStops+2*MaxBatchCommands; number++ {
+		b, want := s.batch(number, 1), KindDeferred
+		if sent >= maxStops {
+			want = KindError
+		}
+		for ; len(b.Commands) < MaxBatchCommands; sent++ {
+			b.Commands = append(b.Commands, deferred.Chained(uint64(1000+sent)))
+		}
+		s.part(b, nil, Ran, slices.Repeat([]Kind{want}, MaxBatchCommands)...)
+	}
+	s.part(s.batch(number, 1, "b: INCR n"), nil, Ran, KindInteger)
+	s.part(parked, nil, Ran, KindInteger)
+	s.part(s.batch(number+1, 1, "b: INCR n"), nil, Ran, KindInteger)
+	s.part(s.batch(number+2, number+1, "b: GETDEL long"), nil, Ran, KindDeferred)
+	s.expect("EXISTS long", "1")
+}
+
 // The third batch confirms the deferral, but the second is older than that, and its command has been sent anew.
 func TestAStopOutlastsTheParkedCommandsOfItsChain(t *testing.T) {
 	s := newParkingStream(t)
