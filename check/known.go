@@ -39,7 +39,7 @@ var breaks = map[string]string{
 	"D27":           "scan-misses-renewed-key dbsize-after-deletes",
 	"D29 D33":       "argv-cut-short",
 	"D30":           "closed-client-misjudged",
-	"D31":           "scripts-with-many-arguments-stall neighbour-latency captures-are-undercharged bulk-load-meets-its-deadline",
+	"D31":           "scripts-with-many-arguments-stall neighbour-latency bulk-load-meets-its-deadline",
 	"D31 D49":       "getex-kills-leaders multi-of-constants-kills-gateway script-cache-eats-memory unread-replies-pin-memory",
 	"D32":           "lua-silent-differences",
 	"D36":           "stop-drops-replies",

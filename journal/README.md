@@ -237,7 +237,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [scripts-with-many-arguments-stall](bug-scripts-with-many-arguments-stall.md) | an empty argument cost one byte |
 | [lua-silent-differences](bug-lua-silent-differences.md) | with argv-cut-short: long numbers, C's formats and strings, ties in a sort, and a short ARGV |
 | [last-bit-of-a-power](bug-last-bit-of-a-power.md) | a script's powers and logarithms could be the neighbour of Redis's |
-| [captures-are-undercharged](bug-captures-are-undercharged.md) | captures between long names allocate more than they are charged; open |
+| [captures-are-undercharged](bug-captures-are-undercharged.md) | captures between long names allocated more than they were charged |
 | [neighbour-latency](bug-neighbour-latency.md) | one client's huge writes delay the others; partly open |
 
 | security | |

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"holdout/internal/format"
-	"holdout/internal/lab/known"
 	"time"
 )
 
@@ -103,16 +102,23 @@ func checkAllocations(t *testing.T, v format.Version) {
 	}
 	check("a constant of many items", repeated(2, Constant(Array(make([]Reply, 30000)...)), mustParse(t, "INCR j")))
 	check("scripts of many arguments", repeated(8, script("TIME", 30000)))
-	if v >= format.Third { // the ledger keeps both names of each capture, in its posting and in its record, and charges for neither
-		c := Transaction(captures, nil)
-		var excess error
-		if charged, got := c.Cost().Fixed, w.allocated(c); got > times*charged+slack {
-			excess = fmt.Errorf("the captures are charged %d bytes, and allocate %d", charged, got)
-		}
-		known.Bug(t, "captures-are-undercharged", "captures are charged", excess)
-		slack += 6 * len(captures) * 2 * MaxNameBytes // so that the bug cannot grow unnoticed
+	all := Transaction(captures, nil)
+	if v < format.Third {
+		check("captures of holds between long names", all)
+		return
 	}
-	check("captures of holds between long names", Transaction(captures, nil))
+	if charged, got := all.Cost().Fixed, w.allocated(all.Chained(1)); got > times*charged+slack {
+		t.Fatalf("before they have paid for their names, the captures are charged %d bytes, and allocate %d", charged, got)
+	}
+	w.failOver()
+	need := w.execute(all.Chained(1)).Need()
+	paid := all.Chained(1).Limited(2 * need.Longest) // as a gateway sends it again
+	if charged, got := all.Cost().Fixed+need.Total, w.allocated(paid); need.Total == 0 || got > times*charged+slack {
+		t.Fatalf("once they have paid, the captures are charged %d bytes, and allocate %d", charged, got)
+	}
+	if got := show(w.execute(mustParse(t, "LOOKUP 999"))); !strings.Contains(got, `"state" "captured"`) {
+		t.Fatalf("once they have paid, the last hold is %.60s", got)
+	}
 }
 
 // Each would hold up the executor for as long as its arguments take to unpack, and an empty one travels as one byte.

@@ -1,6 +1,10 @@
 package engine
 
-import "fmt"
+import (
+	"fmt"
+
+	"holdout/internal/format"
+)
 
 // What a command costs, in bytes: those that it carries, a charge for each command and
 // key in it, and the stored values that it reads. Whatever it copies, logs or returns
@@ -24,13 +28,14 @@ const (
 type Cost struct {
 	Fixed  int // in bytes
 	Values int // how many stored values it reads; their lengths come on top
+	Holds  int // how many holds it may use, whose accounts it does not name: see machine.useHold
 }
 
 // Cost takes time in proportion to the number of keys.
 func (c Command) Cost() Cost {
 	cost := Cost{Fixed: c.Size()}
 	if code := c.code(); code.ofMoney() && code != opPostRefund { // these have no surcharge and read no value, so they need not be unpacked
-		cost.Fixed += costOfKeys(listAt(c.body[2:]).left)
+		cost.Fixed, cost.Holds = cost.Fixed+costOfKeys(listAt(c.body[2:]).left), code.holdsUsed()
 		return cost
 	}
 	c.eachPart(func(o operation) {
@@ -39,7 +44,7 @@ func (c Command) Cost() Cost {
 			keys *= 2
 		}
 		cost.Fixed += costOfKeys(keys) + o.surcharge()
-		cost.Values += o.valuesRead()
+		cost.Values, cost.Holds = cost.Values+o.valuesRead(), cost.Holds+o.code.holdsUsed()
 	})
 	return cost
 }
@@ -79,6 +84,16 @@ func (o operation) valuesRead() int {
 	}
 	return 0
 }
+
+func (code opcode) holdsUsed() int {
+	if code == opCapture || code == opRelease || code == opAdjust {
+		return 1
+	}
+	return 0
+}
+
+// IsScript reports whether the command is one script.
+func (c Command) IsScript() bool { return len(c.body) > 0 && c.code() == opEval }
 
 // surcharge is the cost of work that neither the command's bytes nor a stored value stand for.
 func (o operation) surcharge() int {
@@ -158,6 +173,34 @@ type meter struct {
 	work        int  // of its scripts
 	granted     int  // to its scripts, in work and bytes
 	copied      int  // into records, of which each is kept until the command ends
+	names       int  // the price of the long names in the holds that it has used
+}
+
+// A command that uses a hold copies the names of its accounts into a posting and into a record. Its fixed cost
+// covers usualNameBytes of those. Longer ones count, at a quarter of their length, as one value that the command reads.
+const (
+	usualNameBytes = 512
+	// LongNamesCost is the most that one hold adds to that value.
+	LongNamesCost = 2 * (1 + MaxNameBytes) / 4
+)
+
+// useHold counts the names of an open hold, and reports whether the command has paid for them. If not, it will be deferred.
+// Before format.Third a gateway may be too old to pay.
+func (m *machine) useHold(hold *decision) bool {
+	names := len(hold.from) + len(hold.to)
+	if hold.state != stateHeld || names <= usualNameBytes || m.format < format.Third {
+		return true
+	}
+	m.meter.names = min(m.meter.names+names/4, MaxValueBytes)
+	return m.meter.names <= m.paidForNames
+}
+
+// paidForNames is the most that meter.names may come to. A command that is in no chain and has no limit cannot be deferred.
+func (c *Command) paidForNames() int {
+	if c.chain == 0 {
+		return c.valueLimit()
+	}
+	return int(c.limit)
 }
 
 // runaway reports a command that has copied more than any can have paid for, and so must stop. It is
@@ -190,11 +233,11 @@ func (m *meter) admits(length int) bool {
 // The command and its reply are passed by reference, here and in the callers, since copying them was a large part of a transfer's time.
 func (m *machine) metered(c *Command, most int, before *savepoint, reply *Reply) {
 	m.meter = meter{}
-	m.awaitsSweep, m.login = false, c.login
+	m.awaitsSweep, m.login, m.paidForNames = false, c.login, c.paidForNames()
 	m.meter.limit, m.meter.most = c.valueLimit(), most
 	m.execute(c.body, reply)
 	total := max(m.meter.Total, reply.size()+m.changes.charged(&before.changes))
-	if m.awaitsSweep || m.meter.short || total > most {
+	if m.awaitsSweep || m.meter.short || total > most || m.meter.names > m.paidForNames {
 		m.rollBack(before)
 		*reply = m.undone(*c, Need{m.meter.Longest, total})
 	}
@@ -205,6 +248,12 @@ func (m *machine) undone(c Command, need Need) Reply {
 	switch {
 	case m.awaitsSweep:
 		return m.deferForSweep(c)
+	case m.meter.names > m.paidForNames: // its next limit will be twice the longest, for each value
+		longest := max(need.Longest, (m.meter.names+1)/2)
+		if m.meter.scripts { // they may have ended at the first hold that was not paid for
+			longest = max(longest, m.meter.names)
+		}
+		return Need{longest, min(2*longest*max(c.Cost().Values, 1), MaxLogBytes)}.reply()
 	case m.meter.scripts && m.meter.short:
 		return m.meter.deferScripts(c)
 	case !c.ReadOnly() && need.Total > m.meter.most:

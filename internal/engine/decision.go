@@ -185,6 +185,21 @@ func decodeDecision(key, record []byte, d *decision) (detailBytes int) {
 	return detailBytes
 }
 
+// accountsOfHold gives the keys of the payer and the payee if the sound record of an id is that of an open hold. It decodes no more than that takes.
+func accountsOfHold(record []byte) (from, to []byte) {
+	if state(record[0]) != stateHeld {
+		return nil, nil
+	}
+	at := 1 + len(fingerprint{})
+	for numbers := 5; numbers > 0; at++ { // result, forgetAt, amount, captured and deadline
+		if record[at] < 0x80 {
+			numbers--
+		}
+	}
+	r := codec.NewReader(record[at:])
+	return r.Bytes(), r.Bytes()
+}
+
 func decisionOf(key, record []byte) (d decision) {
 	decodeDecision(key, record, &d)
 	return d

@@ -108,6 +108,18 @@ func (m *machine) currentHold(id []byte, d *decision) {
 	}
 }
 
+// paidHold is currentHold for a command that does not name the hold's accounts. It reports false if that command
+// will be deferred for the length of their names, and then does nothing.
+func (m *machine) paidHold(id []byte, d *decision) bool {
+	if m.recall(id, d) && !m.useHold(d) {
+		return false
+	}
+	if m.ranOut(d) {
+		m.expireHold(id, d)
+	}
+	return true
+}
+
 func (m *machine) expireHold(id []byte, d *decision) {
 	m.begin(id, d.memo)
 	m.ledger.posting.User = nil // whoever came upon the hold, it was time that ended it
@@ -125,7 +137,10 @@ func (m *machine) settle(id []byte, d *decision, as state) {
 // capture takes amount, or all that is still held if that is zero.
 func (m *machine) capture(id []byte, amount int64) Reply {
 	var d decision
-	if m.currentHold(id, &d); amount == 0 {
+	if !m.paidHold(id, &d) {
+		return Nil()
+	}
+	if amount == 0 {
 		amount = d.amount
 	}
 	switch {
@@ -152,7 +167,9 @@ func (m *machine) capture(id []byte, amount int64) Reply {
 // release of an unknown id records it, so that its HOLD, if only late, sets nothing aside.
 func (m *machine) release(id []byte) Reply {
 	var d decision
-	switch m.currentHold(id, &d); {
+	switch {
+	case !m.paidHold(id, &d):
+		return Nil()
 	case d.state == stateUnknown:
 		d.state, d.verb = stateVoided, verbRelease
 		m.describe(&d, nil)
@@ -181,7 +198,10 @@ func (m *machine) adjust(o *operation, arguments fingerprint) Reply {
 		return invalidExpiry("adjust")
 	}
 	d.arguments, d.verb = arguments, verbAdjust
-	if m.currentHold(holdID, &hold); hold.state != stateHeld {
+	if !m.paidHold(holdID, &hold) {
+		return Nil()
+	}
+	if hold.state != stateHeld {
 		return m.refuse(id, &d, money.Verdict{Refusal: hold.state.notOpen()}, list{})
 	}
 	d.number = m.begin(id, nil)

@@ -32,6 +32,7 @@ type machine struct {
 	interpreter     Interpreter
 	changes         changes
 	meter           meter
+	paidForNames    int    // by the running command: see useHold
 	record          []byte // for encoding one
 
 	ledger              *ledger // nil for a read

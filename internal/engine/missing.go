@@ -102,13 +102,16 @@ func (code opcode) follow(key, record []byte, visit func(key []byte)) {
 	if record == nil || key[0] != NamespaceID {
 		return
 	}
-	d := decisionOf(key, record)
-	shows, refunds := code == opLookup || code == opEval, code == opPostRefund || code == opEval
-	if d.state == stateHeld && code != opLookup && code != opPostRefund {
-		if visit(d.from); code == opCapture || code == opAdjust || code == opEval {
-			visit(d.to)
+	if from, to := accountsOfHold(record); from != nil && code != opLookup && code != opPostRefund {
+		if visit(from); code == opCapture || code == opAdjust || code == opEval {
+			visit(to)
 		}
 	}
+	shows, refunds := code == opLookup || code == opEval, code == opPostRefund || code == opEval
+	if !shows && !refunds {
+		return
+	}
+	d := decisionOf(key, record)
 	if d.payment() != 0 && (shows || refunds) {
 		visit(siblingKey(NamespaceRefunds, key))
 	}
@@ -158,14 +161,25 @@ func (s *shortfall) need(key []byte) (record []byte, fetched bool) {
 }
 
 func (s *shortfall) commands(cmds []Command) {
+	x, isExecutor := s.view.(*Executor)
 	for i := range cmds {
+		if isExecutor && i%prefetchedCommands == 0 {
+			x.prefetch(cmds[i:min(i+prefetchedCommands, len(cmds))])
+		}
 		s.command(&cmds[i])
 	}
 }
 
 func (s *shortfall) command(c *Command) {
-	if x, isExecutor := s.view.(*Executor); isExecutor && x.isReady(c) {
-		return
+	switch view := s.view.(type) {
+	case *Executor:
+		if view.isReady(c) {
+			return
+		}
+	case *Table:
+		if view.completePreparation(c) != nil {
+			return
+		}
 	}
 	o := operation{code: c.code(), flags: flags(c.body[1]), keys: listAt(c.body[2:])} // the rest is seldom needed
 	if o.code == opMSet || (o.code == opSet || o.code == opSetEx) && !o.flags.has(setReads) {
@@ -189,9 +203,11 @@ func (s *shortfall) command(c *Command) {
 
 // AccountsOfHold gives the keys of the payer and the payee if a sound record is that of an open hold, and else nil.
 func AccountsOfHold(key, record []byte) [][]byte {
-	if len(record) == 0 || key[0] != NamespaceID || state(record[0]) != stateHeld {
+	if len(record) == 0 || key[0] != NamespaceID {
 		return nil
 	}
-	d := decisionOf(key, record)
-	return [][]byte{d.from, d.to}
+	if from, to := accountsOfHold(record); from != nil {
+		return [][]byte{from, to}
+	}
+	return nil
 }

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"runtime"
+	"slices"
 	"unsafe"
 
 	"holdout/internal/keyhash"
@@ -77,22 +78,28 @@ func (t *Table) preparedFor(c *Command) *preparedCommand {
 	return &t.commands[c.index]
 }
 
+// completePreparation is preparedFor, but nil unless that shows that the table has all that the command needs by the table's own records.
+func (t *Table) completePreparation(c *Command) *preparedCommand {
+	p := t.preparedFor(c)
+	if p == nil || p.follows && !p.followed {
+		return nil
+	}
+	if !t.Complete() && slices.ContainsFunc(t.needed[p.firstKey:p.endKey], func(number uint32) bool { return !t.fetched[number] }) {
+		return nil
+	}
+	return p
+}
+
 // isReady reports whether a command's preparation shows that it lacks no record.
 func (x *Executor) isReady(c *Command) bool {
 	t := x.table
-	p := t.preparedFor(c)
-	if p == nil || p.follows && !p.followed {
-		return false
+	p := t.completePreparation(c)
+	if p == nil || !p.follows {
+		return p != nil
 	}
-	for _, number := range t.needed[p.firstKey:p.endKey] {
-		if !t.fetched[number] {
-			return false
-		}
-		if p.follows && t.keys[number][0] == NamespaceID && x.changes.overlay.Find(t.hashesOf(number)) != 0 {
-			return false // the newer record may name other keys
-		}
-	}
-	return true
+	return !slices.ContainsFunc(t.needed[p.firstKey:p.endKey], func(number uint32) bool { // a newer record of an id may name other keys
+		return t.keys[number][0] == NamespaceID && x.changes.overlay.Find(t.hashesOf(number)) != 0
+	})
 }
 
 // usePreparation lets the machine use what the table knows of the command that is about to run.

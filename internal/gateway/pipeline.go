@@ -64,15 +64,16 @@ type pipeline struct {
 	out     outbox
 	replies uint64 // put there so far
 
-	flying     underWay
-	credit     int // paid for and not used; below zero if replies have cost more than their price
-	spent      int // since its last report to costlyClients
-	debt       debt
-	pipelines  bool          // it has had several commands unanswered at once
-	heldFor    time.Duration // for budgets, likewise
-	identity   atomic.Pointer[gatewayapi.Client]
-	expected   int // about the length of the longest recent value
-	expectedAt time.Duration
+	flying        underWay
+	credit        int // paid for and not used; below zero if replies have cost more than their price
+	spent         int // since its last report to costlyClients
+	debt          debt
+	pipelines     bool          // it has had several commands unanswered at once
+	heldFor       time.Duration // for budgets, likewise
+	identity      atomic.Pointer[gatewayapi.Client]
+	usesLongNames bool // one of its commands on a hold has been deferred, so the later ones pay for long names at once
+	expected      int  // about the length of the longest recent value
+	expectedAt    time.Duration
 
 	host      netip.Addr // of the client
 	hostUsage *hostUsage // of that host

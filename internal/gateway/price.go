@@ -20,6 +20,9 @@ import (
 const (
 	freeBytes     = 512
 	ordinaryBytes = upstream.OrdinaryBytes
+	// ordinaryScriptBytes takes its place for a script. Even a short one on three names is charged more than ordinaryBytes, and
+	// a byte of that takes no more of the leader's time than a byte of a transfer does. This has room for about eight names.
+	ordinaryScriptBytes = 8 << 10
 
 	// The lengths of stored values are guessed from the connection's recent ones. A guess
 	// that is too low costs that connection a round trip, and one too high some of its share.
@@ -54,10 +57,19 @@ func (p *pipeline) quote(r *request) {
 			limit = max(limit, loneGuess/values)
 		}
 	}
-	if values > 0 {
+	if r.Cost.Holds > 0 && p.usesLongNames && r.Need.Total == 0 {
+		names := min(r.Cost.Holds*engine.LongNamesCost, mostGuess/max(values, 1))
+		limit, bytes = max(limit, names), bytes+names*max(values, 1)
+	}
+	if limit > 0 || values > 0 {
 		r.Command = r.Command.Limited(limit)
 	}
 	r.Price = admission.Price{Bytes: bytes, Heavy: max(bytes, values*limit) > upstream.HeavyBytes, Free: alone && bytes <= freeBytes && p.credit >= 0}
+}
+
+// ordinary reports whether a request that is not free waits for the budget of ordinary commands.
+func (r *request) ordinary() bool {
+	return r.Price.Bytes <= ordinaryBytes || r.Price.Bytes <= ordinaryScriptBytes && r.Command.IsScript()
 }
 
 // pay reports whether the next request may leave. If not, the pipeline is advanced when it may.
@@ -70,7 +82,7 @@ func (p *pipeline) pay(r *request, streamed bool) bool {
 		p.countUnpipelined(kind, r.Price.Bytes)
 	}
 	if !r.Price.Free {
-		if p.meteredAt = q; r.Price.Bytes > ordinaryBytes {
+		if p.meteredAt = q; !r.ordinary() {
 			if kind, p.meteredAt = kind+1, nil; p.hostUsage == &p.shard.ownUsage {
 				kind = admission.FeedFetches
 			}
@@ -173,7 +185,7 @@ func (p *pipeline) farAhead() bool {
 	if ahead < largeAhead || !p.waitsForShare() {
 		return false
 	}
-	return p.requests.At(p.next).Price.Bytes > ordinaryBytes || ahead >= min(max(hostAhead/max(p.hostUsage.connections.Load(), 1), leastAhead), mostAhead)
+	return !p.requests.At(p.next).ordinary() || ahead >= min(max(hostAhead/max(p.hostUsage.connections.Load(), 1), leastAhead), mostAhead)
 }
 
 // claims reports that the connection is in line for a budget, which will advance it.
@@ -213,7 +225,7 @@ func (p *pipeline) expect(length int) {
 // In a stream those are of its chain, so none of them will run. r is nil if it has been given up.
 func (p *pipeline) deferred(r *request, need engine.Need) {
 	if r != nil && need.Total > 0 {
-		r.Need = need
+		r.Need, p.usesLongNames = need, p.usesLongNames || r.Cost.Holds > 0
 	}
 	p.expect(need.Longest)
 	p.shard.counts.Deferred++

@@ -63,7 +63,7 @@ func (s *Sequencer) split(q *queue) bool {
 // hasReadyCommand goes by the job's own records, which may be old. It only decides whether a part is worth its cost.
 func (j *job) hasReadyCommand() bool {
 	if j.changed && !j.hasReady && j.fetched != nil {
-		j.hasReady = j.prepared || slices.ContainsFunc(j.batch.Commands, func(c engine.Command) bool { return !c.Lacks(j, nil) })
+		j.hasReady = j.prepared || slices.ContainsFunc(j.batch.Commands, func(c engine.Command) bool { return !c.Lacks(j.fetched, nil) })
 	}
 	j.changed = false
 	return j.hasReady

@@ -27,7 +27,7 @@ func (s *Sequencer) prefetchFirst(jobs *[]*job) {
 	(*jobs)[0], *jobs = nil, (*jobs)[1:]
 	if !j.done && !j.prepared && j.awaited == 0 && (j.keysPerRound == 0 || j.first()) {
 		s.startOverIfStale(j)
-		s.askForMissing(j, j)
+		s.askForMissing(j, j.fetched)
 	}
 }
 
@@ -88,7 +88,7 @@ func (s *Sequencer) missing(j *job, view engine.View) []uint32 {
 	if listed := j.listed; listed != nil {
 		j.listed = nil
 		// What LookUp has followed is not followed again before the job's turn.
-		if numbers := s.firstRound(j, listed, view); len(numbers) > 0 || listed.asOf != 0 && j.narrow != nil && view == engine.View(j) {
+		if numbers := s.firstRound(j, listed, view); len(numbers) > 0 || listed.asOf != 0 && j.narrow != nil && view == engine.View(j.fetched) {
 			return numbers
 		}
 	}

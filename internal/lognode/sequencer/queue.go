@@ -58,9 +58,6 @@ type job struct {
 	rewritten  int         // bytes of replies that its parts have recorded
 }
 
-// Lookup makes a job the engine.View of its own records, which may be old.
-func (j *job) Lookup(key []byte) ([]byte, bool) { return j.fetched.Lookup(key) }
-
 // first reports whether j is the oldest job of its queue, and so waits for no other.
 func (j *job) first() bool {
 	if q := j.queue; len(q.parked) > 0 {
