@@ -41,7 +41,7 @@ func (c *Cache) Apply(e *wire.Applied, hashes []uint64) {
 // mayReuseID reports whether an effect is the first to write an id, though the filter seems to have that id.
 func (c *Cache) mayReuseID(key []byte, f fingerprint) bool {
 	p := c.partitionOf(f.hash)
-	if len(key) == 0 || key[0] != engine.NamespaceID || !p.holds.complete || !c.filter.mayHave(f.hash) {
+	if len(key) == 0 || key[0] != engine.NamespaceID || !p.holds.complete || !c.filter.covers(key, c.horizon) || !c.filter.mayHave(f.hash) {
 		return false
 	}
 	_, isOpenHold := p.holds.find(f)
@@ -66,10 +66,16 @@ func (c *Cache) prepareWrites(effects []engine.Effect, hashes []uint64, prints [
 
 // prefetch is for all that the cache has of a key.
 func (c *Cache) prefetch(key []byte, hash uint64, lines *prefetcher) {
-	if t := c.partitionOf(hash).tableOf(key); t != nil {
-		if t.prefetch(hash, lines); key[0] == engine.NamespaceID {
-			c.filter.prefetch(hash, lines)
-		}
+	t := c.partitionOf(hash).tableOf(key)
+	if t == nil {
+		return
+	}
+	switch t.prefetch(hash, lines); {
+	case key[0] != engine.NamespaceID:
+	case c.filter.covers(key, c.horizon):
+		c.filter.prefetch(hash, lines)
+	default:
+		c.filter.prefetchFrom(len(c.filter.generations)-1, hash, lines) // to which it will be added
 	}
 }
 

@@ -53,6 +53,7 @@ type Cache struct {
 	partitions [cluster.Partitions]partition
 	excluded   cluster.PartitionSet
 	tableBytes int64
+	copyDebt   int // slots that have been copied, and that later writes have yet to make up for: see slotsPerWrite
 	allocator  allocator
 	filter     filter
 	applied    atomic.Uint64 // at.Index, without a lock

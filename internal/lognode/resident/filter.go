@@ -66,9 +66,15 @@ func (l *line) has(b uint64) bool {
 // intact reports whether every id that the filter has lost is forgotten at this horizon anyway.
 func (f *filter) intact(horizon engine.Uptime) bool { return f.lostUntil <= horizon }
 
+// covers reports whether the filter cannot have lost an id with this key, unless that is forgotten. If not, nobody
+// need look for the id in the generations, each of which costs a cache miss: the leader asks a store in any case.
+func (f *filter) covers(key []byte, horizon engine.Uptime) bool {
+	return f.intact(horizon) || f.lostCeiling.IsBelow(key)
+}
+
 // provesNew reports whether no id with this key was added, or it is forgotten.
 func (f *filter) provesNew(key []byte, hash uint64, horizon engine.Uptime) bool {
-	return (f.intact(horizon) || f.lostCeiling.IsBelow(key)) && !f.mayHave(hash)
+	return f.covers(key, horizon) && !f.mayHave(hash)
 }
 
 func (f *filter) mayHave(hash uint64) bool {
@@ -82,8 +88,11 @@ func (f *filter) mayHave(hash uint64) bool {
 }
 
 // prefetch is for the hash's line in each generation.
-func (f *filter) prefetch(hash uint64, p *prefetcher) {
-	for i := range f.generations {
+func (f *filter) prefetch(hash uint64, p *prefetcher) { f.prefetchFrom(0, hash, p) }
+
+// prefetchFrom leaves out so many of the oldest generations.
+func (f *filter) prefetchFrom(first int, hash uint64, p *prefetcher) {
+	for i := max(first, 0); i < len(f.generations); i++ {
 		p.add((*byte)(unsafe.Pointer(f.generations[i].lineOf(hash))))
 	}
 }

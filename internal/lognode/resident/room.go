@@ -20,6 +20,14 @@ const (
 	doubleUpTo = 4096
 	// Slots are widened once more than one record in so many is spilled.
 	recordsPerSpill = 256
+	// All partitions are about equally large, so all their tables want to be copied at the same moment. With 650 million accounts
+	// the cache would then follow no entry for half a minute. So a large table is copied somewhat early, and all together
+	// copy only slotsPerWrite slots for each key that is written. That is enough for each to have its turn before it is crowded,
+	// or has spilled one record in leastRecordsPerSpill. From then on it does not wait for its turn.
+	slotsPerWrite        = 24
+	slotsPerSpill        = 40 // on top of that, since spills take much memory
+	earlyPercent         = 72 // of its slots in use, for a table of accounts
+	leastRecordsPerSpill = 16
 	// longestRecord has room for a hold with the longest names. Only a stream's record can be longer.
 	longestRecord = 4 << 10
 )
@@ -43,10 +51,22 @@ func (p *partition) crowded(t *table) bool {
 	return 2*(t.count+1) > t.capacity
 }
 
+// growsEarly reports whether a table is nearly crowded, and it is a good moment to copy it.
+func (c *Cache) growsEarly(p *partition, t *table) bool {
+	if c.copyDebt > 0 || t.capacity < doubleUpTo {
+		return false
+	}
+	if t == &p.accounts {
+		return 100*t.count > earlyPercent*t.capacity
+	}
+	return 160*t.count > earlyPercent*t.capacity // in the same proportion as in crowded
+}
+
 // put keeps a record. If there is no room for a new key, it evicts another if it may, and otherwise leaves the new one out.
 func (c *Cache) put(p *partition, t *table, f fingerprint, record []byte, mayEvict bool) {
+	c.copyDebt = max(c.copyDebt-slotsPerWrite, 0)
 	i, found := t.find(f)
-	if !found && p.crowded(t) {
+	if !found && (p.crowded(t) || c.growsEarly(p, t)) {
 		if !c.grow(p, t) {
 			t.complete, t.evicted = false, true
 			if !mayEvict || t.count == 0 {
@@ -85,10 +105,11 @@ func (c *Cache) remove(t *table, f fingerprint) {
 	if !found {
 		return
 	}
+	c.copyDebt = max(c.copyDebt-slotsPerWrite, 0)
 	c.tableBytes -= t.spillBytes
 	t.remove(i)
 	c.tableBytes += t.spillBytes
-	if t.capacity > doubleUpTo && t.count < t.capacity/16 && !t.evicted {
+	if t.capacity > doubleUpTo && t.count < t.capacity/16 && !t.evicted && c.copyDebt == 0 {
 		c.resize(t, t.capacity/4, t.width)
 	}
 }
@@ -112,6 +133,9 @@ func (c *Cache) affordable(p *partition, t *table, capacity, width int) int {
 }
 
 func (c *Cache) widen(p *partition, t *table) {
+	if c.copyDebt = max(c.copyDebt-slotsPerSpill, 0); c.copyDebt > 0 && t.capacity >= doubleUpTo && t.cramped <= t.count/leastRecordsPerSpill {
+		return
+	}
 	for t.cramped > t.count/recordsPerSpill && c.room(p, t) >= int64(t.capacity*widthStep) {
 		c.resize(t, c.affordable(p, t, t.capacity, t.width+widthStep), t.width+widthStep)
 	}
@@ -121,7 +145,9 @@ func (c *Cache) resize(t *table, capacity, width int) {
 	old := *t
 	var next table
 	c.unlocked(func() { next = old.resized(capacity, width, &c.allocator) })
-	*t = next
+	if *t = next; old.capacity >= doubleUpTo {
+		c.copyDebt = old.capacity
+	}
 	c.tableBytes += next.bytes() - old.bytes()
 	c.unlocked(old.slots.free)
 	c.makeRoom(0)

@@ -6,6 +6,7 @@ import (
 	"holdout/internal/logpos"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
@@ -66,6 +67,65 @@ func TestTablesAreDenseAndFewNewIDsPassForOld(t *testing.T) {
 	}
 	if t.Logf("%.1f bytes an account; %d of %d new ids pass for old", float64(c.tableBytes)/accounts, mistaken, probes); mistaken > probes/500 {
 		t.Fail()
+	}
+}
+
+// reshaping writes the accounts from one number up to another, 2,000 to an entry.
+// It gives how many tables were copied in all, and the most that were for one entry.
+func reshaping(c *Cache, from, to uint64, record []byte) (all, most int) {
+	shapes := func() (s [cluster.Partitions][2]int) {
+		for p := range s {
+			s[p] = [2]int{c.partitions[p].accounts.capacity, c.partitions[p].accounts.width}
+		}
+		return s
+	}
+	for from < to {
+		var effects []engine.Effect
+		for ; len(effects) < 2000; from++ {
+			effects = append(effects, engine.Effect{Key: numberedKey('a', from), Value: record})
+		}
+		before, copied := shapes(), 0
+		c.applyNext(effects, hashesOf(effects))
+		for p, shape := range shapes() {
+			if shape != before[p] {
+				copied++
+			}
+		}
+		all, most = all+copied, max(most, copied)
+	}
+	return all, most
+}
+
+func TestLargeTablesTakeTurnsToGrowAndToWiden(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the race detector makes it slow, and it has one goroutine")
+	}
+	const few, many, mostAtOnce = 600_000, 860_000, 2000*(slotsPerWrite+slotsPerSpill)/doubleUpTo + 2
+	c, account, _ := filled(t, few, 0)
+	if all, most := reshaping(c, few, many, account); all < cluster.Partitions || most > mostAtOnce {
+		t.Errorf("%d tables have grown, and %d of them at once", all, most)
+	}
+	if all, most := reshaping(c, 0, many/8, make([]byte, leastWidth-headBytes+1)); all < cluster.Partitions || most > mostAtOnce {
+		t.Errorf("%d tables have been widened, and %d of them at once", all, most)
+	}
+}
+
+// BenchmarkGrowth opens the accounts, and then lengthens their records. It reports the longest that 20,000 writes took.
+func BenchmarkGrowth(b *testing.B) {
+	const step = 20_000
+	for b.Loop() {
+		c, account, _ := filled(b, 0, 0)
+		longest := func(accounts int, record []byte) (worst time.Duration) {
+			for from := uint64(0); from < uint64(accounts); from += step {
+				began := time.Now()
+				reshaping(c, from, from+step, record)
+				worst = max(worst, time.Since(began))
+			}
+			return worst
+		}
+		b.ReportMetric(longest(*benchAccounts, account).Seconds()*1000, "ms/growing")
+		b.ReportMetric(longest(*benchAccounts/8, make([]byte, leastWidth-headBytes+1)).Seconds()*1000, "ms/widening")
+		c.Reset(logpos.Position{})
 	}
 }
 

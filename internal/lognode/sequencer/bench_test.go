@@ -5,6 +5,7 @@ import (
 	"holdout/internal/logpos"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -17,9 +18,10 @@ import (
 // richWorld is a log that takes everything, and stores that know every account and no id.
 type richWorld struct {
 	*rig
-	last    logpos.Index
-	account []byte
-	answers []*wire.Fetched
+	last     logpos.Index
+	account  []byte
+	resident string // the namespaces of which the log has every record in memory
+	answers  []*wire.Fetched
 }
 
 func (w *richWorld) Propose([]byte) (logpos.Index, error) {
@@ -44,21 +46,23 @@ func (w *richWorld) Applied() logpos.Index { return w.released }
 func (w *richWorld) Supply(records *engine.Table, numbers []uint32, _ logpos.Index, _ logpos.Term) []uint32 {
 	return slices.DeleteFunc(numbers, func(number uint32) bool {
 		namespace := records.Keys()[number][0]
-		if namespace == engine.NamespaceAccount {
+		resident := strings.IndexByte(w.resident, namespace) >= 0
+		if resident && namespace == engine.NamespaceAccount {
 			records.Set(number, w.account)
-		} else if namespace == engine.NamespaceID {
+		} else if resident {
 			records.Set(number, nil)
 		}
-		return namespace != engine.NamespaceStream
+		return resident
 	})
 }
 
 // BenchmarkTransfers reports the time for a payment on the sequencer's goroutine, and on the other goroutine that decodes and lists its batch.
-// There is a backlog of batches, and the stores are 40,000 payments behind. A warm log has every record in memory, and a cold one none.
+// There is a backlog of batches, and the stores are 40,000 payments behind. A warm log has every record in memory, a cold one none, and one whose ids are probed at the stores has the accounts.
 func BenchmarkTransfers(b *testing.B) {
-	b.Run("warm", func(b *testing.B) { runPayments(b, "TRANSFER %016x%016x bench:%d bench:%d 1", true) })
-	b.Run("cold", func(b *testing.B) { runPayments(b, "TRANSFER %016x%016x bench:%d bench:%d 1", false) })
-	b.Run("post", func(b *testing.B) { runPayments(b, "POST %016x%016x LEGS bench:%d bench:%d 1", true) })
+	b.Run("warm", func(b *testing.B) { runPayments(b, "TRANSFER %016x%016x bench:%d bench:%d 1", "ai") })
+	b.Run("cold", func(b *testing.B) { runPayments(b, "TRANSFER %016x%016x bench:%d bench:%d 1", "") })
+	b.Run("probed", func(b *testing.B) { runPayments(b, "TRANSFER %016x%016x bench:%d bench:%d 1", "a") })
+	b.Run("post", func(b *testing.B) { runPayments(b, "POST %016x%016x LEGS bench:%d bench:%d 1", "ai") })
 }
 
 // paymentFrames gives so many batches that the overlay has forgotten the first when the last has run.
@@ -81,7 +85,7 @@ func paymentFrames(stream *stream, pattern string) (frames [][]byte) {
 	return frames
 }
 
-func runPayments(b *testing.B, pattern string, warm bool) {
+func runPayments(b *testing.B, pattern, resident string) {
 	const batchesPerStep, storesBehind = 8, 25
 	r := newRig(b)
 	r.active = format.Third
@@ -89,6 +93,7 @@ func runPayments(b *testing.B, pattern string, warm bool) {
 	stream.do("OPEN a 1000000000")
 	w := &richWorld{rig: r, last: r.last(), account: r.stateAt(r.last())["aa"].Value}
 	r.seq.world = w
+	w.resident = resident
 	sent := stream.sent
 	frames := paymentFrames(stream, pattern)
 
@@ -101,7 +106,7 @@ func runPayments(b *testing.B, pattern string, warm bool) {
 			batch := decoded.(*wire.Batch)
 			batch.Number, batch.Confirmed = sent, sent-min(sent, 200)
 			listed := List(batch, r.seq.secret)
-			if warm {
+			if resident != "" {
 				listed.LookUp(w, r.seq.term, cluster.PartitionSet{})
 			}
 			batches = append(batches, listed)

@@ -9,6 +9,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/keyhash"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
@@ -35,6 +36,14 @@ type want struct {
 }
 
 func (w want) key() []byte { return w.job.fetched.Keys()[w.number] }
+
+// partition spares a new hash for what is fetched most.
+func (w want) partition(secret keyhash.Secret) cluster.Partition {
+	if key := w.key(); len(key) == 0 || key[0] != engine.NamespaceID && key[0] != engine.NamespaceAccount {
+		return cluster.PartitionOf(secret, key)
+	}
+	return cluster.PartitionOfHash(w.job.fetched.KeyedHash(w.number, secret))
+}
 
 // fetch is a question that has not been answered in full. A second copy may answer any part of it.
 type fetch struct {
@@ -110,7 +119,7 @@ func (s *Sequencer) sendFetches(wants []want) {
 	for _, w := range wants {
 		keys, at = append(keys, w.key()), max(at, w.job.asOf)
 	}
-	for _, share := range s.now.Routes.Split(keys) {
+	for _, share := range s.now.Routes.SplitBy(keys, func(slot int) cluster.Partition { return wants[slot].partition(s.secret) }) {
 		request := &wire.Fetch{ID: s.nextFetch, At: at, Keys: share.Keys, Abridge: true, Heavy: wants[0].job.queue.heavy}
 		f := &fetch{store: share.Store, request: request, wants: make([]want, len(share.Keys)), awaited: len(share.Keys), sentAt: s.now.Now, patience: firstPatience}
 		for i, slot := range share.Slots {

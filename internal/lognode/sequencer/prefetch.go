@@ -131,7 +131,13 @@ func (s *Sequencer) firstRound(j *job, listed *Listed, view engine.View) []uint3
 	if j.queue.sweep != nil || j.queue.swap != nil || !engine.MayRun(j.batch, view) {
 		return nil
 	}
-	if j.narrow = &listed.indirect; listed.asOf != 0 && len(numbers) < len(j.batch.Commands)/2 {
+	lackingAccounts := 0
+	for _, number := range numbers {
+		if j.fetched.Keys()[number][0] == engine.NamespaceAccount {
+			lackingAccounts++
+		}
+	}
+	if j.narrow = &listed.indirect; listed.asOf != 0 && lackingAccounts < len(j.batch.Commands)/2 {
 		return numbers // so much is resident that the accounts of a recent hold will be too
 	}
 	accounts := slices.DeleteFunc(engine.Missing(j.narrow.Commands, view), func(key []byte) bool {

@@ -79,7 +79,7 @@ func (r *rig) elect(last logpos.Index) {
 	if last > 1 {
 		tail.Last = engine.Entry{Times: engine.Times{Time: r.log[last-2].Time, Uptime: r.log[last-2].Uptime}, Writes: r.log[last-2].Writes}
 	}
-	r.seq = New(Config{Limits: r.limits, IDRetention: time.Hour, FirstFetch: uint64(r.now), Tail: tail, Resident: r, Clear: r.clear}, r, r.now)
+	r.seq = New(Config{Limits: r.limits, IDRetention: time.Hour, HashSecret: r.cluster.HashSecret, FirstFetch: uint64(r.now), Tail: tail, Resident: r, Clear: r.clear}, r, r.now)
 	r.now += time.Millisecond
 }
 
