@@ -7,6 +7,7 @@ import (
 	"holdout/internal/lab/simtest"
 	"holdout/internal/lab/storetest"
 	"holdout/internal/store/db"
+	"holdout/internal/store/lsm"
 	"holdout/internal/wire"
 )
 
@@ -44,7 +45,7 @@ func TestDeletionsBringNoCompactionForward(t *testing.T) {
 func testDeletionsBringNoCompactionForward(t *testing.T) {
 	r := newRig(t)
 	s := r.start("one/store-0")
-	for range db.CompactAtRuns / 2 {
+	for range lsm.CompactAtRuns / 2 {
 		deletions := make([]engine.Effect, 1000)
 		for i := range deletions {
 			deletions[i].Key = storetest.Key(engine.NamespaceKey, i)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"holdout/internal/logpos"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -16,8 +15,10 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/lab/storetest"
+	"holdout/internal/logpos"
 	"holdout/internal/store/checkpoint"
 	"holdout/internal/store/db"
+	"holdout/internal/store/keyspace"
 	"holdout/internal/store/storedir"
 )
 
@@ -68,7 +69,7 @@ func exactAt(h *storetest.History, at logpos.Index) *exactRecords {
 	for key, value := range h.StateAt(at) {
 		if hash := cluster.KnownSecret.Hash([]byte(key)); value != nil {
 			p := cluster.PartitionOfHash(hash)
-			exact[p] = append(exact[p], pathRecord{db.AppendPath(nil, []byte(key), hash), db.Record{Value: value}})
+			exact[p] = append(exact[p], pathRecord{keyspace.AppendPath(nil, []byte(key), hash), db.Record{Value: value}})
 		}
 	}
 	for _, records := range exact {
@@ -86,7 +87,7 @@ func misreads(v *db.View, p cluster.Partition, all []pathRecord) error {
 	}
 	var want []pathRecord
 	for _, c := range all {
-		key := db.KeyOfPath(c.path)
+		key := keyspace.KeyOfPath(c.path)
 		if got, read := settled[string(key)]; !db.IsSettled(key, c.Value) {
 			want = append(want, c)
 		} else if delete(settled, string(key)); read && !bytes.Equal(got, c.Value) || !read && !losses.MayHave(cluster.KnownSecret.Hash(key)) {
@@ -96,11 +97,11 @@ func misreads(v *db.View, p cluster.Partition, all []pathRecord) error {
 	if len(settled) > 0 {
 		return fmt.Errorf("it has %d ids too many", len(settled))
 	}
-	for rest := db.PartitionSpan(p); ; {
+	for rest := keyspace.PartitionSpan(p); ; {
 		var wrong error
 		err := v.Walk(rest, func(path []byte, r db.Record) bool {
 			if len(want) == 0 || !bytes.Equal(path, want[0].path) || !bytes.Equal(r.Value, want[0].Value) {
-				wrong = fmt.Errorf("%q is stale, was deleted, or comes after a gap", db.KeyOfPath(path))
+				wrong = fmt.Errorf("%q is stale, was deleted, or comes after a gap", keyspace.KeyOfPath(path))
 				return false
 			}
 			want = want[1:]
@@ -110,7 +111,7 @@ func misreads(v *db.View, p cluster.Partition, all []pathRecord) error {
 		case wrong != nil || len(want) == 0:
 			return wrong
 		case err == nil:
-			return fmt.Errorf("%q is missing", db.KeyOfPath(want[0].path))
+			return fmt.Errorf("%q is missing", keyspace.KeyOfPath(want[0].path))
 		}
 		rest.Low, want = append(bytes.Clone(want[0].path), 0), want[1:] // another copy has that one
 	}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"math"
 	"strings"
 	"testing"
 
@@ -63,14 +64,14 @@ func testHoldsAreNominatedInSlicesPastAnyNumberOfStaleOnes(t *testing.T) {
 	const stale, due = 10 * db.SliceEntries, 3 * db.SliceEntries
 	var holds, deletions []engine.Effect
 	for i := range stale + due {
-		if holds = append(holds, idEffect(i, db.Never/2+engine.Time(i), true)); i < stale {
+		if holds = append(holds, idEffect(i, math.MaxInt64/2+engine.Time(i), true)); i < stale {
 			deletions = append(deletions, engine.Effect{Key: holds[i].Key})
 		}
 	}
 	s.awaitFlushed(r.Add(holds...))
 	s.awaitFlushed(r.Add(deletions...))
 	var sizes []int
-	ask := wire.Nominate{Partitions: s.owned(), Until: db.Never, Limit: db.MaxExpiredKeys, Holds: true}
+	ask := wire.Nominate{Partitions: s.owned(), Until: math.MaxInt64, Limit: db.MaxExpiredKeys, Holds: true}
 	s.databases.Current().FindExpired(ask, func(keys [][]byte) { sizes = append(sizes, len(keys)) })
 	if len(sizes) != 3 || sizes[0]+sizes[1]+sizes[2] != due {
 		t.Fatalf("the slices have %v holds, want %d in three", sizes, due)

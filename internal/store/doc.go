@@ -17,6 +17,7 @@
 //	transfer     sending partitions to other stores, and receiving them
 //	checkpoint   checkpoints and the redo log
 //	db           one database: the MVCC buffer, Pebble, the datasets and the expiry index
+//	             (its layers are mvcc, writeback and lsm, and keyspace has its keys)
 //	dataset      the interface to a kind of data that is kept outside Pebble
 //	storeconf    the memory budget and the timings
 //	storedir     the layout of the data directory

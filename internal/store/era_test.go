@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"holdout/internal/logpos"
 	"strings"
 	"testing"
 
@@ -10,7 +9,9 @@ import (
 
 	"holdout/internal/lab/simtest"
 	"holdout/internal/lab/storetest"
+	"holdout/internal/logpos"
 	"holdout/internal/store/db"
+	"holdout/internal/store/keyspace"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
@@ -84,7 +85,7 @@ func testAHoldWhoseExpiryARecoveryGaveUpComesDueAgain(t *testing.T) {
 	s := r.start("one/store-0")
 	s.awaitFlushed(at)
 	raw := s.databases.Current().Whitebox().Pebble()
-	if err := errors.Join(raw.DeleteRange([]byte{db.ExpiryTag}, []byte{db.ExpiryTag + 1}, pebble.NoSync), raw.Flush()); err != nil {
+	if err := errors.Join(raw.DeleteRange([]byte{keyspace.ExpiryTag}, []byte{keyspace.ExpiryTag + 1}, pebble.NoSync), raw.Flush()); err != nil {
 		t.Fatal(err)
 	}
 	left := s.crash()

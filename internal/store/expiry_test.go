@@ -13,6 +13,7 @@ import (
 	"holdout/internal/lab/simtest"
 	"holdout/internal/lab/storetest"
 	"holdout/internal/store/db"
+	"holdout/internal/store/keyspace"
 	"holdout/internal/wire"
 )
 
@@ -73,7 +74,7 @@ func has(keys [][]byte, key []byte) bool {
 }
 
 func (s *running) indexEntries() (n int) {
-	it, _ := s.databases.Current().Whitebox().Pebble().NewIter(&pebble.IterOptions{LowerBound: []byte{db.ExpiryTag}, UpperBound: []byte{db.ExpiryTag + 1}})
+	it, _ := s.databases.Current().Whitebox().Pebble().NewIter(&pebble.IterOptions{LowerBound: []byte{keyspace.ExpiryTag}, UpperBound: []byte{keyspace.ExpiryTag + 1}})
 	defer it.Close()
 	for it.First(); it.Valid(); it.Next() {
 		n++

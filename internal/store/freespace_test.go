@@ -14,7 +14,7 @@ import (
 	"holdout/internal/engine"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/lab/storetest"
-	"holdout/internal/store/db"
+	"holdout/internal/store/lsm"
 	"holdout/internal/store/storedir"
 )
 
@@ -177,7 +177,7 @@ func testDeletionsGiveACrampedStoreItsRoomBack(t *testing.T) {
 	s.awaitFlushed(r.Last())
 	disk.capacity.Store(11 << 19) // too little for a second copy of them
 	r.eventually("it is cramped", func() bool { return s.report().Cramped() })
-	for range 2 * db.CompactAtRuns { // the log's time goes on
+	for range 2 * lsm.CompactAtRuns { // the log's time goes on
 		s.await(r.Add())
 		time.Sleep(r.tuning.FlushEvery / 2)
 	}

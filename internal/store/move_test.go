@@ -16,6 +16,7 @@ import (
 	"holdout/internal/lab/simtest"
 	"holdout/internal/lab/storetest"
 	"holdout/internal/store/db"
+	"holdout/internal/store/keyspace"
 	"holdout/internal/store/transfer"
 	"holdout/internal/wire"
 )
@@ -165,7 +166,7 @@ func TestADroppedPartitionLingersIsThenRefusedAndFreesTheDisk(t *testing.T) {
 		t.Fatalf("%+v", answer)
 	}
 	l.eventually("the disk is free", func() bool { l.Add(); return disk() < full/2 && s.Status().IDs.Generations == 1 })
-	if it, _ := s.databases.Current().Whitebox().Pebble().NewIter(nil); it.First() && it.Key()[0] == db.ExpiryTag || it.Close() != nil {
+	if it, _ := s.databases.Current().Whitebox().Pebble().NewIter(nil); it.First() && it.Key()[0] == keyspace.ExpiryTag || it.Close() != nil {
 		t.Fatal("the index of what is due has an entry left")
 	}
 	s = s.restartOn(s.crash())

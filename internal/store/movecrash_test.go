@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"flag"
 	"fmt"
-	"holdout/internal/logpos"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -15,7 +15,9 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/lab/storetest"
+	"holdout/internal/logpos"
 	"holdout/internal/store/db"
+	"holdout/internal/store/keyspace"
 	"holdout/internal/wire"
 )
 
@@ -85,7 +87,7 @@ func (s *shuffle) probe(store *running, p cluster.Partition, back logpos.Index) 
 	state := s.StateAt(answer.At)
 	for i, key := range keys {
 		got, want := answer.Values[i], state[string(key)]
-		if db.IsID(key) {
+		if keyspace.IsID(key) {
 			got, want = counted(got, answer.Uptime), counted(want, answer.Uptime)
 		}
 		if !bytes.Equal(got, want) {
@@ -130,7 +132,7 @@ func (s *shuffle) expectDues(store *running) {
 		}
 	}
 	var got []string
-	for _, key := range store.nominees(cluster.AllPartitions(), db.Never, db.MaxExpiredKeys) {
+	for _, key := range store.nominees(cluster.AllPartitions(), math.MaxInt64, db.MaxExpiredKeys) {
 		got = append(got, string(key))
 	}
 	slices.Sort(got)

@@ -20,6 +20,7 @@ import (
 	"holdout/internal/lab/simtest"
 	"holdout/internal/lab/storetest"
 	"holdout/internal/store/db"
+	"holdout/internal/store/lsm"
 	"holdout/internal/store/repair"
 	"holdout/internal/store/storeconf"
 	"holdout/internal/wire"
@@ -105,7 +106,7 @@ func newPatchable(t *testing.T, reaching string, active format.Version) *patchab
 		disk := s.crash()
 		c.disks, c.files[n] = append(c.disks, disk), storetest.Contents(disk, s.Dir.Current())
 		maps.DeleteFunc(c.files[n], func(name string, _ []byte) bool {
-			return strings.HasSuffix(name, ".sst") && !slices.ContainsFunc(tables, func(t db.Table) bool { return t.Name == name })
+			return strings.HasSuffix(name, ".sst") && !slices.ContainsFunc(tables, func(t lsm.Table) bool { return t.Name == name })
 		})
 		if n == 0 {
 			c.Add(engine.Effect{Key: c.crowd[1]}, engine.Effect{Key: c.crowd[30], Value: c.later()}, engine.Effect{Key: c.crowd[70]})

@@ -13,6 +13,7 @@ import (
 	"holdout/internal/lab/storetest"
 	"holdout/internal/store/checkpoint"
 	"holdout/internal/store/db"
+	"holdout/internal/store/lsm"
 )
 
 // Pebble retries its own compaction at once, so one that reclaim has asked for does not get its turn.
@@ -35,8 +36,8 @@ func testDeletionsAreFlushedWhileACompactionWaitsForRoom(t *testing.T) {
 	database := s.databases.Current()
 	disk.capacity.Store(11 << 19)
 	r.eventually("it is cramped", func() bool { return s.report().Cramped() })
-	for range db.CompactAtRuns {
-		if database.Whitebox().Pebble().Metrics().Levels[0].Sublevels < db.CompactAtRuns {
+	for range lsm.CompactAtRuns {
+		if database.Whitebox().Pebble().Metrics().Levels[0].Sublevels < lsm.CompactAtRuns {
 			last := r.Add()
 			r.eventually("Pebble has the entry", func() bool { return database.CommittedIndex() >= last })
 			if err := database.Whitebox().Pebble().Flush(); err != nil {
@@ -83,8 +84,8 @@ type hiccupDisk struct {
 }
 
 func (d *hiccupDisk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if category == db.CompactionWrites && d.armed.Swap(false) {
-		return nil, db.ErrNoSpaceToCompact
+	if category == lsm.CompactionWrites && d.armed.Swap(false) {
+		return nil, lsm.ErrNoSpaceToCompact
 	}
 	return d.smallDisk.Create(name, category)
 }

@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"holdout/internal/logpos"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -19,10 +18,12 @@ import (
 	"holdout/internal/format"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/lab/storetest"
+	"holdout/internal/logpos"
 	"holdout/internal/storage/backupfile"
 	"holdout/internal/storage/datadir"
 	"holdout/internal/store/checkpoint"
 	"holdout/internal/store/db"
+	"holdout/internal/store/keyspace"
 	"holdout/internal/store/storedir"
 	"holdout/internal/wire"
 )
@@ -90,7 +91,7 @@ func (l *ledger) expectSiteAt(stores []*running, at logpos.Index) {
 		}
 		for i, key := range keys {
 			got, want := answer.Values[i], state[string(key)]
-			if db.IsID(key) {
+			if keyspace.IsID(key) {
 				got, want = counted(got, answer.Uptime), counted(want, answer.Uptime)
 			}
 			if string(got) != string(want) || (got == nil) != (want == nil) {

@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"fmt"
-	"holdout/internal/logpos"
 	"slices"
 	"strings"
 	"testing"
@@ -16,7 +15,9 @@ import (
 	"holdout/internal/engine"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/lab/storetest"
+	"holdout/internal/logpos"
 	"holdout/internal/store/db"
+	"holdout/internal/store/keyspace"
 	"holdout/internal/store/storeconf"
 	"holdout/internal/store/transfer"
 	"holdout/internal/wire"
@@ -100,7 +101,7 @@ func (l *ledger) expect(s *running) {
 
 func (s *running) idsInPebble() (n int) {
 	for p := range s.owned().All() {
-		it, _ := s.databases.Current().Whitebox().Pebble().NewIter(&pebble.IterOptions{LowerBound: db.IDSpan(p).Low, UpperBound: db.IDSpan(p).High})
+		it, _ := s.databases.Current().Whitebox().Pebble().NewIter(&pebble.IterOptions{LowerBound: keyspace.IDSpan(p).Low, UpperBound: keyspace.IDSpan(p).High})
 		for it.First(); it.Valid(); it.Next() {
 			n++
 		}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"holdout/internal/logpos"
 	"io"
 	"slices"
 	"syscall"
@@ -15,8 +14,10 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
 	"holdout/internal/engine"
+	"holdout/internal/logpos"
 	"holdout/internal/storage/datadir"
 	"holdout/internal/store/db"
+	"holdout/internal/store/mvcc"
 	"holdout/internal/wire"
 )
 
@@ -60,7 +61,7 @@ type redoWriter struct {
 }
 
 // Append comes before a segment of the buffer is committed. While the redo log is paused, or short of space, it leaves a gap, which no replay crosses.
-func (s *Set) Append(seg *db.Segment) error {
+func (s *Set) Append(seg *mvcc.Segment) error {
 	w, after := &s.writer, s.writer.written
 	w.written = seg.Last().Position
 	s.CutTail()
@@ -87,7 +88,7 @@ func (s *Set) Append(seg *db.Segment) error {
 	return nil
 }
 
-func (s *Set) write(after logpos.Position, seg *db.Segment) (err error) {
+func (s *Set) write(after logpos.Position, seg *mvcc.Segment) (err error) {
 	w := &s.writer
 	if w.file == nil {
 		if err := s.createRedoFile(after, seg.Partitions()); err != nil {
@@ -199,7 +200,7 @@ func readRuns(file vfs.File, through logpos.Index) (runs []run, err error) {
 			break
 		}
 		in := codec.NewReader(head[1:])
-		next := run{extent{logpos.ReadPosition(in), db.ReadAppliedState(in), cluster.ReadPartitionSet(in), in.Int()}, offset + int64(len(head)) + 4, uint32(in.Uint())}
+		next := run{extent{logpos.ReadPosition(in), mvcc.ReadAppliedState(in), cluster.ReadPartitionSet(in), in.Int()}, offset + int64(len(head)) + 4, uint32(in.Uint())}
 		if in.Finish() != nil || next.bytes < 0 || next.bytes > info.Size()-next.offset || next.last.Index > through ||
 			len(runs) > 0 && next.after != runs[len(runs)-1].last.Position {
 			break
@@ -307,7 +308,7 @@ func appendEntry(b []byte, state db.AppliedState, effects []engine.Effect) []byt
 }
 
 func readEntry(in *codec.Reader) *wire.Applied {
-	state := db.ReadAppliedState(in)
+	state := mvcc.ReadAppliedState(in)
 	e := &wire.Applied{Position: state.Position, Times: state.Times, Writes: state.Writes, Effects: make([]engine.Effect, in.Count())}
 	for i := range e.Effects {
 		gone := in.Bool()

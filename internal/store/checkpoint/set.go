@@ -2,7 +2,6 @@ package checkpoint
 
 import (
 	"fmt"
-	"holdout/internal/logpos"
 	"slices"
 	"strings"
 	"sync"
@@ -14,10 +13,12 @@ import (
 	"holdout/internal/api/storeapi"
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
+	"holdout/internal/logpos"
 	"holdout/internal/storage/backupfile"
 	"holdout/internal/storage/datadir"
 	"holdout/internal/store/damage"
 	"holdout/internal/store/db"
+	"holdout/internal/store/mvcc"
 	"holdout/internal/store/storeconf"
 	"holdout/internal/store/storedir"
 )
@@ -213,7 +214,7 @@ func (set *Set) CutTail() {
 func (s *Set) readLabel(name string) (Checkpoint, bool) {
 	label, _ := datadir.ReadFileOn(s.files, s.Path(name, LabelFile))
 	in := codec.NewReader(checked(label))
-	c := Checkpoint{db.ReadAppliedState(in), cluster.ReadPartitionSet(in)}
+	c := Checkpoint{mvcc.ReadAppliedState(in), cluster.ReadPartitionSet(in)}
 	return c, in.Finish() == nil && c.Name() == name
 }
 

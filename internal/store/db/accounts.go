@@ -6,6 +6,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/store/keyspace"
 	"holdout/internal/wire"
 )
 
@@ -47,7 +48,7 @@ func (v *View) scanAccounts(s *wire.Scan, answer *wire.Fetched) error {
 	rest, err := v.accountsFrom(s.From)
 	limit, size, full := min(max(s.Limit, 1), maxScanKeys), 0, false
 	visit := func(path []byte, r Record) bool {
-		key := bytes.Clone(KeyOfPath(path))
+		key := bytes.Clone(keyspace.KeyOfPath(path))
 		if len(answer.Keys) >= limit || size >= engine.MaxPageBytes {
 			// A cursor that looks like the start of a partition would send the client back there.
 			cursor := v.cursorOf(key)
@@ -61,7 +62,7 @@ func (v *View) scanAccounts(s *wire.Scan, answer *wire.Fetched) error {
 		size += len(key) + len(r.Value)
 		return true
 	}
-	for p := cluster.PartitionOfHash(s.From); err == nil; rest = accountSpan(p) {
+	for p := cluster.PartitionOfHash(s.From); err == nil; rest = keyspace.AccountSpan(p) {
 		p++
 		answer.Next = p.FirstHash() // wraps to 0 after the last
 		if err = v.Walk(rest, visit); full || p == 0 || !v.Has(p) {
@@ -74,18 +75,18 @@ func (v *View) scanAccounts(s *wire.Scan, answer *wire.Fetched) error {
 // accountsFrom gives the accounts of a partition from a cursor on. For a cursor that no page has ended at, those are all of them.
 func (v *View) accountsFrom(from uint64) (span, error) {
 	p, cursor := cluster.PartitionOfHash(from), from>>wire.ScanSlackBits
-	rest := accountSpan(p)
+	rest := keyspace.AccountSpan(p)
 	if from == p.FirstHash() {
 		return rest, nil
 	}
 	if key := v.DB.bookmarks.find(cursor); key != nil && v.cursorOf(key) == cursor {
-		return span{AppendPath(nil, key, from), rest.High}, nil
+		return span{Low: keyspace.AppendPath(nil, key, from), High: rest.High}, nil
 	}
 	err := v.Walk(rest, func(path []byte, _ Record) bool {
-		found := v.cursorOf(KeyOfPath(path)) == cursor
+		found := v.cursorOf(keyspace.KeyOfPath(path)) == cursor
 		if found {
 			rest.Low = bytes.Clone(path)
-			v.DB.bookmarks.add(cursor, KeyOfPath(rest.Low)) // the gateway may have given up on so slow an answer, and will ask again
+			v.DB.bookmarks.add(cursor, keyspace.KeyOfPath(rest.Low)) // the gateway may have given up on so slow an answer, and will ask again
 		}
 		return !found
 	})

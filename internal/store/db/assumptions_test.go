@@ -16,6 +16,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/lab/storetest"
+	"holdout/internal/store/lsm"
 	"holdout/internal/store/storedir"
 )
 
@@ -89,7 +90,7 @@ func TestPebbleReadsTheMarkersThatTheStoreMakes(t *testing.T) {
 func TestAnotherComparerIsRefusedWithoutTheOptionsFile(t *testing.T) {
 	disk, comparer := vfs.NewMem(), *pebble.DefaultComparer
 	comparer.Name = "another order"
-	other, err := pebble.Open("/data", &pebble.Options{FS: disk, Comparer: &comparer, FormatMajorVersion: pebbleFormat, DisableWAL: true})
+	other, err := pebble.Open("/data", &pebble.Options{FS: disk, Comparer: &comparer, FormatMajorVersion: lsm.Format, DisableWAL: true})
 	must(t, err)
 	must(t, other.Set([]byte("key"), nil, pebble.NoSync), other.Flush(), other.Close())
 	if _, err := openOnly(t, disk); err == nil || !strings.Contains(err.Error(), comparer.Name) {
@@ -122,7 +123,7 @@ func TestPebbleNamesTheWritesOfCompactionsAndNoOthers(t *testing.T) {
 	compacted := func() int {
 		disk.mu.Lock()
 		defer disk.mu.Unlock()
-		return disk.count[CompactionWrites]
+		return disk.count[lsm.CompactionWrites]
 	}
 	if flushTwice(t, d, 1); compacted() != 0 {
 		t.Fatal("a flush was taken for a compaction")
@@ -149,7 +150,7 @@ func TestIngestingATableStopsTheStore(t *testing.T) {
 	must(t, table.Set([]byte("z"), nil), table.Close(), d.pebble.Ingest(t.Context(), []string{"/outside.sst"}))
 	select {
 	case why := <-stopped:
-		if !errors.Is(why, errIngested) {
+		if !errors.Is(why, lsm.ErrIngested) {
 			t.Fatal(why)
 		}
 	default:

@@ -10,6 +10,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
 	"holdout/internal/engine"
+	"holdout/internal/store/keyspace"
 )
 
 // batch writes records together with their entries in the index of what is due.
@@ -48,9 +49,9 @@ func (b *batch) put(path []byte, r Record) {
 		_ = b.pebble.Delete(path, nil)
 		return
 	}
-	b.scratch = r.append(b.scratch[:0])
+	b.scratch = r.Append(b.scratch[:0])
 	b.set(path, b.scratch)
-	if key := KeyOfPath(path); IsID(key) {
+	if key := keyspace.KeyOfPath(path); keyspace.IsID(key) {
 		b.holds = append(b.holds, key)
 	}
 	if r.Due != 0 {
@@ -122,7 +123,7 @@ func (d *DB) savePartitionState() bool {
 }
 
 func (d *DB) appendToArchives(records *datasetRecords) error {
-	floor, _ := d.buffer.readableRange() // no view will be of an earlier time
+	floor, _ := d.buffer.ReadableRange() // no view will be of an earlier time
 	for i, archive := range d.archives.all {
 		err := archive.Append(records[i], floor.Times)
 		if clear(records[i]); err != nil { // or they would keep their segment in memory
@@ -145,7 +146,7 @@ func (d *DB) sealArchives() (own []keyValue, err error) {
 			sealed.add(i)
 		}
 	}
-	return append(own, keyValue{partitionsKey, d.saved.Load().append(codec.AppendFields(nil, sealed.fields))}), nil
+	return append(own, keyValue{keyspace.PartitionsKey, d.saved.Load().append(codec.AppendFields(nil, sealed.fields))}), nil
 }
 
 // addExpiries moves the batch's index entries into Pebble's batch in rising order, which a memtable takes several times faster.
@@ -183,5 +184,5 @@ func (d *DB) writeBatch(b *batch) error {
 	defer d.expiry.mu.Unlock()
 	d.expiry.expect(b)
 	defer d.unflushed.Store(true)
-	return d.pendingBytes.commit(b.pebble)
+	return d.pendingBytes.Commit(b.pebble)
 }

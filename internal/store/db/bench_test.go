@@ -70,7 +70,7 @@ func applyTransfers(b *testing.B, d *DB) {
 }
 
 func drain(d *DB) {
-	for floor, applied := d.buffer.readableRange(); floor != applied; floor, applied = d.buffer.readableRange() {
+	for floor, applied := d.buffer.ReadableRange(); floor != applied; floor, applied = d.buffer.ReadableRange() {
 		time.Sleep(time.Millisecond)
 	}
 }

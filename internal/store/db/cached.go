@@ -9,13 +9,14 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/store/cache"
+	"holdout/internal/store/keyspace"
 	"holdout/internal/wire"
 )
 
 // cacheable picks the records that are read again and again. An id is asked for
 // once, before it exists, and streams live in the leader's overlay.
 func cacheable(key []byte) bool {
-	return isClientKey(key) || len(key) > 0 && key[0] == engine.NamespaceAccount
+	return keyspace.IsClientKey(key) || len(key) > 0 && key[0] == engine.NamespaceAccount
 }
 
 // cachedForm abridges the record of a large value, which the cache would leave out. A command
@@ -90,7 +91,7 @@ func (d *DB) warm(partitions cluster.PartitionSet, held, warmers, restPerWork in
 	}
 	going := func(p cluster.Partition) bool { return left[p] > 0 }
 	began := d.Clock.Monotonic()
-	for _, spanOf := range []func(cluster.Partition) span{accountSpan, clientSpan} {
+	for _, spanOf := range []func(cluster.Partition) span{keyspace.AccountSpan, keyspace.ClientSpan} {
 		var group errgroup.Group
 		group.SetLimit(warmers)
 		for p := range Filter(partitions, going).All() {
@@ -129,7 +130,7 @@ func (v *View) warm(s span, bytesLeft *int64, pacer *Pacer) bool {
 	d, goOn := v.DB, true
 	err := v.Walk(s, func(path []byte, record Record) bool {
 		pacer.Step()
-		key := KeyOfPath(path)
+		key := keyspace.KeyOfPath(path)
 		d.cache.Fill(key, cluster.KeyHash(d.Secret, key), cachedForm(key, record.Value), v.At.Index)
 		*bytesLeft -= int64(len(key) + len(record.Value))
 		goOn = *bytesLeft > 0 && d.closing.Err() == nil

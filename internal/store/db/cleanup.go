@@ -2,7 +2,6 @@ package db
 
 import (
 	"errors"
-	"holdout/internal/logpos"
 	"runtime"
 	"time"
 
@@ -10,6 +9,8 @@ import (
 
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
+	"holdout/internal/logpos"
+	"holdout/internal/store/keyspace"
 	"holdout/internal/store/storeconf"
 )
 
@@ -77,7 +78,7 @@ func (d *DB) clear(partitions cluster.PartitionSet) error {
 	b, filters := d.newBatch(0), *d.holdFilters.Load()
 	for p := range partitions.All() {
 		filters[p] = nil
-		if err := d.deleteSpan(b, wholeSpan(p)); err != nil {
+		if err := d.deleteSpan(b, keyspace.WholeSpan(p)); err != nil {
 			return err
 		}
 	}
@@ -106,7 +107,7 @@ func (d *DB) clearExpiryEntries(p cluster.Partition) error {
 	var key []byte
 	var failed error
 	pacer := NewPacer(d.Clock, cleanupRestPerWork)
-	err = v.Walk(PartitionSpan(p), func(path []byte, found Record) bool {
+	err = v.Walk(keyspace.PartitionSpan(p), func(path []byte, found Record) bool {
 		if pacer.Step(); found.Due != 0 {
 			key = appendExpiryKey(key[:0], queueOf(path, found), found.Due, path)
 			_ = b.Delete(key, nil)

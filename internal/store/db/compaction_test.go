@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"holdout/internal/clock"
+	"holdout/internal/store/lsm"
 	"holdout/internal/store/storeconf"
 	"holdout/internal/store/storedir"
 )
@@ -24,7 +25,7 @@ type slowCompactions struct {
 
 func (s slowCompactions) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := s.FS.Create(name, category)
-	if category == CompactionWrites {
+	if category == lsm.CompactionWrites {
 		file = slowCompaction{file, s}
 	}
 	return file, err
@@ -65,8 +66,8 @@ func TestAStartDoesNotWaitForACompactionThatIsDue(t *testing.T) {
 	files := vfs.NewMem()
 	d, err := openOnly(t, files)
 	check(err)
-	d.pebbleFS.barred.Store(true)
-	for range hurryAtRuns {
+	d.pebbleFS.Barred.Store(true)
+	for range lsm.HurryAtRuns {
 		check(d.initialize(AppliedState{}, d.Partitions()))
 	}
 	check(d.Close(false))
@@ -97,7 +98,7 @@ func TestAFolderThatCannotBeSyncedFailsTheStartWithoutAPanic(t *testing.T) {
 			return nil
 		}))
 		d := &DB{Environment: storeconf.Environment{Dir: storedir.Dir{Files: disk}, Budget: storeconf.DivideMemory(storeconf.MinMemoryBytes), Log: slog.New(slog.DiscardHandler)}}
-		d.pebbleFS = pebbleFS{FS: disk, clock: clock.System()}
+		d.pebbleFS = lsm.FS{FS: disk, Clock: clock.System()}
 		ended := make(chan error, 1) // Pebble reports some failures by stopping the process, and then never returns
 		d.Stop = func(err error) { ended <- err }
 		go func() { ended <- d.openPebble() }()

@@ -1,7 +1,6 @@
 package db
 
 import (
-	"holdout/internal/logpos"
 	"iter"
 	"math/rand/v2"
 	"slices"
@@ -11,8 +10,10 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
 	"holdout/internal/engine"
+	"holdout/internal/logpos"
 	"holdout/internal/store/dataset"
 	"holdout/internal/store/ids"
+	"holdout/internal/store/keyspace"
 	"holdout/internal/store/postings"
 	"holdout/internal/store/statements"
 	"holdout/internal/store/storeconf"
@@ -70,7 +71,7 @@ func datasetOf(key, value []byte) (number int, ok bool) {
 }
 
 // IsSettled reports whether a record is that of an id whose outcome is final.
-func IsSettled(key, value []byte) bool { return IsID(key) && engine.ForgetAt(value) != 0 }
+func IsSettled(key, value []byte) bool { return keyspace.IsID(key) && engine.ForgetAt(value) != 0 }
 
 // datasetRecords has some records for each dataset.
 type datasetRecords [DatasetCount][]dataset.Record
@@ -218,8 +219,8 @@ func (v *View) findArchived(searches *[DatasetCount]archiveSearch, values [][]by
 // Buffered lists a dataset's records of one partition that the view has in memory, in the order of their keys.
 // The archive may have some of them too. They are valid until the view is narrowed or closed.
 func (v *View) Buffered(number int, p cluster.Partition) (records []dataset.Record) {
-	for _, c := range v.changes(namespaceSpan(p, datasets[number].Namespace())) {
-		if key := KeyOfPath(c.path); c.Value != nil && datasets[number].Claims(key, c.Value) {
+	for _, c := range v.buffered.Changes(keyspace.NamespaceSpan(p, datasets[number].Namespace())) {
+		if key := keyspace.KeyOfPath(c.Path); c.Value != nil && datasets[number].Claims(key, c.Value) {
 			records = append(records, dataset.Record{Key: key, Value: c.Value})
 		}
 	}
@@ -256,20 +257,10 @@ func (v *View) ArchiveEndAt(number int, index logpos.Index) (end uint64, known b
 // It passes over the segments that have only postings from the number end on. A busy account has tens of thousands of records in those.
 func (v *View) bufferedRange(p cluster.Partition, low, high []byte, end uint64) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
-		s := span{AppendPath(nil, low, p.FirstHash()), AppendPath(nil, high, p.FirstHash())}
-		segments := v.snapshots()
-		for i, seg := range slices.Backward(segments) {
-			before := v.floor
-			if i > 0 {
-				before = segments[i-1].Last()
-			}
-			if before.Index < seg.first() && before.Postings+1 >= end {
-				continue
-			}
-			for version := range seg.within(s) {
-				if seg.indexOf(version) <= v.At.Index && !yield(KeyOfPath(seg.path(version)), seg.record(version).Value) {
-					return
-				}
+		s := span{Low: keyspace.AppendPath(nil, low, p.FirstHash()), High: keyspace.AppendPath(nil, high, p.FirstHash())}
+		for c := range v.buffered.Within(s, func(before AppliedState) bool { return before.Postings+1 >= end }) {
+			if !yield(keyspace.KeyOfPath(c.Path), c.Value) {
+				return
 			}
 		}
 	}

@@ -10,11 +10,27 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"holdout/internal/cluster"
+	"holdout/internal/logpos"
 	"holdout/internal/store/cache"
+	"holdout/internal/store/keyspace"
+	"holdout/internal/store/lsm"
+	"holdout/internal/store/mvcc"
 	"holdout/internal/store/storeconf"
 	"holdout/internal/store/tablelist"
 	"holdout/internal/store/writeback"
 	"holdout/internal/wire"
+)
+
+// Genesis is the first entry of every log. The state after it is empty.
+const Genesis logpos.Index = 1
+
+// These types are part of a database's own interface.
+type (
+	// AppliedState says how far into the log some state is.
+	AppliedState = mvcc.AppliedState
+	// Record is what a store holds for one key.
+	Record = keyspace.Record
+	span   = keyspace.Span
 )
 
 // A DB is one database: Pebble, the archives, the MVCC buffer in front of them, and the goroutine that moves segments
@@ -26,7 +42,8 @@ type DB struct {
 	cache       *cache.Cache
 	cacheUsers  readers
 	asked       atomic.Bool // some Fetch has come
-	buffer      buffer
+	buffer      *mvcc.Buffer
+	unwritten   unwritten
 	holdFilters atomic.Pointer[holdFilters]
 	warmed      atomic.Pointer[cluster.PartitionSet] // those that the cache was filled with
 	pebble      *pebble.DB
@@ -37,10 +54,12 @@ type DB struct {
 
 	// What Pebble runs on.
 	files        *tablelist.List // the directory's, but a file that cannot be read, or is another database's table, is damage
-	blocks       *blockCache
-	pebbleFS     pebbleFS
+	blocks       *lsm.BlockCache
+	pebbleFS     lsm.FS
 	tableOptions sstable.ReaderOptions
-	tableBytes   atomic.Uint64 // as of the last flush
+	// observationsWanted counts the calls of observePebble that are yet to be served. One goroutine runs while it is above zero.
+	observationsWanted atomic.Int64
+	tableBytes         atomic.Uint64 // as of the last flush
 
 	// The partition state, on its way to the disk.
 	amended atomic.Pointer[PartitionState] // as they are now
@@ -60,7 +79,7 @@ type DB struct {
 	bufferFreed   chan struct{} // wakes the applier
 
 	// The free space on the disk.
-	pendingBytes pendingBytes
+	pendingBytes lsm.PendingBytes
 	deleted      atomic.Bool // Pebble may have space to give back
 	diskFull     atomic.Bool // so nothing is written to it
 
@@ -118,18 +137,15 @@ func openWith(env storeconf.Environment, corrupt bool, load func(*DB) error) (*D
 	d := &DB{
 		Environment: env,
 		corrupt:     corrupt,
-		buffer: buffer{
-			secret: env.Secret, maxBytes: env.Budget.Buffer, keep: env.Tuning.KeepVersions,
-			spares: make(chan *Segment, spareSegments), sharedFlushes: sharedFlushesOf(env),
-			unwritten: unwritten{records: writeback.New(writeBackShards)},
-		},
-		pebbleFS:    pebbleFS{FS: env.Dir.Files, clock: env.Clock},
+		buffer:      mvcc.New(mvcc.Options{Secret: env.Secret, MaxBytes: env.Budget.Buffer, Keep: env.Tuning.KeepVersions, Periods: sharedFlushesOf(env)}),
+		unwritten:   unwritten{records: writeback.New(writeBackShards)},
+		pebbleFS:    lsm.FS{FS: env.Dir.Files, Clock: env.Clock},
 		bufferFull:  make(chan struct{}, 1),
 		bufferFreed: make(chan struct{}, 1),
 		written:     make(chan struct{}),
 		cleanedUp:   make(chan struct{}),
 	}
-	d.pebbleFS.freeSpace = d.FreeSpace
+	d.pebbleFS.FreeSpace = d.FreeSpace
 	d.deleted.Store(true) // before the last stop, for all that it knows
 	d.cacheUsers.current.Store(new(atomic.Int64))
 	d.warmed.Store(new(cluster.PartitionSet))
@@ -160,7 +176,7 @@ func (d *DB) load(start AppliedState, parts *PartitionState) error {
 	if err != nil {
 		return err
 	}
-	d.buffer.floor, d.buffer.applied = state.Applied, state.Applied
+	d.buffer.StartAt(state.Applied)
 	d.amended.Store(state.Partitions)
 	d.saved.Store(state.Partitions)
 	d.durable.Store(state.Partitions)
@@ -174,8 +190,8 @@ func (d *DB) load(start AppliedState, parts *PartitionState) error {
 
 func (d *DB) initialize(state AppliedState, parts *PartitionState) error {
 	b := d.newBatch(0)
-	b.set(appliedKey, state.Append(nil))
-	b.set(partitionsKey, parts.append(nil))
+	b.set(keyspace.AppliedKey, state.Append(nil))
+	b.set(keyspace.PartitionsKey, parts.append(nil))
 	if err := d.writeBatch(b); err != nil {
 		return err
 	}
@@ -184,7 +200,7 @@ func (d *DB) initialize(state AppliedState, parts *PartitionState) error {
 
 // Applied is the state after the last entry that was applied.
 func (d *DB) Applied() AppliedState {
-	_, applied := d.buffer.readableRange()
+	_, applied := d.buffer.ReadableRange()
 	return applied
 }
 
@@ -192,7 +208,7 @@ func (d *DB) Applied() AppliedState {
 // the disk's pace back to the log.
 func (d *DB) Apply(ctx context.Context, e *wire.Applied) error {
 	d.pace(ctx, e)
-	for d.buffer.bytes() >= d.buffer.maxBytes {
+	for d.buffer.IsFull() {
 		Signal(d.bufferFull)
 		select {
 		case <-d.bufferFreed:
@@ -210,7 +226,7 @@ func (d *DB) Apply(ctx context.Context, e *wire.Applied) error {
 	fed := d.Partitions().Followed()
 	d.hashes = d.appendHashes(d.hashes[:0], e)
 	d.updateCache(e, d.hashes, fed)
-	d.buffer.add(d.Clock.Monotonic(), e, d.hashes, fed)
+	d.buffer.Add(d.Clock.Monotonic(), e, d.hashes, fed)
 	return nil
 }
 
@@ -238,7 +254,7 @@ func (d *DB) Close(save bool) error {
 			return fmt.Errorf("saving the last entries: %w", err)
 		}
 	}
-	d.pebbleFS.barred.Store(true)
+	d.pebbleFS.Barred.Store(true)
 	if err := d.pebble.Close(); err != nil && IsDiskFailure(err) {
 		return DiskFailed(err)
 	}

@@ -8,20 +8,20 @@
 //
 // # Files
 //
-//	opening and closing     db, inspect, tables
-//	a write                 buffer, segment, writer, writeback, datasets, batch, flush, lineage
+//	opening and closing     db, inspect
+//	a write                 writer, redolog, writeback, datasets, batch, flush, lineage
 //	a read                  view, read, cached, holds, prefetch, scan
 //	special reads           accounts, postings, preload
-//	the keys in Pebble      paths, expiry
+//	what is due             expiry
 //	which partitions        partitions, ingest, inherit, history, cleanup
-//	Pebble and the disk     pebble, compaction, freespace
+//	Pebble and the disk     pebble, freespace
 //	damage                  fault, verify, salvage
 //	checkpoints, recovery   link, realign
 //	for other packages      observe, and whitebox for their tests
 //
 // # Goroutines
 //
-// One goroutine of the caller's calls Apply. The writer moves the buffer's segments to Pebble, and a second
+// One goroutine of the caller's calls Apply. The writer moves the buffer's segments downwards, and a second
 // goroutine clears away dropped partitions. Any number of goroutines may read, or call Ingest.
 //
 // Locks are taken in this order: committing, the expiry index's two, the buffer's, the write-back table's.

@@ -14,6 +14,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/store/keyspace"
 	"holdout/internal/store/writeback"
 	"holdout/internal/wire"
 )
@@ -32,6 +33,7 @@ const (
 
 const (
 	MaxExpiredKeys = 1 << 16
+	latestDue      = engine.Time(math.MaxInt64 - 1)
 	// A slice of the index ends after so many entries, or bytes of their records. That
 	// bounds the time for which a search keeps the other one, and the writer, waiting.
 	SliceEntries, sliceBytes = 1024, 2 << 20
@@ -41,10 +43,22 @@ const (
 	sweepLookahead = 48
 )
 
+const expiryHeadBytes = 2 + 8
+
+// appendExpiryKey appends an index key. Without a path it is the lowest of its time.
+func appendExpiryKey(b []byte, q queue, due engine.Time, path []byte) []byte {
+	b = binary.BigEndian.AppendUint64(append(b, keyspace.ExpiryTag, byte(q)), uint64(max(due, 0)))
+	return append(b, path...)
+}
+
+func splitExpiryKey(key []byte) (due engine.Time, path []byte) {
+	return engine.Time(binary.BigEndian.Uint64(key[2:])), key[expiryHeadBytes:]
+}
+
 func queueOf(path []byte, r Record) queue {
-	key := KeyOfPath(path)
+	key := keyspace.KeyOfPath(path)
 	switch {
-	case isClientKey(key):
+	case keyspace.IsClientKey(key):
 		return keyQueue
 	case engine.Urgent(engine.Effect{Key: key, Value: r.Value, Due: r.Due}):
 		return holdQueue
@@ -183,8 +197,8 @@ func (d *DB) reindex() error {
 	}
 	defer v.Close()
 	for p := range v.Partitions.Held.All() {
-		b, all, accounts := d.newBatch(0), PartitionSpan(p), accountSpan(p) // which are never due
-		for _, s := range []span{{all.Low, accounts.Low}, {accounts.High, all.High}} {
+		b, all, accounts := d.newBatch(0), keyspace.PartitionSpan(p), keyspace.AccountSpan(p) // which are never due
+		for _, s := range []span{{Low: all.Low, High: accounts.Low}, {Low: accounts.High, High: all.High}} {
 			err := v.Walk(s, func(path []byte, found Record) bool {
 				if found.Due != 0 {
 					b.expiries = append(b.expiries, expiryEntry{queue: queueOf(path, found), due: found.Due, path: bytes.Clone(path)})
@@ -228,7 +242,7 @@ func queuesOf(holds bool) []queue {
 // FindExpired gives emit the keys that are due, a slice at a time. It acts on any error.
 // If it was asked for holds, it returns the time through which it has left out none, or zero if it cannot tell.
 func (d *DB) FindExpired(ask wire.Nominate, emit func(keys [][]byte)) (through engine.Time) {
-	ask.Until, ask.Limit = min(max(ask.Until, 0), Never-1), min(ask.Limit, MaxExpiredKeys)
+	ask.Until, ask.Limit = min(max(ask.Until, 0), latestDue), min(ask.Limit, MaxExpiredKeys)
 	before, err := d.View(Latest) // a segment that is written during the search may reach the index behind it
 	if err != nil {
 		return 0
@@ -282,7 +296,7 @@ func (d *DB) noLargeHoldThrough(ask wire.Nominate, before *View) engine.Time {
 // many seconds of the log's time, and most holds in them have come due.
 func (d *DB) SweepExpiryIndex(holds bool) (more bool) {
 	for _, q := range queuesOf(holds) {
-		ask := wire.Nominate{Partitions: cluster.AllPartitions(), Until: min(max(d.Applied().Time, 0), Never-1)}
+		ask := wire.Nominate{Partitions: cluster.AllPartitions(), Until: min(max(d.Applied().Time, 0), latestDue)}
 		p := &expiryScan{Nominate: ask, replica: d, emit: func([][]byte) {}, seen: map[string]bool{}}
 		more = p.searchIndex(q, nil, sweepLookahead) != nil && p.deleted > 0 || more
 	}
@@ -319,7 +333,7 @@ func (p *expiryScan) searchIndex(q queue, from []byte, upTo int) (next []byte) {
 	if from == nil {
 		from = *cleanBefore
 	}
-	rest := span{from, appendExpiryKey(nil, q, p.Until+1, nil)}
+	rest := span{Low: from, High: appendExpiryKey(nil, q, p.Until+1, nil)}
 	if bytes.Compare(rest.Low, rest.High) >= 0 {
 		return nil
 	}
@@ -357,7 +371,7 @@ func (p *expiryScan) searchSlice(v *View, q queue, s span, upTo int) (firstLeft,
 	entries, size, ok := 0, 0, it.First()
 	for ; ok && len(p.seen) < upTo && entries < SliceEntries && size < sliceBytes; ok = it.Next() {
 		due, path := splitExpiryKey(it.Key())
-		hash := cluster.KeyHash(d.Secret, KeyOfPath(path))
+		hash := cluster.KeyHash(d.Secret, keyspace.KeyOfPath(path))
 		var current Record
 		if trusted {
 			var found bool
@@ -370,7 +384,7 @@ func (p *expiryScan) searchSlice(v *View, q queue, s span, upTo int) (firstLeft,
 			return nil, nil, err
 		}
 		entries, size = entries+1, size+len(current.Value)
-		if !current.isDueAt(due) {
+		if !isDueAt(current, due) {
 			_ = stale.Delete(it.Key(), nil)
 			p.deleted++
 			continue
@@ -395,12 +409,12 @@ func (p *expiryScan) searchSlice(v *View, q queue, s span, upTo int) (firstLeft,
 }
 
 // isDueAt reports whether an entry of the index with this time belongs to the record.
-func (r Record) isDueAt(due engine.Time) bool { return r.Due != 0 && max(r.Due, 0) == due }
+func isDueAt(r Record, due engine.Time) bool { return r.Due != 0 && max(r.Due, 0) == due }
 
 // getForExpiry is get, but leaves out a large value whose head is in the cache. Every store checks each key that
 // comes due, and would otherwise read gigabytes from its disk when many large ones expire together.
 func (v *View) getForExpiry(path []byte, hash uint64) (Record, error) {
-	if key := KeyOfPath(path); isClientKey(key) && v.Has(partitionOfPath(path)) {
+	if key := keyspace.KeyOfPath(path); keyspace.IsClientKey(key) && v.Has(keyspace.PartitionOfPath(path)) {
 		if head, ok := v.cached(new([]byte), key, hash); ok && engine.Omitted(key, head) > 0 {
 			return Record{Value: head, Due: engine.DueOf(key, head)}, nil
 		}
@@ -410,7 +424,7 @@ func (v *View) getForExpiry(path []byte, hash uint64) (Record, error) {
 
 // inMemory looks in the segments and in the write-back table.
 func (v *View) inMemory(path []byte, hash uint64) (Record, bool) {
-	if r, ok := v.recent(path, hash); ok {
+	if r, ok := v.buffered.Find(path, hash); ok {
 		return r, true
 	}
 	return v.unwrittenRecord(path, hash)
@@ -427,13 +441,13 @@ func (v *View) sampleIsLive(it *pebble.Iterator) (bool, error) {
 	for ok := it.First(); ok && entries < SliceEntries; ok = it.Next() {
 		entries++
 		due, path := splitExpiryKey(it.Key())
-		if _, found := v.inMemory(path, cluster.KeyHash(v.DB.Secret, KeyOfPath(path))); found {
+		if _, found := v.inMemory(path, cluster.KeyHash(v.DB.Secret, keyspace.KeyOfPath(path))); found {
 			continue
 		}
 		if onDisk++; onDisk > 1 && onDisk%sampleEvery != chosen {
 			continue
 		}
-		if r, err := v.stored(path); err != nil || !r.isDueAt(due) {
+		if r, err := v.stored(path); err != nil || !isDueAt(r, due) {
 			return false, err
 		}
 	}
@@ -467,7 +481,7 @@ func (d *DB) readAhead(it *pebble.Iterator) []Record {
 			}
 			defer v.Close()
 			for _, i := range part {
-				if records[i], err = v.get(paths[i], cluster.KeyHash(d.Secret, KeyOfPath(paths[i]))); err != nil {
+				if records[i], err = v.get(paths[i], cluster.KeyHash(d.Secret, keyspace.KeyOfPath(paths[i]))); err != nil {
 					return err
 				}
 				records[i].Value = bytes.Clone(records[i].Value)
@@ -483,23 +497,22 @@ func (d *DB) readAhead(it *pebble.Iterator) []Record {
 
 // searchSegments finds what came due before it even reached the index.
 func (p *expiryScan) searchSegments(view *View, q queue, upTo int) {
-	for _, seg := range view.snapshots() {
-		for i := 0; seg.earliestExpiry <= p.Until && i < len(seg.expiring) && len(p.seen) < upTo; i++ {
-			v := &seg.versions[seg.expiring[i].version]
-			if seg.expiring[i].due > p.Until || queueOf(seg.path(v), seg.record(v)) != q {
-				continue
-			}
-			path := seg.path(v)
-			if current, _ := view.recent(path, cluster.KeyHash(p.replica.Secret, KeyOfPath(path))); current.Due == v.due {
-				p.add(path, current)
-			}
+	for c := range view.buffered.DueBy(p.Until) {
+		if len(p.seen) >= upTo {
+			return
+		}
+		if queueOf(c.Path, c.Record) != q {
+			continue
+		}
+		if current, _ := view.buffered.Find(c.Path, cluster.KeyHash(p.replica.Secret, keyspace.KeyOfPath(c.Path))); current.Due == c.Due {
+			p.add(c.Path, current)
 		}
 	}
 }
 
 func (p *expiryScan) add(path []byte, r Record) {
-	key := KeyOfPath(path)
-	if !p.Partitions.Has(partitionOfPath(path)) || p.seen[string(key)] || p.onlyIDs && !IsID(key) || IsID(key) && r.Due > p.Until-p.holdLag {
+	key := keyspace.KeyOfPath(path)
+	if !p.Partitions.Has(keyspace.PartitionOfPath(path)) || p.seen[string(key)] || p.onlyIDs && !keyspace.IsID(key) || keyspace.IsID(key) && r.Due > p.Until-p.holdLag {
 		return
 	}
 	if len(p.seen) == 0 || r.Due < p.earliest {
@@ -507,7 +520,7 @@ func (p *expiryScan) add(path []byte, r Record) {
 	}
 	p.seen[string(key)] = true
 	p.keys, p.bytes = append(p.keys, bytes.Clone(key)), p.bytes+len(key)
-	if IsID(key) {
+	if keyspace.IsID(key) {
 		p.bytes += len(r.Value) // it names the account that the sweep will write
 	}
 	if len(p.keys) >= SliceEntries || p.bytes >= expiredKeyBytes {

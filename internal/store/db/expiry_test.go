@@ -15,6 +15,7 @@ import (
 	"holdout/internal/engine"
 	"holdout/internal/format"
 	"holdout/internal/logpos"
+	"holdout/internal/store/keyspace"
 	"holdout/internal/wire"
 )
 
@@ -59,7 +60,7 @@ func (r *holdRig) apply(effects ...engine.Effect) {
 }
 
 func (r *holdRig) indexEntries() (n int) {
-	it, err := r.pebble.NewIter(&pebble.IterOptions{LowerBound: []byte{ExpiryTag}, UpperBound: []byte{ExpiryTag + 1}})
+	it, err := r.pebble.NewIter(&pebble.IterOptions{LowerBound: []byte{keyspace.ExpiryTag}, UpperBound: []byte{keyspace.ExpiryTag + 1}})
 	must(r.T, err)
 	defer it.Close()
 	for ok := it.First(); ok; ok = it.Next() {

@@ -3,14 +3,15 @@ package db
 import (
 	"errors"
 	"fmt"
-	"holdout/internal/logpos"
 	"syscall"
 
+	"holdout/internal/logpos"
 	"holdout/internal/store/damage"
+	"holdout/internal/store/lsm"
 )
 
 // ErrClosing is returned by whatever finds the database closing. It is no fault.
-var ErrClosing = errors.New("the store is closing its database")
+var ErrClosing = lsm.ErrClosing
 
 // ErrDamaged marks an error that a peer's copy repairs. Every other error stops the process, and leaves the files alone.
 var ErrDamaged = damage.Err
@@ -50,7 +51,7 @@ func Classify(err error) error {
 
 // Check acts on an error from Pebble, if there is one, and returns it explained.
 func (d *DB) Check(err error) error {
-	if err == nil || errors.Is(err, ErrClosing) || errors.Is(err, ErrNoSpaceToCompact) {
+	if err == nil || errors.Is(err, ErrClosing) || errors.Is(err, lsm.ErrNoSpaceToCompact) {
 		return err
 	}
 	if err = Classify(err); errors.Is(err, ErrDamaged) {

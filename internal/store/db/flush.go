@@ -3,7 +3,6 @@ package db
 import (
 	"bytes"
 	"errors"
-	"holdout/internal/logpos"
 	"slices"
 	"time"
 
@@ -11,6 +10,10 @@ import (
 
 	"holdout/internal/codec"
 	"holdout/internal/engine"
+	"holdout/internal/logpos"
+	"holdout/internal/store/keyspace"
+	"holdout/internal/store/lsm"
+	"holdout/internal/store/mvcc"
 	"holdout/internal/store/storeconf"
 )
 
@@ -54,7 +57,7 @@ func readState(get func(key []byte) (value []byte, found bool, err error)) (stat
 		in.Fields(sealed.fields)
 		state.Partitions = readPartitionState(in)
 	}
-	if read(appliedKey, func(in *codec.Reader) { state.Applied = ReadAppliedState(in) }) && !read(partitionsKey, decodePartitions) && err == nil {
+	if read(keyspace.AppliedKey, func(in *codec.Reader) { state.Applied = mvcc.ReadAppliedState(in) }) && !read(keyspace.PartitionsKey, decodePartitions) && err == nil {
 		err = Damaged("the state of the partitions is gone")
 	}
 	for i := range datasets {
@@ -77,7 +80,7 @@ func (d *DB) flushIfDue(now, last time.Duration, u urgency) (time.Duration, erro
 	if d.flushEnded.Swap(false) {
 		err := d.noteFlush()
 		m := d.pebble.Metrics()
-		d.pebbleFS.runs.Store(m.Levels[0].Sublevels)
+		d.pebbleFS.Runs.Store(m.Levels[0].Sublevels)
 		d.tableBytes.Store(uint64(m.Total().TablesSize))
 		if last = now; err != nil || !d.flushWanted {
 			return last, err
@@ -99,14 +102,14 @@ func (d *DB) flushIfDue(now, last time.Duration, u urgency) (time.Duration, erro
 // deletionsAreDue reports whether deletions have waited long enough for a flush on a disk that is short of space.
 //
 // That flush cannot be left to reclaim. It waits for as long as Pebble retries a compaction of its own, which
-// has no room until it sees the deletions. Each flush adds a run, and yieldAtRuns of those stop the writer.
+// has no room until it sees the deletions. Each flush adds a run, and lsm.YieldAtRuns of those stop the writer.
 // So the wait doubles with each run that could not be compacted, and the last run is never added.
 func (d *DB) deletionsAreDue(sinceFlush time.Duration) bool {
 	if !d.deletionsUnflushed || sinceFlush < d.flushInterval() {
 		return false
 	}
 	runs := d.pebble.Metrics().Levels[0].Sublevels
-	return runs+1 < yieldAtRuns && sinceFlush >= d.flushInterval()<<max(0, runs-CompactAtRuns)
+	return runs+1 < lsm.YieldAtRuns && sinceFlush >= d.flushInterval()<<max(0, runs-lsm.CompactAtRuns)
 }
 
 // noteFlush reads what a crash would leave, and lets the archive delete what that leaves out.
@@ -161,18 +164,11 @@ func (d *DB) flushInterval() time.Duration {
 // maxFlushSteps times Tuning.FlushEvery is the longest time between two flushes.
 const maxFlushSteps = 6
 
-// sharedFlushes divides the log's time into periods. While their redo logs are paused, all stores of a site flush after
-// the first entry of each period. Each site has its own phase, so that the whole cluster never flushes at once.
-type sharedFlushes struct{ period, phase engine.Time }
-
-func sharedFlushesOf(env storeconf.Environment) sharedFlushes {
-	period := engine.Time(max(1, maxFlushSteps*env.Tuning.FlushEvery))
-	return sharedFlushes{period, engine.Time(env.Secret.Hash([]byte(env.Site)) % uint64(period))}
-}
-
-// isDueBetween reports whether an entry is the first of a period, given its time and that of the entry before it.
-func (s sharedFlushes) isDueBetween(before, after engine.Time) bool {
-	return (before+s.phase)/s.period != (after+s.phase)/s.period
+// sharedFlushesOf divides the log's time. While their redo logs are paused, all stores of a site flush after the
+// first entry of each period. Each site has its own phase, so that the whole cluster does not flush at once.
+func sharedFlushesOf(env storeconf.Environment) mvcc.Periods {
+	length := engine.Time(max(1, maxFlushSteps*env.Tuning.FlushEvery))
+	return mvcc.Periods{Length: length, Phase: engine.Time(env.Secret.Hash([]byte(env.Site)) % uint64(length))}
 }
 
 // Equal reports whether two states are those of the same flush.

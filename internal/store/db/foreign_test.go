@@ -20,6 +20,8 @@ import (
 	"holdout/internal/lab/known"
 	"holdout/internal/lab/simdisk"
 	"holdout/internal/lab/storetest"
+	"holdout/internal/store/keyspace"
+	"holdout/internal/store/lsm"
 	"holdout/internal/store/storeconf"
 	"holdout/internal/store/storedir"
 	"holdout/internal/store/tablelist"
@@ -37,7 +39,7 @@ type namesake struct {
 // newNamesake surrounds the account with so many bytes on each side, which are the same in every namesake.
 func newNamesake(t *testing.T, account int, balance string, padding int) namesake {
 	k := storetest.Key(engine.NamespaceAccount, account)
-	n, disk := namesake{T: t, path: AppendPath(nil, k, cluster.KnownSecret.Hash(k))}, vfs.NewMem()
+	n, disk := namesake{T: t, path: keyspace.AppendPath(nil, k, cluster.KnownSecret.Hash(k))}, vfs.NewMem()
 	d, err := openOnly(t, disk)
 	n.must(err)
 	b, noise := d.newBatch(0), rand.NewChaCha8([32]byte{})
@@ -45,8 +47,8 @@ func newNamesake(t *testing.T, account int, balance string, padding int) namesak
 	for i := range padding >> 10 {
 		value := make([]byte, 1<<10)
 		noise.Read(value)
-		b.set([]byte{recordTag - 1, byte(i)}, value)
-		b.set([]byte{recordTag + 1, byte(i)}, value)
+		b.set([]byte{keyspace.RecordTag - 1, byte(i)}, value)
+		b.set([]byte{keyspace.RecordTag + 1, byte(i)}, value)
 	}
 	n.must(errors.Join(d.commit(b, true), d.pebble.Flush()))
 	for _, table := range d.tables() {
@@ -203,8 +205,8 @@ func TestAStartReadsOnlyTheNewestTables(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	d.pebbleFS.barred.Store(true)
-	for range 3 * newestTablesCompared {
+	d.pebbleFS.Barred.Store(true)
+	for range 3 * lsm.NewestTablesCompared {
 		err = errors.Join(err, d.initialize(AppliedState{}, d.Partitions()))
 	}
 	if err := errors.Join(err, d.Close(false)); err != nil {
@@ -216,7 +218,7 @@ func TestAStartReadsOnlyTheNewestTables(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer d.pebble.Close()
-	if tables := len(d.tablesOfManifest()); tables < 3*newestTablesCompared || opened.Load() != newestTablesCompared {
+	if tables := len(lsm.TablesOfManifest(d.pebble)); tables < 3*lsm.NewestTablesCompared || opened.Load() != lsm.NewestTablesCompared {
 		t.Errorf("it opened %d of %d tables", opened.Load(), tables)
 	}
 }
@@ -239,9 +241,9 @@ func TestEveryTableIsListedWheneverThePowerFails(t *testing.T) {
 	n.must(err)
 	for round := range byte(12) {
 		b := d.newBatch(0)
-		b.set([]byte{recordTag, round, plainKind}, []byte{0})
+		b.set([]byte{keyspace.RecordTag, round, keyspace.PlainKind}, []byte{0})
 		if round%3 == 1 { // a deleted range sets one bound of the table, or both
-			n.must(errors.Join(b.pebble.DeleteRange([]byte{ExpiryTag}, []byte{ExpiryTag, 9}, nil), b.pebble.DeleteRange([]byte{recordTag, round - round%2}, []byte{recordTag, 99}, nil)))
+			n.must(errors.Join(b.pebble.DeleteRange([]byte{keyspace.ExpiryTag}, []byte{keyspace.ExpiryTag, 9}, nil), b.pebble.DeleteRange([]byte{keyspace.RecordTag, round - round%2}, []byte{keyspace.RecordTag, 99}, nil)))
 		}
 		if n.must(errors.Join(d.commit(b, true), d.pebble.Flush())); round%4 == 3 {
 			n.must(d.pebble.Compact(t.Context(), []byte{0}, []byte{255}, false))
@@ -253,7 +255,7 @@ func TestEveryTableIsListedWheneverThePowerFails(t *testing.T) {
 		env := d.Environment
 		env.Dir.Files = left
 		if wreck, err := OpenCorrupt(env); err == nil { // which lists nothing, and needs a first flush
-			for _, table := range wreck.tablesOfManifest() {
+			for _, table := range lsm.TablesOfManifest(wreck.pebble) {
 				if checked++; !wreck.files.Has(table.Name) || wreck.verify(table.Name) != nil {
 					t.Errorf("after sync %d, %s is not listed as it is", i, table.Name)
 				}

@@ -2,15 +2,12 @@ package db
 
 import (
 	"context"
-	"errors"
 	"math"
-	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"holdout/internal/cluster"
+	"holdout/internal/store/keyspace"
+	"holdout/internal/store/lsm"
 	"holdout/internal/store/storedir"
 	"holdout/internal/wire"
 )
@@ -21,11 +18,6 @@ import (
 
 const (
 	MeasureDiskEvery = time.Second / 2
-)
-
-var (
-	// ErrNoSpaceToCompact fails a compaction, which loses nothing, before it takes the room that a flush needs.
-	ErrNoSpaceToCompact = errors.New("no room to compact")
 )
 
 // DiskBytes is the size of the tables and the archives.
@@ -64,21 +56,21 @@ func (d *DB) checkFreeSpace() urgency {
 	if short {
 		runs = d.pebble.Metrics().Levels[0].Sublevels
 	}
-	full := space < 0 || runs >= yieldAtRuns
+	full := space < 0 || runs >= lsm.YieldAtRuns
 	if d.diskFull.Swap(full) != full {
 		d.Log.Warn("the disk has filled up, or has room again", "full", full)
 	}
 	switch {
 	case space < 3*d.pendingBytes.Load():
 		return flushNow
-	case runs >= CompactAtRuns/2: // the first few flushes start no compaction, and let the checkpoints move on
+	case runs >= lsm.CompactAtRuns/2: // the first few flushes start no compaction, and let the checkpoints move on
 		return flushLate
 	}
 	return flushInTime
 }
 
 // OutOfSpace reports whether the database has had to stop following the log.
-func (d *DB) OutOfSpace() bool { return d.diskFull.Load() && d.buffer.bytes() >= d.buffer.maxBytes }
+func (d *DB) OutOfSpace() bool { return d.diskFull.Load() && d.buffer.IsFull() }
 
 // Compact goes partition by partition, since it needs room for a second copy of each step.
 // It calls pause before each step, until that returns false. It gives up at an error, which Pebble reports in the background too.
@@ -104,52 +96,10 @@ func (d *DB) Compact(ctx context.Context, pause func(context.Context) bool) (fin
 	pausing := true
 	for p := range cluster.AllPartitions().All() {
 		pausing = pausing && pause(ctx)
-		if s := wholeSpan(p); ctx.Err() != nil || d.pebble.Compact(ctx, s.Low, s.High, false) != nil {
+		if s := keyspace.WholeSpan(p); ctx.Err() != nil || d.pebble.Compact(ctx, s.Low, s.High, false) != nil {
 			return false
 		}
 		d.tableBytes.Store(uint64(d.pebble.Metrics().Total().TablesSize))
 	}
 	return true
-}
-
-// pendingBytes counts what has left the buffer and has not been flushed, which the disk must still find room for.
-// The end of a flush does not bring it to zero, because batches go on arriving while a flush runs.
-type pendingBytes struct {
-	atomic.Int64
-
-	mu      sync.Mutex
-	batches []pendingBatch // oldest first
-	next    pebble.SeqNum  // at most that of the next batch
-}
-
-type pendingBatch struct {
-	first pebble.SeqNum
-	bytes int64
-}
-
-// commit commits a batch and counts it. Calls must not overlap.
-func (p *pendingBytes) commit(b *pebble.Batch) error {
-	bytes, count := int64(b.Len()), pebble.SeqNum(b.Count())
-	if count == 0 {
-		return nil
-	}
-	p.mu.Lock() // the batch is listed first, because its flush may end before Commit returns
-	p.batches = append(p.batches, pendingBatch{p.next, bytes})
-	p.Add(bytes)
-	p.mu.Unlock()
-	err := b.Commit(pebble.NoSync)
-	p.next = max(p.next, b.SeqNum()) + count // a batch that is too large for a memtable does not tell its number
-	return err
-}
-
-// flushed forgets the batches that a flush has written. A flush takes each batch whole.
-func (p *pendingBytes) flushed(tables []pebble.TableInfo) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for _, t := range tables {
-		for len(p.batches) > 0 && p.batches[0].first <= t.LargestSeqNum {
-			p.Add(-p.batches[0].bytes)
-			p.batches = p.batches[1:]
-		}
-	}
 }

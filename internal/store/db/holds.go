@@ -1,11 +1,13 @@
 package db
 
 import (
+	"runtime"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"holdout/internal/cluster"
+	"holdout/internal/store/keyspace"
 	"holdout/internal/store/writeback"
 )
 
@@ -60,6 +62,16 @@ func (h *holdFilters) mayHave(hash uint64) bool {
 	}
 	word, mask := f.bitsOf(hash)
 	return word.Load()&mask == mask
+}
+
+func (h *holdFilters) prefetch(hashes []uint64) {
+	var sum uint64
+	for _, hash := range hashes {
+		if f := h[cluster.PartitionOfHash(hash)]; f != nil {
+			sum += f.word(hash).Load()
+		}
+	}
+	runtime.KeepAlive(sum)
 }
 
 // holdsOfView says which ids a view may have as open holds below its segments.
@@ -152,14 +164,14 @@ func (d *DB) renewHoldFilter(p cluster.Partition) error {
 
 // findHolds returns the hashes of a partition's ids in Pebble. It stops early if the database is closing.
 func (d *DB) findHolds(p cluster.Partition) (hashes []uint64, err error) {
-	s := IDSpan(p)
+	s := keyspace.IDSpan(p)
 	it, err := d.pebble.NewIter(&pebble.IterOptions{LowerBound: s.Low, UpperBound: s.High})
 	if err != nil {
 		return nil, err
 	}
 	pacer := NewPacer(d.Clock, cleanupRestPerWork)
 	for ok := it.First(); ok && (!pacer.Step() || d.closing.Err() == nil); ok = it.Next() {
-		hashes = append(hashes, cluster.KeyHash(d.Secret, KeyOfPath(it.Key())))
+		hashes = append(hashes, cluster.KeyHash(d.Secret, keyspace.KeyOfPath(it.Key())))
 	}
 	return hashes, it.Close()
 }

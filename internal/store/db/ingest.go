@@ -3,18 +3,20 @@ package db
 import (
 	"bytes"
 	"errors"
-	"holdout/internal/logpos"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
+	"holdout/internal/logpos"
+	"holdout/internal/store/keyspace"
+	"holdout/internal/store/mvcc"
 )
 
 // A Chunk is some records that come from a peer or a backup. Their values point into the memory that they came in.
 type Chunk struct {
-	changes  []change
+	changes  []mvcc.Change
 	paths    []byte // the memory of their paths
 	archived datasetRecords
 	replaced span // see Replaces
@@ -26,8 +28,8 @@ func (c *Chunk) Add(key []byte, hash uint64, r Record) {
 		return
 	}
 	start := len(c.paths)
-	c.paths = AppendPath(c.paths, key, hash)
-	c.changes = append(c.changes, change{c.paths[start:], r})
+	c.paths = keyspace.AppendPath(c.paths, key, hash)
+	c.changes = append(c.changes, mvcc.Change{Path: c.paths[start:], Record: r})
 }
 
 // ErrDropped says that a partition was dropped while it was being copied.
@@ -64,9 +66,9 @@ func (d *DB) Ingest(p cluster.Partition, incarnation uint32, c Chunk, progress A
 		err = d.putUntouched(b, c.changes)
 	}
 	if err == nil && progress.Complete {
-		err = d.deleteSpan(b, tombstoneSpan(p))
+		err = d.deleteSpan(b, keyspace.TombstoneSpan(p))
 	}
-	if b.set(progressKey(p), progress.Encoded); err == nil {
+	if b.set(keyspace.ProgressKey(p), progress.Encoded); err == nil {
 		err = d.commitLocked(b, seal)
 	}
 	if err == nil && progress.Complete {
@@ -80,16 +82,16 @@ func (d *DB) Ingest(p cluster.Partition, incarnation uint32, c Chunk, progress A
 }
 
 // putUntouched adds to a batch those of some records, in path order, that the log has not overtaken.
-func (d *DB) putUntouched(b *batch, changes []change) error {
+func (d *DB) putUntouched(b *batch, changes []mvcc.Change) error {
 	if len(changes) == 0 {
 		return nil
 	}
-	first, beyond := changes[0].path, append(bytes.Clone(changes[len(changes)-1].path), 0)
+	first, beyond := changes[0].Path, append(bytes.Clone(changes[len(changes)-1].Path), 0)
 	records, err := d.pebble.NewIter(&pebble.IterOptions{LowerBound: first, UpperBound: beyond})
 	if err != nil {
 		return err
 	}
-	tombstones, err := d.pebble.NewIter(&pebble.IterOptions{LowerBound: appendTombstone(nil, first), UpperBound: appendTombstone(nil, beyond)})
+	tombstones, err := d.pebble.NewIter(&pebble.IterOptions{LowerBound: keyspace.AppendTombstone(nil, first), UpperBound: keyspace.AppendTombstone(nil, beyond)})
 	if err != nil {
 		return errors.Join(err, records.Close())
 	}
@@ -97,8 +99,8 @@ func (d *DB) putUntouched(b *batch, changes []change) error {
 	tombstones.First()
 	var tombstone []byte
 	for _, c := range changes {
-		if tombstone = appendTombstone(tombstone[:0], c.path); !reaches(records, c.path) && !reaches(tombstones, tombstone) {
-			b.put(c.path, c.Record)
+		if tombstone = keyspace.AppendTombstone(tombstone[:0], c.Path); !reaches(records, c.Path) && !reaches(tombstones, tombstone) {
+			b.put(c.Path, c.Record)
 		}
 	}
 	return errors.Join(records.Close(), tombstones.Close())
@@ -122,7 +124,7 @@ func (c *Chunk) Reset() {
 
 // IsSorted reports whether the records for Pebble were added in path order.
 func (c *Chunk) IsSorted() bool {
-	return slices.IsSortedFunc(c.changes, func(a, b change) int { return bytes.Compare(a.path, b.path) })
+	return slices.IsSortedFunc(c.changes, func(a, b mvcc.Change) int { return bytes.Compare(a.Path, b.Path) })
 }
 
 // TouchesPebble reports whether any of the records belongs to no dataset.
@@ -141,7 +143,7 @@ func (d *DB) ReadProgress(p cluster.Partition, decode func(*codec.Reader)) error
 		return ErrClosing
 	}
 	defer d.users.RUnlock()
-	value, closer, err := d.pebble.Get(progressKey(p))
+	value, closer, err := d.pebble.Get(keyspace.ProgressKey(p))
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil
 	} else if err != nil {

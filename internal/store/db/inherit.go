@@ -15,6 +15,8 @@ import (
 	"holdout/internal/engine"
 	"holdout/internal/logpos"
 	"holdout/internal/storage/datadir"
+	"holdout/internal/store/keyspace"
+	"holdout/internal/store/mvcc"
 	"holdout/internal/store/storeconf"
 	"holdout/internal/store/storedir"
 )
@@ -39,7 +41,7 @@ func (in *Inheritance) fields(f *codec.Fields) {
 		return codec.AppendBool(in.Partitions.Append(in.From.Append(b)), in.Unverified)
 	}
 	codec.ValueField(f, 1, in, write, func(r *codec.Reader) Inheritance {
-		return Inheritance{From: ReadAppliedState(r), Partitions: cluster.ReadPartitionSet(r), Unverified: r.Bool()}
+		return Inheritance{From: mvcc.ReadAppliedState(r), Partitions: cluster.ReadPartitionSet(r), Unverified: r.Bool()}
 	})
 }
 
@@ -85,7 +87,7 @@ func Inherit(env storeconf.Environment, draft storedir.Dir, heir Heir) (in Inher
 	}
 	env.Dir, env.Budget = draft, storeconf.DivideMemory(storeconf.MinMemoryBytes)
 	d, err := openWith(env, false, func(d *DB) (err error) {
-		d.pebbleFS.barred.Store(true) // no compaction is worth waiting for
+		d.pebbleFS.Barred.Store(true) // no compaction is worth waiting for
 		in, err = d.rebase(heir)
 		return err
 	})
@@ -141,7 +143,7 @@ func (d *DB) rebase(heir Heir) (Inheritance, error) {
 
 	b := d.newBatch(0)
 	for p := range in.Partitions.All() { // what an earlier copy has left
-		if err := d.deleteSpan(b, span{tombstoneSpan(p).Low, wholeSpan(p).High}); err != nil {
+		if err := d.deleteSpan(b, span{Low: keyspace.TombstoneSpan(p).Low, High: keyspace.WholeSpan(p).High}); err != nil {
 			return in, errors.Join(err, b.pebble.Close())
 		}
 	}
@@ -157,8 +159,8 @@ func (d *DB) rebase(heir Heir) (Inheritance, error) {
 			sealed.add(number)
 		}
 	}
-	b.set(appliedKey, heir.Start.Append(nil))
-	b.set(partitionsKey, parts.append(codec.AppendFields(nil, sealed.fields)))
+	b.set(keyspace.AppliedKey, heir.Start.Append(nil))
+	b.set(keyspace.PartitionsKey, parts.append(codec.AppendFields(nil, sealed.fields)))
 	if err := d.writeBatch(b); err != nil {
 		return in, err
 	}
@@ -173,8 +175,8 @@ type Range struct {
 }
 
 func (r Range) span() (span, error) {
-	whole := PartitionSpan(r.Partition)
-	s := span{slices.Concat(whole.Low, r.Low), whole.High}
+	whole := keyspace.PartitionSpan(r.Partition)
+	s := span{Low: slices.Concat(whole.Low, r.Low), High: whole.High}
 	if len(r.High) > 0 {
 		s.High = slices.Concat(whole.Low, r.High)
 	}
@@ -208,13 +210,13 @@ func (d *DB) ListInherited(p cluster.Partition, from []byte, visit func(place, k
 	var due []expiryEntry
 	for ok, soon := it.First(), d.Applied().Time+reindexAhead; ok; ok = it.Next() {
 		var r Record
-		if r, err = decodeRecord(it.Value()); err != nil {
+		if r, err = keyspace.DecodeRecord(it.Value()); err != nil {
 			break
 		}
 		if r.Due != 0 && r.Due <= soon {
 			due = append(due, expiryEntry{queue: queueOf(it.Key(), r), due: r.Due, path: bytes.Clone(it.Key())})
 		}
-		if !visit(it.Key()[2:], KeyOfPath(it.Key()), r) {
+		if !visit(it.Key()[2:], keyspace.KeyOfPath(it.Key()), r) {
 			break
 		}
 	}
@@ -238,19 +240,19 @@ func (c *Chunk) Replaces(r Range) (err error) {
 // Remove adds the deletions of some outdated records to the chunk.
 func (c *Chunk) Remove(keys [][]byte, hashOf func(key []byte) uint64) {
 	for _, key := range keys {
-		c.changes = append(c.changes, change{path: AppendPath(nil, key, hashOf(key))})
+		c.changes = append(c.changes, mvcc.Change{Path: keyspace.AppendPath(nil, key, hashOf(key))})
 	}
 	c.sort()
 }
 
 func (c *Chunk) sort() {
-	slices.SortFunc(c.changes, func(a, b change) int { return bytes.Compare(a.path, b.path) })
+	slices.SortFunc(c.changes, func(a, b mvcc.Change) int { return bytes.Compare(a.Path, b.Path) })
 }
 
 // Records yields those of the chunk that are for Pebble.
 func (c *Chunk) Records(yield func(key []byte, r Record) bool) {
 	for _, change := range c.changes {
-		if !yield(KeyOfPath(change.path), change.Record) {
+		if !yield(keyspace.KeyOfPath(change.Path), change.Record) {
 			return
 		}
 	}
@@ -266,7 +268,7 @@ func (d *DB) replaceUnmarked(b *batch, c Chunk) (err error) {
 		return err
 	}
 	marks, err := d.pebble.NewIter(&pebble.IterOptions{
-		LowerBound: appendTombstone(nil, changes[0].path), UpperBound: append(appendTombstone(nil, changes[len(changes)-1].path), 0),
+		LowerBound: keyspace.AppendTombstone(nil, changes[0].Path), UpperBound: append(keyspace.AppendTombstone(nil, changes[len(changes)-1].Path), 0),
 	})
 	if err != nil {
 		return err
@@ -274,29 +276,29 @@ func (d *DB) replaceUnmarked(b *batch, c Chunk) (err error) {
 	marks.First()
 	var mark []byte
 	for _, c := range changes {
-		if mark = appendTombstone(mark[:0], c.path); !reaches(marks, mark) {
-			b.put(c.path, c.Record)
+		if mark = keyspace.AppendTombstone(mark[:0], c.Path); !reaches(marks, mark) {
+			b.put(c.Path, c.Record)
 		}
 	}
 	return marks.Close()
 }
 
 // differenceTo lists the writes and deletions, in path order, after which Pebble has exactly the wanted records in a span.
-func (d *DB) differenceTo(s span, wanted []change) (changes []change, err error) {
+func (d *DB) differenceTo(s span, wanted []mvcc.Change) (changes []mvcc.Change, err error) {
 	it, err := d.pebble.NewIter(&pebble.IterOptions{LowerBound: s.Low, UpperBound: s.High})
 	if err != nil {
 		return nil, err
 	}
 	var encoded []byte
 	for ok := it.First(); ok; ok = it.Next() {
-		for ; len(wanted) > 0 && bytes.Compare(wanted[0].path, it.Key()) < 0; wanted = wanted[1:] {
+		for ; len(wanted) > 0 && bytes.Compare(wanted[0].Path, it.Key()) < 0; wanted = wanted[1:] {
 			changes = append(changes, wanted[0])
 		}
-		if len(wanted) == 0 || !bytes.Equal(wanted[0].path, it.Key()) {
-			changes = append(changes, change{path: bytes.Clone(it.Key())})
+		if len(wanted) == 0 || !bytes.Equal(wanted[0].Path, it.Key()) {
+			changes = append(changes, mvcc.Change{Path: bytes.Clone(it.Key())})
 			continue
 		}
-		if encoded = wanted[0].append(encoded[:0]); !bytes.Equal(encoded, it.Value()) {
+		if encoded = wanted[0].Append(encoded[:0]); !bytes.Equal(encoded, it.Value()) {
 			changes = append(changes, wanted[0])
 		}
 		wanted = wanted[1:]
@@ -313,7 +315,7 @@ func (v *View) WalkRange(r Range, reached func(place []byte), visit func(key []b
 	}
 	return v.Walk(s, func(path []byte, found Record) bool {
 		reached(path[2:])
-		key := KeyOfPath(path)
+		key := keyspace.KeyOfPath(path)
 		_, archived := datasetOf(key, found.Value)
 		return archived || visit(key, found)
 	})
@@ -322,5 +324,5 @@ func (v *View) WalkRange(r Range, reached func(place []byte), visit func(key []b
 // Record reads a record that belongs to no dataset. It is valid until the next read.
 func (v *View) Record(key []byte) (Record, error) {
 	hash := cluster.KeyHash(v.DB.Secret, key)
-	return v.get(AppendPath(nil, key, hash), hash)
+	return v.get(keyspace.AppendPath(nil, key, hash), hash)
 }

@@ -5,20 +5,19 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"holdout/internal/logpos"
 	"io"
 	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
-
-	"holdout/internal/store/storedir"
-
 	pebblerecord "github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"holdout/internal/logpos"
 	"holdout/internal/storage/datadir"
 	"holdout/internal/store/damage"
+	"holdout/internal/store/lsm"
+	"holdout/internal/store/storedir"
 )
 
 // Pebble takes a bad record in its MANIFEST for the end, and a directory without a marker for a new one.
@@ -32,7 +31,6 @@ const (
 	ManifestPrefix = "MANIFEST-"
 	manifestMarker = "marker.manifest."
 	formatMarker   = "marker.format-version."
-	pebbleFormat   = pebble.FormatValueSeparation
 )
 
 // RolledBackError is damage that has left a whole database, as of an earlier index.
@@ -64,8 +62,8 @@ func (d *DB) inspect(options *pebble.Options) error {
 		return errors.Join(err, d.checkManifest(manifest))
 	}
 	var state DurableState
-	tables := d.tablesOfManifest()
-	if err = cmp.Or(eachTable(tables, d.compareWithManifest)...); err == nil {
+	tables := lsm.TablesOfManifest(d.pebble)
+	if err = cmp.Or(lsm.EachTable(tables, d.tableFiles().CompareWithManifest)...); err == nil {
 		state, err = d.ReadDurable()
 	}
 	if err = errors.Join(err, d.pebble.Close()); err != nil {
@@ -74,7 +72,9 @@ func (d *DB) inspect(options *pebble.Options) error {
 	if err := d.checkAgainstReceipt(state, manifest); err != nil {
 		return err
 	}
-	d.adoptTables(tables)
+	if err := d.tableFiles().Adopt(tables); err != nil {
+		d.Log.Warn("not every table could be entered in the list of the store's own", "why", err)
+	}
 	return nil
 }
 
@@ -134,7 +134,7 @@ func HoldsData(name string) bool {
 func restoreMarkers(s storedir.Dir, names []string) (manifest string, err error) {
 	var missing []string
 	if len(storedir.WithPrefix(names, formatMarker)) == 0 {
-		missing = append(missing, fmt.Sprintf("%s%06d.%s", formatMarker, 1, pebbleFormat))
+		missing = append(missing, fmt.Sprintf("%s%06d.%s", formatMarker, 1, lsm.Format))
 	}
 	if markers := storedir.WithPrefix(names, manifestMarker); len(markers) > 0 {
 		_, manifest, _ = strings.Cut(strings.TrimPrefix(markers[len(markers)-1], manifestMarker), ".")

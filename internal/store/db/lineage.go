@@ -2,10 +2,12 @@ package db
 
 import (
 	"encoding/binary"
-	"holdout/internal/logpos"
 	"slices"
 
 	"holdout/internal/codec"
+	"holdout/internal/logpos"
+	"holdout/internal/store/keyspace"
+	"holdout/internal/store/mvcc"
 )
 
 // A store's lineage is the last position that it applied in each term before its current one.
@@ -46,12 +48,12 @@ func termEndRecord(end logpos.Position) keyValue {
 // Lineage lists the latest terms first. It leaves out what cannot be read, since the store may be needed all the same.
 func (v *View) Lineage() []logpos.Position {
 	var ends []logpos.Position
-	if v.disk.SeekGE(appliedKey) && slices.Equal(v.disk.Key(), appliedKey) {
-		from := ReadAppliedState(codec.NewReader(v.disk.Value())).Position
+	if v.disk.SeekGE(keyspace.AppliedKey) && slices.Equal(v.disk.Key(), keyspace.AppliedKey) {
+		from := mvcc.ReadAppliedState(codec.NewReader(v.disk.Value())).Position
 		if v.unwritten.through.Index > from.Index {
 			from, ends = v.unwritten.through.Position, v.unwritten.termEnds
 		}
-		ends = slices.Concat(ends, termEnds(from, v.recentStates()))
+		ends = slices.Concat(ends, termEnds(from, v.buffered.States()))
 		slices.Reverse(ends)
 	}
 	v.disk.SetBounds([]byte(termEndPrefix), []byte(termEndPrefix+"\xff"))
@@ -63,14 +65,4 @@ func (v *View) Lineage() []logpos.Position {
 		}
 	}
 	return ends
-}
-
-// recentStates lists the entries that the view has in memory, oldest first.
-func (v *View) recentStates() (marks []AppliedState) {
-	v.DB.buffer.mu.RLock()
-	defer v.DB.buffer.mu.RUnlock()
-	for _, seg := range v.segments {
-		marks = append(marks, seg.states...)
-	}
-	return slices.DeleteFunc(marks, func(state AppliedState) bool { return state.Index > v.At.Index })
 }

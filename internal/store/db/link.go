@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/storage/datadir"
+	"holdout/internal/store/lsm"
 	"holdout/internal/store/storeconf"
 )
 
@@ -36,17 +37,17 @@ func (d *DB) VerifyLinked(dir string, at AppliedState, verified func(name string
 		return err
 	}
 	unheeded := func(err error) error { return err } // damage to a checkpoint must not quarantine the database
-	options := pebbleOptions(withoutLocks{linked.files}, storeconf.DivideMemory(storeconf.MinMemoryBytes), pebbleLogger{d.Log, d.Stop}, unheeded, nil)
+	options := lsm.Options(withoutLocks{linked.files}, storeconf.DivideMemory(storeconf.MinMemoryBytes), d.logger(), unheeded, nil)
 	if err := linked.openForReading(options); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, linked.pebble.Close()) }()
 
-	err = cmp.Or(eachTable(linked.tablesOfManifest(), func(_ int, t describedTable) error {
+	err = cmp.Or(lsm.EachTable(lsm.TablesOfManifest(linked.pebble), func(_ int, t lsm.DescribedTable) error {
 		if verified(t.Name) {
 			return nil
 		}
-		return linked.compareWithManifest(0, t) // as thoroughly as the newest table at a start
+		return linked.tableFiles().CompareWithManifest(0, t) // as thoroughly as the newest table at a start
 	})...)
 	if err != nil {
 		return err

@@ -10,7 +10,7 @@ import (
 // The methods here tell the rest of the store about a database, and take its hints. Any goroutine may call them.
 
 // ReadableRange returns the lowest and the highest state that can be read.
-func (d *DB) ReadableRange() (floor, applied AppliedState) { return d.buffer.readableRange() }
+func (d *DB) ReadableRange() (floor, applied AppliedState) { return d.buffer.ReadableRange() }
 
 // CommittedIndex is the last index that has left the buffer for the write-back table and the archives.
 func (d *DB) CommittedIndex() logpos.Index { return logpos.Index(d.committed.Load()) }
@@ -25,7 +25,7 @@ func (d *DB) WarmPartitions() cluster.PartitionSet { return *d.warmed.Load() }
 func (d *DB) TableSize() uint64 { return d.tableBytes.Load() }
 
 // UnflushedBytes is what the database has in memory, and must still find room for on the disk.
-func (d *DB) UnflushedBytes() int64 { return d.buffer.bytes() + d.pendingBytes.Load() }
+func (d *DB) UnflushedBytes() int64 { return d.buffer.Bytes() + d.pendingBytes.Load() }
 
 // IsDiskFull reports whether the database has stopped writing for lack of free space.
 func (d *DB) IsDiskFull() bool { return d.diskFull.Load() }
@@ -52,13 +52,13 @@ func (d *DB) TakeFreedSpace() bool { return d.deleted.Swap(false) }
 
 // KeepInMemoryAfter keeps the entries after an index off the disk, for as long as memory allows.
 // It reports false if some of them are on their way there already.
-func (d *DB) KeepInMemoryAfter(i logpos.Index) bool { return d.buffer.keepAt(i) }
+func (d *DB) KeepInMemoryAfter(i logpos.Index) bool { return d.buffer.KeepAt(i) }
 
 // KeepsInMemory reports whether KeepInMemoryAfter is in force.
-func (d *DB) KeepsInMemory() bool { return d.buffer.kept.Load() != 0 }
+func (d *DB) KeepsInMemory() bool { return d.buffer.KeptAt() != 0 }
 
 // PauseAging says whether entries stay in memory whatever their age.
-func (d *DB) PauseAging(paused bool) { d.buffer.agingPaused.Store(paused) }
+func (d *DB) PauseAging(paused bool) { d.buffer.PauseAging(paused) }
 
 // ResumeWriting undoes KeepInMemoryAfter and PauseAging.
-func (d *DB) ResumeWriting() { d.buffer.release() }
+func (d *DB) ResumeWriting() { d.buffer.Release() }

@@ -14,6 +14,8 @@ import (
 	"holdout/internal/engine"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/lab/storetest"
+	"holdout/internal/store/keyspace"
+	"holdout/internal/store/mvcc"
 	"holdout/internal/store/storeconf"
 	"holdout/internal/store/storedir"
 	"holdout/internal/wire"
@@ -81,8 +83,8 @@ func FuzzOwnRecords(f *testing.F) {
 	f.Add(HoldingAll(3, cluster.AllPartitions()).append(nil))
 	f.Add(AppliedState{Times: engine.Times{Time: -1}, Writes: 1}.Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		decodeRecord(data)
-		ReadAppliedState(codec.NewReader(data))
+		keyspace.DecodeRecord(data)
+		mvcc.ReadAppliedState(codec.NewReader(data))
 		in := codec.NewReader(data)
 		if parts := readPartitionState(in); in.Finish() == nil && !reflect.DeepEqual(readPartitionState(codec.NewReader(parts.append(nil))), parts) {
 			t.Fatalf("%+v did not survive a second trip", parts)

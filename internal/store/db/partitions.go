@@ -119,14 +119,14 @@ func (d *DB) Partitions() *PartitionState { return d.amended.Load() }
 // state and a disk from which the edit has removed nothing, or the new state and a disk with all that was written
 // before it.
 func (d *DB) Amend(edit func(*PartitionState)) {
-	d.buffer.mu.Lock()
-	defer d.buffer.mu.Unlock()
-	next := *d.Partitions()
-	edit(&next)
-	if next.Held.Intersect(next.Arriving).Union(next.Followed().Intersect(next.Stale)).Len() > 0 {
-		panic(fmt.Sprintf("store: some partition is in two states: arriving %v, held %v, stale %v", next.Arriving, next.Held, next.Stale))
-	}
-	d.amended.Store(&next)
+	d.buffer.BetweenSnapshots(func() {
+		next := *d.Partitions()
+		edit(&next)
+		if next.Held.Intersect(next.Arriving).Union(next.Followed().Intersect(next.Stale)).Len() > 0 {
+			panic(fmt.Sprintf("store: some partition is in two states: arriving %v, held %v, stale %v", next.Arriving, next.Held, next.Stale))
+		}
+		d.amended.Store(&next)
+	})
 }
 
 // Served is the partitions that can be read now.

@@ -2,7 +2,6 @@ package db
 
 import (
 	"iter"
-	"runtime"
 
 	"holdout/internal/cluster"
 	"holdout/internal/keyhash"
@@ -46,42 +45,5 @@ func (v *View) prefetch(cached, others []uint64) {
 		return
 	}
 	v.holdFilters.prefetch(others)
-	v.DB.buffer.mu.RLock() // for the segment that still grows
-	defer v.DB.buffer.mu.RUnlock()
-	for _, seg := range v.segments {
-		seg.prefetchChains(others)
-	}
-	for _, seg := range v.segments {
-		seg.prefetchHeads(others)
-	}
-}
-
-func (h *holdFilters) prefetch(hashes []uint64) {
-	var sum uint64
-	for _, hash := range hashes {
-		if f := h[cluster.PartitionOfHash(hash)]; f != nil {
-			sum += f.word(hash).Load()
-		}
-	}
-	runtime.KeepAlive(sum)
-}
-
-func (seg *Segment) prefetchChains(hashes []uint64) {
-	var sum link
-	for _, hash := range hashes {
-		sum += *seg.chain(uint32(hash))
-	}
-	runtime.KeepAlive(sum)
-}
-
-// prefetchHeads loads the first version in each chain. For an empty chain it loads the segment's first, to avoid a branch.
-func (seg *Segment) prefetchHeads(hashes []uint64) {
-	if len(seg.versions) == 0 {
-		return
-	}
-	var sum uint32
-	for _, hash := range hashes {
-		sum += seg.versions[max(*seg.chain(uint32(hash)), 1)-1].hash
-	}
-	runtime.KeepAlive(sum)
+	v.buffered.Prefetch(others)
 }

@@ -10,6 +10,7 @@ import (
 	"holdout/internal/codec"
 	"holdout/internal/engine"
 	"holdout/internal/store/ids"
+	"holdout/internal/store/keyspace"
 	"holdout/internal/wire"
 )
 
@@ -46,14 +47,14 @@ func (d *DB) Preload(q *wire.Preload) (*wire.Preloaded, error) {
 func (v *View) preloadRecords(p cluster.Partition, from []byte, page *wire.Preloaded) error {
 	size := 0
 	for _, namespace := range []byte{engine.NamespaceAccount, engine.NamespaceID, engine.NamespaceStream} {
-		s := namespaceSpan(p, namespace)
+		s := keyspace.NamespaceSpan(p, namespace)
 		if len(from) > 0 && from[0] > namespace {
 			continue
 		} else if len(from) > 0 && from[0] == namespace {
 			s.Low = append(s.Low, from[1:]...)
 		}
 		err := v.Walk(s, func(path []byte, r Record) bool {
-			key := KeyOfPath(path)
+			key := keyspace.KeyOfPath(path)
 			if len(page.Records) >= preloadPageRecords || size >= preloadPageBytes {
 				page.Cursor = bytes.Clone(key)
 				return false
@@ -73,7 +74,7 @@ func (v *View) preloadRecords(p cluster.Partition, from []byte, page *wire.Prelo
 
 // preloadIDs reads only the archive, so that must have every id which had settled by the position asked for.
 func (v *View) preloadIDs(q *wire.Preload, page *wire.Preloaded) error {
-	if v.firstBuffered != 0 && v.firstBuffered <= q.At {
+	if v.buffered.HasAnyThrough(q.At) {
 		return ErrNotArchived
 	}
 	var first uint64

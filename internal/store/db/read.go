@@ -9,6 +9,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/posting"
+	"holdout/internal/store/keyspace"
 	"holdout/internal/wire"
 )
 
@@ -68,7 +69,7 @@ func (v *View) addAccountsOfHolds(f *wire.Fetch, answer *wire.Fetched, onward fu
 		return nil
 	}
 	for i, value := range answer.Values {
-		if !IsID(f.Keys[i]) || !engine.Sound(f.Keys[i], value) {
+		if !keyspace.IsID(f.Keys[i]) || !engine.Sound(f.Keys[i], value) {
 			continue
 		}
 		for _, account := range engine.AccountsOfHold(f.Keys[i], value) {
@@ -116,8 +117,8 @@ func (v *View) lookUp(f *wire.Fetch, onward func() error) ([][]byte, error) {
 			continue
 		}
 		start := len(paths)
-		paths = AppendPath(paths, key, hash)
-		if r, ok := v.recent(paths[start:], hash); ok {
+		paths = keyspace.AppendPath(paths, key, hash)
+		if r, ok := v.buffered.Find(paths[start:], hash); ok {
 			values[i], _ = engine.Abridge(key, r.Value, f.Limit(i))
 			size += len(values[i])
 			continue
@@ -125,7 +126,7 @@ func (v *View) lookUp(f *wire.Fetch, onward func() error) ([][]byte, error) {
 		if number, ok := datasetOfKey(key); ok {
 			searches[number].add(key, hash, i, len(keys))
 		}
-		if !IsID(key) || v.holdFilters.mayHave(hash) {
+		if !keyspace.IsID(key) || v.holdFilters.mayHave(hash) {
 			misses = append(misses, miss{paths[start:], i})
 		}
 	}
@@ -178,7 +179,7 @@ func (v *View) scan(f *wire.Fetch, answer *wire.Fetched) error {
 	limit, size, full := min(max(s.Limit, 1), maxScanKeys), 0, false
 	var lastHash uint64
 	visit := func(path []byte, r Record) bool {
-		key := KeyOfPath(path)
+		key := keyspace.KeyOfPath(path)
 		hash := cluster.KeyHash(v.DB.Secret, key)
 		if full = (len(answer.Keys) >= limit || size >= engine.MaxPageBytes) && (hash^lastHash)>>wire.ScanSlackBits != 0; full {
 			answer.Next = hash
@@ -192,7 +193,7 @@ func (v *View) scan(f *wire.Fetch, answer *wire.Fetched) error {
 	}
 	for from := s.From; ; from = answer.Next {
 		answer.Next = (cluster.PartitionOfHash(from) + 1).FirstHash() // wraps to 0 after the last
-		if err := v.Walk(scanSpan(from), visit); err != nil {
+		if err := v.Walk(keyspace.ScanSpan(from), visit); err != nil {
 			return err
 		}
 		if full || answer.Next == 0 || !v.Has(cluster.PartitionOfHash(answer.Next)) {

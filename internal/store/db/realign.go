@@ -4,12 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"holdout/internal/logpos"
 
 	"holdout/internal/api/storeapi"
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/logpos"
+	"holdout/internal/store/keyspace"
 	"holdout/internal/store/storeconf"
 )
 
@@ -22,22 +23,22 @@ func (d *DB) Realign(a storeapi.Alignment, end logpos.Position) error {
 	defer v.Close()
 	b := d.newBatch(0)
 	for _, e := range a.Excesses {
-		path := AppendPath(nil, e.Account, cluster.KeyHash(d.Secret, e.Account))
+		path := keyspace.AppendPath(nil, e.Account, cluster.KeyHash(d.Secret, e.Account))
 		old, err := v.stored(path)
 		if err != nil {
 			return errors.Join(err, b.pebble.Close())
 		}
 		b.put(path, Record{Value: engine.Rebalanced(e.Account, old.Value, e.Amount)})
 	}
-	b.set(appliedKey, AppliedState{end, a.To.Times, a.To.Writes}.Append(nil))
+	b.set(keyspace.AppliedKey, AppliedState{Position: end, Times: a.To.Times, Writes: a.To.Writes}.Append(nil))
 	d.Amend(func(parts *PartitionState) { parts.Drop(parts.Followed().Without(a.Partitions), a.At) })
 	return d.commit(b, true)
 }
 
 // FlushAt writes the entries up to an index to the disk, and keeps all later ones in memory.
 func (d *DB) FlushAt(ctx context.Context, at logpos.Index) error {
-	d.buffer.keepAt(at)
-	d.buffer.agingPaused.Store(false)
+	d.buffer.KeepAt(at)
+	d.buffer.PauseAging(false)
 	for d.CommittedIndex() < at && d.closing.Err() == nil && d.Quarantined() == nil && clock.Sleep(ctx, storeconf.PollEvery) {
 	}
 	if err := errors.Join(d.Quarantined(), d.closing.Err(), ctx.Err()); err != nil {

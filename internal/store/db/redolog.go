@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"holdout/internal/logpos"
+	"holdout/internal/store/mvcc"
 )
 
 // A redo log doubles what a store writes, and is of use only once every log is lost. So it is paused while at least three
@@ -15,7 +16,7 @@ import (
 // A RedoLog is given each segment before the write-back table is. Only one goroutine calls it at a time.
 type RedoLog interface {
 	// Append makes the segment durable if it can, unless DB.IsRedoLogPaused. An error stops the store.
-	Append(*Segment) error
+	Append(*mvcc.Segment) error
 	// IsOutOfSpace reports whether the redo log's room is needed for other things.
 	IsOutOfSpace() bool
 	// MustAdvanceQuickly reports whether the disk is so short of space that a checkpoint is needed at every flush.
@@ -35,7 +36,7 @@ func (d *DB) SetRedundant(redundant bool) {
 		until = d.Clock.Monotonic() + redundantFor
 	}
 	d.redundantUntil.Store(int64(until))
-	d.buffer.redundant.Store(redundant)
+	d.buffer.CutAtPeriods(redundant)
 }
 
 // redundantFor is longer than an election, so that a change of leader does not make every store flush.

@@ -77,7 +77,7 @@ func (b *restoreBatch) add(key []byte, hash uint64, value []byte) {
 func (d *DB) writeRestored(from *restoreBatch) error {
 	b := d.newBatch(2 * len(from.paths))
 	for _, change := range from.changes {
-		b.put(change.path, change.Record)
+		b.put(change.Path, change.Record)
 	}
 	b.archived = from.archived
 	err := d.commit(b, false)

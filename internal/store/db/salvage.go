@@ -9,6 +9,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/store/damage"
+	"holdout/internal/store/lsm"
 	"holdout/internal/store/storeconf"
 )
 
@@ -78,7 +79,7 @@ func OpenCorrupt(env storeconf.Environment) (*DB, error) {
 		if err != nil {
 			return err
 		}
-		d.buffer.floor, d.buffer.applied = state.Applied, state.Applied
+		d.buffer.StartAt(state.Applied)
 		d.amended.Store(state.Partitions)
 		d.durable.Store(state.Partitions)
 		return d.openArchives(state.manifests)
@@ -100,9 +101,9 @@ func (d *DB) openCorruptPebble(options *pebble.Options) error {
 	if err := d.openForReading(options); err != nil {
 		return err
 	}
-	tables := d.tablesOfManifest()
-	for i, err := range eachTable(tables, d.compareWithManifest) {
-		if errors.Is(err, errOtherBounds) || err != nil && !damage.Is(err) { // a wrong MANIFEST would hide records that the tables have
+	tables := lsm.TablesOfManifest(d.pebble)
+	for i, err := range lsm.EachTable(tables, d.tableFiles().CompareWithManifest) {
+		if errors.Is(err, lsm.ErrOtherBounds) || err != nil && !damage.Is(err) { // a wrong MANIFEST would hide records that the tables have
 			return errors.Join(err, d.pebble.Close())
 		}
 		refused[tables[i].Name] = err

@@ -5,13 +5,14 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"holdout/internal/logpos"
 	"math"
 	"time"
 
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/logpos"
+	"holdout/internal/store/keyspace"
 )
 
 // ViewHolding fails unless the view has all the partitions.
@@ -86,7 +87,7 @@ func (s *ThrottledScan) Locate(p cluster.Partition, after engine.Times, visit fu
 		return failure == nil
 	}
 	v := s.view
-	err := v.Walk(PartitionSpan(p), func(path []byte, r Record) bool { return goOn(NoBlock, KeyOfPath(path), r) })
+	err := v.Walk(keyspace.PartitionSpan(p), func(path []byte, r Record) bool { return goOn(NoBlock, keyspace.KeyOfPath(path), r) })
 	for number := 0; number < DatasetCount && err == nil && failure == nil; number++ {
 		visited := map[string][]byte{} // the archive may already have what the walk has found in memory
 		for _, r := range v.Buffered(number, p) {
@@ -133,6 +134,7 @@ func (d *DB) Edition() Edition {
 const (
 	// workBetweenRests is how long work in the background goes on before it rests.
 	workBetweenRests = time.Millisecond
+	maxRest          = 50 * time.Millisecond
 	// stepsPerLook spares most steps a look at the clock.
 	stepsPerLook = 32
 )

@@ -7,15 +7,16 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"holdout/internal/storage/blockio"
-
 	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"holdout/internal/storage/blockio"
+	"holdout/internal/store/lsm"
 )
 
 // verifyReadAhead is how much of a table is read from the disk at a time. Pebble asks for one small block after another.
 const verifyReadAhead = 1 << 20
 
-func (d *DB) tables() (tables []Table) {
+func (d *DB) tables() (tables []lsm.Table) {
 	if !d.users.TryRLock() {
 		return nil
 	}
@@ -25,7 +26,7 @@ func (d *DB) tables() (tables []Table) {
 		return nil
 	}
 	for _, info := range slices.Concat(levels...) {
-		tables = append(tables, Table{info.BackingSSTNum.String() + ".sst", info.Size})
+		tables = append(tables, lsm.Table{Name: info.BackingSSTNum.String() + ".sst", Bytes: info.Size})
 	}
 	return tables
 }
@@ -39,9 +40,9 @@ func (d *DB) verify(name string) error {
 	defer d.users.RUnlock()
 	file, err := d.files.Open(d.files.PathJoin(d.Dir.Current(), name))
 	if err == nil {
-		err = d.readTableFile(blockio.Direct(file, verifyReadAhead), (*sstable.Reader).ValidateBlockChecksums)
+		err = d.tableFiles().ReadFile(blockio.Direct(file, verifyReadAhead), (*sstable.Reader).ValidateBlockChecksums)
 	}
-	if errors.Is(err, fs.ErrNotExist) && !slices.ContainsFunc(d.tables(), func(t Table) bool { return t.Name == name }) {
+	if errors.Is(err, fs.ErrNotExist) && !slices.ContainsFunc(d.tables(), func(t lsm.Table) bool { return t.Name == name }) {
 		return nil
 	}
 	return err
@@ -59,7 +60,7 @@ func (d *DB) VerifyFilesCounting(ctx context.Context, suspect func(name string) 
 			if err := d.verify(t.Name); err != nil {
 				return Classify(err)
 			}
-			read.Add(t.bytes)
+			read.Add(t.Bytes)
 		}
 	}
 	goOn := func(bytes int) bool {
@@ -76,7 +77,7 @@ func (d *DB) VerifyFilesCounting(ctx context.Context, suspect func(name string) 
 // After each step it calls pace with the bytes that it has read, and stops if that returns false.
 func (d *DB) VerifyAll(pace func(bytes int) bool) {
 	for _, t := range d.tables() {
-		if d.Check(d.verify(t.Name)) != nil || !pace(int(t.bytes)) {
+		if d.Check(d.verify(t.Name)) != nil || !pace(int(t.Bytes)) {
 			break
 		}
 	}

@@ -1,14 +1,16 @@
 package db
 
 import (
-	"holdout/internal/logpos"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/logpos"
 	"holdout/internal/store/dataset"
+	"holdout/internal/store/keyspace"
+	"holdout/internal/store/lsm"
 	"holdout/internal/wire"
 )
 
@@ -27,7 +29,7 @@ func (w Whitebox) Plant(effects ...engine.Effect) error {
 	b := w.db.newBatch(0)
 	for _, e := range effects {
 		if !b.archived.take(e.Key, e.Value) {
-			b.put(AppendPath(nil, e.Key, cluster.KeyHash(w.db.Secret, e.Key)), Record{e.Value, e.Due})
+			b.put(keyspace.AppendPath(nil, e.Key, cluster.KeyHash(w.db.Secret, e.Key)), Record{Value: e.Value, Due: e.Due})
 		}
 	}
 	return w.db.commit(b, true)
@@ -49,7 +51,7 @@ func (w Whitebox) PlantInCache(key, value []byte, at logpos.Index) {
 func (w Whitebox) Seal() error { return w.db.seal() }
 
 // BarCompactions makes every compaction fail.
-func (w Whitebox) BarCompactions() { w.db.pebbleFS.barred.Store(true) }
+func (w Whitebox) BarCompactions() { w.db.pebbleFS.Barred.Store(true) }
 
 // StopWriter ends the work in the background, so that the test can take the writer's place.
 func (w Whitebox) StopWriter() {
@@ -59,7 +61,7 @@ func (w Whitebox) StopWriter() {
 
 // AddToBuffer applies an entry as if the clock showed now, and leaves out the cache.
 func (w Whitebox) AddToBuffer(now time.Duration, e *wire.Applied) {
-	w.db.buffer.add(now, e, w.db.appendHashes(nil, e), w.db.Served())
+	w.db.buffer.Add(now, e, w.db.appendHashes(nil, e), w.db.Served())
 }
 
 // WriteOldest moves the oldest segment out of the buffer, whatever its age.
@@ -69,10 +71,10 @@ func (w Whitebox) WriteOldest() error {
 }
 
 // BufferBytes returns the memory that the buffer takes, and its limit.
-func (w Whitebox) BufferBytes() (used, limit int64) { return w.db.buffer.bytes(), w.db.buffer.maxBytes }
+func (w Whitebox) BufferBytes() (used, limit int64) { return w.db.buffer.Bytes(), w.db.buffer.MaxBytes }
 
 // KeptAt is the index that KeepInMemoryAfter was given, or zero.
-func (w Whitebox) KeptAt() logpos.Index { return logpos.Index(w.db.buffer.kept.Load()) }
+func (w Whitebox) KeptAt() logpos.Index { return w.db.buffer.KeptAt() }
 
 // HoldsInFilter counts what has been added to a partition's filter of open holds. The writer must have ended.
 func (w Whitebox) HoldsInFilter(p cluster.Partition) int {
@@ -80,7 +82,7 @@ func (w Whitebox) HoldsInFilter(p cluster.Partition) int {
 }
 
 // Tables lists Pebble's tables.
-func (w Whitebox) Tables() []Table { return w.db.tables() }
+func (w Whitebox) Tables() []lsm.Table { return w.db.tables() }
 
 // VerifyEachFile goes on after a damaged table, and acts on each error.
 func (w Whitebox) VerifyEachFile() {
@@ -100,12 +102,12 @@ func (w Whitebox) CachedIn(v *View, key []byte) (value []byte, ok bool) {
 
 // StoredIn looks for a key below the buffer.
 func (w Whitebox) StoredIn(v *View, key []byte) (Record, error) {
-	return v.stored(AppendPath(nil, key, cluster.KeyHash(w.db.Secret, key)))
+	return v.stored(keyspace.AppendPath(nil, key, cluster.KeyHash(w.db.Secret, key)))
 }
 
 // WarmFrom offers the cache a partition's client keys, as a view has them.
 func (w Whitebox) WarmFrom(v *View, p cluster.Partition, bytesLeft *int64) {
-	v.warm(clientSpan(p), bytesLeft, NewPacer(w.db.Clock, 0))
+	v.warm(keyspace.ClientSpan(p), bytesLeft, NewPacer(w.db.Clock, 0))
 }
 
 // SeeksFor reads the keys of a Fetch from a new view, and counts the seeks that it has made in Pebble.

@@ -7,6 +7,8 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/logpos"
+	"holdout/internal/store/keyspace"
+	"holdout/internal/store/mvcc"
 	"holdout/internal/store/writeback"
 )
 
@@ -28,18 +30,18 @@ const (
 
 	// syncArchivesEveryBytes of segments, the archives are synced although no manifest is needed yet.
 	// One large sync before a flush would hold up a log that shares the disk.
-	syncArchivesEveryBytes = 8 << 20
-	// writesPerPut keeps the writes that are on their way into the table in the processor's cache.
-	writesPerPut = 256
+	syncArchivesEveryBytes = 16 << 20
+	// writesPerPut and bytesPerPut keep the writes that are on their way into the table in the processor's cache.
+	writesPerPut, bytesPerPut = 256, 32 << 10
 )
 
 // shardOf takes a path, or a bound of a span within a partition.
 func shardOf(path []byte) uint32 {
-	first := uint32(partitionOfPath(path)) * shardsPerPartition
+	first := uint32(keyspace.PartitionOfPath(path)) * shardsPerPartition
 	switch {
-	case len(path) < plainHeadBytes || kindOfPath(path) == scannedKind:
+	case len(path) < keyspace.PlainHeadBytes || keyspace.KindOfPath(path) == keyspace.ScannedKind:
 		return first
-	case kindOfPath(path) == plainKind && (len(path) == plainHeadBytes || path[plainHeadBytes] <= engine.NamespaceAccount):
+	case keyspace.KindOfPath(path) == keyspace.PlainKind && (len(path) == keyspace.PlainHeadBytes || path[keyspace.PlainHeadBytes] <= engine.NamespaceAccount):
 		return first + 1
 	}
 	return first + 2
@@ -53,7 +55,7 @@ type absorber struct {
 	writes        []writeback.Write
 	values        []byte        // the memory of their values
 	indexChanges  []indexChange // that those writes bring
-	unsyncedBytes int
+	unsyncedBytes int64
 }
 
 // indexChange adds the record of a write to the expiry index, or takes it out.
@@ -65,7 +67,7 @@ type indexChange struct {
 }
 
 // absorb takes over a segment that the buffer has retired. It follows the given position.
-func (d *DB) absorb(after logpos.Position, seg *Segment) (err error) {
+func (d *DB) absorb(after logpos.Position, seg *mvcc.Segment) (err error) {
 	d.committing.Lock()
 	defer d.committing.Unlock()
 	if d.saved.Load() != d.Partitions() { // the archives must admit new partitions before they get their records
@@ -76,7 +78,7 @@ func (d *DB) absorb(after logpos.Position, seg *Segment) (err error) {
 	}
 	defer func() { d.commitFailure = err }()
 
-	a, next := &d.absorber, d.buffer.unwritten
+	a, next := &d.absorber, d.unwritten
 	bytesBefore := next.records.Bytes()
 	next.records.Begin(seg.Last().Index)
 	d.divide(seg)
@@ -85,9 +87,9 @@ func (d *DB) absorb(after logpos.Position, seg *Segment) (err error) {
 	}
 	next.records.End()
 	if next.through = seg.Last(); after.Term != seg.Last().Term {
-		next.termEnds = slices.Concat(next.termEnds, termEnds(after, seg.states))
+		next.termEnds = slices.Concat(next.termEnds, termEnds(after, seg.States()))
 	}
-	d.buffer.setUnwritten(next)
+	d.buffer.BetweenSnapshots(func() { d.unwritten = next })
 	d.pendingBytes.Add(next.records.Bytes() - bytesBefore)
 	d.unflushed.Store(true)
 	d.committed.Store(uint64(seg.Last().Index))
@@ -99,7 +101,7 @@ func (d *DB) absorb(after logpos.Position, seg *Segment) (err error) {
 		d.flushWanted = true
 		return d.writeBackLocked()
 	}
-	if a.unsyncedBytes += len(seg.data); a.unsyncedBytes >= syncArchivesEveryBytes {
+	if a.unsyncedBytes += seg.UsedBytes(); a.unsyncedBytes >= syncArchivesEveryBytes {
 		_, err = d.sealArchives()
 	}
 	return err
@@ -107,31 +109,30 @@ func (d *DB) absorb(after logpos.Position, seg *Segment) (err error) {
 
 // divide puts a segment's records into the table, except those of datasets, which it lists in the order of the log.
 // The record of a hold that has ended goes to its archive, and also deletes the open hold.
-func (d *DB) divide(seg *Segment) {
+func (d *DB) divide(seg *mvcc.Segment) {
 	a, arriving, filters := &d.absorber, d.Partitions().Arriving, d.holdFilters.Load()
 	marksWrites := d.Partitions().MarksWrites()
 	a.archived = a.archived.emptied()
-	for i := range seg.versions {
-		v := &seg.versions[i]
-		path, record := seg.path(v), seg.record(v)
-		key := KeyOfPath(path)
+	for i := range seg.Len() {
+		path, record, hash := seg.Version(i)
+		key := keyspace.KeyOfPath(path)
 		if a.archived.take(key, record.Value) {
-			if !IsID(key) || !engine.IsEndedHold(record.Value) {
+			if !keyspace.IsID(key) || !engine.IsEndedHold(record.Value) {
 				continue
 			}
 			if filters.mayHave(cluster.KeyHash(d.Secret, key)) {
 				a.removeFromIndex(key, record.Value)
 			}
 			record = Record{}
-		} else if kindOfPath(path) == scannedKind && engine.IsDeletion(key, record.Value) {
+		} else if keyspace.KindOfPath(path) == keyspace.ScannedKind && engine.IsDeletion(key, record.Value) {
 			d.noteDeletion()
 		}
-		a.add(path, v.hash, record)
-		if p := partitionOfPath(path); record.Value == nil && arriving.Has(p) || marksWrites.Has(p) {
-			tombstone := appendTombstone(nil, path)
-			a.writes = append(a.writes, writeback.Write{Key: tombstone, Value: []byte{}, Hash: v.hash, Ref: writeback.Ref{Shard: shardOf(tombstone)}})
+		a.add(path, hash, record)
+		if p := keyspace.PartitionOfPath(path); record.Value == nil && arriving.Has(p) || marksWrites.Has(p) {
+			tombstone := keyspace.AppendTombstone(nil, path)
+			a.writes = append(a.writes, writeback.Write{Key: tombstone, Value: []byte{}, Hash: hash, Ref: writeback.Ref{Shard: shardOf(tombstone)}})
 		}
-		if len(a.writes) >= writesPerPut || len(a.values) >= uncopiedBytes {
+		if len(a.writes) >= writesPerPut || len(a.values) >= bytesPerPut {
 			d.putWrites()
 		}
 	}
@@ -142,7 +143,7 @@ func (a *absorber) add(path []byte, hash uint32, r Record) {
 	w := writeback.Write{Key: path, Hash: hash, Ref: writeback.Ref{Shard: shardOf(path)}}
 	if r.Value != nil {
 		start := len(a.values)
-		a.values = r.append(a.values)
+		a.values = r.Append(a.values)
 		w.Value = a.values[start:]
 	}
 	if r.Due != 0 {
@@ -167,7 +168,7 @@ func (a *absorber) removeFromIndex(key, ended []byte) {
 
 func (d *DB) putWrites() {
 	a := &d.absorber
-	d.expiry.putUnwritten(d.buffer.unwritten.records, a.writes, a.indexChanges)
+	d.expiry.putUnwritten(d.unwritten.records, a.writes, a.indexChanges)
 	clear(a.writes) // or they would keep their segment in memory
 	a.writes, a.values, a.indexChanges = a.writes[:0], a.values[:0], a.indexChanges[:0]
 }
@@ -189,7 +190,7 @@ func (d *DB) writeBack() error {
 // writeBackLocked adds the keys to its batch in rising order. Pebble uses a large batch in place of a
 // memtable, and then only has to check that order. A single key out of place would make it sort them all.
 func (d *DB) writeBackLocked() (err error) {
-	u := d.buffer.unwritten
+	u := d.unwritten
 	if d.commitFailure != nil || u.through.Index == 0 {
 		return d.commitFailure
 	}
@@ -200,7 +201,7 @@ func (d *DB) writeBackLocked() (err error) {
 	if err != nil {
 		return err
 	}
-	own = append(own, keyValue{appliedKey, u.through.Append(nil)})
+	own = append(own, keyValue{keyspace.AppliedKey, u.through.Append(nil)})
 	for _, end := range u.termEnds {
 		own = append(own, termEndRecord(end))
 	}
@@ -221,7 +222,7 @@ func (d *DB) writeBackLocked() (err error) {
 	}
 	d.expiry.forgetUnwritten()
 	d.pendingBytes.Add(-u.records.Bytes())
-	d.buffer.setUnwritten(unwritten{records: u.records.Successor()})
+	d.buffer.BetweenSnapshots(func() { d.unwritten = unwritten{records: u.records.Successor()} })
 	return nil
 }
 
@@ -229,8 +230,8 @@ func (d *DB) writeBackLocked() (err error) {
 func (d *DB) addRecords(b *batch, records *writeback.Table) {
 	filters := d.holdFilters.Load()
 	for path, value := range records.Sorted() {
-		if kindOfPath(path) == plainKind && IsID(KeyOfPath(path)) {
-			if hash := cluster.KeyHash(d.Secret, KeyOfPath(path)); value != nil {
+		if keyspace.KindOfPath(path) == keyspace.PlainKind && keyspace.IsID(keyspace.KeyOfPath(path)) {
+			if hash := cluster.KeyHash(d.Secret, keyspace.KeyOfPath(path)); value != nil {
 				d.noteHold(hash)
 			} else if !filters.mayHave(hash) {
 				continue

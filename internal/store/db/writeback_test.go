@@ -13,6 +13,8 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/lab/storetest"
+	"holdout/internal/store/keyspace"
+	"holdout/internal/store/lsm"
 	"holdout/internal/wire"
 )
 
@@ -58,8 +60,8 @@ func expectView(t *testing.T, v *View, want map[string][]byte) {
 	maps.DeleteFunc(want, func(_ string, value []byte) bool { return value == nil })
 	walked := map[string][]byte{}
 	for p := range cluster.AllPartitions().All() {
-		must(t, v.Walk(PartitionSpan(p), func(path []byte, r Record) bool {
-			walked[string(KeyOfPath(path))] = bytes.Clone(r.Value)
+		must(t, v.Walk(keyspace.PartitionSpan(p), func(path []byte, r Record) bool {
+			walked[string(keyspace.KeyOfPath(path))] = bytes.Clone(r.Value)
 			return true
 		}))
 	}
@@ -79,20 +81,20 @@ func TestAStoreReportsDebtLongBeforeItSlowsDownAndThenSlowsGradually(t *testing.
 		d := &DB{closing: t.Context()}
 		entry := &wire.Applied{Effects: []engine.Effect{{Value: make([]byte, 64<<10)}}}
 		timeFor64MiB := func(runs int32) time.Duration {
-			d.pebbleFS.runs.Store(runs)
+			d.pebbleFS.Runs.Store(runs)
 			began := time.Now()
 			for range 1024 {
 				d.pace(t.Context(), entry)
 			}
 			return time.Since(began).Round(100 * time.Millisecond)
 		}
-		if took := timeFor64MiB(CompactAtRuns); took != 0 || d.CompactionDebt() != 0 {
+		if took := timeFor64MiB(lsm.CompactAtRuns); took != 0 || d.CompactionDebt() != 0 {
 			t.Errorf("a store that keeps up took %v, and has a debt of %d", took, d.CompactionDebt())
 		}
-		if took := timeFor64MiB(paceAtRuns - 1); took != 0 || d.CompactionDebt() < 27 {
+		if took := timeFor64MiB(lsm.PaceAtRuns - 1); took != 0 || d.CompactionDebt() < 27 {
 			t.Errorf("just before it paces, a store took %v, and has a debt of %d", took, d.CompactionDebt())
 		}
-		if first, later := timeFor64MiB(paceAtRuns), timeFor64MiB(paceAtRuns+2*runsPerHalving); first != time.Second/2 || later != 2*time.Second {
+		if first, later := timeFor64MiB(lsm.PaceAtRuns), timeFor64MiB(lsm.PaceAtRuns+2*runsPerHalving); first != time.Second/2 || later != 2*time.Second {
 			t.Errorf("a store that paces took %v, and later %v", first, later)
 		}
 	})

@@ -74,13 +74,13 @@ func (d *DB) save() error {
 }
 
 func (d *DB) writeOldest(now time.Duration, everything bool) (wrote bool, err error) {
-	before, _ := d.buffer.readableRange()
-	seg := d.buffer.retire(now, everything)
+	before, _ := d.buffer.ReadableRange()
+	seg := d.buffer.Retire(now, everything)
 	if seg == nil {
 		return false, nil
 	}
-	if committed := d.CommittedIndex(); seg.first() != committed+1 {
-		panic(fmt.Sprintf("store: the entries from index %d on would be written to a database at index %d", seg.first(), committed))
+	if committed := d.CommittedIndex(); seg.First() != committed+1 {
+		panic(fmt.Sprintf("store: the entries from index %d on would be written to a database at index %d", seg.First(), committed))
 	}
 	if d.redo != nil {
 		if err := d.redo.Append(seg); err != nil {
@@ -90,11 +90,11 @@ func (d *DB) writeOldest(now time.Duration, everything bool) (wrote bool, err er
 	if err := d.absorb(before.Position, seg); err != nil {
 		return false, err
 	}
-	if seg.endsAtSharedFlush && d.IsRedoLogPaused() {
+	if seg.WasCutAtPeriod() && d.IsRedoLogPaused() {
 		d.sharedFlush.Store(uint64(seg.Last().Index))
 		d.flushWanted = true
 	}
-	d.buffer.drop()
+	d.buffer.Drop()
 	Signal(d.bufferFreed)
 	return true, nil
 }

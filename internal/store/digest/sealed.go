@@ -8,6 +8,7 @@ import (
 	"holdout/internal/logpos"
 	"holdout/internal/posting/stored"
 	"holdout/internal/store/db"
+	"holdout/internal/store/keyspace"
 	"holdout/internal/wire"
 )
 
@@ -52,7 +53,7 @@ type stamp struct {
 }
 
 func stampOf(key, value []byte) (s stamp) {
-	if db.IsID(key) {
+	if keyspace.IsID(key) {
 		s.dataset, s.lapses = db.SettledIDs, engine.ForgetAt(value)
 	} else if e, ok := stored.ParseEntry(key, value); ok {
 		s.dataset, s.lapses, s.posting = db.StatementIndex, engine.Uptime(e.Lapses()), e.Number

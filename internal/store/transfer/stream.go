@@ -20,6 +20,7 @@ import (
 	"holdout/internal/net/transport"
 	"holdout/internal/storage/backupfile"
 	"holdout/internal/store/db"
+	"holdout/internal/store/mvcc"
 )
 
 // A stream between stores carries any number of requests, one after another:
@@ -265,7 +266,7 @@ func (s *stream) receiveOffer() (Offer, error) {
 	if err != nil {
 		return Offer{}, err
 	}
-	o := Offer{At: db.ReadAppliedState(r), Partitions: cluster.ReadPartitionSet(r), Durable: cluster.ReadPartitionSet(r)}
+	o := Offer{At: mvcc.ReadAppliedState(r), Partitions: cluster.ReadPartitionSet(r), Durable: cluster.ReadPartitionSet(r)}
 	r.Fields(o.fields)
 	o.bytesEach, o.archive, o.busy = r.Uint(), r.Uint(), r.Bool()
 	for r.Len() > 0 {

@@ -1,12 +1,12 @@
-package db
+package mvcc
 
 import (
 	"bytes"
 	"encoding/binary"
-	"holdout/internal/logpos"
 	"iter"
 	"math"
 	"math/bits"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -14,7 +14,9 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/keyhash"
+	"holdout/internal/logpos"
 	"holdout/internal/posting/stored"
+	"holdout/internal/store/keyspace"
 )
 
 // Segment holds every version that a run of consecutive entries wrote. It only
@@ -28,16 +30,16 @@ type Segment struct {
 	followed cluster.PartitionSet // by all of them
 	data     []byte               // paths and values
 	// large values are not copied, since that would be under the buffer's lock. In data, each has its number here.
-	large             [][]byte
-	largeBytes        int
-	versions          []version
-	chains            []link // a hash table of the versions: the newest in each slot
-	chained           int    // how many versions are in it: see isChained
-	expiring          []expiringVersion
-	earliestExpiry    engine.Time
-	endsAtSharedFlush bool // see sharedFlushes
+	large          [][]byte
+	largeBytes     int
+	versions       []version
+	chains         []link // a hash table of the versions: the newest in each slot
+	chained        int    // how many versions are in it: see isChained
+	expiring       []expiringVersion
+	earliestExpiry engine.Time
+	cutAtPeriod    bool
 	// newest begins a list of the versions of each partition and kind, so that a walk need not go through all.
-	newest [cluster.Partitions][plainKind + 1]link
+	newest [cluster.Partitions][keyspace.PlainKind + 1]link
 }
 
 // version is one effect.
@@ -60,7 +62,7 @@ type expiringVersion struct {
 // isChained reports whether a version is put into the hash table. The entries of the statements' index are
 // two fifths of all versions, and are read only by range. So they are left out, and find goes through their partition's list.
 func isChained(path []byte) bool {
-	return kindOfPath(path) != plainKind || len(path) == plainHeadBytes || path[plainHeadBytes] != stored.EntryNamespace
+	return keyspace.KindOfPath(path) != keyspace.PlainKind || len(path) == keyspace.PlainHeadBytes || path[keyspace.PlainHeadBytes] != stored.EntryNamespace
 }
 
 // link is one more than the number of a version, or zero at the end of a chain.
@@ -69,7 +71,7 @@ type link int32
 const (
 	deleted        = -1
 	unchained link = -1 // in place of version.older: see isChained
-	Never          = engine.Time(math.MaxInt64)
+	never          = engine.Time(math.MaxInt64)
 
 	uncopiedBytes = 32 << 10 // from which a value is large
 
@@ -100,7 +102,7 @@ func (seg *Segment) successor(now time.Duration, before segmentSize) *Segment {
 		versions:       reuse(seg.versions, before.versions),
 		chains:         seg.chains,
 		expiring:       reuse(seg.expiring, before.expiring),
-		earliestExpiry: Never,
+		earliestExpiry: never,
 	}
 	if next.users.Store(1); len(next.chains) == chainsFor(before.chained) {
 		clear(next.chains)
@@ -144,7 +146,8 @@ func (seg *Segment) UsedBytes() int64 {
 	return int64(len(seg.data) + seg.largeBytes + len(seg.versions)*versionOverheadBytes + len(seg.states)*stateBytes)
 }
 
-func (seg *Segment) first() logpos.Index { return seg.states[0].Index }
+// First is the index of the segment's first entry.
+func (seg *Segment) First() logpos.Index { return seg.states[0].Index }
 
 // Last is the state after the segment's last entry.
 func (seg *Segment) Last() AppliedState { return seg.states[len(seg.states)-1] }
@@ -169,9 +172,9 @@ func (seg *Segment) add(e engine.Effect, hash uint64) {
 // append is add without the hash table.
 func (seg *Segment) append(e *engine.Effect, hash uint64) {
 	v := version{offset: len(seg.data), entry: int32(len(seg.states) - 1), hash: uint32(hash), valueBytes: deleted}
-	seg.data = AppendPath(seg.data, e.Key, hash)
+	seg.data = keyspace.AppendPath(seg.data, e.Key, hash)
 	v.pathBytes = uint32(len(seg.data) - v.offset)
-	newest := &seg.newest[cluster.PartitionOfHash(hash)][kindOfPath(seg.data[v.offset:])]
+	newest := &seg.newest[cluster.PartitionOfHash(hash)][keyspace.KindOfPath(seg.data[v.offset:])]
 	v.sibling, *newest = *newest, link(len(seg.versions)+1)
 	if len(e.Value) >= uncopiedBytes {
 		seg.data = binary.BigEndian.AppendUint32(seg.data, uint32(len(seg.large)))
@@ -196,10 +199,10 @@ func (seg *Segment) append(e *engine.Effect, hash uint64) {
 func (seg *Segment) part(secret keyhash.Secret, from, through logpos.Index) *Segment {
 	part, versions := newSegment(seg.born, segmentSize{}), seg.versions
 	part.followed = seg.followed
-	for _, state := range seg.states[from-seg.first() : through-seg.first()+1] {
+	for _, state := range seg.states[from-seg.First() : through-seg.First()+1] {
 		for part.states = append(part.states, state); len(versions) > 0 && seg.indexOf(&versions[0]) <= state.Index; versions = versions[1:] {
 			if v := &versions[0]; seg.indexOf(v) == state.Index {
-				key, r := KeyOfPath(seg.path(v)), seg.record(v)
+				key, r := keyspace.KeyOfPath(seg.path(v)), seg.record(v)
 				part.add(engine.Effect{Key: key, Value: r.Value, Due: r.Due}, cluster.KeyHash(secret, key))
 			}
 		}
@@ -209,47 +212,47 @@ func (seg *Segment) part(secret keyhash.Secret, from, through logpos.Index) *Seg
 
 func (seg *Segment) path(v *version) []byte { return seg.data[v.offset:][:v.pathBytes:v.pathBytes] }
 
-func (seg *Segment) record(v *version) Record {
+func (seg *Segment) record(v *version) keyspace.Record {
 	if v.valueBytes == deleted {
-		return Record{}
+		return keyspace.Record{}
 	}
 	rest := seg.data[v.offset+int(v.pathBytes):]
 	if v.valueBytes >= uncopiedBytes {
 		rest = seg.large[binary.BigEndian.Uint32(rest)]
 	}
-	return Record{Value: rest[:v.valueBytes:v.valueBytes], Due: v.due}
+	return keyspace.Record{Value: rest[:v.valueBytes:v.valueBytes], Due: v.due}
 }
 
-func (seg *Segment) indexOf(v *version) logpos.Index { return seg.first() + logpos.Index(v.entry) }
+func (seg *Segment) indexOf(v *version) logpos.Index { return seg.First() + logpos.Index(v.entry) }
 
 // find gives the last version of a path that was written up to an index.
-func (seg *Segment) find(path []byte, hash uint64, at logpos.Index) (Record, bool) {
+func (seg *Segment) find(path []byte, hash uint64, at logpos.Index) (keyspace.Record, bool) {
 	if !isChained(path) {
-		for v := range seg.within(span{path, append(slices.Clip(path), 0)}) {
+		for v := range seg.within(keyspace.Span{Low: path, High: append(slices.Clip(path), 0)}) {
 			if seg.indexOf(v) <= at {
 				return seg.record(v), true
 			}
 		}
-		return Record{}, false
+		return keyspace.Record{}, false
 	}
 	for i := *seg.chain(uint32(hash)); i != 0; i = seg.versions[i-1].older {
 		if v := &seg.versions[i-1]; v.hash == uint32(hash) && seg.indexOf(v) <= at && bytes.Equal(seg.path(v), path) {
 			return seg.record(v), true
 		}
 	}
-	return Record{}, false
+	return keyspace.Record{}, false
 }
 
 // within gives the versions in a span of one partition. Of one path, the newest comes first.
-func (seg *Segment) within(s span) iter.Seq[*version] {
+func (seg *Segment) within(s keyspace.Span) iter.Seq[*version] {
 	return func(yield func(*version) bool) {
-		p := partitionOfPath(s.Low)
+		p := keyspace.PartitionOfPath(s.Low)
 		for kind, i := range seg.newest[p] {
-			if bytes.Compare([]byte{recordTag, byte(p), byte(kind)}, s.High) >= 0 {
+			if bytes.Compare([]byte{keyspace.RecordTag, byte(p), byte(kind)}, s.High) >= 0 {
 				return
 			}
 			for ; i != 0; i = seg.versions[i-1].sibling {
-				if v := &seg.versions[i-1]; s.has(seg.path(v)) && !yield(v) {
+				if v := &seg.versions[i-1]; s.Has(seg.path(v)) && !yield(v) {
 					return
 				}
 			}
@@ -267,10 +270,45 @@ func (seg *Segment) Entries(yield func(AppliedState, []engine.Effect) bool) {
 	for i, state := range seg.states {
 		for effects = effects[:0]; len(versions) > 0 && int(versions[0].entry) == i; versions = versions[1:] {
 			r := seg.record(&versions[0])
-			effects = append(effects, engine.Effect{Key: KeyOfPath(seg.path(&versions[0])), Value: r.Value, Due: r.Due})
+			effects = append(effects, engine.Effect{Key: keyspace.KeyOfPath(seg.path(&versions[0])), Value: r.Value, Due: r.Due})
 		}
 		if !yield(state, effects) {
 			return
 		}
 	}
+}
+
+// States has the state after each entry.
+func (seg *Segment) States() []AppliedState { return seg.states }
+
+// WasCutAtPeriod reports whether the last entry is the first of a period. See Buffer.CutAtPeriods.
+func (seg *Segment) WasCutAtPeriod() bool { return seg.cutAtPeriod }
+
+// Len is the number of versions.
+func (seg *Segment) Len() int { return len(seg.versions) }
+
+// Version returns a version by its place in the order of the log, with the lower half of its key's hash.
+func (seg *Segment) Version(i int) (path []byte, r keyspace.Record, hash uint32) {
+	v := &seg.versions[i]
+	return seg.path(v), seg.record(v), v.hash
+}
+
+func (seg *Segment) prefetchChains(hashes []uint64) {
+	var sum link
+	for _, hash := range hashes {
+		sum += *seg.chain(uint32(hash))
+	}
+	runtime.KeepAlive(sum)
+}
+
+// prefetchHeads loads the first version in each chain. For an empty chain it loads the segment's first, to avoid a branch.
+func (seg *Segment) prefetchHeads(hashes []uint64) {
+	if len(seg.versions) == 0 {
+		return
+	}
+	var sum uint32
+	for _, hash := range hashes {
+		sum += seg.versions[max(*seg.chain(uint32(hash)), 1)-1].hash
+	}
+	runtime.KeepAlive(sum)
 }

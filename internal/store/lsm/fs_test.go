@@ -1,4 +1,4 @@
-package db
+package lsm
 
 import (
 	"testing"
@@ -8,7 +8,7 @@ import (
 
 func TestAManifestIsDurableBeforeTheMarkerThatNamesIt(t *testing.T) {
 	disk := vfs.NewCrashableMem()
-	files := &pebbleFS{FS: disk}
+	files := &FS{FS: disk}
 	for _, name := range []string{"/MANIFEST-000009", "/marker.manifest.000002.MANIFEST-000009"} {
 		if _, err := files.Create(name, vfs.WriteCategoryUnspecified); err != nil {
 			t.Fatal(err)

@@ -1,0 +1,144 @@
+// Package keyspace lays out a store's data in Pebble. These are the keys:
+//
+//	'd' queue due path           the index of what is due; no value
+//	'm' name                     the applied state, the partition state, and the manifest of each dataset
+//	'r' partition 0 hash key     a client key's record, in hash order for SCAN
+//	'r' partition 1 key          any other record, but for those of datasets
+//	'r' partition 2 kind ...     while the partition arrives, the tombstone of a path
+//	'r' partition 3              how far its copy has come
+//
+// A record's Pebble key is called its path, to tell it from the engine's key.
+// A partition is one range of paths, so it can be streamed or dropped whole.
+package keyspace
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"holdout/internal/cluster"
+	"holdout/internal/codec"
+	"holdout/internal/engine"
+	"holdout/internal/store/damage"
+)
+
+// The first byte of a key, the kinds within a partition, and what precedes the engine's key in a path.
+const (
+	ExpiryTag = 'd'
+	RecordTag = 'r'
+
+	ScannedKind   = 0
+	PlainKind     = 1
+	tombstoneKind = 2
+	progressKind  = 3
+
+	PlainHeadBytes   = 3
+	scannedHeadBytes = PlainHeadBytes + 8
+)
+
+// The keys of the applied state and the partition state.
+var (
+	AppliedKey    = []byte("mmark")
+	PartitionsKey = []byte("mholdings")
+)
+
+// IsClientKey reports whether a key is one that clients set and get.
+func IsClientKey(key []byte) bool { return len(key) > 0 && key[0] == engine.NamespaceKey }
+
+// IsID reports whether a key is that of an id, settled or not.
+func IsID(key []byte) bool { return len(key) > 0 && key[0] == engine.NamespaceID }
+
+// AppendPath appends the path of a key, whose cluster.KeyHash is given.
+func AppendPath(b, key []byte, hash uint64) []byte {
+	if IsClientKey(key) {
+		return append(appendScanPath(b, hash), key...)
+	}
+	return append(append(b, RecordTag, byte(cluster.PartitionOfHash(hash)), PlainKind), key...)
+}
+
+// appendScanPath appends the lowest path that a client key with this hash can have.
+func appendScanPath(b []byte, hash uint64) []byte {
+	b = append(b, RecordTag, byte(cluster.PartitionOfHash(hash)), ScannedKind)
+	return binary.BigEndian.AppendUint64(b, hash)
+}
+
+// KeyOfPath is the reverse of AppendPath.
+func KeyOfPath(path []byte) []byte {
+	if KindOfPath(path) == ScannedKind {
+		return path[scannedHeadBytes:]
+	}
+	return path[PlainHeadBytes:]
+}
+
+// PartitionOfPath returns the partition of a record.
+func PartitionOfPath(path []byte) cluster.Partition { return cluster.Partition(path[1]) }
+
+// KindOfPath returns the kind of a record, such as ScannedKind.
+func KindOfPath(path []byte) byte { return path[2] }
+
+// Span is the paths from Low up to, but without, High.
+type Span struct{ Low, High []byte }
+
+// Has reports whether a path lies in the span.
+func (s Span) Has(path []byte) bool {
+	return bytes.Compare(path, s.Low) >= 0 && bytes.Compare(path, s.High) < 0
+}
+
+// PartitionSpan covers all records of a partition.
+func PartitionSpan(p cluster.Partition) Span {
+	return Span{[]byte{RecordTag, byte(p)}, []byte{RecordTag, byte(p), PlainKind + 1}}
+}
+
+// WholeSpan is PartitionSpan with what a copy adds.
+func WholeSpan(p cluster.Partition) Span {
+	return Span{[]byte{RecordTag, byte(p)}, []byte{RecordTag, byte(p), progressKind + 1}}
+}
+
+// TombstoneSpan covers the tombstones of a partition that is arriving.
+func TombstoneSpan(p cluster.Partition) Span {
+	return Span{[]byte{RecordTag, byte(p), tombstoneKind}, ProgressKey(p)}
+}
+
+// AppendTombstone appends the key of the tombstone of a path.
+func AppendTombstone(b, path []byte) []byte {
+	return append(append(b, RecordTag, path[1], tombstoneKind), path[2:]...)
+}
+
+// ProgressKey is where the copy of a partition saves how far it has come.
+func ProgressKey(p cluster.Partition) []byte { return []byte{RecordTag, byte(p), progressKind} }
+
+// ScanSpan covers the client keys from a hash to the end of its partition.
+func ScanSpan(from uint64) Span {
+	return Span{appendScanPath(nil, from), []byte{RecordTag, byte(cluster.PartitionOfHash(from)), PlainKind}}
+}
+
+// ClientSpan covers the client keys of a partition.
+func ClientSpan(p cluster.Partition) Span { return ScanSpan(p.FirstHash()) }
+
+// AccountSpan covers the accounts of a partition.
+func AccountSpan(p cluster.Partition) Span { return NamespaceSpan(p, engine.NamespaceAccount) }
+
+// IDSpan covers the ids of a partition.
+func IDSpan(p cluster.Partition) Span { return NamespaceSpan(p, engine.NamespaceID) }
+
+// NamespaceSpan covers one namespace of a partition, other than that of client keys.
+func NamespaceSpan(p cluster.Partition, namespace byte) Span {
+	return Span{[]byte{RecordTag, byte(p), PlainKind, namespace}, []byte{RecordTag, byte(p), PlainKind, namespace + 1}}
+}
+
+// Record is what a store holds for one key.
+type Record struct {
+	Value []byte      // nil if there is no record; empty is a value
+	Due   engine.Time // zero for never
+}
+
+// Append appends the value that Pebble keeps for a record.
+func (r Record) Append(b []byte) []byte { return append(codec.AppendInt(b, r.Due), r.Value...) }
+
+// DecodeRecord is the reverse of Record.Append. The value points into b.
+func DecodeRecord(b []byte) (Record, error) {
+	due, n := binary.Varint(b)
+	if n <= 0 {
+		return Record{}, damage.Errorf("a record has no due time")
+	}
+	return Record{Value: b[n:], Due: engine.Time(due)}, nil
+}
