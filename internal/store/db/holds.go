@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	holdFilterShare = 16 // of the budget for ids
+	holdFilterShare = 8 // of the budget for ids
 	MinHoldCapacity = 2048
 	holdsPerWord    = 4
 )

@@ -61,7 +61,7 @@ func (d *DB) observePebble() {
 		defer d.users.RUnlock()
 		for wanted := int64(1); wanted > 0; wanted = d.observationsWanted.Add(-wanted) {
 			m := d.pebble.Metrics()
-			d.blocks.Fit(int64(m.MemTable.Size + m.MemTable.ZombieSize))
+			d.blocks.Fit(int64(m.MemTable.Size+m.MemTable.ZombieSize), d.Clock.Monotonic())
 			d.pebbleFS.Runs.Store(m.Levels[0].Sublevels)
 		}
 	}()

@@ -3,6 +3,7 @@ package db
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
@@ -217,6 +218,9 @@ func (d *DB) writeBackLocked() (err error) {
 		b.set(r.key, r.value)
 	}
 	d.addRecords(b, u.records)
+	if bytes := int64(b.pebble.Len()); bytes > d.Budget.Memtable/32 { // Pebble begins a memtable behind a large batch, and another for the flush
+		d.blocks.Expect(bytes+2*d.Budget.Memtable, d.Clock.Monotonic()+time.Second/2)
+	}
 	if err := d.writeBatch(b); err != nil {
 		return err
 	}
