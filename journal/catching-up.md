@@ -48,7 +48,7 @@ returned. [On separate machines](../docs/capacity.md) the worst second was 54.
 | The sweep leaves out the window (kept, `56ad0e1`). It only threw away what it found there, and the writer waited for its lock. | from 0.6 cores to under 0.1 |
 | The cache warms at half speed for its first ten seconds (kept, likewise). | the site took 4.8 to 5.6 cores in those seconds, against 4.8 to 6.6 |
 | At half speed for as long as the store is behind. | Given up: a site can get the lead ten seconds after it has caught up, and then needs its cache. |
-| Warming from the window's floor, so that there is no window to search and sort. | That search vanished, and `TestTheCacheIsWarmBeforeAnyRead` failed: a bucket with a later deletion refuses older values. [A list for each partition](../internal/store/db/segment.go), made for `SCAN`, shortens it instead. |
+| Warming from the window's floor, so that there is no window to search and sort. | That search vanished, and `TestTheCacheIsWarmBeforeAnyRead` failed: a bucket with a later deletion refuses older values. [A list for each partition](../internal/store/mvcc/segment.go), made for `SCAN`, shortens it instead. |
 | The log at three times the speed of writing, not four. | No fewer cores, and one second of 106. A store first replays what its own log has, unpaced. To pace that would slow every restart. |
 | The usual slices, or `SCHED_BATCH`, for stores that nobody reads, switched at random every 2 s. | Medians of 29 and 34, against 35 with short slices, over 8 to 11 seconds each; the worst seconds were worse. With the site away: 19, 21 and 19. |
 

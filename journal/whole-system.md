@@ -59,7 +59,7 @@ Two of them taught us something about the schedules:
 | 1 of 2,800 | An id was forgotten after 9 s of its 12 | The leader's clock ran at three times the true rate. The last reading of a place that fell silent was carried forward by that clock, which put the log's time over 600 ms ahead. From there on the log went by the leader's clock alone, and so did the uptime | The log's time gains no more on the other clocks than it had ([logtime.go](../internal/lognode/logtime/logtime.go)) |
 | 1 of 2,800 | A key was read 8 s after it had expired | The last site's disk stalled, so the log's time stood still, while reads went on at that time | A read that meets a key which has expired by the leader's running clock goes through the log |
 | 19 of 7,200 | Sound sites were voted out, down to the last, and never taken back. Holds were released late. Twice the leader died while it dropped the other site, and writes stopped | A store keeps its last two seconds in memory. With a `log_limit` of about three seconds of writes, every log was full now and then, though nothing had failed | A store in touch has 5 s to flush, even beyond the limit, while the disk has room ([trim.go](../internal/lognode/trim.go)) |
-| 1 of 40,000 | The last site never served again after a power cut | The power failed while a store was opening its database. Pebble creates a manifest and a marker that names it, and syncs their directory once. The disk kept the marker alone. Journalling file systems keep that order, but POSIX does not promise it | The directory is synced before a marker is created ([compaction.go](../internal/store/db/compaction.go)) |
+| 1 of 40,000 | The last site never served again after a power cut | The power failed while a store was opening its database. Pebble creates a manifest and a marker that names it, and syncs their directory once. The disk kept the marker alone. Journalling file systems keep that order, but POSIX does not promise it | The directory is synced before a marker is created ([compaction.go](../internal/store/lsm/fs.go)) |
 
 The first sweep of 20,000 found no wrong answer about money, and two limits that the documents did not state. Both are now in [the table](../docs/protocol.md#the-limits):
 
