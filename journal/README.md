@@ -27,6 +27,7 @@ Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage
 
 | from a command to its reply | |
 |---|---|
+| [executor-pipeline](executor-pipeline.md) | typed values, prepared batches and one overlay: what each gained, and how far the executor still is from its roofline |
 | [resident-tables](resident-tables.md) | accounts, holds and a filter of ids in every log: why they hold only released state, and why they gained a tenth and not threefold |
 | [log-restart](log-restart.md) | opening a log of any length from the headers of its segments |
 | [gateway](gateway.md) | order on a connection, and retries |
@@ -276,3 +277,4 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [bug-status-term-falls](bug-status-term-falls.md) | without a leader, status showed a candidate's term, which could fall; open where nobody who knows answers |
 | [dead-site-called-slow](bug-dead-site-called-slow.md) | the history called a dead site too slow |
 | [bug-healthy-with-dead-store](bug-healthy-with-dead-store.md) | status said HEALTHY while a store was dead |
+| [bug-deferrals-stall-a-stream](bug-deferrals-stall-a-stream.md) | over 65,536 deferrals behind a parked batch stalled a stream for good |

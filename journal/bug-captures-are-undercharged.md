@@ -7,6 +7,9 @@ So such a client gets more of the executor's time than its share. No answer is w
 
 **Cause.** A CAPTURE names only its hold, and is priced at the gateway, which has not seen the hold's accounts. [The ledger](ledger-commands.md) keeps both names in the posting and in the id's record.
 
-**How it was found.** The test's limit had been raised for this one case, and a review of the changed tests came upon that. The old limit is back, as an expected failure. The raised one stays as a ceiling.
+**How it was found.** The test's limit had been raised for this one case, and a review of the changed tests came upon that.
 
-**Not tried.** A fixed surcharge of about 250 bytes would meet the limit, but every ordinary capture would pay it, and scripts that fit their budget today might not. The leader could instead defer a capture whose names are long, as it does a command that meets a long value.
+**Fix.** If the names of a hold's accounts come to over 512 bytes, a quarter of their length counts as a value that CAPTURE, RELEASE or ADJUST reads. The leader defers a command that has not paid for it, before it copies anything.
+The gateway sends it again at the true price. From then on that connection pays 512 bytes more for each such command at once, so only its first takes a second round trip.
+
+**Not chosen.** A fixed surcharge of about 250 bytes would meet the limit, but every ordinary capture would pay it, and scripts that fit their budget might not. Allocating less cannot meet it: the record and the posting alone take 4.2 of the 4.5 KB that are allowed.

@@ -659,3 +659,13 @@ These changes await a second reader.
 | `acceptance.TestPaymentsAreRightWhetherTheLeaderIsWarmColdOrShortOfMemory` | Its load ended after 16 s, and a later step would have waited in vain for payments. We found this by reading | The load runs until the last step is over, and for at least as long as before | Every fault now happens under load for certain |
 | The gateway's tests on the model of a flood | The order of their clients was drawn without a seed, so a failure could not be replayed. None was failing | The seed is 1, or what `-flood-seed` says | Each run still tries one order, with the same demands. Repeated runs no longer try new orders |
 | `mutants.TestEachRuleIsMissed` | A mutant had two minutes of real time, on cores that it shares with the other sweeps. We found this by reading | It has two minutes of CPU time | A mutant tells its story in one thread and never waits, so on an idle core the limit is the same |
+
+## With the typed overlay
+
+These have not yet been checked by a second reader.
+
+| test | what changed | why it is as strict |
+|---|---|---|
+| `TestNoCommandAllocatesMuchMoreThanItIsCharged` | In format 7, captures between long names were an expected failure under a raised ceiling. They now run as a gateway sends them: unpaid, and then at the price that the deferral names | Both runs must meet the original limit of 32 times their charge, and the second must capture |
+| `TestVersionsAgreeWithAMapAsTheyGrowAndShrink` | It went with the table that it tested | `TestTheOverlayAgreesWithANaiveTwinAsItGrowsAndShrinks` does the same for the new one, and also takes writes back |
+| The sequencer's rig | It gives the sequencer the cluster's secret, and passes replies through their encoding | No schedule, limit or assertion changed |
