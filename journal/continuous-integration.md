@@ -124,3 +124,12 @@ The runs of `gateway` left out its longest tests. [The tests that changed](chang
 | `TestAConnectionMayIdleBeforeItsFirstCommand` | a gateway that takes over 100 ms to begin reading after a handshake |
 | Acceptance tests that look at one status, such as `TestStatus` and `TestDrainAndHandOver` | a pause long enough for an election, at that moment |
 | `TestBackPressureFillsTheQueueAndLosesNothing`, which failed once above | a pause of the whole process for 500 ms. It needs a write that blocks, which the simulated network does not model |
+
+## The README's test command
+
+It should pass on a fresh machine with two cores in about ten minutes, and `.ci/run` should not run anything twice because of it.
+`go test -short ./...` would have been a third run of every package, and build tags would hide tests from a plain `go test`. So `.ci/quick` leaves out whole packages, and in `.ci/run` it finds its results in Go's cache.
+
+With an empty build cache and the modules already downloaded, it first passed in 856 s on two cores. Compiling took 222 s, `gateway` 127 s and `store` 80 s.
+We then left out four more packages that start whole clusters, which had taken 128 s. That gives about twelve minutes, which misses the goal.
+The gateway's tests mostly wait and mostly run one after another, so they are the next place to look.
