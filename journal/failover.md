@@ -137,6 +137,19 @@ We found this with the real servers at the peak in virtual time, at three sites 
 
 Commit ef9e3ae4 has that fix. It also starts a read's timer again when the takeover ends, since at two sites every waiting read was sent twice. `internal/gateway/upstream/failover_test.go` tests both.
 
+On real processes we ran `holdout drill failover/kill-leaders --pipeline --writes 150000 --reads 600000 --accounts 500000 --seed 1` once with both changes and once without, on 32 cores of a busy host. Both runs kept every promise.
+
+| the leader of so many sites is killed | without: worst write, ms | worst read | with: worst write | worst read |
+|---|---|---|---|---|
+| five | 401 | 514 | 477 | 518 |
+| four | 497 | 527 | 505 | 496 |
+| three | 550 | 606 | 545 | 594 |
+| two | 815 | 1,015 | 821 | 888 |
+
+At five sites the second run's election took 54 ms longer. Reads were 30 to 200 ms later than writes, and are now at most 67 ms later. **The goal that they be no later is still missed,** as are those of 500 and 800 ms for writes, by up to 45 ms.
+At a light load no death had a later read than its worst write, so we suspect that the rest is the backlog of reads, which is four times as long. At three sites the election alone takes 380 ms, because the survivors are 66 ms apart.
+The same drill at 300,000 writes and 900,000 reads a second had not ended when we stopped it after a minute, so we have no figure for the burst.
+
 ## A warm leader
 
 A site whose stores were filling their caches already counted as cold, and the lead did not move to it merely for a shorter wait. Since 47a64287, so does a site whose log is loading its memory.

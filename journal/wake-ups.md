@@ -71,12 +71,40 @@ Each step alone was counted only on four shared cores, idle, in one run. Those c
 | with direct writes and the shared timer | 16.4 | 6.9 |
 | and with the announced sync and the lazy feed | 12.8 | 4.2 |
 
+Later runs, after 11bc1654, changed one thing at a time. All are at a hundredth of the peak, on the quiet machine:
+
+| | cores | thousand wake-ups | thousand writes | a write's p50 | its p99 | a read's p50 |
+|---|---|---|---|---|---|---|
+| every round asks every host; two runs | 5.1; 5.0 | 74; 74 | 41; 41 | 6.1; 5.9 | 9.8; 9.0 | 3.0; 2.8 |
+| **most ask the quickest quorum** (kept); one run | 4.85 | 72 | 38 | 5.8 | 9.3 | 3.0 |
+| the same with gaps of 5 ms; one run | 2.7 | 43 | 21 | 8.5 | 13.5 | 4.3 |
+
+Asking fewer hosts gains only 0.2 cores. Gaps of 5 ms nearly reach the goal for CPU, but add 3 to 4 ms to every payment, and a payment's p99 matters more. `sched.LongestGap` is the constant to change if that judgement changes.
+Putting the log's write into the same blocking call as its sync took the followers from 28,000 wake-ups to 24,000, with no gain in CPU that we could see.
+Ten times this load takes only 5.7 cores, with a write's p99 at 10.2. So almost all that is left is still the fixed cost. An idle cluster now takes 0.88 cores and 18,000 wake-ups.
+
+## Many stores
+
+At 15,000 writes and 60,000 reads a second, in one run each:
+
+| stores at each site | cores | thousand wake-ups | a write's p50 | its p99 | a read's p99 |
+|---|---|---|---|---|---|
+| 16, before | 19.4 | 217 | 9.6 | 23.8 | 14.1 |
+| 16, after the first four commits | 15.4 | 170 | 8.1 | 15.1 | 9.2 |
+| 2, after all | 5.7 | 75 | 6.7 | 10.2 | 5.9 |
+
+**Sixteen stores are now 5 ms behind two, against a goal of 3.** We had expected the feed to be the main cost. But at the leader's site every store is being read, so none can be fed lazily,
+and most of their messages are fetches and answers: each of a gateway's reads is divided among all stores. Only answering reads of accounts from the leader's memory would remove those.
+The other sites' 64 stores take 3.1 cores, of which about half is what they would take when idle.
+
+We did not measure 64 stores. One run with 32 at each site took 20 cores and had a p99 of over 100 ms, but another site than the usual one led for part of it, so it cannot be compared.
+
 ## A trap: nobody was left to poll
 
 We first thought it pure gain that the monitor thread could sleep. But the thread that the network poller wakes runs its goroutine itself, and no other thread polls until the monitor notices.
 The monitor sleeps until the next of Go's own timers, and we had taken away the frequent ones. So one handler that ran long could hold up every tick and heartbeat of its process.
 We found that by reading the runtime, and `TestATickerGoesOnBesideAGoroutineThatThePollerWokeAndThatNeverBlocks` then saw a ticker stop for 30 s.
-Each ring of the kernel's timer now sets a Go timer 30 ms ahead. The figures above are from before that.
+Each ring of the kernel's timer now sets a Go timer 30 ms ahead. That costs an idle cluster about 3,000 wake-ups a second, and is in the runs after 11bc1654.
 
 ## Designs that lost
 
