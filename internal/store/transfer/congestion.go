@@ -25,8 +25,10 @@ const (
 	// baseWindow is half of the time after which a longer route is no longer taken for a queue.
 	baseWindow = 30 * time.Second
 
-	firstBytesPerSecond = 32 << 20
-	// leastBytesPerSecond keeps a copy going on a link that others have filled.
+	// routeSlack is the burst that may follow a pause. All of it can end up in the link's queue.
+	routeSlack = toleratedQueue
+
+	// leastBytesPerSecond is where a copy begins. It also keeps one going on a link that others have filled.
 	leastBytesPerSecond = 4 << 20
 )
 
@@ -40,7 +42,7 @@ type rateControl struct {
 }
 
 func newRateControl(now time.Duration) *rateControl {
-	return &rateControl{bytesPerSecond: firstBytesPerSecond, base: [2]time.Duration{math.MaxInt64, math.MaxInt64}, windowBegan: now}
+	return &rateControl{bytesPerSecond: leastBytesPerSecond, base: [2]time.Duration{math.MaxInt64, math.MaxInt64}, windowBegan: now}
 }
 
 // step takes the quickest of the last probes, and the bytes a second that were sent meanwhile.
@@ -86,8 +88,8 @@ func (all *routes) pass(ctx context.Context, to cluster.Process, bytes int) bool
 	all.mu.Lock()
 	r := all.bySite[to.Place()]
 	if r == nil {
-		r = &route{}
-		r.bytesPerSecond.Store(leastBytesPerSecond) // until the first probes have timed the empty link
+		r = &route{throttle: throttle{slack: routeSlack}}
+		r.bytesPerSecond.Store(leastBytesPerSecond)
 		all.bySite[to.Place()] = r
 		go all.probe(ctx, to, r)
 	}

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -11,6 +12,8 @@ import (
 
 // throttle shares a rate among all who use it, in the order in which they ask.
 type throttle struct {
+	slack time.Duration // if zero, ThrottleSlack
+
 	mu        sync.Mutex
 	busyUntil time.Time
 	rate      int64 // at which that was booked
@@ -37,7 +40,7 @@ func (t *throttle) pass(ctx context.Context, bytes int, bytesPerSecond func() in
 func (t *throttle) book(bytes int, rate int64) (until time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if earliest := time.Now().Add(-ThrottleSlack); t.busyUntil.Before(earliest) || t.rate != rate {
+	if earliest := time.Now().Add(-cmp.Or(t.slack, ThrottleSlack)); t.busyUntil.Before(earliest) || t.rate != rate {
 		t.busyUntil, t.rate = earliest, rate
 	}
 	t.busyUntil = t.busyUntil.Add(time.Duration(bytes) * time.Second / time.Duration(rate))
