@@ -73,6 +73,9 @@ Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage
 | [moving-partitions](moving-partitions.md) | gaining and dropping a partition while serving: the log wins |
 | [several-gateways](several-gateways.md) | gateways that come and go, and what a Sentinel should name when every gateway is a master |
 | [rebuild](rebuild.md) | filling an empty site from all its peers, before and after |
+| [catching-up-by-difference](catching-up-by-difference.md) | sending a site that returns only what has changed, and proving the result |
+| [regrowth](regrowth.md) | which of several returning sites is supplied first, and how fast |
+| [scrub-at-size](scrub-at-size.md) | the scrub is not the tail at the peak; using more cores, and not reading sealed files again |
 | [whole-voter](whole-voter.md) | a write that was lost with every disk intact: keeping the log for a dead store, and the hot spare |
 
 | speed, in the order of the work | |

@@ -57,7 +57,7 @@ We then ran the first load ten times on a third machine, at `5f09346a`, with thr
 The first scrub begins at about that time, and now has postings and their index to read too. No run without it had that tail, but three runs do not prove the cause.
 Even without the scrub the p99 is about twice that of 1.1.0, and the stores still write 360 to 370 MB/s.
 
-The next step is a run of a minute with `PROGRESS=1` and `PROFILE`, which would show whether the tail lasts exactly as long as the scrub.
+[A longer run](scrub-at-size.md#the-tail-at-the-peak) has since cleared the scrub: the tail came at the same time without it.
 
 ## The most writes a second
 

@@ -1,0 +1,46 @@
+# Several sites return to the last
+
+## The problem
+
+After a loss, the time until a second copy exists is the time in which one disk can lose money. Four sites that returned together shared 32 MiB/s at each store of the last site, and finished together.
+The goal was that one finishes first, at the speed of the link or the disks, while a payment's p99 rises by 10 ms at most.
+
+## Who goes first
+
+| option | why not, or why |
+|---|---|
+| The leader names a site | Not built. All sources would agree, but copies must also work without a leader, and it needs a message through every log. |
+| Each source serves whoever asked first | Not built. Two stores of the last site could choose different sites, and then neither site is whole early. |
+| A fixed order | Not built. A site behind a thin link would hold up all the others. |
+| **Each source applies one rule to what the requests say** | It needs no new message. [turns.go](../internal/store/transfer/turns.go) has the rule. Sources can still disagree when two sites are close to one of its thresholds, which costs time only. |
+
+## How fast
+
+A fixed rate is too low for 10 Gbit/s and too high for 200 Mbit/s. With no limit, TCP fills the queue in front of the link, and payments wait in it.
+So the source times probes to the receiver, and backs off when the quickest of four is 5 ms late. In a model of eight stores on one link, that uses 92% of the link, with a queue of at most 12 ms (`TestCopiesFillALinkAndKeepItsQueueShort`).
+
+**What failed.** The first version began at the old 32 MiB/s. Two stores overran a link of 200 Mbit/s at once, and the p99 of writes was 449 and 378 ms in the first two seconds, against 83 before.
+It now begins at 4 MiB/s. The throttle also let 50 ms of data go at once after a pause, which we saw by reading, and now allows 5.
+
+## What one store sends and takes
+
+`bench/regrow --accounts 2000000 --writes 130000 --duration 23s`, once, with both sites on four shared cores and two streams: 120 MB/s, or 2.5 million records a second.
+The source used 0.6 cores and the receiver 1.6, of which 0.55 were under the lock that orders its writes. That lock is the roofline, at about 220 MB/s. Neither end was busy, so a source now has four streams. We did not measure that change alone.
+
+At the target a store has 625 GB in about 9.4 billion records. Two hours need 87 MB/s and 1.3 million records a second, so by extrapolation an empty site takes 65 to 90 minutes, and 10 Gbit/s allow 67.
+That assumes that the rate holds on a thousand times the data, where the source reads from its disk and the receiver merges more. A source that carried the peak on a shared machine gave only 61 to 66 MB/s a store, ramp included, which would be nearly three hours.
+The index of statements is still sent entry by entry. Sending its runs whole would save the most.
+
+## Four sites at the peak
+
+`LIMIT=35 FILL="--writes 200000 --duration 10s" bench/fourreturn --accounts 1000000 --writes 150000 --reads 600000`, on 32 cores and one disk that all sites and the clients shared. These runs still began at 32 MiB/s. Every audit passed.
+
+| | first site whole, s | the others, s | p99 of writes in each second, ms: before | during the first copy | afterwards |
+|---|---|---|---|---|---|
+| `bb294fc6`, before | none within 35 | | 78 to 81 | 93 to 285 | |
+| now, run 1 | 6.1, for 741 MB | 17, 19, 26 | 77 to 79 | 86 to 95 | 83 to 140 |
+| run 2 | 5.5, for 731 MB | 16, 19, 25 | 76 to 79 | 81 to 97 | 82 to 126 |
+| with `MBIT=1000` | 9.5, for 749 MB | 18, 21, 27 | 76 to 79 | 84 to 94 | 83 to 127 |
+
+**During the first copy the p99 rose by about 9 ms in the median second, and by 19 in the worst, so the goal of 10 is missed in some seconds.**
+It rose further afterwards. By then more sites vote, which adds a round trip, and the machine runs five sites instead of one. We did not separate those causes from the later copies.
