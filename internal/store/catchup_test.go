@@ -21,6 +21,7 @@ import (
 	"holdout/internal/lab/storetest"
 	"holdout/internal/logpos"
 	"holdout/internal/store/db"
+	"holdout/internal/store/transfer"
 	"holdout/internal/wire"
 )
 
@@ -151,6 +152,40 @@ func TestACatchUpIsExactHoweverMuchHasChanged(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestADifferenceFromASourceThatIsBehindUndoesNothingThatTheLogHasDone(t *testing.T) {
+	simtest.Run(t, testADifferenceFromASourceThatIsBehindUndoesNothingThatTheLogHasDone)
+}
+
+func testADifferenceFromASourceThatIsBehindUndoesNothingThatTheLogHasDone(t *testing.T) {
+	a := newAbsence(t)
+	a.trade(10, 200)
+	a.leave()
+	a.trade(2, 20)
+	a.log("two").end.Store(uint64(a.Last()))
+	for _, source := range a.sources {
+		for range transfer.MaxPartitionsSent {
+			source.sender.Slots() <- struct{}{}
+		}
+	}
+	s := a.comeBack(a.disk)
+	a.trade(3, 100)
+	a.eventually("the later writes are on its disk", func() bool { return s.report().Needs == a.Last() })
+	if status := s.Status(); !status.ByDifference || status.Serving {
+		t.Fatalf("%+v", status)
+	}
+	if offered, err := s.recoveryInventory(); err == nil {
+		t.Fatalf("a store that has not caught up offers a recovery %+v", offered.At)
+	}
+	for _, source := range a.sources {
+		for range transfer.MaxPartitionsSent {
+			<-source.sender.Slots()
+		}
+	}
+	s.expectAll()
+	a.log("two").end.Store(uint64(db.Latest))
+	a.expectEqual(s)
 }
 
 func TestACatchUpSurvivesAPowerCutAtAnyStep(t *testing.T) {
