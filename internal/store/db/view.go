@@ -69,7 +69,7 @@ func (v *View) Has(p cluster.Partition) bool { return v.Partitions.has(p, v.At.I
 //
 // A view keeps the buffer's segments in memory, while the buffer fills with new ones. A full buffer is half of the
 // heap's limit, so a single old view brings the live heap to that limit, and the collector then runs without a
-// pause. A narrow view has its own copy of the few versions that it needs. See journal/bug-views-pin-the-buffer.md.
+// pause. A narrow view has its own copy of the few versions that it needs. See journal/scrub-at-size.md.
 func (v *View) Narrow(partitions cluster.PartitionSet) {
 	if v.Partitions.Followed().Without(partitions).Len() == 0 {
 		return
