@@ -114,18 +114,23 @@ func (r *runData) loadFences() ([]fence, error) {
 // decodePage appends the entries of a page, of which there is at least one.
 func (r *runData) decodePage(entries []stored.Entry, page []byte) ([]stored.Entry, error) {
 	count := binary.LittleEndian.Uint16(page)
-	in := codec.NewReader(page[countBytes:pagefile.PageRoom])
+	rest, whole := page[countBytes:pagefile.PageRoom], count > 0
+	next := func() uint64 {
+		v, n := uvarint(rest)
+		rest, whole = rest[max(n, 0):], whole && n > 0
+		return v
+	}
 	var e stored.Entry
 	for range count {
-		head := in.Uint()
+		head := next()
 		if head&1 != 0 {
-			e = stored.Entry{Account: e.Account + in.Uint(), Number: r.top.Number, Hours: r.top.Hours}
+			e = stored.Entry{Account: e.Account + next(), Number: r.top.Number, Hours: r.top.Hours}
 		}
 		e.Hours -= uint32(head >> 1)
-		e.Number -= in.Uint()
+		e.Number -= next()
 		entries = append(entries, e)
 	}
-	if in.Err() != nil || count == 0 {
+	if !whole {
 		return nil, damage.Errorf("a page of %s is malformed", r.Name)
 	}
 	return entries, nil
@@ -152,13 +157,14 @@ func (w *runWriter) add(e stored.Entry) {
 		w.endPage()
 		w.fences = append(w.fences, fence{e.Account, e.Number})
 	}
+	page := w.page
 	if w.inPage > 0 && e.Account == w.last.Account {
-		w.page = codec.AppendUint(codec.AppendUint(w.page, uint64(w.last.Hours-e.Hours)<<1), w.last.Number-e.Number)
+		page = appendUvarint(appendUvarint(page, uint64(w.last.Hours-e.Hours)<<1), w.last.Number-e.Number)
 	} else {
-		w.page = codec.AppendUint(codec.AppendUint(w.page, uint64(r.top.Hours-e.Hours)<<1|1), e.Account-w.last.Account)
-		w.page = codec.AppendUint(w.page, r.top.Number-e.Number)
+		page = appendUvarint(appendUvarint(page, uint64(r.top.Hours-e.Hours)<<1|1), e.Account-w.last.Account)
+		page = appendUvarint(page, r.top.Number-e.Number)
 	}
-	w.last = e
+	w.page, w.last = page, e
 	w.inPage++
 	r.count++
 	r.low.Number, r.low.Hours = min(r.low.Number, e.Number), min(r.low.Hours, e.Hours)
