@@ -184,5 +184,6 @@ func (d *DB) writeBatch(b *batch) error {
 	defer d.expiry.mu.Unlock()
 	d.expiry.expect(b)
 	defer d.unflushed.Store(true)
+	d.flushesItself.Store(int64(b.pebble.Len()) >= d.Budget.Memtable/2)
 	return d.pendingBytes.Commit(b.pebble)
 }

@@ -28,7 +28,7 @@ const (
 func benchReplica(b *testing.B) *DB {
 	d, err := Open(storeconf.Environment{
 		Secret: cluster.KnownSecret,
-		Dir:    storedir.Dir{Files: vfs.Default, Root: b.TempDir()}, Budget: storeconf.DivideMemory(cluster.DefaultSettings().StoreMemoryBytes),
+		Dir:    storedir.Dir{Files: vfs.Default, Root: b.TempDir()}, Budget: storeconf.DivideMemory(*peakMemory << 20),
 		Tuning: storeconf.DefaultTuning, Clock: clock.System(),
 		Log: slog.New(slog.DiscardHandler), Stop: func(err error) { b.Error(err) },
 	}, AppliedState{}, HoldingAll(0, cluster.AllPartitions()))

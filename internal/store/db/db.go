@@ -73,6 +73,9 @@ type DB struct {
 	flushed       atomic.Uint64 // the index that a crash would leave
 	unsealed      atomic.Bool   // the archive has changed, and no segment may come to seal it
 	unflushed     atomic.Bool   // something has been written since Pebble was last asked to flush
+	// flushesItself says that the last batch was as large as half a memtable, so that Pebble flushes it unasked.
+	// To ask would begin another memtable, which can stall the writer until that flush has ended.
+	flushesItself atomic.Bool
 	flushEnded    atomic.Bool   // so flushed may be out of date
 	hurry         atomic.Bool   // the log is waiting for a flush, to trim
 	bufferFull    chan struct{} // wakes the writer

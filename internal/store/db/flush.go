@@ -95,6 +95,9 @@ func (d *DB) flushIfDue(now, last time.Duration, u urgency) (time.Duration, erro
 	}
 	d.unflushed.Store(false)
 	d.deletionsUnflushed, d.flushWanted = false, false
+	if d.flushesItself.Load() {
+		return now, nil
+	}
 	_, err := d.pebble.AsyncFlush()
 	return now, err
 }

@@ -25,7 +25,7 @@ import (
 
 var (
 	peakAccounts = flag.Int("accounts", 20_000_000, "BenchmarkPeak: the store's accounts")
-	peakMemory   = flag.Int64("memory", 3072, "BenchmarkPeak: store_memory in MiB")
+	peakMemory   = flag.Int64("memory", 3072, "all benchmarks: store_memory in MiB")
 	peakSeconds  = flag.Int("seconds", 60, "BenchmarkPeak: how long the paced writes last")
 )
 

@@ -31,10 +31,10 @@ var (
 	transferProfile  = flag.String("transfer-profile", "", "BenchmarkTransfers: a file for a CPU profile of the timed part")
 )
 
-// BenchmarkTransfers decodes and applies all five records of each transfer, as fast as a store with the default memory can.
+// BenchmarkTransfers decodes and applies all five records of each transfer, as fast as a store can.
 // It reports the CPU time of the whole process, and what that wrote to the disk. Run it with -benchtime=1x.
 func BenchmarkTransfers(b *testing.B) {
-	storeconf.LimitHeap(cluster.DefaultSettings().StoreMemoryBytes)
+	storeconf.LimitHeap(*peakMemory << 20)
 	d := benchReplica(b)
 	p := &peak{B: b, replica: d}
 	for next := 0; next < *transferAccounts; {

@@ -98,7 +98,7 @@ func (d *DB) absorb(after logpos.Position, seg *mvcc.Segment) (err error) {
 		archive.milestones.add(milestone{seg.Last().Index, archive.End()})
 	}
 
-	if next.records.Bytes()+d.expiry.unwrittenBytes() >= d.Budget.Memtable || next.records.IsExhausted() {
+	if next.records.Bytes()+d.expiry.unwrittenBytes() >= d.Budget.WriteBack || next.records.IsExhausted() {
 		d.flushWanted = true
 		return d.writeBackLocked()
 	}

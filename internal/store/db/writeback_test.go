@@ -99,3 +99,19 @@ func TestAStoreReportsDebtLongBeforeItSlowsDownAndThenSlowsGradually(t *testing.
 		}
 	})
 }
+
+func TestPebbleFlushesALargeBatchUnasked(t *testing.T) {
+	d, err := openOnly(t, vfs.NewMem())
+	must(t, err)
+	defer d.Close(false)
+	d.Whitebox().StopWriter()
+	must(t, d.Whitebox().Plant(engine.Effect{Key: storetest.Universe[0], Value: make([]byte, d.Budget.Memtable/2)}))
+	if !d.flushesItself.Load() {
+		t.Fatal("the batch does not count as large")
+	}
+	for deadline := time.Now().Add(time.Minute); d.pendingBytes.Load() > 0; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("Pebble has not flushed it")
+		}
+	}
+}

@@ -161,7 +161,7 @@ func (buf *Buffer) Retire(now time.Duration, everything bool) *Segment {
 		return nil
 	}
 	seg := buf.segments[0]
-	if !everything && (now-seg.born < buf.Keep || buf.agingPaused.Load()) && buf.bytesLocked() < buf.MaxBytes*3/4 {
+	if !everything && (now-seg.born < buf.Keep || buf.agingPaused.Load()) && buf.bytesLocked() < buf.usualBytes() {
 		return nil
 	}
 	if kept := logpos.Index(buf.kept.Load()); kept != 0 && kept >= buf.floor.Index && kept < seg.Last().Index && (everything || buf.bytesLocked() < buf.MaxBytes) {
@@ -180,6 +180,10 @@ func (buf *Buffer) Retire(now time.Duration, everything bool) *Segment {
 	buf.floor = seg.Last()
 	return seg
 }
+
+// usualBytes is the size from which segments retire before their time. The rest is room for what comes while the writer is
+// busy with a write-back. That takes longer in a large store, whose buffer still reaches back far enough with half of its size.
+func (buf *Buffer) usualBytes() int64 { return max(buf.MaxBytes/2, min(buf.MaxBytes*3/4, 192<<20)) }
 
 // Drop forgets the retired segment, once the layers below have it.
 func (buf *Buffer) Drop() {

@@ -8,12 +8,13 @@ import (
 // Budget divides a store's memory. Only the buffer and the write-back table are on Go's heap, beside
 // messages under way and garbage. Pebble takes its memtables out of its cache.
 type Budget struct {
-	Records  int64 // the cache of small records
-	Cache    int64 // Pebble's
-	Memtable int64 // the size of one, and the limit of the write-back table
-	IDs      int64 // the index of settled ids, and the filters of open holds
-	heap     int64
-	Buffer   int64
+	Records   int64 // the cache of small records
+	Cache     int64 // Pebble's
+	Memtable  int64
+	WriteBack int64 // the limit of the write-back table. The batch that is made of it takes as much again
+	IDs       int64 // the index of settled ids, and the filters of open holds
+	heap      int64
+	Buffer    int64
 }
 
 const (
@@ -21,6 +22,10 @@ const (
 	// minHeapBytes has room for the runtime and the connections. Below it the
 	// collector would never rest, and save next to nothing.
 	minHeapBytes = 96 << 20
+	// ampleHeapBytes is room enough for messages and garbage. What the buffer leaves beyond it goes to the write-back table.
+	ampleHeapBytes = 128 << 20
+	// maxWriteBackBytes bounds the time for which a write-back keeps the writer busy, to about a second.
+	maxWriteBackBytes = 384 << 20
 	// programBytes is for the code and the threads, which are resident too.
 	programBytes = 32 << 20
 	// leastCachesBytes is what the caches keep where the above would leave them
@@ -38,12 +43,13 @@ func DivideMemory(memoryBytes int64) Budget {
 	twelfth := caches / 12
 	memtable := min(twelfth, 128<<20)
 	return Budget{
-		Records:  5 * twelfth,
-		Cache:    max(4*twelfth-memtable, leastPebbleBytes),
-		Memtable: memtable,
-		IDs:      3*twelfth - memtable,
-		heap:     heap + 2*memtable, // for the write-back table, and the batch that is made of it
-		Buffer:   memoryBytes / 8,
+		Records:   5 * twelfth,
+		Cache:     max(4*twelfth-memtable, leastPebbleBytes),
+		Memtable:  memtable,
+		WriteBack: min(memtable+max(0, heap/2-ampleHeapBytes)/2, maxWriteBackBytes),
+		IDs:       3*twelfth - memtable,
+		heap:      heap + 2*memtable, // for the write-back table, and the batch that is made of it
+		Buffer:    memoryBytes / 8,
 	}
 }
 
