@@ -2,9 +2,9 @@ package store
 
 import (
 	"bytes"
-	"holdout/internal/logpos"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,6 +13,7 @@ import (
 	"holdout/internal/format"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/lab/storetest"
+	"holdout/internal/logpos"
 	"holdout/internal/store/db"
 	"holdout/internal/store/transfer"
 	"holdout/internal/wire"
@@ -92,15 +93,21 @@ func testACopySaysWhenItWasMade(t *testing.T) {
 func TestACopyInManyRoundsLetsTheLogBeTrimmed(t *testing.T) {
 	r := newRig(t)
 	r.tuning.CopyRound = 2 * time.Millisecond
-	r.meddle(0, func(data []byte) verdict { // a slow link, or the copy would end before the first flush
+	var s *running
+	var trimmedMeanwhile atomic.Bool
+	started := make(chan struct{})
+	r.meddle(0, func(data []byte) verdict { // a slow link, which lets no copy end before the log has been trimmed once
 		time.Sleep(time.Duration(len(data)) * 3 * time.Microsecond)
+		for <-started; s.Status().CopiedBytes > 0 && !trimmedMeanwhile.Load() && t.Context().Err() == nil; {
+			time.Sleep(time.Millisecond)
+		}
 		return forward
 	})
 	r.Churn(100)
 	sources := r.startSite("two")
 	first := r.trim("one")
-	s := r.start("one/store-0")
-	trimmedMeanwhile := false
+	s = r.start("one/store-0")
+	close(started)
 	r.eventually("the copy is done", func() bool {
 		for _, source := range sources { // as in a cluster, writes wait for a voter that lags
 			source.await(r.Last() - 50)
@@ -110,12 +117,14 @@ func TestACopyInManyRoundsLetsTheLogBeTrimmed(t *testing.T) {
 		if report.Needs > logpos.Index(s.log.base.Load()) {
 			s.log.base.Store(uint64(report.Needs))
 		}
-		trimmedMeanwhile = trimmedMeanwhile || !report.Serving && report.Needs > first+20
+		if !report.Serving && report.Needs > first+20 {
+			trimmedMeanwhile.Store(true)
+		}
 		return report.Serving && report.Applied.Index >= first
 	})
 	s.expectAll()
-	if copies := s.Status().Copies; copies != 1 || !trimmedMeanwhile {
-		t.Fatalf("%d copies; trimmed meanwhile: %v", copies, trimmedMeanwhile)
+	if copies := s.Status().Copies; copies != 1 || !trimmedMeanwhile.Load() {
+		t.Fatalf("%d copies; trimmed meanwhile: %v", copies, trimmedMeanwhile.Load())
 	}
 }
 
