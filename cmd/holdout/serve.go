@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -16,6 +17,7 @@ func serveCommand() *cobra.Command {
 	var flags processFlags
 	var keysDir keysFlag
 	var insecure bool
+	var listenOn map[string]string
 	cmd := &cobra.Command{
 		Use:   "serve PROCESS --cluster FILE --dir DIR",
 		Short: "Run one process of a cluster",
@@ -31,7 +33,12 @@ the process listens only on loopback.`,
 			if err != nil {
 				return err
 			}
-			p.Insecure = insecure
+			p.Insecure, p.ListenOn = insecure, listenOn
+			for advertised := range listenOn {
+				if own := p.Layout.Current().Addresses(p.Self); !slices.Contains(own, advertised) {
+					return fmt.Errorf("--listen names %s, but the cluster file gives %s the addresses %v", advertised, p.Self, own)
+				}
+			}
 			if folder, secure := keysDir.find(flags.clusterFile); secure {
 				if p.Keys, err = openKeys(folder, p); err != nil {
 					return err
@@ -46,6 +53,7 @@ the process listens only on loopback.`,
 	}
 	flags.register(cmd)
 	keysDir.register(cmd)
+	cmd.Flags().StringToStringVar(&listenOn, "listen", nil, "listen on LOCAL in place of an address in the cluster file, which others still dial; give `ADDRESS=LOCAL` for each")
 	// Going without TLS saves about one core in 22 at the peak. It is off because anybody who reaches a port could
 	// then move money. Turn it on only for a measurement on a closed network. See journal/security.md.
 	cmd.Flags().BoolVar(&insecure, "insecure", false, "listen beyond loopback without keys: whoever reaches the process can do anything")

@@ -26,6 +26,9 @@ func (c Config) Listen(address string) (net.Listener, error) {
 	if c.Sockets != nil {
 		return c.Sockets.Listen(address)
 	}
+	if local, ok := c.ListenOn[address]; ok {
+		address = local
+	}
 	resolved, err := net.ResolveTCPAddr("tcp", address)
 	if err != nil {
 		return nil, err
