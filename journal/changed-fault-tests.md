@@ -669,3 +669,8 @@ These have not yet been checked by a second reader.
 | `TestNoCommandAllocatesMuchMoreThanItIsCharged` | In format 7, captures between long names were an expected failure under a raised ceiling. They now run as a gateway sends them: unpaid, and then at the price that the deferral names | Both runs must meet the original limit of 32 times their charge, and the second must capture |
 | `TestVersionsAgreeWithAMapAsTheyGrowAndShrink` | It went with the table that it tested | `TestTheOverlayAgreesWithANaiveTwinAsItGrowsAndShrinks` does the same for the new one, and also takes writes back |
 | The sequencer's rig | It gives the sequencer the cluster's secret, and passes replies through their encoding | No schedule, limit or assertion changed |
+
+## The announcement of a dead gateway
+
+`TestASubscriberHearsWhenItsGatewayChanges` required that a gateway's death is never announced, which was the bug. It now requires the announcement, and that it comes no sooner than 4 s after the death.
+Its question for the new gateway goes over a second connection, so that the reply cannot race with that announcement. This change has not yet had a second reader.

@@ -31,4 +31,5 @@ probe, and a gateway that has been silent once is not waited for again until it 
   The test and [the guide](../docs/gateways.md) now give each thread its own.
 - go-redis took over a second to leave a dead gateway, all of it in its own retries of the dial to the dead sentinel.
 - On a starved machine, the test of ioredis once ended with "Connection is closed". Its gateway had been killed, it was asking for another, and just then the surviving gateway announced the change. ioredis takes that
-  for its user's wish to disconnect, and never tries again. A real Sentinel announces seconds after a death, and ours did so within half a second, which is when clients reconnect. A gateway that has hung up is now not announced at all.
+  for its user's wish to disconnect, and never tries again. A real Sentinel announces seconds after a death, and ours did so within half a second, which is when clients reconnect. A gateway that had hung up was then not announced at all.
+  That strands a client which moves only when it is told, so a death is now announced after 5 s. No such client has been tested.

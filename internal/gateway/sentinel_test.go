@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"holdout/internal/cluster"
 	"holdout/internal/gateway/siblings"
@@ -62,10 +63,41 @@ func TestASubscriberHearsWhenItsGatewayChanges(t *testing.T) {
 	c.expect("[pmessage * +switch-master holdout 127.0.0.1 " + own + " 10.0.0.7 6379]")
 	c.send("SENTINEL get-master-addr-by-name holdout").expect("[10.0.0.7 6379]")
 
-	// The death of its gateway is no news to a client. What it hears next is that the gateway is back.
+	// A client that asks learns of its gateway's death at once. The announcement follows, and then that of the gateway's return.
+	died := time.Now()
 	dead.Store(true)
 	w.await("three looks at each sibling", func() bool { return asked.Load() >= 3*5 })
-	c.send("SENTINEL get-master-addr-by-name holdout").expect("[127.0.0.1 " + own + "]")
+	w.connect().send("SENTINEL get-master-addr-by-name holdout").expect("[127.0.0.1 " + own + "]")
+	c.expect("[pmessage * +switch-master holdout 10.0.0.7 6379 127.0.0.1 " + own + "]")
+	if after := time.Since(died); after < 4*time.Second {
+		t.Errorf("the death was announced after %v, when ioredis may still be reconnecting", after)
+	}
 	dead.Store(false)
 	c.expect("[pmessage * +switch-master holdout 127.0.0.1 " + own + " 10.0.0.7 6379]")
+}
+
+func TestAGatewayThatIsCutOffSendsItsClientsOn(t *testing.T) {
+	w := newWorld(t)
+	c := w.connect()
+	c.send("SET a 1").expect("OK")
+
+	layout, writable, asked := w.server.cfg.Layout.Current().Clone(), new(atomic.Bool), new(atomic.Int64)
+	layout.Version++
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	t.Cleanup(func() { listener.Close() })
+	name := layout.Entries[0].AddGateway(cluster.Endpoint{Peer: "127.0.0.1:1", Admin: listener.Addr().String()}, "127.0.0.1:2")
+	go http.Serve(listener, adminrpc.Identify(layout, name, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		adminrpc.WriteJSON(w, siblings.Health{Writable: writable.Load(), Accepting: true, WritableFor: time.Hour})
+		asked.Add(1)
+	})))
+	must(t, w.server.cfg.Layout.Adopt(layout))
+
+	// While the other gateway is no better off, clients stay.
+	w.direct(func(parcel) fate { return drop })
+	w.await("a look at the other gateway", func() bool { return asked.Load() > 0 })
+	c.send("PING").expect("PONG")
+	writable.Store(true)
+	c.expectClosed()
+	w.connect().send("PING").expect("PONG")
 }

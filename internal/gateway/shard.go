@@ -272,9 +272,7 @@ func (sh *shard) stopping() bool { return sh.stopBy != math.MaxInt64 }
 func (sh *shard) stopReading() {
 	sh.stopBy = sh.now + stopGrace
 	for _, p := range sh.pipelines.all() {
-		p.socket.SetReadDeadline(longAgo) // fails only if it is closed already
-		p.Interrupt()
-		sh.touch(p)
+		p.stopReading()
 	}
 }
 

@@ -17,12 +17,14 @@ import (
 // A Sentinel client may subscribe to hear when its gateway changes. That is how it leaves one whose
 // machine has fallen silent, without waiting for its own timeouts. Nothing else is ever published.
 //
-// A client whose gateway has hung up is not told. It is asking for another already, and
-// ioredis gives up for good if it hears of a change while it does that.
+// A client whose gateway has hung up is told only some seconds later. Most are asking for another at
+// once, and ioredis gives up for good if it hears of a change while it does that. Others move only when told.
 
 const (
 	switchChannel    = "+switch-master"
 	switchCheckEvery = 500 * time.Millisecond
+	// reconnectChecks is how many of those checks a client is given to connect again, without hearing anything.
+	reconnectChecks  = 10
 	maxSubscriptions = 64
 	maxChannelBytes  = 128
 )
@@ -108,18 +110,31 @@ func (s *session) beginAnnouncements() {
 	s.connection.await(s.connection.count - 1) // so that no message overtakes a reply
 	var ctx context.Context
 	ctx, s.stopAnnouncer = context.WithCancel(context.Background())
+	announce := func(from, to string) {
+		for _, heading := range headings {
+			s.connection.pipeline.Push(version.AppendPush(nil, append(heading, bulk(masterName+" "+from+" "+to))...))
+		}
+	}
 	s.announcer.Go(func() {
-		for {
+		var dead string // the address of a gateway that has hung up, until that is announced
+		for wait := 0; ; wait = max(wait-1, 0) {
 			select { // all subscribers wake together, and so share their probes
 			case <-time.After(switchCheckEvery - s.service.Config.Clock.Monotonic()%switchCheckEvery):
 			case <-ctx.Done():
 				return
 			}
 			next, nextAt := s.service.masterOf(s.connection)
-			if next != current && !s.service.Siblings.Of(current).HungUp {
-				for _, heading := range headings {
-					s.connection.pipeline.Push(version.AppendPush(nil, append(heading, bulk(masterName+" "+currentAt+" "+nextAt))...))
-				}
+			switch {
+			case next != current && s.service.Siblings.Of(current).HungUp:
+				dead, wait = currentAt, reconnectChecks
+			case next != current && dead == "" && wait > 0:
+				continue // the client may still be acting on the news of a death
+			case next != current:
+				announce(currentAt, nextAt)
+				dead, wait = "", 0
+			case dead != "" && wait == 0:
+				announce(dead, nextAt)
+				dead, wait = "", reconnectChecks
 			}
 			current, currentAt = next, nextAt
 		}
