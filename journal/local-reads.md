@@ -43,13 +43,16 @@ The first three do not name their position, so they take the furthest that the g
 
 ## Measurements
 
-These are from the real servers in virtual time, with the demo's round trips, so computing takes no time.
-`go test ./internal/lab/clustersim -run 'Local|CutOffAnswers' -keep` leaves them in the traces.
+These are medians of GET from one run of an idle `holdout demo` on three cores, through redis-py: 20 ordinary reads and 60 local ones at each entry point.
 
 | | nyc | den | lax |
 |---|--:|--:|--:|
 | the round trip to the nearest site, which is the roofline | 6 | 16 | 10 |
-| a local read, in ms | 6.3 | 16.3 | 10.3 |
+| an ordinary read, in ms | 36.9 | 26.9 | 47.2 |
+| a local read | 6.8 | 17.1 | 10.9 |
+
+Ash was then killed, which both led and was nearest to nyc. The slowest local read at nyc took 139 ms.
+In the simulation, 70 schedules of mixed faults broke no promise: `go test ./internal/lab/clustersim -run 'TestLocalReads$' -schedules 70`.
 
 One guess was wrong: the first read from each store takes three round trips, because the store must first connect to the gateway. That was left, since keeping
 every store connected to every gateway would cost an idle cluster more than it saves.
