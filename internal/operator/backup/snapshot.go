@@ -28,6 +28,8 @@ import (
 const (
 	// readerBytesPerSecond is about what one reader of a store saves, with the rests that it takes.
 	readerBytesPerSecond = 64 << 20
+	// startPatience outlasts a change of leader.
+	startPatience = 5 * time.Second
 	// maxPasses ends a snapshot whose stores keep losing their position.
 	maxPasses = 20
 	// storeSilence is how long a store may send no report of an upload before another site is tried.
@@ -78,20 +80,18 @@ func Snapshot(ctx context.Context, client *adminrpc.Client, repository *backupre
 }
 
 func (s *snapshotting) run(ctx context.Context) (*backuprepo.Manifest, error) {
-	if err := s.draft.CheckBases(func(at logpos.Position) (bool, error) { return s.inHistory(ctx, at) }); err != nil {
+	from, err := s.start(ctx)
+	if err != nil {
 		return nil, err
 	}
-	var advanced time.Time // when a pass last ended that had saved something
-	for passes := 0; ; {
-		from, err := pinSource(ctx, s.client, s.Options)
-		if err != nil && advanced.IsZero() {
-			return nil, err
-		} else if err == nil {
+	advanced := time.Now() // when a pass last ended that had saved something
+	for passes := 0; ; from, err = pinSource(ctx, s.client, s.Options) {
+		if err == nil {
 			fmt.Fprintf(s.Log, "Reading position %d from the stores of %s.\n", from.at.Index, from.site)
 			if err = s.pass(ctx, from); err == nil {
 				return s.draft.Commit(ctx, from.at, !from.current)
 			}
-			if s.failures[from.site]++; s.saved.Load() > 0 || advanced.IsZero() {
+			if s.failures[from.site]++; s.saved.Load() > 0 || passes == 0 {
 				advanced, passes = time.Now(), passes+1
 			}
 		}
@@ -100,6 +100,18 @@ func (s *snapshotting) run(ctx context.Context) (*backuprepo.Manifest, error) {
 		}
 		fmt.Fprintf(s.Log, "Trying again at a later position, and keeping what is saved: %v\n", err)
 		clock.Sleep(ctx, 2*retryPause)
+	}
+}
+
+// start checks what the snapshot is to build on, and pins its first position.
+func (s *snapshotting) start(ctx context.Context) (from *source, err error) {
+	for began := time.Now(); ; {
+		if err = s.draft.CheckBases(func(at logpos.Position) (bool, error) { return s.inHistory(ctx, at) }); err == nil {
+			from, err = pinSource(ctx, s.client, s.Options)
+		}
+		if err == nil || hopeless(err) || time.Since(began) > startPatience || !clock.Sleep(ctx, retryPause) {
+			return from, err
+		}
 	}
 }
 
@@ -172,6 +184,7 @@ func (s *snapshotting) save(ctx context.Context, from *source, name cluster.Proc
 	if err != nil {
 		return fmt.Errorf("partition %d: %w", p, err)
 	}
+	s.saved.Add(1)
 	return nil
 }
 

@@ -23,10 +23,8 @@ func TestASnapshotGoesOnAtAnotherSiteAfterAStoreHasRestarted(t *testing.T) {
 		}
 		return nil
 	})
-	r, err := backuprepo.Create(t.Context(), backuptest.NewBucket(), f.client.Cluster, cluster.Backup{URL: "/memory", Unencrypted: true})
-	if err == nil {
-		_, _, err = Snapshot(t.Context(), f.client, r, SnapshotOptions{Options: Options{Log: io.Discard}})
-	}
+	r := f.repository(t)
+	_, _, err := Snapshot(t.Context(), f.client, r, SnapshotOptions{Options: Options{Log: io.Discard}})
 	if err == nil {
 		_, err = r.Verify(t.Context(), true)
 	}
@@ -37,13 +35,30 @@ func TestASnapshotGoesOnAtAnotherSiteAfterAStoreHasRestarted(t *testing.T) {
 	}
 }
 
-func TestASnapshotBuildsOnlyOnItsOwnHistory(t *testing.T) {
+// The count is shown as progress, and a snapshot whose passes save nothing is given up.
+func TestAPassCountsItsPartitions(t *testing.T) {
 	f := pretend(t, func(cluster.Process, string) error { return nil })
-	r, err := backuprepo.Create(t.Context(), backuptest.NewBucket(), f.client.Cluster, cluster.Backup{URL: "/memory", Unencrypted: true})
+	s := &snapshotting{SnapshotOptions: SnapshotOptions{Options: Options{Log: io.Discard}}, client: f.client, repository: f.repository(t)}
+	var err error
+	if s.draft, err = s.repository.Begin(t.Context(), backuprepo.DraftOptions{}); err == nil {
+		_, err = s.run(t.Context())
+	}
+	if err != nil || s.saved.Load() != cluster.Partitions {
+		t.Errorf("it counted %d partitions, and gave %v", s.saved.Load(), err)
+	}
+}
+
+func (f *pretence) repository(t *testing.T) *backuprepo.Repository {
+	repository, err := backuprepo.Create(t.Context(), backuptest.NewBucket(), f.client.Cluster, cluster.Backup{URL: "/memory", Unencrypted: true})
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := &snapshotting{client: f.client, repository: r}
+	return repository
+}
+
+func TestASnapshotBuildsOnlyOnItsOwnHistory(t *testing.T) {
+	f := pretend(t, func(cluster.Process, string) error { return nil })
+	s := &snapshotting{client: f.client, repository: f.repository(t)}
 	for at, want := range map[logpos.Position]bool{{Term: 2, Index: 9, Mark: 102}: true, {Term: 2, Index: 9, Mark: 7}: false} {
 		if got, err := s.inHistory(t.Context(), at); got != want || err != nil {
 			t.Errorf("the mark %d gives %v, %v", at.Mark, got, err)

@@ -11,9 +11,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"holdout/internal/lab/demotest"
 	"holdout/internal/lab/s3test"
 	"holdout/internal/storage/objstore"
 )
@@ -32,6 +34,15 @@ func open(t *testing.T, location string) objstore.Bucket {
 	return b
 }
 
+// put tries again while the server is unavailable, as every caller does. SeaweedFS may be, just after its start.
+func put(t *testing.T, b objstore.Bucket, name string, data []byte) error {
+	for deadline := time.Now().Add(demotest.Patience); ; {
+		if err := b.Put(t.Context(), name, data); !errors.Is(err, objstore.ErrUnavailable) || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
 func TestADirectoryIsABucket(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "not", "made")
 	checkBucket(t, open(t, dir), 20)
@@ -46,7 +57,7 @@ func TestADirectoryIsABucket(t *testing.T) {
 func TestS3(t *testing.T) {
 	server := s3test.Start(t)
 	t.Run("is a bucket", func(t *testing.T) {
-		must(t, open(t, server.URL("cluster-2")).Put(t.Context(), "a neighbour", []byte("whose prefix begins alike")))
+		must(t, put(t, open(t, server.URL("cluster-2")), "a neighbour", []byte("whose prefix begins alike")))
 		checkBucket(t, open(t, server.URL("cluster")), 1100) // a page of a listing has 1,000
 	})
 	t.Run("tells an outage from a refusal, and shows no credentials", func(t *testing.T) {
@@ -94,11 +105,11 @@ func checkBucket(t *testing.T, b objstore.Bucket, many int) {
 	for i := range many {
 		name := fmt.Sprintf("log/%02d/%04d-x", i*10/many, i)
 		names = append(names, name)
-		putting.Go(func() error { return b.Put(ctx, name, []byte(name)) })
+		putting.Go(func() error { return put(t, b, name, []byte(name)) })
 	}
 	must(t, putting.Wait())
 	large := bytes.Repeat([]byte("more than the library sends in one part "), 500_000)
-	must(t, b.Put(ctx, "logs/large", large))
+	must(t, put(t, b, "logs/large", large))
 	if got, err := b.Get(ctx, "logs/large"); err != nil || !bytes.Equal(got, large) {
 		t.Errorf("got %d of %d bytes, %v", len(got), len(large), err)
 	}
