@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"encoding/binary"
 	"strconv"
 
 	"holdout/internal/codec"
@@ -24,11 +23,6 @@ const (
 	termsPredates  = 1 << 2
 	termsAltered   = 1 << 3 // it is unlimited and was not opened so, or the reverse
 	termsFloor     = 1 << 4
-)
-
-const (
-	maxLedgerFieldBytes = 2*binary.MaxVarintLen64 + 1 + posting.MaxAssetBytes
-	maxAccountBytes     = 1 + 2*binary.MaxVarintLen64 + 5 + maxLedgerFieldBytes
 )
 
 // decodeAccount fills in a from a record, which must not be nil. The version is zero for a record from before format.Third.

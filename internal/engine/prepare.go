@@ -128,9 +128,7 @@ func (x *Executor) prefetch(cmds []Command) {
 	numbers := make([]uint32, 0, 4*prefetchedCommands)
 	for i := range cmds {
 		if p := t.preparedFor(&cmds[i]); p != nil {
-			for _, number := range t.needed[p.firstKey:p.endKey] {
-				numbers = append(numbers, number)
-			}
+			numbers = append(numbers, t.needed[p.firstKey:p.endKey]...)
 		}
 	}
 	hashes := make([]uint32, 0, 4*prefetchedCommands)

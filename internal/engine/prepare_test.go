@@ -78,7 +78,7 @@ func (g *traffic) command() (c Command) {
 	default:
 		c = mustParse(g.t, first)
 	}
-	return c.By(NewLogin([]string{"", "ann", "ann", "bob"}[g.dice.IntN(4)], g.dice.IntN(8) == 0), format.Third).Chained(1 + g.dice.Uint64N(40))
+	return c.By(NewLogin([]string{"", "ann", "ann", "bob"}[g.dice.IntN(4)], g.dice.IntN(8) == 0), format.Third).Limited(MaxValueBytes).Chained(1 + g.dice.Uint64N(40))
 }
 
 // storedRecords is a store that has applied every entry.
