@@ -204,6 +204,9 @@ func Constant(reply Reply) Command {
 // Refused is a Constant that takes the place of c in its chain.
 func (c Command) Refused(reply Reply) Command { return Constant(reply).Chained(c.chain) }
 
+// IsConstant reports whether the command needs no state.
+func (c *Command) IsConstant() bool { return opcode(c.body[0]) == opConstant }
+
 // Constant gives the reply of a command that needs no state, such as one with a syntax error.
 func (c Command) Constant() (Reply, bool) {
 	if c.code() != opConstant {

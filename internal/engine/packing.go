@@ -24,8 +24,10 @@ func varintBytes(n uint64) int { return (bits.Len64(n|1) + 6) / 7 }
 // intBytes is the same for a signed number.
 func intBytes(n int64) int { return varintBytes(uint64(n<<1 ^ n>>63)) }
 
-// pack leaves little spare room, since a command that waits is counted by its Size.
-func (d draft) pack() Command {
+func (d draft) pack() Command { return Command{body: d.body()} }
+
+// body leaves little spare room, since a command that waits is counted by its Size.
+func (d *draft) body() []byte {
 	size := 2 + 3*3
 	for _, n := range d.numbers {
 		size += intBytes(n)
@@ -54,7 +56,7 @@ func (d draft) pack() Command {
 	for _, value := range d.values {
 		b = codec.AppendBytes(b, value)
 	}
-	return Command{body: b}
+	return b
 }
 
 // namespace is that of the command's key number i.

@@ -149,6 +149,12 @@ var (
 
 // checked packs a client's command, if it is within the limits.
 func (d draft) checked() (Command, error) {
+	body, err := d.checkedBody()
+	return Command{body: body}, err
+}
+
+// checkedBody is checked for a caller that would rather not copy the draft and the command.
+func (d *draft) checkedBody() ([]byte, error) {
 	weight, carried := len(d.names), 0
 	switch {
 	case d.code.hasLegs():
@@ -157,22 +163,22 @@ func (d draft) checked() (Command, error) {
 		weight /= len(scriptNamespaces)
 	}
 	if weight > MaxWeight {
-		return Command{}, ErrTooHeavy
+		return nil, ErrTooHeavy
 	}
 	for _, name := range d.names {
 		if len(name) > MaxNameBytes {
-			return Command{}, errLongName
+			return nil, errLongName
 		}
 	}
 	for _, value := range d.values {
 		if carried += len(value); len(value) > MaxValueBytes {
-			return Command{}, errLongValue
+			return nil, errLongValue
 		}
 	}
 	if carried > MaxLogBytes {
-		return Command{}, ErrTooCostly
+		return nil, ErrTooCostly
 	}
-	return d.pack(), nil
+	return d.body(), nil
 }
 
 // failing is the result of parsing a command that will fail when it runs.

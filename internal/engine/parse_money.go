@@ -118,7 +118,12 @@ func parseLegs(code opcode, f flags, id []byte, other, memo *option, legs [][]by
 		}
 		names, amounts = append(names, legs[0], legs[1]), append(amounts, amount)
 	}
-	return draft{code: code, flags: f, names: names, numbers: amounts}.withMemo(memo)
+	var d draft
+	if d.code, d.flags, d.names, d.numbers = code, f, names, amounts; memo.given {
+		return d.withMemo(memo)
+	}
+	body, err := d.checkedBody()
+	return Command{body: body}, err
 }
 
 func parseTransfer(args [][]byte) (Command, error) {

@@ -32,7 +32,7 @@ func (p *pipeline) Turns(epoch uint32) *upstream.Turns {
 	return &p.turns
 }
 
-func (p *pipeline) Resolve(t upstream.Ticket) {
+func (p *pipeline) Resolve(t *upstream.Ticket) {
 	if t.Epoch != p.epoch {
 		return
 	}
@@ -46,7 +46,7 @@ func (p *pipeline) Resolve(t upstream.Ticket) {
 	p.shard.touch(p)
 }
 
-func (p *pipeline) Complete(t upstream.Ticket, reply engine.Reply) {
+func (p *pipeline) Complete(t *upstream.Ticket, reply *engine.Reply) {
 	if r := p.request(t.Number, t.Epoch); r != nil {
 		p.complete(r, reply)
 	} else if t.Epoch == p.epoch && reply.Kind == engine.KindDeferred {

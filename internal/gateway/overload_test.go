@@ -113,8 +113,8 @@ func (f *flood) run(length time.Duration) {
 			f.underWay.Pop()
 			s.commands--
 			window.Observe(1, f.now-t.sentAt, f.now)
-			t.Connection.Resolve(t.Ticket)
-			t.Connection.Complete(t.Ticket, engine.Reply{Kind: engine.KindInteger})
+			t.Connection.Resolve(&t.Ticket)
+			t.Connection.Complete(&t.Ticket, &engine.Reply{Kind: engine.KindInteger})
 		}
 		if f.now%tickEvery == 0 {
 			window.Tick(s.Queued(), f.limits.leastWindow, false, f.now)

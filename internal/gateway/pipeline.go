@@ -238,7 +238,7 @@ func (p *pipeline) rewind() {
 }
 
 // complete takes the cluster's reply to a request.
-func (p *pipeline) complete(r *request, reply engine.Reply) {
+func (p *pipeline) complete(r *request, reply *engine.Reply) {
 	if reply.Kind == engine.KindDeferred {
 		p.deferred(r, reply.Need())
 		return
@@ -252,7 +252,8 @@ func (p *pipeline) complete(r *request, reply engine.Reply) {
 		return
 	}
 	size := reply.Memory()
-	r.done, r.reply, r.size = true, reply, size
+	r.reply = *reply
+	r.done, r.size = true, size
 	p.fetched += size
 	p.shard.unsent += size
 	p.settle()

@@ -204,7 +204,7 @@ func (p *pipeline) waitsForShare() bool {
 
 // settleUp charges what a reply cost beyond its price, and learns the lengths of the connection's values from it.
 // A read costs no more than its reply shows. Without a refund, one long value would make all the short ones around it as dear.
-func (p *pipeline) settleUp(r *request, reply engine.Reply, size int) {
+func (p *pipeline) settleUp(r *request, reply *engine.Reply, size int) {
 	if more := size - r.Price.Bytes; more > 0 && !r.Price.Free {
 		p.credit -= more
 	} else if unused := -more - r.Cost.Fixed; unused > 0 && r.reading && r.Price.Bytes > ordinaryBytes {

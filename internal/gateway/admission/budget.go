@@ -144,7 +144,9 @@ func (b *Budget[C]) lineFor(host Host) *line[C] {
 }
 
 func (b *Budget[C]) fill(now time.Duration) {
-	b.tokens += b.rate * (now - b.filled).Seconds()
+	if now != b.filled { // the commands of one round have one time
+		b.tokens += b.rate * (now - b.filled).Seconds()
+	}
 	if b.filled = now; b.claims == 0 {
 		b.tokens = min(b.tokens, b.Burst, b.rate*longestBurst.Seconds())
 	}

@@ -86,7 +86,8 @@ func (s *session) stageBalances() {
 	if err != nil {
 		panic("session: merged BALANCE commands do not parse: " + err.Error())
 	}
-	r := s.requestFor(command, splitBalances(s.version, b.ends))
+	var r Request
+	s.fillRequest(&r, &command, splitBalances(s.version, b.ends))
 	r.Merged, r.Answers, r.Came = uint8(b.commands-1), c.handled, b.came
 	*b = balances{args: b.args[:0], names: b.names[:0]}
 	c.stageDated(&r)

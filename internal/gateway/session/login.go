@@ -105,10 +105,9 @@ func (s *session) authorize(command engine.Command) (engine.Command, error) {
 		return command, errors.New(errReadOnly)
 	}
 	signed := command.By(s.signature, s.service.Config.Layout.Current().Format)
-	if refusal, refused := signed.Constant(); refused {
-		if _, was := command.Constant(); !was {
-			return command, errors.New(string(refusal.Text))
-		}
+	if signed.IsConstant() && !command.IsConstant() {
+		refusal, _ := signed.Constant()
+		return command, errors.New(string(refusal.Text))
 	}
 	return signed, nil
 }

@@ -168,21 +168,22 @@ func (s *session) handleLocal(local *localCommand, args [][]byte) {
 
 // forward sends a command to the cluster, unless its reply is known already.
 func (s *session) forward(command engine.Command, render func([]byte, engine.Reply) []byte) {
-	if reply, ok := command.Constant(); ok {
+	if command.IsConstant() {
+		reply, _ := command.Constant()
 		s.reply(reply)
 		return
 	}
-	r := s.requestFor(command, render)
+	var r Request
+	s.fillRequest(&r, &command, render)
 	s.connection.answer(&r)
 	if s.tracking.on {
 		s.invalidate(command)
 	}
 }
 
-func (s *session) requestFor(command engine.Command, render func([]byte, engine.Reply) []byte) (r Request) {
-	r.Command, r.Write, r.Cost, r.Bytes = command, !command.ReadOnly(), command.Cost(), command.Size()
+func (s *session) fillRequest(r *Request, command *engine.Command, render func([]byte, engine.Reply) []byte) {
+	r.Command, r.Write, r.Cost, r.Bytes = *command, !command.ReadOnly(), command.Cost(), command.Size()
 	r.Local, r.Render, r.Version = s.mayReadLocally() && command.MayBeLocal(), render, s.version
-	return r
 }
 
 func (s *session) reply(reply engine.Reply) { s.answer(s.version.AppendReply(nil, reply)) }

@@ -192,7 +192,7 @@ func (s *Reads) evaluate(a *attempt) {
 				if r.At = a.at; r.Page != nil {
 					r.Page.Answer = last
 				}
-				t.Connection.Complete(t, replies[i])
+				t.Connection.Complete(&a.tickets[i], &replies[i])
 			}
 		}
 		s.end(a)
@@ -246,7 +246,7 @@ func (s *Reads) tooLarge(a *attempt) {
 		r.Page.Limit = max(1, r.Page.Limit/2)
 	case len(a.tickets) == 1:
 		r.At = max(first.Connection.LastRead(), a.last.At)
-		first.Connection.Complete(first, engine.ReplyTooLarge)
+		first.Connection.Complete(&a.tickets[0], &engine.ReplyTooLarge)
 		s.end(a)
 		return
 	}

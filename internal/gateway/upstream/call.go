@@ -43,9 +43,9 @@ type Connection interface {
 	// Turns returns nil unless the epoch is the present one.
 	Turns(epoch uint32) *Turns
 	// Resolve tells that the stream will not execute the ticket's command from now on. The ticket may have lapsed.
-	Resolve(Ticket)
+	Resolve(*Ticket)
 	// Complete delivers the cluster's reply. The ticket may have lapsed.
-	Complete(Ticket, engine.Reply)
+	Complete(*Ticket, *engine.Reply)
 	// GiveUp tells that no reply will come. The ticket may have lapsed.
 	GiveUp(t Ticket, reason string)
 	// RetryReads takes back all reads, to send them again in order, and counts so many timeouts.
@@ -92,7 +92,7 @@ type line struct {
 }
 
 func (l *line) Push(t Ticket) {
-	l.Queue.Push(t)
+	*l.PushZero() = t
 	l.commands += 1 + int(t.Merged)
 }
 
@@ -109,11 +109,11 @@ func (l *line) Take(n int) (tickets []Ticket, commands int) {
 }
 
 // call is nil once the ticket has lapsed.
-func (t Ticket) call() *Call { return t.Connection.Call(t.Number, t.Epoch) }
+func (t *Ticket) call() *Call { return t.Connection.Call(t.Number, t.Epoch) }
 
 func (t Ticket) live() bool { return t.call() != nil }
 
-func (t Ticket) resolve() { t.Connection.Resolve(t) }
+func (t *Ticket) resolve() { t.Connection.Resolve(t) }
 
 const (
 	MaxBatchCommands = 1024
@@ -132,7 +132,9 @@ func nextBatch(waiting *line) []engine.Command {
 		if r.Price.Bytes > HeavyWindow && size > len(commands) { // only those that share its fetch, at 1 each, wait for so much
 			break
 		}
-		commands, size = append(commands, r.Command), size+r.Price.Bytes
+		commands = commands[:len(commands)+1]
+		commands[len(commands)-1] = r.Command
+		size += r.Price.Bytes
 	}
 	return commands
 }

@@ -70,7 +70,7 @@ func (l *LocalReads) tickProbes() {
 }
 
 // Complete takes all that the gateway has answered from, which has just come to include the probe's own position.
-func (p *probe) Complete(Ticket, engine.Reply) {
+func (p *probe) Complete(*Ticket, *engine.Reply) {
 	p.at = p.local.router.Answered()
 	p.local.choose()
 }
@@ -88,7 +88,7 @@ func (p *probe) RetryReads(int) { p.dropped, p.local.probeAt = true, 0 }
 func (p *probe) DivertReads()           { p.dropped = true }
 func (p *probe) GiveUp(Ticket, string)  { p.dropped = true }
 func (p *probe) Turns(uint32) *Turns    { return nil }
-func (p *probe) Resolve(Ticket)         {}
+func (p *probe) Resolve(*Ticket)        {}
 func (p *probe) ReadTimeouts() int      { return 0 }
 func (p *probe) LastRead() logpos.Index { return 0 }
 func (p *probe) Present() bool          { return true }

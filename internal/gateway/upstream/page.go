@@ -92,7 +92,7 @@ func (s *Reads) evaluatePostings(a *attempt) {
 				c.At = a.at
 			}
 			if done {
-				t.Connection.Complete(t, engine.Bulk(text))
+				t.Connection.Complete(&t, new(engine.Bulk(text)))
 			} else {
 				s.askAgain(t, reader.Query())
 			}

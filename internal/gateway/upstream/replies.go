@@ -99,8 +99,8 @@ func (s *Stream) deliver(b *batch) {
 		case len(b.replies) != len(b.tickets): // it ran after it was emptied
 			s.giveUp(t, "its deadline has passed")
 		default:
-			s.settle(t, b.replies[i])
-			t.Connection.Complete(*t, b.replies[i])
+			s.settle(t, &b.replies[i])
+			t.Connection.Complete(t, &b.replies[i])
 		}
 	}
 	if b.withheld {
@@ -116,12 +116,12 @@ func (s *Stream) deliver(b *batch) {
 
 // giveUp ends a ticket whose reply will never be known.
 func (s *Stream) giveUp(t *Ticket, reason string) {
-	s.settle(t, engine.Reply{})
+	s.settle(t, &engine.Reply{})
 	t.Connection.GiveUp(*t, reason)
 }
 
 // settle notes that a ticket has had its turn. The reply is the zero value if there is none.
-func (s *Stream) settle(t *Ticket, reply engine.Reply) {
+func (s *Stream) settle(t *Ticket, reply *engine.Reply) {
 	if turns := t.Connection.Turns(t.Epoch); turns != nil {
 		turns.taken++
 	}
@@ -129,6 +129,6 @@ func (s *Stream) settle(t *Ticket, reply engine.Reply) {
 	s.commands -= 1 + int(t.Merged)
 	t.resolve()
 	if t.original != nil {
-		s.router.conclude(t.original, reply, t.live() && t.Connection.Present())
+		s.router.conclude(t.original, *reply, t.live() && t.Connection.Present())
 	}
 }

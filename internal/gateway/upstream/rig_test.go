@@ -87,8 +87,8 @@ func (r *rig) Aside(_ bool, work, rest func()) {
 	rest()
 }
 
-func (r *rig) Complete(t Ticket, reply engine.Reply) {
-	r.calls[t.Number], r.replies = nil, append(r.replies, reply)
+func (r *rig) Complete(t *Ticket, reply *engine.Reply) {
+	r.calls[t.Number], r.replies = nil, append(r.replies, *reply)
 }
 
 func (r *rig) Confirmed(logpos.Term) uint64       { return r.confirmed }
@@ -98,7 +98,7 @@ func (r *rig) ForgetFloors()                      {}
 func (r *rig) ResetReadTimeouts()                 {}
 func (r *rig) Call(number uint64, _ uint32) *Call { return r.calls[number] }
 func (r *rig) Turns(uint32) *Turns                { return &r.turns }
-func (r *rig) Resolve(Ticket)                     {}
+func (r *rig) Resolve(*Ticket)                    {}
 func (r *rig) GiveUp(_ Ticket, reason string)     { r.t.Errorf("a call was given up: %s", reason) }
 func (r *rig) RetryReads(int)                     { r.t.Error("a read was retried") }
 func (r *rig) DivertReads()                       { r.t.Error("a read was diverted") }

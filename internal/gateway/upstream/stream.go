@@ -200,8 +200,9 @@ func (s *Stream) sendFrame(frame []byte, message *wire.Batch) bool {
 	}
 	var commands int
 	b.tickets, commands = s.waiting.Take(len(message.Commands))
-	for i, t := range b.tickets {
-		b.tickets[i].turn = t.Connection.Turns(t.Epoch).give()
+	for i := range b.tickets {
+		t := &b.tickets[i]
+		t.turn = t.Connection.Turns(t.Epoch).give()
 		r := t.call()
 		r.Sent, b.deadline = true, max(b.deadline, r.Deadline)
 		b.bytes += r.Price.Bytes
