@@ -1,17 +1,23 @@
 package gateway
 
 import (
+	"cmp"
 	"io"
+	"slices"
 	"sync/atomic"
 
 	"holdout/internal/gateway/session"
+	"holdout/internal/net/socket"
 )
 
 // No goroutine waits to write for a connection. The replies that become ready while the mutex
-// is held are written afterwards, by socket.Each, and mostly without the mutex being taken again.
+// is held are written afterwards, by writeAll, and mostly without the mutex being taken again.
 
 // lightChunkBytes of a connection's replies count as taken once they are handed to a writer.
 const lightChunkBytes = 4 << 10
+
+// fewWrites of light chunks take less time than waking the threads that would otherwise share them.
+const fewWrites = 8
 
 // The states of a sender.
 const (
@@ -22,10 +28,11 @@ const (
 
 // sender is a connection's one chunk that is on its way to the socket.
 type sender struct {
-	state  atomic.Int32
-	output io.Writer
-	chunk  chunk
-	owed   int // of the chunk, in the accounts of unsent replies
+	state   atomic.Int32
+	output  io.Writer
+	hurrier socket.Hurrier // beneath it, or nil
+	chunk   chunk
+	owed    int // of the chunk, in the accounts of unsent replies
 }
 
 // sendReplies hands the next chunk to a writer, or else has the present one call back.
@@ -58,13 +65,38 @@ func (p *pipeline) noteTaken() {
 	p.sender.owed = 0
 }
 
-// write sends the chunk.
+// writeAll has the chunks of some connections written, and never waits for a client.
+func writeAll(ready []*pipeline) {
+	if len(ready) <= fewWrites {
+		ready = slices.DeleteFunc(ready, (*pipeline).writeAtOnce)
+	}
+	socket.Each(ready, (*pipeline).write)
+}
+
+// writeAtOnce reports whether it has dealt with the chunk.
+func (p *pipeline) writeAtOnce() bool {
+	s := &p.sender
+	if s.hurrier == nil || s.chunk.large != nil || s.chunk.size() > lightChunkBytes || !s.hurrier.Hurry() {
+		return false
+	}
+	err := s.chunk.writeTo(s.output)
+	if sent := s.hurrier.EndHurry(); err != nil || !sent || !s.state.CompareAndSwap(writing, idle) {
+		go func() { p.endWrite(cmp.Or(err, s.hurrier.Flush())) }()
+	}
+	return true
+}
+
+// write sends the chunk, however long that takes.
 func (p *pipeline) write() {
 	s := &p.sender
-	err := s.chunk.writeTo(s.output)
-	if err == nil && s.state.CompareAndSwap(writing, idle) {
-		return
+	if err := s.chunk.writeTo(s.output); err != nil || !s.state.CompareAndSwap(writing, idle) {
+		p.endWrite(err)
 	}
+}
+
+// endWrite tells the shard that the chunk has been written, or cannot be.
+func (p *pipeline) endWrite(err error) {
+	s := &p.sender
 	p.shard.lock()
 	defer p.shard.unlock()
 	p.noteTaken()

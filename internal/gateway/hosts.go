@@ -69,7 +69,7 @@ func (m *pipelineSet) all() []*pipeline {
 }
 
 func (sh *shard) attach(conn net.Conn) *pipeline {
-	p := &pipeline{shard: sh, socket: conn, host: preauth.HostOf(conn), pauses: sh.pauses.Past(), sender: sender{output: socket.Writer(conn)}}
+	p := &pipeline{shard: sh, socket: conn, host: preauth.HostOf(conn), pauses: sh.pauses.Past(), sender: sender{output: socket.Writer(conn), hurrier: socket.HurrierOf(conn)}}
 	p.readerWake.L, p.staging.changed = locker{sh}, make(chan struct{}, 1)
 	p.interrupted = make(chan struct{})
 	sh.pipelines.mutex.Lock()

@@ -139,7 +139,7 @@ func (sh *shard) unlock() {
 	clear(sh.ready)
 	sh.ready = sh.ready[:0]
 	sh.mutex.Unlock()
-	socket.Each(ready, (*pipeline).write)
+	writeAll(ready)
 }
 
 // Aside does work that may be large without the mutex, and then the rest with it.

@@ -23,6 +23,11 @@ type polled struct {
 
 	mutex sync.RWMutex // held for each system call, so that none meets a number that has been reused
 	fd    int          // negative once closed
+
+	// out.turn guards these. See Hurrier.
+	hurried bool
+	unsent  []byte
+	broken  error // some bytes that a write has taken will never be sent
 }
 
 func (c *polled) notify(events uint32, r *round) {
@@ -88,10 +93,65 @@ func (c *polled) Input() (Input, bool) {
 func (c *polled) Write(b []byte) (written int, err error) {
 	c.out.turn.Lock()
 	defer c.out.turn.Unlock()
+	if c.hurried {
+		return c.writeOrKeep(b)
+	}
+	unsent := c.unsent
+	c.unsent = nil
+	if _, err := c.writeAll(unsent); err != nil {
+		c.broken = err // or a later write would follow a gap
+	}
+	return c.writeAll(b)
+}
+
+func (c *polled) writeAll(b []byte) (written int, err error) {
+	err = c.broken
 	for n := 0; written < len(b) && err == nil; written += n {
 		n, err = c.call(&c.out, WriteNow, "write", b[written:min(len(b), written+maxCallBytes)])
 	}
 	return written, err
+}
+
+// writeOrKeep keeps what the kernel does not take at once. If that is for an error, Flush meets one too.
+func (c *polled) writeOrKeep(b []byte) (int, error) {
+	if len(c.unsent)+len(b) > maxCallBytes {
+		c.broken = errUnsent
+	}
+	if c.broken != nil {
+		return 0, c.broken
+	}
+	if c.out.expired.Load() {
+		return 0, os.ErrDeadlineExceeded
+	}
+	taken := 0
+	if len(c.unsent) == 0 && len(b) > 0 {
+		c.mutex.RLock()
+		taken, _ = WriteNow(c.fd, b)
+		c.mutex.RUnlock()
+	}
+	c.unsent = append(c.unsent, b[taken:]...)
+	return len(b), nil
+}
+
+func (c *polled) Hurry() bool {
+	if !c.out.turn.TryLock() {
+		return false
+	}
+	defer c.out.turn.Unlock()
+	c.hurried = true
+	return true
+}
+
+func (c *polled) EndHurry() (sent bool) {
+	c.out.turn.Lock() // whoever has it is not waiting
+	defer c.out.turn.Unlock()
+	c.hurried = false
+	return len(c.unsent) == 0
+}
+
+func (c *polled) Flush() error {
+	_, err := c.Write(nil)
+	return err
 }
 
 // call waits until the socket gives or takes some bytes.

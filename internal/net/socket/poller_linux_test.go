@@ -1,6 +1,7 @@
 package socket
 
 import (
+	"bytes"
 	"io"
 	"net"
 	"os"
@@ -109,5 +110,33 @@ func TestTheBacklogIsCounted(t *testing.T) {
 				t.Fatalf("the backlog is %d, want %d", Backlog(listener), want)
 			}
 		}
+	}
+}
+
+func TestAHurriedWriteToAFullSocketDoesNotWaitAndLosesNothing(t *testing.T) {
+	near, far := connect(t)
+	near = runPoller(t).Adopt(near)
+	h := HurrierOf(near)
+	var want []byte
+	for sent, n := true, 0; sent; n++ { // the peer reads nothing yet
+		piece := bytes.Repeat([]byte{byte(n)}, 4001)
+		if !h.Hurry() {
+			t.Fatal("no write is under way, yet the connection cannot be hurried")
+		}
+		if _, err := near.Write(piece); err != nil {
+			t.Fatal(err)
+		}
+		want, sent = append(want, piece...), h.EndHurry()
+	}
+	flushed := make(chan error, 1)
+	go func() {
+		flushed <- h.Flush()
+		near.Close()
+	}()
+	if got, err := io.ReadAll(far); err != nil || !bytes.Equal(got, want) {
+		t.Errorf("got %d bytes and %v, want the %d that were written", len(got), err, len(want))
+	}
+	if err := <-flushed; err != nil {
+		t.Error(err)
 	}
 }

@@ -148,3 +148,24 @@ type Input struct {
 	// The packet that ends the input is one that acknowledges.
 	SinceInput, SinceAck, SinceOutput time.Duration
 }
+
+// Hurrier is a connection whose writes can be kept from waiting for a while, also beneath TLS.
+// So a goroutine that must not block can write a small reply itself, and need not wake another thread for that.
+type Hurrier interface {
+	// Hurry reports false if a write is under way, which may be waiting. Otherwise no write
+	// waits until EndHurry, and the connection keeps whatever the kernel does not take.
+	Hurry() bool
+	// EndHurry reports whether the kernel has taken everything. If not, the caller must see to a Flush.
+	EndHurry() (sent bool)
+	// Flush waits until the kernel has taken what was kept.
+	Flush() error
+}
+
+// HurrierOf returns nil unless conn, or the connection beneath its TLS, is a Hurrier.
+func HurrierOf(conn net.Conn) Hurrier {
+	if secured, ok := conn.(TLS); ok {
+		conn = secured.raw.Conn
+	}
+	h, _ := conn.(Hurrier)
+	return h
+}
