@@ -57,13 +57,10 @@ func main() {
 	c, chosen := dial(), regexp.MustCompile(*only)
 	fmt.Printf("%-64s %10s %12s\n", "case", "alone, ms", "pipelined/s")
 	for _, each := range readCases() {
-		if !each.setup && !chosen.MatchString(each.text) {
+		if !each.setup && !chosen.MatchString(each.text) || !c.knows(each) {
 			continue
 		}
 		_, bytes, err := c.once(each)
-		if err != nil && strings.Contains(err.Error(), "unknown command") {
-			continue
-		}
 		if check(err); !each.setup {
 			fmt.Printf("%-64.64s %10.2f %12.0f\n", each.text, c.alone(each, bytes).Seconds()*1000, c.pipelined(each, bytes))
 		}
@@ -94,6 +91,16 @@ func (c *client) Read(b []byte) (int, error) {
 	n, err := c.socket.Read(b)
 	c.received += n
 	return n, err
+}
+
+// knows asks whether the server has all commands of a case. Trying them would not do, since Valkey hangs up on a POST.
+func (c *client) knows(each *benchCase) bool {
+	names := slices.Compact(slices.Sorted(slices.Values(each.commands)))
+	_, err := c.socket.Write(respclient.AppendCommand(nil, append([]string{"COMMAND", "INFO"}, names...)...))
+	check(err)
+	reply, err := respclient.Read(c.in)
+	check(err)
+	return !slices.ContainsFunc(reply.Items, func(info respclient.Reply) bool { return info.Items == nil })
 }
 
 // skip reads so many replies, and returns the first that is an error.
