@@ -10,9 +10,8 @@ import (
 )
 
 const (
-	// chunkAccounts is how many accounts a clerk reads in one round trip, and balanceAccounts how many of them with one BALANCE.
-	// A larger BALANCE would wait for the gateway's budget of large reads, which yields to the census's own OPENs.
-	chunkAccounts, balanceAccounts = 1000, 10
+	// chunkAccounts is how many accounts one BALANCE of a census reads.
+	chunkAccounts = 1000
 	// clerksPerGateway keep enough chunks under way to hide the round trips.
 	clerksPerGateway = 16
 	clerkPause       = 100 * time.Millisecond
@@ -111,18 +110,14 @@ func (k *clerk) send() error {
 
 // balances reads a chunk. Unless it fails, take has seen each account once.
 func (k *clerk) balances(c chunk, take func(a Account, b Balance, exists bool)) error {
-	k.out = k.out[:0]
+	k.out = appendCommand(k.out[:0], "BALANCE", c.count)
 	for n := range c.count {
-		if n%balanceAccounts == 0 {
-			k.out = appendCommand(k.out, "BALANCE", min(balanceAccounts, c.count-n))
-		}
 		k.out = appendNumber(k.out, k.run.Prefix, int64(c.first)+int64(n))
 	}
-	err := k.send()
-	for from := 0; from < c.count && err == nil; from += balanceAccounts {
-		err = k.conn.readBalances(min(balanceAccounts, c.count-from), func(n int, b Balance, exists bool) { take(c.first+Account(from+n), b, exists) })
+	if err := k.send(); err != nil {
+		return err
 	}
-	return err
+	return k.conn.readBalances(c.count, func(n int, b Balance, exists bool) { take(c.first+Account(n), b, exists) })
 }
 
 // open opens accounts, and reports whether they were all new.
