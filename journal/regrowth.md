@@ -19,13 +19,26 @@ The goal was that one finishes first, at the speed of the link or the disks, whi
 A fixed rate is too low for 10 Gbit/s and too high for 200 Mbit/s. With no limit, TCP fills the queue in front of the link, and payments wait in it.
 So the source times probes to the receiver, and backs off when the quickest of four is 5 ms late. In a model of eight stores on one link, that uses 92% of the link, with a queue of at most 12 ms (`TestCopiesFillALinkAndKeepItsQueueShort`).
 
-**What failed.** The first version began at the old 32 MiB/s. Two stores overran a link of 200 Mbit/s at once, and the p99 of writes was 449 and 378 ms in the first two seconds, against 83 before.
-It now begins at 4 MiB/s. The throttle also let 50 ms of data go at once after a pause, which we saw by reading, and now allows 5.
+**A guess that was not borne out.** The first version began at the old 32 MiB/s, which is more than a link of 200 Mbit/s carries. With such links, and all five sites on four cores, the p99 of writes was 449 and 378 ms in the first two seconds, against 83 before, and about 140 afterwards.
+A copy now begins at 4 MiB/s, and its throttle lets 5 ms of data go at once, where it allowed 50. But the next run had the same spike, on a machine so busy that the p99 had reached 570 before the copy.
+So the spike may come from starting twelve processes. Neither run shows that payments are protected on so thin a link.
+
+Probes cannot tell a full link from cores that are always busy. In that second run the first site took 19.5 s for 115 MB, which is about the lowest rate.
 
 ## What one store sends and takes
 
 `bench/regrow --accounts 2000000 --writes 130000 --duration 23s`, once, with both sites on four shared cores and two streams: 120 MB/s, or 2.5 million records a second.
-The source used 0.6 cores and the receiver 1.6, of which 0.55 were under the lock that orders its writes. That lock is the roofline, at about 220 MB/s. Neither end was busy, so a source now has four streams. We did not measure that change alone.
+The source used 0.6 cores and the receiver 1.6, of which 0.55 were under the lock that orders its writes. That lock is the roofline, at about 220 MB/s. Neither end was busy, so a source now has four streams.
+
+| one run each, with four streams, while other work kept the machine and its disk busy | MB/s |
+|---|---|
+| the same data | 56 |
+| 396 MB | 110 |
+| the same, with bursts of 50 ms | 110 |
+| the same, with no limit on the rate | 124 |
+
+So four streams gained nothing without distance. We keep them for long links, where TCP's window limits each, though we have not measured that. The control of the rate costs the first 0.4 s.
+We did not find out why the first run was slow. The rate swung between 30 and 280 MB/s within a copy, and we suspect the syncs at the end of each small partition.
 
 At the target a store has 625 GB in about 9.4 billion records. Two hours need 87 MB/s and 1.3 million records a second, so by extrapolation an empty site takes 65 to 90 minutes, and 10 Gbit/s allow 67.
 That assumes that the rate holds on a thousand times the data, where the source reads from its disk and the receiver merges more. A source that carried the peak on a shared machine gave only 61 to 66 MB/s a store, ramp included, which would be nearly three hours.

@@ -24,7 +24,7 @@ The run above had that change. Its gain on smaller stores is by reasoning only.
 ## Its speed
 
 An ordered scrub read 35 to 65 MB/s, because it used one core for a quarter of the time. It now uses up to four without resting.
-With two cores a store, it compared 684 MiB of payments in 2.0 to 2.3 s (`bench/regrow`, three passes), which is 310 to 360 MB/s and 6 to 7 million records a second.
+With two cores a store, it compared 684 MiB of payments in 2.0 to 2.3 s (`bench/regrow`, three passes), which is 310 to 360 MB/s and 6 to 7 million records a second. Three other passes took 2.7 to 3.2 s.
 
 That is still far below a fast disk. These records average 50 bytes, and each costs about 290 ns. Half of that is Pebble's merging iterator, and a seventh is hashing. At the target, a pass would take 45 core-minutes a store, or 15 hours in the background.
 
