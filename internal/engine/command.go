@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"hash/maphash"
+
 	"holdout/internal/codec"
 )
 
@@ -170,7 +172,9 @@ func (c Command) Idempotent() []byte {
 }
 
 // Hash is equal for commands that ask the same.
-func (c Command) Hash() uint64 { return Hash(c.body) }
+func (c Command) Hash() uint64 { return maphash.Bytes(commandSeed, c.body) }
+
+var commandSeed = maphash.MakeSeed()
 
 // Size is the length of the command's encoding, give or take a length prefix.
 func (c Command) Size() int { return len(c.body) + len(c.login) }

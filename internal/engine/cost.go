@@ -239,7 +239,7 @@ func (m *machine) metered(c *Command, most int, before *savepoint, reply *Reply)
 	total := max(m.meter.Total, reply.size()+m.changes.charged(&before.changes))
 	if m.awaitsSweep || m.meter.short || total > most || m.meter.names > m.paidForNames {
 		m.rollBack(before)
-		*reply = m.undone(*c, Need{m.meter.Longest, total})
+		*reply = m.undone(*c, Need{Longest: m.meter.Longest, Total: total})
 	}
 }
 
@@ -253,7 +253,7 @@ func (m *machine) undone(c Command, need Need) Reply {
 		if m.meter.scripts { // they may have ended at the first hold that was not paid for
 			longest = max(longest, m.meter.names)
 		}
-		return Need{longest, min(2*longest*max(c.Cost().Values, 1), MaxLogBytes)}.reply()
+		return Need{Longest: longest, Total: min(2*longest*max(c.Cost().Values, 1), MaxLogBytes)}.reply()
 	case m.meter.scripts && m.meter.short:
 		return m.meter.deferScripts(c)
 	case !c.ReadOnly() && need.Total > m.meter.most:

@@ -82,7 +82,7 @@ func TestOnlyCommandsThatPayForValuesNeedThem(t *testing.T) {
 			given, _ = Abridge(key, whole, int(Named([]Command{c}).Limit(0)))
 			x := NewExecutor(Records{"kk": given}, Entry{Times: Times{Time: w.x.Time()}}, testRetention, w.x.secret)
 			reply := x.Run(c)
-			if want := (Need{1000, 1000 * c.Cost().Values}); reply.Kind != KindDeferred || reply.Need() != want || x.Size() > 0 {
+			if want := (Need{Longest: 1000, Total: 1000 * c.Cost().Values}); reply.Kind != KindDeferred || reply.Need() != want || x.Size() > 0 {
 				t.Errorf("%s beyond its limit gives %+v, with %d bytes of effects", line, reply, x.Size())
 			}
 		}

@@ -13,7 +13,7 @@ func (x *Executor) SetSweepDisputed(disputed bool) { x.sweepDisputed = disputed 
 //
 // Streams do not count. A gateway needs its stream for every write, whichever partitions that concerns,
 // and each batch overwrites the stream's record in all copies.
-func (c Command) Touches(disputed func(key []byte) bool, view View) (touches bool) {
+func Touches(c Command, disputed func(key []byte) bool, view View) (touches bool) {
 	visit := func(key []byte) { touches = touches || disputed(key) }
 	c.eachPart(func(o operation) {
 		for i := 0; o.keys.left > 0 && !touches; i++ {
@@ -24,12 +24,12 @@ func (c Command) Touches(disputed func(key []byte) bool, view View) (touches boo
 			visit(key)
 			if o.code == opOpen {
 				visit(siblingKey(NamespaceOpening, key)) // it may write that
-			} else if sibling := o.siblingOf(key); sibling != nil {
+			} else if sibling := siblingOf(&o, key); sibling != nil {
 				visit(sibling)
 			}
 			if view != nil && o.code.follows(i) {
 				record, _ := view.Lookup(key)
-				o.code.follow(key, record, visit)
+				follow(o.code, key, record, visit)
 			}
 		}
 	})
@@ -39,7 +39,7 @@ func (c Command) Touches(disputed func(key []byte) bool, view View) (touches boo
 // RefuseDisputed puts a refusal in the place of each command that Touches a disputed record.
 func RefuseDisputed(commands []Command, disputed func(key []byte) bool, view View) {
 	for i, c := range commands {
-		if c.Touches(disputed, view) {
+		if Touches(c, disputed, view) {
 			commands[i] = c.Refused(ReplyDisputed)
 		}
 	}

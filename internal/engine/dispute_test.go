@@ -18,11 +18,11 @@ func TestACommandTouchesEveryRecordThatIsFetchedForIt(t *testing.T) {
 	}
 	for name, c := range commands {
 		for _, fetched := range Named([]Command{c}).Keys() {
-			if !c.Touches(func(key []byte) bool { return bytes.Equal(key, fetched) }, nil) {
+			if !Touches(c, func(key []byte) bool { return bytes.Equal(key, fetched) }, nil) {
 				t.Errorf("%s fetches %q without touching it", name, fetched)
 			}
 		}
-		if c.Touches(func(key []byte) bool { return string(key[1:]) == "other" }, nil) {
+		if Touches(c, func(key []byte) bool { return string(key[1:]) == "other" }, nil) {
 			t.Errorf("%s touches a record that it does not name", name)
 		}
 	}

@@ -173,7 +173,7 @@ func TestACommandTouchesTheRecordsThatItsIDsLeadTo(t *testing.T) {
 			t.Errorf("%s needs %q", name, missing)
 		}
 		for _, fetched := range missing {
-			if !tc.command.Touches(func(key []byte) bool { return bytes.Equal(key, fetched) }, view) {
+			if !Touches(tc.command, func(key []byte) bool { return bytes.Equal(key, fetched) }, view) {
 				t.Errorf("%s fetches %q without touching it", name, fetched)
 			}
 		}

@@ -43,7 +43,7 @@ func MissingForBatch(b Batch, view View) [][]byte {
 
 // Lacks reports whether Missing would list anything for the command. It passes
 // each such key to visit, unless that is nil, and allocates nothing.
-func (c *Command) Lacks(view View, visit func(key []byte)) bool {
+func Lacks(c *Command, view View, visit func(key []byte)) bool {
 	s := shortfall{view: view, unlisted: true, visit: visit}
 	s.command(c)
 	return s.found
@@ -98,7 +98,7 @@ func (code opcode) mayFollow() bool {
 }
 
 // follow visits the keys that a command needs because of the record under a key that it names.
-func (code opcode) follow(key, record []byte, visit func(key []byte)) {
+func follow(code opcode, key, record []byte, visit func(key []byte)) {
 	if record == nil || key[0] != NamespaceID {
 		return
 	}
@@ -121,7 +121,7 @@ func (code opcode) follow(key, record []byte, visit func(key []byte)) {
 }
 
 // siblingOf is the key, if there is one, that a command reads under the same name as a key that it names.
-func (o *operation) siblingOf(key []byte) []byte {
+func siblingOf(o *operation, key []byte) []byte {
 	switch {
 	case o.watchesAccounts():
 		return siblingKey(NamespaceAccount, key)
@@ -138,7 +138,7 @@ type shortfall struct {
 
 	preparing *Table // unless it is nil, it stands in for both, and notes every key that is needed
 
-	// For Command.Lacks, which wants no list.
+	// For Lacks, which wants no list.
 	unlisted, found bool
 	visit           func(key []byte)
 }
@@ -188,9 +188,9 @@ func (s *shortfall) command(c *Command) {
 	for i := 0; o.keys.left > 0; i++ {
 		key := o.keys.bytes()
 		if record, _ := s.need(key); record != nil && o.code.follows(i) {
-			o.code.follow(key, record, func(named []byte) { s.need(named) })
+			follow(o.code, key, record, func(named []byte) { s.need(named) })
 		}
-		if sibling := o.siblingOf(key); sibling != nil {
+		if sibling := siblingOf(&o, key); sibling != nil {
 			s.need(sibling)
 		}
 	}

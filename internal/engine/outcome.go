@@ -40,7 +40,7 @@ func (m *machine) succeed(d *decision, replayed bool, reply *Reply) {
 		reply.Kind, reply.Int = KindInteger, d.result
 		return
 	}
-	r := receipt{posting.Cursor{Time: d.time, Number: d.number}, d.result, d.first, replayed}
+	r := receipt{cursor: posting.Cursor{Time: d.time, Number: d.number}, balance: d.result, amount: d.first, replayed: replayed}
 	if d.verb == verbAlter {
 		r.amount = noAmount
 	}

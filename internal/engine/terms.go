@@ -32,7 +32,7 @@ func decodeOpening(key, record []byte) opening {
 		return opening{}
 	}
 	r := codec.NewReader(record)
-	o := opening{r.Int(), r.Int()}
+	o := opening{balance: r.Int(), floor: r.Int()}
 	mustBeWhole(r, key, record)
 	return o
 }

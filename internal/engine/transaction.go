@@ -13,7 +13,7 @@ func Transaction(cmds []Command, watches []Watch) Command {
 			d.flags = 0
 		}
 	}
-	d.addWatches(watches)
+	addWatches(&d, watches)
 	switch {
 	case weight > MaxWeight || len(watches) > MaxWeight:
 		return Constant(Error(ErrTooHeavy.Error()))

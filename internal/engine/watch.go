@@ -55,7 +55,7 @@ func (m *machine) watch(o operation) Reply {
 }
 
 // addWatches puts watches into the draft of a transaction.
-func (d *draft) addWatches(watches []Watch) {
+func addWatches(d *draft, watches []Watch) {
 	if slices.ContainsFunc(watches, func(w Watch) bool { return w.Account != 0 }) {
 		d.flags |= flagAccounts
 	}

@@ -16,7 +16,7 @@ func (s *Sequencer) refuseDisputed(j *job) {
 	engine.RefuseDisputed(j.batch.Commands, disputed, s.executor)
 
 	nominated := len(j.nominees)
-	j.nominees = slices.DeleteFunc(j.nominees, func(key []byte) bool { return engine.Sweep([][]byte{key}).Touches(disputed, s.executor) })
+	j.nominees = slices.DeleteFunc(j.nominees, func(key []byte) bool { return engine.Touches(engine.Sweep([][]byte{key}), disputed, s.executor) })
 	if len(j.nominees) < nominated {
 		j.queue.sweep.proof.through = 0 // a hold that is due may be left open
 	}

@@ -63,7 +63,7 @@ func (s *Sequencer) split(q *queue) bool {
 // hasReadyCommand goes by the job's own records, which may be old. It only decides whether a part is worth its cost.
 func (j *job) hasReadyCommand() bool {
 	if j.changed && !j.hasReady && j.fetched != nil {
-		j.hasReady = j.prepared || slices.ContainsFunc(j.batch.Commands, func(c engine.Command) bool { return !c.Lacks(j.fetched, nil) })
+		j.hasReady = j.prepared || slices.ContainsFunc(j.batch.Commands, func(c engine.Command) bool { return !engine.Lacks(&c, j.fetched, nil) })
 	}
 	j.changed = false
 	return j.hasReady
@@ -137,7 +137,7 @@ func (s *Sequencer) runReady(j *job) bool {
 		}
 	}
 	s.runPart(j, func(index int) bool {
-		for supplied = false; j.batch.Commands[index].Lacks(s.executor, obtain); supplied = false {
+		for supplied = false; engine.Lacks(&j.batch.Commands[index], s.executor, obtain); supplied = false {
 			if !supplied { // or else look again, since a record may name further keys
 				return false
 			}

@@ -151,7 +151,7 @@ var replyTooMuchToFetch = engine.Error("UNAVAILABLE overload: too many large val
 // cutDown gives up the part of a job whose records do not fit in memory. The
 // refusals take the commands' places, and so are recorded like any reply.
 func cutDown(j *job, view engine.View) {
-	lacking := func(c engine.Command) bool { return c.Lacks(view, nil) }
+	lacking := func(c engine.Command) bool { return engine.Lacks(&c, view, nil) }
 	j.nominees = slices.DeleteFunc(j.nominees, func(key []byte) bool { return lacking(engine.Sweep([][]byte{key})) })
 	if w := j.queue.sweep; w != nil {
 		w.proof.through = 0
