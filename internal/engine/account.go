@@ -4,6 +4,7 @@ import (
 	"strconv"
 
 	"holdout/internal/codec"
+	"holdout/internal/engine/command"
 	"holdout/internal/engine/money"
 	"holdout/internal/engine/overlay"
 	"holdout/internal/posting"
@@ -85,7 +86,7 @@ func appendAccount(b []byte, a *posting.Balances, t *posting.Terms, version uint
 
 // chargedAccountBytes is the length of the record that format.Second would have had.
 func chargedAccountBytes(a *posting.Balances) int {
-	return 1 + intBytes(a.Available) + intBytes(a.Held)
+	return 1 + command.IntBytes(a.Available) + command.IntBytes(a.Held)
 }
 
 // load reads the account under at.key into a, and reports whether it exists. It fills in the rest of at.
@@ -137,12 +138,12 @@ func (m *machine) inspect(key []byte, a *money.Account) bool {
 	return exists
 }
 
-func (m *machine) balance(keys list) Reply {
-	n := keys.left
+func (m *machine) balance(keys command.List) Reply {
+	n := keys.Left
 	all := make([]Reply, 3*n) // the pairs follow the list, to allocate once
 	var a money.Account
 	for i := range n {
-		if m.inspect(keys.bytes(), &a) {
+		if m.inspect(keys.Bytes(), &a) {
 			pair := all[n+2*i:][:2:2]
 			pair[0], pair[1] = Integer(a.Available), Integer(a.Held)
 			all[i] = Array(pair...)

@@ -6,9 +6,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"holdout/internal/format"
 	"time"
+
+	"holdout/internal/engine/command"
+	"holdout/internal/engine/glob"
+	"holdout/internal/format"
 )
 
 // onOneKey has each command of the table in the forms that do most to a stored value, hold or account.
@@ -54,7 +56,7 @@ func checkAllocations(t *testing.T, v format.Version) {
 	w.expect("HOLD h "+payer+" "+payee+" 1", "99999")
 	check := func(what string, c Command) {
 		cost := c.Cost()
-		for _, limit := range []int{shortValueBytes, MaxValueBytes} {
+		for _, limit := range []int{command.ShortValueBytes, MaxValueBytes} {
 			charged := cost.Fixed + min(cost.Values*limit, MaxLogBytes)
 			if got := w.allocated(c.Limited(limit)); got > times*charged+slack {
 				t.Fatalf("%.60s is charged %d bytes, and allocates %d", what, charged, got)
@@ -69,8 +71,8 @@ func checkAllocations(t *testing.T, v format.Version) {
 		return c
 	}
 	repeated := func(count int, cmds ...Command) Command { return Transaction(slices.Repeat(cmds, count), nil) }
-	for _, spec := range specs {
-		if !slices.ContainsFunc(onOneKey, func(line string) bool { return is(words(line)[0], spec.Name) }) {
+	for _, spec := range command.Table {
+		if !slices.ContainsFunc(onOneKey, func(line string) bool { return command.IsWord(words(line)[0], spec.Name) }) {
 			t.Errorf("add %s to onOneKey", spec.Name)
 		}
 	}
@@ -124,7 +126,7 @@ func checkAllocations(t *testing.T, v format.Version) {
 // Each would hold up the executor for as long as its arguments take to unpack, and an empty one travels as one byte.
 func TestTheArgumentsOfScriptsAreCharged(t *testing.T) {
 	c, _ := Script([]byte("TIME"), nil, make([][]byte, 30000), false)
-	if reply, _ := Transaction(slices.Repeat([]Command{c}, 600), nil).Constant(); show(reply) != show(replyTooCostly) {
+	if reply, _ := Transaction(slices.Repeat([]Command{c}, 600), nil).Constant(); show(reply) != show(command.ReplyTooCostly) {
 		t.Errorf("600 of them give %s", show(reply))
 	}
 	newWorld(t).do(c)
@@ -133,8 +135,8 @@ func TestTheArgumentsOfScriptsAreCharged(t *testing.T) {
 // A command may be found that copies without asking. These do, since they have not passed Transaction.
 func TestATransactionThatRunsAwayIsStopped(t *testing.T) {
 	w := newWorld(t)
-	pad, del := mustParse(t, "SETRANGE k 1000000 v").body, mustParse(t, "DEL k").body
-	c := draft{code: opExec, values: slices.Repeat([][]byte{pad, del}, 300)}.pack()
+	pad, del := mustParse(t, "SETRANGE k 1000000 v").Body, mustParse(t, "DEL k").Body
+	c := command.Draft{Code: command.OpExec, Values: slices.Repeat([][]byte{pad, del}, 300)}.Pack()
 	if got := w.allocated(c); got > 3*MaxBytes || w.x.Size() > 0 {
 		t.Errorf("it has allocated %d MiB, and left %d bytes of effects", got>>20, w.x.Size())
 	}
@@ -150,7 +152,7 @@ func TestATransactionThatRunsAwayIsStopped(t *testing.T) {
 // CONFIG GET matches each of thousands of patterns with a few short names.
 func TestMatchReadsNoMoreOfAPatternThanTheNameCanUse(t *testing.T) {
 	pattern := []byte(strings.Repeat("?", MaxNameBytes))
-	if allocations := testing.AllocsPerRun(10, func() { Match(pattern, []byte("save")) }); allocations > 5 {
+	if allocations := testing.AllocsPerRun(10, func() { glob.Match(pattern, []byte("save")) }); allocations > 5 {
 		t.Errorf("%v allocations", allocations)
 	}
 }
@@ -158,8 +160,8 @@ func TestMatchReadsNoMoreOfAPatternThanTheNameCanUse(t *testing.T) {
 func TestACommandKeepsLittleMoreThanItsSize(t *testing.T) {
 	script, _ := Script([]byte("TIME"), nil, make([][]byte, 30000), false)
 	for _, c := range []Command{script, mustParse(t, "TRANSFER t"+strings.Repeat(" a b 1", MaxWeight))} {
-		if cap(c.body) > c.Size()*3/2 {
-			t.Errorf("one of %d bytes keeps %d", c.Size(), cap(c.body))
+		if cap(c.Body) > c.Size()*3/2 {
+			t.Errorf("one of %d bytes keeps %d", c.Size(), cap(c.Body))
 		}
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"holdout/internal/engine/command"
 )
 
 var mebibyte = strings.Repeat("v", MaxValueBytes)
@@ -23,7 +25,7 @@ func TestAWriteThatWouldLogTooMuchIsRefusedWhole(t *testing.T) {
 		"its keys":   mustParse(t, "MSET"+names.String()),
 		"its values": mustParse(t, "MSET a "+mebibyte+" b "+mebibyte+" c "+mebibyte+" d "+mebibyte),
 	} {
-		if got := show(w.do(Transaction([]Command{incr, c}, nil))); got != show(replyTooCostly) {
+		if got := show(w.do(Transaction([]Command{incr, c}, nil))); got != show(command.ReplyTooCostly) {
 			t.Errorf("too much in %s: got %.80s", what, got)
 		}
 		w.expect("EXISTS n a", "0")
@@ -42,7 +44,7 @@ func TestEveryCopyOfAValueCounts(t *testing.T) {
 	runtime.ReadMemStats(&before)
 	reply := w.do(c)
 	runtime.ReadMemStats(&after)
-	if copied := after.TotalAlloc - before.TotalAlloc; show(reply) != show(replyTooCostly) || copied > 2*MaxLogBytes {
+	if copied := after.TotalAlloc - before.TotalAlloc; show(reply) != show(command.ReplyTooCostly) || copied > 2*MaxLogBytes {
 		t.Errorf("got %.80s, after copying %d bytes", show(reply), copied)
 	}
 }
@@ -53,7 +55,7 @@ func TestThePaddingOfSetRangeIsPaidFor(t *testing.T) {
 	if cost := pad.Cost().Fixed; cost < 1000000 {
 		t.Errorf("it costs %d", cost)
 	}
-	if reply, _ := Transaction(slices.Repeat([]Command{pad, mustParse(t, "DEL k")}, 5), nil).Constant(); show(reply) != show(replyTooCostly) {
+	if reply, _ := Transaction(slices.Repeat([]Command{pad, mustParse(t, "DEL k")}, 5), nil).Constant(); show(reply) != show(command.ReplyTooCostly) {
 		t.Errorf("five of them give %s", show(reply))
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"holdout/internal/codec"
+	"holdout/internal/engine/command"
 	"holdout/internal/engine/money"
 	"holdout/internal/engine/overlay"
 	"holdout/internal/format"
@@ -326,7 +327,7 @@ func (m *machine) isEmptyID(id []byte) bool {
 
 // describe puts into a new record what LOOKUP shows of the running command, but for its legs.
 func (m *machine) describe(d *decision, memo []byte) {
-	d.described, d.time, d.user, d.memo = true, m.nextCursor().Time, m.login.user(), memo
+	d.described, d.time, d.user, d.memo = true, m.nextCursor().Time, m.login.User(), memo
 }
 
 // decide records an id that the running command's postings do not name, or that has none.
@@ -366,5 +367,5 @@ func (d *decision) setPayment(p *overlay.Payment) {
 
 // chargedPaymentBytes is the length of such a record without its details.
 func chargedPaymentBytes(result, forgetAt int64) int {
-	return 1 + len(fingerprint{}) + intBytes(result) + intBytes(forgetAt)
+	return 1 + len(fingerprint{}) + command.IntBytes(result) + command.IntBytes(forgetAt)
 }

@@ -1,5 +1,7 @@
 package engine
 
+import "holdout/internal/engine/command"
+
 // ReplyDisputed refuses a command that needs a partition of which no copy is known to be right.
 var ReplyDisputed = Error("UNAVAILABLE the copies of this data disagree, and an operator must choose one: see `holdout status`")
 
@@ -15,21 +17,21 @@ func (x *Executor) SetSweepDisputed(disputed bool) { x.sweepDisputed = disputed 
 // and each batch overwrites the stream's record in all copies.
 func Touches(c Command, disputed func(key []byte) bool, view View) (touches bool) {
 	visit := func(key []byte) { touches = touches || disputed(key) }
-	c.eachPart(func(o operation) {
-		for i := 0; o.keys.left > 0 && !touches; i++ {
-			key := o.keys.bytes()
+	c.EachPart(func(o command.Operation) {
+		for i := 0; o.Keys.Left > 0 && !touches; i++ {
+			key := o.Keys.Bytes()
 			if len(key) == 0 || key[0] == NamespaceStream {
 				continue
 			}
 			visit(key)
-			if o.code == opOpen {
+			if o.Code == command.OpOpen {
 				visit(siblingKey(NamespaceOpening, key)) // it may write that
 			} else if sibling := siblingOf(&o, key); sibling != nil {
 				visit(sibling)
 			}
-			if view != nil && o.code.follows(i) {
+			if view != nil && o.Code.Follows(i) {
 				record, _ := view.Lookup(key)
-				follow(o.code, key, record, visit)
+				follow(o.Code, key, record, visit)
 			}
 		}
 	})

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"holdout/internal/engine/command"
 	"holdout/internal/engine/overlay"
 	"holdout/internal/format"
 	"holdout/internal/keyhash"
@@ -239,8 +240,8 @@ func (x *Executor) Run(c Command) (reply Reply) {
 
 func (x *Executor) run(c *Command, reply *Reply) {
 	x.usePreparation(c)
-	if x.stamp(); opcode(c.body[0]) == opSweep { // its nominees are bounded where they are chosen
-		x.execute(c.body, reply)
+	if x.stamp(); command.Opcode(c.Body[0]) == command.OpSweep { // its nominees are bounded where they are chosen
+		x.execute(c.Body, reply)
 	} else if x.payPlainly(c, reply) {
 		x.writes++
 	} else {
@@ -263,10 +264,10 @@ func (x *Executor) whyNoRoom(before *savepoint, reply *Reply) string {
 		return x.noRoom
 	}
 	if x.bound.why != "" && reply.Kind != KindDeferred {
-		if x.Size()+reply.size() > x.bound.bytes {
+		if x.Size()+reply.EncodedSize() > x.bound.bytes {
 			return x.bound.why
 		}
-		x.bound.bytes -= reply.size() // which will be recorded too
+		x.bound.bytes -= reply.EncodedSize() // which will be recorded too
 	}
 	return ""
 }
@@ -275,7 +276,7 @@ func (x *Executor) whyNoRoom(before *savepoint, reply *Reply) string {
 // Its size usually foretells that. If not, as for a script or the captures of long names, it is undone and run again.
 func (x *Executor) runInBlock(c *Command, before *savepoint, reply *Reply) {
 	l := x.ledger
-	for l.largeCommand = len(c.body) > largeBlockBytes; ; l.largeCommand = true {
+	for l.largeCommand = len(c.Body) > largeBlockBytes; ; l.largeCommand = true {
 		if l.largeCommand {
 			x.endBlock(0)
 		}
@@ -296,7 +297,7 @@ func (x *Executor) runInBlock(c *Command, before *savepoint, reply *Reply) {
 // So is a LOOKUP that needs more than the record of its id, if the view lacks that. The rest of what Missing lists must have been fetched.
 func Evaluate(c Command, view View, at Times, present Time) (reply Reply, outdated bool) {
 	if !c.ReadOnly() {
-		panic(fmt.Sprintf("engine: evaluating a write, opcode %d", c.body[0]))
+		panic(fmt.Sprintf("engine: evaluating a write, opcode %d", c.Body[0]))
 	}
 	m := evaluators.Get().(*machine)
 	*m = machine{base: view, present: present}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"holdout/internal/engine/command"
 	"holdout/internal/format"
 	"holdout/internal/keyhash"
 )
@@ -78,10 +79,10 @@ func TestLimitsOfOneCommand(t *testing.T) {
 	name, value := strings.Repeat("n", MaxNameBytes), strings.Repeat("v", MaxValueBytes)
 	for line, want := range map[string]error{
 		"SET " + name + " " + value:                          nil,
-		"SET n" + name + " v":                                errLongName,
-		"SET k v" + value:                                    errLongValue,
-		"TRANSFER t a b" + name + " 1":                       errLongName,
-		"WATCH n" + name:                                     errLongName,
+		"SET n" + name + " v":                                command.ErrLongName,
+		"SET k v" + value:                                    command.ErrLongValue,
+		"TRANSFER t a b" + name + " 1":                       command.ErrLongName,
+		"WATCH n" + name:                                     command.ErrLongName,
 		"DEL" + strings.Repeat(" k", MaxWeight):              nil,
 		"DEL" + strings.Repeat(" k", MaxWeight+1):            ErrTooHeavy,
 		"TRANSFER t" + strings.Repeat(" a b 1", MaxWeight):   nil,
@@ -119,7 +120,7 @@ func TestWhatReadsOrWritesTooMuchHasNoEffect(t *testing.T) {
 		{incr, mustParse(t, readAll)},
 		append([]Command{incr}, slices.Repeat([]Command{mustParse(t, "EXPIRE big 100")}, 5000)...),
 	} {
-		if got := show(w.do(Transaction(cmds, nil))); got != show(replyTooCostly) {
+		if got := show(w.do(Transaction(cmds, nil))); got != show(command.ReplyTooCostly) {
 			t.Errorf("got %.80s", got)
 		}
 		w.expect("EXISTS n", "0")
@@ -227,7 +228,7 @@ func BenchmarkParseTransfer(b *testing.B) {
 // A record keeps this hash for a day, so a change to it would refuse every retry across an upgrade.
 func TestFingerprintsNeverChangeAndNeedTheSecret(t *testing.T) {
 	of := func(secret keyhash.Secret, line string) string {
-		return fmt.Sprintf("%x", (&machine{secret: secret}).fingerprint(mustParse(t, line).body))
+		return fmt.Sprintf("%x", (&machine{secret: secret}).fingerprint(mustParse(t, line).Body))
 	}
 	for line, want := range map[string]string{"TRANSFER t a b 1 b c 2": "ee7757acb1f18991a505c2cd", "HOLD h a b 1 EX 5": "6e4b5aef2f023029d59046eb"} {
 		if got := of(keyhash.Secret{1, 2}, line); got != want || got == of(keyhash.Secret{1, 3}, line) {

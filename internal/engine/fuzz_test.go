@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"holdout/internal/codec"
+	"holdout/internal/engine/command"
 	"holdout/internal/engine/money"
 	"holdout/internal/format"
 )
@@ -56,14 +57,14 @@ func FuzzParse(f *testing.F) {
 func FuzzReadCommand(f *testing.F) {
 	for _, line := range fuzzLines {
 		c := mustParse(f, line)
-		f.Add(c.body)
+		f.Add(c.Body)
 		script, _ := Script([]byte(line), words("k a b h"), nil, false)
-		f.Add(script.body)
-		f.Add(Transaction([]Command{c, c}, []Watch{{Key: []byte("k"), Since: 2 * testEpoch}}).body)
-		f.Add(Transaction([]Command{c}, []Watch{{Key: []byte("k"), Since: 2 * testEpoch, Account: 1}}).body)
+		f.Add(script.Body)
+		f.Add(Transaction([]Command{c, c}, []Watch{{Key: []byte("k"), Since: 2 * testEpoch}}).Body)
+		f.Add(Transaction([]Command{c}, []Watch{{Key: []byte("k"), Since: 2 * testEpoch, Account: 1}}).Body)
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
-		r := codec.NewReader(Command{body: body, login: NewLogin("ann", false)}.Append(nil))
+		r := codec.NewReader(Command{Body: body, Login: NewLogin("ann", false)}.Append(nil))
 		if c := ReadCommand(r); r.Err() == nil {
 			runAmongMoney(t, c)
 		}
@@ -72,31 +73,31 @@ func FuzzReadCommand(f *testing.F) {
 
 func TestTheLeaderRefusesForgedCommands(t *testing.T) {
 	pay := func(names string, amount int64) Command {
-		return draft{code: opTransfer, names: words(names), numbers: []int64{amount}}.pack()
+		return command.Draft{Code: command.OpTransfer, Names: words(names), Numbers: []int64{amount}}.Pack()
 	}
 	wrongNamespace := mustParse(t, "SET x 1")
-	wrongNamespace.body[4] = NamespaceAccount
+	wrongNamespace.Body[4] = NamespaceAccount
 	for name, c := range map[string]Command{
 		"a negative amount":          pay("t a b", -1),
 		"a payment to oneself":       pay("t a a", 1),
 		"a leg without a payee":      pay("t a", 1),
-		"a forced transfer":          draft{code: opTransfer, flags: flagForce, names: words("t a b"), numbers: []int64{1}}.pack(),
-		"a transfer of all":          pay("t a b", amountAll),
-		"a refund of all":            draft{code: opPostRefund, names: words("t r a b"), numbers: []int64{amountAll}}.pack(),
-		"a state that is none":       draft{code: opAlter, flags: flagState, names: words("t a"), numbers: []int64{0, 4}}.pack(),
-		"a hold adjusted below zero": draft{code: opAdjust, names: words("t h"), numbers: []int64{-1, 0}}.pack(),
-		"a balance below the floor":  draft{code: opOpen, names: words("a"), numbers: []int64{-2, -1}, values: words("USD")}.pack(),
+		"a forced transfer":          command.Draft{Code: command.OpTransfer, Flags: command.FlagForce, Names: words("t a b"), Numbers: []int64{1}}.Pack(),
+		"a transfer of all":          pay("t a b", command.AmountAll),
+		"a refund of all":            command.Draft{Code: command.OpPostRefund, Names: words("t r a b"), Numbers: []int64{command.AmountAll}}.Pack(),
+		"a state that is none":       command.Draft{Code: command.OpAlter, Flags: command.FlagState, Names: words("t a"), Numbers: []int64{0, 4}}.Pack(),
+		"a hold adjusted below zero": command.Draft{Code: command.OpAdjust, Names: words("t h"), Numbers: []int64{-1, 0}}.Pack(),
+		"a balance below the floor":  command.Draft{Code: command.OpOpen, Names: words("a"), Numbers: []int64{-2, -1}, Values: words("USD")}.Pack(),
 		"a SET of an account":        wrongNamespace,
-		"a script's stray id":        draft{code: opEval, names: words("a a b"), values: words("source")}.pack(),
+		"a script's stray id":        command.Draft{Code: command.OpEval, Names: words("a a b"), Values: words("source")}.Pack(),
 		"a sweep":                    Sweep(words("kk")),
 		"a nested transaction":       Transaction([]Command{Transaction(nil, nil)}, nil),
-		"a write passed as read":     draft{code: opExec, flags: flagReadOnly, values: [][]byte{pay("t a b", 1).body}}.pack(),
+		"a write passed as read":     command.Draft{Code: command.OpExec, Flags: command.FlagReadOnly, Values: [][]byte{pay("t a b", 1).Body}}.Pack(),
 	} {
-		if c.valid() {
+		if c.Valid() {
 			t.Errorf("%s is accepted", name)
 		}
 	}
-	if !pay("t a b", 1).valid() {
+	if !pay("t a b", 1).Valid() {
 		t.Error("a good transfer is refused")
 	}
 }
@@ -130,7 +131,7 @@ func FuzzDecodeEntry(f *testing.F) {
 }
 
 func FuzzReadReplies(f *testing.F) {
-	f.Add(AppendReplies(nil, []Reply{OK, Nil(), Array(Integer(-1), Bulk(nil), Map(OK, replyNoHold)), {Kind: kindReceipt, Text: receipt{}.append(nil)}, {Kind: KindNilArray}}))
+	f.Add(AppendReplies(nil, []Reply{OK, Nil(), Array(Integer(-1), Bulk(nil), Map(OK, replyNoHold)), {Kind: command.KindReceipt, Text: command.Receipt{}.Append(nil)}, {Kind: KindNilArray}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		r := codec.NewReader(data)
 		replies := ReadReplies(r)

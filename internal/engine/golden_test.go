@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"holdout/internal/engine/command"
 	"holdout/internal/format"
 	"holdout/internal/lab/golden"
 )
@@ -44,7 +45,7 @@ func transcribe(t *testing.T, v format.Version, commands []string) (lines []stri
 	w.x.Activate(v)
 	for _, text := range commands {
 		c := goldenCommand(t, text)
-		if !c.ReadOnly() && c.code() != opEval { // a script writes only what its commands do
+		if !c.ReadOnly() && c.Code() != command.OpEval { // a script writes only what its commands do
 			w.execute(c)
 		}
 		lines = append(lines, fmt.Sprintf("%s\t%x\t%x\n", text, c.Append(nil), w.commit().Append(nil)))
@@ -56,7 +57,7 @@ func transcribe(t *testing.T, v format.Version, commands []string) (lines []stri
 func TestNothingOfALaterFormatIsWrittenBeforeItIsActive(t *testing.T) {
 	golden.Each(t, "commands.txt", func(t *testing.T) []byte {
 		commands := strings.Split(strings.ReplaceAll(goldenCommands, "\n", "; "), "; ")
-		for _, spec := range specs {
+		for _, spec := range command.Table {
 			if !slices.ContainsFunc(commands, func(c string) bool { return strings.EqualFold(strings.Fields(c)[0], spec.Name) }) {
 				t.Errorf("goldenCommands lacks %s", spec.Name)
 			}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"holdout/internal/engine/command"
 	"holdout/internal/engine/money"
 	"holdout/internal/format"
 	"holdout/internal/posting"
@@ -34,9 +35,9 @@ func (m *machine) ranOut(d *decision) bool {
 }
 
 // hold sets the amount aside. The payee must be able to take it, but is not touched before a capture.
-func (m *machine) hold(o *operation, arguments fingerprint) Reply {
-	id := o.keys.bytes()
-	accounts := o.keys
+func (m *machine) hold(o *command.Operation, arguments fingerprint) Reply {
+	id := o.Keys.Bytes()
+	accounts := o.Keys
 	var d decision
 	if m.recall(id, &d) {
 		if d.state == stateVoided {
@@ -44,10 +45,10 @@ func (m *machine) hold(o *operation, arguments fingerprint) Reply {
 		}
 		return m.repeat(&d, arguments, accounts)
 	}
-	d.arguments, d.verb, d.legs, d.memo = arguments, verbHold, 1, o.memo()
-	d.from, d.to, d.first = o.keys.bytes(), o.keys.bytes(), o.numbers.number()
-	if !m.setDeadline(&d, o.numbers.number()) {
-		return invalidExpiry("hold")
+	d.arguments, d.verb, d.legs, d.memo = arguments, verbHold, 1, o.Memo()
+	d.from, d.to, d.first = o.Keys.Bytes(), o.Keys.Bytes(), o.Numbers.Number()
+	if !m.setDeadline(&d, o.Numbers.Number()) {
+		return command.InvalidExpiry("hold")
 	}
 	d.number = m.begin(id, d.memo)
 	if v := m.postHold(&d, d.first); v.Refused() {
@@ -186,23 +187,23 @@ func (m *machine) release(id []byte) Reply {
 }
 
 // adjust sets what a hold still holds, and may give it a new deadline.
-func (m *machine) adjust(o *operation, arguments fingerprint) Reply {
-	id, holdID, amount := o.keys.bytes(), o.keys.bytes(), o.numbers.number()
+func (m *machine) adjust(o *command.Operation, arguments fingerprint) Reply {
+	id, holdID, amount := o.Keys.Bytes(), o.Keys.Bytes(), o.Numbers.Number()
 	var d, hold, renewed decision
 	switch {
 	case m.recall(id, &d):
-		return m.repeat(&d, arguments, list{})
+		return m.repeat(&d, arguments, command.List{})
 	case m.isEmptyID(holdID):
 		return replyEmptyID
-	case !m.setDeadline(&renewed, o.numbers.number()):
-		return invalidExpiry("adjust")
+	case !m.setDeadline(&renewed, o.Numbers.Number()):
+		return command.InvalidExpiry("adjust")
 	}
 	d.arguments, d.verb = arguments, verbAdjust
 	if !m.paidHold(holdID, &hold) {
 		return Nil()
 	}
 	if hold.state != stateHeld {
-		return m.refuse(id, &d, money.Verdict{Refusal: hold.state.notOpen()}, list{})
+		return m.refuse(id, &d, money.Verdict{Refusal: hold.state.notOpen()}, command.List{})
 	}
 	d.number = m.begin(id, nil)
 	m.link(posting.LinkHold, holdID)
@@ -213,7 +214,7 @@ func (m *machine) adjust(o *operation, arguments fingerprint) Reply {
 		m.postReturn(&hold, posting.Hold, 0)
 	default:
 		if v := m.postHold(&hold, amount-hold.amount); v.Refused() {
-			return m.refuse(id, &d, v, list{})
+			return m.refuse(id, &d, v, command.List{})
 		}
 	}
 	hold.upgradeHold()

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"holdout/internal/codec"
+	"holdout/internal/engine/command"
 )
 
 // tombstoneLife is how long the end of a key is remembered, for WATCH. It is no
@@ -34,21 +35,18 @@ const (
 	formAbridged
 )
 
-// shortValueBytes is how long a value is never abridged. Every integer fits.
-const shortValueBytes = 32
-
 // Abridge gives the record of a client key without its value, if that is longer than
 // limit, and reports whether it did so. It looks only at the first few bytes.
 func Abridge(key, record []byte, limit int) ([]byte, bool) {
-	if len(record) <= shortValueBytes || len(key) == 0 || key[0] != NamespaceKey {
+	if len(record) <= command.ShortValueBytes || len(key) == 0 || key[0] != NamespaceKey {
 		return record, false
 	}
 	r := codec.NewReader(record[stampBytes:])
 	form := r.Byte()
-	if r.Uint(); r.Err() != nil || form != formLive || r.Len() <= max(limit, shortValueBytes) {
+	if r.Uint(); r.Err() != nil || form != formLive || r.Len() <= max(limit, command.ShortValueBytes) {
 		return record, false
 	}
-	head := codec.AppendUint(append(make([]byte, 0, shortValueBytes), record[:len(record)-r.Len()]...), r.Len())
+	head := codec.AppendUint(append(make([]byte, 0, command.ShortValueBytes), record[:len(record)-r.Len()]...), r.Len())
 	head[stampBytes] = formAbridged
 	return head, true
 }

@@ -51,7 +51,7 @@ func (m *machine) nextCursor() posting.Cursor {
 // begin announces a command that may make postings under the key of an id, and gives the number of its first. If it makes any, it must be concluded.
 func (m *machine) begin(id, memo []byte) uint64 {
 	p := &m.ledger.posting
-	p.ID, p.User, p.Memo, p.Link = id[min(1, len(id)):], m.login.user(), memo, posting.NoLink
+	p.ID, p.User, p.Memo, p.Link = id[min(1, len(id)):], m.login.User(), memo, posting.NoLink
 	p.StartsCommand, p.Cursor = true, m.nextCursor()
 	return p.Cursor.Number
 }

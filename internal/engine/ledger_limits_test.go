@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"holdout/internal/engine/command"
 	"holdout/internal/format"
 	"holdout/internal/posting"
 )
@@ -112,7 +113,7 @@ func TestALookupNeverNeedsALargeBlock(t *testing.T) {
 	for i := range 500 {
 		refunds = append(refunds, mustParse(t, fmt.Sprint("POST again", i, " REFUND huge LEGS b a 1")))
 	}
-	if got := show(w.do(Transaction(refunds, nil))); got != show(replyTooCostly) {
+	if got := show(w.do(Transaction(refunds, nil))); got != show(command.ReplyTooCostly) {
 		t.Errorf("a MULTI that reads the huge block 500 times gives %.80s", got)
 	}
 }
@@ -151,7 +152,7 @@ func TestAMemoDoesNotMakeAHoldLarge(t *testing.T) {
 	if !Urgent(w.stored["ih"]) {
 		t.Error("its expiry would wait behind that of keys")
 	}
-	w.expect("HOLD g "+payer+" b 1 MEMO "+strings.Repeat("m", posting.MaxMemoBytes+1), show(replyLongMemo))
+	w.expect("HOLD g "+payer+" b 1 MEMO "+strings.Repeat("m", posting.MaxMemoBytes+1), show(command.ReplyLongMemo))
 }
 
 func TestACommandTouchesTheRecordsThatItsIDsLeadTo(t *testing.T) {
@@ -196,8 +197,8 @@ func TestACommandTravelsAsItsLoginAndTheActiveFormatAllow(t *testing.T) {
 			w := newWorld(t)
 			w.x.Activate(v)
 			c := tc.command.By(app, v)
-			if got := plain(w.do(c)); got != want || v < format.Third && c.login != nil {
-				t.Errorf("%s in format %d gives %s, and carries the login %q", name, v, got, c.login)
+			if got := plain(w.do(c)); got != want || v < format.Third && c.Login != nil {
+				t.Errorf("%s in format %d gives %s, and carries the login %q", name, v, got, c.Login)
 			}
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"unsafe"
 
 	"holdout/internal/codec"
+	"holdout/internal/engine/command"
 	"holdout/internal/engine/overlay"
 	"holdout/internal/format"
 	"holdout/internal/keyhash"
@@ -165,105 +166,105 @@ func panicMalformed(key, value []byte) {
 
 // execute runs a command, or a part of one, and sets its reply.
 func (m *machine) execute(body []byte, reply *Reply) {
-	var o operation
-	if o.open(body); !o.code.ofMoney() {
+	var o command.Operation
+	if o.Open(body); !o.Code.OfMoney() {
 		*reply = m.executeOther(o)
 	} else if refusal := m.forbidden(&o); refusal != nil {
 		*reply = *refusal
-	} else if o.code.hasLegs() {
+	} else if o.Code.HasLegs() {
 		m.pay(&o, m.fingerprint(body), reply)
 	} else {
 		*reply = m.executeMoney(body, &o)
 	}
 }
 
-func (m *machine) executeOther(o operation) Reply {
-	switch o.code {
-	case opConstant:
-		reply, _ := decodeConstant(o.values.bytes())
+func (m *machine) executeOther(o command.Operation) Reply {
+	switch o.Code {
+	case command.OpConstant:
+		reply, _ := command.DecodeConstant(o.Values.Bytes())
 		return reply
-	case opGet, opStrlen, opType, opTTL, opPTTL:
-		return m.readKey(o.code, o.flags, m.item(o.keys.bytes()))
-	case opMGet:
-		return m.mget(o.keys)
-	case opExists:
-		return Integer(m.countLive(o.keys))
-	case opSet, opSetEx:
+	case command.OpGet, command.OpStrlen, command.OpType, command.OpTTL, command.OpPTTL:
+		return m.readKey(o.Code, o.Flags, m.item(o.Keys.Bytes()))
+	case command.OpMGet:
+		return m.mget(o.Keys)
+	case command.OpExists:
+		return Integer(m.countLive(o.Keys))
+	case command.OpSet, command.OpSetEx:
 		return m.set(o)
-	case opMSet:
-		m.mset(o.keys, o.values)
+	case command.OpMSet:
+		m.mset(o.Keys, o.Values)
 		return OK
-	case opSetNX, opMSetNX:
-		return m.msetnx(o.keys, o.values)
-	case opGetDel:
-		return m.valueReply(m.remove(o.keys.bytes()))
-	case opDel:
-		return m.del(o.keys)
-	case opIncrBy:
-		return m.incrBy(o.keys.bytes(), o.numbers.number())
-	case opExpire:
-		return m.expire(o.keys.bytes(), o.flags, o.numbers.number())
-	case opPersist:
-		return m.persist(o.keys.bytes())
-	case opWatch:
+	case command.OpSetNX, command.OpMSetNX:
+		return m.msetnx(o.Keys, o.Values)
+	case command.OpGetDel:
+		return m.valueReply(m.remove(o.Keys.Bytes()))
+	case command.OpDel:
+		return m.del(o.Keys)
+	case command.OpIncrBy:
+		return m.incrBy(o.Keys.Bytes(), o.Numbers.Number())
+	case command.OpExpire:
+		return m.expire(o.Keys.Bytes(), o.Flags, o.Numbers.Number())
+	case command.OpPersist:
+		return m.persist(o.Keys.Bytes())
+	case command.OpWatch:
 		return m.watch(o)
-	case opExec:
+	case command.OpExec:
 		return m.exec(o)
-	case opGetEx:
+	case command.OpGetEx:
 		return m.getEx(o)
-	case opAppend, opSetRange:
+	case command.OpAppend, command.OpSetRange:
 		return m.overwrite(o)
-	case opGetRange:
-		return m.getRange(o.keys.bytes(), o.numbers.number(), o.numbers.number())
-	case opIncrByFloat:
-		return m.incrByFloat(o.keys.bytes(), o.values.bytes())
-	case opRename:
-		return m.rename(o.keys.bytes(), o.keys.bytes(), o.flags)
-	case opCopy:
-		return Boolean(m.copyKey(m.item(o.keys.bytes()), o.keys.bytes(), o.flags))
-	case opTime:
+	case command.OpGetRange:
+		return m.getRange(o.Keys.Bytes(), o.Numbers.Number(), o.Numbers.Number())
+	case command.OpIncrByFloat:
+		return m.incrByFloat(o.Keys.Bytes(), o.Values.Bytes())
+	case command.OpRename:
+		return m.rename(o.Keys.Bytes(), o.Keys.Bytes(), o.Flags)
+	case command.OpCopy:
+		return Boolean(m.copyKey(m.item(o.Keys.Bytes()), o.Keys.Bytes(), o.Flags))
+	case command.OpTime:
 		return m.now.OfDay(m.skew).reply()
-	case opEval:
+	case command.OpEval:
 		return m.eval(o)
-	case opSweep:
-		return m.sweep(o.keys)
+	case command.OpSweep:
+		return m.sweep(o.Keys)
 	default:
-		panic(fmt.Sprintf("engine: unknown opcode %d", o.code))
+		panic(fmt.Sprintf("engine: unknown opcode %d", o.Code))
 	}
 }
 
 // forbidden gives the error for a money command that must not run at all, and else nil.
-func (m *machine) forbidden(o *operation) *Reply {
-	if m.ledger != nil && (m.format < format.Third || m.login.onlyPayments()) { // the gateway cannot check what a script calls
-		if refusal := o.forbidden(m.login, m.format); refusal != nil {
+func (m *machine) forbidden(o *command.Operation) *Reply {
+	if m.ledger != nil && (m.format < format.Third || m.login.OnlyPayments()) { // the gateway cannot check what a script calls
+		if refusal := o.Forbidden(m.login, m.format); refusal != nil {
 			return refusal
 		}
 	}
-	if id := o.keys; o.code.ids() > 0 && m.isEmptyID(id.bytes()) {
+	if id := o.Keys; o.Code.Ids() > 0 && m.isEmptyID(id.Bytes()) {
 		return &replyEmptyID
 	}
 	return nil
 }
 
-func (m *machine) executeMoney(body []byte, o *operation) Reply {
-	switch o.code {
-	case opBalance:
-		return m.balance(o.keys)
-	case opHold:
+func (m *machine) executeMoney(body []byte, o *command.Operation) Reply {
+	switch o.Code {
+	case command.OpBalance:
+		return m.balance(o.Keys)
+	case command.OpHold:
 		return m.hold(o, m.fingerprint(body))
-	case opCapture:
-		return m.capture(o.keys.bytes(), o.numbers.number())
-	case opRelease:
-		return m.release(o.keys.bytes())
-	case opAdjust:
+	case command.OpCapture:
+		return m.capture(o.Keys.Bytes(), o.Numbers.Number())
+	case command.OpRelease:
+		return m.release(o.Keys.Bytes())
+	case command.OpAdjust:
 		return m.adjust(o, m.fingerprint(body))
-	case opLookup:
-		return m.lookup(o.keys.bytes())
-	case opOpen:
+	case command.OpLookup:
+		return m.lookup(o.Keys.Bytes())
+	case command.OpOpen:
 		return m.open(*o)
-	case opAlter:
+	case command.OpAlter:
 		return m.alter(o, m.fingerprint(body))
 	default:
-		return m.describeAccount(o.keys.bytes())
+		return m.describeAccount(o.Keys.Bytes())
 	}
 }

@@ -1,5 +1,7 @@
 package engine
 
+import "holdout/internal/engine/command"
+
 // Missing lists, once each, the stored keys that the commands need and that
 // view has not fetched. Fetch them and ask again until it lists none: the
 // accounts of a hold, or the postings of a payment, are known only from its record.
@@ -64,50 +66,24 @@ func (b Batch) Indirect() Batch {
 	all := b.Commands
 	b.Commands = nil
 	for i := range all {
-		if all[i].mayFollow() {
+		if all[i].MayFollow() {
 			b.Commands = append(b.Commands, all[i])
 		}
 	}
 	return b
 }
 
-func (c *Command) mayFollow() bool {
-	if code := opcode(c.body[0]); code != opExec {
-		return code.mayFollow()
-	}
-	follows := false
-	c.eachPart(func(o operation) { follows = follows || o.code.mayFollow() })
-	return follows
-}
-
-// follows reports whether a command may need keys that only the record under its key number i names.
-func (code opcode) follows(i int) bool {
-	switch code {
-	case opPostHold, opPostRefund, opAdjust:
-		return i == 1
-	}
-	return code.mayFollow()
-}
-
-func (code opcode) mayFollow() bool {
-	switch code {
-	case opCapture, opRelease, opLookup, opPostHold, opPostRefund, opAdjust, opSweep, opEval:
-		return true
-	}
-	return false
-}
-
 // follow visits the keys that a command needs because of the record under a key that it names.
-func follow(code opcode, key, record []byte, visit func(key []byte)) {
+func follow(code command.Opcode, key, record []byte, visit func(key []byte)) {
 	if record == nil || key[0] != NamespaceID {
 		return
 	}
-	if from, to := accountsOfHold(record); from != nil && code != opLookup && code != opPostRefund {
-		if visit(from); code == opCapture || code == opAdjust || code == opEval {
+	if from, to := accountsOfHold(record); from != nil && code != command.OpLookup && code != command.OpPostRefund {
+		if visit(from); code == command.OpCapture || code == command.OpAdjust || code == command.OpEval {
 			visit(to)
 		}
 	}
-	shows, refunds := code == opLookup || code == opEval, code == opPostRefund || code == opEval
+	shows, refunds := code == command.OpLookup || code == command.OpEval, code == command.OpPostRefund || code == command.OpEval
 	if !shows && !refunds {
 		return
 	}
@@ -121,11 +97,11 @@ func follow(code opcode, key, record []byte, visit func(key []byte)) {
 }
 
 // siblingOf is the key, if there is one, that a command reads under the same name as a key that it names.
-func siblingOf(o *operation, key []byte) []byte {
+func siblingOf(o *command.Operation, key []byte) []byte {
 	switch {
-	case o.watchesAccounts():
+	case o.WatchesAccounts():
 		return siblingKey(NamespaceAccount, key)
-	case o.code == opOpen && o.flags.has(flagStrict), o.code == opEval && key[0] == NamespaceAccount:
+	case o.Code == command.OpOpen && o.Flags.Has(command.FlagStrict), o.Code == command.OpEval && key[0] == NamespaceAccount:
 		return siblingKey(NamespaceOpening, key)
 	}
 	return nil
@@ -181,22 +157,22 @@ func (s *shortfall) command(c *Command) {
 			return
 		}
 	}
-	o := operation{code: c.code(), flags: flags(c.body[1]), keys: listAt(c.body[2:])} // the rest is seldom needed
-	if o.code == opMSet || (o.code == opSet || o.code == opSetEx) && !o.flags.has(setReads) {
+	o := command.Operation{Code: c.Code(), Flags: command.Flags(c.Body[1]), Keys: command.ListAt(c.Body[2:])} // the rest is seldom needed
+	if o.Code == command.OpMSet || (o.Code == command.OpSet || o.Code == command.OpSetEx) && !o.Flags.Has(setReads) {
 		return
 	}
-	for i := 0; o.keys.left > 0; i++ {
-		key := o.keys.bytes()
-		if record, _ := s.need(key); record != nil && o.code.follows(i) {
-			follow(o.code, key, record, func(named []byte) { s.need(named) })
+	for i := 0; o.Keys.Left > 0; i++ {
+		key := o.Keys.Bytes()
+		if record, _ := s.need(key); record != nil && o.Code.Follows(i) {
+			follow(o.Code, key, record, func(named []byte) { s.need(named) })
 		}
 		if sibling := siblingOf(&o, key); sibling != nil {
 			s.need(sibling)
 		}
 	}
-	if o.code == opExec {
-		for parts := c.unpack().values; parts.left > 0; {
-			s.command(&Command{body: parts.bytes()})
+	if o.Code == command.OpExec {
+		for parts := c.Unpack().Values; parts.Left > 0; {
+			s.command(&Command{Body: parts.Bytes()})
 		}
 	}
 }

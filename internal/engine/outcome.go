@@ -3,9 +3,8 @@ package engine
 import (
 	"encoding/binary"
 	"fmt"
-	"strconv"
 
-	"holdout/internal/codec"
+	"holdout/internal/engine/command"
 	"holdout/internal/engine/money"
 	"holdout/internal/posting"
 )
@@ -18,7 +17,7 @@ var (
 )
 
 // repeat answers a command whose id is already decided, and whose legs name these accounts.
-func (m *machine) repeat(d *decision, arguments fingerprint, accounts list) Reply {
+func (m *machine) repeat(d *decision, arguments fingerprint, accounts command.List) Reply {
 	switch {
 	case d.state == stateVoided || d.arguments != arguments:
 		return replyIDConflict
@@ -40,17 +39,17 @@ func (m *machine) succeed(d *decision, replayed bool, reply *Reply) {
 		reply.Kind, reply.Int = KindInteger, d.result
 		return
 	}
-	r := receipt{cursor: posting.Cursor{Time: d.time, Number: d.number}, balance: d.result, amount: d.first, replayed: replayed}
+	r := command.Receipt{Cursor: posting.Cursor{Time: d.time, Number: d.number}, Balance: d.result, Amount: d.first, Replayed: replayed}
 	if d.verb == verbAlter {
-		r.amount = noAmount
+		r.Amount = command.NoAmount
 	}
 	var space [5 * binary.MaxVarintLen64]byte
-	reply.Kind, reply.Text = kindReceipt, m.changes.arena.clone(r.append(space[:0]))
+	reply.Kind, reply.Text = command.KindReceipt, m.changes.arena.clone(r.Append(space[:0]))
 }
 
 // refuse spends an id on a refusal, and gives the reply. An overflow is no outcome: it leaves the id unspent.
 // The record has its arguments, its verb, its memo and any first leg.
-func (m *machine) refuse(id []byte, d *decision, v money.Verdict, accounts list) Reply {
+func (m *machine) refuse(id []byte, d *decision, v money.Verdict, accounts command.List) Reply {
 	if v.Refusal == money.Overflow {
 		return replyMoneyOverflow
 	}
@@ -80,14 +79,14 @@ func (d *decision) blamesLeg() bool {
 
 // refusal names the leg and the account. The record keeps only the account's place among
 // those of the command, counted from zero, since a repeat brings the same names again.
-func (d *decision) refusal(accounts list) Reply {
+func (d *decision) refusal(accounts command.List) Reply {
 	text := &refusalTexts[d.state]
 	if !d.blamesLeg() {
 		return Error(text.code + " " + text.whole)
 	}
-	key := accounts.bytes()
-	for i := d.result; i > 0 && accounts.left > 0; i-- {
-		key = accounts.bytes()
+	key := accounts.Bytes()
+	for i := d.result; i > 0 && accounts.Left > 0; i-- {
+		key = accounts.Bytes()
 	}
 	return Reply{Kind: KindError, Text: fmt.Appendf(nil, "%s leg %d: account %q %s", text.code, d.refusedLeg(), shownName(key), text.ofLeg)}
 }
@@ -100,51 +99,3 @@ func shownName(key []byte) []byte {
 
 // refusedLeg counts from one.
 func (d *decision) refusedLeg() int64 { return d.result/2 + 1 }
-
-// receipt is the reply to a POST, an ADJUST or an ALTER. As pairs it would take 640 bytes of the leader's memory
-// and 90 of the log, so it stays packed in a Reply of kindReceipt until that is decoded, or given to a script.
-type receipt struct {
-	cursor          posting.Cursor
-	balance, amount int64
-	replayed        bool
-}
-
-// noAmount is the amount in the receipt of an ALTER.
-const noAmount = -1
-
-const receiptItems = 10
-
-func (r receipt) append(b []byte) []byte {
-	b = codec.AppendUint(codec.AppendUint(b, r.cursor.Time), r.cursor.Number)
-	return codec.AppendBool(codec.AppendInt(codec.AppendInt(b, r.balance), r.amount), r.replayed)
-}
-
-func readReceipt(r *codec.Reader) receipt {
-	return receipt{posting.Cursor{Time: r.Uint(), Number: r.Uint()}, r.Int(), r.Int(), r.Bool()}
-}
-
-var receiptNames = [...]Reply{Bulk([]byte("cursor")), Bulk([]byte("time")), Bulk([]byte("balance")), Bulk([]byte("amount")), Bulk([]byte("replayed"))}
-
-// pairs is the receipt as clients see it.
-func (r receipt) pairs() Reply {
-	items, text := make([]Reply, 0, receiptItems), make([]byte, 0, 64)
-	add := func(name int, longer []byte) {
-		items, text = append(items, receiptNames[name], Bulk(longer[len(text):len(longer):len(longer)])), longer
-	}
-	add(0, r.cursor.Append(text))
-	add(1, strconv.AppendUint(text, r.cursor.Time, 10))
-	add(2, strconv.AppendInt(text, r.balance, 10))
-	if r.amount != noAmount {
-		add(3, strconv.AppendInt(text, r.amount, 10))
-	}
-	add(4, strconv.AppendInt(text, Boolean(r.replayed).Int, 10))
-	return Map(items...)
-}
-
-// unpacked is a reply that has not been through an encoding, as it would come out of one.
-func (r Reply) unpacked() Reply {
-	if r.Kind == kindReceipt {
-		return readReceipt(codec.NewReader(r.Text)).pairs()
-	}
-	return r
-}

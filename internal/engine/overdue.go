@@ -66,8 +66,8 @@ func (m *machine) deferForSweep(c Command) Reply {
 	if m.sweepDisputed {
 		return replySweepDisputed
 	}
-	if c.chain == 0 {
+	if c.Chain == 0 {
 		return replyHoldsOverdue
 	}
-	return Need{}.reply()
+	return Need{}.Deferral()
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"holdout/internal/codec"
+	"holdout/internal/engine/command"
 	"holdout/internal/format"
 )
 
@@ -44,7 +45,7 @@ type parkedCommand struct {
 // MayPark reports whether b may run in parts. Every command must be in a chain, since
 // a gateway of release 1.1.0 relies on the order of the stream for those that are not.
 func (x *Executor) MayPark(b Batch) bool {
-	return x.format >= format.Third && !slices.ContainsFunc(b.Commands, func(c Command) bool { return c.chain == 0 })
+	return x.format >= format.Third && !slices.ContainsFunc(b.Commands, func(c Command) bool { return c.Chain == 0 })
 }
 
 // TakeUnblocked lists the batches in which a command has ceased to wait for an earlier
@@ -152,10 +153,10 @@ func (p *part) resume() {
 	emptied := len(p.batch.Commands) != count // by its gateway, since nobody waits for its commands any more
 	for i := range count {
 		switch from := len(recorded) - r.Len(); {
-		case readReply(r, maxReplyDepth, &budget).Kind != KindParked:
+		case command.ReadReply(r, command.MaxReplyDepth, &budget).Kind != KindParked:
 			p.replies = append(p.replies, recorded[from:len(recorded)-r.Len()]...)
 		case emptied:
-			p.replies = appendReply(p.replies, &replyGivenUp)
+			p.replies = command.AppendReply(p.replies, &replyGivenUp)
 		default:
 			p.answerOrPark(i)
 		}
@@ -208,7 +209,7 @@ func (p *part) noteStop(chain uint64) {
 
 // answerOrPark is for a command that the Parking does not hold.
 func (p *part) answerOrPark(index int) {
-	chain := p.batch.Commands[index].chain
+	chain := p.batch.Commands[index].Chain
 	if !p.parking.blocks(chain) && p.answer(index) {
 		return
 	}
@@ -235,23 +236,23 @@ var replyBatchFull = Error("UNAVAILABLE overload: too much for one entry of the 
 func (p *part) answer(index int) bool {
 	x, c, reply := p.x, &p.batch.Commands[index], &p.reply
 	switch {
-	case c.chain != 0 && p.stopped[c.chain]:
-		*reply = Need{}.reply()
+	case c.Chain != 0 && p.stopped[c.Chain]:
+		*reply = Need{}.Deferral()
 	case p.ready != nil && !p.ready(index):
 		return false
-	case max(x.changes.size-p.sizeBefore, p.worked)+p.replied > maxBatchLogBytes:
+	case max(x.changes.size-p.sizeBefore, p.worked)+p.replied > command.MaxBatchLogBytes:
 		*reply = replyBatchFull
 	default:
 		if index >= p.prefetched {
 			p.prefetched = min(index+prefetchedCommands, len(p.batch.Commands))
 			x.prefetch(p.batch.Commands[index:p.prefetched])
 		}
-		if x.run(c, reply); reply.Kind == KindDeferred && c.chain != 0 {
-			p.stopChain(c.chain, reply)
+		if x.run(c, reply); reply.Kind == KindDeferred && c.Chain != 0 {
+			p.stopChain(c.Chain, reply)
 		}
 		p.worked += x.meter.copied + x.meter.granted
 	}
-	p.answered, p.replied, p.replies = p.answered+1, p.replied+reply.size(), appendReply(p.replies, reply)
+	p.answered, p.replied, p.replies = p.answered+1, p.replied+reply.EncodedSize(), command.AppendReply(p.replies, reply)
 	return true
 }
 
@@ -262,7 +263,7 @@ var replyManyStops = Error("UNAVAILABLE overload: too many commands wait to be s
 // A gateway can confirm nothing beyond a parked batch, so any number of stops can gather behind one. The next batch would
 // then be early for good, because each copy of a batch confirms only what the first did.
 func (p *part) stopChain(chain uint64, reply *Reply) {
-	if p.x.format >= format.Third && len(p.stream.stops) >= maxStops {
+	if p.x.format >= format.Third && len(p.stream.stops) >= command.MaxStops {
 		*reply = replyManyStops
 		return
 	}

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"holdout/internal/engine/command"
 	"holdout/internal/format"
 )
 
@@ -49,9 +50,9 @@ func TestDeferralsBehindAParkedBatchDoNotStallTheStream(t *testing.T) {
 	parked := s.batch(2, 1, "a: INCR n")
 	s.part(parked, []int{0}, Parked, KindParked)
 	deferred, number := mustParse(t, "GETDEL long").Limited(1), uint64(3)
-	for sent := 0; sent < maxStops+2*MaxBatchCommands; number++ {
+	for sent := 0; sent < command.MaxStops+2*MaxBatchCommands; number++ {
 		b, want := s.batch(number, 1), KindDeferred
-		if sent >= maxStops {
+		if sent >= command.MaxStops {
 			want = KindError
 		}
 		for ; len(b.Commands) < MaxBatchCommands; sent++ {

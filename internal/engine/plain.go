@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"holdout/internal/engine/command"
 	"holdout/internal/engine/money"
 	"holdout/internal/format"
 	"holdout/internal/posting"
@@ -22,12 +23,12 @@ type plainPayment struct {
 
 // prepare fills in p if a command may be a plain payment.
 func (p *plainPayment) prepare(c *Command) {
-	var o operation
-	if o.open(c.body); o.flags != 0 || o.numbers.left != 1 || len(o.keys.bytes()) == 1 { // the last is an empty id
+	var o command.Operation
+	if o.Open(c.Body); o.Flags != 0 || o.Numbers.Left != 1 || len(o.Keys.Bytes()) == 1 { // the last is an empty id
 		return
 	}
-	p.amount, p.memoBytes, p.verb = o.numbers.number(), uint16(len(o.memo())), verbPost
-	if o.code == opTransfer {
+	p.amount, p.memoBytes, p.verb = o.Numbers.Number(), uint16(len(o.Memo())), verbPost
+	if o.Code == command.OpTransfer {
 		p.verb = verbTransfer
 	}
 }
@@ -35,7 +36,7 @@ func (p *plainPayment) prepare(c *Command) {
 // payPlainly runs a command if it is a plain payment. Otherwise it reports false, and has written nothing.
 func (x *Executor) payPlainly(c *Command, reply *Reply) bool {
 	p, t, l := x.prepared, x.table, x.ledger
-	if p == nil || p.amount == amountAll || x.format < format.Third || x.noRoom != "" || x.bound.why != "" {
+	if p == nil || p.amount == command.AmountAll || x.format < format.Third || x.noRoom != "" || x.bound.why != "" {
 		return false
 	}
 	numbers := (*[3]uint32)(t.needed[p.firstKey:])
@@ -45,9 +46,9 @@ func (x *Executor) payPlainly(c *Command, reply *Reply) bool {
 		money.Admit(money.Leg{}, &from.Terms, &to.Terms).Refused() || !money.Affords(&from.Terms, from.Available, p.amount) {
 		return false
 	}
-	x.login, x.meter.copied, x.meter.granted, l.largeCommand = c.login, 0, 0, false
+	x.login, x.meter.copied, x.meter.granted, l.largeCommand = c.Login, 0, 0, false
 	var d decision
-	d.number = x.begin(t.keys[id], c.body[len(c.body)-int(p.memoBytes):])
+	d.number = x.begin(t.keys[id], c.Body[len(c.Body)-int(p.memoBytes):])
 	if !x.post(posting.Transfer, p.amount) {
 		return false
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"unsafe"
 
+	"holdout/internal/engine/command"
 	"holdout/internal/keyhash"
 )
 
@@ -32,11 +33,11 @@ func (b Batch) Prepare(secret keyhash.Secret) *Table {
 	t.commands = make([]preparedCommand, len(b.Commands))
 	for i := range b.Commands {
 		c, p := &b.Commands[i], &t.commands[i]
-		c.index, p.body, p.follows = uint32(i), &c.body[0], c.mayFollow()
-		if opcode(c.body[0]).ids() > 0 {
-			p.arguments = fingerprintOf(secret, c.body)
+		c.Index, p.body, p.follows = uint32(i), &c.Body[0], c.MayFollow()
+		if command.Opcode(c.Body[0]).Ids() > 0 {
+			p.arguments = fingerprintOf(secret, c.Body)
 		}
-		if code := opcode(c.body[0]); code == opTransfer || code == opPost {
+		if code := command.Opcode(c.Body[0]); code == command.OpTransfer || code == command.OpPost {
 			p.plainPayment.prepare(c)
 		}
 		t.listNeeded(c, p)
@@ -47,9 +48,9 @@ func (b Batch) Prepare(secret keyhash.Secret) *Table {
 
 func (t *Table) listNeeded(c *Command, p *preparedCommand) {
 	p.firstKey = uint32(len(t.needed))
-	if code := opcode(c.body[0]); code.ids() > 0 && !code.mayFollow() { // as most commands, it needs just the keys that it names
-		for keys := listAt(c.body[2:]); keys.left > 0; {
-			t.needed = append(t.needed, t.Want(keys.bytes()))
+	if code := command.Opcode(c.Body[0]); code.Ids() > 0 && !code.MayFollow() { // as most commands, it needs just the keys that it names
+		for keys := command.ListAt(c.Body[2:]); keys.Left > 0; {
+			t.needed = append(t.needed, t.Want(keys.Bytes()))
 		}
 	} else {
 		(&shortfall{preparing: t}).command(c)
@@ -72,10 +73,10 @@ func (t *Table) Follow(cmds []Command) {
 
 // preparedFor is nil unless the table was prepared for this very command. The table may be nil.
 func (t *Table) preparedFor(c *Command) *preparedCommand {
-	if t == nil || int(c.index) >= len(t.commands) || t.commands[c.index].body != &c.body[0] {
+	if t == nil || int(c.Index) >= len(t.commands) || t.commands[c.Index].body != &c.Body[0] {
 		return nil
 	}
-	return &t.commands[c.index]
+	return &t.commands[c.Index]
 }
 
 // completePreparation is preparedFor, but nil unless that shows that the table has all that the command needs by the table's own records.
@@ -122,7 +123,7 @@ func (x *Executor) prefetch(cmds []Command) {
 	}
 	var sum byte
 	for i := range cmds {
-		body := cmds[i].body
+		body := cmds[i].Body
 		sum += body[0] + body[len(body)/2] + body[len(body)-1]
 	}
 	numbers := make([]uint32, 0, 4*prefetchedCommands)

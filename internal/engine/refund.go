@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"holdout/internal/codec"
+	"holdout/internal/engine/command"
 	"holdout/internal/engine/money"
 	"holdout/internal/posting"
 )
@@ -152,14 +153,14 @@ func (m *machine) blockWork(original *decision) int {
 
 // judgeRefund checks legs against an original. If they pass, the record that it returns counts them.
 // It reports false if it cannot tell.
-func (m *machine) judgeRefund(id []byte, accounts, amounts list) (r refunds, v money.Verdict, ok bool) {
+func (m *machine) judgeRefund(id []byte, accounts, amounts command.List) (r refunds, v money.Verdict, ok bool) {
 	var original decision
 	if m.recall(id, &original); original.payment() == 0 {
 		return r, money.Verdict{Refusal: money.NoOriginal}, true
 	}
-	rs, legs := routes{}, make([]*route, amounts.left)
+	rs, legs := routes{}, make([]*route, amounts.Left)
 	for i := range legs {
-		from, to := accounts.bytes(), accounts.bytes()
+		from, to := accounts.Bytes(), accounts.Bytes()
 		back := [2]string{string(to[1:]), string(from[1:])}
 		if rs[back] == nil {
 			rs[back] = new(route)
@@ -172,7 +173,7 @@ func (m *machine) judgeRefund(id []byte, accounts, amounts list) (r refunds, v m
 	r = m.refundsOf(id, &original)
 	ordered := rs.recall(r)
 	for i, leg := range legs {
-		switch amount := amounts.number(); {
+		switch amount := amounts.Number(); {
 		case !leg.found:
 			v = v.Or(money.Verdict{Refusal: money.NoOriginal, Place: 2 * int64(i)})
 		case amount > leg.paid-leg.refunded:

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"holdout/internal/engine/glob"
 )
 
 func TestScanShowsOnlyLiveClientKeys(t *testing.T) {
@@ -75,7 +77,7 @@ func TestMatch(t *testing.T) {
 		{"[ -\xc1]", "\xc1", true}, {"[ -\xc1]", "\xc2", false}, {"[ -\xc1]", "\x1f", false}, {"[ -\xc1]", "a", true},
 		{strings.Repeat("a*", 100) + "b", strings.Repeat("a", MaxNameBytes), false},
 	} {
-		if got := Match([]byte(tc.pattern), []byte(tc.name)); got != tc.want {
+		if got := glob.Match([]byte(tc.pattern), []byte(tc.name)); got != tc.want {
 			t.Errorf("%.20q on %.20q: got %v", tc.pattern, tc.name, got)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"holdout/internal/engine/command"
 	"holdout/internal/format"
 )
 
@@ -108,7 +109,7 @@ func (s *session) command(args [][]byte) string {
 	case s.queuing:
 		s.queue = append(s.queue, c)
 		return "QUEUED"
-	case is(args[0], "watch"):
+	case command.IsWord(args[0], "watch"):
 		since := Time(s.do(c).Int)
 		for _, key := range args[1:] {
 			s.watches = append(s.watches, Watch{Key: key, Since: since})

@@ -2,31 +2,31 @@ package engine
 
 import (
 	"bytes"
-	"fmt"
 	"math"
 	"math/big"
 	"strconv"
+
+	"holdout/internal/engine/command"
 )
 
 // The commands that look inside a value.
 
 var (
-	replyLongString = Error(fmt.Sprintf("ERR string exceeds maximum allowed size (%d bytes)", MaxValueBytes))
-	replyNotFloat   = Error("ERR value is not a valid float")
-	replyNotFinite  = Error("ERR increment would produce NaN or Infinity")
+	replyNotFloat  = Error("ERR value is not a valid float")
+	replyNotFinite = Error("ERR increment would produce NaN or Infinity")
 )
 
 // overwrite is SETRANGE, and APPEND, whose offset is the end of the value.
-func (m *machine) overwrite(o operation) Reply {
-	key, part := o.keys.bytes(), o.values.bytes()
+func (m *machine) overwrite(o command.Operation) Reply {
+	key, part := o.Keys.Bytes(), o.Values.Bytes()
 	old := m.item(key)
 	offset := old.length
-	if o.code == opSetRange {
-		offset = int(o.numbers.number())
+	if o.Code == command.OpSetRange {
+		offset = int(o.Numbers.Number())
 	}
 	length := max(old.length, offset+len(part))
 	if length > MaxValueBytes {
-		return replyLongString
+		return command.ReplyLongString
 	}
 	if value, ok := m.meter.valueOf(old); ok {
 		changed := make([]byte, length)
@@ -62,7 +62,6 @@ const (
 	// Unlike there, numbers must be below maxFloat, because printing one takes time in the square of its length.
 	maxFloat      = 1e40
 	maxFloatBytes = 64
-	floatCost     = 1400
 )
 
 func (m *machine) incrByFloat(key, increment []byte) Reply {

@@ -1,12 +1,15 @@
 package engine
 
-import "holdout/internal/posting"
+import (
+	"holdout/internal/engine/command"
+	"holdout/internal/posting"
+)
 
 // Sweep makes the leader's own command that rechecks stored keys which a store
 // has nominated, and acts on those that are really due: it expires keys and
 // holds, and forgets tombstones, idle streams and the refunds of forgotten ids. A nomination may be
 // stale or plain wrong without harm. The reply is the number acted on.
-func Sweep(keys [][]byte) Command { return draft{code: opSweep, names: keys}.pack() }
+func Sweep(keys [][]byte) Command { return command.Draft{Code: command.OpSweep, Names: keys}.Pack() }
 
 // DueOf is the Due of the Effect that stored value under key.
 func DueOf(key, value []byte) Time {
@@ -29,11 +32,11 @@ func DueOf(key, value []byte) Time {
 	return 0
 }
 
-func (m *machine) sweep(keys list) Reply {
+func (m *machine) sweep(keys command.List) Reply {
 	var swept int64
-	for before := m.changes.size; keys.left > 0; {
-		key := keys.bytes()
-		if m.changes.size-before > maxSweepLogBytes && len(key) > 0 && key[0] == NamespaceStream {
+	for before := m.changes.size; keys.Left > 0; {
+		key := keys.Bytes()
+		if m.changes.size-before > command.MaxSweepLogBytes && len(key) > 0 && key[0] == NamespaceStream {
 			continue // each takes its unconfirmed replies along. It will be nominated again.
 		}
 		if m.isDue(key) {
@@ -83,4 +86,18 @@ func Urgent(e Effect) bool {
 	}
 	size := len(e.Key) + len(e.Value)
 	return size <= largeHoldBytes || Sound(e.Key, e.Value) && size-decodeDecision(e.Key, e.Value, new(decision)) <= largeHoldBytes
+}
+
+// IsEndedHold reports whether the record of an id is that of a hold which was open, and has been captured, released or expired.
+func IsEndedHold(record []byte) bool {
+	return len(record) > 0 && state(record[0]).granted() && state(record[0]) != stateHeld
+}
+
+// EndedHoldDue returns the Due that such a hold had while it was open, so that a store can take it out of its expiry index
+// without reading the open record. It is zero if the hold had no deadline, or if the record is from before format.Third.
+func EndedHoldDue(key, record []byte) Time {
+	if !IsEndedHold(record) || !Sound(key, record) {
+		return 0
+	}
+	return decisionOf(key, record).deadline.due()
 }

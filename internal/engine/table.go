@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"holdout/internal/engine/command"
 	"holdout/internal/engine/overlay"
 	"holdout/internal/keyhash"
 )
@@ -82,7 +83,7 @@ type Table struct {
 func tableFor(cmds []Command) *Table {
 	room := 1
 	for i := range cmds {
-		if room += listAt(cmds[i].body[2:]).left; opcode(cmds[i].body[0]).mayFollow() {
+		if room += command.ListAt(cmds[i].Body[2:]).Left; command.Opcode(cmds[i].Body[0]).MayFollow() {
 			room += 2 // what the record of its id names, for a second round
 		}
 	}
@@ -109,21 +110,21 @@ func (t *Table) Keys() [][]byte { return t.keys }
 // allow raises the limits of the keys whose values some commands read.
 func (t *Table) allow(cmds []Command) {
 	for i := range cmds {
-		if !opcode(cmds[i].body[0]).ofMoney() {
+		if !command.Opcode(cmds[i].Body[0]).OfMoney() {
 			t.allowValues(&cmds[i])
 		}
 	}
 }
 
 func (t *Table) allowValues(c *Command) {
-	c.eachPart(func(o operation) {
-		for o.readsValues() && o.keys.left > 0 {
+	c.EachPart(func(o command.Operation) {
+		for o.ReadsValues() && o.Keys.Left > 0 {
 			if t.limits == nil {
 				t.limits = make([]uint32, len(t.keys))
 			}
-			if key := o.keys.bytes(); key[0] == NamespaceKey {
+			if key := o.Keys.Bytes(); key[0] == NamespaceKey {
 				number := t.add(key)
-				t.limits[number] = max(t.limits[number], uint32(c.valueLimit()))
+				t.limits[number] = max(t.limits[number], uint32(c.ValueLimit()))
 			}
 		}
 	})

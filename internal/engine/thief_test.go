@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"holdout/internal/codec"
+	"holdout/internal/engine/command"
 )
 
 // These are batches that only a thief with a gateway's key would send.
@@ -29,7 +30,7 @@ func TestNoBatchMakesAnEntryTooLargeToSend(t *testing.T) {
 func TestABatchBeyondItsLimitsIsNotDecoded(t *testing.T) {
 	get, wide := mustParse(t, "GET k"), mustParse(t, "EXISTS"+strings.Repeat(" k", MaxWeight))
 	set := func(bytes int) Command {
-		return draft{code: opMSet, names: [][]byte{{'k'}}, values: [][]byte{make([]byte, bytes)}}.pack()
+		return command.Draft{Code: command.OpMSet, Names: [][]byte{{'k'}}, Values: [][]byte{make([]byte, bytes)}}.Pack()
 	}
 	constant := func(items int) Command { return Constant(Array(make([]Reply, items)...)) }
 	for name, c := range map[string]struct {
@@ -78,7 +79,7 @@ func TestAStreamThatConfirmsNothingStandsStill(t *testing.T) {
 		}
 		return commands
 	}
-	for _, b := range []Batch{w.runUnconfirmed(2*maxUnconfirmed, noCommands), w.runUnconfirmed(2*maxStops/MaxBatchCommands, stops)} {
+	for _, b := range []Batch{w.runUnconfirmed(2*command.MaxUnconfirmed, noCommands), w.runUnconfirmed(2*command.MaxStops/MaxBatchCommands, stops)} {
 		b.Confirmed = 1
 		if _, outcome := w.runBatch(b); outcome != Ran {
 			t.Errorf("batch %d has outcome %d, though it confirms the first", b.Number, outcome)
@@ -89,13 +90,13 @@ func TestAStreamThatConfirmsNothingStandsStill(t *testing.T) {
 func TestASweepForgetsOnlySoManyRepliesAtOnce(t *testing.T) {
 	w := newWorld(t)
 	var keys [][]byte
-	for range 2 * maxSweepLogBytes / maxUnconfirmed / (Effect{Key: repliesKey(1, 1)}).Size() {
+	for range 2 * command.MaxSweepLogBytes / command.MaxUnconfirmed / (Effect{Key: repliesKey(1, 1)}).Size() {
 		key := streamKey(w.x.Register())
-		w.x.putStream(key, stream{last: maxUnconfirmed})
+		w.x.putStream(key, stream{last: command.MaxUnconfirmed})
 		keys = append(keys, key)
 	}
 	w.x.now = w.x.now.add(2 * StreamLife)
-	if swept := w.x.Run(Sweep(keys)).Int; swept == 0 || w.x.Size() > maxSweepLogBytes+1<<20 {
+	if swept := w.x.Run(Sweep(keys)).Int; swept == 0 || w.x.Size() > command.MaxSweepLogBytes+1<<20 {
 		t.Errorf("%d of %d streams were forgotten, in an entry of %d bytes", swept, len(keys), w.x.Size())
 	}
 }
@@ -125,7 +126,7 @@ func (s *spinning) Run(r *ScriptRun) (Reply, bool) {
 func TestWorkThatIsUndoneCountsAgainstABatchToo(t *testing.T) {
 	w, scripts := newWorld(t), new(spinning)
 	w.x.Interpret(scripts)
-	w.runBatch(Batch{Stream: w.x.Register(), Number: 1, Commands: slices.Repeat([]Command{draft{code: opEval, values: [][]byte{[]byte("spin")}}.pack()}, MaxBatchCommands)})
+	w.runBatch(Batch{Stream: w.x.Register(), Number: 1, Commands: slices.Repeat([]Command{command.Draft{Code: command.OpEval, Values: [][]byte{[]byte("spin")}}.Pack()}, MaxBatchCommands)})
 	if scripts.runs == 0 || scripts.runs > 64 {
 		t.Errorf("%d scripts ran, each for some 4 ms", scripts.runs)
 	}

@@ -4,6 +4,9 @@ import (
 	"math"
 	"strconv"
 	"time"
+
+	"holdout/internal/codec"
+	"holdout/internal/engine/command"
 )
 
 // Time is the log's time, in nanoseconds: a stopwatch, which began at the Unix time. Each executed command has a
@@ -47,8 +50,8 @@ func deadlineAfter(now Time, ms int64) (deadline, bool) {
 }
 
 // deadlineOf is deadlineAfter, unless the flags say that ms is a time of day.
-func (m *machine) deadlineOf(f flags, ms int64) (deadline, bool) {
-	if f.has(flagAbsolute) {
+func (m *machine) deadlineOf(f command.Flags, ms int64) (deadline, bool) {
+	if f.Has(command.FlagAbsolute) {
 		return deadline(shifted(ms, -m.skew.millis())), true
 	}
 	return deadlineAfter(m.now, ms)
@@ -80,3 +83,89 @@ func (d deadline) due() Time {
 }
 
 func (d deadline) passed(now Time) bool { return d != 0 && now.millis() > int64(d) }
+
+// Times holds the readings of the log's clocks at one position, and the rules by which records age.
+// Every entry carries them, and they travel with whatever describes the state at that position: a store's mark, its answers and a backup.
+// The JSON names are those of a backup's manifest.
+type Times struct {
+	Time   Time   `json:"time"`           // not before any stamp up to the position, and before every later stamp
+	Skew   Skew   `json:"skew,omitempty"` // the time of day, less Time
+	Uptime Uptime `json:"uptime"`         // never less than at an earlier position
+
+	// The rest is zero before format.Third.
+
+	IDRetention time.Duration `json:"id_retention,omitempty"` // the one in force
+	IDWindow    time.Duration `json:"id_window,omitempty"`    // how far back ids are remembered; after a raise it grows to IDRetention
+	// ExpiryPaused keeps every hold open, from a restore or a forced recovery until an operator ends that.
+	ExpiryPaused bool   `json:"expiry_paused,omitempty"`
+	Era          uint64 `json:"era,omitempty"` // see Executor.EnterEra
+
+	// A forced recovery or a restore is a fork: the postings after it use the numbers of any that it has lost again.
+	// FirstFork and LastFork are the lowest and the highest number that has followed a fork, or zero if there was none.
+	FirstFork uint64 `json:"first_fork,omitempty"`
+	LastFork  uint64 `json:"last_fork,omitempty"`
+
+	// HoldLag is how far the clock of the holds is behind Time. It never falls. See Executor.SetHoldClock.
+	HoldLag time.Duration `json:"hold_lag,omitempty"`
+	// Postings counts those made so far, and PostingTime is the time in the cursor of the last one.
+	Postings    uint64 `json:"postings,omitempty"`
+	PostingTime uint64 `json:"posting_time,omitempty"`
+}
+
+// fields lists what was added after format.Second.
+func (t *Times) fields(f *codec.Fields) {
+	codec.IntField(f, 1, &t.IDRetention)
+	codec.IntField(f, 2, &t.IDWindow)
+	codec.BoolField(f, 3, &t.ExpiryPaused)
+	codec.UintField(f, 4, &t.Era)
+	codec.UintField(f, 5, &t.FirstFork)
+	codec.UintField(f, 6, &t.LastFork)
+	codec.IntField(f, 8, &t.HoldLag)
+	codec.UintField(f, 9, &t.Postings)
+	codec.UintField(f, 10, &t.PostingTime)
+}
+
+// setTimes puts the machine at a position of the log.
+func (m *machine) setTimes(t Times) {
+	m.now, m.skew, m.uptime = t.Time, t.Skew, t.Uptime
+	m.retention, m.horizon = t.IDRetention, t.Horizon()
+	m.holdLag, m.expiryPaused, m.era = t.HoldLag, t.ExpiryPaused, t.Era
+	m.lastPosting = t.LastPosting()
+	m.firstFork, m.lastFork = t.FirstFork, t.LastFork
+}
+
+func (m *machine) times() Times {
+	t := Times{
+		Time: m.now, Skew: m.skew, Uptime: m.uptime,
+		IDRetention: m.retention, IDWindow: time.Duration(m.uptime - m.horizon),
+		HoldLag: m.holdLag, ExpiryPaused: m.expiryPaused,
+		Postings: m.lastPosting.Number, PostingTime: m.lastPosting.Time, FirstFork: m.firstFork, LastFork: m.lastFork,
+	}
+	if m.keepsLedger() {
+		t.Era = m.era
+	}
+	return t
+}
+
+// skewFollows stands in the place of an Uptime, which is never negative.
+const skewFollows = math.MinInt64
+
+// AppendTimes appends the encoding of t, which a varint or nothing must follow. A skew of zero adds no byte.
+func AppendTimes(b []byte, t Times) []byte {
+	if b = codec.AppendInt(b, t.Time); t.Skew != 0 {
+		b = codec.AppendInt(codec.AppendInt(b, int64(skewFollows)), t.Skew)
+	}
+	return codec.AppendFields(codec.AppendInt(b, t.Uptime), t.fields)
+}
+
+// ReadTimes decodes what AppendTimes wrote.
+func ReadTimes(r *codec.Reader) Times {
+	t := Times{Time: Time(r.Int()), Uptime: Uptime(r.Int())}
+	if t.Uptime == skewFollows {
+		if t.Skew, t.Uptime = Skew(r.Int()), Uptime(r.Int()); t.Skew == 0 || t.Uptime == skewFollows {
+			r.Fail()
+		}
+	}
+	r.Fields(t.fields)
+	return t
+}

@@ -1,16 +1,14 @@
 package engine
 
 import (
+	"holdout/internal/engine/command"
 	"holdout/internal/engine/money"
 	"holdout/internal/posting"
 )
 
-// amountAll stands for ALL among the amounts of a POST.
-const amountAll = 0
-
 // payment is the legs of a TRANSFER or a POST.
 type payment struct {
-	accounts, amounts list
+	accounts, amounts command.List
 	forced            bool
 
 	// Of a POST that draws on a hold.
@@ -28,34 +26,34 @@ func (p *payment) draw(from []byte, amount int64) (drawn int64) {
 }
 
 // pay runs a TRANSFER or a POST: all the legs or none. It records the outcome under the id.
-func (m *machine) pay(o *operation, arguments fingerprint, reply *Reply) {
-	id := o.keys.bytes()
+func (m *machine) pay(o *command.Operation, arguments fingerprint, reply *Reply) {
+	id := o.Keys.Bytes()
 	var other []byte
-	if o.code == opPostHold || o.code == opPostRefund {
-		other = o.keys.bytes()
+	if o.Code == command.OpPostHold || o.Code == command.OpPostRefund {
+		other = o.Keys.Bytes()
 	}
 	var d decision
 	if m.recall(id, &d) {
-		*reply = m.repeat(&d, arguments, o.keys)
+		*reply = m.repeat(&d, arguments, o.Keys)
 		return
 	}
-	d.arguments, d.verb, d.legs, d.memo = arguments, verbPost, int64(o.numbers.left), o.memo()
+	d.arguments, d.verb, d.legs, d.memo = arguments, verbPost, int64(o.Numbers.Left), o.Memo()
 	var p payment
-	p.accounts, p.amounts, p.forced = o.keys, o.numbers, o.flags.has(flagForce)
+	p.accounts, p.amounts, p.forced = o.Keys, o.Numbers, o.Flags.Has(command.FlagForce)
 	awaitedSweep := m.awaitsSweep
 	var v money.Verdict
 	switch {
-	case o.code == opTransfer:
+	case o.Code == command.OpTransfer:
 		d.verb = verbTransfer
 		fallthrough
-	case o.code == opPost:
+	case o.Code == command.OpPost:
 		d.number = m.begin(id, d.memo)
 		v = m.postLegs(&p, &d)
 	case m.isEmptyID(other):
 		*reply = replyEmptyID
 		return
-	case o.code == opPostHold:
-		v = m.postOnHold(&p, &d, id, other, o.flags.has(flagKeep))
+	case o.Code == command.OpPostHold:
+		v = m.postOnHold(&p, &d, id, other, o.Flags.Has(command.FlagKeep))
 	default:
 		var ok bool
 		if v, ok = m.postRefund(&p, &d, id, other); !ok {
@@ -64,7 +62,7 @@ func (m *machine) pay(o *operation, arguments fingerprint, reply *Reply) {
 		}
 	}
 	if !v.Refused() {
-		m.concludePayment(id, &d, &o.keys, o.code == opPostHold || o.code == opPostRefund)
+		m.concludePayment(id, &d, &o.Keys, o.Code == command.OpPostHold || o.Code == command.OpPostRefund)
 		m.succeed(&d, false, reply)
 		return
 	}
@@ -72,17 +70,17 @@ func (m *machine) pay(o *operation, arguments fingerprint, reply *Reply) {
 	if worst := m.screen(p).Or(v); worst.Refusal < money.NoFunds {
 		v, m.awaitsSweep = worst, awaitedSweep // no release of a hold would change this
 	}
-	d.from, d.to, d.first = p.accounts.bytes(), p.accounts.bytes(), p.amounts.number()
-	*reply = m.refuse(id, &d, v, o.keys)
+	d.from, d.to, d.first = p.accounts.Bytes(), p.accounts.Bytes(), p.amounts.Number()
+	*reply = m.refuse(id, &d, v, o.Keys)
 }
 
 // concludePayment records the id of a payment that has been posted.
-func (m *machine) concludePayment(id []byte, d *decision, accounts *list, linked bool) {
+func (m *machine) concludePayment(id []byte, d *decision, accounts *command.List, linked bool) {
 	l := m.ledger
 	d.state, d.block = statePosted, l.block.First()
 	if l.largeCommand {
 		m.describe(d, d.memo)
-		d.from, d.to = accounts.bytes(), accounts.bytes()
+		d.from, d.to = accounts.Bytes(), accounts.Bytes()
 	} else if d.verb == verbTransfer {
 		d.first = 0
 	} else {
@@ -101,7 +99,7 @@ func (m *machine) concludePayment(id []byte, d *decision, accounts *list, linked
 // postLegs posts the legs in order, or none of them. If it refuses one, a later leg may have a refusal that outranks that.
 // It puts into d the first posting, the first amount, and what the first payer has available after the last leg.
 func (m *machine) postLegs(p *payment, d *decision) money.Verdict {
-	if p.amounts.left == 1 && p.rest == 0 { // a single posting is checked before anything is written
+	if p.amounts.Left == 1 && p.rest == 0 { // a single posting is checked before anything is written
 		return m.postEachLeg(p, d)
 	}
 	var before savepoint
@@ -119,13 +117,13 @@ func (m *machine) postEachLeg(p *payment, d *decision) money.Verdict {
 	payer, payee := &m.ledger.posting.From, &m.ledger.posting.To
 	var firstPayer []byte
 	accounts, amounts := p.accounts, p.amounts
-	for place := int64(0); accounts.left > 0; place += 2 {
-		from, to, amount := accounts.bytes(), accounts.bytes(), amounts.number()
+	for place := int64(0); accounts.Left > 0; place += 2 {
+		from, to, amount := accounts.Bytes(), accounts.Bytes(), amounts.Number()
 		drawn := p.draw(from, amount)
 		if v := m.admit(money.Leg{Place: place, Held: drawn > 0 && drawn == amount, Forced: p.forced}, from, to); v.Refused() {
 			return v
 		}
-		if amount == amountAll {
+		if amount == command.AmountAll {
 			amount = m.allOf(payer)
 		}
 		if !p.forced && !m.canPay(payer, amount-drawn) {
@@ -160,8 +158,8 @@ func (m *machine) admit(leg money.Leg, from, to []byte) money.Verdict {
 
 // screen admits all the legs, and gives the refusal that outranks the others.
 func (m *machine) screen(p payment) (v money.Verdict) {
-	for place := int64(0); p.accounts.left > 0 && v.Refusal != money.NoAccount; place += 2 {
-		from, to, amount := p.accounts.bytes(), p.accounts.bytes(), p.amounts.number()
+	for place := int64(0); p.accounts.Left > 0 && v.Refusal != money.NoAccount; place += 2 {
+		from, to, amount := p.accounts.Bytes(), p.accounts.Bytes(), p.amounts.Number()
 		drawn := p.draw(from, amount)
 		v = v.Or(m.admit(money.Leg{Place: place, Held: drawn > 0 && drawn == amount, Forced: p.forced}, from, to))
 	}
@@ -173,7 +171,7 @@ func (m *machine) postOnHold(p *payment, d *decision, id, holdID []byte, keep bo
 	var hold decision
 	m.currentHold(holdID, &hold)
 	first := p.accounts
-	if from, to := first.bytes(), first.bytes(); hold.from != nil && (string(from) != string(hold.from) || string(to) != string(hold.to)) {
+	if from, to := first.Bytes(), first.Bytes(); hold.from != nil && (string(from) != string(hold.from) || string(to) != string(hold.to)) {
 		return money.Verdict{Refusal: money.NoHold}
 	}
 	if hold.state != stateHeld {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"holdout/internal/engine"
+	"holdout/internal/engine/glob"
 )
 
 // redisConfig says in Redis's terms that every write goes to a log, and that there is one database.
@@ -19,7 +20,7 @@ func (s *session) config(args [][]byte) engine.Reply {
 	}
 	var pairs []engine.Reply
 	for _, setting := range redisConfig {
-		matches := func(pattern []byte) bool { return engine.Match([]byte(lower(pattern)), []byte(setting[0])) }
+		matches := func(pattern []byte) bool { return glob.Match([]byte(lower(pattern)), []byte(setting[0])) }
 		if slices.ContainsFunc(args[2:], matches) {
 			pairs = append(pairs, bulk(setting[0]), bulk(setting[1]))
 		}

@@ -11,6 +11,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/engine/glob"
 	"holdout/internal/resp"
 )
 
@@ -98,7 +99,7 @@ func (s *session) beginAnnouncements() {
 	for sub := range s.subscriptions {
 		if sub.prefix == "" && sub.name == switchChannel {
 			headings = append(headings, []engine.Reply{bulk("message"), bulk(switchChannel)})
-		} else if sub.prefix != "" && engine.Match([]byte(sub.name), []byte(switchChannel)) {
+		} else if sub.prefix != "" && glob.Match([]byte(sub.name), []byte(switchChannel)) {
 			headings = append(headings, []engine.Reply{bulk("pmessage"), bulk(sub.name), bulk(switchChannel)})
 		}
 	}

@@ -1,4 +1,4 @@
-package engine
+package command
 
 import (
 	"bytes"
@@ -19,7 +19,7 @@ var (
 	replyBadLegs    = Error("ERR POST must end with LEGS, and then from, to and amount for each leg")
 	replyNoChange   = Error("ERR ALTER needs FLOOR or STATE")
 	replySelfPay    = Error("ERR the payer and the payee are the same account")
-	replyLongMemo   = Error(fmt.Sprintf("ERR a memo may be up to %d bytes", posting.MaxMemoBytes))
+	ReplyLongMemo   = Error(fmt.Sprintf("ERR a memo may be up to %d bytes", posting.MaxMemoBytes))
 	replyLongAsset  = Error(fmt.Sprintf("ERR an asset may be up to %d bytes", posting.MaxAssetBytes))
 )
 
@@ -35,7 +35,7 @@ type option struct {
 // readOptions takes options in any order, and returns the arguments from the first that is none, or that comes a second time.
 func readOptions(args [][]byte, options ...*option) (rest [][]byte) {
 	for len(args) > 0 {
-		i := slices.IndexFunc(options, func(o *option) bool { return is(args[0], o.keyword) })
+		i := slices.IndexFunc(options, func(o *option) bool { return IsWord(args[0], o.keyword) })
 		if i < 0 || options[i].given || options[i].hasValue && len(args) < 2 {
 			break
 		}
@@ -48,7 +48,7 @@ func readOptions(args [][]byte, options ...*option) (rest [][]byte) {
 }
 
 // flag is f if the option was given.
-func (o *option) flag(f flags) flags {
+func (o *option) flag(f Flags) Flags {
 	if o.given {
 		return f
 	}
@@ -60,7 +60,7 @@ func (o *option) integer() (int64, bool) {
 	if !o.given {
 		return 0, true
 	}
-	return parseInteger(o.value)
+	return ParseInteger(o.value)
 }
 
 // lifetime is the value of an EX in milliseconds, or zero if it was not given.
@@ -72,32 +72,32 @@ func (o *option) lifetime(command string) (ms int64, mistake *Reply) {
 }
 
 // withMemo packs a command that may have a memo.
-func (d draft) withMemo(memo *option) (Command, error) {
+func (d Draft) withMemo(memo *option) (Command, error) {
 	if len(memo.value) > posting.MaxMemoBytes {
-		return failing(replyLongMemo)
+		return failing(ReplyLongMemo)
 	}
 	if memo.given {
-		d.values = [][]byte{memo.value}
+		d.Values = [][]byte{memo.value}
 	}
-	return d.checked()
+	return d.Checked()
 }
 
 func parseAmount(arg []byte) (int64, bool) {
-	amount, ok := parseInteger(arg)
+	amount, ok := ParseInteger(arg)
 	return amount, ok && amount > 0
 }
 
 // parseLeg checks from, to and amount, and gives the amount or an error reply.
-func parseLeg(code opcode, leg [][]byte) (int64, *Reply) {
+func parseLeg(code Opcode, leg [][]byte) (int64, *Reply) {
 	amount, ok := parseAmount(leg[2])
 	switch {
 	case ok:
-	case code == opTransfer || code == opHold || !is(leg[2], "all"):
+	case code == OpTransfer || code == OpHold || !IsWord(leg[2], "all"):
 		return 0, &replyBadAmount
-	case code != opPost:
+	case code != OpPost:
 		return 0, &replyBadAll
 	default:
-		amount = amountAll
+		amount = AmountAll
 	}
 	if bytes.Equal(leg[0], leg[1]) {
 		return 0, &replySelfPay
@@ -106,7 +106,7 @@ func parseLeg(code opcode, leg [][]byte) (int64, *Reply) {
 }
 
 // parseLegs packs a TRANSFER or a POST.
-func parseLegs(code opcode, f flags, id []byte, other, memo *option, legs [][]byte) (Command, error) {
+func parseLegs(code Opcode, f Flags, id []byte, other, memo *option, legs [][]byte) (Command, error) {
 	names, amounts := append(make([][]byte, 0, 6), id), make([]int64, 0, 2)
 	if other.given {
 		names = append(names, other.value)
@@ -118,95 +118,95 @@ func parseLegs(code opcode, f flags, id []byte, other, memo *option, legs [][]by
 		}
 		names, amounts = append(names, legs[0], legs[1]), append(amounts, amount)
 	}
-	var d draft
-	if d.code, d.flags, d.names, d.numbers = code, f, names, amounts; memo.given {
+	var d Draft
+	if d.Code, d.Flags, d.Names, d.Numbers = code, f, names, amounts; memo.given {
 		return d.withMemo(memo)
 	}
 	body, err := d.checkedBody()
-	return Command{body: body}, err
+	return Command{Body: body}, err
 }
 
 func parseTransfer(args [][]byte) (Command, error) {
 	if len(args)%3 != 1 {
 		return failing(Error(WrongArity("transfer").Error()))
 	}
-	return parseLegs(opTransfer, 0, args[0], &option{}, &option{}, args[1:])
+	return parseLegs(OpTransfer, 0, args[0], &option{}, &option{}, args[1:])
 }
 
 func parsePost(args [][]byte) (Command, error) {
 	hold, refund, memo := option{keyword: "hold", hasValue: true}, option{keyword: "refund", hasValue: true}, option{keyword: "memo", hasValue: true}
 	keep, force := option{keyword: "keep"}, option{keyword: "force"}
 	rest := readOptions(args[1:], &memo, &hold, &keep, &refund, &force)
-	code, other := opPost, &hold
+	code, other := OpPost, &hold
 	switch {
-	case len(rest) > 0 && !is(rest[0], "legs"), hold.given && refund.given:
-		return failing(replySyntax)
+	case len(rest) > 0 && !IsWord(rest[0], "legs"), hold.given && refund.given:
+		return failing(ReplySyntax)
 	case len(rest) < 4 || len(rest)%3 != 1:
 		return failing(replyBadLegs)
 	case keep.given && !hold.given:
 		return failing(replyBadKeep)
 	case hold.given:
-		code = opPostHold
+		code = OpPostHold
 	case refund.given:
-		code, other = opPostRefund, &refund
+		code, other = OpPostRefund, &refund
 	}
-	return parseLegs(code, force.flag(flagForce)|keep.flag(flagKeep), args[0], other, &memo, rest[1:])
+	return parseLegs(code, force.flag(FlagForce)|keep.flag(FlagKeep), args[0], other, &memo, rest[1:])
 }
 
 func parseOpen(args [][]byte) (Command, error) {
 	floor, asset := option{keyword: "floor", hasValue: true}, option{keyword: "asset", hasValue: true}
 	unlimited, strict := option{keyword: "unlimited"}, option{keyword: "strict"}
 	if len(readOptions(args[2:], &unlimited, &floor, &asset, &strict)) > 0 || unlimited.given && floor.given {
-		return failing(replySyntax)
+		return failing(ReplySyntax)
 	}
-	var start opening
+	var start Opening
 	var ok bool
-	if start.floor, ok = floor.integer(); !ok {
+	if start.Floor, ok = floor.integer(); !ok {
 		return failing(replyBadFloor)
 	}
-	if start.balance, ok = parseInteger(args[1]); !ok || !start.allowed(unlimited.given) {
+	if start.Balance, ok = ParseInteger(args[1]); !ok || !start.allowed(unlimited.given) {
 		return failing(replyBadBalance)
 	}
 	if len(asset.value) > posting.MaxAssetBytes {
 		return failing(replyLongAsset)
 	}
-	d := draft{code: opOpen, flags: unlimited.flag(flagUnlimited) | strict.flag(flagStrict), names: args[:1], numbers: []int64{start.balance}}
-	if floor.given || asset.given || strict.given || start.balance < 0 {
-		d.numbers, d.values = append(d.numbers, start.floor), [][]byte{asset.value}
+	d := Draft{Code: OpOpen, Flags: unlimited.flag(FlagUnlimited) | strict.flag(FlagStrict), Names: args[:1], Numbers: []int64{start.Balance}}
+	if floor.given || asset.given || strict.given || start.Balance < 0 {
+		d.Numbers, d.Values = append(d.Numbers, start.Floor), [][]byte{asset.value}
 	}
-	return d.checked()
+	return d.Checked()
 }
 
 func parseAlter(args [][]byte) (Command, error) {
 	floor, state := option{keyword: "floor", hasValue: true}, option{keyword: "state", hasValue: true}
 	if len(readOptions(args[2:], &floor, &state)) > 0 {
-		return failing(replySyntax)
+		return failing(ReplySyntax)
 	}
-	f := floor.flag(flagFloor) | state.flag(flagState)
+	f := floor.flag(FlagFloor) | state.flag(FlagState)
 	lowest, ok := floor.integer()
 	switch {
 	case f == 0:
 		return failing(replyNoChange)
-	case is(floor.value, "none"):
-		f |= flagUnlimited
+	case IsWord(floor.value, "none"):
+		f |= FlagUnlimited
 	case !ok:
 		return failing(replyBadFloor)
 	}
 	s := posting.StateOpen
-	for ; state.given && !is(state.value, s.String()); s++ {
+	for ; state.given && !IsWord(state.value, s.String()); s++ {
 		if s == posting.StateClosed {
 			return failing(replyBadState)
 		}
 	}
-	return draft{code: opAlter, flags: f, names: args[:2], numbers: []int64{lowest, int64(s)}}.checked()
+	return Draft{Code: OpAlter, Flags: f, Names: args[:2], Numbers: []int64{lowest, int64(s)}}.Checked()
 }
 
 func parseHold(args [][]byte) (Command, error) {
 	ex, memo := option{keyword: "ex", hasValue: true}, option{keyword: "memo", hasValue: true}
 	if len(readOptions(args[4:], &ex, &memo)) > 0 {
-		return failing(replySyntax)
+		return failing(ReplySyntax)
 	}
-	amount, mistake := parseLeg(opHold, args[1:])
+	amount, mistake := parseLeg(OpHold, args[1:])
 	if mistake != nil {
 		return failing(*mistake)
 	}
@@ -214,15 +214,15 @@ func parseHold(args [][]byte) (Command, error) {
 	if mistake != nil {
 		return failing(*mistake)
 	}
-	return draft{code: opHold, names: args[:3], numbers: []int64{amount, ms}}.withMemo(&memo)
+	return Draft{Code: OpHold, Names: args[:3], Numbers: []int64{amount, ms}}.withMemo(&memo)
 }
 
 func parseAdjust(args [][]byte) (Command, error) {
 	ex := option{keyword: "ex", hasValue: true}
 	if len(readOptions(args[3:], &ex)) > 0 {
-		return failing(replySyntax)
+		return failing(ReplySyntax)
 	}
-	amount, ok := parseInteger(args[2])
+	amount, ok := ParseInteger(args[2])
 	if !ok || amount < 0 {
 		return failing(replyBadHeld)
 	}
@@ -230,12 +230,12 @@ func parseAdjust(args [][]byte) (Command, error) {
 	if mistake != nil {
 		return failing(*mistake)
 	}
-	return draft{code: opAdjust, names: args[:2], numbers: []int64{amount, ms}}.checked()
+	return Draft{Code: OpAdjust, Names: args[:2], Numbers: []int64{amount, ms}}.Checked()
 }
 
 func parseCapture(args [][]byte) (Command, error) {
 	if len(args) > 2 {
-		return failing(replySyntax)
+		return failing(ReplySyntax)
 	}
 	var amount int64
 	if len(args) == 2 {
@@ -244,5 +244,28 @@ func parseCapture(args [][]byte) (Command, error) {
 			return failing(replyBadAmount)
 		}
 	}
-	return draft{code: opCapture, names: args[:1], numbers: []int64{amount}}.checked()
+	return Draft{Code: OpCapture, Names: args[:1], Numbers: []int64{amount}}.Checked()
+}
+
+// Opening is the balance and the floor with which an account was opened. Only OPEN with STRICT reads it, so it is
+// a record of its own, which payments need not carry. It never changes, and there is none if both numbers are zero.
+type Opening struct{ Balance, Floor int64 }
+
+// allowed reports whether an account may be opened so. A balance may be negative down to the floor, if there is one.
+func (o Opening) allowed(unlimited bool) bool {
+	if unlimited {
+		return o.Floor == 0
+	}
+	return o.Balance >= min(o.Floor, 0)
+}
+
+// OpeningOf gives the arguments of an OPEN. One that 1.1.0 would have accepted has neither a floor nor an asset.
+func OpeningOf(o Operation) (start Opening, terms posting.Terms) {
+	if start.Balance = o.Numbers.Number(); o.Numbers.Left > 0 {
+		start.Floor = o.Numbers.Number()
+		terms.Asset, _ = posting.AssetOf(o.Values.Bytes())
+	}
+	unlimited := o.Flags.Has(FlagUnlimited)
+	terms.Floor, terms.Unlimited, terms.OpenedUnlimited = start.Floor, unlimited, unlimited
+	return start, terms
 }

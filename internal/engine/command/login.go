@@ -1,4 +1,4 @@
-package engine
+package command
 
 import (
 	"holdout/internal/codec"
@@ -27,13 +27,13 @@ func NewLogin(user string, payments bool) Login {
 	return append(Login{0}, user...)
 }
 
-func (l Login) user() []byte { return l[min(1, len(l)):] }
+func (l Login) User() []byte { return l[min(1, len(l)):] }
 
-func (l Login) onlyPayments() bool { return len(l) > 0 && l[0] == loginPayments }
+func (l Login) OnlyPayments() bool { return len(l) > 0 && l[0] == loginPayments }
 
 func readLogin(r *codec.Reader) Login {
 	l := Login(r.SoleField(loginTag))
-	if len(l) > 0 && l[0] > loginPayments || len(l.user()) > maxUserBytes {
+	if len(l) > 0 && l[0] > loginPayments || len(l.User()) > maxUserBytes {
 		r.Fail()
 	}
 	return l
@@ -49,28 +49,28 @@ var (
 // By is c as a gateway must send it for a login, while a format is active. It is for every command of a
 // client: for each one that a MULTI queues, and again for the transaction. A command that may not run becomes a Constant error.
 func (c Command) By(login Login, active format.Version) Command {
-	switch code := c.code(); {
-	case code == opExec || code == opEval:
-		if active < format.Third && code == opEval && login.onlyPayments() && c.Writes() {
+	switch code := c.Code(); {
+	case code == OpExec || code == OpEval:
+		if active < format.Third && code == OpEval && login.OnlyPayments() && c.Writes() {
 			return c.Refused(ReplyNeedsUpgrade) // the leader could not be told of the role
 		}
-	case !code.ofMoney():
+	case !code.OfMoney():
 		return c
-	case active < format.Third || login.onlyPayments():
-		if refusal := c.unpack().forbidden(login, active); refusal != nil {
+	case active < format.Third || login.OnlyPayments():
+		if refusal := c.Unpack().Forbidden(login, active); refusal != nil {
 			return c.Refused(*refusal)
 		}
 	}
 	if active >= format.Third && !c.ReadOnly() {
-		c.login = login
+		c.Login = login
 	}
 	return c
 }
 
-// forbidden gives the error for a money command that a login may not run, or that a format cannot hold, and else nil.
-func (o operation) forbidden(login Login, active format.Version) *Reply {
+// Forbidden gives the error for a money command that a login may not run, or that a format cannot hold, and else nil.
+func (o Operation) Forbidden(login Login, active format.Version) *Reply {
 	switch {
-	case login.onlyPayments() && o.privileged():
+	case login.OnlyPayments() && o.privileged():
 		return &replyOnlyPayments
 	case active < format.Third && o.needsLedger():
 		return &ReplyNeedsUpgrade
@@ -79,18 +79,18 @@ func (o operation) forbidden(login Login, active format.Version) *Reply {
 }
 
 // privileged reports whether a command makes money or lifts a rule.
-func (o operation) privileged() bool {
-	switch o.code {
-	case opOpen:
-		start, terms := openingOf(o)
-		return start.balance != 0 || start.floor < 0 || terms.Unlimited
-	case opPost, opPostHold, opPostRefund:
-		return o.flags.has(flagForce)
+func (o Operation) privileged() bool {
+	switch o.Code {
+	case OpOpen:
+		start, terms := OpeningOf(o)
+		return start.Balance != 0 || start.Floor < 0 || terms.Unlimited
+	case OpPost, OpPostHold, OpPostRefund:
+		return o.Flags.Has(FlagForce)
 	}
-	return o.code == opAlter
+	return o.Code == OpAlter
 }
 
 // needsLedger reports whether a command is one that release 1.1.0 does not know.
-func (o operation) needsLedger() bool {
-	return o.code >= opPost || (o.code == opOpen || o.code == opHold) && o.values.left > 0
+func (o Operation) needsLedger() bool {
+	return o.Code >= OpPost || (o.Code == OpOpen || o.Code == OpHold) && o.Values.Left > 0
 }

@@ -1,4 +1,4 @@
-package engine
+package command
 
 import (
 	"slices"
@@ -24,8 +24,8 @@ const (
 	KindParked               // never for a client: the command has not run yet. See RunPart.
 )
 
-// kindReceipt is a packed receipt, in Text. Only the leader has such replies: decoding one gives a KindMap.
-const kindReceipt Kind = 16
+// KindReceipt is a packed receipt, in Text. Only the leader has such replies: decoding one gives a KindMap.
+const KindReceipt Kind = 16
 
 // Reply is the answer to a command, in no particular protocol.
 // Replies share their Text with records and with each other: do not change it.
@@ -76,12 +76,12 @@ func Boolean(yes bool) Reply {
 const replyOverhead = 11
 
 // Size bounds the length of the reply's encoding.
-func (r Reply) Size() int { return r.size() }
+func (r Reply) Size() int { return r.EncodedSize() }
 
-func (r *Reply) size() int {
+func (r *Reply) EncodedSize() int {
 	size := replyOverhead + len(r.Text)
 	for i := range r.Items {
-		size += r.Items[i].size()
+		size += r.Items[i].EncodedSize()
 	}
 	return size
 }
@@ -122,12 +122,12 @@ func (r *Reply) memory() int {
 func AppendReplies(b []byte, replies []Reply) []byte {
 	b = codec.AppendUint(b, len(replies))
 	for i := range replies {
-		b = appendReply(b, &replies[i])
+		b = AppendReply(b, &replies[i])
 	}
 	return b
 }
 
-func appendReply(b []byte, r *Reply) []byte {
+func AppendReply(b []byte, r *Reply) []byte {
 	b = append(b, byte(r.Kind))
 	switch r.Kind {
 	case KindInteger, KindDeferred:
@@ -136,19 +136,19 @@ func appendReply(b []byte, r *Reply) []byte {
 		return codec.AppendBytes(b, r.Text)
 	case KindArray, KindMap:
 		return AppendReplies(b, r.Items)
-	case kindReceipt:
+	case KindReceipt:
 		return append(b, r.Text...)
 	}
 	return b
 }
 
-// maxReplyDepth bounds nesting, so that garbage cannot exhaust the stack.
-const maxReplyDepth = 8
+// MaxReplyDepth bounds nesting, so that garbage cannot exhaust the stack.
+const MaxReplyDepth = 8
 
 // ReadReplies decodes what AppendReplies wrote. The result aliases the input.
 func ReadReplies(r *codec.Reader) []Reply {
 	budget := r.Len()
-	return readReplies(r, maxReplyDepth, &budget)
+	return readReplies(r, MaxReplyDepth, &budget)
 }
 
 // readReplies takes its count out of a budget of one reply for each byte of
@@ -164,27 +164,27 @@ func readReplies(r *codec.Reader, depth int, budget *int) []Reply {
 	}
 	replies := make([]Reply, n)
 	for i := range replies {
-		replies[i] = readReply(r, depth, budget)
+		replies[i] = ReadReply(r, depth, budget)
 	}
 	return replies
 }
 
-func readReply(r *codec.Reader, depth int, budget *int) Reply {
+func ReadReply(r *codec.Reader, depth int, budget *int) Reply {
 	reply := Reply{Kind: Kind(r.Byte())}
 	switch reply.Kind {
 	case KindNil, KindNilArray:
 	case KindInteger:
 		reply.Int = r.Int()
-	case kindReceipt:
+	case KindReceipt:
 		if reply = readReceipt(r).pairs(); depth == 1 { // its pairs are a level of their own
 			r.Fail()
 		}
 	case KindDeferred:
-		if reply.Int = r.Int(); depth < maxReplyDepth { // only a whole command is deferred
+		if reply.Int = r.Int(); depth < MaxReplyDepth { // only a whole command is deferred
 			r.Fail()
 		}
 	case KindParked:
-		if depth < maxReplyDepth { // or parked
+		if depth < MaxReplyDepth { // or parked
 			r.Fail()
 		}
 	case KindStatus, KindError, KindBulk:

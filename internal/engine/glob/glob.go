@@ -1,14 +1,15 @@
-package engine
+// Package glob matches names against the patterns of Redis. It does no I/O.
+package glob
 
 import "math"
 
 // Match reports whether a name of up to MaxNameBytes fits a glob pattern as Redis
 // reads it: * ? [a-c] [^a] and \ to escape. No pattern is malformed.
-func Match(pattern, name []byte) bool { return parseGlob(pattern, len(name)).matches(name) }
+func Match(pattern, name []byte) bool { return Parse(pattern, len(name)).Matches(name) }
 
-// glob is a pattern that has been read once. A pattern may have a megabyte, and a
+// Pattern is a pattern that has been read once. A pattern may have a megabyte, and a
 // SCAN that walked it at each byte of each name could keep a gateway busy for hours.
-type glob struct {
+type Pattern struct {
 	steps     []globStep
 	endsOpen  bool // with a star
 	fitsEmpty bool
@@ -20,9 +21,9 @@ type globStep struct {
 	takes     byteSet
 }
 
-// parseGlob reads as much of a pattern as matters for names of up to longest bytes.
-func parseGlob(pattern []byte, longest int) *glob {
-	g := &glob{fitsEmpty: len(pattern) == 0 || string(pattern) == "*"} // Redis lets no other pattern match it
+// Parse reads as much of a pattern as matters for names of up to longest bytes.
+func Parse(pattern []byte, longest int) *Pattern {
+	g := &Pattern{fitsEmpty: len(pattern) == 0 || string(pattern) == "*"} // Redis lets no other pattern match it
 	// With one step more than the longest name, it matches nothing whatever follows.
 	for len(pattern) > 0 && len(g.steps) <= longest {
 		if pattern[0] == '*' {
@@ -36,8 +37,8 @@ func parseGlob(pattern []byte, longest int) *glob {
 	return g
 }
 
-// backtrack is the most steps that a match may try at one byte of a name, beyond the first.
-func (g *glob) backtrack() (most int) {
+// Backtrack is the most steps that a match may try at one byte of a name, beyond the first.
+func (g *Pattern) Backtrack() (most int) {
 	run := 0
 	for _, step := range g.steps {
 		if step.afterStar {
@@ -50,9 +51,9 @@ func (g *glob) backtrack() (most int) {
 	return most
 }
 
-// matches goes back, on a mismatch, to the latest star only. That is enough, as
+// Matches goes back, on a mismatch, to the latest star only. That is enough, as
 // every step takes exactly one byte, and it rules out exponential patterns.
-func (g *glob) matches(name []byte) bool {
+func (g *Pattern) Matches(name []byte) bool {
 	if len(name) == 0 {
 		return g.fitsEmpty
 	}

@@ -1,4 +1,4 @@
-package engine
+package command
 
 import (
 	"bytes"
@@ -23,33 +23,33 @@ type Spec struct {
 // parser gets the arguments after the name, in a number that fits the arity.
 type parser func(args [][]byte) (Command, error)
 
-// specs is searched in order, so the commands of a payment come first.
-var specs = []Spec{
+// Table is searched in order, so the commands of a payment come first.
+var Table = []Spec{
 	{"transfer", -5, false, 0, 0, 0, parseTransfer},
 	{"post", -6, false, 0, 0, 0, parsePost},
-	{"balance", -2, true, 0, 0, 0, namesOnly(opBalance)},
+	{"balance", -2, true, 0, 0, 0, namesOnly(OpBalance)},
 	{"hold", -5, false, 0, 0, 0, parseHold},
 	{"capture", -2, false, 0, 0, 0, parseCapture},
-	{"release", 2, false, 0, 0, 0, namesOnly(opRelease)},
-	{"lookup", 2, true, 0, 0, 0, namesOnly(opLookup)},
+	{"release", 2, false, 0, 0, 0, namesOnly(OpRelease)},
+	{"lookup", 2, true, 0, 0, 0, namesOnly(OpLookup)},
 	{"open", -3, false, 0, 0, 0, parseOpen},
 	{"adjust", -4, false, 0, 0, 0, parseAdjust},
 	{"alter", -3, false, 0, 0, 0, parseAlter},
 	{"account", 2, true, 0, 0, 0, namesOnly(opAccount)},
 
-	{"get", 2, true, 1, 1, 1, namesOnly(opGet)},
+	{"get", 2, true, 1, 1, 1, namesOnly(OpGet)},
 	{"set", -3, false, 1, 1, 1, parseSet},
-	{"mget", -2, true, 1, -1, 1, namesOnly(opMGet)},
-	{"mset", -3, false, 1, -1, 2, pairs(opMSet, "mset")},
-	{"setnx", 3, false, 1, 1, 1, pairs(opSetNX, "setnx")},
-	{"msetnx", -3, false, 1, -1, 2, pairs(opMSetNX, "msetnx")},
+	{"mget", -2, true, 1, -1, 1, namesOnly(OpMGet)},
+	{"mset", -3, false, 1, -1, 2, pairs(OpMSet, "mset")},
+	{"setnx", 3, false, 1, 1, 1, pairs(OpSetNX, "setnx")},
+	{"msetnx", -3, false, 1, -1, 2, pairs(OpMSetNX, "msetnx")},
 	{"setex", 4, false, 1, 1, 1, setWithLifetime(flagSeconds)},
 	{"psetex", 4, false, 1, 1, 1, setWithLifetime(0)},
 	{"getset", 3, false, 1, 1, 1, parseGetSet},
 	{"getex", -2, false, 1, 1, 1, parseGetEx},
-	{"getdel", 2, false, 1, 1, 1, namesOnly(opGetDel)},
-	{"strlen", 2, true, 1, 1, 1, namesOnly(opStrlen)},
-	{"append", 3, false, 1, 1, 1, pairs(opAppend, "append")},
+	{"getdel", 2, false, 1, 1, 1, namesOnly(OpGetDel)},
+	{"strlen", 2, true, 1, 1, 1, namesOnly(OpStrlen)},
+	{"append", 3, false, 1, 1, 1, pairs(OpAppend, "append")},
 	{"setrange", 4, false, 1, 1, 1, parseSetRange},
 	{"getrange", 4, true, 1, 1, 1, parseGetRange},
 	{"substr", 4, true, 1, 1, 1, parseGetRange},
@@ -57,32 +57,32 @@ var specs = []Spec{
 	{"decr", 2, false, 1, 1, 1, increment(-1)},
 	{"incrby", 3, false, 1, 1, 1, increment(+1)},
 	{"decrby", 3, false, 1, 1, 1, increment(-1)},
-	{"incrbyfloat", 3, false, 1, 1, 1, pairs(opIncrByFloat, "incrbyfloat")},
+	{"incrbyfloat", 3, false, 1, 1, 1, pairs(OpIncrByFloat, "incrbyfloat")},
 
-	{"exists", -2, true, 1, -1, 1, namesOnly(opExists)},
-	{"touch", -2, true, 1, -1, 1, namesOnly(opExists)},
-	{"type", 2, true, 1, 1, 1, namesOnly(opType)},
-	{"del", -2, false, 1, -1, 1, namesOnly(opDel)},
-	{"unlink", -2, false, 1, -1, 1, namesOnly(opDel)},
-	{"rename", 3, false, 1, 2, 1, namesOnly(opRename)},
-	{"renamenx", 3, false, 1, 2, 1, flagged(opRename, flagNX)},
+	{"exists", -2, true, 1, -1, 1, namesOnly(OpExists)},
+	{"touch", -2, true, 1, -1, 1, namesOnly(OpExists)},
+	{"type", 2, true, 1, 1, 1, namesOnly(OpType)},
+	{"del", -2, false, 1, -1, 1, namesOnly(OpDel)},
+	{"unlink", -2, false, 1, -1, 1, namesOnly(OpDel)},
+	{"rename", 3, false, 1, 2, 1, namesOnly(OpRename)},
+	{"renamenx", 3, false, 1, 2, 1, flagged(OpRename, FlagNX)},
 	{"copy", -3, false, 1, 2, 1, parseCopy},
-	{"watch", -2, true, 1, -1, 1, namesOnly(opWatch)},
+	{"watch", -2, true, 1, -1, 1, namesOnly(OpWatch)},
 
 	{"expire", -3, false, 1, 1, 1, expiry(flagSeconds)},
 	{"pexpire", -3, false, 1, 1, 1, expiry(0)},
-	{"expireat", -3, false, 1, 1, 1, expiry(flagSeconds | flagAbsolute)},
-	{"pexpireat", -3, false, 1, 1, 1, expiry(flagAbsolute)},
-	{"persist", 2, false, 1, 1, 1, namesOnly(opPersist)},
-	{"ttl", 2, true, 1, 1, 1, namesOnly(opTTL)},
-	{"pttl", 2, true, 1, 1, 1, namesOnly(opPTTL)},
-	{"expiretime", 2, true, 1, 1, 1, flagged(opTTL, flagAbsolute)},
-	{"pexpiretime", 2, true, 1, 1, 1, flagged(opPTTL, flagAbsolute)},
-	{"time", 1, true, 0, 0, 0, namesOnly(opTime)},
+	{"expireat", -3, false, 1, 1, 1, expiry(flagSeconds | FlagAbsolute)},
+	{"pexpireat", -3, false, 1, 1, 1, expiry(FlagAbsolute)},
+	{"persist", 2, false, 1, 1, 1, namesOnly(OpPersist)},
+	{"ttl", 2, true, 1, 1, 1, namesOnly(OpTTL)},
+	{"pttl", 2, true, 1, 1, 1, namesOnly(OpPTTL)},
+	{"expiretime", 2, true, 1, 1, 1, flagged(OpTTL, FlagAbsolute)},
+	{"pexpiretime", 2, true, 1, 1, 1, flagged(OpPTTL, FlagAbsolute)},
+	{"time", 1, true, 0, 0, 0, namesOnly(OpTime)},
 }
 
 // Specs lists the commands that Parse knows.
-func Specs() []Spec { return slices.Clone(specs) }
+func Specs() []Spec { return slices.Clone(Table) }
 
 // Parse checks a command, given as its name and arguments, and copies them.
 //
@@ -96,9 +96,9 @@ func Parse(args [][]byte) (Command, error) {
 	if len(args) == 0 {
 		return Command{}, errors.New("ERR empty command")
 	}
-	for i := range specs {
-		spec := &specs[i]
-		if !is(args[0], spec.Name) {
+	for i := range Table {
+		spec := &Table[i]
+		if !IsWord(args[0], spec.Name) {
 			continue
 		}
 		if !FitsArity(len(args), spec.Arity) {
@@ -114,10 +114,10 @@ func FitsArity(count, arity int) bool { return count == arity || arity < 0 && co
 
 // WrongArity is Redis's error for a command with too few or too many arguments.
 func WrongArity(name string) error {
-	return fmt.Errorf(wrongArity+" for '%s' command", name)
+	return fmt.Errorf(WrongArityPrefix+" for '%s' command", name)
 }
 
-const wrongArity = "ERR wrong number of arguments"
+const WrongArityPrefix = "ERR wrong number of arguments"
 
 func unknownCommand(args [][]byte) error {
 	const quoteBytes = 128
@@ -139,40 +139,40 @@ func excerpt(arg []byte, limit int) []byte {
 }
 
 var (
-	errLongName  = fmt.Errorf("ERR keys, accounts and ids may be up to %d bytes", MaxNameBytes)
-	errLongValue = fmt.Errorf("ERR values may be up to %d bytes", MaxValueBytes)
+	ErrLongName  = fmt.Errorf("ERR keys, accounts and ids may be up to %d bytes", MaxNameBytes)
+	ErrLongValue = fmt.Errorf("ERR values may be up to %d bytes", MaxValueBytes)
 	// ErrTooHeavy refuses a command or a transaction above MaxWeight.
 	ErrTooHeavy = fmt.Errorf("ERR a command or MULTI may have up to %d keys or legs: split it", MaxWeight)
 	// ErrTooLarge refuses a transaction above MaxBytes.
 	ErrTooLarge = fmt.Errorf("ERR a command or MULTI may have up to %d bytes in all: split it", MaxBytes)
 )
 
-// checked packs a client's command, if it is within the limits.
-func (d draft) checked() (Command, error) {
+// Checked packs a client's command, if it is within the limits.
+func (d Draft) Checked() (Command, error) {
 	body, err := d.checkedBody()
-	return Command{body: body}, err
+	return Command{Body: body}, err
 }
 
 // checkedBody is checked for a caller that would rather not copy the draft and the command.
-func (d *draft) checkedBody() ([]byte, error) {
-	weight, carried := len(d.names), 0
+func (d *Draft) checkedBody() ([]byte, error) {
+	weight, carried := len(d.Names), 0
 	switch {
-	case d.code.hasLegs():
-		weight = len(d.numbers)
-	case d.code == opEval:
-		weight /= len(scriptNamespaces)
+	case d.Code.HasLegs():
+		weight = len(d.Numbers)
+	case d.Code == OpEval:
+		weight /= len(ScriptNamespaces)
 	}
 	if weight > MaxWeight {
 		return nil, ErrTooHeavy
 	}
-	for _, name := range d.names {
+	for _, name := range d.Names {
 		if len(name) > MaxNameBytes {
-			return nil, errLongName
+			return nil, ErrLongName
 		}
 	}
-	for _, value := range d.values {
+	for _, value := range d.Values {
 		if carried += len(value); len(value) > MaxValueBytes {
-			return nil, errLongValue
+			return nil, ErrLongValue
 		}
 	}
 	if carried > MaxLogBytes {
@@ -184,14 +184,14 @@ func (d *draft) checkedBody() ([]byte, error) {
 // failing is the result of parsing a command that will fail when it runs.
 func failing(reply Reply) (Command, error) { return Constant(reply), nil }
 
-func namesOnly(code opcode) parser { return flagged(code, 0) }
+func namesOnly(code Opcode) parser { return flagged(code, 0) }
 
-func flagged(code opcode, f flags) parser {
-	return func(args [][]byte) (Command, error) { return draft{code: code, flags: f, names: args}.checked() }
+func flagged(code Opcode, f Flags) parser {
+	return func(args [][]byte) (Command, error) { return Draft{Code: code, Flags: f, Names: args}.Checked() }
 }
 
-// is reports whether arg is the lower-case word, in any ASCII case.
-func is(arg []byte, word string) bool {
+// IsWord reports whether arg is the lower-case word, in any ASCII case.
+func IsWord(arg []byte, word string) bool {
 	if len(arg) != len(word) {
 		return false
 	}
@@ -203,8 +203,8 @@ func is(arg []byte, word string) bool {
 	return true
 }
 
-// parseInteger accepts what Redis does: only the shortest decimal form of an int64.
-func parseInteger(text []byte) (int64, bool) {
+// ParseInteger accepts what Redis does: only the shortest decimal form of an int64.
+func ParseInteger(text []byte) (int64, bool) {
 	digits, negative := bytes.CutPrefix(text, []byte("-"))
 	const maxDigits = 19 // no more can be an int64, and so many fit a uint64
 	if len(digits) == 0 || len(digits) > maxDigits || digits[0] == '0' && len(text) > 1 {

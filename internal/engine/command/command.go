@@ -1,0 +1,377 @@
+// Package command is what a client's command and its reply are, apart from any data. It does no I/O.
+//
+// The files, in the order in which a command meets them:
+//
+//	parse.go     the table of commands; parse_keys.go and parse_money.go read their arguments
+//	command.go   the opcodes; packing.go has the bytes that travel, and limits.go their bounds
+//	login.go     which roles and formats allow a command
+//	cost.go      what it is charged
+//	validate.go  the leader's check of a command that came over the network
+//	reply.go     its answer; receipt.go has that of a POST
+//
+// Package engine runs commands, and only it should look inside one. All other packages use the names that it passes on.
+package command
+
+import (
+	"hash/maphash"
+	"slices"
+
+	"holdout/internal/codec"
+)
+
+// Command is a checked command, in the very bytes that travel to the leader:
+// an opcode, flags, and lists of keys, numbers and values. The keys already
+// carry their namespace, so the leader runs it without allocating or copying.
+// The zero Command is not valid.
+type Command struct {
+	Body  []byte
+	Chain uint64 // see Chained
+	limit uint32 // see Limited; zero for none
+	Index uint32 // in its batch, once that has been prepared; it does not travel
+	Login Login  // see By
+}
+
+// Opcode says what a command does. The numbers travel: add only at the end.
+type Opcode uint8
+
+const (
+	OpConstant Opcode = iota + 1 // values: the reply
+	OpGet
+	OpMGet
+	OpExists
+	OpStrlen
+	OpType
+	OpTTL
+	OpPTTL
+	OpSet // numbers: milliseconds; values: the value
+	OpSetNX
+	OpMSet // values: one for each key
+	OpMSetNX
+	OpGetDel
+	OpDel
+	OpIncrBy // numbers: the increment
+	OpExpire // numbers: milliseconds
+	OpPersist
+	OpOpen // numbers: the balance and, since format.Third, maybe the floor; values: with the floor, the asset
+	OpBalance
+	OpTransfer // keys: the id, then from and to for each leg; numbers: the amounts
+	OpHold     // keys: id, from, to; numbers: the amount, milliseconds or 0; values: the memo, if any
+	OpCapture  // numbers: the amount, or 0 for all
+	OpRelease
+	OpLookup
+	OpWatch
+	OpExec // keys: those watched; numbers: since when and, with FlagAccounts, Watch.Account; values: the commands
+	OpSweep
+	OpSetEx       // as OpSet, but for the name in its errors
+	OpGetEx       // numbers: milliseconds, or 0 to persist; values: none, or the error to give if the key exists
+	OpAppend      // values: what to append
+	OpSetRange    // numbers: the offset; values: what to write there
+	OpGetRange    // numbers: the first and the last offset
+	OpIncrByFloat // values: the increment
+	OpRename      // keys: from, to
+	OpCopy        // likewise
+	OpTime
+	OpEval // keys: each declared name in each of ScriptNamespaces; values: the source, then the arguments
+
+	// Since format.Third.
+	OpPost       // as OpTransfer, but an amount may be AmountAll; values: the memo, if any
+	OpPostHold   // likewise, with the hold's id after its own
+	OpPostRefund // likewise, with the original's
+	OpAdjust     // keys: id, hold; numbers: the amount, milliseconds or 0
+	OpAlter      // keys: id, account; numbers: the floor, the posting.State
+	opAccount
+)
+
+// OfMoney reports whether a command works on accounts and ids.
+func (code Opcode) OfMoney() bool {
+	return code >= OpOpen && code <= OpLookup || code >= OpPost && code <= opAccount
+}
+
+// HasLegs reports whether a command has an amount for each leg, and no other numbers.
+func (code Opcode) HasLegs() bool {
+	return code == OpTransfer || code >= OpPost && code <= OpPostRefund
+}
+
+// Ids is how many of a command's first keys are ids.
+func (code Opcode) Ids() int {
+	switch code {
+	case OpPostHold, OpPostRefund, OpAdjust:
+		return 2
+	case OpTransfer, OpHold, OpCapture, OpRelease, OpLookup, OpPost, OpAlter:
+		return 1
+	}
+	return 0
+}
+
+// Flags are a command's options. Their meaning depends on the opcode.
+type Flags uint8
+
+// Of the commands on keys.
+const (
+	FlagNX Flags = 1 << iota
+	FlagXX
+	FlagGet
+	FlagKeepTTL
+	FlagAbsolute // the milliseconds count from 1970, not from now
+	FlagGT
+	FlagLT
+	flagSeconds // the client counts in seconds
+)
+
+const (
+	FlagUnlimited Flags = 1 // of OPEN or ALTER
+	FlagStrict    Flags = 2 // of OPEN
+	FlagFloor     Flags = 2 // of ALTER: it sets the floor
+	FlagState     Flags = 4 // of ALTER: it sets the state
+	FlagForce     Flags = 1 // of POST
+	FlagKeep      Flags = 2 // of POST with HOLD
+	FlagReadOnly  Flags = 1 // of a transaction or a script
+	FlagAccounts  Flags = 2 // of a WATCH or a transaction, since format.Third: see WatchingAccounts
+)
+
+// Has reports whether any of some is set.
+func (f Flags) Has(some Flags) bool { return f&some != 0 }
+
+func (c Command) Code() Opcode { return Opcode(c.Body[0]) }
+
+// ReadOnly reports whether the command never changes anything, so that Evaluate may answer it.
+func (c Command) ReadOnly() bool {
+	return c.Code().readOnly() || c.Code() == OpExec && Flags(c.Body[1]).Has(FlagReadOnly)
+}
+
+func (code Opcode) readOnly() bool {
+	switch code {
+	case OpConstant, OpGet, OpMGet, OpExists, OpStrlen, OpType, OpTTL, OpPTTL, OpBalance, OpLookup, OpWatch, opAccount:
+		return true
+	}
+	return false
+}
+
+// Writes reports whether the command may change anything. One that is not ReadOnly may
+// still write nothing: it runs at the leader for the exact time, to stay near a long value, or because it is a script.
+func (c Command) Writes() (writes bool) {
+	c.EachPart(func(o Operation) {
+		switch o.Code {
+		case OpExec, OpGetRange, OpTime:
+		case OpEval:
+			writes = writes || !o.Flags.Has(FlagReadOnly)
+		default:
+			writes = writes || !o.Code.readOnly()
+		}
+	})
+	return writes
+}
+
+// Keys lists the client keys that the command names.
+func (c Command) Keys() (names [][]byte) {
+	c.EachPart(func(o Operation) {
+		for o.Keys.Left > 0 {
+			if key := o.Keys.Bytes(); key[0] == NamespaceKey {
+				names = append(names, key[1:])
+			}
+		}
+	})
+	return names
+}
+
+// Idempotent gives the bytes of a command that is decided once and gives no receipt, or else nil.
+// If such a command is answered with an integer, so is each later one with the same bytes.
+func (c Command) Idempotent() []byte {
+	switch c.Code() {
+	case OpTransfer, OpHold, OpCapture, OpRelease:
+		return c.Body
+	}
+	return nil
+}
+
+// Hash is equal for commands that ask the same.
+func (c Command) Hash() uint64 { return maphash.Bytes(commandSeed, c.Body) }
+
+var commandSeed = maphash.MakeSeed()
+
+// Size is the length of the command's encoding, give or take a length prefix.
+func (c Command) Size() int { return len(c.Body) + len(c.Login) }
+
+// Weight is the number of keys or legs, as counted against MaxWeight.
+func (c Command) Weight() int {
+	o := c.Unpack()
+	switch o.Code {
+	case OpTransfer, OpPost, OpPostHold, OpPostRefund:
+		return o.Numbers.Left
+	case OpHold, OpAdjust, OpAlter:
+		return 1
+	case OpEval:
+		return o.Keys.Left / len(ScriptNamespaces)
+	case OpExec:
+		weight := 0
+		for o.Values.Left > 0 {
+			weight += Command{Body: o.Values.Bytes()}.Weight()
+		}
+		return weight
+	}
+	return o.Keys.Left
+}
+
+// Constant makes a command that does nothing and answers with reply. It holds
+// the place, in a transaction, of a command such as PING.
+func Constant(reply Reply) Command {
+	return Draft{Code: OpConstant, Values: [][]byte{AppendReply(nil, &reply)}}.Pack()
+}
+
+// Refused is a Constant that takes the place of c in its chain.
+func (c Command) Refused(reply Reply) Command { return Constant(reply).Chained(c.Chain) }
+
+// IsConstant reports whether the command needs no state.
+func (c *Command) IsConstant() bool { return Opcode(c.Body[0]) == OpConstant }
+
+// Constant gives the reply of a command that needs no state, such as one with a syntax error.
+func (c Command) Constant() (Reply, bool) {
+	if c.Code() != OpConstant {
+		return Reply{}, false
+	}
+	o := c.Unpack()
+	return DecodeConstant(o.Values.Bytes())
+}
+
+// Memory is what the command takes until it has been answered: its size and, if it is a Constant, its decoded reply.
+func (c Command) Memory() int {
+	if c.Code() == OpConstant {
+		return c.Size() + c.Unpack().decodedBytes()
+	}
+	return c.Size()
+}
+
+// decodedBytes is the memory that the items of a constant's reply take. Encoded, each may be a single byte.
+func (o Operation) decodedBytes() int {
+	items := 0
+	for r := codec.NewReader(o.Values.Bytes()); r.Len() > 0 && r.Err() == nil; {
+		switch Kind(r.Byte()) {
+		case KindInteger:
+			r.Int()
+		case KindStatus, KindError, KindBulk:
+			r.Bytes()
+		case KindReceipt:
+			readReceipt(r)
+			items += receiptItems
+		case KindArray, KindMap:
+			items += r.Count() // which follow in line
+		}
+	}
+	return itemBytes * items
+}
+
+// FitsConstant reports whether a reply is shallow enough to travel as a Constant.
+func FitsConstant(reply *Reply) bool { return reply.depth() < MaxReplyDepth-1 }
+
+func (r *Reply) depth() (levels int) {
+	if r.Kind != KindArray && r.Kind != KindMap {
+		return 0
+	}
+	for i := range r.Items {
+		levels = max(levels, r.Items[i].depth())
+	}
+	return 1 + levels
+}
+
+func DecodeConstant(data []byte) (Reply, bool) {
+	r, budget := codec.NewReader(data), min(len(data), maxConstantItems)
+	// Two levels are kept for the list of a batch and the list of a transaction.
+	reply := ReadReply(r, MaxReplyDepth-1, &budget)
+	return reply, r.Finish() == nil
+}
+
+// Append appends the encoding of c.
+func (c Command) Append(b []byte) []byte {
+	b = codec.AppendSoleField(codec.AppendBytes(b, c.Body), loginTag, c.Login)
+	return codec.AppendUint(codec.AppendUint(b, c.Chain), c.limit)
+}
+
+// ReadCommand decodes what Append wrote, and fails r unless it is safe to run.
+// The result aliases the input.
+func ReadCommand(r *codec.Reader) Command {
+	c := Command{Body: r.Bytes(), Login: readLogin(r), Chain: r.Uint(), limit: uint32(min(r.Uint(), MaxValueBytes))}
+	if !c.Valid() {
+		r.Fail()
+		return Command{}
+	}
+	return c
+}
+
+// ReadCommands decodes a count and so many commands, and fails r unless they are within the limits of a batch.
+func ReadCommands(r *codec.Reader) []Command {
+	count := r.Count()
+	if count > MaxBatchCommands {
+		r.Fail()
+	}
+	if count == 0 || r.Err() != nil {
+		return nil
+	}
+	commands, keys, cost := make([]Command, count), 0, 0
+	for i := range commands {
+		if commands[i] = ReadCommand(r); r.Err() != nil {
+			return nil
+		}
+		commands[i].EachPart(func(o Operation) { keys, cost = keys+o.Keys.Left, cost+CommandCost+o.surcharge() })
+		if keys > maxBatchKeys || cost > maxBatchCost {
+			r.Fail()
+			return nil
+		}
+	}
+	return commands
+}
+
+// AmountAll stands for ALL among the amounts of a POST.
+const AmountAll = 0
+
+// WatchingAccounts turns a WATCH into one that also watches the accounts of its names. It needs format.Third.
+func (c Command) WatchingAccounts() Command {
+	c.Body = slices.Clone(c.Body)
+	c.Body[1] |= byte(FlagAccounts)
+	return c
+}
+
+func (o *Operation) WatchesAccounts() bool {
+	return (o.Code == OpWatch || o.Code == OpExec) && o.Flags.Has(FlagAccounts)
+}
+
+func (c *Command) MayFollow() bool {
+	if code := Opcode(c.Body[0]); code != OpExec {
+		return code.MayFollow()
+	}
+	follows := false
+	c.EachPart(func(o Operation) { follows = follows || o.Code.MayFollow() })
+	return follows
+}
+
+func (code Opcode) MayFollow() bool {
+	switch code {
+	case OpCapture, OpRelease, OpLookup, OpPostHold, OpPostRefund, OpAdjust, OpSweep, OpEval:
+		return true
+	}
+	return false
+}
+
+// Follows reports whether a command may need keys that only the record under its key number i names.
+func (code Opcode) Follows(i int) bool {
+	switch code {
+	case OpPostHold, OpPostRefund, OpAdjust:
+		return i == 1
+	}
+	return code.MayFollow()
+}
+
+// MayBeLocal reports whether a connection in READONLY may have the command answered from a position that is slightly old.
+// That leaves out LOOKUP, where an old "no such id" invites a second payment, and WATCH, transactions and scripts.
+func (c Command) MayBeLocal() bool {
+	switch c.Code() {
+	case OpGet, OpMGet, OpExists, OpStrlen, OpType, OpTTL, OpPTTL, OpBalance, opAccount:
+		return true
+	}
+	return false
+}
+
+// MayPay reports whether a write may move money between accounts. Opening an account does not count.
+func (c Command) MayPay() (pays bool) {
+	c.EachPart(func(o Operation) { pays = pays || o.Code == OpEval || o.Code.OfMoney() && o.Code != OpOpen })
+	return pays
+}

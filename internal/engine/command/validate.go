@@ -1,0 +1,163 @@
+package command
+
+import (
+	"holdout/internal/codec"
+	"holdout/internal/posting"
+)
+
+// Valid reports whether a command that came over the network can run without
+// breaking an invariant. Parse makes only such commands; the leader checks
+// again, because one bad frame must not stop it or create money.
+func (c Command) Valid() bool {
+	if !c.wellFramed() {
+		return false
+	}
+	o := c.Unpack()
+	return o.wellShaped() && o.validArguments()
+}
+
+// wellFramed checks that the lists can be walked, and that keys are in their namespaces.
+func (c Command) wellFramed() bool {
+	r := codec.NewReader(c.Body)
+	code := Opcode(r.Byte())
+	r.Byte()
+	for i := range r.Count() {
+		if key := r.Bytes(); len(key) == 0 || len(key) > 1+MaxNameBytes || key[0] != code.namespace(i) {
+			return false
+		}
+	}
+	for range r.Count() {
+		r.Int()
+	}
+	for range r.Count() {
+		r.Bytes()
+	}
+	return r.Finish() == nil
+}
+
+// wellShaped checks the lengths of the lists. A sweep never travels, so it fails.
+func (o Operation) wellShaped() bool {
+	keys, numbers := o.Keys.Left, o.Numbers.Left
+	shape := [3]int{keys, numbers, o.Values.Left}
+	switch o.Code {
+	case OpConstant:
+		return shape == [3]int{0, 0, 1}
+	case OpGet, OpStrlen, OpType, OpTTL, OpPTTL, OpGetDel, OpPersist, OpRelease, OpLookup, opAccount:
+		return shape == [3]int{1, 0, 0}
+	case OpMGet, OpExists, OpDel, OpBalance, OpWatch:
+		return keys > 0 && shape == [3]int{keys, 0, 0}
+	case OpIncrBy, OpExpire, OpCapture:
+		return shape == [3]int{1, 1, 0}
+	case OpOpen:
+		return shape == [3]int{1, 1, 0} && !o.Flags.Has(FlagStrict) || shape == [3]int{1, 2, 1}
+	case OpAdjust, OpAlter:
+		return shape == [3]int{2, 2, 0}
+	case OpPost, OpPostHold, OpPostRefund:
+		return numbers > 0 && keys == o.Code.Ids()+2*numbers && o.Values.Left <= 1
+	case OpSet, OpSetEx, OpSetRange:
+		return shape == [3]int{1, 1, 1}
+	case OpGetEx:
+		return keys == 1 && numbers == 1
+	case OpGetRange:
+		return shape == [3]int{1, 2, 0}
+	case OpAppend, OpIncrByFloat:
+		return shape == [3]int{1, 0, 1}
+	case OpRename, OpCopy:
+		return shape == [3]int{2, 0, 0}
+	case OpEval:
+		return keys%len(ScriptNamespaces) == 0 && numbers == 0 && o.Values.Left > 0
+	case OpTime:
+		return shape == [3]int{}
+	case OpSetNX, OpMSet, OpMSetNX:
+		return keys > 0 && shape == [3]int{keys, 0, keys}
+	case OpTransfer:
+		return numbers > 0 && shape == [3]int{1 + 2*numbers, numbers, 0} && o.Flags == 0
+	case OpHold:
+		return keys == 3 && numbers == 2 && o.Values.Left <= 1
+	case OpExec:
+		if o.WatchesAccounts() {
+			return 2*keys == numbers
+		}
+		return keys == numbers
+	}
+	return false
+}
+
+func (o Operation) validArguments() bool {
+	for values := o.Values; values.Left > 0 && o.Code != OpConstant && o.Code != OpExec && o.Code != OpEval; {
+		if len(values.Bytes()) > MaxValueBytes {
+			return false
+		}
+	}
+	switch o.Code {
+	case OpConstant:
+		_, ok := DecodeConstant(o.Values.Bytes())
+		return ok
+	case OpSet, OpSetEx, OpGetEx, OpCapture:
+		return o.Numbers.Number() >= 0
+	case OpOpen:
+		return o.validOpening()
+	case OpAdjust:
+		amount, ms := o.Numbers.Number(), o.Numbers.Number()
+		return amount >= 0 && ms >= 0
+	case OpAlter:
+		floor, state := o.Numbers.Number(), o.Numbers.Number()
+		return (floor == 0 || !o.Flags.Has(FlagUnlimited)) && uint64(state) <= uint64(posting.StateClosed)
+	case OpSetRange:
+		return uint64(o.Numbers.Number()) <= MaxValueBytes
+	case OpTransfer, OpHold, OpPost, OpPostHold, OpPostRefund:
+		return o.validLegs()
+	case OpExec:
+		return o.validTransaction()
+	case OpEval:
+		return o.validScript()
+	}
+	return true
+}
+
+func (o Operation) validOpening() bool {
+	start, terms := OpeningOf(o)
+	if o.Values.Left == 0 {
+		return start.Balance >= 0
+	}
+	return len(o.Values.Bytes()) <= posting.MaxAssetBytes && start.allowed(terms.Unlimited)
+}
+
+func (o Operation) validLegs() bool {
+	for range o.Code.Ids() {
+		o.Keys.Bytes()
+	}
+	for o.Keys.Left > 0 {
+		from, to, amount := o.Keys.Bytes(), o.Keys.Bytes(), o.Numbers.Number()
+		if string(from) == string(to) || amount < 0 || amount == AmountAll && o.Code != OpPost {
+			return false
+		}
+	}
+	return len(o.Memo()) <= posting.MaxMemoBytes && (o.Code != OpHold || o.Numbers.Number() >= 0)
+}
+
+func (o Operation) validTransaction() bool {
+	for o.Values.Left > 0 {
+		c := Command{Body: o.Values.Bytes()}
+		if len(c.Body) == 0 || c.Code() == OpExec || !c.Valid() {
+			return false
+		}
+		if o.Flags.Has(FlagReadOnly) && !c.ReadOnly() {
+			return false
+		}
+	}
+	return true
+}
+
+// validScript checks that each declared name is there in all its namespaces, so that all will be fetched.
+func (o Operation) validScript() bool {
+	for o.Keys.Left > 0 {
+		name := o.Keys.Bytes()[1:]
+		for range len(ScriptNamespaces) - 1 {
+			if string(o.Keys.Bytes()[1:]) != string(name) {
+				return false
+			}
+		}
+	}
+	return len(o.Values.Bytes()) <= MaxScriptBytes
+}

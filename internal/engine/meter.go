@@ -1,0 +1,98 @@
+package engine
+
+import (
+	"holdout/internal/engine/command"
+	"holdout/internal/format"
+)
+
+// meter counts the values that the running command reads.
+type meter struct {
+	Need
+	limit, most int  // on one value, and on all
+	short       bool // it has been denied a value, or a script has been stopped
+	scripts     bool // it has come to a script, and Total includes what those spend
+	work        int  // of its scripts
+	granted     int  // to its scripts, in work and bytes
+	copied      int  // into records, of which each is kept until the command ends
+	names       int  // the price of the long names in the holds that it has used
+}
+
+// A command that uses a hold copies the names of its accounts into a posting and into a record. Its fixed cost
+// covers usualNameBytes of those. Longer ones count, at a quarter of their length, as one value that the command reads.
+const (
+	usualNameBytes = 512
+	// LongNamesCost is the most that one hold adds to that value.
+	LongNamesCost = 2 * (1 + MaxNameBytes) / 4
+)
+
+// useHold counts the names of an open hold, and reports whether the command has paid for them. If not, it will be deferred.
+// Before format.Third a gateway may be too old to pay.
+func (m *machine) useHold(hold *decision) bool {
+	names := len(hold.from) + len(hold.to)
+	if hold.state != stateHeld || names <= usualNameBytes || m.format < format.Third {
+		return true
+	}
+	m.meter.names = min(m.meter.names+names/4, MaxValueBytes)
+	return m.meter.names <= m.paidForNames
+}
+
+// runaway reports a command that has copied more than any can have paid for, and so must stop. It is
+// asked between the parts of a transaction or a script, in case one of them copies without asking first.
+func (m *meter) runaway() bool {
+	if m.copied > MaxBytes {
+		m.short, m.Total = true, max(m.Total, m.copied)
+	}
+	return m.copied > MaxBytes
+}
+
+// valueOf gives an item's value if the command may have it. If not, the command goes on
+// without, so that its whole need is known, and whatever it did is undone afterwards.
+func (m *meter) valueOf(it item) (value []byte, ok bool) {
+	if m.short = m.short || it.abridged(); !m.admits(it.length) {
+		return nil, false
+	}
+	return it.value, true
+}
+
+// admits counts a value of some length, and reports whether the command has paid for it.
+func (m *meter) admits(length int) bool {
+	m.Longest, m.Total = max(m.Longest, length), m.Total+length
+	m.short = m.short || length > m.limit || m.Total > m.most
+	return !m.short
+}
+
+// metered runs a command whole or not at all. What it reads, writes and returns may
+// come to most bytes. Past that, a read is deferred if it could be evaluated elsewhere.
+// The command and its reply are passed by reference, here and in the callers, since copying them was a large part of a transfer's time.
+func (m *machine) metered(c *Command, most int, before *savepoint, reply *Reply) {
+	m.meter = meter{}
+	m.awaitsSweep, m.login, m.paidForNames = false, c.Login, c.PaidForNames()
+	m.meter.limit, m.meter.most = c.ValueLimit(), most
+	m.execute(c.Body, reply)
+	total := max(m.meter.Total, reply.EncodedSize()+m.changes.charged(&before.changes))
+	if m.awaitsSweep || m.meter.short || total > most || m.meter.names > m.paidForNames {
+		m.rollBack(before)
+		*reply = m.undone(*c, Need{Longest: m.meter.Longest, Total: total})
+	}
+}
+
+// undone is the reply to a command that could not run whole.
+func (m *machine) undone(c Command, need Need) Reply {
+	switch {
+	case m.awaitsSweep:
+		return m.deferForSweep(c)
+	case m.meter.names > m.paidForNames: // its next limit will be twice the longest, for each value
+		longest := max(need.Longest, (m.meter.names+1)/2)
+		if m.meter.scripts { // they may have ended at the first hold that was not paid for
+			longest = max(longest, m.meter.names)
+		}
+		return Need{Longest: longest, Total: min(2*longest*max(c.Cost().Values, 1), MaxLogBytes)}.Deferral()
+	case m.meter.scripts && m.meter.short:
+		return m.meter.deferScripts(c)
+	case !c.ReadOnly() && need.Total > m.meter.most:
+		return command.ReplyTooCostly
+	case need.Total > MaxBytes:
+		return ReplyTooLarge
+	}
+	return need.Deferral()
+}
