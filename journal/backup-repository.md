@@ -67,3 +67,40 @@ We chose minio-go over Amazon's SDK because it is one module with few dependenci
 
 A lock needs a timeout, and a paused holder outlives any timeout. Instead a backup writes a marker before it looks for something to build on, and checks that the marker is still there after it has written its manifest.
 A prune deletes manifests first, lists the data, and only then looks for markers; if there is one, it deletes no data. [prune.go](../internal/storage/backuprepo/prune.go) has the argument.
+
+**Our first argument was wrong.** A backup that found its marker gone deleted its manifest again. A test that runs two backups and two prunes in random orders found the flaw at its 104th order.
+A prune took the backup for dead, then saw its manifest, kept that as the newest, and deleted all older ones. The backup then deleted its own, and no snapshot was left.
+A commit now writes a provisional copy first, which protects the data but which no prune relies on. That passed 6,000 orders (`-schedules 6000`).
+
+## Other mistakes
+
+- The site that archived put off its full listing of the repository, so as not to delay segments. But the status believes the site that claims the most, so a lost segment stayed hidden for an hour. Every site now makes that listing in the background.
+- We took the cluster's id as proof that two snapshots are of one history. A cluster that is formatted or restored again from the same file keeps its id, and its next snapshot could have kept the earlier life's postings. The command now asks the leader for the mark of the earlier snapshot's term.
+- The runbook found the last good cursor with jq's `halt`. The jq that we tested with goes on to the next line of input after that, so the step printed the newest cursor, and the restore kept the bad batch. A test now runs the runbook's own commands.
+
+## Speed
+
+[The manual](../docs/backups.md#speed) has the present figures. These are single runs of `bench/backups/speed payments 2500000`, which is 451 MB, on four cores of a busy machine. Runs of one build differ by a third.
+
+| | snapshot, MB/s | its restore, MB/s | restore from the log, thousand payments a second |
+|---|---|---|---|
+| at first | 210 and 241 | 116 and 131 | 207 and 212 |
+| a restore fills one batch while it writes the last, and uses their memory again | 165 | 194 | 263 |
+| and merges the log's changes in a table without pointers, by hashes that the decoders work out | 156 | 180 | 417 |
+
+Neither change touches a snapshot, so that column shows the noise. We then stopped hashing every id to find repeats, which only a plain folder's exact count needs; that took a snapshot from 15 to 21 core-seconds a GB to 15 to 18, at twice the size.
+zstd's fastest level stores text without repeats as it is. Its option to encode literals anyway took 400,000 keys of random text from 395 MiB to 307, and from 332 MB/s to 260.
+
+**The limit.** A payment is about four small records, so the cost is by the record and not by the byte. In the restore's profile the one goroutine that appends to the archives takes 1.6 s for those 451 MB, which allows 280 MB/s.
+We reach two thirds of that, and so miss the goal of 200 MB/s by a little. Going further needs one goroutine for each archive, or the index of statements in its own compact runs. In a replay the merger is the limit, at 1.6 µs a payment.
+
+**A second snapshot.** After 1% of the keys had changed, it sent 1.1%. After 1% more payments it sent 1.7%, because those payments changed a tenth of the accounts.
+
+## What is not done
+
+- No repository has held more than a GB, and no test has run against Amazon's S3 itself or with an IAM role.
+- A piece that is lost with a store's restart is a whole partition, which is 20 GB at the target size.
+- An incremental snapshot skips old ids and postings unread, but still reads all accounts, keys and the index of statements.
+- Every store of a restore downloads and decodes the whole log since the snapshot, and a restore that is interrupted begins again.
+- Snapshots and pruning need the operator's scheduler. After a gap, nothing takes the next snapshot by itself.
+- If the newest segments are deleted after the cluster is gone, nothing shows that they existed. The restore prints the moment that it reaches.

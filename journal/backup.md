@@ -1,5 +1,7 @@
 # Backups
 
+This entry is about plain backup folders. [A later one](backup-repository.md) adds continuous backups in object storage.
+
 ## One position on many stores
 
 A transfer touches three partitions, so files from different moments would make or destroy money. We weighed three ways, and built one.
