@@ -92,6 +92,8 @@ Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage
 | [slow-stores](slow-stores.md) | one slow store is nobody's problem: hedged fetches, and what many stores cost |
 | [gateway-cores](gateway-cores.md) | a gateway on all its cores: why the mutex was not slow but its queue was, and what shards cost the leader |
 | [rounds](rounds.md) | an event loop against a goroutine for each connection: little CPU saved, but the collector no longer stalls the clients |
+| [gateway-cpu](gateway-cpu.md) | merging pipelined reads, what else was tried at the gateway, and a cheaper load generator |
+| [every-command](every-command.md) | large commands that waited for an unused budget, the gaps to Valkey, and faster readers of the feed |
 | [cpu](cpu.md) | compactions that nobody asked for, a second core for the executor, and each trick measured alone |
 | [wake-ups](wake-ups.md) | what messages and timers cost in threads woken, gaps that follow the round trip, and why one thread a process lost |
 | [short-timers](short-timers.md) | a promise of 200 ms that grows with the delays, and what it costs in false alarms |
