@@ -21,8 +21,8 @@
 //	price.go, heavy.go         what a request is charged, and the rules for large ones
 //	hosts.go, census.go        what each client host has and sends; costly.go names the one that asks most
 //	join.go, sharing.go        requests that share an answer
-//	deadline.go, timers.go     giving up on a request in time
-//	departed.go, pause.go      requests whose client has gone, or whose age is unknown
-//	flow.go, exhaustion.go     the limits on memory; heap.go fits them to the machine
-//	status.go, health.go       what the gateway reports, with latency.go, links.go and unserved.go
+//	deadline.go, timers.go     giving up on a request in time, or when its client has gone
+//	pause.go                   requests whose age is unknown
+//	flow.go                    the limits on memory; heap.go fits them to the machine
+//	status.go                  what the gateway reports, with latency.go, links.go and unserved.go
 package gateway
