@@ -264,6 +264,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 
 | availability | |
 |---|---|
+| [bug-busy-cores-look-like-bad-links](bug-busy-cores-look-like-bad-links.md) | why status blamed the links on saturated cores, and why it was right |
 | [bug-can-lose-too-high](bug-can-lose-too-high.md) | "can lose" counted on a link that lost packets, or carried only some requests |
 | [bug-long-lag-bound-loses-a-write](bug-long-lag-bound-loses-a-write.md) | settings that the cluster file accepted, and that broke promises 1 and 5 |
 | [bug-two-waits-for-the-lag-bound](bug-two-waits-for-the-lag-bound.md) | three ways to pause writes for over 10 s after one loss |

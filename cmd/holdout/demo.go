@@ -9,6 +9,7 @@ import (
 
 	"holdout/internal/lab/demo"
 	"holdout/internal/operator/backup"
+	"holdout/internal/sched"
 )
 
 func demoCommand() *cobra.Command {
@@ -46,6 +47,8 @@ data that it finds in its folder, and runs until it is interrupted.`,
 			}
 			// The link simulator runs here. More threads would only wake each other.
 			runtime.GOMAXPROCS(max(1, runtime.GOMAXPROCS(0)/8))
+			// A real network does not wait for the servers' cores. One that did would be a bad network: see journal/bug-busy-cores-look-like-bad-links.md.
+			sched.RaisePriority()
 			return demo.Run(cmd.Context(), options, cmd.OutOrStdout())
 		},
 	}

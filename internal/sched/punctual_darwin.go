@@ -16,3 +16,9 @@ func TakeShortTurns() {}
 
 // UseKernelTimer leaves the timers to Go, for the same reason as Alarm does.
 func UseKernelTimer() {}
+
+// RaisePriority does nothing on macOS, where a child would inherit the priority of the whole process.
+func RaisePriority() {}
+
+// RestorePriority has nothing to undo.
+func RestorePriority() {}

@@ -23,17 +23,20 @@ const (
 //
 // This needs no privilege. It is only a request, which kernels before 6.12 ignore.
 func TakeShortTurns() {
-	if runtime.NumCPU() < minCores {
-		return
+	if runtime.NumCPU() >= minCores {
+		forEachThread(shorten)
 	}
-	// A thread inherits the slice, so only one made during a pass can be missed by it.
+}
+
+// forEachThread changes something that a new thread inherits, so only one that is made during a pass can be missed by it.
+func forEachThread(change func(thread int)) {
 	for asked, again := map[string]bool{}, true; again; {
 		threads, _ := os.ReadDir("/proc/self/task")
 		again = false
 		for _, thread := range threads {
 			if id, err := strconv.Atoi(thread.Name()); err == nil && !asked[thread.Name()] {
 				asked[thread.Name()], again = true, true
-				shorten(id)
+				change(id)
 			}
 		}
 	}

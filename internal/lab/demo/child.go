@@ -12,6 +12,7 @@ import (
 
 	"holdout/internal/lab/disks"
 	"holdout/internal/lab/spawn"
+	"holdout/internal/sched"
 )
 
 // child is one start of one server process.
@@ -48,6 +49,7 @@ func startChild(cmd *exec.Cmd, logFile string, disk *disks.Disk) (*child, error)
 	started := make(chan error)
 	go func() {
 		runtime.LockOSThread() // for good: a thread that was put on a disk must not be used again
+		sched.RestorePriority()
 		if disk != nil {
 			detach, err := disk.Attach()
 			if err != nil {
