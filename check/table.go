@@ -82,6 +82,10 @@ var promises = [][3]string{
 	{"D56", "replaying the feed gives every balance"},
 	{"D57", "a statement is the account's part of the feed"},
 	{"D58", "a cursor that was given up gets FORKED"},
+	{"D59", "a local read sees one position, which is never taken back"},
+	{"D60", "a local read is at most a second old"},
+	{"D61", "a connection's local reads never go back", "not after LOOKUP, SCAN or the feed"},
+	{"D62", "nothing else is local", "not LOOKUP, SCAN or the feed"},
 }
 
 // table prints a row for each promise, and gives the exit status.
