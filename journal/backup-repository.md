@@ -96,6 +96,9 @@ We reach two thirds of that, and so miss the goal of 200 MB/s by a little. Going
 
 **A second snapshot.** After 1% of the keys had changed, it sent 1.1%. After 1% more payments it sent 1.7%, because those payments changed a tenth of the accounts.
 
+**The cost to payments** should be 3 ms at the p99. On one site with four cores, archiving the log made no difference in two runs of three, and added 62 ms in the other. Whole snapshots added 44 to 624 ms, which misses the goal by far.
+We have no profile of that. The cores were shared with the load, and the snapshot read the leader's only store. A pinned position also keeps the store's whole buffer alive, which is the first thing to look at.
+
 ## What is not done
 
 - No repository has held more than a GB, and no test has run against Amazon's S3 itself or with an IAM role.
