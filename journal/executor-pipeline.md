@@ -106,3 +106,36 @@ The executor is then the limit, so scripts at that rate leave no room for other 
 In `bench/onesite bench/postcost`, the three servers spent 9.8, 9.3 and 10.3 µs on a POST, and 9.7, 8.7 and 8.1 on a TRANSFER. That is 11% more on average, and 26% in the worst pair, against a goal of 20.
 Nearly all of the difference is at the gateway, which unpacks each receipt into ten strings.
 
+## What a cluster gains, and the goals that are missed
+
+    bench/measure --accounts 1000000 --pipeline --day 0 --reads 0 --warmup 3s --duration 4s --writes 1200000
+
+The two commits ran in turn on one 32-core EPYC, with the script's waits for the cluster shortened. The older one was offered 450,000 writes a second, and the one site 1.4 million. Every audit passed.
+The newer commit also has changes to the stores, the gateways and the timers, so the gain is not this entry's alone. The runs are short, and have a tenth of the goal's accounts.
+
+| run by run | thousand writes a second | cores of the logs | of the stores | of the gateways |
+|---|---|---|---|---|
+| five sites, cca40dbf | 237; 322; 296 | 7.2; 7.1; 6.3 | 11.8; 10.0; 9.1 | 1.3; 1.5; 1.4 |
+| five sites, 25316317 | 520; 510; 444 | 8.0; 8.1; 6.4 | 8.3; 8.1; 6.8 | 1.9; 2.0; 1.5 |
+| one site with four stores, 25316317 | 534; 622; 529 | 3.1; 3.3; 3.2 | 2.2; 2.4; 2.2 | 1.8; 2.0; 1.9 |
+
+**That is a third of the goal for five sites, and a fifth of that for one.** A write takes the servers 33 to 36 µs with five copies, and 12 to 14 with one, against a goal of 7 with three.
+
+**We do not know what limited these runs, because they were not profiled.** With five sites, both commits wrote 600 to 900 MB/s to the one disk, so that may be a limit. With one site the rate swung between 375,000 and 700,000 from second to second, which suggests a budget or a window that backs off.
+
+An earlier profile, at a2619509 with one site of eight stores and 10 million accounts, found the executor's goroutine busy for 4.4 of 5 s. We did not record that run's rate.
+
+| the executor's time | share |
+|---|---|
+| holds, captures, releases and keys, which are a third of the writes | 26% |
+| plain payments | 23% |
+| finding which records a batch lacks, mostly for captures; cut since | 12% |
+| prefetching | 10% |
+| writing fetches to sockets; since left to another goroutine under load | 7% |
+| making and proposing entries | 6% |
+
+So the first thing to do is to profile those runs. On the executor, these are left:
+
+- **Holds are still byte strings,** and a step of one costs about twice as much as a plain payment.
+- **Postings and replies are still encoded on the executor,** which with the entry is about a third of a plain payment's time. An id's record names its block, whose end depends on the encoded size. Workers could encode if blocks ended by an estimate instead. We did not build that.
+- **The one goroutine that applies entries to the resident tables** was half busy in that profile, so it will be the next limit.
