@@ -674,3 +674,9 @@ These have not yet been checked by a second reader.
 
 `TestASubscriberHearsWhenItsGatewayChanges` required that a gateway's death is never announced, which was the bug. It now requires the announcement, and that it comes no sooner than 4 s after the death.
 Its question for the new gateway goes over a second connection, so that the reply cannot race with that announcement. This change has not yet had a second reader.
+
+## The ioredis client of `TestSentinelClientsFindAnotherGateway`
+
+It failed once on four overloaded cores, after 40 payments and so before any gateway was killed. The client got UNKNOWN because it had itself closed its connection, which ioredis does when a change of gateway is announced.
+We infer that a starved gateway looked silent to its sibling for a moment; the run left no record of that. Both the announcement and the reply are documented, so the test was wrong to allow neither.
+The client now sends a payment again after that one reply. Any other error still ends it, and the sum of the payments must still be exact.
