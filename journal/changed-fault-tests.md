@@ -680,3 +680,13 @@ Its question for the new gateway goes over a second connection, so that the repl
 It failed once on four overloaded cores, after 40 payments and so before any gateway was killed. The client got UNKNOWN because it had itself closed its connection, which ioredis does when a change of gateway is announced.
 We infer that a starved gateway looked silent to its sibling for a moment; the run left no record of that. Both the announcement and the reply are documented, so the test was wrong to allow neither.
 The client now sends a payment again after that one reply. Any other error still ends it, and the sum of the payments must still be exact.
+
+## With the write-back table
+
+These have not yet been checked by a second reader.
+
+| test | what changed | why it is as strict |
+|---|---|---|
+| `TestACopyInManyRoundsLetsTheLogBeTrimmed` | It failed once on a busy machine, because the copy ended before the log had been trimmed. It then passed 40 times alone, before and after the change under test. Its slow link now also waits, after the first chunk, until the log has been trimmed | It still demands one copy, a trim during it, and every record. A store that did not flush during a copy would now wait in vain |
+| `recoverFrom` and `recoverAt` in the store's rig | They pass on the mark of the position at which the era ends | No fault, schedule or assertion changed |
+| `TestALayerGivesTheLastVersionOfEachPathInOrder` | It went with the sort that it tested | `TestATableAndItsSnapshotsAgreeWithMaps` uses the same kind of keys on the new sort |
