@@ -85,6 +85,9 @@ Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage
 | [tail-waits](tail-waits.md) | where a slow write's time goes: the scheduler, catching up and the executor |
 | [earlier-comparisons](earlier-comparisons.md) | old against new, in earlier rounds |
 | [speed-with-postings](speed-with-postings.md) | postings, resident accounts and parking together against release 1.1.0: a fifth fewer writes, and a longer tail that is not explained |
+| [store-write-path](store-write-path.md) | a hash table instead of Pebble's memtable, a collector that never rested, and a redo log only for the last two sites |
+| [compaction-debt](compaction-debt.md) | payments beside a bulk load: slowing its writers long before Pebble stops |
+| [ended-holds](ended-holds.md) | 20 million open holds at a store: the expiry index, mass expiry and a restart |
 | [catching-up](catching-up.md) | what a returning site costs the others, and why |
 | [separate-machines](separate-machines.md) | one verdict from several machines, real power loss, and a store far beyond its memory |
 | [stalls](stalls.md) | a control beside the load: which stalls were ours, a cold leader, and a share for reads |
