@@ -33,7 +33,8 @@ Each column is ten seconds of one run, on four shared cores. `bench/bulkload` ma
 | after (`9269a498`): the worst payment, ms | 13 | 13 | 15 | 16 | 9 | 11 | 12 to 38 |
 | the load, MB/s | 47 | 34 | 27 | 26 | 25 | 25 | 18 to 25 |
 
-BULK1G
+`GOMAXPROCS=3 bench/onesite bench/bulkload 100s` loaded 3.3 GB into a store of 1 GiB, from the same host as the payments. The worst payment took 184 ms, and the worst read **401**.
+We did not go on to the 5 GB at which such a store used to stall.
 
 **The load pays for this.** It had loaded 22% less after a minute. We think that is because a compaction of 48 runs rewrites the level below less often than one of 24, but did not measure it.
 

@@ -38,12 +38,20 @@ We did not save the filters to disk, because this was enough.
 
 Each is one run, on four shared cores for all processes and the client. The figures from before are from an earlier run, on three cores.
 
-HOLDSTABLE
+| | before | with the default `log_memory` | with 7 GiB | goal |
+|---|---|---|---|---|
+| making the 20 million holds, s | | 206 | 124 | |
+| 1.5 million expire together: released a second | 13,000 | **55,000** | **57,000** | 150,000 |
+| the store is killed and started 0.3 s later: the worst payment, s | 2.5 | 1.3 | 1.0 | |
+| payments are back to normal after, s | over 15 | 2.0 | 1.5 | 3 |
 
-**A miss: with the default `log_memory`, the goal is not met.** The expired holds are then not in the leader's memory, so it fetches each from the store, which is the same random read again.
-An index entry that carried its hold's whole record would remove that. It would double what an open hold takes on the disk, and release 1.1.0 could not use it. We did not build it.
+**Mass expiry misses its goal.** We first blamed the default `log_memory`, in which the holds do not fit, but more memory changed nothing.
+By reading, the cause is that only clients' batches are looked up in the log's memory. A sweep still fetches every hold from the store, which is the same random read again. We took no profile.
+
+There are two ways on, and we built neither. The sequencer could take a sweep's records from the log's memory, as `Listed.LookUp` does for a batch.
+Or an index entry could carry its hold's whole record, which would also help a cold leader, but would double what an open hold takes on the disk.
 
 ## Large values
 
 Every store read the whole record of each key that came due, to check its deadline. The cache has the head of a large value, with the deadline, and the check now uses that.
-`TestALargeValueIsNotReadWhenItExpires` counts the reads. TTLRESULT
+`TestALargeValueIsNotReadWhenItExpires` counts the reads. When 1,500 keys of 1 MiB expired together at one site, no payment or read waited over 10 ms or so, and holds were released within 0.34 s. We did not run that on the old code, or with five sites.

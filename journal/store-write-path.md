@@ -28,6 +28,7 @@ One site of two stores took 100,000 writes a second on 4 million accounts, on fo
 | all the rest | 5.4 | 7.1 |
 | **in all** | **10.7** | **8.8** |
 
+We do not know why the rest rose.
 Half was Pebble. Its skiplist keeps every version and misses the cache several times for each. Its nodes are also large, so it flushed often, and every twelfth flush rewrites all accounts.
 
 ## Options for the accounts
@@ -61,8 +62,9 @@ This decodes and applies transfers on 5 million accounts, without a redo log. It
 We did not measure the two parts of the second row alone. The third row also has more memory, so it says little of its own changes. Merging the index took 0.26 µs a transfer with and without the new varints, in runs of different lengths, so **we could show no gain from those**.
 The larger table took a flush from 0.58 to 0.35 µs, but the total moved by less than the noise.
 
-**A second mistake.** We took the table's share from Pebble's cache. Pebble reserves the full size of each memtable there, even of an empty one, and a large batch begins two more.
-A store with more accounts than its cache of records then collapsed under reads, each of which loaded the tables' filters again. Blocks now keep two thirds of that cache, also during a flush. FILTERRESULT
+**Pebble's cache.** Half of the table's share came from there. Pebble also reserves the full size of each memtable there, even of an empty one, and a large batch begins two more.
+A store with more accounts than its cache of records collapsed under reads, each of which loaded the tables' filters again. Blocks now keep two thirds of that cache, also during a flush. 
+We have not shown that this ends the collapse. One store of 1 GiB with 10 million accounts, under the whole peak on four cores, still did not finish its run within 100 s.
 
 ## The redo log
 
@@ -80,7 +82,21 @@ A checkpoint is missed if another flush follows the shared one within half a sec
 
 ## The whole cluster
 
-CLUSTER
+    bench/measure --accounts 2000000 --pipeline --day 0 --writes 150000 --reads 600000 --warmup 1s --duration 12s --then --writes 1100000 --reads 100 --duration 4s
+
+These are three alternating runs on 32 cores, with every audit passed. The later commit also has changes to the logs, the gateways and the timers. The host was busy in four of the six runs.
+
+| run by run | `cca40dbf` | `9c8808d7` |
+|---|---|---|
+| seconds that the CPUs waited for their host | 347; 30; 177 | 115; 313; 18 |
+| the peak: the ten stores' cores, with reads | 9.5; 6.9; 7.1 | 4.7; 5.2; 4.8 |
+| what they wrote, MB/s | 315; 315; 311 | 133; 141; 134 |
+| a write's p99 over the floor, ms | 1,270; 36; 97 | 50; 67; 20 |
+| saturated: thousand writes a second | 215; 330; 286 | 406; 263; 415 |
+| the stores' cores | 9.7; 9.8; 9.2 | 6.8; 6.2; 6.6 |
+| what they wrote, MB/s | 424; 621; 546 | 318; 259; 322 |
+
+In the two calm runs, a saturated site spent 5.9 µs and 376 bytes on a write before, and 3.2 µs and 155 bytes after. No store used a whole core then, so the stores no longer limit the rate. The runs are too short for a steady rate of compactions.
 
 ## What is left
 
