@@ -46,10 +46,10 @@ Each is one run, on four shared cores for all processes and the client. The figu
 | payments are back to normal after, s | over 15 | 2.0 | 1.5 | 3 |
 
 **Mass expiry misses its goal.** We first blamed the default `log_memory`, in which the holds do not fit, but more memory changed nothing.
-By reading, the cause is that only clients' batches are looked up in the log's memory. A sweep still fetches every hold from the store, which is the same random read again. We took no profile.
+Beside 2 million holds (`OPEN=2000000 DUE=1000000`), 168,000 were released a second. There the store's one searching goroutine was busy for 72% of the time, and the leader's executor for 45%.
+We have no profile beside 20 million. We suspect the sampled reads, which are much dearer once the tables' filters no longer fit in Pebble's cache.
 
-There are two ways on, and we built neither. The sequencer could take a sweep's records from the log's memory, as `Listed.LookUp` does for a batch.
-Or an index entry could carry its hold's whole record, which would also help a cold leader, but would double what an open hold takes on the disk.
+We did not build the two next steps: to read the sample on several goroutines, or to let a warm leader find the expired holds in its own memory.
 
 ## Large values
 
