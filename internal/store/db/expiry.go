@@ -436,17 +436,17 @@ func (v *View) inMemory(path []byte, hash uint64) (Record, bool) {
 // a random read of the disk. Such a slice is therefore named without that. A stale entry that is named does no harm,
 // since the leader checks each hold. It is then the first of the next search, which is always in the sample.
 func (v *View) sampleIsLive(it *pebble.Iterator) (bool, error) {
-	const sampleEvery = 512
-	entries, sampled, chosen := 0, false, rand.N(sampleEvery)
+	const sampleEvery = 64
+	entries, onDisk, chosen := 0, 0, rand.N(sampleEvery)
 	for ok := it.First(); ok && entries < SliceEntries; ok = it.Next() {
-		if entries++; sampled && entries%sampleEvery != chosen {
-			continue
-		}
+		entries++
 		due, path := splitExpiryKey(it.Key())
 		if _, found := v.inMemory(path, cluster.KeyHash(v.DB.Secret, keyspace.KeyOfPath(path))); found {
 			continue
 		}
-		sampled = true
+		if onDisk++; onDisk > 1 && onDisk%sampleEvery != chosen {
+			continue
+		}
 		if r, err := v.stored(path); err != nil || !isDueAt(r, due) {
 			return false, err
 		}
