@@ -47,9 +47,8 @@ Each is one run, on four shared cores for all processes and the client. The figu
 
 **Mass expiry misses its goal.** We first blamed the default `log_memory`, in which the holds do not fit, but more memory changed nothing.
 Beside 2 million holds (`OPEN=2000000 DUE=1000000`), 168,000 were released a second. There the store's one searching goroutine was busy for 72% of the time, and the leader's executor for 45%.
-We have no profile beside 20 million. We suspect the sampled reads, which are much dearer once the tables' filters no longer fit in Pebble's cache.
-
-We did not build the two next steps: to read the sample on several goroutines, or to let a warm leader find the expired holds in its own memory.
+We then suspected the sampled reads, which are dearer in a larger store. But reading one record in 512 released 49,000 a second beside 20 million.
+**So the cause is not known.** The next step is a profile at that size. Compactions that the load has left behind share the four cores, and so does the log's collector.
 
 ## Large values
 
