@@ -47,7 +47,7 @@ Each is one run, on four shared cores for all processes and the client. The figu
 
 **Mass expiry misses its goal.** We first blamed the default `log_memory`, in which the holds do not fit, but more memory changed nothing.
 Beside 2 million holds (`OPEN=2000000 DUE=1000000`), 168,000 were released a second. There the store's one searching goroutine was busy for 72% of the time, and the leader's executor for 45%.
-We then suspected the sampled reads, which are dearer in a larger store. But reading one record in 512 released 49,000 a second beside 20 million.
+We then suspected the sampled reads, which are dearer in a larger store. But reading one record in 512 (`89b4ea2f`) released 49,000 a second beside 20 million.
 **So the cause is not known.** The next step is a profile at that size. Compactions that the load has left behind share the four cores, and so does the log's collector.
 
 ## Large values
