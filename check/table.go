@@ -83,8 +83,8 @@ var promises = [][3]string{
 	{"D57", "a statement is the account's part of the feed"},
 	{"D58", "a cursor that was given up gets FORKED"},
 	{"D59", "a local read sees one position, which is never taken back"},
-	{"D60", "a local read is at most a second old"},
-	{"D61", "a connection's local reads never go back", "not after LOOKUP, SCAN or the feed"},
+	{"D60", "a local read is at most a second old", "not the deadlines of keys"},
+	{"D61", "a connection's local reads never go back", "not after LOOKUP, SCAN or the feed, nor with BEFORE"},
 	{"D62", "nothing else is local", "not LOOKUP, SCAN or the feed"},
 }
 

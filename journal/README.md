@@ -287,3 +287,5 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [dead-site-called-slow](bug-dead-site-called-slow.md) | the history called a dead site too slow |
 | [bug-healthy-with-dead-store](bug-healthy-with-dead-store.md) | status said HEALTHY while a store was dead |
 | [bug-deferrals-stall-a-stream](bug-deferrals-stall-a-stream.md) | over 65,536 deferrals behind a parked batch stalled a stream for good |
+| [local-read-shows-expired-key](bug-local-read-shows-expired-key.md) | while the log paused, a local read showed a key for seconds after its deadline |
+| [local-statement-skips-postings](bug-local-statement-skips-postings.md) | a site that had not reached a cursor left a gap between two pages of a statement |

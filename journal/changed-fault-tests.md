@@ -690,3 +690,8 @@ These have not yet been checked by a second reader.
 | `TestACopyInManyRoundsLetsTheLogBeTrimmed` | It failed once on a busy machine, because the copy ended before the log had been trimmed. It then passed 40 times alone, before and after the change under test. Its slow link now also waits, after the first chunk, until the log has been trimmed | It still demands one copy, a trim during it, and every record. A store that did not flush during a copy would now wait in vain |
 | `recoverFrom` and `recoverAt` in the store's rig | They pass on the mark of the position at which the era ends | No fault, schedule or assertion changed |
 | `TestALayerGivesTheLastVersionOfEachPathInOrder` | It went with the sort that it tested | `TestATableAndItsSnapshotsAgreeWithMaps` uses the same kind of keys on the new sort |
+
+## An expired key in a local read
+
+The first draft of `TestALocalReadShowsNoKeyASecondAfterItsDeadline` slowed the leader's links without telling the simulation that this was a fault. The simulation then required holds to be released within a second, while the log stood still for three.
+The test now declares the same fault with `inflict`, which lifts that requirement as it does in the other stories with thin links. The draft also required OK for the large write, which takes 3.6 s to cross and has a deadline of 3 s there. Its assertion about the key, its timing and its seed are unchanged, and it fails without the fix. This change has not yet had a second reader.

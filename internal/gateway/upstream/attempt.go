@@ -44,8 +44,9 @@ type attempt struct {
 	heldUntil    time.Duration // see noteTakeover
 	pastTakeover bool
 
-	site  cluster.Process // the log that was asked, if the read is local
-	least logpos.Index    // that a local read may be answered at
+	site    cluster.Process // the log that was asked, if the read is local
+	least   logpos.Index    // that a local read may be answered at
+	present engine.Time     // that the leader told the probe which admits a local read
 }
 
 // live is the attempt with an id, or nil if that is over.
@@ -221,12 +222,12 @@ func (a *attempt) follow(outdated []int) (rest []int) {
 }
 
 // presents gives, for each read, the earliest present that any of its attempts has been told. Each is from after its arrival.
-// A local read has no other present than the time of its position.
+// A local read has that of its probe instead. While the log pauses, a position that lacks no write can be many seconds old.
 func (a *attempt) presents() []engine.Time {
 	presents := make([]engine.Time, len(a.tickets))
 	for i, t := range a.tickets {
 		if a.site != "" {
-			presents[i] = a.last.Time
+			presents[i] = max(a.last.Time, a.present)
 		} else if r := t.call(); r != nil {
 			if r.present == 0 || a.last.Present < r.present {
 				r.present = a.last.Present

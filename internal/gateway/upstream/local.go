@@ -164,7 +164,7 @@ func (l *LocalReads) address(read *wire.Read, a *attempt) cluster.Process {
 	return a.site
 }
 
-// admits reports whether the stores' complete answer to an attempt may be given to clients now.
+// admits reports whether the stores' complete answer to an attempt may be given to clients now. If so, it sets the attempt's present.
 func (l *LocalReads) admits(a *attempt) bool {
 	if a.last.TooLarge || a.at < a.least { // only an ordinary read can find that a reply is too large
 		return false
@@ -174,7 +174,13 @@ func (l *LocalReads) admits(a *attempt) bool {
 			l.chosen.released = a.at
 		}
 	}
-	return slices.ContainsFunc(l.probes, func(p *probe) bool { return p.proves(a.at, l.router.now()) })
+	for _, p := range slices.Backward(l.probes) {
+		if p.proves(a.at, l.router.now()) {
+			a.present = p.call.present
+			return true
+		}
+	}
+	return false
 }
 
 // abandon has the reads of an attempt dispatched again, to another site or as ordinary reads.

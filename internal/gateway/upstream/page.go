@@ -1,6 +1,8 @@
 package upstream
 
 import (
+	"math"
+
 	"holdout/internal/engine"
 	"holdout/internal/wire"
 )
@@ -75,6 +77,11 @@ func (s *Reads) evaluatePostings(a *attempt) {
 	q := c.Page.Postings
 	reader := q.Reader
 	query := reader.Query()
+	if s.local != nil && skipsPostings(query, answer) {
+		c.Local = false
+		s.retry(a, 0)
+		return
+	}
 	var done bool
 	var err error
 	var text []byte
@@ -99,6 +106,13 @@ func (s *Reads) evaluatePostings(a *attempt) {
 		}
 		s.end(a)
 	})
+}
+
+// skipsPostings reports whether a statement goes back from a cursor, and the answer's position lacks some postings before that cursor.
+// The client may have the cursor from another connection, and would never learn of the gap between its two pages.
+func skipsPostings(query wire.PostingQuery, answer *wire.Fetched) bool {
+	fromTheEnd := query.Number == math.MaxUint64
+	return !fromTheEnd && query.Number > answer.LastPosting().Number+1
 }
 
 // askAgain puts a call in line for its next page. A call that was expected to be small may turn out not to be.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -200,6 +201,49 @@ func TestALocalReadIsNeverBeforeWhatItsConnectionHasSeen(t *testing.T) {
 		}
 		if behind < paid/2 {
 			w.fail(LocalPromise, "sjc was behind for only %d of %d payments, so the story proves too little", behind, paid)
+		}
+	})
+}
+
+// A large write on thin links holds up the log for seconds. Reads are still confirmed, and their position lacks no acknowledged write.
+func TestALocalReadShowsNoKeyASecondAfterItsDeadline(t *testing.T) {
+	story(t, func(w *world) {
+		const life = time.Second
+		writer, c := w.connect("nyc"), w.connectLocally("lax")
+		w.must(c, "SET", "lock", "mine", "PX", life.Milliseconds())
+		deadline := w.now() + life
+		defer w.repair(w.inflict(func(w *world, victims []*node) *fault {
+			return &fault{kind: "thin links", victims: victims, undo: w.limitSites("chi", 250_000)}
+		}, w.at("chi")))
+		var written atomic.Bool
+		go func() {
+			_, _ = writer.Call("SET", "large", strings.Repeat("x", 900_000)) // it takes longer than its deadline, and so gets UNKNOWN
+			written.Store(true)
+		}()
+		w.run(deadline + time.Second - w.now())
+		if written.Load() {
+			w.fail(LocalPromise, "the large write no longer holds up the log, so the story proves nothing")
+		}
+		if reply := w.must(c, "GET", "lock"); reply != nil {
+			w.fail(LocalPromise, "a local read showed %v a second after its deadline", reply)
+		}
+	})
+}
+
+func TestAStatementThatIsPagedThroughAPoolSkipsNoPosting(t *testing.T) {
+	story(t, func(w *world) {
+		payer, c := w.connect("nyc"), w.connectLocally("lax")
+		w.must(payer, "OPEN", "from", 1000)
+		w.must(payer, "OPEN", "to", 0)
+		defer w.network.Impose(simnet.Fault{Delay: 120 * time.Millisecond, Between: func(from, to string) bool { return from == "chi/log" && to == "sjc/log" }})()
+		w.run(time.Second)
+		for i := range 5 {
+			w.must(payer, "TRANSFER", fmt.Sprint("paged-", i), "from", "to", 1, "from", "to", 2)
+			newest := w.must(payer, "STATEMENT", "to", "COUNT", 2).([]any)
+			page := w.must(c, "STATEMENT", "to", "BEFORE", newest[0].([]any)[0], "COUNT", 1)
+			if fmt.Sprint(page) != fmt.Sprint(newest[1:]) {
+				w.fail(LocalPromise, "the statement begins with %v, but the page after its first posting is %v", newest, page)
+			}
 		}
 	})
 }
