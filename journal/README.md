@@ -177,6 +177,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [torn-recovery](bug-torn-recovery.md) | a recovery from stores that crashed apart left transfers half applied |
 | [torn-redo-tail](bug-torn-redo-tail.md) | one torn write to a redo log made a recovery give up the whole segment |
 | [one-store-has-no-redo-log](bug-one-store-has-no-redo-log.md) | a site with one store lost up to 30 s with its last log, where others lost 2 to 3 |
+| [stalled-store-without-redo-log](bug-stalled-store-without-redo-log.md) | with redo logs paused, a stalled or restarted store made a recovery give up far more than was promised |
 | [stale-past](bug-stale-past.md) | after a roll-back, a recovery went back to the day of the roll-back |
 | [recovered-file-is-refused](bug-recovered-file-is-refused.md) | a cluster file from after a forced recovery was refused by the other release |
 | [stores-taken-on-trust](bug-stores-taken-on-trust.md) | stores of different terms that could not go back were taken for one history |

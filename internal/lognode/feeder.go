@@ -49,6 +49,7 @@ func (s *Server) runFeed(ctx context.Context, store cluster.Process) error {
 	watcher, stop := s.stores.watch(store)
 	defer stop()
 	f := &feed{log: s.log, decoded: s.decoded}
+	lag := s.storeLag.Watch()
 	ticker := sched.NewTicker(lazyFeedEvery)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
@@ -59,6 +60,7 @@ func (s *Server) runFeed(ctx context.Context, store cluster.Process) error {
 			f.observe(now, report)
 		}
 		progress, changed := s.voter.watch()
+		lag.Observe(now, f.report, progress.released.Index)
 		apply, err := f.next(now, progress.released.Index)
 		if err != nil {
 			return err
@@ -69,7 +71,7 @@ func (s *Server) runFeed(ctx context.Context, store cluster.Process) error {
 			if addressed {
 				apply.For = f.report.Start
 			}
-			apply.Redundant = progress.voters >= redundantVoters && s.layout.Current().Format >= format.Third
+			apply.Redundant = progress.voters >= redundantVoters && !lag.NeedsRedoLog(now) && s.layout.Current().Format >= format.Third
 			apply.Unwanted = logpos.Index(s.unwanted.Load())
 			send(s.net, store, transport.Bulk, apply)
 			if len(apply.Entries) > 0 && f.sent.Index < progress.released.Index {

@@ -3,14 +3,20 @@ package lognode
 import (
 	"holdout/internal/logpos"
 	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/format"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/lognode/copies"
+	"holdout/internal/store/checkpoint"
+	"holdout/internal/store/storedir"
 	"holdout/internal/wire"
 )
 
@@ -147,5 +153,40 @@ func TestReadAsksEveryStoreForOnePosition(t *testing.T) {
 	}
 	if asked != len(read.Keys) {
 		t.Errorf("%d of %d keys are asked for", asked, len(read.Keys))
+	}
+}
+
+func TestAStoreResumesItsRedoLogInTimeToGoBackToAStalledNeighbour(t *testing.T) {
+	simtest.Run(t, testAStoreResumesItsRedoLogInTimeToGoBackToAStalledNeighbour)
+}
+
+func testAStoreResumesItsRedoLogInTimeToGoBackToAStalledNeighbour(t *testing.T) {
+	r := newRigWith(t, func(c *cluster.Cluster) { c.Format = format.Third }, "ash", "chi", "dal")
+	r.start(r.cluster.Processes()...)
+	stream, number := r.register(1), uint64(0)
+	writeFor := func(length time.Duration) {
+		for end := time.Now().Add(length); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+			number++
+			r.write(stream, number, "INCRBY n 1")
+		}
+	}
+	stalledAt := func() logpos.Index {
+		report, _ := r.logs["dal/log"].stores.last("dal/store-1")
+		return report.Applied.Index
+	}
+	writeFor(3 * time.Second)
+	pausedBy := stalledAt()
+	writeFor(3 * time.Second)
+	r.stop("dal/store-1")
+	writeFor(3 * time.Second)
+
+	// A redo file is named after the index that it follows.
+	prefix := filepath.Join(r.config("dal/store-0").Dir, "data", storedir.CheckpointsDir, checkpoint.RedoPrefix)
+	files := must(filepath.Glob(prefix + "*"))
+	if !slices.ContainsFunc(files, func(file string) bool {
+		after := logpos.Index(must(strconv.ParseUint(strings.TrimPrefix(file, prefix), 10, 64)))
+		return pausedBy < after && after <= stalledAt()
+	}) {
+		t.Errorf("none of the redo files %q begins between the indexes %d and %d", files, pausedBy, stalledAt())
 	}
 }

@@ -272,7 +272,7 @@ type Apply struct {
 	Entries    []Applied
 	// For is the Start of the report that the log goes by. Another start may be on another disk, which the log has not judged. Since format.Second.
 	For uint64
-	// Redundant says that at least three sites vote, so that the store need not prepare for the loss of the last log. Since format.Third.
+	// Redundant says that at least three sites vote and that the store's neighbours are in step, so that it can pause its redo log. Since format.Third.
 	Redundant bool
 }
 
