@@ -22,8 +22,6 @@ type Contest struct {
 	Seed     uint64
 	// IDRetention is needed only if it is so short that an operation can outlast it.
 	IDRetention time.Duration
-	// Ledger adds clients that send POST, ADJUST and ALTER, and read statements. The cluster must have format 7.
-	Ledger bool
 	// MaxUnsure, if set, ends a round once so many writes have no outcome. Each can double the search.
 	MaxUnsure int
 }
@@ -33,7 +31,7 @@ type Contest struct {
 func (c Contest) Run(ctx context.Context) Verdict {
 	t := &Trial{prefix: "round", began: time.Now()}
 	rs := newRounds(t, c)
-	rs.run(ctx)
+	rs.run(ctx, func() bool { return false })
 	rs.judge()
 	return t.docket.rule()[Linearizable-Durable]
 }

@@ -123,16 +123,20 @@ func (rs *rounds) closeIfOver(r *round) {
 	}
 }
 
-func (rs *rounds) run(ctx context.Context) {
+// run plays until ctx ends. If hasLedger says so, it adds clients that send POST, ADJUST and ALTER, and read statements.
+// That answer can take as long as an outage, so the other clients do not wait for it.
+func (rs *rounds) run(ctx context.Context, hasLedger func() bool) {
 	var clients sync.WaitGroup
-	parts := parts
-	if rs.contest.Ledger {
-		parts = slices.Concat(parts, ledgerParts)
-	}
-	for _, gateway := range rs.contest.Gateways {
-		for _, p := range parts {
-			clients.Go(func() { rs.play(ctx, gateway, p) })
+	start := func(parts []part) {
+		for _, gateway := range rs.contest.Gateways {
+			for _, p := range parts {
+				clients.Go(func() { rs.play(ctx, gateway, p) })
+			}
 		}
+	}
+	start(parts)
+	if hasLedger() {
+		start(ledgerParts)
 	}
 	clients.Wait()
 	rs.advance()

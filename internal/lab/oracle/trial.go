@@ -110,9 +110,10 @@ func (t *Trial) begin(ctx context.Context) (*Trial, error) {
 
 // playRounds includes the ledger's commands, unless the cluster is still on a format without them.
 func (t *Trial) playRounds(ctx context.Context) {
-	replies, err := t.persist(0, command{"STATEMENT", t.prefix + "nobody"})
-	t.rounds.contest.Ledger = err == nil && replies[0] == refusal("NOACCOUNT")
-	t.rounds.run(ctx)
+	t.rounds.run(ctx, func() bool {
+		replies, err := t.persist(0, command{"STATEMENT", t.prefix + "nobody"})
+		return err == nil && replies[0] == refusal("NOACCOUNT")
+	})
 }
 
 // Now is the time since the load began. All of a trial's times count from then.
