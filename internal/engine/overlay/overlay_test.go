@@ -84,7 +84,7 @@ func (w *twin) run(keeps []int, steps int) {
 
 func TestTheOverlayAgreesWithANaiveTwinAsItGrowsAndShrinks(t *testing.T) {
 	w := &twin{t: t, hashes: 1 << 31}
-	w.run([]int{0, 10, 20_000, 100, 3000, 0}, 40_000)
+	w.run([]int{0, 10, 30_000, 100, 3000, 0}, 40_000)
 	if len(w.overlay.lines) != leastLines || len(w.overlay.segments) > 2 {
 		t.Errorf("empty again, it keeps %d lines and %d segments", len(w.overlay.lines), len(w.overlay.segments))
 	}
