@@ -58,8 +58,17 @@ func TestAnOutletFailsForGoodRatherThanKeepTooMuch(t *testing.T) {
 }
 
 func TestClosingEndsADrain(t *testing.T) {
-	o, own, _ := openOutlet(t)
+	o, own, peer := openOutlet(t)
+	// A socket that was full can take more once late acknowledgements arrive or its buffers grow.
+	// So the buffers have a fixed size, and the outlet keeps far more than they can hold.
+	const bufferBytes = maxUnsentBytes / 64
+	if err := errors.Join(own.(*net.TCPConn).SetWriteBuffer(bufferBytes), peer.(*net.TCPConn).SetReadBuffer(bufferBytes)); err != nil {
+		t.Fatal(err)
+	}
 	fill(t, o)
+	if _, err := o.Write(make([]byte, maxUnsentBytes/2)); err != nil {
+		t.Fatal(err)
+	}
 	go own.Close()
 	if o.Drain() == nil {
 		t.Error("Drain succeeded, though the peer has read nothing")
