@@ -647,7 +647,7 @@ With the gateway's call of `Observe` taken out, the test of a forgotten id faile
 
 ## Tests that depended on luck or on the machine's speed
 
-These changes await a second reader.
+[A second reader](#a-second-reading-of-the-changes-since-cca40dbf) has checked these changes.
 
 | test | what was wrong | change | why it is as strict |
 |---|---|---|---|
@@ -662,7 +662,7 @@ These changes await a second reader.
 
 ## With the typed overlay
 
-These have not yet been checked by a second reader.
+[A second reader](#a-second-reading-of-the-changes-since-cca40dbf) has checked these changes.
 
 | test | what changed | why it is as strict |
 |---|---|---|
@@ -673,7 +673,7 @@ These have not yet been checked by a second reader.
 ## The announcement of a dead gateway
 
 `TestASubscriberHearsWhenItsGatewayChanges` required that a gateway's death is never announced, which was the bug. It now requires the announcement, and that it comes no sooner than 4 s after the death.
-Its question for the new gateway goes over a second connection, so that the reply cannot race with that announcement. This change has not yet had a second reader.
+Its question for the new gateway goes over a second connection, so that the reply cannot race with that announcement. [A second reader](#a-second-reading-of-the-changes-since-cca40dbf) has checked this change.
 
 ## The ioredis client of `TestSentinelClientsFindAnotherGateway`
 
@@ -683,7 +683,7 @@ The client now sends a payment again after that one reply. Any other error still
 
 ## With the write-back table
 
-These have not yet been checked by a second reader.
+[A second reader](#a-second-reading-of-the-changes-since-cca40dbf) has checked these changes.
 
 | test | what changed | why it is as strict |
 |---|---|---|
@@ -694,4 +694,58 @@ These have not yet been checked by a second reader.
 ## An expired key in a local read
 
 The first draft of `TestALocalReadShowsNoKeyASecondAfterItsDeadline` slowed the leader's links without telling the simulation that this was a fault. The simulation then required holds to be released within a second, while the log stood still for three.
-The test now declares the same fault with `inflict`, which lifts that requirement as it does in the other stories with thin links. The draft also required OK for the large write, which takes 3.6 s to cross and has a deadline of 3 s there. Its assertion about the key, its timing and its seed are unchanged, and it fails without the fix. This change has not yet had a second reader.
+The test now declares the same fault with `inflict`, which lifts that requirement as it does in the other stories with thin links. The draft also required OK for the large write, which takes 3.6 s to cross and has a deadline of 3 s there. Its assertion about the key, its timing and its seed are unchanged, and it fails without the fix. [A second reader](#a-second-reading-of-the-changes-since-cca40dbf) has checked this change.
+
+## A second reading of the changes since cca40dbf
+
+A model that wrote none of them read every change to an existing test, rig or checker from `cca40dbf` to `b1a46d2b`. It worked from the diff, and judged by reading, without planting faults.
+
+### The changes that are listed above
+
+| change | verdict |
+|---|---|
+| The honest bank | It is stricter, since it has one try in place of eleven |
+| The slow link | It is as strict. The old proxy's kilobyte in 10 ms is the new link's rate |
+| The two tests of the poller, the wallet and the logs' memory | They are as strict. An interrupted load still runs its whole audit |
+| `TestStatus` | It is as strict about the loss of a site and of a witness. It no longer fails if a site is dropped during the start, which nothing promises |
+| The model of a flood | Each run is as strict. Other orders are now tried only with `-flood-seed` |
+| The mutants | They are as strict. A mutant that reaches its limit still fails the test |
+| The charge for captures, and the sequencer's rig | They are stricter |
+| The overlay's naive twin | **It was weaker, and is restored.** It kept at most 20,000 versions where its predecessor kept 30,000 |
+| The announcement of a dead gateway | It is as strict about the new behaviour as it was about the old |
+| The ioredis client | **It is weaker by one reply,** and stays so. It no longer notices a needless announcement, which a starved gateway can cause. It still notices a lost or doubled payment, and any other error |
+| The copy in many rounds | It demands the same outcome. The store now has longer for the flush that allows the trim, but that time was never a stated limit |
+| The marks in `recoverFrom` and `recoverAt` | They are as strict, and the rig now does what a real recovery does |
+| The expired key in a local read | Only a draft was changed. The test demands the promised second with no slack, and fails if the log was not held up |
+
+### The changes that were not listed
+
+| change | verdict |
+|---|---|
+| A trial asks for a STATEMENT, to learn whether the cluster has the ledger | **It was weaker, and is restored.** All of Porcupine's clients waited for that answer, so an outage at the start had no history. Now only the ledger's clients wait. If the probe gets a wrong answer or none, those are still left out in silence |
+| A round also ends after 48 orders of the ledger, or after four of them without an outcome, and its 600 operations are shared by six clients at each gateway in place of four | Every operation is still judged. Each history of keys or payments is shorter, and there are more of them |
+| The load dates a pipelined request when its batch is taken | Measured waits can only grow |
+| The load gives a pipeline up to 125,000 requests a second in place of 50,000 | This changes the workload only above 200,000 a second at an entry point |
+| `TestKeysThatShareAHashAreKeptApart` no longer counts the records that would be written | That step has moved to the write-back table, whose test counts them under a hash with many collisions |
+| `TestAScanLooksAtNoVersionOfAnAccount` calls the MVCC buffer, where it called the database's scan | **It is narrower.** It still guards the buffer, but would not notice a scan that asked the buffer for too wide a span |
+| The test of the wire's codec skips `RecordedReplies` and `EncodedEffects` | Both types are new. The sequencer's rig and `TestStoresAndMemoryGetWhatDecodeEntryGives` pass them through the codec |
+| A schedule of the simulation takes `GOGC` from its environment | No seed, fault or check has changed |
+
+### The functions that are gone
+
+| function | its subject |
+|---|---|
+| `TestVersionsAgreeWithAMapAsTheyGrowAndShrink`, `TestALayerGivesTheLastVersionOfEachPathInOrder` | Each was replaced, and the replacement is tested |
+| `TestAGatheringLaneRestsBetweenWrites` | `Network.Gather` is gone too |
+| `BenchmarkLayerAdd` | It remains, and `BenchmarkSegmentAdd` times it |
+| `BenchmarkScanPastAPeakWindow` | It remains, and has lost its benchmark |
+
+### Continuous integration
+
+`.ci/run` puts each package in exactly one group, and runs every group. The race detector runs on the same packages as before, with the same `-short` and the same number of schedules.
+The outsider's stories, the check's self-tests, the comparison with etcd and the Go linters all remain. The tests of the store and the log now share their cores with the sweeps, which they never did before.
+
+### A new test that depended on luck
+
+`TestClosingEndsADrain` filled a socket, and required that a drain of the last 20 KB could not succeed. But a full socket can take more once late acknowledgements arrive or its buffers grow.
+We found this by reading. The buffers now have a fixed size, and the outlet keeps another 512 KiB. The assertion is the same.
