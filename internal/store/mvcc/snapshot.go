@@ -59,6 +59,8 @@ func (s *Snapshot) Close() {
 
 // HasAnyThrough reports whether the snapshot has an entry up to an index, which the layers below may then lack.
 func (s *Snapshot) HasAnyThrough(index logpos.Index) bool {
+	s.buffer.mu.RLock() // the oldest segment may be the one that still grows
+	defer s.buffer.mu.RUnlock()
 	return len(s.segments) > 0 && s.segments[0].First() <= index
 }
 
