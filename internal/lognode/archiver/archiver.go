@@ -36,8 +36,8 @@ const (
 	takeOverAfter = 3 * time.Second
 	// leaderDelay is how much longer the leader waits, since payments need its processor.
 	leaderDelay = turnEvery
-	// gapAfter is how much longer a site waits if it lacks the next entry, since another site may still have that.
-	gapAfter = 15 * time.Second
+	// gapAfter is how long a site that lacks the next entry waits for another to archive it. That site may first have to give up a request that hangs.
+	gapAfter = requestTimeout + takeOverAfter
 	// requestTimeout ends a request that hangs. It allows a full segment 400 KB a second.
 	requestTimeout = 20 * time.Second
 )
@@ -71,6 +71,13 @@ type Archiver struct {
 	releases []release
 	backlog  logpos.Index       // released entries that the archive lacked at the last turn
 	wrote    backuprepo.Segment // the last one that this archiver uploaded
+	stall    *stall             // nil unless this site lacks the next entry, and has had no error since it noticed
+}
+
+// A stall says since when the archive has ended at one position, although the repository takes writes.
+type stall struct {
+	at    backuprepo.Stamp
+	since time.Time
 }
 
 // A release says how far the log had been released at this site at some time.
@@ -99,6 +106,9 @@ func (a *Archiver) Run(ctx context.Context) {
 		more, err := a.turn(ctx)
 		if ctx.Err() != nil {
 			return
+		}
+		if err != nil {
+			a.stall = nil
 		}
 		if pause = turnEvery - time.Since(began); more && err == nil {
 			pause = 0
@@ -129,8 +139,10 @@ func (a *Archiver) turn(ctx context.Context) (more bool, err error) {
 	}
 	if base := a.Log.Base().Index; head.Index < max(base, 1) {
 		after, fresh = max(base, 1), true
-		if a.survey.snapshot.Era == released.Term.Era() && a.survey.snapshot.ID != "" && a.survey.reach.Index < base {
-			patience += gapAfter
+		if head.Index > 0 || a.survey.snapshot.Era == released.Term.Era() && a.survey.snapshot.ID != "" && a.survey.reach.Index < base {
+			if unavoidable, err := a.gapIsUnavoidable(ctx, head); !unavoidable {
+				return false, err
+			}
 		}
 	}
 	if (fresh || !a.archiving()) && (catchingUp || a.releasedBefore(patience) <= head.Index) {
@@ -156,12 +168,27 @@ func (a *Archiver) turn(ctx context.Context) (more bool, err error) {
 	return wrote.Last.Index < released.Index, nil
 }
 
+// gapIsUnavoidable reports whether the other sites have had their chance to archive the entry after head, which this site lacks.
+//
+// Nobody goes back to fill a gap. So the age of the entry proves nothing: the time counts only while the archive stands still and the repository takes writes.
+func (a *Archiver) gapIsUnavoidable(ctx context.Context, head backuprepo.Stamp) (bool, error) {
+	if a.stall == nil || a.stall.at != head {
+		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+		defer cancel()
+		if err := a.survey.repository.CheckWritable(ctx); err != nil {
+			return false, err
+		}
+		a.stall = &stall{head, time.Now()}
+	}
+	return time.Since(a.stall.since) >= gapAfter, nil
+}
+
 func (a *Archiver) archiving() bool { return a.wrote.Site != "" && a.survey.head == a.wrote }
 
 // noteRelease forgets what was released longer ago than any patience.
 func (a *Archiver) noteRelease(index logpos.Index) {
 	a.releases = append(a.releases, release{index, time.Now()})
-	for len(a.releases) > 1 && time.Since(a.releases[1].seen) >= takeOverAfter+leaderDelay+gapAfter {
+	for len(a.releases) > 1 && time.Since(a.releases[1].seen) >= takeOverAfter+leaderDelay {
 		a.releases = a.releases[1:]
 	}
 }

@@ -42,6 +42,8 @@ type site struct {
 	stop       func()
 	base, held atomic.Uint64 // held is how far it knows the log, or zero if it is current
 	cutOff     atomic.Bool   // from the object store
+	readOnly   atomic.Bool   // the object store refuses its uploads
+	slow       atomic.Bool   // each of its uploads takes several turns
 }
 
 func newRig(t *testing.T) *rig {
@@ -57,8 +59,11 @@ func newRig(t *testing.T) *rig {
 func (s *site) start(name string) {
 	s.Archiver = New(Config{
 		Layout: cluster.NewLive(s.history.Cluster), Site: name, Log: s, Logger: slog.New(slog.DiscardHandler),
-		Bucket: s.bucket.With(func(_, _ string) error {
-			if time.Sleep(31 * time.Millisecond); s.cutOff.Load() {
+		Bucket: s.bucket.With(func(verb, _ string) error {
+			if verb == "put" && s.slow.Load() {
+				time.Sleep(3 * turnEvery)
+			}
+			if time.Sleep(31 * time.Millisecond); s.cutOff.Load() || verb == "put" && s.readOnly.Load() {
 				return objstore.ErrUnavailable
 			}
 			return nil
@@ -248,6 +253,38 @@ func testAnOutageIsReportedAndMadeUpFor(t *testing.T) {
 		if s.After != segments[i].Last.Index {
 			t.Errorf("%+v follows %+v", s, segments[i])
 		}
+	}
+}
+
+func TestASiteWithAShortLogLeavesNoGapThatAnotherCanAvoid(t *testing.T) {
+	for name, outage := range map[string]func(s *site, on bool){
+		"it is back first for that site": func(s *site, on bool) { s.cutOff.Store(on) },
+		"only uploads failed":            func(s *site, on bool) { s.readOnly.Store(on) },
+		"the others catch up slowly": func(s *site, on bool) {
+			s.cutOff.Store(on)
+			s.slow.Store(s.Site != "dal")
+		},
+	} {
+		t.Run(name, simtest.Subtest(func(t *testing.T) {
+			r := settled(t)
+			for _, s := range r.sites {
+				outage(s, true)
+			}
+			r.pass(10 * time.Second)
+			r.sites["dal"].base.Store(uint64(r.released().Index)) // as when it is rebuilt from an empty disk
+			r.pass(time.Minute)
+			for _, name := range []string{"dal", "chi", "ash"} {
+				outage(r.sites[name], false)
+				r.pass(3 * time.Second)
+			}
+			r.pass(time.Minute)
+			for _, s := range r.sites {
+				s.slow.Store(false)
+			}
+			r.pass(20 * time.Second)
+			r.expectFresh(10*time.Second, 3*time.Second)
+			r.expectTimeline(true)
+		}))
 	}
 }
 

@@ -8,6 +8,7 @@
 //	data/PARTITION/LAYER-N     a layer's records (part.go); beside them their fingerprints, and which of them still count
 //	log/ERA/SHARD/STAMP-...    a segment: some consecutive entries of the released log (segment.go)
 //	pending/ID/...             a snapshot that is being made, and the partitions that it has finished (draft.go)
+//	pending/probe              written by CheckWritable
 //	provisional/STAMP-ID.json  a copy of a manifest, during its commit
 //
 // Invariant: a manifest is written after all that it lists, and deleted before any of it. So whatever
@@ -160,6 +161,11 @@ func CheckSettings(settings cluster.Backup) error {
 	}
 	_, err := objstore.Open(settings.URL)
 	return err
+}
+
+// CheckWritable writes a small object that nothing reads. A store that is full or read-only still answers listings, so only this can tell.
+func (r *Repository) CheckWritable(ctx context.Context) error {
+	return r.put(ctx, pendingDir+"probe", []byte("A log has checked that it can write here.\n"))
 }
 
 func (r *Repository) String() string { return r.bucket.String() }
