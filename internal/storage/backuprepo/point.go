@@ -198,7 +198,8 @@ func (r *Repository) resolveCursor(ctx context.Context, snapshots []Snapshot, cu
 		}
 	}
 	if i := slices.IndexFunc(snapshots, func(s Snapshot) bool { return s.Cursor == cursor }); i >= 0 {
-		return r.resolveID(ctx, snapshots, snapshots[i].ID, 0)
+		return nil, fmt.Errorf("the moment of the cursor %v is in a gap of %s, or before its oldest snapshot. The snapshot of %v ends with the same posting, "+
+			"but may have later writes that made no posting, such as those to keys. To restore that, give --until %s", cursor, r, snapshots[i].Stamp, snapshots[i].ID)
 	}
 	return nil, fmt.Errorf("no posting that can be restored from %s has the cursor %v; %s", r, cursor, seeList)
 }

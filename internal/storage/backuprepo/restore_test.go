@@ -280,6 +280,16 @@ func TestNoGapIsHidden(t *testing.T) {
 	}
 }
 
+func TestACursorNeverLeadsToALaterSnapshot(t *testing.T) {
+	w := newWorld(t)
+	for _, account := range []string{"before-the-oldest-snapshot", "in-a-gap"} {
+		w.run("SET k precious", "OPEN "+account+" 1")
+		cursor := w.Last().LastPosting().String()
+		w.run("DEL k")
+		w.expectRefusal(cursor, "later writes", "--until "+w.snapshot(DraftOptions{}).ID)
+	}
+}
+
 func TestNothingThatARecoveryGaveUpReachesTheNewEra(t *testing.T) {
 	lost, kept := newWorld(t), newWorld(t) // they make the same entries at first
 	kept.bucket, kept.Cluster = lost.bucket, lost.Cluster
