@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 	"strings"
 
@@ -63,23 +62,6 @@ func recipientsOf(settings cluster.Backup) (all []age.Recipient, err error) {
 func keysOf(settings cluster.Backup) string {
 	sum := sha256.Sum256([]byte(strings.Join(slices.Sorted(slices.Values(settings.Recipients)), "\n")))
 	return hex.EncodeToString(sum[:8])
-}
-
-// ReadIdentities reads a file of age secret keys.
-func ReadIdentities(path string) ([]age.Identity, error) {
-	if strings.HasPrefix(path, "AGE-SECRET-KEY-") {
-		return nil, errors.New("give the name of the file that has the secret key, and not the key itself")
-	}
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	identities, err := age.ParseIdentities(file)
-	if err != nil {
-		return nil, fmt.Errorf("%s is no file of age secret keys, such as `holdout backup keygen` writes", path)
-	}
-	return identities, nil
 }
 
 func (r *Repository) signature(secret keyhash.Secret, name string, content []byte) []byte {
