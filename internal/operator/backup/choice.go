@@ -45,7 +45,7 @@ func (c Choice) Repository(ctx context.Context) (*backuprepo.Repository, error) 
 
 // MayBeFolder reports whether an error of Repository leaves it open that c.From is a folder that Take wrote.
 func (c Choice) MayBeFolder(err error) bool {
-	return errors.Is(err, backuprepo.ErrNoRepository) && !objstore.IsURL(c.From)
+	return errors.Is(err, backuprepo.ErrNoRepository) && !objstore.IsURL(c.From) && !backuprepo.HasSnapshots(c.From)
 }
 
 // Open finds what is to be restored. It reads the manifest, and none of the records.

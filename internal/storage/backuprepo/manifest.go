@@ -6,7 +6,10 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"io/fs"
+	"os"
 	"regexp"
+	"slices"
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
@@ -44,6 +47,12 @@ func (s Snapshot) name() string {
 }
 
 var snapshotName = regexp.MustCompile(`^\w+/(\d+)/` + stampPattern + `-` + idPattern + `(-leaderless)?\.json$`)
+
+// HasSnapshots reports whether a local directory has the snapshots of a repository, even if it has lost its repository.json.
+func HasSnapshots(dir string) bool {
+	manifests, _ := fs.Glob(os.DirFS(dir), snapshotsDir+"*/*.json") // the pattern is valid
+	return slices.ContainsFunc(manifests, snapshotName.MatchString)
+}
 
 // Snapshots lists the snapshots, oldest first.
 func (r *Repository) Snapshots(ctx context.Context) (all []Snapshot, err error) {
