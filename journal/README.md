@@ -186,6 +186,8 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [disputed-partition-is-served](bug-disputed-partition-is-served.md) | a partition whose copies disagreed went on serving, and an election forgot it. **Open** if the right copy loses its log during the dispute |
 | [scrub-outvotes-the-right-copy](bug-scrub-outvotes-the-right-copy.md) | a copy of a wrong copy outvoted the right one |
 | [false-fence](bug-false-fence.md) | `recover` called the old voters fenced, and both sides paid |
+| [needless-gap-in-the-archive](bug-needless-gap-in-the-archive.md) | after an outage of the object store, a rebuilt log skipped entries that the other sites still had |
+| [cursor-restores-a-later-moment](bug-cursor-restores-a-later-moment.md) | a cursor in a gap restored the next snapshot; and smaller faults in key files and the runbook |
 | [restore-mixes-backups](bug-restore-mixes-backups.md) | a cluster served a mixture of two backups |
 | [restore-expires-captured-holds](bug-restore-expires-captured-holds.md) | a CAPTURE that a restore or a recovery gave up could not be sent again |
 | [leaderless-backup](bug-leaderless-backup.md) | a stale or empty backup was called complete |
