@@ -35,7 +35,7 @@ var systemMutants = []systemMutant{
 		edit{"../gateway/upstream/attempt.go", " || a.round > s.router.Rounds.Confirmed(a.term)", ""}),
 
 	systemWithout("the log is synced before it counts", clustersim.Durable, 2,
-		edit{"../storage/wal/append.go", "if err := t.file.SyncData(); err != nil {\n\t\treturn err\n\t}\n\tt.end, t.empty", "t.end, t.empty"}),
+		edit{"../storage/wal/append.go", "err := t.file.writeAndSync(record, t.end)", "_, err := t.file.WriteAt(record, t.end)"}),
 	systemWithout("a write that has left the gateway is not refused for certain", clustersim.NeverGuesses, 26,
 		edit{"../gateway/deadline.go", "if r.Write && r.Sent {\n\t\tr.Text", "if false {\n\t\tr.Text"}),
 	systemWithout("a reply waits for other sites", clustersim.NeverGuesses, 23,
