@@ -26,6 +26,9 @@ With a redo log that never pauses, the frozen store cost 4 s. In every run the t
 
 **The fix.** The log withdraws that word for 10 s whenever a store of its site has taken over 1 s to apply an entry, has started again, or has gained partitions. A store that is itself lagging stays paused.
 
+**A third case: a bulk load.** A store looks twice a second whether a checkpoint is due. If its write-back table fills faster than that, the next flush can replace the shared one first. With `store_memory` at 16 MiB and 12 MB/s of large values, one store missed two checkpoints in a row, and the recovery lost 64 s. At 3 MB/s it lost 10 s.
+A store now keeps its redo log for 10 s after its table has filled twice within a second. The same story then lost 0.5 s. We did not make the writer wait for the checkpoint instead, because that would hold up a store just when it is busiest. The test is `TestAStoreThatFlushesTooOftenForSharedCheckpointsKeepsItsRedoLog`.
+
 **The cost.** Beside a store that is down, and during a move of partitions, a site's stores write what they did before the redo log could pause. We did not measure the peak again.
 
 **What is left.** If two stores lag by different amounts, the one in the middle has no redo log to reach the other. A store that crashes while its redo log is paused is left with its last flush. In both cases the site goes back to the shared checkpoint before that.

@@ -48,9 +48,18 @@ func (d *DB) IsRedoLogPaused() bool { return d.redoPaused.Load() }
 // IsAtSharedFlush reports whether the last flush was at a position where the site's other stores flush too.
 func (d *DB) IsAtSharedFlush() bool { return d.FlushedIndex() == logpos.Index(d.sharedFlush.Load()) }
 
+// noteFullTable asks for a flush because the write-back table is full. If that happens twice within a second, a shared flush
+// could be replaced before its checkpoint is made. The store then needs its redo log to reach its neighbours' checkpoints.
+func (d *DB) noteFullTable(now time.Duration) {
+	if now < d.fullTooSoonUntil {
+		d.redoNeededUntil = now + 2*d.Tuning.FlushEvery
+	}
+	d.flushWanted, d.fullTooSoonUntil = true, now+d.Tuning.FlushEvery/5
+}
+
 func (d *DB) pauseOrResumeRedoLog(now time.Duration) {
 	until := time.Duration(d.redundantUntil.Load())
-	paused := d.redo != nil && until != 0 && now < until && !d.redo.MustAdvanceQuickly()
+	paused := d.redo != nil && until != 0 && now < until && now >= d.redoNeededUntil && !d.redo.MustAdvanceQuickly()
 	if d.redoPaused.Swap(paused) && !paused {
 		d.flushWanted = true
 	}

@@ -99,7 +99,7 @@ func (d *DB) absorb(after logpos.Position, seg *mvcc.Segment) (err error) {
 	}
 
 	if next.records.Bytes()+d.expiry.unwrittenBytes() >= d.Budget.WriteBack || next.records.IsExhausted() {
-		d.flushWanted = true
+		d.noteFullTable(d.Clock.Monotonic())
 		return d.writeBackLocked()
 	}
 	if a.unsyncedBytes += seg.UsedBytes(); a.unsyncedBytes >= syncArchivesEveryBytes {
