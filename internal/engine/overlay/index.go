@@ -139,6 +139,9 @@ func (x *index) raiseFloor(first Position, left int) {
 func (x *index) rebuild(lines int, first Position) {
 	old := *x
 	*x = index{lines: make([]line, lines), base: first - 1, floor: 1 << 32}
+	// The lines are zero already, but their pages may be fresh from the kernel. A fresh page that is read before it is
+	// written faults twice, which made a large rebuild about five times as slow: see journal/write-ceiling.md.
+	clear(x.lines)
 	for i := range old.lines {
 		for _, s := range &old.lines[i].slots {
 			if at := old.base + Position(s>>32); at >= first {
