@@ -582,6 +582,37 @@ Of the promises, 63 held, 9 were BROKEN, and 2 were not checked (D34 and D52).
 - It accepts a page of the feed that is longer than COUNT, and one of XREVRANGE that is too short but not empty.
 - It accepts `replayed` 1 on any attempt of an id that was sent more than once, even the first.
 
+## At 55d74c43, with a fresh seed
+
+    SEED=378094 OLD=holdout-1.1.0 check/run
+
+All 67 stories were started once, twelve at a time on 32 cores of an AMD EPYC machine, with 64 GiB of memory. The load average was about 220 to 345 when it was sampled.
+For the first two and a half minutes, `go vet` and two tests also ran on two of the cores, at the lowest priority.
+The run took 9 minutes, and recorded 7.1 million requests.
+**66 stories held, and `full-disks` was BROKEN and incomplete. None showed a wrong answer or a lost write.** The longest wait for a write, where 10 s is promised, was 2.2 s, in `flood`.
+Of the promises, 66 held, 10 were BROKEN, and 2 were not checked (D34 and D52).
+
+- D4 is BROKEN by `full-disks`. The other nine rows are BROKEN by the known issues, and by no story: B3, B5, B13, B14, D21, D31, D40, D43 and D47.
+- Five stories ended in a refusal, which they allow, so nothing was read back at their end.
+- The judge caught 32 of 32 doctored records, 14 of 14 for the ledger, and 11 of 11 for local reads.
+
+**`full-disks` broke D4, and the fault lies in the story's set-up.** All five sites voted throughout, and no write had to wait for over 1.7 s where service is promised. But "can lose" stayed at 0 for the 90 s in which the story demands 4.
+It had fallen to 0 seven seconds before the first fault. The term rose by twelve, and leaders blamed slow links. One saw rounds of answers take 1.1 s, while it paused itself for at most 165 ms.
+
+That is how [a starved link simulator](bug-busy-cores-look-like-bad-links.md) looks. The demo raises its priority to prevent it. But this story alone runs under `unshare -rm`, where that request is refused: `unshare -rm nice -n -15 nice` prints "Permission denied".
+So its simulator competed at ordinary priority with every server, and with eleven simulators at high priority. The story was not played again, so no control confirms this cause.
+**It ended after its first fault and read nothing back, so this run says nothing about a full log, or about all stores or all logs being full.** Playing it apart from the other stories would keep all its demands.
+
+**No story checks these promises,** besides those that are listed under the two runs above:
+
+- R1 to R6, and the rest of [continuous backups](../docs/backups.md). The stories back up only to a plain folder. None has a repository, `--until`, `prune`, encryption, or a snapshot that goes on after a failure.
+- Of D60, a key's deadline and a clock that runs 10% slow. Of D61, a statement that is paged with another connection's cursor. Of D62, LOOKUP, the feed and SCAN after READONLY.
+- Local MGET, EXISTS, STRLEN, TYPE, TTL and PTTL, the refusal of READONLY before `finish-upgrade`, and local reads beside old disks, a forced recovery or the last site.
+- The times in the table of failures in [local-reads.md](../docs/local-reads.md#in-a-failure).
+- The changelog's bound of 30 s on what `holdout recover` loses when stores have no redo log. The list of promises has no row for it.
+- Sentinel's announcement of a dead gateway, the closing of a cut-off gateway's connections, and `serve --listen`.
+- That a returning site is sent only the difference, and that several are supplied one at a time. The stories judge only the resulting data.
+
 ## The cases that first showed the bugs
 
 All 81 were run at a74bd48, ten at a time and beside a run of CI: 79 held, the controls among them. At 79911d6, 72 were broken.
