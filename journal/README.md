@@ -85,7 +85,8 @@ Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage
 | [request-path](request-path.md) | making messages and the executor cheap enough for the peak |
 | [tail-waits](tail-waits.md) | where a slow write's time goes: the scheduler, catching up and the executor |
 | [earlier-comparisons](earlier-comparisons.md) | old against new, in earlier rounds |
-| [speed-with-postings](speed-with-postings.md) | postings, resident accounts and parking together against release 1.1.0: a fifth fewer writes, and a longer tail that is not explained |
+| [speed-with-postings](speed-with-postings.md) | postings, resident accounts and parking together against release 1.1.0: at first a fifth fewer writes and a longer tail, and what came of each guess at the cause |
+| [prefill](prefill.md) | giving a cluster a large past that can be checked, without loading it through a gateway |
 | [store-write-path](store-write-path.md) | a hash table instead of Pebble's memtable, a collector that never rested, and a redo log only for the last two sites |
 | [compaction-debt](compaction-debt.md) | payments beside a bulk load: slowing its writers long before Pebble stops |
 | [ended-holds](ended-holds.md) | 20 million open holds at a store: the expiry index, mass expiry and a restart |

@@ -5,7 +5,7 @@
 [Postings](postings-archive.md), [resident accounts with a filter of ids](resident-tables.md) and [parking](parking.md) were each measured against a build that lacked only that part.
 Nobody had run their sum beside release 1.1.0. We expected the last two to pay for the postings and more. They do not: the sum is slower at the peak, takes more CPU at every load that it carries, and carries fewer writes.
 
-[The performance page](../docs/performance.md#against-release-110) has the command and the main figures, for `5d72934` and `c838462d`. Every audit passed. This entry has the details, and what is known of each miss.
+[The performance page](../docs/performance.md#against-release-110) has the command. These runs compared `5d72934` with `c838462d`, which is called "now" below; [the last section](#what-came-of-the-guesses) has what changed afterwards. Every audit passed. This entry has the details, and what is known of each miss.
 No profile was taken in these runs, so it says which causes are measured and which are guesses.
 
 | cores, run by run | five logs | ten stores | three gateways |
@@ -104,3 +104,18 @@ and the filter's pages came to be made a few at a time. We left out the script's
 ## Not measured
 
 These runs did not cover an idle cluster, one site, many stores, three copies, failovers, TLS or ordinary clients. Nor did they time POST against TRANSFER, or how far a reader at the end of the feed is behind at the peak.
+
+## What came of the guesses
+
+The same comparison at `55d74c43` no longer shows the slowdown. The cluster carried 401,000, 446,000 and 446,000 writes a second, against 310,000 (on a busy host), 422,000 and 410,000.
+A write's p99 at the peak was 69, 15 and 18 ms over the floor, against 147 (on that host), 18 and 22. Many changes lie between the two comparisons, so these runs do not say what each gained.
+
+| guess | what came of it |
+|---|---|
+| The scrub causes the tail. | Wrong: the tail [came without it](scrub-at-size.md#the-tail-at-the-peak). [The spill of the ids](write-ceiling.md) does not cause it alone either. The run with 69 ms suggests that it is not cured. |
+| The stores write too much. | They did. [A table in front of Pebble and a paused redo log](store-write-path.md) halved it, from 350 MB/s to 168. We have not shown that the disk caused the tail. |
+| The executor limits the rate. | Right. [Its work was halved](executor-pipeline.md), and it [is still the first limit](write-ceiling.md). |
+| The resident tables stall as they grow. | They did [in a benchmark](executor-pipeline.md#tables-that-grow), and now grow in turns. But the tail had also come without them. |
+| Messages and timers take the CPU at low load. | Right. [Fewer wake-ups](wake-ups.md) took it from about 9 cores to under 5, for 1 ms more on a write. |
+
+The goals of 10 ms, 6 and 2 cores, and 1.5 million writes a second are all still missed. [Another entry](regrowth.md) has the tail while sites are copied.
