@@ -117,7 +117,7 @@ func playAll(patterns []string) (vs []*Verdict) {
 				os.Remove(file)
 				c := exec.Command(self, "--play", itoa(int64(i)), itoa(int64(base+500*slot)), out)
 				if stories[i].name == "full-disks" { // what it mounts is seen by it alone, and ends with it
-					c = exec.Command("unshare", append(cmd("-rm"), c.Args...)...)
+					c = exec.Command("unshare", append(cmd(ownMounts()), c.Args...)...)
 				}
 				c.Stdout, c.Stderr = os.Stderr, os.Stderr
 				c.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
@@ -134,6 +134,14 @@ func playAll(patterns []string) (vs []*Verdict) {
 	}
 	wg.Wait()
 	return vs
+}
+
+// ownMounts gives the flags of unshare. Root needs no user namespace, and in one the demo could not raise the priority of its links.
+func ownMounts() string {
+	if os.Geteuid() == 0 {
+		return "-m"
+	}
+	return "-rm"
 }
 
 func readVerdict(file string) *Verdict {

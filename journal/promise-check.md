@@ -600,8 +600,12 @@ Of the promises, 66 held, 10 were BROKEN, and 2 were not checked (D34 and D52).
 It had fallen to 0 seven seconds before the first fault. The term rose by twelve, and leaders blamed slow links. One saw rounds of answers take 1.1 s, while it paused itself for at most 165 ms.
 
 That is how [a starved link simulator](bug-busy-cores-look-like-bad-links.md) looks. The demo raises its priority to prevent it. But this story alone runs under `unshare -rm`, where that request is refused: `unshare -rm nice -n -15 nice` prints "Permission denied".
-So its simulator competed at ordinary priority with every server, and with eleven simulators at high priority. The story was not played again, so no control confirms this cause.
-**It ended after its first fault and read nothing back, so this run says nothing about a full log, or about all stores or all logs being full.** Playing it apart from the other stories would keep all its demands.
+So its simulator competed at ordinary priority with every server, and with eleven simulators at high priority.
+It ended after its first fault and read nothing back, so that run says nothing about a full log, or about all stores or all logs being full.
+
+**A control bore the cause out.** Root needs no user namespace to mount, so the check now uses `unshare -m` for root. We played the story once in each way, at the same time, with the same binary and seed, on six cores beside 36 busy loops.
+Under `unshare -rm` the cluster never became healthy enough for the story to begin. Under `unshare -m` the story held through all four of its faults, with 253,000 requests and no wait over 0.3 s.
+The fault was ours, and new: raising the priority of the other eleven simulators left this one with a smaller share than before.
 
 **No story checks these promises,** besides those that are listed under the two runs above:
 
