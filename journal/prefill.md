@@ -30,6 +30,9 @@ The records reach a store as those of a restore do. Accounts and keys come in Pe
 
 **It is bound by CPU, and misses the aim of writing at the disk's speed.**
 
+[On 32 cores](../docs/capacity.md#trying-a-large-cluster), one store of 12 GiB took 64 s, and 200 million accounts in eight stores took 258 s. We had expected about half of the latter. Sixteen times the cores made accounts only one and a half times as fast.
+One goroutine divides all accounts into partitions and sorts each, which is the likely limit, but we took no profile. At that rate, 650 million accounts would take 14 minutes. We have not run that size.
+
 ## What it leaves out
 
 It makes no open holds, no refusals and no opening postings. The accounts look as if they were opened before the oldest posting that is kept.
