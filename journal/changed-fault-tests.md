@@ -766,3 +766,8 @@ It ran only the mutant of the log's sync. **None of the changes makes a test wea
 | The log's tests of damage and crashes (`2bd943a9`, `c62e0a6e`) | They are stricter. The small segments still run with the same seeds, also under `-short`, and the damage hits records again |
 | The remaining limits of wrong clocks and exchanged files (`54333466`) | Every earlier assertion remains, with the same steps |
 | The restored cases in `8217de61` | They are stricter. Each earlier case keeps its limits, and a refusal is excused for fewer payments |
+
+## The story `full-disks` of the check
+
+For root, it now runs without a user namespace, so that its demo can raise the priority of its links as the other stories' do. [The run that showed this](promise-check.md#at-55d74c43-with-a-fresh-seed) has the control.
+A second reader found its assertions, limits, timing, workload and seed unchanged, and its mounts still private. A root that may not mount, as in some containers, can no longer play it.
