@@ -771,3 +771,10 @@ It ran only the mutant of the log's sync. **None of the changes makes a test wea
 
 For root, it now runs without a user namespace, so that its demo can raise the priority of its links as the other stories' do. [The run that showed this](promise-check.md#at-55d74c43-with-a-fresh-seed) has the control.
 A second reader found its assertions, limits, timing, workload and seed unchanged, and its mounts still private. A root that may not mount, as in some containers, can no longer play it.
+
+## `TestAClientThatTimesOutSendsAgainAndTheReportFindsTheStall`
+
+It failed once under the race detector. Its report showed that requests had waited up to 2 s to be sent, from the very start, so no writes flowed before the stall that it plants and no pause could show.
+The package's other tests all start at that moment in the same process. The test now runs before them, with the same assertions, limits and workload.
+With ten copies of the package under the detector beside 24 busy loops, it failed in 1 of 20 runs before the change and in 0 of 20 after it. That is too few runs to prove the cause.
+In the same trial `TestALostEntryPointsOutcomesAreLearnedElsewhere` failed once, and its output was not kept. Another copy may have taken the port that it closes.

@@ -9,8 +9,8 @@ import (
 	"time"
 )
 
+// This test needs writes to flow before its stall. It does not run beside the others, which all start at once and can hold up the whole process.
 func TestAClientThatTimesOutSendsAgainAndTheReportFindsTheStall(t *testing.T) {
-	t.Parallel()
 	const stall = time.Second
 	for _, retry := range []Retry{SameGateway, SameEntry, Anywhere} {
 		t.Run(string(retry), func(t *testing.T) {
