@@ -102,7 +102,7 @@ type Feed struct {
 
 var verbsWithIDs = w("TRANSFER HOLD POST ADJUST ALTER")
 
-// feed judges a story in which the feed was read: see docs/promises.md, "The ledger".
+// feed judges a story in which the feed was read: see promises.md, "The ledger".
 func (j *Judge) feed() {
 	f := &Feed{Judge: j, statements: map[string][]accountStep{}, byID: map[string][]Posting{}, firstSent: map[string]*Op{}}
 	for _, o := range j.Ops {

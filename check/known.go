@@ -7,7 +7,7 @@ import (
 	"strings"
 )
 
-// What each bug breaks while it is open, by the NAME of its journal/bug-NAME.md. The README's known issues say which are.
+// What each bug breaks while it is open, by the NAME of its journal/bug-NAME.md. docs/known-issues.md says which are.
 var breaks = map[string]string{
 	"B2 B3 B13 B14": `old-disk-second-leader old-last-site-overrules-the-others last-site-old-disk last-site-no-witness-old-disk
 		top-of-two-old-disk last-witness-away-old-disk two-old-disks two-histories-share-a-term fork-is-forgotten old-disks-before-the-raise`,
@@ -60,16 +60,14 @@ var breaks = map[string]string{
 		retired-key-returns admin-proof-outlives-cure stolen-key-keeps-restarts-out false-era-bars-abandoning`,
 }
 
-// openBugs reads the README's known issues, and gives the bugs that break each promise. Those that are not in the list above are under "".
+// openBugs reads the known issues, and gives the bugs that break each promise. Those that are not in the list above are under "".
 func openBugs() map[string][]string {
-	text, err := os.ReadFile(root + "/README.md")
-	_, section, found := strings.Cut(string(text), "\n## Known issues\n")
-	if err != nil || !found {
-		fail("the known issues are not in", root+"/README.md: set ROOT to the project's folder")
+	text, err := os.ReadFile(root + "/docs/known-issues.md")
+	if err != nil {
+		fail("the known issues are not in", root+"/docs/known-issues.md: set ROOT to the project's folder")
 	}
-	section, _, _ = strings.Cut(section, "\n## ")
 	open := map[string][]string{}
-	for _, m := range regexp.MustCompile(`journal/bug-([\w-]+)\.md`).FindAllStringSubmatch(section, -1) {
+	for _, m := range regexp.MustCompile(`journal/bug-([\w-]+)\.md`).FindAllStringSubmatch(string(text), -1) {
 		broken := cmd("")
 		for promises, names := range breaks {
 			if slices.Contains(w(names), strings.ReplaceAll(m[1], "_", "-")) {

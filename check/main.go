@@ -1,5 +1,5 @@
 // Check records what ordinary clients of a Holdout demo send and get back while it is broken in many ways,
-// and judges the record against ../docs/promises.md. It was written from the documents alone.
+// and judges the record against promises.md. It was written from the documents alone.
 package main
 
 import (

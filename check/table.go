@@ -6,7 +6,7 @@ import (
 	"strings"
 )
 
-// The promises of ../docs/promises.md: number, a few words, and what of it is not checked here.
+// The promises of promises.md: number, a few words, and what of it is not checked here.
 var promises = [][3]string{
 	{"B1", "acknowledged writes survive failures 15 s apart"},
 	{"B2", "linearizable"},

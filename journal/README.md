@@ -84,6 +84,7 @@ Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage
 | [baseline](baseline.md) | the first whole system, measured before any tuning |
 | [request-path](request-path.md) | making messages and the executor cheap enough for the peak |
 | [tail-waits](tail-waits.md) | where a slow write's time goes: the scheduler, catching up and the executor |
+| [earlier-measurements](earlier-measurements.md) | the full tables and older runs that the manual used to hold |
 | [earlier-comparisons](earlier-comparisons.md) | old against new, in earlier rounds |
 | [speed-with-postings](speed-with-postings.md) | postings, resident accounts and parking together against release 1.1.0: at first a fifth fewer writes and a longer tail, and what came of each guess at the cause |
 | [prefill](prefill.md) | giving a cluster a large past that can be checked, without loading it through a gateway |
@@ -133,7 +134,7 @@ Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage
 
 ## Bugs
 
-One entry for each bug that was found after release 1.0.0: how it showed, its cause, its fix and its test. [The README](../README.md#known-issues) lists those that are open.
+One entry for each bug that was found after release 1.0.0: how it showed, its cause, its fix and its test. [The README](../docs/known-issues.md) lists those that are open.
 
 | old disks | |
 |---|---|

@@ -5,7 +5,7 @@ When those returned, their position passed for one of its own past, and they wer
 
 **Cause.** A log kept the starts of 256 terms, in a file that was written later than the log, and gave any older position the benefit of the doubt.
 
-**Fix** *(format 6)*. A log keeps its [lineage](../docs/protocol.md#what-a-position-proves): each term's mark, and its first and last index. That is part of its state, so it is written together with the entries and goes with each snapshot.
+**Fix** *(format 6)*. A log keeps its [lineage](../internal/voting/README.md#what-a-position-proves): each term's mark, and its first and last index. That is part of its state, so it is written together with the entries and goes with each snapshot.
 At first it dropped older terms beyond 4,096; [now it keeps them all](bug-away-for-thousands-of-elections.md), and only damage leaves a gap.
 A marked position that falls in a gap is **unprovable**. It is never taken for agreement, and it stops no leader: that store is neither fed nor started over, that site takes no snapshot, and that gateway follows no leader until it restarts.
 So nothing depends on the leaps, and an era that has run out of them is as safe.

@@ -33,7 +33,7 @@ An independent review added cuts, restarts and failovers to the bench, and found
 - **If every clock in touch stood still at an election,** the log's time leapt by 57 years: the median of no votes was taken for an offset. `TestClocksThatAllStandStillMeasureNoVacancy`.
 
 Then 3,000 random stories with a minority of wrong clocks, at both formats, were judged to 250 ms. In one, with two racing clocks of five and two cuts, the log was 275 ms ahead. In eleven it fell behind, by up to 4 s, after a cut.
-Those that we read had left slow clocks as half of those in touch, which is [a limit](../docs/protocol.md#the-limits).
+Those that we read had left slow clocks as half of those in touch, which is [a limit](../docs/guarantees.md#when-writes-are-refused).
 
 A second review read both fixes, and found no hole: the new waits end after a second, or with the next answers. It tried to bring the 275 ms back, in 16,000 random stories of five places with up to two racing clocks and with cuts, half of them with failovers too.
 Right clocks were always most of those that answered, and the log's time was never more than 180 ms ahead. The story of the 275 ms was not kept, so it is not explained.

@@ -7,7 +7,7 @@ In a later term, the log had its intact stores condemned instead, and overwritte
 
 **Cause.** A store that was ahead of its log counted as a current copy, and one that disagreed with its log was taken to be wrong.
 
-**Fix.** A store's position is [evidence](../docs/protocol.md#those-who-know-are-heard) like any other, and an operator's word does not overrule it. The log does not lead, and sends such a store nothing that would make it start over.
+**Fix.** A store's position is [evidence](../internal/voting/README.md#those-who-know-are-heard) like any other, and an operator's word does not overrule it. The log does not lead, and sends such a store nothing that would make it start over.
 A leader counts no store that is ahead of it as a copy. Only a forced recovery gives those writes up. This needs no new format.
 
 **Tests.** `TestAStoreThatIsAheadStopsItsLog`, `TestStoreOfAnotherHistoryIsNotFed`, `TestACopyOfADiskLeadsAnotherTerm`, and `TestOldDisksAtEveryLog`, which puts the right log back and audits every account.

@@ -5,7 +5,7 @@ Those who return should still stop that history. But if it had drawn the very te
 
 **Cause.** A position was a term and an index, and said nothing of who wrote the entry. [Old disks skip terms by chance](bug-two-old-disks.md), but two draws can meet, and an era that has used a quarter of its terms skips none.
 
-**Fix** *(format 6)*. Each leader draws a mark of 64 bits, which is [part of every position of its term](../docs/protocol.md#what-a-position-proves): in logs, stores, witnesses, gateways, and the record of a forced recovery.
+**Fix** *(format 6)*. Each leader draws a mark of 64 bits, which is [part of every position of its term](../internal/voting/README.md#what-a-position-proves): in logs, stores, witnesses, gateways, and the record of a forced recovery.
 So every comparison of two positions compares histories. Raft compares only terms, so a log refuses entries or a snapshot from one that has another mark for a term that both have.
 A term that began in format 5 has no mark, and differs from every term that has one.
 

@@ -4,7 +4,7 @@
 
 **Cause.** An election asks only those whose vote counts. Sites told each other only a position that is zero after a start, compared it by term alone, and forgot it on being elected. Followers and witnesses adopted any higher term.
 
-**Fix.** [Whoever knows of a committed position is heard](../docs/protocol.md#those-who-know-are-heard), and a log must contain it. A gateway follows a new leader only once that has shown it what the gateway has answered from.
+**Fix.** [Whoever knows of a committed position is heard](../internal/voting/README.md#those-who-know-are-heard), and a log must contain it. A gateway follows a new leader only once that has shown it what the gateway has answered from.
 The word of witnesses and gateways is in new fields, which [at first waited for format 6](bug-old-disks-before-the-raise.md).
 
 **Attempts that failed.** `TestOldDisksAtEveryLog` broke the first version in two ways. A short history that had been left alone for some seconds had trimmed the place where it left the true one, so the core now remembers where each term ended.

@@ -16,7 +16,7 @@ or model since before those was read again, apart from the work that made it, an
 | The mutants and unit tests of a candidacy's lapse, of the jam, and of `clock_drift` | Those rules are gone | Nothing that still exists. The mutants of tickets and of the policy take their place |
 
 The simulation of [the whole system](whole-system.md) is new, but its judge was made more lenient after schedules had failed, and the system was not changed for those.
-Each case is a row in [the limits](../docs/protocol.md#the-limits):
+Each case is a row in [the limits](../docs/guarantees.md#when-writes-are-refused):
 
 - A storm that loses a seated disk may end the run early, without its last audit. That needs either a lost log and a marker beyond every log, or an emptied disk that a change of membership waits for.
 - The 10 s of promise 5 are waived if two hosts are lost at once, or one while a log is full, and a log then says that a change cannot finish.
@@ -77,7 +77,7 @@ Every change since the list above was read in the same way. So were its restorat
 
 | test | what it now excuses, and why |
 |---|---|
-| The voting simulator, after a rollback | Writes need not resume if the site that went back is a quorum by itself and lacks a committed entry. It might have written alone, so serving could break promise 1. [The limits](../docs/protocol.md#the-limits) were widened to say so |
+| The voting simulator, after a rollback | Writes need not resume if the site that went back is a quorum by itself and lacks a committed entry. It might have written alone, so serving could break promise 1. [The limits](../docs/guarantees.md#when-writes-are-refused) were widened to say so |
 | The same, beside one broken host | The 14 s become up to 24 s, if the others were no quorum for part of them. They still have only 10 s from when they are one |
 | Its failures 15 s apart | A host whose lost messages flow again is not counted on for 15 s. In the seed that failed, a cut link left no arrangement that could lose the leader. Of 1,846 failures in 2,000 seeds, 4 are now left out |
 | The whole system, after a storm | The run may end early if the last site lost its disk before anybody knew that a second votes. Any growth has such a moment. The limits now say that a site is the last until the status shows another |
@@ -494,7 +494,7 @@ The first three rows are tests that nobody had edited. [The padding of the log's
 |---|---|---|
 | The tests of `store` and `lognode` [in virtual time](virtual-time.md) | No assertion, limit, workload or seed changed. See the planted faults below | reading and running |
 | The former expected failures for a full log disk, a stall behind a huge write, an abandoned huge write, and stores of two histories | The steps and limits are the same, and they must now pass | reading |
-| `TestASiteThatWasAwayForThousandsOfElections` | It holds more elections, on a real lineage. The known issue had also named a lineage that was lost to damage. That case remains, with a row in [the protocol](../docs/protocol.md#what-a-position-proves) and `TestAPositionThatCannotBeProvedIsNoAgreementAndStopsNobody` | reading |
+| `TestASiteThatWasAwayForThousandsOfElections` | It holds more elections, on a real lineage. The known issue had also named a lineage that was lost to damage. That case remains, with a row in [the protocol](../internal/voting/README.md#what-a-position-proves) and `TestAPositionThatCannotBeProvedIsNoAgreementAndStopsNobody` | reading |
 | `TestAnOldDiskOfTheOnlyWitnessLooksLikeARestart` | It demands what the old test showed as a failure. The recovery that made this unsafe is now refused, its one exception is a known issue, and the limits still have the row | reading |
 | `TestStoresThatCrashApartWithNoPastCanBeRecovered` | A store now refuses its disk without hard links, which has a test. The known issue stays, with an expected failure on a full disk | reading |
 | The stories that gained `resume-expiry` or `--destroyed` | Each adds only the operator's new step, and fails if that step fails | reading |

@@ -40,7 +40,7 @@ first write succeeds at once, and the stall, if any, comes later with the change
 The other bugs are planted by a proxy that lies. Two leaders that both get writes acknowledged would take breaking Raft as
 well as our rules, so the proxy plays that one too. But a real second leader needs no changed code at all: stop the old
 leader's clock, far outside the 500 ms that we allow, and cut it off with one gateway. It never sees its lease end. The ledger,
-Porcupine and the claims each catch it, and the audit shows what [the limits](../docs/protocol.md#the-limits) say, that no write is lost even then.
+Porcupine and the claims each catch it, and the audit shows what [the limits](../docs/guarantees.md#when-writes-are-refused) say, that no write is lost even then.
 
 ## Cost
 The work that a trial adds to each request (`BenchmarkAttempt`) takes 135 ns with eight goroutines, so 7 million a second,

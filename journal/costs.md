@@ -63,4 +63,4 @@ They came back with each slice sorted into the order of the disk. In three alter
 The machine was shared, and its load average fell from 143 to 32 meanwhile, which favours the second of each pair. We did not measure the sorting apart from the readers.
 The first version of that drill passed at 0.2 s, probably because it was still making holds at their deadline.
 
-Later runs are in [the drills](../docs/drills.md#results-neighbour). How all this was then attacked from its documents, and what is left, is in [the second attack](second-attack.md).
+Later runs are in [the drills](earlier-measurements.md#results-neighbour). How all this was then attacked from its documents, and what is left, is in [the second attack](second-attack.md).

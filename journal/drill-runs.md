@@ -1,6 +1,6 @@
 # Earlier runs of the drills
 
-These were made before the placement policy, with clients that pipeline. [The drills](../docs/drills.md#results) has the present results.
+These were made before the placement policy, with clients that pipeline. [The drills](earlier-measurements.md#results) has the present results.
 
 ## Hours of chaos, the peak, and every long form
 
@@ -269,7 +269,7 @@ These clients never give up, and can hold up to 1.5 million writes when the stor
 ### Chaos
 
 Every 15 s or so something more is broken, or something mended: any of the faults above, on up to five places at once, within the
-[limits](../docs/protocol.md#the-limits). Writes must never stop for 10 s. Now and then all is mended, and a power cut, a massacre, a false
+[limits](../docs/guarantees.md#when-writes-are-refused). Writes must never stop for 10 s. Now and then all is mended, and a power cut, a massacre, a false
 majority or a random split follows. The log is kept to 128 MiB, so that sites also return by copy.
 
 | variant | seed | writes and reads a second | length | promises |

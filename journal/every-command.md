@@ -48,5 +48,5 @@ Rendering took a third of the gateway, though that was only half a core. The rat
 | Unless there are many unpipelined clients, the feed's budgets slow down only for a standing queue, as those of pipelines do (`3481c63e`). | not measured alone |
 | A search by time announces its next three probes to the disk together. | five waits for a cold stripe instead of thirteen, by count; not measured alone |
 
-[The feed's page](../docs/feed.md#at-the-peak) has three runs with all of these. The readers got 624,000 to 790,000. The leader, the stores and the timers had become faster too, so not all of that is from these changes.
+[The feed's page](earlier-measurements.md#at-the-peak) has three runs with all of these. The readers got 624,000 to 790,000. The leader, the stores and the timers had become faster too, so not all of that is from these changes.
 Statements miss their aim only in phases in which payments were also slow, by twice their usual p99. We did not find the cause of those pauses. The host was busier in those two runs than in the third.

@@ -6,7 +6,7 @@ With [reads confirmed](confirmed-reads.md), the core's timers could be short, an
 the gateway must find the new leader, the leader must commit, and the backlog must drain. The aims are 600 ms for a leader's death, 1 s for either of the last two sites, and 200 ms for any other loss or a handover.
 
 We first built the measurement. `holdout drill failover` goes from five sites to one in 20 s, on a new cluster each time, and prints the timeline of each loss that misses its aim.
-Bringing sites back between losses would have measured the damping of their return instead, which takes up to 30 s. [performance.md](../docs/performance.md#failover) has the present figures.
+Bringing sites back between losses would have measured the damping of their return instead, which takes up to 30 s. [performance.md](earlier-measurements.md#failover) has the present figures.
 
 ## Round trips that were spent for nothing
 
@@ -113,7 +113,7 @@ A window's ceiling is the number of commands answered in a second, so that a dea
 pipeline's own limit followed the same rate. So the window was smallest just when it had a backlog to carry. At the peak, 8,192 reads in each 62 ms are 132,000 a second, where 200,000 arrive: the queue
 went on growing until the rate had recovered. Writes never showed it, since they are a quarter as many. The rate now leaves outages out.
 
-We took that for the answer, from one run at half the peak, and we were wrong. [At the peak](../docs/performance.md#failover) the late reads are still there, and more often than before. We did not run the two versions
+We took that for the answer, from one run at half the peak, and we were wrong. [At the peak](earlier-measurements.md#failover) the late reads are still there, and more often than before. We did not run the two versions
 alternately, so the larger window may even have made them worse: more reads are now sent to a leader that cannot answer yet. The misses have a pattern that a queue would not give. They hit one entry point, near or far, by about
 the 250 ms for which a gateway waits before it asks again. A second trace showed reads being given up and sent again while the new leader was still holding them for its first commit. The next thing to try is to stop that timer while the leader is taking over.
 

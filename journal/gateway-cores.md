@@ -6,7 +6,7 @@ waits for as long as the network ([bench/standin](../bench/standin)) carried the
 The relay's mutex was taken three times a request, once by the connection's reader and twice by its writer, and every 10 ms a tick held it while it visited all connections.
 Once waiters queue for a Go mutex for a millisecond, it is handed from one to the next, and each must first be woken. So the relay went at the scheduler's pace, however little it did.
 
-The figures below are from `bench/frontdoor` on a 32-core virtual machine. [performance.md](../docs/performance.md#one-gateway) has the final ones.
+The figures below are from `bench/frontdoor` on a 32-core virtual machine. [performance.md](earlier-measurements.md#one-gateway) has the final ones.
 
 ## What we built, in order
 1. **Readers leave requests in a tray**, which whoever next holds the mutex empties. They would have waited for the next flush anyway.

@@ -209,7 +209,7 @@ reported 11,510 lost writes and two worlds that were not linearizable.
 
 - Only `blackout` and `seizure` drop unsynced writes, and they do not tear one. No disk fills, hangs or fails at the peak: there they are emptied, old or garbled.
 - Everything runs on one machine, and all but `homestead` as a demo: not systemd, real networks, or two versions side by side.
-- Of thin links, only one leader's are tried, and only silence is judged: a trickle of writes passes. The thin cases among [the limits](../docs/protocol.md#the-limits) are not tried.
+- Of thin links, only one leader's are tried, and only silence is judged: a trickle of writes passes. The thin cases among [the limits](../docs/guarantees.md#when-writes-are-refused) are not tried.
 - No write goes through an entry point that the survivors of a recovery never heard of (finding 10).
 - Ids are seen to be remembered for minutes, not for 24 hours, and no certificate expires.
 - Only four stories run at the peak, once each, for under two minutes and on 2.2 million accounts. Elsewhere the data is small, so moves take seconds.

@@ -1,6 +1,6 @@
 # Should the panel mark every batch at three sites and at two?
 
-Two rows of [the limits](../docs/protocol.md#the-limits) leave intact data waiting for an operator. At two or three sites, all lose power and one stays down; or one
+Two rows of [the limits](../docs/guarantees.md#when-writes-are-refused) leave intact data waiting for an operator. At two or three sites, all lose power and one stays down; or one
 disk is emptied and another voter restarts. We tried to remove both. It can be done, and it was modelled, built and measured. We did not keep it.
 
 ## Why the rows are there

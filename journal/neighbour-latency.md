@@ -63,7 +63,7 @@ A host with very many connections opens about 2,000 a second. A client that is a
 
 ## What is left
 
-[The drills](../docs/drills.md#results-neighbour) have the latest results. In [the run before](#earlier-runs), the p99 of writes was within the aim beside 48 of 51 attacks, and at worst 67 ms over the floor.
+[The drills](earlier-measurements.md#results-neighbour) have the latest results. In [the run before](#earlier-runs), the p99 of writes was within the aim beside 48 of 51 attacks, and at worst 67 ms over the floor.
 
 - Twelve attacks missed by their reads alone, nine of those by 21 ms or less. Reads were 49 ms over the floor before any attack, where a run of an earlier commit, on another host, had 28. That was the load generator: one goroutine sent 25,000 reads a second, and had a queue of its own. With more pools for the same requests and connections, no read has missed in those six variants.
 - The two worst, 187 and 242 ms, were of reads at lax, which the attacker never touches, while 4,000 connections attacked nyc. We have not traced them. An earlier run had 40 ms beside the first of those attacks.

@@ -1,6 +1,6 @@
 # Checking the list of promises
 
-[The check](../check/README.md) judges what clients saw against [the list](../docs/promises.md). These are its runs.
+[The check](../check/README.md) judges what clients saw against [the list](../check/promises.md). These are its runs.
 
 ## At 79911d6
 
@@ -623,7 +623,7 @@ All 81 were run at a74bd48, ten at a time and beside a run of CI: 79 held, the c
 
 - `witness-key-forks` is broken, and [is a known issue](bug-witness-key-forks.md).
 - `bad-neighbour` failed in one of its six parts, where others waited over a second while 1,500 values of 1 MiB expired, at a load average of 130 to 300. That part alone, on a calmer machine, had a worst wait of 0.10 s. On idle cores, at d139cf4, the whole case held, with a worst wait of 0.12 s.
-- `fenced-voters-revive` and `retired-key-returns` hold as they are written, but each leaves [a known issue](../README.md#known-issues).
+- `fenced-voters-revive` and `retired-key-returns` hold as they are written, but each leaves [a known issue](../docs/known-issues.md).
 
 ## Variations, from outside
 

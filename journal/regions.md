@@ -57,7 +57,7 @@ Commands fall back on the demo in `./holdout-demo`, which the README relies on. 
 
 ## What the tests found
 
-The rules held on real processes at the first attempt: [the drill](../docs/drills.md#results-regions) passed in all 14 variants, and so did 90 schedules of the real servers under virtual time
+The rules held on real processes at the first attempt: [the drill](earlier-measurements.md#results-regions) passed in all 14 variants, and so did 90 schedules of the real servers under virtual time
 (`go test ./internal/lab/clustersim -run TestRegions -schedules 45`). Two faults were in the tests.
 
 - The drill first struck the log that led, and then the one that followed. That was the same log, since the lead had moved, so the other never died. It now strikes the follower first.

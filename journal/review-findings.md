@@ -56,7 +56,7 @@ and for 42 s `holdout fault throttle ENTRY SITE 0.1` from den and lax to every s
 Not built: a leader that stays when all its rivals have choked too. At two voters, a healed rival would then be passed over for two minutes.
 
 Tried, and left as it is: at the last site a store was drained, and the one that took over was put back on a disk from before. Keys of its own partitions were right, the
-others were refused, and all were right once another site had returned. It is now among [the limits](../docs/protocol.md#the-limits).
+others were refused, and all were right once another site had returned. It is now among [the limits](../docs/guarantees.md#when-writes-are-refused).
 
 Read without a finding: drains, making way, handover and vouching; a crash at each step of a founding; gateways, stores and witnesses that return from an old era; which layouts
 a recovery believes; the table of senders, retired processes, the admin's guard and origins, and a gateway's roles.

@@ -77,7 +77,7 @@ The whole rise is in the stores, which wrote 29 to 36 MB/s where 1.1.0 wrote 5 t
 
 ## Readers and statements
 
-[The feed's page](../docs/feed.md#at-the-peak) has the command and the present figures. `377f187b` ran alternately with `c838462d`. Between them, the feed got budgets of its own and a prepared reply, the search of a hot account's buffer was shortened,
+[The feed's page](earlier-measurements.md#at-the-peak) has the command and the present figures. `377f187b` ran alternately with `c838462d`. Between them, the feed got budgets of its own and a prepared reply, the search of a hot account's buffer was shortened,
 and the filter's pages came to be made a few at a time. We left out the script's last pause, which matters only to the figure for the disk. That was 150 to 151 bytes a payment even so.
 
 | run by run | `377f187b` | `c838462d` |

@@ -80,7 +80,7 @@ Shared, a million accounts, no reads, offered more than it can take. One or two 
 | A batch's records are loaded in bulk before it runs. | 397,000; 395,000 |
 | Only 49,152 keys are fetched ahead (`c9ad60f`). Under overload the overlay had kept all that followed the oldest fetch, a quarter of a second. | 431,000; 441,000 |
 
-Quiet, with hot merchants, it carried 375,000 with a p99 of 107 ms, and 440,000 when offered more. With even traffic it levelled off at 361,000. [The profile](../docs/performance.md#profiles) is now flat.
+Quiet, with hot merchants, it carried 375,000 with a p99 of 107 ms, and 440,000 when offered more. With even traffic it levelled off at 361,000. [The profile](earlier-measurements.md#profiles) is now flat.
 
 100 times a batching client of etcd would be 987,000. That needs a microsecond a write, of which executing alone takes 0.8, and some 25 cores for the demo's stores.
 The next step would be a second goroutine for prefetching, a third of the work; it needs an overlay that two can read. [Gateways that prefetch](who-prefetches.md) gained a fifth, at the price of a round trip.

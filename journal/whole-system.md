@@ -2,7 +2,7 @@
 
 A log trimmed what its own store needed, while its site kept its vote, and acknowledged writes were lost. A hundred thousand seeds of the voting simulator had not seen it,
 and could not have: its stores are a number that follows the log. The drills run the real thing, but in real time, and their logs were too large to turn over.
-What was missing was a test with the real parts, small limits and cheap time. [docs/simulation.md](../docs/simulation.md) describes the result.
+What was missing was a test with the real parts, small limits and cheap time. [docs/simulation.md](../internal/lab/clustersim/README.md) describes the result.
 
 ## The choices
 
@@ -61,7 +61,7 @@ Two of them taught us something about the schedules:
 | 19 of 7,200 | Sound sites were voted out, down to the last, and never taken back. Holds were released late. Twice the leader died while it dropped the other site, and writes stopped | A store keeps its last two seconds in memory. With a `log_limit` of about three seconds of writes, every log was full now and then, though nothing had failed | A store in touch has 5 s to flush, even beyond the limit, while the disk has room ([trim.go](../internal/lognode/trim.go)) |
 | 1 of 40,000 | The last site never served again after a power cut | The power failed while a store was opening its database. Pebble creates a manifest and a marker that names it, and syncs their directory once. The disk kept the marker alone. Journalling file systems keep that order, but POSIX does not promise it | The directory is synced before a marker is created ([compaction.go](../internal/store/lsm/fs.go)) |
 
-The first sweep of 20,000 found no wrong answer about money, and two limits that the documents did not state. Both are now in [the table](../docs/protocol.md#the-limits):
+The first sweep of 20,000 found no wrong answer about money, and two limits that the documents did not state. Both are now in [the table](../docs/guarantees.md#when-writes-are-refused):
 
 - **Five schedules stopped for good.** At two sites one was cut off, and the other was elected and had the panel record its first entry. Within seconds its disk was rolled back. The marker is then
   beyond every log, and a witness cannot know that nothing was acknowledged under it. Only a forced recovery helps. The voting simulator had always excused this, but the documents said that the site's return is enough.

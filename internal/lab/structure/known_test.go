@@ -11,7 +11,7 @@ import (
 
 var (
 	expectedFailure = regexp.MustCompile(`known\.Bug\(\w+, "([\w-]+)"`)
-	bugEntry        = regexp.MustCompile(`\(journal/bug-([\w-]+)\.md[)#]`)
+	bugEntry        = regexp.MustCompile(`\(\.\./journal/bug-([\w-]+)\.md[)#]`)
 	testName        = regexp.MustCompile("`(Test\\w+)[`/]")
 )
 
@@ -30,14 +30,12 @@ func TestTheKnownIssuesAreTheExpectedFailures(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	readme, err := os.ReadFile(filepath.Join(root, "README.md"))
+	page, err := os.ReadFile(filepath.Join(root, "docs/known-issues.md"))
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, section, _ := strings.Cut(string(readme), "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
 	listed := map[string]bool{}
-	for _, issue := range strings.Split(section, "\n- ")[1:] {
+	for _, issue := range strings.Split(string(page), "\n- ")[1:] {
 		bug, test := bugEntry.FindStringSubmatch(issue), testName.FindStringSubmatch(issue)
 		if bug == nil || test == nil || !strings.Contains(marked[bug[1]], "func "+test[1]+"(") {
 			t.Errorf("this known issue does not name an expected failure and its entry in the journal: %.80s", issue)
@@ -47,7 +45,7 @@ func TestTheKnownIssuesAreTheExpectedFailures(t *testing.T) {
 	}
 	for bug := range marked {
 		if !listed[bug] {
-			t.Errorf("a test is expected to fail for %s, which is not among the README's known issues", bug)
+			t.Errorf("a test is expected to fail for %s, which is not in docs/known-issues.md", bug)
 		}
 	}
 }
