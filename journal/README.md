@@ -161,6 +161,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [damaged-index-stops-last-site](bug-damaged-index-stops-last-site.md) | damage to what can be made again stopped the last site |
 | [full-stores](bug-full-stores.md) | every store stopped at once when the disks were full |
 | [full-log-disk](bug-full-log-disk.md) | a log stopped, and reads with it, if another program filled its disk |
+| [filters-outgrow-their-shards](bug-filters-outgrow-their-shards.md) | a store on many cores loaded a whole Bloom filter for each read |
 | [torn-block](bug-torn-block.md) | one torn 4 KiB block took seven synced entries from the log |
 | [unreadable-log-sector](bug-unreadable-log-sector.md) | a bad sector stopped a log or a witness at every start |
 | [another-voters-file](bug-another-voters-file.md) | another log's segment, or another witness's state, was believed |

@@ -11,7 +11,11 @@ import (
 //
 // Pebble takes the full size of each memtable out of the cache, even of one that is empty, and of those that a long
 // view has pinned. They can take all of it. Each read then loads megabytes of filters, and the store all but stops.
-// So the cache is made larger than its budget, and the excess is held back until the memtables need it.
+// So the cache grows by what the memtables take beyond their share.
+//
+// Pebble never caches a block that is larger than one shard of the cache, and a filter can have 2 MiB. It makes four
+// shards for each core, unless they would have under 4 MiB each. So the cache is made with a third of its budget and
+// then enlarged, which leaves each of many shards 8 MiB for blocks. See journal/bug-filters-outgrow-their-shards.md.
 type BlockCache struct {
 	*pebble.Cache
 	budget int64
@@ -20,15 +24,16 @@ type BlockCache struct {
 	memtableBytes int64 // as last given to Fit
 	expectedBytes int64
 	expectedUntil time.Duration
-	heldBack      int64
+	addedBytes    int64 // to the size that it was made with
 	release       func()
 }
 
+// spareBudgets bounds how far the cache grows beyond its budget.
 const spareBudgets = 4
 
 // NewBlockCache returns a cache that keeps within a budget.
 func NewBlockCache(budget int64) *BlockCache {
-	c := &BlockCache{Cache: pebble.NewCache((1 + spareBudgets) * budget), budget: budget, release: func() {}}
+	c := &BlockCache{Cache: pebble.NewCache(budget / 3), budget: budget, release: func() {}}
 	c.Fit(0, 0)
 	return c
 }
@@ -40,7 +45,7 @@ func (c *BlockCache) Fit(memtableBytes int64, now time.Duration) {
 	if c.memtableBytes = memtableBytes; now >= c.expectedUntil {
 		c.expectedBytes = 0
 	}
-	c.holdBack()
+	c.resize()
 }
 
 // Expect makes room for more memtables, until some time. Pebble would otherwise evict every block for them before the next Fit.
@@ -48,14 +53,15 @@ func (c *BlockCache) Expect(bytes int64, until time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.expectedBytes, c.expectedUntil = c.memtableBytes+bytes, until
-	c.holdBack()
+	c.resize()
 }
 
-// holdBack leaves blocks two thirds of the budget at least. The memtables seldom fill more than the rest, because most writes bypass them.
-func (c *BlockCache) holdBack() {
+// resize leaves blocks two thirds of the budget at least. The memtables seldom fill more than the rest, because most writes bypass them.
+func (c *BlockCache) resize() {
 	lacking := max(0, max(c.memtableBytes, c.expectedBytes)-c.budget/3)
-	if want := max(0, spareBudgets*c.budget-lacking); want != c.heldBack {
-		c.release()
-		c.heldBack, c.release = want, c.Reserve(int(want))
+	if want := c.budget + min(lacking, spareBudgets*c.budget) - c.MaxSize(); want != c.addedBytes {
+		// A negative reservation enlarges the cache. The old one ends last, or Pebble would evict blocks in between.
+		defer c.release()
+		c.addedBytes, c.release = want, c.Reserve(-int(want))
 	}
 }
