@@ -16,15 +16,16 @@ import (
 )
 
 // force runs a recovery to its end. It gives the time before which all must be kept, and what the command said.
-func (s *Story) force() (kept int64, said string) {
-	out, _ := s.operate("", "recover")
+func (s *Story) force(flags ...string) (kept int64, said string) {
+	command := strings.Join(append([]string{"recover"}, flags...), " ")
+	out, _ := s.operate("", command)
 	phrase := regexp.MustCompile(`Type "(.*)"`).FindStringSubmatch(out)
 	shown := regexp.MustCompile(`acknowledged after (\S+ \S+) UTC`).FindStringSubmatch(out)
 	if phrase == nil || shown == nil {
 		s.abandon("recover asked for no phrase, or showed no time: %s", clip(out, 300))
 	}
 	t, _ := time.Parse("2006-01-02 15:04:05.9", shown[1])
-	out, ok := s.operate(phrase[1], "recover")
+	out, ok := s.operate(phrase[1], command)
 	if !s.seen(ok, "D42", "recover failed: %s", out[max(0, len(out)-300):]) {
 		s.abandon("recover failed")
 	}

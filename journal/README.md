@@ -199,7 +199,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [recover-beside-a-leader](bug-recover-beside-a-leader.md) | `recover` went ahead in a healthy cluster |
 | [recover-fails-with-many-holds](bug-recover-fails-with-many-holds.md) | with a million open holds, neither `recover` nor a leaderless backup worked |
 | [backup-shuns-the-last-site](bug-backup-shuns-the-last-site.md) | beside two stale sites a backup failed or was stale, and a URL was taken for a folder |
-| [recovery-without-a-fence](bug-recovery-without-a-fence.md) | `recover` only warned of voters that it could not fence, and both sides paid; **open** for some scripts |
+| [recovery-without-a-fence](bug-recovery-without-a-fence.md) | `recover` only warned of voters that it could not fence, and both sides paid |
 | [recover-names-wrong-time](bug-recover-names-wrong-time.md) | after clocks had been corrected, `recover` named a time that was later than the writes that it gave up |
 | [recover-overlooks-survivors](bug-recover-overlooks-survivors.md) | one silent log, a hung disk or an old cluster file made `recover` pass over intact stores |
 | [safe-to-stop-stops-writes](bug-safe-to-stop-stops-writes.md) | `safe-to-stop` said yes, and writes stopped |

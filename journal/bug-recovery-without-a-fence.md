@@ -1,7 +1,5 @@
 # `holdout recover` went ahead without a fence
 
-Fixed for an operator at a terminal, and for any recovery that fewer than two other hosts hear of. **It is open for other scripts that give no `--destroyed`.**
-
 **How it showed.** The last site had one witness, and went down. The operator recovered at another site, and alice paid bob all of her 100. That site went down too, the witness's machine was restored from a snapshot, and the old site started again. Alice then paid the same 100 to carol.
 
 **Cause.** The fence rested on one disk. To the old site, its witness's return on an old disk is just a restart, so [no voting rule can help](bug-fenced-voters-revive.md). The command knew that, printed "MAY NOT STAY FENCED", and went ahead.
@@ -23,10 +21,23 @@ Fixed for an operator at a terminal, and for any recovery that fewer than two ot
 
 A last site that goes on from its own stores needs no names while its witnesses answer and have not restarted. If that site and its witnesses all go back to snapshots, the recovery is undone, as any write would be.
 
-## What is open
+## Scripts
 
-The documents of release 1.1.0 let a script pipe in the phrase and nothing else, also after the loss of a majority. The full rule would stop such a script at the moment of a disaster.
-So the command still only warns if there is no `--destroyed`, its input is no terminal, and at least two logs or witnesses answer besides the chosen log. The news of the recovery then outlasts the chosen site and any one more disk, which rules out the case above.
-It does not stop old voters that run out of reach of all those hosts. To close that, delete `excusesOldScript` in [destroyed.go](../internal/operator/maintenance/destroyed.go), once scripts have had a release in which to add the flag.
+The documents of release 1.1.0 let a script pipe in the phrase and nothing else. At first we spared such scripts: the command only warned if its input was no terminal and two other logs or witnesses answered.
+That left the bug open. Old voters that ran out of reach of those hosts went on taking writes.
 
-**Tests.** `TestARecoveryIsRefusedUnlessTheVotersAreFencedOrDestroyed` and `TestAnOldDiskOfTheOnlyHostThatKnewOfARecovery`. `TestAScriptMustNameTheVotersThatCannotBeFenced` is the expected failure.
+| option | verdict |
+|---|---|
+| Go ahead if every old voter's machine refuses the connection, which shows that the process is not running | It shows nothing about the next minute. A service manager can start the voters again, and a cut can keep the news from them. |
+| Add to that a rule for restarted voters: serve only after hearing from every place | To them, a recovery behind a cut looks exactly like a power cut in which the other places died. The rule would make that ordinary case wait for an operator. |
+| Add to it a fence at the gateways | The command does fence every gateway that answers. One that is down with the voters cannot be told, and that is the usual case when a region is lost. |
+| One rule, whoever types the phrase | Chosen. An old script now stops with a message that gives the flag to add, and nothing has been changed. The changelog lists this among the steps before an upgrade. |
+
+## The demo
+
+A refused connection is enough where something else controls how the process starts again. `holdout demo` starts its processes only with the newest cluster file, and a voter that starts with that file shuns the old era.
+So in a demo the command counts a place as named if its log or witness refuses the connection, and it prints the flag that a real cluster would need. A voter that is paused is silent, and must be named as anywhere else.
+Someone who starts a demo's voter by hand, with a copy of the old cluster file, defeats this. Several fault tests do just that, to play an operator who has wrongly called a site destroyed.
+
+**Tests.** `TestARecoveryIsRefusedUnlessTheVotersAreFencedOrDestroyed`, `TestAnOldDiskOfTheOnlyHostThatKnewOfARecovery`, `TestVotersThatAreOnlyStoppedMustBeNamedToo` and `TestOnlyARefusedConnectionShowsThatAVoterIsStopped`.
+The story `recovery-behind` of the independent check sees the refusal beside paused voters.

@@ -778,3 +778,15 @@ It failed once under the race detector. Its report showed that requests had wait
 The package's other tests all start at that moment in the same process. The test now runs before them, with the same assertions, limits and workload.
 With ten copies of the package under the detector beside 24 busy loops, it failed in 1 of 20 runs before the change and in 0 of 20 after it. That is too few runs to prove the cause.
 In the same trial `TestALostEntryPointsOutcomesAreLearnedElsewhere` failed once, and its output was not kept. Another copy may have taken the port that it closes.
+
+## Recoveries that must now name the lost voters
+
+`holdout recover` [no longer goes ahead for a script](bug-recovery-without-a-fence.md#scripts) beside voters that are not fenced. Three tests relied on that, and their operator now gives `--destroyed`. Their assertions, limits, timing, workloads and seeds are as before.
+
+| test | change |
+|---|---|
+| `TestNoHarmToOneFileOfTheLastSiteCostsMoreThanThatFile` | It names ash, which dies for good while the scene is set |
+| the check's story `recovery-behind` | It first demands a refusal beside the paused voters, which is new, and then names them |
+| the outsider's story `recovery` | It names the old voters, whether they were killed or paused |
+
+No second reader has checked these yet.

@@ -82,7 +82,7 @@ func recovery(s *stage) {
 	}
 	founder := pick(s.Rand, survivors...)
 	s.inflict("clock %s --step=%s", founder, pick(s.Rand, "25h", "-450ms"))
-	warning, kept := s.forceRecovery(transfers, "--from "+founder)
+	warning, kept := s.forceRecovery(transfers, "--from "+founder+" --destroyed "+strings.Join(voters, ",")) // which is untrue
 	for _, place := range slices.Concat(voters, stranded) {
 		s.fault(undo[verb] + " " + place) // bos is no longer in the layout
 	}

@@ -4,11 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sys/unix"
 
+	"holdout/internal/lab/demo"
 	"holdout/internal/operator/maintenance"
 )
 
@@ -54,7 +54,10 @@ to finish, or with --abandon to go back, which it allows only if no log has the 
 			if _, err := fmt.Fprintln(cmd.OutOrStdout(), recovery.Warning()); err != nil {
 				return err
 			}
-			refusal := recovery.RefuseIfUnfenced(destroyed, !dryRun && !isTerminal(cmd.InOrStdin()))
+			if len(destroyed) == 0 && demo.Runs(client.Cluster) {
+				destroyed = fencedByDemo(cmd.OutOrStdout(), recovery)
+			}
+			refusal := recovery.RefuseIfUnfenced(destroyed)
 			if dryRun && errors.Is(refusal, maintenance.ErrUnfenced) {
 				_, err := fmt.Fprintf(cmd.OutOrStdout(), "\nBefore you go on: %v.\n", refusal)
 				return err
@@ -88,11 +91,13 @@ to finish, or with --abandon to go back, which it allows only if no log has the 
 	return cmd
 }
 
-func isTerminal(in io.Reader) bool {
-	file, ok := in.(*os.File)
-	if !ok {
-		return false
+// fencedByDemo names the stopped voters of a demo, and says so. The demo starts a process only with the newest
+// cluster file, which fences it. Nothing does that for a real cluster. See journal/bug-recovery-without-a-fence.md.
+func fencedByDemo(out io.Writer, recovery *maintenance.Recovery) []string {
+	stopped := recovery.StoppedButUnfenced()
+	if len(stopped) > 0 {
+		fmt.Fprintf(out, "\nThe demo restarts a stopped place only with the newest cluster file, which shuts out the old era.\n"+
+			"In a real cluster you would have to add `--destroyed %s`.\n", strings.Join(stopped, ","))
 	}
-	_, err := unix.IoctlGetWinsize(int(file.Fd()), unix.TIOCGWINSZ)
-	return err == nil
+	return stopped
 }

@@ -421,7 +421,7 @@ func (o *siteOperator) recoverFromStores(status admin.Status) {
 		defer o.start(witnesses...)
 	}
 	demotest.Await(o.t, "the recovery", func() error {
-		cmd := demotest.Command(o.t, "recover", "--cluster", o.path("cluster.toml"))
+		cmd := demotest.Command(o.t, "recover", "--cluster", o.path("cluster.toml"), "--destroyed", "ash")
 		cmd.Stdin = strings.NewReader("recover from chi\n")
 		if recovery := demotest.Spawn(o.t, cmd); recovery.Wait() != nil {
 			return errors.New(recovery.Output())

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 
 	"holdout/internal/cluster"
 	"holdout/internal/voting/quorum"
@@ -14,8 +15,8 @@ import (
 var ErrUnfenced = errors.New("the old voters are not safely fenced, so the same money could be paid on both sides")
 
 // RefuseIfUnfenced must pass before Force. It fails unless the old voters are fenced, or the operator has
-// named as destroyed each place that could bring them back. scripted says that no person will type the phrase.
-func (r *Recovery) RefuseIfUnfenced(destroyed []string, scripted bool) error {
+// named as destroyed each place that could bring them back.
+func (r *Recovery) RefuseIfUnfenced(destroyed []string) error {
 	for _, name := range destroyed {
 		if !slices.Contains(r.layout.Places(), name) {
 			return fmt.Errorf("--destroyed names %q, but the places are %v", name, r.layout.Places())
@@ -23,19 +24,19 @@ func (r *Recovery) RefuseIfUnfenced(destroyed []string, scripted bool) error {
 	}
 	needed := r.places(r.mustBeDestroyed())
 	unnamed := slices.DeleteFunc(slices.Clone(needed), func(name string) bool { return slices.Contains(destroyed, name) })
-	if len(unnamed) == 0 || scripted && len(destroyed) == 0 && r.excusesOldScript() {
+	if len(unnamed) == 0 {
 		return nil
 	}
 	return fmt.Errorf("%w. Nothing was changed. Start the log or witness of %s. If you cannot, make sure that each never runs again on its old disks, and add `--destroyed %s`",
 		ErrUnfenced, strings.Join(unnamed, ", "), strings.Join(needed, ","))
 }
 
-// excusesOldScript lets a script that follows the documents of release 1.1.0 go on with only a warning.
-// The news of the recovery must then outlast the loss of the founder and of any one more disk.
-// This is a known issue: see journal/bug-recovery-without-a-fence.md.
-func (r *Recovery) excusesOldScript() bool {
-	const founderAndTwoOthers = 3
-	return len(r.logs)+len(r.witnesses) >= founderAndTwoOthers
+// StoppedButUnfenced lists the places that must be named as destroyed, and whose log or witness is known not to run:
+// its machine has refused the connection. Silence proves nothing, since a process that is paused or cut off is silent too.
+func (r *Recovery) StoppedButUnfenced() []string {
+	return slices.DeleteFunc(r.places(r.mustBeDestroyed()), func(place string) bool {
+		return !errors.Is(r.unreached[r.layout.VoterAt(r.layout.HostOf(place))], syscall.ECONNREFUSED)
+	})
 }
 
 // mustBeDestroyed lists the hosts that do not answer, and with which the old voters could be a quorum again.

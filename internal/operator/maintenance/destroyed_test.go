@@ -1,16 +1,17 @@
 package maintenance
 
 import (
-	"errors"
+	"slices"
 	"strings"
 	"testing"
 
-	"holdout/internal/lab/known"
+	"holdout/internal/cluster"
 	"holdout/internal/voting/quorum"
 )
 
 // planAfterLoss plans to go on from sea. Every survivor knows the last voting set, and the lost places do not answer.
-func planAfterLoss(t *testing.T, sites, witnesses, lost string) *Recovery {
+// Nothing listens on the addresses of the stopped processes.
+func planAfterLoss(t *testing.T, sites, witnesses, lost string, stopped ...cluster.Process) *Recovery {
 	f := newFakeCluster(t)
 	hosts := func(names string) (set quorum.HostSet) {
 		for name := range strings.FieldsSeq(names) {
@@ -24,6 +25,9 @@ func planAfterLoss(t *testing.T, sites, witnesses, lost string) *Recovery {
 		f.change(p, func(fake *fakeProcess) {
 			fake.remains.Bulletin.Voters, fake.bulletin.Voters, fake.down = last, last, strings.Contains(lost, p.Place())
 		})
+	}
+	for _, p := range stopped {
+		f.stop(t, p)
 	}
 	return f.plan(t, "sea")
 }
@@ -42,13 +46,13 @@ func TestARecoveryIsRefusedUnlessTheVotersAreFencedOrDestroyed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := planAfterLoss(t, c.sites, c.witnesses, c.lost)
 			needed := strings.FieldsFunc(c.needed, func(r rune) bool { return r == ',' })
-			if err := r.RefuseIfUnfenced(needed, false); err != nil {
+			if err := r.RefuseIfUnfenced(needed); err != nil {
 				t.Errorf("with %v destroyed: %v", needed, err)
 			}
 			for n := range needed {
-				wantError(t, r.RefuseIfUnfenced(needed[:n], false), "`--destroyed "+c.needed+"`")
+				wantError(t, r.RefuseIfUnfenced(needed[:n]), "`--destroyed "+c.needed+"`")
 			}
-			wantError(t, r.RefuseIfUnfenced(append(needed, "hsa"), false), `names "hsa"`)
+			wantError(t, r.RefuseIfUnfenced(append(needed, "hsa")), `names "hsa"`)
 		})
 	}
 }
@@ -56,15 +60,20 @@ func TestARecoveryIsRefusedUnlessTheVotersAreFencedOrDestroyed(t *testing.T) {
 // If nyc went back to a snapshot, ash would take that for a restart, and lead again.
 func TestAnOldDiskOfTheOnlyHostThatKnewOfARecovery(t *testing.T) {
 	r := planAfterLoss(t, "ash", "nyc", "ash chi den")
-	wantError(t, r.RefuseIfUnfenced(nil, true), "`--destroyed ash`")
+	wantError(t, r.RefuseIfUnfenced(nil), "`--destroyed ash`")
 }
 
-func TestAScriptMustNameTheVotersThatCannotBeFenced(t *testing.T) {
-	r := planAfterLoss(t, "ash chi sea", "den nyc", "ash chi")
-	wantError(t, r.RefuseIfUnfenced([]string{"ash"}, true), "`--destroyed ash,chi`")
-	var seen error
-	if r.RefuseIfUnfenced(nil, true) == nil {
-		seen = errors.New("it goes ahead")
+func TestOnlyARefusedConnectionShowsThatAVoterIsStopped(t *testing.T) {
+	r := planAfterLoss(t, "ash chi sea", "den nyc", "ash chi", "ash/log", "chi/store-0")
+	stopped := r.StoppedButUnfenced()
+	if !slices.Equal(stopped, []string{"ash"}) {
+		t.Errorf("the stopped places are %v, want only ash", stopped)
 	}
-	known.Bug(t, "recovery-without-a-fence", "goes ahead", seen)
+	wantError(t, r.RefuseIfUnfenced(stopped), "Start the log or witness of chi.")
+}
+
+// They could be started again where nobody who has heard of the recovery is in reach.
+func TestVotersThatAreOnlyStoppedMustBeNamedToo(t *testing.T) {
+	r := planAfterLoss(t, "ash chi sea", "den nyc", "ash chi", "ash/log", "chi/log")
+	wantError(t, r.RefuseIfUnfenced(nil), "`--destroyed ash,chi`")
 }
