@@ -38,7 +38,7 @@ type question struct {
 }
 
 // questions draws one of each kind. None changes anything, and only that for a balance depends on later payments.
-func (h history) questions(random *rand.Rand, withBalance bool) []question {
+func (h *history) questions(random *rand.Rand, withBalance bool) []question {
 	p := h.payment(random.Int64N(h.Payments))
 	var again []string
 	for _, word := range h.command(p) {
@@ -65,7 +65,7 @@ func (h history) questions(random *rand.Rand, withBalance bool) []question {
 	}
 	if h.Keys > 0 {
 		n := random.Int64N(h.Keys)
-		all = append(all, question{"GET", []string{"GET", string(keyName(n))}, string(h.value(n)), func(r respclient.Reply) string { return r.Bulk }})
+		all = append(all, question{"GET", []string{"GET", string(appendKeyName(nil, n))}, string(h.value(n)), func(r respclient.Reply) string { return r.Bulk }})
 	}
 	if withBalance {
 		all = append(all, question{"ACCOUNT", []string{"ACCOUNT", string(h.accountAt(other.to))}, fmt.Sprintln(h.balance(other.to, h.Payments), 0), fields("available", "held")})
@@ -74,7 +74,7 @@ func (h history) questions(random *rand.Rand, withBalance bool) []question {
 }
 
 // page is a question whose answer is the postings of some payments.
-func (h history) page(kind string, payments []payment, command ...string) question {
+func (h *history) page(kind string, payments []payment, command ...string) question {
 	var want strings.Builder
 	for _, p := range payments {
 		fmt.Fprintln(&want, h.cursorOf(p), string(h.idOf(p)), string(h.accountAt(p.from)), string(h.accountAt(p.to)), p.amount,

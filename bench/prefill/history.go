@@ -37,7 +37,7 @@ const (
 	entryPayments = 4096
 )
 
-func (h history) validate() error {
+func (h *history) validate() error {
 	switch {
 	case h.Accounts < 2 || h.Accounts >= 1<<31 || h.Keys < 0 || h.Keys >= 1<<31:
 		return errors.New("there must be from 2 to 2 billion accounts, and at most 2 billion keys")
@@ -60,31 +60,41 @@ const (
 	forValue
 )
 
-func (h history) random(kind uint64, n int64) *rand.PCG {
+func (h *history) random(kind uint64, n int64) *rand.PCG {
 	const oddMixer = 0x9e3779b97f4a7c15
 	return rand.NewPCG((h.Seed<<8|kind)*oddMixer, uint64(n)*oddMixer)
 }
 
-// noise is bytes that do not compress.
-func (h history) noise(kind uint64, n int64, bytes int) []byte {
-	b, random := make([]byte, 0, bytes+8), h.random(kind, n)
-	for len(b) < bytes {
+// appendNoise appends bytes that do not compress.
+func (h *history) appendNoise(b []byte, kind uint64, n int64, bytes int) []byte {
+	end, random := len(b)+bytes, h.random(kind, n)
+	for len(b) < end {
 		b = binary.LittleEndian.AppendUint64(b, random.Uint64())
 	}
-	return b[:bytes]
+	return b[:end]
 }
 
-// accountAt scatters the seats over the accounts' numbers, so that neighbouring postings have unlike names.
-func (h history) accountAt(seat int64) []byte {
-	const primeAboveAnyCount = 2_654_435_761
-	if seat == merchant {
-		return []byte("merchant")
-	}
-	return strconv.AppendInt(append(make([]byte, 0, 16), accountPrefix...), seat*primeAboveAnyCount%h.Accounts, 10)
+func (h *history) noise(kind uint64, n int64, bytes int) []byte {
+	return h.appendNoise(make([]byte, 0, bytes+8), kind, n, bytes)
 }
+
+// numberAt scatters the seats over the accounts' numbers, so that neighbouring postings have unlike names.
+func (h *history) numberAt(seat int64) int64 {
+	const primeAboveAnyCount = 2_654_435_761
+	return seat * primeAboveAnyCount % h.Accounts
+}
+
+func (h *history) appendAccount(b []byte, seat int64) []byte {
+	if seat == merchant {
+		return append(b, "merchant"...)
+	}
+	return strconv.AppendInt(append(b, accountPrefix...), h.numberAt(seat), 10)
+}
+
+func (h *history) accountAt(seat int64) []byte { return h.appendAccount(make([]byte, 0, 16), seat) }
 
 // round gives the amount of a round's payments, and the distance to the payee, which is zero for the merchant.
-func (h history) round(number int64) (amount, distance int64) {
+func (h *history) round(number int64) (amount, distance int64) {
 	if number%3 == 2 {
 		return 1, 0
 	}
@@ -95,7 +105,7 @@ func (h history) round(number int64) (amount, distance int64) {
 // payment counts from 0, so its posting has the next number.
 type payment struct{ number, from, to, amount int64 }
 
-func (h history) payment(number int64) payment {
+func (h *history) payment(number int64) payment {
 	amount, distance := h.round(number / h.Accounts)
 	p := payment{number, number % h.Accounts, merchant, amount}
 	if distance != 0 {
@@ -104,18 +114,31 @@ func (h history) payment(number int64) payment {
 	return p
 }
 
-func (h history) idOf(p payment) []byte { return hex.AppendEncode(nil, h.noise(forID, p.number, 16)) }
+func (h *history) appendID(b []byte, p payment) []byte {
+	var raw [16]byte
+	return hex.AppendEncode(b, h.appendNoise(raw[:0], forID, p.number, len(raw)))
+}
 
-func (h history) command(p payment) [][]byte {
-	from, to, amount := h.accountAt(p.from), h.accountAt(p.to), strconv.AppendInt(nil, p.amount, 10)
-	if h.MemoBytes == 0 {
-		return [][]byte{[]byte("TRANSFER"), h.idOf(p), from, to, amount}
+func (h *history) idOf(p payment) []byte { return h.appendID(nil, p) }
+
+func (h *history) command(p payment) [][]byte {
+	return appendCommand(nil, h.idOf(p), h.noise(forMemo, p.number, h.MemoBytes), h.accountAt(p.from), h.accountAt(p.to), p.amount)
+}
+
+var transferWord, postWord, memoWord, legsWord = []byte("TRANSFER"), []byte("POST"), []byte("MEMO"), []byte("LEGS")
+
+// appendCommand appends the words of a TRANSFER, or of a POST if there is a memo.
+func appendCommand(words [][]byte, id, memo, from, to []byte, amount int64) [][]byte {
+	if len(memo) == 0 {
+		words = append(words, transferWord, id)
+	} else {
+		words = append(words, postWord, id, memoWord, memo, legsWord)
 	}
-	return [][]byte{[]byte("POST"), h.idOf(p), []byte("MEMO"), h.noise(forMemo, p.number, h.MemoBytes), []byte("LEGS"), from, to, amount}
+	return append(words, from, to, strconv.AppendInt(nil, amount, 10))
 }
 
 // balance is what a seat has after so many payments.
-func (h history) balance(seat, payments int64) int64 {
+func (h *history) balance(seat, payments int64) int64 {
 	rounds, paid := payments/h.Accounts, payments%h.Accounts // the seats before paid have had their turn in the unfinished round
 	amount, distance := h.round(rounds)
 	switch {
@@ -134,12 +157,12 @@ func (h history) balance(seat, payments int64) int64 {
 	return balance
 }
 
-func (h history) payerOf(seat, distance int64) int64 {
+func (h *history) payerOf(seat, distance int64) int64 {
 	return (seat - distance + h.Accounts) % h.Accounts
 }
 
 // statement lists up to count of a seat's payments among the first so many, newest first.
-func (h history) statement(seat, payments int64, count int) (page []payment) {
+func (h *history) statement(seat, payments int64, count int) (page []payment) {
 	for round := payments / h.Accounts; round >= 0 && len(page) < count; round-- {
 		first := round * h.Accounts
 		add := func(payer int64) {
@@ -162,21 +185,23 @@ func (h history) statement(seat, payments int64, count int) (page []payment) {
 	return page
 }
 
-func (h history) entries() int64 { return (h.Payments + entryPayments - 1) / entryPayments }
+func (h *history) entries() int64 { return (h.Payments + entryPayments - 1) / entryPayments }
 
 // uptimeOf is how long after the first entry another was made, in whole milliseconds.
-func (h history) uptimeOf(entry int64) time.Duration {
+func (h *history) uptimeOf(entry int64) time.Duration {
 	return (h.Span / time.Duration(h.entries()) * time.Duration(entry)).Truncate(time.Millisecond)
 }
 
-func (h history) timeOf(entry int64) time.Time {
+func (h *history) timeOf(entry int64) time.Time {
 	return h.End.Add(-h.Span).Truncate(time.Millisecond).Add(h.uptimeOf(entry))
 }
 
-func (h history) cursorOf(p payment) string {
+func (h *history) cursorOf(p payment) string {
 	return strconv.FormatInt(h.timeOf(p.number/entryPayments).UnixMilli(), 10) + "-" + strconv.FormatInt(p.number+1, 10)
 }
 
-func keyName(number int64) []byte { return strconv.AppendInt([]byte("receipt:"), number, 10) }
+func appendKeyName(b []byte, number int64) []byte {
+	return strconv.AppendInt(append(b, "receipt:"...), number, 10)
+}
 
-func (h history) value(number int64) []byte { return h.noise(forValue, number, h.ValueBytes) }
+func (h *history) value(number int64) []byte { return h.noise(forValue, number, h.ValueBytes) }

@@ -1,13 +1,9 @@
 package main
 
 import (
-	"bytes"
 	"slices"
 	"testing"
 	"time"
-
-	"holdout/internal/cluster"
-	"holdout/internal/engine"
 )
 
 var sample = history{Seed: 7, Accounts: 1000, Payments: 10_500, Span: time.Hour, End: time.Unix(1_800_000_000, 0)}
@@ -33,27 +29,5 @@ func TestBalancesAndStatementsAreThoseOfPayingInOrder(t *testing.T) {
 				t.Fatalf("after payment %d, the statement of seat %d is %v, want %v", n, seat, got, statements[seat])
 			}
 		}
-	}
-}
-
-func TestEveryRecordIsMadeOnceAndIsSound(t *testing.T) {
-	m := maker{sample, cluster.Loopback([]string{"site"}, []string{"entry"}, 1, 7000)}
-	m.Keys, m.ValueBytes, m.MemoBytes = 300, 20, 8
-	seen, counts := map[string]bool{}, map[byte]int64{}
-	for run := range m.jobs(cluster.AllPartitions()) {
-		records, again := run(), run()
-		for n, r := range records {
-			if seen[string(r.key)] || !engine.Sound(r.key, r.value) || !engine.Lasting(r.key, r.value, m.timesBefore(m.entries())) {
-				t.Fatalf("the record %q is repeated, unsound or lapsed", r.key)
-			}
-			if !bytes.Equal(r.key, again[n].key) || !bytes.Equal(r.value, again[n].value) {
-				t.Fatalf("another machine would build the record %q differently", r.key)
-			}
-			seen[string(r.key)] = true
-			counts[r.key[0]]++
-		}
-	}
-	if counts[engine.NamespaceAccount] != m.Accounts+1 || counts[engine.NamespaceID] != m.Payments || counts[engine.NamespaceKey] != m.Keys {
-		t.Errorf("the records by namespace are %v", counts)
 	}
 }

@@ -78,19 +78,19 @@ func plan(_ context.Context, flags *flag.FlagSet, file *string, args []string) e
 	return os.WriteFile(*file, text, 0o600)
 }
 
-func readPlan(file string) (m maker, err error) {
-	if m.cluster, err = cluster.Load(file); err != nil {
-		return m, err
+func readPlan(file string) (h history, c *cluster.Cluster, err error) {
+	if c, err = cluster.Load(file); err != nil {
+		return h, nil, err
 	}
-	if json.Unmarshal([]byte(m.cluster.RestoredFrom), &m.history) != nil {
-		return m, fmt.Errorf("%s has no plan; run `prefill plan` first", file)
+	if json.Unmarshal([]byte(c.RestoredFrom), &h) != nil {
+		return h, nil, fmt.Errorf("%s has no plan; run `prefill plan` first", file)
 	}
-	return m, m.validate()
+	return h, c, h.validate()
 }
 
 func build(ctx context.Context, flags *flag.FlagSet, file *string, args []string) error {
 	_ = flags.Parse(args)
-	m, err := readPlan(*file)
+	h, layout, err := readPlan(*file)
 	if err != nil {
 		return err
 	}
@@ -98,7 +98,7 @@ func build(ctx context.Context, flags *flag.FlagSet, file *string, args []string
 	for _, arg := range flags.Args() {
 		name, folder, _ := strings.Cut(arg, "=")
 		store := cluster.Process(name)
-		if folder == "" || !slices.Contains(m.cluster.Processes(), store) || store.Role() != cluster.RoleStore {
+		if folder == "" || !slices.Contains(layout.Processes(), store) || store.Role() != cluster.RoleStore {
 			return fmt.Errorf("%q is not STORE=FOLDER, with a store of this cluster", arg)
 		}
 		folders[store] = folder
@@ -106,7 +106,7 @@ func build(ctx context.Context, flags *flag.FlagSet, file *string, args []string
 	if len(folders) == 0 {
 		return errors.New("name the stores to build, each as STORE=FOLDER")
 	}
-	return m.build(ctx, folders)
+	return newMaker(h, layout).build(ctx, folders)
 }
 
 func check(ctx context.Context, flags *flag.FlagSet, file *string, args []string) error {
@@ -115,14 +115,14 @@ func check(ctx context.Context, flags *flag.FlagSet, file *string, args []string
 	flags.DurationVar(&c.duration, "duration", 10*time.Second, "how long to ask")
 	flags.BoolVar(&c.withBalances, "balances", true, "check present balances too; say false once anything else has paid from these accounts")
 	_ = flags.Parse(args)
-	m, err := readPlan(*file)
+	h, layout, err := readPlan(*file)
 	if err != nil {
 		return err
 	}
 	if c.rate <= 0 {
 		return errors.New("the rate must be above zero")
 	}
-	c.history, c.gateways = m.history, load.GatewaysOf(m.cluster)
+	c.history, c.gateways = h, load.GatewaysOf(layout)
 	if login := (users.Login{Name: os.Getenv("HOLDOUT_USER"), Secret: os.Getenv("HOLDOUT_SECRET")}); login.Name != "" {
 		for n := range c.gateways {
 			c.gateways[n].Access = &load.Access{Keys: certs.Beside(*file), Login: login}

@@ -5,93 +5,131 @@ import (
 	"cmp"
 	"fmt"
 	"iter"
+	"math"
+	"runtime"
 	"slices"
-	"time"
+	"strconv"
+	"sync"
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
-	"holdout/internal/posting"
-	"holdout/internal/posting/stored"
 )
 
-// maker turns a history into stored records. The real executor makes every one, so they have today's format.
+// entriesPerJob keeps a job worth its goroutine even for a store that has few partitions.
+const entriesPerJob = 8
+
+// maker turns a history into stored records.
 type maker struct {
 	history
 	cluster *cluster.Cluster
+	// The partition of each account and of each key, which is all the memory that grows with the history.
+	// The merchant comes first, so a seat's partition is at seat-merchant.
+	seatPartitions, keyPartitions []byte
 }
 
-type record struct {
-	key, value []byte
-	partition  cluster.Partition
-}
+type record struct{ key, value []byte }
 
-// A job makes some records. Jobs share nothing, so any number can run at once.
+// A job makes some records. Jobs change nothing that they share, so any number can run at once.
 type job func() []record
+
+func newMaker(h history, c *cluster.Cluster) *maker {
+	m := &maker{history: h, cluster: c}
+	m.seatPartitions = m.partitionsOf(m.Accounts-merchant, func(b []byte, n int64) []byte { return m.appendAccountKey(b, n+merchant) })
+	m.keyPartitions = m.partitionsOf(m.Keys, appendStoredKey)
+	return m
+}
+
+// partitionsOf hashes so many keys, on all cores.
+func (m *maker) partitionsOf(count int64, appendKey func(b []byte, n int64) []byte) []byte {
+	partitions, workers := make([]byte, count), int64(runtime.GOMAXPROCS(0))
+	var running sync.WaitGroup
+	for worker := range workers {
+		running.Go(func() {
+			key := make([]byte, 0, 128) // so large that no two workers share a cache line
+			for n := count * worker / workers; n < count*(worker+1)/workers; n++ {
+				partitions[n] = byte(cluster.PartitionOf(m.cluster.HashSecret, appendKey(key, n)))
+			}
+		})
+	}
+	running.Wait()
+	return partitions
+}
 
 // jobs lists the work for some partitions, in the order in which a store takes the records fastest:
 // accounts and keys as Pebble sorts them, so that it need not compact, and payments as the log would bring them.
-func (m maker) jobs(wanted cluster.PartitionSet) iter.Seq[job] {
+func (m *maker) jobs(wanted cluster.PartitionSet) iter.Seq[job] {
+	accountRank := func(n int64) uint64 { return m.rankOfName(n + merchant) }
+	keyRank := func(n int64) uint64 { return m.cluster.HashSecret.Hash(appendStoredKey(nil, n)) }
 	return func(yield func(job) bool) {
-		seats, keys := m.byPartition(merchant, m.Accounts, m.accountKey, wanted), m.byPartition(0, m.Keys, storedKey, wanted)
 		for p := range wanted.All() {
-			for some := range slices.Chunk(sortedBy(seats[p], m.accountKey, bytes.Compare), entryPayments) {
-				if !yield(func() []record { return m.accounts(some) }) {
+			seats := membersOf(p, m.seatPartitions, accountRank)
+			for i := range seats {
+				seats[i] += merchant
+			}
+			for some := range slices.Chunk(seats, entryPayments) {
+				if !yield(func() []record { return m.accounts(some, m.Payments) }) {
 					return
 				}
 			}
-			hash := func(n int64) uint64 { return m.cluster.HashSecret.Hash(storedKey(n)) }
-			for some := range slices.Chunk(sortedBy(keys[p], hash, cmp.Compare), 1+(1<<20)/(m.ValueBytes+100)) {
+			for some := range slices.Chunk(membersOf(p, m.keyPartitions, keyRank), 1+(1<<20)/(m.ValueBytes+100)) {
 				if !yield(func() []record { return m.keys(some) }) {
 					return
 				}
 			}
-			delete(seats, p)
-			delete(keys, p)
 		}
-		for entry := range m.entries() {
-			if !yield(func() []record { return m.payments(entry) }) {
+		for entry := int64(0); entry < m.entries(); entry += entriesPerJob {
+			if !yield(func() []record { return m.payments(entry, min(entry+entriesPerJob, m.entries()), wanted) }) {
 				return
 			}
 		}
 	}
 }
 
-func (m maker) accountKey(seat int64) []byte {
-	return append([]byte{engine.NamespaceAccount}, m.accountAt(seat)...)
+func (m *maker) appendAccountKey(b []byte, seat int64) []byte {
+	return m.appendAccount(append(b, engine.NamespaceAccount), seat)
 }
 
-func storedKey(number int64) []byte { return append([]byte{engine.NamespaceKey}, keyName(number)...) }
+func appendStoredKey(b []byte, number int64) []byte {
+	return appendKeyName(append(b, engine.NamespaceKey), number)
+}
 
-// byPartition takes four bytes for each wanted record, which is all the memory that grows with the history.
-func (m maker) byPartition(first, end int64, key func(int64) []byte, wanted cluster.PartitionSet) map[cluster.Partition][]int32 {
-	numbers := map[cluster.Partition][]int32{}
-	for n := first; n < end; n++ {
-		if p := cluster.PartitionOf(m.cluster.HashSecret, key(n)); wanted.Has(p) {
-			numbers[p] = append(numbers[p], int32(n))
-		}
+// rankOfName orders seats as the bytes of their accounts' names do: by the number padded with zeros on the right, and then by its length.
+func (m *maker) rankOfName(seat int64) uint64 {
+	if seat == merchant {
+		return math.MaxUint64
 	}
-	return numbers
+	padded, digits := uint64(m.numberAt(seat)), uint64(10)
+	for ; padded > 0 && padded < 1e9; padded *= 10 {
+		digits--
+	}
+	return padded<<4 | digits
 }
 
-// sortedBy sorts numbers in place by a rank, which it computes once for each.
-func sortedBy[Rank any](numbers []int32, rank func(int64) Rank, compare func(a, b Rank) int) []int32 {
+// membersOf lists the positions at which a table has a partition, sorted by a rank.
+func membersOf(p cluster.Partition, partitions []byte, rank func(int64) uint64) []int64 {
 	type ranked struct {
-		rank   Rank
-		number int32
+		rank     uint64
+		position int64
 	}
-	all := make([]ranked, len(numbers))
-	for i, n := range numbers {
-		all[i] = ranked{rank(int64(n)), n}
+	var all []ranked
+	for at := 0; ; at++ {
+		skipped := bytes.IndexByte(partitions[at:], byte(p))
+		if skipped < 0 {
+			break
+		}
+		at += skipped
+		all = append(all, ranked{rank(int64(at)), int64(at)})
 	}
-	slices.SortFunc(all, func(a, b ranked) int { return compare(a.rank, b.rank) })
+	slices.SortFunc(all, func(a, b ranked) int { return cmp.Compare(a.rank, b.rank) })
+	positions := make([]int64, len(all))
 	for i := range all {
-		numbers[i] = all[i].number
+		positions[i] = all[i].position
 	}
-	return numbers
+	return positions
 }
 
 // timesBefore is the state of the log's clocks before an entry.
-func (m maker) timesBefore(entry int64) engine.Times {
+func (m *maker) timesBefore(entry int64) engine.Times {
 	retention := m.cluster.Settings.IDRetention
 	t := engine.Times{
 		Time: engine.TimeOf(m.timeOf(entry)), Uptime: engine.Uptime(m.uptimeOf(entry)),
@@ -108,87 +146,45 @@ type state map[string][]byte
 
 func (s state) Lookup(key []byte) ([]byte, bool) { return s[string(key)], true }
 
-// execute runs some commands, all of which must succeed.
-func (m maker) execute(base state, at engine.Times, commands [][][]byte) []engine.Effect {
+func mustParse(words [][]byte) engine.Command {
+	c, err := engine.Parse(words)
+	if err != nil {
+		panic(err)
+	}
+	return c
+}
+
+// execute runs some commands, all of which must succeed, and gives their effects in some namespaces.
+func (m *maker) execute(base state, at engine.Times, commands [][][]byte, namespaces ...byte) []record {
 	x := engine.NewExecutor(base, engine.Entry{Format: m.cluster.Format, Times: at}, at.IDRetention, m.cluster.HashSecret)
 	for _, words := range commands {
-		c, err := engine.Parse(words)
-		if err != nil {
-			panic(err)
-		}
-		if reply := x.Run(c); reply.Kind == engine.KindError {
+		if reply := x.Run(mustParse(words)); reply.Kind == engine.KindError {
 			panic(fmt.Sprintf("%q gave %s", words, reply.Text))
 		}
 	}
-	return x.Finish().Effects
-}
-
-// open makes the accounts of some seats, with their balances after so many payments. It drops the postings of that,
-// so the accounts look as if they were opened before the oldest posting that is kept.
-func (m maker) open(seats []int32, payments int64, visit func(key, value []byte)) {
-	var commands [][][]byte
-	for _, seat := range seats {
-		commands = append(commands, [][]byte{[]byte("OPEN"), m.accountAt(int64(seat)), fmt.Append(nil, m.balance(int64(seat), payments))})
-	}
-	for _, e := range m.execute(nil, m.timesBefore(0), commands) {
-		if e.Key[0] == engine.NamespaceAccount {
-			visit(e.Key, e.Value)
+	records := make([]record, 0, len(commands))
+	for _, e := range x.Finish().Effects {
+		if slices.Contains(namespaces, e.Key[0]) {
+			records = append(records, record{e.Key, e.Value})
 		}
 	}
-}
-
-// collect gathers what fill visits.
-func (m maker) collect(expected int, fill func(visit func(key, value []byte))) []record {
-	records := make([]record, 0, expected)
-	fill(func(key, value []byte) {
-		records = append(records, record{key, value, cluster.PartitionOf(m.cluster.HashSecret, key)})
-	})
 	return records
 }
 
-func (m maker) accounts(seats []int32) []record {
-	return m.collect(len(seats), func(visit func(key, value []byte)) { m.open(seats, m.Payments, visit) })
+// accounts opens the accounts of some seats, with their balances after so many payments. It drops the postings of that,
+// so the accounts look as if they were opened before the oldest posting that is kept.
+func (m *maker) accounts(seats []int64, payments int64) []record {
+	commands := make([][][]byte, len(seats))
+	for i, seat := range seats {
+		commands[i] = [][]byte{[]byte("OPEN"), m.accountAt(seat), strconv.AppendInt(nil, m.balance(seat, payments), 10)}
+	}
+	return m.execute(nil, m.timesBefore(0), commands, engine.NamespaceAccount)
 }
 
-func (m maker) keys(numbers []int32) []record {
-	var commands [][][]byte
-	for _, n := range numbers {
-		commands = append(commands, [][]byte{[]byte("SET"), keyName(int64(n)), m.value(int64(n))})
+func (m *maker) keys(numbers []int64) []record {
+	commands := make([][][]byte, len(numbers))
+	for i, n := range numbers {
+		commands[i] = [][]byte{[]byte("SET"), appendKeyName(nil, n), m.value(n)}
 	}
-	return m.collect(len(numbers), func(visit func(key, value []byte)) {
-		for _, e := range m.execute(nil, m.timesBefore(0), commands) {
-			visit(e.Key, e.Value)
-		}
-	})
-}
-
-// payments makes the ids of an entry's payments, their postings, and their places in the index of statements.
-func (m maker) payments(entry int64) []record {
-	first, at := entry*entryPayments, m.timesBefore(entry)
-	var commands [][][]byte
-	var seats []int32
-	for n := first; n < min(first+entryPayments, m.Payments); n++ {
-		p := m.payment(n)
-		commands, seats = append(commands, m.command(p)), append(seats, int32(p.from), int32(p.to))
-	}
-	before := make(state, len(seats))
-	m.open(seats, first, func(key, value []byte) { before[string(key)] = value })
-
-	key := []byte{engine.NamespaceAccount}
-	hashAccount := func(name []byte) uint64 {
-		key = append(key[:1], name...)
-		return m.cluster.HashSecret.Hash(key)
-	}
-	return m.collect(4*len(commands), func(visit func(key, value []byte)) {
-		for _, e := range m.execute(before, at, commands) {
-			switch e.Key[0] {
-			case engine.NamespaceID:
-				visit(e.Key, e.Value)
-			case posting.Namespace:
-				if err := stored.Records(e.Value, time.Duration(at.Uptime), hashAccount, visit); err != nil {
-					panic(err)
-				}
-			}
-		}
-	})
+	return m.execute(nil, m.timesBefore(0), commands, engine.NamespaceKey)
 }
