@@ -37,8 +37,9 @@ type question struct {
 	answer func(respclient.Reply) string
 }
 
-// questions draws one of each kind. None changes anything, and only that for a balance depends on later payments.
-func (h *history) questions(random *rand.Rand, withBalance bool) []question {
+// questions draws one of each kind. None changes anything, and only that for a balance depends on later payments,
+// so it leaves out the accounts with numbers below busyAccounts.
+func (h *history) questions(random *rand.Rand, busyAccounts int64) []question {
 	p := h.payment(random.Int64N(h.Payments))
 	var again []string
 	for _, word := range h.command(p) {
@@ -67,8 +68,12 @@ func (h *history) questions(random *rand.Rand, withBalance bool) []question {
 		n := random.Int64N(h.Keys)
 		all = append(all, question{"GET", []string{"GET", string(appendKeyName(nil, n))}, string(h.value(n)), func(r respclient.Reply) string { return r.Bulk }})
 	}
-	if withBalance {
-		all = append(all, question{"ACCOUNT", []string{"ACCOUNT", string(h.accountAt(other.to))}, fmt.Sprintln(h.balance(other.to, h.Payments), 0), fields("available", "held")})
+	if busyAccounts < h.Accounts {
+		seat := random.Int64N(h.Accounts)
+		for h.numberAt(seat) < busyAccounts {
+			seat = (seat + 1) % h.Accounts
+		}
+		all = append(all, question{"ACCOUNT", []string{"ACCOUNT", string(h.accountAt(seat))}, fmt.Sprintln(h.balance(seat, h.Payments), 0), fields("available", "held")})
 	}
 	return all
 }
@@ -109,7 +114,7 @@ type checker struct {
 	gateways     []load.Gateway
 	rate         float64 // of each kind, a second
 	duration     time.Duration
-	withBalances bool
+	busyAccounts int64
 
 	mu    sync.Mutex
 	waits map[string][]time.Duration
@@ -125,7 +130,7 @@ func (c *checker) run(ctx context.Context) error {
 			random, client := rand.New(rand.NewPCG(rand.Uint64(), 0)), client{gateways: c.gateways, next: n}
 			defer client.hangUp()
 			for {
-				questions, turn := c.questions(random, c.withBalances), turns.Add(1)-1
+				questions, turn := c.questions(random, c.busyAccounts), turns.Add(1)-1
 				after := time.Duration(float64(turn) / c.rate / float64(len(questions)) * float64(time.Second))
 				if after >= c.duration || !clock.Sleep(ctx, after-time.Since(began)) {
 					return ctx.Err()

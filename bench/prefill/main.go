@@ -7,7 +7,7 @@
 //	prefill check -cluster big/cluster.toml
 //
 // The plan goes into the cluster file, as its restored_from, so every machine that has the file builds the same past.
-// `holdout bench` with the same number of accounts then uses those accounts, and a check can run beside it.
+// `holdout bench` then uses as many of those accounts as it is told to, and a check can run beside it.
 // For a cluster with keys, set HOLDOUT_USER and HOLDOUT_SECRET before a check.
 package main
 
@@ -113,7 +113,7 @@ func check(ctx context.Context, flags *flag.FlagSet, file *string, args []string
 	var c checker
 	flags.Float64Var(&c.rate, "rate", 50, "questions of each kind a second")
 	flags.DurationVar(&c.duration, "duration", 10*time.Second, "how long to ask")
-	flags.BoolVar(&c.withBalances, "balances", true, "check present balances too; say false once anything else has paid from these accounts")
+	flags.Int64Var(&c.busyAccounts, "busy-accounts", 0, "how many accounts holdout bench has used or is using; their present balances are not checked")
 	_ = flags.Parse(args)
 	h, layout, err := readPlan(*file)
 	if err != nil {
