@@ -22,7 +22,6 @@ import (
 
 const (
 	pagePostings = 50
-	connections  = 32
 	retryPause   = 50 * time.Millisecond
 	// patience is how long one question may go without an outcome.
 	patience = 3 * time.Minute
@@ -114,6 +113,7 @@ type checker struct {
 	gateways     []load.Gateway
 	rate         float64 // of each kind, a second
 	duration     time.Duration
+	connections  int
 	busyAccounts int64
 
 	mu    sync.Mutex
@@ -125,7 +125,7 @@ func (c *checker) run(ctx context.Context) error {
 	c.waits = map[string][]time.Duration{}
 	began := time.Now()
 	var turns atomic.Int64
-	for n := range connections {
+	for n := range c.connections {
 		group.Go(func() error {
 			random, client := rand.New(rand.NewPCG(rand.Uint64(), 0)), client{gateways: c.gateways, next: n}
 			defer client.hangUp()

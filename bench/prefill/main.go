@@ -113,14 +113,15 @@ func check(ctx context.Context, flags *flag.FlagSet, file *string, args []string
 	var c checker
 	flags.Float64Var(&c.rate, "rate", 50, "questions of each kind a second")
 	flags.DurationVar(&c.duration, "duration", 10*time.Second, "how long to ask")
+	flags.IntVar(&c.connections, "connections", 32, "how many questions may be under way")
 	flags.Int64Var(&c.busyAccounts, "busy-accounts", 0, "how many accounts holdout bench has used or is using; their present balances are not checked")
 	_ = flags.Parse(args)
 	h, layout, err := readPlan(*file)
 	if err != nil {
 		return err
 	}
-	if c.rate <= 0 {
-		return errors.New("the rate must be above zero")
+	if c.rate <= 0 || c.connections <= 0 {
+		return errors.New("the rate and the connections must be above zero")
 	}
 	c.history, c.gateways = h, load.GatewaysOf(layout)
 	if login := (users.Login{Name: os.Getenv("HOLDOUT_USER"), Secret: os.Getenv("HOLDOUT_SECRET")}); login.Name != "" {
