@@ -101,7 +101,7 @@ func (s *Server) runScan(ctx context.Context, store cluster.Process, scan *resid
 		if _, inTouch := s.stores.last(store); !ok && inTouch && ctx.Err() == nil {
 			continue // a scan of ids can take hours, so one lost message must not end it
 		}
-		took := min(s.clock.Monotonic()-began, longestPage)
+		arrived := s.clock.Monotonic()
 		if !ok || page.Failure != "" || !s.memoryReaches(ctx, page) {
 			return errNoPage
 		}
@@ -111,7 +111,8 @@ func (s *Server) runScan(ctx context.Context, store cluster.Process, scan *resid
 		if done, err := scan.Take(page); done || err != nil {
 			return err
 		}
-		clock.Sleep(ctx, rest*took)
+		restUntil := arrived + rest*min(arrived-began, longestPage) // the store has been resting since it sent the page
+		clock.Sleep(ctx, restUntil-s.clock.Monotonic())
 	}
 }
 

@@ -142,9 +142,15 @@ func (c *Cache) widen(p *partition, t *table) {
 }
 
 func (c *Cache) resize(t *table, capacity, width int) {
+	var slots memory
+	c.unlocked(func() { slots = c.allocator.allocate(capacity * width) })
+	c.moveTable(t, slots, width)
+}
+
+func (c *Cache) moveTable(t *table, slots memory, width int) {
 	old := *t
 	var next table
-	c.unlocked(func() { next = old.resized(capacity, width, &c.allocator) })
+	c.unlocked(func() { next = old.resized(slots, width) })
 	if *t = next; old.capacity >= doubleUpTo {
 		c.copyDebt = old.capacity
 	}

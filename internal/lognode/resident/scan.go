@@ -40,6 +40,14 @@ func (c *Cache) Recheck() {
 
 // BeginScan gives the next scan that is due among the partitions of one store, or nil. The caller must close it.
 func (c *Cache) BeginScan(available cluster.PartitionSet) *Scan {
+	s := c.nextScan(available)
+	if s != nil && !s.request.IDs {
+		s.presize()
+	}
+	return s
+}
+
+func (c *Cache) nextScan(available cluster.PartitionSet) *Scan {
 	defer c.change()()
 	if c.at.Index == 0 {
 		return nil
@@ -67,6 +75,43 @@ func (c *Cache) BeginScan(available cluster.PartitionSet) *Scan {
 		return nil
 	}
 	return s
+}
+
+// presize gives the accounts' table its likely final shape before it is loaded. To grow there by fifths would copy each
+// record six times, and fault in six times the pages, while every other scan and the log's own entries wait.
+func (s *Scan) presize() {
+	c, p := s.cache, &s.cache.partitions[s.lowest]
+	c.mu.RLock()
+	bytes, width := c.likelyShape()
+	worthwhile := c.mayPresize(p, bytes, width)
+	c.mu.RUnlock()
+	if !worthwhile {
+		return
+	}
+	slots := reserve(bytes)
+	slots.populate(0, bytes) // this is the slow part, and holds no lock
+	defer c.change()()
+	if p.recordScan == s && c.mayPresize(p, bytes, width) {
+		c.moveTable(&p.accounts, slots, width)
+	} else {
+		c.unlocked(slots.free)
+	}
+}
+
+// likelyShape is that of a table of accounts which has been loaded already, or zero. All partitions are about equally large.
+func (c *Cache) likelyShape() (bytes, width int) {
+	for i := range c.partitions {
+		if p := &c.partitions[i]; p.recordsScanned {
+			return len(p.accounts.slots.bytes), p.accounts.width
+		}
+	}
+	return 0, 0
+}
+
+// mayPresize leaves out small tables, which share their pages and grow quickly anyway.
+func (c *Cache) mayPresize(p *partition, bytes, width int) bool {
+	t := &p.accounts
+	return bytes >= hugePageBytes && !t.complete && width >= t.width && bytes/width > t.capacity && int64(bytes-len(t.slots.bytes)) <= c.room(p, t)
 }
 
 // beginScan keeps the mark of a scan that was given up, since the slots now have both.

@@ -110,6 +110,41 @@ func TestLargeTablesTakeTurnsToGrowAndToWiden(t *testing.T) {
 	}
 }
 
+func TestATableIsLoadedInTheShapeOfAnEarlierOneIfItHasRoom(t *testing.T) {
+	for budget, hasRoom := range map[int64]bool{ample: true, 64 << 20: false} {
+		w := newWorld(t, 1, budget)
+		for range 400 {
+			w.open()
+		}
+		w.release(0)
+		c := w.cache
+		c.Exclude(cluster.PartitionSet{0b10})
+		if err := w.scanAll(); err != nil {
+			t.Fatal(err)
+		}
+		done := c.change()
+		c.resize(&c.partitions[0].accounts, hugePageBytes/64, 64)
+		done()
+
+		c.Exclude(cluster.PartitionSet{})
+		for range 50 { // so that the second table has some records before it is moved
+			w.pay("TRANSFER")
+		}
+		w.release(0)
+		c.BeginScan(used).Close()
+		if bytes := len(c.partitions[1].accounts.slots.bytes); (bytes == hugePageBytes) != hasRoom {
+			t.Errorf("with a budget of %d, the table begins with %d bytes", budget, bytes)
+		}
+		w.verify()
+		if err := w.scanAll(); err != nil {
+			t.Fatal(err)
+		}
+		if w.verify(); c.Status().Accounts != 400 || c.Status().AccountPartitions != 2 {
+			t.Errorf("after the load, the status is %+v", c.Status())
+		}
+	}
+}
+
 // BenchmarkGrowth opens the accounts, and then lengthens their records. It reports the longest that 20,000 writes took.
 func BenchmarkGrowth(b *testing.B) {
 	const step = 20_000

@@ -176,9 +176,9 @@ func (t *table) used() iter.Seq[int] {
 	}
 }
 
-// resized is a copy of the table with another shape, which must have room for all its keys.
-func (t *table) resized(capacity, width int, a *allocator) table {
-	next := table{slots: a.allocate(capacity * width), width: width, capacity: capacity, complete: t.complete, evicted: t.evicted, sweeping: t.sweeping}
+// resized is a copy of the table in empty slots, which must have room for all its keys.
+func (t *table) resized(slots memory, width int) table {
+	next := table{slots: slots, width: width, capacity: len(slots.bytes) / width, complete: t.complete, evicted: t.evicted, sweeping: t.sweeping}
 	for i := range t.used() {
 		s := t.slot(i)
 		to, _ := next.find(s.fingerprint())
