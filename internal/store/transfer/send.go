@@ -137,7 +137,7 @@ func (s *Sender) meetRequest(ctx context.Context, from cluster.Process, out *str
 		if holder := s.turns.ask(s.Clock.Monotonic(), from, q.need); holder != from.Place() {
 			return out.refuse(turnError(holder))
 		}
-		defer func() { s.turns.end(from, job.cursor.phase == finished) }()
+		defer func() { s.turns.end(from, q.partition, job.cursor.phase == finished) }()
 	}
 	return job.send()
 }

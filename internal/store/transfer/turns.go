@@ -18,9 +18,10 @@ import (
 // do not count. A wrong choice only costs time. Among the sites that are asking, the rule keeps:
 //
 //  1. those that no other site is supplying, if there are any;
-//  2. of these, those that are not far slower than the rest, so that a thin link holds up nobody;
-//  3. of these, those that have about the least work left;
-//  4. of these, the first by name.
+//  2. of these, those that keep what they are sent, and do not ask for the same partition again and again;
+//  3. of these, those that have not lately been far slower than the rest, so that a thin link holds up nobody;
+//  4. of these, those that have about the least work left;
+//  5. of these, the first by name.
 //
 // journal/regrowth.md has the alternatives and the measurements.
 
@@ -33,6 +34,10 @@ const (
 	untriedBytesPerSecond = 96 << 20
 	// A site's speed is not held against it if it will be done within so many trials.
 	trialsToFinish = 10
+	// A site's measurements are halved whenever they span so many trials, so that a quick start does not excuse a later stall.
+	trialsRemembered = 20
+	// A site is failing once one of its stores has been sent the whole of one partition so many times.
+	sendsOfAFailure = 3
 )
 
 // A need is what a store tells a source of its whole copy, with each request.
@@ -61,6 +66,14 @@ type claim struct {
 	held       time.Duration
 	bytes      uint64 // read for it, whether or not they had to be sent
 	partitions uint64
+	sends      map[delivery]int
+	failing    bool
+}
+
+// A delivery is one partition, sent to one store.
+type delivery struct {
+	store     cluster.Process
+	partition cluster.Partition
 }
 
 type heardNeed struct {
@@ -78,7 +91,7 @@ func (t *turns) ask(now time.Duration, store cluster.Process, n need) (holder st
 	t.age(now)
 	c := t.claims[store.Place()]
 	if c == nil {
-		c = &claim{needs: map[cluster.Process]heardNeed{}}
+		c = &claim{needs: map[cluster.Process]heardNeed{}, sends: map[delivery]int{}}
 		t.claims[store.Place()] = c
 	}
 	c.needs[store], c.seenAt = heardNeed{n, now}, now
@@ -102,12 +115,14 @@ func (t *turns) advance(now time.Duration, store cluster.Process, n need, bytes 
 	return t.holder
 }
 
-func (t *turns) end(store cluster.Process, finishedPartition bool) {
+func (t *turns) end(store cluster.Process, p cluster.Partition, finishedPartition bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	c := t.claims[store.Place()]
 	if c.sending--; finishedPartition {
 		c.partitions++
+		c.sends[delivery{store, p}]++
+		c.failing = c.failing || c.sends[delivery{store, p}] >= sendsOfAFailure
 	}
 }
 
@@ -121,7 +136,9 @@ func (t *turns) patience(c *claim) time.Duration {
 
 func (t *turns) age(now time.Duration) {
 	if c := t.claims[t.holder]; c != nil {
-		c.held += max(0, now-t.asOf)
+		if c.held += max(0, now-t.asOf); c.held > trialsRemembered*t.trial() {
+			c.held, c.bytes, c.partitions = c.held/2, c.bytes/2, c.partitions/2
+		}
 	}
 	t.asOf = max(t.asOf, now)
 	for site, c := range t.claims {
@@ -142,6 +159,7 @@ func (t *turns) choose(now time.Duration) string {
 	}
 	keep(func(c *claim) bool { return now-c.seenAt <= t.patience(c) })
 	keep(func(c *claim) bool { return !c.isSupplied() })
+	keep(func(c *claim) bool { return !c.failing })
 
 	var fastest float64
 	for _, site := range sites {

@@ -18,6 +18,8 @@ type asker struct {
 	inherited      bool
 	supplied       bool
 	mibPerSecond   int
+	stallsWith     uint64 // partitions left, after which its chunks are empty
+	failsWith      uint64 // partitions left, after which it cannot keep what it receives
 
 	sending bool
 	mib     int // of the present partition, which has 100
@@ -39,13 +41,18 @@ func finishes(askers map[string]*asker) map[string]time.Duration {
 			if a.sending = a.sending || t.ask(now, store, n) == site; !a.sending {
 				continue
 			}
+			if a.partitions == a.stallsWith {
+				a.mibPerSecond = 0
+			}
 			a.mib += a.mibPerSecond
 			finished := a.mib >= 100
 			if t.advance(now, store, n, a.mibPerSecond<<20) != site || finished {
-				t.end(store, finished)
+				t.end(store, cluster.Partition(a.partitions), finished)
 				a.sending = false
 			}
-			if finished {
+			if finished && a.partitions == a.failsWith {
+				a.mib = 0
+			} else if finished {
 				if a.mib, a.partitions = 0, a.partitions-1; a.partitions == 0 {
 					done[site] = now
 				}
@@ -67,6 +74,8 @@ func TestSitesTakeTurnsSoThatOneFinishesSoon(t *testing.T) {
 		"one has another source":      {func(a, _, _ *asker) { a.supplied = true }, "b c a", 102},
 		"one has a thin link":         {func(a, _, _ *asker) { a.mibPerSecond = 5 }, "b c a", 106},
 		"one freezes":                 {func(a, _, _ *asker) { a.mibPerSecond, a.frozenAt = 50, 20*time.Second }, "b c", 127},
+		"one stalls near its end":     {func(a, _, _ *asker) { a.stallsWith = 1 }, "b c", 500},
+		"one fails near its end":      {func(a, _, _ *asker) { a.failsWith = 1 }, "b c", 210},
 		"the source has a thin link":  {func(a, b, c *asker) { a.mibPerSecond, b.mibPerSecond, c.mibPerSecond = 10, 10, 10 }, "a b c", 1010},
 	} {
 		askers := map[string]*asker{}
