@@ -38,6 +38,8 @@ const (
 	leaderDelay = turnEvery
 	// gapAfter is how long a site that lacks the next entry waits for another to archive it. That site may first have to give up a request that hangs.
 	gapAfter = requestTimeout + takeOverAfter
+	// turnsOfAStaleLeader is for how long a leader can be behind its own cluster's archive, when it has just been elected or deposed.
+	turnsOfAStaleLeader = 10
 	// requestTimeout ends a request that hangs. It allows a full segment 400 KB a second.
 	requestTimeout = 20 * time.Second
 )
@@ -72,6 +74,8 @@ type Archiver struct {
 	backlog  logpos.Index       // released entries that the archive lacked at the last turn
 	wrote    backuprepo.Segment // the last one that this archiver uploaded
 	stall    *stall             // nil unless this site lacks the next entry, and has had no error since it noticed
+
+	turnsBehind int // in a row, at which this site led and the archive went on beyond its log
 }
 
 // A stall says since when the archive has ended at one position, although the repository takes writes.
@@ -127,7 +131,13 @@ func (a *Archiver) turn(ctx context.Context) (more bool, err error) {
 		return false, err
 	}
 	head := a.survey.head.Last
-	if head.Compare(backuprepo.Stamp{Era: released.Term.Era(), Index: released.Index}) >= 0 {
+	order := head.Compare(backuprepo.Stamp{Era: released.Term.Era(), Index: released.Index})
+	if order <= 0 || !leading {
+		a.turnsBehind = 0
+	} else if a.turnsBehind++; a.turnsBehind > turnsOfAStaleLeader {
+		return false, a.survey.repository.ErrorAhead(head.Index)
+	}
+	if order >= 0 {
 		return false, nil
 	}
 	if head.Era != released.Term.Era() {
@@ -148,17 +158,12 @@ func (a *Archiver) turn(ctx context.Context) (more bool, err error) {
 	if (fresh || !a.archiving()) && (catchingUp || a.releasedBefore(patience) <= head.Index) {
 		return false, nil
 	}
-	run, err := a.read(after, released.Index)
-	if !fresh && len(run.Entries) > 0 && run.After.Mark != a.survey.head.Mark {
-		// The archive is of another history, as after the cluster was formatted again. Leaving out an entry makes that a gap.
-		run, err = a.read(after+1, released.Index)
-		fresh = true
-	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	run, fresh, err := a.nextRun(ctx, after, released, fresh)
 	if err != nil || len(run.Entries) == 0 {
 		return false, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
 	wrote, err := a.survey.repository.WriteSegment(ctx, released.Term.Era(), a.Site, fresh, run)
 	if err != nil {
 		return false, err
@@ -166,6 +171,31 @@ func (a *Archiver) turn(ctx context.Context) (more bool, err error) {
 	a.wrote = wrote
 	a.survey.add(wrote)
 	return wrote.Last.Index < released.Index, nil
+}
+
+// nextRun reads the entries that follow an index. If the archive or the newest snapshot is of another history, as after the cluster
+// was formatted again, it begins one entry beyond those. That makes a gap, so this log never seems to continue them.
+func (a *Archiver) nextRun(ctx context.Context, after logpos.Index, released logpos.Position, fresh bool) (_ backuprepo.Run, isFresh bool, _ error) {
+	if !fresh {
+		if run, err := a.read(after, released.Index); len(run.Entries) == 0 || run.After.Mark == a.survey.head.Mark {
+			return run, false, err
+		}
+		after++
+	}
+	if snapshot := a.survey.snapshot; snapshot.Era == released.Term.Era() && snapshot.Index >= after {
+		if snapshot.Index > released.Index { // this log cannot tell yet
+			return backuprepo.Run{}, true, nil
+		}
+		at, err := a.survey.repository.PositionOf(ctx, snapshot)
+		if err != nil {
+			return backuprepo.Run{}, true, err
+		}
+		if term, err := a.Log.Term(snapshot.Index); err == nil && at.Index != 0 && at != a.Log.Marked(logpos.Position{Term: term, Index: at.Index}) {
+			after = snapshot.Index + 1
+		}
+	}
+	run, err := a.read(after, released.Index)
+	return run, true, err
 }
 
 // gapIsUnavoidable reports whether the other sites have had their chance to archive the entry after head, which this site lacks.

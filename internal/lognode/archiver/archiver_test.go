@@ -358,3 +358,41 @@ func testObjectsThatVanishAreNoticed(t *testing.T) {
 	r.pass(3 * time.Second)
 	expectAll("the snapshot", func(s logapi.Backup) bool { return s.Restorable.IsZero() })
 }
+
+// formatAgain replaces the history with an empty one of the same cluster, and restarts the archivers.
+func (r *rig) formatAgain() {
+	for _, s := range r.sites {
+		s.stop()
+	}
+	again := backuptest.NewHistory()
+	again.Elect(2)
+	again.Cluster, r.history = r.history.Cluster, again
+	for _, name := range []string{"ash", "chi", "dal"} {
+		r.sites[name].start(name)
+		r.pass(300 * time.Millisecond)
+	}
+}
+
+func TestTheLogOfAClusterThatWasFormattedAgainDoesNotExtendAnOldSnapshot(t *testing.T) {
+	simtest.Run(t, testTheLogOfAClusterThatWasFormattedAgainDoesNotExtendAnOldSnapshot)
+}
+
+func testTheLogOfAClusterThatWasFormattedAgainDoesNotExtendAnOldSnapshot(t *testing.T) {
+	r := settled(t)
+	r.cutOffAll(true)
+	r.pass(5 * time.Second)
+	r.snapshot() // which lies beyond the end of the old archive
+	formatted := time.Now()
+	r.formatAgain()
+	r.cutOffAll(false)
+	if r.pass(30 * time.Second); !strings.Contains(r.sites["ash"].Status().Error, "new location") {
+		t.Errorf("while nothing of the new log can be archived, the leader has the status %+v", r.sites["ash"].Status())
+	}
+	if r.pass(time.Minute); r.best().Restorable.After(formatted) || !r.best().Gap {
+		t.Errorf("with no snapshot of the new log, the status is %+v", r.best())
+	}
+	r.expectTimeline(true, false, true, false)
+	r.snapshot()
+	r.pass(3 * time.Second)
+	r.expectFresh(10*time.Second, 3*time.Second)
+}

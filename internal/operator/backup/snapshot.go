@@ -106,13 +106,41 @@ func (s *snapshotting) run(ctx context.Context) (*backuprepo.Manifest, error) {
 // start checks what the snapshot is to build on, and pins its first position.
 func (s *snapshotting) start(ctx context.Context) (from *source, err error) {
 	for began := time.Now(); ; {
-		if err = s.draft.CheckBases(func(at logpos.Position) (bool, error) { return s.inHistory(ctx, at) }); err == nil {
+		if err = s.refuseIfRepositoryIsAhead(ctx); err == nil {
+			err = s.draft.CheckBases(func(at logpos.Position) (bool, error) { return s.inHistory(ctx, at) })
+		}
+		if err == nil {
 			from, err = pinSource(ctx, s.client, s.Options)
 		}
 		if err == nil || hopeless(err) || time.Since(began) > startPatience || !clock.Sleep(ctx, retryPause) {
 			return from, err
 		}
 	}
+}
+
+// refuseIfRepositoryIsAhead keeps a snapshot from being placed among the objects of an earlier history. A repository orders
+// its objects by position, so the old log would seem to continue the snapshot, and a restore would take the old data for the newer.
+func (s *snapshotting) refuseIfRepositoryIsAhead(ctx context.Context) error {
+	if s.Leaderless {
+		return nil
+	}
+	releasedNow := func() (backuprepo.Stamp, error) {
+		leader, err := confirmedLeader(ctx, s.client)
+		return backuprepo.Stamp{Era: leader.released.Term.Era(), Index: leader.released.Index}, err
+	}
+	released, err := releasedNow()
+	if err != nil {
+		return noLeader(err)
+	}
+	end, err := s.repository.EndFrom(ctx, released)
+	if err != nil || end.Compare(released) <= 0 {
+		return err
+	}
+	// The cluster's own archive may have grown during the listing, so only a later answer of the leader's counts.
+	if released, err = releasedNow(); err == nil && end.Compare(released) > 0 {
+		return s.repository.ErrorAhead(end.Index)
+	}
+	return err
 }
 
 // inHistory asks the leader whether its log has passed through the position of an earlier snapshot. The cluster's
@@ -123,8 +151,7 @@ func (s *snapshotting) inHistory(ctx context.Context, at logpos.Position) (bool,
 		return false, err
 	}
 	if cmp.Or(cmp.Compare(at.Term.Era(), leader.released.Term.Era()), cmp.Compare(at.Index, leader.released.Index)) > 0 {
-		return false, fmt.Errorf("%s has a backup of position %d, which this cluster has not reached. If the cluster was formatted or restored again, "+
-			"it needs a new location for its backups", s.repository, at.Index)
+		return false, s.repository.ErrorAhead(at.Index)
 	}
 	ctx, cancel := context.WithTimeout(ctx, pinTimeout)
 	defer cancel()

@@ -5,6 +5,7 @@ import (
 	"io"
 	"strings"
 	"testing"
+	"time"
 
 	"holdout/internal/cluster"
 	"holdout/internal/lab/backuptest"
@@ -66,5 +67,23 @@ func TestASnapshotBuildsOnlyOnItsOwnHistory(t *testing.T) {
 	}
 	if _, err := s.inHistory(t.Context(), logpos.Position{Term: 2, Index: released + 1, Mark: 102}); err == nil || !strings.Contains(err.Error(), "new location") {
 		t.Errorf("a backup from beyond the end of the log gives %v", err)
+	}
+}
+
+// Such a snapshot would seem to lead into the old archive, and a restore of the newest moment would pass over it.
+func TestNoSnapshotIsAddedBeforeTheEndOfAnotherLogsArchive(t *testing.T) {
+	t.Parallel()
+	f := pretend(t, func(cluster.Process, string) error { return nil })
+	r, old := f.repository(t), backuptest.NewHistory()
+	for old.Last().Index < 100*released {
+		old.Run(time.Unix(900_000_000, 0))
+	}
+	run := backuprepo.Run{After: old.Entries[old.Last().Index-1].Position(), Entries: []backuprepo.Entry{{Position: old.Last().Position(), Data: old.Last().Data}}}
+	if _, err := r.WriteSegment(t.Context(), 0, "ash", true, run); err != nil {
+		t.Fatal(err)
+	}
+	_, _, err := Snapshot(t.Context(), f.client, r, SnapshotOptions{Options: Options{Log: io.Discard}, Full: true})
+	if err == nil || !strings.Contains(err.Error(), "new location") {
+		t.Errorf("the backup gave %v", err)
 	}
 }

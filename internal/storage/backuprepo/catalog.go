@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"slices"
+
+	"holdout/internal/logpos"
 )
 
 // A Catalog is what the names of a repository's objects say.
@@ -23,6 +25,29 @@ func (r *Repository) Catalog(ctx context.Context) (c Catalog, err error) {
 		return true
 	})
 	return c, err
+}
+
+// EndFrom returns the last position of any snapshot or segment, or from if none ends later. It lists only those that do.
+func (r *Repository) EndFrom(ctx context.Context, from Stamp) (end Stamp, err error) {
+	err = persist(ctx, func() error {
+		snapshots, err := r.SnapshotsFrom(ctx, from)
+		if end = from; err != nil {
+			return err
+		} else if len(snapshots) > 0 {
+			end = snapshots[len(snapshots)-1].Stamp
+		}
+		return r.Segments(ctx, end, func(s Segment) bool {
+			end = s.Last
+			return true
+		})
+	})
+	return end, err
+}
+
+// ErrorAhead is the error for a repository that goes on beyond the end of its cluster's log, and so has another history.
+func (r *Repository) ErrorAhead(end logpos.Index) error {
+	return fmt.Errorf("%s has a backup of position %d, which this cluster has not reached. If the cluster was formatted or restored again, "+
+		"it needs a new location for its backups", r, end)
 }
 
 // A Span is a stretch of the cluster's life. If it is restorable, every moment in it is, with both its ends. Otherwise none between its ends is.

@@ -14,6 +14,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/format"
+	"holdout/internal/logpos"
 	"holdout/internal/storage/backupfile"
 	"holdout/internal/storage/objstore"
 )
@@ -156,6 +157,17 @@ func (r *Repository) manifest(ctx context.Context, s Snapshot) (*Manifest, error
 	}
 	m.checksum, m.sealed = d.Checksum, d.Sealed
 	return m, r.blame(s.name(), format.Check(m.At.Format))
+}
+
+// PositionOf returns the term and the mark of a snapshot, which its name lacks. It gives zero if the manifest is lost or damaged.
+func (r *Repository) PositionOf(ctx context.Context, s Snapshot) (logpos.Position, error) {
+	m, err := r.manifest(ctx, s)
+	if isDamage(err) {
+		return logpos.Position{}, nil
+	} else if err != nil {
+		return logpos.Position{}, err
+	}
+	return positionOf(m.At), nil
 }
 
 // unsealTally fills in a manifest's tally, and so proves that the cluster wrote the manifest.

@@ -22,7 +22,7 @@ var dataName = regexp.MustCompile(`^` + dataDir + `\d{3}/` + idPattern + `(-\d+|
 type PruneOptions struct {
 	Now    time.Time
 	Keep   time.Duration // every moment of so long before Now stays restorable
-	DryRun bool
+	DryRun bool          // deletes nothing; the flag --dry-run says why it is off
 }
 
 // Pruned says what Prune has deleted, or would delete.
