@@ -11,6 +11,7 @@ import (
 	"holdout/internal/api/storeapi"
 	"holdout/internal/cluster"
 	"holdout/internal/lab/demotest"
+	"holdout/internal/lab/known"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/admin"
 )
@@ -79,4 +80,10 @@ func TestStoresThatStandAnExpiryApartAreBackedUpAndRecovered(t *testing.T) {
 	mustRun(t, "resume-expiry", "--dir", d.Dir)
 	client = d.Client("nyc")
 	awaitExpiry()
+
+	var seen error
+	if feed := d.Do("XRANGE postings - +"); strings.Count(feed, "[kind expire ") != accounts {
+		seen = fmt.Errorf("%d holds have expired, but the feed has %d such postings: %.100s", accounts, strings.Count(feed, "[kind expire "), feed)
+	}
+	known.Bug(t, "recovery-miscounts-expiries", "such postings", seen)
 }

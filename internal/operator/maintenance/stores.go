@@ -270,7 +270,8 @@ func (r *Recovery) whatOfStores() (text string) {
 		text += fmt.Sprintf("In %d accounts, money moves between held and available, so that they agree with their open holds.\n", len(c.excesses))
 	}
 	if doubtful := c.postingsInDoubt(); doubtful > 0 {
-		text += fmt.Sprintf("Up to %d postings of expired holds may be missing from the feed and from statements. A reader of the feed gets FORKED at such a gap.\n", doubtful)
+		text += fmt.Sprintf("Up to %d postings of expired holds may be missing from the feed and from statements, or may name a hold that is open again.\n"+
+			"A reader of the feed gets FORKED only at a missing one, so start any replay again from `holdout export balances`.\n", doubtful)
 	}
 	switch {
 	case writes > 0:
