@@ -68,6 +68,14 @@ func TestADemoLeavesTheFileOfARealClusterAlone(t *testing.T) {
 	}
 }
 
+// The process would start, and nobody could ever reach it.
+func TestAProcessDoesNotListenOnAPortOfTheKernelsChoice(t *testing.T) {
+	file := stoppedCluster(t)
+	for _, local := range []string{"127.0.0.1:0", "127.0.0.1:", "127.0.0.1", "", ":65536"} {
+		expectRefusal(t, "a port from 1 to 65535", "serve", "ash/log", "--cluster", file, "--dir", t.TempDir(), "--listen", "127.0.0.1:7000="+local)
+	}
+}
+
 // After a forced recovery, its output is what fences the machines that were lost.
 func TestAnOldFileIsNotPassedOffAsTheCurrentLayout(t *testing.T) {
 	expectRefusal(t, "no log answers", "layout", "--cluster", stoppedCluster(t))

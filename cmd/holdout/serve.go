@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"holdout/internal/auth/certs"
+	"holdout/internal/cluster"
 	"holdout/internal/lab/demo"
 	"holdout/internal/process"
 )
@@ -34,7 +35,10 @@ the process listens only on loopback.`,
 				return err
 			}
 			p.Insecure, p.ListenOn = insecure, listenOn
-			for advertised := range listenOn {
+			for advertised, local := range listenOn {
+				if !cluster.IsAddress(local) { // with port 0 the kernel would choose one, which nobody could know
+					return fmt.Errorf("--listen has %q for %s: it must be host:port, with a port from 1 to 65535", local, advertised)
+				}
 				if own := p.Layout.Current().Addresses(p.Self); !slices.Contains(own, advertised) {
 					return fmt.Errorf("--listen names %s, but the cluster file gives %s the addresses %v", advertised, p.Self, own)
 				}
@@ -53,6 +57,8 @@ the process listens only on loopback.`,
 	}
 	flags.register(cmd)
 	keysDir.register(cmd)
+	// This lets a process run behind address translation; there is no gain to measure. It is off because a machine can normally
+	// bind its own address. Turn it on in a container or behind a NAT. See journal/regions.md.
 	cmd.Flags().StringToStringVar(&listenOn, "listen", nil, "listen on LOCAL in place of an address in the cluster file, which others still dial; give `ADDRESS=LOCAL` for each")
 	// Going without TLS saves about one core in 22 at the peak. It is off because anybody who reaches a port could
 	// then move money. Turn it on only for a measurement on a closed network. See journal/security.md.

@@ -153,9 +153,15 @@ func (v *validation) listener(what, address string) {
 	v.addresses[address] = what
 }
 
+// IsAddress reports whether a text is host:port, with a port that can be dialled.
+func IsAddress(text string) bool {
+	_, port, err := net.SplitHostPort(text)
+	n, _ := strconv.Atoi(port)
+	return err == nil && n >= 1 && n <= 65535
+}
+
 func (v *validation) address(what, address string) bool {
-	_, port, err := net.SplitHostPort(address)
-	if n, _ := strconv.Atoi(port); err != nil || n < 1 || n > 65535 {
+	if !IsAddress(address) {
 		v.fail("%s is %q: it must be host:port", what, address)
 		return false
 	}
