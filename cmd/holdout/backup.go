@@ -83,6 +83,8 @@ flag gets a whole backup as plain files, which are not encrypted.`,
 	// This saves data when no leader can be elected; there is no gain to measure. It is off because such a backup may lack
 	// acknowledged writes. Turn it on before a forced recovery. See journal/bug-leaderless-backup.md.
 	cmd.Flags().BoolVar(&options.Leaderless, "leaderless", false, "take a site's copy as it is, though it may lack acknowledged writes")
+	// This saves a copy that the cluster refuses to serve; there is no gain to measure. It is off because that copy may be wrong. Turn
+	// it on to keep each side of a dispute before you choose one. See journal/bug-disputed-partition-is-served.md.
 	cmd.Flags().BoolVar(&options.Disputed, "disputed", false, "with --from, take that site's copy though the scrub has found that it may be wrong")
 	cmd.AddCommand(keygenCommand(), listBackupsCommand(), verifyCommand(), pruneCommand())
 	return cmd

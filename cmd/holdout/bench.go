@@ -67,7 +67,11 @@ give runs that overlap a --prefix each. An interrupt ends the load early, and st
 	target.registerCluster(cmd)
 	flags.StringSliceVar(&addresses, "gateway", nil, "`[NAME=]HOST:PORT` of a gateway, instead of the cluster's own; those of one entry point share its NAME")
 	target.login.register(cmd)
+	// JSON gives programs fields that keep their names. It is off because text is easier for a person to read. Turn it on in scripts.
+	// See journal/load-generator.md.
 	flags.BoolVar(&asJSON, "json", false, "print the report as JSON")
+	// This keeps lines of progress out of logs. It is off because a long job would seem to hang. Turn it on in scheduled jobs. See
+	// journal/load-generator.md.
 	flags.BoolVar(&quiet, "quiet", false, "show no progress")
 	addLoadFlags(cmd, &options)
 	cmd.MarkFlagsMutuallyExclusive("dir", "gateway")
@@ -114,6 +118,9 @@ func addClientFlags(cmd *cobra.Command, c *load.Clients) {
 	// Pipelines spare a gateway most of the 31 µs that a single request costs, so that one machine can carry the peak. It is
 	// off because they hide timeouts and retry storms. Turn it on to measure the cluster behind the gateways. See journal/load-generator.md.
 	flags.BoolVar(&c.Pipeline, "pipeline", c.Pipeline, "use a few deep pipelines without a timeout, instead of pools")
+	// This imitates clients that keep a shared connection after a timeout, which is the hardest overload for a gateway. It is off
+	// because it applies only to --pipeline, and adds retries to the load. Turn it on to test recovery from overload. See
+	// journal/bug-overload-never-ends.md.
 	flags.BoolVar(&c.Multiplex, "multiplex", c.Multiplex, "with --pipeline: send a request again after --timeout, and keep its connection")
 }
 

@@ -59,6 +59,8 @@ one that it replaces, and for each --host. Clients and browsers check these.`,
 		},
 	}
 	target.registerFiles(cmd)
+	// This spares naming each process; there is no gain to measure. It is off because every machine then needs new files. Turn it on
+	// when the certificates are about to expire. See journal/security.md.
 	cmd.Flags().BoolVar(&all, "all", false, "renew every certificate in the keys folder")
 	cmd.Flags().StringSliceVar(&hosts, "host", nil, "a further name or address by which the process is reached")
 	cmd.Flags().IntVar(&days, "days", int(certs.DefaultLife.Hours()/24), "how long the certificate lasts")

@@ -33,6 +33,8 @@ func changeCommand(cmd *cobra.Command, changeOf func(c *changer, args []string) 
 	c := &changer{cmd: cmd}
 	target.register(cmd)
 	c.register(cmd)
+	// This returns before any data has moved, which can take hours. It is off because a script would take the change for finished. Turn
+	// it on if you watch with `holdout layout follow` instead. See journal/layout.md.
 	cmd.Flags().BoolVar(&noWait, "no-wait", false, "return once the change is in the layout, and leave the rest to the cluster")
 	cmd.RunE = func(_ *cobra.Command, args []string) (err error) {
 		if c.client, err = target.client(); err != nil {

@@ -17,6 +17,8 @@ import (
 type consentFlags struct{ yes bool }
 
 func (f *consentFlags) register(cmd *cobra.Command) {
+	// This lets a risky command run unattended; there is no gain to measure. It is off so that a person reads the warning first. Turn it
+	// on in scripts. See journal/planned-work.md.
 	cmd.Flags().BoolVar(&f.yes, "yes", false, "print the warning, but do not ask")
 }
 

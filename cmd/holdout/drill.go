@@ -58,7 +58,11 @@ NAME is all, a drill, or one of its variants, as in afternoon/mixed:
 	flags.BoolVar(&f.options.Load.Pipeline, "pipeline", false, "use a few deep pipelines without a timeout, instead of pools")
 	flags.StringVar(&f.options.From, "from", "", "what the upgrade drill starts from: a binary, or else a release or commit to build from the git checkout here (default: this binary)")
 	flags.StringVar(&f.page, "page", "drill.html", "where to write the page")
+	// JSON gives programs fields that keep their names. It is off because text is easier for a person to read. Turn it on in scripts.
+	// See journal/drill-runs.md.
 	flags.BoolVar(&f.asJSON, "json", false, "print the results as JSON")
+	// This keeps lines of progress out of logs. It is off because a long job would seem to hang. Turn it on in scheduled jobs. See
+	// journal/drill-runs.md.
 	flags.BoolVar(&f.quiet, "quiet", false, "show no progress")
 	flags.IntVar(&f.parallel, "parallel", 1, "variants to run side by side, each with 500 ports of its own")
 	flags.StringVar(&f.dir, "dir", "", "where to make the clusters' folders (default: the temporary folder)")

@@ -53,6 +53,8 @@ func verbCommand(verb demo.Verb, dir *string) *cobra.Command {
 	}
 	switch verb.Name {
 	case "cut":
+		// This makes a fault in which one place still hears the other. It is off because most real cuts stop both directions. Turn it on to
+		// imitate a wrong firewall rule. See journal/link-simulator.md.
 		cmd.Flags().BoolVar(&fault.OneWay, "one-way", false, "stop only what A sends to B")
 	case "clock":
 		cmd.Flags().DurationVar(&fault.Step, "step", 0, "move the clocks by this much, such as -500ms; steps add up")

@@ -42,6 +42,8 @@ next election or --auto. It still moves if that site fails, or loses links or st
 		},
 	}
 	target.register(cmd)
+	// This ends an earlier choice of leader; what that gains depends on the links. It is off because the command otherwise makes such a
+	// choice. Turn it on when the planned work is over. See journal/planned-work.md.
 	cmd.Flags().BoolVar(&auto, "auto", false, "let the cluster choose the fastest leader again")
 	return cmd
 }

@@ -31,6 +31,8 @@ type ledgerFlags struct {
 func (f *ledgerFlags) register(cmd *cobra.Command) {
 	f.targetFlags.register(cmd)
 	cmd.Flags().StringSliceVar(&f.gateways, "gateway", nil, "`HOST:PORT` of the gateways to ask, in order (default: all in the cluster file)")
+	// This keeps lines of progress out of logs. It is off because a long job would seem to hang. Turn it on in scheduled jobs. See
+	// journal/books.md.
 	cmd.Flags().BoolVar(&f.quiet, "quiet", false, "show no progress")
 }
 
@@ -145,6 +147,8 @@ up to what they were opened with. The command fails if any of that is untrue.` +
 	}
 	flags.register(cmd)
 	cmd.Flags().StringVar(&work, "work", "audit.partial", "the `directory` for work in progress, which is deleted at the end")
+	// JSON gives programs fields that keep their names. It is off because text is easier for a person to read. Turn it on in scripts.
+	// See journal/books.md.
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the report as JSON")
 	return cmd
 }

@@ -62,6 +62,8 @@ func entryAddCommand() *cobra.Command {
 	given := flags.StringArray("gateway", nil, "the addresses of a gateway, once for each; a demo needs none")
 	count := flags.Int("count", 1, "how many gateways, in a demo")
 	witness := flags.String("witness", "", "the addresses of its witness")
+	// This puts a tie-breaker in a further region without the cost of a gateway. It is off because an entry point is normally there for
+	// clients. Turn it on for a place that has none. See journal/regions.md.
 	witnessOnly := flags.Bool("witness-only", false, "give it no gateway, so that it only breaks ties")
 	region := flags.String("region", "", regionUsage)
 	proxy := flags.String("proxy", "", proxyUsage)

@@ -81,9 +81,14 @@ to finish, or with --abandon to go back, which it allows only if no log has the 
 	target.register(cmd)
 	cmd.Flags().StringVar(&choice.Site, "from", "", "the site to go on from (default: the one that is furthest along)")
 	cmd.Flags().StringSliceVar(&destroyed, "destroyed", nil, "the `places` that will never run again on their old disks, if the old voters cannot be fenced")
+	// This gains nothing, and is never worth turning on. It once allowed half-applied writes. See journal/bug-torn-recovery.md.
 	cmd.Flags().Bool("accept-torn", false, "")
 	_ = cmd.Flags().MarkDeprecated("accept-torn", "and does nothing: a recovery never leaves a write half applied")
+	// A dry run shows the loss and the places to name, and changes nothing. It is off because the command asks before it acts anyway.
+	// Turn it on to compare the choices of --from. See journal/forced-recovery.md.
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "only show what would happen")
+	// This returns the gateways to the old voters, and so loses no write. It is off because it undoes the command. Turn it on if the
+	// voters come back after an interrupted recovery. See journal/forced-recovery.md.
 	cmd.Flags().BoolVar(&abandon, "abandon", false, "give up a recovery that was interrupted before it began")
 	cmd.MarkFlagsMutuallyExclusive("abandon", "dry-run")
 	cmd.MarkFlagsMutuallyExclusive("abandon", "from")

@@ -221,6 +221,8 @@ run beside a backup, and may be interrupted at any time.`,
 		},
 	}
 	cmd.Flags().StringVar(&keep, "keep", "", "for how long back every moment stays restorable, such as 35d or 12h")
+	// A dry run shows what would be deleted for good; there is no gain to measure. It is off because it frees no room, and pruning is
+	// meant to run unattended. Turn it on before you first prune, or keep less. See journal/backup-repository.md.
 	cmd.Flags().BoolVar(&options.DryRun, "dry-run", false, "only say what would be deleted")
 	cmd.MarkFlagRequired("keep")
 	return cmd

@@ -51,7 +51,11 @@ operator chooses a copy with --trust.`,
 		},
 	}
 	target.register(cmd)
+	// This answers at once, and spares the stores a pass over all their data. It is off because the findings may be hours old. Turn it
+	// on for monitoring. See journal/scrub.md.
 	cmd.Flags().BoolVar(&last, "last", false, "start none; show what the leader has found so far")
+	// JSON gives programs fields that keep their names. It is off because text is easier for a person to read. Turn it on in scripts.
+	// See journal/scrub.md.
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	cmd.Flags().StringVar(&trusted, "trust", "", "start none; settle the disputed partitions in favor of this `site` or store")
 	consent.register(cmd)

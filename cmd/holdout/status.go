@@ -41,8 +41,14 @@ nothing is writable.`,
 		},
 	}
 	v.target.register(cmd)
+	// JSON gives programs fields that keep their names. It is off because text is easier for a person to read. Turn it on in scripts.
+	// See journal/status.md.
 	cmd.Flags().BoolVar(&v.json, "json", false, "print JSON; with --watch, one object a line")
+	// This shows changes as they happen. It is off because the command then never ends. Turn it on during a failure or planned work. See
+	// journal/status.md.
 	cmd.Flags().BoolVarP(&v.watch, "watch", "w", false, "show it again every second, until interrupted")
+	// This shows the healthy parts too. It is off because they bury what needs attention. Turn it on to look into a fault. See
+	// journal/status.md.
 	cmd.Flags().BoolVar(&v.all, "all", false, "show every store and link, and the whole history")
 	return cmd
 }

@@ -54,6 +54,8 @@ starts when every share has opened its accounts.`,
 	flags.StringSliceVar(&f.options.From, "from", nil, "the `ENTRY` at which this share offers its load (default: all)")
 	f.target.register(cmd)
 	flags.StringSliceVar(&f.addresses, "gateway", nil, "`[NAME=]HOST:PORT` of a gateway, where the sites cannot be asked; those of one entry point share its NAME")
+	// This keeps lines of progress out of logs. It is off because a long job would seem to hang. Turn it on in scheduled jobs. See
+	// journal/checker.md.
 	flags.BoolVar(&f.quiet, "quiet", false, "show no progress")
 	addLoadFlags(cmd, &f.options)
 	cmd.MarkFlagsMutuallyExclusive("dir", "cluster", "gateway")
@@ -122,6 +124,8 @@ from then until the next mark (serve, refuse or excused), and what happened.`,
 	}
 	cmd.Flags().StringVar(&marksFile, "marks", "", "a file that says which faults were made, and when")
 	cmd.Flags().StringVar(&f.page, "page", "drill.html", "where to write the page")
+	// JSON gives programs fields that keep their names. It is off because text is easier for a person to read. Turn it on in scripts.
+	// See journal/checker.md.
 	cmd.Flags().BoolVar(&f.asJSON, "json", false, "print the result as JSON")
 	return cmd
 }

@@ -25,6 +25,8 @@ cluster whose active format, which ` + "`holdout status`" + ` shows, is one of t
 			return err
 		},
 	}
+	// JSON gives programs fields that keep their names. It is off because text is easier for a person to read. Turn it on in scripts.
+	// See journal/upgrades.md.
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return cmd
 }

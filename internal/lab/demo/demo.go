@@ -57,6 +57,7 @@ type Options struct {
 	NoDelay  bool // links have no delay, though they still take faults
 	Secure   bool // with keys: TLS and logins everywhere
 	// FaultyDisks gives each process a Disk. Every read, write and sync of a file then takes longer.
+	// That is why it is off. Turn it on in tests that make a disk fail or stall. See journal/disk-faults.md.
 	FaultyDisks bool
 	// Restore is the folder of a backup or the location of a repository, for a new demo to start from.
 	// Until is the moment in that repository, and Identity the file with its secret key.

@@ -61,6 +61,7 @@ type Options struct {
 	Circle int `json:"circle,omitempty"`
 
 	// RollCall has the audit look up every id as well. That takes a byte of memory for each.
+	// It is off because a long load would need millions of lookups. A trial turns it on. See journal/load-generator.md.
 	RollCall bool `json:"roll_call,omitempty"`
 
 	// Course has the report find the disturbances. That takes about 3 kB a second for each client.
@@ -72,7 +73,8 @@ type Options struct {
 	// Patience bounds each wait for a cluster that does not serve: before the run,
 	// for the last outcomes, and in the audit.
 	Patience time.Duration `json:"-"`
-	// KeepGoing lets the load run on after a wrong answer.
+	// KeepGoing lets the load run on after a wrong answer. It is off because a benchmark is void by then.
+	// A trial turns it on, to record the whole history. See journal/load-generator.md.
 	KeepGoing bool `json:"-"`
 
 	Hooks Hooks `json:"-"`
