@@ -6,6 +6,7 @@ package idceiling
 
 import (
 	"bytes"
+	"encoding/binary"
 
 	"holdout/internal/codec"
 )
@@ -27,8 +28,10 @@ type height [comparedBytes]byte
 // place takes a key with its namespace.
 func place(key []byte) (class byte, h height) {
 	copy(h[:], key)
-	return byte(len(key))*37 + h[1], h
+	return classOf(len(key), h[1]), h
 }
+
+func classOf(length int, first byte) byte { return byte(length)*37 + first }
 
 func (c *Ceiling) raise(class byte, to *height) {
 	if bytes.Compare(to[:], c[class][:]) > 0 {
@@ -38,6 +41,9 @@ func (c *Ceiling) raise(class byte, to *height) {
 
 // Raise adds a key.
 func (c *Ceiling) Raise(key []byte) {
+	if len(key) >= 8 && binary.BigEndian.Uint64(key) < binary.BigEndian.Uint64(c[classOf(len(key), key[1])][:]) { // as for nearly all random ids
+		return
+	}
 	class, h := place(key)
 	c.raise(class, &h)
 }

@@ -21,12 +21,16 @@ func (c *Cache) Apply(e *wire.Applied, hashes []uint64) {
 	reuse := Sample{At: c.at, horizon: e.Horizon()}
 	var prints [keysPerLock]fingerprint
 	for effects := range slices.Chunk(e.Effects, keysPerLock) {
-		c.unlocked(func() { c.prepareWrites(effects, hashes, prints[:]) })
+		c.unlocked(func() {
+			c.prepareWrites(effects, hashes, prints[:])
+			for i := range effects {
+				if c.mayReuseID(effects[i].Key, prints[i]) {
+					reuse.Keys = append(reuse.Keys, bytes.Clone(effects[i].Key))
+				}
+			}
+		})
 		hashes = hashes[len(effects):]
 		for i := range effects {
-			if c.mayReuseID(effects[i].Key, prints[i]) {
-				reuse.Keys = append(reuse.Keys, bytes.Clone(effects[i].Key))
-			}
 			c.write(effects[i].Key, prints[i], effects[i].Value)
 		}
 	}
@@ -34,7 +38,7 @@ func (c *Cache) Apply(e *wire.Applied, hashes []uint64) {
 	offer(c.reuses, reuse)
 	c.horizon = max(c.horizon, e.Horizon()) // the voting core's entries have none
 	for len(c.filter.generations) > 0 && c.filter.generations[0].until <= c.horizon {
-		c.unlocked(c.filter.dropOldest(c.horizon).free)
+		c.free(c.filter.dropOldest(c.horizon))
 	}
 }
 

@@ -44,7 +44,9 @@ type Cache struct {
 	// Whoever changes the cache holds writing throughout, and mu for each short step. So the
 	// holder of either may read, and slow work, such as growing a table, does not delay the leader.
 	writing sync.Mutex
-	mu      sync.RWMutex
+	mu      spinningLock
+	// A reader waits for its cache misses without mu. It holds prefetching meanwhile, so that their memory is not unmapped.
+	prefetching sync.RWMutex
 
 	at         logpos.Position // zero while the cache follows no log
 	advancing  bool            // some effects of the entry after at are in the tables already
@@ -116,15 +118,32 @@ func (c *Cache) unlocked(slow func()) {
 	slow()
 }
 
+// free is for the holder of both locks, and for memory to which no table or generation refers any more.
+func (c *Cache) free(m memory) {
+	if m.mapping == nil {
+		return
+	}
+	c.unlocked(func() {
+		c.awaitPrefetches()
+		m.free()
+	})
+}
+
+// awaitPrefetches returns once every reader has loaded the addresses that it had gathered by the time of the call.
+func (c *Cache) awaitPrefetches() {
+	c.prefetching.Lock()
+	defer c.prefetching.Unlock()
+}
+
 // Reset forgets everything and frees the memory. The cache then expects the entry after a released position, or none if that is zero.
 func (c *Cache) Reset(at logpos.Position) {
 	defer c.change()()
 	c.moveTo(logpos.Position{})
 	c.forget(cluster.AllPartitions())
 	for len(c.filter.generations) > 0 {
-		c.unlocked(c.filter.dropOldest(c.horizon).free)
+		c.free(c.filter.dropOldest(c.horizon))
 	}
-	c.unlocked(c.filter.next.free)
+	c.free(c.filter.next)
 	c.filter, c.horizon = filter{}, 0
 	c.moveTo(at)
 }
@@ -147,10 +166,8 @@ func (c *Cache) forget(partitions cluster.PartitionSet) {
 		old := c.partitions[p]
 		c.partitions[p] = partition{}
 		c.tableBytes -= old.accounts.bytes() + old.holds.bytes()
-		c.unlocked(func() {
-			old.accounts.slots.free()
-			old.holds.slots.free()
-		})
+		c.free(old.accounts.slots)
+		c.free(old.holds.slots)
 	}
 }
 

@@ -103,17 +103,23 @@ func (m memory) free() {
 // prefetcher loads cache lines before they are needed. It gathers their addresses, and loads them in a loop that
 // does nothing else, so that the processor has as many misses under way as it can. The zero value is ready.
 type prefetcher struct {
-	lines [128]*byte
+	lines [linesPerKey * keysPerLock]*byte
 	n     int
 }
 
+// linesPerKey is enough for a payment's keys while the filter has ten generations. With more, add loads some lines early.
+const linesPerKey = 6
+
 func (p *prefetcher) add(line *byte) {
-	p.lines[p.n%len(p.lines)] = line
+	p.lines[p.n] = line
 	if p.n++; p.n == len(p.lines) {
 		p.flush()
 	}
 }
 
+// flush may run while another goroutine writes those lines. That is harmless, since nothing depends on the bytes that it reads.
+//
+//go:norace
 func (p *prefetcher) flush() {
 	var sum byte
 	for _, line := range p.lines[:p.n] {

@@ -155,14 +155,14 @@ func (c *Cache) moveTable(t *table, slots memory, width int) {
 		c.copyDebt = old.capacity
 	}
 	c.tableBytes += next.bytes() - old.bytes()
-	c.unlocked(old.slots.free)
+	c.free(old.slots)
 	c.makeRoom(0)
 }
 
 // makeRoom drops the filter's oldest generations, until the budget has room for so many more bytes.
 func (c *Cache) makeRoom(bytes int) {
 	for c.tableBytes+c.filter.bytes()+int64(bytes) > c.budget && len(c.filter.generations) > 0 {
-		c.unlocked(c.filter.dropOldest(c.horizon).free)
+		c.free(c.filter.dropOldest(c.horizon))
 	}
 }
 

@@ -32,18 +32,13 @@ func (c *Cache) supplySome(records *engine.Table, numbers []uint32, from logpos.
 		hashes[i] = records.KeyedHash(number, c.secret)
 	}
 	space := make([]byte, 0, usualRecordBytes*len(numbers))
+	c.prepareReads(keys, numbers, hashes[:])
 
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	if c.at.Index == 0 || c.at.Index < from || c.latestTerm > term {
 		return append(others, numbers...)
 	}
-	var lines prefetcher
-	for i, number := range numbers {
-		c.prefetch(keys[number], hashes[i], &lines)
-	}
-	lines.flush()
-
 	sample, sampling := Sample{At: c.at, horizon: c.horizon}, c.sampler.wanted.Load() && !c.advancing
 	for i, number := range numbers {
 		record, known := c.lookUp(keys[number], fingerprint{hashes[i], uint32(checks[number])})
@@ -64,6 +59,19 @@ func (c *Cache) supplySome(records *engine.Table, numbers []uint32, from logpos.
 		c.sampler.wanted.Store(c.sampler.always.Load())
 	}
 	return others
+}
+
+// prepareReads loads the memory that the lookups of some keys will read. That is most of their time, and the log's writes need not wait for it.
+func (c *Cache) prepareReads(keys [][]byte, numbers []uint32, hashes []uint64) {
+	c.prefetching.RLock()
+	defer c.prefetching.RUnlock()
+	var lines prefetcher
+	c.mu.RLock()
+	for i, number := range numbers {
+		c.prefetch(keys[number], hashes[i], &lines)
+	}
+	c.mu.RUnlock()
+	lines.flush()
 }
 
 // lookUp gives a record that is valid while the lock is held. It is nil for a key that is known to be absent.
