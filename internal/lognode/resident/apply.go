@@ -66,6 +66,10 @@ func (c *Cache) prepareWrites(effects []engine.Effect, hashes []uint64, prints [
 		c.prefetch(effects[i].Key, prints[i].hash, &lines)
 	}
 	lines.flush()
+	for i := range effects {
+		c.prefetchRest(effects[i].Key, prints[i].hash, &lines)
+	}
+	lines.flush()
 }
 
 // prefetch is for all that the cache has of a key.
@@ -80,6 +84,13 @@ func (c *Cache) prefetch(key []byte, hash uint64, lines *prefetcher) {
 		c.filter.prefetch(hash, lines)
 	default:
 		c.filter.prefetchFrom(len(c.filter.generations)-1, hash, lines) // to which it will be added
+	}
+}
+
+// prefetchRest is the second round, once the lines of prefetch have been loaded.
+func (c *Cache) prefetchRest(key []byte, hash uint64, lines *prefetcher) {
+	if t := c.partitionOf(hash).tableOf(key); t != nil {
+		t.prefetchRest(hash, lines)
 	}
 }
 

@@ -107,7 +107,7 @@ type prefetcher struct {
 	n     int
 }
 
-// linesPerKey is enough for a payment's keys while the filter has ten generations. With more, add loads some lines early.
+// linesPerKey is enough for a payment's keys while the filter has nine generations. With more, add loads some lines early.
 const linesPerKey = 6
 
 func (p *prefetcher) add(line *byte) {

@@ -72,6 +72,12 @@ func (c *Cache) prepareReads(keys [][]byte, numbers []uint32, hashes []uint64) {
 	}
 	c.mu.RUnlock()
 	lines.flush()
+	c.mu.RLock()
+	for i, number := range numbers {
+		c.prefetchRest(keys[number], hashes[i], &lines)
+	}
+	c.mu.RUnlock()
+	lines.flush()
 }
 
 // lookUp gives a record that is valid while the lock is held. It is nil for a key that is known to be absent.

@@ -82,8 +82,35 @@ func (t *table) prefetch(hash uint64, p *prefetcher) {
 	if t.capacity > 0 {
 		at := t.home(hash) * t.width
 		p.add(&t.slots.bytes[at])
-		p.add(&t.slots.bytes[min(at+max(lineBytes, t.width)+stateAt, len(t.slots.bytes)-1)])
+		t.prefetchStates(at, 2, p)
 	}
+}
+
+// prefetchStates is for the states of the slots from an offset on, as far as they lie in so many cache lines.
+func (t *table) prefetchStates(at, lines int, p *prefetcher) {
+	for line := range lines {
+		p.add(&t.slots.bytes[min(at+line*max(lineBytes, t.width)+stateAt, len(t.slots.bytes)-1)])
+	}
+}
+
+// prefetchRest reads what prefetch has loaded, and asks for more if the search does not end there.
+// That is so for about one key in five, and those misses took longer, one by one, than all the others together.
+func (t *table) prefetchRest(hash uint64, p *prefetcher) {
+	if t.capacity == 0 {
+		return
+	}
+	i := t.home(hash)
+	for passed := 0; passed <= max(lineBytes, t.width); passed, i = passed+t.width, t.after(i) {
+		if s := t.slot(i); s.free() {
+			return
+		} else if s.fingerprint().hash == hash {
+			if t.width > lineBytes {
+				p.add(&s[lineBytes])
+			}
+			return
+		}
+	}
+	t.prefetchStates(i*t.width, 4, p)
 }
 
 // find gives the number of a key's slot, or else of the free one where it would go.
