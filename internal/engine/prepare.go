@@ -111,8 +111,9 @@ func (m *machine) usePreparation(c *Command) {
 	}
 }
 
-// prefetchedCommands is how many commands are prefetched together. Their memory must fit into the processor's first cache.
-const prefetchedCommands = 32
+// prefetchedCommands is how many commands are prefetched together. Each step of that waits for memory at least once,
+// so more are cheaper, as long as their lines and pages stay in the caches of the core.
+const prefetchedCommands = 128
 
 // prefetch loads what some consecutive commands of the table's batch will read, which other cores wrote some time ago.
 // It changes nothing. The loads of each loop do not depend on each other, so the processor waits for many at a time.

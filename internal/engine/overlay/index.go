@@ -151,30 +151,57 @@ func (x *index) rebuild(lines int, first Position) {
 	}
 }
 
-// Prefetch makes Find several times as fast for some hashes. It loads their lines, and then the versions
-// that those lead to. Within each step the loads do not depend on each other, so the processor waits for many at a time.
+// Prefetch makes Find several times as fast for some hashes. It loads their lines, then the versions that those lead to, and then
+// any records of those versions. Within each step the loads do not depend on each other, so the processor waits for many at a time.
 func (o *Overlay) Prefetch(hashes []uint32) {
 	if o.Len() == 0 {
 		return
 	}
-	const atOnce = 128
-	lines, mask := o.lines, uint32(len(o.lines)-1)
-	var sum slot
-	for some := range slices.Chunk(hashes, atOnce) {
+	for some := range slices.Chunk(hashes, prefetchedAtOnce) {
+		o.prefetchLines(some)
+		found, overflowed := make([]Position, 0, prefetchedAtOnce), make([]uint32, 0, prefetchedAtOnce)
 		for _, hash := range some {
-			sum += lines[hash&mask].overflow
-		}
-		found := make([]Position, 0, atOnce)
-		for _, hash := range some {
-			l := &lines[hash&mask]
-			if matches := l.match(hash); matches != 0 {
-				if s := l.first(matches); s >= o.floor && uint32(s) == uint32(hash) {
+			l := o.lineOf(hash)
+			for matches := l.match(hash); matches != 0; matches &= matches - 1 { // a slot that has become free keeps its mark
+				if s := l.first(matches); s >= o.floor && uint32(s) == hash {
 					found = append(found, o.base+Position(s>>32))
 				}
 			}
+			if l.overflow >= o.floor {
+				overflowed = append(overflowed, hash+1)
+			}
 		}
-		for _, at := range found {
-			sum += slot(o.At(at).hash) + slot(o.At(at).Kind)
+		o.prefetchLines(overflowed)
+		o.prefetchVersions(found)
+	}
+}
+
+func (x *index) prefetchLines(hashes []uint32) {
+	lines, mask := x.lines, uint32(len(x.lines)-1)
+	var sum slot
+	for _, hash := range hashes {
+		sum += lines[hash&mask].overflow
+	}
+	runtime.KeepAlive(sum)
+}
+
+const prefetchedAtOnce = 512
+
+func (o *Overlay) prefetchVersions(positions []Position) {
+	var sum uint64
+	for _, at := range positions {
+		v := o.At(at)
+		sum += v.keyed + uint64(v.body.Result) + uint64(v.Kind) // it may lie in three lines
+	}
+	records := make([]*Record, 0, prefetchedAtOnce)
+	for _, at := range positions {
+		if o.At(at).Kind == KindRecord {
+			records = append(records, o.RecordAt(at))
+		}
+	}
+	for _, r := range records {
+		if n := len(r.Value); n > 0 {
+			sum += uint64(r.Value[0] + r.Value[n/2] + r.Value[n-1])
 		}
 	}
 	runtime.KeepAlive(sum)

@@ -164,6 +164,7 @@ func (o *Overlay) AppendRecord(key Key, latest Position, name, value []byte) *Re
 
 func (o *Overlay) addSegment() {
 	if n := len(o.spare) - 1; n >= 0 {
+		clear(o.spare[n].versions[:]) // this brings them into the cache without reading them, where the writes would miss one by one
 		o.segments, o.spare[n], o.spare = append(o.segments, o.spare[n]), segment{}, o.spare[:n]
 	} else {
 		o.segments = append(o.segments, segment{versions: new([segmentVersions]Version)})
