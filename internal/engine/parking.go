@@ -111,6 +111,7 @@ type part struct {
 	answered int             // commands, by this part
 	wasHeld  bool            // this leader has run an earlier part
 
+	prefetched int             // the index up to which commands have been
 	stopped    map[uint64]bool // chains
 	sizeBefore int             // of the unfinished entry
 	replied    int             // the size of replies
@@ -242,7 +243,10 @@ func (p *part) answer(index int) bool {
 	case max(x.changes.size-p.sizeBefore, p.worked)+p.replied > command.MaxBatchLogBytes:
 		*reply = replyBatchFull
 	default:
-		x.hintAhead(p.batch.Commands, index)
+		if index >= p.prefetched {
+			p.prefetched = min(index+prefetchedCommands, len(p.batch.Commands))
+			x.prefetch(p.batch.Commands[index:p.prefetched])
+		}
 		if x.run(c, reply); reply.Kind == KindDeferred && c.Chain != 0 {
 			p.stopChain(c.Chain, reply)
 		}

@@ -1,8 +1,0 @@
-package overlay
-
-import "unsafe"
-
-// Hint asks the processor for a cache line, and does not wait for it.
-//
-//go:noescape
-func Hint(line unsafe.Pointer)
