@@ -790,3 +790,7 @@ In the same trial `TestALostEntryPointsOutcomesAreLearnedElsewhere` failed once,
 | the outsider's story `recovery` | It names the old voters, whether they were killed or paused |
 
 No second reader has checked these yet.
+
+## `TestPartOfAFileIsNoList`
+
+A file of users [may now lack its last newline](bug-resaved-files-are-refused.md). The test allows that one prefix, provided that it gives the whole list. Every shorter prefix must still be refused. No second reader has checked this yet.

@@ -5,13 +5,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 
 	"holdout/internal/format"
+	"holdout/internal/textfile"
 )
 
 // file is the form of a cluster file.
@@ -30,7 +30,7 @@ func Load(path string) (*Cluster, error) { return load(path, format.First) }
 func LoadNew(path string) (*Cluster, error) { return load(path, format.Newest) }
 
 func load(path string, unlessStated format.Version) (*Cluster, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, fmt.Errorf("cluster file: %w", err)
 	}

@@ -17,6 +17,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/storage/datadir"
+	"holdout/internal/textfile"
 )
 
 const (
@@ -134,7 +135,7 @@ func readPair(path string) (tls.Certificate, error) {
 	if info, err := os.Stat(path); err == nil && info.Mode().Perm()&0o007 != 0 {
 		return tls.Certificate{}, fmt.Errorf("anyone on this machine can get at the key in %s: chmod 600 it", path)
 	}
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return tls.Certificate{}, err
 	}

@@ -21,6 +21,7 @@ import (
 	"holdout/internal/auth/users"
 	"holdout/internal/cluster"
 	"holdout/internal/storage/datadir"
+	"holdout/internal/textfile"
 )
 
 // Folder holds what a machine needs of the keys:
@@ -67,7 +68,7 @@ func (f Folder) Processes() []cluster.Process {
 
 // Users reads the list of users.
 func (f Folder) Users() (*users.List, error) {
-	text, err := os.ReadFile(f.UsersFile())
+	text, err := textfile.Read(f.UsersFile())
 	if err != nil {
 		return nil, err
 	}
@@ -85,7 +86,7 @@ func (f Folder) SaveUsers(list *users.List) error {
 
 // Authorities reads the authorities to trust.
 func (f Folder) Authorities() (Trust, error) {
-	text, err := os.ReadFile(f.AuthorityFile())
+	text, err := textfile.Read(f.AuthorityFile())
 	if err != nil {
 		return nil, err
 	}

@@ -91,12 +91,12 @@ func (l *List) Marshal() []byte {
 
 // Parse reads a users file.
 func Parse(text []byte) (*List, error) {
-	if !bytes.HasSuffix(text, []byte(lastLine)) {
-		return nil, fmt.Errorf("it does not end with %q: copy the whole file", lastLine)
+	if end := strings.TrimSpace(lastLine); !bytes.HasSuffix(bytes.TrimSpace(text), []byte(end)) {
+		return nil, fmt.Errorf("it does not end with %q: copy the whole file", end)
 	}
 	l := &List{byName: map[string]User{}}
 	for i, line := range strings.Split(string(text), "\n") {
-		if line == "" || line[0] == '#' {
+		if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
 			continue
 		}
 		user, err := parseUser(strings.Fields(line))

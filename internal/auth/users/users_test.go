@@ -55,7 +55,8 @@ func TestAProofHoldsAtOneAudience(t *testing.T) {
 func TestPartOfAFileIsNoList(t *testing.T) {
 	text := listOf(t, Admin, NewLogin("ann"), NewLogin("bob")).Marshal()
 	for n := range len(text) {
-		if _, err := Parse(text[:n]); err == nil {
+		// Only the last newline may be missing, as it is after a shell or a store of secrets has passed the file on.
+		if l, err := Parse(text[:n]); err == nil && (n < len(text)-1 || !slices.Equal(l.Marshal(), text)) {
 			t.Fatalf("took %q", text[:n])
 		}
 	}

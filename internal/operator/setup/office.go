@@ -20,6 +20,7 @@ import (
 	"holdout/internal/auth/users"
 	"holdout/internal/cluster"
 	"holdout/internal/storage/datadir"
+	"holdout/internal/textfile"
 )
 
 // FirstAdmin is the user that a new cluster has.
@@ -173,6 +174,6 @@ func (o Office) grant(list *users.List, name string, role users.Role) error {
 
 // ReadLogin reads a user's secret from a file.
 func ReadLogin(user, secretFile string) (users.Login, error) {
-	text, err := os.ReadFile(secretFile)
+	text, err := textfile.Read(secretFile)
 	return users.Login{Name: user, Secret: strings.TrimSpace(string(text))}, err
 }
