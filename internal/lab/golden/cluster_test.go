@@ -6,9 +6,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"holdout/internal/cluster"
 	"holdout/internal/format"
@@ -19,7 +21,7 @@ import (
 
 func TestMain(m *testing.M) { demotest.Main(m) }
 
-// A step is a command, and how its reply begins.
+// A step is a command, and how its reply begins. A star in that stands for any text, such as a time.
 type step struct{ command, reply string }
 
 // history makes a record of each kind. Its deadlines are fifty years off.
@@ -42,33 +44,65 @@ var questions = []step{
 	{"MGET plain lasting gone", "[value value <nil>]"}, {"PERSIST lasting", "1"}, {"INCR counter", "42"}, {"GETRANGE long 5000 -1", "end"},
 }
 
+// ledgerHistory follows the history from format.Third on. It uses accounts of its own, so the older questions keep their answers.
+var ledgerHistory = []step{
+	{"OPEN mint 0 UNLIMITED ASSET USD", "1"}, {"OPEN dora 50 FLOOR -20 ASSET USD", "1"}, {"OPEN cafe 0 ASSET USD", "1"},
+	{"POST order MEMO coffee LEGS dora cafe 40 cafe mint 1", receipt}, {"POST foreign LEGS dora bob 1", "WRONGASSET"},
+	{"POST refund REFUND order LEGS cafe dora 15", receipt},
+	{"HOLD tab dora cafe 10 MEMO table", "15"}, {"ADJUST more tab 12", receipt}, {"ALTER freeze mint STATE FROZEN", receipt},
+}
+
+// archivedHistory follows the repository's last snapshot, so only the archived log has it.
+var archivedHistory = []step{
+	{"POST round HOLD tab KEEP MEMO tea LEGS dora cafe 5", receipt}, {"POST again REFUND order LEGS cafe dora 20", receipt}, {"SET archived value", "OK"},
+}
+
+// ledgerQuestions are put to whatever is made from the files of format.Third or later.
+var ledgerQuestions = []step{
+	{"BALANCE mint dora cafe", "[[1 0] [33 7] [9 0]]"}, {"GET archived", "value"},
+	{"ACCOUNT dora", "map[asset:USD available:33 floor:-20 held:7 state:open]"}, {"ACCOUNT mint", "map[asset:USD available:1 floor:none held:0 state:frozen]"},
+	{"OPEN dora 50 FLOOR -20 ASSET USD STRICT", "0"}, {"OPEN dora 33 FLOOR -20 ASSET USD STRICT", "EXISTS"},
+	{"LOOKUP order", "map[amount:40 cursor:*-16 from:dora legs:2 memo:coffee refunded:35 state:posted"}, {"LOOKUP tab", "map[amount:10 * held:7 * memo:table state:held"},
+	{"POST order MEMO coffee LEGS dora cafe 40 cafe mint 1", "map[amount:40 balance:10 cursor:*-16 replayed:1"}, {"POST foreign LEGS dora bob 1", "WRONGASSET"},
+	{"POST round HOLD tab KEEP MEMO tea LEGS dora cafe 5", "map[amount:5 balance:13 cursor:*-22 replayed:1"},
+	{"STATEMENT cafe", "[[*-23 [kind transfer id again *-22 [kind capture id round * memo tea asset USD *-18 [*-17 [*-16 [*-15 [kind open"},
+	{"POST excess REFUND order LEGS cafe dora 6", "EXCEEDS"}, {"TRANSFER thaw mint dora 1", "BLOCKED"}, {"CAPTURE tab", "7"},
+}
+
+// receipt is how the reply of a POST, an ADJUST or an ALTER begins.
+const receipt = "map["
+
 func ask(t *testing.T, d *demotest.Demo, steps []step) {
 	t.Helper()
 	for _, s := range steps {
-		if got := d.Do(s.command); !strings.HasPrefix(got, s.reply) {
+		want := regexp.MustCompile("^" + strings.ReplaceAll(regexp.QuoteMeta(s.reply), `\*`, ".*"))
+		if got := d.Do(s.command); !want.MatchString(got) {
 			t.Errorf("%s gave %s, want %s", s.command, got, s.reply)
 		}
 	}
 }
 
-// expectPostings counts those that the history has made, in the formats that keep them.
-func expectPostings(t *testing.T, d *demotest.Demo, v format.Version) {
+// expectLedger counts the postings and asks the ledger's questions, in the formats that have a ledger.
+func expectLedger(t *testing.T, d *demotest.Demo, v format.Version) {
 	t.Helper()
 	if v < format.Third {
 		return
 	}
-	for command, want := range map[string]int{"XRANGE postings - +": 12, "STATEMENT bob": 4} {
+	for command, want := range map[string]int{"XRANGE postings - +": 23, "STATEMENT bob": 4, "STATEMENT dora": 7} {
 		if got := d.Do(command); strings.Count(got, "[kind ") != want {
 			t.Errorf("%s gave %s, want %d postings", command, got, want)
 		}
 	}
+	ask(t, d, ledgerQuestions)
 }
 
-func holdout(t *testing.T, args ...string) {
+func holdout(t *testing.T, args ...string) string {
 	t.Helper()
-	if output, err := demotest.Run(t, args...); err != nil {
+	output, err := demotest.Run(t, args...)
+	if err != nil {
 		t.Fatalf("holdout %s: %v\n%s", strings.Join(args, " "), err, output)
 	}
+	return output
 }
 
 func tar(t *testing.T, input []byte, dir string, args ...string) []byte {
@@ -85,24 +119,46 @@ func tar(t *testing.T, input []byte, dir string, args ...string) []byte {
 
 // writeCluster leaves a store that has applied none of the history, so that it must
 // be read from the logs, and a layout and a membership that have changed.
+// It also leaves a backup of plain files, and an encrypted repository with two snapshots, the archived log and its key.
 func writeCluster(t *testing.T) []byte {
 	d := demotest.New(t)
 	settings := cluster.DefaultSettings()
-	settings.LogBytes, settings.StoreMemoryBytes = 1<<20, 64<<20 // for small files, on any machine
+	settings.LogBytes, settings.StoreMemoryBytes = 16<<20, 64<<20 // for small files, but a log that outlasts a slow start
 	first, err := demo.Start(demo.Options{Dir: d.Dir, BasePort: d.BasePort, Stores: 1, Binary: demotest.Binary(t), Settings: &settings})
 	if err != nil {
 		t.Fatal(err)
 	}
 	first.Close()
-	d.Start("--no-delay")
+	recipient := strings.TrimSpace(holdout(t, "backup", "keygen", filepath.Join(d.Dir, "repository.key")))
+	d.Start("--no-delay", "--backup-to", filepath.Join(d.Dir, "repository"), "--recipient", recipient)
 	holdout(t, "store", "rate", "48MiB", "--dir", d.Dir)
+	holdout(t, "backup", "--dir", d.Dir)
 	d.AwaitStatus("every store to serve", func(s admin.Status) bool { return s.Health == admin.Healthy })
 	d.Fault("stop sea/store-0")
 	ask(t, d, history)
 	d.AwaitVoters("ash", "chi", "dal", "sjc")
+	ask(t, d, ledgerHistory)
+	holdout(t, "backup", "--dir", d.Dir)
+	ask(t, d, archivedHistory)
+	written := time.Now()
 	holdout(t, "backup", filepath.Join(d.Dir, "backup"), "--dir", d.Dir)
+	d.AwaitStatus("the log to be archived", func(s admin.Status) bool { return s.Backup.Restorable.After(written.Add(time.Second)) })
 	d.Stop(syscall.SIGTERM)
-	return tar(t, nil, d.Dir, append([]string{"-c", "--exclude=*.spare", "backup", "cluster.toml"}, d.Cluster().Places()...)...)
+	forgetBackupLocation(t, d)
+	return tar(t, nil, d.Dir, append([]string{"-c", "--exclude=*.spare", "backup", "repository", "repository.key", "cluster.toml"}, d.Cluster().Places()...)...)
+}
+
+// forgetBackupLocation takes a temporary path out of the cluster file.
+func forgetBackupLocation(t *testing.T, d *demotest.Demo) {
+	c := d.Cluster()
+	c.Backup = nil
+	text, err := c.Marshal()
+	if err == nil {
+		err = os.WriteFile(demo.ClusterFile(d.Dir), text, 0o600)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
 }
 
 func TestTheFoldersAndTheBackupOfEachFormatAreRead(t *testing.T) {
@@ -110,7 +166,7 @@ func TestTheFoldersAndTheBackupOfEachFormatAreRead(t *testing.T) {
 		d := demotest.New(t)
 		tar(t, archive, d.Dir, "-x", "--no-same-owner")
 		d.Start("--no-delay")
-		expectPostings(t, d, v)
+		expectLedger(t, d, v)
 		ask(t, d, questions)
 		status := d.AwaitStatus("the store that was behind to catch up", func(s admin.Status) bool { return s.Health == admin.Healthy })
 		holdout(t, "scrub", "--dir", d.Dir)
@@ -127,8 +183,13 @@ func TestTheFoldersAndTheBackupOfEachFormatAreRead(t *testing.T) {
 
 		backup := filepath.Join(d.Dir, "backup")
 		holdout(t, "backup", "verify", backup)
-		restored := demotest.Start(t, "--no-delay", "--stores=1", "--restore", backup)
-		expectPostings(t, restored, v)
+		source := []string{backup}
+		if v >= format.Third {
+			source = []string{filepath.Join(d.Dir, "repository"), "--identity", filepath.Join(d.Dir, "repository.key")}
+			holdout(t, append([]string{"backup", "verify"}, source...)...)
+		}
+		restored := demotest.Start(t, append([]string{"--no-delay", "--stores=1", "--restore"}, source...)...)
+		expectLedger(t, restored, v)
 		ask(t, restored, questions)
 		if got := fmt.Sprint(status.Software.Format, restored.Status().Software.Format); got != fmt.Sprint(v, format.Newest) {
 			t.Errorf("the cluster and the restored one have the formats %s", got)

@@ -37,13 +37,21 @@ func Each(t *testing.T, name string, write func(*testing.T) []byte, check func(t
 		t.Run(fmt.Sprint("format-", v), func(t *testing.T) {
 			path := filepath.Join(root, "internal/lab/golden/testdata", fmt.Sprint("format-", v), name)
 			released := slices.ContainsFunc(release.In(changelog), func(r release.Release) bool { return r.Format >= v })
-			if os.Getenv(writeVariable) != "" && !released {
+			if os.Getenv(writeVariable) != "" {
+				if released {
+					t.Skip("the files of a released format are never written again")
+				}
 				os.MkdirAll(filepath.Dir(path), 0o755) // the write will say why not
 				if err := os.WriteFile(path, write(t), 0o644); err != nil {
 					t.Fatal(err)
 				}
 			}
 			if content, err := os.ReadFile(path); err == nil {
+				defer func() {
+					if t.Failed() && !released {
+						t.Logf("Format %d is not released. If you meant to change it, run internal/lab/golden/rewrite.", v)
+					}
+				}()
 				check(t, v, content)
 			} else if released {
 				t.Error(err)
