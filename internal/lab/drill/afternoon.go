@@ -41,7 +41,7 @@ func fiveToOne(choose victim, ways ...loss) func(*Stage) {
 		var lost []string
 		how := map[string]loss{}
 		for n := range 4 {
-			leader, followers := s.Roles()
+			leader, followers := s.RolesAt(5 - n)
 			site := choose(s, leader, followers)
 			lost, how[site] = append(lost, site), ways[n%len(ways)]
 			lose(s, site, how[site], site == leader, len(followers))

@@ -57,7 +57,7 @@ func deposeWith(sites int, move skew) func(*Stage) {
 			cases = cases[:1]
 		}
 		for _, c := range cases {
-			leader, followers := s.Roles()
+			leader, followers := s.RolesAt(sites)
 			loyal := topology.Entries()[s.Random.IntN(3)]
 			served := without(topology.Entries(), loyal)
 			what, places := fmt.Sprintf("the leader's clock errs by %v", c.by), []string{leader}
@@ -84,7 +84,7 @@ func deposeWith(sites int, move skew) func(*Stage) {
 func freezeLeader(sites int) func(*Stage) {
 	return func(s *Stage) {
 		s.ShrinkTo(sites)
-		leader, _ := s.Roles()
+		leader, _ := s.RolesAt(sites)
 		loyal := topology.Entries()[s.Random.IntN(3)]
 		from := s.Now()
 		s.Do("clock %s --rate=0; pause %[1]s", leader)

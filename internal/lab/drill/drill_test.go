@@ -2,6 +2,7 @@ package drill
 
 import (
 	"errors"
+	"flag"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -17,6 +18,9 @@ import (
 	"holdout/internal/lab/ports"
 	"holdout/internal/operator/admin"
 )
+
+// The seed is fixed so that a failure can be repeated. `holdout drill` draws a new one for each run.
+var seed = flag.Uint64("seed", 1, "the seed of each drill's choices; 0 draws one")
 
 func TestMain(m *testing.M) { demotest.Main(m) }
 
@@ -36,7 +40,7 @@ func runShortOn(t *testing.T, binary func(testing.TB) string, v Variant) *Result
 	takeTurn(t)
 	o := Options{
 		Demo: demo.Options{Dir: filepath.Join(t.TempDir(), "demo"), BasePort: ports.Reserve(t), Binary: binary(t)},
-		Load: DefaultLoad(), Short: true, Log: t.Output(),
+		Load: DefaultLoad(), Short: true, Seed: *seed, Log: t.Output(),
 	}
 	cores := float64(runtime.NumCPU() / cap(clusters))
 	o.Load.WriteRate, o.Load.ReadRate, o.Load.Accounts = 50*cores, 200*cores, 1000

@@ -47,13 +47,15 @@ func throttle(site string, mbit float64) []string {
 func (s *Stage) trickle() float64 { return min(trickleMbit, s.options.Load.WriteRate/1000) }
 
 func farBehind(s *Stage) {
-	_, followers := s.Roles()
+	_, followers := s.RolesAt(5)
 	slow, from, wanted := followers[0], s.Now(), uint64(farBehindWrites)
 	if s.Short {
 		wanted = uint64(3 * s.options.Load.WriteRate)
 	}
 	s.DoAs("throttle "+slow, throttle(slow, s.trickle())...)
-	status := s.AwaitVoters(len(followers))
+	status := s.Await(slow+" alone to be voted out", func(status admin.Status) bool {
+		return status.Writable && len(status.Voters) == len(followers) && !slices.Contains(status.Voters, slow)
+	})
 	s.Mark(fmt.Sprintf("%s is voted out, %d writes behind: %s", slow, status.Sites[slow].LagWrites, whyDropped(status, slow)))
 	s.aimTook(slow+" voted out after", s.Since(from), s.Demo.Cluster().Settings.LagBound+2*time.Second)
 	for last := s.Now(); status.Sites[slow].LagWrites < wanted; s.Wait(time.Second) {
@@ -68,8 +70,8 @@ func farBehind(s *Stage) {
 	s.MustServe("throttle "+slow, s.Since(from))
 	s.AimWait("throttle "+slow, s.Since(from), 250*time.Millisecond)
 
-	for range len(followers) - 1 {
-		leader, others := s.Roles()
+	for voters := len(followers); voters > 1; voters-- {
+		leader, others := s.RolesAt(voters)
 		s.Expect(leader != slow && !slices.Contains(others, slow), "%s votes again, though it is far behind", slow)
 		site := anySite(s, leader, others)
 		lose(s, site, killed, site == leader, len(others))

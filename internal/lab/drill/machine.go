@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/lab/load"
 	"holdout/internal/lab/oracle"
 	"holdout/internal/operator/admin"
 	"holdout/internal/voting"
@@ -14,12 +15,12 @@ import (
 func machine() Drill {
 	return Drill{"machine", "stores die, and their sites live on", []Variant{
 		{Name: "follower", About: "a follower's store is killed, then one is frozen", Schedule: eachWay(1, false)},
-		{Name: "leader", About: "a store of the leader's site is killed, then one is frozen", Schedule: eachWay(1, true), Tested: true},
+		{Name: "leader", About: "a store of the leader's site is killed, then one is frozen", Schedule: eachWay(1, true), Load: patientClients, Tested: true},
 		{Name: "three-sites", About: "one in each of three sites at once, the leader's too", Schedule: eachWay(3, true)},
 		{Name: "every-site", About: "one in every site at once, so that none is whole", Schedule: eachWay(5, true)},
 		{Name: "last-two", About: "at two sites a store is down while the logs turn over; then the other site dies", Schedule: storeOutlastsTheLog, Settings: shortLog},
 		{Name: "full-log", About: "the same with no room for the log: its site is voted out, and the last one refuses", Schedule: logRunsOutOfRoom, Settings: crampedLog},
-		{Name: "hot-spare", About: "a store stays down, is rebuilt on its neighbour, and then returns", Schedule: hotSpare, Settings: promptRebuild, Tested: true},
+		{Name: "hot-spare", About: "a store stays down, is rebuilt on its neighbour, and then returns", Schedule: hotSpare, Settings: promptRebuild, Load: patientClients, Tested: true},
 	}}
 }
 
@@ -67,6 +68,10 @@ func (s *Stage) aimTook(what string, span oracle.Span, limit time.Duration) {
 	took := span.To - span.From
 	s.Aim(func(*Result) Aim { return Aim{what, "≤ " + seconds(limit), seconds(took), took <= limit} })
 }
+
+// patientClients outwait the gateway's deadline, and so read every error that it gives. The usual clients give up
+// after a second, which expectNoErrors would count as an error, although the aim for their waits is 2 s.
+func patientClients(o *load.Options) { o.Timeout = 15 * time.Second }
 
 // expectNoErrors fails the drill if any client got an error, or lost its connection, in a span.
 func (s *Stage) expectNoErrors(what string, span oracle.Span) {

@@ -24,7 +24,7 @@ func massacre() Drill {
 func majorityDies(sites int, leaderToo bool) func(*Stage) {
 	return func(s *Stage) {
 		s.ShrinkTo(sites)
-		leader, dead := s.Roles()
+		leader, dead := s.RolesAt(sites)
 		if leaderToo {
 			dead = slices.Insert(dead, 0, leader)
 		}
@@ -42,7 +42,7 @@ func majorityDies(sites int, leaderToo bool) func(*Stage) {
 func halfDies(sites int) func(*Stage) {
 	return func(s *Stage) {
 		s.ShrinkTo(sites)
-		leader, followers := s.Roles()
+		leader, followers := s.RolesAt(sites)
 		witnesses := each("%s/witness", topology.Entries()...)
 		s.DoEach("kill", slices.Concat([]string{leader}, followers[:sites/2-1], witnesses)...)
 		refuses(s, "half the sites and the witnesses are dead", s.Now(), topology.Entries())
@@ -54,7 +54,8 @@ func halfDies(sites int) func(*Stage) {
 // and with every witness to ask. They lack what the last two acknowledged.
 func falseMajority(s *Stage) {
 	dropped := s.ShrinkTo(2)
-	voters := s.AwaitWritable().Voters
+	leader, followers := s.RolesAt(2)
+	voters := append(followers, leader)
 	s.DoEach("kill", voters...)
 	from := s.Now()
 	s.DoEach("start", dropped...)

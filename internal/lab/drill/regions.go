@@ -84,7 +84,10 @@ func (s *Stage) expectShortPause(what string, span oracle.Span, entries ...strin
 func (s *Stage) loseRegions(order ...string) (last string) {
 	living := s.Demo.Cluster().SiteDomains()
 	for _, region := range order {
-		if status := s.Status(); !s.Short {
+		if s.Short {
+			s.awaitRegions(living...)
+		} else {
+			status := s.Status()
 			s.Expect(status.CanLose == len(living)-1, "with %v alive, the status is: %s", living, status.Headline())
 		}
 		from := s.Now()
@@ -112,7 +115,7 @@ func (s *Stage) downToOneRegion() (last string, lost []string) {
 func inOrder(order []string) func(*Stage) {
 	return func(s *Stage) {
 		last := s.loseRegions(order...)
-		leader, _ := s.Roles()
+		leader, _ := s.RolesAt(2)
 		from := s.Now()
 		s.Do("kill %s", leader)
 		s.AwaitVoters(1)

@@ -30,7 +30,7 @@ func halves(sites int) func(*Stage) {
 			shares = shares[:1]
 		}
 		for _, share := range shares {
-			leader, followers := s.Roles()
+			leader, followers := s.RolesAt(sites)
 			entries := topology.Entries()
 			s.Random.Shuffle(len(entries), func(i, j int) { entries[i], entries[j] = entries[j], entries[i] })
 			near, far := entries[:share], entries[share:]

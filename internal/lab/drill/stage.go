@@ -105,8 +105,23 @@ func (s *Stage) AwaitVoters(count int) admin.Status {
 }
 
 // Roles waits for a leader, and gives it and the other voters, these shuffled.
-func (s *Stage) Roles() (leader string, followers []string) {
-	status := s.AwaitWritable()
+func (s *Stage) Roles() (leader string, followers []string) { return s.rolesIn(s.AwaitWritable()) }
+
+// RolesAt is Roles for a step that is meant for so many voters. A short form runs on busy machines, where a stall may
+// have cost a running site its vote, so it waits for that site's return. A long form keeps to the clock.
+func (s *Stage) RolesAt(count int) (leader string, followers []string) {
+	if !s.Short {
+		return s.Roles()
+	}
+	what, vote := fmt.Sprint(count, " sites to vote and be in touch"), func(status admin.Status) bool {
+		return status.Writable && status.Leader != "" && len(status.Voters) == count &&
+			!slices.ContainsFunc(status.Voters, func(site string) bool { return status.Sites[site].State != admin.Voting })
+	}
+	s.Await(what, vote) // The leader may drop a stalled site while this status still waits for that site's answer.
+	return s.rolesIn(s.Await(what, vote))
+}
+
+func (s *Stage) rolesIn(status admin.Status) (leader string, followers []string) {
 	followers = without(status.Voters, status.Leader)
 	s.Random.Shuffle(len(followers), func(i, j int) { followers[i], followers[j] = followers[j], followers[i] })
 	return status.Leader, followers
@@ -114,7 +129,7 @@ func (s *Stage) Roles() (leader string, followers []string) {
 
 // ShrinkTo kills followers one by one until so many sites vote, and returns them.
 func (s *Stage) ShrinkTo(count int) (dead []string) {
-	for _, followers := s.Roles(); len(followers) >= count; _, followers = s.Roles() {
+	for _, followers := s.RolesAt(s.runningSites()); len(followers) >= count; _, followers = s.RolesAt(len(followers)) {
 		from := s.Now()
 		s.Do("kill %s", followers[0])
 		s.AwaitVoters(len(followers))
@@ -126,6 +141,18 @@ func (s *Stage) ShrinkTo(count int) (dead []string) {
 		s.Wait(s.Pick(failureGap, time.Second))
 	}
 	return dead
+}
+
+// runningSites counts the sites whose logs have been neither killed nor stopped.
+func (s *Stage) runningSites() (count int) {
+	manifest, err := demo.ReadManifest(s.options.Demo.Dir)
+	s.must(err)
+	for _, p := range manifest.Processes {
+		if p.Running && p.Name.Role() == cluster.RoleLog {
+			count++
+		}
+	}
+	return count
 }
 
 // AwaitService waits until every gateway of the entry points (by default, all) takes writes.
