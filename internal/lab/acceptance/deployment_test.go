@@ -61,7 +61,7 @@ func TestTheDeploymentGuide(t *testing.T) {
 // runGuide returns once the script has ended, and all that it started has been killed.
 func runGuide(t *testing.T, script, home, machines string) string {
 	path := []string{inRepository(t, "internal/lab/acceptance/testdata/machines"), filepath.Dir(demotest.Binary(t)), os.Getenv("PATH")}
-	ctx, cancel := context.WithTimeout(t.Context(), demotest.Patience)
+	ctx, cancel := context.WithTimeout(t.Context(), 4*demotest.Patience) // The script waits many times, and takes 50 s on a busy machine.
 	defer cancel()
 	shell := exec.CommandContext(ctx, "bash", "-eu", "-c", script)
 	shell.Dir, shell.SysProcAttr = home, &syscall.SysProcAttr{Setpgid: true}

@@ -167,9 +167,9 @@ func (d *doors) tryAdmin(t *testing.T) {
 }
 
 func (d *doors) tryCommands(t *testing.T) {
-	if status := succeed(t, "status", "--dir", d.Dir, "--user", "monitor", "--json"); !strings.Contains(status, `"writable": true`) {
-		t.Errorf("a monitor sees: %s", status)
-	}
+	demotest.Await(t, "a monitor to see the status", func() error {
+		return compareFields(t, succeed(t, "status", "--dir", d.Dir, "--user", "monitor", "--json"), map[string]string{"writable": "true"})
+	})
 	expectRefusal(t, "wrong user or secret", "status", "--dir", d.Dir, "--secret-file", d.foreign.SecretFile("admin"))
 	expectRefusal(t, "does not have this cluster's keys", "status", "--dir", d.Dir, "--keys", string(d.foreign.Keys))
 	expectRefusal(t, "needs an admin", "drain", "sea", "--yes", "--dir", d.Dir, "--user", "read-write")

@@ -200,9 +200,8 @@ func TestALeaderThatCannotBeHeardIsReplaced(t *testing.T) {
 		}
 	}
 	b.move()
-	if status := d.AwaitVoters(others[:4]...); status.Sites[leader].State != admin.Down {
-		t.Errorf("%s cannot be heard, yet:\n%v", leader, status)
-	}
+	d.AwaitVoters(others[:4]...)
+	d.AwaitStatus(leader+", which runs, to count as down", func(s admin.Status) bool { return s.Sites[leader].LogUp && s.Sites[leader].State == admin.Down })
 	d.Fault("heal")
 	d.AwaitVoters(topology.Sites()...)
 	b.move()

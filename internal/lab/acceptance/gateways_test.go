@@ -78,14 +78,17 @@ func TestGatewaysAreAddedAndRemovedUnderLoad(t *testing.T) {
 	b.awaitPayments()
 	b.audit(finish())
 
-	status := b.AwaitStatus("health", func(s admin.Status) bool { return s.Health == admin.Healthy })
-	if left := status.Entries["nyc"].Gateways; len(left) != 2 || left[0].Name != "nyc/gateway-1" || stateOf(pid) != gone {
-		t.Errorf("the removed gateway is %s, and status has %+v", stateOf(pid), left)
+	status := b.AwaitStatus("health, and the end of the removed gateway", func(s admin.Status) bool { return s.Health == admin.Healthy && stateOf(pid) == gone })
+	if left := status.Entries["nyc"].Gateways; len(left) != 2 || left[0].Name != "nyc/gateway-1" {
+		t.Errorf("status has %+v", left)
 	}
 	b.Fault("kill nyc/gateway-2")
-	if status := b.Status(); status.Health != admin.Degraded || !status.Entries["nyc"].Writable || !strings.Contains(status.String(), "nyc/gateway-2 does not answer") {
-		t.Errorf("with one of two gateways dead:\n%s", status)
-	}
+	b.AwaitStatus("nyc to take writes with one of two gateways dead", func(s admin.Status) bool {
+		if s.Health == admin.Healthy {
+			t.Fatalf("with one of two gateways dead:\n%s", s)
+		}
+		return s.Entries["nyc"].Writable && strings.Contains(s.String(), "nyc/gateway-2 does not answer")
+	})
 	reshapeDemo(t, b.Demo, "gateway remove nyc/gateway-2")
 	b.AwaitStatus("health", func(s admin.Status) bool { return s.Health == admin.Healthy })
 }

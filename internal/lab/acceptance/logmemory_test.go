@@ -29,6 +29,7 @@ func TestPaymentsAreRightWhetherTheLeaderIsWarmColdOrShortOfMemory(t *testing.T)
 	d.Stop(syscall.SIGTERM)
 	setLogMemory(t, d, 1<<30)
 	d.Start("--no-delay")
+	d.AwaitWhole()
 	load := demotest.Background(t, "bench", "--dir", d.Dir, "--accounts=20000", "--writes=500", "--reads=100", "--duration=1h") // until it is interrupted
 	warm := func(s admin.Status, site string) bool {
 		m := s.Sites[site].LogMemory

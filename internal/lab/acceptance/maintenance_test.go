@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"holdout/internal/lab/demotest"
+	"holdout/internal/lab/topology"
 	"holdout/internal/operator/admin"
 )
 
@@ -39,39 +40,39 @@ func drainOnto(t *testing.T, d *demotest.Demo, stays string, sites ...string) {
 func TestDrainAndHandOver(t *testing.T) {
 	t.Parallel()
 	d := demotest.Start(t, "--stores", "1")
+	traffic := startTraffic(t, d)
 	d.AwaitStatus("whole copies", func(s admin.Status) bool {
 		return s.Writable && len(s.Voters) == 5 && s.Sites["sea"].Problem == ""
 	})
-	traffic := startTraffic(t, d)
 
 	operate(t, d, "handover sea", "sea leads")
 	expectRefusal(t, "not confirmed", "drain", "sea", "--dir", d.Dir)
 	expectRefusal(t, "no site", "drain", "paris", "--dir", d.Dir)
 	expectRefusal(t, "nothing waits for your word", "vouch", "sea", "--yes", "--dir", d.Dir)
-	for voters := 5; voters > 1; voters-- {
-		leader := d.AwaitStatus("every site that is not drained to vote", func(s admin.Status) bool {
-			return s.Writable && len(s.Voters) == voters
-		}).Leader
+	voters, drained := topology.Sites(), []string{}
+	for len(voters) > 1 {
+		leader := d.AwaitVoters(voters...).Leader
 		operate(t, d, "drain --yes "+leader, "Without "+leader)
-		if s := d.Status(); len(s.Voters) != voters-1 || slices.Contains(s.Voters, leader) {
+		voters, drained = without(voters, leader), append(drained, leader)
+		if s := d.Status(); slices.Contains(s.Voters, leader) {
 			t.Fatalf("%s was drained, and yet:\n%v", leader, s)
 		}
 		traffic.goOn(2)
 	}
-	last := awaitLeader(d)
+	first, last := drained[0], d.AwaitVoters(voters...).Leader // The first is sea, unless there has been an election.
 	expectRefusal(t, "no voter but", "drain", last, "--yes", "--dir", d.Dir)
-	expectRefusal(t, "cannot lead", "handover", "sea", "--dir", d.Dir)
+	expectRefusal(t, "cannot lead", "handover", first, "--dir", d.Dir)
 
 	// Of the four that are healthy and current, only the one that is let back votes again.
 	d.Fault("kill", last+"/log")
 	d.Fault("start", last)
 	d.AwaitVoters(last)
-	operate(t, d, "undrain sea", "not drained")
-	d.AwaitVoters(last, "sea")
-	operate(t, d, "handover", "sea leads")
+	operate(t, d, "undrain "+first, "not drained")
+	follower := without([]string{last, first}, d.AwaitVoters(last, first).Leader)[0]
+	operate(t, d, "handover", follower+" leads")
 	traffic.goOn(2)
 	traffic.audit()
-	d.AwaitVoters(last, "sea")
+	d.AwaitVoters(last, first)
 }
 
 func TestVouchForARestartedVoter(t *testing.T) {
@@ -81,6 +82,7 @@ func TestVouchForARestartedVoter(t *testing.T) {
 	d.Fault("kill sjc")
 	d.AwaitVoters("ash", "chi", "dal")
 	expect(t, d.Client("nyc"), "SET k v", "OK")
+	d.AwaitVoters("ash", "chi", "dal")
 
 	// One disk is lost, and the others restart before it can be voted out.
 	killAtOnce(t, d, "ash", "chi", "dal")

@@ -95,16 +95,16 @@ func TestMetricsAlertsAndProbes(t *testing.T) {
 	awaitHeadline(t, client, "DEGRADED: writable, 4 of 5 sites voting, can lose 2 more")
 	degraded := awaitScrape(t, client, map[string]string{
 		`^holdout_(link_up.*peer="(ash|chi|dal|sjc)"|gateway_writable|store_serving)`: "1",
+		`^up.*((ash|chi|dal|sjc)/|/gateway)`:                                          "1",
 		`^holdout_site_voting.*site="ash"`:                                            "1",
 		`^holdout_cluster_can_lose_sites`:                                             "2",
 	})
 
-	for _, site := range []string{"ash", "chi", "dal"} {
-		d.Fault("kill", site)
-	}
-	if remedy := awaitHeadline(t, client, "NOT WRITABLE").Remedy; !strings.HasPrefix(remedy, "Start ash, chi and dal.") {
-		t.Errorf("the remedy is %q", remedy)
-	}
+	d.AwaitVoters("ash", "chi", "dal", "sjc")
+	killAtOnce(t, d, "ash", "chi", "dal")
+	d.AwaitStatus("the remedy", func(s admin.Status) bool {
+		return strings.HasPrefix(s.Headline(), "NOT WRITABLE") && strings.HasPrefix(s.Remedy, "Start ash, chi and dal.")
+	})
 	for _, p := range []cluster.Process{"sjc/log", "nyc/gateway"} {
 		must(t, probe(t, client, p, "/healthz"))
 		demotest.Await(t, string(p)+" not to be ready", func() error {
@@ -114,7 +114,7 @@ func TestMetricsAlertsAndProbes(t *testing.T) {
 			return nil
 		})
 	}
-	dead := awaitScrape(t, client, map[string]string{`^holdout_gateway_writable`: "0"})
+	dead := awaitScrape(t, client, map[string]string{`^holdout_gateway_writable`: "0", `^up.*(sjc/|/gateway)`: "1"})
 	d.Stop(syscall.SIGTERM)
 
 	checkRules(t, healthy)

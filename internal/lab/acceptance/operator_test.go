@@ -15,14 +15,15 @@ import (
 	"time"
 
 	"holdout/internal/api/logapi"
+	"holdout/internal/lab/demo"
 	"holdout/internal/lab/demotest"
 	"holdout/internal/lab/topology"
 	"holdout/internal/operator/admin"
 	"holdout/internal/storage/datadir"
 )
 
-// expectFields reads JSON without our structs, as a script does. Paths are dotted.
-func expectFields(t *testing.T, text string, want map[string]string) {
+// compareFields reads JSON without our structs, as a script does. Paths are dotted.
+func compareFields(t *testing.T, text string, want map[string]string) error {
 	t.Helper()
 	var root any
 	must(t, json.Unmarshal([]byte(text), &root))
@@ -33,9 +34,24 @@ func expectFields(t *testing.T, text string, want map[string]string) {
 			value = object[name]
 		}
 		if got, _ := json.Marshal(value); string(got) != wantJSON {
-			t.Errorf("%s is %s, not %s, in %s", path, got, wantJSON, text)
+			return fmt.Errorf("%s is %s, not %s, in %s", path, got, wantJSON, text)
 		}
 	}
+	return nil
+}
+
+// awaitChanges demands that the count of changes of the voting set is that of the shrinks and growths in the history,
+// and at least what the test has caused. There are more if a busy machine has cost a running site its vote for a while.
+func awaitChanges(t *testing.T, d *demotest.Demo, caused int) {
+	t.Helper()
+	demotest.Await(t, "a history that accounts for every change", func() error {
+		s := admin.CollectWithHistory(t.Context(), demo.OperatorOf(d.Dir, d.Cluster()))
+		changes := slices.DeleteFunc(s.History, func(m logapi.Milestone) bool { return m.Kind != "shrank" && m.Kind != "grew" })
+		if !s.Writable || s.VotingSetChanges != uint64(len(changes)) || len(changes) < caused {
+			return fmt.Errorf("the test has caused %d changes, the status counts %d, and the history has %v", caused, s.VotingSetChanges, changes)
+		}
+		return nil
+	})
 }
 
 func get(t *testing.T, url string) string {
@@ -57,23 +73,21 @@ func TestStatus(t *testing.T) {
 		must(t, err)
 		return output
 	}
-	// On a busy machine a site may start so late that it is dropped and taken back. Nothing else may count as a change.
-	before := d.AwaitStatus("health, and a history that accounts for every change", func(s admin.Status) bool {
-		changes := slices.DeleteFunc(slices.Clone(s.History), func(m logapi.Milestone) bool { return m.Kind != "shrank" && m.Kind != "grew" })
-		return s.Health == admin.Healthy && s.VotingSetChanges == uint64(len(changes))
-	})
+	awaitChanges(t, d, 0)
+	d.AwaitStatus("health", func(s admin.Status) bool { return s.Health == admin.Healthy })
 	d.Fault("kill sea")
 	for i := range 7 {
 		expect(t, d.Client("nyc"), "INCR n", i+1)
 	}
-	settled := d.AwaitStatus("sea to be dropped", func(s admin.Status) bool {
-		return s.Writable && len(s.Voters) == 4 && s.Sites["dal"].LagWrites == 0
+	demotest.Await(t, "the JSON to show that sea is dropped", func() error {
+		settled := d.AwaitVoters("ash", "chi", "dal", "sjc")
+		return compareFields(t, status("--dir", d.Dir, "--json"), map[string]string{
+			"writable": `true`, "leader": `"` + settled.Leader + `"`, "term": fmt.Sprint(settled.Term),
+			"voters": `["ash","chi","dal","sjc"]`, "panel": `["den","lax","nyc"]`, "voting_set_changes": fmt.Sprint(settled.VotingSetChanges),
+			"sites.sea.state": `"down"`, "sites.sea.lag_writes": `7`, "sites.dal.state": `"voting"`, "sites.dal.lag_writes": `0`,
+		})
 	})
-	expectFields(t, status("--dir", d.Dir, "--json"), map[string]string{
-		"writable": `true`, "leader": `"` + settled.Leader + `"`, "term": fmt.Sprint(settled.Term),
-		"voters": `["ash","chi","dal","sjc"]`, "panel": `["den","lax","nyc"]`, "voting_set_changes": fmt.Sprint(before.VotingSetChanges + 1),
-		"sites.sea.state": `"down"`, "sites.sea.lag_writes": `7`, "sites.dal.state": `"voting"`, "sites.dal.lag_writes": `0`,
-	})
+	awaitChanges(t, d, 1)
 	const headline = "DEGRADED: writable, 4 of 5 sites voting, can lose 3 more"
 	// Status must promise less while a busy machine makes probes late, and never more. That it
 	// otherwise says 3 at once is demanded in virtual time, by TestCanLoseIsNotTooLow.
@@ -97,8 +111,9 @@ func TestStatus(t *testing.T) {
 
 	d.Fault("kill lax")
 	d.AwaitStatus("a built-in witness to take lax's seat", func(s admin.Status) bool {
-		return fmt.Sprint(s.Panel) == "[ash den nyc]" && s.VotingSetChanges == before.VotingSetChanges+1
+		return fmt.Sprint(s.Panel) == "[ash den nyc]"
 	})
+	awaitChanges(t, d, 1) // of which a new panel is not one
 	d.Fault("isolate nyc")
 	d.Fault("kill den/gateway")
 	d.AwaitStatus("a leader that no gateway reaches", func(s admin.Status) bool {
@@ -108,9 +123,9 @@ func TestStatus(t *testing.T) {
 	for _, place := range append(topology.Sites(), topology.Entries()...) {
 		d.Fault("pause", place)
 	}
-	expectFields(t, status("--dir", d.Dir, "--json"), map[string]string{
+	must(t, compareFields(t, status("--dir", d.Dir, "--json"), map[string]string{
 		"writable": `false`, "leader": `""`, "voters": `[]`, "sites.chi.state": `"down"`, "reason": `"no site answers"`,
-	})
+	}))
 }
 
 func TestNoProcessOutlivesTheDemo(t *testing.T) {
@@ -190,8 +205,9 @@ func TestAnInterruptedCreationStartsOver(t *testing.T) {
 	must(t, os.WriteFile(filepath.Join(d.Dir, "ash", "log", "identity.json"), []byte("half-written"), 0o644))
 	must(t, os.WriteFile(filepath.Join(d.Dir, "cluster.toml.new"), nil, 0o644))
 	d.Start("--no-delay", "--stores", "1")
-	if status := d.Status(); status.Sites["ash"].State != admin.Voting {
-		t.Errorf("ash is no founder:\n%v", status)
+	d.AwaitWhole()
+	if history := admin.History(t.Context(), demo.OperatorOf(d.Dir, d.Cluster())); strings.Contains(fmt.Sprint(history), "the new disk of ash") {
+		t.Errorf("ash is no founder: %v", history)
 	}
 }
 

@@ -36,6 +36,7 @@ func TestAnyMomentIsRestoredAfterFaultsAndTheLossOfTheCluster(t *testing.T) {
 
 	loseArchiver := func() {
 		lost := d.AwaitStatus("a site to archive", func(s admin.Status) bool { return slices.Contains(sites, s.Backup.Archiver) }).Backup.Archiver
+		d.AwaitVoters(sites...) // A stall may have left it as the only voter.
 		sites = slices.DeleteFunc(sites, func(site string) bool { return site == lost })
 		d.Fault("kill", lost)
 		d.AwaitVoters(sites...)

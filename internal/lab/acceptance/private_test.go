@@ -64,6 +64,7 @@ func TestDataAndTheHashSecretArePrivate(t *testing.T) {
 		must(os.Chmod(path, 0o755))
 	}
 	d.Start("--no-delay")
+	d.AwaitWhole() // since each process mends its own folder as it starts
 	expectPrivate(t, guarded...)
 
 	file := filepath.Join(office, "cluster.toml")

@@ -122,6 +122,7 @@ func TestForcedRecoveryAndTheReturnOfTheOldVoters(t *testing.T) {
 		}
 		return nil
 	})
+	d.AwaitVoters(old...)
 	killAtOnce(t, d, old...)
 	faultEach(d, "kill", "lax", "den/witness")
 	faultEach(d, "start", "sea", "den/witness")
@@ -287,9 +288,9 @@ func TestTheLaterOfTwoRecoveriesPrevails(t *testing.T) {
 			t.Errorf("status has %s", number[0])
 		}
 	}
-	if status := d.Status(); !strings.Contains(output, fmt.Sprint("leads term ", status.Term)) {
-		t.Errorf("the history has no term %d: %s", status.Term, output)
-	}
+	d.AwaitStatus("the history to name the status's term", func(s admin.Status) bool {
+		return s.Writable && strings.Contains(mustRun(t, "status", "--json", "--all", "--dir", d.Dir), fmt.Sprint("leads term ", s.Term))
+	})
 }
 
 // Three clocks of eight are set ahead, and those are most of the survivors'.
@@ -374,10 +375,12 @@ func interruptRecovery(t *testing.T, file string) *demotest.Demo {
 	d.Fault("kill sea")
 	mend()
 	faultEach(d, "start", old...)
-	status := d.AwaitStatus("the old voters to drop sea", func(s admin.Status) bool { return slices.Equal(s.Voters, old) })
-	if status.Writable || !strings.Contains(status.Remedy, "recover --abandon") {
-		t.Fatalf("sea may yet set aside whatever the old voters take, and status says:\n%v", status)
-	}
+	d.AwaitStatus("the old voters to drop sea, and the remedy", func(s admin.Status) bool {
+		if s.Writable {
+			t.Fatalf("sea may yet set aside whatever the old voters take, and status says:\n%v", s)
+		}
+		return slices.Equal(s.Voters, old) && strings.Contains(s.Remedy, "recover --abandon")
+	})
 	if output, err := demotest.Run(t, "recover", "--abandon", "--dir", d.Dir); err == nil || !strings.Contains(output, "[sea/log] may hold the order") {
 		t.Fatalf("with sea silent, --abandon gave %v: %s", err, output)
 	}

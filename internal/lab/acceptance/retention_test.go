@@ -40,6 +40,7 @@ func TestTheRetentionRisesOnOneFileFallsOnAllAndOutlivesARestore(t *testing.T) {
 	d.Stop(syscall.SIGTERM)
 	setRetention(t, d, short)
 	d.Start("--no-delay")
+	d.AwaitWhole() // so that no process has yet to read the file
 	awaitRetention(d, short, false)
 	client := d.Client("nyc")
 	expect(t, client, "OPEN alice 100", 1)

@@ -131,6 +131,7 @@ func (o *outage) proveAlone(site string) {
 	o.AwaitVoters(alive...)
 	for _, other := range without(alive, site) {
 		o.traffic.goOn(5)
+		o.AwaitVoters(alive...) // A stall may have cost the site its vote meanwhile.
 		o.Fault("kill", other)
 		alive = without(alive, other)
 		o.AwaitVoters(alive...)

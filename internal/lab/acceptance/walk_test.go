@@ -71,18 +71,18 @@ func TestFiveSitesToOneAndBack(t *testing.T) {
 		alive, dead = slices.DeleteFunc(alive, func(site string) bool { return site == victim }), append(dead, victim)
 		b.move() // at once: the client sees a pause, not an error
 		status := d.AwaitVoters(alive...)
-		if site := status.Sites[victim]; site.State != admin.Down || site.LagWrites == 0 || status.VotingSetChanges != uint64(len(dead)) {
+		if site := status.Sites[victim]; site.State != admin.Down || site.LagWrites == 0 {
 			t.Fatalf("after killing %v:\n%v", dead, status)
 		}
+		awaitChanges(t, d, len(dead))
 		b.move()
 	}
 
 	for _, site := range dead {
 		d.Fault("start", site)
 	}
-	if status := d.AwaitVoters(topology.Sites()...); status.VotingSetChanges != 8 {
-		t.Errorf("four shrinks and four growths are not %d changes", status.VotingSetChanges)
-	}
+	d.AwaitVoters(topology.Sites()...)
+	awaitChanges(t, d, 2*len(dead))
 	b.move()
 
 	if code := d.Stop(syscall.SIGINT); code != 0 {
@@ -102,22 +102,24 @@ func TestDroppedSitesNeverTakeOver(t *testing.T) {
 	d.Fault("kill sjc")
 	d.AwaitVoters("ash", "chi", "dal")
 	b.move()
+	d.AwaitVoters("ash", "chi", "dal")
 	d.Fault("kill dal")
 	d.AwaitVoters("ash", "chi")
 	b.move()
 
 	// Three of five are a majority, and they all remember being voters.
-	for _, fault := range []string{"kill ash", "kill chi", "start dal", "start sjc", "start sea"} {
-		d.Fault(fault)
-	}
+	d.AwaitVoters("ash", "chi")
+	killAtOnce(t, d, "ash", "chi")
+	faultEach(d, "start", "dal", "sjc", "sea")
 	if reply, err := d.Client("lax").Do(t.Context(), "BALANCE", "alice").Result(); err == nil || !strings.HasPrefix(err.Error(), "UNAVAILABLE") {
 		t.Fatalf("the dropped sites answered %v, %v", reply, err)
 	}
-	status := d.Status()
-	if status.Writable || status.Leader != "" || !slices.Equal(status.Voters, []string{"ash", "chi"}) ||
-		!strings.Contains(status.Reason, "ash, chi") || status.Sites["dal"].State != admin.CatchingUp {
-		t.Errorf("status does not say that ash and chi are needed:\n%v", status)
-	}
+	d.AwaitStatus("the status to say that ash and chi are needed", func(s admin.Status) bool {
+		if s.Writable || s.Leader != "" {
+			t.Fatalf("the dropped sites have taken over:\n%v", s)
+		}
+		return slices.Equal(s.Voters, []string{"ash", "chi"}) && strings.Contains(s.Reason, "ash, chi") && s.Sites["dal"].State == admin.CatchingUp
+	})
 
 	d.Fault("start ash")
 	d.Fault("start chi")

@@ -36,13 +36,14 @@ type Demo struct {
 	stopped bool   // by the test, since then
 }
 
-// Start runs a new demo with the given extra flags, and waits until it takes
-// writes. When the test ends the demo is stopped, and the test fails if any server
+// Start runs a new demo with the given extra flags, and waits until it is whole.
+// When the test ends the demo is stopped, and the test fails if any server
 // panicked or raced.
 func Start(t testing.TB, flags ...string) *Demo {
 	t.Helper()
 	d := New(t)
 	d.Start(flags...)
+	d.AwaitWhole()
 	return d
 }
 
@@ -113,13 +114,33 @@ func (d *Demo) AwaitStatus(what string, holds func(admin.Status) bool) (status a
 	return status
 }
 
-// AwaitVoters waits until the cluster is writable with exactly these sites voting.
+// AwaitWhole waits until every process answers, every site votes with a whole copy, and the outside witnesses are seated.
+// A demo takes writes before that, and on a busy machine a site may start so late that it is voted out at first.
+func (d *Demo) AwaitWhole() admin.Status {
+	d.t.Helper()
+	processes := len(d.Cluster().Processes())
+	return d.AwaitStatus("every process to play its part", func(s admin.Status) bool {
+		for _, site := range s.Sites {
+			if site.State != admin.Voting && site.State != admin.Standby || !site.Whole {
+				return false
+			}
+		}
+		builtIn := slices.ContainsFunc(s.Panel, func(place string) bool { return slices.Contains(s.Voters, place) })
+		return s.Writable && len(s.Software.Processes) == processes && len(s.Panel) >= 3 && !builtIn
+	})
+}
+
+// AwaitVoters waits until the cluster is writable with exactly these sites voting, and all of them in touch.
+// It looks twice, since the leader may drop a stalled site while the first status still waits for that site's answer.
 func (d *Demo) AwaitVoters(sites ...string) admin.Status {
 	d.t.Helper()
 	want := slices.Sorted(slices.Values(sites))
-	return d.AwaitStatus(fmt.Sprint("writes with voters ", want), func(s admin.Status) bool {
-		return s.Writable && slices.Equal(s.Voters, want)
-	})
+	what, vote := fmt.Sprint("writes with voters ", want), func(s admin.Status) bool {
+		return s.Writable && slices.Equal(s.Voters, want) && s.Leader != "" &&
+			!slices.ContainsFunc(want, func(site string) bool { return s.Sites[site].State != admin.Voting })
+	}
+	d.AwaitStatus(what, vote)
+	return d.AwaitStatus(what, vote)
 }
 
 // Cluster reads the demo's cluster file.

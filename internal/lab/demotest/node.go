@@ -17,7 +17,7 @@ func InstallNodePackages(t testing.TB, folder string) (dir string) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), Patience)
 	defer cancel()
-	npm := exec.CommandContext(ctx, "npm", "ci", "--prefix", dir, "--prefer-offline", "--fetch-retry-mintimeout=1000", "--fetch-retry-maxtimeout=3000", "--no-audit", "--ignore-scripts")
+	npm := exec.CommandContext(ctx, "npm", "ci", "--prefix", dir, "--prefer-offline", "--fetch-retries=5", "--fetch-timeout=20000", "--fetch-retry-mintimeout=1000", "--fetch-retry-maxtimeout=3000", "--no-audit", "--ignore-scripts")
 	if output, err := npm.CombinedOutput(); err != nil {
 		CannotRun(t, fmt.Sprintf("cannot install the packages of %s: %v: %s", folder, err, output))
 	}

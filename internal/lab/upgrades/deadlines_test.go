@@ -46,7 +46,7 @@ func raiseAndOutlast(t *testing.T, d *demotest.Demo, deadline time.Time) {
 	expect(t, d, "BALANCE alice", "[[30 70]]")
 	sent := time.Now()
 	expect(t, d, "HOLD brief alice bob 1 EX 2", "29")
-	says(t, demotest.Binary(t), true, "is active", "finish-upgrade", "--yes", "--dir", d.Dir)
+	finishUpgrade(t, d)
 	awaitFormat(d, format.Newest, d.Cluster().Processes())
 	if awaitBalance(t, d, "[[30 70]]"); time.Since(sent) < 1800*time.Millisecond {
 		t.Errorf("a hold of 2 s ended within %v", time.Since(sent))

@@ -37,7 +37,7 @@ func TestTheLedgerBeginsAtTheRaiseAndOlderIDsStillReplay(t *testing.T) {
 	for _, command := range []string{"POST p LEGS alice bob 1", "ADJUST p open 1", "ALTER p bob FLOOR 1", "ACCOUNT bob", "OPEN c 0 ASSET USD", "HOLD p alice bob 1 MEMO m", "EVAL return(redis.call('ALTER','p','bob','FLOOR',1)) 2 p bob"} {
 		run([]string{command, "holdout finish-upgrade"})
 	}
-	says(t, demotest.Binary(t), true, "is active", "finish-upgrade", "--yes", "--dir", d.Dir)
+	finishUpgrade(t, d)
 	awaitFormat(d, format.Newest, d.Cluster().Processes())
 	run(older...)
 	run(

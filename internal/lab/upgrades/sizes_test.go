@@ -61,7 +61,7 @@ func TestALoadedClusterRollsForwardBackAndForwardAtEverySize(t *testing.T) {
 			slices.Reverse(all) // so that the logs, which were the first to go forward, are the first to go back
 			roll(old)
 			roll(next)
-			says(t, next, true, "is active", append([]string{"finish-upgrade", "--yes", "--dir", d.Dir}, lost...)...)
+			finishUpgrade(t, d, lost...)
 			awaitFormat(d, format.Newest, all)
 			payments.awaitMore()
 			payments.audit()

@@ -1,12 +1,14 @@
 package upgrades
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -40,16 +42,36 @@ func says(t *testing.T, binary string, succeeds bool, words string, args ...stri
 	}
 }
 
+// finishUpgrade runs the command again only if a process was too slow to answer it, in which case it has changed nothing.
+func finishUpgrade(t *testing.T, d *demotest.Demo, flags ...string) {
+	t.Helper()
+	demotest.Await(t, "every process to answer finish-upgrade", func() error {
+		output, err := demotest.Run(t, append([]string{"finish-upgrade", "--yes", "--dir", d.Dir}, flags...)...)
+		if err != nil && strings.Contains(output, "nothing was changed: there is no answer from") {
+			return errors.New(output)
+		}
+		if err != nil || !strings.Contains(output, fmt.Sprint("Format ", format.Newest, " is active")) {
+			t.Fatalf("holdout finish-upgrade gave %v: %s", err, output)
+		}
+		return nil
+	})
+}
+
 func releases(t *testing.T) []release.Release {
 	changelog, err := os.ReadFile("../../../CHANGELOG.md")
 	must(t, err)
 	return release.In(changelog)
 }
 
+// building lets the first test compile the release, and the others find it in Go's cache.
+var building sync.Mutex
+
 // oldBinary is the latest release, if this checkout has its commit. Otherwise it is the
 // present sources, one format behind the new binary: the drill then still rolls and
 // raises, and the golden files alone speak for the release.
 func oldBinary(t *testing.T) string {
+	building.Lock()
+	defer building.Unlock()
 	for _, r := range releases(t) {
 		if exec.Command("git", "cat-file", "-e", r.Commit).Run() == nil {
 			binary, err := release.Find(t.Context(), r.Name, t.TempDir())
@@ -104,6 +126,7 @@ func TestTheActiveFormatOutlivesEveryKindOfLoss(t *testing.T) {
 	before, after := filepath.Join(t.TempDir(), "before"), filepath.Join(t.TempDir(), "after")
 	says(t, next, true, "", "backup", before, "--dir", d.Dir)
 	says(t, old, true, "", "backup", "verify", before)
+	d.AwaitWhole()
 	says(t, old, true, "HoldoutUpgradeUnfinished", "status", "--dir", d.Dir)
 	says(t, old, false, "run a later release", "finish-upgrade", "--yes", "--dir", d.Dir)
 
@@ -113,7 +136,7 @@ func TestTheActiveFormatOutlivesEveryKindOfLoss(t *testing.T) {
 	says(t, next, false, "no answer from sea", "finish-upgrade", "--yes", "--dir", d.Dir)
 	says(t, next, false, "not confirmed", "finish-upgrade", "--ignore=sea", "--dir", d.Dir)
 	for range 2 {
-		says(t, next, true, fmt.Sprint("Format ", format.Newest, " is active"), "finish-upgrade", "--yes", "--ignore=sea", "--dir", d.Dir)
+		finishUpgrade(t, d, "--ignore=sea")
 	}
 	says(t, next, true, "", "backup", after, "--dir", d.Dir)
 	says(t, old, false, "run a later release", "backup", "verify", after)
