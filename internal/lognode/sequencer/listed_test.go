@@ -92,3 +92,27 @@ func TestNothingRunsOnWhatWasLookedUpDuringADispute(t *testing.T) {
 		t.Fatalf("the reply is %+v", s.replyTo(b))
 	}
 }
+
+func TestWritesWaitForSlowTablesButNotForStoppedOnes(t *testing.T) {
+	for name, relieve := range map[string]func(*stream){
+		"the tables catch up": func(s *stream) { s.residentAt = s.released },
+		"they are emptied":    func(s *stream) { s.resident, s.residentAt = nil, 0 },
+		"they have stopped":   func(s *stream) { s.now += residentPatience },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := warmStream(t)
+			s.seq.limits.ResidentLagBytes, s.residentAt = 0, s.released
+			s.send(s.batch("TRANSFER t a b 5"))
+			s.want(s.do("TRANSFER u a b 5"), 80) // the tables cannot have what is not yet released
+
+			b := s.send(s.batch("TRANSFER v a b 5"))
+			s.settle()
+			if s.wantUnanswered(b, "while the tables were behind"); s.seq.WakeAt() != s.now+residentPoll {
+				t.Fatalf("at %v, the sequencer wants to be woken at %v", s.now, s.seq.WakeAt())
+			}
+			relieve(s)
+			s.settle()
+			s.want(s.replyTo(b), 75)
+		})
+	}
+}

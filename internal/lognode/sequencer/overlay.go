@@ -4,6 +4,7 @@ import (
 	"holdout/internal/logpos"
 	"slices"
 	"sort"
+	"time"
 
 	"holdout/internal/engine"
 	"holdout/internal/engine/overlay"
@@ -25,6 +26,7 @@ type layer struct {
 	stampedAfter engine.Time // none of its commands ran earlier
 	end          overlay.Position
 	bytes        int
+	bytesBefore  int // of all earlier layers, including those that have been dropped
 }
 
 // add makes a layer of all that was written since the last one.
@@ -33,7 +35,7 @@ func (o *layers) add(index logpos.Index, now voting.Time, stampedAfter engine.Ti
 	if bytes == 0 {
 		return
 	}
-	o.layers = append(o.layers, layer{index: index, proposedAt: now, stampedAfter: stampedAfter, end: o.values.Last(), bytes: bytes})
+	o.layers = append(o.layers, layer{index: index, proposedAt: now, stampedAfter: stampedAfter, end: o.values.Last(), bytes: bytes, bytesBefore: o.written})
 	o.written, o.bytes = o.written+bytes, o.bytes+bytes
 }
 
@@ -55,6 +57,14 @@ func (o *layers) firstAfter(index logpos.Index) *layer {
 		return &o.layers[i]
 	}
 	return nil
+}
+
+// bytesAfter is the size of the layers above an index.
+func (o *layers) bytesAfter(index logpos.Index) int {
+	if first := o.firstAfter(index); first != nil {
+		return o.written - first.bytesBefore
+	}
+	return 0
 }
 
 // Resident is what the log keeps in memory of the released state. To the sequencer
@@ -117,4 +127,36 @@ func (s *Sequencer) movePin() {
 func (s *Sequencer) storesLag() bool {
 	oldest := s.overlay.firstAfter(s.now.Routes.Applied)
 	return s.overlay.bytes >= s.limits.OverlayBytes || oldest != nil && s.now.Now-oldest.proposedAt > s.limits.StoreLag
+}
+
+const (
+	// residentPatience is how long the resident tables may go without taking an entry, before writes cease to wait for them.
+	residentPatience = 100 * time.Millisecond
+	// residentPoll is how often the sequencer looks at the tables while it waits for them.
+	residentPoll = 2 * time.Millisecond
+)
+
+// residentProgress is how far the resident tables have got, and when the sequencer first saw them there.
+type residentProgress struct {
+	applied logpos.Index
+	since   voting.Time
+}
+
+// awaitsResident holds writes to the pace of the resident tables. Tables that are only a little slower than the executor would
+// otherwise fall behind until the overlay is full. From then on they would be useless, and every record would have to be fetched.
+// Writes do not wait for tables that have stopped, or that the overlay no longer reaches back to.
+func (s *Sequencer) awaitsResident() bool {
+	if s.resident == nil {
+		return false
+	}
+	seen := &s.residentSeen
+	if applied := s.resident.Applied(); applied != seen.applied {
+		*seen = residentProgress{applied, s.now.Now}
+	}
+	useful := seen.applied != 0 && seen.applied >= s.overlay.floor && s.now.Now-seen.since < residentPatience
+	if !useful || s.overlay.bytesAfter(seen.applied)-s.overlay.bytesAfter(s.now.Released) <= s.limits.ResidentLagBytes {
+		return false
+	}
+	s.wakeBy(s.now.Now + residentPoll)
+	return true
 }
