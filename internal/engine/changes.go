@@ -12,8 +12,8 @@ import (
 type changes struct {
 	overlay  overlay.Overlay
 	start    overlay.Position   // the last version before this entry
-	records  []overlay.Position // this entry's versions of overlay.KindRecord
-	replaced []overlay.Position // the large ones among those that the running command has replaced
+	records  []overlay.Position // this entry's versions of overlay.KindRecord, but for the implied ones
+	replaced []overlay.Position // this entry's large records that the running command has replaced
 	arena    arena
 
 	size     int // bounds the encoding of the effects
@@ -42,8 +42,8 @@ func (c *changes) put(key []byte, hashes overlay.Key, value []byte, due Time, n 
 	latest := c.replace(hashes, len(key), len(value), int(n.free))
 	r := c.overlay.AppendRecord(hashes, latest, c.arena.clone(key), value)
 	r.Due, r.Free, r.Implied = int64(due), n.free, n.implied
-	if c.records = append(c.records, c.overlay.Last()); !n.implied {
-		c.explicit += effectOverhead + len(key) + len(value)
+	if !n.implied {
+		c.records, c.explicit = append(c.records, c.overlay.Last()), c.explicit+effectOverhead+len(key)+len(value)
 	}
 }
 
@@ -140,8 +140,13 @@ func (c *changes) effectAt(at overlay.Position, key []byte, due Time, implied bo
 
 // effects lists the entry's records, but the implied ones only if they are wanted, and then some more.
 func (c *changes) effects(withImplied bool, more []ordered) (effects []Effect, notes []note) {
-	for _, at := range c.records {
-		if r := c.overlay.RecordAt(at); (withImplied || !r.Implied) && !c.overlay.At(at).Replaced() {
+	records := c.records
+	if withImplied {
+		records = c.allRecords()
+	}
+	more = slices.Grow(more, len(records))
+	for _, at := range records {
+		if r := c.overlay.RecordAt(at); !c.overlay.At(at).Replaced() {
 			more = append(more, c.effectAt(at, r.Key, Time(r.Due), r.Implied))
 		}
 	}
@@ -154,6 +159,16 @@ func (c *changes) effects(withImplied bool, more []ordered) (effects []Effect, n
 		effects[i], notes[i].implied = more[i].Effect, more[i].implied
 	}
 	return effects, notes
+}
+
+// allRecords lists all of this entry's versions of overlay.KindRecord.
+func (c *changes) allRecords() (records []overlay.Position) {
+	for at := c.start + 1; at <= c.overlay.Last(); at++ {
+		if c.overlay.At(at).Kind == overlay.KindRecord {
+			records = append(records, at)
+		}
+	}
+	return records
 }
 
 // endEntry begins the next entry.
