@@ -22,7 +22,7 @@ const (
 )
 
 // patience is how long a test waits for others to finish with their ranges.
-const patience = 5 * time.Minute
+const patience = 20 * time.Minute
 
 // Reserve returns the first of Count free ports, which are the test's until it ends.
 func Reserve(t testing.TB) int {

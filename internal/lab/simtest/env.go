@@ -39,6 +39,8 @@ func (e *Env) Config(layout *cluster.Cluster, self cluster.Process) process.Conf
 	config := process.Config{Layout: cluster.NewLive(layout), Self: self, Clock: Clock(), Logger: slog.New(slog.DiscardHandler)}
 	if e.network != nil {
 		config.Sockets = e.network.Attach(string(self))
+	} else {
+		AwaitChildStarts()
 	}
 	return config
 }

@@ -10,6 +10,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 )
 
@@ -27,7 +28,12 @@ func runInOwnProcess(t *testing.T) {
 	only := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
 	child := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run="+only, "-test.timeout=10m", fmt.Sprint("-test.short=", testing.Short()))
 	child.Env = append(os.Environ(), "GOMAXPROCS=1", "GORACE=atexit_sleep_ms=0 "+os.Getenv("GORACE"))
-	output, err := child.CombinedOutput()
+	starting.RLock()
+	printed := &childOutput{started: sync.OnceFunc(starting.RUnlock)}
+	child.Stdout, child.Stderr = printed, printed
+	err := child.Run()
+	printed.started()
+	output := printed.text
 	ended := func(how string) bool {
 		return err == nil && bytes.Contains(output, []byte("--- "+how+": "+t.Name()+" "))
 	}
@@ -36,4 +42,25 @@ func runInOwnProcess(t *testing.T) {
 	} else if !ended("PASS") {
 		t.Fatalf("in a process of its own: %v\n%s", err, output)
 	}
+}
+
+// starting is held for reading from before each child is forked until it prints something.
+var starting sync.RWMutex
+
+// AwaitChildStarts must come between closing a port or a locked folder and opening it again, in a test on the real clock. Env.Config calls it.
+// A child that is being started has a copy of each of this process's descriptors, and until it runs, that copy keeps the port or the lock.
+func AwaitChildStarts() {
+	starting.Lock()
+	defer starting.Unlock()
+}
+
+type childOutput struct {
+	started func()
+	text    []byte
+}
+
+func (o *childOutput) Write(b []byte) (int, error) {
+	o.started()
+	o.text = append(o.text, b...)
+	return len(b), nil
 }

@@ -27,6 +27,11 @@ const windDown = time.Minute
 // Run runs body in virtual time, in parallel with other tests. The body must not call t.Parallel or t.Run.
 func Run(t *testing.T, body func(*testing.T)) {
 	t.Parallel()
+	RunAlone(t, body)
+}
+
+// RunAlone is Run for a test that cannot share its process, such as one that calls t.Chdir.
+func RunAlone(t *testing.T, body func(*testing.T)) {
 	if needsOwnProcess() {
 		runInOwnProcess(t)
 		return

@@ -49,7 +49,7 @@ func TestAProofThatWasOverheardIsVoid(t *testing.T) {
 			server.Start()
 			defer server.Close()
 
-			body, err := (&Client{layout, AsUser(trust, layout.ID, admin)}).Do(t.Context(), self, http.MethodGet, "/", nil)
+			body, err := (&Client{Cluster: layout, Access: AsUser(trust, layout.ID, admin)}).Do(t.Context(), self, http.MethodGet, "/", nil)
 			must(t, err)
 			body.Close()
 			overheard := <-heard

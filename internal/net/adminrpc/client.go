@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 
 	"holdout/internal/auth/certs"
@@ -19,6 +20,8 @@ import (
 type Client struct {
 	Cluster *cluster.Cluster
 	Access  *Access // nil for a cluster without keys
+	// Dial, unless nil, stands in for TCP. Tests in virtual time set it.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
 // NewClient is for a cluster without keys.
@@ -35,7 +38,7 @@ func ClientOf(cfg process.Config) *Client {
 
 // For gives a client with the same access, for another layout of the cluster.
 func (c *Client) For(layout *cluster.Cluster) *Client {
-	return &Client{Cluster: layout, Access: c.Access}
+	return &Client{Cluster: layout, Access: c.Access, Dial: c.Dial}
 }
 
 // Do sends one request, and returns the body of a successful answer.
@@ -70,7 +73,7 @@ func (c *Client) exchange(ctx context.Context, p cluster.Process, method, path s
 	}
 	request.Header.Set(identityHeader, identity(c.Cluster, p))
 	// This ignores HTTP_PROXY, and keeps no connection to a process that may die.
-	direct := &http.Transport{DisableKeepAlives: true, TLSClientConfig: c.Access.Sign(request, c.Cluster, p)}
+	direct := &http.Transport{DisableKeepAlives: true, DialContext: c.Dial, TLSClientConfig: c.Access.Sign(request, c.Cluster, p)}
 	response, err := direct.RoundTrip(request)
 	if _, plain := errors.AsType[tls.RecordHeaderError](err); plain || errors.Is(err, certs.ErrStranger) {
 		return nil, fmt.Errorf("%w: %s at %s does not have this cluster's keys: %w", ErrDenied, p, address, err)
