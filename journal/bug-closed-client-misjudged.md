@@ -15,3 +15,18 @@
 ## The attempt to break it
 
 An independent review had clients close their side right behind 1 to 200,000 INCRs, some with a SCAN or a WATCH among them. It did so with TLS and without, on an idle gateway and beside 100 pipelining connections. All 168 got every reply, and none was refused. The case held again.
+
+## Two more ways to misjudge a client under TLS
+
+`TestAClientThatGivesUpIsNoticedWhileItsReaderWaits/TLS` once failed in CI: one of six clients that had given up was taken for a script. We first took that for a slow machine.
+It was the gateway, which had two defects. The failure's output fits either. With each, a command could run although its client's close had already arrived. No reply was wrong.
+
+**The kernel counts the end as a byte before it reports the end.** `TCP_INFO` can give a count of bytes that includes the FIN, together with a state that does not. The goodbye then seemed to have 25 bytes, one more than
+the 24 that tell it from a command, so the close seemed to follow a command at once. The goodbye itself makes the poller ask, a few microseconds before the FIN comes.
+A program that asks in a loop saw that reading on 7,022 of 10,000 connections. A goodbye may now have 25 bytes. The shortest command takes 27.
+
+**A gateway that was held up dated a command by when it saw it.** If the client gave up within 50 ms of the end of the hold-up, the command and the close seemed to have come together.
+The manual says that such a command is refused. The gateway now notes when its ticks were 50 ms apart, and takes what it sees under TLS in the next 50 ms to be of unknown age.
+So a script under TLS that arrives just then is refused, and may try again. Without TLS nothing changes, since the kernel dates the command.
+
+`TestAClientUnderTLSIsAScriptOnlyIfItIsKnownToHaveClosedAtOnce` has both cases in virtual time, and `TestAClientThatGivesUpAsAFreezeEndsIsNotTakenForAScript` has the second on real sockets. Each failed with its fix taken out.

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"holdout/internal/gateway/session"
 	"holdout/internal/lab/respclient"
 )
 
@@ -49,6 +50,16 @@ func (c *client) send(commands ...string) *client {
 	c.t.Helper()
 	c.write(frames(commands...))
 	return c
+}
+
+// sendAndClose ends the client's output right behind its commands, as a script does. It reports false if
+// the machine held it up in between. It has then behaved as a client that gives up, and the test must set its case up anew.
+func (c *client) sendAndClose(raw string) (asAScript bool) {
+	c.t.Helper()
+	began := time.Now()
+	c.write(raw)
+	must(c.t, c.socket.CloseWrite())
+	return time.Since(began) < session.ClosedLate/2
 }
 
 // read words the next reply: nil, 7, OK, -ERR text, [a b], or {a b} for a map of RESP3.

@@ -227,7 +227,14 @@ func TestLittleIsReadOfConnectionsThatWaitForTheirShare(t *testing.T) {
 func TestInputAfterAQuitIsPaidFor(t *testing.T) {
 	w := newWorld(t, func(l *limits) { l.rates[admission.OwnWork] = admission.Rates{Least: 100_000, Most: 100_000} })
 	go io.WriteString(w.connect().socket, "QUIT\r\n"+strings.Repeat(mebibyte, 10))
-	w.await("it to be held back", func() bool { return w.server.snapshot().CostlyClient != nil })
+	w.await("it to be held back", func() bool {
+		w.server.shards.each(func(sh *shard) { // the connection lingers for only a few seconds of real time
+			if sh.budgets[admission.OwnWork].Claims() > 0 {
+				w.clock.jump(tickEvery)
+			}
+		})
+		return w.server.snapshot().CostlyClient != nil
+	})
 }
 
 func TestNoMoreWorkIsDoneForAClientThatHasGone(t *testing.T) {

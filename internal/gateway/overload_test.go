@@ -245,7 +245,7 @@ func TestNothingIsRefusedForAnOutageOrASlowStartAfterIt(t *testing.T) {
 // withoutService makes the leader refuse writes, and returns what ends that.
 func (w *world) withoutService() (resume func()) {
 	w.do(func() { w.refusal = "not now" })
-	w.await("the refusal", func() bool { return !w.server.Status().Writable })
+	w.await("the refusal", func() bool { return strings.Contains(w.server.Status().Reason, "not now") })
 	return func() { w.do(func() { w.refusal = "" }) }
 }
 
@@ -269,11 +269,18 @@ func TestNothingIsDoneForAClientThatHasGone(t *testing.T) {
 	patient.send("GET n").expect("1")
 }
 
+// scriptInAnOutage gives a world in which a script has sent its commands and closed its side during an outage.
+func scriptInAnOutage(t *testing.T, outage func(*world) func(), commands ...string) (w *world, script *client, resume func()) {
+	for {
+		w = newWorld(t)
+		if resume, script = outage(w), w.connect(); script.sendAndClose(frames(commands...)) {
+			return w, script, resume
+		}
+	}
+}
+
 func TestAScriptThatClosesBehindItsLastCommandGetsItsReplies(t *testing.T) {
-	w := newWorld(t)
-	resume := w.withoutService()
-	script := w.connect().send("INCR n", "GET n")
-	script.socket.CloseWrite()
+	w, script, resume := scriptInAnOutage(t, (*world).withoutService, "INCR n", "GET n")
 	w.awaitWaiting(2)
 	time.Sleep(2 * lastChance)
 	resume()

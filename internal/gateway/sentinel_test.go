@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"net"
 	"net/http"
 	"strings"
@@ -35,8 +36,17 @@ func TestALoneGatewayNamesItself(t *testing.T) {
 		GET a => nil`, "PORT", port))
 }
 
+// awaitEachProbe keeps a gateway from taking a sibling for silent when the machine is slow. Package siblings tests silence, in virtual time.
+func awaitEachProbe(s *Server) {
+	s.sessions.Siblings = siblings.New(s.cfg.Clock, func(ctx context.Context, gateway cluster.Process) siblings.Health {
+		return s.healthOf(context.WithoutCancel(ctx), gateway)
+	})
+}
+
 func TestASubscriberHearsWhenItsGatewayChanges(t *testing.T) {
-	w := newWorld(t)
+	t.Parallel()
+	w := newWorldWith(t, 1, func(*cluster.Settings) {}, awaitEachProbe)
+	w.clock.keepPaceWithTimers() // the announcer sets its timers by the clock
 	_, own, _ := net.SplitHostPort(w.address)
 	c := w.connect()
 	converse(c, `

@@ -129,9 +129,10 @@ func TestBadInputHarmsNothing(t *testing.T) {
 	c.expect("1", "-ERR Protocol error...")
 	c.expectClosed()
 
-	c = w.connect()
-	c.write(frames("INCR n") + "*2\r\n$4\r\nINCR\r\n$1\r\nn")
-	must(t, c.socket.CloseWrite())
+	for c = w.connect(); !c.sendAndClose(frames("INCR n") + "*2\r\n$4\r\nINCR\r\n$1\r\nn"); c = w.connect() {
+		w = newWorld(t)
+		w.connect().send("INCR n").expect("1")
+	}
 	c.expect("2")
 	c.expectClosed()
 	w.connect().send("GET n").expect("2")

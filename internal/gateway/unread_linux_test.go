@@ -108,6 +108,18 @@ func (w *world) awaitPresent(want int) {
 	})
 }
 
+// awaitInputOf returns once so many connections have a command waiting, and the gateway has noted the rest of their input.
+func (w *world) awaitInputOf(connections int) {
+	w.t.Helper()
+	w.await("a command of each connection", func() (all bool) {
+		w.server.shards.each(func(sh *shard) { // there is one shard
+			all = len(slices.DeleteFunc(slices.Clone(sh.pipelines.all()), func(p *pipeline) bool { return p.requests.Len() == 0 })) == connections
+		})
+		return all
+	})
+	w.awaitPoller()
+}
+
 func TestAClientThatGivesUpIsNoticedWhileItsReaderWaits(t *testing.T) {
 	withAndWithoutTLS(t, func(t *testing.T, d listenerKind) {
 		patient, resume := d.call(), d.withoutReads()
@@ -116,6 +128,7 @@ func TestAClientThatGivesUpIsNoticedWhileItsReaderWaits(t *testing.T) {
 			quitters = append(quitters, d.call().say(append(wait, "INCR n")...), d.call().say(wait...).say("INCR n"))
 		}
 		patient.say("SCAN 0", "INCR n")
+		d.awaitInputOf(len(quitters) + 1)
 		time.Sleep(10 * session.ClosedLate)
 		for _, c := range quitters {
 			c.conn.Close()
@@ -134,6 +147,7 @@ func TestAClientThatGivesUpIsNoticedWhileItIsHeldBack(t *testing.T) {
 		d.server.shards.each(func(sh *shard) { sh.limits.heldEach = 10 * session.RequestBytes })
 		patient, quitter, resume := d.call(), d.call(), d.withoutService()
 		quitter.say(strings.Split(strings.Repeat("INCR n,", 999)+"INCR n", ",")...)
+		d.awaitInputOf(1)
 		time.Sleep(10 * session.ClosedLate)
 		quitter.conn.Close()
 		d.awaitPresent(1)
@@ -144,33 +158,59 @@ func TestAClientThatGivesUpIsNoticedWhileItIsHeldBack(t *testing.T) {
 }
 
 func TestAScriptIsServedThoughItsReaderWaits(t *testing.T) {
-	w := newWorld(t)
-	resume := w.withoutReads()
-	script := w.connect().send("SCAN 0", "INCR n")
-	script.socket.CloseWrite()
+	_, script, resume := scriptInAnOutage(t, (*world).withoutReads, "SCAN 0", "INCR n")
 	time.Sleep(2 * lastChance)
 	resume()
 	script.expect("[0 []]", "1")
 }
 
-// Nothing is read or polled meanwhile, as in a gateway that is frozen.
-func TestTheKernelTellsAScriptFromAClientThatGaveUp(t *testing.T) {
-	w := newWorld(t)
-	script, quitter := w.connect(), w.connect()
-	script.send("PING").expect("PONG")
-	quitter.send("PING").expect("PONG")
+// freeze returns once nothing is read or polled any more, as in a gateway that is frozen.
+func (w *world) freeze() (thaw func()) {
+	w.await("the readers to rest", func() bool { return goroutinesIn("(*connection).serve") == 0 })
 	sh := w.server.shards.all[0]
 	sh.lock()
-	sh.Wake() // its next round stops at the mutex
-	time.Sleep(session.ClosedLate)
-	script.send("INCR script").socket.CloseWrite()
-	quitter.send("INCR quitter")
-	time.Sleep(4 * session.ClosedLate)
-	quitter.socket.CloseWrite()
-	time.Sleep(4 * session.ClosedLate)
-	sh.unlock()
+	sh.signalWork()
+	for began := time.Now(); goroutinesIn("(*roundRunner).run", "(*shard).lock") == 0; time.Sleep(time.Millisecond) {
+		if time.Since(began) > testTimeout {
+			sh.unlock()
+			w.t.Fatal("no round has stopped at the shard's mutex")
+		}
+	}
+	return sh.unlock
+}
+
+func TestTheKernelTellsAScriptFromAClientThatGaveUp(t *testing.T) {
+	var script, quitter *client
+	for asAScript := false; !asAScript; {
+		w := newWorld(t)
+		script, quitter = w.connect(), w.connect()
+		script.send("PING").expect("PONG")
+		quitter.send("PING").expect("PONG")
+		thaw := w.freeze()
+		asAScript = script.sendAndClose(frames("INCR script"))
+		quitter.send("INCR quitter")
+		time.Sleep(4 * session.ClosedLate)
+		quitter.socket.CloseWrite()
+		time.Sleep(4 * session.ClosedLate)
+		thaw()
+	}
 	script.expect("1")
 	quitter.expect("-UNAVAILABLE the client closed...")
+}
+
+// The gateway finds the command and the close together, and the close has only just come.
+func TestAClientThatGivesUpAsAFreezeEndsIsNotTakenForAScript(t *testing.T) {
+	withAndWithoutTLS(t, func(t *testing.T, d listenerKind) {
+		quitter := d.call()
+		quitter.say("PING").expect("PONG")
+		thaw := d.freeze()
+		quitter.say("INCR n")
+		time.Sleep(4 * session.ClosedLate)
+		quitter.conn.CloseWrite()
+		quitter.socket.CloseWrite()
+		thaw()
+		quitter.expect("-UNAVAILABLE the client closed...")
+	})
 }
 
 func TestAWriteInLineForABatchStaysWhenItsClientGivesUp(t *testing.T) {
@@ -298,7 +338,9 @@ func TestAConnectionMayIdleBeforeItsFirstCommand(t *testing.T) {
 			must(t, secured.Handshake())
 			c.conn, c.in, first = secured, bufio.NewReader(secured), "AUTH app "+testSecret
 		}
-		time.Sleep(2 * session.ClosedLate) // for the gateway to begin reading
+		d.await("the gateway to wait for a command", func() bool {
+			return d.server.snapshot().Connections == 1 && goroutinesIn("(*Server).welcome") == 0
+		})
 		d.idleFor(d.retention())
 		c.say(first, "INCR n").read()
 		c.expect("1")

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"holdout/internal/lab/simtest"
 	"holdout/internal/logpos"
 	"holdout/internal/voting/quorum"
 	"log/slog"
@@ -104,16 +105,36 @@ func (h *history) add(entry engine.Entry) {
 }
 
 // jumpingClock lets a test reach a deadline without waiting for it.
+//
+// It also leaves out the time for which the machine holds up the test's process. The pretended sites are
+// held up too, so the gateway would take them for silent, and would repeat or refuse what no test expects it to.
 type jumpingClock struct {
 	clock.Clock
-	mutex sync.Mutex
-	ahead time.Duration
+	mutex         sync.Mutex
+	ahead         time.Duration
+	lastRead      time.Duration // by the machine's clock
+	countsHoldUps bool
 }
+
+// longestStep is the most that a jumpingClock counts between two readings. A gateway reads it at every tick.
+const longestStep = 3 * tickEvery
 
 func (c *jumpingClock) Monotonic() time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.Clock.Monotonic() + c.ahead
+	now := c.Clock.Monotonic()
+	if c.lastRead != 0 && !c.countsHoldUps {
+		c.ahead -= max(now-c.lastRead-longestStep, 0)
+	}
+	c.lastRead = now
+	return now + c.ahead
+}
+
+// keepPaceWithTimers has the clock leave nothing out from now on.
+func (c *jumpingClock) keepPaceWithTimers() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.countsHoldUps = true
 }
 
 func (c *jumpingClock) jump(d time.Duration) {
@@ -151,9 +172,9 @@ func startWorldOf(t *testing.T, c *cluster.Cluster, leader cluster.Process, shar
 	w.executor = engine.NewExecutor(&w.history, engine.Entry{Times: engine.Times{Time: engine.TimeOf(time.Now())}}, time.Hour, cluster.KnownSecret)
 	w.executor.Interpret(script.NewInterpreter())
 	w.history.add(w.executor.Finish())
-	quiet := slog.New(slog.DiscardHandler)
+	quiet, links := slog.New(slog.DiscardHandler), simtest.LastingSockets{Except: w.address} // only a script loses messages
 	for _, p := range append(c.Logs(), c.Stores("ash")...) {
-		network, err := transport.Listen(process.Config{Layout: cluster.NewLive(c), Self: p, Clock: clock.System(), Logger: quiet})
+		network, err := transport.Listen(process.Config{Layout: cluster.NewLive(c), Self: p, Clock: clock.System(), Sockets: links, Logger: quiet})
 		must(t, err)
 		t.Cleanup(func() { network.Close() })
 		w.networks[p] = network
@@ -164,7 +185,7 @@ func startWorldOf(t *testing.T, c *cluster.Cluster, leader cluster.Process, shar
 	for _, change := range adjust {
 		change(&limits)
 	}
-	server, err := open(process.Config{Layout: cluster.NewLive(c), Self: testGateway, Dir: t.TempDir(), Clock: w.clock, Logger: quiet}, shards, limits)
+	server, err := open(process.Config{Layout: cluster.NewLive(c), Self: testGateway, Dir: t.TempDir(), Clock: w.clock, Sockets: links, Logger: quiet}, shards, limits)
 	must(t, err)
 	prepare(server)
 	w.start(server)

@@ -76,6 +76,7 @@ func (s *Service) Serve(conn Conn, ended func()) {
 	c.suspender, _ = beneathTLS(c.socket).(socket.Suspender)
 	if c.unread.socket, _ = beneathTLS(c.socket).(socket.Observable); c.unread.socket != nil {
 		_, c.unread.secured = c.socket.(socket.TLS)
+		c.unread.holdUps = s.HoldUps
 		c.unread.socket.Observe(c.look)
 		c.look()
 		handshake, _ := c.unread.socket.Taken()

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"sync/atomic"
 	"time"
 )
 
@@ -37,4 +38,30 @@ func presenceAfter(err error, pause time.Duration) Presence {
 		return LikelyGone
 	}
 	return Present
+}
+
+// HoldUps knows when the gateway last stood still for ClosedLate or more. The input that it finds just afterwards
+// may have come at any time in between. Under TLS the kernel cannot date it, once the goodbye has followed.
+// It is safe for concurrent use, but only one goroutine may call Tick.
+type HoldUps struct {
+	began               time.Time
+	tickedAt, doubtEnds atomic.Int64 // since began
+}
+
+// NewHoldUps is for a gateway that starts now.
+func NewHoldUps() *HoldUps { return &HoldUps{began: time.Now()} }
+
+// Tick must be called several times in each ClosedLate.
+func (h *HoldUps) Tick() {
+	now := time.Since(h.began)
+	if now-time.Duration(h.tickedAt.Load()) >= ClosedLate {
+		h.doubtEnds.Store(int64(now + ClosedLate))
+	}
+	h.tickedAt.Store(int64(now))
+}
+
+// recent reports whether a hold-up has just ended, even if no tick has followed it yet.
+func (h *HoldUps) recent(at time.Time) bool {
+	now := at.Sub(h.began)
+	return now-time.Duration(h.tickedAt.Load()) >= ClosedLate || now < time.Duration(h.doubtEnds.Load())
 }

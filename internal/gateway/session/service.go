@@ -83,6 +83,7 @@ type Service struct {
 	Config   *process.Config
 	Limits   Limits
 	Pauses   *pause.Detector
+	HoldUps  *HoldUps
 	Siblings *siblings.Siblings
 	Feed     *feed.Feed
 	Status   func() gatewayapi.Status

@@ -8,8 +8,9 @@ import (
 	"holdout/internal/net/socket"
 )
 
-// goodbyeBytes is the size of the record with which TLS 1.3 ends its input. Every command takes more.
-const goodbyeBytes = 24
+// goodbyeBytes is the most that the end of a TLS 1.3 connection adds to its input. Every command takes more.
+// The last record has 24 bytes. TCP counts its own end as one more, and the kernel may tell of that byte before it tells of the end.
+const goodbyeBytes = 24 + 1
 
 // Input counts as one arrival if it comes within finestArrival, or within 1/arrivalPrecision of the age of the oldest unread
 // input. So a wait is overstated by about 3% at most, and an hour's backlog has some 400 arrivals.
@@ -20,10 +21,11 @@ const finestArrival, arrivalPrecision = time.Millisecond, 32
 type unread struct {
 	socket  socket.Observable // nil if only the reader can know
 	secured bool              // by TLS
+	holdUps *HoldUps
 
 	mutex     sync.Mutex
 	seen      uint64              // bytes that have come
-	commandAt time.Time           // when the last of them were seen, but for a goodbye
+	commandAt time.Time           // when the last of them were seen, but for a goodbye; zero if they may have come long before
 	taken     uint64              // bytes that have been read
 	pending   fifo.Queue[arrival] // what lies between taken and seen
 	ended     bool
@@ -71,7 +73,9 @@ func (u *unread) see(bytes uint64, now time.Duration) {
 		return
 	}
 	if !u.secured || bytes-u.seen > goodbyeBytes {
-		u.commandAt = time.Now()
+		if u.commandAt = time.Now(); u.secured && u.holdUps.recent(u.commandAt) {
+			u.commandAt = time.Time{}
+		}
 	}
 	u.seen = bytes
 	if q := &u.pending; q.Len() > 0 {

@@ -109,7 +109,7 @@ func (s *Siblings) run(p *probe, gateway cluster.Process) {
 	ctx, cancel := context.WithTimeout(context.Background(), Patience)
 	defer cancel()
 	p.health = s.ask(ctx, gateway)
-	p.timedOut = ctx.Err() != nil
+	p.timedOut = ctx.Err() != nil && !p.health.Accepting
 	close(p.done)
 }
 
