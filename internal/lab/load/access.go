@@ -18,8 +18,15 @@ import (
 // errLogin is final: trying again would not help.
 var errLogin = errors.New("cannot log in")
 
+type dialer interface {
+	DialContext(ctx context.Context, network, address string) (net.Conn, error)
+}
+
 // dialer leaves out keep-alives, which cost four system calls. Every wait for a reply has a timeout.
-func (g Gateway) dialer() *net.Dialer {
+func (g Gateway) dialer() dialer {
+	if g.network != nil {
+		return g.network
+	}
 	d := &net.Dialer{KeepAlive: -1}
 	if g.server > 0 && strings.HasPrefix(g.Address, "127.") {
 		dialFromOwnAddress(d, g.server)

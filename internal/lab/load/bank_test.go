@@ -6,7 +6,6 @@ import (
 	"net"
 	"strconv"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -15,7 +14,8 @@ import (
 
 // bank is a naive server of the money commands, which a test can make misbehave.
 type bank struct {
-	mu       sync.Mutex
+	network  *virtualNetwork // nil on the real clock
+	mu       turn
 	balances map[string]Balance
 	outcomes map[string]string // by command and id
 	holds    map[string]*hold
@@ -25,6 +25,12 @@ type bank struct {
 	twist func(b *bank, args []string) string
 }
 
+// turn is a mutex. Virtual time passes while a goroutine waits for it, so the bank can stall.
+type turn chan struct{}
+
+func (t turn) Lock()   { t <- struct{}{} }
+func (t turn) Unlock() { <-t }
+
 type hold struct {
 	from, to string
 	amount   int64
@@ -33,12 +39,28 @@ type hold struct {
 }
 
 func newBank() *bank {
-	return &bank{balances: map[string]Balance{}, outcomes: map[string]string{}, holds: map[string]*hold{}, values: map[string]string{}, twist: (*bank).execute}
+	return &bank{mu: make(turn, 1), balances: map[string]Balance{}, outcomes: map[string]string{}, holds: map[string]*hold{}, values: map[string]string{}, twist: (*bank).execute}
+}
+
+// newVirtualBank is for a test under simtest.Run.
+func newVirtualBank(t *testing.T) *bank {
+	b := newBank()
+	b.network = newVirtualNetwork(t)
+	return b
+}
+
+// listen also gives what stands in for TCP, if anything does.
+func (b *bank) listen() (net.Listener, dialer, error) {
+	if b.network != nil {
+		return b.network.listen(), b.network, nil
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	return listener, nil, err
 }
 
 // gateway listens until the test ends, or the listener is closed.
 func (b *bank) gateway(t *testing.T, entry string) (Gateway, net.Listener) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, network, err := b.listen()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -49,7 +71,7 @@ func (b *bank) gateway(t *testing.T, entry string) (Gateway, net.Listener) {
 			go b.serve(socket)
 		}
 	}()
-	return Gateway{Entry: entry, Address: listener.Addr().String()}, listener
+	return Gateway{Entry: entry, Address: listener.Addr().String(), network: network}, listener
 }
 
 // flushing sends the replies so far whenever the next command is not there yet.

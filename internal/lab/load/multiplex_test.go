@@ -4,13 +4,18 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"holdout/internal/lab/simtest"
 )
 
 // The audit would fail if a late reply were taken for another request's, or a payment were booked twice.
 func TestAMultiplexedRequestIsSentAgainAndItsLateReplyIsIgnored(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testAMultiplexedRequestIsSentAgainAndItsLateReplyIsIgnored)
+}
+
+func testAMultiplexedRequestIsSentAgainAndItsLateReplyIsIgnored(t *testing.T) {
 	const stall = time.Second
-	b := newBank()
+	b := newVirtualBank(t)
 	var stalling atomic.Bool
 	var transfers atomic.Int64
 	b.twist = func(b *bank, args []string) string {

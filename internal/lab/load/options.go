@@ -24,7 +24,8 @@ type Gateway struct {
 	Address string
 	Access  *Access `json:"-"` // nil if it has no keys
 
-	server int // that dials it, from 1; or 0 for the machine itself
+	server  int    // that dials it, from 1; or 0 for the machine itself
+	network dialer // stands in for TCP in a test; otherwise nil
 }
 
 // Options describe a run. Start from DefaultOptions.
@@ -80,6 +81,7 @@ type Options struct {
 	Hooks Hooks `json:"-"`
 
 	repeatAfter time.Duration
+	virtualTime bool // of a test, which stands still while anything waits in the kernel
 }
 
 // Hooks let a caller watch a run. Each may be nil, and must be quick.

@@ -150,7 +150,10 @@ func (p *pool) run(ctx context.Context) {
 // await appends the descriptors that have input. A busy pool sleeps without listening and then looks, since
 // a reply that had to wake it would cost the gateway, which shares its machine, more than the reply itself.
 func (p *pool) await(ready []int, pause time.Duration) []int {
-	if len(p.underWay) >= manyUnderWay {
+	if p.source.run.virtualTime {
+		time.Sleep(pause)
+		pause = 0
+	} else if len(p.underWay) >= manyUnderWay {
 		p.alarm.Sleep(min(pause, batchEvery))
 		pause = 0
 	}

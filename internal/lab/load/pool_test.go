@@ -7,15 +7,15 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"holdout/internal/lab/simtest"
 )
 
-// This test needs writes to flow before its stall. It does not run beside the others, which all start at once and can hold up the whole process.
 func TestAClientThatTimesOutSendsAgainAndTheReportFindsTheStall(t *testing.T) {
 	const stall = time.Second
 	for _, retry := range []Retry{SameGateway, SameEntry, Anywhere} {
-		t.Run(string(retry), func(t *testing.T) {
-			t.Parallel()
-			b := newBank()
+		t.Run(string(retry), simtest.Subtest(func(t *testing.T) {
+			b := newVirtualBank(t)
 			var stalling atomic.Bool
 			b.twist = func(b *bank, args []string) string {
 				if stalling.Swap(false) {
@@ -38,14 +38,17 @@ func TestAClientThatTimesOutSendsAgainAndTheReportFindsTheStall(t *testing.T) {
 			if longest < 0.9*stall.Seconds() {
 				t.Errorf("the stall was not found: %v", report)
 			}
-		})
+		}))
 	}
 }
 
 func TestClientsMoveToAnotherGatewayOfTheirEntryPoint(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testClientsMoveToAnotherGatewayOfTheirEntryPoint)
+}
+
+func testClientsMoveToAnotherGatewayOfTheirEntryPoint(t *testing.T) {
 	for _, pipeline := range []bool{false, true} {
-		b := newBank()
+		b := newVirtualBank(t)
 		o := optionsFor(t, b)
 		second, listener := b.gateway(t, "nyc")
 		o.Gateways, o.Pipeline, o.Retry = append(o.Gateways, second), pipeline, SameGateway
@@ -58,9 +61,12 @@ func TestClientsMoveToAnotherGatewayOfTheirEntryPoint(t *testing.T) {
 
 // A payment that is given up after UNAVAILABLE must never take effect. The audit holds the bank to that.
 func TestGivingUpReliesOnWhatUnavailablePromises(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testGivingUpReliesOnWhatUnavailablePromises)
+}
+
+func testGivingUpReliesOnWhatUnavailablePromises(t *testing.T) {
 	for _, lying := range []bool{false, true} {
-		b := newBank()
+		b := newVirtualBank(t)
 		b.twist = func(b *bank, args []string) string {
 			if args[0] != "TRANSFER" || args[1][0] != '0' {
 				return b.execute(args)

@@ -9,11 +9,14 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"holdout/internal/lab/simtest"
 )
 
 // optionsFor is a short run. Without holds it need not wait for any to expire.
 func optionsFor(t *testing.T, b *bank) Options {
 	o := DefaultOptions()
+	o.virtualTime = b.network != nil
 	for _, entry := range []string{"nyc", "den"} {
 		gateway, _ := b.gateway(t, entry)
 		o.Gateways = append(o.Gateways, gateway)
@@ -233,8 +236,11 @@ func TestAStallCountsAgainstRequestsThatItKeptFromBeingSent(t *testing.T) {
 }
 
 func TestALostEntryPointsOutcomesAreLearnedElsewhere(t *testing.T) {
-	t.Parallel()
-	b := newBank()
+	simtest.Run(t, testALostEntryPointsOutcomesAreLearnedElsewhere)
+}
+
+func testALostEntryPointsOutcomesAreLearnedElsewhere(t *testing.T) {
+	b := newVirtualBank(t)
 	o := optionsFor(t, b)
 	lax, listener := b.gateway(t, "lax")
 	o.Gateways, o.Grace, o.Duration = append(o.Gateways, lax), 0, 2*time.Second
@@ -255,8 +261,11 @@ func TestALostEntryPointsOutcomesAreLearnedElsewhere(t *testing.T) {
 }
 
 func TestOutcomesThatNeverComeFailTheRun(t *testing.T) {
-	t.Parallel()
-	b := newBank()
+	simtest.Run(t, testOutcomesThatNeverComeFailTheRun)
+}
+
+func testOutcomesThatNeverComeFailTheRun(t *testing.T) {
+	b := newVirtualBank(t)
 	b.twist = func(b *bank, args []string) string {
 		if reply := b.execute(args); args[0] != "TRANSFER" {
 			return reply
