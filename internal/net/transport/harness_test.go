@@ -17,6 +17,7 @@ import (
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/lab/ports"
+	"holdout/internal/lab/simtest"
 	"holdout/internal/process"
 )
 
@@ -135,6 +136,7 @@ func openWithKeys(t *testing.T, c *cluster.Cluster, self cluster.Process, timing
 
 func openWithConfig(t *testing.T, config process.Config, timing timing) *node {
 	t.Helper()
+	simtest.AwaitChildStarts()
 	n := new(node)
 	config.Logger = slog.New(slog.NewTextHandler(n, nil))
 	var err error
@@ -201,4 +203,29 @@ func awaitDelivery(t *testing.T, from, to *node, text string) {
 		got := to.received()
 		return len(got) > 0 && string(got[len(got)-1]) == text
 	})
+}
+
+// withoutHoldUps is for a case that needs real sockets, and in which no peer may be silent. Both peers are silent
+// while the machine holds up this process, so the case is then set up anew. It must stop waiting once heldUp reports that.
+// A case that has failed is never played again.
+func withoutHoldUps(t *testing.T, play func(t *testing.T, heldUp func() bool)) {
+	for spoiled := true; spoiled && !t.Failed(); {
+		t.Run("", func(t *testing.T) {
+			var mu sync.Mutex
+			last, longest := time.Now(), time.Duration(0)
+			heldUp := func() bool {
+				mu.Lock()
+				defer mu.Unlock()
+				now := time.Now()
+				last, longest = now, max(longest, now.Sub(last))
+				return longest > testTiming.silence/2
+			}
+			go func() {
+				for !heldUp() && clock.Sleep(t.Context(), testTiming.pulse) {
+				}
+			}()
+			play(t, heldUp)
+			spoiled = heldUp()
+		})
+	}
 }

@@ -45,6 +45,10 @@ func TestOnePlaceNeedsNoProxy(t *testing.T) {
 }
 
 func TestTrafficResumesAfterASilentCutAndARestart(t *testing.T) {
+	withoutHoldUps(t, playSilentCutAndRestart)
+}
+
+func playSilentCutAndRestart(t *testing.T, heldUp func() bool) {
 	c, proxy := newCluster(t)
 	from, to := start(t, c, ash), start(t, c, chi)
 	awaitDelivery(t, from, to, "before")
@@ -55,7 +59,7 @@ func TestTrafficResumesAfterASilentCutAndARestart(t *testing.T) {
 	})
 	proxy.cuts.Add(1)
 	awaitDelivery(t, from, to, "healed")
-	if lines := from.timesLogged("\n"); lines != 2 {
+	if lines := from.timesLogged("\n"); lines != 2 && !heldUp() {
 		t.Errorf("%d lines were logged for one outage", lines)
 	}
 	to.Close()
@@ -98,7 +102,9 @@ func testASlowLinkIsNotSilent(t *testing.T) {
 	}
 }
 
-func TestBackPressureFillsTheQueueAndLosesNothing(t *testing.T) {
+func TestBackPressureFillsTheQueueAndLosesNothing(t *testing.T) { withoutHoldUps(t, playBackPressure) }
+
+func playBackPressure(t *testing.T, heldUp func() bool) {
 	c, proxy := newCluster(t)
 	timing := testTiming
 	timing.stale = timing.patient
@@ -119,16 +125,16 @@ func TestBackPressureFillsTheQueueAndLosesNothing(t *testing.T) {
 		if from.Send(chi, Reads, frame) {
 			taken, refusedSince = taken+1, from.clock.Monotonic()
 		}
-		return from.clock.Monotonic()-refusedSince > 2*timing.silence
+		return from.clock.Monotonic()-refusedSince > 2*timing.silence || heldUp()
 	})
-	if taken > 2*queueBytes[Reads]>>20 {
+	if taken > 2*queueBytes[Reads]>>20 && !heldUp() {
 		t.Errorf("%d MiB were taken", taken)
 	}
 	from.Send(chi, Control, []byte("another lane"))
-	await(t, "the other lane", func() bool { return len(to.received()) == 1 })
+	await(t, "the other lane", func() bool { return len(to.received()) == 1 || heldUp() })
 	close(release)
-	await(t, "every frame", func() bool { return len(to.received()) == taken+1 })
-	if n := proxy.tunnels.Load(); n != 2 {
+	await(t, "every frame", func() bool { return len(to.received()) == taken+1 || heldUp() })
+	if n := proxy.tunnels.Load(); n != 2 && !heldUp() {
 		t.Errorf("%d connections for two lanes", n)
 	}
 }

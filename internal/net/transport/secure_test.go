@@ -12,9 +12,12 @@ import (
 	"time"
 
 	"holdout/internal/auth/certs"
+	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/format"
+	"holdout/internal/lab/simtest"
 	"holdout/internal/operator/setup"
+	"holdout/internal/process"
 )
 
 const secretText = "alice pays bob"
@@ -38,7 +41,7 @@ func startSecure(t *testing.T, c *cluster.Cluster, self cluster.Process, office 
 	must(t, err)
 	steady := testTiming
 	steady.stale, steady.silence = time.Hour, time.Second
-	n := openWithKeys(t, c, self, steady, ring)
+	n := openWithConfig(t, process.Config{Layout: cluster.NewLive(c), Self: self, Keys: ring, Clock: clock.System(), Sockets: simtest.LastingSockets{}}, steady)
 	n.Serve(n.keep)
 	return n
 }
