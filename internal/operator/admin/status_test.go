@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -11,10 +10,8 @@ import (
 	"holdout/internal/api/logapi"
 	"holdout/internal/api/storeapi"
 	"holdout/internal/cluster"
-	"holdout/internal/lab/ports"
+	"holdout/internal/lab/simtest"
 	"holdout/internal/logpos"
-	"holdout/internal/net/adminrpc"
-	"holdout/internal/process"
 	"holdout/internal/voting"
 	"holdout/internal/voting/quorum"
 	"holdout/internal/wire"
@@ -23,16 +20,18 @@ import (
 // scene is a cluster of sites a, b and c and entry point x, whose processes say
 // what the test tells them to. The rest are down.
 type scene struct {
-	t *testing.T
+	t   *testing.T
+	env *simtest.Env
 	*cluster.Cluster
 }
 
 func newScene(t *testing.T) scene {
-	return scene{t, cluster.Loopback([]string{"a", "b", "c"}, []string{"x"}, 1, ports.Reserve(t))}
+	env := simtest.NewEnv(t)
+	return scene{t, env, cluster.Loopback([]string{"a", "b", "c"}, []string{"x"}, 1, env.FirstPort)}
 }
 
 func (s scene) says(p cluster.Process, status any) {
-	cfg := process.Config{Layout: cluster.NewLive(s.Cluster), Self: p}
+	cfg := s.env.Config(s.Cluster, p)
 	stop, err := Serve(cfg, StatusView(cfg, func() any { return status }), func(*http.ServeMux) {})
 	if err != nil {
 		s.t.Fatal(err)
@@ -44,7 +43,7 @@ func (s scene) logSays(log logapi.Status) { s.says(cluster.LogAt(log.Site), log)
 
 func (s scene) expect(headline, leader string, voters []string, states ...SiteState) Status {
 	s.t.Helper()
-	status := Collect(s.t.Context(), adminrpc.NewClient(s.Cluster))
+	status := Collect(s.t.Context(), s.env.AdminClient(s.Cluster))
 	got := []SiteState{status.Sites["a"].State, status.Sites["b"].State, status.Sites["c"].State}
 	if !strings.HasPrefix(status.String(), headline) || status.Leader != leader || !slices.Equal(status.Voters, voters) || !slices.Equal(got, states) {
 		s.t.Errorf("want %q, leader %q, voters %v, states %v; got:\n%v", headline, leader, voters, states, status)
@@ -65,6 +64,10 @@ var (
 )
 
 func TestTheLeaderUnderItsLeaseIsBelieved(t *testing.T) {
+	simtest.Run(t, testTheLeaderUnderItsLeaseIsBelieved)
+}
+
+func testTheLeaderUnderItsLeaseIsBelieved(t *testing.T) {
 	s := newScene(t)
 	s.logSays(deposed)
 	s.logSays(lastSite)
@@ -79,7 +82,9 @@ func TestTheLeaderUnderItsLeaseIsBelieved(t *testing.T) {
 	}
 }
 
-func TestARefusalNamesTheVotersDamage(t *testing.T) {
+func TestARefusalNamesTheVotersDamage(t *testing.T) { simtest.Run(t, testARefusalNamesTheVotersDamage) }
+
+func testARefusalNamesTheVotersDamage(t *testing.T) {
 	s := newScene(t)
 	s.logSays(logapi.Status{Site: "a", Voters: everybody, Refusal: "no leader"})
 	s.logSays(logapi.Status{Site: "b", Damage: "its log was damaged"})
@@ -97,7 +102,7 @@ func TestALastSiteThatRunsButHasLostSomethingIsToldWhatToDo(t *testing.T) {
 		},
 		"All that is needed runs": func(*logapi.Status, *storeapi.Status) {},
 	} {
-		t.Run(want, func(t *testing.T) {
+		t.Run(want, simtest.Subtest(func(t *testing.T) {
 			s, log, own := newScene(t), logapi.Status{Site: "b", Voters: []string{"b"}}, storeapi.Status{}
 			log.Voting.Members.Sites = 1
 			lose(&log, &own)
@@ -106,12 +111,16 @@ func TestALastSiteThatRunsButHasLostSomethingIsToldWhatToDo(t *testing.T) {
 			if remedy := s.expect("NOT WRITABLE", "", log.Voters, Down, Voting, Down).Remedy; !strings.HasPrefix(remedy, want) {
 				t.Errorf("the remedy is: %s", remedy)
 			}
-		})
+		}))
 	}
 }
 
 // The gateways that an interrupted recovery had fenced have died. To recover again could lose writes, and to abandon it loses none.
 func TestTheRemedyForARecoveryThatMayNeverHaveBegunNamesAbandoning(t *testing.T) {
+	simtest.Run(t, testTheRemedyForARecoveryThatMayNeverHaveBegunNamesAbandoning)
+}
+
+func testTheRemedyForARecoveryThatMayNeverHaveBegunNamesAbandoning(t *testing.T) {
 	s, log := newScene(t), logapi.Status{Site: "b", Voters: []string{"b"}, Refusal: logapi.MissedRecovery}
 	s.logSays(log)
 	if remedy := s.expect("NOT WRITABLE", "", log.Voters, Down, Voting, Down).Remedy; !strings.Contains(remedy, "--abandon") {
@@ -120,6 +129,10 @@ func TestTheRemedyForARecoveryThatMayNeverHaveBegunNamesAbandoning(t *testing.T)
 }
 
 func TestALeaderWithoutAGatewayIsNotWritable(t *testing.T) {
+	simtest.Run(t, testALeaderWithoutAGatewayIsNotWritable)
+}
+
+func testALeaderWithoutAGatewayIsNotWritable(t *testing.T) {
 	s := newScene(t)
 	s.logSays(lastSite)
 	s.expect("NOT WRITABLE: no gateway answers", "b", []string{"b"}, Down, Voting, Down)
@@ -127,7 +140,9 @@ func TestALeaderWithoutAGatewayIsNotWritable(t *testing.T) {
 	s.expect("NOT WRITABLE: no gateway is in touch with the leader, b", "b", []string{"b"}, Down, Voting, Down)
 }
 
-func TestARefusalIsPassedOn(t *testing.T) {
+func TestARefusalIsPassedOn(t *testing.T) { simtest.Run(t, testARefusalIsPassedOn) }
+
+func testARefusalIsPassedOn(t *testing.T) {
 	s := newScene(t)
 	s.logSays(deposed)
 	s.says("x/gateway", gatewayapi.Status{Writable: true, Leader: "a"})
@@ -137,6 +152,10 @@ func TestARefusalIsPassedOn(t *testing.T) {
 }
 
 func TestGatewaysRecallASetThatNoLogKnows(t *testing.T) {
+	simtest.Run(t, testGatewaysRecallASetThatNoLogKnows)
+}
+
+func testGatewaysRecallASetThatNoLogKnows(t *testing.T) {
 	s := newScene(t)
 	s.logSays(deposed)
 	s.says("x/gateway", gatewayapi.Status{Roster: wire.Roster{Voters: quorum.Hosts(s.HostOf("b")), Changes: 2}})
@@ -147,15 +166,19 @@ func TestGatewaysRecallASetThatNoLogKnows(t *testing.T) {
 }
 
 func TestPausedProcessesAndStrangersAreDown(t *testing.T) {
+	simtest.Run(t, testPausedProcessesAndStrangersAreDown)
+}
+
+func testPausedProcessesAndStrangersAreDown(t *testing.T) {
 	s := newScene(t)
-	neverAccepts, err := net.Listen("tcp", s.Endpoint("a/log").Admin)
+	neverAccepts, err := s.env.Config(s.Cluster, "a/log").Listen(s.Endpoint("a/log").Admin)
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer neverAccepts.Close()
 	other := *s.Cluster
 	other.ID = "another cluster on the same ports"
-	scene{t, &other}.logSays(lastSite)
+	scene{t, s.env, &other}.logSays(lastSite)
 	s.expect("NOT WRITABLE: no site answers", "", nil, Down, Down, Down)
 }
 
@@ -169,16 +192,16 @@ func TestWhereTwoHistoriesMeetStatusNamesTheSideToStop(t *testing.T) {
 		"only the later one can": {nil, opponents{{Name: "a"}, {Name: "b"}}, "and then stop c."},
 		"they share a term":      {opponents{{Name: "c"}}, opponents{{Name: "a"}, {Name: "b"}}, "Find out which side"},
 	} {
-		t.Run(name, func(t *testing.T) {
+		t.Run(name, simtest.Subtest(func(t *testing.T) {
 			s := newScene(t)
 			for site, others := range map[string]opponents{"a": test.ofA, "b": nil, "c": test.ofC} {
 				s.logSays(logapi.Status{Site: site, Voters: everybody, Voting: voting.Status{Opponents: others}})
 			}
-			status := Collect(t.Context(), adminrpc.NewClient(s.Cluster))
+			status := Collect(t.Context(), s.env.AdminClient(s.Cluster))
 			if !strings.Contains(status.Reason, "two histories") || !strings.Contains(status.Reason, "that of a and b") || !strings.Contains(status.Remedy, test.remedy) {
 				t.Errorf("it says:\n%v", status)
 			}
-		})
+		}))
 	}
 }
 
@@ -191,7 +214,7 @@ func TestEveryLastingRefusalOverOldDisksNamesItsRemedy(t *testing.T) {
 		"it can still be elected":   {"ac", "", "All that is needed runs"},
 		"only a gateway knows":      {"", "b leads, but lacks " + gatewayapi.LeaderIsBehind, "The leader has not shown"},
 	} {
-		t.Run(name, func(t *testing.T) {
+		t.Run(name, simtest.Subtest(func(t *testing.T) {
 			s := newScene(t)
 			for site, end := range map[string]logpos.Index{"a": 10, "b": 20, "c": 10} {
 				log := logapi.Status{Site: site, Voters: everybody, Refusal: "no leader", RoundTrips: map[string]float64{"a": 1, "b": 1, "c": 1}}
@@ -204,6 +227,6 @@ func TestEveryLastingRefusalOverOldDisksNamesItsRemedy(t *testing.T) {
 			if !strings.HasPrefix(remedy, test.remedy) || strings.Contains(remedy, "`holdout recover`") == strings.HasPrefix(remedy, "All") {
 				t.Errorf("the remedy is: %s", remedy)
 			}
-		})
+		}))
 	}
 }

@@ -10,8 +10,8 @@ import (
 	"holdout/internal/api/witnessapi"
 	"holdout/internal/cluster"
 	"holdout/internal/lab/known"
+	"holdout/internal/lab/simtest"
 	"holdout/internal/logpos"
-	"holdout/internal/net/adminrpc"
 	"holdout/internal/voting"
 )
 
@@ -22,7 +22,7 @@ func (said sayings) status(t *testing.T) Status {
 	for p, status := range said {
 		s.says(p, status)
 	}
-	return Collect(t.Context(), adminrpc.NewClient(s.Cluster))
+	return Collect(t.Context(), s.env.AdminClient(s.Cluster))
 }
 
 func logIn(site string, term, last logpos.Term) logapi.Status {
@@ -30,6 +30,10 @@ func logIn(site string, term, last logpos.Term) logapi.Status {
 }
 
 func TestTheTermDoesNotFallWhenACandidateStopsAnswering(t *testing.T) {
+	simtest.Run(t, testTheTermDoesNotFallWhenACandidateStopsAnswering)
+}
+
+func testTheTermDoesNotFallWhenACandidateStopsAnswering(t *testing.T) {
 	before := sayings{"a/log": logIn("a", 7, 7), "b/log": logIn("b", 8, 7)}.status(t)
 	if after := (sayings{"a/log": logIn("a", 7, 7)}).status(t); before.Term != 7 || after.Term != 7 || !strings.Contains(after.String(), "7 or later") {
 		t.Errorf("the term was %d, and then the status is:\n%v", before.Term, after)
@@ -37,6 +41,10 @@ func TestTheTermDoesNotFallWhenACandidateStopsAnswering(t *testing.T) {
 }
 
 func TestTheTermDoesNotFallWhileAnybodyRecallsItsLeader(t *testing.T) {
+	simtest.Run(t, testTheTermDoesNotFallWhileAnybodyRecallsItsLeader)
+}
+
+func testTheTermDoesNotFallWhileAnybodyRecallsItsLeader(t *testing.T) {
 	for p, recalls := range (sayings{
 		"b/log":     logIn("b", 8, 8),
 		"x/gateway": gatewayapi.Status{LastLed: 8},
@@ -50,6 +58,10 @@ func TestTheTermDoesNotFallWhileAnybodyRecallsItsLeader(t *testing.T) {
 
 // The second answer is just what it would be had term 8 never been.
 func TestTheTermWhenOnlyThoseWhoMissedItsLeaderAnswer(t *testing.T) {
+	simtest.Run(t, testTheTermWhenOnlyThoseWhoMissedItsLeaderAnswer)
+}
+
+func testTheTermWhenOnlyThoseWhoMissedItsLeaderAnswer(t *testing.T) {
 	var seen error
 	before, after := sayings{"a/log": logIn("a", 7, 7), "b/log": logIn("b", 8, 8)}.status(t), sayings{"a/log": logIn("a", 7, 7)}.status(t)
 	if after.Term < before.Term {

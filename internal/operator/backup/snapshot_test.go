@@ -9,12 +9,16 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/lab/backuptest"
+	"holdout/internal/lab/simtest"
 	"holdout/internal/logpos"
 	"holdout/internal/storage/backuprepo"
 )
 
 func TestASnapshotGoesOnAtAnotherSiteAfterAStoreHasRestarted(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testASnapshotGoesOnAtAnotherSiteAfterAStoreHasRestarted)
+}
+
+func testASnapshotGoesOnAtAnotherSiteAfterAStoreHasRestarted(t *testing.T) {
 	exports := 0
 	f := pretend(t, func(p cluster.Process, doing string) error {
 		if p == "dal/store-1" && doing == "export" {
@@ -37,7 +41,9 @@ func TestASnapshotGoesOnAtAnotherSiteAfterAStoreHasRestarted(t *testing.T) {
 }
 
 // The count is shown as progress, and a snapshot whose passes save nothing is given up.
-func TestAPassCountsItsPartitions(t *testing.T) {
+func TestAPassCountsItsPartitions(t *testing.T) { simtest.Run(t, testAPassCountsItsPartitions) }
+
+func testAPassCountsItsPartitions(t *testing.T) {
 	f := pretend(t, func(cluster.Process, string) error { return nil })
 	s := &snapshotting{SnapshotOptions: SnapshotOptions{Options: Options{Log: io.Discard}}, client: f.client, repository: f.repository(t)}
 	var err error
@@ -58,6 +64,10 @@ func (f *pretence) repository(t *testing.T) *backuprepo.Repository {
 }
 
 func TestASnapshotBuildsOnlyOnItsOwnHistory(t *testing.T) {
+	simtest.Run(t, testASnapshotBuildsOnlyOnItsOwnHistory)
+}
+
+func testASnapshotBuildsOnlyOnItsOwnHistory(t *testing.T) {
 	f := pretend(t, func(cluster.Process, string) error { return nil })
 	s := &snapshotting{client: f.client, repository: f.repository(t)}
 	for at, want := range map[logpos.Position]bool{{Term: 2, Index: 9, Mark: 102}: true, {Term: 2, Index: 9, Mark: 7}: false} {

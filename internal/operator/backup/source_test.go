@@ -8,11 +8,15 @@ import (
 	"testing"
 
 	"holdout/internal/cluster"
+	"holdout/internal/lab/simtest"
 )
 
 // The stores of chi and dal run on without their logs, so they never reach the leader's position.
 func TestABackupBesideStaleSitesReadsTheLeadersSite(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testABackupBesideStaleSitesReadsTheLeadersSite)
+}
+
+func testABackupBesideStaleSitesReadsTheLeadersSite(t *testing.T) {
 	for _, leaderless := range []bool{false, true} {
 		var f *pretence
 		f = pretend(t, func(p cluster.Process, _ string) error {
@@ -30,7 +34,9 @@ func TestABackupBesideStaleSitesReadsTheLeadersSite(t *testing.T) {
 	}
 }
 
-func TestAURLIsNotTakenForAFolder(t *testing.T) {
+func TestAURLIsNotTakenForAFolder(t *testing.T) { simtest.RunAlone(t, testAURLIsNotTakenForAFolder) }
+
+func testAURLIsNotTakenForAFolder(t *testing.T) {
 	t.Chdir(t.TempDir())
 	f := pretend(t, func(cluster.Process, string) error { return nil })
 	for _, url := range []string{"nosuchscheme://bucket/monday", "no3:/bucket/monday"} {

@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"holdout/internal/lab/simtest"
 	"holdout/internal/logpos"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"sync"
 	"testing"
@@ -44,13 +44,9 @@ type pretence struct {
 var errCut = errors.New("the connection breaks")
 
 func pretend(t *testing.T, trouble func(cluster.Process, string) error) *pretence {
-	c := cluster.Loopback([]string{"ash", "chi", "dal"}, []string{"nyc"}, 2, 1)
-	f := &pretence{client: adminrpc.NewClient(c), trouble: trouble, pinned: map[cluster.Process]logpos.Index{}, read: map[string]bool{}}
-	listen := func(p cluster.Process, mux *http.ServeMux) string {
-		server := httptest.NewServer(adminrpc.Identify(c, p, mux))
-		t.Cleanup(server.Close)
-		return server.Listener.Addr().String()
-	}
+	env := simtest.NewEnv(t)
+	c := cluster.Loopback([]string{"ash", "chi", "dal"}, []string{"nyc"}, 2, env.FirstPort)
+	f := &pretence{client: env.AdminClient(c), trouble: trouble, pinned: map[cluster.Process]logpos.Index{}, read: map[string]bool{}}
 	leader := http.NewServeMux()
 	leader.HandleFunc("/status", func(w http.ResponseWriter, _ *http.Request) {
 		f.mu.Lock()
@@ -58,10 +54,10 @@ func pretend(t *testing.T, trouble func(cluster.Process, string) error) *pretenc
 		adminrpc.WriteJSON(w, logapi.Status{Voting: voting.Status{Leading: !f.leaderless, Released: logpos.Position{Term: term, Index: released}}})
 	})
 	logapi.MarkOf.Handle(leader, func(_ context.Context, of logpos.Term) (logpos.Mark, error) { return logpos.Mark(100 + of), nil })
-	c.Sites[0].Log.Admin = listen("ash/log", leader)
+	env.ServeAdmin(t, c, "ash/log", leader)
 	for i, applied := range []logpos.Index{released, released - 20, released - 10} {
-		for n, p := range c.Stores(c.Sites[i].Name) {
-			c.Sites[i].Stores[n].Admin = listen(p, f.store(p, storeapi.Stock{Applied: applied, Partitions: c.PartitionsOf(p)}))
+		for _, p := range c.Stores(c.Sites[i].Name) {
+			env.ServeAdmin(t, c, p, f.store(p, storeapi.Stock{Applied: applied, Partitions: c.PartitionsOf(p)}))
 		}
 	}
 	return f
@@ -126,8 +122,7 @@ func TestTakeChoosesASiteAndRidesOutTrouble(t *testing.T) {
 		"a broken transfer":  {failing{"dal/store-1", "export", errCut}, "dal"},
 		"a pin that is gone": {failing{"dal/store-1", "export", errors.New("it has restarted")}, ""},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		t.Run(name, simtest.Subtest(func(t *testing.T) {
 			f := pretend(t, func(p cluster.Process, doing string) (err error) {
 				if p == c.once.store && doing == c.once.doing {
 					err, c.once.with = c.once.with, nil
@@ -154,12 +149,16 @@ func TestTakeChoosesASiteAndRidesOutTrouble(t *testing.T) {
 			if err := b.Verify(t.Context()); err != nil || b.At.Index < released || len(f.read) != 1 || !f.read[c.site] {
 				t.Errorf("read %v at %d, want %s from %d on; verifying gave %v", f.read, b.At.Index, c.site, released, err)
 			}
-		})
+		}))
 	}
 }
 
 // The old voters of a forced recovery may run on, cut off from it but not from the operator.
 func TestTakeShunsAHistoryThatWasGivenUp(t *testing.T) {
+	simtest.Run(t, testTakeShunsAHistoryThatWasGivenUp)
+}
+
+func testTakeShunsAHistoryThatWasGivenUp(t *testing.T) {
 	f := pretend(t, func(cluster.Process, string) error { return nil })
 	f.mu.Lock()
 	f.astray = "dal"
@@ -179,8 +178,7 @@ func TestALeaderlessBackupSaysWhetherItMayLackWrites(t *testing.T) {
 		"a leader, and a site cut off": {stuck: true, mayLack: true},
 		"no leader":                    {leaderless: true, mayLack: true},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		t.Run(name, simtest.Subtest(func(t *testing.T) {
 			var f *pretence
 			f = pretend(t, func(p cluster.Process, _ string) error {
 				if c.stuck && f.pinned[p] >= released {
@@ -200,12 +198,15 @@ func TestALeaderlessBackupSaysWhetherItMayLackWrites(t *testing.T) {
 			if b.MayLackWrites != c.mayLack || !c.mayLack && b.At.Index < released {
 				t.Errorf("the backup is at %d of %d, and MayLackWrites is %v", b.At.Index, released, b.MayLackWrites)
 			}
-		})
+		}))
 	}
 }
 
 func TestStoresThatWereNeverFedAreNoCopy(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testStoresThatWereNeverFedAreNoCopy)
+}
+
+func testStoresThatWereNeverFedAreNoCopy(t *testing.T) {
 	f := pretend(t, func(cluster.Process, string) error { return nil })
 	f.mu.Lock()
 	f.leaderless, f.empty = true, "chi"

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"holdout/internal/cluster"
+	"holdout/internal/lab/simtest"
 	"holdout/internal/voting/quorum"
 )
 
@@ -27,7 +28,7 @@ func planAfterLoss(t *testing.T, sites, witnesses, lost string, stopped ...clust
 		})
 	}
 	for _, p := range stopped {
-		f.stop(t, p)
+		f.stop(p)
 	}
 	return f.plan(t, "sea")
 }
@@ -43,7 +44,7 @@ func TestARecoveryIsRefusedUnlessTheVotersAreFencedOrDestroyed(t *testing.T) {
 		"twins are fenced by two witnesses":         {"ash+chi", "den nyc", "ash chi", ""},
 		"twins could go on with the lost witnesses": {"ash+chi", "den nyc", "den nyc", "den,nyc"},
 	} {
-		t.Run(name, func(t *testing.T) {
+		t.Run(name, simtest.Subtest(func(t *testing.T) {
 			r := planAfterLoss(t, c.sites, c.witnesses, c.lost)
 			needed := strings.FieldsFunc(c.needed, func(r rune) bool { return r == ',' })
 			if err := r.RefuseIfUnfenced(needed); err != nil {
@@ -53,17 +54,25 @@ func TestARecoveryIsRefusedUnlessTheVotersAreFencedOrDestroyed(t *testing.T) {
 				wantError(t, r.RefuseIfUnfenced(needed[:n]), "`--destroyed "+c.needed+"`")
 			}
 			wantError(t, r.RefuseIfUnfenced(append(needed, "hsa")), `names "hsa"`)
-		})
+		}))
 	}
 }
 
 // If nyc went back to a snapshot, ash would take that for a restart, and lead again.
 func TestAnOldDiskOfTheOnlyHostThatKnewOfARecovery(t *testing.T) {
+	simtest.Run(t, testAnOldDiskOfTheOnlyHostThatKnewOfARecovery)
+}
+
+func testAnOldDiskOfTheOnlyHostThatKnewOfARecovery(t *testing.T) {
 	r := planAfterLoss(t, "ash", "nyc", "ash chi den")
 	wantError(t, r.RefuseIfUnfenced(nil), "`--destroyed ash`")
 }
 
 func TestOnlyARefusedConnectionShowsThatAVoterIsStopped(t *testing.T) {
+	simtest.Run(t, testOnlyARefusedConnectionShowsThatAVoterIsStopped)
+}
+
+func testOnlyARefusedConnectionShowsThatAVoterIsStopped(t *testing.T) {
 	r := planAfterLoss(t, "ash chi sea", "den nyc", "ash chi", "ash/log", "chi/store-0")
 	stopped := r.StoppedButUnfenced()
 	if !slices.Equal(stopped, []string{"ash"}) {
@@ -74,6 +83,10 @@ func TestOnlyARefusedConnectionShowsThatAVoterIsStopped(t *testing.T) {
 
 // They could be started again where nobody who has heard of the recovery is in reach.
 func TestVotersThatAreOnlyStoppedMustBeNamedToo(t *testing.T) {
+	simtest.Run(t, testVotersThatAreOnlyStoppedMustBeNamedToo)
+}
+
+func testVotersThatAreOnlyStoppedMustBeNamedToo(t *testing.T) {
 	r := planAfterLoss(t, "ash chi sea", "den nyc", "ash chi", "ash/log", "chi/log")
 	wantError(t, r.RefuseIfUnfenced(nil), "`--destroyed ash,chi`")
 }

@@ -4,11 +4,15 @@ import (
 	"testing"
 
 	"holdout/internal/format"
-	"holdout/internal/net/adminrpc"
+	"holdout/internal/lab/simtest"
 )
 
 // Raising the format leaves the operator's cluster file as it was.
 func TestARecoveryHasTheFormatOfTheSurvivorsAndNotOfTheClusterFile(t *testing.T) {
+	simtest.Run(t, testARecoveryHasTheFormatOfTheSurvivorsAndNotOfTheClusterFile)
+}
+
+func testARecoveryHasTheFormatOfTheSurvivorsAndNotOfTheClusterFile(t *testing.T) {
 	f := newFakeCluster(t)
 	file, raised := f.Cluster.Clone(), f.Cluster.Clone()
 	file.Format = format.Second
@@ -18,7 +22,7 @@ func TestARecoveryHasTheFormatOfTheSurvivorsAndNotOfTheClusterFile(t *testing.T)
 			t.Fatal(err)
 		}
 	}
-	r, err := planRecovery(t.Context(), adminrpc.NewClient(file), Choice{})
+	r, err := planRecovery(t.Context(), f.For(file), Choice{})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/lab/known"
+	"holdout/internal/lab/simtest"
 	"holdout/internal/logpos"
 	"holdout/internal/voting"
 )
@@ -23,6 +24,10 @@ func (f *fakeCluster) plan(t *testing.T, site string) *Recovery {
 }
 
 func TestARecoveryGoesOnFromTheFurthestLogThatHasItsData(t *testing.T) {
+	simtest.Run(t, testARecoveryGoesOnFromTheFurthestLogThatHasItsData)
+}
+
+func testARecoveryGoesOnFromTheFurthestLogThatHasItsData(t *testing.T) {
 	f := newFakeCluster(t)
 	f.logEndsAt("ash", logpos.Position{Term: 2, Index: 300}, 300)
 	f.logEndsAt("chi", logpos.Position{Term: 3, Index: 200}, 200)
@@ -52,6 +57,10 @@ func TestARecoveryGoesOnFromTheFurthestLogThatHasItsData(t *testing.T) {
 }
 
 func TestNoEraIsFoundedWhereTheClockStandsStill(t *testing.T) {
+	simtest.Run(t, testNoEraIsFoundedWhereTheClockStandsStill)
+}
+
+func testNoEraIsFoundedWhereTheClockStandsStill(t *testing.T) {
 	f := newFakeCluster(t)
 	f.change("ash/log", func(p *fakeProcess) { p.still = true })
 	if got := f.plan(t, "").Phrase(); got != "recover from chi" {
@@ -71,6 +80,10 @@ func TestNoEraIsFoundedWhereTheClockStandsStill(t *testing.T) {
 }
 
 func TestTheWarningCountsWritesThatOnlyAWitnessHeardOf(t *testing.T) {
+	simtest.Run(t, testTheWarningCountsWritesThatOnlyAWitnessHeardOf)
+}
+
+func testTheWarningCountsWritesThatOnlyAWitnessHeardOf(t *testing.T) {
 	f := newFakeCluster(t)
 	f.setDown(true, "ash/log", "chi/log")
 	if text := f.plan(t, "").Warning(); strings.Contains(text, "AT LEAST") || !strings.Contains(text, "WILL BE LOST") {
@@ -83,6 +96,10 @@ func TestTheWarningCountsWritesThatOnlyAWitnessHeardOf(t *testing.T) {
 }
 
 func TestNoRecoveryIsForcedWhileOnlyAGatewayHearsALeader(t *testing.T) {
+	simtest.Run(t, testNoRecoveryIsForcedWhileOnlyAGatewayHearsALeader)
+}
+
+func testNoRecoveryIsForcedWhileOnlyAGatewayHearsALeader(t *testing.T) {
 	f := newFakeCluster(t)
 	f.setDown(true, "ash/log", "chi/log")
 	planned := f.plan(t, "")
@@ -95,6 +112,10 @@ func TestNoRecoveryIsForcedWhileOnlyAGatewayHearsALeader(t *testing.T) {
 }
 
 func TestAPlanForALogThatHasMovedOnChangesNothing(t *testing.T) {
+	simtest.Run(t, testAPlanForALogThatHasMovedOnChangesNothing)
+}
+
+func testAPlanForALogThatHasMovedOnChangesNothing(t *testing.T) {
 	f := newFakeCluster(t)
 	r := f.plan(t, "sea")
 	f.logEndsAt("sea", logpos.Position{Term: 2, Index: 101}, 101)
@@ -104,6 +125,10 @@ func TestAPlanForALogThatHasMovedOnChangesNothing(t *testing.T) {
 }
 
 func TestEveryGatewayIsFencedBeforeTheFounderIsGivenItsOrder(t *testing.T) {
+	simtest.Run(t, testEveryGatewayIsFencedBeforeTheFounderIsGivenItsOrder)
+}
+
+func testEveryGatewayIsFencedBeforeTheFounderIsGivenItsOrder(t *testing.T) {
 	f := newFakeCluster(t)
 	f.setDown(true, "ash/log", "chi/log")
 	// Another recovery, ordered by a clock that was a year ahead, got no further than this witness.
@@ -127,6 +152,10 @@ func TestEveryGatewayIsFencedBeforeTheFounderIsGivenItsOrder(t *testing.T) {
 }
 
 func TestAGatewayHasTheOrderOnlyOnceTheEraHasBegun(t *testing.T) {
+	simtest.Run(t, testAGatewayHasTheOrderOnlyOnceTheEraHasBegun)
+}
+
+func testAGatewayHasTheOrderOnlyOnceTheEraHasBegun(t *testing.T) {
 	f := newFakeCluster(t)
 	f.interrupt(t)
 	if order := f.layouts["nyc/gateway"].Current().Order; order != "" {
@@ -145,6 +174,10 @@ func TestAGatewayHasTheOrderOnlyOnceTheEraHasBegun(t *testing.T) {
 
 // Whoever has seen the order stays out, so freeing that gateway would restore nothing.
 func TestARecoveryIsNotAbandonedOnceAGatewayHasItsOrder(t *testing.T) {
+	simtest.Run(t, testARecoveryIsNotAbandonedOnceAGatewayHasItsOrder)
+}
+
+func testARecoveryIsNotAbandonedOnceAGatewayHasItsOrder(t *testing.T) {
 	f := newFakeCluster(t)
 	f.interrupt(t)
 	begun := f.layouts["nyc/gateway"].Current().Clone()
@@ -165,6 +198,10 @@ func (f *fakeCluster) interrupt(t *testing.T) {
 }
 
 func TestAGatewayThatCannotBeFencedStopsTheRecovery(t *testing.T) {
+	simtest.Run(t, testAGatewayThatCannotBeFencedStopsTheRecovery)
+}
+
+func testAGatewayThatCannotBeFencedStopsTheRecovery(t *testing.T) {
 	f := newFakeCluster(t)
 	f.interrupt(t)
 	if orders := f.ordersSoFar(); !slices.Equal(orders, []string{"nyc/gateway enter-era"}) {
@@ -173,6 +210,10 @@ func TestAGatewayThatCannotBeFencedStopsTheRecovery(t *testing.T) {
 }
 
 func TestARecoveryIsAbandonedOnlyOnceEveryLogHasRenouncedIt(t *testing.T) {
+	simtest.Run(t, testARecoveryIsAbandonedOnlyOnceEveryLogHasRenouncedIt)
+}
+
+func testARecoveryIsAbandonedOnlyOnceEveryLogHasRenouncedIt(t *testing.T) {
 	f := newFakeCluster(t)
 	f.interrupt(t)
 	f.setDown(true, "sea/log")
@@ -199,6 +240,10 @@ func TestARecoveryIsAbandonedOnlyOnceEveryLogHasRenouncedIt(t *testing.T) {
 }
 
 func TestAGatewayThatMissedAnAbandonmentIsFreedThoughASiteHasDied(t *testing.T) {
+	simtest.Run(t, testAGatewayThatMissedAnAbandonmentIsFreedThoughASiteHasDied)
+}
+
+func testAGatewayThatMissedAnAbandonmentIsFreedThoughASiteHasDied(t *testing.T) {
 	f := newFakeCluster(t)
 	f.interrupt(t)
 	fenced := f.layouts["nyc/gateway"].Current()
@@ -223,6 +268,10 @@ func TestAGatewayThatMissedAnAbandonmentIsFreedThoughASiteHasDied(t *testing.T) 
 }
 
 func TestARecoveryIsAbandonedThoughEveryGatewayThatItFencedHasDied(t *testing.T) {
+	simtest.Run(t, testARecoveryIsAbandonedThoughEveryGatewayThatItFencedHasDied)
+}
+
+func testARecoveryIsAbandonedThoughEveryGatewayThatItFencedHasDied(t *testing.T) {
 	f := newFakeCluster(t)
 	f.interrupt(t)
 	era := f.eraOf("nyc/gateway")
@@ -240,6 +289,10 @@ func TestARecoveryIsAbandonedThoughEveryGatewayThatItFencedHasDied(t *testing.T)
 
 // A gateway's key is enough to name any era, and what is abandoned is kept for good.
 func TestAFalseEraThatIsAbandonedDoesNotBarEveryRecovery(t *testing.T) {
+	simtest.Run(t, testAFalseEraThatIsAbandonedDoesNotBarEveryRecovery)
+}
+
+func testAFalseEraThatIsAbandonedDoesNotBarEveryRecovery(t *testing.T) {
 	f := newFakeCluster(t)
 	f.layouts["ash/log"].NoteFence((^logpos.Term(0)).Era())
 	_, _ = AbandonRecovery(t.Context(), f.Client)
@@ -251,6 +304,10 @@ func TestAFalseEraThatIsAbandonedDoesNotBarEveryRecovery(t *testing.T) {
 
 // Every true recovery is then numbered among those that are kept in reserve.
 func TestTheHighestEraThatCanBeAbandonedLeavesLaterOnesAbandonable(t *testing.T) {
+	simtest.Run(t, testTheHighestEraThatCanBeAbandonedLeavesLaterOnesAbandonable)
+}
+
+func testTheHighestEraThatCanBeAbandonedLeavesLaterOnesAbandonable(t *testing.T) {
 	f := newFakeCluster(t)
 	highest := sort.Search(1<<50, func(era int) bool { return !voting.LeavesNumbers(uint64(era), 0) }) - 1
 	f.layouts["ash/log"].NoteFence(uint64(highest))
@@ -264,6 +321,10 @@ func TestTheHighestEraThatCanBeAbandonedLeavesLaterOnesAbandonable(t *testing.T)
 
 // A recovery is numbered after any era that a gateway names, and no log knows of that one.
 func TestARecoveryThatWasNumberedAfterAFalseEraCanBeAbandoned(t *testing.T) {
+	simtest.Run(t, testARecoveryThatWasNumberedAfterAFalseEraCanBeAbandoned)
+}
+
+func testARecoveryThatWasNumberedAfterAFalseEraCanBeAbandoned(t *testing.T) {
 	f := newFakeCluster(t)
 	tooHigh := sort.Search(1<<50, func(era int) bool { return !voting.LeavesNumbers(uint64(era), 0) })
 	gateway := f.layouts["nyc/gateway"]
@@ -276,6 +337,10 @@ func TestARecoveryThatWasNumberedAfterAFalseEraCanBeAbandoned(t *testing.T) {
 }
 
 func TestNoRecoveryIsForcedWhileOnlyAFollowerHearsALeader(t *testing.T) {
+	simtest.Run(t, testNoRecoveryIsForcedWhileOnlyAFollowerHearsALeader)
+}
+
+func testNoRecoveryIsForcedWhileOnlyAFollowerHearsALeader(t *testing.T) {
 	f := newFakeCluster(t)
 	f.setDown(true, "ash/log", "chi/log", "den/gateway", "nyc/gateway")
 	f.change("sea/log", func(p *fakeProcess) { p.leader = "chi" })
@@ -285,9 +350,14 @@ func TestNoRecoveryIsForcedWhileOnlyAFollowerHearsALeader(t *testing.T) {
 
 // sea led, and was cut off with 50 writes that nobody else got. Its successor acknowledged one.
 func TestALossIsNotDeniedByCountingAnotherHistorysWrites(t *testing.T) {
+	simtest.Run(t, testALossIsNotDeniedByCountingAnotherHistorysWrites)
+}
+
+func testALossIsNotDeniedByCountingAnotherHistorysWrites(t *testing.T) {
 	f := newFakeCluster(t)
 	f.setDown(true, "ash/log", "chi/log")
 	parted := time.Date(2027, 1, 1, 10, 0, 0, 0, time.UTC)
+	time.Sleep(time.Until(parted.AddDate(0, 0, 7)))
 	f.change("sea/log", func(p *fakeProcess) {
 		p.remains.Committed = &voting.Tally{Writes: 50, Time: uint64(parted.UnixNano())}
 		p.remains.Bulletin.Time = uint64(parted.Add(time.Minute).UnixNano())
@@ -302,6 +372,10 @@ func TestALossIsNotDeniedByCountingAnotherHistorysWrites(t *testing.T) {
 
 // Two old disks have elected a leader, whose term is the latest. Then the site returned that has what they lost.
 func TestARecoveryPassesOverALogThatLacksCommittedWrites(t *testing.T) {
+	simtest.Run(t, testARecoveryPassesOverALogThatLacksCommittedWrites)
+}
+
+func testARecoveryPassesOverALogThatLacksCommittedWrites(t *testing.T) {
 	f := newFakeCluster(t)
 	f.logEndsAt("ash", logpos.Position{Term: 900, Index: 400}, 50)
 	f.logEndsAt("chi", logpos.Position{Term: 900, Index: 400}, 50)
@@ -321,6 +395,10 @@ func TestARecoveryPassesOverALogThatLacksCommittedWrites(t *testing.T) {
 
 // The first was ordered from a machine whose clock was ahead. Hosts heed no gateway's word of an era up to that one.
 func TestARecoveryIsNumberedAfterOneThatWasAbandoned(t *testing.T) {
+	simtest.Run(t, testARecoveryIsNumberedAfterOneThatWasAbandoned)
+}
+
+func testARecoveryIsNumberedAfterOneThatWasAbandoned(t *testing.T) {
 	f := newFakeCluster(t)
 	abandoned := voting.NumberAfter(0, time.Now().Add(time.Hour), 1)
 	if err := f.layouts["nyc/witness"].Abandon(abandoned); err != nil {
@@ -336,6 +414,10 @@ func TestARecoveryIsNumberedAfterOneThatWasAbandoned(t *testing.T) {
 
 // The first was ordered from a machine whose clock was ahead. All who were in its era are gone, but one had shown the order.
 func TestAnOrderThatIsOnlyRememberedIsOutrankedAndNotAbandoned(t *testing.T) {
+	simtest.Run(t, testAnOrderThatIsOnlyRememberedIsOutrankedAndNotAbandoned)
+}
+
+func testAnOrderThatIsOnlyRememberedIsOutrankedAndNotAbandoned(t *testing.T) {
 	f := newFakeCluster(t)
 	ordered := voting.NumberAfter(0, time.Now().Add(time.Hour), 1)
 	f.layouts["nyc/witness"].NoteFence(ordered)
@@ -354,6 +436,10 @@ func TestAnOrderThatIsOnlyRememberedIsOutrankedAndNotAbandoned(t *testing.T) {
 
 // The clock is behind the present era, whose terms have leapt some times.
 func TestTheShownTermRisesAtARecoveryWhateverTheClock(t *testing.T) {
+	simtest.Run(t, testTheShownTermRisesAtARecoveryWhateverTheClock)
+}
+
+func testTheShownTermRisesAtARecoveryWhateverTheClock(t *testing.T) {
 	f := newFakeCluster(t)
 	term := voting.Era{Number: voting.NumberAfter(0, time.Now().Add(time.Hour), 1)}.FirstTerm() + 3_000_000
 	f.change("nyc/witness", func(p *fakeProcess) { p.marker.Term = term })

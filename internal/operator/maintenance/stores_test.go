@@ -8,6 +8,7 @@ import (
 
 	"holdout/internal/api/storeapi"
 	"holdout/internal/cluster"
+	"holdout/internal/lab/simtest"
 	"holdout/internal/logpos"
 	"holdout/internal/storage/backupfile"
 	"holdout/internal/voting"
@@ -45,7 +46,7 @@ func TestARecoveryGoesOnFromStoresThatNoLogLeadsUpTo(t *testing.T) {
 		"their log is not started": {index: 200, floor: 200, writes: 150, logDown: true, says: "start chi/log"},
 		"given up by name":         {index: 200, floor: 200, writes: 150, choice: Choice{Site: "ash"}, end: 100, says: "THE STORES OF chi HAVE A WHOLE COPY"},
 	} {
-		t.Run(name, func(t *testing.T) {
+		t.Run(name, simtest.Subtest(func(t *testing.T) {
 			f := newFakeClusterOf(t, 2)
 			f.storeAt(0, 200, 200, 150)
 			f.storeAt(1, c.index, c.floor, c.writes)
@@ -78,14 +79,14 @@ func TestARecoveryGoesOnFromStoresThatNoLogLeadsUpTo(t *testing.T) {
 			if !slices.Contains(before, "chi/store-0 align") || !slices.Contains(before, "chi/store-1 align") {
 				t.Errorf("the orders were %q", orders)
 			}
-		})
+		}))
 	}
 }
 
 // The stores have the same writes, but one has the postings of three more expiries.
 func TestStoresThatDifferInPostingsGoBackOrTheLossIsNamed(t *testing.T) {
 	for floor, end := range map[logpos.Index]logpos.Index{190: 200, 230: 230} {
-		t.Run(fmt.Sprint(floor), func(t *testing.T) {
+		t.Run(fmt.Sprint(floor), simtest.Subtest(func(t *testing.T) {
 			f := newFakeClusterOf(t, 2)
 			f.storeAt(0, 200, 200, 150)
 			f.storeAt(1, 230, floor, 150)
@@ -98,12 +99,16 @@ func TestStoresThatDifferInPostingsGoBackOrTheLossIsNamed(t *testing.T) {
 			if text := r.Warning(); r.era.End.Index != end || strings.Contains(text, "Up to 3 postings") != (end == 230) {
 				t.Errorf("with a store that can go back to %d, it would go on from %v, and says:\n%s", floor, r.era.End, text)
 			}
-		})
+		}))
 	}
 }
 
 // The stores had flushed up to 200. Their redo logs go further.
 func TestARecoveryKeepsWhatEveryRedoLogHas(t *testing.T) {
+	simtest.Run(t, testARecoveryKeepsWhatEveryRedoLogHas)
+}
+
+func testARecoveryKeepsWhatEveryRedoLogHas(t *testing.T) {
 	f := newFakeClusterOf(t, 2)
 	for n, end := range []backupfile.Moment{{Term: 2, Index: 240, Writes: 170}, {Term: 2, Index: 250, Writes: 174}} {
 		f.storeAt(n, 200, 200, 150)
@@ -131,7 +136,7 @@ func TestAnOldLogIsNotPreferredToWhatTheStoresRedoLogsHave(t *testing.T) {
 		"only one has more":     {50, 98, 100},
 		"no position in common": {20, 30, 100},
 	} {
-		t.Run(name, func(t *testing.T) {
+		t.Run(name, simtest.Subtest(func(t *testing.T) {
 			f := newFakeClusterOf(t, 2)
 			f.setDown(true, "ash/log", "sea/log")
 			f.storeAt(0, 95, 95, 95)
@@ -141,7 +146,7 @@ func TestAnOldLogIsNotPreferredToWhatTheStoresRedoLogsHave(t *testing.T) {
 			if r := f.plan(t, ""); r.era.End.Index != c.end || (r.copy == nil) != (c.end == 100) {
 				t.Fatalf("it would go on from %v, and says:\n%s", r.era.End, r.Warning())
 			}
-		})
+		}))
 	}
 }
 
@@ -166,6 +171,10 @@ func (f *fakeCluster) redoLogsAhead() {
 }
 
 func TestOfTwoSitesStoresThoseThatComeFurtherAreChosen(t *testing.T) {
+	simtest.Run(t, testOfTwoSitesStoresThoseThatComeFurtherAreChosen)
+}
+
+func testOfTwoSitesStoresThoseThatComeFurtherAreChosen(t *testing.T) {
 	f := newFakeClusterOf(t, 2)
 	f.redoLogsAhead()
 	if r := f.plan(t, ""); r.era.End.Index != 260 || r.Phrase() != "recover from ash" {
@@ -181,7 +190,7 @@ func TestStoresOfTwoHistoriesAreNotPutTogether(t *testing.T) {
 		"fewer writes at one index": func(r *storeapi.RecoveryInventory) { r.At.Writes-- },
 		"another leader, and later": func(r *storeapi.RecoveryInventory) { r.At.Mark, r.At.Index, r.Floor = 7, 230, 230 },
 	} {
-		t.Run(name, func(t *testing.T) {
+		t.Run(name, simtest.Subtest(func(t *testing.T) {
 			f := newFakeClusterOf(t, 2)
 			f.storeAt(0, 200, 200, 150)
 			f.storeAt(1, 200, 200, 150)
@@ -189,12 +198,16 @@ func TestStoresOfTwoHistoriesAreNotPutTogether(t *testing.T) {
 			f.change("chi/store-1", func(p *fakeProcess) { spoil(p.holds) })
 			_, err := planRecovery(t.Context(), f.Client, Choice{"chi"})
 			wantError(t, err, "different histories")
-		})
+		}))
 	}
 }
 
 // The log is only out of touch with its stores, and has more than they.
 func TestStoresAreNotPreferredToALogThatLeadsUpToThem(t *testing.T) {
+	simtest.Run(t, testStoresAreNotPreferredToALogThatLeadsUpToThem)
+}
+
+func testStoresAreNotPreferredToALogThatLeadsUpToThem(t *testing.T) {
 	f := newFakeClusterOf(t, 2)
 	f.setDown(true, "ash/log", "sea/log")
 	f.storeAt(0, 90, 90, 90)
@@ -207,7 +220,7 @@ func TestStoresAreNotPreferredToALogThatLeadsUpToThem(t *testing.T) {
 // The second store may have left the first one's history, and taken as many writes of its own. Going back shows that, and so does its lineage.
 func TestStoresOfTwoTermsGoBackToOnePosition(t *testing.T) {
 	for floor, end := range map[logpos.Index]logpos.Index{190: 200, 230: 230} { // one that cannot go back is still of use
-		t.Run(fmt.Sprint(floor), func(t *testing.T) {
+		t.Run(fmt.Sprint(floor), simtest.Subtest(func(t *testing.T) {
 			f := newFakeClusterOf(t, 2)
 			f.storeAt(0, 200, 200, 150)
 			f.storeAt(1, 230, floor, 150)
@@ -223,12 +236,16 @@ func TestStoresOfTwoTermsGoBackToOnePosition(t *testing.T) {
 			if r.era.End.Index != end {
 				t.Errorf("with a window from %d, it would go on from %v", floor, r.era.End)
 			}
-		})
+		}))
 	}
 }
 
 // The histories parted after 140 writes, and each has taken ten more. Neither store can go back.
 func TestStoresOfTwoHistoriesThatCannotGoBack(t *testing.T) {
+	simtest.Run(t, testStoresOfTwoHistoriesThatCannotGoBack)
+}
+
+func testStoresOfTwoHistoriesThatCannotGoBack(t *testing.T) {
 	f := newFakeClusterOf(t, 2)
 	f.storeAt(0, 200, 200, 150)
 	f.storeAt(1, 230, 230, 150)
@@ -251,6 +268,10 @@ func (f *fakeCluster) lineageOf(name cluster.Process, ends ...logpos.Position) {
 
 // The second store was rebuilt in its present term, so it has no lineage.
 func TestAStoreOfAnotherSiteCanProveOneHistory(t *testing.T) {
+	simtest.Run(t, testAStoreOfAnotherSiteCanProveOneHistory)
+}
+
+func testAStoreOfAnotherSiteCanProveOneHistory(t *testing.T) {
 	f := newFakeClusterOf(t, 2)
 	f.storeAt(0, 200, 200, 150)
 	f.storeAt(1, 230, 230, 150)
@@ -274,6 +295,10 @@ func TestFewerWritesOfAnotherLeaderOfTheTermAreLost(t *testing.T) {
 
 // The stores of ash have flushed less than those of chi, but come further by their redo logs.
 func TestStoresThatComeFurtherAreNotPassedOverInSilence(t *testing.T) {
+	simtest.Run(t, testStoresThatComeFurtherAreNotPassedOverInSilence)
+}
+
+func testStoresThatComeFurtherAreNotPassedOverInSilence(t *testing.T) {
 	f := newFakeClusterOf(t, 2)
 	f.redoLogsAhead()
 	f.setDown(true, "ash/log")
@@ -290,6 +315,10 @@ func TestStoresThatComeFurtherAreNotPassedOverInSilence(t *testing.T) {
 
 // The log ends at 100, and has not heard from its stores yet. Only one of them has more.
 func TestALogIsNotSetAsideForStoresThatComeLessFar(t *testing.T) {
+	simtest.Run(t, testALogIsNotSetAsideForStoresThatComeLessFar)
+}
+
+func testALogIsNotSetAsideForStoresThatComeLessFar(t *testing.T) {
 	f := newFakeClusterOf(t, 2)
 	f.setDown(true, "ash/log", "sea/log")
 	f.storeAt(0, 95, 95, 95)
@@ -307,6 +336,10 @@ func TestALogIsNotSetAsideForStoresThatComeLessFar(t *testing.T) {
 
 // The log of chi has just started. Its stores run, and it leads up to them.
 func TestALogThatHasYetToHearItsStoresIsNotPassedOver(t *testing.T) {
+	simtest.Run(t, testALogThatHasYetToHearItsStoresIsNotPassedOver)
+}
+
+func testALogThatHasYetToHearItsStoresIsNotPassedOver(t *testing.T) {
 	f := newFakeClusterOf(t, 2)
 	f.logEndsAt("chi", logpos.Position{Term: 2, Index: 120}, 120)
 	f.storeAt(0, 110, 110, 110)

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"holdout/internal/lab/simtest"
 	"holdout/internal/logpos"
 )
 
@@ -17,6 +18,10 @@ func newClusterWithAStoreAhead(t *testing.T) *fakeCluster {
 }
 
 func TestALogThatFallsSilentHidesNoOtherSurvivor(t *testing.T) {
+	simtest.Run(t, testALogThatFallsSilentHidesNoOtherSurvivor)
+}
+
+func testALogThatFallsSilentHidesNoOtherSurvivor(t *testing.T) {
 	f := newClusterWithAStoreAhead(t)
 	f.change("nyc/witness", func(p *fakeProcess) { p.marker, p.bulletin.Writes = logpos.Position{Term: 2, Index: 210}, 153 })
 	f.change("sea/log", func(p *fakeProcess) { p.hangsOn, p.thenDies = "survey", true })
@@ -27,6 +32,10 @@ func TestALogThatFallsSilentHidesNoOtherSurvivor(t *testing.T) {
 }
 
 func TestAStoreThatHangsIsNotPassedOver(t *testing.T) {
+	simtest.Run(t, testAStoreThatHangsIsNotPassedOver)
+}
+
+func testAStoreThatHangsIsNotPassedOver(t *testing.T) {
 	f := newClusterWithAStoreAhead(t)
 	f.change("chi/store-0", func(p *fakeProcess) { p.hangsOn = "remains" })
 	_, err := planRecovery(t.Context(), f.Client, Choice{})
@@ -40,6 +49,10 @@ func TestAStoreThatHangsIsNotPassedOver(t *testing.T) {
 
 // The store of chi has moved to another machine. Neither the operator's file nor any log knows where.
 func TestAStoreThatTheClusterFileDoesNotListIsFound(t *testing.T) {
+	simtest.Run(t, testAStoreThatTheClusterFileDoesNotListIsFound)
+}
+
+func testAStoreThatTheClusterFileDoesNotListIsFound(t *testing.T) {
 	f := newClusterWithAStoreAhead(t)
 	current := f.Cluster.Clone()
 	current.Version++

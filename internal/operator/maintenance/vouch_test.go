@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"holdout/internal/lab/simtest"
 	"holdout/internal/voting/quorum"
 )
 
@@ -17,6 +18,10 @@ func (f *fakeCluster) doubt(places ...string) {
 }
 
 func TestOnlyThoseInDoubtCanBeVouchedFor(t *testing.T) {
+	simtest.Run(t, testOnlyThoseInDoubtCanBeVouchedFor)
+}
+
+func testOnlyThoseInDoubtCanBeVouchedFor(t *testing.T) {
 	f := newFakeCluster(t)
 	f.doubt("ash", "nyc")
 	_, err := FindDoubt(t.Context(), f.Client, []string{"ash", "sea"})
@@ -36,6 +41,10 @@ func TestOnlyThoseInDoubtCanBeVouchedFor(t *testing.T) {
 }
 
 func TestAnOperatorVouchesForTheStartThatWasShown(t *testing.T) {
+	simtest.Run(t, testAnOperatorVouchesForTheStartThatWasShown)
+}
+
+func testAnOperatorVouchesForTheStartThatWasShown(t *testing.T) {
 	f := newFakeCluster(t)
 	f.doubt("ash")
 	doubt, err := FindDoubt(t.Context(), f.Client, []string{"ash"})

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -12,6 +11,7 @@ import (
 	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
 	"holdout/internal/cluster/planner"
+	"holdout/internal/lab/simtest"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/voting"
 )
@@ -21,10 +21,9 @@ type mishap func(enact func() (logapi.Changed, error)) (logapi.Changed, error)
 
 // pretendLeader gives a client of a cluster whose leader, ash, is all that runs.
 func pretendLeader(t *testing.T, first mishap) (*adminrpc.Client, *cluster.Live) {
-	c, mux := cluster.Loopback([]string{"ash", "chi"}, []string{"nyc", "den"}, 2, 1), http.NewServeMux()
-	server := httptest.NewServer(adminrpc.Identify(c, "ash/log", mux))
-	t.Cleanup(server.Close)
-	c.Sites[0].Log.Admin = server.Listener.Addr().String()
+	env := simtest.NewEnv(t)
+	c, mux := cluster.Loopback([]string{"ash", "chi"}, []string{"nyc", "den"}, 2, env.FirstPort), http.NewServeMux()
+	env.ServeAdmin(t, c, "ash/log", mux)
 	live := cluster.NewLive(c)
 	HandleLayout(mux, live)
 	mux.HandleFunc("/status", func(w http.ResponseWriter, _ *http.Request) {
@@ -44,7 +43,7 @@ func pretendLeader(t *testing.T, first mishap) (*adminrpc.Client, *cluster.Live)
 		}
 		return enact()
 	})
-	return adminrpc.NewClient(c), live
+	return env.AdminClient(c), live
 }
 
 func TestAChangeIsMadeOnceAcrossAChangeOfLeader(t *testing.T) {
@@ -73,8 +72,7 @@ func TestAChangeIsMadeOnceAcrossAChangeOfLeader(t *testing.T) {
 		"readdress":       {Readdress: "den/witness", Addresses: []string{"a:1", "a:2"}},
 	} {
 		for when, first := range mishaps {
-			t.Run(name+", "+when, func(t *testing.T) {
-				t.Parallel()
+			t.Run(name+", "+when, simtest.Subtest(func(t *testing.T) {
 				client, live := pretendLeader(t, first)
 				want, _, err := change.Apply(client.Cluster)
 				if err != nil || isIn(client.Cluster, change) {
@@ -88,12 +86,16 @@ func TestAChangeIsMadeOnceAcrossAChangeOfLeader(t *testing.T) {
 				if got := live.Current().EncodeLayout(); string(got) != string(want.EncodeLayout()) {
 					t.Errorf("the layout is %s, and not %s", got, want.EncodeLayout())
 				}
-			})
+			}))
 		}
 	}
 }
 
 func TestOnlyARefusalMeansThatNothingWasChanged(t *testing.T) {
+	simtest.Run(t, testOnlyARefusalMeansThatNothingWasChanged)
+}
+
+func testOnlyARefusalMeansThatNothingWasChanged(t *testing.T) {
 	const unknown = "may yet take effect"
 	client, _ := pretendLeader(t, func(func() (logapi.Changed, error)) (logapi.Changed, error) {
 		return logapi.Changed{}, errors.New("no")

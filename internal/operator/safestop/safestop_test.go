@@ -1,9 +1,9 @@
 package safestop
 
 import (
+	"holdout/internal/lab/simtest"
 	"holdout/internal/voting/quorum"
 	"net/http"
-	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -107,11 +107,14 @@ func TestEachReasonToWait(t *testing.T) {
 }
 
 // Here ash hands over to chi just after it was found to lead.
-func TestCheckFollowsTheLead(t *testing.T) {
+func TestCheckFollowsTheLead(t *testing.T) { simtest.Run(t, testCheckFollowsTheLead) }
+
+func testCheckFollowsTheLead(t *testing.T) {
 	s, lead := settled(3)
 	lead.Voting.Leading = true
 	var askedAsh atomic.Int32
-	for i, site := range s.cluster.Sites {
+	env := simtest.NewEnv(t)
+	for _, site := range s.cluster.Sites {
 		mux := http.NewServeMux()
 		mux.HandleFunc("/status", func(w http.ResponseWriter, _ *http.Request) {
 			if site.Name == "ash" && askedAsh.Add(1) == 1 || site.Name == "chi" && askedAsh.Load() > 1 {
@@ -120,11 +123,9 @@ func TestCheckFollowsTheLead(t *testing.T) {
 				adminrpc.WriteJSON(w, logapi.Status{})
 			}
 		})
-		server := httptest.NewServer(adminrpc.Identify(s.cluster, cluster.LogAt(site.Name), mux))
-		defer server.Close()
-		s.cluster.Sites[i].Log.Admin = server.Listener.Addr().String()
+		env.ServeAdmin(t, s.cluster, cluster.LogAt(site.Name), mux)
 	}
-	err := Check(t.Context(), adminrpc.NewClient(s.cluster), "den/gateway", nil)
+	err := Check(t.Context(), env.AdminClient(s.cluster), "den/gateway", nil)
 	if err == nil || !strings.Contains(err.Error(), "lax/gateway does not answer") {
 		t.Errorf("got %v, want the reasons that hold under the new leader", err)
 	}
