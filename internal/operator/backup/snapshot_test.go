@@ -82,7 +82,10 @@ func testASnapshotBuildsOnlyOnItsOwnHistory(t *testing.T) {
 
 // Such a snapshot would seem to lead into the old archive, and a restore of the newest moment would pass over it.
 func TestNoSnapshotIsAddedBeforeTheEndOfAnotherLogsArchive(t *testing.T) {
-	t.Parallel()
+	simtest.Run(t, testNoSnapshotIsAddedBeforeTheEndOfAnotherLogsArchive)
+}
+
+func testNoSnapshotIsAddedBeforeTheEndOfAnotherLogsArchive(t *testing.T) {
 	f := pretend(t, func(cluster.Process, string) error { return nil })
 	r, old := f.repository(t), backuptest.NewHistory()
 	for old.Last().Index < 100*released {
