@@ -20,7 +20,6 @@ import (
 	"holdout/internal/process"
 	"holdout/internal/sched"
 	"holdout/internal/store"
-	"holdout/internal/store/pages"
 	"holdout/internal/store/storeconf"
 	"holdout/internal/witness"
 )
@@ -31,17 +30,14 @@ func serve(ctx context.Context, p process.Config) error {
 	switch p.Self.Role() {
 	case cluster.RoleLog:
 		defer runtime.KeepAlive(ballast(256 << 20))
-		pages.HugeHeap(2 << 30)
 		lognode.PaceCollections()
 		return runEras(ctx, p, lognode.Open)
 	case cluster.RoleStore:
-		pages.HugeHeap(2 << 30)
 		storeconf.LimitHeap(p.Layout.Current().Settings.StoreMemoryBytes)
 		storeconf.SpreadThreads()
 		return runEras(ctx, p, store.Open)
 	case cluster.RoleGateway:
 		defer runtime.KeepAlive(ballast(128 << 20))
-		pages.HugeHeap(1 << 30)
 		go gateway.LimitHeap(ctx)
 		return runEras(ctx, p, gateway.Open)
 	default:
