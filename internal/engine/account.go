@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"encoding/binary"
 	"strconv"
 
 	"holdout/internal/codec"
@@ -139,6 +140,9 @@ func (m *machine) inspect(key []byte, a *money.Account) bool {
 }
 
 func (m *machine) balance(keys command.List) Reply {
+	if m.packsBalances {
+		return m.packBalances(keys)
+	}
 	n := keys.Left
 	all := make([]Reply, 3*n) // the pairs follow the list, to allocate once
 	var a money.Account
@@ -150,6 +154,27 @@ func (m *machine) balance(keys command.List) Reply {
 		}
 	}
 	return Array(all[:n:n]...)
+}
+
+// packedBalanceBytes are a byte that says whether the account exists, its available amount and its held amount.
+const packedBalanceBytes = 1 + 8 + 8
+
+func (m *machine) packBalances(keys command.List) Reply {
+	packed := make([]byte, packedBalanceBytes*keys.Left)
+	var a money.Account
+	for rest := packed; len(rest) > 0; rest = rest[packedBalanceBytes:] {
+		if m.inspect(keys.Bytes(), &a) {
+			rest[0] = 1
+			binary.LittleEndian.PutUint64(rest[1:], uint64(a.Available))
+			binary.LittleEndian.PutUint64(rest[9:], uint64(a.Held))
+		}
+	}
+	return Bulk(packed)
+}
+
+// NextPackedBalance takes the first account from a reply of EvaluatePacked.
+func NextPackedBalance(packed []byte) (available, held int64, exists bool, rest []byte) {
+	return int64(binary.LittleEndian.Uint64(packed[1:])), int64(binary.LittleEndian.Uint64(packed[9:])), packed[0] == 1, packed[packedBalanceBytes:]
 }
 
 // describeAccount answers ACCOUNT.

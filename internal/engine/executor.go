@@ -296,13 +296,23 @@ func (x *Executor) runInBlock(c *Command, before *savepoint, reply *Reply) {
 // A time to live is also outdated if the position is much older than the present.
 // So is a LOOKUP that needs more than the record of its id, if the view lacks that. The rest of what Missing lists must have been fetched.
 func Evaluate(c Command, view View, at Times, present Time) (reply Reply, outdated bool) {
+	return evaluate(&c, view, at, present, false)
+}
+
+// EvaluatePacked is Evaluate, but gives the balances of a BALANCE as one bulk string, for NextPackedBalance.
+// As nested replies they take ten times the memory.
+func EvaluatePacked(c Command, view View, at Times, present Time) (reply Reply, outdated bool) {
+	return evaluate(&c, view, at, present, command.Opcode(c.Body[0]) == command.OpBalance)
+}
+
+func evaluate(c *Command, view View, at Times, present Time, packsBalances bool) (reply Reply, outdated bool) {
 	if !c.ReadOnly() {
 		panic(fmt.Sprintf("engine: evaluating a write, opcode %d", c.Body[0]))
 	}
 	m := evaluators.Get().(*machine)
-	*m = machine{base: view, present: present}
+	*m = machine{base: view, present: present, packsBalances: packsBalances}
 	m.setTimes(at)
-	m.metered(&c, MaxBytes, new(savepoint), &reply)
+	m.metered(c, MaxBytes, new(savepoint), &reply)
 	outdated = m.outdated
 	*m = machine{}
 	evaluators.Put(m)

@@ -27,6 +27,7 @@ type machine struct {
 	horizon         Uptime // see Times.Horizon
 	present         Time   // of a read, if that is later: see Evaluate
 	outdated        bool
+	packsBalances   bool          // see EvaluatePacked
 	retention       time.Duration // the log's; zero before format.Third
 	ownRetention    time.Duration // by this process's cluster file
 	secret          keyhash.Secret

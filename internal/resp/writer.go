@@ -126,6 +126,9 @@ func AppendBulk[T string | []byte](b []byte, text T) []byte {
 	return append(append(appendNumber(b, '$', int64(len(text))), text...), '\r', '\n')
 }
 
+// AppendInteger appends a number, likewise.
+func AppendInteger(b []byte, n int64) []byte { return appendNumber(b, ':', n) }
+
 // AppendArray begins an array of so many items.
 func AppendArray(b []byte, items int) []byte { return appendNumber(b, '*', int64(items)) }
 

@@ -94,16 +94,33 @@ func (s *session) stageBalances() {
 }
 
 // splitBalances renders the reply to a merged request as the replies to its commands.
+// The balances are packed if the gateway has evaluated the request, and an array if the leader has.
 func splitBalances(v resp.Version, ends uint32) func([]byte, engine.Reply) []byte {
 	return func(out []byte, reply engine.Reply) []byte {
-		for left, items := ends, reply.Items; left != 0; {
+		for left := ends; left != 0; {
 			accounts := bits.TrailingZeros32(left) + 1
-			if left >>= accounts; reply.Kind != engine.KindArray {
+			switch left >>= accounts; reply.Kind {
+			case engine.KindBulk:
+				out, reply.Text = appendPackedBalances(v, resp.AppendArray(out, accounts), reply.Text, accounts)
+			case engine.KindArray:
+				out, reply.Items = v.AppendItems(resp.AppendArray(out, accounts), reply.Items[:accounts]), reply.Items[accounts:]
+			default:
 				out = v.AppendReply(out, reply)
-				continue
 			}
-			out, items = v.AppendItems(resp.AppendArray(out, accounts), items[:accounts]), items[accounts:]
 		}
 		return out
 	}
+}
+
+// appendPackedBalances renders the first so many accounts, and also returns the others.
+func appendPackedBalances(v resp.Version, out, packed []byte, accounts int) (_, rest []byte) {
+	for range accounts {
+		available, held, exists, rest := engine.NextPackedBalance(packed)
+		if packed = rest; exists {
+			out = resp.AppendInteger(resp.AppendInteger(resp.AppendArray(out, 2), available), held)
+		} else {
+			out = v.AppendReply(out, engine.Nil())
+		}
+	}
+	return out, packed
 }

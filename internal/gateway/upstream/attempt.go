@@ -164,15 +164,19 @@ func (s *Reads) evaluate(a *attempt) {
 		return
 	}
 	commands, records, last, replies := a.commands, a.records, a.last, make([]engine.Reply, len(a.tickets))
-	presents, fetched := a.presents(), a.fetched
+	presents, fetched, tickets := a.presents(), a.fetched, a.tickets
 	var outdated []int
 	s.aside(last.ID, s.heavy || a.reads >= manyReads, func() {
 		if records == nil && engine.PageOutdated(last.Keys, last.Values, last.Time, presents[0]) {
 			outdated = []int{0}
 		}
 		for i, c := range commands {
+			evaluate := engine.Evaluate
+			if tickets[i].Merged > 0 {
+				evaluate = engine.EvaluatePacked
+			}
 			var stale bool
-			if replies[i], stale = engine.Evaluate(c, records, last.Times, presents[i]); stale {
+			if replies[i], stale = evaluate(c, records, last.Times, presents[i]); stale {
 				outdated = append(outdated, i)
 			}
 			replies[i] = Detached(replies[i], fetched)
