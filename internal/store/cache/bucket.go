@@ -139,9 +139,9 @@ func (b *bucket) removeAll(unwanted func(key []byte) bool) {
 }
 
 // split moves some records to a new bucket. Both keep all that this one knew
-// of writes and of missing records.
-func (b *bucket) split(to *bucket, moves func(key []byte) bool) {
-	old := *b
+// of writes and of missing records. It overwrites old.
+func (b *bucket) split(to, old *bucket, moves func(key []byte) bool) {
+	*old = *b
 	*b = bucket{changed: old.changed, forgotten: old.forgotten, omitted: old.omitted}
 	*to = *b
 	offset := 0

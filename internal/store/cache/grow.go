@@ -43,9 +43,10 @@ func (c *Cache) prepare(rows uint32) {
 
 func (c *Cache) double(s *shard, shard int, rows uint32) {
 	s.bytes = 0
+	scratch := new(bucket)
 	for row := range rows {
 		low, high := c.bucket(shard, row), c.bucket(shard, row+rows)
-		low.split(high, func(key []byte) bool { return rowOf(c.hashOf(key), 2*rows) != row })
+		low.split(high, scratch, func(key []byte) bool { return rowOf(c.hashOf(key), 2*rows) != row })
 		s.bytes += int32(low.load() + high.load())
 	}
 	s.rows.Store(2 * rows)

@@ -22,6 +22,8 @@ const (
 	maxKeysWithAccounts = 4096
 	// bytesPerRead of a large value take about as long as one read of a small one.
 	bytesPerRead = 32 << 10
+	// usualAccountBytes is enough for the record of most accounts.
+	usualAccountBytes = 16
 )
 
 // Read answers a Fetch whose index has been applied. It calls onward after each
@@ -102,7 +104,7 @@ func (v *View) lookUp(f *wire.Fetch, onward func() error) ([][]byte, error) {
 	var misses []miss
 	var paths []byte
 	var searches [DatasetCount]archiveSearch
-	space := make([]byte, 0, 8*len(keys))
+	space := make([]byte, 0, usualAccountBytes*len(keys))
 	for i, hash := range hashAhead(v.DB.Secret, len(keys), func(i int) []byte { return keys[i] }, v.prefetch) {
 		key := keys[i]
 		if p := cluster.PartitionOfHash(hash); !v.Has(p) {
