@@ -33,10 +33,13 @@ type expiryEntry struct {
 
 type keyValue struct{ key, value []byte }
 
-// newBatch makes room for exactly so many bytes. Pebble would round them up to a power of two.
+// newBatch makes room for exactly so many bytes.
+//
+// It must not use pebble.WithInitialSizeBytes. Pebble pools its batches together with that option, so every later
+// batch could allocate as much as a whole write-back, even an empty one. See journal/bug-empty-batches-allocate.md.
 func (d *DB) newBatch(bytes int) *batch {
 	const leastBytes = 1 << 10
-	return &batch{pebble: d.pebble.NewBatch(pebble.WithInitialSizeBytes(max(bytes, leastBytes)))}
+	return &batch{pebble: d.pebble.NewBatchWithSize(max(bytes, leastBytes))}
 }
 
 func (b *batch) set(key, value []byte) { _ = b.pebble.Set(key, value, nil) }
