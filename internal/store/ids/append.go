@@ -40,6 +40,8 @@ type appender struct {
 	blocks     []byte   // not yet written
 	hashes     []uint64 // of the block being filled
 	tail       tail
+
+	unordered, ordered []hashed // the memory that arrange uses again
 }
 
 // Append adds those of the records that are live at now, for snapshots taken
@@ -86,12 +88,13 @@ type hashed struct {
 // partition need read only a few of their blocks. It also finds when the last lapses.
 func (a *Archive) arrange(records []Record) (order []hashed, until int64, err error) {
 	var starts [cluster.Partitions + 1]int
-	live := make([]hashed, 0, len(records))
+	w := &a.appender
+	live := slices.Grow(w.unordered[:0], len(records))
 	for i, r := range records {
 		if len(r.Key) == 0 || len(r.Key)+len(r.Value) > maxRecordBytes {
 			return nil, 0, fmt.Errorf("an id of %d bytes with a value of %d does not fit in a block", len(r.Key), len(r.Value))
 		}
-		if lapses := a.Until(r.Value); lapses > a.appender.now {
+		if lapses := a.Until(r.Value); lapses > w.now {
 			hash := a.Secret.Hash(r.Key)
 			live, until = append(live, hashed{hash, i}), max(until, lapses)
 			starts[partitionOf(hash)+1]++
@@ -100,7 +103,8 @@ func (a *Archive) arrange(records []Record) (order []hashed, until int64, err er
 	for p := range cluster.Partitions {
 		starts[p+1] += starts[p]
 	}
-	order = make([]hashed, len(live))
+	order = slices.Grow(w.ordered[:0], len(live))[:len(live)]
+	w.unordered, w.ordered = live, order
 	for _, r := range live {
 		next := &starts[partitionOf(r.hash)]
 		order[*next] = r

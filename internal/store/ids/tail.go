@@ -50,6 +50,7 @@ func (a *Archive) writeTail() (err error) {
 	t := &a.appender.tail
 	pending := t.pending
 	if t.pending = nil; t.file != nil {
+		t.pending = pending[:0]
 		return a.write(t.file, pending)
 	}
 	if len(pending) == 0 {

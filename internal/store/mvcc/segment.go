@@ -8,6 +8,7 @@ import (
 	"math/bits"
 	"runtime"
 	"slices"
+	"sort"
 	"sync/atomic"
 	"time"
 
@@ -268,7 +269,8 @@ func (seg *Segment) Entries(yield func(AppliedState, []engine.Effect) bool) {
 	var effects []engine.Effect
 	versions := seg.versions
 	for i, state := range seg.states {
-		for effects = effects[:0]; len(versions) > 0 && int(versions[0].entry) == i; versions = versions[1:] {
+		count := sort.Search(len(versions), func(n int) bool { return int(versions[n].entry) > i })
+		for effects = slices.Grow(effects[:0], count); len(effects) < count; versions = versions[1:] {
 			r := seg.record(&versions[0])
 			effects = append(effects, engine.Effect{Key: keyspace.KeyOfPath(seg.path(&versions[0])), Value: r.Value, Due: r.Due})
 		}

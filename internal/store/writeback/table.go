@@ -174,26 +174,37 @@ func (t *Table) Put(writes []Write) {
 	}
 }
 
-// prefetch loads the slots of some writes, and then the records in those slots or else the end of the shard's data.
+// prefetch loads the slots of some writes, and then the memory of the records that they will change or add.
 // The loads of each loop do not depend on each other, so the processor waits for many at once.
 func (t *Table) prefetch(writes []Write) {
-	var slots [writesPerLock]uint64
+	const likelyProbes = 3
+	var sum uint64
 	for i := range writes {
-		if s := &t.shards[writes[i].Ref.Shard]; len(s.slots) > 0 {
-			slots[i] = s.slots[int(writes[i].Hash)&(len(s.slots)-1)]
+		if slots, first := t.shards[writes[i].Ref.Shard].slots, int(writes[i].Hash); len(slots) > 0 {
+			sum += slots[first&(len(slots)-1)] + slots[(first+likelyProbes)&(len(slots)-1)]
 		}
 	}
-	var sum byte
+	var records [writesPerLock][]byte
 	for i := range writes {
-		if data := t.shards[writes[i].Ref.Shard].data; len(data) > 0 {
-			offset := min(len(data)+headerBytes, cap(data)-1)
-			if uint32(slots[i]>>32) == writes[i].Hash {
-				offset = int(uint32(slots[i]))
-			}
-			sum += data[:cap(data)][offset]
+		s := &t.shards[writes[i].Ref.Shard]
+		records[i] = s.data[s.likelyOffset(writes[i].Hash):cap(s.data)]
+	}
+	for i := range writes {
+		if r := records[i]; len(r) > 0 {
+			sum += uint64(r[0] + r[min(len(r), headerBytes+len(writes[i].Key)+len(writes[i].Value))-1])
 		}
 	}
 	runtime.KeepAlive(sum)
+}
+
+// likelyOffset is that of the first record with a hash, or else of the next new record.
+func (s *shard) likelyOffset(hash uint32) int {
+	for i, mask := int(hash), len(s.slots)-1; mask >= 0 && s.slots[i&mask] != 0; i++ {
+		if slot := s.slots[i&mask]; uint32(slot>>32) == hash {
+			return int(uint32(slot)) - 1
+		}
+	}
+	return len(s.data)
 }
 
 func (t *Table) put(w *Write) {
