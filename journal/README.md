@@ -162,6 +162,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [full-stores](bug-full-stores.md) | every store stopped at once when the disks were full |
 | [full-log-disk](bug-full-log-disk.md) | a log stopped, and reads with it, if another program filled its disk |
 | [filters-outgrow-their-shards](bug-filters-outgrow-their-shards.md) | a store on many cores loaded a whole Bloom filter for each read |
+| [empty-batches-allocate](bug-empty-batches-allocate.md) | a pooled batch kept the size of a write-back, and allocated it again for nothing |
 | [torn-block](bug-torn-block.md) | one torn 4 KiB block took seven synced entries from the log |
 | [unreadable-log-sector](bug-unreadable-log-sector.md) | a bad sector stopped a log or a witness at every start |
 | [another-voters-file](bug-another-voters-file.md) | another log's segment, or another witness's state, was believed |
