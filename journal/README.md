@@ -88,6 +88,9 @@ Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage
 | [earlier-comparisons](earlier-comparisons.md) | old against new, in earlier rounds |
 | [speed-with-postings](speed-with-postings.md) | postings, resident accounts and parking together against release 1.1.0: at first a fifth fewer writes and a longer tail, and what came of each guess at the cause |
 | [prefill](prefill.md) | giving a cluster a large past that can be checked, without loading it through a gateway |
+| [warm-up](warm-up.md) | 650 million accounts at one site, and why a log loaded them so slowly |
+| [three-terabytes](three-terabytes.md) | five sites to one and back with 3 TB on disk, and how long each copy takes |
+| [earlier-capacity-runs](earlier-capacity-runs.md) | the runs on separate machines and beyond memory that the page on capacity used to hold |
 | [store-write-path](store-write-path.md) | a hash table instead of Pebble's memtable, a collector that never rested, and a redo log only for the last two sites |
 | [compaction-debt](compaction-debt.md) | payments beside a bulk load: slowing its writers long before Pebble stops |
 | [ended-holds](ended-holds.md) | 20 million open holds at a store: the expiry index, mass expiry and a restart |

@@ -34,7 +34,7 @@ They cost one more copy of most replies of over 8 KiB that share a message.
 **The sum.** The limits come to 2,368 MiB with their reserves. Unread replies can keep about a third more than their charge, as room in their buffers, which is 340 MiB. 20,000 connections of 60 KiB are 1,172. That is 3.8 GiB if all are full at once.
 It is arithmetic: no attack has filled them all. It leaves out the kernel's buffers for sockets, and the spare places in a queue of requests, which shrinks only once seven eighths are empty.
 
-**The cap broke the guide's layout.** [Its gateways](../docs/capacity.md#the-peak-from-ordinary-clients) carry 9,000 connections each, and so 13,500 once one of three has died. A balancer is one host, and got 13,332 on 4 GiB.
+**The cap broke the guide's layout.** [Its gateways](earlier-capacity-runs.md#the-peak-from-ordinary-clients) carry 9,000 connections each, and so 13,500 once one of three has died. A balancer is one host, and got 13,332 on 4 GiB.
 One host may now have three quarters of what the memory allows, 15,000. The total is still 20,000, so the sum above stands, and the reserve for other hosts falls from 6,666 to 5,000.
 The tests are `TestTwoGatewaysTakeAllOfABalancersConnectionsAtThePeak` and `TestTheReserveOfConnectionsEndsWithTheMachinesMemory`. Each fails without its part of the fix.
 

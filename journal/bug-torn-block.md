@@ -29,7 +29,7 @@ Dropping the cache is advice that Linux follows for clean pages. No test fails a
 
 ## The cost
 
-The growth of the leader's log, from one run of each binary. [The capacity page](../docs/capacity.md#how-far-the-log-reaches-back) has the commands.
+The growth of the leader's log, from one run of each binary. [The capacity page](earlier-capacity-runs.md#how-far-the-log-reaches-back) has the commands.
 
 | writes a second | 1.1.0 | padded | 4 GiB covered | 4 GiB now cover |
 |---|---|---|---|---|

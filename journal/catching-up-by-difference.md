@@ -50,6 +50,18 @@ A copy lets the log win, which it used to know from the mere presence of a key. 
 
 Comparing the last before the vote would take about 40 core-minutes a store at the target, at both ends, against a goal of ten minutes for the whole return. The checksums take five minutes at 2 GB/s.
 
+## The roofline
+
+A return can be no faster than sending what has changed, or than reading what is kept, since every old file is checked. The two run side by side.
+
+| for one of the target's eight stores, after an hour at the peak | |
+|---|---|
+| 13.5 GB of new payments, over an eighth of 10 Gbit/s | 86 s |
+| reading 625 GB at 2 GB/s | 310 s |
+| walking 81 million accounts at 0.3 µs each, on four streams | 6 s |
+
+So the disk is the limit at the target. For the small store below the same sum is 0.4 s, and the 3.1 s that it took are eight times that. We did not profile it. [The run with 3 TB](three-terabytes.md) has the figures at size.
+
 ## Measurements
 
 `bench/regrow --accounts 2000000 --writes 130000 --duration 23s`, once, with two sites on four shared cores and two streams. The store had 684 MiB in 13.8 million records, and missed 15,000 of 3 million payments.

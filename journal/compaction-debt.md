@@ -21,6 +21,12 @@ A store reports its runs beyond 18, and the leader passes the highest figure of 
 This is a proportional controller. It needs no knowledge of the number of gateways, or of the disk: twice as many writers just settle three runs higher.
 [The page on overload](../docs/overload.md#compaction-debt) has the rules.
 
+## The roofline
+
+A store can take no more than it compacts, divided by the number of times that each byte is written. In the run that showed the problem, the store wrote 5.3 to 8.8 bytes for each byte from 6 GB on, while the load ran at 18 to 31 MB/s.
+That is 130 to 170 MB/s from one compaction, which is bound by its core and is about a sixth of a disk of 1 GB/s. So no controller can sustain more than 20 to 30 MB/s on such a store, and the 18 to 27 below are about at that limit.
+The limit itself would rise only with more cores for compaction, or with one of the layouts in the table. For a payment, the roofline is its wait without the load, which is 2 to 3 ms.
+
 ## Results
 
 We used one site with `store_memory = "256MiB"` and `GOMAXPROCS=3`, so that the stall comes at 1 GB instead of 5. Three pipelines loaded keys from one host, and another host paid twenty times a second.

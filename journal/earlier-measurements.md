@@ -80,7 +80,7 @@ A handover takes three and a half round trips between sites, and half of one to 
 have piled up add some tens of milliseconds. [The journal](failover.md) has three ways to save one more round trip, and why we took none.
 
 **Needless elections.** There was none, and no needless shrink, in 54 minutes at the peak beside twelve processes that only spin: twelve runs of `BUSY=12 bench/measure --pipeline --day 0 --writes 150000 --reads 600000`,
-half at `af0ee67` and half at `a7a3666`. A write's p99 was 89 to 485 ms over the floor meanwhile. Nor was there one in [half an hour on separate machines](../docs/capacity.md#the-peak-from-ordinary-clients).
+half at `af0ee67` and half at `a7a3666`. A write's p99 was 89 to 485 ms over the floor meanwhile. Nor was there one in [half an hour on separate machines](earlier-capacity-runs.md#the-peak-from-ordinary-clients).
 
 ### From five sites to one and back
 
@@ -221,10 +221,10 @@ The goroutines of the gateways' connections decode the batches, hash their keys,
 ### What is left
 
 - A planned handover at the peak takes 152 to 396 ms, against an aim of 200. Ten of 30 deaths of a leader or of one of the last two sites missed their aims, by up to 397 ms: see [Failover](#failover).
-- [One gateway](#one-gateway) carries about 240,000 requests a second on 9,000 connections, and not 250,000 at floor + 25 ms. The peak from such clients is carried [on separate machines](../docs/capacity.md#the-peak-from-ordinary-clients), but far above the aim for its p99.
+- [One gateway](#one-gateway) carries about 240,000 requests a second on 9,000 connections, and not 250,000 at floor + 25 ms. The peak from such clients is carried [on separate machines](earlier-capacity-runs.md#the-peak-from-ordinary-clients), but far above the aim for its p99.
 - Writes at a tenth of the load are about 1 ms over their target. [The journal](tail-waits.md) has the stages, and the designs tried.
 - On a busy host the targets for waits are missed, and by far. On a fairly calm one, a write's p99 at the peak on 10 million accounts was [15, 18 and 69 ms over the floor](../docs/performance.md#against-release-110), against an aim of 10. The cause of the occasional long tail [is not proved](write-ceiling.md).
-- [On separate machines](../docs/capacity.md#at-peak), a slow store misses its aim where sites divide their partitions differently, and so do sites of 16 and 64 stores.
+- [On separate machines](earlier-capacity-runs.md#at-peak), a slow store misses its aim where sites divide their partitions differently, and so do sites of 16 and 64 stores.
 - While a site catches up, single seconds can pass floor + 50 ms: by 2 ms in one of the last five runs, and by more before. Mostly the site takes the cores that it shares with the leader.
   [The journal](catching-up.md) has the profile, and the designs tried.
 - The drills that have run at the peak keep their promises, but [miss some aims](#results) there, and `growth/sixteen` misses most of its own: with `--short --pipeline` it passes, but its 80 stores fill the machine, and writes waited up to 7.7 s.

@@ -78,7 +78,7 @@ Opening took up to 0.8 s, and making the filters again 2 s more, in the backgrou
 - A copy being sent pins the filters of the moment when its partition began, beside the budget.
 
 ## A store of real size
-Filling a store through the log takes a day, so [bench/beyond](../bench/beyond) now builds one directly, oldest id first, at 1.7 million a second. [The capacity page](../docs/capacity.md#a-store-with-its-share-of-the-ids) has the runs, up to 340 million ids.
+Filling a store through the log takes a day, so [bench/beyond](../bench/beyond) now builds one directly, oldest id first, at 1.7 million a second. [The capacity page](earlier-capacity-runs.md#a-store-with-its-share-of-the-ids) has the runs, up to 340 million ids.
 
 From reading the code we expected three stalls, and measured before mending any: a fetch that is the last to close a lapsed generation and so waits for the file system to free it; the reads that new ids cost after a start, until
 the filters have been made again; and merges, which are not paced. None showed. While 4 GiB lapsed, the worst write took 7 ms. After a crash the store served in under 2 s, and no write waited more than 2.7 s. So nothing was changed.

@@ -6,7 +6,7 @@ Loading terabytes through a gateway takes a day. A test at that size needs its d
 
 ## The options
 
-Only the last was built, so the others have no figures.
+Only the last was built, so the others have no figures. It was later changed, as told below.
 
 | option | why not, or why |
 |---|---|
@@ -17,21 +17,34 @@ Only the last was built, so the others have no figures.
 ## The design
 
 The accounts sit in a circle, and payments come in rounds in which each pays once. In every third round all pay one merchant. In the others all pay the same amount to the account at the same distance, so a whole such round changes no balance.
-Any balance at any moment can then be computed in constant time. A job opens the accounts that one entry needs with their balances at that moment, and runs the entry's 4,096 payments. Jobs share nothing.
+Any balance at any moment can then be computed in constant time, so jobs share nothing.
 
-The records reach a store as those of a restore do. Accounts and keys come in Pebble's order, so that it need not compact, and payments in the log's order. That takes four bytes of memory for each account and key.
+The records reach a store as those of a restore do. Accounts and keys come in Pebble's order, so that it need not compact, and payments in the log's order.
+
+## The first version did not scale
+
+It ran the real executor on every payment, and each store kept its share of the records. That took 11 µs of CPU a payment, of which the store's own writing was 1.1.
+A payment leaves records in up to four partitions, so no store could skip any entry. Three billion payments would have taken each of 32 stores nine core-hours.
+One goroutine also divided all accounts into partitions and sorted them, and only one store was being written at a time.
+
+| option | why not, or why |
+|---|---|
+| Fill the disks with large plain keys | A copy's cost goes by records, so this would have flattered every figure. |
+| Choose ids that fall in the partition of their posting | It takes 256 tries for each id, and no real store has such files. |
+| **Make each record by itself, with the executor's encoders** | A store only hashes the ids of the others. A test compares the records with the executor's, byte for byte, so the format still has one definition. |
+
+Accounts and keys still go through the executor. Their partitions are now found on all cores and kept in one byte each, and all the stores of a machine are written at once.
 
 ## Its speed
 
-| on two cores | seconds |
-|---|---|
-| 100,000 accounts, 5 million payments and 200,000 keys, which make 916 MiB | 18 |
-| 30 million accounts and 3 million payments | 59 |
+| one run each | the first version | now |
+|---|---|---|
+| one store with 6 million payments, 1.1 GiB, on three cores | 25 s | |
+| one of 32 stores with 200 million payments, 1.3 GiB, on three cores | about 12 minutes, by the row above | 15 s |
+| accounts in eight stores, on 32 cores | 200 million in 258 s | 650 million in 138 s |
 
-**It is bound by CPU, and misses the aim of writing at the disk's speed.**
-
-[On 32 cores](../docs/capacity.md#trying-a-large-cluster), one store of 12 GiB took 64 s, and 200 million accounts in eight stores took 258 s. We had expected about half of the latter. Sixteen times the cores made accounts only one and a half times as fast.
-One goroutine divides all accounts into partitions and sorts each, which is the likely limit, but we took no profile. At that rate, 650 million accounts would take 14 minutes. We have not run that size.
+**The roofline** is the disk: at 1 GB/s, a payment's 200 bytes take 0.2 µs. One of 32 stores spends 6.6 µs of CPU on each payment of its own. About 2.7 of those go to making and hashing the 32 ids among which it finds its one, and 1 to the store's writing.
+So **it is bound by CPU, and would need 33 cores to write at the disk's speed,** if the store's single writer did not stop it at about 200 MB/s. We left it there, since it is no path of the product's.
 
 ## What it leaves out
 

@@ -28,6 +28,8 @@ With two cores a store, it compared 684 MiB of payments in 2.0 to 2.3 s (`bench/
 
 That is still far below a fast disk. These records average 50 bytes, and each costs about 290 ns. Half of that is Pebble's merging iterator, and a seventh is hashing. At the target, a pass would take 45 core-minutes a store, or 15 hours in the background.
 
+**The roofline** for reading everything is the disk, at 1 to 2 GB/s, or the hash: a seventh of 290 ns for 50 bytes is 1.2 GB/s on each core. At about 170 MB/s a core, the scrub is seven times above that. Even at the roofline a pass would keep a store's disk busy for five to ten minutes.
+
 So a pass should not read what cannot have changed.
 
 | option | why not, or why |

@@ -1,6 +1,6 @@
 # Leaving the one machine
 
-Until now every figure came from one machine, whose links were a proxy and whose power never failed. The results are in [capacity.md](../docs/capacity.md). This is how they were got, and what surprised us.
+Until now every figure came from one machine, whose links were a proxy and whose power never failed. The results are among [the earlier runs on capacity](earlier-capacity-runs.md#on-separate-machines). This is how they were got, and what surprised us.
 
 ## One verdict from several machines
 The ledger bounds each answer by what was under way on its accounts, so it must see all their traffic, on one clock.
@@ -43,7 +43,7 @@ that is overrun gets the process killed. At 24 GiB it takes 4% from the caches.
 
 ## The runs before hedging
 
-Five sites on [the machines of the capacity page](../docs/capacity.md#on-separate-machines), with 40 million accounts and pipelining clients. [Later runs](slow-stores.md) had none of these stalls.
+Five sites on [the same machines](earlier-capacity-runs.md#on-separate-machines), with 40 million accounts and pipelining clients. [Later runs](slow-stores.md) had none of these stalls.
 
 The p99 over the floor, in ms, at nyc, den and lax. The aim is +25.
 

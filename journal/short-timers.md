@@ -68,7 +68,7 @@ the term would move that much sooner, so it buys no more than a shorter promise 
 | The peak (pipelined, 900,000 accounts, TLS), on eight virtual machines of 8 cores with the demo's round trips | 7.5 min | 0 | 0 | never over 250 ms |
 | The same machines at a tenth of the peak, each losing 1% of the packets that it sends | 2.5 min | 0 | 0 | never over 250 ms |
 | The same, with 270 ms added to every round trip, at once | 1.5 min | 0 | 0 | 750 ms |
-| [The peak from ordinary clients](../docs/capacity.md#the-peak-from-ordinary-clients), on eighteen virtual machines with busy hosts | 30 min | 0 | 0 | not noted |
+| [The peak from ordinary clients](earlier-capacity-runs.md#the-peak-from-ordinary-clients), on eighteen virtual machines with busy hosts | 30 min | 0 | 0 | not noted |
 | The demo under the race detector, all 21 servers on two cores that other work shared, and overloaded | 4 min | 0 | 0 | 590 to 1,200 ms |
 | The simulator, at five, three, two and one sites: 300 ms, 1% loss, both, and 100 ms of jitter | 1 h each | 0 | 0 | |
 
