@@ -6,6 +6,7 @@ import (
 	"unsafe"
 
 	"holdout/internal/engine/command"
+	"holdout/internal/engine/overlay"
 	"holdout/internal/keyhash"
 )
 
@@ -98,9 +99,18 @@ func (x *Executor) isReady(c *Command) bool {
 	if p == nil || !p.follows {
 		return p != nil
 	}
-	return !slices.ContainsFunc(t.needed[p.firstKey:p.endKey], func(number uint32) bool { // a newer record of an id may name other keys
-		return t.keys[number][0] == NamespaceID && x.changes.overlay.Find(t.hashesOf(number)) != 0
-	})
+	return !slices.ContainsFunc(t.needed[p.firstKey:p.endKey], x.hasOtherRecordOfID) // which may name other keys
+}
+
+// hasOtherRecordOfID reports whether a key of the table is an id whose record in the overlay may differ from that in the table.
+// The overlay often has the very same record of a hold, because it keeps all that the slowest store lacks.
+func (x *Executor) hasOtherRecordOfID(number uint32) bool {
+	t, o := x.table, &x.changes.overlay
+	if t.keys[number][0] != NamespaceID {
+		return false
+	}
+	at := o.Find(t.hashesOf(number))
+	return at != 0 && (o.At(at).Kind != overlay.KindRecord || string(o.RecordAt(at).Value) != string(t.values[number]))
 }
 
 // usePreparation lets the machine use what the table knows of the command that is about to run.
