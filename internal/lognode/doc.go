@@ -11,6 +11,7 @@
 // then a read, pass through these in turn, as in docs/architecture.md:
 //
 //	handle.go      where each message goes
+//	listing.go     what is done with a batch before its turn
 //	reign.go       one term of leadership, which drives the sequencer
 //	voter.go       the voting core behind its lock
 //	bulk.go        sending its entries to the other sites

@@ -4,7 +4,6 @@ import (
 	"net/http"
 
 	"holdout/internal/cluster"
-	"holdout/internal/lognode/sequencer"
 	"holdout/internal/net/transport"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
@@ -25,14 +24,13 @@ func (s *Server) handle(from cluster.Process, frame []byte) {
 	}
 	switch m := message.(type) {
 	case *wire.Batch:
-		listed := sequencer.List(m, s.layout.Current().HashSecret)
-		s.onRequest(input{from: from, message: listed, size: max(len(frame), listed.LeastSize())})
+		s.onBatch(from, m, len(frame))
 	case *wire.LinkMark:
 		s.meter.Marked(from, m)
 	case *wire.LinkReport:
 		s.meter.Reported(from, m)
 	case *wire.Register:
-		s.onRequest(input{from: from, message: m, size: len(frame)})
+		s.onRegister(input{from: from, message: m, size: len(frame)})
 	case *wire.Preloaded:
 		s.memory.questions.deliver(from, m.ID, m)
 	case *wire.Fetched:
@@ -84,12 +82,9 @@ func (s *Server) handle(from cluster.Process, frame []byte) {
 	}
 }
 
-// onRequest waits until the reign has room. If there is no reign, it tells the gateway so.
-func (s *Server) onRequest(in input) {
+// onRegister waits until the reign has room. If there is no reign, it tells the gateway so.
+func (s *Server) onRegister(in input) {
 	r := s.reign.Load()
-	if batch, ok := in.message.(*sequencer.Listed); ok && r != nil {
-		batch.LookUp(s.memory, r.term, s.stores.routes.Load().Refused)
-	}
 	if r == nil || s.superseded() != "" || !r.put(r.requests, in) {
 		s.tellStanding(in.from)
 	}
