@@ -13,3 +13,7 @@
 ## The attempt to break it
 
 An independent review read how a failed script is undone, and found nothing. The case held again.
+
+## Since holds have a margin
+
+The case on real processes polled until 200 ms after a hold's deadline. A hold is now [released 250 to 300 ms late](bug-stale-answers-bear-out-a-slow-clock.md#the-margin-for-holds) on purpose, so that case no longer saw an expiry. It holds when it polls until 700 ms after the deadline.

@@ -15,3 +15,5 @@ The owner is stored as a stop of chain zero, which 1.0.0 keeps and ignores, so i
 
 An independent review read how an owner passes through a failover and through a leader of 1.0.0, and found no hole. In [a roll forward, back and forward under load](bug-admin-proof-outlives-cure.md#the-attempt-to-break-it), no gateway lost its stream.
 The first test fails without the check.
+
+**In format 7.** The attack on real processes decodes the answer to a read, whose times now have a block of tagged fields, so it failed before it had forged anything. Once it skipped that block, it found another gateway's stream in one round of eight, and its forged replies reached no client.
