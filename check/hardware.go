@@ -303,6 +303,15 @@ func buildRelease(folder string) (string, error) {
 	return folder + "/holdout-1.1.0", nil
 }
 
+// install chooses the binary for the processes that start from now on. Its first call comes before the demo starts.
+func (s *Story) install(binary string) {
+	os.Remove(s.work + "/installed")
+	os.Symlink(binary, s.work+"/installed")
+	if s.demo == nil {
+		s.flags = cmd("--binary", s.work+"/installed")
+	}
+}
+
 // upgrade rolls a loaded cluster of 1.1.0 forward, back and forward, and raises its format. Then the sites that missed it all return.
 func upgrade(voters int) func(*Story) {
 	return func(s *Story) {
@@ -310,12 +319,7 @@ func upgrade(voters int) func(*Story) {
 		if err != nil {
 			s.abandon("%v", err)
 		}
-		install := func(binary string) {
-			os.Remove(s.work + "/installed")
-			os.Symlink(binary, s.work+"/installed")
-		}
-		install(old)
-		s.flags = cmd("--binary", s.work+"/installed")
+		s.install(old)
 		s.begin()
 		gone, ignore := w("sea sjc dal ash")[:5-voters], ""
 		if s.shrink(gone...); voters < 5 {
@@ -343,7 +347,7 @@ func upgrade(voters int) func(*Story) {
 			done()
 		}
 		for _, binary := range cmd(holdout, old, holdout) {
-			install(binary)
+			s.install(binary)
 			s.rnd.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
 			for _, name := range names {
 				restart(name)
@@ -362,13 +366,13 @@ func upgrade(voters int) func(*Story) {
 		if newest := regexp.MustCompile(`\d+, go`); newest.FindString(is) != string(newest.Find(was)) {
 			s.must("D46", "safe-to-stop --wait 80s den/witness"+ignore)
 			s.fault("stop den/witness")
-			install(old)
+			s.install(old)
 			s.fault("start den/witness")
 			sleep(2)
 			p := s.process("den/witness")
 			text, _ := os.ReadFile(p.Log)
 			s.seen(!p.Running && strings.Contains(string(text), "unsupported format"), "D46", "after the raise, 1.1.0 did not refuse by name to run a witness: %s", text[max(0, len(text)-250):])
-			install(holdout)
+			s.install(holdout)
 		}
 		s.mend()
 		s.serve(3, "D46")

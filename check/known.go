@@ -47,7 +47,7 @@ var breaks = map[string]string{
 	"D38":           "empty-backup leaderless-backup",
 	"D39":           "restore-mixes-backups",
 	"B14 D42":       "torn-recovery stale-past stores-taken-on-trust",
-	"D42":           "recover-denies-loss recover-beside-a-leader",
+	"D42":           "recover-denies-loss recover-beside-a-leader recovery-miscounts-expiries",
 	"D44":           "readdress-last-log slowed-move-never-resumes",
 	"D47":           "can-lose-too-high healthy-with-dead-store status-goes-back status-term-falls",
 	"D14 D47":       "stale-store-hides-an-outage two-histories-no-remedy",
