@@ -794,3 +794,7 @@ No second reader has checked these yet.
 ## `TestPartOfAFileIsNoList`
 
 A file of users [may now lack its last newline](bug-resaved-files-are-refused.md). The test allows that one prefix, provided that it gives the whole list. Every shorter prefix must still be refused. No second reader has checked this yet.
+
+## The outsider's stories
+
+The outsider was removed, and with it the four stories that CI played. [one-independent-check.md](one-independent-check.md) names what covers each of its 75 stories, and lists what is weaker than before.

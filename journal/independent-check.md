@@ -1,6 +1,8 @@
 # An independent check
 
-Tests that are written with the code share its blind spots. So [outsider/](../outsider) was written from the documents alone,
+The outsider has since been removed. [one-independent-check.md](one-independent-check.md) says what covers each of its stories now.
+
+Tests that are written with the code share its blind spots. So `outsider/` was written from the documents alone,
 without reading the servers or their tests. It has its own RESP client and its own model of the commands, and knows the system
 only through the `holdout` command, `demo.json`, the admin addresses and the processes' folders.
 
@@ -198,7 +200,7 @@ Someone else read both corrections, and found that neither drops a promise. A lo
 ids, planned work, an orderly close, shares, seats, a scrub's report, a log and `/readyz`, and gives the flood ten wrong answers.
 By hand, one extra transfer between two of the flood's accounts was caught at the next read, and a power cut like `blackout`'s was seen to drop an unsynced line from a file.
 
-The verdicts that need a live cluster were shown to fail with [a liar](../outsider/testdata/liar), which stands in for the binary. It claims one more site to lose,
+The verdicts that need a live cluster were shown to fail with a liar, `outsider/testdata/liar`, which stands in for the binary. It claims one more site to lose,
 calls everything safe to stop, kills where it should stop, ignores `store copies`, `vouch` and `authority drop`, makes a reader an admin, hands out an old backup,
 misdates a recovery, and has the scrub find nothing. Each lie broke its verdict.
 
