@@ -199,7 +199,7 @@ The leader's stores had 14 of the cores to themselves.
 | 16 | 21 to 31 | 22 to 33 | 21 to 34 |
 | 64 | 43 to 66 | 41 to 48 | 40 to 48 |
 
-[Parking](../docs/architecture.md#parking) hides a stall from ordinary clients. A pipeline waits behind its own parked command. On one machine each added store still costs every write time, although few writes ask it for anything.
+[Parking](../internal/lognode/README.md#parking) hides a stall from ordinary clients. A pipeline waits behind its own parked command. On one machine each added store still costs every write time, although few writes ask it for anything.
 [The journal](parking.md) has the last site, a cold log, and the designs that lost.
 
 ### Profiles

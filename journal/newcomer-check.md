@@ -24,7 +24,7 @@ The diagram in the protocol's page gave nearly all of this. It showed only the f
 
 | what | mended |
 |---|---|
-| The architecture said that a kind of data needs only a namespace, and that backups then handle it | A section, [Where a change goes](../docs/architecture.md#where-a-change-goes), has the steps of all five. The list of namespaces names `Sound` and `Lasting` |
+| The architecture said that a kind of data needs only a namespace, and that backups then handle it | A section, [Where a change goes](../docs/development.md#where-a-change-goes), has the steps of all five. The list of namespaces names `Sound` and `Lasting` |
 | `engine` has over 40 files and had no list of them. `keys.go` sounds like the place for namespaces, and `executor.go` like the place where commands run | Its package comment lists the files in the order in which a command meets them |
 | The comments of `drill` and `clustersim` named packages `check` and `machine`. The first is now `oracle`, and another `check` exists. The second is `simdisk` and `simhost` | Corrected, as were an old field name in `model/quorum.pml` and the package `confirm` in the table of rules |
 | The lists of files in `lognode`, `voting` and `clustersim` lacked 9, 8 and 11 files | All but those that hold only aliases, ids or encodings are listed |

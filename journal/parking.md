@@ -4,7 +4,7 @@
 A batch ran only when all its records had come, and its stream waited behind it. A batch at the peak names some 400 keys, so it needed nearly every store, and every write waited for the slowest.
 [Hedging](slow-stores.md) bounded that at about 30 ms, but only while another site lives. Keeping accounts in the log's memory does not cure it either: if one command in a hundred needs a store, so do seven batches of 200 in eight.
 
-The new rule is that a command which lacks a record is parked, with the later commands of its connection, and nobody else waits. [The architecture](../docs/architecture.md#parking) describes it.
+The new rule is that a command which lacks a record is parked, with the later commands of its connection, and nobody else waits. [The architecture](../internal/lognode/README.md#parking) describes it.
 
 ## Exactly once, in parts
 A batch used to be the unit of exactly-once: one entry had its effects, its replies and the stream's number. Now a batch may span entries, and a new leader must know which commands are left, and in which order they must run.
