@@ -4,16 +4,21 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"os/signal"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
+	"holdout/internal/cli/admincmd"
+	"holdout/internal/cli/backupcmd"
+	"holdout/internal/cli/labcmd"
+	"holdout/internal/cli/layoutcmd"
+	"holdout/internal/cli/ledgercmd"
+	"holdout/internal/cli/servecmd"
+	"holdout/internal/cli/setupcmd"
 	"holdout/internal/format"
 	"holdout/internal/sched"
 )
@@ -51,13 +56,13 @@ func rootCommand() *cobra.Command {
 		}
 		root.AddCommand(commands...)
 	}
-	section("Try it", demoCommand(), faultCommand(), benchCommand(), drillCommand(), trialCommand())
-	section("Set it up", initCommand(), formatCommand(), serveCommand(), userCommand(), certCommand(), authorityCommand())
-	section("Look after it", statusCommand(), safeToStopCommand(), drainCommand(), undrainCommand(), handoverCommand(), backupCommand(), scrubCommand(), finishUpgradeCommand(), versionCommand())
-	section("Keep the books", exportCommand(), reconcileCommand(), auditCommand())
-	section("Change its layout", storeCommand(), siteCommand(), gatewayCommand(), entryCommand(), regionCommand(), layoutCommand())
-	section("Bring it back", vouchCommand(), recoverCommand(), restoreCommand(), resumeExpiryCommand())
-	root.AddCommand(neighbourCommand())
+	section("Try it", labcmd.DemoCommand(), labcmd.FaultCommand(), labcmd.BenchCommand(), labcmd.DrillCommand(), labcmd.TrialCommand())
+	section("Set it up", setupcmd.InitCommand(), servecmd.FormatCommand(), servecmd.ServeCommand(), setupcmd.UserCommand(), setupcmd.CertCommand(), setupcmd.AuthorityCommand())
+	section("Look after it", admincmd.StatusCommand(), admincmd.SafeToStopCommand(), admincmd.DrainCommand(), admincmd.UndrainCommand(), admincmd.HandoverCommand(), backupcmd.BackupCommand(), admincmd.ScrubCommand(), admincmd.FinishUpgradeCommand(), versionCommand())
+	section("Keep the books", ledgercmd.ExportCommand(), ledgercmd.ReconcileCommand(), ledgercmd.AuditCommand())
+	section("Change its layout", layoutcmd.StoreCommand(), layoutcmd.SiteCommand(), layoutcmd.GatewayCommand(), layoutcmd.EntryCommand(), layoutcmd.RegionCommand(), layoutcmd.LayoutCommand())
+	section("Bring it back", admincmd.VouchCommand(), admincmd.RecoverCommand(), backupcmd.RestoreCommand(), admincmd.ResumeExpiryCommand())
+	root.AddCommand(labcmd.NeighbourCommand())
 	return root
 }
 
@@ -70,10 +75,4 @@ func demandSubcommand(parent *cobra.Command) {
 		}
 		return errors.Join(cmd.Help(), fmt.Errorf("`%s` needs one of these commands", cmd.CommandPath()))
 	}
-}
-
-func printJSON(out io.Writer, value any) error {
-	encoder := json.NewEncoder(out)
-	encoder.SetIndent("", "  ")
-	return encoder.Encode(value)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"holdout/internal/cli"
 	"holdout/internal/format"
 )
 
@@ -19,7 +20,7 @@ cluster whose active format, which ` + "`holdout status`" + ` shows, is one of t
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if asJSON {
-				return printJSON(cmd.OutOrStdout(), format.ThisBuild())
+				return cli.PrintJSON(cmd.OutOrStdout(), format.ThisBuild())
 			}
 			_, err := fmt.Fprint(cmd.OutOrStdout(), versionText())
 			return err

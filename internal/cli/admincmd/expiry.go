@@ -1,0 +1,36 @@
+package admincmd
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"holdout/internal/cli"
+	"holdout/internal/operator/maintenance"
+)
+
+func ResumeExpiryCommand() *cobra.Command {
+	var target cli.TargetFlags
+	cmd := &cobra.Command{
+		Use:   "resume-expiry",
+		Short: "Let holds expire again, after a restore or a forced recovery",
+		Long: `After a restore or a forced recovery no hold expires, so that clients can send again
+each CAPTURE that was acknowledged and then lost. Run this once they have. Every hold
+that is past its deadline is then released, and can no longer be captured.
+It changes nothing if expiry is not paused.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			client, err := target.Client()
+			if err != nil {
+				return err
+			}
+			if err := maintenance.ResumeExpiry(cmd.Context(), client); err != nil {
+				return err
+			}
+			_, err = fmt.Fprintln(cmd.OutOrStdout(), "Holds expire at their deadlines. Any that are overdue are being released now.")
+			return err
+		},
+	}
+	target.Register(cmd)
+	return cmd
+}

@@ -1,0 +1,2 @@
+// Package backupcmd has the commands that take, check, prune and restore backups.
+package backupcmd

@@ -1,0 +1,241 @@
+package backupcmd
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"filippo.io/age"
+	"github.com/spf13/cobra"
+
+	"holdout/internal/cluster"
+	"holdout/internal/operator/backup"
+	"holdout/internal/storage/backuprepo"
+	"holdout/internal/storage/datadir"
+	"holdout/internal/storage/objstore"
+)
+
+const (
+	UntilUsage    = "the `moment` of a repository to restore: a time such as 2027-01-08T14:30:05Z, a posting's cursor, or a snapshot's id (default: the newest)"
+	IdentityUsage = "the `file` with the secret key of an encrypted repository"
+)
+
+// RepositoryFlags say where backups go, and who can read them.
+type RepositoryFlags struct{ cluster.Backup }
+
+func (f *RepositoryFlags) registerEncryption(cmd *cobra.Command) {
+	cmd.Flags().StringArrayVar(&f.Recipients, "recipient", nil, "a public `key` to encrypt the backups for, from holdout backup keygen; give one for each key")
+	// See cluster.Backup.Unencrypted for why this is off.
+	cmd.Flags().BoolVar(&f.Unencrypted, "unencrypted", false, "do not encrypt the backups, so that whoever can read their location can read all data")
+	cmd.MarkFlagsMutuallyExclusive("recipient", "unencrypted")
+}
+
+func (f *RepositoryFlags) RegisterForCluster(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&f.URL, "backup-to", "", "archive the log and keep snapshots at this `location`: s3://BUCKET/PREFIX, or a directory that all machines share")
+	f.registerEncryption(cmd)
+}
+
+func (f *RepositoryFlags) saysEncryption() bool { return len(f.Recipients) > 0 || f.Unencrypted }
+
+// ForCluster gives the table [backup] of a new cluster file, or nil.
+func (f *RepositoryFlags) ForCluster() (*cluster.Backup, error) {
+	if f.URL == "" && f.saysEncryption() {
+		return nil, errors.New("--recipient and --unencrypted need --backup-to")
+	} else if f.URL == "" {
+		return nil, nil
+	}
+	f.URL = absoluteLocation(f.URL)
+	return &f.Backup, backuprepo.CheckSettings(f.Backup)
+}
+
+func absoluteLocation(location string) string {
+	if absolute, err := filepath.Abs(location); err == nil && !objstore.IsURL(location) {
+		return absolute
+	}
+	return location
+}
+
+// printProgress prints a line every five seconds of long work.
+func printProgress(out io.Writer) func(done, total int) {
+	began, printed := time.Now(), time.Now()
+	return func(done, total int) {
+		if time.Since(printed) >= 5*time.Second {
+			printed = time.Now()
+			left := time.Since(began) / time.Duration(done) * time.Duration(total-done)
+			fmt.Fprintf(out, "%d of %d objects; time left: %v\n", done, total, left.Round(time.Second))
+		}
+	}
+}
+
+func mebibytes(bytes int64) string { return fmt.Sprintf("%.1f MiB", float64(bytes)/(1<<20)) }
+
+func keygenCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "keygen FILE",
+		Short: "Make a key for encrypted backups, and print its public half",
+		Long: `Write a new age secret key to FILE, and print its public key. The cluster needs only
+the public key. Keep the file off the cluster's machines, and keep a second copy:
+without it no backup can be restored.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			identity, err := age.GenerateX25519Identity()
+			if err != nil {
+				return err
+			}
+			file, err := os.OpenFile(args[0], os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+			if err != nil {
+				return err
+			}
+			_, err = fmt.Fprintf(file, "# public key: %s\n%s\n", identity.Recipient(), identity)
+			if err := errors.Join(err, file.Sync(), file.Close(), datadir.SyncDir(filepath.Dir(args[0]))); err != nil {
+				return err
+			}
+			_, err = fmt.Fprintln(cmd.OutOrStdout(), identity.Recipient())
+			return err
+		},
+	}
+}
+
+func listBackupsCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "list LOCATION",
+		Short: "Show a repository's snapshots, which moments can be restored, and any gaps",
+		Long:  "Show a repository's snapshots, which moments can be restored, and any gaps.\nIt needs neither the cluster nor a key.",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			r, err := backup.Choice{From: args[0]}.Repository(cmd.Context())
+			if err != nil {
+				return err
+			}
+			catalog, err := r.Catalog(cmd.Context())
+			if err != nil {
+				return err
+			}
+			encryption := "They are encrypted."
+			if !r.Encrypted {
+				encryption = "They are NOT encrypted."
+			}
+			out := cmd.OutOrStdout()
+			fmt.Fprintf(out, "%s has the backups of cluster %q. %s\n\n", r, r.Cluster, encryption)
+			if len(catalog.Snapshots) == 0 {
+				_, err := fmt.Fprintln(out, "There is no snapshot, so nothing can be restored. `holdout backup` takes one.")
+				return err
+			}
+			table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+			fmt.Fprintln(table, "SNAPSHOT\tTIME\tPOSITION\tLAST CURSOR")
+			for _, s := range catalog.Snapshots {
+				if fmt.Fprintf(table, "%s\t%v\t%d\t%v", s.ID, s.Stamp, s.Index, s.Cursor); s.Leaderless {
+					fmt.Fprint(table, "  (leaderless)")
+				}
+				fmt.Fprintln(table)
+			}
+			fmt.Fprintln(table)
+			return errors.Join(table.Flush(), printTimeline(out, catalog))
+		},
+	}
+}
+
+func printTimeline(out io.Writer, catalog backuprepo.Catalog) error {
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "MOMENTS\tFROM\tUNTIL\tCURSORS")
+	for _, span := range catalog.Timeline() {
+		verdict := "GAP"
+		if span.Restorable {
+			verdict = "restorable"
+		} else if span.From.Era != span.To.Era {
+			verdict = "GAP (forced recovery)"
+		}
+		fmt.Fprintf(table, "%s\t%v\t%v\t%v to %v\n", verdict, span.From, span.To, span.From.Cursor, span.To.Cursor)
+	}
+	return table.Flush()
+}
+
+func verifyRepository(cmd *cobra.Command, r *backuprepo.Repository, quick bool) error {
+	v, err := r.Verify(cmd.Context(), !quick)
+	if err != nil {
+		return err
+	}
+	out := cmd.OutOrStdout()
+	if quick {
+		fmt.Fprintf(out, "No object is missing from %s: %d snapshots and %d segments of the log. Their contents were not read.\n\n", r, len(v.Snapshots), len(v.Segments))
+	} else {
+		fmt.Fprintf(out, "The repository %s is sound: %d snapshots and %d segments of the log. Its newest snapshot:\n", r, len(v.Snapshots), len(v.Segments))
+		describeSnapshot(out, r, v.Newest)
+		fmt.Fprintf(out, "  history   %d postings, and at most %d settled ids\n\n", v.Tally.Postings, v.Tally.SettledIDs)
+	}
+	return printTimeline(out, v.Catalog)
+}
+
+func describeSnapshot(out io.Writer, r *backuprepo.Repository, m *backuprepo.Manifest) {
+	t := &m.Tally
+	fmt.Fprintf(out, `  id        %s
+  of        cluster %q at position %d, %v, after %d writes
+  records   %d accounts, %d open holds and %d keys, in %s with the ids and postings
+  money     %v available and %v held
+  postings  up to the cursor %v
+`, m.ID, r.Cluster, m.Index, m.Stamp, m.At.Writes, t.Accounts, t.OpenHolds, t.Keys, mebibytes(m.Bytes()), &t.Available, &t.Held, m.Cursor)
+	warnOfLack(out, m.MayLackWrites)
+}
+
+func pruneCommand() *cobra.Command {
+	var keep string
+	var options backuprepo.PruneOptions
+	cmd := &cobra.Command{
+		Use:   "prune LOCATION --keep DURATION",
+		Short: "Delete what a repository needs only for older moments",
+		Long: `Delete what a repository needs only for moments that are older than --keep. The newest
+snapshot and the log after it always stay. It needs neither the cluster nor a key, may
+run beside a backup, and may be interrupted at any time.`,
+		Example: "  holdout backup prune s3://backups/kestrel --keep 35d",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			if options.Keep, err = parseKeep(keep); err != nil {
+				return err
+			}
+			out := cmd.OutOrStdout()
+			r, err := backup.Choice{From: args[0], Progress: printProgress(out)}.Repository(cmd.Context())
+			if err != nil {
+				return err
+			}
+			options.Now = time.Now()
+			pruned, err := r.Prune(cmd.Context(), options)
+			if err != nil {
+				return err
+			}
+			verb := "Deleted"
+			if options.DryRun {
+				verb = "Would delete"
+			}
+			fmt.Fprintf(out, "%s %d snapshots, %d segments of the log and %d objects of data: %s.\nThe oldest snapshot that stays is %s, of %v.\n",
+				verb, pruned.Snapshots, pruned.Segments, pruned.DataObjects, mebibytes(pruned.Bytes), pruned.Oldest.ID, pruned.Oldest.Stamp)
+			if pruned.Deferred {
+				fmt.Fprintln(out, "A backup is under way, or was interrupted in the last day, so the snapshots' data stays for now. Prune again after the next backup.")
+			}
+			return nil
+		},
+	}
+	cmd.Flags().StringVar(&keep, "keep", "", "for how long back every moment stays restorable, such as 35d or 12h")
+	// A dry run shows what would be deleted for good; there is no gain to measure. It is off because it frees no room, and pruning is
+	// meant to run unattended. Turn it on before you first prune, or keep less. See journal/backup-repository.md.
+	cmd.Flags().BoolVar(&options.DryRun, "dry-run", false, "only say what would be deleted")
+	cmd.MarkFlagRequired("keep")
+	return cmd
+}
+
+// parseKeep reads a duration of Go's, or a number of days.
+func parseKeep(text string) (time.Duration, error) {
+	if digits, ok := strings.CutSuffix(text, "d"); ok {
+		if days, err := strconv.ParseUint(digits, 10, 16); err == nil {
+			return time.Duration(days) * 24 * time.Hour, nil
+		}
+	} else if keep, err := time.ParseDuration(text); err == nil && keep >= 0 {
+		return keep, nil
+	}
+	return 0, fmt.Errorf("--keep %q is not a duration such as 35d or 12h", text)
+}

@@ -1,0 +1,155 @@
+package ledgercmd
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"holdout/internal/cli"
+	"holdout/internal/cluster"
+	"holdout/internal/operator/ledgerclient"
+	"holdout/internal/operator/replay"
+	"holdout/internal/operator/workdir"
+)
+
+const resumableHelp = `
+
+The cluster goes on serving, and a user with the role read-only is enough. If the
+command is interrupted, run it again with the same arguments to go on.`
+
+// ledgerFlags are those of the commands that read the ledger through the gateways.
+type ledgerFlags struct {
+	cli.TargetFlags
+	gateways []string
+	quiet    bool
+}
+
+func (f *ledgerFlags) register(cmd *cobra.Command) {
+	f.TargetFlags.Register(cmd)
+	cmd.Flags().StringSliceVar(&f.gateways, "gateway", nil, "`HOST:PORT` of the gateways to ask, in order (default: all in the cluster file)")
+	// This keeps lines of progress out of logs. It is off because a long job would seem to hang. Turn it on in scheduled jobs. See
+	// journal/books.md.
+	cmd.Flags().BoolVar(&f.quiet, "quiet", false, "show no progress")
+}
+
+func (f *ledgerFlags) progress(cmd *cobra.Command) io.Writer {
+	if f.quiet {
+		return io.Discard
+	}
+	return cmd.ErrOrStderr()
+}
+
+// connect needs no admin address, so it works wherever an application would.
+func (f *ledgerFlags) connect() (client *ledgerclient.Client, clusterID string, err error) {
+	c, err := f.Load()
+	if err != nil {
+		return nil, "", err
+	}
+	trust, login, err := f.Login.Credentials(f.File())
+	if err != nil {
+		return nil, "", err
+	}
+	var secure *tls.Config
+	if trust != nil {
+		secure = trust.ForClients()
+	}
+	gateways := ledgerclient.GatewaysOf(c, func(cluster.Process) *tls.Config { return secure })
+	if len(f.gateways) > 0 {
+		gateways = nil
+		for _, address := range f.gateways {
+			gateways = append(gateways, ledgerclient.Gateway{Address: address, TLS: secure})
+		}
+	}
+	return ledgerclient.New(gateways, login), c.ID, nil
+}
+
+// moment is a flag's time. It is zero if the flag was not given.
+type moment struct{ time.Time }
+
+const momentHelp = `
+
+A TIME is a date such as 2027-01-08, which begins at midnight UTC, or a time with
+its zone such as 2027-01-08T09:00:00-05:00, or Unix milliseconds.`
+
+func (m *moment) Set(text string) (err error) {
+	const year2001 = 1e12 // anything earlier is a mistake, such as Unix seconds or a date without its dashes
+	if milliseconds, err := strconv.ParseInt(text, 10, 64); err == nil && milliseconds >= year2001 {
+		m.Time = time.UnixMilli(milliseconds).UTC()
+		return nil
+	}
+	for _, layout := range []string{time.DateOnly, time.RFC3339} {
+		if parsed, err := time.Parse(layout, text); err == nil && parsed.Unix() > 0 {
+			m.Time = parsed.UTC()
+			return nil
+		}
+	}
+	return errors.New("write a date as 2027-01-08, a time with its zone as 2027-01-08T09:00:00Z, or Unix milliseconds")
+}
+
+func (m *moment) Type() string { return "TIME" }
+
+func (m *moment) String() string {
+	if m.IsZero() {
+		return ""
+	}
+	return m.Format(time.RFC3339Nano)
+}
+
+// periodFlags choose the postings of a period.
+type periodFlags struct{ from, until moment }
+
+func (f *periodFlags) register(cmd *cobra.Command) {
+	cmd.Flags().Var(&f.from, "from", "the start of the period (default: the oldest posting that is kept)")
+	cmd.Flags().Var(&f.until, "until", "the first moment after the period (default: now)")
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		if !f.until.IsZero() && !f.from.Before(f.until.Time) {
+			return errors.New("--until must be later than --from; for one day, give the next day as --until")
+		}
+		return nil
+	}
+}
+
+func AuditCommand() *cobra.Command {
+	var flags ledgerFlags
+	var work string
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "audit",
+		Short: "Replay the postings, and prove that they give every balance",
+		Long: `Replay every posting that is kept. Check that each one follows from those before it,
+that they give the balances of every account, and that the accounts of each asset add
+up to what they were opened with. The command fails if any of that is untrue.` + resumableHelp,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			client, clusterID, err := flags.connect()
+			if err != nil {
+				return err
+			}
+			defer client.Close()
+			report, err := replay.Audit(cmd.Context(), client, clusterID, workdir.Options{Path: work, Progress: flags.progress(cmd)})
+			if err != nil {
+				return err
+			}
+			if asJSON {
+				err = cli.PrintJSON(cmd.OutOrStdout(), report)
+			} else {
+				report.Print(cmd.OutOrStdout())
+			}
+			if report.Faults > 0 {
+				return fmt.Errorf("the audit found %d faults", report.Faults)
+			}
+			return err
+		},
+	}
+	flags.register(cmd)
+	cmd.Flags().StringVar(&work, "work", "audit.partial", "the `directory` for work in progress, which is deleted at the end")
+	// JSON gives programs fields that keep their names. It is off because text is easier for a person to read. Turn it on in scripts.
+	// See journal/books.md.
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print the report as JSON")
+	return cmd
+}

@@ -1,0 +1,66 @@
+package ledgercmd
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"holdout/internal/operator/reconcile"
+)
+
+func ReconcileCommand() *cobra.Command {
+	const mostDecimals = 18
+	var flags ledgerFlags
+	var period periodFlags
+	var o reconcile.Options
+	cmd := &cobra.Command{
+		Use:   "reconcile FILE",
+		Short: "Compare a processor's CSV file of ids and amounts with the ledger",
+		Long: `Compare a processor's CSV file with the payments of a period, and print as CSV each
+id that is missing from the ledger, extra in the ledger, different in its amount,
+or repeated in the file. The command fails if there is any.
+
+An id's amount is all that its transfers and captures moved, or with --account, how
+much they changed that account. Only a refund's amount is negative.` + momentHelp + resumableHelp,
+		Example: "  holdout reconcile visa.csv --from 2027-01-08 --until 2027-01-09 --account visa --decimals 2 > differences.csv",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			if !cmd.Flags().Changed("decimals") {
+				o.Decimals = -1
+			} else if o.Decimals < 0 || o.Decimals > mostDecimals {
+				return fmt.Errorf("--decimals must be 0 to %d", mostDecimals)
+			}
+			if o.DecimalMark != "" && o.DecimalMark != "." && o.DecimalMark != "," {
+				return errors.New("--decimal-mark must be a point or a comma")
+			}
+			o.File, o.From, o.Until = args[0], period.from.Time, period.until.Time
+			o.Work.Path, o.Work.Progress = cmp.Or(o.Work.Path, filepath.Base(o.File)+".partial"), flags.progress(cmd)
+			if o.Client, o.ClusterID, err = flags.connect(); err != nil {
+				return err
+			}
+			defer o.Client.Close()
+			s, err := reconcile.Run(cmd.Context(), o, cmd.OutOrStdout())
+			if err != nil {
+				return err
+			}
+			if !s.Agrees() {
+				return fmt.Errorf("%d ids match, but %d are missing from the ledger, %d extra, %d different and %d repeated", s.Matched, s.Missing, s.Extra, s.Different, s.Repeated)
+			}
+			fmt.Fprintf(cmd.ErrOrStderr(), "All %d ids match.\n", s.Matched)
+			return nil
+		},
+	}
+	flags.register(cmd)
+	period.register(cmd)
+	cmd.Flags().StringVar(&o.Account, "account", "", "compare only the payments into and out of this account")
+	cmd.Flags().StringVar(&o.Asset, "asset", "", "compare only the payments of this asset")
+	cmd.Flags().StringVar(&o.IDColumn, "id-column", "id", "the `name` of the file's column of ids")
+	cmd.Flags().StringVar(&o.AmountColumn, "amount-column", "amount", "the `name` of the file's column of amounts")
+	cmd.Flags().IntVar(&o.Decimals, "decimals", 0, "the decimal places of a minor unit, such as 2 if the file has 12.50 for 1250 (default: the file has minor units)")
+	cmd.Flags().StringVar(&o.DecimalMark, "decimal-mark", "", "a point or a comma, for amounts such as 1,234 that could be read either way")
+	cmd.Flags().StringVar(&o.Work.Path, "work", "", "the `directory` for work in progress, which is deleted at the end (default: NAME.partial, here)")
+	return cmd
+}

@@ -1,0 +1,24 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+
+	"holdout/internal/format"
+)
+
+// ExplainExpiry tells an operator who has just given up writes what becomes of the holds.
+func ExplainExpiry(out io.Writer, active format.Version) {
+	if active < format.Third {
+		fmt.Fprintf(out, "In format %d, holds that are past their deadlines expire at once, so a CAPTURE that was lost may get SETTLED when it is sent again.\n", active)
+		return
+	}
+	fmt.Fprintln(out, "NO HOLD EXPIRES until you run `holdout resume-expiry`. First have your clients send again what was lost, above all each CAPTURE.")
+}
+
+func PrintJSON(out io.Writer, value any) error {
+	encoder := json.NewEncoder(out)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(value)
+}

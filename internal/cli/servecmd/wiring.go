@@ -1,0 +1,129 @@
+package servecmd
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"runtime"
+
+	"holdout/internal/cli"
+	"holdout/internal/cluster"
+	"holdout/internal/gateway"
+	"holdout/internal/lognode"
+	"holdout/internal/net/adminrpc"
+	"holdout/internal/operator/admin"
+	"holdout/internal/operator/admin/dashboard"
+	"holdout/internal/operator/admin/metrics"
+	"holdout/internal/operator/maintenance"
+	"holdout/internal/operator/reshape"
+	"holdout/internal/process"
+	"holdout/internal/sched"
+	"holdout/internal/store"
+	"holdout/internal/store/storeconf"
+	"holdout/internal/witness"
+)
+
+// serve runs the server of a process's role, with its admin address, until ctx ends.
+func serve(ctx context.Context, p process.Config) error {
+	sched.UseKernelTimer()
+	switch p.Self.Role() {
+	case cluster.RoleLog:
+		defer runtime.KeepAlive(cli.Ballast(256 << 20))
+		lognode.PaceCollections()
+		return runEras(ctx, p, lognode.Open)
+	case cluster.RoleStore:
+		storeconf.LimitHeap(p.Layout.Current().Settings.StoreMemoryBytes)
+		storeconf.SpreadThreads()
+		return runEras(ctx, p, store.Open)
+	case cluster.RoleGateway:
+		defer runtime.KeepAlive(cli.Ballast(128 << 20))
+		go gateway.LimitHeap(ctx)
+		return runEras(ctx, p, gateway.Open)
+	default:
+		return runEras(ctx, p, witness.Open)
+	}
+}
+
+type server[Status any] interface {
+	Run(context.Context) error
+	Status() Status
+}
+
+// runEras opens the server anew after each forced recovery.
+func runEras[Status any, Server server[Status]](ctx context.Context, p process.Config, open func(process.Config) (Server, error)) error {
+	p.Stopwatch = p.Timekeeper()
+	for {
+		err := runOneEra(ctx, p, open)
+		if !errors.Is(err, process.ErrNewEra) {
+			return err
+		}
+		p.Ordered = errors.Is(err, process.ErrOrdered)
+		if ctx.Err() != nil {
+			return nil
+		}
+		p.Logger.Warn("starting again", "why", process.ErrNewEra)
+	}
+}
+
+// runOneEra opens the admin address last, so that an answer there means that the
+// process has its folder and its ports.
+func runOneEra[Status any, Server server[Status]](ctx context.Context, p process.Config, open func(process.Config) (Server, error)) error {
+	s, err := open(p)
+	if err != nil {
+		return err
+	}
+	era := p.Layout.Current().Era.Number
+	ctx, stop := p.UntilDismissed(ctx)
+	defer stop()
+	stopAdmin, err := admin.Serve(p, viewsOf(ctx, p, s, func() any { return s.Status() }), operationsOf(p, s))
+	if err != nil {
+		return fmt.Errorf("admin address of %s: %w", p.Self, err)
+	}
+	defer stopAdmin()
+	p.Logger.Info("started", "pid", os.Getpid(), "dir", p.Dir, "tls", p.Keys != nil)
+	running, stopRunning := p.UntilNewEra(context.WithoutCancel(ctx), era)
+	defer stopRunning()
+	// When it is told to stop, a server first makes way, and for that it must still run.
+	defer context.AfterFunc(ctx, func() {
+		if s, ok := any(s).(interface{ MakeWay(context.Context) }); ok {
+			s.MakeWay(running)
+		}
+		stopRunning()
+	})()
+	if err := s.Run(running); err != nil || !errors.Is(context.Cause(running), process.ErrNewEra) {
+		return err
+	}
+	return process.ErrNewEra
+}
+
+// operationsOf gives the function that adds the operations of every process, and the server's own.
+func operationsOf(p process.Config, server any) func(*http.ServeMux) {
+	return func(mux *http.ServeMux) {
+		maintenance.HandleEras(mux, p.Self, p.Layout)
+		if s, ok := server.(interface{ Operations(*http.ServeMux) }); ok {
+			s.Operations(mux)
+		}
+	}
+}
+
+// viewsOf gives the function that adds what an operator can look at. Logs and
+// gateways serve the dashboard, so that any place that is left has one.
+func viewsOf(ctx context.Context, p process.Config, server any, status func() any) func(*http.ServeMux) {
+	return func(mux *http.ServeMux) {
+		admin.StatusView(p, status)(mux)
+		reshape.HandleLayout(mux, p.Layout)
+		metrics.Handle(mux, p, status)
+		if log, ok := server.(*lognode.Server); ok {
+			admin.HandleHistory(mux, log.History)
+		}
+		if gateway, ok := server.(*gateway.Server); ok {
+			gateway.Views(mux)
+			dashboard.Remember(ctx, mux, gateway.Glance)
+		}
+		if role := p.Self.Role(); role == cluster.RoleLog || role == cluster.RoleGateway {
+			dashboard.Handle(mux, dashboard.Options{Client: func() *adminrpc.Client { return adminrpc.ClientOf(p) }})
+		}
+	}
+}

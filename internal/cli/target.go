@@ -1,0 +1,95 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"holdout/internal/cluster"
+	"holdout/internal/lab/demo"
+	"holdout/internal/net/adminrpc"
+	"holdout/internal/operator/reshape"
+	"holdout/internal/operator/setup"
+)
+
+// TargetFlags say which cluster an operator's command is for, and who the operator is.
+type TargetFlags struct {
+	DemoDir, ClusterFile string
+	Login                LoginFlags
+	cmd                  *cobra.Command
+}
+
+func (f *TargetFlags) Register(cmd *cobra.Command) {
+	f.RegisterCluster(cmd)
+	f.Login.Register(cmd)
+}
+
+// RegisterFiles is for a command that asks no process, and so needs no login.
+func (f *TargetFlags) RegisterFiles(cmd *cobra.Command) {
+	f.RegisterCluster(cmd)
+	f.Login.KeysFlag.Register(cmd)
+}
+
+func (f *TargetFlags) RegisterCluster(cmd *cobra.Command) {
+	f.cmd = cmd
+	cmd.Flags().StringVar(&f.DemoDir, "dir", demo.DefaultDir, "the demo's folder")
+	cmd.Flags().StringVar(&f.ClusterFile, "cluster", "", "the cluster file, for a cluster that is not a demo")
+	cmd.MarkFlagsMutuallyExclusive("dir", "cluster")
+}
+
+// Client has the current layout, even if the cluster file is old.
+func (f *TargetFlags) Client() (*adminrpc.Client, error) {
+	c, err := f.Load()
+	if err != nil {
+		return nil, err
+	}
+	for _, amendment := range c.Amendments {
+		fmt.Fprintf(os.Stderr, "warning: cluster file %s: settings: %s\n", f.File(), amendment)
+	}
+	trust, login, err := f.Login.Credentials(f.File())
+	if err != nil {
+		return nil, err
+	}
+	client := adminrpc.NewClient(c)
+	if trust != nil {
+		client.Access = adminrpc.AsUser(trust, c.ID, login)
+	}
+	return reshape.Refresh(context.Background(), client)
+}
+
+func (f *TargetFlags) Load() (*cluster.Cluster, error) {
+	if f.ClusterFile != "" {
+		return cluster.Load(f.ClusterFile)
+	}
+	c, err := demo.LoadCluster(f.DemoDir)
+	if err == nil && !f.cmd.Flags().Changed("dir") { // an operator who has forgotten --cluster must not take this for the real one
+		fmt.Fprintf(f.cmd.ErrOrStderr(), "note: this is the demo in %s; give --cluster for a real cluster\n", f.DemoDir)
+	}
+	return c, err
+}
+
+func (f *TargetFlags) File() string {
+	if f.ClusterFile != "" {
+		return f.ClusterFile
+	}
+	return demo.ClusterFile(f.DemoDir)
+}
+
+func (f *TargetFlags) Office() (setup.Office, error) {
+	folder, secure := f.Login.Find(f.File())
+	if !secure {
+		return setup.Office{}, fmt.Errorf("there are no keys in %s; give the --cluster file that `holdout init` wrote, or the --dir of a `holdout demo --secure`", folder)
+	}
+	return setup.Office{Keys: folder}, nil
+}
+
+func (f *TargetFlags) OfficeAndCluster() (setup.Office, *cluster.Cluster, error) {
+	office, err := f.Office()
+	if err != nil {
+		return office, nil, err
+	}
+	c, err := f.Load()
+	return office, c, err
+}
