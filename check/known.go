@@ -54,7 +54,7 @@ var breaks = map[string]string{
 	"D49":           "full-stores full-log-disk",
 	"D49 D53":       "stranger-flood",
 	"D51":           "monitor-exhausts-descriptors",
-	"D56":           "recovery-miscounts-expiries",
+	"D56 D57 D58":   "recovery-miscounts-expiries",
 	"D60":           "local-read-shows-expired-key",
 	"D61":           "local-statement-skips-postings",
 	"D52": `witness-key-forks witness-key-stops-writes witness-key-exhausts-logs gateway-key-bricks gateway-key-forges-acks

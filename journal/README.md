@@ -301,8 +301,8 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [bug-deferrals-stall-a-stream](bug-deferrals-stall-a-stream.md) | over 65,536 deferrals behind a parked batch stalled a stream for good |
 | [local-read-shows-expired-key](bug-local-read-shows-expired-key.md) | while the log paused, a local read showed a key for seconds after its deadline |
 | [local-statement-skips-postings](bug-local-statement-skips-postings.md) | a site that had not reached a cursor left a gap between two pages of a statement |
-| [recovery-miscounts-expiries](bug-recovery-miscounts-expiries.md) | a forced recovery can lose or repeat the postings of holds that had just expired; **open** |
-| [closed-period-gets-postings](bug-closed-period-gets-postings.md) | clocks that are set back can add postings to a period that an idle cluster has exported; **open** |
+| [recovery-miscounts-expiries](bug-recovery-miscounts-expiries.md) | a forced recovery could lose or repeat the postings of holds that had just expired |
+| [closed-period-gets-postings](bug-closed-period-gets-postings.md) | clocks that are set back could add postings to a period that an idle cluster had exported |
 | [backups-of-two-histories](bug-backups-of-two-histories.md) | after a cluster was formatted again, moments were called restorable that were not |
 | [stuck-copy-keeps-its-turn](bug-stuck-copy-keeps-its-turn.md) | a site that was stuck at its last partition kept the others from being supplied |
 | [listen-on-port-zero](bug-listen-on-port-zero.md) | `serve --listen` accepted an address that nobody could dial |

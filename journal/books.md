@@ -32,7 +32,7 @@ Only postings up to the instant add to the totals now. `TestBalancesAreOfOneInst
 could lapse in between, and 1 run in 25 failed with TRIMMED. The first page is now asked for from `-` (`TestASpanFromTheOldestOutlivesItsFirstPostings`).
 
 **A period that had not ended.** The same test exported a period, set the clocks back by 3 s, and exported it again: 3 rows became 25. The commands had trusted TIME, which goes back with the clocks.
-Only a later posting proves that a period is over, since the time of postings never goes back. An idle cluster has none, so there the commands demand a minute's margin.
+Only a later posting proves that a period is over, since the time of postings never goes back. An idle cluster has none, so there the commands demanded a minute's margin. That was [not enough](bug-closed-period-gets-postings.md), and the log now closes the period.
 A floor for later postings that TIME raises would close that too. It was not built, because one reading of a clock that is far ahead would then hold up the time of all postings.
 
 ## Resuming

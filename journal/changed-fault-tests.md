@@ -791,6 +791,11 @@ In the same trial `TestALostEntryPointsOutcomesAreLearnedElsewhere` failed once,
 
 No second reader has checked these yet.
 
+## `TestStoresThatStandAnExpiryApartAreBackedUpAndRecovered`
+
+Its expected failure wanted one posting for each expired hold. [The fix](bug-recovery-miscounts-expiries.md) gives up the postings in doubt instead.
+So the test now demands FORKED at that gap, and behind it exactly one posting for each hold that was open again. Its faults, load and timing are the same. No second reader has checked this yet.
+
 ## `TestPartOfAFileIsNoList`
 
 A file of users [may now lack its last newline](bug-resaved-files-are-refused.md). The test allows that one prefix, provided that it gives the whole list. Every shorter prefix must still be refused. No second reader has checked this yet.

@@ -126,7 +126,7 @@ We had seen the case and taken it for too rare to matter. An independent test of
 Now any cluster that has been recovered before it reaches format 7 begins its postings with a fork, which is safe in whatever order it learns of the upgrade. Expiry is paused if format 7 is active for the era's first entry.
 
 **Stores with the same writes can still differ in postings,** since an expiry is no client's write. A recovery or a leaderless backup used to join such stores where they stood.
-Both now go back to one position if they can. If they cannot, the postings in between are missing from some partitions, `holdout recover` says so, and a reader of the feed gets FORKED at the gap.
+Both now go back to one position if they can. If they cannot, the postings in between are missing from some partitions, `holdout recover` says so, and a reader of the feed gets FORKED at the gap. That missed [the postings which survived](bug-recovery-miscounts-expiries.md).
 
 ## What is not done
 

@@ -27,6 +27,8 @@ type Executor struct {
 	bound    bound
 	scratch  []byte // for encoding a batch's replies
 	report   func(fault any)
+
+	floorRaisedAt Time // see raisePostingFloor
 }
 
 // NewExecutor continues the log after the entry whose header is in last.
@@ -34,6 +36,7 @@ type Executor struct {
 func NewExecutor(base View, last Entry, idRetention time.Duration, secret keyhash.Secret) *Executor {
 	x := &Executor{machine: machine{base: base, ownRetention: Retention(idRetention), secret: secret, ledger: &ledger{entryStart: last.LastPosting()}}, writes: last.Writes, finished: last.Writes}
 	x.setTimes(last.Times)
+	x.floorRaisedAt = last.Time
 	if x.Activate(max(last.Format, format.First)); last.Postings > 0 {
 		x.Activate(format.Third) // a change without a posting would leave a gap in the ledger
 	}
@@ -227,6 +230,7 @@ func (x *Executor) typedEffects(e *Entry) (effects []ordered) {
 func (x *Executor) closeEntry() Entry {
 	x.stamp()
 	x.endBlock(0)
+	x.raisePostingFloor()
 	x.finished, x.ledger.entryStart = x.writes, x.lastPosting
 	return Entry{Format: x.format, Times: x.times(), Writes: x.writes}
 }

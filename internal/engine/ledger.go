@@ -39,8 +39,9 @@ const maxForkStepMillis = 10_000
 // nextCursor is that of the next posting. Its time is the time of day, unless that has been set back.
 func (m *machine) nextCursor() posting.Cursor {
 	today := uint64(max(m.now.OfDay(m.skew).millis(), 1))
-	next := posting.Cursor{Time: max(m.lastPosting.Time, today), Number: m.lastPosting.Number + 1}
-	if next.Number == m.lastFork && today <= m.lastPosting.Time {
+	least := max(m.lastPosting.Time, m.postingFloor)
+	next := posting.Cursor{Time: max(least, today), Number: m.lastPosting.Number + 1}
+	if next.Number == m.lastFork && today <= least {
 		// The postings' time stands still, so only a step can tell the new ones from lost ones with their numbers.
 		// Its size depends on the time of day, since an earlier fork from the same position has taken a step too.
 		next.Time += 1 + today%maxForkStepMillis

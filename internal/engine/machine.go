@@ -42,6 +42,9 @@ type machine struct {
 	firstFork, lastFork uint64 // see Times.FirstFork
 	login               Login  // of the running command
 
+	postingFloor uint64       // see Times.PostingFloor
+	gaps         posting.Gaps // see Times.Gaps
+
 	holdLag, holdMargin time.Duration // see Executor.SetHoldClock
 
 	expiryPaused bool // see Times.ExpiryPaused

@@ -1,30 +1,58 @@
 package engine
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"holdout/internal/format"
-	"holdout/internal/lab/known"
 )
 
-// An export takes a period for ended if there is a later posting, or else if TIME is a minute past it.
 func TestNoPostingIsMadeInAPeriodThatAnIdleClusterHasLeftBehind(t *testing.T) {
-	const exportMargin = time.Minute
-	postAfterSettingBack := func(step time.Duration) error {
-		w := newBank(t, format.Third)
-		w.wait(time.Hour)
-		ended := w.commit().Time - Time(exportMargin)
-		w.x.SetSkew(Skew(-step))
-		w.expect("TRANSFER late a b 1", "99")
-		if early := ended.millis() - int64(w.commit().PostingTime); early > 0 {
-			return fmt.Errorf("the posting lies %d ms before the period's end", early)
+	for _, step := range []time.Duration{time.Minute, 2 * time.Minute, 48 * time.Hour} {
+		for _, newLeader := range []bool{false, true} {
+			w := newBank(t, format.Third)
+			w.wait(time.Hour)
+			idle := w.commit()
+			ended := uint64(idle.Time.millis() - time.Minute.Milliseconds())
+			if idle.ClosedUntil() != ended {
+				t.Fatalf("an idle cluster is closed until %d, want %d", idle.ClosedUntil(), ended)
+			}
+			if newLeader {
+				w.x = NewExecutor(w.x.base, idle, idle.IDRetention, w.x.secret)
+			}
+			w.x.SetSkew(Skew(-step))
+			w.wait(time.Second)
+			w.expect("TRANSFER late a b 1", "99")
+			if e := w.commit(); e.PostingTime < ended || e.PostingFloor != 0 {
+				t.Errorf("after a step of %v, the posting has the time %d and the floor is %d; the period ended at %d", step, e.PostingTime, e.PostingFloor, ended)
+			}
 		}
-		return nil
 	}
-	if err := postAfterSettingBack(exportMargin); err != nil {
-		t.Error(err)
+}
+
+func TestClocksThatAreBrieflyAheadDoNotFreezeTheTimeOfPostings(t *testing.T) {
+	w := newBank(t, format.Third)
+	w.wait(time.Hour)
+	w.x.SetSkew(Skew(365 * 24 * time.Hour))
+	w.wait(30 * time.Second)
+	w.x.SetSkew(0)
+	w.expect("TRANSFER next a b 1", "99")
+	if e := w.commit(); int64(e.PostingTime) != e.Time.millis() {
+		t.Errorf("the posting has the time %d at %d", e.PostingTime, e.Time.millis())
 	}
-	known.Bug(t, "closed-period-gets-postings", "before the period's end", postAfterSettingBack(2*exportMargin))
+}
+
+func TestPeriodsCloseAfterAnOutageAndAfterClocksAreSetForward(t *testing.T) {
+	w := newBank(t, format.Third)
+	expectClosed := func(when string) {
+		e := w.commit()
+		if lag := e.Time.OfDay(e.Skew).millis() - int64(e.ClosedUntil()); lag != time.Minute.Milliseconds() {
+			t.Errorf("%s, periods are closed until %d ms ago", when, lag)
+		}
+	}
+	w.waitUnwritable(12 * time.Hour)
+	expectClosed("after an outage")
+	w.x.SetSkew(Skew(time.Hour))
+	w.wait(time.Hour)
+	expectClosed("an hour after a step of an hour")
 }

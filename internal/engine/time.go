@@ -7,6 +7,7 @@ import (
 
 	"holdout/internal/codec"
 	"holdout/internal/engine/command"
+	"holdout/internal/posting"
 )
 
 // Time is the log's time, in nanoseconds: a stopwatch, which began at the Unix time. Each executed command has a
@@ -110,6 +111,10 @@ type Times struct {
 	// Postings counts those made so far, and PostingTime is the time in the cursor of the last one.
 	Postings    uint64 `json:"postings,omitempty"`
 	PostingTime uint64 `json:"posting_time,omitempty"`
+	// PostingFloor is the least time for later postings, or zero while that is PostingTime. See ClosedUntil.
+	PostingFloor uint64 `json:"posting_floor,omitempty"`
+	// Gaps are the postings that no reader may be given. See JoinedWith.
+	Gaps posting.Gaps `json:"gaps,omitempty"`
 }
 
 // fields lists what was added after format.Second.
@@ -123,6 +128,8 @@ func (t *Times) fields(f *codec.Fields) {
 	codec.IntField(f, 8, &t.HoldLag)
 	codec.UintField(f, 9, &t.Postings)
 	codec.UintField(f, 10, &t.PostingTime)
+	codec.UintField(f, 11, &t.PostingFloor)
+	codec.TextField(f, 12, &t.Gaps)
 }
 
 // setTimes puts the machine at a position of the log.
@@ -130,7 +137,7 @@ func (m *machine) setTimes(t Times) {
 	m.now, m.skew, m.uptime = t.Time, t.Skew, t.Uptime
 	m.retention, m.horizon = t.IDRetention, t.Horizon()
 	m.holdLag, m.expiryPaused, m.era = t.HoldLag, t.ExpiryPaused, t.Era
-	m.lastPosting = t.LastPosting()
+	m.lastPosting, m.postingFloor, m.gaps = t.LastPosting(), t.PostingFloor, t.Gaps
 	m.firstFork, m.lastFork = t.FirstFork, t.LastFork
 }
 
@@ -140,6 +147,7 @@ func (m *machine) times() Times {
 		IDRetention: m.retention, IDWindow: time.Duration(m.uptime - m.horizon),
 		HoldLag: m.holdLag, ExpiryPaused: m.expiryPaused,
 		Postings: m.lastPosting.Number, PostingTime: m.lastPosting.Time, FirstFork: m.firstFork, LastFork: m.lastFork,
+		PostingFloor: m.postingFloor, Gaps: m.gaps,
 	}
 	if m.keepsLedger() {
 		t.Era = m.era

@@ -77,7 +77,7 @@ func (s *Server) align(ctx context.Context, a storeapi.Alignment) error {
 	}
 	// A partition that is leaving may yet be dropped for a successor which is about to go back to before it had it.
 	_, assigned := db.Assignment(s.layout.Current(), s.self, d)
-	if checkpoint.Of(d).LeadsTo(a.Share) && a.Partitions.Without(assigned).Len() > 0 && a.At == a.To.Index && len(a.Excesses) == 0 {
+	if checkpoint.Of(d).LeadsTo(a.Share) && a.Partitions.Without(assigned).Len() > 0 && a.At == a.To.Index && len(a.Excesses) == 0 && v.At.Gaps == a.To.Gaps {
 		return s.keeper.Rewind(ctx, d, a)
 	}
 	return checkpoint.Of(d).SaveAlignment(a)

@@ -42,7 +42,7 @@ type PageStatus uint8
 const (
 	PageOK        PageStatus = iota
 	PageTrimmed              // a posting that follows the bound is no longer kept
-	PageForked               // the bound is a cursor that a forced recovery or a restore gave up
+	PageForked               // the bound is a cursor that a forced recovery or a restore gave up, or a gap comes next
 	PageNoAccount            // the account of a statement does not exist
 	PageDisputed             // the copies of a partition that it needs disagree
 )
@@ -55,7 +55,8 @@ type PostingPage struct {
 	// reached the end of a stripe or MaxPageBytes. Such a page is never empty. Ask again from its last cursor.
 	More bool
 
-	Numbers []uint64 // only in a store's answer to a log: see PostingStep
+	// Numbers is in a store's answer to a log: see PostingStep. With PageForked it has one number from the gap that was met, if any was.
+	Numbers []uint64
 }
 
 // PostingSpan is the postings of one block that have the numbers from First to Last. The block may hold others too.

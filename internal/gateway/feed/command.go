@@ -41,6 +41,7 @@ const (
 	verbRead
 	verbLength
 	verbInfo
+	verbBounds
 )
 
 // Command is one of this package's commands, whose arguments have been checked.
@@ -266,12 +267,14 @@ func parseStatement(account []byte, options [][]byte) (Command, error) {
 func parseInfo(subcommand []byte, args [][]byte) (Command, error) {
 	c := Command{verb: verbInfo, count: 1}
 	switch name := lower(subcommand); {
-	case name != "stream" && name != "groups":
-		return c, fmt.Errorf("ERR unknown subcommand '%.128s'. Try XINFO STREAM or GROUPS", subcommand)
+	case name != "stream" && name != "groups" && name != "bounds":
+		return c, fmt.Errorf("ERR unknown subcommand '%.128s'. Try XINFO STREAM, GROUPS or BOUNDS", subcommand)
 	case len(args) == 0:
 		return c, engine.WrongArity("xinfo|" + name)
 	case len(args) > 1:
 		return c, errSyntax
+	case name == "bounds":
+		c.verb = verbBounds
 	case name == "groups":
 		c.constant = new(engine.Array())
 	}

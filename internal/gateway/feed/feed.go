@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -101,7 +102,7 @@ func (f *Feed) direct(c Command, client Client) *upstream.PostingQuery {
 		q.Expected, q.Statement = limit*statementCost, true
 	}
 	q.Begin = func() upstream.PostingReader {
-		if c.verb == verbLength || c.verb == verbInfo {
+		if c.verb == verbLength || c.verb == verbInfo || c.verb == verbBounds {
 			return newSummaryReader(c, version)
 		}
 		return &rangeReader{Command: c, version: version, feed: f}
@@ -212,7 +213,10 @@ func (f *Feed) follow(c Command, client Client) {
 			client.Answer(refusal)
 			return
 		}
-		c.start, c.fromNow = f.noteHead(q.Reader.(*pageReader).answer), false
+		answer := q.Reader.(*pageReader).answer
+		if c.start, c.fromNow = f.noteHead(answer), false; endsInGap(answer) {
+			c.start.Number = math.MaxUint64 // the end of its millisecond, since the cursor itself is refused
+		}
 	}
 	nextPoll := f.head.watch()
 	defer f.head.unwatch()
@@ -298,9 +302,17 @@ func (f *Feed) fetch(first uint64, limit int) []wire.PostingSpan {
 func (f *Feed) noteHead(answer *wire.Fetched) posting.Cursor {
 	last := answer.LastPosting()
 	f.lastFork.Store(answer.LastFork)
-	f.recent.add(last, f.clock.Monotonic())
+	if !endsInGap(answer) {
+		f.recent.add(last, f.clock.Monotonic())
+	}
 	f.head.advance(last)
 	return last
+}
+
+// endsInGap reports whether the last posting at an answer's position has been given up.
+func endsInGap(answer *wire.Fetched) bool {
+	_, found := answer.Gaps.Find(answer.LastPosting().Number)
+	return found
 }
 
 // noteReply takes a complete reply.

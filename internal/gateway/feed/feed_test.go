@@ -98,6 +98,33 @@ func testDollar(t *testing.T) {
 	}
 }
 
+func TestTheLastCursorOfAGapIsRefusedButDollarIsNot(t *testing.T) { simtest.Run(t, testEndOfAGap) }
+
+func testEndOfAGap(t *testing.T) {
+	r := newRig(t)
+	r.post(5)
+	behind := r.history.Times
+	last := r.post(5)
+	r.history.Times = r.history.Times.JoinedWith(behind)
+	r.tamper = func(q wire.PostingQuery, f *wire.Fetched) {
+		if !q.ByNumber && q.Number == last.Number {
+			f.Postings = &wire.PostingPage{Status: wire.PageForked, Numbers: []uint64{q.Number}}
+		}
+	}
+	time.AfterFunc(time.Second, func() {
+		r.do(func() { r.history.Times.PostingTime++ })
+		r.post(2)
+	})
+	c := r.connect()
+	r.expectRun(c.read("XREAD BLOCK 0 STREAMS postings $"), 11, 12)
+	if got := c.run("XREAD COUNT 1 STREAMS postings %v", last); !strings.HasPrefix(words(got), "-FORKED the feed has a gap") {
+		t.Errorf("the last cursor of the gap gave %.60s", got)
+	}
+	if got := words(c.run("XINFO BOUNDS postings")); !strings.Contains(got, "gap_end "+last.String()) {
+		t.Errorf("the gap ends at %v, but the bounds are %s", last, got)
+	}
+}
+
 func TestABlockedReaderWaitsItsTimeAndNoLongerThanItsConnectionOrItsCluster(t *testing.T) {
 	simtest.Run(t, testEndsOfAWait)
 }

@@ -88,7 +88,7 @@ func (r *rangeReader) Add(answer *wire.Fetched) (done bool, err error) {
 	if page.Status != wire.PageOK {
 		// The postings so far are right, and the client meets the same refusal when it reads on from the last of them.
 		if r.taken == 0 || page.Status == wire.PageDisputed {
-			r.refusal, err = refusalOf(page.Status)
+			r.refusal, err = refusalOf(answer)
 		}
 		return true, err
 	}
@@ -102,11 +102,17 @@ func (r *rangeReader) Add(answer *wire.Fetched) (done bool, err error) {
 	return done, err
 }
 
-func refusalOf(status wire.PageStatus) (*engine.Reply, error) {
-	switch status {
+func refusalOf(answer *wire.Fetched) (*engine.Reply, error) {
+	switch page := answer.Postings; page.Status {
 	case wire.PageTrimmed:
 		return &replyTrimmed, nil
 	case wire.PageForked:
+		for _, number := range page.Numbers {
+			if g, found := answer.Gaps.Find(number); found {
+				return new(engine.Error(fmt.Sprintf("FORKED the feed has a gap from the time %d until %d, where a recovery has given up "+
+					"the postings of expired holds; start again from the balances at the second time", g.First.Time, g.Last.Time+1))), nil
+			}
+		}
 		return &replyForked, nil
 	case wire.PageNoAccount:
 		return &replyNoAccount, nil

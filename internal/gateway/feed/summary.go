@@ -1,22 +1,25 @@
 package feed
 
 import (
+	"strconv"
+
 	"holdout/internal/engine"
 	"holdout/internal/posting"
 	"holdout/internal/resp"
 	"holdout/internal/wire"
 )
 
-// summaryReader answers XLEN and XINFO STREAM. Its first page has the oldest posting that is kept and names the
-// last one, and so decides the whole reply. XINFO then fetches that last posting. It is an upstream.PostingReader.
+// summaryReader answers XLEN and XINFO. Its first page has the oldest posting that is kept and names the
+// last one, and so decides the whole reply. XINFO STREAM then fetches that last posting. It is an upstream.PostingReader.
 type summaryReader struct {
-	oldest  rangeReader
-	newest  *rangeReader // once it is wanted
-	onlyLen bool
+	oldest rangeReader
+	newest *rangeReader // once it is wanted
+	verb   verb
+	times  engine.Times // of the first page
 }
 
 func newSummaryReader(c Command, version resp.Version) *summaryReader {
-	return &summaryReader{oldest: rangeReader{Command: Command{end: lastPossible, count: 1}, version: version}, onlyLen: c.verb == verbLength}
+	return &summaryReader{oldest: rangeReader{Command: Command{end: lastPossible, count: 1}, version: version}, verb: c.verb}
 }
 
 func (s *summaryReader) Query() wire.PostingQuery {
@@ -30,7 +33,8 @@ func (s *summaryReader) Add(answer *wire.Fetched) (done bool, err error) {
 	if s.newest != nil {
 		return s.newest.Add(answer)
 	}
-	if done, err = s.oldest.Add(answer); !done || err != nil || s.onlyLen || s.oldest.taken == 0 {
+	s.times = answer.Times
+	if done, err = s.oldest.Add(answer); !done || err != nil || s.verb != verbInfo || s.oldest.taken == 0 {
 		return done, err
 	}
 	s.newest = &rangeReader{Command: Command{start: s.oldest.head, inclusive: true, backward: true, count: 1}, version: s.oldest.version}
@@ -48,7 +52,10 @@ func (s *summaryReader) Reply() []byte {
 	if s.oldest.taken > 0 {
 		length = head.Number - s.oldest.last.Number + 1
 	}
-	if s.onlyLen {
+	if s.verb == verbBounds {
+		return s.bounds()
+	}
+	if s.verb == verbLength {
 		return v.AppendReply(nil, engine.Integer(int64(length)))
 	}
 	// These are the fields of Redis 7.0, in its order. Libraries refuse a reply that lacks some.
@@ -73,6 +80,24 @@ func (s *summaryReader) Reply() []byte {
 	number("groups", 0)
 	entry("first-entry", &s.oldest)
 	entry("last-entry", s.newest)
+	return b
+}
+
+// bounds is the reply to XINFO BOUNDS, which tells a report how far the feed is final, and from where it is unbroken.
+func (s *summaryReader) bounds() []byte {
+	var newest, gapEnd posting.Cursor
+	if s.oldest.taken > 0 {
+		newest = s.oldest.head
+		for g := range s.times.Gaps.All() {
+			if g.Last.Number > s.oldest.last.Number {
+				gapEnd = g.Last
+			}
+		}
+	}
+	b := s.oldest.version.AppendMap(nil, 3)
+	for _, text := range []string{"newest", newest.String(), "closed_until", strconv.FormatUint(s.times.ClosedUntil(), 10), "gap_end", gapEnd.String()} {
+		b = resp.AppendBulk(b, text)
+	}
 	return b
 }
 

@@ -5,13 +5,15 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/redis/go-redis/v9"
 
 	"holdout/internal/api/storeapi"
 	"holdout/internal/cluster"
 	"holdout/internal/lab/demotest"
-	"holdout/internal/lab/known"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/admin"
 )
@@ -79,13 +81,51 @@ func TestStoresThatStandAnExpiryApartAreBackedUpAndRecovered(t *testing.T) {
 		t.Fatal("it went ahead, though sea was not named as destroyed")
 	}
 	must(t, forceRecoveryWithout(t, d, "ash,dal,sjc,sea", "recover from chi", "money moves between held and available"))
-	mustRun(t, "resume-expiry", "--dir", d.Dir)
-	client = d.Client("nyc")
-	awaitExpiry()
-
-	var seen error
-	if feed := d.Do("XRANGE postings - +"); strings.Count(feed, "[kind expire ") != accounts {
-		seen = fmt.Errorf("%d holds have expired, but the feed has %d such postings: %.100s", accounts, strings.Count(feed, "[kind expire "), feed)
+	// The recovered cluster and a restore of that backup have the same gap, behind the postings of the OPENs and HOLDs.
+	expectGap := func() {
+		client = d.Client("nyc")
+		var before []redis.XMessage
+		demotest.Await(t, "the feed", func() (err error) {
+			before, err = client.XRange(t.Context(), "postings", "-", "+").Result()
+			return err
+		})
+		if len(before) != 1+3*accounts {
+			t.Fatalf("the feed begins with %d postings, want %d", len(before), 1+3*accounts)
+		}
+		var from, until int64
+		refusal := d.Do("XREAD STREAMS postings " + before[len(before)-1].ID)
+		if _, err := fmt.Sscanf(refusal, "FORKED the feed has a gap from the time %d until %d", &from, &until); err != nil {
+			t.Fatalf("the feed goes on with %.100s", refusal)
+		}
+		expectBooks := func() {
+			if report := mustRun(t, "audit", "--dir", d.Dir, "--work", filepath.Join(t.TempDir(), "work")); !strings.Contains(report, "The replay begins at") {
+				t.Errorf("the audit does not name the gap: %s", report)
+			}
+			mustRun(t, "export", "balances", filepath.Join(t.TempDir(), "now.csv"), "--dir", d.Dir)
+			expectRefusal(t, "the feed has a gap", "export", "postings", filepath.Join(t.TempDir(), "all.csv"), "--dir", d.Dir)
+		}
+		expectBooks()
+		mustRun(t, "resume-expiry", "--dir", d.Dir)
+		awaitExpiry()
+		expectBooks()
+		mustRun(t, "export", "balances", filepath.Join(t.TempDir(), "then.csv"), "--at", fmt.Sprint(until), "--dir", d.Dir)
+		openAgain := (held - accounts*5) / 30
+		if got := strings.Count(d.Do(fmt.Sprintf("XRANGE postings %d +", until)), "[kind expire "); got != openAgain {
+			t.Errorf("%d holds have expired since the gap, but the feed has %d such postings", openAgain, got)
+		}
+		inStatements := 0
+		for n := range accounts {
+			statement := d.Do(fmt.Sprint("STATEMENT account-", n))
+			if inStatements += strings.Count(statement, "[kind expire "); strings.Contains(statement, "[kind hold ") {
+				t.Fatalf("a statement passes the gap: %s", statement)
+			}
+		}
+		if inStatements != openAgain {
+			t.Errorf("%d holds have expired since the gap, but the statements have %d such postings", openAgain, inStatements)
+		}
 	}
-	known.Bug(t, "recovery-miscounts-expiries", "such postings", seen)
+	expectGap()
+	d.Stop(syscall.SIGTERM)
+	d = demotest.Start(t, "--no-delay", "--stores=1", "--restore", saved)
+	expectGap()
 }

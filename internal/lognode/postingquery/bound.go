@@ -112,6 +112,9 @@ func (s *search) forward() (*wire.PostingPage, error) {
 	if err := s.loadAroundBound(); err != nil || s.query.Limit == 0 {
 		return new(wire.PostingPage), err
 	}
+	if g, inGap := s.gaps().Find(s.bound.Number); inGap && s.bound.Time != 0 {
+		return gapPage(g), nil
+	}
 	if s.givenUp() {
 		return &wire.PostingPage{Status: wire.PageForked}, nil
 	}
@@ -167,16 +170,21 @@ func (s *search) lostCursor(start uint64) bool {
 // still kept, then a forced recovery has gone on from stores that stood at different positions, and has lost them.
 func (s *search) explainGap(number uint64, ifOld wire.PageStatus) (*wire.PostingPage, error) {
 	oldest, err := s.seek(0)
-	if oldest < number {
-		return &wire.PostingPage{Status: wire.PageForked}, err
+	if oldest >= number {
+		return &wire.PostingPage{Status: ifOld}, err
 	}
-	return &wire.PostingPage{Status: ifOld}, err
+	for g := range s.gaps().All() {
+		if g.Has(number) || g.Has(number-1) {
+			return gapPage(g), err
+		}
+	}
+	return &wire.PostingPage{Status: wire.PageForked}, err
 }
 
 func (s *search) forwardRange(start uint64) error {
 	return s.stores.Forward(&wire.PostingStep{
 		Kind: wire.StepRange, Partitions: only(cluster.PartitionOfPosting(start)),
-		Number: start, Backward: s.query.Backward, Limit: s.query.Limit,
+		Number: start, Backward: s.query.Backward, Limit: s.limitAtGap(start),
 	})
 }
 

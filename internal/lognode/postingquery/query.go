@@ -120,7 +120,9 @@ func (s *search) pick(numbers []uint64, visit func(span wire.PostingSpan) error)
 	answers, err := s.ask(steps...)
 	for _, a := range answers {
 		for _, span := range a.Postings.Spans {
-			err = cmp.Or(err, visit(span))
+			if _, givenUp := a.Gaps.Find(span.First); !givenUp { // a gap consists of whole blocks
+				err = cmp.Or(err, visit(span))
+			}
 		}
 	}
 	return err
@@ -154,7 +156,7 @@ func (s *search) seek(time uint64) (uint64, error) {
 			number = min(number, found)
 		}
 	}
-	return number, err
+	return s.seekAmongGaps(time, number), err
 }
 
 // highestNumber is more than any cluster will reach. A bound with a higher one stands for the end of its millisecond.

@@ -19,6 +19,7 @@ import (
 type site struct {
 	*postinggen.History
 	lost      func(number uint64) bool
+	held      int64 // by every account, after every posting
 	disputed  cluster.PartitionSet
 	rounds    int
 	forwarded *wire.PostingPage
@@ -75,6 +76,7 @@ func (s *site) spanOf(p postinggen.Posting) wire.PostingSpan {
 	if full.From.Name, full.To.Name = []byte(p.From), []byte(p.To); p.From == "" {
 		full.Kind = posting.Alter
 	}
+	full.From.Held, full.To.Held = s.held, s.held
 	e.Add(&full)
 	return wire.PostingSpan{Block: e.Finish(), First: p.Number, Last: p.Number}
 }

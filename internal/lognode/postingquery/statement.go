@@ -1,6 +1,7 @@
 package postingquery
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"math"
@@ -26,7 +27,7 @@ func (s *search) statement() (*wire.PostingPage, error) {
 		return nil, err
 	}
 	page, left, size, oldest := new(wire.PostingPage), s.query.Limit, 0, uint64(0)
-	for {
+	for newer := before; ; {
 		limit := min(left, postingsPerRound)
 		answers, err := s.ask(&wire.PostingStep{
 			Kind: wire.StepIndex, Partitions: only(cluster.PartitionOf(s.secret, s.query.Account)),
@@ -48,7 +49,15 @@ func (s *search) statement() (*wire.PostingPage, error) {
 			if page.More = size >= wire.MaxPageBytes; page.More {
 				return page, nil
 			}
-			page.Spans, left, size = append(page.Spans, span), left-int(span.Last-span.First+1), size+len(span.Block)
+			// Only an account that had money held before a gap can have had an expiry in it.
+			if g, crosses := s.gapBetween(span.Last, newer); crosses && span.leavesHeld {
+				if page.More = len(page.Spans) > 0; page.More {
+					return page, nil
+				}
+				return gapPage(g), nil
+			}
+			newer = span.First
+			page.Spans, left, size = append(page.Spans, span.PostingSpan), left-int(span.Last-span.First+1), size+len(span.Block)
 		}
 		if left <= 0 || len(numbers) < limit {
 			return page, nil
@@ -76,21 +85,30 @@ func (s *search) endOfStatement() (uint64, error) {
 	return s.divide(!s.query.Inclusive)
 }
 
+// accountSpan is consecutive postings of one account.
+type accountSpan struct {
+	wire.PostingSpan
+	leavesHeld bool // the account has money held after the last of them
+}
+
 // postingsOfAccount gives, newest first, those of some postings that are kept and concern the account. It also counts all that are kept.
-func (s *search) postingsOfAccount(numbers []uint64) (spans []wire.PostingSpan, kept int, err error) {
+func (s *search) postingsOfAccount(numbers []uint64) (spans []accountSpan, kept int, err error) {
 	name := s.query.Account[1:]
 	err = s.pick(numbers, func(span wire.PostingSpan) error {
 		return decode(span, func(p *posting.Posting) {
-			number := p.Cursor.Number
+			number, held := p.Cursor.Number, p.To.Held
+			if p.Kind.ChangesFrom() && bytes.Equal(p.From.Name, name) {
+				held = p.From.Held
+			}
 			switch kept++; {
 			case !p.Concerns(name):
 			case number > span.First && len(spans) > 0 && spans[len(spans)-1].Last == number-1:
-				spans[len(spans)-1].Last = number
+				spans[len(spans)-1].Last, spans[len(spans)-1].leavesHeld = number, held != 0
 			default:
-				spans = append(spans, wire.PostingSpan{Block: span.Block, First: number, Last: number})
+				spans = append(spans, accountSpan{wire.PostingSpan{Block: span.Block, First: number, Last: number}, held != 0})
 			}
 		})
 	})
-	slices.SortFunc(spans, func(a, b wire.PostingSpan) int { return cmp.Compare(b.First, a.First) })
+	slices.SortFunc(spans, func(a, b accountSpan) int { return cmp.Compare(b.First, a.First) })
 	return spans, kept, err
 }

@@ -42,7 +42,7 @@ func (s *source) pinApart(ctx context.Context) error {
 		}
 		return nil
 	}
-	// Joining them could lose the postings of holds that expired in between, so that is the second choice.
+	// Joining them gives up the postings of holds that expired in between, so that is the second choice.
 	if behind.At.Postings != ahead.At.Postings && s.pinAt(ctx, behind.At.Index) == nil {
 		return nil
 	}
@@ -59,6 +59,7 @@ func (s *source) pinApart(ctx context.Context) error {
 		}
 	}
 	s.at, s.excesses = ahead.At, excesses
+	s.at.Times = ahead.At.JoinedWith(behind.At.Times)
 	return nil
 }
 

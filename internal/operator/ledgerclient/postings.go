@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"strconv"
 	"time"
 
+	"github.com/redis/go-redis/v9"
 	"golang.org/x/sync/errgroup"
 
 	"holdout/internal/posting"
@@ -15,7 +17,6 @@ import (
 
 const (
 	postingsPerPage = 10_000
-	clockMargin     = time.Minute
 	fromOldest      = "-"
 )
 
@@ -126,9 +127,35 @@ func (c *Client) one(ctx context.Context, verb, from, to string) (posting.Cursor
 	return page[0].Cursor, nil
 }
 
+// Bounds is the reply to XINFO BOUNDS.
+type Bounds struct {
+	Newest      posting.Cursor // zero if no posting is kept
+	ClosedUntil time.Time      // no later posting has an earlier time
+	GapEnd      posting.Cursor // the last posting of the last gap among those that are kept, or zero
+}
+
+// Bounds tells how far the feed is final, and from where it is unbroken.
+func (c *Client) Bounds(ctx context.Context) (Bounds, error) {
+	replies, err := c.ask(ctx, []any{"XINFO", "BOUNDS", "postings"})
+	if err != nil {
+		return Bounds{}, err
+	}
+	fields := maps.Collect(pairs(replies[0]))
+	cursor := func(field string) posting.Cursor {
+		parsed, ok := posting.ParseCursor([]byte(fields[field]), 0)
+		if !ok {
+			err = fmt.Errorf("XINFO BOUNDS gave %.300v", replies[0])
+		}
+		return parsed
+	}
+	bounds := Bounds{cursor("newest"), TimeOf(cursor("closed_until")), cursor("gap_end")}
+	return bounds, err
+}
+
 // Newest is the cursor of the newest posting, or zero if none is kept.
 func (c *Client) Newest(ctx context.Context) (posting.Cursor, error) {
-	return c.one(ctx, "XREVRANGE", "+", "-")
+	bounds, err := c.Bounds(ctx)
+	return bounds.Newest, err
 }
 
 // A Span is the postings that a job has yet to read.
@@ -139,6 +166,8 @@ type Span struct {
 	From string
 	Next uint64
 	Last posting.Cursor
+
+	GapEnd posting.Cursor // see Bounds; it is no bound that XRANGE takes
 }
 
 // Left is the number of postings in the span.
@@ -147,19 +176,25 @@ func (s Span) Left() uint64 { return max(s.Last.Number+1, s.Next) - s.Next }
 // Period gives the postings from one moment until just before another. A zero from means the oldest that is kept,
 // and a zero until means now. It fails with the gateway's TRIMMED if some of them are no longer kept.
 func (c *Client) Period(ctx context.Context, from, until time.Time) (Span, error) {
+	bounds, err := c.Bounds(ctx)
+	if err != nil {
+		return Span{}, err
+	}
 	lower, upper := fromOldest, "+"
 	if !from.IsZero() {
 		lower = boundAt(from)
 	}
 	if !until.IsZero() {
-		if err := c.checkEnded(ctx, until); err != nil {
+		if err := bounds.checkEnded(until); err != nil {
 			return Span{}, err
 		}
 		upper = posting.Cursor{Time: uint64(max(1, until.UnixMilli()) - 1), Number: math.MaxUint64}.String()
 	}
 	// The last is asked for first, so that a posting which is made in between belongs to the time after the period.
 	last, err := c.one(ctx, "XREVRANGE", upper, "-")
-	if err != nil {
+	if redis.HasErrorPrefix(err, "FORKED") && bounds.GapEnd.Number != 0 && (until.IsZero() || !until.Before(AfterGap(bounds.GapEnd))) {
+		last = bounds.GapEnd
+	} else if err != nil {
 		return Span{}, err
 	}
 	first, err := c.one(ctx, "XRANGE", lower, "+")
@@ -168,36 +203,26 @@ func (c *Client) Period(ctx context.Context, from, until time.Time) (Span, error
 		err = fmt.Errorf("the oldest posting that is kept is of %s, so nothing is known of that time", TimeOf(first).Format(time.RFC3339))
 	}
 	if first.Number != 0 && first.Number <= last.Number {
-		return Span{From: lower, Next: first.Number, Last: last}, err
+		return Span{From: lower, Next: first.Number, Last: last, GapEnd: bounds.GapEnd}, err
 	}
-	return Span{From: fromOldest, Last: last}.Rest(), err
+	return Span{From: fromOldest, Last: last, GapEnd: bounds.GapEnd}.Rest(), err
 }
 
 func boundAt(moment time.Time) string {
 	return posting.Cursor{Time: uint64(max(1, moment.UnixMilli()))}.String()
 }
 
-// checkEnded refuses a moment before which more postings may yet be made. The time of postings never goes back, so a later posting
-// settles that. The cluster's clock can be set back, so in an idle cluster the moment must be at least clockMargin in the past.
-func (c *Client) checkEnded(ctx context.Context, moment time.Time) error {
-	newest, err := c.Newest(ctx)
-	if err != nil || !TimeOf(newest).Before(moment.Truncate(time.Millisecond)) {
-		return err
-	}
-	replies, err := c.ask(ctx, []any{"TIME"})
-	if err != nil {
-		return err
-	}
-	var seconds, microseconds int64
-	if _, err := fmt.Sscan(fmt.Sprintln(list(replies[0])...), &seconds, &microseconds); err != nil {
-		return err
-	}
-	if now := time.Unix(seconds, microseconds*1000); now.Before(moment.Add(clockMargin)) {
-		return fmt.Errorf("postings may yet be made before %s, for the cluster's clock says %s; try again once it has a later posting, or a minute after that time",
-			moment.UTC().Format(time.RFC3339), now.UTC().Format(time.RFC3339))
+// checkEnded refuses a moment before which more postings may yet be made.
+func (b Bounds) checkEnded(moment time.Time) error {
+	if b.ClosedUntil.Before(moment.Truncate(time.Millisecond)) {
+		return fmt.Errorf("postings may yet be made before %s; try again once the cluster has a later posting, or a minute after that time if it has an earlier one",
+			moment.UTC().Format(time.RFC3339))
 	}
 	return nil
 }
+
+// AfterGap is the first moment after the gap that ends with a cursor.
+func AfterGap(end posting.Cursor) time.Time { return TimeOf(end).Add(time.Millisecond) }
 
 // TimeOf is when a posting was made.
 func TimeOf(c posting.Cursor) time.Time { return time.UnixMilli(int64(c.Time)).UTC() }
@@ -262,5 +287,8 @@ func (s Span) Rest() Span {
 	if s.Last.Number == 0 {
 		return s
 	}
-	return Span{From: "(" + s.Last.String(), Next: s.Last.Number + 1, Last: s.Last}
+	if s.From, s.Next = "("+s.Last.String(), s.Last.Number+1; s.Last == s.GapEnd {
+		s.From = boundAt(AfterGap(s.GapEnd))
+	}
+	return s
 }

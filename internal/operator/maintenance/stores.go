@@ -34,17 +34,10 @@ type wholeCopy struct {
 }
 
 // pieced reports whether there is a copy to go on from, and it was never the state at any position.
-func (c *wholeCopy) pieced() bool { return c != nil && len(c.excesses) > 0 }
+func (c *wholeCopy) pieced() bool { return c != nil && (len(c.excesses) > 0 || c.leavesGap()) }
 
-// postingsInDoubt counts the postings that some of the stores go on without, because they are joined where they stand.
-func (c *wholeCopy) postingsInDoubt() uint64 {
-	for _, share := range c.shares {
-		if share.At != c.end.Index {
-			return c.end.Postings - c.behind.Postings
-		}
-	}
-	return 0
-}
+// leavesGap reports whether postings are given up, because the stores are joined where they stand.
+func (c *wholeCopy) leavesGap() bool { return c.end.Gaps != c.ahead.Gaps }
 
 func positionOf(m backupfile.Moment) logpos.Position {
 	return logpos.Position{Term: m.Term, Index: m.Index, Mark: m.Mark}
@@ -119,8 +112,9 @@ func (r *Recovery) settle(ctx context.Context, c *wholeCopy) error {
 		}
 		// Then only a hold's expiry can span them. Whichever half was applied, the account is made to agree
 		// with the hold, which expires again if it is still open. Keys that a store has not swept, it will.
-		// That can lose an expiry's posting, so going back is better wherever it gives up no write.
+		// That gives up the expiries' postings, so going back is better wherever it gives up no write.
 		if err := r.audit(ctx, c); err != nil || len(c.excesses) == 0 && c.ahead.Postings == c.behind.Postings || shares == nil || common.Writes < c.ahead.Writes {
+			c.end.Times = c.ahead.JoinedWith(c.behind.Times)
 			return err
 		}
 	}
@@ -269,9 +263,9 @@ func (r *Recovery) whatOfStores() (text string) {
 	if len(c.excesses) > 0 {
 		text += fmt.Sprintf("In %d accounts, money moves between held and available, so that they agree with their open holds.\n", len(c.excesses))
 	}
-	if doubtful := c.postingsInDoubt(); doubtful > 0 {
-		text += fmt.Sprintf("Up to %d postings of expired holds may be missing from the feed and from statements, or may name a hold that is open again.\n"+
-			"A reader of the feed gets FORKED only at a missing one, so start any replay again from `holdout export balances`.\n", doubtful)
+	if gap, found := c.end.Gaps.Find(c.end.Postings); found && c.leavesGap() {
+		text += fmt.Sprintf("%d postings of expired holds are given up, since those holds may be open again. A reader of the feed gets FORKED at that gap,\n"+
+			"and can start again from the time %d, with `holdout export balances --at %[2]d`.\n", gap.Last.Number-gap.First.Number+1, gap.Last.Time+1)
 	}
 	switch {
 	case writes > 0:

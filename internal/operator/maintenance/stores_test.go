@@ -96,7 +96,7 @@ func TestStoresThatDifferInPostingsGoBackOrTheLossIsNamed(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			if text := r.Warning(); r.era.End.Index != end || strings.Contains(text, "Up to 3 postings") != (end == 230) {
+			if text := r.Warning(); r.era.End.Index != end || strings.Contains(text, "\n3 postings") != (end == 230) || r.copy.pieced() != (end == 230) {
 				t.Errorf("with a store that can go back to %d, it would go on from %v, and says:\n%s", floor, r.era.End, text)
 			}
 		}))

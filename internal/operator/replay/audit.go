@@ -20,9 +20,11 @@ type Report struct {
 	Assets   map[string]*Totals `json:"assets"`
 	Faults   uint64             `json:"faults"`
 	Listed   []string           `json:"first_faults"`
+	// AfterGap is where the replay had to begin, if a forced recovery has left a gap among the postings that are kept.
+	AfterGap time.Time `json:"after_gap,omitzero"`
 }
 
-// Audit replays all the postings that are kept, and compares the result with every account.
+// Audit replays all the postings that are kept since the last gap, and compares the result with every account.
 func Audit(ctx context.Context, client *ledgerclient.Client, clusterID string, o workdir.Options) (report Report, err error) {
 	var state State
 	work, resumed, err := workdir.Open(o, "audit of cluster "+clusterID, &state)
@@ -32,13 +34,20 @@ func Audit(ctx context.Context, client *ledgerclient.Client, clusterID string, o
 	defer work.Close(&err)
 	if !resumed {
 		span, err := client.Period(ctx, time.Time{}, time.Time{})
+		if err == nil && span.GapEnd.Number != 0 {
+			span, err = client.Period(ctx, ledgerclient.AfterGap(span.GapEnd), time.Time{})
+		}
 		if err != nil {
 			return Report{}, err
 		}
 		state = Start(span)
 	}
 	err = (&Replay{State: &state, Client: client, Work: work}).Run(ctx, func(ledgerclient.Account) error { return nil })
-	return Report{state.Instant.String(), state.Postings, state.Assets, state.Faults, state.Listed}, err
+	report = Report{Cursor: state.Instant.String(), Postings: state.Postings, Assets: state.Assets, Faults: state.Faults, Listed: state.Listed}
+	if end := state.Span.GapEnd; end.Number != 0 {
+		report.AfterGap = ledgerclient.AfterGap(end)
+	}
+	return report, err
 }
 
 // Print writes the report for a person.
@@ -53,7 +62,10 @@ func (r Report) Print(out io.Writer) {
 	}
 	table.Flush()
 	fmt.Fprintln(out)
-	if older > 0 {
+	if !r.AfterGap.IsZero() {
+		fmt.Fprintf(out, "The replay begins at %s, because a recovery has given up postings just before then.\n"+
+			"What %d accounts had at that time was brought forward, and no earlier posting was checked.\n", r.AfterGap.Format(time.RFC3339Nano), older)
+	} else if older > 0 {
 		fmt.Fprintf(out, "%d accounts are older than the oldest posting that is kept. What they had then was brought forward, and cannot be checked.\n", older)
 	}
 	for _, fault := range r.Listed {
