@@ -23,9 +23,10 @@ const (
 //
 // Invariant: only one goroutine is sending at a time, so the messages leave in the core's order.
 type bulkQueue struct {
-	layout *cluster.Live
-	net    *transport.Network
-	wake   chan struct{}
+	layout  *cluster.Live
+	net     *transport.Network
+	wake    chan struct{}
+	distant *distantSites
 
 	mu      sync.Mutex
 	waiting []voting.Message
@@ -34,7 +35,7 @@ type bulkQueue struct {
 }
 
 func newBulkQueue(layout *cluster.Live, net *transport.Network) *bulkQueue {
-	return &bulkQueue{layout: layout, net: net, wake: make(chan struct{}, 1)}
+	return &bulkQueue{layout: layout, net: net, wake: make(chan struct{}, 1), distant: newDistantSites(net)}
 }
 
 // add reports false if there is no room. The core then sends the message again.
@@ -95,10 +96,11 @@ func (q *bulkQueue) send(messages []voting.Message) {
 	for _, m := range messages {
 		if to := q.layout.Current().VoterAt(m.To); m.Body == nil {
 			q.net.Reset(to, transport.Bulk)
-		} else {
-			send(q.net, to, transport.Bulk, &wire.Voting{Message: m})
+		} else if frame := wire.Encode(&wire.Voting{Message: m}); !q.distant.hold(m.To, to, frame) {
+			q.net.Send(to, transport.Bulk, frame)
 		}
 	}
+	q.distant.flushSoon()
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.sending = false; len(q.waiting) > 0 {
