@@ -23,10 +23,9 @@ const (
 //
 // Invariant: only one goroutine is sending at a time, so the messages leave in the core's order.
 type bulkQueue struct {
-	layout  *cluster.Live
-	net     *transport.Network
-	wake    chan struct{}
-	distant *distantSites
+	layout *cluster.Live
+	net    *transport.Network
+	wake   chan struct{}
 
 	mu      sync.Mutex
 	waiting []voting.Message
@@ -35,7 +34,7 @@ type bulkQueue struct {
 }
 
 func newBulkQueue(layout *cluster.Live, net *transport.Network) *bulkQueue {
-	return &bulkQueue{layout: layout, net: net, wake: make(chan struct{}, 1), distant: newDistantSites(net)}
+	return &bulkQueue{layout: layout, net: net, wake: make(chan struct{}, 1)}
 }
 
 // add reports false if there is no room. The core then sends the message again.
@@ -96,11 +95,10 @@ func (q *bulkQueue) send(messages []voting.Message) {
 	for _, m := range messages {
 		if to := q.layout.Current().VoterAt(m.To); m.Body == nil {
 			q.net.Reset(to, transport.Bulk)
-		} else if frame := wire.Encode(&wire.Voting{Message: m}); !q.distant.hold(m.To, to, frame) {
-			q.net.Send(to, transport.Bulk, frame)
+		} else {
+			send(q.net, to, transport.Bulk, &wire.Voting{Message: m})
 		}
 	}
-	q.distant.flushSoon()
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.sending = false; len(q.waiting) > 0 {

@@ -33,6 +33,7 @@ var (
 type voter struct {
 	layout *cluster.Live
 	clock  clock.Clock
+	net    *transport.Network
 	logErr func() error // why the log cannot be used any more, or nil
 	disk   *diskQueue
 	events *eventLog
@@ -43,8 +44,7 @@ type voter struct {
 
 	mu        sync.Mutex
 	node      *voting.Node
-	outgoing  *transport.Batch // the small messages of one step, such as the answers to all entries of one sync
-	broken    bool             // the core met a damaged log in the middle of a step
+	broken    bool // the core met a damaged log in the middle of a step
 	progress  progress
 	changed   chan struct{} // closed when progress changes
 	stillness stillness
@@ -87,7 +87,6 @@ func (v *voter) stepCore(f func(now voting.Time)) {
 	for _, m := range out.Messages {
 		v.dispatch(m)
 	}
-	v.outgoing.Flush()
 	for h := range out.Withdrawn.All() {
 		v.bulk.withdraw(h)
 	}
@@ -144,7 +143,7 @@ func (v *voter) watch() (progress, <-chan struct{}) {
 // dispatch sends a message, or drops it if there is no room: the core resends.
 func (v *voter) dispatch(m voting.Message) {
 	if !m.Bulk() {
-		v.outgoing.Send(v.layout.Current().VoterAt(m.To), transport.Control, wire.Encode(&wire.Voting{Message: m}))
+		send(v.net, v.layout.Current().VoterAt(m.To), transport.Control, &wire.Voting{Message: m})
 		return
 	}
 	if !v.needless(m) {
@@ -194,7 +193,6 @@ func (v *voter) tick(own voting.Copy, tally voting.Tally, measured voting.Measur
 		v.node.SetTally(tally)
 		v.node.SetMeasurements(measured)
 		v.node.Tick(now)
-		v.bulk.distant.set(v.node.DistantSites(distantGap))
 	})
 }
 
