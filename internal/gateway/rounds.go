@@ -81,7 +81,9 @@ func (o roundOutcome) gap() (gap time.Duration) {
 		gap = sched.Gap(o.underWay, time.Duration(o.commands)*perCommand)
 	}
 	if o.arrivals > 0 {
-		gap = max(gap, arrivalGap)
+		gap = max(gap, arrivalGap) // and no longer, or fewer connections a second would be let in
+	} else if o.commands > lightCommands {
+		gap = max(gap, sched.BusyGap(o.underWay))
 	}
 	return gap
 }

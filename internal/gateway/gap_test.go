@@ -1,0 +1,25 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+)
+
+func TestOnlyABusyGatewayFarFromItsLeaderGathersForLong(t *testing.T) {
+	for _, c := range []struct {
+		name  string
+		round roundOutcome
+		want  time.Duration
+	}{
+		{"a lone client", roundOutcome{commands: 1, underWay: 1}, 0},
+		{"a light load across a continent", roundOutcome{commands: 10, underWay: 20}, 2 * time.Millisecond},
+		{"a heavy load within a data center", roundOutcome{commands: 300, underWay: 3}, time.Millisecond},
+		{"a heavy load across a continent", roundOutcome{commands: 300, underWay: 10}, 4 * time.Millisecond},
+		{"the same while the leader is silent", roundOutcome{commands: 300, underWay: 1000}, 4 * time.Millisecond},
+		{"the same while clients connect", roundOutcome{commands: 300, underWay: 10, arrivals: 1}, 2 * time.Millisecond},
+	} {
+		if gap := c.round.gap(); gap != c.want {
+			t.Errorf("%s: the gap is %v, and should be %v", c.name, gap, c.want)
+		}
+	}
+}
