@@ -105,6 +105,7 @@ Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage
 | [every-command](every-command.md) | large commands that waited for an unused budget, the gaps to Valkey, and faster readers of the feed |
 | [cpu](cpu.md) | compactions that nobody asked for, a second core for the executor, and each trick measured alone |
 | [wake-ups](wake-ups.md) | what messages and timers cost in threads woken, gaps that follow the round trip, and why one thread a process lost |
+| [where-the-cores-go](where-the-cores-go.md) | a profile of all five sites at the peak, a longer gap at busy gateways, and ten options that gained less |
 | [short-timers](short-timers.md) | a promise of 200 ms that grows with the delays, and what it costs in false alarms |
 | [floods-and-copies](floods-and-copies.md) | why the demand is what was served, so that no flood costs a copy; and a leader that shrank onto its thin links |
 | [measuring-links](measuring-links.md) | finding what a link carries without loading it, and admitting no more than that |
