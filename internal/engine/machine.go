@@ -114,6 +114,8 @@ func (m *machine) hashesOf(key []byte) overlay.Key {
 		if number := t.needed[p.firstKey]; sameKey(t.keys[number], key) {
 			return t.hashesOf(number)
 		}
+	} else if p != nil && p.written != 0 && sameKey(t.written[p.written-1].key, key) {
+		return t.written[p.written-1].hashes
 	}
 	return overlayKey(m.secret, key)
 }

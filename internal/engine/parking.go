@@ -129,7 +129,6 @@ func (p *part) begin() {
 	}
 	p.stream.stops = slices.DeleteFunc(p.stream.stops, func(old stop) bool { return old.batch <= confirmed })
 	p.start(0)
-	p.x.prefetchLists(p.batch.Commands)
 	for i := range p.batch.Commands {
 		p.answerOrPark(i)
 	}

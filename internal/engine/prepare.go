@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"math"
 	"runtime"
 	"slices"
 	"unsafe"
@@ -22,6 +23,7 @@ type preparedCommand struct {
 	firstKey, endKey uint32      // its part of Table.needed
 	follows          bool        // the records of its ids may name further keys
 	followed         bool        // its part has those too, by the records that the table has
+	written          uint16      // 1 + its place in Table.written, or 0
 	plainPayment
 }
 
@@ -41,7 +43,9 @@ func (b Batch) Prepare(secret keyhash.Secret) *Table {
 		if code := command.Opcode(c.Body[0]); code == command.OpTransfer || code == command.OpPost {
 			p.plainPayment.prepare(c)
 		}
-		t.listNeeded(c, p)
+		if t.listNeeded(c, p); c.Code() == command.OpSet && p.firstKey == p.endKey {
+			t.listWritten(c, p)
+		}
 	}
 	t.allow(b.Commands)
 	return t
@@ -57,6 +61,15 @@ func (t *Table) listNeeded(c *Command, p *preparedCommand) {
 		(&shortfall{preparing: t}).command(c)
 	}
 	p.endKey = uint32(len(t.needed))
+}
+
+// listWritten hashes the key of a SET that needs no record, and so has no part of Table.needed.
+func (t *Table) listWritten(c *Command, p *preparedCommand) {
+	if len(t.written) < math.MaxUint16 {
+		key := new(command.ListAt(c.Body[2:])).Bytes()
+		t.written = append(t.written, hashedKey{key, overlayKey(t.secret, key)})
+		p.written = uint16(len(t.written))
+	}
 }
 
 // Follow wants the keys that some commands of the table's batch need because of the records that the table has, such as the accounts of a hold.
@@ -132,18 +145,21 @@ func (x *Executor) prefetch(cmds []Command) {
 	if t == nil {
 		return
 	}
-	var sum byte
+	t.prefetchLists()
+	sum := touch(cmds)
 	for i := range cmds {
 		body := cmds[i].Body
 		sum += body[0] + body[len(body)/2] + body[len(body)-1]
 	}
-	numbers := make([]uint32, 0, 4*prefetchedCommands)
+	numbers, hashes := make([]uint32, 0, 4*prefetchedCommands), make([]uint32, 0, 4*prefetchedCommands)
 	for i := range cmds {
 		if p := t.preparedFor(&cmds[i]); p != nil {
 			numbers = append(numbers, t.needed[p.firstKey:p.endKey]...)
+			if p.written != 0 {
+				hashes = append(hashes, t.written[p.written-1].hashes.Hash)
+			}
 		}
 	}
-	hashes := make([]uint32, 0, 4*prefetchedCommands)
 	for _, number := range numbers {
 		if hashes = append(hashes, uint32(t.hashes[number])); len(t.values[number]) > 0 {
 			sum += t.values[number][0]
@@ -153,10 +169,11 @@ func (x *Executor) prefetch(cmds []Command) {
 	runtime.KeepAlive(sum)
 }
 
-// prefetchLists loads a batch's commands, and the lists of the table.
-func (x *Executor) prefetchLists(cmds []Command) {
-	if t := x.table; t != nil {
-		runtime.KeepAlive(touch(cmds) + touch(t.commands) + touch(t.needed) + touch(t.keys) + touch(t.hashes) + touch(t.keyed) + touch(t.values) + touch(t.fetched))
+// prefetchLists loads the lists of the table, the first time that the executor uses it.
+func (t *Table) prefetchLists() {
+	if !t.isPrefetched {
+		t.isPrefetched = true
+		runtime.KeepAlive(touch(t.commands) + touch(t.needed) + touch(t.written) + touch(t.keys) + touch(t.hashes) + touch(t.keyed) + touch(t.values) + touch(t.fetched))
 	}
 }
 

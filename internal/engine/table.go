@@ -76,7 +76,10 @@ type Table struct {
 	prepared bool
 	keyed    []uint64 // by number: the hash of each key under the secret
 	commands []preparedCommand
-	needed   []uint32 // the numbers of the keys that each of those needs, in its order
+	needed   []uint32    // the numbers of the keys that each of those needs, in its order
+	written  []hashedKey // the keys that some of them write without reading them
+
+	isPrefetched bool // see prefetchLists
 }
 
 // tableFor is empty, and has room for the keys of some commands and of their stream.
