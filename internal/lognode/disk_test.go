@@ -2,7 +2,6 @@ package lognode
 
 import (
 	"errors"
-	"holdout/internal/logpos"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,10 +14,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"holdout/internal/api/logapi"
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/lab/simtest"
+	"holdout/internal/logpos"
 	"holdout/internal/net/transport"
 	"holdout/internal/storage/blockio"
 	"holdout/internal/storage/wal"
@@ -162,7 +163,7 @@ func testTheLastSiteOutlivesDamageToEntriesThatItsStoresHave(t *testing.T) {
 			t.Fatalf("after %d increments: %+v", round+1, reply)
 		}
 		r.await("it tells of the damage", func() bool {
-			return slices.ContainsFunc(r.logs["chi/log"].Status().Events, func(e Event) bool { return e.Kind == "damaged log" })
+			return slices.ContainsFunc(r.logs["chi/log"].Status().Events, func(e logapi.Event) bool { return e.Kind == "damaged log" })
 		})
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 )
@@ -33,7 +34,7 @@ func (r *reign) publishRules(released engine.Times) {
 	}
 }
 
-func (r *reign) describeRules(status *Status, c *cluster.Cluster) {
+func (r *reign) describeRules(status *logapi.Status, c *cluster.Cluster) {
 	if rules := r.rules.Load(); rules != nil {
 		status.ExpiryPaused, status.IDRetention = rules.expiryPaused, r.retentionStatus(c, rules.idRetention)
 	}

@@ -3,6 +3,7 @@ package lognode
 import (
 	"net/http"
 
+	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
 	"holdout/internal/net/transport"
 	"holdout/internal/voting"
@@ -99,8 +100,8 @@ func send(net *transport.Network, to cluster.Process, lane transport.Lane, m wir
 func (s *Server) Operations(mux *http.ServeMux) {
 	s.handleMaintenance(mux)
 	s.handleScrub(mux)
-	ChangeLayout.Handle(mux, s.changeLayout)
+	logapi.ChangeLayout.Handle(mux, s.changeLayout)
 	s.handleRecovery(mux)
-	ResumeExpiry.Handle(mux, s.resumeExpiry)
+	logapi.ResumeExpiry.Handle(mux, s.resumeExpiry)
 	s.handleBackups(mux)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
 	"holdout/internal/lognode/elections"
 	"holdout/internal/net/transport"
@@ -70,12 +71,12 @@ func (s *Server) onRecall(from cluster.Process, m *wire.Recall) {
 }
 
 // History lists all the milestones that this log knows, oldest first.
-func (s *Server) History() []Milestone { return s.milestones(elections.Kept) }
+func (s *Server) History() []logapi.Milestone { return s.milestones(elections.Kept) }
 
-func (s *Server) milestones(n int) []Milestone {
-	list := []Milestone{}
+func (s *Server) milestones(n int) []logapi.Milestone {
+	list := []logapi.Milestone{}
 	for _, m := range s.events.history.Latest(n) {
-		list = append(list, Milestone{Event: Event{Time: time.Unix(0, int64(m.Wall)), Kind: string(m.Kind), Text: m.Text}, At: m.At})
+		list = append(list, logapi.Milestone{Event: logapi.Event{Time: time.Unix(0, int64(m.Wall)), Kind: string(m.Kind), Text: m.Text}, At: m.At})
 	}
 	return list
 }

@@ -3,17 +3,18 @@ package lognode
 import (
 	"cmp"
 	"fmt"
-	"holdout/internal/voting/quorum"
 	"maps"
 	"math"
 	"slices"
 	"time"
 
+	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
 	"holdout/internal/format"
 	"holdout/internal/lognode/sequencer"
 	"holdout/internal/net/bandwidth"
 	"holdout/internal/voting"
+	"holdout/internal/voting/quorum"
 )
 
 // linkState is what this site last measured. It never changes once it is published.
@@ -158,7 +159,7 @@ func (s *Server) clearance(bytes int) sequencer.Clearance {
 	return c
 }
 
-func (s *Server) describeLinks(status *Status) {
+func (s *Server) describeLinks(status *logapi.Status) {
 	status.Demand, _, _ = s.voter.needs()
 	status.Capacity = map[string]voting.Capacity{}
 	for h, capacity := range s.links.Load().Capacity {

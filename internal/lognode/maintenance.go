@@ -2,11 +2,12 @@ package lognode
 
 import (
 	"context"
-	"holdout/internal/voting/quorum"
 	"net/http"
 	"time"
 
+	"holdout/internal/api/logapi"
 	"holdout/internal/voting"
+	"holdout/internal/voting/quorum"
 )
 
 // makeWayLimit covers a handover and a change of membership, several times over.
@@ -14,23 +15,23 @@ const makeWayLimit = 1500 * time.Millisecond
 
 func (s *Server) handleMaintenance(mux *http.ServeMux) {
 	v := s.voter
-	HandOver.Handle(mux, func(_ context.Context, to quorum.Host) (successor quorum.Host, err error) {
+	logapi.HandOver.Handle(mux, func(_ context.Context, to quorum.Host) (successor quorum.Host, err error) {
 		err = v.try(func(now voting.Time) (err error) {
 			successor, err = v.node.HandOver(now, to)
 			return err
 		})
 		return successor, err
 	})
-	KeepLead.Handle(mux, func(_ context.Context, keep bool) (struct{}, error) {
+	logapi.KeepLead.Handle(mux, func(_ context.Context, keep bool) (struct{}, error) {
 		return struct{}{}, v.try(func(now voting.Time) error { return v.node.KeepLead(now, keep) })
 	})
-	Drain.Handle(mux, func(_ context.Context, site quorum.Host) (struct{}, error) {
+	logapi.Drain.Handle(mux, func(_ context.Context, site quorum.Host) (struct{}, error) {
 		return struct{}{}, v.try(func(now voting.Time) error { return v.node.Drain(now, site, true) })
 	})
-	Undrain.Handle(mux, func(_ context.Context, site quorum.Host) (struct{}, error) {
+	logapi.Undrain.Handle(mux, func(_ context.Context, site quorum.Host) (struct{}, error) {
 		return struct{}{}, v.try(func(now voting.Time) error { return v.node.Drain(now, site, false) })
 	})
-	Vouch.Handle(mux, func(_ context.Context, start uint64) (struct{}, error) {
+	logapi.Vouch.Handle(mux, func(_ context.Context, start uint64) (struct{}, error) {
 		return struct{}{}, v.try(func(voting.Time) error { return v.node.VouchForDisk(start) })
 	})
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // lookAround fills in what a status says of links and of redundancy.
-func (s *Server) lookAround(status *Status) {
+func (s *Server) lookAround(status *logapi.Status) {
 	outlook, roundTrips := s.voter.surroundings()
 	status.RoundTrips = map[string]float64{}
 	for h, trip := range roundTrips {

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/lognode/sequencer"
@@ -60,11 +61,11 @@ func (p *retentionPoll) count(c *cluster.Cluster) sequencer.RetentionSettings {
 	return p.result
 }
 
-func (r *reign) retentionStatus(c *cluster.Cluster, inForce time.Duration) RetentionStatus {
+func (r *reign) retentionStatus(c *cluster.Cluster, inForce time.Duration) logapi.RetentionStatus {
 	if inForce == 0 {
-		return RetentionStatus{}
+		return logapi.RetentionStatus{}
 	}
-	status := RetentionStatus{Seconds: inForce.Seconds(), Differing: map[cluster.Process]float64{}}
+	status := logapi.RetentionStatus{Seconds: inForce.Seconds(), Differing: map[cluster.Process]float64{}}
 	compare := func(process cluster.Process, setting time.Duration) {
 		if setting != 0 && engine.Retention(setting) != inForce {
 			status.Differing[process] = setting.Seconds()

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/lab/simtest"
@@ -136,17 +137,17 @@ func TestLogsOnFullDisksGoOnOnceThereIsRoom(t *testing.T) {
 			r.start(r.cluster.Processes()...)
 			stream := r.register(1)
 			r.write(stream, 1, "INCR n")
-			anyStatus := func(holds func(Status) bool) func() bool {
+			anyStatus := func(holds func(logapi.Status) bool) func() bool {
 				return func() bool {
 					return slices.ContainsFunc(test.sites, func(site string) bool { return holds(r.logs[cluster.LogAt(site)].Status()) })
 				}
 			}
 			var leader string
-			r.await("all sites vote", anyStatus(func(s Status) bool { leader = s.Leader; return s.Writable && len(s.Voters) == len(test.sites) }))
+			r.await("all sites vote", anyStatus(func(s logapi.Status) bool { leader = s.Leader; return s.Writable && len(s.Voters) == len(test.sites) }))
 
 			if test.onlyLeader {
 				fill(true, leader)
-				r.await("the others take writes", anyStatus(func(s Status) bool { return s.Writable && !slices.Contains(s.Voters, leader) }))
+				r.await("the others take writes", anyStatus(func(s logapi.Status) bool { return s.Writable && !slices.Contains(s.Voters, leader) }))
 			} else {
 				fill(true, test.sites...)
 				time.Sleep(20 * time.Second)
@@ -159,7 +160,7 @@ func TestLogsOnFullDisksGoOnOnceThereIsRoom(t *testing.T) {
 			}
 
 			fill(false, test.sites...)
-			r.await("all sites vote again", anyStatus(func(s Status) bool { return s.Writable && len(s.Voters) == len(test.sites) }))
+			r.await("all sites vote again", anyStatus(func(s logapi.Status) bool { return s.Writable && len(s.Voters) == len(test.sites) }))
 			if reply := r.write(stream, 2, "INCR n"); reply.Int != 2 {
 				t.Fatalf("the second increment gave %+v", reply)
 			}

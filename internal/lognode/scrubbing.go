@@ -3,25 +3,26 @@ package lognode
 import (
 	"context"
 	"errors"
-	"holdout/internal/logpos"
 	"net/http"
 
+	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
 	"holdout/internal/cluster/planner"
 	"holdout/internal/format"
 	"holdout/internal/lognode/scrub"
+	"holdout/internal/logpos"
 	"holdout/internal/net/transport"
 	"holdout/internal/wire"
 )
 
 func (s *Server) handleScrub(mux *http.ServeMux) {
-	Scrub.Handle(mux, func(context.Context, struct{}) (ScrubOrder, error) {
+	logapi.Scrub.Handle(mux, func(context.Context, struct{}) (logapi.ScrubOrder, error) {
 		r := s.reign.Load()
 		if r == nil {
-			return ScrubOrder{}, errors.New("it does not lead any more; try again")
+			return logapi.ScrubOrder{}, errors.New("it does not lead any more; try again")
 		}
 		s.memory.Recheck()
-		return ScrubOrder{Term: r.term, Pass: s.scrubber.Order()}, nil
+		return logapi.ScrubOrder{Term: r.term, Pass: s.scrubber.Order()}, nil
 	})
 }
 

@@ -2,11 +2,12 @@ package lognode
 
 import (
 	"cmp"
-	"holdout/internal/voting/quorum"
 
+	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
 	"holdout/internal/cluster/planner"
 	"holdout/internal/voting"
+	"holdout/internal/voting/quorum"
 )
 
 // confirmedStatus is the core's status, but a leader has a refusal unless a quorum
@@ -32,18 +33,18 @@ func (s *Server) confirmedStatus() voting.Status {
 }
 
 // Status may be called from any goroutine. On the leader it takes a round trip to the nearest quorum.
-func (s *Server) Status() Status { return s.describe(s.confirmedStatus()) }
+func (s *Server) Status() logapi.Status { return s.describe(s.confirmedStatus()) }
 
 // Unconfirmed is Status by this log's own belief, and takes no time. A deposed leader may call itself writable in it.
-func (s *Server) Unconfirmed() Status { return s.describe(s.voter.status()) }
+func (s *Server) Unconfirmed() logapi.Status { return s.describe(s.voter.status()) }
 
-func (s *Server) describe(core voting.Status) Status {
+func (s *Server) describe(core voting.Status) logapi.Status {
 	layout, standing := s.layout.Current(), s.standing()
 	refusal := cmp.Or(s.whyDiskFull(), core.Refusal, standing.Refusal, whyCramped(s.stores.routes.Load()))
 	if why := s.superseded(); why != "" && core.Refusal != "" {
 		refusal = why + "; " + refusal
 	}
-	status := Status{
+	status := logapi.Status{
 		Site:     s.site,
 		Voting:   core,
 		Leader:   layout.VoterAt(core.Leader).Place(),
@@ -58,7 +59,7 @@ func (s *Server) describe(core voting.Status) Status {
 		LogBytes: s.log.Bytes(),
 		Room:     s.room.Load().Room,
 		Writes:   s.stores.furthest().Writes,
-		Sites:    map[string]SiteStatus{},
+		Sites:    map[string]logapi.SiteStatus{},
 		Layout:   layout.Version,
 		Moves:    planner.Moves(layout, s.stores.living()),
 		Outages:  planner.Outages(layout, s.facts()),
@@ -81,15 +82,15 @@ func (s *Server) describe(core voting.Status) Status {
 	return status
 }
 
-func (s *Server) siteStatus(layout *cluster.Cluster, name string, core voting.SiteStatus, writes uint64) SiteStatus {
+func (s *Server) siteStatus(layout *cluster.Cluster, name string, core voting.SiteStatus, writes uint64) logapi.SiteStatus {
 	slowest, whole := s.stores.site(name)
-	site := SiteStatus{
+	site := logapi.SiteStatus{
 		InTouch: core.InTouch, Match: core.Match, Problem: core.Problem,
-		Whole: whole, Writes: slowest.Writes, Stores: map[cluster.Process]StoreStatus{},
+		Whole: whole, Writes: slowest.Writes, Stores: map[cluster.Process]logapi.StoreStatus{},
 	}
 	for _, store := range layout.Stores(name) {
 		r, inTouch := s.stores.last(store)
-		site.Stores[store] = StoreStatus{InTouch: inTouch, Serving: r.Serving, Applied: r.Applied.Index, Flushed: r.Flushed, Writes: r.Writes, Foreign: s.whyForeign(r.Applied)}
+		site.Stores[store] = logapi.StoreStatus{InTouch: inTouch, Serving: r.Serving, Applied: r.Applied.Index, Flushed: r.Flushed, Writes: r.Writes, Foreign: s.whyForeign(r.Applied)}
 	}
 	site.LagWrites = writes - min(writes, site.Writes)
 	return site

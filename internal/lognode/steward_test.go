@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
 	"holdout/internal/cluster/planner"
 	"holdout/internal/lab/simtest"
@@ -56,7 +57,7 @@ func testTheLastVotersLogIsNotReaddressed(t *testing.T) {
 	r := newRig(t, 1<<30, "ash")
 	r.start(r.cluster.Processes()...)
 	r.register(1)
-	var changed Changed
+	var changed logapi.Changed
 	var err error
 	r.await("the leader has decided", func() bool {
 		changed, err = r.logs["ash/log"].changeLayout(t.Context(), planner.Change{Readdress: "ash/log", Addresses: []string{"127.0.0.2:1", "127.0.0.2:2"}})

@@ -3,12 +3,13 @@ package lognode
 import (
 	"context"
 	"fmt"
-	"holdout/internal/logpos"
-	"holdout/internal/voting/quorum"
 	"strings"
 	"time"
 
+	"holdout/internal/api/logapi"
+	"holdout/internal/logpos"
 	"holdout/internal/voting"
+	"holdout/internal/voting/quorum"
 )
 
 const (
@@ -23,7 +24,7 @@ const (
 
 // diskRoom is the Room that the status shows, with what the next trim needs to bring it up to date.
 type diskRoom struct {
-	Room
+	logapi.Room
 	keptSince   voting.Time
 	keptFrom    int64 // the log's size then
 	diskFullFor time.Duration

@@ -1,7 +1,6 @@
 package lognode
 
 import (
-	"holdout/internal/logpos"
 	"os"
 	"slices"
 	"strings"
@@ -10,9 +9,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/lab/simtest"
+	"holdout/internal/logpos"
 )
 
 // crowdedDisk says that it has no free space while it is full.
@@ -46,12 +47,12 @@ func newPair(t *testing.T) *pair {
 	return p
 }
 
-func (p *pair) ash() Status { return p.logs["ash/log"].Status() }
+func (p *pair) ash() logapi.Status { return p.logs["ash/log"].Status() }
 
 func (p *pair) ashVotes() bool { return slices.Contains(p.logs["chi/log"].Status().Voters, "ash") }
 
 func (p *pair) droppedFor(reason string) bool {
-	return slices.ContainsFunc(p.logs["chi/log"].Status().History, func(m Milestone) bool { return strings.Contains(m.Text, "dropped ash: "+reason) })
+	return slices.ContainsFunc(p.logs["chi/log"].Status().History, func(m logapi.Milestone) bool { return strings.Contains(m.Text, "dropped ash: "+reason) })
 }
 
 func (p *pair) do(line string) {

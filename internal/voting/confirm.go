@@ -1,6 +1,10 @@
 package voting
 
-import "holdout/internal/codec"
+import (
+	"holdout/internal/codec"
+	"holdout/internal/logpos"
+	"holdout/internal/voting/quorum"
+)
 
 // A leader cannot know that it still leads: it may have been paused, together
 // with its clock, while a successor was elected. So a gateway confirms each read
@@ -16,7 +20,7 @@ import "holdout/internal/codec"
 type Attestation struct {
 	Round   uint64
 	From    ID
-	Term    Term
+	Term    logpos.Term
 	Suspect bool
 	// Members is set by the leader of Term alone. It has only Voters, Outgoing and
 	// IDs. An earlier answer's will not do: the voters may have changed since.
@@ -41,8 +45,8 @@ func (w *Witness) Attest(round uint64) Attestation {
 // upwards, above zero, so an answer to one round is good for all earlier ones.
 // The asker must add no answer to a round that it has not sent.
 type ReadQuorum struct {
-	answered HostSet
-	latest   [MaxHost + 1]Attestation
+	answered quorum.HostSet
+	latest   [quorum.MaxHost + 1]Attestation
 }
 
 // Add takes an answer, in any order.
@@ -55,7 +59,7 @@ func (q *ReadQuorum) Add(a Attestation) {
 // Confirmed is the latest round that confirms term, or zero. A read may be
 // answered at a position that the leader of term named after the read arrived,
 // if that round too was sent after the read arrived.
-func (q *ReadQuorum) Confirmed(term Term) (round uint64) {
+func (q *ReadQuorum) Confirmed(term logpos.Term) (round uint64) {
 	leader := q.leaderOf(term)
 	if leader == nil {
 		return 0
@@ -69,19 +73,19 @@ func (q *ReadQuorum) Confirmed(term Term) (round uint64) {
 }
 
 // Answered gives the hosts that have answered a round, or a later one.
-func (q *ReadQuorum) Answered(round uint64) HostSet {
-	return q.answered.Where(func(h Host) bool { return q.latest[h].Round >= round })
+func (q *ReadQuorum) Answered(round uint64) quorum.HostSet {
+	return q.answered.Where(func(h quorum.Host) bool { return q.latest[h].Round >= round })
 }
 
 // Electors are the hosts whose answers count, as the leader of term last told.
-func (q *ReadQuorum) Electors(term Term) HostSet {
+func (q *ReadQuorum) Electors(term logpos.Term) quorum.HostSet {
 	if leader := q.leaderOf(term); leader != nil {
 		return leader.Members.electors()
 	}
 	return 0
 }
 
-func (q *ReadQuorum) leaderOf(term Term) *Attestation {
+func (q *ReadQuorum) leaderOf(term logpos.Term) *Attestation {
 	for h := range q.answered.All() {
 		if a := &q.latest[h]; a.Members != nil && a.Term == term {
 			return a
@@ -92,12 +96,12 @@ func (q *ReadQuorum) leaderOf(term Term) *Attestation {
 
 // following is the hosts that knew of no term after the leader's, in this round
 // or a later one, and those of them that are suspect.
-func (q *ReadQuorum) following(leader *Attestation, round uint64) (yes, suspects HostSet) {
-	yes = q.answered.Where(func(h Host) bool {
+func (q *ReadQuorum) following(leader *Attestation, round uint64) (yes, suspects quorum.HostSet) {
+	yes = q.answered.Where(func(h quorum.Host) bool {
 		a := &q.latest[h]
 		return a.Round >= round && a.Term <= leader.Term && leader.Members.counts(a.From)
 	})
-	return yes, yes.Where(func(h Host) bool { return q.latest[h].Suspect })
+	return yes, yes.Where(func(h quorum.Host) bool { return q.latest[h].Suspect })
 }
 
 // Append appends a's encoding to b.

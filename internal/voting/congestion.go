@@ -6,6 +6,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"holdout/internal/logpos"
 	"holdout/internal/voting/quorum"
 )
 
@@ -34,19 +35,21 @@ const Trickle = 125_000
 func WorthWaitingFor(limit, demand uint64) bool { return limit >= max(Trickle, demand/2) }
 
 // Followers is the other voting sites, present or outgoing, that are in touch.
-func (n *Node) Followers() HostSet { return (n.members.votingSites() & n.hears()).Without(n.cfg.Host) }
+func (n *Node) Followers() quorum.HostSet {
+	return (n.members.votingSites() & n.hears()).Without(n.cfg.Host)
+}
 
 // limited is the voters in touch whose links show a limit.
-func (n *Node) limited() HostSet {
+func (n *Node) limited() quorum.HostSet {
 	if n.lead == nil || len(n.measured.Capacity) == 0 {
 		return 0
 	}
-	return (n.members.votingSites() & n.hears()).Where(func(h Host) bool { return n.measured.Capacity[h].Out != 0 })
+	return (n.members.votingSites() & n.hears()).Where(func(h quorum.Host) bool { return n.measured.Capacity[h].Out != 0 })
 }
 
 // linkBound is those of the voters with limited links for which the leader slows down, instead of holding their lag against them.
 // That is all of them if no write can be released without one, and otherwise those that are worth it.
-func (n *Node) linkBound(limited HostSet) HostSet {
+func (n *Node) linkBound(limited quorum.HostSet) quorum.HostSet {
 	if limited == 0 || n.waitsFor(limited) {
 		return limited
 	}
@@ -54,7 +57,7 @@ func (n *Node) linkBound(limited HostSet) HostSet {
 }
 
 // deservesSeat reports that neither the policy, nor a known limit, nor a huge write speaks against a voter.
-func (n *Node) deservesSeat(h Host) bool {
+func (n *Node) deservesSeat(h quorum.Host) bool {
 	if w := &n.lead.huge; w.givenUp && n.lead.reached(h) < w.last {
 		return false
 	}
@@ -63,7 +66,7 @@ func (n *Node) deservesSeat(h Host) bool {
 }
 
 // waitsFor reports that no write can be released without one of these sites.
-func (n *Node) waitsFor(sites HostSet) bool {
+func (n *Node) waitsFor(sites quorum.HostSet) bool {
 	for half := range n.members.halves {
 		if half.Sites&sites != 0 && !quorum.MostOf(half.Sites, n.hears()&^sites) {
 			return true
@@ -123,7 +126,7 @@ func (n *Node) Room() (room Room) {
 // window is the bytes that a voter may lack, whether or not its link has shown a limit. Like TCP's, it doubles
 // with each round trip until a queue forms: it is what the voter has taken of the last second's writes. So that queue
 // is half a second long. But it is never less than the demand has written since the voter's oldest gap.
-func (n *Node) window(h Host) uint64 {
+func (n *Node) window(h quorum.Host) uint64 {
 	t, reached := &n.lead.timeline, n.lead.reached(h)
 	under := 2*queueTime + n.links[h].RoundTrip()
 	has := t.bytesUpTo(reached)
@@ -150,26 +153,26 @@ func (n *Node) noteWrite(p pendingWrite) {
 }
 
 // noteOversize is told of all entries that a site is sent, of this term or an earlier one.
-func (n *Node) noteOversize(to Host, entries []*pb.Entry) {
+func (n *Node) noteOversize(to quorum.Host, entries []*pb.Entry) {
 	for _, e := range entries {
 		if n.lead != nil && len(e.GetData()) > Oversize {
-			n.lead.peers[to].oversize = Index(e.GetIndex())
+			n.lead.peers[to].oversize = logpos.Index(e.GetIndex())
 		}
 	}
 }
 
 // awaitingOversize is the sites that have been sent an oversize entry, and have yet to sync it.
-func (n *Node) awaitingOversize() HostSet {
-	return n.others().Where(func(h Host) bool { return n.lead.reached(h) < n.lead.peers[h].oversize })
+func (n *Node) awaitingOversize() quorum.HostSet {
+	return n.others().Where(func(h quorum.Host) bool { return n.lead.reached(h) < n.lead.peers[h].oversize })
 }
 
 // hugeWrite is a leader's latest: see withhold.
 type hugeWrite struct {
-	first, last Index
-	at          time.Duration // when it was written
-	followers   HostSet       // as of then
-	loss        streak        // of one of those
-	givenUp     bool          // on those that lack it
+	first, last logpos.Index
+	at          time.Duration  // when it was written
+	followers   quorum.HostSet // as of then
+	loss        streak         // of one of those
+	givenUp     bool           // on those that lack it
 }
 
 // A huge write was proposed for links that carry it within the lag bound, so one that needs much longer has since failed.
@@ -188,14 +191,14 @@ func (n *Node) noteHugeWrite() {
 	w := &n.lead.huge
 	w.loss.note(n.released.Index < w.last && w.followers&^n.hears() != 0, n.awake)
 	late := n.hugeWriteIsLate() || w.loss.lasted(lossPatience, n.awake)
-	if late && !n.waitsFor(n.Followers().Where(func(h Host) bool { return n.lead.reached(h) < w.last })) {
+	if late && !n.waitsFor(n.Followers().Where(func(h quorum.Host) bool { return n.lead.reached(h) < w.last })) {
 		w.givenUp = true
 	}
 }
 
 // withhold keeps a huge write from its release until every voter has it that deserves its seat. The lag
 // bound runs from the release, so a majority on fast links would otherwise cost the others their seats.
-func (n *Node) withhold(durable Index) Index {
+func (n *Node) withhold(durable logpos.Index) logpos.Index {
 	l := n.lead
 	if durable < l.huge.first || n.released.Index >= l.huge.last {
 		return durable
@@ -216,19 +219,19 @@ func (n *Node) linksFull() bool {
 		return false
 	}
 	written := n.written()
-	full := bound.Where(func(h Host) bool {
+	full := bound.Where(func(h quorum.Host) bool {
 		lacks := written - l.timeline.bytesUpTo(l.reached(h))
 		return float64(lacks) > float64(n.measured.Capacity[h].Out)*(n.links[h].RoundTrip()+queueTime).Seconds()
 	})
-	staying := (n.members.Voters.Sites & l.verdict.fit).Where(func(h Host) bool { return !l.advice.unwanted[h].so })
+	staying := (n.members.Voters.Sites & l.verdict.fit).Where(func(h quorum.Host) bool { return !l.advice.unwanted[h].so })
 	return full&staying != 0 || n.waitsFor(full)
 }
 
 // burdened is the voters in touch whose lag the load may explain. Their links show a limit or lately did, since one that is kept
 // just short of full shows none. Or, with a sound disk, they lack more than the demand has written: a busy machine's meter can be late.
-func (n *Node) burdened() HostSet {
+func (n *Node) burdened() quorum.HostSet {
 	l := n.lead
-	return (n.members.votingSites() & n.hears()).Without(n.cfg.Host).Where(func(h Host) bool {
+	return (n.members.votingSites() & n.hears()).Without(n.cfg.Host).Where(func(h quorum.Host) bool {
 		p := l.peers[h]
 		lacks := l.timeline.total() - l.timeline.bytesUpTo(p.reached)
 		excess := lacks > freeBytes+n.demandIn(l.timeline.age(p.reached, n.awake)+2*queueTime)
@@ -237,7 +240,7 @@ func (n *Node) burdened() HostSet {
 }
 
 // syncsPromptly reports that a follower tells of no slow or stalled disk.
-func (n *Node) syncsPromptly(h Host) bool {
+func (n *Node) syncsPromptly(h quorum.Host) bool {
 	return max(n.lead.peers[h].diskWait, n.links[h].disk) <= n.cfg.Timing.Lately
 }
 
@@ -259,7 +262,9 @@ func (n *Node) noteLimits() {
 
 // needlessLag leaves out the time that an oversize entry needed to cross a site's link, which no leader could have spared it.
 // Promise 1 does not rest on that time: a released entry is timed from its release, with no allowance.
-func (n *Node) needlessLag(h Host) time.Duration { return n.lagSince(h, n.lead.peers[h].crossing) }
+func (n *Node) needlessLag(h quorum.Host) time.Duration {
+	return n.lagSince(h, n.lead.peers[h].crossing)
+}
 
 // oldestCrossing is when the leader synced the oldest entry whose crossing it has lately allowed for, or else now.
 func (n *Node) oldestCrossing() time.Duration {

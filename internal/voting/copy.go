@@ -1,5 +1,10 @@
 package voting
 
+import (
+	"holdout/internal/logpos"
+	"holdout/internal/voting/quorum"
+)
+
 // A vote is worth only as much as the data behind it. The log holds the recent past
 // and the stores hold the rest, so a site has every write only while the two meet.
 //
@@ -10,9 +15,9 @@ package voting
 
 // Copy is the state of a site's stores.
 type Copy struct {
-	Whole   bool  // every partition is served, and on a disk from which the log can carry on
-	Cold    bool  // some store is still filling its cache, or the log its memory
-	Applied Index // of the slowest store
+	Whole   bool         // every partition is served, and on a disk from which the log can carry on
+	Cold    bool         // some store is still filling its cache, or the log its memory
+	Applied logpos.Index // of the slowest store
 
 	// Dependent means that some partition can only be had from another site, even if
 	// every store returns. A store that has not been heard gets the benefit of the doubt.
@@ -44,7 +49,7 @@ func (n *Node) Unseated() bool { return n.unseated && !n.isVoter() }
 
 // tellsUnseated is the leader's word for Unseated. It is given only to a site that
 // has asked for it, and whose probation has therefore not begun.
-func (n *Node) tellsUnseated(h Host) bool {
+func (n *Node) tellsUnseated(h quorum.Host) bool {
 	l, p := n.lead, n.lead.peers[h]
 	return p.copy.LogFull && n.awake-p.lastUnhealthy <= n.cfg.Timing.Lately &&
 		!n.members.votingSites().Has(h) && n.applied.Index >= l.changeAt
@@ -52,18 +57,18 @@ func (n *Node) tellsUnseated(h Host) bool {
 
 // FullLogs is the voters whose logs can take no more, as far as this site knows as the
 // leader. While there are any, its owner must propose nothing but what keeps time and the layout.
-func (n *Node) FullLogs() HostSet {
+func (n *Node) FullLogs() quorum.HostSet {
 	if n.lead == nil {
 		return 0
 	}
-	return n.members.votingSites().Where(func(h Host) bool { return n.copyOf(h).LogFull })
+	return n.members.votingSites().Where(func(h quorum.Host) bool { return n.copyOf(h).LogFull })
 }
 
 // allLogsFull reports that no voter has room. Their disks may then be unable to record an
 // election, so a leader whose disk has stalled does not resign: it can still serve reads.
 func (n *Node) allLogsFull() bool { return n.FullLogs() == n.members.votingSites() }
 
-func (n *Node) copyOf(h Host) Copy {
+func (n *Node) copyOf(h quorum.Host) Copy {
 	if h == n.cfg.Host {
 		return n.copy
 	}
@@ -72,8 +77,8 @@ func (n *Node) copyOf(h Host) Copy {
 
 // selfSufficient is those of the sites that could stand in for an insufficient one. A hole
 // does not rule a site out, since its log is being kept for the store that is down.
-func (n *Node) selfSufficient(sites HostSet) HostSet {
-	return sites.Where(func(h Host) bool {
+func (n *Node) selfSufficient(sites quorum.HostSet) quorum.HostSet {
+	return sites.Where(func(h quorum.Host) bool {
 		heard := h == n.cfg.Host || n.lead.peers[h].id != 0
 		return heard && n.copyOf(h).whyInsufficient() == "" && n.keepsUp(h) && n.whyLeaving(h) == ""
 	})
@@ -96,7 +101,7 @@ func (n *Node) planInsufficient(p *plan) {
 // withholdsSnapshot reports whether a site is to be voted out before its log is started
 // over, which cuts its stores off. That is so unless no change can commit without it.
 // It must also have been heard: its log may be the only one with entries that this one lacks.
-func (n *Node) withholdsSnapshot(h Host) bool {
+func (n *Node) withholdsSnapshot(h quorum.Host) bool {
 	l := n.lead
 	if n.gossip(h) == nil {
 		return true

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"holdout/internal/logpos"
 )
 
 // A leader that is put back with its memory adds entries in what is left of its lease, at positions that it had filled
@@ -15,16 +17,16 @@ import (
 // all later ones, and some of those may have been committed on its word.
 
 // disowns reports that the entry at i, if there is one, may not be the one that others have at that position.
-func (n *Node) disowns(i Index) bool { return n.disowned != 0 && i >= n.disowned }
+func (n *Node) disowns(i logpos.Index) bool { return n.disowned != 0 && i >= n.disowned }
 
 // outwritten reports that another site's entry is of the term that this log ends in, beyond all that this site wrote as its leader.
-func (n *Node) outwritten(at Position) bool {
+func (n *Node) outwritten(at logpos.Position) bool {
 	return n.wrote.Term != 0 && n.last == n.wrote && at.Term == n.wrote.Term && at.Mark == n.wrote.Mark && at.Index > n.wrote.Index
 }
 
 // disown is for a site that does not lead. It happens once, though the log passes the same position again.
 func (n *Node) disown() {
-	n.disowned, n.wrote, n.election.round = n.commit+1, Position{}, nil
+	n.disowned, n.wrote, n.election.round = n.commit+1, logpos.Position{}, nil
 	n.suspect, n.vouched, n.nonce = true, false, n.rand.Uint64()|1 // an echo or an operator's word from before is void
 	n.note(Rebuilding, "has forgotten entries that it wrote, as if put back with its memory: taking all after %d again", n.commit)
 }

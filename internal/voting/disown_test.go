@@ -10,20 +10,21 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"holdout/internal/lab/known"
+	"holdout/internal/logpos"
 )
 
 // successor plays the site that has been elected since the snapshot, and repairs a follower as Raft does.
 type successor struct {
 	b       *bench
-	led     Position    // the last entry at the snapshot
-	entries []*pb.Entry // after that
-	term    Term
+	led     logpos.Position // the last entry at the snapshot
+	entries []*pb.Entry     // after that
+	term    logpos.Term
 	resent  int // entries that the follower had at their positions
 }
 
 // putBack is a leader that has added some entries since it was put back. Its successor has some others
 // of that term, and then one of each later term. If nothing is lost, it is a leader like any other.
-func putBack(t *testing.T, added, theirs int, their string, laterTerms Term) *successor {
+func putBack(t *testing.T, added, theirs int, their string, laterTerms logpos.Term) *successor {
 	b := newBench(1, 2)
 	s := &successor{b: b, term: b.lead(t) + laterTerms, led: b.last}
 	for range added {
@@ -31,24 +32,24 @@ func putBack(t *testing.T, added, theirs int, their string, laterTerms Term) *su
 			t.Fatal(err)
 		}
 	}
-	s.entries = entriesOf(s.led.Term, s.led.Index+1, s.led.Index+Index(theirs))
+	s.entries = entriesOf(s.led.Term, s.led.Index+1, s.led.Index+logpos.Index(theirs))
 	for _, e := range s.entries {
 		e.Data = []byte(their)
 	}
 	for term := s.led.Term + 1; term <= s.term; term++ {
-		i := s.led.Index + Index(len(s.entries)) + 1
+		i := s.led.Index + logpos.Index(len(s.entries)) + 1
 		s.entries = append(s.entries, entriesOf(term, i, i)...)
 	}
 	return s
 }
 
-func (s *successor) position(k int) Position {
+func (s *successor) position(k int) logpos.Position {
 	at := s.led
 	if k > 0 {
 		at = positionOf(s.entries[k-1])
 	}
 	if at.Mark = s.led.Mark; at.Term != s.led.Term {
-		at.Mark = Mark(at.Term)
+		at.Mark = logpos.Mark(at.Term)
 	}
 	return at
 }
@@ -104,7 +105,7 @@ func (s *successor) repair(t *testing.T) error {
 }
 
 func TestALeaderThatComesBackWithItsMemoryTakesItsLastEntriesAgain(t *testing.T) {
-	for _, laterTerms := range []Term{1, 3} {
+	for _, laterTerms := range []logpos.Term{1, 3} {
 		t.Run(fmt.Sprint(laterTerms), func(t *testing.T) {
 			s := putBack(t, 2, 5, "acknowledged", laterTerms)
 			if err := s.repair(t); err != nil {
@@ -171,7 +172,7 @@ func TestAVoteNamesNoEntryThatACandidateShowsToBeInDoubt(t *testing.T) {
 		b.onVoteRequest(firstID(2), &VoteRequest{Term: s.term, Pre: true, Last: s.position(theirs)})
 		b.onVoteRequest(firstID(2), &VoteRequest{Term: s.term, Last: s.position(theirs), Ticket: b.ticket})
 		vote, forgot := b.heldVote.reply, theirs > 2
-		if vote == nil || vote.Suspect != forgot || (vote.Last == Position{}) != forgot {
+		if vote == nil || vote.Suspect != forgot || (vote.Last == logpos.Position{}) != forgot {
 			t.Errorf("it wrote 2 entries, and gives a candidate with %d the vote %+v", theirs, vote)
 		}
 	}

@@ -3,6 +3,9 @@ package voting
 import (
 	"slices"
 	"strings"
+
+	"holdout/internal/logpos"
+	"holdout/internal/voting/quorum"
 )
 
 // A site that is restored with its memory, from a snapshot of a running machine, has forgotten entries that were committed
@@ -24,7 +27,7 @@ func (n *Node) noteDissent(w commitReport) {
 // holds lets a dissent lapse once it is seen to be of a rival history, whose processes may have been stopped by then.
 func (n *Node) holds(dissent commitReport) bool { return n.misses(dissent.at) && !n.rivals(dissent.at) }
 
-func (n *Node) misses(at Position) bool { return n.bearsOn(at) && n.lacks(commitReport{at: at}) }
+func (n *Node) misses(at logpos.Position) bool { return n.bearsOn(at) && n.lacks(commitReport{at: at}) }
 
 // upheldDissent is the dissent that a second place confirms, or that comes from a witness whose silence would stop this site too.
 func (n *Node) upheldDissent() (all []commitReport) {
@@ -32,7 +35,7 @@ func (n *Node) upheldDissent() (all []commitReport) {
 		seconded := slices.ContainsFunc(n.dissent, func(other commitReport) bool {
 			return (other.host == 0) == (w.host == 0) && other.place() != w.place() && n.holds(other)
 		})
-		if n.holds(w) && (seconded || w.host != 0 && !n.members.quorum(^Hosts(w.host))) {
+		if n.holds(w) && (seconded || w.host != 0 && !n.members.quorum(^quorum.Hosts(w.host))) {
 			all = append(all, w)
 		}
 	}

@@ -6,21 +6,23 @@ import (
 	"time"
 
 	"holdout/internal/lab/known"
+	"holdout/internal/logpos"
+	"holdout/internal/voting/quorum"
 )
 
 // withMemory is a leader whose witnesses have agreed with it, and which has then been put back to that moment, as by a
 // snapshot of a running machine. They know of a later entry of its term.
-func withMemory(t *testing.T, panel HostSet) (b *bench, lost Position) {
+func withMemory(t *testing.T, panel quorum.HostSet) (b *bench, lost logpos.Position) {
 	b = newBench(1, 2)
 	b.lead(t)
 	cfg := b.cfg
-	cfg.Witnesses, cfg.Names = Hosts(3, 4, 5), map[Host]string{3: "nyc", 4: "den", 5: "lax"}
+	cfg.Witnesses, cfg.Names = quorum.Hosts(3, 4, 5), map[quorum.Host]string{3: "nyc", 4: "den", 5: "lax"}
 	b.Reconfigure(b.now, cfg)
 	for h := range cfg.Witnesses.All() {
 		b.receive(h, &ProbeReply{Sent: b.now, Released: b.applied})
 	}
 	if panel != 0 {
-		b.members.Voters = Half{Sites: Hosts(1), Panel: panel, PanelID: panelBit}
+		b.members.Voters = quorum.Half{Sites: quorum.Hosts(1), Panel: panel, PanelID: panelBit}
 	}
 	lost = b.last
 	lost.Index += 400
@@ -29,12 +31,12 @@ func withMemory(t *testing.T, panel HostSet) (b *bench, lost Position) {
 
 func TestALeaderThatComesBackWithItsMemoryHeedsItsWitnesses(t *testing.T) {
 	for name, c := range map[string]struct {
-		panel, knowing HostSet
+		panel, knowing quorum.HostSet
 		leads          bool
 	}{
-		"two know":                     {0, Hosts(3, 4), false},
-		"its only seated witness does": {Hosts(3), Hosts(3), false},
-		"one says so, and may lie":     {Hosts(3, 4, 5), Hosts(3), true},
+		"two know":                     {0, quorum.Hosts(3, 4), false},
+		"its only seated witness does": {quorum.Hosts(3), quorum.Hosts(3), false},
+		"one says so, and may lie":     {quorum.Hosts(3, 4, 5), quorum.Hosts(3), true},
 	} {
 		b, lost := withMemory(t, c.panel)
 		for h := range c.knowing.All() {
@@ -51,8 +53,8 @@ func TestALeaderThatComesBackWithItsMemoryHeedsItsWitnesses(t *testing.T) {
 
 // With a lease it would soon have other entries at those very positions.
 func TestAMarkerBeyondTheLeadersOwnLogGivesNoLease(t *testing.T) {
-	b, lost := withMemory(t, Hosts(3))
-	for _, marker := range []Position{lost, b.last} {
+	b, lost := withMemory(t, quorum.Hosts(3))
+	for _, marker := range []logpos.Position{lost, b.last} {
 		b.receive(3, &HeartbeatReply{Term: b.term, For: b.term, Sent: b.now, Promise: time.Second, Vouched: true, Marker: marker})
 		if counts := b.Node.lead.peers[3].leaseEnds > b.now; counts != (marker == b.last) {
 			t.Errorf("that an answer with the marker %v counts is %v", marker, counts)
@@ -63,7 +65,7 @@ func TestAMarkerBeyondTheLeadersOwnLogGivesNoLease(t *testing.T) {
 func TestALeaderThatComesBackWithItsMemoryHeedsTwoPlaces(t *testing.T) {
 	for second, leads := range map[string]bool{"nyc/gateway": false, "dal/store-0": false, "chi/store-1": true} {
 		b, lost := withMemory(t, 0)
-		for _, at := range []Position{b.applied, lost} {
+		for _, at := range []logpos.Position{b.applied, lost} {
 			b.HearCommitted(b.now, "chi/store-0", at)
 			b.HearCommitted(b.now, second, at)
 		}
@@ -89,8 +91,8 @@ func TestAWitnessIsGivenNoMarkerBeforeItIsHeard(t *testing.T) {
 	b := newBench(1, 2)
 	b.lead(t)
 	for _, heard := range []bool{false, true} {
-		b.sendHeartbeats(Hosts(3))
-		if got := b.Output().Messages[0].Body.(*Heartbeat).Marker; got != (Position{}) != heard {
+		b.sendHeartbeats(quorum.Hosts(3))
+		if got := b.Output().Messages[0].Body.(*Heartbeat).Marker; got != (logpos.Position{}) != heard {
 			t.Errorf("heard is %v, and it is given %v", heard, got)
 		}
 		b.receive(3, &ProbeReply{Sent: b.now})
@@ -100,8 +102,8 @@ func TestAWitnessIsGivenNoMarkerBeforeItIsHeard(t *testing.T) {
 
 // It would go on adding entries for as long as it has that promise.
 func TestAMarkerBeyondTheLeadersOwnLogEndsThePromiseThatItRemembers(t *testing.T) {
-	b, lost := withMemory(t, Hosts(3))
-	for _, marker := range []Position{b.last, lost} {
+	b, lost := withMemory(t, quorum.Hosts(3))
+	for _, marker := range []logpos.Position{b.last, lost} {
 		b.receive(3, &HeartbeatReply{Term: b.term, For: b.term, Sent: b.now, Promise: time.Second, Vouched: true, Marker: marker})
 		if leased := b.leased(); leased != (marker == b.last) {
 			t.Errorf("after the marker %v, that it has a lease is %v", marker, leased)
@@ -112,7 +114,7 @@ func TestAMarkerBeyondTheLeadersOwnLogEndsThePromiseThatItRemembers(t *testing.T
 // The site is merely behind when it hears them, and they are stopped before it has caught up.
 func TestTheDissentOfARivalHistoryLapses(t *testing.T) {
 	b := following(t)
-	for _, at := range []Position{b.applied, {Term: 2000, Index: 6, Mark: 9}} {
+	for _, at := range []logpos.Position{b.applied, {Term: 2000, Index: 6, Mark: 9}} {
 		b.HearCommitted(b.now, "chi/store-0", at)
 		b.HearCommitted(b.now, "nyc/gateway", at)
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"holdout/internal/logpos"
+	"holdout/internal/voting/quorum"
 )
 
 // An Era is the cluster's life since a forced recovery. The zero Era is its life
@@ -18,21 +19,21 @@ import (
 type Era struct {
 	// Number is the second at which it was ordered, in its hundreds, and the rest is the
 	// founder's host. So of two that know nothing of each other, the later order prevails.
-	Number  uint64    `toml:"number" json:"number"`
-	Founder ID        `toml:"founder" json:"founder"` // the disk whose log the era goes on from
-	End     Position  `toml:"end,inline" json:"end"`  // of that log
-	Kept    []Stretch `toml:"kept,inline" json:"kept"`
-	Changes uint64    `toml:"changes" json:"changes"` // of the voting set, with the forced one
+	Number  uint64          `toml:"number" json:"number"`
+	Founder ID              `toml:"founder" json:"founder"` // the disk whose log the era goes on from
+	End     logpos.Position `toml:"end,inline" json:"end"`  // of that log
+	Kept    []Stretch       `toml:"kept,inline" json:"kept"`
+	Changes uint64          `toml:"changes" json:"changes"` // of the voting set, with the forced one
 	// Lineage is the last terms of that log, if they have marks: see Had.
-	Lineage Lineage `toml:"lineage,inline,omitempty" json:"lineage,omitempty"`
+	Lineage logpos.Lineage `toml:"lineage,inline,omitempty" json:"lineage,omitempty"`
 }
 
 // A Stretch is a part of the history before an era that the era goes on from:
 // the positions of one term up to an index.
 type Stretch struct {
-	Term  Term  `toml:"term" json:"term"`
-	Index Index `toml:"index" json:"index"`
-	Mark  Mark  `toml:"mark,omitempty" json:"mark,omitzero"`
+	Term  logpos.Term  `toml:"term" json:"term"`
+	Index logpos.Index `toml:"index" json:"index"`
+	Mark  logpos.Mark  `toml:"mark,omitempty" json:"mark,omitzero"`
 	// Committed says that it was committed in its era, which has only one history
 	// up to there. So it stands for that era's earlier terms too.
 	Committed bool `toml:"committed,omitempty" json:"committed,omitempty"`
@@ -41,11 +42,11 @@ type Stretch struct {
 var eraEpoch = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // FirstTerm is the term that the era's hosts start in. Nobody leads it.
-func (e Era) FirstTerm() Term { return Term(e.Number * logpos.EraTerms) }
+func (e Era) FirstTerm() logpos.Term { return logpos.Term(e.Number * logpos.EraTerms) }
 
 // NumberAfter numbers an era that h is ordered to found. Whatever the clock says,
 // it comes after the latest that is known of.
-func NumberAfter(latest uint64, ordered time.Time, h Host) uint64 {
+func NumberAfter(latest uint64, ordered time.Time, h quorum.Host) uint64 {
 	return max(latest/100+1, uint64(max(0, ordered.Sub(eraEpoch)/time.Second)))*100 + uint64(h)
 }
 
@@ -60,7 +61,7 @@ func LeavesNumbers(era, known uint64) bool {
 func (e Era) Validate() error {
 	switch h := e.Founder.Host(); {
 	case e.Number == 0:
-	case e.Number < logpos.FirstEra || e.Number >= logpos.Limit/logpos.EraTerms || h < 1 || h > MaxHost || e.Founder >= panelBit || e.Number%100 != uint64(h):
+	case e.Number < logpos.FirstEra || e.Number >= logpos.Limit/logpos.EraTerms || h < 1 || h > quorum.MaxHost || e.Founder >= panelBit || e.Number%100 != uint64(h):
 		return fmt.Errorf("era %d cannot have been founded by disk %d", e.Number, e.Founder)
 	case e.End.Index == 0 || !e.End.Within(e.FirstTerm()-1) || !e.Keeps(e.End) || !e.Lineage.WellFormed():
 		return fmt.Errorf("era %d cannot go on from %v", e.Number, e.End)
@@ -70,7 +71,7 @@ func (e Era) Validate() error {
 
 // Keeps reports whether a store that has applied up to p, or a log that ends at p,
 // has had nothing released that this era lacks.
-func (e Era) Keeps(p Position) bool {
+func (e Era) Keeps(p logpos.Position) bool {
 	return p.Index == 0 || p.Term.Era() == e.Number || slices.ContainsFunc(e.Kept, func(s Stretch) bool {
 		return p.Index <= s.Index && (p.Term == s.Term && p.Mark == s.Mark || s.Committed && p.Term < s.Term && p.Term.Era() == s.Term.Era())
 	})
@@ -78,13 +79,13 @@ func (e Era) Keeps(p Position) bool {
 
 // Had is Keeps for a position that was committed. Keeps takes the era before to have had one history, and a
 // founder on an old disk may never have heard of the other. What its lineage does not prove is not kept.
-func (e Era) Had(committed Position) bool {
+func (e Era) Had(committed logpos.Position) bool {
 	proved := logpos.History{End: e.End, Terms: e.Lineage}.Compare(committed) == logpos.Contained
 	return e.Keeps(committed) && (len(e.Lineage) == 0 || committed.Index == 0 || committed.Term.Era() == e.Number || proved)
 }
 
 // continues reports whether the era's history is known to have the very entry at p.
-func (e Era) continues(p Position) bool {
+func (e Era) continues(p logpos.Position) bool {
 	return slices.ContainsFunc(e.Kept, func(s Stretch) bool { return p.Term == s.Term && p.Mark == s.Mark && p.Index <= s.Index })
 }
 
@@ -111,7 +112,7 @@ func (e Era) Successor(log Log, state State) (Era, error) {
 			next.Kept[newest].Index = i
 		} else {
 			// What a recovery has declared committed was not so in its own era.
-			next.Kept = append(next.Kept, Stretch{term, i, state.Lineage.Marked(Position{Term: term}).Mark, i == state.Commit && term.Era() == e.Number})
+			next.Kept = append(next.Kept, Stretch{term, i, state.Lineage.Marked(logpos.Position{Term: term}).Mark, i == state.Commit && term.Era() == e.Number})
 		}
 	}
 	return next, nil
@@ -128,7 +129,7 @@ func (e Era) BesideAnother() Era {
 
 // SuccessorAt is the era that a disk of e would found on its site's stores, whose state is that
 // at a released position. It vouches for no other history than the one that leads there.
-func (e Era) SuccessorAt(founder ID, end Position) Era {
+func (e Era) SuccessorAt(founder ID, end logpos.Position) Era {
 	kept := []Stretch{{end.Term, end.Index, end.Mark, end.Term.Era() == e.Number}}
 	next := Era{Number: NumberAfter(e.Number, eraEpoch, founder.Host()), Founder: founder, End: end, Kept: kept}
 	if end.Mark != 0 { // stores prove no earlier term, so whoever is in one sets its data aside
@@ -150,17 +151,17 @@ func (e Era) FoundOnStores() Write {
 	return Write{Reset: e.End, State: e.foundersState(e.Lineage)}
 }
 
-func (e Era) foundersState(known Lineage) State {
+func (e Era) foundersState(known logpos.Lineage) State {
 	return State{Self: e.Founder, Term: e.FirstTerm(), Commit: e.End.Index, Applied: e.End.Index, Members: e.members(), Lineage: known}
 }
 
 // members is the era's first membership: the founder alone, with its built-in
 // witness. It enrols and seats all the others in the usual way.
 func (e Era) members() Membership {
-	founder := Hosts(e.Founder.Host())
+	founder := quorum.Hosts(e.Founder.Host())
 	return Membership{
 		Index: e.End.Index, Sites: founder, IDs: []ID{e.Founder}, Changes: e.Changes,
-		Voters: Half{Sites: founder, Panel: founder, PanelID: panelBit | uint64(e.End.Index)},
+		Voters: quorum.Half{Sites: founder, Panel: founder, PanelID: panelBit | uint64(e.End.Index)},
 		Reason: "an operator forced a recovery",
 	}
 }
@@ -185,7 +186,7 @@ func (e Era) Join(log Log, state State) (w Write, ok bool) {
 	if state.Self == e.Founder || declared || !e.Keeps(last) {
 		return Write{}, false
 	}
-	if term, err := log.Term(state.Commit); err == nil && !e.Had(state.Lineage.Marked(Position{Term: term, Index: state.Commit})) {
+	if term, err := log.Term(state.Commit); err == nil && !e.Had(state.Lineage.Marked(logpos.Position{Term: term, Index: state.Commit})) {
 		return Write{}, false
 	}
 	state.Term, state.Vote, state.Members = e.FirstTerm(), 0, e.members()

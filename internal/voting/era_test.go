@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"holdout/internal/logpos"
+	"holdout/internal/voting/quorum"
 )
 
 func TestErasAreOrderedByTheirOrders(t *testing.T) {
@@ -24,20 +25,20 @@ func TestErasAreOrderedByTheirOrders(t *testing.T) {
 // termsLog is a log of which only the terms matter, from index 1 on.
 type termsLog struct {
 	Log
-	terms []Term
+	terms []logpos.Term
 }
 
-func (l termsLog) Last() Position {
-	return Position{Term: l.terms[len(l.terms)-1], Index: Index(len(l.terms))}
+func (l termsLog) Last() logpos.Position {
+	return logpos.Position{Term: l.terms[len(l.terms)-1], Index: logpos.Index(len(l.terms))}
 }
-func (l termsLog) Term(i Index) (Term, error) { return l.terms[i-1], nil }
+func (l termsLog) Term(i logpos.Index) (logpos.Term, error) { return l.terms[i-1], nil }
 
 func TestWhatASuccessorKeeps(t *testing.T) {
-	era, err := Era{}.Successor(termsLog{terms: []Term{1, 2, 3, 3, 5, 5}}, State{Self: firstID(4), Commit: 3})
+	era, err := Era{}.Successor(termsLog{terms: []logpos.Term{1, 2, 3, 3, 5, 5}}, State{Self: firstID(4), Commit: 3})
 	if err != nil || era.Validate() != nil {
 		t.Fatal(err, era.Validate())
 	}
-	for at, kept := range map[Position]bool{
+	for at, kept := range map[logpos.Position]bool{
 		{}: true, {Term: 2, Index: 2}: true, {Term: 3, Index: 4}: true, {Term: 5, Index: 6}: true, {Term: era.FirstTerm() + 1, Index: 9}: true,
 		{Term: 5, Index: 7}: false, {Term: 3, Index: 5}: false, {Term: 4, Index: 5}: false, {Term: 6, Index: 6}: false, {Term: 4, Index: 2}: false, // the last is of old disks that elected a leader
 	} {
@@ -50,9 +51,9 @@ func TestWhatASuccessorKeeps(t *testing.T) {
 // Two sites share entries 3 and 4, which were never committed. One founds an era, and the other
 // joins it and learns that they now are. Both die, and a site of the true history founds a later one.
 func TestWhatARivalEraDeclaredCommittedIsNotKept(t *testing.T) {
-	tail := termsLog{terms: []Term{1, 2, 2, 2}}
+	tail := termsLog{terms: []logpos.Term{1, 2, 2, 2}}
 	rival, _ := Era{}.Successor(tail, State{Self: firstID(1), Commit: 2})
-	later, _ := Era{}.Successor(termsLog{terms: []Term{1, 2, 3, 3, 3}}, State{Self: firstID(3), Commit: 5})
+	later, _ := Era{}.Successor(termsLog{terms: []logpos.Term{1, 2, 3, 3, 3}}, State{Self: firstID(3), Commit: 5})
 	joined, ok := rival.Join(tail, State{Self: firstID(2), Term: 2, Commit: 2})
 	if !ok {
 		t.Fatal("a log that equals the founder's cannot join")
@@ -61,7 +62,7 @@ func TestWhatARivalEraDeclaredCommittedIsNotKept(t *testing.T) {
 	if _, ok := later.Join(tail, joined.State); ok {
 		t.Error("a log joins with committed entries that the era does not have")
 	}
-	if _, ok := later.Join(termsLog{terms: []Term{1, 2, 3}}, State{Self: firstID(2), Term: rival.FirstTerm(), Commit: 3}); !ok {
+	if _, ok := later.Join(termsLog{terms: []logpos.Term{1, 2, 3}}, State{Self: firstID(2), Term: rival.FirstTerm(), Commit: 3}); !ok {
 		t.Error("a log that the founder's goes on from cannot join")
 	}
 }
@@ -70,20 +71,20 @@ func TestShownTermsRiseAndFitAFloat(t *testing.T) {
 	now := time.Date(2027, time.March, 1, 0, 0, 0, 0, time.UTC)
 	first := Era{Number: NumberAfter(0, now, 5)}.FirstTerm()
 	second := Era{Number: NumberAfter(first.Era(), now, 1)}.FirstTerm()
-	terms := []Term{7, logpos.EraTerms, first, first + 1, first + 900_000, second, second + 1, logpos.Limit - 1}
+	terms := []logpos.Term{7, logpos.EraTerms, first, first + 1, first + 900_000, second, second + 1, logpos.Limit - 1}
 	for i, term := range terms[1:] {
 		if before := terms[i]; term.Shown() <= before.Shown() || term.Shown() >= 1<<53 {
 			t.Errorf("%d is shown as %d, and %d as %d", before, before.Shown(), term, term.Shown())
 		}
 	}
-	if Term(7).Shown() != 7 {
+	if logpos.Term(7).Shown() != 7 {
 		t.Error("a cluster that was never recovered does not show its own terms")
 	}
 }
 
 // The lost voters may have added a site that no survivor has heard of, and that site can found the next era.
 func TestAfterARecoveryNobodyKnowsThatAllSitesAnswer(t *testing.T) {
-	b, sites := newBench(1, 2), Hosts(1, 2)
+	b, sites := newBench(1, 2), quorum.Hosts(1, 2)
 	if !b.unfenced(sites).Has(3) {
 		t.Error("in the first era all sites answer, and a silent witness is feared")
 	}

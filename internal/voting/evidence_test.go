@@ -13,6 +13,7 @@ import (
 
 	"holdout/internal/format"
 	"holdout/internal/logpos"
+	"holdout/internal/voting/quorum"
 )
 
 // The simulator's judge ends a run as soon as there are two histories. These tests are about what happens then.
@@ -22,24 +23,24 @@ type bench struct {
 	*Node
 	entries []*pb.Entry // after genesis
 	now     Time
-	trimmed Index
+	trimmed logpos.Index
 }
 
-func (b *bench) Base() Position {
+func (b *bench) Base() logpos.Position {
 	if b.trimmed == 0 {
 		return genesis
 	}
 	return positionOf(b.entries[b.trimmed-2])
 }
 
-func (b *bench) Last() Position {
+func (b *bench) Last() logpos.Position {
 	if len(b.entries) == 0 {
 		return genesis
 	}
 	return positionOf(b.entries[len(b.entries)-1])
 }
 
-func (b *bench) Term(i Index) (Term, error) {
+func (b *bench) Term(i logpos.Index) (logpos.Term, error) {
 	switch {
 	case i < b.Base().Index:
 		return 0, raft.ErrCompacted
@@ -48,25 +49,25 @@ func (b *bench) Term(i Index) (Term, error) {
 	case i > b.Last().Index:
 		return 0, raft.ErrUnavailable
 	}
-	return Term(b.entries[i-2].GetTerm()), nil
+	return logpos.Term(b.entries[i-2].GetTerm()), nil
 }
 
-func (b *bench) Entries(lo, hi Index, _ uint64) ([]*pb.Entry, error) {
+func (b *bench) Entries(lo, hi logpos.Index, _ uint64) ([]*pb.Entry, error) {
 	return b.entries[lo-2 : hi-2], nil
 }
 
 var starts atomic.Uint64
 
 // newBench has applied an entry of each of these terms, from index 2 on. It is a quorum by itself.
-func newBench(seed uint64, terms ...Term) *bench {
+func newBench(seed uint64, terms ...logpos.Term) *bench {
 	b := new(bench)
 	for i, term := range terms {
 		b.entries = append(b.entries, &pb.Entry{Term: new(uint64(term)), Index: new(uint64(i + 2))})
 	}
-	cfg := Config{Host: 1, Sites: Hosts(1, 2), Timing: DefaultTiming(), Format: format.Second, Seed: seed, MarkSeed: starts.Add(1)}
+	cfg := Config{Host: 1, Sites: quorum.Hosts(1, 2), Timing: DefaultTiming(), Format: format.Second, Seed: seed, MarkSeed: starts.Add(1)}
 	state := Genesis(cfg).State
 	state.Term, state.Commit, state.Applied = b.Last().Term, b.Last().Index, b.Last().Index
-	cfg.Witnesses = Hosts(3)
+	cfg.Witnesses = quorum.Hosts(3)
 	b.Node = NewNode(cfg, b, state, 0)
 	b.SetCopy(Copy{Whole: true})
 	return b
@@ -83,7 +84,7 @@ func (b *bench) run(d time.Duration) {
 	}
 }
 
-func (b *bench) lead(t *testing.T) Term {
+func (b *bench) lead(t *testing.T) logpos.Term {
 	t.Helper()
 	if err := b.VouchForDisk(b.nonce); err != nil {
 		t.Fatal(err)
@@ -96,19 +97,19 @@ func (b *bench) lead(t *testing.T) Term {
 	return term
 }
 
-func (b *bench) receive(from Host, body Body) {
+func (b *bench) receive(from quorum.Host, body Body) {
 	b.Receive(b.now, Message{From: firstID(from), To: 1, Body: body})
 }
 
 func (b *bench) leads() bool { return b.Node.lead != nil }
 
 func TestALeaderResignsOnWordOfAnEntryThatItLacks(t *testing.T) {
-	for name, tell := range map[string]func(*bench, Position){
-		"a store":   func(b *bench, at Position) { b.HearCommitted(b.now, "a store", at) },
-		"a site":    func(b *bench, at Position) { b.receive(2, &Probe{Applied: at}) },
-		"a witness": func(b *bench, at Position) { b.receive(3, &ProbeReply{Released: at}) },
+	for name, tell := range map[string]func(*bench, logpos.Position){
+		"a store":   func(b *bench, at logpos.Position) { b.HearCommitted(b.now, "a store", at) },
+		"a site":    func(b *bench, at logpos.Position) { b.receive(2, &Probe{Applied: at}) },
+		"a witness": func(b *bench, at logpos.Position) { b.receive(3, &ProbeReply{Released: at}) },
 	} {
-		for _, lost := range []Position{{Term: 2, Index: 4}, {Term: 2, Index: 400}, {Term: 3, Index: 400}} { // where it has another entry by now, and beyond its end
+		for _, lost := range []logpos.Position{{Term: 2, Index: 4}, {Term: 2, Index: 400}, {Term: 3, Index: 400}} { // where it has another entry by now, and beyond its end
 			b := newBench(1, 2, 2)
 			b.lead(t)
 			if tell(b, lost); b.leads() {
@@ -120,7 +121,7 @@ func TestALeaderResignsOnWordOfAnEntryThatItLacks(t *testing.T) {
 		}
 		b := newBench(1, 2, 2)
 		b.lead(t)
-		if tell(b, Position{Term: 2, Index: 3}); !b.leads() {
+		if tell(b, logpos.Position{Term: 2, Index: 3}); !b.leads() {
 			t.Errorf("it resigns, though it has all that %s knows of", name)
 		}
 	}
@@ -129,7 +130,7 @@ func TestALeaderResignsOnWordOfAnEntryThatItLacks(t *testing.T) {
 func TestTheWordOfARivalHistoryLapses(t *testing.T) {
 	b := newBench(1, 2, 2, 2)
 	b.lead(t)
-	if b.receive(2, &Probe{Applied: Position{Term: 9, Index: 3}}); b.leads() {
+	if b.receive(2, &Probe{Applied: logpos.Position{Term: 9, Index: 3}}); b.leads() {
 		t.Fatal("it leads beside another history")
 	}
 	if got := b.Status(b.now).Opponents; len(got) != 1 || got[0] != (Opponent{b.cfg.name(2), true}) {
@@ -143,10 +144,10 @@ func TestTheWordOfARivalHistoryLapses(t *testing.T) {
 func TestThoseWhoHaveAgreedCannotStopALeader(t *testing.T) {
 	b := newBench(1, 2, 2)
 	b.lead(t)
-	b.receive(3, &ProbeReply{Released: Position{Term: 2, Index: 3}})
-	b.HearCommitted(b.now, "a gateway", Position{Term: 2, Index: 3})
-	b.HearCommitted(b.now, "a gateway", Position{Term: 2, Index: 400})
-	if b.receive(3, &ProbeReply{Released: Position{Term: 2, Index: 400}}); !b.leads() {
+	b.receive(3, &ProbeReply{Released: logpos.Position{Term: 2, Index: 3}})
+	b.HearCommitted(b.now, "a gateway", logpos.Position{Term: 2, Index: 3})
+	b.HearCommitted(b.now, "a gateway", logpos.Position{Term: 2, Index: 400})
+	if b.receive(3, &ProbeReply{Released: logpos.Position{Term: 2, Index: 400}}); !b.leads() {
 		t.Error("it has resigned")
 	}
 }
@@ -171,29 +172,29 @@ func TestASiteWaitsForItsStoresBeforeItStands(t *testing.T) {
 
 func TestAFollowerShunsALeaderThatLacksACommittedEntry(t *testing.T) {
 	for _, shown := range []Body{
-		&Heartbeat{Term: 9, Last: Position{Term: 9, Index: 4}},
-		&Append{Term: 9, Seat: firstID(1), Prev: Position{Term: 9, Index: 3}},
-		&Snapshot{Term: 9, Seat: firstID(1), At: Position{Term: 9, Index: 3}, Members: founders(Config{Sites: Hosts(1, 2)})},
+		&Heartbeat{Term: 9, Last: logpos.Position{Term: 9, Index: 4}},
+		&Append{Term: 9, Seat: firstID(1), Prev: logpos.Position{Term: 9, Index: 3}},
+		&Snapshot{Term: 9, Seat: firstID(1), At: logpos.Position{Term: 9, Index: 3}, Members: founders(Config{Sites: quorum.Hosts(1, 2)})},
 	} {
 		b := newBench(1, 2, 2, 2)
 		b.vouched = true
 		b.receive(2, shown)
-		b.receive(2, &Heartbeat{Term: 9, Last: Position{Term: 9, Index: 400}})
+		b.receive(2, &Heartbeat{Term: 9, Last: logpos.Position{Term: 9, Index: 400}})
 		if b.term != 2 || len(b.Output().Messages) != 0 {
 			t.Errorf("after %T it has answered, or moved to term %d", shown, b.term)
 		}
-		if b.receive(2, &Heartbeat{Term: 10, Last: Position{Term: 10, Index: 400}}); b.term != 10 {
+		if b.receive(2, &Heartbeat{Term: 10, Last: logpos.Position{Term: 10, Index: 400}}); b.term != 10 {
 			t.Errorf("after %T it follows no later leader", shown)
 		}
 	}
 }
 
 func TestNoVoteGoesToALogThatLacksACommittedEntry(t *testing.T) {
-	request := &VoteRequest{Term: 10, Pre: true, Last: Position{Term: 9, Index: 3}}
+	request := &VoteRequest{Term: 10, Pre: true, Last: logpos.Position{Term: 9, Index: 3}}
 	b := newBench(1, 2, 2, 2)
 	b.now = time.Minute
 	b.receive(2, request)
-	w := NewWitness(Config{Host: 3, Sites: Hosts(2)}, WitnessState{Self: firstID(3), Term: 2, Marker: Position{Term: 2, Index: 4}, Bulletin: Bulletin{Released: Position{Term: 2, Index: 4}}}, 0)
+	w := NewWitness(Config{Host: 3, Sites: quorum.Hosts(2)}, WitnessState{Self: firstID(3), Term: 2, Marker: logpos.Position{Term: 2, Index: 4}, Bulletin: Bulletin{Released: logpos.Position{Term: 2, Index: 4}}}, 0)
 	w.Receive(time.Minute, Message{From: firstID(2), To: 3, Body: request})
 	for _, m := range []Message{b.Output().Messages[0], w.Output().Messages[0]} {
 		if got := m.Body.(*VoteReply).Objection; got != LogBehind {
@@ -211,11 +212,11 @@ func TestWitnessesAreToldTheReleasedPositionInEachFormat(t *testing.T) {
 		b := newBench(1, 2)
 		b.cfg.Format = active
 		b.lead(t)
-		if b.bulletin(3).Released != (Position{}) {
+		if b.bulletin(3).Released != (logpos.Position{}) {
 			t.Error("it would replace evidence that it has not heard")
 		}
 		b.receive(3, &ProbeReply{})
-		if b.bulletin(3).Released == (Position{}) {
+		if b.bulletin(3).Released == (logpos.Position{}) {
 			t.Errorf("in format %d, it is not told", active)
 		}
 	}
@@ -223,7 +224,7 @@ func TestWitnessesAreToldTheReleasedPositionInEachFormat(t *testing.T) {
 
 func TestATrimmedLogStillKnowsWhereItLeftAHistory(t *testing.T) {
 	b := newBench(1, 2, 2, 4, 4)
-	for term, want := range map[Term]Index{0: 0, 1: 1, 2: 3, 3: 0, 4: 5, 5: 0} {
+	for term, want := range map[logpos.Term]logpos.Index{0: 0, 1: 1, 2: 3, 3: 0, 4: 5, 5: 0} {
 		if got := b.LastOf(term); got.Index != want {
 			t.Errorf("term %d ends at %v, and not at %d", term, got, want)
 		}
@@ -236,21 +237,21 @@ func TestATrimmedLogStillKnowsWhereItLeftAHistory(t *testing.T) {
 		b.run(TickEvery)
 	}
 	b.trimmed = 10
-	for term, want := range map[Term]Index{2: 3, 3: 0, 4: 5, 5: 0, term: b.Last().Index} {
+	for term, want := range map[logpos.Term]logpos.Index{2: 3, 3: 0, 4: 5, 5: 0, term: b.Last().Index} {
 		if got := b.LastOf(term); got.Index != want {
 			t.Errorf("after the trim, term %d ends at %v, and not at %d", term, got, want)
 		}
 	}
-	if b.HearCommitted(b.now, "a store", Position{Term: 2, Index: 3}); !b.leads() {
+	if b.HearCommitted(b.now, "a store", logpos.Position{Term: 2, Index: 3}); !b.leads() {
 		t.Error("it resigns over an entry that it had")
 	}
-	if b.HearCommitted(b.now, "another store", Position{Term: 4, Index: 7}); b.leads() {
+	if b.HearCommitted(b.now, "another store", logpos.Position{Term: 4, Index: 7}); b.leads() {
 		t.Error("it leads on, though it has trimmed another entry than the store's")
 	}
 }
 
 // outgrow leads a short history for long enough to trim the place where it left the true one, which had reached {2 5}.
-func (b *bench) outgrow(t *testing.T) Term {
+func (b *bench) outgrow(t *testing.T) logpos.Term {
 	t.Helper()
 	term := b.lead(t)
 	for range 8 {
@@ -275,7 +276,7 @@ func TestNoLogIsStartedOverBeforeItsSiteIsHeard(t *testing.T) {
 		t.Error("it is sent a snapshot, and has not said what it has applied")
 	}
 	b.run(b.cfg.Timing.Stall + TickEvery)
-	if b.receive(2, &Probe{Applied: Position{Term: 2, Index: 2}}); !getsSnapshot() {
+	if b.receive(2, &Probe{Applied: logpos.Position{Term: 2, Index: 2}}); !getsSnapshot() {
 		t.Error("it has agreed, and is sent no snapshot")
 	}
 }
@@ -284,7 +285,7 @@ func TestNoLogIsStartedOverBeforeItsSiteIsHeard(t *testing.T) {
 func TestASiteOfTheWrongHistoryElectsNoOther(t *testing.T) {
 	b := newBench(1, 2)
 	term := b.outgrow(t)
-	b.HearCommitted(b.now, "a store", Position{Term: 2, Index: 5})
+	b.HearCommitted(b.now, "a store", logpos.Position{Term: 2, Index: 5})
 	b.run(2 * time.Second)
 	b.receive(2, &VoteRequest{Term: term + 5, Pre: true, Last: b.Last()})
 	if got := b.Output().Messages[0].Body.(*VoteReply).Objection; got != LogBehind {
@@ -293,7 +294,7 @@ func TestASiteOfTheWrongHistoryElectsNoOther(t *testing.T) {
 }
 
 func TestAShortHistoryIsFoundOutAfterATrimAndARestart(t *testing.T) {
-	for at, right := range map[Position]bool{{Term: 2, Index: 2}: true, {Term: 2, Index: 5}: false} {
+	for at, right := range map[logpos.Position]bool{{Term: 2, Index: 2}: true, {Term: 2, Index: 5}: false} {
 		b := newBench(1, 2)
 		b.outgrow(t)
 		state := b.synced
@@ -320,10 +321,10 @@ func TestASnapshotTellsWhereItsTermsBegan(t *testing.T) {
 				joiner.receive(2, snapshot)
 			}
 		}
-		if joiner.HearCommitted(0, "a store", Position{Term: 2, Index: 2}); joiner.applied != leader.applied || joiner.isBehind() {
+		if joiner.HearCommitted(0, "a store", logpos.Position{Term: 2, Index: 2}); joiner.applied != leader.applied || joiner.isBehind() {
 			t.Fatalf("it has not joined: it is at %v", joiner.applied)
 		}
-		if joiner.HearCommitted(0, "another store", Position{Term: 2, Index: 5}); joiner.isBehind() != (active == format.Second) {
+		if joiner.HearCommitted(0, "another store", logpos.Position{Term: 2, Index: 5}); joiner.isBehind() != (active == format.Second) {
 			t.Errorf("in format %d, it sees the other history: %v", active, joiner.isBehind())
 		}
 	}
@@ -349,10 +350,10 @@ func TestALeapClearsTheTermsOfOrdinaryElections(t *testing.T) {
 	recovered := Era{Number: 5001}.FirstTerm()
 	for _, c := range []struct {
 		active format.Version
-		from   Term
-		width  Term
+		from   logpos.Term
+		width  logpos.Term
 	}{{format.First, 2, termLeap}, {format.Second, 2, logpos.FirstEra * termLeap}, {format.Second, logpos.EraTerms, logpos.FirstEra * termLeap}, {format.Second, recovered + 1, termLeap}} {
-		var longest Term
+		var longest logpos.Term
 		for seed := range uint64(40) {
 			b := newBench(seed, c.from)
 			b.cfg.Format = c.active
@@ -369,12 +370,12 @@ func TestALeapClearsTheTermsOfOrdinaryElections(t *testing.T) {
 
 // restartedAfter has a short history leave the true one at index 3, go through so many more terms, trim them all and restart.
 // Each term's mark is its number, unless marks is false.
-func restartedAfter(count int, step Term, marks bool) *bench {
-	terms, kept := []Term{2}, Lineage{{Term: 1, Mark: 0, First: 1, Last: 1}, {Term: 2, Mark: 0, First: 2, Last: 2}}
+func restartedAfter(count int, step logpos.Term, marks bool) *bench {
+	terms, kept := []logpos.Term{2}, logpos.Lineage{{Term: 1, Mark: 0, First: 1, Last: 1}, {Term: 2, Mark: 0, First: 2, Last: 2}}
 	for i := range count + 1 {
-		span := Span{Term: 3 + leastLeap + Term(i)*step, First: Index(i + 3), Last: Index(i + 3)}
+		span := logpos.Span{Term: 3 + leastLeap + logpos.Term(i)*step, First: logpos.Index(i + 3), Last: logpos.Index(i + 3)}
 		if marks {
-			span.Mark = Mark(span.Term)
+			span.Mark = logpos.Mark(span.Term)
 		}
 		terms, kept = append(terms, span.Term), append(kept, span)
 	}
@@ -388,14 +389,14 @@ func restartedAfter(count int, step Term, marks bool) *bench {
 	return b
 }
 
-func forkSeenAfter(t *testing.T, count int, step Term) (err error) {
+func forkSeenAfter(t *testing.T, count int, step logpos.Term) (err error) {
 	t.Helper()
 	for _, marks := range []bool{false, true} {
 		b := restartedAfter(count, step, marks)
-		if b.compare(Position{Term: 2, Index: 2}) != logpos.Contained {
+		if b.compare(logpos.Position{Term: 2, Index: 2}) != logpos.Contained {
 			t.Fatal("it denies an entry that it had")
 		}
-		if !b.Contradicts(Position{Term: 2, Index: 3}) || !b.Contradicts(Position{Term: 2, Index: Index(count)}) {
+		if !b.Contradicts(logpos.Position{Term: 2, Index: 3}) || !b.Contradicts(logpos.Position{Term: 2, Index: logpos.Index(count)}) {
 			err = errors.New("it takes the other history's entry for its own")
 		}
 	}

@@ -8,6 +8,9 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"holdout/internal/logpos"
+	"holdout/internal/voting/quorum"
 )
 
 // FuzzReceive gives two messages to a leader, a follower and a witness that are at
@@ -21,15 +24,15 @@ func FuzzReceive(f *testing.F) {
 		return []*pb.Entry{{Term: new(uint64(term)), Type: kind.Enum(), Data: []byte(data)}}
 	}
 	bodies := []Body{
-		&Heartbeat{Term: term, Seat: firstID(2), Held: Position{Term: term, Index: 2}, Commit: far, Released: far, Marker: Position{Term: term, Index: far}},
-		&HeartbeatReply{Term: term, For: term, Sent: time.Second, Vouched: true, Marker: Position{Term: term, Index: far}, Copy: Copy{Whole: true, Cold: true, Applied: far}},
+		&Heartbeat{Term: term, Seat: firstID(2), Held: logpos.Position{Term: term, Index: 2}, Commit: far, Released: far, Marker: logpos.Position{Term: term, Index: far}},
+		&HeartbeatReply{Term: term, For: term, Sent: time.Second, Vouched: true, Marker: logpos.Position{Term: term, Index: far}, Copy: Copy{Whole: true, Cold: true, Applied: far}},
 		&HeartbeatReply{Term: term, For: term, Sent: 2 * time.Second, Lost: true},
-		&VoteRequest{Term: term + 1, Last: Position{Term: term, Index: far}, Resigned: term},
+		&VoteRequest{Term: term + 1, Last: logpos.Position{Term: term, Index: far}, Resigned: term},
 		&VoteReply{Term: term + 1}, &TakeOver{Term: term}, &ProbeReply{Sent: -1},
-		&Probe{Resigned: term, Applied: Position{Term: term, Index: 3}, Released: Position{Term: term, Index: far}, Reach: Reach{Hears: far, Gateways: far, Links: []Link{{To: MaxHost, RoundTrip: -1, Loss: 255}}}},
-		&Append{Term: term, Seat: firstID(2), Prev: Position{Term: term, Index: 3}, Entries: entry(pb.EntryNormal, "x"), Commit: far},
-		&AppendReply{Term: term, Index: 3, Reject: true, Hint: Position{Term: far, Index: far}},
-		&Snapshot{Term: term, Seat: firstID(2), At: Position{Term: term, Index: 9}, Members: founders(trioConfig(1))},
+		&Probe{Resigned: term, Applied: logpos.Position{Term: term, Index: 3}, Released: logpos.Position{Term: term, Index: far}, Reach: Reach{Hears: far, Gateways: far, Links: []Link{{To: quorum.MaxHost, RoundTrip: -1, Loss: 255}}}},
+		&Append{Term: term, Seat: firstID(2), Prev: logpos.Position{Term: term, Index: 3}, Entries: entry(pb.EntryNormal, "x"), Commit: far},
+		&AppendReply{Term: term, Index: 3, Reject: true, Hint: logpos.Position{Term: far, Index: far}},
+		&Snapshot{Term: term, Seat: firstID(2), At: logpos.Position{Term: term, Index: 9}, Members: founders(trioConfig(1))},
 	}
 	for n, body := range bodies {
 		f.Add(Message{From: firstID(3), Body: body}.Append(nil), Message{From: firstID(1), Body: bodies[(n+1)%len(bodies)]}.Append(nil))
@@ -41,7 +44,7 @@ func FuzzReceive(f *testing.F) {
 			if err != nil {
 				return
 			}
-			for _, m.To = range []Host{1, 2, trioWitness} {
+			for _, m.To = range []quorum.Host{1, 2, trioWitness} {
 				c.deliver(m)
 			}
 			c.run(100 * time.Millisecond)
@@ -58,15 +61,15 @@ type trio struct {
 	witness *Witness
 }
 
-const trioWitness Host = 4
+const trioWitness quorum.Host = 4
 
-func trioConfig(h Host) Config {
-	return Config{Host: h, Sites: Hosts(1, 2, 3), Witnesses: Hosts(trioWitness), Timing: DefaultTiming(), Seed: uint64(h)}
+func trioConfig(h quorum.Host) Config {
+	return Config{Host: h, Sites: quorum.Hosts(1, 2, 3), Witnesses: quorum.Hosts(trioWitness), Timing: DefaultTiming(), Seed: uint64(h)}
 }
 
 func newTrio(t *testing.T) *trio {
 	c := &trio{witness: NewWitness(trioConfig(trioWitness), WitnessGenesis(trioWitness), 0)}
-	for h := Host(1); h <= 3; h++ {
+	for h := quorum.Host(1); h <= 3; h++ {
 		log := &memoryLog{base: genesis}
 		c.logs, c.nodes = append(c.logs, log), append(c.nodes, NewNode(trioConfig(h), log, Genesis(trioConfig(h)).State, 0))
 		c.nodes[h-1].SetCopy(Copy{Whole: true})
@@ -123,29 +126,29 @@ func (c *trio) exchange() (busy bool) {
 }
 
 type memoryLog struct {
-	base    Position
+	base    logpos.Position
 	entries []*pb.Entry
 }
 
 func (l *memoryLog) write(w Write) {
-	if w.Reset != (Position{}) {
+	if w.Reset != (logpos.Position{}) {
 		l.base, l.entries = w.Reset, nil
 	}
 	if len(w.Entries) > 0 {
-		l.entries = slices.Concat(l.entries[:Index(w.Entries[0].GetIndex())-l.base.Index-1], w.Entries)
+		l.entries = slices.Concat(l.entries[:logpos.Index(w.Entries[0].GetIndex())-l.base.Index-1], w.Entries)
 	}
 }
 
-func (l *memoryLog) Base() Position { return l.base }
+func (l *memoryLog) Base() logpos.Position { return l.base }
 
-func (l *memoryLog) Last() Position {
+func (l *memoryLog) Last() logpos.Position {
 	if len(l.entries) == 0 {
 		return l.base
 	}
 	return positionOf(l.entries[len(l.entries)-1])
 }
 
-func (l *memoryLog) Term(i Index) (Term, error) {
+func (l *memoryLog) Term(i logpos.Index) (logpos.Term, error) {
 	if i == l.base.Index {
 		return l.base.Term, nil
 	}
@@ -156,7 +159,7 @@ func (l *memoryLog) Term(i Index) (Term, error) {
 	return positionOf(entries[0]).Term, nil
 }
 
-func (l *memoryLog) Entries(lo, hi Index, _ uint64) ([]*pb.Entry, error) {
+func (l *memoryLog) Entries(lo, hi logpos.Index, _ uint64) ([]*pb.Entry, error) {
 	switch {
 	case lo <= l.base.Index:
 		return nil, raft.ErrCompacted

@@ -5,12 +5,15 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"holdout/internal/logpos"
+	"holdout/internal/voting/quorum"
 )
 
 // handover is a leader's wait for its successor to have the whole log. Writes
 // pause, but the lease is kept, so until the leader resigns it can still abort.
 type handover struct {
-	to      Host
+	to      quorum.Host
 	reason  string
 	started time.Duration
 	told    bool // the successor knows, and is inviting the gateways
@@ -29,10 +32,10 @@ func (n *Node) passLead() bool {
 			return true
 		}
 	}
-	if n.waitsFor(n.others().Where(func(h Host) bool { return n.links[h].disk > t.Lately })) {
+	if n.waitsFor(n.others().Where(func(h quorum.Host) bool { return n.links[h].disk > t.Lately })) {
 		l.awaited = n.awake // any successor would wait for it too, and so would the election
 	}
-	if n.waitsFor(n.others().Where(func(h Host) bool { return l.peers[h].crossing == n.awake })) {
+	if n.waitsFor(n.others().Where(func(h quorum.Host) bool { return l.peers[h].crossing == n.awake })) {
 		if n.hugeWriteIsLate() && n.members.quorum(n.hears().Without(n.cfg.Host)) { // a successor lacks it, and tries its own links first
 			return n.giveWay("a huge write has been crossing its links for " + seconds(n.awake-l.huge.at))
 		}
@@ -67,11 +70,11 @@ func (n *Node) passLead() bool {
 
 // stalls counts the times in a row that a site has resigned over a stall, with nothing released in between.
 type stalls struct {
-	released Index
+	released logpos.Index
 	count    int
 }
 
-func (s *stalls) note(released Index) {
+func (s *stalls) note(released logpos.Index) {
 	if s.released != released {
 		*s = stalls{released: released}
 	}
@@ -120,7 +123,7 @@ func (n *Node) makeWay() *handover {
 		if leaving != "" && !n.lead.verdict.incomplete.Has(h) {
 			return &handover{to: h, reason: leaving, started: n.awake}
 		}
-		if insufficient != "" && n.selfSufficient(Hosts(h)) != 0 {
+		if insufficient != "" && n.selfSufficient(quorum.Hosts(h)) != 0 {
 			return &handover{to: h, reason: insufficient, started: n.awake}
 		}
 	}
@@ -153,13 +156,13 @@ func (n *Node) restless() bool {
 }
 
 // successors is the sites that could take over now, best first.
-func (n *Node) successors() []Host {
+func (n *Node) successors() []quorum.Host {
 	all := slices.AppendSeq(slices.Clone(n.lead.advice.Ranking), n.members.Voters.Sites.All())
-	return slices.DeleteFunc(all, func(h Host) bool { return !n.couldLead(h) })
+	return slices.DeleteFunc(all, func(h quorum.Host) bool { return !n.couldLead(h) })
 }
 
 // mayLead reports whether a voter would keep the lead if it had it.
-func (n *Node) mayLead(h Host) bool {
+func (n *Node) mayLead(h quorum.Host) bool {
 	if theirs := n.gossip(h); theirs != nil && theirs.Retiring {
 		return false
 	}
@@ -167,7 +170,7 @@ func (n *Node) mayLead(h Host) bool {
 }
 
 // couldLead reports whether a site can be handed the lead now.
-func (n *Node) couldLead(h Host) bool {
+func (n *Node) couldLead(h quorum.Host) bool {
 	if h == n.cfg.Host || !n.members.Voters.Sites.Has(h) || n.whyLeaving(h) != "" {
 		return false
 	}
@@ -181,7 +184,7 @@ func (n *Node) couldLead(h Host) bool {
 func (n *Node) seatsInFlux() bool {
 	l, m := n.lead, &n.members
 	seated := m.Voters.Sites | m.Voters.Panel
-	return m.Joint() || n.applied.Index < l.changeAt || n.others().Where(func(h Host) bool {
+	return m.Joint() || n.applied.Index < l.changeAt || n.others().Where(func(h quorum.Host) bool {
 		p := l.peers[h]
 		if seated.Has(h) {
 			return l.advice.unwanted[h].so || n.cfg.Witnesses.Has(h) && n.awake-p.marked > n.cfg.Timing.Stall
@@ -203,12 +206,12 @@ func (n *Node) finishHandover() bool {
 	current := l.reached(h.to) == n.last.Index || n.keepsPace(h.to)
 	if current && !h.told {
 		h.told = true
-		n.sendHeartbeats(Hosts(h.to))
+		n.sendHeartbeats(quorum.Hosts(h.to))
 	}
 	if current && (n.released == n.last || waited > 2*t.Heartbeat) {
 		// The heartbeat carries the commit index: Raft will not let the
 		// successor stand under a membership that it knows to be outdated.
-		n.sendHeartbeats(Hosts(h.to))
+		n.sendHeartbeats(quorum.Hosts(h.to))
 		n.send(h.to, &TakeOver{Term: n.term, Last: n.last})
 		n.handedOver = n.awake
 		n.resign(fmt.Sprintf("handed over to %s, because %s", n.cfg.name(h.to), h.reason))
@@ -223,7 +226,7 @@ func (n *Node) finishHandover() bool {
 }
 
 // keepsPace reports whether a site lacks only writes that it has had no time to acknowledge.
-func (n *Node) keepsPace(h Host) bool {
+func (n *Node) keepsPace(h quorum.Host) bool {
 	l, p := n.lead, n.lead.peers[h]
 	settled := n.applied.Index >= l.changeAt && p.knows >= n.members.Index
 	return settled && !p.probing && n.links[h] != nil && n.lag(h) <= n.links[h].RoundTrip()+TickEvery

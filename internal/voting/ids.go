@@ -20,10 +20,10 @@ const (
 )
 
 // Host is the host that the disk is in.
-func (id ID) Host() Host { return Host(id) }
+func (id ID) Host() quorum.Host { return quorum.Host(id) }
 
 // firstID is the ID of the disk that h had when the cluster was created.
-func firstID(h Host) ID { return ID(h) }
+func firstID(h quorum.Host) ID { return ID(h) }
 
 // freshID makes the ID of a replacement disk from a random number.
-func freshID(h Host, random uint64) ID { return ID((random|1)<<hostBits%panelBit) | ID(h) }
+func freshID(h quorum.Host, random uint64) ID { return ID((random|1)<<hostBits%panelBit) | ID(h) }

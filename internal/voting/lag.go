@@ -1,6 +1,11 @@
 package voting
 
-import "time"
+import (
+	"time"
+
+	"holdout/internal/logpos"
+	"holdout/internal/voting/quorum"
+)
 
 // releaseTimes is when entries were released, as any site sees it. A leader times only its own
 // term, so each new one would give a laggard a fresh start. Every site therefore keeps this too.
@@ -9,8 +14,8 @@ import "time"
 // outage is no further behind for the length of the outage.
 type releaseTimes struct {
 	timeline
-	untimed Index // entries up to here may have been released at any time: before this start, or while it heard no leader
-	newest  Index
+	untimed logpos.Index // entries up to here may have been released at any time: before this start, or while it heard no leader
+	newest  logpos.Index
 	led     time.Duration // that clock
 
 	ticked, followed time.Duration // on Node.awake: the last tick, and the last with a leader
@@ -33,7 +38,7 @@ func (n *Node) timeReleases() {
 // inheritedLag is how long a site has lacked a released entry, under whichever leaders, if that is past the
 // lag bound. Otherwise it is zero: probes are too coarse for the finer judgements. A silent site has it too,
 // or a run of short terms could write on for ever, and never drop it.
-func (n *Node) inheritedLag(h Host) time.Duration {
+func (n *Node) inheritedLag(h quorum.Host) time.Duration {
 	if n.links[h] == nil {
 		return 0
 	}
@@ -45,7 +50,7 @@ func (n *Node) inheritedLag(h Host) time.Duration {
 
 // mayBeOverdue reports that a site in touch has not shown that it has an entry whose release this one could not time.
 // That is no reason to drop it, since it may have missed only the last moment before an outage.
-func (n *Node) mayBeOverdue(h Host) bool {
+func (n *Node) mayBeOverdue(h quorum.Host) bool {
 	if h == n.cfg.Host || !n.inTouch(h) {
 		return false
 	}

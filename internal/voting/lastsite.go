@@ -1,6 +1,9 @@
 package voting
 
-import "holdout/internal/format"
+import (
+	"holdout/internal/format"
+	"holdout/internal/voting/quorum"
+)
 
 // The last site's panel breaks no tie. It is there to speak for that site's disk after a restart, so the site keeps
 // its last witness, and stops while that is away. If it went on alone, a copy of its disk from that moment
@@ -10,12 +13,12 @@ import "holdout/internal/format"
 // stand in for the seated one. Every quorum of its half includes it, so it has forgotten nothing that the lost disk knew.
 
 // loners are those of either half.
-func (m *Membership) loners() HostSet { return m.Voters.Loner() | m.Outgoing.Loner() }
+func (m *Membership) loners() quorum.HostSet { return m.Voters.Loner() | m.Outgoing.Loner() }
 
 // ownPanel is the outside witnesses of a half in which this is the last site.
-func (n *Node) ownPanel() (panel HostSet) {
+func (n *Node) ownPanel() (panel quorum.HostSet) {
 	for half := range n.members.halves {
-		if half.Sites == Hosts(n.cfg.Host) {
+		if half.Sites == quorum.Hosts(n.cfg.Host) {
 			panel |= half.Panel &^ half.Sites
 		}
 	}
@@ -29,12 +32,12 @@ func (n *Node) counts(id ID) bool {
 
 // countable strikes the stand-ins from yes, unless each half that has other sites does without them.
 // There the lost disk may have helped those sites to a decision that this one never heard of.
-func (n *Node) countable(yes, suspects, standIns HostSet) HostSet {
+func (n *Node) countable(yes, suspects, standIns quorum.HostSet) quorum.HostSet {
 	if standIns == 0 {
 		return yes
 	}
 	for half := range n.members.halves {
-		if half.Sites != Hosts(n.cfg.Host) && !half.Elects(yes&^standIns, suspects) {
+		if half.Sites != quorum.Hosts(n.cfg.Host) && !half.Elects(yes&^standIns, suspects) {
 			return yes &^ standIns
 		}
 	}
@@ -54,20 +57,20 @@ func (n *Node) planStandIns(p *plan) bool {
 }
 
 // lastResort is the witnesses to seat when none has earned it. With none at all, a site may become a loner.
-func (n *Node) lastResort(p *plan) HostSet {
+func (n *Node) lastResort(p *plan) quorum.HostSet {
 	l, witnesses := n.lead, n.cfg.Witnesses&^p.retired
 	switch {
 	case n.measured.Gateways == 0: // there is no client to go on for, as when everything is being shut down
 		return p.voters.Panel & witnesses
 	case p.voters.Sites.Len() <= 2 && n.members.Voters.Loner() == 0: // one that is still on probation will do
-		return (l.advice.eligible & l.verdict.fit & witnesses &^ p.voters.Panel).Where(func(h Host) bool { return !l.advice.unwanted[h].so })
+		return (l.advice.eligible & l.verdict.fit & witnesses &^ p.voters.Panel).Where(func(h quorum.Host) bool { return !l.advice.unwanted[h].so })
 	}
 	return 0
 }
 
 // fencedByPanel reports whether a half should have FencedByPanel set. With fewer than three outside witnesses it would change nothing.
 // It waits for format.Third, because the `holdout recover` of release 1.1.0 calls the last site and one witness a fence.
-func (c *Config) fencedByPanel(h Half) bool {
+func (c *Config) fencedByPanel(h quorum.Half) bool {
 	return c.Format >= format.Third && h.Sites.Len() == 1 && (h.Panel&^h.Sites).Len() >= 3
 }
 
@@ -83,10 +86,10 @@ func (n *Node) planFence(p *plan) {
 // the founder of such an era would be among them, and be the one old disk. Not so once a host has
 // left for good: it may be a site that never heard of that, and can still found one. Nor after a recovery,
 // which may have lost the news of a site that was added.
-func (n *Node) unfenced(answered HostSet) HostSet {
+func (n *Node) unfenced(answered quorum.HostSet) quorum.HostSet {
 	left := (n.cfg.Retired | n.members.Retired) &^ (n.cfg.Sites | n.cfg.Witnesses)
 	if left == 0 && n.term.Era() == 0 && (n.cfg.Sites|n.members.Sites)&^answered == 0 {
-		return ^HostSet(0)
+		return ^quorum.HostSet(0)
 	}
 	return answered
 }
@@ -97,7 +100,7 @@ func (n *Node) trusts(recent func(*peer) bool) bool {
 	yes, suspects := n.answered(recent)
 	answered := yes
 	if suspects != 0 {
-		answered |= n.members.electors().Where(func(h Host) bool { return n.lead.peers[h].id != 0 && recent(n.lead.peers[h]) })
+		answered |= n.members.electors().Where(func(h quorum.Host) bool { return n.lead.peers[h].id != 0 && recent(n.lead.peers[h]) })
 	}
 	return n.members.trustsAmong(n.unfenced(answered), yes, suspects)
 }

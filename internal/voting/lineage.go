@@ -14,14 +14,14 @@ import (
 // This file keeps a site's Lineage in step with its log, and sends the marks of terms along with entries. Package logpos says why.
 
 // lineageOf is what the entries of a log show, for one that has kept no Lineage.
-func lineageOf(log Log) (l Lineage) {
+func lineageOf(log Log) (l logpos.Lineage) {
 	for first, end := max(log.Base().Index, 1), log.Last().Index+1; first < end; {
 		term, _ := log.Term(first)
-		count := Index(sort.Search(int(end-first), func(k int) bool {
-			next, _ := log.Term(first + Index(k))
+		count := logpos.Index(sort.Search(int(end-first), func(k int) bool {
+			next, _ := log.Term(first + logpos.Index(k))
 			return next > term
 		}))
-		l, first = append(l, Span{Term: term, First: first, Last: first + count - 1}), first+count
+		l, first = append(l, logpos.Span{Term: term, First: first, Last: first + count - 1}), first+count
 	}
 	return l
 }
@@ -32,22 +32,22 @@ func (n *Node) keepsLineage() bool {
 }
 
 // position names an entry of this log, or one that this leader is adding to it.
-func (n *Node) position(term Term, i Index) Position {
+func (n *Node) position(term logpos.Term, i logpos.Index) logpos.Position {
 	if _, found := n.lineage.Find(term); !found && term == n.stood.Term {
-		return Position{Term: term, Index: i, Mark: n.stood.Mark}
+		return logpos.Position{Term: term, Index: i, Mark: n.stood.Mark}
 	}
-	return n.lineage.Marked(Position{Term: term, Index: i})
+	return n.lineage.Marked(logpos.Position{Term: term, Index: i})
 }
 
 // drawFor readies the mark of a term that this site is about to stand in.
-func (n *Node) drawFor(term Term) {
-	if n.stood = (Position{Term: term}); n.cfg.Format >= format.Second || n.lineage.HasMarks() {
-		n.stood.Mark = max(1, Mark(rand.NewPCG(n.cfg.MarkSeed, n.cfg.Seed^uint64(term)).Uint64()))
+func (n *Node) drawFor(term logpos.Term) {
+	if n.stood = (logpos.Position{Term: term}); n.cfg.Format >= format.Second || n.lineage.HasMarks() {
+		n.stood.Mark = max(1, logpos.Mark(rand.NewPCG(n.cfg.MarkSeed, n.cfg.Seed^uint64(term)).Uint64()))
 	}
 }
 
 // openings is Append.Openings.
-func (n *Node) openings(prev Position, entries []*pb.Entry) (all []Position) {
+func (n *Node) openings(prev logpos.Position, entries []*pb.Entry) (all []logpos.Position) {
 	for _, e := range entries {
 		if at := positionOf(e); at.Term != prev.Term {
 			if prev = n.position(at.Term, at.Index); prev.Mark != 0 {
@@ -59,10 +59,10 @@ func (n *Node) openings(prev Position, entries []*pb.Entry) (all []Position) {
 }
 
 // named gives a position of an Append the mark that its sender has for that term.
-func (m *Append) named(p Position) Position {
+func (m *Append) named(p logpos.Position) logpos.Position {
 	if p.Term == m.Prev.Term {
 		p.Mark = m.Prev.Mark
-	} else if k := slices.IndexFunc(m.Openings, func(first Position) bool { return first.Term == p.Term }); k >= 0 {
+	} else if k := slices.IndexFunc(m.Openings, func(first logpos.Position) bool { return first.Term == p.Term }); k >= 0 {
 		p.Mark = m.Openings[k].Mark
 	}
 	return p
@@ -102,7 +102,7 @@ func (n *Node) extendLineage(entries []*pb.Entry) {
 }
 
 // lineage is all that a Snapshot tells of its history.
-func (m *Snapshot) lineage() Lineage {
+func (m *Snapshot) lineage() logpos.Lineage {
 	if len(m.Lineage) == 0 {
 		return logpos.LineageAt(m.At)
 	}
@@ -110,10 +110,10 @@ func (m *Snapshot) lineage() Lineage {
 }
 
 // LastOf is the last entry that this log has synced of a term, or zero. Of a forgotten term without a mark, it is the last that it can be.
-func (n *Node) LastOf(term Term) Position {
+func (n *Node) LastOf(term logpos.Term) logpos.Position {
 	l, end := n.lineage, n.last.Index
 	k, found := l.Find(term)
-	at := n.lineage.Marked(Position{Term: term})
+	at := n.lineage.Marked(logpos.Position{Term: term})
 	if found {
 		k++
 	}
@@ -127,7 +127,7 @@ func (n *Node) LastOf(term Term) Position {
 		end = min(end, max(p.alters, n.applied.Index+1)-1)
 	}
 	if at.Index = end; term == 0 || end == 0 || (logpos.History{End: n.last, Terms: l}).Compare(at) != logpos.Contained {
-		return Position{}
+		return logpos.Position{}
 	}
 	return at
 }

@@ -11,9 +11,10 @@ import (
 	"holdout/internal/format"
 	"holdout/internal/lab/known"
 	"holdout/internal/logpos"
+	"holdout/internal/voting/quorum"
 )
 
-func entriesOf(term Term, first, last Index) (entries []*pb.Entry) {
+func entriesOf(term logpos.Term, first, last logpos.Index) (entries []*pb.Entry) {
 	for i := first; i <= last; i++ {
 		entries = append(entries, &pb.Entry{Term: new(uint64(term)), Index: new(uint64(i))})
 	}
@@ -25,21 +26,21 @@ func following(t *testing.T) *bench {
 	t.Helper()
 	b := newBench(1, 2)
 	b.vouched = true
-	b.receive(2, &Append{Term: 5, Seat: b.self, Prev: Position{Term: 2, Index: 2}, Entries: entriesOf(5, 3, 4), Openings: []Position{{Term: 5, Index: 3, Mark: 7}}})
-	if b.run(TickEvery); b.last != (Position{Term: 5, Index: 4, Mark: 7}) {
+	b.receive(2, &Append{Term: 5, Seat: b.self, Prev: logpos.Position{Term: 2, Index: 2}, Entries: entriesOf(5, 3, 4), Openings: []logpos.Position{{Term: 5, Index: 3, Mark: 7}}})
+	if b.run(TickEvery); b.last != (logpos.Position{Term: 5, Index: 4, Mark: 7}) {
 		t.Fatalf("its log ends at %#v", b.last)
 	}
 	return b
 }
 
 func TestTheLogsOfTwoLeadersOfOneTermAreNotSpliced(t *testing.T) {
-	for mark, same := range map[Mark]bool{7: true, 8: false, 0: false} {
-		at := Position{Term: 5, Index: 4, Mark: mark}
+	for mark, same := range map[logpos.Mark]bool{7: true, 8: false, 0: false} {
+		at := logpos.Position{Term: 5, Index: 4, Mark: mark}
 		for name, body := range map[string]Body{
 			"entries after the term's": &Append{Term: 6, Seat: 1, Prev: at, Entries: entriesOf(5, 5, 5), Commit: 5},
-			"entries across its start": &Append{Term: 6, Seat: 1, Prev: Position{Term: 2, Index: 2}, Entries: entriesOf(5, 3, 5), Commit: 5,
-				Openings: []Position{{Term: 5, Index: 3, Mark: mark}}},
-			"a heartbeat": &Heartbeat{Term: 6, Seat: 1, Last: Position{Term: 6, Index: 9, Mark: 1}, Held: at, Commit: 4},
+			"entries across its start": &Append{Term: 6, Seat: 1, Prev: logpos.Position{Term: 2, Index: 2}, Entries: entriesOf(5, 3, 5), Commit: 5,
+				Openings: []logpos.Position{{Term: 5, Index: 3, Mark: mark}}},
+			"a heartbeat": &Heartbeat{Term: 6, Seat: 1, Last: logpos.Position{Term: 6, Index: 9, Mark: 1}, Held: at, Commit: 4},
 			"a snapshot":  &Snapshot{Term: 6, Seat: 1, At: at, Members: following(t).members},
 			"a probe":     &Probe{Applied: at},
 		} {
@@ -54,9 +55,9 @@ func TestTheLogsOfTwoLeadersOfOneTermAreNotSpliced(t *testing.T) {
 
 func TestReplacedEntriesLeaveTheLineage(t *testing.T) {
 	b := following(t)
-	b.receive(2, &Append{Term: 6, Seat: b.self, Prev: Position{Term: 2, Index: 2}, Entries: slices.Concat(entriesOf(4, 3, 3), entriesOf(6, 4, 5)),
-		Openings: []Position{{Term: 4, Index: 3, Mark: 3}, {Term: 6, Index: 4, Mark: 9}}})
-	if got, want := b.Output().Writes[0].State.Lineage, (Lineage{{Term: 1, Mark: 0, First: 1, Last: 1}, {Term: 2, Mark: 0, First: 2, Last: 2}, {Term: 4, Mark: 3, First: 3, Last: 3}, {Term: 6, Mark: 9, First: 4, Last: 5}}); !slices.Equal(got, want) {
+	b.receive(2, &Append{Term: 6, Seat: b.self, Prev: logpos.Position{Term: 2, Index: 2}, Entries: slices.Concat(entriesOf(4, 3, 3), entriesOf(6, 4, 5)),
+		Openings: []logpos.Position{{Term: 4, Index: 3, Mark: 3}, {Term: 6, Index: 4, Mark: 9}}})
+	if got, want := b.Output().Writes[0].State.Lineage, (logpos.Lineage{{Term: 1, Mark: 0, First: 1, Last: 1}, {Term: 2, Mark: 0, First: 2, Last: 2}, {Term: 4, Mark: 3, First: 3, Last: 3}, {Term: 6, Mark: 9, First: 4, Last: 5}}); !slices.Equal(got, want) {
 		t.Errorf("it writes %v", got)
 	}
 }
@@ -107,34 +108,34 @@ func TestARecoveryKeepsNothingOfAnotherLeaderOfItsLastTerm(t *testing.T) {
 func TestAPositionThatCannotBeProvedIsNoAgreementAndStopsNobody(t *testing.T) {
 	b := restartedAfter(8192, 1, true)
 	b.lineage = slices.Delete(slices.Clone(b.lineage), 3, 4096)
-	term := Term(3 + leastLeap + 100)
-	at := Position{Term: term, Index: 103, Mark: Mark(term)}
+	term := logpos.Term(3 + leastLeap + 100)
+	at := logpos.Position{Term: term, Index: 103, Mark: logpos.Mark(term)}
 	b.lead(t)
 	if agreed := b.HearCommitted(b.now, "a store", at); agreed || !b.CannotProve(at) || !b.leads() {
 		t.Errorf("agreed is %v, and leading %v", agreed, b.leads())
 	}
-	if got := b.LastOf(term); got != (Position{}) {
+	if got := b.LastOf(term); got != (logpos.Position{}) {
 		t.Errorf("it shows a gateway %v", got)
 	}
-	if !b.Contradicts(Position{Term: term, Index: 103}) {
+	if !b.Contradicts(logpos.Position{Term: term, Index: 103}) {
 		t.Error("it takes a position without a mark for one of that term")
 	}
 }
 
 func TestASnapshotMustShowWhatItReplaces(t *testing.T) {
 	for name, c := range map[string]struct {
-		middle Lineage
+		middle logpos.Lineage
 		taken  bool
 	}{
-		"it has the entry":     {Lineage{{Term: 5, Mark: 7, First: 3, Last: 8}}, true},
-		"another leader's":     {Lineage{{Term: 5, Mark: 8, First: 3, Last: 8}}, false},
-		"it left that term":    {Lineage{{Term: 5, Mark: 7, First: 3, Last: 3}, {Term: 6, Mark: 1, First: 4, Last: 8}}, false},
+		"it has the entry":     {logpos.Lineage{{Term: 5, Mark: 7, First: 3, Last: 8}}, true},
+		"another leader's":     {logpos.Lineage{{Term: 5, Mark: 8, First: 3, Last: 8}}, false},
+		"it left that term":    {logpos.Lineage{{Term: 5, Mark: 7, First: 3, Last: 3}, {Term: 6, Mark: 1, First: 4, Last: 8}}, false},
 		"it has forgotten why": {nil, false},
 	} {
 		b := following(t)
 		b.receive(2, &Probe{Applied: b.last})
-		at := Position{Term: 9, Index: 50, Mark: 4}
-		b.receive(2, &Snapshot{Term: 9, Seat: b.self, At: at, Members: b.members, Lineage: slices.Concat(Lineage{{Term: 2, Mark: 0, First: 2, Last: 2}}, c.middle, Lineage{{Term: 9, Mark: 4, First: 9, Last: 50}})})
+		at := logpos.Position{Term: 9, Index: 50, Mark: 4}
+		b.receive(2, &Snapshot{Term: 9, Seat: b.self, At: at, Members: b.members, Lineage: slices.Concat(logpos.Lineage{{Term: 2, Mark: 0, First: 2, Last: 2}}, c.middle, logpos.Lineage{{Term: 9, Mark: 4, First: 9, Last: 50}})})
 		if b.applied == at != c.taken {
 			t.Errorf("%s, and the log is at %v", name, b.applied)
 		}
@@ -149,7 +150,7 @@ func TestARecoveryKeepsNothingOfAHistoryThatItsFounderNeverHeardOf(t *testing.T)
 		if err != nil || era.Validate() != nil || len(era.Lineage) > logpos.RecentSpans+3 {
 			t.Fatalf("the era is %+v: %v", era, err)
 		}
-		if era.Had(Position{Term: 2, Index: 5}) || !era.Had(Position{Term: 2, Index: 2}) || !era.Had(founder.applied) {
+		if era.Had(logpos.Position{Term: 2, Index: 5}) || !era.Had(logpos.Position{Term: 2, Index: 2}) || !era.Had(founder.applied) {
 			t.Errorf("after %d terms it misjudges a store by %v", terms, era.Lineage)
 		}
 		for log, kept := range map[*bench]bool{newBench(2, 2, 2, 2, 2): false, newBench(2, 2): true} {
@@ -166,7 +167,7 @@ func TestAWitnessOfAnotherLeaderOfTheTermAcknowledgesNothing(t *testing.T) {
 	b := newBench(1, 2)
 	term := b.lead(t)
 	marker := b.last
-	for _, marker.Mark = range []Mark{marker.Mark + 1, marker.Mark} {
+	for _, marker.Mark = range []logpos.Mark{marker.Mark + 1, marker.Mark} {
 		b.receive(3, &HeartbeatReply{Term: term, For: term, Sent: b.now, Vouched: true, Marker: marker})
 		if counts := b.Node.lead.peers[3].marker != 0; counts != (marker == b.last) {
 			t.Errorf("that the marker %#v counts is %v", marker, counts)
@@ -190,10 +191,10 @@ func TestAResignationInAnotherHistoryVoidsNoPromise(t *testing.T) {
 
 // The candidate has met the other history, and believes its resignation. The voters still hold up the lease of term 5.
 func TestACandidateFromAnotherHistorysTermCutsNoLeaseShort(t *testing.T) {
-	for resigned, voted := range map[Term]bool{400_000: false, 5: true} {
+	for resigned, voted := range map[logpos.Term]bool{400_000: false, 5: true} {
 		b := following(t)
 		b.now = time.Minute
-		w := NewWitness(Config{Host: 3, Sites: Hosts(1, 2)}, WitnessState{Self: firstID(3)}, 0)
+		w := NewWitness(Config{Host: 3, Sites: quorum.Hosts(1, 2)}, WitnessState{Self: firstID(3)}, 0)
 		hb := &Heartbeat{Term: 5, Last: b.last, Promise: time.Second}
 		req := &VoteRequest{Term: resigned + 1, Last: b.last, Resigned: resigned}
 		for _, body := range []Body{hb, req} {
@@ -211,7 +212,7 @@ func TestAWitnessIsHeardBeforeTheFormatIsRaised(t *testing.T) {
 	b := newBench(1, 2)
 	b.cfg.Format = format.First
 	b.lead(t)
-	w := NewWitness(Config{Host: 3, Sites: Hosts(1, 2)}, WitnessState{Self: firstID(3), Term: 2, Marker: Position{Term: 2, Index: 400}}, 0)
+	w := NewWitness(Config{Host: 3, Sites: quorum.Hosts(1, 2)}, WitnessState{Self: firstID(3), Term: 2, Marker: logpos.Position{Term: 2, Index: 400}}, 0)
 	for range 20 {
 		b.now += TickEvery
 		b.Tick(b.now)
@@ -231,11 +232,11 @@ func TestAWitnessIsHeardBeforeTheFormatIsRaised(t *testing.T) {
 
 // A store of an earlier term may be of a history that the founder's stores had left, and the only copy of its writes.
 func TestARecoveryFromStoresVouchesForNoEarlierTerm(t *testing.T) {
-	era := Era{}.SuccessorAt(1, Position{Term: 5000, Index: 90, Mark: 7})
-	if era.Had(Position{Term: 2, Index: 50, Mark: 3}) {
+	era := Era{}.SuccessorAt(1, logpos.Position{Term: 5000, Index: 90, Mark: 7})
+	if era.Had(logpos.Position{Term: 2, Index: 50, Mark: 3}) {
 		t.Error("that store is refilled, and its data is not kept")
 	}
-	if pieced := era.Apart(); era.Validate() != nil || !era.Had(era.End) || !era.Had(Position{Term: 5000, Index: 80, Mark: 7}) || !pieced.Had(pieced.End) {
+	if pieced := era.Apart(); era.Validate() != nil || !era.Had(era.End) || !era.Had(logpos.Position{Term: 5000, Index: 80, Mark: 7}) || !pieced.Had(pieced.End) {
 		t.Errorf("the era sets aside its own stores: %+v", era)
 	}
 }
@@ -245,8 +246,8 @@ func TestARecoveryFromStoresVouchesForNoEarlierTerm(t *testing.T) {
 func TestASiteThatWasAwayForThousandsOfElections(t *testing.T) {
 	away, stayed := following(t), following(t)
 	elect := func(b *bench) {
-		at := Position{Term: b.term + 1, Index: b.last.Index + 1, Mark: Mark(b.term + 1)}
-		b.receive(2, &Append{Term: at.Term, Seat: b.self, Prev: b.last, Entries: entriesOf(at.Term, at.Index, at.Index), Openings: []Position{at}, Commit: at.Index})
+		at := logpos.Position{Term: b.term + 1, Index: b.last.Index + 1, Mark: logpos.Mark(b.term + 1)}
+		b.receive(2, &Append{Term: at.Term, Seat: b.self, Prev: b.last, Entries: entriesOf(at.Term, at.Index, at.Index), Openings: []logpos.Position{at}, Commit: at.Index})
 		b.run(TickEvery)
 	}
 	elect(away)

@@ -9,7 +9,7 @@ import (
 
 // HandOver starts to pass leadership to another voter at an operator's request,
 // or to the best placed one if to is zero, and says to whom.
-func (n *Node) HandOver(now Time, to Host) (Host, error) {
+func (n *Node) HandOver(now Time, to quorum.Host) (quorum.Host, error) {
 	if err := n.Admit(now); err != nil {
 		return 0, err
 	}
@@ -43,7 +43,7 @@ func (n *Node) KeepLead(now Time, keep bool) error {
 }
 
 // bestSuccessor is zero if no site with a whole copy could take over.
-func (n *Node) bestSuccessor() Host {
+func (n *Node) bestSuccessor() quorum.Host {
 	for _, h := range n.successors() {
 		if !n.lead.verdict.incomplete.Has(h) {
 			return h
@@ -55,7 +55,7 @@ func (n *Node) bestSuccessor() Host {
 // Drain asks the leader to take a site out of the voting set and keep it out, or
 // to let it back. The wish dies with this leader unless it gets into the
 // membership, so ask again until Status shows it.
-func (n *Node) Drain(now Time, site Host, drained bool) error {
+func (n *Node) Drain(now Time, site quorum.Host, drained bool) error {
 	n.advance(now)
 	if err := n.checkLease(); err != nil {
 		return err
@@ -110,17 +110,17 @@ func (n *Node) planDepartures(p *plan) {
 	}
 }
 
-func (n *Node) keepsUp(h Host) bool {
+func (n *Node) keepsUp(h quorum.Host) bool {
 	return h == n.cfg.Host || n.lead.verdict.fit.Has(h) && n.inTouch(h) && !n.lead.peers[h].suspect && n.lag(h) <= n.cfg.Timing.Lately
 }
 
 // carriers are those of the sites that could serve with no other's copy, and mean to stay.
-func (n *Node) carriers(sites HostSet) HostSet {
-	return (sites &^ n.lead.verdict.incomplete).Where(func(h Host) bool { return n.keepsUp(h) && n.whyLeaving(h) == "" })
+func (n *Node) carriers(sites quorum.HostSet) quorum.HostSet {
+	return (sites &^ n.lead.verdict.incomplete).Where(func(h quorum.Host) bool { return n.keepsUp(h) && n.whyLeaving(h) == "" })
 }
 
 // whyLeaving is empty unless the leader knows that a site is on its way out.
-func (n *Node) whyLeaving(h Host) string {
+func (n *Node) whyLeaving(h quorum.Host) string {
 	switch {
 	case (n.members.Retired | n.cfg.Retired).Has(h):
 		return "it is retired"

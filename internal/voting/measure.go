@@ -3,19 +3,22 @@ package voting
 import (
 	"slices"
 	"time"
+
+	"holdout/internal/voting/linkstat"
+	"holdout/internal/voting/quorum"
 )
 
 // Measurements are what a site's process knows and the core cannot see for itself.
 // The core times round trips, lost probes and syncs on its own.
 type Measurements struct {
 	// Capacity has the links to sites and entry points on which a limit has been seen.
-	Capacity map[Host]Capacity
+	Capacity map[quorum.Host]Capacity
 	// Unproven is the places whose links have not lately been seen to carry the load, with or without a known limit.
-	Unproven HostSet
+	Unproven quorum.HostSet
 	// Gateways is the entry points at which a gateway is in touch with this site, both ways.
-	Gateways HostSet
+	Gateways quorum.HostSet
 	// GatewayTrips is the round trip to the nearest of those gateways, where it is known.
-	GatewayTrips map[Host]time.Duration
+	GatewayTrips map[quorum.Host]time.Duration
 	// Demand is known to a leader. While it is zero, the last leader's word stands.
 	Demand Demand
 	// PeakLog is the highest Demand.Log of about the last day, or zero if that is not known.
@@ -46,7 +49,7 @@ func (n *Node) Demand() Demand { return n.measured.Demand }
 
 // judgeStall holds a stall against a link only if both ends ran meanwhile. A site that paused shows a gap
 // in the times of its probes, which a link only delays. A witness that paused is late for every site.
-func (n *Node) judgeStall(h Host) {
+func (n *Node) judgeStall(h quorum.Host) {
 	l := n.links[h]
 	excusedFrom, due := l.TakeStall(n.awake)
 	if !due {
@@ -59,25 +62,25 @@ func (n *Node) judgeStall(h Host) {
 }
 
 // lossTo is the percentage of loss that this site tells of a link. If most of its links are late alike, the cause is no link.
-func (n *Node) lossTo(h Host) uint8 {
+func (n *Node) lossTo(h quorum.Host) uint8 {
 	l := n.links[h]
 	percent := l.LossPercent()
 	if !l.KeepsResending() {
 		return percent
 	}
 	others := n.hears() & n.others().Without(h)
-	if prompt := others.Where(func(other Host) bool { return n.links[other].Prompt() }); 2*prompt.Len() <= others.Len() {
+	if prompt := others.Where(func(other quorum.Host) bool { return n.links[other].Prompt() }); 2*prompt.Len() <= others.Len() {
 		return percent
 	}
 	if n.cfg.Witnesses.Has(h) && n.promptElsewhere(h) {
-		return max(percent, DoubtfulLoss)
+		return max(percent, linkstat.DoubtfulLoss)
 	}
-	return max(percent, SlightLoss)
+	return max(percent, linkstat.SlightLoss)
 }
 
 // promptElsewhere reports that another site sees no loss to a witness, which so does not pause. It cannot tell of its own end, as a site does.
-func (n *Node) promptElsewhere(witness Host) bool {
-	return n.cfg.Sites.Where(func(site Host) bool {
+func (n *Node) promptElsewhere(witness quorum.Host) bool {
+	return n.cfg.Sites.Where(func(site quorum.Host) bool {
 		theirs := n.gossip(site)
 		return theirs != nil && theirs.Reach.Hears.Has(witness) && slices.ContainsFunc(theirs.Reach.Links, func(l Link) bool { return l.To == witness && l.Loss == 0 })
 	}) != 0

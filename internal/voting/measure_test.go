@@ -6,16 +6,18 @@ import (
 	"time"
 
 	"holdout/internal/lab/known"
+	"holdout/internal/voting/linkstat"
+	"holdout/internal/voting/quorum"
 )
 
 // stalling gives the least loss that site 1 tells of a host after a first stall, if some links stall every 30 s. Host 4 is a witness.
-func stalling(links HostSet, of Host) (least uint8) {
+func stalling(links quorum.HostSet, of quorum.Host) (least uint8) {
 	const every, stall, trip = 30 * time.Second, 1800 * time.Millisecond, 30 * time.Millisecond
-	n := &Node{links: [MaxHost + 1]*link{2: newLink(0), 3: newLink(0), 4: newLink(0)}}
-	n.cfg, least = Config{Host: 1, Sites: Hosts(1, 2, 3), Witnesses: Hosts(4), Timing: DefaultTiming()}, 100
-	answered := [MaxHost + 1]Time{}
+	n := &Node{links: [quorum.MaxHost + 1]*link{2: newLink(0), 3: newLink(0), 4: newLink(0)}}
+	n.cfg, least = Config{Host: 1, Sites: quorum.Hosts(1, 2, 3), Witnesses: quorum.Hosts(4), Timing: DefaultTiming()}, 100
+	answered := [quorum.MaxHost + 1]Time{}
 	for ; n.now < 4*every; n.now, n.awake = n.now+probeEvery, n.awake+probeEvery {
-		n.links[3].gossip, n.links[3].gossipAt = &Probe{Reach: Reach{Hears: Hosts(4), Links: []Link{{To: 4}}}}, n.awake
+		n.links[3].gossip, n.links[3].gossipAt = &Probe{Reach: Reach{Hears: quorum.Hosts(4), Links: []Link{{To: 4}}}}, n.awake
 		for h := range n.others().All() {
 			if links.Has(h) && n.now >= every && n.now%every < stall {
 				n.links[h].NoteProbe()
@@ -35,8 +37,8 @@ func stalling(links HostSet, of Host) (least uint8) {
 
 // No promise counts on a link of which both ends tell SlightLoss, or one DoubtfulLoss: see placement's TestDownfall.
 func TestALinkThatStallsNowAndThenNeverLooksSteady(t *testing.T) {
-	for h, want := range map[Host]uint8{2: SlightLoss, 4: DoubtfulLoss} {
-		if got := stalling(Hosts(h), h); got < want {
+	for h, want := range map[quorum.Host]uint8{2: linkstat.SlightLoss, 4: linkstat.DoubtfulLoss} {
+		if got := stalling(quorum.Hosts(h), h); got < want {
 			t.Errorf("between its stalls, the link to host %d seems to lose %d%%", h, got)
 		}
 	}
@@ -45,7 +47,7 @@ func TestALinkThatStallsNowAndThenNeverLooksSteady(t *testing.T) {
 // That is just what a busy machine looks like.
 func TestLinksThatAllStallNowAndThenNeverLookSteady(t *testing.T) {
 	var seen error
-	if got := stalling(Hosts(2, 3, 4), 2); got < SlightLoss {
+	if got := stalling(quorum.Hosts(2, 3, 4), 2); got < linkstat.SlightLoss {
 		seen = fmt.Errorf("it looks steady, with %d%% lost", got)
 	}
 	known.Bug(t, "can-lose-too-high", "it looks steady", seen)
@@ -53,17 +55,17 @@ func TestLinksThatAllStallNowAndThenNeverLookSteady(t *testing.T) {
 
 func TestALinkThatKeepsResendingIsToldFromAHostThatPauses(t *testing.T) {
 	for name, test := range map[string]struct {
-		late  HostSet
+		late  quorum.HostSet
 		every time.Duration
 		want  uint8
 	}{
-		"one link, often":  {Hosts(2), 2 * time.Second, SlightLoss},
-		"one link, seldom": {Hosts(2), 10 * time.Second, 0},
-		"all links, often": {Hosts(2, 3, 4), 2 * time.Second, 0},
+		"one link, often":  {quorum.Hosts(2), 2 * time.Second, linkstat.SlightLoss},
+		"one link, seldom": {quorum.Hosts(2), 10 * time.Second, 0},
+		"all links, often": {quorum.Hosts(2, 3, 4), 2 * time.Second, 0},
 	} {
-		n := &Node{links: [MaxHost + 1]*link{2: newLink(0), 3: newLink(0), 4: newLink(0)}}
-		n.cfg = Config{Host: 1, Sites: Hosts(1, 2, 3, 4), Timing: DefaultTiming()}
-		run := func(length time.Duration, late HostSet) {
+		n := &Node{links: [quorum.MaxHost + 1]*link{2: newLink(0), 3: newLink(0), 4: newLink(0)}}
+		n.cfg = Config{Host: 1, Sites: quorum.Hosts(1, 2, 3, 4), Timing: DefaultTiming()}
+		run := func(length time.Duration, late quorum.HostSet) {
 			for range length / probeEvery {
 				n.now, n.awake = n.now+probeEvery, n.awake+probeEvery
 				for h := range n.others().All() {
@@ -89,21 +91,21 @@ func TestALinkThatKeepsResendingIsToldFromAHostThatPauses(t *testing.T) {
 func TestAStallIsHeldAgainstALinkOnlyIfBothEndsRan(t *testing.T) {
 	const length, trip = time.Second, 30 * time.Millisecond
 	for name, test := range map[string]struct {
-		of, pauses Host
+		of, pauses quorum.Host
 		want       uint8
 	}{
-		"the link to a site":    {2, 0, SlightLoss},
-		"the link to a witness": {4, 0, DoubtfulLoss},
+		"the link to a site":    {2, 0, linkstat.SlightLoss},
+		"the link to a witness": {4, 0, linkstat.DoubtfulLoss},
 		"this site":             {2, 1, 0},
 		"the other site":        {2, 2, 0},
 		"the witness":           {4, 4, 0},
 	} {
-		n := &Node{links: [MaxHost + 1]*link{2: newLink(0), 3: newLink(0), 4: newLink(0)}}
-		n.cfg = Config{Host: 1, Sites: Hosts(1, 2, 3), Witnesses: Hosts(4), Timing: DefaultTiming()}
-		run := func(length time.Duration, silent Host, lossElsewhere uint8) {
+		n := &Node{links: [quorum.MaxHost + 1]*link{2: newLink(0), 3: newLink(0), 4: newLink(0)}}
+		n.cfg = Config{Host: 1, Sites: quorum.Hosts(1, 2, 3), Witnesses: quorum.Hosts(4), Timing: DefaultTiming()}
+		run := func(length time.Duration, silent quorum.Host, lossElsewhere uint8) {
 			for range length / probeEvery {
 				n.now, n.awake, n.unticked = n.now+probeEvery, n.awake+probeEvery, 0
-				n.onProbe(3, &Probe{Sent: n.now, Reach: Reach{Hears: Hosts(4), Links: []Link{{To: 4, Loss: lossElsewhere}}}})
+				n.onProbe(3, &Probe{Sent: n.now, Reach: Reach{Hears: quorum.Hosts(4), Links: []Link{{To: 4, Loss: lossElsewhere}}}})
 				if silent != 2 || test.pauses != 2 {
 					n.onProbe(2, &Probe{Sent: n.now})
 				}
@@ -121,7 +123,7 @@ func TestAStallIsHeldAgainstALinkOnlyIfBothEndsRan(t *testing.T) {
 		}
 		n.heard(test.of, sent)
 		if test.pauses == 4 {
-			run(5*time.Second, 0, SlightLoss)
+			run(5*time.Second, 0, linkstat.SlightLoss)
 		}
 		if run(15*time.Second, 0, 0); n.lossTo(test.of) != test.want {
 			t.Errorf("after a stall of %s, the loss is %d%%, not %d%%", name, n.lossTo(test.of), test.want)

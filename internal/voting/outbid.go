@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"holdout/internal/format"
+	"holdout/internal/logpos"
+	"holdout/internal/voting/quorum"
 )
 
 // A host that has seen a later term follows no leader of an earlier one, and only a new election wins it back.
@@ -16,7 +18,7 @@ import (
 const outbidPatience, longestOutbid = 30 * time.Second, 16
 
 // makesWayFor reports whether a leader should end its term for a host that has seen a later one.
-func (n *Node) makesWayFor(h Host) bool {
+func (n *Node) makesWayFor(h quorum.Host) bool {
 	if n.cfg.Sites.Has(h) {
 		return true
 	}
@@ -31,7 +33,7 @@ func (n *Node) makesWayFor(h Host) bool {
 }
 
 // canWinWithout notes that a host has seen a later term than a round's, and reports whether to go on with that round.
-func (n *Node) canWinWithout(h Host, r *round) bool {
+func (n *Node) canWinWithout(h quorum.Host, r *round) bool {
 	r.taken = r.taken.With(h)
 	return !n.cfg.Sites.Has(h) && n.couldWin(r)
 }
@@ -39,11 +41,11 @@ func (n *Node) canWinWithout(h Host, r *round) bool {
 // agreeTacitly lets a witness that names no entry count as one that has agreed: see hearReport. One whose
 // state was written by release 1.0.0 names none, and a thief could else stop every site at any time. No evidence is lost, because all
 // other sites must be heard and know no better, and it is from them that the witness would learn of more.
-func (n *Node) agreeTacitly(h Host, released Position) {
-	if n.cfg.Format >= format.Second || released != (Position{}) || n.currentLeader() == 0 {
+func (n *Node) agreeTacitly(h quorum.Host, released logpos.Position) {
+	if n.cfg.Format >= format.Second || released != (logpos.Position{}) || n.currentLeader() == 0 {
 		return
 	}
-	silent := n.cfg.Sites.Without(n.cfg.Host).Where(func(site Host) bool { return n.gossip(site) == nil })
+	silent := n.cfg.Sites.Without(n.cfg.Host).Where(func(site quorum.Host) bool { return n.gossip(site) == nil })
 	if silent == 0 && !n.isBehind() {
 		n.agreed[n.cfg.name(h)] = true
 	}

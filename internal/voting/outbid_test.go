@@ -7,6 +7,7 @@ import (
 
 	"holdout/internal/format"
 	"holdout/internal/lab/known"
+	"holdout/internal/logpos"
 )
 
 func TestBeforeTheSecondFormatAWitnessThatTurnsLiarStopsNoLeader(t *testing.T) {
@@ -16,9 +17,9 @@ func TestBeforeTheSecondFormatAWitnessThatTurnsLiarStopsNoLeader(t *testing.T) {
 		other  *Probe // what the other site says while the witness knows of nothing
 		heeded bool
 	}{
-		{"all sites agree", format.First, &Probe{Applied: Position{Term: 2, Index: 3}}, false},
+		{"all sites agree", format.First, &Probe{Applied: logpos.Position{Term: 2, Index: 3}}, false},
 		{"a site is silent, and may tell the witness more", format.First, nil, true},
-		{"the witness may have lost its disk", format.Second, &Probe{Applied: Position{Term: 2, Index: 3}}, true},
+		{"the witness may have lost its disk", format.Second, &Probe{Applied: logpos.Position{Term: 2, Index: 3}}, true},
 	} {
 		b := newBench(1, 2, 2)
 		b.cfg.Format = c.active
@@ -27,7 +28,7 @@ func TestBeforeTheSecondFormatAWitnessThatTurnsLiarStopsNoLeader(t *testing.T) {
 			b.receive(2, c.other)
 		}
 		b.receive(3, &ProbeReply{})
-		if b.receive(3, &ProbeReply{Released: Position{Term: 2, Index: 400}}); b.leads() == c.heeded {
+		if b.receive(3, &ProbeReply{Released: logpos.Position{Term: 2, Index: 400}}); b.leads() == c.heeded {
 			t.Errorf("%s: it leads on is %v", c.name, b.leads())
 		}
 	}
@@ -37,9 +38,9 @@ func TestBeforeTheSecondFormatAWitnessThatTurnsLiarStopsNoLeader(t *testing.T) {
 func TestOneFalseWordKeepsARestartedLogFromLeading(t *testing.T) {
 	b := newBench(1, 2, 2)
 	b.lead(t)
-	b.receive(2, &Probe{Applied: Position{Term: 2, Index: 3}})
-	b.HearCommitted(b.now, "a store", Position{Term: 2, Index: 3})
-	b.HearCommitted(b.now, "a thief", Position{Term: 2, Index: 400})
+	b.receive(2, &Probe{Applied: logpos.Position{Term: 2, Index: 3}})
+	b.HearCommitted(b.now, "a store", logpos.Position{Term: 2, Index: 3})
+	b.HearCommitted(b.now, "a thief", logpos.Position{Term: 2, Index: 400})
 	var seen error
 	if b.run(time.Minute); !b.leads() {
 		seen = errors.New(b.Status(b.now).Refusal)

@@ -1,6 +1,11 @@
 package voting
 
-import "slices"
+import (
+	"slices"
+
+	"holdout/internal/logpos"
+	"holdout/internal/voting/quorum"
+)
 
 // A leader sends entries while it syncs them itself, so after a power cut its log can be shorter
 // than a follower's. Usually that follower is then elected. But the old leader returns as a
@@ -15,13 +20,13 @@ import "slices"
 const soundLoss = 10
 
 // couldNotSucceed is the voters, present or proposed, that could not be elected if this leader restarted now.
-func (n *Node) couldNotSucceed() (sites HostSet) {
-	self := Hosts(n.cfg.Host)
+func (n *Node) couldNotSucceed() (sites quorum.HostSet) {
+	self := quorum.Hosts(n.cfg.Host)
 	for _, m := range []*Membership{&n.members, n.lead.proposal} {
 		if m == nil || !m.trusts(n.hears(), self) {
 			continue // it could not be elected again itself, so its log is in nobody's way
 		}
-		sites |= m.votingSites().Where(func(h Host) bool {
+		sites |= m.votingSites().Where(func(h quorum.Host) bool {
 			theirs := n.gossip(h)
 			return theirs != nil && !m.trusts(n.soundLinks(theirs.Reach).With(h), self)
 		})
@@ -29,7 +34,7 @@ func (n *Node) couldNotSucceed() (sites HostSet) {
 	return sites
 }
 
-func (n *Node) soundLinks(r Reach) (to HostSet) {
+func (n *Node) soundLinks(r Reach) (to quorum.HostSet) {
 	for _, l := range r.Links {
 		if l.RoundTrip < n.cfg.Timing.Lately/2 && l.Loss <= soundLoss {
 			to = to.With(l.To)
@@ -44,13 +49,13 @@ func (n *Node) sendOutbox() {
 	if len(n.outbox) == 0 {
 		return
 	}
-	var trailing, waiting HostSet
+	var trailing, waiting quorum.HostSet
 	if n.lead != nil && n.diskWait() <= n.cfg.Timing.Lately {
 		trailing = n.couldNotSucceed()
 	}
 	n.outbox = slices.DeleteFunc(n.outbox, func(m Message) bool {
 		app := m.Body.(*Append)
-		if waiting.Has(m.To) || trailing.Has(m.To) && n.inDoubt(app.Prev.Index+Index(len(app.Entries))) {
+		if waiting.Has(m.To) || trailing.Has(m.To) && n.inDoubt(app.Prev.Index+logpos.Index(len(app.Entries))) {
 			waiting = waiting.With(m.To)
 			return false
 		}

@@ -5,6 +5,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"holdout/internal/logpos"
+	"holdout/internal/voting/quorum"
 )
 
 // plausible reports whether a host that follows the rules could have sent m. The
@@ -33,7 +34,7 @@ func (m Message) plausible() bool {
 func (m *Snapshot) tellsItsLineage() bool {
 	l := m.lineage()
 	last := l[len(l)-1]
-	return l.WellFormed() && m.At == Position{Term: last.Term, Index: last.Last, Mark: last.Mark}
+	return l.WellFormed() && m.At == logpos.Position{Term: last.Term, Index: last.Last, Mark: last.Mark}
 }
 
 func (m *Append) plausible() bool {
@@ -66,5 +67,5 @@ func (m *Membership) wellFormed() bool {
 			return false
 		}
 	}
-	return (m.Joint() || m.Outgoing == Half{}) && m.Sites.Where(func(h Host) bool { return m.ID(h) == 0 }) == 0
+	return (m.Joint() || m.Outgoing == quorum.Half{}) && m.Sites.Where(func(h quorum.Host) bool { return m.ID(h) == 0 }) == 0
 }

@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"holdout/internal/logpos"
 	"holdout/internal/voting/quorum"
 )
 
@@ -67,11 +68,11 @@ func (s storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
 }
 
 func (s storage) Entries(lo, hi, maxBytes uint64) ([]*pb.Entry, error) {
-	return s.n.log.Entries(Index(lo), Index(hi), maxBytes)
+	return s.n.log.Entries(logpos.Index(lo), logpos.Index(hi), maxBytes)
 }
 
 func (s storage) Term(i uint64) (uint64, error) {
-	term, err := s.n.log.Term(Index(i))
+	term, err := s.n.log.Term(logpos.Index(i))
 	return uint64(term), err
 }
 
@@ -88,14 +89,14 @@ func (s storage) Snapshot() (*pb.Snapshot, error) {
 	return raftSnapshot(s.n.applied, s.n.members), nil
 }
 
-func raftSnapshot(at Position, members Membership) *pb.Snapshot {
+func raftSnapshot(at logpos.Position, members Membership) *pb.Snapshot {
 	return &pb.Snapshot{Data: members.append(nil), Metadata: &pb.SnapshotMetadata{
 		Term: new(uint64(at.Term)), Index: new(uint64(at.Index)), ConfState: members.confState(),
 	}}
 }
 
-func fromRaftSnapshot(s *pb.Snapshot) (Position, Membership) {
-	return Position{Term: Term(s.GetMetadata().GetTerm()), Index: Index(s.GetMetadata().GetIndex())}, mustMembership(s.GetData())
+func fromRaftSnapshot(s *pb.Snapshot) (logpos.Position, Membership) {
+	return logpos.Position{Term: logpos.Term(s.GetMetadata().GetTerm()), Index: logpos.Index(s.GetMetadata().GetIndex())}, mustMembership(s.GetData())
 }
 
 // confState is m in Raft's terms.
@@ -110,13 +111,13 @@ func (m *Membership) confState() *pb.ConfState {
 }
 
 // panelIDs are a panel's ids in Raft, which knows no weights: one for each of its votes.
-func panelIDs(h Half) []uint64 {
+func panelIDs(h quorum.Half) []uint64 {
 	const secondVote = panelBit >> 1
 	ids := [...]uint64{h.PanelID, h.PanelID | secondVote}
 	return ids[:h.PanelWeight()]
 }
 
-func (m *Membership) raftIDs(sites HostSet, panel ...uint64) []uint64 {
+func (m *Membership) raftIDs(sites quorum.HostSet, panel ...uint64) []uint64 {
 	var ids []uint64
 	for h := range sites.All() {
 		ids = append(ids, uint64(m.ID(h)))
@@ -178,20 +179,20 @@ func (n *Node) relay(m *pb.Message) {
 	if m.GetTo()&panelBit != 0 {
 		return
 	}
-	to, term := ID(m.GetTo()), Term(m.GetTerm())
+	to, term := ID(m.GetTo()), logpos.Term(m.GetTerm())
 	switch m.GetType() {
 	case pb.MsgApp:
-		prev := n.position(Term(m.GetLogTerm()), Index(m.GetIndex()))
+		prev := n.position(logpos.Term(m.GetLogTerm()), logpos.Index(m.GetIndex()))
 		entries := m.GetEntries()
 		if n.lead != nil && n.lead.peers[to.Host()].repeating {
 			entries = nil
 		}
 		n.noteOversize(to.Host(), entries)
-		app := &Append{Term: term, Seat: to, Prev: prev, Entries: entries, Commit: Index(m.GetCommit()), Openings: n.openings(prev, entries)}
+		app := &Append{Term: term, Seat: to, Prev: prev, Entries: entries, Commit: logpos.Index(m.GetCommit()), Openings: n.openings(prev, entries)}
 		n.outbox = append(n.outbox, Message{To: to.Host(), Body: app})
 	case pb.MsgAppResp:
-		hint := Position{Term: Term(m.GetLogTerm()), Index: Index(m.GetRejectHint())}
-		n.send(to.Host(), &AppendReply{Term: term, Index: Index(m.GetIndex()), Reject: m.GetReject(), Hint: hint})
+		hint := logpos.Position{Term: logpos.Term(m.GetLogTerm()), Index: logpos.Index(m.GetRejectHint())}
+		n.send(to.Host(), &AppendReply{Term: term, Index: logpos.Index(m.GetIndex()), Reject: m.GetReject(), Hint: hint})
 	case pb.MsgSnap:
 		at, members := fromRaftSnapshot(m.GetSnapshot())
 		if !n.withholdsSnapshot(to.Host()) {
@@ -219,13 +220,13 @@ func (n *Node) respond(responses []*pb.Message) {
 
 // step gives Raft a message as if from the given voter. Raft's only error here
 // is an answer from one that has left the membership, which is rightly ignored.
-func (n *Node) step(kind pb.MessageType, from uint64, term Term, m *pb.Message) {
+func (n *Node) step(kind pb.MessageType, from uint64, term logpos.Term, m *pb.Message) {
 	m.Type, m.From, m.To, m.Term = kind.Enum(), &from, new(uint64(n.self)), new(uint64(term))
 	_ = n.raft.Step(m)
 }
 
 // stepOffered is step for a message that may bring entries or a snapshot, whose marks Raft does not carry.
-func (n *Node) stepOffered(offered Body, kind pb.MessageType, leader ID, term Term, m *pb.Message) {
+func (n *Node) stepOffered(offered Body, kind pb.MessageType, leader ID, term logpos.Term, m *pb.Message) {
 	n.offered = offered
 	n.step(kind, uint64(leader), term, m)
 	n.drainRaft()
@@ -233,7 +234,7 @@ func (n *Node) stepOffered(offered Body, kind pb.MessageType, leader ID, term Te
 }
 
 // adoptTerm moves to a later term, with no leader and no vote.
-func (n *Node) adoptTerm(term Term) {
+func (n *Node) adoptTerm(term logpos.Term) {
 	if term > n.term {
 		n.step(pb.MsgHeartbeat, raft.None, term, &pb.Message{})
 		n.drainRaft()
@@ -287,7 +288,7 @@ func (n *Node) raftVoteFor(candidate ID, req *VoteRequest) {
 }
 
 // raftWin tells Raft of the votes that have won an election, with those of each panel that has a majority among them.
-func (n *Node) raftWin(yes HostSet) {
+func (n *Node) raftWin(yes quorum.HostSet) {
 	for half := range n.members.halves {
 		var panel []uint64
 		if quorum.MostOf(half.Panel, yes) {
@@ -302,7 +303,7 @@ func (n *Node) raftWin(yes HostSet) {
 
 // raftFollow makes this site a follower in a term, and advances its commit index. The leader is zero if none is known.
 // Raft takes the index unchecked, so the caller must have seen that this log has the committed entry.
-func (n *Node) raftFollow(leader ID, term Term, commit Index) {
+func (n *Node) raftFollow(leader ID, term logpos.Term, commit logpos.Index) {
 	n.step(pb.MsgHeartbeat, uint64(leader), term, &pb.Message{Commit: new(uint64(commit))})
 }
 
@@ -326,7 +327,7 @@ func (n *Node) raftAppendReply(from ID, m *AppendReply) {
 }
 
 // raftPanelRecorded tells Raft that a panel holds the log up to an index, as most of it has synced a marker there.
-func (n *Node) raftPanelRecorded(panelID uint64, i Index) {
+func (n *Node) raftPanelRecorded(panelID uint64, i logpos.Index) {
 	n.step(pb.MsgAppResp, panelID, n.term, &pb.Message{Index: new(uint64(i))})
 }
 
@@ -344,7 +345,7 @@ func (n *Node) raftProgress() {
 	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
 		if id&panelBit == 0 {
 			p := n.lead.peers[ID(id).Host()]
-			p.reached, p.probing = Index(pr.Match), pr.State != tracker.StateReplicate
+			p.reached, p.probing = logpos.Index(pr.Match), pr.State != tracker.StateReplicate
 		}
 	})
 }

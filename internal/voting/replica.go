@@ -6,6 +6,8 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"holdout/internal/logpos"
 )
 
 func mustMembership(b []byte) Membership {
@@ -17,8 +19,8 @@ func mustMembership(b []byte) Membership {
 }
 
 // positionOf lacks the mark, which no entry holds.
-func positionOf(e *pb.Entry) Position {
-	return Position{Term: Term(e.GetTerm()), Index: Index(e.GetIndex())}
+func positionOf(e *pb.Entry) logpos.Position {
+	return logpos.Position{Term: logpos.Term(e.GetTerm()), Index: logpos.Index(e.GetIndex())}
 }
 
 // pendingWrite is a Write on its way to the disk.
@@ -26,8 +28,8 @@ type pendingWrite struct {
 	seq       uint64
 	started   time.Duration
 	state     State
-	alters    Index // the log on disk is in doubt from here on
-	last      Index
+	alters    logpos.Index // the log on disk is in doubt from here on
+	last      logpos.Index
 	bytes     uint64
 	responses []*pb.Message // what Raft wants said once it is synced
 }
@@ -37,7 +39,7 @@ type pendingWrite struct {
 func (n *Node) startWrite(m *pb.Message) {
 	term, vote := n.term, n.vote
 	if m.Term != nil {
-		n.term, n.vote, n.commit = Term(m.GetTerm()), ID(m.GetVote()), Index(m.GetCommit())
+		n.term, n.vote, n.commit = logpos.Term(m.GetTerm()), ID(m.GetVote()), logpos.Index(m.GetCommit())
 	}
 	w := Write{Entries: m.GetEntries()}
 	if snapshot := m.GetSnapshot(); snapshot != nil {
@@ -48,7 +50,7 @@ func (n *Node) startWrite(m *pb.Message) {
 		n.setMembers(members)
 		n.note(Rebuilding, "too far behind for the leader's log: starting over at %v", at)
 	}
-	if len(w.Entries) > 0 || w.Reset != (Position{}) || n.term != term || n.vote != vote {
+	if len(w.Entries) > 0 || w.Reset != (logpos.Position{}) || n.term != term || n.vote != vote {
 		n.write(w)
 	}
 	if len(n.pending) == 0 {
@@ -67,7 +69,7 @@ func (n *Node) write(w Write) {
 	if len(w.Entries) > 0 {
 		n.assertChangeIsLogged(w.Entries)
 		n.extendLineage(w.Entries)
-		p.alters, n.last = Index(w.Entries[0].GetIndex()), n.lineage.Marked(positionOf(w.Entries[len(w.Entries)-1]))
+		p.alters, n.last = logpos.Index(w.Entries[0].GetIndex()), n.lineage.Marked(positionOf(w.Entries[len(w.Entries)-1]))
 		if n.disowned = 0; n.lead != nil && n.lead.term == n.term {
 			n.wrote = n.last
 		}
@@ -75,7 +77,7 @@ func (n *Node) write(w Write) {
 	if n.keepsLineage() {
 		w.State.Lineage, p.state.Lineage = n.lineage, n.lineage
 	}
-	if w.Reset != (Position{}) {
+	if w.Reset != (logpos.Position{}) {
 		p.alters, n.disowned = 0, 0
 	}
 	for _, e := range w.Entries {
@@ -132,7 +134,7 @@ func decodeChange(e *pb.Entry) (*pb.ConfChangeV2, Membership) {
 		panic(fmt.Sprintf("voting: entry %v: %v", positionOf(e), err))
 	}
 	members := mustMembership(change.GetContext())
-	members.Index = Index(e.GetIndex())
+	members.Index = logpos.Index(e.GetIndex())
 	return change, members
 }
 
@@ -149,7 +151,7 @@ func (n *Node) inheritedProposal() *Membership {
 				return &members
 			}
 		}
-		next += Index(len(entries))
+		next += logpos.Index(len(entries))
 	}
 	return nil
 }
@@ -174,15 +176,15 @@ func (n *Node) setMembers(members Membership) {
 }
 
 // positionAt looks up a synced entry that no pending write can alter.
-func (n *Node) positionAt(i Index) (Position, bool) {
+func (n *Node) positionAt(i logpos.Index) (logpos.Position, bool) {
 	if n.inDoubt(i) || n.disowns(i) {
-		return Position{}, false
+		return logpos.Position{}, false
 	}
 	term, err := n.log.Term(i)
-	return n.lineage.Marked(Position{Term: term, Index: i}), err == nil
+	return n.lineage.Marked(logpos.Position{Term: term, Index: i}), err == nil
 }
 
-func (n *Node) inDoubt(i Index) bool {
+func (n *Node) inDoubt(i logpos.Index) bool {
 	for j := range n.pending {
 		if n.pending[j].alters <= i {
 			return true
@@ -191,7 +193,7 @@ func (n *Node) inDoubt(i Index) bool {
 	return false
 }
 
-func (n *Node) mustPositionAt(i Index) Position {
+func (n *Node) mustPositionAt(i logpos.Index) logpos.Position {
 	at, ok := n.positionAt(i)
 	if !ok {
 		panic(fmt.Sprintf("voting: entry %d is not in the log, which runs from %v to %v", i, n.log.Base(), n.log.Last()))

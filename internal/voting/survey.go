@@ -1,6 +1,11 @@
 package voting
 
-import "time"
+import (
+	"time"
+
+	"holdout/internal/logpos"
+	"holdout/internal/voting/quorum"
+)
 
 // A Policy says which site should lead, and which hosts should have seats. It must be a pure function.
 //
@@ -10,42 +15,42 @@ type Policy func(*Survey) Advice
 
 // A Survey is all that one site knows of the cluster's condition.
 type Survey struct {
-	Leader           Host // zero before an election
-	Voters, Outgoing Half
-	Sites            HostSet // the other hosts are witnesses
-	Regions          Regions `json:",omitempty"`
+	Leader           quorum.Host // zero before an election
+	Voters, Outgoing quorum.Half
+	Sites            quorum.HostSet // the other hosts are witnesses
+	Regions          quorum.Regions `json:",omitempty"`
 
-	Fit        HostSet // in touch with the leader, and keeping up
-	Eligible   HostSet // those that have a seat, and those that are healthy and may earn one
-	Contenders HostSet // the voters that may be given the lead
-	Holed      HostSet // sites whose stores are missing or behind
-	Cold       HostSet // sites whose stores are filling their caches
-	Suspects   HostSet
-	Standbys   HostSet `json:",omitempty"` // the twins without a vote that are healthy, current and whole; none is Eligible
+	Fit        quorum.HostSet // in touch with the leader, and keeping up
+	Eligible   quorum.HostSet // those that have a seat, and those that are healthy and may earn one
+	Contenders quorum.HostSet // the voters that may be given the lead
+	Holed      quorum.HostSet // sites whose stores are missing or behind
+	Cold       quorum.HostSet // sites whose stores are filling their caches
+	Suspects   quorum.HostSet
+	Standbys   quorum.HostSet `json:",omitempty"` // the twins without a vote that are healthy, current and whole; none is Eligible
 
-	Reach   map[Host]Reach         // each site's latest word on its links
-	Disks   map[Host]time.Duration // how long each host's syncs take
+	Reach   map[quorum.Host]Reach         // each site's latest word on its links
+	Disks   map[quorum.Host]time.Duration // how long each host's syncs take
 	Demand  Demand
-	PeakLog uint64          // known to a leader: see Measurements
-	Noise   time.Duration   // how much queues add to round trips; a smaller difference means nothing
-	Names   map[Host]string `json:"-"`
+	PeakLog uint64                 // known to a leader: see Measurements
+	Noise   time.Duration          // how much queues add to round trips; a smaller difference means nothing
+	Names   map[quorum.Host]string `json:"-"`
 }
 
 // Named lists hosts by their names.
-func (s *Survey) Named(hosts HostSet) string { return (&Config{Names: s.Names}).names(hosts) }
+func (s *Survey) Named(hosts quorum.HostSet) string { return (&Config{Names: s.Names}).names(hosts) }
 
 // Advice is a policy's answer.
 type Advice struct {
-	Ranking []Host          // the contenders, best first
-	Rivals  []Rival         // those of them that are clearly better than the leader, best first
-	Without map[Host]string // the eligible hosts that should have no seat under this leader, and why
-	Worse   HostSet         // the contenders whose links or disks are worse than the leader's
-	Spare   HostSet         // the voters with a hole whose seats it could do without
+	Ranking []quorum.Host          // the contenders, best first
+	Rivals  []Rival                // those of them that are clearly better than the leader, best first
+	Without map[quorum.Host]string // the eligible hosts that should have no seat under this leader, and why
+	Worse   quorum.HostSet         // the contenders whose links or disks are worse than the leader's
+	Spare   quorum.HostSet         // the voters with a hole whose seats it could do without
 }
 
 // A Rival is a site that should lead instead.
 type Rival struct {
-	Host   Host
+	Host   quorum.Host
 	Reason string
 	Urgent bool // requests go unserved, or seats would be lost, until it does
 	// Outside says that its advantage lies only in its links to entry points, and is no more than a thief at one can feign.
@@ -60,13 +65,13 @@ func (n *Node) Survey() Survey {
 	}
 	s := n.survey(n.hears())
 	s.Leader, s.Fit, s.Eligible, s.Contenders = n.cfg.Host, s.Fit&l.verdict.fit, n.eligible(), m.Voters.Sites.Where(n.mayLead)
-	if !m.Joint() && (m.Voters.Sites&s.Fit).Without(n.cfg.Host).Where(func(h Host) bool { return l.peers[h].knows < m.Index }) != 0 {
+	if !m.Joint() && (m.Voters.Sites&s.Fit).Without(n.cfg.Host).Where(func(h quorum.Host) bool { return l.peers[h].knows < m.Index }) != 0 {
 		s.Outgoing = l.left // a voter that has not heard of the change would still need it
 	}
 	s.PeakLog, s.Standbys = n.measured.PeakLog, n.readyStandbys()
-	s.Suspects = s.Fit.Where(func(h Host) bool { return l.peers[h].suspect })
-	s.Cold = n.cfg.Sites.Where(func(h Host) bool { return l.peers[h].copy.Cold })
-	s.Holed = n.cfg.Sites.Where(func(h Host) bool {
+	s.Suspects = s.Fit.Where(func(h quorum.Host) bool { return l.peers[h].suspect })
+	s.Cold = n.cfg.Sites.Where(func(h quorum.Host) bool { return l.peers[h].copy.Cold })
+	s.Holed = n.cfg.Sites.Where(func(h quorum.Host) bool {
 		holeFor := n.awake - l.peers[h].whole
 		return holeFor > n.cfg.Timing.Stall || l.verdict.incomplete.Has(h) && (h != n.cfg.Host || holeFor > n.cfg.Timing.Lately)
 	})
@@ -74,11 +79,11 @@ func (n *Node) Survey() Survey {
 }
 
 // survey is the part that any site knows, of the given hosts.
-func (n *Node) survey(fit HostSet) Survey {
+func (n *Node) survey(fit quorum.HostSet) Survey {
 	m := &n.members
 	s := Survey{
 		Voters: m.Voters, Outgoing: m.Outgoing, Sites: n.cfg.Sites | m.Sites, Fit: fit, Eligible: m.Voters.Sites | m.Voters.Panel,
-		Reach: map[Host]Reach{n.cfg.Host: n.reach()}, Disks: map[Host]time.Duration{n.cfg.Host: n.syncs.Latency(n.awake, n.diskWait())},
+		Reach: map[quorum.Host]Reach{n.cfg.Host: n.reach()}, Disks: map[quorum.Host]time.Duration{n.cfg.Host: n.syncs.Latency(n.awake, n.diskWait())},
 		Demand: n.measured.Demand, Noise: n.noise(), Names: n.cfg.Names, Regions: n.cfg.Regions,
 	}
 	for h := range n.others().All() {
@@ -91,10 +96,10 @@ func (n *Node) survey(fit HostSet) Survey {
 }
 
 // ranking is the voters in the order in which they should stand for election.
-func (n *Node) ranking() []Host {
+func (n *Node) ranking() []quorum.Host {
 	s := n.survey(n.hears())
 	s.Contenders = s.Voters.Sites &^ (n.members.Drained | n.members.Retired)
-	s.Holed = s.Contenders.Where(func(h Host) bool { return !s.Reach[h].Whole })
+	s.Holed = s.Contenders.Where(func(h quorum.Host) bool { return !s.Reach[h].Whole })
 	gone := n.givenUp()
 	s.Eligible, s.Contenders = s.Eligible&^gone, s.Contenders&^gone
 	for h, reach := range s.Reach {
@@ -105,9 +110,9 @@ func (n *Node) ranking() []Host {
 }
 
 // givenUp is the leader if it is overdue. All reckon without it, though some may not yet count it as silent.
-func (n *Node) givenUp() HostSet {
+func (n *Node) givenUp() quorum.HostSet {
 	if n.leaderOverdue() {
-		return Hosts(n.leader)
+		return quorum.Hosts(n.leader)
 	}
 	return 0
 }
@@ -123,12 +128,12 @@ func (n *Node) advise(s *Survey) Advice {
 type adviceState struct {
 	Advice
 	given    time.Duration
-	members  Index
-	eligible HostSet
+	members  logpos.Index
+	eligible quorum.HostSet
 
-	better, urgent, unwanted, worse, spare [MaxHost + 1]streak
-	why                                    [MaxHost + 1]string // the reason for Without, as of when each host was last eligible
-	contested                              streak              // by an urgent rival that is in touch
+	better, urgent, unwanted, worse, spare [quorum.MaxHost + 1]streak
+	why                                    [quorum.MaxHost + 1]string // the reason for Without, as of when each host was last eligible
+	contested                              streak                     // by an urgent rival that is in touch
 }
 
 // consultEvery is how often a leader asks the policy, unless a seat is in question.
@@ -141,14 +146,14 @@ func (n *Node) consult() {
 	}
 	s := n.Survey()
 	c.Advice, c.given, c.members, c.eligible = n.advise(&s), n.awake, n.members.Index, s.Eligible
-	var better, urgent HostSet
+	var better, urgent quorum.HostSet
 	for _, r := range c.Rivals {
 		if better = better.With(r.Host); r.Urgent && !(r.Outside && n.restless()) {
 			urgent = urgent.With(r.Host)
 		}
 	}
 	// Either end of a bad link may go, and the advice can waver between them. That must not put it off for ever.
-	misseated := (s.Voters.Sites | s.Voters.Panel).Where(func(h Host) bool { _, unwanted := c.Without[h]; return unwanted }) != 0
+	misseated := (s.Voters.Sites | s.Voters.Panel).Where(func(h quorum.Host) bool { _, unwanted := c.Without[h]; return unwanted }) != 0
 	c.contested.note(urgent&n.hears() != 0, n.awake)
 	for h := range n.others().All() {
 		why, unwanted := c.Without[h]

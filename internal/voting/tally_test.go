@@ -3,10 +3,12 @@ package voting
 import (
 	"testing"
 	"time"
+
+	"holdout/internal/logpos"
 )
 
 func TestAWitnessKeepsTheSkewOfItsTally(t *testing.T) {
-	state := WitnessState{Self: 1, Bulletin: Bulletin{Tally: Tally{Writes: 127, Time: 9, Skew: -3}, Released: Position{Term: 2, Index: 5}}}
+	state := WitnessState{Self: 1, Bulletin: Bulletin{Tally: Tally{Writes: 127, Time: 9, Skew: -3}, Released: logpos.Position{Term: 2, Index: 5}}}
 	if got, err := DecodeWitnessState(state.Append(nil)); err != nil || got != state {
 		t.Errorf("%+v is read back as %+v: %v", state, got, err)
 	}

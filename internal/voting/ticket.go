@@ -1,5 +1,7 @@
 package voting
 
+import "holdout/internal/logpos"
+
 // A vote can be forgotten: its voter goes back to an old disk, and is later cleared of
 // suspicion, while the candidate still counts it. A timeout cannot prevent that, since the
 // candidate's clock may stand still. Tickets do.
@@ -28,7 +30,7 @@ func (v *voter) honours(req *VoteRequest) bool {
 }
 
 // voteReply answers a request. A vote that it grants must be synced before the reply leaves.
-func (v *voter) voteReply(req *VoteRequest, term Term, objection Objection) *VoteReply {
+func (v *voter) voteReply(req *VoteRequest, term logpos.Term, objection Objection) *VoteReply {
 	reply := &VoteReply{Term: term, Round: req.Round, Objection: objection, Suspect: v.suspect}
 	switch {
 	case objection == NoObjection && req.Pre, objection == NoTicket:

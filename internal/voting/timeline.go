@@ -3,6 +3,8 @@ package voting
 import (
 	"sort"
 	"time"
+
+	"holdout/internal/logpos"
 )
 
 // timeline remembers when the leader synced its recent entries, so that lag is
@@ -14,12 +16,12 @@ type timeline struct {
 }
 
 type point struct {
-	index Index
+	index logpos.Index
 	bytes uint64 // in this term, up to index
 	at    time.Duration
 }
 
-func (t *timeline) add(index Index, bytes uint64, now time.Duration) {
+func (t *timeline) add(index logpos.Index, bytes uint64, now time.Duration) {
 	if bytes > 0 {
 		t.points = append(t.points, point{index, t.total() + bytes, now})
 	}
@@ -34,19 +36,19 @@ func (t *timeline) forget(horizon time.Duration) {
 }
 
 // after is the number of the first point beyond i.
-func (t *timeline) after(i Index) int {
+func (t *timeline) after(i logpos.Index) int {
 	return sort.Search(len(t.points), func(k int) bool { return t.points[k].index > i })
 }
 
 // age is how long the leader has had the oldest entry that is missing at i.
-func (t *timeline) age(i Index, now time.Duration) time.Duration {
+func (t *timeline) age(i logpos.Index, now time.Duration) time.Duration {
 	if k := t.after(i); k < len(t.points) {
 		return now - t.points[k].at
 	}
 	return 0
 }
 
-func (t *timeline) bytesUpTo(i Index) uint64 { return t.bytesOfFirst(t.after(i)) }
+func (t *timeline) bytesUpTo(i logpos.Index) uint64 { return t.bytesOfFirst(t.after(i)) }
 
 // bytesBefore is those that had been synced by some time.
 func (t *timeline) bytesBefore(at time.Duration) uint64 {
@@ -61,7 +63,7 @@ func (t *timeline) bytesOfFirst(points int) uint64 {
 }
 
 // nextAfter is the size of the first write beyond i.
-func (t *timeline) nextAfter(i Index) uint64 {
+func (t *timeline) nextAfter(i logpos.Index) uint64 {
 	k := t.after(i)
 	return t.bytesOfFirst(min(k+1, len(t.points))) - t.bytesOfFirst(k)
 }

@@ -3,16 +3,18 @@ package voting
 import (
 	"testing"
 	"time"
+
+	"holdout/internal/logpos"
 )
 
 func TestLagOutlivesTheTimelinesMemory(t *testing.T) {
 	var line timeline
 	for i := range 100 {
-		line.add(Index(i+1), 10, time.Duration(i)*time.Second)
+		line.add(logpos.Index(i+1), 10, time.Duration(i)*time.Second)
 	}
 	now := 100 * time.Second
 	line.forget(now - 10*time.Second)
-	for at, want := range map[Index]time.Duration{100: 0, 99: time.Second, 95: 5 * time.Second, 3: 11 * time.Second} {
+	for at, want := range map[logpos.Index]time.Duration{100: 0, 99: time.Second, 95: 5 * time.Second, 3: 11 * time.Second} {
 		if got := line.age(at, now); got != want {
 			t.Errorf("age at %d is %v, want %v", at, got, want)
 		}

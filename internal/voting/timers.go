@@ -3,6 +3,8 @@ package voting
 import (
 	"slices"
 	"time"
+
+	"holdout/internal/voting/quorum"
 )
 
 // Terms fence an old leader, so a timer that fires too soon costs an election or a seat, and never
@@ -54,7 +56,7 @@ func (n *Node) promiseAsked() time.Duration {
 
 // WriteFloor is the least round trip to an entry point and then to a quorum, or zero if this site does not lead.
 // It is timed with small messages that pass the queues of writes.
-func (n *Node) WriteFloor(entry Host) time.Duration {
+func (n *Node) WriteFloor(entry quorum.Host) time.Duration {
 	if n.lead == nil {
 		return 0
 	}
@@ -67,9 +69,9 @@ func (n *Node) WriteFloor(entry Host) time.Duration {
 
 // quorumRoundTrip is the least time in which a quorum answers, or zero if none is in touch.
 func (n *Node) quorumRoundTrip() time.Duration {
-	trip := func(h Host) time.Duration { return n.links[h].RoundTrip() }
-	near := Hosts(n.cfg.Host)
-	for _, h := range slices.SortedFunc((n.hears() &^ near).All(), func(a, b Host) int { return int(trip(a) - trip(b)) }) {
+	trip := func(h quorum.Host) time.Duration { return n.links[h].RoundTrip() }
+	near := quorum.Hosts(n.cfg.Host)
+	for _, h := range slices.SortedFunc((n.hears() &^ near).All(), func(a, b quorum.Host) int { return int(trip(a) - trip(b)) }) {
 		if near = near.With(h); n.members.quorum(near) {
 			return trip(h)
 		}
@@ -107,7 +109,7 @@ func (n *Node) leaderOverdue() bool {
 // seemsDead reports whether writes should stop waiting for a site before Timing.Stall is over:
 // nothing at all has come from it for far longer than usual, and no other voter hears it either.
 // A mistake costs a copy for some seconds, so this waits twice as long as an election would.
-func (n *Node) seemsDead(h Host) bool {
+func (n *Node) seemsDead(h quorum.Host) bool {
 	l := n.links[h]
 	if l == nil || n.resendAllowance(h) > 0 || n.lead.peers[h].stopping { // a stopping site means to be back at once
 		return false
@@ -116,10 +118,10 @@ func (n *Node) seemsDead(h Host) bool {
 		return false
 	}
 	// Hosts that fell silent with it must not still pass for being in touch.
-	if n.hears().Where(func(other Host) bool { return n.silence(other) > n.cfg.Timing.Lately/2 }) != 0 {
+	if n.hears().Where(func(other quorum.Host) bool { return n.silence(other) > n.cfg.Timing.Lately/2 }) != 0 {
 		return false
 	}
-	return n.members.votingSites().Without(h).Where(func(other Host) bool {
+	return n.members.votingSites().Without(h).Where(func(other quorum.Host) bool {
 		theirs := n.gossip(other)
 		return theirs != nil && theirs.Reach.Hears.Has(h)
 	}) == 0
@@ -127,7 +129,7 @@ func (n *Node) seemsDead(h Host) bool {
 
 // resendAllowance is how much longer a site is waited for if more than one probe had lately been lost or late, as of its
 // last answer. TCP doubles its wait with each loss of one packet, so such a link will now and then stall for over a second.
-func (n *Node) resendAllowance(h Host) time.Duration {
+func (n *Node) resendAllowance(h quorum.Host) time.Duration {
 	if l := n.links[h]; l != nil && l.WasLossy() {
 		return longPromise
 	}
@@ -136,7 +138,7 @@ func (n *Node) resendAllowance(h Host) time.Duration {
 
 // lagAllowed is how far a site that holds up writes may be behind. Each message that is
 // lost on the way to it costs Raft two or three round trips.
-func (n *Node) lagAllowed(h Host) time.Duration {
+func (n *Node) lagAllowed(h quorum.Host) time.Duration {
 	stall := n.cfg.Timing.Stall
 	if n.links[h] == nil {
 		return stall

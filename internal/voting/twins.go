@@ -15,22 +15,24 @@ import (
 // journal/twins.md shows how the simpler rules lose writes.
 
 // areTwins reports whether a half should have Twins set. Before format.Third, some host may be unable to read that.
-func (c *Config) areTwins(h Half) bool { return c.Format >= format.Third && c.Regions.AreTwins(h) }
+func (c *Config) areTwins(h quorum.Half) bool {
+	return c.Format >= format.Third && c.Regions.AreTwins(h)
+}
 
 // standbys is the learners that get no vote because a twin of theirs has one.
-func (n *Node) standbys() HostSet {
+func (n *Node) standbys() quorum.HostSet {
 	return n.cfg.Regions.Standbys(n.members.Sites, n.members.Voters.Sites)
 }
 
 // readyStandbys is the standbys that are healthy, current and whole.
-func (n *Node) readyStandbys() HostSet { return n.carriers(n.standbys()) }
+func (n *Node) readyStandbys() quorum.HostSet { return n.carriers(n.standbys()) }
 
 // mayVoteTogether is those of the sites that this leader would keep, so that no region has a vote too many.
-func (n *Node) mayVoteTogether(sites HostSet) HostSet {
+func (n *Node) mayVoteTogether(sites quorum.HostSet) quorum.HostSet {
 	if len(n.cfg.Regions) == 0 {
 		return sites
 	}
-	return n.cfg.Regions.Voting(sites, Hosts(n.cfg.Host), n.carriers(sites), sites.Where(n.keepsUp))
+	return n.cfg.Regions.Voting(sites, quorum.Hosts(n.cfg.Host), n.carriers(sites), sites.Where(n.keepsUp))
 }
 
 // planRelabelling votes out a site that a newer layout has made the twin of another voter.
@@ -64,12 +66,12 @@ func (n *Node) noteBetterStandbys() {
 }
 
 // votingTwin is the voter in a standby's region.
-func (n *Node) votingTwin(standby Host) Host {
+func (n *Node) votingTwin(standby quorum.Host) quorum.Host {
 	return (n.cfg.Regions.Of(standby) & n.members.Voters.Sites).First()
 }
 
 // whyOutdoesTwin is empty unless a standby is as good as its twin in every way, and better in one.
-func (n *Node) whyOutdoesTwin(standby Host) string {
+func (n *Node) whyOutdoesTwin(standby quorum.Host) string {
 	twin := n.votingTwin(standby)
 	own, theirs := n.gossip(standby), n.gossip(twin)
 	if own == nil || theirs == nil || !n.syncsPromptly(standby) || n.measured.Capacity[standby].Out != 0 {

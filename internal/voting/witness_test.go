@@ -3,6 +3,9 @@ package voting
 import (
 	"testing"
 	"time"
+
+	"holdout/internal/logpos"
+	"holdout/internal/voting/quorum"
 )
 
 // witnessBench talks to one witness, as sites would.
@@ -19,7 +22,7 @@ func newWitnessBench(t *testing.T) *witnessBench {
 }
 
 // say returns the witness's answer, or nil if it gives none yet.
-func (b *witnessBench) say(from Host, body Body) Body {
+func (b *witnessBench) say(from quorum.Host, body Body) Body {
 	b.witness.Receive(b.now, Message{From: firstID(from), To: 6, Body: body})
 	return b.answer()
 }
@@ -41,11 +44,11 @@ func (b *witnessBench) answer() Body {
 }
 
 // ticket asks for a pre-vote.
-func (b *witnessBench) ticket(term Term) Ticket {
+func (b *witnessBench) ticket(term logpos.Term) Ticket {
 	return b.say(2, &VoteRequest{Term: term, Pre: true, Last: genesis}).(*VoteReply).Ticket
 }
 
-func (b *witnessBench) wantObjection(from Host, req *VoteRequest, want Objection) {
+func (b *witnessBench) wantObjection(from quorum.Host, req *VoteRequest, want Objection) {
 	b.t.Helper()
 	if got := b.say(from, req).(*VoteReply).Objection; got != want {
 		b.t.Fatalf("at %v, to %+v: %v; want: %v", b.now, req, got, want)
@@ -84,7 +87,9 @@ func TestAWitnessVotesOnceATermAndOnlyWhenSynced(t *testing.T) {
 func TestAWitnessVotesOnlyAgainstItsPresentTicket(t *testing.T) {
 	for event, happen := range map[string]func(*witnessBench){
 		"a heartbeat": func(b *witnessBench) { b.say(1, &Heartbeat{Term: 2}) },
-		"a vote":      func(b *witnessBench) { b.say(3, &VoteRequest{Term: 2, Round: 1, Last: genesis, Ticket: b.ticket(2)}) },
+		"a vote": func(b *witnessBench) {
+			b.say(3, &VoteRequest{Term: 2, Round: 1, Last: genesis, Ticket: b.ticket(2)})
+		},
 		"a restart": func(b *witnessBench) {
 			cfg := b.witness.cfg
 			cfg.Seed++
@@ -119,7 +124,7 @@ func TestOnlyTheFirstVoteInARoundVoidsATicket(t *testing.T) {
 }
 
 func TestAWitnessTakesMarkersOnlyOnceVouchedFor(t *testing.T) {
-	b, marker := newWitnessBench(t), Position{Term: 2, Index: 10}
+	b, marker := newWitnessBench(t), logpos.Position{Term: 2, Index: 10}
 	nonce := b.say(1, &Heartbeat{Term: 2, Marker: marker}).(*HeartbeatReply).Nonce
 	if b.sync(); b.witness.Status().Marker != genesis {
 		t.Fatal("a suspect took a marker")
@@ -131,5 +136,5 @@ func TestAWitnessTakesMarkersOnlyOnceVouchedFor(t *testing.T) {
 		t.Fatalf("got %+v, want a clean witness at %v", got, marker)
 	}
 	b.now = time.Minute
-	b.wantObjection(2, &VoteRequest{Term: 3, Last: Position{Term: 2, Index: 9}}, LogBehind)
+	b.wantObjection(2, &VoteRequest{Term: 3, Last: logpos.Position{Term: 2, Index: 9}}, LogBehind)
 }

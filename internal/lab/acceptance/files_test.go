@@ -5,7 +5,6 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"holdout/internal/logpos"
 	"io/fs"
 	"maps"
 	"os"
@@ -20,10 +19,11 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
 	"holdout/internal/lab/demotest"
 	"holdout/internal/lab/ports"
-	"holdout/internal/lognode"
+	"holdout/internal/logpos"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/admin"
 	"holdout/internal/store"
@@ -204,7 +204,7 @@ func (s *lastSite) status() admin.Status {
 	return admin.Collect(s.t.Context(), adminrpc.NewClient(s.cluster))
 }
 
-func (s *lastSite) logStatus() (status lognode.Status) {
+func (s *lastSite) logStatus() (status logapi.Status) {
 	admin.Ask(s.t.Context(), adminrpc.NewClient(s.cluster), "chi/log", &status)
 	return status
 }

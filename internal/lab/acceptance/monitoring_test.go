@@ -13,10 +13,10 @@ import (
 	"syscall"
 	"testing"
 
+	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
 	"holdout/internal/lab/demo"
 	"holdout/internal/lab/demotest"
-	"holdout/internal/lognode"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/admin"
 )
@@ -131,7 +131,7 @@ func TestHistoryOutlivesThoseWhoMadeIt(t *testing.T) {
 	awaitAccount := func(site string, texts ...string) {
 		t.Helper()
 		demotest.Await(t, site+"'s own history", func() error {
-			var history []lognode.Milestone
+			var history []logapi.Milestone
 			must(t, client.Get(t.Context(), cluster.LogAt(site), "/history", &history))
 			rest, found := fmt.Sprint(history), true
 			for _, text := range texts {

@@ -13,10 +13,10 @@ import (
 	"testing"
 	"time"
 
+	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
 	"holdout/internal/lab/demotest"
 	"holdout/internal/lab/topology"
-	"holdout/internal/lognode"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/admin"
 )
@@ -62,7 +62,7 @@ func killAtOnce(t *testing.T, d *demotest.Demo, sites ...string) {
 	faultEach(d, "kill", sites...)
 }
 
-func logStatus(t *testing.T, d *demotest.Demo, site string) (status lognode.Status) {
+func logStatus(t *testing.T, d *demotest.Demo, site string) (status logapi.Status) {
 	admin.Ask(t.Context(), adminrpc.NewClient(d.Cluster()), cluster.LogAt(site), &status)
 	return status
 }

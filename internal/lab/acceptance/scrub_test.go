@@ -12,10 +12,10 @@ import (
 	"strings"
 	"testing"
 
+	"holdout/internal/api/scrubapi"
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/lab/demotest"
-	"holdout/internal/lognode/scrub"
 	"holdout/internal/posting/stored"
 	"holdout/internal/storage/backupfile"
 )
@@ -63,17 +63,17 @@ func checkScrub(t *testing.T, d *demotest.Demo, backup string) {
 		d.Fault("start", p)
 	}
 
-	var status scrub.Status
+	var status scrubapi.Status
 	demotest.Await(t, "the repairs", func() error {
 		printed, _ := demotest.Run(t, "scrub", "--dir", d.Dir, "--json")
-		status = scrub.Status{}
+		status = scrubapi.Status{}
 		if err := json.NewDecoder(strings.NewReader(printed)).Decode(&status); err != nil || status.Last.Copies < 5*cluster.Partitions || status.Last.Differing+status.Repairing+status.Disputed > 0 {
 			return errors.New(printed)
 		}
 		return nil
 	})
 	for _, f := range status.Findings {
-		if !planted.Has(f.Partition) || f.State == scrub.Repaired && slices.ContainsFunc(f.Stores, func(p cluster.Process) bool { return p.Place() != victim }) {
+		if !planted.Has(f.Partition) || f.State == scrubapi.Repaired && slices.ContainsFunc(f.Stores, func(p cluster.Process) bool { return p.Place() != victim }) {
 			t.Errorf("a false alarm: %v", f)
 		}
 	}

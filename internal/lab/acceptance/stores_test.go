@@ -3,7 +3,6 @@ package acceptance
 import (
 	"encoding/json"
 	"fmt"
-	"holdout/internal/logpos"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -12,10 +11,11 @@ import (
 	"syscall"
 	"testing"
 
+	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
 	"holdout/internal/lab/demotest"
 	"holdout/internal/lab/topology"
-	"holdout/internal/lognode"
+	"holdout/internal/logpos"
 	"holdout/internal/operator/admin"
 	"holdout/internal/store"
 )
@@ -82,7 +82,7 @@ func (o *outage) awaitStore(p cluster.Process, what string, holds func(store.Sta
 func (o *outage) now() logpos.Index {
 	o.traffic.goOn(2)
 	leader := o.AwaitStatus("a leader", func(s admin.Status) bool { return s.Writable }).Leader
-	status, err := statusOf[lognode.Status](o, cluster.LogAt(leader))
+	status, err := statusOf[logapi.Status](o, cluster.LogAt(leader))
 	must(o.t, err)
 	return status.Voting.Released.Index
 }
@@ -93,7 +93,7 @@ func (o *outage) awaitTrim(sites ...string) {
 	past := o.now()
 	for _, site := range sites {
 		demotest.Await(o.t, site+" to trim its log", func() error {
-			status, err := statusOf[lognode.Status](o, cluster.LogAt(site))
+			status, err := statusOf[logapi.Status](o, cluster.LogAt(site))
 			if err == nil && status.Base < past {
 				err = fmt.Errorf("its base is %d, below %d", status.Base, past)
 			}

@@ -2,14 +2,14 @@ package clustersim
 
 import (
 	"fmt"
-	"holdout/internal/voting/quorum"
 	"slices"
 	"time"
 
+	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
 	"holdout/internal/cluster/planner"
 	"holdout/internal/format"
-	"holdout/internal/lognode"
+	"holdout/internal/voting/quorum"
 )
 
 // Reshaping adds and retires sites and entry points, moves partitions and raises the format,
@@ -69,7 +69,7 @@ func (w *world) playReshapingLosses() {
 	w.disturbed = -spacing
 	w.run(time.Second + upTo(w.dice, 2*time.Second))
 	if w.leader != nil && w.oneIn(2) {
-		ask(w, w.leader, lognode.ChangeLayout, planner.Change{MoveRate: oneOf[cluster.Size](w.dice, 2<<10, 16<<10)})
+		ask(w, w.leader, logapi.ChangeLayout, planner.Change{MoveRate: oneOf[cluster.Size](w.dice, 2<<10, 16<<10)})
 	}
 	for w.now() < playFor+25*time.Second {
 		w.run(spacing - (w.now() - w.disturbed) - upTo(w.dice, 8*time.Second))
@@ -117,7 +117,7 @@ func (w *world) reshape() {
 		change.Retire = entry.Name
 	case n == 10:
 		w.noteLeaving(site.Host)
-		ask(w, w.leader, lognode.Drain, site.Host)
+		ask(w, w.leader, logapi.Drain, site.Host)
 		return
 	case n == 11:
 		change.Format = format.Newest
@@ -126,7 +126,7 @@ func (w *world) reshape() {
 		to := w.endpoint()
 		change.Readdress, change.Addresses = p, []string{to.Peer, to.Admin}
 	case n == 12:
-		ask(w, w.leader, lognode.Undrain, site.Host)
+		ask(w, w.leader, logapi.Undrain, site.Host)
 		return
 	default:
 		w.doUpkeep()
@@ -135,7 +135,7 @@ func (w *world) reshape() {
 	w.countIf("sites added", change.AddSite != nil)
 	w.countIf("entry points added", change.AddEntry != nil)
 	w.countIf("places retired", change.Retire != "")
-	ask(w, w.leader, lognode.ChangeLayout, change)
+	ask(w, w.leader, logapi.ChangeLayout, change)
 }
 
 // noteLeaving counts it as a failure if all voters but one are taken out, since nothing stands in for that one afterwards.
@@ -163,7 +163,7 @@ func (w *world) demandFinished() {
 			if w.leader != nil && w.now()-asked > 2*time.Second {
 				asked = w.now()
 				for h := range drained.All() {
-					ask(w, w.leader, lognode.Undrain, h)
+					ask(w, w.leader, logapi.Undrain, h)
 				}
 			}
 		}

@@ -4,16 +4,16 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"holdout/internal/voting/quorum"
 	"net/http"
 	"net/http/httptest"
 	"time"
 
+	"holdout/internal/api/logapi"
+	"holdout/internal/api/witnessapi"
 	"holdout/internal/cluster"
 	"holdout/internal/cluster/planner"
-	"holdout/internal/lognode"
 	"holdout/internal/net/adminrpc"
-	"holdout/internal/witness"
+	"holdout/internal/voting/quorum"
 )
 
 // maxStores bounds a site, and so the cost of a run.
@@ -28,7 +28,7 @@ func (w *world) doUpkeep() {
 	stores, change := w.layout.Stores(site), planner.Change{Site: site}
 	switch n := w.dice.IntN(5); {
 	case n == 0:
-		ask(w, w.leader, lognode.HandOver, quorum.Host(0))
+		ask(w, w.leader, logapi.HandOver, quorum.Host(0))
 		w.disturbed = w.now()
 		return
 	case n == 1 && len(stores) > 1:
@@ -41,7 +41,7 @@ func (w *world) doUpkeep() {
 			change.Drain = []cluster.Process{oneOf(w.dice, stores...)}
 		}
 	}
-	ask(w, w.leader, lognode.ChangeLayout, change)
+	ask(w, w.leader, logapi.ChangeLayout, change)
 	w.run(upTo(w.dice, 2*time.Second))
 }
 
@@ -49,9 +49,9 @@ func (w *world) doUpkeep() {
 func (w *world) vouchForAll() {
 	for _, n := range w.where(func(n *node) bool { return n.lostAt == 0 }) {
 		if core := n.seen.log.Voting; core.Suspect {
-			ask(w, n, lognode.Vouch, core.Start)
+			ask(w, n, logapi.Vouch, core.Start)
 		} else if n.seen.witness.Suspect {
-			ask(w, n, witness.Vouch, n.seen.witness.Start)
+			ask(w, n, witnessapi.Vouch, n.seen.witness.Start)
 		}
 	}
 }
@@ -61,7 +61,7 @@ func (w *world) vouchForLoners() {
 	for _, n := range w.doubtedLoners() {
 		if n.lostAt == 0 && !n.seen.vouched {
 			n.seen.vouched = true
-			ask(w, n, lognode.Vouch, n.seen.log.Voting.Start)
+			ask(w, n, logapi.Vouch, n.seen.log.Voting.Start)
 		}
 	}
 }

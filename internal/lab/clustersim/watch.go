@@ -3,14 +3,15 @@ package clustersim
 import (
 	"encoding/json"
 	"fmt"
-	"holdout/internal/logpos"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
 	"holdout/internal/gateway"
 	"holdout/internal/lognode"
+	"holdout/internal/logpos"
 	"holdout/internal/store"
 	"holdout/internal/voting"
 	"holdout/internal/witness"
@@ -43,7 +44,7 @@ type progress struct {
 	server  any
 	summary string
 	tiedAt  time.Duration // when this start was last in touch with a leader that admits writes
-	log     lognode.Status
+	log     logapi.Status
 	store   store.Status
 	witness voting.WitnessStatus
 	vouched bool // an operator has given the word for this start
@@ -114,7 +115,7 @@ func (w *world) look() {
 	w.vouchForLoners()
 }
 
-func (w *world) lookAtLog(n *node, s lognode.Status) (summary string) {
+func (w *world) lookAtLog(n *node, s logapi.Status) (summary string) {
 	before, core := n.seen.log, s.Voting
 	n.seen.log = s
 	if layout := n.Layout(); layout.Version > w.layout.Version {

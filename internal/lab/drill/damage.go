@@ -7,9 +7,9 @@ import (
 	"strings"
 	"time"
 
+	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
 	"holdout/internal/lab/disks"
-	"holdout/internal/lognode"
 	"holdout/internal/operator/admin"
 	"holdout/internal/store"
 )
@@ -86,8 +86,8 @@ func (s *Stage) awaitNotice(p cluster.Process) {
 			status, _ := ask[store.Status](s, p)
 			return status.Copies > 0 || strings.Contains(status.Problem, "damaged")
 		case cluster.RoleLog:
-			status, _ := ask[lognode.Status](s, p)
-			return slices.ContainsFunc(status.Events, func(e lognode.Event) bool { return e.Kind == "damaged log" })
+			status, _ := ask[logapi.Status](s, p)
+			return slices.ContainsFunc(status.Events, func(e logapi.Event) bool { return e.Kind == "damaged log" })
 		}
 		return true // a witness falls back on its other slot
 	})
@@ -177,7 +177,7 @@ func (s *Stage) awaitRepair(p cluster.Process) {
 
 // sound reports whether a site votes, by its own word too, and could serve every key by itself.
 func (s *Stage) sound(status admin.Status, site string) bool {
-	own, answered := ask[lognode.Status](s, cluster.LogAt(site))
+	own, answered := ask[logapi.Status](s, cluster.LogAt(site))
 	return answered && status.Sites[site].State == admin.Voting && status.Sites[site].Problem == "" &&
 		slices.Contains(own.Voters, site) && !own.Voting.Suspect && own.Sites[site].Whole &&
 		float64(status.Sites[site].LagWrites) <= s.options.Load.WriteRate

@@ -5,12 +5,12 @@ import (
 	"slices"
 	"time"
 
+	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
 	"holdout/internal/cluster/planner"
 	"holdout/internal/lab/demo"
 	"holdout/internal/lab/oracle"
 	"holdout/internal/lab/topology"
-	"holdout/internal/lognode"
 	"holdout/internal/operator/admin"
 )
 
@@ -148,7 +148,7 @@ func lastSiteLosesMachines(s *Stage) {
 		s.until("the log to be trimmed past the dead store", func() bool { return s.leaderStatus().Base > then })
 		emptyDisk(s, store)
 		s.until(string(store)+" to be rebuilt", func() bool {
-			own, _ := ask[lognode.Status](s, cluster.LogAt(last))
+			own, _ := ask[logapi.Status](s, cluster.LogAt(last))
 			report := own.Sites[last].Stores[store]
 			return report.InTouch && report.Serving && report.Flushed > then && len(own.Moves) == 0
 		})

@@ -1,13 +1,13 @@
 package drill
 
 import (
-	"holdout/internal/logpos"
 	"slices"
 	"strings"
 	"time"
 
+	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
-	"holdout/internal/lognode"
+	"holdout/internal/logpos"
 	"holdout/internal/operator/admin"
 )
 
@@ -26,7 +26,7 @@ func (s *Stage) killStore(store cluster.Process) logpos.Index {
 // awaitTrim waits until a site's log has dropped an entry.
 func (s *Stage) awaitTrim(site string, index logpos.Index) {
 	s.until(site+" to trim its log", func() bool {
-		own, _ := ask[lognode.Status](s, cluster.LogAt(site))
+		own, _ := ask[logapi.Status](s, cluster.LogAt(site))
 		return own.Base >= index
 	})
 }

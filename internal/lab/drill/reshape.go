@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
+	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
 	"holdout/internal/cluster/planner"
 	"holdout/internal/lab/demo"
 	"holdout/internal/lab/oracle"
-	"holdout/internal/lognode"
 	"holdout/internal/operator/admin"
 	"holdout/internal/operator/reshape"
 )
@@ -50,7 +50,7 @@ func (s *Stage) resize(site string, stores int) {
 	s.Change(planner.Change{Site: site, AddStores: s.spareEndpoints(max(stores-len(have), 0)), Drain: have[:max(len(have)-stores, 0)]})
 }
 
-func (s *Stage) leaderStatus() (status lognode.Status) {
+func (s *Stage) leaderStatus() (status logapi.Status) {
 	s.until("the leader to answer", func() bool {
 		leader, err := admin.Leader(s.ctx, s.Demo.Operator())
 		return err == nil && admin.Ask(s.ctx, s.Demo.Operator(), leader, &status) == nil
@@ -68,7 +68,7 @@ func (s *Stage) expectCopiesAgree() {
 	s.Mark("comparing all copies")
 	s.until(fmt.Sprint("a scrub to reach all ", wanted, " copies"), func() bool {
 		status := s.leaderStatus()
-		order, err := lognode.Scrub.Call(s.ctx, s.Demo.Operator(), cluster.LogAt(status.Site), struct{}{})
+		order, err := logapi.Scrub.Call(s.ctx, s.Demo.Operator(), cluster.LogAt(status.Site), struct{}{})
 		for err == nil && status.Voting.Term == order.Term && status.Scrub.Last.Number < order.Pass {
 			s.Wait(pollEvery)
 			status = s.leaderStatus()

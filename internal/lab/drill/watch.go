@@ -8,10 +8,10 @@ import (
 	"sync"
 	"time"
 
+	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
 	"holdout/internal/lab/demo"
 	"holdout/internal/lab/oracle"
-	"holdout/internal/lognode"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/admin"
 )
@@ -66,9 +66,9 @@ func (w *watch) addLogs(client *adminrpc.Client) {
 			continue
 		}
 		w.watched = append(w.watched, log)
-		var known []lognode.Event
+		var known []logapi.Event
 		w.every(pollEvery, func() {
-			var status lognode.Status
+			var status logapi.Status
 			if asked := w.trial.Now(); admin.Ask(w.ctx, client, log, &status) == nil {
 				w.hear(&status, oracle.Span{From: asked, To: w.trial.Now()}, known)
 				known = status.Events
@@ -77,12 +77,12 @@ func (w *watch) addLogs(client *adminrpc.Client) {
 	}
 }
 
-func (w *watch) hear(status *lognode.Status, during oracle.Span, known []lognode.Event) {
+func (w *watch) hear(status *logapi.Status, during oracle.Span, known []logapi.Event) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now, term, last := w.trial.Now(), uint64(status.Voting.Term), w.states[len(w.states)-1]
 	for _, e := range status.Events {
-		same := func(k lognode.Event) bool { return k.Time.Equal(e.Time) && k.Text == e.Text }
+		same := func(k logapi.Event) bool { return k.Time.Equal(e.Time) && k.Text == e.Text }
 		if len(w.events) < maxEvents && !slices.ContainsFunc(known, same) {
 			at := now
 			if age := time.Since(e.Time); 0 < age && age < leaderSilence { // or else the site's clock is wrong

@@ -31,7 +31,7 @@ var twinRules = []mutant{
 	without("a standby is not taken for a newcomer", "standby_keeps_its_probation", unexpected,
 		edit{"seats.go", " &^ n.standbys())", ")"}),
 	without("a standby has a short probation beside the last voter", "standby_soon_votes_under_a_new_leader", unexpected,
-		edit{"seats.go", "& n.cfg.Sites).Len() > 1", "& n.cfg.Sites).Len() > MaxHost"}),
+		edit{"seats.go", "& n.cfg.Sites).Len() > 1", "& n.cfg.Sites).Len() > quorum.MaxHost"}),
 	without("standing by is held against nobody", "standby_keeps_its_probation", unexpected,
 		edit{"twins.go", "p.excused|extra", "p.excused"}),
 	without("another region is taken in before a twin", "standby_of_another_region_comes_first", unexpected,

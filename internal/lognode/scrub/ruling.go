@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"holdout/internal/api/scrubapi"
 	"holdout/internal/cluster"
 )
 
@@ -93,11 +94,11 @@ func (s *Scrubber) recall() {
 	for p, r := range s.world.Rulings() {
 		f, open := s.open[p]
 		if !open {
-			f = Finding{Partition: p, Difference: "an earlier leader found that the copies differ, and suspects those on " + list(r.Suspects)}
+			f = scrubapi.Finding{Partition: p, Difference: "an earlier leader found that the copies differ, and suspects those on " + list(r.Suspects)}
 		}
-		state := Repairing
+		state := scrubapi.Repairing
 		if r.Disputed {
-			state = Disputed
+			state = scrubapi.Disputed
 		}
 		if f.Stores = r.Suspects; f.State != state {
 			f.State, f.Since = state, time.Now()

@@ -15,7 +15,6 @@ package scrub
 
 import (
 	"context"
-	"holdout/internal/logpos"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -23,8 +22,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"holdout/internal/api/scrubapi"
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
+	"holdout/internal/logpos"
 	"holdout/internal/wire"
 )
 
@@ -75,8 +76,8 @@ type Scrubber struct {
 	lineage lineage
 
 	mu        sync.Mutex
-	status    Status
-	open      map[cluster.Partition]Finding
+	status    scrubapi.Status
+	open      map[cluster.Partition]scrubapi.Finding
 	ordered   uint64             // the number of the last pass that was asked for
 	interrupt context.CancelFunc // of the pass under way, if that was not ordered
 }
@@ -86,7 +87,7 @@ func New(world World, every time.Duration, logger *slog.Logger) *Scrubber {
 	return &Scrubber{
 		world: world, logger: logger, every: every,
 		orders: make(chan struct{}, 1), answers: make(chan answer, maxQueuedAnswers),
-		lineage: newLineage(), open: map[cluster.Partition]Finding{},
+		lineage: newLineage(), open: map[cluster.Partition]scrubapi.Finding{},
 	}
 }
 
@@ -155,7 +156,7 @@ func (r rebuilds) haveEnded(copies map[cluster.Process]Copy) (some bool) {
 
 // rechecks paces the looks at the open findings.
 type rechecks struct {
-	seen          map[replica]State // the copies in service at the last look
+	seen          map[replica]scrubapi.State // the copies in service at the last look
 	pause, waited time.Duration
 }
 

@@ -3,7 +3,6 @@ package scrub
 import (
 	"context"
 	"fmt"
-	"holdout/internal/logpos"
 	"log/slog"
 	"slices"
 	"strings"
@@ -12,7 +11,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"holdout/internal/api/scrubapi"
 	"holdout/internal/cluster"
+	"holdout/internal/logpos"
 	"holdout/internal/wire"
 )
 
@@ -101,7 +102,7 @@ func (f *fakeStores) run(t *testing.T) {
 	t.Cleanup(func() { stop(); running.Wait() })
 }
 
-func (f *fakeStores) await(t *testing.T, holds func(Status) bool) {
+func (f *fakeStores) await(t *testing.T, holds func(scrubapi.Status) bool) {
 	t.Helper()
 	for began := time.Now(); !holds(f.scrubber.Status()); time.Sleep(5 * time.Millisecond) {
 		if time.Since(began) > time.Minute {
@@ -128,7 +129,7 @@ func TestOnlyAClearMinorityIsDiscarded(t *testing.T) {
 	} {
 		f := newStores(words, 0)
 		f.scrubber.pass(t.Context())
-		states := []State{}
+		states := []scrubapi.State{}
 		for _, finding := range f.scrubber.Status().Findings {
 			states = append(states, finding.State)
 		}
@@ -145,7 +146,7 @@ func TestARepairIsFollowedUpThoughItsOrderIsLost(t *testing.T) {
 	f.deaf = 1
 	f.run(t)
 	number := f.scrubber.Order()
-	f.await(t, func(s Status) bool { return s.Repaired == 1 && s.Repairing == 0 })
+	f.await(t, func(s scrubapi.Status) bool { return s.Repaired == 1 && s.Repairing == 0 })
 	if s := f.scrubber.Status(); s.Begun != number || s.Last.Differing != 1 || s.Last.Copies != 3*cluster.Partitions {
 		t.Errorf("the status is %+v", s)
 	}
@@ -209,7 +210,7 @@ func TestACopyOfACopyIsNoSecondOpinion(t *testing.T) {
 func TestPassesComeUnasked(t *testing.T) {
 	f := newStores("ash=a chi=a", time.Millisecond)
 	f.run(t)
-	f.await(t, func(s Status) bool { return s.Last.Number >= 2 })
+	f.await(t, func(s scrubapi.Status) bool { return s.Last.Number >= 2 })
 }
 
 func TestAPassFollowsTheEndOfARebuild(t *testing.T) {

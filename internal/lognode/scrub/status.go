@@ -6,13 +6,14 @@ import (
 	"slices"
 	"time"
 
+	"holdout/internal/api/scrubapi"
 	"holdout/internal/cluster"
 )
 
 const maxClosedFindings = 32
 
 // Status returns a copy.
-func (s *Scrubber) Status() Status {
+func (s *Scrubber) Status() scrubapi.Status {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.recall()
@@ -20,7 +21,7 @@ func (s *Scrubber) Status() Status {
 	status.Current.Skipped, status.Findings = maps.Clone(status.Current.Skipped), nil
 	for _, p := range slices.Sorted(maps.Keys(s.open)) {
 		status.Findings = append(status.Findings, s.open[p])
-		if s.open[p].State == Disputed {
+		if s.open[p].State == scrubapi.Disputed {
 			status.Disputed++
 		} else {
 			status.Repairing++
@@ -35,7 +36,7 @@ func (s *Scrubber) begin(interrupt context.CancelFunc) (rest int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.status.Begun++
-	s.status.Current = Pass{Number: s.status.Begun, Began: time.Now(), Skipped: map[cluster.Process]string{}}
+	s.status.Current = scrubapi.Pass{Number: s.status.Begun, Began: time.Now(), Skipped: map[cluster.Process]string{}}
 	select {
 	case <-s.orders: // this pass meets it
 	default:
@@ -82,21 +83,21 @@ func (s *Scrubber) end() {
 		s.logger.Info("scrubbed all partitions", "copies", pass.Copies, "records", pass.Records, "differing", pass.Differing,
 			"skipped", len(pass.Skipped), "took", pass.Ended.Sub(pass.Began).Round(time.Millisecond))
 	}
-	s.status.Current, s.interrupt = Pass{}, nil
+	s.status.Current, s.interrupt = scrubapi.Pass{}, nil
 }
 
 // unsettled gives the open findings that are worth another look, which a repair is not while all of
 // its suspects are out of service. It also gives the copies of those partitions that are in service.
-func (s *Scrubber) unsettled() (set cluster.PartitionSet, inService map[replica]State) {
+func (s *Scrubber) unsettled() (set cluster.PartitionSet, inService map[replica]scrubapi.State) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.recall(); len(s.open) == 0 {
 		return set, nil
 	}
-	copies, inService := s.world.Copies(), map[replica]State{}
+	copies, inService := s.world.Copies(), map[replica]scrubapi.State{}
 	for p, f := range s.open {
 		present := func(store cluster.Process) bool { return copies[store].Serves.Has(p) || !copies[store].Placed.Has(p) }
-		if f.State == Repairing && len(f.Stores) > 0 && !slices.ContainsFunc(f.Stores, present) {
+		if f.State == scrubapi.Repairing && len(f.Stores) > 0 && !slices.ContainsFunc(f.Stores, present) {
 			continue
 		}
 		set.Add(p)
@@ -120,10 +121,10 @@ func (s *Scrubber) note(p cluster.Partition, v verdict, ruling cluster.Ruling) {
 		}
 		return
 	}
-	f := Finding{Partition: p, State: Repairing, Stores: ruling.Suspects, Difference: v.difference(), Index: v.at, Since: time.Now()}
+	f := scrubapi.Finding{Partition: p, State: scrubapi.Repairing, Stores: ruling.Suspects, Difference: v.difference(), Index: v.at, Since: time.Now()}
 	message := "a copy is wrong, and will be replaced: suspect its machine, or a bug"
 	if ruling.Disputed {
-		f.State = Disputed
+		f.State = scrubapi.Disputed
 		message = "COPIES DISAGREE AND NO MAJORITY SAYS WHICH IS RIGHT; nothing is repaired: see docs/maintenance.md"
 	}
 	if f.State == old.State && slices.Equal(f.Stores, old.Stores) {
@@ -134,11 +135,11 @@ func (s *Scrubber) note(p cluster.Partition, v verdict, ruling cluster.Ruling) {
 	s.open[p] = f
 }
 
-func (s *Scrubber) close(f Finding) {
-	if f.State == Disputed {
-		f.State = Resolved
+func (s *Scrubber) close(f scrubapi.Finding) {
+	if f.State == scrubapi.Disputed {
+		f.State = scrubapi.Resolved
 	} else {
-		f.State = Repaired
+		f.State = scrubapi.Repaired
 		s.status.Repaired++
 	}
 	f.Since = time.Now()
