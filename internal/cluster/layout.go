@@ -3,15 +3,15 @@ package cluster
 import (
 	"cmp"
 	"fmt"
-	"holdout/internal/logpos"
-	"holdout/internal/voting/quorum"
 	"slices"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
 	"holdout/internal/format"
-	"holdout/internal/voting"
+	"holdout/internal/logpos"
+	"holdout/internal/voting/quorum"
+	"holdout/internal/voting/recovery"
 )
 
 // Layout is the part of a cluster's description that the log replicates.
@@ -28,7 +28,7 @@ type Layout struct {
 	Entries  []Entry   `toml:"entry" json:"entries"`
 	Retired  []Retired `toml:"retired,omitempty" json:"retired,omitempty"`
 	// Era is zero until a recovery is forced.
-	Era voting.Era `toml:"era,omitempty" json:"era,omitzero"`
+	Era recovery.Era `toml:"era,omitempty" json:"era,omitzero"`
 	// Order is an admin's name and Proof of OrderText, since format.Second. Only the layouts of an era that has begun have it.
 	Order string `toml:"order,omitempty" json:"order,omitempty"`
 	// Disputed is the partitions that are refused because their copies disagree: see Ruling.
@@ -61,7 +61,7 @@ func (c *Cluster) Clone() *Cluster {
 
 // InEra gives the first layout of an era. Its version is above any that the lost
 // voters can have made, so theirs give way to it like any older ones.
-func (c *Cluster) InEra(era voting.Era) *Cluster {
+func (c *Cluster) InEra(era recovery.Era) *Cluster {
 	next := c.Clone()
 	next.Era, next.Version, next.Order = era, uint64(era.FirstTerm()), ""
 	return next
@@ -125,7 +125,7 @@ func regionText(place, region string) string {
 
 // eraText is an era's part of a fingerprint. Cluster files outlive releases, so
 // the first line is as release 1.0.0 printed its struct, and what is newer adds nothing while it is zero.
-func eraText(e voting.Era) string {
+func eraText(e recovery.Era) string {
 	var kept []string
 	marks := []logpos.Mark{e.End.Mark}
 	for _, s := range e.Kept {

@@ -4,13 +4,13 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
-	"holdout/internal/logpos"
 	"reflect"
 	"slices"
 	"strings"
 	"testing"
 
-	"holdout/internal/voting"
+	"holdout/internal/logpos"
+	"holdout/internal/voting/recovery"
 )
 
 // reshaped is a cluster with a history: a store and a place have left, and a move is under way.
@@ -61,10 +61,10 @@ func TestAFileOfTheFirstReleaseIsReadAfterAForcedRecovery(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for name, edit := range map[string]func(*voting.Era){
-		"the end's mark":   func(e *voting.Era) { e.End.Mark = 7 },
-		"a stretch's mark": func(e *voting.Era) { e.Kept[1].Mark = 7 },
-		"a lineage":        func(e *voting.Era) { e.Lineage = logpos.Lineage{{Term: 10, First: 1, Last: 9}} },
+	for name, edit := range map[string]func(*recovery.Era){
+		"the end's mark":   func(e *recovery.Era) { e.End.Mark = 7 },
+		"a stretch's mark": func(e *recovery.Era) { e.Kept[1].Mark = 7 },
+		"a lineage":        func(e *recovery.Era) { e.Lineage = logpos.Lineage{{Term: 10, First: 1, Last: 9}} },
 	} {
 		other := c.Layout
 		other.Era.Kept = slices.Clone(c.Era.Kept)

@@ -12,7 +12,8 @@ import (
 	"holdout/internal/gateway/session"
 	"holdout/internal/gateway/upstream"
 	"holdout/internal/lab/known"
-	"holdout/internal/voting"
+	"holdout/internal/voting/protocol"
+	"holdout/internal/voting/recovery"
 	"holdout/internal/wire"
 )
 
@@ -235,7 +236,7 @@ func TestATimeKeptBeforeARecoveryDatesNoCommand(t *testing.T) {
 	layout := w.server.cfg.Layout.Current()
 	founder := layout.Sites[0].Host
 	cfg := w.server.cfg
-	cfg.Layout = cluster.NewLive(layout.InEra(voting.Era{Number: voting.NumberAfter(0, time.Time{}, founder), Founder: voting.ID(founder)}))
+	cfg.Layout = cluster.NewLive(layout.InEra(recovery.Era{Number: recovery.NumberAfter(0, time.Time{}, founder), Founder: protocol.ID(founder)}))
 	var next *Server
 	w.await("the folder", func() bool {
 		next, _ = open(cfg, 1, w.server.limits)

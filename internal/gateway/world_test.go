@@ -3,9 +3,6 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"holdout/internal/lab/simtest"
-	"holdout/internal/logpos"
-	"holdout/internal/voting/quorum"
 	"log/slog"
 	"slices"
 	"sync"
@@ -16,10 +13,13 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/lab/ports"
+	"holdout/internal/lab/simtest"
+	"holdout/internal/logpos"
 	"holdout/internal/net/transport"
 	"holdout/internal/process"
 	"holdout/internal/script"
-	"holdout/internal/voting"
+	"holdout/internal/voting/protocol"
+	"holdout/internal/voting/quorum"
 	"holdout/internal/wire"
 )
 
@@ -241,12 +241,12 @@ func (w *world) serve(self cluster.Process, message wire.Message) {
 		w.send(self, lane, &wire.Standing{Term: w.term, Leading: self == w.leader, Refusal: w.refusal, Echo: hello.Echo, Holds: w.holds(hello), Callers: w.callers, CompactionDebt: w.debt})
 	}
 	if m, ok := message.(*wire.Confirm); ok {
-		a := voting.Attestation{Round: m.Round, From: voting.ID(w.layout.HostOf(self.Place())), Term: w.term}
+		a := protocol.Attestation{Round: m.Round, From: protocol.ID(w.layout.HostOf(self.Place())), Term: w.term}
 		if self == w.leader {
 			sites := w.layout.Voting().Sites
-			a.Members = &voting.Membership{Voters: quorum.Half{Sites: sites}}
+			a.Members = &protocol.Membership{Voters: quorum.Half{Sites: sites}}
 			for h := range sites.All() {
-				a.Members.IDs = append(a.Members.IDs, voting.ID(h))
+				a.Members.IDs = append(a.Members.IDs, protocol.ID(h))
 			}
 		}
 		w.send(self, transport.Control, &wire.Attested{Attestation: a})

@@ -6,7 +6,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/net/transport"
-	"holdout/internal/voting"
+	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/quorum"
 	"holdout/internal/wire"
 )
@@ -28,7 +28,7 @@ type bulkQueue struct {
 	wake   chan struct{}
 
 	mu      sync.Mutex
-	waiting []voting.Message
+	waiting []protocol.Message
 	bytes   int
 	sending bool
 }
@@ -38,15 +38,15 @@ func newBulkQueue(layout *cluster.Live, net *transport.Network) *bulkQueue {
 }
 
 // add reports false if there is no room. The core then sends the message again.
-func (q *bulkQueue) add(m voting.Message) bool {
+func (q *bulkQueue) add(m protocol.Message) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if len(q.waiting) >= maxUnsentBulk {
 		return false
 	}
 	q.waiting = append(q.waiting, m)
-	if app, ok := m.Body.(*voting.Append); ok {
-		q.bytes += weigh(voting.Write{Entries: app.Entries})
+	if app, ok := m.Body.(*protocol.Append); ok {
+		q.bytes += weigh(protocol.Write{Entries: app.Entries})
 	} else {
 		q.bytes += smallBulkBytes // its size is not known
 	}
@@ -55,7 +55,7 @@ func (q *bulkQueue) add(m voting.Message) bool {
 
 // withdraw drops all entries that have yet to cross to a host. It follows those that are waiting, as a message without a body.
 func (q *bulkQueue) withdraw(to quorum.Host) {
-	if !q.add(voting.Message{To: to}) {
+	if !q.add(protocol.Message{To: to}) {
 		q.net.Reset(q.layout.Current().VoterAt(to), transport.Bulk)
 	}
 }
@@ -75,7 +75,7 @@ func (q *bulkQueue) run(ctx context.Context) error {
 }
 
 // take returns nil, or else all waiting messages, which the caller must pass to send.
-func (q *bulkQueue) take(onlySmall bool) (messages []voting.Message) {
+func (q *bulkQueue) take(onlySmall bool) (messages []protocol.Message) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	switch {
@@ -88,7 +88,7 @@ func (q *bulkQueue) take(onlySmall bool) (messages []voting.Message) {
 	return messages
 }
 
-func (q *bulkQueue) send(messages []voting.Message) {
+func (q *bulkQueue) send(messages []protocol.Message) {
 	if messages == nil {
 		return
 	}

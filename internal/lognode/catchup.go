@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"holdout/internal/engine"
-	"holdout/internal/voting"
+	"holdout/internal/voting/protocol"
 )
 
 // A site that was away takes the log at a measured pace. The leader sends more
@@ -25,7 +25,7 @@ const (
 
 // catchUpStep counts the waiting writes that should share the next sync, and
 // gives the least time to spend on them. Usually that is all of them, and none.
-func catchUpStep(waiting []voting.Write, now engine.Time) (n int, pace time.Duration) {
+func catchUpStep(waiting []protocol.Write, now engine.Time) (n int, pace time.Duration) {
 	var first, last engine.Time
 	for bytes := 0; n < len(waiting); n++ {
 		for _, e := range waiting[n].Entries {

@@ -3,14 +3,14 @@ package lognode
 import (
 	"context"
 	"fmt"
-	"holdout/internal/logpos"
 	"slices"
 	"sync"
 	"time"
 
 	"holdout/internal/clock"
 	"holdout/internal/engine"
-	"holdout/internal/voting"
+	"holdout/internal/logpos"
+	"holdout/internal/voting/protocol"
 )
 
 // maxUnsyncedBytes bounds what a follower accepts ahead of its disk.
@@ -23,7 +23,7 @@ type diskQueue struct {
 	wake  chan struct{}
 
 	mu       sync.Mutex
-	waiting  []voting.Write
+	waiting  []protocol.Write
 	unsynced int // bytes waiting or being written
 }
 
@@ -33,7 +33,7 @@ func newDiskQueue(c clock.Clock) *diskQueue {
 
 // add never blocks. A write of state alone joins the one before it, so
 // heartbeats and elections cannot grow the queue of a stalled disk.
-func (q *diskQueue) add(writes []voting.Write) {
+func (q *diskQueue) add(writes []protocol.Write) {
 	if len(writes) == 0 {
 		return
 	}
@@ -58,7 +58,7 @@ func (q *diskQueue) full() bool {
 
 // writeLog puts the core's writes on the disk. If that is full, it waits for room.
 func (s *Server) writeLog(ctx context.Context) error {
-	return s.voter.disk.run(ctx, func(writes []voting.Write) error { return s.log.AppendOrWait(ctx, writes) }, s.voter.synced)
+	return s.voter.disk.run(ctx, func(writes []protocol.Write) error { return s.log.AppendOrWait(ctx, writes) }, s.voter.synced)
 }
 
 // whyDiskFull is empty unless the log is waiting for room.
@@ -71,7 +71,7 @@ func (s *Server) whyDiskFull() string {
 
 // run writes until ctx ends or the disk fails. There is no retry: after a
 // failed sync, nobody knows what the file holds.
-func (q *diskQueue) run(ctx context.Context, write func([]voting.Write) error, synced func(seq uint64)) error {
+func (q *diskQueue) run(ctx context.Context, write func([]protocol.Write) error, synced func(seq uint64)) error {
 	for {
 		select {
 		case <-q.wake:
@@ -93,7 +93,7 @@ func (q *diskQueue) run(ctx context.Context, write func([]voting.Write) error, s
 }
 
 // take gives the writes for one sync, and the least time to spend on them.
-func (q *diskQueue) take() ([]voting.Write, time.Duration) {
+func (q *diskQueue) take() ([]protocol.Write, time.Duration) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	n, pace := catchUpStep(q.waiting, engine.TimeOf(q.clock.Wall()))
@@ -104,7 +104,7 @@ func (q *diskQueue) take() ([]voting.Write, time.Duration) {
 	return writes, pace
 }
 
-func (q *diskQueue) forget(writes []voting.Write) {
+func (q *diskQueue) forget(writes []protocol.Write) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for _, w := range writes {
@@ -112,7 +112,7 @@ func (q *diskQueue) forget(writes []voting.Write) {
 	}
 }
 
-func weigh(w voting.Write) int {
+func weigh(w protocol.Write) int {
 	bytes := entryOverhead
 	for _, e := range w.Entries {
 		bytes += entryOverhead + len(e.Data)

@@ -24,6 +24,7 @@ import (
 	"holdout/internal/storage/blockio"
 	"holdout/internal/storage/wal"
 	"holdout/internal/voting"
+	"holdout/internal/voting/protocol"
 )
 
 func TestStalledDiskQueuesABoundedAmount(t *testing.T) {
@@ -31,16 +32,16 @@ func TestStalledDiskQueuesABoundedAmount(t *testing.T) {
 	entries := []*pb.Entry{{Data: make([]byte, 1<<20)}}
 	seq := uint64(0)
 	for ; !q.full() && seq < 1000; seq++ {
-		q.add([]voting.Write{{Seq: seq, Entries: entries}})
+		q.add([]protocol.Write{{Seq: seq, Entries: entries}})
 	}
 	if seq != maxUnsyncedBytes>>20 {
 		t.Fatalf("it is full after %d MiB", seq)
 	}
 	// This voter has no core, so it would crash on a message that it did not drop.
-	(&voter{disk: q}).receive(voting.Message{Body: &voting.Append{Entries: entries}})
+	(&voter{disk: q}).receive(protocol.Message{Body: &protocol.Append{Entries: entries}})
 
 	for term := range logpos.Term(1000) {
-		q.add([]voting.Write{{Seq: seq + uint64(term), State: voting.State{Term: term}}})
+		q.add([]protocol.Write{{Seq: seq + uint64(term), State: protocol.State{Term: term}}})
 	}
 	writes, _ := q.take()
 	if last := writes[len(writes)-1]; len(writes) != int(seq) || last.Seq != seq+999 || last.State.Term != 999 {
@@ -68,7 +69,7 @@ func testFailingDiskStopsTheProcess(t *testing.T) {
 	net := must(transport.Listen(cfg))
 	s := newServer(cfg, must(cfg.OpenFolder(cluster.RoleLog)), log, net, newEventLog(cfg))
 	failing.Store(true)
-	s.voter.disk.add([]voting.Write{{}})
+	s.voter.disk.add([]protocol.Write{{}})
 
 	if err := s.Run(t.Context()); !errors.Is(err, syscall.EIO) || !strings.Contains(err.Error(), "replace the disk") {
 		t.Fatalf("it stopped with: %v", err)
@@ -115,7 +116,7 @@ func testALogThatHasLostItsOldestSegmentAndUnappliedEntriesIsSetAside(t *testing
 	for range 2 {
 		last := log.Last()
 		entry := &pb.Entry{Term: new(uint64(last.Term)), Index: new(uint64(last.Index + 1)), Data: make([]byte, 1<<20)}
-		check(log.Append([]voting.Write{{State: state, Entries: []*pb.Entry{entry}}}))
+		check(log.Append([]protocol.Write{{State: state, Entries: []*pb.Entry{entry}}}))
 	}
 	check(log.Close())
 	for _, segment := range must(filepath.Glob(filepath.Join(cfg.Dir, logFolder, "*.log")))[:2] {

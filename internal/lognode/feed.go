@@ -1,11 +1,12 @@
 package lognode
 
 import (
-	"holdout/internal/logpos"
 	"slices"
 	"time"
 
+	"holdout/internal/logpos"
 	"holdout/internal/voting"
+	"holdout/internal/voting/protocol"
 	"holdout/internal/wire"
 )
 
@@ -25,7 +26,7 @@ const (
 
 // markedLog is a log that can name its entries in full.
 type markedLog interface {
-	voting.Log
+	protocol.Log
 	Marked(logpos.Position) logpos.Position
 }
 

@@ -2,7 +2,6 @@ package lognode
 
 import (
 	"fmt"
-	"holdout/internal/logpos"
 	"slices"
 	"testing"
 
@@ -11,8 +10,11 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/logpos"
 	"holdout/internal/storage/wal"
 	"holdout/internal/voting"
+	"holdout/internal/voting/protocol"
+	"holdout/internal/voting/recovery"
 	"holdout/internal/wire"
 )
 
@@ -26,7 +28,7 @@ func makeLog(t *testing.T, base logpos.Position, kinds string) *wal.Log {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { log.Close() })
-	w := voting.Write{Reset: base}
+	w := protocol.Write{Reset: base}
 	for i, kind := range kinds {
 		index := uint64(base.Index) + 1 + uint64(i)
 		e := &pb.Entry{Term: new(uint64(2)), Index: &index}
@@ -39,7 +41,7 @@ func makeLog(t *testing.T, base logpos.Position, kinds string) *wal.Log {
 		}
 		w.Entries = append(w.Entries, e)
 	}
-	if err := log.Append([]voting.Write{w}); err != nil {
+	if err := log.Append([]protocol.Write{w}); err != nil {
 		t.Fatal(err)
 	}
 	return log
@@ -117,7 +119,7 @@ func TestStoreOfAnotherHistoryIsNotFed(t *testing.T) {
 	if apply := wantFed(t, newFeed(log, theirs), feedKeepAlive, 5); apply.Prev != (logpos.Position{}) {
 		t.Fatalf("it is told of %v, and would give up what may be the only copy of its writes", apply.Prev)
 	}
-	otherEra := logpos.Position{Term: voting.Era{Number: 101}.FirstTerm() + 1, Index: 3}
+	otherEra := logpos.Position{Term: recovery.Era{Number: 101}.FirstTerm() + 1, Index: 3}
 	if apply := wantFed(t, newFeed(log, otherEra), feedKeepAlive, 5); apply.Prev != position(3) {
 		t.Fatalf("a store of another era is told of %v, which does not show it the difference", apply.Prev)
 	}

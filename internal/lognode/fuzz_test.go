@@ -1,13 +1,13 @@
 package lognode
 
 import (
-	"holdout/internal/logpos"
 	"math"
 	"testing"
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
-	"holdout/internal/voting"
+	"holdout/internal/logpos"
+	"holdout/internal/voting/protocol"
 	"holdout/internal/wire"
 )
 
@@ -26,7 +26,7 @@ func FuzzPeer(f *testing.F) {
 		&wire.Report{Applied: logpos.Position{Term: 9, Index: math.MaxUint64}, Times: engine.Times{Time: -1}, Flushed: math.MaxUint64, Serving: true},
 		&wire.Fetched{At: math.MaxUint64, Slots: []uint32{9}, Values: [][]byte{{1}, nil}},
 		&wire.Nominees{Keys: [][]byte{nil, {engine.NamespaceKey}, {engine.NamespaceAccount, 'a'}}},
-		&wire.Voting{Message: voting.Message{From: 2, To: 1, Body: &voting.Heartbeat{Term: math.MaxUint64}}},
+		&wire.Voting{Message: protocol.Message{From: 2, To: 1, Body: &protocol.Heartbeat{Term: math.MaxUint64}}},
 		&wire.LinkMark{Number: 1, Lane: 9, Padding: []byte{0}},
 		&wire.LinkReport{Announced: 1, At: -1},
 		&wire.Digested{Sums: []wire.Sums{{}}},

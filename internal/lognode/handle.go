@@ -6,7 +6,7 @@ import (
 	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
 	"holdout/internal/net/transport"
-	"holdout/internal/voting"
+	"holdout/internal/voting/protocol"
 	"holdout/internal/wire"
 )
 
@@ -47,7 +47,7 @@ func (s *Server) handle(from cluster.Process, frame []byte) {
 		}
 	case *wire.Voting:
 		if s.layout.Current().VoterAt(m.Message.From.Host()) == from && s.heeds(from, m.Message) {
-			if _, votes := m.Message.Body.(*voting.VoteReply); votes {
+			if _, votes := m.Message.Body.(*protocol.VoteReply); votes {
 				s.clocks.Expect(from)
 			}
 			s.voter.receive(m.Message)

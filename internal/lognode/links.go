@@ -14,6 +14,7 @@ import (
 	"holdout/internal/lognode/sequencer"
 	"holdout/internal/net/bandwidth"
 	"holdout/internal/voting"
+	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/quorum"
 )
 
@@ -89,7 +90,7 @@ func standIns(layout *cluster.Cluster, gateways []cluster.Process, inTouch map[q
 
 // linkStateOf sums up by place. An entry point's link has a limit only if each of its gateways has met one.
 func linkStateOf(layout *cluster.Cluster, readings map[cluster.Process]bandwidth.Reading, log uint64) *linkState {
-	s := &linkState{Measurements: voting.Measurements{Capacity: map[quorum.Host]voting.Capacity{}, GatewayTrips: map[quorum.Host]time.Duration{}}}
+	s := &linkState{Measurements: voting.Measurements{Capacity: map[quorum.Host]protocol.Capacity{}, GatewayTrips: map[quorum.Host]time.Duration{}}}
 	var sites, slow, freeOut, freeIn quorum.HostSet
 	for peer, r := range readings {
 		h := layout.HostOf(peer.Place())
@@ -108,7 +109,7 @@ func linkStateOf(layout *cluster.Cluster, readings map[cluster.Process]bandwidth
 		if r.In == 0 {
 			freeIn |= quorum.Hosts(h)
 		}
-		s.Capacity[h] = voting.Capacity{Out: s.Capacity[h].Out + r.Out, In: s.Capacity[h].In + r.In}
+		s.Capacity[h] = protocol.Capacity{Out: s.Capacity[h].Out + r.Out, In: s.Capacity[h].In + r.In}
 	}
 	for h, c := range s.Capacity {
 		if freeOut.Has(h) {
@@ -117,7 +118,7 @@ func linkStateOf(layout *cluster.Cluster, readings map[cluster.Process]bandwidth
 		if freeIn.Has(h) {
 			c.In = 0
 		}
-		if s.Capacity[h] = c; c == (voting.Capacity{}) {
+		if s.Capacity[h] = c; c == (protocol.Capacity{}) {
 			delete(s.Capacity, h)
 		}
 	}
@@ -161,7 +162,7 @@ func (s *Server) clearance(bytes int) sequencer.Clearance {
 
 func (s *Server) describeLinks(status *logapi.Status) {
 	status.Demand, _, _ = s.voter.needs()
-	status.Capacity = map[string]voting.Capacity{}
+	status.Capacity = map[string]protocol.Capacity{}
 	for h, capacity := range s.links.Load().Capacity {
 		status.Capacity[s.layout.Current().VoterAt(h).Place()] = capacity
 	}
@@ -170,14 +171,14 @@ func (s *Server) describeLinks(status *logapi.Status) {
 // demand is measured by the leader. The others follow its word, so that any of them can go on from there.
 type demand struct{ log, requests, replies bandwidth.Demand }
 
-func (d *demand) set(to voting.Demand) {
+func (d *demand) set(to protocol.Demand) {
 	d.log.Set(to.Log)
 	d.requests.Set(to.Requests)
 	d.replies.Set(to.Replies)
 }
 
 // add takes in the bytes that were released since the last call, and those that the busiest entry point sent and got.
-func (d *demand) add(released uint64, readings map[cluster.Process]bandwidth.Reading, heldUp, byLinks bool, now time.Duration) voting.Demand {
+func (d *demand) add(released uint64, readings map[cluster.Process]bandwidth.Reading, heldUp, byLinks bool, now time.Duration) protocol.Demand {
 	var requests, replies uint64
 	var entryFull bool
 	from, to := map[string]uint64{}, map[string]uint64{}
@@ -191,5 +192,5 @@ func (d *demand) add(released uint64, readings map[cluster.Process]bandwidth.Rea
 	d.log.Add(released, heldUp, byLinks, now)
 	d.requests.Add(requests, heldUp, byLinks || entryFull, now)
 	d.replies.Add(replies, heldUp, byLinks || entryFull, now)
-	return voting.Demand{Log: d.log.Rate(), Requests: d.requests.Rate(), Replies: d.replies.Rate()}
+	return protocol.Demand{Log: d.log.Rate(), Requests: d.requests.Rate(), Replies: d.replies.Rate()}
 }

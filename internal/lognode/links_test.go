@@ -1,13 +1,13 @@
 package lognode
 
 import (
-	"holdout/internal/voting/quorum"
 	"maps"
 	"testing"
 
 	"holdout/internal/cluster"
 	"holdout/internal/net/bandwidth"
-	"holdout/internal/voting"
+	"holdout/internal/voting/protocol"
+	"holdout/internal/voting/quorum"
 )
 
 func TestReadingsAreSummedUpByPlace(t *testing.T) {
@@ -18,7 +18,7 @@ func TestReadingsAreSummedUpByPlace(t *testing.T) {
 		"nyc/gateway": {Out: 10, In: 20}, "nyc/gateway-1": {In: 30}, "den/gateway": {},
 	}
 	s := linkStateOf(c, readings, 1e6)
-	if want := map[quorum.Host]voting.Capacity{chi: {Out: 500_000}, nyc: {In: 50}}; !maps.Equal(s.Capacity, want) || s.Gateways != quorum.Hosts(nyc, den) || s.strained {
+	if want := map[quorum.Host]protocol.Capacity{chi: {Out: 500_000}, nyc: {In: 50}}; !maps.Equal(s.Capacity, want) || s.Gateways != quorum.Hosts(nyc, den) || s.strained {
 		t.Errorf("got %+v", s)
 	}
 	readings["dal/log"] = bandwidth.Reading{Out: 900_000}

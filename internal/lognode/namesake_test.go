@@ -11,7 +11,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/process"
 	"holdout/internal/storage/wal"
-	"holdout/internal/voting"
+	"holdout/internal/voting/protocol"
 )
 
 func TestAnotherLogsSegmentIsDamage(t *testing.T) {
@@ -23,7 +23,7 @@ func TestAnotherLogsSegmentIsDamage(t *testing.T) {
 	segmentOf := func(cfg process.Config, stamp uint32) []byte {
 		dir := t.TempDir()
 		log := must(wal.Open(dir, wal.Options{Stamp: stamp}))
-		check(errors.Join(log.Append([]voting.Write{firstWrite(cfg)}), log.Close()))
+		check(errors.Join(log.Append([]protocol.Write{firstWrite(cfg)}), log.Close()))
 		return must(os.ReadFile(must(filepath.Glob(filepath.Join(dir, "*.log")))[0]))
 	}
 	dir := filepath.Join(chi.Dir, logFolder)
@@ -60,7 +60,7 @@ func TestSegmentsThatWereWrittenDuringARollbackAreBelieved(t *testing.T) {
 	state, _ := log.State()
 	for range 10 {
 		state.Term++
-		check(log.Append([]voting.Write{{State: state}}))
+		check(log.Append([]protocol.Write{{State: state}}))
 	}
 	check(log.Close())
 	for range 2 {

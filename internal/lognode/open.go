@@ -14,6 +14,7 @@ import (
 	"holdout/internal/storage/datadir"
 	"holdout/internal/storage/wal"
 	"holdout/internal/voting"
+	"holdout/internal/voting/protocol"
 )
 
 // logFolder is where the log lives, within the process's folder.
@@ -62,12 +63,12 @@ func Format(cfg process.Config) error {
 	if _, used := log.State(); used {
 		err = fmt.Errorf("%s holds a log already; a new cluster needs an empty folder", cfg.Dir)
 	} else {
-		err = log.Append([]voting.Write{firstWrite(cfg)})
+		err = log.Append([]protocol.Write{firstWrite(cfg)})
 	}
 	return errors.Join(err, log.Close())
 }
 
-func firstWrite(cfg process.Config) voting.Write {
+func firstWrite(cfg process.Config) protocol.Write {
 	if cfg.Layout.Current().RestoredFrom != "" {
 		return voting.RestoredGenesis(votingConfig(cfg))
 	}
@@ -113,7 +114,7 @@ func recoverLog(cfg process.Config, events *eventLog) (*wal.Log, error) {
 	}
 	if _, used := log.State(); !used {
 		events.add("empty disk", "starting on an empty log; this site will vote once a leader has brought it up to date")
-		if err := log.Append([]voting.Write{voting.Blank(votingConfig(cfg).Host, rand.Uint64())}); err != nil {
+		if err := log.Append([]protocol.Write{voting.Blank(votingConfig(cfg).Host, rand.Uint64())}); err != nil {
 			return nil, errors.Join(diskError("write", err), log.Close())
 		}
 	}

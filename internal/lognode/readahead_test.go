@@ -1,7 +1,6 @@
 package lognode
 
 import (
-	"holdout/internal/logpos"
 	"sync/atomic"
 	"testing"
 
@@ -10,8 +9,9 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"holdout/internal/lab/simtest"
+	"holdout/internal/logpos"
 	"holdout/internal/storage/wal"
-	"holdout/internal/voting"
+	"holdout/internal/voting/protocol"
 )
 
 func TestTheCoreNeverReadsAppliedEntriesFromTheDisk(t *testing.T) {
@@ -27,7 +27,7 @@ func TestTheCoreNeverReadsAppliedEntriesFromTheDisk(t *testing.T) {
 	defer log.Close()
 	for i := range uint64(applied + 1) {
 		entry := &pb.Entry{Term: new(uint64(1)), Index: new(i + 1), Data: make([]byte, entryBytes)}
-		check(log.Append([]voting.Write{{Entries: []*pb.Entry{entry}, State: voting.State{Applied: logpos.Index(i)}}}))
+		check(log.Append([]protocol.Write{{Entries: []*pb.Entry{entry}, State: protocol.State{Applied: logpos.Index(i)}}}))
 	}
 
 	r, misses := newReadAhead(log), 0

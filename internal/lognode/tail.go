@@ -1,12 +1,12 @@
 package lognode
 
 import (
-	"holdout/internal/logpos"
 	"slices"
 
 	"holdout/internal/engine"
 	"holdout/internal/lognode/sequencer"
-	"holdout/internal/voting"
+	"holdout/internal/logpos"
+	"holdout/internal/voting/protocol"
 	"holdout/internal/wire"
 )
 
@@ -17,7 +17,7 @@ const maxTailBytes = 16 << 20
 // readTail reads back the log from last down to what the stores have applied,
 // so that a new leader can use their answers at once. It goes at least as far
 // as an entry with a time. It reports false if it must be tried again later.
-func readTail(log voting.Log, last logpos.Position, applied logpos.Index, furthest wire.Report) (sequencer.Tail, bool, error) {
+func readTail(log protocol.Log, last logpos.Position, applied logpos.Index, furthest wire.Report) (sequencer.Tail, bool, error) {
 	if term, err := log.Term(last.Index); err != nil || term != last.Term {
 		return sequencer.Tail{}, false, nil // not synced yet
 	}

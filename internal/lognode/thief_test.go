@@ -5,7 +5,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/lab/simtest"
-	"holdout/internal/voting"
+	"holdout/internal/voting/protocol"
 	"holdout/internal/wire"
 )
 
@@ -19,7 +19,7 @@ func testAWitnessCannotAnswerForAnotherHost(t *testing.T) {
 	r.start("ash/log")
 	s, chi := r.logs["ash/log"], r.cluster.HostOf("chi")
 	taken := func(from cluster.Process) bool {
-		answer := voting.Message{From: voting.ID(chi), To: r.cluster.HostOf("ash"), Body: &voting.ProbeReply{}}
+		answer := protocol.Message{From: protocol.ID(chi), To: r.cluster.HostOf("ash"), Body: &protocol.ProbeReply{}}
 		s.handle(from, wire.Encode(&wire.Voting{Message: answer}))
 		_, inTouch := s.voter.surroundings()
 		_, heard := inTouch[chi]

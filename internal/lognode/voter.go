@@ -2,16 +2,17 @@ package lognode
 
 import (
 	"errors"
-	"holdout/internal/logpos"
-	"holdout/internal/voting/quorum"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
+	"holdout/internal/logpos"
 	"holdout/internal/net/transport"
 	"holdout/internal/voting"
+	"holdout/internal/voting/protocol"
+	"holdout/internal/voting/quorum"
 	"holdout/internal/wire"
 )
 
@@ -141,7 +142,7 @@ func (v *voter) watch() (progress, <-chan struct{}) {
 }
 
 // dispatch sends a message, or drops it if there is no room: the core resends.
-func (v *voter) dispatch(m voting.Message) {
+func (v *voter) dispatch(m protocol.Message) {
 	if !m.Bulk() {
 		send(v.net, v.layout.Current().VoterAt(m.To), transport.Control, &wire.Voting{Message: m})
 		return
@@ -155,8 +156,8 @@ func (v *voter) dispatch(m voting.Message) {
 // some. Raft sends one for every commit, and each is answered, which would double
 // the traffic of replication. The next entry tells the same, and finds out a loss
 // just as well; if none follows, the next heartbeat's Append is let through.
-func (v *voter) needless(m voting.Message) bool {
-	app, ok := m.Body.(*voting.Append)
+func (v *voter) needless(m protocol.Message) bool {
+	app, ok := m.Body.(*protocol.Append)
 	if ok && len(app.Entries) > 0 {
 		v.flowing[m.To] = flowingTicks
 		return false
@@ -167,22 +168,22 @@ func (v *voter) needless(m voting.Message) bool {
 // receive drops entries while the disk is behind, because the core would keep
 // them all in memory, and while the log has no room for them. Heartbeats still pass,
 // and the leader sends the entries again.
-func (v *voter) receive(m voting.Message) {
+func (v *voter) receive(m protocol.Message) {
 	if m.Bulk() && (v.disk.full() || v.noRoom.Load()) {
 		return
 	}
 	v.step(func(now voting.Time) {
-		if _, stands := m.Body.(*voting.VoteRequest); stands {
+		if _, stands := m.Body.(*protocol.VoteRequest); stands {
 			v.stillness.noteCandidate()
 		}
-		if _, beats := m.Body.(*voting.Heartbeat); beats {
+		if _, beats := m.Body.(*protocol.Heartbeat); beats {
 			v.beaten = time.Now()
 		}
 		v.node.Receive(now, m)
 	})
 }
 
-func (v *voter) tick(own voting.Copy, tally voting.Tally, measured voting.Measurements) {
+func (v *voter) tick(own protocol.Copy, tally protocol.Tally, measured voting.Measurements) {
 	v.step(func(now voting.Time) {
 		for h := range v.flowing {
 			v.flowing[h] = max(0, v.flowing[h]-1)
@@ -203,7 +204,7 @@ func (v *voter) skippedTicks() int {
 }
 
 // needs gives the demand and the limit on the log as the core knows them, and a round trip for each host that is in touch.
-func (v *voter) needs() (demand voting.Demand, limit uint64, inTouch map[quorum.Host]time.Duration) {
+func (v *voter) needs() (demand protocol.Demand, limit uint64, inTouch map[quorum.Host]time.Duration) {
 	v.between(func() { demand, limit, inTouch = v.node.Demand(), v.node.LogLimit(), v.node.RoundTrips() })
 	return demand, limit, inTouch
 }
@@ -236,7 +237,7 @@ func (v *voter) vouchForRead() (at logpos.Position, err error) {
 }
 
 // attest takes no step: the answer changes nothing, and reads no clock.
-func (v *voter) attest(round uint64) (a voting.Attestation, ok bool) {
+func (v *voter) attest(round uint64) (a protocol.Attestation, ok bool) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	return v.node.Attest(round), !v.broken

@@ -1,7 +1,6 @@
 package readquorum
 
 import (
-	"holdout/internal/voting/quorum"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,7 +11,8 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/net/transport"
 	"holdout/internal/sched"
-	"holdout/internal/voting"
+	"holdout/internal/voting/protocol"
+	"holdout/internal/voting/quorum"
 	"holdout/internal/wire"
 )
 
@@ -49,11 +49,11 @@ func (r *rig) takeAsked() (asked []cluster.Process) {
 }
 
 func (r *rig) attested(by cluster.Process, round uint64) *wire.Attested {
-	m := &wire.Attested{Attestation: voting.Attestation{Round: round, From: voting.ID(r.cluster.HostOf(by.Place())), Term: term}}
+	m := &wire.Attested{Attestation: protocol.Attestation{Round: round, From: protocol.ID(r.cluster.HostOf(by.Place())), Term: term}}
 	if hosts := r.cluster.Voting(); by == "ash/log" {
-		m.Members = &voting.Membership{Voters: quorum.Half{Sites: hosts.Sites, Panel: hosts.Witnesses, PanelID: 1}}
+		m.Members = &protocol.Membership{Voters: quorum.Half{Sites: hosts.Sites, Panel: hosts.Witnesses, PanelID: 1}}
 		for h := range (hosts.Sites | hosts.Witnesses).All() {
-			m.Members.IDs = append(m.Members.IDs, voting.ID(h))
+			m.Members.IDs = append(m.Members.IDs, protocol.ID(h))
 		}
 	}
 	return m

@@ -12,14 +12,14 @@ import (
 	"holdout/internal/logpos"
 	"holdout/internal/store/db"
 	"holdout/internal/store/keyspace"
-	"holdout/internal/voting"
+	"holdout/internal/voting/recovery"
 	"holdout/internal/wire"
 )
 
 // recoverAt has the rig's layout begin an era that keeps the log up to a position.
 func (r *rig) recoverAt(end logpos.Position) {
-	kept := []voting.Stretch{{Term: end.Term, Index: end.Index, Mark: end.Mark, Committed: true}}
-	r.cluster = r.cluster.InEra(voting.Era{Number: 101, Founder: 1, End: end, Kept: kept})
+	kept := []recovery.Stretch{{Term: end.Term, Index: end.Index, Mark: end.Mark, Committed: true}}
+	r.cluster = r.cluster.InEra(recovery.Era{Number: 101, Founder: 1, End: end, Kept: kept})
 }
 
 func TestAStoreAheadOfARecoveryIsSetAsideBeforeItAnswers(t *testing.T) {

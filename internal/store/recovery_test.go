@@ -1,7 +1,6 @@
 package store
 
 import (
-	"holdout/internal/logpos"
 	"slices"
 	"testing"
 	"time"
@@ -13,10 +12,11 @@ import (
 	"holdout/internal/engine"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/lab/storetest"
+	"holdout/internal/logpos"
 	"holdout/internal/storage/backupfile"
 	"holdout/internal/store/db"
 	"holdout/internal/store/storeconf"
-	"holdout/internal/voting"
+	"holdout/internal/voting/recovery"
 	"holdout/internal/wire"
 )
 
@@ -135,7 +135,7 @@ func testAnAccountIsMadeToAgreeWithItsHoldsJustOnce(t *testing.T) {
 		t.Fatal(err)
 	}
 	left := s.crash()
-	r.cluster = r.cluster.InEra(voting.Era{Number: 101, Founder: 1, End: logpos.Position{Index: at}}.Apart())
+	r.cluster = r.cluster.InEra(recovery.Era{Number: 101, Founder: 1, End: logpos.Position{Index: at}}.Apart())
 	for range 2 {
 		s = s.restartOn(left)
 		if excesses, err := s.audit(t.Context(), share); err != nil || excesses != nil || s.Status().Applied != r.cluster.Era.End {

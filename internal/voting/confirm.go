@@ -1,8 +1,8 @@
 package voting
 
 import (
-	"holdout/internal/codec"
 	"holdout/internal/logpos"
+	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/quorum"
 )
 
@@ -16,29 +16,18 @@ import (
 // answered, other than any one suspect, and that host would have named the later
 // term. Nothing here reads a clock.
 
-// Attestation is a host's answer to a round.
-type Attestation struct {
-	Round   uint64
-	From    ID
-	Term    logpos.Term
-	Suspect bool
-	// Members is set by the leader of Term alone. It has only Voters, Outgoing and
-	// IDs. An earlier answer's will not do: the voters may have changed since.
-	Members *Membership
-}
-
 // Attest answers a round. It changes nothing, and promises nothing.
-func (n *Node) Attest(round uint64) Attestation {
-	a := Attestation{Round: round, From: n.self, Term: n.term, Suspect: n.suspect}
+func (n *Node) Attest(round uint64) protocol.Attestation {
+	a := protocol.Attestation{Round: round, From: n.self, Term: n.term, Suspect: n.suspect}
 	if n.lead != nil {
-		a.Members = &Membership{Voters: n.members.Voters, Outgoing: n.members.Outgoing, IDs: n.members.IDs}
+		a.Members = &protocol.Membership{Voters: n.members.Voters, Outgoing: n.members.Outgoing, IDs: n.members.IDs}
 	}
 	return a
 }
 
 // Attest is Node.Attest for a witness.
-func (w *Witness) Attest(round uint64) Attestation {
-	return Attestation{Round: round, From: w.self, Term: w.state.Term, Suspect: w.suspect}
+func (w *Witness) Attest(round uint64) protocol.Attestation {
+	return protocol.Attestation{Round: round, From: w.self, Term: w.state.Term, Suspect: w.suspect}
 }
 
 // ReadQuorum tallies the answers to one asker's rounds. Those are numbered
@@ -46,11 +35,11 @@ func (w *Witness) Attest(round uint64) Attestation {
 // The asker must add no answer to a round that it has not sent.
 type ReadQuorum struct {
 	answered quorum.HostSet
-	latest   [quorum.MaxHost + 1]Attestation
+	latest   [quorum.MaxHost + 1]protocol.Attestation
 }
 
 // Add takes an answer, in any order.
-func (q *ReadQuorum) Add(a Attestation) {
+func (q *ReadQuorum) Add(a protocol.Attestation) {
 	if h := a.From.Host(); a.Round > q.latest[h].Round {
 		q.latest[h], q.answered = a, q.answered.With(h)
 	}
@@ -65,7 +54,7 @@ func (q *ReadQuorum) Confirmed(term logpos.Term) (round uint64) {
 		return 0
 	}
 	for h := range q.answered.All() {
-		if r := q.latest[h].Round; r > round && r <= leader.Round && leader.Members.trusts(q.following(leader, r)) {
+		if r := q.latest[h].Round; r > round && r <= leader.Round && leader.Members.Trusts(q.following(leader, r)) {
 			round = r
 		}
 	}
@@ -80,12 +69,12 @@ func (q *ReadQuorum) Answered(round uint64) quorum.HostSet {
 // Electors are the hosts whose answers count, as the leader of term last told.
 func (q *ReadQuorum) Electors(term logpos.Term) quorum.HostSet {
 	if leader := q.leaderOf(term); leader != nil {
-		return leader.Members.electors()
+		return leader.Members.Electors()
 	}
 	return 0
 }
 
-func (q *ReadQuorum) leaderOf(term logpos.Term) *Attestation {
+func (q *ReadQuorum) leaderOf(term logpos.Term) *protocol.Attestation {
 	for h := range q.answered.All() {
 		if a := &q.latest[h]; a.Members != nil && a.Term == term {
 			return a
@@ -96,29 +85,10 @@ func (q *ReadQuorum) leaderOf(term logpos.Term) *Attestation {
 
 // following is the hosts that knew of no term after the leader's, in this round
 // or a later one, and those of them that are suspect.
-func (q *ReadQuorum) following(leader *Attestation, round uint64) (yes, suspects quorum.HostSet) {
+func (q *ReadQuorum) following(leader *protocol.Attestation, round uint64) (yes, suspects quorum.HostSet) {
 	yes = q.answered.Where(func(h quorum.Host) bool {
 		a := &q.latest[h]
-		return a.Round >= round && a.Term <= leader.Term && leader.Members.counts(a.From)
+		return a.Round >= round && a.Term <= leader.Term && leader.Members.Counts(a.From)
 	})
 	return yes, yes.Where(func(h quorum.Host) bool { return q.latest[h].Suspect })
-}
-
-// Append appends a's encoding to b.
-func (a Attestation) Append(b []byte) []byte {
-	b = appendBools(appendUints(b, a.Round, uint64(a.From), uint64(a.Term)), a.Suspect, a.Members != nil)
-	if a.Members != nil {
-		b = a.Members.append(b)
-	}
-	return b
-}
-
-// ReadAttestation reads what Attestation.Append wrote.
-func ReadAttestation(from *codec.Reader) Attestation {
-	r := reader{from}
-	a := Attestation{Round: r.Uint(), From: r.id(), Term: r.term(), Suspect: r.Bool()}
-	if r.Bool() {
-		a.Members = new(r.membership())
-	}
-	return a
 }

@@ -4,23 +4,24 @@ import (
 	"testing"
 
 	"holdout/internal/logpos"
+	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/quorum"
 )
 
 func TestWhichRoundConfirmsATerm(t *testing.T) {
 	const ash, chi, dal, sjc, sea, nyc, den, lax, term = 1, 2, 3, 4, 5, 6, 7, 8, 7
-	ids := []ID{ash, chi, dal, sjc, sea, nyc, den, lax}
+	ids := []protocol.ID{ash, chi, dal, sjc, sea, nyc, den, lax}
 	panel := quorum.Hosts(nyc, den, lax)
 	three, five := quorum.Half{Sites: quorum.Hosts(ash, chi, dal)}, quorum.Half{Sites: quorum.Hosts(ash, chi, dal, sjc, sea)}
 	two, one := quorum.Seat(quorum.Hosts(ash, chi), panel), quorum.Seat(quorum.Hosts(chi), panel)
-	leads := func(round uint64, voters, outgoing quorum.Half) Attestation {
-		return Attestation{Round: round, From: chi, Term: term, Members: &Membership{Voters: voters, Outgoing: outgoing, IDs: ids}}
+	leads := func(round uint64, voters, outgoing quorum.Half) protocol.Attestation {
+		return protocol.Attestation{Round: round, From: chi, Term: term, Members: &protocol.Membership{Voters: voters, Outgoing: outgoing, IDs: ids}}
 	}
-	says := func(round uint64, from ID, term logpos.Term) Attestation {
-		return Attestation{Round: round, From: from, Term: term}
+	says := func(round uint64, from protocol.ID, term logpos.Term) protocol.Attestation {
+		return protocol.Attestation{Round: round, From: from, Term: term}
 	}
-	restarted := Attestation{Round: 1, From: ash, Term: term, Suspect: true}
-	type answers = []Attestation
+	restarted := protocol.Attestation{Round: 1, From: ash, Term: term, Suspect: true}
+	type answers = []protocol.Attestation
 	for _, c := range []struct {
 		name    string
 		answers answers
@@ -35,7 +36,7 @@ func TestWhichRoundConfirmsATerm(t *testing.T) {
 		{"so is the leader's membership", answers{leads(3, three, quorum.Half{}), says(9, ash, term), says(9, dal, term)}, 3},
 		{"a late answer undoes nothing", answers{leads(4, three, quorum.Half{}), says(4, ash, term+1), says(3, ash, term)}, 0},
 		{"a leader that has stepped down", answers{leads(1, three, quorum.Half{}), says(2, chi, term), says(2, ash, term)}, 0},
-		{"a replaced disk", answers{leads(1, three, quorum.Half{}), says(1, freshID(ash, 99), term)}, 0},
+		{"a replaced disk", answers{leads(1, three, quorum.Half{}), says(1, protocol.FreshID(ash, 99), term)}, 0},
 		{"a learner", answers{leads(1, three, quorum.Half{}), says(1, sea, term)}, 0},
 		{"a suspect as the only link", answers{leads(1, three, quorum.Half{}), restarted}, 0},
 		{"a suspect beside another", answers{leads(1, three, quorum.Half{}), restarted, says(1, dal, term)}, 1},

@@ -36,7 +36,7 @@ func WorthWaitingFor(limit, demand uint64) bool { return limit >= max(Trickle, d
 
 // Followers is the other voting sites, present or outgoing, that are in touch.
 func (n *Node) Followers() quorum.HostSet {
-	return (n.members.votingSites() & n.hears()).Without(n.cfg.Host)
+	return (n.members.VotingSites() & n.hears()).Without(n.cfg.Host)
 }
 
 // limited is the voters in touch whose links show a limit.
@@ -44,7 +44,7 @@ func (n *Node) limited() quorum.HostSet {
 	if n.lead == nil || len(n.measured.Capacity) == 0 {
 		return 0
 	}
-	return (n.members.votingSites() & n.hears()).Where(func(h quorum.Host) bool { return n.measured.Capacity[h].Out != 0 })
+	return (n.members.VotingSites() & n.hears()).Where(func(h quorum.Host) bool { return n.measured.Capacity[h].Out != 0 })
 }
 
 // linkBound is those of the voters with limited links for which the leader slows down, instead of holding their lag against them.
@@ -67,7 +67,7 @@ func (n *Node) deservesSeat(h quorum.Host) bool {
 
 // waitsFor reports that no write can be released without one of these sites.
 func (n *Node) waitsFor(sites quorum.HostSet) bool {
-	for half := range n.members.halves {
+	for half := range n.members.Halves {
 		if half.Sites&sites != 0 && !quorum.MostOf(half.Sites, n.hears()&^sites) {
 			return true
 		}
@@ -108,7 +108,7 @@ func (n *Node) Room() (room Room) {
 	}
 	written := n.written()
 	for h := range (n.members.Voters.Sites & l.verdict.fit).Without(n.cfg.Host).All() {
-		lacks := written - l.timeline.bytesUpTo(l.reached(h))
+		lacks := written - l.timeline.BytesUpTo(l.reached(h))
 		if lacks <= freeBytes || !n.inTouch(h) || !n.deservesSeat(h) {
 			continue
 		}
@@ -129,9 +129,9 @@ func (n *Node) Room() (room Room) {
 func (n *Node) window(h quorum.Host) uint64 {
 	t, reached := &n.lead.timeline, n.lead.reached(h)
 	under := 2*queueTime + n.links[h].RoundTrip()
-	has := t.bytesUpTo(reached)
-	taken := has - min(has, t.bytesBefore(n.awake-2*under))
-	return freeBytes + max(taken, n.demandIn(t.age(reached, n.awake)+under))
+	has := t.BytesUpTo(reached)
+	taken := has - min(has, t.BytesBefore(n.awake-2*under))
+	return freeBytes + max(taken, n.demandIn(t.Age(reached, n.awake)+under))
 }
 
 // demandIn is the most that the usual load writes in some time.
@@ -140,12 +140,17 @@ func (n *Node) demandIn(d time.Duration) uint64 {
 }
 
 // written is the bytes of this term, synced or not.
-func (n *Node) written() uint64 { return n.lead.timeline.total() + n.pendingBytes }
+func (n *Node) written() uint64 { return n.lead.timeline.Total() + n.pendingBytes }
+
+type largeWrite struct {
+	index logpos.Index // of its last entry
+	bytes uint64
+}
 
 // noteWrite keeps count of what is on its way to the disk, and a leader's latest large write.
 func (n *Node) noteWrite(p pendingWrite) {
 	if n.pendingBytes += p.bytes; n.lead != nil && p.bytes > freeBytes {
-		n.lead.large = point{index: p.last, bytes: p.bytes}
+		n.lead.large = largeWrite{index: p.last, bytes: p.bytes}
 	}
 	if n.lead != nil && p.bytes > huge && n.released.Index >= n.lead.huge.last {
 		n.lead.huge = hugeWrite{first: p.alters, last: p.last, at: n.awake, followers: n.Followers()}
@@ -220,7 +225,7 @@ func (n *Node) linksFull() bool {
 	}
 	written := n.written()
 	full := bound.Where(func(h quorum.Host) bool {
-		lacks := written - l.timeline.bytesUpTo(l.reached(h))
+		lacks := written - l.timeline.BytesUpTo(l.reached(h))
 		return float64(lacks) > float64(n.measured.Capacity[h].Out)*(n.links[h].RoundTrip()+queueTime).Seconds()
 	})
 	staying := (n.members.Voters.Sites & l.verdict.fit).Where(func(h quorum.Host) bool { return !l.advice.unwanted[h].so })
@@ -231,10 +236,10 @@ func (n *Node) linksFull() bool {
 // just short of full shows none. Or, with a sound disk, they lack more than the demand has written: a busy machine's meter can be late.
 func (n *Node) burdened() quorum.HostSet {
 	l := n.lead
-	return (n.members.votingSites() & n.hears()).Without(n.cfg.Host).Where(func(h quorum.Host) bool {
+	return (n.members.VotingSites() & n.hears()).Without(n.cfg.Host).Where(func(h quorum.Host) bool {
 		p := l.peers[h]
-		lacks := l.timeline.total() - l.timeline.bytesUpTo(p.reached)
-		excess := lacks > freeBytes+n.demandIn(l.timeline.age(p.reached, n.awake)+2*queueTime)
+		lacks := l.timeline.Total() - l.timeline.BytesUpTo(p.reached)
+		excess := lacks > freeBytes+n.demandIn(l.timeline.Age(p.reached, n.awake)+2*queueTime)
 		return n.awake < p.limitUntil || excess && n.syncsPromptly(h)
 	})
 }
@@ -253,8 +258,8 @@ func (n *Node) noteLimits() {
 	}
 	for h := range n.burdened().Where(n.deservesSeat).All() {
 		// Its link may first have had a queue to clear, and the limit may be too high by a third.
-		p, next := l.peers[h], l.timeline.nextAfter(l.reached(h))
-		if next > Oversize && n.awake < p.limitUntil && l.timeline.age(p.reached, n.awake).Seconds() < 1+1.5*float64(next)/float64(p.limit) {
+		p, next := l.peers[h], l.timeline.NextAfter(l.reached(h))
+		if next > Oversize && n.awake < p.limitUntil && l.timeline.Age(p.reached, n.awake).Seconds() < 1+1.5*float64(next)/float64(p.limit) {
 			p.crossing = n.awake
 		}
 	}
@@ -269,9 +274,9 @@ func (n *Node) needlessLag(h quorum.Host) time.Duration {
 // oldestCrossing is when the leader synced the oldest entry whose crossing it has lately allowed for, or else now.
 func (n *Node) oldestCrossing() time.Duration {
 	l, oldest := n.lead, n.awake
-	for h := range n.members.votingSites().All() {
+	for h := range n.members.VotingSites().All() {
 		if p := l.peers[h]; p.crossing != 0 && n.awake-p.crossing <= n.cfg.Timing.Lately {
-			oldest = min(oldest, n.awake-l.timeline.age(p.reached, n.awake))
+			oldest = min(oldest, n.awake-l.timeline.Age(p.reached, n.awake))
 		}
 	}
 	return oldest

@@ -1,7 +1,7 @@
 package voting
 
 import (
-	"holdout/internal/logpos"
+	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/quorum"
 )
 
@@ -13,33 +13,9 @@ import (
 // whose log has no room left for that is voted out, or else writes wait: see FullLogs.
 // One whose disks have failed it is voted out as soon as that is known.
 
-// Copy is the state of a site's stores.
-type Copy struct {
-	Whole   bool         // every partition is served, and on a disk from which the log can carry on
-	Cold    bool         // some store is still filling its cache, or the log its memory
-	Applied logpos.Index // of the slowest store
-
-	// Dependent means that some partition can only be had from another site, even if
-	// every store returns. A store that has not been heard gets the benefit of the doubt.
-	Dependent bool
-	// LogFull means that the log has no room left, and holds nothing that it can spare.
-	LogFull bool
-}
-
-// whyInsufficient is empty if the site can make itself whole, and can go on being able to.
-func (c Copy) whyInsufficient() string {
-	switch {
-	case c.Dependent:
-		return "its own disks cannot make its copy whole"
-	case c.LogFull:
-		return "its log has no more room for what its stores need"
-	}
-	return ""
-}
-
 // SetCopy reports the state of this site's stores. Until the first call, the
 // copy is taken to have a hole.
-func (n *Node) SetCopy(c Copy) { n.copy = c }
+func (n *Node) SetCopy(c protocol.Copy) { n.copy = c }
 
 // Unseated reports whether the log may drop entries that this site's stores need.
 //
@@ -52,7 +28,7 @@ func (n *Node) Unseated() bool { return n.unseated && !n.isVoter() }
 func (n *Node) tellsUnseated(h quorum.Host) bool {
 	l, p := n.lead, n.lead.peers[h]
 	return p.copy.LogFull && n.awake-p.lastUnhealthy <= n.cfg.Timing.Lately &&
-		!n.members.votingSites().Has(h) && n.applied.Index >= l.changeAt
+		!n.members.VotingSites().Has(h) && n.applied.Index >= l.changeAt
 }
 
 // FullLogs is the voters whose logs can take no more, as far as this site knows as the
@@ -61,14 +37,14 @@ func (n *Node) FullLogs() quorum.HostSet {
 	if n.lead == nil {
 		return 0
 	}
-	return n.members.votingSites().Where(func(h quorum.Host) bool { return n.copyOf(h).LogFull })
+	return n.members.VotingSites().Where(func(h quorum.Host) bool { return n.copyOf(h).LogFull })
 }
 
 // allLogsFull reports that no voter has room. Their disks may then be unable to record an
 // election, so a leader whose disk has stalled does not resign: it can still serve reads.
-func (n *Node) allLogsFull() bool { return n.FullLogs() == n.members.votingSites() }
+func (n *Node) allLogsFull() bool { return n.FullLogs() == n.members.VotingSites() }
 
-func (n *Node) copyOf(h quorum.Host) Copy {
+func (n *Node) copyOf(h quorum.Host) protocol.Copy {
 	if h == n.cfg.Host {
 		return n.copy
 	}
@@ -80,7 +56,7 @@ func (n *Node) copyOf(h quorum.Host) Copy {
 func (n *Node) selfSufficient(sites quorum.HostSet) quorum.HostSet {
 	return sites.Where(func(h quorum.Host) bool {
 		heard := h == n.cfg.Host || n.lead.peers[h].id != 0
-		return heard && n.copyOf(h).whyInsufficient() == "" && n.keepsUp(h) && n.whyLeaving(h) == ""
+		return heard && n.copyOf(h).WhyInsufficient() == "" && n.keepsUp(h) && n.whyLeaving(h) == ""
 	})
 }
 
@@ -91,7 +67,7 @@ func (n *Node) planInsufficient(p *plan) {
 		return
 	}
 	for h := range p.voters.Sites.Without(n.cfg.Host).All() {
-		if why := n.copyOf(h).whyInsufficient(); why != "" {
+		if why := n.copyOf(h).WhyInsufficient(); why != "" {
 			p.voters.Sites = p.voters.Sites.Without(h)
 			p.because("dropped %s: %s", n.cfg.name(h), why)
 		}
@@ -106,9 +82,9 @@ func (n *Node) withholdsSnapshot(h quorum.Host) bool {
 	if n.gossip(h) == nil {
 		return true
 	}
-	if l == nil || !n.members.votingSites().Has(h) {
+	if l == nil || !n.members.VotingSites().Has(h) {
 		return false
 	}
 	rest := l.verdict.fit.Without(h) & n.hears()
-	return !n.members.Joint() && l.proposal == nil && n.members.quorum(rest)
+	return !n.members.Joint() && l.proposal == nil && n.members.Quorum(rest)
 }

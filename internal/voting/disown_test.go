@@ -11,6 +11,7 @@ import (
 
 	"holdout/internal/lab/known"
 	"holdout/internal/logpos"
+	"holdout/internal/voting/protocol"
 )
 
 // successor plays the site that has been elected since the snapshot, and repairs a follower as Raft does.
@@ -46,7 +47,7 @@ func putBack(t *testing.T, added, theirs int, their string, laterTerms logpos.Te
 func (s *successor) position(k int) logpos.Position {
 	at := s.led
 	if k > 0 {
-		at = positionOf(s.entries[k-1])
+		at = protocol.PositionOf(s.entries[k-1])
 	}
 	if at.Mark = s.led.Mark; at.Term != s.led.Term {
 		at.Mark = logpos.Mark(at.Term)
@@ -55,15 +56,17 @@ func (s *successor) position(k int) logpos.Position {
 }
 
 // offer sends all after the first k of its entries, lets the disk work, and gives the last answer.
-func (s *successor) offer(k int) *AppendReply { return s.send(k, len(s.entries), len(s.entries)) }
+func (s *successor) offer(k int) *protocol.AppendReply {
+	return s.send(k, len(s.entries), len(s.entries))
+}
 
 // send is offer for the entries up to end, of which the first few are committed. It vouches for a suspect first.
-func (s *successor) send(k, end, committed int) (reply *AppendReply) {
+func (s *successor) send(k, end, committed int) (reply *protocol.AppendReply) {
 	b := s.b
 	if !b.vouched {
-		b.receive(2, &Heartbeat{Term: s.term, Seat: b.self, Last: s.position(len(s.entries)), Echo: b.nonce})
+		b.receive(2, &protocol.Heartbeat{Term: s.term, Seat: b.self, Last: s.position(len(s.entries)), Echo: b.nonce})
 	}
-	m := &Append{Term: s.term, Seat: b.self, Prev: s.position(k), Entries: s.entries[k:end], Commit: s.position(committed).Index}
+	m := &protocol.Append{Term: s.term, Seat: b.self, Prev: s.position(k), Entries: s.entries[k:end], Commit: s.position(committed).Index}
 	for ; k < end; k++ {
 		if s.position(k+1).Term != s.position(k).Term {
 			m.Openings = append(m.Openings, s.position(k+1))
@@ -80,7 +83,7 @@ func (s *successor) send(k, end, committed int) (reply *AppendReply) {
 			b.Synced(b.now, w.Seq)
 		}
 		for _, m := range out.Messages {
-			if r, ok := m.Body.(*AppendReply); ok {
+			if r, ok := m.Body.(*protocol.AppendReply); ok {
 				reply = r
 			}
 		}
@@ -130,8 +133,8 @@ func TestDisownedEntriesAreNeitherCommittedNorLedFrom(t *testing.T) {
 	b := s.b
 	s.offer(5)
 	b.run(time.Minute)
-	b.receive(2, &Probe{Applied: s.position(1)})
-	b.receive(2, &Heartbeat{Term: s.term, Seat: b.self, Last: s.position(6), Held: s.position(2), Commit: s.position(2).Index})
+	b.receive(2, &protocol.Probe{Applied: s.position(1)})
+	b.receive(2, &protocol.Heartbeat{Term: s.term, Seat: b.self, Last: s.position(6), Held: s.position(2), Commit: s.position(2).Index})
 	if b.applied != s.led || b.term != s.term {
 		t.Errorf("it has applied %v, and is in term %d", b.applied, b.term)
 	}
@@ -169,8 +172,8 @@ func TestAVoteNamesNoEntryThatACandidateShowsToBeInDoubt(t *testing.T) {
 		s := putBack(t, 2, theirs, "added", 2)
 		b := s.b
 		b.resign("it is cut off")
-		b.onVoteRequest(firstID(2), &VoteRequest{Term: s.term, Pre: true, Last: s.position(theirs)})
-		b.onVoteRequest(firstID(2), &VoteRequest{Term: s.term, Last: s.position(theirs), Ticket: b.ticket})
+		b.onVoteRequest(protocol.FirstID(2), &protocol.VoteRequest{Term: s.term, Pre: true, Last: s.position(theirs)})
+		b.onVoteRequest(protocol.FirstID(2), &protocol.VoteRequest{Term: s.term, Last: s.position(theirs), Ticket: b.ticket})
 		vote, forgot := b.heldVote.reply, theirs > 2
 		if vote == nil || vote.Suspect != forgot || (vote.Last == logpos.Position{}) != forgot {
 			t.Errorf("it wrote 2 entries, and gives a candidate with %d the vote %+v", theirs, vote)
@@ -199,7 +202,7 @@ func TestALeaderThatComesBackWithItsMemoryAndRestarts(t *testing.T) {
 func TestAFormerLeaderCommitsNoneOfItsLastEntriesOnAFollowersWord(t *testing.T) {
 	s := putBack(t, 2, 5, "acknowledged", 1)
 	s.send(0, 0, 0) // deposes it, and shows nothing
-	s.b.receive(2, &Probe{Applied: s.position(1)})
+	s.b.receive(2, &protocol.Probe{Applied: s.position(1)})
 	if err := s.repair(t); err != nil {
 		t.Error(err)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"holdout/internal/lab/known"
 	"holdout/internal/logpos"
+	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/quorum"
 )
 
@@ -19,10 +20,10 @@ func withMemory(t *testing.T, panel quorum.HostSet) (b *bench, lost logpos.Posit
 	cfg.Witnesses, cfg.Names = quorum.Hosts(3, 4, 5), map[quorum.Host]string{3: "nyc", 4: "den", 5: "lax"}
 	b.Reconfigure(b.now, cfg)
 	for h := range cfg.Witnesses.All() {
-		b.receive(h, &ProbeReply{Sent: b.now, Released: b.applied})
+		b.receive(h, &protocol.ProbeReply{Sent: b.now, Released: b.applied})
 	}
 	if panel != 0 {
-		b.members.Voters = quorum.Half{Sites: quorum.Hosts(1), Panel: panel, PanelID: panelBit}
+		b.members.Voters = quorum.Half{Sites: quorum.Hosts(1), Panel: panel, PanelID: quorum.PanelBit}
 	}
 	lost = b.last
 	lost.Index += 400
@@ -40,12 +41,12 @@ func TestALeaderThatComesBackWithItsMemoryHeedsItsWitnesses(t *testing.T) {
 	} {
 		b, lost := withMemory(t, c.panel)
 		for h := range c.knowing.All() {
-			b.receive(h, &ProbeReply{Sent: b.now, Released: lost})
+			b.receive(h, &protocol.ProbeReply{Sent: b.now, Released: lost})
 		}
 		if b.leads() != c.leads || b.isBehind() == c.leads {
 			t.Errorf("%s, and leading is %v", name, b.leads())
 		}
-		if b.receive(3, &ProbeReply{Sent: b.now, Released: b.applied}); b.isBehind() {
+		if b.receive(3, &protocol.ProbeReply{Sent: b.now, Released: b.applied}); b.isBehind() {
 			t.Errorf("%s, and it is still behind once that word is taken back", name)
 		}
 	}
@@ -55,7 +56,7 @@ func TestALeaderThatComesBackWithItsMemoryHeedsItsWitnesses(t *testing.T) {
 func TestAMarkerBeyondTheLeadersOwnLogGivesNoLease(t *testing.T) {
 	b, lost := withMemory(t, quorum.Hosts(3))
 	for _, marker := range []logpos.Position{lost, b.last} {
-		b.receive(3, &HeartbeatReply{Term: b.term, For: b.term, Sent: b.now, Promise: time.Second, Vouched: true, Marker: marker})
+		b.receive(3, &protocol.HeartbeatReply{Term: b.term, For: b.term, Sent: b.now, Promise: time.Second, Vouched: true, Marker: marker})
 		if counts := b.Node.lead.peers[3].leaseEnds > b.now; counts != (marker == b.last) {
 			t.Errorf("that an answer with the marker %v counts is %v", marker, counts)
 		}
@@ -92,10 +93,10 @@ func TestAWitnessIsGivenNoMarkerBeforeItIsHeard(t *testing.T) {
 	b.lead(t)
 	for _, heard := range []bool{false, true} {
 		b.sendHeartbeats(quorum.Hosts(3))
-		if got := b.Output().Messages[0].Body.(*Heartbeat).Marker; got != (logpos.Position{}) != heard {
+		if got := b.Output().Messages[0].Body.(*protocol.Heartbeat).Marker; got != (logpos.Position{}) != heard {
 			t.Errorf("heard is %v, and it is given %v", heard, got)
 		}
-		b.receive(3, &ProbeReply{Sent: b.now})
+		b.receive(3, &protocol.ProbeReply{Sent: b.now})
 		b.Output()
 	}
 }
@@ -104,7 +105,7 @@ func TestAWitnessIsGivenNoMarkerBeforeItIsHeard(t *testing.T) {
 func TestAMarkerBeyondTheLeadersOwnLogEndsThePromiseThatItRemembers(t *testing.T) {
 	b, lost := withMemory(t, quorum.Hosts(3))
 	for _, marker := range []logpos.Position{b.last, lost} {
-		b.receive(3, &HeartbeatReply{Term: b.term, For: b.term, Sent: b.now, Promise: time.Second, Vouched: true, Marker: marker})
+		b.receive(3, &protocol.HeartbeatReply{Term: b.term, For: b.term, Sent: b.now, Promise: time.Second, Vouched: true, Marker: marker})
 		if leased := b.leased(); leased != (marker == b.last) {
 			t.Errorf("after the marker %v, that it has a lease is %v", marker, leased)
 		}
@@ -118,7 +119,7 @@ func TestTheDissentOfARivalHistoryLapses(t *testing.T) {
 		b.HearCommitted(b.now, "chi/store-0", at)
 		b.HearCommitted(b.now, "nyc/gateway", at)
 	}
-	b.receive(2, &Append{Term: 5, Seat: b.self, Prev: b.last, Entries: entriesOf(5, 5, 8), Commit: 8})
+	b.receive(2, &protocol.Append{Term: 5, Seat: b.self, Prev: b.last, Entries: entriesOf(5, 5, 8), Commit: 8})
 	if b.run(rivalMemory + time.Second); b.applied.Index < 8 || b.isBehind() {
 		t.Errorf("it has applied %v, and can never lead: %s", b.applied, b.whyBehind())
 	}

@@ -20,23 +20,22 @@
 //	released  committed, and synced on most of the voting sites
 //	hole      partitions that a site's stores lack
 //
-// The parts:
+// Package protocol has the membership, the messages and the state on disk. Package quorum says which hosts are
+// enough to decide, and package recovery how to go on when the voters are gone for good. The parts of this one:
 //
-//	membership.go  who votes; package quorum says which of them are enough
-//	voter.go       what sites and witnesses share: promises, suspicion, votes
+//	genesis.go     the first state of a new cluster, and of a replacement disk
+//	voter.go       what sites and witnesses share: promises, votes, suspicion, and an operator's word for a disk
 //	ticket.go      why a forgotten vote elects nobody, whatever the clocks do
 //	witness.go     the outside witness
 //	lastsite.go    why the last site keeps its last witness, on any disk
 //	twins.go       two sites in one region, of which one stands by while other regions vote
 //	evidence.go    why a log that lacks a committed entry never leads, however many disks are old
-//	dissent.go     the same, for a site that is restored with its memory
-//	disown.go      the entries that such a site adds before it finds out
+//	dissent.go     the same, for a site that is restored with its memory, and the entries that it adds before it finds out
 //	lineage.go     the terms of a log, by which package logpos tells its history from another
 //	copy.go        why a vote needs a whole copy of the data behind it
 //	outbid.go      why a witness cannot stop the cluster by naming ever later terms
 //	congestion.go  slowing writes to what the voters' links carry
 //	node.go        a site's inputs and outputs; config.go has its settings
-//	message.go     what hosts send each other; plausible.go checks it
 //	raft.go        every call into Raft
 //	replica.go     writing the log, and applying what is committed
 //	links.go       who hears whom, and how quickly, by the statistics of package linkstat
@@ -51,8 +50,8 @@
 //	outbox.go      which followers may get ahead of the leader's disk
 //	release.go     markers, and the released position
 //	confirm.go     the quorum with which a gateway confirms a read
-//	health.go      the leader's verdict on each host, by timeline.go and lag.go
-//	seats.go       dropping, taking back, and seating the panel, as backoff.go allows
+//	health.go      the leader's verdict on each host, by the figures of package hoststat
+//	seats.go       dropping, taking back, and seating the panel, as hoststat/backoff.go allows
 //	handover.go    handing leadership to a better site
 //	survey.go      asking a Policy who should lead and vote, with what measure.go gathers
 //
@@ -60,9 +59,6 @@
 //
 //	hosts.go       hosts that join the cluster, and retire from it
 //	maintenance.go planned handovers, drains and stops
-//	vouch.go       an operator's word for a disk
-//	era.go         going on from one site's log, when the voters are gone for good
-//	bulletin.go    what the witnesses can tell of them then
 //	status.go      events, and the reasons for refusals
 //
 // Invariant: any group of hosts that can elect a leader includes one that holds

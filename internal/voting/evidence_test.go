@@ -13,7 +13,9 @@ import (
 
 	"holdout/internal/format"
 	"holdout/internal/logpos"
+	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/quorum"
+	"holdout/internal/voting/recovery"
 )
 
 // The simulator's judge ends a run as soon as there are two histories. These tests are about what happens then.
@@ -30,14 +32,14 @@ func (b *bench) Base() logpos.Position {
 	if b.trimmed == 0 {
 		return genesis
 	}
-	return positionOf(b.entries[b.trimmed-2])
+	return protocol.PositionOf(b.entries[b.trimmed-2])
 }
 
 func (b *bench) Last() logpos.Position {
 	if len(b.entries) == 0 {
 		return genesis
 	}
-	return positionOf(b.entries[len(b.entries)-1])
+	return protocol.PositionOf(b.entries[len(b.entries)-1])
 }
 
 func (b *bench) Term(i logpos.Index) (logpos.Term, error) {
@@ -69,7 +71,7 @@ func newBench(seed uint64, terms ...logpos.Term) *bench {
 	state.Term, state.Commit, state.Applied = b.Last().Term, b.Last().Index, b.Last().Index
 	cfg.Witnesses = quorum.Hosts(3)
 	b.Node = NewNode(cfg, b, state, 0)
-	b.SetCopy(Copy{Whole: true})
+	b.SetCopy(protocol.Copy{Whole: true})
 	return b
 }
 
@@ -97,8 +99,8 @@ func (b *bench) lead(t *testing.T) logpos.Term {
 	return term
 }
 
-func (b *bench) receive(from quorum.Host, body Body) {
-	b.Receive(b.now, Message{From: firstID(from), To: 1, Body: body})
+func (b *bench) receive(from quorum.Host, body protocol.Body) {
+	b.Receive(b.now, protocol.Message{From: protocol.FirstID(from), To: 1, Body: body})
 }
 
 func (b *bench) leads() bool { return b.Node.lead != nil }
@@ -106,8 +108,8 @@ func (b *bench) leads() bool { return b.Node.lead != nil }
 func TestALeaderResignsOnWordOfAnEntryThatItLacks(t *testing.T) {
 	for name, tell := range map[string]func(*bench, logpos.Position){
 		"a store":   func(b *bench, at logpos.Position) { b.HearCommitted(b.now, "a store", at) },
-		"a site":    func(b *bench, at logpos.Position) { b.receive(2, &Probe{Applied: at}) },
-		"a witness": func(b *bench, at logpos.Position) { b.receive(3, &ProbeReply{Released: at}) },
+		"a site":    func(b *bench, at logpos.Position) { b.receive(2, &protocol.Probe{Applied: at}) },
+		"a witness": func(b *bench, at logpos.Position) { b.receive(3, &protocol.ProbeReply{Released: at}) },
 	} {
 		for _, lost := range []logpos.Position{{Term: 2, Index: 4}, {Term: 2, Index: 400}, {Term: 3, Index: 400}} { // where it has another entry by now, and beyond its end
 			b := newBench(1, 2, 2)
@@ -130,7 +132,7 @@ func TestALeaderResignsOnWordOfAnEntryThatItLacks(t *testing.T) {
 func TestTheWordOfARivalHistoryLapses(t *testing.T) {
 	b := newBench(1, 2, 2, 2)
 	b.lead(t)
-	if b.receive(2, &Probe{Applied: logpos.Position{Term: 9, Index: 3}}); b.leads() {
+	if b.receive(2, &protocol.Probe{Applied: logpos.Position{Term: 9, Index: 3}}); b.leads() {
 		t.Fatal("it leads beside another history")
 	}
 	if got := b.Status(b.now).Opponents; len(got) != 1 || got[0] != (Opponent{b.cfg.name(2), true}) {
@@ -144,10 +146,10 @@ func TestTheWordOfARivalHistoryLapses(t *testing.T) {
 func TestThoseWhoHaveAgreedCannotStopALeader(t *testing.T) {
 	b := newBench(1, 2, 2)
 	b.lead(t)
-	b.receive(3, &ProbeReply{Released: logpos.Position{Term: 2, Index: 3}})
+	b.receive(3, &protocol.ProbeReply{Released: logpos.Position{Term: 2, Index: 3}})
 	b.HearCommitted(b.now, "a gateway", logpos.Position{Term: 2, Index: 3})
 	b.HearCommitted(b.now, "a gateway", logpos.Position{Term: 2, Index: 400})
-	if b.receive(3, &ProbeReply{Released: logpos.Position{Term: 2, Index: 400}}); !b.leads() {
+	if b.receive(3, &protocol.ProbeReply{Released: logpos.Position{Term: 2, Index: 400}}); !b.leads() {
 		t.Error("it has resigned")
 	}
 }
@@ -160,7 +162,7 @@ func TestACopyOfADiskLeadsAnotherTerm(t *testing.T) {
 
 func TestASiteWaitsForItsStoresBeforeItStands(t *testing.T) {
 	b := newBench(1, 2)
-	b.SetCopy(Copy{})
+	b.SetCopy(protocol.Copy{})
 	_ = b.VouchForDisk(b.nonce)
 	if b.run(evidencePatience - TickEvery); b.leads() {
 		t.Error("it leads before its stores could say how far they are")
@@ -171,37 +173,37 @@ func TestASiteWaitsForItsStoresBeforeItStands(t *testing.T) {
 }
 
 func TestAFollowerShunsALeaderThatLacksACommittedEntry(t *testing.T) {
-	for _, shown := range []Body{
-		&Heartbeat{Term: 9, Last: logpos.Position{Term: 9, Index: 4}},
-		&Append{Term: 9, Seat: firstID(1), Prev: logpos.Position{Term: 9, Index: 3}},
-		&Snapshot{Term: 9, Seat: firstID(1), At: logpos.Position{Term: 9, Index: 3}, Members: founders(Config{Sites: quorum.Hosts(1, 2)})},
+	for _, shown := range []protocol.Body{
+		&protocol.Heartbeat{Term: 9, Last: logpos.Position{Term: 9, Index: 4}},
+		&protocol.Append{Term: 9, Seat: protocol.FirstID(1), Prev: logpos.Position{Term: 9, Index: 3}},
+		&protocol.Snapshot{Term: 9, Seat: protocol.FirstID(1), At: logpos.Position{Term: 9, Index: 3}, Members: founders(Config{Sites: quorum.Hosts(1, 2)})},
 	} {
 		b := newBench(1, 2, 2, 2)
 		b.vouched = true
 		b.receive(2, shown)
-		b.receive(2, &Heartbeat{Term: 9, Last: logpos.Position{Term: 9, Index: 400}})
+		b.receive(2, &protocol.Heartbeat{Term: 9, Last: logpos.Position{Term: 9, Index: 400}})
 		if b.term != 2 || len(b.Output().Messages) != 0 {
 			t.Errorf("after %T it has answered, or moved to term %d", shown, b.term)
 		}
-		if b.receive(2, &Heartbeat{Term: 10, Last: logpos.Position{Term: 10, Index: 400}}); b.term != 10 {
+		if b.receive(2, &protocol.Heartbeat{Term: 10, Last: logpos.Position{Term: 10, Index: 400}}); b.term != 10 {
 			t.Errorf("after %T it follows no later leader", shown)
 		}
 	}
 }
 
 func TestNoVoteGoesToALogThatLacksACommittedEntry(t *testing.T) {
-	request := &VoteRequest{Term: 10, Pre: true, Last: logpos.Position{Term: 9, Index: 3}}
+	request := &protocol.VoteRequest{Term: 10, Pre: true, Last: logpos.Position{Term: 9, Index: 3}}
 	b := newBench(1, 2, 2, 2)
 	b.now = time.Minute
 	b.receive(2, request)
-	w := NewWitness(Config{Host: 3, Sites: quorum.Hosts(2)}, WitnessState{Self: firstID(3), Term: 2, Marker: logpos.Position{Term: 2, Index: 4}, Bulletin: Bulletin{Released: logpos.Position{Term: 2, Index: 4}}}, 0)
-	w.Receive(time.Minute, Message{From: firstID(2), To: 3, Body: request})
-	for _, m := range []Message{b.Output().Messages[0], w.Output().Messages[0]} {
-		if got := m.Body.(*VoteReply).Objection; got != LogBehind {
+	w := NewWitness(Config{Host: 3, Sites: quorum.Hosts(2)}, protocol.WitnessState{Self: protocol.FirstID(3), Term: 2, Marker: logpos.Position{Term: 2, Index: 4}, Bulletin: protocol.Bulletin{Released: logpos.Position{Term: 2, Index: 4}}}, 0)
+	w.Receive(time.Minute, protocol.Message{From: protocol.FirstID(2), To: 3, Body: request})
+	for _, m := range []protocol.Message{b.Output().Messages[0], w.Output().Messages[0]} {
+		if got := m.Body.(*protocol.VoteReply).Objection; got != protocol.LogBehind {
 			t.Errorf("host %d answers: %v", m.From.Host(), got)
 		}
 	}
-	w.Receive(time.Minute, Message{From: firstID(2), To: 3, Body: &Heartbeat{Term: 9, Last: request.Last}})
+	w.Receive(time.Minute, protocol.Message{From: protocol.FirstID(2), To: 3, Body: &protocol.Heartbeat{Term: 9, Last: request.Last}})
 	if len(w.Output().Messages) != 0 || w.Status().Term != 2 {
 		t.Error("the witness follows that log")
 	}
@@ -215,7 +217,7 @@ func TestWitnessesAreToldTheReleasedPositionInEachFormat(t *testing.T) {
 		if b.bulletin(3).Released != (logpos.Position{}) {
 			t.Error("it would replace evidence that it has not heard")
 		}
-		b.receive(3, &ProbeReply{})
+		b.receive(3, &protocol.ProbeReply{})
 		if b.bulletin(3).Released == (logpos.Position{}) {
 			t.Errorf("in format %d, it is not told", active)
 		}
@@ -269,14 +271,14 @@ func TestNoLogIsStartedOverBeforeItsSiteIsHeard(t *testing.T) {
 	b := newBench(1, 2)
 	term := b.outgrow(t)
 	getsSnapshot := func() bool {
-		b.receive(2, &HeartbeatReply{Term: term, For: term, Sent: b.now, Vouched: true})
-		return slices.ContainsFunc(b.Output().Messages, func(m Message) bool { _, so := m.Body.(*Snapshot); return so })
+		b.receive(2, &protocol.HeartbeatReply{Term: term, For: term, Sent: b.now, Vouched: true})
+		return slices.ContainsFunc(b.Output().Messages, func(m protocol.Message) bool { _, so := m.Body.(*protocol.Snapshot); return so })
 	}
 	if getsSnapshot() {
 		t.Error("it is sent a snapshot, and has not said what it has applied")
 	}
 	b.run(b.cfg.Timing.Stall + TickEvery)
-	if b.receive(2, &Probe{Applied: logpos.Position{Term: 2, Index: 2}}); !getsSnapshot() {
+	if b.receive(2, &protocol.Probe{Applied: logpos.Position{Term: 2, Index: 2}}); !getsSnapshot() {
 		t.Error("it has agreed, and is sent no snapshot")
 	}
 }
@@ -287,8 +289,8 @@ func TestASiteOfTheWrongHistoryElectsNoOther(t *testing.T) {
 	term := b.outgrow(t)
 	b.HearCommitted(b.now, "a store", logpos.Position{Term: 2, Index: 5})
 	b.run(2 * time.Second)
-	b.receive(2, &VoteRequest{Term: term + 5, Pre: true, Last: b.Last()})
-	if got := b.Output().Messages[0].Body.(*VoteReply).Objection; got != LogBehind {
+	b.receive(2, &protocol.VoteRequest{Term: term + 5, Pre: true, Last: b.Last()})
+	if got := b.Output().Messages[0].Body.(*protocol.VoteReply).Objection; got != protocol.LogBehind {
 		t.Errorf("to a log like its own it answers: %v", got)
 	}
 }
@@ -300,7 +302,7 @@ func TestAShortHistoryIsFoundOutAfterATrimAndARestart(t *testing.T) {
 		state := b.synced
 		state.Commit, state.Applied = b.Last().Index, b.Last().Index
 		b.Node = NewNode(b.cfg, b, state, b.now)
-		b.SetCopy(Copy{Whole: true})
+		b.SetCopy(protocol.Copy{Whole: true})
 		b.lead(t)
 		if b.HearCommitted(b.now, "a store", at); b.leads() != right {
 			t.Errorf("a store is at %v, and leading is not %v", at, right)
@@ -313,10 +315,10 @@ func TestASnapshotTellsWhereItsTermsBegan(t *testing.T) {
 		leader, joiner := newBench(1, 2), newBench(2)
 		leader.cfg.Format, joiner.vouched = active, true
 		term := leader.outgrow(t)
-		leader.receive(2, &Probe{})
-		leader.receive(2, &HeartbeatReply{Term: term, For: term, Sent: leader.now, Vouched: true})
+		leader.receive(2, &protocol.Probe{})
+		leader.receive(2, &protocol.HeartbeatReply{Term: term, For: term, Sent: leader.now, Vouched: true})
 		for _, m := range leader.Output().Messages {
-			if snapshot, ok := m.Body.(*Snapshot); ok {
+			if snapshot, ok := m.Body.(*protocol.Snapshot); ok {
 				snapshot.Seat = joiner.self
 				joiner.receive(2, snapshot)
 			}
@@ -347,7 +349,7 @@ func TestACopyOfADiskThatDrawsTheSameTerm(t *testing.T) {
 }
 
 func TestALeapClearsTheTermsOfOrdinaryElections(t *testing.T) {
-	recovered := Era{Number: 5001}.FirstTerm()
+	recovered := recovery.Era{Number: 5001}.FirstTerm()
 	for _, c := range []struct {
 		active format.Version
 		from   logpos.Term
@@ -383,9 +385,9 @@ func restartedAfter(count int, step logpos.Term, marks bool) *bench {
 	b.trimmed = b.Last().Index
 	state := b.synced
 	state.Lineage = kept
-	state, _ = DecodeState(state.Append(nil))
+	state, _ = protocol.DecodeState(state.Append(nil))
 	b.Node = NewNode(b.cfg, b, state, 0)
-	b.SetCopy(Copy{Whole: true})
+	b.SetCopy(protocol.Copy{Whole: true})
 	return b
 }
 

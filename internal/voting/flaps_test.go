@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"holdout/internal/voting/linkstat"
+	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/quorum"
 )
 
@@ -23,15 +24,15 @@ func newFlapper() flapper {
 func (f flapper) run(length time.Duration, reachedBy quorum.HostSet) (trusted time.Duration) {
 	for range length / probeEvery {
 		f.now, f.awake = f.now+probeEvery, f.awake+probeEvery
-		third := &Probe{Reach: Reach{Hears: quorum.Hosts(1, 3)}}
+		third := &protocol.Probe{Reach: protocol.Reach{Hears: quorum.Hosts(1, 3)}}
 		if reachedBy.Has(3) {
 			third.Reach.Hears = quorum.Hosts(1, 2, 3)
 		}
 		f.links[3].gossip, f.links[3].gossipAt = third, f.awake
 		f.probe()
-		f.onProbeReply(3, &ProbeReply{Sent: f.now})
+		f.onProbeReply(3, &protocol.ProbeReply{Sent: f.now})
 		if reachedBy.Has(1) {
-			if f.onProbeReply(2, &ProbeReply{Sent: f.now}); f.reach().Links[0].Loss < linkstat.DoubtfulLoss {
+			if f.onProbeReply(2, &protocol.ProbeReply{Sent: f.now}); f.reach().Links[0].Loss < linkstat.DoubtfulLoss {
 				trusted += probeEvery
 			}
 		}

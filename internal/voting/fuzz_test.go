@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"holdout/internal/logpos"
+	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/quorum"
 )
 
@@ -23,24 +24,24 @@ func FuzzReceive(f *testing.F) {
 	entry := func(kind pb.EntryType, data string) []*pb.Entry {
 		return []*pb.Entry{{Term: new(uint64(term)), Type: kind.Enum(), Data: []byte(data)}}
 	}
-	bodies := []Body{
-		&Heartbeat{Term: term, Seat: firstID(2), Held: logpos.Position{Term: term, Index: 2}, Commit: far, Released: far, Marker: logpos.Position{Term: term, Index: far}},
-		&HeartbeatReply{Term: term, For: term, Sent: time.Second, Vouched: true, Marker: logpos.Position{Term: term, Index: far}, Copy: Copy{Whole: true, Cold: true, Applied: far}},
-		&HeartbeatReply{Term: term, For: term, Sent: 2 * time.Second, Lost: true},
-		&VoteRequest{Term: term + 1, Last: logpos.Position{Term: term, Index: far}, Resigned: term},
-		&VoteReply{Term: term + 1}, &TakeOver{Term: term}, &ProbeReply{Sent: -1},
-		&Probe{Resigned: term, Applied: logpos.Position{Term: term, Index: 3}, Released: logpos.Position{Term: term, Index: far}, Reach: Reach{Hears: far, Gateways: far, Links: []Link{{To: quorum.MaxHost, RoundTrip: -1, Loss: 255}}}},
-		&Append{Term: term, Seat: firstID(2), Prev: logpos.Position{Term: term, Index: 3}, Entries: entry(pb.EntryNormal, "x"), Commit: far},
-		&AppendReply{Term: term, Index: 3, Reject: true, Hint: logpos.Position{Term: far, Index: far}},
-		&Snapshot{Term: term, Seat: firstID(2), At: logpos.Position{Term: term, Index: 9}, Members: founders(trioConfig(1))},
+	bodies := []protocol.Body{
+		&protocol.Heartbeat{Term: term, Seat: protocol.FirstID(2), Held: logpos.Position{Term: term, Index: 2}, Commit: far, Released: far, Marker: logpos.Position{Term: term, Index: far}},
+		&protocol.HeartbeatReply{Term: term, For: term, Sent: time.Second, Vouched: true, Marker: logpos.Position{Term: term, Index: far}, Copy: protocol.Copy{Whole: true, Cold: true, Applied: far}},
+		&protocol.HeartbeatReply{Term: term, For: term, Sent: 2 * time.Second, Lost: true},
+		&protocol.VoteRequest{Term: term + 1, Last: logpos.Position{Term: term, Index: far}, Resigned: term},
+		&protocol.VoteReply{Term: term + 1}, &protocol.TakeOver{Term: term}, &protocol.ProbeReply{Sent: -1},
+		&protocol.Probe{Resigned: term, Applied: logpos.Position{Term: term, Index: 3}, Released: logpos.Position{Term: term, Index: far}, Reach: protocol.Reach{Hears: far, Gateways: far, Links: []protocol.Link{{To: quorum.MaxHost, RoundTrip: -1, Loss: 255}}}},
+		&protocol.Append{Term: term, Seat: protocol.FirstID(2), Prev: logpos.Position{Term: term, Index: 3}, Entries: entry(pb.EntryNormal, "x"), Commit: far},
+		&protocol.AppendReply{Term: term, Index: 3, Reject: true, Hint: logpos.Position{Term: far, Index: far}},
+		&protocol.Snapshot{Term: term, Seat: protocol.FirstID(2), At: logpos.Position{Term: term, Index: 9}, Members: founders(trioConfig(1))},
 	}
 	for n, body := range bodies {
-		f.Add(Message{From: firstID(3), Body: body}.Append(nil), Message{From: firstID(1), Body: bodies[(n+1)%len(bodies)]}.Append(nil))
+		f.Add(protocol.Message{From: protocol.FirstID(3), Body: body}.Append(nil), protocol.Message{From: protocol.FirstID(1), Body: bodies[(n+1)%len(bodies)]}.Append(nil))
 	}
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		c := newTrio(t)
 		for _, encoded := range [][]byte{first, second} {
-			m, err := DecodeMessage(encoded)
+			m, err := protocol.DecodeMessage(encoded)
 			if err != nil {
 				return
 			}
@@ -72,7 +73,7 @@ func newTrio(t *testing.T) *trio {
 	for h := quorum.Host(1); h <= 3; h++ {
 		log := &memoryLog{base: genesis}
 		c.logs, c.nodes = append(c.logs, log), append(c.nodes, NewNode(trioConfig(h), log, Genesis(trioConfig(h)).State, 0))
-		c.nodes[h-1].SetCopy(Copy{Whole: true})
+		c.nodes[h-1].SetCopy(protocol.Copy{Whole: true})
 	}
 	c.run(2 * time.Second)
 	if _, err := c.nodes[0].Propose(c.now, 2, []byte("x")); err != nil {
@@ -82,7 +83,7 @@ func newTrio(t *testing.T) *trio {
 	return c
 }
 
-func (c *trio) deliver(m Message) {
+func (c *trio) deliver(m protocol.Message) {
 	if m.To == trioWitness {
 		c.witness.Receive(c.now, m)
 	} else if 1 <= m.To && m.To <= 3 {
@@ -130,7 +131,7 @@ type memoryLog struct {
 	entries []*pb.Entry
 }
 
-func (l *memoryLog) write(w Write) {
+func (l *memoryLog) write(w protocol.Write) {
 	if w.Reset != (logpos.Position{}) {
 		l.base, l.entries = w.Reset, nil
 	}
@@ -145,7 +146,7 @@ func (l *memoryLog) Last() logpos.Position {
 	if len(l.entries) == 0 {
 		return l.base
 	}
-	return positionOf(l.entries[len(l.entries)-1])
+	return protocol.PositionOf(l.entries[len(l.entries)-1])
 }
 
 func (l *memoryLog) Term(i logpos.Index) (logpos.Term, error) {
@@ -156,7 +157,7 @@ func (l *memoryLog) Term(i logpos.Index) (logpos.Term, error) {
 	if err != nil {
 		return 0, err
 	}
-	return positionOf(entries[0]).Term, nil
+	return protocol.PositionOf(entries[0]).Term, nil
 }
 
 func (l *memoryLog) Entries(lo, hi logpos.Index, _ uint64) ([]*pb.Entry, error) {

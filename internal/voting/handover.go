@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"holdout/internal/logpos"
+	"holdout/internal/voting/hoststat"
+	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/quorum"
 )
 
@@ -36,7 +38,7 @@ func (n *Node) passLead() bool {
 		l.awaited = n.awake // any successor would wait for it too, and so would the election
 	}
 	if n.waitsFor(n.others().Where(func(h quorum.Host) bool { return l.peers[h].crossing == n.awake })) {
-		if n.hugeWriteIsLate() && n.members.quorum(n.hears().Without(n.cfg.Host)) { // a successor lacks it, and tries its own links first
+		if n.hugeWriteIsLate() && n.members.Quorum(n.hears().Without(n.cfg.Host)) { // a successor lacks it, and tries its own links first
 			return n.giveWay("a huge write has been crossing its links for " + seconds(n.awake-l.huge.at))
 		}
 		l.awaited = n.awake // a successor would be sent the same command
@@ -45,14 +47,14 @@ func (n *Node) passLead() bool {
 	// send it again, which takes up to the lag bound, and promise 5 has no room for two of those.
 	// A follower that waits for its own disk is no reason: a successor would wait for that too.
 	underWay := (n.awaitingOversize() & n.Followers()).Where(n.syncsPromptly)
-	if n.diskWait() > 2*t.Stall && underWay != 0 && !n.allLogsFull() && n.members.quorum(n.hears().Without(n.cfg.Host)) {
+	if n.diskWait() > 2*t.Stall && underWay != 0 && !n.allLogsFull() && n.members.Quorum(n.hears().Without(n.cfg.Host)) {
 		return n.giveWay("its disk has stalled for " + seconds(n.diskWait()) + ", behind a huge write")
 	}
 	// With no explanation for a stall that no drop has ended, the likeliest fault is its own.
-	stuck := min(l.timeline.age(n.released.Index, n.awake), n.awake-max(n.diskStalled, l.awaited))
+	stuck := min(l.timeline.Age(n.released.Index, n.awake), n.awake-max(n.diskStalled, l.awaited))
 	unexplained := stuck > 2*t.Stall && !n.waitsFor(n.burdened())
 	// Any explanation wears out, but only once a voter that is past the lag bound could have been dropped.
-	if stuck := max(stuck, n.diskWait()); (unexplained || stuck > t.LagBound+t.Lately && !n.persists(stuck)) && !n.allLogsFull() && n.members.quorum(n.hears().Without(n.cfg.Host)) {
+	if stuck := max(stuck, n.diskWait()); (unexplained || stuck > t.LagBound+t.Lately && !n.persists(stuck)) && !n.allLogsFull() && n.members.Quorum(n.hears().Without(n.cfg.Host)) {
 		n.stalls.note(n.released.Index)
 		return n.giveWay("writes have been stalling for " + seconds(stuck))
 	}
@@ -60,7 +62,7 @@ func (n *Node) passLead() bool {
 	for _, r := range l.advice.Rivals {
 		theirs := n.gossip(r.Host)
 		if l.advice.urgent[r.Host].lasted(urgentPatience, n.awake) && stuck > t.Lately && max(l.marker, l.first) <= n.released.Index &&
-			n.inTouch(r.Host) && theirs != nil && n.members.quorum(theirs.Reach.Hears.Without(n.cfg.Host)) && !n.letsRivalCatchUp() {
+			n.inTouch(r.Host) && theirs != nil && n.members.Quorum(theirs.Reach.Hears.Without(n.cfg.Host)) && !n.letsRivalCatchUp() {
 			n.gaveWayTil = n.awake + t.LagBound
 			return n.giveWay(r.Reason + "; no successor can catch up with it")
 		}
@@ -111,7 +113,7 @@ func (n *Node) giveWay(reason string) bool {
 
 // makeWay is the handover of a leader that must go, whatever the policy says. The lead never moves back to such a site.
 func (n *Node) makeWay() *handover {
-	leaving, insufficient := n.whyLeaving(n.cfg.Host), n.copy.whyInsufficient()
+	leaving, insufficient := n.whyLeaving(n.cfg.Host), n.copy.WhyInsufficient()
 	stalled := n.diskWait() > 2*n.cfg.Timing.Lately // early enough for its successor to drop it after Stall
 	if leaving == "" && insufficient == "" && !stalled {
 		return nil
@@ -137,10 +139,10 @@ func (n *Node) takeAdvice() *handover {
 		if !n.couldLead(r.Host) {
 			continue
 		}
-		calm := (!l.kept || r.Urgent) && !n.seatsInFlux() && l.advice.better[r.Host].lasted(n.links[r.Host].lead.wait(n.awake, n.cfg.Timing.Calm, longestWait), n.awake)
+		calm := (!l.kept || r.Urgent) && !n.seatsInFlux() && l.advice.better[r.Host].lasted(n.links[r.Host].lead.Wait(n.awake, n.cfg.Timing.Calm, hoststat.LongestWait), n.awake)
 		if calm || l.advice.urgent[r.Host].lasted(urgentPatience, n.awake) {
 			if r.Outside && r.Urgent {
-				n.outsideMoves.strike(n.awake, n.cfg.Timing.Calm)
+				n.outsideMoves.Strike(n.awake, n.cfg.Timing.Calm)
 			}
 			return &handover{to: r.Host, reason: r.Reason, started: n.awake}
 		}
@@ -152,7 +154,7 @@ func (n *Node) takeAdvice() *handover {
 // restless reports that this site has lately given up the lead more than once for the sake
 // of an entry point. A fault that follows the lead around is not cured by moving it, so such a move is urgent no more.
 func (n *Node) restless() bool {
-	return n.outsideMoves.wait(n.awake, n.cfg.Timing.Calm, longestWait) > n.cfg.Timing.Calm
+	return n.outsideMoves.Wait(n.awake, n.cfg.Timing.Calm, hoststat.LongestWait) > n.cfg.Timing.Calm
 }
 
 // successors is the sites that could take over now, best first.
@@ -166,7 +168,7 @@ func (n *Node) mayLead(h quorum.Host) bool {
 	if theirs := n.gossip(h); theirs != nil && theirs.Retiring {
 		return false
 	}
-	return n.whyLeaving(h) == "" && !n.lead.peers[h].suspect && (n.copyOf(h).whyInsufficient() == "" || n.copy.whyInsufficient() != "")
+	return n.whyLeaving(h) == "" && !n.lead.peers[h].suspect && (n.copyOf(h).WhyInsufficient() == "" || n.copy.WhyInsufficient() != "")
 }
 
 // couldLead reports whether a site can be handed the lead now.
@@ -176,7 +178,7 @@ func (n *Node) couldLead(h quorum.Host) bool {
 	}
 	p, gossip := n.lead.peers[h], n.gossip(h)
 	return n.lead.verdict.fit.Has(h) && n.inTouch(h) && p.id != 0 && !p.suspect && n.lag(h) <= n.cfg.Timing.Lately &&
-		gossip != nil && n.members.quorum(gossip.Reach.Hears)
+		gossip != nil && n.members.Quorum(gossip.Reach.Hears)
 }
 
 // seatsInFlux reports whether a seat is changing hands, or soon may. A new leader
@@ -212,7 +214,7 @@ func (n *Node) finishHandover() bool {
 		// The heartbeat carries the commit index: Raft will not let the
 		// successor stand under a membership that it knows to be outdated.
 		n.sendHeartbeats(quorum.Hosts(h.to))
-		n.send(h.to, &TakeOver{Term: n.term, Last: n.last})
+		n.send(h.to, &protocol.TakeOver{Term: n.term, Last: n.last})
 		n.handedOver = n.awake
 		n.resign(fmt.Sprintf("handed over to %s, because %s", n.cfg.name(h.to), h.reason))
 		n.standBack(roundTime)

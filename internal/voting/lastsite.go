@@ -2,6 +2,7 @@ package voting
 
 import (
 	"holdout/internal/format"
+	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/quorum"
 )
 
@@ -12,12 +13,9 @@ import (
 // A witness that loses its disk must not end the cluster, then. So a last site that is clean lets any disk of its panel
 // stand in for the seated one. Every quorum of its half includes it, so it has forgotten nothing that the lost disk knew.
 
-// loners are those of either half.
-func (m *Membership) loners() quorum.HostSet { return m.Voters.Loner() | m.Outgoing.Loner() }
-
 // ownPanel is the outside witnesses of a half in which this is the last site.
 func (n *Node) ownPanel() (panel quorum.HostSet) {
-	for half := range n.members.halves {
+	for half := range n.members.Halves {
 		if half.Sites == quorum.Hosts(n.cfg.Host) {
 			panel |= half.Panel &^ half.Sites
 		}
@@ -26,8 +24,8 @@ func (n *Node) ownPanel() (panel quorum.HostSet) {
 }
 
 // counts reports whether a disk is the seated one, or may stand in for it.
-func (n *Node) counts(id ID) bool {
-	return n.members.counts(id) || !n.suspect && n.ownPanel().Has(id.Host())
+func (n *Node) counts(id protocol.ID) bool {
+	return n.members.Counts(id) || !n.suspect && n.ownPanel().Has(id.Host())
 }
 
 // countable strikes the stand-ins from yes, unless each half that has other sites does without them.
@@ -36,7 +34,7 @@ func (n *Node) countable(yes, suspects, standIns quorum.HostSet) quorum.HostSet 
 	if standIns == 0 {
 		return yes
 	}
-	for half := range n.members.halves {
+	for half := range n.members.Halves {
 		if half.Sites != quorum.Hosts(n.cfg.Host) && !half.Elects(yes&^standIns, suspects) {
 			return yes &^ standIns
 		}
@@ -48,7 +46,7 @@ func (n *Node) countable(yes, suspects, standIns quorum.HostSet) quorum.HostSet 
 // any, since that is a change of its own: the new disks count in both of its halves.
 func (n *Node) planStandIns(p *plan) bool {
 	for h := range (n.ownPanel() & n.lead.verdict.fit).All() {
-		if peer := n.lead.peers[h]; peer.id != 0 && !peer.suspect && !n.members.counts(peer.id) {
+		if peer := n.lead.peers[h]; peer.id != 0 && !peer.suspect && !n.members.Counts(peer.id) {
 			p.disks = append(p.disks, peer.id)
 			p.because("seated the new disk of %s", n.cfg.name(h))
 		}
@@ -100,7 +98,7 @@ func (n *Node) trusts(recent func(*peer) bool) bool {
 	yes, suspects := n.answered(recent)
 	answered := yes
 	if suspects != 0 {
-		answered |= n.members.electors().Where(func(h quorum.Host) bool { return n.lead.peers[h].id != 0 && recent(n.lead.peers[h]) })
+		answered |= n.members.Electors().Where(func(h quorum.Host) bool { return n.lead.peers[h].id != 0 && recent(n.lead.peers[h]) })
 	}
-	return n.members.trustsAmong(n.unfenced(answered), yes, suspects)
+	return n.members.TrustsAmong(n.unfenced(answered), yes, suspects)
 }

@@ -2,19 +2,19 @@ package voting
 
 import (
 	"math/rand/v2"
-	"slices"
 	"sort"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"holdout/internal/format"
 	"holdout/internal/logpos"
+	"holdout/internal/voting/protocol"
 )
 
 // This file keeps a site's Lineage in step with its log, and sends the marks of terms along with entries. Package logpos says why.
 
 // lineageOf is what the entries of a log show, for one that has kept no Lineage.
-func lineageOf(log Log) (l logpos.Lineage) {
+func lineageOf(log protocol.Log) (l logpos.Lineage) {
 	for first, end := max(log.Base().Index, 1), log.Last().Index+1; first < end; {
 		term, _ := log.Term(first)
 		count := logpos.Index(sort.Search(int(end-first), func(k int) bool {
@@ -49,7 +49,7 @@ func (n *Node) drawFor(term logpos.Term) {
 // openings is Append.Openings.
 func (n *Node) openings(prev logpos.Position, entries []*pb.Entry) (all []logpos.Position) {
 	for _, e := range entries {
-		if at := positionOf(e); at.Term != prev.Term {
+		if at := protocol.PositionOf(e); at.Term != prev.Term {
 			if prev = n.position(at.Term, at.Index); prev.Mark != 0 {
 				all = append(all, prev)
 			}
@@ -58,22 +58,12 @@ func (n *Node) openings(prev logpos.Position, entries []*pb.Entry) (all []logpos
 	return all
 }
 
-// named gives a position of an Append the mark that its sender has for that term.
-func (m *Append) named(p logpos.Position) logpos.Position {
-	if p.Term == m.Prev.Term {
-		p.Mark = m.Prev.Mark
-	} else if k := slices.IndexFunc(m.Openings, func(first logpos.Position) bool { return first.Term == p.Term }); k >= 0 {
-		p.Mark = m.Openings[k].Mark
-	}
-	return p
-}
-
 // splices reports that an Append's sender has another leader's entries of a term than this log has. Raft would take them for the same.
-func (n *Node) splices(m *Append) bool {
+func (n *Node) splices(m *protocol.Append) bool {
 	l, term := n.lineage, m.Prev.Term
 	for _, e := range m.Entries {
-		if at := positionOf(e); at.Term != term {
-			if term = at.Term; l.Clashes(m.named(at)) {
+		if at := protocol.PositionOf(e); at.Term != term {
+			if term = at.Term; l.Clashes(m.Named(at)) {
 				return true
 			}
 		}
@@ -83,30 +73,22 @@ func (n *Node) splices(m *Append) bool {
 
 // extendLineage takes note of entries that replace the log from the first one's index on.
 func (n *Node) extendLineage(entries []*pb.Entry) {
-	first, last := positionOf(entries[0]), positionOf(entries[len(entries)-1])
+	first, last := protocol.PositionOf(entries[0]), protocol.PositionOf(entries[len(entries)-1])
 	if first.Index == n.last.Index+1 && last.Term == n.last.Term {
 		return
 	}
 	l := n.lineage.UpTo(first.Index - 1)
 	for _, e := range entries {
-		at := positionOf(e)
+		at := protocol.PositionOf(e)
 		if k := len(l) - 1; k >= 0 && l[k].Term == at.Term {
 			l[k].Last = at.Index
-		} else if m, told := n.offered.(*Append); told {
-			l = append(l, logpos.LineageAt(m.named(at))...)
+		} else if m, told := n.offered.(*protocol.Append); told {
+			l = append(l, logpos.LineageAt(m.Named(at))...)
 		} else {
 			l = append(l, logpos.LineageAt(n.position(at.Term, at.Index))...)
 		}
 	}
 	n.lineage = l
-}
-
-// lineage is all that a Snapshot tells of its history.
-func (m *Snapshot) lineage() logpos.Lineage {
-	if len(m.Lineage) == 0 {
-		return logpos.LineageAt(m.At)
-	}
-	return m.Lineage
 }
 
 // LastOf is the last entry that this log has synced of a term, or zero. Of a forgotten term without a mark, it is the last that it can be.

@@ -11,7 +11,9 @@ import (
 	"holdout/internal/format"
 	"holdout/internal/lab/known"
 	"holdout/internal/logpos"
+	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/quorum"
+	"holdout/internal/voting/recovery"
 )
 
 func entriesOf(term logpos.Term, first, last logpos.Index) (entries []*pb.Entry) {
@@ -26,7 +28,7 @@ func following(t *testing.T) *bench {
 	t.Helper()
 	b := newBench(1, 2)
 	b.vouched = true
-	b.receive(2, &Append{Term: 5, Seat: b.self, Prev: logpos.Position{Term: 2, Index: 2}, Entries: entriesOf(5, 3, 4), Openings: []logpos.Position{{Term: 5, Index: 3, Mark: 7}}})
+	b.receive(2, &protocol.Append{Term: 5, Seat: b.self, Prev: logpos.Position{Term: 2, Index: 2}, Entries: entriesOf(5, 3, 4), Openings: []logpos.Position{{Term: 5, Index: 3, Mark: 7}}})
 	if b.run(TickEvery); b.last != (logpos.Position{Term: 5, Index: 4, Mark: 7}) {
 		t.Fatalf("its log ends at %#v", b.last)
 	}
@@ -36,13 +38,13 @@ func following(t *testing.T) *bench {
 func TestTheLogsOfTwoLeadersOfOneTermAreNotSpliced(t *testing.T) {
 	for mark, same := range map[logpos.Mark]bool{7: true, 8: false, 0: false} {
 		at := logpos.Position{Term: 5, Index: 4, Mark: mark}
-		for name, body := range map[string]Body{
-			"entries after the term's": &Append{Term: 6, Seat: 1, Prev: at, Entries: entriesOf(5, 5, 5), Commit: 5},
-			"entries across its start": &Append{Term: 6, Seat: 1, Prev: logpos.Position{Term: 2, Index: 2}, Entries: entriesOf(5, 3, 5), Commit: 5,
+		for name, body := range map[string]protocol.Body{
+			"entries after the term's": &protocol.Append{Term: 6, Seat: 1, Prev: at, Entries: entriesOf(5, 5, 5), Commit: 5},
+			"entries across its start": &protocol.Append{Term: 6, Seat: 1, Prev: logpos.Position{Term: 2, Index: 2}, Entries: entriesOf(5, 3, 5), Commit: 5,
 				Openings: []logpos.Position{{Term: 5, Index: 3, Mark: mark}}},
-			"a heartbeat": &Heartbeat{Term: 6, Seat: 1, Last: logpos.Position{Term: 6, Index: 9, Mark: 1}, Held: at, Commit: 4},
-			"a snapshot":  &Snapshot{Term: 6, Seat: 1, At: at, Members: following(t).members},
-			"a probe":     &Probe{Applied: at},
+			"a heartbeat": &protocol.Heartbeat{Term: 6, Seat: 1, Last: logpos.Position{Term: 6, Index: 9, Mark: 1}, Held: at, Commit: 4},
+			"a snapshot":  &protocol.Snapshot{Term: 6, Seat: 1, At: at, Members: following(t).members},
+			"a probe":     &protocol.Probe{Applied: at},
 		} {
 			b := following(t)
 			b.receive(2, body)
@@ -55,7 +57,7 @@ func TestTheLogsOfTwoLeadersOfOneTermAreNotSpliced(t *testing.T) {
 
 func TestReplacedEntriesLeaveTheLineage(t *testing.T) {
 	b := following(t)
-	b.receive(2, &Append{Term: 6, Seat: b.self, Prev: logpos.Position{Term: 2, Index: 2}, Entries: slices.Concat(entriesOf(4, 3, 3), entriesOf(6, 4, 5)),
+	b.receive(2, &protocol.Append{Term: 6, Seat: b.self, Prev: logpos.Position{Term: 2, Index: 2}, Entries: slices.Concat(entriesOf(4, 3, 3), entriesOf(6, 4, 5)),
 		Openings: []logpos.Position{{Term: 4, Index: 3, Mark: 3}, {Term: 6, Index: 4, Mark: 9}}})
 	if got, want := b.Output().Writes[0].State.Lineage, (logpos.Lineage{{Term: 1, Mark: 0, First: 1, Last: 1}, {Term: 2, Mark: 0, First: 2, Last: 2}, {Term: 4, Mark: 3, First: 3, Last: 3}, {Term: 6, Mark: 9, First: 4, Last: 5}}); !slices.Equal(got, want) {
 		t.Errorf("it writes %v", got)
@@ -75,7 +77,7 @@ func TestNoMarkOrLineageIsWrittenBeforeItsFormat(t *testing.T) {
 
 // An era that has used a quarter of its terms leaps no more, so that old disks go on with the very next term.
 func TestHistoriesAreToldApartWhenAnEraHasRunOutOfLeaps(t *testing.T) {
-	late := Era{Number: 5001}.FirstTerm() + logpos.EraTerms/4
+	late := recovery.Era{Number: 5001}.FirstTerm() + logpos.EraTerms/4
 	original, copied := newBench(1, late), newBench(2, late)
 	if original.outgrow(t) != late+1 || copied.outgrow(t) != late+1 {
 		t.Fatalf("they lead terms %d and %d", original.term, copied.term)
@@ -89,16 +91,16 @@ func TestARecoveryKeepsNothingOfAnotherLeaderOfItsLastTerm(t *testing.T) {
 	original, copied := newBench(1, 2), newBench(1, 2)
 	original.outgrow(t)
 	copied.outgrow(t)
-	era, err := Era{}.Successor(original, original.synced)
+	era, err := recovery.Era{}.Successor(original, original.synced)
 	if err != nil || era.Validate() != nil || !era.Keeps(original.applied) || era.Keeps(copied.applied) {
 		t.Errorf("the era keeps %v: %v", era.Kept, err)
 	}
 	state := copied.synced
-	state.Self = firstID(2)
+	state.Self = protocol.FirstID(2)
 	if _, ok := era.Join(copied, state); ok {
 		t.Error("the other log joins it")
 	}
-	if on := (Era{}).SuccessorAt(1, original.applied); on.Keeps(copied.applied) || on.FoundOnStores().State.Lineage.Marked(genesis) != genesis ||
+	if on := (recovery.Era{}).SuccessorAt(1, original.applied); on.Keeps(copied.applied) || on.FoundOnStores().State.Lineage.Marked(genesis) != genesis ||
 		on.FoundOnStores().State.Lineage.Clashes(original.applied) {
 		t.Errorf("one from the stores keeps %v", on.Kept)
 	}
@@ -133,9 +135,9 @@ func TestASnapshotMustShowWhatItReplaces(t *testing.T) {
 		"it has forgotten why": {nil, false},
 	} {
 		b := following(t)
-		b.receive(2, &Probe{Applied: b.last})
+		b.receive(2, &protocol.Probe{Applied: b.last})
 		at := logpos.Position{Term: 9, Index: 50, Mark: 4}
-		b.receive(2, &Snapshot{Term: 9, Seat: b.self, At: at, Members: b.members, Lineage: slices.Concat(logpos.Lineage{{Term: 2, Mark: 0, First: 2, Last: 2}}, c.middle, logpos.Lineage{{Term: 9, Mark: 4, First: 9, Last: 50}})})
+		b.receive(2, &protocol.Snapshot{Term: 9, Seat: b.self, At: at, Members: b.members, Lineage: slices.Concat(logpos.Lineage{{Term: 2, Mark: 0, First: 2, Last: 2}}, c.middle, logpos.Lineage{{Term: 9, Mark: 4, First: 9, Last: 50}})})
 		if b.applied == at != c.taken {
 			t.Errorf("%s, and the log is at %v", name, b.applied)
 		}
@@ -146,7 +148,7 @@ func TestASnapshotMustShowWhatItReplaces(t *testing.T) {
 func TestARecoveryKeepsNothingOfAHistoryThatItsFounderNeverHeardOf(t *testing.T) {
 	for _, terms := range []int{3, 3 * logpos.RecentSpans} {
 		founder := restartedAfter(terms, 1, true)
-		era, err := Era{}.Successor(founder, founder.synced)
+		era, err := recovery.Era{}.Successor(founder, founder.synced)
 		if err != nil || era.Validate() != nil || len(era.Lineage) > logpos.RecentSpans+3 {
 			t.Fatalf("the era is %+v: %v", era, err)
 		}
@@ -155,7 +157,7 @@ func TestARecoveryKeepsNothingOfAHistoryThatItsFounderNeverHeardOf(t *testing.T)
 		}
 		for log, kept := range map[*bench]bool{newBench(2, 2, 2, 2, 2): false, newBench(2, 2): true} {
 			state := log.synced
-			state.Self = firstID(2)
+			state.Self = protocol.FirstID(2)
 			if _, ok := era.Join(log, state); ok != kept {
 				t.Errorf("after %d terms, that a log at %v joins is %v", terms, log.applied, ok)
 			}
@@ -168,7 +170,7 @@ func TestAWitnessOfAnotherLeaderOfTheTermAcknowledgesNothing(t *testing.T) {
 	term := b.lead(t)
 	marker := b.last
 	for _, marker.Mark = range []logpos.Mark{marker.Mark + 1, marker.Mark} {
-		b.receive(3, &HeartbeatReply{Term: term, For: term, Sent: b.now, Vouched: true, Marker: marker})
+		b.receive(3, &protocol.HeartbeatReply{Term: term, For: term, Sent: b.now, Vouched: true, Marker: marker})
 		if counts := b.Node.lead.peers[3].marker != 0; counts != (marker == b.last) {
 			t.Errorf("that the marker %#v counts is %v", marker, counts)
 		}
@@ -179,12 +181,12 @@ func TestAWitnessOfAnotherLeaderOfTheTermAcknowledgesNothing(t *testing.T) {
 func TestAResignationInAnotherHistoryVoidsNoPromise(t *testing.T) {
 	b := following(t)
 	b.now = time.Minute
-	b.receive(2, &Probe{Resigned: 400_000})
-	b.receive(2, &Heartbeat{Term: 5, Last: b.last, Promise: time.Second})
+	b.receive(2, &protocol.Probe{Resigned: 400_000})
+	b.receive(2, &protocol.Heartbeat{Term: 5, Last: b.last, Promise: time.Second})
 	if !b.promised(b.term+1, b.resigned) || b.currentLeader() != 2 {
 		t.Errorf("it takes term %d to be resigned, and the leader to be %d", b.resigned, b.currentLeader())
 	}
-	if b.receive(2, &Probe{Resigned: 5}); b.promised(b.term+1, b.resigned) {
+	if b.receive(2, &protocol.Probe{Resigned: 5}); b.promised(b.term+1, b.resigned) {
 		t.Error("its own leader's resignation does not free it")
 	}
 }
@@ -194,12 +196,12 @@ func TestACandidateFromAnotherHistorysTermCutsNoLeaseShort(t *testing.T) {
 	for resigned, voted := range map[logpos.Term]bool{400_000: false, 5: true} {
 		b := following(t)
 		b.now = time.Minute
-		w := NewWitness(Config{Host: 3, Sites: quorum.Hosts(1, 2)}, WitnessState{Self: firstID(3)}, 0)
-		hb := &Heartbeat{Term: 5, Last: b.last, Promise: time.Second}
-		req := &VoteRequest{Term: resigned + 1, Last: b.last, Resigned: resigned}
-		for _, body := range []Body{hb, req} {
+		w := NewWitness(Config{Host: 3, Sites: quorum.Hosts(1, 2)}, protocol.WitnessState{Self: protocol.FirstID(3)}, 0)
+		hb := &protocol.Heartbeat{Term: 5, Last: b.last, Promise: time.Second}
+		req := &protocol.VoteRequest{Term: resigned + 1, Last: b.last, Resigned: resigned}
+		for _, body := range []protocol.Body{hb, req} {
 			b.receive(2, body)
-			w.Receive(b.now, Message{From: firstID(2), To: 3, Body: body})
+			w.Receive(b.now, protocol.Message{From: protocol.FirstID(2), To: 3, Body: body})
 		}
 		if (b.term == req.Term) != voted || (w.state.Term == req.Term) != voted {
 			t.Errorf("told that term %d is resigned, the site is in term %d and the witness in %d", resigned, b.term, w.state.Term)
@@ -212,7 +214,7 @@ func TestAWitnessIsHeardBeforeTheFormatIsRaised(t *testing.T) {
 	b := newBench(1, 2)
 	b.cfg.Format = format.First
 	b.lead(t)
-	w := NewWitness(Config{Host: 3, Sites: quorum.Hosts(1, 2)}, WitnessState{Self: firstID(3), Term: 2, Marker: logpos.Position{Term: 2, Index: 400}}, 0)
+	w := NewWitness(Config{Host: 3, Sites: quorum.Hosts(1, 2)}, protocol.WitnessState{Self: protocol.FirstID(3), Term: 2, Marker: logpos.Position{Term: 2, Index: 400}}, 0)
 	for range 20 {
 		b.now += TickEvery
 		b.Tick(b.now)
@@ -232,7 +234,7 @@ func TestAWitnessIsHeardBeforeTheFormatIsRaised(t *testing.T) {
 
 // A store of an earlier term may be of a history that the founder's stores had left, and the only copy of its writes.
 func TestARecoveryFromStoresVouchesForNoEarlierTerm(t *testing.T) {
-	era := Era{}.SuccessorAt(1, logpos.Position{Term: 5000, Index: 90, Mark: 7})
+	era := recovery.Era{}.SuccessorAt(1, logpos.Position{Term: 5000, Index: 90, Mark: 7})
 	if era.Had(logpos.Position{Term: 2, Index: 50, Mark: 3}) {
 		t.Error("that store is refilled, and its data is not kept")
 	}
@@ -247,7 +249,7 @@ func TestASiteThatWasAwayForThousandsOfElections(t *testing.T) {
 	away, stayed := following(t), following(t)
 	elect := func(b *bench) {
 		at := logpos.Position{Term: b.term + 1, Index: b.last.Index + 1, Mark: logpos.Mark(b.term + 1)}
-		b.receive(2, &Append{Term: at.Term, Seat: b.self, Prev: b.last, Entries: entriesOf(at.Term, at.Index, at.Index), Openings: []logpos.Position{at}, Commit: at.Index})
+		b.receive(2, &protocol.Append{Term: at.Term, Seat: b.self, Prev: b.last, Entries: entriesOf(at.Term, at.Index, at.Index), Openings: []logpos.Position{at}, Commit: at.Index})
 		b.run(TickEvery)
 	}
 	elect(away)
@@ -259,7 +261,7 @@ func TestASiteThatWasAwayForThousandsOfElections(t *testing.T) {
 	if !stayed.HearCommitted(stayed.now, "a store", left) || stayed.CannotProve(left) || stayed.LastOf(left.Term) != left {
 		t.Errorf("a store or a gateway at %v is not taken back", left)
 	}
-	away.receive(2, &Snapshot{Term: at.Term, Seat: away.self, At: at, Members: away.members, Lineage: stayed.lineage.UpTo(at.Index)})
+	away.receive(2, &protocol.Snapshot{Term: at.Term, Seat: away.self, At: at, Members: away.members, Lineage: stayed.lineage.UpTo(at.Index)})
 	if at.Index < 5000 || away.applied != at {
 		t.Errorf("it refuses the snapshot at %v", at)
 	}

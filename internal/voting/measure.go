@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"holdout/internal/voting/linkstat"
+	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/quorum"
 )
 
@@ -12,7 +13,7 @@ import (
 // The core times round trips, lost probes and syncs on its own.
 type Measurements struct {
 	// Capacity has the links to sites and entry points on which a limit has been seen.
-	Capacity map[quorum.Host]Capacity
+	Capacity map[quorum.Host]protocol.Capacity
 	// Unproven is the places whose links have not lately been seen to carry the load, with or without a known limit.
 	Unproven quorum.HostSet
 	// Gateways is the entry points at which a gateway is in touch with this site, both ways.
@@ -20,32 +21,21 @@ type Measurements struct {
 	// GatewayTrips is the round trip to the nearest of those gateways, where it is known.
 	GatewayTrips map[quorum.Host]time.Duration
 	// Demand is known to a leader. While it is zero, the last leader's word stands.
-	Demand Demand
+	Demand protocol.Demand
 	// PeakLog is the highest Demand.Log of about the last day, or zero if that is not known.
 	PeakLog uint64
 }
 
-// Capacity is what a link carries from this site and to it, in bytes a second. Zero is no known limit.
-type Capacity struct{ Out, In uint64 }
-
-// Demand is the bytes a second that small writes took when they were last served without waiting.
-// A flood does not raise it to what the links carry.
-type Demand struct {
-	Log      uint64 // from the leader to each other site
-	Requests uint64 // from the busiest entry point to the leader
-	Replies  uint64 // and back
-}
-
 // SetMeasurements replaces the last ones. The core keeps the map, and does not modify it.
 func (n *Node) SetMeasurements(m Measurements) {
-	if m.Demand == (Demand{}) {
+	if m.Demand == (protocol.Demand{}) {
 		m.Demand = n.measured.Demand
 	}
 	n.measured = m
 }
 
 // Demand is the latest that a leader has measured.
-func (n *Node) Demand() Demand { return n.measured.Demand }
+func (n *Node) Demand() protocol.Demand { return n.measured.Demand }
 
 // judgeStall holds a stall against a link only if both ends ran meanwhile. A site that paused shows a gap
 // in the times of its probes, which a link only delays. A witness that paused is late for every site.
@@ -82,6 +72,6 @@ func (n *Node) lossTo(h quorum.Host) uint8 {
 func (n *Node) promptElsewhere(witness quorum.Host) bool {
 	return n.cfg.Sites.Where(func(site quorum.Host) bool {
 		theirs := n.gossip(site)
-		return theirs != nil && theirs.Reach.Hears.Has(witness) && slices.ContainsFunc(theirs.Reach.Links, func(l Link) bool { return l.To == witness && l.Loss == 0 })
+		return theirs != nil && theirs.Reach.Hears.Has(witness) && slices.ContainsFunc(theirs.Reach.Links, func(l protocol.Link) bool { return l.To == witness && l.Loss == 0 })
 	}) != 0
 }

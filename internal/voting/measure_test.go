@@ -7,6 +7,7 @@ import (
 
 	"holdout/internal/lab/known"
 	"holdout/internal/voting/linkstat"
+	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/quorum"
 )
 
@@ -17,7 +18,7 @@ func stalling(links quorum.HostSet, of quorum.Host) (least uint8) {
 	n.cfg, least = Config{Host: 1, Sites: quorum.Hosts(1, 2, 3), Witnesses: quorum.Hosts(4), Timing: DefaultTiming()}, 100
 	answered := [quorum.MaxHost + 1]Time{}
 	for ; n.now < 4*every; n.now, n.awake = n.now+probeEvery, n.awake+probeEvery {
-		n.links[3].gossip, n.links[3].gossipAt = &Probe{Reach: Reach{Hears: quorum.Hosts(4), Links: []Link{{To: 4}}}}, n.awake
+		n.links[3].gossip, n.links[3].gossipAt = &protocol.Probe{Reach: protocol.Reach{Hears: quorum.Hosts(4), Links: []protocol.Link{{To: 4}}}}, n.awake
 		for h := range n.others().All() {
 			if links.Has(h) && n.now >= every && n.now%every < stall {
 				n.links[h].NoteProbe()
@@ -105,9 +106,9 @@ func TestAStallIsHeldAgainstALinkOnlyIfBothEndsRan(t *testing.T) {
 		run := func(length time.Duration, silent quorum.Host, lossElsewhere uint8) {
 			for range length / probeEvery {
 				n.now, n.awake, n.unticked = n.now+probeEvery, n.awake+probeEvery, 0
-				n.onProbe(3, &Probe{Sent: n.now, Reach: Reach{Hears: quorum.Hosts(4), Links: []Link{{To: 4, Loss: lossElsewhere}}}})
+				n.onProbe(3, &protocol.Probe{Sent: n.now, Reach: protocol.Reach{Hears: quorum.Hosts(4), Links: []protocol.Link{{To: 4, Loss: lossElsewhere}}}})
 				if silent != 2 || test.pauses != 2 {
-					n.onProbe(2, &Probe{Sent: n.now})
+					n.onProbe(2, &protocol.Probe{Sent: n.now})
 				}
 				for h := range n.others().Without(silent).All() {
 					n.heard(h, n.now-trip)

@@ -24,11 +24,11 @@ func (n *Node) makesWayFor(h quorum.Host) bool {
 	}
 	d := &n.links[h].term
 	needed := n.awake-n.lead.leased > n.cfg.Timing.Lately
-	if !needed && d.strikes > 0 && n.awake-d.last < d.wait(n.awake, outbidPatience, longestOutbid) {
+	if !needed && d.Waiting(n.awake, outbidPatience, longestOutbid) {
 		n.lead.peers[h].outbid = true
 		return false
 	}
-	d.strike(n.awake, outbidPatience)
+	d.Strike(n.awake, outbidPatience)
 	return true
 }
 

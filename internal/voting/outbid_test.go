@@ -8,18 +8,19 @@ import (
 	"holdout/internal/format"
 	"holdout/internal/lab/known"
 	"holdout/internal/logpos"
+	"holdout/internal/voting/protocol"
 )
 
 func TestBeforeTheSecondFormatAWitnessThatTurnsLiarStopsNoLeader(t *testing.T) {
 	for _, c := range []struct {
 		name   string
 		active format.Version
-		other  *Probe // what the other site says while the witness knows of nothing
+		other  *protocol.Probe // what the other site says while the witness knows of nothing
 		heeded bool
 	}{
-		{"all sites agree", format.First, &Probe{Applied: logpos.Position{Term: 2, Index: 3}}, false},
+		{"all sites agree", format.First, &protocol.Probe{Applied: logpos.Position{Term: 2, Index: 3}}, false},
 		{"a site is silent, and may tell the witness more", format.First, nil, true},
-		{"the witness may have lost its disk", format.Second, &Probe{Applied: logpos.Position{Term: 2, Index: 3}}, true},
+		{"the witness may have lost its disk", format.Second, &protocol.Probe{Applied: logpos.Position{Term: 2, Index: 3}}, true},
 	} {
 		b := newBench(1, 2, 2)
 		b.cfg.Format = c.active
@@ -27,8 +28,8 @@ func TestBeforeTheSecondFormatAWitnessThatTurnsLiarStopsNoLeader(t *testing.T) {
 		if c.other != nil {
 			b.receive(2, c.other)
 		}
-		b.receive(3, &ProbeReply{})
-		if b.receive(3, &ProbeReply{Released: logpos.Position{Term: 2, Index: 400}}); b.leads() == c.heeded {
+		b.receive(3, &protocol.ProbeReply{})
+		if b.receive(3, &protocol.ProbeReply{Released: logpos.Position{Term: 2, Index: 400}}); b.leads() == c.heeded {
 			t.Errorf("%s: it leads on is %v", c.name, b.leads())
 		}
 	}
@@ -38,7 +39,7 @@ func TestBeforeTheSecondFormatAWitnessThatTurnsLiarStopsNoLeader(t *testing.T) {
 func TestOneFalseWordKeepsARestartedLogFromLeading(t *testing.T) {
 	b := newBench(1, 2, 2)
 	b.lead(t)
-	b.receive(2, &Probe{Applied: logpos.Position{Term: 2, Index: 3}})
+	b.receive(2, &protocol.Probe{Applied: logpos.Position{Term: 2, Index: 3}})
 	b.HearCommitted(b.now, "a store", logpos.Position{Term: 2, Index: 3})
 	b.HearCommitted(b.now, "a thief", logpos.Position{Term: 2, Index: 400})
 	var seen error

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"holdout/internal/logpos"
+	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/quorum"
 )
 
@@ -22,19 +23,19 @@ const soundLoss = 10
 // couldNotSucceed is the voters, present or proposed, that could not be elected if this leader restarted now.
 func (n *Node) couldNotSucceed() (sites quorum.HostSet) {
 	self := quorum.Hosts(n.cfg.Host)
-	for _, m := range []*Membership{&n.members, n.lead.proposal} {
-		if m == nil || !m.trusts(n.hears(), self) {
+	for _, m := range []*protocol.Membership{&n.members, n.lead.proposal} {
+		if m == nil || !m.Trusts(n.hears(), self) {
 			continue // it could not be elected again itself, so its log is in nobody's way
 		}
-		sites |= m.votingSites().Where(func(h quorum.Host) bool {
+		sites |= m.VotingSites().Where(func(h quorum.Host) bool {
 			theirs := n.gossip(h)
-			return theirs != nil && !m.trusts(n.soundLinks(theirs.Reach).With(h), self)
+			return theirs != nil && !m.Trusts(n.soundLinks(theirs.Reach).With(h), self)
 		})
 	}
 	return sites
 }
 
-func (n *Node) soundLinks(r Reach) (to quorum.HostSet) {
+func (n *Node) soundLinks(r protocol.Reach) (to quorum.HostSet) {
 	for _, l := range r.Links {
 		if l.RoundTrip < n.cfg.Timing.Lately/2 && l.Loss <= soundLoss {
 			to = to.With(l.To)
@@ -53,8 +54,8 @@ func (n *Node) sendOutbox() {
 	if n.lead != nil && n.diskWait() <= n.cfg.Timing.Lately {
 		trailing = n.couldNotSucceed()
 	}
-	n.outbox = slices.DeleteFunc(n.outbox, func(m Message) bool {
-		app := m.Body.(*Append)
+	n.outbox = slices.DeleteFunc(n.outbox, func(m protocol.Message) bool {
+		app := m.Body.(*protocol.Append)
 		if waiting.Has(m.To) || trailing.Has(m.To) && n.inDoubt(app.Prev.Index+logpos.Index(len(app.Entries))) {
 			waiting = waiting.With(m.To)
 			return false

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"holdout/internal/logpos"
+	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/quorum"
 )
 
@@ -64,7 +65,7 @@ type storage struct{ n *Node }
 
 func (s storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
 	hard := &pb.HardState{Term: new(uint64(s.n.term)), Vote: new(uint64(s.n.vote)), Commit: new(uint64(s.n.commit))}
-	return hard, s.n.members.confState(), nil
+	return hard, confState(&s.n.members), nil
 }
 
 func (s storage) Entries(lo, hi, maxBytes uint64) ([]*pb.Entry, error) {
@@ -89,35 +90,35 @@ func (s storage) Snapshot() (*pb.Snapshot, error) {
 	return raftSnapshot(s.n.applied, s.n.members), nil
 }
 
-func raftSnapshot(at logpos.Position, members Membership) *pb.Snapshot {
-	return &pb.Snapshot{Data: members.append(nil), Metadata: &pb.SnapshotMetadata{
-		Term: new(uint64(at.Term)), Index: new(uint64(at.Index)), ConfState: members.confState(),
+func raftSnapshot(at logpos.Position, members protocol.Membership) *pb.Snapshot {
+	return &pb.Snapshot{Data: members.Append(nil), Metadata: &pb.SnapshotMetadata{
+		Term: new(uint64(at.Term)), Index: new(uint64(at.Index)), ConfState: confState(&members),
 	}}
 }
 
-func fromRaftSnapshot(s *pb.Snapshot) (logpos.Position, Membership) {
+func fromRaftSnapshot(s *pb.Snapshot) (logpos.Position, protocol.Membership) {
 	return logpos.Position{Term: logpos.Term(s.GetMetadata().GetTerm()), Index: logpos.Index(s.GetMetadata().GetIndex())}, mustMembership(s.GetData())
 }
 
 // confState is m in Raft's terms.
-func (m *Membership) confState() *pb.ConfState {
+func confState(m *protocol.Membership) *pb.ConfState {
 	return &pb.ConfState{
-		Voters:         m.raftIDs(m.Voters.Sites, panelIDs(m.Voters)...),
-		VotersOutgoing: m.raftIDs(m.Outgoing.Sites, panelIDs(m.Outgoing)...),
-		Learners:       m.raftIDs(m.Sites &^ m.votingSites()),
-		LearnersNext:   m.raftIDs(m.Outgoing.Sites &^ m.Voters.Sites),
+		Voters:         raftIDs(m, m.Voters.Sites, panelIDs(m.Voters)...),
+		VotersOutgoing: raftIDs(m, m.Outgoing.Sites, panelIDs(m.Outgoing)...),
+		Learners:       raftIDs(m, m.Sites&^m.VotingSites()),
+		LearnersNext:   raftIDs(m, m.Outgoing.Sites&^m.Voters.Sites),
 		AutoLeave:      new(false),
 	}
 }
 
 // panelIDs are a panel's ids in Raft, which knows no weights: one for each of its votes.
 func panelIDs(h quorum.Half) []uint64 {
-	const secondVote = panelBit >> 1
+	const secondVote = quorum.PanelBit >> 1
 	ids := [...]uint64{h.PanelID, h.PanelID | secondVote}
 	return ids[:h.PanelWeight()]
 }
 
-func (m *Membership) raftIDs(sites quorum.HostSet, panel ...uint64) []uint64 {
+func raftIDs(m *protocol.Membership, sites quorum.HostSet, panel ...uint64) []uint64 {
 	var ids []uint64
 	for h := range sites.All() {
 		ids = append(ids, uint64(m.ID(h)))
@@ -126,8 +127,8 @@ func (m *Membership) raftIDs(sites quorum.HostSet, panel ...uint64) []uint64 {
 }
 
 // confChange tells Raft how to get from m to next, and carries next along.
-func (m *Membership) confChange(next Membership) *pb.ConfChangeV2 {
-	cc := &pb.ConfChangeV2{Context: next.append(nil)}
+func confChange(m *protocol.Membership, next protocol.Membership) *pb.ConfChangeV2 {
+	cc := &pb.ConfChangeV2{Context: next.Append(nil)}
 	if !next.Joint() {
 		return cc // to Raft, a change of nothing means: leave the joint membership
 	}
@@ -138,11 +139,11 @@ func (m *Membership) confChange(next Membership) *pb.ConfChangeV2 {
 		}
 	}
 	// Raft ignores the addition of what it already has, so name everybody.
-	voters := next.raftIDs(next.Voters.Sites, panelIDs(next.Voters)...)
-	learners := next.raftIDs(next.Sites &^ next.Voters.Sites)
+	voters := raftIDs(&next, next.Voters.Sites, panelIDs(next.Voters)...)
+	learners := raftIDs(&next, next.Sites&^next.Voters.Sites)
 	add(pb.ConfChangeAddNode, voters)
 	add(pb.ConfChangeAddLearnerNode, learners)
-	add(pb.ConfChangeRemoveNode, slices.DeleteFunc(m.raftIDs(m.Sites, panelIDs(m.Voters)...), func(id uint64) bool {
+	add(pb.ConfChangeRemoveNode, slices.DeleteFunc(raftIDs(m, m.Sites, panelIDs(m.Voters)...), func(id uint64) bool {
 		return slices.Contains(voters, id) || slices.Contains(learners, id)
 	}))
 	return cc
@@ -176,10 +177,10 @@ func (n *Node) drainRaft() {
 // relay sends what Raft has to say about the log. Its heartbeats and votes are
 // replaced by ours, and the panel is told markers instead of entries.
 func (n *Node) relay(m *pb.Message) {
-	if m.GetTo()&panelBit != 0 {
+	if m.GetTo()&quorum.PanelBit != 0 {
 		return
 	}
-	to, term := ID(m.GetTo()), logpos.Term(m.GetTerm())
+	to, term := protocol.ID(m.GetTo()), logpos.Term(m.GetTerm())
 	switch m.GetType() {
 	case pb.MsgApp:
 		prev := n.position(logpos.Term(m.GetLogTerm()), logpos.Index(m.GetIndex()))
@@ -188,15 +189,15 @@ func (n *Node) relay(m *pb.Message) {
 			entries = nil
 		}
 		n.noteOversize(to.Host(), entries)
-		app := &Append{Term: term, Seat: to, Prev: prev, Entries: entries, Commit: logpos.Index(m.GetCommit()), Openings: n.openings(prev, entries)}
-		n.outbox = append(n.outbox, Message{To: to.Host(), Body: app})
+		app := &protocol.Append{Term: term, Seat: to, Prev: prev, Entries: entries, Commit: logpos.Index(m.GetCommit()), Openings: n.openings(prev, entries)}
+		n.outbox = append(n.outbox, protocol.Message{To: to.Host(), Body: app})
 	case pb.MsgAppResp:
 		hint := logpos.Position{Term: logpos.Term(m.GetLogTerm()), Index: logpos.Index(m.GetRejectHint())}
-		n.send(to.Host(), &AppendReply{Term: term, Index: logpos.Index(m.GetIndex()), Reject: m.GetReject(), Hint: hint})
+		n.send(to.Host(), &protocol.AppendReply{Term: term, Index: logpos.Index(m.GetIndex()), Reject: m.GetReject(), Hint: hint})
 	case pb.MsgSnap:
 		at, members := fromRaftSnapshot(m.GetSnapshot())
 		if !n.withholdsSnapshot(to.Host()) {
-			snapshot := &Snapshot{Term: term, Seat: to, At: n.lineage.Marked(at), Members: members}
+			snapshot := &protocol.Snapshot{Term: term, Seat: to, At: n.lineage.Marked(at), Members: members}
 			if n.keepsLineage() {
 				snapshot.Lineage = n.lineage.UpTo(at.Index)
 			}
@@ -210,7 +211,7 @@ func (n *Node) relay(m *pb.Message) {
 
 func (n *Node) respond(responses []*pb.Message) {
 	for _, m := range responses {
-		if ID(m.GetTo()) == n.self {
+		if protocol.ID(m.GetTo()) == n.self {
 			_ = n.raft.Step(m) // fails only for a site that Raft does not list yet
 		} else {
 			n.relay(m)
@@ -226,7 +227,7 @@ func (n *Node) step(kind pb.MessageType, from uint64, term logpos.Term, m *pb.Me
 }
 
 // stepOffered is step for a message that may bring entries or a snapshot, whose marks Raft does not carry.
-func (n *Node) stepOffered(offered Body, kind pb.MessageType, leader ID, term logpos.Term, m *pb.Message) {
+func (n *Node) stepOffered(offered protocol.Body, kind pb.MessageType, leader protocol.ID, term logpos.Term, m *pb.Message) {
 	n.offered = offered
 	n.step(kind, uint64(leader), term, m)
 	n.drainRaft()
@@ -248,8 +249,8 @@ func (n *Node) raftHasWork() bool { return n.raft.HasReady() }
 func (n *Node) raftPropose(data []byte) error { return n.raft.Propose(data) }
 
 // raftProposeChange appends the entry that leads to the next membership.
-func (n *Node) raftProposeChange(next Membership) {
-	if err := n.raft.ProposeConfChange(n.members.confChange(next)); err != nil {
+func (n *Node) raftProposeChange(next protocol.Membership) {
+	if err := n.raft.ProposeConfChange(confChange(&n.members, next)); err != nil {
 		panic(fmt.Sprintf("voting: the leader of term %d could not propose %+v: %v", n.term, next, err))
 	}
 }
@@ -262,15 +263,15 @@ func (n *Node) assertChangeIsLogged(entries []*pb.Entry) {
 		return
 	}
 	for _, e := range entries {
-		if at := positionOf(e); at.Index == l.changeAt && at.Term == l.term && e.GetType() != pb.EntryConfChangeV2 {
+		if at := protocol.PositionOf(e); at.Index == l.changeAt && at.Term == l.term && e.GetType() != pb.EntryConfChangeV2 {
 			panic(fmt.Sprintf("voting: Raft has refused the change at %v, under membership %+v", at, n.members))
 		}
 	}
 }
 
 // raftApplyChange has Raft count by a membership that has been committed.
-func (n *Node) raftApplyChange(change *pb.ConfChangeV2, members Membership) {
-	if err := n.raft.ApplyConfChange(change).Equivalent(members.confState()); err != nil {
+func (n *Node) raftApplyChange(change *pb.ConfChangeV2, members protocol.Membership) {
+	if err := n.raft.ApplyConfChange(change).Equivalent(confState(&members)); err != nil {
 		panic(fmt.Sprintf("voting: Raft disagrees with membership %+v: %v", members, err))
 	}
 }
@@ -282,19 +283,19 @@ func (n *Node) raftCampaign() {
 }
 
 // raftVoteFor casts a vote that this package has already decided on.
-func (n *Node) raftVoteFor(candidate ID, req *VoteRequest) {
+func (n *Node) raftVoteFor(candidate protocol.ID, req *protocol.VoteRequest) {
 	n.step(pb.MsgVote, uint64(candidate), req.Term, &pb.Message{LogTerm: new(uint64(req.Last.Term)), Index: new(uint64(req.Last.Index))})
 	n.drainRaft()
 }
 
 // raftWin tells Raft of the votes that have won an election, with those of each panel that has a majority among them.
 func (n *Node) raftWin(yes quorum.HostSet) {
-	for half := range n.members.halves {
+	for half := range n.members.Halves {
 		var panel []uint64
 		if quorum.MostOf(half.Panel, yes) {
 			panel = panelIDs(half)
 		}
-		for _, id := range n.members.raftIDs(half.Sites&yes, panel...) {
+		for _, id := range raftIDs(&n.members, half.Sites&yes, panel...) {
 			n.step(pb.MsgVoteResp, id, n.term, &pb.Message{})
 		}
 	}
@@ -303,24 +304,24 @@ func (n *Node) raftWin(yes quorum.HostSet) {
 
 // raftFollow makes this site a follower in a term, and advances its commit index. The leader is zero if none is known.
 // Raft takes the index unchecked, so the caller must have seen that this log has the committed entry.
-func (n *Node) raftFollow(leader ID, term logpos.Term, commit logpos.Index) {
+func (n *Node) raftFollow(leader protocol.ID, term logpos.Term, commit logpos.Index) {
 	n.step(pb.MsgHeartbeat, uint64(leader), term, &pb.Message{Commit: new(uint64(commit))})
 }
 
 // raftAppend offers a leader's entries to the log.
-func (n *Node) raftAppend(leader ID, m *Append) {
+func (n *Node) raftAppend(leader protocol.ID, m *protocol.Append) {
 	n.stepOffered(m, pb.MsgApp, leader, m.Term, &pb.Message{
 		LogTerm: new(uint64(m.Prev.Term)), Index: new(uint64(m.Prev.Index)), Entries: m.Entries, Commit: new(uint64(m.Commit)),
 	})
 }
 
 // raftRestore offers a leader's snapshot to the log.
-func (n *Node) raftRestore(leader ID, m *Snapshot) {
+func (n *Node) raftRestore(leader protocol.ID, m *protocol.Snapshot) {
 	n.stepOffered(m, pb.MsgSnap, leader, m.Term, &pb.Message{Snapshot: raftSnapshot(m.At, m.Members)})
 }
 
 // raftAppendReply passes on a follower's answer to entries.
-func (n *Node) raftAppendReply(from ID, m *AppendReply) {
+func (n *Node) raftAppendReply(from protocol.ID, m *protocol.AppendReply) {
 	n.step(pb.MsgAppResp, uint64(from), m.Term, &pb.Message{
 		Index: new(uint64(m.Index)), Reject: &m.Reject, LogTerm: new(uint64(m.Hint.Term)), RejectHint: new(uint64(m.Hint.Index)),
 	})
@@ -332,19 +333,21 @@ func (n *Node) raftPanelRecorded(panelID uint64, i logpos.Index) {
 }
 
 // raftResend has Raft send again what a follower may have missed.
-func (n *Node) raftResend(to ID) {
+func (n *Node) raftResend(to protocol.ID) {
 	n.step(pb.MsgHeartbeatResp, uint64(to), n.term, &pb.Message{})
 	n.drainRaft()
 }
 
 // raftGiveUpSnapshot lets Raft send another snapshot. It is ignored unless one is outstanding.
-func (n *Node) raftGiveUpSnapshot(to ID) { n.raft.ReportSnapshot(uint64(to), raft.SnapshotFailure) }
+func (n *Node) raftGiveUpSnapshot(to protocol.ID) {
+	n.raft.ReportSnapshot(uint64(to), raft.SnapshotFailure)
+}
 
 // raftProgress notes how far each site has synced the leader's log.
 func (n *Node) raftProgress() {
 	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
-		if id&panelBit == 0 {
-			p := n.lead.peers[ID(id).Host()]
+		if id&quorum.PanelBit == 0 {
+			p := n.lead.peers[protocol.ID(id).Host()]
 			p.reached, p.probing = logpos.Index(pr.Match), pr.State != tracker.StateReplicate
 		}
 	})

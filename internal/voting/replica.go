@@ -8,26 +8,22 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"holdout/internal/logpos"
+	"holdout/internal/voting/protocol"
 )
 
-func mustMembership(b []byte) Membership {
-	m, err := decodeMembership(b)
+func mustMembership(b []byte) protocol.Membership {
+	m, err := protocol.DecodeMembership(b)
 	if err != nil {
 		panic(fmt.Sprintf("voting: membership %x: %v", b, err))
 	}
 	return m
 }
 
-// positionOf lacks the mark, which no entry holds.
-func positionOf(e *pb.Entry) logpos.Position {
-	return logpos.Position{Term: logpos.Term(e.GetTerm()), Index: logpos.Index(e.GetIndex())}
-}
-
 // pendingWrite is a Write on its way to the disk.
 type pendingWrite struct {
 	seq       uint64
 	started   time.Duration
-	state     State
+	state     protocol.State
 	alters    logpos.Index // the log on disk is in doubt from here on
 	last      logpos.Index
 	bytes     uint64
@@ -39,12 +35,12 @@ type pendingWrite struct {
 func (n *Node) startWrite(m *pb.Message) {
 	term, vote := n.term, n.vote
 	if m.Term != nil {
-		n.term, n.vote, n.commit = logpos.Term(m.GetTerm()), ID(m.GetVote()), logpos.Index(m.GetCommit())
+		n.term, n.vote, n.commit = logpos.Term(m.GetTerm()), protocol.ID(m.GetVote()), logpos.Index(m.GetCommit())
 	}
-	w := Write{Entries: m.GetEntries()}
+	w := protocol.Write{Entries: m.GetEntries()}
 	if snapshot := m.GetSnapshot(); snapshot != nil {
 		at, members := fromRaftSnapshot(snapshot)
-		n.lineage = n.lineage.Then(n.applied.Index, n.offered.(*Snapshot).lineage())
+		n.lineage = n.lineage.Then(n.applied.Index, n.offered.(*protocol.Snapshot).KnownLineage())
 		at = n.lineage.Marked(at)
 		w.Reset, n.last, n.applied = at, at, at
 		n.setMembers(members)
@@ -61,15 +57,15 @@ func (n *Node) startWrite(m *pb.Message) {
 	newest.responses = append(newest.responses, m.GetResponses()...)
 }
 
-func (n *Node) write(w Write) {
+func (n *Node) write(w protocol.Write) {
 	n.seq++
 	w.Seq = n.seq
-	w.State = State{Self: n.self, Term: n.term, Vote: n.vote, Commit: n.commit, Applied: n.applied.Index, Members: n.members}
+	w.State = protocol.State{Self: n.self, Term: n.term, Vote: n.vote, Commit: n.commit, Applied: n.applied.Index, Members: n.members}
 	p := pendingWrite{seq: w.Seq, started: n.awake, state: w.State, alters: n.last.Index + 1}
 	if len(w.Entries) > 0 {
 		n.assertChangeIsLogged(w.Entries)
 		n.extendLineage(w.Entries)
-		p.alters, n.last = logpos.Index(w.Entries[0].GetIndex()), n.lineage.Marked(positionOf(w.Entries[len(w.Entries)-1]))
+		p.alters, n.last = logpos.Index(w.Entries[0].GetIndex()), n.lineage.Marked(protocol.PositionOf(w.Entries[len(w.Entries)-1]))
 		if n.disowned = 0; n.lead != nil && n.lead.term == n.term {
 			n.wrote = n.last
 		}
@@ -93,7 +89,7 @@ func (n *Node) finishWrite() {
 	n.pending[0], n.pending = pendingWrite{}, n.pending[1:]
 	n.synced, n.pendingBytes = p.state, n.pendingBytes-p.bytes
 	if n.lead != nil && p.state.Term == n.lead.term {
-		n.lead.timeline.add(p.last, p.bytes, n.awake)
+		n.lead.timeline.Add(p.last, p.bytes, n.awake)
 	}
 	n.respond(p.responses)
 }
@@ -110,7 +106,7 @@ func (n *Node) diskWait() time.Duration {
 // rest is for its owner to read from the log, up to the released position.
 func (n *Node) apply(m *pb.Message) {
 	for _, e := range m.GetEntries() {
-		n.applied = n.lineage.Marked(positionOf(e))
+		n.applied = n.lineage.Marked(protocol.PositionOf(e))
 		if e.GetType() == pb.EntryConfChangeV2 && n.applied.Index > n.members.Index { // else a recovery has overruled it
 			n.applyMembership(e)
 		}
@@ -120,18 +116,18 @@ func (n *Node) apply(m *pb.Message) {
 }
 
 // MembershipIn returns the membership that a log entry brings, if it brings one.
-func MembershipIn(e *pb.Entry) (Membership, bool) {
+func MembershipIn(e *pb.Entry) (protocol.Membership, bool) {
 	if e.GetType() != pb.EntryConfChangeV2 {
-		return Membership{}, false
+		return protocol.Membership{}, false
 	}
 	_, members := decodeChange(e)
 	return members, true
 }
 
-func decodeChange(e *pb.Entry) (*pb.ConfChangeV2, Membership) {
+func decodeChange(e *pb.Entry) (*pb.ConfChangeV2, protocol.Membership) {
 	change := &pb.ConfChangeV2{}
 	if err := proto.Unmarshal(e.GetData(), change); err != nil {
-		panic(fmt.Sprintf("voting: entry %v: %v", positionOf(e), err))
+		panic(fmt.Sprintf("voting: entry %v: %v", protocol.PositionOf(e), err))
 	}
 	members := mustMembership(change.GetContext())
 	members.Index = logpos.Index(e.GetIndex())
@@ -140,7 +136,7 @@ func decodeChange(e *pb.Entry) (*pb.ConfChangeV2, Membership) {
 
 // inheritedProposal is the joint membership that an earlier leader left in the
 // log unapplied, or nil. A site that has just been elected has synced its log.
-func (n *Node) inheritedProposal() *Membership {
+func (n *Node) inheritedProposal() *protocol.Membership {
 	for next, end := n.applied.Index+1, n.log.Last().Index+1; next < end && !n.members.Joint(); {
 		entries, err := n.log.Entries(next, end, maxInflightBytes)
 		if err != nil {
@@ -163,10 +159,10 @@ func (n *Node) applyMembership(e *pb.Entry) {
 	n.setMembers(members)
 	// Without this a restart would return to the older membership, and wait for
 	// sites that are no longer needed.
-	n.write(Write{})
+	n.write(protocol.Write{})
 }
 
-func (n *Node) setMembers(members Membership) {
+func (n *Node) setMembers(members protocol.Membership) {
 	n.members = members
 	n.election.round = nil // its votes were counted against the old membership
 	if n.lead != nil {

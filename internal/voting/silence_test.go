@@ -20,7 +20,7 @@ func TestADeadSiteIsNotSaidToBeSlow(t *testing.T) {
 			n.links[2].NoteProbe()
 		}
 		n.links[2].NoteAnswer(heard)
-		n.lead.timeline.add(1, 100, 0)
+		n.lead.timeline.Add(1, 100, 0)
 		if why := n.judgeSite(2, false, false); !strings.Contains(why, want) {
 			t.Errorf("a site that was heard %v ago is dropped as %q, want %q", late-heard, why, want)
 		}

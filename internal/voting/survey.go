@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"holdout/internal/logpos"
+	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/quorum"
 )
 
@@ -28,9 +29,9 @@ type Survey struct {
 	Suspects   quorum.HostSet
 	Standbys   quorum.HostSet `json:",omitempty"` // the twins without a vote that are healthy, current and whole; none is Eligible
 
-	Reach   map[quorum.Host]Reach         // each site's latest word on its links
-	Disks   map[quorum.Host]time.Duration // how long each host's syncs take
-	Demand  Demand
+	Reach   map[quorum.Host]protocol.Reach // each site's latest word on its links
+	Disks   map[quorum.Host]time.Duration  // how long each host's syncs take
+	Demand  protocol.Demand
 	PeakLog uint64                 // known to a leader: see Measurements
 	Noise   time.Duration          // how much queues add to round trips; a smaller difference means nothing
 	Names   map[quorum.Host]string `json:"-"`
@@ -83,7 +84,7 @@ func (n *Node) survey(fit quorum.HostSet) Survey {
 	m := &n.members
 	s := Survey{
 		Voters: m.Voters, Outgoing: m.Outgoing, Sites: n.cfg.Sites | m.Sites, Fit: fit, Eligible: m.Voters.Sites | m.Voters.Panel,
-		Reach: map[quorum.Host]Reach{n.cfg.Host: n.reach()}, Disks: map[quorum.Host]time.Duration{n.cfg.Host: n.syncs.Latency(n.awake, n.diskWait())},
+		Reach: map[quorum.Host]protocol.Reach{n.cfg.Host: n.reach()}, Disks: map[quorum.Host]time.Duration{n.cfg.Host: n.syncs.Latency(n.awake, n.diskWait())},
 		Demand: n.measured.Demand, Noise: n.noise(), Names: n.cfg.Names, Regions: n.cfg.Regions,
 	}
 	for h := range n.others().All() {

@@ -5,11 +5,12 @@ import (
 	"time"
 
 	"holdout/internal/logpos"
+	"holdout/internal/voting/protocol"
 )
 
 func TestAWitnessKeepsTheSkewOfItsTally(t *testing.T) {
-	state := WitnessState{Self: 1, Bulletin: Bulletin{Tally: Tally{Writes: 127, Time: 9, Skew: -3}, Released: logpos.Position{Term: 2, Index: 5}}}
-	if got, err := DecodeWitnessState(state.Append(nil)); err != nil || got != state {
+	state := protocol.WitnessState{Self: 1, Bulletin: protocol.Bulletin{Tally: protocol.Tally{Writes: 127, Time: 9, Skew: -3}, Released: logpos.Position{Term: 2, Index: 5}}}
+	if got, err := protocol.DecodeWitnessState(state.Append(nil)); err != nil || got != state {
 		t.Errorf("%+v is read back as %+v: %v", state, got, err)
 	}
 }
@@ -17,8 +18,8 @@ func TestAWitnessKeepsTheSkewOfItsTally(t *testing.T) {
 // A leader takes its tally from its stores, so it has none once they have all stopped.
 func TestAWitnessDoesNotForgetWritesThatItHasCounted(t *testing.T) {
 	c := newTrio(t)
-	counted := Tally{Writes: 7, Time: 9}
-	for _, tally := range []Tally{counted, {}} {
+	counted := protocol.Tally{Writes: 7, Time: 9}
+	for _, tally := range []protocol.Tally{counted, {}} {
 		c.nodes[0].SetTally(tally)
 		before := c.witness.Status().Marker
 		if _, err := c.nodes[0].Propose(c.now, 2, []byte("x")); err != nil {

@@ -1,6 +1,9 @@
 package voting
 
-import "holdout/internal/logpos"
+import (
+	"holdout/internal/logpos"
+	"holdout/internal/voting/protocol"
+)
 
 // A vote can be forgotten: its voter goes back to an old disk, and is later cleared of
 // suspicion, while the candidate still counts it. A timeout cannot prevent that, since the
@@ -13,11 +16,8 @@ import "holdout/internal/logpos"
 // that quorum is among the candidate's voters too. If it voted first, its term refuses the
 // earlier leader or candidate. If it did not, its ticket is void, and the candidate loses.
 
-// Ticket names the state of one start of a host. It is never zero.
-type Ticket uint64
-
 // firstTicket is drawn from the start's nonce, so a restart voids every ticket too.
-func firstTicket(nonce uint64) Ticket { return Ticket(nonce>>1 | 1) }
+func firstTicket(nonce uint64) protocol.Ticket { return protocol.Ticket(nonce>>1 | 1) }
 
 func (v *voter) voidTickets() { v.ticket++ }
 
@@ -25,17 +25,17 @@ func (v *voter) voidTickets() { v.ticket++ }
 //
 // The term right after a resignation needs none, which saves a handover a round trip: the one
 // leader that could have cleared a suspect behind the candidate's back had stopped before it stood.
-func (v *voter) honours(req *VoteRequest) bool {
+func (v *voter) honours(req *protocol.VoteRequest) bool {
 	return req.Ticket == v.ticket || req.Resigned != 0 && req.Term == req.Resigned+1
 }
 
 // voteReply answers a request. A vote that it grants must be synced before the reply leaves.
-func (v *voter) voteReply(req *VoteRequest, term logpos.Term, objection Objection) *VoteReply {
-	reply := &VoteReply{Term: term, Round: req.Round, Objection: objection, Suspect: v.suspect}
+func (v *voter) voteReply(req *protocol.VoteRequest, term logpos.Term, objection protocol.Objection) *protocol.VoteReply {
+	reply := &protocol.VoteReply{Term: term, Round: req.Round, Objection: objection, Suspect: v.suspect}
 	switch {
-	case objection == NoObjection && req.Pre, objection == NoTicket:
+	case objection == protocol.NoObjection && req.Pre, objection == protocol.NoTicket:
 		reply.Ticket = v.ticket
-	case objection == NoObjection:
+	case objection == protocol.NoObjection:
 		reply.Term = req.Term
 		v.votePromise, v.voteTerm = max(v.votePromise, v.now+req.Promise), req.Term
 		// A repeat gives that round nothing new. If it voided tickets, two candidates could keep each other out for good.

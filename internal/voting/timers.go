@@ -72,7 +72,7 @@ func (n *Node) quorumRoundTrip() time.Duration {
 	trip := func(h quorum.Host) time.Duration { return n.links[h].RoundTrip() }
 	near := quorum.Hosts(n.cfg.Host)
 	for _, h := range slices.SortedFunc((n.hears() &^ near).All(), func(a, b quorum.Host) int { return int(trip(a) - trip(b)) }) {
-		if near = near.With(h); n.members.quorum(near) {
+		if near = near.With(h); n.members.Quorum(near) {
 			return trip(h)
 		}
 	}
@@ -88,7 +88,7 @@ func (n *Node) noteRenewal() {
 	if n.confirmedAfter(n.now) { // it is a quorum by itself
 		l.confirmed = n.now
 	}
-	for h := range n.members.electors().All() {
+	for h := range n.members.Electors().All() {
 		if asked := l.peers[h].asked; asked > l.confirmed && n.confirmedAfter(asked-1) {
 			l.confirmed = asked
 		}
@@ -121,7 +121,7 @@ func (n *Node) seemsDead(h quorum.Host) bool {
 	if n.hears().Where(func(other quorum.Host) bool { return n.silence(other) > n.cfg.Timing.Lately/2 }) != 0 {
 		return false
 	}
-	return n.members.votingSites().Without(h).Where(func(other quorum.Host) bool {
+	return n.members.VotingSites().Without(h).Where(func(other quorum.Host) bool {
 		theirs := n.gossip(other)
 		return theirs != nil && theirs.Reach.Hears.Has(h)
 	}) == 0

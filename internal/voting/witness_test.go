@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"holdout/internal/logpos"
+	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/quorum"
 )
 
@@ -22,17 +23,17 @@ func newWitnessBench(t *testing.T) *witnessBench {
 }
 
 // say returns the witness's answer, or nil if it gives none yet.
-func (b *witnessBench) say(from quorum.Host, body Body) Body {
-	b.witness.Receive(b.now, Message{From: firstID(from), To: 6, Body: body})
+func (b *witnessBench) say(from quorum.Host, body protocol.Body) protocol.Body {
+	b.witness.Receive(b.now, protocol.Message{From: protocol.FirstID(from), To: 6, Body: body})
 	return b.answer()
 }
 
-func (b *witnessBench) sync() Body {
+func (b *witnessBench) sync() protocol.Body {
 	b.witness.Synced(b.now, b.written)
 	return b.answer()
 }
 
-func (b *witnessBench) answer() Body {
+func (b *witnessBench) answer() protocol.Body {
 	out := b.witness.Output()
 	for _, w := range out.Writes {
 		b.written = w.Seq
@@ -44,51 +45,51 @@ func (b *witnessBench) answer() Body {
 }
 
 // ticket asks for a pre-vote.
-func (b *witnessBench) ticket(term logpos.Term) Ticket {
-	return b.say(2, &VoteRequest{Term: term, Pre: true, Last: genesis}).(*VoteReply).Ticket
+func (b *witnessBench) ticket(term logpos.Term) protocol.Ticket {
+	return b.say(2, &protocol.VoteRequest{Term: term, Pre: true, Last: genesis}).(*protocol.VoteReply).Ticket
 }
 
-func (b *witnessBench) wantObjection(from quorum.Host, req *VoteRequest, want Objection) {
+func (b *witnessBench) wantObjection(from quorum.Host, req *protocol.VoteRequest, want protocol.Objection) {
 	b.t.Helper()
-	if got := b.say(from, req).(*VoteReply).Objection; got != want {
+	if got := b.say(from, req).(*protocol.VoteReply).Objection; got != want {
 		b.t.Fatalf("at %v, to %+v: %v; want: %v", b.now, req, got, want)
 	}
 }
 
 func TestAWitnessKeepsItsPromises(t *testing.T) {
 	b, promise := newWitnessBench(t), DefaultTiming().Promise
-	ask := &VoteRequest{Term: 9, Pre: true, Last: genesis}
+	ask := &protocol.VoteRequest{Term: 9, Pre: true, Last: genesis}
 
 	b.now = longPromise - time.Millisecond
-	b.wantObjection(2, &VoteRequest{Term: 9, Pre: true, Last: genesis, Resigned: 2}, StillPromised)
+	b.wantObjection(2, &protocol.VoteRequest{Term: 9, Pre: true, Last: genesis, Resigned: 2}, protocol.StillPromised)
 	b.now = longPromise
-	b.wantObjection(2, ask, NoObjection)
+	b.wantObjection(2, ask, protocol.NoObjection)
 
-	b.say(1, &Heartbeat{Term: 3, Promise: promise})
-	b.say(1, &Heartbeat{Term: 3, Promise: promise / 2})
+	b.say(1, &protocol.Heartbeat{Term: 3, Promise: promise})
+	b.say(1, &protocol.Heartbeat{Term: 3, Promise: promise / 2})
 	b.now += promise - time.Millisecond
-	b.wantObjection(2, ask, StillPromised)
-	b.wantObjection(2, &VoteRequest{Term: 9, Pre: true, Last: genesis, Resigned: 3}, NoObjection)
+	b.wantObjection(2, ask, protocol.StillPromised)
+	b.wantObjection(2, &protocol.VoteRequest{Term: 9, Pre: true, Last: genesis, Resigned: 3}, protocol.NoObjection)
 }
 
 func TestAWitnessVotesOnceATermAndOnlyWhenSynced(t *testing.T) {
 	b := newWitnessBench(t)
 	b.now = time.Minute
-	if early := b.say(2, &VoteRequest{Term: 2, Last: genesis, Ticket: b.ticket(2)}); early != nil {
+	if early := b.say(2, &protocol.VoteRequest{Term: 2, Last: genesis, Ticket: b.ticket(2)}); early != nil {
 		t.Fatalf("answered %+v before its sync", early)
 	}
-	if got := b.sync().(*VoteReply); got.Objection != NoObjection || !got.Suspect {
+	if got := b.sync().(*protocol.VoteReply); got.Objection != protocol.NoObjection || !got.Suspect {
 		t.Fatalf("got %+v, want a suspect's vote", got)
 	}
-	b.wantObjection(3, &VoteRequest{Term: 2, Last: genesis}, VotedAlready)
-	b.wantObjection(2, &VoteRequest{Term: 2, Pre: true, Last: genesis}, StaleTerm)
+	b.wantObjection(3, &protocol.VoteRequest{Term: 2, Last: genesis}, protocol.VotedAlready)
+	b.wantObjection(2, &protocol.VoteRequest{Term: 2, Pre: true, Last: genesis}, protocol.StaleTerm)
 }
 
 func TestAWitnessVotesOnlyAgainstItsPresentTicket(t *testing.T) {
 	for event, happen := range map[string]func(*witnessBench){
-		"a heartbeat": func(b *witnessBench) { b.say(1, &Heartbeat{Term: 2}) },
+		"a heartbeat": func(b *witnessBench) { b.say(1, &protocol.Heartbeat{Term: 2}) },
 		"a vote": func(b *witnessBench) {
-			b.say(3, &VoteRequest{Term: 2, Round: 1, Last: genesis, Ticket: b.ticket(2)})
+			b.say(3, &protocol.VoteRequest{Term: 2, Round: 1, Last: genesis, Ticket: b.ticket(2)})
 		},
 		"a restart": func(b *witnessBench) {
 			cfg := b.witness.cfg
@@ -99,10 +100,10 @@ func TestAWitnessVotesOnlyAgainstItsPresentTicket(t *testing.T) {
 		t.Run(event, func(t *testing.T) {
 			b := newWitnessBench(t)
 			b.now = time.Minute
-			req := &VoteRequest{Term: 9, Last: genesis, Ticket: b.ticket(9)}
+			req := &protocol.VoteRequest{Term: 9, Last: genesis, Ticket: b.ticket(9)}
 			happen(b)
 			b.now += time.Minute
-			b.wantObjection(2, req, NoTicket)
+			b.wantObjection(2, req, protocol.NoTicket)
 		})
 	}
 }
@@ -110,7 +111,7 @@ func TestAWitnessVotesOnlyAgainstItsPresentTicket(t *testing.T) {
 func TestOnlyTheFirstVoteInARoundVoidsATicket(t *testing.T) {
 	b := newWitnessBench(t)
 	b.now = time.Minute
-	req := VoteRequest{Term: 2, Round: 1, Last: genesis, Ticket: b.ticket(2)}
+	req := protocol.VoteRequest{Term: 2, Round: 1, Last: genesis, Ticket: b.ticket(2)}
 	b.say(3, new(req))
 	b.sync()
 	ticket := b.ticket(9)
@@ -125,16 +126,16 @@ func TestOnlyTheFirstVoteInARoundVoidsATicket(t *testing.T) {
 
 func TestAWitnessTakesMarkersOnlyOnceVouchedFor(t *testing.T) {
 	b, marker := newWitnessBench(t), logpos.Position{Term: 2, Index: 10}
-	nonce := b.say(1, &Heartbeat{Term: 2, Marker: marker}).(*HeartbeatReply).Nonce
+	nonce := b.say(1, &protocol.Heartbeat{Term: 2, Marker: marker}).(*protocol.HeartbeatReply).Nonce
 	if b.sync(); b.witness.Status().Marker != genesis {
 		t.Fatal("a suspect took a marker")
 	}
-	if got := b.say(1, &Heartbeat{Term: 2, Marker: marker, Last: marker, Echo: nonce}).(*HeartbeatReply); got.Marker != genesis {
+	if got := b.say(1, &protocol.Heartbeat{Term: 2, Marker: marker, Last: marker, Echo: nonce}).(*protocol.HeartbeatReply); got.Marker != genesis {
 		t.Fatalf("claimed %v before its sync", got.Marker)
 	}
-	if got := b.sync().(*HeartbeatReply); got.Marker != marker || got.Suspect {
+	if got := b.sync().(*protocol.HeartbeatReply); got.Marker != marker || got.Suspect {
 		t.Fatalf("got %+v, want a clean witness at %v", got, marker)
 	}
 	b.now = time.Minute
-	b.wantObjection(2, &VoteRequest{Term: 3, Last: logpos.Position{Term: 2, Index: 9}}, LogBehind)
+	b.wantObjection(2, &protocol.VoteRequest{Term: 3, Last: logpos.Position{Term: 2, Index: 9}}, protocol.LogBehind)
 }

@@ -2,13 +2,13 @@ package wire
 
 import (
 	"bytes"
-	"holdout/internal/logpos"
-	"holdout/internal/voting/quorum"
 	"reflect"
 	"testing"
 
 	"holdout/internal/engine"
-	"holdout/internal/voting"
+	"holdout/internal/logpos"
+	"holdout/internal/voting/protocol"
+	"holdout/internal/voting/quorum"
 )
 
 // filler gives every field of a message a value of its own, so that a field
@@ -28,11 +28,11 @@ func (f *filler) fill(v reflect.Value) {
 		return
 	case *engine.RecordedReplies, *engine.EncodedEffects: // these arrive decoded, as the tests of their senders check
 		return
-	case *voting.ID:
-		*target = voting.ID(f.next % quorum.MaxHost)
+	case *protocol.ID:
+		*target = protocol.ID(f.next % quorum.MaxHost)
 		return
-	case *voting.Message:
-		*target = voting.Message{From: 1, To: 2, Body: &voting.Heartbeat{Term: 3}}
+	case *protocol.Message:
+		*target = protocol.Message{From: 1, To: 2, Body: &protocol.Heartbeat{Term: 3}}
 		return
 	}
 	switch v.Kind() {

@@ -5,8 +5,6 @@
 package wire
 
 import (
-	"holdout/internal/logpos"
-	"holdout/internal/voting/quorum"
 	"math"
 	"time"
 
@@ -14,11 +12,13 @@ import (
 	"holdout/internal/codec"
 	"holdout/internal/engine"
 	"holdout/internal/format"
-	"holdout/internal/voting"
+	"holdout/internal/logpos"
+	"holdout/internal/voting/protocol"
+	"holdout/internal/voting/quorum"
 )
 
 // Voting carries a message of the voting core between logs and witnesses.
-type Voting struct{ Message voting.Message }
+type Voting struct{ Message protocol.Message }
 
 // Hello asks a log for its Standing. Gateways send it to every log, often:
 // the answers find the leader, and their absence reveals a silent one.
@@ -187,7 +187,7 @@ type Read struct {
 type Confirm struct{ Round uint64 }
 
 // Attested answers Confirm.
-type Attested struct{ voting.Attestation }
+type Attested struct{ protocol.Attestation }
 
 // Scan asks for client keys of one partition, in the order of their hashes.
 type Scan struct {

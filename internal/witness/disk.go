@@ -12,13 +12,14 @@ import (
 	"holdout/internal/process"
 	"holdout/internal/storage/datadir"
 	"holdout/internal/voting"
+	"holdout/internal/voting/protocol"
 )
 
 // disk is a locked folder, and what it held when it was opened.
 type disk struct {
 	folder *datadir.Folder
 	slots  *slots
-	state  voting.WitnessState
+	state  protocol.WitnessState
 	found  bool
 }
 

@@ -5,16 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"holdout/internal/logpos"
 	"io"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/codec"
 	"holdout/internal/format"
+	"holdout/internal/logpos"
 	"holdout/internal/storage/blockio"
 	"holdout/internal/storage/datadir"
-	"holdout/internal/voting"
+	"holdout/internal/voting/protocol"
 )
 
 const (
@@ -44,7 +44,7 @@ type slots struct {
 }
 
 // openSlots returns the newest readable state, if there is one.
-func openSlots(fs vfs.FS, dir string, stamp uint32) (s *slots, state voting.WitnessState, found bool, err error) {
+func openSlots(fs vfs.FS, dir string, stamp uint32) (s *slots, state protocol.WitnessState, found bool, err error) {
 	file, err := fs.OpenReadWrite(fs.PathJoin(dir, stateFile), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, state, false, err
@@ -61,7 +61,7 @@ func openSlots(fs vfs.FS, dir string, stamp uint32) (s *slots, state voting.Witn
 
 // load fills each slot that holds no state with zeros. That gives a new file its blocks, and has
 // the drive replace a bad sector. It never writes a slot that holds one, since a power cut could ruin it.
-func (s *slots) load() (newest voting.WitnessState, found bool, err error) {
+func (s *slots) load() (newest protocol.WitnessState, found bool, err error) {
 	if err := blockio.SyncBeforeReading(s.file); err != nil {
 		return newest, false, err
 	}
@@ -96,7 +96,7 @@ func (s *slots) load() (newest voting.WitnessState, found bool, err error) {
 	return newest, found, nil
 }
 
-func (s *slots) save(state voting.WitnessState) error {
+func (s *slots) save(state protocol.WitnessState) error {
 	s.generation++
 	return s.write(encodeSlot(s.generation, state, s.stamp), int64(s.generation%slotCount*slotBytes))
 }
@@ -116,7 +116,7 @@ func (s *slots) close() error { return s.file.Close() }
 
 // A slot is a checksum of all the rest, the generation, the state, its released position, the stamp and zeros.
 // The position and the stamp stand where earlier releases do not look, so that they need not wait for a format.
-func encodeSlot(generation uint64, state voting.WitnessState, stamp uint32) []byte {
+func encodeSlot(generation uint64, state protocol.WitnessState, stamp uint32) []byte {
 	slot, released := make([]byte, slotBytes), state.Bulletin.Released
 	state.Bulletin.Released = logpos.Position{}
 	b := codec.AppendBytes(codec.AppendUint(nil, generation), state.Append(nil))
@@ -125,10 +125,10 @@ func encodeSlot(generation uint64, state voting.WitnessState, stamp uint32) []by
 	return slot
 }
 
-func decodeSlot(slot []byte) (generation uint64, state voting.WitnessState, stamp uint32, ok bool) {
+func decodeSlot(slot []byte) (generation uint64, state protocol.WitnessState, stamp uint32, ok bool) {
 	r := codec.NewReader(slot[crc32.Size:])
 	generation = r.Uint()
-	state, err := voting.DecodeWitnessState(r.Bytes())
+	state, err := protocol.DecodeWitnessState(r.Bytes())
 	if released := logpos.ReadPosition(r); released != (logpos.Position{}) {
 		state.Bulletin.Released = released
 	}

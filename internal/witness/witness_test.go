@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"hash/crc32"
-	"holdout/internal/logpos"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -23,9 +22,12 @@ import (
 	"holdout/internal/codec"
 	"holdout/internal/lab/known"
 	"holdout/internal/lab/ports"
+	"holdout/internal/logpos"
 	"holdout/internal/net/transport"
 	"holdout/internal/process"
 	"holdout/internal/voting"
+	"holdout/internal/voting/protocol"
+	"holdout/internal/voting/recovery"
 	"holdout/internal/wire"
 )
 
@@ -61,22 +63,22 @@ type leader struct {
 	*testing.T
 	config  process.Config
 	network *transport.Network
-	latest  atomic.Pointer[voting.HeartbeatReply]
+	latest  atomic.Pointer[protocol.HeartbeatReply]
 	sent    voting.Time
 }
 
 func newLeader(t *testing.T, c process.Config) *leader {
 	l := &leader{T: t, config: c, network: must(transport.Listen(process.Config{Layout: cluster.NewLive(c.Layout.Current()), Self: "ash/log", Clock: c.Clock, Logger: c.Logger}))}
 	t.Cleanup(func() { l.network.Close() })
-	l.latest.Store(new(voting.HeartbeatReply))
+	l.latest.Store(new(protocol.HeartbeatReply))
 	l.network.Serve(func(_ cluster.Process, frame []byte) {
-		l.latest.Store(must(wire.Decode(frame)).(*wire.Voting).Message.Body.(*voting.HeartbeatReply))
+		l.latest.Store(must(wire.Decode(frame)).(*wire.Voting).Message.Body.(*protocol.HeartbeatReply))
 	})
 	return l
 }
 
 // mark sends heartbeats with a marker until a reply to one of them satisfies done.
-func (l *leader) mark(i logpos.Index, done func(*voting.HeartbeatReply) bool) *voting.HeartbeatReply {
+func (l *leader) mark(i logpos.Index, done func(*protocol.HeartbeatReply) bool) *protocol.HeartbeatReply {
 	l.Helper()
 	l.sent++
 	for deadline := time.Now().Add(30 * time.Second); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
@@ -84,19 +86,19 @@ func (l *leader) mark(i logpos.Index, done func(*voting.HeartbeatReply) bool) *v
 		if reply.Sent == l.sent && done(reply) {
 			return reply
 		}
-		l.network.Send(l.config.Self, transport.Control, wire.Encode(&wire.Voting{Message: voting.Message{
-			From: voting.ID(l.config.Layout.Current().HostOf("ash")), To: hostOf(l.config),
-			Body: &voting.Heartbeat{Term: 2, Sent: l.sent, Echo: reply.Nonce, Marker: logpos.Position{Term: 2, Index: i}},
+		l.network.Send(l.config.Self, transport.Control, wire.Encode(&wire.Voting{Message: protocol.Message{
+			From: protocol.ID(l.config.Layout.Current().HostOf("ash")), To: hostOf(l.config),
+			Body: &protocol.Heartbeat{Term: 2, Sent: l.sent, Echo: reply.Nonce, Marker: logpos.Position{Term: 2, Index: i}},
 		}}))
 	}
 	l.Fatalf("marking %d, the last reply was %+v", i, l.latest.Load())
 	return nil
 }
 
-func vouched(r *voting.HeartbeatReply) bool { return r.Vouched }
+func vouched(r *protocol.HeartbeatReply) bool { return r.Vouched }
 
-func holds(i logpos.Index) func(*voting.HeartbeatReply) bool {
-	return func(r *voting.HeartbeatReply) bool { return r.Marker.Index == i }
+func holds(i logpos.Index) func(*protocol.HeartbeatReply) bool {
+	return func(r *protocol.HeartbeatReply) bool { return r.Marker.Index == i }
 }
 
 // onSync is the real disk, with a hook before each sync once armed.
@@ -164,8 +166,8 @@ func TestAFailedSyncStopsTheWitness(t *testing.T) {
 	var broken atomic.Bool
 	s := must(open(c, onSync(&broken, func() error { return errorfs.ErrInjected })))
 	broken.Store(true)
-	s.receive("ash/log", wire.Encode(&wire.Voting{Message: voting.Message{
-		From: voting.ID(c.Layout.Current().HostOf("ash")), To: hostOf(c), Body: &voting.Heartbeat{Term: 2},
+	s.receive("ash/log", wire.Encode(&wire.Voting{Message: protocol.Message{
+		From: protocol.ID(c.Layout.Current().HostOf("ash")), To: hostOf(c), Body: &protocol.Heartbeat{Term: 2},
 	}}))
 	if err := s.Run(t.Context()); !errors.Is(err, errorfs.ErrInjected) {
 		t.Fatalf("Run gave %v", err)
@@ -177,12 +179,12 @@ func TestAnEmptyOrDamagedStateIsAReplacementDisk(t *testing.T) {
 	if err := Format(c); err != nil {
 		t.Fatal(err)
 	}
-	identity := func() voting.ID {
+	identity := func() protocol.ID {
 		s := must(Open(c))
 		run(t, s)()
 		return s.Status().Voting.Self
 	}
-	seen := map[voting.ID]bool{identity(): true}
+	seen := map[protocol.ID]bool{identity(): true}
 	for _, content := range []string{"", "damaged"} {
 		if err := os.WriteFile(filepath.Join(c.Dir, stateFile), []byte(content), 0o600); err != nil {
 			t.Fatal(err)
@@ -210,7 +212,7 @@ func (f tearing) WriteAt(b []byte, offset int64) (int, error) {
 func TestACrashDuringASaveLeavesTheOldStateOrTheNew(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	disk := vfs.NewCrashableMem()
-	var saved, tried voting.WitnessState
+	var saved, tried protocol.WitnessState
 	for life := range 300 {
 		s, state, _, err := openSlots(disk, "/", 0)
 		if err != nil || state != saved && state != tried {
@@ -218,13 +220,13 @@ func TestACrashDuringASaveLeavesTheOldStateOrTheNew(t *testing.T) {
 		}
 		saved = state
 		for range random.IntN(3) {
-			saved = voting.WitnessState{Self: 1, Term: logpos.Term(random.Uint32())}
+			saved = protocol.WitnessState{Self: 1, Term: logpos.Term(random.Uint32())}
 			if err := s.save(saved); err != nil {
 				t.Fatal(err)
 			}
 		}
 		if life%2 == 0 {
-			s.file, tried = tearing{s.file, random}, voting.WitnessState{Self: 1, Term: logpos.Term(random.Uint32())}
+			s.file, tried = tearing{s.file, random}, protocol.WitnessState{Self: 1, Term: logpos.Term(random.Uint32())}
 			s.save(tried)
 		}
 		disk = disk.CrashClone(vfs.CrashCloneCfg{})
@@ -238,7 +240,7 @@ func TestOneFalseWordKeepsARestartedWitnessOut(t *testing.T) {
 		t.Fatal(err)
 	}
 	claimed := c.Layout.Current().Clone()
-	claimed.Version = uint64(voting.Era{Number: voting.NumberAfter(0, time.Now(), 1)}.FirstTerm())
+	claimed.Version = uint64(recovery.Era{Number: recovery.NumberAfter(0, time.Now(), 1)}.FirstTerm())
 	thief := must(transport.Listen(process.Config{Layout: cluster.NewLive(claimed), Self: "nyc/gateway", Clock: c.Clock, Logger: c.Logger}))
 	defer thief.Close()
 	thief.Serve(func(cluster.Process, []byte) {})
@@ -249,7 +251,7 @@ func TestOneFalseWordKeepsARestartedWitnessOut(t *testing.T) {
 	}
 
 	ash := c.Layout.Current().HostOf("ash")
-	s.receive("ash/log", wire.Encode(&wire.Voting{Message: voting.Message{From: voting.ID(ash), To: hostOf(c), Body: &voting.Heartbeat{Term: 2}}}))
+	s.receive("ash/log", wire.Encode(&wire.Voting{Message: protocol.Message{From: protocol.ID(ash), To: hostOf(c), Body: &protocol.Heartbeat{Term: 2}}}))
 	var seen error
 	if s.Status().Voting.Leader != ash {
 		seen = errors.New("the witness ignores the leader, on a gateway's word")
@@ -258,7 +260,7 @@ func TestOneFalseWordKeepsARestartedWitnessOut(t *testing.T) {
 }
 
 func TestEvidenceIsKeptWhereTheFirstReleaseDoesNotLook(t *testing.T) {
-	bare := voting.WitnessState{Self: 1, Term: 2, Marker: logpos.Position{Term: 2, Index: 9}}
+	bare := protocol.WitnessState{Self: 1, Term: 2, Marker: logpos.Position{Term: 2, Index: 9}}
 	state := bare
 	state.Bulletin.Released = logpos.Position{Term: 2, Index: 7}
 	slot := encodeSlot(3, state, 0)

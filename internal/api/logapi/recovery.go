@@ -4,7 +4,8 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/logpos"
 	"holdout/internal/net/adminrpc"
-	"holdout/internal/voting"
+	"holdout/internal/voting/protocol"
+	"holdout/internal/voting/recovery"
 )
 
 const (
@@ -32,18 +33,18 @@ type Veto struct {
 
 // Remains is what one site has left.
 type Remains struct {
-	Era      voting.Era                       `json:"Era"`      // that it would found, but for the number
+	Era      recovery.Era                     `json:"Era"`      // that it would found, but for the number
 	Base     logpos.Index                     `json:"Base"`     // its log holds what follows
-	Bulletin voting.Bulletin                  `json:"Bulletin"` // its membership, and the tally at the end of its log
+	Bulletin protocol.Bulletin                `json:"Bulletin"` // its membership, and the tally at the end of its log
 	Stores   map[cluster.Process]StoreRemains `json:"Stores"`
 	// Committed is a tally up to which its log is known to be the voters' too. Release 1.0.0 gives none.
-	Committed *voting.Tally `json:"Committed"`
+	Committed *protocol.Tally `json:"Committed"`
 }
 
 // StoreRemains describes a store, of any site, that is serving and in touch with the log.
 type StoreRemains struct {
 	Applied logpos.Position      `json:"Applied"`
-	Tally   voting.Tally         `json:"Tally"`
+	Tally   protocol.Tally       `json:"Tally"`
 	Serves  cluster.PartitionSet `json:"Serves"`
 }
 

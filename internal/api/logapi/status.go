@@ -2,13 +2,14 @@
 package logapi
 
 import (
-	"holdout/internal/logpos"
 	"time"
 
 	"holdout/internal/api/scrubapi"
 	"holdout/internal/cluster"
 	"holdout/internal/cluster/planner"
+	"holdout/internal/logpos"
 	"holdout/internal/voting"
+	"holdout/internal/voting/protocol"
 )
 
 // Status is one log's view of the cluster. The leader's is the best informed.
@@ -35,8 +36,8 @@ type Status struct {
 	History    []Milestone        `json:"history"`        // the cluster's latest, oldest first
 	RoundTrips map[string]float64 `json:"round_trips_ms"` // to each place that is in touch
 	// Capacity has the links to places on which a limit has been seen, and Demand what the leader says is asked of them.
-	Capacity map[string]voting.Capacity `json:"capacity,omitempty"`
-	Demand   voting.Demand              `json:"demand,omitzero"`
+	Capacity map[string]protocol.Capacity `json:"capacity,omitempty"`
+	Demand   protocol.Demand              `json:"demand,omitzero"`
 	// Downfall is the shortest series of regions, and of sites without one, whose loss could stop writes. Only a leader has these four.
 	Downfall []string `json:"downfall,omitempty"`
 	Outlook  Outlook  `json:"outlook,omitzero"`

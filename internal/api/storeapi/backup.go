@@ -6,7 +6,7 @@ import (
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/storage/backupfile"
 	"holdout/internal/storage/backuprepo"
-	"holdout/internal/voting"
+	"holdout/internal/voting/recovery"
 )
 
 // A backup asks each store what it has, pins one position on all of them, exports
@@ -53,7 +53,7 @@ type Stock struct {
 
 	// Position is that of the applied entry, and Era is the latest that the store has heard of. Release 1.1.0 gives neither.
 	Position logpos.Position `json:"position,omitzero"`
-	Era      voting.Era      `json:"era,omitzero"`
+	Era      recovery.Era    `json:"era,omitzero"`
 }
 
 // PinRequest asks a store to keep a position readable.

@@ -19,7 +19,7 @@ import (
 	"holdout/internal/net/transport"
 	"holdout/internal/operator/setup"
 	"holdout/internal/process"
-	"holdout/internal/voting"
+	"holdout/internal/voting/protocol"
 	"holdout/internal/wire"
 )
 
@@ -70,7 +70,7 @@ func (d *doors) tryPeers(t *testing.T) {
 	// Under its own name, the gateway's key gets in, and can do nothing but a gateway's work.
 	thief := d.intruder(t, gateway, ours, gateway)
 	const hugeTerm = 1 << 30
-	heartbeat := voting.Message{From: 1, To: d.cluster.HostOf("chi"), Body: &voting.Heartbeat{Term: hugeTerm}}
+	heartbeat := protocol.Message{From: 1, To: d.cluster.HostOf("chi"), Body: &protocol.Heartbeat{Term: hugeTerm}}
 	for _, attack := range []struct {
 		to      cluster.Process
 		message wire.Message
@@ -106,8 +106,8 @@ func (d *doors) tryPeers(t *testing.T) {
 func (d *doors) tryStolenKeys(t *testing.T) {
 	const witness, store cluster.Process = "nyc/witness", "ash/store-0"
 	ours, log := d.Office().Keys, d.Process("chi/log").Admin
-	vote := func(from cluster.Process, body voting.Body) wire.Message {
-		return &wire.Voting{Message: voting.Message{From: voting.ID(d.cluster.HostOf(from.Place())), To: d.cluster.HostOf("chi"), Body: body}}
+	vote := func(from cluster.Process, body protocol.Body) wire.Message {
+		return &wire.Voting{Message: protocol.Message{From: protocol.ID(d.cluster.HostOf(from.Place())), To: d.cluster.HostOf("chi"), Body: body}}
 	}
 	thieves := map[cluster.Process]*transport.Network{witness: d.intruder(t, witness, ours, witness), store: d.intruder(t, store, ours, store)}
 	for _, attack := range []struct {
@@ -118,10 +118,10 @@ func (d *doors) tryStolenKeys(t *testing.T) {
 		{witness, "ash/log", &wire.Batch{}, "*wire.Batch"},
 		{witness, "dal/log", &wire.Read{}, "*wire.Read"},
 		{witness, "dal/store-0", &wire.Fetch{}, "*wire.Fetch"},
-		{witness, "chi/log", vote(witness, &voting.Heartbeat{}), "*voting.Heartbeat"},
-		{witness, "sjc/log", vote(witness, &voting.VoteRequest{}), "*voting.VoteRequest"},
+		{witness, "chi/log", vote(witness, &protocol.Heartbeat{}), "*protocol.Heartbeat"},
+		{witness, "sjc/log", vote(witness, &protocol.VoteRequest{}), "*protocol.VoteRequest"},
 		{witness, "lax/gateway", &wire.Standing{Leading: true}, "*wire.Standing"},
-		{store, "sea/log", vote(store, &voting.VoteReply{}), "*wire.Voting"},
+		{store, "sea/log", vote(store, &protocol.VoteReply{}), "*wire.Voting"},
 		{store, "sjc/store-0", &wire.Apply{}, "*wire.Apply"},
 	} {
 		refusal := fmt.Sprintf("%s may not send %s", attack.from, attack.refused)

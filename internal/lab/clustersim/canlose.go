@@ -1,13 +1,13 @@
 package clustersim
 
 import (
-	"holdout/internal/voting/linkstat"
 	"slices"
 	"time"
 
 	"holdout/internal/cluster"
 	"holdout/internal/lab/simnet"
-	"holdout/internal/voting"
+	"holdout/internal/voting/linkstat"
+	"holdout/internal/voting/protocol"
 )
 
 // Margin demands that "can lose" is not too low. Real processes cannot be held to that at any given moment:
@@ -61,5 +61,5 @@ func (w *world) countsOn(place string) bool {
 		return false
 	}
 	links := w.leader.seen.log.Outlook.Voting.Reach[w.hostOf(w.leader)].Links
-	return slices.ContainsFunc(links, func(l voting.Link) bool { return l.To == w.layout.HostOf(place) && l.Loss < linkstat.DoubtfulLoss })
+	return slices.ContainsFunc(links, func(l protocol.Link) bool { return l.To == w.layout.HostOf(place) && l.Loss < linkstat.DoubtfulLoss })
 }

@@ -2,14 +2,14 @@ package clustersim
 
 import (
 	"cmp"
-	"holdout/internal/logpos"
-	"holdout/internal/voting/quorum"
 	"slices"
 	"strings"
 	"time"
 
 	"holdout/internal/cluster"
-	"holdout/internal/voting"
+	"holdout/internal/logpos"
+	"holdout/internal/voting/protocol"
+	"holdout/internal/voting/quorum"
 )
 
 // This file says what docs/protocol.md promises in a given state, and where its limits
@@ -49,7 +49,7 @@ func seats(h quorum.Half) quorum.HostSet {
 	return h.Sites | h.Panel
 }
 
-func canDecide(m voting.Membership, yes, suspects quorum.HostSet) bool {
+func canDecide(m protocol.Membership, yes, suspects quorum.HostSet) bool {
 	return trusted(m.Voters, yes, suspects) && (!m.Joint() || trusted(m.Outgoing, yes, suspects))
 }
 
@@ -106,7 +106,7 @@ func (w *world) standingWithout(victims []*node) standing {
 
 // inPlay lists the newest membership of a standing, and any that was then proposed already.
 // A proposal cannot be withdrawn, but it shows only once it has been committed.
-func (w *world) inPlay(s standing) []voting.Membership {
+func (w *world) inPlay(s standing) []protocol.Membership {
 	all := w.memberships[s.membership:]
 	for len(all) > 1 && all[len(all)-1].Index > s.last {
 		all = all[:len(all)-1]
@@ -116,7 +116,7 @@ func (w *world) inPlay(s standing) []voting.Membership {
 
 // hasQuorum reports whether those who are able can elect a leader and change the membership.
 func (w *world) hasQuorum(s standing) bool {
-	return !slices.ContainsFunc(w.inPlay(s), func(m voting.Membership) bool { return !canDecide(m, s.hosts, s.suspects) })
+	return !slices.ContainsFunc(w.inPlay(s), func(m protocol.Membership) bool { return !canDecide(m, s.hosts, s.suspects) })
 }
 
 // owesService is the condition of promise 5: a quorum is left, and its voters have every partition.

@@ -14,6 +14,7 @@ import (
 	"holdout/internal/logpos"
 	"holdout/internal/store"
 	"holdout/internal/voting"
+	"holdout/internal/voting/protocol"
 	"holdout/internal/witness"
 )
 
@@ -21,9 +22,9 @@ const lookEvery = 250 * time.Millisecond
 
 // watch is what the servers' status has shown.
 type watch struct {
-	memberships []voting.Membership // each that was the newest when it was seen
-	leader      *node               // in the highest term, if it is up
-	last        logpos.Index        // the furthest that any log has reached
+	memberships []protocol.Membership // each that was the newest when it was seen
+	leader      *node                 // in the highest term, if it is up
+	last        logpos.Index          // the furthest that any log has reached
 	released    []release
 
 	lookedAt    time.Duration
@@ -50,7 +51,7 @@ type progress struct {
 	vouched bool // an operator has given the word for this start
 }
 
-func (w *world) members() voting.Membership { return w.memberships[len(w.memberships)-1] }
+func (w *world) members() protocol.Membership { return w.memberships[len(w.memberships)-1] }
 
 // uptime is for how long the cluster has been writable. It counts all time since the last look, and
 // may be called from any goroutine.
@@ -204,7 +205,7 @@ func (w *world) adopt(layout *cluster.Cluster) {
 
 // tallyServers counts what only the end shows.
 func (w *world) tallyServers() {
-	w.countIf("runs that came down to one voter", slices.ContainsFunc(w.memberships, func(m voting.Membership) bool { return m.Voters.Sites.Len() == 1 }))
+	w.countIf("runs that came down to one voter", slices.ContainsFunc(w.memberships, func(m protocol.Membership) bool { return m.Voters.Sites.Len() == 1 }))
 }
 
 // failWithStatus first traces every status in full, for a cluster that is stuck.

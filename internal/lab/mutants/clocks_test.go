@@ -10,7 +10,7 @@ var ticketRules = []mutant{
 	without("a vote voids a ticket", "ticket_is_void_after_a_vote", lostWrite,
 		edit{"ticket.go", "\t\t\tv.voidTickets()", ""}),
 	without("a restart voids a ticket", "ticket_is_void_after_a_heartbeat", lostWrite,
-		edit{"ticket.go", "Ticket(nonce>>1 | 1)", "1"}),
+		edit{"ticket.go", "protocol.Ticket(nonce>>1 | 1)", "1"}),
 	without("a round uses only the tickets that it was opened with", "ticket_is_void_after_a_heartbeat", lostWrite,
 		edit{"election.go", "r.held[h]", "r.gathered[h]"}),
 	without("a round with later tickets counts no earlier vote", "ticket_is_void_after_a_heartbeat", lostWrite,
@@ -20,7 +20,7 @@ var ticketRules = []mutant{
 	without("late tickets serve in the next round", "late_tickets_serve_in_the_next_round", noResuming,
 		edit{"election.go", "false, r.gathered, r.repeats+1", "false, r.held, r.repeats+1"}),
 	without("a leader refuses votes", "leader_gives_no_ticket", twoLeaders,
-		edit{"election.go", "objection = StillPromised", ""}),
+		edit{"election.go", "objection = protocol.StillPromised", ""}),
 }
 
 var readRules = []mutant{
@@ -33,7 +33,7 @@ var readRules = []mutant{
 	without("a read counts suspicion", "reads_doubt_an_old_disk", fenced,
 		edit{"confirm.go", "return q.latest[h].Suspect", "return false"}),
 	without("only the seated disk confirms a read", "reads_count_only_seated_disks", fenced,
-		edit{"confirm.go", " && leader.Members.counts(a.From)", ""}),
+		edit{"confirm.go", " && leader.Members.Counts(a.From)", ""}),
 	without("a read is counted in the present membership", "reads_use_the_present_membership", fenced,
 		edit{"confirm.go", "q.latest[h], q.answered = ", "if was := q.latest[h]; was.Term == a.Term && was.Members != nil {\na.Members = was.Members\n}\nq.latest[h], q.answered = "}),
 }

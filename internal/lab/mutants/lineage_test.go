@@ -29,7 +29,7 @@ var twoHistoryRules = []mutant{
 	without("what cannot be proved is no agreement", "TestAPositionThatCannotBeProvedIsNoAgreementAndStopsNobody", nothing,
 		edit{"../logpos/compare.go", "return Unknown // a marked", "return Contained // a marked"}),
 	without("a recovery keeps only what its founder's lineage proves", "TestARecoveryKeepsNothingOfAHistoryThatItsFounderNeverHeardOf", nothing,
-		edit{"era.go", "len(e.Lineage) == 0 ||", "true ||"}),
+		edit{"recovery/era.go", "len(e.Lineage) == 0 ||", "true ||"}),
 	without("a marker counts only with the leader's mark", "TestAWitnessOfAnotherLeaderOfTheTermAcknowledgesNothing", nothing,
 		edit{"lease.go", "!n.lineage.Clashes(reply.Marker) && ", ""}),
 	without("a voter believes no resignation of a term that it has not reached", "TestACandidateFromAnotherHistorysTermCutsNoLeaseShort", nothing,
@@ -43,13 +43,13 @@ var twoHistoryRules = []mutant{
 	without("a leader that has forgotten entries takes its last ones again", "TestALeaderThatComesBackWithItsMemoryTakesItsLastEntriesAgain", nothing,
 		edit{"follower.go", "n.outwrittenBy(m)", "false"}),
 	without("a site that disowns entries is a suspect", "TestASiteThatDisownsEntriesIsASuspectUntilItHasCaughtUp", nothing,
-		edit{"disown.go", "= true, false, n.rand", "= false, true, n.rand"}),
+		edit{"dissent.go", "= true, false, n.rand", "= false, true, n.rand"}),
 	without("a candidate's log shows what a leader has forgotten", "TestAVoteNamesNoEntryThatACandidateShowsToBeInDoubt", nothing,
 		edit{"election.go", "n.outwritten(req.Last)", "false"}),
 	without("a former leader commits its last entries only on a leader's word", "TestAFormerLeaderCommitsNoneOfItsLastEntriesOnAFollowersWord", nothing,
 		edit{"election.go", "if n.last == n.wrote {", "if false {"}),
 	without("a recovery keeps a term only with its mark", "TestARecoveryKeepsNothingOfAnotherLeaderOfItsLastTerm", nothing,
-		edit{"era.go", "p.Mark == s.Mark || s.Committed", "true || s.Committed"}),
+		edit{"recovery/era.go", "p.Mark == s.Mark || s.Committed", "true || s.Committed"}),
 }
 
 func TestEachRuleAboutTwoHistoriesIsMissed(t *testing.T) {

@@ -25,7 +25,7 @@ var twinRules = []mutant{
 	without("a standby is given no vote", "standby_inherits_no_seat", oneVote, noSwap,
 		edit{"seats.go", " &^ n.standbys())", ")"}),
 	without("founders have one vote a region", "twins_found_a_cluster", unexpected,
-		edit{"membership.go", "cfg.Regions.Voting(cfg.Sites)", "cfg.Sites"}),
+		edit{"genesis.go", "cfg.Regions.Voting(cfg.Sites)", "cfg.Sites"}),
 	without("voters that are labelled as twins give up a vote", "twins_are_labelled_while_they_vote", unexpected,
 		edit{"seats.go", "n.planRelabelling(p)", ""}),
 	without("a standby is not taken for a newcomer", "standby_keeps_its_probation", unexpected,

@@ -5,7 +5,7 @@ import (
 
 	"holdout/internal/lab/votingsim/prose"
 	"holdout/internal/logpos"
-	"holdout/internal/voting"
+	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/quorum"
 )
 
@@ -94,6 +94,6 @@ func (h *host) ballot() (logpos.Term, quorum.Host) {
 	return h.disk.witness.Term, h.disk.witness.Vote.Host()
 }
 
-func (f *filter) spares(m voting.Message) bool {
+func (f *filter) spares(m protocol.Message) bool {
 	return slices.ContainsFunc(f.gaps, func(gap filter) bool { return gap.stops(m) })
 }

@@ -6,7 +6,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"holdout/internal/logpos"
-	"holdout/internal/voting"
+	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/quorum"
 )
 
@@ -15,7 +15,7 @@ import (
 type chronicle struct {
 	seating  seating // the last that any site applied
 	seatedAt logpos.Index
-	members  voting.Membership // which that seating is a reading of
+	members  protocol.Membership // which that seating is a reading of
 	// proposed is the last entry that a leader wrote to change the seating.
 	proposed logpos.Position
 	// steps counts what a change does to any disk: an entry of it is written
@@ -34,7 +34,7 @@ func (j *judge) noteElection(s *site) {
 	}
 }
 
-func (j *judge) noteWrite(s *site, write voting.Write) {
+func (j *judge) noteWrite(s *site, write protocol.Write) {
 	if j.dismissed {
 		return
 	}
@@ -58,13 +58,13 @@ func (j *judge) noteWrite(s *site, write voting.Write) {
 	j.w.tracef("  committed: %v", j.seating)
 }
 
-func (c *chronicle) noteSync(before voting.State, write voting.Write) {
+func (c *chronicle) noteSync(before protocol.State, write protocol.Write) {
 	if slices.ContainsFunc(write.Entries, changesSeating) || before.Members.Index != write.State.Members.Index {
 		c.steps++
 	}
 }
 
-func (j *judge) noteWitnessSync(before, after voting.WitnessState) {
+func (j *judge) noteWitnessSync(before, after protocol.WitnessState) {
 	if before.Marker.Before(j.proposed) && !after.Marker.Before(j.proposed) {
 		j.steps++
 	}

@@ -9,19 +9,19 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"holdout/internal/logpos"
-	"holdout/internal/voting"
+	"holdout/internal/voting/protocol"
 )
 
-// An image is all that is durable on one host's disk. It is the voting.Log of
+// An image is all that is durable on one host's disk. It is the protocol.Log of
 // a site. Entries are never overwritten in place, so a plain copy of an image
 // is a backup.
 type image struct {
 	base    logpos.Position
 	entries []*pb.Entry
-	state   voting.State
+	state   protocol.State
 	stored  logpos.Index // what the site's stores have flushed
 
-	witness voting.WitnessState
+	witness protocol.WitnessState
 }
 
 // backup returns a copy that neither side's appends can disturb.
@@ -31,7 +31,7 @@ func (m *image) backup() image {
 	return c
 }
 
-func (m *image) apply(w voting.Write) {
+func (m *image) apply(w protocol.Write) {
 	if w.Reset != (logpos.Position{}) {
 		m.base, m.entries = w.Reset, nil
 	}

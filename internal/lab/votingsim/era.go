@@ -4,8 +4,9 @@ import (
 	"time"
 
 	"holdout/internal/logpos"
-	"holdout/internal/voting"
+	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/quorum"
+	"holdout/internal/voting/recovery"
 )
 
 // The servers keep eras apart below the core, and their own tests show that. Here
@@ -20,7 +21,7 @@ func (w *world) recoverFrom(founder *host) {
 	w.each(up, (*host).kill)
 	l, d := w.layout(), &founder.disk
 	era := must(l.era.Successor(d, d.state))
-	era.Number = voting.NumberAfter(l.era.Number, simulatedEpoch.Add(w.now), founder.id)
+	era.Number = recovery.NumberAfter(l.era.Number, simulatedEpoch.Add(w.now), founder.id)
 	w.tracef("an operator forces a recovery from %v: %+v", founder, era)
 	l.era = era
 	w.publish(l)
@@ -63,7 +64,7 @@ func (j *judge) rewind(founder *host) {
 	j.w.clients.history.rewind(j.committed[d.Last().Index].version)
 }
 
-func (c *chronicle) reseat(forced voting.State) {
+func (c *chronicle) reseat(forced protocol.State) {
 	c.seating, c.seatedAt, c.members, c.proposed = seatingOf(forced.Members), forced.Applied, forced.Members, logpos.Position{}
 }
 

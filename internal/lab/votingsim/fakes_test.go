@@ -9,7 +9,7 @@ import (
 
 	"holdout/internal/lab/votingsim/prose"
 	"holdout/internal/logpos"
-	"holdout/internal/voting"
+	"holdout/internal/voting/protocol"
 )
 
 func TestClockStandsStillInsteadOfGoingBack(t *testing.T) {
@@ -38,8 +38,8 @@ func TestControlMessagesPassTheBulkQueue(t *testing.T) {
 }
 
 func TestBackupIsUntouchedByLaterWrites(t *testing.T) {
-	write := func(term, index uint64) voting.Write {
-		return voting.Write{Entries: []*pb.Entry{{Term: &term, Index: &index}}}
+	write := func(term, index uint64) protocol.Write {
+		return protocol.Write{Entries: []*pb.Entry{{Term: &term, Index: &index}}}
 	}
 	var disk image
 	for index := range uint64(3) {

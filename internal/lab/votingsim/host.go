@@ -6,6 +6,7 @@ import (
 
 	"holdout/internal/logpos"
 	"holdout/internal/voting"
+	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/quorum"
 )
 
@@ -14,10 +15,10 @@ const maxUnread = 1024
 
 // A process is what a site's node and a witness have in common.
 type process interface {
-	Receive(now voting.Time, m voting.Message)
+	Receive(now voting.Time, m protocol.Message)
 	Synced(now voting.Time, seq uint64)
 	VouchForDisk(start uint64) error
-	Attest(round uint64) voting.Attestation
+	Attest(round uint64) protocol.Attestation
 }
 
 // A host is one machine. Its clock and disk outlast its processes.
@@ -102,7 +103,7 @@ func (h *host) output() {
 	h.emit(out.Messages, out.Events)
 }
 
-func (h *host) emit(messages []voting.Message, events []voting.Event) {
+func (h *host) emit(messages []protocol.Message, events []voting.Event) {
 	for _, e := range events {
 		h.w.said = append(h.w.said, saying{h.id, e.Text})
 		h.w.tracef("  %v: %s", h, e.Text)
@@ -123,7 +124,7 @@ func (h *host) suspect() bool {
 }
 
 // self is the ID of the disk that the host has now.
-func (h *host) self() voting.ID { return max(h.disk.state.Self, h.disk.witness.Self) }
+func (h *host) self() protocol.ID { return max(h.disk.state.Self, h.disk.witness.Self) }
 
 // hasSynced reports whether an entry ever reached the host's disk. A leader
 // cannot know that the disk has since been taken away.

@@ -8,7 +8,7 @@ import (
 
 	"holdout/internal/format"
 	"holdout/internal/logpos"
-	"holdout/internal/voting"
+	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/quorum"
 )
 
@@ -106,7 +106,7 @@ func (j *judge) checkElection(h *host, term logpos.Term) {
 }
 
 // checkSync runs when a write has reached a site's disk.
-func (j *judge) checkSync(s *site, before voting.State, write voting.Write) {
+func (j *judge) checkSync(s *site, before protocol.State, write protocol.Write) {
 	if j.dismissed {
 		return
 	}
@@ -125,7 +125,7 @@ func (j *judge) checkSync(s *site, before voting.State, write voting.Write) {
 
 // checkLineage demands what a log needs to tell another history from its own. TestTwoHistories and
 // the voting core's own tests show the use of it. Each term has a mark of its own, and the log knows every one of its era.
-func (j *judge) checkLineage(s *site, state voting.State) {
+func (j *judge) checkLineage(s *site, state protocol.State) {
 	for _, span := range state.Lineage {
 		_, led := j.leaders[span.Term]
 		if mark, known := j.marks[span.Term]; known && mark != span.Mark || led && span.Mark == 0 {
@@ -307,7 +307,7 @@ func (j *judge) checkAdmission(s *site, at logpos.Position) {
 }
 
 // checkMembership runs when the first site applies a membership.
-func (j *judge) checkMembership(next voting.Membership) {
+func (j *judge) checkMembership(next protocol.Membership) {
 	last := j.members
 	j.members = next
 	j.retired |= last.Retired

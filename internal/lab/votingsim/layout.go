@@ -6,13 +6,14 @@ import (
 	"holdout/internal/format"
 	"holdout/internal/voting"
 	"holdout/internal/voting/quorum"
+	"holdout/internal/voting/recovery"
 )
 
 // A layout is one version of the cluster's description. Hosts learn of versions
 // when a story or a schedule says so, which may be long after the others have.
 type layout struct {
 	listed, retired quorum.HostSet
-	era             voting.Era
+	era             recovery.Era
 	regions         quorum.Regions
 }
 

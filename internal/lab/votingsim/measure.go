@@ -6,6 +6,7 @@ import (
 	"holdout/internal/logpos"
 	"holdout/internal/net/bandwidth"
 	"holdout/internal/voting"
+	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/quorum"
 )
 
@@ -40,9 +41,9 @@ func (s *site) measure(seen voting.Measurements) {
 			continue
 		}
 		if next.Capacity == nil {
-			next.Capacity = map[quorum.Host]voting.Capacity{}
+			next.Capacity = map[quorum.Host]protocol.Capacity{}
 		}
-		next.Capacity[h] = voting.Capacity{Out: forEntries(out), In: forEntries(in)}
+		next.Capacity[h] = protocol.Capacity{Out: forEntries(out), In: forEntries(in)}
 	}
 	s.offered = append(s.offered[max(0, len(s.offered)+1-demandSamples):], s.w.clients.demand())
 	if samples := uint64(len(s.offered)); s.leads != 0 {
@@ -108,13 +109,13 @@ func forEntries(bitsPerSecond float64) uint64 {
 func (c *clients) gateways() quorum.HostSet { return allWitnesses &^ c.deadGateways }
 
 // demand is what the clients offer on average, of which every other request is a write. A flood counts through estimateDemand.
-func (c *clients) demand() voting.Demand {
+func (c *clients) demand() protocol.Demand {
 	writes := float64(time.Second) / float64(2*c.pace)
 	if c.idle {
 		writes = 0
 	}
 	each := func(bytes int) uint64 { return uint64(writes * float64(bytes)) }
-	return voting.Demand{
+	return protocol.Demand{
 		Log:      each(c.gateways().Len() * len(payload(0, c.writeBytes))),
 		Requests: each(2*requestBytes + c.writeBytes),
 		Replies:  each(2 * requestBytes),

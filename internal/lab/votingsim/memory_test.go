@@ -9,7 +9,7 @@ import (
 	"holdout/internal/format"
 	"holdout/internal/lab/known"
 	"holdout/internal/logpos"
-	"holdout/internal/voting"
+	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/quorum"
 )
 
@@ -40,7 +40,7 @@ func (w *world) putBack(old *host, bytes int) {
 		h := w.hosts[id]
 		for _, released := range []logpos.Index{0, end} {
 			w.after(time.Duration(min(released, 1))*4*usualSync, func() {
-				h.receive(voting.Message{From: old.self(), To: id, Body: &voting.Append{
+				h.receive(protocol.Message{From: old.self(), To: id, Body: &protocol.Append{
 					Term: from.Term, Seat: h.self(), Prev: from, Entries: forgotten.entries[from.Index-forgotten.base.Index:], Commit: end, Released: released,
 				}})
 			})

@@ -6,7 +6,7 @@ import (
 
 	"holdout/internal/format"
 	"holdout/internal/logpos"
-	"holdout/internal/voting"
+	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/quorum"
 )
 
@@ -40,7 +40,7 @@ var kindsByName = map[string]kind{
 	"commit notices": commitNews, "later entries": laterEntries,
 }
 
-func kindOf(m voting.Message, change logpos.Index) kind {
+func kindOf(m protocol.Message, change logpos.Index) kind {
 	when := func(so bool, k kind) kind {
 		if so {
 			return k
@@ -48,26 +48,26 @@ func kindOf(m voting.Message, change logpos.Index) kind {
 		return 0
 	}
 	switch body := m.Body.(type) {
-	case *voting.Heartbeat:
+	case *protocol.Heartbeat:
 		return heartbeats | when(body.Commit >= change, commitNews)
-	case *voting.HeartbeatReply:
+	case *protocol.HeartbeatReply:
 		return heartbeatReplies
-	case *voting.VoteRequest:
+	case *protocol.VoteRequest:
 		return when(body.Pre, preVotes) | when(!body.Pre, voteRequests)
-	case *voting.VoteReply:
+	case *protocol.VoteReply:
 		return voteReplies
-	case *voting.TakeOver:
+	case *protocol.TakeOver:
 		return takeovers
-	case *voting.Probe:
+	case *protocol.Probe:
 		return probes | when(body.Applied.Index >= change, commitNews)
-	case *voting.ProbeReply:
+	case *protocol.ProbeReply:
 		return probes
-	case *voting.Append:
+	case *protocol.Append:
 		last := body.Prev.Index + logpos.Index(len(body.Entries))
 		return appends | when(body.Commit >= change, commitNews) | when(last > change, laterEntries)
-	case *voting.AppendReply:
+	case *protocol.AppendReply:
 		return appendReplies
-	case *voting.Snapshot:
+	case *protocol.Snapshot:
 		return snapshots | when(body.At.Index >= change, commitNews)
 	}
 	panic(fmt.Sprintf("a message of unknown type %T", m.Body))
@@ -79,7 +79,7 @@ type filter struct {
 	from, to quorum.HostSet
 	change   logpos.Index
 	holds    bool
-	held     []voting.Message
+	held     []protocol.Message
 	gaps     []filter // what it has since been told to let through
 }
 
@@ -109,7 +109,7 @@ func (w *world) dropFilters() {
 	}
 }
 
-func (f *filter) stops(m voting.Message) bool {
+func (f *filter) stops(m protocol.Message) bool {
 	if !f.from.Has(m.From.Host()) || !f.to.Has(m.To) || kindOf(m, f.change)&f.kinds == 0 || f.spares(m) {
 		return false
 	}
@@ -120,7 +120,7 @@ func (f *filter) stops(m voting.Message) bool {
 }
 
 // post sends one of the core's messages.
-func (w *world) post(m voting.Message) {
+func (w *world) post(m protocol.Message) {
 	for _, f := range w.filters {
 		if f.stops(m) {
 			return
@@ -139,7 +139,7 @@ func (w *world) post(m voting.Message) {
 		via = bulkLane
 	}
 	if w.encodes {
-		m = must(voting.DecodeMessage(m.Append(nil)))
+		m = must(protocol.DecodeMessage(m.Append(nil)))
 	}
 	if w.net.links[from][m.To].bitsPerSecond != 0 {
 		w.scratch = m.Append(w.scratch[:0])
@@ -154,7 +154,7 @@ func (w *world) post(m voting.Message) {
 }
 
 // receive is input for a message. It makes a closure only for one that must wait, since messages are most of a run's work.
-func (h *host) receive(m voting.Message) {
+func (h *host) receive(m protocol.Message) {
 	if h.paused {
 		h.input(func() { h.read(m) })
 	} else if h.process != nil {
@@ -163,11 +163,11 @@ func (h *host) receive(m voting.Message) {
 	}
 }
 
-func (h *host) read(m voting.Message) {
+func (h *host) read(m protocol.Message) {
 	if h.w.Messages {
 		h.w.tracef("    %s to %v: %s", placeNames[m.From.Host()], h, describeMessage(m))
 	}
-	if hb, ok := m.Body.(*voting.Heartbeat); ok {
+	if hb, ok := m.Body.(*protocol.Heartbeat); ok {
 		h.markers[m.From.Host()] = hb.Marker
 	}
 	if h.site != nil {
@@ -176,14 +176,14 @@ func (h *host) read(m voting.Message) {
 	h.process.Receive(h.now(), m)
 }
 
-func describeMessage(m voting.Message) string {
-	if a, ok := m.Body.(*voting.Append); ok {
+func describeMessage(m protocol.Message) string {
+	if a, ok := m.Body.(*protocol.Append); ok {
 		return fmt.Sprintf("Append term %d, %d entries after %v, commit %d", a.Term, len(a.Entries), a.Prev, a.Commit)
 	}
 	return fmt.Sprintf("%T%+v", m.Body, m.Body)[len("*voting."):]
 }
 
-func describeWrite(w voting.Write) string {
+func describeWrite(w protocol.Write) string {
 	text := fmt.Sprintf("term %d, vote for %s, commit %d", w.State.Term, names(quorum.Hosts(w.State.Vote.Host())&allSites), w.State.Commit)
 	if w.Reset != (logpos.Position{}) {
 		text += fmt.Sprintf(", a new log after %v", w.Reset)
@@ -195,14 +195,14 @@ func describeWrite(w voting.Write) string {
 }
 
 // withoutEvidence takes the released position out of a message to or from a witness. One old disk must be withstood without it.
-func withoutEvidence(body voting.Body) voting.Body {
+func withoutEvidence(body protocol.Body) protocol.Body {
 	switch b := body.(type) {
-	case *voting.Heartbeat:
+	case *protocol.Heartbeat:
 		bare := *b
 		bare.Bulletin.Released = logpos.Position{}
 		return &bare
-	case *voting.ProbeReply:
-		return &voting.ProbeReply{Sent: b.Sent, Disk: b.Disk}
+	case *protocol.ProbeReply:
+		return &protocol.ProbeReply{Sent: b.Sent, Disk: b.Disk}
 	}
 	return body
 }

@@ -6,7 +6,7 @@ import (
 
 	"holdout/internal/format"
 	"holdout/internal/logpos"
-	"holdout/internal/voting"
+	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/quorum"
 )
 
@@ -37,7 +37,7 @@ type schedule struct {
 	backups [hostSlots][]backup
 	// damaged is the host that last lost its disk, and lostID what that disk was called.
 	damaged    quorum.Host
-	lostID     voting.ID
+	lostID     protocol.ID
 	failed     quorum.HostSet // one by one, and not yet repaired
 	brownedOut quorum.HostSet
 	repaired   [hostSlots]time.Duration // when, last

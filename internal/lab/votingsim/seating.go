@@ -3,16 +3,16 @@ package votingsim
 import (
 	"fmt"
 
-	"holdout/internal/voting"
+	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/quorum"
 )
 
-// A seating is the judge's own reading of a voting.Membership, with the quorum
+// A seating is the judge's own reading of a protocol.Membership, with the quorum
 // arithmetic done again from docs/protocol.md. Unless it is joint, its halves are equal.
 type seating struct {
 	old, new half
 	joint    bool
-	disks    [hostSlots]voting.ID
+	disks    [hostSlots]protocol.ID
 }
 
 type half struct {
@@ -22,7 +22,7 @@ type half struct {
 
 func halfOfMembership(h quorum.Half) half { return half{h.Sites, h.Panel, h.Twins} }
 
-func seatingOf(m voting.Membership) seating {
+func seatingOf(m protocol.Membership) seating {
 	st := seating{new: halfOfMembership(m.Voters), old: halfOfMembership(m.Outgoing)}
 	if st.joint = st.old.sites != 0; !st.joint {
 		st.old = st.new
@@ -39,7 +39,7 @@ func (st seating) hosts() quorum.HostSet {
 }
 
 // seats reports whether the host has a seat, and with that very disk.
-func (st seating) seats(h quorum.Host, disk voting.ID) bool {
+func (st seating) seats(h quorum.Host, disk protocol.ID) bool {
 	return st.hosts().Has(h) && st.disks[h] == disk
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"holdout/internal/logpos"
 	"holdout/internal/voting"
+	"holdout/internal/voting/protocol"
 )
 
 // A site is one start of a site's process: the real node, with the little that
@@ -18,7 +19,7 @@ type site struct {
 	seating  seating // as last applied
 	waiting  []proposal
 	stopping bool
-	offered  []voting.Demand // the latest samples
+	offered  []protocol.Demand // the latest samples
 	estimate
 	checked logpos.Index             // the judge has compared its log with the others up to here
 	heard   [hostSlots]time.Duration // when each host's latest message arrived, in true time
@@ -83,7 +84,7 @@ func (s *site) output() {
 		seatings = append(seatings, s.seating)
 	}
 	for _, m := range out.Messages {
-		if snapshot, ok := m.Body.(*voting.Snapshot); ok {
+		if snapshot, ok := m.Body.(*protocol.Snapshot); ok {
 			s.w.judge.checkSnapshot(s, snapshot.At)
 		}
 	}
@@ -98,7 +99,7 @@ func (s *site) output() {
 	}
 }
 
-func (s *site) persist(write voting.Write) {
+func (s *site) persist(write protocol.Write) {
 	s.seating = seatingOf(write.State.Members)
 	if s.w.Messages {
 		s.w.tracef("    %v writes %s", s.host, describeWrite(write))

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"holdout/internal/logpos"
-	"holdout/internal/voting"
+	"holdout/internal/voting/protocol"
 )
 
 const (
@@ -27,7 +27,7 @@ type stores struct {
 
 // advanceStores applies what is released, or copies from a peer if the log no
 // longer reaches back far enough.
-func (s *site) advanceStores() voting.Copy {
+func (s *site) advanceStores() protocol.Copy {
 	st := &s.stores
 	switch {
 	case st.dead || st.stalled:
@@ -39,7 +39,7 @@ func (s *site) advanceStores() voting.Copy {
 			s.disk.stored = st.applied
 		}
 	}
-	return voting.Copy{
+	return protocol.Copy{
 		Whole: !st.dead && s.disk.whole(), Cold: st.cold, Applied: st.applied,
 		Dependent: !s.disk.whole(), LogFull: s.logFull(),
 	}

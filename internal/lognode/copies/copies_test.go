@@ -1,13 +1,14 @@
 package copies
 
 import (
-	"holdout/internal/logpos"
 	"testing"
 	"time"
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/logpos"
 	"holdout/internal/voting"
+	"holdout/internal/voting/protocol"
 	"holdout/internal/wire"
 )
 
@@ -110,16 +111,16 @@ func TestOwnCopyHasAHoleUnlessEveryStoreCanFollow(t *testing.T) {
 	for _, test := range []struct {
 		name          string
 		silent, heard reports
-		want          voting.Copy
+		want          protocol.Copy
 	}{
-		{"whole", nil, reports{"chi/store-0": at(60), "chi/store-1": at(50)}, voting.Copy{Whole: true, Applied: 50}},
-		{"cold", nil, reports{"chi/store-0": at(60), "chi/store-1": cold}, voting.Copy{Whole: true, Cold: true, Applied: 50}},
-		{"never heard", nil, reports{"chi/store-0": at(60)}, voting.Copy{}},
-		{"silent", reports{"chi/store-1": at(55)}, reports{"chi/store-0": at(60)}, voting.Copy{Applied: 55}},
-		{"copying", nil, reports{"chi/store-0": at(60), "chi/store-1": copying(55)}, voting.Copy{Dependent: true}},
-		{"below the base", nil, reports{"chi/store-0": at(60), "chi/store-1": at(49)}, voting.Copy{Dependent: true, Applied: 49}},
-		{"silent, and left behind", reports{"chi/store-1": at(49)}, reports{"chi/store-0": at(60)}, voting.Copy{Dependent: true, Applied: 49}},
-		{"a crash would leave it behind", nil, reports{"chi/store-0": at(60), "chi/store-1": unflushed}, voting.Copy{Dependent: true, Applied: 55}},
+		{"whole", nil, reports{"chi/store-0": at(60), "chi/store-1": at(50)}, protocol.Copy{Whole: true, Applied: 50}},
+		{"cold", nil, reports{"chi/store-0": at(60), "chi/store-1": cold}, protocol.Copy{Whole: true, Cold: true, Applied: 50}},
+		{"never heard", nil, reports{"chi/store-0": at(60)}, protocol.Copy{}},
+		{"silent", reports{"chi/store-1": at(55)}, reports{"chi/store-0": at(60)}, protocol.Copy{Applied: 55}},
+		{"copying", nil, reports{"chi/store-0": at(60), "chi/store-1": copying(55)}, protocol.Copy{Dependent: true}},
+		{"below the base", nil, reports{"chi/store-0": at(60), "chi/store-1": at(49)}, protocol.Copy{Dependent: true, Applied: 49}},
+		{"silent, and left behind", reports{"chi/store-1": at(49)}, reports{"chi/store-0": at(60)}, protocol.Copy{Dependent: true, Applied: 49}},
+		{"a crash would leave it behind", nil, reports{"chi/store-0": at(60), "chi/store-1": unflushed}, protocol.Copy{Dependent: true, Applied: 55}},
 	} {
 		table := newTable()
 		if got := table.Own(hear(table, test.silent, test.heard), 50); got != test.want {

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"holdout/internal/cluster"
-	"holdout/internal/voting"
+	"holdout/internal/voting/protocol"
 )
 
 // twoCopies is chi alone, with each partition on two of three stores. Partition 0 is on the first two.
@@ -31,7 +31,7 @@ func TestASiteWithTwoCopiesOutlivesAStore(t *testing.T) {
 	if routes := table.Routes(now, nil); routes.Uncovered.Len() > 0 || routes.StoreOf(0) != "chi/store-1" {
 		t.Errorf("uncovered: %v; partition 0 is at %s", routes.Uncovered, routes.StoreOf(0))
 	}
-	if own := table.Own(now, 500); own != (voting.Copy{Whole: true, Applied: 900}) {
+	if own := table.Own(now, 500); own != (protocol.Copy{Whole: true, Applied: 900}) {
 		t.Errorf("its copy is %+v", own)
 	}
 	if got := trimOf(table, now, false); got != (trim{forced, "chi/store-0"}) {

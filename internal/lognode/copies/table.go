@@ -8,13 +8,14 @@ package copies
 
 import (
 	"cmp"
-	"holdout/internal/logpos"
 	"slices"
 	"time"
 
 	"holdout/internal/cluster"
 	"holdout/internal/keyhash"
+	"holdout/internal/logpos"
 	"holdout/internal/voting"
+	"holdout/internal/voting/protocol"
 	"holdout/internal/wire"
 )
 
@@ -157,7 +158,7 @@ func (t *Table) Furthest() wire.Report {
 //
 // A store that misses a few reports loses its traffic at once, which is cheap.
 // It makes a hole, which can cost the site its lead, only after a longer silence.
-func (t *Table) Own(now voting.Time, base logpos.Index) voting.Copy {
+func (t *Table) Own(now voting.Time, base logpos.Index) protocol.Copy {
 	slowest, whole := slowestOf(t.own(), func(s *store) bool {
 		return s.alive(now) && s.report.Serving && wire.Reaches(s.report.Applied.Index, base)
 	})
@@ -171,7 +172,7 @@ func (t *Table) Own(now voting.Time, base logpos.Index) voting.Copy {
 		}
 	}
 	all, possible := cluster.AllPartitions(), possible.Union(certain)
-	return voting.Copy{Whole: whole && certain == all, Dependent: possible != all, Cold: cold, Applied: slowest.Applied.Index}
+	return protocol.Copy{Whole: whole && certain == all, Dependent: possible != all, Cold: cold, Applied: slowest.Applied.Index}
 }
 
 // Site gives the report of the store that holds back a site's copy, and whether

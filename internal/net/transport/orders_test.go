@@ -10,7 +10,7 @@ import (
 	"holdout/internal/lab/ports"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/setup"
-	"holdout/internal/voting"
+	"holdout/internal/voting/recovery"
 )
 
 func cleared() bool { return false }
@@ -19,7 +19,7 @@ func cleared() bool { return false }
 func recovered(t *testing.T) (before, after *cluster.Cluster, office setup.Office) {
 	before = cluster.Loopback([]string{"ash", "chi"}, []string{"nyc", "den"}, 1, ports.Reserve(t))
 	before.Format, office = format.Second, newOffice(t, before)
-	after = before.InEra(voting.Era{Number: 101})
+	after = before.InEra(recovery.Era{Number: 101})
 	after.Order = signedBy(t, office, setup.FirstAdmin, after)
 	return before, after, office
 }
@@ -83,7 +83,7 @@ func TestOnlyAnAdminCanOrderARecovery(t *testing.T) {
 	must(t, office.AddUser("payments", users.ReadWrite))
 	leader := startSecure(t, before, ash, office, ash)
 	agreeWith(t, leader, startSecure(t, before, "nyc/witness", office, "nyc/witness"))
-	other := before.InEra(voting.Era{Number: 201})
+	other := before.InEra(recovery.Era{Number: 201})
 	for _, forged := range []string{"", "unsigned", "admin x", after.Order, signedBy(t, office, "payments", other), signedBy(t, newOffice(t, before), setup.FirstAdmin, other)} {
 		claimed := other.Clone()
 		claimed.Order = forged

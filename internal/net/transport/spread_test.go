@@ -12,7 +12,7 @@ import (
 	"holdout/internal/format"
 	"holdout/internal/lab/known"
 	"holdout/internal/lab/ports"
-	"holdout/internal/voting"
+	"holdout/internal/voting/recovery"
 )
 
 func startSpreading(t *testing.T, c *cluster.Cluster, self cluster.Process) *node {
@@ -184,7 +184,7 @@ func TestOnlyALogsKeyCanSendALayout(t *testing.T) {
 func TestAStoreIsAskedForItsEraAtOnce(t *testing.T) {
 	before := cluster.Loopback([]string{"ash"}, []string{"nyc"}, 1, ports.Reserve(t))
 	after := before.Clone()
-	after.Version = uint64(voting.Era{Number: 101}.FirstTerm())
+	after.Version = uint64(recovery.Era{Number: 101}.FirstTerm())
 	start(t, after, "ash/store-0")
 	witness := start(t, before, "nyc/witness")
 	ctx, cancel := context.WithTimeout(t.Context(), witness.timing.patient/2)

@@ -7,7 +7,7 @@ import (
 	"holdout/internal/api/gatewayapi"
 	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
-	"holdout/internal/voting"
+	"holdout/internal/voting/recovery"
 )
 
 // EntryStatus describes one entry point.
@@ -101,7 +101,7 @@ func (a answers) gateway(name cluster.Process, laid cluster.Gateway, view *logap
 // awaitsRecovery reports a gateway that was fenced for an era which no log in reach has entered.
 func (a answers) awaitsRecovery(g *gatewayapi.Status) bool {
 	for _, log := range a.logs {
-		if log.Layout >= uint64(voting.Era{Number: g.Era}.FirstTerm()) {
+		if log.Layout >= uint64(recovery.Era{Number: g.Era}.FirstTerm()) {
 			return false
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"holdout/internal/lab/simtest"
 	"holdout/internal/logpos"
 	"holdout/internal/voting"
+	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/quorum"
 	"holdout/internal/wire"
 )
@@ -218,7 +219,7 @@ func TestEveryLastingRefusalOverOldDisksNamesItsRemedy(t *testing.T) {
 			s := newScene(t)
 			for site, end := range map[string]logpos.Index{"a": 10, "b": 20, "c": 10} {
 				log := logapi.Status{Site: site, Voters: everybody, Refusal: "no leader", RoundTrips: map[string]float64{"a": 1, "b": 1, "c": 1}}
-				log.Voting = voting.Status{Last: logpos.Position{Term: 2, Index: end}, Behind: strings.Contains(test.behind, site), Members: voting.Membership{Sites: 1}}
+				log.Voting = voting.Status{Last: logpos.Position{Term: 2, Index: end}, Behind: strings.Contains(test.behind, site), Members: protocol.Membership{Sites: 1}}
 				s.logSays(log)
 				s.says(cluster.StoreAt(site, 0), storeapi.Status{})
 			}

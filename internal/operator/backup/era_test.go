@@ -1,14 +1,14 @@
 package backup
 
 import (
-	"holdout/internal/lab/simtest"
-	"holdout/internal/logpos"
 	"strings"
 	"testing"
 
 	"holdout/internal/api/storeapi"
 	"holdout/internal/cluster"
-	"holdout/internal/voting"
+	"holdout/internal/lab/simtest"
+	"holdout/internal/logpos"
+	"holdout/internal/voting/recovery"
 )
 
 // A recovery went on from index 100. Ash has not heard of it and has entries that were given up.
@@ -19,7 +19,7 @@ func TestACopyThatARecoveryGaveUpIsTakenOnlyByName(t *testing.T) {
 
 func testACopyThatARecoveryGaveUpIsTakenOnlyByName(t *testing.T) {
 	end := logpos.Position{Term: term, Index: 100}
-	era := voting.Era{Number: 101, End: end, Kept: []voting.Stretch{{Term: end.Term, Index: end.Index, Committed: true}}}
+	era := recovery.Era{Number: 101, End: end, Kept: []recovery.Stretch{{Term: end.Term, Index: end.Index, Committed: true}}}
 	env := simtest.NewEnv(t)
 	c, f := cluster.Loopback([]string{"ash", "chi", "dal"}, []string{"nyc"}, 1, env.FirstPort), new(pretence)
 	for i, stock := range []storeapi.Stock{{Applied: 500}, {Applied: 80, Era: era}, {Applied: 90}} {

@@ -9,7 +9,7 @@ import (
 	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
 	"holdout/internal/net/adminrpc"
-	"holdout/internal/voting"
+	"holdout/internal/voting/recovery"
 )
 
 // AbandonRecovery gives the old voters back the gateways that an interrupted recovery
@@ -32,14 +32,14 @@ func AbandonRecovery(ctx context.Context, client *adminrpc.Client) (freed []clus
 		case era <= veto.After:
 		case p.Role() != cluster.RoleGateway || s.hearsay[p].Begun:
 			return nil, fmt.Errorf("the recovery has begun, as %s shows, and cannot be undone; start its site, or recover again from another", p)
-		case !voting.LeavesNumbers(era, known):
+		case !recovery.LeavesNumbers(era, known):
 			return nil, fmt.Errorf("%s names era %d, which no recovery has had: stop it, and suspect that its key was stolen", p, era)
 		default:
 			freed, veto.Through = append(freed, p), max(veto.Through, era)
 		}
 	}
 	for _, host := range append(s.running(cluster.RoleWitness), s.layout.Logs()...) { // they may heed a gateway that has died since
-		if heard := s.hearsay[host]; heard.Fence > max(heard.Abandoned, veto.After) && voting.LeavesNumbers(heard.Fence, known) {
+		if heard := s.hearsay[host]; heard.Fence > max(heard.Abandoned, veto.After) && recovery.LeavesNumbers(heard.Fence, known) {
 			veto.Through = max(veto.Through, heard.Fence)
 		}
 	}

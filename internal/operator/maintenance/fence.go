@@ -8,17 +8,17 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/format"
-	"holdout/internal/voting"
+	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/quorum"
 )
 
 // A fenceCheck says whether the last voters can still be a quorum, if only some processes shun them.
 type fenceCheck struct {
-	last   voting.Bulletin // the last voting set that any survivor knows of
-	voters quorum.HostSet  // its sites; none if no survivor knows
-	loose  quorum.HostSet  // its hosts that are not told of the recovery
-	unsure quorum.HostSet  // those that are told, but may have forgotten a change that let the voters do without them
-	frail  quorum.HostSet  // those that would make the voters a quorum again by going back to an old disk
+	last   protocol.Bulletin // the last voting set that any survivor knows of
+	voters quorum.HostSet    // its sites; none if no survivor knows
+	loose  quorum.HostSet    // its hosts that are not told of the recovery
+	unsure quorum.HostSet    // those that are told, but may have forgotten a change that let the voters do without them
+	frail  quorum.HostSet    // those that would make the voters a quorum again by going back to an old disk
 }
 
 // mayGoOn reports whether the voters may be a quorum now, with no further fault.

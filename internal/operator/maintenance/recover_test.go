@@ -11,7 +11,8 @@ import (
 	"holdout/internal/lab/known"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/logpos"
-	"holdout/internal/voting"
+	"holdout/internal/voting/protocol"
+	"holdout/internal/voting/recovery"
 )
 
 func (f *fakeCluster) plan(t *testing.T, site string) *Recovery {
@@ -132,7 +133,7 @@ func testEveryGatewayIsFencedBeforeTheFounderIsGivenItsOrder(t *testing.T) {
 	f := newFakeCluster(t)
 	f.setDown(true, "ash/log", "chi/log")
 	// Another recovery, ordered by a clock that was a year ahead, got no further than this witness.
-	rival := voting.Era{Number: voting.NumberAfter(0, time.Now().AddDate(1, 0, 0), 1)}
+	rival := recovery.Era{Number: recovery.NumberAfter(0, time.Now().AddDate(1, 0, 0), 1)}
 	f.change("den/witness", func(p *fakeProcess) { p.marker.Term = rival.FirstTerm() })
 	if _, err := f.plan(t, "").Force(t.Context()); err != nil {
 		t.Fatal(err)
@@ -309,7 +310,7 @@ func TestTheHighestEraThatCanBeAbandonedLeavesLaterOnesAbandonable(t *testing.T)
 
 func testTheHighestEraThatCanBeAbandonedLeavesLaterOnesAbandonable(t *testing.T) {
 	f := newFakeCluster(t)
-	highest := sort.Search(1<<50, func(era int) bool { return !voting.LeavesNumbers(uint64(era), 0) }) - 1
+	highest := sort.Search(1<<50, func(era int) bool { return !recovery.LeavesNumbers(uint64(era), 0) }) - 1
 	f.layouts["ash/log"].NoteFence(uint64(highest))
 	for range 3 {
 		if _, err := AbandonRecovery(t.Context(), f.Client); err != nil || f.eraOf("nyc/gateway") != 0 {
@@ -326,9 +327,9 @@ func TestARecoveryThatWasNumberedAfterAFalseEraCanBeAbandoned(t *testing.T) {
 
 func testARecoveryThatWasNumberedAfterAFalseEraCanBeAbandoned(t *testing.T) {
 	f := newFakeCluster(t)
-	tooHigh := sort.Search(1<<50, func(era int) bool { return !voting.LeavesNumbers(uint64(era), 0) })
+	tooHigh := sort.Search(1<<50, func(era int) bool { return !recovery.LeavesNumbers(uint64(era), 0) })
 	gateway := f.layouts["nyc/gateway"]
-	if err := gateway.Adopt(gateway.Current().InEra(voting.Era{Number: uint64(tooHigh)})); err != nil {
+	if err := gateway.Adopt(gateway.Current().InEra(recovery.Era{Number: uint64(tooHigh)})); err != nil {
 		t.Fatal(err)
 	}
 	f.interrupt(t) // after which the gateway names only the true recovery's era
@@ -359,7 +360,7 @@ func testALossIsNotDeniedByCountingAnotherHistorysWrites(t *testing.T) {
 	parted := time.Date(2027, 1, 1, 10, 0, 0, 0, time.UTC)
 	time.Sleep(time.Until(parted.AddDate(0, 0, 7)))
 	f.change("sea/log", func(p *fakeProcess) {
-		p.remains.Committed = &voting.Tally{Writes: 50, Time: uint64(parted.UnixNano())}
+		p.remains.Committed = &protocol.Tally{Writes: 50, Time: uint64(parted.UnixNano())}
 		p.remains.Bulletin.Time = uint64(parted.Add(time.Minute).UnixNano())
 	})
 	for _, writes := range []uint64{51, 120} {
@@ -381,13 +382,13 @@ func testARecoveryPassesOverALogThatLacksCommittedWrites(t *testing.T) {
 	f.logEndsAt("chi", logpos.Position{Term: 900, Index: 400}, 50)
 	f.logEndsAt("sea", logpos.Position{Term: 2, Index: 300}, 300)
 	for committed, want := range map[uint64]string{50: "recover from ash", 51: "recover from sea"} {
-		f.change("sea/log", func(p *fakeProcess) { p.remains.Committed = &voting.Tally{Writes: committed} })
+		f.change("sea/log", func(p *fakeProcess) { p.remains.Committed = &protocol.Tally{Writes: committed} })
 		if got := f.plan(t, "").Phrase(); got != want {
 			t.Errorf("sea knows %d writes to be committed, and the phrase is %q", committed, got)
 		}
 	}
-	f.logEndsAt("ash", logpos.Position{Term: voting.Era{Number: 101}.FirstTerm() + 1, Index: 400}, 50)
-	f.change("sea/log", func(p *fakeProcess) { p.remains.Committed = &voting.Tally{Writes: 300} })
+	f.logEndsAt("ash", logpos.Position{Term: recovery.Era{Number: 101}.FirstTerm() + 1, Index: 400}, 50)
+	f.change("sea/log", func(p *fakeProcess) { p.remains.Committed = &protocol.Tally{Writes: 300} })
 	if got := f.plan(t, "").Phrase(); got != "recover from ash" {
 		t.Errorf("an earlier recovery gave up sea's writes, but the phrase is %q", got)
 	}
@@ -400,7 +401,7 @@ func TestARecoveryIsNumberedAfterOneThatWasAbandoned(t *testing.T) {
 
 func testARecoveryIsNumberedAfterOneThatWasAbandoned(t *testing.T) {
 	f := newFakeCluster(t)
-	abandoned := voting.NumberAfter(0, time.Now().Add(time.Hour), 1)
+	abandoned := recovery.NumberAfter(0, time.Now().Add(time.Hour), 1)
 	if err := f.layouts["nyc/witness"].Abandon(abandoned); err != nil {
 		t.Fatal(err)
 	}
@@ -419,7 +420,7 @@ func TestAnOrderThatIsOnlyRememberedIsOutrankedAndNotAbandoned(t *testing.T) {
 
 func testAnOrderThatIsOnlyRememberedIsOutrankedAndNotAbandoned(t *testing.T) {
 	f := newFakeCluster(t)
-	ordered := voting.NumberAfter(0, time.Now().Add(time.Hour), 1)
+	ordered := recovery.NumberAfter(0, time.Now().Add(time.Hour), 1)
 	f.layouts["nyc/witness"].NoteFence(ordered)
 	f.layouts["nyc/witness"].NoteOrder(ordered)
 	if _, err := AbandonRecovery(t.Context(), f.Client); err == nil || !strings.Contains(err.Error(), "recover again") {
@@ -441,7 +442,7 @@ func TestTheShownTermRisesAtARecoveryWhateverTheClock(t *testing.T) {
 
 func testTheShownTermRisesAtARecoveryWhateverTheClock(t *testing.T) {
 	f := newFakeCluster(t)
-	term := voting.Era{Number: voting.NumberAfter(0, time.Now().Add(time.Hour), 1)}.FirstTerm() + 3_000_000
+	term := recovery.Era{Number: recovery.NumberAfter(0, time.Now().Add(time.Hour), 1)}.FirstTerm() + 3_000_000
 	f.change("nyc/witness", func(p *fakeProcess) { p.marker.Term = term })
 	if _, err := f.plan(t, "sea").Force(t.Context()); err != nil {
 		t.Fatal(err)

@@ -15,7 +15,7 @@ import (
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/holdaudit"
 	"holdout/internal/storage/backupfile"
-	"holdout/internal/voting"
+	"holdout/internal/voting/protocol"
 	"holdout/internal/wire"
 )
 
@@ -43,8 +43,8 @@ func positionOf(m backupfile.Moment) logpos.Position {
 	return logpos.Position{Term: m.Term, Index: m.Index, Mark: m.Mark}
 }
 
-func tallyOf(m backupfile.Moment) voting.Tally {
-	return voting.Tally{Writes: m.Writes, Time: uint64(m.Time), Skew: int64(m.Skew)}
+func tallyOf(m backupfile.Moment) protocol.Tally {
+	return protocol.Tally{Writes: m.Writes, Time: uint64(m.Time), Skew: int64(m.Skew)}
 }
 
 // wholeCopies lists the sites that have one, furthest first. It leaves out those whose own log can use it, and has all of it.
@@ -87,7 +87,7 @@ func (s *survivors) wholeCopies() (all []*wholeCopy) {
 // outdoes reports whether a store may have writes that a recovery from a log would give up.
 func (s *survivors) outdoes(at backupfile.Moment, founder cluster.Process) bool {
 	log, ok := s.logs[founder]
-	return !ok || at.Term.Era() >= log.Era.End.Term.Era() && lacks(log.Era, log.Bulletin.Tally, trace{at: positionOf(at), Bulletin: voting.Bulletin{Tally: tallyOf(at)}})
+	return !ok || at.Term.Era() >= log.Era.End.Term.Era() && lacks(log.Era, log.Bulletin.Tally, trace{at: positionOf(at), Bulletin: protocol.Bulletin{Tally: tallyOf(at)}})
 }
 
 // settle finds the one position that a copy can stand for, and gives up as little as it can.
@@ -243,7 +243,7 @@ func (r *Recovery) alignStores(ctx context.Context) error {
 // whatOfStores says what becomes of the copies that no log leads up to.
 func (r *Recovery) whatOfStores() (text string) {
 	givenUp := func(at backupfile.Moment) bool {
-		return lacks(r.era, r.kept(), trace{at: positionOf(at), Bulletin: voting.Bulletin{Tally: tallyOf(at)}})
+		return lacks(r.era, r.kept(), trace{at: positionOf(at), Bulletin: protocol.Bulletin{Tally: tallyOf(at)}})
 	}
 	for _, c := range r.wholeCopies() {
 		if (r.copy == nil || c.site != r.copy.site) && (givenUp(c.ahead) || givenUp(c.common)) {

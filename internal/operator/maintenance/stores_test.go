@@ -11,7 +11,8 @@ import (
 	"holdout/internal/lab/simtest"
 	"holdout/internal/logpos"
 	"holdout/internal/storage/backupfile"
-	"holdout/internal/voting"
+	"holdout/internal/voting/protocol"
+	"holdout/internal/voting/recovery"
 )
 
 // storeAt has a store of chi hold its partitions as of an index of term 2.
@@ -287,8 +288,8 @@ func testAStoreOfAnotherSiteCanProveOneHistory(t *testing.T) {
 
 func TestFewerWritesOfAnotherLeaderOfTheTermAreLost(t *testing.T) {
 	end := logpos.Position{Term: 2, Index: 200, Mark: 7}
-	other := trace{at: logpos.Position{Term: 2, Index: 190, Mark: 8}, Bulletin: voting.Bulletin{Tally: voting.Tally{Writes: 140}}}
-	if !lacks(voting.Era{}.SuccessorAt(1, end), voting.Tally{Writes: 150}, other) {
+	other := trace{at: logpos.Position{Term: 2, Index: 190, Mark: 8}, Bulletin: protocol.Bulletin{Tally: protocol.Tally{Writes: 140}}}
+	if !lacks(recovery.Era{}.SuccessorAt(1, end), protocol.Tally{Writes: 150}, other) {
 		t.Error("they pass for the first of the era's own")
 	}
 }

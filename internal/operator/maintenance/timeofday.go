@@ -5,7 +5,7 @@ import (
 
 	"holdout/internal/format"
 	"holdout/internal/storage/backupfile"
-	"holdout/internal/voting"
+	"holdout/internal/voting/protocol"
 )
 
 // cutoff is the time of day after which clients must send their writes again, if a recovery keeps all up to a tally.
@@ -13,7 +13,7 @@ import (
 // A time that is too early only has them repeat some writes, but one that is too late hides a loss. The clocks may
 // have been set back since the tally, so this takes the lowest skew that a survivor has seen from then on.
 // This machine's clock bounds the skew too, since nothing that a survivor has seen is in the future.
-func (r *Recovery) cutoff(kept voting.Tally) string {
+func (r *Recovery) cutoff(kept protocol.Tally) string {
 	kept = r.withSkew(kept)
 	latest := kept.Time
 	for _, t := range r.traces(r.founder) {
@@ -27,7 +27,7 @@ func (r *Recovery) cutoff(kept voting.Tally) string {
 
 // withSkew gives a tally the skew of the furthest store, where it may lack its own.
 // Before format.Third a witness knows none, and a log may be of release 1.1.0, which tells none.
-func (s *survivors) withSkew(t voting.Tally) voting.Tally {
+func (s *survivors) withSkew(t protocol.Tally) protocol.Tally {
 	if t.Skew != 0 || s.layout.Format >= format.Third {
 		return t
 	}
@@ -41,7 +41,7 @@ func (s *survivors) withSkew(t voting.Tally) voting.Tally {
 	return t
 }
 
-func timeOfDay(t voting.Tally) string {
+func timeOfDay(t protocol.Tally) string {
 	if t.Time == 0 {
 		return "the cluster's creation"
 	}

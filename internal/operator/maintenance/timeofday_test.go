@@ -14,6 +14,8 @@ import (
 	"holdout/internal/logpos"
 	"holdout/internal/storage/backupfile"
 	"holdout/internal/voting"
+	"holdout/internal/voting/protocol"
+	"holdout/internal/voting/recovery"
 )
 
 // sea has all up to a minute ago, and the witness has heard of ten more seconds. The log's stopwatch is off.
@@ -37,16 +39,16 @@ func TestTheTimeOfTheLossIsATimeOfDayAndNeverTooLate(t *testing.T) {
 		layout := cluster.Loopback([]string{"ash", "sea"}, []string{"nyc"}, 1, 1)
 		layout.Format = c.format
 		at, end := parted.UnixNano()+c.stopwatch, logpos.Position{Term: 2, Index: 100}
-		era := voting.Era{}.SuccessorAt(2, end)
+		era := recovery.Era{}.SuccessorAt(2, end)
 		r := &Recovery{founder: "sea/log", era: era, survivors: &survivors{
 			layout: layout,
-			logs:   map[cluster.Process]logapi.Remains{"sea/log": {Era: era, Bulletin: voting.Bulletin{Tally: voting.Tally{Writes: 5, Time: uint64(at), Skew: c.log}}}},
+			logs:   map[cluster.Process]logapi.Remains{"sea/log": {Era: era, Bulletin: protocol.Bulletin{Tally: protocol.Tally{Writes: 5, Time: uint64(at), Skew: c.log}}}},
 			stores: map[cluster.Process]storeapi.RecoveryInventory{"sea/store-0": {
 				At: backupfile.Moment{Term: 2, Index: 100, Writes: 5, Times: engine.Times{Time: engine.Time(at), Skew: engine.Skew(c.store)}},
 			}},
 			witnesses: map[cluster.Process]witnessapi.Status{"nyc/witness": {Voting: voting.WitnessStatus{
 				Marker:   logpos.Position{Term: 2, Index: 200},
-				Bulletin: voting.Bulletin{Tally: voting.Tally{Writes: 6, Time: uint64(at + int64(10*time.Second)), Skew: c.witness}},
+				Bulletin: protocol.Bulletin{Tally: protocol.Tally{Writes: 6, Time: uint64(at + int64(10*time.Second)), Skew: c.witness}},
 			}}},
 		}}
 		_, rest, _ := strings.Cut(r.Warning(), "acknowledged after ")

@@ -10,6 +10,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/format"
 	"holdout/internal/voting"
+	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/quorum"
 )
 
@@ -18,7 +19,7 @@ func TestTheFenceIsNotOverstated(t *testing.T) {
 	c := cluster.Loopback([]string{"ash", "chi", "sea"}, []string{"nyc"}, 1, 1)
 	r := &Recovery{founder: "sea/log", survivors: &survivors{
 		layout: c, up: map[cluster.Process]*cluster.Cluster{"sea/log": c, "nyc/gateway": c},
-		logs: map[cluster.Process]logapi.Remains{"sea/log": {Bulletin: voting.Bulletin{Voters: quorum.Half{Sites: c.Voting().Sites}}}},
+		logs: map[cluster.Process]logapi.Remains{"sea/log": {Bulletin: protocol.Bulletin{Voters: quorum.Half{Sites: c.Voting().Sites}}}},
 	}}
 	if text := r.Warning(); strings.Contains(text, "no client") || !strings.Contains(text, "Make sure that they are off") {
 		t.Errorf("with no word of another entry point, it says:\n%s", text)
@@ -71,9 +72,9 @@ func TestTheVotersAreCalledFencedOnlyIfNoOneDiskCanUndoThat(t *testing.T) {
 			statuses: map[cluster.Process]logapi.Status{}, witnesses: map[cluster.Process]witnessapi.Status{},
 		}
 		for word := range strings.FieldsSeq(test.told) {
-			p, suspect, bulletin := c.VoterAt(c.HostOf(word[:3])), word[3:] == "?", voting.Bulletin{Voters: test.voters}
+			p, suspect, bulletin := c.VoterAt(c.HostOf(word[:3])), word[3:] == "?", protocol.Bulletin{Voters: test.voters}
 			if s.up[p] = c; word[3:] == "-" {
-				bulletin = voting.Bulletin{}
+				bulletin = protocol.Bulletin{}
 			}
 			if p.Role() == cluster.RoleWitness {
 				s.witnesses[p] = witnessapi.Status{Voting: voting.WitnessStatus{Suspect: suspect, Bulletin: bulletin}}

@@ -1,8 +1,6 @@
 package safestop
 
 import (
-	"holdout/internal/lab/simtest"
-	"holdout/internal/voting/quorum"
 	"net/http"
 	"slices"
 	"strings"
@@ -14,9 +12,11 @@ import (
 	"holdout/internal/api/storeapi"
 	"holdout/internal/api/witnessapi"
 	"holdout/internal/cluster"
+	"holdout/internal/lab/simtest"
 	"holdout/internal/net/adminrpc"
-	"holdout/internal/voting"
 	"holdout/internal/voting/policy"
+	"holdout/internal/voting/protocol"
+	"holdout/internal/voting/quorum"
 )
 
 // settled is a cluster of three sites in which all is well, but that only the first so many vote.
@@ -58,7 +58,7 @@ func TestEachReasonToWait(t *testing.T) {
 		l.Outlook.Voting = policy.Sound(l.Outlook.Voting.Voters.Sites, quorum.Hosts(den, s.cluster.HostOf("nyc")))
 		reach := l.Outlook.Voting.Reach[chi]
 		reach.Hears, reach.Gateways = reach.Hears&^quorum.Hosts(den), reach.Gateways&^quorum.Hosts(den)
-		reach.Links = slices.DeleteFunc(reach.Links, func(l voting.Link) bool { return l.To == den })
+		reach.Links = slices.DeleteFunc(reach.Links, func(l protocol.Link) bool { return l.To == den })
 		l.Outlook.Voting.Reach[chi] = reach
 	}
 	// The last site reaches two of its three witnesses.

@@ -5,11 +5,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"holdout/internal/logpos"
 	"slices"
 
 	"holdout/internal/codec"
-	"holdout/internal/voting"
+	"holdout/internal/logpos"
+	"holdout/internal/voting/protocol"
 )
 
 // tail is the segment being written.
@@ -27,7 +27,7 @@ type tail struct {
 // Append makes the writes durable, in order and each whole or not at all. They
 // share one sync, unless they outgrow a segment. The entries must not change
 // afterwards. Any error is final: see Err.
-func (l *Log) Append(writes []voting.Write) error {
+func (l *Log) Append(writes []protocol.Write) error {
 	if err := l.Err(); err != nil {
 		return err
 	}
@@ -43,7 +43,7 @@ func (l *Log) Append(writes []voting.Write) error {
 
 // nextGroup counts the leading writes that fit in limitBytes, but at least one,
 // and estimates the size of their record.
-func nextGroup(writes []voting.Write, limitBytes int64) (n int, bytes int64) {
+func nextGroup(writes []protocol.Write, limitBytes int64) (n int, bytes int64) {
 	bytes = sectorBytes // the state
 	for n, w := range writes {
 		with := bytes + entryOverheadBytes
@@ -58,7 +58,7 @@ func nextGroup(writes []voting.Write, limitBytes int64) (n int, bytes int64) {
 	return len(writes), bytes
 }
 
-func (l *Log) appendGroup(writes []voting.Write, bytes int64) error {
+func (l *Log) appendGroup(writes []protocol.Write, bytes int64) error {
 	if bytes > maxRecordBytes {
 		return fmt.Errorf("one write of %d bytes passes the limit of %d", bytes, maxRecordBytes)
 	}
@@ -73,7 +73,7 @@ func (l *Log) appendGroup(writes []voting.Write, bytes int64) error {
 	if l.anchored && !slices.ContainsFunc(changes, func(c change) bool { return c.reset }) {
 		told.Lineage = state.Lineage.Since(l.state.Applied)
 	}
-	if _, err := voting.DecodeState(told.Append(nil)); err != nil {
+	if _, err := protocol.DecodeState(told.Append(nil)); err != nil {
 		panic(fmt.Sprintf("wal: state %+v would not read back: %v", told, err))
 	}
 	record := slices.Grow(t.buffer[:0], int(bytes)+blockBytes)[:prefixBytes]
@@ -99,14 +99,14 @@ func (l *Log) appendGroup(writes []voting.Write, bytes int64) error {
 
 // tailLimit is the size at which a segment ends. The first record of a segment repeats the whole
 // lineage, so if that could fill a segment, every record would begin another.
-func (l *Log) tailLimit(state voting.State) int64 {
+func (l *Log) tailLimit(state protocol.State) int64 {
 	const spanBytes = 32 // about the most that one term of a lineage takes
 	return max(l.files.segmentBytes, 2*spanBytes*int64(len(state.Lineage)))
 }
 
 // plan finds the position that each write follows. Recording it lets recovery
 // replay a replacement of entries whose segment has since been trimmed.
-func (l *Log) plan(writes []voting.Write) []change {
+func (l *Log) plan(writes []protocol.Write) []change {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	changes := make([]change, len(writes))
@@ -132,7 +132,7 @@ func (l *Log) plan(writes []voting.Write) []change {
 
 // positionAfter is the position at i as it will be after some pending writes,
 // which leave the log longer than that.
-func (l *Log) positionAfter(pending []voting.Write, i logpos.Index) logpos.Position {
+func (l *Log) positionAfter(pending []protocol.Write, i logpos.Index) logpos.Position {
 	for _, w := range slices.Backward(pending) {
 		if len(w.Entries) > 0 && w.Entries[0].GetIndex() <= uint64(i) {
 			return logpos.Position{Term: logpos.Term(w.Entries[uint64(i)-w.Entries[0].GetIndex()].GetTerm()), Index: i}

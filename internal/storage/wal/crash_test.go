@@ -2,7 +2,6 @@ package wal
 
 import (
 	"errors"
-	"holdout/internal/logpos"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -11,7 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"holdout/internal/voting"
+	"holdout/internal/logpos"
+	"holdout/internal/voting/protocol"
 )
 
 // story drives a log with random writes and trims, and knows what a crash may leave.
@@ -29,7 +29,7 @@ func newStory(seed uint64) *story {
 
 func (s *story) step(l *Log) error {
 	s.mu.Lock()
-	writes := make([]voting.Write, 1+s.random.IntN(3))
+	writes := make([]protocol.Write, 1+s.random.IntN(3))
 	for n := range writes {
 		writes[n] = s.possible[n].randomWrite(s.random)
 		s.possible = append(s.possible, s.possible[n].after(writes[n]))
@@ -131,7 +131,7 @@ func testFailuresPoisonAndTheNextStartCarriesOn(t *testing.T, sized func(vfs.FS)
 				t.Fatalf("seed %d, life %d: %v", seed, life, err)
 			}
 			if l != nil {
-				if l.Append([]voting.Write{{}}) == nil || l.Err() == nil || l.Close() == nil {
+				if l.Append([]protocol.Write{{}}) == nil || l.Err() == nil || l.Close() == nil {
 					t.Fatalf("seed %d, life %d: the log works again after a failure", seed, life)
 				}
 			}
@@ -155,7 +155,7 @@ func TestWhatARestartFindsSurvivesAPowerCut(t *testing.T) {
 		return nil
 	}))))
 	failing.Store(true)
-	if l.Append([]voting.Write{single(1, 100)}) == nil {
+	if l.Append([]protocol.Write{single(1, 100)}) == nil {
 		t.Fatal("a failed sync went unreported")
 	}
 	if last := l.Last(); last.Index != 0 {

@@ -2,7 +2,6 @@ package wal
 
 import (
 	"errors"
-	"holdout/internal/logpos"
 	"io"
 	"math"
 	"math/rand/v2"
@@ -12,7 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/format"
-	"holdout/internal/voting"
+	"holdout/internal/logpos"
+	"holdout/internal/voting/protocol"
 )
 
 // written is the disk of a closed log of several segments, and its twin.
@@ -113,7 +113,7 @@ func TestALostVoteAtTheEndOfASegmentIsNeverTakenBack(t *testing.T) {
 	l := mustOpen(t, small(disk))
 	var w twin
 	for term := logpos.Term(1); len(l.segments) < 2; term++ {
-		vote := voting.Write{State: voting.State{Term: term}}
+		vote := protocol.Write{State: protocol.State{Term: term}}
 		mustAppend(t, l, vote)
 		w = w.after(vote)
 	}
@@ -188,7 +188,7 @@ func TestDamageFoundByAReadPoisonsTheLog(t *testing.T) {
 	if _, err := l.Entries(1, 5, math.MaxUint64); !errors.Is(err, ErrDamaged) {
 		t.Fatalf("the read gave %v", err)
 	}
-	if err := l.Append([]voting.Write{single(41, 1)}); !errors.Is(err, ErrDamaged) {
+	if err := l.Append([]protocol.Write{single(41, 1)}); !errors.Is(err, ErrDamaged) {
 		t.Fatalf("the next write gave %v", err)
 	}
 }

@@ -4,15 +4,15 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
-	"holdout/internal/logpos"
 	"strings"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"holdout/internal/codec"
 	"holdout/internal/format"
+	"holdout/internal/logpos"
 	"holdout/internal/storage/blockio"
-	"holdout/internal/voting"
+	"holdout/internal/voting/protocol"
 )
 
 // A segment is a row of records, each starting on a sector of its own:
@@ -112,7 +112,7 @@ type header struct {
 	stamp   uint32
 	prevEnd int64
 	last    logpos.Position
-	state   *voting.State // nil before the first write
+	state   *protocol.State // nil before the first write
 }
 
 // headerSalt seals the header, which cannot use the salt that it holds.
@@ -222,7 +222,7 @@ func appendPadding(record []byte, last logpos.Position) []byte {
 }
 
 // decodeGroup reads a payload that lies at start, and adds its changes to a list.
-func decodeGroup(payload []byte, start spot, changes []change) ([]change, *voting.State, error) {
+func decodeGroup(payload []byte, start spot, changes []change) ([]change, *protocol.State, error) {
 	r := codec.NewReader(payload)
 	state := readState(r)
 	for n := r.Count(); n > 0 && r.Err() == nil; n-- {
@@ -245,10 +245,10 @@ func readEntry(r *codec.Reader) (term uint64, kind pb.EntryType, data []byte) {
 	return r.Uint(), pb.EntryType(r.Byte()), r.Bytes()
 }
 
-func appendState(b []byte, s voting.State) []byte { return codec.AppendBytes(b, s.Append(nil)) }
+func appendState(b []byte, s protocol.State) []byte { return codec.AppendBytes(b, s.Append(nil)) }
 
-func readState(r *codec.Reader) *voting.State {
-	state, err := voting.DecodeState(r.Bytes())
+func readState(r *codec.Reader) *protocol.State {
+	state, err := protocol.DecodeState(r.Bytes())
 	if err != nil {
 		r.Fail()
 	}

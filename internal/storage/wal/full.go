@@ -10,8 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/sched"
-
-	"holdout/internal/voting"
+	"holdout/internal/voting/protocol"
 )
 
 // Another program can take the last byte of the disk. The writer then waits for room, so to the rest
@@ -35,7 +34,7 @@ type fullDisk struct {
 }
 
 // AppendOrWait is Append, but on a full disk it waits for room until ctx ends.
-func (l *Log) AppendOrWait(ctx context.Context, writes []voting.Write) error {
+func (l *Log) AppendOrWait(ctx context.Context, writes []protocol.Write) error {
 	full := &l.files.full
 	full.ctx = ctx
 	defer func() { full.ctx = nil; full.waiting.Store(false) }()

@@ -13,7 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"holdout/internal/voting"
+	"holdout/internal/voting/protocol"
 )
 
 // fickleDisk runs out of room at random, in the middle of a write.
@@ -106,7 +106,7 @@ func TestNoRoomIsWaitedForAfterAFailedSyncOrOnADiskThatClaimsToHaveIt(t *testing
 		}
 		l := mustOpen(t, small(disk))
 		failing.On()
-		if err := l.AppendOrWait(t.Context(), []voting.Write{single(1, 10)}); !errors.Is(err, syscall.ENOSPC) || l.Err() == nil {
+		if err := l.AppendOrWait(t.Context(), []protocol.Write{single(1, 10)}); !errors.Is(err, syscall.ENOSPC) || l.Err() == nil {
 			t.Errorf("a write gave %v", err)
 		}
 	}
@@ -127,7 +127,7 @@ func TestALogOpensOnAFullDiskAndWritesOnceThereIsRoom(t *testing.T) {
 			options := small(&fickleDisk{FS: errorfs.Wrap(mem, &full)})
 			options.Stamp = stamp
 			l, done := mustOpen(t, options), make(chan error, 1)
-			go func() { done <- l.AppendOrWait(t.Context(), []voting.Write{single(41, 10)}) }()
+			go func() { done <- l.AppendOrWait(t.Context(), []protocol.Write{single(41, 10)}) }()
 			time.Sleep(time.Minute)
 			if err := w.differs(l, 0); err != nil || len(done) > 0 || !l.WaitsForRoom() {
 				t.Fatalf("the write does not wait, or the log has changed: %v", err)

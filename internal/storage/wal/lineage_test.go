@@ -1,14 +1,14 @@
 package wal
 
 import (
-	"holdout/internal/logpos"
 	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"holdout/internal/voting"
+	"holdout/internal/logpos"
+	"holdout/internal/voting/protocol"
 )
 
 // elections writes a term for each entry, and applies it a write later. Each first gets another term's entry, which is replaced.
@@ -18,7 +18,7 @@ func elections(t *testing.T, l *Log, from, to logpos.Index, after func(logpos.Li
 		before := state.Lineage
 		for _, term := range []logpos.Term{logpos.Term(2 * i), logpos.Term(2*i + 1)} {
 			state.Applied, state.Lineage = i-1, append(slices.Clip(before), logpos.Span{Term: term, Mark: logpos.Mark(term), First: i, Last: i})
-			mustAppend(t, l, voting.Write{Entries: []*pb.Entry{entry(term, i, 900)}, State: state})
+			mustAppend(t, l, protocol.Write{Entries: []*pb.Entry{entry(term, i, 900)}, State: state})
 		}
 		after(state.Lineage)
 	}
@@ -116,9 +116,9 @@ func TestALineageLongerThanASegmentIsNotWrittenWithEveryRecord(t *testing.T) {
 		state.Lineage = append(state.Lineage, logpos.Span{Term: logpos.Term(i + 1), Mark: 7, First: i + 1, Last: i + 1})
 	}
 	state.Applied = terms
-	mustAppend(t, l, voting.Write{Reset: logpos.Position{Term: terms, Index: terms}, State: state})
+	mustAppend(t, l, protocol.Write{Reset: logpos.Position{Term: terms, Index: terms}, State: state})
 	for i := range logpos.Index(20) {
-		mustAppend(t, l, voting.Write{Entries: []*pb.Entry{entry(terms, terms+1+i, 10)}, State: state})
+		mustAppend(t, l, protocol.Write{Entries: []*pb.Entry{entry(terms, terms+1+i, 10)}, State: state})
 	}
 	if len(l.segments) > 2 {
 		t.Errorf("it has begun %d segments", len(l.segments))

@@ -28,12 +28,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"holdout/internal/logpos"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"holdout/internal/voting"
+	"holdout/internal/logpos"
+	"holdout/internal/voting/protocol"
 )
 
 // ErrDamaged reports that something once synced no longer reads back.
@@ -70,7 +70,7 @@ func (o Options) segmentBytes() int64 {
 	return roundUp(min(max(o.LogBytes/segmentsPerLog, minSegmentBytes), maxSegmentBytes), blockBytes)
 }
 
-// Log implements voting.Log. Append and Close belong to one goroutine; any
+// Log implements protocol.Log. Append and Close belong to one goroutine; any
 // number of others may read and trim beside it, and never wait for a sync.
 // They see a write only once it is synced.
 type Log struct {
@@ -84,7 +84,7 @@ type Log struct {
 	index    index
 	cache    cache
 	segments []extent // oldest first; the last is the tail
-	state    *voting.State
+	state    *protocol.State
 	anchored bool // a record in the tail, written since Open, has the whole lineage
 	poison   error
 
@@ -92,7 +92,7 @@ type Log struct {
 	unreadable logpos.Index // the last applied entry that a read has found damaged
 }
 
-var _ voting.Log = (*Log)(nil)
+var _ protocol.Log = (*Log)(nil)
 
 // extent says how much of a segment is in use.
 type extent struct {
@@ -117,11 +117,11 @@ func Open(dir string, o Options) (*Log, error) {
 }
 
 // State is the state of the last write, or false if there has never been one.
-func (l *Log) State() (voting.State, bool) {
+func (l *Log) State() (protocol.State, bool) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	if l.state == nil {
-		return voting.State{}, false
+		return protocol.State{}, false
 	}
 	return *l.state, true
 }
@@ -150,7 +150,7 @@ func (l *Log) Close() error {
 		return nil
 	}
 	if state, ok := l.State(); ok {
-		_ = l.Append([]voting.Write{{State: state}}) // a failure is in Err
+		_ = l.Append([]protocol.Write{{State: state}}) // a failure is in Err
 	}
 	l.keeper.stop()
 	err := errors.Join(l.Err(), l.tail.file.Close())

@@ -2,7 +2,6 @@ package wal
 
 import (
 	"errors"
-	"holdout/internal/logpos"
 	"math"
 	"runtime"
 	"strings"
@@ -16,7 +15,8 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"holdout/internal/voting"
+	"holdout/internal/logpos"
+	"holdout/internal/voting/protocol"
 )
 
 // watched calls see before each operation on a new disk.
@@ -90,7 +90,7 @@ func TestAWriteThatLeavesAGapPanics(t *testing.T) {
 			t.Error("no panic")
 		}
 	}()
-	l.Append([]voting.Write{single(1, 1), single(3, 1)})
+	l.Append([]protocol.Write{single(1, 1), single(3, 1)})
 }
 
 // On the real disk, where a reused file does change under a reader.
@@ -116,7 +116,7 @@ func TestTrimmingBoundsTheDiskBesideReaders(t *testing.T) {
 		})
 	}
 	for i := logpos.Index(1); i <= 200 && !t.Failed(); i++ {
-		err := l.Append([]voting.Write{single(i, 3500)})
+		err := l.Append([]protocol.Write{single(i, 3500)})
 		l.Trim(l.TrimPoint(keepBytes))
 		if bytes := l.Bytes(); err != nil || bytes > keepBytes || i > 20 && bytes < keepBytes-minSegmentBytes {
 			t.Errorf("%d bytes after entry %d, error %v", bytes, i, err)

@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
-	"holdout/internal/logpos"
 	"slices"
 	"sync"
 
 	"holdout/internal/format"
-	"holdout/internal/voting"
+	"holdout/internal/logpos"
+	"holdout/internal/voting/protocol"
 )
 
 // scanners is how many segments are read and checked at once.
@@ -23,7 +23,7 @@ type scanned struct {
 	endLost   bool  // no whole record follows the last damage
 	changes   []change
 	unread    int // how many entries it has, if only its header was read
-	latest    *voting.State
+	latest    *protocol.State
 	lineage   logpos.Lineage // as far back as this segment tells
 	end       int64          // of its last whole record, which may be the header
 	alignment int64          // of the records that may follow that one
@@ -177,7 +177,7 @@ func headless(number segmentNumber, why string) scanned {
 	return scanned{header: header{number: number}, headless: true, endLost: true, damage: damaged(number, "%s", why)}
 }
 
-func appliedIn(s *voting.State) logpos.Index {
+func appliedIn(s *protocol.State) logpos.Index {
 	if s == nil {
 		return 0
 	}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"holdout/internal/logpos"
 	"math"
 	"math/rand/v2"
 	"strings"
@@ -13,11 +12,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3"
 
-	"holdout/internal/voting"
+	"holdout/internal/logpos"
+	"holdout/internal/voting/protocol"
 )
 
 // applying is a write of one entry, by a site that has applied the one before.
-func applying(i logpos.Index) voting.Write {
+func applying(i logpos.Index) protocol.Write {
 	w := single(i, 900)
 	w.State.Applied = i - 1
 	return w

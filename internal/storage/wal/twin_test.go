@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"holdout/internal/logpos"
 	"math"
 	"math/rand/v2"
 	"reflect"
@@ -15,7 +14,8 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"holdout/internal/voting"
+	"holdout/internal/logpos"
+	"holdout/internal/voting/protocol"
 )
 
 const testDir = "/log"
@@ -51,7 +51,7 @@ func mustOpen(t testing.TB, o Options) *Log {
 	return l
 }
 
-func mustAppend(t testing.TB, l *Log, writes ...voting.Write) {
+func mustAppend(t testing.TB, l *Log, writes ...protocol.Write) {
 	t.Helper()
 	if err := l.Append(writes); err != nil {
 		t.Fatal(err)
@@ -65,15 +65,15 @@ func entry(term logpos.Term, i logpos.Index, size int) *pb.Entry {
 }
 
 // single is a write of one entry in term 1.
-func single(i logpos.Index, size int) voting.Write {
-	return voting.Write{Entries: []*pb.Entry{entry(1, i, size)}, State: voting.State{Commit: i}}
+func single(i logpos.Index, size int) protocol.Write {
+	return protocol.Write{Entries: []*pb.Entry{entry(1, i, size)}, State: protocol.State{Commit: i}}
 }
 
 // twin is the log done naively. It is a value, and never trims.
 type twin struct {
 	base    logpos.Position
 	entries []*pb.Entry
-	state   voting.State
+	state   protocol.State
 	written bool
 }
 
@@ -86,7 +86,7 @@ func (w twin) position(i logpos.Index) logpos.Position {
 
 func (w twin) last() logpos.Position { return w.position(w.base.Index + logpos.Index(len(w.entries))) }
 
-func (w twin) after(write voting.Write) twin {
+func (w twin) after(write protocol.Write) twin {
 	if write.Reset != (logpos.Position{}) {
 		w.base, w.entries = write.Reset, nil
 	}
@@ -98,9 +98,9 @@ func (w twin) after(write voting.Write) twin {
 }
 
 // randomWrite appends, replaces an uncommitted suffix, resets, or only changes the state.
-func (w twin) randomWrite(random *rand.Rand) voting.Write {
-	write := voting.Write{State: w.state}
-	write.State.Vote = voting.ID(random.Uint32())<<8 | 1 // a disk of host 1
+func (w twin) randomWrite(random *rand.Rand) protocol.Write {
+	write := protocol.Write{State: w.state}
+	write.State.Vote = protocol.ID(random.Uint32())<<8 | 1 // a disk of host 1
 	next, count := w.last().Index+1, random.IntN(4)
 	switch dice := random.IntN(30); {
 	case dice == 0 || !w.written:

@@ -5,18 +5,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"holdout/internal/logpos"
 	"slices"
 	"time"
 
 	"holdout/internal/api/storeapi"
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
+	"holdout/internal/logpos"
 	"holdout/internal/storage/datadir"
 	"holdout/internal/store/db"
 	"holdout/internal/store/storeconf"
 	"holdout/internal/store/storedir"
-	"holdout/internal/voting"
+	"holdout/internal/voting/recovery"
 	"holdout/internal/wire"
 )
 
@@ -145,7 +145,7 @@ func (s *Set) linkTo(c Checkpoint, to storedir.Dir) error {
 }
 
 // InstallStaging comes before the database is opened. After a crash it goes on where it stopped.
-func InstallStaging(env storeconf.Environment, era voting.Era) error {
+func InstallStaging(env storeconf.Environment, era recovery.Era) error {
 	if _, err := env.Dir.Files.Stat(env.Dir.StagingPath(era.Number, era.End.Index)); err != nil {
 		if db.IsDiskFailure(err) {
 			return db.DiskFailed(err)

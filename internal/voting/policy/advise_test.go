@@ -3,14 +3,14 @@ package policy
 import (
 	"testing"
 
-	"holdout/internal/voting"
+	"holdout/internal/voting/protocol"
 )
 
 // Values that compress well make the requests twenty times the log. The leader's links are in use, and so
 // are never tried, while the others find their limit and tell it. All are alike, so the lead must stay.
 func TestAFloodThatCompressesMovesNoLead(t *testing.T) {
 	s := sound(3, 3)
-	s.Leader, s.Demand = 1, voting.Demand{Log: 200_000, Requests: 4_000_000, Replies: 20_000}
+	s.Leader, s.Demand = 1, protocol.Demand{Log: 200_000, Requests: 4_000_000, Replies: 20_000}
 	for site, reach := range s.Reach {
 		for i, l := range reach.Links {
 			if s.Sites.Has(l.To) && site != s.Leader {
@@ -33,7 +33,7 @@ func TestOnlyALinkThatHasShrunkMovesTheLead(t *testing.T) {
 		for site, reach := range s.Reach {
 			for i, l := range reach.Links {
 				if s.Sites.Has(l.To) && (site == s.Leader || l.To == s.Leader) {
-					reach.Links[i].Capacity = voting.Capacity{Out: 230_000, In: 230_000}
+					reach.Links[i].Capacity = protocol.Capacity{Out: 230_000, In: 230_000}
 				}
 			}
 		}

@@ -1,13 +1,14 @@
 package policy
 
 import (
-	"holdout/internal/voting/linkstat"
-	"holdout/internal/voting/quorum"
 	"slices"
 	"testing"
 	"time"
 
 	"holdout/internal/voting"
+	"holdout/internal/voting/linkstat"
+	"holdout/internal/voting/protocol"
+	"holdout/internal/voting/quorum"
 )
 
 // sound numbers the sites from 1, and the witnesses after them.
@@ -19,16 +20,16 @@ func cut(s voting.Survey, a, b host) {
 	for from, to := range map[host]host{a: b, b: a} {
 		if reach, isSite := s.Reach[from]; isSite {
 			reach.Hears, reach.Gateways = reach.Hears&^one(to), reach.Gateways&^one(to)
-			reach.Links = slices.DeleteFunc(reach.Links, func(l voting.Link) bool { return l.To == to })
+			reach.Links = slices.DeleteFunc(reach.Links, func(l protocol.Link) bool { return l.To == to })
 			s.Reach[from] = reach
 		}
 	}
 }
 
 // spoiled is two sites and one entry point, with something wrong on the link from the second site to that.
-func spoiled(spoil func(*voting.Link)) voting.Survey {
+func spoiled(spoil func(*protocol.Link)) voting.Survey {
 	s := sound(2, 1)
-	s.Demand = voting.Demand{Log: 5000, Requests: 500_000, Replies: 1000}
+	s.Demand = protocol.Demand{Log: 5000, Requests: 500_000, Replies: 1000}
 	spoil(&s.Reach[2].Links[1])
 	return s
 }
@@ -42,7 +43,7 @@ func TestDownfall(t *testing.T) {
 	dying.Fit, holed.Holed = dying.Fit&^one(3), quorum.Hosts(2, 3)
 	// Site 3 reaches every witness, and no gateway.
 	stranded := sound(5, 3)
-	stranded.Reach[3] = voting.Reach{Hears: stranded.Fit, Links: stranded.Reach[3].Links}
+	stranded.Reach[3] = protocol.Reach{Hears: stranded.Fit, Links: stranded.Reach[3].Links}
 	// If 2 were voted out before 3, and then 1 were lost, 3 and 4 would be left, which cannot hear each other.
 	uneven := sound(4, 2)
 	uneven.Holed = quorum.Hosts(2, 3)
@@ -54,7 +55,7 @@ func TestDownfall(t *testing.T) {
 	marginal.Demand.Log = 100
 	for i, l := range marginal.Reach[2].Links {
 		if l.To == 3 {
-			marginal.Reach[2].Links[i].Capacity = voting.Capacity{Out: 80, In: 80}
+			marginal.Reach[2].Links[i].Capacity = protocol.Capacity{Out: 80, In: 80}
 		}
 	}
 	paused, resending := sound(2, 1), sound(2, 1)
@@ -86,16 +87,16 @@ func TestDownfall(t *testing.T) {
 		"too many holes to search":           {riddled, anyCopy, 1},
 		"a log that may stall":               {sluggish, anyCopy, 1},
 		"a link that may be kept":            {marginal, anyCopy, 2},
-		"a witness that missed one probe":    {spoiled(func(l *voting.Link) { l.Loss = 3 }), anyCopy, 2},
-		"a witness behind a lossy link":      {spoiled(func(l *voting.Link) { l.Loss = 12 }), anyCopy, 1},
-		"a link that is not proven":          {spoiled(func(l *voting.Link) { l.Loss = linkstat.DoubtfulLoss }), anyCopy, 1},
+		"a witness that missed one probe":    {spoiled(func(l *protocol.Link) { l.Loss = 3 }), anyCopy, 2},
+		"a witness behind a lossy link":      {spoiled(func(l *protocol.Link) { l.Loss = 12 }), anyCopy, 1},
+		"a link that is not proven":          {spoiled(func(l *protocol.Link) { l.Loss = linkstat.DoubtfulLoss }), anyCopy, 1},
 		"no proven link to a gateway":        {unproven, anyCopy, 1},
 		"a site that pauses now and then":    {paused, anyCopy, 2},
 		"a link that keeps resending":        {resending, anyCopy, 1},
-		"no room for a witness's answers":    {spoiled(func(l *voting.Link) { l.Capacity.In = 1000 }), anyCopy, 1},
-		"no room for the requests":           {spoiled(func(l *voting.Link) { l.Capacity.In = 300_000 }), anyCopy, 1},
-		"a trickle that carries the load":    {spoiled(func(l *voting.Link) { l.Capacity.Out = 20_000 }), anyCopy, 1},
-		"a limit with room":                  {spoiled(func(l *voting.Link) { l.Capacity.Out = 200_000 }), anyCopy, 2},
+		"no room for a witness's answers":    {spoiled(func(l *protocol.Link) { l.Capacity.In = 1000 }), anyCopy, 1},
+		"no room for the requests":           {spoiled(func(l *protocol.Link) { l.Capacity.In = 300_000 }), anyCopy, 1},
+		"a trickle that carries the load":    {spoiled(func(l *protocol.Link) { l.Capacity.Out = 20_000 }), anyCopy, 1},
+		"a limit with room":                  {spoiled(func(l *protocol.Link) { l.Capacity.Out = 200_000 }), anyCopy, 2},
 		"no leader":                          {voting.Survey{}, anyCopy, 0},
 	} {
 		if downfall := Downfall(test.Survey, test.covers); len(downfall) != test.losses {

@@ -2,11 +2,12 @@ package policy
 
 import (
 	"fmt"
-	"holdout/internal/voting/linkstat"
-	"holdout/internal/voting/quorum"
 	"time"
 
 	"holdout/internal/voting"
+	"holdout/internal/voting/linkstat"
+	"holdout/internal/voting/protocol"
+	"holdout/internal/voting/quorum"
 )
 
 type (
@@ -66,7 +67,7 @@ func newGraph(s *voting.Survey, margin float64) *graph {
 		for _, l := range reach.Links {
 			l, answers := g.bothEnds(site, l), reach.Hears.Has(l.To)
 			if margin < 1 && l.Loss >= linkstat.DoubtfulLoss { // the limit of such a link shows only at times
-				l.Capacity = voting.Capacity{}
+				l.Capacity = protocol.Capacity{}
 			}
 			timely := g.timely(site, l, margin) && (g.Sites.Has(l.To) || carries(l.Capacity.Out, heartbeats, 1))
 			trickles := wary && !(carries(l.Capacity.Out, voting.Trickle, 1) && carries(l.Capacity.In, voting.Trickle, 1))
@@ -84,7 +85,7 @@ func newGraph(s *voting.Survey, margin float64) *graph {
 				inward := s.Demand.Requests
 				if g.Sites.Has(l.To) { // requests can be many times the log, and no site sends them
 					inward = min(inward, s.Demand.Log)
-					l.Capacity = voting.Capacity{Out: g.ifShrunk(l.Capacity.Out), In: g.ifShrunk(l.Capacity.In)}
+					l.Capacity = protocol.Capacity{Out: g.ifShrunk(l.Capacity.Out), In: g.ifShrunk(l.Capacity.In)}
 				}
 				if carries(l.Capacity.Out, s.Demand.Log, headroom) && carries(l.Capacity.In, inward, headroom) {
 					g.ample[site] |= one(l.To)
@@ -113,7 +114,7 @@ func (g *graph) ifShrunk(limit uint64) uint64 {
 
 // timely asks headroom of the links between a site without a seat and the other followers, as Downfall does.
 // So taking a site back never lowers what the status says can be lost, and a link near a limit does not flap.
-func (g *graph) timely(site host, l voting.Link, margin float64) bool {
+func (g *graph) timely(site host, l protocol.Link, margin float64) bool {
 	if ends := one(site) | one(l.To); ends&g.Sites&^g.Voters.Sites != 0 && !ends.Has(g.Leader) {
 		margin = headroom
 	}
@@ -135,7 +136,7 @@ func (g *graph) reach(site host, among hosts) int {
 }
 
 // bothEnds gives a link the lower of the capacities that its two ends have seen.
-func (g *graph) bothEnds(site host, l voting.Link) voting.Link {
+func (g *graph) bothEnds(site host, l protocol.Link) protocol.Link {
 	if in := g.link(l.To, site).Capacity.In; in != 0 && carries(l.Capacity.Out, in, 1) {
 		l.Capacity.Out = in
 	}
@@ -143,13 +144,13 @@ func (g *graph) bothEnds(site host, l voting.Link) voting.Link {
 }
 
 // link is what a site says of its link to a host.
-func (g *graph) link(site, to host) voting.Link {
+func (g *graph) link(site, to host) protocol.Link {
 	for _, l := range g.Reach[site].Links {
 		if l.To == to {
 			return l
 		}
 	}
-	return voting.Link{To: to}
+	return protocol.Link{To: to}
 }
 
 func carries(capacity, demand uint64, margin float64) bool {

@@ -1,4 +1,4 @@
-package voting
+package protocol
 
 import (
 	"holdout/internal/logpos"
@@ -20,18 +20,6 @@ type Tally struct {
 	Time   uint64 // the log's, which is a stopwatch
 	// Skew is the time of day, less Time. A witness is told it only in format.Third and later.
 	Skew int64 `json:",omitempty"`
-}
-
-// SetTally gives the figures that this site passes to the witnesses while it leads.
-func (n *Node) SetTally(t Tally) { n.tally = t }
-
-// bulletin does not replace a witness's evidence before this site has heard it.
-func (n *Node) bulletin(to quorum.Host) Bulletin {
-	b := Bulletin{Voters: n.members.Voters, Outgoing: n.members.Outgoing, Tally: n.tally}
-	if n.links[to].told {
-		b.Released = n.released
-	}
-	return b
 }
 
 // Electors are the hosts whose vote counts.

@@ -1,4 +1,5 @@
-package voting
+// Package recovery numbers the eras that forced recoveries begin, and decides which part of the old history each keeps.
+package recovery
 
 import (
 	"errors"
@@ -7,6 +8,7 @@ import (
 	"time"
 
 	"holdout/internal/logpos"
+	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/quorum"
 )
 
@@ -20,7 +22,7 @@ type Era struct {
 	// Number is the second at which it was ordered, in its hundreds, and the rest is the
 	// founder's host. So of two that know nothing of each other, the later order prevails.
 	Number  uint64          `toml:"number" json:"number"`
-	Founder ID              `toml:"founder" json:"founder"` // the disk whose log the era goes on from
+	Founder protocol.ID     `toml:"founder" json:"founder"` // the disk whose log the era goes on from
 	End     logpos.Position `toml:"end,inline" json:"end"`  // of that log
 	Kept    []Stretch       `toml:"kept,inline" json:"kept"`
 	Changes uint64          `toml:"changes" json:"changes"` // of the voting set, with the forced one
@@ -61,7 +63,7 @@ func LeavesNumbers(era, known uint64) bool {
 func (e Era) Validate() error {
 	switch h := e.Founder.Host(); {
 	case e.Number == 0:
-	case e.Number < logpos.FirstEra || e.Number >= logpos.Limit/logpos.EraTerms || h < 1 || h > quorum.MaxHost || e.Founder >= panelBit || e.Number%100 != uint64(h):
+	case e.Number < logpos.FirstEra || e.Number >= logpos.Limit/logpos.EraTerms || h < 1 || h > quorum.MaxHost || e.Founder >= quorum.PanelBit || e.Number%100 != uint64(h):
 		return fmt.Errorf("era %d cannot have been founded by disk %d", e.Number, e.Founder)
 	case e.End.Index == 0 || !e.End.Within(e.FirstTerm()-1) || !e.Keeps(e.End) || !e.Lineage.WellFormed():
 		return fmt.Errorf("era %d cannot go on from %v", e.Number, e.End)
@@ -91,7 +93,7 @@ func (e Era) continues(p logpos.Position) bool {
 
 // Successor is the era that a site of e would found on its log, with the lowest number
 // that it could have. It takes the whole log, since any entry there may have been acknowledged.
-func (e Era) Successor(log Log, state State) (Era, error) {
+func (e Era) Successor(log protocol.Log, state protocol.State) (Era, error) {
 	next := Era{Number: NumberAfter(e.Number, eraEpoch, state.Self.Host()), Founder: state.Self, End: state.Lineage.Marked(log.Last()), Changes: state.Members.Changes + 1}
 	if next.End.Index == 0 {
 		return Era{}, errors.New("its log is empty")
@@ -129,7 +131,7 @@ func (e Era) BesideAnother() Era {
 
 // SuccessorAt is the era that a disk of e would found on its site's stores, whose state is that
 // at a released position. It vouches for no other history than the one that leads there.
-func (e Era) SuccessorAt(founder ID, end logpos.Position) Era {
+func (e Era) SuccessorAt(founder protocol.ID, end logpos.Position) Era {
 	kept := []Stretch{{end.Term, end.Index, end.Mark, end.Term.Era() == e.Number}}
 	next := Era{Number: NumberAfter(e.Number, eraEpoch, founder.Host()), Founder: founder, End: end, Kept: kept}
 	if end.Mark != 0 { // stores prove no earlier term, so whoever is in one sets its data aside
@@ -147,21 +149,21 @@ func (e Era) Apart() Era {
 }
 
 // FoundOnStores is Found for an era from SuccessorAt. The log must be empty, and begins at the stores' position.
-func (e Era) FoundOnStores() Write {
-	return Write{Reset: e.End, State: e.foundersState(e.Lineage)}
+func (e Era) FoundOnStores() protocol.Write {
+	return protocol.Write{Reset: e.End, State: e.foundersState(e.Lineage)}
 }
 
-func (e Era) foundersState(known logpos.Lineage) State {
-	return State{Self: e.Founder, Term: e.FirstTerm(), Commit: e.End.Index, Applied: e.End.Index, Members: e.members(), Lineage: known}
+func (e Era) foundersState(known logpos.Lineage) protocol.State {
+	return protocol.State{Self: e.Founder, Term: e.FirstTerm(), Commit: e.End.Index, Applied: e.End.Index, Members: e.members(), Lineage: known}
 }
 
 // members is the era's first membership: the founder alone, with its built-in
 // witness. It enrols and seats all the others in the usual way.
-func (e Era) members() Membership {
+func (e Era) members() protocol.Membership {
 	founder := quorum.Hosts(e.Founder.Host())
-	return Membership{
-		Index: e.End.Index, Sites: founder, IDs: []ID{e.Founder}, Changes: e.Changes,
-		Voters: quorum.Half{Sites: founder, Panel: founder, PanelID: panelBit | uint64(e.End.Index)},
+	return protocol.Membership{
+		Index: e.End.Index, Sites: founder, IDs: []protocol.ID{e.Founder}, Changes: e.Changes,
+		Voters: quorum.Half{Sites: founder, Panel: founder, PanelID: quorum.PanelBit | uint64(e.End.Index)},
 		Reason: "an operator forced a recovery",
 	}
 }
@@ -169,26 +171,26 @@ func (e Era) members() Membership {
 // Found is the write that makes the founder the era's only voter. It must follow
 // from an operator's act, and never from hearing of the era: a copy of the
 // founder's disk from just before would found the same era a second time.
-func (e Era) Found(log Log, state State) (Write, error) {
+func (e Era) Found(log protocol.Log, state protocol.State) (protocol.Write, error) {
 	if state.Self != e.Founder || state.Lineage.Marked(log.Last()) != e.End || state.Term >= e.FirstTerm() {
-		return Write{}, fmt.Errorf("the log has changed since it was looked at: it ended at %v, and now at %v", e.End, log.Last())
+		return protocol.Write{}, fmt.Errorf("the log has changed since it was looked at: it ended at %v, and now at %v", e.End, log.Last())
 	}
-	return Write{State: e.foundersState(state.Lineage)}, nil
+	return protocol.Write{State: e.foundersState(state.Lineage)}, nil
 }
 
 // Join is the write that brings any other log of an earlier era into this one,
 // without a vote. If there is none, the log must make way for a Blank one.
-func (e Era) Join(log Log, state State) (w Write, ok bool) {
+func (e Era) Join(log protocol.Log, state protocol.State) (w protocol.Write, ok bool) {
 	// The founder of an era that never got going has declared its whole log committed, and may have
 	// told those who joined it. A tail that this era lacks could then never be overwritten.
 	last := state.Lineage.Marked(log.Last())
 	declared := state.Term.Era() != last.Term.Era() && (state.Members.Voters.Sites.Has(state.Self.Host()) || !e.continues(last))
 	if state.Self == e.Founder || declared || !e.Keeps(last) {
-		return Write{}, false
+		return protocol.Write{}, false
 	}
 	if term, err := log.Term(state.Commit); err == nil && !e.Had(state.Lineage.Marked(logpos.Position{Term: term, Index: state.Commit})) {
-		return Write{}, false
+		return protocol.Write{}, false
 	}
 	state.Term, state.Vote, state.Members = e.FirstTerm(), 0, e.members()
-	return Write{State: state}, true
+	return protocol.Write{State: state}, true
 }

@@ -1,10 +1,9 @@
-package voting
+package protocol
 
 import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"holdout/internal/logpos"
-	"holdout/internal/voting/quorum"
 )
 
 // State is what a site keeps on disk beside its log entries.
@@ -52,38 +51,6 @@ type Log interface {
 	Entries(lo, hi logpos.Index, maxBytes uint64) ([]*pb.Entry, error)
 }
 
-// genesis is the base of every log of a new cluster. It stands for no data.
-var genesis = logpos.Position{Term: 1, Index: 1}
-
-// Genesis is the first write to a site of a new cluster. Creating a cluster is
-// an explicit act, because a site cannot tell a new cluster from a lost disk.
-func Genesis(cfg Config) Write {
-	return Write{Reset: genesis, State: State{
-		Self:    firstID(cfg.Host),
-		Term:    genesis.Term,
-		Commit:  genesis.Index,
-		Applied: genesis.Index,
-		Members: founders(cfg),
-	}}
-}
-
-// Restored is the base of every log of a cluster that starts from a backup, and
-// stands for the backup's data. It lies past genesis, so that a store with no
-// data copies from a peer, and cannot take the log for all that there is.
-var Restored = logpos.Position{Term: genesis.Term, Index: genesis.Index + 1}
-
-// RestoredGenesis is Genesis for a cluster that starts from a backup.
-func RestoredGenesis(cfg Config) Write {
-	w := Genesis(cfg)
-	w.Reset, w.State.Commit, w.State.Applied = Restored, Restored.Index, Restored.Index
-	return w
-}
-
-// Blank is the first write to a replacement disk. The site joins as a learner.
-func Blank(h quorum.Host, random uint64) Write {
-	return Write{State: State{Self: freshID(h, random)}}
-}
-
 // WitnessState is all that a witness keeps on disk.
 type WitnessState struct {
 	Self     ID
@@ -100,12 +67,7 @@ type WitnessWrite struct {
 	State WitnessState
 }
 
-// WitnessGenesis is the first state of a witness of a new cluster.
-func WitnessGenesis(h quorum.Host) WitnessState {
-	return WitnessState{Self: firstID(h), Term: genesis.Term, Marker: genesis}
-}
-
-// WitnessBlank is the first state of a witness on a replacement disk.
-func WitnessBlank(h quorum.Host, random uint64) WitnessState {
-	return WitnessState{Self: freshID(h, random)}
+// PositionOf lacks the mark, which no entry holds.
+func PositionOf(e *pb.Entry) logpos.Position {
+	return logpos.Position{Term: logpos.Term(e.GetTerm()), Index: logpos.Index(e.GetIndex())}
 }

@@ -1,6 +1,7 @@
-package voting
+package protocol
 
 import (
+	"slices"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -46,7 +47,7 @@ func (m Message) Bulk() bool {
 // seated or not.
 type Heartbeat struct {
 	Term    logpos.Term
-	Sent    Time            // on the leader's clock; the reply returns it
+	Sent    time.Duration   // on the leader's clock; the reply returns it
 	Promise time.Duration   // how long it asks for; the reply returns it
 	Last    logpos.Position // the end of the leader's log
 	Echo    uint64          // the receiver's start nonce, once the leader vouches for it
@@ -67,7 +68,7 @@ type Heartbeat struct {
 type HeartbeatReply struct {
 	Term    logpos.Term   // the sender's
 	For     logpos.Term   // the heartbeat's
-	Sent    Time          // the heartbeat's
+	Sent    time.Duration // the heartbeat's
 	Promise time.Duration // likewise
 	Nonce   uint64
 	Suspect bool
@@ -112,7 +113,7 @@ type TakeOver struct {
 
 // Probe measures a link, and tells other sites how the sender is doing.
 type Probe struct {
-	Sent     Time
+	Sent     time.Duration
 	Resigned logpos.Term // the highest term whose leader is known to have resigned
 	Last     logpos.Position
 	Applied  logpos.Position
@@ -140,7 +141,7 @@ type Link struct {
 
 // ProbeReply returns a probe's time.
 type ProbeReply struct {
-	Sent Time
+	Sent time.Duration
 	Disk time.Duration // how long the sender's syncs take
 
 	Released logpos.Position // from a witness: see Bulletin
@@ -173,4 +174,60 @@ type Snapshot struct {
 	At      logpos.Position
 	Members Membership
 	Lineage logpos.Lineage // up to At. Since format.Second
+}
+
+// Copy is the state of a site's stores.
+type Copy struct {
+	Whole   bool         // every partition is served, and on a disk from which the log can carry on
+	Cold    bool         // some store is still filling its cache, or the log its memory
+	Applied logpos.Index // of the slowest store
+
+	// Dependent means that some partition can only be had from another site, even if
+	// every store returns. A store that has not been heard gets the benefit of the doubt.
+	Dependent bool
+	// LogFull means that the log has no room left, and holds nothing that it can spare.
+	LogFull bool
+}
+
+// WhyInsufficient is empty if the site can make itself whole, and can go on being able to.
+func (c Copy) WhyInsufficient() string {
+	switch {
+	case c.Dependent:
+		return "its own disks cannot make its copy whole"
+	case c.LogFull:
+		return "its log has no more room for what its stores need"
+	}
+	return ""
+}
+
+// Ticket names the state of one start of a host. It is never zero.
+type Ticket uint64
+
+// Capacity is what a link carries from this site and to it, in bytes a second. Zero is no known limit.
+type Capacity struct{ Out, In uint64 }
+
+// Demand is the bytes a second that small writes took when they were last served without waiting.
+// A flood does not raise it to what the links carry.
+type Demand struct {
+	Log      uint64 // from the leader to each other site
+	Requests uint64 // from the busiest entry point to the leader
+	Replies  uint64 // and back
+}
+
+// Named gives a position of an Append the mark that its sender has for that term.
+func (m *Append) Named(p logpos.Position) logpos.Position {
+	if p.Term == m.Prev.Term {
+		p.Mark = m.Prev.Mark
+	} else if k := slices.IndexFunc(m.Openings, func(first logpos.Position) bool { return first.Term == p.Term }); k >= 0 {
+		p.Mark = m.Openings[k].Mark
+	}
+	return p
+}
+
+// KnownLineage is all that a Snapshot tells of its history.
+func (m *Snapshot) KnownLineage() logpos.Lineage {
+	if len(m.Lineage) == 0 {
+		return logpos.LineageAt(m.At)
+	}
+	return m.Lineage
 }

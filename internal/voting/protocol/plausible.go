@@ -1,6 +1,8 @@
-package voting
+package protocol
 
 import (
+	"time"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -8,23 +10,23 @@ import (
 	"holdout/internal/voting/quorum"
 )
 
-// plausible reports whether a host that follows the rules could have sent m. The
+// Plausible reports whether a host that follows the rules could have sent m. The
 // protocol trusts its hosts, so this is no defence against a clever lie. It keeps a
 // garbled message out of Raft and off the disk, where it would stop this site at every start.
-func (m Message) plausible() bool {
+func (m Message) Plausible() bool {
 	switch b := m.Body.(type) {
 	case *Heartbeat:
-		return b.Term < logpos.Limit && b.Marker.Within(b.Term) && b.Bulletin.Released.Within(b.Term) && b.Promise <= promiseLimit
+		return b.Term < logpos.Limit && b.Marker.Within(b.Term) && b.Bulletin.Released.Within(b.Term) && b.Promise <= PromiseLimit
 	case *HeartbeatReply:
 		return b.Term < logpos.Limit
 	case *VoteRequest:
-		return b.Term < logpos.Limit && b.Resigned < logpos.Limit && b.Promise <= promiseLimit
+		return b.Term < logpos.Limit && b.Resigned < logpos.Limit && b.Promise <= PromiseLimit
 	case *VoteReply:
 		return b.Term < logpos.Limit
 	case *Probe:
 		return b.Resigned < logpos.Limit
 	case *Append:
-		return b.plausible()
+		return b.Plausible()
 	case *Snapshot:
 		return b.Term < logpos.Limit && b.At.Term != 0 && b.At.Within(b.Term) && b.Members.Index <= b.At.Index && b.Members.wellFormed() && b.tellsItsLineage()
 	}
@@ -32,18 +34,18 @@ func (m Message) plausible() bool {
 }
 
 func (m *Snapshot) tellsItsLineage() bool {
-	l := m.lineage()
+	l := m.KnownLineage()
 	last := l[len(l)-1]
 	return l.WellFormed() && m.At == logpos.Position{Term: last.Term, Index: last.Last, Mark: last.Mark}
 }
 
-func (m *Append) plausible() bool {
+func (m *Append) Plausible() bool {
 	last := m.Prev
 	for _, e := range m.Entries {
-		if at := positionOf(e); at.Term < max(last.Term, 1) || e.GetType() == pb.EntryConfChangeV2 && !wellFormedChange(e.GetData()) {
+		if at := PositionOf(e); at.Term < max(last.Term, 1) || e.GetType() == pb.EntryConfChangeV2 && !wellFormedChange(e.GetData()) {
 			return false
 		}
-		last = positionOf(e)
+		last = PositionOf(e)
 	}
 	return m.Term < logpos.Limit && m.Prev.Within(m.Term) && last.Within(m.Term) && (m.Prev.Term != 0 || m.Prev.Index == 0)
 }
@@ -53,14 +55,14 @@ func wellFormedChange(data []byte) bool {
 	if proto.Unmarshal(data, change) != nil {
 		return false
 	}
-	members, err := decodeMembership(change.GetContext())
+	members, err := DecodeMembership(change.GetContext())
 	return err == nil && members.wellFormed()
 }
 
 // wellFormed reports whether every voter of m is a site with a disk, or a panel.
 func (m *Membership) wellFormed() bool {
-	for half := range m.halves {
-		if half.Sites == 0 || half.Sites&^m.Sites != 0 || half.Panel == 0 || half.PanelID != 0 && half.PanelID&panelBit == 0 {
+	for half := range m.Halves {
+		if half.Sites == 0 || half.Sites&^m.Sites != 0 || half.Panel == 0 || half.PanelID != 0 && half.PanelID&quorum.PanelBit == 0 {
 			return false
 		}
 		if half.Twins && (half.Sites.Len() != 2 || half.PanelID == 0) || half.FencedByPanel && half.Sites.Len() != 1 {
@@ -69,3 +71,6 @@ func (m *Membership) wellFormed() bool {
 	}
 	return (m.Joint() || m.Outgoing == quorum.Half{}) && m.Sites.Where(func(h quorum.Host) bool { return m.ID(h) == 0 }) == 0
 }
+
+// PromiseLimit is the most that a heartbeat may ask for. Writes must resume within twice that.
+const PromiseLimit = 5 * time.Second

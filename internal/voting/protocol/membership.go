@@ -1,4 +1,4 @@
-package voting
+package protocol
 
 import (
 	"cmp"
@@ -25,21 +25,6 @@ type Membership struct {
 	Reason   string         // for the latest change
 }
 
-// founders is the membership of a new cluster. Every site votes, unless a higher-ranked twin does.
-func founders(cfg Config) Membership {
-	m := Membership{Index: genesis.Index, Sites: cfg.Sites, Reason: "the cluster was created"}
-	voters := cfg.Regions.Voting(cfg.Sites)
-	m.Voters = quorum.Half{Sites: voters, Panel: quorum.PanelFor(voters, cfg.Witnesses)}
-	m.Voters.Twins, m.Voters.FencedByPanel = cfg.areTwins(m.Voters), cfg.fencedByPanel(m.Voters)
-	if quorum.PanelVotes(voters.Len()) {
-		m.Voters.PanelID = panelBit | uint64(genesis.Index)
-	}
-	for h := range (cfg.Sites | m.Voters.Panel).All() {
-		m.IDs = append(m.IDs, firstID(h))
-	}
-	return m
-}
-
 // Joint reports whether a change is under way.
 func (m *Membership) Joint() bool { return m.Outgoing.Sites != 0 }
 
@@ -53,29 +38,33 @@ func (m *Membership) ID(h quorum.Host) ID {
 	return 0
 }
 
-func (m *Membership) counts(id ID) bool { return m.ID(id.Host()) == id }
+// Counts reports whether id is the disk that counts for its host.
+func (m *Membership) Counts(id ID) bool { return m.ID(id.Host()) == id }
 
-// votingSites are the sites of both halves.
-func (m *Membership) votingSites() quorum.HostSet { return m.Voters.Sites | m.Outgoing.Sites }
+// VotingSites are the sites of both halves.
+func (m *Membership) VotingSites() quorum.HostSet { return m.Voters.Sites | m.Outgoing.Sites }
 
-// electors are the hosts whose answer counts in either half.
-func (m *Membership) electors() quorum.HostSet { return m.Voters.Electors() | m.Outgoing.Electors() }
+// Electors are the hosts whose answer counts in either half.
+func (m *Membership) Electors() quorum.HostSet { return m.Voters.Electors() | m.Outgoing.Electors() }
 
-// halves visits the one or two halves.
-func (m *Membership) halves(yield func(quorum.Half) bool) {
+// Halves visits the one or two halves.
+func (m *Membership) Halves(yield func(quorum.Half) bool) {
 	if yield(m.Voters) && m.Joint() {
 		yield(m.Outgoing)
 	}
 }
 
-func (m *Membership) quorum(yes quorum.HostSet) bool { return m.trusts(yes, 0) }
+// Quorum reports whether the hosts in yes are a quorum of each half.
+func (m *Membership) Quorum(yes quorum.HostSet) bool { return m.Trusts(yes, 0) }
 
-func (m *Membership) trusts(yes, suspects quorum.HostSet) bool {
-	return m.trustsAmong(yes, yes, suspects)
+// Trusts is Quorum when some of those hosts may be on old disks.
+func (m *Membership) Trusts(yes, suspects quorum.HostSet) bool {
+	return m.TrustsAmong(yes, yes, suspects)
 }
 
-func (m *Membership) trustsAmong(answered, yes, suspects quorum.HostSet) bool {
-	for half := range m.halves {
+// TrustsAmong is Trusts when more hosts have answered than have said yes.
+func (m *Membership) TrustsAmong(answered, yes, suspects quorum.HostSet) bool {
+	for half := range m.Halves {
 		if !half.ElectsAmong(answered, yes, suspects) {
 			return false
 		}
@@ -83,17 +72,17 @@ func (m *Membership) trustsAmong(answered, yes, suspects quorum.HostSet) bool {
 	return true
 }
 
-// doubted are the suspects that keep the answers of yes from counting.
-func (m *Membership) doubted(answered, yes, suspects quorum.HostSet) quorum.HostSet {
-	if !m.quorum(yes) {
+// Doubted are the suspects that keep the answers of yes from counting.
+func (m *Membership) Doubted(answered, yes, suspects quorum.HostSet) quorum.HostSet {
+	if !m.Quorum(yes) {
 		return 0
 	}
-	return suspects.Where(func(h quorum.Host) bool { return !m.trustsAmong(answered, yes, quorum.Hosts(h)) })
+	return suspects.Where(func(h quorum.Host) bool { return !m.TrustsAmong(answered, yes, quorum.Hosts(h)) })
 }
 
-// enter is the joint membership that leads from m to the given voters. Each of
+// Enter is the joint membership that leads from m to the given voters. Each of
 // disks becomes the one that counts for its host, which must not be voting.
-func (m *Membership) enter(voters quorum.Half, sites quorum.HostSet, disks []ID, reason string) Membership {
+func (m *Membership) Enter(voters quorum.Half, sites quorum.HostSet, disks []ID, reason string) Membership {
 	next := Membership{Voters: voters, Outgoing: m.Voters, Sites: sites, Changes: m.Changes, Reason: reason}
 	switch {
 	case !quorum.PanelVotes(voters.Sites.Len()):
@@ -101,7 +90,7 @@ func (m *Membership) enter(voters quorum.Half, sites quorum.HostSet, disks []ID,
 	case voters.Panel == m.Voters.Panel && m.Voters.PanelID != 0:
 		next.Voters.PanelID = m.Voters.PanelID
 	default:
-		next.Voters.PanelID = panelBit | uint64(m.Index+1)
+		next.Voters.PanelID = quorum.PanelBit | uint64(m.Index+1)
 	}
 	next.IDs = slices.Concat(disks, m.IDs)
 	slices.SortStableFunc(next.IDs, func(a, b ID) int { return cmp.Compare(a.Host(), b.Host()) })
@@ -109,12 +98,20 @@ func (m *Membership) enter(voters quorum.Half, sites quorum.HostSet, disks []ID,
 	return next
 }
 
-// leave is the settled membership that follows the joint m.
-func (m *Membership) leave() Membership {
+// Leave is the settled membership that follows the joint m.
+func (m *Membership) Leave() Membership {
 	next := *m
 	next.Outgoing = quorum.Half{}
 	if m.Voters.Sites != m.Outgoing.Sites {
 		next.Changes++
 	}
 	return next
+}
+
+// Loners are those of either half.
+func (m *Membership) Loners() quorum.HostSet { return m.Voters.Loner() | m.Outgoing.Loner() }
+
+// Gone is the retired hosts that no longer have any part, and can be switched off.
+func (m *Membership) Gone() quorum.HostSet {
+	return m.Retired &^ (m.Sites | m.Voters.Panel | m.Outgoing.Panel)
 }

@@ -1,4 +1,4 @@
-package voting
+package protocol
 
 import (
 	"time"
@@ -39,7 +39,7 @@ func DecodeMessage(b []byte) (Message, error) {
 // Append appends s's encoding to b.
 func (s State) Append(b []byte) []byte {
 	b = appendUints(b, uint64(s.Self), uint64(s.Term), uint64(s.Vote), uint64(s.Commit), uint64(s.Applied))
-	return appendLineage(s.Members.append(b), s.Lineage)
+	return appendLineage(s.Members.Append(b), s.Lineage)
 }
 
 // DecodeState reads what State.Append wrote.
@@ -61,7 +61,8 @@ func DecodeWitnessState(b []byte) (WitnessState, error) {
 	return s, r.Finish()
 }
 
-func decodeMembership(b []byte) (Membership, error) {
+// DecodeMembership reads what Membership.Append wrote.
+func DecodeMembership(b []byte) (Membership, error) {
 	r := reader{codec.NewReader(b)}
 	m := r.membership()
 	return m, r.Finish()
@@ -141,7 +142,8 @@ func (n Bulletin) append(b []byte) []byte {
 
 func (t *Tally) fields(f *codec.Fields) { codec.IntField(f, 1, &t.Skew) }
 
-func (m *Membership) append(b []byte) []byte {
+// Append appends m's encoding to b.
+func (m *Membership) Append(b []byte) []byte {
 	b = appendUints(b, uint64(m.Index), uint64(m.Sites), uint64(m.Drained), uint64(m.Retired), uint64(m.Excused), m.Changes)
 	b = appendHalves(b, m.Voters, m.Outgoing)
 	b = codec.AppendUint(codec.AppendBytes(b, m.Reason), len(m.IDs))
@@ -211,7 +213,7 @@ func (m *AppendReply) append(b []byte) []byte {
 }
 
 func (m *Snapshot) append(b []byte) []byte {
-	b = m.Members.append(appendPositions(appendUints(append(b, tagSnapshot), uint64(m.Term), uint64(m.Seat)), m.At))
+	b = m.Members.Append(appendPositions(appendUints(append(b, tagSnapshot), uint64(m.Term), uint64(m.Seat)), m.At))
 	return appendLineage(b, m.Lineage)
 }
 
@@ -237,7 +239,7 @@ func (r reader) half() quorum.Half {
 
 func (r reader) id() ID {
 	id := ID(r.Uint())
-	if id.Host() > quorum.MaxHost || id >= panelBit {
+	if id.Host() > quorum.MaxHost || id >= quorum.PanelBit {
 		r.Fail()
 	}
 	return id
