@@ -9,6 +9,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/keyhash"
 	"holdout/internal/lognode/expanded"
+	"holdout/internal/voting/protocol"
 	"holdout/internal/wire"
 )
 
@@ -45,7 +46,7 @@ func (d *decodedEntries) decode(e *pb.Entry) (*expanded.Entry, error) {
 	shared := d.find(e)
 	shared.once.Do(func() {
 		if shared.entry, shared.err = expanded.Expand(e.Data, d.secret); shared.err != nil {
-			shared.err = fmt.Errorf("log entry %v passes its checksum but cannot be decoded: %w", positionOfEntry(e), shared.err)
+			shared.err = fmt.Errorf("log entry %v passes its checksum but cannot be decoded: %w", protocol.PositionOf(e), shared.err)
 		}
 	})
 	return shared.entry, shared.err
@@ -56,7 +57,7 @@ func (d *decodedEntries) read(e *pb.Entry, records *expanded.Records) error {
 	entry, err := d.decode(e)
 	if err == nil {
 		entry.ReadRecords(records)
-		records.Position = positionOfEntry(e)
+		records.Position = protocol.PositionOf(e)
 	}
 	return err
 }
@@ -66,7 +67,7 @@ func (d *decodedEntries) cut(e *pb.Entry, wanted cluster.PartitionSet) (part wir
 	entry, err := d.decode(e)
 	if err == nil {
 		part = entry.Cut(wanted)
-		part.Position = positionOfEntry(e)
+		part.Position = protocol.PositionOf(e)
 	}
 	return part, err
 }

@@ -113,13 +113,20 @@ func (q *diskQueue) forget(writes []protocol.Write) {
 }
 
 func weigh(w protocol.Write) int {
-	bytes := entryOverhead
+	bytes := protocol.EntryOverhead
 	for _, e := range w.Entries {
-		bytes += entryOverhead + len(e.Data)
+		bytes += protocol.EntryOverhead + len(e.Data)
 	}
 	return bytes
 }
 
 func diskError(verb string, err error) error {
 	return fmt.Errorf("cannot %s the log, so this process stops; repair or replace the disk, then start it again: %w", verb, err)
+}
+
+func (s *Server) readAhead(ctx context.Context) error {
+	if err := s.ahead.Run(ctx); err != nil {
+		return diskError("read", err)
+	}
+	return nil
 }

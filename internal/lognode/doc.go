@@ -31,7 +31,7 @@
 //	evidence.go    what stores and gateways know of a log that has gone back
 //	links.go       what the links carry, and what is asked of them
 //	tail.go        the end of the log, which a new leader reads back
-//	readahead.go   old entries for a site that is behind; catchup.go paces it
+//	catchup.go     the pace at which a site that is behind takes old entries
 //	trim.go        dropping the oldest entries
 //
 // For operators:

@@ -115,7 +115,7 @@ func (f *feed) fill(now voting.Time, apply *wire.Apply, released logpos.Index) e
 		return nil
 	}
 	entries, err := f.log.Entries(apply.Prev.Index+1, released+1, maxApplyBytes)
-	if trimmed(err) {
+	if protocol.IsTrimmed(err) {
 		return nil
 	} else if err != nil {
 		return diskError("read", err)

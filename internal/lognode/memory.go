@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"holdout/internal/logpos"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -15,7 +14,9 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/lognode/expanded"
 	"holdout/internal/lognode/resident"
+	"holdout/internal/logpos"
 	"holdout/internal/sched"
+	"holdout/internal/voting/protocol"
 )
 
 // applyGap is how long released entries gather before the memory takes them. A leader's
@@ -117,7 +118,7 @@ func (s *Server) advanceMemory(released logpos.Index) (more bool, err error) {
 		return false, nil
 	}
 	entries, err := s.log.Entries(at.Index+1, released+1, maxApplyBytes)
-	if trimmed(err) {
+	if protocol.IsTrimmed(err) {
 		return false, nil
 	} else if err != nil {
 		return false, diskError("read", err)

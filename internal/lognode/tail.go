@@ -27,7 +27,7 @@ func readTail(log protocol.Log, last logpos.Position, applied logpos.Index, furt
 			break
 		}
 		entries, err := log.Entries(tail.Floor, tail.Floor+1, 0)
-		if trimmed(err) {
+		if protocol.IsTrimmed(err) {
 			return sequencer.Tail{}, false, nil
 		} else if err != nil {
 			return sequencer.Tail{}, false, diskError("read", err)
@@ -40,7 +40,7 @@ func readTail(log protocol.Log, last logpos.Position, applied logpos.Index, furt
 			tail.Last, timed = engine.Entry{Times: e.Times, Writes: e.Writes}, true
 		}
 		tail.Entries = append(tail.Entries, e)
-		bytes += entryOverhead + len(entries[0].Data)
+		bytes += protocol.EntryOverhead + len(entries[0].Data)
 	}
 	slices.Reverse(tail.Entries)
 	if !timed { // the last entry with a time is trimmed, or there never was one

@@ -12,6 +12,7 @@ import (
 	"holdout/internal/lognode/sequencer"
 	"holdout/internal/net/transport"
 	"holdout/internal/voting"
+	"holdout/internal/voting/protocol"
 	"holdout/internal/wire"
 )
 
@@ -66,7 +67,7 @@ type waitingRequest struct {
 const mostWaitingBytes = 16 << 20
 
 func (w *waiting) add(in input) {
-	w.requests, w.bytes = append(w.requests, waitingRequest{input: in}), w.bytes+in.size+entryOverhead
+	w.requests, w.bytes = append(w.requests, waitingRequest{input: in}), w.bytes+in.size+protocol.EntryOverhead
 }
 
 func (w *waiting) full() bool { return w.bytes >= mostWaitingBytes }
@@ -84,7 +85,7 @@ func (w *waiting) release(seq *sequencer.Sequencer, clocks *logtime.Clocks, now 
 	for ; n < len(w.requests) && now.Covers(w.requests[n].arrival) && !seq.Full(); n++ {
 		in := w.requests[n]
 		seq.Receive(in.from, in.message, in.size)
-		w.bytes -= in.size + entryOverhead
+		w.bytes -= in.size + protocol.EntryOverhead
 	}
 	w.requests, w.numbered = slices.Delete(w.requests, 0, n), w.numbered-n
 }

@@ -12,6 +12,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/gateway"
 	"holdout/internal/lognode"
+	"holdout/internal/lognode/gcpace"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/admin"
 	"holdout/internal/operator/admin/dashboard"
@@ -31,7 +32,7 @@ func serve(ctx context.Context, p process.Config) error {
 	switch p.Self.Role() {
 	case cluster.RoleLog:
 		defer runtime.KeepAlive(cli.Ballast(256 << 20))
-		lognode.PaceCollections()
+		gcpace.Start()
 		return runEras(ctx, p, lognode.Open)
 	case cluster.RoleStore:
 		storeconf.LimitHeap(p.Layout.Current().Settings.StoreMemoryBytes)

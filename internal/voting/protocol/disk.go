@@ -1,6 +1,9 @@
 package protocol
 
 import (
+	"errors"
+
+	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"holdout/internal/logpos"
@@ -70,4 +73,12 @@ type WitnessWrite struct {
 // PositionOf lacks the mark, which no entry holds.
 func PositionOf(e *pb.Entry) logpos.Position {
 	return logpos.Position{Term: logpos.Term(e.GetTerm()), Index: logpos.Index(e.GetIndex())}
+}
+
+// EntryOverhead is charged for each entry, so that empty ones count too.
+const EntryOverhead = 256
+
+// IsTrimmed reports whether a read failed only because the log was trimmed or reset meanwhile.
+func IsTrimmed(err error) bool {
+	return errors.Is(err, raft.ErrCompacted) || errors.Is(err, raft.ErrUnavailable)
 }

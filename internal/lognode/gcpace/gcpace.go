@@ -1,4 +1,5 @@
-package lognode
+// Package gcpace sets how often a log process collects its garbage.
+package gcpace
 
 import (
 	"os"
@@ -15,9 +16,9 @@ const (
 	mostGarbageBytes = 1 << 30
 )
 
-// PaceCollections lets more garbage gather the faster it is made, unless GOGC says otherwise. A quiet
+// Start lets more garbage gather the faster it is made, unless GOGC says otherwise. A quiet
 // log takes no more memory than without it. It is for a process that runs one log and no more.
-func PaceCollections() {
+func Start() {
 	if os.Getenv("GOGC") != "" {
 		return
 	}

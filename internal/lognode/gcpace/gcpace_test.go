@@ -1,4 +1,4 @@
-package lognode
+package gcpace
 
 import (
 	"testing"

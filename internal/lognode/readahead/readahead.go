@@ -1,15 +1,17 @@
-package lognode
+// Package readahead reads old entries of the log in the background, for a site that is behind.
+package readahead
 
 import (
 	"context"
-	"holdout/internal/logpos"
 	"slices"
 	"sync"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"holdout/internal/logpos"
 	"holdout/internal/storage/wal"
+	"holdout/internal/voting/protocol"
 )
 
 const (
@@ -20,14 +22,14 @@ const (
 	stretchRest = 30 * time.Second
 )
 
-// readAhead is the log as the voting core sees it. The core reads under its lock,
+// Log is the log as the voting core sees it. The core reads under its lock,
 // so a slow disk would hold up heartbeats and cost the lease. Old entries, which
 // it reads only to send to a site that is behind, therefore come from memory or
 // not at all: Raft then sends none, and asks again after the next heartbeat.
 // Raft does not promise that, so TestRaftWaitsForEntriesThatAreWithheld checks it of each version.
 //
 // Invariant: a stretch holds only applied entries, which never change.
-type readAhead struct {
+type Log struct {
 	*wal.Log
 	wanted chan logpos.Index
 
@@ -35,12 +37,13 @@ type readAhead struct {
 	stretches [][]*pb.Entry // oldest first
 }
 
-func newReadAhead(log *wal.Log) *readAhead {
-	return &readAhead{Log: log, wanted: make(chan logpos.Index, maxStretches/2)}
+// New wraps a log. Nothing is read ahead until Run is called.
+func New(log *wal.Log) *Log {
+	return &Log{Log: log, wanted: make(chan logpos.Index, maxStretches/2)}
 }
 
 // Entries waits for the disk only if the entries are yet to be applied.
-func (r *readAhead) Entries(lo, hi logpos.Index, maxBytes uint64) ([]*pb.Entry, error) {
+func (r *Log) Entries(lo, hi logpos.Index, maxBytes uint64) ([]*pb.Entry, error) {
 	if !r.onlyOnDisk(lo) {
 		return r.Log.Entries(lo, hi, maxBytes)
 	}
@@ -59,20 +62,20 @@ func (r *readAhead) Entries(lo, hi logpos.Index, maxBytes uint64) ([]*pb.Entry, 
 func cutToSize(entries []*pb.Entry, maxBytes uint64) []*pb.Entry {
 	var bytes uint64
 	for n, e := range entries {
-		if bytes += uint64(len(e.Data)) + entryOverhead; bytes > maxBytes {
+		if bytes += uint64(len(e.Data)) + protocol.EntryOverhead; bytes > maxBytes {
 			return entries[:max(n, 1)]
 		}
 	}
 	return entries
 }
 
-func (r *readAhead) onlyOnDisk(i logpos.Index) bool {
+func (r *Log) onlyOnDisk(i logpos.Index) bool {
 	state, _ := r.State()
 	return r.Base().Index < i && i <= state.Applied && !r.Cached(i)
 }
 
 // from gives the rest of a stretch that has an index, or nil.
-func (r *readAhead) from(i logpos.Index) []*pb.Entry {
+func (r *Log) from(i logpos.Index) []*pb.Entry {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, stretch := range r.stretches {
@@ -83,13 +86,13 @@ func (r *readAhead) from(i logpos.Index) []*pb.Entry {
 	return nil
 }
 
-// run reads what is wanted, until ctx ends or the disk fails.
-func (r *readAhead) run(ctx context.Context) error {
+// Run reads what is wanted, until ctx ends or the disk fails.
+func (r *Log) Run(ctx context.Context) error {
 	for {
 		select {
 		case lo := <-r.wanted:
-			if err := r.read(lo); err != nil && !trimmed(err) {
-				return diskError("read", err)
+			if err := r.read(lo); err != nil && !protocol.IsTrimmed(err) {
+				return err
 			}
 		case <-time.After(stretchRest):
 			r.mu.Lock()
@@ -101,7 +104,7 @@ func (r *readAhead) run(ctx context.Context) error {
 	}
 }
 
-func (r *readAhead) read(lo logpos.Index) error {
+func (r *Log) read(lo logpos.Index) error {
 	if !r.onlyOnDisk(lo) || r.from(lo) != nil {
 		return nil
 	}
