@@ -129,7 +129,7 @@ func (c *Cluster) Logs() []Process {
 }
 
 // Has reports whether p is a process of this cluster. Check a name that came
-// from outside with it: Endpoint panics on a stranger.
+// from outside with it: Endpoint panics on an unknown process.
 func (c *Cluster) Has(p Process) bool {
 	_, ok := c.endpoint(p)
 	return ok

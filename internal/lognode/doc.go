@@ -4,7 +4,7 @@
 //
 // The parts share as little as they can. The voter owns the core, behind a lock
 // that no slow work ever holds. The disk queue, each store's feed and the
-// leader's reign have a goroutine each, and follow the voter's progress. What
+// leader have a goroutine each, and follow the voter's progress. What
 // needs no I/O is in the packages below this one.
 //
 // open.go starts the process, and server.go lists its goroutines. A write, and
@@ -12,7 +12,7 @@
 //
 //	handle.go      where each message goes
 //	listing.go     what is done with a batch before its turn
-//	reign.go       one term of leadership, which drives the sequencer
+//	leadership.go  one term of leadership, which drives the sequencer
 //	voter.go       the voting core behind its lock
 //	bulk.go        sending its entries to the other sites
 //	disk.go        the core's writes, which share syncs
@@ -36,7 +36,7 @@
 //
 // For operators:
 //
-//	steward.go     making layouts
+//	layouts.go     making layouts
 //	scrubbing.go   having the copies compared
 //	maintenance.go handovers, drains and planned stops
 //	era.go         forced recovery; expiry.go resumes the expiry of holds afterwards

@@ -11,7 +11,7 @@ import (
 )
 
 func (s *Server) resumeExpiry(context.Context, struct{}) (resumed bool, err error) {
-	r := s.reign.Load()
+	r := s.leadership.Load()
 	if r == nil || r.rules.Load() == nil {
 		return false, errors.New("the lead is moving")
 	}
@@ -27,14 +27,14 @@ type ageingRules struct {
 	expiryPaused bool
 }
 
-func (r *reign) publishRules(released engine.Times) {
+func (r *leadership) publishRules(released engine.Times) {
 	rules := ageingRules{released.IDRetention, released.ExpiryPaused}
 	if shown := r.rules.Load(); released.Time != 0 && (shown == nil || *shown != rules) {
 		r.rules.Store(new(rules))
 	}
 }
 
-func (r *reign) describeRules(status *logapi.Status, c *cluster.Cluster) {
+func (r *leadership) describeRules(status *logapi.Status, c *cluster.Cluster) {
 	if rules := r.rules.Load(); rules != nil {
 		status.ExpiryPaused, status.IDRetention = rules.expiryPaused, r.retentionStatus(c, rules.idRetention)
 	}

@@ -38,11 +38,11 @@ func (s *Server) handle(from cluster.Process, frame []byte) {
 		if s.memory.questions.deliver(from, m.ID, m) {
 			return
 		}
-		if r := s.reign.Load(); r != nil && !s.relayed(m) && !r.hedger.Answered(s.clock.Monotonic(), from, m.ID) {
+		if r := s.leadership.Load(); r != nil && !s.relayed(m) && !r.hedger.Answered(s.clock.Monotonic(), from, m.ID) {
 			r.put(r.answers, input{from: from, message: m, size: max(len(frame), elementBytes*(len(m.Values)+len(m.Keys)))})
 		}
 	case *wire.Nominees:
-		if r := s.reign.Load(); r != nil {
+		if r := s.leadership.Load(); r != nil {
 			r.put(r.answers, input{from: from, message: m, size: max(len(frame), elementBytes*len(m.Keys))})
 		}
 	case *wire.Voting:
@@ -83,9 +83,9 @@ func (s *Server) handle(from cluster.Process, frame []byte) {
 	}
 }
 
-// onRegister waits until the reign has room. If there is no reign, it tells the gateway so.
+// onRegister waits until the leader has room. If this site does not lead, it tells the gateway so.
 func (s *Server) onRegister(in input) {
-	r := s.reign.Load()
+	r := s.leadership.Load()
 	if r == nil || s.superseded() != "" || !r.put(r.requests, in) {
 		s.tellStanding(in.from)
 	}

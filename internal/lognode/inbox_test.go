@@ -7,7 +7,7 @@ import (
 
 func TestAConnectionHasOneLargeInputInAnInbox(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := &reign{ended: make(chan struct{}), requests: make(chan input, inboxSize)}
+		r := &leadership{ended: make(chan struct{}), requests: make(chan input, inboxSize)}
 		defer close(r.ended)
 		go func() {
 			for r.put(r.requests, input{size: largeInput + 1}) {

@@ -57,7 +57,7 @@ func (s *Server) measureLinks() error {
 	})
 	next := linkStateOf(layout, readings, demand.Log)
 	next.Unproven, next.standIns = unproven(layout, readings, last.Unproven), since
-	if r := s.reign.Load(); r == nil {
+	if r := s.leadership.Load(); r == nil {
 		s.demand.set(demand)
 	} else {
 		// A full link counts even if nobody waits, or clients that pace themselves would raise the demand to its limit.

@@ -19,7 +19,7 @@ const (
 
 // onBatch lists a batch, looks up its records, and gives it to the sequencer. It waits while the sequencer has no room.
 func (s *Server) onBatch(from cluster.Process, batch *wire.Batch, frameBytes int) {
-	r := s.reign.Load()
+	r := s.leadership.Load()
 	if r == nil || s.superseded() != "" {
 		s.tellStanding(from)
 		return
@@ -43,7 +43,7 @@ func (s *Server) onBatch(from cluster.Process, batch *wire.Batch, frameBytes int
 	}
 }
 
-func (r *reign) listerOf(gateway cluster.Process) *lister {
+func (r *leadership) listerOf(gateway cluster.Process) *lister {
 	l, ok := r.listers.Load(gateway)
 	if !ok {
 		l, _ = r.listers.LoadOrStore(gateway, newLister())

@@ -163,7 +163,7 @@ func (s *Server) reportMismatch(store cluster.Process, err error) {
 	nudge(s.memory.hurry)
 	s.events.add("wrong memory", fmt.Sprintf("%v. The store is %s. This log will load its memory again; "+
 		"run `holdout scrub` to see whether that store is wrong, and if it is not, test the memory of this machine and of the leader's", err, store))
-	if s.reign.Load() != nil {
+	if s.leadership.Load() != nil {
 		s.scrubber.Order()
 	}
 }

@@ -17,7 +17,7 @@ import (
 // waiting: the gateway would learn only a round trip later when to ask again.
 func (s *Server) onRead(from cluster.Process, read *wire.Read) {
 	var arrival logtime.Arrival
-	for r := s.reign.Load(); r != nil && r.term == read.Term && s.superseded() == ""; r = s.reign.Load() {
+	for r := s.leadership.Load(); r != nil && r.term == read.Term && s.superseded() == ""; r = s.leadership.Load() {
 		_, changed := s.voter.watch()
 		at, err := s.voter.vouchForRead()
 		now := r.now()

@@ -11,7 +11,7 @@ import (
 	"holdout/internal/lognode/sequencer"
 )
 
-// retentionPoll collects id_retention from the cluster files of the stores and gateways, during one reign.
+// retentionPoll collects id_retention from the cluster files of the stores and gateways, during one term.
 //
 // Forgetting an id cannot be undone, so one outdated or mistyped file must not shorten the retention. And a gateway
 // lets a command wait for a part of its own setting, so the cluster must keep ids for at least that long.
@@ -25,7 +25,7 @@ type retentionPoll struct {
 
 // hearRetention takes a process's setting, which is zero until that process knows of format.Third.
 func (s *Server) hearRetention(from cluster.Process, setting time.Duration) {
-	if r := s.reign.Load(); r != nil && setting > 0 {
+	if r := s.leadership.Load(); r != nil && setting > 0 {
 		r.retentions.hear(from, setting)
 	}
 }
@@ -61,7 +61,7 @@ func (p *retentionPoll) count(c *cluster.Cluster) sequencer.RetentionSettings {
 	return p.result
 }
 
-func (r *reign) retentionStatus(c *cluster.Cluster, inForce time.Duration) logapi.RetentionStatus {
+func (r *leadership) retentionStatus(c *cluster.Cluster, inForce time.Duration) logapi.RetentionStatus {
 	if inForce == 0 {
 		return logapi.RetentionStatus{}
 	}

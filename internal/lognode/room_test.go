@@ -38,7 +38,7 @@ func testWritesAreRefusedOnlyWhileNoCopyHasRoom(t *testing.T) {
 	}))
 
 	ash.full.Store(true)
-	r.await("the logs know", everyLog(func(s *Server) bool { report, _ := s.stores.last("ash/store-0"); return report.Cramped() }))
+	r.await("the logs know", everyLog(func(s *Server) bool { report, _ := s.stores.last("ash/store-0"); return report.ShortOfSpace() }))
 	r.await("one full disk stops no write", func() bool { return do("MSET a 1 b 2").Kind != engine.KindError })
 
 	chi.full.Store(true)

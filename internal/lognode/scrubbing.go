@@ -17,7 +17,7 @@ import (
 
 func (s *Server) handleScrub(mux *http.ServeMux) {
 	logapi.Scrub.Handle(mux, func(context.Context, struct{}) (logapi.ScrubOrder, error) {
-		r := s.reign.Load()
+		r := s.leadership.Load()
 		if r == nil {
 			return logapi.ScrubOrder{}, errors.New("it does not lead any more; try again")
 		}
@@ -71,7 +71,7 @@ func (w scrubWorld) Record(ctx context.Context, revisions []cluster.Revision) er
 	if w.layout.Current().Format < format.Third {
 		return nil
 	}
-	r := w.reign.Load()
+	r := w.leadership.Load()
 	if r == nil {
 		return errDeposed
 	}

@@ -40,7 +40,7 @@ func (s *Server) Unconfirmed() logapi.Status { return s.describe(s.voter.status(
 
 func (s *Server) describe(core voting.Status) logapi.Status {
 	layout, standing := s.layout.Current(), s.standing()
-	refusal := cmp.Or(s.whyDiskFull(), core.Refusal, standing.Refusal, whyCramped(s.stores.routes.Load()))
+	refusal := cmp.Or(s.whyDiskFull(), core.Refusal, standing.Refusal, whyShortOfSpace(s.stores.routes.Load()))
 	if why := s.superseded(); why != "" && core.Refusal != "" {
 		refusal = why + "; " + refusal
 	}
@@ -66,7 +66,7 @@ func (s *Server) describe(core voting.Status) logapi.Status {
 		Events:   s.events.list(),
 		History:  s.milestones(shownMilestones),
 	}
-	if r := s.reign.Load(); r != nil {
+	if r := s.leadership.Load(); r != nil {
 		status.Writes = max(status.Writes, r.releasedWrites.Load())
 		status.Scrub, status.Hedges = s.scrubber.Status(), r.hedger.Hedges()
 		status.ParkedBatches = r.parkedBatches.Load()

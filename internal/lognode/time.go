@@ -19,7 +19,7 @@ import (
 // askTime runs at every site, so that a new leader knows the time at once.
 func (s *Server) askTime() error {
 	peers := logtime.PeersOf(s.layout.Current(), s.site)
-	r := s.reign.Load()
+	r := s.leadership.Load()
 	sent, due := s.clocks.Tick(peers, r != nil)
 	if !due {
 		return nil
@@ -43,8 +43,8 @@ func (s *Server) tellTime(to cluster.Process, ask *wire.AskTime) {
 	send(s.net, to, transport.Control, ask.Answer(wire.Reading(s.stopwatch.Read()), s.layout.Current().Format))
 }
 
-// now is the zero Moment until the reign has read the end of the log.
-func (r *reign) now() logtime.Moment {
+// now is the zero Moment until the leader has read the end of the log.
+func (r *leadership) now() logtime.Moment {
 	if pace := r.pace.Load(); pace != nil {
 		return pace.Now(r.server.layout.Current().Format)
 	}

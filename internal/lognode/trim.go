@@ -56,7 +56,7 @@ func (s *Server) runTrim(ctx context.Context) error {
 // limits gives the size that the log is usually kept to, and the most that it may grow to for its own stores.
 func (s *Server) limits() (usual, most int64) {
 	settings := s.layout.Current().Settings
-	var headroom uint64 // the stores may share its disk, and writes stop once they are cramped
+	var headroom uint64 // the stores may share its disk, and writes stop once they are short of space
 	for store, report := range s.stores.living() {
 		if store.Place() == s.site {
 			headroom = max(headroom, report.Headroom())

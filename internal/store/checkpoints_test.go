@@ -70,7 +70,7 @@ func TestAnOrderIsVoidIfAnEraOfItsNumberEndsElsewhere(t *testing.T) {
 	}
 }
 
-// A table that a compaction has replaced, or a file of ids that have lapsed, is read by no patrol.
+// A table that a compaction has replaced, or a file of ids that have lapsed, is read by no checksum scan.
 func TestAFileThatOnlyACheckpointHasIsReadBeforeTheDataMakesWayForIt(t *testing.T) {
 	t.Parallel()
 	for _, suffix := range []string{".sst", ".records"} {
@@ -170,7 +170,7 @@ func testDeletionsGiveAStoreItsRoomBackOnceItsPastHasGone(t *testing.T) {
 	s.awaitFlushed(r.Add(deletions...))
 	disk.capacity.Store(disk.used() + 3*storedir.LeastFree/2)
 	r.eventually("it has given up its past, or compacted", func() bool { return checkpoint.Of(s.databases.Current()).Count() == 0 || s.report().Bytes < 3<<20 })
-	r.eventually("it has room", func() bool { return !s.report().Cramped() })
+	r.eventually("it has room", func() bool { return !s.report().ShortOfSpace() })
 }
 
 func TestThePastOfADatabaseThatIsSetAsideMakesRoomForTheCopy(t *testing.T) {

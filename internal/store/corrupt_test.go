@@ -22,7 +22,7 @@ import (
 	"holdout/internal/store/storedir"
 )
 
-var wrecks = flag.Int("wrecks", 40, "how many damaged databases to compare with their history")
+var corruptions = flag.Int("corruptions", 40, "how many damaged databases to compare with their history")
 
 // harmAtRandom spoils one of some files, and says how. Those that it puts in the wrong place are of another size.
 func harmAtRandom(random *rand.Rand, files map[string][]byte) string {
@@ -136,7 +136,7 @@ func testADamagedDatabaseReadsExactlyOrNotAtAll(t *testing.T) {
 	sound, exact := storetest.Contents(s.crash(), s.Dir.Current()), map[logpos.Index]*exactRecords{}
 	env, refused := s.Environment, 0
 	env.Log, env.Stop = slog.New(slog.DiscardHandler), func(err error) { t.Error(err) }
-	count := *wrecks
+	count := *corruptions
 	if testing.Short() {
 		count /= 4
 	}
@@ -171,7 +171,7 @@ func testADamagedDatabaseReadsExactlyOrNotAtAll(t *testing.T) {
 			t.Errorf("seed %d, with %q, at index %d: %v", seed, harmed, v.At.Index, err)
 		}
 	}
-	if t.Logf("%d of %d were read as wrecks", refused, count); refused == 0 {
+	if t.Logf("%d of %d were read as corrupt databases", refused, count); refused == 0 {
 		t.Error("none was")
 	}
 }

@@ -50,7 +50,7 @@ func TestDamageIsNeverServedAndIsRepaired(t *testing.T) {
 	}
 }
 
-// It runs on the real clock, so that a table can be deleted while the patrol reads it.
+// It runs on the real clock, so that a table can be deleted while the checksum scan reads it.
 func TestDamageThatNobodyReadsIsFound(t *testing.T) {
 	for name, change := range map[string]func([]byte) []byte{
 		"a flipped bit":   func(b []byte) []byte { b[len(b)/3] ^= 1; return b },
@@ -60,7 +60,7 @@ func TestDamageThatNobodyReadsIsFound(t *testing.T) {
 			r := newRig(t)
 			r.tuning.ChecksumScanRest = time.Millisecond
 			s := r.start("one/store-0")
-			for range 6 { // healthy tables come and go under the patrol
+			for range 6 { // healthy tables come and go under the checksum scan
 				s.awaitFlushed(r.Churn(20))
 			}
 			d := s.databases.Current()

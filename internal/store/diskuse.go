@@ -37,7 +37,7 @@ func (s *Server) reclaim(ctx context.Context) {
 	var pause, failedAt time.Duration // the pause is zero unless the last attempt failed
 	for clock.Sleep(ctx, s.Tuning.FlushEvery) {
 		d, err := s.databases.Serving()
-		if err != nil || !s.report().Cramped() || d.IsDiskFull() {
+		if err != nil || !s.report().ShortOfSpace() || d.IsDiskFull() {
 			continue
 		}
 		if d.TakeFreedSpace() {

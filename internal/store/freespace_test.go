@@ -54,7 +54,7 @@ func testAStoreWhoseDiskIsFullServesOnAndResumes(t *testing.T) {
 	s.awaitFlushed(r.Churn(50))
 
 	disk.capacity.Store(0)
-	r.eventually("it knows", func() bool { return s.report().Cramped() && s.databases.Current().IsDiskFull() })
+	r.eventually("it knows", func() bool { return s.report().ShortOfSpace() && s.databases.Current().IsDiskFull() })
 	r.eventually("Pebble is at rest", func() bool {
 		m := s.databases.Current().Whitebox().Pebble().Metrics()
 		return m.Flush.NumInProgress+m.Compact.NumInProgress == 0
@@ -74,7 +74,7 @@ func testAStoreWhoseDiskIsFullServesOnAndResumes(t *testing.T) {
 	disk.capacity.Store(1 << 30)
 	s.awaitFlushed(r.Last())
 	s.expectAll()
-	r.eventually("it has room", func() bool { return !s.report().Cramped() })
+	r.eventually("it has room", func() bool { return !s.report().ShortOfSpace() })
 }
 
 // usedDisk is large, and nearly full of other things.
@@ -97,11 +97,11 @@ func testASmallStoreTakesWritesOnALargeDiskThatOthersHaveNearlyFilled(t *testing
 	s := r.startOn("one/store-0", t.TempDir(), disk)
 	s.awaitFlushed(r.Churn(20))
 	r.eventually("it has measured its data", func() bool { return s.report().Bytes > 0 })
-	if report := s.report(); report.Cramped() {
-		t.Fatalf("it is cramped with %d bytes of data", report.Bytes)
+	if report := s.report(); report.ShortOfSpace() {
+		t.Fatalf("it is short of space with %d bytes of data", report.Bytes)
 	}
 	disk.free.Store(storedir.SmallStoreBytes)
-	r.eventually("it is cramped", func() bool { return s.report().Cramped() })
+	r.eventually("it is short of space", func() bool { return s.report().ShortOfSpace() })
 }
 
 // brimfulDisk fails every write for which there is no room.
@@ -159,11 +159,11 @@ func testAStoreStartsOnADiskWithNoByteFree(t *testing.T) {
 	r.eventually("it has all its ballast again", func() bool { _, bytes := disk.on.Ballast(); return bytes >= storedir.LeastBallast*3/4 })
 }
 
-func TestDeletionsGiveACrampedStoreItsRoomBack(t *testing.T) {
-	simtest.Run(t, testDeletionsGiveACrampedStoreItsRoomBack)
+func TestDeletionsGiveANearlyFullStoreItsRoomBack(t *testing.T) {
+	simtest.Run(t, testDeletionsGiveANearlyFullStoreItsRoomBack)
 }
 
-func testDeletionsGiveACrampedStoreItsRoomBack(t *testing.T) {
+func testDeletionsGiveANearlyFullStoreItsRoomBack(t *testing.T) {
 	r, dir := newRig(t), t.TempDir()
 	disk := newSmallDisk(dir, 1<<30)
 	s := r.startOn("one/store-0", dir, disk)
@@ -176,11 +176,11 @@ func testDeletionsGiveACrampedStoreItsRoomBack(t *testing.T) {
 	}
 	s.awaitFlushed(r.Last())
 	disk.capacity.Store(11 << 19) // too little for a second copy of them
-	r.eventually("it is cramped", func() bool { return s.report().Cramped() })
+	r.eventually("it is short of space", func() bool { return s.report().ShortOfSpace() })
 	for range 2 * lsm.CompactAtRuns { // the log's time goes on
 		s.await(r.Add())
 		time.Sleep(r.tuning.FlushEvery / 2)
 	}
 	r.Add(deletions...)
-	r.eventually("it has room", func() bool { return !s.report().Cramped() })
+	r.eventually("it has room", func() bool { return !s.report().ShortOfSpace() })
 }

@@ -120,7 +120,7 @@ func harms(whole []byte, places int) map[string][]byte {
 
 // Each file is removed, cut short and flipped, where the log has nothing that the store had flushed. The store answers rightly, as it
 // must if the file held no data of its own. Or it refuses, deletes no data, and is whole again once the file is put back.
-// It runs on the real clock, so that reads race the patrol to the damage.
+// It runs on the real clock, so that reads race the checksum scan to the damage.
 func TestNoDamageToAFileOfTheLastCopyCostsAnother(t *testing.T) {
 	t.Parallel()
 	c := newLastCopy(t)
@@ -273,7 +273,7 @@ func testADamagedIndexIsMadeAgainWhileTheStoreRuns(t *testing.T) {
 	s := c.stopped.restartOn(c.disk)
 	before := s.databases.Current()
 	storetest.Rewrite(t, c.disk, c.disk.PathJoin(s.Dir.Current(), c.named(".index")), func(b []byte) []byte { b[100] ^= 1; return b })
-	c.eventually("the patrol has found it", func() bool { return s.databases.Current() != before })
+	c.eventually("the checksum scan has found it", func() bool { return s.databases.Current() != before })
 	c.expect(s)
 }
 

@@ -311,7 +311,7 @@ func damagePostings(t *testing.T, number int) {
 	}
 	r.trim("one")
 	s = s.restartOn(disk)
-	r.within(time.Hour, "the patrol has found the damage, and the store is whole again", func() bool {
+	r.within(time.Hour, "the checksum scan has found the damage, and the store is whole again", func() bool {
 		time.Sleep(time.Second)
 		status := s.Status()
 		return status.Serving && status.Copies == 1

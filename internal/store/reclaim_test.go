@@ -35,7 +35,7 @@ func testDeletionsAreFlushedWhileACompactionWaitsForRoom(t *testing.T) {
 	s.awaitFlushed(r.Last())
 	database := s.databases.Current()
 	disk.capacity.Store(11 << 19)
-	r.eventually("it is cramped", func() bool { return s.report().Cramped() })
+	r.eventually("it is short of space", func() bool { return s.report().ShortOfSpace() })
 	for range lsm.CompactAtRuns {
 		if database.Whitebox().Pebble().Metrics().Levels[0].Sublevels < lsm.CompactAtRuns {
 			last := r.Add()
@@ -48,7 +48,7 @@ func testDeletionsAreFlushedWhileACompactionWaitsForRoom(t *testing.T) {
 	s.awaitFlushed(r.Add(deletions[0]))
 	time.Sleep(3 * r.tuning.FlushEvery) // for reclaim to ask
 	r.Add(deletions[1:]...)
-	r.workUntil("it has room", func() bool { return !s.report().Cramped() })
+	r.workUntil("it has room", func() bool { return !s.report().ShortOfSpace() })
 }
 
 func TestACompactionThatFoundNoRoomIsTriedAgain(t *testing.T) {

@@ -100,7 +100,7 @@ func TestTheOnlyCopyIsReconstructedFromItsCheckpoint(t *testing.T) {
 			harm(c)
 			c.tuning.ChecksumScanRest = time.Millisecond
 			s := c.stopped.restartOn(c.disk)
-			time.Sleep(time.Second) // for the patrol to find what the start does not
+			time.Sleep(time.Second) // for the checksum scan to find what the start does not
 			s.await(c.Last())
 			c.expectSiteAt([]*running{s}, c.Last())
 			if all := s.checkpoints(); len(all) == 0 {

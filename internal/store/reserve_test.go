@@ -69,7 +69,7 @@ func newSiteOnSmallDisks(t *testing.T, free uint64) *siteOnSmallDisks {
 		// Until then the redo log has a second copy of the keys, whose room would come free later.
 		c.eventually("its disk holds little more than its keys", func() bool { c.idle(1); return c.disks[i].used() < 16<<20 })
 		c.disks[i].capacity.Store(c.disks[i].used() + free)
-		c.eventually("it is cramped", func() bool { return s.report().Cramped() })
+		c.eventually("it is short of space", func() bool { return s.report().ShortOfSpace() })
 	}
 	return c
 }
@@ -102,16 +102,16 @@ func (c *siteOnSmallDisks) crashApart(deletions []engine.Effect, flushes int) {
 }
 
 // crampedRoom is too little for writes, which need twice the data free, and enough for compactions.
-const crampedRoom = 28 << 20
+const littleRoom = 28 << 20
 
-func TestCrampedStoresThatCrashApartComeToOneState(t *testing.T) {
+func TestNearlyFullStoresThatCrashApartComeToOneState(t *testing.T) {
 	t.Parallel()
 	for name, apart := range map[string]struct{ deletions, flushes int }{
 		"a few flushes, with deletions": {300, checkpoint.LowSpaceFlushes},
 		"a long time, with none":        {0, 2 * checkpoint.StuckFlushes},
 	} {
 		t.Run(name, simtest.Subtest(func(t *testing.T) {
-			c := newSiteOnSmallDisks(t, crampedRoom)
+			c := newSiteOnSmallDisks(t, littleRoom)
 			stood := c.work(2)
 			c.idle(2 * checkpoint.StuckFlushes)
 			c.crashApart(c.deletions[:apart.deletions], apart.flushes)
@@ -129,7 +129,7 @@ func TestDeletionsMakeRoomWhileThePastIsKept(t *testing.T) {
 }
 
 func testDeletionsMakeRoomWhileThePastIsKept(t *testing.T) {
-	c := newSiteOnSmallDisks(t, crampedRoom)
+	c := newSiteOnSmallDisks(t, littleRoom)
 	c.idle(2 * checkpoint.LowSpaceFlushes)
 	c.Add(c.deletions[:500]...)
 	c.eventually("both have room", func() bool {
@@ -139,7 +139,7 @@ func testDeletionsMakeRoomWhileThePastIsKept(t *testing.T) {
 				t.Fatal("a crash now would leave the stores no position in common")
 			}
 		}
-		return !c.stores[0].report().Cramped() && !c.stores[1].report().Cramped()
+		return !c.stores[0].report().ShortOfSpace() && !c.stores[1].report().ShortOfSpace()
 	})
 }
 
@@ -148,11 +148,11 @@ func TestDeletionsMakeRoomBesideANeighbourThatIsDown(t *testing.T) {
 }
 
 func testDeletionsMakeRoomBesideANeighbourThatIsDown(t *testing.T) {
-	c := newSiteOnSmallDisks(t, crampedRoom)
+	c := newSiteOnSmallDisks(t, littleRoom)
 	c.idle(checkpoint.StuckFlushes)
 	c.cutPower(1)
 	c.Add(c.deletions[:300]...)
-	c.eventually("it has room", func() bool { c.idle(1); return !c.stores[0].report().Cramped() })
+	c.eventually("it has room", func() bool { c.idle(1); return !c.stores[0].report().ShortOfSpace() })
 }
 
 // The disk cannot both free the deleted records and keep them for the neighbour's position.
@@ -161,7 +161,7 @@ func TestAStoreThatNeededTheRoomOfItsPastCanBeRecovered(t *testing.T) {
 }
 
 func testAStoreThatNeededTheRoomOfItsPastCanBeRecovered(t *testing.T) {
-	c := newSiteOnSmallDisks(t, crampedRoom)
+	c := newSiteOnSmallDisks(t, littleRoom)
 	c.crashApart(c.deletions[:300], 2*checkpoint.StuckFlushes)
 	var seen error
 	if _, shares := c.plan(c.stores); shares == nil {

@@ -456,11 +456,11 @@ func testWhatIsDueAtTheCommonPositionIsDueAgain(t *testing.T) {
 	}
 }
 
-func TestACrampedStoreGivesUpItsPastOnlyWhileItsLogFeedsIt(t *testing.T) {
-	simtest.Run(t, testACrampedStoreGivesUpItsPastOnlyWhileItsLogFeedsIt)
+func TestANearlyFullStoreGivesUpItsPastOnlyWhileItsLogFeedsIt(t *testing.T) {
+	simtest.Run(t, testANearlyFullStoreGivesUpItsPastOnlyWhileItsLogFeedsIt)
 }
 
-func testACrampedStoreGivesUpItsPastOnlyWhileItsLogFeedsIt(t *testing.T) {
+func testANearlyFullStoreGivesUpItsPastOnlyWhileItsLogFeedsIt(t *testing.T) {
 	r, dir := newRig(t), t.TempDir()
 	disk := newSmallDisk(dir, 1<<30)
 	s := r.startOn("two/store-0", dir, disk)

@@ -305,7 +305,7 @@ func TestDamagedIDsAreFoundAndRepaired(t *testing.T) {
 		storetest.Rewrite(t, files, files.PathJoin(s.Dir.Current(), name), change)
 	}
 	for name, strike := range map[string]func(s *running) *running{
-		"by the patrol": func(s *running) *running { damage(s, s.Dir.Files, flip); return s },
+		"by the checksum scan": func(s *running) *running { damage(s, s.Dir.Files, flip); return s },
 		"at a start": func(s *running) *running {
 			left := s.crash()
 			damage(s, left, func([]byte) []byte { return nil })

@@ -325,8 +325,8 @@ func (m *Report) fields(f *codec.Fields) {
 // Headroom is the room that the store needs for what is on its way to its disk, and to compact.
 func (r Report) Headroom() uint64 { return min(2*r.Bytes, 1<<30) }
 
-// Cramped reports whether the store's data should not grow any more.
-func (r Report) Cramped() bool { return r.Room < r.Headroom() }
+// ShortOfSpace reports whether the store's data should not grow any more.
+func (r Report) ShortOfSpace() bool { return r.Room < r.Headroom() }
 
 // Stalled reports whether the store has partitions to serve and yet does not, as when its disk hangs.
 func (r Report) Stalled() bool { return !r.Serving && r.Serves.Len() > 0 }

@@ -91,7 +91,7 @@ type StoreStatus struct {
 	Foreign string `json:"foreign,omitempty"`
 }
 
-// Event is a decision or a mishap, in plain words.
+// Event is a decision or a failure, in plain words.
 type Event struct {
 	Time time.Time `json:"time"`
 	Kind string    `json:"kind"`

@@ -103,7 +103,7 @@ func (r *Ring) reloadCredentials() (changed bool, err error) {
 	}
 	who, err := next.trust.identify(r.clusterID, []*x509.Certificate{next.own.Leaf})
 	if err == nil && who.Process != r.self {
-		err = fmt.Errorf("%w: it is for %s", ErrStranger, who.Process)
+		err = fmt.Errorf("%w: it is for %s", ErrWrongCertificate, who.Process)
 	}
 	if err != nil {
 		return false, fmt.Errorf("%s: %w; make a new one with `holdout cert issue %s`", r.folder.KeyFile(r.self), err, r.self)

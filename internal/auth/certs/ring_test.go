@@ -105,7 +105,7 @@ func TestATrustedAuthorityOfAnotherClusterProvesNothing(t *testing.T) {
 	foreign, err := elsewhere.Certificate(self)
 	must(t, err)
 	for _, certificate := range []*x509.Certificate{foreign, ours.Certificate()} {
-		if who, err := r.Identify(tls.ConnectionState{PeerCertificates: []*x509.Certificate{certificate}}); !errors.Is(err, ErrStranger) {
+		if who, err := r.Identify(tls.ConnectionState{PeerCertificates: []*x509.Certificate{certificate}}); !errors.Is(err, ErrWrongCertificate) {
 			t.Errorf("%s passed as %q, %v", certificate.Subject, who.Process, err)
 		}
 	}

@@ -12,8 +12,8 @@ import (
 	"holdout/internal/cluster"
 )
 
-// ErrStranger reports a certificate that is not that of the process expected.
-var ErrStranger = errors.New("wrong certificate")
+// ErrWrongCertificate reports a certificate that is not that of the process expected.
+var ErrWrongCertificate = errors.New("wrong certificate")
 
 // Trust is the authorities whose certificates count.
 type Trust []*x509.Certificate
@@ -62,16 +62,16 @@ type Identity struct {
 // for a process of the cluster.
 func (t Trust) identify(clusterID string, certificates []*x509.Certificate) (Identity, error) {
 	if len(certificates) == 0 {
-		return Identity{}, fmt.Errorf("%w: there is none", ErrStranger)
+		return Identity{}, fmt.Errorf("%w: there is none", ErrWrongCertificate)
 	}
 	leaf := certificates[0]
 	chains, err := leaf.Verify(x509.VerifyOptions{Roots: t.pool()})
 	if err != nil {
-		return Identity{}, fmt.Errorf("%w: %w", ErrStranger, err)
+		return Identity{}, fmt.Errorf("%w: %w", ErrWrongCertificate, err)
 	}
 	p := cluster.Process(leaf.Subject.CommonName)
 	if !slices.Equal(leaf.Subject.Organization, []string{clusterID}) || !p.WellFormed() {
-		return Identity{}, fmt.Errorf("%w: it is for %.64q of cluster %.64q, and this is cluster %s", ErrStranger, p, leaf.Subject.Organization, clusterID)
+		return Identity{}, fmt.Errorf("%w: it is for %.64q of cluster %.64q, and this is cluster %s", ErrWrongCertificate, p, leaf.Subject.Organization, clusterID)
 	}
 	return Identity{Process: p, Authority: chains[0][len(chains[0])-1]}, nil
 }
@@ -90,7 +90,7 @@ func (t Trust) Calling(clusterID string, to cluster.Process) *tls.Config {
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		who, err := t.identify(clusterID, state.PeerCertificates)
 		if err == nil && who.Process != to {
-			err = fmt.Errorf("%w: it is for %s, not %s", ErrStranger, who.Process, to)
+			err = fmt.Errorf("%w: it is for %s, not %s", ErrWrongCertificate, who.Process, to)
 		}
 		return err
 	}

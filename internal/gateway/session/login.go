@@ -30,9 +30,9 @@ const (
 // Login is who a session's client is.
 type Login struct {
 	user      users.User
-	list      *users.List    // in which user was last found
-	signature engine.Login   // the user as commands carry it; nil if the gateway has no keys
-	Pending   *preauth.Guest // nil if the gateway has no keys
+	list      *users.List      // in which user was last found
+	signature engine.Login     // the user as commands carry it; nil if the gateway has no keys
+	Pending   *preauth.Pending // nil if the gateway has no keys
 
 	commands int // given before logging in
 	failures int // of logins
@@ -48,8 +48,8 @@ func (s *Service) Secure(raw net.Conn) (net.Conn, Login) {
 	if s.Config.Keys == nil {
 		return raw, Login{user: anyone}
 	}
-	guest := s.pending.Enter(raw)
-	return socket.Server(raw, guest.Greeting(s.Config.Keys.Answering(tls.NoClientCert))), Login{Pending: guest}
+	pending := s.pending.Enter(raw)
+	return socket.Server(raw, pending.Greeting(s.Config.Keys.Answering(tls.NoClientCert))), Login{Pending: pending}
 }
 
 // Handshake reports whether the client can be talked to.

@@ -96,7 +96,7 @@ type Service struct {
 	asking       singleflight.Group // for the status
 	keyCounts    keyCounts
 	scripts      scripts
-	pending      preauth.Lobby // of clients that have yet to log in
+	pending      preauth.Limiter // of clients that have yet to log in
 	failedLogins atomic.Uint64
 }
 

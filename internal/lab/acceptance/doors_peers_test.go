@@ -62,7 +62,7 @@ func (d *doors) tryPeers(t *testing.T) {
 		"a foreign key":     d.intruder(t, store, d.foreign.Keys, store),
 		"the gateway's key": d.intruder(t, store, ours, gateway),
 	} {
-		if err := copyAs(network); !errors.Is(err, transport.ErrRefused) && !errors.Is(err, certs.ErrStranger) {
+		if err := copyAs(network); !errors.Is(err, transport.ErrRefused) && !errors.Is(err, certs.ErrWrongCertificate) {
 			t.Errorf("posing as a store with %s: %v", what, err)
 		}
 	}

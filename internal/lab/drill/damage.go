@@ -54,7 +54,7 @@ func tornTail(s *Stage, p cluster.Process) {
 	})
 }
 
-// flippedBits returns once the damage has been noticed, which for a store may take its next patrol.
+// flippedBits returns once the damage has been noticed, which for a store may take its next checksum scan.
 func flippedBits(s *Stage, p cluster.Process) {
 	s.awaitFiles(p)
 	s.whileDown(p, "flipped bits", func(string) error { return s.flip(p) })

@@ -8,12 +8,12 @@ import (
 // claims holds what sites say of themselves. Clients see two leaders only if both
 // get a write through; the sites' own word also shows a fence that came too late.
 type claims struct {
-	mu     sync.Mutex
-	count  int
-	reigns []reign // one for each site and term
+	mu    sync.Mutex
+	count int
+	terms []leaderTerm // one for each site and term
 }
 
-type reign struct {
+type leaderTerm struct {
 	site string
 	term uint64
 	// It is sure to have been taking writes by since, and also after until.
@@ -27,20 +27,20 @@ func (t *Trial) Claim(site string, term uint64, during Span) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.count++
-	for n := len(c.reigns) - 1; n >= 0; n-- {
-		if r := &c.reigns[n]; r.site == site && r.term == term {
+	for n := len(c.terms) - 1; n >= 0; n-- {
+		if r := &c.terms[n]; r.site == site && r.term == term {
 			r.since, r.until = min(r.since, during.To), max(r.until, during.From)
 			return
 		}
 	}
-	c.reigns = append(c.reigns, reign{site, term, during.To, during.From})
+	c.terms = append(c.terms, leaderTerm{site, term, during.To, during.From})
 }
 
 func (c *claims) judge(d *docket) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, older := range c.reigns {
-		for _, newer := range c.reigns {
+	for _, older := range c.terms {
+		for _, newer := range c.terms {
 			switch {
 			case older.term == newer.term && older.site < newer.site:
 				d.breach(OneLeader, "claims", "%s and %s both led term %d", older.site, newer.site, older.term)
@@ -51,6 +51,6 @@ func (c *claims) judge(d *docket) {
 		}
 	}
 	if c.count > 0 {
-		d.checked(OneLeader, "%d times a site said that it took writes, in %d reigns", c.count, len(c.reigns))
+		d.checked(OneLeader, "%d times a site said that it took writes, in %d terms", c.count, len(c.terms))
 	}
 }

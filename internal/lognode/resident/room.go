@@ -133,10 +133,10 @@ func (c *Cache) affordable(p *partition, t *table, capacity, width int) int {
 }
 
 func (c *Cache) widen(p *partition, t *table) {
-	if c.copyDebt = max(c.copyDebt-slotsPerSpill, 0); c.copyDebt > 0 && t.capacity >= doubleUpTo && t.cramped <= t.count/leastRecordsPerSpill {
+	if c.copyDebt = max(c.copyDebt-slotsPerSpill, 0); c.copyDebt > 0 && t.capacity >= doubleUpTo && t.wouldFit <= t.count/leastRecordsPerSpill {
 		return
 	}
-	for t.cramped > t.count/recordsPerSpill && c.room(p, t) >= int64(t.capacity*widthStep) {
+	for t.wouldFit > t.count/recordsPerSpill && c.room(p, t) >= int64(t.capacity*widthStep) {
 		c.resize(t, c.affordable(p, t, t.capacity, t.width+widthStep), t.width+widthStep)
 	}
 }

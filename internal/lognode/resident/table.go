@@ -50,7 +50,7 @@ type table struct {
 
 	spills     map[fingerprint][]byte // a spilled record that is not here is unknown, and must be fetched
 	spillBytes int64
-	cramped    int // how many of the spills a wider slot could hold
+	wouldFit   int // how many of the spills a wider slot could hold
 
 	complete bool // it has a slot for every key of its kind in the partition
 	evicted  bool // it has left out a key since a scan last began
@@ -164,7 +164,7 @@ func (t *table) set(i int, f fingerprint, record []byte) {
 func (t *table) countSpill(record []byte, sign int) {
 	t.spillBytes += int64(sign * (spillOverhead + len(record)))
 	if headBytes+len(record) <= mostWidth {
-		t.cramped += sign
+		t.wouldFit += sign
 	}
 }
 

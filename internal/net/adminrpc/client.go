@@ -75,7 +75,7 @@ func (c *Client) exchange(ctx context.Context, p cluster.Process, method, path s
 	// This ignores HTTP_PROXY, and keeps no connection to a process that may die.
 	direct := &http.Transport{DisableKeepAlives: true, DialContext: c.Dial, TLSClientConfig: c.Access.Sign(request, c.Cluster, p)}
 	response, err := direct.RoundTrip(request)
-	if _, plain := errors.AsType[tls.RecordHeaderError](err); plain || errors.Is(err, certs.ErrStranger) {
+	if _, plain := errors.AsType[tls.RecordHeaderError](err); plain || errors.Is(err, certs.ErrWrongCertificate) {
 		return nil, fmt.Errorf("%w: %s at %s does not have this cluster's keys: %w", ErrDenied, p, address, err)
 	}
 	if err != nil {

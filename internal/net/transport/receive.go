@@ -47,9 +47,9 @@ func (r *receiver) deliver(ctx context.Context, connection uint64, h Handler, fr
 }
 
 func (n *Network) accept() {
-	var strangers preauth.Lobby
-	for door := (&preauth.Listener{Listener: n.listener}); ; {
-		raw, err := door.Accept()
+	var limiter preauth.Limiter
+	for listener := (&preauth.Listener{Listener: n.listener}); ; {
+		raw, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
@@ -58,20 +58,20 @@ func (n *Network) accept() {
 			time.Sleep(n.timing.redial)
 			continue
 		}
-		guest := strangers.Enter(raw)
+		pending := limiter.Enter(raw)
 		ctx, hangUp := context.WithCancel(n.ctx)
 		context.AfterFunc(ctx, func() { raw.Close() })
 		n.running.Go(func() {
 			defer hangUp()
-			if !guest.Await() {
+			if !pending.Await() {
 				return
 			}
-			conn, h, err := n.greet(ctx, raw, guest)
+			conn, h, err := n.greet(ctx, raw, pending)
 			if err != nil {
-				guest.End()
+				pending.End()
 				return
 			}
-			guest.Leave()
+			pending.Leave()
 			c := &call{line: line{h.from, h.lane}, hangUp: hangUp}
 			n.calls.add(c)
 			defer n.calls.remove(c)
@@ -81,12 +81,12 @@ func (n *Network) accept() {
 }
 
 // greet reads the caller's hello, and tells it if it is refused.
-func (n *Network) greet(ctx context.Context, raw net.Conn, guest *preauth.Guest) (conn net.Conn, h hello, err error) {
+func (n *Network) greet(ctx context.Context, raw net.Conn, pending *preauth.Pending) (conn net.Conn, h hello, err error) {
 	if err := raw.SetDeadline(time.Now().Add(n.timing.patient)); err != nil {
 		return nil, h, err
 	}
 	var greeting []byte
-	if conn, err = n.secureAnswer(raw, guest); err == nil {
+	if conn, err = n.secureAnswer(raw, pending); err == nil {
 		greeting, err = readGreeting(conn)
 	}
 	if err != nil && !errors.Is(err, errForeign) && !errors.Is(err, errCallerHasNoKeys) {

@@ -61,11 +61,11 @@ func (n *Network) secureCall(raw net.Conn, to cluster.Process) (net.Conn, error)
 
 // secureAnswer does nothing for a process without keys. It takes any certificate or
 // none, so that admitProven can tell the caller what is wrong with it.
-func (n *Network) secureAnswer(raw net.Conn, guest *preauth.Guest) (net.Conn, error) {
+func (n *Network) secureAnswer(raw net.Conn, pending *preauth.Pending) (net.Conn, error) {
 	if n.keys == nil {
 		return raw, nil
 	}
-	conn := socket.Server(raw, guest.Greeting(n.keys.Answering(tls.RequestClientCert)))
+	conn := socket.Server(raw, pending.Greeting(n.keys.Answering(tls.RequestClientCert)))
 	err := conn.Handshake()
 	if _, plain := errors.AsType[tls.RecordHeaderError](err); plain {
 		return raw, errCallerHasNoKeys
@@ -84,7 +84,7 @@ func (n *Network) admitProven(ctx context.Context, conn net.Conn, greeting []byt
 		return hello{}, err
 	}
 	if h, err := decodeHello(greeting); err == nil && h.from != who.Process {
-		return hello{}, fmt.Errorf("%w: it is for %s, and the caller claims to be %.64q", certs.ErrStranger, who.Process, h.from)
+		return hello{}, fmt.Errorf("%w: it is for %s, and the caller claims to be %.64q", certs.ErrWrongCertificate, who.Process, h.from)
 	}
 	n.spawn(func() { n.endOnceDistrusted(ctx, conn, who) })
 	return n.admit(greeting)

@@ -134,7 +134,7 @@ func (s *sender) try(ctx context.Context, patient bool, outcome chan<- attempt) 
 // reportFailure logs an outage once, and not at all if it is as short as a restart.
 func (s *sender) reportFailure(err error, lasted time.Duration) {
 	n := s.network
-	if errors.Is(err, ErrRefused) || errors.Is(err, errForeign) || errors.Is(err, certs.ErrStranger) {
+	if errors.Is(err, ErrRefused) || errors.Is(err, errForeign) || errors.Is(err, certs.ErrWrongCertificate) {
 		n.complain("a peer will not have this process", "peer", s.peer.name, "error", err)
 	} else if lasted > n.timing.silence && !s.peer.unreachable.Swap(true) {
 		n.log.Info("cannot reach a peer; still trying", "peer", s.peer.name, "error", err)

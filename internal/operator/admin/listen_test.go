@@ -37,9 +37,9 @@ func (c *crowdConn) Close() error {
 	return nil
 }
 
-func (w *waitingRoom) seat() *guest {
+func (w *limitedListener) seat() *limitedConn {
 	conn, _ := w.Accept()
-	g := conn.(*tls.Conn).NetConn().(*guest)
+	g := conn.(*tls.Conn).NetConn().(*limitedConn)
 	g.Await()
 	return g
 }
@@ -48,7 +48,7 @@ func TestALoginKeepsOnlySoManyConnections(t *testing.T) {
 	for role, most := range map[users.Role]int{users.Monitor: otherConnections, users.ReadWrite: otherConnections, users.Admin: adminConnections} {
 		synctest.Test(t, func(t *testing.T) {
 			c := new(crowd)
-			w, thief := &waitingRoom{Listener: c, logins: map[login]*share{}}, login{"thief", role}
+			w, thief := &limitedListener{Listener: c, logins: map[login]*share{}}, login{"thief", role}
 			other := w.seat()
 			other.request(login{"other", role})
 			for range 5000 {
@@ -71,7 +71,7 @@ func TestALoginKeepsOnlySoManyConnections(t *testing.T) {
 func TestOnlyAnAdminsRequestsAreNotPaced(t *testing.T) {
 	for role, want := range map[users.Role]time.Duration{users.Nobody: 249500 * time.Millisecond, users.Monitor: 2996 * time.Millisecond, users.Admin: 0} {
 		synctest.Test(t, func(t *testing.T) {
-			w, began := &waitingRoom{Listener: new(crowd), logins: map[login]*share{}}, time.Now()
+			w, began := &limitedListener{Listener: new(crowd), logins: map[login]*share{}}, time.Now()
 			g := w.seat()
 			for range 1000 {
 				time.Sleep(g.request(login{role: role}))

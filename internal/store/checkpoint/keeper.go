@@ -54,10 +54,10 @@ func (k *Keeper) Run(ctx context.Context) {
 		// While its log is away a store keeps its checkpoints however full the disk is, because a recovery may be about to
 		// need them.
 		fed := k.host.LogSilence() < k.Tuning.KeepVersions || d.OutOfSpace()
-		cramped := d.IsDiskFull() || k.host.Report().Cramped()
-		s.cramped.Store(cramped)
-		mustGo := k.mustGiveUp(&reserve, d, cramped)
-		if !cramped || !mustGo && !d.IsLowOnSpace(d.FreeSpace()) {
+		shortOfSpace := d.IsDiskFull() || k.host.Report().ShortOfSpace()
+		s.shortOfSpace.Store(shortOfSpace)
+		mustGo := k.mustGiveUp(&reserve, d, shortOfSpace)
+		if !shortOfSpace || !mustGo && !d.IsLowOnSpace(d.FreeSpace()) {
 			s.outOfSpace.Store(false)
 		} else if fed && mustGo && !s.outOfSpace.Swap(true) {
 			k.Log.Warn("giving up the checkpoints until the disk has room", "their_bytes", s.exclusiveBytes(), "free_bytes", d.FreeSpace(), "data_bytes", d.DiskBytes())
@@ -68,7 +68,7 @@ func (k *Keeper) Run(ctx context.Context) {
 			if spoilt := s.distrusted.Swap(false); spoilt || fed && !s.isKept() {
 				s.dropAll()
 			}
-			if s.isKept() && s.checkpointIsDue(now-madeAt, cramped) {
+			if s.isKept() && s.checkpointIsDue(now-madeAt, shortOfSpace) {
 				madeAt = now
 				s.makeCheckpoint()
 			}

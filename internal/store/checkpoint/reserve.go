@@ -11,7 +11,7 @@ import (
 	"holdout/internal/store/storedir"
 )
 
-// Writes are refused long before a store's disk is full: see wire.Report.Cramped. What is still free then is the
+// Writes are refused long before a store's disk is full: see wire.Report.ShortOfSpace. What is still free then is the
 // reserve for the checkpoints and the redo log. They stay small as long as they advance, because a store that is low
 // on space makes a checkpoint at every flush, and drops the previous one when its neighbours have passed it.
 //
@@ -37,9 +37,9 @@ type reserveWatch struct {
 }
 
 // mustGiveUp reports whether the space of the set is needed.
-func (k *Keeper) mustGiveUp(w *reserveWatch, d *db.DB, cramped bool) bool {
+func (k *Keeper) mustGiveUp(w *reserveWatch, d *db.DB, shortOfSpace bool) bool {
 	now, every := k.Clock.Monotonic(), k.Tuning.FlushEvery
-	if !cramped {
+	if !shortOfSpace {
 		w.ampleAt, w.movingAt = now, now
 		return false
 	}

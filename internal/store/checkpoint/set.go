@@ -70,7 +70,7 @@ type Set struct {
 	writer        redoWriter
 	rotate        atomic.Bool   // the open redo file should end
 	pausedThrough atomic.Uint64 // the last index that the redo log left out because it was paused
-	cramped       atomic.Bool   // the store's disk is too full for writes
+	shortOfSpace  atomic.Bool   // the store's disk is too full for writes
 	outOfSpace    atomic.Bool   // the room is needed
 	distrusted    atomic.Bool   // a partition has been found wrong, and so the checkpoints may be
 }
@@ -147,7 +147,7 @@ func (s *Set) DiscardAll() { s.maintain(s.dropAll) }
 func (s *Set) IsOutOfSpace() bool { return s.outOfSpace.Load() }
 
 // MustAdvanceQuickly reports whether the set has to fit into the reserve of a full disk. See reserve.go.
-func (s *Set) MustAdvanceQuickly() bool { return s.cramped.Load() }
+func (s *Set) MustAdvanceQuickly() bool { return s.shortOfSpace.Load() }
 
 // scan loads the checkpoints and redo files of a database that has flushed up to a given state. It changes no file,
 // and returns the names of those that are of no use.
@@ -347,7 +347,7 @@ func (s *Set) maintain(do func()) {
 	})
 }
 
-func (set *Set) checkpointIsDue(since time.Duration, cramped bool) bool {
+func (set *Set) checkpointIsDue(since time.Duration, shortOfSpace bool) bool {
 	d := set.db
 	all := set.List()
 	var newest Checkpoint
@@ -368,7 +368,7 @@ func (set *Set) checkpointIsDue(since time.Duration, cramped bool) bool {
 		redoBytes += s.bytes
 	}
 	outdated := set.partitionsAt(newest, flushed) != d.DurablePartitions().Readable(flushed) || newest.Partitions != d.Served()
-	return flushed > newest.At.Index && (outdated || cramped || redoBytes >= checkpointAtBytes || since >= IdleFlushes*d.Tuning.FlushEvery)
+	return flushed > newest.At.Index && (outdated || shortOfSpace || redoBytes >= checkpointAtBytes || since >= IdleFlushes*d.Tuning.FlushEvery)
 }
 
 // dropBefore drops each checkpoint that gives no more at the common index than a later one.

@@ -54,7 +54,7 @@ func newNamesake(t *testing.T, account int, balance string, padding int) namesak
 	for _, table := range d.tables() {
 		n.newest = max(n.newest, table.Name)
 	}
-	n.must(errors.Join(d.initialize(AppliedState{}, d.Partitions()), d.Close(true))) // so that a wreck can do without that table
+	n.must(errors.Join(d.initialize(AppliedState{}, d.Partitions()), d.Close(true))) // so that a corrupt database can do without that table
 	n.env, n.files = d.Environment, storetest.Contents(disk, "/data")
 	return n
 }
@@ -102,7 +102,7 @@ func (n namesake) started() namesake {
 	return n
 }
 
-// reads gives the account's record as the database has it, or else as its wreck would give it to a peer.
+// reads gives the account's record as the database has it, or else as its corrupt copy would give it to a peer.
 func (n namesake) reads() string {
 	n.env.Dir.Files = storetest.DiskWith(n.T, "/data", n.files)
 	d, err := Open(n.env, AppliedState{}, HoldingAll(0, cluster.PartitionSet{}))
@@ -254,13 +254,13 @@ func TestEveryTableIsListedWheneverThePowerFails(t *testing.T) {
 	for i, left := range cuts {
 		env := d.Environment
 		env.Dir.Files = left
-		if wreck, err := OpenCorrupt(env); err == nil { // which lists nothing, and needs a first flush
-			for _, table := range lsm.TablesOfManifest(wreck.pebble) {
-				if checked++; !wreck.files.Has(table.Name) || wreck.verify(table.Name) != nil {
+		if corrupt, err := OpenCorrupt(env); err == nil { // which lists nothing, and needs a first flush
+			for _, table := range lsm.TablesOfManifest(corrupt.pebble) {
+				if checked++; !corrupt.files.Has(table.Name) || corrupt.verify(table.Name) != nil {
 					t.Errorf("after sync %d, %s is not listed as it is", i, table.Name)
 				}
 			}
-			n.must(wreck.Close(false))
+			n.must(corrupt.Close(false))
 			again, err := openOnly(t, left)
 			n.must(err)
 			n.must(again.Close(false))

@@ -157,7 +157,7 @@ func TestDamageIsFoundAndNeverGivesAWrongAnswer(t *testing.T) {
 				found := p.VerifyAll(func(int) bool { return true })
 				var index *IndexError
 				if found == nil || errors.As(found, &index) != (kind == ".index") {
-					t.Fatalf("the patrol found: %v", found)
+					t.Fatalf("the checksum scan found: %v", found)
 				}
 				p.close()
 

@@ -59,7 +59,7 @@ func (p *pair) reopened() (err error) {
 	return p.differences()
 }
 
-// forgotten reads it as a wreck, and finds an id that it neither has nor counts among its losses.
+// forgotten reads it as a corrupt database, and finds an id that it neither has nor counts among its losses.
 func (p *pair) forgotten(partition cluster.Partition) error {
 	a, err := OpenDamaged(p.Options, p.twin.manifest)
 	p.must(err)
@@ -70,7 +70,7 @@ func (p *pair) forgotten(partition cluster.Partition) error {
 	p.must(err)
 	for n := range p.twin.values {
 		if key := keyOf(n); cluster.PartitionOf(cluster.KnownSecret, key) == partition && !read[string(key)] && !losses.MayHave(cluster.KnownSecret.Hash(key)) {
-			return fmt.Errorf("%w: the wreck says that it never had %s", errWrong, key)
+			return fmt.Errorf("%w: the corrupt database says that it never had %s", errWrong, key)
 		}
 	}
 	return nil

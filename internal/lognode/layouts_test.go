@@ -22,18 +22,18 @@ func testNewLeaderFindsAReleasedLayoutThatNeverSpread(t *testing.T) {
 	var next *cluster.Cluster
 	r.await("a leader has released a layout, and told nobody", func() bool {
 		for _, log := range r.logs {
-			if reign := log.reign.Load(); reign != nil {
+			if lead := log.leadership.Load(); lead != nil {
 				if changed, _ := log.changeLayout(t.Context(), planner.Change{MoveRate: 1 << 20}); changed.Layout == nil {
-					return false // with it, the steward has done its own reading
+					return false // with it, the layout controller has done its own reading
 				}
 				next, _, _ = planner.Change{MoveRate: 7 << 20}.Apply(log.layout.Current())
 				released := make(chan []byte, 1)
-				reign.swap.Store(&sequencer.Swap{Version: next.Version, Layout: next.EncodeLayout(), Done: func(b []byte) { released <- b }})
+				lead.swap.Store(&sequencer.Swap{Version: next.Version, Layout: next.EncodeLayout(), Done: func(b []byte) { released <- b }})
 				select {
 				case <-released:
 					r.stop(log.self)
 					return true
-				case <-reign.ended:
+				case <-lead.ended:
 				}
 			}
 		}

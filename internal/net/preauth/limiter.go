@@ -1,6 +1,6 @@
 // Package preauth bounds the connections that have not yet proved who they are.
 //
-// A fixed limit alone would let a stranger fill it with idle connections, and lock everyone out.
+// A fixed limit alone would let an anonymous client fill it with idle connections, and lock everyone out.
 // So whoever has had time enough to log in makes room, and the seats are shared by host. A listener
 // never waits here: its backlog is first come, first served, and one host could fill that too (flood.go).
 package preauth
@@ -26,15 +26,15 @@ const (
 	maxQueued = 4096
 	// fairTime covers a TLS handshake and a login across the longest link.
 	fairTime = 2 * time.Second
-	// leastStay is how long a guest keeps its seat if it has had a handshake and proves nothing. So strangers
+	// leastStay is how long a connection keeps its seat if it has had a handshake and proves nothing. So anonymous clients
 	// get a thousand handshakes a second, and not all the cores.
 	leastStay = 500 * time.Millisecond
 )
 
-// size is how many guests a lobby has room for.
+// size is how many connections a limiter has room for.
 type size struct{ seats, reserve, queued int }
 
-// sizeFor keeps a lobby to a quarter of the descriptors. A process that has a disk has two lobbies.
+// sizeFor keeps a limiter to a quarter of the descriptors. A process that has a disk has two limiters.
 func sizeFor(descriptors int) size {
 	all := min(descriptors/4, Seats+reserve+maxQueued)
 	s := size{seats: min(Seats, all/2), reserve: min(reserve, all/4)}
@@ -49,11 +49,11 @@ func descriptors() int {
 }
 
 // Lobby is ready to use as it is.
-type Lobby struct {
+type Limiter struct {
 	mu     sync.Mutex
 	size   size
 	hosts  map[netip.Addr]*host
-	seated list.List // of guests, oldest first
+	seated list.List // of connections, oldest first
 	queued int
 	timer  *time.Timer // for when the oldest has had its time
 }
@@ -61,13 +61,13 @@ type Lobby struct {
 type host struct {
 	address netip.Addr
 	seats   int
-	queue   list.List     // of guests, oldest first
+	queue   list.List     // of connections, oldest first
 	turns   chan struct{} // see InTurn
 }
 
-// Guest is one connection in a lobby.
-type Guest struct {
-	lobby    *Lobby
+// Pending is one connection in a limiter.
+type Pending struct {
+	limiter  *Limiter
 	conn     net.Conn
 	host     *host
 	place    *list.Element // in its host's queue, or among the seated; nil once it has left
@@ -86,7 +86,7 @@ func HostOf(conn net.Conn) netip.Addr {
 }
 
 // Enter returns at once. If the queue is full, the oldest connection of the host with most in it is closed.
-func (l *Lobby) Enter(conn net.Conn) *Guest {
+func (l *Limiter) Enter(conn net.Conn) *Pending {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.hosts == nil {
@@ -96,22 +96,22 @@ func (l *Lobby) Enter(conn net.Conn) *Guest {
 	if l.hosts[address] == nil {
 		l.hosts[address] = &host{address: address, turns: make(chan struct{}, fewSeats)}
 	}
-	g := &Guest{lobby: l, conn: conn, host: l.hosts[address], waited: make(chan struct{}), left: make(chan struct{})}
-	g.place = g.host.queue.PushBack(g)
+	p := &Pending{limiter: l, conn: conn, host: l.hosts[address], waited: make(chan struct{}), left: make(chan struct{})}
+	p.place = p.host.queue.PushBack(p)
 	l.queued++
 	if l.fillSeats(); l.queued > l.size.queued {
 		longest := l.first(func(a, b *host) bool { return a.queue.Len() > b.queue.Len() })
 		l.putOut(longest.queue.Front())
 	}
-	return g
+	return p
 }
 
 // Await reports true once the connection may be talked to, or false once it has been closed.
-// Nothing more may be kept or queued for one that was closed: the lobby no longer counts it.
-func (g *Guest) Await() (seated bool) {
-	<-g.waited
+// Nothing more may be kept or queued for one that was closed: the limiter no longer counts it.
+func (p *Pending) Await() (seated bool) {
+	<-p.waited
 	select {
-	case <-g.left:
+	case <-p.left:
 		return false
 	default:
 		return true
@@ -119,57 +119,57 @@ func (g *Guest) Await() (seated bool) {
 }
 
 // InTurn is Await, followed by wait, for a queue of the caller's that is first come, first served.
-// A host has only a few guests in that at a time, so those of another do not stand behind all of them.
-func (g *Guest) InTurn(wait func()) (seated bool) {
-	if !g.Await() {
+// A host has only a few connections in that at a time, so those of another do not stand behind all of them.
+func (p *Pending) InTurn(wait func()) (seated bool) {
+	if !p.Await() {
 		return false
 	}
 	select {
-	case g.host.turns <- struct{}{}:
+	case p.host.turns <- struct{}{}:
 		wait()
-		<-g.host.turns
-	case <-g.left:
+		<-p.host.turns
+	case <-p.left:
 	}
-	return g.Await()
+	return p.Await()
 }
 
-// Greeting is config, for this guest's handshake. It must choose by GetConfigForClient.
-func (g *Guest) Greeting(config *tls.Config) *tls.Config {
+// Greeting is config, for this connection's handshake. It must choose by GetConfigForClient.
+func (p *Pending) Greeting(config *tls.Config) *tls.Config {
 	return &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		g.greeted.Store(true)
+		p.greeted.Store(true)
 		return config.GetConfigForClient(hello)
 	}}
 }
 
 // End is for when the connection has ended, whether or not it has proved itself.
-func (g *Guest) End() {
-	if g.greeted.Load() && g.Await() && time.Since(g.seatedAt) < leastStay {
-		time.AfterFunc(leastStay-time.Since(g.seatedAt), g.Leave)
+func (p *Pending) End() {
+	if p.greeted.Load() && p.Await() && time.Since(p.seatedAt) < leastStay {
+		time.AfterFunc(leastStay-time.Since(p.seatedAt), p.Leave)
 	} else {
-		g.Leave()
+		p.Leave()
 	}
 }
 
 // Leave is for when the connection has proved itself. It may be called any number of times.
-func (g *Guest) Leave() {
-	l := g.lobby
+func (p *Pending) Leave() {
+	l := p.limiter
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.remove(g)
+	l.remove(p)
 	l.fillSeats()
 }
 
 // fillSeats serves the hosts that have fewest first, and of a host's connections the newest.
 // In a queue that stands, the oldest are those whose clients are about to give up.
-func (l *Lobby) fillSeats() {
+func (l *Limiter) fillSeats() {
 	for l.queued > 0 {
 		h := l.first(func(a, b *host) bool { return a.seats < b.seats })
 		if taken := l.seated.Len(); taken < l.size.seats || h.seats < fewSeats && taken < l.size.seats+l.size.reserve {
-			g := h.queue.Remove(h.queue.Back()).(*Guest)
-			g.place, g.seatedAt = l.seated.PushBack(g), time.Now()
+			p := h.queue.Remove(h.queue.Back()).(*Pending)
+			p.place, p.seatedAt = l.seated.PushBack(p), time.Now()
 			l.queued, h.seats = l.queued-1, h.seats+1
-			close(g.waited)
-		} else if left := fairTime - time.Since(l.seated.Front().Value.(*Guest).seatedAt); left <= 0 {
+			close(p.waited)
+		} else if left := fairTime - time.Since(l.seated.Front().Value.(*Pending).seatedAt); left <= 0 {
 			l.putOut(l.seated.Front())
 		} else {
 			l.fillSeatsAfter(left)
@@ -178,7 +178,7 @@ func (l *Lobby) fillSeats() {
 	}
 }
 
-func (l *Lobby) fillSeatsAfter(d time.Duration) {
+func (l *Limiter) fillSeatsAfter(d time.Duration) {
 	if l.timer != nil {
 		l.timer.Reset(d)
 		return
@@ -191,7 +191,7 @@ func (l *Lobby) fillSeatsAfter(d time.Duration) {
 }
 
 // first picks among the hosts that have a queue.
-func (l *Lobby) first(before func(a, b *host) bool) (best *host) {
+func (l *Limiter) first(before func(a, b *host) bool) (best *host) {
 	for _, h := range l.hosts {
 		if h.queue.Len() > 0 && (best == nil || before(h, best)) {
 			best = h
@@ -200,26 +200,26 @@ func (l *Lobby) first(before func(a, b *host) bool) (best *host) {
 	return best
 }
 
-func (l *Lobby) putOut(place *list.Element) {
-	g := place.Value.(*Guest)
-	g.conn.Close()
-	l.remove(g)
+func (l *Limiter) putOut(place *list.Element) {
+	p := place.Value.(*Pending)
+	p.conn.Close()
+	l.remove(p)
 }
 
-func (l *Lobby) remove(g *Guest) {
-	if g.place == nil {
+func (l *Limiter) remove(p *Pending) {
+	if p.place == nil {
 		return
 	}
-	close(g.left)
-	if g.seatedAt.IsZero() {
-		g.host.queue.Remove(g.place)
+	close(p.left)
+	if p.seatedAt.IsZero() {
+		p.host.queue.Remove(p.place)
 		l.queued--
-		close(g.waited)
+		close(p.waited)
 	} else {
-		l.seated.Remove(g.place)
-		g.host.seats--
+		l.seated.Remove(p.place)
+		p.host.seats--
 	}
-	if g.place = nil; g.host.seats+g.host.queue.Len() == 0 {
-		delete(l.hosts, g.host.address)
+	if p.place = nil; p.host.seats+p.host.queue.Len() == 0 {
+		delete(l.hosts, p.host.address)
 	}
 }

@@ -29,16 +29,16 @@ func isClosed(c conn) bool { return c.closed }
 
 func TestTheLongestWaitingStrangerMakesRoom(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := Lobby{size: fullSize}
+		l := Limiter{size: fullSize}
 		conns, began := make([]conn, Seats+2), time.Now()
-		guest := l.Enter(&conns[0])
-		guest.Leave()
-		guest.Leave()
+		pending := l.Enter(&conns[0])
+		pending.Leave()
+		pending.Leave()
 		for i := range conns[1:] {
 			l.Enter(&conns[1+i]).Await()
 		}
 		if waited := time.Since(began); waited < fairTime {
-			t.Errorf("a guest was put out after %v", waited)
+			t.Errorf("a connection was put out after %v", waited)
 		}
 		if conns[0].closed || !conns[1].closed || slices.ContainsFunc(conns[2:], isClosed) {
 			t.Errorf("connection %d was closed, or more than one; want only 1", slices.IndexFunc(conns, isClosed))
@@ -48,7 +48,7 @@ func TestTheLongestWaitingStrangerMakesRoom(t *testing.T) {
 
 func TestOneHostCannotKeepAnotherWaiting(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := Lobby{size: fullSize}
+		l := Limiter{size: fullSize}
 		silent, began := make([]conn, 2*maxQueued), time.Now()
 		for i := range silent {
 			l.Enter(&silent[i])
@@ -56,18 +56,18 @@ func TestOneHostCannotKeepAnotherWaiting(t *testing.T) {
 		if open := slices.DeleteFunc(slices.Clone(silent), isClosed); len(open) != Seats+maxQueued || !silent[Seats].closed {
 			t.Errorf("%d connections were let in, or the oldest in the queue was kept", len(open))
 		}
-		var guests []*Guest
+		var pendingConns []*Pending
 		others := slices.Repeat([]conn{{host: 1}}, 1000)
 		for i := range others {
-			guests = append(guests, l.Enter(&others[i]))
+			pendingConns = append(pendingConns, l.Enter(&others[i]))
 		}
 		for i := 0; i < fewSeats; i++ {
-			guests[i].Await()
+			pendingConns[i].Await()
 		}
-		slices.Reverse(guests[fewSeats:])
-		for _, guest := range guests {
-			guest.Await()
-			guest.Leave()
+		slices.Reverse(pendingConns[fewSeats:])
+		for _, pending := range pendingConns {
+			pending.Await()
+			pending.Leave()
 		}
 		if waited := time.Since(began); waited > 0 || slices.ContainsFunc(others, isClosed) {
 			t.Errorf("the other host waited %v, or was put out", waited)
@@ -75,9 +75,9 @@ func TestOneHostCannotKeepAnotherWaiting(t *testing.T) {
 	})
 }
 
-func TestOneHostCannotFillTheQueueBehindTheLobby(t *testing.T) {
+func TestOneHostCannotFillTheQueueBehindTheLimiter(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := Lobby{size: fullSize}
+		l := Limiter{size: fullSize}
 		var queued, ended atomic.Int64
 		served := make(chan struct{})
 		defer close(served)
@@ -93,11 +93,11 @@ func TestOneHostCannotFillTheQueueBehindTheLobby(t *testing.T) {
 			enter(&flood[i])
 		}
 		if synctest.Wait(); queued.Load() != fewSeats || ended.Load() != 100 {
-			t.Errorf("%d guests of one host are in the queue, and %d of the 100 that were closed have ended", queued.Load(), ended.Load())
+			t.Errorf("%d connections of one host are in the queue, and %d of the 100 that were closed have ended", queued.Load(), ended.Load())
 		}
 		enter(&conn{host: 1})
 		if synctest.Wait(); queued.Load() != fewSeats+1 {
-			t.Error("the guest of another host is not in the queue")
+			t.Error("the connection of another host is not in the queue")
 		}
 		time.Sleep(time.Hour) // all have their seats
 	})
@@ -105,9 +105,9 @@ func TestOneHostCannotFillTheQueueBehindTheLobby(t *testing.T) {
 
 func TestStrangersGetOnlySoManyHandshakes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l, began := Lobby{size: fullSize}, time.Now()
+		l, began := Limiter{size: fullSize}, time.Now()
 		config := &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return nil, nil }}
-		visit := func(then func(*Guest)) {
+		visit := func(then func(*Pending)) {
 			for range 3*Seats + 1 {
 				g := l.Enter(new(conn))
 				g.Await()
@@ -115,12 +115,12 @@ func TestStrangersGetOnlySoManyHandshakes(t *testing.T) {
 				g.End()
 			}
 		}
-		visit(func(*Guest) {})
-		visit(func(g *Guest) { g.Greeting(config).GetConfigForClient(nil); g.Leave() })
+		visit(func(*Pending) {})
+		visit(func(g *Pending) { g.Greeting(config).GetConfigForClient(nil); g.Leave() })
 		if waited := time.Since(began); waited > 0 {
 			t.Errorf("those who said nothing, or logged in, waited %v", waited)
 		}
-		visit(func(g *Guest) { g.Greeting(config).GetConfigForClient(nil) })
+		visit(func(g *Pending) { g.Greeting(config).GetConfigForClient(nil) })
 		if waited := time.Since(began); waited != 3*leastStay {
 			t.Errorf("three rooms full of handshakes took %v", waited)
 		}
@@ -128,7 +128,7 @@ func TestStrangersGetOnlySoManyHandshakes(t *testing.T) {
 	})
 }
 
-func TestALobbyLeavesMostDescriptorsAlone(t *testing.T) {
+func TestALimiterLeavesMostDescriptorsAlone(t *testing.T) {
 	for _, descriptors := range []int{1024, 8192, 1 << 20} {
 		if s := sizeFor(descriptors); s.seats+s.reserve+s.queued > descriptors/4 || min(s.seats, s.reserve, s.queued) < 64 {
 			t.Errorf("of %d descriptors it takes %+v", descriptors, s)

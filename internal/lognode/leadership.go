@@ -20,13 +20,13 @@ import (
 	"holdout/internal/wire"
 )
 
-// inboxSize bounds each of a reign's inboxes. A full one blocks the sender's
+// inboxSize bounds each of the leader's inboxes. A full one blocks the sender's
 // connection, which is back-pressure without loss: a dropped batch would cost
 // all those behind it too.
 const inboxSize = 64
 
-// reign is one term of leadership: a Sequencer and the goroutine that drives it.
-type reign struct {
+// leadership is one term of leadership: a Sequencer and the goroutine that drives it.
+type leadership struct {
 	server  *Server
 	term    logpos.Term
 	host    quorum.Host
@@ -59,8 +59,8 @@ type reign struct {
 	resumeExpiry atomic.Bool                 // an operator has asked for that
 	rules        atomic.Pointer[ageingRules] // nil until an entry of this term is released
 
-	changes chan request                   // for the steward
-	swap    atomic.Pointer[sequencer.Swap] // from the steward; a tick finds it
+	changes chan request                   // for the layout controller
+	swap    atomic.Pointer[sequencer.Swap] // from the layout controller; a tick finds it
 }
 
 // input is a message for the sequencer, with its size on the wire, or more if it takes far more in memory.
@@ -82,8 +82,8 @@ func (in input) take() input {
 	return in
 }
 
-// put waits for room in an inbox, and reports false if the reign ended first.
-func (r *reign) put(inbox chan input, in input) bool {
+// put waits for room in an inbox, and reports false if the leadership ended first.
+func (r *leadership) put(inbox chan input, in input) bool {
 	if in.size > largeInput {
 		in.taken = make(chan struct{})
 	}
@@ -103,7 +103,7 @@ func (r *reign) put(inbox chan input, in input) bool {
 }
 
 // runReigns leads whenever the voting core does, or is about to.
-func (s *Server) runReigns(ctx context.Context) error {
+func (s *Server) runLeadership(ctx context.Context) error {
 	for ctx.Err() == nil {
 		progress, changed := s.voter.watch()
 		if progress.invites != 0 {
@@ -123,20 +123,20 @@ func (s *Server) runReigns(ctx context.Context) error {
 // lead invites the gateways as soon as this site expects to lead. Their batches and
 // reads then travel while the votes do, and wait here for the outcome.
 func (s *Server) lead(ctx context.Context, term logpos.Term) error {
-	r := &reign{
+	r := &leadership{
 		server: s, term: term, began: s.clock.Monotonic(), host: s.layout.Current().HostOf(s.site), ended: make(chan struct{}),
 		hedger: hedge.New(s.self, s.stores.routes.Load, s.sendFetch), changes: make(chan request),
 		gap: sched.NewTimer(), outgoing: s.net.NewBatch(),
 		requests: make(chan input, inboxSize), answers: make(chan input, inboxSize),
 	}
-	s.reign.Store(r)
+	s.leadership.Store(r)
 	s.announce()
 	ctx, stop := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 
 	seq, err := r.begin(ctx)
 	if seq != nil {
-		tasks.Go(r.steward)
+		tasks.Go(r.controlLayout)
 		tasks.Go(func() {
 			_ = every(ctx, hedge.TickEvery, func() error { r.hedger.Tick(s.clock.Monotonic()); return nil })
 		})
@@ -146,7 +146,7 @@ func (s *Server) lead(ctx context.Context, term logpos.Term) error {
 		r.outgoing.Flush()
 	}
 
-	s.reign.Store(nil)
+	s.leadership.Store(nil)
 	close(r.ended)
 	s.announce()
 	stop()
@@ -154,12 +154,12 @@ func (s *Server) lead(ctx context.Context, term logpos.Term) error {
 	return err
 }
 
-func (r *reign) lasts(ctx context.Context, p progress) bool {
+func (r *leadership) lasts(ctx context.Context, p progress) bool {
 	return ctx.Err() == nil && p.invites == r.term
 }
 
-// awaitElection reports whether this site has won the reign's term.
-func (r *reign) awaitElection(ctx context.Context) bool {
+// awaitElection reports whether this site has won the term.
+func (r *leadership) awaitElection(ctx context.Context) bool {
 	for {
 		progress, changed := r.server.voter.watch()
 		if lasts := r.lasts(ctx, progress); !lasts || progress.leading {
@@ -172,10 +172,10 @@ func (r *reign) awaitElection(ctx context.Context) bool {
 	}
 }
 
-// begin makes the sequencer, or returns nil if the reign ends first. It usually
+// begin makes the sequencer, or returns nil if the leadership ends first. It usually
 // waits for one sync, that of the election's own entry. No progress of the core
 // tells of that, so it polls; the lease is a round trip away in any case.
-func (r *reign) begin(ctx context.Context) (*sequencer.Sequencer, error) {
+func (r *leadership) begin(ctx context.Context) (*sequencer.Sequencer, error) {
 	s := r.server
 	if !r.awaitElection(ctx) {
 		return nil, nil
@@ -200,7 +200,7 @@ func (r *reign) begin(ctx context.Context) (*sequencer.Sequencer, error) {
 
 // serve takes whatever has arrived, and then steps. An idle leader makes an
 // entry of each batch at once, and a busy one of all that came in a gap.
-func (r *reign) serve(ctx context.Context, seq *sequencer.Sequencer) {
+func (r *leadership) serve(ctx context.Context, seq *sequencer.Sequencer) {
 	ticker := sched.NewTicker(sequencer.TickEvery)
 	defer ticker.Stop()
 	alarm := sched.NewTimer()
@@ -251,7 +251,7 @@ func (r *reign) serve(ctx context.Context, seq *sequencer.Sequencer) {
 
 // publish shows the outcome of a step to the rest of the process, and tells the
 // gateways when writes begin or cease to be taken.
-func (r *reign) publish(seq *sequencer.Sequencer, p progress) {
+func (r *leadership) publish(seq *sequencer.Sequencer, p progress) {
 	r.releasedWrites.Store(seq.ReleasedWrites())
 	r.parkedBatches.Store(seq.ParkedBatches())
 	r.publishRules(seq.ReleasedTimes())
@@ -263,7 +263,7 @@ func (r *reign) publish(seq *sequencer.Sequencer, p progress) {
 }
 
 // inbox is nil, and so never ready, while the sequencer is full.
-func (r *reign) inbox(seq *sequencer.Sequencer) chan input {
+func (r *leadership) inbox(seq *sequencer.Sequencer) chan input {
 	if seq.Full() || r.waiting.full() {
 		return nil
 	}
@@ -271,7 +271,7 @@ func (r *reign) inbox(seq *sequencer.Sequencer) chan input {
 }
 
 // takeArrived never waits, and stops in time for a step however fast the inboxes refill.
-func (r *reign) takeArrived(seq *sequencer.Sequencer) {
+func (r *leadership) takeArrived(seq *sequencer.Sequencer) {
 	if swap := r.swap.Swap(nil); swap != nil {
 		seq.SwapLayout(swap)
 	}
@@ -288,7 +288,7 @@ func (r *reign) takeArrived(seq *sequencer.Sequencer) {
 }
 
 // conditions also gives the sequencer the requests that may be stamped with their time.
-func (r *reign) conditions(seq *sequencer.Sequencer, p progress) sequencer.Conditions {
+func (r *leadership) conditions(seq *sequencer.Sequencer, p progress) sequencer.Conditions {
 	s := r.server
 	now := r.now()
 	r.released = p.released
@@ -298,20 +298,20 @@ func (r *reign) conditions(seq *sequencer.Sequencer, p progress) sequencer.Condi
 		Now: r.timers.now, Unconfirmed: r.timers.unconfirmed, LogTime: now.Time, Skew: now.Skew, Format: s.layout.Current().Format, Routes: s.stores.routes.Load(),
 		Released: p.released.Index, Admitted: p.refusal == "" && !p.yields, Frozen: p.fullLogs != 0 || !s.stores.covered.Load(), Congested: p.room == voting.Congested,
 		Crowded: p.room == voting.Crowded, Gathering: r.gathered != nil, Writable: r.writable && s.audience.hears(r.timers.own, r.host),
-		NoRoom: whyCramped(s.stores.routes.Load()), HoldLag: now.HoldLag, HoldMargin: now.HoldMargin,
+		NoRoom: whyShortOfSpace(s.stores.routes.Load()), HoldLag: now.HoldLag, HoldMargin: now.HoldMargin,
 		Retention: r.retentions.count(s.layout.Current()), ResumeExpiry: r.resumeExpiry.Load(),
 	}
 }
 
 // reportFault logs ever more seldom, since a client may send its command again and again.
-func (r *reign) reportFault(fault any) {
+func (r *leadership) reportFault(fault any) {
 	if r.faults++; r.faults&(r.faults-1) == 0 {
 		r.server.logger.Error("a command met a bug, and was refused: please report this", "fault", fault, "count", r.faults, "stack", string(debug.Stack()))
 	}
 }
 
 // Propose implements sequencer.World.
-func (r *reign) Propose(data []byte) (logpos.Index, error) {
+func (r *leadership) Propose(data []byte) (logpos.Index, error) {
 	at, err := r.server.voter.propose(r.term, data)
 	r.busy.Store(len(data) > busyEntryBytes)
 	if err == nil && len(data) > tickEntryBytes {
@@ -325,7 +325,7 @@ const busyEntryBytes = 64 << 10
 
 // executorIsBusy reports whether this log leads, and its last entry was that large.
 func (s *Server) executorIsBusy() bool {
-	r := s.reign.Load()
+	r := s.leadership.Load()
 	return r != nil && r.busy.Load()
 }
 
@@ -333,7 +333,7 @@ func (s *Server) executorIsBusy() bool {
 const tickEntryBytes = 80
 
 // gatherAfter has the next entry gather batches for a while. However small, an entry costs a sync at every site and some twenty messages.
-func (r *reign) gatherAfter(entry logpos.Position, bytes int) {
+func (r *leadership) gatherAfter(entry logpos.Position, bytes int) {
 	const perByte = 15 * time.Nanosecond
 	if gap := sched.Gap(int(entry.Index-r.released.Index), time.Duration(bytes)*perByte); gap > 0 {
 		r.gap.Reset(gap)
@@ -342,7 +342,7 @@ func (r *reign) gatherAfter(entry logpos.Position, bytes int) {
 }
 
 // Send implements sequencer.World.
-func (r *reign) Send(to cluster.Process, m wire.Message) {
+func (r *leadership) Send(to cluster.Process, m wire.Message) {
 	lane := transport.Bulk
 	if to.Role() == cluster.RoleStore {
 		lane = transport.Reads

@@ -23,7 +23,7 @@ var (
 	errDeposed   = errors.New("the leader lost the lead meanwhile")
 )
 
-// request is a change by an operator or by the scrub, on its way to the steward.
+// request is a change by an operator or by the scrub, on its way to the layout controller.
 type request struct {
 	change  planner.Change
 	outcome chan outcome // has room for the one
@@ -35,7 +35,7 @@ type outcome struct {
 }
 
 func (s *Server) changeLayout(ctx context.Context, change planner.Change) (logapi.Changed, error) {
-	r := s.reign.Load()
+	r := s.leadership.Load()
 	progress, _ := s.voter.watch()
 	progress.fullLogs = 0 // a change may be just what a full log needs
 	if r == nil || !progress.leading || s.refusal(progress) != "" {
@@ -66,9 +66,9 @@ func (s *Server) changeLayout(ctx context.Context, change planner.Change) (logap
 	}
 }
 
-// steward makes all the layouts of a reign, one at a time. It begins by reading
+// controlLayout makes all the layouts of a term, one at a time. It begins by reading
 // the record, since the last leader may have died between a release and telling anyone.
-func (r *reign) steward() {
+func (r *leadership) controlLayout() {
 	s := r.server
 	ticker := sched.NewTicker(planEvery)
 	defer ticker.Stop()
@@ -125,12 +125,12 @@ func (d departures) finished(c *cluster.Cluster, now time.Duration) (gateways []
 	return gateways
 }
 
-func (r *reign) learn() bool {
+func (r *leadership) learn() bool {
 	_, err := r.swapLayout(0, nil)
 	return err == nil
 }
 
-func (r *reign) enact(next *cluster.Cluster, what string) error {
+func (r *leadership) enact(next *cluster.Cluster, what string) error {
 	if err := next.Validate(); err != nil {
 		panic(fmt.Sprintf("lognode: layout %d, in which %s, is not valid: %v", next.Version, what, err))
 	}
@@ -148,7 +148,7 @@ func (r *reign) enact(next *cluster.Cluster, what string) error {
 
 // swapLayout waits for the record's release, and takes up whatever it holds.
 // That is the only way in which a layout begins to spread.
-func (r *reign) swapLayout(version uint64, encoded []byte) (recorded []byte, err error) {
+func (r *leadership) swapLayout(version uint64, encoded []byte) (recorded []byte, err error) {
 	done := make(chan []byte, 1)
 	r.swap.Store(&sequencer.Swap{Version: version, Layout: encoded, Done: func(recorded []byte) { done <- recorded }})
 	select {
