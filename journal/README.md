@@ -96,6 +96,7 @@ Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage
 | [ended-holds](ended-holds.md) | 20 million open holds at a store: the expiry index, mass expiry and a restart |
 | [catching-up](catching-up.md) | what a returning site costs the others, and why |
 | [separate-machines](separate-machines.md) | one verdict from several machines, real power loss, and a store far beyond its memory |
+| [peak-on-separate-machines](peak-on-separate-machines.md) | the peak, the burst, lost sites and a total outage, from ordinary clients over TLS |
 | [stalls](stalls.md) | a control beside the load: which stalls were ours, a cold leader, and a share for reads |
 | [parking](parking.md) | a command that lacks a record waits alone: exactly-once in parts, and what it gains |
 | [slow-stores](slow-stores.md) | one slow store is nobody's problem: hedged fetches, and what many stores cost |
