@@ -43,9 +43,14 @@ func main() {
 }
 
 // sendWrites does not wait for one write before it sends the next, so a stall counts for as long as it lasts.
+// It pauses in a long outage, because the writes would otherwise all arrive together at its end.
 func sendWrites(leader *rpc.Client) {
+	const mostUnderWay = 200
+	underWay := make(chan struct{}, mostUnderWay)
 	for due := range time.Tick(*every) {
+		underWay <- struct{}{}
 		go func() {
+			defer func() { <-underWay }()
 			check(leader.Call("Site.Replicate", 0, nil))
 			fmt.Printf("%s %.2f\n", due.Format(time.TimeOnly), time.Since(due).Seconds()*1000)
 		}()
