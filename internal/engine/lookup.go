@@ -21,6 +21,11 @@ func (m *machine) lookup(id []byte) Reply {
 	}
 	p := make(fieldList, 0, 24)
 	p.text("state", d.state.String())
+	if d.state.refused() { // the fields of release 1.1.0 come first, since a script may read them by their places
+		if p.text("reason", refusalTexts[d.state].code); d.blamesLeg() {
+			p.number("leg", d.refusedLeg())
+		}
+	}
 	switch {
 	case d.verb.hasLegs() && d.from != nil:
 		p.number("amount", d.first)
@@ -28,10 +33,6 @@ func (m *machine) lookup(id []byte) Reply {
 		p.number("amount", d.amount)
 	}
 	switch {
-	case d.state.refused():
-		if p.text("reason", refusalTexts[d.state].code); d.blamesLeg() {
-			p.number("leg", d.refusedLeg())
-		}
 	case d.state == stateVoided:
 		p.text("hold", "none")
 	case d.state == stateCaptured:

@@ -18,7 +18,7 @@ func TestNoPostingIsMadeInAPeriodThatAnIdleClusterHasLeftBehind(t *testing.T) {
 				t.Fatalf("an idle cluster is closed until %d, want %d", idle.ClosedUntil(), ended)
 			}
 			if newLeader {
-				w.x = NewExecutor(w.x.base, idle, idle.IDRetention, w.x.secret)
+				w.failOver()
 			}
 			w.x.SetSkew(Skew(-step))
 			w.wait(time.Second)

@@ -1,0 +1,25 @@
+package engine
+
+import (
+	"strings"
+	"testing"
+
+	"holdout/internal/format"
+)
+
+// A script gets LOOKUP's pairs as a list, and may well read them by their places.
+func TestLookupKeepsItsOlderFieldsInTheirPlaces(t *testing.T) {
+	before, after := newBank(t, format.Second), newBank(t, format.Third)
+	for _, command := range []string{
+		"TRANSFER paid a b 1", "TRANSFER poor a b 1000", "TRANSFER stranger a nobody 1", "HOLD large a b 1000",
+		"HOLD taken a b 5", "CAPTURE taken 3", "HOLD dropped a b 5", "RELEASE dropped", "RELEASE early",
+	} {
+		lookUp := func(w *world) string {
+			w.do(mustParse(t, command))
+			return strings.TrimRight(show(w.do(mustParse(t, "LOOKUP "+strings.Fields(command)[1]))), "]}")
+		}
+		if old, now := lookUp(before), lookUp(after); !strings.HasPrefix(now, old) {
+			t.Errorf("after %s, LOOKUP gave %s, and now gives %s", command, old, now)
+		}
+	}
+}
