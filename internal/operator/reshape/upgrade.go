@@ -3,7 +3,12 @@ package reshape
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
+	"time"
 
+	"holdout/internal/clock"
+	"holdout/internal/cluster"
 	"holdout/internal/cluster/planner"
 	"holdout/internal/format"
 	"holdout/internal/net/adminrpc"
@@ -13,11 +18,33 @@ import (
 // RaiseFormat makes a format the active one. It looks at the processes once more,
 // since the operator may have taken a while to agree.
 func RaiseFormat(ctx context.Context, client *adminrpc.Client, to format.Version, ignored []string) error {
-	if next, err := admin.Collect(ctx, client).Software.Next(ignored); err != nil {
+	software := admin.Collect(ctx, client).Software
+	if next, err := software.Next(ignored); err != nil {
 		return fmt.Errorf("nothing was changed: %w", err)
 	} else if next != to {
 		return fmt.Errorf("nothing was changed: the processes now speak format %d, not %d", next, to)
 	}
-	_, err := Make(ctx, client, planner.Change{Format: to})
-	return err
+	if _, err := Make(ctx, client, planner.Change{Format: to}); err != nil {
+		return err
+	}
+	gateways := slices.DeleteFunc(slices.Collect(maps.Keys(software.Processes)), func(p cluster.Process) bool { return p.Role() != cluster.RoleGateway })
+	awaitFormat(ctx, client, gateways, to)
+	return nil
+}
+
+// gatewayPatience is far more than a gateway needs to hear of a raise, unless it is cut off and so serves nothing.
+const gatewayPatience = 3 * time.Second
+
+// awaitFormat waits until gateways have heard of a format, since they refuse its commands until then.
+func awaitFormat(ctx context.Context, client *adminrpc.Client, gateways []cluster.Process, v format.Version) {
+	ctx, cancel := context.WithTimeout(ctx, gatewayPatience)
+	defer cancel()
+	knows := func(gateway cluster.Process) bool {
+		var status struct{ Running admin.Running }
+		return client.Get(ctx, gateway, "/status", &status) == nil && status.Running.Format >= v
+	}
+	for _, gateway := range gateways {
+		for !knows(gateway) && clock.Sleep(ctx, askEvery) {
+		}
+	}
 }
