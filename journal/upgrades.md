@@ -71,3 +71,25 @@ at five sites, two and one, and then raises the format. It fails on a wrong bala
 
 We took the test of the format out of three places in turn. It failed for the witness's bulletin. For the gateway's evidence it failed only once its load had reads too.
 For the ties of the stopwatches it passed, and there the test of the format is a second guard: a leader has nothing to tie before the answers are of format 6.
+
+## A trial of the upgrade from 1.1.0
+
+We followed [the manual](../docs/upgrades.md) on a demo of 1.1.0 with 2,000 accounts, 21,000 settled ids, 2,250 open holds and 4,250 keys, of which half had a TTL. Some holds and keys came due during the upgrade.
+Thirty clients made about 350 writes a second with the safe retry, and recorded every attempt. We restarted one process at a time, and killed the leader's site on the way. That site returned after `holdout finish-upgrade --ignore`.
+
+After each step, the Go and Node examples of 1.1.0 made a payment, and each gateway was sent 144 commands that follow that release's manual. We compared the replies with those of 1.1.0.
+Every id was sent again before the raise, after it, and at the end. Finally the record had to give every balance, and the feed had to have each later transfer once.
+
+| order of the restarts | attempts | wrong outcomes or balances | UNAVAILABLE or UNKNOWN | slowest attempt |
+|---|---|---|---|---|
+| sites first | 46,073 | 0 | 0 | 0.4 s |
+| entry points first | 55,395 | 0 | 0 | 0.4 s |
+| shuffled | 49,356 | 0 | 0 | 0.9 s |
+
+Everything shared three cores, without TLS. The trial found three faults, of which the first two were fixed after the first run.
+
+- **LOOKUP of a refused id had the new `amount` in front of `reason`.** A script gets the pairs as a list, so one that read the reason by its place got the amount. The older fields now keep their places: `TestLookupKeepsItsOlderFieldsInTheirPlaces`.
+- **`holdout finish-upgrade` returned before the gateways had heard of the raise.** A new command that came straight after it was told to run `holdout finish-upgrade`. It now waits for them, for up to 3 s: `TestARaiseWaitsAWhileForTheGateways`.
+- **The changelog had no step for two differences:** LOOKUP has more pairs, and an UNLIMITED account can be opened with a negative balance. Nor did it say there that earlier payments cannot be named in a REFUND.
+
+The only other differences were those of WATCH, READONLY and READWRITE, and the words of one ERR.
