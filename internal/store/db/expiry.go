@@ -360,27 +360,20 @@ func (p *expiryScan) searchSlice(v *View, q queue, s span, upTo int) (firstLeft,
 	defer stale.Close()
 
 	var ahead []Record
-	trusted := false
 	if q == holdQueue && upTo-len(p.seen) >= SliceEntries {
-		if trusted, err = v.sampleIsLive(it); err != nil {
+		if ahead, err = v.presumeLive(it); err != nil {
 			return nil, nil, err
-		} else if !trusted {
+		} else if ahead == nil {
 			ahead = d.readAhead(it)
 		}
 	}
 	entries, size, ok := 0, 0, it.First()
 	for ; ok && len(p.seen) < upTo && entries < SliceEntries && size < sliceBytes; ok = it.Next() {
 		due, path := splitExpiryKey(it.Key())
-		hash := cluster.KeyHash(d.Secret, keyspace.KeyOfPath(path))
 		var current Record
-		if trusted {
-			var found bool
-			if current, found = v.inMemory(path, hash); !found {
-				current = Record{Due: due}
-			}
-		} else if entries < len(ahead) {
+		if entries < len(ahead) {
 			current = ahead[entries]
-		} else if current, err = v.getForExpiry(path, hash); err != nil {
+		} else if current, err = v.getForExpiry(path, cluster.KeyHash(d.Secret, keyspace.KeyOfPath(path))); err != nil {
 			return nil, nil, err
 		}
 		entries, size = entries+1, size+len(current.Value)
@@ -430,28 +423,37 @@ func (v *View) inMemory(path []byte, hash uint64) (Record, bool) {
 	return v.unwrittenRecord(path, hash)
 }
 
-// sampleIsLive reports whether the iterator has a full slice of holds, and a sample of those has no stale entry.
+// presumeLive returns nil unless the iterator has a full slice of holds, and a sample of those has no stale entry.
+// It then returns the record of each. For one that is only on the disk, that has nothing but its entry's due time.
 //
 // A hold that ends takes its entry along, so nearly all entries are live, and reading each record would cost
 // a random read of the disk. Such a slice is therefore named without that. A stale entry that is named does no harm,
 // since the leader checks each hold. It is then the first of the next search, which is always in the sample.
-func (v *View) sampleIsLive(it *pebble.Iterator) (bool, error) {
+func (v *View) presumeLive(it *pebble.Iterator) ([]Record, error) {
 	const sampleEvery = 64
-	entries, onDisk, chosen := 0, 0, rand.N(sampleEvery)
-	for ok := it.First(); ok && entries < SliceEntries; ok = it.Next() {
-		entries++
+	var entries []expiryEntry
+	for ok := it.First(); ok && len(entries) < SliceEntries; ok = it.Next() {
 		due, path := splitExpiryKey(it.Key())
-		if _, found := v.inMemory(path, cluster.KeyHash(v.DB.Secret, keyspace.KeyOfPath(path))); found {
+		entries = append(entries, expiryEntry{due: due, path: bytes.Clone(path)})
+	}
+	if len(entries) < SliceEntries {
+		return nil, it.Error()
+	}
+	records, onDisk, chosen := make([]Record, len(entries)), 0, rand.N(sampleEvery)
+	for i, hash := range hashAhead(v.DB.Secret, len(entries), func(i int) []byte { return keyspace.KeyOfPath(entries[i].path) }, v.prefetch) {
+		due, path, found := entries[i].due, entries[i].path, false
+		if records[i], found = v.inMemory(path, hash); found {
 			continue
 		}
+		records[i] = Record{Due: due}
 		if onDisk++; onDisk > 1 && onDisk%sampleEvery != chosen {
 			continue
 		}
 		if r, err := v.stored(path); err != nil || !isDueAt(r, due) {
-			return false, err
+			return nil, err
 		}
 	}
-	return entries == SliceEntries, it.Error()
+	return records, it.Error()
 }
 
 // readAhead reads the records of the iterator's first slice on several cores, since one finds
