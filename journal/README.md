@@ -118,6 +118,7 @@ Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage
 | [model-without-clocks](model-without-clocks.md) | modelling tickets and confirmed reads: a hole in the first rules, and cheaper reads that are not safe |
 | [mutations](mutations.md) | taking each rule out of the core, to see the checks fail |
 | [changed-fault-tests](changed-fault-tests.md) | which fault tests changed and why, and where the new ones are weaker |
+| [package-splits](package-splits.md) | where `voting` and `cmd/holdout` were split, and which large packages remain |
 | [newcomer-check](newcomer-check.md) | whether a model that had not seen the code could tell where five changes go, and what misled it |
 | [link-simulator](link-simulator.md) | the demo's delays, cuts and clocks |
 | [disk-faults](disk-faults.md) | failing the disk of a running process without root |

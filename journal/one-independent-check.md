@@ -10,7 +10,7 @@ A whole run of it took three and a half hours, and CI played four of its stories
 |---|---|
 | Keep both | Every change to a command or a message has to be made twice, and in practice it was not. |
 | Keep the outsider | It cannot judge a saved record again, and it does not report against the numbered promises. |
-| Keep `check/`, and port what only the outsider covers | Chosen. The ports take about 1,000 lines, because they use the load and the judge that are there. |
+| Keep `check/`, and port what only the outsider covers | Chosen. The ports take about 1,100 lines, because they use the load and the judge that are there. |
 
 [independent-check.md](independent-check.md) has what the outsider found. Its source is at commit 8506e0a3.
 
@@ -103,6 +103,7 @@ The new stories were played with seed 1, two at a time on two cores. That is les
 |---|---|
 | 17 of the 18 ports, `twins-machines`, `twins-together` and `backup-continuous` | They held. No machine of the last region cost a pause of over 0.9 s. |
 | `recovery-outranked` | The first port was wrong in two ways. It did not record its own kill of the chosen site, and it expected the old voters to elect a leader, which the outsider did not demand. Once corrected, it held. |
-| `regions-to-east` | G1 and G6 held, and no answer was wrong. **D47 was broken once:** `holdout status` took 3.1 s, on full cores, while the recorder itself stalled for 0.36 s. |
+| `regions-to-east` | G1 and G6 held, and no answer was wrong. **D47 was broken once:** `holdout status` took 3.1 s, on full cores, while the recorder itself stalled for 0.36 s. It has not been played again. |
+| `regions-to-central`, `regions-to-west` | These two were played later, one at a time on the same cores. They held, with pauses of at most 0.8 s. |
 
 `safe-to-stop-weakened` was allowed only one stop, so it mostly shows that the answer is no.
