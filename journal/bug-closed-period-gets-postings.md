@@ -1,6 +1,6 @@
 # A period that an idle cluster had left behind could gain postings
 
-**How it showed.** We noticed it while reading how an export decides that a period has ended. A test of the executor confirms it. We have not shown it on real processes.
+**How it showed.** We noticed it while reading how an export decides that a period has ended. A test of the executor confirmed it.
 
 **Cause.** A posting's time is the time of day, or that of the last posting if that is later. So a posting after the period's end closes the period for good.
 An idle cluster has no such posting, and `holdout export` then accepted a period once TIME was a minute past its end. If the clocks were set back by more than that before the next posting, it fell into the exported period.
@@ -26,3 +26,4 @@ An export reads the floor with `XINFO BOUNDS`, and no longer reads a clock. It s
 - A cluster that has never made a posting closes no period.
 
 **Tests.** `TestNoPostingIsMadeInAPeriodThatAnIdleClusterHasLeftBehind` sets the clocks back by up to two days, with and without a new leader. The two tests beside it cover clocks that are ahead, and an outage.
+We also exported a period of an idle demo, set all its clocks back by an hour, and made a payment. Its posting lay behind the period, and a second export had the same rows.

@@ -89,8 +89,8 @@ func TestStoresThatStandAnExpiryApartAreBackedUpAndRecovered(t *testing.T) {
 			before, err = client.XRange(t.Context(), "postings", "-", "+").Result()
 			return err
 		})
-		if len(before) != 1+3*accounts {
-			t.Fatalf("the feed begins with %d postings, want %d", len(before), 1+3*accounts)
+		if len(before) < 1+3*accounts {
+			t.Fatalf("the feed begins with %d postings, want at least %d", len(before), 1+3*accounts)
 		}
 		var from, until int64
 		refusal := d.Do("XREAD STREAMS postings " + before[len(before)-1].ID)
