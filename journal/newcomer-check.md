@@ -32,3 +32,20 @@ The diagram in the protocol's page gave nearly all of this. It showed only the f
 | The protocol did not say what happens when the leader is the one of two that dies | It does, and names the files |
 
 The table of packages and the docs' links were right throughout. A test enforces those, and none enforces the names in comments.
+
+## A second check, after the packages were split
+
+Another model that had not seen the project answered the same questions at `d269425b`. It had read the operator's manual, the pages on architecture, the protocol and development, and a listing of the folders.
+It wrote its answers down, and then followed `STRLEN`, `ADJUST`, the record of refunds and the fault `stallDisk` through the code. It too made none of the changes, and marked its own answers.
+The development page now answers these very questions, so this check tests that page more than the names in the code.
+
+| question | the answer, before reading the code | verdict |
+|---|---|---|
+| A client command | `parse.go`, `command.go`, `validate.go`, `login.go` and `cost.go` in `engine/command`; `machine.go` and `missing.go`; `commands.txt` | **The files were right, but a step was missing.** An opcode must also join the lists in `command.go`, such as `readOnly`, `OfMoney` and `Ids`. `OfMoney` tests ranges of opcodes, so a new one at the end falls outside it. A command that ends a hold also needs a case in `eval.go` |
+| A kind of stored data | `limits.go`, `sound.go` and `lasting.go`, and a dataset only if it is written once | **Right, unless the records expire.** Those also need `sweep.go` |
+| A field in status | The package under `api`, the server's `status.go`, and `status.go` or `places.go` and `text.go` in `operator/admin` | **Right,** except that the witness has no `status.go` |
+| A voting rule | `voting`, `quorum` or `policy`, with a story, a mutant and the model | **Nothing was found wrong,** but only the rules for dropping a site were looked up |
+| A fault test | A story, `clustersim/faults.go`, an acceptance test or a drill, whichever comes first and can make the fault | **Right** for the one fault that was followed. It must also be added to the list at the top of its file |
+| Two sites become one | If the leader died, the panel elects the other site. `health.go` finds the dead site unfit, `planShrink` proposes a joint change, and the survivor commits it with the panel's marker, which `release.go` sends | **Right** |
+
+The development page now names the lists of opcodes, `sweep.go` and the list of faults. It points to the method `Status` instead of a file, and lists `lab/storetest`, which its table lacked.

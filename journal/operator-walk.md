@@ -40,3 +40,33 @@ entry points on the loopback addresses of one busy 32-core machine. Where there 
 - `safe-to-stop --wait` asks every process up to twenty times a second. With TLS on loopback that took 0.8 of a core.
 - After a forced recovery, status prints terms and layout versions of some eighteen digits.
 - The walk did not use a real systemd or ssh, nor give the scrub a wrong copy to repair: an operator has no way to make one. The tests have stand-ins for the first, and plant the second.
+
+## A second walk: a release archive, regions and continuous backups
+
+A model that had not seen the project made this walk at `d269425b`, with only the README, `docs/`, `--help` and the script `deploy/release`. Everything ran on two cores and loopback addresses, without systemd and without load.
+It built only the archive for Linux on amd64, with the script's own two commands. Every step worked at the first attempt.
+
+| tried | seen |
+|---|---|
+| The README's demo, from the unpacked archive and from a fresh clone | Both gave the README's answers. |
+| 19 processes with TLS and logins: three regions with twins, a tie-breaker, and encrypted backups to a directory | The cluster was healthy in about 2 s. |
+| A payment, a refund and the feed, with the role `payments` | All worked. An OPEN with a balance got NOPERM, with the reason. |
+| SIGKILL for a whole region, which did not have the leader | The next payment took 54 ms, and a blocked reader of the feed got it. A repeated payment moved nothing, and the audit passed. |
+| A restore into two sites, to a second before the refund | The payment was there and the refund was not. The refund's cursor got FORKED. |
+
+| what misled | done |
+|---|---|
+| The page on installing told how to build an archive, and not how to use one. Its output of `--version` was outdated. | Both are corrected. |
+| The deployment guide gave the application a `read-write` user, while the ledger's page says to give it `payments`. With that role, the guide's own first OPEN is refused. | The guide says why it differs. |
+| The wallet's page said that `payments` cannot make money. That user paid 5,000 out of an UNLIMITED account. | The ledger's page states this, and the wallet's no longer overstates. |
+| The guide mentioned neither backups nor a start without systemd. The example by hand did not say that it has TLS. | The guide links to both, and the example says so. |
+| The guide said to set `log_memory` in the new file, which has no such line. | It says to add one. |
+| Only the section on a bad batch of payments said that a restored cluster needs its users again. | The section on restoring says so. |
+| The numbered steps of a forced recovery left out `resume-expiry`. This was found by reading. | It is in step 5. |
+| Status listed the site `ash` on the panel, which the glossary defined as witnesses only. | The glossary explains it. |
+| The README said that killing `chi` kills the leader. In two of the three demos that were watched, `ash` led at first, once for over 10 s. | Not changed in this walk. |
+| The README counted ten open bugs, of which one can lose writes. The page that it links to has nine, and says that none does. Its first commands also need Go and a checkout, which the owner of an archive lacks. | Not changed in this walk. |
+| Of the archive's 577 relative links, 177 lead to files that it lacks: 113 to `internal`, 44 to the journal, 6 to `examples`, and 14 to other source. The examples matter most, because they show the safe retry. No link between the manual's own pages is broken. | The page on installing says which links need a checkout. Packing `examples` (56 KB) and `journal` (1.9 MB) would be the better remedy. |
+
+The product showed one small fault, which is not fixed. Just after a follower is killed, status says `5 of 5 sites voting (but sea down), can lose 4 more`, although only four sites run.
+That was seen in both tries. In the one that was timed, it showed 0.17 s after the kill and was gone at 0.44 s. The command sees for itself that the site is down, but takes the number from the leader, which has not noticed yet.
