@@ -119,7 +119,9 @@ func (g *graph) challenge(a, present arrangement) voting.Rival {
 		r.Reason = fmt.Sprintf("losing %s would stop writes, and %s can do better", g.Named(present.fatal.named), name)
 	case a.reach > present.reach:
 		r.Reason = fmt.Sprintf("its links to %s are cut, slow or thin, and those of %s are sound", g.Named(g.feeds[a.leader]&^g.feeds[present.leader]|g.ample[a.leader]&^g.ample[present.leader]), name)
-		r.Urgent = (g.Voters.Sites|g.Voters.Panel)&^present.seated != 0
+		// Haste must be able to save a seat. A voter that has died, as after any failover, loses its seat under every leader.
+		atRisk := (g.Voters.Sites | g.Voters.Panel) &^ present.seated
+		r.Urgent = atRisk&g.usable(a.leader) != 0
 	case a.whole != present.whole:
 		r.Reason = "its copy has a hole"
 	case !g.Cold.Has(a.leader) && gain >= max(worthMoving, present.wait/20, g.Noise):

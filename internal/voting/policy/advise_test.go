@@ -42,3 +42,29 @@ func TestOnlyALinkThatHasShrunkMovesTheLead(t *testing.T) {
 		}
 	}
 }
+
+// The leader's link to site 2 has shown a limit, and the others' links have not. Site 5 may have died, but then no leader can keep it.
+func TestAMoveForBetterLinksIsUrgentOnlyIfItSavesASeat(t *testing.T) {
+	const demand = 34_000_000
+	for _, dead := range []hosts{0, one(5)} {
+		for limit, urgent := range map[uint64]bool{demand * 2 / 3: false, demand / 3: true} {
+			s := sound(5, 3)
+			s.Leader, s.Demand.Log, s.PeakLog = 1, demand, demand
+			s.Fit &^= dead
+			for site, reach := range s.Reach {
+				for i, l := range reach.Links {
+					if site == s.Leader && l.To == 2 {
+						reach.Links[i].Capacity.Out = limit
+					}
+				}
+				reach.Hears &^= dead
+				if s.Reach[site] = reach; dead.Has(site) {
+					delete(s.Reach, site)
+				}
+			}
+			if rivals := Advise(&s).Rivals; len(rivals) == 0 || rivals[0].Urgent != urgent {
+				t.Errorf("with %d dead and a limit of %d, the rivals are %+v", dead.Len(), limit, rivals)
+			}
+		}
+	}
+}
