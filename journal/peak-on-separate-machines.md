@@ -99,11 +99,14 @@ This run used `9ec0f5c6`, with `store_memory` at 8 GiB, 40 million accounts, and
 | 117 s: the leader, sjc | 229,000 | 570,000 | 0.86 s | 21.2 s | 25.3 s |
 | 142 s: the last follower, ash | 315,000 | 312,000 | 1.45 s | 19.7 s | 19.3 s |
 
-A cut took up to 0.3 s to reach all machines. The slowest write of the run took 44 s, and 28 million requests were never sent. At the last site writes also paused once for 2.7 s, and we do not know why.
+A cut took up to 0.3 s to reach all machines. The slowest write of the run took 44 s, and 28 million requests were never sent. At the last site writes also paused once for 2.7 s.
+
+That pause came in the load's last three seconds, and stopped reads too, at all 24 gateways. It ended in the very second in which we compressed the logs on every machine, so our own collection may have stalled the last site's disks.
+Those logs show no election, and no gateway lost the leader during it, so the log's process was still answering. We recorded no disk latencies, so the cause is not established.
 
 **Nothing was wrong, but the audit is incomplete.** All 24 shares read back every balance. Six shares at nyc then gave up on looking up their ids, after being refused for three minutes by the overloaded last site. So the trial's verdict on durability is "undecided".
 
-**The lead moved five times in 26 s without any fault,** and most of the writes' backlog arose in that time. Three moves gave links that were "cut, slow or thin" as their reason. Status showed links between sites as too thin, at 130 to 320 Mbit/s, and said "can lose 0".
+**The lead moved five times in 26 s without any fault,** and most of the writes' backlog arose in that time, though [not all at the moves](bug-lead-goes-round.md#wrong-guesses). Three moves gave links that were "cut, slow or thin" as their reason. Status showed links between sites as too thin, at 130 to 320 Mbit/s, and said "can lose 0".
 The log needs about 270 Mbit/s at this rate, and we did not measure the tunnels independently, so some may really have been that thin. But the moves did not help: twice the new leader gave the same reason within 1.5 s.
 Once chi kept the lead, it carried 307,000 writes a second for 13 s, on 3.6 cores. That was too little to work the backlog off.
 
@@ -129,9 +132,9 @@ The second went on to freeze the leader's site three times. Its gateways' machin
 | 2 | 0.4 s | 0.72 s | **0.91 s** | 1.96 s | 0.27 s |
 
 ## What else we found
-None of these is fixed, and none has a test yet.
+Only the first of these has a test, and a partial fix.
 
-- **The lead can go round in circles when all links seem thin,** as in the burst. Our guess is that padding underrates an idle TCP connection, whose window is small, so that the links of each new leader look bad. The demo's links cannot show that, since TCP does not see their delay. This is the first thing to look at.
+- **The lead can go round in circles when all links seem thin,** as in the burst. [Its own entry](bug-lead-goes-round.md) goes through each move. The demo's links cannot show it, since TCP does not see their delay.
 - **A store of 4 GiB does not keep up with the peak's reads on 20 million accounts.** After one to two minutes, the leader's stores went from about 2 cores to 4, and reads fell 1 to 4 s behind. In a profile taken just after the outage, seeks in Pebble had 28% and compactions 24%.
   With 8 GiB, the same machines took the burst on 2 cores. That was also a later commit, with a fix to the block cache, so we cannot say which change helped.
 - **Opening 40 million accounts at once outran the stores of the slower sites.** In both runs with 4 GiB, three of the five sites were voted out for having a hole, and came back after 25 s to 2 minutes. With 8 GiB and the later commit, none was.

@@ -1,0 +1,53 @@
+package bandwidth
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"holdout/internal/lab/known"
+)
+
+// A follower sends no entries, so a new leader's connections may begin with small windows. As in TCP's slow start, this
+// one carries ten segments in its first round trip, and more in each of the next, until it reaches the link's real capacity.
+// The limit that shows meanwhile should be lifted before a leader would act on it.
+func TestASlowStartIsNotTakenForAThinLink(t *testing.T) {
+	const (
+		burstLog    = 34_000_000 // bytes a second, at 300,000 writes
+		capacity    = 125_000_000
+		firstWindow = 10 * 1460
+		roundTrip   = 70 * time.Millisecond
+		patience    = 700 * time.Millisecond // of a leader, before an urgent handover
+	)
+	for _, windowGrowth := range []float64{2, 1.5, 1.25} {
+		b := newBench(t, 0)
+		b.need, b.delay = burstLog, roundTrip/2
+		if b.run(2 * trialEvery); b.limited || !b.proven {
+			t.Fatal("the idle link does not look sound")
+		}
+		b.offered = burstLog
+		var failedFor, staleFor time.Duration
+		for rate := firstWindow / roundTrip.Seconds(); rate < capacity; rate *= windowGrowth {
+			b.capacity = int(rate)
+			if b.run(roundTrip); b.out != 0 && b.out < burstLog/2 {
+				failedFor += roundTrip
+			}
+		}
+		b.capacity = capacity
+		var stale uint64
+		for range 2 * lapse / Every {
+			if b.run(Every); b.out != 0 && b.out < capacity*3/4 {
+				staleFor, stale = staleFor+Every, b.out
+			}
+		}
+		if b.out != 0 {
+			t.Errorf("a limit of %s was never lifted", Text(b.out))
+		}
+		var seen error
+		if staleFor >= patience {
+			seen = fmt.Errorf("with a growth of %v, a link of %s read under half of the log for %v, and once its window was open it still read %s for %v",
+				windowGrowth, Text(capacity), failedFor, Text(stale), staleFor)
+		}
+		known.Bug(t, "lead-goes-round", "still read", seen)
+	}
+}
