@@ -108,7 +108,7 @@ func TestACopyInManyRoundsLetsTheLogBeTrimmed(t *testing.T) {
 	first := r.trim("one")
 	s = r.start("one/store-0")
 	close(started)
-	r.eventually("the copy is done", func() bool {
+	r.workUntil("the copy is done", func() bool {
 		for _, source := range sources { // as in a cluster, writes wait for a voter that lags
 			source.await(r.Last() - 50)
 		}
@@ -180,6 +180,10 @@ func TestACopyDoesNotPassASourceThatStandsStill(t *testing.T) {
 
 // It runs on the real clock, so that the writer applies deletions while the copy is under way.
 func TestACopyBeginsAgainIfOnlyOlderSourcesAreLeft(t *testing.T) {
+	untilStruck(t, playOnlyOlderSourcesLeft)
+}
+
+func playOnlyOlderSourcesLeft(t *testing.T) (struck bool) {
 	r := newRig(t)
 	r.tuning.FetchWait = time.Millisecond
 	m := r.meddle(midWay, func([]byte) verdict { return swallow })
@@ -189,7 +193,9 @@ func TestACopyBeginsAgainIfOnlyOlderSourcesAreLeft(t *testing.T) {
 	r.Churn(50)
 	newer := r.startSite("two")
 	s := r.start("one/store-0")
-	r.eventually("the copy is under way", func() bool { return m.hits.Load() > 0 })
+	if !m.strikes(s) {
+		return false
+	}
 	for _, source := range newer {
 		source.crash()
 	}
@@ -200,6 +206,7 @@ func TestACopyBeginsAgainIfOnlyOlderSourcesAreLeft(t *testing.T) {
 	if copies := s.Status().Copies; copies != 2 {
 		t.Fatalf("it began %d times", copies)
 	}
+	return true
 }
 
 func TestOldDataStaysUntilEveryPartitionIsToBeHad(t *testing.T) {
@@ -241,19 +248,26 @@ func TestASourceThatFailsMidWayIsReplaced(t *testing.T) {
 	}
 	for name, fault := range faults {
 		t.Run(name, func(t *testing.T) {
-			r := newRig(t)
-			r.tuning.CopyStall = 500 * time.Millisecond
-			m := r.meddle(midWay, fault)
-			r.Churn(300)
-			r.startSite("two")
-			r.trim("one")
-			s := r.start("one/store-0")
-			r.eventually("the fault strikes", func() bool { return m.hits.Load() > 0 })
-			r.Churn(100) // deletes some of what was half copied
-			r.startSite("three")
-			s.expectAll()
+			untilStruck(t, func(t *testing.T) bool { return playFailingSource(t, fault) })
 		})
 	}
+}
+
+func playFailingSource(t *testing.T, fault func([]byte) verdict) (struck bool) {
+	r := newRig(t)
+	r.tuning.CopyStall = 500 * time.Millisecond
+	m := r.meddle(midWay, fault)
+	r.Churn(300)
+	r.startSite("two")
+	r.trim("one")
+	s := r.start("one/store-0")
+	if !m.strikes(s) {
+		return false
+	}
+	r.Churn(100) // deletes some of what was half copied
+	r.startSite("three")
+	s.expectAll()
+	return true
 }
 
 // flipDigit changes a value, and nothing that a decoder would stumble on.
@@ -296,6 +310,10 @@ func TestWhatABrokenTransferLeftDoesNotComeBack(t *testing.T) {
 
 // It runs on the real clock, so that the writer applies deletions while the copy is under way.
 func TestACopyGoesOnAfterACrash(t *testing.T) {
+	untilStruck(t, playCrashDuringACopy)
+}
+
+func playCrashDuringACopy(t *testing.T) (struck bool) {
 	r := newRig(t)
 	r.tuning.CopyStall, r.tuning.CopyRetry = 500*time.Millisecond, time.Hour
 	m := r.meddle(midWay, func([]byte) verdict { return hangUp })
@@ -306,7 +324,9 @@ func TestACopyGoesOnAfterACrash(t *testing.T) {
 	r.startSite("two")
 	base := r.trim("one")
 	s = s.restartOn(left)
-	s.awaitProblem("copying from two")
+	if s.awaitProblem("copying from two"); m.hits.Load() == 0 {
+		return false
+	}
 	missing := s.Status().Missing
 
 	r.tuning.CopyRetry = 20 * time.Millisecond
@@ -330,6 +350,7 @@ func TestACopyGoesOnAfterACrash(t *testing.T) {
 	if s.Status().Copies != 0 {
 		t.Fatal("it began again")
 	}
+	return true
 }
 
 func TestAStoreWithAnotherHistoryIsReplaced(t *testing.T) {

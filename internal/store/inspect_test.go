@@ -299,6 +299,10 @@ func TestAStoreThatItsLogLeftBehindStillSupplies(t *testing.T) {
 // It runs on the real clock, so that the writer applies deletions while the copy is under way.
 func TestTheDatabaseThatARebuildReplacesStillSupplies(t *testing.T) {
 	t.Parallel()
+	untilStruck(t, playSupplyDuringARebuild)
+}
+
+func playSupplyDuringARebuild(t *testing.T) (struck bool) {
 	r := newRig(t)
 	r.tuning.CopyStall = time.Second
 	link := r.meddle(midWay/2, func([]byte) verdict { return swallow })
@@ -310,7 +314,9 @@ func TestTheDatabaseThatARebuildReplacesStillSupplies(t *testing.T) {
 	r.Churn(20)
 	r.trim("one")
 	s = s.restartOn(left)
-	r.eventually("the copy is under way", func() bool { return link.hits.Load() > 0 })
+	if !link.strikes(s) {
+		return false
+	}
 	for _, source := range sources {
 		source.stop()
 	}
@@ -320,6 +326,7 @@ func TestTheDatabaseThatARebuildReplacesStillSupplies(t *testing.T) {
 	}
 	s.expectAll()
 	r.eventually("the previous database is cleared away", func() bool { return !s.Dir.HasPrevious() })
+	return true
 }
 
 func TestADatabaseOfAnotherHistoryIsKeptForGood(t *testing.T) {

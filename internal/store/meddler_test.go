@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"sync/atomic"
+	"testing"
 
 	"holdout/internal/cluster"
 	"holdout/internal/lab/ports"
@@ -94,4 +95,27 @@ func (m *meddler) relay(ctx context.Context, host process.Sockets, client net.Co
 		}
 		client.Write(buffer[:n])
 	}
+}
+
+// strikes reports whether the fault came before the store's copy was done. On the real clock it may not: a machine
+// that stands still for CopyStall breaks the copy into several streams, none of which is long enough.
+func (m *meddler) strikes(s *running) bool {
+	s.log.Helper()
+	s.log.eventually("the fault strikes, or the copy is done", func() bool {
+		status := s.Status()
+		return m.hits.Load() > 0 || status.Copies > 0 && status.Serving
+	})
+	return m.hits.Load() > 0
+}
+
+// untilStruck plays a case anew if it has given up because its fault did not strike. A case that has failed is never played again.
+func untilStruck(t *testing.T, play func(*testing.T) (struck bool)) {
+	const mostSetUps = 5
+	for range mostSetUps {
+		struck := false
+		if t.Run("", func(t *testing.T) { struck = play(t) }); struck || t.Failed() {
+			return
+		}
+	}
+	t.Fatal("the fault never struck")
 }
