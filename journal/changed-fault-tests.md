@@ -803,3 +803,22 @@ A file of users [may now lack its last newline](bug-resaved-files-are-refused.md
 ## The outsider's stories
 
 The outsider was removed, and with it the four stories that CI played. [one-independent-check.md](one-independent-check.md) names what covers each of its 75 stories, and lists what is weaker than before.
+
+## Tests that a hold-up of their process could fail
+
+[The search that found them](continuous-integration.md#when-the-whole-process-stands-still) stopped test processes for up to 2 s at a time. No fault, workload or seed has changed. A second reader has yet to check these changes.
+
+| tests | what changed | why they are as strict |
+|---|---|---|
+| All that run a gateway before pretended sites | The gateway's clock counts at most 30 ms between two readings, and its links to those sites never time out | The gateway reads its clock every 10 ms, so only a hold-up is left out. Tests still lose messages by their scripts, and freeze the gateway by a jump of its clock |
+| The two tests of `TestAClientThatGivesUpIsNoticedWhile…` | The clients' pause begins once the gateway has seen their commands | The pause and the demands are the same. Two new tests have the case in which it has not seen them |
+| The three tests of a script that closes its side, and `TestBadInputHarmsNothing` | If 25 ms pass between the client's write and its close, the case is set up anew before anything is judged | Such a client is not a script. Only its own two calls are timed |
+| `TestTheKernelTellsAScriptFromAClientThatGaveUp`, `TestAConnectionMayIdleBeforeItsFirstCommand`, and `withoutService` | They wait until the gateway is frozen, is reading, or has heard the refusal | They used to sleep, or to accept any reason for not being writable |
+| `TestInputAfterAQuitIsPaidFor` | The clock is moved on while the connection waits for its budget | Without a charge there is no wait, and the client is never named |
+| `TestASubscriberHearsWhenItsGatewayChanges` | A probe of a pretended sibling does not time out, and the test runs in parallel | No sibling in it is ever silent. Package `siblings` tests silence |
+| Six tests of `lab/load`: the two of a timeout, the two of a lost gateway, giving up, and outcomes that never come | They run in virtual time, on pairs of Unix sockets | Their bodies are the same. The package's other tests still use TCP, but no longer time out on it; the drills do |
+| The tests of `admin`, `maintenance`, `backup`, `reshape` and `safestop` that ask pretended servers | They run in virtual time, on `simnet`. One first sleeps until a week after the date that it names | Their assertions are the same, and so are the commands' timeouts |
+| The transport's tests with keys | Their sockets ignore read deadlines | A thief's connection can now end only for distrust, and no longer for silence |
+| `TestBackPressureFillsTheQueueAndLosesNothing`, and the count of lines in `TestTrafficResumesAfterASilentCutAndARestart` | A goroutine that only sleeps measures hold-ups. After one of 250 ms the case is not judged, and is set up anew | It must pass once without a hold-up, and a failure without one is final. The transport cannot delay that goroutine |
+| `TestACopyBeginsAgainIfOnlyOlderSourcesAreLeft`, `TestASourceThatFailsMidWayIsReplaced`, `TestACopyGoesOnAfterACrash`, `TestTheDatabaseThatARebuildReplacesStillSupplies` | If the copy ends or breaks before the fault has struck, the case is set up anew, up to five times in all | The fault must still strike, and all that follows it is judged as before |
+| `TestACopyInManyRoundsLetsTheLogBeTrimmed` | **Under the race detector its copy has 300 s, where it had 30 s,** as the two tests of racing reads do. It had not failed, but had used 25 s on less than half a core | Without the detector it still has 30 s |
