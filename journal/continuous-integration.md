@@ -116,7 +116,7 @@ We then read the tests that use a real clock in `gateway`, `net`, `witness` and 
 | those of `store` on the real clock, under the detector | four at a time on three cores, beside twelve busy loops at `nice 8` | all 45 that ended in the time allowed passed |
 | seven of `lab/acceptance` | four clusters at a time on three cores | 14 of 14 passed |
 
-The runs of `gateway` left out its longest tests. [The tests that changed](changed-fault-tests.md#tests-that-depended-on-luck-or-on-the-machines-speed) are listed apart. These margins remain, smallest first:
+The runs of `gateway` left out its longest tests. [The tests that changed](changed-fault-tests.md#tests-that-depended-on-luck-or-on-the-machines-speed) are listed apart. These margins remained until [the next search](#when-the-whole-process-stands-still), smallest first:
 
 | tests | what would fail them |
 |---|---|
@@ -133,3 +133,45 @@ It should pass on a fresh machine with two cores in about ten minutes, and `.ci/
 With an empty build cache and the modules already downloaded, it first passed in 856 s on two cores. Compiling took 222 s, `gateway` 127 s and `store` 80 s.
 We then left out four more packages that start whole clusters, which had taken 128 s. That gives about twelve minutes, which misses the goal.
 The gateway's tests mostly wait and mostly run one after another, so they are the next place to look.
+
+## When the whole process stands still
+
+A third run failed, in a test of the gateway. Its cause was [a defect of the gateway](bug-closed-client-misjudged.md#two-more-ways-to-misjudge-a-client-under-tls), which the search above had missed with its 1,364 passes.
+That search also never paused a process for more than 700 ms, though an earlier failure had shown a hold-up of 2 s. So we read the tests on the real clock in the packages that start no cluster, and asked what such a hold-up would do to each.
+
+| cause | tests | how it was found | remedy |
+|---|---|---|---|
+| A budget fills, and a pretended site seems silent, while the process stands still | `gateway` | `TestAFloodThatWaitsForItsShareStaysInItsSocket` failed under stress | The tests' clock leaves hold-ups out |
+| A hold-up hides the stall that the test plants | `lab/load` | stress | virtual time |
+| Another test's bank can take a port that was closed | `lab/load` | reading, so it is unproved | virtual time, which needs no ports |
+| Each end of a connection takes the other for silent | `net/transport` | stress | sockets without read deadlines, or a new set-up after a measured hold-up |
+| A copy breaks into streams that are too short for the test's fault | `store` | stress | a new set-up if the fault has not struck |
+| An operator's command takes a server for down after 1 s | five packages of `operator` | reading | virtual time |
+| Under the race detector, a child that is being started holds a copy of a port or a lock that a test beside it has closed and opens again | `store`, `lognode`, `net/transport` | reading | `simtest.AwaitChildStarts` |
+
+The load's pools poll descriptors, so they cannot use `simnet`. Their tests use pairs of Unix sockets, which one goroutine polls in virtual time.
+We did not move the gateway's tests to virtual time, because many are about its poller and about what the kernel knows of a connection.
+Two first attempts were wrong. One wait counted a waiting command for each connection, though some have two. And the pools still waited in the kernel, which stops virtual time.
+
+**The stress** ran 8 to 16 test processes at once on five cores, with `GOMAXPROCS=32`, and a third or more of them under the race detector. Each ran a random sample of one package's tests.
+Half were stopped for 0.5 to 2 s about every 2.5 s, and more often at their start. A quarter were stopped for 50 to 300 ms about four times a second. Three tests that need gigabytes and no real clock were left out.
+
+| sample | processes that failed before | after |
+|---|---|---|
+| all these packages, most often those on the real clock | 14 of 451: five in `lab/load`, three in `gateway` and six in `net/transport` | 0 of 937 |
+| tests of the store's copies alone, which were not quite the same ones both times | 3 of 140 | 0 of 201 |
+
+Without pauses, `lab/load` then passed 80 times, and its tests in virtual time passed 228 more times.
+
+These margins remain, smallest first:
+
+| tests | what would fail them |
+|---|---|
+| The gateway's tests that count reads or batches, or that sleep after a freeze | One thread that gets no core for 150 to 250 ms while the others run. A hold-up of the whole process does no harm |
+| `TestAGracefulCloseDeliversRepliesToAClientThatIsStillSending` | a hold-up of 2.6 s within its half second |
+| The tests of a gateway that is stopping | a hold-up of 3 s, in the milliseconds after the stop |
+| The tests of `store` on the real clock | A wait of 30 s. Under the race detector most take 1 to 3 s of a core. With a ninth of a core each, several took 20 s, and `TestAStoreThatItsLogLeftBehindStillSupplies` once ran out. Its output was lost, and it did not recur |
+| `TestAStartDoesNotWaitForACompactionThatIsDue`, `TestStrangersAreToldWhy`, and the tests of `lab/links` | a hold-up of 10 s |
+| The tests of `lab/load` that remain on the real clock | a hold-up of 15 s |
+
+The load's traffic and the delays of `simtest` are still drawn afresh in each run, so a rare defect can still fail a run by chance.
