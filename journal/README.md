@@ -28,7 +28,7 @@ Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage
 | from a command to its reply | |
 |---|---|
 | [executor-pipeline](executor-pipeline.md) | typed values, prepared batches and one overlay: what each gained, and how far the executor still is from its roofline |
-| [write-ceiling](write-ceiling.md) | why five sites carry about 550,000 writes a second, which limits do not matter, and a pause of 0.4 s in the overlay |
+| [write-ceiling](write-ceiling.md) | why five sites carry about 550,000 writes a second: the lock of the resident tables, listing side by side, and the executor's roofline |
 | [resident-tables](resident-tables.md) | accounts, holds and a filter of ids in every log: why they hold only released state, and why they gained a tenth and not threefold |
 | [log-restart](log-restart.md) | opening a log of any length from the headers of its segments |
 | [gateway](gateway.md) | order on a connection, and retries |

@@ -1,74 +1,174 @@
-# What limits five sites to about 550,000 writes a second
+# What limits the rate of writes
 
 ## The problem
 
-By itself the executor takes 0.5 µs for a transfer. Yet five sites carried only 410,000 to 520,000 writes a second, and no process
-looked full. The goal is 1.5 million. At the peak, the writes' p99 also rose to 200 ms or more after about 2.6 million payments.
+Five sites on one 32-core machine carried about 440,000 writes a second, which is no more than release 1.1.0 did. The goals are 1.5 million, and 3 million with one site.
 
-The limit turned out to be two goroutines of the leader's log. **It has not been lifted.** One long pause was removed on the way.
+**Both goals are missed.** Five sites now carry 526,000 to 567,000 writes a second, which is a quarter more. Three limits were removed: a lock that made the resident tables fall behind,
+the cliff to which that led, and the one goroutine that listed all the batches of a gateway. The executor's goroutine is the limit now, and the machine is close behind it.
 
 ## How it was measured
 
-The demo and the load shared one virtual machine with 32 AMD EPYC cores. Each run had a fresh cluster, and passed its audit.
-
 ```sh
-holdout bench --pipeline --day 0 --warmup 0s --accounts 1000000 --writes 1500000 --reads 0 --duration 10s
+bench/ceiling --accounts 3000000 --writes 900000                          # five sites
+STORES=6 bench/onesite bench/ceiling --accounts 1000000 --writes 850000   # one site
+GOGC=200 go test ./internal/lognode/sequencer -run - -bench UsualMix -benchtime 1x
 ```
 
-That is the usual mix. "Plain transfers" adds `--holds 0 --plain-keys 0 --repeats 0`. A temporary patch on fd22c086 and the
-commits just before it sampled the budgets, windows and queues, and recorded the steps of the servers that took over 25 ms.
-The host had other tenants. A run is called noisy below if the machine's cores waited for the host's for over 20 s in all.
+The first two run real processes with the usual mix, in which a third of the writes are steps of holds. "Plain transfers" adds `--holds 0 --plain-keys 0 --repeats 0`.
+They had a virtual machine with 32 EPYC cores (Zen 3, whenever we looked) whose host had other tenants. Every rate below is from a load that passed its audit.
+The loads are short, at 4 to 6 s, and have 1 to 3 million accounts where the goal says 10 million.
 
-## The budgets and windows are not the limit
+The third is new, and runs only the leader's goroutines. It had four cores of a busy Zen 5 machine. The older `BenchmarkTransfers` gave 0.5 µs for a write, where a cluster took 1.6 to 2.
+It had no holds, no resident tables and a small overlay, and it ran on the faster processor. The new one showed the same lag and much the same profile as a cluster.
 
-Our first guess was the gateway's budget for ordinary writes. A transfer is charged about 260 bytes, and each of six shards
-is sure of 24 MiB/s, which gives about 580,000 a second. That is close to the measured rate, but by coincidence.
+## The result
 
-| Setting, one run each | Usual mix, writes a second | Plain transfers |
+8506e0a3 and 57de0fca ran alternately. The newer commit also has changes to the gateways and the stores. One of those, the gateways' longer gap, was measured alone and did not change this rate.
+
+| five sites, run by run | before | now |
 |---|---|---|
-| unchanged | 142,000 and 344,000, both noisy | 543,000 |
-| the budget tolerates a delay of 100 ms instead of 20, but its rate stayed at 24 MiB/s | 511,000 | not run |
-| the budget is at least 96 MiB/s | 480,000, perhaps noisy | not run |
-| the same, and the fixed windows of the stream, the sequencer and Raft are four times as large | 534,000 | 568,000 |
+| thousand writes a second | 433; 455; 434 | **555; 526; 567** |
+| the slowest measured second | 347; 402; 332 | 524; 305; 539 |
+| the executor's goroutine, in cores | 0.81; 0.93; 0.87 | 0.88; 0.93; 0.86 |
+| the leader's log | 3.5; 3.6; 3.5 | 4.0; 4.1; 4.0 |
+| the other four logs | 5.2; 5.0; 4.6 | 5.9; 6.0; 6.0 |
+| the ten stores | 12.0; 9.6; 8.6 | 10.9; 10.0; 10.9 |
+| gateways, load and links | 3.8; 4.0; 3.9 | 4.2; 4.4; 4.5 |
+| seconds that the cores waited for their host | 12; 10; 2 | 8; 2; 1 |
 
-With the larger budget no command waited for it, and the rate rose by under 5%. So the budget stays as it is.
-It will be the next limit once the leader is faster.
+We do not know the cause of the one second with 305,000.
 
-The queue stood in front of the executor: 7 MB of batches waited there, while only 2 MB of entries were unreleased, of 32 MiB allowed.
-In the quiet runs above, neither the voters' congestion nor the stores' lag held the sequencer back. The link simulator used 0.8 of its four cores.
+With one site of six stores and 2 million accounts, one run on a calm host carried 604,000 writes a second.
+An alternate comparison met a host that kept the cores waiting for 266 to 429 s in each run. It gave 117, 154 and 95 thousand before, and 166, 389 and 301 now.
+Four of those six runs passed their time limit during a second load, so they say little.
 
-## The first limit is the executor's goroutine
+With only one store, that store is the limit: 8506e0a3 carried 321,000 a second, while the store took 4.1 cores and the executor 0.5. We did not measure that again.
 
-The leader's process used 3.3 to 3.8 of its eight cores, which hid that this one goroutine ran for 85 to 87% of the time.
-It takes about 1.6 µs for a plain transfer there, three times what it takes by itself. These are parts of two profiles of 5 s:
+## Each stage and its roofline
 
-| | Usual mix, noisy | Plain transfers, with huge pages for the index |
+These are nanoseconds for one write of the usual mix, at the leader of five sites. The floors are estimates for a plain transfer, from 35 ns for a cache miss in a batch and 20 to 50 for a hash.
+1.5 million writes a second leave 670 ns to each stage that has only one goroutine.
+
+| stage | goroutines | floor | before | now | so it ends at, a second |
+|---|---|---|---|---|---|
+| decoding a batch | one for each gateway | 270 for both | 300 | 320 | over 2 million for each gateway |
+| listing it, and looking up its records | that one before; now up to four more | | 1,160 | 1,400 | over 2 million for each gateway |
+| **executing and encoding** | one | 120 to 200 | 1,970 | **1,620** | 0.6 million |
+| expanding an entry, at every log | one at a time | 320 for both | 900 | 730 | 1.4 million |
+| applying it to the resident tables, at every log | one | | 1,170, and its waits | 1,010 | 1 million |
+
+So the executor is eight times or more above its floor. With its present structures it touches about 18 cache lines that its core does not have: seven of the batch and its table, four of the overlay's index and
+older versions, and seven that it writes. We measured 18 ns for each line even in sequence, so this design cannot go below about 320 ns.
+
+Listing costs more CPU than before, because it now spins where it used to sleep, and makes a second round of prefetches. Expanding was not changed, so its gain shows how much these figures vary.
+
+**The machine is the next limit.** All processes together take 45 µs for a write, so 32 cores end at about 700,000 a second, however fast the executor becomes. The stores have 19 µs of that.
+
+## The lock of the resident tables
+
+The goroutine that applies entries ran for only half of the time, and was still 0.7 to 1.4 s behind. The overlay must keep all that the tables lack, so it grew to between 80 and 300 MB.
+At 384 MiB the sequencer gave up the tables and fetched every record, and the rate fell to between 320,000 and 390,000.
+
+That goroutine took a `sync.RWMutex` for each 256 keys, some 5,000 times a second. The goroutines that look up batches held it for a third of the time, mostly while they waited for memory.
+We took no profile of blocking. The clue was that a quarter of the writer's time went to cache misses on lines that it had just prefetched, as if it had slept and woken on another core.
+
+The lag also slowed the executor, though not in the way that we first thought. A capture follows its hold by 200 ms in this load. If the tables lack the hold, the executor itself must follow it to its accounts,
+with several cache misses in a row. That check took 17% of its time, and now takes 10%.
+
+The steps ran in turn, three times each. The machine's speed varied by half, so the last three columns divide each stage's time by that of expanding, which no step changed.
+
+| step | commit | executor, ns | listing, ns | applying, ns | overlay, MiB | executor | listing | applying |
+|---|---|---|---|---|---|---|---|---|
+| before | f011ea8d | 782; 1,138; 1,204 | 1,008; 1,242; 1,203 | 728; 914; 931 | 112 to 178 | 2.70 | 2.99 | 2.23 |
+| readers wait for memory outside the lock, and all spin before they sleep | 86d3c9bd | 931; 978; 888 | 1,474; 1,496; 1,389 | 976; 958; 908 | 48 to 57 | 2.27 | **3.54** | 2.31 |
+| a second round of prefetches, for searches that pass two lines | 653af6aa | 880; 941; 856 | 1,076; 1,048; 1,005 | 544; 537; 526 | 48 | 2.33 | 2.72 | 1.40 |
+| readers spin for longer than a writer holds the lock; and the executor's first three changes below | ccb89c9f | 640; 660; 816 | 742; 740; 931 | 374; 377; 492 | 48 to 57 | 2.15 | 2.46 | 1.27 |
+| no reader is given the lock while it sleeps | a1509bb9 | 628; 665; 942 | 712; 773; 978 | 373; 403; 523 | 48 to 71 | 2.17 | 2.39 | 1.26 |
+| the executor's last change | 09882107 | 857; 692; 935 | 920; 794; 979 | 468; 429; 504 | 53 to 63 | 2.15 | 2.33 | 1.21 |
+
+**The first step alone made things worse.** The sections under the lock were still long, so both sides spun and then slept anyway. The overlay shrank only because listing had become the slowest stage.
+
+**Spinning in front of a `sync.RWMutex` can make a convoy.** That lock is handed to readers while they are still asleep. If they take longer to wake than the writer spins, it sleeps too, and so do the next readers.
+The benchmark has one reader, and did not show this. Five sites on a busy host did: decoding and listing took 2.8 to 2.9 µs instead of 1.7, and the rate was 349,000 to 454,000, no better than before.
+Readers now sleep on a plain mutex, which is given to nobody who sleeps unless they have starved. Those two stages then took 1.8 µs. That run had a calmer host, so the convoy is inferred and not proved.
+
+**The sequencer now waits for the tables** once they lack 48 MiB of released overlay, which is about 130,000 writes. It does not wait for tables that have taken no entry for 100 ms.
+We do not expect a gain from that today, since the tables are faster than the executor. It keeps a machine on which they are slower from reaching the cliff. Only a unit test shows it at work.
+
+## One goroutine for each gateway
+
+With one site, and so one gateway, the rate of plain transfers stayed at 526,000 to 569,000 while the executor was busy for only 60% of the time. The goroutine of the gateway's connection was busy for 94%.
+It now only decodes a large batch. Up to four other goroutines list such batches, and deliver them in their order. Small batches are listed in place as before, so a light load pays for no hand-off.
+
+| one site, one run each, with four times the least budget | before this step | after it and the two last steps above |
 |---|---|---|
-| the whole goroutine, `reign.serve` | 4.27 s | 4.37 s |
-| running the commands, `Executor.RunPart` | 3.04 s | 3.20 s |
-| `Overlay.Find` and `Overlay.Prefetch`, mostly within that | 1.02 s | 1.68 s |
-| allocation | 0.58 s | 0.29 s |
+| the usual mix | 495,000, with four stores | 690,000, with six |
+| plain transfers | 569,000, with eight stores | 988,000, with six |
 
-The overlay had 80 to 300 MB in these runs, against 8 MB under a light load, so it no longer fits the processor's caches.
+## The executor
 
-## The second limit is the goroutine that updates the resident tables
+These are the shares of its time in the three runs with five sites. No single function has over 7%.
 
-The overlay must keep all that the resident tables lack. With plain transfers, those were 670 to 1,360 ms behind, while the stores were
-only 50 to 75 ms behind. That lag is why the overlay is so large.
+| | share |
+|---|---|
+| holds, captures, releases, LOOKUPs and SETs, which are 40% of the commands | 33% |
+| plain payments | 25% |
+| prefetching | 16% |
+| checking that a batch has all its records, with some of that prefetching | 10% |
+| sealing and proposing entries | 6% |
+| within the first two: encoding postings | 10% |
 
-It also leads to a cliff. At `OverlayBytes`, the sequencer drops what the stores have, and can then no longer use the tables.
-It lists each batch again and fetches every record. In the runs in which such fetches began, the rate fell to between 320,000 and 390,000 a second in the worst second.
+Small changes cannot be told from the noise between two runs. So a temporary patch chose one variant at random for each entry of one run, and compared their mean times without the slowest tenth.
 
-In the profile of the usual mix, `runMemory` ran for only 42% of the time and was still 230 ms behind, so it seems to wait.
-It may wait for the lock that it shares with `Cache.Supply`, or for an entry that a feed is decoding. That was not measured.
+| change | the executor's time | kept |
+|---|---|---|
+| prefetch for 128 commands at a time instead of 32 | 2 to 6% less | yes |
+| the same for a whole batch | 0 to 13% more than for 128 | no |
+| clear a spare segment of the overlay before it is used again | 0 to 6% less | yes |
+| read that segment instead | from 5% less to 1% more | no |
+| pass over the implied records when an entry is sealed | not measured alone; that loop had 4% | yes |
+| hash the key of a SET beforehand, and load a table's lists before its first use | 2 to 5% less together | yes |
+| **prefetch instructions in assembly**, four and eight commands ahead (3fb431ca) | 2 to 10% **more** | no |
+| **the whole heap on huge pages**, in separate runs | 986 and 982 ns, against 994 and 1,090 | no |
+| **profile-guided optimization**, in separate runs | 641, 646 and 845 ns, against 696, 673 and 900 | no; it needs a stored profile, and a second build of every package |
 
-The next things to try are, in this order:
+We expected the most from the prefetch instructions. Half of the profile is waits for memory, and such an instruction lets the arithmetic go on meanwhile, which a load in Go does not.
+It did not pay. Go cannot inline assembly, so each of a payment's 15 hints is a call. The other thread of the core may also have used those waits already.
 
-1. Take a profile of where `runMemory` blocks.
-2. Let the sequencer wait for the tables as it waits for the stores, with a bound, so that tables which have stopped cannot stop writes.
-3. Raise the budget.
+We also thought that a small overlay would fit the processor's caches again. It cannot. It must cover the time from a batch's lookup to its turn, which is about 150 ms under overload, and the 100 ms until the stores have an entry. That is 48 MiB in the benchmark.
+
+These were not built:
+
+- **Typed holds.** A hold costs about 1.4 times as much as a plain payment, and a capture twice as much. By the profile, typed values would save about 7%.
+- **Encoding postings on another goroutine** could save the 10% above and part of the sealing. But an id's record names its block, whose end depends on the encoded size, and a LOOKUP may read the open block.
+- **A stage that finds each key's version before the executor runs,** in order but on its own goroutine, would take the index and most of the prefetching. That is about a quarter.
+
+All three together would give about 1 million writes a second on these cores. Five sites would then need a larger machine, or cheaper stores.
+
+## The budgets and windows stay as they are
+
+Our first guess had been the gateway's budget for ordinary writes. A transfer is charged about 260 bytes, and each of six shards is sure of 24 MiB/s, which gives about 580,000 a second.
+But that is the budget's least rate, and not its highest. It rises by itself up to 256 MiB/s, while writes wait in no queue of over 20 ms.
+
+| one run each | the budget as it is | four times the least rate |
+|---|---|---|
+| five sites, before | 458,000 and 436,000 | 487,000 and 535,000 |
+| five sites, now | 542,000 | 552,000 |
+| one site, now | 604,000 | 690,000 |
+
+So five sites gain 2% now, and one site 14%. The least rate is the part that no delay takes away. Four times as much would let the pipelines of one gateway alone
+keep the executor full, and make the clients of all other gateways wait 150 ms. We kept that protection.
+Windows of four times the size, for the stream, the sequencer and Raft, gained under 5% in an earlier run with plain transfers. We did not try them again, since the executor is still full.
+
+## How it was checked
+
+The comparison of a prepared executor with an unprepared one passed for 300 histories. One site ran under overload with `check_every_answer`, and its stores confirmed 5.7 million answers of the resident tables, with no mismatch.
+Five overloaded sites lost their leader and passed the audit. One site that was built with the race detector ran under overload, and reported nothing.
 
 ## A pause of 0.4 s when the overlay's index doubles
+
+This section and the next are from before the changes above. They call a run noisy if its cores waited for the host for over 20 s.
 
 Every write waits while the index is rebuilt. The new lines are read before they are written. We infer that each fresh page so faults twice,
 once to map the shared page of zeros and once to replace it. Three versions ran in turn, with plain transfers for 7 s:
@@ -83,7 +183,7 @@ We chose the last. It is one line, and keeps system calls out of a package that 
 
 **It does not raise the rate, and under such an overload it may lower it by up to a tenth.** All six runs without the pause reached the cliff
 described above, and none of the three with it did. The likely reason is that the pauses gave the resident tables time to catch up.
-We prefer not to stop every payment for 0.4 s, and the cliff needs its own fix either way. The usual mix was not measured with this change.
+We prefer not to stop every payment for 0.4 s, and the cliff needed its own fix either way. The usual mix was not measured with this change.
 
 ## The spike at the peak is not caused by the spill of the ids table alone
 
