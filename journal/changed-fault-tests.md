@@ -523,7 +523,7 @@ The first three rows are tests that nobody had edited. [The padding of the log's
 The last is no loss from the move: before it, the three tests of `lognode` with the smallest logs also passed with that fault, on the real clock. The rule lacks a test.
 
 **One new test was wrong.** The set-up in `reserve_test.go` failed in 5 of 35 runs. It sized each disk after a fixed time, when the first redo segment sometimes still held 14 MB, so the store was never short of room.
-It now waits until that segment has gone, and passed 40 of 40 runs. The free room and the checks are the same. The review made this change and the restorations above. [A second reader](#a-second-reading-of-the-reviewers-own-changes) has checked the restorations, and the next section has the verdict on this change.
+It now waits until that segment has gone, and passed 40 of 40 runs. The free room and the checks are the same. The review made this change and the restorations above. [A second reader](#a-second-reading-of-the-reviews-own-changes) has checked the restorations, and the next section has the verdict on this change.
 
 ## NOFUNDS while expiry is paused
 
@@ -750,7 +750,7 @@ The outsider's stories, the check's self-tests, the comparison with etcd and the
 `TestClosingEndsADrain` filled a socket, and required that a drain of the last 20 KB could not succeed. But a full socket can take more once late acknowledgements arrive or its buffers grow.
 We found this by reading. The buffers now have a fixed size, and the outlet keeps another 512 KiB. The assertion is the same.
 
-## A second reading of the reviewers' own changes
+## A second reading of the reviews' own changes
 
 Three of the reviews above changed tests themselves. A model that wrote none of the code read those changes, and every other change to an existing test from `b1a46d2b` to `55d74c43`.
 It ran only the mutant of the log's sync. **None of the changes makes a test weaker.**
@@ -789,16 +789,16 @@ In the same trial `TestALostEntryPointsOutcomesAreLearnedElsewhere` failed once,
 | the check's story `recovery-behind` | It first demands a refusal beside the paused voters, which is new, and then names them |
 | the outsider's story `recovery` | It names the old voters, whether they were killed or paused |
 
-No second reader has checked these yet.
+[A second reader](#a-second-reading-of-the-changes-since-8506e0a3) has checked these.
 
 ## `TestStoresThatStandAnExpiryApartAreBackedUpAndRecovered`
 
 Its expected failure wanted one posting for each expired hold. [The fix](bug-recovery-miscounts-expiries.md) gives up the postings in doubt instead.
-So the test now demands FORKED at that gap, and behind it exactly one posting for each hold that was open again. Its faults, load and timing are the same. No second reader has checked this yet.
+So the test now demands FORKED at that gap, and behind it exactly one posting for each hold that was open again. Its faults, load and timing are the same. [A second reader](#a-second-reading-of-the-changes-since-8506e0a3) has checked this.
 
 ## `TestPartOfAFileIsNoList`
 
-A file of users [may now lack its last newline](bug-resaved-files-are-refused.md). The test allows that one prefix, provided that it gives the whole list. Every shorter prefix must still be refused. No second reader has checked this yet.
+A file of users [may now lack its last newline](bug-resaved-files-are-refused.md). The test allows that one prefix, provided that it gives the whole list. Every shorter prefix must still be refused. [A second reader](#a-second-reading-of-the-changes-since-8506e0a3) has checked this.
 
 ## The outsider's stories
 
@@ -806,7 +806,7 @@ The outsider was removed, and with it the four stories that CI played. [one-inde
 
 ## Tests that a hold-up of their process could fail
 
-[The search that found them](continuous-integration.md#when-the-whole-process-stands-still) stopped test processes for up to 2 s at a time. No fault, workload or seed has changed. A second reader has yet to check these changes.
+[The search that found them](continuous-integration.md#when-the-whole-process-stands-still) stopped test processes for up to 2 s at a time. No fault, workload or seed has changed. [A second reader](#a-second-reading-of-the-changes-since-8506e0a3) has checked these changes.
 
 | tests | what changed | why they are as strict |
 |---|---|---|
@@ -822,3 +822,37 @@ The outsider was removed, and with it the four stories that CI played. [one-inde
 | `TestBackPressureFillsTheQueueAndLosesNothing`, and the count of lines in `TestTrafficResumesAfterASilentCutAndARestart` | A goroutine that only sleeps measures hold-ups. After one of 250 ms the case is not judged, and is set up anew | It must pass once without a hold-up, and a failure without one is final. The transport cannot delay that goroutine |
 | `TestACopyBeginsAgainIfOnlyOlderSourcesAreLeft`, `TestASourceThatFailsMidWayIsReplaced`, `TestACopyGoesOnAfterACrash`, `TestTheDatabaseThatARebuildReplacesStillSupplies` | If the copy ends or breaks before the fault has struck, the case is set up anew, up to five times in all | The fault must still strike, and all that follows it is judged as before |
 | `TestACopyInManyRoundsLetsTheLogBeTrimmed` | **Under the race detector its copy has 300 s, where it had 30 s,** as the two tests of racing reads do. It had not failed, but had used 25 s on less than half a core | Without the detector it still has 30 s |
+
+## A second reading of the changes since 8506e0a3
+
+A model that wrote none of the code read the changes to tests, to `internal/lab` and to `.ci`, from `8506e0a3` to `7f07a25b`. For the five commits that only move and rename, it compared the counts of numbers, comparisons and assertions instead. It planted no faults.
+**No change lets a wrong answer or a lost write pass. Three give up a demand that is not a promise,** and those are in bold. [The outsider's stories](one-independent-check.md#a-second-reading) have their own verdict.
+
+| change | verdict |
+|---|---|
+| Recoveries that name the lost voters | Stricter. The command now refuses more, and the tests demand that. |
+| `TestStoresThatStandAnExpiryApartAreBackedUpAndRecovered` | Stricter than at `8506e0a3`, where it did not look at the feed. It accepts further postings before the gap, but counts those behind it exactly. |
+| `TestPartOfAFileIsNoList` | As strict. The one prefix that it accepts must give the whole list. |
+| The gateway's tests with a clock that leaves out hold-ups | As strict about answers. A stall that the gateway caused in all its goroutines would be left out too, so only the drills would show that. |
+| The tests of `lab/load` and of the operator's packages in virtual time, and the transport's tests with keys | As strict. No assertion changed. |
+| The cases that are set up anew, in `gateway`, `transport` and `store` | As strict. The repeat depends on a hold-up or on a fault that never struck, and a failure is final. |
+| `TestACopyInManyRoundsLetsTheLogBeTrimmed` under the race detector; `TestTheDeploymentGuide`, whose script has four times as long; the wait for free ports, now 20 minutes | These limits only end a test that hangs. No promise rests on them. |
+| Acceptance tests that looked at the status once, and now wait for it; `AwaitWhole`, `AwaitVoters` and `RolesAt` | As strict about safety. Where the cluster must not be writable or healthy, every look now checks that. A remedy may now appear later. |
+| `finishUpgrade` | As strict. It repeats only the refusal that has changed nothing. |
+| `TestStatus`, `TestFiveSitesToOneAndBack` and `TestDrainAndHandOver` | **They no longer fail if a healthy site loses its vote for a while.** The count of changes must agree with the history, where it had to be exact. A stall may rightly cause such a change, so the old demand was wrong on a real clock. |
+| The drills `machine/leader` and `machine/hot-spare`, whose clients wait 15 s instead of 1 s | **A wait of over 1 s no longer fails them.** Any error from a gateway still does, and service must resume as before. A wait of over 2 s is reported as a missed aim. |
+| The drills' tests use seed 1, where they drew one | **CI no longer tries new choices of victims.** `holdout drill` still does. |
+| The golden files, the mutants, and `.ci/run` apart from the outsider | As strict, or stricter. |
+
+The new tests are computations, or run in virtual time, or wait for conditions. Those that start no cluster passed 20 runs of 20. Two tests of real clusters passed both of two runs, but still depend on the machine. `TestTheTutorialsGiveTheAnswersThatTheyShow` needs a failover within the 10 s of a command's deadline.
+`TestStoresThatStandAnExpiryApartAreBackedUpAndRecovered` must, as before, stop a store within the 10 s that its holds last.
+
+These 22 test functions are gone.
+
+| at `8506e0a3` | now |
+|---|---|
+| `TestACrampedStoreGivesUpItsPastOnlyWhileItsLogFeedsIt`, `TestCrampedStoresThatCrashApartComeToOneState`, `TestDeletionsGiveACrampedStoreItsRoomBack` | The same tests, with `NearlyFull` for `Cramped` |
+| `TestALobbyLeavesMostDescriptorsAlone`, `TestOneHostCannotFillTheQueueBehindTheLobby` | The same tests, with `Limiter` for `Lobby` |
+| `TestAScriptMustNameTheVotersThatCannotBeFenced`, an expected failure | `TestVotersThatAreOnlyStoppedMustBeNamedToo` and `TestOnlyARefusedConnectionShowsThatAVoterIsStopped`, which must pass |
+| `TestTheKeysTranscriptIsRedisOwn` | Nothing plays that transcript against Redis. `lab/differential` compares the commands |
+| The outsider's tests of its own judges: `TestAChokedLeaderMayNotSilenceAGateway`, `TestACrashAndAFalseReadinessAreCaught`, `TestACutMustBeOneInstantInItsTime`, `TestADoctoredReplyIsCaught`, `TestAKilledGatewayExcusesOnlyItsOwnConnections`, `TestALateAnswerIsExcusedOnlyIfItsGatewayWasDown`, `TestAPlaceThatIsBackIsCaught`, `TestAWrongAnswerOfTheFloodIsCaught`, `TestAnHonestHistoryPasses`, `TestAnUncheckedPromiseFailsAWholeRun`, `TestCopiesThatDifferOrWereLeftOutAreCaught`, `TestOnlyEvenSharesOfWholeCopiesAreSettled`, `TestPlannedWorkAllowsNoError`, `TestWhatAStoppingGatewayLeftUnansweredMustNotApply`, `TestWhatOneReaderSawBindsTheNext` | Those judges are gone. `check/run --selftest` tests the judges of `check/` |

@@ -52,7 +52,7 @@ Names with a slash are drills. Tests are in `internal/lab/acceptance` unless the
 | `moves`, `bedlam` | faults and old disks amid moves and random orders | `growth/chaos`, `growth/kills`; clustersim's `TestReshaping` and `TestReshapingLosses` |
 | `lastmoves` | the last site moves its only copy, and loses one of two | **`moves-at-last`**; `growth/two-copies` |
 | `relay` | the last site is retired as its successor is added | **`moves-at-last`**; `growth`; clustersim's `TestReshaping` |
-| `turnover` | most places are replaced, and the retired ones return | `growth`; `growth/burnt`; `TestBurntPlacesAreReplaced` |
+| `turnover` | most places are replaced, and the retired ones return | `growth`; `growth/burnt`. Only in `TestBurntPlacesAreReplaced` and votingsim's `retired_host_never_returns` does a retired host return |
 | `planned` | drains and restarts with no error; a drained site on an old disk | `maintenance`; `maintenance/*`; **`safe-to-stop-weakened`** |
 | `brink`, `jigsaw` | `safe-to-stop` in a weakened cluster | **`safe-to-stop-weakened`**; `cut-at-two` |
 | `vouching` | vouching after a power cut at three sites and at two | **`vouching`**; `TestVouchForARestartedVoter` |
@@ -107,3 +107,20 @@ The new stories were played with seed 1, two at a time on two cores. That is les
 | `regions-to-central`, `regions-to-west` | These two were played later, one at a time on the same cores. They held, with pauses of at most 0.8 s. |
 
 `safe-to-stop-weakened` was allowed only one stop, so it mostly shows that the answer is no.
+
+## A second reading
+
+A model that wrote neither checker compared them. It read the outsider's list of stories and the comments on all of them, but the bodies of only about seven. On the other side it read most of the ports and all of `stories.go`, and the descriptions of the drills. It played no story.
+
+All 75 stories have a row, and the tests, stories and drills that it looked up exist. **It found no kind of fault that is now untested, but some combinations are lost.** These come on top of [the list above](#what-is-weaker-now), and none was ported.
+
+| story | what no longer runs in that form |
+|---|---|
+| `turnover` | Retired sites and a retired entry point ran on their old disks beside a recorded load. Now one retired log is started, with no load. |
+| `relay` | The last site was replaced again and again. `moves-at-last` replaces it once. |
+| `brimful`, `seizure` | The kernel made real ext4 file systems fill, hang or fail. `full-disks` fills tmpfs, and the drills inject hangs and errors above the kernel. |
+| `retention` | A payment was repeated after a restore that came later than `id_retention`. `ids-outlast-outages` has the six outages, and the acceptance test restores without such a delay. |
+| `surge` | A backup was taken and verified amid moves at the peak. `growth/chaos` takes no backup, and `backup-amid-faults` has only a light load. |
+| `mingled` | A clock was stopped in each lull. `upgrade-mixed` leaves the clocks alone. |
+| `revival` | The restored cluster went through a storm and gained stores before it was reduced. The port only empties a site and reduces it. |
+| `countdown` | Four dropped sites stood against a dead last site. `majority-lost`, the drill and the test all have three against two. |
