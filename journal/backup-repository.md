@@ -99,6 +99,16 @@ We reach two thirds of that, and so miss the goal of 200 MB/s by a little. Going
 **The cost to payments** should be 3 ms at the p99. On one site with four cores, archiving the log made no difference in two runs of three, and added 62 ms in the other. Whole snapshots added 44 to 624 ms, which misses the goal by far.
 We have no profile of that. The cores were shared with the load, and the snapshot read the leader's only store. A pinned position also keeps the store's whole buffer alive, which is the first thing to look at.
 
+## The roofline
+
+Each ceiling is computed from a cost that was measured above. They are the ceilings of this design on four cores, and not those of the disk.
+
+| stage | measured cost | computed ceiling | measured rate |
+|---|---|---|---|
+| a snapshot | 15 to 21 core-seconds a GB | 190 to 270 MB/s | 156 to 241 MB/s |
+| its restore | 1.6 s of one goroutine for 451 MB | 280 MB/s | 180 MB/s |
+| a restore from the log | 1.6 µs of one goroutine for a payment | 625,000 a second | 417,000 a second |
+
 ## What is not done
 
 - No repository has held more than a GB, and no test has run against Amazon's S3 itself or with an IAM role.

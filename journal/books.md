@@ -63,3 +63,10 @@ An export costs the same in all three formats, which points to go-redis, since i
 A whole retention at the target size, 25 billion postings, would take days. Reading several ranges of the feed at once is the next step, and has not been tried. Nor has any ledger larger than this one.
 
 The same file was also rewritten in 67 ways, as people and spreadsheets save it. One was misread: lines that end with a carriage return alone looked like one long header with no rows. That is now refused, and so is a row called "Total".
+
+## The roofline
+
+The ceilings here are computed from the measured runs above, and from [those of the feed](feed.md#a-reader-that-is-behind).
+An export takes 5.1 µs of CPU for a posting, so two cores of its own would allow 390,000 a second. It reached 210,000 while it shared them with the cluster.
+A whole audit takes 10.6 µs for a posting, which would allow 190,000 a second, and it reached 76,000.
+No command that reads in one stream can pass the roughly 800,000 a second that one reader got on four cores. Even at that rate, 25 billion postings take almost nine hours.

@@ -50,6 +50,11 @@ Beside 2 million holds (`OPEN=2000000 DUE=1000000`), 168,000 were released a sec
 We then suspected the sampled reads, which are dearer in a larger store. But reading one record in 512 (`89b4ea2f`) released 49,000 a second beside 20 million.
 **So the cause is not known.** The next step is a profile at that size. Compactions that the load has left behind share the four cores, and so does the log's collector.
 
+## The roofline
+
+These ceilings are computed from the measured run beside 2 million holds, which released 168,000 a second. The store's searching goroutine would be full at 233,000 a second, and the leader's executor at 373,000.
+Each further store adds a searcher, but there is only one executor. The 55,000 that were measured beside 20 million holds are a quarter of the lower ceiling.
+
 ## Large values
 
 Every store read the whole record of each key that came due, to check its deadline. The cache has the head of a large value, with the deadline, and the check now uses that.

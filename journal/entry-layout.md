@@ -119,6 +119,11 @@ The price is that a statement needs several stores, and that one store at a time
 
 **Names, and not account numbers.** Numbers saved 19 bytes a command in the earlier prototype. They need a table that the whole cluster agrees on, and the feed could not be read without it.
 
+## The roofline
+
+The floor for a transfer is computed: 16 bytes for a random id, 12 for its fingerprint, and about 6 to name two of 40 million accounts. That is 34 bytes, before the amount. The measured 78 bytes are 2.3 times that, since they also have names, balances and the reply.
+From those 78 bytes, a link of 500 Mbit/s carries at most 800,000 transfers a second. From the measured 310 ns, one goroutine decodes at most 3.2 million. [A later entry](write-ceiling.md#each-stage-and-its-roofline) measures that stage under load.
+
 ## What a recovery does to cursors
 
 Numbers have no gaps, so after a forced recovery or a restore new postings reuse the numbers of lost ones. The cluster therefore keeps one record for each such event: the last number that was kept, and the time of the first posting after it.

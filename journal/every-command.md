@@ -38,6 +38,19 @@ None of these was profiled. The causes are from reading the code.
 
 Neither Debian nor conda-forge has TigerBeetle's server, and its makers' packages for Python and Node.js are clients. So it was not measured.
 
+## The roofline
+
+A pipeline is limited by its budget before it is limited by the machine. The ranges are computed from [the budgets and costs](../internal/gateway/admission/README.md). The rates were measured for the performance page, in pipelines of 0.2 s, which leave a budget little time to grow.
+
+| a second | computed, from the budget's starting rate to its highest | measured |
+|---|---|---|
+| TRANSFER, which costs 270 bytes | 93,000 to 990,000 | 168,000 |
+| PING, which costs 120 bytes | 70,000 to 280,000 | 161,000 |
+| SET of 1 MiB | 8 to 64 | 10 |
+| GET of 1 MiB | 32 to 256 | 34 |
+
+A write that is alone needs at least a round trip and a sync. Valkey did those in a measured 0.39 ms, and Holdout's SET took 1.3 ms.
+
 ## The feed and statements
 Three readers that were far behind got 411,000 to 543,000 postings a second at the peak, at `27d80a9b`. We had suspected the leader's stores, but pages took only 6% of one.
 Rendering took a third of the gateway, though that was only half a core. The rate was near the least that the readers' budgets allow: those went by the mean delay of payments, which every pause raises.

@@ -50,6 +50,11 @@ The cache knows postings only by number, so it must never judge a cursor. It ser
 That one rule also tells a reader who goes on from one who jumps, works for a pool of connections, and fetches nothing ahead of a reader so slow that the pages would expire.
 One case needed more. `XRANGE T-N`, where `T-(N-1)` is a real cursor, is how older clients page. But after a fork it may also be a lost posting's own cursor, so up to the last fork it goes to the leader.
 
+## The roofline
+
+These ceilings are computed from the costs that were measured above. One core renders 1.7 to 2.2 million postings a second. A reader that parses a page of 10,000 in 6 ms can take 1.7 million.
+If the two overlapped fully, one reader would get 1.7 million, and if they took turns, 830,000. We measured 782,000 to 841,000, which is half of the ceiling.
+
 ## Readers that wait
 
 | option | why not, or why |

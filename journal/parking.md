@@ -123,6 +123,12 @@ So a warm log gains 14 to 24%, and a cold one pays 7 to 16% for the simpler code
 At the peak of 150,000 writes and 600,000 reads, a write's p99 was 96, 26 and 26 ms over the floor, against a goal of 10.
 In the warm benchmark 78% of the goroutine's time is the engine's, spread thinly over decoding and encoding records. So the next gain must come from typed records, and from workers that decode and encode them.
 
+## The roofline
+
+At best, a stall costs nothing to the commands that do not need the stalled store. So the floor is the p99 of calm runs with whole batches, which was measured as 12 to 13 ms with two stores. Ordinary clients reach that during stalls. Deep pipelines have 25 ms, which is near the 30 ms at which hedging ends a stall.
+
+The rate of writes is limited by the sequencer's goroutine. Its measured 1.45 µs in the benchmark give a computed ceiling of 690,000 writes a second, and the 294,000 to 320,000 that were measured on five sites are under half of that. [A later entry](write-ceiling.md#each-stage-and-its-roofline) has the floor of each stage.
+
 ## Planted faults
 `TestParkingUnderChaos` came first, with stories beside it. We then took out one rule at a time.
 

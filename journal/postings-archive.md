@@ -112,6 +112,12 @@ It now passes over the segments of the buffer that are newer than its bound. Tha
 So the statements are an unlikely cause, and we left that phase's figures out above: there BALANCE had a p99 of 46 to 82 ms, and an ordinary statement 9 to 31 more.
 One stall of a quarter of a second would explain it. Every log began a larger filter of ids at 7.3 million, which fell into that phase, and making its 128 MiB of pages takes 215 to 365 ms. They are now made a few at a time.
 
+## The roofline
+
+These figures are computed from the measurements above. At 798 ns a posting, one core can archive 1.25 million a second, so the peak's 170,000 take a seventh of a core at each site.
+Postings and their index take 69 bytes a payment, which is 10 MB/s at the peak, before the index is merged.
+A store read 5.8 million postings a second from a cold disk. In the two calm runs, the three readers together took about a fifth of that, so their limit is [at the gateway and the client](feed.md#the-roofline).
+
 ## Forks
 
 [The layout](entry-layout.md#what-a-recovery-does-to-cursors) proposed a record for each recovery or restore, with a number and a time. The time cannot be trusted, since the lost history's clocks may have been ahead.
