@@ -119,16 +119,16 @@ These are the shares of its time in the three runs with five sites. No single fu
 | sealing and proposing entries | 6% |
 | within the first two: encoding postings | 10% |
 
-Small changes cannot be told from the noise between two runs. So a temporary patch chose one variant at random for each entry of one run, and compared their mean times without the slowest tenth.
+Small changes cannot be told from the noise between two runs. So a temporary patch chose one variant at random for each entry of one run, and compared their mean times without the slowest tenth. Each range is from two to four such runs.
 
 | change | the executor's time | kept |
 |---|---|---|
 | prefetch for 128 commands at a time instead of 32 | 2 to 6% less | yes |
-| the same for a whole batch | 0 to 13% more than for 128 | no |
-| clear a spare segment of the overlay before it is used again | 0 to 6% less | yes |
+| the same for a whole batch | 13% more than for 128 | no |
+| clear a spare segment of the overlay before it is used again | 3 to 6% less | yes |
 | read that segment instead | from 5% less to 1% more | no |
 | pass over the implied records when an entry is sealed | not measured alone; that loop had 4% | yes |
-| hash the key of a SET beforehand, and load a table's lists before its first use | 2 to 5% less together | yes |
+| hash the key of a SET beforehand, and load a table's lists before its first use | 4 to 6% less together | yes |
 | **prefetch instructions in assembly**, four and eight commands ahead (3fb431ca) | 2 to 10% **more** | no |
 | **the whole heap on huge pages**, in separate runs | 986 and 982 ns, against 994 and 1,090 | no |
 | **profile-guided optimization**, in separate runs | 641, 646 and 845 ns, against 696, 673 and 900 | no; it needs a stored profile, and a second build of every package |
