@@ -29,3 +29,4 @@ A table of 16 MiB of accounts has a filter of about 1 MiB.
 On four cores, which the whole cluster and its load shared, this carried only 158,000 reads a second before the fix. Filters were not the cause there: loading them took 2% of the store's time.
 The cache of records has 293 MiB in such a store, which is too little for 10 million accounts, and 42% of the store's time went to ordinary lookups in Pebble.
 A store that is to carry the peak's reads needs the memory for its accounts. We did not repeat the whole run on 32 cores.
+Nor did we measure whether eight readers contend for the four shards that a store of 1 GiB now has.

@@ -48,7 +48,25 @@ Each is one run, on four shared cores for all processes and the client. The figu
 **Mass expiry misses its goal.** We first blamed the default `log_memory`, in which the holds do not fit, but more memory changed nothing.
 Beside 2 million holds (`OPEN=2000000 DUE=1000000`), 168,000 were released a second. There the store's one searching goroutine was busy for 72% of the time, and the leader's executor for 45%.
 We then suspected the sampled reads, which are dearer in a larger store. But reading one record in 512 (`89b4ea2f`) released 49,000 a second beside 20 million.
-**So the cause is not known.** The next step is a profile at that size. Compactions that the load has left behind share the four cores, and so does the log's collector.
+
+### A profile beside 10 million holds
+
+    OPEN=10000000 SETTING='log_size = "256MiB"' bench/onesite bench/holds
+
+With the default `log_memory`, this released about 54,000 a second. In the first 6 s the store used 12.9 core-seconds, and the leader's executor 1.8.
+
+| in the store | core-seconds |
+|---|---|
+| fetching from Pebble the holds that the log's memory lacks | 4.0 |
+| the one searching goroutine | 2.7 |
+| of that, looking each hold up twice in the segments and the write-back table | 1.2 |
+| a compaction that the load had left behind | 2.5 |
+
+Neither the search nor the executor was full. They wait for the fetches and for each other: the leader has four slices under way, and asks for more holds only once the store has applied the last 65,536.
+
+The search now looks each hold up once, in batches, and that takes 0.7 core-seconds. The next run released about 88,000 a second, and we took that for the gain.
+**Alternate runs showed no gain in the rate:** 100,000 and 50,000 without the change, and 89,000 and 51,000 with it. The machine's other work varied more than the change does.
+The fetches are the largest cost here, but cannot explain the run with 7 GiB above. We have no profile of that.
 
 ## The roofline
 

@@ -58,7 +58,7 @@ All rows have the gathering for distant sites, which is described below.
 | two to four threads for every process, instead of eight | 12.0; 11.6; 11.4 | gateways 2.7 to 2.8; leader 2.1 | 47.3 to 47.6 | 55; 53; 53 | 39.7 to 39.9 |
 
 **The gateways' gap is the one large lever.** We had expected entries to cost most, since each is synced at five sites. But a gateway's round causes more messages: a batch and a read for each shard, a fetch and an answer for each store, a confirmation, and a write to each client.
-So [a busy gateway](../internal/sched/gap.go) now gathers for up to 4 ms, if its leader is far away. The price is about 1 ms on both medians. A fixed number of clients that each wait for their answer therefore get about 2% fewer.
+So [a busy gateway](../internal/sched/gap.go) now gathers for up to 4 ms, if its leader is far away. The price is 1 to 2 ms on the medians. By arithmetic, a fixed number of clients that each wait for their answer therefore get 2 to 4% fewer.
 Light loads keep 2 ms, [as before](wake-ups.md#what-we-changed), since their cores are spare. So does a round that admits new connections, because those have a quota for each round.
 
 The others lost for these reasons:
@@ -70,11 +70,11 @@ The others lost for these reasons:
 
 ## Two more designs that lost
 
-**Gathering entries for distant sites** (`DISTANT`). No release waits for the two farthest sites, so the leader sent them their entries only every 10 ms.
+**Gathering entries for distant sites** (`0b74c789`). No release waits for the two farthest sites, so the leader sent them their entries only every 10 ms.
 As the first load on a cluster, the followers took 3.24, 3.09 and 3.11 cores with it, and 3.44 and 3.65 without; a third run without it took 5.5, for a reason that we do not know.
 That is 3% of the whole, at machines that must be large enough to lead anyway. It would have left two copies and their local reads up to 10 ms further behind.
 
-**Huge pages for Go's heaps** (`HUGE`). [They had gained nothing](cpu.md#each-trick-alone) when the heaps were small, and we guessed that they would now.
+**Huge pages for Go's heaps** (`d0a2e15d`). [They had gained nothing](cpu.md#each-trick-alone) when the heaps were small, and we guessed that they would now.
 They took the stores' page faults from 40,000 a second to 2,000. But the servers took 14.3, 13.3 and 13.7 cores with them, and 16.0, 14.4 and 13.5 without, as the host calmed down from one pair to the next.
 
 ## Smaller changes that were kept
@@ -85,3 +85,32 @@ They took the stores' page faults from 40,000 a second to 2,000. But the servers
 | The write-back table prefetches past a slot's collisions, and to the end of each record. | `Table.Put` takes 0.26 instead of 0.45 µs a transfer in the profile of `BenchmarkTransfers`. The total moved by less than the noise: 2.59 and 2.80 µs, against 2.79 and 2.65. |
 | [An empty batch no longer allocates a write-back's size.](bug-empty-batches-allocate.md) | A saturated store allocates about 15% less. |
 | The redo log, the ids and a fetch reuse or size their lists. | Those were about a sixth of a saturated store's allocations. We did not time it alone. |
+
+## The result
+
+The rule that was kept ran alternately with the commit before it, `e711c7ed`, which has the smaller changes. Each of three clusters had 500,000 accounts, and took each load for 3 s, and the peak twice.
+The host was busy at times. Runs in which it took over three cores away are in brackets.
+
+| run by run | before | with the longer gap (`124a9614`) | goal |
+|---|---|---|---|
+| the peak: cores | (16.6; 16.4); 13.2; 13.3; 13.0; 13.8 | 11.1; 11.8; 11.7; 11.9; 11.9; (12.9) | 6 |
+| thousand writes to sockets and files a second | (42; 38); 53; 55; 53; 56 | 42; 44; 40; 43; 40; (41) | |
+| a write's p50, ms | (57.9; 71.4); 49.6; 48.6; 49.1; 48.5 | 50.3; 50.6; 50.7; 50.6; 51.2; (53.4) | |
+| its p99 | (128; 136); 60; 58; 59; 56 | 59; 60; 59; 59; 61; (76) | 50 |
+| a read's p50 | (43.3; 48.7); 40.5; 40.4; 40.4; 40.1 | 41.5; 41.4; 41.5; 41.4; 41.8; (42.5) | |
+| offered 900,000 writes: thousands a second at nyc, which has a third | (75); (146); 160 | 164; 143; (117) | |
+| a hundredth of the peak: cores | 8.9; 6.3; 6.5 | 5.7; 6.3; 6.6 | 2 |
+| idle | 1.1; 0.9; 1.0 | 1.0; 0.9; 1.0 | 0.4 |
+
+**So it saves about 1.6 cores, or an eighth, and adds 1.7 ms to a write's median.** That is a worse bargain than the first trial had shown, which was 2 cores for 1.1 ms.
+
+The light load came right after the accounts were opened, and the idle sites' stores were still using 1.1 to 3.0 cores. As a later load in the first trial, with the gathering for distant sites, it took 4.2, 3.7 and 4.1.
+Nothing that was kept changes that load or an idle cluster.
+
+## What is left
+
+- **Messages** still take over 3 cores. A gateway's shards each send their own batch and read. One of each for the whole gateway, and reads of accounts that the leader answers from its memory, would remove the most.
+- **Plain keys with values of over about 130 bytes** are never in a store's cache of records. They are 5% of the peak's reads, and each goes through the segments, the write-back table and often Pebble.
+- **A store's write** still takes 2.6 to 2.8 µs by itself. [Its next steps](store-write-path.md#what-is-left) are as they were.
+- **Memory** was not worked on, beyond the empty batches. With 2 million accounts the servers had 16.5 GiB at the start of this work, of which the stores had 11.7. The demo gives each store 3 GiB.
+- **Cold statements** [still miss their goal](speed-with-postings.md#readers-and-statements). We did not look for a further cause.

@@ -24,7 +24,7 @@ func Gap(underWay int, forSize time.Duration) time.Duration {
 const LongestBusyGap = 2 * LongestGap
 
 // BusyGap is the least gap for a gateway under heavy load. It passes Gap only if many messages are under way, as across
-// a continent. At the peak it saves a sixth of the servers' CPU, and adds about 1 ms to a wait of 40 or 50.
+// a continent. At the peak it saves an eighth of the servers' CPU, and adds 1 to 2 ms to a wait of 40 or 50.
 // See journal/where-the-cores-go.md.
 func BusyGap(underWay int) time.Duration {
 	const perMessage, freeMessages = 500 * time.Microsecond, 2
