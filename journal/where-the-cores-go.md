@@ -107,6 +107,10 @@ The host was busy at times. Runs in which it took over three cores away are in b
 The light load came right after the accounts were opened, and the idle sites' stores were still using 1.1 to 3.0 cores. As a later load in the first trial, with the gathering for distant sites, it took 4.2, 3.7 and 4.1.
 Nothing that was kept changes that load or an idle cluster.
 
+A last comparison of `8506e0a3` with `de9fae8c`, by `bench/measure` for 20 s on 2 million accounts, was spoilt by the host. The machine's cores waited for it for 200 to 870 s in each run.
+Neither version carried the peak in its first two runs, and the old one's first ran out of time. In the third pair the servers took 13.5 and 14.5 cores, and a write's p99 was 272 and 144 ms.
+It shows only that **the memory has not changed:** 17.7 to 17.8 GiB before, and 17.3 to 18.0 after.
+
 ## What is left
 
 - **Messages** still take over 3 cores. A gateway's shards each send their own batch and read. One of each for the whole gateway, and reads of accounts that the leader answers from its memory, would remove the most.
