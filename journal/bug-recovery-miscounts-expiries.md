@@ -30,6 +30,7 @@ A reader that comes to the gap, or holds one of its cursors, gets FORKED with th
 
 - Just after the recovery, the feed's last cursor is itself in the gap. It must be refused to a reader that holds it, and yet `$` and an export of the balances must work. They now start from the end of its millisecond.
 - Refusing every statement that passes the gap would cut short the history of all accounts for 35 days. Only an account that had money held can have had an expiry, and its last posting before the gap tells that.
+- An account may have no such posting, if its hold is older than the upgrade or than the postings that are kept. Its statement at first passed the gap in silence, as we then showed on real processes that were upgraded from 1.1.0. It now gets FORKED, unless the account was opened after the gap. So an account that was merely dormant gets FORKED too.
 - One range would not do. After a second such recovery it would have to cover all the good postings in between, so the times hold a list.
 
 **Tests.** `TestStoresThatStandAnExpiryApartAreBackedUpAndRecovered` checks the feed, the statements, the audit and the exports on real processes, after the recovery and after a restore of such a backup.

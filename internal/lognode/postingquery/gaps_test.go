@@ -90,3 +90,26 @@ func TestAStatementPassesAGapOnlyIfNothingWasHeld(t *testing.T) {
 		})
 	}
 }
+
+// Such an account may have a hold from before the upgrade, or one whose posting has lapsed.
+func TestAnAccountWithNoPostingBeforeAGapMeetsItUnlessItWasOpenedLater(t *testing.T) {
+	const account = "dormant"
+	eachSiteWithAGap(5, func(s *site, gap posting.Gap) {
+		expect := func(when, name string, count int, want wire.PageStatus) {
+			t.Helper()
+			got, status := s.query(t, wire.PostingQuery{Time: math.MaxInt64, Backward: true, Limit: 1000, Account: postinggen.AccountKey(name)})
+			if len(got) != count || status != want {
+				t.Errorf("%s, the statement has %d postings and the status %d; want %d and %d", when, len(got), status, count, want)
+			}
+		}
+		expect("with no account", "nobody", 0, wire.PageNoAccount)
+		expect("with no posting", account, 0, wire.PageForked)
+		last := &s.All[len(s.All)-1]
+		last.To = account
+		expect("with a payment after the gap", account, 1, wire.PageForked)
+		s.opening = last.Number
+		expect("with its opening after the gap", account, 1, wire.PageOK)
+		s.opening, s.lost = 0, func(number uint64) bool { return number <= gap.Last.Number }
+		expect("once the gap has lapsed", account, 1, wire.PageOK)
+	})
+}

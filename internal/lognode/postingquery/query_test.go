@@ -19,7 +19,8 @@ import (
 type site struct {
 	*postinggen.History
 	lost      func(number uint64) bool
-	held      int64 // by every account, after every posting
+	held      int64  // by every account, after every posting
+	opening   uint64 // the number of the one posting that opens its payee, if any does
 	disputed  cluster.PartitionSet
 	rounds    int
 	forwarded *wire.PostingPage
@@ -75,6 +76,9 @@ func (s *site) spanOf(p postinggen.Posting) wire.PostingSpan {
 	full := posting.Posting{Cursor: p.Cursor, StartsCommand: true, Kind: posting.Transfer, Amount: p.Amount}
 	if full.From.Name, full.To.Name = []byte(p.From), []byte(p.To); p.From == "" {
 		full.Kind = posting.Alter
+	}
+	if p.Number == s.opening {
+		full.Kind, full.From.Name = posting.Open, nil
 	}
 	full.From.Held, full.To.Held = s.held, s.held
 	e.Add(&full)

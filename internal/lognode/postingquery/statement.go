@@ -38,7 +38,7 @@ func (s *search) statement() (*wire.PostingPage, error) {
 		}
 		numbers := answers[0].Postings.Numbers
 		if page.Status = answers[0].Postings.Status; len(numbers) == 0 {
-			return page, nil
+			return s.lastPage(page, newer)
 		}
 		slices.Reverse(numbers)
 		spans, kept, err := s.postingsOfAccount(numbers)
@@ -51,16 +51,16 @@ func (s *search) statement() (*wire.PostingPage, error) {
 			}
 			// Only an account that had money held before a gap can have had an expiry in it.
 			if g, crosses := s.gapBetween(span.Last, newer); crosses && span.leavesHeld {
-				if page.More = len(page.Spans) > 0; page.More {
-					return page, nil
-				}
-				return gapPage(g), nil
+				return stopAtGap(page, g), nil
 			}
 			newer = span.First
 			page.Spans, left, size = append(page.Spans, span.PostingSpan), left-int(span.Last-span.First+1), size+len(span.Block)
 		}
-		if left <= 0 || len(numbers) < limit {
+		if left <= 0 {
 			return page, nil
+		}
+		if len(numbers) < limit {
+			return s.lastPage(page, newer)
 		}
 		// The index lets go of a posting up to an hour after its block has lapsed.
 		if kept < len(numbers) && oldest == 0 {
@@ -69,9 +69,45 @@ func (s *search) statement() (*wire.PostingPage, error) {
 			}
 		}
 		if before = numbers[0]; before <= oldest {
-			return page, nil
+			return s.lastPage(page, newer)
 		}
 	}
+}
+
+// lastPage ends a statement whose account has no kept posting below a number. A hold can be older than every
+// kept posting, so a gap below that number may have its expiry, unless that number's posting opens the account.
+func (s *search) lastPage(page *wire.PostingPage, number uint64) (*wire.PostingPage, error) {
+	if _, found := s.gapBetween(0, number); !found || page.Status != wire.PageOK {
+		return page, nil
+	}
+	oldest, err := s.seek(0)
+	g, crosses := s.gapBetween(oldest, number)
+	if err != nil || !crosses {
+		return page, err
+	}
+	if opens, err := s.opensAccount(number); err != nil || opens {
+		return page, err
+	}
+	return stopAtGap(page, g), nil
+}
+
+// opensAccount reports whether the posting with a number is the opening of the statement's account.
+func (s *search) opensAccount(number uint64) (opens bool, err error) {
+	if number > s.times().Postings {
+		return false, nil
+	}
+	err = s.pick([]uint64{number}, func(span wire.PostingSpan) error {
+		return decode(span, func(p *posting.Posting) { opens = p.Kind == posting.Open && p.Concerns(s.query.Account[1:]) })
+	})
+	return opens, err
+}
+
+// stopAtGap gives the postings so far, if there are any. The next query then meets the refusal.
+func stopAtGap(page *wire.PostingPage, g posting.Gap) *wire.PostingPage {
+	if page.More = len(page.Spans) > 0; page.More {
+		return page
+	}
+	return gapPage(g)
 }
 
 // endOfStatement gives the number below which the statement's postings lie. The newest page, which is the usual one, takes no step for that.
