@@ -253,8 +253,12 @@ func (s *Scan) takeIDs(page *wire.Preloaded) (done bool, err error) {
 	for ids := range slices.Chunk(page.IDs, keysPerLock) {
 		c.unlocked(func() {
 			var lines prefetcher
+			first := 0
+			if s.loads { // an id is added to the newest generation alone, and each other would cost a cache miss
+				first = len(c.filter.generations) - 1
+			}
 			for _, id := range ids {
-				c.filter.prefetch(id.Hash, &lines)
+				c.filter.prefetchFrom(first, id.Hash, &lines)
 			}
 			lines.flush()
 		})
