@@ -70,11 +70,14 @@ func openBugs() map[string][]string {
 	}
 	open := map[string][]string{}
 	for _, m := range regexp.MustCompile(`journal/bug-([\w-]+)\.md`).FindAllStringSubmatch(string(text), -1) {
-		broken := cmd("")
+		broken, listed := cmd(), false
 		for promises, names := range breaks {
 			if slices.Contains(w(names), strings.ReplaceAll(m[1], "_", "-")) {
-				broken = w(promises)
+				broken, listed = append(broken, w(promises)...), true // a bug can stand in several rows
 			}
+		}
+		if !listed {
+			broken = cmd("")
 		}
 		for _, p := range broken {
 			if !slices.Contains(open[p], m[1]) {
@@ -85,9 +88,13 @@ func openBugs() map[string][]string {
 	return open
 }
 
-// The project's own tests of what cannot be reached from outside. `.ci/run` runs them; the check does not.
+// The project's own tests of promises that no story reaches. `.ci/run` runs them; the check does not.
 var ownTests = map[string]string{
 	"D34": "`TestClients` in internal/lab/clients, and `TestSentinelClientsFindAnotherGateway` and `TestHAProxyFindsAnotherGateway` in internal/lab/acceptance",
 	"D40": "`TestOnlyAClearMinorityIsDiscarded` and `TestADisputeStaysOpenUntilAllItsPartiesAgree` in internal/lognode/scrub, and `TestBackupRestoreAndScrub` in internal/lab/acceptance",
 	"D52": "`TestACallerMustProveItsName`, `TestOnlyALogPassesOnALayout` and `TestARetiredKeyOpensNothing` in internal/net/transport, and `TestATrustedAuthorityOfAnotherClusterProvesNothing` in internal/auth/certs",
+	"D63": "`TestACursorThatIsTrimmedOrGivenUpGetsNoSilentGapFromTheCache` in internal/gateway/feed",
+	"D64": "`TestNoReaderOfTheFeedSeesOrPassesAGap` in internal/lognode/postingquery, and `TestStoresThatStandAnExpiryApartAreBackedUpAndRecovered` in internal/lab/acceptance",
+	"D71": "`TestTheLedgerBeginsAtTheRaiseAndOlderIDsStillReplay` and `TestOpenHoldsKeepTheirDeadlinesThroughAnUpgradeAndABackupOfTheRelease` in internal/lab/upgrades",
+	"D72": "`TestTheFoldersAndTheBackupOfEachFormatAreRead` in internal/lab/golden, and `TestTheActiveFormatOutlivesEveryKindOfLoss` in internal/lab/upgrades",
 }

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"os"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -105,4 +107,33 @@ func ledgerRoundTrip(s *Story) {
 		s.serve(15, "B5 B6")
 	}
 	s.finish("B1")
+}
+
+// ledgerCatchUp has a site catch up by difference through a failover, and then leaves it as the only copy that clients can read.
+func ledgerCatchUp(s *Story) {
+	s.begin("log_size=2MiB")
+	s.fault("stop sea") // in good order, so that its stores have all their data on disk
+	s.serve(3, "B5")
+	checkPump := s.pump(1_000_000) // so that every log is trimmed past it
+	s.spaced()
+	leader := s.leader()
+	s.fault("start sea")
+	sleep(s.rnd.Float64())
+	s.fault("kill " + leader)
+	s.serve(5, "B5")
+	s.rejoin(4, "D4 D70")
+	for _, name := range w("sea/store-0 sea/store-1") {
+		text, _ := os.ReadFile(s.process(name).Log)
+		if !strings.Contains(string(text), "catching up by difference") {
+			s.mark(Mark{Kind: "incomplete", Text: name + " did not catch up by difference"})
+		}
+	}
+	s.scrub("D70")
+	for _, site := range without(sites, "sea", leader) {
+		s.spaced()
+		s.fault("kill " + site)
+		s.serve(15, "B5 B6")
+	}
+	checkPump("D70")
+	s.finish("B1 D70")
 }

@@ -124,3 +124,13 @@ All 75 stories have a row, and the tests, stories and drills that it looked up e
 | `mingled` | A clock was stopped in each lull. `upgrade-mixed` leaves the clocks alone. |
 | `revival` | The restored cluster went through a storm and gained stores before it was reduced. The port only empties a site and reduces it. |
 | `countdown` | Four dropped sites stood against a dead last site. `majority-lost`, the drill and the test all have three against two. |
+
+**Why status took 3.1 s.** The command waits twice, each time under a timer: at most 0.6 s for the layout, and then at most 1 s for all processes at once. So at least 1.5 s passed outside those waits, or after their timers were due.
+Starting the binary takes 17 ms, against 15 ms for 1.1.0, so its growth is not the cause. A wait for a core remains: two stories ran on two cores, and the link simulators have a higher priority.
+That is inferred from the code and from the recorder's own stall, and was not reproduced. Neither the command nor the judge's limit was changed.
+
+## The list of promises
+
+The list had been frozen at an old commit, so it lacked gaps, closed periods, exports, audits and catch-up by difference, and it described limits that are gone. It now has D63 to D74, and keeps the older numbers.
+The new stories `ledger-books` and `ledger-catch-up` check six of those twelve. Both held when they were first played, with seed 1 on four cores. The comparisons in `ledger-books` have no doctored record to test them.
+A bug that stood in two rows of `known.go` was counted against only one of them, chosen by the order of a map. It now counts against both.
