@@ -7,7 +7,8 @@ import (
 
 // Memory is taken as it is needed. Each partition may use a 256th of what follows:
 // accounts get at most 6/8 of the budget, and both tables together at most 7/8. The filter has
-// whatever the tables leave, and gives way when they grow. So no part can starve another.
+// whatever the tables leave, and gives way when they grow. So holds and ids always have an eighth each.
+// Accounts have no such reserve: if holds fill the tables first, later accounts are fetched from the stores.
 const (
 	accountEighths = 6
 	tableEighths   = 7
