@@ -856,3 +856,22 @@ These 22 test functions are gone.
 | `TestAScriptMustNameTheVotersThatCannotBeFenced`, an expected failure | `TestVotersThatAreOnlyStoppedMustBeNamedToo` and `TestOnlyARefusedConnectionShowsThatAVoterIsStopped`, which must pass |
 | `TestTheKeysTranscriptIsRedisOwn` | Nothing plays that transcript against Redis. `lab/differential` compares the commands |
 | The outsider's tests of its own judges: `TestAChokedLeaderMayNotSilenceAGateway`, `TestACrashAndAFalseReadinessAreCaught`, `TestACutMustBeOneInstantInItsTime`, `TestADoctoredReplyIsCaught`, `TestAKilledGatewayExcusesOnlyItsOwnConnections`, `TestALateAnswerIsExcusedOnlyIfItsGatewayWasDown`, `TestAPlaceThatIsBackIsCaught`, `TestAWrongAnswerOfTheFloodIsCaught`, `TestAnHonestHistoryPasses`, `TestAnUncheckedPromiseFailsAWholeRun`, `TestCopiesThatDifferOrWereLeftOutAreCaught`, `TestOnlyEvenSharesOfWholeCopiesAreSettled`, `TestPlannedWorkAllowsNoError`, `TestWhatAStoppingGatewayLeftUnansweredMustNotApply`, `TestWhatOneReaderSawBindsTheNext` | Those judges are gone. `check/run --selftest` tests the judges of `check/` |
+
+## Tests of whole clusters that a stall could fail
+
+We found these by reading, before any of them had failed. [The entry](stalls-in-cluster-tests.md) has the runs. No second reader has checked them yet.
+
+| test | change | what it still demands |
+|---|---|---|
+| All that use `demotest.Start` | It waits until every site votes with a whole copy, and the witnesses are seated. Four tests also wait for that after a restart | Every fault and assertion is the same |
+| All that use `AwaitVoters` | It wants each voter in touch, and looks twice. Several tests also call it just before a kill | The same sites are killed in the same order |
+| `TestStatus`, `TestFiveSitesToOneAndBack` | They demanded an exact count of changes. The count must now equal the shrinks and growths in the history, and be at least what the test caused. The JSON is awaited | A new panel or an election still must not count. **They no longer fail if a running site is dropped and taken back,** which a stall rightly causes |
+| `TestDrainAndHandOver` | It no longer assumes that sea still leads when the drains begin, or that no election precedes the last handover | A drained site must be out at once, and exactly the others must then vote |
+| `TestDroppedSitesNeverTakeOver`, `TestMetricsAlertsAndProbes`, `TestStoresThatStandAnExpiryApart…` | They killed voters in turn, which could leave time for a shrink. They now kill them at once. Two scrapes wait until the living processes answer | The refusals, remedies and alerts are the same |
+| The first two of those, the interrupted recoveries, the later of two recoveries, the leader that cannot be heard, the removal of gateways, and `TestEveryDoor` | They wait for the status that they used to look at once | Where a status must not say writable or healthy, any status that does so still fails the test |
+| `TestAnInterruptedCreationStartsOver` | It took ash for a founder if it voted in one status. Now ash must come to vote, and the history must not enrol a new disk for it | We checked that an emptied disk leaves those words in the history |
+| `TestTheDeploymentGuide` | Its whole script had 90 s, and took 51 s on busy cores. It now has 360 s | That limit only ends a hang, and is no promise |
+| The tests in `lab/upgrades` | They run `finish-upgrade` again if it changed nothing because a process did not answer | Any other refusal still fails them |
+| The drills' short forms | A step that is meant for some number of voters waits for that number | The long forms keep to the clock, and every verdict is the same |
+| The drills `machine/leader` and `machine/hot-spare` | Their clients gave up after 1 s, which counted as an error, although the aim for their waits is 2 s. They now wait for the gateway's answer | Any error or lost connection still fails them. **A wait of over 1 s no longer does** |
+| The drills under `go test` | Their seed was random. It is now 1, or what `-seed` says, and we chose it before any run | Each run is as strict. Repeated runs no longer try new choices |
