@@ -859,7 +859,7 @@ These 22 test functions are gone.
 
 ## Tests of whole clusters that a stall could fail
 
-We found these by reading, before any of them had failed. [The entry](stalls-in-cluster-tests.md) has the runs. No second reader has checked them yet.
+We found these by reading, before any of them had failed. [The entry](stalls-in-cluster-tests.md) has the runs.
 
 | test | change | what it still demands |
 |---|---|---|
