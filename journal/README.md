@@ -82,6 +82,7 @@ Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage
 | speed, in the order of the work | |
 |---|---|
 | [baseline](baseline.md) | the first whole system, measured before any tuning |
+| [results](results.md) | every run behind the table of results, with its commits and how busy the host was |
 | [request-path](request-path.md) | making messages and the executor cheap enough for the peak |
 | [tail-waits](tail-waits.md) | where a slow write's time goes: the scheduler, catching up and the executor |
 | [earlier-measurements](earlier-measurements.md) | the full tables and older runs that the manual used to hold |

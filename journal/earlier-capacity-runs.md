@@ -26,7 +26,7 @@ Its [postings](#postings) take about as much again, which the table does not inc
 
 | | limit | what limits it |
 |---|---|---|
-| writes | [400,000 to 450,000 a second](../docs/performance.md#against-release-110), with five sites on one machine | One goroutine executes them all, and [another](write-ceiling.md) applies them to the log's memory. Only a faster core helps; beyond that, divide the accounts between clusters. |
+| writes | [400,000 to 450,000 a second](results.md#against-release-110), with five sites on one machine | One goroutine executes them all, and [another](write-ceiling.md) applies them to the log's memory. Only a faster core helps; beyond that, divide the accounts between clusters. |
 | reads | not found; over 3.2 million a second | There three gateways were the limit. The keys of every read pass through the leader, 20 bytes each. |
 | stores | 64 carried the peak, but slowly | Nearly every batch and read concerns every store, so the leader's packets grow with their number. It used 1.5 cores with two stores, 2.0 with 16, and 2.8 with 64. |
 

@@ -1,6 +1,6 @@
 # Earlier comparisons of old against new
 
-[The documentation](../docs/performance.md#against-release-110) has the latest.
+[The documentation](../docs/performance.md#results) has the latest.
 
 `919295d` and `7c369f1`, alternately, three times each. The work between them was mostly for robustness, and shows no clear gain or loss here. Waits are in ms over the floor.
 

@@ -173,7 +173,7 @@ in the others. The first was the first on a new machine, which [is slow for a fe
 
 ### CPU
 
-[The comparison with release 1.1.0](../docs/performance.md#against-release-110) has the cores at the peak and at a hundredth of it. Two cases were last measured at `1b6eea6`, before the ledger:
+[The comparison with release 1.1.0](results.md#against-release-110) has the cores at the peak and at a hundredth of it. Two cases were last measured at `1b6eea6`, before the ledger:
 
 | | aim | measured |
 |---|---|---|
@@ -223,12 +223,12 @@ The goroutines of the gateways' connections decode the batches, hash their keys,
 - A planned handover at the peak takes 152 to 396 ms, against an aim of 200. Ten of 30 deaths of a leader or of one of the last two sites missed their aims, by up to 397 ms: see [Failover](#failover).
 - [One gateway](#one-gateway) carries about 240,000 requests a second on 9,000 connections, and not 250,000 at floor + 25 ms. The peak from such clients is carried [on separate machines](earlier-capacity-runs.md#the-peak-from-ordinary-clients), but far above the aim for its p99.
 - Writes at a tenth of the load are about 1 ms over their target. [The journal](tail-waits.md) has the stages, and the designs tried.
-- On a busy host the targets for waits are missed, and by far. On a fairly calm one, a write's p99 at the peak on 10 million accounts was [15, 18 and 69 ms over the floor](../docs/performance.md#against-release-110), against an aim of 10. The cause of the occasional long tail [is not proved](write-ceiling.md).
+- On a busy host the targets for waits are missed, and by far. On a fairly calm one, a write's p99 at the peak on 10 million accounts was [15, 18 and 69 ms over the floor](results.md#against-release-110), against an aim of 10. The cause of the occasional long tail [is not proved](write-ceiling.md).
 - [On separate machines](earlier-capacity-runs.md#at-peak), a slow store misses its aim where sites divide their partitions differently, and so do sites of 16 and 64 stores.
 - While a site catches up, single seconds can pass floor + 50 ms: by 2 ms in one of the last five runs, and by more before. Mostly the site takes the cores that it shares with the leader.
   [The journal](catching-up.md) has the profile, and the designs tried.
 - The drills that have run at the peak keep their promises, but [miss some aims](#results) there, and `growth/sixteen` misses most of its own: with `--short --pipeline` it passes, but its 80 stores fill the machine, and writes waited up to 7.7 s.
-- The servers take [14 cores at the peak and 4.7 at a hundredth of it](../docs/performance.md#against-release-110), against aims of 6 and 2.
+- The servers take [14 cores at the peak and 4.7 at a hundredth of it](results.md#against-release-110), against aims of 6 and 2.
 - On 10 million accounts the cluster carries 400,000 to 450,000 writes a second, against an aim of 1.5 million. [Two goroutines of the leader](write-ceiling.md) are the limit.
 
 ## etcd, go-ycsb and redis-benchmark

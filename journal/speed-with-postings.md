@@ -5,7 +5,7 @@
 [Postings](postings-archive.md), [resident accounts with a filter of ids](resident-tables.md) and [parking](parking.md) were each measured against a build that lacked only that part.
 Nobody had run their sum beside release 1.1.0. We expected the last two to pay for the postings and more. They do not: the sum is slower at the peak, takes more CPU at every load that it carries, and carries fewer writes.
 
-[The performance page](../docs/performance.md#against-release-110) has the command. These runs compared `5d72934` with `c838462d`, which is called "now" below; [the last section](#what-came-of-the-guesses) has what changed afterwards. Every audit passed. This entry has the details, and what is known of each miss.
+[A later comparison](results.md#against-release-110) has the command. These runs compared `5d72934` with `c838462d`, which is called "now" below; [the last section](#what-came-of-the-guesses) has what changed afterwards. Every audit passed. This entry has the details, and what is known of each miss.
 No profile was taken in these runs, so it says which causes are measured and which are guesses.
 
 | cores, run by run | five logs | ten stores | three gateways |
