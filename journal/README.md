@@ -137,6 +137,7 @@ Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage
 | [review-findings](review-findings.md) | what a second reading of the code found |
 | [attacks-on-1.0](attacks-on-1.0.md) | random Lua against Redis, and attacks on the poller, the hedges and the active format |
 | [operator-walk](operator-walk.md) | running it from the documents alone, and what was in the way |
+| [the-manual](the-manual.md) | sorting the documents by their reader, and the tests that keep them true |
 | [independent-check](independent-check.md) | a checker written from the documents alone, and its findings |
 | [one-independent-check](one-independent-check.md) | removing the second checker, and what covers each of its 75 stories now |
 | [promise-check](promise-check.md) | the recorded check of the list of promises: each run's table, with its commit |
