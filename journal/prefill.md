@@ -41,6 +41,7 @@ Accounts and keys still go through the executor. Their partitions are now found 
 |---|---|---|
 | one store with 6 million payments, 1.1 GiB, on three cores | 25 s | |
 | one of 32 stores with 200 million payments, 1.3 GiB, on three cores | about 12 minutes, by the row above | 15 s |
+| one of 32 stores with 3.1 billion payments, 19 GB, on two cores | | about 290 s, in the middle of 160 machines |
 | accounts in eight stores, on 32 cores | 200 million in 258 s | 650 million in 138 s |
 
 **The roofline** is the disk: at 1 GB/s, a payment's 200 bytes take 0.2 µs. One of 32 stores spends 6.6 µs of CPU on each payment of its own. About 2.7 of those go to making and hashing the 32 ids among which it finds its one, and 1 to the store's writing.

@@ -43,6 +43,7 @@ We did not find out why the first run was slow. The rate swung between 30 and 28
 At the target a store has 625 GB in about 9.4 billion records. Two hours need 87 MB/s and 1.3 million records a second, so by extrapolation an empty site takes 65 to 90 minutes, and 10 Gbit/s allow 67.
 That assumes that the rate holds on a thousand times the data, where the source reads from its disk and the receiver merges more. A source that carried the peak on a shared machine gave only 61 to 66 MB/s a store, ramp included, which would be nearly three hours.
 The index of statements is still sent entry by entry. Sending its runs whole would save the most.
+[A later run with 3 TB](three-terabytes.md) fell short of these rates: its median store got 48 MB/s.
 
 ## Four sites at the peak
 
