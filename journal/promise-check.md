@@ -617,6 +617,128 @@ The fault was ours, and new: raising the priority of the other eleven simulators
 - Sentinel's announcement of a dead gateway, the closing of a cut-off gateway's connections, and `serve --listen`.
 - That a returning site is sent only the difference, and that several are supplied one at a time. The stories judge only the resulting data.
 
+## At a3ba35cf, with a fresh seed
+
+    SEED=520843970 JOBS=10 OLD=holdout-1.1.0 check/run
+
+All 93 stories were played once, on 32 cores of an AMD EPYC machine. The run took 15 minutes, and recorded 11.7 million requests.
+Ten stories at a time drove the load average to 254. So from the fourth minute on, no new story was started while it was over 195 and more than seven were under way. Its median was 181.
+
+**91 stories held, and two were BROKEN. None showed a wrong answer or a lost write, and none was incomplete.** No story was played again. The longest wait for a write, where 10 s is promised, was 2.8 s, in `flood`.
+Of the promises, 86 held, 8 were BROKEN, and 8 were not checked.
+
+- **`upgrade-at-five` broke D46.** One payment through a gateway of 1.1.0 got UNAVAILABLE after a handover. That is now [a known issue](bug-old-gateway-refuses-after-handover.md).
+- **`thin-entry` broke D22.** Five commands of one pipeline were answered after 11.3 s. That is now [a known issue](bug-late-answer-behind-info.md).
+- B5, B14, D21, D31, D40 and D47 are BROKEN by the older known issues, and by no story.
+- `regions-to-east` held, and no status took longer than the 3 s that the judge allows. [One had done so](one-independent-check.md#the-first-run) on two saturated cores.
+- The 5 stories on old disks that ended in a refusal, as they may, read nothing back at their end.
+- The judge caught 33 of 33 doctored records, 14 of 14 for the ledger, and 11 of 11 for local reads.
+
+| | promise | verdict | evidence |
+|---|---|---|---|
+| B1 | acknowledged writes survive failures 15 s apart | held | 23 checks, in 16 of the stories |
+| B2 | linearizable | held | 5183264 checks, in 85 of the stories |
+| B3 | one leader | held | 3276 checks, in 12 of the stories |
+| B4 | refusal when a majority vanishes | held | 2468 checks, in 12 of the stories |
+| B5 | writes resume in 10 s | **BROKEN** | in none of the stories, but by the known issues huge-write-on-a-thin-link |
+| B6 | writable down to one site | held | 89 checks, in 11 of the stories |
+| B7 | never two groups in charge | held | 3509 checks, in 7 of the stories; only its effects are seen |
+| B8 | witnesses break ties | held | 157 checks, in 8 of the stories |
+| B9 | a laggard loses nothing | held | 26 checks, in 2 of the stories |
+| B10 | a flapping link | held | 14 checks, in 1 of the stories; not at 150,000 writes a second |
+| B11 | 500 ms of drift | held | 41 checks, in 1 of the stories |
+| B12 | faults never cost a right answer | held | 9948613 checks, in 85 of the stories |
+| B13 | an old or empty disk catches up first | held | 419 checks, in 28 of the stories |
+| B14 | confirmed data is never lost | **BROKEN** | in none of the stories, but by the known issues no-common-position, two-damaged-copies, disputed-partition-is-served |
+| B15 | no waiting for what can be rebuilt | held | 84 checks, in 8 of the stories |
+| B16 | real processes, one command | held | 87 checks, in 87 of the stories |
+| D1 | leases never overlap | held | 1 checks, in 1 of the stories; sampled every 40 ms |
+| D2 | wrong clocks never cost an answer | held | 125 checks, in 7 of the stories |
+| D3 | one wrong clock changes nothing | held | 18 checks, in 8 of the stories |
+| D4 | sites rejoin by themselves | held | 118 checks, in 33 of the stories |
+| D5 | no voter is over 5 s behind | held | 7 checks, in 1 of the stories; only its effects are seen |
+| D6 | one old disk at a time | held | 431 checks, in 5 of the stories |
+| D7 | empty disks | held | 71 checks, in 7 of the stories |
+| D8 | the last log, old or empty, refuses | held | 1157 checks, in 2 of the stories |
+| D9 | writes resume after the repair | held | 247 checks, in 32 of the stories |
+| D10 | dropped sites never take over | held | 1011 checks, in 3 of the stories |
+| D11 | a flap costs one change | held | 3 checks, in 1 of the stories |
+| D12 | one bad link or store is routed around | held | 40 checks, in 4 of the stories |
+| D13 | a flood costs no voter | held | 6 checks, in 1 of the stories |
+| D14 | refusals give reason and remedy | held | 1175 checks, in 71 of the stories; not whether the remedy works |
+| D15 | linearizable across keys and gateways | held | 5183264 checks, in 85 of the stories |
+| D16 | pipelines keep order; replies match | held | 14347896 checks, in 84 of the stories |
+| D17 | money is conserved | held | 1901462 checks, in 84 of the stories |
+| D18 | an id is decided once | held | 312319 checks, in 86 of the stories |
+| D19 | refused means no effect | held | 8736 checks, in 34 of the stories |
+| D20 | UNKNOWN never lands after a later command | held | 708 checks, in 28 of the stories |
+| D21 | a failover is a pause, and applies once | **BROKEN** | in none of the stories, but by the known issues empty-gateway-refuses |
+| D22 | every command is answered in 10 s | **BROKEN** | in thin-entry. In the first: no answer within 10 s: `APPEND e0:p3850 0008420,` -> UNAVAILABLE the command's deadline passed while it waited behind an earlier one of its connection (lax, 12.116 s to 23.395 s) |
+| D23 | a hold is settled once | held | 223145 checks, in 84 of the stories |
+| D24 | holds expire on time | held | 467481 checks, in 83 of the stories |
+| D25 | keys expire on time | held | 398071 checks, in 84 of the stories |
+| D26 | MULTI and WATCH | held | 444837 checks, in 83 of the stories |
+| D27 | SCAN and DBSIZE | held | 20231 checks, in 83 of the stories |
+| D28 | Redis's replies | held | 277 checks, in 3 of the stories; a sample of 26 |
+| D29 | size limits | held | 80 checks, in 4 of the stories; a sample |
+| D30 | closing and half-closing | held | 7303 checks, in 71 of the stories; not with TLS |
+| D31 | nobody waits for a flood | **BROKEN** | in none of the stories, but by the known issues huge-write-on-a-thin-link, bulk-load-meets-its-deadline, neighbour-latency |
+| D32 | scripts are atomic | held | 68983 checks, in 83 of the stories |
+| D33 | scripts are confined | held | 74 checks, in 3 of the stories; a sample |
+| D34 | client libraries and locks | not checked here | it needs those libraries. The project's own tests of it: `TestClients` in internal/lab/clients, and `TestSentinelClientsFindAnotherGateway` and `TestHAProxyFindsAnotherGateway` in internal/lab/acceptance |
+| D35 | Sentinel names a live gateway | held | 1 checks, in 1 of the stories; one case |
+| D36 | SIGTERM of a gateway | held | 2603 checks, in 7 of the stories |
+| D37 | planned work gives no error | held | 52995 checks, in 4 of the stories; restarts at five sites only |
+| D38 | a backup is whole, at one position | held | 43450 checks, in 6 of the stories |
+| D39 | a restore keeps ids and holds | held | 66730 checks, in 4 of the stories |
+| D40 | the scrub repairs only by majority | **BROKEN** | in none of the stories, but by the known issues disputed-partition-is-served. The project's own tests of it: `TestOnlyAClearMinorityIsDiscarded` and `TestADisputeStaysOpenUntilAllItsPartiesAgree` in internal/lognode/scrub, and `TestBackupRestoreAndScrub` in internal/lab/acceptance |
+| D41 | vouching loses nothing | held | 23 checks, in 3 of the stories |
+| D42 | forced recovery keeps what it says | held | 117783 checks, in 13 of the stories |
+| D43 | old voters are fenced | held | 61 checks, in 8 of the stories |
+| D44 | the layout changes while it serves | held | 98 checks, in 9 of the stories |
+| D45 | the hot spare | held | 10 checks, in 2 of the stories; not two copies in a site |
+| D46 | upgrades | **BROKEN** | in upgrade-at-five. In the first: a client got an error, and not a pause: `HOLD e0:g196:t32676 e0:g196:a3 e0:g196:a2 258 EX 1800` -> UNAVAILABLE the payer has money in holds that may have expired, and those are still being released; send it ag... (nyc, 45.477 s to 45.702 s) |
+| D47 | status is true | **BROKEN** | in none of the stories, but by the known issues can-lose-too-high, status-term-falls |
+| D48 | healthz and readyz | held | 22 checks, in 1 of the stories; not the metrics or alerts |
+| D49 | no crashes | held | 2235 checks, in 93 of the stories; under these stories' requests only |
+| D50 | loopback only without keys | held | 22 checks, in 2 of the stories |
+| D51 | TLS, logins and roles | held | 134 checks, in 1 of the stories; client and admin doors |
+| D52 | what a stolen key is worth | not checked here | it needs the peers' wire format, which the documents do not give. The project's own tests of it: `TestACallerMustProveItsName`, `TestOnlyALogPassesOnALayout` and `TestARetiredKeyOpensNothing` in internal/net/transport, and `TestATrustedAuthorityOfAnotherClusterProvesNothing` in internal/auth/certs |
+| D53 | certificates are replaced without a break | held | 21 checks, in 2 of the stories; not beside a flood of connections |
+| D54 | the ledger's rules and receipts | held | 217375 checks, in 6 of the stories; not overflows, roles, MULTI or scripts |
+| D55 | the feed has every payment once, in order | held | 412743 checks, in 7 of the stories; not TRIMMED |
+| D56 | replaying the feed gives every balance | held | 741588 checks, in 6 of the stories |
+| D57 | a statement is the account's part of the feed | held | 9573 checks, in 7 of the stories |
+| D58 | a cursor that was given up gets FORKED | held | 126 checks, in 1 of the stories |
+| D59 | a local read sees one position, which is never taken back | held | 91981 checks, in 2 of the stories |
+| D60 | a local read is at most a second old | held | 73733 checks, in 2 of the stories; not the deadlines of keys |
+| D61 | a connection's local reads never go back | held | 73733 checks, in 2 of the stories; not after LOOKUP, SCAN or the feed, nor with BEFORE |
+| D62 | nothing else is local | held | 9521 checks, in 2 of the stories; not LOOKUP, SCAN or the feed |
+| D63 | a trimmed feed gives TRIMMED | not checked here | it needs a story that reads the feed past `id_retention`. The project's own tests of it: `TestACursorThatIsTrimmedOrGivenUpGetsNoSilentGapFromTheCache` in internal/gateway/feed |
+| D64 | a gap in the feed is never silent | not checked here | it needs a story whose stores stop some expiries apart. The project's own tests of it: `TestNoReaderOfTheFeedSeesOrPassesAGap` in internal/lognode/postingquery, and `TestStoresThatStandAnExpiryApartAreBackedUpAndRecovered` in internal/lab/acceptance |
+| D65 | a period that has ended gains no posting | held | 4 checks, in 1 of the stories; not with wrong clocks, in an idle cluster, or after trimming |
+| D66 | an export has exactly its period's postings | held | 6 checks, in 1 of the stories; only CSV, and not interrupted |
+| D67 | exported balances are those of one instant | held | 2994 checks, in 1 of the stories; only CSV, and not interrupted |
+| D68 | a reconciliation reports every difference | held | 6 checks, in 1 of the stories; two small, plain files, with no fault meanwhile |
+| D69 | an audit is right | held | 3 checks, in 1 of the stories; only that it passes on a sound ledger |
+| D70 | catching up by difference gives the same data | held | 5 checks, in 1 of the stories; not how much is sent |
+| D71 | the ledger begins at the upgrade | not checked here | it needs an upgrade story with wallets. The project's own tests of it: `TestTheLedgerBeginsAtTheRaiseAndOlderIDsStillReplay` and `TestOpenHoldsKeepTheirDeadlinesThroughAnUpgradeAndABackupOfTheRelease` in internal/lab/upgrades |
+| D72 | every release's data opens, and the format stays | not checked here | it needs the data of each release. The project's own tests of it: `TestTheFoldersAndTheBackupOfEachFormatAreRead` in internal/lab/golden, and `TestTheActiveFormatOutlivesEveryKindOfLoss` in internal/lab/upgrades |
+| D73 | the role payments makes no money | not checked here | it needs a story with such a user |
+| D74 | ACCOUNTS lists every account | not checked here | it needs a story that sends ACCOUNTS |
+| G1 | regions die in any order, down to one | held | 45 checks, in 5 of the stories |
+| G2 | the last region survives any one machine | held | 50 checks, in 1 of the stories; the bound of 10 s, not the aim of 2 s |
+| G3 | either twin resumes after a power cut | held | 5 checks, in 1 of the stories |
+| G4 | twins on old disks are refused | held | 413 checks, in 1 of the stories |
+| G5 | a region that returns outlives the twins | held | 5 checks, in 1 of the stories |
+| G6 | "can lose" never counts too many regions | held | 549 checks, in 5 of the stories |
+| R1 | a restore gives exactly one moment | held | 25448 checks, in 1 of the stories |
+| R2 | restorable moments can be restored | held | 3 checks, in 1 of the stories; no gap is made |
+| R3 | archiving goes on down to the last site | held | 6 checks, in 1 of the stories; to a directory, with no outage of it |
+| R4 | prune keeps what is needed | held | 3 checks, in 1 of the stories; not interrupted, nor beside a backup |
+| R5 | a damaged object fails the restore | held | 2 checks, in 1 of the stories; one altered object |
+| R6 | backups are made and listed without the key | held | 3 checks, in 1 of the stories; no credentials are used |
+
 ## The cases that first showed the bugs
 
 All 81 were run at a74bd48, ten at a time and beside a run of CI: 79 held, the controls among them. At 79911d6, 72 were broken.

@@ -1,0 +1,33 @@
+package session
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"holdout/internal/clock"
+	"holdout/internal/lab/known"
+)
+
+// congested is a pipeline whose budget is spent until a certain time, and a clock that moves only while the reader waits for it.
+type congested struct {
+	Pipeline
+	clock.Clock
+	now, spentUntil time.Duration
+}
+
+func (p *congested) Monotonic() time.Duration { return p.now }
+func (p *congested) Outsized() bool           { return false }
+func (p *congested) PayForOwnWork(int)        { p.now = p.spentUntil }
+
+func TestPayingForAnINFOHoldsNoCommandPastItsDeadline(t *testing.T) {
+	const deadline = 10 * time.Second // of commands that came at the time 0
+	p := &congested{now: deadline - 100*time.Millisecond, spentUntil: deadline + time.Second}
+	c := &connection{pipeline: p, clock: p, slice: firstSliceBytes, unpaid: 2 * infoCost}
+	c.payUp()
+	var seen error
+	if p.now > deadline {
+		seen = fmt.Errorf("the reader went on %v after the deadline", p.now-deadline)
+	}
+	known.Bug(t, "late-answer-behind-info", "after the deadline", seen)
+}
