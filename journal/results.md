@@ -28,6 +28,52 @@ The processor was a Zen 3. All 18 loads passed their audits, and no load saw an 
 Only the third pair had a calm host on both sides, so it is the fairest comparison. There the newer code carries a third more writes, and takes a quarter less CPU and 9 GiB more memory at the peak. Its p99 is only 3 ms lower.
 The host was busier for 1.1.0 in the second pair, so its p99 of 423 ms says little about the code.
 
+## Half a million accounts (B to H)
+
+These ran on a second machine of the same kind. Every audit passed, and every script's answer was right. The loads last only 3 to 8 s, apart from the outage, so their tails are rough.
+To save time, the three clusters of D and E started together and took their loads in turn. So the failover at five sites had two idle clusters beside it, and D had one.
+
+| run by run | `5d72934` | `ed47c186` |
+|---|---|---|
+| seconds that the cores waited for their host | 45; 25; 14 | 13; 8; 28 |
+| the servers' cores at one read a second | 1.2; 1.2; 1.1 | 2.3; 2.4; 2.9 |
+| their cores at 900,000 reads a second | 5.7; 6.3; 6.2 | 3.6; 3.6; 3.9 |
+| their cores at 300,000 transfers a second, with three sites | 9.6; 8.9; 8.9 | 8.2; 8.0; 8.6 |
+| a tenth of the peak, two stores a site: a write's p99 | 9.1; 9.1; 8.2 | 10.7; 10.5; 11.6 |
+| the servers' cores | 8.7; 8.4; 8.4 | 3.8; 3.6; 4.1 |
+| 16 stores a site: a write's p99 | 32.9; 29.6; 25.3 | 12.8; 13.8; 16.5 |
+| the servers' cores | 14.3; 14.4; 14.7 | 9.3; 10.1; 10.0 |
+| 64 stores at the leader's site: a write's p50 | 24.4; 27.1; 24.9 | 9.7; 9.2; 11.7 |
+| a write's p99 | 60.1; 68.5; 78.6 | 44.6; 27.6; 66.5 |
+| the servers' cores | 16.0; 16.1; 15.8 | 15.7; 15.3; 16.1 |
+| the leader of five sites dies in the burst: the slowest write, floor included | 3,971; 787; 789 | 517; 534; 456 |
+| the slowest read, likewise | 528; 427; 454 | 455; 431; 478 |
+| seconds for which writes stopped | 0.39; 0.32; 0.34 | 0.33; 0.33; 0.32 |
+| the leader of two sites dies: the slowest write | 948; 900; 949 | 755; 731; 726 |
+| the slowest read | 839; 852; 788 | 1,009; 920; 877 |
+| seconds for which writes stopped | 0.65; 0.65; 0.64 | 0.65; 0.63; 0.63 |
+| seconds from the outage's end until the p99 was first within 50 ms of the floor | 7.25; 5.25; 6.0 | 6.0; 3.75; 5.75 |
+| a lone BALANCE, ms | 2.14; 2.15; 2.15 | 0.57; 0.64; 0.64 |
+| thousand scripts a second, as the mean of seconds 5 to 8 | 32.1; 36.7; 40.1 | 53.1; 58.6; 49.6 |
+
+- **The idle cluster took twice the cores of 1.1.0.** We sampled the first seconds after a new cluster had opened its accounts. Other runs of the same day gave 0.9 to 1.0 cores, so this may be work that soon ends. We took no profile, and do not know.
+- **With two sites, the slowest read is 0.15 to 0.25 s slower than the slowest write,** and slower than in 1.1.0. The aim is that reads resume no later than writes.
+- **With two stores, a write's p99 at a tenth of the peak is 1.4 to 3.4 ms worse than in 1.1.0.** That makes the distance to 16 stores look smaller.
+- A failover stops writes for as long as it did. The slowest payment is faster, presumably because the backlog drains sooner.
+- Release 1.1.0 recovered from the outage too, though in two runs it had short relapses until 18.5 s after it. The newer code had none. These clients keep their connections, and drop a request that is 4 s late unless it may have taken effect. Clients that reconnect [took longer](peak-on-separate-machines.md).
+- The scripts' rate rises for some seconds, and that of 1.1.0 may not have reached its highest.
+- The CPU for a transfer or a read is that of all servers, divided by the rate, so it includes their fixed costs.
+
+## What was not measured
+
+We did not run the baseline `7ae3d88` again. Its column is from [its own entry](baseline.md), with its own load generator, so it is no alternate comparison. Its rate of writes was measured beside the peak's reads.
+We also did not measure the highest rate of one site on `ed47c186`, or 64 stores at every site. TigerBeetle's server was not available.
+
+## The rooflines
+
+They are computed from [the estimated floor of each stage](where-the-cores-go.md#the-roofline), which add up to 0.8 cores at the peak. A transfer at three sites needs 0.23 µs at the gateway, 0.64 at the leader, 0.32 at each follower and 0.42 at each site's stores, which makes 2.8.
+A read needs 0.15 µs at the gateway and as much at a store. [The executor's floor](write-ceiling.md#each-stage-and-its-roofline) of up to 200 ns allows 5 million writes a second.
+
 ## Against release 1.1.0
 
 This earlier comparison was on the performance page. In it, "now" and "the present code" mean `55d74c43`.
