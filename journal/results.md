@@ -57,6 +57,7 @@ To save time, the three clusters of D and E started together and took their load
 | thousand scripts a second, as the mean of seconds 5 to 8 | 32.1; 36.7; 40.1 | 53.1; 58.6; 49.6 |
 
 - **The idle cluster took twice the cores of 1.1.0.** We sampled the first seconds after a new cluster had opened its accounts. Other runs of the same day gave 0.9 to 1.0 cores, so this may be work that soon ends. We took no profile, and do not know.
+  In one later run on another machine, beside other work, a demo took 0.95 cores while it was empty, and 1.1 to 1.5 in the half minute after it had opened 500,000 accounts.
 - **With two sites, the slowest read is 0.15 to 0.25 s slower than the slowest write,** and slower than in 1.1.0. The aim is that reads resume no later than writes.
 - **With two stores, a write's p99 at a tenth of the peak is 1.4 to 3.4 ms worse than in 1.1.0.** That makes the distance to 16 stores look smaller.
 - A failover stops writes for as long as it did. The slowest payment is faster, presumably because the backlog drains sooner.
