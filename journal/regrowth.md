@@ -58,3 +58,25 @@ The index of statements is still sent entry by entry. Sending its runs whole wou
 
 **During the first copy the p99 rose by about 9 ms in the median second, and by 19 in the worst, so the goal of 10 is missed in some seconds.**
 It rose further afterwards. By then more sites vote, which adds a round trip, and the machine runs five sites instead of one. We did not separate those causes from the later copies.
+
+## With 40 million accounts, the return fails
+
+`go run ./bench/peak -holdout ./holdout` takes the demo from five sites to one at the peak, on 40 million accounts, and brings the four back together. It [passed three times](bug-returning-sites-overload.md) before postings and the changes above:
+all five voted again after 102 to 105 s, and no write waited over 2 s. We had since measured returns only with a million accounts. At 1ea97e26 it **failed in both of two runs**, on 32 cores.
+
+| | first run | second run |
+|---|---|---|
+| seconds that the CPUs waited for their host | 1,685 | 75 |
+| a write's p99 over the floor, before any fault | 21 s | 96 ms |
+| the servers' cores then | 20.4 | 20.4 |
+| writes that waited over 2 s before the return | 2.7 million | 0 |
+| and during it | 2.2 million | 2.6 million |
+| reads that did so during it | 29 million | 23 million |
+| the slowest write | 145 s | 151 s |
+| MB that each returning store had copied | 64 to 397 | 278 to 682 |
+| sites that voted after 150 s | 1 | 1 |
+
+No answer was wrong, every balance was right, and no gateway went over 1.6 s without a write. The first run's host was too busy to say much. The second run's was not, so this is a regression.
+
+**The cause is not known, and nothing has been tried.** The fastest copies ran at about 4 MiB/s, which is the least rate to which a source backs off. So the rate control probably took busy cores for a full link, as it did [with 3 TB](three-terabytes.md).
+That does not explain the late payments. The demo's logs have the default `log_memory`, which holds only 15 million accounts, so many payments need the last site's stores, which also supply the copies. A profile of those stores is the next step.
