@@ -13,10 +13,10 @@ import (
 	"holdout/internal/operator/admin"
 )
 
-// The release set these deadlines by the time of day, and they are now read by a stopwatch.
+// Release 1.1.0 set these deadlines by the time of day, and they are now read by a stopwatch.
 func TestOpenHoldsKeepTheirDeadlinesThroughAnUpgradeAndABackupOfTheRelease(t *testing.T) {
 	t.Parallel()
-	old, backup := oldBinary(t), filepath.Join(t.TempDir(), "backup")
+	old, backup := binaryBefore(t, format.Third), filepath.Join(t.TempDir(), "backup")
 	d := demotest.Start(t, "--no-delay", "--stores=1", "--binary", old)
 	for _, step := range [][2]string{
 		{"OPEN alice 100", "1"}, {"OPEN bob 0", "1"}, {"SET key v EX 7200", "OK"},

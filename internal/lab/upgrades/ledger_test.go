@@ -11,7 +11,7 @@ import (
 
 func TestTheLedgerBeginsAtTheRaiseAndOlderIDsStillReplay(t *testing.T) {
 	t.Parallel()
-	d := demotest.Start(t, "--no-delay", "--stores=1", "--binary", oldBinary(t))
+	d := demotest.Start(t, "--no-delay", "--stores=1", "--binary", binaryBefore(t, format.Third))
 	if d.Cluster().Format >= format.Third {
 		t.Skip("no release without the ledger is in this checkout's history")
 	}

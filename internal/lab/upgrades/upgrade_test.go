@@ -69,11 +69,14 @@ var building sync.Mutex
 // oldBinary is the latest release, if this checkout has its commit. Otherwise it is the
 // present sources, one format behind the new binary: the drill then still rolls and
 // raises, and the golden files alone speak for the release.
-func oldBinary(t *testing.T) string {
+func oldBinary(t *testing.T) string { return binaryBefore(t, format.Newest) }
+
+// binaryBefore is oldBinary among the releases that do not speak a format.
+func binaryBefore(t *testing.T, v format.Version) string {
 	building.Lock()
 	defer building.Unlock()
 	for _, r := range releases(t) {
-		if exec.Command("git", "cat-file", "-e", r.Commit).Run() == nil {
+		if r.Format < v && exec.Command("git", "cat-file", "-e", r.Commit).Run() == nil {
 			binary, err := release.Find(t.Context(), r.Name, t.TempDir())
 			must(t, err)
 			return binary

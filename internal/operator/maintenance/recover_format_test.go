@@ -16,7 +16,7 @@ func testARecoveryHasTheFormatOfTheSurvivorsAndNotOfTheClusterFile(t *testing.T)
 	f := newFakeCluster(t)
 	file, raised := f.Cluster.Clone(), f.Cluster.Clone()
 	file.Format = format.Second
-	raised.Format, raised.Version = format.Third, file.Version+1
+	raised.Format, raised.Version = format.Newest, file.Version+1
 	for _, live := range f.layouts {
 		if err := live.Adopt(raised); err != nil {
 			t.Fatal(err)
@@ -26,7 +26,7 @@ func testARecoveryHasTheFormatOfTheSurvivorsAndNotOfTheClusterFile(t *testing.T)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if r.Format() != format.Third {
+	if r.Format() != format.Newest {
 		t.Errorf("the recovery is in format %d", r.Format())
 	}
 }
