@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/wire"
 )
 
 func TestNoCommandOrExpiryUsesADisputedPartition(t *testing.T) {
@@ -43,5 +45,55 @@ func TestNoCommandOrExpiryUsesADisputedPartition(t *testing.T) {
 			t.Errorf("a command ran on the records of a disputed copy, and gave %+v", reply)
 		}
 		s.want(s.do("TRANSFER t alice bob 1"), 99)
+	}
+}
+
+func TestNoRecordIsTakenFromALosingCopy(t *testing.T) {
+	for _, story := range []struct {
+		name, command         string
+		whenAsked, whenAnswer bool // the ruling stands
+		left                  int64
+	}{
+		{"sent along with a hold", "RELEASE h", true, true, 99},
+		{"sent along, and repaired before the answer came", "RELEASE h", true, false, 99},
+		{"asked for just before the ruling", "TRANSFER t alice bob 1", false, true, 88},
+	} {
+		t.Run(story.name, func(t *testing.T) {
+			s := newRig(t, noCache).register()
+			s.storesHaveAll = true
+			s.do("OPEN alice 100", "OPEN bob 0", "OPEN rich 5000", "HOLD h alice bob 10", "HOLD g rich bob 10")
+			s.pass(time.Second)
+			state := s.stateAt(s.last())
+			rule := func(stands bool) {
+				var r cluster.Ruling
+				if stands {
+					r = cluster.Ruling{Suspects: s.cluster.Stores("chi"), Trusted: s.cluster.Stores("ash")}
+				}
+				s.cluster.SetRuling(cluster.PartitionOf(s.cluster.HashSecret, []byte("aalice")), r)
+				s.table.Follow(s.cluster)
+				s.step()
+			}
+
+			rule(story.whenAsked)
+			s.send(s.batch(story.command))
+			answers, forged := s.takeAnswers(), 0
+			for _, a := range answers {
+				if m, ok := a.message.(*wire.Fetched); ok && a.to.Place() == "chi" {
+					for i, value := range m.Values {
+						if bytes.Equal(value, state["aalice"].Value) {
+							m.Values[i] = state["arich"].Value
+							forged++
+						}
+					}
+				}
+			}
+			if forged == 0 {
+				t.Fatal("the losing copy did not send the account")
+			}
+			rule(story.whenAnswer)
+			s.deliver(answers...)
+			s.pass(time.Second)
+			s.want(s.do("TRANSFER last alice bob 1"), story.left)
+		})
 	}
 }

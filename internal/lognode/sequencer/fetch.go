@@ -10,6 +10,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/keyhash"
+	"holdout/internal/lognode/copies"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
@@ -48,6 +49,7 @@ func (w want) partition(secret keyhash.Secret) cluster.Partition {
 // fetch is a question that has not been answered in full. A second copy may answer any part of it.
 type fetch struct {
 	store    cluster.Process
+	routes   *copies.Routes // when it was first sent
 	request  *wire.Fetch
 	wants    []want // one for each of its keys
 	awaited  int    // of those
@@ -121,7 +123,7 @@ func (s *Sequencer) sendFetches(wants []want) {
 	}
 	for _, share := range s.now.Routes.SplitBy(keys, func(slot int) cluster.Partition { return wants[slot].partition(s.secret) }) {
 		request := &wire.Fetch{ID: s.nextFetch, At: at, Keys: share.Keys, Abridge: true, Heavy: wants[0].job.queue.heavy}
-		f := &fetch{store: share.Store, request: request, wants: make([]want, len(share.Keys)), awaited: len(share.Keys), sentAt: s.now.Now, patience: firstPatience}
+		f := &fetch{store: share.Store, routes: s.now.Routes, request: request, wants: make([]want, len(share.Keys)), awaited: len(share.Keys), sentAt: s.now.Now, patience: firstPatience}
 		for i, slot := range share.Slots {
 			w := wants[slot]
 			if f.wants[i] = w; w.job.fetched.Limit(w.number) > 0 {
@@ -157,7 +159,7 @@ func (s *Sequencer) onFetched(from cluster.Process, m *wire.Fetched) {
 	}
 	switch keys := f.request.Keys; {
 	case m.Failure == "" && !m.TooLarge && m.At >= f.request.At && m.Term <= s.term && sound(keys, m):
-		s.take(f, m)
+		s.take(f, m, s.doubtsAbout(from, f))
 	case from != f.store:
 	case m.TooLarge && len(keys) > 1:
 		for _, w := range f.wants {
@@ -195,14 +197,14 @@ func sound(keys [][]byte, m *wire.Fetched) bool {
 
 // take gives the jobs those records of an answer that they still wait for. The accounts of a
 // hold are asked for at once, unless they came with it, so that no round waits for another store's.
-func (s *Sequencer) take(f *fetch, m *wire.Fetched) {
+func (s *Sequencer) take(f *fetch, m *wire.Fetched, doubts doubts) {
 	n := len(m.Values) - len(m.Keys)
 	extraKeys, extras := m.Keys, m.Values[n:]
 	full := s.fetchedBytes > s.limits.FetchedBytes
 	for i, value := range m.Values[:n] {
 		slot := slotOf(m, i)
 		j, number := f.wants[slot].job, f.wants[slot].number
-		if j != nil && j.done {
+		if j != nil && (j.done || !doubts.admit(j, f.request.Keys[slot])) {
 			j = nil
 		} else if j != nil && full && !j.first() {
 			j.keysPerRound, j = len(f.wants), nil
@@ -213,7 +215,7 @@ func (s *Sequencer) take(f *fetch, m *wire.Fetched) {
 		for _, account := range engine.AccountsOfHold(f.request.Keys[slot], value) {
 			came := len(extraKeys) > 0 && bytes.Equal(extraKeys[0], account)
 			if j != nil && !j.queue.heavy {
-				s.follow(j, account, extras, came)
+				s.follow(j, account, extras, came && doubts.admit(j, account))
 			}
 			if came {
 				extraKeys, extras = extraKeys[1:], extras[1:]
