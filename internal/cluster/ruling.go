@@ -22,6 +22,16 @@ func (r Ruling) Equal(other Ruling) bool {
 	return r.Disputed == other.Disputed && slices.Equal(r.Suspects, other.Suspects) && slices.Equal(r.Trusted, other.Trusted)
 }
 
+// PartiesAt lists the stores of the ruling that an operator may mean by the name of a site or of a store.
+// If there are several, their copies may be the very ones that differ.
+func (r Ruling) PartiesAt(siteOrStore string) []Process {
+	parties := slices.DeleteFunc(slices.Concat(r.Suspects, r.Trusted), func(name Process) bool {
+		return string(name) != siteOrStore && name.Place() != siteOrStore
+	})
+	slices.Sort(parties)
+	return slices.Compact(parties)
+}
+
 // Revision replaces a partition's ruling, unless that has changed since the scrub read it.
 type Revision struct {
 	Partition Partition
@@ -80,6 +90,12 @@ func (l *Layout) SetRuling(p Partition, r Ruling) {
 		put(&store.Suspect, slices.Contains(r.Suspects, name))
 		put(&store.Trusted, slices.Contains(r.Trusted, name))
 	}
+}
+
+// Unproven is the partitions in which the copies differ, and a store's is not known to be the right one.
+// No other copy of those may be given up in reliance on it.
+func (l *Layout) Unproven(store *Store) PartitionSet {
+	return l.Ruled().Without(store.Trusted).Union(l.Disputed)
 }
 
 // Withheld is the partitions that a store must give neither to another store nor to a backup.

@@ -198,6 +198,9 @@ func (e *edit) retire() error {
 	}
 	c := e.next
 	if site, ok := c.Site(e.Retire); ok {
+		if err := refuseIfParty(c, site); err != nil {
+			return err
+		}
 		site.Retiring = true
 	} else if entry, ok := c.Entry(e.Retire); ok {
 		entry.Retiring = true

@@ -17,6 +17,8 @@ type Move struct {
 	Silent   bool            `json:"silent,omitempty"`
 	// Arrival covers all that is coming, also what the store has not been given yet.
 	Arrival wire.Arrival `json:"arrival"`
+	// Disputed counts the partitions, of those coming or going, that cannot move until an operator has chosen a copy.
+	Disputed int `json:"disputed,omitempty"`
 }
 
 // Moves lists the stores that have a part in a change of placement, or are copying what they lack.
@@ -36,7 +38,8 @@ func Moves(c *cluster.Cluster, reports map[cluster.Process]wire.Report) []Move {
 				if !heard && !awaited {
 					lacking = cluster.PartitionSet{}
 				}
-				moves = append(moves, Move{name, lacking.Len(), store.Going.Len(), store.Draining, !heard, extend(r.Arrival, store.Coming.Len())})
+				disputed := lacking.Union(store.Going).Intersect(c.Disputed).Len()
+				moves = append(moves, Move{name, lacking.Len(), store.Going.Len(), store.Draining, !heard, extend(r.Arrival, store.Coming.Len()), disputed})
 			}
 		}
 	}
@@ -57,6 +60,9 @@ func (m Move) String() string {
 	switch a := m.Arrival; {
 	case m.Coming > 0 && m.Silent:
 		return fmt.Sprintf("%s is silent, and %d partitions wait for it; start it, or drain it", m.Store, m.Coming)
+	case m.Disputed > 0:
+		return fmt.Sprintf("%s has %d partitions to come and %d to go, and %d of those wait because their copies disagree; choose one with `holdout scrub --trust`",
+			m.Store, m.Coming, m.Going, m.Disputed)
 	case m.Coming > 0 && a.Left() > 0:
 		return fmt.Sprintf("%s has %d partitions to come: %.1f MiB, at %.1f MiB/s; about %v left", m.Store, m.Coming,
 			float64(a.TotalBytes-a.DoneBytes)/mib, float64(a.BytesPerSecond)/mib, a.Left().Round(time.Second))

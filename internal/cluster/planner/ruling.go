@@ -3,6 +3,7 @@ package planner
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"holdout/internal/cluster"
 )
@@ -47,14 +48,10 @@ func (e *edit) trust() error {
 	var settled cluster.PartitionSet
 	for p := range disputed.All() {
 		var r cluster.Ruling
-		var meant []cluster.Process
+		meant := e.next.RulingOn(p).PartiesAt(e.Trust)
 		for name, store := range e.next.AllStores() {
-			named := string(name) == e.Trust || name.Place() == e.Trust
-			if named && (store.Suspect.Has(p) || store.Trusted.Has(p)) {
-				meant = append(meant, name)
-			}
 			// Only a party can be chosen: another store may have no copy at all.
-			if store.Suspect.Has(p) && named {
+			if store.Suspect.Has(p) && slices.Contains(meant, name) {
 				r.Trusted = append(r.Trusted, name)
 			} else if store.Suspect.Has(p) || store.Partitions.Has(p) {
 				r.Suspects = append(r.Suspects, name)
@@ -73,5 +70,22 @@ func (e *edit) trust() error {
 		return fmt.Errorf("%q is no site or store with a disputed copy; `holdout scrub --last` names those", e.Trust)
 	}
 	e.did("an operator trusts the copy at %s of partitions %v", e.Trust, settled)
+	return nil
+}
+
+// mayBeRight is the partitions whose copies differ, and in which that of a site is trusted or may yet be.
+func mayBeRight(c *cluster.Cluster, site *cluster.Site) (set cluster.PartitionSet) {
+	for _, store := range site.Stores {
+		set = set.Union(store.Trusted).Union(store.Suspect.Intersect(c.Disputed))
+	}
+	return set
+}
+
+// refuseIfParty keeps a site from retiring during its dispute. A retirement cannot be undone, and the site may prove the sound one.
+func refuseIfParty(c *cluster.Cluster, site *cluster.Site) error {
+	if disputed := mayBeRight(c, site).Intersect(c.Disputed); disputed.Len() > 0 {
+		return fmt.Errorf("the copies of partitions %v disagree, and that of %s may be the right one; "+
+			"first choose one with `holdout scrub --trust`", disputed, site.Name)
+	}
 	return nil
 }

@@ -76,13 +76,13 @@ func (s *step) report(site *cluster.Site, store *cluster.Store) (wire.Report, bo
 	return r, r.Serving && r.Layout == s.version && r.Time+currentWithin >= s.now
 }
 
-// secured is the partitions that can be left to a store.
+// secured is the partitions that can be left to a store. Where the copies differ, its own must be known to be right.
 func (s *step) secured(site *cluster.Site, store *cluster.Store) cluster.PartitionSet {
 	r, ok := s.report(site, store)
 	if !ok {
 		return cluster.PartitionSet{}
 	}
-	return store.Partitions.Intersect(r.Serves).Intersect(r.Durable)
+	return store.Partitions.Intersect(r.Serves).Intersect(r.Durable).Without(s.next.Unproven(store))
 }
 
 func (s *step) take(site *cluster.Site) {
@@ -159,8 +159,10 @@ func (s *step) removePlaces() {
 			}
 		}
 	}
+	ruled := c.Ruled()
 	c.Sites = slices.DeleteFunc(c.Sites, func(site cluster.Site) bool {
-		return site.Retiring && missing.Len() == 0 && s.leaves(site.Name, site.Host)
+		decidedElsewhere := ruled.Without(mayBeRight(c, &site))
+		return site.Retiring && missing.Without(decidedElsewhere).Len() == 0 && s.leaves(site.Name, site.Host)
 	})
 	c.Entries = slices.DeleteFunc(c.Entries, func(entry cluster.Entry) bool { return entry.Retiring && s.leaves(entry.Name, entry.Host) })
 }

@@ -37,6 +37,16 @@ func (v verdict) hearsOnlyLosers(r cluster.Ruling) bool {
 	return decided && !slices.ContainsFunc(storesOf(v.camps), func(s cluster.Process) bool { return !slices.Contains(r.Suspects, s) })
 }
 
+// hasNewCopy reports whether a decided partition has a copy in service that its ruling does not name.
+func hasNewCopy(p cluster.Partition, r cluster.Ruling, copies map[cluster.Process]Copy) bool {
+	for store, has := range copies {
+		if has.Serves.Has(p) && len(r.Trusted) > 0 && len(r.PartiesAt(string(store))) == 0 {
+			return true
+		}
+	}
+	return false
+}
+
 func (v verdict) unheardOf(stores []cluster.Process) []cluster.Process {
 	return slices.DeleteFunc(slices.Clone(stores), func(s cluster.Process) bool { return !slices.Contains(v.unheard, s) })
 }

@@ -79,3 +79,15 @@ func TestRulingsOutlastLeadersAndAbsences(t *testing.T) {
 		}
 	}
 }
+
+func TestANewCopyIsComparedWhileTheLoserIsAway(t *testing.T) {
+	f := newStores("ash=a chi=- dal=a", 0)
+	f.rulings = map[cluster.Partition]cluster.Ruling{odd: {Trusted: []cluster.Process{"ash/store-0"}, Suspects: []cluster.Process{"chi/store-1"}}}
+	f.scrubber.recheck(t.Context(), new(rechecks))
+	if got := fmt.Sprint(f.rulings[odd]); got != "{false [chi/store-1] [ash/store-0 dal/store-2]}" {
+		t.Errorf("the ruling is %s", got)
+	}
+	if again, _ := f.scrubber.unsettled(); again.Len() > 0 {
+		t.Errorf("it would go on comparing %v", again)
+	}
+}

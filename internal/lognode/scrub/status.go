@@ -86,8 +86,8 @@ func (s *Scrubber) end() {
 	s.status.Current, s.interrupt = scrubapi.Pass{}, nil
 }
 
-// unsettled gives the open findings that are worth another look, which a repair is not while all of
-// its suspects are out of service. It also gives the copies of those partitions that are in service.
+// unsettled gives the open findings that are worth another look. A repair is not while all of its suspects are out of service,
+// unless a new copy has yet to be compared, for which a move may be waiting. It also gives the copies of those partitions that are in service.
 func (s *Scrubber) unsettled() (set cluster.PartitionSet, inService map[replica]scrubapi.State) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -95,9 +95,10 @@ func (s *Scrubber) unsettled() (set cluster.PartitionSet, inService map[replica]
 		return set, nil
 	}
 	copies, inService := s.world.Copies(), map[replica]scrubapi.State{}
+	rulings := s.world.Rulings()
 	for p, f := range s.open {
 		present := func(store cluster.Process) bool { return copies[store].Serves.Has(p) || !copies[store].Placed.Has(p) }
-		if f.State == scrubapi.Repairing && len(f.Stores) > 0 && !slices.ContainsFunc(f.Stores, present) {
+		if f.State == scrubapi.Repairing && len(f.Stores) > 0 && !slices.ContainsFunc(f.Stores, present) && !hasNewCopy(p, rulings[p], copies) {
 			continue
 		}
 		set.Add(p)
