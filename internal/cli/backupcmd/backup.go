@@ -55,7 +55,7 @@ flag gets a whole backup as plain files, which are not encrypted.`,
 			if err != nil {
 				return err
 			}
-			if options.Leaderless { // there may be no log to tell the layout
+			if options.Leaderless || options.Disputed { // there may be no log to tell the layout
 				client = client.For(reshape.StoresLayout(cmd.Context(), client))
 			}
 			options.BytesPerSecond, options.Log = int64(rate)<<20, cmd.OutOrStdout()
@@ -86,7 +86,7 @@ flag gets a whole backup as plain files, which are not encrypted.`,
 	cmd.Flags().BoolVar(&options.Leaderless, "leaderless", false, "take a site's copy as it is, though it may lack acknowledged writes")
 	// This saves a copy that the cluster refuses to serve; there is no gain to measure. It is off because that copy may be wrong. Turn
 	// it on to keep each side of a dispute before you choose one. See journal/bug-disputed-partition-is-served.md.
-	cmd.Flags().BoolVar(&options.Disputed, "disputed", false, "with --from, take that site's copy though the scrub has found that it may be wrong")
+	cmd.Flags().BoolVar(&options.Disputed, "disputed", false, "with --from, which may then name a store, take that copy though the scrub has found that it may be wrong")
 	cmd.AddCommand(keygenCommand(), listBackupsCommand(), verifyCommand(), pruneCommand())
 	return cmd
 }

@@ -39,7 +39,7 @@ const (
 // Options says how to take a backup.
 type Options struct {
 	Dir  string // must not exist yet, or be empty
-	Site string // to read; by default a current one that does not lead
+	Site string // to read; by default a current one that does not lead. With Disputed it may be a store
 	// BytesPerSecond caps what is read from each store. Zero is no cap.
 	BytesPerSecond int64
 	// Leaderless takes what the site has, though nobody vouches that it is current.
