@@ -1,14 +1,28 @@
 package upstream
 
 import (
+	"slices"
+
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 )
 
-// The leader ignores a read that names a disputed partition. A gateway therefore refuses
-// such a command itself, so that the others which would have shared its read are answered.
-func refuseDisputed(c *cluster.Cluster, reads []engine.Command) {
+// refuseDisputed puts a refusal in the place of each read that needs a disputed partition, for a key that it names or
+// one that it has followed. It returns the followed keys of the other reads. Each read has the ticket of the same index.
+//
+// The leader ignores a whole request if any of its keys is disputed. So no such key may be sent, or the reads that share the request would fail.
+func refuseDisputed(c *cluster.Cluster, reads []engine.Command, tickets []Ticket) (followed [][]byte) {
+	var disputed func(key []byte) bool
 	if c.Disputed.Len() > 0 {
-		engine.RefuseDisputed(reads, c.Disputed.KeysIn(c.HashSecret), nil)
+		disputed = c.Disputed.KeysIn(c.HashSecret)
 	}
+	for i := range reads {
+		keys := tickets[i].call().Followed
+		if disputed != nil && (engine.Touches(reads[i], disputed, nil) || slices.ContainsFunc(keys, disputed)) {
+			reads[i] = reads[i].Refused(engine.ReplyDisputed)
+		} else {
+			followed = append(followed, keys...)
+		}
+	}
+	return followed
 }

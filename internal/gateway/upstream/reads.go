@@ -114,15 +114,13 @@ func (s *Reads) send() {
 	} else {
 		commands = nextBatch(&s.waiting)
 		count = len(commands)
-		refuseDisputed(s.router.Layout.Current(), commands)
 	}
 	tickets, reads := s.waiting.Take(count)
 	a := attempt{tickets: tickets, reads: reads, commands: commands, term: read.Term, floor: s.router.answered.position(), postings: read.Postings != nil, sentAt: s.router.now()}
 	timeouts, asked := 0, 0
-	var followed [][]byte
+	followed := refuseDisputed(s.router.Layout.Current(), commands, tickets)
 	for _, t := range a.tickets {
 		r := t.call()
-		followed = append(followed, r.Followed...)
 		timeouts = max(timeouts, t.Connection.ReadTimeouts())
 		a.bytes += r.Price.Bytes
 		asked += r.Cost.Fixed
