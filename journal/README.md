@@ -199,6 +199,10 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [no-common-position](bug-no-common-position.md) | intact stores that shared no position could not be recovered from. **Open** where a store needs the room of its checkpoints, or never had them |
 | [backup-counts-ids-twice](bug-backup-counts-ids-twice.md) | a backup after a move counted settled ids twice |
 | [disputed-partition-is-served](bug-disputed-partition-is-served.md) | a partition whose copies disagreed went on serving, and an election forgot it. **Open** if the right copy loses its log during the dispute |
+| [disputed-holds-stop-all-expiry](bug-disputed-holds-stop-all-expiry.md) | overdue holds of a disputed account stopped the expiry of all others |
+| [lookup-in-a-dispute-fails-other-reads](bug-lookup-in-a-dispute-fails-other-reads.md) | a LOOKUP that led into a disputed partition failed other clients' reads |
+| [evidence-mixes-the-parties](bug-evidence-mixes-the-parties.md) | a backup of evidence mixed two parties of one site |
+| [fewer-copies-discard-the-right-party](bug-fewer-copies-discard-the-right-party.md) | a change of layout dropped the right party to a dispute |
 | [trust-pays-from-the-losing-copy](bug-trust-pays-from-the-losing-copy.md) | after `scrub --trust`, a hold's accounts came along from the losing copy, and money was made |
 | [scrub-outvotes-the-right-copy](bug-scrub-outvotes-the-right-copy.md) | a copy of a wrong copy outvoted the right one |
 | [false-fence](bug-false-fence.md) | `recover` called the old voters fenced, and both sides paid |

@@ -42,13 +42,22 @@ func (s *Server) serveExpiryIndex(ctx context.Context, holds bool) {
 		case <-ticker.C:
 			db.Signal(backlog)
 		case <-backlog:
-			if d, err := s.databases.Serving(); err == nil && d.SweepExpiryIndex(holds) {
+			if d, err := s.databaseToSearch(); err == nil && d.SweepExpiryIndex(holds) {
 				db.Signal(backlog)
 			}
 		case <-ctx.Done():
 			return
 		}
 	}
+}
+
+// databaseToSearch tells the serving database which partitions are disputed now.
+func (s *Server) databaseToSearch() (*db.DB, error) {
+	d, err := s.databases.Serving()
+	if err == nil {
+		d.PassOverDisputed(s.layout.Current().Disputed)
+	}
+	return d, err
 }
 
 // answerExpiryRequest sends each slice as it is found, so that the leader works while the search goes on.
@@ -59,7 +68,7 @@ func (s *Server) answerExpiryRequest(n expiryRequest) {
 	}
 	var total uint64
 	var through engine.Time
-	if d, err := s.databases.Serving(); err == nil {
+	if d, err := s.databaseToSearch(); err == nil {
 		ask := *n.Nominate
 		ask.Partitions = ask.Partitions.Intersect(d.Served())
 		through = d.FindExpired(ask, func(keys [][]byte) {

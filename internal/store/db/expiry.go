@@ -73,9 +73,10 @@ type expiryIndex struct {
 	// mu keeps commits out of a slice of a pass, which could otherwise judge an entry stale
 	// and delete it just after it was written anew.
 	mu sync.Mutex
-	// cleanBefore is a key before which a queue is empty, or nil. Starting there spares
-	// each pass the Pebble tombstones that earlier passes left.
+	// cleanBefore is a key before which a queue has nothing that can expire, or nil. Starting there spares
+	// each pass the Pebble tombstones that earlier passes left, and the entries that a dispute holds up.
 	cleanBefore [queues][]byte
+	disputed    cluster.PartitionSet // see PassOverDisputed
 
 	unwrittenIndex
 }
@@ -227,6 +228,8 @@ type expiryScan struct {
 	deleted int
 	failed  bool // an error has cut it short
 
+	disputed cluster.PartitionSet // at any time during the search, which then leaves out some records and so proves nothing
+
 	holdLag  engine.Time // how far Until is ahead of the clock of the holds
 	onlyIDs  bool        // it passes over all other records
 	earliest engine.Time // the due time of what it has found, if any
@@ -261,7 +264,7 @@ func (d *DB) FindExpired(ask wire.Nominate, emit func(keys [][]byte)) (through e
 		p.searchSegments(before, q, upTo)
 	}
 	p.flush()
-	if !ask.Holds || p.failed || len(p.seen) >= p.Limit || before.At.Index < ask.At {
+	if !ask.Holds || p.failed || p.disputed.Len() > 0 || len(p.seen) >= p.Limit || before.At.Index < ask.At {
 		return 0
 	}
 	through = d.noLargeHoldThrough(ask, before)
@@ -281,7 +284,7 @@ func (d *DB) noLargeHoldThrough(ask wire.Nominate, before *View) engine.Time {
 	p.searchWholeIndex(restQueue, 1) // the index is in the order of due times, and the segments are not
 	p.searchSegments(before, restQueue, math.MaxInt)
 	switch {
-	case p.failed:
+	case p.failed || p.disputed.Len() > 0:
 		return 0
 	case len(p.seen) > 0:
 		return p.earliest - 1
@@ -316,6 +319,9 @@ func (p *expiryScan) searchIndex(q queue, from []byte, upTo int) (next []byte) {
 	d.expiry.mu.Lock()
 	defer d.expiry.mu.Unlock()
 	defer d.cacheUsers.enter().Add(-1)
+	if p.disputed = p.disputed.Union(d.expiry.disputed); p.disputed != d.expiry.disputed {
+		return nil // a dispute has ended, and the next search starts from the beginning
+	}
 	var v *View // it is taken after the entries, or it might lack their records and take them for stale
 	err := ErrClosing
 	if d.WhileOpen(func() { err = d.Check(d.indexDue(q, p.Until)) }); err == nil {
@@ -361,7 +367,10 @@ func (p *expiryScan) searchSlice(v *View, q queue, s span, upTo int) (firstLeft,
 
 	var ahead []Record
 	if q == holdQueue && upTo-len(p.seen) >= SliceEntries {
-		if ahead, err = v.presumeLive(it); err != nil {
+		if p.disputed.Len() == 0 { // or else it takes a hold's record to tell whether it can expire
+			ahead, err = v.presumeLive(it)
+		}
+		if err != nil {
 			return nil, nil, err
 		} else if ahead == nil {
 			ahead = d.readAhead(it)
@@ -380,6 +389,9 @@ func (p *expiryScan) searchSlice(v *View, q queue, s span, upTo int) (firstLeft,
 		if !isDueAt(current, due) {
 			_ = stale.Delete(it.Key(), nil)
 			p.deleted++
+			continue
+		}
+		if p.isHeldUp(path, current) {
 			continue
 		}
 		if p.add(path, current); firstLeft == nil {
@@ -506,7 +518,7 @@ func (p *expiryScan) searchSegments(view *View, q queue, upTo int) {
 		if queueOf(c.Path, c.Record) != q {
 			continue
 		}
-		if current, _ := view.buffered.Find(c.Path, cluster.KeyHash(p.replica.Secret, keyspace.KeyOfPath(c.Path))); current.Due == c.Due {
+		if current, _ := view.buffered.Find(c.Path, cluster.KeyHash(p.replica.Secret, keyspace.KeyOfPath(c.Path))); current.Due == c.Due && !p.isHeldUp(c.Path, current) {
 			p.add(c.Path, current)
 		}
 	}
