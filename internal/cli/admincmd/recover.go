@@ -16,7 +16,6 @@ import (
 func RecoverCommand() *cobra.Command {
 	var target cli.TargetFlags
 	var choice maintenance.Choice
-	var destroyed []string
 	var dryRun, abandon bool
 	cmd := &cobra.Command{
 		Use:   "recover",
@@ -55,10 +54,10 @@ to finish, or with --abandon to go back, which it allows only if no log has the 
 			if _, err := fmt.Fprintln(cmd.OutOrStdout(), recovery.Warning()); err != nil {
 				return err
 			}
-			if len(destroyed) == 0 && demo.Runs(client.Cluster) {
-				destroyed = fencedByDemo(cmd.OutOrStdout(), recovery)
+			if len(choice.Destroyed) == 0 && demo.Runs(client.Cluster) {
+				choice.Destroyed = fencedByDemo(cmd.OutOrStdout(), recovery)
 			}
-			refusal := recovery.RefuseIfUnfenced(destroyed)
+			refusal := recovery.RefuseIfUnfenced(choice.Destroyed)
 			if dryRun && errors.Is(refusal, maintenance.ErrUnfenced) {
 				_, err := fmt.Fprintf(cmd.OutOrStdout(), "\nBefore you go on: %v.\n", refusal)
 				return err
@@ -81,7 +80,7 @@ to finish, or with --abandon to go back, which it allows only if no log has the 
 	}
 	target.Register(cmd)
 	cmd.Flags().StringVar(&choice.Site, "from", "", "the site to go on from (default: the one that is furthest along)")
-	cmd.Flags().StringSliceVar(&destroyed, "destroyed", nil, "the `places` that will never run again on their old disks, if the old voters cannot be fenced")
+	cmd.Flags().StringSliceVar(&choice.Destroyed, "destroyed", nil, "the `places` that will never run again on their old disks, if the old voters cannot be fenced")
 	// This gains nothing, and is never worth turning on. It once allowed half-applied writes. See journal/bug-torn-recovery.md.
 	cmd.Flags().Bool("accept-torn", false, "")
 	_ = cmd.Flags().MarkDeprecated("accept-torn", "and does nothing: a recovery never leaves a write half applied")

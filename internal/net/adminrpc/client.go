@@ -56,6 +56,21 @@ var ErrRefused = errors.New("refused")
 // ErrUnknownOperation marks the refusal of a process whose release lacks the operation.
 var ErrUnknownOperation = errors.New("unknown operation")
 
+// ErrSilent marks a request that nothing answered. Only such an error may be taken to mean that a process is down.
+var ErrSilent = errors.New("silent")
+
+// ErrUnidentified marks an answer that does not prove who gave it. That may be the process, with the wrong keys,
+// or another program that has taken over its address.
+var ErrUnidentified = errors.New("unidentified")
+
+// marked is an error with its own text, and a kind for errors.Is.
+type marked struct {
+	error
+	kind error
+}
+
+func (m marked) Unwrap() []error { return []error{m.error, m.kind} }
+
 type refusal struct {
 	by  cluster.Process
 	why string
@@ -76,10 +91,10 @@ func (c *Client) exchange(ctx context.Context, p cluster.Process, method, path s
 	direct := &http.Transport{DisableKeepAlives: true, DialContext: c.Dial, TLSClientConfig: c.Access.Sign(request, c.Cluster, p)}
 	response, err := direct.RoundTrip(request)
 	if _, plain := errors.AsType[tls.RecordHeaderError](err); plain || errors.Is(err, certs.ErrWrongCertificate) {
-		return nil, fmt.Errorf("%w: %s at %s does not have this cluster's keys: %w", ErrDenied, p, address, err)
+		return nil, marked{fmt.Errorf("%w: %s at %s does not have this cluster's keys: %w", ErrDenied, p, address, err), ErrUnidentified}
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", p, err)
+		return nil, marked{fmt.Errorf("%s: %w", p, err), ErrSilent}
 	}
 	if err := c.checkAnswer(p, response); err != nil {
 		response.Body.Close()
@@ -93,9 +108,9 @@ func (c *Client) checkAnswer(p cluster.Process, response *http.Response) error {
 	if response.Header.Get(identityHeader) != identity(c.Cluster, p) {
 		// Go's TLS server answers a plain request itself, with a sentence about HTTPS.
 		if reason, _ := io.ReadAll(io.LimitReader(response.Body, 1<<10)); bytes.Contains(reason, []byte("HTTPS")) {
-			return fmt.Errorf("%w: %s needs TLS and a login; give --keys", ErrDenied, p)
+			return marked{fmt.Errorf("%w: %s needs TLS and a login; give --keys", ErrDenied, p), ErrUnidentified}
 		}
-		return fmt.Errorf("what answers on %s is not %s of this cluster", c.Cluster.Endpoint(p).Admin, p)
+		return marked{fmt.Errorf("what answers on %s is not %s of this cluster", c.Cluster.Endpoint(p).Admin, p), ErrUnidentified}
 	}
 	if response.StatusCode == http.StatusOK {
 		return nil
@@ -103,6 +118,9 @@ func (c *Client) checkAnswer(p cluster.Process, response *http.Response) error {
 	reason, _ := io.ReadAll(io.LimitReader(response.Body, maxBodyBytes))
 	if response.StatusCode == http.StatusUnauthorized || response.StatusCode == http.StatusForbidden {
 		return fmt.Errorf("%w by %s: %s", ErrDenied, p, bytes.TrimSpace(reason))
+	}
+	if response.StatusCode == http.StatusTooManyRequests { // which is no answer to what was asked
+		return fmt.Errorf("%s: %s", p, bytes.TrimSpace(reason))
 	}
 	refused := refusal{p, string(bytes.TrimSpace(reason))}
 	if response.StatusCode == http.StatusNotFound || response.StatusCode == http.StatusMethodNotAllowed {

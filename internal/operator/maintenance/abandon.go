@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"holdout/internal/api/logapi"
@@ -20,6 +21,11 @@ import (
 // Every later recovery is numbered after what is abandoned, so a gateway's word must not use up the numbers.
 func AbandonRecovery(ctx context.Context, client *adminrpc.Client) (freed []cluster.Process, err error) {
 	s, client := survey(ctx, client)
+	for _, p := range slices.Sorted(maps.Keys(s.stuck)) {
+		if why := s.stuck[p]; errors.Is(why, adminrpc.ErrDenied) && !errors.Is(why, adminrpc.ErrUnidentified) {
+			return nil, fmt.Errorf("%s runs, and may know that the recovery has begun (%w): give its machine the current users, and run this again", p, why)
+		}
+	}
 	veto := logapi.Veto{After: s.layout.Era.Number}
 	known := veto.After // which a false era, abandoned earlier, may have carried close to the end
 	for _, log := range s.layout.Logs() {

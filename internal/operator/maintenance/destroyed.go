@@ -1,6 +1,7 @@
 package maintenance
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -17,9 +18,11 @@ var ErrUnfenced = errors.New("the old voters are not safely fenced, so the same 
 // RefuseIfUnfenced must pass before Force. It fails unless the old voters are fenced, or the operator has
 // named as destroyed each place that could bring them back.
 func (r *Recovery) RefuseIfUnfenced(destroyed []string) error {
+	sites, entries := r.knownHosts()
+	places := r.places(sites | entries | r.mustBeDestroyed())
 	for _, name := range destroyed {
-		if !slices.Contains(r.layout.Places(), name) {
-			return fmt.Errorf("--destroyed names %q, but the places are %v", name, r.layout.Places())
+		if !slices.Contains(places, name) {
+			return fmt.Errorf("--destroyed names %q, but the places are %v", name, places)
 		}
 	}
 	needed := r.places(r.mustBeDestroyed())
@@ -35,26 +38,26 @@ func (r *Recovery) RefuseIfUnfenced(destroyed []string) error {
 // its machine has refused the connection. Silence proves nothing, since a process that is paused or cut off is silent too.
 func (r *Recovery) StoppedButUnfenced() []string {
 	return slices.DeleteFunc(r.places(r.mustBeDestroyed()), func(place string) bool {
-		return !errors.Is(r.unreached[r.layout.VoterAt(r.layout.HostOf(place))], syscall.ECONNREFUSED)
+		return !errors.Is(cmp.Or(r.unreached[cluster.LogAt(place)], r.unreached[cluster.WitnessAt(place)]), syscall.ECONNREFUSED)
 	})
 }
 
 // mustBeDestroyed lists the hosts that do not answer, and with which the old voters could be a quorum again.
+// It goes by the last voters and by every survivor's layout, since the founder may have missed any number of changes.
 func (r *Recovery) mustBeDestroyed() (hosts quorum.HostSet) {
 	f := r.checkFence(r.up, 0)
 	if f.holds() {
 		return 0
 	}
-	for _, site := range r.layout.Sites {
-		// Voters that may have gone on may also have taken back any other site.
-		if r.up[cluster.LogAt(site.Name)] == nil && (f.mayGoOn() || f.voters.Has(site.Host)) {
-			hosts |= quorum.Hosts(site.Host)
-		}
+	hosts = f.voters
+	if sites, _ := r.knownHosts(); f.mayGoOn() { // they may then have taken back any other site
+		hosts |= sites
 	}
+	hosts = (hosts &^ r.retired()).Where(func(h quorum.Host) bool { return r.up[r.layout.VoterAt(h)] == nil })
 	// An old voter that answers could still go back to an old disk, and lead with the witnesses that were not told.
 	others := f.voters &^ f.loose &^ quorum.Hosts(r.layout.HostOf(r.founder.Place()))
 	if rest := r.checkFence(r.up, hosts); others != 0 && !rest.holds() {
-		hosts |= rest.loose & r.layout.Voting().Witnesses
+		hosts |= rest.loose &^ r.retired()
 	}
 	return hosts
 }

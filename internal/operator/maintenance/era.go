@@ -25,8 +25,8 @@ const (
 // but the others may have heard of things that no surviving log has.
 type hearsay struct {
 	Era      uint64
-	Gateways []cluster.Process
-	Begun    bool `json:",omitempty"` // it has the era's order
+	Gateways []cluster.Process // for the command of release 1.2.0, which asks only logs for their layouts
+	Begun    bool              `json:",omitempty"` // it has the era's order
 	// As cluster.Live has them.
 	Fence, Abandoned, Ordered uint64 `json:",omitempty"`
 }

@@ -1,7 +1,6 @@
 package maintenance
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -56,7 +55,7 @@ func (r *Recovery) fence(told map[cluster.Process]*cluster.Cluster, verb string)
 		return "No survivor knows who the last voters were, so they CANNOT BE FENCED.\n" +
 			"Whatever they acknowledge will be lost too. Make sure that they are off."
 	}
-	gateways := slices.DeleteFunc(r.gateways(), func(gateway cluster.Process) bool { return told[gateway] != nil })
+	gateways := slices.DeleteFunc(r.known(cluster.RoleGateway), func(gateway cluster.Process) bool { return told[gateway] != nil })
 	who := fmt.Sprintf("The last voters that any survivor knows of (%s)", strings.Join(r.places(f.voters), ", "))
 	switch {
 	case f.last.CouldGoOn(f.loose):
@@ -74,7 +73,7 @@ func (r *Recovery) fence(told map[cluster.Process]*cluster.Cluster, verb string)
 	}
 	text := fmt.Sprintf("%s CANNOT BE FENCED: %s are out of reach, and a quorum by themselves.\n", who, strings.Join(r.places(f.loose), ", "))
 	if len(gateways) == 0 {
-		text += fmt.Sprintf("Every gateway that a survivor knows of (%s) answers, and will shun them.\n", entriesOf(r.gateways()))
+		text += fmt.Sprintf("Every gateway that a survivor knows of (%s) answers, and will shun them.\n", entriesOf(r.known(cluster.RoleGateway)))
 	} else {
 		text += fmt.Sprintf("If they run, they can take writes through the gateway at %s until they hear from a recovered site.\n", entriesOf(gateways))
 	}
@@ -94,13 +93,6 @@ func (s *survivors) remembers(voter cluster.Process) bool {
 	}
 	status, ok := s.statuses[voter]
 	return ok && !status.Voting.Suspect && s.logs[voter].Bulletin.Voters.Sites != 0
-}
-
-func (r *Recovery) places(hosts quorum.HostSet) (names []string) {
-	for h := range hosts.All() {
-		names = append(names, cmp.Or(r.layout.VoterAt(h).Place(), fmt.Sprint("host ", h)))
-	}
-	return names
 }
 
 func entriesOf(gateways []cluster.Process) string {

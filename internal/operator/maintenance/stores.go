@@ -101,8 +101,7 @@ func (r *Recovery) settle(ctx context.Context, c *wholeCopy) error {
 	}
 	common, shares := storeapi.Common(r.reaches(c))
 	canGoBack := shares != nil && common.Index > 1 // the state after a log's first entry is empty
-	level := c.ahead.Writes == c.behind.Writes && common.Writes <= c.ahead.Writes
-	proven := r.provenOneHistory(c)
+	level, proven := c.level(), r.provenOneHistory(c)
 	if level && !proven && !canGoBack {
 		return errUnproven
 	}
@@ -240,18 +239,51 @@ func (r *Recovery) alignStores(ctx context.Context) error {
 	return failure
 }
 
-// whatOfStores says what becomes of the copies that no log leads up to.
-func (r *Recovery) whatOfStores() (text string) {
+// reach is the furthest that a recovery from the copy could go on from, or zero if there is no such position.
+// The furthest store alone does not tell, since it has only its own parts of the writes that the others lack.
+func (c *wholeCopy) reach() backupfile.Moment {
+	if c.level() {
+		return c.ahead
+	}
+	return c.common
+}
+
+// level reports whether the stores have applied the same writes, and their redo logs have no more in common.
+func (c *wholeCopy) level() bool {
+	return c.ahead.Writes == c.behind.Writes && c.common.Writes <= c.ahead.Writes
+}
+
+// whatOfOther tells of the writes that another site's copy has, and that this recovery gives up.
+// It advises that site only if a recovery from there would keep more.
+func (r *Recovery) whatOfOther(c *wholeCopy) (text string) {
 	givenUp := func(at backupfile.Moment) bool {
 		return lacks(r.era, r.kept(), trace{at: positionOf(at), Bulletin: protocol.Bulletin{Tally: tallyOf(at)}})
 	}
+	reach, kept := c.reach(), r.kept().Writes
+	if !givenUp(reach) {
+		if givenUp(c.furthest) {
+			text = fmt.Sprintf("Some stores of %s have parts of writes that this gives up. Its others lack the rest, so no recovery from %[1]s keeps them.\n", c.site)
+		}
+		return text
+	}
+	text = fmt.Sprintf("THE STORES OF %s HAVE A WHOLE COPY WITH WRITES THAT THIS GIVES UP. ", c.site)
+	if reach.Writes > kept {
+		text += fmt.Sprintf("To keep those, run `holdout recover --from %s` instead.\n", c.site)
+	} else {
+		text += fmt.Sprintf("It is of another history, which has %d writes where this has %d.\n", reach.Writes, kept)
+	}
+	text += fmt.Sprintf("To save a copy first, try `holdout backup FOLDER --leaderless --from %s`.\n", c.site)
+	if reach.Writes > c.behind.Writes {
+		text += "Such a backup would lack the last writes, which only their redo logs have.\n"
+	}
+	return text
+}
+
+// whatOfStores says what becomes of the copies that no log leads up to.
+func (r *Recovery) whatOfStores() (text string) {
 	for _, c := range r.wholeCopies() {
-		if (r.copy == nil || c.site != r.copy.site) && (givenUp(c.ahead) || givenUp(c.common)) {
-			text += fmt.Sprintf("THE STORES OF %s HAVE A WHOLE COPY WITH WRITES THAT THIS GIVES UP. To keep those, run `holdout recover --from %[1]s` instead,\n"+
-				"or first `holdout backup FOLDER --leaderless --from %[1]s`.\n", c.site)
-			if c.common.Writes > c.ahead.Writes {
-				text += "Such a backup would lack the last writes, which only their redo logs have.\n"
-			}
+		if r.copy == nil || c.site != r.copy.site {
+			text += r.whatOfOther(c)
 		}
 	}
 	c := r.copy

@@ -40,7 +40,7 @@ func TestARecoveryGoesOnFromStoresThatNoLogLeadsUpTo(t *testing.T) {
 		"writes apart, in reach":   {index: 230, floor: 190, writes: 157, end: 200, says: "the last 7 writes"},
 		"an expiry apart":          {index: 230, floor: 230, writes: 150, tornHold: true, end: 230, says: "In 1 accounts"},
 		"writes apart":             {index: 230, floor: 230, writes: 157, says: "7 writes apart"},
-		"writes apart, by name":    {index: 230, floor: 230, writes: 157, choice: Choice{"chi"}, says: "cannot go back to one position"},
+		"writes apart, by name":    {index: 230, floor: 230, writes: 157, choice: Choice{Site: "chi"}, says: "cannot go back to one position"},
 		"crashed apart":            {index: 230, floor: 230, past: [2]logpos.Index{120, 230}, writes: 157, end: 200, says: "the last 7 writes"},
 		"a checkpoint too late":    {index: 230, floor: 230, past: [2]logpos.Index{201, 230}, writes: 157, says: "7 writes apart"},
 		"a redo log with a gap":    {index: 230, floor: 230, past: [2]logpos.Index{120, 199}, writes: 157, says: "7 writes apart"},
@@ -197,7 +197,7 @@ func TestStoresOfTwoHistoriesAreNotPutTogether(t *testing.T) {
 			f.storeAt(1, 200, 200, 150)
 			f.change("chi/log", func(p *fakeProcess) { p.remains.Stores = nil })
 			f.change("chi/store-1", func(p *fakeProcess) { spoil(p.holds) })
-			_, err := planRecovery(t.Context(), f.Client, Choice{"chi"})
+			_, err := planRecovery(t.Context(), f.Client, Choice{Site: "chi"})
 			wantError(t, err, "different histories")
 		}))
 	}
@@ -230,7 +230,7 @@ func TestStoresOfTwoTermsGoBackToOnePosition(t *testing.T) {
 			if floor > 200 {
 				f.lineageOf("chi/store-1", logpos.Position{Term: 2, Index: 210})
 			}
-			r, err := planRecovery(t.Context(), f.Client, Choice{"chi"})
+			r, err := planRecovery(t.Context(), f.Client, Choice{Site: "chi"})
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -254,7 +254,7 @@ func testStoresOfTwoHistoriesThatCannotGoBack(t *testing.T) {
 	f.change("chi/store-1", func(p *fakeProcess) { p.holds.At.Term = 5000 })
 	for _, lineage := range [][]logpos.Position{nil, {{Term: 2, Index: 190}}, {{Term: 2, Index: 210, Mark: 7}}} {
 		f.lineageOf("chi/store-1", lineage...)
-		for _, choice := range []Choice{{}, {"chi"}} {
+		for _, choice := range []Choice{{}, {Site: "chi"}} {
 			_, err := planRecovery(t.Context(), f.Client, choice)
 			if wantError(t, err, "nothing proves that they share one history"); strings.Contains(err.Error(), "add `--from chi`") {
 				t.Errorf("it advises what would join them: %v", err)
@@ -354,5 +354,41 @@ func testALogThatHasYetToHearItsStoresIsNotPassedOver(t *testing.T) {
 	f.logEndsAt("chi", logpos.Position{Term: 2, Index: 120}, 120)
 	if r := f.plan(t, ""); r.era.End.Index != 120 {
 		t.Errorf("once they are in touch, it would go on from %v", r.era.End)
+	}
+}
+
+// Every log ends at 100, after 100 writes. One store of chi has gone on to 130.
+func TestAnotherSiteIsAdvisedOnlyIfAllItsStoresComeFurther(t *testing.T) {
+	for name, c := range map[string]struct {
+		floor, second logpos.Index // how far back the first store can go, and where the second stands
+		advised       bool
+	}{
+		"the other has more too": {20, 120, true},
+		"the other has less":     {20, 40, false},
+		"no position in common":  {130, 120, false},
+	} {
+		t.Run(name, simtest.Subtest(func(t *testing.T) {
+			f := newFakeClusterOf(t, 2)
+			f.setDown(true, "chi/log")
+			f.storeAt(0, 130, c.floor, 130)
+			f.storeAt(1, c.second, c.second, uint64(c.second))
+			text := f.plan(t, "ash").Warning()
+			if strings.Contains(text, "--from chi") != c.advised || strings.Contains(text, "no recovery from chi keeps them") == c.advised {
+				t.Errorf("it says:\n%s", text)
+			}
+		}))
+	}
+}
+
+func TestAShorterHistoryIsToldOfButNotAdvised(t *testing.T) {
+	simtest.Run(t, testAShorterHistoryIsToldOfButNotAdvised)
+}
+
+func testAShorterHistoryIsToldOfButNotAdvised(t *testing.T) {
+	f := newFakeCluster(t)
+	f.storeAt(0, 60, 60, 60)
+	f.change("chi/store-0", func(p *fakeProcess) { p.holds.At.Mark = 7 })
+	if text := f.plan(t, "ash").Warning(); strings.Contains(text, "recover --from chi") || !strings.Contains(text, "has 60 writes where this has 100") {
+		t.Errorf("it says:\n%s", text)
 	}
 }

@@ -41,8 +41,8 @@ func TestTheTimeOfTheLossIsATimeOfDayAndNeverTooLate(t *testing.T) {
 		at, end := parted.UnixNano()+c.stopwatch, logpos.Position{Term: 2, Index: 100}
 		era := recovery.Era{}.SuccessorAt(2, end)
 		r := &Recovery{founder: "sea/log", era: era, survivors: &survivors{
-			layout: layout,
-			logs:   map[cluster.Process]logapi.Remains{"sea/log": {Era: era, Bulletin: protocol.Bulletin{Tally: protocol.Tally{Writes: 5, Time: uint64(at), Skew: c.log}}}},
+			members: members{layout: layout},
+			logs:    map[cluster.Process]logapi.Remains{"sea/log": {Era: era, Bulletin: protocol.Bulletin{Tally: protocol.Tally{Writes: 5, Time: uint64(at), Skew: c.log}}}},
 			stores: map[cluster.Process]storeapi.RecoveryInventory{"sea/store-0": {
 				At: backupfile.Moment{Term: 2, Index: 100, Writes: 5, Times: engine.Times{Time: engine.Time(at), Skew: engine.Skew(c.store)}},
 			}},

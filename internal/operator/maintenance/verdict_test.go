@@ -18,17 +18,18 @@ import (
 func TestTheFenceIsNotOverstated(t *testing.T) {
 	c := cluster.Loopback([]string{"ash", "chi", "sea"}, []string{"nyc"}, 1, 1)
 	r := &Recovery{founder: "sea/log", survivors: &survivors{
-		layout: c, up: map[cluster.Process]*cluster.Cluster{"sea/log": c, "nyc/gateway": c},
-		logs: map[cluster.Process]logapi.Remains{"sea/log": {Bulletin: protocol.Bulletin{Voters: quorum.Half{Sites: c.Voting().Sites}}}},
+		members: members{layout: c, up: map[cluster.Process]*cluster.Cluster{"sea/log": c, "nyc/gateway": c}},
+		logs:    map[cluster.Process]logapi.Remains{"sea/log": {Bulletin: protocol.Bulletin{Voters: quorum.Half{Sites: c.Voting().Sites}}}},
 	}}
 	if text := r.Warning(); strings.Contains(text, "no client") || !strings.Contains(text, "Make sure that they are off") {
 		t.Errorf("with no word of another entry point, it says:\n%s", text)
 	}
-	r.hearsay = map[cluster.Process]hearsay{"nyc/gateway": {Gateways: []cluster.Process{"nyc/gateway", "bos/gateway"}}}
+	r.claimed = []*cluster.Cluster{cluster.Loopback([]string{"ash", "chi", "sea"}, []string{"nyc", "bos"}, 1, 1)}
 	if text := r.Warning(); !strings.Contains(text, "through the gateway at bos until") {
 		t.Errorf("though nyc has heard of bos, it says:\n%s", text)
 	}
-	r.hearsay = map[cluster.Process]hearsay{"nyc/gateway": {Gateways: []cluster.Process{"nyc/gateway", "nyc/gateway-1"}}}
+	r.claimed[0] = c.Clone()
+	r.claimed[0].Entries[0].Gateways = []cluster.Gateway{{Number: 0}, {Number: 1}}
 	if text := r.Warning(); !strings.Contains(text, "through the gateway at nyc until") {
 		t.Errorf("though nyc has a second gateway that does not answer, it says:\n%s", text)
 	}
@@ -68,7 +69,7 @@ func TestTheVotersAreCalledFencedOnlyIfNoOneDiskCanUndoThat(t *testing.T) {
 		{quorum.Half{}, "sea- nyc-", "CANNOT BE FENCED", ""},
 	} {
 		s := &survivors{
-			layout: c, up: map[cluster.Process]*cluster.Cluster{}, logs: map[cluster.Process]logapi.Remains{},
+			members: members{layout: c, up: map[cluster.Process]*cluster.Cluster{}}, logs: map[cluster.Process]logapi.Remains{},
 			statuses: map[cluster.Process]logapi.Status{}, witnesses: map[cluster.Process]witnessapi.Status{},
 		}
 		for word := range strings.FieldsSeq(test.told) {

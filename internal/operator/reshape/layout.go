@@ -93,6 +93,25 @@ func LayoutAt(ctx context.Context, client *adminrpc.Client, p cluster.Process) (
 	return cmp.Or(a.newer, client.Cluster), a.err
 }
 
+// ClaimedLayout is LayoutAt, but takes the word of any process. What a log has not confirmed only says where to look.
+func ClaimedLayout(ctx context.Context, client *adminrpc.Client, p cluster.Process) (*cluster.Cluster, error) {
+	encoded, err := askNewer(ctx, client, p)
+	if err != nil || encoded == nil {
+		return client.Cluster, err
+	}
+	claimed, err := client.Cluster.WithLayout(encoded)
+	if err != nil && !wire.MaySendLayout(p) && !errors.Is(err, format.ErrUnsupported) {
+		return client.Cluster, nil // no leader can have released that layout, so it names no member
+	}
+	return claimed, err
+}
+
+// askNewer gives a process's encoded layout, or nil if that is no newer than the client's.
+func askNewer(ctx context.Context, client *adminrpc.Client, p cluster.Process) (encoded []byte, err error) {
+	err = client.Get(ctx, p, layoutPath+"?known="+strconv.FormatUint(client.Cluster.Version, 10), &encoded)
+	return encoded, err
+}
+
 type answer struct {
 	fromLog bool // only a log is believed about the layout
 	newer   *cluster.Cluster
@@ -101,7 +120,7 @@ type answer struct {
 
 func askLayout(ctx context.Context, client *adminrpc.Client, p cluster.Process) (a answer) {
 	var encoded []byte
-	a.err = client.Get(ctx, p, layoutPath+"?known="+strconv.FormatUint(client.Cluster.Version, 10), &encoded)
+	encoded, a.err = askNewer(ctx, client, p)
 	if a.fromLog = wire.MaySendLayout(p); a.fromLog && a.err == nil && encoded != nil {
 		a.newer, a.err = client.Cluster.WithLayout(encoded)
 	}
