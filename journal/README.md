@@ -218,6 +218,8 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [recovery-without-a-fence](bug-recovery-without-a-fence.md) | `recover` only warned of voters that it could not fence, and both sides paid |
 | [recover-names-wrong-time](bug-recover-names-wrong-time.md) | after clocks had been corrected, `recover` named a time that was later than the writes that it gave up |
 | [recover-overlooks-survivors](bug-recover-overlooks-survivors.md) | one silent log, a hung disk or an old cluster file made `recover` pass over intact stores |
+| [emptied-gateways-take-doomed-writes](bug-emptied-gateways-take-doomed-writes.md) | after an interrupted recovery, a gateway on an empty folder acknowledged writes that were then given up |
+| [reset-admin-voids-the-recovery-order](bug-reset-admin-voids-the-recovery-order.md) | after `user reset admin`, old voters ignored a recovery's order, and both sides paid |
 | [recover-overlooks-added-voters](bug-recover-overlooks-added-voters.md) | with an old cluster file, `recover` went ahead beside a quorum of added sites, and both sides paid |
 | [recover-passes-over-a-site-with-old-users](bug-recover-passes-over-a-site-with-old-users.md) | `recover` took a site that denied the login for a dead one, and gave up its writes |
 | [recover-advises-the-larger-loss](bug-recover-advises-the-larger-loss.md) | `recover` advised a site "to keep" 20 payments, and that site gave up 320 |

@@ -30,6 +30,7 @@ type Layout struct {
 	// Era is zero until a recovery is forced.
 	Era recovery.Era `toml:"era,omitempty" json:"era,omitzero"`
 	// Order is an admin's name and Proof of OrderText, since format.Second. Only the layouts of an era that has begun have it.
+	// Since format.Fourth, the founder's signature of the same text follows.
 	Order string `toml:"order,omitempty" json:"order,omitempty"`
 	// Disputed is the partitions that are refused because their copies disagree: see Ruling.
 	Disputed PartitionSet `toml:"disputed,omitzero" json:"disputed,omitzero"`

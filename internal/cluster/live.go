@@ -15,14 +15,16 @@ import (
 // So nothing that a process has done rests on a layout that a restart forgets.
 // Retreat is the one exception, and only for the version.
 type Live struct {
-	shown     atomic.Pointer[shown]
-	abandoned atomic.Uint64
-	fence     atomic.Uint64
-	ordered   atomic.Uint64
+	shown      atomic.Pointer[shown]
+	abandoned  atomic.Uint64
+	fence      atomic.Uint64
+	ordered    atomic.Uint64
+	suspension atomic.Pointer[Suspension]
 
-	adopting      sync.Mutex // held while keeping, which readers never wait for
-	keep          func(*Cluster) error
-	keepAbandoned func(era uint64) error
+	adopting       sync.Mutex // held while keeping, which readers never wait for
+	keep           func(*Cluster) error
+	keepAbandoned  func(era uint64) error
+	keepSuspension func(Suspension) error
 }
 
 type shown struct {
@@ -164,6 +166,8 @@ func (l *Live) show(next *Cluster) error {
 	if err := l.keep(next); err != nil {
 		return err
 	}
-	close(l.shown.Swap(&shown{next, make(chan struct{})}).outdated)
+	l.publish(next)
 	return nil
 }
+
+func (l *Live) publish(c *Cluster) { close(l.shown.Swap(&shown{c, make(chan struct{})}).outdated) }

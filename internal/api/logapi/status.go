@@ -51,6 +51,9 @@ type Status struct {
 	IDRetention  RetentionStatus `json:"id_retention,omitzero"`
 	ExpiryPaused bool            `json:"expiry_paused,omitempty"` // only a leader has it
 
+	// Suspended means that it answers no voter until a forced recovery is finished or abandoned.
+	Suspended bool `json:"suspended,omitempty"`
+
 	ClockStill bool `json:"clock_still,omitempty"` // its monotonic clock has stood for a second, so it can win no election
 	// HoldsSlowed means that a leader hears too few clocks to trust them, and so lets holds run a tenth longer.
 	HoldsSlowed bool `json:"holds_slowed,omitempty"`

@@ -11,6 +11,8 @@ type Status struct {
 	Entry  string               `json:"entry"`
 	Voting voting.WitnessStatus `json:"voting"`
 	Syncs  uint64               `json:"syncs"` // since the start
+	// Suspended means that it answers no voter until a forced recovery is finished or abandoned.
+	Suspended bool `json:"suspended,omitempty"`
 }
 
 // Vouch takes the Start of the status that the operator judged by.

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"holdout/internal/cluster"
 )
@@ -64,8 +65,11 @@ func (t Trust) identify(clusterID string, certificates []*x509.Certificate) (Ide
 	if len(certificates) == 0 {
 		return Identity{}, fmt.Errorf("%w: there is none", ErrWrongCertificate)
 	}
-	leaf := certificates[0]
-	chains, err := leaf.Verify(x509.VerifyOptions{Roots: t.pool()})
+	return t.identifyAt(time.Now(), clusterID, certificates[0])
+}
+
+func (t Trust) identifyAt(when time.Time, clusterID string, leaf *x509.Certificate) (Identity, error) {
+	chains, err := leaf.Verify(x509.VerifyOptions{Roots: t.pool(), CurrentTime: when})
 	if err != nil {
 		return Identity{}, fmt.Errorf("%w: %w", ErrWrongCertificate, err)
 	}

@@ -115,6 +115,7 @@ func Listen(cfg process.Config) (*Network, error) {
 	n, err := listen(cfg, defaultTiming)
 	if err == nil {
 		n.spawn(n.spreadLayouts)
+		n.spawn(n.askWhileSuspended)
 	}
 	return n, err
 }
@@ -181,7 +182,7 @@ func (n *Network) SendInBackground(to cluster.Process, lane Lane, frame []byte) 
 // enqueue returns the sender that has taken the frame and must be flushed, or nil.
 func (n *Network) enqueue(to cluster.Process, lane Lane, frame []byte) *sender {
 	p := n.peer(to)
-	if p == nil || n.ctx.Err() != nil {
+	if p == nil || n.ctx.Err() != nil || n.shuns(to) {
 		return nil
 	}
 	if len(frame) > largestFrame(n.self, lane) { // no resending will cure that

@@ -3,14 +3,16 @@ package transport
 import (
 	"strings"
 
+	"holdout/internal/auth/certs"
 	"holdout/internal/auth/users"
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/format"
+	"holdout/internal/wire"
 )
 
 // A host that runs does not stop on a peer's mere word of a later era, since that peer's key may be stolen.
-// But the order for a recovery that has begun is signed by an admin, and nobody can make that up. So it
+// But the order for a recovery that has begun is signed by an admin and by the founder, and nobody can make that up. So it
 // counts from anybody, at any time, and whoever has seen it passes it on, though it is in the old era itself.
 //
 // Invariant: a process that has seen the order of a later era shows it to every peer that it can reach.
@@ -39,8 +41,7 @@ func (n *Network) takeOrder(o order) {
 	if o.era <= n.era || o.signed == "" || known != nil && o.era <= known.era {
 		return
 	}
-	name, proof, _ := strings.Cut(o.signed, " ")
-	if n.keys != nil && n.keys.Users().CheckProof(name, n.layout.Current().OrderText(o.era), proof).Role != users.Admin {
+	if n.keys != nil && !n.isGenuine(o) {
 		return
 	}
 	n.layout.NoteOrder(o.era)
@@ -50,6 +51,29 @@ func (n *Network) takeOrder(o order) {
 			n.showOrder(p)
 		}
 	}
+}
+
+// isGenuine takes either signature of an order. The admin's proves nothing to a process that has older or newer users
+// than the order's, and the founder's nothing once the authority is replaced. A log's key gains no power by this, since any log is believed about the layout.
+func (n *Network) isGenuine(o order) bool {
+	own := n.layout.Current()
+	name, signatures, _ := strings.Cut(o.signed, " ")
+	proof, countersignature, _ := strings.Cut(signatures, " ")
+	if n.keys.Users().CheckProof(name, own.OrderText(o.era), proof).Role == users.Admin {
+		return true
+	}
+	founder, err := n.keys.Signer(own.OrderText(o.era), countersignature)
+	return err == nil && wire.MaySendLayout(founder) && !own.Gone(founder)
+}
+
+// Countersign adds the founder's signature to the order in an era's first layout. Release 1.2.0 would take such an order for a forgery.
+func Countersign(first *cluster.Cluster, founder *certs.Ring) error {
+	if founder == nil || first.Format < format.Fourth {
+		return nil
+	}
+	signature, err := founder.Sign(first.OrderText(first.Era.Number))
+	first.Order += " " + signature
+	return err
 }
 
 // Outlived reports that this process has seen the order of a later era. That one has begun, and cannot be undone.

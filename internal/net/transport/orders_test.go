@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"holdout/internal/auth/certs"
 	"holdout/internal/auth/users"
 	"holdout/internal/cluster"
 	"holdout/internal/format"
@@ -106,5 +107,59 @@ func TestARestartedHostHeedsAnOrderThatItCannotCheck(t *testing.T) {
 	}
 	if len(restored.Superseding(func() bool { return true })) == 0 {
 		t.Error("the witness takes part in the old era, though its gateway has told it of the new one")
+	}
+}
+
+// countersigned gives a recovered cluster's first layout, with the signature of a process added to its order.
+func countersigned(t *testing.T, first *cluster.Cluster, office setup.Office, by cluster.Process) *cluster.Cluster {
+	ring, err := certs.Open(office.Keys, first.ID, by)
+	must(t, err)
+	first = first.Clone()
+	must(t, Countersign(first, ring))
+	return first
+}
+
+func TestAnOrderOutlivesItsSignersSecret(t *testing.T) {
+	t.Parallel()
+	before, after, office := recovered(t)
+	if countersigned(t, after, office, "chi/log").Order != after.Order {
+		t.Error("an order is countersigned in a format whose releases could not check it")
+	}
+	before.Format, after.Format = format.Fourth, format.Fourth
+	after = countersigned(t, after, office, "chi/log")
+	must(t, office.ResetUser(setup.FirstAdmin))
+	leader := startSecure(t, before, ash, office, ash)
+	agreeWith(t, leader, startSecure(t, before, "nyc/witness", office, "nyc/witness"))
+	agreeWith(t, leader, startSecure(t, after, "nyc/witness", office, "nyc/witness"))
+	if !leader.Outlived() {
+		t.Error("the old leader has seen the order, and goes on")
+	}
+}
+
+func TestOnlyALogOfTheClusterCanCountersignAnOrder(t *testing.T) {
+	t.Parallel()
+	before, after, office := recovered(t)
+	before.Format, after.Format, after.Order = format.Fourth, format.Fourth, "admin x"
+	leader := startSecure(t, before, ash, office, ash)
+	genuine := order{era: after.Era.Number, signed: countersigned(t, after, office, "chi/log").Order}
+	for name, forged := range map[string]order{
+		"a witness's":         {era: genuine.era, signed: countersigned(t, after, office, "nyc/witness").Order},
+		"a gateway's":         {era: genuine.era, signed: countersigned(t, after, office, "nyc/gateway").Order},
+		"a store's":           {era: genuine.era, signed: countersigned(t, after, office, "chi/store-0").Order},
+		"another authority's": {era: genuine.era, signed: countersigned(t, after, newOffice(t, before), "chi/log").Order},
+		"another era's":       {era: genuine.era + 100, signed: genuine.signed},
+		"a truncated":         {era: genuine.era, signed: genuine.signed[:len(genuine.signed)/2]},
+	} {
+		if leader.isGenuine(forged) {
+			t.Errorf("%s signature passes", name)
+		}
+	}
+	if !leader.isGenuine(genuine) {
+		t.Error("the founder's signature does not pass")
+	}
+	without := before.Clone()
+	without.Version, without.Sites, without.Retired = 1, without.Sites[:1], []cluster.Retired{{Name: "chi", Host: before.HostOf("chi")}}
+	if must(t, leader.layout.Adopt(without)); leader.isGenuine(genuine) {
+		t.Error("the signature of a retired log passes")
 	}
 }

@@ -149,7 +149,7 @@ func (n *Network) receiveFrames(ctx context.Context, conn net.Conn, p *peer, h h
 		if errors.Is(err, errBadFrame) || errors.Is(err, format.ErrUnsupported) {
 			n.complain("dropped a connection", "peer", p.name, "reason", err)
 		}
-		if err != nil || p.ctx.Err() != nil || !lane.deliver(ctx, connection, n.handler, p.name, frame) {
+		if err != nil || p.ctx.Err() != nil || !n.shuns(p.name) && !lane.deliver(ctx, connection, n.handler, p.name, frame) {
 			return
 		}
 	}

@@ -93,9 +93,13 @@ func (n *Network) InLaterEra() (peers []cluster.Process) {
 // Superseding lists the peers on whose word a host of this era must take no part. A suspect may be on a
 // disk from before their recovery. So may a host that was cleared before it could ask them: only a
 // peer that has agreed with it since it started shows otherwise, and that peer's key alone then cannot stop it.
+// A host that is suspended needs no peer's word, and lists itself.
 func (n *Network) Superseding(suspect func() bool) []cluster.Process {
 	if o := n.laterOrder.Load(); o != nil {
 		return []cluster.Process{o.from}
+	}
+	if n.layout.Suspended() != 0 {
+		return []cluster.Process{n.self}
 	}
 	peers := n.InLaterEra()
 	if peers == nil || suspect() {

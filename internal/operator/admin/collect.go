@@ -39,6 +39,8 @@ type answers struct {
 	denials  map[cluster.Process]error           // by those that run, but would not answer this asker
 	ailments map[cluster.Process]string          // why a log or a store that is up has no data to serve
 	markers  map[cluster.Process]logpos.Position // of the witnesses
+
+	suspended bool // some log or witness waits for a forced recovery
 }
 
 func newAnswers() answers {
@@ -102,16 +104,18 @@ func BlankStatus(role cluster.Role) any {
 	return new(witnessapi.Status)
 }
 
-func (a answers) add(p cluster.Process, answer any) {
+func (a *answers) add(p cluster.Process, answer any) {
 	a.up[p] = true
 	switch answer := answer.(type) {
 	case *logapi.Status:
 		a.logs[p.Place()], a.ailments[p] = answer, answer.Damage
+		a.suspended = a.suspended || answer.Suspended
 	case *storeapi.Status:
 		a.stores[p], a.ailments[p] = answer, answer.Problem
 	case *gatewayapi.Status:
 		a.gateways[p] = answer
 	case *witnessapi.Status:
 		a.markers[p] = answer.Voting.Marker
+		a.suspended = a.suspended || answer.Suspended
 	}
 }

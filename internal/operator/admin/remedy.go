@@ -24,7 +24,7 @@ func (a answers) remedy(s Status, view *logapi.Status) string {
 			"If it has run before, format nothing, and see whether its disks are mounted."
 	}
 	var steps []string
-	if slices.ContainsFunc(slices.Collect(maps.Values(a.gateways)), a.awaitsRecovery) {
+	if a.suspended || slices.ContainsFunc(slices.Collect(maps.Values(a.gateways)), a.awaitsRecovery) {
 		steps = append(steps, "A forced recovery is unfinished, or its site is down: start that, run `holdout recover` again, or give it up with `holdout recover --abandon`.")
 	} else if strings.Contains(view.Refusal, logapi.MissedRecovery) { // such hosts ignore each other, which looks like a cut
 		return "A forced recovery has shut the old voters out. Start a site that has heard of it, or run `holdout recover` again, with --abandon if it never began."
@@ -32,7 +32,7 @@ func (a answers) remedy(s Status, view *logapi.Status) string {
 	if silent := slices.DeleteFunc(s.needed(view), func(p cluster.Process) bool { return a.up[p] }); len(silent) > 0 {
 		steps = append(steps, "Start "+andProcesses(s.cluster, silent)+".")
 	}
-	if cut := s.cutLinks(); cut != nil {
+	if cut := s.cutLinks(); cut != nil && !a.suspended { // which looks like a cut
 		steps = append(steps, "Mend the network: "+and(cut)+".")
 	}
 	if stranded := a.strandedStores(s); stranded != nil {

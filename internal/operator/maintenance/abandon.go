@@ -27,9 +27,9 @@ func AbandonRecovery(ctx context.Context, client *adminrpc.Client) (freed []clus
 		}
 	}
 	veto := logapi.Veto{After: s.layout.Era.Number}
-	known := veto.After // which a false era, abandoned earlier, may have carried close to the end
+	known := veto.After // to the logs, and which a false era may have carried close to the end
 	for _, log := range s.layout.Logs() {
-		known = max(known, s.hearsay[log].Abandoned)
+		known = max(known, s.hearsay[log].Abandoned, s.hearsay[log].Suspended)
 	}
 	for _, p := range s.layout.Processes() {
 		switch era := s.hearsay[p].Era; {
@@ -45,8 +45,11 @@ func AbandonRecovery(ctx context.Context, client *adminrpc.Client) (freed []clus
 		}
 	}
 	for _, host := range append(s.running(cluster.RoleWitness), s.layout.Logs()...) { // they may heed a gateway that has died since
-		if heard := s.hearsay[host]; heard.Fence > max(heard.Abandoned, veto.After) && recovery.LeavesNumbers(heard.Fence, known) {
-			veto.Through = max(veto.Through, heard.Fence)
+		heard := s.hearsay[host]
+		for _, era := range []uint64{heard.Fence, heard.Suspended} {
+			if era > max(heard.Abandoned, veto.After) && recovery.LeavesNumbers(era, known) {
+				veto.Through = max(veto.Through, era)
+			}
 		}
 	}
 	if veto.Through == 0 {

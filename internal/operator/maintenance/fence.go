@@ -40,7 +40,7 @@ func (r *Recovery) checkFence(told map[cluster.Process]*cluster.Cluster, destroy
 	}
 	for h := range (hosts &^ f.loose).All() {
 		// Voters of release 1.0.0 do not fear a fence. Nor do any that hear all sites, as they may if the founder alone was told.
-		heedless := r.layout.Format < format.Second || r.layout.VoterAt(h) == r.founder && !r.anotherLogIn(told)
+		heedless := r.Format() < format.Second || r.layout.VoterAt(h) == r.founder && !r.anotherLogIn(told)
 		if last.CouldRevive(f.loose|f.unsure, h) || heedless && last.CouldGoOn(f.loose|f.unsure|quorum.Hosts(h)) {
 			f.frail |= quorum.Hosts(h)
 		}

@@ -140,7 +140,7 @@ func testEveryGatewayIsFencedBeforeTheFounderIsGivenItsOrder(t *testing.T) {
 	}
 	orders := f.ordersSoFar()
 	before := orders[:max(0, slices.Index(orders, "sea/log found"))]
-	if slices.Sort(before); !slices.Equal(before, []string{"den/gateway enter-era", "nyc/gateway enter-era"}) {
+	if slices.Sort(before); !slices.Equal(before, []string{"den/gateway enter-era", "den/witness suspend", "nyc/gateway enter-era", "nyc/witness suspend", "sea/log suspend"}) {
 		t.Errorf("the orders were %q", orders)
 	}
 	for _, p := range []cluster.Process{"sea/log", "sea/store-0", "den/gateway", "nyc/gateway", "den/witness", "nyc/witness"} {

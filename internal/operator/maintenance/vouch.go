@@ -23,6 +23,7 @@ type suspect struct {
 	process cluster.Process
 	start   uint64
 	holds   logpos.Position
+	founds  bool // it has begun an era, in which nothing has been written yet
 }
 
 // FindDoubt looks at the logs and witnesses of some places. It refuses unless an
@@ -59,24 +60,30 @@ func lookAt(ctx context.Context, client *adminrpc.Client, p cluster.Process) (su
 	if p.Role() == cluster.RoleLog {
 		var status logapi.Status
 		err := admin.Ask(ctx, client, p, &status)
-		return suspect{p, status.Voting.Start, status.Voting.Last}, err
+		v := status.Voting
+		return suspect{p, v.Start, v.Last, v.Voters.Has(v.Self.Host()) && v.Term.Era() > v.Last.Term.Era()}, err
 	}
 	var status witnessapi.Status
 	err := admin.Ask(ctx, client, p, &status)
-	return suspect{p, status.Voting.Start, status.Voting.Marker}, err
+	return suspect{p, status.Voting.Start, status.Voting.Marker, false}, err
 }
 
 // Warning says what the operator's word stands for.
 func (d Doubt) Warning() string {
 	var text strings.Builder
+	outcome := "nothing is lost"
 	for _, s := range d {
 		fmt.Fprintf(&text, "%s has restarted, on a disk that reaches position %v.\n", s.process, s.holds)
+		if s.founds {
+			outcome = "this loses no more than that"
+			text.WriteString("It has begun a forced recovery there. ALL THAT THE OLD VOTERS ACKNOWLEDGED LATER IS GIVEN UP,\neven if that was after `holdout recover` ran.\n")
+		}
 	}
 	text.WriteString(`Nothing on a disk shows that it is the newest, and the hosts that could tell are away.
 
 Vouch only if each of these runs on the very disk that it ran on last: not restored from a
 snapshot or a copy, and not on a drive that loses synced writes when the power fails.
-If that is so, nothing is lost. If not, ACKNOWLEDGED WRITES CAN BE LOST, and an absent
+If that is so, ` + outcome + `. If not, ACKNOWLEDGED WRITES CAN BE LOST, and an absent
 site may lead beside this one. Bringing back the absent hosts needs no such word.`)
 	return text.String()
 }

@@ -1,0 +1,84 @@
+package maintenance
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"holdout/internal/api/logapi"
+	"holdout/internal/cluster"
+	"holdout/internal/format"
+	"holdout/internal/lab/simtest"
+)
+
+var fakeVoters = []cluster.Process{"ash/log", "chi/log", "den/witness", "nyc/witness", "sea/log"}
+
+func (f *fakeCluster) wantSuspended(t *testing.T, want ...cluster.Process) {
+	t.Helper()
+	got := slices.DeleteFunc(f.Cluster.Processes(), func(p cluster.Process) bool { return f.layouts[p].Suspended() == 0 })
+	if slices.Sort(got); !slices.Equal(got, want) {
+		t.Fatalf("%v are suspended, want %v", got, want)
+	}
+}
+
+// interruptAtTheOrder has a recovery from sea put up its whole fence, and get no further.
+func (f *fakeCluster) interruptAtTheOrder(t *testing.T) {
+	t.Helper()
+	f.change("sea/log", func(p *fakeProcess) { p.refuses = string(logapi.Found) })
+	_, err := f.plan(t, "sea").Force(t.Context())
+	wantError(t, err, "has not begun the era")
+	f.change("sea/log", func(p *fakeProcess) { p.refuses = "" })
+}
+
+func TestVotersStaySuspendedUntilARecoveryIsAbandonedOrFinished(t *testing.T) {
+	simtest.Run(t, testVotersStaySuspendedUntilARecoveryIsAbandonedOrFinished)
+}
+
+func testVotersStaySuspendedUntilARecoveryIsAbandonedOrFinished(t *testing.T) {
+	f := newFakeCluster(t)
+	f.setDown(true, "den/gateway", "nyc/gateway") // so that only the voters know of it
+	f.interruptAtTheOrder(t)
+	f.setDown(true, "sea/log")
+	_, err := AbandonRecovery(t.Context(), f.Client)
+	wantError(t, err, "[sea/log] may hold the order")
+	f.wantSuspended(t, fakeVoters...)
+
+	f.setDown(false, "sea/log")
+	if _, err := AbandonRecovery(t.Context(), f.Client); err != nil {
+		t.Fatal(err)
+	}
+	f.wantSuspended(t)
+
+	f.interruptAtTheOrder(t)
+	f.wantSuspended(t, fakeVoters...)
+	f.setDown(false, "nyc/gateway")
+	if _, err := f.plan(t, "chi").Force(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	f.wantSuspended(t)
+}
+
+// The operator's file names no format, as one that is written by hand need not.
+func TestAVoterThatCannotBeFencedStopsTheRecovery(t *testing.T) {
+	simtest.Run(t, testAVoterThatCannotBeFencedStopsTheRecovery)
+}
+
+func testAVoterThatCannotBeFencedStopsTheRecovery(t *testing.T) {
+	f := newFakeCluster(t)
+	f.change("den/witness", func(p *fakeProcess) { p.refuses = string(suspend) })
+	file := f.Cluster.Clone()
+	file.Format = format.First
+	r, err := planRecovery(t.Context(), f.For(file), Choice{Site: "sea"})
+	if err == nil {
+		_, err = r.Force(t.Context())
+	}
+	if wantError(t, err, "den/witness could not be fenced"); slices.Contains(f.ordersSoFar(), "sea/log found") {
+		t.Error("sea was given the order all the same")
+	}
+}
+
+func TestVouchingForAFounderDoesNotDenyTheLoss(t *testing.T) {
+	if text := (Doubt{{process: "chi/log", founds: true}}).Warning(); strings.Contains(text, "nothing is lost") || !strings.Contains(text, "IS GIVEN UP") {
+		t.Errorf("it says:\n%s", text)
+	}
+}
