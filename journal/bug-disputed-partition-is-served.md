@@ -56,15 +56,15 @@ An EXEC likewise compared a watched account with a disputed copy. `TestACommandT
 **A payment waited for a sweep that could not come.** A payment that only held money could cover is deferred until the overdue holds are released, which cannot be shown during a dispute. It got UNKNOWN after 10 s, and now gets UNAVAILABLE at once.
 Our test had missed it by sending the payment outside a chain, as a gateway of 1.1.0 does. `TestAPaymentDoesNotWaitForASweepThatADisputeHoldsUp` sends it in one.
 
-## What is still open
+## A party that lost its log
 
 The same round of tests gave an empty disk to the log of the site with the right copy, during the dispute. Its intact store then needed a new copy of everything, and the other party withheld the disputed partitions.
 `holdout scrub --trust` said that they were served again, though they stayed refused, and `holdout backup --disputed` would not read the store.
 
 The first command now refuses a store that cannot serve the partitions, and the second reads such a store as it stands. The tests are `TestOnlyACopyThatIsInServiceCanBeTrusted` and `TestAStrandedCopyIsExportedOnlyAsEvidence`. We ran that backup only for a site of one store.
 
-The copy still cannot return to service, which `TestTheRightCopyOfADisputedPartitionReturnsToServiceWithoutItsLog` shows as an expected failure. The store could keep its disputed partitions and fetch the rest, since no client writes to them during the dispute.
-But it would have to prove that they were refused throughout the entries that it missed, and the records of streams and of the layout in them do change. A mistake would lose acknowledged writes, so we built nothing.
+The copy still could not return to service. The store could keep its disputed partitions and fetch the rest, since no client writes to them during the dispute.
+But it would have to prove that they were refused throughout the entries that it missed, and the records of streams and of the layout in them do change. A mistake would lose acknowledged writes, so we built nothing then. [A later fix](bug-outage-bars-the-right-copy.md) found the proof.
 
 ## Tests
 

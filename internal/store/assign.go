@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"holdout/internal/cluster"
+	"holdout/internal/format"
 	"holdout/internal/store/db"
 )
 
@@ -23,6 +24,9 @@ func (a *applier) obey(d *db.DB) {
 		for p := range before.Assigned.Without(assigned).All() {
 			a.dropAt[p] = now + a.Tuning.Linger
 		}
+	}
+	if layout := a.layout.Current(); layout.Format >= format.Fourth && layout.Version >= d.Partitions().Layout {
+		d.TrackChanges(layout.Disputed)
 	}
 	parts := d.Partitions()
 	a.drop(d, parts.Arriving.Without(parts.Assigned), "the layout has taken them away")

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -9,10 +10,12 @@ import (
 
 	"holdout/internal/api/storeapi"
 	"holdout/internal/cluster"
-	"holdout/internal/lab/known"
+	"holdout/internal/engine"
 	"holdout/internal/lab/simtest"
+	"holdout/internal/posting/stored"
 	"holdout/internal/storage/backupfile"
 	"holdout/internal/store/repair"
+	"holdout/internal/wire"
 )
 
 // strand restarts a store after its log has gone on and forgotten the entries in between.
@@ -65,11 +68,95 @@ func TestTheRightCopyOfADisputedPartitionReturnsToServiceWithoutItsLog(t *testin
 	simtest.Run(t, func(t *testing.T) {
 		r := newRig(t)
 		r.cluster.SetRuling(0, cluster.Ruling{Disputed: true, Trusted: r.cluster.Stores("one"), Suspects: r.cluster.Stores("two")})
+		r.BeginTerm(3, 0x33) // as every term has a mark since format 6
 		r.Churn(20)
 		r.startSite("two")
 		s := r.strand(r.startSite("one")[0])
 		time.Sleep(10 * time.Second)
-		_, problem := s.databases.Serving()
-		known.Bug(t, "disputed-partition-is-served", "its log holds only what follows", problem)
+		if _, problem := s.databases.Serving(); problem != nil {
+			t.Fatal(problem)
+		}
+	})
+}
+
+// A dispute is an absence of the store with the right copy of partition 0. Site two has a wrong balance there, and has lost a key.
+type dispute struct {
+	*absence
+	account, key, stream, endedStream []byte
+}
+
+func keyInPartitionZero(namespace byte, name string) []byte {
+	for i := 0; ; i++ {
+		if key := fmt.Appendf(nil, "%c%s%d", namespace, name, i); cluster.PartitionOf(cluster.KnownSecret, key) == 0 {
+			return key
+		}
+	}
+}
+
+func newDispute(t *testing.T) *dispute {
+	d := &dispute{
+		absence: newAbsence(t), account: keyInPartitionZero(engine.NamespaceAccount, "alice"), key: keyInPartitionZero(engine.NamespaceKey, "key"),
+		stream: keyInPartitionZero(engine.NamespaceStream, "busy"), endedStream: keyInPartitionZero(engine.NamespaceStream, "ended"),
+	}
+	d.cluster.SetRuling(0, cluster.Ruling{Disputed: true, Suspects: []cluster.Process{"one/store-0", "two/store-0"}})
+	d.trade(20, 20)
+	d.add([]engine.Effect{{Key: d.account, Value: []byte("wrong")}, {Key: d.key}, {Key: d.stream, Value: []byte("old")}, {Key: d.endedStream, Value: []byte("old")}})
+	d.sources = d.startSite("two")
+	for _, s := range d.sources {
+		s.awaitFlushed(d.Last())
+	}
+	for i, e := range d.All()[d.Last()].Effects {
+		if slices.Equal(e.Key, d.account) || slices.Equal(e.Key, d.key) {
+			d.All()[d.Last()].Effects[i].Value = []byte("right")
+		}
+	}
+	d.away = d.startSite("one")[0]
+	d.disk = d.away.crashAfterFlush()
+	return d
+}
+
+// goOn adds what a cluster writes while it refuses partition 0, until that has had a block of postings too.
+func (d *dispute) goOn() {
+	d.add([]engine.Effect{{Key: d.stream, Value: []byte("new")}, {Key: d.endedStream}})
+	for blocks := 0; blocks == 0; {
+		d.postings.Pass(time.Second)
+		d.add(slices.DeleteFunc(d.postings.Effects(500, 2), func(e engine.Effect) bool {
+			disputed := cluster.PartitionOf(cluster.KnownSecret, e.Key) == 0
+			if disputed && e.Key[0] == stored.BlockNamespace {
+				blocks++
+			}
+			return disputed && e.Key[0] != stored.BlockNamespace
+		}))
+	}
+}
+
+func TestAPartyKeepsItsSideOfADisputeThroughAnOutage(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		d := newDispute(t)
+		d.goOn()
+		d.sources[0] = d.sources[0].restartOn(d.sources[0].crashAfterFlush())
+		s := d.comeBack(d.disk)
+		s.expectAll()
+		got := s.fetch(wire.Fetch{At: d.Last(), Keys: [][]byte{d.account, d.key, d.stream, d.endedStream}})
+		if text := fmt.Sprintf("%q", got.Values); text != `["right" "right" "new" ""]` {
+			t.Errorf("it has %s %s", text, got.Failure)
+		}
+		feed := d.readAll(&siteAt{stores: []*running{s}, at: d.Last()}, wire.PostingQuery{Limit: 1000})
+		if want := d.postings.Kept(d.postings.Times); !slices.Equal(feed, want) {
+			t.Errorf("it has %d postings of %d", len(feed), len(want))
+		}
+	})
+}
+
+func TestAPartyThatHasMissedAClientsWriteDoesNotReturnWithoutIt(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		d := newDispute(t)
+		d.add([]engine.Effect{{Key: d.key, Value: []byte("acknowledged")}})
+		d.sources[0] = d.sources[0].restartOn(d.sources[0].crashAfterFlush())
+		s := d.comeBack(d.disk)
+		time.Sleep(10 * time.Second)
+		if s.databases.StrandedDB() == nil {
+			t.Error("it has not stayed as it was")
+		}
 	})
 }

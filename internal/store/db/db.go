@@ -231,6 +231,7 @@ func (d *DB) Apply(ctx context.Context, e *wire.Applied) error {
 	}
 	fed := d.Partitions().Followed()
 	d.hashes = d.appendHashes(d.hashes[:0], e)
+	d.noteChanges(e, d.hashes)
 	d.updateCache(e, d.hashes, fed)
 	d.buffer.Add(d.Clock.Monotonic(), e, d.hashes, fed)
 	return nil

@@ -20,6 +20,8 @@ type Chunk struct {
 	paths    []byte // the memory of their paths
 	archived datasetRecords
 	replaced span // see Replaces
+
+	keepsClients bool // see KeepClientsRecords
 }
 
 // Add adds a record, whose key has the hash. Those for Pebble must come in path order.

@@ -139,6 +139,7 @@ func (d *DB) rebase(heir Heir) (Inheritance, error) {
 	parts.Drop(parts.Followed().Without(in.Partitions), old.Applied.Index)
 	parts.Layout, parts.Assigned, parts.Rebuilding, parts.Inherited = heir.Layout, heir.Assigned, true, in
 	parts.Held, parts.Arriving, parts.positionChecks = cluster.PartitionSet{}, cluster.PartitionSet{}, positionChecks{}
+	parts.Unchanged = Unchanged{} // it skips entries
 	parts.BeginArrival(in.Partitions, heir.Start.Index)
 
 	b := d.newBatch(0)
@@ -263,6 +264,9 @@ func (d *DB) replaceUnmarked(b *batch, c Chunk) (err error) {
 	changes := c.changes
 	if c.replaced.Low != nil {
 		changes, err = d.differenceTo(c.replaced, changes)
+	}
+	if c.keepsClients {
+		changes = slices.DeleteFunc(changes, func(c mvcc.Change) bool { return IsClientsRecord(keyspace.KeyOfPath(c.Path)) })
 	}
 	if err != nil || len(changes) == 0 {
 		return err

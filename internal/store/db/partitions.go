@@ -34,6 +34,8 @@ type PartitionState struct {
 	// Incarnation counts how often a partition has been dropped, so that a late chunk of an earlier copy is not taken for
 	// the present one.
 	Incarnation [cluster.Partitions]uint32
+	// Unchanged is tracked for the held partitions that are disputed.
+	Unchanged Unchanged
 
 	positionChecks
 }
@@ -86,15 +88,20 @@ func (parts *PartitionState) Drop(partitions cluster.PartitionSet, applied logpo
 	parts.Held, parts.Arriving, parts.Stale = parts.Held.Without(partitions), parts.Arriving.Without(partitions), parts.Stale.Union(partitions)
 	parts.Inherited.Partitions = parts.Inherited.Partitions.Without(partitions)
 	for p := range partitions.All() {
-		parts.Since[p] = applied
+		parts.Since[p], parts.Unchanged[p] = applied, 0
 		parts.Incarnation[p]++
 	}
+}
+
+func (parts *PartitionState) fields(f *codec.Fields) {
+	parts.Inherited.fields(f)
+	parts.Unchanged.Field(f, 2)
 }
 
 func (parts *PartitionState) append(b []byte) []byte {
 	b = codec.AppendBool(parts.Assigned.Append(codec.AppendUint(b, parts.Layout)), parts.Rebuilding)
 	b = parts.Stale.Append(parts.Held.Append(parts.Arriving.Append(b)))
-	b = codec.AppendFields(b, parts.Inherited.fields)
+	b = codec.AppendFields(b, parts.fields)
 	for p := range cluster.Partitions {
 		b = codec.AppendUint(codec.AppendUint(b, parts.Since[p]), parts.Incarnation[p])
 	}
@@ -104,7 +111,7 @@ func (parts *PartitionState) append(b []byte) []byte {
 func readPartitionState(r *codec.Reader) *PartitionState {
 	parts := &PartitionState{Layout: r.Uint(), Assigned: cluster.ReadPartitionSet(r), Rebuilding: r.Bool()}
 	parts.Arriving, parts.Held, parts.Stale = cluster.ReadPartitionSet(r), cluster.ReadPartitionSet(r), cluster.ReadPartitionSet(r)
-	r.Fields(parts.Inherited.fields)
+	r.Fields(parts.fields)
 	for p := range cluster.Partitions {
 		parts.Since[p], parts.Incarnation[p] = logpos.Index(r.Uint()), uint32(r.Uint())
 	}

@@ -31,7 +31,10 @@ func (d *DB) Realign(a storeapi.Alignment, end logpos.Position) error {
 		b.put(path, Record{Value: engine.Rebalanced(e.Account, old.Value, e.Amount)})
 	}
 	b.set(keyspace.AppliedKey, AppliedState{Position: end, Times: a.To.Times, Writes: a.To.Writes}.Append(nil))
-	d.Amend(func(parts *PartitionState) { parts.Drop(parts.Followed().Without(a.Partitions), a.At) })
+	d.Amend(func(parts *PartitionState) {
+		parts.Drop(parts.Followed().Without(a.Partitions), a.At)
+		parts.Unchanged = Unchanged{} // it may skip entries
+	})
 	return d.commit(b, true)
 }
 

@@ -28,13 +28,13 @@ const verifiers = 4
 func (a *Repairer) heirDraft() storedir.Dir { return a.Dir.Subdirectory("heir") }
 
 // planInheritance returns nil unless a rebuild from start can begin with some of the old database's partitions.
-func (a *Repairer) planInheritance(ctx context.Context, old *db.DB, start db.AppliedState, parts *db.PartitionState, peers []cluster.Process) *db.Heir {
+func (a *Repairer) planInheritance(ctx context.Context, old *db.DB, start db.AppliedState, parts *db.PartitionState, peers []cluster.Process, kept cluster.PartitionSet) *db.Heir {
 	layout := a.layout.Current()
 	if layout.Format < format.Third || old == nil || old.Quarantined() != nil || old.FlushedIndex() <= db.Genesis {
 		return nil
 	}
 	offered, positions := old.Bequest()
-	eligible := offered.Intersect(parts.Assigned).Without(layout.Ruled()) // the scrub has found a wrong copy of those
+	eligible := offered.Intersect(parts.Assigned).Without(layout.Ruled().Without(kept)) // the scrub has found a wrong copy of those
 	if eligible.Len() == 0 {
 		return nil
 	}

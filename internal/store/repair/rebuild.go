@@ -199,6 +199,8 @@ func (a *Repairer) rebuild(ctx context.Context, old *db.DB, mayGoBack bool) erro
 		wanted = wanted.Union(old.Partitions().Held) // also those that were rebuilt elsewhere while the store was down
 	}
 	asked := a.peers.PossibleSources(wanted, a.failedSurveys > 0)
+	kept := a.keptInDispute(ctx, old, atLeast)
+	wanted = wanted.Without(kept)
 	start, sources, err := a.peers.Survey(ctx, asked, wanted, atLeast)
 	dispose := a.disposal(old, sources)
 	own := a.ownSalvage(old, atLeast)
@@ -232,8 +234,11 @@ func (a *Repairer) rebuild(ctx context.Context, old *db.DB, mayGoBack bool) erro
 		return nil
 	}
 
-	if heir := a.planInheritance(ctx, old, start, parts, asked); heir != nil {
+	if heir := a.planInheritance(ctx, old, start, parts, asked, kept); heir != nil {
 		dispose = a.inheriting(*heir, dispose)
+	} else if kept.Len() > 0 { // a whole copy would give up its side of the dispute
+		a.nextCopy = a.Clock.Monotonic() + a.Tuning.CopyRetry
+		return nil
 	}
 	if a.databases.failed.Load() || ctx.Err() != nil {
 		return nil

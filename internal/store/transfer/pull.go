@@ -29,6 +29,7 @@ type pull struct {
 	move          bool
 	inherited     bool         // the database has the partition as of an earlier position
 	after         engine.Times // of that position
+	keptAt        logpos.Index // see request
 	need          need
 	began         time.Duration
 	cancel        context.CancelFunc
@@ -42,7 +43,7 @@ type pull struct {
 }
 
 func (p *pull) run(ctx context.Context) (err error) {
-	q := request{pull: true, partition: p.partition, since: p.since, move: p.move, cursor: p.state.cursor, after: p.after, need: p.need}
+	q := request{pull: true, partition: p.partition, since: p.since, move: p.move, cursor: p.state.cursor, after: p.after, need: p.need, keptAt: p.keptAt}
 	// The pull before this one may have broken off with ids that no seal has covered yet.
 	w := &chunkWriter{pull: p, sealed: p.state, sealedAt: p.Clock.Monotonic(), mustSeal: p.state.phase.sendsDataset()}
 	if p.copies != nil {
@@ -60,7 +61,7 @@ func (p *pull) run(ctx context.Context) (err error) {
 	}
 	conn := p.in.conn
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	if !p.inherited || p.state.phase != recordPhase {
+	if !p.inherited || p.keptAt != 0 || p.state.phase != recordPhase {
 		return p.fetch(ctx, q, w)
 	}
 	for ; err == nil && q.cursor.phase == recordPhase; q.cursor = p.state.cursor {
@@ -99,6 +100,9 @@ func (p *pull) replaceRange(c *db.Chunk, next cursor) error {
 		if r.High = next.path; bytes.Equal(r.Low, r.High) {
 			return nil
 		}
+	}
+	if p.keptAt != 0 {
+		c.KeepClientsRecords()
 	}
 	return c.Replaces(r)
 }

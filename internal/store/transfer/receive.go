@@ -175,6 +175,9 @@ func (m *scheduler) start(ctx context.Context, parts *db.PartitionState, partiti
 	if p.inherited = parts.Inherited.Partitions.Has(partition); p.inherited {
 		p.after = parts.Inherited.From.Times
 	}
+	if s.letsKeep(parts, partition) {
+		p.keptAt = parts.Inherited.From.Index
+	}
 	p.need = m.needAt(s, parts)
 	if n := len(s.idle); n > 0 {
 		p.in, s.idle = s.idle[n-1], s.idle[:n-1]

@@ -3,6 +3,7 @@ package transfer
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"runtime"
@@ -122,7 +123,7 @@ func (s *Sender) meetRequest(ctx context.Context, from cluster.Process, out *str
 		}
 		return out.send(o.encode())
 	}
-	if refusal := CheckNotWithheld(s.layout.Current(), s.self, db.Only(q.partition)); refusal != nil && err == nil {
+	if refusal := CheckNotWithheld(s.layout.Current(), s.self, db.Only(q.partition)); refusal != nil && err == nil && q.keptAt == 0 {
 		return out.refuse(refusal)
 	}
 	select {
@@ -148,6 +149,7 @@ func (s *Sender) OfferOf(d *db.DB) Offer {
 	o.Partitions = d.Partitions().Readable(o.At.Index)
 	o.Durable = s.host.Report().Durable.Intersect(o.Partitions)
 	if !d.IsDamaged() {
+		o.Unchanged = d.Partitions().Unchanged
 		o.bytesEach = 1 + d.DiskBytes()/uint64(max(o.Partitions.Len(), 1))
 	}
 	return o
@@ -226,6 +228,8 @@ func (s *sendJob) openView() (v *db.View, err error) {
 		err = db.NotOwnedError(s.partition)
 	case v.At.Index < s.since:
 		err = db.BehindError(v.At.Index, s.since)
+	case s.keptAt != 0 && !v.Partitions.Unchanged.Since(s.partition, s.keptAt):
+		err = fmt.Errorf("clients may have written to partition %d after index %d", s.partition, s.keptAt)
 	default:
 		v.Narrow(db.Only(s.partition))
 		s.view = v
@@ -297,7 +301,7 @@ func (s *sendJob) addBuffered(number int) {
 
 // add reports whether to go on with this view.
 func (s *sendJob) add(key []byte, r db.Record) bool {
-	if !db.MayFollow(key, r.Value, s.after) {
+	if !db.MayFollow(key, r.Value, s.after) || s.keptAt != 0 && db.IsClientsRecord(key) {
 		s.passedOver += len(key) + len(r.Value)
 	} else if s.patch != patchDryRun {
 		s.payload = appendRecord(s.payload, key, r)

@@ -108,11 +108,16 @@ func (m *scheduler) hear(a Answer) {
 	}
 }
 
+// letsKeep reports whether the source shows that an inherited partition, which is disputed, lacks no client's write.
+func (s *source) letsKeep(parts *db.PartitionState, p cluster.Partition) bool {
+	return parts.Inherited.Partitions.Has(p) && s.Unchanged.Since(p, parts.Inherited.From.Index)
+}
+
 // able lists the sources that offer a partition, and may be asked for it now.
 func (m *scheduler) able(parts *db.PartitionState, p cluster.Partition) (found []*source) {
 	trusted, now := m.trusted[p].Load(), m.Clock.Monotonic()
 	for _, s := range m.sources {
-		if s.Refusal == nil && s.Partitions.Has(p) && s.At.Index >= parts.Since[p] && now >= s.restUntil &&
+		if s.Refusal == nil && (s.Partitions.Has(p) || s.letsKeep(parts, p)) && s.At.Index >= parts.Since[p] && now >= s.restUntil &&
 			(trusted == nil || len(*trusted) == 0 || slices.Contains(*trusted, s.Peer)) {
 			found = append(found, s)
 		}
@@ -120,12 +125,12 @@ func (m *scheduler) able(parts *db.PartitionState, p cluster.Partition) (found [
 	return found
 }
 
-// candidates lists the best kind of able sources: the one that can go on with the
-// partition's ids; or those of the own site, if possible ones that no client is
-// waiting for; or else all.
+// candidates lists the best kind of able sources: those that leave the store its side of a dispute; the one that can go on
+// with the partition's ids; or those of the own site, if possible ones that no client is waiting for; or else all.
 func (m *scheduler) candidates(parts *db.PartitionState, p cluster.Partition) []*source {
 	found, archive := m.able(parts, p), m.states[p].archive
 	for _, better := range []func(*source) bool{
+		func(s *source) bool { return s.letsKeep(parts, p) },
 		func(s *source) bool { return s.archive == archive },
 		func(s *source) bool { return m.isLocal(s) && !s.busy },
 		m.isLocal,

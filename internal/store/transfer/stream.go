@@ -126,6 +126,9 @@ type request struct {
 	salt         keyhash.Secret // unless it is zero, a sketch follows whose hashes were made with it: see difference.go
 	need         need           // see turns.go
 	echo         bool           // it asks only for an empty answer: see congestion.go
+
+	// keptAt, unless zero, is the index as of which the receiver keeps its own clients' records: see db.Unchanged. It needs format.Fourth.
+	keptAt logpos.Index
 }
 
 func (q *request) fields(f *codec.Fields) {
@@ -137,6 +140,7 @@ func (q *request) fields(f *codec.Fields) {
 	codec.UintField(f, 6, &q.need.work)
 	codec.BoolField(f, 7, &q.need.supplied)
 	codec.BoolField(f, 8, &q.echo)
+	codec.UintField(f, 9, &q.keptAt)
 }
 
 // isMetAt reports whether a chunk with this cursor is the last of the answer.
@@ -216,6 +220,7 @@ type Offer struct {
 	busy       bool                        // clients are waiting for its reads
 	Ranges     []storeapi.RecoverableRange // of its disk; see askForOffer
 	lineage    []logpos.Position           // where its earlier terms ended, if that was asked for
+	Unchanged  db.Unchanged                // of the disputed partitions, though it withholds those
 }
 
 func (o *Offer) fields(f *codec.Fields) {
@@ -230,6 +235,7 @@ func (o *Offer) fields(f *codec.Fields) {
 			o.lineage = append(o.lineage, logpos.ReadPosition(r))
 		}
 	})
+	o.Unchanged.Field(f, 2)
 }
 
 // Reliability is how far an offer can be counted on. Of several, the highest counts.

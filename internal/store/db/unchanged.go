@@ -1,0 +1,92 @@
+package db
+
+import (
+	"cmp"
+
+	"holdout/internal/cluster"
+	"holdout/internal/codec"
+	"holdout/internal/engine"
+	"holdout/internal/logpos"
+	"holdout/internal/posting/stored"
+	"holdout/internal/wire"
+)
+
+// A party to a dispute that its log has left behind cannot copy the partition, since its own copy may be the right one.
+// It keeps its clients' records instead, and fetches only the rest. That loses no write if a peer which has
+// applied all the missed entries can say that none of them changed such a record.
+//
+// The peer goes by what it has applied, and not by the rulings. Those do not say at which index the leader began to refuse
+// the partition, nor whether it was served for a while in between.
+
+// Unchanged has an index for each partition, after which the database has applied every entry, and none had
+// an effect on the partition's clients' records. It is zero where that is not tracked. It needs format.Fourth.
+type Unchanged [cluster.Partitions]logpos.Index
+
+// Since reports whether a copy of the partition as of an index lacks no change of its clients' records.
+func (u *Unchanged) Since(p cluster.Partition, at logpos.Index) bool { return u[p] != 0 && u[p] <= at }
+
+// Field lists u under a tag.
+func (u *Unchanged) Field(f *codec.Fields, tag byte) {
+	write := func(b []byte) []byte {
+		for p, index := range u {
+			if index != 0 {
+				b = codec.AppendUint(append(b, byte(p)), index)
+			}
+		}
+		return b
+	}
+	codec.Field(f, tag, *u != Unchanged{}, write, func(r *codec.Reader) {
+		for r.Len() > 0 && r.Err() == nil {
+			p := r.Byte()
+			u[p] = logpos.Index(r.Uint())
+		}
+	})
+}
+
+// IsClientsRecord is false for the records that are written whichever partitions are refused:
+// those of streams and of the layout, and the blocks of postings, which are placed by their numbers.
+func IsClientsRecord(key []byte) bool {
+	if len(key) == 0 {
+		return true
+	}
+	switch key[0] {
+	case engine.NamespaceStream, engine.NamespaceReplies, engine.NamespaceLayout, stored.BlockNamespace:
+		return false
+	}
+	return true
+}
+
+// TrackChanges begins to track those of some partitions that can be read, and ends that for all others.
+// Only the goroutine that applies the log may call it.
+func (d *DB) TrackChanges(partitions cluster.PartitionSet) {
+	parts, applied := d.Partitions(), max(d.Applied().Index, Genesis)
+	var next Unchanged
+	for p := range partitions.All() {
+		if parts.has(p, applied) {
+			next[p] = cmp.Or(parts.Unchanged[p], applied)
+		}
+	}
+	if next != parts.Unchanged {
+		d.Amend(func(parts *PartitionState) { parts.Unchanged = next })
+	}
+}
+
+// noteChanges comes before an entry can be read or saved, so neither a view nor the disk has the entry without the note.
+func (d *DB) noteChanges(e *wire.Applied, hashes []uint64) {
+	parts := d.Partitions()
+	for i, hash := range hashes {
+		if p := cluster.PartitionOfHash(hash); parts.Unchanged.Since(p, e.Position.Index-1) && IsClientsRecord(e.Effects[i].Key) {
+			d.Amend(func(parts *PartitionState) { parts.Unchanged[p] = e.Position.Index })
+			parts = d.Partitions()
+		}
+	}
+}
+
+// KeepClientsRecords exempts those from Replaces.
+func (c *Chunk) KeepClientsRecords() { c.keepsClients = true }
+
+// DurableBequest returns the partitions that an heir would find on the disk now, and the index that their records are of.
+func (d *DB) DurableBequest() (cluster.PartitionSet, logpos.Index) {
+	in := d.DurablePartitions().bequest(AppliedState{Position: logpos.Position{Index: d.FlushedIndex()}})
+	return in.Partitions, in.From.Index
+}

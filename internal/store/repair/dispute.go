@@ -1,0 +1,37 @@
+package repair
+
+import (
+	"context"
+
+	"holdout/internal/cluster"
+	"holdout/internal/logpos"
+	"holdout/internal/store/db"
+)
+
+// keptInDispute returns the disputed partitions in which the store is a party, and can stay one through a rebuild. No peer
+// offers those. But one shows that the old copy is of its history and lacks no client's write, so it can be inherited: see db.Unchanged.
+func (a *Repairer) keptInDispute(ctx context.Context, old *db.DB, atLeast logpos.Index) (kept cluster.PartitionSet) {
+	layout := a.layout.Current()
+	own, placed := layout.Store(a.self)
+	if !placed || old == nil || old.Quarantined() != nil {
+		return kept
+	}
+	offered, positions := old.Bequest()
+	durable, index := old.DurableBequest()
+	disputed := layout.Disputed.Intersect(own.Suspect.Union(own.Trusted)).Intersect(own.Partitions).Intersect(offered).Intersect(durable)
+	if disputed.Len() == 0 {
+		return kept
+	}
+	for answer := range a.peers.AskAll(ctx, a.peers.Holders(disputed), atLeast) {
+		unchanged := db.Filter(disputed, func(p cluster.Partition) bool { return answer.Unchanged.Since(p, index) })
+		if answer.Refusal != nil || unchanged.Len() == 0 || answer.At.Term.Era() != old.Applied().Term.Era() {
+			continue
+		}
+		if _, proved := a.peers.ProveHistory(ctx, []cluster.Process{answer.Peer}, answer.At.Position, positions); proved {
+			if kept = kept.Union(unchanged); kept == disputed {
+				break
+			}
+		}
+	}
+	return kept
+}

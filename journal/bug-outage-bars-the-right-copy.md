@@ -1,0 +1,43 @@
+# A party to a dispute could not return after an outage
+
+**Found by** an independent model testing the copies of the data, on real processes. The same fault was a known issue for a site that loses its log.
+
+## How it showed
+
+Two sites disputed a partition. The one with the right copy was then down for longer than `log_size` reaches. It returned with every disk intact, but could neither vote nor be trusted. The operator's only way on was to trust the wrong copy.
+
+## The cause
+
+A store that its log has left behind needs a source for every partition, and the other party withholds a disputed one. That is right, since a copy would replace the very records that may be the true ones.
+
+## The fix
+
+No client writes to a disputed partition. So the party keeps its own keys, accounts, holds, ids and statement entries there, on top of its old files, as in any [catch-up by difference](catching-up-by-difference.md).
+It fetches only what does change during a dispute: the records of streams and of the layout, and new blocks of postings.
+
+[We had given this up once](bug-disputed-partition-is-served.md#a-party-that-lost-its-log), for want of a proof that the party has missed no client's write. We had looked for that proof in the wrong place.
+
+| proof | outcome |
+|---|---|
+| The partition was disputed when the store left, and still is | Wrong. The layout can reach a store before the last writes do. And the partition may have been decided, served and disputed again |
+| The ruling records the index at which the refusal began | Wrong. The leader refuses only a moment later, and a new leader may serve the partition until it has read the ruling |
+| The ruling records each party's digest | Ids lapse all the time, so the digests change without any write |
+| Keep the log for as long as the dispute lasts | That fills the disk, and does not help a site that has lost its log |
+| **A peer says after which index it has applied no such write** | Chosen, and the only one built. It rests on the entries themselves |
+
+Each store tracks that index for its disputed partitions (`db.Unchanged`), and saves it with the state of its partitions, so it outlasts a restart. It is part of the store's offer.
+The party rebuilds only if a peer of the same history names an index that its own disk has reached. The peer checks again for each view that it sends from. The field and the request need format 8.
+
+## What remains
+
+A party still waits if no peer can give that proof. That is so if its disk is from before the dispute began, as after a crash before its next flush, which can be up to 30 s later. It may then really lack acknowledged writes, and no other party's version of those can be told right.
+It is also so after a forced recovery. `holdout backup --disputed` still saves such a copy.
+
+The records that the party fetches come from a copy that may be wrong, since no other has them. The leader reads the same records of streams from that copy already.
+
+## Tests and cost
+
+`TestAPartyKeepsItsSideOfADisputeThroughAnOutage` fails without the fix. `TestTheRightCopyOfADisputedPartitionReturnsToServiceWithoutItsLog` was an expected failure, and passes now. Its history got a marked term, as every real one has, since a term without a mark proves nothing.
+`TestAPartyThatHasMissedAClientsWriteDoesNotReturnWithoutIt` fails if the peer does not note a write.
+
+A store looks into one array for each effect that it applies. The peer reads the whole partition once to find the few records that it sends.
