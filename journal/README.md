@@ -313,6 +313,11 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [bug-stale-store-hides-an-outage](bug-stale-store-hides-an-outage.md) | a store that could never catch up passed for a copy, and hid the remedy |
 | [demo-restarts-too-soon](bug-demo-restarts-too-soon.md) | a demo that was started just after a kill came up without some processes |
 | [bulk-load-meets-its-deadline](bug-bulk-load-meets-its-deadline.md) | a gateway reads more of a bulk load than a slow link carries in 10 s; open |
+| [tracked-feed-reads-stay-cached](bug-tracked-feed-reads-stay-cached.md) | a client cached the feed and statements for good |
+| [tracked-balances-stay-cached](bug-tracked-balances-stay-cached.md) | accounts and ids got no invalidation |
+| [tracking-begun-in-multi-misses-its-reads](bug-tracking-begun-in-multi-misses-its-reads.md) | reads behind CLIENT TRACKING in one MULTI got no invalidation |
+| [go-redis-cache-reads-stale](bug-go-redis-cache-reads-stale.md) | go-redis used a value before it read the invalidation, and three other libraries share reads |
+| [multi-runs-despite-a-bad-subcommand](bug-multi-runs-despite-a-bad-subcommand.md) | transactions that Redis discards made their payment |
 | [flapping-link](bug-flapping-link.md) | "can lose" counted on a link that failed every few seconds |
 | [bug-status-term-falls](bug-status-term-falls.md) | without a leader, status showed a candidate's term, which could fall; open where nobody who knows answers |
 | [dead-site-called-slow](bug-dead-site-called-slow.md) | the history called a dead site too slow |

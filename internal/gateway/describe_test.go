@@ -22,15 +22,6 @@ func TestCommandDocsCannotStandInAMulti(t *testing.T) {
 		INCR n => 1`)
 }
 
-func TestWhatAClientMightCacheIsInvalidatedAtOnce(t *testing.T) {
-	c := newWorld(t).connect()
-	c.send("CLIENT TRACKING ON", "HELLO 3", "CLIENT TRACKING ON BCAST", "CLIENT TRACKING ON OPTIN").expect("-ERR...", "{server...", "-ERR...", "OK")
-	c.send("SET k v", "GET k", "CLIENT CACHING YES", "MULTI", "PTTL k", "GET l", "EXEC", "GET k").
-		expect("OK", "v", "OK", "OK", "QUEUED", "QUEUED", "[-1 null]", "[invalidate [k l]]", "v")
-	c.send("CLIENT TRACKING ON", "GET k", "BALANCE k", "CLIENT TRACKING OFF", "GET k", "PING").
-		expect("OK", "v", "[invalidate [k]]", "[null]", "OK", "v", "PONG")
-}
-
 func TestDBSIZECountsFewKeysAndEstimatesMany(t *testing.T) {
 	c := newWorld(t).connect()
 	c.send("DBSIZE", "MSET a 1 b 2 c 3", "DEL c", "EXPIRE a 1000", "OPEN account 1", "DBSIZE").expect("0", "OK", "1", "1", "1", "2")

@@ -67,3 +67,14 @@ func TestBeforeTheUpgradeIsFinishedANewCommandStaysAtTheGatewayAndDoomsItsMULTI(
 		t.Errorf("%d commands were sent", sent)
 	}
 }
+
+func TestASubcommandThatRedisWouldNotQueueDoomsTheMULTI(t *testing.T) {
+	c := newWorld(t).connect()
+	for _, bad := range []string{
+		"CLIENT NOSUCH", "CLIENT SETNAME", "CONFIG GET", "CONFIG NOSUCH", "SCRIPT NOSUCH", "SCRIPT LOAD", "SCRIPT KILL x",
+		"COMMAND NOSUCH", "COMMAND COUNT x", "CLUSTER NOSUCH", "SENTINEL NOSUCH", "SENTINEL MASTER",
+	} {
+		c.send("MULTI", "INCR n", bad, "EXEC", "GET n").expect("OK", "QUEUED", "-ERR...", "-EXECABORT...", "nil")
+	}
+	c.send("MULTI", "INCR n", "CLIENT TRACKING MAYBE", "EXEC").expect("OK", "QUEUED", "QUEUED", "[1 -ERR syntax error]") // Redis finds this only at EXEC
+}

@@ -162,16 +162,14 @@ func (c Command) Writes() (writes bool) {
 	return writes
 }
 
-// Keys lists the client keys that the command names.
-func (c Command) Keys() (names [][]byte) {
+// Names lists the keys, accounts and ids that the command names, as its client spelled them.
+func (c Command) Names() (names [][]byte) {
 	c.EachPart(func(o Operation) {
 		for o.Keys.Left > 0 {
-			if key := o.Keys.Bytes(); key[0] == NamespaceKey {
-				names = append(names, key[1:])
-			}
+			names = append(names, o.Keys.Bytes()[1:])
 		}
 	})
-	return names
+	return slices.CompactFunc(names, slices.Equal) // a script has each name in several namespaces
 }
 
 // Idempotent gives the bytes of a command that is decided once and gives no receipt, or else nil.

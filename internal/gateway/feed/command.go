@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// streamName is the name by which Redis's commands know the feed.
-	streamName = "postings"
+	// StreamName is the name by which Redis's commands know the feed.
+	StreamName = "postings"
 	// statementPostings is how many a STATEMENT gives unless it has a COUNT.
 	statementPostings = 50
 )
@@ -25,7 +25,7 @@ var (
 	errSyntax     = errors.New("ERR syntax error")
 	errNotInteger = errors.New("ERR value is not an integer or out of range")
 	errBadCursor  = errors.New("ERR Invalid stream ID specified as stream command argument")
-	errOnlyStream = errors.New("ERR the only stream is '" + streamName + "'")
+	errOnlyStream = errors.New("ERR the only stream is '" + StreamName + "'")
 	errNoGroups   = errors.New("ERR the feed has no consumer groups: keep the last cursor that you have handled, and give it to XREAD")
 	//lint:ignore ST1005 it is Redis's sentence
 	errUnbalanced = errors.New("ERR Unbalanced XREAD list of streams: for each stream key an ID or '$' must be specified.")
@@ -85,7 +85,7 @@ func Parse(args [][]byte) (Command, error) {
 }
 
 func checkStream(name []byte) error {
-	if string(name) != streamName {
+	if string(name) != StreamName {
 		return errOnlyStream
 	}
 	return nil

@@ -228,9 +228,9 @@ func (r *rangeReader) Reply() []byte {
 	}
 	heading := make([]byte, 0, headingBytes)
 	if r.verb == verbRead && r.version == resp.Version3 {
-		heading = resp.AppendBulk(r.version.AppendMap(heading, 1), streamName)
+		heading = resp.AppendBulk(r.version.AppendMap(heading, 1), StreamName)
 	} else if r.verb == verbRead {
-		heading = resp.AppendBulk(resp.AppendArray(resp.AppendArray(heading, 1), 2), streamName)
+		heading = resp.AppendBulk(resp.AppendArray(resp.AppendArray(heading, 1), 2), StreamName)
 	}
 	heading = resp.AppendArray(heading, r.taken)
 	text := r.text[headingBytes-len(heading):]

@@ -13,12 +13,7 @@ import (
 // client answers CLIENT. A connection can see and change only itself.
 func (s *session) client(args [][]byte) engine.Reply {
 	verb := lower(args[1])
-	arity, known := map[string]int{"id": 2, "getname": 2, "info": 2, "list": 2, "setname": 3, "setinfo": 4, "tracking": -3, "caching": 3}[verb]
 	switch {
-	case !known:
-		return engine.Error(fmt.Sprintf("ERR unknown subcommand '%.128s'. Try CLIENT ID, GETNAME, SETNAME, SETINFO, INFO, LIST or TRACKING.", args[1]))
-	case !engine.FitsArity(len(args), arity):
-		return wrongArity("client|" + verb)
 	case verb == "id":
 		return engine.Integer(s.id)
 	case verb == "setname":
@@ -85,12 +80,10 @@ func (s *session) command(args [][]byte) engine.Reply {
 		}
 	case verb == "info" && len(args) <= 2:
 		items = allDescriptions()
-	case verb == "info":
+	default:
 		for _, name := range args[2:] {
 			items = append(items, describeNamed(specs, lower(name)))
 		}
-	default:
-		return engine.Error(fmt.Sprintf("ERR unknown subcommand '%.128s'. Try COMMAND COUNT, LIST, INFO or DOCS.", args[1]))
 	}
 	return engine.Array(items...)
 }

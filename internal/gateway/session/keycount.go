@@ -34,9 +34,6 @@ type keyCounts struct {
 
 // dbsize answers DBSIZE.
 func (s *session) dbsize([][]byte) {
-	if s.refuseInMulti() {
-		return
-	}
 	if count, ok := s.countKeys(false); ok {
 		s.reply(engine.Integer(count.keys))
 	}

@@ -1,7 +1,6 @@
 package session
 
 import (
-	"bytes"
 	"fmt"
 	"strconv"
 
@@ -11,80 +10,6 @@ import (
 
 // redisVersion is the version whose replies are followed. Clients choose features by it.
 const redisVersion = "7.0.0"
-
-// localCommand is a command that a session handles itself.
-type localCommand struct {
-	name  string
-	arity int // with the name; -n for at least n
-	// It has one of these. In a MULTI, what reply returns is queued: see rehearse.
-	reply func(s *session, args [][]byte) engine.Reply
-	act   func(s *session, args [][]byte)
-}
-
-var localCommands []localCommand
-
-// COMMAND lists the table that it is in, which an initializer may not express.
-func init() {
-	localCommands = []localCommand{
-		{name: "multi", arity: 1, act: (*session).multi},
-		{name: "exec", arity: -1, act: (*session).exec},
-		{name: "discard", arity: 1, act: (*session).discard},
-		{name: "watch", arity: -2, act: (*session).watch},
-		{name: "unwatch", arity: 1, reply: (*session).unwatch},
-		{name: "scan", arity: -2, act: (*session).scan},
-		{name: "accounts", arity: -2, act: (*session).accounts},
-		{name: "statement", arity: -2, act: (*session).readPostings},
-		{name: "xread", arity: -4, act: (*session).readPostings},
-		{name: "xrange", arity: -4, act: (*session).readPostings},
-		{name: "xrevrange", arity: -4, act: (*session).readPostings},
-		{name: "xlen", arity: 2, act: (*session).readPostings},
-		{name: "xinfo", arity: -2, act: (*session).readPostings},
-		{name: "eval", arity: -3, act: (*session).eval},
-		{name: "evalsha", arity: -3, act: (*session).eval},
-		{name: "eval_ro", arity: -3, act: (*session).eval},
-		{name: "evalsha_ro", arity: -3, act: (*session).eval},
-		{name: "script", arity: -2, reply: (*session).script},
-		{name: "ping", arity: -1, reply: (*session).ping},
-		{name: "echo", arity: 2, reply: (*session).echo},
-		{name: "hello", arity: -1, act: (*session).hello},
-		{name: "auth", arity: -2, reply: (*session).auth},
-		{name: "select", arity: 2, reply: (*session).selectDatabase},
-		{name: "client", arity: -2, reply: (*session).client},
-		{name: "command", arity: -1, reply: (*session).command},
-		{name: "info", arity: -1, reply: (*session).info},
-		{name: "dbsize", arity: 1, act: (*session).dbsize},
-		{name: "cluster", arity: -2, reply: (*session).cluster},
-		{name: "readonly", arity: 1, reply: (*session).readOnly},
-		{name: "readwrite", arity: 1, reply: (*session).readWrite},
-		{name: "config", arity: -2, reply: (*session).config},
-		{name: "sentinel", arity: -2, reply: (*session).sentinel},
-		{name: "role", arity: 1, reply: (*session).role},
-		{name: "subscribe", arity: -2, act: (*session).subscribe},
-		{name: "psubscribe", arity: -2, act: (*session).subscribe},
-		{name: "unsubscribe", arity: -1, act: (*session).subscribe},
-		{name: "punsubscribe", arity: -1, act: (*session).subscribe},
-		{name: "quit", arity: -1, act: (*session).leave},
-	}
-	for _, c := range localCommands {
-		localLengths[c.name[0]%32] |= 1 << len(c.name)
-	}
-}
-
-// localLengths has, for each first letter, a bit for the length of each name in localCommands.
-// It tells of most other commands at once that they are not among those.
-var localLengths [32]uint64
-
-func findLocal(name []byte) (*localCommand, bool) {
-	if len(name) == 0 || localLengths[name[0]%32]>>len(name)&1 == 0 {
-		return nil, false
-	}
-	for i := range localCommands {
-		if c := &localCommands[i]; len(name) == len(c.name) && bytes.EqualFold(name, []byte(c.name)) {
-			return c, true
-		}
-	}
-	return nil, false
-}
 
 var (
 	replyPong      = engine.Status("PONG")
@@ -106,10 +31,10 @@ func (s *session) ping(args [][]byte) engine.Reply {
 
 func (s *session) echo(args [][]byte) engine.Reply { return engine.Bulk(args[1]) }
 
-// cluster answers CLUSTER in the words by which clients know a single Redis.
-func (s *session) cluster([][]byte) engine.Reply {
-	return engine.Error("ERR This instance has cluster support disabled")
-}
+// errNoCluster has the words by which clients know a single Redis.
+const errNoCluster = "This instance has cluster support disabled"
+
+func (s *session) cluster([][]byte) engine.Reply { return engine.Error("ERR " + errNoCluster) }
 
 func (s *session) leave([][]byte) {
 	s.quit = true
@@ -119,9 +44,6 @@ func (s *session) leave([][]byte) {
 func (s *session) selectDatabase(args [][]byte) engine.Reply { return engine.SelectDatabase(args[1]) }
 
 func (s *session) hello(args [][]byte) {
-	if s.refuseInMulti() {
-		return
-	}
 	if len(args) > 1 {
 		if outcome := s.negotiate(args[1], args[2:]); outcome.Kind == engine.KindError {
 			s.reply(outcome)
@@ -150,6 +72,9 @@ func (s *session) negotiate(version []byte, options [][]byte) engine.Reply {
 	}
 	if number != int64(resp.Version2) && number != int64(resp.Version3) {
 		return engine.Error("NOPROTO unsupported protocol version")
+	}
+	if s.tracking.on && number != int64(resp.Version3) {
+		return engine.Error("ERR RESP2 cannot carry invalidations; send CLIENT TRACKING OFF first")
 	}
 	for len(options) > 0 {
 		var outcome engine.Reply

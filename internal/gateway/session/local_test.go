@@ -26,3 +26,11 @@ func BenchmarkRecognizeTransfer(b *testing.B) {
 		}
 	}
 }
+
+func TestAReaderIsRefusedSCRIPTFLUSHBeforeItIsQueued(t *testing.T) {
+	script, _ := findLocal([]byte("script"))
+	args := [][]byte{[]byte("SCRIPT"), []byte("FLUSH")}
+	if reader, writer := script.check(args, true), script.check(args, false); reader == nil || reader.Error() != errReadOnly || writer != nil {
+		t.Errorf("a reader gets %v, and a writer %v", reader, writer)
+	}
+}

@@ -13,9 +13,6 @@ const renderedPerCharged = 24
 
 // readPostings handles the commands of package feed.
 func (s *session) readPostings(args [][]byte) {
-	if s.refuseInMulti() || s.refuseBeforeLedger() {
-		return
-	}
 	command, err := feed.Parse(args)
 	if err != nil {
 		s.reject(err.Error())

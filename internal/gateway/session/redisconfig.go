@@ -12,12 +12,6 @@ import (
 var redisConfig = [][2]string{{"save", ""}, {"appendonly", "yes"}, {"databases", "1"}}
 
 func (s *session) config(args [][]byte) engine.Reply {
-	if lower(args[1]) != "get" {
-		return engine.Error("ERR only CONFIG GET is supported: settings are in the cluster file")
-	}
-	if len(args) < 3 {
-		return wrongArity("config|get")
-	}
 	var pairs []engine.Reply
 	for _, setting := range redisConfig {
 		matches := func(pattern []byte) bool { return glob.Match([]byte(lower(pattern)), []byte(setting[0])) }

@@ -19,18 +19,10 @@ const mostPages = 8
 // It waits for its pages here, to match the pattern outside the shard's mutex.
 // A page ends with its store. While it has found nothing it goes on to the next,
 // so that a person who types SCAN 0 is not led to think that there are no keys.
-func (s *session) scan(args [][]byte) {
-	if !s.refuseInMulti() {
-		s.listNames(engine.ParseScan(args))
-	}
-}
+func (s *session) scan(args [][]byte) { s.listNames(engine.ParseScan(args)) }
 
 // accounts answers ACCOUNTS, whose cursor is the top of a hash too: see the stores' scanAccounts.
-func (s *session) accounts(args [][]byte) {
-	if !s.refuseInMulti() && !s.refuseBeforeLedger() {
-		s.listNames(engine.ParseAccounts(args))
-	}
-}
+func (s *session) accounts(args [][]byte) { s.listNames(engine.ParseAccounts(args)) }
 
 func (s *session) listNames(options engine.Scan, err error) {
 	if err != nil {

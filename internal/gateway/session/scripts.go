@@ -3,7 +3,6 @@ package session
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"strconv"
 	"strings"
 	"sync"
@@ -103,30 +102,26 @@ func (s *session) prepareScript(bySHA bool, args [][]byte) (source []byte, keys 
 // script answers SCRIPT.
 func (s *session) script(args [][]byte) engine.Reply {
 	switch verb := lower(args[1]); {
-	case verb == "load" && len(args) == 3:
+	case verb == "load":
 		sha, err := s.load(args[2])
 		if err != nil {
 			return engine.Error(err.Error())
 		}
 		return bulk(sha)
-	case verb == "exists" && len(args) > 2:
+	case verb == "exists":
 		found := make([]engine.Reply, len(args)-2)
 		for i, sha := range args[2:] {
 			found[i] = engine.Boolean(s.knownScripts().find(lower(sha)) != nil)
 		}
 		return engine.Array(found...)
-	case verb == "flush" && s.onlyReads():
-		return engine.Error(errReadOnly)
-	case verb == "flush" && len(args) <= 3 && s.transaction.open:
-		s.transaction.scripts = new(scripts)
-		return engine.OK
-	case verb == "flush" && len(args) <= 3:
-		s.service.scripts.change(func(c *script.Cache) { *c = script.Cache{} })
-		return engine.OK
 	case verb == "kill": // its budget ends a script within milliseconds
 		return engine.Error("NOTBUSY No scripts in execution right now.")
-	case verb == "load" || verb == "exists" || verb == "flush":
-		return wrongArity("script|" + verb)
+	case len(args) > 3:
+		return wrongArity("script|flush")
+	case s.transaction.open:
+		s.transaction.scripts = new(scripts)
+	default:
+		s.service.scripts.change(func(c *script.Cache) { *c = script.Cache{} })
 	}
-	return engine.Error(fmt.Sprintf("ERR unknown subcommand '%.128s'. Try SCRIPT LOAD, EXISTS or FLUSH.", args[1]))
+	return engine.OK
 }

@@ -1,7 +1,6 @@
 package session
 
 import (
-	"fmt"
 	"net"
 	"slices"
 	"strconv"
@@ -16,21 +15,14 @@ import (
 
 const masterName = "holdout"
 
-var (
-	replyNoSuchMaster = engine.Error("ERR No such master with that name")
-	sentinelArities   = map[string]int{"masters": 2, "master": 3, "get-master-addr-by-name": 3, "sentinels": 3, "replicas": 3, "slaves": 3, "myid": 2}
-)
+var replyNoSuchMaster = engine.Error("ERR No such master with that name")
 
 func (s *session) sentinel(args [][]byte) engine.Reply {
 	verb := lower(args[1])
-	switch arity, known := sentinelArities[verb]; {
-	case !known:
-		return engine.Error(fmt.Sprintf("ERR unknown subcommand '%.128s'. Try SENTINEL GET-MASTER-ADDR-BY-NAME, MASTER, MASTERS, SENTINELS, REPLICAS or MYID.", args[1]))
-	case len(args) != arity:
-		return wrongArity("sentinel|" + verb)
-	case arity == 3 && string(args[2]) != masterName && verb == "get-master-addr-by-name":
+	switch unknown := len(args) == 3 && string(args[2]) != masterName; {
+	case unknown && verb == "get-master-addr-by-name":
 		return engine.Reply{Kind: engine.KindNilArray}
-	case arity == 3 && string(args[2]) != masterName:
+	case unknown:
 		return replyNoSuchMaster
 	}
 	layout := s.service.Config.Layout.Current()

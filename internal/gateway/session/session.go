@@ -123,12 +123,16 @@ func (s *session) handle(args [][]byte) {
 		s.handleWhileListening(args)
 		return
 	}
-	if local, ok := findLocal(args[0]); ok {
+	local, ok := findLocal(args[0])
+	if ok {
 		s.handleLocal(local, args)
 		s.countAsLocalReader(s.localReads)
-		return
+	} else {
+		s.take(engine.Parse(args))
 	}
-	s.take(engine.Parse(args))
+	if s.tracking.optedIn && !s.transaction.open && !(ok && local.name == "client") {
+		s.tracking.optedIn = false
+	}
 }
 
 // take queues or forwards a command of the engine's, unless it was refused with err.
@@ -139,6 +143,7 @@ func (s *session) take(command engine.Command, err error) {
 	switch {
 	case err != nil:
 		s.reject(err.Error())
+	case s.tracking.on && !command.Writes() && !command.IsConstant() && s.refuseSharedRead():
 	case s.transaction.open:
 		s.enqueue(command)
 	default:
@@ -146,10 +151,16 @@ func (s *session) take(command engine.Command, err error) {
 	}
 }
 
+// handleLocal is the one place that applies the properties of a localCommand.
 func (s *session) handleLocal(local *localCommand, args [][]byte) {
-	switch {
-	case !engine.FitsArity(len(args), local.arity):
-		s.reject(engine.WrongArity(local.name).Error())
+	switch err := local.check(args, s.onlyReads()); {
+	case err != nil:
+		s.reject(err.Error())
+	case (local.notInMulti || local.reads != nil) && s.refuseInMulti():
+	case local.needsLedger && s.refuseBeforeLedger():
+	case local.reads != nil && s.refuseSharedRead():
+	case local.reads != nil && s.tracking.applies():
+		s.invalidating(local.reads(args), true, func() { local.act(s, args) })
 	case local.act != nil:
 		local.act(s, args)
 	case s.transaction.open:
@@ -175,9 +186,10 @@ func (s *session) forward(command engine.Command, render func([]byte, engine.Rep
 	}
 	var r Request
 	s.fillRequest(&r, &command, render)
-	s.connection.answer(&r)
-	if s.tracking.on {
-		s.invalidate(command)
+	if s.tracking.applies() {
+		s.invalidating(command.Names(), !command.Writes(), func() { s.connection.answer(&r) })
+	} else {
+		s.connection.answer(&r)
 	}
 }
 
@@ -191,8 +203,8 @@ func (s *session) reply(reply engine.Reply) { s.answer(s.version.AppendReply(nil
 // answer gives the present command its reply. Each must get exactly one, from here or from forward.
 func (s *session) answer(text []byte) { s.connection.answer(&Request{Text: text, Bytes: len(text)}) }
 
-// follow sends a message behind the present command's reply.
-func (s *session) follow(text []byte) { s.connection.stage(&Request{Text: text, Bytes: len(text)}) }
+// push sends a message that is no reply, in its place among the replies.
+func (s *session) push(text []byte) { s.connection.stage(&Request{Text: text, Bytes: len(text)}) }
 
 // reject answers a command that could not even be queued, which dooms an open MULTI.
 func (s *session) reject(text string) {

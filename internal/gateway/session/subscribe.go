@@ -57,9 +57,6 @@ func (s *session) handleWhileListening(args [][]byte) {
 
 // subscribe answers SUBSCRIBE, PSUBSCRIBE, UNSUBSCRIBE and PUNSUBSCRIBE.
 func (s *session) subscribe(args [][]byte) {
-	if s.refuseInMulti() {
-		return
-	}
 	verb := lower(args[0])
 	prefix, removing := strings.CutSuffix(strings.TrimSuffix(verb, "subscribe"), "un")
 	adding := !removing
@@ -85,7 +82,7 @@ func (s *session) subscribe(args [][]byte) {
 			s.subscriptions[sub] = struct{}{}
 		}
 		confirm(s.version.AppendPush(nil, bulk(verb), bulk(sub.name), engine.Integer(int64(len(s.subscriptions)))))
-		confirm = s.follow
+		confirm = s.push
 	}
 	if len(named) == 0 {
 		s.answer(s.version.AppendPush(nil, bulk(verb), engine.Nil(), engine.Integer(int64(len(s.subscriptions)))))

@@ -25,11 +25,12 @@ type transaction struct {
 	// What the gateway's own commands have changed, which takes effect only if EXEC runs them.
 	settings *clientSettings
 	scripts  *scripts // the cache since a SCRIPT FLUSH
+	tracked  bool     // at some point those settings have let the client cache a reply
 
 	watches   []*watch
 	watched   map[string]struct{}
 	watchSize int
-	lastWatch uint64 // its number in the pipeline
+	lastWatch uint64 // the number in the pipeline of its last request
 	unsure    bool   // a WATCH was refused, so no EXEC could vouch for its keys
 }
 
@@ -95,6 +96,7 @@ func (s *session) rehearse(local *localCommand, args [][]byte) engine.Reply {
 	if t.settings != nil || s.clientSettings != outside {
 		t.settings = new(s.clientSettings)
 	}
+	t.tracked = t.tracked || s.tracking.applies()
 	s.clientSettings = outside
 	return reply
 }
@@ -150,12 +152,16 @@ func (s *session) exec(args [][]byte) {
 		s.forward(command, nil)
 		return
 	}
-	ran, number, version := false, s.connection.count, s.version
+	ran, version, outside := false, s.version, s.tracking
+	if t.tracked {
+		s.tracking = tracking{on: true}
+	}
 	s.forward(command, func(out []byte, reply engine.Reply) []byte {
 		ran = reply.Kind == engine.KindArray
 		return version.AppendReply(out, reply)
 	})
-	if s.connection.await(number); ran {
+	s.tracking = outside
+	if s.connection.await(s.connection.count - 1); ran {
 		s.keepRehearsed(&t)
 	}
 }
@@ -200,7 +206,6 @@ func (s *session) watch(args [][]byte) {
 		command = command.WatchingAccounts()
 	}
 	w := t.addWatch(args[1:])
-	t.lastWatch = s.connection.count
 	s.forward(command, func(out []byte, reply engine.Reply) []byte {
 		if reply.Kind == engine.KindError {
 			return resp.AppendError(out, string(reply.Text))
@@ -208,6 +213,7 @@ func (s *session) watch(args [][]byte) {
 		w.take(reply)
 		return append(out, textOK...)
 	})
+	t.lastWatch = s.connection.count - 1
 }
 
 // take notes what the reply to the WATCH says of each name.

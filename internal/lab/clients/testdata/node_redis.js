@@ -28,10 +28,8 @@ assert((await lock("first")) && !(await lock("second")) && !(await unlock("secon
 assert((await unlock("first")) && (await lock("second")) && (await unlock("second")));
 console.log("locked twice");
 
-// With its cache on, it must still see each write of another client.
-const caching = await createClient({ url: `redis://${host}:${port}`, RESP: 3, clientSideCache: {} }).connect();
-for (const value of ["1", "2", "3"]) {
-  await r.set(p + "cached", value);
-  assert.equal(await caching.get(p + "cached"), value);
-}
-await Promise.all([r.close(), caching.close()]);
+// Its cache could hide a write of another client, so it is refused.
+const caching = createClient({ url: `redis://${host}:${port}`, RESP: 3, clientSideCache: {} });
+await assert.rejects(caching.connect(), /leave out clientSideCache/);
+if (caching.isOpen) caching.destroy();
+await r.close();

@@ -12,13 +12,17 @@ func useRueidis() {
 	options := rueidis.ClientOption{InitAddress: []string{address}}
 	r := must(rueidis.NewClient(options))
 
-	// Its cache is on by default, and must never hide a write.
-	for _, value := range []string{"1", "2", "3", "open"} {
-		must(r.Do(ctx, r.B().Setex().Key(p+"session").Seconds(100).Value(value).Build()).ToString())
-		cached := r.DoCache(ctx, r.B().Get().Key(p+"session").Cache(), time.Minute)
-		check(must(cached.ToString()) == value, "a stale value from the cache")
-	}
-	fmt.Println("setex open")
+	// Its cache is on by default, and must never hide a write. So reads through it are refused, until it is turned off.
+	checkCacheRefused(r.DoCache(ctx, r.B().Get().Key(p+"cached").Cache(), time.Minute).Error())
+	plain := must(rueidis.NewClient(rueidis.ClientOption{InitAddress: []string{address}, DisableCache: true}))
+	checkFresh(
+		func() int64 { return must(r.Do(ctx, r.B().Incr().Key(p+"cached").Build()).AsInt64()) },
+		func() int64 {
+			return must(plain.DoCache(ctx, r.B().Get().Key(p+"cached").Cache(), time.Minute).AsInt64())
+		})
+
+	must(r.Do(ctx, r.B().Setex().Key(p+"session").Seconds(100).Value("open").Build()).ToString())
+	fmt.Println("setex", must(r.Do(ctx, r.B().Get().Key(p+"session").Build()).ToString()))
 	incr := r.B().Incr().Key(p + "n").Build().Pin()
 	replies := must(r.DoMulti(ctx, r.B().Multi().Build(), incr, incr, r.B().Exec().Build())[3].AsIntSlice())
 	fmt.Println("multi", replies[0], replies[1])

@@ -8,13 +8,14 @@ import (
 	"github.com/valkey-io/valkey-go/valkeylock"
 )
 
-// valkey-go is rueidis under another name, so its cache and its waiting are not tried again.
+// valkey-go is rueidis under another name, so its waiting is not tried again.
 func useValkey() {
 	options := valkey.ClientOption{InitAddress: []string{address}}
 	r := must(valkey.NewClient(options))
 
 	must(r.Do(ctx, r.B().Setex().Key(p+"session").Seconds(100).Value("open").Build()).ToString())
-	fmt.Println("setex", must(r.DoCache(ctx, r.B().Get().Key(p+"session").Cache(), time.Minute).ToString()))
+	checkCacheRefused(r.DoCache(ctx, r.B().Get().Key(p+"session").Cache(), time.Minute).Error())
+	fmt.Println("setex", must(r.Do(ctx, r.B().Get().Key(p+"session").Build()).ToString()))
 	incr := r.B().Incr().Key(p + "n").Build().Pin()
 	replies := must(r.DoMulti(ctx, r.B().Multi().Build(), incr, incr, r.B().Exec().Build())[3].AsIntSlice())
 	fmt.Println("multi", replies[0], replies[1])
