@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"regexp"
 	"time"
+
+	"github.com/minio/minio-go/v7"
 )
 
 // MaxObjectBytes bounds an object, which is always held in memory whole. It is far below
@@ -16,6 +18,7 @@ const MaxObjectBytes = 128 << 20
 // A Bucket holds objects. Their names are paths with forward slashes. Its methods may be called from several goroutines.
 //
 // Every call sees the effects of all calls that returned before it began. S3 and local file systems promise that.
+// An object is missing, or a listing empty, only if the storage itself says so. Any other answer is an error.
 type Bucket interface {
 	// Put stores an object durably. A reader sees all of it or none of it.
 	Put(ctx context.Context, name string, data []byte) error
@@ -39,6 +42,7 @@ type Object struct {
 	Name     string
 	Bytes    int64
 	Modified time.Time // by the storage's clock
+	Cold     bool      // it is in a class of storage that must be thawed before it can be read
 }
 
 // ErrUnavailable marks a failure of the network or of the server, after which the same call may succeed.
@@ -58,7 +62,7 @@ func Open(location string) (Bucket, error) {
 	case location == "":
 		return nil, errors.New("the location of the backups is empty")
 	case IsURL(location):
-		return openS3(location)
+		return openS3(location, minio.DefaultTransport)
 	}
 	return directory(location), nil
 }

@@ -142,3 +142,24 @@ func TestAMalformedLocationIsRefusedAndNotRepeated(t *testing.T) {
 		}
 	}
 }
+
+func TestAShareThatIsGoneIsNeitherEmptyNorMadeAgain(t *testing.T) {
+	ctx, dir := t.Context(), filepath.Join(t.TempDir(), "share")
+	must(t, open(t, dir).Put(ctx, "anchor", nil))
+	b := objstore.Anchored(open(t, dir), "anchor")
+	must(t, b.Put(ctx, "log/a", nil))
+	must(t, os.Rename(dir, dir+"-away"))
+	must(t, os.Mkdir(dir, 0o700))
+	_, getting := b.Get(ctx, "log/a")
+	_, listing := objstore.All(ctx, b, "log/")
+	for i, err := range []error{getting, listing, b.Put(ctx, "log/b", nil), b.Delete(ctx, "log/a")} {
+		if !errors.Is(err, objstore.ErrUnavailable) || errors.Is(err, fs.ErrNotExist) {
+			t.Errorf("request %d gives %v", i, err)
+		}
+	}
+	must(t, os.Remove(dir)) // which fails unless it is empty
+	must(t, os.Rename(dir+"-away", dir))
+	if _, err := b.Get(ctx, "log/b"); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("once the share is back, a missing object gives %v", err)
+	}
+}

@@ -11,19 +11,24 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
-	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 )
 
-const (
-	// requestTimeout ends a transfer that has stalled. It allows the largest object 1 MiB a second.
-	requestTimeout = 2 * time.Minute
-	// attempts is how often the library sends a request that fails with a network error, throttling or a server's error.
-	attempts = 4
+// attempts is how often the library sends a request that fails with a network error, throttling or a server's error.
+const attempts = 4
+
+// After these refusals the same request may succeed. They are those that the library itself repeats, and those for an upload that was damaged on its way.
+var (
+	passingStatuses = []int{http.StatusRequestTimeout, http.StatusTooManyRequests, 499}
+	passingCodes    = []string{
+		"RequestError", "RequestTimeout", "Throttling", "ThrottlingException", "RequestLimitExceeded", "RequestThrottled", "InternalError",
+		"ExpiredToken", "ExpiredTokenException", "SlowDown", "SlowDownWrite", "SlowDownRead", "BadDigest", "IncompleteBody", "OperationAborted",
+	}
 )
 
 // s3Bucket is the objects under one prefix of a bucket.
@@ -37,18 +42,19 @@ type s3Bucket struct {
 var (
 	errURL = errors.New("the location is a URL, but not s3://BUCKET/PREFIX with at most the parameters endpoint and region. " +
 		"Credentials belong in the environment, such as AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
-	errEndpoint      = errors.New("the S3 endpoint must be https://HOST[:PORT] or http://HOST[:PORT]")
-	errNoCredentials = errors.New("there are no S3 credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, " +
-		"or provide ~/.aws/credentials or an IAM role")
+	errUnsorted = errors.New("the object store does not list the names that were asked for in their order, as backups need")
+	errEndpoint = errors.New("the S3 endpoint must be https://HOST[:PORT] or http://HOST[:PORT]")
 )
 
-func openS3(location string) (Bucket, error) {
+// openS3 sends its requests through what newTransport returns.
+func openS3(location string, newTransport func(secure bool) (*http.Transport, error)) (Bucket, error) {
 	u, err := url.Parse(location)
 	if err != nil || u.Scheme != "s3" || strings.ContainsAny(location, "@#") || s3utils.CheckValidBucketNameStrict(u.Host) != nil {
 		return nil, errURL
 	}
 	query, err := url.ParseQuery(u.RawQuery)
-	endpointText := cmp.Or(query.Get("endpoint"), os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com")
+	configured := cmp.Or(query.Get("endpoint"), os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"))
+	endpointText := cmp.Or(configured, "https://s3.amazonaws.com")
 	region := cmp.Or(query.Get("region"), os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION"))
 	query.Del("endpoint")
 	query.Del("region")
@@ -63,21 +69,21 @@ func openS3(location string) (Bucket, error) {
 	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.TrimSuffix(endpointText, "/") != endpoint.Scheme+"://"+endpoint.Host {
 		return nil, errEndpoint
 	}
-	b.client, err = minio.New(endpoint.Host, &minio.Options{Creds: b.credentials, Secure: endpoint.Scheme == "https", Region: region, MaxRetries: attempts})
+	secure := endpoint.Scheme == "https"
+	transport, err := newTransport(secure)
+	if err != nil {
+		return nil, err
+	}
+	transport.ResponseHeaderTimeout = 0 // impatientTransport has a limit that allows for the size of an upload
+	b.client, err = minio.New(endpoint.Host, &minio.Options{
+		Creds: b.credentials, Secure: secure, Region: region, MaxRetries: attempts, Transport: vettingTransport{impatientTransport{transport}},
+	})
 	if err != nil {
 		return nil, errEndpoint
 	}
+	// The library would otherwise replace any host of Amazon's with its dual-stack twin, which a firewall may not allow.
+	b.client.SetS3EnableDualstack(configured == "" || strings.Contains(configured, ".dualstack."))
 	return b, nil
-}
-
-// usualCredentials looks where AWS's own tools do. The library ignores AWS_EC2_METADATA_DISABLED, so that is handled here.
-func usualCredentials() *credentials.Credentials {
-	providers := []credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}
-	hasRole := cmp.Or(os.Getenv("AWS_WEB_IDENTITY_TOKEN_FILE"), os.Getenv("AWS_CONTAINER_CREDENTIALS_RELATIVE_URI"), os.Getenv("AWS_CONTAINER_CREDENTIALS_FULL_URI")) != ""
-	if hasRole || !strings.EqualFold(os.Getenv("AWS_EC2_METADATA_DISABLED"), "true") {
-		providers = append(providers, &credentials.IAM{Client: &http.Client{Timeout: 5 * time.Second}})
-	}
-	return credentials.NewChainCredentials(providers)
 }
 
 func (b *s3Bucket) String() string { return strings.TrimSuffix("s3://"+b.bucket+"/"+b.prefix, "/") }
@@ -85,11 +91,13 @@ func (b *s3Bucket) String() string { return strings.TrimSuffix("s3://"+b.bucket+
 // call makes one request, and explains its failure. It refuses to go on anonymously, as the library would.
 func (b *s3Bucket) call(request func() error) error {
 	login, err := b.credentials.GetWithContext(b.client.CredContext())
-	if err != nil || login.AccessKeyID == "" || login.SecretAccessKey == "" {
+	if err != nil {
+		return err
+	} else if login.AccessKeyID == "" || login.SecretAccessKey == "" {
 		return errNoCredentials
 	}
-	if err = request(); err == nil {
-		return nil
+	if err = request(); err == nil || errors.Is(err, errUnsorted) {
+		return err
 	}
 	text := err.Error() // a server may quote the request in its message
 	for _, secret := range []string{login.SessionToken, login.SecretAccessKey, login.AccessKeyID} {
@@ -100,7 +108,10 @@ func (b *s3Bucket) call(request func() error) error {
 	switch answer := minio.ToErrorResponse(err); {
 	case answer.Code == minio.NoSuchKey:
 		return fs.ErrNotExist
-	case answer.StatusCode == http.StatusTooManyRequests || answer.StatusCode == http.StatusRequestTimeout || answer.Code == "RequestTimeout":
+	case slices.Contains(passingStatuses, answer.StatusCode) || slices.Contains(passingCodes, answer.Code):
+		if strings.HasPrefix(answer.Code, "ExpiredToken") {
+			b.credentials.Expire() // so that the next call reads them anew
+		}
 	case answer.StatusCode >= 300 && answer.StatusCode < 500:
 		return fmt.Errorf("the object store refuses, with %.40q: %.300q", answer.Code, text)
 	}
@@ -108,8 +119,6 @@ func (b *s3Bucket) call(request func() error) error {
 }
 
 func (b *s3Bucket) Put(ctx context.Context, name string, data []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
 	// With Content-MD5 the server refuses what was damaged on the way. A bucket with Object Lock requires it.
 	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true, DisableContentSha256: true}
 	return b.call(func() error {
@@ -119,8 +128,6 @@ func (b *s3Bucket) Put(ctx context.Context, name string, data []byte) error {
 }
 
 func (b *s3Bucket) Get(ctx context.Context, name string) (data []byte, err error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
 	var size int64
 	err = b.call(func() error {
 		body, info, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.bucket, b.prefix+name, minio.GetObjectOptions{})
@@ -148,12 +155,19 @@ func (b *s3Bucket) List(ctx context.Context, dir, after string, visit func(Objec
 		options.StartAfter = b.prefix + after
 	}
 	return b.call(func() error {
+		last := options.StartAfter
 		for o := range b.client.ListObjectsIter(ctx, b.bucket, options) {
 			if o.Err != nil {
 				return o.Err
 			}
-			isFolder := strings.HasSuffix(o.Key, "/") // as consoles and some servers make them
-			if !isFolder && !visit(Object{Name: strings.TrimPrefix(o.Key, b.prefix), Bytes: o.Size, Modified: o.LastModified}) {
+			if strings.HasSuffix(o.Key, "/") { // a folder, as consoles and some servers make them
+				continue
+			} else if o.Key <= last || !strings.HasPrefix(o.Key, options.Prefix) {
+				return errUnsorted
+			}
+			last = o.Key
+			cold := o.StorageClass == "GLACIER" || o.StorageClass == "DEEP_ARCHIVE"
+			if !visit(Object{Name: strings.TrimPrefix(o.Key, b.prefix), Bytes: o.Size, Modified: o.LastModified, Cold: cold}) {
 				return nil
 			}
 		}
@@ -162,7 +176,23 @@ func (b *s3Bucket) List(ctx context.Context, dir, after string, visit func(Objec
 }
 
 func (b *s3Bucket) Delete(ctx context.Context, name string) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
 	return unlessGone(b.call(func() error { return b.client.RemoveObject(ctx, b.bucket, b.prefix+name, minio.RemoveObjectOptions{}) }))
+}
+
+// KeepsVersions reports whether a bucket keeps what is deleted from it, so that a deletion frees no room.
+// It looks whether an object has a version, since asking for the bucket's settings would take a further right.
+func KeepsVersions(ctx context.Context, bucket Bucket, name string) (keeps bool, err error) {
+	b, ok := bucket.(*s3Bucket)
+	if !ok {
+		return false, nil
+	}
+	err = b.call(func() error {
+		body, info, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.bucket, b.prefix+name, minio.GetObjectOptions{})
+		if err != nil {
+			return err
+		}
+		keeps = info.VersionID != ""
+		return body.Close()
+	})
+	return keeps, err
 }
