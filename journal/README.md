@@ -182,6 +182,24 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [last-site-files](bug-last-site-files.md) | the sweep of a last site's files, and the two dead ends that it found |
 | [slowed-move-never-resumes](bug-slowed-move-never-resumes.md) | a move that was slowed never resumed |
 
+| backups | |
+|---|---|
+| [prune-believes-a-page-that-is-no-listing](bug-prune-believes-a-page-that-is-no-listing.md) | one page from a proxy made prune delete the data of every snapshot |
+| [restore-believes-a-page-that-is-no-listing](bug-restore-believes-a-page-that-is-no-listing.md) | one page from a proxy made a restore leave out the archived log |
+| [snapshot-builds-on-a-lost-history](bug-snapshot-builds-on-a-lost-history.md) | after old disks, a snapshot built on writes that were given up, and retries paid twice |
+| [scheduled-backup-undoes-a-full-one](bug-scheduled-backup-undoes-a-full-one.md) | a backup beside `--full` carried the damaged object forward |
+| [prune-deletes-a-new-leaderless-snapshot](bug-prune-deletes-a-new-leaderless-snapshot.md) | prune deleted a leaderless snapshot of seconds ago |
+| [prune-deletes-the-last-sound-snapshot](bug-prune-deletes-the-last-sound-snapshot.md) | prune deleted a sound snapshot for one with a flipped bit |
+| [prune-believes-its-own-clock](bug-prune-believes-its-own-clock.md) | with its clock ahead, prune deleted snapshots of seconds ago |
+| [old-key-is-needed-after-its-snapshots-are-pruned](bug-old-key-is-needed-after-its-snapshots-are-pruned.md) | after a change of key, the log after a new snapshot was still for the old key |
+| [unmounted-share-becomes-a-second-repository](bug-unmounted-share-becomes-a-second-repository.md) | a log without its share made a second repository on its own disk |
+| [archive-never-catches-up-on-a-slow-link](bug-archive-never-catches-up-on-a-slow-link.md) | after an outage, a slow link never carried a whole segment in time |
+| [scheduled-backup-kills-a-full-one](bug-scheduled-backup-kills-a-full-one.md) | a running `--full` was taken for dead |
+| [stalled-listing-hangs-the-backup](bug-stalled-listing-hangs-the-backup.md) | half a listing hung `holdout backup` for good |
+| [full-repository-cannot-be-pruned](bug-full-repository-cannot-be-pruned.md) | prune waited for a backup that had no room |
+| [backup-before-the-upgrade-is-no-way-back](bug-backup-before-the-upgrade-is-no-way-back.md) | release 1.1.0 could not read the backup that was taken before its upgrade |
+| [assumptions-about-s3-and-age](bug-assumptions-about-s3-and-age.md) | eight things that the code assumed wrongly of minio-go, S3 and age |
+
 | the operator's commands | |
 |---|---|
 | [hold-outlives-a-recovery](bug-hold-outlives-a-recovery.md) | after a recovery some holds never expired |

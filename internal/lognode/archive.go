@@ -3,11 +3,14 @@ package lognode
 import (
 	"context"
 	"net/http"
+	"path/filepath"
 	"time"
 
 	"holdout/internal/api/logapi"
+	"holdout/internal/format"
 	"holdout/internal/lognode/archiver"
 	"holdout/internal/logpos"
+	"holdout/internal/storage/datadir"
 	"holdout/internal/storage/objstore"
 )
 
@@ -22,7 +25,9 @@ func (s *Server) runArchiver(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	noted, note := s.repositoryNote(bucket.String())
 	a := archiver.New(archiver.Config{
+		Found: noted, OnFound: note,
 		Layout: s.layout, Site: s.site, Bucket: bucket, Log: s.log, Logger: s.logger,
 		Released: func() (logpos.Position, bool) {
 			progress, _ := s.voter.watch()
@@ -43,9 +48,26 @@ func (s *Server) runArchiver(ctx context.Context) error {
 	return nil
 }
 
+// repositoryNoteFile names the location at which this log has seen its cluster's repository. It is written since format.Fourth.
+// So even after every machine has restarted without its share, `holdout backup` makes no second repository in the empty mount point.
+const repositoryNoteFile = "backup-repository"
+
+// repositoryNote reports whether that file names a location, and returns a function that makes it so. That leaves a failure to its next call.
+func (s *Server) repositoryNote(location string) (bool, func()) {
+	path := filepath.Join(s.folder.Path(), repositoryNoteFile)
+	text, err := datadir.ReadFileOn(s.folder.Files(), path)
+	noted := err == nil && string(text) == location
+	return noted, func() {
+		if !noted && s.layout.Current().Format >= format.Fourth {
+			noted = datadir.WriteFileOn(s.folder.Files(), path, []byte(location)) == nil
+		}
+	}
+}
+
 func (s *Server) handleBackups(mux *http.ServeMux) {
-	logapi.MarkOf.Handle(mux, func(_ context.Context, term logpos.Term) (logpos.Mark, error) {
-		return s.log.Marked(logpos.Position{Term: term}).Mark, nil
+	logapi.ReleasedHistory.Handle(mux, func(context.Context, struct{}) (logpos.History, error) {
+		progress, _ := s.voter.watch()
+		return logpos.History{End: progress.released, Terms: s.log.Lineage()}, nil
 	})
 }
 

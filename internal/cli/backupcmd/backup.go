@@ -12,6 +12,7 @@ import (
 
 	"holdout/internal/cli"
 	"holdout/internal/cluster"
+	"holdout/internal/format"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/backup"
 	"holdout/internal/operator/reshape"
@@ -65,11 +66,11 @@ flag gets a whole backup as plain files, which are not encrypted.`,
 					return errors.New("the cluster file says how this repository is encrypted; leave out --recipient and --unencrypted")
 				}
 				options.StoresUpload = !options.Leaderless // only this process can join stores that stand at different positions
-				return takeSnapshot(cmd, client, *own, options)
+				return takeSnapshot(cmd, client, own, options)
 			case to.URL == "":
 				return errors.New("the cluster file has no [backup], so give the location: a new folder, or s3://BUCKET/PREFIX")
 			case to.saysEncryption() || objstore.IsURL(to.URL):
-				return takeSnapshot(cmd, client, to.Backup, options)
+				return takeSnapshot(cmd, client, &to.Backup, options)
 			}
 			options.Dir = to.URL
 			return takeFolder(cmd, client, options.Options)
@@ -98,7 +99,7 @@ func sameLocation(typed, own string) bool {
 	return strings.TrimRight(typedPath, "/") == strings.TrimRight(ownPath, "/") && (typedQuery == "" || typedQuery == ownQuery)
 }
 
-func takeSnapshot(cmd *cobra.Command, client *adminrpc.Client, to cluster.Backup, options backup.SnapshotOptions) error {
+func takeSnapshot(cmd *cobra.Command, client *adminrpc.Client, to *cluster.Backup, options backup.SnapshotOptions) error {
 	if options.Disputed {
 		return errors.New("a disputed copy is only evidence, and must not be mixed with a repository's backups; give a new folder")
 	}
@@ -106,7 +107,12 @@ func takeSnapshot(cmd *cobra.Command, client *adminrpc.Client, to cluster.Backup
 	if err != nil {
 		return err
 	}
-	r, err := backuprepo.Create(cmd.Context(), bucket, client.Cluster, to)
+	var r *backuprepo.Repository
+	if to == client.Cluster.Backup {
+		r, err = backup.OpenOwn(cmd.Context(), client, bucket)
+	} else if err = checkWayBack(client.Cluster.Format, options.Leaderless); err == nil {
+		r, err = backuprepo.Create(cmd.Context(), bucket, client.Cluster, *to)
+	}
 	if err != nil {
 		return err
 	}
@@ -121,6 +127,16 @@ func takeSnapshot(cmd *cobra.Command, client *adminrpc.Client, to cluster.Backup
 	fmt.Fprintf(cmd.OutOrStdout(), "The snapshot in %s is %s. %s were sent.\n", r, verdict, mebibytes(sent))
 	describeSnapshot(cmd.OutOrStdout(), r, m)
 	return nil
+}
+
+// checkWayBack refuses a one-off repository while the cluster can still run a release that reads none.
+// A leaderless backup is exempt, since it is taken in an emergency, and its cluster file may not have the active format.
+func checkWayBack(active format.Version, leaderless bool) error {
+	if active >= format.Third || leaderless {
+		return nil
+	}
+	return fmt.Errorf("the cluster has format %d, and releases up to 1.1.0 cannot read a repository, so this backup would be no way back from an upgrade. "+
+		"Until `holdout finish-upgrade`, give a new folder, without --recipient or --unencrypted", active)
 }
 
 func takeFolder(cmd *cobra.Command, client *adminrpc.Client, options backup.Options) error {

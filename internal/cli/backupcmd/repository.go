@@ -65,7 +65,10 @@ func absoluteLocation(location string) string {
 func printProgress(out io.Writer) func(done, total int) {
 	began, printed := time.Now(), time.Now()
 	return func(done, total int) {
-		if time.Since(printed) >= 5*time.Second {
+		if done == 1 { // a command may count several things in turn
+			began = time.Now()
+		}
+		if done > 1 && time.Since(printed) >= 5*time.Second {
 			printed = time.Now()
 			left := time.Since(began) / time.Duration(done) * time.Duration(total-done)
 			fmt.Fprintf(out, "%d of %d objects; time left: %v\n", done, total, left.Round(time.Second))
@@ -184,14 +187,15 @@ func describeSnapshot(out io.Writer, r *backuprepo.Repository, m *backuprepo.Man
 }
 
 func pruneCommand() *cobra.Command {
-	var keep string
+	var keep, identity string
 	var options backuprepo.PruneOptions
 	cmd := &cobra.Command{
 		Use:   "prune LOCATION --keep DURATION",
 		Short: "Delete what a repository needs only for older moments",
 		Long: `Delete what a repository needs only for moments that are older than --keep. The newest
 snapshot and the log after it always stay. It needs neither the cluster nor a key, may
-run beside a backup, and may be interrupted at any time.`,
+run beside a backup, and may be interrupted at any time. Before it deletes a snapshot,
+it reads back the oldest one that stays.`,
 		Example: "  holdout backup prune s3://backups/kestrel --keep 35d",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
@@ -199,7 +203,7 @@ run beside a backup, and may be interrupted at any time.`,
 				return err
 			}
 			out := cmd.OutOrStdout()
-			r, err := backup.Choice{From: args[0], Progress: printProgress(out)}.Repository(cmd.Context())
+			r, err := backup.Choice{From: args[0], Identity: identity, Progress: printProgress(out)}.Repository(cmd.Context())
 			if err != nil {
 				return err
 			}
@@ -215,7 +219,14 @@ run beside a backup, and may be interrupted at any time.`,
 			fmt.Fprintf(out, "%s %d snapshots, %d segments of the log and %d objects of data: %s.\nThe oldest snapshot that stays is %s, of %v.\n",
 				verb, pruned.Snapshots, pruned.Segments, pruned.DataObjects, mebibytes(pruned.Bytes), pruned.Oldest.ID, pruned.Oldest.Stamp)
 			if pruned.Deferred {
-				fmt.Fprintln(out, "A backup is under way, or was interrupted in the last day, so the snapshots' data stays for now. Prune again after the next backup.")
+				fmt.Fprintln(out, "A backup is under way, or was interrupted in the last day, so the snapshots' data stays for now. A later prune deletes it.")
+			}
+			if pruned.Unproven {
+				fmt.Fprintln(out, "Snapshots that are older than --keep stay, because the one that would replace them is from before format 8, and only a key can check it. "+
+					"Give --identity, or wait until a snapshot from after `holdout finish-upgrade` is older than --keep.")
+			}
+			if pruned.KeepsVersions {
+				fmt.Fprintln(out, "The bucket keeps versions, so this frees no room until its noncurrent versions expire.")
 			}
 			return nil
 		},
@@ -224,6 +235,7 @@ run beside a backup, and may be interrupted at any time.`,
 	// A dry run shows what would be deleted for good; there is no gain to measure. It is off because it frees no room, and pruning is
 	// meant to run unattended. Turn it on before you first prune, or keep less. See journal/backup-repository.md.
 	cmd.Flags().BoolVar(&options.DryRun, "dry-run", false, "only say what would be deleted")
+	cmd.Flags().StringVar(&identity, "identity", "", "the `file` with the secret key, which is needed only to check a snapshot from before format 8")
 	cmd.MarkFlagRequired("keep")
 	return cmd
 }

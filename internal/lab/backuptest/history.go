@@ -79,3 +79,16 @@ func (h *History) add(data []byte, header engine.Entry) {
 	at := backupfile.Moment{Format: format.Newest, Term: h.Term, Index: logpos.Index(len(h.Entries)), Mark: logpos.Mark(h.Term), Times: header.Times, Writes: header.Writes}
 	h.Entries = append(h.Entries, Entry{at, data})
 }
+
+// Released is the history as a log that has released all of it would tell it.
+func (h *History) Released() logpos.History {
+	var terms logpos.Lineage
+	for _, e := range h.Entries[1:] {
+		if k, found := terms.Find(e.Term); found {
+			terms[k].Last = e.Index
+		} else {
+			terms = append(terms, logpos.LineageAt(e.Position())...)
+		}
+	}
+	return logpos.History{End: h.Last().Position(), Terms: terms}
+}

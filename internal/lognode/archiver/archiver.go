@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,8 +41,12 @@ const (
 	gapAfter = requestTimeout + takeOverAfter
 	// turnsOfAStaleLeader is for how long a leader can be behind its own cluster's archive, when it has just been elected or deposed.
 	turnsOfAStaleLeader = 10
-	// requestTimeout ends a request that hangs. It allows a full segment 400 KB a second.
-	requestTimeout = 20 * time.Second
+	// requestTimeout ends a small request that hangs. An upload has no such limit: the object store's client ends it if it stands still.
+	requestTimeout = objstore.StallLimit
+	// A backlog is cut into segments that take about uploadTime each, so that other sites see the archive advance well within gapAfter.
+	// The first after a failure has leastSegmentBytes.
+	uploadTime        = requestTimeout / 2
+	leastSegmentBytes = 1 << 20
 )
 
 // Log is the part of a site's log that an archiver reads.
@@ -60,7 +65,10 @@ type Config struct {
 	Log    Log
 	// Released returns the released position, and whether this site leads.
 	Released func() (at logpos.Position, leading bool)
-	Logger   *slog.Logger
+	// Found says that this log has seen the repository at this location before. OnFound is called at each turn in which it does.
+	Found   bool
+	OnFound func()
+	Logger  *slog.Logger
 }
 
 // An Archiver is run by one goroutine. Any goroutine may ask for its status.
@@ -75,7 +83,8 @@ type Archiver struct {
 	wrote    backuprepo.Segment // the last one that this archiver uploaded
 	stall    *stall             // nil unless this site lacks the next entry, and has had no error since it noticed
 
-	turnsBehind int // in a row, at which this site led and the archive went on beyond its log
+	segmentBytes uint64 // of entries, in the next segment
+	turnsBehind  int    // in a row, at which this site led and the archive went on beyond its log
 }
 
 // A stall says since when the archive has ended at one position, although the repository takes writes.
@@ -92,8 +101,8 @@ type release struct {
 
 // New returns an archiver that has not touched the repository yet.
 func New(config Config) *Archiver {
-	a := &Archiver{Config: config}
-	a.status.Store(&logapi.Backup{Repository: config.Bucket.String()})
+	a := &Archiver{Config: config, segmentBytes: leastSegmentBytes}
+	a.status.Store(&logapi.Backup{Repository: config.Bucket.String(), Found: config.Found, Keys: backuprepo.KeysOf(*config.Layout.Current().Backup)})
 	return a
 }
 
@@ -112,7 +121,7 @@ func (a *Archiver) Run(ctx context.Context) {
 			return
 		}
 		if err != nil {
-			a.stall = nil
+			a.stall, a.segmentBytes = nil, leastSegmentBytes
 		}
 		if pause = turnEvery - time.Since(began); more && err == nil {
 			pause = 0
@@ -131,13 +140,14 @@ func (a *Archiver) turn(ctx context.Context) (more bool, err error) {
 		return false, err
 	}
 	head := a.survey.head.Last
-	order := head.Compare(backuprepo.Stamp{Era: released.Term.Era(), Index: released.Index})
-	if order <= 0 || !leading {
+	ownEnd := backuprepo.Stamp{Era: released.Term.Era(), Index: released.Index}
+	end := slices.MaxFunc([]backuprepo.Stamp{head, a.survey.snapshot.Stamp}, backuprepo.Stamp.Compare)
+	if end.Compare(ownEnd) <= 0 || !leading {
 		a.turnsBehind = 0
 	} else if a.turnsBehind++; a.turnsBehind > turnsOfAStaleLeader {
-		return false, a.survey.repository.ErrorAhead(head.Index)
+		return false, a.survey.repository.ErrorAhead(end.Index)
 	}
-	if order >= 0 {
+	if head.Compare(ownEnd) >= 0 {
 		return false, nil
 	}
 	if head.Era != released.Term.Era() {
@@ -158,44 +168,53 @@ func (a *Archiver) turn(ctx context.Context) (more bool, err error) {
 	if (fresh || !a.archiving()) && (catchingUp || a.releasedBefore(patience) <= head.Index) {
 		return false, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	run, fresh, err := a.nextRun(ctx, after, released, fresh)
+	run, fresh, err := a.nextRun(after, released, fresh)
 	if err != nil || len(run.Entries) == 0 {
 		return false, err
 	}
+	began := time.Now()
 	wrote, err := a.survey.repository.WriteSegment(ctx, released.Term.Era(), a.Site, fresh, run)
 	if err != nil {
 		return false, err
 	}
 	a.wrote = wrote
 	a.survey.add(wrote)
-	return wrote.Last.Index < released.Index, nil
+	if more = wrote.Last.Index < released.Index; more {
+		fitting := float64(a.segmentBytes) * float64(uploadTime) / float64(max(1, time.Since(began)))
+		a.segmentBytes = uint64(min(max(fitting, leastSegmentBytes), backuprepo.PieceBytes))
+	}
+	return more, nil
 }
 
-// nextRun reads the entries that follow an index. If the archive or the newest snapshot is of another history, as after the cluster
-// was formatted again, it begins one entry beyond those. That makes a gap, so this log never seems to continue them.
-func (a *Archiver) nextRun(ctx context.Context, after logpos.Index, released logpos.Position, fresh bool) (_ backuprepo.Run, isFresh bool, _ error) {
-	if !fresh {
-		if run, err := a.read(after, released.Index); len(run.Entries) == 0 || run.After.Mark == a.survey.head.Mark {
-			return run, false, err
-		}
-		after++
+// nextRun reads the entries that follow an index. If the archive or the newest snapshot is of another history, as after the cluster was
+// formatted again or went back to old disks, it begins one entry beyond those. That makes a gap, so this log never seems to continue them.
+func (a *Archiver) nextRun(after logpos.Index, released logpos.Position, fresh bool) (_ backuprepo.Run, isFresh bool, _ error) {
+	// A segment's name has no term, but no two terms have the same mark. If the log has been trimmed meanwhile, read finds nothing.
+	if term, err := a.Log.Term(after); !fresh && err == nil && a.compare(logpos.Position{Term: term, Index: after, Mark: a.survey.head.Mark}, released) == logpos.Diverged {
+		after, fresh = after+1, true
 	}
-	if snapshot := a.survey.snapshot; snapshot.Era == released.Term.Era() && snapshot.Index >= after {
-		if snapshot.Index > released.Index { // this log cannot tell yet
-			return backuprepo.Run{}, true, nil
-		}
-		at, err := a.survey.repository.PositionOf(ctx, snapshot)
-		if err != nil {
-			return backuprepo.Run{}, true, err
-		}
-		if term, err := a.Log.Term(snapshot.Index); err == nil && at.Index != 0 && at != a.Log.Marked(logpos.Position{Term: term, Index: at.Index}) {
-			after = snapshot.Index + 1
+	if at := a.survey.about.Position; at.Term.Era() == released.Term.Era() && at.Index >= after {
+		switch a.compare(at, released) {
+		case logpos.Contained:
+		case logpos.Diverged:
+			after, fresh = at.Index+1, true
+		default: // this log cannot tell in this turn
+			return backuprepo.Run{}, fresh, nil
 		}
 	}
 	run, err := a.read(after, released.Index)
-	return run, true, err
+	return run, fresh, err
+}
+
+// compare tells whether the released log has a position. It is Unknown for one that has been trimmed.
+func (a *Archiver) compare(at, released logpos.Position) logpos.Relation {
+	index := min(at.Index, released.Index)
+	term, err := a.Log.Term(index)
+	if err != nil {
+		return logpos.Unknown
+	}
+	entry := a.Log.Marked(logpos.Position{Term: term, Index: index})
+	return logpos.History{End: entry, Terms: logpos.LineageAt(entry)}.Compare(at)
 }
 
 // gapIsUnavoidable reports whether the other sites have had their chance to archive the entry after head, which this site lacks.
@@ -248,7 +267,7 @@ func (a *Archiver) read(after, released logpos.Index) (backuprepo.Run, error) {
 	var entries []*pb.Entry
 	term, err := a.Log.Term(after)
 	if err == nil && after < released {
-		entries, err = a.Log.Entries(after+1, released+1, backuprepo.PieceBytes)
+		entries, err = a.Log.Entries(after+1, released+1, a.segmentBytes)
 	}
 	if errors.Is(err, raft.ErrCompacted) || errors.Is(err, raft.ErrUnavailable) {
 		return backuprepo.Run{}, nil
@@ -267,9 +286,27 @@ func (a *Archiver) read(after, released logpos.Index) (backuprepo.Run, error) {
 	return run, nil
 }
 
+// doubt says why a restore from the newest snapshot may fail, although the names of the objects lead on from it.
+func (a *Archiver) doubt() string {
+	released, _ := a.Released()
+	switch s := a.survey; {
+	case s.snapshot.ID == "":
+	case s.about == backuprepo.About{}:
+		return "the manifest of the newest snapshot is damaged. Run `holdout backup`."
+	case s.about.Keys != s.repository.Keys():
+		return "the log runs with other backup recipients than the newest snapshot has, so a restore needs both keys. Restart every log and store with the same recipients, and run `holdout backup`."
+	case s.reach == a.wrote.Last && a.compare(s.about.Position, released) == logpos.Diverged:
+		return "the newest snapshot is of a history that the cluster has given up. Run `holdout backup`."
+	}
+	return ""
+}
+
 func (a *Archiver) publish(err error) {
-	old, status := a.Status(), logapi.Backup{Repository: a.Bucket.String()}
+	old := a.Status()
+	status := logapi.Backup{Repository: old.Repository, Found: old.Found, Keys: old.Keys}
 	if a.survey != nil {
+		a.OnFound()
+		status.Found, status.Doubt = true, a.doubt()
 		a.survey.describe(&status)
 		status.Archiving = a.archiving() && err == nil
 	}

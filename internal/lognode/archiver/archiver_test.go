@@ -11,10 +11,12 @@ import (
 	"testing"
 	"time"
 
+	"filippo.io/age"
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"holdout/internal/api/logapi"
+	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/lab/backuptest"
@@ -27,9 +29,10 @@ import (
 
 // A rig is three sites with one history, of which ash leads.
 type rig struct {
-	t      *testing.T
-	bucket backuptest.Bucket
-	sites  map[string]*site
+	t        *testing.T
+	bucket   backuptest.Bucket
+	sites    map[string]*site
+	perEntry time.Duration // on a thin link
 
 	mu      sync.Mutex
 	history *backuptest.History
@@ -44,10 +47,26 @@ type site struct {
 	cutOff     atomic.Bool   // from the object store
 	readOnly   atomic.Bool   // the object store refuses its uploads
 	slow       atomic.Bool   // each of its uploads takes several turns
+	thinLink   atomic.Bool   // each entry counts as 100 KB, and takes perEntry to upload
+	sending    atomic.Int64  // entries, in the run that it read last
+}
+
+// A link is a site's way to the object store.
+type link struct {
+	from *site
+	objstore.Bucket
+}
+
+func (l link) Put(ctx context.Context, name string, data []byte) error {
+	if l.from.thinLink.Load() {
+		clock.Sleep(ctx, time.Duration(l.from.sending.Load())*l.from.perEntry)
+	}
+	return l.Bucket.Put(ctx, name, data)
 }
 
 func newRig(t *testing.T) *rig {
 	r := &rig{t: t, bucket: backuptest.NewBucket(), sites: map[string]*site{}, history: backuptest.NewHistory()}
+	r.repository()
 	for _, name := range []string{"ash", "chi", "dal"} {
 		r.sites[name] = &site{rig: r}
 		r.sites[name].start(name)
@@ -58,8 +77,8 @@ func newRig(t *testing.T) *rig {
 
 func (s *site) start(name string) {
 	s.Archiver = New(Config{
-		Layout: cluster.NewLive(s.history.Cluster), Site: name, Log: s, Logger: slog.New(slog.DiscardHandler),
-		Bucket: s.bucket.With(func(verb, _ string) error {
+		Layout: cluster.NewLive(s.history.Cluster), Site: name, Log: s, Logger: slog.New(slog.DiscardHandler), OnFound: func() {},
+		Bucket: link{s, s.bucket.With(func(verb, _ string) error {
 			if verb == "put" && s.slow.Load() {
 				time.Sleep(3 * turnEvery)
 			}
@@ -67,7 +86,7 @@ func (s *site) start(name string) {
 				return objstore.ErrUnavailable
 			}
 			return nil
-		}),
+		})},
 		Released: func() (logpos.Position, bool) {
 			entries := s.entries()
 			if held := s.held.Load(); held != 0 {
@@ -103,10 +122,14 @@ func (s *site) Term(i logpos.Index) (logpos.Term, error) {
 }
 
 // Entries gives at most 100, as if they were large.
-func (s *site) Entries(low, high logpos.Index, _ uint64) (entries []*pb.Entry, err error) {
+func (s *site) Entries(low, high logpos.Index, maxBytes uint64) (entries []*pb.Entry, err error) {
 	if high-1 > s.released().Index {
 		s.t.Errorf("%s reads entry %d, which is not released", s.Site, high-1)
 	}
+	if s.thinLink.Load() {
+		high = min(high, low+logpos.Index(maxBytes/100_000))
+	}
+	s.sending.Store(int64(high - low))
 	for _, e := range s.entries()[low:min(high, low+100)] {
 		entries = append(entries, &pb.Entry{Term: new(uint64(e.Term)), Index: new(uint64(e.Index)), Data: e.Data})
 	}
@@ -149,8 +172,10 @@ func (r *rig) repository() *backuprepo.Repository {
 }
 
 // snapshot adds one without records, since only its position matters here.
-func (r *rig) snapshot() {
-	ctx, repository, at := r.t.Context(), r.repository(), r.released().Moment
+func (r *rig) snapshot() { r.snapshotIn(r.repository(), r.released().Moment) }
+
+func (r *rig) snapshotIn(repository *backuprepo.Repository, at backupfile.Moment) {
+	ctx := r.t.Context()
 	draft, err := repository.Begin(ctx, backuprepo.DraftOptions{})
 	r.must(err)
 	for p := range cluster.AllPartitions().All() {
@@ -395,4 +420,84 @@ func testTheLogOfAClusterThatWasFormattedAgainDoesNotExtendAnOldSnapshot(t *test
 	r.snapshot()
 	r.pass(3 * time.Second)
 	r.expectFresh(10*time.Second, 3*time.Second)
+}
+
+func TestTheArchiveAdvancesOnAThinLink(t *testing.T) {
+	for name, perEntry := range map[string]time.Duration{"200 KB a second": 500 * time.Millisecond, "20 KB a second": 5 * time.Second} {
+		t.Run(name, simtest.Subtest(func(t *testing.T) {
+			r := settled(t)
+			r.cutOffAll(true)
+			r.pass(10 * time.Second)
+			if r.perEntry = perEntry; perEntry < time.Second { // a site with a short log must see the others' progress, or it leaves a gap
+				r.sites["dal"].base.Store(uint64(r.released().Index - 1))
+			}
+			for _, s := range r.sites {
+				s.thinLink.Store(true)
+			}
+			r.cutOffAll(false)
+			time.Sleep(200 * perEntry)
+			if end := r.expectTimeline(true).Timeline()[0].To; end.Index != r.released().Index {
+				t.Errorf("the archive ends at %d of %d", end.Index, r.released().Index)
+			}
+		}))
+	}
+}
+
+func TestTheLogDoesNotPassASnapshotThatOldDisksHaveGivenUp(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		r := settled(t)
+		lost := r.released().Moment
+		lost.Index += 100 // which the archive has not reached, and which the old disks' term never reaches
+		r.snapshotIn(r.repository(), lost)
+		r.mu.Lock()
+		r.history.Elect(2)
+		r.mu.Unlock()
+		wentBack := time.Now()
+		if r.pass(30 * time.Second); r.best().Restorable.After(wentBack) || !r.best().Gap {
+			t.Errorf("with no snapshot of the new history, the status is %+v", r.best())
+		}
+		r.snapshot()
+		r.pass(3 * time.Second)
+		r.expectFresh(10*time.Second, 3*time.Second)
+		r.expectTimeline(true, false, true, false, true)
+	})
+}
+
+// restartAll restarts the archivers on another bucket, with other settings.
+func (r *rig) restartAll(bucket backuptest.Bucket, settings *cluster.Backup) {
+	for _, s := range r.sites {
+		s.stop()
+	}
+	r.bucket, r.history.Cluster.Backup = bucket, settings
+	for name, s := range r.sites {
+		s.start(name)
+	}
+}
+
+func TestALogMakesNoRepositoryInAnEmptyMountPoint(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		r := settled(t)
+		r.restartAll(backuptest.NewBucket(), r.history.Cluster.Backup)
+		if r.pass(10 * time.Second); r.bucket.Names("") != nil || !strings.Contains(r.sites["chi"].Status().Error, "mount") {
+			t.Errorf("the logs have written %v, and the status is %+v", r.bucket.Names(""), r.sites["chi"].Status())
+		}
+	})
+}
+
+func TestALogSaysIfItArchivesForOtherKeysThanTheSnapshots(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		r, bucket := newRig(t), backuptest.NewBucket()
+		for _, changed := range []bool{false, true} {
+			key, err := age.GenerateX25519Identity()
+			r.must(err)
+			r.restartAll(bucket, &cluster.Backup{URL: "/memory", Recipients: []string{key.Recipient().String()}})
+			if r.pass(5 * time.Second); strings.Contains(r.sites["chi"].Status().Doubt, "both keys") != changed {
+				t.Errorf("before a snapshot for its key, the status is %+v", r.sites["chi"].Status())
+			}
+			r.snapshot()
+			if r.pass(5 * time.Second); r.sites["chi"].Status().Doubt != "" {
+				t.Errorf("after a snapshot for its key, the status is %+v", r.sites["chi"].Status())
+			}
+		}
+	})
 }

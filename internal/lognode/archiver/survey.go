@@ -3,6 +3,7 @@ package archiver
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -24,12 +25,25 @@ type survey struct {
 	repository *backuprepo.Repository
 
 	snapshot backuprepo.Snapshot // the newest that the log can be applied to
-	reach    backuprepo.Stamp    // how far the archive leads from there without a gap
-	head     backuprepo.Segment  // the one that ends last
+	about    backuprepo.About    // of the snapshot aboutID, which refresh keeps the same
+	aboutID  string
+	reach    backuprepo.Stamp   // how far the archive leads from there without a gap
+	head     backuprepo.Segment // the one that ends last
 }
 
 // refresh brings the survey up to date.
 func (a *Archiver) refresh(ctx context.Context) error {
+	if err := a.refreshNames(ctx); err != nil || a.survey.aboutID == a.survey.snapshot.ID {
+		return err
+	}
+	about, err := a.survey.repository.About(ctx, a.survey.snapshot) // a manifest can be large, so this has no timeout either
+	if err == nil {
+		a.survey.about, a.survey.aboutID = about, a.survey.snapshot.ID
+	}
+	return err
+}
+
+func (a *Archiver) refreshNames(ctx context.Context) error {
 	if newer := a.resurveyed.Swap(nil); newer != nil {
 		a.survey = newer
 	}
@@ -61,8 +75,10 @@ func (a *Archiver) newSurvey(ctx context.Context) (*survey, error) {
 	opening, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	c := a.Layout.Current()
-	repository, err := backuprepo.Create(opening, a.Bucket, c, *c.Backup)
-	if err != nil {
+	repository, err := backuprepo.Attach(opening, a.Bucket, c, *c.Backup)
+	if errors.Is(err, backuprepo.ErrNoRepository) {
+		return nil, fmt.Errorf("%w. If it is on a share, mount that. If the location is new, the first `holdout backup` makes the repository", err)
+	} else if err != nil {
 		return nil, err
 	}
 	ctx, cancel = context.WithTimeout(ctx, surveyTimeout)

@@ -25,6 +25,8 @@ type BackupStatus struct {
 	Gap      bool      `json:"gap"`
 	// Errors says, by site, why a log cannot use the repository.
 	Errors map[string]string `json:"errors,omitempty"`
+	// Doubts says, by site, why a restore may fail although the log is archived.
+	Doubts map[string]string `json:"doubts,omitempty"`
 }
 
 // backup believes the log that has seen the most.
@@ -48,12 +50,16 @@ func (a answers) backup(c *cluster.Cluster) (s BackupStatus) {
 	if s.Repository == "" {
 		return s
 	}
-	s.Errors = map[string]string{}
+	s.Errors, s.Doubts = map[string]string{}, map[string]string{}
 	for site, log := range a.logs {
 		if log.Backup.Repository != s.Repository {
 			s.Errors[site] = "its cluster file names another repository, or none"
 		} else if log.Backup.Error != "" {
 			s.Errors[site] = log.Backup.Error
+		} else if log.Backup.Snapshot.IsZero() && !s.Snapshot.IsZero() && log.Backup.Archived.Sub(s.Snapshot) > backupLateAfter {
+			s.Errors[site] = "it finds no snapshot there, although another site does, so its machine has a second repository at that location"
+		} else if log.Backup.Doubt != "" {
+			s.Doubts[site] = log.Backup.Doubt
 		}
 	}
 	return s
@@ -70,6 +76,9 @@ func (b BackupStatus) upkeep(now time.Time) string {
 func (list *concerns) addBackup(b BackupStatus, writable bool, now time.Time) {
 	if sites := slices.Sorted(maps.Keys(b.Errors)); len(sites) > 0 {
 		list.notice("HoldoutBackupFailing", "%s cannot archive the log in %s. At %s: %s", and(sites), b.Repository, sites[0], b.Errors[sites[0]])
+	}
+	if sites := slices.Sorted(maps.Keys(b.Doubts)); len(sites) > 0 {
+		list.notice("HoldoutBackupFailing", "A restore from %s may fail. At %s: %s", b.Repository, sites[0], b.Doubts[sites[0]])
 	}
 	const runbook = "HoldoutBackupBehind"
 	switch newest := b.Restorable.UTC().Format(time.RFC3339); {

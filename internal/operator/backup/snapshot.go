@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -14,7 +13,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"holdout/internal/api/logapi"
 	"holdout/internal/api/storeapi"
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
@@ -32,6 +30,8 @@ const (
 	startPatience = 5 * time.Second
 	// maxPasses ends a snapshot whose stores keep losing their position.
 	maxPasses = 20
+	// maxDrafts lets a backup begin anew once, if its draft is withdrawn.
+	maxDrafts = 2
 	// storeSilence is how long a store may send no report of an upload before another site is tried.
 	storeSilence = 15 * time.Second
 )
@@ -51,7 +51,8 @@ type snapshotting struct {
 	client     *adminrpc.Client
 	repository *backuprepo.Repository
 	draft      *backuprepo.Draft
-	saved      atomic.Int64 // partitions, in this pass
+	history    logpos.History // the leader's, as of this pass
+	saved      atomic.Int64   // partitions, in this pass
 }
 
 // errMisconfigured marks a failure that another pass would only repeat.
@@ -68,15 +69,21 @@ func Snapshot(ctx context.Context, client *adminrpc.Client, repository *backupre
 			o.readers = int(min(1+(o.BytesPerSecond-1)/readerBytesPerSecond, storeapi.MaxReaders))
 		}
 	}
-	draft, err := repository.Begin(ctx, backuprepo.DraftOptions{Full: o.Full, Leaderless: o.Leaderless})
-	if err != nil {
-		return nil, 0, err
+	for drafts, sent := 1, int64(0); ; drafts++ {
+		draft, err := repository.Begin(ctx, backuprepo.DraftOptions{Full: o.Full, Leaderless: o.Leaderless})
+		if err != nil {
+			return nil, sent, err
+		}
+		m, err := (&snapshotting{SnapshotOptions: o, client: client, repository: repository, draft: draft}).run(ctx)
+		if sent += draft.SentBytes(); err == nil {
+			return m, sent, nil
+		}
+		again := drafts < maxDrafts && draft.Withdrawn(ctx)
+		if draft.Abandon(ctx); !again {
+			return nil, sent, err
+		}
+		fmt.Fprintln(o.Log, "Beginning anew, because a full backup has begun beside this one, or it stood still for so long that it was taken for dead.")
 	}
-	m, err := (&snapshotting{SnapshotOptions: o, client: client, repository: repository, draft: draft}).run(ctx)
-	if err != nil {
-		draft.Abandon(ctx)
-	}
-	return m, draft.SentBytes(), err
 }
 
 func (s *snapshotting) run(ctx context.Context) (*backuprepo.Manifest, error) {
@@ -85,9 +92,10 @@ func (s *snapshotting) run(ctx context.Context) (*backuprepo.Manifest, error) {
 		return nil, err
 	}
 	advanced := time.Now() // when a pass last ended that had saved something
-	for passes := 0; ; from, err = pinSource(ctx, s.client, s.Options) {
+	for passes := 0; ; from, err = s.pin(ctx) {
 		if err == nil {
 			fmt.Fprintf(s.Log, "Reading position %d from the stores of %s.\n", from.at.Index, from.site)
+			s.draft.KeepAlive(ctx, from.at.Format)
 			if err = s.pass(ctx, from); err == nil {
 				return s.draft.Commit(ctx, from.at, !from.current)
 			}
@@ -103,14 +111,11 @@ func (s *snapshotting) run(ctx context.Context) (*backuprepo.Manifest, error) {
 	}
 }
 
-// start checks what the snapshot is to build on, and pins its first position.
+// start pins the first position.
 func (s *snapshotting) start(ctx context.Context) (from *source, err error) {
 	for began := time.Now(); ; {
-		if err = s.refuseIfRepositoryIsAhead(ctx); err == nil {
-			err = s.draft.CheckBases(func(at logpos.Position) (bool, error) { return s.inHistory(ctx, at) })
-		}
-		if err == nil {
-			from, err = pinSource(ctx, s.client, s.Options)
+		if err = s.checkArchiversKeys(ctx); err == nil { // first, so that every segment for an old key ends before the position
+			from, err = s.pin(ctx)
 		}
 		if err == nil || hopeless(err) || time.Since(began) > startPatience || !clock.Sleep(ctx, retryPause) {
 			return from, err
@@ -118,53 +123,9 @@ func (s *snapshotting) start(ctx context.Context) (from *source, err error) {
 	}
 }
 
-// refuseIfRepositoryIsAhead keeps a snapshot from being placed among the objects of an earlier history. A repository orders
-// its objects by position, so the old log would seem to continue the snapshot, and a restore would take the old data for the newer.
-func (s *snapshotting) refuseIfRepositoryIsAhead(ctx context.Context) error {
-	if s.Leaderless {
-		return nil
-	}
-	releasedNow := func() (backuprepo.Stamp, error) {
-		leader, err := confirmedLeader(ctx, s.client)
-		return backuprepo.Stamp{Era: leader.released.Term.Era(), Index: leader.released.Index}, err
-	}
-	released, err := releasedNow()
-	if err != nil {
-		return noLeader(err)
-	}
-	end, err := s.repository.EndFrom(ctx, released)
-	if err != nil || end.Compare(released) <= 0 {
-		return err
-	}
-	// The cluster's own archive may have grown during the listing, so only a later answer of the leader's counts.
-	if released, err = releasedNow(); err == nil && end.Compare(released) > 0 {
-		return s.repository.ErrorAhead(end.Index)
-	}
-	return err
-}
-
-// inHistory asks the leader whether its log has passed through the position of an earlier snapshot. The cluster's
-// id does not prove that, because a cluster keeps its id when it is formatted or restored again from the same file.
-func (s *snapshotting) inHistory(ctx context.Context, at logpos.Position) (bool, error) {
-	leader, err := confirmedLeader(ctx, s.client)
-	if err != nil {
-		return false, err
-	}
-	if cmp.Or(cmp.Compare(at.Term.Era(), leader.released.Term.Era()), cmp.Compare(at.Index, leader.released.Index)) > 0 {
-		return false, s.repository.ErrorAhead(at.Index)
-	}
-	ctx, cancel := context.WithTimeout(ctx, pinTimeout)
-	defer cancel()
-	mark, err := logapi.MarkOf.Call(ctx, s.client, cluster.LogAt(leader.site), at.Term)
-	if errors.Is(err, adminrpc.ErrUnknownOperation) { // release 1.1.0 tells only the mark of its present term
-		return at.Term == leader.released.Term && at.Mark == leader.released.Mark, nil
-	}
-	return mark == at.Mark, err
-}
-
 func hopeless(err error) bool {
 	_, ourDisk := errors.AsType[*fs.PathError](err)
-	return ourDisk || errors.Is(err, errMisconfigured) || errors.Is(err, backuprepo.ErrOtherRecipients) ||
+	return ourDisk || errors.Is(err, errMisconfigured) || errors.Is(err, backuprepo.ErrOtherRecipients) || errors.Is(err, errLogsRecipients) ||
 		errors.Is(err, adminrpc.ErrDenied) || errors.Is(err, adminrpc.ErrUnknownOperation)
 }
 
@@ -202,7 +163,7 @@ func (s *snapshotting) save(ctx context.Context, from *source, name cluster.Proc
 	if s.StoresUpload {
 		write = s.haveUploaded
 	}
-	saved, err := write(ctx, from, name, backuprepo.PartOrder{Partition: p, Base: s.draft.Base(p), BytesPerSecond: s.BytesPerSecond / int64(max(1, s.readers))})
+	saved, err := write(ctx, from, name, backuprepo.PartOrder{Partition: p, Base: s.draft.Base(p, from.at, s.history), BytesPerSecond: s.BytesPerSecond / int64(max(1, s.readers))})
 	if err == nil && saved.At != from.at {
 		err = fmt.Errorf("%s has saved position %d", name, saved.At.Index)
 	} else if err == nil {

@@ -3,14 +3,19 @@ package backup
 import (
 	"errors"
 	"io"
+	"math"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/format"
 	"holdout/internal/lab/backuptest"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/logpos"
+	"holdout/internal/storage/backupfile"
 	"holdout/internal/storage/backuprepo"
 )
 
@@ -67,17 +72,64 @@ func TestASnapshotBuildsOnlyOnItsOwnHistory(t *testing.T) {
 	simtest.Run(t, testASnapshotBuildsOnlyOnItsOwnHistory)
 }
 
+// pretendedHistory is the leader's, once it has released the position that the stores are pinned at. Its term 2 ended at index 20.
+var pretendedHistory = logpos.History{
+	End:   logpos.Position{Term: term, Index: released + pinAttempts*pinLead},
+	Terms: logpos.Lineage{{Term: 2, Mark: 102, First: 1, Last: 20}, {Term: term, First: 21, Last: 21}},
+}
+
 func testASnapshotBuildsOnlyOnItsOwnHistory(t *testing.T) {
 	f := pretend(t, func(cluster.Process, string) error { return nil })
-	s := &snapshotting{client: f.client, repository: f.repository(t)}
-	for at, want := range map[logpos.Position]bool{{Term: 2, Index: 9, Mark: 102}: true, {Term: 2, Index: 9, Mark: 7}: false} {
-		if got, err := s.inHistory(t.Context(), at); got != want || err != nil {
-			t.Errorf("the mark %d gives %v, %v", at.Mark, got, err)
+	// buildsOn takes a snapshot after one at another position, which has a layer of history.
+	buildsOn := func(at logpos.Position) (bool, error) {
+		ctx, r := t.Context(), f.repository(t)
+		moment := backupfile.Moment{Format: format.First, Term: at.Term, Index: at.Index, Mark: at.Mark}
+		draft, err := r.Begin(ctx, backuprepo.DraftOptions{})
+		for p := range cluster.AllPartitions().All() {
+			saved, writing := r.WritePart(ctx, backuprepo.PartOrder{Partition: p}, moment, func(_ engine.Times, visit backupfile.Visitor) error {
+				return visit([]byte("kx"), []byte("made up"))
+			})
+			if err = errors.Join(err, writing); err != nil {
+				t.Fatal(err)
+			}
+			saved.Part.History, saved.Part.State = saved.Part.State, nil
+			saved.Part.History[0].Lapses = math.MaxInt64
+			err = draft.Add(ctx, p, saved)
+		}
+		if _, err := draft.Commit(ctx, moment, false); err != nil {
+			t.Fatal(err)
+		}
+		m, _, err := Snapshot(ctx, f.client, r, SnapshotOptions{Options: Options{Log: io.Discard}})
+		return err == nil && len(m.Parts[0].History) > 0, err
+	}
+	for at, want := range map[logpos.Position]bool{
+		{Term: 2, Index: 9, Mark: 102}:  true,
+		{Term: 2, Index: 9, Mark: 7}:    false,
+		{Term: 2, Index: 30, Mark: 102}: false, // the cluster has gone back to disks on which that term had not come so far
+	} {
+		if got, err := buildsOn(at); got != want || err != nil {
+			t.Errorf("%v with the mark %d gives %v, %v", at, at.Mark, got, err)
 		}
 	}
-	if _, err := s.inHistory(t.Context(), logpos.Position{Term: 2, Index: released + 1, Mark: 102}); err == nil || !strings.Contains(err.Error(), "new location") {
+	if _, err := buildsOn(logpos.Position{Term: 2, Index: released + 1, Mark: 102}); err == nil || !strings.Contains(err.Error(), "new location") {
 		t.Errorf("a backup from beyond the end of the log gives %v", err)
 	}
+}
+
+func TestABackupThatAFullOneDisplacesBeginsAnew(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		var r *backuprepo.Repository
+		beginFull := sync.OnceValue(func() error {
+			_, err := r.Begin(t.Context(), backuprepo.DraftOptions{Full: true})
+			return err
+		})
+		f := pretend(t, func(cluster.Process, string) error { return beginFull() })
+		r = f.repository(t)
+		var said strings.Builder
+		if _, _, err := Snapshot(t.Context(), f.client, r, SnapshotOptions{Options: Options{Log: &said}}); err != nil || !strings.Contains(said.String(), "Beginning anew") {
+			t.Errorf("it gave %v, and said: %s", err, &said)
+		}
+	})
 }
 
 // Such a snapshot would seem to lead into the old archive, and a restore of the newest moment would pass over it.

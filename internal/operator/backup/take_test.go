@@ -39,6 +39,10 @@ type pretence struct {
 	astray     string // a site whose stores went on with a history that the leader does not have
 	pinned     map[cluster.Process]logpos.Index
 	read       map[string]bool // sites
+
+	// archiver and voters are part of the leader's status.
+	archiver logapi.Backup
+	voters   []string
 }
 
 var errCut = errors.New("the connection breaks")
@@ -51,9 +55,9 @@ func pretend(t *testing.T, trouble func(cluster.Process, string) error) *pretenc
 	leader.HandleFunc("/status", func(w http.ResponseWriter, _ *http.Request) {
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		adminrpc.WriteJSON(w, logapi.Status{Voting: voting.Status{Leading: !f.leaderless, Released: logpos.Position{Term: term, Index: released}}})
+		adminrpc.WriteJSON(w, logapi.Status{Backup: f.archiver, Voters: f.voters, Voting: voting.Status{Leading: !f.leaderless, Released: logpos.Position{Term: term, Index: released}}})
 	})
-	logapi.MarkOf.Handle(leader, func(_ context.Context, of logpos.Term) (logpos.Mark, error) { return logpos.Mark(100 + of), nil })
+	logapi.ReleasedHistory.Handle(leader, func(context.Context, struct{}) (logpos.History, error) { return pretendedHistory, nil })
 	env.ServeAdmin(t, c, "ash/log", leader)
 	for i, applied := range []logpos.Index{released, released - 20, released - 10} {
 		for _, p := range c.Stores(c.Sites[i].Name) {

@@ -13,6 +13,8 @@ import (
 type Catalog struct {
 	Snapshots []Snapshot // oldest first
 	Segments  []Segment  // in the order of their ends
+
+	stray map[string]bool // see findStrays
 }
 
 // Catalog lists the repository. It needs no key.
@@ -20,10 +22,16 @@ func (r *Repository) Catalog(ctx context.Context) (c Catalog, err error) {
 	if c.Snapshots, err = r.Snapshots(ctx); err != nil {
 		return c, err
 	}
-	err = r.Segments(ctx, Stamp{}, func(s Segment) bool {
-		c.Segments = append(c.Segments, s)
-		return true
+	err = persist(ctx, func() error {
+		c.Segments = nil
+		return r.Segments(ctx, Stamp{}, func(s Segment) bool {
+			c.Segments = append(c.Segments, s)
+			return true
+		})
 	})
+	if err == nil {
+		err = r.findStrays(ctx, &c)
+	}
 	return c, err
 }
 
@@ -79,9 +87,9 @@ func (c Catalog) chains() (all []chain) {
 		if n := len(all); n > 0 && s.Compare(all[n-1].reach) <= 0 && !all[n-1].snapshot.Leaderless {
 			continue
 		}
-		ch := chain{snapshot: s, reach: s.Stamp}
+		ch, stray := chain{snapshot: s, reach: s.Stamp}, c.stray[s.ID]
 		for _, segment := range c.segmentsAfter(s.Stamp) {
-			if !s.Leaderless && segment.Extends(ch.reach) {
+			if !s.Leaderless && !stray && segment.Extends(ch.reach) {
 				ch.links, ch.reach = append(ch.links, link{segment, ch.reach.Index, segment.Last.Index}), segment.Last
 			}
 		}

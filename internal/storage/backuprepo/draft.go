@@ -4,68 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
-	"regexp"
 	"slices"
 	"sync"
 	"time"
 
+	"holdout/internal/clock"
 	"holdout/internal/cluster"
-	"holdout/internal/logpos"
+	"holdout/internal/format"
 	"holdout/internal/storage/backupfile"
 )
-
-const pendingDir = "pending/"
-
-// markerName is that of the object which tells Prune that a snapshot is being made.
-func markerName(id string) string { return pendingDir + id + "/begun" }
-
-func finishedName(id string, p cluster.Partition) string {
-	return fmt.Sprintf("%s%s/%03d.json", pendingDir, id, p)
-}
-
-var pendingName = regexp.MustCompile(`^` + pendingDir + idPattern + `/(?:begun|(\d\d\d)\.json)$`)
-
-// pending is what the repository shows of a draft, which may be running or may have been interrupted.
-type pending struct {
-	marked   bool
-	finished cluster.PartitionSet
-	active   time.Time // when it last wrote one of those objects
-}
-
-func (r *Repository) listPending(ctx context.Context) (map[string]pending, error) {
-	objects, err := r.list(ctx, pendingDir)
-	all := map[string]pending{}
-	for _, o := range objects {
-		m := pendingName.FindStringSubmatch(o.Name)
-		if m == nil {
-			continue
-		}
-		p := all[m[1]]
-		if m[2] == "" {
-			p.marked = true
-		} else {
-			p.finished.Add(cluster.Partition(number(m[2])))
-		}
-		if o.Modified.After(p.active) {
-			p.active = o.Modified
-		}
-		all[m[1]] = p
-	}
-	return all, err
-}
-
-// withdraw deletes a draft's marker, so that it can never be committed, and then its list of finished partitions.
-func (r *Repository) withdraw(ctx context.Context, id string, p pending) error {
-	if err := r.delete(ctx, markerName(id)); err != nil {
-		return err
-	}
-	var names []string
-	for partition := range p.finished.All() {
-		names = append(names, finishedName(id, partition))
-	}
-	return r.deleteAll(ctx, names, func() {})
-}
 
 // DraftOptions says how to make a snapshot.
 type DraftOptions struct {
@@ -83,7 +32,7 @@ type Draft struct {
 	ID         string
 	repository *Repository
 	options    DraftOptions
-	others     map[string]pending // as they were when this one began
+	stopPulse  func() // nil until KeepAlive has started one
 
 	mu        sync.Mutex
 	bases     [cluster.Partitions]*Base
@@ -92,19 +41,45 @@ type Draft struct {
 }
 
 // Begin starts a snapshot. It builds on the newest one, and on whatever interrupted drafts have finished since.
-func (r *Repository) Begin(ctx context.Context, options DraftOptions) (d *Draft, err error) {
-	d = &Draft{ID: newID(), repository: r, options: options}
-	// The marker comes first: from here on, Prune deletes no layer that the listings below can lead to.
-	if err := r.put(ctx, markerName(d.ID), []byte("A backup is under way, or was interrupted.\n")); err != nil {
+func (r *Repository) Begin(ctx context.Context, options DraftOptions) (*Draft, error) {
+	d := &Draft{ID: newID(), repository: r, options: options}
+	marker, prepare := incrementalMarker, d.findBases
+	if options.Leaderless {
+		marker, prepare = leaderlessMarker, func(context.Context) error { return nil }
+	} else if options.Full {
+		marker, prepare = fullMarker, d.displaceIncrementalDrafts
+	}
+	// The marker comes first: from here on, Prune deletes no layer that later listings can lead to.
+	if err := r.put(ctx, markerName(d.ID), []byte(marker)); err != nil {
 		return nil, err
 	}
-	if d.others, err = r.listPending(ctx); err != nil {
+	if err := prepare(ctx); err != nil {
+		d.Abandon(ctx)
 		return nil, err
 	}
-	if delete(d.others, d.ID); options.Full || options.Leaderless {
-		return d, nil
+	return d, nil
+}
+
+// KeepAlive shows other backups and prunes that the draft is running, until it is committed or abandoned.
+// It does nothing in a format without pulses, or a second time. It must not be called beside Commit or Abandon.
+func (d *Draft) KeepAlive(ctx context.Context, active format.Version) {
+	if active < format.Fourth || d.stopPulse != nil {
+		return
 	}
-	return d, d.findBases(ctx)
+	ctx, cancel := context.WithCancel(ctx)
+	var pulsing sync.WaitGroup
+	pulsing.Go(func() {
+		for pause := time.Duration(0); clock.Sleep(ctx, pause); pause = pulseEvery {
+			_ = d.repository.put(ctx, pulseName(d.ID), []byte("The backup is running.\n")) // the next one may get through
+		}
+	})
+	d.stopPulse = func() { cancel(); pulsing.Wait() }
+}
+
+// Withdrawn reports whether another backup or a prune is known to have withdrawn the draft.
+func (d *Draft) Withdrawn(ctx context.Context) bool {
+	_, err := d.repository.bucket.Get(ctx, markerName(d.ID))
+	return errors.Is(err, fs.ErrNotExist)
 }
 
 // CheckDraft fails unless the repository has the marker of a draft. A store thus knows that it writes where the draft's owner reads.
@@ -119,88 +94,9 @@ func (r *Repository) CheckDraft(ctx context.Context, id string) error {
 	return err
 }
 
-// findBases passes over whatever is visibly damaged, so that the next snapshot is whole again.
-func (d *Draft) findBases(ctx context.Context) error {
-	r := d.repository
-	snapshots, err := r.Snapshots(ctx)
-	if err != nil {
-		return err
-	}
-	sizes, err := r.inventory(ctx)
-	if err != nil {
-		return err
-	}
-	consider := func(p cluster.Partition, b *Base) {
-		if old := d.bases[p]; (old == nil || positionOf(old.At).Before(positionOf(b.At))) && r.checkPresent(sizes, p, b.Part) == nil {
-			d.bases[p] = b
-		}
-	}
-	if snapshots = vouched(snapshots); len(snapshots) > 0 {
-		m, err := r.manifest(ctx, snapshots[len(snapshots)-1])
-		if err != nil && !isDamage(err) {
-			return err
-		}
-		for p := 0; err == nil && p < cluster.Partitions; p++ {
-			consider(cluster.Partition(p), &Base{At: m.At, Keys: m.Keys, Part: m.Parts[p]})
-		}
-	}
-	for id, other := range d.others {
-		if !other.marked {
-			continue // Prune may be deleting its layers
-		}
-		err := inOrder(ctx, slices.Collect(other.finished.All()), requestsAtOnce, func(ctx context.Context, p cluster.Partition) (*Base, error) {
-			b := new(Base)
-			if _, err := r.getDocument(ctx, finishedName(id, p), b); !isDamage(err) {
-				return b, err
-			}
-			return nil, nil
-		}, func(p cluster.Partition, b *Base) error {
-			if b != nil {
-				consider(p, b)
-			}
-			return nil
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // vouched leaves out the leaderless snapshots.
 func vouched(all []Snapshot) []Snapshot {
 	return slices.DeleteFunc(slices.Clone(all), func(s Snapshot) bool { return s.Leaderless })
-}
-
-// CheckBases drops every base whose position is not known to be of the cluster's present history. It asks once for each position.
-func (d *Draft) CheckBases(inHistory func(logpos.Position) (bool, error)) error {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	verdicts := map[logpos.Position]bool{}
-	for p, b := range d.bases {
-		if b == nil {
-			continue
-		}
-		at := positionOf(b.At)
-		if _, asked := verdicts[at]; !asked {
-			verdict, err := inHistory(at)
-			if err != nil {
-				return err
-			}
-			verdicts[at] = verdict
-		}
-		if !verdicts[at] {
-			d.bases[p] = nil
-		}
-	}
-	return nil
-}
-
-// Base returns what a partition can build on, or nil.
-func (d *Draft) Base(p cluster.Partition) *Base {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.bases[p]
 }
 
 // Add records a partition that has been saved, so that neither this draft nor a later one sends its records again.
@@ -210,7 +106,7 @@ func (d *Draft) Add(ctx context.Context, p cluster.Partition, saved *SavedPart) 
 	}
 	var bytes int64
 	if !d.options.Leaderless {
-		bytes, err = d.repository.putDocument(ctx, finishedName(d.ID, p), &saved.Base, nil)
+		bytes, err = d.repository.putDocument(ctx, finishedName(d.ID, p), &saved.Base)
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -283,33 +179,45 @@ func (d *Draft) publish(ctx context.Context, m *Manifest) error {
 
 func (d *Draft) putProtected(ctx context.Context, m *Manifest, name, protector string) error {
 	r := d.repository
-	bytes, err := r.putDocument(ctx, name, m, &m.Tally)
+	bytes, err := r.putDocument(ctx, name, m)
 	if d.sentBytes += bytes; err == nil {
 		_, err = r.get(ctx, protector)
 	}
 	if errors.Is(err, errMissing) {
-		err = errors.New("this backup stood still for so long that a later backup or a prune has taken it for dead; run it again")
+		err = errors.New("a full backup has begun beside this one, or it stood still for so long that a later backup or a prune has taken it for dead; run it again")
 		return errors.Join(err, r.delete(context.WithoutCancel(ctx), name))
 	}
 	return err
 }
 
-// tidy withdraws this draft, and those that have done nothing during its whole life. What it fails to delete is left for the next one.
+// tidy withdraws this draft, and those that are dead by the storage's own clock. What it fails to delete is left for the next one.
 func (d *Draft) tidy(ctx context.Context) {
-	now, err := d.repository.listPending(ctx)
-	for _, id := range slices.Sorted(maps.Keys(now)) {
-		before, known := d.others[id]
-		if idle := known && before.finished == now[id].finished && before.active.Equal(now[id].active); err == nil && (id == d.ID || idle) {
-			err = d.repository.withdraw(ctx, id, now[id])
+	if d.stopPulse != nil {
+		d.stopPulse()
+	}
+	drafts, err := d.repository.listPending(ctx)
+	for _, id := range slices.Sorted(maps.Keys(drafts)) {
+		if err == nil && (id == d.ID || drafts[id].dead(drafts[d.ID].active, pulseLife)) {
+			err = d.repository.withdraw(ctx, id, drafts[id])
 		}
 	}
 }
 
-// Abandon ends a draft that has failed. If it has saved nothing that a later one could use, its marker is removed, so as not to hold up Prune.
+// Abandon ends a draft that has failed, or was interrupted if ctx has ended. It leaves what it has saved for the next one to build on.
+// But a draft that has failed must not hold up Prune, since the repository may be full. So it says that it has failed, or else withdraws itself.
 func (d *Draft) Abandon(ctx context.Context) {
-	if d.SentBytes() == 0 || d.options.Leaderless {
+	pulsing := d.stopPulse != nil
+	if pulsing {
+		d.stopPulse()
+	}
+	briefly := func(call func(context.Context) error) error {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 3*time.Second)
 		defer cancel()
-		_ = d.repository.withdraw(ctx, d.ID, pending{}) // otherwise the next backup does
+		return call(ctx)
 	}
+	sayFailed := func(ctx context.Context) error { return d.repository.put(ctx, pulseName(d.ID), nil) }
+	if useful := d.SentBytes() > 0 && !d.options.Leaderless; useful && (ctx.Err() != nil || pulsing && briefly(sayFailed) == nil) {
+		return
+	}
+	_ = briefly(func(ctx context.Context) error { return d.repository.withdraw(ctx, d.ID, pending{pulsing: pulsing}) }) // otherwise its silence ends it
 }

@@ -58,8 +58,8 @@ func recipientsOf(settings cluster.Backup) (all []age.Recipient, err error) {
 	return all, settings.Validate()
 }
 
-// keysOf tells one set of recipients from another.
-func keysOf(settings cluster.Backup) string {
+// KeysOf tells one set of recipients from another.
+func KeysOf(settings cluster.Backup) string {
 	sum := sha256.Sum256([]byte(strings.Join(slices.Sorted(slices.Values(settings.Recipients)), "\n")))
 	return hex.EncodeToString(sum[:8])
 }
@@ -103,7 +103,8 @@ func (r *Repository) seal(name string, payload []byte) ([]byte, error) {
 // ErrNeedsIdentity says that an encrypted repository was opened without a secret key.
 var ErrNeedsIdentity = errors.New("it is encrypted; give the file with the secret key as --identity")
 
-var errWrongKey = errors.New("it is encrypted for another key than any in the file given as --identity")
+// age cannot tell a wrong key from damage to the part of an object that names its key.
+var errWrongKey = errors.New("it is encrypted for another key than any in the file given as --identity, or the key in its header is damaged")
 
 func (r *Repository) unseal(name string, sealed []byte) ([]byte, error) {
 	plain, err := r.decrypt(sealed)
@@ -146,13 +147,13 @@ func (r *Repository) decrypt(sealed []byte) ([]byte, error) {
 	return plain.Bytes(), nil
 }
 
-// putSealed returns the size of the object.
-func (r *Repository) putSealed(ctx context.Context, name string, payload []byte) (int64, error) {
+// putSealed returns the object as it is stored.
+func (r *Repository) putSealed(ctx context.Context, name string, payload []byte) ([]byte, error) {
 	sealed, err := r.seal(name, payload)
 	if err != nil {
-		return 0, r.blame(name, err)
+		return nil, r.blame(name, err)
 	}
-	return int64(len(sealed)), r.put(ctx, name, sealed)
+	return sealed, r.put(ctx, name, sealed)
 }
 
 func (r *Repository) getSealed(ctx context.Context, name string) ([]byte, error) {

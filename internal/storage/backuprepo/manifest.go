@@ -34,6 +34,8 @@ type Snapshot struct {
 
 	// A provisional manifest keeps its data from being pruned, but nothing may rely on it. See Draft.publish.
 	provisional bool
+	// writtenMillis is when a listing says that the manifest of a leaderless snapshot was written. Its stores may have stood still long before.
+	writtenMillis int64
 }
 
 func (s Snapshot) name() string {
@@ -56,9 +58,13 @@ func HasSnapshots(dir string) bool {
 }
 
 // Snapshots lists the snapshots, oldest first.
-func (r *Repository) Snapshots(ctx context.Context) (all []Snapshot, err error) {
+func (r *Repository) Snapshots(ctx context.Context) ([]Snapshot, error) {
+	return r.allManifests(ctx, snapshotsDir)
+}
+
+func (r *Repository) allManifests(ctx context.Context, dir string) (all []Snapshot, err error) {
 	err = persist(ctx, func() error {
-		all, err = r.SnapshotsFrom(ctx, Stamp{})
+		all, err = r.listManifests(ctx, dir, Stamp{})
 		return err
 	})
 	return all, err
@@ -73,6 +79,9 @@ func (r *Repository) listManifests(ctx context.Context, dir string, from Stamp) 
 	err = r.bucket.List(ctx, dir, fmt.Sprintf("%s%012d/%016d", dir, from.Era, from.Index), func(o objstore.Object) bool {
 		if m := snapshotName.FindStringSubmatch(o.Name); m != nil {
 			if s := (Snapshot{ID: m[6], Stamp: parseStamp(m[1:]), Leaderless: m[7] != "", provisional: dir == provisionalDir}); s.name() == o.Name {
+				if s.Leaderless {
+					s.writtenMillis = o.Modified.UnixMilli()
+				}
 				all = append(all, s)
 			}
 		}
@@ -111,7 +120,8 @@ type document struct {
 	Checksum string          `json:"checksum"` // the SHA-256 of the object's name and of Content
 	Content  json.RawMessage `json:"content"`
 	// Sealed is a manifest's tally. It is sealed under the checksum as its name, and so vouches for the content.
-	Sealed []byte `json:"sealed,omitempty"`
+	Sealed         []byte   `json:"sealed,omitempty"`
+	SealedChecksum Checksum `json:"sealed_checksum,omitzero"`
 }
 
 func checksumOf(name string, content []byte) string {
@@ -119,15 +129,19 @@ func checksumOf(name string, content []byte) string {
 	return hex.EncodeToString(sum[:])
 }
 
-func (r *Repository) putDocument(ctx context.Context, name string, content any, tally *engine.Tally) (bytes int64, err error) {
+func (r *Repository) putDocument(ctx context.Context, name string, content any) (bytes int64, err error) {
 	var d document
 	if d.Content, err = json.Marshal(content); err != nil {
 		return 0, err
 	}
-	if d.Checksum = checksumOf(name, d.Content); tally != nil {
-		text, _ := json.Marshal(tally) // it holds only numbers
+	d.Checksum = checksumOf(name, d.Content)
+	if m, isManifest := content.(*Manifest); isManifest {
+		text, _ := json.Marshal(&m.Tally) // it holds only numbers
 		if d.Sealed, err = r.seal(d.Checksum, text); err != nil {
 			return 0, err
+		}
+		if hasChecksums(m.At) {
+			d.SealedChecksum = objectChecksum(name, d.Sealed)
 		}
 	}
 	text, err := json.Marshal(d)
@@ -156,18 +170,33 @@ func (r *Repository) manifest(ctx context.Context, s Snapshot) (*Manifest, error
 		return nil, err
 	}
 	m.checksum, m.sealed = d.Checksum, d.Sealed
-	return m, r.blame(s.name(), format.Check(m.At.Format))
+	if err = format.Check(m.At.Format); err == nil && hasChecksums(m.At) && d.SealedChecksum != objectChecksum(s.name(), d.Sealed) {
+		err = errDamaged
+	}
+	return m, r.blame(s.name(), err)
 }
 
-// PositionOf returns the term and the mark of a snapshot, which its name lacks. It gives zero if the manifest is lost or damaged.
-func (r *Repository) PositionOf(ctx context.Context, s Snapshot) (logpos.Position, error) {
+// About is what a snapshot's manifest says of it as a whole, and its name does not.
+type About struct {
+	Position logpos.Position
+	Keys     string // see KeysOf
+}
+
+// About gives zero if the manifest is lost or damaged.
+func (r *Repository) About(ctx context.Context, s Snapshot) (About, error) {
 	m, err := r.manifest(ctx, s)
 	if isDamage(err) {
-		return logpos.Position{}, nil
+		return About{}, nil
 	} else if err != nil {
-		return logpos.Position{}, err
+		return About{}, err
 	}
-	return positionOf(m.At), nil
+	return About{positionOf(m.At), m.Keys}, nil
+}
+
+// ChangesKeys reports whether the newest snapshot is known to be for other recipients than the next would be.
+func (r *Repository) ChangesKeys(ctx context.Context) (bool, error) {
+	bases, err := r.newestSnapshot(ctx)
+	return bases != nil && bases[0].Keys != r.keys, err
 }
 
 // unsealTally fills in a manifest's tally, and so proves that the cluster wrote the manifest.

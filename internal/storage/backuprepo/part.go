@@ -2,6 +2,7 @@ package backuprepo
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -11,6 +12,7 @@ import (
 	"holdout/internal/logpos"
 	"holdout/internal/posting/stored"
 	"holdout/internal/storage/backupfile"
+	"holdout/internal/storage/objstore"
 )
 
 const dataDir = "data/"
@@ -23,16 +25,18 @@ type Part struct {
 	// State has all other records. Each snapshot adds a layer with those that no earlier layer has.
 	State []Layer `json:"state,omitempty"`
 	// Outdated names a bitmap over the records of State, in order, of those that have since changed or gone. It is empty if none has.
-	Outdated        string `json:"outdated,omitempty"`
-	OutdatedRecords int    `json:"outdated_records,omitempty"`
+	Outdated         string   `json:"outdated,omitempty"`
+	OutdatedRecords  int      `json:"outdated_records,omitempty"`
+	OutdatedChecksum Checksum `json:"outdated_checksum,omitzero"`
 }
 
 // A Layer is some records of one partition, in a row of objects.
 type Layer struct {
-	ID      string `json:"id"`
-	Objects int    `json:"objects"`
-	Records int    `json:"records"`
-	Bytes   int64  `json:"bytes"` // of those objects
+	ID       string   `json:"id"`
+	Objects  int      `json:"objects"`
+	Records  int      `json:"records"`
+	Bytes    int64    `json:"bytes"` // of those objects
+	Checksum Checksum `json:"checksum,omitzero"`
 	// Lapses is the horizon at which every record of a layer of history counts as absent.
 	Lapses engine.Uptime `json:"lapses,omitempty"`
 }
@@ -44,12 +48,12 @@ type Base struct {
 	Part Part              `json:"part"`
 }
 
-// precedes reports whether the history up to the base is also that of a moment. A forced recovery gives up
-// postings and uses their numbers again, so the first snapshot of each era is whole.
-func (b *Base) precedes(at backupfile.Moment) bool {
-	relation := logpos.History{End: positionOf(at)}.Compare(positionOf(b.At))
-	return b.At.Term.Era() == at.Term.Era() && (relation == logpos.Contained || relation == logpos.Unknown) &&
-		b.At.Uptime <= at.Uptime && b.At.Postings <= at.Postings
+// fits reports whether a part as of a moment may share the layers of a base. It does not prove that the two are of one history,
+// which takes the log's lineage: see Draft.Base. A forced recovery gives up postings and uses their numbers again, so
+// the first snapshot of each era is whole. So is the first with checksums, since Prune could otherwise never check a snapshot.
+func (b *Base) fits(at backupfile.Moment) bool {
+	return b.At.Term.Era() == at.Term.Era() && b.At.Index <= at.Index && b.At.Uptime <= at.Uptime && b.At.Postings <= at.Postings &&
+		!positionOf(at).Lacks(positionOf(b.At)) && !(hasChecksums(at) && b.Part.lacksChecksums())
 }
 
 func positionOf(at backupfile.Moment) logpos.Position {
@@ -122,39 +126,57 @@ func (p Part) objects(partition cluster.Partition, yield func(name string)) {
 	}
 }
 
-// inventory has the size of each object under data/.
-type inventory map[string]int64
+// inventory has the objects under data/, by name.
+type inventory map[string]objstore.Object
 
 func (r *Repository) inventory(ctx context.Context) (inventory, error) {
 	objects, err := r.list(ctx, dataDir)
-	sizes := make(inventory, len(objects))
+	all := make(inventory, len(objects))
 	for _, o := range objects {
-		sizes[o.Name] = o.Bytes
+		all[o.Name] = o
 	}
-	return sizes, err
+	return all, err
+}
+
+// sizeOf fails unless an object is there to be read.
+func (r *Repository) sizeOf(all inventory, name string) (int64, error) {
+	o, ok := all[name]
+	if !ok {
+		return 0, r.blame(name, errMissing)
+	} else if o.Cold {
+		return 0, r.blame(name, errCold)
+	}
+	return o.Bytes, nil
 }
 
 // checkPresent checks that the repository has what a restore of a part would read, at the right size.
-func (r *Repository) checkPresent(sizes inventory, p cluster.Partition, part Part) error {
+func (r *Repository) checkPresent(all inventory, p cluster.Partition, part Part) (err error) {
 	for _, l := range part.layers() {
 		var bytes int64
 		for i := range l.Objects {
-			size, ok := sizes[l.objectName(p, i)]
-			if bytes += size; !ok {
-				return r.blame(l.objectName(p, i), errMissing)
+			size, err := r.sizeOf(all, l.objectName(p, i))
+			if err != nil {
+				return err
 			}
+			bytes += size
 		}
-		if name := l.objectName(p, 0); bytes != l.Bytes {
-			if l.Objects > 1 {
-				name += fmt.Sprintf(", or one of the next %d", l.Objects-1)
-			}
-			return r.blame(name, errDamaged)
+		if bytes != l.Bytes {
+			return r.blameLayer(p, l)
 		}
 	}
-	if _, ok := sizes[part.outdatedName(p)]; !ok && part.Outdated != "" {
-		return r.blame(part.outdatedName(p), errMissing)
+	if part.Outdated != "" {
+		_, err = r.sizeOf(all, part.outdatedName(p))
 	}
-	return nil
+	return err
+}
+
+// blameLayer is the error for a layer whose objects together are not what was written.
+func (r *Repository) blameLayer(p cluster.Partition, l Layer) error {
+	name := l.objectName(p, 0)
+	if l.Objects > 1 {
+		name += fmt.Sprintf(", or one of the next %d", l.Objects-1)
+	}
+	return r.blame(name, errDamaged)
 }
 
 // A piece is one object that a restore of a part reads.
@@ -191,7 +213,9 @@ func (p Part) pieces(partition cluster.Partition) (all []piece) {
 // getPiece fetches a piece, and checks that each of its records is sound and in the right partition.
 func (r *Repository) getPiece(ctx context.Context, p piece) ([]byte, error) {
 	payload, err := r.getSealed(ctx, p.name)
-	if err != nil || p.kind == outdatedPiece {
+	if errors.Is(err, errWrongKey) { // the key has opened the manifest, which has the same recipients
+		return nil, r.blame(p.name, errDamaged)
+	} else if err != nil || p.kind == outdatedPiece {
 		return payload, err
 	}
 	secret := *r.secret.Load()

@@ -83,14 +83,15 @@ func (r *Repository) follow(ctx context.Context, from Snapshot, enough func(Stam
 	if enough(c.reach) {
 		return c, nil
 	}
-	err := r.Segments(ctx, from.Stamp, func(s Segment) bool {
+	visit := func(s Segment) bool {
 		if s.Extends(c.reach) && !from.Leaderless {
 			c.links, c.reach, c.beyond = append(c.links, link{s, c.reach.Index, s.Last.Index}), s.Last, nil
 		} else if s.Last.Compare(c.reach) > 0 {
 			c.beyond = &s.Last
 		}
 		return !enough(c.reach)
-	})
+	}
+	err := persist(ctx, func() error { return r.Segments(ctx, c.reach, visit) })
 	return c, err
 }
 
@@ -115,11 +116,24 @@ func (r *Repository) Resolve(ctx context.Context, t Target) (*Point, error) {
 
 const seeList = "`holdout backup list` shows what can be restored"
 
+// followLast passes over any snapshot that is of another history than the log after it, as long as an earlier one is left.
+func (r *Repository) followLast(ctx context.Context, snapshots []Snapshot, enough func(Stamp) bool) (chain, error) {
+	for i := len(snapshots) - 1; ; i-- {
+		c, err := r.follow(ctx, snapshots[i], enough)
+		if err != nil || i == 0 {
+			return c, err
+		}
+		if stray, err := r.isStray(ctx, c, nil); !stray {
+			return c, err
+		}
+	}
+}
+
 // furthestChain follows the last of some snapshots. If that is leaderless, the archive may lead further from the last that is not.
 func (r *Repository) furthestChain(ctx context.Context, snapshots []Snapshot, enough func(Stamp) bool) (chain, error) {
-	c, err := r.follow(ctx, snapshots[len(snapshots)-1], enough)
+	c, err := r.followLast(ctx, snapshots, enough)
 	if others := vouched(snapshots); err == nil && c.snapshot.Leaderless && len(others) > 0 {
-		if other, err := r.follow(ctx, others[len(others)-1], enough); err != nil || other.reach.Compare(c.reach) >= 0 {
+		if other, err := r.followLast(ctx, others, enough); err != nil || other.reach.Compare(c.reach) >= 0 {
 			return other, err
 		}
 	}
@@ -170,13 +184,13 @@ func (r *Repository) resolveID(ctx context.Context, snapshots []Snapshot, id str
 
 // resolveCursor looks in every era, since a forced recovery uses the numbers of postings again. The cursor's time tells them apart.
 func (r *Repository) resolveCursor(ctx context.Context, snapshots []Snapshot, cursor posting.Cursor) (*Point, error) {
-	tried := map[uint64]bool{}
-	for _, s := range slices.Backward(vouched(snapshots)) {
+	tried, starts := map[uint64]bool{}, vouched(snapshots)
+	for i, s := range slices.Backward(starts) {
 		if s.Cursor.Number >= cursor.Number || tried[s.Era] {
 			continue
 		}
 		tried[s.Era] = true
-		c, err := r.follow(ctx, s, func(reach Stamp) bool { return reach.Cursor.Number >= cursor.Number })
+		c, err := r.followLast(ctx, starts[:i+1], func(reach Stamp) bool { return reach.Cursor.Number >= cursor.Number })
 		if err != nil {
 			return nil, err
 		} else if c.reach.Cursor.Number < cursor.Number {

@@ -3,17 +3,14 @@ package backuprepo
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"regexp"
 	"slices"
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/storage/objstore"
 )
-
-// draftLife is how long a draft may finish no partition before Prune takes it for dead.
-const draftLife = 24 * time.Hour
 
 // dataName matches the names that a Part can have. Prune leaves any other object alone.
 var dataName = regexp.MustCompile(`^` + dataDir + `\d{3}/` + idPattern + `(-\d+|-\d+\.fingerprints|\.outdated)$`)
@@ -21,7 +18,7 @@ var dataName = regexp.MustCompile(`^` + dataDir + `\d{3}/` + idPattern + `(-\d+|
 // PruneOptions says what to keep.
 type PruneOptions struct {
 	Now    time.Time
-	Keep   time.Duration // every moment of so long before Now stays restorable
+	Keep   time.Duration // every moment of so long before Now, or before the repository's end if that is earlier, stays restorable
 	DryRun bool          // deletes nothing; the flag --dry-run says why it is off
 }
 
@@ -32,9 +29,14 @@ type Pruned struct {
 	Oldest                           Snapshot // that is kept
 	// Deferred means that a backup is under way or was interrupted, so that no data was deleted. The next Prune after it does that.
 	Deferred bool
+	// Unproven means that older snapshots stay, because the one that would replace them has no checksums and no key was given.
+	Unproven bool
+	// KeepsVersions means that the bucket keeps what is deleted, so that the Bytes are not yet free.
+	KeepsVersions bool
 }
 
 // Prune deletes all that no kept moment needs. It always keeps the newest snapshot and all after it. It needs no key.
+// An older snapshot goes only once the one that replaces it has been read back: see chooseRetention.
 //
 // It takes no lock, and may be interrupted anywhere. It is safe beside a backup because of the order of its steps:
 //
@@ -48,119 +50,106 @@ func (r *Repository) Prune(ctx context.Context, o PruneOptions) (Pruned, error) 
 	if err != nil {
 		return Pruned{}, err
 	}
-	oldest, err := r.oldestToKeep(ctx, catalog, o.Now.Add(-o.Keep))
+	k, err := r.chooseRetention(ctx, catalog, o)
 	if err != nil {
 		return Pruned{}, err
 	}
-	provisional, err := r.listManifests(ctx, provisionalDir, Stamp{})
+	provisional, err := r.allManifests(ctx, provisionalDir)
 	if err != nil {
 		return Pruned{}, err
 	}
-	done := Pruned{Oldest: oldest}
+	dead, err := r.deadDrafts(ctx, o.Now)
+	if err != nil {
+		return Pruned{}, err
+	}
+	kept := slices.DeleteFunc(slices.Clone(catalog.Snapshots), func(s Snapshot) bool { return !k.keeps(s) })
+	done := Pruned{Oldest: k.oldest, Unproven: k.unproven, Snapshots: len(catalog.Snapshots) - len(kept)}
 	var manifests, unneeded []string
-	for _, s := range catalog.Snapshots {
-		if s.Compare(oldest.Stamp) < 0 {
-			manifests = append(manifests, s.name())
-		}
-	}
-	done.Snapshots = len(manifests)
-	for _, s := range provisional {
-		if s.Compare(oldest.Stamp) < 0 {
+	for _, s := range slices.Concat(catalog.Snapshots, provisional) {
+		if !k.keeps(s) {
 			manifests = append(manifests, s.name())
 		}
 	}
 	for i, s := range catalog.Segments {
-		if s.Last.Compare(oldest.Stamp) < 0 && i < len(catalog.Segments)-1 { // the last one tells the archivers where to go on
+		if s.Last.Compare(k.oldest.Stamp) < 0 && i < len(catalog.Segments)-1 { // the last one tells the archivers where to go on
 			unneeded, done.Bytes = append(unneeded, s.name()), done.Bytes+s.Bytes
 		}
 	}
 	done.Segments = len(unneeded)
-	if !o.DryRun {
-		if err := r.deleteAll(ctx, manifests, func() {}); err != nil {
-			return done, err
-		}
-		if err := r.withdrawDead(ctx, o.Now); err != nil {
-			return done, err
-		}
+	passOver, err := r.drop(ctx, manifests, dead, o.DryRun)
+	if err != nil {
+		return done, err
 	}
-	garbage, deferred, err := r.findGarbage(ctx, manifests, o)
+	garbage, deferred, err := r.findGarbage(ctx, kept, passOver)
 	if err != nil {
 		return done, err
 	}
 	done.DataObjects, done.Deferred = len(garbage), deferred
 	for _, name := range slices.Sorted(maps.Keys(garbage)) {
-		unneeded, done.Bytes = append(unneeded, name), done.Bytes+garbage[name]
+		unneeded, done.Bytes = append(unneeded, name), done.Bytes+garbage[name].Bytes
 	}
+	done.KeepsVersions, _ = objstore.KeepsVersions(ctx, r.bucket, kept[len(kept)-1].name()) // it only words the report
 	if o.DryRun {
 		return done, nil
 	}
 	return done, r.deleteAll(ctx, unneeded, r.counter(len(unneeded)))
 }
 
-// oldestToKeep finds the last snapshot at or before a time, from which the moments after that time are restored.
-func (r *Repository) oldestToKeep(ctx context.Context, catalog Catalog, from time.Time) (Snapshot, error) {
-	candidates := vouched(catalog.Snapshots)
-	if len(candidates) == 0 {
-		return Snapshot{}, fmt.Errorf("%s has no snapshot that a leader vouched for, so nothing is pruned; `holdout backup` takes one", r)
-	}
-	oldest := candidates[0]
-	for _, s := range candidates {
-		if s.Time().After(from) {
-			break
+// drop takes step 1 of Prune. A dry run returns the names of the manifests and markers instead.
+func (r *Repository) drop(ctx context.Context, manifests []string, drafts map[string]pending, dryRun bool) (left map[string]bool, err error) {
+	left = map[string]bool{}
+	if dryRun {
+		for _, name := range manifests {
+			left[name] = true
 		}
-		oldest = s
+		for id := range drafts {
+			left[markerName(id)] = true
+		}
+		return left, nil
 	}
-	m, err := r.manifest(ctx, oldest)
-	var sizes inventory
-	if err == nil {
-		sizes, err = r.inventory(ctx)
-	}
-	for p := 0; err == nil && p < cluster.Partitions; p++ {
-		err = r.checkPresent(sizes, cluster.Partition(p), m.Parts[p])
-	}
-	if err != nil { // an older snapshot and the log after it may be the only way to those moments
-		return oldest, fmt.Errorf("nothing is pruned, because the oldest snapshot to keep cannot be read: %w", err)
-	}
-	return oldest, nil
-}
-
-func (p pending) dead(now time.Time) bool { return !p.marked || now.Sub(p.active) > draftLife }
-
-func (r *Repository) withdrawDead(ctx context.Context, now time.Time) error {
-	drafts, err := r.listPending(ctx)
-	for id, p := range drafts {
-		if err == nil && p.dead(now) {
-			err = r.withdraw(ctx, id, p)
+	err = r.deleteAll(ctx, manifests, func() {})
+	for _, id := range slices.Sorted(maps.Keys(drafts)) {
+		if err == nil {
+			err = r.withdraw(ctx, id, drafts[id])
 		}
 	}
-	return err
+	return left, err
 }
 
-// findGarbage takes steps 2 to 4 of Prune. A dry run has deleted nothing, so it passes over what a real one would have.
-func (r *Repository) findGarbage(ctx context.Context, dropped []string, o PruneOptions) (garbage inventory, deferred bool, err error) {
+// findGarbage takes steps 2 to 4 of Prune. A dry run has deleted nothing, so it passes over the manifests and drafts that a real one would have.
+func (r *Repository) findGarbage(ctx context.Context, kept []Snapshot, passOver map[string]bool) (garbage inventory, deferred bool, err error) {
 	if garbage, err = r.inventory(ctx); err != nil {
 		return nil, false, err
 	}
-	drafts, err := r.listPending(ctx)
-	if err != nil {
-		return nil, false, err
-	}
-	for _, p := range drafts {
-		if p.marked && !(o.DryRun && p.dead(o.Now)) {
-			return nil, true, nil
-		}
-	}
-	maps.DeleteFunc(garbage, func(name string, _ int64) bool { return !dataName.MatchString(name) })
-	for _, dir := range []string{provisionalDir, snapshotsDir} {
-		kept, err := r.listManifests(ctx, dir, Stamp{})
-		if err == nil {
-			err = r.spare(ctx, garbage, slices.DeleteFunc(kept, func(s Snapshot) bool { return o.DryRun && slices.Contains(dropped, s.name()) }))
-		}
-		if errors.Is(err, errMissing) { // a backup or another prune is at work, and may have made a manifest that the listing lacks
-			return nil, true, nil
-		} else if err != nil {
+	maps.DeleteFunc(garbage, func(name string, _ objstore.Object) bool { return !dataName.MatchString(name) })
+	read := maps.Clone(passOver)
+	for range 2 { // no single listing proves that nothing else needs an object
+		drafts, err := r.listPending(ctx)
+		if err != nil {
 			return nil, false, err
 		}
+		for id, p := range drafts {
+			if p.marked && !passOver[markerName(id)] {
+				return nil, true, nil
+			}
+		}
+		for _, dir := range []string{provisionalDir, snapshotsDir} {
+			listed, err := r.allManifests(ctx, dir)
+			if listed = slices.DeleteFunc(listed, func(s Snapshot) bool { return read[s.name()] }); err == nil {
+				err = r.spare(ctx, garbage, listed)
+			}
+			if errors.Is(err, errMissing) { // a backup or another prune is at work, and may have made a manifest that the listing lacks
+				return nil, true, nil
+			} else if err != nil {
+				return nil, false, err
+			}
+			for _, s := range listed {
+				read[s.name()] = true
+			}
+		}
+	}
+	if i := slices.IndexFunc(kept, func(s Snapshot) bool { return !read[s.name()] }); i >= 0 {
+		return nil, false, r.blame(kept[i].name(), errors.New("it is to be kept but is no longer listed, so no data is deleted; prune again, once no other prune is running"))
 	}
 	return garbage, false, nil
 }

@@ -29,7 +29,7 @@ func (p *Point) Records(ctx context.Context, partitions cluster.PartitionSet, vi
 	fetch := func(ctx context.Context, l link) (stretch, error) { return r.readLink(ctx, l, partitions, p.At.Times) }
 	err := inOrder(ctx, p.links, transfersAtOnce, fetch, func(l link, s stretch) error {
 		defer step()
-		if s.from != reached {
+		if !continues(s.from, reached) {
 			return r.blame(l.name(), errOtherHistory)
 		}
 		reached = s.through

@@ -7,7 +7,7 @@
 //	snapshots/STAMP-ID.json    the manifest of a snapshot, which lists the layers of each partition (manifest.go)
 //	data/PARTITION/LAYER-N     a layer's records (part.go); beside them their fingerprints, and which of them still count
 //	log/ERA/SHARD/STAMP-...    a segment: some consecutive entries of the released log (segment.go)
-//	pending/ID/...             a snapshot that is being made, and the partitions that it has finished (draft.go)
+//	pending/ID/...             a snapshot that is being made, and the partitions that it has finished (pending.go)
 //	pending/probe              written by CheckWritable
 //	provisional/STAMP-ID.json  a copy of a manifest, during its commit
 //
@@ -104,6 +104,7 @@ func Open(ctx context.Context, bucket objstore.Bucket, identities ...age.Identit
 	if r.Version != layoutVersion {
 		return nil, r.blame(ownerName, fmt.Errorf("it has version %d, and this release reads only version %d; use a later release", r.Version, layoutVersion))
 	}
+	r.bucket = objstore.Anchored(bucket, ownerName)
 	return r, nil
 }
 
@@ -125,11 +126,11 @@ func Attach(ctx context.Context, bucket objstore.Bucket, c *cluster.Cluster, set
 		return nil, fmt.Errorf("%s holds unencrypted backups; encrypted ones need a location of their own", bucket)
 	}
 	r.secret.Store(new(c.HashSecret))
-	r.recipients, r.keys = recipients, keysOf(settings)
+	r.recipients, r.keys = recipients, KeysOf(settings)
 	return r, nil
 }
 
-// Create is Attach, but first makes the repository if the location is empty.
+// Create is Attach, but first makes the repository if the location is empty. A share that is not mounted looks empty too, so no server calls this.
 func Create(ctx context.Context, bucket objstore.Bucket, c *cluster.Cluster, settings cluster.Backup) (*Repository, error) {
 	if r, err := Attach(ctx, bucket, c, settings); !errors.Is(err, ErrNoRepository) {
 		return r, err
@@ -138,7 +139,7 @@ func Create(ctx context.Context, bucket objstore.Bucket, c *cluster.Cluster, set
 	if err := bucket.List(ctx, "", "", func(objstore.Object) bool { empty = false; return false }); err != nil {
 		return nil, fmt.Errorf("%s: %w", bucket, err)
 	}
-	if empty { // several logs may get here at once, and they write the same
+	if empty { // several backups may get here at once, and they write the same
 		text, _ := json.MarshalIndent(Owner{layoutVersion, c.Name, c.ID, c.HashSecret.Fingerprint(), !settings.Unencrypted}, "", "  ")
 		if err := bucket.Put(ctx, ownerName, append(text, '\n')); err != nil {
 			return nil, fmt.Errorf("%s: %w", bucket, err)
@@ -168,6 +169,9 @@ func (r *Repository) CheckWritable(ctx context.Context) error {
 	return r.put(ctx, pendingDir+"probe", []byte("A log has checked that it can write here.\n"))
 }
 
+// Keys is KeysOf the settings with which the repository was attached.
+func (r *Repository) Keys() string { return r.keys }
+
 func (r *Repository) String() string { return r.bucket.String() }
 
 // blame names the object that an error concerns.
@@ -181,6 +185,7 @@ func (r *Repository) blame(name string, err error) error {
 var (
 	errMissing = errors.New("it is missing")
 	errDamaged = errors.New("it is damaged: it was altered or cut short")
+	errCold    = errors.New("it has been moved to a storage class such as Glacier, from which it cannot be read")
 	errForeign = errors.New("it belongs to another cluster's backups, or was written under another name")
 )
 
@@ -189,13 +194,13 @@ func isDamage(err error) bool {
 	return errors.Is(err, errMissing) || errors.Is(err, errDamaged) || errors.Is(err, errForeign)
 }
 
-// persist repeats a call while the object store is unavailable.
+// persist repeats a call while the object store is unavailable. The time counts from its first failure, so a long call is repeated too.
 func persist(ctx context.Context, call func() error) error {
-	for began := time.Now(); ; {
-		if err := call(); !errors.Is(err, objstore.ErrUnavailable) || time.Since(began) > retryFor || !clock.Sleep(ctx, retryPause) {
-			return err
-		}
+	err := call()
+	for failed := time.Now(); errors.Is(err, objstore.ErrUnavailable) && time.Since(failed) <= retryFor && clock.Sleep(ctx, retryPause); {
+		err = call()
 	}
+	return err
 }
 
 func (r *Repository) put(ctx context.Context, name string, data []byte) error {

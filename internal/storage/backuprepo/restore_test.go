@@ -2,14 +2,18 @@ package backuprepo
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/format"
+	"holdout/internal/lab/simtest"
 	"holdout/internal/logpos"
 	"holdout/internal/posting"
 )
@@ -77,8 +81,8 @@ func TestASnapshotSendsOnlyWhatHasChanged(t *testing.T) {
 		must(t, err)
 		sizes, err := r.inventory(t.Context())
 		must(t, err)
-		for _, size := range sizes {
-			sum += size
+		for _, o := range sizes {
+			sum += o.Bytes
 		}
 		return sum
 	}
@@ -115,6 +119,10 @@ func TestLayersAreDroppedOnceTheyHaveLapsedOrAreMostlyOutdated(t *testing.T) {
 }
 
 func TestASnapshotBuildsOnOneThatWasInterrupted(t *testing.T) {
+	simtest.Run(t, testASnapshotBuildsOnOneThatWasInterrupted)
+}
+
+func testASnapshotBuildsOnOneThatWasInterrupted(t *testing.T) {
 	w := newWorld(t)
 	for i := range 1000 {
 		w.run(fmt.Sprint("SET k", i, " v"))
@@ -122,7 +130,12 @@ func TestASnapshotBuildsOnOneThatWasInterrupted(t *testing.T) {
 	r := w.writer(w.bucket)
 	killed, err := r.Begin(t.Context(), DraftOptions{})
 	must(t, err)
+	life, kill := context.WithCancel(t.Context())
+	killed.KeepAlive(life, format.Newest)
 	must(t, w.save(t.Context(), r, killed, w.Last().Moment, cluster.Partitions))
+	synctest.Wait()
+	kill()
+	time.Sleep(pulseLife + time.Second)
 	before, at := len(w.bucket.Names(dataDir)), w.Last().Moment
 
 	w.run("SET k1 changed")

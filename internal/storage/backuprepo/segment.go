@@ -31,6 +31,7 @@ type Segment struct {
 	Fresh bool
 	Site  string // that wrote it
 	Bytes int64
+	cold  bool // see objstore.Object
 }
 
 // segmentsFrom sorts before the name of every segment that ends at or after a position, and after all others.
@@ -48,7 +49,7 @@ func (s Segment) name() string {
 
 var segmentName = regexp.MustCompile(`^` + logDir + `(\d+)/\d+/` + stampPattern + `-([0-9a-f]+)-(after|fresh)-(\d+)-([a-z0-9-]+)$`)
 
-// Extends reports whether the segment has the entry that follows a position.
+// Extends reports whether the segment has the index that follows a position. See junction for whether it is of the same history.
 func (s Segment) Extends(reach Stamp) bool {
 	return s.Last.Era == reach.Era && s.After <= reach.Index && reach.Index < s.Last.Index
 }
@@ -61,7 +62,7 @@ func (r *Repository) Segments(ctx context.Context, from Stamp, visit func(Segmen
 			return true
 		}
 		mark, _ := strconv.ParseUint(m[6], 16, 64) // the name is compared below
-		s := Segment{After: logpos.Index(number(m[8])), Last: parseStamp(m[1:]), Mark: logpos.Mark(mark), Fresh: m[7] == "fresh", Site: m[9], Bytes: o.Bytes}
+		s := Segment{After: logpos.Index(number(m[8])), Last: parseStamp(m[1:]), Mark: logpos.Mark(mark), Fresh: m[7] == "fresh", Site: m[9], Bytes: o.Bytes, cold: o.Cold}
 		return s.name() != o.Name || visit(s)
 	}))
 }
@@ -97,8 +98,11 @@ func (r *Repository) WriteSegment(ctx context.Context, era uint64, site string, 
 		payload = codec.AppendBytes(logpos.AppendPosition(payload, e.Position), e.Data)
 	}
 	s := Segment{After: run.After.Index, Last: stampOf(era, last.Index, header.Times), Mark: last.Mark, Fresh: fresh, Site: site}
-	s.Bytes, err = r.putSealed(ctx, s.name(), payload)
-	return s, err
+	sealed, err := r.seal(s.name(), payload)
+	if s.Bytes = int64(len(sealed)); err == nil {
+		err = r.bucket.Put(ctx, s.name(), sealed) // only once, since another site may take over after a failure
+	}
+	return s, r.blame(s.name(), err)
 }
 
 func (r *Repository) readSegment(ctx context.Context, s Segment) (Run, error) {

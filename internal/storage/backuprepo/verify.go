@@ -43,6 +43,11 @@ func (r *Repository) Verify(ctx context.Context, read bool) (Verification, error
 		return Verification{}, fmt.Errorf("%s has no snapshot, so nothing can be restored from it; `holdout backup` takes one", r)
 	}
 	v := &verifier{Repository: r, Verification: Verification{Catalog: catalog}, positions: map[string]logpos.Position{}, problems: r.lostSegments(catalog)}
+	for _, s := range catalog.Segments {
+		if s.cold {
+			v.problems = append(v.problems, r.blame(s.name(), errCold))
+		}
+	}
 	if err = v.checkManifests(ctx, read); err == nil && read && v.Newest != nil {
 		err = v.readAll(ctx)
 	}
@@ -85,6 +90,13 @@ func (v *verifier) checkManifests(ctx context.Context, read bool) error {
 			if err := v.note(ctx, v.checkPresent(sizes, cluster.Partition(p), part)); err != nil {
 				return err
 			}
+		}
+		next, relation, err := v.junctionIn(ctx, v.Verification.Catalog, s, positionOf(m.At))
+		if relation == logpos.Diverged {
+			err = v.blame(next.name(), errOtherHistory)
+		}
+		if err := v.note(ctx, err); err != nil {
+			return err
 		}
 		for _, p := range m.pieces(cluster.AllPartitions()) {
 			if !seen[p.name] && v.Newest != nil {
@@ -144,7 +156,7 @@ func (v *verifier) readChain(ctx context.Context, c chain, step func()) error {
 		s, problem := v.readLink(ctx, l, cluster.PartitionSet{}, engine.Times{})
 		return outcome{s, problem}, nil
 	}, func(l link, o outcome) error {
-		if step(); o.problem == nil && known && o.from != reached {
+		if step(); o.problem == nil && known && !continues(o.from, reached) {
 			o.problem = v.blame(l.name(), errOtherHistory)
 		}
 		reached, known = o.through, o.problem == nil

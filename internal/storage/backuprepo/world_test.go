@@ -168,9 +168,10 @@ func (w *world) save(ctx context.Context, r *Repository, d *Draft, at backupfile
 		p := cluster.PartitionOf(w.Cluster.HashSecret, []byte(key))
 		keys[p] = append(keys[p], key)
 	}
+	log := w.Released()
 	for n := range partitions {
 		p := cluster.Partition(n)
-		saved, err := r.WritePart(ctx, PartOrder{Partition: p, Base: d.Base(p)}, at, func(_ engine.Times, visit backupfile.Visitor) error {
+		saved, err := r.WritePart(ctx, PartOrder{Partition: p, Base: d.Base(p, at, log)}, at, func(_ engine.Times, visit backupfile.Visitor) error {
 			for _, key := range keys[p] {
 				if err := visit([]byte(key), []byte(s[key])); err != nil {
 					return err

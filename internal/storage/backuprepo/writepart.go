@@ -6,6 +6,7 @@ import (
 	"errors"
 	"regexp"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -57,7 +58,7 @@ func (r *Repository) WritePart(ctx context.Context, order PartOrder, at backupfi
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	u := &upload{repository: r, order: order, began: time.Now()}
+	u := &upload{repository: r, order: order, checksums: hasChecksums(at), began: time.Now()}
 	u.sending, u.ctx = errgroup.WithContext(ctx)
 	u.sending.SetLimit(uploadsAtOnce)
 	history, state, prints := u.newLayer(), u.newLayer(), r.newFingerprinter()
@@ -88,14 +89,16 @@ func (r *Repository) WritePart(ctx context.Context, order PartOrder, at backupfi
 	history.flush()
 	state.flush()
 	part := &saved.Part
+	var outdated receipt
 	if known != nil && known.outdated.count() > 0 {
 		part.Outdated, part.OutdatedRecords = newID(), known.outdated.count()
-		u.sendSealed(part.outdatedName(order.Partition), known.outdated, new(atomic.Int64))
+		u.sendSealed(part.outdatedName(order.Partition), known.outdated, &outdated)
 	}
 	if err := u.sending.Wait(); err != nil {
 		return nil, err
 	}
 	part.History, part.State, saved.SentBytes = history.appendTo(part.History), state.appendTo(part.State), u.sent.Load()
+	part.OutdatedChecksum = outdated.checksum
 	return saved, nil
 }
 
@@ -103,7 +106,7 @@ func (r *Repository) WritePart(ctx context.Context, order PartOrder, at backupfi
 // the moment up to which those have the history, and the records of state that they have.
 func (r *Repository) inherit(ctx context.Context, order PartOrder, saved *SavedPart) (since engine.Times, known *knownRecords, err error) {
 	base := order.Base
-	if base == nil || base.Keys != r.keys || !base.precedes(saved.At) { // with other recipients, the old layers would need the old key for ever
+	if base == nil || base.Keys != r.keys || !base.fits(saved.At) { // with other recipients, the old layers would need the old key for ever
 		return since, nil, nil
 	}
 	for _, l := range base.Part.layers() { // a store gets the base in a request, and makes names of objects from it
@@ -125,6 +128,7 @@ func (r *Repository) inherit(ctx context.Context, order PartOrder, saved *SavedP
 type upload struct {
 	repository *Repository
 	order      PartOrder
+	checksums  bool
 	ctx        context.Context
 	sending    *errgroup.Group
 	sent       atomic.Int64
@@ -133,12 +137,26 @@ type upload struct {
 	written, paced int64
 }
 
-// sendSealed adds the object's size to a counter once it is known.
-func (u *upload) sendSealed(name string, payload []byte, counter *atomic.Int64) {
+// A receipt sums up some objects as they were sent.
+type receipt struct {
+	mu       sync.Mutex
+	bytes    int64
+	checksum Checksum
+}
+
+// sendSealed adds the object to a receipt once it is sealed.
+func (u *upload) sendSealed(name string, payload []byte, to *receipt) {
 	u.sending.Go(func() error {
-		bytes, err := u.repository.putSealed(u.ctx, name, payload)
-		counter.Add(bytes)
-		u.sent.Add(bytes)
+		sealed, err := u.repository.putSealed(u.ctx, name, payload)
+		u.sent.Add(int64(len(sealed)))
+		var sum Checksum
+		if u.checksums {
+			sum = objectChecksum(name, sealed)
+		}
+		to.mu.Lock()
+		defer to.mu.Unlock()
+		to.bytes += int64(len(sealed))
+		to.checksum.add(sum)
 		return err
 	})
 }
@@ -165,7 +183,7 @@ type layerWriter struct {
 	upload       *upload
 	piece        []byte
 	fingerprints []byte // of the records in piece, if it is state
-	bytes        atomic.Int64
+	sent         receipt
 }
 
 func (u *upload) newLayer() *layerWriter { return &layerWriter{Layer: Layer{ID: newID()}, upload: u} }
@@ -192,7 +210,7 @@ func (w *layerWriter) flush() {
 		return
 	}
 	p := w.upload.order.Partition
-	if w.upload.sendSealed(w.objectName(p, w.Objects), w.piece, &w.bytes); len(w.fingerprints) > 0 {
+	if w.upload.sendSealed(w.objectName(p, w.Objects), w.piece, &w.sent); len(w.fingerprints) > 0 {
 		w.upload.sendSigned(w.fingerprintsName(p, w.Objects), w.fingerprints)
 	}
 	w.Objects, w.piece, w.fingerprints = w.Objects+1, nil, nil
@@ -201,7 +219,7 @@ func (w *layerWriter) flush() {
 
 // appendTo adds the layer to a list, unless it is empty. Its uploads must have ended.
 func (w *layerWriter) appendTo(layers []Layer) []Layer {
-	if w.Bytes = w.bytes.Load(); w.Records == 0 {
+	if w.Bytes, w.Checksum = w.sent.bytes, w.sent.checksum; w.Records == 0 {
 		return layers
 	}
 	return append(layers, w.Layer)

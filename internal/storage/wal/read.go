@@ -39,6 +39,16 @@ func (l *Log) Marked(p logpos.Position) logpos.Position {
 	return l.marked(p)
 }
 
+// Lineage is the log's terms. It is empty before format.Second.
+func (l *Log) Lineage() logpos.Lineage {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	if l.state == nil {
+		return nil
+	}
+	return l.state.Lineage
+}
+
 // marked is needed since the index and the changes on disk have no marks.
 func (l *Log) marked(p logpos.Position) logpos.Position {
 	if l.state == nil {

@@ -55,7 +55,7 @@ func (s sink) memory(m logapi.Memory) {
 func (s sink) backup(b logapi.Backup) {
 	s.flag("backup_enabled", "Whether its cluster file names a backup repository.", b.Repository != "")
 	s.flag("backup_archiving", "Whether it is the log that archives at present.", b.Archiving)
-	s.flag("backup_failing", "Whether its last attempt to use the repository failed.", b.Error != "")
+	s.flag("backup_failing", "Whether its last attempt to use the repository failed, or it doubts that a restore would succeed.", b.Error != "" || b.Doubt != "")
 	s.flag("backup_gap", "Whether no snapshot leads to the newest archived entries.", b.Gap)
 	s.gauge("backup_restorable_timestamp_seconds", "The newest moment that it knows can be restored, or 0.", float64(max(b.Restorable.UnixMilli(), 0))/1000)
 	s.gauge("backup_snapshot_timestamp_seconds", "The moment of the newest snapshot, or 0.", float64(max(b.Snapshot.UnixMilli(), 0))/1000)

@@ -1,0 +1,23 @@
+# A snapshot built on a history that was given up
+
+**Who found it.** An independent model testing backups.
+
+**How it showed.** All hosts went back to old disks, which gave up 10 payments that a snapshot had. The next snapshot built on that one. Its restore had the ids of the lost payments and lacked those of 20 new ones, so retries paid twice. `verify` passed.
+
+**Cause.** The command asked the leader only for the mark of the base's term. The old disks had that term too, but it ended earlier on them. The question was also asked only before the first pass.
+
+**Fix.** The operation `mark-of` is replaced by `released-history`, which returns the leader's lineage. The command asks for it after each pin. `Draft.Base` gives a base only if `History.Compare` finds both it and the pinned position contained. A command of 1.2.0 gets "unknown operation", and then builds only on the present term, which is safe.
+
+**The other places of this kind.**
+
+| place | finding |
+|---|---|
+| `Base.precedes` took Unknown for yes | A store has no lineage to ask, and a store of 1.2.0 refuses a request with a new field. Refusing Unknown there would have made every snapshot after an election whole. So the decision is in `Draft.Base` alone, and the store's check, now `fits`, only refuses |
+| The archiver | It compared the newest snapshot with its log only when it began a fresh run. If the archive had not reached the lost entries, the new log ran on past the lost snapshot, and status called that restorable. It now compares before every segment |
+| `Stamp.Compare` and `Segment.Extends` | They still order names, which have no terms. [junction.go](../internal/storage/backuprepo/junction.go) compares a snapshot with the segment that passes it, for `list`, `verify`, `prune` and a restore. A restore passes over such a snapshot, and prune lets it replace nothing, even if the answer is Unknown |
+
+**What remains.** In a repository of 1.2.0, if the very first segment of the new history passes the lost snapshot, only a key shows the fault, so `list` does not. A snapshot that 1.2.0 has already built wrongly cannot be recognized. The first snapshot of format 8 is whole, so the fault ends there.
+
+**Tests.** `TestASnapshotBuildsOnlyOnItsOwnHistory`, `TestTheLogDoesNotPassASnapshotThatOldDisksHaveGivenUp`, `TestASnapshotOfALostHistoryReplacesNothing`.
+
+**Cost.** Each log reads the manifest of each new snapshot, and again every ten minutes. While the leader runs 1.2.0, the first snapshot after an election is whole.
