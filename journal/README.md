@@ -150,6 +150,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 |---|---|
 | [old-disk-second-leader](bug-old-disk-second-leader.md) | a site that had been a quorum by itself believed its own disk |
 | [two-histories-no-remedy](bug-two-histories-no-remedy.md) | where two histories met, status did not name the side to stop |
+| [formatted-replacements-found-a-second-cluster](bug-formatted-replacements-found-a-second-cluster.md) | beside replacements that were formatted by mistake, status advised emptying the only copy of the ledger |
 | [two-old-disks](bug-two-old-disks.md) | witnesses and gateways knew of lost writes, and were not asked |
 | [recover-picks-the-short-history](bug-recover-picks-the-short-history.md) | after old disks had led, a forced recovery went on from them, and showed no loss |
 | [restored-with-its-memory](bug-restored-with-its-memory.md) | a leader that resumed from a snapshot of a running machine went on leading; what can be caught, and why the rest is a limit |
@@ -277,6 +278,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [watch-ignores-account](bug-watch-ignores-account.md) | EXEC ran although a watched account had changed |
 | [empty-id](bug-empty-id.md) | payments without an id passed for repeats of the first |
 | [longer-retention-pays-twice](bug-longer-retention-pays-twice.md) | a raise of `id_retention` did not cover the ids that had settled, and a restore reset it |
+| [omitted-retention-is-one-day](bug-omitted-retention-is-one-day.md) | a new cluster whose file omitted `id_retention` forgot ids after a day |
 | [withdrawn-batch-runs-twice](bug-withdrawn-batch-runs-twice.md) | after two leaders had died, a pipelined write could run twice |
 | [old-gateway-refuses-after-handover](bug-old-gateway-refuses-after-handover.md) | open: in a rolling upgrade, a payment through a gateway of 1.1.0 can be refused just after a handover |
 | [late-answer-behind-info](bug-late-answer-behind-info.md) | open: an overloaded gateway answered the commands behind an INFO after their deadline |

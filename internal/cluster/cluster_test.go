@@ -31,7 +31,7 @@ func example(t *testing.T) *Cluster {
 func TestLookups(t *testing.T) {
 	c := example(t)
 	wantSettings := DefaultSettings()
-	wantSettings.LogBytes, wantSettings.IDRetention = 64<<20, 24*time.Hour // as in release 1.1.0, for a file that does not say
+	wantSettings.LogBytes, wantSettings.IDRetention, wantSettings.retentionOmitted = 64<<20, 24*time.Hour, true
 	for i, check := range [][2]any{
 		{c.Settings, wantSettings},
 		{c.Processes(), []Process{"ash/log", "ash/store-0", "chi/log", "chi/store-0", "chi/store-1", "chi/store-2", "nyc/gateway", "nyc/witness"}},

@@ -190,8 +190,9 @@ func (r *leadership) begin(ctx context.Context) (*sequencer.Sequencer, error) {
 			r.pace.Store(s.clocks.Resume(tail.Last))
 			now := s.clock.Monotonic()
 			r.timers = timers{now: now, own: now, moved: now}
+			retention := s.layout.Current().RetentionFor(tail.Last.IDRetention, tail.Last.Time == 0)
 			return sequencer.New(sequencer.Config{
-				Term: r.term, Limits: sequencer.DefaultLimits(), IDRetention: s.layout.Current().Settings.IDRetention, HashSecret: s.layout.Current().HashSecret,
+				Term: r.term, Limits: sequencer.DefaultLimits(), IDRetention: retention, HashSecret: s.layout.Current().HashSecret,
 				FirstFetch: rand.Uint64() >> 2, Tail: tail, Resident: s.memory, Fault: r.reportFault, Clear: s.clearance,
 			}, r, now), nil
 		}

@@ -67,7 +67,8 @@ func (r *leadership) retentionStatus(c *cluster.Cluster, inForce time.Duration) 
 	}
 	status := logapi.RetentionStatus{Seconds: inForce.Seconds(), Differing: map[cluster.Process]float64{}}
 	compare := func(process cluster.Process, setting time.Duration) {
-		if setting != 0 && engine.Retention(setting) != inForce {
+		leftToCluster := !c.Settings.StatesRetention() && setting == c.Settings.IDRetention
+		if setting != 0 && !leftToCluster && engine.Retention(setting) != inForce {
 			status.Differing[process] = setting.Seconds()
 		}
 	}

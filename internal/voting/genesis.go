@@ -33,6 +33,15 @@ func RestoredGenesis(cfg Config) protocol.Write {
 	return w
 }
 
+// origin is Status.Origin. Its mark is all that tells apart two clusters that were formatted from one file.
+func (n *Node) origin() logpos.Position {
+	l := n.lineage
+	if len(l) < 2 || l[0].Term != genesis.Term || l[1].First != l[0].Last+1 || l[1].First > n.commit || l[1].Mark == 0 {
+		return logpos.Position{}
+	}
+	return logpos.Position{Term: l[1].Term, Index: l[1].First, Mark: l[1].Mark}
+}
+
 // Blank is the first write to a replacement disk. The site joins as a learner.
 func Blank(h quorum.Host, random uint64) protocol.Write {
 	return protocol.Write{State: protocol.State{Self: protocol.FreshID(h, random)}}

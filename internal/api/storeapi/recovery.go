@@ -53,12 +53,15 @@ type Excess struct {
 }
 
 // passed reports whether the store is known to have applied the entry at a moment.
-// A term with its mark names one leader, and a leader writes each index once.
 func (r RecoveryInventory) passed(m backupfile.Moment) bool {
-	reaches := func(end logpos.Position) bool {
-		return end.Term == m.Term && end.Mark == m.Mark && end.Index >= m.Index
+	positionOf := func(m backupfile.Moment) logpos.Position {
+		return logpos.Position{Term: m.Term, Index: m.Index, Mark: m.Mark}
 	}
-	return reaches(logpos.Position{Term: r.At.Term, Index: r.At.Index, Mark: r.At.Mark}) || slices.ContainsFunc(r.Lineage, reaches)
+	// Each term is judged by its own end. One history of them all would give an unmarked position the benefit of the doubt.
+	reaches := func(end logpos.Position) bool {
+		return logpos.History{End: end}.Compare(positionOf(m)) == logpos.Contained
+	}
+	return reaches(positionOf(r.At)) || slices.ContainsFunc(r.Lineage, reaches)
 }
 
 // ProvesOneHistory reports whether any one of the surveyed stores, at whichever site, has passed through both moments.

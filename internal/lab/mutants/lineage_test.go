@@ -49,7 +49,7 @@ var twoHistoryRules = []mutant{
 	without("a former leader commits its last entries only on a leader's word", "TestAFormerLeaderCommitsNoneOfItsLastEntriesOnAFollowersWord", nothing,
 		edit{"election.go", "if n.last == n.wrote {", "if false {"}),
 	without("a recovery keeps a term only with its mark", "TestARecoveryKeepsNothingOfAnotherLeaderOfItsLastTerm", nothing,
-		edit{"recovery/era.go", "p.Mark == s.Mark || s.Committed", "true || s.Committed"}),
+		edit{"recovery/era.go", "Mark: s.Mark}}", "Mark: p.Mark}}"}),
 }
 
 func TestEachRuleAboutTwoHistoriesIsMissed(t *testing.T) {

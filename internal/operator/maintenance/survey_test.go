@@ -69,3 +69,17 @@ func testAStoreThatTheClusterFileDoesNotListIsFound(t *testing.T) {
 		t.Errorf("it would go on from %v in layout %d, and says:\n%s", r.era.End, r.layout.Version, r.Warning())
 	}
 }
+
+func TestOnlyTheOperatorChoosesBetweenTwoClusters(t *testing.T) {
+	simtest.Run(t, testOnlyTheOperatorChoosesBetweenTwoClusters)
+}
+
+func testOnlyTheOperatorChoosesBetweenTwoClusters(t *testing.T) {
+	f := newFakeCluster(t)
+	f.logEndsAt("ash", logpos.Position{Term: 2, Index: 300, Mark: 7}, 300)
+	f.change("ash/log", func(p *fakeProcess) { p.origin = logpos.Position{Term: 2, Index: 2, Mark: 7} })
+	f.change("sea/log", func(p *fakeProcess) { p.origin = logpos.Position{Term: 2, Index: 2, Mark: 8} })
+	_, err := planRecovery(t.Context(), f.Client, Choice{})
+	wantError(t, err, "ash/log, with 300 writes, and sea/log, with 100, were never one cluster")
+	f.plan(t, "sea")
+}

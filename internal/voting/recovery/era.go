@@ -41,6 +41,10 @@ type Stretch struct {
 	Committed bool `toml:"committed,omitempty" json:"committed,omitempty"`
 }
 
+func (s Stretch) has(p logpos.Position) bool {
+	return logpos.History{End: logpos.Position{Term: s.Term, Index: s.Index, Mark: s.Mark}}.Compare(p) == logpos.Contained
+}
+
 var eraEpoch = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // FirstTerm is the term that the era's hosts start in. Nobody leads it.
@@ -75,7 +79,7 @@ func (e Era) Validate() error {
 // has had nothing released that this era lacks.
 func (e Era) Keeps(p logpos.Position) bool {
 	return p.Index == 0 || p.Term.Era() == e.Number || slices.ContainsFunc(e.Kept, func(s Stretch) bool {
-		return p.Index <= s.Index && (p.Term == s.Term && p.Mark == s.Mark || s.Committed && p.Term < s.Term && p.Term.Era() == s.Term.Era())
+		return s.has(p) || s.Committed && p.Index <= s.Index && p.Term < s.Term && p.Term.Era() == s.Term.Era()
 	})
 }
 
@@ -88,7 +92,7 @@ func (e Era) Had(committed logpos.Position) bool {
 
 // continues reports whether the era's history is known to have the very entry at p.
 func (e Era) continues(p logpos.Position) bool {
-	return slices.ContainsFunc(e.Kept, func(s Stretch) bool { return p.Term == s.Term && p.Mark == s.Mark && p.Index <= s.Index })
+	return slices.ContainsFunc(e.Kept, func(s Stretch) bool { return s.has(p) })
 }
 
 // Successor is the era that a site of e would found on its log, with the lowest number
