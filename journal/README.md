@@ -352,3 +352,6 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [listen-on-port-zero](bug-listen-on-port-zero.md) | `serve --listen` accepted an address that nobody could dial |
 | [lead-goes-round](bug-lead-goes-round.md) | a dead voter made a handover urgent; open where a new leader's links look thin |
 | [resaved-files-are-refused](bug-resaved-files-are-refused.md) | a file of users with CRLF, or without its last newline, was called incomplete |
+| [rebuild-destroys-the-only-other-copy](bug-rebuild-destroys-the-only-other-copy.md) | a store deleted an old database that had the only copy of some partitions |
+| [set-aside-deletes-the-newer-era](bug-set-aside-deletes-the-newer-era.md) | a store kept a database of a lost history, and deleted its sound one |
+| [difference-deletes-the-old-copy](bug-difference-deletes-the-old-copy.md) | a catch-up deleted an old database that there was room for |

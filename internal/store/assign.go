@@ -9,6 +9,8 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/format"
 	"holdout/internal/store/db"
+	"holdout/internal/store/storedir"
+	"holdout/internal/store/transfer"
 )
 
 // Only the applier changes which partitions are followed, and only between entries.
@@ -60,7 +62,7 @@ type quarantine struct {
 }
 
 // quarantinePartition stops serving a partition, forgets all of it, and has it fetched
-// afresh while the others serve. It refuses unless a peer offers the partition.
+// afresh while the others serve. It refuses unless a peer has the partition on its disk, in the same history.
 // Sources, if there are any, are the only peers to use, until the store restarts.
 func (s *Server) quarantinePartition(ctx context.Context, p cluster.Partition, why error, sources ...cluster.Process) error {
 	d, err := s.databases.Serving()
@@ -74,8 +76,9 @@ func (s *Server) quarantinePartition(ctx context.Context, p cluster.Partition, w
 	if len(sources) > 0 {
 		holders = slices.DeleteFunc(holders, func(peer cluster.Process) bool { return !slices.Contains(sources, peer) })
 	}
-	if _, _, err := s.peers.Survey(ctx, holders, db.Only(p), d.Applied().Index); err != nil {
-		return fmt.Errorf("partition %d is kept as it is: %w", p, err)
+	suspect := storedir.Contents{At: d.Applied().Position, Partitions: db.Only(p)}
+	if suspect.Unproved(s.peers.FindSuccessors(ctx, transfer.SuccessorSearch{Of: suspect, Among: holders})).Len() > 0 {
+		return fmt.Errorf("partition %d is kept as it is: none of %v proves that it has it on its disk, with all up to %v", p, holders, suspect.At)
 	}
 	s.receiver.TrustOnly(p, sources)
 	c := quarantine{p, why, make(chan struct{})}

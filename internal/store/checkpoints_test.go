@@ -176,13 +176,11 @@ func testDeletionsGiveAStoreItsRoomBackOnceItsPastHasGone(t *testing.T) {
 func TestThePastOfADatabaseThatIsSetAsideMakesRoomForTheCopy(t *testing.T) {
 	disk := &linkedDisk{FS: vfs.NewMem(), root: "store"}
 	s := storedir.Dir{Files: disk, Root: disk.root}
-	for _, setAside := range []func() error{s.SetAside, func() error { return s.SetAsideWithoutDeleting(time.Unix(0, 0)) }} {
-		err := errors.Join(disk.RemoveAll(s.Root), disk.MkdirAll("store/data/past", 0o755),
-			datadir.WriteFileOn(disk, "store/data/1.sst", make([]byte, 100)), datadir.WriteFileOn(disk, "store/data/past/redo-1", make([]byte, 900)))
-		disk.capacity.Store(1050)
-		if err := errors.Join(err, setAside()); err != nil || disk.used() != 100 {
-			t.Errorf("%d bytes are kept, where the database has 100: %v", disk.used(), err)
-		}
+	err := errors.Join(disk.MkdirAll("store/data/past", 0o755),
+		datadir.WriteFileOn(disk, "store/data/1.sst", make([]byte, 100)), datadir.WriteFileOn(disk, "store/data/past/redo-1", make([]byte, 900)))
+	disk.capacity.Store(1050)
+	if err := errors.Join(err, s.SetAside(time.Unix(0, 0))); err != nil || disk.used() != 100 {
+		t.Errorf("%d bytes are kept, where the database has 100: %v", disk.used(), err)
 	}
 }
 

@@ -17,7 +17,7 @@ type diskUse struct{ bytes, space atomic.Uint64 }
 // measureDisk has a goroutine of its own, so that a disk that hangs holds up no report.
 func (s *Server) measureDisk(ctx context.Context) {
 	for again := true; again; again = clock.Sleep(ctx, db.MeasureDiskEvery) {
-		space := s.Dir.FreeSpace()
+		space := s.Dir.Room()
 		d, err := s.databases.Serving()
 		if err == nil {
 			space -= d.UnflushedBytes()

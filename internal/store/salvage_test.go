@@ -284,7 +284,7 @@ func TestOfTwoDatabasesNeitherIsDeletedOnADoubtfulOffer(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		err := s.SetAsideWithoutDeleting(time.Time{})
+		err := s.SetAside(time.Time{})
 		further, _ := s.Receipt(s.Previous())
 		other, _ := s.Receipt(s.Lost(time.Time{}))
 		if err != nil || further.Index != 6 || other.Index != 5 {

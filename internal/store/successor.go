@@ -6,13 +6,15 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/store/db"
+	"holdout/internal/store/storedir"
+	"holdout/internal/store/transfer"
 )
 
 // A layout alone never deletes data. It may rest on a report from a disk that has
 // died since, or stem from a cluster file that was written by hand. So a partition
 // that it has taken away first lingers, for the reads that are on their way. Then it
 // is followed and offered like any other, until some store that is to keep it says
-// that it has it on its disk, and is as far in the log as this one.
+// that it has it on its disk, and has passed through this one's position.
 
 // successorSearch is the applier's. One search runs at a time.
 type successorSearch struct {
@@ -42,15 +44,8 @@ func (a *applier) seekSuccessors(ctx context.Context, d *db.DB) {
 	}
 	a.search.running = true
 	go func() {
-		unsafe := leaving
-		for offered := range a.peers.AskAll(ctx, a.peers.Holders(leaving), d.Applied().Index) {
-			if offered.Refusal == nil {
-				unsafe = unsafe.Without(offered.Durable)
-			}
-			if unsafe.Len() == 0 {
-				break
-			}
-		}
+		held := storedir.Contents{At: d.Applied().Position, Partitions: leaving}
+		unsafe := held.Unproved(a.peers.FindSuccessors(ctx, transfer.SuccessorSearch{Of: held, Among: a.peers.Holders(leaving)}))
 		a.search.found <- succession{now, leaving.Without(unsafe), unsafe}
 	}()
 }

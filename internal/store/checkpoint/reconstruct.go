@@ -90,7 +90,7 @@ func InstallReconstruction(env storeconf.Environment) error {
 		return env.Dir.RemoveStaging(stage)
 	case err == nil:
 		if err = env.Dir.MoveCheckpointsTo(stage); err == nil {
-			err = env.Dir.SetAsideWithoutDeleting(env.Clock.Wall())
+			err = env.Dir.SetAside(env.Clock.Wall())
 		}
 	}
 	if err == nil {

@@ -52,7 +52,7 @@ func (k *Keeper) mustGiveUp(w *reserveWatch, d *db.DB, shortOfSpace bool) bool {
 		w.ampleAt = now
 	}
 	stuck := now-w.movingAt > StuckFlushes*every
-	return now-w.ampleAt > LowSpaceFlushes*every || stuck && k.Dir.FreeSpace()+taken >= int64(k.host.Report().Headroom())
+	return now-w.ampleAt > LowSpaceFlushes*every || stuck && k.Dir.Room()+taken >= int64(k.host.Report().Headroom())
 }
 
 // exclusiveBytes is the space that only the set takes: the redo log, and the files that the database has replaced.

@@ -34,6 +34,12 @@ func (d *DB) FreeSpace() int64 {
 	return int64(min(usage.AvailBytes, math.MaxInt64)) - d.pendingBytes.Load() - storedir.LeastFree
 }
 
+// Room is what the store may still plan to write, once all that it has in memory is on the disk.
+func (d *DB) Room() int64 { return d.Dir.Room() - d.UnflushedBytes() }
+
+// LacksRoom reports whether a copy must wait, so that the disk's reserve is left to the log.
+func (d *DB) LacksRoom() bool { return d.diskFull.Load() || d.Room() < storedir.LeastFree }
+
 // IsLowOnSpace reports whether a result of FreeSpace may be too little for compactions.
 func (d *DB) IsLowOnSpace(space int64) bool {
 	return space < int64(wire.Report{Bytes: d.tableBytes.Load()}.Headroom()/2)

@@ -136,11 +136,8 @@ func restoreMarkers(s storedir.Dir, names []string) (manifest string, err error)
 	if len(storedir.WithPrefix(names, formatMarker)) == 0 {
 		missing = append(missing, fmt.Sprintf("%s%06d.%s", formatMarker, 1, lsm.Format))
 	}
-	if markers := storedir.WithPrefix(names, manifestMarker); len(markers) > 0 {
-		_, manifest, _ = strings.Cut(strings.TrimPrefix(markers[len(markers)-1], manifestMarker), ".")
-	} else if manifests := storedir.WithPrefix(names, ManifestPrefix); len(manifests) > 0 {
+	if manifest = manifestInUse(names); manifest != "" && len(storedir.WithPrefix(names, manifestMarker)) == 0 {
 		// The lowest count, so that the true marker prevails if it is put back.
-		manifest = manifests[len(manifests)-1]
 		missing = append(missing, fmt.Sprintf("%s%06d.%s", manifestMarker, 1, manifest))
 	}
 	for _, name := range missing {
@@ -153,6 +150,16 @@ func restoreMarkers(s storedir.Dir, names []string) (manifest string, err error)
 		}
 	}
 	return manifest, nil
+}
+
+// manifestInUse picks, from the names of a database's files, the MANIFEST that the marker names, or else the newest.
+func manifestInUse(names []string) (manifest string) {
+	if markers := storedir.WithPrefix(names, manifestMarker); len(markers) > 0 {
+		_, manifest, _ = strings.Cut(strings.TrimPrefix(markers[len(markers)-1], manifestMarker), ".")
+	} else if manifests := storedir.WithPrefix(names, ManifestPrefix); len(manifests) > 0 {
+		manifest = manifests[len(manifests)-1]
+	}
+	return manifest
 }
 
 // checkManifest gives ErrDamaged if there is no MANIFEST, or one of its records is not whole.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"holdout/internal/clock"
+	"holdout/internal/cluster"
 	"holdout/internal/store/db"
 	"holdout/internal/store/storeconf"
 	"holdout/internal/store/transfer"
@@ -24,6 +25,8 @@ type Databases struct {
 	inUse atomic.Pointer[db.DB]
 	// fallback is the previous database, if it is open. See LastResort.
 	fallback atomic.Pointer[db.DB]
+	// orphans are the partitions of the previous database that no store in service has. See Orphans.
+	orphans atomic.Pointer[cluster.PartitionSet]
 	// reached is how far a damaged database had come, while the store waits to make it again. See logHas.
 	reached atomic.Pointer[logpos.Position]
 	// obstacle is set while it is known that the log cannot carry on from the database.

@@ -3,5 +3,5 @@
 //
 // Databases says which database is in use, and whether it may be read. A Repairer takes the cheapest step that
 // loses nothing: it makes a damaged index again, replays the log, copies the partitions from peers, or
-// reconstructs the database from a checkpoint. It deletes no data unless a good copy is known to exist.
+// reconstructs the database from a checkpoint. It deletes no data without the proof that storedir.Contents.Unproved asks for.
 package repair

@@ -37,10 +37,19 @@ func (s *Databases) LastResort(since logpos.Index, wanted cluster.PartitionSet, 
 	return old
 }
 
-// openFallback opens the previous database, once for each rebuild that is held up. If the current
+// Orphans returns the partitions that a store in service offers from its previous database, and that database.
+func (s *Databases) Orphans() (*db.DB, cluster.PartitionSet) {
+	old, orphans := s.fallback.Load(), s.orphans.Load()
+	if old == nil || orphans == nil || old.Salvaged() == nil {
+		return nil, cluster.PartitionSet{}
+	}
+	return old, orphans.Intersect(old.Salvaged().Sound)
+}
+
+// openFallback opens the previous database, and tries only once until closeFallback is called. If the current
 // one does not open, it takes whichever will be the previous one when a rebuild begins.
 func (a *Repairer) openFallback(current *db.DB) {
-	if a.triedFallback || a.progress.HeldUp() == nil || current != nil && !a.Dir.HasPrevious() {
+	if a.triedFallback || current != nil && !a.Dir.HasPrevious() {
 		return
 	}
 	a.triedFallback = true
@@ -69,6 +78,7 @@ func (a *Repairer) openFallback(current *db.DB) {
 // closeFallback comes before the previous database is moved or deleted.
 func (a *Repairer) closeFallback() error {
 	a.triedFallback = false
+	a.databases.orphans.Store(nil)
 	if old := a.databases.fallback.Swap(nil); old != nil {
 		return old.Close(false)
 	}

@@ -49,7 +49,8 @@ type Repairer struct {
 	shown          logpos.Position // by the log, in answer to the last report
 	nextCopy       time.Duration   // no attempt at a rebuild before this time
 	failedSurveys  int             // attempts in a row that found no source for some partition
-	inService      bool            // and so the previous database has been cleared away
+	inService      bool            // the current database is whole, and on the disk
+	previous       previousWatch
 	triedFallback  bool
 	reconstruction *reconstruction // nil unless one has begun for the present database
 	verifying      *db.DB          // the last database whose inherited files it has begun to check
@@ -89,21 +90,27 @@ func (a *Repairer) ShutDown() {
 // Step takes the next step, if the database needs one. An error is fatal.
 func (a *Repairer) Step(ctx context.Context) error {
 	d, problem := a.databases.Serving()
-	if problem == nil {
-		return a.enterService(d)
-	}
-	a.inService = false
 	if a.databases.failed.Load() {
 		return nil
 	}
+	if problem != nil {
+		a.inService = false
+	} else if err := a.enterService(d); err != nil {
+		return err
+	}
+	if err := a.tendPrevious(ctx, d); err != nil || problem == nil {
+		return err
+	}
 	a.verifyInheritance(d)
-	if mend := a.remedy(d, problem); mend != nil {
+	if mend := a.remedy(ctx, d, problem); mend != nil {
 		a.Log.Warn("making again what is damaged; suspect the disk", "damage", problem)
 		return a.reopen(d, mend)
 	}
-	if d == nil || d.IsEmptyOrUnfinished() {
+	switch {
+	case a.progress.HeldUp() == nil:
+	case d == nil || d.IsEmptyOrUnfinished():
 		a.openFallback(d)
-	} else if d.IsDamaged() && a.progress.HeldUp() != nil {
+	case d.IsDamaged():
 		d.StartSalvage()
 	}
 	outrun := a.progress.SurveysWithSourcesBehind() >= MaxFailedSurveys // the only source may stand still, and we began past it
@@ -116,7 +123,7 @@ func (a *Repairer) Step(ctx context.Context) error {
 }
 
 // remedy says how to mend damage without a peer, if that can be done. It is for when the database is closed.
-func (a *Repairer) remedy(d *db.DB, problem error) (mend func() error) {
+func (a *Repairer) remedy(ctx context.Context, d *db.DB, problem error) (mend func() error) {
 	if d != nil && d.Quarantined() != nil {
 		problem = d.Quarantined()
 	}
@@ -137,7 +144,7 @@ func (a *Repairer) remedy(d *db.DB, problem error) (mend func() error) {
 	case errors.As(problem, &back) && db.Genesis <= a.base && a.base <= max(back.To.Index, db.Genesis) && a.logHas(had):
 		return func() error { return a.Dir.WriteReceipt(back.To) }
 	case a.base == db.Genesis && a.failedSurveys >= MaxFailedSurveys && a.logHas(had):
-		return a.Dir.SetAside // the log has all that was ever written
+		return func() error { return a.setAside(ctx, d) } // the log has all that was ever written
 	case a.failedSurveys > 0:
 		return a.reconstruct(d, had)
 	}
@@ -165,24 +172,14 @@ func (a *Repairer) reopen(old *db.DB, mend func() error) error {
 	return err
 }
 
-// enterService clears away the previous database once the current one is in service, and has come as far.
-// An empty one, as a crash at the start of a copy leaves it, does not count.
+// enterService notes that the database is whole and on the disk. An empty one, as a crash at the start of a copy leaves it, does not count.
 func (a *Repairer) enterService(d *db.DB) error {
 	if a.inService || d.Applied().Index <= db.Genesis || d.DurablePartitions().Rebuilding {
 		return nil
 	}
-	if previous, _ := a.Dir.Receipt(a.Dir.Previous()); d.FlushedIndex() < previous.Index {
-		return nil
-	}
-	a.inService = true
+	a.inService, a.previous.nextLook = true, 0
 	a.Log.Info("in service", "position", d.Applied().Position)
-	if err := a.closeFallback(); err != nil {
-		return err
-	}
-	if err := errors.Join(a.Dir.DropPrevious(), a.removeHeirDraft()); err != nil {
-		return db.DiskFailed(err)
-	}
-	return nil
+	return diskFailure(errors.Join(a.Dir.EmptyTrash(), a.removeHeirDraft()))
 }
 
 // rebuild replaces the database, but only once peers have offered every partition from a
@@ -201,23 +198,21 @@ func (a *Repairer) rebuild(ctx context.Context, old *db.DB, mayGoBack bool) erro
 	asked := a.peers.PossibleSources(wanted, a.failedSurveys > 0)
 	kept := a.keptInDispute(ctx, old, atLeast)
 	wanted = wanted.Without(kept)
-	start, sources, err := a.peers.Survey(ctx, asked, wanted, atLeast)
-	dispose := a.disposal(old, sources)
+	start, err := a.peers.Survey(ctx, asked, wanted, atLeast)
 	own := a.ownSalvage(old, atLeast)
 	if err != nil && own != nil {
 		start, err = own.At, nil
 		if rest := wanted.Without(own.Sound); rest.Len() > 0 {
-			start, _, err = a.peers.Survey(ctx, a.peers.PossibleSources(rest, true), rest, atLeast)
+			start, err = a.peers.Survey(ctx, a.peers.PossibleSources(rest, true), rest, atLeast)
 		}
 		if own.At.Index < start.Index {
 			start = own.At
 		}
-		dispose = a.disposal(old, transfer.SourceDamaged)
 	}
 	var reading time.Duration // of the damaged copies, which get as long a rest
 	if began := a.Clock.Monotonic(); err != nil && a.peers.MayPatch() && a.failedSurveys > 0 {
 		if lowest, why := a.peers.SurveyForPatches(ctx, wanted, own, atLeast); why == nil {
-			start, dispose, err = lowest, a.disposal(old, transfer.SourceDamaged), nil
+			start, err = lowest, nil
 		} else if why != transfer.ErrNothingToPatch {
 			err, reading = fmt.Errorf("%w; %w", err, why), a.Clock.Monotonic()-began
 		}
@@ -234,6 +229,7 @@ func (a *Repairer) rebuild(ctx context.Context, old *db.DB, mayGoBack bool) erro
 		return nil
 	}
 
+	dispose := a.disposal(ctx, old)
 	if heir := a.planInheritance(ctx, old, start, parts, asked, kept); heir != nil {
 		dispose = a.inheriting(*heir, dispose)
 	} else if kept.Len() > 0 { // a whole copy would give up its side of the dispute
@@ -244,6 +240,9 @@ func (a *Repairer) rebuild(ctx context.Context, old *db.DB, mayGoBack bool) erro
 		return nil
 	}
 	if err := a.discard(old, dispose); err != nil {
+		return err
+	}
+	if err := a.makeRoomToBegin(ctx); err != nil {
 		return err
 	}
 	parts.BeginArrival(parts.Assigned, start.Index)
@@ -266,22 +265,11 @@ func (a *Repairer) rebuild(ctx context.Context, old *db.DB, mayGoBack bool) erro
 
 // disposal says how to get a database out of the way. One that may be needed if the copy never finishes is set aside.
 // One of another history is kept for the operator, since it has writes that no copy will bring back.
-//
-// No database is deleted for space if the source is damaged. Nor is a damaged one if the source is out of service,
-// because that source may be doing the same in reliance on this store. A database that is merely outdated may be
-// deleted then: its source is further on, so the two cannot rely on each other.
-func (a *Repairer) disposal(old *db.DB, sources transfer.Reliability) func() error {
-	switch {
-	case old == nil:
-	case old.IsEmptyOrUnfinished():
-		return a.Dir.DropCurrent
-	case errors.Is(old.Quarantined(), ErrDiverged):
+func (a *Repairer) disposal(ctx context.Context, old *db.DB) func() error {
+	if old != nil && !old.IsEmptyOrUnfinished() && errors.Is(old.Quarantined(), ErrDiverged) {
 		return a.keepForOperator(old.Applied().Position)
 	}
-	if sources == transfer.SourceDamaged || sources == transfer.SourceTransient && (old == nil || old.IsDamaged()) {
-		return func() error { return a.Dir.SetAsideWithoutDeleting(a.Clock.Wall()) }
-	}
-	return a.Dir.SetAside
+	return func() error { return a.setAside(ctx, old) }
 }
 
 func (a *Repairer) keepForOperator(at logpos.Position) func() error {
@@ -312,8 +300,6 @@ func (a *Repairer) discard(old *db.DB, remove func() error) error {
 		a.background.Wait()
 		a.verifying = nil
 	}
-	if err := remove(); err != nil {
-		return db.DiskFailed(err)
-	}
-	return nil
+	a.previous = previousWatch{}
+	return diskFailure(remove())
 }

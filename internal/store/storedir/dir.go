@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"holdout/internal/logpos"
 	"holdout/internal/storage/datadir"
 )
 
@@ -37,30 +38,10 @@ func (s Dir) Current() string {
 // Previous is the path of the database that the current one has replaced.
 func (s Dir) Previous() string { return s.Files.PathJoin(s.Root, "previous") }
 
-// SetAside makes the current database the previous one, if the disk has room
-// for that beside a new copy. Of two, it keeps the one that had come further.
-func (s Dir) SetAside() error {
+// SetAside makes the current database the previous one, and deletes no data. Of two databases, the one that had
+// come less far is left to an operator.
+func (s Dir) SetAside(now time.Time) error {
 	if s.PreviousIsAhead() {
-		return s.DropCurrent()
-	}
-	if err := s.DropPrevious(); err != nil {
-		return err
-	}
-	if err := s.MakePrevious(); err != nil {
-		return err
-	}
-	if s.lacksSpaceForCopy() {
-		return s.DropPrevious()
-	}
-	return nil
-}
-
-// SetAsideWithoutDeleting deletes no data. Of two databases, the one that had come less far is left to an operator.
-func (s Dir) SetAsideWithoutDeleting(now time.Time) error {
-	if s.PreviousIsAhead() {
-		if at, ok := s.Receipt(s.Current()); ok && at.Index <= 1 { // it is unfinished or empty
-			return s.DropCurrent()
-		}
 		return s.Rename(s.Current(), s.Lost(now))
 	}
 	if s.HasPrevious() {
@@ -71,37 +52,45 @@ func (s Dir) SetAsideWithoutDeleting(now time.Time) error {
 	return s.MakePrevious()
 }
 
-// PreviousIsAhead compares the receipts of the two databases.
+// PreviousIsAhead compares the receipts of the two databases. It only ranks them: see Contents.Unproved for what may be deleted.
 func (s Dir) PreviousIsAhead() bool {
 	current, _ := s.Receipt(s.Current())
 	previous, _ := s.Receipt(s.Previous())
-	return previous.Index > current.Index
+	return logpos.History{End: current}.Compare(previous) == logpos.Ahead
 }
+
+// LostPreviousSuffix follows the path that Lost returns, for a database that was the previous one.
+const LostPreviousSuffix = "-previous"
 
 // Lost is the path to which a database is moved if only an operator may delete it.
 func (s Dir) Lost(now time.Time) string {
 	return s.Files.PathJoin(s.Root, "lost-"+now.UTC().Format("20060102T150405.000"))
 }
 
-// MakePrevious renames the current database, and deletes its checkpoints if the new copy may need their space. No
-// recovery uses those of a previous database.
+// MakePrevious renames the current database, and deletes its checkpoints if a new database could not begin beside them.
 func (s Dir) MakePrevious() error {
-	if err := s.Rename(s.Current(), s.Previous()); err != nil || !s.lacksSpaceForCopy() {
-		return err
+	err := s.Rename(s.Current(), s.Previous())
+	if err == nil && s.Room() < LeastFree {
+		_, err = s.DropPreviousCheckpoints()
 	}
-	return s.Files.RemoveAll(s.Files.PathJoin(s.Previous(), CheckpointsDir))
+	return err
 }
 
-func (s Dir) lacksSpaceForCopy() bool {
-	usage, err := s.Files.GetDiskUsage(s.Root)
-	return err == nil && usage.AvailBytes < 2*s.Size(s.Previous())
+// DropPreviousCheckpoints is the first way to make room, since no recovery uses the checkpoints of a previous database.
+// It reports whether there were any.
+func (s Dir) DropPreviousCheckpoints() (dropped bool, err error) {
+	path := s.Files.PathJoin(s.Previous(), CheckpointsDir)
+	if _, err := s.Files.Stat(path); err != nil {
+		return false, nil
+	}
+	return true, s.Files.RemoveAll(path)
 }
 
 // KeepForOperator moves the database, and any previous one, to where only an operator deletes them.
 func (s Dir) KeepForOperator(now time.Time) (aside string, err error) {
 	aside = s.Lost(now)
 	if s.HasPrevious() {
-		if err := s.Rename(s.Previous(), aside+"-previous"); err != nil {
+		if err := s.Rename(s.Previous(), aside+LostPreviousSuffix); err != nil {
 			return "", err
 		}
 	}
@@ -113,32 +102,6 @@ func (s Dir) HasPrevious() bool {
 	_, err := s.Files.Stat(s.Previous())
 	return err == nil
 }
-
-// DropCurrent deletes the current database, which must be closed.
-func (s Dir) DropCurrent() error { return s.drop(s.Current()) }
-
-// drop renames first, so that a crash cannot leave part of a database.
-func (s Dir) drop(dir string) error {
-	if err := s.emptyTrash(); err != nil {
-		return err
-	}
-	if err := s.Rename(dir, s.trash()); err != nil {
-		return err
-	}
-	return s.emptyTrash()
-}
-
-// DropPrevious deletes the previous database, if there is one.
-func (s Dir) DropPrevious() error {
-	if !s.HasPrevious() {
-		return s.emptyTrash()
-	}
-	return s.drop(s.Previous())
-}
-
-func (s Dir) trash() string { return s.Files.PathJoin(s.Root, "trash") }
-
-func (s Dir) emptyTrash() error { return s.Files.RemoveAll(s.trash()) }
 
 // Rename moves a database to a name in the data directory, and makes that durable.
 func (s Dir) Rename(from, to string) error {
@@ -153,6 +116,18 @@ func (s Dir) Size(dir string) (sum uint64) {
 	names, _ := s.Files.List(dir)
 	for _, name := range names {
 		if info, err := s.Files.Stat(s.Files.PathJoin(dir, name)); err == nil {
+			sum += uint64(info.Size())
+		}
+	}
+	return sum
+}
+
+// SizeOnlyInPrevious adds up the files of the previous database that the current one has no name for.
+func (s Dir) SizeOnlyInPrevious() (sum uint64) {
+	names, _ := s.Files.List(s.Previous())
+	for _, name := range names {
+		_, notShared := s.Files.Stat(s.Files.PathJoin(s.Current(), name))
+		if info, err := s.Files.Stat(s.Files.PathJoin(s.Previous(), name)); err == nil && notShared != nil {
 			sum += uint64(info.Size())
 		}
 	}

@@ -9,9 +9,9 @@ const (
 	SmallStoreBytes = 256 << 20
 )
 
-// FreeSpace is datadir.Room, but lets a small store break into the reserve. That is sized for a
+// Room is datadir.Room, but lets a small store break into the reserve. That is sized for a
 // disk that the cluster fills, and not for a few megabytes on one that is full of other things.
-func (s Dir) FreeSpace() int64 {
+func (s Dir) Room() int64 {
 	space := datadir.Room(s.Files, s.Root)
 	if usage, err := s.Files.GetDiskUsage(s.Root); err == nil && space < SmallStoreBytes {
 		return max(space, int64(min(usage.AvailBytes, 2*SmallStoreBytes))-SmallStoreBytes)

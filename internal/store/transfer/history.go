@@ -23,12 +23,8 @@ func (s *Peers) ProveHistory(ctx context.Context, asked []cluster.Process, start
 	q := askForOffer(start.Index)
 	q.wantsLineage = true
 	for a := range s.askAll(ctx, asked, q) {
-		reached := append(slices.Clone(a.lineage), a.At.Position)
-		unproved := func(at logpos.Position) bool {
-			return !slices.ContainsFunc(reached, func(end logpos.Position) bool {
-				return end.Term == at.Term && end.Mark == at.Mark && end.Index >= at.Index
-			})
-		}
+		history := logpos.HistoryThrough(a.At.Position, a.lineage)
+		unproved := func(at logpos.Position) bool { return history.Compare(at) != logpos.Contained }
 		if a.Refusal == nil && !slices.ContainsFunc(all, unproved) {
 			return a.lineage, true
 		}

@@ -37,6 +37,8 @@ type SenderHost interface {
 	ServingAt(ctx context.Context, index logpos.Index, patience time.Duration) (*db.DB, error)
 	// LastResort returns a database that can still be copied from while the store does not serve, or nil.
 	LastResort(since logpos.Index, wanted cluster.PartitionSet, d *db.DB, problem error) *db.DB
+	// Orphans returns the partitions that a store in service can supply only from its previous database, and that database.
+	Orphans() (*db.DB, cluster.PartitionSet)
 	// Busy reports whether the leader has lately been reading from the store.
 	Busy() bool
 	// Report returns what the store tells the logs.
@@ -117,14 +119,18 @@ func (s *Sender) meetRequest(ctx context.Context, from cluster.Process, out *str
 			o.Durable = cluster.PartitionSet{} // it is about to give them up
 		} else {
 			o.Ranges = s.host.DurableRanges(d)
+			s.offerOrphans(&o, q)
 		}
-		if q.wantsLineage && err == nil {
+		if q.wantsLineage && d.Quarantined() == nil {
 			o.lineage = lineageOf(d)
 		}
 		return out.send(o.encode())
 	}
 	if refusal := CheckNotWithheld(s.layout.Current(), s.self, db.Only(q.partition)); refusal != nil && err == nil && q.keptAt == 0 {
 		return out.refuse(refusal)
+	}
+	if old, orphans := s.host.Orphans(); err == nil && orphans.Has(q.partition) {
+		d = old
 	}
 	select {
 	case s.sending <- struct{}{}:

@@ -238,7 +238,7 @@ func (o *Offer) fields(f *codec.Fields) {
 	o.Unchanged.Field(f, 2)
 }
 
-// Reliability is how far an offer can be counted on. Of several, the highest counts.
+// Reliability is how far an offer can be counted on.
 type Reliability int
 
 const (

@@ -86,8 +86,8 @@ func (s *Peers) askAll(ctx context.Context, asked []cluster.Process, q request) 
 }
 
 // Survey asks peers at once, until they have offered all the wanted partitions from
-// an index on. It gives an applied state that none of those offers is before, and the worst reliability among them.
-func (s *Peers) Survey(ctx context.Context, asked []cluster.Process, wanted cluster.PartitionSet, atLeast logpos.Index) (lowest db.AppliedState, worst Reliability, err error) {
+// an index on. It gives an applied state that none of those offers is before.
+func (s *Peers) Survey(ctx context.Context, asked []cluster.Process, wanted cluster.PartitionSet, atLeast logpos.Index) (lowest db.AppliedState, err error) {
 	lowest = db.AppliedState{Position: logpos.Position{Index: db.Latest}}
 	var refusals []string
 	for a := range s.AskAll(ctx, asked, atLeast) {
@@ -99,14 +99,11 @@ func (s *Peers) Survey(ctx context.Context, asked []cluster.Process, wanted clus
 		if (left != wanted || left.Len() == 0) && a.At.Index < lowest.Index {
 			lowest = a.At
 		}
-		if left != wanted {
-			worst = max(worst, a.Reliability())
-		}
 		if wanted = left; left.Len() == 0 {
-			return lowest, worst, nil
+			return lowest, nil
 		}
 	}
-	return db.AppliedState{}, SourceDurable, errNoSource(wanted, atLeast, refusals)
+	return db.AppliedState{}, errNoSource(wanted, atLeast, refusals)
 }
 
 func errNoSource(partitions cluster.PartitionSet, atLeast logpos.Index, refusals []string) error {
