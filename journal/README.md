@@ -218,6 +218,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [no-common-position](bug-no-common-position.md) | intact stores that shared no position could not be recovered from. **Open** where a store needs the room of its checkpoints, or never had them |
 | [backup-counts-ids-twice](bug-backup-counts-ids-twice.md) | a backup after a move counted settled ids twice |
 | [disputed-partition-is-served](bug-disputed-partition-is-served.md) | a partition whose copies disagreed went on serving, and an election forgot it |
+| [scrub-restarts-with-each-leader](bug-scrub-restarts-with-each-leader.md) | no scrub of 3 TB finished, since each leader began again |
 | [outage-bars-the-right-copy](bug-outage-bars-the-right-copy.md) | a party to a dispute that its log had left behind could neither vote nor be trusted |
 | [disputed-holds-stop-all-expiry](bug-disputed-holds-stop-all-expiry.md) | overdue holds of a disputed account stopped the expiry of all others |
 | [lookup-in-a-dispute-fails-other-reads](bug-lookup-in-a-dispute-fails-other-reads.md) | a LOOKUP that led into a disputed partition failed other clients' reads |

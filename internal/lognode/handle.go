@@ -76,6 +76,8 @@ func (s *Server) handle(from cluster.Process, frame []byte) {
 		s.clocks.Observe(from, m)
 	case *wire.Digested:
 		s.scrubber.Receive(from, m)
+	case *wire.ScrubProgress:
+		s.scrubber.Adopt(m)
 	case *wire.Recall:
 		s.onRecall(from, m)
 	case *wire.Milestones:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"time"
 
 	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
@@ -24,6 +25,31 @@ func (s *Server) handleScrub(mux *http.ServeMux) {
 		s.memory.Recheck()
 		return logapi.ScrubOrder{Term: r.term, Pass: s.scrubber.Order()}, nil
 	})
+}
+
+const (
+	shareScrubEvery = 250 * time.Millisecond
+	// repeatScrubAfter so many turns without a change, for a log that has restarted or missed the message.
+	repeatScrubAfter = 20
+)
+
+// shareScrubProgress returns the task that tells the other logs how far the scrub has got.
+func (s *Server) shareScrubProgress() func() error {
+	var told logpos.Index
+	turns := 0
+	return func() error {
+		m := s.scrubber.Progress()
+		if turns++; m == nil || s.layout.Current().Format < format.Fourth {
+			return nil
+		}
+		if turns >= repeatScrubAfter || m.Stamp != told && s.leadership.Load() != nil {
+			told, turns = m.Stamp, 0
+			for _, log := range s.otherLogs() {
+				send(s.net, log, transport.Control, m)
+			}
+		}
+		return nil
+	}
 }
 
 // scrubWorld implements scrub.World.

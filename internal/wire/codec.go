@@ -54,6 +54,7 @@ const (
 	tagPreloaded
 	tagAskOffer
 	tagOffer
+	tagScrubProgress
 )
 
 var blanks = [...]func() Message{
@@ -87,6 +88,8 @@ var blanks = [...]func() Message{
 	tagPreloaded:  func() Message { return new(Preloaded) },
 	tagAskOffer:   func() Message { return new(AskOffer) },
 	tagOffer:      func() Message { return new(Offer) },
+
+	tagScrubProgress: func() Message { return new(ScrubProgress) },
 }
 
 func (*Voting) tag() tag     { return tagVoting }

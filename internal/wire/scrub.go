@@ -53,6 +53,24 @@ type Loss struct {
 	Majority  []cluster.Process
 }
 
+// ScrubProgress tells another log how far the scrub has got, so that it can go on from there if it comes to lead. It needs format.Fourth.
+type ScrubProgress struct {
+	Stamp    logpos.Index         // rises with each change, across leaders too
+	Compared cluster.PartitionSet // by the pass under way
+	Ordered  bool                 // that pass was
+	Passes   string               // the numbers and counts of that pass and the last, in the JSON of the status
+}
+
+func (*ScrubProgress) tag() tag { return tagScrubProgress }
+
+func (m *ScrubProgress) append(b []byte) []byte {
+	return codec.AppendBytes(codec.AppendBool(m.Compared.Append(codec.AppendUint(b, m.Stamp)), m.Ordered), m.Passes)
+}
+
+func (m *ScrubProgress) read(r *codec.Reader) {
+	m.Stamp, m.Compared, m.Ordered, m.Passes = logpos.Index(r.Uint()), cluster.ReadPartitionSet(r), r.Bool(), r.Text()
+}
+
 // RecordKind divides a digest, so that an operator can be told what differs.
 type RecordKind uint8
 

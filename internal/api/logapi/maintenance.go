@@ -35,7 +35,7 @@ type Changed struct {
 // Scrub has the leader compare all copies now. Status.Scrub shows what comes of it.
 const Scrub adminrpc.Operation[struct{}, ScrubOrder] = "scrub"
 
-// ScrubOrder names the pass that was ordered. It is lost if the term ends first.
+// ScrubOrder names the pass that was ordered. If the term ends first, the next leader may take it up, or may not have heard of it.
 type ScrubOrder struct {
 	Term logpos.Term `json:"Term"`
 	Pass uint64      `json:"Pass"`

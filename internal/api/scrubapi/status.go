@@ -9,7 +9,7 @@ import (
 	"holdout/internal/cluster"
 )
 
-// Status is what the scrubber has done since its process started.
+// Status is what the scrubber has done since its process started. From format 8 on, the passes include those of other leaders.
 type Status struct {
 	Begun   uint64 `json:"begun"`            // passes
 	Current Pass   `json:"current,omitzero"` // zero between passes

@@ -17,7 +17,6 @@ import (
 	"context"
 	"log/slog"
 	"maps"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,16 +28,20 @@ import (
 	"holdout/internal/wire"
 )
 
+// A pace says how a pass is divided into steps. Each has the stores hold a view open, and is lost if the leader changes.
+type pace struct {
+	rest     int // a store rests so many times as long as it works. One that is not to rest works on several cores
+	perStore int // partitions in the first step: one for each of those cores
+	inAll    int // partitions in any step, at most
+}
+
+var background, ordered = pace{rest: 19, perStore: 1, inAll: 16}, pace{rest: 0, perStore: 4, inAll: 64}
+
 const (
-	// Steps divide a pass. Each is spread over all stores, and has them hold a view open.
-	// An ordered pass has larger steps, so that each store has enough partitions for several cores.
-	backgroundSteps, orderedSteps = 16, 4
+	// A step that takes less than quickStep is followed by a larger one, which saves round trips.
+	quickStep = 5 * time.Second
 	// firstPassAfter leaves a new leader time to recover from whatever made it one.
 	firstPassAfter = time.Minute
-
-	// A store rests so many times as long as it works. One that is not to rest works on several cores, and leaves the others free.
-	backgroundRest = 19
-	orderedRest    = 0
 
 	// What is found is looked at again, less and less often, until it has gone.
 	firstRecheck = 500 * time.Millisecond
@@ -78,8 +81,9 @@ type Scrubber struct {
 	mu        sync.Mutex
 	status    scrubapi.Status
 	open      map[cluster.Partition]scrubapi.Finding
-	ordered   uint64             // the number of the last pass that was asked for
-	interrupt context.CancelFunc // of the pass under way, if that was not ordered
+	progress  progress
+	onOrder   bool               // a pass has been asked for, and has not begun
+	interrupt context.CancelFunc // nil unless this log is working on a pass
 }
 
 // New makes a scrubber that rests for every between passes. If that is zero, it works only when ordered.
@@ -95,19 +99,19 @@ func New(world World, every time.Duration, logger *slog.Logger) *Scrubber {
 func (s *Scrubber) Order() uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.ordered = s.status.Begun + 1
-	if s.interrupt != nil {
+	if s.onOrder = true; s.interrupt != nil && !s.progress.ordered {
 		s.interrupt()
 	}
 	select {
 	case s.orders <- struct{}{}:
 	default:
 	}
-	return s.ordered
+	return s.status.Begun + 1
 }
 
 // Run works until ctx ends, which it should when the leadership does.
 func (s *Scrubber) Run(ctx context.Context) {
+	defer s.dropOrder()
 	var following sync.WaitGroup
 	defer following.Wait()
 	var rebuilt atomic.Bool
@@ -120,6 +124,10 @@ func (s *Scrubber) Run(ctx context.Context) {
 	})
 	due, ticker := s.after(min(s.every, firstPassAfter)), time.NewTicker(firstRecheck)
 	defer ticker.Stop()
+	// A pass that is taken up leaves the first one due, since the lineage learns only from this log's comparisons.
+	if s.unfinished() && s.pass(ctx) {
+		due = s.after(s.every)
+	}
 	var again rechecks
 	for ctx.Err() == nil {
 		select {
@@ -167,7 +175,7 @@ func (s *Scrubber) recheck(ctx context.Context, r *rechecks) {
 		*r = rechecks{seen: inService}
 	}
 	if r.waited += firstRecheck; r.waited >= r.pause && partitions.Len() > 0 {
-		s.examine(ctx, partitions, backgroundRest)
+		s.examine(ctx, partitions, background.rest)
 		r.waited, r.pause = 0, min(max(2*r.pause, firstRecheck), lastRecheck)
 	}
 }
@@ -179,25 +187,27 @@ func (s *Scrubber) after(d time.Duration) <-chan time.Time {
 	return time.After(d)
 }
 
-// pass starts anywhere, so that leaders that never last a whole one still cover all partitions.
-func (s *Scrubber) pass(ctx context.Context) {
+// pass begins one, or takes up the one that is unfinished. It reports whether it has begun one.
+func (s *Scrubber) pass(ctx context.Context) (anew bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	rest := s.begin(cancel)
+	from, anew := s.begin(cancel)
 	defer s.end()
-	steps := backgroundSteps
-	if rest == orderedRest {
-		steps = orderedSteps
+	pace := background
+	if from.ordered {
+		pace = ordered
 	}
-	for i, first := 0, rand.IntN(steps); i < steps && ctx.Err() == nil; i++ {
-		var partitions cluster.PartitionSet
-		for p := (first + i) % steps; p < cluster.Partitions; p += steps {
-			partitions.Add(cluster.Partition(p))
-		}
-		if found := s.examine(ctx, partitions, rest); ctx.Err() == nil {
+	for left := cluster.AllPartitions().Without(from.compared); left.Len() > 0 && ctx.Err() == nil; {
+		step, began := nextStep(left, s.world.Copies(), pace.perStore, pace.inAll), time.Now()
+		if found := s.examine(ctx, step, pace.rest); ctx.Err() == nil {
 			s.count(found)
+			if len(found.failures) == 0 && len(found.sums) > 0 && time.Since(began) < quickStep {
+				pace.perStore = min(4*pace.perStore, pace.inAll)
+			}
 		}
+		left = left.Without(step)
 	}
+	return anew
 }
 
 // examine compares partitions, looks again at those that differ, and acts on that.

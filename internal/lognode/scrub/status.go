@@ -31,21 +31,23 @@ func (s *Scrubber) Status() scrubapi.Status {
 	return status
 }
 
-// begin notes the start of a pass, and gives its pace.
-func (s *Scrubber) begin(interrupt context.CancelFunc) (rest int) {
+// begin notes the start of the work on a pass, and says how far that is. An order replaces an unfinished pass.
+func (s *Scrubber) begin(interrupt context.CancelFunc) (from progress, anew bool) {
+	released := s.world.Released()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.status.Begun++
-	s.status.Current = scrubapi.Pass{Number: s.status.Begun, Began: time.Now(), Skipped: map[cluster.Process]string{}}
-	select {
-	case <-s.orders: // this pass meets it
-	default:
+	isOrdered := s.takeOrder()
+	if anew = isOrdered || s.status.Current.Number == 0; anew {
+		s.status.Begun++
+		s.status.Current = scrubapi.Pass{Number: s.status.Begun, Began: time.Now()}
+		s.progress.compared, s.progress.ordered = cluster.PartitionSet{}, isOrdered
+		s.progress.advance(released)
 	}
-	if s.ordered == s.status.Begun {
-		return orderedRest
+	if s.status.Current.Skipped == nil {
+		s.status.Current.Skipped = map[cluster.Process]string{}
 	}
 	s.interrupt = interrupt
-	return backgroundRest
+	return s.progress, anew
 }
 
 func (s *Scrubber) count(c *comparison) {
@@ -72,18 +74,22 @@ func (s *Scrubber) count(c *comparison) {
 		}
 	}
 	maps.Copy(pass.Skipped, c.failures)
+	s.progress.compared = s.progress.compared.Union(c.partitions)
+	s.progress.advance(c.at)
 }
 
+// end leaves a pass that is unfinished in the status, for the next leadership.
 func (s *Scrubber) end() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if pass := s.status.Current; pass.Partitions == cluster.Partitions {
 		pass.Ended = time.Now()
-		s.status.Last = pass
+		s.status.Last, s.status.Current, s.progress.compared = pass, scrubapi.Pass{}, cluster.PartitionSet{}
+		s.progress.advance(0)
 		s.logger.Info("scrubbed all partitions", "copies", pass.Copies, "records", pass.Records, "differing", pass.Differing,
 			"skipped", len(pass.Skipped), "took", pass.Ended.Sub(pass.Began).Round(time.Millisecond))
 	}
-	s.status.Current, s.interrupt = scrubapi.Pass{}, nil
+	s.interrupt = nil
 }
 
 // unsettled gives the open findings that are worth another look. A repair is not while all of its suspects are out of service,

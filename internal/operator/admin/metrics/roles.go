@@ -98,7 +98,7 @@ func (s sink) scrub(log *logapi.Status) {
 	s.gauge("scrub_disputed_partitions", "Partitions whose copies differ, with no majority.", float64(log.Scrub.Disputed))
 	s.gauge("scrub_repairing_partitions", "Partitions of which a wrong copy is being replaced.", float64(log.Scrub.Repairing))
 	s.counter("scrub_repairs_total", "Wrong copies that were replaced.", log.Scrub.Repaired)
-	s.gauge("scrub_finished_timestamp_seconds", "When this log last finished a pass, or 0.", float64(max(0, log.Scrub.Last.Ended.Unix())))
+	s.gauge("scrub_finished_timestamp_seconds", "When the last pass that this log knows of finished, or 0.", float64(max(0, log.Scrub.Last.Ended.Unix())))
 }
 
 func (s sink) store(store *storeapi.Status) {

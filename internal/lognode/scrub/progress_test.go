@@ -1,0 +1,70 @@
+package scrub
+
+import (
+	"context"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/wire"
+)
+
+// largeStores take a minute for each partition.
+type largeStores struct {
+	*fakeStores
+	asked map[uint64]time.Time // first, for each digest
+}
+
+func (l largeStores) Send(to cluster.Process, m wire.Message) {
+	if digest, ok := m.(*wire.Digest); ok {
+		if l.asked[digest.ID].IsZero() {
+			l.asked[digest.ID] = time.Now()
+		}
+		if time.Since(l.asked[digest.ID]) < time.Duration(digest.Partitions.Len())*time.Minute {
+			return
+		}
+	}
+	l.fakeStores.Send(to, m)
+}
+
+func TestAPassOverLargeStoresOutlastsItsLeaders(t *testing.T) {
+	const term = 10 * time.Minute
+	for name, every := range map[string]time.Duration{"ordered": 0, "unasked": 6 * time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			f := largeStores{newStores("ash=a chi=a dal=b", every), map[uint64]time.Time{}}
+			for leaders := 0; f.scrubber.Status().Last.Number == 0; leaders++ {
+				if leaders > 40 {
+					t.Fatalf("%s: after %d leaders the status is %+v", name, leaders, f.scrubber.Status())
+				}
+				told := f.scrubber.Progress()
+				if f.scrubber = New(f, every, slog.New(slog.DiscardHandler)); told != nil {
+					f.scrubber.Adopt(told)
+				} else if every == 0 {
+					f.scrubber.Order()
+				}
+				ctx, stop := context.WithTimeout(t.Context(), term)
+				f.scrubber.Run(ctx)
+				stop()
+			}
+			if last := f.scrubber.Status().Last; last.Number != 1 || last.Copies != 3*cluster.Partitions || last.Differing != 1 || len(f.told) != 1 {
+				t.Errorf("%s: the pass is %+v, and it has discarded %v", name, last, f.told)
+			}
+		})
+	}
+}
+
+func TestNeitherAnOrderNorNewerProgressIsOverwritten(t *testing.T) {
+	leader, other := newStores("ash=a", 0).scrubber, newStores("ash=a", 0).scrubber
+	leader.pass(t.Context())
+	older := leader.Progress()
+	leader.pass(t.Context())
+	if leader.Adopt(older); leader.Status().Last.Number != 2 {
+		t.Errorf("it has gone back to %+v", leader.Status())
+	}
+	number := other.Order()
+	if other.Adopt(leader.Progress()); other.Status().Last.Number >= number {
+		t.Errorf("an earlier pass has met the order: %+v", other.Status())
+	}
+}
