@@ -28,10 +28,12 @@ It fetches only what does change during a dispute: the records of streams and of
 Each store tracks that index for its disputed partitions (`db.Unchanged`), and saves it with the state of its partitions, so it outlasts a restart. It is part of the store's offer.
 The party rebuilds only if a peer of the same history names an index that its own disk has reached. The peer checks again for each view that it sends from. The field and the request need format 8.
 
+Our first version, 318cfd4e, began to count when a store heard of the dispute. That barred a party which had crashed just then, although it had missed nothing. A store now keeps the index of each partition's last write in memory, and starts from that.
+
 ## What remains
 
-A party still waits if no peer can give that proof. That is so if its disk is from before the dispute began, as after a crash before its next flush, which can be up to 30 s later. It may then really lack acknowledged writes, and no other party's version of those can be told right.
-It is also so after a forced recovery. `holdout backup --disputed` still saves such a copy.
+A party still waits if no peer can give that proof. That is so if its disk lacks the last write to the partition, as after a crash before its next flush, which can be up to 30 s later. It then really lacks an acknowledged write, and no other party's version of that can be told right.
+There is no proof either after a forced recovery, or if every other party has been rebuilt since the party left. `holdout backup --disputed` still saves such a copy.
 
 The records that the party fetches come from a copy that may be wrong, since no other has them. The leader reads the same records of streams from that copy already.
 
@@ -40,4 +42,6 @@ The records that the party fetches come from a copy that may be wrong, since no 
 `TestAPartyKeepsItsSideOfADisputeThroughAnOutage` fails without the fix. `TestTheRightCopyOfADisputedPartitionReturnsToServiceWithoutItsLog` was an expected failure, and passes now. Its history got a marked term, as every real one has, since a term without a mark proves nothing.
 `TestAPartyThatHasMissedAClientsWriteDoesNotReturnWithoutIt` fails if the peer does not note a write.
 
-A store looks into one array for each effect that it applies. The peer reads the whole partition once to find the few records that it sends.
+On real processes, with half a million payments, the party was killed and the other's stores were restarted. It returned with its log and without, and every balance was right after `--trust`.
+
+A store notes an index in an array for each effect that it applies. The peer reads the whole partition once to find the few records that it sends.

@@ -36,3 +36,17 @@ func TestHoldsThatADisputeKeepsOpenHideNoOthers(t *testing.T) {
 		t.Errorf("after the dispute it names %d holds of %d", named, stuck+others)
 	}
 }
+
+func TestAPartitionCountsAsUnchangedFromItsLastWriteAndNotFromItsDispute(t *testing.T) {
+	r := newHoldRig(t)
+	p := cluster.PartitionOf(r.Secret, []byte("aa0"))
+	for round := range 2 { // before it is tracked, and afterwards
+		r.each(round, round+1, "TRANSFER t%d a0 a1 1")
+		written := r.Applied().Index
+		r.apply()
+		r.TrackChanges(Only(p))
+		if got := r.Partitions().Unchanged[p]; got != written {
+			t.Errorf("it is unchanged after index %d, and was last written at %d", got, written)
+		}
+	}
+}

@@ -56,14 +56,14 @@ func IsClientsRecord(key []byte) bool {
 	return true
 }
 
-// TrackChanges begins to track those of some partitions that can be read, and ends that for all others.
+// TrackChanges has the partition state keep Unchanged for those of some partitions that can be read, and for no others.
 // Only the goroutine that applies the log may call it.
 func (d *DB) TrackChanges(partitions cluster.PartitionSet) {
 	parts, applied := d.Partitions(), max(d.Applied().Index, Genesis)
 	var next Unchanged
 	for p := range partitions.All() {
 		if parts.has(p, applied) {
-			next[p] = cmp.Or(parts.Unchanged[p], applied)
+			next[p] = cmp.Or(parts.Unchanged[p], max(d.lastChange[p], parts.Since[p], Genesis))
 		}
 	}
 	if next != parts.Unchanged {
@@ -75,7 +75,11 @@ func (d *DB) TrackChanges(partitions cluster.PartitionSet) {
 func (d *DB) noteChanges(e *wire.Applied, hashes []uint64) {
 	parts := d.Partitions()
 	for i, hash := range hashes {
-		if p := cluster.PartitionOfHash(hash); parts.Unchanged.Since(p, e.Position.Index-1) && IsClientsRecord(e.Effects[i].Key) {
+		if !IsClientsRecord(e.Effects[i].Key) {
+			continue
+		}
+		p := cluster.PartitionOfHash(hash)
+		if d.lastChange[p] = e.Position.Index; parts.Unchanged.Since(p, e.Position.Index-1) {
 			d.Amend(func(parts *PartitionState) { parts.Unchanged[p] = e.Position.Index })
 			parts = d.Partitions()
 		}
