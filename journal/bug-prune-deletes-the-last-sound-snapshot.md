@@ -11,10 +11,11 @@ The first snapshot of format 8 is whole, or it would inherit layers without chec
 
 An older snapshot can be checked only by opening it. Prune does that if the repository is unencrypted, or if it is given `--identity`. Otherwise it keeps the earlier snapshots, says why, and exits 0, because nothing is damaged and the state ends by itself after the upgrade.
 
-**A mistake on the way.** We first compared the sealed part's checksum only if the field was there. `TestABadObjectIsNamed` flipped a bit in the field's name, and `verify` passed. The manifest's format now decides whether the field must be there.
+**Two mistakes on the way.** We first compared the sealed part's checksum only if the field was there. `TestABadObjectIsNamed` flipped a bit in the field's name, and `verify` passed. The manifest's format now decides whether the field must be there.
+In fd7d8c79 we also let the first snapshot with a leader go unread, since it seemed to replace nothing. But it replaces any old leaderless one, which may be the last that is sound.
 
 **What we did not do.** S3's ETag is not a hash of the content under every kind of encryption, it is not computed anew on a listing, and a directory has none.
 
-**Tests.** `TestPruneReadsBackWhatReplacesAnOlderSnapshot`, `TestASnapshotWithoutChecksumsReplacesNothingUntilAKeyHasCheckedIt`.
+**Tests.** `TestPruneReadsBackWhatReplacesAnOlderSnapshot`, `TestAnOldLeaderlessSnapshotStaysIfNoOtherIsSound`, `TestASnapshotWithoutChecksumsReplacesNothingUntilAKeyHasCheckedIt`.
 
 **Cost.** A prune that deletes a snapshot downloads a whole one. A backup hashes what it sends once more, and a manifest grows by 38 bytes a layer. Without a key, an encrypted repository can hold up to twice `--keep` after the upgrade, and is not trimmed before it.

@@ -104,7 +104,7 @@ func (s *snapshotting) run(ctx context.Context) (*backuprepo.Manifest, error) {
 			}
 		}
 		if hopeless(err) || ctx.Err() != nil || passes >= maxPasses || time.Since(advanced) > retryFor {
-			return nil, fmt.Errorf("no snapshot was made, but the next backup builds on what this one has saved: %w", err)
+			return nil, fmt.Errorf("no snapshot was made: %w", err)
 		}
 		fmt.Fprintf(s.Log, "Trying again at a later position, and keeping what is saved: %v\n", err)
 		clock.Sleep(ctx, 2*retryPause)

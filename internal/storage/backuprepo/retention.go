@@ -14,12 +14,14 @@ import (
 type retention struct {
 	oldest Snapshot
 	since  time.Time
+	// sound means that oldest has been read back. Until then no snapshot goes.
+	sound bool
 	// unproven means that a later snapshot would have done, had there been a way to check it.
 	unproven bool
 }
 
 func (k retention) keeps(s Snapshot) bool {
-	return s.Compare(k.oldest.Stamp) >= 0 || s.Leaderless && max(s.Millis, s.writtenMillis) >= k.since.UnixMilli()
+	return s.Compare(k.oldest.Stamp) >= 0 || s.Leaderless && (!k.sound || max(s.Millis, s.writtenMillis) >= k.since.UnixMilli())
 }
 
 // present is the earlier of this machine's time and that of the repository's end, so that neither clock alone can make anything seem old.
@@ -37,14 +39,17 @@ func (r *Repository) chooseRetention(ctx context.Context, c Catalog, o PruneOpti
 	if len(candidates) == 0 {
 		return retention{}, fmt.Errorf("%s has no snapshot that a leader vouched for, so nothing is pruned; `holdout backup` takes one", r)
 	}
-	k := retention{oldest: candidates[0], since: c.present(o.Now).Add(-o.Keep)} // the first needs no proof, since nothing before it can be restored
+	k := retention{oldest: candidates[0], since: c.present(o.Now).Add(-o.Keep)}
 	if i := slices.IndexFunc(candidates, func(s Snapshot) bool { return s.Time().After(k.since) }); i >= 0 {
-		candidates = candidates[:max(i, 1)]
+		candidates = candidates[:i]
 	}
 	// After old disks or a forced recovery, an entry can be newer than a snapshot at a later position.
 	firstWanted := slices.IndexFunc(c.Segments, func(s Segment) bool { return s.Last.Time().After(k.since) })
-	for _, s := range slices.Backward(candidates[1:]) {
-		if firstWanted >= 0 && c.Segments[firstWanted].Last.Compare(s.Stamp) < 0 {
+	for _, s := range slices.Backward(candidates) {
+		wish := retention{oldest: s, since: k.since, sound: true}
+		if !slices.ContainsFunc(c.Snapshots, func(s Snapshot) bool { return !wish.keeps(s) }) { // it would replace none, so it is not worth reading
+			break
+		} else if firstWanted >= 0 && c.Segments[firstWanted].Last.Compare(s.Stamp) < 0 {
 			continue
 		}
 		switch proved, err := r.replacesAllBefore(ctx, c, s); {
@@ -54,8 +59,7 @@ func (r *Repository) chooseRetention(ctx context.Context, c Catalog, o PruneOpti
 		case err != nil: // an older snapshot and the log after it may be the only way to the kept moments
 			return k, fmt.Errorf("nothing is pruned, because the oldest snapshot to keep cannot be read: %w", err)
 		case proved:
-			k.oldest = s
-			return k, nil
+			return wish, nil
 		}
 	}
 	return k, nil

@@ -236,3 +236,16 @@ func TestDamageToAnObjectsKeyIsNotTakenForAWrongKey(t *testing.T) {
 	w.alter(name, changeALetterAfter("-> X25519 "))
 	w.expectRefusal("", name, errDamaged.Error())
 }
+
+func TestAnOldLeaderlessSnapshotStaysIfNoOtherIsSound(t *testing.T) {
+	w := newWorld(t)
+	w.churn(5)
+	saved := w.snapshot(DraftOptions{Leaderless: true})
+	w.now = time.Now().Add(time.Hour)
+	w.run("SET k v")
+	name := w.snapshot(DraftOptions{}).pieces(cluster.AllPartitions())[0].name
+	w.alter(name, flipABit)
+	_, err := w.keyless(w.bucket).Prune(t.Context(), PruneOptions{Now: w.now})
+	expectError(t, err, name)
+	w.expectRestore(saved.ID, saved.Index)
+}
