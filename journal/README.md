@@ -199,7 +199,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [stalled-listing-hangs-the-backup](bug-stalled-listing-hangs-the-backup.md) | half a listing hung `holdout backup` for good |
 | [full-repository-cannot-be-pruned](bug-full-repository-cannot-be-pruned.md) | prune waited for a backup that had no room |
 | [backup-before-the-upgrade-is-no-way-back](bug-backup-before-the-upgrade-is-no-way-back.md) | release 1.1.0 could not read the backup that was taken before its upgrade |
-| [assumptions-about-s3-and-age](bug-assumptions-about-s3-and-age.md) | eight things that the code assumed wrongly of minio-go, S3 and age |
+| [assumptions-about-s3-and-age](bug-assumptions-about-s3-and-age.md) | nine things that the code assumed wrongly of minio-go, S3 and age |
 
 | the operator's commands | |
 |---|---|

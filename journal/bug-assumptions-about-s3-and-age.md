@@ -13,6 +13,8 @@
 | The library replaced a configured host of Amazon's with its dual-stack twin | That is turned off unless the endpoint is the default, or names a dual-stack host | none, since our tests name only loopback endpoints |
 | age reports a changed byte in an object's key stanza as a wrong key | If the key has opened the manifest, the object is called damaged. For a manifest or a segment, the message names both causes | `TestDamageToAnObjectsKeyIsNotTakenForAWrongKey` |
 
+The race detector found a ninth in `TestAnAnswerThatIsNotS3sOrMayPassIsAnOutage`. The library rewinds an upload for its next attempt while net/http may still be reading it for the last. Our transport now takes the body back when an attempt ends.
+
 **What remains.** By its source, the library sends requests for an Amazon region that it does not know to the host of us-east-1. It has no option against that.
 
 **Cost.** A proxy's lasting refusal is now reported only after the retries.

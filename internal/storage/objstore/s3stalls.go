@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync"
 	"time"
 )
 
@@ -24,9 +25,10 @@ func (t impatientTransport) RoundTrip(request *http.Request) (*http.Response, er
 	limit := StallLimit + time.Duration(min(request.ContentLength, bufferedBytes)/slowestBytesPerSecond)*time.Second
 	ctx, cancel := context.WithCancelCause(request.Context())
 	stalled := time.AfterFunc(limit, func() { cancel(fmt.Errorf("the request stood still for %v", limit)) })
-	moved, end := func() { stalled.Reset(limit) }, func() { stalled.Stop(); cancel(nil) }
+	upload := &lentBody{from: request.Body}
+	moved, end := func() { stalled.Reset(limit) }, func() { cancel(nil); upload.Close(); stalled.Stop() }
 	if request = request.WithContext(ctx); request.ContentLength > 0 {
-		request.Body = watchedBody{request.Body, moved, func() {}}
+		request.Body = watchedBody{upload, moved, func() {}}
 	}
 	answer, err := t.next.RoundTrip(request)
 	if err != nil {
@@ -54,4 +56,28 @@ func (b watchedBody) Read(p []byte) (int, error) {
 func (b watchedBody) Close() error {
 	defer b.closed()
 	return b.ReadCloser.Close()
+}
+
+// A lentBody is never read once it is closed. The library rewinds an upload for its next attempt, while net/http may still be reading it for the last.
+type lentBody struct {
+	mu   sync.Mutex
+	from io.ReadCloser // nil once it is closed
+}
+
+func (b *lentBody) Read(p []byte) (int, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.from == nil {
+		return 0, io.EOF // net/http sees for itself whether that is too early
+	}
+	return b.from.Read(p)
+}
+
+func (b *lentBody) Close() (err error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.from != nil {
+		err, b.from = b.from.Close(), nil
+	}
+	return err
 }
