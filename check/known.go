@@ -59,7 +59,7 @@ var breaks = map[string]string{
 	"D60":           "local-read-shows-expired-key",
 	"D61":           "local-statement-skips-postings",
 	"D52": `witness-key-forks witness-key-stops-writes witness-key-exhausts-logs gateway-key-bricks gateway-key-forges-acks
-		retired-key-returns admin-proof-outlives-cure stolen-key-keeps-restarts-out false-era-bars-abandoning`,
+		retired-key-returns admin-proof-outlives-cure stolen-key-keeps-restarts-out`,
 	"": "lead-goes-round", // breaks no promise
 }
 

@@ -71,7 +71,7 @@ And a host that missed the abandonment heeded a gateway that had missed it too, 
 In either format the command needs only one log that knows, and a later recovery never gets the number of an abandoned one: `TestAGatewayThatMissedAnAbandonmentIsFreedThoughASiteHasDied`.
 An independent review found that this had made a new bug. A stolen gateway key could name the highest era. `--abandon` then recorded it for good, and no recovery could ever be numbered after it. An era that leaves no numbers is now not abandoned: `TestAFalseEraThatIsAbandonedDoesNotBarEveryRecovery`, which fails without that.
 A second reader had the thief name the highest era that could still be abandoned. Every true recovery was then numbered above that limit, so none could be abandoned again, and an honest gateway was called stolen. An era just after one that the logs know is now always accepted: `TestTheHighestEraThatCanBeAbandonedLeavesLaterOnesAbandonable`, which fails without that.
-A review of that fix found no harm in it, but [a sibling, which is open](bug-false-era-bars-abandoning.md): the thief names a still higher era to the recovery itself.
+A review of that fix found no harm in it, but [a sibling](bug-false-era-bars-abandoning.md): the thief names a still higher era to the recovery itself.
 
 A third reader read the file `abandoned-era` and its use, and found no hole: only a gateway's word is ignored, only of eras that every log has renounced, and a file that cannot be read ignores nothing.
 

@@ -27,10 +27,7 @@ func AbandonRecovery(ctx context.Context, client *adminrpc.Client) (freed []clus
 		}
 	}
 	veto := logapi.Veto{After: s.layout.Era.Number}
-	known := veto.After // to the logs, and which a false era may have carried close to the end
-	for _, log := range s.layout.Logs() {
-		known = max(known, s.hearsay[log].Abandoned, s.hearsay[log].Suspended)
-	}
+	known := s.latestEraAt(s.layout.Logs()...) // which a false era, abandoned earlier, may have carried close to the end
 	for _, p := range s.layout.Processes() {
 		switch era := s.hearsay[p].Era; {
 		case s.hearsay[p].Ordered > veto.After:
@@ -39,7 +36,7 @@ func AbandonRecovery(ctx context.Context, client *adminrpc.Client) (freed []clus
 		case p.Role() != cluster.RoleGateway || s.hearsay[p].Begun:
 			return nil, fmt.Errorf("the recovery has begun, as %s shows, and cannot be undone; start its site, or recover again from another", p)
 		case !recovery.LeavesNumbers(era, known):
-			return nil, fmt.Errorf("%s names era %d, which no recovery has had: stop it, and suspect that its key was stolen", p, era)
+			return nil, errFalseEra(p, era)
 		default:
 			freed, veto.Through = append(freed, p), max(veto.Through, era)
 		}

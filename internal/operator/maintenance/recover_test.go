@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
-	"holdout/internal/lab/known"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/logpos"
 	"holdout/internal/voting/protocol"
@@ -321,20 +320,26 @@ func testTheHighestEraThatCanBeAbandonedLeavesLaterOnesAbandonable(t *testing.T)
 }
 
 // A recovery is numbered after any era that a gateway names, and no log knows of that one.
-func TestARecoveryThatWasNumberedAfterAFalseEraCanBeAbandoned(t *testing.T) {
-	simtest.Run(t, testARecoveryThatWasNumberedAfterAFalseEraCanBeAbandoned)
+func TestNoRecoveryIsNumberedSoThatItCannotBeAbandoned(t *testing.T) {
+	simtest.Run(t, testNoRecoveryIsNumberedSoThatItCannotBeAbandoned)
 }
 
-func testARecoveryThatWasNumberedAfterAFalseEraCanBeAbandoned(t *testing.T) {
+func testNoRecoveryIsNumberedSoThatItCannotBeAbandoned(t *testing.T) {
 	f := newFakeCluster(t)
 	tooHigh := sort.Search(1<<50, func(era int) bool { return !recovery.LeavesNumbers(uint64(era), 0) })
 	gateway := f.layouts["nyc/gateway"]
 	if err := gateway.Adopt(gateway.Current().InEra(recovery.Era{Number: uint64(tooHigh)})); err != nil {
 		t.Fatal(err)
 	}
-	f.interrupt(t) // after which the gateway names only the true recovery's era
-	_, err := AbandonRecovery(t.Context(), f.Client)
-	known.Limit(t, "false-era-bars-abandoning", "which no recovery has had", err)
+	_, err := planRecovery(t.Context(), f.Client, Choice{})
+	wantError(t, err, "nyc/gateway names era")
+	f.wantNoOrders(t)
+
+	f.stop("nyc/gateway")
+	f.interruptAtTheOrder(t)
+	if _, err := AbandonRecovery(t.Context(), f.Client); err != nil || f.eraOf("den/gateway") != 0 {
+		t.Fatalf("the other gateway is in era %d: %v", f.eraOf("den/gateway"), err)
+	}
 }
 
 func TestNoRecoveryIsForcedWhileOnlyAFollowerHearsALeader(t *testing.T) {
