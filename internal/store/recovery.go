@@ -18,14 +18,34 @@ func (s *Server) handleRecovery(mux *http.ServeMux) {
 	storeapi.Align.Handle(mux, func(ctx context.Context, a storeapi.Alignment) (struct{}, error) { return struct{}{}, s.align(ctx, a) })
 }
 
+// wholeDatabase is the database in use or, while a rebuild finds no source, the previous one.
+func (s *Server) wholeDatabase() (*db.DB, error) {
+	d, old := s.databases.Current(), s.databases.OpenPrevious()
+	switch {
+	case d != nil && !d.Partitions().Rebuilding:
+		return d, d.Quarantined()
+	case d == nil || !s.Dir.HasPrevious():
+		return nil, repair.ErrRebuilding
+	case old == nil || old.Salvaged() == nil:
+		return nil, fmt.Errorf("%w, and has not verified its previous database yet, which it does once no site can supply it", repair.ErrRebuilding)
+	case old.Quarantined() != nil || old.Salvaged().Sound != old.Served() || old.Served().Intersect(s.layout.Current().Ruled()).Len() > 0:
+		return nil, fmt.Errorf("%w, and its previous database is damaged or disputed", repair.ErrRebuilding)
+	}
+	return old, nil
+}
+
+func checkpointsOf(d *db.DB) *checkpoint.Set {
+	if d.Dir.UsePrevious {
+		return checkpoint.OfPrevious(d)
+	}
+	return checkpoint.Of(d)
+}
+
 // intact views a share, or the latest of all, in a database that is sound and no longer being copied.
 func (s *Server) intact(share storeapi.Share) (*db.View, error) {
-	d := s.databases.Current()
-	if d == nil || d.Partitions().Rebuilding {
-		return nil, repair.ErrRebuilding
-	}
-	if why := d.Quarantined(); why != nil {
-		return nil, why
+	d, err := s.wholeDatabase()
+	if err != nil {
+		return nil, err
 	}
 	v, err := d.View(share.At)
 	if err != nil {
@@ -49,7 +69,7 @@ func (s *Server) recoveryInventory() (storeapi.RecoveryInventory, error) {
 	}
 	layout, partitions := s.layout.Current(), v.Partitions.Readable(v.At.Index)
 	floor, _ := v.DB.ReadableRange()
-	past := checkpoint.Of(v.DB).Ranges()
+	past := checkpointsOf(v.DB).Ranges()
 	for i := range past {
 		past[i].Through.Format = layout.Format
 	}
@@ -65,12 +85,18 @@ func (s *Server) align(ctx context.Context, a storeapi.Alignment) error {
 			return err
 		}
 		defer v.Close()
+		if v.DB.Dir.UsePrevious {
+			return s.keeper.StagePrevious(ctx, v.DB, a)
+		}
 		return s.keeper.Rewind(ctx, v.DB, a)
 	}
 	defer v.Close()
 	d := v.DB
 	if a.At > a.To.Index || a.At == a.To.Index && (v.At.Term != a.To.Term || v.At.Mark != a.To.Mark) {
 		return fmt.Errorf("position %v does not lead to index %d of term %d", v.At.Position, a.To.Index, a.To.Term)
+	}
+	if d.Dir.UsePrevious {
+		return s.keeper.StagePrevious(ctx, d, a)
 	}
 	if err := d.FlushAt(ctx, a.At); err != nil {
 		return err

@@ -36,12 +36,17 @@ type stagingMoment struct {
 // Rewind builds the staging database for an alignment. A checkpoint or a part of the redo log that turns out to be
 // damaged is not offered again, so the next plan for the recovery does without it.
 func (k *Keeper) Rewind(ctx context.Context, d *db.DB, a storeapi.Alignment) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(d.Lifetime(), cancel)()
 	s := Of(d)
 	s.maintaining.Lock()
 	defer s.maintaining.Unlock()
+	k.staged.Store(&stagingMoment{k.Clock.Monotonic(), d.Applied().Index})
+	return k.rewind(ctx, s, a)
+}
+
+func (k *Keeper) rewind(ctx context.Context, s *Set, a storeapi.Alignment) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.db.Lifetime(), cancel)()
 	if a.Era <= k.layout.Current().Era.Number {
 		return fmt.Errorf("era %d is no longer to come", a.Era)
 	}
@@ -52,7 +57,6 @@ func (k *Keeper) Rewind(ctx context.Context, d *db.DB, a storeapi.Alignment) err
 	if !ok {
 		return fmt.Errorf("the store cannot go back to index %d with those partitions", a.At)
 	}
-	k.staged.Store(&stagingMoment{k.Clock.Monotonic(), d.Applied().Index})
 	draft := k.Dir.Subdirectory(StagingDraft)
 	defer k.Dir.RemoveStaging(draft.Root) // or dropStagingDatabases does
 	err := k.ReplayOn(ctx, draft, s, c, a)
