@@ -239,6 +239,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [recovery-without-a-fence](bug-recovery-without-a-fence.md) | `recover` only warned of voters that it could not fence, and both sides paid |
 | [recover-names-wrong-time](bug-recover-names-wrong-time.md) | after clocks had been corrected, `recover` named a time that was later than the writes that it gave up |
 | [recover-overlooks-survivors](bug-recover-overlooks-survivors.md) | one silent log, a hung disk or an old cluster file made `recover` pass over intact stores |
+| [recover-ignores-previous](bug-recover-ignores-previous.md) | `recover` passed over the old databases of stores that were being rebuilt |
 | [emptied-gateways-take-doomed-writes](bug-emptied-gateways-take-doomed-writes.md) | after an interrupted recovery, a gateway on an empty folder acknowledged writes that were then given up |
 | [reset-admin-voids-the-recovery-order](bug-reset-admin-voids-the-recovery-order.md) | after `user reset admin`, old voters ignored a recovery's order, and both sides paid |
 | [recover-overlooks-added-voters](bug-recover-overlooks-added-voters.md) | with an old cluster file, `recover` went ahead beside a quorum of added sites, and both sides paid |
@@ -314,7 +315,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [bug-witness-key-moves-the-lead](bug-witness-key-moves-the-lead.md) | a witness that makes every leader look badly placed |
 | [bug-witness-key-forks](bug-witness-key-forks.md) | why three witnesses cannot outvote a liar; open |
 | [bug-stolen-key-keeps-restarts-out](bug-stolen-key-keeps-restarts-out.md) | what the defences against old disks give a thief; open |
-| [false-era-bars-abandoning](bug-false-era-bars-abandoning.md) | **open:** a recovery that was numbered after a false era cannot be abandoned |
+| [false-era-bars-abandoning](bug-false-era-bars-abandoning.md) | a recovery that was numbered after a false era could not be abandoned |
 | [dependencies](dependencies.md) | what was checked for known flaws, and what could not be |
 
 | availability | |

@@ -11,7 +11,7 @@ So stores whose `data/past` was removed by hand are refused, and always will be.
 | the store | why it had no past | now |
 |---|---|---|
 | is on a file system without hard links | it made no checkpoint, and logged a warning | **fixed.** It [refuses to start](../internal/store/storedir/links.go) |
-| had a disk too full for writes for 15 s | it gave its past up, so that deletions would free room | **fixed,** unless the room is really needed: see below |
+| had a disk too full for writes for 15 s | it gave its past up, so that deletions would free room | **fixed,** unless the reserve is used up: see below |
 | is more than 1 GiB of redo log ahead of a neighbour | the room for that is bounded | open |
 | was rebuilt, or repaired by the scrub, just before | it never had that partition as of the earlier position | open for the few seconds until its neighbours have logged as far |
 | has a damaged checkpoint or redo log | that was the only copy of those records as of the common position | open, but [damage now costs nothing before it](bug-torn-redo-tail.md) |
@@ -40,12 +40,26 @@ Commit cd3299e has both, with tests.
 | Without hard links, copy the database for each checkpoint | It writes up to twice as much, and needs room for two more copies of the data. Every file system that is fit for a database has hard links, so a refusal at the first start is simpler and safer |
 | A cramped store gives up its past, and instead flushes only what its neighbours have logged | It adds a protocol between stores, and a store stops following its log while a neighbour is slow. It still has to give up beside a neighbour that is down, which is the case that the reserve leaves open too |
 
+## A full disk beside a neighbour that is down
+
+A neighbour that is down stands at one position for good. The site's only whole state is the one there, so this store has to keep its records as of that position. If clients then delete them, a full disk cannot both keep those bytes and free them.
+We had guessed that a few deletions would leave the past alone. In a test, deleting 1% of the keys made the compaction rewrite every table, so that the checkpoint held a whole second copy.
+
+Release 1.2.0 chose the room. That bought writes for half a site with the cluster's only whole state. From format 8 on, the log tells its stores whether fewer than three sites vote, and they then choose the past.
+
+| option | verdict |
+|---|---|
+| Count a stuck past as free room, and give it up only when writes have really used that room | Not built. It would pass the small test. In a large store the compaction makes the past grow until it has to go anyway. |
+| Keep only the old values of the records that have changed | Not built. It would free most of the room, but it is a second kind of checkpoint, and it too grows without bound. |
+| Keep the past while fewer than three sites vote, and hold the compaction for as long as the past takes more than is free | Chosen. |
+
+**The cost.** With fewer than three voters, deletions free no room in such a store until its neighbour is back. If it has the only copy of a partition, writes are refused until then, or until its disk is grown.
+
 ## What is open
 
-A neighbour that is down stands at one position for good, so the site's only whole state is the one there, and this store would have to keep its records as of that position. If clients then delete or overwrite them, a full disk cannot both keep those bytes and free them.
-Full disks must allow deletions, so the store goes on and logs a warning.
+The past still goes if the reserve itself is used up. A store with no room cannot flush, so it could never advance its past again. The other open rows of the first table are unchanged.
 
-We had guessed that a few deletions would leave the past alone. In a test, deleting 1% of the keys made the compaction rewrite every table, so that the checkpoint held a whole second copy, and had to go.
+Once the past is gone, no recovery is possible. Let one write set `a` and `b`, which are on two stores. The first store has applied it, and has forgotten the old `a`. The second has never seen the new `b`. Clusters that differ in just those two values leave the same two disks, so neither the state before the write nor the one after it can be computed from them.
 
-**Tests.** `TestAStoreThatNeededTheRoomOfItsPastCanBeRecovered` is the expected failure. It replaces one that used a disk without hard links, which `TestAStoreRefusesAFileSystemWithoutHardLinks` now covers.
-`TestCrampedStoresThatCrashApartComeToOneState` and `TestDeletionsMakeRoomWhileThePastIsKept` fail under the old rule. `TestDeletionsMakeRoomBesideANeighbourThatIsDown` shows that the reserve does not keep a disk full.
+**Tests.** `TestAStoreWhoseReserveWasTakenCanBeRecovered` is the expected failure. `TestAStoreThatNeededTheRoomOfItsPastCanBeRecovered` was that before, and now passes. `TestAStoreRefusesAFileSystemWithoutHardLinks` covers hard links.
+`TestNearlyFullStoresThatCrashApartComeToOneState` and `TestDeletionsMakeRoomWhileThePastIsKept` fail without the reserve. `TestDeletionsMakeRoomBesideANeighbourThatIsDown` and `TestDeletionsMakeRoomAtTheLastSiteOnceTheNeighbourIsBack` show that the past does not keep a disk full for good.

@@ -72,6 +72,7 @@ func (s *Server) runFeed(ctx context.Context, store cluster.Process) error {
 				apply.For = f.report.Start
 			}
 			apply.Redundant = progress.voters >= redundantVoters && !lag.NeedsRedoLog(now) && s.layout.Current().Format >= format.Third
+			apply.FewVoters = progress.voters < redundantVoters && s.layout.Current().Format >= format.Fourth
 			apply.Unwanted = logpos.Index(s.unwanted.Load())
 			send(s.net, store, transport.Bulk, apply)
 			if len(apply.Entries) > 0 && f.sent.Index < progress.released.Index {

@@ -151,6 +151,7 @@ func (a *applier) follow(ctx context.Context, m *wire.Apply) (advanced bool) {
 	if advanced = d.Applied().Index > before; advanced || !m.Redundant {
 		d.SetRedundant(m.Redundant)
 	}
+	checkpoint.Of(d).SetIndispensable(m.FewVoters)
 	return advanced
 }
 

@@ -162,6 +162,34 @@ func TestAStoreThatNeededTheRoomOfItsPastCanBeRecovered(t *testing.T) {
 
 func testAStoreThatNeededTheRoomOfItsPastCanBeRecovered(t *testing.T) {
 	c := newSiteOnSmallDisks(t, littleRoom)
+	c.log("two").fewVoters.Store(true)
+	c.crashApart(c.deletions[:300], 2*checkpoint.StuckFlushes)
+	c.expectSiteAt(c.stores, c.recoverFrom(c.stores))
+}
+
+func TestDeletionsMakeRoomAtTheLastSiteOnceTheNeighbourIsBack(t *testing.T) {
+	simtest.Run(t, testDeletionsMakeRoomAtTheLastSiteOnceTheNeighbourIsBack)
+}
+
+func testDeletionsMakeRoomAtTheLastSiteOnceTheNeighbourIsBack(t *testing.T) {
+	c := newSiteOnSmallDisks(t, littleRoom)
+	c.log("two").fewVoters.Store(true)
+	disk := c.cutPower(1)
+	c.Add(c.deletions[:300]...)
+	c.idle(2 * checkpoint.StuckFlushes)
+	c.stores[1].restartOn(disk)
+	c.eventually("it has room", func() bool { c.idle(1); return !c.stores[0].report().ShortOfSpace() })
+}
+
+// Another program takes half of what the disk had free.
+func TestAStoreWhoseReserveWasTakenCanBeRecovered(t *testing.T) {
+	simtest.Run(t, testAStoreWhoseReserveWasTakenCanBeRecovered)
+}
+
+func testAStoreWhoseReserveWasTakenCanBeRecovered(t *testing.T) {
+	c := newSiteOnSmallDisks(t, littleRoom)
+	c.log("two").fewVoters.Store(true)
+	c.disks[0].capacity.Store(c.disks[0].used() + littleRoom/2)
 	c.crashApart(c.deletions[:300], 2*checkpoint.StuckFlushes)
 	var seen error
 	if _, shares := c.plan(c.stores); shares == nil {

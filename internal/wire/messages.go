@@ -274,9 +274,14 @@ type Apply struct {
 	For uint64
 	// Redundant says that at least three sites vote and that the store's neighbours are in step, so that it can pause its redo log. Since format.Third.
 	Redundant bool
+	// FewVoters says that fewer than three sites vote, so that the store's checkpoints may soon be all that a recovery has. Since format.Fourth.
+	FewVoters bool
 }
 
-func (m *Apply) fields(f *codec.Fields) { codec.BoolField(f, 1, &m.Redundant) }
+func (m *Apply) fields(f *codec.Fields) {
+	codec.BoolField(f, 1, &m.Redundant)
+	codec.BoolField(f, 2, &m.FewVoters)
+}
 
 // Applied is one log entry as a store sees it.
 type Applied struct {

@@ -15,9 +15,10 @@ import (
 // reserve for the checkpoints and the redo log. They stay small as long as they advance, because a store that is low
 // on space makes a checkpoint at every flush, and drops the previous one when its neighbours have passed it.
 //
-// Deletions must always be able to free space, so the checkpoints and the redo log are given up in two cases:
+// Deletions must be able to free space, so the checkpoints and the redo log are given up in two cases:
 //   - The reserve itself is nearly used up, as when another program fills the disk.
 //   - They cannot advance, as when a neighbour is down, and they are the only reason why writes are refused.
+//     That is not done while fewer than three sites vote: they may then have the cluster's only whole state.
 //
 // journal/bug-no-common-position.md has the alternatives.
 
@@ -51,9 +52,12 @@ func (k *Keeper) mustGiveUp(w *reserveWatch, d *db.DB, shortOfSpace bool) bool {
 	if !d.IsDiskFull() && (!d.IsLowOnSpace(d.FreeSpace()) || taken < storedir.LeastFree) {
 		w.ampleAt = now
 	}
-	stuck := now-w.movingAt > StuckFlushes*every
+	stuck := now-w.movingAt > StuckFlushes*every && !s.indispensable.Load()
 	return now-w.ampleAt > LowSpaceFlushes*every || stuck && k.Dir.Room()+taken >= int64(k.host.Report().Headroom())
 }
+
+// SetIndispensable takes the log's word on whether the set must be kept even if writes are refused for want of its room.
+func (s *Set) SetIndispensable(is bool) { s.indispensable.Store(is) }
 
 // exclusiveBytes is the space that only the set takes: the redo log, and the files that the database has replaced.
 func (set *Set) exclusiveBytes() (sum int64) {
@@ -85,7 +89,7 @@ func (s *Set) AwaitSmaller(ctx context.Context) bool {
 	d := s.db
 	deadline := d.Clock.Monotonic() + StuckFlushes*d.Tuning.FlushEvery
 	for s.exclusiveBytes() > max(d.FreeSpace(), storedir.LeastFree) {
-		if d.Clock.Monotonic() > deadline || !clock.Sleep(ctx, d.Tuning.FlushEvery/10) {
+		if d.Clock.Monotonic() > deadline && !s.indispensable.Load() || !clock.Sleep(ctx, d.Tuning.FlushEvery/10) {
 			return false
 		}
 	}

@@ -72,6 +72,7 @@ type Set struct {
 	pausedThrough atomic.Uint64 // the last index that the redo log left out because it was paused
 	shortOfSpace  atomic.Bool   // the store's disk is too full for writes
 	outOfSpace    atomic.Bool   // the room is needed
+	indispensable atomic.Bool   // see SetIndispensable
 	distrusted    atomic.Bool   // a partition has been found wrong, and so the checkpoints may be
 }
 
