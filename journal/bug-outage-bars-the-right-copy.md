@@ -44,4 +44,5 @@ The records that the party fetches come from a copy that may be wrong, since no 
 
 On real processes, with half a million payments, the party was killed and the other's stores were restarted. It returned with its log and without, and every balance was right after `--trust`.
 
-A store notes an index in an array for each effect that it applies. The peer reads the whole partition once to find the few records that it sends.
+A store notes an index in an array for each effect that it applies. That is lost in the noise: in three alternate runs on a shared machine, `BenchmarkApply` gave 1.63 to 1.78 million keys a second with it, and 1.57 to 1.70 million without.
+The peer reads the whole partition once to find the few records that it sends.
