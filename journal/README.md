@@ -357,3 +357,4 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [rebuild-destroys-the-only-other-copy](bug-rebuild-destroys-the-only-other-copy.md) | a store deleted an old database that had the only copy of some partitions |
 | [set-aside-deletes-the-newer-era](bug-set-aside-deletes-the-newer-era.md) | a store kept a database of a lost history, and deleted its sound one |
 | [difference-deletes-the-old-copy](bug-difference-deletes-the-old-copy.md) | a catch-up deleted an old database that there was room for |
+| [drain-fills-the-receiver](bug-drain-fills-the-receiver.md) | `store drain`, `store add` and `site add` filled a disk, and its store could not start again |

@@ -9,6 +9,7 @@ import (
 	"holdout/internal/clock"
 	"holdout/internal/store/checkpoint"
 	"holdout/internal/store/db"
+	"holdout/internal/store/repair"
 )
 
 // diskUse tells the leader whether a store can take more writes, or the partitions of one that has failed.
@@ -17,15 +18,17 @@ type diskUse struct{ bytes, space atomic.Uint64 }
 // measureDisk has a goroutine of its own, so that a disk that hangs holds up no report.
 func (s *Server) measureDisk(ctx context.Context) {
 	for again := true; again; again = clock.Sleep(ctx, db.MeasureDiskEvery) {
-		space := s.Dir.Room()
+		room := s.Dir.Room
 		d, err := s.databases.Serving()
 		if err == nil {
-			space -= d.UnflushedBytes()
+			room = d.Room
 		}
-		s.diskUse.space.Store(uint64(max(0, space))) // first, or a store that has just started would look low on space
+		s.diskUse.space.Store(uint64(max(0, room()))) // first, or a store that has just started would look low on space
 		if err == nil {
 			s.diskUse.bytes.Store(d.DiskBytes())
-			s.Dir.KeepBallast(d.DiskBytes())
+		}
+		if d != nil && (err == nil || err == repair.ErrRebuilding) {
+			d.WhileOpen(func() { s.Dir.KeepBallast(d.DiskBytes()) })
 		}
 	}
 }

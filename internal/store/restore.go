@@ -103,5 +103,9 @@ func restoreInto(ctx context.Context, env storeconf.Environment, parts *db.Parti
 	if err := d.Restore(ctx, records); err != nil {
 		return errors.Join(err, d.Close(false))
 	}
-	return errors.Join(d.Close(true), d.Quarantined())
+	err = errors.Join(d.Close(true), d.Quarantined())
+	if d.IsDiskFull() { // so it has closed without saving, and no log has the rest
+		return errors.Join(db.ErrNoRoomToRestore, err)
+	}
+	return err
 }

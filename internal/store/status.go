@@ -48,7 +48,9 @@ func (s *Server) Status() storeapi.Status {
 		status.PostingBytes, status.StatementBytes = d.ArchiveBytes(db.PostingBlocks), d.ArchiveBytes(db.StatementIndex)
 	}
 	_, status.Sources = s.progress.Arriving()
-	if trouble := s.progress.HeldUp(); trouble != nil && status.Missing > 0 {
+	if status.NoRoom = s.progress.LacksRoom() && status.Missing > 0; status.NoRoom {
+		status.HeldUp = wire.ErrNoRoomToCopy.Error()
+	} else if trouble := s.progress.HeldUp(); trouble != nil && status.Missing > 0 {
 		status.HeldUp = trouble.Error()
 	}
 	if problem == nil && s.stalled() {

@@ -28,6 +28,7 @@ type Status struct {
 	Arrival    wire.Arrival      `json:"arrival"`
 	Sources    []cluster.Process `json:"sources,omitempty"` // that are sending now
 	HeldUp     string            `json:"held_up,omitempty"` // why nothing is arriving
+	NoRoom     bool              `json:"no_room,omitempty"` // and that its own disk is the reason
 	CatchUp
 
 	// Since the process started.

@@ -15,6 +15,7 @@ type Move struct {
 	Going    int             `json:"going"`  // and that it has yet to give up
 	Draining bool            `json:"draining,omitempty"`
 	Silent   bool            `json:"silent,omitempty"`
+	NoRoom   bool            `json:"no_room,omitempty"` // so it is given no more for now
 	// Arrival covers all that is coming, also what the store has not been given yet.
 	Arrival wire.Arrival `json:"arrival"`
 	// Disputed counts the partitions, of those coming or going, that cannot move until an operator has chosen a copy.
@@ -39,7 +40,8 @@ func Moves(c *cluster.Cluster, reports map[cluster.Process]wire.Report) []Move {
 					lacking = cluster.PartitionSet{}
 				}
 				disputed := lacking.Union(store.Going).Intersect(c.Disputed).Len()
-				moves = append(moves, Move{name, lacking.Len(), store.Going.Len(), store.Draining, !heard, extend(r.Arrival, store.Coming.Len()), disputed})
+				noRoom := r.Serving && store.Coming.Len() > 0 && arriving(store, r) == 0 && !fits(reports, name, 1)
+				moves = append(moves, Move{name, lacking.Len(), store.Going.Len(), store.Draining, !heard, noRoom, extend(r.Arrival, store.Coming.Len()), disputed})
 			}
 		}
 	}
@@ -63,6 +65,8 @@ func (m Move) String() string {
 	case m.Disputed > 0:
 		return fmt.Sprintf("%s has %d partitions to come and %d to go, and %d of those wait because their copies disagree; choose one with `holdout scrub --trust`",
 			m.Store, m.Coming, m.Going, m.Disputed)
+	case m.NoRoom:
+		return fmt.Sprintf("%s has %d partitions to come, but %v", m.Store, m.Coming, wire.ErrNoRoomToCopy)
 	case m.Coming > 0 && a.Left() > 0:
 		return fmt.Sprintf("%s has %d partitions to come: %.1f MiB, at %.1f MiB/s; about %v left", m.Store, m.Coming,
 			float64(a.TotalBytes-a.DoneBytes)/mib, float64(a.BytesPerSecond)/mib, a.Left().Round(time.Second))

@@ -110,23 +110,11 @@ func (s *step) whyNotRebuilt(site *cluster.Site) string {
 			return fmt.Sprintf("%s does not serve", name)
 		case lacking.Without(served).Len() > 0:
 			return fmt.Sprintf("no other store in touch has a current copy of %d partitions", lacking.Without(served).Len())
-		case !s.fits(name, lacking.Len()):
+		case !fits(s.Reports, name, lacking.Len()):
 			return fmt.Sprintf("%s has no room for %d more partitions", name, lacking.Len())
 		}
 	}
 	return ""
-}
-
-// fits reports whether a store has room for more partitions, and for half as much again, to compact
-// them in. Keys are spread evenly, so they are taken to be as large as the average at its site.
-func (s *step) fits(name cluster.Process, partitions int) bool {
-	var bytes, held uint64
-	for other, r := range s.Reports {
-		if other.Place() == name.Place() && r.Serves.Len() > 0 {
-			bytes, held = bytes+r.Bytes, held+uint64(r.Serves.Len())
-		}
-	}
-	return held > 0 && s.Reports[name].Room >= bytes/held*uint64(partitions)*3/2
 }
 
 // reinstateStores lifts the mark from those that serve again, and have done so for a tenth of

@@ -100,23 +100,24 @@ func (s *step) take(site *cluster.Site) {
 	}
 }
 
-// give looks at the room again for each lot that no operator has asked for, since stores may share a disk.
+// give looks at the room again for each lot, since the data grows, and stores may share a disk.
 func (s *step) give(site *cluster.Site) {
-	unasked := slices.ContainsFunc(site.Stores, func(store cluster.Store) bool { return store.Failed && !store.Draining && store.Going.Len() > 0 })
 	for i := range site.Stores {
 		store := &site.Stores[i]
 		r, ok := s.report(site, store)
-		arriving := store.Partitions.Without(store.Going).Without(r.Serves).Len()
-		if !ok || arriving > maxArriving/2 || store.Coming.Len() == 0 {
+		underWay := arriving(*store, r)
+		if !ok || underWay > maxArriving/2 {
 			continue
 		}
 		var given cluster.PartitionSet
 		for p := range store.Coming.All() {
-			if arriving+given.Len() < maxArriving {
-				given.Add(p)
+			lot := underWay + given.Len() + 1
+			if lot > maxArriving || !fits(s.Reports, cluster.StoreAt(site.Name, store.Number), lot) {
+				break
 			}
+			given.Add(p)
 		}
-		if unasked && !s.fits(cluster.StoreAt(site.Name, store.Number), arriving+given.Len()) {
+		if given.Len() == 0 {
 			continue
 		}
 		store.Partitions, store.Coming = store.Partitions.Union(given), store.Coming.Without(given)

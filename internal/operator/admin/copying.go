@@ -32,6 +32,8 @@ func (a answers) copying(name cluster.Process, view *logapi.Status) *Copying {
 			c.Arrival, c.Partitions = move.Arrival, move.Coming
 			if own == nil {
 				c.Arrival, c.HeldUp = wire.Arrival{Partitions: move.Coming}, "it is down; start it, or drain it"
+			} else if move.NoRoom {
+				c.HeldUp = wire.ErrNoRoomToCopy.Error()
 			}
 		}
 	}

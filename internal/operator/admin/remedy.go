@@ -121,7 +121,7 @@ func (a answers) strandedStores(s Status) (stores []cluster.Process) {
 func (a answers) unsuppliedStores(s Status) (stores []cluster.Process) {
 	for _, site := range s.Voters {
 		for _, p := range s.cluster.Stores(site) {
-			if own := a.stores[p]; own != nil && !own.Serving && own.HeldUp != "" {
+			if own := a.stores[p]; own != nil && !own.Serving && own.HeldUp != "" && !own.NoRoom {
 				stores = append(stores, p)
 			}
 		}

@@ -2,7 +2,6 @@ package db
 
 import (
 	"context"
-	"math"
 	"time"
 
 	"holdout/internal/cluster"
@@ -15,6 +14,9 @@ import (
 // A disk that fills up costs writes, and nothing else. The store reports its free space, and the leader takes only
 // deletions while every copy of some partition is low on space. Should the disk fill all the same, the store stops
 // writing to it before a write fails, and goes on in its MVCC buffer.
+//
+// Every write that is not the log's asks first. One that adds data, as a copy does, goes by Room, which leaves the
+// disk's reserve alone. One that will give space back, as a compaction does, goes by FreeSpace, which includes it.
 
 const (
 	MeasureDiskEvery = time.Second / 2
@@ -27,11 +29,7 @@ func (d *DB) DiskBytes() uint64 {
 
 // FreeSpace is what the disk would have free if Pebble flushed now, less LeastFree.
 func (d *DB) FreeSpace() int64 {
-	usage, err := d.Dir.Files.GetDiskUsage(d.Dir.Root)
-	if err != nil {
-		return math.MaxInt64
-	}
-	return int64(min(usage.AvailBytes, math.MaxInt64)) - d.pendingBytes.Load() - storedir.LeastFree
+	return d.Dir.FreeBytes() - d.pendingBytes.Load() - storedir.LeastFree
 }
 
 // Room is what the store may still plan to write, once all that it has in memory is on the disk.
@@ -43,6 +41,14 @@ func (d *DB) LacksRoom() bool { return d.diskFull.Load() || d.Room() < storedir.
 // IsLowOnSpace reports whether a result of FreeSpace may be too little for compactions.
 func (d *DB) IsLowOnSpace(space int64) bool {
 	return space < int64(wire.Report{Bytes: d.tableBytes.Load()}.Headroom()/2)
+}
+
+// ViewsHoldNeededSpace reports whether the disk is low on space, and has less free than the tables take that only old views still read.
+func (d *DB) ViewsHoldNeededSpace() (hold bool) {
+	if space := d.FreeSpace(); d.IsLowOnSpace(space) {
+		d.WhileOpen(func() { hold = int64(d.pebble.Metrics().Table.ZombieSize) > max(space, storedir.LeastFree) })
+	}
+	return hold
 }
 
 // urgency is what the free space on the disk says about the next flush.

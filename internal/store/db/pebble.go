@@ -93,12 +93,9 @@ func (d *DB) pace(ctx context.Context, e *wire.Applied) {
 	}
 }
 
-// MustDelayCopies reports whether compactions are so far behind, or the disk so full, that a copy
+// MustDelayCopies reports whether compactions are so far behind that a copy
 // should wait. If Pebble had to stall its writes, it would stall the log's too.
 func (d *DB) MustDelayCopies() bool {
-	if d.diskFull.Load() {
-		return true
-	}
 	if d.pebbleFS.Runs.Load() < lsm.HurryAtRuns || !d.users.TryRLock() {
 		return false
 	}

@@ -35,7 +35,10 @@ func (d *DB) Realign(a storeapi.Alignment, end logpos.Position) error {
 		parts.Drop(parts.Followed().Without(a.Partitions), a.At)
 		parts.Unchanged = Unchanged{} // it may skip entries
 	})
-	return d.commit(b, true)
+	if err := d.commit(b, true); err != nil {
+		return err
+	}
+	return d.pebble.Flush() // Close saves nothing on a full disk, and no log has this batch
 }
 
 // FlushAt writes the entries up to an index to the disk, and keeps all later ones in memory.

@@ -2,6 +2,7 @@ package db
 
 import (
 	"context"
+	"errors"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,6 +17,9 @@ const (
 	// restoreBatches is how many are being filled, waiting or being written at any time.
 	restoreBatches = 8
 )
+
+// ErrNoRoomToRestore ends a restore before a write fails.
+var ErrNoRoomToRestore = errors.New("the disk has no room for all of this store's records; grow it, or restore into more stores")
 
 // restoreBatch is a chunk, and the memory of its keys and values.
 type restoreBatch struct {
@@ -75,6 +79,9 @@ func (b *restoreBatch) add(key []byte, hash uint64, value []byte) {
 
 // writeRestored commits a batch, and empties it.
 func (d *DB) writeRestored(from *restoreBatch) error {
+	if d.FreeSpace() < 2*int64(len(from.data)) {
+		return ErrNoRoomToRestore
+	}
 	b := d.newBatch(2 * len(from.paths))
 	for _, change := range from.changes {
 		b.put(change.Path, change.Record)

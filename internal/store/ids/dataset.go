@@ -53,8 +53,18 @@ func (a SettledArchive) Append(records []Record, now engine.Times) error {
 func (a SettledArchive) Snapshot() dataset.Snapshot { return settledSnapshot{a.Archive.Snapshot()} }
 
 // NeedsCompaction reports whether dropped ids waste much room, or else whether old files still need a salt.
+// A compaction begins only with the room to finish, and pauses if that room is taken.
 func (a SettledArchive) NeedsCompaction(freeBytes func() int64) bool {
-	return a.Wasteful() || a.RewriteUnsalted(freeBytes)
+	before := a.appender.compacting
+	if !a.Wasteful() {
+		return a.RewriteUnsalted(freeBytes)
+	}
+	left := a.appender.compacting
+	if before.blocks() == 0 && freeBytes() < roomToRewrite(left) {
+		a.appender.compacting = before
+		return false
+	}
+	return freeBytes() >= int64(min(left.blocks(), compactionBlocks))*blockBytes
 }
 
 // Verify implements dataset.Archive.

@@ -3,6 +3,8 @@ package ids
 import (
 	"math"
 	"slices"
+
+	"holdout/internal/storage/datadir"
 )
 
 // fanIn runs of one tier merge into one of the next. Each tier writes the index
@@ -50,7 +52,7 @@ func (a *Archive) step() (worked bool, err error) {
 	if r, bytes, found := a.misfit(runs); found {
 		return true, a.refilter(r, bytes)
 	}
-	if from, found := mergeable(runs, durable); found {
+	if from, found := mergeable(runs, durable); found && a.hasRoomToMerge(runs[from:from+fanIn]) {
 		return true, a.merge(runs, from)
 	}
 	return false, nil
@@ -107,6 +109,16 @@ func mergeable(runs []run, durable extent) (from int, found bool) {
 		}
 	}
 	return from, found
+}
+
+// hasRoomToMerge is asked again after each flush. Meanwhile a search only has more runs to try.
+func (a *Archive) hasRoomToMerge(parts []run) bool {
+	const entryBytes = 8
+	var entries uint64
+	for _, r := range parts {
+		entries += r.entries()
+	}
+	return datadir.Room(a.Files, a.Dir) >= int64(2*entries*entryBytes)
 }
 
 func (a *Archive) merge(runs []run, from int) error {

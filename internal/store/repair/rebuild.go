@@ -229,6 +229,11 @@ func (a *Repairer) rebuild(ctx context.Context, old *db.DB, mayGoBack bool) erro
 		return nil
 	}
 
+	if !a.Dir.CanBeginDatabase() {
+		a.progress.SetLacksRoom(true)
+		a.nextCopy = a.Clock.Monotonic() + a.Tuning.CopyRetry
+		return nil
+	}
 	dispose := a.disposal(ctx, old)
 	if heir := a.planInheritance(ctx, old, start, parts, asked, kept); heir != nil {
 		dispose = a.inheriting(*heir, dispose)

@@ -45,6 +45,15 @@ func (s Dir) KeepBallast(dataBytes uint64) {
 	_ = datadir.WriteFileOn(s.Files, path, noise)
 }
 
+// CanBeginDatabase reports whether the disk has the little that a new database takes, if need be without the ballast.
+func (s Dir) CanBeginDatabase() bool {
+	_, ballast := s.Ballast()
+	if s.FreeBytes()+int64(ballast) >= LeastBallast/2 {
+		s.DropBallastIfFull()
+	}
+	return s.FreeBytes() >= LeastBallast/2
+}
+
 // DropBallastIfFull deletes the ballast if the disk has less free than its size.
 func (s Dir) DropBallastIfFull() {
 	path, have := s.Ballast()

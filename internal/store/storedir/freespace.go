@@ -12,9 +12,8 @@ const (
 // Room is datadir.Room, but lets a small store break into the reserve. That is sized for a
 // disk that the cluster fills, and not for a few megabytes on one that is full of other things.
 func (s Dir) Room() int64 {
-	space := datadir.Room(s.Files, s.Root)
-	if usage, err := s.Files.GetDiskUsage(s.Root); err == nil && space < SmallStoreBytes {
-		return max(space, int64(min(usage.AvailBytes, 2*SmallStoreBytes))-SmallStoreBytes)
-	}
-	return space
+	return max(datadir.Room(s.Files, s.Root), min(s.FreeBytes(), 2*SmallStoreBytes)-SmallStoreBytes)
 }
+
+// FreeBytes is all that the disk has free, with its reserve.
+func (s Dir) FreeBytes() int64 { return datadir.Free(s.Files, s.Root) }

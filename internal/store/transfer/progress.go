@@ -19,6 +19,7 @@ type Progress struct {
 	arrival       atomic.Pointer[arrival] // nil unless a scheduler runs
 	sourcesBehind atomic.Int64            // see scheduler.countSourcesBehind
 	bytes         atomic.Uint64
+	lacksRoom     atomic.Bool
 }
 
 type arrival struct {
@@ -120,6 +121,7 @@ func (m *scheduler) explain(parts *db.PartitionState, sourceless cluster.Partiti
 
 // HoldUp records why nothing is being copied, and logs it the first time.
 func (p *Progress) HoldUp(log *slog.Logger, why error) {
+	p.SetLacksRoom(false)
 	if p.trouble.Swap(&why) == nil {
 		log.Warn("the copy is held up, and will be tried again", "why", why)
 	}
@@ -133,8 +135,17 @@ func (p *Progress) HeldUp() error {
 	return nil
 }
 
-// Resume forgets that reason.
-func (p *Progress) Resume() { p.trouble.Store(nil) }
+// SetLacksRoom records whether the copy waits for room on the store's own disk. It is not held up by its sources then.
+func (p *Progress) SetLacksRoom(lacks bool) { p.lacksRoom.Store(lacks) }
+
+// LacksRoom returns what SetLacksRoom was last told.
+func (p *Progress) LacksRoom() bool { return p.lacksRoom.Load() }
+
+// Resume forgets why nothing was being copied.
+func (p *Progress) Resume() {
+	p.trouble.Store(nil)
+	p.SetLacksRoom(false)
+}
 
 // Restart is for when a new database takes the place of the one that was being copied into.
 func (p *Progress) Restart() {

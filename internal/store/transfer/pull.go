@@ -164,7 +164,7 @@ func (p *pull) unpack(ctx context.Context, head chunkHead, chunk *codec.Reader, 
 			return err
 		}
 	}
-	for c.TouchesPebble() && p.into.MustDelayCopies() {
+	for p.into.LacksRoom() || c.TouchesPebble() && p.into.MustDelayCopies() {
 		if !clock.Sleep(ctx, storeconf.PollEvery) {
 			return ctx.Err()
 		}

@@ -92,7 +92,7 @@ func (m *scheduler) run(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer m.progress.arrival.Store(nil)
 	defer m.progress.sourcesBehind.Store(0)
-	defer m.progress.trouble.Store(nil)
+	defer m.progress.Resume()
 	defer m.closeIdle()
 	defer m.tasks.Wait()
 	defer cancel()
@@ -125,9 +125,10 @@ func (m *scheduler) step(ctx context.Context) error {
 			p.source.turnOf = ""
 		}
 	}
+	m.progress.SetLacksRoom(m.into.LacksRoom())
 	var sourceless cluster.PartitionSet
 	for p := range parts.Arriving.All() {
-		if m.pulls[p] != nil {
+		if m.pulls[p] != nil || m.progress.LacksRoom() {
 			continue
 		}
 		candidates := m.candidates(parts, p)
