@@ -24,6 +24,8 @@ Each test fails without its fix.
 **Two worse faults turned up on the way.** A database whose disk is full closes without saving, because the log has its writes. But a restore has no log, so one that ended on a full disk reported success without its last records.
 Likewise a forced recovery's alignment was not saved on such a disk: `TestAnAlignmentIsSavedOnANearlyFullDisk`.
 
+**What failed.** The planner first let a move go right up to the receiver's headroom, by its reported size. With real processes the store survived, but writes were refused: the report lacks the partitions that have not been flushed. It now counts those and leaves a margin: `TestAMoveStopsWellBeforeWritesWould`.
+
 **The cost.** A move or a rebuild that would only have fitted by using the reserve now waits for an operator. A copy makes two calls of `statfs` for each chunk of 256 KiB. Payments do no more work.
 
 **What we left.**
@@ -31,4 +33,4 @@ Likewise a forced recovery's alignment was not saved on such a disk: `TestAnAlig
 - We considered reserving bytes for each write in advance. Other programs and stores may share the disk, so such a ledger would be wrong as soon as it was made. Each step is small beside the reserve, and asks the disk itself.
 - A drain that cannot fit waits, and is not refused. The operator may be about to add a store, and the room can change during the move anyway.
 - `IsLowOnSpace` counts only the tables, while the report counts the archives too. That is sound: the first is about the room for Pebble's compactions, which never rewrite an archive.
-- The scrub's scratch files ask for no room yet.
+- The scrub's scratch files ask for no room. They take 12 bytes for each id of one partition, and are freed after it. A write that fails there ends only that digest, but it could take the room of a flush at that moment. Refusing them would instead stop every scrub of a nearly full cluster.

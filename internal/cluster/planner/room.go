@@ -6,10 +6,12 @@ import (
 )
 
 // fits reports whether a store has room for more partitions, and for half as much again, to compact them in.
-// It must not be short of space afterwards either, or a move would stop the writes to those partitions.
+// It must keep its headroom too, and half as much again, or a move would stop the writes to those partitions.
 func fits(reports map[cluster.Process]wire.Report, name cluster.Process, partitions int) bool {
-	r, more := reports[name], partitionBytes(reports, name.Place())*uint64(partitions)
-	return r.Room >= more*3/2 && !wire.Report{Bytes: r.Bytes + more, Room: r.Room - more}.ShortOfSpace()
+	r, each := reports[name], partitionBytes(reports, name.Place())
+	more := each * uint64(partitions)
+	after := wire.Report{Bytes: max(r.Bytes, each*uint64(r.Serves.Len())) + more} // r.Bytes lacks what has come since the last flush
+	return r.Room >= (more+after.Headroom())*3/2
 }
 
 // partitionBytes estimates the size of a partition. Keys are spread evenly, so it is the average at the site,

@@ -37,7 +37,7 @@ func TestEveryMoveWaitsForRoom(t *testing.T) {
 			}
 		}
 		settle()
-		if r := reports[receiver]; r.ShortOfSpace() || r.Room > 2*gib {
+		if r := reports[receiver]; r.ShortOfSpace() || r.Room >= 3*gib {
 			t.Errorf("%s leaves the receiver %d GiB of room", name, r.Room/gib)
 		}
 		if moves := Moves(c, reports); !slices.ContainsFunc(moves, func(m Move) bool { return m.Store == receiver && strings.Contains(m.String(), "no room") }) {
@@ -47,5 +47,19 @@ func TestEveryMoveWaitsForRoom(t *testing.T) {
 		if settle(); len(Moves(c, reports)) > 0 {
 			t.Errorf("%s does not finish on a larger disk: %v", name, Moves(c, reports))
 		}
+	}
+}
+
+// The receiver has not flushed its last lot, so it reports half of its size. With all of it, it is about to be short of space.
+func TestAMoveStopsWellBeforeWritesWould(t *testing.T) {
+	const mib = 1 << 20
+	c := cluster.Loopback([]string{"chi"}, []string{"nyc"}, 4, 1000)
+	reports := map[cluster.Process]wire.Report{}
+	for _, store := range c.Stores("chi") {
+		reports[store] = wire.Report{Serves: c.PartitionsOf(store), Bytes: 256 * mib}
+	}
+	reports["chi/store-1"] = wire.Report{Serves: c.PartitionsOf("chi/store-1"), Bytes: 128 * mib, Room: 520 * mib}
+	if fits(reports, "chi/store-1", 1) {
+		t.Error("it is given another partition")
 	}
 }
