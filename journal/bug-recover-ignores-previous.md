@@ -9,8 +9,8 @@
 **Fix.** A store whose rebuild finds no source already opens its previous database and reads it through, to offer it to peers. It now answers the survey from that database too, with its checkpoints, unless any partition is damaged or disputed.
 When it is aligned, it builds a staging database from hard links. That takes the place of the unfinished copy only when the era begins, so a recovery that is abandoned leaves the rebuild as it was. To rename the folders at once, as the manual did, would have lost the rebuild's progress.
 
-**Cost.** The operator waits until the store has read the database through.
+**Cost.** The operator waits until the store has read the database through. Meanwhile the store tells its position, and the command does not choose an older site by itself.
 
-**What stays.** Until then, the command lists the store with that reason, but does not refuse to go on from another site. A store that has finished its rebuild has no previous database, so its site has no position in common. A leaderless backup does not read previous databases.
+**What stays.** A store that has finished its rebuild has no previous database, so its site has no position in common. A leaderless backup does not read previous databases.
 
-**Test.** `TestARecoveryGoesOnFromPreviousDatabases`.
+**Tests.** `TestARecoveryGoesOnFromPreviousDatabases` and `TestAPreviousDatabaseThatIsStillBeingReadIsNotPassedOver`.

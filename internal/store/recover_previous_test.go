@@ -30,9 +30,12 @@ func TestARecoveryGoesOnFromPreviousDatabases(t *testing.T) {
 				stores[i] = s.restartOn(disks[i])
 				l.eventually("a copy begins", func() bool { return stores[i].Status().Copies > 0 })
 			}
+			if has, err := stores[0].recoveryInventory(); err != nil || has.At.Index != stood {
+				t.Fatalf("it tells of index %d, and had flushed %d: %v", has.At.Index, stood, err)
+			}
 			source.crash()
 			for _, s := range stores {
-				l.eventually("it offers what it had", func() bool { _, err := s.recoveryInventory(); return err == nil })
+				l.eventually("it offers what it had", func() bool { has, _ := s.recoveryInventory(); return has.Partitions.Len() > 0 })
 			}
 			if end := l.recoverFrom(stores); end != stood {
 				t.Fatalf("they go on from index %d, though both had flushed %d", end, stood)

@@ -18,6 +18,8 @@ func (s *Server) handleRecovery(mux *http.ServeMux) {
 	storeapi.Align.Handle(mux, func(ctx context.Context, a storeapi.Alignment) (struct{}, error) { return struct{}{}, s.align(ctx, a) })
 }
 
+var errPreviousUnverified = fmt.Errorf("%w, and has not verified its previous database", repair.ErrRebuilding)
+
 // wholeDatabase is the database in use or, while a rebuild finds no source, the previous one.
 func (s *Server) wholeDatabase() (*db.DB, error) {
 	d, old := s.databases.Current(), s.databases.OpenPrevious()
@@ -27,7 +29,7 @@ func (s *Server) wholeDatabase() (*db.DB, error) {
 	case d == nil || !s.Dir.HasPrevious():
 		return nil, repair.ErrRebuilding
 	case old == nil || old.Salvaged() == nil:
-		return nil, fmt.Errorf("%w, and has not verified its previous database yet, which it does once no site can supply it", repair.ErrRebuilding)
+		return nil, errPreviousUnverified
 	case old.Quarantined() != nil || old.Salvaged().Sound != old.Served() || old.Served().Intersect(s.layout.Current().Ruled()).Len() > 0:
 		return nil, fmt.Errorf("%w, and its previous database is damaged or disputed", repair.ErrRebuilding)
 	}
@@ -60,7 +62,10 @@ func (s *Server) intact(share storeapi.Share) (*db.View, error) {
 
 func (s *Server) recoveryInventory() (storeapi.RecoveryInventory, error) {
 	v, err := s.intact(storeapi.Share{At: db.Latest})
-	if err != nil {
+	if errors.Is(err, errPreviousUnverified) {
+		at, _ := s.Dir.Receipt(s.Dir.Previous())
+		return storeapi.RecoveryInventory{At: db.AppliedState{Position: at}.Moment(s.layout.Current().Format), Unverified: true}, nil
+	} else if err != nil {
 		return storeapi.RecoveryInventory{}, err
 	}
 	defer v.Close()

@@ -28,6 +28,8 @@ type RecoveryInventory struct {
 	Origin     string               `json:"Origin"`            // the backup that its data started from, if any
 	Lineage    []logpos.Position    `json:"Lineage,omitempty"` // where its earlier terms ended, as far as it knows
 	TableBytes uint64               `json:"TableBytes,omitempty"`
+	// Unverified means that the store is being rebuilt, and has yet to read through its previous database. It then tells only that one's position.
+	Unverified bool `json:"Unverified,omitempty"`
 }
 
 // A Share is some partitions as of an index that the store has applied.

@@ -83,3 +83,17 @@ func testOnlyTheOperatorChoosesBetweenTwoClusters(t *testing.T) {
 	wantError(t, err, "ash/log, with 300 writes, and sea/log, with 100, were never one cluster")
 	f.plan(t, "sea")
 }
+
+func TestAPreviousDatabaseThatIsStillBeingReadIsNotPassedOver(t *testing.T) {
+	simtest.Run(t, testAPreviousDatabaseThatIsStillBeingReadIsNotPassedOver)
+}
+
+func testAPreviousDatabaseThatIsStillBeingReadIsNotPassedOver(t *testing.T) {
+	f := newClusterWithAStoreAhead(t)
+	f.change("chi/store-0", func(p *fakeProcess) { p.holds.Unverified = true })
+	_, err := planRecovery(t.Context(), f.Client, Choice{})
+	wantError(t, err, "the previous database of chi/store-0 is further along")
+	f.plan(t, "ash")
+	f.logEndsAt("ash", logpos.Position{Term: 2, Index: 300}, 300)
+	f.plan(t, "")
+}
