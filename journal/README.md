@@ -283,7 +283,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [omitted-retention-is-one-day](bug-omitted-retention-is-one-day.md) | a new cluster whose file omitted `id_retention` forgot ids after a day |
 | [withdrawn-batch-runs-twice](bug-withdrawn-batch-runs-twice.md) | after two leaders had died, a pipelined write could run twice |
 | [old-gateway-refuses-after-handover](bug-old-gateway-refuses-after-handover.md) | open: in a rolling upgrade, a payment through a gateway of 1.1.0 can be refused just after a handover |
-| [late-answer-behind-info](bug-late-answer-behind-info.md) | open: an overloaded gateway answered the commands behind an INFO after their deadline |
+| [late-answer-behind-info](bug-late-answer-behind-info.md) | an overloaded gateway answered the commands behind an INFO after their deadline |
 | [empty-gateway-refuses](bug-empty-gateway-refuses.md) | open: a gateway that starts on an empty folder in an outage refuses what waits for its end |
 | [go-example-misreads-amounts](bug-go-example-misreads-amounts.md) | the Go example paid 64 for 0100 |
 
@@ -334,12 +334,17 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [writer-waits-for-the-manifest](bug-writer-waits-for-the-manifest.md) | a store's writer stood still while Pebble synced its MANIFEST |
 | [bug-stale-store-hides-an-outage](bug-stale-store-hides-an-outage.md) | a store that could never catch up passed for a copy, and hid the remedy |
 | [demo-restarts-too-soon](bug-demo-restarts-too-soon.md) | a demo that was started just after a kill came up without some processes |
-| [bulk-load-meets-its-deadline](bug-bulk-load-meets-its-deadline.md) | a gateway reads more of a bulk load than a slow link carries in 10 s; open |
+| [bulk-load-meets-its-deadline](bug-bulk-load-meets-its-deadline.md) | a gateway read more of a bulk load than a slow link carries in 10 s |
 | [tracked-feed-reads-stay-cached](bug-tracked-feed-reads-stay-cached.md) | a client cached the feed and statements for good |
 | [tracked-balances-stay-cached](bug-tracked-balances-stay-cached.md) | accounts and ids got no invalidation |
 | [tracking-begun-in-multi-misses-its-reads](bug-tracking-begun-in-multi-misses-its-reads.md) | reads behind CLIENT TRACKING in one MULTI got no invalidation |
 | [go-redis-cache-reads-stale](bug-go-redis-cache-reads-stale.md) | go-redis used a value before it read the invalidation, and three other libraries share reads |
 | [multi-runs-despite-a-bad-subcommand](bug-multi-runs-despite-a-bad-subcommand.md) | transactions that Redis discards made their payment |
+| [statements-beside-payments-miss-deadlines](bug-statements-beside-payments-miss-deadlines.md) | each switch between a page and a write cost a round trip; bookmarks |
+| [one-pipeline-is-refused-by-an-idle-cluster](bug-one-pipeline-is-refused-by-an-idle-cluster.md) | pages and scans in a pipeline of payments ran into the deadline |
+| [statements-refused-without-a-quorum](bug-statements-refused-without-a-quorum.md) | pages could not be confirmed through the log |
+| [steady-lookups-starve-their-connection](bug-steady-lookups-starve-their-connection.md) | each LOOKUP's second fetch restarted the earlier ones |
+| [one-long-value-starves-payments](bug-one-long-value-starves-payments.md) | one long value set the price of every read on its connection |
 | [flapping-link](bug-flapping-link.md) | "can lose" counted on a link that failed every few seconds |
 | [bug-status-term-falls](bug-status-term-falls.md) | without a leader, status showed a candidate's term, which could fall; open where nobody who knows answers |
 | [dead-site-called-slow](bug-dead-site-called-slow.md) | the history called a dead site too slow |

@@ -1,14 +1,23 @@
 # A bulk load on many connections meets its deadline
 
-**Open.** No answer is wrong, and release 1.1.0 fails more of the same load.
-
 **How it showed.** An independent test sent 500 transfers on each of 400 connections, through a gateway whose links carried 5 Mbit/s. Between 11 and 21% got UNAVAILABLE or UNKNOWN after 10 s.
 The same transfers on 16 connections were all served. At 2 Mbit/s, 16 connections of 5,000 transfers failed too.
 
 **Cause.** A bulk load is slowed by leaving its commands in the socket, where their deadline does not run. But the limit on what is read, 8,192 commands, holds for each connection alone.
 Enough connections together have more commands in the gateway than it can answer within the deadline.
 
-**Attempts.** None was built. The next thing to try is one limit for all of a host's connections, of what its window serves in a quarter of the deadline.
-That rate is low just after a start or a failover, so the limit must be measured at the peak, where it could hold back pipelines that are not bulk loads.
+A pipeline that waits for its own order has the same trouble on one connection. Of 400 groups of WATCH, MULTI and EXEC, an idle demo refused half.
 
-**Test.** `TestABulkLoadIsNotReadFasterThanASlowClusterAnswersByItsDeadline` is expected to fail.
+**An option that was not built** was one limit on reading for all of a host's connections, of what its window serves in a quarter of the deadline.
+That rate is low just after a start or a failover, so the limit could hold back pipelines that are not bulk loads. It also knows nothing of a connection's own order.
+
+**Fix.** `gateway/patience.go` starts a command's deadline again when it comes within 16 of the front of its connection, as if it had lain in the socket until then.
+That does not apply to shorter pipelines, to clients that retry or keep their pace, or to a command that has lived through an outage. Half of `id_retention` still bounds every wait.
+
+**What failed first.** That rule alone left the fronts of 400 connections to expire while they took turns, and a check only at the deadline still lost 412 commands that got their turn just before it.
+So a long pipeline's wait in a queue that moves is left out too. The 400 groups now all succeed, in 20 s.
+
+**Cost.** A command of a long pipeline can be answered more than 10 s after it was sent, where it used to be refused.
+
+**Tests.** `TestABulkLoadOnASlowClusterNeverMeetsItsDeadline` and `TestTimeBehindManyAnsweredCommandsCountsOnlyAfterAnOutage`.
+The first replaces `TestABulkLoadIsNotReadFasterThanASlowClusterAnswersByItsDeadline`, which counted the commands that had been read, and so assumed the other fix. It has the same load, runs six times as long, and allows no failure.

@@ -270,6 +270,8 @@ func (m *machine) executeMoney(body []byte, o *command.Operation) Reply {
 		return m.open(*o)
 	case command.OpAlter:
 		return m.alter(o, m.fingerprint(body))
+	case command.OpBookmark:
+		return m.bookmark(o.Keys)
 	default:
 		return m.describeAccount(o.Keys.Bytes())
 	}

@@ -24,7 +24,11 @@ const (
 // expire gives up on the requests whose deadline has come, or whose client has gone. Those are at the front.
 func (p *pipeline) expire() {
 	for p.settle(); p.requests.Len() > 0; {
-		switch r := p.requests.First(); {
+		r := p.requests.First()
+		if p.shard.ageOf(r) >= p.shard.deadline/2 {
+			p.keepWaiting()
+		}
+		switch {
 		case p.cancelled(r):
 			p.shard.counts.Deserted += uint64(r.Commands())
 			p.fail(r, "the client closed the connection while the command waited")
@@ -47,7 +51,7 @@ func (sh *shard) dueOf(asked *request) time.Duration {
 		return sh.now
 	}
 	deadline := asked.Deadline
-	if !asked.Sent && !asked.reading {
+	if !asked.Sent && !asked.reading && !asked.placed {
 		deadline -= max(min(lastCall, sh.deadline/10), min(2*sh.router.Stream.RoundTrip.Smoothed, sh.deadline/2))
 	}
 	return min(deadline, sh.stopBy)
@@ -87,11 +91,11 @@ func (p *pipeline) whyLate(late *request) string {
 	switch {
 	case sh.stale(late):
 		return whyStale
-	case p.next == p.requests.Head && p.out.bytes >= sh.backlogLimit():
+	case p.next == p.requests.Head && cmp.Or(p.owner, p).out.bytes >= sh.backlogLimit():
 		return "overload: this connection has not read its earlier replies"
 	case late.claiming && sh.obstacle() == "":
 		return "overload: this connection asks for more than its share; send less, or smaller commands"
-	case late.reading && sh.router.Reads.Failure() != "" && sh.router.Leader().Known() && !sh.stopping():
+	case (late.reading || late.placed) && sh.router.Reads.Failure() != "" && sh.router.Leader().Known() && !sh.stopping():
 		return "the read failed: " + sh.router.Reads.Failure()
 	}
 	if obstacle := sh.obstacle(); obstacle != "" {

@@ -14,14 +14,15 @@
 //	shards.go, shard.go        the state machines among which connections are divided, each under one mutex
 //	rounds.go                  when the shards read their connections, and send
 //	pipeline.go, request.go    one connection's requests, and the choice of a path for each
+//	pages.go                   how a read of postings or a scan keeps its place among writes
 //	intake.go, reader.go       the pipeline as its session sees it
 //	handover.go                the pipeline as the paths see it
 //	delivery.go, outbox.go     replies on their way to the socket
 //	admit.go, profile.go       the queue before each light path, and who is refused under overload
-//	price.go, heavy.go         what a request is charged, and the rules for large ones
+//	price.go, heavy.go         what a request is charged, and the rules for large ones; lengths.go guesses what it will read
 //	hosts.go, census.go        what each client host has and sends; costly.go names the one that asks most
 //	join.go, sharing.go        requests that share an answer
-//	deadline.go, timers.go     giving up on a request in time, or when its client has gone
+//	deadline.go, timers.go     giving up on a request in time, or when its client has gone; patience.go spares a long pipeline
 //	pause.go                   requests whose age is unknown
 //	flow.go                    the limits on memory; heap.go fits them to the machine
 //	status.go                  what the gateway reports, with latency.go, links.go and unserved.go

@@ -54,6 +54,10 @@ func (p *pipeline) Complete(t *upstream.Ticket, reply *engine.Reply) {
 	}
 }
 
+func (p *pipeline) Unfinished(t *upstream.Ticket) {
+	p.sendAgain(p.request(t.Number, t.Epoch))
+}
+
 func (p *pipeline) GiveUp(t upstream.Ticket, reason string) {
 	if r := p.request(t.Number, t.Epoch); r != nil {
 		p.giveUp(r, reason)

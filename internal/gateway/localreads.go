@@ -18,7 +18,7 @@ func (p *pipeline) queueFor(r *request) *admissionQueue {
 		p.ordinaryUntil = p.next + 1
 		return sh.readQueue
 	}
-	if to := sh.router.Local.PathFor(p.position); to != nil && p.requests.Head >= p.ordinaryUntil {
+	if to := sh.router.Local.PathFor(p.position); to != nil && p.decided >= p.ordinaryUntil {
 		for _, q := range sh.localQueues {
 			if q.path == to {
 				return q

@@ -29,13 +29,14 @@ const returnToReadPath = time.Second
 // connection's unresolved commands are all in one stream, or all on the read
 // path. It changes path by taking back its reads, which is always harmless, or by waiting.
 // An UNKNOWN write is answered but unresolved, and so keeps what follows it in
-// the stream, behind itself.
+// the stream, behind itself. Pages cannot travel in a stream, and pages.go says how they keep their place.
 //
 // The shard's mutex guards all of it but the staging area and the sender.
 type pipeline struct {
 	shard    *shard
 	socket   net.Conn
 	requests fifo.Queue[request] // unanswered
+	decided  uint64              // the first request that has yet to take its place in the order; any before it wait for a page
 	next     uint64              // the first request that is not on its way
 	epoch    uint32              // counts rewinds
 
@@ -52,11 +53,19 @@ type pipeline struct {
 	lastHeavy   time.Duration
 	heavyUntil  uint64        // requests before this one are, or are ahead of, a heavy read or a page
 	reading     int           // requests on the read path
+	fetching    int           // those of them that it has yet to answer
+	unfinished  bool          // one of the others must be sent again: see settle
 	position    logpos.Index  // the furthest that it has read or written: see localreads.go
 	timeouts    int           // of reads, since one was answered
 	progressed  time.Duration // when a request was last answered, or came to an empty queue
 
 	ordinaryUntil uint64 // requests before this one are, or are ahead of, a read that cannot be local
+
+	pages *pipeline // fetches those of the requests that are placed; nil until there is one
+	owner *pipeline // of such a pipeline
+	scans scans
+
+	patience patience
 
 	held    int // memory of the requests
 	spare   int // and of the empty places in their queue
@@ -72,8 +81,7 @@ type pipeline struct {
 	heldFor       time.Duration // for budgets, likewise
 	identity      atomic.Pointer[gatewayapi.Client]
 	usesLongNames bool // one of its commands on a hold has been deferred, so the later ones pay for long names at once
-	expected      int  // about the length of the longest recent value
-	expectedAt    time.Duration
+	lengths       lengths
 
 	host      netip.Addr // of the client
 	hostUsage *hostUsage // of that host
@@ -131,20 +139,26 @@ func (p *pipeline) dispatch(r *request) bool {
 		p.refuse(r, refusalGone)
 		return true
 	}
-	if r.claiming || !p.mayFetch() || r.Write && p.join(r) {
+	if r.claiming || !p.mayFetch() || p.awaitsScan(r) || r.Write && p.join(r) {
 		return false
+	}
+	streamed := r.Write || p.decided < p.streamUntil || p.writes > 0 || p.streamed > 0 && p.shard.now-p.lastWrite < returnToReadPath
+	if r.Page != nil && p.owner == nil {
+		p.chooseStandIn(r, streamed)
 	}
 	if r.Price.Bytes == 0 {
 		p.quote(r)
 	}
-	streamed := r.Write || p.requests.Head < p.streamUntil || p.writes > 0 || p.streamed > 0 && p.shard.now-p.lastWrite < returnToReadPath
 	switch {
-	case r.Page != nil:
-		// A page cannot travel in the stream, so it waits for all that is there. A scan waits for the reads before it too.
-		return p.streamed == 0 && (r.Page.Postings != nil || p.next == p.requests.Head) && p.sendRead(r)
+	case r.StandsIn:
+		return p.decided >= p.heavyUntil && p.sendInStream(r)
+	case r.isScan() && p.owner == nil:
+		return p.streamed == 0 && p.placeScan(r)
+	case r.Page != nil: // it cannot travel in the stream, so it waits for all that is there
+		return p.streamed == 0 && p.sendRead(r)
 	case !r.Write && !r.FitsLog(): // nor can a read whose reply is too large for the log
 		return p.streamed == 0 && p.sendRead(r)
-	case streamed && p.requests.Head < p.heavyUntil: // too costly to take back, or unable to follow into the stream
+	case streamed && p.decided < p.heavyUntil: // too costly to take back, or unable to follow into the stream
 		return false
 	case r.Write && p.reading > 0: // it must not overtake them, so they join it in the stream
 		p.streamUntil = p.next + 1
@@ -177,6 +191,7 @@ func (p *pipeline) sendInStream(r *request) bool {
 		p.handOver(r, p.shard.writeQueue.path)
 	}
 	p.streamed++
+	p.scans.onTheirWay.note(r, p.next)
 	if r.Write {
 		p.writes++
 		p.lastWrite, p.latestWrite = now, p.next-1
@@ -188,7 +203,7 @@ func (p *pipeline) sendInStream(r *request) bool {
 }
 
 func (p *pipeline) sendRead(r *request) bool {
-	if !r.Price.Heavy && !p.queueFor(r).pass(p, r) {
+	if p.unfinished || !r.Price.Heavy && !p.queueFor(r).pass(p, r) {
 		return false
 	}
 	if !p.pay(r, false) {
@@ -209,22 +224,37 @@ func (p *pipeline) enterRead(r *request) {
 	} else {
 		p.handOver(r, q.path)
 	}
-	p.reading++
-	r.reading = true
+	p.reading, p.fetching = p.reading+1, p.fetching+1
+	r.reading, r.fetching = true, true
+}
+
+func (p *pipeline) endFetch(r *request) {
+	if r.fetching {
+		p.fetching--
+	}
+	r.fetching = false
+}
+
+// sendAgain is for a read whose answer has only shown what it must fetch. settle decides when it leaves.
+func (p *pipeline) sendAgain(r *request) {
+	p.endFetch(r)
+	p.unfinished, p.timeouts = true, 0
+	p.shard.touch(p)
 }
 
 // rewind takes back every request that is on its way, to be dispatched afresh.
 // None of them may be a write that could still execute.
 func (p *pipeline) rewind() {
-	for n := p.requests.Head; n < p.next; n++ {
+	for n := p.decided; n < p.next; n++ {
 		r := p.requests.At(n)
 		if p.writes > 0 || r.Write && r.Sent {
 			panic(fmt.Sprintf("gateway: taking back request %d (sent %v) with %d writes unresolved", n, r.Sent, p.writes))
 		}
 		if r.Text == nil {
 			p.dropReply(r)
-			r.done, r.reading, r.Price = false, false, admission.Price{}
+			r.done, r.placed = false, false
 		}
+		r.reading, r.fetching, r.Price = false, false, admission.Price{}
 	}
 	if p.next < p.requests.Tail {
 		r := p.requests.At(p.next)
@@ -232,8 +262,9 @@ func (p *pipeline) rewind() {
 	}
 	p.epoch, p.turns = p.epoch+1, upstream.Turns{}
 	p.hostUsage.heavy -= p.flying.heavy
-	p.ordinaryUntil = 0
-	p.next, p.streamed, p.reading, p.flying, p.heavyUntil = p.requests.Head, 0, 0, underWay{}, 0
+	p.ordinaryUntil, p.fetching, p.unfinished = 0, 0, false
+	p.scans.onTheirWay = p.scans.decided
+	p.next, p.streamed, p.reading, p.flying, p.heavyUntil = p.decided, 0, 0, underWay{}, 0
 	p.shard.touch(p)
 }
 
@@ -246,18 +277,27 @@ func (p *pipeline) complete(r *request, reply *engine.Reply) {
 	if r.Write {
 		p.shard.unserved.why = ""
 	}
+	p.endFetch(r)
 	p.settleUp(r, reply, reply.Size())
-	if r.reading && p.backlog() >= p.shard.backlogLimit() {
+	switch {
+	case r.reading && p.backlog(r) >= p.shard.backlogLimit():
 		p.rewind() // a read can be had again when the client is ready for it
 		return
+	case r.StandsIn:
+		r.takePlace(reply)
+	case p.owner != nil:
+		p.passReply(r, reply)
+	default:
+		p.keepReply(r, reply)
 	}
-	size := reply.Memory()
-	r.reply = *reply
-	r.done, r.size = true, size
-	p.fetched += size
-	p.shard.unsent += size
 	p.settle()
 	p.shard.touch(p)
+}
+
+func (p *pipeline) keepReply(r *request, reply *engine.Reply) {
+	r.reply, r.done, r.size = *reply, true, reply.Memory()
+	p.fetched += r.size
+	p.shard.unsent += r.size
 }
 
 func (p *pipeline) dropReply(r *request) {
@@ -266,41 +306,69 @@ func (p *pipeline) dropReply(r *request) {
 	r.reply, r.size = engine.Reply{}, 0
 }
 
-// settle answers the finished requests at the front.
+// settle gives the finished requests their places in the order, and answers those at the front.
 func (p *pipeline) settle() {
-	for p.requests.Len() > 0 && p.requests.First().done {
-		r := p.requests.First()
-		if r.reading && r.Text == nil {
-			if r.At < p.position { // an earlier read was repeated, and overtook this one
-				p.rewind()
-				return
-			}
-			p.position, p.timeouts = r.At, 0
-		} else if r.FromCache {
-			p.position = max(p.position, r.At)
+	for {
+		if p.requests.Head < p.decided && p.requests.First().done {
+			p.answer(p.requests.First())
+		} else if p.decided == p.requests.Tail || !p.decide(p.requests.At(p.decided)) {
+			break
 		}
-		p.answer(r)
 	}
+	// A read that is sent again takes those behind it along. That waits until all of them have been answered once,
+	// so that one more round trip finishes them all, and no later read can make an earlier one start over.
+	if p.unfinished && p.fetching == 0 {
+		p.rewind()
+	}
+}
+
+// decide reports whether the first undecided request has taken its place. From then on it is never taken back.
+func (p *pipeline) decide(r *request) bool {
+	switch {
+	case !r.done && !r.placed:
+		return false
+	case r.reading && r.Text == nil && r.At < p.position: // an earlier read was repeated, and overtook this one
+		if p.decided+1 < p.heavyUntil && !r.Local && p.shard.router.HasBookmarks() && p.shard.router.Stream.Serving() {
+			p.streamUntil = max(p.streamUntil, p.next) // or each page behind it could cost another round trip
+		}
+		p.rewind()
+		return false
+	case r.reading && r.Text == nil:
+		p.position, p.timeouts = r.At, 0
+	case r.FromCache:
+		p.position = max(p.position, r.At)
+	}
+	if p.decided < p.next {
+		p.fly(r.Price, -1)
+	}
+	if p.endFetch(r); r.reading {
+		p.reading--
+	}
+	if !r.done {
+		p.fetchPages(r)
+	}
+	p.decided++
+	p.next = max(p.next, p.decided)
+	return true
 }
 
 // answer emits the first request's reply, and is done with it.
 func (p *pipeline) answer(r *request) {
-	p.emit(r)
-	p.noteAnswer(r)
-	if p.requests.Head < p.next {
-		p.fly(r.Price, -1)
+	if p.owner != nil {
+		p.passRefusal(r)
+	} else {
+		p.emit(r)
+		if p.noteAnswer(r); r.Text == nil {
+			p.shard.timeAnswer(r)
+		}
+		p.dropReply(r)
+		p.hold(-r.Memory())
+		p.shard.waiting -= r.Commands()
 	}
-	if r.Text == nil {
-		p.shard.timeAnswer(r)
+	if len(r.Text) == 0 {
+		p.noteServed()
 	}
-	if r.reading {
-		p.reading--
-	}
-	p.dropReply(r)
-	p.hold(-r.Memory())
 	p.unanswered -= r.Commands()
-	p.shard.waiting -= r.Commands()
 	p.requests.Pop()
-	p.next = max(p.next, p.requests.Head)
 	p.progressed = p.shard.now
 }

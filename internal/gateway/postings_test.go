@@ -196,9 +196,13 @@ func TestAReplyOfSeveralPagesIsNotOvertakenByALaterRead(t *testing.T) {
 
 func TestNoPageIsAnsweredUntilAQuorumHasConfirmedItsLeader(t *testing.T) {
 	w := newLedgerWorld(t)
-	w.direct(every[*wire.Attested](drop))
+	w.direct(func(p parcel) fate { // a quorum can confirm it in a round, or by the release of an entry
+		return max(every[*wire.Attested](drop)(p), every[*wire.Replies](drop)(p))
+	})
 	c := w.connect().send("STATEMENT a")
-	w.await("a second attempt", func() bool { return len(seen[*wire.Fetched](w)) >= 2 })
+	w.await("its page, and then an attempt through the log", func() bool {
+		return len(seen[*wire.Fetched](w)) > 0 && commandsIn(seen[*wire.Batch](w)) > 2
+	})
 	w.passDeadline()
 	c.expect("-UNAVAILABLE...")
 }

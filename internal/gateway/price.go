@@ -24,11 +24,9 @@ const (
 	// a byte of that takes no more of the leader's time than a byte of a transfer does. This has room for about eight names.
 	ordinaryScriptBytes = 8 << 10
 
-	// The lengths of stored values are guessed from the connection's recent ones. A guess
-	// that is too low costs that connection a round trip, and one too high some of its share.
-	loneGuess     = 2 << 10              // in all, and without charge, for a command that is alone
-	mostGuess     = engine.MaxValueBytes // in all, so that a huge command is known as such before it runs
-	guessHalfLife = 250 * time.Millisecond
+	// These bound the guesses of lengths.go.
+	loneGuess = 2 << 10              // in all, and without charge, for a command that is alone
+	mostGuess = engine.MaxValueBytes // in all, so that a huge command is known as such before it runs
 )
 
 // followedBytes is the price of a record that a read needs but does not name. A LOOKUP has two: a block of postings, and its refunds.
@@ -36,6 +34,10 @@ const followedBytes = 768
 
 // quote sets the price of the next request, and the limit on the values that it may read.
 func (p *pipeline) quote(r *request) {
+	if r.StandsIn {
+		r.Price = admission.Price{Bytes: r.Command.Cost().Fixed}
+		return
+	}
 	if r.Page != nil && r.Page.Postings != nil {
 		q := r.Page.Postings
 		bytes := r.Cost.Fixed + q.Expected
@@ -48,11 +50,14 @@ func (p *pipeline) quote(r *request) {
 	}
 	alone, values := p.next == p.requests.Head, r.Cost.Values
 	limit, bytes := 0, r.Cost.Fixed+followedBytes*len(r.Followed)
+	if values > 0 && r.Need.Total == 0 {
+		r.Need = p.lengths.neededBy(r.Command)
+	}
 	switch {
 	case r.Need.Total > 0:
 		limit, bytes = 2*r.Need.Longest, bytes+r.Need.Total // the values may grow meanwhile
 	case values > 0:
-		limit = min(max(2*p.expected, upstream.LeastGuess), engine.MaxValueBytes, mostGuess/values)
+		limit = min(max(2*p.lengths.usual, upstream.LeastGuess), engine.MaxValueBytes, mostGuess/values)
 		if bytes += values * limit; alone {
 			limit = max(limit, loneGuess/values)
 		}
@@ -211,13 +216,7 @@ func (p *pipeline) settleUp(r *request, reply *engine.Reply, size int) {
 		p.shard.budgets[admission.LargeReads].Refund(unused)
 	}
 	if r.Cost.Values > 0 {
-		p.expect(reply.Longest())
-	}
-}
-
-func (p *pipeline) expect(length int) {
-	if now := p.shard.now; length >= p.expected || now-p.expectedAt >= guessHalfLife {
-		p.expected, p.expectedAt = max(length, p.expected/2), now
+		p.lengths.noteReply(r, reply.Longest(), p.shard.now)
 	}
 }
 
@@ -226,10 +225,13 @@ func (p *pipeline) expect(length int) {
 func (p *pipeline) deferred(r *request, need engine.Need) {
 	if r != nil && need.Total > 0 {
 		r.Need, p.usesLongNames = need, p.usesLongNames || r.Cost.Holds > 0
+		p.lengths.noteDeferral(r, p.shard.now)
 	}
-	p.expect(need.Longest)
-	p.shard.counts.Deferred++
-	for n := p.requests.Head; n < p.next; n++ {
+	if p.shard.counts.Deferred++; r != nil && r.reading {
+		p.sendAgain(r)
+		return
+	}
+	for n := p.decided; n < p.next; n++ {
 		p.requests.At(n).Sent = false
 	}
 	p.writes = 0

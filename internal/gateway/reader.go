@@ -87,6 +87,7 @@ func (p *pipeline) End(client session.Presence) (delivered bool) {
 	for p.advance(); p.requests.Len() > 0 || p.sender.state.Load() != idle; {
 		p.readerWake.Wait()
 	}
+	p.dropPages()
 	p.shard.timers.forget(p)
 	return !p.abandoned
 }

@@ -262,7 +262,9 @@ func (sh *shard) Now() time.Duration { return sh.now }
 // ResetReadTimeouts ends the long waits that grew while the leader was silent.
 func (sh *shard) ResetReadTimeouts() {
 	for _, p := range sh.pipelines.all() {
-		p.timeouts = 0
+		if p.timeouts = 0; p.pages != nil {
+			p.pages.timeouts = 0
+		}
 	}
 }
 

@@ -80,11 +80,14 @@ const (
 	OpAdjust     // keys: id, hold; numbers: the amount, milliseconds or 0
 	OpAlter      // keys: id, account; numbers: the floor, the posting.State
 	opAccount
+
+	// Since format.Fourth.
+	OpBookmark // keys: none, or the account of a statement
 )
 
 // OfMoney reports whether a command works on accounts and ids.
 func (code Opcode) OfMoney() bool {
-	return code >= OpOpen && code <= OpLookup || code >= OpPost && code <= opAccount
+	return code >= OpOpen && code <= OpLookup || code >= OpPost && code <= OpBookmark
 }
 
 // HasLegs reports whether a command has an amount for each leg, and no other numbers.
@@ -141,7 +144,7 @@ func (c Command) ReadOnly() bool {
 
 func (code Opcode) readOnly() bool {
 	switch code {
-	case OpConstant, OpGet, OpMGet, OpExists, OpStrlen, OpType, OpTTL, OpPTTL, OpBalance, OpLookup, OpWatch, opAccount:
+	case OpConstant, OpGet, OpMGet, OpExists, OpStrlen, OpType, OpTTL, OpPTTL, OpBalance, OpLookup, OpWatch, opAccount, OpBookmark:
 		return true
 	}
 	return false

@@ -37,6 +37,12 @@ func Parse(pattern []byte, longest int) *Pattern {
 	return g
 }
 
+// Memory is about how many bytes the pattern takes.
+func (g *Pattern) Memory() int {
+	const stepBytes = 40
+	return stepBytes * cap(g.steps)
+}
+
 // Backtrack is the most steps that a match may try at one byte of a name, beyond the first.
 func (g *Pattern) Backtrack() (most int) {
 	run := 0

@@ -54,9 +54,10 @@ type Command struct {
 	inclusive bool           // of start
 	end       posting.Cursor // always inclusive
 	backward  bool
-	count     int    // from 1 to wire.MaxPagePostings
-	account   []byte // the key of a statement's account
-	likelyFew bool   // see firstLimit
+	count     int              // from 1 to wire.MaxPagePostings
+	account   []byte           // the key of a statement's account
+	likelyFew bool             // see firstLimit
+	bookmark  *engine.Bookmark // see asOf
 
 	// These are XREAD's.
 	fromNow bool // its cursor is $

@@ -99,13 +99,13 @@ func (f *Feed) direct(c Command, client Client) *upstream.PostingQuery {
 	limit, version := c.firstLimit(), client.Version()
 	q := &upstream.PostingQuery{Expected: limit * postingCost, Heavy: limit > upstream.LightPostings}
 	if c.account != nil {
-		q.Expected, q.Statement = limit*statementCost, true
+		q.Expected, q.Account = limit*statementCost, c.account
 	}
 	q.Begin = func() upstream.PostingReader {
 		if c.verb == verbLength || c.verb == verbInfo || c.verb == verbBounds {
-			return newSummaryReader(c, version)
+			return newSummaryReader(c, version, q.Bookmark)
 		}
-		return &rangeReader{Command: c, version: version, feed: f}
+		return &rangeReader{Command: c.asOf(q.Bookmark), version: version, feed: f}
 	}
 	return q
 }

@@ -48,6 +48,18 @@ type rangeReader struct {
 	refusal *engine.Reply
 }
 
+// asOf narrows a command to the postings that there were at a bookmark, if it has one.
+func (c Command) asOf(b *engine.Bookmark) Command {
+	switch c.bookmark = b; {
+	case b == nil:
+	case c.backward && c.start.Compare(b.Last) > 0:
+		c.start, c.inclusive = b.Last, true
+	case !c.backward && c.end.Compare(b.Last) > 0:
+		c.end = b.Last
+	}
+	return c
+}
+
 // Query is for the next page.
 func (r *rangeReader) Query() wire.PostingQuery {
 	q, from := wire.PostingQuery{Backward: r.backward, Limit: r.count - r.taken, Account: r.account}, r.last
@@ -84,6 +96,12 @@ func (r *rangeReader) Add(answer *wire.Fetched) (done bool, err error) {
 	}
 	if r.head = answer.LastPosting(); r.feed != nil {
 		r.feed.noteHead(answer)
+	}
+	if b := r.bookmark; b != nil {
+		if r.head = b.Last; b.NoAccount {
+			r.refusal = &replyNoAccount
+			return true, nil
+		}
 	}
 	if page.Status != wire.PageOK {
 		// The postings so far are right, and the client meets the same refusal when it reads on from the last of them.

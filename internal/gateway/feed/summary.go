@@ -18,8 +18,8 @@ type summaryReader struct {
 	times  engine.Times // of the first page
 }
 
-func newSummaryReader(c Command, version resp.Version) *summaryReader {
-	return &summaryReader{oldest: rangeReader{Command: Command{end: lastPossible, count: 1}, version: version}, verb: c.verb}
+func newSummaryReader(c Command, version resp.Version, b *engine.Bookmark) *summaryReader {
+	return &summaryReader{oldest: rangeReader{Command: Command{end: lastPossible, count: 1}.asOf(b), version: version}, verb: c.verb}
 }
 
 func (s *summaryReader) Query() wire.PostingQuery {
@@ -94,8 +94,12 @@ func (s *summaryReader) bounds() []byte {
 			}
 		}
 	}
+	closedUntil := s.times.ClosedUntil()
+	if s.oldest.bookmark != nil {
+		closedUntil = s.oldest.bookmark.ClosedUntil
+	}
 	b := s.oldest.version.AppendMap(nil, 3)
-	for _, text := range []string{"newest", newest.String(), "closed_until", strconv.FormatUint(s.times.ClosedUntil(), 10), "gap_end", gapEnd.String()} {
+	for _, text := range []string{"newest", newest.String(), "closed_until", strconv.FormatUint(closedUntil, 10), "gap_end", gapEnd.String()} {
 		b = resp.AppendBulk(b, text)
 	}
 	return b

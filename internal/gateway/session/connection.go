@@ -267,8 +267,9 @@ func (c *connection) stageDated(r *Request) {
 
 // payUp charges for the work that the gateway does by itself: reading a large command, or answering a PING
 // or a mistake. Its price is not known beforehand, so the reader stops after each slice until that is paid for.
+// Commands that have used half of their time are not made to wait for a small debt, which is left to the next ones.
 func (c *connection) payUp() {
-	if c.unpaid < c.slice {
+	if c.unpaid < c.slice || c.unpaid < largestSliceBytes && c.clock.Monotonic()-c.arrived > c.service.Limits.Deadline/2 {
 		return
 	}
 	c.submit()

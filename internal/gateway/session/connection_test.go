@@ -1,12 +1,10 @@
 package session
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"holdout/internal/clock"
-	"holdout/internal/lab/known"
 )
 
 // congested is a pipeline whose budget is spent until a certain time, and a clock that moves only while the reader waits for it.
@@ -23,11 +21,12 @@ func (p *congested) PayForOwnWork(int)        { p.now = p.spentUntil }
 func TestPayingForAnINFOHoldsNoCommandPastItsDeadline(t *testing.T) {
 	const deadline = 10 * time.Second // of commands that came at the time 0
 	p := &congested{now: deadline - 100*time.Millisecond, spentUntil: deadline + time.Second}
-	c := &connection{pipeline: p, clock: p, slice: firstSliceBytes, unpaid: 2 * infoCost}
-	c.payUp()
-	var seen error
-	if p.now > deadline {
-		seen = fmt.Errorf("the reader went on %v after the deadline", p.now-deadline)
+	c := &connection{pipeline: p, clock: p, service: &Service{Limits: Limits{Deadline: deadline}}, slice: firstSliceBytes, unpaid: 2 * infoCost}
+	if c.payUp(); p.now > deadline {
+		t.Fatalf("the reader went on %v after the deadline", p.now-deadline)
 	}
-	known.Bug(t, "late-answer-behind-info", "after the deadline", seen)
+	c.arrived = p.now
+	if c.payUp(); p.now != p.spentUntil || c.unpaid != 0 {
+		t.Errorf("the next commands have left %d bytes unpaid", c.unpaid)
+	}
 }

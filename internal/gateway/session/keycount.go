@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"holdout/internal/engine"
+	"holdout/internal/gateway/upstream"
+	"holdout/internal/wire"
 )
 
 // Nobody keeps a count of the keys: it would make every SET read before it writes. But a scan visits
@@ -16,6 +18,8 @@ const (
 	// count: among many deleted ones, any other bound would leave too few to estimate from.
 	SampleKeys  = 10_000 // which gives the number to about 1%
 	sampleBytes = 32 << 20
+	// fewKeys are asked for in a page until so many have been found, since a page is priced by what it may have.
+	fewKeys = 1000
 	// quietPages end a sample for INFO all the same, which clients ask for as they connect.
 	quietPages = 32
 	// sampleLife is for how long INFO goes by the last sample.
@@ -32,49 +36,64 @@ type keyCounts struct {
 	staleAt time.Duration
 }
 
-// dbsize answers DBSIZE.
-func (s *session) dbsize([][]byte) {
-	if count, ok := s.countKeys(false); ok {
-		s.reply(engine.Integer(count.keys))
-	}
+// sample is what the pages of a count have shown so far.
+type sample struct {
+	keyCount
+	dead, bytes int
+	pagesLeft   int
 }
 
-// countKeys reports false if it fails, and unless it is quiet the client has then been told why.
-func (s *session) countKeys(quiet bool) (count keyCount, ok bool) {
-	var from uint64
-	for pages, dead, bytes := 0, 0, 0; pages == 0 || from != 0 && count.keys <= SampleKeys && bytes <= sampleBytes && !(quiet && pages == quietPages); pages++ {
-		page := s.fetchPage(from, engine.Scan{Count: min(SampleKeys+1-int(count.keys)+dead, SampleKeys)}, quiet)
-		if page == nil {
-			return count, false
-		}
+// dbsize answers DBSIZE.
+func (s *session) dbsize([][]byte) {
+	s.forwardScan(s.scanner().count(0, sample{pagesLeft: math.MaxInt}), 0)
+}
+
+// count goes on with a sample, and makes the result the gateway's latest.
+func (s scanner) count(from uint64, before sample) *upstream.PageQuery {
+	options := engine.Scan{Count: min(SampleKeys+1-int(before.keys)+before.dead, SampleKeys)}
+	if int(before.keys)+before.dead < fewKeys {
+		options.Count = fewKeys
+	}
+	return s.query(from, options, func(page *wire.Fetched) (*upstream.PageQuery, engine.Reply) {
 		keys, expiring, valueBytes := engine.CountKeys(page.Keys, page.Values, page.Time)
-		count, from = keyCount{count.keys + keys, count.expiring + expiring}, page.Next
-		dead, bytes = dead+len(page.Keys)-int(keys), bytes+valueBytes
-	}
-	if from != 0 {
-		scale := math.MaxUint64 / float64(from)
-		count = keyCount{int64(float64(count.keys) * scale), int64(float64(count.expiring) * scale)}
-	}
-	counts := &s.service.keyCounts
-	counts.mutex.Lock()
-	defer counts.mutex.Unlock()
-	counts.latest = count
-	return count, true
+		count := keyCount{before.keys + keys, before.expiring + expiring}
+		if page.Next != 0 {
+			seen := sample{count, before.dead + len(page.Keys) - int(keys), before.bytes + valueBytes, before.pagesLeft - 1}
+			if seen.keys <= SampleKeys && seen.bytes <= sampleBytes && seen.pagesLeft > 0 {
+				return s.count(page.Next, seen), engine.Reply{}
+			}
+			scale := math.MaxUint64 / float64(page.Next)
+			count = keyCount{int64(float64(count.keys) * scale), int64(float64(count.expiring) * scale)}
+		}
+		counts := &s.service.keyCounts
+		counts.mutex.Lock()
+		defer counts.mutex.Unlock()
+		counts.latest = count
+		return nil, engine.Integer(count.keys)
+	})
 }
 
 // recentKeyCount may take a sample first, but only for one of the gateway's clients in each sampleLife.
 func (s *session) recentKeyCount(maySample bool) keyCount {
-	counts, now := &s.service.keyCounts, s.service.Config.Clock.Monotonic()
-	counts.mutex.Lock()
-	count, sample := counts.latest, maySample && now >= counts.staleAt
-	if sample {
-		counts.staleAt = now + sampleLife
-	}
-	counts.mutex.Unlock()
-	if sample {
-		if fresh, ok := s.countKeys(true); ok {
-			return fresh
+	counts, c := &s.service.keyCounts, s.connection
+	if maySample && counts.takeTurn(c.clock.Monotonic()) {
+		if first := s.scanner().count(0, sample{pagesLeft: quietPages}); !s.scanner().isDisputed(first) {
+			c.stage(scanRequest(first))
+			c.await(c.count - 1)
 		}
 	}
-	return count
+	counts.mutex.Lock()
+	defer counts.mutex.Unlock()
+	return counts.latest
+}
+
+// takeTurn reports whether a sample is due. If so, it is the caller's to take.
+func (c *keyCounts) takeTurn(now time.Duration) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	due := now >= c.staleAt
+	if due {
+		c.staleAt = now + sampleLife
+	}
+	return due
 }

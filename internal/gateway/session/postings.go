@@ -54,7 +54,7 @@ func (s feedClient) Answer(text []byte) {
 func (s feedClient) Forward(q *upstream.PostingQuery) {
 	s.settleMemory()
 	call := q.Call()
-	call.Local = q.Statement && s.mayReadLocally()
+	call.Local = q.Account != nil && s.mayReadLocally()
 	s.connection.answer(&Request{Call: call})
 }
 

@@ -6,6 +6,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/gateway/upstream"
+	"holdout/internal/resp"
 	"holdout/internal/wire"
 )
 
@@ -16,7 +17,6 @@ const mostPages = 8
 // scan answers SCAN. Its cursor is the top of a key hash: the stores keep keys in
 // that order, so a cursor means the same on every gateway, copy and number of stores.
 //
-// It waits for its pages here, to match the pattern outside the shard's mutex.
 // A page ends with its store. While it has found nothing it goes on to the next,
 // so that a person who types SCAN 0 is not led to think that there are no keys.
 func (s *session) scan(args [][]byte) { s.listNames(engine.ParseScan(args)) }
@@ -29,37 +29,63 @@ func (s *session) listNames(options engine.Scan, err error) {
 		s.reject(err.Error())
 		return
 	}
-	page := s.fetchPage(options.Cursor<<wire.ScanSlackBits, options, false)
-	for pages := 1; pages < mostPages && page != nil && len(page.Keys) == 0 && page.Next != 0; pages++ {
-		page = s.fetchPage(page.Next, options, false)
-	}
-	if page != nil {
-		s.reply(options.Reply(page.Next>>wire.ScanSlackBits, page.Keys, page.Values, page.Time))
-	}
+	from := options.Cursor << wire.ScanSlackBits
+	s.forwardScan(s.scanner().list(from, options, mostPages), options.Memory())
 }
 
-// fetchPage gives nil if it is refused, and unless it is quiet that refusal is then the command's reply.
-func (s *session) fetchPage(from uint64, options engine.Scan, quiet bool) *wire.Fetched {
-	layout := s.service.Config.Layout.Current()
-	if layout.Disputed.Has(cluster.PartitionOfHash(from)) {
-		if !quiet {
-			s.reply(engine.ReplyDisputed)
+// forwardScan has the present command answered by its first query and those that follow from it.
+func (s *session) forwardScan(first *upstream.PageQuery, memory int) {
+	if s.scanner().isDisputed(first) {
+		s.reply(engine.ReplyDisputed)
+		return
+	}
+	r := scanRequest(first)
+	r.Bytes = memory
+	s.connection.answer(r)
+}
+
+func scanRequest(first *upstream.PageQuery) *Request {
+	return &Request{Call: upstream.Call{Page: first, Cost: engine.Cost{Fixed: first.Cost}}}
+}
+
+// scanner makes the queries of a scan. Their steps run while the session reads on, so they use nothing of the session's.
+type scanner struct {
+	service *Service
+	version resp.Version
+}
+
+func (s *session) scanner() scanner { return scanner{s.service, s.version} }
+
+func (s scanner) isDisputed(q *upstream.PageQuery) bool {
+	return s.service.Config.Layout.Current().Disputed.Has(cluster.PartitionOfHash(q.From))
+}
+
+// query asks for one page. Its step gives the next query, or else the reply.
+func (s scanner) query(from uint64, options engine.Scan, step func(*wire.Fetched) (*upstream.PageQuery, engine.Reply)) *upstream.PageQuery {
+	layout := s.service.Config.Layout
+	before := layout.Current()
+	scan := wire.Scan{From: from, Limit: options.Count, Accounts: options.Accounts}
+	return &upstream.PageQuery{Scan: scan, Cost: options.Cost(), Step: func(page *wire.Fetched) (*upstream.PageQuery, []byte) {
+		cutBeforeRulings(before, from, page)
+		cutBeforeRulings(layout.Current(), from, page) // the query may have waited long for its turn
+		next, reply := step(page)
+		if next != nil {
+			if !s.isDisputed(next) {
+				return next, nil
+			}
+			reply = engine.ReplyDisputed
 		}
-		return nil
-	}
-	asked, number := &upstream.PageQuery{Scan: wire.Scan{From: from, Limit: options.Count, Accounts: options.Accounts}}, s.connection.count
-	s.connection.stage(&Request{Call: upstream.Call{Page: asked, Cost: engine.Cost{Fixed: options.Cost()}}})
-	s.connection.await(number)
-	if asked.Refusal == nil {
-		if asked.Answer != nil {
-			cutBeforeRulings(layout, from, asked.Answer)
+		return nil, s.version.AppendReply(nil, reply)
+	}}
+}
+
+func (s scanner) list(from uint64, options engine.Scan, pagesLeft int) *upstream.PageQuery {
+	return s.query(from, options, func(page *wire.Fetched) (*upstream.PageQuery, engine.Reply) {
+		if pagesLeft > 1 && len(page.Keys) == 0 && page.Next != 0 {
+			return s.list(page.Next, options, pagesLeft-1), engine.Reply{}
 		}
-		return asked.Answer
-	}
-	if !quiet {
-		s.answer(asked.Refusal)
-	}
-	return nil
+		return nil, options.Reply(page.Next>>wire.ScanSlackBits, page.Keys, page.Values, page.Time)
+	})
 }
 
 // cutBeforeRulings ends a page of a scan before it enters a partition whose copies differ. A store goes on

@@ -16,6 +16,8 @@ const (
 	failurePause = 20 * time.Millisecond
 )
 
+const whyUndecided = "a key's deadline has come, and the log has not yet decided whether it was renewed in time"
+
 // attempt is one Read. The zero value is one that is over.
 //
 // It is never repeated. When it fails, its connections take back all
@@ -163,13 +165,14 @@ func (s *Reads) evaluate(a *attempt) {
 		s.evaluatePostings(a)
 		return
 	}
+	if a.records == nil {
+		s.evaluateScan(a)
+		return
+	}
 	commands, records, last, replies := a.commands, a.records, a.last, make([]engine.Reply, len(a.tickets))
 	presents, fetched, tickets := a.presents(), a.fetched, a.tickets
 	var outdated []int
 	s.aside(last.ID, s.heavy || a.reads >= manyReads, func() {
-		if records == nil && engine.PageOutdated(last.Keys, last.Values, last.Time, presents[0]) {
-			outdated = []int{0}
-		}
 		for i, c := range commands {
 			evaluate := engine.Evaluate
 			if tickets[i].Merged > 0 {
@@ -182,21 +185,24 @@ func (s *Reads) evaluate(a *attempt) {
 			replies[i] = Detached(replies[i], fetched)
 		}
 	}, func(a *attempt) {
-		for _, i := range a.follow(outdated) {
+		unfinished, others := a.follow(outdated)
+		for _, i := range others {
 			switch t := a.tickets[i]; {
 			case !t.live():
 			case len(a.tickets) == 1 && !t.call().FitsLog():
-				s.fail(a, "a key's deadline has come, and the log has not yet decided whether it was renewed in time")
+				s.fail(a, whyUndecided)
 				return
 			default:
 				t.Connection.DivertReads()
 			}
 		}
 		for i, t := range a.tickets {
-			if r := t.call(); r != nil {
-				if r.At = a.at; r.Page != nil {
-					r.Page.Answer = last
-				}
+			switch r := t.call(); {
+			case r == nil:
+			case unfinished[i]:
+				t.Connection.Unfinished(&a.tickets[i])
+			default:
+				r.At = a.at
 				t.Connection.Complete(&a.tickets[i], &replies[i])
 			}
 		}
@@ -204,25 +210,23 @@ func (s *Reads) evaluate(a *attempt) {
 	})
 }
 
-// follow has the reads asked again that lack records which only other records name, such as the posting behind
-// a LOOKUP. The next attempt fetches all at one position. It returns the other outdated reads, and any that still lack something.
-func (a *attempt) follow(outdated []int) (rest []int) {
-	var again []Ticket
+// follow picks out the reads that lack records which only other records name, such as the posting behind a LOOKUP.
+// Their next attempt fetches all at one position. A read that then still lacks something is among the others.
+func (a *attempt) follow(outdated []int) (unfinished map[int]bool, others []int) {
+	if len(outdated) == 0 {
+		return nil, nil
+	}
+	unfinished = map[int]bool{}
 	for _, i := range outdated {
-		if r := a.tickets[i].call(); r != nil && r.Page == nil && r.Followed == nil {
+		if r := a.tickets[i].call(); r != nil && r.Followed == nil {
 			if r.Followed = engine.Missing(a.commands[i:i+1], a.records); r.Followed != nil {
-				again = append(again, a.tickets[i])
+				unfinished[i] = true
 				continue
 			}
 		}
-		rest = append(rest, i)
+		others = append(others, i)
 	}
-	for _, t := range again {
-		if t.live() {
-			t.Connection.RetryReads(0)
-		}
-	}
-	return rest
+	return unfinished, others
 }
 
 // presents gives, for each read, the earliest present that any of its attempts has been told. Each is from after its arrival.

@@ -14,6 +14,8 @@ type Call struct {
 	// One of these two says what is asked.
 	Command engine.Command
 	Page    *PageQuery
+	// StandsIn reports that the call has both for now: the command holds the place of the page in the stream.
+	StandsIn bool
 
 	Write         bool
 	Local         bool // it is a read that the nearest site may answer
@@ -33,6 +35,8 @@ type Call struct {
 // Commands is how many of the client's commands the call stands for.
 func (r *Call) Commands() int { return 1 + int(r.Merged) }
 
+func (r *Call) asksForPage() bool { return r.Page != nil && !r.StandsIn }
+
 // FitsLog reports whether a read may travel in the stream, at its present price.
 func (r *Call) FitsLog() bool { return r.Page == nil && r.Price.Bytes <= engine.MaxLogBytes }
 
@@ -46,6 +50,8 @@ type Connection interface {
 	Resolve(*Ticket)
 	// Complete delivers the cluster's reply. The ticket may have lapsed.
 	Complete(*Ticket, *engine.Reply)
+	// Unfinished tells that a read has learned what to fetch next, and must be sent again.
+	Unfinished(*Ticket)
 	// GiveUp tells that no reply will come. The ticket may have lapsed.
 	GiveUp(t Ticket, reason string)
 	// RetryReads takes back all reads, to send them again in order, and counts so many timeouts.
@@ -126,7 +132,7 @@ func nextBatch(waiting *line) []engine.Command {
 	for n, size := waiting.Head, 0; len(commands) < cap(commands) && size < maxBatchBytes; n++ {
 		t := waiting.At(n)
 		r := t.call()
-		if r == nil || r.Page != nil {
+		if r == nil || r.asksForPage() {
 			break
 		}
 		if r.Price.Bytes > HeavyWindow && size > len(commands) { // only those that share its fetch, at 1 each, wait for so much

@@ -88,6 +88,7 @@ func (p *probe) RetryReads(int) { p.dropped, p.local.probeAt = true, 0 }
 func (p *probe) DivertReads()           { p.dropped = true }
 func (p *probe) GiveUp(Ticket, string)  { p.dropped = true }
 func (p *probe) Turns(uint32) *Turns    { return nil }
+func (p *probe) Unfinished(*Ticket)     {}
 func (p *probe) Resolve(*Ticket)        {}
 func (p *probe) ReadTimeouts() int      { return 0 }
 func (p *probe) LastRead() logpos.Index { return 0 }

@@ -10,16 +10,25 @@ import (
 // PageQuery asks for a page of keys or of postings. It travels alone, and only on the read path.
 type PageQuery struct {
 	wire.Scan
+	// Step takes the answer to the scan, and gives the query for the next page or else the rendered reply.
+	// It is called without the shard's mutex, and again if the page is fetched again.
+	Step func(*wire.Fetched) (next *PageQuery, reply []byte)
+	Cost int // of the scan, in bytes
+
 	Postings *PostingQuery // instead of the scan
 
-	Answer  *wire.Fetched // to the scan
-	Refusal []byte        // if this is set, the rest is that of an attempt that was taken back
+	Refusal []byte // of a call that is no command's reply
+}
+
+// bookmarked reports that the log has already confirmed the read, and that any later position gives the same reply.
+func (q *PageQuery) bookmarked() bool {
+	return q != nil && q.Postings != nil && q.Postings.Bookmark != nil
 }
 
 // LightPostings is the most that a light path may be asked for in one page. Their reply takes about HeavyBytes.
 const LightPostings = 200
 
-// PostingQuery is a command that is answered from pages of postings. Each page is a confirmed read of its own.
+// PostingQuery is a command that is answered from pages of postings. Unless it has a bookmark, each page is a confirmed read of its own.
 type PostingQuery struct {
 	// Begin returns a reader that has had no page. It is called again whenever the connection has taken the call back.
 	Begin func() PostingReader
@@ -29,7 +38,9 @@ type PostingQuery struct {
 	// What it costs in bytes beyond any command: for certain, and as expected. What it does not use of the second is given back.
 	Fixed, Expected int
 	Heavy           bool // its first page takes the heavy path
-	Statement       bool // it is for one account, and so may be a local read
+
+	Account  []byte           // the key of a statement's account; only such a query may be a local read
+	Bookmark *engine.Bookmark // if this is set, Begin's reader must answer as of there
 
 	epoch uint32 // of the ticket for which Reader was begun
 	pages int    // that Reader has had
@@ -50,6 +61,9 @@ func (q *PostingQuery) Call() Call {
 	return Call{Page: &PageQuery{Postings: q}, Cost: engine.Cost{Fixed: engine.CommandCost + q.Fixed}}
 }
 
+// SetBookmark has the query start again, and be answered as of a bookmark.
+func (q *PostingQuery) SetBookmark(b engine.Bookmark) { q.Bookmark, q.Reader = &b, nil }
+
 // fill puts the query into a read.
 func (q *PageQuery) fill(read *wire.Read, t Ticket) {
 	p := q.Postings
@@ -61,6 +75,38 @@ func (q *PageQuery) fill(read *wire.Read, t Ticket) {
 		p.Reader, p.epoch, p.pages = p.Begin(), t.Epoch, 0
 	}
 	read.Postings = new(p.Reader.Query())
+}
+
+// evaluateScan takes a confirmed page of keys.
+func (s *Reads) evaluateScan(a *attempt) {
+	t, page, present := a.tickets[0], a.last, a.presents()[0]
+	if !t.live() {
+		s.end(a)
+		return
+	}
+	step := t.call().Page.Step
+	var outdated bool
+	var next *PageQuery
+	var text []byte
+	s.aside(page.ID, true, func() {
+		if outdated = engine.PageOutdated(page.Keys, page.Values, page.Time, present); !outdated {
+			next, text = step(page)
+		}
+	}, func(a *attempt) {
+		switch c := t.call(); {
+		case c == nil:
+		case outdated:
+			s.fail(a, whyUndecided)
+			return
+		case next != nil:
+			c.Page, c.Cost.Fixed, c.present = next, next.Cost, 0
+			t.Connection.Unfinished(&t)
+		default:
+			c.At = a.at
+			t.Connection.Complete(&t, new(engine.Bulk(text)))
+		}
+		s.end(a)
+	})
 }
 
 // evaluatePostings gives a confirmed page to its reader, and then completes the call or asks for the next page.

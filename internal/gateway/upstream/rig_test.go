@@ -101,6 +101,7 @@ func (r *rig) Turns(uint32) *Turns                { return &r.turns }
 func (r *rig) Resolve(*Ticket)                    {}
 func (r *rig) GiveUp(_ Ticket, reason string)     { r.t.Errorf("a call was given up: %s", reason) }
 func (r *rig) RetryReads(int)                     { r.t.Error("a read was retried") }
+func (r *rig) Unfinished(*Ticket)                 { r.t.Error("a read needs another fetch") }
 func (r *rig) DivertReads()                       { r.t.Error("a read was diverted") }
 func (r *rig) ReadTimeouts() int                  { return 0 }
 func (r *rig) LastRead() logpos.Index             { return 0 }

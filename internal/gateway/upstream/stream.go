@@ -116,7 +116,7 @@ func (s *Stream) InFlight() int { return s.commands }
 
 // Add puts a call in line for the next batch. The calls of one connection execute in the order in which they are added.
 func (s *Stream) Add(t Ticket) {
-	if c := t.call(); c == nil || c.Write != t.Write || c.Page != nil || c.Price.Heavy && !s.heavy {
+	if c := t.call(); c == nil || c.Write != t.Write || c.asksForPage() || c.Price.Heavy && !s.heavy {
 		panic(fmt.Sprintf("upstream: call %d has lapsed (%v), or does not belong in this stream (heavy %v)", t.Number, c == nil, s.heavy))
 	}
 	s.waiting.Push(t)

@@ -1,0 +1,78 @@
+package gateway
+
+import (
+	"time"
+
+	"holdout/internal/engine"
+)
+
+const (
+	guessHalfLife = 250 * time.Millisecond
+	// roundTripBytes is about what a budget of large commands grants in the time of a round trip.
+	roundTripBytes = 512 << 10
+	// mostRemembered bounds the commands of a connection whose long values are remembered.
+	mostRemembered = 64
+)
+
+// lengths guesses how long the stored values are that a connection's next commands will read.
+//
+// A guess that is too low costs the connection a round trip, and one that is too high some of its share. So a long value
+// raises the guess for other commands only while that is the smaller cost, which is when such values come close together.
+type lengths struct {
+	usual     int // about the longest that any command should expect
+	changedAt time.Duration
+
+	sinceDeferral int // values that have been read
+	overpaid      int // for those since the last that came near the guess
+	longestShort  int // among them
+
+	needs map[uint64]engine.Need // of the commands that were deferred, by their hashes
+}
+
+// neededBy is what the same command has lately been deferred for, or zero.
+func (l *lengths) neededBy(c engine.Command) engine.Need {
+	if len(l.needs) == 0 {
+		return engine.Need{}
+	}
+	return l.needs[c.Hash()]
+}
+
+func (l *lengths) noteDeferral(r *request, now time.Duration) {
+	if l.needs == nil || len(l.needs) >= mostRemembered {
+		l.needs = map[uint64]engine.Need{}
+	}
+	l.needs[r.Command.Hash()] = r.Need
+	if length := r.Need.Longest; length > l.usual && 2*length*l.sinceDeferral <= roundTripBytes {
+		l.set(length, now)
+	}
+	l.sinceDeferral = 0
+}
+
+// noteReply takes the length of the longest value in a reply.
+func (l *lengths) noteReply(r *request, length int, now time.Duration) {
+	if r.Need.Total > 0 { // it was not priced by the guess
+		if length < r.Need.Longest/2 {
+			delete(l.needs, r.Command.Hash())
+		}
+		return
+	}
+	l.sinceDeferral += r.Cost.Values
+	if length >= l.usual/2 {
+		l.overpaid, l.longestShort = 0, 0
+	} else {
+		l.overpaid, l.longestShort = l.overpaid+2*l.usual*r.Cost.Values, max(l.longestShort, length)
+	}
+	switch {
+	case l.overpaid > roundTripBytes:
+		l.set(l.longestShort, now)
+	case length >= l.usual || now-l.changedAt >= guessHalfLife:
+		l.set(max(length, l.usual/2), now)
+	}
+}
+
+func (l *lengths) set(usual int, now time.Duration) {
+	if usual < l.usual/2 { // a reply need not show its value, so the next deferral may prove this wrong
+		l.sinceDeferral = 0
+	}
+	l.usual, l.changedAt, l.overpaid, l.longestShort = usual, now, 0, 0
+}

@@ -1,0 +1,41 @@
+package gateway
+
+import (
+	"slices"
+	"testing"
+
+	"holdout/internal/engine"
+	"holdout/internal/wire"
+)
+
+func TestOneLongValueDoesNotSetThePriceOfItsNeighbours(t *testing.T) {
+	w, long := newWorld(t, unmetered), mebibyte[:300_000]
+	c := w.connect()
+	c.send("SET short v", "SET long "+long).expect("OK", "OK")
+	for range 3 {
+		c.send("GET short").expect("v")
+		c.send("GET long").expect(long)
+	}
+	if slices.ContainsFunc(seen[*wire.Read](w), func(r *wire.Read) bool { return r.Heavy && string(r.Keys[0][1:]) == "short" }) {
+		t.Error("the short value was read on the heavy path")
+	}
+	if deferred := w.server.snapshot().Counts.Deferred; deferred != 1 {
+		t.Errorf("the long value was deferred %d times", deferred)
+	}
+}
+
+func TestTheGuessFollowsLongValuesOnlyWhileTheyAreCommon(t *testing.T) {
+	const long = 20_000
+	var l lengths
+	var deferred, plain request
+	deferred.Command, deferred.Need, plain.Cost.Values = increment, engine.Need{Longest: long, Total: long}, 1
+	if l.noteDeferral(&deferred, 0); l.usual != long {
+		t.Errorf("after only long values the guess is %d", l.usual)
+	}
+	for range 100 {
+		l.noteReply(&plain, 20, 0)
+	}
+	if l.noteDeferral(&deferred, 0); l.usual != 20 {
+		t.Errorf("after one long value in a hundred the guess is %d", l.usual)
+	}
+}

@@ -1,0 +1,140 @@
+package gateway
+
+import (
+	"holdout/internal/engine"
+	"holdout/internal/gateway/admission"
+	"holdout/internal/gateway/session"
+	"holdout/internal/gateway/upstream"
+	"holdout/internal/logpos"
+	"holdout/internal/resp"
+)
+
+// A command that reads pages cannot travel in the stream. If it waited for the writes before it, and those behind it waited
+// in turn, a connection that mixes them would get two commands through in two round trips. So it only takes its place in the
+// connection's order, and its pages are then fetched by a second pipeline while the later commands go on. Replies still leave in order.
+//
+// Invariant: a reply shows every earlier command of its connection, and no later one.
+//
+//   - A read of postings sends a stand-in through the stream, which brings back an engine.Bookmark. Its reply is as of there.
+//   - A scan is no snapshot. It begins once all before it have taken effect, and only commands
+//     that can neither change nor see what it lists may leave before it has ended.
+
+func (r *request) isScan() bool { return r.Page != nil && r.Page.Postings == nil }
+
+// chooseStandIn decides whether the next request, which reads pages, is to send a command through the stream first.
+func (p *pipeline) chooseStandIn(r *request, streamed bool) {
+	wanted := streamed && (r.isScan() || p.shard.router.HasBookmarks())
+	if wanted == r.StandsIn {
+		return
+	}
+	if r.StandsIn, r.Price = wanted, (admission.Price{}); r.isScan() {
+		r.Command = engine.Constant(engine.OK)
+	} else {
+		r.Command = engine.AskBookmark(r.Page.Postings.Account)
+	}
+}
+
+// takePlace takes the reply to a stand-in.
+func (r *request) takePlace(reply *engine.Reply) {
+	if reply.Kind == engine.KindError {
+		r.Text, r.done = resp.AppendError(nil, string(reply.Text)), true
+	} else if r.isScan() {
+		r.placed = true
+	} else if bookmark, ok := engine.BookmarkOf(reply); ok {
+		r.placed = true
+		r.Page.Postings.SetBookmark(bookmark)
+	} else {
+		r.Text, r.done = resp.AppendError(nil, "UNAVAILABLE the leader's answer is malformed"), true
+	}
+}
+
+// placeScan is for a scan with nothing before it in the stream, which so needs no stand-in.
+func (p *pipeline) placeScan(r *request) bool {
+	r.placed, r.Price = true, admission.Price{}
+	p.next++
+	p.scans.onTheirWay.note(r, p.next)
+	p.shard.touch(p)
+	return true
+}
+
+// scans is what a connection's later commands must know of its scans.
+type scans struct {
+	onTheirWay, decided scanEnds
+	position            logpos.Index // the furthest that they have shown
+}
+
+// scanEnds has the numbers of the requests that follow the last scan of each kind.
+type scanEnds struct{ keys, accounts uint64 }
+
+func (e *scanEnds) note(r *request, end uint64) {
+	switch {
+	case !r.isScan():
+	case r.Page.Accounts:
+		e.accounts = end
+	default:
+		e.keys = end
+	}
+}
+
+// awaitsScan reports whether the next request could change or see what an unanswered scan lists.
+func (p *pipeline) awaitsScan(r *request) bool {
+	ends, first := p.scans.onTheirWay, p.requests.Head
+	if first < ends.accounts && !r.isScan() || first < ends.keys && r.Page == nil && !r.Command.Code().OfMoney() {
+		return true
+	}
+	if r.Local && first >= ends.keys { // any other read is later than the scans by itself
+		p.position = max(p.position, p.scans.position)
+	}
+	return false
+}
+
+// fetchPages gives a copy of the first undecided request to the pipeline of pages.
+// There it is priced, queued and repeated as any read is, but in no order.
+func (p *pipeline) fetchPages(r *request) {
+	if p.pages == nil {
+		p.pages = &pipeline{shard: p.shard, owner: p, socket: p.socket, host: p.host, hostUsage: p.hostUsage, pipelines: true, ended: true}
+	}
+	pages := p.pages
+	pages.profile = p.profile
+	pages.identity.Store(p.identity.Load())
+	call := upstream.Call{Page: r.Page, Cost: r.Cost, Deadline: r.Deadline}
+	pages.requests.Push(request{Request: session.Request{Call: call, Came: r.Came, Pauses: r.Pauses}, origin: p.decided})
+	pages.unanswered++
+	p.shard.touch(pages)
+}
+
+// original gives the owner's request of which r is a copy, unless that has its reply.
+func (p *pipeline) original(r *request) *request {
+	if o := p.owner; r.origin >= o.requests.Head && !o.requests.At(r.origin).done {
+		p.shard.touch(o)
+		return o.requests.At(r.origin)
+	}
+	return nil
+}
+
+// passReply leaves an empty text in the copy, so that it is not taken back with those before it.
+func (p *pipeline) passReply(r *request, reply *engine.Reply) {
+	if original := p.original(r); original != nil {
+		p.owner.keepReply(original, reply)
+	}
+	if r.isScan() {
+		p.owner.scans.position = max(p.owner.scans.position, r.At)
+	}
+	r.Text, r.done, p.timeouts = []byte{}, true, 0
+}
+
+func (p *pipeline) passRefusal(r *request) {
+	if original := p.original(r); original != nil {
+		original.Text, original.done = r.Text, true
+	}
+}
+
+// dropPages ends the fetches that are left once the connection has answered all its requests.
+func (p *pipeline) dropPages() {
+	if pages := p.pages; pages != nil {
+		for pages.requests.Len() > 0 {
+			pages.fail(pages.requests.First(), "the connection has ended")
+		}
+		p.shard.timers.forget(pages)
+	}
+}

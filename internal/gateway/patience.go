@@ -1,0 +1,64 @@
+package gateway
+
+import (
+	"time"
+
+	"holdout/internal/gateway/admission"
+)
+
+// A long pipeline is slowed, and never refused, by a cluster that is making progress with it. So a command's deadline
+// starts again once it comes near the front of its connection, as if it had been left in the socket until then.
+// That leaves out an outage, which a deadline is there to bound, and clients that keep their pace or retry, whose backlog must be shed.
+
+// nearFront is how many requests of a connection count as near its front. A pipeline that is no longer keeps its deadlines.
+const nearFront = 16
+
+// patience is what a pipeline keeps for that rule.
+type patience struct {
+	near     uint64        // the first request that has not yet been near the front
+	servedAt time.Duration // when the cluster last answered a request
+	behind   int           // requests in a row that were read only after an earlier one had been answered
+}
+
+// noteServed follows the cluster's answer to the first request.
+func (p *pipeline) noteServed() {
+	a := &p.patience
+	a.servedAt = p.shard.now
+	for a.near = max(a.near, p.requests.Head); a.near < min(p.requests.Head+nearFront+1, p.requests.Tail); a.near++ {
+		p.restartDeadline(p.requests.At(a.near), a.servedAt)
+	}
+}
+
+// noteRead is for the newest request. Its session may have kept it waiting behind many others, as it does at each EXEC after a WATCH.
+func (p *pipeline) noteRead(r *request) {
+	a := &p.patience
+	if p.requests.Len() <= nearFront {
+		a.near = p.requests.Tail
+	}
+	if a.behind++; r.Came >= a.servedAt {
+		a.behind = 0
+	} else if a.behind >= nearFront {
+		p.restartDeadline(r, a.servedAt)
+	}
+}
+
+// keepWaiting is for a long pipeline whose first request grows old only because so many others take turns with it in a queue that moves.
+func (p *pipeline) keepWaiting() {
+	q := p.wait.queue
+	if q == nil || p.next > p.requests.Head || p.requests.Len() <= nearFront || p.shard.now-q.window.MovedAt() >= stuckAfter {
+		return
+	}
+	for n := p.requests.Head; n < p.patience.near; n++ {
+		p.restartDeadline(p.requests.At(n), q.window.MovedAt())
+	}
+}
+
+func (p *pipeline) restartDeadline(r *request, from time.Duration) {
+	sh := p.shard
+	if sh.ageOf(r) < sh.deadline/10 || r.Came <= sh.unwritableAt {
+		return
+	}
+	if class := p.profile.Class(); class != admission.Paced && class != admission.Retrying {
+		r.Deadline = max(r.Deadline, min(from+sh.deadline, r.Came+sh.longestWait))
+	}
+}

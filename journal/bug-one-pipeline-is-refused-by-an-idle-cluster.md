@@ -1,0 +1,15 @@
+# An idle cluster refused most of one pipeline
+
+**Who found it, and how it showed.** An independent model testing clients sent one pipeline of 300 payments, each followed by a statement. 350 commands failed. SCAN and DBSIZE did the same.
+
+**Cause.** For statements it is [the round trip at each switch](bug-statements-beside-payments-miss-deadlines.md). Scans were worse: the session fetched their pages itself, and read no further command meanwhile.
+
+**Fix.** The script's pipeline now takes 0.2 s. A scan is one request, whose steps run outside the session, and it shares the pipeline of pages with statements.
+It begins once all before it have taken effect. Commands on money and postings can neither change nor see a key, so they pass a SCAN or DBSIZE.
+
+**What still waits.** Keys are not append-only, so no bookmark can date a scan. A command on keys waits for a SCAN or DBSIZE before it, and everything but a scan waits for ACCOUNTS.
+Letting reads pass was rejected, since a GET could then miss a key that the SCAN before it had listed. Such a mix runs at about ten scans a second on the demo, and beyond that is [slowed and not refused](bug-bulk-load-meets-its-deadline.md).
+
+**A wrong guess.** At first DBSIZE still reached only 37 a second on an empty cluster, because each page was priced for 10,000 keys. It now asks for 1,000 until it has found as many, which costs a large count a round trip more.
+
+**Tests.** `TestEveryCommandBetweenPayments` and `TestAScanShowsTheKeysBeforeItAndNoneBehindIt`.
