@@ -34,3 +34,32 @@ func TestALookupFollowsAnIDToItsPostingWithoutTheLog(t *testing.T) {
 		t.Error("a read went through the log")
 	}
 }
+
+func TestManyLookupsInAMULTIFinishThoughOneIsPaidBetweenItsFetches(t *testing.T) {
+	const count = 6000
+	w := newLedgerWorld(t, unmetered)
+	payer, commands := w.connect(), []string{"MULTI", "LOOKUP late"}
+	for i := range count {
+		payer.send(fmt.Sprint("TRANSFER t", i, " a b 1 b a 1"))
+		commands = append(commands, fmt.Sprint("LOOKUP t", i))
+	}
+	for range count {
+		payer.expectSuccess()
+	}
+	w.direct(func(p parcel) fate {
+		if read, ok := p.message.(*wire.Read); ok && len(read.Keys) > count+1 {
+			return hold
+		}
+		return pass
+	})
+	c := w.connect().send(append(commands, "EXEC")...)
+	w.awaitHeld(1)
+	payer.send("TRANSFER late a b 7").expect("993")
+	w.release()
+	for range commands {
+		c.expectSuccess()
+	}
+	if got := c.read(); !strings.Contains(got, "amount 7") {
+		t.Errorf("EXEC gave %.200s", got)
+	}
+}

@@ -29,9 +29,6 @@ const (
 	mostGuess = engine.MaxValueBytes // in all, so that a huge command is known as such before it runs
 )
 
-// followedBytes is the price of a record that a read needs but does not name. A LOOKUP has two: a block of postings, and its refunds.
-const followedBytes = 768
-
 // quote sets the price of the next request, and the limit on the values that it may read.
 func (p *pipeline) quote(r *request) {
 	if r.StandsIn {
@@ -49,7 +46,7 @@ func (p *pipeline) quote(r *request) {
 		return
 	}
 	alone, values := p.next == p.requests.Head, r.Cost.Values
-	limit, bytes := 0, r.Cost.Fixed+followedBytes*len(r.Followed)
+	limit, bytes := 0, r.Cost.Fixed+upstream.FollowedBytes*len(r.Followed)
 	if values > 0 && r.Need.Total == 0 {
 		r.Need = p.lengths.neededBy(r.Command)
 	}

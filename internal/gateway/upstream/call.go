@@ -38,7 +38,10 @@ func (r *Call) Commands() int { return 1 + int(r.Merged) }
 func (r *Call) asksForPage() bool { return r.Page != nil && !r.StandsIn }
 
 // FitsLog reports whether a read may travel in the stream, at its present price.
-func (r *Call) FitsLog() bool { return r.Page == nil && r.Price.Bytes <= engine.MaxLogBytes }
+// The records that it follows are only fetched, and take no room in the log.
+func (r *Call) FitsLog() bool {
+	return r.Page == nil && r.Price.Bytes-FollowedBytes*len(r.Followed) <= engine.MaxLogBytes
+}
 
 // Connection is a client's connection, as the paths see it. It keeps its calls in order, and numbers them.
 type Connection interface {
@@ -156,6 +159,8 @@ const (
 	HeavyBytes = 64 << 10
 	// LeastGuess is the least that is allowed for a stored value of unknown length.
 	LeastGuess = 128
+	// FollowedBytes is the price of a record that a read needs but does not name. A LOOKUP has two: a block of postings, and its refunds.
+	FollowedBytes = 768
 )
 
 // Detached copies a large reply unless it is nearly all of the message that brought it. Such a reply waits for its client
