@@ -10,6 +10,7 @@ It begins once all before it have taken effect. Commands on money and postings c
 **What still waits.** Keys are not append-only, so no bookmark can date a scan. A command on keys waits for a SCAN or DBSIZE before it, and everything but a scan waits for ACCOUNTS.
 Letting reads pass was rejected, since a GET could then miss a key that the SCAN before it had listed. Such a mix runs at about ten scans a second on the demo, and beyond that is [slowed and not refused](bug-bulk-load-meets-its-deadline.md).
 
-**A wrong guess.** At first DBSIZE still reached only 37 a second on an empty cluster, because each page was priced for 10,000 keys. It now asks for 1,000 until it has found as many, which costs a large count a round trip more.
+**Wrong guesses.** We let a local BALANCE pass a scan too. `TestALocalReadIsNeverBeforeWhatItsConnectionHasSeen` showed that it could then be older than the scan, so local reads wait.
+At first DBSIZE still reached only 37 a second on an empty cluster, because each page was priced for 10,000 keys. It now asks for 1,000 until it has found as many, which costs a large count a round trip more.
 
 **Tests.** `TestEveryCommandBetweenPayments` and `TestAScanShowsTheKeysBeforeItAndNoneBehindIt`.

@@ -77,12 +77,13 @@ func (e *scanEnds) note(r *request, end uint64) {
 }
 
 // awaitsScan reports whether the next request could change or see what an unanswered scan lists.
+// A local read waits in any case, since it must not be from before the position that the scan shows.
 func (p *pipeline) awaitsScan(r *request) bool {
 	ends, first := p.scans.onTheirWay, p.requests.Head
-	if first < ends.accounts && !r.isScan() || first < ends.keys && r.Page == nil && !r.Command.Code().OfMoney() {
+	if first < ends.accounts && !r.isScan() || first < ends.keys && (r.Local || r.Page == nil && !r.Command.Code().OfMoney()) {
 		return true
 	}
-	if r.Local && first >= ends.keys { // any other read is later than the scans by itself
+	if r.Local { // any other read is later than the scans by itself
 		p.position = max(p.position, p.scans.position)
 	}
 	return false
