@@ -354,6 +354,10 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [local-read-shows-expired-key](bug-local-read-shows-expired-key.md) | while the log paused, a local read showed a key for seconds after its deadline |
 | [local-statement-skips-postings](bug-local-statement-skips-postings.md) | a site that had not reached a cursor left a gap between two pages of a statement |
 | [recovery-miscounts-expiries](bug-recovery-miscounts-expiries.md) | a forced recovery could lose or repeat the postings of holds that had just expired |
+| [reconcile-misreads-amounts](bug-reconcile-misreads-amounts.md) | a reconciliation read `12€50` as 1,250.00, and an unquoted `1,234.50` as 1.00 |
+| [reconcile-drops-the-rows-above-the-header](bug-reconcile-drops-the-rows-above-the-header.md) | payments above a file's header were taken for titles |
+| [reconcile-passes-a-backward-payment](bug-reconcile-passes-a-backward-payment.md) | a payment that went the wrong way, or in another currency, matched |
+| [reconcile-passes-a-period-it-cannot-see](bug-reconcile-passes-a-period-it-cannot-see.md) | a period without postings was taken for one without payments |
 | [closed-period-gets-postings](bug-closed-period-gets-postings.md) | clocks that are set back could add postings to a period that an idle cluster had exported |
 | [backups-of-two-histories](bug-backups-of-two-histories.md) | after a cluster was formatted again, moments were called restorable that were not |
 | [stuck-copy-keeps-its-turn](bug-stuck-copy-keeps-its-turn.md) | a site that was stuck at its last partition kept the others from being supplied |

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -23,8 +24,9 @@ func ReconcileCommand() *cobra.Command {
 id that is missing from the ledger, extra in the ledger, different in its amount,
 or repeated in the file. The command fails if there is any.
 
-An id's amount is all that its transfers and captures moved, or with --account, how
-much they changed that account. Only a refund's amount is negative.` + momentHelp + resumableHelp,
+An id's amount is all that its transfers and captures moved, and is negative for a refund.
+With --account it is how much they changed that account: all positive amounts must move
+money the same way, and all negative ones the other way.` + momentHelp + resumableHelp,
 		Example: "  holdout reconcile visa.csv --from 2027-01-08 --until 2027-01-09 --account visa --decimals 2 > differences.csv",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
@@ -36,7 +38,7 @@ much they changed that account. Only a refund's amount is negative.` + momentHel
 			if o.DecimalMark != "" && o.DecimalMark != "." && o.DecimalMark != "," {
 				return errors.New("--decimal-mark must be a point or a comma")
 			}
-			o.File, o.From, o.Until = args[0], period.from.Time, period.until.Time
+			o.File, o.From, o.Until, o.AssetCode = args[0], period.from.Time, period.until.Time, o.Asset
 			o.Work.Path, o.Work.Progress = cmp.Or(o.Work.Path, filepath.Base(o.File)+".partial"), flags.progress(cmd)
 			if o.Client, o.ClusterID, err = flags.connect(); err != nil {
 				return err
@@ -45,6 +47,12 @@ much they changed that account. Only a refund's amount is negative.` + momentHel
 			s, err := reconcile.Run(cmd.Context(), o, cmd.OutOrStdout())
 			if err != nil {
 				return err
+			}
+			if o.From.IsZero() {
+				fmt.Fprintf(cmd.ErrOrStderr(), "The period begins with the oldest posting that is kept, at %s.\n", s.From.Format(time.RFC3339Nano))
+			}
+			if s.Direction != reconcile.Unknown && s.Matched+s.Different > 0 {
+				fmt.Fprintf(cmd.ErrOrStderr(), "A positive amount is a payment %s %q.\n", s.Direction, o.Account)
 			}
 			if !s.Agrees() {
 				return fmt.Errorf("%d ids match, but %d are missing from the ledger, %d extra, %d different and %d repeated", s.Matched, s.Missing, s.Extra, s.Different, s.Repeated)

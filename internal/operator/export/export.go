@@ -76,7 +76,7 @@ func Postings(ctx context.Context, o Options, from, until time.Time) (summary Su
 		return Summary{}, err
 	}
 	bar.Finish()
-	return Summary{Rows: state.Parts.Rows, Last: state.Span.Last, Earlier: !from.IsZero() && state.Parts.Rows == state.Span.Last.Number}, out.join(ctx, o.File)
+	return Summary{Rows: state.Parts.Rows, Last: state.Span.Last, Earlier: state.Span.BeforeFirst}, out.join(ctx, o.File)
 }
 
 // Balances exports every account as it was just before a moment. A zero moment means now.

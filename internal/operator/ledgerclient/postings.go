@@ -168,7 +168,12 @@ type Span struct {
 	Last posting.Cursor
 
 	GapEnd posting.Cursor // see Bounds; it is no bound that XRANGE takes
+	// BeforeFirst says that the period begins before the cluster's very first posting. A cluster that was upgraded has no postings of its earlier payments.
+	BeforeFirst bool
 }
+
+// FromOldest is a span that begins with the oldest posting that is kept. It is empty until it is given its Last.
+func FromOldest() Span { return Span{From: fromOldest} }
 
 // Left is the number of postings in the span.
 func (s Span) Left() uint64 { return max(s.Last.Number+1, s.Next) - s.Next }
@@ -198,14 +203,20 @@ func (c *Client) Period(ctx context.Context, from, until time.Time) (Span, error
 		return Span{}, err
 	}
 	first, err := c.one(ctx, "XRANGE", lower, "+")
-	// Payments from before the first posting may exist, in a cluster that was upgraded. An empty period would hide them.
-	if err == nil && last.Number == 0 && !until.IsZero() && (first.Number == 1 || from.IsZero() && first.Number != 0) {
-		err = fmt.Errorf("the oldest posting that is kept is of %s, so nothing is known of that time", TimeOf(first).Format(time.RFC3339))
+	if err != nil {
+		return Span{}, err
 	}
-	if first.Number != 0 && first.Number <= last.Number {
-		return Span{From: lower, Next: first.Number, Last: last, GapEnd: bounds.GapEnd}, err
+	// The period ends before every posting that is kept. It is known to be empty only if it begins after one that has lapsed.
+	if last.Number == 0 && !until.IsZero() && (first.Number == 1 || from.IsZero()) {
+		return Span{}, fmt.Errorf("no posting from before %s is kept, so nothing is known of that time", until.UTC().Format(time.RFC3339))
 	}
-	return Span{From: fromOldest, Last: last, GapEnd: bounds.GapEnd}.Rest(), err
+	span := Span{From: lower, Next: first.Number, Last: last, GapEnd: bounds.GapEnd}
+	if first.Number == 0 || first.Number > last.Number {
+		span = Span{From: fromOldest, Last: last, GapEnd: bounds.GapEnd}.Rest()
+	}
+	noneYet := bounds.ClosedUntil.UnixMilli() == 0
+	span.BeforeFirst = !from.IsZero() && (noneYet || first.Number == 1 && from.Before(TimeOf(first)))
+	return span, nil
 }
 
 func boundAt(moment time.Time) string {

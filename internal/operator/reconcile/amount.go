@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -12,48 +13,106 @@ import (
 // AmountStyle says how a file writes its amounts.
 type AmountStyle struct {
 	// Decimals is how many decimal places a minor unit is, such as 2 if the ledger counts cents and the file
-	// has dollars. If it is negative, the file must have whole minor units, written without a fraction.
+	// has dollars. If it is negative, the file must have whole minor units, written without a fraction or a currency.
 	Decimals int
 	// DecimalMark is "." or ",". If it is empty, an amount that could be read either way is an error.
 	DecimalMark string
+	// AssetCode may stand beside an amount, as the codes of ISO 4217 may.
+	AssetCode string
 }
 
 var (
-	currencyCode = regexp.MustCompile(`^[A-Z]{3}|[A-Z]{3}$`)
+	// An amount is one number, with only signs, spaces and a currency around it.
+	amountParts  = regexp.MustCompile(`^([-+( \p{Sc}A-Z]*)([.,]?\d(?:[\d.,' ]*[\d.,])?)([-) \p{Sc}A-Z]*)$`)
+	currencyCode = regexp.MustCompile(`[A-Z]{3,}`)
+	currencySign = regexp.MustCompile(`\p{Sc}`)
 	scientific   = regexp.MustCompile(`^-?\d([.,]\d+)?[eE][-+]\d+$`)
 	// Groups have three digits, or in India two, but for the last.
 	wholePart = map[string]*regexp.Regexp{
-		".": regexp.MustCompile(`^(\d*|[1-9]\d{0,2}(,\d{2,3})*,\d{3})$`),
-		",": regexp.MustCompile(`^(\d*|[1-9]\d{0,2}(\.\d{2,3})*\.\d{3})$`),
+		".": regexp.MustCompile(`^(\d*|[1-9]\d{0,2}((,\d{2,3})*,\d{3}|( \d{3})+|('\d{3})+))$`),
+		",": regexp.MustCompile(`^(\d*|[1-9]\d{0,2}((\.\d{3})+|( \d{3})+|('\d{3})+))$`),
 	}
 	digits  = regexp.MustCompile(`^\d*$`)
-	ungroup = strings.NewReplacer(".", "", ",", "")
+	ungroup = strings.NewReplacer(".", "", ",", "", " ", "", "'", "")
+	// roughAmount also takes the spellings that parse refuses, but no date, time or phrase.
+	roughAmount = regexp.MustCompile(`^([-+(., \p{Sc}]|[A-Z]{3}|[A-Z]+\p{Sc})*\d[\d.,' \p{Sc}]*([eE][-+]\d+)?([-) \p{Sc}]|[A-Z]{2,3}|\p{Ll}{1,3}$)*$`)
+
+	errNoNumber = errors.New("it is not a number such as -1,234.50, with its digits grouped by thousands and any currency before or after them")
 )
 
-// parse gives an amount in minor units. It never rounds, and never guesses.
-func (s AmountStyle) parse(cell string) (int64, error) {
-	text := strings.Map(func(r rune) rune {
+// plain writes each kind of minus, space and apostrophe as the one in ASCII.
+func plain(cell string) string {
+	return strings.Map(func(r rune) rune {
 		switch {
 		case r == '−' || r == '–':
 			return '-'
-		case unicode.IsSpace(r) || unicode.Is(unicode.Sc, r) || r == '\'' || r == '’':
-			return -1
+		case r == '’':
+			return '\''
+		case unicode.IsSpace(r):
+			return ' '
 		}
 		return r
 	}, cell)
+}
+
+// looksLikeAmount reports whether a person might take a cell for an amount, whether or not it can be read exactly.
+func looksLikeAmount(cell string) bool { return roughAmount.MatchString(plain(unguard(cell))) }
+
+// parse gives an amount in minor units, and the code or else the sign of its currency, if it has one.
+// It never rounds, and never guesses: it drops only what cannot change the amount.
+func (s AmountStyle) parse(cell string) (amount int64, currency string, err error) {
+	text := plain(cell)
 	if scientific.MatchString(text) {
-		return 0, errors.New("it is in scientific notation, in which a spreadsheet may have rounded it; export the file again with that column as text")
+		return 0, "", errors.New("it is in scientific notation, in which a spreadsheet may have rounded it; export the file again with that column as text")
 	}
-	text, negative := cutSign(currencyCode.ReplaceAllString(text, ""))
+	parts := amountParts.FindStringSubmatch(text)
+	if parts == nil {
+		return 0, "", errNoNumber
+	}
+	number := parts[2]
+	around, code := cutFirst(parts[1]+"#"+parts[3], currencyCode)
+	around, sign := cutFirst(around, currencySign)
+	if err := s.checkCurrency(code, sign); err != nil {
+		return 0, "", err
+	}
+	if amount, err = s.minorUnits(number); err != nil {
+		return 0, "", err
+	}
+	switch strings.ReplaceAll(around, " ", "") {
+	case "#", "+#":
+	case "#-":
+		if strings.TrimRight(number, ".,") != number {
+			return 0, "", errors.New("its dash could be a minus, or could stand for no cents; write the cents, or put the minus in front")
+		}
+		amount = -amount
+	case "-#", "(#)":
+		amount = -amount
+	default:
+		return 0, "", errNoNumber
+	}
+	if currency = cmp.Or(code, sign); currency != "" && s.Decimals < 0 {
+		return 0, "", errors.New("it names a currency, and the ledger counts minor units; give --decimals, such as 2 for cents, or 0 if the file has minor units")
+	}
+	return amount, currency, nil
+}
+
+// cutFirst takes the first match of a pattern out of a text.
+func cutFirst(text string, pattern *regexp.Regexp) (rest, match string) {
+	match = pattern.FindString(text)
+	return strings.Replace(text, match, "", 1), match
+}
+
+// minorUnits reads digits with their separators.
+func (s AmountStyle) minorUnits(number string) (int64, error) {
 	var readings []string // as digits with a decimal point
 	for _, mark := range []string{".", ","} {
-		whole, fraction, _ := strings.Cut(text, mark)
-		if (s.DecimalMark == "" || s.DecimalMark == mark) && wholePart[mark].MatchString(whole) && digits.MatchString(fraction) && whole+fraction != "" {
+		whole, fraction, _ := strings.Cut(number, mark)
+		if (s.DecimalMark == "" || s.DecimalMark == mark) && wholePart[mark].MatchString(whole) && digits.MatchString(fraction) {
 			readings = append(readings, ungroup.Replace(whole)+"."+fraction)
 		}
 	}
 	if len(readings) == 0 {
-		return 0, errors.New("it is not a number")
+		return 0, errNoNumber
 	} else if readings[0] != readings[len(readings)-1] {
 		return 0, errors.New("its separator could be a decimal mark, or could group thousands; say which with --decimal-mark")
 	}
@@ -68,21 +127,6 @@ func (s AmountStyle) parse(cell string) (int64, error) {
 	amount, err := strconv.ParseInt("0"+whole+fraction+strings.Repeat("0", places-len(fraction)), 10, 64)
 	if err != nil {
 		return 0, errors.New("it does not fit in 64 bits")
-	} else if negative {
-		return -amount, nil
 	}
 	return amount, nil
-}
-
-// cutSign takes off a sign in front, a minus behind, or an accountant's parentheses.
-func cutSign(text string) (rest string, negative bool) {
-	switch {
-	case strings.HasPrefix(text, "(") && strings.HasSuffix(text, ")"):
-		return text[1 : len(text)-1], true
-	case strings.HasPrefix(text, "-"):
-		return text[1:], true
-	case strings.HasSuffix(text, "-"):
-		return text[:len(text)-1], true
-	}
-	return strings.TrimPrefix(text, "+"), false
 }

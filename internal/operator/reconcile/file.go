@@ -33,9 +33,10 @@ type Layout struct {
 
 // A payment is one row of the file.
 type payment struct {
-	line   int
-	id     string
-	amount int64
+	line     int
+	id       string
+	amount   int64
+	currency string // its code or sign, if the amount has one
 }
 
 // header is the row that names the columns.
@@ -43,6 +44,7 @@ type header struct {
 	line, offset      int // of the row after it
 	separator         rune
 	id, amount, width int
+	named             int // the width without the empty cells at the end
 }
 
 // trim removes spaces, and the invisible characters that come with text which was pasted.
@@ -75,8 +77,8 @@ func (l Layout) findHeader(start []byte) (header, error) {
 				return places
 			}
 			if ids, amounts := column(l.IDColumn), column(l.AmountColumn); len(ids) == 1 && len(amounts) == 1 {
-				h.id, h.amount, h.width = ids[0], amounts[0], len(names)
-				return h, nil
+				h.id, h.amount, h.width, h.named = ids[0], amounts[0], len(names), filled(names)
+				return h, h.checkTitles(start[:h.offset-len(line)])
 			} else if len(ids) > 0 && len(amounts) > 0 {
 				return h, fmt.Errorf("line %d: two columns are called %q, or two %q; rename one", h.line-1, l.IDColumn, l.AmountColumn)
 			}
@@ -92,6 +94,21 @@ func (l Layout) findHeader(start []byte) (header, error) {
 	return h, fmt.Errorf("no line has both the columns %q and %q; name them with --id-column and --amount-column. The first line is %.200q", l.IDColumn, l.AmountColumn, bytes.TrimSpace(first))
 }
 
+// checkTitles refuses a line above the header that could be a payment, as in a file that was sorted with its header.
+func (h header) checkTitles(titles []byte) error {
+	for i, line := range slices.Collect(bytes.Lines(titles)) {
+		reader := newReader(bytes.NewReader(line), h.separator)
+		reader.LazyQuotes = true
+		cells, _ := reader.Read()
+		if len(cells) > max(h.id, h.amount) && !isTotal(unguard(cells[h.id])) && looksLikeAmount(cells[h.amount]) {
+			return fmt.Errorf("line %d: %.100q could be a payment, but is above the header in line %d; move the header up, or remove the line if it is a title", i+1, bytes.TrimSpace(line), h.line-1)
+		}
+	}
+	return nil
+}
+
+func isTotal(id string) bool { return strings.EqualFold(id, "total") }
+
 // read gives visit each payment of a CSV file. Its errors name the line and the cause.
 func (l Layout) read(file io.Reader, visit func(payment) error) error {
 	in := bufio.NewReaderSize(transform.NewReader(file, textunicode.BOMOverride(transform.Nop)), headerSearchBytes)
@@ -105,7 +122,7 @@ func (l Layout) read(file io.Reader, visit func(payment) error) error {
 	}
 	in.Discard(h.offset)
 	limited := &io.LimitedReader{R: in}
-	rows := newReader(limited, h.separator)
+	rows, shifts := newReader(limited, h.separator), shiftCheck{header: h, style: l.AmountStyle}
 	for {
 		limited.N = maxRowBytes
 		cells, err := rows.Read()
@@ -124,29 +141,22 @@ func (l Layout) read(file io.Reader, visit func(payment) error) error {
 		}
 		line, _ := rows.FieldPos(0)
 		p := payment{line: h.line - 1 + line}
-		if p.id, p.amount, err = l.parseRow(h, cells); err != nil {
-			return fmt.Errorf("line %d: %w", p.line, err)
+		if len(cells) <= max(h.id, h.amount) {
+			return fmt.Errorf("line %d: it has %d cells, and so no id or no amount; remove it if it is a note", p.line, len(cells))
+		}
+		if err := shifts.add(p.line, cells); err != nil {
+			return err
+		}
+		if p.id, err = parseID(cells[h.id]); err != nil {
+			return fmt.Errorf("line %d: the id %.100q: %w", p.line, cells[h.id], err)
+		}
+		if p.amount, p.currency, err = l.parse(unguard(cells[h.amount])); err != nil {
+			return fmt.Errorf("line %d: the amount %.100q: %w", p.line, cells[h.amount], err)
 		}
 		if err := visit(p); err != nil {
 			return err
 		}
 	}
-}
-
-func (l Layout) parseRow(h header, cells []string) (id string, amount int64, err error) {
-	if len(cells) <= max(h.id, h.amount) {
-		return "", 0, fmt.Errorf("it has %d cells, and so no id or no amount; remove it if it is a note", len(cells))
-	}
-	if len(cells) > h.width && slices.ContainsFunc(cells[h.width:], func(cell string) bool { return trim(cell) != "" }) {
-		return "", 0, fmt.Errorf("it has %d cells, and the header only %d; a cell with %q in it must be in quotes", len(cells), h.width, h.separator)
-	}
-	if id, err = parseID(cells[h.id]); err != nil {
-		return "", 0, fmt.Errorf("the id %.100q: %w", cells[h.id], err)
-	}
-	if amount, err = l.parse(unguard(cells[h.amount])); err != nil {
-		return "", 0, fmt.Errorf("the amount %.100q: %w", cells[h.amount], err)
-	}
-	return id, amount, nil
 }
 
 // unguard removes what makes a spreadsheet take a cell for text: an apostrophe in front, or ="..." around it.
@@ -162,7 +172,7 @@ func parseID(cell string) (string, error) {
 	switch id := unguard(cell); {
 	case id == "":
 		return "", errors.New("it is empty; remove the line if it is a total")
-	case strings.EqualFold(id, "total"):
+	case isTotal(id):
 		return "", errors.New("this looks like a total and not a payment; remove the line")
 	case len(id) > engine.MaxNameBytes:
 		return "", fmt.Errorf("it is longer than the %d bytes that an id may have", engine.MaxNameBytes)

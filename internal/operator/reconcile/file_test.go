@@ -48,9 +48,9 @@ func TestAFileThatCannotBeReadExactlyNamesTheLineAndTheCause(t *testing.T) {
 		{"id,amount\na,12.00\n", AmountStyle{}, "a=12"},
 		{"id,amount\na,0.125\n", cents, "more than the 2 decimal places"},
 		{"id;amount\na;1.500\n", cents, "--decimal-mark"},
-		{"id;amount\na;1.500\n", AmountStyle{2, ","}, "a=150000"},
-		{"id;amount\na;1.500\n", AmountStyle{2, "."}, "a=150"},
-		{"id;amount\na;1,5\n", AmountStyle{2, "."}, "not a number"},
+		{"id;amount\na;1.500\n", AmountStyle{Decimals: 2, DecimalMark: ","}, "a=150000"},
+		{"id;amount\na;1.500\n", AmountStyle{Decimals: 2, DecimalMark: "."}, "a=150"},
+		{"id;amount\na;1,5\n", AmountStyle{Decimals: 2, DecimalMark: "."}, "not a number"},
 		{"id;amount\na;1,23,456.00\n", cents, "a=12345600"},
 		{"id,amount\na,1,234.50\n", cents, "line 2: it has 3 cells"},
 		{"id,amount\na,12 CR\n", cents, "not a number"},
@@ -71,6 +71,65 @@ func TestAFileThatCannotBeReadExactlyNamesTheLineAndTheCause(t *testing.T) {
 	} {
 		if got := readAll(c.text, c.style); !strings.Contains(got, c.want) {
 			t.Errorf("%.40q gave %.200q, which lacks %q", c.text, got, c.want)
+		}
+	}
+}
+
+func TestOnlyWhatCannotChangeAnAmountIsDropped(t *testing.T) {
+	read := func(cell string, decimals int) string {
+		return readAll("id;amount\na;"+cell, AmountStyle{Decimals: decimals})
+	}
+	for want, cells := range map[string][]string{
+		"a=123450":  {"1234.5", "+1,234.50", "1\u202f234,50\u00a0€", "CHF 1’234.50", "1234.50USD", "$1,234.50 USD", "USD $ 1234.50", "EUR+1.234,50"},
+		"a=-123450": {"-$1234.50", "$-1234.50", "($1,234.50)", "$ (1,234.50)", "(1234.50) EUR", "1.234,50- €", "- 1234.50", "-USD 1234.50"},
+		"a=50":      {".50", "$.5", "0,50"},
+	} {
+		for _, cell := range cells {
+			if got := read(cell, 2); got != want {
+				t.Errorf("%q gave %s, want %s", cell, got, want)
+			}
+		}
+	}
+	for _, cell := range []string{"12€50", "50¢", "12 50", "12'50", "1.5 MIO", "500 GBX", "1.2 5", "1 2345", "5.-", "5,–", "$5 $6", "€5$", "USD 5 EUR", "1.01.202", "-(5)"} {
+		if got := read(cell, 2); !strings.HasPrefix(got, "line 2: the amount") {
+			t.Errorf("%q gave %s", cell, got)
+		}
+	}
+	if got := read("$50", -1); !strings.Contains(got, "give --decimals") {
+		t.Errorf("dollars were taken for minor units: %s", got)
+	}
+}
+
+func TestARowWhoseCellsMayHaveShiftedIsRefused(t *testing.T) {
+	for text, want := range map[string]string{
+		"id,amount,note\na,1,234.50,\n":          "line 2: it has 4 cells",
+		"id,amount,note\na,12,50,\n":             "line 2: it has 4 cells",
+		"id,fee,amount,note\na,1,000.00,7.00,\n": "line 2: it has 5 cells",
+		"id,amount,,\na,1,234.50,\n":             "line 2: it has 4 cells",
+		"id,amount,note\na,1,234.50\nb,7\n":      "line 2: its amount and the next cell could be one number",
+		"id,amount,note\nb,7\na,1,234.50\n":      "line 3: its amount and the next cell could be one number",
+		"id,amount,fee\na,1,234.50\nb,7,\n":      "a=100 b=700",
+		"id,amount,fee,,\na,1,234.50,,\n":        "a=100",
+		"id,amount,day\na,1,2027-01-08,\nb,7\n":  "a=100 b=700",
+		"id,amount,fee\na,1.00,0.30\nb,7\n":      "a=100 b=700",
+	} {
+		if got := readAll(text, AmountStyle{Decimals: 2}); !strings.HasPrefix(got, want) {
+			t.Errorf("%q gave %q, want %q", text, got, want)
+		}
+	}
+}
+
+func TestAPaymentAboveTheHeaderIsNoTitle(t *testing.T) {
+	for above, want := range map[string]string{
+		"chargeback-1,5000":           "line 1: ",
+		"Visa\n\nb,\"($1,234.50)\"":   "line 3: ",
+		"b,50¢":                       "line 1: ",
+		"b,50.00 CR,a 5\" disk":       "line 1: ",
+		"Day,2027-01-08\nTotal,7":     "a=7",
+		"Report,Q1\nCreated,10:30\n,": "a=7",
+	} {
+		if got := readAll(above+"\nid,amount\na,7\n", AmountStyle{}); !strings.HasPrefix(got, want) {
+			t.Errorf("%q gave %q, want %q", above, got, want)
 		}
 	}
 }

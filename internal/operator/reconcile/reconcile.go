@@ -7,18 +7,16 @@ package reconcile
 import (
 	"context"
 	"crypto/sha256"
-	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
-	"math/big"
 	"os"
-	"strconv"
+	"path/filepath"
+	"slices"
 	"time"
 
-	"holdout/internal/codec"
-	"holdout/internal/operator/export"
 	"holdout/internal/operator/ledgerclient"
+	"holdout/internal/operator/replay"
 	"holdout/internal/operator/workdir"
 )
 
@@ -43,44 +41,28 @@ type Options struct {
 	Work workdir.Options
 }
 
-// Summary counts the ids.
-type Summary struct{ Matched, Missing, Extra, Different, Repeated uint64 }
+// Summary counts the ids, and tells what they were compared with.
+type Summary struct {
+	Matched, Missing, Extra, Different, Repeated uint64
+
+	From      time.Time // the start of the period, which the oldest posting decides if the Scope does not
+	Direction Direction
+}
 
 // Agrees reports whether the file and the ledger have the same payments.
-func (s Summary) Agrees() bool { return s == Summary{Matched: s.Matched} }
-
-// record is what both sides say of one id.
-type record struct {
-	line, repeatedAt int // in the file, or zero
-	amount           int64
-	moved            *big.Int // nil if the ledger moved nothing under this id
-	refund           bool
-}
-
-func (r record) encode() []byte {
-	b := codec.AppendInt(codec.AppendUint(codec.AppendUint(nil, r.line), r.repeatedAt), r.amount)
-	if b = codec.AppendBool(b, r.refund); r.moved != nil {
-		b = r.moved.Append(b, 10)
-	}
-	return b
-}
-
-func decode(data []byte) (r record) {
-	if data != nil {
-		in := codec.NewReader(data)
-		r = record{line: int(in.Uint()), repeatedAt: int(in.Uint()), amount: in.Int(), refund: in.Bool()}
-		r.moved, _ = new(big.Int).SetString(string(data[len(data)-in.Len():]), 10)
-	}
-	return r
-}
+func (s Summary) Agrees() bool { return s.Missing+s.Extra+s.Different+s.Repeated == 0 }
 
 type job struct {
 	Options
 	work  *workdir.Dir
-	state struct {
-		Line int // the last of the file that is in the records
-		Span ledgerclient.Span
-	}
+	state progress
+}
+
+// progress is what a checkpoint saves beside the records.
+type progress struct {
+	Line int // the last of the file that is in the records
+	Span ledgerclient.Span
+	From time.Time // see Summary; zero until it is known
 }
 
 // Run writes the differences to out, as CSV.
@@ -98,7 +80,7 @@ func Run(ctx context.Context, o Options, out io.Writer) (summary Summary, err er
 	}
 	defer j.work.Close(&err)
 	if !resumed {
-		if j.state.Span, err = o.Client.Period(ctx, o.From, o.Until); err != nil {
+		if err := j.begin(ctx); err != nil {
 			return Summary{}, err
 		}
 	}
@@ -109,6 +91,42 @@ func Run(ctx context.Context, o Options, out io.Writer) (summary Summary, err er
 		return Summary{}, err
 	}
 	return j.report(ctx, out)
+}
+
+// begin finds the postings of the period. It refuses a scope in which money may have moved without a posting that it would see.
+func (j *job) begin(ctx context.Context) error {
+	span, err := j.Client.Period(ctx, j.From, j.Until)
+	if err != nil {
+		return err
+	}
+	if err := j.checkAccount(ctx); err != nil {
+		return err
+	}
+	if span.BeforeFirst {
+		search := workdir.Options{Path: filepath.Join(j.Work.Path, "accounts"), Progress: j.Work.Progress}
+		if err := replay.CheckNoOlderAccount(ctx, j.Client, search); err != nil {
+			return fmt.Errorf("the period begins before the first posting, and payments from before `holdout finish-upgrade` have none; give a later --from, or none to begin with that posting: %w", err)
+		}
+	}
+	j.state = progress{Span: span, From: j.From}
+	return nil
+}
+
+// checkAccount refuses an account that no payment can match, since a file without rows would then pass.
+func (j *job) checkAccount(ctx context.Context) error {
+	if j.Account == "" {
+		return nil
+	}
+	fields, _, err := j.Client.Find(ctx, j.Account)
+	switch {
+	case err != nil:
+		return err
+	case len(fields) == 0:
+		return fmt.Errorf("the ledger has no account %q", j.Account)
+	case j.Asset != "" && !slices.Contains(fields, ledgerclient.Field{Name: "asset", Value: j.Asset}):
+		return fmt.Errorf("the account %q is not of the asset %q", j.Account, j.Asset)
+	}
+	return nil
 }
 
 func (o Options) readFile(copyTo io.Writer, visit func(payment) error) error {
@@ -135,7 +153,7 @@ func (j *job) addFile(ctx context.Context, lines int) error {
 		data, err := j.work.Get(p.id)
 		r := decode(data)
 		if r.line == 0 {
-			r.line, r.amount = p.line, p.amount
+			r.line, r.amount, r.currency = p.line, p.amount, p.currency
 		} else if r.repeatedAt == 0 {
 			r.repeatedAt = p.line
 		}
@@ -157,6 +175,9 @@ func (j *job) addFile(ctx context.Context, lines int) error {
 func (j *job) addLedger(ctx context.Context) error {
 	bar := j.work.Bar("postings", 0, j.state.Span.Left())
 	err := j.Client.Read(ctx, &j.state.Span, func(page []ledgerclient.Posting) error {
+		if j.state.From.IsZero() && len(page) > 0 {
+			j.state.From = ledgerclient.TimeOf(page[0].Cursor)
+		}
 		var payments []*ledgerclient.Posting
 		var ids []string
 		for i := range page {
@@ -178,6 +199,9 @@ func (j *job) addLedger(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if j.state.From.IsZero() {
+		return errors.New("no posting of the period is kept, so there is nothing to compare the file with")
+	}
 	return errors.Join(bar.Finish(), j.work.Checkpoint())
 }
 
@@ -195,83 +219,8 @@ func (j *job) addPosting(p *ledgerclient.Posting) error {
 			id, data = p.Hold, hold
 		}
 	}
-	r, amount := decode(data), big.NewInt(*p.Amount)
-	if j.Account != "" && p.From == j.Account {
-		amount.Neg(amount)
-	}
-	if r.moved != nil {
-		amount.Add(amount, r.moved)
-	}
-	r.moved, r.refund = amount, p.Refund != ""
+	r := decode(data)
+	r.add(p, j.Account)
 	j.work.Put(id, r.encode())
 	return err
-}
-
-// ledgerAmount is what an id moved in all, or what it changed the one account by. Only a refund's is negative.
-func (r record) ledgerAmount() *big.Int {
-	amount := new(big.Int).Abs(r.moved)
-	if r.refund {
-		amount.Neg(amount)
-	}
-	return amount
-}
-
-func (j *job) report(ctx context.Context, out io.Writer) (s Summary, err error) {
-	table := csv.NewWriter(out)
-	table.Write([]string{"problem", "id", "line", "file_amount", "ledger_amount", "detail"})
-	list := func(count *uint64, problem, id string, r record, detail string) {
-		*count++
-		cells := []string{problem, export.Cell(export.Text(id)), "", "", "", detail}
-		if r.line != 0 {
-			cells[2], cells[3] = strconv.Itoa(r.line), strconv.FormatInt(r.amount, 10)
-		}
-		if r.moved != nil {
-			cells[4] = r.ledgerAmount().String()
-		}
-		table.Write(cells)
-	}
-	var missingIDs []string
-	var missing []record
-	explainMissing := func() error {
-		decisions, err := j.Client.Lookup(ctx, missingIDs)
-		for i, d := range decisions {
-			list(&s.Missing, "missing", missingIDs[i], missing[i], whyMissing(d))
-		}
-		missingIDs, missing = nil, nil
-		return err
-	}
-	err = j.work.Each(func(id string, data []byte) error {
-		switch r := decode(data); {
-		case r.repeatedAt != 0:
-			list(&s.Repeated, "repeated", id, r, fmt.Sprintf("the file has this id again at line %d", r.repeatedAt))
-		case r.line == 0:
-			list(&s.Extra, "extra", id, r, "the file does not have this payment")
-		case r.moved == nil:
-			if missingIDs, missing = append(missingIDs, id), append(missing, r); len(missing) == lookupsAtOnce {
-				return explainMissing()
-			}
-		case r.ledgerAmount().Cmp(big.NewInt(r.amount)) != 0:
-			list(&s.Different, "different", id, r, "")
-		default:
-			s.Matched++
-		}
-		return ctx.Err()
-	})
-	if err == nil {
-		err = explainMissing()
-	}
-	table.Flush()
-	return s, errors.Join(err, table.Error())
-}
-
-func whyMissing(d ledgerclient.Decision) string {
-	switch {
-	case d.State == "":
-		return "the ledger does not know this id"
-	case d.State != "posted" && d.State != "captured":
-		return "the id is " + d.State
-	case d.Cursor.Number == 0:
-		return "the id is " + d.State + ", before the ledger kept postings"
-	}
-	return fmt.Sprintf("the id is %s, but moved nothing within the period, account and asset; it began at %s", d.State, ledgerclient.TimeOf(d.Cursor).Format(time.RFC3339))
 }

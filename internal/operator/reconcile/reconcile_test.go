@@ -1,0 +1,114 @@
+package reconcile
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"holdout/internal/lab/feedtest"
+	"holdout/internal/operator/ledgerclient"
+	"holdout/internal/operator/workdir"
+)
+
+const agrees = "the file agrees"
+
+type rig struct {
+	*feedtest.Ledger
+	t      *testing.T
+	client *ledgerclient.Client
+	dir    string
+}
+
+func newRig(t *testing.T) rig {
+	ledger, client := feedtest.Start(t)
+	return rig{ledger, t, client, t.TempDir()}
+}
+
+func (r rig) openWallet() {
+	r.Open("visa", "USD", 1000)
+	r.Open("alice", "USD", 1000)
+}
+
+// expect reconciles some rows, and looks for a text in the differences or the error.
+func (r rig) expect(rows string, scope Scope, want string) {
+	r.t.Helper()
+	o := Options{
+		Client: r.client, File: filepath.Join(r.dir, "visa.csv"), Layout: Layout{IDColumn: "id", AmountColumn: "amount"}, Scope: scope,
+		Work: workdir.Options{Path: filepath.Join(r.dir, "work"), Progress: io.Discard, CheckpointEvery: 1},
+	}
+	if err := os.WriteFile(o.File, []byte("id,amount\n"+strings.ReplaceAll(rows, " ", "\n")), 0o600); err != nil {
+		r.t.Fatal(err)
+	}
+	var out strings.Builder
+	if summary, err := Run(r.t.Context(), o, &out); err != nil {
+		fmt.Fprint(&out, err)
+	} else if summary.Agrees() {
+		out.WriteString(agrees)
+	}
+	if !strings.Contains(out.String(), want) {
+		r.t.Errorf("%q gave %q, which lacks %q", rows, out.String(), want)
+	}
+}
+
+func TestAPaymentThatWentTheOtherWayIsADifference(t *testing.T) {
+	r := newRig(t)
+	r.openWallet()
+	r.Pay("back", "alice", "visa", 50)
+	r.Pay("a", "visa", "alice", 50)
+	r.Pay("b", "visa", "alice", 50)
+	r.Pay("refund", "alice", "visa", 20, "refund", "a")
+	for _, account := range []string{"visa", "alice"} {
+		r.expect("back,50 a,50 b,50 refund,-20", Scope{Account: account}, "detail\ndifferent,back,2,50,-50,the money went the other way")
+		r.expect("back,-50 a,50 b,50 refund,20", Scope{Account: account}, "detail\ndifferent,refund,5,20,-20,")
+		r.expect("back,-50 a,50 b,50 refund,-20", Scope{Account: account}, agrees)
+	}
+	r.expect("back,50 a,50 b,50 refund,-20", Scope{}, agrees)
+}
+
+func TestAnAmountOfAnotherAssetIsADifference(t *testing.T) {
+	r := newRig(t)
+	r.openWallet()
+	r.Pay("a", "visa", "alice", 50)
+	for amount, want := range map[string]string{"$50": agrees, "50USD": agrees, "€50": "the file has €, and the ledger USD", "CAD$50": "the file has CAD"} {
+		r.expect("a,"+amount, Scope{}, want)
+	}
+	r.Open("bank", "EUR", 1000)
+	r.Open("bob", "EUR", 0)
+	r.Pay("a", "bank", "bob", 40)
+	r.expect("a,90", Scope{}, "several assets")
+	r.expect("a,€40", Scope{Asset: "EUR"}, agrees)
+	r.expect("", Scope{Account: "vias"}, "has no account")
+	r.expect("", Scope{Account: "visa", Asset: "EUR"}, "is not of the asset")
+}
+
+func TestAPeriodWhosePostingsHaveLapsedIsRefused(t *testing.T) {
+	r := newRig(t)
+	r.openWallet()
+	from := r.Tick()
+	r.Pay("stray", "visa", "alice", 50)
+	until := r.Tick()
+	r.Lapsed = 3
+	r.expect("", Scope{Until: until}, "nothing is known of that time")
+	r.expect("", Scope{From: from, Until: until}, "TRIMMED")
+	r.expect("", Scope{}, "no posting of the period is kept")
+	r.expect("", Scope{From: until, Until: r.Tick()}, agrees)
+}
+
+func TestAPeriodMayBeginBeforeTheFirstPostingOnlyIfNoAccountDoes(t *testing.T) {
+	for upgraded, want := range map[bool]string{false: agrees, true: "older than its postings"} {
+		r := newRig(t)
+		scope := Scope{From: r.Tick()}
+		if upgraded {
+			r.Inherit("dormant", "USD", 5)
+		}
+		r.expect("", scope, want)
+		r.openWallet()
+		later := Scope{From: r.Tick()}
+		r.Pay("a", "visa", "alice", 50)
+		r.expect("a,50", scope, want)
+		r.expect("a,50", later, agrees)
+	}
+}

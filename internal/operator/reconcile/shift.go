@@ -1,0 +1,50 @@
+package reconcile
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// shiftCheck finds the rows in which a separator outside quotes may have split the amount, or have pushed another cell into its column.
+//
+// A file whose rows all have the header's width is taken at its word. Other widths are common too, since programs add
+// and drop empty cells at the end. They are accepted only where no other way to divide the row gives an amount.
+type shiftCheck struct {
+	header
+	style AmountStyle
+
+	narrowest rowWidth
+	joinable  rowWidth // the widest row whose amount makes one number with the next cell
+}
+
+type rowWidth struct{ line, cells int }
+
+// filled is the number of cells up to the last that is not empty.
+func filled(cells []string) int {
+	for len(cells) > 0 && trim(cells[len(cells)-1]) == "" {
+		cells = cells[:len(cells)-1]
+	}
+	return len(cells)
+}
+
+// add takes the next row, which has a cell for the amount. Its error may be about an earlier row.
+func (c *shiftCheck) add(line int, cells []string) error {
+	surplus, following := max(0, len(cells)-c.width, filled(cells)-c.named), cells[c.amount+1:]
+	if filled(cells) > c.width || slices.ContainsFunc(following[:surplus], looksLikeAmount) {
+		return fmt.Errorf("line %d: it has %d cells, and the header names only %d; a cell with %q in it must be in quotes", line, len(cells), c.named, c.separator)
+	}
+	if c.narrowest.line == 0 || len(cells) < c.narrowest.cells {
+		c.narrowest = rowWidth{line, len(cells)}
+	}
+	if c.separator == ',' && len(following) > 0 && len(cells) > c.joinable.cells && looksLikeAmount(following[0]) {
+		if _, _, err := c.style.parse(unguard(cells[c.amount] + "," + following[0])); !errors.Is(err, errNoNumber) {
+			c.joinable = rowWidth{line, len(cells)}
+		}
+	}
+	if c.joinable.cells > c.narrowest.cells {
+		return fmt.Errorf("line %d: its amount and the next cell could be one number, since it has %d cells and line %d only %d; put such a number in quotes, or give every row all its cells",
+			c.joinable.line, c.joinable.cells, c.narrowest.line, c.narrowest.cells)
+	}
+	return nil
+}
