@@ -20,6 +20,8 @@ No voting rule changes, since to those a suspension is a cut. It must be one in 
 
 **A second fault, found on the way.** While a layout has never changed, the command took the format from the operator's file. With a file that names none, it acted as in format 5, and signed no order at all. It now asks the logs.
 
+**A fault in the first fix.** In commit 4312a136, a host refused a suspension that named an earlier era than its own. An independent model testing that commit lost the founder of one recovery, and recovered again from a site that had missed it. The witnesses were in the lost era, so that failed for good. A host now suspends the era that it is in, and refuses only a recovery that is no later than that. `TestWitnessesOfALostEraAreFencedByTheNextRecovery` shows it.
+
 **Cost.** It needs format 8, since release 1.2.0 would ignore the suspension. A log or a witness that cannot write to its disk must be stopped before a recovery. Each frame costs one more atomic load.
 
 **Tests.** `TestASuspendedLogGivesTheOldVotersNoQuorum`, `TestVotersStaySuspendedUntilARecoveryIsAbandonedOrFinished`, `TestAVoterThatCannotBeFencedStopsTheRecovery` and `TestVouchingForAFounderDoesNotDenyTheLoss`.

@@ -23,10 +23,11 @@ func (l *Live) Suspend(s Suspension) error {
 	l.adopting.Lock()
 	defer l.adopting.Unlock()
 	own := l.Current()
-	if s.In < own.Era.Number || s.For <= l.Abandoned() {
+	if s.For <= max(own.Era.Number, l.Abandoned()) {
 		return fmt.Errorf("era %d has been abandoned or overtaken", s.For)
 	}
-	s.For = max(s.For, l.Suspended())
+	// A witness may be in an era whose logs are all lost, and which the recovery does not go on from.
+	s.In, s.For = max(s.In, own.Era.Number), max(s.For, l.Suspended())
 	if l.keepSuspension != nil {
 		if err := l.keepSuspension(s); err != nil {
 			return err

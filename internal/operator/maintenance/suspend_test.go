@@ -82,3 +82,25 @@ func TestVouchingForAFounderDoesNotDenyTheLoss(t *testing.T) {
 		t.Errorf("it says:\n%s", text)
 	}
 }
+
+// ash founds an era while sea is down, and is then lost with chi. The witnesses are in a later era than any log that is left.
+func TestWitnessesOfALostEraAreFencedByTheNextRecovery(t *testing.T) {
+	simtest.Run(t, testWitnessesOfALostEraAreFencedByTheNextRecovery)
+}
+
+func testWitnessesOfALostEraAreFencedByTheNextRecovery(t *testing.T) {
+	f := newFakeCluster(t)
+	f.setDown(true, "sea/log", "sea/store-0")
+	if _, err := f.plan(t, "ash").Force(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	f.setDown(true, "ash/log", "chi/log")
+	f.setDown(false, "sea/log", "sea/store-0")
+	f.change("ash/log", func(*fakeProcess) { f.leader = "" })
+	f.interruptAtTheOrder(t)
+	f.wantSuspended(t, "den/witness", "nyc/witness", "sea/log")
+	if _, err := f.plan(t, "sea").Force(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	f.wantSuspended(t)
+}
