@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"holdout/internal/cluster"
 	"holdout/internal/lab/simtest"
 )
 
@@ -34,7 +35,13 @@ func TestARecoveryGoesOnFromPreviousDatabases(t *testing.T) {
 				t.Fatalf("it tells of index %d, and had flushed %d: %v", has.At.Index, stood, err)
 			}
 			source.crash()
+			disputed := l.cluster.Clone() // a dispute over one partition must not bar the others
+			disputed.Version++
+			disputed.SetRuling(0, cluster.Ruling{Disputed: true, Suspects: []cluster.Process{source.self, stores[0].self}})
 			for _, s := range stores {
+				if err := s.layout.Adopt(disputed); err != nil {
+					t.Fatal(err)
+				}
 				l.eventually("it offers what it had", func() bool { has, _ := s.recoveryInventory(); return has.Partitions.Len() > 0 })
 			}
 			if end := l.recoverFrom(stores); end != stood {

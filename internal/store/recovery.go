@@ -30,8 +30,13 @@ func (s *Server) wholeDatabase() (*db.DB, error) {
 		return nil, repair.ErrRebuilding
 	case old == nil || old.Salvaged() == nil:
 		return nil, errPreviousUnverified
-	case old.Quarantined() != nil || old.Salvaged().Sound != old.Served() || old.Served().Intersect(s.layout.Current().Ruled()).Len() > 0:
-		return nil, fmt.Errorf("%w, and its previous database is damaged or disputed", repair.ErrRebuilding)
+	case old.Quarantined() != nil || old.Salvaged().Sound != old.Served():
+		return nil, fmt.Errorf("%w, and its previous database is damaged", repair.ErrRebuilding)
+	}
+	// A ruling outlasts a recovery, so a copy that it withholds stays refused. Any other ruling may be about the store's new copy.
+	layout := s.layout.Current()
+	if old.Served().Intersect(layout.Ruled()).Without(layout.Withheld(s.self)).Len() > 0 {
+		return nil, fmt.Errorf("%w, and its previous database may have a copy that the scrub found wrong", repair.ErrRebuilding)
 	}
 	return old, nil
 }
