@@ -147,12 +147,14 @@ func (m *machine) capture(id []byte, amount int64) Reply {
 	switch {
 	case d.state == stateCaptured && d.captured == amount && !d.endedElsewhere:
 		return Integer(amount)
+	case d.state == stateUnknown:
+		return m.unlessResending(replyNoHold)
 	case d.state != stateHeld:
 		return replyNotOpen(d.state)
 	case amount > d.amount:
 		return replyAboveTheHold
 	case m.admit(money.Leg{Held: true}, d.from, d.to).Refused():
-		return replyCaptureBlocked
+		return m.unlessResending(replyCaptureBlocked)
 	}
 	d.captured, d.capture = amount, m.begin(id, d.memo)
 	if !m.post(posting.Capture, amount) {
@@ -172,6 +174,7 @@ func (m *machine) release(id []byte) Reply {
 	case !m.paidHold(id, &d):
 		return Nil()
 	case d.state == stateUnknown:
+		m.waitBehind(grantsHold, id)
 		d.state, d.verb = stateVoided, verbRelease
 		m.describe(&d, nil)
 		m.decide(id, &d)

@@ -49,6 +49,7 @@ type machine struct {
 
 	expiryPaused bool // see Times.ExpiryPaused
 	era          uint64
+	resending    resending
 
 	holdsOverdue bool // see Executor.SetHoldsOverdue
 	awaitsSweep  bool // the running command depends on such a hold, and will be undone
@@ -173,7 +174,10 @@ func panicMalformed(key, value []byte) {
 // execute runs a command, or a part of one, and sets its reply.
 func (m *machine) execute(body []byte, reply *Reply) {
 	var o command.Operation
-	if o.Open(body); !o.Code.OfMoney() {
+	if o.Open(body); m.expiryPaused {
+		m.resending.noteAttempt(o)
+	}
+	if !o.Code.OfMoney() {
 		*reply = m.executeOther(o)
 	} else if refusal := m.forbidden(&o); refusal != nil {
 		*reply = *refusal

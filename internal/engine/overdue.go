@@ -26,8 +26,7 @@ func (m *machine) canPay(payer *money.Account, amount int64) bool {
 	if money.Affords(&payer.Terms, payer.Available, amount) {
 		return true
 	}
-	// While expiry is paused, clients are replaying payments, and this payer may lack just what another could not yet pay it.
-	if money.Affords(&payer.Terms, payer.Available+payer.Held, amount) || m.expiryPaused {
+	if money.Affords(&payer.Terms, payer.Available+payer.Held, amount) && !m.expiryPaused { // or else refuse postpones it
 		m.dependOnHolds()
 	}
 	return false
@@ -36,9 +35,11 @@ func (m *machine) canPay(payer *money.Account, amount int64) bool {
 // allOf is the amount of a leg that says ALL. It is final too, so it must not leave out money that has long been free.
 func (m *machine) allOf(payer *money.Account) int64 {
 	released := *payer
-	if released.Available += payer.Held; money.All(&released) != money.All(payer) || m.expiryPaused {
+	if released.Available += payer.Held; money.All(&released) != money.All(payer) || m.expiryPaused && m.holdsOverdue {
 		m.dependOnHolds()
 	}
+	m.waitBehind(usesAccount, m.ledger.from.key)
+	m.waitBehind(altersAccount, m.ledger.from.key)
 	return money.All(payer)
 }
 
@@ -47,22 +48,26 @@ func (m *machine) isEmpty(a *money.Account) bool {
 	if a.Balances == (posting.Balances{}) {
 		return true
 	}
-	if a.Available+a.Held == 0 || m.expiryPaused {
+	if a.Available+a.Held == 0 && !m.expiryPaused { // or else refuse postpones it
 		m.dependOnHolds()
 	}
 	return false
 }
 
 // dependOnHolds notes that the running command might do something else if some hold were released.
-func (m *machine) dependOnHolds() { m.awaitsSweep = m.holdsOverdue }
+// While expiry is paused any hold may be one that had expired, since a HOLD that is sent again begins a new lifetime.
+func (m *machine) dependOnHolds() {
+	if m.expiryPaused {
+		m.postpone("its amount may change when a hold expires")
+	} else {
+		m.awaitsSweep = m.holdsOverdue
+	}
+}
 
 // deferForSweep answers a command that was undone for that reason. A gateway of release 1.1.0 sends
 // payments outside any chain, where later commands would overtake a deferred one, so those are refused.
-// While expiry is paused or a partition is disputed, there is no sweep to wait for.
+// While a partition is disputed, there is no sweep to wait for.
 func (m *machine) deferForSweep(c Command) Reply {
-	if m.expiryPaused {
-		return replyExpiryPaused
-	}
 	if m.sweepDisputed {
 		return replySweepDisputed
 	}

@@ -11,8 +11,6 @@ import (
 //
 // Invariant: after either, no hold expires until an operator resumes expiry. Keys expire as usual.
 
-var replyExpiryPaused = Error("UNAVAILABLE this may depend on money in holds that may be past their deadlines, and none is released until an operator runs `holdout resume-expiry`")
-
 // Restored gives the times at which a new cluster starts from a backup that has these. It needs format.Third.
 func (t Times) Restored() Times {
 	t.ExpiryPaused, t.Era = true, 0
@@ -44,5 +42,5 @@ func (x *Executor) BeginEra(active format.Version) {
 // ExpiryPaused reports whether holds outlive their deadlines.
 func (x *Executor) ExpiryPaused() bool { return x.expiryPaused }
 
-// ResumeExpiry lets holds expire again, by their original deadlines.
-func (x *Executor) ResumeExpiry() { x.expiryPaused = false }
+// ResumeExpiry lets holds expire again, by their original deadlines, and makes refusals final again.
+func (x *Executor) ResumeExpiry() { x.expiryPaused, x.resending = false, resending{} }

@@ -14,9 +14,9 @@ func ResumeExpiryCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "resume-expiry",
 		Short: "Let holds expire again, after a restore or a forced recovery",
-		Long: `After a restore or a forced recovery no hold expires, so that clients can send again
-each CAPTURE that was acknowledged and then lost. Run this once they have. Every hold
-that is past its deadline is then released, and can no longer be captured.
+		Long: `After a restore or a forced recovery no hold expires and no refusal spends an id, so that
+clients can send again what was acknowledged and then lost. Run this once all of that has
+succeeded. Every hold that is past its deadline is then released, and can no longer be captured.
 It changes nothing if expiry is not paused.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

@@ -93,18 +93,24 @@ func (s *search) divide(boundIsAfter bool) (uint64, error) {
 // givenUp reports whether the bound may be the cursor of a posting that a forced recovery or a restore has lost.
 //
 // The postings after such a fork use the lost ones' numbers again, with other times. So a bound is suspect if its number
-// is one of those, and yet it is no posting's cursor. The time cannot clear it, since the lost history's clocks
-// may have been ahead. Only the habit of adding one to a cursor is recognized, for cursors from after the last fork.
+// may be one of those, and yet it is no posting's cursor. The time cannot clear it, since the lost history's clocks may have
+// been ahead. Only the habit of adding one to a cursor is recognized, and not among the numbers between two known forks.
 func (s *search) givenUp() bool {
 	n, t := s.bound.Number, s.times()
-	if t.FirstFork == 0 || n < t.FirstFork || n > highestNumber || s.bound.Time == 0 || s.isCursor(n) {
+	if !s.mayBeOfAnotherHistory() || s.isCursor(n) {
 		return false
 	}
-	if n > t.LastFork && s.isCursor(n-1) && s.query.Inclusive {
+	if (n < t.FirstFork || n > t.LastFork) && s.isCursor(n-1) && s.query.Inclusive {
 		return false
 	}
 	_, known := s.timeOf(n)
 	return known || n > t.Postings // otherwise it is too old to tell, and its successor is not kept
+}
+
+// mayBeOfAnotherHistory reports whether the bound has the form of a cursor, in a cluster that has had a fork.
+// A number below FirstFork is no exception: an earlier restore, of which this history knows nothing, may have forked there.
+func (s *search) mayBeOfAnotherHistory() bool {
+	return s.times().FirstFork != 0 && s.bound.Time != 0 && s.bound.Number != 0 && s.bound.Number <= highestNumber
 }
 
 // forward answers XREAD and XRANGE.
@@ -163,7 +169,7 @@ func (s *search) gapAt(start uint64) bool {
 // and may have been used twice. Its time then proves nothing about what came after it.
 func (s *search) lostCursor(start uint64) bool {
 	n, t := s.bound.Number, s.times()
-	return t.FirstFork != 0 && s.bound.Time != 0 && n >= t.FirstFork && n < t.Postings && n+1 < start && s.probed[n+1] == nil
+	return s.mayBeOfAnotherHistory() && n < t.Postings && n+1 < start && s.probed[n+1] == nil
 }
 
 // explainGap gives one status if postings are missing before a number for their age. If older ones are

@@ -253,6 +253,24 @@ func TestEveryCursorThatARecoveryGaveUpIsForked(t *testing.T) {
 	}
 }
 
+func TestTheCursorsOfAnAbandonedRestoreAreForked(t *testing.T) {
+	s := newSite(1, 1, 10)
+	s.Times.FirstFork, s.Times.LastFork = s.Times.Postings+1, s.Times.Postings+1
+	restored, meanwhile := slices.Clone(s.All), s.Times.PostingTime+1
+	s.Times.PostingTime = meanwhile + 1
+	s.grow(1)
+	for _, p := range restored {
+		if _, status := s.query(t, after(posting.Cursor{Time: meanwhile, Number: p.Number})); status != wire.PageForked {
+			t.Fatalf("posting %d of the abandoned cluster has the status %d", p.Number, status)
+		}
+		for _, bound := range []posting.Cursor{p.Cursor, {Time: p.Time}, {Time: p.Time, Number: math.MaxUint64}} {
+			if got, status := s.query(t, after(bound)); status != wire.PageOK || len(got) == 0 {
+				t.Fatalf("the bound %v has the status %d, and %d postings after it", bound, status, len(got))
+			}
+		}
+	}
+}
+
 func TestPostingsThatARecoveryLostInTheMiddleAreNoSilentGap(t *testing.T) {
 	s := newSite(1, 1, 30)
 	s.lost = func(number uint64) bool { return number >= 50 && number < 60 }

@@ -1,0 +1,110 @@
+package engine
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"holdout/internal/format"
+)
+
+// newRecoveredBank is newBank after a forced recovery.
+func newRecoveredBank(t *testing.T) *world {
+	w := newBank(t, format.Third)
+	w.failOver()
+	w.x.EnterEra(1)
+	w.x.Activate(format.Third)
+	w.commit()
+	return w
+}
+
+// send runs a command, or a MULTI of those that semicolons divide, and gives the code of its first error.
+func (w *world) send(line string) (code string) {
+	var parts []Command
+	for part := range strings.SplitSeq(line, ";") {
+		parts = append(parts, mustParse(w.t, part))
+	}
+	c := parts[0]
+	if len(parts) > 1 {
+		c = Transaction(parts, nil)
+	}
+	reply := w.do(c)
+	for _, r := range append(reply.Items, reply) {
+		if r.Kind == KindError {
+			return strings.Fields(string(r.Text))[0]
+		}
+	}
+	return ""
+}
+
+func (w *world) expectCode(code string, lines ...string) {
+	w.t.Helper()
+	for _, line := range lines {
+		if got := w.send(line); got != code {
+			w.t.Fatalf("%s: got the error %q, want %q", line, got, code)
+		}
+	}
+}
+
+// Each story follows a hold of all that a has, which had expired, and which gets a new lifetime when it is sent again.
+func TestWhatFollowedAnExpiryCanBeSentAgain(t *testing.T) {
+	for name, story := range map[string]struct {
+		lost     []string
+		balances string
+	}{
+		"a payment":       {[]string{"TRANSFER rent a b 80"}, "[[20, 0], [80, 0]]"},
+		"a refund":        {[]string{"TRANSFER buy a b 80", "POST back REFUND buy LEGS b a 30"}, "[[50, 0], [50, 0]]"},
+		"a capture":       {[]string{"HOLD ride a b 50", "CAPTURE ride"}, "[[50, 0], [50, 0]]"},
+		"a draw":          {[]string{"HOLD ride a b 50", "ADJUST more ride 60", "POST fare HOLD ride KEEP LEGS a b 45", "RELEASE ride"}, "[[55, 0], [45, 0]]"},
+		"a frozen payer":  {[]string{"TRANSFER rent a b 70", "ALTER freeze a STATE FROZEN"}, "[[30, 0], [70, 0]]"},
+		"a frozen payee":  {[]string{"TRANSFER rent a b 70", "ALTER freeze b STATE FROZEN"}, "[[30, 0], [70, 0]]"},
+		"two floors":      {[]string{"TRANSFER rent a b 70", "ALTER raise a FLOOR 50", "ALTER lower a FLOOR 0", "TRANSFER rest a b 30"}, "[[0, 0], [100, 0]]"},
+		"all":             {[]string{"POST sweep LEGS a b ALL"}, "[[0, 0], [100, 0]]"},
+		"all of a payee":  {[]string{"TRANSFER rent a b 70", "POST sweep LEGS b a ALL"}, "[[100, 0], [0, 0]]"},
+		"one transaction": {[]string{"ALTER raise a FLOOR 10; TRANSFER rent a b 70; ALTER freeze a STATE FROZEN"}, "[[30, 0], [70, 0]]"},
+	} {
+		for how, endHold := range map[string]func(*world){
+			"a release": func(w *world) { w.expect("RELEASE deposit", "100") },
+			"resuming":  func(w *world) { w.x.ResumeExpiry(); w.wait(time.Minute); w.sweep() },
+		} {
+			t.Run(name+" after "+how, func(t *testing.T) {
+				w := newRecoveredBank(t)
+				w.expect("HOLD deposit a b 100 EX 5", "0")
+				w.expectCode("UNAVAILABLE", story.lost...)
+				w.expectCode("UNAVAILABLE", story.lost...)
+				endHold(w)
+				w.expectCode("", story.lost...)
+				w.expect("BALANCE a b", story.balances)
+			})
+		}
+	}
+}
+
+func TestAWriteThatIsSentAgainWaitsForThatOfAnotherClient(t *testing.T) {
+	for later, earlier := range map[string]string{
+		"TRANSFER buy b a 80":              "TRANSFER topup a b 100",
+		"TRANSFER loan b a 80":             "ALTER credit b FLOOR -80",
+		"TRANSFER gift a new 1":            "OPEN new 0",
+		"POST back REFUND buy LEGS b a 30": "TRANSFER buy a b 80",
+		"CAPTURE ride":                     "HOLD ride a b 50",
+		"ALTER close a STATE CLOSED":       "TRANSFER rest a b 100",
+	} {
+		w, counted := newRecoveredBank(t), "INCR count;"+later
+		w.expectCode("UNAVAILABLE", counted)
+		w.expectCode("", earlier, counted)
+		w.expect("GET count", `"1"`)
+	}
+}
+
+func TestAPostponedPaymentDelaysOnlyTheFreezeOfItsOwnAccounts(t *testing.T) {
+	w := newRecoveredBank(t)
+	w.expectCode("UNAVAILABLE", "TRANSFER dear a b 101", "ALTER freeze a STATE FROZEN")
+	w.expectCode("", "TRANSFER cheap a b 1", "OPEN other 0", "ALTER freeze-other other STATE FROZEN")
+	w.expectCode("", "RELEASE dear", "ALTER freeze a STATE FROZEN")
+
+	w.x.resending.bytes = maxPostponedBytes + 1
+	w.expectCode("UNAVAILABLE", "TRANSFER late b a 1", "ALTER freeze-b b STATE FROZEN")
+	w.x.ResumeExpiry()
+	w.expectCode("BLOCKED", "TRANSFER late b a 1")
+	w.expectCode("", "ALTER freeze-b b STATE FROZEN")
+}
