@@ -373,3 +373,5 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [resending-by-two-clients-gets-nofunds](bug-resending-by-two-clients-gets-nofunds.md) | a purchase that was sent again before its top-up got NOFUNDS |
 | [resending-everything-counts-twice](bug-resending-everything-counts-twice.md) | the runbook's last step ran an INCRBY twice |
 | [second-restore-lets-a-reader-skip-postings](bug-second-restore-lets-a-reader-skip-postings.md) | a cursor from an abandoned restore was taken for a time |
+| [few-refunds-pass-the-log-limit](bug-few-refunds-pass-the-log-limit.md) | the postings that refunds only read counted as log |
+| [one-multi-logs-26-megabytes](bug-one-multi-logs-26-megabytes.md) | the names and memos of refused payments did not count as log |

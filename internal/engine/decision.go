@@ -343,6 +343,9 @@ func (m *machine) putDecision(key []byte, d *decision, implied bool) []byte {
 	}
 	var detailBytes int
 	m.record, detailBytes = d.append(m.record[:0])
+	if d.state.refused() { // details are free only as a part of what a posting costs, and a refusal makes none
+		detailBytes = 0
+	}
 	m.store(key, m.record, d.due(), note{implied: implied, free: int32(detailBytes)})
 	return m.record
 }

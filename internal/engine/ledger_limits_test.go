@@ -45,7 +45,6 @@ func TestPostingsDoNotCountTowardsTheLimitOfACommand(t *testing.T) {
 	for kind, line := range map[string]func(i int) string{
 		"opens":    func(i int) string { return fmt.Sprint("OPEN ", name(-1-i), " 7") },
 		"payments": func(i int) string { return fmt.Sprint("TRANSFER ", name(i), " ", name(0), " ", name(1), " 1") },
-		"refusals": func(i int) string { return fmt.Sprint("TRANSFER ", name(i), " ", name(1), " ", name(0), " 1") },
 		"holds":    func(i int) string { return fmt.Sprint("HOLD ", i, " ", name(0), " ", name(1), " 1") },
 	} {
 		var all []Command
@@ -68,6 +67,24 @@ func TestPostingsDoNotCountTowardsTheLimitOfACommand(t *testing.T) {
 		}
 		if accepted, _ := charged(format.Newest, count); !accepted {
 			t.Errorf("%d %s are refused", count, kind)
+		}
+	}
+}
+
+func TestTheRecordsOfRefusalsCountTowardsTheLimitOfACommand(t *testing.T) {
+	from, to := strings.Repeat("a", MaxNameBytes), strings.Repeat("b", MaxNameBytes)
+	for count, fits := range map[int]bool{1700: true, 2100: false} {
+		w := newLedgerWorld(t)
+		var refused []Command
+		for i := range count {
+			refused = append(refused, mustParse(t, fmt.Sprint("POST ", i, " LEGS ", from, " ", to, " 1")))
+		}
+		reply := w.do(Transaction(refused, nil))
+		if logged := len(w.last.Append(nil)); logged > MaxLogBytes || (reply.Kind == KindArray) != fits {
+			t.Errorf("%d refusals put %d bytes into the log, and got %.80s", count, logged, show(reply))
+		}
+		if !fits {
+			w.expect("LOOKUP 0", "nil")
 		}
 	}
 }
@@ -113,9 +130,25 @@ func TestALookupNeverNeedsALargeBlock(t *testing.T) {
 	for i := range 500 {
 		refunds = append(refunds, mustParse(t, fmt.Sprint("POST again", i, " REFUND huge LEGS b a 1")))
 	}
-	if got := show(w.do(Transaction(refunds, nil))); got != show(command.ReplyTooCostly) {
+	if got := show(w.do(Transaction(refunds, nil))); got != show(ReplyTooLarge) {
 		t.Errorf("a MULTI that reads the huge block 500 times gives %.80s", got)
 	}
+}
+
+func TestThePostingsThatRefundsReadAreNoPartOfTheLog(t *testing.T) {
+	w := newLedgerWorld(t)
+	w.expectCode("", "OPEN a 0 UNLIMITED", "OPEN b 0", "POST payroll LEGS"+strings.Repeat(" a b 1", MaxWeight))
+	var refunds []Command
+	for i := range 20 {
+		refunds = append(refunds, mustParse(t, fmt.Sprint("POST back", i, " REFUND payroll LEGS b a 1")))
+	}
+	all := Transaction(refunds, nil)
+	unpaid := w.do(all.Limited(1))
+	if unpaid.Kind != KindDeferred || unpaid.Need().Total <= MaxLogBytes {
+		t.Fatalf("refunds that have not paid for their reading get %s, and need %+v", show(unpaid), unpaid.Need())
+	}
+	w.do(all.Limited(unpaid.Need().Longest))
+	w.expect("BALANCE b", "[[9980, 0]]")
 }
 
 func TestARefundOfAnOriginalWhosePostingsAreMissingSpendsNothing(t *testing.T) {

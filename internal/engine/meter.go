@@ -14,6 +14,7 @@ type meter struct {
 	work        int  // of its scripts
 	granted     int  // to its scripts, in work and bytes
 	copied      int  // into records, of which each is kept until the command ends
+	originals   int  // the postings that its refunds read outside scripts, which Total leaves out
 	names       int  // the price of the long names in the holds that it has used
 }
 
@@ -61,6 +62,17 @@ func (m *meter) admits(length int) bool {
 	return !m.short
 }
 
+// admitsOriginal is admits for the postings that a refund reads. No log or reply gets those, so they
+// count towards MaxBytes and not MaxLogBytes. A script has one budget for all that it does.
+func (m *meter) admitsOriginal(length int) bool {
+	if m.scripts {
+		return m.admits(length)
+	}
+	m.Longest, m.originals = max(m.Longest, length), m.originals+length
+	m.short = m.short || length > m.limit || m.originals > MaxBytes
+	return !m.short
+}
+
 // metered runs a command whole or not at all. What it reads, writes and returns may
 // come to most bytes. Past that, a read is deferred if it could be evaluated elsewhere.
 // The command and its reply are passed by reference, here and in the callers, since copying them was a large part of a transfer's time.
@@ -90,6 +102,8 @@ func (m *machine) undone(c Command, need Need) Reply {
 	switch {
 	case m.awaitsSweep:
 		return m.deferForSweep(c)
+	case m.meter.originals > MaxBytes:
+		return ReplyTooLarge
 	case m.meter.names > m.paidForNames: // its next limit will be twice the longest, for each value
 		longest := max(need.Longest, (m.meter.names+1)/2)
 		if m.meter.scripts { // they may have ended at the first hold that was not paid for
@@ -103,5 +117,6 @@ func (m *machine) undone(c Command, need Need) Reply {
 	case need.Total > MaxBytes:
 		return ReplyTooLarge
 	}
+	need.Total += m.meter.originals
 	return need.Deferral()
 }

@@ -130,7 +130,7 @@ func (m *machine) countPayments(original *decision, rs routes) bool {
 		return true
 	}
 	var block posting.Decoder
-	if original.described && !m.meter.admits(m.blockWork(original)) || !m.findPostings(original, &block) {
+	if original.described && !m.meter.admitsOriginal(m.blockWork(original)) || !m.findPostings(original, &block) {
 		return false
 	}
 	for place, p := firstPair, &block.Posting; place == firstPair || block.Next() && !p.StartsCommand; place++ {
