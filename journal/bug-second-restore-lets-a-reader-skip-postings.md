@@ -11,3 +11,5 @@
 **Test.** `TestTheCursorsOfAnAbandonedRestoreAreForked`.
 
 **Cost.** After a fork, a made-up pair of a time and a low number gets FORKED. The manual offers no such bound.
+
+**Not covered.** A cluster that has never had a fork still takes any such pair for a time, as Redis does. So by reading, a reader that follows a restored cluster and then goes back to the original one gets no FORKED. The manual has the operator stop the original before clients move.

@@ -189,6 +189,7 @@ func TestTheFoldersAndTheBackupOfEachFormatAreRead(t *testing.T) {
 			holdout(t, append([]string{"backup", "verify"}, source...)...)
 		}
 		restored := demotest.Start(t, append([]string{"--no-delay", "--stores=1", "--restore"}, source...)...)
+		holdout(t, "resume-expiry", "--dir", restored.Dir) // until then no refusal is final
 		expectLedger(t, restored, v)
 		ask(t, restored, questions)
 		if got := fmt.Sprint(status.Software.Format, restored.Status().Software.Format); got != fmt.Sprint(v, format.Newest) {
