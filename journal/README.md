@@ -362,6 +362,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [backups-of-two-histories](bug-backups-of-two-histories.md) | after a cluster was formatted again, moments were called restorable that were not |
 | [stuck-copy-keeps-its-turn](bug-stuck-copy-keeps-its-turn.md) | a site that was stuck at its last partition kept the others from being supplied |
 | [listen-on-port-zero](bug-listen-on-port-zero.md) | `serve --listen` accepted an address that nobody could dial |
+| [handover-gives-up-after-a-stall](bug-handover-gives-up-after-a-stall.md) | `holdout handover` failed if the successor stalled around its election |
 | [lead-goes-round](bug-lead-goes-round.md) | a dead voter made a handover urgent; open where a new leader's links look thin |
 | [resaved-files-are-refused](bug-resaved-files-are-refused.md) | a file of users with CRLF, or without its last newline, was called incomplete |
 | [rebuild-destroys-the-only-other-copy](bug-rebuild-destroys-the-only-other-copy.md) | a store deleted an old database that had the only copy of some partitions |
