@@ -358,6 +358,13 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [reconcile-drops-the-rows-above-the-header](bug-reconcile-drops-the-rows-above-the-header.md) | payments above a file's header were taken for titles |
 | [reconcile-passes-a-backward-payment](bug-reconcile-passes-a-backward-payment.md) | a payment that went the wrong way, or in another currency, matched |
 | [reconcile-passes-a-period-it-cannot-see](bug-reconcile-passes-a-period-it-cannot-see.md) | a period without postings was taken for one without payments |
+| [export-replaces-a-file](bug-export-replaces-a-file.md) | a file that was saved during an export was overwritten |
+| [resumed-audit-fails-sound-books](bug-resumed-audit-fails-sound-books.md) | a checkpoint altered the name of an asset that is not UTF-8 |
+| [interrupted-audit-fails-for-good](bug-interrupted-audit-fails-for-good.md) | a checkpoint whose postings had lapsed failed every later audit |
+| [audit-fails-while-old-postings-lapse](bug-audit-fails-while-old-postings-lapse.md) | an audit failed if its next page lapsed while it ran |
+| [resumed-job-keeps-a-lost-history](bug-resumed-job-keeps-a-lost-history.md) | exports, audits and reconciliations went on with postings that a recovery had given up |
+| [csv-formula-after-a-semicolon](bug-csv-formula-after-a-semicolon.md) | a memo became a formula in a spreadsheet that splits at semicolons |
+| [parquet-runs-out-of-row-groups](bug-parquet-runs-out-of-row-groups.md) | a large export failed for good at its last step |
 | [closed-period-gets-postings](bug-closed-period-gets-postings.md) | clocks that are set back could add postings to a period that an idle cluster had exported |
 | [backups-of-two-histories](bug-backups-of-two-histories.md) | after a cluster was formatted again, moments were called restorable that were not |
 | [stuck-copy-keeps-its-turn](bug-stuck-copy-keeps-its-turn.md) | a site that was stuck at its last partition kept the others from being supplied |

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"net"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -20,22 +21,20 @@ import (
 	"holdout/internal/resp"
 )
 
-// PageSize is the most postings in one reply.
-const PageSize = 2
+// pageSize is the most postings in one reply.
+const pageSize = 2
 
-// Ledger is a feed and its accounts. While a command runs, only Before may change it.
+// Ledger is a feed and its accounts. While a command runs, only a function that was given to Once may change it.
 type Ledger struct {
-	// Before is called with each request. If it gives a text, the reply is that error.
-	Before func(request []string) (refusal string)
 	// Lapsed is the number of the last posting that is no longer kept.
 	Lapsed int
-	// Relisted are the accounts that ACCOUNTS gives again on a second page.
-	Relisted []string
 
 	mu       sync.Mutex
 	now      uint64
 	postings []entry
 	accounts map[string]account
+	cue      *regexp.Regexp
+	onCue    func() // nil refuses the request
 }
 
 type account struct {
@@ -65,6 +64,22 @@ func Start(t *testing.T) (*Ledger, *ledgerclient.Client) {
 	t.Cleanup(func() { client.Close(); listener.Close() })
 	return l, client
 }
+
+// Once calls change just before the next request that matches a pattern is answered.
+func (l *Ledger) Once(pattern string, change func()) {
+	l.cue, l.onCue = regexp.MustCompile(pattern), change
+}
+
+// OnceAfter is Once for the request that reads on from a posting.
+func (l *Ledger) OnceAfter(number int, change func()) {
+	l.Once(fmt.Sprintf(`^XRANGE postings \(\d+-%d `, number), change)
+}
+
+// Interrupt refuses the next request that matches a pattern, which ends the command.
+func (l *Ledger) Interrupt(pattern string) { l.Once(pattern, nil) }
+
+// InterruptAfter is Interrupt for the request that reads on from a posting.
+func (l *Ledger) InterruptAfter(number int) { l.OnceAfter(number, nil) }
 
 // Tick gives a moment that is after all postings so far, and before all later ones.
 func (l *Ledger) Tick() time.Time {
@@ -135,10 +150,11 @@ func appendReply(b []byte, reply any) []byte {
 }
 
 func (l *Ledger) answer(request []string) any {
-	if l.Before != nil {
-		if text := l.Before(request); text != "" {
-			return refusal(text)
+	if l.cue != nil && l.cue.MatchString(strings.Join(request, " ")) {
+		if l.cue = nil; l.onCue == nil {
+			return refusal("ERR interrupted")
 		}
+		l.onCue()
 	}
 	switch request[0] {
 	case "XINFO":
@@ -149,7 +165,7 @@ func (l *Ledger) answer(request []string) any {
 		return []any{"newest", newest, "closed_until", l.now * uint64(min(1, len(l.postings))), "gap_end", "0-0"}
 	case "XRANGE":
 		count, _ := strconv.Atoi(request[5])
-		return l.forward(request[2], bound(request[3]), min(count, PageSize))
+		return l.forward(request[2], bound(request[3]), min(count, pageSize))
 	case "XREVRANGE":
 		for _, p := range slices.Backward(l.postings[l.Lapsed:]) {
 			if p.cursor.Compare(bound(request[2])) <= 0 {
@@ -160,7 +176,7 @@ func (l *Ledger) answer(request []string) any {
 	case "ACCOUNTS":
 		names, next := slices.Sorted(maps.Keys(l.accounts)), 1
 		if request[1] != "0" {
-			names, next = l.Relisted, 0
+			names, next = nil, 0
 		}
 		var page []any
 		for _, name := range names {

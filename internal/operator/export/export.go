@@ -36,9 +36,9 @@ type Summary struct {
 	Earlier bool
 }
 
-func (o Options) open(job string, state any) (*workdir.Dir, bool, error) {
+func open[State any](o Options, job string, state *State) (*workdir.Dir, bool, error) {
 	if _, err := os.Lstat(o.File); !errors.Is(err, fs.ErrNotExist) {
-		return nil, false, errors.Join(err, fmt.Errorf("%s exists, and an export replaces no file", o.File))
+		return nil, false, errors.Join(err, existsError(o.File))
 	}
 	job = fmt.Sprintf("export of %s, from cluster %s, as %s", job, o.ClusterID, o.Format)
 	return workdir.Open(workdir.Options{Path: o.File + ".partial", Progress: o.Progress}, job, state)
@@ -50,32 +50,38 @@ func Postings(ctx context.Context, o Options, from, until time.Time) (summary Su
 		Span  ledgerclient.Span
 		Parts written
 	}
-	work, resumed, err := o.open(fmt.Sprintf("postings from %v until %v", from.UTC(), until.UTC()), &state)
+	work, resumed, err := open(o, fmt.Sprintf("postings from %v until %v", from.UTC(), until.UTC()), &state)
 	if err != nil {
 		return Summary{}, err
 	}
 	defer work.Close(&err)
-	if !resumed {
-		if state.Span, err = o.Client.Period(ctx, from, until); err != nil {
-			return Summary{}, err
-		}
-	}
 	out := newParts[postingRow](work, o.Format, &state.Parts)
 	defer out.abandon()
-	bar := work.Bar("postings", state.Parts.Rows, state.Parts.Rows+state.Span.Left())
-	err = o.Client.Read(ctx, &state.Span, func(page []ledgerclient.Posting) error {
-		for i := range page {
-			if err := out.add(rowOf(&page[i])); err != nil {
-				return err
-			}
+	begin := func(cause error) (err error) {
+		if state.Span, err = o.Client.Period(ctx, from, until); err != nil {
+			return err
 		}
-		bar.Add(len(page))
-		return work.CheckpointIfDue()
-	})
-	if err != nil {
+		return out.reset(cause)
+	}
+	run := func() error {
+		bar := work.Bar("postings", state.Parts.Rows, state.Parts.Rows+state.Span.Left())
+		err := o.Client.Read(ctx, &state.Span, func(page []ledgerclient.Posting) error {
+			for i := range page {
+				if err := out.add(rowOf(&page[i])); err != nil {
+					return err
+				}
+			}
+			bar.Add(len(page))
+			return work.CheckpointIfDue()
+		})
+		if err != nil {
+			return err
+		}
+		return bar.Finish()
+	}
+	if err := o.Client.Do(ctx, ledgerclient.Job{Span: &state.Span, Resumed: resumed, Begin: begin, Run: run}); err != nil {
 		return Summary{}, err
 	}
-	bar.Finish()
 	return Summary{Rows: state.Parts.Rows, Last: state.Span.Last, Earlier: state.Span.BeforeFirst}, out.join(ctx, o.File)
 }
 
@@ -85,27 +91,30 @@ func Balances(ctx context.Context, o Options, at time.Time) (summary Summary, er
 		Replay replay.State
 		Parts  written
 	}
-	work, resumed, err := o.open(fmt.Sprintf("balances at %v", at.UTC()), &state)
+	work, resumed, err := open(o, fmt.Sprintf("balances at %v", at.UTC()), &state)
 	if err != nil {
 		return Summary{}, err
 	}
 	defer work.Close(&err)
-	if !resumed {
-		span, err := o.Client.Period(ctx, at, at)
-		if err != nil {
-			return Summary{}, err
-		}
-		if span.Last.Number == 0 && !at.IsZero() { // accounts may be older than the first posting, as in a cluster that was upgraded
-			return Summary{}, errors.New("no posting from before that time is kept, so the balances then cannot be known")
-		}
-		state.Replay = replay.Start(span.Rest())
-	}
 	out := newParts[balanceRow](work, o.Format, &state.Parts)
 	defer out.abandon()
-	err = (&replay.Replay{State: &state.Replay, Client: o.Client, Work: work}).Run(ctx, func(a ledgerclient.Account) error {
-		return out.add(balanceRow{Text(a.Name), Text(a.Asset), a.Available, a.Held})
-	})
-	if err != nil {
+	begin := func(cause error) error {
+		span, err := o.Client.Period(ctx, at, at)
+		if err != nil {
+			return err
+		}
+		if span.Last.Number == 0 && !at.IsZero() { // accounts may be older than the first posting, as in a cluster that was upgraded
+			return errors.New("no posting from before that time is kept, so the balances then cannot be known")
+		}
+		state.Replay = replay.Start(span.Rest())
+		return out.reset(cause)
+	}
+	run := func() error {
+		return (&replay.Replay{State: &state.Replay, Client: o.Client, Work: work}).Run(ctx, func(a ledgerclient.Account) error {
+			return out.add(balanceRow{Text(a.Name), Text(a.Asset), a.Available, a.Held})
+		})
+	}
+	if err := o.Client.Do(ctx, ledgerclient.Job{Span: &state.Replay.Span, Resumed: resumed, Begin: begin, Run: run}); err != nil {
 		return Summary{}, err
 	}
 	if state.Replay.Faults > 0 {

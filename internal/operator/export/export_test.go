@@ -1,16 +1,20 @@
 package export
 
 import (
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/parquet-go/parquet-go"
 
+	"holdout/internal/lab/feedtest"
 	"holdout/internal/operator/workdir"
 )
 
@@ -66,6 +70,94 @@ func TestEveryColumnHasACell(t *testing.T) {
 	for _, r := range []row{postingRow{}, balanceRow{}} {
 		if columns := len(parquet.SchemaOf(r).Fields()); len(r.cells()) != columns {
 			t.Errorf("%T has %d columns and %d cells", r, columns, len(r.cells()))
+		}
+	}
+}
+
+func startParts(t *testing.T, format Format) (out *parts[balanceRow], file string) {
+	file = filepath.Join(t.TempDir(), "out")
+	var state written
+	work, _, err := workdir.Open(workdir.Options{Path: file + ".partial", Progress: io.Discard}, "test", &state)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { work.Close(&err) })
+	out = newParts[balanceRow](work, format, &state)
+	if err := errors.Join(out.add(balanceRow{Account: "alice", Asset: "USD", Available: 7}), work.Checkpoint()); err != nil {
+		t.Fatal(err)
+	}
+	return out, file
+}
+
+func TestAFileThatAppearsDuringAnExportIsKept(t *testing.T) {
+	out, file := startParts(t, CSV)
+	if err := os.WriteFile(file, []byte("theirs"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	err := out.join(t.Context(), file)
+	if got, _ := os.ReadFile(file); string(got) != "theirs" || err == nil || !strings.Contains(err.Error(), "replaces no file") {
+		t.Errorf("the export gave %v, and left %q", err, got)
+	}
+}
+
+func TestParquetJoinsMorePartsThanAFileCanHaveRowGroups(t *testing.T) {
+	t.Parallel()
+	out, file := startParts(t, Parquet)
+	for ; out.Parts <= parquet.MaxRowGroups; out.Parts, out.Rows = out.Parts+1, out.Rows+1 {
+		if err := os.Link(out.path(0), out.path(out.Parts)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := out.join(t.Context(), file); err != nil {
+		t.Fatal(err)
+	}
+	want := slices.Repeat([]balanceRow{{Account: "alice", Asset: "USD", Available: 7}}, parquet.MaxRowGroups+1)
+	if got, err := parquet.ReadFile[balanceRow](file); !slices.Equal(got, want) {
+		t.Errorf("the file has %d rows (%v), which are not the %d that were written", len(got), err, len(want))
+	}
+	const wholeRetention = 25_000_000_000
+	if rows, regroup := (written{Parts: 1, Rows: wholeRetention}).rowGroups(); !regroup || rows*parquet.MaxRowGroups < wholeRetention {
+		t.Errorf("a whole retention gets groups of %d rows, and regroup is %v", rows, regroup)
+	}
+}
+
+func TestNoSeparatorLaysBareAFormula(t *testing.T) {
+	for _, text := range []string{"x;=1+1;", "x\t@SUM(1)", "x\n+1", "x\r-1", `x; "=1"`, "=1;=2"} {
+		encoded, found := strings.CutPrefix(Cell(text), encodedPrefix)
+		if got, err := base64.StdEncoding.DecodeString(encoded); !found || err != nil || string(got) != text {
+			t.Errorf("%q became %q", text, Cell(text))
+		}
+	}
+	for _, text := range []string{"tea; cake", "a=1;b=2", "a,=1", "x;"} {
+		if Cell(text) != text {
+			t.Errorf("%q became %q", text, Cell(text))
+		}
+	}
+}
+
+func TestAnExportHasNoRowOfAHistoryThatWasGivenUp(t *testing.T) {
+	for kind, run := range map[string]func(Options) (Summary, error){
+		"postings": func(o Options) (Summary, error) { return Postings(t.Context(), o, time.Time{}, time.Time{}) },
+		"balances": func(o Options) (Summary, error) { return Balances(t.Context(), o, time.Time{}) },
+	} {
+		l, client := feedtest.Start(t)
+		l.Open("alice", "USD", 100)
+		l.Open("lost-1", "USD", 0)
+		l.Open("lost-2", "USD", 0)
+		fork := func() {
+			l.GiveUp(2)
+			l.Open("bob", "USD", 0)
+			l.Open("carol", "USD", 0)
+		}
+		if kind == "postings" {
+			l.OnceAfter(2, fork)
+		} else {
+			l.Once("ACCOUNTS 1", fork)
+		}
+		file := filepath.Join(t.TempDir(), "out")
+		summary, err := run(Options{Client: client, File: file, Format: CSV, Progress: io.Discard})
+		if got, _ := os.ReadFile(file); err != nil || summary.Rows != 3 || strings.Count(string(got), "\n") != 4 || strings.Contains(string(got), "lost") {
+			t.Errorf("%s: %+v, %v:\n%s", kind, summary, err, got)
 		}
 	}
 }

@@ -35,6 +35,12 @@ func FormatOf(file string) (Format, error) {
 // rowsPerGroup bounds the memory of the Parquet writer, which holds a whole row group.
 const rowsPerGroup = 200_000
 
+// rowGroups gives the most rows in a group of the joined Parquet file. If the parts may have
+// more groups than one file can, their rows must be regrouped, which is slower than copying the groups.
+func (w written) rowGroups() (groupRows int64, regroup bool) {
+	return int64(max(rowsPerGroup, w.Rows/parquet.MaxRowGroups+1)), uint64(w.Parts)+w.Rows/rowsPerGroup > parquet.MaxRowGroups
+}
+
 // An encoder writes rows to a part, or parts to the final file.
 type encoder[R row] interface {
 	header() error
@@ -43,10 +49,12 @@ type encoder[R row] interface {
 	Close() error
 }
 
-func newEncoder[R row](format Format, out io.Writer) encoder[R] {
+// newEncoder makes an encoder that will join so many parts, which are none if it writes a part itself.
+func newEncoder[R row](format Format, out io.Writer, joins written) encoder[R] {
 	switch format {
 	case Parquet:
-		return parquetEncoder[R]{parquet.NewGenericWriter[R](out, parquet.Compression(&parquet.Zstd), parquet.MaxRowsPerRowGroup(rowsPerGroup))}
+		groupRows, regroup := joins.rowGroups()
+		return parquetEncoder[R]{parquet.NewGenericWriter[R](out, parquet.Compression(&parquet.Zstd), parquet.MaxRowsPerRowGroup(groupRows)), regroup}
 	case CSV:
 		return csvEncoder[R]{lines{out}, csv.NewWriter(out)}
 	}
@@ -94,7 +102,10 @@ func (e csvEncoder[R]) Close() error {
 	return e.writer.Error()
 }
 
-type parquetEncoder[R row] struct{ *parquet.GenericWriter[R] }
+type parquetEncoder[R row] struct {
+	*parquet.GenericWriter[R]
+	regroup bool
+}
 
 func (parquetEncoder[R]) header() error { return nil }
 
@@ -113,8 +124,19 @@ func (e parquetEncoder[R]) addPart(part *os.File) error {
 		return err
 	}
 	for _, group := range file.RowGroups() {
-		_, failed := e.WriteRowGroup(group)
-		err = errors.Join(err, failed)
+		if err := e.addGroup(group); err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
+}
+
+func (e parquetEncoder[R]) addGroup(group parquet.RowGroup) error {
+	if !e.regroup {
+		_, err := e.WriteRowGroup(group)
+		return err
+	}
+	rows := group.Rows()
+	_, err := e.ReadRowsFrom(rows)
+	return errors.Join(err, rows.Close())
 }

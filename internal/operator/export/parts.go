@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -26,13 +27,17 @@ type output[R row] struct {
 }
 
 // create replaces what an interrupted run left. Only its owner may read the file, since it has everybody's money.
-func create[R row](path string, format Format) (*output[R], error) {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+func create[R row](path string, format Format, joins written) (*output[R], error) {
+	// It is not truncated, since it may be another name of a finished export.
+	if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return nil, err
 	}
 	buffer := bufio.NewWriterSize(file, 1<<20)
-	return &output[R]{newEncoder[R](format, buffer), file, buffer}, nil
+	return &output[R]{newEncoder[R](format, buffer, joins), file, buffer}, nil
 }
 
 func (o *output[R]) finish() error {
@@ -59,7 +64,7 @@ func (p *parts[R]) path(number int) string {
 
 func (p *parts[R]) add(r R) (err error) {
 	if p.open == nil {
-		if p.open, err = create[R](p.path(p.Parts), p.format); err != nil {
+		if p.open, err = create[R](p.path(p.Parts), p.format, written{}); err != nil {
 			return err
 		}
 	}
@@ -80,7 +85,15 @@ func (p *parts[R]) endPart() error {
 func (p *parts[R]) abandon() {
 	if p.open != nil {
 		p.open.file.Close()
+		p.open = nil
 	}
+}
+
+// reset forgets all rows, with the rest of the job's work.
+func (p *parts[R]) reset(cause error) error {
+	p.abandon()
+	*p.written = written{}
+	return p.work.Reset(cause)
 }
 
 // join makes the final file of all the parts.
@@ -88,7 +101,7 @@ func (p *parts[R]) join(ctx context.Context, file string) error {
 	if err := p.work.Checkpoint(); err != nil {
 		return err
 	}
-	whole, err := create[R](filepath.Join(p.work.Path, "whole"), p.format)
+	whole, err := create[R](filepath.Join(p.work.Path, "whole"), p.format, *p.written)
 	if err != nil {
 		return err
 	}
@@ -104,5 +117,15 @@ func (p *parts[R]) join(ctx context.Context, file string) error {
 		return err
 	}
 	bar.Finish()
-	return errors.Join(os.Rename(whole.file.Name(), file), datadir.SyncDir(filepath.Dir(file)))
+	// Unlike a rename, a link fails if a file of that name has appeared meanwhile.
+	if err := os.Link(whole.file.Name(), file); errors.Is(err, fs.ErrExist) {
+		return existsError(file)
+	} else if err != nil {
+		return fmt.Errorf("the export is complete as %s, but cannot be given its name: %w", whole.file.Name(), err)
+	}
+	return datadir.SyncDir(filepath.Dir(file))
+}
+
+func existsError(file string) error {
+	return fmt.Errorf("%s exists, and an export replaces no file", file)
 }

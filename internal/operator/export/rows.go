@@ -2,6 +2,7 @@ package export
 
 import (
 	"encoding/base64"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -77,13 +78,27 @@ func Text(value string) string {
 	if utf8.ValidString(value) && !strings.ContainsRune(value, 0) && !strings.HasPrefix(value, encodedPrefix) {
 		return value
 	}
+	return encode(value)
+}
+
+func encode(value string) string {
 	return encodedPrefix + base64.StdEncoding.EncodeToString([]byte(value))
 }
 
+const formulaStarts = "-=+@＝＋－＠"
+
+// innerFormula finds what would begin a cell with a formula in a spreadsheet that splits at semicolons or tabs.
+// Quotes do not stop that, since for such a reader they stand in the middle of a cell.
+var innerFormula = regexp.MustCompile(`[;\t\r\n][\s\pZ"]*[` + formulaStarts + `]`)
+
 // Cell puts an apostrophe before a text that a spreadsheet would run as a formula. A text
 // that begins with an apostrophe gets another, so removing one always gives the text back.
+// A text with a formula further in is written in base 64 instead. The text must come from Text.
 func Cell(text string) string {
-	if first, _ := utf8.DecodeRuneInString(text); unicode.IsSpace(first) || strings.ContainsRune("=+-@'＝＋－＠", first) {
+	if strings.ContainsAny(text, ";\t\r\n") && innerFormula.MatchString(text) {
+		return encode(text)
+	}
+	if first, _ := utf8.DecodeRuneInString(text); unicode.IsSpace(first) || strings.ContainsRune(formulaStarts+"'", first) {
 		return "'" + text
 	}
 	return text

@@ -280,16 +280,27 @@ func (s *Span) pass(page []Posting) error {
 	} else if s.From == fromOldest {
 		s.Next = page[0].Cursor.Number
 	} else if len(page) == 0 {
-		return fmt.Errorf("the posting %v is no longer in the feed, as after a forced recovery or a restore; start again", s.Last)
+		return fmt.Errorf("%w: the feed no longer has %v", ErrGivenUp, s.Last)
 	}
 	for i := range page {
 		at := page[i].Cursor
 		if at.Number != s.Next {
 			return fmt.Errorf("the feed has %v where posting %d should be", at, s.Next)
 		}
+		if err := CheckSameHistory(at, s.Last); err != nil {
+			return err
+		}
 		s.Next = at.Number + 1
 	}
 	s.From = "(" + page[len(page)-1].Cursor.String()
+	return nil
+}
+
+// CheckSameHistory fails if a posting has the number of one that was seen earlier, but is another.
+func CheckSameHistory(now, earlier posting.Cursor) error {
+	if now.Number == earlier.Number && now != earlier {
+		return fmt.Errorf("%w: the feed has %v in place of %v", ErrGivenUp, now, earlier)
+	}
 	return nil
 }
 

@@ -79,22 +79,24 @@ func Run(ctx context.Context, o Options, out io.Writer) (summary Summary, err er
 		return Summary{}, err
 	}
 	defer j.work.Close(&err)
-	if !resumed {
-		if err := j.begin(ctx); err != nil {
-			return Summary{}, err
-		}
-	}
-	if err := j.addFile(ctx, lines); err != nil {
-		return Summary{}, err
-	}
-	if err := j.addLedger(ctx); err != nil {
+	err = o.Client.Do(ctx, ledgerclient.Job{
+		Span: &j.state.Span, Resumed: resumed,
+		Begin: func(cause error) error { return j.begin(ctx, cause) },
+		Run: func() error {
+			if err := j.addFile(ctx, lines); err != nil {
+				return err
+			}
+			return j.addLedger(ctx)
+		},
+	})
+	if err != nil {
 		return Summary{}, err
 	}
 	return j.report(ctx, out)
 }
 
 // begin finds the postings of the period. It refuses a scope in which money may have moved without a posting that it would see.
-func (j *job) begin(ctx context.Context) error {
+func (j *job) begin(ctx context.Context, cause error) error {
 	span, err := j.Client.Period(ctx, j.From, j.Until)
 	if err != nil {
 		return err
@@ -109,7 +111,7 @@ func (j *job) begin(ctx context.Context) error {
 		}
 	}
 	j.state = progress{Span: span, From: j.From}
-	return nil
+	return j.work.Reset(cause)
 }
 
 // checkAccount refuses an account that no payment can match, since a file without rows would then pass.

@@ -112,3 +112,13 @@ func TestAPeriodMayBeginBeforeTheFirstPostingOnlyIfNoAccountDoes(t *testing.T) {
 		r.expect("a,50", later, agrees)
 	}
 }
+
+func TestWorkOnPostingsThatWereGivenUpIsDoneAnew(t *testing.T) {
+	r := newRig(t)
+	r.openWallet()
+	r.Pay("lost", "visa", "alice", 50)
+	r.Interrupt("LOOKUP")
+	r.expect("lost,50 unknown,1", Scope{}, "The work so far is kept")
+	r.GiveUp(1)
+	r.expect("lost,50 unknown,1", Scope{}, "missing,lost,")
+}

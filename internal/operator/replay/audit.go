@@ -32,17 +32,23 @@ func Audit(ctx context.Context, client *ledgerclient.Client, clusterID string, o
 		return Report{}, err
 	}
 	defer work.Close(&err)
-	if !resumed {
+	begin := func(cause error) error {
 		span, err := client.Period(ctx, time.Time{}, time.Time{})
 		if err == nil && span.GapEnd.Number != 0 {
 			span, err = client.Period(ctx, ledgerclient.AfterGap(span.GapEnd), time.Time{})
 		}
 		if err != nil {
-			return Report{}, err
+			return err
 		}
-		state = Start(span)
+		earlier := state
+		if state = Start(span); earlier.Faults > 0 { // their postings may be gone, so they might not be found again
+			state.fault("before the audit had to begin again, it found %d faults. The first: %s", earlier.Faults, earlier.Listed[0])
+		}
+		return work.Reset(cause)
 	}
-	err = (&Replay{State: &state, Client: client, Work: work}).Run(ctx, func(ledgerclient.Account) error { return nil })
+	err = client.Do(ctx, ledgerclient.Job{Span: &state.Span, Resumed: resumed, Begin: begin, Run: func() error {
+		return (&Replay{State: &state, Client: client, Work: work}).Run(ctx, func(ledgerclient.Account) error { return nil })
+	}})
 	report = Report{Cursor: state.Instant.String(), Postings: state.Postings, Assets: state.Assets, Faults: state.Faults, Listed: state.Listed}
 	if end := state.Span.GapEnd; end.Number != 0 {
 		report.AfterGap = ledgerclient.AfterGap(end)

@@ -25,6 +25,9 @@ func (r *Replay) apply(p *ledgerclient.Posting) error {
 	if !known {
 		return fmt.Errorf("the posting %v is of the kind %q, which needs a later release of this command", p.Cursor, p.Kind)
 	}
+	if err := ledgerclient.CheckSameHistory(p.Cursor, r.Instant); err != nil {
+		return err
+	}
 	if p.Cursor.Number <= r.Instant.Number {
 		r.Postings++
 	}

@@ -139,13 +139,20 @@ func (r *Replay) Run(ctx context.Context, visit func(ledgerclient.Account) error
 }
 
 // catchUp reads the feed up to its present end.
-func (r *Replay) catchUp(ctx context.Context, showProgress bool) (err error) {
-	if r.Span.Last, err = r.Client.Newest(ctx); err != nil {
+func (r *Replay) catchUp(ctx context.Context, showProgress bool) error {
+	newest, err := r.Client.Newest(ctx)
+	switch {
+	case err != nil:
+		return err
+	case newest.Number == 0 && r.Span.Last.Number != 0:
+		return fmt.Errorf("%w: none is kept any more", ledgerclient.ErrLapsed)
+	case newest.Number < r.Span.Last.Number:
+		return fmt.Errorf("%w: the feed now ends at %v, before %v", ledgerclient.ErrGivenUp, newest, r.Span.Last)
+	}
+	if err := ledgerclient.CheckSameHistory(newest, r.Span.Last); err != nil {
 		return err
 	}
-	if r.Span.Last.Number+1 < r.Span.Next || r.Span.Last.Number < r.Instant.Number {
-		return fmt.Errorf("the feed now ends at %v, before postings that were read, as after a forced recovery or a restore; start again", r.Span.Last)
-	}
+	r.Span.Last = newest
 	advance := func(int) error { return nil }
 	if showProgress && r.Span.Last.Number != 0 {
 		bar := r.Work.Bar("postings", 0, r.Span.Left())

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	stateKey, recordPrefix = "s", "r"
+	stateKey, recordPrefix = "state", "r"
 
 	// maxCachedBytes makes a checkpoint due, since changed records can leave memory only at one.
 	maxCachedBytes = 96 << 20
@@ -105,6 +105,12 @@ func (r *records) commit(state []byte) error {
 		return err
 	}
 	return batch.Commit(pebble.Sync)
+}
+
+// deleteAll deletes the records and the state together. It is durable at once, since the job may now overwrite files that the state referred to.
+func (r *records) deleteAll() error {
+	*r = records{db: r.db, cached: map[string]cachedRecord{}}
+	return r.db.DeleteRange([]byte(recordPrefix), []byte(stateKey+"\x00"), pebble.Sync)
 }
 
 // Each visits the records as of the last checkpoint, in the order of their names.

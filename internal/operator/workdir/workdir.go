@@ -6,8 +6,9 @@
 package workdir
 
 import (
+	"bytes"
 	"cmp"
-	"encoding/json"
+	"encoding/gob"
 	"errors"
 	"fmt"
 	"io"
@@ -51,8 +52,8 @@ type Dir struct {
 }
 
 // Open makes the directory, or takes up the same job there. The text of job must tell it from any job with another result.
-// state points at what Checkpoint saves as JSON, and is filled in if the job is resumed.
-func Open(o Options, job string, state any) (d *Dir, resumed bool, err error) {
+// state points at what Checkpoint saves, and is replaced if the job is resumed. It is saved by gob, since JSON alters a name that is not UTF-8.
+func Open[State any](o Options, job string, state *State) (d *Dir, resumed bool, err error) {
 	if err := claim(o.Path, job); err != nil {
 		return nil, false, err
 	}
@@ -66,7 +67,8 @@ func Open(o Options, job string, state any) (d *Dir, resumed bool, err error) {
 	saved, err := d.read(stateKey)
 	if d.hasCheckpoint = saved != nil; d.hasCheckpoint {
 		fmt.Fprintf(o.Progress, "Going on with the work in %s.\n", o.Path)
-		err = json.Unmarshal(saved, state)
+		*state = *new(State) // gob leaves alone the fields that were saved as zero
+		err = gob.NewDecoder(bytes.NewReader(saved)).Decode(state)
 	}
 	if err != nil {
 		return nil, false, errors.Join(err, db.Close())
@@ -105,12 +107,22 @@ func (d *Dir) Checkpoint() error {
 			return err
 		}
 	}
-	state, err := json.Marshal(d.state)
+	var state bytes.Buffer
+	err := gob.NewEncoder(&state).Encode(d.state)
 	if err == nil {
-		err = d.commit(state)
+		err = d.commit(state.Bytes())
 	}
 	d.lastSaved, d.hasCheckpoint = time.Now(), d.hasCheckpoint || err == nil
 	return err
+}
+
+// Reset forgets the checkpoint and all records. It tells the user the cause, unless that is nil.
+func (d *Dir) Reset(cause error) error {
+	if cause != nil {
+		fmt.Fprintf(d.Progress, "Beginning again: %v\n", cause)
+	}
+	d.hasCheckpoint = false
+	return d.deleteAll()
 }
 
 // CheckpointIfDue is Checkpoint, if enough has happened since the last.

@@ -1,0 +1,13 @@
+# Exports, audits and reconciliations went on with a lost history
+
+**Who found it.** A model that reviewed the code for kinds of bugs. It was shown against a stand-in for the gateway, and not with real processes.
+
+**How it showed.** A reconciliation was interrupted after its last posting, and resumed after a recovery. It matched a payment that the ledger no longer had. An export of balances kept accounts that were given up, if the new history had as many postings as the old.
+
+**The cause.** Work was known by the cluster's id, which survives a recovery. The gateway refuses a cursor that was given up, but a job with nothing left to read never sent one, and the replay compared only the numbers of postings. A job that did get FORKED got it at every later run.
+
+**The fix.** A resumed job first asks for its last posting, and every comparison of two cursors includes their times. If they differ, the job [begins anew](bug-interrupted-audit-fails-for-good.md).
+
+**The tests** are `TestWorkOnPostingsThatWereGivenUpIsDoneAnew`, `TestAnExportHasNoRowOfAHistoryThatWasGivenUp` and `TestAResumedAuditPassesSoundBooks`.
+
+**The cost.** Resuming takes one more request. A ledger that keeps no posting at all offers nothing to compare, so its jobs always begin anew.
