@@ -8,6 +8,10 @@
 
 **The fix.** A resumed job first asks for its last posting, and every comparison of two cursors includes their times. If they differ, the job [begins anew](bug-interrupted-audit-fails-for-good.md).
 
+**A mistake.** The first version began anew at every FORKED. A gap gives that error too, so an export across one read its period 20 times before it failed. Only a new gap counts now (`TestAnExportDoesNotBeginAgainAtAGapThatWasAlreadyThere`).
+
 **The tests** are `TestWorkOnPostingsThatWereGivenUpIsDoneAnew`, `TestAnExportHasNoRowOfAHistoryThatWasGivenUp` and `TestAResumedAuditPassesSoundBooks`.
+
+**Not tried.** By reading, a running replay misses a recovery that falls wholly between a page of accounts and its next request, and gives up only postings that it has not yet heard of. That page could then have a balance of the lost history.
 
 **The cost.** Resuming takes one more request. A ledger that keeps no posting at all offers nothing to compare, so its jobs always begin anew.

@@ -28,6 +28,8 @@ const pageSize = 2
 type Ledger struct {
 	// Lapsed is the number of the last posting that is no longer kept.
 	Lapsed int
+	// GapAfter is the number of a posting that ends a page, and from which the feed cannot be read on.
+	GapAfter int
 
 	mu       sync.Mutex
 	now      uint64
@@ -206,6 +208,8 @@ func (l *Ledger) forward(from string, end posting.Cursor, count int) any {
 	start, page := bound(from), []any{}
 	if n := int(start.Number); n > len(l.postings) || n > 0 && l.postings[n-1].cursor != start {
 		return refusal("FORKED that posting was given up")
+	} else if n > 0 && n == l.GapAfter {
+		return refusal("FORKED the feed has a gap")
 	}
 	for i, p := range l.postings {
 		if p.cursor.Compare(start) < 0 || p.cursor == start && (from[0] == '(' || i < l.Lapsed) {

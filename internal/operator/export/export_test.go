@@ -161,3 +161,16 @@ func TestAnExportHasNoRowOfAHistoryThatWasGivenUp(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExportDoesNotBeginAgainAtAGapThatWasAlreadyThere(t *testing.T) {
+	l, client := feedtest.Start(t)
+	for i := range 3 {
+		l.Open(fmt.Sprint(i), "USD", 0)
+	}
+	l.GapAfter = 2
+	var progress strings.Builder
+	_, err := Postings(t.Context(), Options{Client: client, File: filepath.Join(t.TempDir(), "out"), Format: CSV, Progress: &progress}, time.Time{}, time.Time{})
+	if err == nil || !strings.Contains(err.Error(), "has a gap") || strings.Contains(progress.String(), "Beginning again") {
+		t.Errorf("it gave %v, after %q", err, progress.String())
+	}
+}

@@ -18,13 +18,6 @@ var (
 	ErrLapsed = errors.New("postings have lapsed")
 )
 
-// GivenUp reports whether an error says that work was done on a history that the cluster no longer has.
-func GivenUp(err error) bool {
-	return errors.Is(err, ErrGivenUp) || redis.HasErrorPrefix(err, "FORKED")
-}
-
-func lapsed(err error) bool { return errors.Is(err, ErrLapsed) || redis.HasErrorPrefix(err, "TRIMMED") }
-
 // A Job is a long reading of the feed, which may have been interrupted.
 //
 // Invariant: its work so far counts only while the feed still continues its Span. The cluster's id
@@ -49,7 +42,7 @@ func (c *Client) Do(ctx context.Context, job Job) (err error) {
 		if err == nil {
 			err = job.Run()
 		}
-		if !GivenUp(err) && !lapsed(err) {
+		if !c.overtaken(ctx, *job.Span, err) {
 			return err
 		} else if beginnings == mostBeginnings {
 			return fmt.Errorf("the work began %d times, and each time its postings went before it could read them: %w", beginnings, err)
@@ -58,6 +51,15 @@ func (c *Client) Do(ctx context.Context, job Job) (err error) {
 			return err
 		}
 	}
+}
+
+// overtaken reports whether an error says that the feed has changed under a span, so that beginning again may help.
+func (c *Client) overtaken(ctx context.Context, s Span, err error) bool {
+	if redis.HasErrorPrefix(err, "FORKED the feed has a gap") {
+		bounds, err := c.Bounds(ctx)
+		return err == nil && bounds.GapEnd != s.GapEnd
+	}
+	return errors.Is(err, ErrGivenUp) || errors.Is(err, ErrLapsed) || redis.HasErrorPrefix(err, "FORKED") || redis.HasErrorPrefix(err, "TRIMMED")
 }
 
 // confirm checks that a span's last posting, and so all before it, is of the cluster's present history.
