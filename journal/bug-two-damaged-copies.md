@@ -57,10 +57,18 @@ If that fails, the older checkpoint stays, and the store at once verifies those 
 We considered two other designs and built neither. Checking only that the names exist misses a replaced file, and reading every file whole would read the database twice a minute. We did not measure the check on a large store.
 A file that is replaced by a copy of itself with a bad block still passes, like any bad block. `TestAFileThatIsLostWhileTheStoreRunsDoesNotCostTheIntactCheckpoint` has seven cases, of which six failed before, and `TestACheckpointThatFindsAFileMissingHasTheStoreMendedAtOnce` covers the second look.
 
-**Open: where they still refuse,** if the checkpoints of both are damaged too, although everything may be intact in one or the other, because nothing shows that it is.
-`TestCopiesThatHaveEverythingBetweenThemButCannotShowIt` is the expected failure, with a case of each. No fix was built for any of them.
+**The fourth fix: [leaving out later tables](../internal/store/db/older.go).** One copy usually stops first, and the other goes on. A bad block in one of the other's new, small tables spans many keys, and so is likely to overlap the first one's.
+But the receiver has the log from the lower position on, and needs nothing that was written later. Each batch writes the applied state, so Pebble's sequence numbers show which tables hold only later writes. A copy that meets damage during a patch now merges the other tables itself. That needs no format.
 
-- The ranges of keys of two bad blocks overlap or touch. A block of a new, small table can span many partitions, and nobody knows which keys it had. A fix would have to know which entries of the log each table covers, and merge table by table.
+`TestAPatchDoesWithoutADamagedTableWhoseWritesTheLogHas` fails without this. `TestAWalkWithoutLaterTablesIsExactForEveryKeyThatTheLogLeavesAlone` compares the walk with the log through flushes and compactions. Only a patch that has met damage does the extra reading. We have not tried it with real processes.
+
+We had hoped that this would mend the first case below, and it does not. The state comes before the records in its batch, so only the *next* surviving state shows where that batch ended. The first flush after the position therefore cannot be left out.
+Cutting just before the earlier state's number lost keys in the second test. And a compaction into the last level sets that number to zero. It would take a stored record of where each flush ends, and even that would not help with two bad blocks that are both older than the lower position.
+
+**Open: where they still refuse,** if the checkpoints of both are damaged too, although everything may be intact in one or the other, because nothing shows that it is.
+`TestCopiesThatHaveEverythingBetweenThemButCannotShowIt` is the expected failure, with a case of each.
+
+- The ranges of keys of two bad blocks overlap or touch, and neither table can be left out. A block of a small table can span many partitions, and nobody knows which keys it had.
 - Both have lost ids, and one does not know which: its index is damaged too, or so is `ids-tail.hashes`, or it crashed within a flush of writing a new index, or the damage is from before the upgrade and among the newest ids. That it can read an id with each fingerprint that the other has lost would be no proof: that may be another id, or an earlier use of the same.
 - One has lost its newest table, or its whole MANIFEST. Its position and the extent of its ids are then unknown, so it supplies nothing. A bad record in the MANIFEST is nearly as bad: it then stands at an earlier index, which the log may not reach, and whose tables may be gone. A fix would have to make a MANIFEST from the tables, and tell the live ones from those that a compaction had replaced.
 

@@ -248,10 +248,14 @@ func (s *sendJob) openView() (v *db.View, err error) {
 func (s *sendJob) sendRecords() error {
 	goOn := true
 	reached := func(place []byte) { s.cursor.path = append(append(s.cursor.path[:0], place...), 0) }
-	err := s.view.WalkRange(s.wantedRange(), reached, func(key []byte, found db.Record) bool {
+	visit := func(key []byte, found db.Record) bool {
 		goOn = s.add(key, found)
 		return goOn
-	})
+	}
+	err := s.view.WalkRange(s.wantedRange(), reached, visit)
+	if s.patch != noPatch && errors.Is(err, db.ErrDamaged) {
+		err = s.view.WalkWithoutLaterTables(s.wantedRange(), s.since, reached, visit)
+	}
 	if goOn && err == nil {
 		s.cursor = s.afterRange()
 	}
