@@ -7,7 +7,7 @@
 **The cause.** The rebuild asked for sources of all its old partitions when it began, and not again when it deleted them. A review found the same mistake in other places: each deletion in a store had its own test, which was an offer, a bare index or nothing.
 
 **The fix.** There is now [one rule](../internal/store/storedir/deletion.go). Data may go only if each of its partitions is on the disk of a successor, and `History.Compare` shows that the successor has passed through the data's position.
-A database that was copied knows no earlier terms, so a third store may be the witness that joins the two positions. The one function that deletes a database takes that proof.
+A database may not know the earlier terms, so a third store may be the witness that joins the two positions. The one function that deletes a database takes that proof.
 
 | place | before | now |
 |---|---|---|
@@ -22,7 +22,10 @@ An offer has one position, so it names the older one, and only to a store whose 
 
 **The tests** are `TestAPreviousDatabaseSuppliesThePartitionsThatNoOtherStoreHas` and `TestNoPartitionIsDroppedForACopyOfAnotherHistory`, which fail without the fix, and `TestOnlyASuccessorOfTheSameHistoryIsProof` for the rule.
 
-**The cost.** `previous` takes its room for longer while another store is down. It stays until an operator deletes it if no store remembers its term, as when all were rebuilt since, or if the term has changed and the cluster is at format 6, in which peers send no lineage. The store logs that it keeps it. Payments do no more work.
+**What failed.** A whole copy began its lineage anew, and we took it to be rare that every source would be such a copy. An independent model that tested the fix replaced the peers' stores after an election, while a site was away. That site then kept `previous` for ever, and on a disk over half full it never voted again.
+Every copy now takes over a peer's lineage. `TestACopyCanProveTheHistoryFromBeforeItWasMade` fails without that.
+
+**The cost.** `previous` takes its room for longer while another store is down. It stays until an operator deletes it if no store remembers its term, as when release 1.2.0 has rebuilt all of them since, or if the term has changed and the cluster is at format 6, in which peers send no lineage. The store logs that it keeps it. Payments do no more work.
 
 **What we left, and why it is sound.**
 

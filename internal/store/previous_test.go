@@ -243,3 +243,26 @@ func TestNoPartitionIsDroppedForACopyOfAnotherHistory(t *testing.T) {
 		}
 	})
 }
+
+// While the store is away, a term ends, and its only sources are then filled by copies.
+func TestACopyCanProveTheHistoryFromBeforeItWasMade(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		a := newAbsence(t)
+		a.trade(10, 20)
+		a.leave()
+		a.BeginTerm(4, 0x44)
+		a.trade(2, 6)
+		a.trim("three")
+		copies := a.startSite("three")
+		for i, s := range copies {
+			copies[i] = s.restartOn(s.crashAfterFlush())
+		}
+		for _, s := range a.sources {
+			s.crash()
+		}
+		a.sources = copies
+		s := a.comeBack(a.disk)
+		s.expectAll()
+		a.eventually("the previous database is deleted", func() bool { return !s.Dir.HasPrevious() })
+	})
+}

@@ -148,12 +148,7 @@ func (d *DB) rebase(heir Heir) (Inheritance, error) {
 			return in, errors.Join(err, b.pebble.Close())
 		}
 	}
-	for _, end := range heir.Lineage {
-		if end.Index < heir.Start.Index {
-			r := termEndRecord(end)
-			b.set(r.key, r.value)
-		}
-	}
+	b.setTermEnds(heir.Lineage, heir.Start.Index)
 	var sealed datasetSet
 	for number, manifest := range old.manifests {
 		if len(manifest) > 0 {

@@ -17,8 +17,8 @@ import (
 // one store has passed through the position at which the other stands.
 //
 // The end of a term is written in the same batch as the first applied state after it, and never changed, so what is
-// on the disk is true of the data beside it, in a checkpoint too. A lineage may have gaps: it begins anew
-// at a rebuild, and release 1.1.0 neither reads nor adds to it. A gap only means that less can be proved.
+// on the disk is true of the data beside it, in a checkpoint too. A lineage may have gaps: it began anew at
+// a whole copy in release 1.2.0, and release 1.1.0 neither reads nor adds to it. A gap only means that less can be proved.
 
 // termEndPrefix is followed by the position's index, in big-endian order.
 const termEndPrefix = "mterm"
@@ -43,6 +43,29 @@ func termEnds(from logpos.Position, marks []AppliedState) (ends []logpos.Positio
 // termEndRecord is how Pebble keeps the end of a term.
 func termEndRecord(end logpos.Position) keyValue {
 	return keyValue{binary.BigEndian.AppendUint64([]byte(termEndPrefix), uint64(end.Index)), logpos.AppendPosition(nil, end)}
+}
+
+// setTermEnds writes those ends of terms that are before an index.
+func (b *batch) setTermEnds(ends []logpos.Position, before logpos.Index) {
+	for _, end := range ends {
+		if end.Index < before {
+			r := termEndRecord(end)
+			b.set(r.key, r.value)
+		}
+	}
+}
+
+// AdoptLineage gives a new database the lineage of a peer that has passed through its position. Nothing may have been applied yet.
+func (d *DB) AdoptLineage(ends []logpos.Position) error {
+	if len(ends) == 0 {
+		return nil
+	}
+	b := d.newBatch(0)
+	b.setTermEnds(ends, d.Applied().Index)
+	if err := d.commit(b, true); err != nil {
+		return err
+	}
+	return d.pebble.Flush()
 }
 
 // Lineage lists the latest terms first. It leaves out what cannot be read, since the store may be needed all the same.

@@ -11,6 +11,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/format"
+	"holdout/internal/logpos"
 	"holdout/internal/store/db"
 	"holdout/internal/store/storedir"
 )
@@ -44,6 +45,15 @@ func (a *Repairer) planInheritance(ctx context.Context, old *db.DB, start db.App
 		return nil
 	}
 	return &db.Heir{Start: start, Lineage: lineage, Layout: parts.Layout, Assigned: parts.Assigned, Eligible: eligible, Incarnations: old.Partitions().Incarnation}
+}
+
+// lineageUpTo asks peers for the terms before a position, which every copy takes over. Otherwise, once all stores had been
+// replaced, none could prove the history of one that was away, and that one could never delete its previous database.
+func (a *Repairer) lineageUpTo(ctx context.Context, peers []cluster.Process, start logpos.Position) (lineage []logpos.Position) {
+	if a.layout.Current().Format >= format.Third {
+		lineage, _ = a.peers.ProveHistory(ctx, peers, start, nil)
+	}
+	return lineage
 }
 
 // inheriting wraps the disposal of the old database, so that its heir takes its place.

@@ -241,6 +241,7 @@ func (a *Repairer) rebuild(ctx context.Context, old *db.DB, mayGoBack bool) erro
 		a.nextCopy = a.Clock.Monotonic() + a.Tuning.CopyRetry
 		return nil
 	}
+	lineage := a.lineageUpTo(ctx, asked, start.Position)
 	if a.databases.failed.Load() || ctx.Err() != nil {
 		return nil
 	}
@@ -259,6 +260,7 @@ func (a *Repairer) rebuild(ctx context.Context, old *db.DB, mayGoBack bool) erro
 	} else if err != nil {
 		return err
 	}
+	_ = d.Check(d.AdoptLineage(lineage)) // which acts on any error
 	a.failedSurveys = 0
 	a.rebuilds.Add(1)
 	a.progress.Restart()

@@ -34,7 +34,7 @@ func (c Contents) Unproved(successors []Successor) cluster.PartitionSet {
 }
 
 // connects reports whether a witness shows that a history has passed through a position. The witness may be that history.
-// Another is needed if the database was copied later, because a copy knows nothing of the terms before it.
+// Another is needed if that history has a gap, as that of a copy by release 1.2.0 does.
 func connects(witness logpos.History, at logpos.Position, h logpos.History) bool {
 	oneLine := witness.Compare(h.End) == logpos.Contained || h.Compare(witness.End) == logpos.Contained
 	return oneLine && witness.Compare(at) == logpos.Contained && h.Compare(at) != logpos.Ahead
