@@ -346,6 +346,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [steady-lookups-starve-their-connection](bug-steady-lookups-starve-their-connection.md) | each LOOKUP's second fetch restarted the earlier ones |
 | [one-long-value-starves-payments](bug-one-long-value-starves-payments.md) | one long value set the price of every read on its connection |
 | [lookups-in-a-multi-never-finish](bug-lookups-in-a-multi-never-finish.md) | a large read was kept out of the log, and fetched the same keys until its deadline |
+| [pipeline-of-expires-is-refused](bug-pipeline-of-expires-is-refused.md) | each long value has the whole pipeline sent again; open |
 | [flapping-link](bug-flapping-link.md) | "can lose" counted on a link that failed every few seconds |
 | [bug-status-term-falls](bug-status-term-falls.md) | without a leader, status showed a candidate's term, which could fall; open where nobody who knows answers |
 | [dead-site-called-slow](bug-dead-site-called-slow.md) | the history called a dead site too slow |

@@ -13,4 +13,6 @@ Letting reads pass was rejected, since a GET could then miss a key that the SCAN
 **Wrong guesses.** We let a local BALANCE pass a scan too. `TestALocalReadIsNeverBeforeWhatItsConnectionHasSeen` showed that it could then be older than the scan, so local reads wait.
 At first DBSIZE still reached only 37 a second on an empty cluster, because each page was priced for 10,000 keys. It now asks for 1,000 until it has found as many, which costs a large count a round trip more.
 
+**What it reaches.** In `BenchmarkSharedConnection`, 200 SCANs a second beside 200 payments waited 0.08 s in a run of 7 s. In a run of a minute that shared three cores with another loaded demo, SCAN and DBSIZE each had no error, but fell about 20 s behind.
+
 **Tests.** `TestEveryCommandBetweenPayments` and `TestAScanShowsTheKeysBeforeItAndNoneBehindIt`.

@@ -1,10 +1,12 @@
 package gateway
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"holdout/internal/engine"
+	"holdout/internal/lab/known"
 	"holdout/internal/wire"
 )
 
@@ -38,4 +40,25 @@ func TestTheGuessFollowsLongValuesOnlyWhileTheyAreCommon(t *testing.T) {
 	if l.noteDeferral(&deferred, 0); l.usual != 20 {
 		t.Errorf("after one long value in a hundred the guess is %d", l.usual)
 	}
+}
+
+func TestAPipelineOfEXPIREsIsNotSentAgainForEachLongValue(t *testing.T) {
+	const values, long, short = 20_000, 20_000, 300
+	var l lengths
+	var deferred, plain request
+	deferred.Command, deferred.Need, plain.Cost.Values = increment, engine.Need{Longest: long, Total: long}, 1
+	deferrals := 0
+	for n := range values {
+		if n%50 == 0 && 2*l.usual < long {
+			deferrals++
+			l.noteDeferral(&deferred, 0)
+		} else {
+			l.noteReply(&plain, short, 0)
+		}
+	}
+	var seen error
+	if deferrals > 20 {
+		seen = fmt.Errorf("the pipeline is taken back %d times", deferrals)
+	}
+	known.Bug(t, "pipeline-of-expires-is-refused", "is taken back", seen)
 }
