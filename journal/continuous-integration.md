@@ -175,3 +175,20 @@ These margins remain, smallest first:
 | The tests of `lab/load` that remain on the real clock | a hold-up of 15 s |
 
 The load's traffic and the delays of `simtest` are still drawn afresh in each run, so a rare defect can still fail a run by chance.
+
+## The three tests that were said to fail by chance
+
+| suspect | what we found |
+|---|---|
+| Tests that run `holdout handover` | [A defect of the command](bug-handover-gives-up-after-a-stall.md), which is fixed |
+| The drill `maintenance/rolling-restart-of-3` | It did not fail beside the sweeps. One of three sites is voted out before it stops, by design, and one of the other two that then falls silent for 0.5 s is dropped so that writes go on. Waiting longer would slow a real failover, so we changed neither the servers nor the drill. Such a stall still fails it |
+| `TestAStoreThatItsLogLeftBehindStillSupplies` | We could not make it fail, so its cause is still unknown. It passed 125 times with six copies on three busy cores, and 15 times under the race detector, where it took at most 4.3 s |
+
+Our first attempt was a mistake. It ran about 20 clusters on 11 cores, on a busy disk. Logs paused for a second at a time, and nine tests failed: five of `acceptance`, three of `upgrades` and one drill.
+Most gave up waiting for a healthy status, which such links rightly deny. Neither of the two failed drills found a broken promise. All nine passed with about a core for each cluster. Those runs showed three margins that we had not listed:
+
+| test | what fails it |
+|---|---|
+| `TestAnyMomentIsRestoredAfterFaultsAndTheLossOfTheCluster` | A snapshot to SeaweedFS that takes over 90 s. One of 0.9 MiB took over 45 s even in the run that passed. It advanced steadily, and we did not find out where the time goes |
+| `TestACaptureThatARestoreGaveUpCanBeSentAgain` | A backup that outlasts the 20 s of the test's hold |
+| `TestTheActiveFormatOutlivesEveryKindOfLoss` | A running process that does not answer `finish-upgrade` in time, so that the refusal names it before the stopped site |
