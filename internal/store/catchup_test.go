@@ -21,7 +21,6 @@ import (
 	"holdout/internal/lab/storetest"
 	"holdout/internal/logpos"
 	"holdout/internal/store/db"
-	"holdout/internal/store/transfer"
 	"holdout/internal/wire"
 )
 
@@ -164,11 +163,7 @@ func testADifferenceFromASourceThatIsBehindUndoesNothingThatTheLogHasDone(t *tes
 	a.leave()
 	a.trade(2, 20)
 	a.log("two").end.Store(uint64(a.Last()))
-	for _, source := range a.sources {
-		for range transfer.MaxPartitionsSent {
-			source.sender.Slots() <- struct{}{}
-		}
-	}
+	free := a.occupySources()
 	s := a.comeBack(a.disk)
 	a.trade(3, 100)
 	a.eventually("the later writes are on its disk", func() bool { return s.report().Needs == a.Last() })
@@ -178,11 +173,7 @@ func testADifferenceFromASourceThatIsBehindUndoesNothingThatTheLogHasDone(t *tes
 	if offered, err := s.recoveryInventory(); err == nil {
 		t.Fatalf("a store that has not caught up offers a recovery %+v", offered.At)
 	}
-	for _, source := range a.sources {
-		for range transfer.MaxPartitionsSent {
-			<-source.sender.Slots()
-		}
-	}
+	free()
 	s.expectAll()
 	a.log("two").end.Store(uint64(db.Latest))
 	a.expectEqual(s)

@@ -14,10 +14,11 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/lab/ports"
 	"holdout/internal/process"
+	"holdout/internal/store/transfer"
 )
 
-// midWay is more bytes than any stream but a copy carries, and a fraction of a copy.
-const midWay = 60_000
+// midWay is more bytes than any stream but a copy carries, and a fraction of each stream's share of a copy.
+const midWay = 240_000 / transfer.StreamsPerSource
 
 // meddler is the proxy through which site one reaches the others. Once a stream
 // from site two has carried some bytes, the fault gets each further read.

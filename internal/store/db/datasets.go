@@ -25,6 +25,7 @@ var datasets = [...]struct {
 	dataset.Kind
 	memoryBytes func(storeconf.Budget) int64
 	// sorted means that the archive numbers its blocks by what they hold, and not in the order of the appends.
+	// Its MayFollow must go by the count of postings alone, and be exact.
 	sorted bool
 }{
 	SettledIDs:     {ids.Settled, func(b storeconf.Budget) int64 { return b.IDs - b.IDs/holdFilterShare }, false},
@@ -120,6 +121,8 @@ func (s datasetSet) has(number int) bool { return s&(1<<number) != 0 }
 type archives struct {
 	each    [DatasetCount]archive
 	opening uint64 // names this opening of the archives, because a crash gives block numbers new contents
+	// postings has, as the end of each milestone, how many postings the log had made by then.
+	postings milestones
 }
 
 type archive struct {
@@ -249,6 +252,16 @@ func (v *View) ArchiveEndAt(number int, index logpos.Index) (end uint64, known b
 		return m.end, true
 	}
 	return end, false
+}
+
+// WrittenAfter returns a test that is true only of records of a dataset that the log wrote after an index.
+// It is to a sorted dataset what ArchiveEndAt is to the others, and goes by the numbers of the postings.
+func (v *View) WrittenAfter(number int, index logpos.Index) func(key, value []byte) bool {
+	m, known := v.DB.archives.postings.after(index)
+	then := engine.Times{Postings: m.end}
+	return func(key, value []byte) bool {
+		return known && IsSorted(number) && datasets[number].MayFollow(key, value, then)
+	}
 }
 
 // bufferedRange yields the records of one partition that the view has in memory, and whose keys lie from low up to, but

@@ -111,10 +111,15 @@ func (d *DB) putUntouched(b *batch, changes []mvcc.Change) error {
 // reaches moves an iterator on to a key, and reports whether that is there. An
 // iterator that fails stays invalid, and tells when it is closed.
 func reaches(it *pebble.Iterator, key []byte) bool {
-	// The chunk has nearly every key that the iterator has, so one step is nearly
+	// The iterator seldom has many more keys than the chunk, so a few steps are nearly
 	// always enough. A seek would cost a search in each of Pebble's runs.
-	if it.Valid() && bytes.Compare(it.Key(), key) < 0 && it.Next() && bytes.Compare(it.Key(), key) < 0 {
-		it.SeekGE(key)
+	const stepsBeforeSeek = 16
+	for steps := 0; it.Valid() && bytes.Compare(it.Key(), key) < 0; steps++ {
+		if steps < stepsBeforeSeek {
+			it.Next()
+		} else {
+			it.SeekGE(key)
+		}
 	}
 	return it.Valid() && bytes.Equal(it.Key(), key)
 }

@@ -97,6 +97,7 @@ func (d *DB) absorb(after logpos.Position, seg *mvcc.Segment) (err error) {
 	for _, archive := range d.archives.all {
 		archive.milestones.add(milestone{seg.Last().Index, archive.End()})
 	}
+	d.archives.postings.add(milestone{seg.Last().Index, seg.Last().Postings})
 
 	if next.records.Bytes()+d.expiry.unwrittenBytes() >= d.Budget.WriteBack || next.records.IsExhausted() {
 		d.noteFullTable(d.Clock.Monotonic())

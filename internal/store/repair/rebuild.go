@@ -107,7 +107,7 @@ func (a *Repairer) Step(ctx context.Context) error {
 		return a.reopen(d, mend)
 	}
 	switch {
-	case a.progress.HeldUp() == nil:
+	case !a.progress.LacksSource():
 	case d == nil || d.IsEmptyOrUnfinished():
 		a.openFallback(d)
 	case d.IsDamaged():

@@ -3,6 +3,7 @@ package transfer
 import (
 	"context"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,6 +23,9 @@ const (
 	probesPerStep = 4
 	// toleratedQueue is half of what a copy may add to a payment's wait.
 	toleratedQueue = 5 * time.Millisecond
+	// jitterAllowance times the probes' jitter is tolerated besides. Cores that are always busy delay even the quickest
+	// probe, but each by a different time. A queue that the copy makes grows or drains steadily.
+	jitterAllowance = 3
 	// baseWindow is half of the time after which a longer route is no longer taken for a queue.
 	baseWindow = 30 * time.Second
 
@@ -38,6 +42,7 @@ type rateControl struct {
 	base           [2]time.Duration // the quickest round trips of this window and of the one before
 	windowBegan    time.Duration
 	lastQueue      time.Duration
+	jitter         time.Duration // a moving average of jitterOf
 	limit          float64 // the rate at which a queue last formed, or zero
 }
 
@@ -45,16 +50,31 @@ func newRateControl(now time.Duration) *rateControl {
 	return &rateControl{bytesPerSecond: leastBytesPerSecond, base: [2]time.Duration{math.MaxInt64, math.MaxInt64}, windowBegan: now}
 }
 
-// step takes the quickest of the last probes, and the bytes a second that were sent meanwhile.
-func (c *rateControl) step(now, roundTrip time.Duration, achieved float64) {
+// roundTrips are the times of one step's probes, in the order in which they were sent.
+type roundTrips [probesPerStep]time.Duration
+
+// jitterOf is by how much the round trips went both up and down. It is zero if they only rose, or only fell.
+func jitterOf(trips roundTrips) time.Duration {
+	var up, down time.Duration
+	for i, next := range trips[1:] {
+		up, down = up+max(0, next-trips[i]), down+max(0, trips[i]-next)
+	}
+	return min(up, down)
+}
+
+// step takes the last probes, and the bytes a second that were sent meanwhile.
+func (c *rateControl) step(now time.Duration, trips roundTrips, achieved float64) {
+	roundTrip := slices.Min(trips[:])
+	c.jitter += (jitterOf(trips) - c.jitter) / 8
+	tolerated := toleratedQueue + jitterAllowance*c.jitter
 	if now-c.windowBegan >= baseWindow {
 		c.base, c.windowBegan = [2]time.Duration{math.MaxInt64, c.base[0]}, now
 	}
 	c.base[0] = min(c.base[0], roundTrip)
 	queue := roundTrip - min(c.base[0], c.base[1])
 	switch {
-	case queue > toleratedQueue && queue < c.lastQueue*3/4: // it is draining already
-	case queue > toleratedQueue:
+	case queue > tolerated && queue < c.lastQueue*3/4: // it is draining already
+	case queue > tolerated:
 		c.limit = min(c.bytesPerSecond, max(achieved, c.bytesPerSecond/2))
 		c.bytesPerSecond = max(0.75*c.limit, leastBytesPerSecond)
 	case achieved < 0.7*c.bytesPerSecond: // something else is the limit, so a higher rate would be untried
@@ -110,7 +130,7 @@ func (all *routes) probe(ctx context.Context, to cluster.Process, r *route) {
 	control := newRateControl(p.Clock.Monotonic())
 	for usedAt := p.Clock.Monotonic(); ctx.Err() == nil && p.Clock.Monotonic()-usedAt < p.Tuning.CopyStall; {
 		began := p.Clock.Monotonic()
-		roundTrip, err := p.quickest(ctx)
+		trips, err := p.measure(ctx)
 		if err != nil {
 			p.hangUp()
 			clock.Sleep(ctx, p.Tuning.CopyRetry)
@@ -120,7 +140,7 @@ func (all *routes) probe(ctx context.Context, to cluster.Process, r *route) {
 			usedAt = now
 		}
 		if err == nil {
-			control.step(now, roundTrip, float64(sent)/(now-began).Seconds())
+			control.step(now, trips, float64(sent)/(now-began).Seconds())
 		}
 		r.bytesPerSecond.Store(int64(control.bytesPerSecond))
 	}
@@ -133,29 +153,27 @@ type prober struct {
 	on *stream
 }
 
-func (p *prober) quickest(ctx context.Context) (quickest time.Duration, err error) {
+func (p *prober) measure(ctx context.Context) (trips roundTrips, err error) {
 	if p.on == nil {
 		if p.on, err = p.dial(ctx, p.to); err != nil {
-			return 0, err
+			return trips, err
 		}
 	}
 	conn := p.on.conn
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	quickest = math.MaxInt64
-	for range probesPerStep {
+	for i := range trips {
 		began := p.Clock.Monotonic()
 		if err := p.on.send(request{echo: true}.encode()); err != nil {
-			return 0, err
+			return trips, err
 		}
 		if _, err := p.on.receiveAnswer(); err != nil {
-			return 0, err
+			return trips, err
 		}
-		took := p.Clock.Monotonic() - began
-		if quickest = min(quickest, took); !clock.Sleep(ctx, probeEvery-took) {
-			return 0, ctx.Err()
+		if trips[i] = p.Clock.Monotonic() - began; !clock.Sleep(ctx, probeEvery-trips[i]) {
+			return trips, ctx.Err()
 		}
 	}
-	return quickest, nil
+	return trips, nil
 }
 
 func (p *prober) hangUp() {

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 )
@@ -25,8 +26,12 @@ func TestCopiesFillALinkAndKeepItsQueueShort(t *testing.T) {
 				}
 				before := queue
 				now, queue = now+step, max(0, queue+time.Duration((offered/capacity-1)*float64(step)))
+				var trips roundTrips
+				for n := range trips {
+					trips[n] = roundTrip + before + (queue-before)*time.Duration(n)/(probesPerStep-1)
+				}
 				for _, c := range controls {
-					c.step(now, roundTrip+min(before, queue), c.bytesPerSecond*min(1, capacity/offered))
+					c.step(now, trips, c.bytesPerSecond*min(1, capacity/offered))
 				}
 				if i >= steps/2 {
 					used, longest = used+min(1, offered/capacity)/float64(steps/2), max(longest, queue)
@@ -36,6 +41,35 @@ func TestCopiesFillALinkAndKeepItsQueueShort(t *testing.T) {
 			if used < 0.85 || longest > 3*toleratedQueue {
 				t.Fail()
 			}
+		}
+	}
+}
+
+// Each probe waits for a core at four places on its way, for 3 ms on average. Only the link's capacity may stop the rate from rising.
+func TestBusyCoresAreNotTakenForAFullLink(t *testing.T) {
+	const roundTrip, capacity = 20 * time.Millisecond, 125e6
+	const step, steps = probesPerStep * roundTrip, int(time.Minute / (probesPerStep * roundTrip))
+	for seed := range uint64(20) {
+		c, dice := newRateControl(0), rand.New(rand.NewPCG(seed, 0))
+		var queue, longest time.Duration
+		var used float64
+		for i := range steps {
+			queue = max(0, queue+time.Duration((c.bytesPerSecond/capacity-1)*float64(step)))
+			var trips roundTrips
+			for n := range trips {
+				trips[n] = roundTrip + queue
+				for range 4 {
+					trips[n] += time.Duration(dice.ExpFloat64() * float64(3*time.Millisecond))
+				}
+			}
+			achieved := min(c.bytesPerSecond, capacity)
+			if c.step(time.Duration(i)*step, trips, achieved); i >= steps/2 {
+				used, longest = used+achieved/capacity/float64(steps/2), max(longest, queue)
+			}
+		}
+		t.Logf("seed %d: %.0f%% used, queue up to %v", seed, 100*used, longest)
+		if used < 0.8 || longest > 12*toleratedQueue {
+			t.Fail()
 		}
 	}
 }

@@ -37,6 +37,8 @@ const (
 	// A range ends at Tuning.CompareRecords, or at one of these limits. They bound each side's memory, and what a failed sketch costs.
 	rangeKeyBytes = 2 << 20
 	rangeBytes    = 64 << 20
+	// smallRecordBytes is enough for an account or a hold with ordinary names.
+	smallRecordBytes = 128
 
 	// maxSketchShare is the share of a range's bytes above which its sketch is not worth sending.
 	maxSketchShare = 0.5
@@ -115,6 +117,27 @@ func (l *listing) find(hashes []uint64) (numbers []int, unknown []uint64) {
 	return numbers, unknown
 }
 
+// smallRecords keeps the small records of a listing, by their numbers. A search for one in Pebble
+// costs as much as listing twenty, and in a busy cluster more than one in twenty soon differs.
+type smallRecords struct {
+	encoded []byte
+	ends    []uint32 // begins with a zero
+}
+
+func (k *smallRecords) add(encoded []byte) {
+	if len(encoded) <= smallRecordBytes {
+		k.encoded = append(k.encoded, encoded...)
+	}
+	k.ends = append(k.ends, uint32(len(k.encoded)))
+}
+
+func (k *smallRecords) get(i int) (r db.Record, ok bool) {
+	if ok = k.ends[i] < k.ends[i+1]; ok {
+		_, r = readRecord(codec.NewReader(k.encoded[k.ends[i]:k.ends[i+1]]))
+	}
+	return r, ok
+}
+
 // A verdict is a source's answer to a sketch.
 type verdict struct {
 	outcome outcome
@@ -159,10 +182,11 @@ func (s *stream) receiveVerdict() (v verdict, err error) {
 
 // sendDifference takes the place of sendRecords for a request with a sketch. It keeps to one view, since a range is small.
 func (s *sendJob) sendDifference() error {
-	own := listing{salt: s.salt}
+	own, kept := listing{salt: s.salt}, smallRecords{ends: []uint32{0}}
 	tooMany := func() bool { return own.exceeds(3, s.Tuning.CompareRecords) }
 	err := s.view.WalkRange(s.wantedRange(), func([]byte) {}, func(key []byte, r db.Record) bool {
-		if own.add(key, r); s.isOverdue() {
+		own.add(key, r)
+		if kept.add(own.scratch); s.isOverdue() {
 			s.err, s.sentAt = s.out.send(verdict{}.encode()), s.Clock.Monotonic()
 		}
 		return s.err == nil && !tooMany()
@@ -179,7 +203,10 @@ func (s *sendJob) sendDifference() error {
 	missing, surplus := own.find(difference)
 	s.err = s.out.send(verdict{differenceFound, own.digest, surplus}.encode())
 	for _, i := range missing {
-		r, err := s.view.Record(own.key(i))
+		r, ok := kept.get(i)
+		if !ok {
+			r, err = s.view.Record(own.key(i))
+		}
 		if err != nil || s.err != nil {
 			return err
 		}
@@ -203,8 +230,12 @@ func (r *differenceRate) note(rate float64) { r.set(max(rate, 0.8*r.get()+0.2*ra
 func (p *pull) catchUpRange(ctx context.Context, q request, w *chunkWriter) error {
 	own := listing{salt: keyhash.Secret{rand.Uint64() | 1, rand.Uint64()}}
 	pace, deadline := db.NewPacer(p.Clock, 0), p.Clock.Monotonic()+p.Tuning.CopyStall/8
+	limit := p.Tuning.CompareRecords
+	if p.awaitsTurn && !p.answered.Load() {
+		limit = 1 // the source will probably refuse again, and the listing would be wasted
+	}
 	err := p.into.ListInherited(p.partition, q.cursor.path, func(place, key []byte, r db.Record) bool {
-		if own.add(key, r); own.exceeds(1, p.Tuning.CompareRecords) || own.bytes >= rangeBytes || pace.Step() && p.Clock.Monotonic() >= deadline {
+		if own.add(key, r); own.exceeds(1, limit) || own.bytes >= rangeBytes || pace.Step() && p.Clock.Monotonic() >= deadline {
 			q.until = append(bytes.Clone(place), 0)
 		}
 		return q.until == nil

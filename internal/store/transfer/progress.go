@@ -104,6 +104,7 @@ func (m *scheduler) explain(parts *db.PartitionState, sourceless cluster.Partiti
 		return
 	}
 	var refusals []string
+	unoffered := sourceless
 	if m.patcher.failures > 0 {
 		refusals = append(refusals, m.patcher.Refusal.Error())
 	}
@@ -113,8 +114,15 @@ func (m *scheduler) explain(parts *db.PartitionState, sourceless cluster.Partiti
 		} else if s.Refusal != nil {
 			refusals = append(refusals, fmt.Sprintf("%s: %v", s.Peer, s.Refusal))
 		}
+		if s.Refusal == ErrLogFirst {
+			unoffered = unoffered.Without(s.Partitions)
+		}
 	}
-	if sourceless.Len() > 0 && m.surveyed.Len() > 0 && parts.HeldIn(m.into.DurablePartitions()) == parts.Held {
+	switch {
+	case sourceless.Len() == 0 || m.surveyed.Len() == 0 || parts.HeldIn(m.into.DurablePartitions()) != parts.Held:
+	case unoffered.Len() == 0:
+		m.progress.HoldUp(m.Log, ErrLogFirst)
+	default:
 		m.progress.HoldUp(m.Log, errNoSource(sourceless, parts.HighestSince(sourceless), refusals))
 	}
 }
@@ -133,6 +141,12 @@ func (p *Progress) HeldUp() error {
 		return *why
 	}
 	return nil
+}
+
+// LacksSource reports whether the copy is held up because no peer can supply it.
+func (p *Progress) LacksSource() bool {
+	why := p.HeldUp()
+	return why != nil && why != ErrLogFirst
 }
 
 // SetLacksRoom records whether the copy waits for room on the store's own disk. It is not held up by its sources then.

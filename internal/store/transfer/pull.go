@@ -31,6 +31,7 @@ type pull struct {
 	after         engine.Times // of that position
 	keptAt        logpos.Index // see request
 	need          need
+	awaitsTurn    bool // the source was supplying another site when it was last asked
 	began         time.Duration
 	cancel        context.CancelFunc
 	receivedBytes atomic.Uint64 // by this pull

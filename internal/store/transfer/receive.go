@@ -179,7 +179,7 @@ func (m *scheduler) start(ctx context.Context, parts *db.PartitionState, partiti
 	if s.letsKeep(parts, partition) {
 		p.keptAt = parts.Inherited.From.Index
 	}
-	p.need = m.needAt(s, parts)
+	p.need, p.awaitsTurn = m.needAt(s, parts), s.turnOf != ""
 	if n := len(s.idle); n > 0 {
 		p.in, s.idle = s.idle[n-1], s.idle[:n-1]
 	}

@@ -271,7 +271,7 @@ func (s *sendJob) sendDataset() error {
 		s.cursor.archive, s.cursor.block = s.from.ArchiveOpening(), 0
 	}
 	end, known := s.view.ArchiveEndAt(number, s.since)
-	first := s.cursor.block
+	first, fromLog := s.cursor.block, s.view.WrittenAfter(number, s.since)
 	if db.IsSorted(number) {
 		// What is in memory now may be in the archive by the next view, and there behind the cursor. So it goes first.
 		if known = true; first == 0 {
@@ -280,7 +280,10 @@ func (s *sendJob) sendDataset() error {
 	}
 	err := archived.WalkRecent(s.partition, s.after, first, end, func(block uint64, key, value []byte) bool {
 		s.cursor.block = block
-		goOn = s.add(key, db.Record{Value: value}) || block == first && s.err == nil // or the next view would get no further
+		if !fromLog(key, value) {
+			s.pack(key, db.Record{Value: value})
+		}
+		goOn = s.sendIfDue() || block == first && s.err == nil // or the next view would get no further
 		return goOn
 	})
 	if err != nil || !goOn {
@@ -304,18 +307,31 @@ func (s *sendJob) phaseAfter(number int) phase {
 }
 
 func (s *sendJob) addBuffered(number int) {
+	fromLog := s.view.WrittenAfter(number, s.since)
 	for _, r := range s.view.Buffered(number, s.partition) {
-		s.add(r.Key, db.Record{Value: r.Value})
+		if !fromLog(r.Key, r.Value) {
+			s.add(r.Key, db.Record{Value: r.Value})
+		}
 	}
 }
 
 // add reports whether to go on with this view.
 func (s *sendJob) add(key []byte, r db.Record) bool {
+	s.pack(key, r)
+	return s.sendIfDue()
+}
+
+// pack puts a record into the next chunk, unless the receiver has inherited it.
+func (s *sendJob) pack(key []byte, r db.Record) {
 	if !db.MayFollow(key, r.Value, s.after) || s.keptAt != 0 && db.IsClientsRecord(key) {
 		s.passedOver += len(key) + len(r.Value)
 	} else if s.patch != patchDryRun {
 		s.payload = appendRecord(s.payload, key, r)
 	}
+}
+
+// sendIfDue is called for each record that has been read. It reports whether to go on with this view.
+func (s *sendJob) sendIfDue() bool {
 	if overdue := s.isOverdue(); len(s.payload) < s.limit && !overdue {
 		return true
 	}

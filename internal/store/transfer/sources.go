@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	// A stream reads, sends and writes in turn, and TCP's window limits it on a long link. Four keep one store's writer busy.
-	StreamsPerSource = 4
+	// A stream reads, sends and writes in turn, and TCP's window limits it on a long link. One that catches up by difference
+	// also waits while the other end reads each range, and while a busy source rests. Eight keep one store's writer busy.
+	StreamsPerSource = 8
 	streamsPerSite   = 2 * StreamsPerSource
 	// maxBackOff bounds how often a source's rest doubles.
 	maxBackOff = 4
