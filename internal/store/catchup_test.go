@@ -161,6 +161,7 @@ func testADifferenceFromASourceThatIsBehindUndoesNothingThatTheLogHasDone(t *tes
 	a := newAbsence(t)
 	a.trade(10, 200)
 	a.leave()
+	left := a.Last()
 	a.trade(2, 20)
 	a.log("two").end.Store(uint64(a.Last()))
 	free := a.occupySources()
@@ -170,8 +171,8 @@ func testADifferenceFromASourceThatIsBehindUndoesNothingThatTheLogHasDone(t *tes
 	if status := s.Status(); !status.ByDifference || status.Serving {
 		t.Fatalf("%+v", status)
 	}
-	if offered, err := s.recoveryInventory(); err == nil {
-		t.Fatalf("a store that has not caught up offers a recovery %+v", offered.At)
+	if offered, err := s.recoveryInventory(); err != nil || offered.At.Index != left {
+		t.Fatalf("a store that has not caught up offers a recovery %+v, and not its previous database at index %d: %v", offered.At, left, err)
 	}
 	free()
 	s.expectAll()
