@@ -189,6 +189,6 @@ Most gave up waiting for a healthy status, which such links rightly deny. Neithe
 
 | test | what fails it |
 |---|---|
-| `TestAnyMomentIsRestoredAfterFaultsAndTheLossOfTheCluster` | A snapshot to SeaweedFS that takes over 90 s. One of 0.9 MiB took over 45 s even in the run that passed. It advanced steadily, and we did not find out where the time goes |
+| `TestAnyMomentIsRestoredAfterFaultsAndTheLossOfTheCluster` | A snapshot to SeaweedFS that takes over 90 s. One of 0.9 MiB took over 45 s beside eight other clusters. Alone on three cores, the whole test took 64 s |
 | `TestACaptureThatARestoreGaveUpCanBeSentAgain` | A backup that outlasts the 20 s of the test's hold |
 | `TestTheActiveFormatOutlivesEveryKindOfLoss` | A running process that does not answer `finish-upgrade` in time, so that the refusal names it before the stopped site |
