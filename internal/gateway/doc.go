@@ -20,6 +20,7 @@
 //	delivery.go, outbox.go     replies on their way to the socket
 //	admit.go, profile.go       the queue before each light path, and who is refused under overload
 //	price.go, heavy.go         what a request is charged, and the rules for large ones; lengths.go guesses what it will read
+//	crowding.go                the hosts for which there was lately no connection, which Sentinel sends elsewhere
 //	hosts.go, census.go        what each client host has and sends; costly.go names the one that asks most
 //	join.go, sharing.go        requests that share an answer
 //	deadline.go, timers.go     giving up on a request in time, or when its client has gone; patience.go spares a long pipeline

@@ -68,7 +68,7 @@ func (s *Server) accept(accepting net.Listener, connections *sync.WaitGroup) {
 			time.Sleep(acceptPause)
 			continue
 		}
-		sh, room := s.shards.shardFor(raw, &s.limits)
+		sh, room := s.shards.shardFor(raw, &s.limits, s.cfg.Clock.Monotonic())
 		if s.cfg.Keys == nil { // otherwise the limit before login is the queue: in the kernel's, anybody could keep everyone else out
 			sh.awaitTurn(sh.arrivals)
 		}

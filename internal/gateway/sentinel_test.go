@@ -111,3 +111,38 @@ func TestAGatewayThatIsCutOffSendsItsClientsOn(t *testing.T) {
 	c.expectClosed()
 	w.connect().send("PING").expect("PONG")
 }
+
+func TestAGatewayTellsItsSiblingsForWhomItLacksRoom(t *testing.T) {
+	const limit = 32
+	w := newWorld(t, func(l *limits) { l.connections = limit })
+	expectCrowding := func(full bool, fullFor string) {
+		t.Helper()
+		if health := w.server.health(); health.Full != full || strings.Join(health.FullFor, " ") != fullFor {
+			t.Fatalf("its health is %+v, want Full %v and FullFor [%s]", health, full, fullFor)
+		}
+	}
+	var clients []*client
+	connect := func(host byte) {
+		c := w.connectFrom(host)
+		c.send("PING").expect("PONG")
+		clients = append(clients, c)
+	}
+	for range limit {
+		connect(1)
+	}
+	w.connect().expect("-ERR max number of clients reached")
+	expectCrowding(false, "127.0.0.1")
+	for host := range byte(limit / 2) {
+		connect(2 + host)
+	}
+	expectCrowding(true, "127.0.0.1")
+
+	// The clients that have moved are not called straight back.
+	for _, c := range clients {
+		c.socket.Close()
+	}
+	w.await("the connections to end", func() bool { return w.server.snapshot().Connections == 0 })
+	expectCrowding(true, "127.0.0.1")
+	w.clock.jump(crowdedFor)
+	expectCrowding(false, "")
+}

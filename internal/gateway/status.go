@@ -103,8 +103,19 @@ func (s *Server) healthOf(ctx context.Context, gateway cluster.Process) (health 
 
 // health believes what the leader says, unlike Status: it decides only where a client goes, and must be quick.
 func (s *Server) health() siblings.Health {
+	now, connections := s.cfg.Clock.Monotonic(), 0
+	for _, sh := range s.shards.all {
+		connections += sh.pipelines.len()
+	}
+	if s.limits.full(connections) {
+		s.shards.crowding.note(everyHost, now)
+	}
+	full, fullFor := s.shards.crowding.recent(now)
 	sh := s.shards.all[0]
 	sh.lock()
 	defer sh.unlock()
-	return siblings.Health{Accepting: sh.listening.Load() && !sh.stopping(), HungUp: sh.stopping(), Writable: sh.obstacle() == "", WritableFor: sh.now - sh.unwritableAt}
+	return siblings.Health{
+		Accepting: sh.listening.Load() && !sh.stopping(), HungUp: sh.stopping(), Full: full, FullFor: fullFor,
+		Writable: sh.obstacle() == "", WritableFor: sh.now - sh.unwritableAt,
+	}
 }

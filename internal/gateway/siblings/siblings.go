@@ -37,10 +37,12 @@ const (
 
 // Health is what a gateway says of itself. The zero value is that of one that cannot be reached.
 type Health struct {
-	Accepting   bool // it takes new clients
+	Accepting   bool // it listens for clients
 	HungUp      bool // it has closed its clients' connections, or is doing so: it is stopping, or its process has died
 	Writable    bool
 	WritableFor time.Duration // without a break
+	Full        bool          // it has lately had no room for any new connection
+	FullFor     []string      // the hosts that it has lately turned away for having too many
 }
 
 // Siblings is one gateway's knowledge of those of its entry point, itself included.
@@ -71,9 +73,13 @@ func New(c clock.Clock, ask func(context.Context, cluster.Process) Health) *Sibl
 func (s *Siblings) Choose(gateways []cluster.Process, host string) (chosen cluster.Process, ok bool) {
 	rank := func(p cluster.Process) uint64 { return xxhash.Sum64String(host + " " + string(p)) }
 	ranked := slices.SortedFunc(slices.Values(gateways), func(a, b cluster.Process) int { return cmp.Compare(rank(a), rank(b)) })
-	for i, p := range s.probe(ranked) {
-		switch health := p.await(); {
+	probes := s.probe(ranked)
+	for i := 0; i < len(ranked); i++ {
+		switch health := probes[i].await(); {
 		case !health.Accepting:
+		case i < len(gateways) && (health.Full || slices.Contains(health.FullFor, host)):
+			// It goes to the back, since it still serves the connections that it has.
+			ranked, probes = append(ranked, ranked[i]), append(probes, probes[i])
 		case health.Writable && (chosen == "" || health.WritableFor >= settled):
 			return ranked[i], true
 		case chosen == "":

@@ -141,3 +141,33 @@ func TestAnOldSilenceIsNotHeldAgainstAGateway(t *testing.T) {
 		}
 	})
 }
+
+func TestAGatewayWithoutRoomForAHostIsItsLastChoice(t *testing.T) {
+	const host = "10.0.0.1"
+	full, fullForIt, fullForAnother := well, well, well
+	full.Full, fullForIt.FullFor, fullForAnother.FullFor = true, []string{host}, []string{"10.0.0.2"}
+	for _, c := range []struct {
+		own, others Health
+		moves       bool
+	}{
+		{full, well, true},
+		{fullForIt, well, true},
+		{fullForAnother, well, false},
+		{full, full, false},
+		{full, Health{Accepting: true}, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			e := newEntry()
+			own := e.choice(host)
+			e.set(func() {
+				for _, gateway := range three {
+					e.health[gateway] = c.others
+				}
+				e.health[own] = c.own
+			})
+			if now := e.choice(host); now == "" || (now != own) != c.moves {
+				t.Errorf("with %+v, the host went from %s to %q", c, own, now)
+			}
+		})
+	}
+}
