@@ -24,25 +24,37 @@ const gateways = process.argv.slice(2).map(connect);
 
 // An outcome that is final: no money moved, and none will. UNKNOWN, UNAVAILABLE,
 // a broken connection and a failed login say nothing of earlier attempts.
-const refused = (error) => /^(NOFUNDS|NOACCOUNT|IDCONFLICT)\b/.test(error.message);
+const refused = (error) => /^(NOFUNDS|NOACCOUNT|WRONGASSET|BLOCKED|IDCONFLICT)\b/.test(error.message);
 
 // A command that is at fault itself, such as a payment to the payer, so that sending it again cannot
 // help. A gateway also says ERR when it turns away a connection or a login, and another may not.
 const invalid = (error) => /^ERR (?!max number of clients|this gateway|AUTH)/.test(error.message);
 
-// The cluster's id_retention in seconds, less an hour for wrong clocks and slow requests.
-const retryWindow = 23 * 3600;
+// In seconds. It applies however long id_retention is. That may just have been raised
+// from a day, and raising it brings back no id that was forgotten.
+const longestRetry = 23 * 3600;
 const tooOld = new Error("the cluster may have forgotten the id, so sending it again could pay twice");
 
+// Throws unless the cluster still remembers an id that was first sent at that time.
+async function mayRetry(gateway, since) {
+  const age = () => Date.now() / 1000 - Number(since);
+  if (age() > longestRetry) throw tooOld;
+  const retention = Number((await gateway.call("CONFIG", "GET", "id_retention"))[1]);
+  if (!retention) throw new Error("the gateway does not tell its id_retention; upgrade it");
+  const margin = Math.min(3600, retention / 2); // for wrong clocks and slow requests
+  if (age() > retention - margin) throw tooOld;
+}
+
 // Gives the payer's new balance. An id is decided once, so sending the very same command
-// again is the way to learn a lost outcome, for retryWindow since the first attempt.
+// again is the way to learn a lost outcome, for as long as the cluster remembers the id.
 async function transfer(id, from, to, amount, since) {
   for (const deadline = Date.now() + 60_000; ; await sleep(100)) {
-    if (Date.now() / 1000 - Number(since) > retryWindow) throw tooOld;
     try {
+      if (since) await mayRetry(gateways[0], since);
+      since ??= String(Math.floor(Date.now() / 1000));
       return BigInt(String(await gateways[0].call("TRANSFER", id, from, to, amount)));
     } catch (error) {
-      if (refused(error) || invalid(error)) throw error;
+      if (refused(error) || invalid(error) || error === tooOld) throw error;
       if (error.message === "Command timed out") gateways[0].disconnect(true); // or the attempt could run much later
       if (Date.now() > deadline) throw new Error(`the outcome of ${id} is unknown; send it again with SINCE ${since}`, { cause: error });
       gateways.push(gateways.shift());
@@ -52,8 +64,8 @@ async function transfer(id, from, to, amount, since) {
 
 if (gateways.length === 0) throw new Error("give each gateway's HOST:PORT, the nearest first");
 for await (const line of createInterface({ input: process.stdin })) {
-  const [id, from, to, amount, since = String(Math.floor(Date.now() / 1000)), extra] = line.trim().split(/\s+/);
-  if (!/^[1-9]\d*$/.test(amount) || !/^[1-9]\d*$/.test(since) || extra) throw new Error(`"${line}" is not ID FROM TO AMOUNT [SINCE]`);
+  const [id, from, to, amount, since, extra] = line.trim().split(/\s+/);
+  if (!/^[1-9]\d*$/.test(amount) || (since && !/^[1-9]\d*$/.test(since)) || extra) throw new Error(`"${line}" is not ID FROM TO AMOUNT [SINCE]`);
   try {
     console.log(`${id} posted ${await transfer(id, from, to, amount, since)}`);
   } catch (error) {

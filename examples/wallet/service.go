@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"regexp"
 	"time"
@@ -19,6 +20,7 @@ const authorizationSeconds = 7 * 24 * 60 * 60
 type request struct {
 	Order, Customer, Shop string
 	Amount, Tip           int64  // in minor units
+	Attempt               uint   // how many captures of the order were refused before this one, or before the one to refund
 	Refund                string // tells one refund of an order from another
 	Memo                  string
 }
@@ -28,9 +30,18 @@ func authorize(r request) []any {
 	return []any{"HOLD", "authorize:" + r.Order, r.Customer, r.Shop, r.Amount, "EX", authorizationSeconds, "MEMO", r.Memo}
 }
 
+// captureID differs for each attempt, because a refusal spends its id while the money stays held.
+// At most one attempt can pay, since that one ends the hold.
+func captureID(r request) string {
+	if r.Attempt == 0 {
+		return "capture:" + r.Order
+	}
+	return fmt.Sprintf("capture-%d:%s", r.Attempt, r.Order)
+}
+
 // capture draws on the hold first, and takes any more, such as the tip, from what is available. What is left of the hold is released.
 func capture(r request) []any {
-	command := []any{"POST", "capture:" + r.Order, "HOLD", "authorize:" + r.Order, "MEMO", r.Memo, "LEGS", r.Customer, r.Shop, r.Amount}
+	command := []any{"POST", captureID(r), "HOLD", "authorize:" + r.Order, "MEMO", r.Memo, "LEGS", r.Customer, r.Shop, r.Amount}
 	if r.Tip != 0 {
 		command = append(command, r.Customer, r.Shop, r.Tip)
 	}
@@ -40,7 +51,7 @@ func capture(r request) []any {
 // refund is bounded by the ledger: all the refunds of an order together cannot pass what its capture paid.
 func refund(r request) []any {
 	id, _ := json.Marshal([]string{r.Order, r.Refund}) // so that no two pairs give the same id
-	return []any{"POST", "refund:" + string(id), "REFUND", "capture:" + r.Order, "MEMO", r.Memo, "LEGS", r.Shop, r.Customer, r.Amount}
+	return []any{"POST", "refund:" + string(id), "REFUND", captureID(r), "MEMO", r.Memo, "LEGS", r.Shop, r.Customer, r.Amount}
 }
 
 // unsettled matches the errors that say nothing of the command itself, so that another try may go otherwise.

@@ -2,6 +2,8 @@ package session
 
 import (
 	"slices"
+	"strconv"
+	"time"
 
 	"holdout/internal/engine"
 	"holdout/internal/engine/glob"
@@ -13,7 +15,10 @@ var redisConfig = [][2]string{{"save", ""}, {"appendonly", "yes"}, {"databases",
 
 func (s *session) config(args [][]byte) engine.Reply {
 	var pairs []engine.Reply
-	for _, setting := range redisConfig {
+	// The longest setting of any gateway or store counts, so the cluster keeps ids for at least this gateway's.
+	retention := engine.Retention(s.service.Config.Layout.Current().Settings.IDRetention)
+	own := [][2]string{{"id_retention", strconv.FormatInt(int64(retention/time.Second), 10)}}
+	for _, setting := range slices.Concat(redisConfig, own) {
 		matches := func(pattern []byte) bool { return glob.Match([]byte(lower(pattern)), []byte(setting[0])) }
 		if slices.ContainsFunc(args[2:], matches) {
 			pairs = append(pairs, bulk(setting[0]), bulk(setting[1]))

@@ -32,6 +32,14 @@ type walletExample struct {
 	child                        *demotest.Child
 }
 
+func buildWallet(t *testing.T) *walletExample {
+	w := &walletExample{t: t, program: filepath.Join(t.TempDir(), "wallet"), notifications: filepath.Join(t.TempDir(), "notifications.jsonl")}
+	if output, err := exec.Command("go", "build", "-C", inRepository(t, "examples/wallet"), "-o", w.program, ".").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	return w
+}
+
 func (w *walletExample) start() {
 	gateways := w.d.Manifest().Gateways
 	cmd := exec.Command(w.program, "-listen", "127.0.0.1:0", "-notifications", w.notifications, gateways["nyc"], gateways["den"], gateways["lax"])
@@ -79,10 +87,7 @@ func (w *walletExample) awaitNotifications(postings int) {
 // things fail, and then a user who may only read closes the books and looks at an account.
 func TestAWalletsDayFromItsFirstPaymentToItsBooks(t *testing.T) {
 	t.Parallel()
-	w := &walletExample{t: t, program: filepath.Join(t.TempDir(), "wallet"), notifications: filepath.Join(t.TempDir(), "notifications.jsonl")}
-	if output, err := exec.Command("go", "build", "-C", inRepository(t, "examples/wallet"), "-o", w.program, ".").CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, output)
-	}
+	w := buildWallet(t)
 	d := demotest.Start(t, "--secure", "--no-delay", "--stores", "1")
 	for user, role := range map[string]string{"app": "payments", "finance": "read-only", "pager": "monitor"} {
 		succeed(t, "user", "add", user, "--role", role, "--dir", d.Dir)

@@ -3,12 +3,14 @@ package acceptance
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -25,6 +27,7 @@ func TestExamplesInGo(t *testing.T) {
 	}
 	refuseMisspeltAmounts(t, program)
 	payThroughFailures(t, program)
+	heedRefusalsAndTheRetention(t, program)
 }
 
 func TestExamplesInNode(t *testing.T) {
@@ -32,6 +35,7 @@ func TestExamplesInNode(t *testing.T) {
 	program := filepath.Join(installIORedis(t), "pay.js")
 	refuseMisspeltAmounts(t, "node", program)
 	payThroughFailures(t, "node", program)
+	heedRefusalsAndTheRetention(t, "node", program)
 }
 
 // refuseMisspeltAmounts needs no cluster, since an example must stop before it sends anything. One that
@@ -101,6 +105,34 @@ func payThroughFailures(t *testing.T, command ...string) {
 	expect(t, auditor, "BALANCE bob", [][]int{{40, 0}})
 }
 
+// heedRefusalsAndTheRetention has an example report each refusal of the ledger and go on, and hold back a retry that is older than the cluster's id_retention.
+func heedRefusalsAndTheRetention(t *testing.T, command ...string) {
+	d := demotest.Start(t, "--no-delay", "--stores", "1")
+	d.Fault("kill nyc/gateway")
+	setRetention(t, d, 4*time.Hour)
+	d.Fault("start nyc/gateway")
+	demotest.Await(t, "the gateway to take writes", func() error {
+		if reply := d.Do("SET k v"); reply != "OK" {
+			return errors.New(reply)
+		}
+		return nil
+	})
+	bank := d.Client("nyc")
+	for _, account := range []string{"alice 100", "bob 0", "frozen 0", "euro 0 ASSET EUR"} {
+		expect(t, bank, "OPEN "+account, 1)
+	}
+	must(t, bank.Do(t.Context(), "ALTER", "freeze", "frozen", "STATE", "FROZEN").Err())
+	ago := func(hours time.Duration) int64 { return time.Now().Add(-hours * time.Hour).Unix() }
+	example := exec.CommandContext(t.Context(), command[0], append(command[1:], d.Manifest().Gateways["nyc"])...)
+	example.Stdin = strings.NewReader(fmt.Sprintf("p1 alice bob 1 %d\np2 alice frozen 1\np3 alice euro 1\np4 alice bob 10 %d\n", ago(5), ago(2)))
+	example.Stderr = t.Output()
+	reports, err := example.Output()
+	if want := `^p1 unresolved .*\np2 refused BLOCKED.*\np3 refused WRONGASSET.*\np4 posted 90\n$`; err != nil || !regexp.MustCompile(want).Match(reports) {
+		t.Errorf("the example ended with %v, and reported:\n%s", err, reports)
+	}
+	expect(t, bank, "BALANCE bob", [][]int{{10, 0}})
+}
+
 // lossyProxy gives an address that leads to target. Once told to, it hangs up
 // instead of passing on the next reply, and so after the command took effect.
 func lossyProxy(t *testing.T, target string, loseReply *atomic.Bool) string {
@@ -129,4 +161,24 @@ func lossyProxy(t *testing.T, target string, loseReply *atomic.Bool) string {
 		}
 	}()
 	return listener.Addr().String()
+}
+
+func TestTheWalletCapturesAgainAfterARefusal(t *testing.T) {
+	t.Parallel()
+	w := buildWallet(t)
+	w.d = demotest.Start(t, "--secure", "--no-delay", "--stores", "1")
+	succeed(t, "user", "add", "app", "--role", "payments", "--dir", w.d.Dir)
+	awaitKeys(t, w.d)
+	bank := w.d.Client("lax")
+	expect(t, bank, "OPEN alice 2000", 1)
+	expect(t, bank, "OPEN cafe 0", 1)
+	w.start()
+	w.expect("/authorize", `"order": "1", "amount": 2000`, `"balance":0`)
+	for _, replayed := range []string{"0", "1"} {
+		w.expect("/capture", `"order": "1", "amount": 2000, "tip": 300`, `^NOFUNDS`)
+		w.expect("/capture", `"order": "1", "amount": 2000, "attempt": 1`, `"replayed":"`+replayed)
+		w.expect("/refund", `"order": "1", "amount": 500, "attempt": 1, "refund": "a"`, `"balance":"1500"`)
+		w.expect("/capture", `"order": "1", "amount": 500, "attempt": 2`, `^SETTLED`)
+	}
+	expect(t, bank, "BALANCE alice", [][]int{{500, 0}})
 }

@@ -1,0 +1,17 @@
+# The examples retried for longer than the cluster keeps ids
+
+**Who found it.** An independent model that checked a record of clients' requests against the promises.
+
+**How it showed.** With an `id_retention` of 4 s, a payment that was given to the Go or Node example again after 12 s, with its true SINCE, was made twice.
+
+**The cause.** Both had 23 hours as a constant, and a client had no way to learn the setting.
+
+**The fix.** `CONFIG GET id_retention` gives the gateway's setting. The longest setting of any gateway or store counts, so the cluster keeps ids for at least that long. The examples ask before each retry, and stop an hour earlier, or halfway if that is later. They do not retry through a gateway that does not tell.
+
+The 23 hours stay as an upper bound. A raised retention brings back no forgotten id, so just after a raise from 24 hours to 35 days the setting alone would allow a second payment. A raise from under 23 hours still has that gap, since a gateway does not report how far back ids are remembered.
+
+**The tests.** `TestExamplesInGo` and `TestExamplesInNode`, in `heedRefusalsAndTheRetention`.
+
+**The cost.** Each retry takes one more round trip to the gateway. A first attempt takes none.
+
+**A mistake on the way.** The first Node version caught its own "too old" and tried again for a minute. The original script held all the same, and only its running time of 84 s gave that away.
