@@ -1,0 +1,18 @@
+# The balancer hides a reset
+
+**Who found it.** An independent model that tested recovery and the deployment files.
+
+**How it showed.** A client behind `deploy/haproxy.cfg` had an INCR in the log when its gateway was killed. It saw an orderly close, which the manual said means "never run", and sent the INCR again. Five of five counted twice.
+
+**The cause.** [An earlier fix](bug-stop-drops-replies.md) put one bit of information into the way a TCP connection ends. A proxy has two connections, and need not copy that bit from one to the other. The manual mentioned proxies in one sentence, gave the advice without it on another page, and recommended HAProxy on a third.
+
+**Attempts that failed.** The first guess was `option nolinger`, which HAProxy's manual says emits a reset. With it in the frontend, five of five INCRs still counted twice.
+HAProxy 2.6.12 was then put before a plain socket that resets. The client read an orderly end of file with that option in the frontend, with it in the defaults, and with it beside each of `option abortonclose`, `timeout client-fin 1ms` and `option splice-response`. These were edits of the configuration alone, and were not committed.
+
+Two changes to the gateway were weighed and not built. It could send an error before each orderly close, but a library would take that for the reply to its next command. Or a stopping gateway could answer UNAVAILABLE to what still arrives, but many libraries reconnect after a close and not after an error. Neither changes what a client sees when its gateway is killed.
+
+**What changed.** The manual now has one rule for every client: only a reply says that a command was not run. The examples already followed it. The gateway still resets a connection that loses replies.
+
+**What is still open.** HAProxy still hides the reset, so a client that follows the old advice behind it can run a command without an id twice. The money commands have ids, and are not affected. No change to the gateway can cure this, because a killed process sends nothing.
+
+**The test.** `TestHAProxyPassesOnAReset` is expected to fail.
