@@ -384,3 +384,8 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [second-restore-lets-a-reader-skip-postings](bug-second-restore-lets-a-reader-skip-postings.md) | a cursor from an abandoned restore was taken for a time |
 | [few-refunds-pass-the-log-limit](bug-few-refunds-pass-the-log-limit.md) | the postings that refunds only read counted as log |
 | [one-multi-logs-26-megabytes](bug-one-multi-logs-26-megabytes.md) | the names and memos of refused payments did not count as log |
+| [balancer-hides-a-reset](bug-balancer-hides-a-reset.md) | behind HAProxy, a killed gateway looks like an orderly close (open) |
+| [examples-outlast-the-retention](bug-examples-outlast-the-retention.md) | the examples paid twice under a short `id_retention` |
+| [examples-stop-at-a-frozen-account](bug-examples-stop-at-a-frozen-account.md) | the examples retried BLOCKED, and dropped the later payments |
+| [sentinel-names-a-full-gateway](bug-sentinel-names-a-full-gateway.md) | Sentinel named a gateway that took no connections |
+| [wallet-cannot-capture-again](bug-wallet-cannot-capture-again.md) | a refused capture left the example wallet's money held |
