@@ -8,7 +8,9 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
+	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
@@ -84,8 +86,11 @@ func (a *Authority) Issue(into Folder, p cluster.Process, hosts []string, life t
 		ExtKeyUsage:           []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 		BasicConstraintsValid: true,
 	}
-	if old, err := into.Certificate(p); err == nil {
-		hosts = slices.Concat(hosts, Hosts(old))
+	// The old file's mode does not matter, since its key is being replaced.
+	if old, err := parsePair(into.KeyFile(p)); err == nil {
+		hosts = slices.Concat(hosts, Hosts(old.Leaf))
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("cannot tell which hosts the certificate of %s covers (%w); put the file back, or delete it and give each further name with --host", p, err)
 	}
 	for _, host := range slices.Compact(slices.Sorted(slices.Values(hosts))) {
 		if ip := net.ParseIP(host); ip != nil {
@@ -135,6 +140,10 @@ func readPair(path string) (tls.Certificate, error) {
 	if info, err := os.Stat(path); err == nil && info.Mode().Perm()&0o007 != 0 {
 		return tls.Certificate{}, fmt.Errorf("anyone on this machine can get at the key in %s: chmod 600 it", path)
 	}
+	return parsePair(path)
+}
+
+func parsePair(path string) (tls.Certificate, error) {
 	text, err := textfile.Read(path)
 	if err != nil {
 		return tls.Certificate{}, err

@@ -1,9 +1,11 @@
 package certs
 
 import (
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 )
 
 // Release 1.1.0 goes on taking an operator's overheard proof until its authority has this very word in its name.
@@ -17,5 +19,28 @@ func TestOnlyASuccessorHasTheMarkThatTheLastReleaseLooksFor(t *testing.T) {
 	}
 	if !marked(CreateSuccessor(filepath.Join(t.TempDir(), "next.pem"), "cluster")) {
 		t.Error("its successor is not marked")
+	}
+}
+
+func TestOnlyAMissingCertificateLosesItsHosts(t *testing.T) {
+	f, a, hosts := Folder(t.TempDir()), newAuthority(t, "ours"), []string{"ledger.example.com"}
+	renew := func() []string {
+		must(t, a.Issue(f, self, nil, time.Hour))
+		certificate, err := f.Certificate(self)
+		must(t, err)
+		return Hosts(certificate)
+	}
+	must(t, a.Issue(f, self, hosts, time.Hour))
+	must(t, os.Chmod(f.KeyFile(self), 0o644))
+	if got := renew(); !slices.Equal(got, hosts) {
+		t.Errorf("the renewal of a file that all could read covers %v", got)
+	}
+	must(t, halve(f.KeyFile(self)))
+	if a.Issue(f, self, nil, time.Hour) == nil {
+		t.Error("a damaged file was renewed, though its hosts are not known")
+	}
+	must(t, os.Remove(f.KeyFile(self)))
+	if got := renew(); len(got) > 0 {
+		t.Errorf("a new certificate covers %v", got)
 	}
 }

@@ -35,6 +35,8 @@ func TestKeysAreReplacedUnderLoad(t *testing.T) {
 		}
 		return nil
 	})
+	expectRefusal(t, "cannot tell which hosts", "cert", "issue", "sea/log", "--dir", d.Dir)
+	must(t, os.Remove(folder.KeyFile("sea/log")))
 	step("cert", "issue", "sea/log")
 
 	step("authority", "switch")
