@@ -33,6 +33,7 @@ type Login struct {
 	list      *users.List      // in which user was last found
 	signature engine.Login     // the user as commands carry it; nil if the gateway has no keys
 	Pending   *preauth.Pending // nil if the gateway has no keys
+	secured   *tls.Conn        // likewise
 
 	commands int // given before logging in
 	failures int // of logins
@@ -49,7 +50,8 @@ func (s *Service) Secure(raw net.Conn) (net.Conn, Login) {
 		return raw, Login{user: anyone}
 	}
 	pending := s.pending.Enter(raw)
-	return socket.Server(raw, pending.Greeting(s.Config.Keys.Answering(tls.NoClientCert))), Login{Pending: pending}
+	secured := socket.Server(raw, pending.Greeting(s.Config.Keys.Answering(tls.NoClientCert)))
+	return secured, Login{Pending: pending, secured: secured.Conn}
 }
 
 // Handshake reports whether the client can be talked to.
@@ -138,7 +140,7 @@ func (s *session) logIn(given users.Login) engine.Reply {
 		return engine.Error("ERR AUTH cannot stand in a MULTI")
 	}
 	list := s.service.Config.Keys.Users()
-	user := list.Check(given)
+	user := list.CheckOn(s.secured.ConnectionState(), given)
 	if user.Role >= users.ReadOnly {
 		s.user, s.list, s.signature = user, list, engine.NewLogin(user.Name, user.Role == users.Payments)
 		s.Pending.Leave()

@@ -50,6 +50,7 @@ func TestEveryDoor(t *testing.T) {
 	t.Run("removed users", d.tryRemovedUsers)
 	t.Run("admin", d.tryAdmin)
 	t.Run("commands", d.tryCommands)
+	t.Run("overheard logins", d.tryOverheardLogins)
 	t.Run("peers", d.tryPeers)
 	t.Run("stolen keys", d.tryStolenKeys)
 	t.Run("a store added later", func(t *testing.T) {

@@ -82,5 +82,5 @@ func firstAdmin(dir string) (certs.Trust, *load.Access) {
 		return nil, nil
 	}
 	login, _ := setup.ReadLogin(setup.FirstAdmin, office.SecretFile(setup.FirstAdmin))
-	return trust, &load.Access{Keys: office.Keys, Login: login}
+	return trust, &load.Access{Keys: office.Keys, Login: login, SendsSecret: true}
 }

@@ -44,6 +44,9 @@ func (g Gateway) From(server int) Gateway {
 type Access struct {
 	Keys  certs.Folder // read at each dial, since a run may outlast an authority
 	Login users.Login
+	// SendsSecret logs in as an application does, which the gateways of every release accept. Only a demo sets it, for the
+	// secret that it made itself. It is off because an operator's must not reach a gateway. See journal/bug-audit-sends-the-admins-secret.md.
+	SendsSecret bool
 }
 
 // Dial gives a connection that is ready for commands. The context bounds only the opening.
@@ -73,7 +76,7 @@ func (g Gateway) dialThrough(ctx context.Context, wrap func(net.Conn) net.Conn) 
 	}
 	secured := socket.Client(plain, config)
 	if err = secured.HandshakeContext(ctx); err == nil {
-		err = logIn(secured, g.Access.Login)
+		err = g.Access.logIn(secured.Conn)
 	}
 	if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted {
 		err = fmt.Errorf("%w: %w", errLogin, err)
@@ -86,7 +89,13 @@ func (g Gateway) dialThrough(ctx context.Context, wrap func(net.Conn) net.Conn) 
 }
 
 // logIn may buffer the reply, since nothing follows it unasked.
-func logIn(socket net.Conn, login users.Login) error {
+func (a *Access) logIn(socket *tls.Conn) (err error) {
+	login := a.Login
+	if !a.SendsSecret {
+		if login, err = login.BoundTo(socket.ConnectionState()); err != nil {
+			return err
+		}
+	}
 	socket.SetDeadline(time.Now().Add(dialTimeout)) // fails only if the write does too
 	if _, err := socket.Write(appendText(appendText(appendCommand(nil, "AUTH", 2), login.Name), login.Secret)); err != nil {
 		return err

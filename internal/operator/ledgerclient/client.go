@@ -20,6 +20,8 @@ import (
 const (
 	// replyTimeout is a little more than a gateway's default deadline, by which it answers even in an outage.
 	replyTimeout = 15 * time.Second
+	// loginTimeout covers dialling, the handshake and AUTH.
+	loginTimeout = 5 * time.Second
 	// patience is how long a request is tried again. Longer outages end the job, which can then be resumed.
 	patience   = time.Minute
 	retryPause = 200 * time.Millisecond
@@ -51,14 +53,30 @@ func GatewaysOf(c *cluster.Cluster, secure func(cluster.Process) *tls.Config) (g
 // The library would print each connection that fails, though another gateway then answers.
 func init() { logging.Disable() }
 
-// New makes a client. In a cluster without keys, login is zero.
+// New makes a client that never sends the secret. In a cluster without keys, login is zero.
 func New(gateways []Gateway, login users.Login) *Client {
+	return newClient(gateways, func(o *redis.Options) {
+		if o.TLSConfig != nil {
+			o.Dialer = provingDialer(o.TLSConfig, login)
+		}
+	})
+}
+
+// Forwarding makes a client that passes on a secret which a browser has already sent to the cluster.
+// Unlike New's proof, that is accepted by gateways that have yet to be upgraded.
+func Forwarding(gateways []Gateway, login users.Login) *Client {
+	return newClient(gateways, func(o *redis.Options) { o.Username, o.Password = login.Name, login.Secret })
+}
+
+func newClient(gateways []Gateway, addLogin func(*redis.Options)) *Client {
 	c := &Client{}
 	for _, gateway := range gateways {
-		c.gateways = append(c.gateways, redis.NewClient(&redis.Options{
-			Addr: gateway.Address, TLSConfig: gateway.TLS, Username: login.Name, Password: login.Secret,
+		options := &redis.Options{
+			Addr: gateway.Address, TLSConfig: gateway.TLS,
 			Protocol: 2, ReadTimeout: replyTimeout, MaxRetries: -1, DialerRetries: 1, ContextTimeoutEnabled: true,
-		}))
+		}
+		addLogin(options)
+		c.gateways = append(c.gateways, redis.NewClient(options))
 	}
 	return c
 }
