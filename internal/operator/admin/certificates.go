@@ -29,7 +29,7 @@ func (a answers) keyConcerns(c *cluster.Cluster, now time.Time) (list concerns) 
 		if ring != nil && ring.Problem != "" {
 			rejecting = append(rejecting, p)
 		}
-		if a.denials[p] != nil {
+		if a.denies(p) {
 			denying = append(denying, p)
 		}
 	}
@@ -41,7 +41,7 @@ func (a answers) keyConcerns(c *cluster.Cluster, now time.Time) (list concerns) 
 		list.notice("HoldoutKeysRejected", "The key files at %s cannot be used, and would fail a restart: %s.", andProcesses(c, rejecting), a.keys[rejecting[0]].Problem)
 	}
 	if denying != nil {
-		list.notice("HoldoutKeysRejected", "Shown as down, but running with other keys or users: %s (%v).", andProcesses(c, denying), a.denials[denying[0]])
+		list.loss("HoldoutKeysRejected", "Shown as down, but running with other keys or users: %s (%v).", andProcesses(c, denying), a.denials[denying[0]])
 	}
 	return list
 }

@@ -119,3 +119,6 @@ func (a *answers) add(p cluster.Process, answer any) {
 		a.suspended = a.suspended || answer.Suspended
 	}
 }
+
+// denies reports a process that runs, but would not answer this asker. Nobody is told to start it.
+func (a answers) denies(p cluster.Process) bool { return a.denials[p] != nil }

@@ -27,6 +27,8 @@ type EntryStatus struct {
 
 	Traffic                  // the sum of its gateways', with the worst of their latencies
 	Gateways []GatewayStatus `json:"gateways"`
+
+	witnessDenies bool
 }
 
 // GatewayStatus describes one gateway.
@@ -39,6 +41,8 @@ type GatewayStatus struct {
 	Problem  string          `json:"problem,omitempty"`
 	Traffic
 	CostlyClient *gatewayapi.CostlyClient `json:"costly_client,omitempty"`
+
+	denies bool
 }
 
 // Traffic is what clients are doing.
@@ -61,6 +65,7 @@ func (a answers) entry(e cluster.Entry, rank int, view *logapi.Status) EntryStat
 	entry := EntryStatus{
 		Rank: rank, Region: e.Region, Retiring: e.Retiring, Surplus: slices.Contains(view.SurplusWitnesses, e.Name), Gateways: []GatewayStatus{},
 		WitnessUp: a.up[cluster.WitnessAt(e.Name)], Seated: slices.Contains(view.Panel, e.Name), WhyUnseated: view.Voting.Unseated[e.Host],
+		witnessDenies: a.denies(cluster.WitnessAt(e.Name)),
 	}
 	if !e.WitnessOnly() {
 		entry.Address, entry.Problem = e.Gateways[0].Client, "no gateway of it answers"
@@ -77,7 +82,7 @@ func (a answers) entry(e cluster.Entry, rank int, view *logapi.Status) EntryStat
 
 func (a answers) gateway(name cluster.Process, laid cluster.Gateway, view *logapi.Status) GatewayStatus {
 	own, answered := a.gateways[name]
-	g := GatewayStatus{Name: name, Address: laid.Client, Up: answered, Leaving: laid.Leaving}
+	g := GatewayStatus{Name: name, Address: laid.Client, Up: answered, Leaving: laid.Leaving, denies: a.denies(name)}
 	if !answered {
 		g.Problem = "does not answer"
 		return g
@@ -90,12 +95,19 @@ func (a answers) gateway(name cluster.Process, laid cluster.Gateway, view *logap
 		g.Problem = "waits for a leader that takes writes"
 	case !own.Writable:
 		g.Problem = own.Reason
+	case a.writesThroughDenyingLeader(own, view):
+		g.Writable = true
 	case !view.Writable || own.Leader != view.Site:
 		g.Problem = fmt.Sprintf("waits for %s, which takes no writes", own.Leader)
 	default:
 		g.Writable = true
 	}
 	return g
+}
+
+// writesThroughDenyingLeader reports a gateway whose word must do, because its leader runs but will not answer this asker.
+func (a answers) writesThroughDenyingLeader(g *gatewayapi.Status, view *logapi.Status) bool {
+	return g.Writable && !view.Writable && a.denies(cluster.LogAt(g.Leader))
 }
 
 // awaitsRecovery reports a gateway that was fenced for an era which no log in reach has entered.

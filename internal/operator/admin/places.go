@@ -42,6 +42,8 @@ type SiteStatus struct {
 	LogRoom   logapi.Room   `json:"log_room"`
 	LogMemory logapi.Memory `json:"log_memory,omitzero"`
 	Problem   string        `json:"problem,omitempty"`
+
+	logDenies bool
 }
 
 // StoreState is what a store is doing.
@@ -67,6 +69,8 @@ type StoreStatus struct {
 	Copying    *Copying        `json:"copying,omitempty"`
 	Outage     *planner.Outage `json:"outage,omitempty"`
 	Problem    string          `json:"problem,omitempty"`
+
+	denies bool
 }
 
 // replaced is true of a store that was down for so long that the others of its site now hold all that it did.
@@ -101,6 +105,8 @@ func (a answers) site(c *cluster.Cluster, laid cluster.Site, rank int, view *log
 		site.LagWrites = view.Writes - min(view.Writes, own.Sites[name].Writes)
 	}
 	switch {
+	case a.denies(cluster.LogAt(name)):
+		site.State, site.Problem, site.logDenies = Down, "its log runs with other keys or users", true
 	case !answered:
 		site.State, site.Problem = Down, "its log does not answer"
 	case view.Writable && name != view.Site && !seen.InTouch:
@@ -117,7 +123,7 @@ func (a answers) site(c *cluster.Cluster, laid cluster.Site, rank int, view *log
 }
 
 func (a answers) store(name cluster.Process, laid cluster.Store, view *logapi.Status) StoreStatus {
-	store := StoreStatus{Name: name, State: StoreDown, Partitions: laid.Goal().Len(), Going: laid.Going.Len(), Copying: a.copying(name, view)}
+	store := StoreStatus{Name: name, State: StoreDown, Partitions: laid.Goal().Len(), Going: laid.Going.Len(), Copying: a.copying(name, view), denies: a.denies(name)}
 	if i := slices.IndexFunc(view.Outages, func(o planner.Outage) bool { return o.Store == name }); i >= 0 {
 		store.Outage = &view.Outages[i]
 	}

@@ -15,7 +15,7 @@ import (
 
 // remedy turns a refusal into things to do. The refusal itself says how many of them are needed.
 func (a answers) remedy(s Status, view *logapi.Status) string {
-	if len(a.up) == 0 {
+	if len(a.up) == 0 && len(a.denials) == 0 {
 		return "Start the cluster. If it runs, this machine cannot reach its admin addresses."
 	}
 	outrun := a.outrunLogs(s)
@@ -29,8 +29,11 @@ func (a answers) remedy(s Status, view *logapi.Status) string {
 	} else if strings.Contains(view.Refusal, logapi.MissedRecovery) { // such hosts ignore each other, which looks like a cut
 		return "A forced recovery has shut the old voters out. Start a site that has heard of it, or run `holdout recover` again, with --abandon if it never began."
 	}
-	if silent := slices.DeleteFunc(s.needed(view), func(p cluster.Process) bool { return a.up[p] }); len(silent) > 0 {
+	if silent := slices.DeleteFunc(s.needed(view), func(p cluster.Process) bool { return a.up[p] || a.denies(p) }); len(silent) > 0 {
 		steps = append(steps, "Start "+andProcesses(s.cluster, silent)+".")
+	}
+	if denying := slices.DeleteFunc(s.needed(view), func(p cluster.Process) bool { return !a.denies(p) }); len(denying) > 0 {
+		steps = append(steps, "Copy the latest keys and users to "+andProcesses(s.cluster, denying)+".")
 	}
 	if cut := s.cutLinks(); cut != nil && !a.suspended { // which looks like a cut
 		steps = append(steps, "Mend the network: "+and(cut)+".")
@@ -55,7 +58,7 @@ func (a answers) remedy(s Status, view *logapi.Status) string {
 		steps = append(steps, fmt.Sprintf("Only you can know that no disk was rolled back. If so, run `holdout vouch %s`.", strings.Join(s.Vouchable, " ")))
 	} else if len(s.Vouchable) > 0 {
 		steps = append(steps, fmt.Sprintf("If you know that no disk was rolled back, `holdout vouch %s` will do instead.", strings.Join(s.Vouchable, " ")))
-	} else if slices.ContainsFunc(s.Voters, func(site string) bool { return !s.Sites[site].LogUp }) {
+	} else if slices.ContainsFunc(s.Voters, func(site string) bool { return !s.Sites[site].LogUp && !s.Sites[site].logDenies }) {
 		steps = append(steps, "If voters are gone for good, see HoldoutNotWritable in the runbooks.")
 	}
 	if stuck := a.unsuppliedStores(s); steps == nil && stuck != nil {

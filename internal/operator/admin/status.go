@@ -64,6 +64,21 @@ type Status struct {
 
 	outlook logapi.Outlook
 	cluster *cluster.Cluster
+
+	newerLayoutAt cluster.Process
+}
+
+// NewerLayoutAt names a log whose layout is newer than the one that this status covers, or is empty.
+func (s Status) NewerLayoutAt() cluster.Process { return s.newerLayoutAt }
+
+func (a answers) newerLayoutAt(c *cluster.Cluster) (at cluster.Process) {
+	newest := c.Version
+	for _, site := range c.Sites {
+		if log := a.logs[site.Name]; log != nil && log.Layout > newest {
+			at, newest = cluster.LogAt(site.Name), log.Layout
+		}
+	}
+	return at
 }
 
 // Health is the first word of the answer.
@@ -92,10 +107,15 @@ func (a answers) sumUp(c *cluster.Cluster) Status {
 		Events:           append([]logapi.Event{}, view.Events...),
 		Layout:           logpos.Term(c.Version).Shown(), LeadKept: view.Voting.Kept, Scrub: view.Scrub,
 		Software: a.software(c), HoldsSlowed: view.HoldsSlowed,
-		outlook: view.Outlook, cluster: c,
+		outlook: view.Outlook, cluster: c, newerLayoutAt: a.newerLayoutAt(c),
 	}
 	if view.Voting.Leading {
 		s.Leader, s.Term = view.Site, view.Voting.Term.Shown()
+	}
+	for _, p := range c.Processes() {
+		if g := a.gateways[p]; g != nil && a.writesThroughDenyingLeader(g, view) {
+			s.Leader = g.Leader
+		}
 	}
 	for i, site := range c.Sites {
 		s.Sites[site.Name] = a.site(c, site, i+1, view)
@@ -105,9 +125,9 @@ func (a answers) sumUp(c *cluster.Cluster) Status {
 		s.Writable = s.Writable || s.Entries[entry.Name].Writable
 	}
 	s.Regions = s.regions()
-	if s.Writable {
+	if s.Writable && view.Writable { // only the leader knows the margin
 		s.CanLose, s.CanLoseSites, s.Downfall = view.CanLose(), view.CanLoseSites(), append(s.Downfall, view.Downfall...)
-	} else {
+	} else if !s.Writable {
 		s.Reason = strings.Join(append([]string{a.whyNotWritable(view)}, a.ailmentsAt(c, s.Voters...)...), "; ")
 		s.Vouchable = a.vouchable(c)
 		s.Remedy = a.remedy(s, view)

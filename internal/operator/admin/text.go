@@ -23,6 +23,8 @@ func (s Status) Headline() string {
 	}
 	margin := fmt.Sprint("can lose ", s.CanLose)
 	switch {
+	case s.Sites[s.Leader].logDenies:
+		margin = "margin unknown"
 	case s.CanLose == 0 && len(s.Downfall) > 0:
 		margin = fmt.Sprintf("losing %s stops writes", s.Downfall[0])
 	case s.Health == Degraded:
@@ -43,7 +45,7 @@ func (s Status) Headline() string {
 
 // downVoters are in the voting set still, as in the seconds after a loss.
 func (s Status) downVoters() []string {
-	return slices.DeleteFunc(slices.Clone(s.Voters), func(site string) bool { return s.Sites[site].State != Down })
+	return slices.DeleteFunc(slices.Clone(s.Voters), func(site string) bool { return s.Sites[site].State != Down || s.Sites[site].logDenies })
 }
 
 // Explanation is what belongs under the headline: the remedy, or the terms of the margin.
@@ -51,6 +53,8 @@ func (s Status) Explanation() string {
 	switch {
 	case !s.Writable:
 		return s.Remedy
+	case s.Sites[s.Leader].logDenies:
+		return "Only the leader knows how many sites can be lost, and it runs with other keys or users."
 	case len(s.Voters) == 1:
 		return "New writes are sure of only one copy, until another site votes."
 	case len(s.Regions) > 0:
