@@ -39,8 +39,24 @@ func (f *TargetFlags) RegisterCluster(cmd *cobra.Command) {
 	cmd.MarkFlagsMutuallyExclusive("dir", "cluster")
 }
 
-// Client has the current layout, even if the cluster file is old.
-func (f *TargetFlags) Client() (*adminrpc.Client, error) {
+// Client has a log's layout, even if the cluster file is old. If no log answers, it has the file's.
+func (f *TargetFlags) Client() (*adminrpc.Client, error) { return f.ClientWithin(context.Background()) }
+
+// CurrentClient is for a command that speaks for every process. It has the layout from the logs, or fails.
+func (f *TargetFlags) CurrentClient(ctx context.Context) (*adminrpc.Client, error) {
+	client, err := f.ClientWithin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	current, err := reshape.Current(ctx, client)
+	if err != nil {
+		return nil, err
+	}
+	return client.For(current), nil
+}
+
+// ClientWithin is Client, but stops waiting for a log when the context ends.
+func (f *TargetFlags) ClientWithin(ctx context.Context) (*adminrpc.Client, error) {
 	c, err := f.Load()
 	if err != nil {
 		return nil, err
@@ -56,7 +72,7 @@ func (f *TargetFlags) Client() (*adminrpc.Client, error) {
 	if trust != nil {
 		client.Access = adminrpc.AsUser(trust, c.ID, login)
 	}
-	return reshape.Refresh(context.Background(), client)
+	return reshape.Refresh(ctx, client)
 }
 
 func (f *TargetFlags) Load() (*cluster.Cluster, error) {

@@ -14,6 +14,7 @@ import (
 
 	"holdout/internal/cli"
 	"holdout/internal/operator/admin"
+	"holdout/internal/operator/reshape"
 )
 
 const watchEvery = time.Second
@@ -54,6 +55,9 @@ nothing is writable.`,
 	return cmd
 }
 
+// layoutPatience keeps status quick while every log hangs. If they are only far away, reshape.Status makes up for it.
+const layoutPatience = 600 * time.Millisecond
+
 type statusView struct {
 	target           cli.TargetFlags
 	json, watch, all bool
@@ -61,7 +65,9 @@ type statusView struct {
 
 // show finds the cluster afresh each time, since its layout may change during a watch.
 func (v *statusView) show(ctx context.Context, out io.Writer) error {
-	client, err := v.target.Client()
+	briefly, cancel := context.WithTimeout(ctx, layoutPatience)
+	defer cancel()
+	client, err := v.target.ClientWithin(briefly)
 	if err != nil {
 		return err
 	}
@@ -69,12 +75,14 @@ func (v *statusView) show(ctx context.Context, out io.Writer) error {
 	if v.all {
 		collect, text = admin.CollectWithHistory, admin.Status.Detail
 	}
-	status := collect(ctx, client)
+	status, err := reshape.Status(ctx, client, collect)
 	switch {
 	case ctx.Err() != nil && v.watch: // the usual end of a watch
 		return nil
 	case ctx.Err() != nil: // everything would seem down
 		return context.Cause(ctx)
+	case err != nil:
+		return err
 	case v.json && v.watch:
 		return json.NewEncoder(out).Encode(status)
 	case v.json:

@@ -25,7 +25,7 @@ Afterwards none can, and the new release's features are switched on.`,
   holdout finish-upgrade --ignore sea`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			client, err := target.Client()
+			client, err := target.CurrentClient(cmd.Context())
 			if err != nil {
 				return err
 			}

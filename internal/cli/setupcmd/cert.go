@@ -95,7 +95,7 @@ func surveyKeys(cmd *cobra.Command, target *cli.TargetFlags) (setup.Survey, erro
 	if err != nil {
 		return nil, err
 	}
-	client, err := target.Client()
+	client, err := target.CurrentClient(cmd.Context())
 	if err != nil {
 		return nil, err
 	}

@@ -23,11 +23,11 @@ import (
 
 const (
 	layoutPath = "/layout"
-	// Refresh waits so long for a first log to answer, and then so long for one that is newer.
-	firstPatience = 600 * time.Millisecond
+	// logPatience is how long a log has to give its layout. It is no less than any survey of the processes
+	// allows, or a far operator would hear from those of an old file, and take them for all.
+	logPatience = 3 * time.Second
+	// laterPatience is how long Refresh waits for a newer layout, once it has one.
 	laterPatience = 100 * time.Millisecond
-
-	currentPatience = 2 * time.Second
 )
 
 // HandleLayout has a process give its encoded layout to a caller whose own is older.
@@ -47,7 +47,7 @@ func HandleLayout(mux *http.ServeMux, live *cluster.Live) {
 // if that layout is of a format that this binary lacks, or if none answers and one
 // denies the login, which would look like a dead cluster.
 func Refresh(ctx context.Context, client *adminrpc.Client) (refreshed *adminrpc.Client, denial error) {
-	ctx, cancel := context.WithTimeout(ctx, firstPatience)
+	ctx, cancel := context.WithTimeout(ctx, logPatience)
 	defer cancel()
 	newest, processes, heard := client.Cluster, client.Cluster.Processes(), false
 	answers := make(chan answer, len(processes))
@@ -76,9 +76,20 @@ func Refresh(ctx context.Context, client *adminrpc.Client) (refreshed *adminrpc.
 }
 
 // Current is the newest layout of the logs that answer. Unlike Refresh it waits
-// for slow ones, and never falls back on the client's own, which may be of an old file.
+// for slow ones, asks the logs that it learns of, and never falls back on the client's own,
+// which may be of an old file. A command that speaks for every process starts from it.
 func Current(ctx context.Context, client *adminrpc.Client) (*cluster.Cluster, error) {
-	ctx, cancel := context.WithTimeout(ctx, currentPatience)
+	for {
+		newest, err := newestAtLogs(ctx, client)
+		if err != nil || slices.Equal(newest.Logs(), client.Cluster.Logs()) {
+			return newest, err
+		}
+		client = client.For(newest)
+	}
+}
+
+func newestAtLogs(ctx context.Context, client *adminrpc.Client) (*cluster.Cluster, error) {
+	ctx, cancel := context.WithTimeout(ctx, logPatience)
 	defer cancel()
 	layouts := adminrpc.FromAll(client.Cluster.Logs(), func(log cluster.Process) (*cluster.Cluster, error) { return LayoutAt(ctx, client, log) })
 	if len(layouts) == 0 {

@@ -16,8 +16,15 @@ import (
 )
 
 // RaiseFormat makes a format the active one. It looks at the processes once more,
-// since the operator may have taken a while to agree.
+// since the operator may have taken a while to agree, and takes their list from the leader.
 func RaiseFormat(ctx context.Context, client *adminrpc.Client, to format.Version, ignored []string) error {
+	leader, err := admin.Leader(ctx, client)
+	if err == nil {
+		client, err = withLayoutOf(ctx, client, leader)
+	}
+	if err != nil {
+		return fmt.Errorf("nothing was changed: %w", err)
+	}
 	software := admin.Collect(ctx, client).Software
 	if next, err := software.Next(ignored); err != nil {
 		return fmt.Errorf("nothing was changed: %w", err)

@@ -1,0 +1,36 @@
+package reshape
+
+import (
+	"context"
+	"fmt"
+
+	"holdout/internal/cluster"
+	"holdout/internal/net/adminrpc"
+	"holdout/internal/operator/admin"
+)
+
+// Status is admin.Collect for a client whose layout may be old. If a log that answers has a newer one, it asks the processes of that.
+func Status(ctx context.Context, client *adminrpc.Client, collect func(context.Context, *adminrpc.Client) admin.Status) (admin.Status, error) {
+	status := collect(ctx, client)
+	if status.NewerLayoutAt() == "" {
+		return status, nil
+	}
+	current, err := withLayoutOf(ctx, client, status.NewerLayoutAt())
+	if err == nil {
+		return collect(ctx, current), nil
+	}
+	if status = collect(ctx, client); status.NewerLayoutAt() == "" {
+		return status, nil // that log has just died
+	}
+	return admin.Status{}, err
+}
+
+func withLayoutOf(ctx context.Context, client *adminrpc.Client, log cluster.Process) (*adminrpc.Client, error) {
+	ctx, cancel := context.WithTimeout(ctx, logPatience)
+	defer cancel()
+	layout, err := LayoutAt(ctx, client, log)
+	if err != nil {
+		return nil, fmt.Errorf("the current layout is not known: %w", err)
+	}
+	return client.For(layout), nil
+}
