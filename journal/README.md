@@ -389,3 +389,9 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [examples-stop-at-a-frozen-account](bug-examples-stop-at-a-frozen-account.md) | the examples retried BLOCKED, and dropped the later payments |
 | [sentinel-names-a-full-gateway](bug-sentinel-names-a-full-gateway.md) | Sentinel named a gateway that took no connections |
 | [wallet-cannot-capture-again](bug-wallet-cannot-capture-again.md) | a refused capture left the example wallet's money held |
+| [far-operator-skips-added-processes](bug-far-operator-skips-added-processes.md) | `cert status` passed while a removed user wrote, and `authority drop` cut off a site |
+| [far-operator-finishes-the-upgrade-too-soon](bug-far-operator-finishes-the-upgrade-too-soon.md) | the format was raised for good while four added processes ran 1.1.0 |
+| [audit-sends-the-admins-secret](bug-audit-sends-the-admins-secret.md) | `audit`, `export`, `reconcile` and `bench` logged in as applications do |
+| [push-skips-the-last-machine](bug-push-skips-the-last-machine.md) | without a final newline in `machines`, a removed user went on writing |
+| [renewal-drops-the-hosts](bug-renewal-drops-the-hosts.md) | a file with mode 0644 lost the balancer's name |
+| [status-denies-a-working-cluster](bug-status-denies-a-working-cluster.md) | the leader denied the login, and status advised starting it |
