@@ -10,6 +10,6 @@
 
 A longer wait alone was rejected. A near log that has missed a change would still beat a far one that has it.
 
-**Test.** `TestAFarOperatorWithAnOldFileMissesNoProcess`.
+**Test.** `TestAFarOperatorWithAnOldFileMissesNoProcess` and `TestTheCurrentLayoutMayBeAtALogThatTheFileLacks`.
 
 **Cost.** The four commands take 3 s longer while a log hangs. The others, but for status, take 2.4 s longer while every log hangs. These figures follow from the timeouts, and were not measured.

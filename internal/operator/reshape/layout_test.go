@@ -26,11 +26,7 @@ func farOperator(t *testing.T) *adminrpc.Client {
 	env := simtest.NewEnv(t)
 	old := cluster.Loopback([]string{"ash", "chi"}, []string{"nyc"}, 1, env.FirstPort)
 	old.Format = format.Newest - 1
-	at := func(host string) cluster.Endpoint { return cluster.Endpoint{Peer: host + ":1", Admin: host + ":2"} }
-	grown, _, err := planner.Change{AddSite: &cluster.Site{Name: "dal", Copies: 1, Log: at("127.0.0.2"), Stores: []cluster.Store{{Endpoint: at("127.0.0.3")}}}}.Apply(old)
-	if err != nil {
-		t.Fatal(err)
-	}
+	grown := withSite(t, old, "dal", "127.0.0.2")
 	live := cluster.NewLive(grown)
 	for _, p := range old.Processes() {
 		mux, status := http.NewServeMux(), admin.BlankStatus(p.Role())
@@ -66,4 +62,33 @@ func TestAFarOperatorWithAnOldFileMissesNoProcess(t *testing.T) {
 			t.Errorf("it did not refuse for dal's sake: %v", err)
 		}
 	}))
+}
+
+// The only log of the file has missed the second change, which the log that the first one added has.
+func TestTheCurrentLayoutMayBeAtALogThatTheFileLacks(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		env := simtest.NewEnv(t)
+		old := cluster.Loopback([]string{"ash"}, []string{"nyc"}, 1, env.FirstPort)
+		if _, err := Current(t.Context(), env.AdminClient(old)); err == nil {
+			t.Error("it gave a layout though no log runs")
+		}
+		grown := withSite(t, old, "dal", "127.0.0.2")
+		for log, layout := range map[cluster.Process]*cluster.Cluster{"ash/log": grown, "dal/log": withSite(t, grown, "sea", "127.0.0.3")} {
+			mux := http.NewServeMux()
+			HandleLayout(mux, cluster.NewLive(layout))
+			env.ServeAdmin(t, layout, log, mux)
+		}
+		if current, err := Current(t.Context(), env.AdminClient(old)); err != nil || !current.Has("sea/log") {
+			t.Errorf("the layout lacks sea (%v)", err)
+		}
+	})
+}
+
+func withSite(t *testing.T, c *cluster.Cluster, name, host string) *cluster.Cluster {
+	log, store := cluster.Endpoint{Peer: host + ":1", Admin: host + ":2"}, cluster.Endpoint{Peer: host + ":3", Admin: host + ":4"}
+	grown, _, err := planner.Change{AddSite: &cluster.Site{Name: name, Copies: 1, Log: log, Stores: []cluster.Store{{Endpoint: store}}}}.Apply(c)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return grown
 }
