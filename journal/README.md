@@ -395,3 +395,5 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [push-skips-the-last-machine](bug-push-skips-the-last-machine.md) | without a final newline in `machines`, a removed user went on writing |
 | [renewal-drops-the-hosts](bug-renewal-drops-the-hosts.md) | a file with mode 0644 lost the balancer's name |
 | [status-denies-a-working-cluster](bug-status-denies-a-working-cluster.md) | the leader denied the login, and status advised starting it |
+| [witness-with-stopped-clock-keeps-its-seat](bug-witness-with-stopped-clock-keeps-its-seat.md) | open: a witness that cannot vote stays in the panel, and the next loss stops writes |
+| [dead-witness-keeps-its-seat](bug-dead-witness-keeps-its-seat.md) | open: the death of the last entry point is taken for an orderly shutdown |
