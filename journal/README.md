@@ -397,3 +397,4 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [status-denies-a-working-cluster](bug-status-denies-a-working-cluster.md) | the leader denied the login, and status advised starting it |
 | [witness-with-stopped-clock-keeps-its-seat](bug-witness-with-stopped-clock-keeps-its-seat.md) | open: a witness that cannot vote stays in the panel, and the next loss stops writes |
 | [dead-witness-keeps-its-seat](bug-dead-witness-keeps-its-seat.md) | open: the death of the last entry point is taken for an orderly shutdown |
+| [empty-witness-never-learns-new-site](bug-empty-witness-never-learns-new-site.md) | a witness or gateway on a new disk, with an old file, refused the only living logs |

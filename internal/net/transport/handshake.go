@@ -123,7 +123,7 @@ func (n *Network) admit(greeting []byte) (hello, error) {
 		err = n.agree(h, format.First)
 	case h.era != n.era || c.Era.Number != n.era:
 		if h.era < n.era && c.Order != "" {
-			n.showOrder(n.peer(h.from))
+			n.compareAgain(n.peer(h.from))
 		}
 		err = fmt.Errorf("%s is in era %d, and %.64q in era %d: a recovery was forced, and a log will tell whichever is behind", n.self, n.era, h.from, h.era)
 	case c.Gone(h.from):

@@ -48,7 +48,7 @@ func (n *Network) takeOrder(o order) {
 	if n.laterOrder.CompareAndSwap(known, &o) {
 		n.log.Warn("a peer has shown the order for a forced recovery", "peer", o.from, "era", o.era)
 		for _, p := range *n.peers.Load() {
-			n.showOrder(p)
+			n.compareAgain(p)
 		}
 	}
 }
@@ -84,18 +84,18 @@ func (n *Network) Outlived() bool { return n.laterOrder.Load() != nil }
 func (n *Network) announceOrder(peers map[cluster.Process]*peer) {
 	for name, p := range peers {
 		if own := n.self.Role(); own == cluster.RoleGateway || own == cluster.RoleStore && name.Role() != cluster.RoleStore {
-			n.showOrder(p)
+			n.compareAgain(p)
 		}
 	}
 }
 
-// showOrder calls a peer until it has been reached.
-func (n *Network) showOrder(p *peer) {
-	if p == nil || p.name == n.self || p.showing.Swap(true) {
+// compareAgain calls a peer until it has been reached, and shown the latest layout and order.
+func (n *Network) compareAgain(p *peer) {
+	if p == nil || p.name == n.self || p.comparing.Swap(true) {
 		return
 	}
 	n.spawn(func() {
-		defer p.showing.Store(false)
+		defer p.comparing.Store(false)
 		for pause, shown := n.timing.redial, false; !shown; pause = min(2*pause, n.timing.silence) {
 			before := n.laterOrder.Load()
 			if shown = n.compareWith(p.ctx, p) == nil; !clock.Sleep(p.ctx, pause) {

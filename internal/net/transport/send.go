@@ -91,6 +91,9 @@ func (s *sender) establish() *admitted {
 				return nil
 			}
 		case a := <-attempts:
+			if again := a.err == nil && s.current.Load() != nil; again && s.lane == Control || errors.Is(a.err, ErrRefused) {
+				n.remind(s.peer)
+			}
 			if a.err == nil {
 				s.reportReached()
 				return a.conn

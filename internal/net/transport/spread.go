@@ -74,6 +74,14 @@ func (n *Network) keepInformed(p *peer) {
 	}
 }
 
+// remind is for a peer that refuses this log, or has been reached anew. It may have started on an empty disk with
+// an old file, and then cannot ask for the layout, because it knows no living log's name or address.
+func (n *Network) remind(p *peer) {
+	if wire.MaySendLayout(n.self) && n.layout.Current().Version > 0 {
+		n.compareAgain(p)
+	}
+}
+
 // InLaterEra lists the peers that last said that they are in a later era than this process.
 // Only a log is believed about a layout, but anybody's word is a reason to doubt one's own disk.
 // It leaves out a gateway that is still fenced for a recovery which was abandoned while it was away.

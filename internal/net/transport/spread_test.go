@@ -195,3 +195,29 @@ func TestAStoreIsAskedForItsEraAtOnce(t *testing.T) {
 	witness.spawn(witness.spreadLayouts)
 	await(t, "the store's word to count against a cleared host", func() bool { return len(witness.Superseding(func() bool { return false })) == 1 })
 }
+
+// The log has told this peer its layout before, so only the peer's new start gives it a reason to do so again.
+func TestAPeerThatHasForgottenTheLayoutIsToldAgain(t *testing.T) {
+	for _, name := range []cluster.Process{"nyc/witness", "nyc/gateway"} {
+		for _, change := range []string{"added", "moved"} {
+			t.Run(string(name)+" of a log that was "+change, func(t *testing.T) {
+				before, after := succession(t)
+				if change == "moved" {
+					unused := before.Sites[0].Log
+					before = after.Clone()
+					before.Version, before.Sites[0].Log = after.Version-1, unused
+				}
+				peer, log := startSpreading(t, before, name), start(t, after, chi)
+				must(t, log.compareWith(t.Context(), log.peer(name)))
+				awaitDelivery(t, log, peer, "hello")
+				peer.Close()
+
+				emptied := startSpreading(t, before, name)
+				await(t, "the layout", func() bool {
+					log.Send(name, Control, []byte("hello"))
+					return emptied.layout.Current().Version == after.Version
+				})
+			})
+		}
+	}
+}
