@@ -398,3 +398,5 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [witness-with-stopped-clock-keeps-its-seat](bug-witness-with-stopped-clock-keeps-its-seat.md) | open: a witness that cannot vote stays in the panel, and the next loss stops writes |
 | [dead-witness-keeps-its-seat](bug-dead-witness-keeps-its-seat.md) | open: the death of the last entry point is taken for an orderly shutdown |
 | [empty-witness-never-learns-new-site](bug-empty-witness-never-learns-new-site.md) | a witness or gateway on a new disk, with an old file, refused the only living logs |
+| [safe-to-stop-the-only-store-with-room](bug-safe-to-stop-the-only-store-with-room.md) | status, `safe-to-stop` and `drain` counted a full store as a spare copy |
+| [readdress-stops-the-indispensable-log](bug-readdress-stops-the-indispensable-log.md) | a change of layout stopped a needed log, the only copy or the last live gateway |

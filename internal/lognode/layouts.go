@@ -82,6 +82,9 @@ func (r *leadership) controlLayout() {
 		case asked := <-changes:
 			next, what, err := asked.change.Apply(s.layout.Current())
 			if err == nil {
+				err = s.refuseIfNeeded(asked.change, next)
+			}
+			if err == nil {
 				err = r.enact(next, what)
 			}
 			asked.outcome <- outcome{next, err}

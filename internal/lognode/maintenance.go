@@ -26,7 +26,7 @@ func (s *Server) handleMaintenance(mux *http.ServeMux) {
 		return struct{}{}, v.try(func(now voting.Time) error { return v.node.KeepLead(now, keep) })
 	})
 	logapi.Drain.Handle(mux, func(_ context.Context, site quorum.Host) (struct{}, error) {
-		return struct{}{}, v.try(func(now voting.Time) error { return v.node.Drain(now, site, true) })
+		return struct{}{}, s.drain(site)
 	})
 	logapi.Undrain.Handle(mux, func(_ context.Context, site quorum.Host) (struct{}, error) {
 		return struct{}{}, v.try(func(now voting.Time) error { return v.node.Drain(now, site, false) })
@@ -34,6 +34,15 @@ func (s *Server) handleMaintenance(mux *http.ServeMux) {
 	logapi.Vouch.Handle(mux, func(_ context.Context, start uint64) (struct{}, error) {
 		return struct{}{}, v.try(func(voting.Time) error { return v.node.VouchForDisk(start) })
 	})
+}
+
+func (s *Server) drain(site quorum.Host) error {
+	if in := s.inService(); in.Leader.Voting.Leading && in.Leader.Voting.Voters.Has(site) {
+		if err := in.NeedsRoomAt(in.Cluster.VoterAt(site).Place()); err != nil {
+			return err
+		}
+	}
+	return s.voter.try(func(now voting.Time) error { return s.voter.node.Drain(now, site, true) })
 }
 
 // MakeWay prepares a planned end of Run. It returns once the others can do

@@ -27,7 +27,7 @@ func (s *Server) lookAround(status *logapi.Status) {
 	}
 	status.Outlook = logapi.Outlook{Voting: outlook, Copies: map[quorum.Host]cluster.PartitionSet{}, Regions: layout.RegionHosts()}
 	for _, site := range layout.Sites {
-		status.Outlook.Copies[site.Host] = s.currentCopy(site.Name)
+		status.Outlook.Copies[site.Host] = s.writableCopy(site.Name)
 	}
 	for _, h := range status.Outlook.Downfall() {
 		status.Downfall = append(status.Downfall, layout.FailureDomain(h))
@@ -43,16 +43,26 @@ func (s *Server) lookAround(status *logapi.Status) {
 	}
 }
 
-// currentCopy is the partitions of a site's stores that serve, and keep up with the log's time.
-func (s *Server) currentCopy(site string) cluster.PartitionSet {
+// currentStores has the reports of a site's stores that serve, and keep up with the log's time.
+func (s *Server) currentStores(site string) map[cluster.Process]wire.Report {
 	oldest := s.stores.furthest().Time - engine.Time(s.layout.Current().Settings.LagBound)
-	missing := cluster.AllPartitions()
+	current := map[cluster.Process]wire.Report{}
 	for _, store := range s.layout.Current().Stores(site) {
 		if r, inTouch := s.stores.last(store); inTouch && r.Serving && r.Time >= oldest {
-			missing = missing.Without(r.Serves)
+			current[store] = r
 		}
 	}
-	return cluster.AllPartitions().Without(missing)
+	return current
+}
+
+// writableCopy is the partitions for which a site could take writes by itself. A copy without room is no spare.
+func (s *Server) writableCopy(site string) (partitions cluster.PartitionSet) {
+	for _, r := range s.currentStores(site) {
+		if !r.ShortOfSpace() {
+			partitions = partitions.Union(r.Serves)
+		}
+	}
+	return partitions
 }
 
 // audience is which sites each gateway last said that it cannot hear.

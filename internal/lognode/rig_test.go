@@ -109,14 +109,18 @@ func (r *rig) start(processes ...cluster.Process) {
 		default:
 			continue
 		}
-		ctx, cancel := context.WithCancel(context.Background())
-		stopped := make(chan error)
-		go func() { stopped <- run(ctx) }()
-		r.stops[p] = func() {
-			cancel()
-			if err := <-stopped; err != nil {
-				r.t.Errorf("%s: %v", p, err)
-			}
+		r.run(p, run)
+	}
+}
+
+func (r *rig) run(p cluster.Process, run func(context.Context) error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	stopped := make(chan error)
+	go func() { stopped <- run(ctx) }()
+	r.stops[p] = func() {
+		cancel()
+		if err := <-stopped; err != nil {
+			r.t.Errorf("%s: %v", p, err)
 		}
 	}
 }

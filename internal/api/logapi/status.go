@@ -90,6 +90,8 @@ type StoreStatus struct {
 	Applied logpos.Index `json:"applied"`
 	Flushed logpos.Index `json:"flushed"`
 	Writes  uint64       `json:"writes"`
+	// ShortOfSpace means that its copy takes no writes unless another copy has room.
+	ShortOfSpace bool `json:"short_of_space,omitempty"`
 	// Foreign says why the log does not take its data for a copy, and what to do about that.
 	Foreign string `json:"foreign,omitempty"`
 }

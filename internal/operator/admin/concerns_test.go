@@ -51,6 +51,12 @@ func TestWhatTheOperatorIsTold(t *testing.T) {
 		words  []string
 	}{
 		"nothing": {func(answers) {}, Healthy, []string{"HEALTHY: writable, 3 of 3 sites voting, can lose 2\n"}},
+		"a store without room": {
+			func(a answers) {
+				a.logs["a"].Sites["c"] = logapi.SiteStatus{InTouch: true, Whole: true, Stores: map[cluster.Process]logapi.StoreStatus{"c/store-0": {ShortOfSpace: true}}}
+			},
+			Degraded, []string{"The disk of c/store-0 is nearly full"},
+		},
 		"a loss, before the shrink": {
 			func(a answers) {
 				delete(a.logs, "c")

@@ -70,6 +70,8 @@ type StoreStatus struct {
 	Outage     *planner.Outage `json:"outage,omitempty"`
 	Problem    string          `json:"problem,omitempty"`
 
+	ShortOfSpace bool `json:"short_of_space,omitempty"` // so writes depend on the other copies of its partitions
+
 	denies bool
 }
 
@@ -143,6 +145,7 @@ func (a answers) store(name cluster.Process, laid cluster.Store, view *logapi.St
 			store.State = StoreReceiving
 		}
 	}
+	store.ShortOfSpace = view.Sites[name.Place()].Stores[name].ShortOfSpace
 	store.LagWrites = view.Writes - min(view.Writes, writes)
 	return store
 }

@@ -63,6 +63,9 @@ func TestEachReasonToWait(t *testing.T) {
 	}
 	// The last site reaches two of its three witnesses.
 	shortPanel := func(s scene, l *logapi.Status) { l.Outlook.Voting.Fit &^= quorum.Hosts(s.cluster.HostOf("lax")) }
+	full := func(_ scene, l *logapi.Status) {
+		l.Sites = map[string]logapi.SiteStatus{"chi": {Stores: map[cluster.Process]logapi.StoreStatus{"chi/store-0": {ShortOfSpace: true}}}}
+	}
 	for _, c := range []struct {
 		voters        int
 		stop, ignored string
@@ -86,6 +89,11 @@ func TestEachReasonToWait(t *testing.T) {
 		{2, "ash/store-1", "dal chi/store-0", behind, ""},
 		{2, "ash/log", "dal chi/store-0", behind, "128 partitions"}, // though dal, which has no vote, has them
 		{2, "chi/log", "dal chi/store-0", behind, ""},
+		{2, "ash/store-0", "dal", full, "nearly full"},
+		{2, "ash/log", "dal", full, "nearly full"},
+		{2, "ash/store-1", "dal", full, ""},
+		{2, "chi/store-0", "dal", full, ""},
+		{3, "ash/store-0", "", full, ""},
 		{2, "ash/log", "dal lax", cutOff, "reach no quorum"},
 		{2, "chi/log", "dal lax", cutOff, ""},
 		{2, "nyc/witness", "dal lax", cutOff, ""},

@@ -1,0 +1,109 @@
+package logapi
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"holdout/internal/cluster"
+	"holdout/internal/voting/quorum"
+)
+
+// ErrNoOtherRoom means that other voting sites have the partitions, but could not take writes to them.
+var ErrNoOtherRoom = errors.New("grow their disks, free some space, or add stores first")
+
+// InService is what could serve or vote now. Whatever stops a process on purpose first asks it whether the cluster needs that one.
+type InService struct {
+	Cluster  *cluster.Cluster
+	Leader   *Status
+	Copies   map[cluster.Process]cluster.PartitionSet // of the stores that serve, and are current
+	Gateways []cluster.Process                        // that serve
+}
+
+// Manner is how a log stops.
+type Manner int
+
+const (
+	// MakingWay is as on SIGTERM: a log that the other voters lean on first gives up its seat.
+	MakingWay Manner = iota
+	// Abruptly is as when it gets other addresses: its peers hang up on it at once.
+	Abruptly
+)
+
+// Needs says what would stop with p, or returns nil if the cluster can do without it.
+func (s InService) Needs(p cluster.Process, manner Manner) error {
+	// A witness keeps its seat as it stops, and so does a log that does not make way.
+	// The rest must then be a quorum of the present membership, over the links that they have.
+	host, seated := s.Cluster.HostOf(p.Place()), s.Leader.Outlook
+	seated.Voting.Fit &^= quorum.Hosts(host)
+	switch voters := seated.Voting.Voters; p.Role() {
+	case cluster.RoleWitness:
+		if voters.Panel.Has(host) && len(seated.SiteDownfall()) == 0 {
+			return fmt.Errorf("writes would stop: the voters reach no quorum without %s", p)
+		}
+	case cluster.RoleLog:
+		if len(s.Leader.Outlook.Without(host).SiteDownfall()) == 0 {
+			return errors.Join(fmt.Errorf("writes would stop: no other voters could go on without %s", p.Place()), s.NeedsRoomAt(p.Place()))
+		}
+		keepsSeat := voters.Sites.Has(host) && (manner == Abruptly || !voters.LeansOn(host))
+		if keepsSeat && len(seated.SiteDownfall()) == 0 {
+			return fmt.Errorf("writes would stop: the other voters reach no quorum without %s; mend their links, or drain it first", p.Place())
+		}
+		// Its stores stand still without it, and only a voter with a whole copy can relieve it of its vote.
+		return s.needsCopies(s.Cluster.ProcessesAt(p.Place()))
+	case cluster.RoleStore:
+		return s.needsCopies([]cluster.Process{p})
+	case cluster.RoleGateway:
+		return s.NeedsGateways([]cluster.Process{p})
+	}
+	return nil
+}
+
+// NeedsRegion takes all of a region to stop at once, so that none of its places can hand anything over.
+func (s InService) NeedsRegion(region string) (err error) {
+	if len(s.Leader.Outlook.AfterLosing(s.Cluster.HostsIn(region)).SiteDownfall()) == 0 {
+		err = fmt.Errorf("writes would stop: the voters outside %s could not go on without it", region)
+	}
+	stopped := s.Cluster.ProcessesOf(region)
+	return errors.Join(err, s.needsCopies(stopped), s.NeedsGateways(stopped))
+}
+
+// NeedsGateways fails unless some gateway serves that is not among these processes.
+func (s InService) NeedsGateways(stopped []cluster.Process) error {
+	if slices.ContainsFunc(s.Gateways, func(other cluster.Process) bool { return !slices.Contains(stopped, other) }) {
+		return nil
+	}
+	return errors.New("clients would be cut off: no other gateway takes writes")
+}
+
+// NeedsRoomAt is for a site that is to be drained or retired. The voting core keeps
+// such a site until the others have a quorum and a whole copy, but knows nothing of their room.
+func (s InService) NeedsRoomAt(site string) error {
+	if err := s.needsCopies(s.Cluster.ProcessesAt(site)); errors.Is(err, ErrNoOtherRoom) {
+		return err
+	}
+	return nil
+}
+
+// needsCopies says whether the voting sites would lack a partition without these processes, or lose their only room for it.
+func (s InService) needsCopies(stopped []cluster.Process) error {
+	var kept, roomKept, roomLost cluster.PartitionSet
+	for store, partitions := range s.Copies {
+		withRoom := partitions
+		if s.Leader.Sites[store.Place()].Stores[store].ShortOfSpace {
+			withRoom = cluster.PartitionSet{}
+		}
+		if slices.Contains(stopped, store) {
+			roomLost = roomLost.Union(withRoom)
+		} else if slices.Contains(s.Leader.Voters, store.Place()) {
+			kept, roomKept = kept.Union(partitions), roomKept.Union(withRoom)
+		}
+	}
+	if missing := cluster.AllPartitions().Without(kept).Len(); missing > 0 {
+		return fmt.Errorf("writes would stop: no other store of a voting site has a current copy of %d partitions", missing)
+	}
+	if cramped := roomLost.Without(roomKept).Len(); cramped > 0 {
+		return fmt.Errorf("writes would stop: the voting sites' other copies of %d partitions are on stores that are nearly full; %w", cramped, ErrNoOtherRoom)
+	}
+	return nil
+}

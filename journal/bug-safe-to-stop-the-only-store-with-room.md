@@ -1,0 +1,17 @@
+# The only store with room was called safe to stop
+
+**Fixed.**
+
+**Who found it.** An independent model that tested the operator's tools on the real programs.
+
+**How it showed.** Of two sites, one had a store whose disk another program had filled. Status said "HEALTHY" and "can lose 1". `safe-to-stop` approved stopping the other site's store, and `drain` approved that site. After the stop, every payment got UNAVAILABLE.
+
+**The cause.** The leader takes writes while some copy of each partition has room. Status, `safe-to-stop` and `drain` asked only whether another copy was current.
+
+**The fix.** "Can lose" counts only copies that have room. A store without room makes the cluster DEGRADED, and status names it. `logapi.InService` says whether the cluster can do without a process, and refuses to give up the only room for a partition. `safe-to-stop`, `drain`, `site retire` and [the other changes of layout](bug-readdress-stops-the-indispensable-log.md) ask it. A full store or site can still be stopped, since that may be how its disk is grown.
+
+**What it does not cover.** The voting core knows nothing of room. A drain or retirement that has been accepted goes ahead if another disk fills while it waits. A leader of an earlier release does not report room.
+
+**The tests.** `TestACopyWithoutRoomIsNoSpare`, and new cases in `TestEachReasonToWait` and `TestWhatTheOperatorIsTold`.
+
+**The cost.** Nothing on the payments' path.
