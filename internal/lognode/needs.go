@@ -51,7 +51,7 @@ func (s *Server) refuseIfNeeded(change planner.Change, next *cluster.Cluster) er
 	}
 	var remedy string
 	switch survey, host := in.Leader.Outlook.Voting, next.HostOf(moved.Place()); {
-	case moved.Role() == cluster.RoleStore && in.Copies[moved].Len() > 0:
+	case in.Leader.Store(moved).InTouch && in.Leader.Store(moved).Serving:
 		remedy = "`holdout store replace` moves a store without stopping it"
 	case moved.Role() == cluster.RoleLog && survey.Voters.Sites.Has(host):
 		remedy = "Bring back the sites and witnesses that are away, or drain this site"

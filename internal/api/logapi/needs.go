@@ -89,14 +89,15 @@ func (s InService) NeedsRoomAt(site string) error {
 func (s InService) needsCopies(stopped []cluster.Process) error {
 	var kept, roomKept, roomLost cluster.PartitionSet
 	for store, partitions := range s.Copies {
-		withRoom := partitions
-		if s.Leader.Sites[store.Place()].Stores[store].ShortOfSpace {
-			withRoom = cluster.PartitionSet{}
+		if !slices.Contains(stopped, store) && slices.Contains(s.Leader.Voters, store.Place()) {
+			if kept = kept.Union(partitions); !s.Leader.Store(store).ShortOfSpace {
+				roomKept = roomKept.Union(partitions)
+			}
 		}
-		if slices.Contains(stopped, store) {
-			roomLost = roomLost.Union(withRoom)
-		} else if slices.Contains(s.Leader.Voters, store.Place()) {
-			kept, roomKept = kept.Union(partitions), roomKept.Union(withRoom)
+	}
+	for _, p := range stopped { // writes rely on a store's room even while it lags
+		if seen := s.Leader.Store(p); seen.InTouch && !seen.ShortOfSpace {
+			roomLost = roomLost.Union(s.Cluster.PartitionsOf(p))
 		}
 	}
 	if missing := cluster.AllPartitions().Without(kept).Len(); missing > 0 {

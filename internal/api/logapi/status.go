@@ -96,6 +96,9 @@ type StoreStatus struct {
 	Foreign string `json:"foreign,omitempty"`
 }
 
+// Store is what the log knows of a store. It is zero for any other process.
+func (s *Status) Store(name cluster.Process) StoreStatus { return s.Sites[name.Place()].Stores[name] }
+
 // Event is a decision or a failure, in plain words.
 type Event struct {
 	Time time.Time `json:"time"`

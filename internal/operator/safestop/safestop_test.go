@@ -63,8 +63,18 @@ func TestEachReasonToWait(t *testing.T) {
 	}
 	// The last site reaches two of its three witnesses.
 	shortPanel := func(s scene, l *logapi.Status) { l.Outlook.Voting.Fit &^= quorum.Hosts(s.cluster.HostOf("lax")) }
-	full := func(_ scene, l *logapi.Status) {
-		l.Sites = map[string]logapi.SiteStatus{"chi": {Stores: map[cluster.Process]logapi.StoreStatus{"chi/store-0": {ShortOfSpace: true}}}}
+	full := func(s scene, l *logapi.Status) {
+		l.Sites = map[string]logapi.SiteStatus{}
+		for _, site := range s.cluster.Sites {
+			l.Sites[site.Name] = logapi.SiteStatus{Stores: map[cluster.Process]logapi.StoreStatus{}}
+			for _, store := range s.cluster.Stores(site.Name) {
+				l.Sites[site.Name].Stores[store] = logapi.StoreStatus{InTouch: true, ShortOfSpace: store == "chi/store-0"}
+			}
+		}
+	}
+	behindBesideFull := func(s scene, l *logapi.Status) {
+		full(s, l)
+		s.stocks["ash/store-0"] = storeapi.Stock{Applied: 49, Partitions: s.stocks["ash/store-0"].Partitions}
 	}
 	for _, c := range []struct {
 		voters        int
@@ -90,6 +100,7 @@ func TestEachReasonToWait(t *testing.T) {
 		{2, "ash/log", "dal chi/store-0", behind, "128 partitions"}, // though dal, which has no vote, has them
 		{2, "chi/log", "dal chi/store-0", behind, ""},
 		{2, "ash/store-0", "dal", full, "nearly full"},
+		{2, "ash/store-0", "dal", behindBesideFull, "nearly full"},
 		{2, "ash/log", "dal", full, "nearly full"},
 		{2, "ash/store-1", "dal", full, ""},
 		{2, "chi/store-0", "dal", full, ""},
