@@ -54,9 +54,9 @@ func (s *Server) refuseIfNeeded(change planner.Change, next *cluster.Cluster) er
 	case in.Leader.Store(moved).InTouch && in.Leader.Store(moved).Serving:
 		remedy = "`holdout store replace` moves a store without stopping it"
 	case moved.Role() == cluster.RoleLog && survey.Voters.Sites.Has(host):
-		remedy = "Bring back the sites and witnesses that are away, or drain this site"
+		remedy = "Bring back the sites and witnesses that are away"
 	case moved.Role() == cluster.RoleWitness && survey.Fit.Has(host):
-		remedy = "Bring back the sites and witnesses that are away, or add a witness and retire this one"
+		remedy = "Bring back the sites and witnesses that are away, or add another witness first"
 	default:
 		return nil
 	}
