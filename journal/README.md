@@ -346,6 +346,23 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [steady-lookups-starve-their-connection](bug-steady-lookups-starve-their-connection.md) | each LOOKUP's second fetch restarted the earlier ones |
 | [one-long-value-starves-payments](bug-one-long-value-starves-payments.md) | one long value set the price of every read on its connection |
 | [lookups-in-a-multi-never-finish](bug-lookups-in-a-multi-never-finish.md) | a large read was kept out of the log, and fetched the same keys until its deadline |
+| [paused-redo-log-loses-more](bug-paused-redo-log-loses-more.md) | a paused redo log makes a recovery lose more; open |
+| [no-snapshot-follows-a-gap](bug-no-snapshot-follows-a-gap.md) | nothing takes a snapshot after a gap in the archive; open |
+| [lost-newest-segments-go-unnoticed](bug-lost-newest-segments-go-unnoticed.md) | the loss of the archive's newest segments goes unnoticed; open |
+| [resent-payment-is-overtaken](bug-resent-payment-is-overtaken.md) | a later command can overtake a payment that waits to be sent again; open |
+| [site-votes-before-its-old-ids-are-compared](bug-site-votes-before-its-old-ids-are-compared.md) | a returning site votes before its old ids are compared; open |
+| [reconcile-passes-a-backward-batch](bug-reconcile-passes-a-backward-batch.md) | a reconciliation passes when every payment went backward; open |
+| [reconcile-reads-half-an-amount](bug-reconcile-reads-half-an-amount.md) | a reconciliation can read 1,234.50 as 1; open |
+| [reader-returns-to-the-original-cluster](bug-reader-returns-to-the-original-cluster.md) | a reader that returns to the original cluster skips postings; open |
+| [payments-role-makes-money](bug-payments-role-makes-money.md) | the role payments can make money through an UNLIMITED account; open |
+| [removed-user-is-admitted](bug-removed-user-is-admitted.md) | a process that missed the file admits a removed user; open |
+| [plain-backup-holds-the-hash-secret](bug-plain-backup-holds-the-hash-secret.md) | a plain backup holds the hash secret; open |
+| [pipelined-appends-miss-deadlines](bug-pipelined-appends-miss-deadlines.md) | an idle cluster fails a pipeline of APPENDs to one key; open |
+| [script-with-a-table-counts-as-huge](bug-script-with-a-table-counts-as-huge.md) | a script that reads a table counts as a huge write; open |
+| [scans-cost-a-round-trip](bug-scans-cost-a-round-trip.md) | scans and huge reads cost the next command a round trip; open |
+| [retried-post-does-not-join](bug-retried-post-does-not-join.md) | a retried POST does not wait for its original; open |
+| [open-holds-crowd-out-accounts](bug-open-holds-crowd-out-accounts.md) | open holds crowd accounts out of a log's memory; open |
+| [xinfo-fails-at-a-gap](bug-xinfo-fails-at-a-gap.md) | XINFO STREAM fails while the feed ends in a gap; open |
 | [pipeline-of-expires-is-refused](bug-pipeline-of-expires-is-refused.md) | each long value has the whole pipeline sent again; open |
 | [flapping-link](bug-flapping-link.md) | "can lose" counted on a link that failed every few seconds |
 | [bug-status-term-falls](bug-status-term-falls.md) | without a leader, status showed a candidate's term, which could fall; open where nobody who knows answers |

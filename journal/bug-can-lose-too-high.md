@@ -71,3 +71,5 @@ After the start, after each of four kills and after a restart, "can lose" was ri
 On a machine so busy that probes come 300 ms late, it is too low with and without these fixes, since those probes count as lost. `TestStatus` failed once on such a machine.
 
 A fifth review only read that fix. It bears on no answer. Lost probes leave the same gap as a pause, so a stall that also loses 0.6 s of them counts as one resend, beside that loss.
+
+**Not a bug: the first half second.** "Can lose" counts a dead site until the leader notices its silence. Until then nothing tells it from a live site whose answer is on its way, so the delay could be shortened but never removed.

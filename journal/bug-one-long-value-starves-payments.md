@@ -11,3 +11,5 @@ A connection also remembers what its last deferred commands needed. A high limit
 **Cost.** A rare long value takes a second round trip, unless the same command has met it lately. The script's longest wait is now 0.4 s, and those EXPIREs all succeed, in 5.8 s.
 
 **Tests.** `TestOneLongValueDoesNotSetThePriceOfItsNeighbours` and `TestTheGuessFollowsLongValuesOnlyWhileTheyAreCommon`.
+
+**Related cases.** One refund of a payroll each second had delayed the scripts on its connection by up to 5.4 s. With this fix the longest wait in 40 s was 0.5 s. But the fix made [a pipeline of equal APPENDs](bug-pipelined-appends-miss-deadlines.md) worse.

@@ -9,6 +9,7 @@ import (
 
 	"holdout/internal/engine/command"
 	"holdout/internal/format"
+	"holdout/internal/lab/known"
 	"holdout/internal/posting"
 )
 
@@ -235,4 +236,20 @@ func TestACommandTravelsAsItsLoginAndTheActiveFormatAllow(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestTheRolePaymentsCannotMakeMoney(t *testing.T) {
+	w := newLedgerWorld(t)
+	w.expect("OPEN bank 0 UNLIMITED", "1")
+	asApp := func(line string) string {
+		return plain(w.do(mustParse(t, line).By(NewLogin("app", true), format.Newest)))
+	}
+	if got := asApp("OPEN own 0"); got != "1" {
+		t.Fatalf("opening an empty account gives %s", got)
+	}
+	var seen error
+	if got := asApp("TRANSFER mint bank own 1000000000000"); got != "-NOPERM" {
+		seen = fmt.Errorf("the payment leaves the bank with %s", got)
+	}
+	known.Bug(t, "payments-role-makes-money", "leaves the bank with -1000000000000", seen)
 }

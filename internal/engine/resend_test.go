@@ -1,11 +1,13 @@
 package engine
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"holdout/internal/format"
+	"holdout/internal/lab/known"
 )
 
 // newRecoveredBank is newBank after a forced recovery.
@@ -107,4 +109,27 @@ func TestAPostponedPaymentDelaysOnlyTheFreezeOfItsOwnAccounts(t *testing.T) {
 	w.x.ResumeExpiry()
 	w.expectCode("BLOCKED", "TRANSFER late b a 1")
 	w.expectCode("", "ALTER freeze-b b STATE FROZEN")
+}
+
+// The client goes on past UNAVAILABLE. The first time, the deposit had expired, and both later commands succeeded.
+func TestNothingOvertakesAPaymentThatWaitsToBeSentAgain(t *testing.T) {
+	for refusal, overtake := range map[string]func(*world){
+		"NOFUNDS": func(w *world) { w.send("POST fee FORCE LEGS a b 40") },
+		"BLOCKED": func(w *world) { w.failOver(); w.send("ALTER freeze a STATE FROZEN") },
+	} {
+		t.Run(refusal, func(t *testing.T) {
+			const rent = "TRANSFER rent a b 70"
+			w := newRecoveredBank(t)
+			w.expect("HOLD deposit a b 50 EX 5", "50")
+			w.expectCode("UNAVAILABLE", rent)
+			overtake(w)
+			w.expectCode("", "RELEASE deposit")
+			w.x.ResumeExpiry()
+			var seen error
+			if code := w.send(rent); code != "" {
+				seen = fmt.Errorf("the earlier payment ends as %s", code)
+			}
+			known.Bug(t, "resent-payment-is-overtaken", "ends as "+refusal, seen)
+		})
+	}
 }

@@ -62,3 +62,28 @@ func TestAPipelineOfEXPIREsIsNotSentAgainForEachLongValue(t *testing.T) {
 	}
 	known.Bug(t, "pipeline-of-expires-is-refused", "is taken back", seen)
 }
+
+func TestAPipelineOfEqualAPPENDsIsNotSentAgainForEachOfThem(t *testing.T) {
+	appendAll := func(kinds int) error {
+		w := newWorld(t, unmetered)
+		var commands []string
+		for i := range 100 {
+			commands = append(commands, fmt.Sprintf("APPEND log %0100d", i%kinds))
+		}
+		w.direct(holdAnswers)
+		c := w.connect().send(commands...)
+		w.awaitWaiting(len(commands))
+		w.release()
+		for i := range commands {
+			c.expect(fmt.Sprint(100 * (i + 1)))
+		}
+		if deferred := w.server.snapshot().Counts.Deferred; deferred > 20 {
+			return fmt.Errorf("the pipeline is taken back %d times", deferred)
+		}
+		return nil
+	}
+	if err := appendAll(100); err != nil {
+		t.Errorf("even with different commands, %v", err)
+	}
+	known.Bug(t, "pipelined-appends-miss-deadlines", "is taken back", appendAll(1))
+}

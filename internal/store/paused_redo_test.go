@@ -1,9 +1,11 @@
 package store
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"holdout/internal/lab/known"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/store/checkpoint"
 	"holdout/internal/store/storedir"
@@ -99,4 +101,34 @@ func testStoresResumeTheirRedoLogsAndFlushWhenEntriesStopComing(t *testing.T) {
 			t.Errorf("%s has flushed %d of %d entries, and its redo log is paused: %t", s.self, d.FlushedIndex(), last, d.IsRedoLogPaused())
 		}
 	}
+}
+
+func TestStoresThatCrashWithTheirLogLoseAtMostThreeSeconds(t *testing.T) {
+	crash := func(t *testing.T, manyVoters bool) error {
+		l := newLedger(t, 500, time.Hour)
+		l.tuning.FlushEvery = 5 * time.Second // as in production
+		stores := l.startRedundantSite()
+		l.log("two").redundant.Store(manyVoters)
+		// Nine seconds pass, with an entry for each millisecond. This site's shared flush comes at 4.9 s, and no other for 5 s.
+		for range 90 {
+			for l.work(1); l.Last()%100 != 0; {
+				l.Add()
+			}
+			time.Sleep(90 * time.Millisecond)
+		}
+		last := l.Last()
+		l.loseLog(stores, func() int { return 0 })
+		if lost := time.Duration(last-l.recoverFrom(stores)) * time.Millisecond; lost > 3*time.Second {
+			return fmt.Errorf("the site goes back by %v", lost)
+		}
+		return nil
+	}
+	t.Run("with two voters", simtest.Subtest(func(t *testing.T) {
+		if err := crash(t, false); err != nil {
+			t.Error(err)
+		}
+	}))
+	t.Run("with three", simtest.Subtest(func(t *testing.T) {
+		known.Bug(t, "paused-redo-log-loses-more", "goes back by", crash(t, true))
+	}))
 }

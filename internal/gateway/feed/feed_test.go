@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"holdout/internal/gateway/upstream"
+	"holdout/internal/lab/known"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/posting"
 	"holdout/internal/wire"
@@ -315,4 +317,24 @@ func testPollingAtTheEnd(t *testing.T) {
 	if asked := r.takeQueries(); len(asked) != 2 || asked[0].Limit > upstream.LightPostings {
 		t.Errorf("it asked %+v", asked)
 	}
+}
+
+func TestXINFODescribesAFeedThatEndsInAGap(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		r := newRig(t)
+		r.post(5)
+		behind := r.history.Times
+		last := r.post(5)
+		r.history.Times = r.history.Times.JoinedWith(behind)
+		r.tamper = func(q wire.PostingQuery, f *wire.Fetched) { // as a log answers for a cursor in a gap
+			if !q.ByNumber && q.Number == last.Number {
+				f.Postings = &wire.PostingPage{Status: wire.PageForked, Numbers: []uint64{q.Number}}
+			}
+		}
+		var seen error
+		if got := words(r.connect().run("XINFO STREAM postings")); strings.HasPrefix(got, "-") {
+			seen = errors.New(got)
+		}
+		known.Bug(t, "xinfo-fails-at-a-gap", "FORKED the feed has a gap", seen)
+	})
 }

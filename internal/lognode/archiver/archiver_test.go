@@ -2,6 +2,7 @@ package archiver
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -20,6 +21,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/lab/backuptest"
+	"holdout/internal/lab/known"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/logpos"
 	"holdout/internal/storage/backupfile"
@@ -499,5 +501,24 @@ func TestALogSaysIfItArchivesForOtherKeysThanTheSnapshots(t *testing.T) {
 				t.Errorf("after a snapshot for its key, the status is %+v", r.sites["chi"].Status())
 			}
 		}
+	})
+}
+
+func TestWritesBecomeRestorableAgainAfterAGap(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		r := settled(t)
+		r.cutOffAll(true)
+		r.pass(time.Minute)
+		for _, s := range r.sites {
+			s.base.Store(uint64(r.released().Index - 10))
+		}
+		r.cutOffAll(false)
+		healed := time.Now()
+		r.pass(2 * time.Minute)
+		var seen error
+		if status := r.sites["dal"].Status(); status.Gap && status.Archived.After(healed) && status.Restorable.Before(healed) {
+			seen = errors.New("the archive goes on, but nothing after the gap can be restored")
+		}
+		known.Bug(t, "no-snapshot-follows-a-gap", "nothing after the gap", seen)
 	})
 }

@@ -1,6 +1,7 @@
 package postingquery
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/keyhash"
+	"holdout/internal/lab/known"
 	"holdout/internal/lab/postinggen"
 	"holdout/internal/posting"
 	"holdout/internal/posting/stored"
@@ -307,4 +309,19 @@ func TestNoPostingOfADisputedPartitionIsServed(t *testing.T) {
 			t.Errorf("%+v gave %d postings and the status %d", q, len(got), status)
 		}
 	}
+}
+
+func TestTheOriginalClusterRefusesTheCursorsOfARestoredOne(t *testing.T) {
+	s := newSite(1, 1, 10)
+	restored := posting.Cursor{Time: s.Times.PostingTime + 1, Number: s.All[0].Number + 1}
+	unread := s.Times.Postings - restored.Number
+	s.Times.PostingTime = restored.Time + 1
+	s.grow(1)
+	var seen error
+	if got, status := s.query(t, after(restored)); status == wire.PageOK && len(got) > 0 {
+		seen = fmt.Errorf("the reader skips %d postings", got[0].Number-restored.Number-1)
+	} else if status != wire.PageForked {
+		t.Fatalf("the status is %d", status)
+	}
+	known.Bug(t, "reader-returns-to-the-original-cluster", fmt.Sprint("skips ", unread, " postings"), seen)
 }

@@ -17,6 +17,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/format"
+	"holdout/internal/lab/known"
 	"holdout/internal/wire"
 )
 
@@ -437,4 +438,35 @@ func TestTheLeaderMayReadWhileTablesGrow(t *testing.T) {
 	close(stop)
 	reader.Wait()
 	w.verify()
+}
+
+func TestOpenHoldsLeaveRoomForAccounts(t *testing.T) {
+	unknownBeside := func(holds int) int {
+		w := newWorld(t, 1, 1<<20)
+		if err := w.scanAll(); err != nil {
+			t.Fatal(err)
+		}
+		w.run("OPEN payer %d", holds)
+		w.run("OPEN shop 0")
+		for i := range holds {
+			w.run("HOLD hold%d payer shop 1", i)
+		}
+		w.release(0)
+		var keys []string
+		for i := range 2000 {
+			w.run("OPEN customer%d 0", i)
+			keys = append(keys, fmt.Sprint("acustomer", i))
+		}
+		w.release(0)
+		found := answers(w.cache, 0, 1, keys...)
+		return len(slices.DeleteFunc(keys, func(key string) bool { return found[key] != nil }))
+	}
+	if count := unknownBeside(0); count > 0 {
+		t.Fatalf("%d accounts do not fit even without holds", count)
+	}
+	var seen error
+	if count := unknownBeside(10_000); count > 0 {
+		seen = fmt.Errorf("%d accounts find no room", count)
+	}
+	known.Bug(t, "open-holds-crowd-out-accounts", "find no room", seen)
 }

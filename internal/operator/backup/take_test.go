@@ -8,6 +8,8 @@ import (
 	"holdout/internal/logpos"
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -17,6 +19,7 @@ import (
 	"holdout/internal/api/storeapi"
 	"holdout/internal/cluster"
 	"holdout/internal/format"
+	"holdout/internal/lab/known"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/storage/backupfile"
 	"holdout/internal/voting"
@@ -228,4 +231,21 @@ func TestThrottleHoldsToItsRate(t *testing.T) {
 	if took := time.Since(began); took < 400*time.Millisecond-2*maxCredit {
 		t.Errorf("4 MiB at 10 MiB/s took only %v", took)
 	}
+}
+
+func TestAPlainBackupDoesNotShowTheHashSecret(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		f, dir := pretend(t, func(cluster.Process, string) error { return nil }), t.TempDir()
+		_, taking := Take(t.Context(), f.client, Options{Dir: dir, Log: io.Discard})
+		manifest, reading := os.ReadFile(filepath.Join(dir, "manifest.json"))
+		secret, err := f.client.Cluster.HashSecret.MarshalText()
+		if err := errors.Join(taking, reading, err); err != nil {
+			t.Fatal(err)
+		}
+		var seen error
+		if bytes.Contains(manifest, secret) {
+			seen = errors.New("the manifest has the secret in the clear")
+		}
+		known.Bug(t, "plain-backup-holds-the-hash-secret", "in the clear", seen)
+	})
 }

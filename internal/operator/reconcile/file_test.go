@@ -1,11 +1,14 @@
 package reconcile
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"golang.org/x/text/encoding/unicode"
+
+	"holdout/internal/lab/known"
 )
 
 func readAll(text string, style AmountStyle) string {
@@ -132,4 +135,12 @@ func TestAPaymentAboveTheHeaderIsNoTitle(t *testing.T) {
 			t.Errorf("%q gave %q, want %q", above, got, want)
 		}
 	}
+}
+
+func TestAnUnquotedThousandsCommaDoesNotCutAnAmountShort(t *testing.T) {
+	var seen error
+	if readAll("id,amount,note\na,1,234.50\n", AmountStyle{Decimals: 2}) == "a=100" {
+		seen = errors.New("1,234.50 is read as 1.00")
+	}
+	known.Bug(t, "reconcile-reads-half-an-amount", "read as 1.00", seen)
 }

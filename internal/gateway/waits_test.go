@@ -1,0 +1,99 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"strings"
+	"testing"
+
+	"holdout/internal/lab/known"
+	"holdout/internal/wire"
+)
+
+func TestScansAndHugeReadsCostTheNextCommandNoRoundTrip(t *testing.T) {
+	for name, c := range map[string]struct{ read, write string }{
+		"a payment behind ACCOUNTS":    {"ACCOUNTS 0", "TRANSFER t a b 1"},
+		"a key behind SCAN":            {"SCAN 0", "SET k v"},
+		"a payment behind a huge read": {"MGET" + strings.Repeat(" big", 5), "TRANSFER t a b 1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			known.Bug(t, "scans-cost-a-round-trip", "only after the answer", waitOf(t, c.write, c.read))
+		})
+	}
+	if err := waitOf(t, "TRANSFER t a b 1", "SCAN 0"); err != nil {
+		t.Errorf("a payment behind SCAN: %v", err)
+	}
+}
+
+// waitOf gives an error if a write stays in the gateway while the read before it has no answer.
+func waitOf(t *testing.T, write, read string) (seen error) {
+	w := newLedgerWorld(t, unmetered)
+	c := w.connect()
+	c.send("SET big "+mebibyte, read).expect("OK") // from which the gateway learns the read's price
+	c.expectSuccess()
+	w.awaitWaiting(0)
+	w.direct(holdAnswers)
+	c.send(read, write)
+	w.awaitWaiting(2)
+	w.await("an answer to be held", func() (held bool) {
+		w.do(func() { held = len(w.held) > 0 })
+		return held
+	})
+	w.server.shards.each(func(sh *shard) {
+		for _, p := range sh.pipelines.all() {
+			if p.advance(); p.next < p.requests.Tail && p.requests.At(p.requests.Tail-1).Write {
+				seen = errors.New("the write leaves only after the answer")
+			}
+		}
+	})
+	w.release()
+	c.expectSuccess()
+	c.expectSuccess()
+	return seen
+}
+
+func TestAScriptThatReadsATableIsNoHugeWrite(t *testing.T) {
+	pausesItsHost := func(commands ...string) (pauses bool) {
+		w, other := newLedgerWorld(t, unmetered), callerAt(netip.MustParseAddr("127.0.0.2"))
+		w.do(func() { w.callers = other })
+		w.await("the leader's word", func() (heard bool) {
+			w.server.shards.each(func(sh *shard) { heard = sh.census.elsewhere == other })
+			return heard
+		})
+		c := w.connect()
+		c.send("SET fees " + strings.Repeat("1", 150_000)).expect("OK")
+		for _, command := range commands {
+			c.send(command).expectSuccess()
+		}
+		w.server.shards.each(func(sh *shard) { pauses = !sh.cooldowns.Begin(netip.MustParseAddr("127.0.0.1").As16(), 0, 0) })
+		return pauses
+	}
+	if pausesItsHost("MULTI", "GETRANGE fees 0 0", "TRANSFER t a b 1", "EXEC") {
+		t.Error("the same commands in a MULTI count as a huge write")
+	}
+	var seen error
+	if pausesItsHost("EVAL return(redis.call('TRANSFER',KEYS[1],KEYS[2],KEYS[3],redis.call('GETRANGE',KEYS[4],0,0))) 4 t a b fees") {
+		seen = errors.New("the script counts as a huge write")
+	}
+	known.Bug(t, "script-with-a-table-counts-as-huge", "a huge write", seen)
+}
+
+func TestARetriedPOSTJoinsItsOriginal(t *testing.T) {
+	const post = "POST p LEGS a b 30"
+	w := newLedgerWorld(t)
+	before := commandsSent(w)
+	w.direct(every[*wire.Replies](hold))
+	original := w.connect().send(post)
+	w.awaitSent("p")
+	retry := w.connect().send(post)
+	w.awaitWaiting(2)
+	w.release()
+	original.expectSuccess()
+	retry.expectSuccess()
+	var seen error
+	if sent := commandsSent(w) - before; sent > 1 {
+		seen = fmt.Errorf("the leader gets %d commands", sent)
+	}
+	known.Bug(t, "retried-post-does-not-join", "the leader gets", seen)
+}
