@@ -10,7 +10,7 @@
 
 **The fix.** "Can lose" counts only copies that have room. A store without room makes the cluster DEGRADED, and status names it. `logapi.InService` says whether the cluster can do without a process, and refuses to give up the only room for a partition. `safe-to-stop`, `drain`, `site retire` and [the other changes of layout](bug-readdress-stops-the-indispensable-log.md) ask it. A full store or site can still be stopped, since that may be how its disk is grown.
 
-**A fix that failed.** The first version counted the room of the store to be stopped only while that store was current. It passed its tests, but failed one of two runs on the real programs. `safe-to-stop --wait` asks again and again, and says yes at the first moment when that store is one entry behind. The first guess, that a tiny store's report of its room wavers, was wrong: status was steady in four runs.
+**A fix that failed.** The first version (614b2d3c) counted the room of the store to be stopped only while that store was current. It passed its tests, but failed one of two runs on the real programs. `safe-to-stop --wait` asks again and again, and says yes at the first moment when that store is one entry behind. The first guess, that a tiny store's report of its room wavers, was wrong: status was steady in four runs.
 
 **What it does not cover.** The voting core knows nothing of room. A drain or retirement that has been accepted goes ahead if another disk fills while it waits. A leader of an earlier release does not report room.
 
