@@ -100,8 +100,22 @@ func (l *Layout) Unproven(store *Store) PartitionSet {
 
 // Withheld is the partitions that a store must give neither to another store nor to a backup.
 func (c *Cluster) Withheld(name Process) PartitionSet {
+	return c.Disputed.Union(c.Suspected(name))
+}
+
+// Suspected is the partitions in which a store's copy is wrong, or may be.
+func (c *Cluster) Suspected(name Process) PartitionSet {
 	if store, ok := c.Store(name); ok {
-		return c.Disputed.Union(store.Suspect)
+		return store.Suspect
 	}
-	return c.Disputed
+	return PartitionSet{}
+}
+
+// DecidedAgainst is the partitions in which a majority or an operator has chosen another copy than a store's.
+func (c *Cluster) DecidedAgainst(name Process) PartitionSet {
+	undecided := c.Disputed
+	for _, store := range c.AllStores() {
+		undecided = undecided.Without(store.Trusted)
+	}
+	return c.Suspected(name).Without(undecided)
 }

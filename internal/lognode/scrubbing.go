@@ -68,6 +68,9 @@ func (w scrubWorld) Copies() map[cluster.Process]scrub.Copy {
 			has := scrub.Copy{Placed: c.PartitionsOf(store)}
 			if report := living[store]; report.Serving {
 				has.Serves = report.Serves
+				if report.Layout == c.Version { // so it knows what it is suspected of
+					has.Lacks = cluster.AllPartitions().Without(report.Feed)
+				}
 			} else {
 				has.Rebuilding = report.Arrival.Partitions > 0
 			}

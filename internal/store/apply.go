@@ -110,6 +110,7 @@ func (a *applier) maintain(ctx context.Context) error {
 	if d := a.databases.Current(); d != nil && d.Quarantined() == nil {
 		a.obey(d)
 		a.seekSuccessors(ctx, d)
+		a.dropSuspectCheckpoints(d)
 	}
 	return a.repairer.Step(ctx)
 }

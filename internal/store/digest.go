@@ -114,6 +114,9 @@ func (s *Server) digest(ctx context.Context, m *wire.Digest) (*wire.Digested, er
 		defer v.Close()
 		views = append(views, v)
 	}
+	if kept := s.suspectRemnants(views[0].DB, views[0].DB.Partitions()).Intersect(m.Partitions); kept.Len() > 0 {
+		return nil, fmt.Errorf("it has yet to delete its earlier copy of partitions %v, which is suspect", kept)
+	}
 	edition, rest := views[0].DB.Edition(), m.RestPerWork
 	if runtime.GOMAXPROCS(0) < coresForDigestWithoutRest {
 		rest = max(rest, 1)

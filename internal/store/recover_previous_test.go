@@ -35,9 +35,10 @@ func TestARecoveryGoesOnFromPreviousDatabases(t *testing.T) {
 				t.Fatalf("it tells of index %d, and had flushed %d: %v", has.At.Index, stood, err)
 			}
 			source.crash()
-			disputed := l.cluster.Clone() // a dispute over one partition must not bar the others
+			disputed := l.cluster.Clone() // neither its own dispute nor another site's wrong copy may bar a database
 			disputed.Version++
 			disputed.SetRuling(0, cluster.Ruling{Disputed: true, Suspects: []cluster.Process{source.self, stores[0].self}})
+			disputed.SetRuling(1, cluster.Ruling{Trusted: []cluster.Process{source.self, stores[0].self}, Suspects: []cluster.Process{"three/store-0"}})
 			for _, s := range stores {
 				if err := s.layout.Adopt(disputed); err != nil {
 					t.Fatal(err)

@@ -21,6 +21,7 @@ func (s *Server) handleRecovery(mux *http.ServeMux) {
 var errPreviousUnverified = fmt.Errorf("%w, and has not verified its previous database", repair.ErrRebuilding)
 
 // wholeDatabase is the database in use or, while a rebuild finds no source, the previous one.
+// No ruling bars it: a store stays suspect while it has a losing copy there, and a recovery keeps the rulings.
 func (s *Server) wholeDatabase() (*db.DB, error) {
 	d, old := s.databases.Current(), s.databases.OpenPrevious()
 	switch {
@@ -32,11 +33,6 @@ func (s *Server) wholeDatabase() (*db.DB, error) {
 		return nil, errPreviousUnverified
 	case old.Quarantined() != nil || old.Salvaged().Sound != old.Served():
 		return nil, fmt.Errorf("%w, and its previous database is damaged", repair.ErrRebuilding)
-	}
-	// A ruling outlasts a recovery, so a copy that it withholds stays refused. Any other ruling may be about the store's new copy.
-	layout := s.layout.Current()
-	if old.Served().Intersect(layout.Ruled()).Without(layout.Withheld(s.self)).Len() > 0 {
-		return nil, fmt.Errorf("%w, and its previous database may have a copy that the scrub found wrong", repair.ErrRebuilding)
 	}
 	return old, nil
 }

@@ -82,7 +82,7 @@ func (s *Server) report() *wire.Report {
 	report.Needs = d.FlushedIndex()
 	parts, applied := d.Partitions(), d.Applied()
 	report.Applied, report.Times, report.Writes = applied.Position, applied.Times, applied.Writes
-	report.Layout, report.Feed = parts.Layout, parts.Followed().Union(parts.Assigned)
+	report.Layout, report.Feed = parts.Layout, parts.Followed().Union(parts.Assigned).Union(s.suspectRemnants(d, parts))
 	if durable := d.DurablePartitions(); !durable.Rebuilding {
 		report.Flushed = report.Needs
 		report.Durable = durable.Readable(report.Flushed).Intersect(parts.HeldIn(durable)).Intersect(parts.Assigned)

@@ -45,6 +45,8 @@ func TestRulingsOutlastLeadersAndAbsences(t *testing.T) {
 		"it does so while the loser is away":             {"ab-- refused 01", "a-a- served 1", "ab-- served 1", "aa-- served "},
 		"a wrong copy is not served when it is the last": {"aab- served 2", "--b- refused 2", "a-b- served 2", "a-a- served "},
 		"an operator settles it":                         {"ab-- refused 01", "trust", "ab-- served 123", "aa-b served 23", "aaaa served "},
+		"a loser is given the partition back":            {"aab- served 2", "aa_- served 2", "--b- refused 2"},
+		"a loser has dropped the partition":              {"aab- served 2", "aa_- served 2", "aa0- served "},
 		"the losers cannot overturn that":                {"ab-- refused 01", "trust", "-bbb refused 123", "abbb served 123"},
 	} {
 		f := newStores("ash=a chi=a dal=a sea=a", 0)

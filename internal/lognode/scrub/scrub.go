@@ -11,6 +11,7 @@
 // copy that may have been made after the difference arose has no say: see lineage.
 // Without such a majority the partition is refused, until an operator chooses a copy.
 // Either decision is a ruling in the layout, which later comparisons go by: see ruling.go.
+// A store stays suspect until its copy agrees, it says that it has none, or it has left the layout for good.
 package scrub
 
 import (
@@ -66,6 +67,7 @@ type World interface {
 type Copy struct {
 	Placed     cluster.PartitionSet // by the layout
 	Serves     cluster.PartitionSet // empty if it is out of touch
+	Lacks      cluster.PartitionSet // it has said that it keeps nothing of these, not even in a previous database
 	Rebuilding bool
 }
 

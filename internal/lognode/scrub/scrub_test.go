@@ -22,6 +22,7 @@ const odd cluster.Partition = 77
 // fakeStores hold every partition. What they say of the odd one follows a script:
 // a letter for each time that they are asked, the last for ever. 'a' is right, any
 // other letter a wrong digest, '!' a failure, '+' a store that is rebuilding, and '-' a store that is out of touch.
+// The layout has taken everything from a store with '_', which is out of touch, and from one with '0', which has dropped it.
 type fakeStores struct {
 	scrubber *Scrubber
 	mu       sync.Mutex
@@ -46,6 +47,12 @@ func (f *fakeStores) Copies() map[cluster.Process]Copy {
 		c := Copy{Placed: cluster.AllPartitions(), Rebuilding: script == "+"}
 		if script != "-" && !c.Rebuilding {
 			c.Serves = c.Placed
+		}
+		switch script {
+		case "_":
+			c = Copy{}
+		case "0":
+			c = Copy{Lacks: cluster.AllPartitions()}
 		}
 		copies[store] = c
 	}

@@ -103,7 +103,10 @@ func (s *Scrubber) unsettled() (set cluster.PartitionSet, inService map[replica]
 	copies, inService := s.world.Copies(), map[replica]scrubapi.State{}
 	rulings := s.world.Rulings()
 	for p, f := range s.open {
-		present := func(store cluster.Process) bool { return copies[store].Serves.Has(p) || !copies[store].Placed.Has(p) }
+		present := func(store cluster.Process) bool {
+			has, inLayout := copies[store]
+			return has.Serves.Has(p) || has.Lacks.Has(p) || !inLayout
+		}
 		if f.State == scrubapi.Repairing && len(f.Stores) > 0 && !slices.ContainsFunc(f.Stores, present) && !hasNewCopy(p, rulings[p], copies) {
 			continue
 		}

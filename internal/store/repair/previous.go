@@ -121,7 +121,7 @@ func (a *Repairer) deletePrevious(d *db.DB, successors []storedir.Successor) err
 	for _, next := range successors {
 		orphans = orphans.Without(next.Partitions)
 	}
-	orphans = orphans.Without(d.Partitions().Followed()).Without(a.layout.Current().Ruled()) // the scrub has found a wrong copy of those
+	orphans = orphans.Without(d.Partitions().Followed()).Without(a.layout.Current().Withheld(a.self))
 	if a.databases.orphans.Store(&orphans); orphans.Len() == 0 {
 		return a.closeFallback()
 	}

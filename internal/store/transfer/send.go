@@ -106,15 +106,13 @@ func (s *Sender) meetRequest(ctx context.Context, from cluster.Process, out *str
 			return out.refuse(err)
 		}
 	}
-	// A last resort withholds nothing. The cluster may have no other way back to the writes that settle a dispute.
+	withheld := s.withheldFrom(from, err != nil)
 	if !q.pull {
 		o := s.OfferOf(d)
-		if withheld := s.layout.Current().Withheld(s.self); err == nil {
-			o.Partitions, o.Durable = o.Partitions.Without(withheld), o.Durable.Without(withheld)
-		}
 		if only := d.Salvaged(); only != nil {
 			o.At, o.Partitions = only.At, only.Sound
 		}
+		o.Partitions, o.Durable = o.Partitions.Without(withheld), o.Durable.Without(withheld)
 		if err != nil {
 			o.Durable = cluster.PartitionSet{} // it is about to give them up
 		} else {
@@ -126,7 +124,7 @@ func (s *Sender) meetRequest(ctx context.Context, from cluster.Process, out *str
 		}
 		return out.send(o.encode())
 	}
-	if refusal := CheckNotWithheld(s.layout.Current(), s.self, db.Only(q.partition)); refusal != nil && err == nil && q.keptAt == 0 {
+	if refusal := refuseToGive(s.self, withheld.Intersect(db.Only(q.partition))); refusal != nil && q.keptAt == 0 {
 		return out.refuse(refusal)
 	}
 	if old, orphans := s.host.Orphans(); err == nil && orphans.Has(q.partition) {

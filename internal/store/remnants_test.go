@@ -1,0 +1,96 @@
+package store
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/lab/simtest"
+	"holdout/internal/store/checkpoint"
+	"holdout/internal/store/db"
+	"holdout/internal/wire"
+)
+
+func decided(winner, loser cluster.Process) cluster.Ruling {
+	return cluster.Ruling{Trusted: []cluster.Process{winner}, Suspects: []cluster.Process{loser}}
+}
+
+func TestALoserReportsAPartitionUntilNoCrashOrRecoveryCanBringItBack(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		const lost = 255
+		r := newRig(t)
+		r.tuning.Linger = 0
+		r.cluster.SetRuling(lost, decided("one/store-0", "two/store-1"))
+		r.Churn(50)
+		r.startSite("one")
+		s := r.startSite("two")[1]
+		checkpoints := checkpoint.Of(s.databases.Current())
+		r.eventually("it has a checkpoint", func() bool { return checkpoints.Count() > 0 })
+		r.place(s.self, s.owned().Without(db.Only(lost)), s)
+		r.eventually("it says that it has nothing of the partition", func() bool { return !s.report().Feed.Has(lost) })
+		for _, past := range checkpoints.Ranges() {
+			if past.Partitions.Has(lost) {
+				t.Error("a checkpoint has it")
+			}
+		}
+		if s.databases.Current().DurablePartitions().Held.Has(lost) {
+			t.Error("a crash would bring it back")
+		}
+	})
+}
+
+// The loser is rebuilt with the right copy. It must keep its previous database for partitions whose other holder is down.
+func TestALoserGivesNoDigestWhileItsPreviousDatabaseHasTheLosingCopy(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		r := newRig(t)
+		r.cluster.SetRuling(0, decided("two/store-0", "one/store-0"))
+		r.cluster.SetRuling(255, decided("two/store-1", "one/store-0"))
+		r.BeginTerm(3, 0x33)
+		r.Churn(50)
+		peers, s := r.startSite("two"), r.startSite("one")[0]
+		disk := s.crashAfterFlush()
+		r.Churn(10)
+		r.place(s.self, peers[0].owned(), peers...)
+		r.trim("one")
+		release := holdCopies(peers[0])
+		s = s.restartOn(disk)
+		r.eventually("a copy begins", func() bool { return s.Status().Copies > 0 })
+		peersDisk := peers[1].crashAfterFlush()
+		release()
+		s.awaitPlaced()
+
+		ask := &wire.Digest{At: r.Last(), Partitions: db.Only(0)}
+		if _, err := s.digest(t.Context(), ask); err == nil || !strings.Contains(err.Error(), "earlier copy") {
+			t.Errorf("a digest gets the error %v", err)
+		}
+		if !s.report().Feed.Has(255) {
+			t.Error("it says that it has nothing of the partition that the layout took")
+		}
+		peers[1].restartOn(peersDisk)
+		r.eventually("the previous database is deleted", func() bool { return !s.Dir.HasPrevious() })
+		if _, err := s.digest(t.Context(), ask); err != nil || s.report().Feed.Has(255) {
+			t.Errorf("the rulings cannot end: it reports %v, and a digest gets the error %v", s.report().Feed, err)
+		}
+	})
+}
+
+func TestALosingCopyIsNoLastResort(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		r := newRig(t)
+		r.cluster.SetRuling(0, decided("three/store-0", "one/store-0"))
+		r.Churn(20)
+		loser := r.startSite("one")[0]
+		r.log("two")
+		r.trim("two")
+		r.strand(loser)
+		needy := r.start("two/store-0")
+		r.start("two/store-1").expectAll()
+		time.Sleep(10 * time.Second)
+		if needy.report().Serves.Has(0) {
+			t.Fatal("a store that is not suspect serves the losing copy")
+		}
+		r.startSite("three")
+		needy.expectAll()
+	})
+}

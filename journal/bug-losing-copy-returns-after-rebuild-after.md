@@ -1,0 +1,41 @@
+# A losing copy served again after its store had been down
+
+**Found by** an independent model testing the fixes for disputes, on real processes. Release 1.2.0 has the bug too.
+
+## How it showed
+
+A store with wrong balances was down when the operator trusted the other site. After `rebuild_after` its partitions went to its neighbour. When it returned on its old disk, it was given some of them back, and served its old copy.
+Status said HEALTHY, a balance was 1,048,576 too high, and a TRANSFER paid that out.
+
+## The cause
+
+Only its ruling keeps a losing copy out of service. The scrub ended the ruling once the layout no longer placed the partition on the suspect. But a layout deletes nothing, least of all on a store that is down.
+
+## The fix
+
+A store stays suspect until its copy agrees, it says under the present layout that it has nothing of the partition, or it has left the layout for good. Store numbers are never used again.
+That one rule covers `rebuild_after`, a drain, fewer copies and any other move.
+
+Reading the code showed four more ways back for such a copy:
+
+| way back | what stops it now |
+|---|---|
+| A crash before the drop is on the disk | The store reports the partition as still to be dropped |
+| A recovery from a checkpoint that has it | The same, and the store gives no digest of it. It deletes those checkpoints |
+| A recovery or a rebuild from `previous`, after the new copy has agreed | The store reports it and gives no digest until `previous` is gone |
+| A loser that is out of service supplied it as a last resort, to a store that nobody suspected | A last resort withholds a copy that has lost. It still gives an undecided one |
+
+We thought of fetching anew every partition that is given back. A store that misses both layouts cannot tell that it was, so that needs a new field in the layout, and it leaves the other four ways open. The rule above needs no new format.
+
+## Cost
+
+A finding stays `repairing` for as long as its loser is down, unless an operator drains that store. A repair also waits until the loser has deleted its previous database.
+If only a losing copy is left, and its store is out of service, a rebuild waits where it used to take the wrong records. Payments do no more work.
+
+## What remains
+
+A ruling that has ended leaves no trace. If an operator puts back an image of the disk from before the repair, that copy serves until the next scrub, like any that has yet to be found wrong.
+
+## Tests
+
+Two new cases of `TestRulingsOutlastLeadersAndAbsences`, `TestALoserReportsAPartitionUntilNoCrashOrRecoveryCanBringItBack`, `TestALoserGivesNoDigestWhileItsPreviousDatabaseHasTheLosingCopy` and `TestALosingCopyIsNoLastResort` each fail without the fix.
