@@ -25,7 +25,7 @@ An offer has one position, so it names the older one, and only to a store whose 
 **What failed.** A whole copy began its lineage anew, and we took it to be rare that every source would be such a copy. An independent model that tested the fix replaced the peers' stores after an election, while a site was away. That site then kept `previous` for ever, and on a disk over half full it never voted again.
 Every copy now takes over a peer's lineage. `TestACopyCanProveTheHistoryFromBeforeItWasMade` fails without that.
 
-**The cost.** `previous` takes its room for longer while another store is down. It stays until an operator deletes it if no store remembers its term, as when release 1.2.0 has rebuilt all of them since, or if the term has changed and the cluster is at format 6, in which peers send no lineage. The store logs that it keeps it. Payments do no more work.
+**The cost.** `previous` takes its room for longer while another store is down. It stays [until format 8 is active](bug-previous-database-is-forgotten.md) if no store remembers its term, as when release 1.2.0 has rebuilt all of them since, or if the term has changed and the cluster is at format 6, in which peers send no lineage. The store logs that it keeps it. Payments do no more work.
 
 **What we left, and why it is sound.**
 

@@ -28,6 +28,7 @@ const (
 type markedLog interface {
 	protocol.Log
 	Marked(logpos.Position) logpos.Position
+	Lineage() logpos.Lineage
 }
 
 // feed decides what to send one store of the own site. It reads the log, and
@@ -80,6 +81,9 @@ func (f *feed) next(now voting.Time, released logpos.Index) (*wire.Apply, error)
 		apply.Base = max(apply.Base, released)
 	} else if prev, known := f.logAt(f.sent.Index, released); f.heard && known && !f.contradicts(prev) {
 		apply.Prev = prev // if the store is of a history that a recovery gave up, this is how it finds out
+		if f.leadsTo(prev, f.report.Previous) {
+			apply.Passed = f.report.Previous
+		}
 		if err := f.fill(now, apply, released); err != nil {
 			return nil, err
 		}
@@ -89,6 +93,11 @@ func (f *feed) next(now voting.Time, released logpos.Index) (*wire.Apply, error)
 	}
 	f.spokeAt = now
 	return apply, nil
+}
+
+// leadsTo reports whether the log came through an earlier position on its way to one of its own. It knows even if that is trimmed.
+func (f *feed) leadsTo(own, earlier logpos.Position) bool {
+	return earlier.Mark != 0 && logpos.History{End: own, Terms: f.log.Lineage()}.Compare(earlier) == logpos.Contained
 }
 
 // contradicts reports that the store has applied another entry than the log's, in the log's own era. It may then have

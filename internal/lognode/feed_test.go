@@ -179,3 +179,27 @@ func TestAStoreThatWasJustAddedIsSparedThePast(t *testing.T) {
 		t.Fatalf("once it has a position, it is told that the log begins after %d", apply.Base)
 	}
 }
+
+// rememberingLog has terms from before its base.
+type rememberingLog struct {
+	*wal.Log
+	terms logpos.Lineage
+}
+
+func (l rememberingLog) Lineage() logpos.Lineage { return l.terms }
+
+func TestTheLogVouchesOnlyForAPreviousDatabaseOfItsOwnHistory(t *testing.T) {
+	log := rememberingLog{makeLog(t, position(20), "d"), logpos.Lineage{{Term: 1, Mark: 7, First: 1, Last: 9}, {Term: 2, First: 10, Last: 21}}}
+	for previous, want := range map[logpos.Position]bool{
+		{Term: 1, Mark: 7, Index: 9}:  true,
+		{Term: 1, Mark: 7, Index: 10}: false,
+		{Term: 1, Mark: 8, Index: 9}:  false,
+		{Term: 1, Index: 9}:           false,
+	} {
+		f := newFeed(log, position(20))
+		f.observe(0, wire.Report{Applied: position(20), Feed: cluster.AllPartitions(), Previous: previous})
+		if passed := wantFed(t, f, 0, 21, 21).Passed; (passed == previous) != want {
+			t.Errorf("asked about %v, it vouches for %v", previous, passed)
+		}
+	}
+}

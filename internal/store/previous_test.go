@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/engine"
+	"holdout/internal/format"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/lab/storetest"
 	"holdout/internal/logpos"
@@ -264,5 +265,63 @@ func TestACopyCanProveTheHistoryFromBeforeItWasMade(t *testing.T) {
 		s := a.comeBack(a.disk)
 		s.expectAll()
 		a.eventually("the previous database is deleted", func() bool { return !s.Dir.HasPrevious() })
+	})
+}
+
+// As above, but the copies are made at a format in which they get no lineage.
+func TestThePreviousDatabaseIsDeletedIfOnlyTheLogRemembersItsTerm(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		r := newRig(t)
+		r.cluster.Format = format.Second
+		r.BeginTerm(3, 0x33)
+		r.Churn(20)
+		first, s := r.startSite("two"), r.startSite("one")[0]
+		disk := s.crashAfterFlush()
+		r.BeginTerm(4, 0x44)
+		r.Churn(5)
+		r.trim("three")
+		copies := r.startSite("three")
+		for _, source := range first {
+			source.crash()
+		}
+		r.cluster = r.cluster.Clone()
+		r.cluster.Format = format.Fourth
+		r.place(s.self, s.owned(), copies...)
+		r.trim("one")
+		s = s.restartOn(disk)
+		s.expectAll()
+		time.Sleep(longEnoughToDelete)
+		if !s.Dir.HasPrevious() {
+			t.Fatal("it is deleted without proof")
+		}
+		s.log.remembers.Store(true)
+		r.eventually("the previous database is deleted", func() bool { return !s.Dir.HasPrevious() })
+	})
+}
+
+// The only source of a rebuild dies. A previous database has the partitions too, but from before the rebuild began.
+func TestARebuildGoesBackToAnotherStoresPreviousDatabase(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		r := newRig(t)
+		r.BeginTerm(3, 0x33)
+		r.Churn(50)
+		peers, s := r.startSite("two"), r.startSite("one")[0]
+		disk := s.crashAfterFlush()
+		r.trim("three")
+		peers[1].await(r.Churn(10))
+		holdCopies(peers[1])
+		needy := r.start("three/store-2")
+		r.eventually("its rebuild begins", func() bool { return needy.Status().Copies > 0 })
+
+		r.place(s.self, peers[0].owned(), peers[0], peers[1], needy)
+		r.trim("one")
+		release := holdCopies(peers[0])
+		s = s.restartOn(disk)
+		r.eventually("a copy begins", func() bool { return s.Status().Copies > 0 })
+		needysDisk := needy.crash() // or it would be served as by a last resort, before s is in service
+		peers[1].crash()
+		release()
+		s.awaitPlaced()
+		needy.restartOn(needysDisk).expectAll()
 	})
 }

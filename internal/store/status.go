@@ -79,6 +79,9 @@ func (s *Server) report() *wire.Report {
 		}
 		return report
 	}
+	if s.layout.Current().Format >= format.Fourth {
+		report.Previous = s.databases.PreviousAt()
+	}
 	report.Needs = d.FlushedIndex()
 	parts, applied := d.Partitions(), d.Applied()
 	report.Applied, report.Times, report.Writes = applied.Position, applied.Times, applied.Writes

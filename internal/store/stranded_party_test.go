@@ -11,6 +11,7 @@ import (
 	"holdout/internal/api/storeapi"
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/lab/known"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/posting/stored"
 	"holdout/internal/storage/backupfile"
@@ -158,5 +159,27 @@ func TestAPartyThatHasMissedAClientsWriteDoesNotReturnWithoutIt(t *testing.T) {
 		if s.databases.StrandedDB() == nil {
 			t.Error("it has not stayed as it was")
 		}
+	})
+}
+
+// No client writes to partition 0. But the other party restarts before it hears of the dispute, and so no longer knows that.
+func TestAPartyReturnsThoughNoPeerCanProveThatItMissedNoWrite(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		d := newDispute(t)
+		rule := func(r cluster.Ruling) {
+			d.cluster = d.cluster.Clone()
+			d.cluster.SetRuling(0, r)
+			d.place(d.away.self, d.away.owned(), d.sources...)
+			d.eventually("the peer obeys", func() bool { return d.sources[0].report().Layout == d.cluster.Version })
+		}
+		disputed := d.cluster.RulingOn(0)
+		rule(cluster.Ruling{})
+		d.goOn()
+		d.sources[0] = d.sources[0].restartOn(d.sources[0].crashAfterFlush())
+		rule(disputed)
+		s := d.comeBack(d.disk)
+		time.Sleep(10 * time.Second)
+		_, problem := s.databases.Serving()
+		known.Bug(t, "outage-bars-the-right-copy", "its log holds only what follows", problem)
 	})
 }

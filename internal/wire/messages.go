@@ -276,11 +276,14 @@ type Apply struct {
 	Redundant bool
 	// FewVoters says that fewer than three sites vote, so that the store's checkpoints may soon be all that a recovery has. Since format.Fourth.
 	FewVoters bool
+	// Passed repeats the report's Previous if the log came through that position on its way to Prev. Since format.Fourth.
+	Passed logpos.Position
 }
 
 func (m *Apply) fields(f *codec.Fields) {
 	codec.BoolField(f, 1, &m.Redundant)
 	codec.BoolField(f, 2, &m.FewVoters)
+	codec.ValueField(f, 3, &m.Passed, logpos.AppendPosition, logpos.ReadPosition)
 }
 
 // Applied is one log entry as a store sees it.
@@ -320,11 +323,14 @@ type Report struct {
 
 	RetentionSetting time.Duration // id_retention in the store's cluster file. Since format.Third
 	CompactionDebt   uint8         // how many more sorted runs it has than it should. Since format.Third
+
+	Previous logpos.Position // how far its previous database had come, if it has one. Since format.Fourth
 }
 
 func (m *Report) fields(f *codec.Fields) {
 	codec.IntField(f, 1, &m.RetentionSetting)
 	codec.UintField(f, 2, &m.CompactionDebt)
+	codec.ValueField(f, 3, &m.Previous, logpos.AppendPosition, logpos.ReadPosition)
 }
 
 // Headroom is the room that the store needs for what is on its way to its disk, and to compact.

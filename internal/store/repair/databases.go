@@ -27,6 +27,8 @@ type Databases struct {
 	fallback atomic.Pointer[db.DB]
 	// orphans are the partitions of the previous database that no store in service has. See Orphans.
 	orphans atomic.Pointer[cluster.PartitionSet]
+	// previousAt is how far the previous database had come, or nil if there is none.
+	previousAt atomic.Pointer[logpos.Position]
 	// reached is how far a damaged database had come, while the store waits to make it again. See logHas.
 	reached atomic.Pointer[logpos.Position]
 	// obstacle is set while it is known that the log cannot carry on from the database.
@@ -50,6 +52,14 @@ func (s *Databases) HasFallback() bool { return s.OpenPrevious() != nil }
 
 // OpenPrevious returns the previous database if it is open, and otherwise nil.
 func (s *Databases) OpenPrevious() *db.DB { return s.fallback.Load() }
+
+// PreviousAt is how far the previous database had come, or zero if there is none.
+func (s *Databases) PreviousAt() logpos.Position {
+	if at := s.previousAt.Load(); at != nil {
+		return *at
+	}
+	return logpos.Position{}
+}
 
 // ReachedBeforeDamage is how far a damaged database had come, or nil unless the store needs the log to confirm that.
 func (s *Databases) ReachedBeforeDamage() *logpos.Position { return s.reached.Load() }

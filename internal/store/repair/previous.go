@@ -25,6 +25,14 @@ type previousWatch struct {
 	nextLook time.Duration
 	search   chan []storedir.Successor // nil unless one is under way
 	warned   bool
+	byLog    logpos.History // see HearPassed
+}
+
+// HearPassed notes that the log came to a position through that of the previous database. It may be the only one to remember that term.
+func (a *Repairer) HearPassed(passed, at logpos.Position) {
+	if passed.Index != 0 {
+		a.previous.byLog = logpos.HistoryThrough(at, []logpos.Position{passed})
+	}
 }
 
 // previousContents must first be called before the previous database is opened, since that locks it.
@@ -43,8 +51,10 @@ func (a *Repairer) previousContents() *storedir.Contents {
 func (a *Repairer) tendPrevious(ctx context.Context, d *db.DB) error {
 	w, old := &a.previous, a.previousContents()
 	if old == nil {
+		a.databases.previousAt.Store(nil)
 		return nil
 	}
+	a.databases.previousAt.Store(&old.At)
 	select {
 	case found := <-w.search:
 		w.search, w.nextLook = nil, a.Clock.Monotonic()+retriesPerLook*a.Tuning.CopyRetry
@@ -55,17 +65,21 @@ func (a *Repairer) tendPrevious(ctx context.Context, d *db.DB) error {
 		return nil
 	}
 	search := transfer.SuccessorSearch{Of: *old}
+	if w.byLog.End.Index != 0 {
+		search.Known = []storedir.Successor{{History: w.byLog}}
+	}
 	switch era := a.layout.Current().Era; {
 	case old.At.Term.Era() < era.Number && !era.Had(old.At):
 		return a.leavePreviousToOperator("a forced recovery has given up some of its writes")
 	case a.inService && d.FlushedIndex() >= old.At.Index:
-		search.Known = []storedir.Successor{a.peers.OwnSuccessor(d)}
+		own := a.peers.OwnSuccessor(d)
+		search.Known = append(search.Known, own)
 		switch {
 		case old.Unproved(search.Known).Len() == 0:
 			return a.deletePrevious(d, search.Known)
 		case old.At.Index == 0:
 			return a.leavePreviousToOperator("it is too damaged to tell how far it had come")
-		case search.Known[0].History.Compare(old.At) == logpos.Diverged:
+		case own.History.Compare(old.At) == logpos.Diverged:
 			return a.leavePreviousToOperator("it is of another history")
 		}
 	case d != nil && a.lacksRoom(d):

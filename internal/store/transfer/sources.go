@@ -31,6 +31,7 @@ var ErrLogFirst = errors.New("this site is behind in the log, which needs the li
 type source struct {
 	Answer
 	asking         bool
+	askedForAny    bool // it was last asked for an offer from any index: see surveyIfDue
 	askedAt        time.Duration
 	restUntil      time.Duration
 	suppliedAt     time.Duration // when a pull last ended that had brought something
@@ -65,9 +66,17 @@ func (m *scheduler) surveyIfDue(ctx context.Context, parts *db.PartitionState, s
 		}
 		if s := m.sources[peer]; !s.asking {
 			s.asking, s.askedAt = true, now
+			// A peer that has nothing to give from that index on may have a previous database. An offer
+			// from there is too old to use, but makes the rebuild begin anew: see countSourcesBehind.
+			hadNothing := s.At.Index != 0 && s.Partitions.Intersect(parts.Arriving).Len() == 0
+			s.askedForAny = parts.Rebuilding && failed && s.Refusal == nil && (hadNothing || s.askedForAny)
+			q := askForOffer(since)
+			if s.askedForAny {
+				q = askForOffer(db.Genesis)
+			}
 			m.tasks.Go(func() {
 				select {
-				case m.answers <- m.ask(ctx, peer, askForOffer(since)):
+				case m.answers <- m.ask(ctx, peer, q):
 				case <-ctx.Done():
 				}
 			})
