@@ -179,6 +179,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [losing-copy-returns-after-rebuild-after](bug-losing-copy-returns-after-rebuild-after.md) | a store that had lost a dispute was given its partitions back, and served wrong balances |
 | [another-sites-ruling-bars-the-previous-database](bug-another-sites-ruling-bars-the-previous-database.md) | a recovery refused a sound database because another site had a wrong copy |
 | [previous-database-is-forgotten](bug-previous-database-is-forgotten.md) | a previous database was kept for ever, or was not offered to a rebuild that needed it |
+| [recover-drops-the-trusted-copy](bug-recover-drops-the-trusted-copy.md) | a recovery chose between a site's two copies without a look at their dispute |
 | [another-voters-file](bug-another-voters-file.md) | another log's segment, or another witness's state, was believed |
 | [two-damaged-copies](bug-two-damaged-copies.md) | two damaged copies did not mend each other, and an outdated one was deleted for a damaged one. **Open** where they cannot show that nothing is lost |
 | [wrong-file-put-back](bug-wrong-file-put-back.md) | another store's table or file of ids was believed |

@@ -105,7 +105,12 @@ func (r *Recovery) settle(ctx context.Context, c *wholeCopy) error {
 	if level && !proven && !canGoBack {
 		return errUnproven
 	}
-	if c.end = c.ahead; level && proven {
+	dropped := r.rightCopiesDropped(c)
+	if level && dropped.Len() > 0 && !canGoBack {
+		return fmt.Errorf("but they cannot go back to one position, and joining them would drop a copy of partitions %v that may be the only right one. "+
+			"Go on from another site, or restore a backup", dropped)
+	}
+	if c.end = c.ahead; level && proven && dropped.Len() == 0 {
 		if c.ahead == c.behind {
 			return nil
 		}
@@ -126,6 +131,17 @@ func (r *Recovery) settle(ctx context.Context, c *wholeCopy) error {
 		return errTwoHistories
 	}
 	return nil
+}
+
+// rightCopiesDropped returns the partitions in which joining the stores where they stand would cost a copy that is trusted, or may yet be.
+// A store that has to skip entries keeps only its share, and those shares do not overlap. Stores that go back to one position keep all that they have there.
+func (s *survivors) rightCopiesDropped(c *wholeCopy) (dropped cluster.PartitionSet) {
+	for p, share := range c.shares {
+		if share.At != c.ahead.Index {
+			dropped = dropped.Union(s.stores[p].Partitions.Without(share.Partitions).Without(s.layout.DecidedAgainst(p)))
+		}
+	}
+	return dropped.Intersect(s.layout.Ruled())
 }
 
 var errUnproven = errors.New("but they stand in different terms, and nothing proves that they share one history, so their last writes could be half applied. " +

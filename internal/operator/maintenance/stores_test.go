@@ -392,3 +392,25 @@ func testAShorterHistoryIsToldOfButNotAdvised(t *testing.T) {
 		t.Errorf("it says:\n%s", text)
 	}
 }
+
+// Both stores have partition 0. The one that is further on, by entries without writes, has the copy that lost.
+func TestARecoveryDropsNoCopyThatMayBeTheRightOne(t *testing.T) {
+	for name, floor := range map[string]logpos.Index{"they can go back": 190, "they cannot": 230} {
+		t.Run(name, simtest.Subtest(func(t *testing.T) {
+			f := newFakeClusterOf(t, 2)
+			f.Cluster.SetRuling(0, cluster.Ruling{Trusted: []cluster.Process{"chi/store-0"}, Suspects: []cluster.Process{"chi/store-1"}})
+			f.storeAt(0, 200, 200, 150)
+			f.storeAt(1, 230, floor, 150)
+			f.change("chi/log", func(p *fakeProcess) { p.remains.Stores = nil })
+			f.change("chi/store-1", func(p *fakeProcess) { p.holds.Partitions.Add(0) })
+			r, err := planRecovery(t.Context(), f.Client, Choice{})
+			if floor > 200 {
+				wantError(t, err, "may be the only right one")
+			} else if err != nil {
+				t.Fatal(err)
+			} else if !r.copy.shares["chi/store-0"].Partitions.Has(0) {
+				t.Error("the trusted store is to drop its copy")
+			}
+		}))
+	}
+}
