@@ -14,7 +14,7 @@ For a client that goes on, the leader remembers what it has postponed. An ALTER 
 
 **Tests.** `TestWhatFollowedAnExpiryCanBeSentAgain`, `TestAWriteThatIsSentAgainWaitsForThatOfAnotherClient` and `TestAPostponedPaymentDelaysOnlyTheFreezeOfItsOwnAccounts` in `engine`, and `TestTheRunbookForResendingRestoresTheBooks` on real processes.
 
-**Cost.** Until `resume-expiry`, a new payment that deserves a refusal gets UNAVAILABLE too, since nothing tells it from a resent one. It also delays a freeze of its accounts, until it succeeds, its id is given up with RELEASE (which does not work for a HOLD), or expiry is resumed. Outside the pause no cost shows: in three alternating runs on a busy machine, `BenchmarkTransfer` took 2.9 to 3.8 µs before and 2.7 to 3.2 µs after.
+**Cost.** Until `resume-expiry`, a new payment that deserves a refusal gets UNAVAILABLE too, since nothing tells it from a resent one. It also delays a freeze of its accounts, until it succeeds, its id is given up with RELEASE (which does not work for a HOLD), or expiry is resumed. Outside the pause no cost shows: in three alternating runs on a busy machine, `BenchmarkTransfer` took 2.9 to 3.8 µs before and 2.7 to 3.2 µs after. [A write with a part that was refused the first time](bug-script-with-a-fallback-cannot-be-sent-again.md) waits for the whole pause.
 
 **What stays with the clients.** Only they know the original order. One that goes on past UNAVAILABLE, against the runbook, can still have a later payment take the money of an earlier one. After a failover its freeze can overtake too, since the leader's memory is not in the log. The earlier payment then keeps getting UNAVAILABLE, and its id stays free until expiry is resumed.
 

@@ -10,6 +10,8 @@ import (
 
 // While expiry is paused, clients send again the writes that a restore or a forced recovery has given up. Each of those
 // succeeded once. It can fail now only because something that came before it is still missing: another write, or an expiry.
+// The exception is a part of a MULTI or a script that was refused the first time too. Nothing here can tell that from a part
+// that had succeeded, so it waits as well: see journal/bug-script-with-a-fallback-cannot-be-sent-again.md.
 //
 // Invariant: while expiry is paused, no refusal spends an id. The command is postponed instead: it is undone
 // whole, be it a MULTI or a script, and answered UNAVAILABLE.

@@ -133,3 +133,60 @@ func TestNothingOvertakesAPaymentThatWaitsToBeSentAgain(t *testing.T) {
 		})
 	}
 }
+
+// checkout was acknowledged with its tip refused, since the bonus account was empty.
+const (
+	tipFromBonus = "TRANSFER tip bonus b 2"
+	checkout     = tipFromBonus + "; CAPTURE order; INCR orders"
+)
+
+// newBankBeforeCheckout has lost the checkout, and the hold that it captured is overdue.
+func newBankBeforeCheckout(t *testing.T) *world {
+	w := newRecoveredBank(t)
+	w.expectCode("", "OPEN bonus 0", "HOLD order a b 50 EX 5")
+	w.wait(time.Minute)
+	return w
+}
+
+func TestAWriteWithARefusedPartCanBeSentAgainUnchanged(t *testing.T) {
+	w := newBankBeforeCheckout(t)
+	var seen error
+	if code := w.send(checkout); code != "NOFUNDS" {
+		seen = fmt.Errorf("the checkout gets %s", code)
+	}
+	known.Bug(t, "script-with-a-fallback-cannot-be-sent-again", "gets UNAVAILABLE", seen)
+}
+
+// The state and the command are those of the test above, but here the tip had succeeded, after another client's top-up.
+func TestAPartThatHadSucceededIsNotRefusedWhenSentAgain(t *testing.T) {
+	w := newBankBeforeCheckout(t)
+	w.expectCode("UNAVAILABLE", checkout)
+	w.expectCode("", "TRANSFER topup a bonus 2", checkout)
+	w.expect("BALANCE b", "[[52, 0]]")
+	w.expect("GET orders", `"1"`)
+}
+
+func TestTheRunbookRestoresAWriteWithARefusedPart(t *testing.T) {
+	resume := func(w *world) { w.x.ResumeExpiry(); w.wait(time.Minute); w.sweep() }
+	for way, follow := range map[string]func(*world){
+		"the parts that succeeded": func(w *world) {
+			w.expectCode("", "RELEASE tip", "CAPTURE order; INCR orders")
+			resume(w)
+		},
+		"unchanged, after the pause": func(w *world) {
+			w.expectCode("", "ADJUST keep order 50 EX 3600")
+			resume(w)
+			w.expectCode("NOFUNDS", checkout)
+		},
+	} {
+		t.Run(way, func(t *testing.T) {
+			w := newBankBeforeCheckout(t)
+			w.expectCode("UNAVAILABLE", checkout)
+			follow(w)
+			w.expectCode("", "TRANSFER topup a bonus 2")
+			w.send(tipFromBonus) // a late retry, which must move nothing
+			w.expect("BALANCE a b bonus", "[[48, 0], [50, 0], [2, 0]]")
+			w.expect("GET orders", `"1"`)
+		})
+	}
+}

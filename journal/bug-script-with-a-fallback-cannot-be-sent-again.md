@@ -1,0 +1,30 @@
+# A script with a fallback cannot be sent again unchanged
+
+**Open.** The leader cannot know the right answer, so it waits. The runbook now tells the client how to give that answer.
+
+**Found by** an independent model testing [the fix for resending](bug-resending-spends-the-ids-of-dependent-payments.md), on real processes. That fix, 1ef4b83f, caused it.
+
+**How it showed.** A script took a tip from a bonus account or, if that was refused, from a wallet, and then captured a hold. The bonus account was frozen. After a restore, the script got UNAVAILABLE for as long as expiry was paused. `resume-expiry` then released the hold, and the shop got 0 of its 52. A MULTI with a refused part waits in the same way.
+
+**Cause.** The fix assumed that every part of an acknowledged write had succeeded. So it takes each refusal for a sign that an earlier write is missing, and undoes the whole command.
+
+**Why no rule in the leader is safe.** Take two histories after one backup, in which the bonus account is frozen.
+
+| history | what was lost | the right answer when the script comes back first |
+|---|---|---|
+| 1 | the script, which took the tip from the wallet | run it |
+| 2 | another client's ALTER that thawed the account, and then the script, which took the tip from the bonus account | wait for the ALTER |
+
+The leader has the same state and gets the same bytes in both, since the record of the first outcome is among what was lost. Any rule that runs the script in history 1 also runs it in history 2. There it refuses an acknowledged payment for good, debits a wallet that never paid, and gives the same reply as the first time, so nobody notices. Waiting in history 1 changes nothing, and the client sees why.
+
+**Rejected without building.**
+
+- Letting a refusal stand if the script catches it, or if another part of the MULTI succeeds, is wrong in history 2. So is undoing 1ef4b83f.
+- Letting it stand after some tries or some time is wrong whenever the other client is slower than that.
+- Keeping a postponed command's holds open after `resume-expiry` would rest on the leader's memory, which a failover loses. ADJUST does the same through the log.
+
+**What loses nothing.** [The runbook](../docs/runbooks.md#holdoutexpirypaused) has two ways. A client that knows what the write did releases the refused ids, and sends the parts that succeeded as one MULTI, in their place in the order. One that does not know extends the holds with ADJUST, and sends the write unchanged after the pause. Refusals are final by then, so the second way needs the remaining writes in their exact order.
+
+**What a fix would take.** The client would have to name the refusals that it expects, which needs a new option for EVAL and MULTI. A write that is sent unchanged would still wait.
+
+**Tests.** `TestAWriteWithARefusedPartCanBeSentAgainUnchanged` is expected to fail. `TestAPartThatHadSucceededIsNotRefusedWhenSentAgain` needs the opposite reply to the same command in the same state. `TestTheRunbookRestoresAWriteWithARefusedPart` follows both ways.
