@@ -21,3 +21,9 @@ So a long pipeline's wait in a queue that moves is left out too. The 400 groups 
 
 **Tests.** `TestABulkLoadOnASlowClusterNeverMeetsItsDeadline` and `TestTimeBehindManyAnsweredCommandsCountsOnlyAfterAnOutage`.
 The first replaces `TestABulkLoadIsNotReadFasterThanASlowClusterAnswersByItsDeadline`, which counted the commands that had been read, and so assumed the other fix. It has the same load, runs six times as long, and allows no failure.
+
+**The fix spared a client that it should have shed** (steady-client-outlives-its-deadline). An independent model testing commit 2ba62ea3 sent 21 ACCOUNTS and 21 payments a second at a fixed pace. Payments took up to 75 s, with a deadline of 10 s.
+A connection counts as paced only after 2 s in which nothing waited, so one that was behind from its start stayed a bulk load.
+`Profile.Outruns` now tells when commands have trickled in and the backlog has reached three times that of its first second, and no deadline starts again until that backlog ends. Trickling alone would not do, since a bulk load with a small window trickles too.
+In two runs of the script 20 and 131 of 294 payments failed, and the longest waited 10.1 s. The cost is that a bulk load which is written slowly, with no window, looks the same and meets its deadline.
+The test is `TestOnlyAClientThatWaitsForRepliesHasItsDeadlinesRestarted`.

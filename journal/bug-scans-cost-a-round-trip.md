@@ -1,10 +1,10 @@
 # Scans and huge reads cost the next command a round trip
 
-**Open.** No fix has been tried.
+**Open.** Letting payments pass a SCAN or DBSIZE [gave wrong answers](bug-one-pipeline-is-refused-by-an-idle-cluster.md), and was undone.
 
 **Who found it.** The model that fixed [pipelines with statements and scans](bug-one-pipeline-is-refused-by-an-idle-cluster.md).
 
-**How it shows.** A payment waits for the answer to an ACCOUNTS or a read of over 4 MiB before it, and a command on keys waits for a SCAN or DBSIZE. Such a mix runs at about ten scans a second on the demo.
+**How it shows.** Every command waits for the answer to a SCAN, DBSIZE or ACCOUNTS before it, and a write waits for a read of over 4 MiB. Such a mix runs at about ten scans a second on the demo.
 
 **Cause.** These reads cannot travel in the stream of writes, and no bookmark can date them. Waiting keeps the connection's order.
 

@@ -111,12 +111,12 @@ func TestEveryCommandInAMULTI(t *testing.T) {
 // No answer comes until the payment behind the command has reached the leader, so the command costs that payment no round trip.
 func TestEveryCommandBetweenPayments(t *testing.T) {
 	payments := 0
-	eachCommand(t, func(*world) {}, func(w *world, c *client, command string, _ role) {
+	eachCommand(t, func(*world) {}, func(w *world, c *client, command string, does role) {
 		payments++
 		last := fmt.Sprint("after", payments)
 		w.direct(holdAnswers)
 		c.send(fmt.Sprint("TRANSFER before", payments, " a b 1"), command, "TRANSFER "+last+" a b 1")
-		if command != "ACCOUNTS 0" { // a payment could see what that lists
+		if does != scansNames { // see TestNoReplyIsOlderThanAScanBeforeIt
 			w.awaitSent(last)
 		}
 		w.release()

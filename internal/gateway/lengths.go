@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"holdout/internal/engine"
+	"holdout/internal/engine/command"
 )
 
 const (
@@ -46,6 +47,14 @@ func (l *lengths) noteDeferral(r *request, now time.Duration) {
 		l.set(length, now)
 	}
 	l.sinceDeferral = 0
+}
+
+// lengthShown is that of the longest stored value that a reply tells of.
+func lengthShown(c engine.Command, reply *engine.Reply) int {
+	if reply.Kind == engine.KindInteger && c.Code() == command.OpAppend {
+		return int(reply.Int)
+	}
+	return reply.Longest()
 }
 
 // noteReply takes the length of the longest value in a reply.

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -68,14 +69,14 @@ func TestAPipelineOfEqualAPPENDsIsNotSentAgainForEachOfThem(t *testing.T) {
 		w := newWorld(t, unmetered)
 		var commands []string
 		for i := range 100 {
-			commands = append(commands, fmt.Sprintf("APPEND log %0100d", i%kinds))
+			commands = append(commands, fmt.Sprintf("APPEND log %03000d", i%kinds))
 		}
 		w.direct(holdAnswers)
 		c := w.connect().send(commands...)
 		w.awaitWaiting(len(commands))
 		w.release()
 		for i := range commands {
-			c.expect(fmt.Sprint(100 * (i + 1)))
+			c.expect(fmt.Sprint(3000 * (i + 1)))
 		}
 		if deferred := w.server.snapshot().Counts.Deferred; deferred > 20 {
 			return fmt.Errorf("the pipeline is taken back %d times", deferred)
@@ -85,5 +86,18 @@ func TestAPipelineOfEqualAPPENDsIsNotSentAgainForEachOfThem(t *testing.T) {
 	if err := appendAll(100); err != nil {
 		t.Errorf("even with different commands, %v", err)
 	}
-	known.Bug(t, "pipelined-appends-miss-deadlines", "is taken back", appendAll(1))
+	if err := appendAll(1); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAnAPPENDCostsNoMoreThanWhatItAdds(t *testing.T) {
+	w := newWorld(t, unmetered)
+	w.connect().send("SET log " + mebibyte[:300_000]).expect("OK")
+	w.connect().send("APPEND log x").expect("300001")
+	var seen error
+	if w.server.snapshot().Counts.Deferred > 0 {
+		seen = errors.New("it is deferred until it has paid for the whole value")
+	}
+	known.Bug(t, "pipelined-appends-miss-deadlines", "the whole value", seen)
 }

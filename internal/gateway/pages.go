@@ -11,13 +11,14 @@ import (
 
 // A command that reads pages cannot travel in the stream. If it waited for the writes before it, and those behind it waited
 // in turn, a connection that mixes them would get two commands through in two round trips. So it only takes its place in the
-// connection's order, and its pages are then fetched by a second pipeline while the later commands go on. Replies still leave in order.
+// connection's order, and its pages are then fetched by a second pipeline. Replies still leave in order.
 //
 // Invariant: a reply shows every earlier command of its connection, and no later one.
 //
-//   - A read of postings sends a stand-in through the stream, which brings back an engine.Bookmark. Its reply is as of there.
-//   - A scan is no snapshot. It begins once all before it have taken effect, and only commands
-//     that can neither change nor see what it lists may leave before it has ended.
+//   - A read of postings sends a stand-in through the stream, which brings back an engine.Bookmark. Its reply is as of there,
+//     so the later commands go on meanwhile.
+//   - A scan is no snapshot. It begins once all before it have taken effect, and nothing behind it leaves
+//     before it has ended. Its pages may be from any position until then, so a command that left sooner could show an older state.
 
 func (r *request) isScan() bool { return r.Page != nil && r.Page.Postings == nil }
 
@@ -52,35 +53,33 @@ func (r *request) takePlace(reply *engine.Reply) {
 func (p *pipeline) placeScan(r *request) bool {
 	r.placed, r.Price = true, admission.Price{}
 	p.next++
-	p.scans.onTheirWay.note(r, p.next)
+	p.scans.note(r, p.next)
 	p.shard.touch(p)
 	return true
 }
 
-// scans is what a connection's later commands must know of its scans.
+// scans is what a connection's later commands must know of its scans. At most one of those is on its way.
 type scans struct {
-	onTheirWay, decided scanEnds
-	position            logpos.Index // the furthest that they have shown
+	end      uint64       // the number of the request that follows the latest
+	position logpos.Index // the furthest that they have shown
 }
 
-// scanEnds has the numbers of the requests that follow the last scan of each kind.
-type scanEnds struct{ keys, accounts uint64 }
-
-func (e *scanEnds) note(r *request, end uint64) {
-	switch {
-	case !r.isScan():
-	case r.Page.Accounts:
-		e.accounts = end
-	default:
-		e.keys = end
+func (s *scans) note(r *request, end uint64) {
+	if r.isScan() {
+		s.end = end
 	}
 }
 
-// awaitsScan reports whether the next request could change or see what an unanswered scan lists.
-// A local read waits in any case, since it must not be from before the position that the scan shows.
+// takeBackFrom forgets a scan that is to be dispatched afresh.
+func (s *scans) takeBackFrom(first uint64) {
+	if s.end > first {
+		s.end = 0
+	}
+}
+
+// awaitsScan reports whether the next request is behind an unanswered scan.
 func (p *pipeline) awaitsScan(r *request) bool {
-	ends, first := p.scans.onTheirWay, p.requests.Head
-	if first < ends.accounts && !r.isScan() || first < ends.keys && (r.Local || r.Page == nil && !r.Command.Code().OfMoney()) {
+	if p.requests.Head < p.scans.end {
 		return true
 	}
 	if r.Local { // any other read is later than the scans by itself

@@ -42,10 +42,31 @@ func TestAScanShowsTheKeysBeforeItAndNoneBehindIt(t *testing.T) {
 	w := newLedgerWorld(t)
 	w.direct(every[*wire.Read](hold))
 	c := w.connect().send("SET early v", "DBSIZE", "SCAN 0", "TRANSFER t a b 1", "SET late v", "DBSIZE")
-	w.awaitSent("t")
-	w.awaitHeld(2)
+	w.awaitHeld(1)
 	w.release()
 	c.expect("OK", "1", "[0 [early]]", "999", "OK", "2")
+}
+
+func TestNoReplyIsOlderThanAScanBeforeIt(t *testing.T) {
+	for command, want := range map[string]string{"BALANCE a": "[[999 ...", "TRANSFER mine a b 1": "998", "XLEN postings": "3", "DBSIZE": "1"} {
+		t.Run(command, func(t *testing.T) {
+			w := newLedgerWorld(t, unmetered)
+			w.direct(func(p parcel) fate {
+				if read, ok := p.message.(*wire.Read); ok && read.Scan != nil && read.Scan.Limit == 77 {
+					return hold
+				}
+				return pass
+			})
+			c, other := w.connect().send("SCAN 0 COUNT 77", command), w.connect()
+			w.awaitHeld(1)
+			for range 3 { // round trips, in which the command could pass the scan
+				other.send("GET receipt").expect("nil")
+			}
+			other.send("MULTI", "TRANSFER t a b 1", "SET receipt v", "EXEC").expect("OK", "QUEUED", "QUEUED", "[999 OK]")
+			w.release()
+			c.expect("[0 [receipt]]", want)
+		})
+	}
 }
 
 // A leader of release 1.2.0 would take the command for a bad frame.

@@ -58,7 +58,7 @@ func (p *pipeline) restartDeadline(r *request, from time.Duration) {
 	if sh.ageOf(r) < sh.deadline/10 || r.Came <= sh.unwritableAt {
 		return
 	}
-	if class := p.profile.Class(); class != admission.Paced && class != admission.Retrying {
+	if class := p.profile.Class(); class != admission.Paced && class != admission.Retrying && !p.profile.Outruns() {
 		r.Deadline = max(r.Deadline, min(from+sh.deadline, r.Came+sh.longestWait))
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"holdout/internal/gateway/admission"
 	"holdout/internal/gateway/session"
 	"holdout/internal/gateway/upstream"
 )
@@ -44,6 +45,28 @@ func TestTimeBehindManyAnsweredCommandsCountsOnlyAfterAnOutage(t *testing.T) {
 		}
 		if refused := f.counts.Unavailable; refused > 0 != outage {
 			t.Errorf("%d commands were refused, and outage is %v", refused, outage)
+		}
+	}
+}
+
+// Both clients are behind from their start, and are served one command in two that they would like to send.
+func TestOnlyAClientThatWaitsForRepliesHasItsDeadlinesRestarted(t *testing.T) {
+	const window = 30
+	for _, keepsPace := range []bool{false, true} {
+		f := limitedFlood(t, 1, false)
+		f.longestWait = time.Hour
+		s, came := f.dial(1), f.now
+		for sent := 1; f.now < came+f.deadline; sent++ {
+			depth := 1 + sent/2
+			if !keepsPace {
+				depth = min(depth, window)
+			}
+			s.profile.Arrive(admission.Arrival{Commands: 1, CommandBytes: 60, Came: f.now, Unanswered: depth, Idle: sent == 1, Waiting: sent > 1}, f.now)
+			f.now += 25 * time.Millisecond
+		}
+		r := request{Request: session.Request{Call: upstream.Call{Deadline: came + f.deadline}, Came: came}}
+		if s.restartDeadline(&r, f.now); (r.Deadline == came+f.deadline) != keepsPace {
+			t.Errorf("the deadline is after %v, and keepsPace is %v", r.Deadline-came, keepsPace)
 		}
 	}
 }

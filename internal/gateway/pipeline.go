@@ -191,7 +191,7 @@ func (p *pipeline) sendInStream(r *request) bool {
 		p.handOver(r, p.shard.writeQueue.path)
 	}
 	p.streamed++
-	p.scans.onTheirWay.note(r, p.next)
+	p.scans.note(r, p.next)
 	if r.Write {
 		p.writes++
 		p.lastWrite, p.latestWrite = now, p.next-1
@@ -263,7 +263,7 @@ func (p *pipeline) rewind() {
 	p.epoch, p.turns = p.epoch+1, upstream.Turns{}
 	p.hostUsage.heavy -= p.flying.heavy
 	p.ordinaryUntil, p.fetching, p.unfinished = 0, 0, false
-	p.scans.onTheirWay = p.scans.decided
+	p.scans.takeBackFrom(p.decided)
 	p.next, p.streamed, p.reading, p.flying, p.heavyUntil = p.decided, 0, 0, underWay{}, 0
 	p.shard.touch(p)
 }

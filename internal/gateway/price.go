@@ -47,8 +47,9 @@ func (p *pipeline) quote(r *request) {
 	}
 	alone, values := p.next == p.requests.Head, r.Cost.Values
 	limit, bytes := 0, r.Cost.Fixed+upstream.FollowedBytes*len(r.Followed)
-	if values > 0 && r.Need.Total == 0 {
+	if values > 0 && r.Need == r.borrowedNeed { // it has learned nothing itself, and an equal command may have since its last quote
 		r.Need = p.lengths.neededBy(r.Command)
+		r.borrowedNeed = r.Need
 	}
 	switch {
 	case r.Need.Total > 0:
@@ -213,7 +214,7 @@ func (p *pipeline) settleUp(r *request, reply *engine.Reply, size int) {
 		p.shard.budgets[admission.LargeReads].Refund(unused)
 	}
 	if r.Cost.Values > 0 {
-		p.lengths.noteReply(r, reply.Longest(), p.shard.now)
+		p.lengths.noteReply(r, lengthShown(r.Command, reply), p.shard.now)
 	}
 }
 

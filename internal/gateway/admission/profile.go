@@ -15,6 +15,8 @@ const (
 	// Its commands must also have trickled in: the first batchBytes of them took longer than batchTime to come.
 	// Otherwise it is a pooled connection that has been borrowed for one large batch.
 	batchBytes, batchTime = 48 << 10, 10 * time.Millisecond
+	// fillTime is how long a bulk load may take to send its batch, or to fill its window.
+	fillTime = time.Second
 
 	// Each sampled retry adds retryWeight to a connection's score, and each other sampled payment takes one off.
 	// So the score rises only if over a fifth of the payments are retries, and a few duplicates in a bulk load do not count.
@@ -54,6 +56,8 @@ type run struct {
 	bytes     int
 	pipelined bool // it has been deep, or held back
 	trickled  bool
+	outran    bool  // see Outruns
+	filled    int32 // its greatest depth within fillTime
 
 	heldBack          bool          // the gateway is not reading its socket
 	heldSince, heldTo time.Duration // the latest stretch of that, with samplePeriod added at its end
@@ -84,6 +88,10 @@ func (p *Profile) Class() Class {
 	return Bulk
 }
 
+// Outruns reports that the connection's backlog has gone on growing, as that of one batch or of a fixed window cannot.
+// That shows a client that keeps its pace even if it was behind from its start, and so has no usual depth and is never Paced.
+func (p *Profile) Outruns() bool { return p.outran }
+
 // Arrive takes note of commands that have been read.
 func (p *Profile) Arrive(a Arrival, now time.Duration) {
 	if a.Idle {
@@ -94,6 +102,10 @@ func (p *Profile) Arrive(a Arrival, now time.Duration) {
 	p.bytes += a.Commands * a.CommandBytes
 	depth, behind := a.Unanswered+a.Unread, a.Waiting || p.backlogged(now)
 	p.pipelined = p.pipelined || depth >= DeepPipeline
+	if p.filled == 0 || now-p.began < fillTime {
+		p.filled = max(p.filled, int32(depth))
+	}
+	p.outran = p.outran || behind && p.trickled && depth > outgrowFactor*int(p.filled)
 	if p.retrying && behind && p.score >= retryingScore { // the next retries may lie unread behind its backlog
 		p.retryingUntil = now + memory
 	}
