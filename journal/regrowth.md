@@ -78,5 +78,5 @@ all five voted again after 102 to 105 s, and no write waited over 2 s. We had si
 
 No answer was wrong, every balance was right, and no gateway went over 1.6 s without a write. The first run's host was too busy to say much. The second run's was not, so this is a regression.
 
-**The cause is not known, and nothing has been tried.** The fastest copies ran at about 4 MiB/s, which is the least rate to which a source backs off. So the rate control probably took busy cores for a full link, as it did [with 3 TB](three-terabytes.md).
+**These were our first guesses.** [A later entry](bug-return-at-the-peak.md) has the profiles. The fastest copies ran at about 4 MiB/s, which is the least rate to which a source backs off. So the rate control probably took busy cores for a full link, as it did [with 3 TB](three-terabytes.md).
 That does not explain the late payments. The demo's logs have the default `log_memory`, which holds only 15 million accounts, so many payments need the last site's stores, which also supply the copies. A profile of those stores is the next step.

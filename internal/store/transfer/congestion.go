@@ -43,7 +43,7 @@ type rateControl struct {
 	windowBegan    time.Duration
 	lastQueue      time.Duration
 	jitter         time.Duration // a moving average of jitterOf
-	limit          float64 // the rate at which a queue last formed, or zero
+	limit          float64       // the rate at which a queue last formed, or zero
 }
 
 func newRateControl(now time.Duration) *rateControl {
