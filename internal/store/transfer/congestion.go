@@ -33,7 +33,7 @@ const (
 	routeSlack = toleratedQueue
 
 	// leastBytesPerSecond is where a copy begins. It also keeps one going on a link that others have filled.
-	leastBytesPerSecond = 32 << 20
+	leastBytesPerSecond = 4 << 20
 )
 
 // A rateControl derives the rate of a copy from round-trip times. It does no I/O.
