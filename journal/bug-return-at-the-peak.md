@@ -39,7 +39,7 @@ Two builds ran alternately on an idle machine with 32 cores. Every balance was r
 | millions of reads that waited over 2 s during the return | 48, 38, 52 | 61, 47, 38 |
 | the stores' cores during the return | 15 to 20 | 15 to 20 |
 
-**The attempt that lost** is the right column, commit ATTEMPT. We had guessed that the source was the limit: it rests for as long as it has worked, and counts its waits for a core as work.
+**The attempt that lost** is the right column, commit `d172b40c`. We had guessed that the source was the limit: it rests for as long as it has worked, and counts its waits for a core as work.
 But the copies ended hardly any sooner, and far more payments were late.
 
 ## What it cost
