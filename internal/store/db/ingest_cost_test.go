@@ -19,7 +19,7 @@ func TestACopyDoesNotMakeTheLogsWritesCostMore(t *testing.T) {
 	d.Whitebox().StopWriter()
 	d.Amend(func(parts *PartitionState) {
 		parts.Held = parts.Held.Without(Only(0))
-		parts.BeginArrival(Only(0), d.Applied().Index)
+		parts.BeginArrival(Only(0), Genesis)
 	})
 	h := storetest.NewHistory()
 	h.Churn(20)
