@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"golang.org/x/text/currency"
@@ -36,4 +37,22 @@ func otherCurrency(written, asset string) bool {
 		return named != unit
 	}
 	return strings.Contains(commonSigns, written) && !strings.Contains(fmt.Sprint(currency.NarrowSymbol(unit)), written)
+}
+
+// currencies has the codes and signs that the file has used for each asset. Whatever its name, an asset is only one currency.
+type currencies map[string][]string
+
+// add notes a code or a sign, unless an earlier one of that asset contradicts it. It then returns that one.
+func (c currencies) add(asset, written string) (other string) {
+	if written == "" || slices.Contains(c[asset], written) {
+		return ""
+	}
+	for _, earlier := range c[asset] {
+		twoSigns := strings.Contains(commonSigns, written) && strings.Contains(commonSigns, earlier)
+		if twoSigns || otherCurrency(written, earlier) || otherCurrency(earlier, written) {
+			return earlier
+		}
+	}
+	c[asset] = append(c[asset], written)
+	return ""
 }

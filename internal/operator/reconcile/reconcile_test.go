@@ -84,6 +84,29 @@ func TestAnAmountOfAnotherAssetIsADifference(t *testing.T) {
 	r.expect("", Scope{Account: "visa", Asset: "EUR"}, "is not of the asset")
 }
 
+func TestOneAssetMatchesOnlyOneCurrency(t *testing.T) {
+	r := newRig(t)
+	r.Open("visa", "cash", 1000)
+	r.Open("alice", "cash", 0)
+	for _, id := range []string{"a", "b", "c"} {
+		r.Pay(id, "visa", "alice", 50)
+	}
+	for _, rows := range []string{"a,50USD b,50EUR c,50JPY", "a,$50 b,€50 c,50", "a,$50 b,50USD c,50CAD", "a,€50 b,50 c,50USD"} {
+		r.expect(rows, Scope{}, "for one asset")
+	}
+	r.expect("a,$50 b,50USD c,50", Scope{Account: "visa"}, agrees)
+}
+
+func TestAFileOfChargebacksAgrees(t *testing.T) {
+	r := newRig(t)
+	r.openWallet()
+	r.Pay("a", "alice", "visa", 50)
+	r.Pay("b", "alice", "visa", 50)
+	r.expect("a,-50 b,-50", Scope{Account: "visa"}, agrees)
+	r.Pay("back", "visa", "alice", 50)
+	r.expect("a,-50 b,-50 back,-50", Scope{Account: "visa"}, "detail\ndifferent,back,4,-50,50,the money went the other way")
+}
+
 func TestAPeriodWhosePostingsHaveLapsedIsRefused(t *testing.T) {
 	r := newRig(t)
 	r.openWallet()

@@ -24,7 +24,7 @@ func (j *job) direction(ctx context.Context) (Direction, error) {
 	err := j.work.Each(func(_ string, data []byte) error {
 		if r := decode(data); r.moved != nil {
 			vote := r.moved.Sign()
-			if r.refund {
+			if r.refund || r.amount < 0 { // a chargeback is a plain transfer in the ledger, so only the file's sign shows it
 				vote = -vote
 			}
 			if r.line != 0 && r.refund == (r.amount < 0) {
@@ -59,6 +59,7 @@ func (j *job) report(ctx context.Context, out io.Writer) (s Summary, err error) 
 		}
 		table.Write(cells)
 	}
+	written := currencies{}
 	var missingIDs []string
 	var missing []record
 	explainMissing := func() error {
@@ -82,6 +83,8 @@ func (j *job) report(ctx context.Context, out io.Writer) (s Summary, err error) 
 		default:
 			if detail, differs := r.difference(s.Direction); differs {
 				list(&s.Different, "different", id, r, detail)
+			} else if other := written.add(r.asset, r.currency); other != "" {
+				list(&s.Different, "different", id, r, fmt.Sprintf("the file has both %s and %s for one asset of the ledger", r.currency, other))
 			} else {
 				s.Matched++
 			}
