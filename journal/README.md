@@ -380,6 +380,11 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [reconcile-misreads-amounts](bug-reconcile-misreads-amounts.md) | a reconciliation read `12€50` as 1,250.00, and an unquoted `1,234.50` as 1.00 |
 | [reconcile-drops-the-rows-above-the-header](bug-reconcile-drops-the-rows-above-the-header.md) | payments above a file's header were taken for titles |
 | [reconcile-passes-a-backward-payment](bug-reconcile-passes-a-backward-payment.md) | a payment that went the wrong way, or in another currency, matched |
+| [one-hung-upload-leaves-a-gap](bug-one-hung-upload-leaves-a-gap.md) | one upload that hung left a gap in the archive |
+| [new-endpoint-gets-no-repository](bug-new-endpoint-gets-no-repository.md) | no repository could be made in a bucket of the same name on a new server |
+| [large-entry-after-a-vote-stops-the-archive](bug-large-entry-after-a-vote-stops-the-archive.md) | a large entry after a change of voters stopped the archive |
+| [reconcile-passes-two-currencies-for-one-account](bug-reconcile-passes-two-currencies-for-one-account.md) | rows in several currencies matched one asset |
+| [reconcile-fails-a-file-of-chargebacks](bug-reconcile-fails-a-file-of-chargebacks.md) | a right file with only chargebacks failed |
 | [reconcile-passes-a-period-it-cannot-see](bug-reconcile-passes-a-period-it-cannot-see.md) | a period without postings was taken for one without payments |
 | [export-replaces-a-file](bug-export-replaces-a-file.md) | a file that was saved during an export was overwritten |
 | [resumed-audit-fails-sound-books](bug-resumed-audit-fails-sound-books.md) | a checkpoint altered the name of an asset that is not UTF-8 |

@@ -2,14 +2,19 @@ package lognode
 
 import (
 	"context"
+	"net"
 	"net/http"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"holdout/internal/api/logapi"
+	"holdout/internal/cluster"
 	"holdout/internal/format"
 	"holdout/internal/lognode/archiver"
 	"holdout/internal/logpos"
+	"holdout/internal/net/adminrpc"
+	"holdout/internal/process"
 	"holdout/internal/storage/datadir"
 	"holdout/internal/storage/objstore"
 )
@@ -25,9 +30,9 @@ func (s *Server) runArchiver(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	noted, note := s.repositoryNote(bucket.String())
+	noted, note := s.repositoryNote(strings.TrimSuffix(bucket.String()+"\n"+objstore.Endpoint(bucket), "\n"))
 	a := archiver.New(archiver.Config{
-		Found: noted, OnFound: note,
+		Found: noted, OnFound: note, AnotherLogHas: s.anotherLogHas,
 		Layout: s.layout, Site: s.site, Bucket: bucket, Log: s.log, Logger: s.logger,
 		Released: func() (logpos.Position, bool) {
 			progress, _ := s.voter.watch()
@@ -46,6 +51,33 @@ func (s *Server) runArchiver(ctx context.Context) error {
 	case <-time.After(time.Second): // a shared directory that hangs must not keep the log from stopping, or from beginning a new era
 	}
 	return nil
+}
+
+// peerStatusTimeout allows for a new connection, and for the leader's round trip to a quorum.
+const peerStatusTimeout = 3 * time.Second
+
+// peerClient reaches the other processes through this one's sockets, which may be simulated.
+func peerClient(cfg process.Config) *adminrpc.Client {
+	client := adminrpc.ClientOf(cfg)
+	client.Dial = func(ctx context.Context, _, address string) (net.Conn, error) { return cfg.Dial(ctx, address) }
+	return client
+}
+
+// anotherLogHas reports whether another log answers that it holds a released entry, and archives to the same repository.
+func (s *Server) anotherLogHas(ctx context.Context, era uint64, index logpos.Index) bool {
+	ctx, cancel := context.WithTimeout(ctx, peerStatusTimeout)
+	defer cancel()
+	client := s.peers()
+	for log, status := range adminrpc.FromAll(client.Cluster.Logs(), func(log cluster.Process) (status logapi.Status, err error) {
+		err = client.Get(ctx, log, "/status", &status)
+		return status, err
+	}) {
+		released := status.Voting.Released
+		if log != s.self && status.Backup.Repository == s.backupStatus().Repository && released.Term.Era() == era && status.Base < index && index <= released.Index {
+			return true
+		}
+	}
+	return false
 }
 
 // repositoryNoteFile names the location at which this log has seen its cluster's repository. It is written since format.Fourth.

@@ -13,6 +13,8 @@ const ReleasedHistory adminrpc.Operation[struct{}, logpos.History] = "released-h
 // Backup is what one log knows of the backup repository. It is zero if the log's cluster file names none.
 type Backup struct {
 	Repository string `json:"repository"`
+	// Endpoint is the server that has the repository, if that is in S3.
+	Endpoint string `json:"endpoint,omitempty"`
 	// Found means that this log has seen a repository at that location, now or earlier. If the location then seems empty, something is wrong.
 	Found bool `json:"found,omitempty"`
 	// Keys is a hash of the recipients for which this log encrypts. Release 1.2.0 gives neither this nor Found.

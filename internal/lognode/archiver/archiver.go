@@ -37,7 +37,7 @@ const (
 	takeOverAfter = 3 * time.Second
 	// leaderDelay is how much longer the leader waits, since payments need its processor.
 	leaderDelay = turnEvery
-	// gapAfter is how long a site that lacks the next entry waits for another to archive it. That site may first have to give up a request that hangs.
+	// gapAfter is how long a site that lacks the next entry waits while no other archives it or says that it has it.
 	gapAfter = requestTimeout + takeOverAfter
 	// turnsOfAStaleLeader is for how long a leader can be behind its own cluster's archive, when it has just been elected or deposed.
 	turnsOfAStaleLeader = 10
@@ -65,6 +65,8 @@ type Config struct {
 	Log    Log
 	// Released returns the released position, and whether this site leads.
 	Released func() (at logpos.Position, leading bool)
+	// AnotherLogHas reports whether another site's log says that it could archive an entry.
+	AnotherLogHas func(ctx context.Context, era uint64, index logpos.Index) bool
 	// Found says that this log has seen the repository at this location before. OnFound is called at each turn in which it does.
 	Found   bool
 	OnFound func()
@@ -102,7 +104,7 @@ type release struct {
 // New returns an archiver that has not touched the repository yet.
 func New(config Config) *Archiver {
 	a := &Archiver{Config: config, segmentBytes: leastSegmentBytes}
-	a.status.Store(&logapi.Backup{Repository: config.Bucket.String(), Found: config.Found, Keys: backuprepo.KeysOf(*config.Layout.Current().Backup)})
+	a.status.Store(&logapi.Backup{Repository: config.Bucket.String(), Endpoint: objstore.Endpoint(config.Bucket), Found: config.Found, Keys: backuprepo.KeysOf(*config.Layout.Current().Backup)})
 	return a
 }
 
@@ -160,7 +162,7 @@ func (a *Archiver) turn(ctx context.Context) (more bool, err error) {
 	if base := a.Log.Base().Index; head.Index < max(base, 1) {
 		after, fresh = max(base, 1), true
 		if head.Index > 0 || a.survey.snapshot.Era == released.Term.Era() && a.survey.snapshot.ID != "" && a.survey.reach.Index < base {
-			if unavoidable, err := a.gapIsUnavoidable(ctx, head); !unavoidable {
+			if unavoidable, err := a.gapIsUnavoidable(ctx, head, released.Term.Era()); !unavoidable {
 				return false, err
 			}
 		}
@@ -219,8 +221,10 @@ func (a *Archiver) compare(at, released logpos.Position) logpos.Relation {
 
 // gapIsUnavoidable reports whether the other sites have had their chance to archive the entry after head, which this site lacks.
 //
-// Nobody goes back to fill a gap. So the age of the entry proves nothing: the time counts only while the archive stands still and the repository takes writes.
-func (a *Archiver) gapIsUnavoidable(ctx context.Context, head backuprepo.Stamp) (bool, error) {
+// Nobody goes back to fill a gap. So the age of the entry proves nothing: the time counts only while the archive stands still, the repository
+// takes writes, and no other log has the entry, since an upload may take any time. But no log is waited for once a snapshot leads into this one,
+// because the wait would then keep the newest writes from being restorable.
+func (a *Archiver) gapIsUnavoidable(ctx context.Context, head backuprepo.Stamp, era uint64) (bool, error) {
 	if a.stall == nil || a.stall.at != head {
 		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 		defer cancel()
@@ -228,6 +232,13 @@ func (a *Archiver) gapIsUnavoidable(ctx context.Context, head backuprepo.Stamp) 
 			return false, err
 		}
 		a.stall = &stall{head, time.Now()}
+	}
+	covered := head.Index
+	if a.survey.reach.Era == era {
+		covered = max(covered, a.survey.reach.Index)
+	}
+	if covered < a.Log.Base().Index && a.AnotherLogHas(ctx, era, covered+1) {
+		a.stall.since = time.Now()
 	}
 	return time.Since(a.stall.since) >= gapAfter, nil
 }
@@ -266,8 +277,13 @@ func (a *Archiver) releasedBefore(age time.Duration) (index logpos.Index) {
 func (a *Archiver) read(after, released logpos.Index) (backuprepo.Run, error) {
 	var entries []*pb.Entry
 	term, err := a.Log.Term(after)
-	if err == nil && after < released {
-		entries, err = a.Log.Entries(after+1, released+1, a.segmentBytes)
+	// A segment ends with data, so an entry that is too large to follow the core's own in one read takes another.
+	for last := after; err == nil && last < released && !slices.ContainsFunc(entries, hasData); last = after + logpos.Index(len(entries)) {
+		var next []*pb.Entry
+		if next, err = a.Log.Entries(last+1, released+1, a.segmentBytes); len(next) == 0 {
+			break
+		}
+		entries = append(entries, next...)
 	}
 	if errors.Is(err, raft.ErrCompacted) || errors.Is(err, raft.ErrUnavailable) {
 		return backuprepo.Run{}, nil
@@ -277,7 +293,7 @@ func (a *Archiver) read(after, released logpos.Index) (backuprepo.Run, error) {
 	run, timed := backuprepo.Run{After: a.Log.Marked(logpos.Position{Term: term, Index: after})}, 0
 	for _, e := range entries {
 		archived := backuprepo.Entry{Position: a.Log.Marked(logpos.Position{Term: logpos.Term(e.GetTerm()), Index: logpos.Index(e.GetIndex())})}
-		if e.GetType() == pb.EntryNormal && len(e.Data) > 0 {
+		if hasData(e) {
 			archived.Data, timed = e.Data, len(run.Entries)+1
 		}
 		run.Entries = append(run.Entries, archived)
@@ -285,6 +301,8 @@ func (a *Archiver) read(after, released logpos.Index) (backuprepo.Run, error) {
 	run.Entries = run.Entries[:timed]
 	return run, nil
 }
+
+func hasData(e *pb.Entry) bool { return e.GetType() == pb.EntryNormal && len(e.Data) > 0 }
 
 // doubt says why a restore from the newest snapshot may fail, although the names of the objects lead on from it.
 func (a *Archiver) doubt() string {
@@ -303,7 +321,7 @@ func (a *Archiver) doubt() string {
 
 func (a *Archiver) publish(err error) {
 	old := a.Status()
-	status := logapi.Backup{Repository: old.Repository, Found: old.Found, Keys: old.Keys}
+	status := logapi.Backup{Repository: old.Repository, Endpoint: old.Endpoint, Found: old.Found, Keys: old.Keys}
 	if a.survey != nil {
 		a.OnFound()
 		status.Found, status.Doubt = true, a.doubt()

@@ -50,6 +50,8 @@ type site struct {
 	readOnly   atomic.Bool   // the object store refuses its uploads
 	slow       atomic.Bool   // each of its uploads takes several turns
 	thinLink   atomic.Bool   // each entry counts as 100 KB, and takes perEntry to upload
+	hangs      atomic.Bool   // its next upload stands still for five minutes
+	oneByOne   atomic.Bool   // no two entries fit in one read
 	sending    atomic.Int64  // entries, in the run that it read last
 }
 
@@ -60,6 +62,9 @@ type link struct {
 }
 
 func (l link) Put(ctx context.Context, name string, data []byte) error {
+	if l.from.hangs.Swap(false) {
+		clock.Sleep(ctx, 5*time.Minute)
+	}
 	if l.from.thinLink.Load() {
 		clock.Sleep(ctx, time.Duration(l.from.sending.Load())*l.from.perEntry)
 	}
@@ -70,7 +75,9 @@ func newRig(t *testing.T) *rig {
 	r := &rig{t: t, bucket: backuptest.NewBucket(), sites: map[string]*site{}, history: backuptest.NewHistory()}
 	r.repository()
 	for _, name := range []string{"ash", "chi", "dal"} {
+		r.mu.Lock()
 		r.sites[name] = &site{rig: r}
+		r.mu.Unlock()
 		r.sites[name].start(name)
 		r.pass(300 * time.Millisecond)
 	}
@@ -80,6 +87,7 @@ func newRig(t *testing.T) *rig {
 func (s *site) start(name string) {
 	s.Archiver = New(Config{
 		Layout: cluster.NewLive(s.history.Cluster), Site: name, Log: s, Logger: slog.New(slog.DiscardHandler), OnFound: func() {},
+		AnotherLogHas: s.anotherLogHas,
 		Bucket: link{s, s.bucket.With(func(verb, _ string) error {
 			if verb == "put" && s.slow.Load() {
 				time.Sleep(3 * turnEvery)
@@ -102,6 +110,17 @@ func (s *site) start(name string) {
 	running.Go(func() { time.Sleep(time.Microsecond); s.Run(ctx) }) // so that no turn falls on the instant of an entry
 	s.stop = func() { cancel(); running.Wait() }
 	s.t.Cleanup(s.stop)
+}
+
+func (s *site) anotherLogHas(_ context.Context, _ uint64, index logpos.Index) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, other := range s.sites {
+		if other != s && other.base.Load() < uint64(index) {
+			return true
+		}
+	}
+	return false
 }
 
 func (r *rig) entries() []backuptest.Entry {
@@ -130,6 +149,9 @@ func (s *site) Entries(low, high logpos.Index, maxBytes uint64) (entries []*pb.E
 	}
 	if s.thinLink.Load() {
 		high = min(high, low+logpos.Index(maxBytes/100_000))
+	}
+	if s.oneByOne.Load() {
+		high = low + 1
 	}
 	s.sending.Store(int64(high - low))
 	for _, e := range s.entries()[low:min(high, low+100)] {
@@ -313,6 +335,56 @@ func TestASiteWithAShortLogLeavesNoGapThatAnotherCanAvoid(t *testing.T) {
 			r.expectTimeline(true)
 		}))
 	}
+}
+
+// rebuiltInAnOutage returns a rig that is cut off from the object store, and in which only ash has the next entries of the archive.
+func rebuiltInAnOutage(t *testing.T) *rig {
+	r := settled(t)
+	r.cutOffAll(true)
+	r.pass(10 * time.Second)
+	for _, name := range []string{"chi", "dal"} {
+		r.sites[name].base.Store(uint64(r.released().Index))
+	}
+	return r
+}
+
+func TestAnUploadThatHangsLeavesNoGap(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		r := rebuiltInAnOutage(t)
+		r.sites["ash"].hangs.Store(true)
+		r.cutOffAll(false)
+		r.pass(6 * time.Minute)
+		r.expectFresh(10*time.Second, 3*time.Second)
+		r.expectTimeline(true)
+	})
+}
+
+func TestASnapshotEndsTheWaitForALogThatCannotUpload(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		r := rebuiltInAnOutage(t)
+		r.sites["chi"].cutOff.Store(false)
+		r.pass(time.Minute)
+		r.snapshot()
+		r.pass(gapAfter + 10*time.Second)
+		r.expectFresh(10*time.Second, 3*time.Second)
+	})
+}
+
+func TestALargeEntryAfterAnElectionIsArchived(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		r := settled(t)
+		for _, s := range r.sites {
+			s.oneByOne.Store(true)
+		}
+		r.mu.Lock()
+		r.history.Elect(2)
+		r.mu.Unlock()
+		r.pass(10 * time.Second)
+		time.Sleep(time.Minute)
+		if end := r.expectTimeline(true).Timeline()[0].To; end.Index != r.released().Index {
+			t.Errorf("the archive ends at %d of %d", end.Index, r.released().Index)
+		}
+	})
 }
 
 func TestAGapIsReportedUntilTheNextSnapshot(t *testing.T) {

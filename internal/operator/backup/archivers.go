@@ -39,11 +39,16 @@ func OpenOwn(ctx context.Context, client *adminrpc.Client, bucket objstore.Bucke
 		return nil, fmt.Errorf("%w, and no log answers whether there was one. If it is on a share, mount that; or give another location", err)
 	}
 	for _, log := range c.Logs() {
-		if b := archivers[log]; b.Repository == bucket.String() && (b.Found || !b.Archived.IsZero()) {
+		if hasSeenRepository(archivers[log], bucket) {
 			return nil, fmt.Errorf("%w, but %s has seen one there. If it is on a share, mount that. If it is lost for good, name a new location in the cluster file", err, log)
 		}
 	}
 	return backuprepo.Create(ctx, bucket, c, *c.Backup)
+}
+
+// hasSeenRepository reports whether a log has seen a repository in a bucket. A log that names no endpoint may mean any.
+func hasSeenRepository(b logapi.Backup, bucket objstore.Bucket) bool {
+	return b.Repository == bucket.String() && (b.Endpoint == "" || b.Endpoint == objstore.Endpoint(bucket)) && (b.Found || !b.Archived.IsZero())
 }
 
 // checkArchiversKeys fails if a log may archive what follows the snapshot for other keys. The snapshot's key alone would then not restore those moments.

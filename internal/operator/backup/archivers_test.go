@@ -13,6 +13,7 @@ import (
 	"holdout/internal/lab/backuptest"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/storage/backuprepo"
+	"holdout/internal/storage/objstore"
 )
 
 func (f *pretence) report(archiver logapi.Backup, voters ...string) {
@@ -66,4 +67,16 @@ func TestNoSnapshotIsTakenWhileALogMayArchiveForAnotherKey(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestTheSameBucketOnAnotherServerIsANewLocation(t *testing.T) {
+	bucket, err := objstore.Open("s3://backups/ledger?endpoint=http://127.0.0.1:9001") // which sends nothing
+	if err != nil {
+		t.Fatal(err)
+	}
+	for endpoint, want := range map[string]bool{"127.0.0.1:9000": false, "127.0.0.1:9001": true, "": true} {
+		if got := hasSeenRepository(logapi.Backup{Repository: bucket.String(), Endpoint: endpoint, Found: true}, bucket); got != want {
+			t.Errorf("a log that has seen a repository at %q gives %v", endpoint, got)
+		}
+	}
 }

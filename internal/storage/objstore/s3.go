@@ -88,6 +88,14 @@ func openS3(location string, newTransport func(secure bool) (*http.Transport, er
 
 func (b *s3Bucket) String() string { return strings.TrimSuffix("s3://"+b.bucket+"/"+b.prefix, "/") }
 
+// Endpoint is the host and port of a bucket's server, or empty for a directory. Buckets of one name on two servers are two locations.
+func Endpoint(b Bucket) string {
+	if s3, ok := b.(*s3Bucket); ok {
+		return s3.client.EndpointURL().Host
+	}
+	return ""
+}
+
 // call makes one request, and explains its failure. It refuses to go on anonymously, as the library would.
 func (b *s3Bucket) call(request func() error) error {
 	login, err := b.credentials.GetWithContext(b.client.CredContext())
