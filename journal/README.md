@@ -277,7 +277,8 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [overload-never-ends](bug-overload-never-ends.md) | retries on shared connections kept every payment late; how a storm is told from a bulk load |
 | [storm-not-recognised](bug-storm-not-recognised.md) | the table of recent payments forgot first attempts before their retries were read |
 | [returning-sites-overload](bug-returning-sites-overload.md) | sites that returned at the peak were read, and led, with empty caches |
-| [bug-return-at-the-peak](bug-return-at-the-peak.md) | a copy that grew while it waited, six other faults of a return, and why it is still too slow |
+| [readdress-stops-the-right-copy](bug-readdress-stops-the-right-copy.md) | a party to a dispute can be moved onto an empty folder; still open |
+| [return-at-the-peak](bug-return-at-the-peak.md) | a copy that grew while it waited, six other faults of a return, and why it is still too slow |
 | [windows-starve-a-gateway](bug-windows-starve-a-gateway.md) | windows that shared a leader swung, took a queue for the floor, and gave their share away |
 | [waiting-replies-eat-memory](bug-waiting-replies-eat-memory.md) | replies behind an unanswered command passed the limit on memory |
 | [connections-eat-memory](bug-connections-eat-memory.md) | what each connection kept, and garbage, took a gateway to 4.6 GiB |
