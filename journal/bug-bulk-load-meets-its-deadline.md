@@ -21,6 +21,8 @@ So a long pipeline's wait in a queue that moves is left out too. The 400 groups 
 
 **Tests.** `TestABulkLoadOnASlowClusterNeverMeetsItsDeadline` and `TestTimeBehindManyAnsweredCommandsCountsOnlyAfterAnOutage`.
 The first replaces `TestABulkLoadIsNotReadFasterThanASlowClusterAnswersByItsDeadline`, which counted the commands that had been read, and so assumed the other fix. It has the same load, runs six times as long, and allows no failure.
+The old bound of 10,000 commands in the gateway still does not hold: 30,982 wait after 5 s, and up to 122,466 later. The test bounds what is at the cluster, what is read in the first 5 s, and each connection's time without an answer.
+`TestNoCommandOfABulkLoadOutlivesTheLongestWait` bounds the wait of each command that has been read, including its time in the socket.
 
 **The fix spared a client that it should have shed** (steady-client-outlives-its-deadline). An independent model testing commit 2ba62ea3 sent 21 ACCOUNTS and 21 payments a second at a fixed pace. Payments took up to 75 s, with a deadline of 10 s.
 A connection counts as paced only after 2 s in which nothing waited, so one that was behind from its start stayed a bulk load.

@@ -10,6 +10,6 @@
 
 **What we did not do.** Writing the marker again would need no new object. But that could bring back a marker that a prune has just deleted, and the commit relies on its never returning.
 
-**Test.** `TestADraftThatIsSendingIsNotTakenForDead`. `TestASnapshotBuildsOnOneThatWasInterrupted` demanded the old rule. It keeps its assertions, but now lets the killed draft fall silent first.
+**Test.** `TestADraftThatIsSendingIsNotTakenForDead`. `TestASnapshotBuildsOnOneThatWasInterrupted` demanded the old rule. In formats 7 and 8, it now checks that a rerun builds on the killed draft both at once and later, and that the draft is withdrawn only after its silence.
 
 **Cost.** One small upload every 10 s. After a backup was killed, prune deletes no data until a backup ends at least ten minutes later, or a day has passed.

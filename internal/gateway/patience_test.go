@@ -9,23 +9,58 @@ import (
 	"holdout/internal/gateway/upstream"
 )
 
-// The cluster takes 200 s for what these connections have under way.
-func TestABulkLoadOnASlowClusterNeverMeetsItsDeadline(t *testing.T) {
+// slowBulkLoad has so much under way that its cluster takes 200 s for it.
+func slowBulkLoad(t *testing.T, longestWait time.Duration) (*flood, *loader) {
 	f := limitedFlood(t, 1, false)
-	f.longestWait = time.Hour
 	bulk := &loader{sockets: f.dialMany(1, 400), window: 500}
-	f.others = bulk.step
-	for end := f.now + 3*f.deadline; f.now < end; {
-		f.run(100 * time.Millisecond)
-		for _, s := range bulk.sockets {
-			for n := s.requests.Head; n < s.next; n++ {
-				s.requests.At(n).Sent = true // as a real stream has it
+	f.longestWait, f.others = longestWait, bulk.step
+	return f, bulk
+}
+
+const expiryStep = 100 * time.Millisecond
+
+func (l *loader) runAndExpire(f *flood) {
+	f.run(expiryStep)
+	for _, s := range l.sockets {
+		for n := s.requests.Head; n < s.next; n++ {
+			s.requests.At(n).Sent = true // as a real stream has it
+		}
+		s.expire()
+	}
+}
+
+func TestABulkLoadOnASlowClusterNeverMeetsItsDeadline(t *testing.T) {
+	f, bulk := slowBulkLoad(t, time.Hour)
+	for start := f.now; f.now < start+3*f.deadline; {
+		bulk.runAndExpire(f)
+		if sent := f.writes.Queued(); sent > f.capacity*int(f.deadline.Milliseconds()) {
+			t.Fatalf("%d commands are at the cluster, which answers only %d in a millisecond", sent, f.capacity)
+		}
+		// That is bulkAheadBytes and one read of each socket. Later, connections that stand still are read on.
+		if f.now-start <= f.deadline/2 && f.waiting > 30_000+32*len(bulk.sockets) {
+			t.Fatalf("%d commands wait in the gateway after %v", f.waiting, f.now-start)
+		}
+		for i, s := range bulk.sockets {
+			if silence := f.now - max(start, s.patience.servedAt); silence > f.deadline {
+				t.Fatalf("connection %d has had no answer for %v", i, silence)
 			}
-			s.expire()
 		}
 	}
 	if c := f.counts; c.Overloaded+c.Unavailable+c.Unknown > 0 || bulk.paid < int(2*f.deadline.Milliseconds()) {
 		t.Errorf("%d payments were made: %+v", bulk.paid, c)
+	}
+}
+
+// The wait counts from when a command comes to the socket.
+func TestNoCommandOfABulkLoadOutlivesTheLongestWait(t *testing.T) {
+	f, bulk := slowBulkLoad(t, 25*time.Second)
+	for end := f.now + 2*f.longestWait; f.now < end; {
+		bulk.runAndExpire(f)
+		for i, s := range bulk.sockets {
+			if s.requests.Len() > 0 && f.now-s.requests.First().Came > f.longestWait {
+				t.Fatalf("a command of connection %d has waited for %v", i, f.now-s.requests.First().Came)
+			}
+		}
 	}
 }
 

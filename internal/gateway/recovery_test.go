@@ -83,8 +83,12 @@ func (s *modelSocket) step(replied func(payment int, paid bool)) {
 		for _, a := range s.unread.Take(min(s.unread.Len(), 32)) {
 			command := payment(a.payment)
 			s.unanswered.Push(a)
+			deadline := now + s.shard.deadline
+			if s.shard.longestWait > 0 { // as a session has it
+				deadline = min(deadline, a.at+s.shard.longestWait)
+			}
 			requests = append(requests, session.Request{
-				Call: upstream.Call{Command: command, Write: true, Cost: command.Cost(), Deadline: now + s.shard.deadline}, Bytes: wireBytes - framingBytes, Came: a.at,
+				Call: upstream.Call{Command: command, Write: true, Cost: command.Cost(), Deadline: deadline}, Bytes: wireBytes - framingBytes, Came: a.at,
 			})
 		}
 		s.staging.unread.Store(int64(s.unread.Len() * wireBytes))

@@ -66,8 +66,11 @@ var ledgerQuestions = []step{
 	{"POST order MEMO coffee LEGS dora cafe 40 cafe mint 1", "map[amount:40 balance:10 cursor:*-16 replayed:1"}, {"POST foreign LEGS dora bob 1", "WRONGASSET"},
 	{"POST round HOLD tab KEEP MEMO tea LEGS dora cafe 5", "map[amount:5 balance:13 cursor:*-22 replayed:1"},
 	{"STATEMENT cafe", "[[*-23 [kind transfer id again *-22 [kind capture id round * memo tea asset USD *-18 [*-17 [*-16 [*-15 [kind open"},
-	{"POST excess REFUND order LEGS cafe dora 6", "EXCEEDS"}, {"TRANSFER thaw mint dora 1", "BLOCKED"}, {"CAPTURE tab", "7"},
+	{"CAPTURE tab", "7"},
 }
+
+// newRefusals follow the ledger's questions. A restored cluster makes none of them final until resume-expiry.
+var newRefusals = []step{{"POST excess REFUND order LEGS cafe dora 6", "EXCEEDS"}, {"TRANSFER thaw mint dora 1", "BLOCKED"}}
 
 // receipt is how the reply of a POST, an ADJUST or an ALTER begins.
 const receipt = "map["
@@ -168,6 +171,9 @@ func TestTheFoldersAndTheBackupOfEachFormatAreRead(t *testing.T) {
 		d.Start("--no-delay")
 		expectLedger(t, d, v)
 		ask(t, d, questions)
+		if v >= format.Third {
+			ask(t, d, newRefusals)
+		}
 		status := d.AwaitStatus("the store that was behind to catch up", func(s admin.Status) bool { return s.Health == admin.Healthy })
 		holdout(t, "scrub", "--dir", d.Dir)
 		d.Stop(syscall.SIGTERM)
@@ -189,9 +195,12 @@ func TestTheFoldersAndTheBackupOfEachFormatAreRead(t *testing.T) {
 			holdout(t, append([]string{"backup", "verify"}, source...)...)
 		}
 		restored := demotest.Start(t, append([]string{"--no-delay", "--stores=1", "--restore"}, source...)...)
-		holdout(t, "resume-expiry", "--dir", restored.Dir) // until then no refusal is final
 		expectLedger(t, restored, v)
 		ask(t, restored, questions)
+		holdout(t, "resume-expiry", "--dir", restored.Dir)
+		if v >= format.Third {
+			ask(t, restored, newRefusals)
+		}
 		if got := fmt.Sprint(status.Software.Format, restored.Status().Software.Format); got != fmt.Sprint(v, format.Newest) {
 			t.Errorf("the cluster and the restored one have the formats %s", got)
 		}

@@ -121,10 +121,17 @@ func TestLayersAreDroppedOnceTheyHaveLapsedOrAreMostlyOutdated(t *testing.T) {
 }
 
 func TestASnapshotBuildsOnOneThatWasInterrupted(t *testing.T) {
-	simtest.Run(t, testASnapshotBuildsOnOneThatWasInterrupted)
+	for active, life := range map[format.Version]time.Duration{format.Third: draftLife, format.Fourth: pulseLife} {
+		for _, atOnce := range []bool{true, false} {
+			t.Run(fmt.Sprintf("format=%v/atOnce=%v", active, atOnce), simtest.Subtest(func(t *testing.T) {
+				checkRerunOfAKilledDraft(t, active, life+time.Second, atOnce)
+			}))
+		}
+	}
 }
 
-func testASnapshotBuildsOnOneThatWasInterrupted(t *testing.T) {
+// A rerun builds on the killed draft at any time, but only a snapshot that ends deadAfter later withdraws it.
+func checkRerunOfAKilledDraft(t *testing.T, active format.Version, deadAfter time.Duration, atOnce bool) {
 	w := newWorld(t)
 	for i := range 1000 {
 		w.run(fmt.Sprint("SET k", i, " v"))
@@ -133,19 +140,32 @@ func testASnapshotBuildsOnOneThatWasInterrupted(t *testing.T) {
 	killed, err := r.Begin(t.Context(), DraftOptions{})
 	must(t, err)
 	life, kill := context.WithCancel(t.Context())
-	killed.KeepAlive(life, format.Newest)
+	killed.KeepAlive(life, active)
 	must(t, w.save(t.Context(), r, killed, w.Last().Moment, cluster.Partitions))
 	synctest.Wait()
 	kill()
-	time.Sleep(pulseLife + time.Second)
+	var left []string
+	if atOnce {
+		left = w.bucket.Names(pendingDir)
+	} else {
+		time.Sleep(deadAfter)
+	}
 	before, at := len(w.bucket.Names(dataDir)), w.Last().Moment
 
 	w.run("SET k1 changed")
 	w.snapshot(DraftOptions{})
-	if added := len(w.bucket.Names(dataDir)) - before; added != 3 || w.bucket.Names(pendingDir) != nil {
+	if added := len(w.bucket.Names(dataDir)) - before; added != 3 || !slices.Equal(w.bucket.Names(pendingDir), left) {
 		t.Errorf("it added %d objects for one record, and left %v", added, w.bucket.Names(pendingDir))
 	}
 	w.expectRestore("", w.Last().Index)
+	if atOnce {
+		time.Sleep(deadAfter)
+		w.run("SET k2 changed")
+		if w.snapshot(DraftOptions{}); w.bucket.Names(pendingDir) != nil {
+			t.Errorf("a later snapshot left %v", w.bucket.Names(pendingDir))
+		}
+		w.expectRestore("", w.Last().Index)
+	}
 	_, err = killed.Commit(t.Context(), at, false)
 	expectError(t, err, "taken it for dead")
 }
