@@ -1,6 +1,7 @@
 package lognode
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/cluster/planner"
 	"holdout/internal/gateway"
+	"holdout/internal/lab/known"
 	"holdout/internal/lab/simtest"
 )
 
@@ -126,5 +128,24 @@ func TestACopyWithoutRoomIsNoSpare(t *testing.T) {
 		if err := leader.drain(r.cluster.HostOf("chi")); err != nil {
 			t.Fatalf("draining chi: %v", err)
 		}
+	})
+}
+
+func TestASecondMoveDoesNotCountOnTheProcessThatTheFirstStops(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		r := newRig(t, 1<<30, "ash", "chi")
+		r.startWithGateway()
+		leader := r.awaitCanLose(1)
+		layout, seen := leader.layout.Current(), errors.New("both moves are allowed")
+		for _, change := range []planner.Change{readdress("chi/log"), {Readdress: "ash/store-0", Addresses: []string{"127.0.0.3:1", "127.0.0.3:2"}}} {
+			next, _, err := change.Apply(layout)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if layout = next; leader.refuseIfNeeded(change, next) != nil {
+				seen = nil
+			}
+		}
+		known.Bug(t, "two-readdresses-stop-writes", "both moves are allowed", seen)
 	})
 }
