@@ -279,6 +279,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [returning-sites-overload](bug-returning-sites-overload.md) | sites that returned at the peak were read, and led, with empty caches |
 | [readdress-stops-the-right-copy](bug-readdress-stops-the-right-copy.md) | a party to a dispute can be moved onto an empty folder; still open |
 | [two-readdresses-stop-writes](bug-two-readdresses-stop-writes.md) | the leader counts on a process that it has just moved; still open |
+| [damaged-long-value-stalls-the-start](bug-damaged-long-value-stalls-the-start.md) | Pebble searches a damaged block for a flipped bit; still open |
 | [return-at-the-peak](bug-return-at-the-peak.md) | a copy that grew while it waited, six other faults of a return, and why it is still too slow |
 | [windows-starve-a-gateway](bug-windows-starve-a-gateway.md) | windows that shared a leader swung, took a queue for the floor, and gave their share away |
 | [waiting-replies-eat-memory](bug-waiting-replies-eat-memory.md) | replies behind an unanswered command passed the limit on memory |
