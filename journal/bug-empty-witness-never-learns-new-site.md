@@ -13,3 +13,7 @@
 **The test.** `TestAPeerThatHasForgottenTheLayoutIsToldAgain`, for a witness and a gateway, and for a log that was added or moved.
 
 **The cost.** One short connection each time that a log reconnects to a peer or is refused, with at most one at a time for each peer. There is none while the cluster has its first layout, and nothing on the payments' path.
+
+**A fault in the first fix.** Its test failed once in CI, and that was a real bug. `compareAgain` ignored a request while it paused after an earlier call, so a peer that restarted just then was never told.
+It now counts the requests, and only a call that begins after one meets it. With 24 copies of the test on eight cores, 20 of about 4,000 runs failed before, and none of 7,168 afterwards.
+`TestARequestToCompareAgainIsNotLostBehindAnother` fails without the change.

@@ -90,18 +90,20 @@ func (n *Network) announceOrder(peers map[cluster.Process]*peer) {
 }
 
 // compareAgain calls a peer until it has been reached, and shown the latest layout and order.
+// Only a call that begins after a request meets it, since an earlier one may have reached the peer before its restart.
 func (n *Network) compareAgain(p *peer) {
-	if p == nil || p.name == n.self || p.comparing.Swap(true) {
+	if p == nil || p.name == n.self || p.requests.Add(1) > 1 {
 		return
 	}
 	n.spawn(func() {
-		defer p.comparing.Store(false)
-		for pause, shown := n.timing.redial, false; !shown; pause = min(2*pause, n.timing.silence) {
-			before := n.laterOrder.Load()
-			if shown = n.compareWith(p.ctx, p) == nil; !clock.Sleep(p.ctx, pause) {
+		for pause := n.timing.redial; ; pause = min(2*pause, n.timing.silence) {
+			met := p.requests.Load()
+			if n.compareWith(p.ctx, p) != nil {
+				met = 0
+			}
+			if !clock.Sleep(p.ctx, pause) || p.requests.Add(-met) == 0 {
 				return
 			}
-			shown = shown && before == n.laterOrder.Load()
 		}
 	})
 }

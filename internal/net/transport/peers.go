@@ -18,9 +18,9 @@ type peer struct {
 	ctx  context.Context // ends when it leaves the layout or moves, and with Close
 	drop context.CancelFunc
 
-	laterEra  atomic.Uint64 // the one that it last named, or zero if that was no later than this process's
-	agreed    atomic.Bool   // it has once named no later era than this process's
-	comparing atomic.Bool   // see compareAgain
+	laterEra atomic.Uint64 // the one that it last named, or zero if that was no later than this process's
+	agreed   atomic.Bool   // it has once named no later era than this process's
+	requests atomic.Int64  // that compareAgain has yet to meet
 }
 
 // peer gives nil for a process that the layout does not have.

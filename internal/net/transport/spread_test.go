@@ -6,6 +6,7 @@ import (
 	"io"
 	"strings"
 	"testing"
+	"time"
 
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
@@ -219,5 +220,23 @@ func TestAPeerThatHasForgottenTheLayoutIsToldAgain(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+// The second request comes while the log still pauses after the first, unless the machine stalls.
+func TestARequestToCompareAgainIsNotLostBehindAnother(t *testing.T) {
+	before, after := succession(t)
+	log := start(t, after, chi)
+	for range 3 {
+		emptied := start(t, before, "nyc/gateway")
+		_, told := emptied.layout.Watch()
+		log.compareAgain(log.peer("nyc/gateway"))
+		select {
+		case <-told:
+		case <-time.After(30 * time.Second):
+			t.Fatal("the peer was not told the layout")
+		}
+		must(t, log.compareWith(t.Context(), log.peer("nyc/gateway"))) // by the end of this call, the other has ended too
+		emptied.Close()
 	}
 }
