@@ -362,7 +362,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [reconcile-passes-a-backward-batch](bug-reconcile-passes-a-backward-batch.md) | a reconciliation passes when every payment went backward; open |
 | [reconcile-reads-half-an-amount](bug-reconcile-reads-half-an-amount.md) | a reconciliation can read 1,234.50 as 1; open |
 | [reader-returns-to-the-original-cluster](bug-reader-returns-to-the-original-cluster.md) | a reader that returns to the original cluster skips postings; open |
-| [payments-role-makes-money](bug-payments-role-makes-money.md) | the role payments can make money through an UNLIMITED account; open |
+| [payments-role-makes-money](bug-payments-role-makes-money.md) | the role payments could make money through an UNLIMITED account |
 | [removed-user-is-admitted](bug-removed-user-is-admitted.md) | a process that missed the file admits a removed user; open |
 | [plain-backup-holds-the-hash-secret](bug-plain-backup-holds-the-hash-secret.md) | a plain backup holds the hash secret; open |
 | [pipelined-appends-miss-deadlines](bug-pipelined-appends-miss-deadlines.md) | an idle cluster fails a pipeline of APPENDs to one key; open |

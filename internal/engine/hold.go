@@ -74,6 +74,8 @@ func (m *machine) postHold(hold *decision, amount int64) money.Verdict {
 	switch v := m.admit(money.Leg{}, hold.from, hold.to); {
 	case v.Refused():
 		return v
+	case !mayDebit(m.login, &m.ledger.posting.From):
+		return money.Verdict{Refusal: money.MakesMoney}
 	case !m.canPay(&m.ledger.posting.From, amount):
 		return money.Verdict{Refusal: money.NoFunds}
 	case !m.post(posting.Hold, amount):

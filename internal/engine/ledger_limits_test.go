@@ -9,7 +9,6 @@ import (
 
 	"holdout/internal/engine/command"
 	"holdout/internal/format"
-	"holdout/internal/lab/known"
 	"holdout/internal/posting"
 )
 
@@ -240,16 +239,27 @@ func TestACommandTravelsAsItsLoginAndTheActiveFormatAllow(t *testing.T) {
 
 func TestTheRolePaymentsCannotMakeMoney(t *testing.T) {
 	w := newLedgerWorld(t)
-	w.expect("OPEN bank 0 UNLIMITED", "1")
-	asApp := func(line string) string {
-		return plain(w.do(mustParse(t, line).By(NewLogin("app", true), format.Newest)))
+	w.expectCode("", "OPEN bank 0 UNLIMITED", "OPEN own 0", "TRANSFER topup bank own 100", "HOLD deposit bank own 10",
+		"OPEN lifted 50", "ALTER lift lifted FLOOR NONE", "OPEN credit 0 FLOOR -5")
+	asApp := func(c Command) string { return plain(w.do(c.By(NewLogin("app", true), format.Newest))) }
+	for _, line := range []string{
+		"TRANSFER mint bank own 1000000000000", "TRANSFER mint own bank 1 bank own 2", "TRANSFER mint lifted own 1",
+		"POST mint LEGS bank own 1", "POST mint LEGS lifted own ALL", "HOLD mint bank own 1", "ADJUST mint deposit 11",
+		"POST mint HOLD deposit LEGS bank own 11", "POST mint HOLD deposit LEGS bank own 10 bank own 1",
+	} {
+		script, _ := Script([]byte(line), words("mint deposit bank lifted own"), nil, false)
+		if alone, scripted := asApp(mustParse(t, line)), asApp(script); alone != "-NOPERM" || scripted != "-NOPERM" {
+			t.Fatalf("%s gives %s, and in a script %s", line, alone, scripted)
+		}
 	}
-	if got := asApp("OPEN own 0"); got != "1" {
-		t.Fatalf("opening an empty account gives %s", got)
+	w.expect("LOOKUP mint", "nil")
+	for _, line := range []string{
+		"TRANSFER topup bank own 100", "TRANSFER payout own bank 30", "POST bounced REFUND payout LEGS bank own 30",
+		"ADJUST less deposit 9", "POST part HOLD deposit KEEP LEGS bank own 4", "CAPTURE deposit", "TRANSFER loan credit own 5",
+	} {
+		if got := w.do(mustParse(t, line).By(NewLogin("app", true), format.Newest)); got.Kind == KindError {
+			t.Errorf("%s gives %s", line, show(got))
+		}
 	}
-	var seen error
-	if got := asApp("TRANSFER mint bank own 1000000000000"); got != "-NOPERM" {
-		seen = fmt.Errorf("the payment leaves the bank with %s", got)
-	}
-	known.Bug(t, "payments-role-makes-money", "leaves the bank with -1000000000000", seen)
+	w.expect("BALANCE bank own", "[[-109, 0], [114, 0]]")
 }

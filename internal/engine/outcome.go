@@ -14,6 +14,7 @@ import (
 var (
 	replyIDConflict    = Error("IDCONFLICT the id was used with other arguments")
 	replyMoneyOverflow = Error("ERR a balance would overflow")
+	replyMakesMoney    = Error("NOPERM the role payments may not make money: it can pay out of an UNLIMITED account only as a refund, or from a hold")
 )
 
 // repeat answers a command whose id is already decided, and whose legs name these accounts.
@@ -47,11 +48,14 @@ func (m *machine) succeed(d *decision, replayed bool, reply *Reply) {
 	reply.Kind, reply.Text = command.KindReceipt, m.changes.arena.clone(r.Append(space[:0]))
 }
 
-// refuse spends an id on a refusal, and gives the reply. An overflow is no outcome: it leaves the id unspent.
+// refuse spends an id on a refusal, and gives the reply. An overflow or a lack of rights is no outcome: it leaves the id unspent.
 // The record has its arguments, its verb, its memo and any first leg.
 func (m *machine) refuse(id []byte, d *decision, v money.Verdict, accounts command.List) Reply {
-	if v.Refusal == money.Overflow {
+	switch v.Refusal {
+	case money.Overflow:
 		return replyMoneyOverflow
+	case money.MakesMoney:
+		return replyMakesMoney
 	}
 	d.state, d.result, d.number = refusedStates[v.Refusal], v.Place, 0
 	m.describe(d, d.memo)

@@ -43,7 +43,7 @@ func (x *Executor) payPlainly(c *Command, reply *Reply) bool {
 	id, from, to := numbers[0], &l.posting.From, &l.posting.To
 	isNew := t.fetched[id] && t.values[id] == nil && x.changes.overlay.Find(t.hashesOf(id)) == 0
 	if !isNew || !x.loadNumbered(numbers[1], &l.from, from) || !x.loadNumbered(numbers[2], &l.to, to) ||
-		money.Admit(money.Leg{}, &from.Terms, &to.Terms).Refused() || !money.Affords(&from.Terms, from.Available, p.amount) {
+		money.Admit(money.Leg{}, &from.Terms, &to.Terms).Refused() || !money.Affords(&from.Terms, from.Available, p.amount) || !mayDebit(c.Login, from) {
 		return false
 	}
 	x.login, x.meter.copied, x.meter.granted, l.largeCommand = c.Login, 0, 0, false

@@ -120,8 +120,12 @@ func (m *machine) postEachLeg(p *payment, d *decision) money.Verdict {
 	for place := int64(0); accounts.Left > 0; place += 2 {
 		from, to, amount := accounts.Bytes(), accounts.Bytes(), amounts.Number()
 		drawn := p.draw(from, amount)
-		if v := m.admit(money.Leg{Place: place, Held: drawn > 0 && drawn == amount, Forced: p.forced}, from, to); v.Refused() {
+		leg := money.Leg{Place: place, Held: drawn > 0 && drawn == amount, Forced: p.forced}
+		if v := m.admit(leg, from, to); v.Refused() {
 			return v
+		}
+		if !leg.Held && d.verb != verbRefund && !mayDebit(m.login, payer) {
+			return money.Verdict{Refusal: money.MakesMoney}
 		}
 		if amount == command.AmountAll {
 			amount = m.allOf(payer)
@@ -142,6 +146,13 @@ func (m *machine) postEachLeg(p *payment, d *decision) money.Verdict {
 		}
 	}
 	return money.Verdict{}
+}
+
+// mayDebit reports whether a user may take new money out of an account. No floor bounds what an UNLIMITED one gives.
+// A refund and a draw on a hold need no such right, since they are bounded by what was paid in or set aside.
+// A balance above zero is no exception: what was paid in could be taken out, and then be refunded as well.
+func mayDebit(login Login, payer *money.Account) bool {
+	return !payer.Terms.Unlimited || !login.OnlyPayments()
 }
 
 // admit loads the accounts of a leg into the next posting, and checks all that does not depend on their balances.

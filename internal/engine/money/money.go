@@ -18,7 +18,7 @@ type Account = posting.Side
 // Refusal is a reason not to run a command. Of several, the client is told the lowest.
 type Refusal uint8
 
-// The refusals. All but Overflow spend the command's id.
+// The refusals. All but Overflow and MakesMoney spend the command's id.
 const (
 	Accepted Refusal = iota
 	NoAccount
@@ -31,6 +31,7 @@ const (
 	NoFunds
 	NotEmpty
 	Overflow
+	MakesMoney // and the user may not
 )
 
 // Verdict is a refusal and its place among a command's accounts: 0 for the first leg's payer, 1 for its payee, and so on.

@@ -99,6 +99,8 @@ func (d *doors) tryPayments(t *testing.T) {
 		app.pipeline(lift, "-NOPERM", "MULTI", "+OK", lift, "-NOPERM", "EXEC", "-EXECABORT", "EVAL \""+script+"\" 3 x wallet till", "-NOPERM")
 		app.pipeline("MULTI", "+OK", "EVAL \""+script+"\" 3 x wallet till", "+QUEUED", "EXEC", "*1 -NOPERM")
 	}
+	d.call(t).pipeline(d.auth("read-write"), "+OK", "OPEN mint 0 UNLIMITED", ":1")
+	app.pipeline("TRANSFER x mint wallet 1", "-NOPERM", "POST x LEGS mint wallet 1", "-NOPERM", "HOLD x mint wallet 1", "-NOPERM")
 	app.pipeline("LOOKUP x", "$-1", "ACCOUNT x", "$-1", "TRANSFER top-up till wallet 7", ":93")
 	if user := d.Client("nyc").Do(t.Context(), "LOOKUP", "top-up").Val(); !strings.Contains(fmt.Sprint(user), "payments") {
 		t.Errorf("LOOKUP does not name the user: %v", user)
