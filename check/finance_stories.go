@@ -126,7 +126,7 @@ func (s *Story) reconcile() {
 	s.postSome("sale", 4)
 	compare := func(rows string) (string, bool) {
 		os.WriteFile(s.work+"/shop.csv", []byte("id,amount\n"+rows), 0o644)
-		return s.operate("", "reconcile "+s.work+"/shop.csv --account shop --quiet --work "+s.work+"/shop.partial")
+		return s.operate("", "reconcile "+s.work+"/shop.csv --account shop --direction in --quiet --work "+s.work+"/shop.partial")
 	}
 	out, ok := compare("sale0,7\nsale1,7\nsale2,7\nsale3,7\n")
 	s.seen(ok, "D68", "a file that agrees with the ledger was not accepted: %s", out)

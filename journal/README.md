@@ -359,8 +359,8 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [lost-newest-segments-go-unnoticed](bug-lost-newest-segments-go-unnoticed.md) | the loss of the archive's newest segments goes unnoticed; open |
 | [resent-payment-is-overtaken](bug-resent-payment-is-overtaken.md) | a later command can overtake a payment that waits to be sent again; open |
 | [site-votes-before-its-old-ids-are-compared](bug-site-votes-before-its-old-ids-are-compared.md) | a returning site votes before its old ids are compared; open |
-| [reconcile-passes-a-backward-batch](bug-reconcile-passes-a-backward-batch.md) | a reconciliation passes when every payment went backward; open |
-| [reconcile-reads-half-an-amount](bug-reconcile-reads-half-an-amount.md) | a reconciliation can read 1,234.50 as 1; open |
+| [reconcile-passes-a-backward-batch](bug-reconcile-passes-a-backward-batch.md) | a reconciliation passed when every payment went backward |
+| [reconcile-reads-half-an-amount](bug-reconcile-reads-half-an-amount.md) | a reconciliation could read 1,234.50 as 1 |
 | [reader-returns-to-the-original-cluster](bug-reader-returns-to-the-original-cluster.md) | a reader that returns to the original cluster skips postings; open |
 | [payments-role-makes-money](bug-payments-role-makes-money.md) | the role payments could make money through an UNLIMITED account |
 | [removed-user-is-admitted](bug-removed-user-is-admitted.md) | a process that missed the file admits a removed user; open |

@@ -25,9 +25,9 @@ id that is missing from the ledger, extra in the ledger, different in its amount
 or repeated in the file. The command fails if there is any.
 
 An id's amount is all that its transfers and captures moved, and is negative for a refund.
-With --account it is how much they changed that account: all positive amounts must move
-money the same way, and all negative ones the other way.` + momentHelp + resumableHelp,
-		Example: "  holdout reconcile visa.csv --from 2027-01-08 --until 2027-01-09 --account visa --decimals 2 > differences.csv",
+With --account it is how much they changed that account: positive amounts must move
+money the way that --direction says, and negative ones the other way.` + momentHelp + resumableHelp,
+		Example: "  holdout reconcile visa.csv --from 2027-01-08 --until 2027-01-09 --account visa --direction out --decimals 2 > differences.csv",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			if !cmd.Flags().Changed("decimals") {
@@ -51,9 +51,6 @@ money the same way, and all negative ones the other way.` + momentHelp + resumab
 			if o.From.IsZero() {
 				fmt.Fprintf(cmd.ErrOrStderr(), "The period begins with the oldest posting that is kept, at %s.\n", s.From.Format(time.RFC3339Nano))
 			}
-			if s.Direction != reconcile.Unknown && s.Matched+s.Different > 0 {
-				fmt.Fprintf(cmd.ErrOrStderr(), "A positive amount is a payment %s %q.\n", s.Direction, o.Account)
-			}
 			if !s.Agrees() {
 				return fmt.Errorf("%d ids match, but %d are missing from the ledger, %d extra, %d different and %d repeated", s.Matched, s.Missing, s.Extra, s.Different, s.Repeated)
 			}
@@ -64,11 +61,15 @@ money the same way, and all negative ones the other way.` + momentHelp + resumab
 	flags.register(cmd)
 	period.register(cmd)
 	cmd.Flags().StringVar(&o.Account, "account", "", "compare only the payments into and out of this account")
+	cmd.Flags().StringVar((*string)(&o.Direction), "direction", "", "needed with --account: in if that account gets the file's positive amounts, or out if it pays them")
 	cmd.Flags().StringVar(&o.Asset, "asset", "", "compare only the payments of this asset")
 	cmd.Flags().StringVar(&o.IDColumn, "id-column", "id", "the `name` of the file's column of ids")
 	cmd.Flags().StringVar(&o.AmountColumn, "amount-column", "amount", "the `name` of the file's column of amounts")
 	cmd.Flags().IntVar(&o.Decimals, "decimals", 0, "the decimal places of a minor unit, such as 2 if the file has 12.50 for 1250 (default: the file has minor units)")
 	cmd.Flags().StringVar(&o.DecimalMark, "decimal-mark", "", "a point or a comma, for amounts such as 1,234 that could be read either way")
+	// This reads a file that has a whole amount beside another number; there is no gain to measure. It is off because the two may be one
+	// amount whose comma lacks quotes. Turn it on if the file's writer drops no cell. See journal/bug-reconcile-reads-half-an-amount.md.
+	cmd.Flags().BoolVar(&o.WholeRows, "whole-rows", false, "no row lacks a cell, so 1,234.50 without quotes is two cells")
 	cmd.Flags().StringVar(&o.Work.Path, "work", "", "the `directory` for work in progress, which is deleted at the end (default: NAME.partial, here)")
 	return cmd
 }

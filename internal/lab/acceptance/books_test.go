@@ -184,7 +184,7 @@ func reconcileTheBooks(t *testing.T, d *demotest.Demo, beforeRefunds string) {
 		return demotest.Run(t, append([]string{"reconcile", file, "--work", file + ".work", "--decimals", "2", "--quiet", "--dir", d.Dir, "--user", "finance"}, flags...)...)
 	}
 	for _, id := range []string{"capture:1", "authorize:1"} {
-		if said, err := reconcile(id+";23,00 $\r\n", "--until", beforeRefunds, "--account", "cafe"); err != nil || !strings.Contains(said, "All 1 ids match") {
+		if said, err := reconcile(id+";23,00 $\r\n", "--until", beforeRefunds, "--account", "cafe", "--direction", "in"); err != nil || !strings.Contains(said, "All 1 ids match") {
 			t.Errorf("a file with %s gave %v: %s", id, err, said)
 		}
 	}

@@ -29,6 +29,8 @@ const (
 type Layout struct {
 	IDColumn, AmountColumn string
 	AmountStyle
+	// WholeRows says that no row lacks its last cells, so one that has the header's width has no number that a comma has split.
+	WholeRows bool
 }
 
 // A payment is one row of the file.
@@ -123,6 +125,7 @@ func (l Layout) read(file io.Reader, visit func(payment) error) error {
 	in.Discard(h.offset)
 	limited := &io.LimitedReader{R: in}
 	rows, shifts := newReader(limited, h.separator), shiftCheck{header: h, style: l.AmountStyle}
+	splits := newSplitCheck(h, l)
 	for {
 		limited.N = maxRowBytes
 		cells, err := rows.Read()
@@ -133,7 +136,7 @@ func (l Layout) read(file io.Reader, visit func(payment) error) error {
 		case limited.N == 0:
 			return fmt.Errorf("a row near byte %d has over %d bytes", int64(h.offset)+rows.InputOffset(), maxRowBytes)
 		case err == io.EOF:
-			return nil
+			return splits.finish()
 		case err != nil:
 			return err
 		case trim(strings.Join(cells, "")) == "":
@@ -153,6 +156,7 @@ func (l Layout) read(file io.Reader, visit func(payment) error) error {
 		if p.amount, p.currency, err = l.parse(unguard(cells[h.amount])); err != nil {
 			return fmt.Errorf("line %d: the amount %.100q: %w", p.line, cells[h.amount], err)
 		}
+		splits.add(p.line, cells, rows)
 		if err := visit(p); err != nil {
 			return err
 		}

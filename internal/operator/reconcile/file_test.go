@@ -1,19 +1,20 @@
 package reconcile
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
 	"golang.org/x/text/encoding/unicode"
-
-	"holdout/internal/lab/known"
 )
 
 func readAll(text string, style AmountStyle) string {
+	return readWith(text, Layout{IDColumn: "id", AmountColumn: "amount", AmountStyle: style})
+}
+
+func readWith(text string, layout Layout) string {
 	var got []string
-	err := Layout{"id", "amount", style}.read(strings.NewReader(text), func(p payment) error {
+	err := layout.read(strings.NewReader(text), func(p payment) error {
 		got = append(got, fmt.Sprint(p.id, "=", p.amount))
 		return nil
 	})
@@ -138,9 +139,36 @@ func TestAPaymentAboveTheHeaderIsNoTitle(t *testing.T) {
 }
 
 func TestAnUnquotedThousandsCommaDoesNotCutAnAmountShort(t *testing.T) {
-	var seen error
-	if readAll("id,amount,note\na,1,234.50\n", AmountStyle{Decimals: 2}) == "a=100" {
-		seen = errors.New("1,234.50 is read as 1.00")
+	cents, minor := AmountStyle{Decimals: 2}, AmountStyle{Decimals: -1}
+	for _, c := range []struct {
+		text  string
+		style AmountStyle
+		want  string
+	}{
+		{"id,amount,note\na,1,234.50\n", cents, `line 2: "1,234.50" could be two cells`},
+		{"id,amount,note\nb,7.00,x\na,-$1,234.50\n", cents, `line 3: "-$1,234.50" could be`},
+		{"id,amount,note,more\na,1,234,567.00\n", cents, `line 2: "1,234" could be`},
+		{"id,amount,note\na,12,50\n", cents, `line 2: "12,50" could be`},
+		{"id,amount,note\na,1.234,50\n", AmountStyle{Decimals: 2, DecimalMark: ","}, `line 2: "1.234,50" could be`},
+		{"id,amount,note\na,1,234\n", minor, `line 2: "1,234" could be`},
+		{"id,gross,amount,note\na,1,234.50,7.00\n", cents, `line 2: "1,234.50" could be`},
+
+		{"id,amount,fee\na,500,15\n", minor, "a=500"},
+		{"id,amount,fee\na,500,150\nb,2500,750\n", minor, "a=500 b=2500"},
+		{"id,amount,fee\na,12,1\nb,12.5,1\n", cents, "a=1200 b=1250"},
+		{"id,amount,fee\na,12,1\n", AmountStyle{Decimals: 2, DecimalMark: "."}, "a=1200"},
+		{"id,amount,fee\na,12,0.30\n", cents, "a=1200"},
+		{"id,amount,fee\n101,250.00,0.30\n", cents, "101=25000"},
+		{"id,amount,balance\na,1,234.50\nb,\"1,000.00\",9\n", cents, "a=100 b=100000"},
+		{"id,amount,balance\na,\"1\",234.50\n", cents, "a=100"},
+		{"id, amount, balance\na, 1, 234.50\n", cents, "a=100"},
+		{"id;amount;balance\na;1;234.50\n", cents, "a=100"},
+	} {
+		if got := readAll(c.text, c.style); !strings.HasPrefix(got, c.want) {
+			t.Errorf("%q gave %q, want %q", c.text, got, c.want)
+		}
 	}
-	known.Bug(t, "reconcile-reads-half-an-amount", "read as 1.00", seen)
+	if got := readWith("id,amount,balance\na,1,234.50\n", Layout{"id", "amount", cents, true}); got != "a=100" {
+		t.Errorf("a whole row gave %q", got)
+	}
 }

@@ -29,6 +29,20 @@ const (
 type Scope struct {
 	From, Until    time.Time // see ledgerclient.Client.Period
 	Account, Asset string    // empty for all
+	Direction      Direction // needed with an Account
+}
+
+// check refuses to compare an account's payments without their direction. The file names no accounts,
+// and the ledger cannot say which way they should have gone, since all of them may have gone backward.
+func (s Scope) check() error {
+	switch {
+	case s.Account == "" && s.Direction != Unknown:
+		return errors.New("--direction needs --account")
+	case s.Account != "" && s.Direction != Into && s.Direction != OutOf:
+		return fmt.Errorf("say which way the file's positive amounts move money: --direction in if %q gets them, as a shop gets its sales, "+
+			"or --direction out if it pays them, as a processor pays top-ups", s.Account)
+	}
+	return nil
 }
 
 // Options describe a reconciliation.
@@ -45,8 +59,7 @@ type Options struct {
 type Summary struct {
 	Matched, Missing, Extra, Different, Repeated uint64
 
-	From      time.Time // the start of the period, which the oldest posting decides if the Scope does not
-	Direction Direction
+	From time.Time // the start of the period, which the oldest posting decides if the Scope does not
 }
 
 // Agrees reports whether the file and the ledger have the same payments.
@@ -67,6 +80,9 @@ type progress struct {
 
 // Run writes the differences to out, as CSV.
 func Run(ctx context.Context, o Options, out io.Writer) (summary Summary, err error) {
+	if err := o.Scope.check(); err != nil {
+		return Summary{}, err
+	}
 	// The whole file is checked first, so that a mistake in it leaves no work behind.
 	digest, lines := sha256.New(), 0
 	if err := o.readFile(digest, func(p payment) error { lines = p.line; return ctx.Err() }); err != nil {

@@ -15,6 +15,8 @@ import (
 
 const agrees = "the file agrees"
 
+var paidByVisa = Scope{Account: "visa", Direction: OutOf}
+
 type rig struct {
 	*feedtest.Ledger
 	t      *testing.T
@@ -60,12 +62,34 @@ func TestAPaymentThatWentTheOtherWayIsADifference(t *testing.T) {
 	r.Pay("a", "visa", "alice", 50)
 	r.Pay("b", "visa", "alice", 50)
 	r.Pay("refund", "alice", "visa", 20, "refund", "a")
-	for _, account := range []string{"visa", "alice"} {
-		r.expect("back,50 a,50 b,50 refund,-20", Scope{Account: account}, "detail\ndifferent,back,2,50,-50,the money went the other way")
-		r.expect("back,-50 a,50 b,50 refund,20", Scope{Account: account}, "detail\ndifferent,refund,5,20,-20,")
-		r.expect("back,-50 a,50 b,50 refund,-20", Scope{Account: account}, agrees)
+	for _, scope := range []Scope{paidByVisa, {Account: "alice", Direction: Into}} {
+		r.expect("back,50 a,50 b,50 refund,-20", scope, "detail\ndifferent,back,2,50,-50,the money went the other way")
+		r.expect("back,-50 a,50 b,50 refund,20", scope, "detail\ndifferent,refund,5,20,-20,")
+		r.expect("back,-50 a,50 b,50 refund,-20", scope, agrees)
 	}
 	r.expect("back,50 a,50 b,50 refund,-20", Scope{}, agrees)
+}
+
+func TestAFileWhosePaymentsAllWentBackwardDoesNotPass(t *testing.T) {
+	r := newRig(t)
+	r.openWallet()
+	r.Pay("a", "alice", "visa", 50)
+	r.Pay("b", "alice", "visa", 50)
+	r.expect("a,50 b,50", Scope{Account: "visa"}, "say which way")
+	r.expect("a,50 b,50", Scope{Account: "visa", Direction: "from"}, "say which way")
+	r.expect("a,50 b,50", Scope{Direction: OutOf}, "needs --account")
+	r.expect("a,50 b,50", paidByVisa, "different,a,2,50,-50,the money went the other way")
+	r.expect("a,50 b,50", paidByVisa, "different,b,3,50,-50,the money went the other way")
+}
+
+func TestAnIDInBase64IsNotTakenForAnother(t *testing.T) {
+	r := newRig(t)
+	r.openWallet()
+	r.Pay("base64:/w==", "visa", "alice", 50)
+	r.expect("base64:/w==,50", Scope{}, agrees)
+	r.Pay("\xff", "visa", "alice", 50)
+	r.expect("base64:/w==,50", Scope{}, "detail\nextra,base64:/w==,")
+	r.expect("base64:/w==,51", Scope{}, "different,base64:YmFzZTY0Oi93PT0=,")
 }
 
 func TestAnAmountOfAnotherAssetIsADifference(t *testing.T) {
@@ -80,8 +104,8 @@ func TestAnAmountOfAnotherAssetIsADifference(t *testing.T) {
 	r.Pay("a", "bank", "bob", 40)
 	r.expect("a,90", Scope{}, "several assets")
 	r.expect("a,€40", Scope{Asset: "EUR"}, agrees)
-	r.expect("", Scope{Account: "vias"}, "has no account")
-	r.expect("", Scope{Account: "visa", Asset: "EUR"}, "is not of the asset")
+	r.expect("", Scope{Account: "vias", Direction: OutOf}, "has no account")
+	r.expect("", Scope{Account: "visa", Asset: "EUR", Direction: OutOf}, "is not of the asset")
 }
 
 func TestOneAssetMatchesOnlyOneCurrency(t *testing.T) {
@@ -94,7 +118,7 @@ func TestOneAssetMatchesOnlyOneCurrency(t *testing.T) {
 	for _, rows := range []string{"a,50USD b,50EUR c,50JPY", "a,$50 b,€50 c,50", "a,$50 b,50USD c,50CAD", "a,€50 b,50 c,50USD"} {
 		r.expect(rows, Scope{}, "for one asset")
 	}
-	r.expect("a,$50 b,50USD c,50", Scope{Account: "visa"}, agrees)
+	r.expect("a,$50 b,50USD c,50", paidByVisa, agrees)
 }
 
 func TestAFileOfChargebacksAgrees(t *testing.T) {
@@ -102,9 +126,9 @@ func TestAFileOfChargebacksAgrees(t *testing.T) {
 	r.openWallet()
 	r.Pay("a", "alice", "visa", 50)
 	r.Pay("b", "alice", "visa", 50)
-	r.expect("a,-50 b,-50", Scope{Account: "visa"}, agrees)
+	r.expect("a,-50 b,-50", paidByVisa, agrees)
 	r.Pay("back", "visa", "alice", 50)
-	r.expect("a,-50 b,-50 back,-50", Scope{Account: "visa"}, "detail\ndifferent,back,4,-50,50,the money went the other way")
+	r.expect("a,-50 b,-50 back,-50", paidByVisa, "detail\ndifferent,back,4,-50,50,the money went the other way")
 }
 
 func TestAPeriodWhosePostingsHaveLapsedIsRefused(t *testing.T) {

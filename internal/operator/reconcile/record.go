@@ -14,8 +14,8 @@ type Direction string
 // The directions. Without an account there is none to compare.
 const (
 	Unknown Direction = ""
-	Into    Direction = "into"
-	OutOf   Direction = "out of"
+	Into    Direction = "in"
+	OutOf   Direction = "out"
 )
 
 // record is what both sides say of one id.
@@ -79,7 +79,7 @@ func (r record) difference(d Direction) (detail string, differs bool) {
 	case otherCurrency(r.currency, r.asset):
 		return fmt.Sprintf("the file has %s, and the ledger %s", r.currency, r.asset), true
 	case d != Unknown && ledger.Sign()*file.Sign() < 0:
-		return fmt.Sprintf("the money went the other way: a positive amount is a payment %s the account", d), true
+		return fmt.Sprintf("the money went the other way than its sign and --direction %s say", d), true
 	}
 	return "", ledger.Cmp(file) != 0
 }

@@ -1,7 +1,6 @@
 package reconcile
 
 import (
-	"cmp"
 	"context"
 	"encoding/csv"
 	"errors"
@@ -14,37 +13,7 @@ import (
 	"holdout/internal/operator/ledgerclient"
 )
 
-// direction finds the way in which the file's positive amounts move money. A file does not say whether it lists what an account
-// got or what it paid, but it has one rule for all its rows. So the majority decides, and the others are differences.
-func (j *job) direction(ctx context.Context) (Direction, error) {
-	if j.Account == "" {
-		return Unknown, nil
-	}
-	var listed, others int // the votes of the file's positive payments and negative refunds, and those that only break a tie
-	err := j.work.Each(func(_ string, data []byte) error {
-		if r := decode(data); r.moved != nil {
-			vote := r.moved.Sign()
-			if r.refund || r.amount < 0 { // a chargeback is a plain transfer in the ledger, so only the file's sign shows it
-				vote = -vote
-			}
-			if r.line != 0 && r.refund == (r.amount < 0) {
-				listed += vote
-			} else {
-				others += vote
-			}
-		}
-		return ctx.Err()
-	})
-	if cmp.Or(listed, others) < 0 {
-		return OutOf, err
-	}
-	return Into, err
-}
-
 func (j *job) report(ctx context.Context, out io.Writer) (s Summary, err error) {
-	if s.Direction, err = j.direction(ctx); err != nil {
-		return Summary{}, err
-	}
 	s.From = j.state.From
 	table := csv.NewWriter(out)
 	table.Write([]string{"problem", "id", "line", "file_amount", "ledger_amount", "detail"})
@@ -55,7 +24,7 @@ func (j *job) report(ctx context.Context, out io.Writer) (s Summary, err error) 
 			cells[2], cells[3] = strconv.Itoa(r.line), strconv.FormatInt(r.amount, 10)
 		}
 		if r.moved != nil {
-			cells[4] = r.ledgerAmount(s.Direction).String()
+			cells[4] = r.ledgerAmount(j.Direction).String()
 		}
 		table.Write(cells)
 	}
@@ -81,7 +50,7 @@ func (j *job) report(ctx context.Context, out io.Writer) (s Summary, err error) 
 				return explainMissing()
 			}
 		default:
-			if detail, differs := r.difference(s.Direction); differs {
+			if detail, differs := r.difference(j.Direction); differs {
 				list(&s.Different, "different", id, r, detail)
 			} else if other := written.add(r.asset, r.currency); other != "" {
 				list(&s.Different, "different", id, r, fmt.Sprintf("the file has both %s and %s for one asset of the ledger", r.currency, other))

@@ -8,7 +8,7 @@ import (
 
 // shiftCheck finds the rows in which a separator outside quotes may have split the amount, or have pushed another cell into its column.
 //
-// A file whose rows all have the header's width is taken at its word. Other widths are common too, since programs add
+// Rows that all have the same width are left to splitCheck. Other widths are common too, since programs add
 // and drop empty cells at the end. They are accepted only where no other way to divide the row gives an amount.
 type shiftCheck struct {
 	header
