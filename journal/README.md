@@ -357,6 +357,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [paused-redo-log-loses-more](bug-paused-redo-log-loses-more.md) | a paused redo log makes a recovery lose more; open |
 | [no-snapshot-follows-a-gap](bug-no-snapshot-follows-a-gap.md) | nothing takes a snapshot after a gap in the archive; open |
 | [lost-newest-segments-go-unnoticed](bug-lost-newest-segments-go-unnoticed.md) | the loss of the archive's newest segments goes unnoticed; open |
+| [freeze-waits-behind-a-finished-payment](bug-freeze-waits-behind-a-finished-payment.md) | during the pause, a freeze waited behind a payment that had since been made |
 | [resent-payment-is-overtaken](bug-resent-payment-is-overtaken.md) | a later command can overtake a payment that waits to be sent again; open |
 | [site-votes-before-its-old-ids-are-compared](bug-site-votes-before-its-old-ids-are-compared.md) | a returning site votes before its old ids are compared; open |
 | [reconcile-passes-a-backward-batch](bug-reconcile-passes-a-backward-batch.md) | a reconciliation passed when every payment went backward |
@@ -409,7 +410,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [drain-fills-the-receiver](bug-drain-fills-the-receiver.md) | `store drain`, `store add` and `site add` filled a disk, and its store could not start again |
 | [resending-spends-the-ids-of-dependent-payments](bug-resending-spends-the-ids-of-dependent-payments.md) | after a restore, a refund, a draw on a hold and a payment before a freeze were refused for good |
 | [resent-hold-takes-the-money-of-a-later-payment](bug-resent-hold-takes-the-money-of-a-later-payment.md) | a hold that was sent again got a new lifetime, and a later payment got NOFUNDS |
-| [script-with-a-fallback-cannot-be-sent-again](bug-script-with-a-fallback-cannot-be-sent-again.md) | a script or a MULTI with a part that was refused the first time waits for the whole pause; open |
+| [script-with-a-fallback-cannot-be-sent-again](bug-script-with-a-fallback-cannot-be-sent-again.md) | a script that caught a refusal lost its hold after a restore; that it waits is open |
 | [resending-by-two-clients-gets-nofunds](bug-resending-by-two-clients-gets-nofunds.md) | a purchase that was sent again before its top-up got NOFUNDS |
 | [resending-everything-counts-twice](bug-resending-everything-counts-twice.md) | the runbook's last step ran an INCRBY twice |
 | [second-restore-lets-a-reader-skip-postings](bug-second-restore-lets-a-reader-skip-postings.md) | a cursor from an abandoned restore was taken for a time |

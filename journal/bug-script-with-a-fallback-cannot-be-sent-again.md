@@ -1,6 +1,6 @@
 # A script with a fallback cannot be sent again unchanged
 
-**Open.** The leader cannot know the right answer, so it waits. The runbook now tells the client how to give that answer.
+**The loss is fixed, and the wait is open.** The leader cannot know the right answer, so it waits, and keeps the script's holds open meanwhile.
 
 **Found by** an independent model testing [the fix for resending](bug-resending-spends-the-ids-of-dependent-payments.md), on real processes. That fix, 1ef4b83f, caused it.
 
@@ -21,10 +21,14 @@ The leader has the same state and gets the same bytes in both, since the record 
 
 - Letting a refusal stand if the script catches it, or if another part of the MULTI succeeds, is wrong in history 2. So is undoing 1ef4b83f.
 - Letting it stand after some tries or some time is wrong whenever the other client is slower than that.
-- Keeping a postponed command's holds open after `resume-expiry` would rest on the leader's memory, which a failover loses. ADJUST does the same through the log.
+- Letting BLOCKED stand if the payer has not changed since the restore is right while clients merge their lists as the runbook says. But it is silently wrong in history 2, and does nothing for an empty bonus account.
 
-**What loses nothing.** [The runbook](../docs/runbooks.md#holdoutexpirypaused) has two ways. A client that knows what the write did releases the refused ids, and sends the parts that succeeded as one MULTI, in their place in the order. One that does not know extends the holds with ADJUST, and sends the write unchanged after the pause. Refusals are final by then, so the second way needs the remaining writes in their exact order.
+**The fix of the loss.** At first only the runbook changed, and told the client to extend the holds with ADJUST. We had assumed that the leader could keep them open only in its memory, which a failover loses.
+But it has the hold's record at hand when it postpones the command. `reprieveHolds` writes a deadline 25 hours away into that record, and again once less than 24 are left. That needs no new format. The script, sent unchanged after `resume-expiry`, now pays the shop its 52.
+The error also names the refused id. A client that releases it can send the script unchanged during the pause.
+
+**Cost.** A hold that any postponed command has named ends up to 25 hours late, unless it is captured or released.
 
 **What a fix would take.** The client would have to name the refusals that it expects, which needs a new option for EVAL and MULTI. A write that is sent unchanged would still wait.
 
-**Tests.** `TestAWriteWithARefusedPartCanBeSentAgainUnchanged` is expected to fail. `TestAPartThatHadSucceededIsNotRefusedWhenSentAgain` needs the opposite reply to the same command in the same state. `TestTheRunbookRestoresAWriteWithARefusedPart` follows both ways.
+**Tests.** `TestAWriteWithARefusedPartCanBeSentAgainUnchanged` is expected to fail. `TestAPartThatHadSucceededIsNotRefusedWhenSentAgain` needs the opposite reply to the same command in the same state. `TestTheRunbookRestoresAWriteWithARefusedPart` follows both ways of the runbook. `TestAScriptWithAFallbackLosesNothingWhenSentAgain` and `TestOnlyTheHoldsOfAPostponedCommandOutlastThePauseAndNotForEver` fail without the fix.

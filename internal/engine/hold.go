@@ -76,6 +76,11 @@ func (m *machine) postHold(hold *decision, amount int64) money.Verdict {
 		return v
 	case !mayDebit(m.login, &m.ledger.posting.From):
 		return money.Verdict{Refusal: money.MakesMoney}
+	}
+	if m.expiryPaused {
+		m.orderDebit(amount, false)
+	}
+	switch {
 	case !m.canPay(&m.ledger.posting.From, amount):
 		return money.Verdict{Refusal: money.NoFunds}
 	case !m.post(posting.Hold, amount):
@@ -150,13 +155,13 @@ func (m *machine) capture(id []byte, amount int64) Reply {
 	case d.state == stateCaptured && d.captured == amount && !d.endedElsewhere:
 		return Integer(amount)
 	case d.state == stateUnknown:
-		return m.unlessResending(replyNoHold)
+		return m.unlessResending(id, replyNoHold)
 	case d.state != stateHeld:
 		return replyNotOpen(d.state)
 	case amount > d.amount:
 		return replyAboveTheHold
 	case m.admit(money.Leg{Held: true}, d.from, d.to).Refused():
-		return m.unlessResending(replyCaptureBlocked)
+		return m.unlessResending(id, replyCaptureBlocked)
 	}
 	d.captured, d.capture = amount, m.begin(id, d.memo)
 	if !m.post(posting.Capture, amount) {

@@ -81,19 +81,21 @@ func (m *machine) metered(c *Command, most int, before *savepoint, reply *Reply)
 	m.awaitsSweep, m.login, m.paidForNames = false, c.Login, c.PaidForNames()
 	m.meter.limit, m.meter.most = c.ValueLimit(), most
 	if m.expiryPaused {
-		m.resending.reason, m.resending.attempts = "", nil
+		m.resending.reason, m.resending.attempts, m.resending.holds = "", nil, nil
 	}
 	m.execute(c.Body, reply)
 	total := max(m.meter.Total, reply.EncodedSize()+m.changes.charged(&before.changes))
-	if m.awaitsSweep || m.meter.short || total > most || m.meter.names > m.paidForNames {
+	undone := m.awaitsSweep || m.meter.short || total > most || m.meter.names > m.paidForNames
+	if undone {
 		m.rollBack(before)
 		*reply = m.undone(*c, Need{Longest: m.meter.Longest, Total: total})
-	} else if m.resending.reason != "" { // only now, since a command that ran short has skipped what a later part may need
+	} else if undone = m.resending.reason != ""; undone { // only now, since a command that ran short has skipped what a later part may need
 		m.rollBack(before)
+		m.reprieveHolds(before, most)
 		*reply = replyPostponed(m.resending.reason)
 	}
 	if m.expiryPaused && m.ledger != nil && !m.ledger.outgrown() {
-		m.concludeAttempts()
+		m.concludeAttempts(c, undone)
 	}
 }
 

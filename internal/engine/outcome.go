@@ -60,7 +60,7 @@ func (m *machine) refuse(id []byte, d *decision, v money.Verdict, accounts comma
 	d.state, d.result, d.number = refusedStates[v.Refusal], v.Place, 0
 	m.describe(d, d.memo)
 	m.decide(id, d)
-	return m.unlessResending(d.refusal(accounts))
+	return m.unlessResending(id, d.refusal(accounts))
 }
 
 // refusalTexts has the code of each refusal, and its text for a command with legs and for one without.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"holdout/internal/format"
+	"holdout/internal/keyhash"
 	"holdout/internal/lab/known"
 )
 
@@ -111,27 +112,118 @@ func TestAPostponedPaymentDelaysOnlyTheFreezeOfItsOwnAccounts(t *testing.T) {
 	w.expectCode("", "ALTER freeze-b b STATE FROZEN")
 }
 
-// The client goes on past UNAVAILABLE. The first time, the deposit had expired, and both later commands succeeded.
-func TestNothingOvertakesAPaymentThatWaitsToBeSentAgain(t *testing.T) {
-	for refusal, overtake := range map[string]func(*world){
-		"NOFUNDS": func(w *world) { w.send("POST fee FORCE LEGS a b 40") },
-		"BLOCKED": func(w *world) { w.failOver(); w.send("ALTER freeze a STATE FROZEN") },
+// The client goes on past UNAVAILABLE. The first time, the deposit had expired, and all the commands succeeded.
+func TestNoLaterDebitTakesTheMoneyOfAPaymentThatWaitsToBeSentAgain(t *testing.T) {
+	const rent, refund = "TRANSFER rent a b 70", "POST back REFUND rent LEGS b a 70"
+	for _, lost := range [][]string{
+		{rent, "POST fee FORCE LEGS a b 40"},
+		{"HOLD rent a b 70", "POST fee FORCE LEGS a b 40"},
+		{rent, refund, "TRANSFER gift a b 40"},
+		{rent, refund, "HOLD gift a b 40", "CAPTURE gift"},
 	} {
-		t.Run(refusal, func(t *testing.T) {
-			const rent = "TRANSFER rent a b 70"
-			w := newRecoveredBank(t)
-			w.expect("HOLD deposit a b 50 EX 5", "50")
-			w.expectCode("UNAVAILABLE", rent)
-			overtake(w)
-			w.expectCode("", "RELEASE deposit")
+		w := newRecoveredBank(t)
+		w.expect("HOLD deposit a b 50 EX 5", "50")
+		w.expectCode("UNAVAILABLE", lost...)
+		w.expectCode("", "RELEASE deposit")
+		w.expectCode("", lost...)
+	}
+}
+
+func TestAWaitingPaymentHoldsBackNoDebitThatLeavesItsMoney(t *testing.T) {
+	w := newRecoveredBank(t)
+	w.expect("HOLD deposit a b 50 EX 5", "50")
+	w.expectCode("UNAVAILABLE", "HOLD declined a b 100", "TRANSFER rent a b 70")
+	w.expectCode("", "TRANSFER small a b 30", "POST chargeback FORCE LEGS b a 1")
+	w.expectCode("UNAVAILABLE", "TRANSFER more a b 2")
+	w.expectCode("", "RELEASE rent", "TRANSFER more a b 2")
+}
+
+// The client goes on past UNAVAILABLE, and the leader that postponed its payment is gone.
+func TestNothingOvertakesAPaymentThatWaitsToBeSentAgain(t *testing.T) {
+	const rent = "TRANSFER rent a b 70"
+	w := newRecoveredBank(t)
+	w.expect("HOLD deposit a b 50 EX 5", "50")
+	w.expectCode("UNAVAILABLE", rent)
+	w.failOver()
+	w.send("ALTER freeze a STATE FROZEN")
+	w.expectCode("", "RELEASE deposit")
+	w.x.ResumeExpiry()
+	var seen error
+	if code := w.send(rent); code != "" {
+		seen = fmt.Errorf("the earlier payment ends as %s", code)
+	}
+	known.Bug(t, "resent-payment-is-overtaken", "ends as BLOCKED", seen)
+}
+
+// A leader runs a lone payment on a path of its own, which world does not take.
+func TestNothingWaitsBehindAPlainPaymentThatHasSinceBeenMade(t *testing.T) {
+	l := newLaggingLeader(keyhash.Secret{1, 2})
+	l.x.Advance(testEpoch)
+	l.x.Activate(format.Third)
+	l.x.EnterEra(1)
+	b := Batch{Stream: l.x.Register(), Number: 1}
+	for _, line := range []string{"OPEN a 100", "TRANSFER rent a b 70", "OPEN b 0", "TRANSFER rent a b 70", "ALTER freeze a STATE FROZEN"} {
+		b.Commands = append(b.Commands, mustParse(t, line))
+	}
+	if replies := l.run(b); plain(replies[1]) != "-UNAVAILABLE" || plain(replies[3]) != "30" || replies[4].Kind == KindError {
+		t.Errorf("the replies are %s", show(Array(replies...)))
+	}
+}
+
+// withFallback runs a script's second line only if its first is refused, and then its third.
+type withFallback struct{}
+
+func (withFallback) Run(r *ScriptRun) (Reply, bool) {
+	lines := strings.Split(string(r.Source), ";")
+	if first, _ := r.Call(words(lines[0])); first.Kind == KindError {
+		r.Call(words(lines[1]))
+	}
+	last, _ := r.Call(words(lines[2]))
+	return last, last.Kind == KindError
+}
+
+func TestAScriptWithAFallbackLosesNothingWhenSentAgain(t *testing.T) {
+	script, _ := Script([]byte(tipFromBonus+"; TRANSFER own-tip a b 2; CAPTURE order"), words("tip own-tip order bonus a b"), nil, false)
+	for name, story := range map[string]struct {
+		meanwhile func(*world)
+		balances  string
+	}{
+		"the missing write comes":    {func(w *world) { w.expectCode("", "TRANSFER topup a bonus 5") }, "[[45, 0], [52, 0], [3, 0]]"},
+		"the refused id is released": {func(w *world) { w.expectCode("", "RELEASE tip") }, "[[48, 0], [52, 0], [0, 0]]"},
+		"a new leader resumes expiry": {func(w *world) {
+			w.failOver()
 			w.x.ResumeExpiry()
-			var seen error
-			if code := w.send(rent); code != "" {
-				seen = fmt.Errorf("the earlier payment ends as %s", code)
+			w.waitUnwritable(holdReprieve)
+			w.sweep()
+		}, "[[48, 0], [52, 0], [0, 0]]"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newBankBeforeCheckout(t)
+			send := func() Reply { w.x.Interpret(withFallback{}); return w.do(script) }
+			if got := string(send().Text); !strings.HasPrefix(got, "UNAVAILABLE") || !strings.HasSuffix(got, `(id "tip")`) {
+				t.Errorf("at first the script gets %s", got)
 			}
-			known.Bug(t, "resent-payment-is-overtaken", "ends as "+refusal, seen)
+			story.meanwhile(w)
+			if got := show(send()); got != "50" {
+				t.Fatalf("then the script gets %s", got)
+			}
+			w.expect("BALANCE a b bonus", story.balances)
+			w.expectCode("", "ALTER freeze a STATE FROZEN")
 		})
 	}
+}
+
+func TestOnlyTheHoldsOfAPostponedCommandOutlastThePauseAndNotForEver(t *testing.T) {
+	w := newBankBeforeCheckout(t)
+	w.expectCode("", "HOLD other a b 1 EX 5", "HOLD ride a b 2 EX 5", "HOLD lasting a b 4")
+	w.expectCode("UNAVAILABLE", checkout+"; CAPTURE lasting", "POST fare HOLD ride LEGS a b 46")
+	w.x.ResumeExpiry()
+	w.wait(time.Minute)
+	w.sweep()
+	w.expect("BALANCE a", "[[44, 56]]")
+	w.wait(2 * holdReprieve)
+	w.sweep()
+	w.expect("BALANCE a", "[[96, 4]]")
 }
 
 // checkout was acknowledged with its tip refused, since the bonus account was empty.

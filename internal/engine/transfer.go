@@ -130,6 +130,9 @@ func (m *machine) postEachLeg(p *payment, d *decision) money.Verdict {
 		if amount == command.AmountAll {
 			amount = m.allOf(payer)
 		}
+		if m.expiryPaused {
+			m.orderDebit(amount-drawn, p.forced)
+		}
 		if !p.forced && !m.canPay(payer, amount-drawn) {
 			return money.Verdict{Refusal: money.NoFunds, Place: place}
 		}
