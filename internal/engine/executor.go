@@ -37,9 +37,6 @@ func NewExecutor(base View, last Entry, idRetention time.Duration, secret keyhas
 	x := &Executor{machine: machine{base: base, ownRetention: Retention(idRetention), secret: secret, ledger: &ledger{entryStart: last.LastPosting()}}, writes: last.Writes, finished: last.Writes}
 	x.setTimes(last.Times)
 	x.floorRaisedAt = last.Time
-	if last.ExpiryPaused { // an earlier leader may have postponed anything
-		x.resending.bytes = maxPostponedBytes + 1
-	}
 	if x.Activate(max(last.Format, format.First)); last.Postings > 0 {
 		x.Activate(format.Third) // a change without a posting would leave a gap in the ledger
 	}
