@@ -362,7 +362,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [site-votes-before-its-old-ids-are-compared](bug-site-votes-before-its-old-ids-are-compared.md) | a returning site votes before its old ids are compared; open |
 | [reconcile-passes-a-backward-batch](bug-reconcile-passes-a-backward-batch.md) | a reconciliation passed when every payment went backward |
 | [reconcile-reads-half-an-amount](bug-reconcile-reads-half-an-amount.md) | a reconciliation could read 1,234.50 as 1 |
-| [reader-returns-to-the-original-cluster](bug-reader-returns-to-the-original-cluster.md) | a reader that returns to the original cluster skips postings; open |
+| [reader-returns-to-the-original-cluster](bug-reader-returns-to-the-original-cluster.md) | a reader that returned to the original cluster skipped postings |
 | [payments-role-makes-money](bug-payments-role-makes-money.md) | the role payments could make money through an UNLIMITED account |
 | [removed-user-is-admitted](bug-removed-user-is-admitted.md) | a process that missed the file admits a removed user; open |
 | [plain-backup-holds-the-hash-secret](bug-plain-backup-holds-the-hash-secret.md) | a plain backup holds the hash secret; open |
@@ -371,7 +371,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [scans-cost-a-round-trip](bug-scans-cost-a-round-trip.md) | scans and huge reads cost the next command a round trip; open |
 | [retried-post-does-not-join](bug-retried-post-does-not-join.md) | a retried POST does not wait for its original; open |
 | [open-holds-crowd-out-accounts](bug-open-holds-crowd-out-accounts.md) | open holds crowd accounts out of a log's memory; open |
-| [xinfo-fails-at-a-gap](bug-xinfo-fails-at-a-gap.md) | XINFO STREAM fails while the feed ends in a gap; open |
+| [xinfo-fails-at-a-gap](bug-xinfo-fails-at-a-gap.md) | XINFO STREAM failed while the feed ended in a gap |
 | [pipeline-of-expires-is-refused](bug-pipeline-of-expires-is-refused.md) | each long value has the whole pipeline sent again; open |
 | [flapping-link](bug-flapping-link.md) | "can lose" counted on a link that failed every few seconds |
 | [bug-status-term-falls](bug-status-term-falls.md) | without a leader, status showed a candidate's term, which could fall; open where nobody who knows answers |

@@ -1,13 +1,13 @@
-# A reader that returns to the original cluster skips postings
-
-**Open.** No fix has been tried.
+# A reader that returned to the original cluster skipped postings
 
 **Who found it.** The model that fixed [the second restore](bug-second-restore-lets-a-reader-skip-postings.md), by reading.
 
-**How it shows.** In a test, the original cluster took a cursor such as a restored one gives out. The reader got no FORKED, and skipped 74 postings.
+**How it showed.** In a test, the original cluster took a cursor such as a restored one gives out. The reader got no FORKED, and skipped 74 postings.
 
-**Cause.** `mayBeOfAnotherHistory` suspects a cursor only in a cluster that has had a fork. Any other takes it for a time, as Redis does.
+**Cause.** `mayBeOfAnotherHistory` suspected a cursor only in a cluster that had had a fork. But a cluster cannot know that one of its backups was restored.
 
-**What a fix would take.** Every cluster could refuse a pair that is no posting's cursor. That would break clients that make up such bounds.
+**Fix.** That condition is gone, so every cluster checks every cursor from which it reads forward.
 
-**Test.** `TestTheOriginalClusterRefusesTheCursorsOfARestoredOne` is expected to fail.
+**Cost.** A made-up pair of a time and a number gets FORKED, where Redis takes it for a time. Nothing tells it from another cluster's cursor. The manual never offered such bounds, and a time alone, or one past a cursor for XRANGE, still works. The check takes no further step.
+
+**Tests.** `TestTheOriginalClusterRefusesTheCursorsOfARestoredOne`. The naive search and the comparison with Redis now expect FORKED for made-up pairs.

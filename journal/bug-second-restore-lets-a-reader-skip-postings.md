@@ -12,4 +12,4 @@
 
 **Cost.** After a fork, a made-up pair of a time and a low number gets FORKED. The manual offers no such bound.
 
-**Not covered.** A cluster that has never had a fork still takes any such pair for a time, as Redis does. So by reading, a reader that follows a restored cluster and then goes back to the original one gets no FORKED. The manual has the operator stop the original before clients move.
+**Not covered at first.** A cluster that had never had a fork still took any such pair for a time. [That was fixed later](bug-reader-returns-to-the-original-cluster.md).

@@ -1,13 +1,13 @@
-# XINFO STREAM fails while the feed ends in a gap
-
-**Open.** No fix has been tried.
+# XINFO STREAM failed while the feed ended in a gap
 
 **Who found it.** An independent model that compared the manual and the journal with the promises.
 
-**How it shows.** It gets FORKED, although its caller gave no cursor.
+**How it showed.** It got FORKED, although its caller gave no cursor.
 
-**Cause.** The reply includes the last posting, which a recovery has given up, and `summaryReader` passes that refusal on.
+**Cause.** The reply includes the last posting, which a recovery had given up, and `summaryReader` passed that refusal on.
 
-**What a fix would take.** It could give nil for that posting.
+**Fix.** `last-entry` is nil then, as for an empty stream. The last posting before the gap would have hidden that later ones were made.
 
-**Test.** `TestXINFODescribesAFeedThatEndsInAGap` is expected to fail.
+**Test.** `TestXINFODescribesAFeedThatEndsInAGap`.
+
+**Cost.** None.

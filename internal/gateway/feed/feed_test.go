@@ -1,7 +1,6 @@
 package feed
 
 import (
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -11,7 +10,6 @@ import (
 	"time"
 
 	"holdout/internal/gateway/upstream"
-	"holdout/internal/lab/known"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/posting"
 	"holdout/internal/wire"
@@ -331,10 +329,8 @@ func TestXINFODescribesAFeedThatEndsInAGap(t *testing.T) {
 				f.Postings = &wire.PostingPage{Status: wire.PageForked, Numbers: []uint64{q.Number}}
 			}
 		}
-		var seen error
-		if got := words(r.connect().run("XINFO STREAM postings")); strings.HasPrefix(got, "-") {
-			seen = errors.New(got)
+		if got := words(r.connect().run("XINFO STREAM postings")); !strings.Contains(got, "last-generated-id "+last.String()) || !strings.HasSuffix(got, "last-entry $-1") {
+			t.Errorf("XINFO STREAM gives %s", got)
 		}
-		known.Bug(t, "xinfo-fails-at-a-gap", "FORKED the feed has a gap", seen)
 	})
 }

@@ -27,7 +27,7 @@ var (
 	replyNothing   = engine.Reply{Kind: engine.KindNilArray}
 	replyNoAccount = engine.Error("NOACCOUNT the account is unknown")
 	replyTrimmed   = engine.Error("TRIMMED postings after this cursor are no longer kept; read from 0 for the oldest that is")
-	replyForked    = engine.Error("FORKED this cursor belongs to history that a forced recovery or a restore has given up")
+	replyForked    = engine.Error("FORKED this cursor belongs to history that a forced recovery or a restore has given up, or to another cluster")
 
 	errMalformed = errors.New("a store has sent a malformed page of postings")
 )

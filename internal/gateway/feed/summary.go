@@ -10,7 +10,7 @@ import (
 )
 
 // summaryReader answers XLEN and XINFO. Its first page has the oldest posting that is kept and names the
-// last one, and so decides the whole reply. XINFO STREAM then fetches that last posting. It is an upstream.PostingReader.
+// last one, and so decides the whole reply. XINFO STREAM then fetches that last posting, unless it lies in a gap. It is an upstream.PostingReader.
 type summaryReader struct {
 	oldest rangeReader
 	newest *rangeReader // once it is wanted
@@ -36,6 +36,9 @@ func (s *summaryReader) Add(answer *wire.Fetched) (done bool, err error) {
 	s.times = answer.Times
 	if done, err = s.oldest.Add(answer); !done || err != nil || s.verb != verbInfo || s.oldest.taken == 0 {
 		return done, err
+	}
+	if _, givenUp := s.times.Gaps.Find(s.oldest.head.Number); givenUp {
+		return true, nil
 	}
 	s.newest = &rangeReader{Command: Command{start: s.oldest.head, inclusive: true, backward: true, count: 1}, version: s.oldest.version}
 	return false, nil

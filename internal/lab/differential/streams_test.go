@@ -3,6 +3,7 @@ package differential
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -17,8 +18,11 @@ func compareStreams(t *testing.T, s servers) {
 		holdout.do(strings.Fields(fmt.Sprint("TRANSFER stream:", n, strings.Repeat(" stream:a stream:b 1", 1+n%3)))...)
 		time.Sleep(time.Duration(n%3) * time.Millisecond)
 	}
-	bounds := []string{"-", "+", "0", "0-0", "(0", "(0-0", "(-", "(+", "(", "$", "x", "5-", "-5", "5-*", "05-01", "1-2-3",
+	bounds := []string{"-", "+", "0", "0-0", "(0", "(0-0", "(-", "(+", "(", "$", "x", "5-", "-5", "5-*", "05-00", "1-2-3",
 		"18446744073709551615", "18446744073709551616", "18446744073709551615-18446744073709551615", "(18446744073709551615-18446744073709551615"}
+	var starts []string
+	// Reading forward from a pair that is no cursor gets FORKED, where Redis takes it for a time.
+	madeUp, cursors := []string{"05-01"}, map[string]bool{}
 	for i, entry := range holdout.do("XRANGE", "postings", "-", "+").Items {
 		cursor := entry.Items[0].Bulk
 		add := []string{"XADD", "postings", cursor}
@@ -29,8 +33,18 @@ func compareStreams(t *testing.T, s servers) {
 			t.Fatalf("%q: %v", add, added)
 		}
 		ms, _, _ := strings.Cut(cursor, "-")
-		bounds = append(bounds, cursor, "("+cursor, ms, "("+ms, fmt.Sprint(ms, "-", i), fmt.Sprint("(", ms, "-", i+2))
+		bounds = append(bounds, cursor, "("+cursor, ms, "("+ms)
+		madeUp, cursors[cursor] = append(madeUp, fmt.Sprint(ms, "-", i), fmt.Sprint("(", ms, "-", i+2)), true
+		starts = append(starts, fmt.Sprint(ms, "-", i+2))
 	}
+	for _, bound := range madeUp {
+		if pair := strings.TrimPrefix(bound, "("); cursors[pair] || strings.HasSuffix(pair, "-0") {
+			bounds = append(bounds, bound)
+		} else if got := holdout.do("XREAD", "STREAMS", "postings", pair); !strings.Contains(fmt.Sprint(got), "FORKED") {
+			t.Errorf("XREAD from %s gives %.300v", pair, got)
+		}
+	}
+	starts, ends := slices.Concat(starts, bounds), slices.Concat(bounds, madeUp)
 
 	lines := strings.Split(`XREAD
 XREAD STREAMS postings
@@ -56,8 +70,8 @@ XINFO GROUPS postings`, "\n")
 	pick := func(from []string) string { return from[random.IntN(len(from))] }
 	for range 150 {
 		lines = append(lines,
-			fmt.Sprintf("XRANGE postings %s %s %s", pick(bounds), pick(bounds), pick(counts)),
-			fmt.Sprintf("XREVRANGE postings %s %s %s", pick(bounds), pick(bounds), pick(counts)),
+			fmt.Sprintf("XRANGE postings %s %s %s", pick(starts), pick(ends), pick(counts)),
+			fmt.Sprintf("XREVRANGE postings %s %s %s", pick(ends), pick(ends), pick(counts)),
 			fmt.Sprintf("XREAD %s %s STREAMS postings %s", pick(counts), pick([]string{"", "", "", "BLOCK 1"}), pick(bounds)))
 	}
 	for _, protocol := range []int{2, 3} {

@@ -107,10 +107,10 @@ func (s *search) givenUp() bool {
 	return known || n > t.Postings // otherwise it is too old to tell, and its successor is not kept
 }
 
-// mayBeOfAnotherHistory reports whether the bound has the form of a cursor, in a cluster that has had a fork.
-// A number below FirstFork is no exception: an earlier restore, of which this history knows nothing, may have forked there.
+// mayBeOfAnotherHistory reports whether the bound has the form of a cursor. It does not matter whether or where
+// this history has forked, since it knows nothing of the clusters that were restored from its backups.
 func (s *search) mayBeOfAnotherHistory() bool {
-	return s.times().FirstFork != 0 && s.bound.Time != 0 && s.bound.Number != 0 && s.bound.Number <= highestNumber
+	return s.bound.Time != 0 && s.bound.Number != 0 && s.bound.Number <= highestNumber
 }
 
 // forward answers XREAD and XRANGE.

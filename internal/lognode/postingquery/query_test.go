@@ -1,7 +1,6 @@
 package postingquery
 
 import (
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -10,7 +9,6 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/keyhash"
-	"holdout/internal/lab/known"
 	"holdout/internal/lab/postinggen"
 	"holdout/internal/posting"
 	"holdout/internal/posting/stored"
@@ -150,6 +148,9 @@ func (s *site) query(t *testing.T, q wire.PostingQuery) (all []postinggen.Postin
 // naive answers a query by the words of the manual.
 func (s *site) naive(q wire.PostingQuery) (want []postinggen.Posting, status wire.PageStatus) {
 	bound, kept := posting.Cursor{Time: uint64(q.Time), Number: q.Number}, s.kept()
+	if status := s.judgeCursor(q); status != wire.PageOK {
+		return nil, status
+	}
 	for _, p := range s.All[:len(s.All)-len(kept)] {
 		if !q.Backward && p.Compare(bound) > 0 && bound != (posting.Cursor{}) {
 			return nil, wire.PageTrimmed
@@ -165,6 +166,24 @@ func (s *site) naive(q wire.PostingQuery) (want []postinggen.Posting, status wir
 		}
 	}
 	return want[:min(q.Limit, len(want))], wire.PageOK
+}
+
+// judgeCursor refuses to read forward from a time and a number that are neither a posting's cursor nor, for XRANGE, one past it.
+func (s *site) judgeCursor(q wire.PostingQuery) wire.PageStatus {
+	if q.Backward || q.Time == 0 || q.Number == 0 || q.Number == math.MaxUint64 {
+		return wire.PageOK
+	}
+	oldestWithTime := s.Times.Postings - uint64(len(s.kept())) // each kept posting tells the time of the one before it
+	isCursor := func(number uint64) bool {
+		return number >= oldestWithTime && slices.ContainsFunc(s.All, func(p postinggen.Posting) bool { return p.Number == number && p.Time == uint64(q.Time) })
+	}
+	switch {
+	case isCursor(q.Number) || q.Inclusive && isCursor(q.Number-1):
+		return wire.PageOK
+	case q.Number < oldestWithTime && (len(s.kept()) == 0 || s.kept()[0].Time >= uint64(q.Time)):
+		return wire.PageTrimmed
+	}
+	return wire.PageForked
 }
 
 func TestEveryBoundGivesWhatANaiveSearchGives(t *testing.T) {
@@ -313,15 +332,12 @@ func TestNoPostingOfADisputedPartitionIsServed(t *testing.T) {
 
 func TestTheOriginalClusterRefusesTheCursorsOfARestoredOne(t *testing.T) {
 	s := newSite(1, 1, 10)
-	restored := posting.Cursor{Time: s.Times.PostingTime + 1, Number: s.All[0].Number + 1}
-	unread := s.Times.Postings - restored.Number
-	s.Times.PostingTime = restored.Time + 1
+	meanwhile := s.Times.PostingTime + 1
+	s.Times.PostingTime = meanwhile + 1
 	s.grow(1)
-	var seen error
-	if got, status := s.query(t, after(restored)); status == wire.PageOK && len(got) > 0 {
-		seen = fmt.Errorf("the reader skips %d postings", got[0].Number-restored.Number-1)
-	} else if status != wire.PageForked {
-		t.Fatalf("the status is %d", status)
+	for number := range s.Times.Postings + 5 {
+		if got, status := s.query(t, after(posting.Cursor{Time: meanwhile, Number: number + 1})); status != wire.PageForked {
+			t.Fatalf("posting %d of the restored cluster has the status %d, and %d postings after it", number+1, status, len(got))
+		}
 	}
-	known.Bug(t, "reader-returns-to-the-original-cluster", fmt.Sprint("skips ", unread, " postings"), seen)
 }
