@@ -1,9 +1,7 @@
 package script
 
 import (
-	"bytes"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -70,8 +68,8 @@ func assignOne(target, value ast.Expr) ast.Stmt {
 
 // readTokens finds, in a source that parses, what the library's tree does not show. That is the same for
 // "local function f" and for "local f = function", in which f is still the outer one. And the library takes some sources that Lua does not.
-func (r *rewriter) readTokens(source []byte) {
-	scanner, lexer := parse.NewScanner(bytes.NewReader(source), chunkName), &parse.Lexer{}
+func (r *rewriter) readTokens(source string) {
+	scanner, lexer := parse.NewScanner(strings.NewReader(source), chunkName), &parse.Lexer{}
 	previous, inHeading, startOfBlock := ast.Token{}, false, true
 	for previous.Type != parse.EOF {
 		token, err := scanner.Scan(lexer)
@@ -91,32 +89,6 @@ func (r *rewriter) readTokens(source []byte) {
 		}
 		startOfBlock = inHeading && token.Type == ')' || slices.Contains([]int{';', parse.TDo, parse.TThen, parse.TElse, parse.TRepeat}, token.Type)
 		previous, inHeading = token, token.Type == parse.TFunction || inHeading && token.Type != ')'
-	}
-}
-
-// opening finds the start of a comment, a long string or a quoted one. A quoted one is taken whole.
-var (
-	opening = regexp.MustCompile(`(?s)(?:--)?\[(=*)\[|--[^\r\n]*|("(?:[^"\\]|\\.)*"|'(?:[^'\\]|\\.)*')`)
-	escape  = regexp.MustCompile(`(?s)\\(?:(\d{3})|.)`)
-)
-
-// checkEscapes refuses a byte above 255 in a source that parses. The library keeps its low bits.
-func checkEscapes(source string) {
-	if !strings.Contains(source, `\`) {
-		return
-	}
-	for at := opening.FindStringSubmatchIndex(source); at != nil; at = opening.FindStringSubmatchIndex(source) {
-		rest := source[at[1]:]
-		if at[2] >= 0 {
-			_, rest, _ = strings.Cut(rest, "]"+source[at[2]:at[3]]+"]")
-		} else if at[4] >= 0 {
-			for _, e := range escape.FindAllStringSubmatch(source[at[4]:at[5]], -1) {
-				if e[1] > "255" {
-					panic("escape sequence too large")
-				}
-			}
-		}
-		source = rest
 	}
 }
 

@@ -305,3 +305,21 @@ func TestAPowerThatLiesAlmostHalfwayBetweenTwoNumbers(t *testing.T) {
 		w.expect(w.script(`pcall(function() return `+twoWays+` end) return 1`, "", ""), "-ERR user_script:1: a power or logarithm")
 	}
 }
+
+func TestNamesAndCommentsAreThoseOfLua51(t *testing.T) {
+	w := newWorld(t)
+	for source, want := range map[string]string{
+		"--[= a note\nreturn 1":                        "1",
+		"--[==]\nreturn 1 --[=":                        "1",
+		"--[=[ it's\n]] goto ]=] return 1":             "1",
+		"return {'--[= goto', [[--[= goto]]}":          `["--[= goto" "--[= goto"]`,
+		"local goto, gotos = 1, 2 return goto + gotos": "3",
+		"for goto = 4, 5 do return goto end":           "4",
+		"return cjson.encode({goto = 1})":              `"{\"goto\":1}"`,
+		`return cjson.decode('{"goto":7}').goto`:       "7",
+		"local t = {} function t:goto(goto) return goto end return t:goto(1) + t['goto'](t, 2)": "3",
+		"goto done ::done:: return 1": "-ERR Error compiling script",
+	} {
+		w.expect(w.script(source, "", ""), want)
+	}
+}
