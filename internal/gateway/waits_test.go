@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"errors"
-	"fmt"
 	"net/netip"
 	"strings"
 	"testing"
@@ -81,20 +80,23 @@ func TestAScriptThatReadsATableIsNoHugeWrite(t *testing.T) {
 }
 
 func TestARetriedPOSTJoinsItsOriginal(t *testing.T) {
-	const post = "POST p LEGS a b 30"
 	w := newLedgerWorld(t)
-	before := commandsSent(w)
-	w.direct(every[*wire.Replies](hold))
-	original := w.connect().send(post)
-	w.awaitSent("p")
-	retry := w.connect().send(post)
-	w.awaitWaiting(2)
-	w.release()
-	original.expectSuccess()
-	retry.expectSuccess()
-	var seen error
-	if sent := commandsSent(w) - before; sent > 1 {
-		seen = fmt.Errorf("the leader gets %d commands", sent)
+	w.connect().send("HOLD h a b 50").expect("950")
+	for _, command := range []string{"POST p LEGS a b 30", "POST r REFUND p LEGS b a 5", "ADJUST j h 60", "POST c HOLD h LEGS a b 10", "ALTER f a STATE FROZEN"} {
+		before := commandsSent(w)
+		w.direct(every[*wire.Replies](hold))
+		original := w.connect().send(command)
+		w.await("the original to be listed", func() bool { return w.server.shards.upstream.Originals.Len() == 1 })
+		retry := w.connect().send(command)
+		w.awaitWaiting(2)
+		w.release()
+		first, joined := original.read(), retry.read()
+		if sent := commandsSent(w) - before; sent != 1 {
+			t.Errorf("the leader got %s %d times", command, sent)
+		}
+		if replayed := retry.send(command).read(); joined != replayed || joined == first {
+			t.Errorf("%s got %s, its retry %s, and a later one %s", command, first, joined, replayed)
+		}
+		w.await("an empty list", func() bool { return w.server.shards.upstream.Originals.Len() == 0 })
 	}
-	known.Bug(t, "retried-post-does-not-join", "the leader gets", seen)
 }

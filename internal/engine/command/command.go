@@ -175,11 +175,11 @@ func (c Command) Names() (names [][]byte) {
 	return slices.CompactFunc(names, slices.Equal) // a script has each name in several namespaces
 }
 
-// Idempotent gives the bytes of a command that is decided once and gives no receipt, or else nil.
-// If such a command is answered with an integer, so is each later one with the same bytes.
+// Idempotent gives the bytes of a command that is decided once, or else nil.
+// If such a command succeeds, Reply.Repeated is the answer to each later one with the same bytes.
 func (c Command) Idempotent() []byte {
 	switch c.Code() {
-	case OpTransfer, OpHold, OpCapture, OpRelease:
+	case OpTransfer, OpHold, OpCapture, OpRelease, OpPost, OpPostHold, OpPostRefund, OpAdjust, OpAlter:
 		return c.Body
 	}
 	return nil

@@ -54,3 +54,17 @@ func (r Reply) Unpacked() Reply {
 	}
 	return r
 }
+
+// Repeated takes the decoded reply to an Idempotent command, and gives the reply to a repeat of that command.
+// It reports false unless the command has succeeded. The result shares no memory with r.
+func (r Reply) Repeated() (_ Reply, ok bool) {
+	switch {
+	case r.Kind == KindInteger:
+		return Integer(r.Int), true
+	case r.Kind == KindMap && len(r.Items) > 0:
+		r = r.Clone()
+		r.Items[len(r.Items)-1] = Bulk([]byte("1")) // replayed
+		return r, true
+	}
+	return Reply{}, false
+}

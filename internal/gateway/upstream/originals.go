@@ -12,9 +12,8 @@ import (
 // This spares the cluster the repeats. Above all, a client whose timeout is shorter than
 // the present latency gets its answer in the end, where each attempt by itself would fail.
 //
-// It is safe because an id is decided once: after the original has been answered with
-// a number, that number is the right answer to the same command from anybody. After
-// any other answer, or none, the retry goes its own way.
+// It is safe because an id is decided once: after the original has succeeded, its answer tells the
+// right answer to the same command from anybody. After any other answer, or none, the retry goes its own way.
 
 const (
 	// joinableAfter is a little under the shortest timeout that clients are expected to have.
@@ -32,10 +31,11 @@ type Originals struct {
 }
 
 type Original struct {
-	command string
-	reply   engine.Reply // valid once ended
-	ended   atomic.Bool
-	until   time.Duration // if it is kept
+	command   string
+	reply     engine.Reply // to a retry
+	succeeded bool         // both are valid once it has ended
+	ended     atomic.Bool
+	until     time.Duration // if it is kept
 }
 
 // add returns nil if the command is listed already.
@@ -88,9 +88,7 @@ func (s *Stream) listOriginals() {
 
 // conclude ends an original. The reply is the zero value if there is none.
 func (r *Router) conclude(o *Original, reply engine.Reply, delivered bool) {
-	if reply.Kind == engine.KindInteger {
-		o.reply = engine.Reply{Kind: reply.Kind, Int: reply.Int}
-	}
+	o.reply, o.succeeded = reply.Repeated()
 	o.ended.Store(true)
 	if o.answered() && !delivered {
 		o.until = r.now() + keptFor
@@ -100,7 +98,7 @@ func (r *Router) conclude(o *Original, reply engine.Reply, delivered bool) {
 	}
 }
 
-func (o *Original) answered() bool { return o.ended.Load() && o.reply.Kind == engine.KindInteger }
+func (o *Original) answered() bool { return o.ended.Load() && o.succeeded }
 
 // Len is the number of payments that are listed.
 func (all *Originals) Len() int { return int(all.count.Load()) }
@@ -108,7 +106,7 @@ func (all *Originals) Len() int { return int(all.count.Load()) }
 // Ended reports that the original has been answered or given up.
 func (o *Original) Ended() bool { return o.ended.Load() }
 
-// Reply returns the answer to an original that has ended, if that answer holds for its retries too.
+// Reply returns the answer to the retries of an original that has ended, if its own answer tells that.
 func (o *Original) Reply() (_ engine.Reply, ok bool) { return o.reply, o.answered() }
 
 func (r *Router) tickOriginals() {
