@@ -122,3 +122,22 @@ func (m *machine) undone(c Command, need Need) Reply {
 	need.Total += m.meter.originals
 	return need.Deferral()
 }
+
+// foreseeLength is for a command that only follows a deferred one. It gives the longest value that would defer it in its turn,
+// as far as its records are at hand, or else zero. Without this, a pipeline would be sent again for each of its long values.
+func (m *machine) foreseeLength(c *Command) (longest int) {
+	if m.format < format.Fourth || c.Code().OfMoney() {
+		return 0
+	}
+	c.EachPart(func(o command.Operation) {
+		for o.ReadsValues() && o.Keys.Left > 0 {
+			if key := o.Keys.Bytes(); key[0] == NamespaceKey {
+				record, _ := m.view(key)
+				if length := decodeItem(key, record).length; length > c.ValueLimit() {
+					longest = max(longest, length)
+				}
+			}
+		}
+	})
+	return longest
+}

@@ -236,7 +236,7 @@ func (p *part) answer(index int) bool {
 	x, c, reply := p.x, &p.batch.Commands[index], &p.reply
 	switch {
 	case c.Chain != 0 && p.stopped[c.Chain]:
-		*reply = Need{}.Deferral()
+		*reply = Need{Longest: x.foreseeLength(c)}.Deferral()
 	case p.ready != nil && !p.ready(index):
 		return false
 	case max(x.changes.size-p.sizeBefore, p.worked)+p.replied > command.MaxBatchLogBytes:

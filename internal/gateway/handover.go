@@ -51,6 +51,8 @@ func (p *pipeline) Complete(t *upstream.Ticket, reply *engine.Reply) {
 		p.complete(r, reply)
 	} else if t.Epoch == p.epoch && reply.Kind == engine.KindDeferred {
 		p.deferred(nil, reply.Need())
+	} else if r := p.request(t.Number, p.epoch); r != nil && reply.Kind == engine.KindDeferred {
+		r.foreseen = int32(max(int(r.foreseen), reply.Need().Longest))
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"holdout/internal/engine"
+	"holdout/internal/format"
 	"holdout/internal/lab/known"
 	"holdout/internal/wire"
 )
@@ -44,24 +45,22 @@ func TestTheGuessFollowsLongValuesOnlyWhileTheyAreCommon(t *testing.T) {
 }
 
 func TestAPipelineOfEXPIREsIsNotSentAgainForEachLongValue(t *testing.T) {
-	const values, long, short = 20_000, 20_000, 300
-	var l lengths
-	var deferred, plain request
-	deferred.Command, deferred.Need, plain.Cost.Values = increment, engine.Need{Longest: long, Total: long}, 1
-	deferrals := 0
+	const values, long, short = 5000, 20_000, 300
+	w := newWorld(t, unmetered)
+	w.do(func() { w.executor.Activate(format.Fourth) })
+	var sets, expires []string
 	for n := range values {
-		if n%50 == 0 && 2*l.usual < long {
-			deferrals++
-			l.noteDeferral(&deferred, 0)
-		} else {
-			l.noteReply(&plain, short, 0)
+		length := short
+		if n%50 == 0 {
+			length = long
 		}
+		sets, expires = append(sets, fmt.Sprintf("SET k%d %s", n, mebibyte[:length])), append(expires, fmt.Sprintf("EXPIRE k%d 9000", n))
 	}
-	var seen error
-	if deferrals > 20 {
-		seen = fmt.Errorf("the pipeline is taken back %d times", deferrals)
+	w.connect().send(sets...).expect(slices.Repeat([]string{"OK"}, values)...)
+	w.connect().send(expires...).expect(slices.Repeat([]string{"1"}, values)...)
+	if deferred := w.server.snapshot().Counts.Deferred; deferred > 20 {
+		t.Errorf("the pipeline is taken back %d times", deferred)
 	}
-	known.Bug(t, "pipeline-of-expires-is-refused", "is taken back", seen)
 }
 
 func TestAPipelineOfEqualAPPENDsIsNotSentAgainForEachOfThem(t *testing.T) {

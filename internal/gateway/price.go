@@ -55,7 +55,7 @@ func (p *pipeline) quote(r *request) {
 	case r.Need.Total > 0:
 		limit, bytes = 2*r.Need.Longest, bytes+r.Need.Total // the values may grow meanwhile
 	case values > 0:
-		limit = min(max(2*p.lengths.usual, upstream.LeastGuess), engine.MaxValueBytes, mostGuess/values)
+		limit = min(max(2*p.lengths.usual, 2*int(r.foreseen), upstream.LeastGuess), engine.MaxValueBytes, mostGuess/values)
 		if bytes += values * limit; alone {
 			limit = max(limit, loneGuess/values)
 		}

@@ -138,7 +138,8 @@ func (c Command) Chained(chain uint64) Command {
 	return c
 }
 
-// Need is what a deferred command would have read. It is zero for one that only followed another, or that waits for overdue holds.
+// Need is what a deferred command would have read. It is zero for one that waits for overdue holds.
+// One that only followed another has no Total, and from format.Fourth it may have a Longest.
 type Need struct{ Longest, Total int }
 
 const longestBits = 21 // hold MaxValueBytes
