@@ -367,7 +367,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [removed-user-is-admitted](bug-removed-user-is-admitted.md) | a process that missed the file admits a removed user; open |
 | [plain-backup-holds-the-hash-secret](bug-plain-backup-holds-the-hash-secret.md) | a plain backup holds the hash secret; open |
 | [pipelined-appends-miss-deadlines](bug-pipelined-appends-miss-deadlines.md) | an idle cluster fails a pipeline of APPENDs to one key; open |
-| [script-with-a-table-counts-as-huge](bug-script-with-a-table-counts-as-huge.md) | a script that reads a table counts as a huge write; open |
+| [script-with-a-table-counts-as-huge](bug-script-with-a-table-counts-as-huge.md) | a script that reads a table counts as a huge write |
 | [scans-cost-a-round-trip](bug-scans-cost-a-round-trip.md) | scans and huge reads cost the next command a round trip; open |
 | [valid-lua-is-refused](bug-valid-lua-is-refused.md) | a script with the name `goto`, or a comment that begins with `--[=`, does not compile |
 | [retried-post-does-not-join](bug-retried-post-does-not-join.md) | a retried POST does not wait for its original |

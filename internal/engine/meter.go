@@ -84,11 +84,15 @@ func (m *machine) metered(c *Command, most int, before *savepoint, reply *Reply)
 		m.resending.reason, m.resending.attempts, m.resending.holds = "", nil, nil
 	}
 	m.execute(c.Body, reply)
-	total := max(m.meter.Total, reply.EncodedSize()+m.changes.charged(&before.changes))
+	logged := reply.EncodedSize() + m.changes.charged(&before.changes)
+	total := max(m.meter.Total, logged)
 	undone := m.awaitsSweep || m.meter.short || total > most || m.meter.names > m.paidForNames
 	if undone {
 		m.rollBack(before)
 		*reply = m.undone(*c, Need{Longest: m.meter.Longest, Total: total})
+	} else if undone = m.meter.scripts && logged-len(c.Body) > command.HugeWriteBytes && m.format >= format.Fourth && !c.ScriptsMayBeHuge(); undone {
+		m.rollBack(before)
+		*reply = Need{Longest: MaxValueBytes, Total: total}.Deferral()
 	} else if undone = m.resending.reason != ""; undone { // only now, since a command that ran short has skipped what a later part may need
 		m.rollBack(before)
 		m.reprieveHolds(before, most)

@@ -3,7 +3,8 @@ package gateway
 import (
 	"time"
 
-	"holdout/internal/engine"
+	"holdout/internal/engine/command"
+	"holdout/internal/format"
 	"holdout/internal/gateway/admission"
 	"holdout/internal/gateway/upstream"
 )
@@ -19,12 +20,15 @@ import (
 
 // cooldownAfter is how long a host's next huge command must wait after r, or zero if r is not huge.
 // At 500 Mbit/s, what a write has beyond one value then holds up the log for under 1% of the time.
-func cooldownAfter(r *request) time.Duration {
-	usual, perSecond := 8<<20, 12<<20
+func (sh *shard) cooldownAfter(r *request) time.Duration {
+	bytes, usual, perSecond := r.Cost.Fixed+r.Need.Total, 8<<20, 12<<20
 	if r.Write {
-		usual, perSecond = engine.MaxValueBytes+upstream.HeavyBytes, 384<<10
+		usual, perSecond = command.HugeWriteBytes, 384<<10
+		if bytes > usual && !r.Command.ScriptsMayBeHuge() && sh.router.Layout.Current().Format >= format.Fourth && r.Command.HasScript() {
+			bytes = r.Cost.Fixed // the leader defers it if it turns out huge
+		}
 	}
-	return time.Duration(max(r.Cost.Fixed+r.Need.Total-usual, 0)) * time.Second / time.Duration(perSecond)
+	return time.Duration(max(bytes-usual, 0)) * time.Second / time.Duration(perSecond)
 }
 
 // TakeTurn applies the two rules.
@@ -36,7 +40,7 @@ func (c claim) TakeTurn() bool {
 	if underWay := p.hostUsage.heavy; underWay > 0 && underWay+r.Price.Bytes > upstream.HeavyWindow {
 		return false
 	}
-	rest := min(cooldownAfter(r), p.shard.deadline/2) // the next must have time to be answered
+	rest := min(p.shard.cooldownAfter(r), p.shard.deadline/2) // the next must have time to be answered
 	alone := p.shard.census.neighbours == admission.NoNeighbours && !(r.Write && p.hasOthersElsewhere())
 	return rest == 0 || alone || p.shard.cooldowns.Begin(p.host.As16(), p.shard.now, rest)
 }

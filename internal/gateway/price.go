@@ -54,6 +54,9 @@ func (p *pipeline) quote(r *request) {
 	switch {
 	case r.Need.Total > 0:
 		limit, bytes = 2*r.Need.Longest, bytes+r.Need.Total // the values may grow meanwhile
+		if limit >= engine.MaxValueBytes && r.Need.Longest < engine.MaxValueBytes && r.Command.HasScript() {
+			limit = engine.MaxValueBytes - 1 // see engine.Command.ScriptsMayBeHuge
+		}
 	case values > 0:
 		limit = min(max(2*p.lengths.usual, 2*int(r.foreseen), upstream.LeastGuess), engine.MaxValueBytes, mostGuess/values)
 		if bytes += values * limit; alone {

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"holdout/internal/format"
 	"holdout/internal/lab/known"
 	"holdout/internal/wire"
 )
@@ -54,29 +55,32 @@ func waitOf(t *testing.T, write, read string) (seen error) {
 }
 
 func TestAScriptThatReadsATableIsNoHugeWrite(t *testing.T) {
-	pausesItsHost := func(commands ...string) (pauses bool) {
+	pausesItsHost := func(tableBytes int, commands ...string) (pauses bool) {
 		w, other := newLedgerWorld(t, unmetered), callerAt(netip.MustParseAddr("127.0.0.2"))
-		w.do(func() { w.callers = other })
+		w.do(func() { w.callers = other; w.executor.Activate(format.Fourth) })
 		w.await("the leader's word", func() (heard bool) {
 			w.server.shards.each(func(sh *shard) { heard = sh.census.elsewhere == other })
 			return heard
 		})
 		c := w.connect()
-		c.send("SET fees " + strings.Repeat("1", 150_000)).expect("OK")
+		c.send("SET fees " + strings.Repeat("1", tableBytes)).expect("OK")
 		for _, command := range commands {
 			c.send(command).expectSuccess()
 		}
 		w.server.shards.each(func(sh *shard) { pauses = !sh.cooldowns.Begin(netip.MustParseAddr("127.0.0.1").As16(), 0, 0) })
 		return pauses
 	}
-	if pausesItsHost("MULTI", "GETRANGE fees 0 0", "TRANSFER t a b 1", "EXEC") {
+	if pausesItsHost(150_000, "MULTI", "GETRANGE fees 0 0", "TRANSFER t a b 1", "EXEC") {
 		t.Error("the same commands in a MULTI count as a huge write")
 	}
-	var seen error
-	if pausesItsHost("EVAL return(redis.call('TRANSFER',KEYS[1],KEYS[2],KEYS[3],redis.call('GETRANGE',KEYS[4],0,0))) 4 t a b fees") {
-		seen = errors.New("the script counts as a huge write")
+	for _, tableBytes := range []int{150_000, 1_000_000} {
+		if pausesItsHost(tableBytes, "EVAL return(redis.call('TRANSFER',KEYS[1],KEYS[2],KEYS[3],redis.call('GETRANGE',KEYS[4],0,0))) 4 t a b fees") {
+			t.Errorf("a script that reads %d bytes counts as a huge write", tableBytes)
+		}
 	}
-	known.Bug(t, "script-with-a-table-counts-as-huge", "a huge write", seen)
+	if !pausesItsHost(500_000, "EVAL redis.call('COPY',KEYS[1],KEYS[2]);redis.call('COPY',KEYS[1],KEYS[3]);redis.call('COPY',KEYS[1],KEYS[4]) 4 fees x y z") {
+		t.Error("a script that logs 1.5 MB does not count as a huge write")
+	}
 }
 
 func TestARetriedPOSTJoinsItsOriginal(t *testing.T) {

@@ -91,6 +91,19 @@ func (code Opcode) holdsUsed() int {
 // IsScript reports whether the command is one script.
 func (c Command) IsScript() bool { return len(c.Body) > 0 && c.Code() == OpEval }
 
+// HasScript reports whether the command is a script, or a transaction with one.
+func (c Command) HasScript() (has bool) {
+	c.EachPart(func(o Operation) { has = has || o.Code == OpEval })
+	return has
+}
+
+// HugeWriteBytes is the most that a command may put into the log without counting as huge. It has room for the longest value.
+const HugeWriteBytes = MaxValueBytes + 64<<10
+
+// ScriptsMayBeHuge reports whether the scripts of c may log more than HugeWriteBytes beyond the command's own size.
+// A script is paid for by what it might spend, which says little about that. So from format.Fourth it takes the highest limit.
+func (c *Command) ScriptsMayBeHuge() bool { return c.ValueLimit() == MaxValueBytes }
+
 // surcharge is the cost of work that neither the command's bytes nor a stored value stand for.
 func (o Operation) surcharge() int {
 	switch o.Code {
