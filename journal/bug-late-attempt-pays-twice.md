@@ -81,7 +81,7 @@ A gateway now keeps the log's time in its folder, once a minute. No command of i
 It listens at once if its time of day suggests so. The file is only a hint: one that is old, damaged or missing costs what is told above, and nothing else. `fault start` waits for the port, and the word to siblings is true.
 
 **Tests.** `TestARestartedGatewayListensAtOnceAndRidesOutTheOutage`, `TestStartReturnsOnceAGatewayListensForClients`, `TestAGatewayThatDoesNotListenYetSaysSo`; and that an old time dates nothing, `TestAKeptTimeThatIsOldDatesNoCommand`.
-On the demo, all six connections were then served, and the whole restart was a pause. A gateway that was also emptied still refused the command that waited, which [is open](bug-empty-gateway-refuses.md).
+On the demo, all six connections were then served, and the whole restart was a pause. A gateway that was also emptied still refused the command that waited, which [was fixed later](bug-empty-gateway-refuses.md).
 
 **The cost.** A small synced write a minute. In format 5 a gateway hears the log's time only when it registers a stream, so what it keeps may be too old to help.
 

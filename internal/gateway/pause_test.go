@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"errors"
 	"net"
 	"strings"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"holdout/internal/engine"
 	"holdout/internal/gateway/session"
 	"holdout/internal/gateway/upstream"
-	"holdout/internal/lab/known"
 	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/recovery"
 	"holdout/internal/wire"
@@ -159,19 +157,25 @@ func TestWhatCameBeforeTheFirstLeaderWasHeardNeverRuns(t *testing.T) {
 	w.connect().send("INCR n").expect("3")
 }
 
-// Clients are promised a pause, and not an error.
+// Clients are promised a pause, and not an error. But a time that is old, or is told only after a command has come, cannot date that.
 func TestAGatewayOnAnEmptyFolderRidesOutTheOutage(t *testing.T) {
 	t.Parallel()
-	w := startLeaderless(t, 0)
-	w.await("an open port", w.server.shards.listening.Load)
-	c := w.connect().send("INCR n")
-	w.awaitWaiting(1)
-	w.elect()
-	var seen error
-	if reply := c.read(); reply != "1" {
-		seen = errors.New(reply)
+	const refusal = "-UNAVAILABLE the gateway was frozen..."
+	for _, c := range []struct {
+		age  time.Duration // of the time that a log tells while the port is shut
+		want string
+	}{{time.Minute, "1"}, {1000 * time.Hour, refusal}} {
+		tell := func(s *Server, age time.Duration) {
+			s.shards.receive("chi/log", wire.Encode(&wire.Standing{Term: 1, Reached: uint64(engine.TimeOf(time.Now().Add(-age)))}))
+		}
+		w := startWorld(t, "", 1, func(*cluster.Settings) {}, func(s *Server) { tell(s, c.age) }, func(l *limits) { l.shutFor = 0 })
+		w.await("an open port", w.server.shards.listening.Load)
+		client := w.connect().send("INCR n")
+		w.awaitWaiting(1)
+		tell(w.server, 0)
+		w.elect()
+		client.expect(c.want)
 	}
-	known.Bug(t, "empty-gateway-refuses", "UNAVAILABLE the gateway was frozen or without a leader", seen)
 }
 
 // Its time of day has no say, even if it is far behind the log's time.

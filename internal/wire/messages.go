@@ -77,9 +77,14 @@ type Standing struct {
 	Callers Callers // at all other gateways. Since format.Second
 	// CompactionDebt is the highest that a store of a voting site has reported. Since format.Third.
 	CompactionDebt uint8
+	// Reached is a time that the log has reached, or zero. Only a log that does not lead tells it. Since format.Fourth.
+	Reached uint64
 }
 
-func (m *Standing) fields(f *codec.Fields) { codec.UintField(f, 1, &m.CompactionDebt) }
+func (m *Standing) fields(f *codec.Fields) {
+	codec.UintField(f, 1, &m.CompactionDebt)
+	codec.UintField(f, 2, &m.Reached)
+}
 
 // Roster is the last completed voting set. It decides nothing: gateways recall it
 // so that status can name the sites to bring back once they are all down.

@@ -13,7 +13,8 @@
 //
 // What came before the gateway first heard the log's time is no older than a time that it heard in an earlier run, and kept.
 // That must be of the same era, since a recovery may take the log's time back.
-// Without a recent one, nothing can date it. So the port then stays shut until that first hearing.
+// Nor is it older than a time that any log had reached while the port was still shut.
+// Without a recent one of those, nothing can date it. So the port then stays shut until that first hearing.
 // If it has had to open sooner, to say that there is no leader, the hearing counts as the end of a pause.
 package pause
 
@@ -45,9 +46,10 @@ type Detector struct {
 	waking  int           // ticks to go
 	past    atomic.Uint32 // the pauses from which it has woken
 
-	shut  bool          // no client can have connected yet
-	dated chan struct{} // closed, if there is one, once it has heard the log's time
-	quiet atomic.Int32  // ticks to go, while it wakes from nothing but its start
+	shut    bool          // no client can have connected yet
+	reached engine.Time   // the latest that a log has told of while that was so
+	dated   chan struct{} // closed, if there is one, once it has heard the log's time
+	quiet   atomic.Int32  // ticks to go, while it wakes from nothing but its start
 
 	// One instant by both clocks. Until they have been compared, the time of day at the gateway's start stands in for the log's.
 	logsTime engine.Time
@@ -86,8 +88,19 @@ func (d *Detector) Open() {
 	d.shut = false
 }
 
-func (d *Detector) KeptWithin(gap time.Duration, of engine.Time) bool {
-	return d.Kept != 0 && time.Duration(of-d.Kept).Abs() <= gap
+// NoteReached takes a time that the log has reached. Once the port is open, a command may be older than that.
+func (d *Detector) NoteReached(logs engine.Time) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.shut {
+		d.reached = max(d.reached, logs)
+	}
+}
+
+func (d *Detector) KeptWithin(gap time.Duration, of engine.Time) bool { return within(d.Kept, gap, of) }
+
+func within(t engine.Time, gap time.Duration, of engine.Time) bool {
+	return t != 0 && time.Duration(of-t).Abs() <= gap
 }
 
 // Latest is the last of the log's time that the gateway has heard. It must have heard some.
@@ -105,7 +118,7 @@ func (d *Detector) begin(logs engine.Time, own time.Duration) {
 	if d.dated != nil {
 		close(d.dated)
 	}
-	if !d.shut && !d.KeptWithin(d.Limit, logs) && !d.missed(time.Duration(logs-d.logsTime)-(own-d.ownTime)) {
+	if !d.shut && !d.KeptWithin(d.Limit, logs) && !within(d.reached, d.Limit, logs) && !d.missed(time.Duration(logs-d.logsTime)-(own-d.ownTime)) {
 		if d.waking == 0 {
 			d.quiet.Store(quietTicks)
 		}
