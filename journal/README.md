@@ -290,7 +290,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [longer-retention-pays-twice](bug-longer-retention-pays-twice.md) | a raise of `id_retention` did not cover the ids that had settled, and a restore reset it |
 | [omitted-retention-is-one-day](bug-omitted-retention-is-one-day.md) | a new cluster whose file omitted `id_retention` forgot ids after a day |
 | [withdrawn-batch-runs-twice](bug-withdrawn-batch-runs-twice.md) | after two leaders had died, a pipelined write could run twice |
-| [old-gateway-refuses-after-handover](bug-old-gateway-refuses-after-handover.md) | open: in a rolling upgrade, a payment through a gateway of 1.1.0 can be refused just after a handover |
+| [old-gateway-refuses-after-handover](bug-old-gateway-refuses-after-handover.md) | in a rolling upgrade, a payment through a gateway of 1.1.0 can be refused just after a handover |
 | [late-answer-behind-info](bug-late-answer-behind-info.md) | an overloaded gateway answered the commands behind an INFO after their deadline |
 | [empty-gateway-refuses](bug-empty-gateway-refuses.md) | a gateway that starts on an empty folder in an outage refuses what waits for its end |
 | [go-example-misreads-amounts](bug-go-example-misreads-amounts.md) | the Go example paid 64 for 0100 |

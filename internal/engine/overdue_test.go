@@ -1,11 +1,8 @@
 package engine
 
 import (
-	"fmt"
 	"strings"
 	"testing"
-
-	"holdout/internal/lab/known"
 )
 
 // withOverdueHolds has alice hold 60 of her 100.
@@ -60,13 +57,4 @@ func TestARefusalThatNoReleaseCouldChangeIsFinalWhileHoldsAreOverdue(t *testing.
 		}
 	}
 	w.expect("TRANSFER v alice bob 40", "0")
-}
-
-// A gateway of release 1.1.0 sends its payments outside any chain.
-func TestAPaymentThroughAnOldGatewayWaitsForTheSweep(t *testing.T) {
-	var seen error
-	if reply := withOverdueHolds(t).execute(mustParse(t, "HOLD t alice bob 41")); reply.Kind != KindDeferred {
-		seen = fmt.Errorf("the payment got %s", reply.Text)
-	}
-	known.Bug(t, "old-gateway-refuses-after-handover", "holds that may have expired", seen)
 }

@@ -39,12 +39,24 @@ func (s *Sequencer) watchForOverdueHolds() {
 	maybe := s.holdsMayBeOverdue()
 	if s.executor.SetHoldsOverdue(maybe); maybe {
 		s.nominate(true)
+	} else {
+		s.firstSweepBy = 0
 	}
 }
 
 // holdsMayBeOverdue is also true in a new term, until every store has answered.
 func (s *Sequencer) holdsMayBeOverdue() bool {
 	return s.swept.lowest < s.holdsDueBy()-engine.Time(sweepAllowance)
+}
+
+// firstSweepWait bounds the wait of awaitsFirstSweep, since a store may never answer.
+const firstSweepWait = time.Second
+
+// awaitsFirstSweep reports that a job is to wait until this term has first learned that no hold is overdue. A gateway of release
+// 1.1.0 sends payments outside any chain. Those cannot be deferred, and would be refused after every change of leader.
+func (s *Sequencer) awaitsFirstSweep(j *job) bool {
+	return s.now.Now < s.firstSweepBy && s.now.Format < format.Third &&
+		slices.ContainsFunc(j.batch.Commands, func(c engine.Command) bool { return c.Chain == 0 && c.MayPay() })
 }
 
 // holdsDueBy is the latest due time of a hold that may be released now.

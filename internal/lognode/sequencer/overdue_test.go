@@ -95,6 +95,7 @@ func TestAnUnchainedPaymentAfterAnOutageCanBeSentAgain(t *testing.T) {
 	for _, active := range []format.Version{format.First, format.Second} {
 		s := afterAnOutage(t, active, "h")
 		b := s.send(s.batch(payment))
+		s.now += firstSweepWait
 		s.settleThrough(lost)
 		if reply := s.replyTo(b); !bytes.HasPrefix(reply.Text, []byte("UNAVAILABLE")) {
 			t.Fatalf("the reply is %d %q, though a hold is overdue", reply.Int, reply.Text)
@@ -237,4 +238,22 @@ func TestStoresThatLackAHoldProveNothingWhenTheClockOfTheHoldsIsFarBehind(t *tes
 	s.fetch()
 	s.want(s.insist(payment, time.Second, intact), 0)
 	s.wantNoFunds(s.insist("TRANSFER poor carol bob 1", time.Second, intact))
+}
+
+// A gateway of release 1.1.0 sends its payments outside any chain.
+func TestAPaymentThroughAnOldGatewayWaitsForTheSweep(t *testing.T) {
+	for want, meddle := range map[string]meddler{"": intact, "UNAVAILABLE": lost} {
+		s := afterAnOutage(t, format.Second, "h")
+		b := s.send(s.batch("TRANSFER t alice bob 100"))
+		for end := s.now + firstSweepWait/2; s.now < end; s.tick() {
+			s.settleThrough(lost)
+		}
+		s.wantUnanswered(b, "before any store")
+		for end := s.now + firstSweepWait; s.now < end; s.tick() {
+			s.settleThrough(meddle)
+		}
+		if got, _, _ := strings.Cut(string(s.replyTo(b).Text), " "); got != want {
+			t.Errorf("the payment got %q, want %q", s.replyTo(b).Text, want)
+		}
+	}
 }
