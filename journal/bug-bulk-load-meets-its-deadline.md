@@ -29,3 +29,7 @@ A connection counts as paced only after 2 s in which nothing waited, so one that
 `Profile.Outruns` now tells when commands have trickled in and the backlog has reached three times that of its first second, and no deadline starts again until that backlog ends. Trickling alone would not do, since a bulk load with a small window trickles too.
 In two runs of the script 20 and 131 of 294 payments failed, and the longest waited 10.1 s. The cost is that a bulk load which is written slowly, with no window, looks the same and meets its deadline.
 The test is `TestOnlyAClientThatWaitsForRepliesHasItsDeadlinesRestarted`.
+
+**Why the manual's deadline has an exception for long pipelines.** Release 1.2.0 promised both that every command is answered within the deadline of its arrival, and that a bulk load is never refused. No gateway can keep both.
+Of the 400 groups above, each WATCH must follow the EXEC before it, so they take 20 s, and all arrive at once. At 10 s the last one must be refused or be late.
+We chose late, as that release already did for a command that waits in the socket. The exception is therefore this fix's cost. A pipeline of up to 16 commands never has it, and `TestNoCommandOfABulkLoadOutlivesTheLongestWait` bounds it.

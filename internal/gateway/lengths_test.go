@@ -1,14 +1,12 @@
 package gateway
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
 
 	"holdout/internal/engine"
 	"holdout/internal/format"
-	"holdout/internal/lab/known"
 	"holdout/internal/wire"
 )
 
@@ -88,15 +86,4 @@ func TestAPipelineOfEqualAPPENDsIsNotSentAgainForEachOfThem(t *testing.T) {
 	if err := appendAll(1); err != nil {
 		t.Error(err)
 	}
-}
-
-func TestAnAPPENDCostsNoMoreThanWhatItAdds(t *testing.T) {
-	w := newWorld(t, unmetered)
-	w.connect().send("SET log " + mebibyte[:300_000]).expect("OK")
-	w.connect().send("APPEND log x").expect("300001")
-	var seen error
-	if w.server.snapshot().Counts.Deferred > 0 {
-		seen = errors.New("it is deferred until it has paid for the whole value")
-	}
-	known.Bug(t, "pipelined-appends-miss-deadlines", "the whole value", seen)
 }

@@ -8,7 +8,7 @@ import (
 
 // A long pipeline is slowed, and never refused, by a cluster that is making progress with it. So a command's deadline
 // starts again once it comes near the front of its connection, as if it had been left in the socket until then.
-// That leaves out an outage, which a deadline is there to bound, and clients that keep their pace or retry, whose backlog must be shed.
+// That leaves out a long outage, which a deadline is there to bound, and clients that keep their pace or retry, whose backlog must be shed.
 
 // nearFront is how many requests of a connection count as near its front. A pipeline that is no longer keeps its deadlines.
 const nearFront = 16
@@ -55,10 +55,20 @@ func (p *pipeline) keepWaiting() {
 
 func (p *pipeline) restartDeadline(r *request, from time.Duration) {
 	sh := p.shard
-	if sh.ageOf(r) < sh.deadline/10 || r.Came <= sh.unwritableAt {
+	if sh.ageOf(r) < sh.deadline/10 || r.Came <= sh.longOutageAt {
 		return
 	}
 	if class := p.profile.Class(); class != admission.Paced && class != admission.Retrying && !p.profile.Outruns() {
 		r.Deadline = max(r.Deadline, min(from+sh.deadline, r.Came+sh.longestWait))
+	}
+}
+
+// noteWritable is called at each tick. A stall or a failover is no long outage: by then most of a pipeline
+// may be past its first deadline, and would all be refused by a cluster that is serving it again.
+func (sh *shard) noteWritable(writable bool) {
+	if writable {
+		sh.writableAt = sh.now
+	} else if sh.unwritableAt = sh.now; sh.now-sh.writableAt > sh.deadline/2 {
+		sh.longOutageAt = sh.now
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"holdout/internal/gateway/admission"
 	"holdout/internal/gateway/session"
 	"holdout/internal/gateway/upstream"
+	"holdout/internal/wire"
 )
 
 // slowBulkLoad has so much under way that its cluster takes 200 s for it.
@@ -71,7 +72,7 @@ func TestTimeBehindManyAnsweredCommandsCountsOnlyAfterAnOutage(t *testing.T) {
 		f.longestWait = time.Hour
 		s, came := f.dial(1), f.now
 		if outage {
-			f.unwritableAt = came + time.Millisecond
+			f.longOutageAt = came + time.Millisecond
 		}
 		for f.now < came+2*f.deadline {
 			s.admitAll([]session.Request{{Call: upstream.Call{Command: increment, Write: true, Cost: increment.Cost(), Deadline: came + f.deadline}, Came: came}})
@@ -104,4 +105,39 @@ func TestOnlyAClientThatWaitsForRepliesHasItsDeadlinesRestarted(t *testing.T) {
 			t.Errorf("the deadline is after %v, and keepsPace is %v", r.Deadline-came, keepsPace)
 		}
 	}
+}
+
+func TestABulkLoadPastItsFirstDeadlineRidesOutOnlyAShortOutage(t *testing.T) {
+	for _, long := range []bool{false, true} {
+		f := limitedFlood(t, 1, false)
+		f.longestWait = time.Hour
+		s, came, outage := f.dial(1), f.now, f.deadline/4
+		if long {
+			outage = f.deadline * 3 / 4
+		}
+		f.now += 2 * f.deadline
+		f.noteWritable(true)
+		f.now += outage
+		f.noteWritable(false)
+		r := request{Request: session.Request{Call: upstream.Call{Deadline: came + f.deadline}, Came: came}}
+		if s.restartDeadline(&r, f.now); f.late(&r) != long {
+			t.Errorf("after an outage of %v, late is %v", outage, !long)
+		}
+	}
+}
+
+func TestABatchIsNotEmptiedWhileItsClientWaits(t *testing.T) {
+	w := newWorld(t)
+	w.direct(every[*wire.Batch](drop))
+	c := w.connect().send("INCR n")
+	w.awaitSent("n")
+	w.server.shards.each(func(sh *shard) {
+		for _, p := range sh.pipelines.all() {
+			p.requests.First().Deadline += 2 * sh.deadline // as restartDeadline does
+		}
+	})
+	w.passDeadline()
+	w.server.shards.each(func(sh *shard) { sh.router.EmptyExpired() })
+	w.release()
+	c.expect("1")
 }

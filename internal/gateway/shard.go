@@ -57,6 +57,8 @@ type shard struct {
 	ready        []*pipeline   // to write to once it is
 	timers       timerHeap
 	unwritableAt time.Duration // when a write last could not have been acknowledged
+	writableAt   time.Duration // and when it last could
+	longOutageAt time.Duration // when it last had not for half the deadline
 	tidyAt       time.Duration
 	tickedAt     time.Duration
 
@@ -197,9 +199,7 @@ func (sh *shard) flush() int {
 
 func (sh *shard) tick() {
 	sh.router.ChooseLeader()
-	if sh.obstacle() != "" {
-		sh.unwritableAt = sh.now
-	}
+	sh.noteWritable(sh.obstacle() == "")
 	if sh.now >= sh.tidyAt {
 		sh.tidyAt = sh.now + tidyEvery
 		sh.sharers.sweep()

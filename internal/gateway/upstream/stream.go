@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"holdout/internal/logpos"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -272,6 +273,9 @@ func (s *Stream) idleTime() time.Duration {
 func (s *Stream) emptyExpired() {
 	for n := s.sent.Head; n < s.sent.Tail && s.sent.At(n).deadline <= s.router.now(); n++ {
 		if b := s.sent.At(n); !b.emptied {
+			if slices.ContainsFunc(b.tickets, Ticket.live) { // in a long pipeline, deadlines start again
+				return
+			}
 			s.bytes -= b.bytes
 			b.bytes, b.emptied = 0, true
 			b.replaceCommands(nil)
