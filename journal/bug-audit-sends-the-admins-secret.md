@@ -10,7 +10,7 @@
 
 Refusing to run as an admin was rejected, since other users' secrets would still be sent. So was falling back on the secret at an old gateway, or until a format is active, since a thief would claim to be old.
 
-The dashboard's search still passes on the secret that a browser sent it. A demo's own traffic still sends the secret that the demo made. Both must work while gateways run the old release.
+A demo's own traffic still sends the secret that the demo made, since it must work while gateways run the old release. [The dashboard's search](bug-dashboard-search-sends-the-secret.md) was fixed later.
 
 **Test.** `TestEveryDoor`, in "overheard logins". It also replays what was heard at the real gateway.
 

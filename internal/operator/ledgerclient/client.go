@@ -55,27 +55,15 @@ func init() { logging.Disable() }
 
 // New makes a client that never sends the secret. In a cluster without keys, login is zero.
 func New(gateways []Gateway, login users.Login) *Client {
-	return newClient(gateways, func(o *redis.Options) {
-		if o.TLSConfig != nil {
-			o.Dialer = provingDialer(o.TLSConfig, login)
-		}
-	})
-}
-
-// Forwarding makes a client that passes on a secret which a browser has already sent to the cluster.
-// Unlike New's proof, that is accepted by gateways that have yet to be upgraded.
-func Forwarding(gateways []Gateway, login users.Login) *Client {
-	return newClient(gateways, func(o *redis.Options) { o.Username, o.Password = login.Name, login.Secret })
-}
-
-func newClient(gateways []Gateway, addLogin func(*redis.Options)) *Client {
 	c := &Client{}
 	for _, gateway := range gateways {
 		options := &redis.Options{
 			Addr: gateway.Address, TLSConfig: gateway.TLS,
 			Protocol: 2, ReadTimeout: replyTimeout, MaxRetries: -1, DialerRetries: 1, ContextTimeoutEnabled: true,
 		}
-		addLogin(options)
+		if gateway.TLS != nil {
+			options.Dialer = provingDialer(gateway.TLS, login)
+		}
 		c.gateways = append(c.gateways, redis.NewClient(options))
 	}
 	return c

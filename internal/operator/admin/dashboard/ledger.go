@@ -56,10 +56,10 @@ func serveLedger(w http.ResponseWriter, r *http.Request, cluster *adminrpc.Clien
 	} else if s.Name != "" {
 		ctx, cancel := context.WithTimeoutCause(r.Context(), searchTimeout, errors.New("no gateway could answer in time"))
 		defer cancel()
-		client := ledgerclient.Forwarding(ledgerclient.GatewaysOf(cluster.Cluster, cluster.Access.Calling), login)
+		client := ledgerclient.New(ledgerclient.GatewaysOf(cluster.Cluster, cluster.Access.Calling), login)
 		defer client.Close()
 		if err := s.run(ctx, client); redis.HasErrorPrefix(err, "NOPERM") || redis.HasErrorPrefix(err, "WRONGPASS") {
-			s.Failure, status = "This login may not read the ledger. That needs at least the role read-only.", http.StatusForbidden
+			s.Failure, status = "This login may not read the ledger. That needs at least the role read-only, and gateways of release 1.3.0 or later.", http.StatusForbidden
 		} else if err != nil {
 			s.Failure, status = err.Error(), http.StatusBadGateway
 		}
