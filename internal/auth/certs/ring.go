@@ -1,7 +1,6 @@
 package certs
 
 import (
-	"bytes"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -13,7 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"holdout/internal/auth/users"
 	"holdout/internal/cluster"
 )
 
@@ -29,7 +27,7 @@ type Ring struct {
 	self      cluster.Process
 
 	credentials atomic.Pointer[credentials]
-	users       atomic.Pointer[users.List]
+	admission
 
 	reloading sync.Mutex
 	problem   atomic.Pointer[string]
@@ -118,15 +116,8 @@ func (r *Ring) reloadCredentials() (changed bool, err error) {
 
 func (r *Ring) reloadUsers() (changed bool, err error) {
 	next, err := r.folder.Users()
-	if old := r.users.Load(); err != nil || old != nil && bytes.Equal(old.Marshal(), next.Marshal()) {
-		return false, err
-	}
-	r.users.Store(next)
-	return true, nil
+	return err == nil && r.file(next), err
 }
-
-// Users is the same pointer for as long as the list is the same.
-func (r *Ring) Users() *users.List { return r.users.Load() }
 
 // Replaced is closed when the certificate or the authorities next change.
 func (r *Ring) Replaced() <-chan struct{} { return r.credentials.Load().replaced }
@@ -175,12 +166,13 @@ func (r *Ring) Status() *Status {
 		return nil
 	}
 	c := r.credentials.Load()
+	filed, _ := r.FiledUsers()
 	return &Status{
 		Certificate: Fingerprint(c.own.Leaf.Raw),
 		Issuer:      Fingerprint(c.issuer.Raw),
 		Expires:     slices.MinFunc([]time.Time{c.own.Leaf.NotAfter, c.issuer.NotAfter}, time.Time.Compare),
 		Trusts:      c.trust.Fingerprints(),
-		Users:       Fingerprint(r.Users().Marshal()),
+		Users:       Fingerprint(filed.Roster()),
 		Problem:     *r.problem.Load(),
 	}
 }

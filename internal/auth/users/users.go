@@ -12,7 +12,9 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
+	"time"
 )
 
 // Role is what a user may do. Each includes those before it.
@@ -47,7 +49,10 @@ type User struct {
 }
 
 // List is the content of a users file. It never changes.
-type List struct{ byName map[string]User }
+type List struct {
+	byName map[string]User
+	serial int64 // rises with each change; zero in a file that release 1.2.0 or an earlier one wrote
+}
 
 var userName = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9_.@-]{0,63}$`)
 
@@ -64,24 +69,49 @@ func (l *List) With(login Login, role Role) (*List, error) {
 	if !userName.MatchString(login.Name) {
 		return nil, fmt.Errorf("%q cannot name a user: use up to 64 letters, digits and _.@-", login.Name)
 	}
-	next := &List{byName: map[string]User{}}
-	maps.Copy(next.byName, l.byName)
+	next := l.successor()
 	next.byName[login.Name] = User{Name: login.Name, Role: role, hash: login.hash()}
 	return next, nil
 }
 
 // Without gives a list that lacks the user.
 func (l *List) Without(name string) *List {
-	next := &List{byName: maps.Clone(l.byName)}
+	next := l.successor()
 	delete(next.byName, name)
 	return next
 }
+
+// successor copies the list for a change. The serial is at least the time, so a change to a file
+// that came back from a backup still counts as later than those that were lost.
+func (l *List) successor() *List {
+	next := &List{byName: map[string]User{}, serial: max(l.serial+1, time.Now().UnixMilli())}
+	maps.Copy(next.byName, l.byName)
+	return next
+}
+
+// NewerThan reports whether the list comes from a later change than another.
+func (l *List) NewerThan(other *List) bool { return l.serial > other.serial }
+
+// Intersect gives a list of the users whom another has too, with the same role and secret.
+func (l *List) Intersect(other *List) *List {
+	common := &List{byName: maps.Clone(l.byName), serial: l.serial}
+	maps.DeleteFunc(common.byName, func(name string, user User) bool { return other.Find(name) != user })
+	return common
+}
+
+// serialPrefix begins a comment, so that earlier releases can read the file.
+const serialPrefix = "# serial "
 
 // lastLine shows that a file is whole. Half a list would log the other half out.
 const lastLine = "# end\n"
 
 // Marshal gives the text that Parse turns back into l.
 func (l *List) Marshal() []byte {
+	return append(fmt.Appendf(nil, "%s%d\n", serialPrefix, l.serial), l.Roster()...)
+}
+
+// Roster is that text without the serial. Every release gives the same for the same users.
+func (l *List) Roster() []byte {
 	text := []byte("# Name, role and hashed secret of each user. Change it with `holdout user`.\n")
 	for _, user := range l.All() {
 		text = fmt.Appendf(text, "%s %s %s\n", user.Name, user.Role, user.hash)
@@ -97,6 +127,9 @@ func Parse(text []byte) (*List, error) {
 	l := &List{byName: map[string]User{}}
 	for i, line := range strings.Split(string(text), "\n") {
 		if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
+			if serial, ok := strings.CutPrefix(line, serialPrefix); ok && l.serial == 0 {
+				l.serial, _ = strconv.ParseInt(serial, 10, 63) // any other text is a mere comment
+			}
 			continue
 		}
 		user, err := parseUser(strings.Fields(line))

@@ -30,6 +30,10 @@ const (
 func (n *Network) spreadLayouts() {
 	var old map[cluster.Process]*peer
 	var shown bool
+	if n.keys != nil && wire.MaySendLayout(n.self) {
+		_, refiled := n.keys.FiledUsers()
+		n.spawn(func() { n.announceUsers(refiled) })
+	}
 	n.layout.Follow(n.ctx, func(c *cluster.Cluster) {
 		peers := n.follow()
 		if c.Order != "" && !shown {
@@ -172,6 +176,7 @@ func (n *Network) compareLayouts(conn net.Conn, with cluster.Process) error {
 		if shown.from = with; err == nil {
 			n.takeOrder(shown.order)
 			n.takeAbandoned(with, shown.abandoned)
+			n.takeUsers(with, shown.users)
 		}
 		if p := n.peer(with); p != nil && err == nil {
 			era := logpos.Term(theirs).Era()
@@ -211,11 +216,14 @@ func (n *Network) compareLayouts(conn net.Conn, with cluster.Process) error {
 type news struct {
 	order
 	abandoned uint64 // see cluster.Live.Abandoned
+	users     string // a log's file of users; since format.Fourth
 }
+
+func (m *news) fields(f *codec.Fields) { codec.TextField(f, 1, &m.users) }
 
 // newsToShow has a log pass on an abandonment, for the hosts that were away or have a new disk.
 func (n *Network) newsToShow(own *cluster.Cluster) news {
-	show := news{order: n.orderToShow(own)}
+	show := news{order: n.orderToShow(own), users: n.usersToShow(own)}
 	if era := n.layout.Abandoned(); era > own.Era.Number && own.Format >= format.Second && wire.MaySendLayout(n.self) {
 		show.abandoned = era
 	}
@@ -233,11 +241,11 @@ func (n *Network) takeAbandoned(from cluster.Process, era uint64) {
 
 func swapVersions(w io.Writer, frames *frameReader, own uint64, show news) (theirs uint64, shown news, err error) {
 	b := codec.AppendUint(nil, own)
-	if show.signed != "" || show.abandoned != 0 {
+	if show.signed != "" || show.abandoned != 0 || show.users != "" {
 		b = codec.AppendBytes(codec.AppendUint(b, show.era), show.signed)
 	}
-	if show.abandoned != 0 {
-		b = codec.AppendUint(b, show.abandoned)
+	if show.abandoned != 0 || show.users != "" {
+		b = codec.AppendFields(codec.AppendUint(b, show.abandoned), show.fields)
 	}
 	if err := writeFrame(w, b); err != nil {
 		return 0, shown, err
@@ -249,6 +257,7 @@ func swapVersions(w io.Writer, frames *frameReader, own uint64, show news) (thei
 	}
 	if r.Len() > 0 {
 		shown.abandoned = r.Uint()
+		r.Fields(shown.fields)
 	}
 	return theirs, shown, errors.Join(err, r.Finish())
 }

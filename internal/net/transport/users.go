@@ -1,0 +1,54 @@
+package transport
+
+import (
+	"time"
+
+	"holdout/internal/auth/users"
+	"holdout/internal/cluster"
+	"holdout/internal/format"
+	"holdout/internal/wire"
+)
+
+// A log shows its file of users whenever it compares layouts, so that a process which has missed the file still refuses a removed user.
+
+// usersToShow is empty for any other process, and before format.Fourth. A list that would not fit a frame must not keep layouts from spreading.
+func (n *Network) usersToShow(own *cluster.Cluster) string {
+	if n.keys == nil || own.Format < format.Fourth || !wire.MaySendLayout(n.self) {
+		return ""
+	}
+	filed, _ := n.keys.FiledUsers()
+	if text := filed.Marshal(); len(text) <= maxLayoutBytes-smallFrameBytes {
+		return string(text)
+	}
+	return ""
+}
+
+// takeUsers believes whom it would believe about a layout.
+func (n *Network) takeUsers(from cluster.Process, text string) {
+	if n.keys == nil || text == "" || !wire.MaySendLayout(from) || n.layout.Current().Gone(from) {
+		return
+	}
+	if list, err := users.Parse([]byte(text)); err != nil {
+		n.complain("cannot read the users that a log has shown", "from", from, "error", err)
+	} else if n.keys.HeedUsers(from, list) {
+		n.log.Info("a log has another file of users, which changes who is admitted here", "log", from)
+	}
+}
+
+// announceUsers has a log call every peer when its file of users changes.
+func (n *Network) announceUsers(refiled <-chan struct{}) {
+	var again <-chan time.Time // since an exchange that was under way may deliver the older file last
+	for {
+		select {
+		case <-refiled:
+			_, refiled = n.keys.FiledUsers()
+			again = time.After(n.timing.patient)
+		case <-again:
+		case <-n.ctx.Done():
+			return
+		}
+		for _, p := range *n.peers.Load() {
+			n.compareAgain(p)
+		}
+	}
+}

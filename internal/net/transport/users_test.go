@@ -1,0 +1,75 @@
+package transport
+
+import (
+	"errors"
+	"os"
+	"testing"
+
+	"holdout/internal/auth/certs"
+	"holdout/internal/auth/users"
+	"holdout/internal/cluster"
+	"holdout/internal/format"
+	"holdout/internal/lab/ports"
+	"holdout/internal/operator/setup"
+)
+
+// withLeaver gives a cluster that has a user called leaver, and a gateway with its own copy of the keys.
+func withLeaver(t *testing.T) (c *cluster.Cluster, office setup.Office, gateway *node, copied certs.Folder) {
+	const name = "nyc/gateway"
+	c = cluster.Loopback([]string{"ash", "chi"}, []string{"nyc", "den"}, 1, ports.Reserve(t))
+	c.Format, office, copied = format.Fourth, newOffice(t, c), certs.Folder(t.TempDir())
+	must(t, office.AddUser("leaver", users.ReadWrite))
+	must(t, errors.Join(os.CopyFS(string(copied), os.DirFS(string(office.Keys))), os.Chmod(copied.KeyFile(name), 0o600)))
+	return c, office, startSecure(t, c, name, setup.Office{Keys: copied}, name), copied
+}
+
+func (n *node) admits(user string) bool { return n.keys.Users().Find(user).Role != users.Nobody }
+
+func TestAProcessThatMissedTheFileRefusesARemovedUser(t *testing.T) {
+	t.Parallel()
+	for name, change := range map[string]func(setup.Office, string) error{"removed": setup.Office.RemoveUser, "reset": setup.Office.ResetUser} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, office, gateway, copied := withLeaver(t)
+			log := startSecure(t, c, ash, office, ash)
+			log.spawn(log.spreadLayouts)
+			await(t, "the first exchange", gateway.peer(ash).agreed.Load)
+			before, _ := log.keys.FiledUsers()
+
+			must(t, errors.Join(change(office, "leaver"), office.AddUser("joiner", users.Admin), os.Truncate(copied.UsersFile(), 100)))
+			if _, err := gateway.keys.Reload(); err == nil {
+				t.Fatal("the gateway took half a file")
+			}
+			reload(t, log)
+			await(t, "the gateway to refuse the user", func() bool { return !gateway.admits("leaver") })
+			if !gateway.admits(setup.FirstAdmin) || gateway.admits("joiner") {
+				t.Errorf("the gateway admits %v", gateway.keys.Users().All())
+			}
+
+			must(t, office.Keys.SaveUsers(before))
+			reload(t, log)
+			await(t, "the older file to count again", func() bool { return gateway.admits("leaver") })
+		})
+	}
+}
+
+func TestOnlyTheNewerFileOfALogShutsAUserOut(t *testing.T) {
+	t.Parallel()
+	c, office, gateway, _ := withLeaver(t)
+	newer := string(gateway.keys.Users().Without("leaver").Marshal())
+	for _, from := range []cluster.Process{"den/gateway", "den/witness", "ash/store-0"} {
+		gateway.takeUsers(from, newer)
+	}
+	if gateway.takeUsers(chi, string(new(users.List).Marshal())); !gateway.admits("leaver") {
+		t.Error("the user is shut out")
+	}
+	gateway.takeUsers(ash, newer)
+	if gateway.takeUsers(chi, string(new(users.List).Marshal())); gateway.admits("leaver") {
+		t.Error("a log that has missed the file lets the user in again")
+	}
+	older := c.Clone()
+	older.Format = format.Third
+	if startSecure(t, older, ash, office, ash).usersToShow(older) != "" {
+		t.Error("a log shows its users in a format whose releases could not read that")
+	}
+}
