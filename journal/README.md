@@ -358,6 +358,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [no-snapshot-follows-a-gap](bug-no-snapshot-follows-a-gap.md) | nothing takes a snapshot after a gap in the archive; open |
 | [lost-newest-segments-go-unnoticed](bug-lost-newest-segments-go-unnoticed.md) | the loss of the archive's newest segments goes unnoticed; open |
 | [freeze-waits-behind-a-finished-payment](bug-freeze-waits-behind-a-finished-payment.md) | during the pause, a freeze waited behind a payment that had since been made |
+| [lost-newest-segments-go-unnoticed](bug-lost-newest-segments-go-unnoticed.md) | the loss of the archive's newest segments went unnoticed |
 | [resent-payment-is-overtaken](bug-resent-payment-is-overtaken.md) | a later command can overtake a payment that waits to be sent again; open |
 | [site-votes-before-its-old-ids-are-compared](bug-site-votes-before-its-old-ids-are-compared.md) | a returning site votes before its old ids are compared; open |
 | [reconcile-passes-a-backward-batch](bug-reconcile-passes-a-backward-batch.md) | a reconciliation passed when every payment went backward |

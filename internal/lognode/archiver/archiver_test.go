@@ -65,7 +65,7 @@ func (l link) Put(ctx context.Context, name string, data []byte) error {
 	if l.from.hangs.Swap(false) {
 		clock.Sleep(ctx, 5*time.Minute)
 	}
-	if l.from.thinLink.Load() {
+	if l.from.thinLink.Load() && !strings.HasPrefix(name, "ends/") { // that record has none of the entries
 		clock.Sleep(ctx, time.Duration(l.from.sending.Load())*l.from.perEntry)
 	}
 	return l.Bucket.Put(ctx, name, data)

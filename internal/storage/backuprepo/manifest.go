@@ -130,25 +130,29 @@ func checksumOf(name string, content []byte) string {
 }
 
 func (r *Repository) putDocument(ctx context.Context, name string, content any) (bytes int64, err error) {
+	text, err := r.encodeDocument(name, content)
+	if err != nil {
+		return 0, err
+	}
+	return int64(len(text)), r.put(ctx, name, text)
+}
+
+func (r *Repository) encodeDocument(name string, content any) (_ []byte, err error) {
 	var d document
 	if d.Content, err = json.Marshal(content); err != nil {
-		return 0, err
+		return nil, err
 	}
 	d.Checksum = checksumOf(name, d.Content)
 	if m, isManifest := content.(*Manifest); isManifest {
 		text, _ := json.Marshal(&m.Tally) // it holds only numbers
 		if d.Sealed, err = r.seal(d.Checksum, text); err != nil {
-			return 0, err
+			return nil, err
 		}
 		if hasChecksums(m.At) {
 			d.SealedChecksum = objectChecksum(name, d.Sealed)
 		}
 	}
-	text, err := json.Marshal(d)
-	if err != nil {
-		return 0, err
-	}
-	return int64(len(text)), r.put(ctx, name, text)
+	return json.Marshal(d)
 }
 
 func (r *Repository) getDocument(ctx context.Context, name string, content any) (d document, err error) {

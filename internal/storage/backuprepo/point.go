@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"holdout/internal/engine"
+	"holdout/internal/format"
 	"holdout/internal/logpos"
 	"holdout/internal/posting"
 	"holdout/internal/storage/backupfile"
@@ -141,6 +142,10 @@ func (r *Repository) furthestChain(ctx context.Context, snapshots []Snapshot, en
 }
 
 func (r *Repository) resolveNewest(ctx context.Context, snapshots []Snapshot) (*Point, error) {
+	ends, doubts, err := r.recordedEnds(ctx)
+	if err != nil {
+		return nil, err
+	}
 	c, err := r.furthestChain(ctx, snapshots, func(Stamp) bool { return false })
 	if err != nil {
 		return nil, err
@@ -148,7 +153,24 @@ func (r *Repository) resolveNewest(ctx context.Context, snapshots []Snapshot) (*
 		return nil, fmt.Errorf("the log in %s goes on until %v, but it has a gap, or a forced recovery, after %v (%s), and no snapshot follows that. "+
 			"To give up all later writes, add --until %[3]v", r, *c.beyond, c.reach, segmentsFrom(c.reach.Era, c.reach.Index))
 	}
-	return r.cut(ctx, c, func(Stamp, []byte) bool { return true })
+	p, err := r.cut(ctx, c, func(Stamp, []byte) bool { return true })
+	if err != nil {
+		return nil, err
+	}
+	if n := len(ends); n > 0 && ends[n-1].Compare(c.reach) > 0 {
+		doubts = append(doubts, r.errorLostEnd(ends[n-1]))
+	}
+	if n := len(p.links); n > 0 && p.Format >= format.Fourth { // the record may have been lost together with the segments
+		if _, err := r.readEnd(ctx, endNameOf(p.links[n-1].Site)); isDamage(err) {
+			doubts = append(doubts, err)
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	if len(doubts) > 0 {
+		return nil, fmt.Errorf("%w. So writes after %v may be lost; to give them up, add --until %[2]v", doubts[0], c.reach)
+	}
+	return p, nil
 }
 
 func (r *Repository) resolveTime(ctx context.Context, snapshots []Snapshot, t Stamp) (*Point, error) {

@@ -7,12 +7,13 @@
 //	snapshots/STAMP-ID.json    the manifest of a snapshot, which lists the layers of each partition (manifest.go)
 //	data/PARTITION/LAYER-N     a layer's records (part.go); beside them their fingerprints, and which of them still count
 //	log/ERA/SHARD/STAMP-...    a segment: some consecutive entries of the released log (segment.go)
+//	ends/SITE.json             where the last segment of that site ends (ends.go)
 //	pending/ID/...             a snapshot that is being made, and the partitions that it has finished (pending.go)
 //	pending/probe              written by CheckWritable
 //	provisional/STAMP-ID.json  a copy of a manifest, during its commit
 //
 // Invariant: a manifest is written after all that it lists, and deleted before any of it. So whatever
-// is interrupted, each snapshot that can be listed can be restored. Only the objects under pending/ are ever replaced.
+// is interrupted, each snapshot that can be listed can be restored. Only the objects under pending/ and ends/ are ever replaced.
 //
 // Names and manifests show positions, times and sizes, but nothing of clients' data. So making, listing and
 // pruning backups need no key that can read them. A restore resolves a Point (point.go) and reads its records (replay.go).
@@ -73,6 +74,9 @@ type Repository struct {
 
 	// secret is the cluster's hash secret. A writer has it from the cluster file, and a reader from the first object that it opens.
 	secret atomic.Pointer[keyhash.Secret]
+
+	// endRecordedBy is a site that is known to have its object under ends/.
+	endRecordedBy atomic.Pointer[string]
 
 	recipients []age.Recipient
 	keys       string // a hash of the recipients

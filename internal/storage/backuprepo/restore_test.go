@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,7 +13,6 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/format"
-	"holdout/internal/lab/known"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/logpos"
 	"holdout/internal/posting"
@@ -377,18 +375,4 @@ func TestNothingBuildsOnALeaderlessSnapshot(t *testing.T) {
 	if p := w.expectRestore("", w.Last().Index); p.snapshot.ID != vouched.ID {
 		t.Errorf("the log is applied to %s", p.snapshot.ID)
 	}
-}
-
-func TestTheLossOfTheNewestSegmentIsNoticed(t *testing.T) {
-	w := newWorld(t)
-	w.advance(10)
-	w.snapshot(DraftOptions{})
-	kept := w.advance(10).Last.Index
-	must(t, w.bucket.Delete(t.Context(), w.advance(10).name()))
-	var seen error
-	if _, _, err := w.restore(""); err == nil && w.verify() == nil {
-		w.expectRestore("", kept)
-		seen = errors.New("the repository verifies, and is restored without its last entries")
-	}
-	known.Bug(t, "lost-newest-segments-go-unnoticed", "without its last entries", seen)
 }

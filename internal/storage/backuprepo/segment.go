@@ -9,6 +9,7 @@ import (
 
 	"holdout/internal/codec"
 	"holdout/internal/engine"
+	"holdout/internal/format"
 	"holdout/internal/logpos"
 	"holdout/internal/storage/objstore"
 )
@@ -79,8 +80,26 @@ type Run struct {
 	Entries []Entry
 }
 
-// WriteSegment archives a run of released entries. The last of them must have data, since its time goes into the name.
+// WriteSegment adds a run of released entries to the end of the archive. The last of them must have data, since its time goes into the name.
 func (r *Repository) WriteSegment(ctx context.Context, era uint64, site string, fresh bool, run Run) (Segment, error) {
+	header, err := engine.DecodeEntryHeader(run.Entries[len(run.Entries)-1].Data)
+	if err != nil {
+		return Segment{}, err
+	} else if header.Format < format.Fourth {
+		return r.InsertSegment(ctx, era, site, fresh, run)
+	}
+	if err := r.prepareEnd(ctx, site); err != nil {
+		return Segment{}, err
+	}
+	s, err := r.InsertSegment(ctx, era, site, fresh, run)
+	if err != nil {
+		return s, err
+	}
+	return s, r.recordEnd(ctx, site, s.Last)
+}
+
+// InsertSegment is WriteSegment for a run that is not to be recorded as the end of the archive.
+func (r *Repository) InsertSegment(ctx context.Context, era uint64, site string, fresh bool, run Run) (Segment, error) {
 	last := run.Entries[len(run.Entries)-1]
 	header, err := engine.DecodeEntryHeader(last.Data)
 	if err != nil {

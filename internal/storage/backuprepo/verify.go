@@ -9,6 +9,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/format"
 	"holdout/internal/logpos"
 	"holdout/internal/storage/objstore"
 )
@@ -36,19 +37,27 @@ type verifier struct {
 // Verify checks that every object of every snapshot is there, and that no segment has been lost. If it is to
 // read, it also opens each of them as a restore would, and adds up the newest snapshot. Its error names each bad object.
 func (r *Repository) Verify(ctx context.Context, read bool) (Verification, error) {
+	ends, damage, err := r.recordedEnds(ctx)
+	if err != nil {
+		return Verification{}, err
+	}
 	catalog, err := r.Catalog(ctx)
 	if err != nil {
 		return Verification{}, err
 	} else if len(catalog.Snapshots) == 0 {
 		return Verification{}, fmt.Errorf("%s has no snapshot, so nothing can be restored from it; `holdout backup` takes one", r)
 	}
-	v := &verifier{Repository: r, Verification: Verification{Catalog: catalog}, positions: map[string]logpos.Position{}, problems: r.lostSegments(catalog)}
+	v := &verifier{Repository: r, Verification: Verification{Catalog: catalog}, positions: map[string]logpos.Position{}}
+	v.problems = slices.Concat(r.lostSegments(catalog), r.lostEnds(catalog, ends), damage)
 	for _, s := range catalog.Segments {
 		if s.cold {
 			v.problems = append(v.problems, r.blame(s.name(), errCold))
 		}
 	}
-	if err = v.checkManifests(ctx, read); err == nil && read && v.Newest != nil {
+	if err = v.checkManifests(ctx, read); err == nil {
+		err = v.checkEndIsRecorded(ctx)
+	}
+	if err == nil && read && v.Newest != nil {
 		err = v.readAll(ctx)
 	}
 	if extra := len(v.problems) - maxProblems; extra > 0 {
@@ -109,6 +118,16 @@ func (v *verifier) checkManifests(ctx context.Context, read bool) error {
 		}
 	}
 	return nil
+}
+
+// checkEndIsRecorded looks for the record of the site that wrote the last segment, if a snapshot shows that the format had records by then.
+func (v *verifier) checkEndIsRecorded(ctx context.Context) error {
+	segments := v.Verification.Segments
+	if len(segments) == 0 || v.Newest == nil || v.Newest.At.Format < format.Fourth || segments[len(segments)-1].Last.Compare(v.Newest.Stamp) < 0 {
+		return nil
+	}
+	_, err := v.readEnd(ctx, endNameOf(segments[len(segments)-1].Site))
+	return v.note(ctx, err)
 }
 
 func (v *verifier) readAll(ctx context.Context) error {

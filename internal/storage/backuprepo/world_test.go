@@ -119,13 +119,17 @@ func (w *world) churn(entries int) {
 	}
 }
 
-// archive uploads the entries that follow an index as one segment.
-func (w *world) archive(after logpos.Index) Segment {
+func (w *world) runAfter(after logpos.Index) Run {
 	run := Run{After: w.Entries[after].Position()}
 	for _, e := range w.Entries[after+1:] {
 		run.Entries = append(run.Entries, Entry{e.Position(), e.Data})
 	}
-	s, err := w.writer(w.bucket).WriteSegment(w.t.Context(), w.Term.Era(), "ash", after == 1 || after > w.archived, run)
+	return run
+}
+
+// archive uploads the entries that follow an index as one segment.
+func (w *world) archive(after logpos.Index) Segment {
+	s, err := w.writer(w.bucket).WriteSegment(w.t.Context(), w.Term.Era(), "ash", after == 1 || after > w.archived, w.runAfter(after))
 	must(w.t, err)
 	w.archived = s.Last.Index
 	return s

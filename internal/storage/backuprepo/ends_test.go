@@ -1,0 +1,79 @@
+package backuprepo
+
+import (
+	"fmt"
+	"testing"
+
+	"holdout/internal/storage/objstore"
+)
+
+func TestTheLossOfTheNewestSegmentIsNoticed(t *testing.T) {
+	w := newWorld(t)
+	w.advance(10)
+	w.snapshot(DraftOptions{})
+	kept := w.advance(10).Last
+	lost := w.advance(10)
+	must(t, w.bucket.Delete(t.Context(), lost.name()))
+	expectNoticed := func(words ...string) {
+		t.Helper()
+		_, err := w.keyless(w.bucket).Verify(t.Context(), false)
+		expectError(t, err, words...)
+		w.expectRefusal("", append(words, "--until "+kept.String())...)
+		w.expectRestore(kept.String(), kept.Index)
+	}
+	expectNoticed(segmentsFrom(0, lost.Last.Index), "missing", lost.Last.String())
+	w.alter(endNameOf("ash"), flipABit)
+	expectNoticed(endNameOf("ash"), "damaged")
+	must(t, w.bucket.Delete(t.Context(), endNameOf("ash")))
+	expectNoticed(endNameOf("ash"), "missing")
+
+	w.snapshot(DraftOptions{})
+	w.expectRestore("", lost.Last.Index)
+}
+
+func TestAnArchiverThatStopsAtAnyStepLeavesNothingThatSeemsLost(t *testing.T) {
+	w := newWorld(t)
+	w.advance(10)
+	w.snapshot(DraftOptions{})
+	w.churn(5)
+	for steps, done := 0, false; !done; steps++ {
+		t.Run(fmt.Sprint("after ", steps), func(t *testing.T) {
+			w, left := w.fork(t), steps
+			r := w.writer(w.bucket)
+			r.bucket = w.bucket.With(func(_, _ string) error {
+				if left--; left < 0 {
+					return objstore.ErrUnavailable
+				}
+				return nil
+			})
+			_, err := r.WriteSegment(t.Context(), 0, "chi", false, w.runAfter(w.archived))
+			done = err == nil
+			must(t, w.verify())
+			_, _, err = w.restore("")
+			must(t, err)
+		})
+	}
+}
+
+func TestSegmentsThatWerePrunedOrAreBeingWrittenDoNotSeemLost(t *testing.T) {
+	w := newWorld(t)
+	w.churn(5)
+	first, err := w.writer(w.bucket).WriteSegment(t.Context(), 0, "chi", true, w.runAfter(1))
+	must(t, err)
+	w.archived = first.Last.Index
+	w.advance(5)
+	w.snapshot(DraftOptions{})
+	if pruned, err := w.reader().Prune(t.Context(), PruneOptions{Now: w.now}); err != nil || pruned.Segments != 1 {
+		t.Fatal(pruned, err)
+	}
+	r := w.keyless(w.bucket.With(func(verb, _ string) error {
+		if verb == "list" {
+			w.advance(1)
+		}
+		return nil
+	}))
+	_, err = r.Verify(t.Context(), false)
+	must(t, err)
+	_, err = r.Resolve(t.Context(), Target{})
+	must(t, err)
+}
