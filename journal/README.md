@@ -358,6 +358,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [no-snapshot-follows-a-gap](bug-no-snapshot-follows-a-gap.md) | nothing takes a snapshot after a gap in the archive; open |
 | [lost-newest-segments-go-unnoticed](bug-lost-newest-segments-go-unnoticed.md) | the loss of the archive's newest segments goes unnoticed; open |
 | [freeze-waits-behind-a-finished-payment](bug-freeze-waits-behind-a-finished-payment.md) | during the pause, a freeze waited behind a payment that had since been made |
+| [no-snapshot-follows-a-gap](bug-no-snapshot-follows-a-gap.md) | nothing took a snapshot after a gap in the archive |
 | [lost-newest-segments-go-unnoticed](bug-lost-newest-segments-go-unnoticed.md) | the loss of the archive's newest segments went unnoticed |
 | [resent-payment-is-overtaken](bug-resent-payment-is-overtaken.md) | a later command can overtake a payment that waits to be sent again; open |
 | [site-votes-before-its-old-ids-are-compared](bug-site-votes-before-its-old-ids-are-compared.md) | a returning site votes before its old ids are compared; open |
@@ -390,6 +391,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [reconcile-drops-the-rows-above-the-header](bug-reconcile-drops-the-rows-above-the-header.md) | payments above a file's header were taken for titles |
 | [reconcile-passes-a-backward-payment](bug-reconcile-passes-a-backward-payment.md) | a payment that went the wrong way, or in another currency, matched |
 | [one-hung-upload-leaves-a-gap](bug-one-hung-upload-leaves-a-gap.md) | one upload that hung left a gap in the archive |
+| [silent-log-leaves-a-gap](bug-silent-log-leaves-a-gap.md) | a gap stayed although a log had its entries, and a small log was trimmed past a new snapshot |
 | [new-endpoint-gets-no-repository](bug-new-endpoint-gets-no-repository.md) | no repository could be made in a bucket of the same name on a new server |
 | [large-entry-after-a-vote-stops-the-archive](bug-large-entry-after-a-vote-stops-the-archive.md) | a large entry after a change of voters stopped the archive |
 | [reconcile-passes-two-currencies-for-one-account](bug-reconcile-passes-two-currencies-for-one-account.md) | rows in several currencies matched one asset |

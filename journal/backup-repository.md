@@ -115,5 +115,5 @@ Each ceiling is computed from a cost that was measured above. They are the ceili
 - A piece that is lost with a store's restart is a whole partition, which is 20 GB at the target size.
 - An incremental snapshot skips old ids and postings unread, but still reads all accounts, keys and the index of statements.
 - Every store of a restore downloads and decodes the whole log since the snapshot, and a restore that is interrupted begins again.
-- Snapshots and pruning need the operator's scheduler. After a gap, nothing takes the next snapshot by itself.
+- Snapshots and pruning need the operator's scheduler, except for [the snapshot after a gap](bug-no-snapshot-follows-a-gap.md).
 - If the whole repository goes back to an earlier state after the cluster is gone, nothing shows that. [The loss of the newest segments alone](bug-lost-newest-segments-go-unnoticed.md) is noticed.

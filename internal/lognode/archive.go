@@ -2,6 +2,7 @@ package lognode
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"path/filepath"
@@ -32,7 +33,7 @@ func (s *Server) runArchiver(ctx context.Context) error {
 	}
 	noted, note := s.repositoryNote(strings.TrimSuffix(bucket.String()+"\n"+objstore.Endpoint(bucket), "\n"))
 	a := archiver.New(archiver.Config{
-		Found: noted, OnFound: note, AnotherLogHas: s.anotherLogHas,
+		Found: noted, OnFound: note, AnotherLogHas: s.anotherLogHas, TakeSnapshot: s.takeSnapshot,
 		Layout: s.layout, Site: s.site, Bucket: bucket, Log: s.log, Logger: s.logger,
 		Released: func() (logpos.Position, bool) {
 			progress, _ := s.voter.watch()
@@ -51,6 +52,16 @@ func (s *Server) runArchiver(ctx context.Context) error {
 	case <-time.After(time.Second): // a shared directory that hangs must not keep the log from stopping, or from beginning a new era
 	}
 	return nil
+}
+
+// A Snapshotter has the stores add a snapshot to the cluster's repository. That is the operator's code, which no server imports.
+type Snapshotter func(context.Context, *adminrpc.Client) error
+
+func (s *Server) takeSnapshot(ctx context.Context) error {
+	if s.Snapshotter == nil {
+		return errors.ErrUnsupported
+	}
+	return s.Snapshotter(ctx, s.peers())
 }
 
 // peerStatusTimeout allows for a new connection, and for the leader's round trip to a quorum.

@@ -164,3 +164,20 @@ func testABackupHasEachSettledIDOnce(t *testing.T) {
 		t.Fatalf("it counts %d settled ids of %d: %v", tally.SettledIDs, want, err)
 	}
 }
+
+func TestALogsSnapshotGivesWayToAnOperatorsBackup(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		r := newRig(t)
+		r.settleIDs("before", 30, 1)
+		s := r.startSite("one")[0]
+		for i, step := range []struct{ yields, admitted bool }{{true, true}, {false, true}, {true, false}} {
+			_, err := s.pinPosition(t.Context(), storeapi.PinRequest{Backup: uint64(i), At: r.Last(), Partitions: cluster.AllPartitions(), Yields: step.yields})
+			if (err == nil) != step.admitted {
+				t.Errorf("backup %d got %v", i, err)
+			}
+		}
+		if err := s.export(t.Context(), storeapi.Part{Backup: 0}, new(closingBuffer)); err != errNotPinned {
+			t.Errorf("the backup that gave way got %v", err)
+		}
+	})
+}

@@ -65,6 +65,8 @@ type PinRequest struct {
 	Disputed bool `json:"Disputed,omitempty"`
 	// Readers is how many partitions may be read at once, up to MaxReaders. Zero means one.
 	Readers int `json:"readers,omitempty"`
+	// Yields lets any other backup take the place of this one.
+	Yields bool `json:"yields,omitempty"`
 }
 
 // Part asks for the file of one partition.

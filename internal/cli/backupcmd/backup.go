@@ -81,7 +81,7 @@ flag gets a whole backup as plain files, which are not encrypted.`,
 	cmd.Flags().BoolVar(&options.Full, "full", false, "send everything again, and share nothing with the repository's earlier snapshots")
 	target.Register(cmd)
 	cmd.Flags().StringVar(&options.Site, "from", "", "the site to read (default: a current one that does not lead)")
-	cmd.Flags().Uint32Var(&rate, "rate", 50, "MiB a second to read from each store; 0 for no limit")
+	cmd.Flags().Uint32Var(&rate, "rate", backup.DefaultBytesPerSecond>>20, "MiB a second to read from each store; 0 for no limit")
 	// This saves data when no leader can be elected; there is no gain to measure. It is off because such a backup may lack
 	// acknowledged writes. Turn it on before a forced recovery. See journal/bug-leaderless-backup.md.
 	cmd.Flags().BoolVar(&options.Leaderless, "leaderless", false, "take a site's copy as it is, though it may lack acknowledged writes")

@@ -17,6 +17,7 @@ import (
 	"holdout/internal/operator/admin"
 	"holdout/internal/operator/admin/dashboard"
 	"holdout/internal/operator/admin/metrics"
+	"holdout/internal/operator/backup"
 	"holdout/internal/operator/maintenance"
 	"holdout/internal/operator/reshape"
 	"holdout/internal/process"
@@ -33,7 +34,7 @@ func serve(ctx context.Context, p process.Config) error {
 	case cluster.RoleLog:
 		defer runtime.KeepAlive(cli.Ballast(256 << 20))
 		gcpace.Start()
-		return runEras(ctx, p, lognode.Open)
+		return runEras(ctx, p, openLog)
 	case cluster.RoleStore:
 		storeconf.LimitHeap(p.Layout.Current().Settings.StoreMemoryBytes)
 		storeconf.SpreadThreads()
@@ -45,6 +46,14 @@ func serve(ctx context.Context, p process.Config) error {
 	default:
 		return runEras(ctx, p, witness.Open)
 	}
+}
+
+func openLog(p process.Config) (*lognode.Server, error) {
+	s, err := lognode.Open(p)
+	if err == nil {
+		s.Snapshotter = backup.SnapshotUnattended
+	}
+	return s, err
 }
 
 type server[Status any] interface {

@@ -6,7 +6,7 @@
 // segments overlap, which does no harm: a released entry is the same everywhere.
 //
 // Nothing waits for the archiver. If the log is trimmed beyond the end of the archive, the archive goes
-// on after a gap, and the status says so until the next snapshot. journal/backup-repository.md gives the reasons.
+// on after a gap, and the status says so until that has ended (gaps.go). journal/backup-repository.md gives the reasons.
 package archiver
 
 import (
@@ -67,6 +67,8 @@ type Config struct {
 	Released func() (at logpos.Position, leading bool)
 	// AnotherLogHas reports whether another site's log says that it could archive an entry.
 	AnotherLogHas func(ctx context.Context, era uint64, index logpos.Index) bool
+	// TakeSnapshot adds a snapshot to the repository, and returns once it is there.
+	TakeSnapshot func(context.Context) error
 	// Found says that this log has seen the repository at this location before. OnFound is called at each turn in which it does.
 	Found   bool
 	OnFound func()
@@ -77,7 +79,8 @@ type Config struct {
 type Archiver struct {
 	Config
 	status     atomic.Pointer[logapi.Backup]
-	resurveyed atomic.Pointer[survey] // for the next turn to take up
+	resurveyed atomic.Pointer[survey]                // for the next turn to take up
+	opened     atomic.Pointer[backuprepo.Repository] // that of the survey, or nil
 
 	survey   *survey // nil until the repository has been opened
 	releases []release
@@ -116,6 +119,8 @@ func (a *Archiver) Run(ctx context.Context) {
 	var background sync.WaitGroup
 	defer background.Wait()
 	background.Go(func() { a.resurvey(ctx) })
+	background.Go(func() { a.fillGaps(ctx) })
+	background.Go(func() { a.snapshotAfterGaps(ctx) })
 	for pause := time.Duration(0); clock.Sleep(ctx, pause); {
 		began := time.Now()
 		more, err := a.turn(ctx)
@@ -191,8 +196,7 @@ func (a *Archiver) turn(ctx context.Context) (more bool, err error) {
 // nextRun reads the entries that follow an index. If the archive or the newest snapshot is of another history, as after the cluster was
 // formatted again or went back to old disks, it begins one entry beyond those. That makes a gap, so this log never seems to continue them.
 func (a *Archiver) nextRun(after logpos.Index, released logpos.Position, fresh bool) (_ backuprepo.Run, isFresh bool, _ error) {
-	// A segment's name has no term, but no two terms have the same mark. If the log has been trimmed meanwhile, read finds nothing.
-	if term, err := a.Log.Term(after); !fresh && err == nil && a.compare(logpos.Position{Term: term, Index: after, Mark: a.survey.head.Mark}, released) == logpos.Diverged {
+	if !fresh && a.compareEnd(a.survey.head, released) == logpos.Diverged { // if the log has been trimmed meanwhile, read finds nothing
 		after, fresh = after+1, true
 	}
 	if at := a.survey.about.Position; at.Term.Era() == released.Term.Era() && at.Index >= after {
@@ -204,7 +208,7 @@ func (a *Archiver) nextRun(after logpos.Index, released logpos.Position, fresh b
 			return backuprepo.Run{}, fresh, nil
 		}
 	}
-	run, err := a.read(after, released.Index)
+	run, err := a.read(after, released.Index, a.segmentBytes)
 	return run, fresh, err
 }
 
@@ -219,9 +223,18 @@ func (a *Archiver) compare(at, released logpos.Position) logpos.Relation {
 	return logpos.History{End: entry, Terms: logpos.LineageAt(entry)}.Compare(at)
 }
 
+// compareEnd is compare for the last entry of a segment. Its name has no term, but no two terms have the same mark.
+func (a *Archiver) compareEnd(s backuprepo.Segment, released logpos.Position) logpos.Relation {
+	term, err := a.Log.Term(s.Last.Index)
+	if err != nil {
+		return logpos.Unknown
+	}
+	return a.compare(logpos.Position{Term: term, Index: s.Last.Index, Mark: s.Mark}, released)
+}
+
 // gapIsUnavoidable reports whether the other sites have had their chance to archive the entry after head, which this site lacks.
 //
-// Nobody goes back to fill a gap. So the age of the entry proves nothing: the time counts only while the archive stands still, the repository
+// The age of the entry proves nothing: the time counts only while the archive stands still, the repository
 // takes writes, and no other log has the entry, since an upload may take any time. But no log is waited for once a snapshot leads into this one,
 // because the wait would then keep the newest writes from being restorable.
 func (a *Archiver) gapIsUnavoidable(ctx context.Context, head backuprepo.Stamp, era uint64) (bool, error) {
@@ -237,7 +250,10 @@ func (a *Archiver) gapIsUnavoidable(ctx context.Context, head backuprepo.Stamp, 
 	if a.survey.reach.Era == era {
 		covered = max(covered, a.survey.reach.Index)
 	}
-	if covered < a.Log.Base().Index && a.AnotherLogHas(ctx, era, covered+1) {
+	if covered >= a.Log.Base().Index { // any wait may see this log trimmed past the snapshot
+		return time.Since(a.stall.since) >= gapAfter || !a.AnotherLogHas(ctx, era, head.Index+1), nil
+	}
+	if a.AnotherLogHas(ctx, era, covered+1) {
 		a.stall.since = time.Now()
 	}
 	return time.Since(a.stall.since) >= gapAfter, nil
@@ -274,13 +290,13 @@ func (a *Archiver) releasedBefore(age time.Duration) (index logpos.Index) {
 }
 
 // read returns the next run of entries. It is empty if the log has been trimmed meanwhile, or has only the voting core's own entries.
-func (a *Archiver) read(after, released logpos.Index) (backuprepo.Run, error) {
+func (a *Archiver) read(after, released logpos.Index, maxBytes uint64) (backuprepo.Run, error) {
 	var entries []*pb.Entry
 	term, err := a.Log.Term(after)
 	// A segment ends with data, so an entry that is too large to follow the core's own in one read takes another.
 	for last := after; err == nil && last < released && !slices.ContainsFunc(entries, hasData); last = after + logpos.Index(len(entries)) {
 		var next []*pb.Entry
-		if next, err = a.Log.Entries(last+1, released+1, a.segmentBytes); len(next) == 0 {
+		if next, err = a.Log.Entries(last+1, released+1, maxBytes); len(next) == 0 {
 			break
 		}
 		entries = append(entries, next...)
@@ -322,7 +338,9 @@ func (a *Archiver) doubt() string {
 func (a *Archiver) publish(err error) {
 	old := a.Status()
 	status := logapi.Backup{Repository: old.Repository, Endpoint: old.Endpoint, Found: old.Found, Keys: old.Keys}
+	var opened *backuprepo.Repository
 	if a.survey != nil {
+		opened = a.survey.repository
 		a.OnFound()
 		status.Found, status.Doubt = true, a.doubt()
 		a.survey.describe(&status)
@@ -332,6 +350,7 @@ func (a *Archiver) publish(err error) {
 		status.Error = err.Error()
 	}
 	a.status.Store(&status)
+	a.opened.Store(opened)
 	switch {
 	case err != nil && old.Error == "":
 		a.Logger.Warn("cannot use the backup repository; payments go on, and the log is archived once it is back", "error", err)
@@ -339,6 +358,6 @@ func (a *Archiver) publish(err error) {
 		a.Logger.Info("the backup repository can be used again")
 	}
 	if status.Gap && !old.Gap {
-		a.Logger.Warn("no snapshot leads to the newest archived entries, so they cannot be restored; run `holdout backup`")
+		a.Logger.Warn("no snapshot leads to the newest archived entries, so they cannot be restored until the next snapshot")
 	}
 }

@@ -100,7 +100,7 @@ func (a *Archiver) newSurvey(ctx context.Context) (*survey, error) {
 	return s, nil
 }
 
-// update lists what is new. It reports false if the newest snapshot or segment that it knew of has vanished.
+// update lists what is new. It reports false if the newest snapshot or segment that it knew of has vanished, or a gap is being filled.
 func (s *survey) update(ctx context.Context) (consistent bool, err error) {
 	next := *s
 	if consistent, err = next.findSnapshot(ctx); err != nil || !consistent {
@@ -114,8 +114,22 @@ func (s *survey) update(ctx context.Context) (consistent bool, err error) {
 	if err := next.listSegments(ctx, from); err != nil || next.head.Last.Compare(s.head.Last) < 0 {
 		return false, err
 	}
+	if filling, err := next.gapIsBeingFilled(ctx); err != nil || filling {
+		return false, err
+	}
 	*s = next
 	return true, nil
+}
+
+func (s *survey) gapIsBeingFilled(ctx context.Context) (filling bool, err error) {
+	if s.snapshot.ID == "" || s.reach.Compare(s.head.Last) >= 0 {
+		return false, nil
+	}
+	err = s.repository.Segments(ctx, backuprepo.Stamp{Era: s.reach.Era, Index: s.reach.Index + 1}, func(first backuprepo.Segment) bool {
+		filling = first.Extends(s.reach)
+		return false
+	})
+	return filling, err
 }
 
 // findSnapshot moves on to the newest snapshot, and reports whether the one before is still there.

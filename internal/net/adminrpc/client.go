@@ -27,7 +27,7 @@ type Client struct {
 // NewClient is for a cluster without keys.
 func NewClient(c *cluster.Cluster) *Client { return &Client{Cluster: c} }
 
-// ClientOf is for one process to look at the others, as its layout has them now. It may not act on them.
+// ClientOf is for one process to look at the others, as its layout has them now. It may not act on them, except that a log may take a snapshot.
 func ClientOf(cfg process.Config) *Client {
 	c := NewClient(cfg.Layout.Current())
 	if cfg.Keys != nil {

@@ -11,6 +11,7 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"slices"
 
 	"holdout/internal/cluster"
 )
@@ -27,6 +28,11 @@ type Operation[Request, Response any] string
 type BulkOperation[Request, Response any] string
 
 func pathOf(name string) string { return "/operations/" + name }
+
+// AsksFor reports whether a request is for one of the named operations.
+func AsksFor(r *http.Request, names ...string) bool {
+	return slices.ContainsFunc(names, func(name string) bool { return r.URL.EscapedPath() == pathOf(name) })
+}
 
 // Handle makes do answer the operation. Its error reaches the operator as it is,
 // so it should say what to do next.

@@ -51,6 +51,7 @@ type Options struct {
 
 	failures map[string]int // by site, in earlier attempts at the same snapshot
 	readers  int            // of each store's pin
+	yields   bool           // see storeapi.PinRequest
 	pinID    uint64         // the same for all those attempts, so that each can replace the pins of the last
 }
 
