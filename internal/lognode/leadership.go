@@ -2,10 +2,12 @@ package lognode
 
 import (
 	"context"
+	"fmt"
 	"holdout/internal/logpos"
 	"holdout/internal/voting/quorum"
 	"math/rand/v2"
 	"runtime/debug"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -307,8 +309,14 @@ func (r *leadership) conditions(seq *sequencer.Sequencer, p progress) sequencer.
 // reportFault logs ever more seldom, since a client may send its command again and again.
 func (r *leadership) reportFault(fault any) {
 	if r.faults++; r.faults&(r.faults-1) == 0 {
-		r.server.logger.Error("a command met a bug, and was refused: please report this", "fault", fault, "count", r.faults, "stack", string(debug.Stack()))
+		r.server.logger.Error("a command met a bug, and was refused: please report this", "fault", withoutNames(fault), "count", r.faults, "stack", string(debug.Stack()))
 	}
+}
+
+// withoutNames ends a fault's message before any key or account that it quotes, since the line is meant to be passed on.
+func withoutNames(fault any) string {
+	message, _, _ := strings.Cut(fmt.Sprint(fault), `"`)
+	return message
 }
 
 // Propose implements sequencer.World.

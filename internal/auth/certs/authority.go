@@ -79,6 +79,10 @@ func (a *Authority) Certificate() *x509.Certificate { return a.pair.Leaf }
 // Issue writes a new key and certificate for a process. It is good for the given
 // hosts, and for those of the certificate that it replaces.
 func (a *Authority) Issue(into Folder, p cluster.Process, hosts []string, life time.Duration) error {
+	if end := a.pair.Leaf.NotAfter; time.Now().After(end) {
+		return fmt.Errorf("the authority expired on %s, so nobody would take its certificates: run `holdout authority add` and `holdout authority switch --force`, "+
+			"and copy the keys to every machine and authority.crt to every client", end.Format(time.DateOnly))
+	}
 	template := &x509.Certificate{
 		Subject:               pkix.Name{CommonName: string(p), Organization: a.pair.Leaf.Subject.Organization},
 		NotAfter:              time.Now().Add(life),

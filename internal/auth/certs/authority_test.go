@@ -4,6 +4,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -43,4 +45,30 @@ func TestOnlyAMissingCertificateLosesItsHosts(t *testing.T) {
 	if got := renew(); len(got) > 0 {
 		t.Errorf("a new certificate covers %v", got)
 	}
+}
+
+func TestOthersCannotChangeTheAuthoritiesWhateverTheUmask(t *testing.T) {
+	defer syscall.Umask(syscall.Umask(0))
+	r, _ := newRing(t)
+	info, err := os.Stat(r.folder.AuthorityFile())
+	if must(t, err); info.Mode().Perm() != 0o644 {
+		t.Errorf("the file has the mode %v", info.Mode())
+	}
+}
+
+func TestAnExpiredAuthorityIssuesNothingAndCanBeReplaced(t *testing.T) {
+	r, _ := newRing(t)
+	path, template := filepath.Join(t.TempDir(), "expired.pem"), *newAuthority(t, "ours").Certificate()
+	template.NotAfter, template.PublicKey = time.Now().Add(-time.Hour), nil
+	must(t, writePair(path, &template, nil))
+	expired, err := LoadAuthority(path)
+	must(t, err)
+	if err := expired.Issue(r.folder, self, nil, time.Hour); err == nil || !strings.Contains(err.Error(), "holdout authority add") {
+		t.Errorf("issuing gives %v", err)
+	}
+	next := newAuthority(t, "ours")
+	must(t, r.folder.SaveAuthorities(Trust{expired.Certificate(), next.Certificate()}))
+	must(t, next.Issue(r.folder, self, nil, time.Hour))
+	_, err = r.Reload()
+	must(t, err)
 }

@@ -106,7 +106,7 @@ func (f Folder) SaveAuthorities(trust Trust) error {
 	for _, authority := range trust {
 		text = append(text, encodeCertificate(authority.Raw)...)
 	}
-	return datadir.WriteFile(f.AuthorityFile(), text)
+	return datadir.WritePublic(f.AuthorityFile(), text)
 }
 
 func encodeCertificate(der []byte) []byte {

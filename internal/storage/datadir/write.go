@@ -27,11 +27,16 @@ func WriteFileOn(files vfs.FS, path string, data []byte) error {
 }
 
 // WriteSecret is WriteFile for a file that only its owner may read.
-func WriteSecret(path string, data []byte) error {
+func WriteSecret(path string, data []byte) error { return writeWithMode(path, data, 0o600) }
+
+// WritePublic is WriteFile for a file that others may read, but not change whatever the umask is.
+func WritePublic(path string, data []byte) error { return writeWithMode(path, data, 0o644) }
+
+func writeWithMode(path string, data []byte, mode fs.FileMode) error {
 	if err := os.Remove(path + draftSuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err // an old draft would keep its mode
 	}
-	draft, err := os.OpenFile(path+draftSuffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	draft, err := os.OpenFile(path+draftSuffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, mode)
 	if err != nil {
 		return err
 	}
