@@ -367,6 +367,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [reader-returns-to-the-original-cluster](bug-reader-returns-to-the-original-cluster.md) | a reader that returned to the original cluster skipped postings |
 | [payments-role-makes-money](bug-payments-role-makes-money.md) | the role payments could make money through an UNLIMITED account |
 | [dashboard-search-sends-the-secret](bug-dashboard-search-sends-the-secret.md) | the dashboard's search passed the viewer's secret on to a gateway |
+| [leads-about-access](bug-leads-about-access.md) | a writable `authority.crt`, an expired authority and a name in a log line; two leads that were no bugs |
 | [removed-user-is-admitted](bug-removed-user-is-admitted.md) | a process that missed the file admitted a removed user |
 | [plain-backup-holds-the-hash-secret](bug-plain-backup-holds-the-hash-secret.md) | a plain backup holds the hash secret; open |
 | [pipelined-appends-miss-deadlines](bug-pipelined-appends-miss-deadlines.md) | an idle cluster fails a pipeline of APPENDs to one key |

@@ -18,4 +18,7 @@
 
 **What stays.** A process can check neither signature if it has both other users and another authority than the order's. It then heeds only a peer that has not agreed with it since it started, or a log of the new era.
 
+No rule at the receiver can close that. An order from an admin and an authority that it has never known is exactly what anybody can make with `holdout init`, and one from those that it has dropped is what a thief can make with the keys for which they were dropped.
+Heeding either would let a gateway's key stop a running cluster, which [the manual](../docs/security.md#between-processes) rules out, and `TestOnlyALogOfTheClusterCanCountersignAnOrder` checks. `TestAnOrderOutlivesBothItsSigners` is expected to fail.
+
 **Tests.** `TestAnOrderOutlivesItsSignersSecret` and `TestOnlyALogOfTheClusterCanCountersignAnOrder`.

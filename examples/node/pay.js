@@ -30,8 +30,8 @@ const refused = (error) => /^(NOFUNDS|NOACCOUNT|WRONGASSET|BLOCKED|IDCONFLICT)\b
 // help. A gateway also says ERR when it turns away a connection or a login, and another may not.
 const invalid = (error) => /^ERR (?!max number of clients|this gateway|AUTH)/.test(error.message);
 
-// In seconds. It applies however long id_retention is. That may just have been raised
-// from a day, and raising it brings back no id that was forgotten.
+// In seconds. It applies however long the window is. Before format 8 that is only id_retention,
+// which may just have been raised from a day.
 const longestRetry = 23 * 3600;
 const tooOld = new Error("the cluster may have forgotten the id, so sending it again could pay twice");
 
@@ -39,10 +39,10 @@ const tooOld = new Error("the cluster may have forgotten the id, so sending it a
 async function mayRetry(gateway, since) {
   const age = () => Date.now() / 1000 - Number(since);
   if (age() > longestRetry) throw tooOld;
-  const retention = Number((await gateway.call("CONFIG", "GET", "id_retention"))[1]);
-  if (!retention) throw new Error("the gateway does not tell its id_retention; upgrade it");
-  const margin = Math.min(3600, retention / 2); // for wrong clocks and slow requests
-  if (age() > retention - margin) throw tooOld;
+  const window = Number((await gateway.call("CONFIG", "GET", "id_window"))[1]);
+  if (!window) throw new Error("the gateway does not tell its id_window: it has not heard from a leader, or needs an upgrade");
+  const margin = Math.min(3600, window / 2); // for wrong clocks and slow requests
+  if (age() > window - margin) throw tooOld;
 }
 
 // Gives the payer's new balance. An id is decided once, so sending the very same command

@@ -27,6 +27,14 @@ func Retention(setting time.Duration) time.Duration {
 // Horizon is the Uptime up to which settled ids are forgotten.
 func (t Times) Horizon() Uptime { return t.Uptime - Uptime(t.IDWindow) }
 
+// IDsKeptFor is an age below which no id has been forgotten. After a raise it is less than the retention, until that has passed.
+func (t Times) IDsKeptFor() time.Duration {
+	if t.Horizon() == 0 {
+		return t.IDRetention
+	}
+	return t.IDWindow
+}
+
 // RaiseRetention makes the retention at least that of a setting. Before format.Third no entry can carry one.
 func (x *Executor) RaiseRetention(setting time.Duration) {
 	if x.format >= format.Third {

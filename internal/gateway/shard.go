@@ -246,6 +246,9 @@ func (sh *shard) noteLogStatus(m *wire.Standing) {
 	if m.Leading {
 		sh.lastLed = max(sh.lastLed, m.Term)
 	}
+	if m.IDWindow > 0 {
+		sh.idWindow.Store(int64(m.IDWindow))
+	}
 	if m.Leading && m.Roster.Changes >= sh.roster.Changes {
 		if m.Roster != sh.roster {
 			sh.ForgetFloors()

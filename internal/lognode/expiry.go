@@ -23,12 +23,13 @@ func (s *Server) resumeExpiry(context.Context, struct{}) (resumed bool, err erro
 
 // ageingRules is what the last released entry says of when ids are forgotten and holds expire.
 type ageingRules struct {
+	idWindow     time.Duration // see engine.Times.IDsKeptFor
 	idRetention  time.Duration
 	expiryPaused bool
 }
 
 func (r *leadership) publishRules(released engine.Times) {
-	rules := ageingRules{released.IDRetention, released.ExpiryPaused}
+	rules := ageingRules{idRetention: released.IDRetention, idWindow: released.IDsKeptFor().Truncate(time.Second), expiryPaused: released.ExpiryPaused}
 	if shown := r.rules.Load(); released.Time != 0 && (shown == nil || *shown != rules) {
 		r.rules.Store(new(rules))
 	}

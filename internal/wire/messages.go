@@ -79,11 +79,14 @@ type Standing struct {
 	CompactionDebt uint8
 	// Reached is a time that the log has reached, or zero. Only a log that does not lead tells it. Since format.Fourth.
 	Reached uint64
+	// IDWindow is how far back a leader remembers ids, or zero if it cannot tell yet. Since format.Fourth.
+	IDWindow time.Duration
 }
 
 func (m *Standing) fields(f *codec.Fields) {
 	codec.UintField(f, 1, &m.CompactionDebt)
 	codec.UintField(f, 2, &m.Reached)
+	codec.IntField(f, 3, &m.IDWindow)
 }
 
 // Roster is the last completed voting set. It decides nothing: gateways recall it

@@ -86,6 +86,7 @@ type Service struct {
 	HoldUps  *HoldUps
 	Siblings *siblings.Siblings
 	Feed     *feed.Feed
+	IDWindow *atomic.Int64 // see wire.Standing
 	Status   func() gatewayapi.Status
 	Started  time.Duration // by the monotonic clock
 

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 	"holdout/internal/auth/users"
 	"holdout/internal/cluster"
 	"holdout/internal/format"
+	"holdout/internal/lab/known"
 	"holdout/internal/lab/ports"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/setup"
@@ -162,4 +164,24 @@ func TestOnlyALogOfTheClusterCanCountersignAnOrder(t *testing.T) {
 	if must(t, leader.layout.Adopt(without)); leader.isGenuine(genuine) {
 		t.Error("the signature of a retired log passes")
 	}
+}
+
+// The order is genuine, but of an authority and an admin that this log no longer has.
+// That makes it the forgery of the test above in all that the log can check.
+func TestAnOrderOutlivesBothItsSigners(t *testing.T) {
+	t.Parallel()
+	before, after, office := recovered(t)
+	before.Format, after.Format = format.Fourth, format.Fourth
+	genuine := order{era: after.Era.Number, signed: countersigned(t, after, office, "chi/log").Order}
+	must(t, errors.Join(office.ResetUser(setup.FirstAdmin), office.AddAuthority(before), office.SwitchAuthority(before)))
+	leader := startSecure(t, before, ash, office, ash)
+	if !leader.isGenuine(genuine) {
+		t.Fatal("the order is void while its authority is still trusted")
+	}
+	must(t, office.DropAuthorities())
+	var seen error
+	if reload(t, leader); !leader.isGenuine(genuine) {
+		seen = errors.New("the order is void")
+	}
+	known.Bug(t, "reset-admin-voids-the-recovery-order", "is void", seen)
 }
