@@ -54,6 +54,8 @@ type machine struct {
 	holdsOverdue bool // see Executor.SetHoldsOverdue
 	awaitsSweep  bool // the running command depends on such a hold, and will be undone
 
+	keyWrittenAt, accountOpenedAt Time // neither has happened since: see Listing
+
 	sweepDisputed bool // see Executor.SetSweepDisputed
 }
 
@@ -232,6 +234,8 @@ func (m *machine) executeOther(o command.Operation) Reply {
 		return m.rename(o.Keys.Bytes(), o.Keys.Bytes(), o.Flags)
 	case command.OpCopy:
 		return Boolean(m.copyKey(m.item(o.Keys.Bytes()), o.Keys.Bytes(), o.Flags))
+	case command.OpUnchanged:
+		return m.confirmListing(o)
 	case command.OpTime:
 		return m.now.OfDay(m.skew).reply()
 	case command.OpEval:

@@ -9,7 +9,7 @@ import (
 type meter struct {
 	Need
 	limit, most int  // on one value, and on all
-	short       bool // it has been denied a value, or a script has been stopped
+	short       bool // it has been denied a value, a script has been stopped, or a Listing is out of date
 	scripts     bool // it has come to a script, and Total includes what those spend
 	work        int  // of its scripts
 	granted     int  // to its scripts, in work and bytes

@@ -14,7 +14,7 @@
 //	shards.go, shard.go        the state machines among which connections are divided, each under one mutex
 //	rounds.go                  when the shards read their connections, and send
 //	pipeline.go, request.go    one connection's requests, and the choice of a path for each
-//	pages.go                   how a read of postings or a scan keeps its place among writes
+//	pages.go                   how a read of postings or a scan keeps its place among writes; previews.go reads scans ahead
 //	intake.go, reader.go       the pipeline as its session sees it
 //	handover.go                the pipeline as the paths see it
 //	delivery.go, outbox.go     replies on their way to the socket

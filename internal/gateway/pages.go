@@ -19,16 +19,22 @@ import (
 //     so the later commands go on meanwhile.
 //   - A scan is no snapshot. It begins once all before it have taken effect, and nothing behind it leaves
 //     before it has ended. Its pages may be from any position until then, so a command that left sooner could show an older state.
+//     previews.go spares a connection that wait while no key changes.
 
 func (r *request) isScan() bool { return r.Page != nil && r.Page.Postings == nil }
 
 // chooseStandIn decides whether the next request, which reads pages, is to send a command through the stream first.
 func (p *pipeline) chooseStandIn(r *request, streamed bool) {
-	wanted := streamed && (r.isScan() || p.shard.router.HasBookmarks())
+	if r.preview != nil && !streamed && (p.reading > 0 || !p.writesLately()) {
+		p.dropPreview(r)
+	}
+	wanted := r.preview != nil || streamed && (r.isScan() || p.shard.router.HasBookmarks())
 	if wanted == r.StandsIn {
 		return
 	}
-	if r.StandsIn, r.Price = wanted, (admission.Price{}); r.isScan() {
+	if r.StandsIn, r.Price = wanted, (admission.Price{}); r.preview != nil {
+		r.Command = r.preview.listing.Confirmation(r.Page.Accounts)
+	} else if r.isScan() {
 		r.Command = engine.Constant(engine.OK)
 	} else {
 		r.Command = engine.AskBookmark(r.Page.Postings.Account)
@@ -65,7 +71,7 @@ type scans struct {
 }
 
 func (s *scans) note(r *request, end uint64) {
-	if r.isScan() {
+	if r.isScan() && r.preview == nil {
 		s.end = end
 	}
 }
@@ -91,21 +97,25 @@ func (p *pipeline) awaitsScan(r *request) bool {
 // fetchPages gives a copy of the first undecided request to the pipeline of pages.
 // There it is priced, queued and repeated as any read is, but in no order.
 func (p *pipeline) fetchPages(r *request) {
+	call := upstream.Call{Page: r.Page, Cost: r.Cost, Deadline: r.Deadline}
+	p.addCopy(request{Request: session.Request{Call: call, Came: r.Came, Pauses: r.Pauses}, origin: p.decided})
+}
+
+func (p *pipeline) addCopy(r request) {
 	if p.pages == nil {
 		p.pages = &pipeline{shard: p.shard, owner: p, socket: p.socket, host: p.host, hostUsage: p.hostUsage, pipelines: true, ended: true}
 	}
 	pages := p.pages
 	pages.profile = p.profile
 	pages.identity.Store(p.identity.Load())
-	call := upstream.Call{Page: r.Page, Cost: r.Cost, Deadline: r.Deadline}
-	pages.requests.Push(request{Request: session.Request{Call: call, Came: r.Came, Pauses: r.Pauses}, origin: p.decided})
+	pages.requests.Push(r)
 	pages.unanswered++
 	p.shard.touch(pages)
 }
 
-// original gives the owner's request of which r is a copy, unless that has its reply.
+// original gives the owner's request of which r is a copy, if that still waits for it.
 func (p *pipeline) original(r *request) *request {
-	if o := p.owner; r.origin >= o.requests.Head && !o.requests.At(r.origin).done {
+	if o := p.owner; r.origin >= o.requests.Head && !o.requests.At(r.origin).done && o.requests.At(r.origin).preview == r.preview {
 		p.shard.touch(o)
 		return o.requests.At(r.origin)
 	}
@@ -114,7 +124,9 @@ func (p *pipeline) original(r *request) *request {
 
 // passReply leaves an empty text in the copy, so that it is not taken back with those before it.
 func (p *pipeline) passReply(r *request, reply *engine.Reply) {
-	if original := p.original(r); original != nil {
+	if original := p.original(r); original != nil && r.preview != nil {
+		p.owner.keepPreview(original, reply, r.Page.Listing)
+	} else if original != nil {
 		p.owner.keepReply(original, reply)
 	}
 	if r.isScan() {
@@ -124,8 +136,12 @@ func (p *pipeline) passReply(r *request, reply *engine.Reply) {
 }
 
 func (p *pipeline) passRefusal(r *request) {
-	if original := p.original(r); original != nil {
+	switch original := p.original(r); {
+	case original == nil:
+	case r.preview == nil:
 		original.Text, original.done = r.Text, true
+	case !r.preview.ready:
+		p.owner.dropPreviews(r.origin)
 	}
 }
 

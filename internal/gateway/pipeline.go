@@ -61,9 +61,10 @@ type pipeline struct {
 
 	ordinaryUntil uint64 // requests before this one are, or are ahead of, a read that cannot be local
 
-	pages *pipeline // fetches those of the requests that are placed; nil until there is one
-	owner *pipeline // of such a pipeline
-	scans scans
+	pages    *pipeline // fetches those of the requests that are placed; nil until there is one
+	owner    *pipeline // of such a pipeline
+	scans    scans
+	previews previews
 
 	patience patience
 
@@ -139,7 +140,14 @@ func (p *pipeline) dispatch(r *request) bool {
 		p.refuse(r, refusalGone)
 		return true
 	}
-	if r.claiming || !p.mayFetch() || p.awaitsScan(r) || r.Write && p.join(r) {
+	if r.claiming || !p.mayFetch() {
+		return false
+	}
+	if p.awaitsScan(r) || p.awaitsPreview(r) {
+		p.readAhead()
+		return false
+	}
+	if r.Write && p.join(r) || p.skipPreview(r) {
 		return false
 	}
 	streamed := r.Write || p.decided < p.streamUntil || p.writes > 0 || p.streamed > 0 && p.shard.now-p.lastWrite < returnToReadPath
@@ -283,6 +291,8 @@ func (p *pipeline) complete(r *request, reply *engine.Reply) {
 	case r.reading && p.backlog(r) >= p.shard.backlogLimit():
 		p.rewind() // a read can be had again when the client is ready for it
 		return
+	case r.StandsIn && r.preview != nil && reply.Kind != engine.KindError:
+		p.confirmPreview(r)
 	case r.StandsIn:
 		r.takePlace(reply)
 	case p.owner != nil:

@@ -224,7 +224,9 @@ func (p *pipeline) settleUp(r *request, reply *engine.Reply, size int) {
 // deferred takes back a command that met longer values than it had paid for, and all behind it.
 // In a stream those are of its chain, so none of them will run. r is nil if it has been given up.
 func (p *pipeline) deferred(r *request, need engine.Need) {
-	if r != nil && need.Total > 0 {
+	if r != nil && r.preview != nil {
+		p.dropPreviews(p.decided)
+	} else if r != nil && need.Total > 0 {
 		r.Need, p.usesLongNames = need, p.usesLongNames || r.Cost.Holds > 0
 		p.lengths.noteDeferral(r, p.shard.now)
 	}

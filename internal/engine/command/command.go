@@ -82,7 +82,8 @@ const (
 	opAccount
 
 	// Since format.Fourth.
-	OpBookmark // keys: none, or the account of a statement
+	OpBookmark  // keys: none, or the account of a statement
+	OpUnchanged // numbers: since when, and until when
 )
 
 // OfMoney reports whether a command works on accounts and ids.
@@ -129,7 +130,7 @@ const (
 	FlagForce     Flags = 1 // of POST
 	FlagKeep      Flags = 2 // of POST with HOLD
 	FlagReadOnly  Flags = 1 // of a transaction or a script
-	FlagAccounts  Flags = 2 // of a WATCH or a transaction, since format.Third: see WatchingAccounts
+	FlagAccounts  Flags = 2 // of a WATCH or a transaction, since format.Third: see WatchingAccounts; and of OpUnchanged
 )
 
 // Has reports whether any of some is set.
@@ -144,7 +145,7 @@ func (c Command) ReadOnly() bool {
 
 func (code Opcode) readOnly() bool {
 	switch code {
-	case OpConstant, OpGet, OpMGet, OpExists, OpStrlen, OpType, OpTTL, OpPTTL, OpBalance, OpLookup, OpWatch, opAccount, OpBookmark:
+	case OpConstant, OpGet, OpMGet, OpExists, OpStrlen, OpType, OpTTL, OpPTTL, OpBalance, OpLookup, OpWatch, opAccount, OpBookmark, OpUnchanged:
 		return true
 	}
 	return false

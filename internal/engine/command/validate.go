@@ -68,6 +68,8 @@ func (o Operation) wellShaped() bool {
 		return keys%len(ScriptNamespaces) == 0 && numbers == 0 && o.Values.Left > 0
 	case OpBookmark:
 		return keys <= 1 && shape == [3]int{keys, 0, 0}
+	case OpUnchanged:
+		return shape == [3]int{0, 2, 0}
 	case OpTime:
 		return shape == [3]int{}
 	case OpSetNX, OpMSet, OpMSetNX:

@@ -14,6 +14,8 @@ type PageQuery struct {
 	// It is called without the shard's mutex, and again if the page is fetched again.
 	Step func(*wire.Fetched) (next *PageQuery, reply []byte)
 	Cost int // of the scan, in bytes
+	// Listing covers the earlier pages of the scan, and this one too once it has given the reply.
+	Listing engine.Listing
 
 	Postings *PostingQuery // instead of the scan
 
@@ -84,12 +86,13 @@ func (s *Reads) evaluateScan(a *attempt) {
 		s.end(a)
 		return
 	}
-	step := t.call().Page.Step
+	step, listing := t.call().Page.Step, t.call().Page.Listing
 	var outdated bool
 	var next *PageQuery
 	var text []byte
 	s.aside(page.ID, true, func() {
 		if outdated = engine.PageOutdated(page.Keys, page.Values, page.Time, present); !outdated {
+			listing = listing.With(page.Keys, page.Values, page.Time)
 			next, text = step(page)
 		}
 	}, func(a *attempt) {
@@ -99,10 +102,10 @@ func (s *Reads) evaluateScan(a *attempt) {
 			s.fail(a, whyUndecided)
 			return
 		case next != nil:
-			c.Page, c.Cost.Fixed, c.present = next, next.Cost, 0
+			c.Page, c.Cost.Fixed, c.present, next.Listing = next, next.Cost, 0, listing
 			t.Connection.Unfinished(&t)
 		default:
-			c.At = a.at
+			c.At, c.Page.Listing = a.at, listing
 			t.Connection.Complete(&t, new(engine.Bulk(text)))
 		}
 		s.end(a)

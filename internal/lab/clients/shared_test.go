@@ -23,8 +23,8 @@ func BenchmarkSharedConnection(b *testing.B) {
 		setUp.send(command)
 	}
 	setUp.finish()
-	mix := []string{"BALANCE b", "GET k", "LOOKUP first", "STATEMENT b", "XREVRANGE postings + - COUNT 10", "XINFO STREAM postings"}
-	kinds := [][]string{mix, {"SCAN 0"}, {"DBSIZE"}, {"ACCOUNTS 0"}}
+	mix := []string{"BALANCE b", "GET k", "LOOKUP first", "STATEMENT b", "XREVRANGE postings + - COUNT 10", "XINFO STREAM postings", "SCAN 0", "DBSIZE", "ACCOUNTS 0"}
+	kinds := [][]string{mix}
 	payments := 0
 	for _, reads := range slices.AppendSeq(kinds, slices.Chunk(mix, 1)) {
 		name := strings.Fields(reads[0])[0]
