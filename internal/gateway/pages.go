@@ -113,9 +113,9 @@ func (p *pipeline) addCopy(r request) {
 	p.shard.touch(pages)
 }
 
-// original gives the owner's request of which r is a copy, if that still waits for it.
+// original gives the owner's request of which r is a copy, unless that has its reply.
 func (p *pipeline) original(r *request) *request {
-	if o := p.owner; r.origin >= o.requests.Head && !o.requests.At(r.origin).done && o.requests.At(r.origin).preview == r.preview {
+	if o := p.owner; r.origin >= o.requests.Head && !o.requests.At(r.origin).done {
 		p.shard.touch(o)
 		return o.requests.At(r.origin)
 	}
@@ -124,9 +124,9 @@ func (p *pipeline) original(r *request) *request {
 
 // passReply leaves an empty text in the copy, so that it is not taken back with those before it.
 func (p *pipeline) passReply(r *request, reply *engine.Reply) {
-	if original := p.original(r); original != nil && r.preview != nil {
-		p.owner.keepPreview(original, reply, r.Page.Listing)
-	} else if original != nil {
+	if r.preview != nil {
+		p.owner.keepPreview(r.preview, reply, r.Page.Listing)
+	} else if original := p.original(r); original != nil {
 		p.owner.keepReply(original, reply)
 	}
 	if r.isScan() {
@@ -136,12 +136,11 @@ func (p *pipeline) passReply(r *request, reply *engine.Reply) {
 }
 
 func (p *pipeline) passRefusal(r *request) {
-	switch original := p.original(r); {
-	case original == nil:
-	case r.preview == nil:
+	if r.preview != nil {
+		r.preview.failed = !r.preview.ready
+		p.shard.touch(p.owner)
+	} else if original := p.original(r); original != nil {
 		original.Text, original.done = r.Text, true
-	case !r.preview.ready:
-		p.owner.dropPreviews(r.origin)
 	}
 }
 

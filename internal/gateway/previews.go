@@ -15,16 +15,17 @@ import (
 // behind it, and the scan is read in its turn as any other is.
 
 const (
-	mostPreviews = 64
+	// So many scans of a connection may be read ahead, with so many fetches under way.
+	mostScansAhead, mostFetchesAhead = 256, 64
 	// previewBytes bounds the cost of each page of a preview, and its reply. Earlier commands may have to wait behind those pages.
 	previewBytes = 2 * upstream.HeavyBytes
 )
 
-// preview is the reply to a scan that is read ahead.
+// preview is the reply to a scan that is read ahead. Equal scans share it, since each is confirmed by itself.
 type preview struct {
-	ready   bool
-	reply   engine.Reply
-	listing engine.Listing
+	ready, failed bool
+	reply         engine.Reply
+	listing       engine.Listing
 }
 
 // previews is what a pipeline keeps for reading ahead.
@@ -39,47 +40,94 @@ func (p *pipeline) writesLately() bool {
 	return p.lastWrite != 0 && p.shard.now-p.lastWrite < returnToReadPath && p.shard.router.Stream.Serving()
 }
 
+// previewed yields the scans with previews that have yet to leave.
+func (p *pipeline) previewed(yield func(*request) bool) {
+	for _, n := range p.previews.begun {
+		if n >= p.next && p.requests.At(n).preview != nil && !yield(p.requests.At(n)) {
+			return
+		}
+	}
+}
+
 // readAhead is for a connection that a scan holds up.
 func (p *pipeline) readAhead() {
 	if !p.writesLately() || !p.shard.router.HasBookmarks() {
 		return
 	}
-	v, sh := &p.previews, p.shard
+	v := &p.previews
 	for len(v.begun) > 0 && v.begun[0] < p.next {
 		v.begun = v.begun[1:]
 	}
-	for v.next = max(v.next, p.next); v.next < p.requests.Tail && len(v.begun) <= v.earned; v.next++ {
-		r := p.requests.At(v.next)
-		if !r.isScan() || r.done || r.Cost.Fixed > previewBytes {
-			continue
+	for v.next = max(v.next, p.next); v.next < p.requests.Tail && len(v.begun) <= v.earned && p.hasRoomAhead(); v.next++ {
+		if r := p.requests.At(v.next); r.isScan() && !r.done && r.Answers != 0 && r.Cost.Fixed <= previewBytes {
+			r.preview, r.StandsIn = p.previewFor(r), false
+			v.begun = append(v.begun, v.next)
+			p.holdPreview(r, 1)
 		}
-		r.preview, r.StandsIn, v.begun = new(preview), false, append(v.begun, v.next)
-		call := upstream.Call{Page: new(*r.Page), Cost: r.Cost, Deadline: sh.now + sh.deadline}
-		p.addCopy(request{Request: session.Request{Call: call, Came: sh.now, Pauses: r.Pauses}, origin: v.next, preview: r.preview})
 	}
+}
+
+func (p *pipeline) hasRoomAhead() bool {
+	return p.shard.held < p.shard.limits.heldInAll/2 && (p.pages == nil || p.pages.requests.Len() < mostFetchesAhead)
+}
+
+// previewFor finds the preview of an equal scan, or begins one.
+func (p *pipeline) previewFor(r *request) *preview {
+	for other := range p.previewed {
+		if other.Page.Question == r.Page.Question {
+			return other.preview
+		}
+	}
+	v, now := new(preview), p.shard.now
+	call := upstream.Call{Page: new(*r.Page), Cost: r.Cost, Deadline: now + p.shard.deadline}
+	p.addCopy(request{Request: session.Request{Call: call, Came: now, Pauses: r.Pauses}, preview: v})
+	return v
 }
 
 // awaitsPreview reports that the next request is a scan that is still being read ahead.
 func (p *pipeline) awaitsPreview(r *request) bool {
-	return r.preview != nil && p.owner == nil && !r.preview.ready
+	if r.preview == nil || p.owner != nil {
+		return false
+	}
+	if r.preview.failed {
+		p.dropPreviews(p.next)
+		return false
+	}
+	return !r.preview.ready
 }
 
 // skipPreview ends the next request of a pipeline of pages, if it is for a preview that is unwanted or has turned out costly.
 func (p *pipeline) skipPreview(r *request) bool {
-	skip := r.preview != nil && p.owner != nil && (r.Cost.Fixed > previewBytes || p.original(r) == nil)
-	if skip {
-		p.refuse(r, []byte{})
+	if r.preview == nil || p.owner == nil {
+		return false
 	}
-	return skip
+	for scan := range p.owner.previewed {
+		if scan.preview == r.preview && r.Cost.Fixed <= previewBytes {
+			return false
+		}
+	}
+	p.refuse(r, []byte{})
+	return true
 }
 
-// keepPreview counts the reply as part of its request. Among the replies, it could leave no room for one that must be sent before it.
-func (p *pipeline) keepPreview(r *request, reply *engine.Reply, listing engine.Listing) {
-	bytes := reply.Memory()
-	if bytes > previewBytes || p.shard.held+bytes > p.shard.limits.heldInAll/2 {
-		return // passRefusal drops it
+// keepPreview takes a reply, unless there is no room for it.
+func (p *pipeline) keepPreview(v *preview, reply *engine.Reply, listing engine.Listing) {
+	if reply.Memory() > previewBytes || p.shard.held >= p.shard.limits.heldInAll/2 {
+		return
 	}
-	*r.preview = preview{ready: true, reply: *reply, listing: listing}
+	*v = preview{ready: true, reply: *reply, listing: listing}
+	for r := range p.previewed {
+		if r.preview == v {
+			p.holdPreview(r, 1)
+		}
+	}
+	p.shard.touch(p)
+}
+
+// holdPreview counts a preview as part of its request, or with a sign of -1 as no longer so.
+// Among the replies, it could leave no room for one that must be sent before it.
+func (p *pipeline) holdPreview(r *request, sign int) {
+	bytes := sign * len(r.preview.reply.Text)
 	r.Bytes += bytes
 	p.hold(bytes)
 }
@@ -87,19 +135,16 @@ func (p *pipeline) keepPreview(r *request, reply *engine.Reply, listing engine.L
 func (p *pipeline) confirmPreview(r *request) {
 	const earnedByEach = 3
 	p.keepReply(r, &r.preview.reply)
-	p.previews.earned = min(p.previews.earned+earnedByEach, mostPreviews-1)
+	p.previews.earned = min(p.previews.earned+earnedByEach, mostScansAhead-1)
 }
 
 // dropPreview is for a request that is not on its way, or is about to be taken back.
 func (p *pipeline) dropPreview(r *request) {
-	if r.preview.ready {
-		r.Bytes -= r.preview.reply.Memory()
-		p.hold(-r.preview.reply.Memory())
-	}
+	p.holdPreview(r, -1)
 	r.preview, r.StandsIn, r.Price = nil, false, admission.Price{}
 }
 
-// dropPreviews gives up that of a request, and the later ones, which would most likely fail too.
+// dropPreviews gives up that of a request, and the later ones, which would most likely fail too. No earlier one has yet to leave.
 func (p *pipeline) dropPreviews(first uint64) {
 	for n := first; n < p.previews.next; n++ {
 		if r := p.requests.At(n); r.preview != nil {

@@ -44,8 +44,8 @@ type sample struct {
 }
 
 // dbsize answers DBSIZE.
-func (s *session) dbsize([][]byte) {
-	s.forwardScan(s.scanner().count(0, sample{pagesLeft: math.MaxInt}), 0)
+func (s *session) dbsize(args [][]byte) {
+	s.forwardScan(args, s.scanner().count(0, sample{pagesLeft: math.MaxInt}), 0)
 }
 
 // count goes on with a sample, and makes the result the gateway's latest.

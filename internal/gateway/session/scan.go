@@ -1,6 +1,8 @@
 package session
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"slices"
 
 	"holdout/internal/cluster"
@@ -19,26 +21,33 @@ const mostPages = 8
 //
 // A page ends with its store. While it has found nothing it goes on to the next,
 // so that a person who types SCAN 0 is not led to think that there are no keys.
-func (s *session) scan(args [][]byte) { s.listNames(engine.ParseScan(args)) }
+func (s *session) scan(args [][]byte) { s.listNames(args, engine.ParseScan) }
 
 // accounts answers ACCOUNTS, whose cursor is the top of a hash too: see the stores' scanAccounts.
-func (s *session) accounts(args [][]byte) { s.listNames(engine.ParseAccounts(args)) }
+func (s *session) accounts(args [][]byte) { s.listNames(args, engine.ParseAccounts) }
 
-func (s *session) listNames(options engine.Scan, err error) {
+func (s *session) listNames(args [][]byte, parse func([][]byte) (engine.Scan, error)) {
+	options, err := parse(args)
 	if err != nil {
 		s.reject(err.Error())
 		return
 	}
 	from := options.Cursor << wire.ScanSlackBits
-	s.forwardScan(s.scanner().list(from, options, mostPages), options.Memory())
+	s.forwardScan(args, s.scanner().list(from, options, mostPages), options.Memory())
 }
 
 // forwardScan has the present command answered by its first query and those that follow from it.
-func (s *session) forwardScan(first *upstream.PageQuery, memory int) {
+func (s *session) forwardScan(args [][]byte, first *upstream.PageQuery, memory int) {
 	if s.scanner().isDisputed(first) {
 		s.reply(engine.ReplyDisputed)
 		return
 	}
+	question := sha256.New()
+	for _, arg := range args {
+		fmt.Fprintf(question, "%d %d ", s.version, len(arg))
+		question.Write(arg)
+	}
+	question.Sum(first.Question[:0])
 	r := scanRequest(first)
 	r.Bytes = memory
 	s.connection.answer(r)

@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"crypto/sha256"
 	"math"
 
 	"holdout/internal/engine"
@@ -14,6 +15,8 @@ type PageQuery struct {
 	// It is called without the shard's mutex, and again if the page is fetched again.
 	Step func(*wire.Fetched) (next *PageQuery, reply []byte)
 	Cost int // of the scan, in bytes
+	// Question is equal for the first queries of commands that would get the same reply.
+	Question [sha256.Size]byte
 	// Listing covers the earlier pages of the scan, and this one too once it has given the reply.
 	Listing engine.Listing
 
