@@ -354,7 +354,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [steady-lookups-starve-their-connection](bug-steady-lookups-starve-their-connection.md) | each LOOKUP's second fetch restarted the earlier ones |
 | [one-long-value-starves-payments](bug-one-long-value-starves-payments.md) | one long value set the price of every read on its connection |
 | [lookups-in-a-multi-never-finish](bug-lookups-in-a-multi-never-finish.md) | a large read was kept out of the log, and fetched the same keys until its deadline |
-| [paused-redo-log-loses-more](bug-paused-redo-log-loses-more.md) | a paused redo log makes a recovery lose more; open |
+| [paused-redo-log-loses-more](bug-paused-redo-log-loses-more.md) | a paused redo log made a recovery lose 30 s instead of 3; the pause is gone, and what that costs |
 | [no-snapshot-follows-a-gap](bug-no-snapshot-follows-a-gap.md) | nothing takes a snapshot after a gap in the archive; open |
 | [lost-newest-segments-go-unnoticed](bug-lost-newest-segments-go-unnoticed.md) | the loss of the archive's newest segments goes unnoticed; open |
 | [freeze-waits-behind-a-finished-payment](bug-freeze-waits-behind-a-finished-payment.md) | during the pause, a freeze waited behind a payment that had since been made |

@@ -1,5 +1,7 @@
 # A stalled or restarted store cost more than the paused redo log promised
 
+The pause, this fix and its tests have since [been removed](bug-paused-redo-log-loses-more.md).
+
 **How it showed.** While three or more sites vote, stores write no redo log, and share a checkpoint every 30 s instead.
 We ran five sites of three stores as real processes under one client's transfers, destroyed four sites and the fifth one's log at once, and ran `holdout recover`. Two cases broke what the documents say.
 

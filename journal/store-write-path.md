@@ -68,6 +68,8 @@ We have not shown that this ends the collapse. One store of 1 GiB with 10 millio
 
 ## The redo log
 
+The pause that this section chose has since [been removed](bug-paused-redo-log-loses-more.md).
+
 The redo log was about half of all that a store wrote, and took 0.3 µs. It helps only once every log is lost, or when no peer can repair a store.
 
 | option | why not, or why |

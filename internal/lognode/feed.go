@@ -18,7 +18,7 @@ const (
 	maxApplyBytes = 2 << 20
 	// feedResend is how long a store may make no progress before it is sent the same again.
 	feedResend = 300 * time.Millisecond
-	// redundantVoters is how many sites must vote for the stores to pause their redo logs. The site is then two losses away from being the last.
+	// redundantVoters is how many sites must vote before a full store may give up its checkpoints. The site is then two losses away from being the last.
 	redundantVoters = 3
 	// feedKeepAlive is the longest that a store goes without hearing the log's base.
 	feedKeepAlive = 100 * time.Millisecond

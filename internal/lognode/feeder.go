@@ -49,7 +49,6 @@ func (s *Server) runFeed(ctx context.Context, store cluster.Process) error {
 	watcher, stop := s.stores.watch(store)
 	defer stop()
 	f := &feed{log: s.log, decoded: s.decoded}
-	lag := s.storeLag.Watch()
 	ticker := sched.NewTicker(lazyFeedEvery)
 	defer ticker.Stop()
 	for ctx.Err() == nil {
@@ -60,7 +59,6 @@ func (s *Server) runFeed(ctx context.Context, store cluster.Process) error {
 			f.observe(now, report)
 		}
 		progress, changed := s.voter.watch()
-		lag.Observe(now, f.report, progress.released.Index)
 		apply, err := f.next(now, progress.released.Index)
 		if err != nil {
 			return err
@@ -71,7 +69,6 @@ func (s *Server) runFeed(ctx context.Context, store cluster.Process) error {
 			if addressed {
 				apply.For = f.report.Start
 			}
-			apply.Redundant = progress.voters >= redundantVoters && !lag.NeedsRedoLog(now) && s.layout.Current().Format >= format.Third
 			apply.FewVoters = progress.voters < redundantVoters && s.layout.Current().Format >= format.Fourth
 			apply.Unwanted = logpos.Index(s.unwanted.Load())
 			send(s.net, store, transport.Bulk, apply)

@@ -1,6 +1,7 @@
 package lognode
 
 import (
+	"fmt"
 	"holdout/internal/logpos"
 	"os"
 	"path/filepath"
@@ -156,11 +157,11 @@ func TestReadAsksEveryStoreForOnePosition(t *testing.T) {
 	}
 }
 
-func TestAStoreResumesItsRedoLogInTimeToGoBackToAStalledNeighbour(t *testing.T) {
-	simtest.Run(t, testAStoreResumesItsRedoLogInTimeToGoBackToAStalledNeighbour)
+func TestAStoresRedoLogGoesBackToAStalledNeighbourWhileThreeSitesVote(t *testing.T) {
+	simtest.Run(t, testAStoresRedoLogGoesBackToAStalledNeighbourWhileThreeSitesVote)
 }
 
-func testAStoreResumesItsRedoLogInTimeToGoBackToAStalledNeighbour(t *testing.T) {
+func testAStoresRedoLogGoesBackToAStalledNeighbourWhileThreeSitesVote(t *testing.T) {
 	r := newRigWith(t, func(c *cluster.Cluster) { c.Format = format.Third }, "ash", "chi", "dal")
 	r.start(r.cluster.Processes()...)
 	stream, number := r.register(1), uint64(0)
@@ -174,19 +175,30 @@ func testAStoreResumesItsRedoLogInTimeToGoBackToAStalledNeighbour(t *testing.T) 
 		report, _ := r.logs["dal/log"].stores.last("dal/store-1")
 		return report.Applied.Index
 	}
-	writeFor(3 * time.Second)
-	pausedBy := stalledAt()
-	writeFor(3 * time.Second)
-	r.stop("dal/store-1")
-	writeFor(3 * time.Second)
-
 	// A redo file is named after the index that it follows.
 	prefix := filepath.Join(r.config("dal/store-0").Dir, "data", storedir.CheckpointsDir, checkpoint.RedoPrefix)
-	files := must(filepath.Glob(prefix + "*"))
-	if !slices.ContainsFunc(files, func(file string) bool {
-		after := logpos.Index(must(strconv.ParseUint(strings.TrimPrefix(file, prefix), 10, 64)))
-		return pausedBy < after && after <= stalledAt()
+	redoFiles := func() []string { return must(filepath.Glob(prefix + "*")) }
+	redoEnd := func() (end string) {
+		for _, file := range redoFiles() {
+			if info, err := os.Stat(file); err == nil {
+				end = fmt.Sprint(file, " at ", info.Size())
+			}
+		}
+		return end
+	}
+	expectGrowth := func(when string) {
+		before := redoEnd()
+		if writeFor(3 * time.Second); redoEnd() == before {
+			t.Errorf("%s, the redo log stays at %q", when, before)
+		}
+	}
+	writeFor(3 * time.Second)
+	expectGrowth("while all stores keep up")
+	r.stop("dal/store-1")
+	expectGrowth("beside the stalled store")
+	if files := redoFiles(); !slices.ContainsFunc(files, func(file string) bool {
+		return logpos.Index(must(strconv.ParseUint(strings.TrimPrefix(file, prefix), 10, 64))) <= stalledAt()
 	}) {
-		t.Errorf("none of the redo files %q begins between the indexes %d and %d", files, pausedBy, stalledAt())
+		t.Errorf("none of the redo files %q begins by index %d", files, stalledAt())
 	}
 }

@@ -150,11 +150,8 @@ func (a *applier) follow(ctx context.Context, m *wire.Apply) (advanced bool) {
 	for i := 0; goOn && i < len(m.Entries); i++ {
 		goOn = a.agrees(d, m.Entries[i].Position) && a.take(ctx, d, &m.Entries[i])
 	}
-	if advanced = d.Applied().Index > before; advanced || !m.Redundant {
-		d.SetRedundant(m.Redundant)
-	}
 	checkpoint.Of(d).SetIndispensable(m.FewVoters)
-	return advanced
+	return d.Applied().Index > before
 }
 
 // placementSample is how many effects go by for each whose partition is checked, since that costs a hash.

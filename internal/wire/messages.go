@@ -280,7 +280,7 @@ type Apply struct {
 	Entries    []Applied
 	// For is the Start of the report that the log goes by. Another start may be on another disk, which the log has not judged. Since format.Second.
 	For uint64
-	// Redundant says that at least three sites vote and that the store's neighbours are in step, so that it can pause its redo log. Since format.Third.
+	// Redundant is sent only by release 1.2.0, whose stores then pause their redo logs. It is read and ignored.
 	Redundant bool
 	// FewVoters says that fewer than three sites vote, so that the store's checkpoints may soon be all that a recovery has. Since format.Fourth.
 	FewVoters bool

@@ -55,7 +55,6 @@ func (k *Keeper) Run(ctx context.Context) {
 		// need them.
 		fed := k.host.LogSilence() < k.Tuning.KeepVersions || d.OutOfSpace()
 		shortOfSpace := d.IsDiskFull() || k.host.Report().ShortOfSpace()
-		s.shortOfSpace.Store(shortOfSpace)
 		mustGo := k.mustGiveUp(&reserve, d, shortOfSpace)
 		if !shortOfSpace || !mustGo && !d.IsLowOnSpace(d.FreeSpace()) {
 			s.outOfSpace.Store(false)

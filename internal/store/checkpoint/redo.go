@@ -60,16 +60,12 @@ type redoWriter struct {
 	body    []byte
 }
 
-// Append comes before a segment of the buffer is committed. While the redo log is paused, or short of space, it leaves a gap, which no replay crosses.
+// Append comes before a segment of the buffer is committed. While the redo log is short of space, it leaves a gap, which no replay crosses.
 func (s *Set) Append(seg *mvcc.Segment) error {
 	w, after := &s.writer, s.writer.written
 	w.written = seg.Last().Position
 	s.CutTail()
-	paused := s.db.IsRedoLogPaused()
-	if paused {
-		s.pausedThrough.Store(uint64(w.written.Index))
-	}
-	keep := !paused && s.isKept() && s.db.FreeSpace() > 4*seg.UsedBytes()
+	keep := s.isKept() && s.db.FreeSpace() > 4*seg.UsedBytes()
 	if w.file != nil && (!keep || s.rotate.Swap(false) || w.current.followed != seg.Partitions() || w.current.bytes >= redoFileBytes) {
 		s.CloseFile()
 	}

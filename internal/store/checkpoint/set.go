@@ -31,9 +31,6 @@ import (
 // index, and a later checkpoint gives the same partitions at that index. So such an index always exists, and no
 // store waits for another.
 //
-// While at least three sites vote, the redo log is paused, and checkpoints are made only at the positions
-// where all of a site's stores flush. See db/redolog.go.
-//
 // Three exceptions bound the use of the disk: MaxCheckpoints, maxOldRedoBytes, and a disk whose space is needed (see
 // reserve.go). They can make a recovery refuse, but they cannot make it wrong.
 
@@ -66,14 +63,14 @@ type Set struct {
 
 	// opened is where the database was opened, for as long as the redo files may go on past that. See CutTail.
 	opened *db.AppliedState
+	// gapThrough is the index at which the database was opened, if no checkpoint led there. Release 1.2.0 leaves such gaps.
+	gapThrough logpos.Index
 
 	writer        redoWriter
-	rotate        atomic.Bool   // the open redo file should end
-	pausedThrough atomic.Uint64 // the last index that the redo log left out because it was paused
-	shortOfSpace  atomic.Bool   // the store's disk is too full for writes
-	outOfSpace    atomic.Bool   // the room is needed
-	indispensable atomic.Bool   // see SetIndispensable
-	distrusted    atomic.Bool   // a partition has been found wrong, and so the checkpoints may be
+	rotate        atomic.Bool // the open redo file should end
+	outOfSpace    atomic.Bool // the room is needed
+	indispensable atomic.Bool // see SetIndispensable
+	distrusted    atomic.Bool // a partition has been found wrong, and so the checkpoints may be
 }
 
 // Checkpoint describes a directory of hard links to what one flush left.
@@ -127,8 +124,8 @@ func loadSet(d *db.DB) *Set {
 	}
 	if len(s.checkpoints) == 0 && s.isKept() {
 		s.makeCheckpoint()
-	} else if !s.LeadsTo(storeapi.Share{At: flushed.Index}) { // the store stopped while its redo log was paused
-		s.pausedThrough.Store(uint64(flushed.Index))
+	} else if !s.LeadsTo(storeapi.Share{At: flushed.Index}) {
+		s.gapThrough = flushed.Index
 	}
 	return s
 }
@@ -146,9 +143,6 @@ func (s *Set) DiscardAll() { s.maintain(s.dropAll) }
 
 // IsOutOfSpace reports whether the checkpoints and the redo log have been given up until the disk has room.
 func (s *Set) IsOutOfSpace() bool { return s.outOfSpace.Load() }
-
-// MustAdvanceQuickly reports whether the set has to fit into the reserve of a full disk. See reserve.go.
-func (s *Set) MustAdvanceQuickly() bool { return s.shortOfSpace.Load() }
 
 // scan loads the checkpoints and redo files of a database that has flushed up to a given state. It changes no file,
 // and returns the names of those that are of no use.
@@ -355,12 +349,10 @@ func (set *Set) checkpointIsDue(since time.Duration, shortOfSpace bool) bool {
 	if len(all) > 0 {
 		newest = all[len(all)-1]
 	}
-	flushed, gapThrough := d.FlushedIndex(), logpos.Index(set.pausedThrough.Load())
-	switch soon := since >= d.Tuning.FlushEvery/5; {
-	case d.IsRedoLogPaused():
-		return soon && newest.At.Index < flushed && d.IsAtSharedFlush()
-	case newest.At.Index < gapThrough: // the redo log has resumed, and is of no use until there is a checkpoint past its gap
-		return soon && gapThrough <= flushed
+	flushed := d.FlushedIndex()
+	switch {
+	case newest.At.Index < set.gapThrough: // the redo log is of no use until there is a checkpoint past its gap
+		return since >= d.Tuning.FlushEvery/5
 	case since < d.Tuning.FlushEvery || len(all) == 0:
 		return since >= d.Tuning.FlushEvery
 	}

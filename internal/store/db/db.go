@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -87,11 +86,6 @@ type DB struct {
 	deleted      atomic.Bool // Pebble may have space to give back
 	diskFull     atomic.Bool // so nothing is written to it
 
-	// Whether the redo log is needed: see redolog.go.
-	redundantUntil atomic.Int64
-	redoPaused     atomic.Bool // only the writer changes it
-	sharedFlush    atomic.Uint64
-
 	absorber      absorber
 	filterRenewal filterRenewal
 
@@ -102,10 +96,8 @@ type DB struct {
 	lastChange Unchanged
 
 	// These are the writer's own.
-	deletionsUnflushed bool          // see deletionsAreDue
-	flushWanted        bool          // a flush is due whatever the time
-	fullTooSoonUntil   time.Duration // see noteFullTable
-	redoNeededUntil    time.Duration // likewise
+	deletionsUnflushed bool // see deletionsAreDue
+	flushWanted        bool // a flush is due whatever the time
 
 	checkingPosition sync.Mutex // held while an entry is applied, or a chunk admitted: see history.go
 
@@ -145,7 +137,7 @@ func openWith(env storeconf.Environment, corrupt bool, load func(*DB) error) (*D
 	d := &DB{
 		Environment: env,
 		corrupt:     corrupt,
-		buffer:      mvcc.New(mvcc.Options{Secret: env.Secret, MaxBytes: env.Budget.Buffer, Keep: env.Tuning.KeepVersions, Periods: sharedFlushesOf(env)}),
+		buffer:      mvcc.New(mvcc.Options{Secret: env.Secret, MaxBytes: env.Budget.Buffer, Keep: env.Tuning.KeepVersions}),
 		unwritten:   unwritten{records: writeback.New(writeBackShards)},
 		pebbleFS:    lsm.FS{FS: env.Dir.Files, Clock: env.Clock},
 		bufferFull:  make(chan struct{}, 1),

@@ -9,12 +9,10 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"holdout/internal/codec"
-	"holdout/internal/engine"
 	"holdout/internal/logpos"
 	"holdout/internal/store/keyspace"
 	"holdout/internal/store/lsm"
 	"holdout/internal/store/mvcc"
-	"holdout/internal/store/storeconf"
 )
 
 // DurableState is what a crash would leave: Pebble has no log, so only what it has flushed.
@@ -166,13 +164,6 @@ func (d *DB) flushInterval() time.Duration {
 
 // maxFlushSteps times Tuning.FlushEvery is the longest time between two flushes.
 const maxFlushSteps = 6
-
-// sharedFlushesOf divides the log's time. While their redo logs are paused, all stores of a site flush after the
-// first entry of each period. Each site has its own phase, so that the whole cluster does not flush at once.
-func sharedFlushesOf(env storeconf.Environment) mvcc.Periods {
-	length := engine.Time(max(1, maxFlushSteps*env.Tuning.FlushEvery))
-	return mvcc.Periods{Length: length, Phase: engine.Time(env.Secret.Hash([]byte(env.Site)) % uint64(length))}
-}
 
 // Equal reports whether two states are those of the same flush.
 func (state DurableState) Equal(other DurableState) bool {

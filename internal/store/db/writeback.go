@@ -100,7 +100,7 @@ func (d *DB) absorb(after logpos.Position, seg *mvcc.Segment) (err error) {
 	d.archives.postings.add(milestone{seg.Last().Index, seg.Last().Postings})
 
 	if next.records.Bytes()+d.expiry.unwrittenBytes() >= d.Budget.WriteBack || next.records.IsExhausted() {
-		d.noteFullTable(d.Clock.Monotonic())
+		d.flushWanted = true
 		return d.writeBackLocked()
 	}
 	if a.unsyncedBytes += seg.UsedBytes(); a.unsyncedBytes >= syncArchivesEveryBytes {

@@ -33,7 +33,6 @@ func (d *DB) writeSegments() {
 			clock.Sleep(d.closing, writerTick)
 			continue
 		}
-		d.pauseOrResumeRedoLog(now)
 		wrote, err := d.writeOldest(now, false)
 		if err == nil && (d.unsealed.Load() || d.saved.Load() != d.Partitions()) {
 			err = d.seal()
@@ -89,10 +88,6 @@ func (d *DB) writeOldest(now time.Duration, everything bool) (wrote bool, err er
 	}
 	if err := d.absorb(before.Position, seg); err != nil {
 		return false, err
-	}
-	if seg.WasCutAtPeriod() && d.IsRedoLogPaused() {
-		d.sharedFlush.Store(uint64(seg.Last().Index))
-		d.flushWanted = true
 	}
 	d.buffer.Drop()
 	Signal(d.bufferFreed)

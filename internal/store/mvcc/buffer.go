@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
-	"holdout/internal/engine"
 	"holdout/internal/keyhash"
 	"holdout/internal/logpos"
 	"holdout/internal/wire"
@@ -41,9 +40,8 @@ type Buffer struct {
 	floor    AppliedState
 	applied  AppliedState
 	// kept, unless zero, is an index that floor does not pass while there is room: see KeepAt.
-	kept          atomic.Uint64
-	agingPaused   atomic.Bool // no segment retires for its age
-	cutsAtPeriods atomic.Bool
+	kept        atomic.Uint64
+	agingPaused atomic.Bool // no segment retires for its age
 }
 
 // Options are the fixed settings of a buffer.
@@ -51,22 +49,13 @@ type Options struct {
 	Secret   keyhash.Secret
 	MaxBytes int64
 	Keep     time.Duration // how long a version stays, memory allowing
-	Periods  Periods       // see CutAtPeriods
 }
-
-// Periods divide the log's time evenly.
-type Periods struct{ Length, Phase engine.Time }
-
-func (p Periods) of(t engine.Time) engine.Time { return (t + p.Phase) / p.Length }
 
 // New returns an empty buffer, at the state before the first entry.
 func New(o Options) *Buffer { return &Buffer{Options: o, spares: make(chan *Segment, spareSegments)} }
 
 // StartAt puts a buffer that has not been used yet at the state of the layers below.
 func (buf *Buffer) StartAt(state AppliedState) { buf.floor, buf.applied = state, state }
-
-// CutAtPeriods says whether the first entry of each period ends its segment. All buffers with the same periods then end a segment there.
-func (buf *Buffer) CutAtPeriods(cut bool) { buf.cutsAtPeriods.Store(cut) }
 
 // PauseAging says whether segments stay whatever their age.
 func (buf *Buffer) PauseAging(paused bool) { buf.agingPaused.Store(paused) }
@@ -111,7 +100,7 @@ func (buf *Buffer) Add(now time.Duration, e *wire.Applied, hashes []uint64, fed 
 	if e.Position.Index != buf.applied.Index+1 || e.Position.Term < buf.applied.Term {
 		panic(fmt.Sprintf("store: entry %v does not follow %v", e.Position, buf.applied.Position))
 	}
-	before, times := buf.applied.Time, buf.applied.Times
+	times := buf.applied.Times
 	if e.Time != 0 { // an entry of the voting core has no times
 		times = e.Times
 	}
@@ -129,9 +118,6 @@ func (buf *Buffer) Add(now time.Duration, e *wire.Applied, hashes []uint64, fed 
 	seg.addAll(e.Effects, hashes, fed)
 	if buf.lastSize = seg.size(); seg.UsedBytes() > 2*buf.MaxBytes/segmentsPerBuffer { // one huge entry is no guide
 		buf.lastSize = segmentSize{}
-	}
-	if buf.cutsAtPeriods.Load() && buf.Periods.of(before) != buf.Periods.of(buf.applied.Time) {
-		seg.cutAtPeriod, buf.open = true, nil
 	}
 }
 

@@ -38,7 +38,6 @@ type Segment struct {
 	chained        int    // how many versions are in it: see isChained
 	expiring       []expiringVersion
 	earliestExpiry engine.Time
-	cutAtPeriod    bool
 	// newest begins a list of the versions of each partition and kind, so that a walk need not go through all.
 	newest [cluster.Partitions][keyspace.PlainKind + 1]link
 }
@@ -282,9 +281,6 @@ func (seg *Segment) Entries(yield func(AppliedState, []engine.Effect) bool) {
 
 // States has the state after each entry.
 func (seg *Segment) States() []AppliedState { return seg.states }
-
-// WasCutAtPeriod reports whether the last entry is the first of a period. See Buffer.CutAtPeriods.
-func (seg *Segment) WasCutAtPeriod() bool { return seg.cutAtPeriod }
 
 // Len is the number of versions.
 func (seg *Segment) Len() int { return len(seg.versions) }
