@@ -129,7 +129,6 @@ func (a *Repairer) remedy(ctx context.Context, d *db.DB, problem error) (mend fu
 	}
 	var index dataset.IndexDamage
 	var back db.RolledBackError
-	var unread *damage.ReadError
 	if !errors.Is(problem, db.ErrDamaged) {
 		return nil
 	}
@@ -139,7 +138,7 @@ func (a *Repairer) remedy(ctx context.Context, d *db.DB, problem error) (mend fu
 		return a.keepForOperator(had)
 	case errors.As(problem, &index):
 		return func() error { return index.Remove(a.Dir.Files, a.Dir.Current()) }
-	case errors.As(problem, &unread) && a.failedSurveys > 0 && a.Clock.Monotonic() >= a.nextCopy && unread.HasPassed():
+	case a.failedSurveys > 0 && a.Clock.Monotonic() >= a.nextCopy && a.readErrorHasPassed():
 		return func() error { return nil } // no peer has a copy to offer, and the disk gives the file again
 	case errors.As(problem, &back) && db.Genesis <= a.base && a.base <= max(back.To.Index, db.Genesis) && a.logHas(had):
 		return func() error { return a.Dir.WriteReceipt(back.To) }
@@ -149,6 +148,16 @@ func (a *Repairer) remedy(ctx context.Context, d *db.DB, problem error) (mend fu
 		return a.reconstruct(d, had)
 	}
 	return nil
+}
+
+// readErrorHasPassed reports whether the database is out of service for a read that now succeeds.
+func (a *Repairer) readErrorHasPassed() bool {
+	d, problem := a.databases.Serving()
+	if d != nil && d.Quarantined() != nil {
+		problem = d.Quarantined()
+	}
+	var unread *damage.ReadError
+	return errors.As(problem, &unread) && unread.HasPassed()
 }
 
 // logHas reports whether the log has shown a position that the damaged database had reached. A log that has gone
@@ -201,6 +210,9 @@ func (a *Repairer) rebuild(ctx context.Context, old *db.DB, mayGoBack bool) erro
 	start, err := a.peers.Survey(ctx, asked, wanted, atLeast)
 	own := a.ownSalvage(old, atLeast)
 	if err != nil && own != nil {
+		if a.failedSurveys > 0 && a.readErrorHasPassed() {
+			return nil // which is why its own files can be read. The next step opens them, and copies nothing
+		}
 		start, err = own.At, nil
 		if rest := wanted.Without(own.Sound); rest.Len() > 0 {
 			start, err = a.peers.Survey(ctx, a.peers.PossibleSources(rest, true), rest, atLeast)
