@@ -1,6 +1,8 @@
 package voting
 
 import (
+	"time"
+
 	"holdout/internal/format"
 	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/quorum"
@@ -57,13 +59,34 @@ func (n *Node) planStandIns(p *plan) bool {
 // lastResort is the witnesses to seat when none has earned it. With none at all, a site may become a loner.
 func (n *Node) lastResort(p *plan) quorum.HostSet {
 	l, witnesses := n.lead, n.cfg.Witnesses&^p.retired
+	var onProbation quorum.HostSet
 	switch {
-	case n.measured.Gateways == 0: // there is no client to go on for, as when everything is being shut down
+	case n.measured.Gateways == 0 && n.mayBeShuttingDown(p):
 		return p.voters.Panel & witnesses
-	case p.voters.Sites.Len() <= 2 && n.members.Voters.Loner() == 0: // one that is still on probation will do
-		return (l.advice.eligible & l.verdict.fit & witnesses &^ p.voters.Panel).Where(func(h quorum.Host) bool { return !l.advice.unwanted[h].so })
+	case p.voters.Sites.Len() <= 2 && n.members.Voters.Loner() == 0:
+		onProbation = (l.advice.eligible & l.verdict.fit & witnesses &^ p.voters.Panel).Where(func(h quorum.Host) bool { return !l.advice.unwanted[h].so })
 	}
-	return 0
+	if onProbation == 0 && p.voters.Sites.Len() == 1 { // one that cannot vote still speaks for the last site's disk
+		return p.voters.Panel & witnesses & l.verdict.fit & n.voteless()
+	}
+	return onProbation
+}
+
+// shutdownPause is the longest pause in a shutdown that nobody announces. It ends within the 15 s between two failures.
+const shutdownPause = 10 * time.Second
+
+// mayBeShuttingDown is for a leader with no client to go on for, and no witness to seat. If it unseats the last, a site
+// becomes a loner, and its next start needs an operator. If it does not, the loss of either of two sites stops writes.
+// So at two sites it does, once the witnesses are known to have died unasked, and nothing more has stopped for a while.
+func (n *Node) mayBeShuttingDown(p *plan) bool {
+	if p.voters.Sites.Len() != 2 || p.voters.Sites != n.members.Voters.Sites || n.awake-max(n.lead.began, n.lead.shrank) < shutdownPause {
+		return true
+	}
+	return (p.voters.Panel & n.cfg.Witnesses).Where(func(h quorum.Host) bool {
+		l := n.links[h]
+		wouldHaveSaid := l.clock.Known() // not before format.Fourth, and not to a site that has restarted since
+		return l.stopping || !wouldHaveSaid || n.silence(h) < shutdownPause && !l.clock.Stopped()
+	}) != 0
 }
 
 // fencedByPanel reports whether a half should have FencedByPanel set. With fewer than three outside witnesses it would change nothing.

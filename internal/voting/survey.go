@@ -27,6 +27,7 @@ type Survey struct {
 	Holed      quorum.HostSet // sites whose stores are missing or behind
 	Cold       quorum.HostSet // sites whose stores are filling their caches
 	Suspects   quorum.HostSet
+	Voteless   quorum.HostSet `json:",omitempty"` // witnesses that answer the leader, but would elect no successor
 	Standbys   quorum.HostSet `json:",omitempty"` // the twins without a vote that are healthy, current and whole; none is Eligible
 
 	Reach   map[quorum.Host]protocol.Reach // each site's latest word on its links
@@ -69,7 +70,7 @@ func (n *Node) Survey() Survey {
 	if !m.Joint() && (m.Voters.Sites&s.Fit).Without(n.cfg.Host).Where(func(h quorum.Host) bool { return l.peers[h].knows < m.Index }) != 0 {
 		s.Outgoing = l.left // a voter that has not heard of the change would still need it
 	}
-	s.PeakLog, s.Standbys = n.measured.PeakLog, n.readyStandbys()
+	s.PeakLog, s.Standbys, s.Voteless = n.measured.PeakLog, n.readyStandbys(), n.voteless()
 	s.Suspects = s.Fit.Where(func(h quorum.Host) bool { return l.peers[h].suspect })
 	s.Cold = n.cfg.Sites.Where(func(h quorum.Host) bool { return l.peers[h].copy.Cold })
 	s.Holed = n.cfg.Sites.Where(func(h quorum.Host) bool {

@@ -25,6 +25,7 @@ var operatorRules = []prose.Rule[action]{
 	{Form: "{hosts} is told to keep the lead", Means: toEach(func(h *host) { h.keepLead(true) })},
 	{Form: "{hosts} is told that the lead may move", Means: toEach(func(h *host) { h.keepLead(false) })},
 	{Form: "{hosts} (is|are) asked to stop", Means: toEach((*host).stop)},
+	{Form: "{hosts} gives? notice of stopping", Means: toEach(func(h *host) { h.input(h.witness.PrepareStop) })},
 	{Form: "an operator forces a recovery from {hosts}", Means: toEach(func(h *host) { h.w.recoverFrom(h) })},
 	{Form: "an operator looks at {hosts}", Means: func(t *telling) {
 		t.each(t.someone(), func(h *host) { t.starts[h.id] = h.startName() })

@@ -2,9 +2,11 @@ package votingsim
 
 import (
 	"testing"
+	"time"
 
-	"holdout/internal/lab/known"
 	"holdout/internal/lab/votingsim/prose"
+	"holdout/internal/voting/policy"
+	"holdout/internal/voting/quorum"
 )
 
 // A witness whose clock stands still answers heartbeats, but its promise never ends, so it votes for no successor.
@@ -16,10 +18,12 @@ func TestAWitnessWhoseClockHasStoppedLosesItsSeat(t *testing.T) {
 	if err := tell("Den dies."); err != nil {
 		t.Fatalf("with a dead witness: %v", err)
 	}
-	known.Bug(t, "witness-with-stopped-clock-keeps-its-seat", `"Within 9 s, writes resume": it does not happen`, tell("The clock of den stops."))
+	if err := tell("The clock of den stops."); err != nil {
+		t.Error(err)
+	}
 }
 
-// While no gateway is in touch, the leader takes the last witness's death for a part of an orderly shutdown.
+// While no gateway is in touch, the last witness's death looks at first like a part of an orderly shutdown.
 func TestAWitnessThatDiesWithTheLastGatewayLosesItsSeat(t *testing.T) {
 	tell := func(gateways string) error {
 		return must(ParseStory(`The cluster is down to ash, chi and nyc. The panel is nyc.
@@ -28,5 +32,25 @@ func TestAWitnessThatDiesWithTheLastGatewayLosesItsSeat(t *testing.T) {
 	if err := tell("lax and nyc"); err != nil {
 		t.Fatalf("with a gateway left: %v", err)
 	}
-	known.Bug(t, "dead-witness-keeps-its-seat", `"Within 15 s, the panel is ash": it does not happen`, tell("lax, den and nyc"))
+	if err := tell("lax, den and nyc"); err != nil {
+		t.Error(err)
+	}
+}
+
+// At two sites with two witnesses, the top-ranked site is spare only if both witnesses can vote.
+func TestTheOutlookDoesNotCountOnASeatedWitnessWhoseClockHasStopped(t *testing.T) {
+	w := newWorld(1, Options{})
+	if err := w.play(func() {
+		w.startCluster()
+		w.shrinkTo(2, 2)
+		leader := w.hosts[w.leader().First()].site.node
+		w.each(w.pick(w.up()&allWitnesses), func(h *host) { h.setClockRate(stopped) })
+		w.runUntil(5*time.Second, func() bool { return leader.Survey().Voteless != 0 })
+		survey := leader.Survey()
+		if downfall := policy.Downfall(survey, func(quorum.HostSet) bool { return true }); survey.Voteless&survey.Voters.Panel == 0 || len(downfall) != 1 {
+			t.Errorf("the downfall is %v, with %s on the panel and %s unable to vote", downfall, names(survey.Voters.Panel), names(survey.Voteless))
+		}
+	}); err != nil {
+		t.Error(err)
+	}
 }

@@ -29,6 +29,7 @@ func RegionDownfall(s voting.Survey, regions []quorum.HostSet, covers func(quoru
 
 func downfall(s voting.Survey, regions []hosts, covers func(hosts) bool) []host {
 	s.Fit &^= s.Standbys // to take one in is a repair, and each would double the search
+	s.Fit &^= s.Voteless
 	all := &search{survey: s, regions: regions, covers: covers, playouts: map[hosts]*playout{}}
 	p := all.playoutWithout(0)
 	if s.Fit == 0 || p.entries == 0 { // there is no leader, or no client can reach any site

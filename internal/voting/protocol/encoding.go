@@ -188,7 +188,13 @@ func (m *Probe) append(b []byte) []byte {
 }
 
 func (m *ProbeReply) append(b []byte) []byte {
-	return logpos.AppendLastPosition(appendUints(append(b, tagProbeReply), uint64(m.Sent), uint64(m.Disk)), m.Released)
+	b = codec.AppendFields(append(b, tagProbeReply), m.fields)
+	return logpos.AppendLastPosition(appendUints(b, uint64(m.Sent), uint64(m.Disk)), m.Released)
+}
+
+func (m *ProbeReply) fields(f *codec.Fields) {
+	codec.IntField(f, 1, &m.Clock)
+	codec.BoolField(f, 2, &m.Stopping)
 }
 
 func (m *Append) append(b []byte) []byte {
@@ -292,7 +298,10 @@ func (r reader) body() Body {
 		lendMark(m.Last, &m.Applied, &m.Released)
 		return m
 	case tagProbeReply:
-		return &ProbeReply{Sent: r.duration(), Disk: r.duration(), Released: logpos.ReadLastPosition(r.Reader)}
+		m := &ProbeReply{}
+		r.Fields(m.fields)
+		m.Sent, m.Disk, m.Released = r.duration(), r.duration(), logpos.ReadLastPosition(r.Reader)
+		return m
 	case tagAppend:
 		m := &Append{Term: r.term(), Seat: r.id(), Commit: r.index(), Released: r.index(), Prev: r.position()}
 		m.Entries, m.Openings = r.entries(m.Prev.Index), r.lastPositions()

@@ -144,7 +144,10 @@ type ProbeReply struct {
 	Sent time.Duration
 	Disk time.Duration // how long the sender's syncs take
 
-	Released logpos.Position // from a witness: see Bulletin
+	// From a witness:
+	Released logpos.Position // see Bulletin
+	Clock    time.Duration   // its reading, which is never zero. Since format.Fourth
+	Stopping bool            // its process has been asked to end. Since format.Fourth
 }
 
 // Append is Raft's MsgApp, for the disk Seat.
