@@ -45,9 +45,10 @@ type logStatus struct {
 	host  quorum.Host
 	until time.Duration // when it is no longer believed
 	// proven means that it leads or is about to, and has shown in this term that it holds all that was answered.
-	proven bool
-	shown  logpos.Position         // the last Holds that was enough; a later status may have been overtaken
-	fell   [MostFallen]logpos.Term // the last terms in which it went silent while it led
+	proven  bool
+	doubted time.Duration           // since when it has kept saying that it leads, if it is not proven
+	shown   logpos.Position         // the last Holds that was enough; a later status may have been overtaken
+	fell    [MostFallen]logpos.Term // the last terms in which it went silent while it led
 }
 
 // of gives the statuses of these sites' logs, with whatever was heard of them.
@@ -79,7 +80,11 @@ func (all logStatuses) hear(from cluster.Process, said wire.Standing, answered l
 			} else if !unbroken {
 				s.shown = logpos.Position{}
 			}
+			wasDoubted := s.Leading && !s.proven && now < s.until
 			s.proven = (said.Leading || said.Opening) && (shows(s.shown, answered) || unbroken && answered.Term == said.Term)
+			if !wasDoubted {
+				s.doubted = now
+			}
 			s.Standing, s.until = said, now+Silence
 		}
 	}
@@ -134,6 +139,9 @@ func (all logStatuses) unheard(now time.Duration) (sites quorum.HostSet) {
 	return sites
 }
 
+// proofTakes allows for a status that was held up, or sent before the log had heard what this gateway has answered. Neither is a sign of an old disk.
+const proofTakes = time.Second
+
 // whyLeaderless words the lack of a leader with what the logs say themselves.
 func (all logStatuses) whyLeaderless(now time.Duration) string {
 	var silent []string
@@ -142,6 +150,8 @@ func (all logStatuses) whyLeaderless(now time.Duration) string {
 		switch {
 		case now >= s.until:
 			silent = append(silent, s.log.Place())
+		case s.Leading && !s.proven && s.until-Silence-s.doubted < proofTakes:
+			return fmt.Sprintf("no safe leader; %s leads, and has yet to tell this gateway how far its log goes", s.log.Place())
 		case s.Leading && !s.proven:
 			return fmt.Sprintf("no safe leader; %s leads, but %s", s.log.Place(), whyBehind)
 		case s.Refusal != "" && (informed.log == "" || s.Term > informed.Term):

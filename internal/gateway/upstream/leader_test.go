@@ -28,9 +28,25 @@ func TestALeaderThatLacksWhatWasAnsweredIsNotFollowed(t *testing.T) {
 		if all.leader(Silence).Known() != test.followed {
 			t.Errorf("%s: followed is not %v", name, test.followed)
 		}
-		if why := all.whyLeaderless(Silence); !test.followed && !strings.Contains(why, whyBehind) {
+		now := Silence
+		for now < Silence+proofTakes {
+			now += Silence / 2
+			all.hear("ash/log", test.said, answered, now)
+		}
+		if why := all.whyLeaderless(now); !test.followed && !strings.Contains(why, whyBehind) {
 			t.Errorf("%s: the reason is %q", name, why)
 		}
+	}
+}
+
+// A reply can overtake a status, which then arrives after a stall of the link.
+func TestALateStatusIsNoSignOfAnOldDisk(t *testing.T) {
+	all := logStatuses{{log: "ash/log"}}
+	late := wire.Standing{Term: 3, Leading: true, Holds: logpos.Position{Term: 3, Index: 49}}
+	all.hear("ash/log", late, late.Holds, 0)
+	all.hear("ash/log", late, logpos.Position{Term: 3, Index: 50}, time.Minute)
+	if why := all.whyLeaderless(time.Minute); all.leader(time.Minute).Known() || strings.Contains(why, whyBehind) {
+		t.Errorf("it follows %+v, and says %q", all.leader(time.Minute), why)
 	}
 }
 
