@@ -146,3 +146,17 @@ func TestAGatewayTellsItsSiblingsForWhomItLacksRoom(t *testing.T) {
 	w.clock.jump(crowdedFor)
 	expectCrowding(false, "")
 }
+
+func TestSentinelJudgesAGatewayByWhatItsClientsGetAsStatusDoes(t *testing.T) {
+	w := newWorld(t)
+	w.connect().send("SET k v").expect("OK")
+	for why, named := range map[string]bool{"they meet their deadline": false, whyNoConnections: true} {
+		sh := w.server.shards.all[len(w.server.shards.all)-1]
+		sh.lock()
+		sh.unserved = unserved{first: sh.now, last: sh.now + time.Hour, why: why}
+		sh.unlock()
+		if status, health := w.server.Status(), w.server.health(); status.Writable || health.Writable != named {
+			t.Errorf("when writes fail because %s, status says %q, and Sentinel is told %+v", why, status.Reason, health)
+		}
+	}
+}

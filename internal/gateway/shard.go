@@ -15,6 +15,7 @@ import (
 	"holdout/internal/gateway/admission"
 	"holdout/internal/gateway/fifo"
 	"holdout/internal/gateway/session"
+	"holdout/internal/gateway/siblings"
 	"holdout/internal/gateway/upstream"
 	"holdout/internal/net/socket"
 	"holdout/internal/wire"
@@ -61,6 +62,7 @@ type shard struct {
 	longOutageAt time.Duration // when it last had not for half the deadline
 	tidyAt       time.Duration
 	tickedAt     time.Duration
+	outages      siblings.Outages
 
 	writeQueue, readQueue *admissionQueue
 	localQueues           [2]*admissionQueue
@@ -200,6 +202,7 @@ func (sh *shard) flush() int {
 func (sh *shard) tick() {
 	sh.router.ChooseLeader()
 	sh.noteWritable(sh.obstacle() == "")
+	sh.outages.Note(sh.takesWrites(), sh.now)
 	if sh.now >= sh.tidyAt {
 		sh.tidyAt = sh.now + tidyEvery
 		sh.sharers.sweep()

@@ -40,8 +40,10 @@ func (s *shards) whyNotWritable() string {
 
 // Status is safe to call at any time. It takes a round trip to the nearest quorum.
 func (s *Server) Status() gatewayapi.Status {
+	own, timers := s.cfg.Clock.Monotonic(), time.Now()
 	reason := s.shards.whyNotWritable()
 	status := s.snapshot()
+	status.ClockStill = time.Since(timers) > 0 && s.cfg.Clock.Monotonic() == own
 	status.Writable, status.Reason = reason == "", reason
 	return status
 }
@@ -111,11 +113,12 @@ func (s *Server) health() siblings.Health {
 		s.shards.crowding.note(everyHost, now)
 	}
 	full, fullFor := s.shards.crowding.recent(now)
+	var ofShards []siblings.Health
+	s.shards.each(func(sh *shard) { ofShards = append(ofShards, sh.outages.Health(sh.takesWrites(), sh.now)) })
+	health := siblings.Worst(ofShards)
 	sh := s.shards.all[0]
 	sh.lock()
 	defer sh.unlock()
-	return siblings.Health{
-		Accepting: sh.listening.Load() && !sh.stopping(), HungUp: sh.stopping(), Full: full, FullFor: fullFor,
-		Writable: sh.obstacle() == "", WritableFor: sh.now - sh.unwritableAt,
-	}
+	health.Accepting, health.HungUp, health.Full, health.FullFor = sh.listening.Load() && !sh.stopping(), sh.stopping(), full, fullFor
+	return health
 }

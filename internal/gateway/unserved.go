@@ -29,10 +29,21 @@ func (sh *shard) noteFailure(failed *request, why string) {
 	u.last, u.why = sh.now, why
 }
 
+const whyNoConnections = "it has no room for more connections"
+
+func (u unserved) lasts(now time.Duration) bool {
+	return u.why != "" && u.last-u.first >= unservedAfter && now-u.last <= unservedFor
+}
+
+// takesWrites is the verdict of status, for Sentinel. That judges a lack of connections for each host apart, or one greedy host would move all the others.
+func (sh *shard) takesWrites() bool {
+	return sh.obstacle() == "" && (!sh.unserved.lasts(sh.now) || sh.unserved.why == whyNoConnections)
+}
+
 // whyUnserved is empty unless clients get no writes.
 func (sh *shard) whyUnserved() string {
 	u := sh.unserved
-	if u.why == "" || u.last-u.first < unservedAfter || sh.now-u.last > unservedFor {
+	if !u.lasts(sh.now) {
 		return ""
 	}
 	type share struct{ connections, bytes int }

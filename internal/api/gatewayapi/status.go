@@ -16,9 +16,12 @@ type Status struct {
 	Starting bool        `json:"starting,omitempty"` // its port for clients is not open yet
 	Leader   string      `json:"leader"`             // the site that it hears leading, or ""
 	Term     logpos.Term `json:"term"`
-	LastLed  logpos.Term `json:"last_led,omitempty"` // the latest term in which it has heard a leader
-	Era      uint64      `json:"era,omitempty"`      // of its layout
-	Roster   wire.Roster `json:"roster"`             // as the last leader told it, even if that one is gone
+
+	ClockStill bool `json:"clock_still,omitempty"` // it takes writes now, but may not serve under another leader
+
+	LastLed logpos.Term `json:"last_led,omitempty"` // the latest term in which it has heard a leader
+	Era     uint64      `json:"era,omitempty"`      // of its layout
+	Roster  wire.Roster `json:"roster"`             // as the last leader told it, even if that one is gone
 
 	Connections  int    `json:"connections"`
 	Waiting      int    `json:"waiting"`       // commands read and not yet answered

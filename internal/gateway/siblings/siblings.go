@@ -41,6 +41,8 @@ type Health struct {
 	HungUp      bool // it has closed its clients' connections, or is doing so: it is stopping, or its process has died
 	Writable    bool
 	WritableFor time.Duration // without a break
+	Faltering   bool          // it takes no writes, but did until under a second ago
+	Recovering  bool          // it has lately been without writes for longer than that
 	Full        bool          // it has lately had no room for any new connection
 	FullFor     []string      // the hosts that it has lately turned away for having too many
 }
@@ -74,16 +76,19 @@ func (s *Siblings) Choose(gateways []cluster.Process, host string) (chosen clust
 	rank := func(p cluster.Process) uint64 { return xxhash.Sum64String(host + " " + string(p)) }
 	ranked := slices.SortedFunc(slices.Values(gateways), func(a, b cluster.Process) int { return cmp.Compare(rank(a), rank(b)) })
 	probes := s.probe(ranked)
+	var toBeat time.Duration // for how long the chosen one has taken writes
 	for i := 0; i < len(ranked); i++ {
 		switch health := probes[i].await(); {
 		case !health.Accepting:
 		case i < len(gateways) && (health.Full || slices.Contains(health.FullFor, host)):
 			// It goes to the back, since it still serves the connections that it has.
 			ranked, probes = append(ranked, ranked[i]), append(probes, probes[i])
-		case health.Writable && (chosen == "" || health.WritableFor >= settled):
+		case chosen == "" && (health.Writable || health.Faltering) && !health.Recovering:
 			return ranked[i], true
 		case chosen == "":
-			chosen = ranked[i]
+			chosen, toBeat = ranked[i], health.WritableFor
+		case health.Writable && health.WritableFor >= toBeat+settled:
+			return ranked[i], true
 		}
 	}
 	return chosen, chosen != ""
