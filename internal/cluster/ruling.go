@@ -98,6 +98,11 @@ func (l *Layout) Unproven(store *Store) PartitionSet {
 	return l.Ruled().Without(store.Trusted).Union(l.Disputed)
 }
 
+// MayBeRight is the partitions whose copies differ, and in which the store's is trusted or, being disputed, may yet be.
+func (s *Store) MayBeRight(disputed PartitionSet) PartitionSet {
+	return s.Trusted.Union(s.Suspect.Intersect(disputed))
+}
+
 // Withheld is the partitions that a store must give neither to another store nor to a backup.
 func (c *Cluster) Withheld(name Process) PartitionSet {
 	return c.Disputed.Union(c.Suspected(name))

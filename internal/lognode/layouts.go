@@ -55,7 +55,7 @@ func (s *Server) changeLayout(ctx context.Context, change planner.Change) (logap
 		return logapi.Changed{}, ctx.Err()
 	}
 	switch o := <-asked.outcome; {
-	case errors.Is(o.err, errOvertaken):
+	case errors.Is(o.err, errOvertaken), errors.Is(o.err, errMoveUnsettled):
 		return logapi.Changed{NotNow: o.err.Error()}, nil
 	case errors.Is(o.err, errDeposed):
 		return logapi.Changed{Unsure: o.err.Error()}, nil

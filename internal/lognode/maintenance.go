@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"holdout/internal/api/logapi"
+	"holdout/internal/clock"
 	"holdout/internal/voting"
 	"holdout/internal/voting/quorum"
 )
@@ -25,8 +26,8 @@ func (s *Server) handleMaintenance(mux *http.ServeMux) {
 	logapi.KeepLead.Handle(mux, func(_ context.Context, keep bool) (struct{}, error) {
 		return struct{}{}, v.try(func(now voting.Time) error { return v.node.KeepLead(now, keep) })
 	})
-	logapi.Drain.Handle(mux, func(_ context.Context, site quorum.Host) (struct{}, error) {
-		return struct{}{}, s.drain(site)
+	logapi.Drain.Handle(mux, func(ctx context.Context, site quorum.Host) (struct{}, error) {
+		return struct{}{}, s.drain(ctx, site)
 	})
 	logapi.Undrain.Handle(mux, func(_ context.Context, site quorum.Host) (struct{}, error) {
 		return struct{}{}, v.try(func(now voting.Time) error { return v.node.Drain(now, site, false) })
@@ -36,7 +37,12 @@ func (s *Server) handleMaintenance(mux *http.ServeMux) {
 	})
 }
 
-func (s *Server) drain(site quorum.Host) error {
+func (s *Server) drain(ctx context.Context, site quorum.Host) error {
+	for len(s.readdressed.lately(s.layout)) > 0 { // the voting core knows nothing of moves
+		if !clock.Sleep(ctx, planEvery) {
+			return errMoveUnsettled
+		}
+	}
 	if in := s.inService(); in.Leader.Voting.Leading && in.Leader.Voting.Voters.Has(site) {
 		if err := in.NeedsRoomAt(in.Cluster.VoterAt(site).Place()); err != nil {
 			return err

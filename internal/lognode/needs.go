@@ -1,6 +1,7 @@
 package lognode
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -9,18 +10,27 @@ import (
 	"holdout/internal/cluster/planner"
 )
 
-// inService goes by what this log has heard. It does not count on a gateway that is on its way out of the layout.
+// errMoveUnsettled is no refusal yet: the moved process may prove to be back at its new address.
+var errMoveUnsettled = errors.New("it is too early to tell whether a process that was just readdressed runs again")
+
 func (s *Server) inService() logapi.InService {
-	layout, status := s.layout.Current(), s.Unconfirmed()
+	status := s.Unconfirmed()
+	return s.inServiceBy(&status)
+}
+
+// inServiceBy goes by what this log has heard. It counts on no process that was just readdressed, and on no
+// gateway that is on its way out of the layout. It takes those out of the status's outlook too.
+func (s *Server) inServiceBy(status *logapi.Status) logapi.InService {
+	layout := s.layout.Current()
 	gateways, _ := s.audience.listeners(s.clock.Monotonic(), layout.HostOf(s.site))
-	leaving := leavingGateways(layout)
-	gateways = slices.DeleteFunc(gateways, func(p cluster.Process) bool { return !layout.Has(p) || slices.Contains(leaving, p) })
-	in := logapi.InService{Cluster: layout, Leader: &status, Gateways: gateways, Copies: map[cluster.Process]cluster.PartitionSet{}}
+	gateways = slices.DeleteFunc(gateways, func(p cluster.Process) bool { return !layout.Has(p) })
+	in := logapi.InService{Cluster: layout, Leader: status, Gateways: gateways, Copies: map[cluster.Process]cluster.PartitionSet{}}
 	for _, site := range layout.Sites {
 		for store, report := range s.currentStores(site.Name) {
 			in.Copies[store] = report.Serves
 		}
 	}
+	in.Discount(slices.Concat(leavingGateways(layout), s.readdressed.lately(s.layout))...)
 	return in
 }
 
@@ -40,7 +50,21 @@ func (s *Server) refuseIfNeeded(change planner.Change, next *cluster.Cluster) er
 	if change.Readdress == "" && change.Retire == "" && len(change.RemoveGateways) == 0 {
 		return nil
 	}
-	in, moved := s.inService(), change.Readdress
+	unsettled, in := len(s.readdressed.lately(s.layout)) > 0, s.inService()
+	if in.Leader.Store(change.Readdress).InTouch {
+		if err := in.NeedsDiskOf(change.Readdress); err != nil {
+			return fmt.Errorf("%w. To move it with its folder, stop it first", err)
+		}
+	}
+	err := whyNeeded(in, change, next)
+	if unsettled && (err != nil || change.Retire != "") { // the voting core, which times a retirement, knows nothing of moves
+		return errMoveUnsettled
+	}
+	return err
+}
+
+func whyNeeded(in logapi.InService, change planner.Change, next *cluster.Cluster) error {
+	moved := change.Readdress
 	if err := in.NeedsGateways(append(leavingGateways(next), moved)); err != nil && len(in.Gateways) > 0 {
 		return fmt.Errorf("%w; start or add another first", err)
 	}
@@ -59,6 +83,9 @@ func (s *Server) refuseIfNeeded(change planner.Change, next *cluster.Cluster) er
 		remedy = "Bring back the sites and witnesses that are away, or add another witness first"
 	default:
 		return nil
+	}
+	for h := range (in.Cluster.Voting().Retired | in.Leader.Voting.Members.Drained).All() { // these may lose their seats at any moment
+		in.Discount(in.Cluster.ProcessesAt(in.Cluster.VoterAt(h).Place())...)
 	}
 	switch err := in.Needs(moved, logapi.Abruptly); {
 	case err == nil:

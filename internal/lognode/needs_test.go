@@ -1,7 +1,9 @@
 package lognode
 
 import (
-	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
 	"strings"
 	"testing"
 
@@ -11,7 +13,6 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/cluster/planner"
 	"holdout/internal/gateway"
-	"holdout/internal/lab/known"
 	"holdout/internal/lab/simtest"
 )
 
@@ -59,9 +60,11 @@ func (r *rig) expectChange(change planner.Change, refusal string) {
 }
 
 func readdress(p cluster.Process) planner.Change {
-	change := planner.Change{Readdress: p, Addresses: []string{"127.0.0.2:1", "127.0.0.2:2"}}
+	own := crc32.ChecksumIEEE([]byte(p))
+	host := fmt.Sprintf("127.1.%d.%d", byte(own>>8), byte(own))
+	change := planner.Change{Readdress: p, Addresses: []string{host + ":1", host + ":2"}}
 	if p.Role() == cluster.RoleGateway {
-		change.Addresses = append(change.Addresses, "127.0.0.2:3")
+		change.Addresses = append(change.Addresses, host+":3")
 	}
 	return change
 }
@@ -120,32 +123,94 @@ func TestACopyWithoutRoomIsNoSpare(t *testing.T) {
 
 		chi.full.Store(true)
 		leader := r.awaitCanLose(0)
-		if err := leader.drain(r.cluster.HostOf("ash")); err == nil || !strings.Contains(err.Error(), "nearly full") {
+		if err := leader.drain(t.Context(), r.cluster.HostOf("ash")); err == nil || !strings.Contains(err.Error(), "nearly full") {
 			t.Fatalf("draining ash: %v", err)
 		}
 		r.expectChange(planner.Change{Retire: "ash"}, "nearly full")
 		r.expectChange(readdress("ash/store-0"), "nearly full")
-		if err := leader.drain(r.cluster.HostOf("chi")); err != nil {
+		if err := leader.drain(t.Context(), r.cluster.HostOf("chi")); err != nil {
 			t.Fatalf("draining chi: %v", err)
 		}
 	})
 }
 
 func TestASecondMoveDoesNotCountOnTheProcessThatTheFirstStops(t *testing.T) {
+	for _, moves := range [][2]cluster.Process{
+		{"chi/log", "ash/store-0"}, {"ash/log", "chi/store-0"}, // in one of these, another leader decides on the second
+		{"chi/store-0", "ash/store-0"}, {"ash/store-0", "chi/store-0"},
+		{"nyc/witness", "ash/log"},
+	} {
+		t.Run(fmt.Sprint(moves), simtest.Subtest(func(t *testing.T) {
+			r := newRig(t, 1<<30, "ash", "chi")
+			r.startWithGateway()
+			r.awaitCanLose(1)
+			r.move(moves[0])
+			r.expectChange(readdress(moves[1]), "would stop")
+		}))
+	}
+}
+
+// move readdresses a process, and stops it once every log has that layout.
+func (r *rig) move(p cluster.Process) {
+	r.t.Helper()
+	r.expectChange(readdress(p), "")
+	for _, log := range r.logs {
+		r.await("the layout has spread", func() bool { return log.layout.Current().Endpoint(p).Peer == readdress(p).Addresses[0] })
+	}
+	r.stop(p)
+}
+
+func TestOnlyWhatReliesOnAMovedStoreWaitsOrIsRefused(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		r := newRig(t, 1<<30, "ash", "chi")
 		r.startWithGateway()
 		leader := r.awaitCanLose(1)
-		layout, seen := leader.layout.Current(), errors.New("both moves are allowed")
-		for _, change := range []planner.Change{readdress("chi/log"), {Readdress: "ash/store-0", Addresses: []string{"127.0.0.3:1", "127.0.0.3:2"}}} {
-			next, _, err := change.Apply(layout)
-			if err != nil {
-				t.Fatal(err)
-			}
-			if layout = next; leader.refuseIfNeeded(change, next) != nil {
-				seen = nil
-			}
+		other := map[string]string{"ash": "chi", "chi": "ash"}[leader.site]
+		r.move(cluster.StoreAt(other, 0))
+		if status := leader.Status(); status.CanLose() != 0 {
+			t.Errorf("status still counts on the moved store: the downfall is %v", status.Downfall)
 		}
-		known.Bug(t, "two-readdresses-stop-writes", "both moves are allowed", seen)
+		if changed, err := leader.changeLayout(t.Context(), readdress(cluster.StoreAt(other, 1))); changed.Layout == nil {
+			t.Errorf("a harmless second move gets %+v, %v", changed, err)
+		}
+		if changed, err := leader.changeLayout(t.Context(), planner.Change{Retire: leader.site}); changed.NotNow == "" {
+			t.Errorf("retiring the only whole site does not wait: %v", err)
+		}
+		if err := leader.drain(t.Context(), r.cluster.HostOf(leader.site)); err == nil || !strings.Contains(err.Error(), "whole copy") {
+			t.Errorf("draining the only whole site: %v", err)
+		}
+	})
+}
+
+func TestAPartyToADisputeIsNotReaddressed(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		r := newRigWith(t, func(c *cluster.Cluster) {
+			ruling := cluster.Ruling{Disputed: true, Suspects: []cluster.Process{"ash/store-0", "chi/store-0", "dal/store-0"}}
+			c.SetRuling(slices.Collect(c.PartitionsOf("ash/store-0").All())[0], ruling)
+		}, "ash", "chi", "dal")
+		r.startWithGateway()
+		r.stop("dal/store-0") // while a party is away, no scrub settles the dispute
+		r.awaitCanLose(1)
+		r.expectChange(readdress("chi/store-0"), "may be the right one")
+		r.expectChange(readdress("chi/store-1"), "")
+		r.expectChange(readdress("dal/store-0"), "") // a dead machine's disk must be able to move
+	})
+}
+
+// Without a gateway, the last entry point that lives may retire. Its witness stays until the last site can do without it.
+func TestRetiringTheLastLiveWitnessLeavesAQuorum(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		r := newRig(t, 1<<30, "ash")
+		r.startWithGateway()
+		leader := r.awaitCanLose(0)
+		at := func(host string) cluster.Endpoint { return cluster.Endpoint{Peer: host + ":1", Admin: host + ":2"} }
+		den := &cluster.Entry{Name: "den", Gateways: []cluster.Gateway{{Endpoint: at("127.0.0.4"), Client: "127.0.0.4:3"}}, Witness: at("127.0.0.5")}
+		r.expectChange(planner.Change{AddEntry: den}, "")
+		r.stop("nyc/gateway")
+		r.await("no gateway is in touch", func() bool { return len(leader.inService().Gateways) == 0 })
+		r.expectChange(planner.Change{Retire: "nyc"}, "")
+		r.await("nyc has left", func() bool { return !leader.layout.Current().Has("nyc/witness") })
+		r.stop("nyc/witness")
+		r.awaitLeaderWhose("the panel is ash", func(s logapi.Status) bool { return strings.Join(s.Panel, " ") == "ash" })
 	})
 }

@@ -25,18 +25,11 @@ func (s *Server) lookAround(status *logapi.Status) {
 	if outlook.Sites == 0 {
 		return
 	}
-	status.Outlook = logapi.Outlook{Voting: outlook, Copies: map[quorum.Host]cluster.PartitionSet{}, Regions: layout.RegionHosts()}
-	for _, site := range layout.Sites {
-		status.Outlook.Copies[site.Host] = s.writableCopy(site.Name)
-	}
-	for _, h := range status.Outlook.Downfall() {
-		status.Downfall = append(status.Downfall, layout.FailureDomain(h))
-	}
+	status.Outlook = logapi.Outlook{Voting: outlook, Regions: layout.RegionHosts()}
+	status.Outlook.Copies = s.inServiceBy(status).WritableCopies()
+	status.Foresee(layout)
 	if len(status.Outlook.Regions) == 0 {
 		return
-	}
-	for _, h := range status.Outlook.SiteDownfall() {
-		status.SiteDownfall = append(status.SiteDownfall, layout.VoterAt(h).Place())
 	}
 	for h := range policy.SurplusWitnesses(outlook).All() {
 		status.SurplusWitnesses = append(status.SurplusWitnesses, layout.VoterAt(h).Place())
@@ -53,16 +46,6 @@ func (s *Server) currentStores(site string) map[cluster.Process]wire.Report {
 		}
 	}
 	return current
-}
-
-// writableCopy is the partitions for which a site could take writes by itself. A copy without room is no spare.
-func (s *Server) writableCopy(site string) (partitions cluster.PartitionSet) {
-	for _, r := range s.currentStores(site) {
-		if !r.ShortOfSpace() {
-			partitions = partitions.Union(r.Serves)
-		}
-	}
-	return partitions
 }
 
 // audience is which sites each gateway last said that it cannot hear.

@@ -12,12 +12,69 @@ import (
 // ErrNoOtherRoom means that other voting sites have the partitions, but could not take writes to them.
 var ErrNoOtherRoom = errors.New("grow their disks, free some space, or add stores first")
 
-// InService is what could serve or vote now. Whatever stops a process on purpose first asks it whether the cluster needs that one.
+// InService is what could serve or vote now. Whatever stops a process on purpose first asks it whether the cluster
+// needs that one, and status asks it what is spare.
 type InService struct {
 	Cluster  *cluster.Cluster
 	Leader   *Status
 	Copies   map[cluster.Process]cluster.PartitionSet // of the stores that serve, and are current
 	Gateways []cluster.Process                        // that serve
+}
+
+// Discount takes out processes that still seem to be in service, but are known to be on their way out. It changes the leader's outlook too.
+func (s *InService) Discount(leaving ...cluster.Process) {
+	s.Gateways = slices.DeleteFunc(s.Gateways, func(p cluster.Process) bool { return slices.Contains(leaving, p) })
+	for _, p := range leaving {
+		delete(s.Copies, p)
+		if p.Role() == cluster.RoleLog || p.Role() == cluster.RoleWitness {
+			s.Leader.Outlook.Voting.Fit &^= quorum.Hosts(s.Cluster.HostOf(p.Place()))
+		}
+	}
+}
+
+// spareAt is the partitions in which a store could stand in for another, and those in which it could take writes too.
+// A copy that was ruled against is never served. A disputed partition is refused whatever stops, so it makes no copy the only one.
+func (s InService) spareAt(store cluster.Process) (served, writable cluster.PartitionSet) {
+	if !s.Leader.Outlook.Voting.Fit.Has(s.Cluster.HostOf(store.Place())) { // it stands still without its log
+		return served, writable
+	}
+	served = s.Copies[store].Without(s.Cluster.Suspected(store).Without(s.Cluster.Disputed))
+	if !s.Leader.Store(store).ShortOfSpace {
+		writable = served
+	}
+	return served, writable
+}
+
+// WritableCopies is what "can lose" counts on at each site: see Outlook.Copies.
+func (s InService) WritableCopies() map[quorum.Host]cluster.PartitionSet {
+	copies := map[quorum.Host]cluster.PartitionSet{}
+	for store := range s.Copies {
+		host := s.Cluster.HostOf(store.Place())
+		_, writable := s.spareAt(store)
+		copies[host] = copies[host].Union(writable)
+	}
+	return copies
+}
+
+// NeedsDiskOf fails if a store may have the only right copy of a partition, so that nothing could fill an empty folder in its place.
+func (s InService) NeedsDiskOf(p cluster.Process) error {
+	store, ok := s.Cluster.Store(p)
+	if !ok {
+		return nil
+	}
+	if disputed := store.MayBeRight(s.Cluster.Disputed).Intersect(s.Cluster.Disputed); disputed.Len() > 0 {
+		return fmt.Errorf("the copies of partitions %v disagree, and that of %s may be the right one; first choose one with `holdout scrub --trust`", disputed, p)
+	}
+	only := store.Trusted
+	for name, other := range s.Cluster.AllStores() {
+		if served, _ := s.spareAt(name); name != p {
+			only = only.Without(served.Without(s.Cluster.Unproven(other)))
+		}
+	}
+	if only.Len() > 0 {
+		return fmt.Errorf("%s has the only copy of partitions %v that is known to be right; wait until `holdout scrub` finds that the copies agree", p, only)
+	}
+	return nil
 }
 
 // Manner is how a log stops.
@@ -87,11 +144,13 @@ func (s InService) NeedsRoomAt(site string) error {
 
 // needsCopies says whether the voting sites would lack a partition without these processes, or lose their only room for it.
 func (s InService) needsCopies(stopped []cluster.Process) error {
-	var kept, roomKept, roomLost cluster.PartitionSet
-	for store, partitions := range s.Copies {
+	var kept, roomKept, roomLost, full cluster.PartitionSet
+	for store := range s.Copies {
 		if !slices.Contains(stopped, store) && slices.Contains(s.Leader.Voters, store.Place()) {
-			if kept = kept.Union(partitions); !s.Leader.Store(store).ShortOfSpace {
-				roomKept = roomKept.Union(partitions)
+			served, writable := s.spareAt(store)
+			kept, roomKept = kept.Union(served), roomKept.Union(writable)
+			if s.Leader.Store(store).ShortOfSpace {
+				full = full.Union(s.Copies[store])
 			}
 		}
 	}
@@ -100,11 +159,11 @@ func (s InService) needsCopies(stopped []cluster.Process) error {
 			roomLost = roomLost.Union(s.Cluster.PartitionsOf(p))
 		}
 	}
+	if cramped := roomLost.Intersect(full).Without(roomKept).Len(); cramped > 0 {
+		return fmt.Errorf("writes would stop: the voting sites' other copies of %d partitions are on stores that are nearly full; %w", cramped, ErrNoOtherRoom)
+	}
 	if missing := cluster.AllPartitions().Without(kept).Len(); missing > 0 {
 		return fmt.Errorf("writes would stop: no other store of a voting site has a current copy of %d partitions", missing)
-	}
-	if cramped := roomLost.Without(roomKept).Len(); cramped > 0 {
-		return fmt.Errorf("writes would stop: the voting sites' other copies of %d partitions are on stores that are nearly full; %w", cramped, ErrNoOtherRoom)
 	}
 	return nil
 }

@@ -50,3 +50,16 @@ func (s *Status) CanLose() int { return max(0, len(s.Downfall)-1) }
 
 // CanLoseSites is CanLose where only sites are lost, each by itself.
 func (s *Status) CanLoseSites() int { return max(s.CanLose(), len(s.SiteDownfall)-1) }
+
+// Foresee fills in a leader's downfalls from its outlook.
+func (s *Status) Foresee(c *cluster.Cluster) {
+	s.Downfall, s.SiteDownfall = nil, nil
+	for _, h := range s.Outlook.Downfall() {
+		s.Downfall = append(s.Downfall, c.FailureDomain(h))
+	}
+	if len(s.Outlook.Regions) > 0 {
+		for _, h := range s.Outlook.SiteDownfall() {
+			s.SiteDownfall = append(s.SiteDownfall, c.VoterAt(h).Place())
+		}
+	}
+}

@@ -90,6 +90,12 @@ func (c *changer) confirmLoss(change planner.Change) error {
 		warning := admin.Collect(c.cmd.Context(), c.client).Without(place)
 		return c.Confirm(c.cmd, strings.TrimSpace(warning+"\n"+place+" can never rejoin, and its data and its name can never be used again."), place)
 	}
+	if store, ok := c.client.Cluster.Store(change.Readdress); ok { // the leader refuses one that runs, but a dead machine's disk must be able to move
+		if contested := store.MayBeRight(c.client.Cluster.Disputed); contested.Len() > 0 {
+			return c.Confirm(c.cmd, fmt.Sprintf("The copies of partitions %v differ, and %s may have the only right one. "+
+				"Stop it first, and start it at the new address on its old folder, never on an empty one.", contested, change.Readdress), "yes")
+		}
+	}
 	if site, ok := c.client.Cluster.Site(change.Site); ok && change.Copies != 0 && change.Copies < site.Copies {
 		return c.Confirm(c.cmd, fmt.Sprintf("With one copy, %s has a hole whenever one of its stores is down; as the last site it would then refuse writes.", site.Name), "yes")
 	}

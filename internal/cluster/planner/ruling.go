@@ -76,7 +76,7 @@ func (e *edit) trust() error {
 // mayBeRight is the partitions whose copies differ, and in which that of a site is trusted or may yet be.
 func mayBeRight(c *cluster.Cluster, site *cluster.Site) (set cluster.PartitionSet) {
 	for _, store := range site.Stores {
-		set = set.Union(store.Trusted).Union(store.Suspect.Intersect(c.Disputed))
+		set = set.Union(store.MayBeRight(c.Disputed))
 	}
 	return set
 }

@@ -1,13 +1,11 @@
 package planner
 
 import (
-	"errors"
 	"strings"
 	"testing"
 
 	"holdout/internal/cluster"
 	"holdout/internal/format"
-	"holdout/internal/lab/known"
 	"holdout/internal/voting/quorum"
 	"holdout/internal/wire"
 )
@@ -123,14 +121,4 @@ func TestNoSiteLeavesWithACopyThatMayBeTheOnlyRightOne(t *testing.T) {
 			t.Errorf("%s: the next step is %q", name, what)
 		}
 	}
-}
-
-func TestAPartyToADisputeIsNotReaddressed(t *testing.T) {
-	c := cluster.Loopback([]string{"ash", "chi"}, []string{"nyc"}, 1, 1000)
-	c.SetRuling(0, cluster.Ruling{Disputed: true, Suspects: []cluster.Process{"ash/store-0", "chi/store-0"}})
-	var seen error
-	if _, what, err := (Change{Readdress: "chi/store-0", Addresses: []string{"127.0.0.1:2000", "127.0.0.1:2001"}}).Apply(c); err == nil {
-		seen = errors.New(what)
-	}
-	known.Bug(t, "readdress-stops-the-right-copy", "chi/store-0 moves", seen)
 }

@@ -4,7 +4,10 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"maps"
+	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"holdout/internal/api/gatewayapi"
@@ -39,6 +42,7 @@ type answers struct {
 	denials  map[cluster.Process]error           // by those that run, but would not answer this asker
 	ailments map[cluster.Process]string          // why a log or a store that is up has no data to serve
 	markers  map[cluster.Process]logpos.Position // of the witnesses
+	ended    map[cluster.Process]bool            // their machines refuse the connection
 
 	suspended bool // some log or witness waits for a forced recovery
 }
@@ -46,6 +50,7 @@ type answers struct {
 func newAnswers() answers {
 	return answers{
 		up:       map[cluster.Process]bool{},
+		ended:    map[cluster.Process]bool{},
 		ailments: map[cluster.Process]string{},
 		markers:  map[cluster.Process]logpos.Position{},
 		running:  map[cluster.Process]Running{},
@@ -74,11 +79,24 @@ func Collect(ctx context.Context, client *adminrpc.Client) Status {
 				heard.running[p], heard.keys[p] = shared.Running, shared.Keys
 			} else if errors.Is(err, adminrpc.ErrDenied) {
 				heard.denials[p] = err
+			} else if errors.Is(err, syscall.ECONNREFUSED) {
+				heard.ended[p] = true
 			}
 		})
 	}
 	asking.Wait()
 	return heard.sumUp(c)
+}
+
+// discountEnded takes the logs and witnesses that have just died out of a leader's margin. The leader itself waits half a second for them.
+func (a answers) discountEnded(c *cluster.Cluster, leader *logapi.Status) {
+	in, counted := logapi.InService{Cluster: c, Leader: leader}, leader.Outlook.Voting.Fit
+	if leader.Layout != c.Version { // they may only have moved
+		return
+	}
+	if in.Discount(slices.Collect(maps.Keys(a.ended))...); leader.Outlook.Voting.Fit != counted {
+		leader.Foresee(c)
+	}
 }
 
 func askStatus(ctx context.Context, client *adminrpc.Client, p cluster.Process) (answer any, shared common, err error) {

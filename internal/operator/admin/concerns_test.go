@@ -51,6 +51,13 @@ func TestWhatTheOperatorIsTold(t *testing.T) {
 		words  []string
 	}{
 		"nothing": {func(answers) {}, Healthy, []string{"HEALTHY: writable, 3 of 3 sites voting, can lose 2\n"}},
+		"a log that the leader has not missed yet": {
+			func(a answers) {
+				delete(a.logs, "c")
+				a.up["c/log"], a.ended["c/log"] = false, true
+			},
+			Degraded, []string{"(but c down), losing a stops writes"},
+		},
 		"a store without room": {
 			func(a answers) {
 				a.logs["a"].Sites["c"] = logapi.SiteStatus{InTouch: true, Whole: true, Stores: map[cluster.Process]logapi.StoreStatus{"c/store-0": {ShortOfSpace: true}}}

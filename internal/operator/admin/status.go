@@ -94,6 +94,7 @@ const (
 func (a answers) sumUp(c *cluster.Cluster) Status {
 	view := a.bestInformed(c)
 	a.correctOutdated(c, view)
+	a.discountEnded(c, view)
 	s := Status{
 		Cluster: c.Name, Time: time.Now(), Downfall: []string{},
 		Term: a.lastLed().Shown(), Voters: sorted(view.Voters), Panel: sorted(view.Panel),

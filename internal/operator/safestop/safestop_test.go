@@ -149,3 +149,21 @@ func testCheckFollowsTheLead(t *testing.T) {
 		t.Errorf("got %v, want the reasons that hold under the new leader", err)
 	}
 }
+
+func TestAnIgnoredWitnessThatTheLeaderHasNotMissedYetIsNoSpare(t *testing.T) {
+	s, _ := settled(1)
+	delete(s.said, "den/witness")
+	if err := s.mayStop("nyc/witness", []string{"chi", "dal", "den"}); err == nil || !strings.Contains(err.Error(), "no quorum") {
+		t.Errorf("stopping the second of the last site's three witnesses: %v", err)
+	}
+}
+
+func TestAGatewayWhoseClockHasStoppedIsNoSpare(t *testing.T) {
+	s, _ := settled(3)
+	for _, p := range []cluster.Process{"den/gateway", "lax/gateway"} {
+		s.said[p] = &gatewayapi.Status{Writable: true, ClockStill: true}
+	}
+	if err := s.mayStop("nyc/gateway", nil); err == nil || !strings.Contains(err.Error(), "no other gateway") {
+		t.Errorf("stopping the only gateway whose clock runs: %v", err)
+	}
+}
