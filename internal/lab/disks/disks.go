@@ -28,6 +28,7 @@ const (
 	Sound       State = "sound"
 	FailingSync State = "failing its syncs" // with EIO
 	Full        State = "full"              // new files, writes at an offset and syncs get ENOSPC
+	Crowded     State = "nearly full"       // it reports no free space, but every write still succeeds
 	Stalled     State = "stalled"           // reads, writes at an offset and syncs do not return
 	// Tearing lets writes at an offset reach the file, and stalls from the next sync
 	// on. A power cut may then do anything to the last of them: see Disk.Tear.
@@ -66,6 +67,10 @@ func (d *Disk) ask(c call) {
 
 func (d *Disk) decide(c call) {
 	switch {
+	case c.measures() && d.state == Crowded:
+		c.reportNoSpace()
+	case c.measures():
+		c.proceed()
 	case d.state == FailingSync && c.syncs():
 		c.fail(unix.EIO)
 	case d.state == Full && !c.reads():

@@ -13,3 +13,5 @@ func (call) reads() bool      { return false }
 func (call) written() *extent { return nil }
 func (call) proceed()         {}
 func (call) fail(unix.Errno)  {}
+func (call) measures() bool   { return false }
+func (call) reportNoSpace()   {}

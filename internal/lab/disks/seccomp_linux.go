@@ -41,7 +41,7 @@ func filter() []unix.SockFilter {
 	)
 	ask := unix.SockFilter{Code: answer, K: unix.SECCOMP_RET_USER_NOTIF}
 	code := []unix.SockFilter{{Code: load, K: numberAt}}
-	for _, number := range []uint32{unix.SYS_FSYNC, unix.SYS_FDATASYNC, unix.SYS_PWRITE64, unix.SYS_PREAD64, unix.SYS_FALLOCATE} {
+	for _, number := range []uint32{unix.SYS_FSYNC, unix.SYS_FDATASYNC, unix.SYS_PWRITE64, unix.SYS_PREAD64, unix.SYS_FALLOCATE, unix.SYS_STATFS} {
 		code = append(code, unix.SockFilter{Code: ifEqual, K: number, Jf: 1}, ask)
 	}
 	return append(code,
@@ -94,6 +94,20 @@ func (d *Disk) listen(listener int, detached *atomic.Bool) {
 
 func (c call) syncs() bool { return c.number == unix.SYS_FSYNC || c.number == unix.SYS_FDATASYNC }
 func (c call) reads() bool { return c.number == unix.SYS_PREAD64 }
+
+func (c call) measures() bool { return c.number == unix.SYS_STATFS }
+
+// reportNoSpace answers a statfs in the kernel's place. The caller's buffer stays where it is until the call has an answer, even if a signal restarts it.
+func (c call) reportNoSpace() {
+	usage := unix.Statfs_t{Bsize: 4096, Frsize: 4096, Blocks: 1 << 24}
+	const size = unsafe.Sizeof(usage)
+	from := []unix.Iovec{{Base: (*byte)(unsafe.Pointer(&usage)), Len: uint64(size)}}
+	if _, err := unix.ProcessVMWritev(int(c.thread), from, []unix.RemoteIovec{{Base: uintptr(c.args[1]), Len: int(size)}}, 0); err != nil {
+		c.fail(unix.EFAULT)
+		return
+	}
+	c.respond(response{id: c.id})
+}
 
 // written is what the call would write, if it is a write at an offset.
 func (c call) written() *extent {
