@@ -277,8 +277,8 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [overload-never-ends](bug-overload-never-ends.md) | retries on shared connections kept every payment late; how a storm is told from a bulk load |
 | [storm-not-recognised](bug-storm-not-recognised.md) | the table of recent payments forgot first attempts before their retries were read |
 | [returning-sites-overload](bug-returning-sites-overload.md) | sites that returned at the peak were read, and led, with empty caches |
-| [readdress-stops-the-right-copy](bug-readdress-stops-the-right-copy.md) | a party to a dispute can be moved onto an empty folder; still open |
-| [two-readdresses-stop-writes](bug-two-readdresses-stop-writes.md) | the leader counts on a process that it has just moved; still open |
+| [readdress-stops-the-right-copy](bug-readdress-stops-the-right-copy.md) | a party to a dispute could be moved onto an empty folder |
+| [two-readdresses-stop-writes](bug-two-readdresses-stop-writes.md) | the leader counted on a process that it had just moved |
 | [damaged-long-value-stalls-the-start](bug-damaged-long-value-stalls-the-start.md) | Pebble searches a damaged block for a flipped bit; still open |
 | [return-at-the-peak](bug-return-at-the-peak.md) | a copy that grew while it waited, six other faults of a return, and why it is still too slow |
 | [windows-starve-a-gateway](bug-windows-starve-a-gateway.md) | windows that shared a leader swung, took a queue for the floor, and gave their share away |
@@ -435,8 +435,12 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [push-skips-the-last-machine](bug-push-skips-the-last-machine.md) | without a final newline in `machines`, a removed user went on writing |
 | [renewal-drops-the-hosts](bug-renewal-drops-the-hosts.md) | a file with mode 0644 lost the balancer's name |
 | [status-denies-a-working-cluster](bug-status-denies-a-working-cluster.md) | the leader denied the login, and status advised starting it |
-| [witness-with-stopped-clock-keeps-its-seat](bug-witness-with-stopped-clock-keeps-its-seat.md) | open: a witness that cannot vote stays in the panel, and the next loss stops writes |
-| [dead-witness-keeps-its-seat](bug-dead-witness-keeps-its-seat.md) | open: the death of the last entry point is taken for an orderly shutdown |
+| [witness-with-stopped-clock-keeps-its-seat](bug-witness-with-stopped-clock-keeps-its-seat.md) | a witness that could not vote stayed in the panel, and the next loss stopped writes |
+| [dead-witness-keeps-its-seat](bug-dead-witness-keeps-its-seat.md) | the death of the last entry point was taken for an orderly shutdown |
+| [status-counts-what-cannot-serve](bug-status-counts-what-cannot-serve.md) | "can lose" and `safe-to-stop` counted a copy that was ruled against, and processes that had just died |
+| [sentinel-moves-clients-and-back](bug-sentinel-moves-clients-and-back.md) | a brief stall of a link moved clients twice |
+| [late-status-looks-like-an-old-disk](bug-late-status-looks-like-an-old-disk.md) | status spoke of an old disk where there was none |
+| [leads-on-layouts](leads-on-layouts.md) | suspected faults in changes of layout, and what became of each |
 | [empty-witness-never-learns-new-site](bug-empty-witness-never-learns-new-site.md) | a witness or gateway on a new disk, with an old file, refused the only living logs |
 | [safe-to-stop-the-only-store-with-room](bug-safe-to-stop-the-only-store-with-room.md) | status, `safe-to-stop` and `drain` counted a full store as a spare copy |
 | [readdress-stops-the-indispensable-log](bug-readdress-stops-the-indispensable-log.md) | a change of layout stopped a needed log, the only copy or the last live gateway |

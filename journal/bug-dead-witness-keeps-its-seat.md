@@ -1,6 +1,6 @@
 # A witness that dies with the last gateway keeps its seat
 
-**Open.** No fix has been tried. It costs availability, and never a write.
+**Fixed, in format 8.** It costs availability, and never a write.
 
 **Who found it.** An independent model that tested voting on the real programs.
 
@@ -8,6 +8,16 @@
 
 **The cause.** While no gateway is in touch, `lastResort` keeps the last witness seated on purpose. The leader takes that state for an orderly shutdown. If it unseated the witness, one site would become a quorum by itself, and the next start would wait for `holdout vouch`. The story `orderly_shutdown_needs_no_operator` demands that it does not.
 
-**What a fix needs.** The leader sees the same silence in both cases, so removing the special case only trades one promise for the other. A witness that is asked to stop would have to tell the leader, and later leaders would have to know. That is a new message and a new voting rule, so it has to go through the models and the simulator's sweep first.
+**The fix.** The leader saw the same silence in both cases, so removing the special case would only have traded one promise for the other. Now a witness that is asked to stop runs on for half a second, and says so in its answers to probes. Every site hears that, so a later leader knows too.
+With no gateway in touch, the leader unseats the last witnesses only if all of these hold (`mayBeShuttingDown`):
 
-**The test.** `TestAWitnessThatDiesWithTheLastGatewayLosesItsSeat` is expected to fail. It first shows that the witness loses its seat if a gateway is left.
+- Exactly two sites vote. With more, no single loss needs the panel.
+- None of those witnesses gave notice, and each would have been heard if it had. Before format 8, or after the leader's own restart, it cannot know, and keeps them.
+- They have been silent for 10 s, and no site was voted out and no leader elected in that time. That ends within the 15 s between two failures.
+
+Either half alone would have made something worse. With only the wait, a slow orderly shutdown would need `holdout vouch` afterwards. With only the notice, so would a shutdown by SIGKILL, or a power cut that reaches the entry points first. The story `orderly_shutdown_needs_no_operator` kills its hosts, and passes unchanged.
+
+**The tests.** `TestAWitnessThatDiesWithTheLastGatewayLosesItsSeat`, and the stories `witness_dies_with_the_last_gateway` and `slow_shutdown_needs_no_operator`, with three mutants.
+
+**The cost.** A witness takes half a second longer to stop. If every entry point is killed or cut off, and the top-ranked of two sites restarts over 10 s later, it needs `holdout vouch`, as it always did when a gateway had stayed up.
+A last witness that was stopped on purpose still keeps its seat until a gateway returns.

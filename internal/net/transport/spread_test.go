@@ -240,3 +240,23 @@ func TestARequestToCompareAgainIsNotLostBehindAnother(t *testing.T) {
 		emptied.Close()
 	}
 }
+
+// Each lane has a sender of its own. A log resets only that of entries, and reminds a peer when it reconnects the other.
+func TestAResetOfTheBulkLaneCostsNoReminder(t *testing.T) {
+	const name = "nyc/witness"
+	before, after := succession(t)
+	unused := before.Sites[0].Log
+	before = after.Clone()
+	before.Version, before.Sites[0].Log = after.Version-1, unused
+	peer, log := startSpreading(t, before, name), start(t, after, chi)
+	must(t, log.compareWith(t.Context(), log.peer(name)))
+	awaitDelivery(t, log, peer, "hello")
+	peer.Close()
+
+	emptied := startSpreading(t, before, name)
+	await(t, "the layout", func() bool {
+		log.Reset(name, Bulk)
+		log.Send(name, Control, []byte("hello"))
+		return emptied.layout.Current().Version == after.Version
+	})
+}
