@@ -15,6 +15,6 @@
 
 The race detector found a ninth in `TestAnAnswerThatIsNotS3sOrMayPassIsAnOutage`. The library rewinds an upload for its next attempt while net/http may still be reading it for the last. Our transport now takes the body back when an attempt ends.
 
-**What remains.** By its source, the library sends requests for an Amazon region that it does not know to the host of us-east-1. It has no option against that.
+The library also [sends requests for a region that it does not know to us-east-1](bug-unknown-region-goes-to-us-east-1.md).
 
 **Cost.** A proxy's lasting refusal is now reported only after the retries.

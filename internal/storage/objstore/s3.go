@@ -104,7 +104,7 @@ func (b *s3Bucket) call(request func() error) error {
 	} else if login.AccessKeyID == "" || login.SecretAccessKey == "" {
 		return errNoCredentials
 	}
-	if err = request(); err == nil || errors.Is(err, errUnsorted) {
+	if err = request(); err == nil || errors.Is(err, errUnsorted) || errors.Is(err, errUnknownRegion) {
 		return err
 	}
 	text := err.Error() // a server may quote the request in its message

@@ -19,6 +19,9 @@ const maxDocumentBytes = 16 << 20
 type vettingTransport struct{ next http.RoundTripper }
 
 func (t vettingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if err := checkRegion(request); err != nil {
+		return nil, err
+	}
 	answer, err := t.next.RoundTrip(request)
 	if err != nil {
 		return nil, err
