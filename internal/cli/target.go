@@ -70,7 +70,8 @@ func (f *TargetFlags) ClientWithin(ctx context.Context) (*adminrpc.Client, error
 	}
 	client := adminrpc.NewClient(c)
 	if trust != nil {
-		client.Access = adminrpc.AsUser(trust, c.ID, login)
+		folder, _ := f.Login.Find(f.File())
+		client.Access = adminrpc.AsUserWithFolder(folder, trust, c.ID, login)
 	}
 	return reshape.Refresh(ctx, client)
 }

@@ -36,6 +36,16 @@ func AsUser(trust certs.Trust, clusterID string, login users.Login) *Access {
 	return &Access{calling: func(to cluster.Process) *tls.Config { return trust.Calling(clusterID, to) }, login: login}
 }
 
+// AsUserWithFolder is AsUser for a command that may outlast a change of the authority. It reads the folder's authorities anew for each connection.
+func AsUserWithFolder(folder certs.Folder, trust certs.Trust, clusterID string, login users.Login) *Access {
+	return &Access{login: login, calling: func(to cluster.Process) *tls.Config {
+		if current, err := folder.Authorities(); err == nil { // otherwise the file may be half copied
+			return current.Calling(clusterID, to)
+		}
+		return trust.Calling(clusterID, to)
+	}}
+}
+
 // Sign adds the login to a request, in a form that is of use on its one connection alone.
 // It gives the TLS configuration to send it with, which is nil without Access.
 func (a *Access) Sign(r *http.Request, c *cluster.Cluster, to cluster.Process) *tls.Config {

@@ -75,3 +75,28 @@ func TestAProofThatWasOverheardIsVoid(t *testing.T) {
 		})
 	}
 }
+
+func TestACommandOutlastsAChangeOfTheAuthority(t *testing.T) {
+	layout, folder, admin := cluster.Loopback([]string{"ash"}, []string{"nyc"}, 1, 1), certs.Folder(t.TempDir()), users.NewLogin("admin")
+	client := NewClient(layout)
+	for range 2 {
+		authority, err := certs.CreateAuthority(filepath.Join(t.TempDir(), "authority.pem"), layout.ID)
+		must(t, err)
+		list, err := new(users.List).With(admin, users.Admin)
+		trust := certs.Trust{authority.Certificate()}
+		must(t, errors.Join(err, folder.SaveAuthorities(trust), folder.SaveUsers(list), authority.Issue(folder, self, nil, time.Hour)))
+		if client.Access == nil {
+			client.Access = AsUserWithFolder(folder, trust, layout.ID, admin)
+		}
+		ring, err := certs.Open(folder, layout.ID, self)
+		must(t, err)
+		server := httptest.NewUnstartedServer(Identify(layout, self, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})))
+		server.Listener = tls.NewListener(server.Listener, ring.Answering(tls.NoClientCert))
+		layout.Sites[0].Log.Admin = server.Listener.Addr().String()
+		server.Start()
+		t.Cleanup(server.Close)
+		body, err := client.Do(t.Context(), self, http.MethodGet, "/", nil)
+		must(t, err)
+		body.Close()
+	}
+}
