@@ -393,6 +393,12 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [reconcile-passes-a-backward-payment](bug-reconcile-passes-a-backward-payment.md) | a payment that went the wrong way, or in another currency, matched |
 | [one-hung-upload-leaves-a-gap](bug-one-hung-upload-leaves-a-gap.md) | one upload that hung left a gap in the archive |
 | [silent-log-leaves-a-gap](bug-silent-log-leaves-a-gap.md) | a gap stayed although a log had its entries, and a small log was trimmed past a new snapshot |
+| [unknown-region-goes-to-us-east-1](bug-unknown-region-goes-to-us-east-1.md) | requests for an unknown region of Amazon's went to us-east-1 |
+| [authority-switch-fails-a-backup](bug-authority-switch-fails-a-backup.md) | a change of the authority failed a running backup |
+| [account-listed-twice-counts-twice](bug-account-listed-twice-counts-twice.md) | an export of balances could have an account twice; two leads on `reconcile` that were no bugs |
+| [audit-passes-a-wrong-hold](bug-audit-passes-a-wrong-hold.md) | an audit passed a hold that paid out of another |
+| [export-refuses-a-quiet-instant](bug-export-refuses-a-quiet-instant.md) | balances were refused for an instant before the oldest kept posting |
+| [audit-stops-at-a-full-gateway](bug-audit-stops-at-a-full-gateway.md) | an audit failed at a full gateway, beside an empty one |
 | [new-endpoint-gets-no-repository](bug-new-endpoint-gets-no-repository.md) | no repository could be made in a bucket of the same name on a new server |
 | [large-entry-after-a-vote-stops-the-archive](bug-large-entry-after-a-vote-stops-the-archive.md) | a large entry after a change of voters stopped the archive |
 | [reconcile-passes-two-currencies-for-one-account](bug-reconcile-passes-two-currencies-for-one-account.md) | rows in several currencies matched one asset |

@@ -11,6 +11,8 @@ The first snapshot of format 8 is whole, or it would inherit layers without chec
 
 An older snapshot can be checked only by opening it. Prune does that if the repository is unencrypted, or if it is given `--identity`. Otherwise it keeps the earlier snapshots, says why, and exits 0, because nothing is damaged and the state ends by itself after the upgrade.
 
+**Prune still needs no key,** as the manual promised before this fix. The first snapshot of format 8 replaces all older ones, unread, once it is older than `--keep`. The delay until then is the fix's cost, and cannot be avoided. Without a key or a checksum, an encrypted object with a flipped bit looks like any other, so deleting sooner would bring this bug back.
+
 **Two mistakes on the way.** We first compared the sealed part's checksum only if the field was there. `TestABadObjectIsNamed` flipped a bit in the field's name, and `verify` passed. The manifest's format now decides whether the field must be there.
 In fd7d8c79 we also let the first snapshot with a leader go unread, since it seemed to replace nothing. But it replaces any old leaderless one, which may be the last that is sound.
 

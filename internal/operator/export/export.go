@@ -103,9 +103,6 @@ func Balances(ctx context.Context, o Options, at time.Time) (summary Summary, er
 		if err != nil {
 			return err
 		}
-		if span.Last.Number == 0 && !at.IsZero() { // accounts may be older than the first posting, as in a cluster that was upgraded
-			return errors.New("no posting from before that time is kept, so the balances then cannot be known")
-		}
 		state.Replay = replay.Start(span.Rest())
 		return out.reset(cause)
 	}

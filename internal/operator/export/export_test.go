@@ -174,3 +174,21 @@ func TestAnExportDoesNotBeginAgainAtAGapThatWasAlreadyThere(t *testing.T) {
 		t.Errorf("it gave %v, after %q", err, progress.String())
 	}
 }
+
+func TestBalancesNeedOnlyThePostingsSinceTheirInstant(t *testing.T) {
+	for _, lapsesMeanwhile := range []bool{false, true} {
+		l, client := feedtest.Start(t)
+		l.Open("alice", "USD", 100)
+		l.Open("bob", "USD", 0)
+		instant := l.Tick()
+		l.Pay("a", "alice", "bob", 30)
+		if l.Lapsed = 2; lapsesMeanwhile {
+			l.Once("^XRANGE", func() { l.Once("^XINFO", func() { l.Lapsed = 3 }) })
+		}
+		file := filepath.Join(t.TempDir(), "balances.csv")
+		_, err := Balances(t.Context(), Options{Client: client, File: file, Format: CSV, Progress: io.Discard}, instant)
+		if text, _ := os.ReadFile(file); (err != nil) != lapsesMeanwhile || err == nil && !strings.HasSuffix(string(text), "alice,USD,100,0\nbob,USD,0,0\n") {
+			t.Errorf("if the payment lapses meanwhile (%v), it gives %q, %v", lapsesMeanwhile, text, err)
+		}
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"regexp"
 	"time"
 
 	"github.com/redis/go-redis/v9"
@@ -76,6 +77,9 @@ func (c *Client) Close() {
 	}
 }
 
+// passingRefusal matches the errors that another gateway, or a later attempt, may not give.
+var passingRefusal = regexp.MustCompile(`^(UNAVAILABLE|UNKNOWN|ERR max number of clients)`)
+
 // ask sends commands in one pipeline, and gives their replies, with nil for a nil reply.
 func (c *Client) ask(ctx context.Context, commands ...[]any) ([]any, error) {
 	for began := time.Now(); ; c.current = (c.current + 1) % len(c.gateways) {
@@ -84,7 +88,7 @@ func (c *Client) ask(ctx context.Context, commands ...[]any) ([]any, error) {
 			return replies, nil
 		}
 		var refusal redis.Error
-		final := errors.As(err, &refusal) && !redis.HasErrorPrefix(err, "UNAVAILABLE") && !redis.HasErrorPrefix(err, "UNKNOWN")
+		final := errors.As(err, &refusal) && !passingRefusal.MatchString(refusal.Error())
 		if final || time.Since(began) > patience {
 			return nil, fmt.Errorf("%s at %s: %w", commands[0][0], c.gateways[c.current].Options().Addr, err)
 		}

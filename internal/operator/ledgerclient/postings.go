@@ -211,7 +211,8 @@ func (c *Client) Period(ctx context.Context, from, until time.Time) (Span, error
 		return Span{}, fmt.Errorf("no posting from before %s is kept, so nothing is known of that time", until.UTC().Format(time.RFC3339))
 	}
 	span := Span{From: lower, Next: first.Number, Last: last, GapEnd: bounds.GapEnd}
-	if first.Number == 0 || first.Number > last.Number {
+	followsLapsed := last.Number == 0 && !until.IsZero() // so only its bound says where the later postings begin
+	if first.Number == 0 || first.Number > last.Number && !followsLapsed {
 		span = Span{From: fromOldest, Last: last, GapEnd: bounds.GapEnd}.Rest()
 	}
 	noneYet := bounds.ClosedUntil.UnixMilli() == 0

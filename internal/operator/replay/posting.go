@@ -31,6 +31,9 @@ func (r *Replay) apply(p *ledgerclient.Posting) error {
 	if p.Cursor.Number <= r.Instant.Number {
 		r.Postings++
 	}
+	if err := r.applyToHold(p); err != nil {
+		return err
+	}
 	if rule.from != nil {
 		if err := r.applySide(p, p.From, *rule.from, p.FromAvailable, p.FromHeld); err != nil {
 			return err
@@ -80,6 +83,6 @@ func (r *Replay) applySide(p *ledgerclient.Posting, account string, factors post
 	if rec.last = after; counts {
 		rec.atInstant = after
 	}
-	r.Work.Put(account, rec.encode())
+	r.Work.Put(accountKey(account), rec.encode())
 	return nil
 }

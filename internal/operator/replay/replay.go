@@ -28,6 +28,7 @@ type State struct {
 
 	Postings uint64 // read so far, up to the instant
 	Unlisted int64  // accounts that had postings by the instant, and that no page has listed yet
+	Captured string // a hold whose CAPTURE was the last posting, and has left a rest to release
 	Assets   map[string]*Totals
 	Faults   uint64
 	Listed   []string // the first of the faults
@@ -75,11 +76,13 @@ type record struct {
 	asset           string
 	existed         bool // at the instant
 	counted         bool // it had postings by the instant, so the totals have what it began with
+	listed          bool // by an earlier page
 	atInstant, last posting.Balances
 }
 
 func (r record) encode() []byte {
 	b := codec.AppendBool(codec.AppendBool(codec.AppendBytes(nil, r.asset), r.existed), r.counted)
+	b = codec.AppendBool(b, r.listed)
 	for _, n := range [...]int64{r.atInstant.Available, r.atInstant.Held, r.last.Available, r.last.Held} {
 		b = codec.AppendInt(b, n)
 	}
@@ -103,13 +106,15 @@ type Replay struct {
 	unexplained map[string]posting.Balances
 }
 
+func accountKey(name string) string { return "a" + name }
+
 func (r *Replay) record(account string) (rec record, found bool, err error) {
-	data, err := r.Work.Get(account)
+	data, err := r.Work.Get(accountKey(account))
 	if data == nil {
 		return record{}, false, err
 	}
 	in := codec.NewReader(data)
-	rec = record{in.Text(), in.Bool(), in.Bool(), posting.Balances{Available: in.Int(), Held: in.Int()}, posting.Balances{Available: in.Int(), Held: in.Int()}}
+	rec = record{in.Text(), in.Bool(), in.Bool(), in.Bool(), posting.Balances{Available: in.Int(), Held: in.Int()}, posting.Balances{Available: in.Int(), Held: in.Int()}}
 	return rec, true, in.Finish()
 }
 
@@ -144,7 +149,7 @@ func (r *Replay) catchUp(ctx context.Context, showProgress bool) error {
 	switch {
 	case err != nil:
 		return err
-	case newest.Number == 0 && r.Span.Last.Number != 0:
+	case newest.Number == 0 && max(r.Span.Last.Number, r.Span.Next) != 0:
 		return fmt.Errorf("%w: none is kept any more", ledgerclient.ErrLapsed)
 	case newest.Number < r.Span.Last.Number:
 		return fmt.Errorf("%w: the feed now ends at %v, before %v", ledgerclient.ErrGivenUp, newest, r.Span.Last)
@@ -162,7 +167,10 @@ func (r *Replay) catchUp(ctx context.Context, showProgress bool) error {
 	return r.Client.Read(ctx, &r.Span, func(page []ledgerclient.Posting) error {
 		names := make([]string, 0, 2*len(page))
 		for i := range page {
-			names = append(names, page[i].From, page[i].To)
+			names = append(names, accountKey(page[i].From), accountKey(page[i].To))
+			if id := holdOf(&page[i]); id != "" {
+				names = append(names, holdKey(id))
+			}
 		}
 		if err := r.Work.Prefetch(names); err != nil {
 			return err
@@ -181,7 +189,7 @@ func (r *Replay) catchUp(ctx context.Context, showProgress bool) error {
 func (r *Replay) page(ctx context.Context, accounts []ledgerclient.Account, visit func(ledgerclient.Account) error) error {
 	names := make([]string, len(accounts))
 	for i, a := range accounts {
-		names[i] = a.Name
+		names[i] = accountKey(a.Name)
 	}
 	if err := r.Work.Prefetch(names); err != nil {
 		return err
@@ -201,16 +209,20 @@ func (r *Replay) page(ctx context.Context, accounts []ledgerclient.Account, visi
 		rec, found, err := r.record(a.Name)
 		if err != nil {
 			return err
+		} else if rec.listed { // ACCOUNTS may list an account twice
+			continue
 		}
 		if _, unexplained := r.unexplained[a.Name]; found && (unexplained || rec.asset != a.Asset) {
 			r.fault("%q has %d available and %d held of asset %q, but its postings give %d and %d of %q",
 				a.Name, a.Available, a.Held, a.Asset, rec.last.Available, rec.last.Held, rec.asset)
 		}
-		if found && !rec.existed {
+		if !found {
+			rec = record{asset: a.Asset, existed: true, atInstant: a.Balances, last: a.Balances}
+		} else if !rec.existed {
 			continue
-		} else if found {
-			a.Balances = rec.atInstant
 		}
+		a.Balances, rec.listed = rec.atInstant, true
+		r.Work.Put(accountKey(a.Name), rec.encode())
 		totals := r.totals(a.Asset)
 		if rec.counted {
 			r.Unlisted--
@@ -227,6 +239,7 @@ func (r *Replay) page(ctx context.Context, accounts []ledgerclient.Account, visi
 }
 
 func (s *State) checkTotals() {
+	s.checkRestWasReleased()
 	if s.Unlisted != 0 {
 		s.fault("%d accounts have postings, but ACCOUNTS does not list them", s.Unlisted)
 	}

@@ -40,32 +40,39 @@ func newLedger(seed uint64, postings int) *busyLedger {
 func (l *busyLedger) post() {
 	amount := l.Int64N(50)
 	p := ledgerclient.Posting{Cursor: posting.Cursor{Time: 1, Number: uint64(len(l.postings) + 1)}, Asset: "USD", Amount: &amount}
-	change := func(name string, available, held int64) (*int64, *int64) {
-		b := posting.Balances{Available: l.balances[name].Available + available, Held: l.balances[name].Held + held}
-		l.balances[name] = b
-		return &b.Available, &b.Held
-	}
 	if len(l.names) < 2 || l.IntN(6) == 0 {
 		p.Kind, p.To = "open", fmt.Sprint("account-", len(l.names))
-		p.ToAvailable, p.ToHeld = change(p.To, amount, 0)
+		p.ToAvailable, p.ToHeld = l.change(p.To, amount, 0)
 		l.names, l.postings = append(l.names, p.To), append(l.postings, p)
 		return
 	}
 	pair := l.Perm(len(l.names))
 	p.From, p.To = l.names[pair[0]], l.names[pair[1]]
-	switch p.Kind = []string{"transfer", "hold", "capture", "release", "alter"}[l.IntN(5)]; p.Kind {
+	p.Kind = []string{"transfer", "hold", "capture", "release", "alter"}[l.IntN(5)]
+	l.move(p)
+}
+
+func (l *busyLedger) change(name string, available, held int64) (*int64, *int64) {
+	b := posting.Balances{Available: l.balances[name].Available + available, Held: l.balances[name].Held + held}
+	l.balances[name] = b
+	return &b.Available, &b.Held
+}
+
+// move adds a posting, with the balances that it leaves.
+func (l *busyLedger) move(p ledgerclient.Posting) {
+	switch amount := *p.Amount; p.Kind {
 	case "transfer":
-		p.FromAvailable, p.FromHeld = change(p.From, -amount, 0)
-		p.ToAvailable, p.ToHeld = change(p.To, amount, 0)
+		p.FromAvailable, p.FromHeld = l.change(p.From, -amount, 0)
+		p.ToAvailable, p.ToHeld = l.change(p.To, amount, 0)
 	case "capture":
-		p.FromAvailable, p.FromHeld = change(p.From, 0, -amount)
-		p.ToAvailable, p.ToHeld = change(p.To, amount, 0)
+		p.FromAvailable, p.FromHeld = l.change(p.From, 0, -amount)
+		p.ToAvailable, p.ToHeld = l.change(p.To, amount, 0)
 	case "hold":
-		p.FromAvailable, p.FromHeld = change(p.From, -amount, amount)
-	case "release":
-		p.FromAvailable, p.FromHeld = change(p.From, amount, -amount)
+		p.FromAvailable, p.FromHeld = l.change(p.From, -amount, amount)
+	case "release", "expire":
+		p.FromAvailable, p.FromHeld = l.change(p.From, amount, -amount)
 	case "alter":
-		p.ToAvailable, p.ToHeld = change(p.To, 0, 0)
+		p.ToAvailable, p.ToHeld = l.change(p.To, 0, 0)
 		p.Amount = nil
 	}
 	l.postings = append(l.postings, p)
@@ -176,6 +183,42 @@ func TestAnAuditNamesWhatIsWrong(t *testing.T) {
 		spoil(l)
 		if state, _ := run(t, l, 1); !strings.Contains(strings.Join(state.Listed, "\n"), want) {
 			t.Errorf("the faults lack %q: %q", want, state.Listed)
+		}
+	}
+}
+
+func TestAnAccountThatIsListedTwiceCountsOnce(t *testing.T) {
+	for _, first := range []uint64{1, 101} {
+		l := newLedger(1, 100)
+		l.idle, l.names = true, slices.Concat(l.names[:1], l.names, l.names[:3])
+		if state, visited := run(t, l, first); state.Faults > 0 || len(visited) != len(l.balances) {
+			t.Errorf("from posting %d, it gave %d rows for %d accounts, and the faults %q", first, len(visited), len(l.balances), state.Listed)
+		}
+	}
+}
+
+func TestAnAuditFollowsEachHold(t *testing.T) {
+	for steps, want := range map[string]string{ // each has a kind, an amount, an id, and the hold that it names
+		"hold 5 a, hold 7 b, capture 6 a":                          `"a" had 5, but the capture`,
+		"hold 5 a, hold 7 b, capture 3 p a, capture 3 q a":         `"a" had 2, but the capture`,
+		"hold 5 a, expire 4 a":                                     `"a" had 5, but the expire`,
+		"hold 5 a, capture 3 a, release 1 a":                       `"a" had 2, but the release`,
+		"hold 5 a, capture 4 a":                                    "was not released",
+		"hold 5 a, capture 4 a, hold 7 b":                          "was not released",
+		"hold 5 a, capture 3 a, release 2 a, hold 9 a, expire 9 a": "",
+		"hold 5 a, hold 2 p a, release 1 q a, capture 6 a":         "",
+		"hold 5 a, capture 3 p a":                                  "",
+		"hold 2 p older, capture 9 older":                          "",
+	} {
+		l := newLedger(1, 2)
+		l.idle = true
+		for step := range strings.SplitSeq(steps, ", ") {
+			p := ledgerclient.Posting{Cursor: posting.Cursor{Time: 1, Number: uint64(len(l.postings) + 1)}, Asset: "USD", From: l.names[0], To: l.names[1], Amount: new(int64)}
+			fmt.Sscan(step, &p.Kind, p.Amount, &p.ID, &p.Hold)
+			l.move(p)
+		}
+		if state, _ := run(t, l, 1); len(state.Listed) != min(1, len(want)) || !strings.Contains(strings.Join(state.Listed, ""), want) {
+			t.Errorf("%s gave the faults %q", steps, state.Listed)
 		}
 	}
 }
