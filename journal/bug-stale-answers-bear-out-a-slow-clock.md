@@ -80,3 +80,18 @@ Setting each clock back to the stamp of a round needed no wait, but with 5 ms of
 
 **Tests.** `TestALeadersClockThatHasJustGoneWrongEndsNoHoldEarly` and `TestClocksThatDifferEndNoHoldEarly`. The adversary and the whole-system judge now allow a hold no early end.
 The figures are from `go test ./internal/lognode/logtime -stories 150 -v`.
+
+## A margin for locks
+
+An independent model testing the voting gave a lock two holders on real processes, with the leader's clock two or three times too fast. So we tried a third cure, which is neither early nor late.
+In commit e421365f, a SET NX that finds its key expired for less than the margin is deferred until the margin has passed.
+
+| on the demo, on three shared cores | without it | with it |
+|---|---|---|
+| tries of 30 in which a lock had two holders | 2, for up to 39 ms | none |
+| a payment's p99 on right clocks, if its connection also asks 50 times a second for one of 12 locks of 1 s | 61 ms | 584 ms |
+| the same beside about 2,000 `SET NX EX 15` a second, on 10,000 keys | 55 ms | 9.6 s |
+
+We had expected each command to wait for one margin at most. But a connection's commands run in order, so the waits add up, and ordinary traffic came close to the deadline of 10 s with no fault at all. That is a worse bug, so we undid it.
+
+Running the command at once and delaying only its reply would not add up. It was not built: it needs a new kind of reply, and on such a connection nearly every payment would still wait for most of a margin. The limit for keys stays.

@@ -35,6 +35,7 @@ Holds begin and end by the log's time less that lag.
 With exactly half, one slow clock delays holds by up to a tenth, or by up to the length of a power cut. A new leader that hears fewer than half waits up to 0.4 s for more before it charges a long vacancy.
 
 **What is left.** Clocks that are most of those in touch still end a hold early if they gain more than a tenth, or if all that return from a power cut are ahead together. Keys follow most clocks in touch, as before.
+The proof above leaves a key only the choice of being early, late or unavailable. [Waiting for a quarter of a second](bug-stale-answers-bear-out-a-slow-clock.md#a-margin-for-locks) already stalled connections, and here the wait would be a tenth of the lifetime.
 
 ## What went wrong on the way
 
