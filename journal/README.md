@@ -450,3 +450,5 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [empty-witness-never-learns-new-site](bug-empty-witness-never-learns-new-site.md) | a witness or gateway on a new disk, with an old file, refused the only living logs |
 | [safe-to-stop-the-only-store-with-room](bug-safe-to-stop-the-only-store-with-room.md) | status, `safe-to-stop` and `drain` counted a full store as a spare copy |
 | [readdress-stops-the-indispensable-log](bug-readdress-stops-the-indispensable-log.md) | a change of layout stopped a needed log, the only copy or the last live gateway |
+| [far-operator-recovers-a-working-cluster](bug-far-operator-recovers-a-working-cluster.md) | a second's silence was taken for "no leader", and a forced recovery lost payments |
+| [far-status-fails-on-one-denial](bug-far-status-fails-on-one-denial.md) | status took one near denial for everybody's, and an unreachable leader for a dead one |

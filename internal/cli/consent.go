@@ -24,7 +24,7 @@ func (f *ConsentFlags) Register(cmd *cobra.Command) {
 
 // ConfirmWithout asks before a place is taken out of service, if that costs redundancy.
 func (f *ConsentFlags) ConfirmWithout(cmd *cobra.Command, client *adminrpc.Client, place string) error {
-	warning := admin.Collect(cmd.Context(), client).Without(place)
+	warning := admin.CollectPatiently(cmd.Context(), client).Without(place)
 	if warning == "" {
 		return nil
 	}

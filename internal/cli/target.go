@@ -40,11 +40,13 @@ func (f *TargetFlags) RegisterCluster(cmd *cobra.Command) {
 }
 
 // Client has a log's layout, even if the cluster file is old. If no log answers, it has the file's.
-func (f *TargetFlags) Client() (*adminrpc.Client, error) { return f.ClientWithin(context.Background()) }
+func (f *TargetFlags) Client() (*adminrpc.Client, error) {
+	return f.refreshedClient(context.Background())
+}
 
 // CurrentClient is for a command that speaks for every process. It has the layout from the logs, or fails.
 func (f *TargetFlags) CurrentClient(ctx context.Context) (*adminrpc.Client, error) {
-	client, err := f.ClientWithin(ctx)
+	client, err := f.refreshedClient(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -55,8 +57,16 @@ func (f *TargetFlags) CurrentClient(ctx context.Context) (*adminrpc.Client, erro
 	return client.For(current), nil
 }
 
-// ClientWithin is Client, but stops waiting for a log when the context ends.
-func (f *TargetFlags) ClientWithin(ctx context.Context) (*adminrpc.Client, error) {
+func (f *TargetFlags) refreshedClient(ctx context.Context) (*adminrpc.Client, error) {
+	client, err := f.FileClient()
+	if err != nil {
+		return nil, err
+	}
+	return reshape.Refresh(ctx, client)
+}
+
+// FileClient has the layout of the cluster file, which may be old.
+func (f *TargetFlags) FileClient() (*adminrpc.Client, error) {
 	c, err := f.Load()
 	if err != nil {
 		return nil, err
@@ -73,7 +83,7 @@ func (f *TargetFlags) ClientWithin(ctx context.Context) (*adminrpc.Client, error
 		folder, _ := f.Login.Find(f.File())
 		client.Access = adminrpc.AsUserWithFolder(folder, trust, c.ID, login)
 	}
-	return reshape.Refresh(ctx, client)
+	return client, nil
 }
 
 func (f *TargetFlags) Load() (*cluster.Cluster, error) {

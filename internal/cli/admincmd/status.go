@@ -55,9 +55,6 @@ nothing is writable.`,
 	return cmd
 }
 
-// layoutPatience keeps status quick while every log hangs. If they are only far away, reshape.Status makes up for it.
-const layoutPatience = 600 * time.Millisecond
-
 type statusView struct {
 	target           cli.TargetFlags
 	json, watch, all bool
@@ -65,9 +62,7 @@ type statusView struct {
 
 // show finds the cluster afresh each time, since its layout may change during a watch.
 func (v *statusView) show(ctx context.Context, out io.Writer) error {
-	briefly, cancel := context.WithTimeout(ctx, layoutPatience)
-	defer cancel()
-	client, err := v.target.ClientWithin(briefly)
+	client, err := v.target.FileClient()
 	if err != nil {
 		return err
 	}

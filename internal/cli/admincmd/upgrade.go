@@ -29,7 +29,7 @@ Afterwards none can, and the new release's features are switched on.`,
 			if err != nil {
 				return err
 			}
-			software := admin.Collect(cmd.Context(), client).Software
+			software := admin.CollectPatiently(cmd.Context(), client).Software
 			next, err := software.Next(ignored)
 			if err != nil {
 				return fmt.Errorf("nothing was changed: %w", err)

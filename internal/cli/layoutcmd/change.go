@@ -65,7 +65,7 @@ func (c *changer) order(change planner.Change) error {
 	_, what, err := change.Apply(before)
 	if errors.Is(err, cluster.ErrRegionsNeedFormat) { // a cluster file that states no format may be behind its cluster
 		before = before.Clone()
-		before.Format = admin.Collect(c.cmd.Context(), c.client).Software.Format
+		before.Format = admin.CollectPatiently(c.cmd.Context(), c.client).Software.Format
 		_, what, err = change.Apply(before)
 	}
 	if err != nil {
@@ -87,7 +87,7 @@ func (c *changer) order(change planner.Change) error {
 // confirmLoss asks before a change that leaves less redundancy, or cannot be undone.
 func (c *changer) confirmLoss(change planner.Change) error {
 	if place := change.Retire; place != "" {
-		warning := admin.Collect(c.cmd.Context(), c.client).Without(place)
+		warning := admin.CollectPatiently(c.cmd.Context(), c.client).Without(place)
 		return c.Confirm(c.cmd, strings.TrimSpace(warning+"\n"+place+" can never rejoin, and its data and its name can never be used again."), place)
 	}
 	if store, ok := c.client.Cluster.Store(change.Readdress); ok { // the leader refuses one that runs, but a dead machine's disk must be able to move

@@ -15,18 +15,32 @@ import (
 	"holdout/internal/api/storeapi"
 	"holdout/internal/api/witnessapi"
 	"holdout/internal/auth/certs"
+	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/logpos"
 	"holdout/internal/net/adminrpc"
 )
 
-// askTimeout is how long a process has to answer before it counts as down.
-// All are asked at once, so it also bounds a whole collection.
-const askTimeout = time.Second
+const (
+	// askTimeout is how long a process has to answer before status shows it as down. A request takes three
+	// round trips, so a distant process can miss it. No command may go ahead because of that silence.
+	askTimeout = time.Second
+	// Patience is how long a process has to answer before a command may act as if it were gone.
+	Patience = 3 * time.Second
+	// leaderForgotten is a little longer than a gateway goes on believing in a leader that has died.
+	leaderForgotten = 600 * time.Millisecond
+)
 
-// Ask decodes the status of one process into answer.
+// Ask decodes the status of one process into answer. It is for a caller that waits or refuses if there is none.
 func Ask(ctx context.Context, client *adminrpc.Client, p cluster.Process, answer any) error {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	return AskPatiently(ctx, client, p, answer)
+}
+
+// AskPatiently is Ask for a caller that draws a conclusion from silence.
+func AskPatiently(ctx context.Context, client *adminrpc.Client, p cluster.Process, answer any) error {
+	ctx, cancel := context.WithTimeout(ctx, Patience)
 	defer cancel()
 	return client.Get(ctx, p, "/status", answer)
 }
@@ -44,7 +58,9 @@ type answers struct {
 	markers  map[cluster.Process]logpos.Position // of the witnesses
 	ended    map[cluster.Process]bool            // their machines refuse the connection
 
-	suspended bool // some log or witness waits for a forced recovery
+	suspended    bool   // some log or witness waits for a forced recovery
+	lateGateway  bool   // the time ran out for one
+	hiddenLeader string // a site whose log has not answered, although a gateway goes on writing through it
 }
 
 func newAnswers() answers {
@@ -62,10 +78,29 @@ func newAnswers() answers {
 	}
 }
 
-// Collect asks every process and sums up. It cannot fail, and takes a second at
-// most: a process that does not answer is part of the result.
+// Collect asks every process and sums up. It cannot fail, and gives each a second:
+// a process that does not answer is part of the result.
 func Collect(ctx context.Context, client *adminrpc.Client) Status {
-	c := client.Cluster
+	return collect(ctx, client, askTimeout)
+}
+
+// CollectPatiently is Collect for a command that acts on the result.
+func CollectPatiently(ctx context.Context, client *adminrpc.Client) Status {
+	return collect(ctx, client, Patience)
+}
+
+func collect(ctx context.Context, client *adminrpc.Client, limit time.Duration) Status {
+	const forSecondQuestion = 300 * time.Millisecond // what status can spare of its two seconds
+	c, began := client.Cluster, time.Now()
+	whole, cancel := context.WithTimeout(ctx, limit+forSecondQuestion)
+	defer cancel()
+	ctx, cancel = context.WithTimeout(ctx, limit)
+	defer cancel()
+	// The silence of a site ends when its log answers.
+	silence, endSilence := map[string]context.Context{}, map[string]context.CancelFunc{}
+	for _, site := range c.Sites {
+		silence[site.Name], endSilence[site.Name] = context.WithCancel(whole)
+	}
 	heard := newAnswers()
 	var mu sync.Mutex
 	var asking sync.WaitGroup
@@ -81,6 +116,22 @@ func Collect(ctx context.Context, client *adminrpc.Client) Status {
 				heard.denials[p] = err
 			} else if errors.Is(err, syscall.ECONNREFUSED) {
 				heard.ended[p] = true
+				return
+			} else {
+				heard.lateGateway = heard.lateGateway || p.Role() == cluster.RoleGateway && ctx.Err() != nil
+				return
+			}
+			if p.Role() == cluster.RoleLog {
+				endSilence[p.Place()]()
+			}
+			if g := heard.gateways[p]; g != nil && g.Writable && silence[g.Leader] != nil {
+				asking.Go(func() {
+					if stillWrites(silence[g.Leader], client, p, g.Leader, began) {
+						mu.Lock()
+						defer mu.Unlock()
+						heard.hiddenLeader = g.Leader
+					}
+				})
 			}
 		})
 	}
@@ -99,9 +150,15 @@ func (a answers) discountEnded(c *cluster.Cluster, leader *logapi.Status) {
 	}
 }
 
+// stillWrites tells a leader that is only out of this asker's reach from one that had just died at some moment.
+func stillWrites(ctx context.Context, client *adminrpc.Client, gateway cluster.Process, leader string, since time.Time) bool {
+	var status gatewayapi.Status
+	return clock.Sleep(ctx, leaderForgotten-time.Since(since)) && AskPatiently(ctx, client, gateway, &status) == nil && status.Writable && status.Leader == leader
+}
+
 func askStatus(ctx context.Context, client *adminrpc.Client, p cluster.Process) (answer any, shared common, err error) {
 	var text json.RawMessage
-	if err := Ask(ctx, client, p, &text); err != nil {
+	if err := AskPatiently(ctx, client, p, &text); err != nil {
 		return nil, shared, err
 	}
 	answer = BlankStatus(p.Role())

@@ -95,7 +95,7 @@ func (a answers) gateway(name cluster.Process, laid cluster.Gateway, view *logap
 		g.Problem = "waits for a leader that takes writes"
 	case !own.Writable:
 		g.Problem = own.Reason
-	case a.writesThroughDenyingLeader(own, view):
+	case a.writesThroughUnseenLeader(own, view):
 		g.Writable = true
 	case !view.Writable || own.Leader != view.Site:
 		g.Problem = fmt.Sprintf("waits for %s, which takes no writes", own.Leader)
@@ -105,9 +105,10 @@ func (a answers) gateway(name cluster.Process, laid cluster.Gateway, view *logap
 	return g
 }
 
-// writesThroughDenyingLeader reports a gateway whose word must do, because its leader runs but will not answer this asker.
-func (a answers) writesThroughDenyingLeader(g *gatewayapi.Status, view *logapi.Status) bool {
-	return g.Writable && !view.Writable && a.denies(cluster.LogAt(g.Leader))
+// writesThroughUnseenLeader reports a gateway whose word must do, because its leader runs but does not answer this asker.
+func (a answers) writesThroughUnseenLeader(g *gatewayapi.Status, view *logapi.Status) bool {
+	hidden := g.Leader != "" && g.Leader == a.hiddenLeader && a.logs[g.Leader] == nil
+	return g.Writable && !view.Writable && (hidden || a.denies(cluster.LogAt(g.Leader)))
 }
 
 // awaitsRecovery reports a gateway that was fenced for an era which no log in reach has entered.

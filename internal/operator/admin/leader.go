@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"holdout/internal/api/logapi"
+	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/net/adminrpc"
 )
@@ -21,49 +22,46 @@ const (
 func Leader(ctx context.Context, client *adminrpc.Client) (cluster.Process, error) {
 	patience, cancel := context.WithTimeout(ctx, leaderPatience)
 	defer cancel()
-	for {
-		if leader := firstToClaimLead(patience, client); leader != "" {
-			return leader, nil
-		}
-		select {
-		case <-time.After(askAgainAfter):
-		case <-patience.Done():
-			if ctx.Err() != nil {
-				return "", ctx.Err()
+	// Each log is asked again at its own pace, so one that hangs delays no other.
+	logs := client.Cluster.Logs()
+	claims := make(chan cluster.Process, len(logs))
+	for _, log := range logs {
+		go func() {
+			for !claimsLead(patience, client, log) {
+				if !clock.Sleep(patience, askAgainAfter) {
+					return
+				}
 			}
-			return "", fmt.Errorf("this needs a leader, and the cluster is %s", Collect(ctx, client).Headline())
-		}
+			claims <- log
+		}()
 	}
+	select {
+	case leader := <-claims:
+		return leader, nil
+	case <-patience.Done():
+	}
+	if ctx.Err() != nil {
+		return "", ctx.Err()
+	}
+	return "", fmt.Errorf("this needs a leader, and %s", Collect(ctx, client).whyNoLeader())
+}
+
+func (s Status) whyNoLeader() string {
+	if s.Sites[s.Leader].logHidden {
+		return s.Leader + ", which leads, does not answer this machine"
+	}
+	return "the cluster is " + s.Headline()
 }
 
 // AskLeader finds the leader, and gives the status that it has a moment later.
 func AskLeader(ctx context.Context, client *adminrpc.Client) (leader cluster.Process, status logapi.Status, err error) {
 	if leader, err = Leader(ctx, client); err == nil {
-		err = Ask(ctx, client, leader, &status)
+		err = AskPatiently(ctx, client, leader, &status)
 	}
 	return leader, status, err
 }
 
-// firstToClaimLead does not wait for logs that hang, once the leader has answered.
-func firstToClaimLead(ctx context.Context, client *adminrpc.Client) cluster.Process {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	logs := client.Cluster.Logs()
-	claims := make(chan cluster.Process, len(logs))
-	for _, log := range logs {
-		go func() {
-			var status logapi.Status
-			if Ask(ctx, client, log, &status) == nil && status.Voting.Leading && status.Voting.Refusal == "" {
-				claims <- log
-			} else {
-				claims <- ""
-			}
-		}()
-	}
-	for range logs {
-		if leader := <-claims; leader != "" {
-			return leader
-		}
-	}
-	return ""
+func claimsLead(ctx context.Context, client *adminrpc.Client, log cluster.Process) bool {
+	var status logapi.Status
+	return AskPatiently(ctx, client, log, &status) == nil && status.Voting.Leading && status.Voting.Refusal == ""
 }

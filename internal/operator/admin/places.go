@@ -44,6 +44,7 @@ type SiteStatus struct {
 	Problem   string        `json:"problem,omitempty"`
 
 	logDenies bool
+	logHidden bool // it leads, out of this asker's reach
 }
 
 // StoreState is what a store is doing.
@@ -109,6 +110,8 @@ func (a answers) site(c *cluster.Cluster, laid cluster.Site, rank int, view *log
 	switch {
 	case a.denies(cluster.LogAt(name)):
 		site.State, site.Problem, site.logDenies = Down, "its log runs with other keys or users", true
+	case !answered && name == a.hiddenLeader:
+		site.State, site.Problem, site.logHidden = Down, "its log leads, but does not answer this machine", true
 	case !answered:
 		site.State, site.Problem = Down, "its log does not answer"
 	case view.Writable && name != view.Site && !seen.InTouch:

@@ -114,7 +114,7 @@ func (a answers) sumUp(c *cluster.Cluster) Status {
 		s.Leader, s.Term = view.Site, view.Voting.Term.Shown()
 	}
 	for _, p := range c.Processes() {
-		if g := a.gateways[p]; g != nil && a.writesThroughDenyingLeader(g, view) {
+		if g := a.gateways[p]; g != nil && a.writesThroughUnseenLeader(g, view) {
 			s.Leader = g.Leader
 		}
 	}
@@ -134,6 +134,9 @@ func (a answers) sumUp(c *cluster.Cluster) Status {
 		s.Remedy = a.remedy(s, view)
 		if split, ok := a.split(s); ok {
 			s.Reason, s.Remedy, s.Vouchable = split.reason(), split.remedy(), nil
+		}
+		if a.lateGateway && len(a.gateways) == 0 && len(a.up) > 0 {
+			s.Remedy += " No gateway has answered this machine in time. If it is only far from them, or cut off, they may be taking writes."
 		}
 	}
 	s.IDRetention, s.ExpiryPaused = view.IDRetention, view.ExpiryPaused

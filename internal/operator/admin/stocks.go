@@ -10,12 +10,14 @@ import (
 
 // Stocks asks all stores which partitions they serve. Those that are silent or out of service are left out.
 func Stocks(ctx context.Context, client *adminrpc.Client) map[cluster.Process]storeapi.Stock {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
 	return StocksBy(ctx, client, storeapi.Inventory)
 }
 
-// StocksBy is Stocks with a choice of the question.
+// StocksBy is Stocks with a choice of the question, and with Patience.
 func StocksBy(ctx context.Context, client *adminrpc.Client, question adminrpc.Operation[struct{}, storeapi.Stock]) map[cluster.Process]storeapi.Stock {
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	ctx, cancel := context.WithTimeout(ctx, Patience)
 	defer cancel()
 	var stores []cluster.Process
 	for _, site := range client.Cluster.Sites {

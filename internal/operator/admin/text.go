@@ -23,7 +23,7 @@ func (s Status) Headline() string {
 	}
 	margin := fmt.Sprint("can lose ", s.CanLose)
 	switch {
-	case s.Sites[s.Leader].logDenies:
+	case s.Sites[s.Leader].logDenies || s.Sites[s.Leader].logHidden:
 		margin = "margin unknown"
 	case s.CanLose == 0 && len(s.Downfall) > 0:
 		margin = fmt.Sprintf("losing %s stops writes", s.Downfall[0])
@@ -45,7 +45,9 @@ func (s Status) Headline() string {
 
 // downVoters are in the voting set still, as in the seconds after a loss.
 func (s Status) downVoters() []string {
-	return slices.DeleteFunc(slices.Clone(s.Voters), func(site string) bool { return s.Sites[site].State != Down || s.Sites[site].logDenies })
+	return slices.DeleteFunc(slices.Clone(s.Voters), func(site string) bool {
+		return s.Sites[site].State != Down || s.Sites[site].logDenies || s.Sites[site].logHidden
+	})
 }
 
 // Explanation is what belongs under the headline: the remedy, or the terms of the margin.
@@ -55,6 +57,8 @@ func (s Status) Explanation() string {
 		return s.Remedy
 	case s.Sites[s.Leader].logDenies:
 		return "Only the leader knows how many sites can be lost, and it runs with other keys or users."
+	case s.Sites[s.Leader].logHidden:
+		return "Only the leader knows how many sites can be lost, and it does not answer this machine."
 	case len(s.Voters) == 1:
 		return "New writes are sure of only one copy, until another site votes."
 	case len(s.Regions) > 0:

@@ -22,7 +22,7 @@ var errLogsRecipients = errors.New("no snapshot is taken until every log has the
 func askArchivers(ctx context.Context, client *adminrpc.Client) map[cluster.Process]logapi.Backup {
 	return adminrpc.FromAll(client.Cluster.Logs(), func(log cluster.Process) (logapi.Backup, error) {
 		var status logapi.Status
-		err := admin.Ask(ctx, client, log, &status)
+		err := admin.AskPatiently(ctx, client, log, &status)
 		return status.Backup, err
 	})
 }

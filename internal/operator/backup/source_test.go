@@ -55,3 +55,13 @@ func testAURLIsNotTakenForAFolder(t *testing.T) {
 		t.Errorf("a colon alone makes no URL, but: %v", err)
 	}
 }
+
+func TestALeaderlessBackupWaitsForADistantSiteWithMoreWrites(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		f := pretend(t, func(cluster.Process, string) error { return nil })
+		f.leaderless, f.distant = true, "ash"
+		if _, err := Take(t.Context(), f.client, Options{Dir: t.TempDir(), Leaderless: true, Log: io.Discard}); err != nil || !f.read["ash"] {
+			t.Errorf("it read %v (%v)", f.read, err)
+		}
+	})
+}

@@ -32,7 +32,8 @@ const (
 
 // pretence is three sites of two empty stores. ash leads, and dal is the further along of the others.
 type pretence struct {
-	client *adminrpc.Client
+	distant string // a site whose stores take over a second to say what they have
+	client  *adminrpc.Client
 	// trouble is asked before each pin and export.
 	trouble func(p cluster.Process, doing string) error
 
@@ -80,6 +81,9 @@ func (f *pretence) moment(p cluster.Process) backupfile.Moment {
 func (f *pretence) store(p cluster.Process, stock storeapi.Stock) *http.ServeMux {
 	mux := http.NewServeMux()
 	storeapi.Inventory.Handle(mux, func(context.Context, struct{}) (storeapi.Stock, error) {
+		if p.Place() == f.distant {
+			time.Sleep(1100 * time.Millisecond)
+		}
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		if p.Place() == f.empty {

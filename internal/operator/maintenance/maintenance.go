@@ -72,7 +72,7 @@ func hostOfSite(c *cluster.Cluster, name string) (quorum.Host, error) {
 // askAll gives the status of each process that answers.
 func askAll[Status any](ctx context.Context, client *adminrpc.Client, processes []cluster.Process) map[cluster.Process]Status {
 	return adminrpc.FromAll(processes, func(p cluster.Process) (status Status, err error) {
-		err = admin.Ask(ctx, client, p, &status)
+		err = admin.AskPatiently(ctx, client, p, &status)
 		return status, err
 	})
 }

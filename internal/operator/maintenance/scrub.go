@@ -30,7 +30,7 @@ func Scrub(ctx context.Context, client *adminrpc.Client, order bool, progress io
 			}
 		}
 		var status logapi.Status
-		switch err := admin.Ask(ctx, client, leader, &status); {
+		switch err := admin.AskPatiently(ctx, client, leader, &status); {
 		case ctx.Err() != nil:
 			return scrubapi.Status{}, fmt.Errorf("%w; the scrub goes on: see `holdout scrub --last`", context.Cause(ctx))
 		case err != nil || !status.Voting.Leading || order && status.Voting.Term != ordered.Term:
@@ -66,7 +66,7 @@ func resumeOrOrderScrub(ctx context.Context, client *adminrpc.Client, leader clu
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	var status logapi.Status
-	if pass.Number != 0 && admin.Ask(ctx, client, leader, &status) == nil {
+	if pass.Number != 0 && admin.AskPatiently(ctx, client, leader, &status) == nil {
 		if status.Scrub.Current.Began.Equal(pass.Began) || status.Scrub.Last.Began.Equal(pass.Began) {
 			return logapi.ScrubOrder{Term: status.Voting.Term, Pass: pass.Number}, nil
 		}

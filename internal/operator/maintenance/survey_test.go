@@ -4,6 +4,7 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"holdout/internal/lab/simtest"
 	"holdout/internal/logpos"
@@ -96,4 +97,24 @@ func testAPreviousDatabaseThatIsStillBeingReadIsNotPassedOver(t *testing.T) {
 	f.plan(t, "ash")
 	f.logEndsAt("ash", logpos.Position{Term: 2, Index: 300}, 300)
 	f.plan(t, "")
+}
+
+// ash leads out of the operator's reach, and only the gateway of nyc knows.
+func TestASlowGatewayIsNotTakenToKnowOfNoLeader(t *testing.T) {
+	for want, slow := range map[string]func(*fakeProcess){
+		"ash leads":   func(p *fakeProcess) { p.leader, p.delay = "ash", 1100*time.Millisecond },
+		"nyc/gateway": func(p *fakeProcess) { p.leader, p.hangsOn = "ash", "/status" },
+	} {
+		t.Run(want, simtest.Subtest(func(t *testing.T) {
+			f := newFakeCluster(t)
+			f.setDown(true, "ash/log", "ash/store-0")
+			planned := f.plan(t, "")
+			f.change("nyc/gateway", slow)
+			_, err := planRecovery(t.Context(), f.Client, Choice{})
+			wantError(t, err, want)
+			_, err = planned.Force(t.Context())
+			wantError(t, err, want)
+			f.wantNoOrders(t)
+		}))
+	}
 }

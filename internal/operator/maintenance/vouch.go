@@ -37,7 +37,7 @@ func FindDoubt(ctx context.Context, client *adminrpc.Client, places []string) (D
 			return nil, fmt.Errorf("there is no place %q; the places are %v", place, c.Places())
 		}
 		if !doubted.Has(host) {
-			return nil, fmt.Errorf("nothing waits for your word on %s. The cluster says: %s", place, admin.Collect(ctx, client).Headline())
+			return nil, fmt.Errorf("nothing waits for your word on %s. The cluster says: %s", place, admin.CollectPatiently(ctx, client).Headline())
 		}
 		s, err := lookAt(ctx, client, c.VoterAt(host))
 		if err != nil {
@@ -59,12 +59,12 @@ func doubtedBy(ctx context.Context, client *adminrpc.Client) (doubted quorum.Hos
 func lookAt(ctx context.Context, client *adminrpc.Client, p cluster.Process) (suspect, error) {
 	if p.Role() == cluster.RoleLog {
 		var status logapi.Status
-		err := admin.Ask(ctx, client, p, &status)
+		err := admin.AskPatiently(ctx, client, p, &status)
 		v := status.Voting
 		return suspect{p, v.Start, v.Last, v.Voters.Has(v.Self.Host()) && v.Term.Era() > v.Last.Term.Era()}, err
 	}
 	var status witnessapi.Status
-	err := admin.Ask(ctx, client, p, &status)
+	err := admin.AskPatiently(ctx, client, p, &status)
 	return suspect{p, status.Voting.Start, status.Voting.Marker, false}, err
 }
 
@@ -104,7 +104,7 @@ func (d Doubt) Vouch(ctx context.Context, client *adminrpc.Client) (admin.Status
 
 func awaitWrites(ctx context.Context, client *adminrpc.Client, limit time.Duration) (status admin.Status, err error) {
 	err = keepTrying(ctx, limit, func(ctx context.Context) error {
-		if status = admin.Collect(ctx, client); !status.Writable {
+		if status = admin.CollectPatiently(ctx, client); !status.Writable {
 			return errors.New("that is done, but writes are still refused: " + status.Reason)
 		}
 		return nil

@@ -92,3 +92,23 @@ func withSite(t *testing.T, c *cluster.Cluster, name, host string) *cluster.Clus
 	}
 	return grown
 }
+
+func TestANearDenialDoesNotSpeakForDistantProcesses(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		env := simtest.NewEnv(t)
+		c := cluster.Loopback([]string{"ash"}, []string{"nyc"}, 1, env.FirstPort)
+		env.ServeAdmin(t, c, "nyc/gateway", http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			http.Error(w, "wrong user or secret", http.StatusUnauthorized)
+		}))
+		if _, err := Status(t.Context(), env.AdminClient(c), admin.Collect); !errors.Is(err, adminrpc.ErrDenied) {
+			t.Errorf("nobody takes the login, and status gives %v", err)
+		}
+		env.ServeAdmin(t, c, "ash/log", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			clock.Sleep(r.Context(), 720*time.Millisecond)
+			adminrpc.WriteJSON(w, logapi.Status{Site: "ash"})
+		}))
+		if status, err := Status(t.Context(), env.AdminClient(c), admin.Collect); err != nil || !status.Sites["ash"].LogUp {
+			t.Errorf("ash takes the login, but status does not show it (%v)", err)
+		}
+	})
+}

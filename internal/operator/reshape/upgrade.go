@@ -25,7 +25,7 @@ func RaiseFormat(ctx context.Context, client *adminrpc.Client, to format.Version
 	if err != nil {
 		return fmt.Errorf("nothing was changed: %w", err)
 	}
-	software := admin.Collect(ctx, client).Software
+	software := admin.CollectPatiently(ctx, client).Software
 	if next, err := software.Next(ignored); err != nil {
 		return fmt.Errorf("nothing was changed: %w", err)
 	} else if next != to {

@@ -1,0 +1,63 @@
+package admin
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"holdout/internal/api/gatewayapi"
+	"holdout/internal/api/logapi"
+	"holdout/internal/cluster"
+	"holdout/internal/gateway/upstream"
+	"holdout/internal/lab/simtest"
+)
+
+func (s scene) answersWith(p cluster.Process, status func() any) {
+	cfg := s.env.Config(s.Cluster, p)
+	stop, err := Serve(cfg, StatusView(cfg, status), func(*http.ServeMux) {})
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	s.t.Cleanup(stop)
+}
+
+func TestALeaderOutOfReachIsToldFromOneThatHasJustDied(t *testing.T) {
+	for headline, believed := range map[string]time.Duration{
+		"DEGRADED: writable, 3 of 3 sites voting (but c down), margin unknown": time.Hour,
+		"NOT WRITABLE": upstream.Silence,
+	} {
+		t.Run(headline, simtest.Subtest(func(t *testing.T) {
+			s, began := newScene(t), time.Now()
+			s.logSays(logapi.Status{Site: "b", Voters: everybody, Leader: "a", Refusal: "a leads"})
+			s.answersWith("x/gateway", func() any { return gatewayapi.Status{Writable: time.Since(began) <= believed, Leader: "a"} })
+			status := Collect(t.Context(), s.env.AdminClient(s.Cluster))
+			if text := status.String(); !strings.HasPrefix(text, headline) || strings.Contains(text, "a is down") == status.Writable {
+				t.Errorf("got:\n%s", text)
+			}
+		}))
+	}
+}
+
+func TestACommandHearsADistantCluster(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newScene(t)
+		for p, status := range map[cluster.Process]any{"b/log": lastSite, "x/gateway": gatewayapi.Status{Writable: true, Leader: "b"}} {
+			s.answersWith(p, func() any {
+				time.Sleep(1100 * time.Millisecond)
+				return status
+			})
+		}
+		s.logSays(logapi.Status{Site: "c", Refusal: "no leader"})
+		client := s.env.AdminClient(s.Cluster)
+		if remedy := Collect(t.Context(), client).Remedy; !strings.Contains(remedy, "they may be taking writes") {
+			t.Errorf("status, which cannot wait, does not admit its doubt: %s", remedy)
+		}
+		if leader, err := Leader(t.Context(), client); leader != "b/log" {
+			t.Errorf("the leader is %q (%v)", leader, err)
+		}
+		if warning := CollectPatiently(t.Context(), client).Without("b"); !strings.Contains(warning, "the last voting site") {
+			t.Errorf("the warning is %q", warning)
+		}
+	})
+}
