@@ -17,3 +17,6 @@ A time that comes later is ignored, since a freeze could lie between the command
 **Cost.** About ten bytes in each such answer.
 
 **Test.** `TestAGatewayOnAnEmptyFolderRidesOutTheOutage`.
+
+**A lead beside it, which showed no bug.** A reading had marked the line in which `keepTime` saves the time. A saved time is unsafe only if the log's time can later be lower, as after a recovery. It is saved under the era in which the server started, and a later era ignores it.
+A save that fails, or a folder that is put back, leaves an older time, which can only refuse more. `TestATimeKeptBeforeARecoveryDatesNoCommand` and `TestAKeptTimeThatIsOldDatesNoCommand` show both.

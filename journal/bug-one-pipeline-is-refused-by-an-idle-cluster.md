@@ -8,7 +8,7 @@
 It begins once all before it have taken effect. Nothing behind it leaves until it has ended.
 
 **What still waits.** Keys are not append-only, so no bookmark can date a scan. Every command waits for a scan before it.
-Letting reads pass was rejected, since a GET could then miss a key that the SCAN before it had listed. Such a mix runs at about ten scans a second on the demo, and one long pipeline of it is [slowed and not refused](bug-bulk-load-meets-its-deadline.md).
+Letting reads pass was rejected, since a GET could then miss a key that the SCAN before it had listed. Unless its scans can be [read ahead](bug-scans-cost-a-round-trip.md), such a mix runs at about ten scans a second on the demo, and one long pipeline of it is [slowed and not refused](bug-bulk-load-meets-its-deadline.md).
 
 **Wrong guesses.** We let a local BALANCE pass a scan too. `TestALocalReadIsNeverBeforeWhatItsConnectionHasSeen` showed that it could then be older than the scan, so local reads wait.
 At first DBSIZE still reached only 37 a second on an empty cluster, because each page was priced for 10,000 keys. It now asks for 1,000 until it has found as many, which costs a large count a round trip more.
