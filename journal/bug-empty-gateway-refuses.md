@@ -12,6 +12,8 @@ after the command came. All that the gateway sees is the same, and there the com
 **Fix.** From format 8, a log that does not lead tells the gateways the time of the last entry that its stores have applied. If that comes while the port is still shut, no command can be older, and it dates them as a kept time does.
 A time that comes later is ignored, since a freeze could lie between the command and it.
 
+On one real site whose log had restarted and whose witness was down, an INCR through an emptied gateway now waits 3.3 s and succeeds. It was refused before.
+
 **What no fix can cure.** If no log with a serving store answers in those 2 s, the two runs above still look the same. The gateway then refuses what has waited, and says why.
 
 **Cost.** About ten bytes in each such answer.

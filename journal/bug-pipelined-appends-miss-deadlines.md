@@ -15,9 +15,9 @@ But the price only makes the pipeline slow. With a deadline of 1 s, one quiet si
 **The cause.** [A long pipeline's deadlines start again](bug-bulk-load-meets-its-deadline.md), unless it has lived through an outage. One tick without a leader counted as that, and on busy cores this load can silence the leader for a moment.
 All that was past its first deadline was then refused at once. With a deadline of 3 s and the log stopped for 0.8 s, 324 APPENDs failed, each just after another had been answered.
 
-**The fix.** Only an outage of over half the deadline ends the patience, as the manual already said. None failed in the same run.
+**The fix.** Only an outage of over half the deadline ends the patience, as the manual already said. None failed in the same run. On a demo with very busy cores and that deadline, three pipelines of 1,900 took 21 to 26 s each, and none failed either.
 The stream had a second form of the mistake. It emptied a batch at the deadline that its commands had when they left, so a failover turned them into UNKNOWN. It now empties only a batch for which nobody waits.
 
-**Cost.** A command deep in a pipeline can be answered after its first deadline even if there was a failover meanwhile. An APPEND still costs as much as its value.
+**Cost.** A command deep in a pipeline can be answered after its first deadline even if there was a failover meanwhile. An APPEND still costs as much as its value. Before this fix, the first run of 3,000 was repeated and took the whole demo past 6 GiB of memory, so it was not run afterwards.
 
 **Tests.** `TestABulkLoadPastItsFirstDeadlineRidesOutOnlyAShortOutage`, `TestABatchIsNotEmptiedWhileItsClientWaits` and, for the regression, `TestAPipelineOfEqualAPPENDsIsNotSentAgainForEachOfThem`.

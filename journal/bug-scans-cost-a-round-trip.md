@@ -22,7 +22,8 @@ The first version fetched each scan by itself, which was not enough. On a small 
 | DBSIZE | 3.6 s, and growing | 0.12 s |
 | ACCOUNTS | 6.3 s, with 867 errors | 0.09 s |
 
-These are from `BenchmarkSharedConnection`, with the whole demo on three cores.
+These are from `BenchmarkSharedConnection`, with the whole demo on three cores. In runs of a minute, none of its nine kinds of read had an error, nor had their mix, and the last command waited at most 0.34 s.
+Another run had 100 DBSIZEs and 100 payments a second, a key written every 2 s, and two leaders killed. No reply failed or was older than an earlier one.
 
 **Cost.** While keys keep changing, a scan that waits is fetched twice. The failed check takes the place of the scan's usual stand-in, so it adds no round trip.
 
