@@ -377,7 +377,6 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [retried-post-does-not-join](bug-retried-post-does-not-join.md) | a retried POST does not wait for its original |
 | [open-holds-crowd-out-accounts](bug-open-holds-crowd-out-accounts.md) | open holds crowd accounts out of a log's memory; open |
 | [xinfo-fails-at-a-gap](bug-xinfo-fails-at-a-gap.md) | XINFO STREAM failed while the feed ended in a gap |
-| [pipeline-of-expires-is-refused](bug-pipeline-of-expires-is-refused.md) | each long value has the whole pipeline sent again; open |
 | [xinfo-fails-at-a-gap](bug-xinfo-fails-at-a-gap.md) | XINFO STREAM fails while the feed ends in a gap; open |
 | [pipeline-of-expires-is-refused](bug-pipeline-of-expires-is-refused.md) | each long value has the whole pipeline sent again |
 | [flapping-link](bug-flapping-link.md) | "can lose" counted on a link that failed every few seconds |
