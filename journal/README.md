@@ -57,6 +57,7 @@ Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage
 | [id-storage](id-storage.md) | an archive for settled ids, against Pebble alone |
 | [scrub](scrub.md) | comparing copies that differ physically, and what that costs clients |
 | [backup-repository](backup-repository.md) | incremental snapshots without the reading key, an archive of the log without a coordinator, and pruning without a lock |
+| [seeded-backup-tests](seeded-backup-tests.md) | which fixes to backups the seeded tests guard |
 | [backup](backup.md) | one position on many stores, and a restore that bypasses the log |
 
 | running it, and changing it | |
@@ -392,6 +393,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [reconcile-passes-a-backward-payment](bug-reconcile-passes-a-backward-payment.md) | a payment that went the wrong way, or in another currency, matched |
 | [one-hung-upload-leaves-a-gap](bug-one-hung-upload-leaves-a-gap.md) | one upload that hung left a gap in the archive |
 | [silent-log-leaves-a-gap](bug-silent-log-leaves-a-gap.md) | a gap stayed although a log had its entries, and a small log was trimmed past a new snapshot |
+| [prune-keeps-only-a-lost-history](bug-prune-keeps-only-a-lost-history.md) | after one empty listing, prune replaced sound snapshots with one of a lost history |
 | [unknown-region-goes-to-us-east-1](bug-unknown-region-goes-to-us-east-1.md) | requests for an unknown region of Amazon's went to us-east-1 |
 | [authority-switch-fails-a-backup](bug-authority-switch-fails-a-backup.md) | a change of the authority failed a running backup |
 | [account-listed-twice-counts-twice](bug-account-listed-twice-counts-twice.md) | an export of balances could have an account twice; two leads on `reconcile` that were no bugs |

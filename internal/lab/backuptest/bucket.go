@@ -4,6 +4,7 @@ package backuptest
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io/fs"
 	"maps"
 	"slices"
@@ -29,6 +30,7 @@ type contents struct {
 type object struct {
 	data     []byte
 	modified time.Time
+	cold     bool
 }
 
 // NewBucket returns an empty bucket that never fails.
@@ -48,6 +50,15 @@ func (b Bucket) Clone() Bucket {
 	return clone
 }
 
+// Freeze moves an object to a class of storage from which it cannot be read.
+func (b Bucket) Freeze(name string) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	o := b.objects[name]
+	o.cold = true
+	b.objects[name] = o
+}
+
 // Names lists the objects under a directory.
 func (b Bucket) Names(dir string) (names []string) {
 	for _, o := range b.listing(dir, "") {
@@ -61,7 +72,7 @@ func (b Bucket) listing(dir, after string) (all []objstore.Object) {
 	defer b.mu.Unlock()
 	for name, o := range b.objects {
 		if strings.HasPrefix(name, dir) && name > after {
-			all = append(all, objstore.Object{Name: name, Bytes: int64(len(o.data)), Modified: o.modified})
+			all = append(all, objstore.Object{Name: name, Bytes: int64(len(o.data)), Modified: o.modified, Cold: o.cold})
 		}
 	}
 	slices.SortFunc(all, func(x, y objstore.Object) int { return strings.Compare(x.Name, y.Name) })
@@ -84,7 +95,7 @@ func (b Bucket) String() string { return "memory" }
 // Put implements objstore.Bucket.
 func (b Bucket) Put(ctx context.Context, name string, data []byte) error {
 	return b.request(ctx, "put", name, func() error {
-		b.objects[name] = object{bytes.Clone(data), time.Now()}
+		b.objects[name] = object{data: bytes.Clone(data), modified: time.Now()}
 		return nil
 	})
 }
@@ -95,6 +106,8 @@ func (b Bucket) Get(ctx context.Context, name string) (data []byte, err error) {
 		o, ok := b.objects[name]
 		if data = bytes.Clone(o.data); !ok {
 			return fs.ErrNotExist
+		} else if o.cold {
+			return errors.New("InvalidObjectState")
 		}
 		return nil
 	})

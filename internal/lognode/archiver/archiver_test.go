@@ -350,12 +350,16 @@ func TestASiteWithAShortLogLeavesNoGapThatAnotherCanAvoid(t *testing.T) {
 // rebuiltInAnOutage returns a rig that is cut off from the object store, and in which only ash has the next entries of the archive.
 func rebuiltInAnOutage(t *testing.T) *rig {
 	r := settled(t)
+	r.rebuildInAnOutage()
+	return r
+}
+
+func (r *rig) rebuildInAnOutage() {
 	r.cutOffAll(true)
 	r.pass(10 * time.Second)
 	for _, name := range []string{"chi", "dal"} {
 		r.sites[name].base.Store(uint64(r.released().Index))
 	}
-	return r
 }
 
 func TestAnUploadThatHangsLeavesNoGap(t *testing.T) {

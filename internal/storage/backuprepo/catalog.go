@@ -22,17 +22,21 @@ func (r *Repository) Catalog(ctx context.Context) (c Catalog, err error) {
 	if c.Snapshots, err = r.Snapshots(ctx); err != nil {
 		return c, err
 	}
-	err = persist(ctx, func() error {
-		c.Segments = nil
-		return r.Segments(ctx, Stamp{}, func(s Segment) bool {
-			c.Segments = append(c.Segments, s)
-			return true
-		})
-	})
-	if err == nil {
+	if c.Segments, err = r.allSegments(ctx); err == nil {
 		err = r.findStrays(ctx, &c)
 	}
 	return c, err
+}
+
+func (r *Repository) allSegments(ctx context.Context) (all []Segment, err error) {
+	err = persist(ctx, func() error {
+		all = nil
+		return r.Segments(ctx, Stamp{}, func(s Segment) bool {
+			all = append(all, s)
+			return true
+		})
+	})
+	return all, err
 }
 
 // EndFrom returns the last position of any snapshot or segment, or from if none ends later. It lists only those that do.

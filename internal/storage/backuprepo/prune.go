@@ -1,6 +1,7 @@
 package backuprepo
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -46,7 +47,7 @@ type Pruned struct {
 //  4. It reads the provisional manifests, and then the final ones. A draft without a marker in step 3 has written one of them, or will fail.
 //  5. It deletes the data of step 2 that no manifest of step 4 refers to.
 func (r *Repository) Prune(ctx context.Context, o PruneOptions) (Pruned, error) {
-	catalog, err := r.Catalog(ctx)
+	catalog, err := r.confirmedCatalog(ctx)
 	if err != nil {
 		return Pruned{}, err
 	}
@@ -93,6 +94,21 @@ func (r *Repository) Prune(ctx context.Context, o PruneOptions) (Pruned, error) 
 		return done, nil
 	}
 	return done, r.deleteAll(ctx, unneeded, r.counter(len(unneeded)))
+}
+
+// confirmedCatalog has the segments of two listings. If one lacked them, a snapshot of a lost history would seem to have no log that contradicts it.
+func (r *Repository) confirmedCatalog(ctx context.Context) (Catalog, error) {
+	earlier, err := r.allSegments(ctx)
+	if err != nil {
+		return Catalog{}, err
+	}
+	c, err := r.Catalog(ctx)
+	c.Segments = append(c.Segments, earlier...)
+	slices.SortFunc(c.Segments, func(a, b Segment) int {
+		return cmp.Or(a.Last.Compare(b.Last), cmp.Compare(a.After, b.After), cmp.Compare(a.Site, b.Site))
+	})
+	c.Segments = slices.Compact(c.Segments)
+	return c, err
 }
 
 // drop takes step 1 of Prune. A dry run returns the names of the manifests and markers instead.

@@ -44,7 +44,7 @@ func (r *Repository) chooseRetention(ctx context.Context, c Catalog, o PruneOpti
 		candidates = candidates[:i]
 	}
 	// After old disks or a forced recovery, an entry can be newer than a snapshot at a later position.
-	firstWanted := slices.IndexFunc(c.Segments, func(s Segment) bool { return s.Last.Time().After(k.since) })
+	firstWanted := slices.IndexFunc(c.Segments, func(s Segment) bool { return !s.Last.Time().Before(k.since) })
 	for _, s := range slices.Backward(candidates) {
 		wish := retention{oldest: s, since: k.since, sound: true}
 		if !slices.ContainsFunc(c.Snapshots, func(s Snapshot) bool { return !wish.keeps(s) }) { // it would replace none, so it is not worth reading

@@ -196,6 +196,10 @@ func TestASnapshotOfALostHistoryReplacesNothing(t *testing.T) {
 		for _, entries := range []int{entriesBefore, 2, 30} {
 			last := kept.advance(entries).Last.Index
 			kept.prune(PruneOptions{Now: kept.now, Keep: time.Millisecond})
+			for n := range int64(4) {
+				lying, _ := withEmptyListing(kept.bucket, n+1)
+				_, _ = kept.keyless(lying).Prune(t.Context(), PruneOptions{Now: kept.now}) // it may refuse
+			}
 			kept.expectRestore(fmt.Sprint(first.ID, "-", last), last)
 		}
 		kept.expectRestore("", kept.Last().Index)

@@ -27,6 +27,10 @@ type storm struct {
 	damaged bool
 	// altered has the names of all such objects. A restore from a snapshot that uses one fails, as verify says.
 	altered map[string]bool
+	// lost has the ids of the snapshots whose history was given up.
+	lost map[string]bool
+	// past makes the same history again in another world.
+	past []func(*world)
 }
 
 type openDraft struct {
@@ -38,9 +42,7 @@ type openDraft struct {
 func TestWhatIsListedAsRestorableIsRestoredExactly(t *testing.T) {
 	for seed := range *storms {
 		t.Run(fmt.Sprint("seed ", seed), simtest.Subtest(func(t *testing.T) {
-			s := &storm{world: newWorld(t), dice: rand.New(rand.NewPCG(seed, 0)), altered: map[string]bool{}}
-			s.now = time.Now()
-			s.useNewKey()
+			s := newStorm(t, seed)
 			s.advance(10)
 			s.snapshot(DraftOptions{})
 			steps := []func(){s.beginBackup, s.beginBackup, s.beginBackup, s.endBackup, s.endBackup, s.endBackup, s.pruneAmidFaults, s.pruneAmidFaults, s.upset}
@@ -54,7 +56,27 @@ func TestWhatIsListedAsRestorableIsRestoredExactly(t *testing.T) {
 			}
 			s.checkTimeline()
 		}))
+		t.Run(fmt.Sprint("seed ", seed, " with mishaps"), simtest.Subtest(func(t *testing.T) { newStorm(t, seed).sufferMishaps() }))
 	}
+}
+
+func newStorm(t *testing.T, seed uint64) *storm {
+	s := &storm{world: newWorld(t), dice: rand.New(rand.NewPCG(seed, 0)), altered: map[string]bool{}, lost: map[string]bool{}}
+	began := time.Now()
+	s.happen(func(w *world) { w.now = began })
+	s.useNewKey()
+	return s
+}
+
+// happen adds to the cluster's history.
+func (s *storm) happen(event func(*world)) {
+	s.past = append(s.past, event)
+	event(s.world)
+}
+
+func (s *storm) advance(entries int) Segment {
+	s.happen(func(w *world) { w.churn(entries) })
+	return s.archive(s.archived)
 }
 
 func (s *storm) beginBackup() {
@@ -97,7 +119,7 @@ func (s *storm) upset() {
 		s.useNewKey()
 		s.identities = append(s.identities, old...)
 	case 1:
-		s.Elect(logpos.Term(max(s.Term.Era()+1, logpos.FirstEra) * logpos.EraTerms))
+		s.happen(func(w *world) { w.Elect(logpos.Term(max(w.Term.Era()+1, logpos.FirstEra) * logpos.EraTerms)) })
 		s.archived = s.Last().Index
 	default:
 		if s.damaged || slices.ContainsFunc(s.drafts, func(d openDraft) bool { return d.options.Full }) {
@@ -126,7 +148,7 @@ func (s *storm) piecesOf(snapshot Snapshot) []piece {
 }
 
 func (s *storm) spoiled(snapshot Snapshot) bool {
-	return slices.ContainsFunc(s.piecesOf(snapshot), func(p piece) bool { return s.altered[p.name] })
+	return s.lost[snapshot.ID] || slices.ContainsFunc(s.piecesOf(snapshot), func(p piece) bool { return s.altered[p.name] })
 }
 
 // ways has a target for each moment to which the names lead from a snapshot without damage.
