@@ -64,6 +64,9 @@ async function transfer(id, from, to, amount, since) {
 
 if (gateways.length === 0) throw new Error("give each gateway's HOST:PORT, the nearest first");
 for await (const line of createInterface({ input: process.stdin })) {
+  // Bytes that are no UTF-8 arrive as U+FFFD, so two ids could become one. A leading byte order mark is trimmed,
+  // but only some languages take a later one, or U+0085, for a space.
+  if (/[\uFFFD\u0085]|.\uFEFF/s.test(line)) throw new Error(`"${line}" is not ID FROM TO AMOUNT [SINCE] in plain UTF-8`);
   const [id, from, to, amount, since, extra] = line.trim().split(/\s+/);
   if (!/^[1-9]\d*$/.test(amount) || (since && !/^[1-9]\d*$/.test(since)) || extra) throw new Error(`"${line}" is not ID FROM TO AMOUNT [SINCE]`);
   try {

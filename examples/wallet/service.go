@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"net/http"
 	"regexp"
+	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/redis/go-redis/v9"
 )
@@ -74,6 +76,9 @@ func (l *ledger) service() http.Handler {
 				http.Error(w, err.Error(), http.StatusBadRequest)
 			} else if asked.Order == "" || path == "/refund" && asked.Refund == "" {
 				http.Error(w, "each request needs an order, and a refund needs its own name too", http.StatusBadRequest)
+			} else if strings.ContainsRune(asked.Order+asked.Refund+asked.Customer+asked.Shop, utf8.RuneError) {
+				// The decoder puts that in the place of all that it cannot read, so two orders could get one id.
+				http.Error(w, "names must be in UTF-8", http.StatusBadRequest)
 			} else {
 				l.answer(r.Context(), w, command(asked))
 			}

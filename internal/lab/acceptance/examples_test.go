@@ -26,6 +26,7 @@ func TestExamplesInGo(t *testing.T) {
 		t.Fatalf("%v: %s", err, output)
 	}
 	refuseMisspeltAmounts(t, program)
+	keepIDsAsTheyAre(t, program)
 	payThroughFailures(t, program)
 	heedRefusalsAndTheRetention(t, program)
 }
@@ -34,6 +35,7 @@ func TestExamplesInNode(t *testing.T) {
 	t.Parallel()
 	program := filepath.Join(installIORedis(t), "pay.js")
 	refuseMisspeltAmounts(t, "node", program)
+	keepIDsAsTheyAre(t, "node", program)
 	payThroughFailures(t, "node", program)
 	heedRefusalsAndTheRetention(t, "node", program)
 }
@@ -46,6 +48,18 @@ func refuseMisspeltAmounts(t *testing.T, command ...string) {
 		example.Stdin = strings.NewReader("p alice bob " + amount + " 1\n")
 		if output, err := example.CombinedOutput(); err == nil || !strings.Contains(string(output), "is not ID FROM TO AMOUNT") {
 			t.Errorf("the amount %s gave %v: %s", amount, err, output)
+		}
+	}
+}
+
+// keepIDsAsTheyAre needs no cluster either.
+func keepIDsAsTheyAre(t *testing.T, command ...string) {
+	const refused = "in plain UTF-8"
+	for id, want := range map[string]string{"\ufeffp": "^p unresolved", "müller": "^müller unresolved", "m\xfcller": refused, "p\ufeff": refused, "p\u0085": refused} {
+		example := exec.Command(command[0], append(command[1:], "127.0.0.1:1")...)
+		example.Stdin = strings.NewReader(id + " alice bob 1 1\r\n")
+		if output, err := example.CombinedOutput(); (err != nil) != (want == refused) || !regexp.MustCompile(want).Match(output) {
+			t.Errorf("the id %q gave %v: %q", id, err, output)
 		}
 	}
 }
@@ -174,6 +188,9 @@ func TestTheWalletCapturesAgainAfterARefusal(t *testing.T) {
 	expect(t, bank, "OPEN cafe 0", 1)
 	w.start()
 	w.expect("/authorize", `"order": "1", "amount": 2000`, `"balance":0`)
+	for _, order := range []string{"m\xfcller", `\ud800`} {
+		w.expect("/authorize", `"order": "`+order+`", "amount": 1`, `^names must be in UTF-8`)
+	}
 	for _, replayed := range []string{"0", "1"} {
 		w.expect("/capture", `"order": "1", "amount": 2000, "tip": 300`, `^NOFUNDS`)
 		w.expect("/capture", `"order": "1", "amount": 2000, "attempt": 1`, `"replayed":"`+replayed)
