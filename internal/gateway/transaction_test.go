@@ -78,3 +78,15 @@ func TestASubcommandThatRedisWouldNotQueueDoomsTheMULTI(t *testing.T) {
 	}
 	c.send("MULTI", "INCR n", "CLIENT TRACKING MAYBE", "EXEC").expect("OK", "QUEUED", "QUEUED", "[1 -ERR syntax error]") // Redis finds this only at EXEC
 }
+
+// The upgrade may have been finished meanwhile, and the payment made through another gateway.
+func TestAGatewayWithoutALeaderDoesNotSayThatAFormatIsInactive(t *testing.T) {
+	w := startBeforeTheLedger(t)
+	w.do(func() { w.leader = "" })
+	w.await("the loss of the leader", func() bool { return !w.server.Glance().Writable })
+	converse(w.connect(), `
+		POST p LEGS a b 1 => -UNAVAILABLE this needs format 7...
+		XREAD STREAMS postings 0 => -UNAVAILABLE this needs format 7...
+		READONLY => -UNAVAILABLE this needs format 7...
+		CONFIG GET id_window => []`)
+}

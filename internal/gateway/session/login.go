@@ -109,6 +109,9 @@ func (s *session) authorize(command engine.Command) (engine.Command, error) {
 	signed := command.By(s.signature, s.service.Config.Layout.Current().Format)
 	if signed.IsConstant() && !command.IsConstant() {
 		refusal, _ := signed.Constant()
+		if string(refusal.Text) == string(engine.ReplyNeedsUpgrade.Text) {
+			refusal = s.service.lacksLedger()
+		}
 		return command, errors.New(string(refusal.Text))
 	}
 	return signed, nil

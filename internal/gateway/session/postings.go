@@ -1,7 +1,6 @@
 package session
 
 import (
-	"holdout/internal/engine"
 	"holdout/internal/format"
 	"holdout/internal/gateway/feed"
 	"holdout/internal/gateway/upstream"
@@ -25,7 +24,7 @@ func (s *session) readPostings(args [][]byte) {
 func (s *session) refuseBeforeLedger() bool {
 	early := s.service.Config.Layout.Current().Format < format.Third
 	if early {
-		s.reply(engine.ReplyNeedsUpgrade)
+		s.reply(s.service.lacksLedger())
 	}
 	return early
 }

@@ -9,7 +9,7 @@ import (
 // Gateways of release 1.1.0 refuse the command, so all gateways do until the upgrade is finished.
 func (s *session) readOnly([][]byte) engine.Reply {
 	if s.service.Config.Layout.Current().Format < format.Third {
-		return engine.ReplyNeedsUpgrade
+		return s.service.lacksLedger()
 	}
 	s.localReads = true
 	return engine.OK

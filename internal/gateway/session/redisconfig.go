@@ -32,7 +32,7 @@ func (s *session) idSettings() [][2]string {
 	// The longest setting of any gateway or store counts, so the cluster keeps ids for at least this gateway's.
 	retention := engine.Retention(layout.Settings.IDRetention)
 	settings, window := [][2]string{{"id_retention", seconds(retention)}}, time.Duration(s.service.IDWindow.Load())
-	if layout.Format < format.Fourth { // no leader tells
+	if layout.Format < format.Fourth && s.service.surelyBefore(format.Fourth) { // no leader tells
 		window = retention
 	}
 	if window > 0 {

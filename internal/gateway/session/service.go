@@ -99,6 +99,8 @@ type Service struct {
 	scripts      scripts
 	pending      preauth.Limiter // of clients that have yet to log in
 	failedLogins atomic.Uint64
+
+	confirmation atomic.Pointer[confirmation] // see surelyBefore
 }
 
 // FailedLogins counts them since the gateway started.
