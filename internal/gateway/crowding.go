@@ -32,9 +32,15 @@ func (c *crowding) note(host netip.Addr, now time.Duration) {
 }
 
 // recent tells whether the gateway lacked room for every host, and which hosts it singled out.
-func (c *crowding) recent(now time.Duration) (full bool, fullFor []string) {
+// A host that Sentinel sends elsewhere is no longer refused here, so its room is looked at.
+func (c *crowding) recent(now time.Duration, hasRoom func(netip.Addr) bool) (full bool, fullFor []string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	for host := range c.at {
+		if host != everyHost && !hasRoom(host) {
+			c.at[host] = now
+		}
+	}
 	c.forget(now)
 	for host := range c.at {
 		if host == everyHost {

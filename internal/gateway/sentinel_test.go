@@ -132,6 +132,8 @@ func TestAGatewayTellsItsSiblingsForWhomItLacksRoom(t *testing.T) {
 	}
 	w.connect().expect("-ERR max number of clients reached")
 	expectCrowding(false, "127.0.0.1")
+	w.clock.jump(crowdedFor) // the host has kept its connections, and tried no more
+	expectCrowding(false, "127.0.0.1")
 	for host := range byte(limit / 2) {
 		connect(2 + host)
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"net/netip"
 	"syscall"
 	"time"
 
@@ -112,7 +113,10 @@ func (s *Server) health() siblings.Health {
 	if s.limits.full(connections) {
 		s.shards.crowding.note(everyHost, now)
 	}
-	full, fullFor := s.shards.crowding.recent(now)
+	full, fullFor := s.shards.crowding.recent(now, func(host netip.Addr) bool {
+		_, _, room := s.shards.roomFor(host, &s.limits)
+		return room
+	})
 	var ofShards []siblings.Health
 	s.shards.each(func(sh *shard) { ofShards = append(ofShards, sh.outages.Health(sh.takesWrites(), sh.now)) })
 	health := siblings.Worst(ofShards)

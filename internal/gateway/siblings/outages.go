@@ -5,11 +5,15 @@ import "time"
 // recovery is how long a gateway must take writes again before the clients that have left it are sent back.
 const recovery = 10 * time.Second
 
+// always is longer than any outage, and can be added to.
+const always = time.Duration(1 << 62)
+
 // Outages is a gateway's memory of when it took no writes. Each move closes a client's connections,
 // so a brief outage moves nobody, and a gateway whose link comes and goes does not get its clients back in between.
 type Outages struct {
 	everWritable         bool
 	writable, unwritable time.Duration // when it was last seen so
+	steady               time.Duration // when it last had a whole second of writes behind it, or zero
 	recovered            time.Duration // when the last long outage is forgiven
 }
 
@@ -17,6 +21,9 @@ type Outages struct {
 func (o *Outages) Note(writable bool, now time.Duration) {
 	if writable {
 		o.everWritable, o.writable = true, now
+		if now-o.unwritable >= settled {
+			o.steady = now
+		}
 		return
 	}
 	if o.unwritable = now; o.everWritable && now-o.writable >= settled {
@@ -27,8 +34,12 @@ func (o *Outages) Note(writable bool, now time.Duration) {
 // Health fills in what a gateway says of its writes.
 func (o *Outages) Health(writable bool, now time.Duration) Health {
 	o.Note(writable, now)
+	outFor := now - o.steady
+	if o.steady == 0 {
+		outFor = always
+	}
 	return Health{
-		Writable: writable, WritableFor: now - o.unwritable,
+		Writable: writable, WritableFor: now - o.unwritable, OutFor: outFor,
 		Faltering: !writable && o.everWritable && now-o.writable < settled, Recovering: now < o.recovered,
 	}
 }
@@ -39,6 +50,7 @@ func Worst(parts []Health) Health {
 	for _, h := range parts[1:] {
 		tolerable := (worst.Writable || worst.Faltering) && (h.Writable || h.Faltering)
 		worst.Writable, worst.WritableFor = worst.Writable && h.Writable, min(worst.WritableFor, h.WritableFor)
+		worst.OutFor = max(worst.OutFor, h.OutFor)
 		worst.Faltering, worst.Recovering = tolerable && !worst.Writable, worst.Recovering || h.Recovering
 	}
 	return worst

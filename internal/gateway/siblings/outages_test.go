@@ -17,11 +17,14 @@ func TestFaultsOfLinksDoNotMoveClientsToAndFro(t *testing.T) {
 		own, others fault
 		moves       int
 	}{
-		"a stall of half a second":         {during(2000*ms, 2500*ms), never, 0},
-		"a failover that it notices first": {during(2000*ms, 3200*ms), during(2300*ms, 3000*ms), 0},
-		"a long outage of the cluster":     {during(2000*ms, 9200*ms), during(2300*ms, 9000*ms), 0},
-		"a cut":                            {during(2000*ms, 9000*ms), never, 2},
-		"a link that flaps":                {func(at time.Duration) bool { return at < 20000*ms && at%(4000*ms) >= 2000*ms }, never, 2},
+		"a stall of half a second":           {during(2000*ms, 2500*ms), never, 0},
+		"a failover that it notices first":   {during(2000*ms, 3200*ms), during(2300*ms, 3000*ms), 0},
+		"a long outage of the cluster":       {during(2000*ms, 9200*ms), during(2300*ms, 9000*ms), 0},
+		"a cut":                              {during(2000*ms, 9000*ms), never, 2},
+		"a handover during a cut":            {during(2000*ms, 30000*ms), during(9000*ms, 9200*ms), 2},
+		"a failover during a cut":            {during(2000*ms, 30000*ms), during(9000*ms, 11000*ms), 2},
+		"a failover before its first leader": {during(0, 30000*ms), during(9000*ms, 11000*ms), 2},
+		"a link that flaps":                  {func(at time.Duration) bool { return at < 20000*ms && at%(4000*ms) >= 2000*ms }, never, 2},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			e := newEntry()

@@ -43,9 +43,12 @@ type Health struct {
 	WritableFor time.Duration // without a break
 	Faltering   bool          // it takes no writes, but did until under a second ago
 	Recovering  bool          // it has lately been without writes for longer than that
+	OutFor      time.Duration // since it last had a whole second of writes behind it, or zero if it has now
 	Full        bool          // it has lately had no room for any new connection
 	FullFor     []string      // the hosts that it has lately turned away for having too many
 }
+
+func (h Health) keepsClients() bool { return (h.Writable || h.Faltering) && !h.Recovering }
 
 // Siblings is one gateway's knowledge of those of its entry point, itself included.
 type Siblings struct {
@@ -76,19 +79,24 @@ func (s *Siblings) Choose(gateways []cluster.Process, host string) (chosen clust
 	rank := func(p cluster.Process) uint64 { return xxhash.Sum64String(host + " " + string(p)) }
 	ranked := slices.SortedFunc(slices.Values(gateways), func(a, b cluster.Process) int { return cmp.Compare(rank(a), rank(b)) })
 	probes := s.probe(ranked)
-	var toBeat time.Duration // for how long the chosen one has taken writes
+	var toBeat Health // of the chosen one
 	for i := 0; i < len(ranked); i++ {
 		switch health := probes[i].await(); {
 		case !health.Accepting:
 		case i < len(gateways) && (health.Full || slices.Contains(health.FullFor, host)):
 			// It goes to the back, since it still serves the connections that it has.
 			ranked, probes = append(ranked, ranked[i]), append(probes, probes[i])
-		case chosen == "" && (health.Writable || health.Faltering) && !health.Recovering:
+		case chosen == "" && health.keepsClients():
 			return ranked[i], true
 		case chosen == "":
-			chosen, toBeat = ranked[i], health.WritableFor
-		case health.Writable && health.WritableFor >= toBeat+settled:
+			chosen, toBeat = ranked[i], health
+		case health.Writable && health.WritableFor >= toBeat.WritableFor+settled:
 			return ranked[i], true
+		case !toBeat.Writable && health.OutFor > 0 && toBeat.OutFor >= health.OutFor+settled:
+			// The clients came here before this one's own outage, which may be only a change of leader.
+			if chosen, toBeat = ranked[i], health; health.keepsClients() {
+				return chosen, true
+			}
 		}
 	}
 	return chosen, chosen != ""
