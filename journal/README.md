@@ -453,3 +453,9 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [readdress-stops-the-indispensable-log](bug-readdress-stops-the-indispensable-log.md) | a change of layout stopped a needed log, the only copy or the last live gateway |
 | [far-operator-recovers-a-working-cluster](bug-far-operator-recovers-a-working-cluster.md) | a second's silence was taken for "no leader", and a forced recovery lost payments |
 | [far-status-fails-on-one-denial](bug-far-status-fails-on-one-denial.md) | status took one near denial for everybody's, and an unreachable leader for a dead one |
+| [examples-change-the-id](bug-examples-change-the-id.md) | a byte order mark made an example pay twice, and two ids that were no UTF-8 became one |
+| [new-gateway-refuses-a-payment-that-was-made](bug-new-gateway-refuses-a-payment-that-was-made.md) | a gateway took its old file's format for the active one, and gave a retry a final ERR |
+| [push-renames-a-shared-machine](bug-push-renames-a-shared-machine.md) | `deploy/push` gave a machine with two places the name of the last |
+| [failover-sends-clients-to-the-cut-off-gateway](bug-failover-sends-clients-to-the-cut-off-gateway.md) | during a change of leader, Sentinel named a gateway that had long been cut off |
+| [sentinel-moves-a-crowded-host-every-minute](bug-sentinel-moves-a-crowded-host-every-minute.md) | Sentinel forgot after a minute that a host still had no room at a gateway |
+| [roll-goes-by-an-old-answer](bug-roll-goes-by-an-old-answer.md) | `deploy/roll` asked before its upload, and `safe-to-stop --wait` kept its first layout |

@@ -6,8 +6,10 @@
 
 **Cause.** The command [went by the old file](bug-far-operator-skips-added-processes.md), and the leader relies on the command's check.
 
-**Fix.** The command starts from the logs' layout, or fails. After the operator has agreed, `RaiseFormat` takes the layout from the leader, and checks its processes. So it also sees those that were added while the prompt was open. The check and the order are still two requests, so add no process of the old release while the command runs.
+**Fix.** The command starts from the logs' layout, or fails. After the operator has agreed, `RaiseFormat` takes the layout from the leader, and checks its processes. So it also sees those that were added while the prompt was open.
 
-**Test.** `TestAFarOperatorWithAnOldFileMissesNoProcess`.
+The check and the order are two requests, and at first a process could be added between them. The order now lists the processes that the cluster had at the check, and the leader refuses it if there are more. The layout's version would not do, since each move of a partition raises that. A leader of 1.2.0 refuses unknown fields, so only a raise to format 8 or later has the list.
+
+**Tests.** `TestAFarOperatorWithAnOldFileMissesNoProcess`, `TestARaiseIsRefusedIfAProcessIsAddedAfterTheCheck`.
 
 **Cost.** Two more requests.

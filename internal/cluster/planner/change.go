@@ -30,6 +30,8 @@ type Change struct {
 
 	// Format raises the active format. The operator's command has checked that every process speaks it.
 	Format format.Version `json:"format,omitempty"`
+	// Checked, unless empty, is the processes that the cluster had at that check. Only a leader that speaks format.Fourth reads it.
+	Checked []cluster.Process `json:"checked,omitempty"`
 
 	// A new place gets its host number and its placement here.
 	AddSite  *cluster.Site  `json:"add_site,omitempty"`
@@ -136,6 +138,10 @@ func (e *edit) setMoveRate() error {
 func (e *edit) raiseFormat() error {
 	if e.Format <= e.next.Format {
 		return nil
+	}
+	added := slices.DeleteFunc(e.next.Processes(), func(p cluster.Process) bool { return slices.Contains(e.Checked, p) })
+	if len(e.Checked) > 0 && len(added) > 0 {
+		return fmt.Errorf("%v joined after the releases were checked, so nothing was changed; run this again", added)
 	}
 	e.next.Format = e.Format
 	e.did("format %d is active", e.Format)

@@ -30,7 +30,7 @@ func Status(ctx context.Context, client *adminrpc.Client, collect func(context.C
 	if status.NewerLayoutAt() == "" {
 		return status, nil
 	}
-	current, err := withLayoutOf(ctx, client, status.NewerLayoutAt())
+	current, err := WithLayoutOf(ctx, client, status.NewerLayoutAt())
 	if err == nil {
 		return collect(ctx, current), nil
 	}
@@ -40,7 +40,8 @@ func Status(ctx context.Context, client *adminrpc.Client, collect func(context.C
 	return admin.Status{}, err
 }
 
-func withLayoutOf(ctx context.Context, client *adminrpc.Client, log cluster.Process) (*adminrpc.Client, error) {
+// WithLayoutOf gives a client with a log's layout, if that is newer.
+func WithLayoutOf(ctx context.Context, client *adminrpc.Client, log cluster.Process) (*adminrpc.Client, error) {
 	ctx, cancel := context.WithTimeout(ctx, logPatience)
 	defer cancel()
 	layout, err := LayoutAt(ctx, client, log)

@@ -20,7 +20,7 @@ import (
 func RaiseFormat(ctx context.Context, client *adminrpc.Client, to format.Version, ignored []string) error {
 	leader, err := admin.Leader(ctx, client)
 	if err == nil {
-		client, err = withLayoutOf(ctx, client, leader)
+		client, err = WithLayoutOf(ctx, client, leader)
 	}
 	if err != nil {
 		return fmt.Errorf("nothing was changed: %w", err)
@@ -31,7 +31,11 @@ func RaiseFormat(ctx context.Context, client *adminrpc.Client, to format.Version
 	} else if next != to {
 		return fmt.Errorf("nothing was changed: the processes now speak format %d, not %d", next, to)
 	}
-	if _, err := Make(ctx, client, planner.Change{Format: to}); err != nil {
+	raise := planner.Change{Format: to}
+	if to >= format.Fourth {
+		raise.Checked = client.Cluster.Processes()
+	}
+	if _, err := Make(ctx, client, raise); err != nil {
 		return err
 	}
 	gateways := slices.DeleteFunc(slices.Collect(maps.Keys(software.Processes)), func(p cluster.Process) bool { return p.Role() != cluster.RoleGateway })

@@ -12,8 +12,10 @@ import (
 	"holdout/internal/api/storeapi"
 	"holdout/internal/api/witnessapi"
 	"holdout/internal/cluster"
+	"holdout/internal/cluster/planner"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/net/adminrpc"
+	"holdout/internal/operator/reshape"
 	"holdout/internal/voting/policy"
 	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/quorum"
@@ -166,4 +168,22 @@ func TestAGatewayWhoseClockHasStoppedIsNoSpare(t *testing.T) {
 	if err := s.mayStop("nyc/gateway", nil); err == nil || !strings.Contains(err.Error(), "no other gateway") {
 		t.Errorf("stopping the only gateway whose clock runs: %v", err)
 	}
+}
+
+func TestAWaitCoversAProcessThatWasAddedMeanwhile(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, lead := settled(3)
+		grown, _, err := planner.Change{Site: "chi", AddStores: []cluster.Endpoint{{Peer: "127.0.0.2:1", Admin: "127.0.0.2:2"}}}.Apply(s.cluster)
+		if err != nil {
+			t.Fatal(err)
+		}
+		lead.Voting.Leading, lead.Layout = true, grown.Version
+		env, mux := simtest.NewEnv(t), http.NewServeMux()
+		reshape.HandleLayout(mux, cluster.NewLive(grown))
+		mux.HandleFunc("/status", func(w http.ResponseWriter, _ *http.Request) { adminrpc.WriteJSON(w, lead) })
+		env.ServeAdmin(t, grown, s.leader, mux)
+		if err := Check(t.Context(), env.AdminClient(s.cluster), "den/gateway", nil); err == nil || !strings.Contains(err.Error(), "chi/store-2 does not answer") {
+			t.Errorf("it does not wait for the new store: %v", err)
+		}
+	})
 }
