@@ -25,5 +25,7 @@ A gateway reports that its clock did not move during the round trip of a status.
 
 `TestStatusIsTakenAtItsWord` runs three seeds on real processes, with a nearly full disk, stopped clocks, dead witnesses and an old cluster file. It loses as many sites as status allows, and then stops whatever is called safe. A payment must succeed after each step.
 It waits for the seats to follow each fault, and not for 15 s, so it does not depend on the machine's speed. `-word-seed` chooses other seeds. The full disk is an answer to `statfs`, which needs no privileges.
+At first all three clusters had such disks, whose every call passes through the test's process. With nine clusters on three cores, 31 of 36 runs then failed before the first fault, though nine plain demos ran there.
+Now only the cluster that fills a disk has them, and with six clusters on three cores all 18 runs passed.
 
 **The cost.** Status says "can lose 0" from the settling of a dispute until the other copies are proved or replaced, which is true.

@@ -28,19 +28,14 @@ var wordSeed = flag.Uint64("word-seed", 1, "the first of the seeds with which st
 // and then whatever is called safe to stop is stopped, until nothing is. Payments must go on after each step.
 func TestStatusIsTakenAtItsWord(t *testing.T) {
 	t.Parallel()
-	for i, ailments := range [][]func(*believer){
-		{(*believer).killWitness, (*believer).stopClock},
-		{(*believer).fillDisk, (*believer).stopClock},
-		{(*believer).killWitness, (*believer).killWitness, (*believer).killWitness},
-	} {
+	for i, test := range []struct{ deadWitnesses, fullDisks, stoppedClocks int }{{1, 0, 1}, {0, 1, 1}, {3, 0, 0}} {
 		seed := *wordSeed + uint64(i)
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			b := newBeliever(t, seed)
-			for _, ail := range ailments {
-				b.awaitSettled()
-				ail(b)
-			}
+			b := newBeliever(t, seed, test.fullDisks > 0)
+			b.suffer(test.deadWitnesses, b.killWitness)
+			b.suffer(test.fullDisks, b.fillDisk)
+			b.suffer(test.stoppedClocks, b.stopClock)
 			b.awaitSettled()
 			allowed := b.AwaitStatus("a site to spare", func(s admin.Status) bool { return s.CanLose > 0 }).CanLose
 			t.Logf("status says that it can lose %d", allowed)
@@ -66,10 +61,11 @@ type believer struct {
 	payments int
 }
 
-func newBeliever(t *testing.T, seed uint64) *believer {
+// With faultyDisks, every call to a disk passes through this process, which the other tests keep busy.
+func newBeliever(t *testing.T, seed uint64, faultyDisks bool) *believer {
 	b := &believer{Demo: demotest.New(t), t: t, dice: rand.New(rand.NewPCG(seed, 0)), oldFile: filepath.Join(t.TempDir(), "cluster.toml")}
 	var err error
-	b.servers, err = demo.Start(demo.Options{Dir: b.Dir, BasePort: b.BasePort, Stores: 1, NoDelay: true, FaultyDisks: true, Binary: demotest.Binary(t), Notices: t.Output()})
+	b.servers, err = demo.Start(demo.Options{Dir: b.Dir, BasePort: b.BasePort, Stores: 1, NoDelay: true, FaultyDisks: faultyDisks, Binary: demotest.Binary(t), Notices: t.Output()})
 	if errors.Is(err, disks.ErrUnsupported) {
 		demotest.CannotRun(t, err.Error())
 	}
@@ -109,6 +105,13 @@ func (b *believer) end(verb string, target string) {
 	must(b.t, b.servers.Inject(demo.Fault{Verb: verb, Args: []string{target}}))
 	b.down = append(b.down, b.Cluster().ProcessesOf(target)...)
 	b.pay()
+}
+
+func (b *believer) suffer(times int, ailment func()) {
+	for range times {
+		b.awaitSettled()
+		ailment()
+	}
 }
 
 func (b *believer) killWitness() { b.end("kill", string(cluster.WitnessAt(b.draw(&b.entries)))) }
