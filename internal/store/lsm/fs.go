@@ -61,6 +61,15 @@ type FS struct {
 // Unwrap gives the file system underneath.
 func (p *FS) Unwrap() vfs.FS { return p.FS }
 
+// Open has the long blocks of a table checked as they are read.
+func (p *FS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := p.FS.Open(name, options...)
+	if err != nil || !strings.HasSuffix(name, ".sst") {
+		return file, err
+	}
+	return checkedTable{file}, nil
+}
+
 // Create paces the writes to the file, if it is a compaction's.
 func (p *FS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	// Pebble creates a manifest and then a marker that names it, and syncs their directory once.

@@ -153,7 +153,7 @@ func (all Tables) readTable(name string, read func(*sstable.Reader) error) error
 
 // ReadFile closes the file.
 func (all Tables) ReadFile(file vfs.File, read func(*sstable.Reader) error) error {
-	readable, err := sstable.NewSimpleReadable(file)
+	readable, err := sstable.NewSimpleReadable(checkedTable{file})
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}
