@@ -32,9 +32,17 @@ We thought of fetching anew every partition that is given back. A store that mis
 A finding stays `repairing` for as long as its loser is down, unless an operator drains that store. A repair also waits until the loser has deleted its previous database.
 If only a losing copy is left, and its store is out of service, a rebuild waits where it used to take the wrong records. Payments do no more work.
 
-## What remains
+## An image of the disk from before the repair
 
-A ruling that has ended leaves no trace. If an operator puts back an image of the disk from before the repair, that copy serves until the next scrub, like any that has yet to be found wrong.
+A ruling that had ended left no trace. If an operator put back an older image of the disk, the log brought it up to date, and its wrong copy served until the next scrub. This was found by reading, and then reproduced with real logs and stores in virtual time.
+
+From format 8 on, the layout keeps one position for each store: how far it had flushed when it was last cleared of a losing copy. No crash takes a store back before that, so one that reports less is on an old image.
+Its log then tells it that the entries are gone. It catches up by difference, which replaces the wrong records. The log heeds the position only if it is in its own history, so a forced recovery or a restore that goes back before it strands nobody.
+
+We first planned a list of repaired partitions, which the store would check itself. But the image has an old layout too, so the store could have served before it heard. We did not build that.
+
+The cost is that such an image needs a peer even if the log still reaches back to it. If the log's disk is put back as well, it must learn the newer layout before it has fetched the entries up to the repair. Layouts pass at the first contact, but we have not tested that case.
+`TestADiskImageFromBeforeARepairDoesNotServeItsWrongCopy` fails without the fix, and `TestOnlyARepairInTheLogsOwnHistoryKeepsAStoreFromBeingFed` has the boundaries.
 
 ## Tests
 

@@ -3,6 +3,8 @@ package cluster
 import (
 	"iter"
 	"slices"
+
+	"holdout/internal/logpos"
 )
 
 // Ruling is what the layout records of a partition whose copies were found to differ.
@@ -22,6 +24,9 @@ func (r Ruling) Equal(other Ruling) bool {
 	return r.Disputed == other.Disputed && slices.Equal(r.Suspects, other.Suspects) && slices.Equal(r.Trusted, other.Trusted)
 }
 
+// IsUndecided reports whether the copies differ, and neither a majority nor an operator has chosen one.
+func (r Ruling) IsUndecided() bool { return r.Disputed && len(r.Trusted) == 0 }
+
 // PartiesAt lists the stores of the ruling that an operator may mean by the name of a site or of a store.
 // If there are several, their copies may be the very ones that differ.
 func (r Ruling) PartiesAt(siteOrStore string) []Process {
@@ -36,6 +41,15 @@ func (r Ruling) PartiesAt(siteOrStore string) []Process {
 type Revision struct {
 	Partition Partition
 	From, To  Ruling
+	Repaired  map[Process]logpos.Position // see Store.Repaired
+}
+
+// Cleared lists the stores that a decision went against, and that are no longer suspected.
+func (r Revision) Cleared() []Process {
+	if r.From.IsUndecided() {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(r.From.Suspects), func(s Process) bool { return slices.Contains(r.To.Suspects, s) })
 }
 
 // AllStores visits the stores of all sites.

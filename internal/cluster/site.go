@@ -2,6 +2,8 @@ package cluster
 
 import (
 	"holdout/internal/voting/quorum"
+
+	"holdout/internal/logpos"
 )
 
 // maxCopies is the most copies of a partition that one site can keep.
@@ -41,6 +43,9 @@ type Store struct {
 	// Suspect and Trusted are the partitions whose Ruling names it as such.
 	Suspect PartitionSet `toml:"suspect,omitzero" json:"suspect,omitzero"`
 	Trusted PartitionSet `toml:"trusted,omitzero" json:"trusted,omitzero"`
+	// Repaired is how far the store had flushed when a ruling last stopped suspecting it of a losing copy.
+	// A disk that has not reached this position is an image that may still have that copy. Since format.Fourth.
+	Repaired logpos.Position `toml:"repaired,omitempty" json:"repaired,omitzero"`
 }
 
 // Emptying reports whether the store is to hold nothing.

@@ -37,8 +37,9 @@ type markedLog interface {
 // Invariant: a store is sent only released entries, and only right after a
 // position that it shares with the log, in term and mark as well as index.
 type feed struct {
-	log     markedLog
-	decoded *decodedEntries
+	log      markedLog
+	decoded  *decodedEntries
+	repaired logpos.Position // see cluster.Store.Repaired
 
 	report     wire.Report
 	heard      bool
@@ -79,6 +80,9 @@ func (f *feed) next(now voting.Time, released logpos.Index) (*wire.Apply, error)
 		// A store that was just added has no use for the past. Told that it is
 		// gone, it begins where its peers are, and spares the log reading it all.
 		apply.Base = max(apply.Base, released)
+	} else if f.predatesRepair(released) {
+		// Told that the entries are gone, it catches up from peers, which replace its wrong records.
+		apply.Base = f.repaired.Index
 	} else if prev, known := f.logAt(f.sent.Index, released); f.heard && known && !f.contradicts(prev) {
 		apply.Prev = prev // if the store is of a history that a recovery gave up, this is how it finds out
 		if f.leadsTo(prev, f.report.Previous) {
@@ -93,6 +97,16 @@ func (f *feed) next(now voting.Time, released logpos.Index) (*wire.Apply, error)
 	}
 	f.spokeAt = now
 	return apply, nil
+}
+
+// predatesRepair reports whether the store runs on an image of its disk from before its last repair.
+// A repair that a forced recovery or a restore has undone is not in the log, and does not count.
+func (f *feed) predatesRepair(released logpos.Index) bool {
+	if applied := f.report.Applied.Index; applied <= 1 || applied >= f.repaired.Index {
+		return false
+	}
+	at, known := f.logAt(f.repaired.Index, released)
+	return known && at == f.repaired
 }
 
 // leadsTo reports whether the log came through an earlier position on its way to one of its own. It knows even if that is trimmed.

@@ -67,7 +67,8 @@ func (w scrubWorld) Copies() map[cluster.Process]scrub.Copy {
 		for _, store := range c.Stores(site.Name) {
 			has := scrub.Copy{Placed: c.PartitionsOf(store)}
 			if report := living[store]; report.Serving {
-				has.Serves = report.Serves
+				// A suspect is cleared only by a copy that it has reported as flushed: see noteRepairs.
+				has.Serves = report.Serves.Without(c.Suspected(store).Without(report.Durable))
 				if report.Layout == c.Version { // so it knows what it is suspected of
 					has.Lacks = cluster.AllPartitions().Without(report.Feed)
 				}
@@ -104,6 +105,9 @@ func (w scrubWorld) Record(ctx context.Context, revisions []cluster.Revision) er
 	if r == nil {
 		return errDeposed
 	}
+	if w.layout.Current().Format >= format.Fourth {
+		w.noteRepairs(revisions)
+	}
 	asked := request{planner.Change{Revisions: revisions}, make(chan outcome, 1)}
 	select {
 	case r.changes <- asked:
@@ -115,5 +119,19 @@ func (w scrubWorld) Record(ctx context.Context, revisions []cluster.Revision) er
 		return o.err
 	case <-ctx.Done():
 		return ctx.Err()
+	}
+}
+
+// noteRepairs has the revisions record how far each store that they clear has flushed. See cluster.Store.Repaired.
+func (w scrubWorld) noteRepairs(revisions []cluster.Revision) {
+	living := w.stores.living()
+	for i, r := range revisions {
+		revisions[i].Repaired = map[cluster.Process]logpos.Position{}
+		for _, store := range r.Cleared() {
+			flushed := living[store].Flushed
+			if term, err := w.log.Term(flushed); err == nil && flushed != 0 {
+				revisions[i].Repaired[store] = w.log.Marked(logpos.Position{Term: term, Index: flushed})
+			}
+		}
 	}
 }

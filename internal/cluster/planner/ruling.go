@@ -14,6 +14,11 @@ func (e *edit) reviseRulings() error {
 		if !e.next.RulingOn(r.Partition).Equal(r.From) {
 			return fmt.Errorf("the ruling on partition %d changed meanwhile", r.Partition)
 		}
+		for name, store := range e.next.AllStores() {
+			if at, ok := r.Repaired[name]; ok {
+				store.Repaired = at
+			}
+		}
 		if e.next.SetRuling(r.Partition, r.To); r.To.Disputed {
 			refused.Add(r.Partition)
 		} else {

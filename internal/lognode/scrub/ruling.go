@@ -15,6 +15,12 @@ const recordPatience = 5 * time.Second
 // ruling is what the layout should say of a partition after a verdict.
 func (v verdict) ruling(old cluster.Ruling) cluster.Ruling {
 	heard, absent := storesOf(v.camps), v.unheardOf(old.Suspects)
+	undecided := old.IsUndecided()
+	isNewLoser := func(s cluster.Process) bool { return !slices.Contains(old.Suspects, s) }
+	if undecided && v.majority || slices.ContainsFunc(v.outvoted, isNewLoser) {
+		// Any copy that was not heard may have been made from the one that loses now.
+		absent = slices.DeleteFunc(slices.Clone(v.unheard), func(s cluster.Process) bool { return slices.Contains(old.Trusted, s) })
+	}
 	switch {
 	case len(heard) == 0 || v.hearsOnlyLosers(old):
 		return old
@@ -22,7 +28,7 @@ func (v verdict) ruling(old cluster.Ruling) cluster.Ruling {
 		return cluster.Ruling{Suspects: sorted(storesOf(v.camps[1:]), absent), Trusted: sorted(v.camps[0].stores, v.unheardOf(old.Trusted))}
 	case len(v.outvoted) > 0:
 		return cluster.Ruling{Suspects: sorted(storesOf(v.camps[1:]), absent), Trusted: sorted(v.camps[0].stores)}
-	case len(v.camps) > 1, old.Disputed && len(old.Trusted) == 0 && !v.majority:
+	case len(v.camps) > 1, undecided && !v.majority:
 		// It is not enough that the copies in service agree: those that contradicted them may only be away.
 		return cluster.Ruling{Disputed: true, Suspects: sorted(heard, absent)}
 	case len(absent) > 0:
@@ -33,8 +39,7 @@ func (v verdict) ruling(old cluster.Ruling) cluster.Ruling {
 
 // hearsOnlyLosers reports that a ruling has decided against all the copies that were heard. They cannot overturn it.
 func (v verdict) hearsOnlyLosers(r cluster.Ruling) bool {
-	decided := !r.Disputed || len(r.Trusted) > 0
-	return decided && !slices.ContainsFunc(storesOf(v.camps), func(s cluster.Process) bool { return !slices.Contains(r.Suspects, s) })
+	return !r.IsUndecided() && !slices.ContainsFunc(storesOf(v.camps), func(s cluster.Process) bool { return !slices.Contains(r.Suspects, s) })
 }
 
 // hasNewCopy reports whether a decided partition has a copy in service that its ruling does not name.

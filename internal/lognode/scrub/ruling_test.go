@@ -41,12 +41,13 @@ func TestRulingsOutlastLeadersAndAbsences(t *testing.T) {
 	for name, steps := range map[string][]string{
 		"the death of a party settles nothing":           {"ab-- refused 01", "a--- refused 01", "-b-- refused 01"},
 		"nor does that of two":                           {"aabb refused 0123", "aab- refused 0123", "aa-- refused 0123"},
-		"a site that returns settles it":                 {"ab-- refused 01", "aba- served 1", "aaa- served "},
-		"it does so while the loser is away":             {"ab-- refused 01", "a-a- served 1", "ab-- served 1", "aa-- served "},
-		"a wrong copy is not served when it is the last": {"aab- served 2", "--b- refused 2", "a-b- served 2", "a-a- served "},
+		"a site that returns settles it":                 {"ab-- refused 01", "aba- served 13", "aaa- served 3", "aaaa served "},
+		"it does so while the loser is away":             {"ab-- refused 01", "a-a- served 13", "ab-- served 13", "aa-- served 3", "aa-a served "},
+		"a wrong copy is not served when it is the last": {"aab- served 23", "--b- refused 23", "a-b- served 23", "a-a- served 3", "a-aa served "},
 		"an operator settles it":                         {"ab-- refused 01", "trust", "ab-- served 123", "aa-b served 23", "aaaa served "},
-		"a loser is given the partition back":            {"aab- served 2", "aa_- served 2", "--b- refused 2"},
-		"a loser has dropped the partition":              {"aab- served 2", "aa_- served 2", "aa0- served "},
+		"a loser is given the partition back":            {"aab- served 23", "aa_- served 23", "--b- refused 23"},
+		"a loser has dropped the partition":              {"aab- served 23", "aa_- served 23", "aa0- served 3", "aa0a served "},
+		"an absent copy of the loser is not served":      {"aab- served 23", "aaa- served 3", "---b refused 3", "a--b served 3", "a--a served "},
 		"the losers cannot overturn that":                {"ab-- refused 01", "trust", "-bbb refused 123", "abbb served 123"},
 	} {
 		f := newStores("ash=a chi=a dal=a sea=a", 0)

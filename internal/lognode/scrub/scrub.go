@@ -11,6 +11,7 @@
 // copy that may have been made after the difference arose has no say: see lineage.
 // Without such a majority the partition is refused, until an operator chooses a copy.
 // Either decision is a ruling in the layout, which later comparisons go by: see ruling.go.
+// A decision also suspects each copy that it has not heard, which may be a twin of the loser.
 // A store stays suspect until its copy agrees, it says that it has none, or it has left the layout for good.
 package scrub
 

@@ -1,0 +1,101 @@
+package lognode
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"holdout/internal/api/scrubapi"
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/lab/simtest"
+	"holdout/internal/lab/storetest"
+	"holdout/internal/logpos"
+	"holdout/internal/store/db"
+	"holdout/internal/store/storeconf"
+	"holdout/internal/store/storedir"
+)
+
+// plantWrongRecord gives a stopped store a record that no other has, with every checksum right.
+func (r *rig) plantWrongRecord(store cluster.Process) {
+	d := must(db.Open(storeconf.Environment{
+		Secret: cluster.KnownSecret, Dir: storedir.Dir{Files: vfs.Default, Root: r.config(store).Dir},
+		Budget: storeconf.DivideMemory(storeconf.MinMemoryBytes), Tuning: storeconf.DefaultTuning,
+		Clock: simtest.Clock(), Log: slog.New(slog.DiscardHandler), Stop: func(err error) { r.t.Error(err) },
+	}, db.AppliedState{}, nil))
+	check(d.Whitebox().Plant(engine.Effect{Key: storetest.KeysIn(r.cluster.PartitionsOf(store))[0], Value: []byte("wrong")}))
+	check(d.Close(true))
+}
+
+// scrubAll orders a pass once every store is in service, and returns it when nothing is left to repair.
+func (r *rig) scrubAll() scrubapi.Pass {
+	var leader *Server
+	r.await("a log leads", func() bool {
+		for _, log := range r.logs {
+			if log.leadership.Load() != nil {
+				leader = log
+			}
+		}
+		return leader != nil
+	})
+	released := scrubWorld{leader}.Released()
+	for store := range r.cluster.AllStores() {
+		r.await(fmt.Sprint(store, " serves"), func() bool {
+			report := leader.stores.living()[store]
+			return report.Serving && report.Applied.Index > released
+		})
+	}
+	number := leader.scrubber.Order()
+	r.await("the scrub has ended", func() bool {
+		return leader.scrubber.Status().Last.Number >= number && leader.layout.Current().Ruled().Len() == 0
+	})
+	return leader.scrubber.Status().Last
+}
+
+func TestADiskImageFromBeforeARepairDoesNotServeItsWrongCopy(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		const spoiled = "dal/store-0"
+		r := newRigWith(t, func(*cluster.Cluster) {}, "ash", "chi", "dal")
+		r.start(r.cluster.Processes()...)
+		r.write(r.register(1), 1, "SET a 1")
+		r.scrubAll()
+		r.stop(spoiled)
+		r.plantWrongRecord(spoiled)
+		folder, image := r.config(spoiled).Dir, filepath.Join(t.TempDir(), "image")
+		check(os.CopyFS(image, os.DirFS(folder)))
+		r.start(spoiled)
+		if pass := r.scrubAll(); pass.Differing != 1 {
+			t.Fatalf("the wrong record was not found: %+v", pass)
+		}
+
+		r.stop(spoiled)
+		check(os.RemoveAll(folder))
+		check(os.Rename(image, folder))
+		r.start(spoiled)
+		if pass := r.scrubAll(); pass.Differing != 0 || pass.Copies != 3*cluster.Partitions {
+			t.Fatalf("it serves its wrong copy again: %+v", pass)
+		}
+	})
+}
+
+func TestOnlyARepairInTheLogsOwnHistoryKeepsAStoreFromBeingFed(t *testing.T) {
+	for name, c := range map[string]struct {
+		repaired logpos.Position
+		fed      bool
+	}{
+		"after the store's position": {position(4), false},
+		"at the store's position":    {position(3), true},
+		"of another history":         {logpos.Position{Term: 2, Index: 4, Mark: 7}, true},
+		"beyond the log":             {position(40), true},
+	} {
+		f := newFeed(makeLog(t, genesis, "dddd"), position(3))
+		f.repaired = c.repaired
+		if apply := must(f.next(feedKeepAlive, 5)); (len(apply.Entries) > 0) != c.fed || (apply.Base <= 3) != c.fed {
+			t.Errorf("with a repair %s, it is sent %+v", name, apply)
+		}
+	}
+}
