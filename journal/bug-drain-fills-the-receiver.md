@@ -33,4 +33,4 @@ Likewise a forced recovery's alignment was not saved on such a disk: `TestAnAlig
 - We considered reserving bytes for each write in advance. Other programs and stores may share the disk, so such a ledger would be wrong as soon as it was made. Each step is small beside the reserve, and asks the disk itself.
 - A drain that cannot fit waits, and is not refused. The operator may be about to add a store, and the room can change during the move anyway.
 - `IsLowOnSpace` counts only the tables, while the report counts the archives too. That is sound: the first is about the room for Pebble's compactions, which never rewrite an archive.
-- The scrub's scratch files ask for no room. They take 12 bytes for each id of one partition, and are freed after it. A write that fails there ends only that digest, but it could take the room of a flush at that moment. Refusing them would instead stop every scrub of a nearly full cluster.
+- The scrub's scratch files asked for no room, and could take that of a flush. That is now fixed: a digest ends before a write that finds less than half of the store's headroom free. Clients' writes are refused long before, so a cluster that has merely filled up is still scrubbed, which we had feared it would not be. `TestADigestLeavesTheLastRoomToTheLog` fails without the check.

@@ -126,9 +126,9 @@ func (s *Server) digest(ctx context.Context, m *wire.Digest) (*wire.Digested, er
 	for first, v := range views {
 		workers.Go(func() (err error) {
 			v.Narrow(shares[first])
-			scan, scratch := v.ThrottledScan(ctx, rest), s.Dir.Files.PathJoin(s.Dir.Root, fmt.Sprintf("digest-%x-%d", m.ID, first))
+			scan := v.ThrottledScan(ctx, rest)
 			for i := first; i < len(partitions) && err == nil; i += len(views) {
-				summer := digest.New(s.Secret, v.At.Horizon(), s.Dir.Files, scratch, scan.Step)
+				summer := digest.New(s.Secret, v.At.Horizon(), digest.ScratchOf(v.DB), scan.Step)
 				var sealed *digest.Sealed
 				if last := s.digests.sealed[partitions[i]].Load(); m.SkipsSealed && last != nil && last.edition == edition {
 					sealed = last.Sealed

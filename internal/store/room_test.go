@@ -19,6 +19,7 @@ import (
 	"holdout/internal/logpos"
 	"holdout/internal/storage/backupfile"
 	"holdout/internal/store/db"
+	"holdout/internal/store/digest"
 	"holdout/internal/store/storeconf"
 	"holdout/internal/store/storedir"
 )
@@ -131,5 +132,30 @@ func TestAnAlignmentIsSavedOnANearlyFullDisk(t *testing.T) {
 		if at := d.Applied().Position; at != end {
 			t.Errorf("it is at %v, and not at %v", at, end)
 		}
+	})
+}
+
+func TestADigestLeavesTheLastRoomToTheLog(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		r := newRig(t)
+		r.addMegabytes(2)
+		disk := newFixedDisk(vfs.NewMem(), 8*fixedDiskReserve)
+		s := r.startOn("one/store-0", t.TempDir(), disk)
+		s.awaitFlushed(r.Last())
+		settled := storetest.LastIDEffect(1, time.Hour, "RELEASE hold").Value
+		sumManyIDs := func() (err error) {
+			summer := digest.New(s.Secret, 0, digest.ScratchOf(s.databases.Current()), func() error { return nil })
+			defer summer.Close()
+			for i := 0; i < 70_000 && err == nil; i++ {
+				err = summer.Add(storetest.Key(engine.NamespaceID, i), settled, 0)
+			}
+			return err
+		}
+		for free, want := range map[uint64]error{fixedDiskReserve: nil, 3 * storedir.LeastFree / 2: digest.ErrNoRoom} {
+			if disk.free.Store(free); sumManyIDs() != want {
+				t.Errorf("with %d bytes free, a digest does not end with %v", free, want)
+			}
+		}
+		disk.free.Store(8 * fixedDiskReserve)
 	})
 }

@@ -7,8 +7,6 @@
 package digest
 
 import (
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"holdout/internal/codec"
 	"holdout/internal/engine"
 	"holdout/internal/keyhash"
@@ -28,10 +26,9 @@ type Summer struct {
 	scratch   []byte
 }
 
-// New begins a digest as of a position with this horizon. A large partition needs a file at
-// path, of twelve bytes an id. Between small steps Sum calls goOn, which may rest.
-func New(secret keyhash.Secret, horizon engine.Uptime, files vfs.FS, path string, goOn func() error) *Summer {
-	return &Summer{secret: secret, horizon: horizon, groups: map[group]*groupSum{}, settled: distinct{files: files, path: path, goOn: goOn, runHashes: defaultRunHashes}}
+// New begins a digest as of a position with this horizon. Between small steps Sum calls goOn, which may rest.
+func New(secret keyhash.Secret, horizon engine.Uptime, scratch Scratch, goOn func() error) *Summer {
+	return &Summer{secret: secret, horizon: horizon, groups: map[group]*groupSum{}, settled: distinct{scratch: scratch, goOn: goOn, runHashes: defaultRunHashes}}
 }
 
 // Add takes a record, which need not be sound.

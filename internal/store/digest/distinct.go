@@ -6,10 +6,14 @@ import (
 	"container/heap"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"holdout/internal/store/db"
 )
 
 const (
@@ -28,11 +32,26 @@ type dated struct {
 
 func compareDated(a, b dated) int { return cmp.Compare(a.hash, b.hash) }
 
+// ErrNoRoom ends a digest whose scratch file would take the room that the store needs to flush and compact.
+var ErrNoRoom = errors.New("its disk has no room to sort the ids")
+
+// Scratch is where a digest may keep a file, of twelve bytes an id. Only a large partition needs one.
+type Scratch struct {
+	Files   vfs.FS
+	Path    string
+	HasRoom func() bool // is asked before each write
+}
+
+// ScratchOf names a scratch file beside a database.
+func ScratchOf(d *db.DB) Scratch {
+	path := d.Dir.Files.PathJoin(d.Dir.Root, fmt.Sprintf("digest-%x", rand.Uint64()))
+	return Scratch{d.Dir.Files, path, func() bool { return !d.IsLowOnSpace(d.FreeSpace()) }}
+}
+
 // distinct drops the repeats among more hashes than fit in memory: it writes
 // them in sorted runs, and merges those.
 type distinct struct {
-	files     vfs.FS
-	path      string
+	scratch   Scratch
 	goOn      func() error
 	runHashes int
 
@@ -51,11 +70,14 @@ func (d *distinct) add(hash dated) error {
 }
 
 func (d *distinct) writeRun() (err error) {
+	if !d.scratch.HasRoom() {
+		return ErrNoRoom
+	}
 	if d.file == nil {
-		if d.file, err = d.files.Create(d.path, vfs.WriteCategoryUnspecified); err != nil {
+		if d.file, err = d.scratch.Files.Create(d.scratch.Path, vfs.WriteCategoryUnspecified); err != nil {
 			return err
 		}
-		if err := d.files.Remove(d.path); err != nil { // so that no crash leaves it behind
+		if err := d.scratch.Files.Remove(d.scratch.Path); err != nil { // so that no crash leaves it behind
 			return err
 		}
 	}
