@@ -34,8 +34,10 @@ Our first version, 318cfd4e, began to count when a store heard of the dispute. T
 
 A party still waits if no peer can give that proof. That is so if its disk lacks the last write to the partition, as after a crash before its next flush, which can be up to 30 s later. It then really lacks an acknowledged write, and no other party's version of that can be told right.
 There is no proof either after a forced recovery, or if every other party has been rebuilt since the party left. `holdout backup --disputed` still saves such a copy.
-Nor is there if the other party restarted after the party left, and before it heard of the dispute. `TestAPartyReturnsThoughNoPeerCanProveThatItMissedNoWrite` shows that, and is expected to fail.
-A fix would keep the index of every partition's last write on the disk, and send it along with each copy. We have not built that.
+`TestAPartyReturnsThoughNoPeerCanProveThatItMissedNoWrite` shows the case of a rebuilt peer, and is expected to fail. The index would have to travel with each copy, which we have not built.
+
+A peer that had restarted before it heard of the dispute could give no proof either. Each write-back now saves the index of every partition's last write, in about 1 KB, from format 8 on. The record counts only at the very position where it was saved, since a recovery or a catch-up skips entries.
+We did not put it into the state of the partitions, because each change of that makes the writer seal. `TestAPartyReturnsThoughItsPeerRestartedBeforeItHeardOfTheDispute` fails without it, and `TestAPeerRemembersAClientsWriteFromBeforeItsRestartAndTheDispute` shows that it proves nothing false.
 
 The records that the party fetches come from a copy that may be wrong, since no other has them. The leader reads the same records of streams from that copy already.
 

@@ -32,9 +32,19 @@ func (a *applier) obey(d *db.DB) {
 	}
 	parts := d.Partitions()
 	a.drop(d, parts.Arriving.Without(parts.Assigned), "the layout has taken them away")
-	if parts.Rebuilding && !parts.Inherited.Unverified && parts.Assigned.Without(parts.Readable(applied)).Len() == 0 {
+	if parts.Rebuilding && !parts.Inherited.Unverified && a.awaitedByRebuild(parts).Without(parts.Readable(applied)).Len() == 0 {
 		d.Amend(func(parts *db.PartitionState) { parts.Rebuilding, parts.Inherited = false, db.Inheritance{} })
 	}
+}
+
+// awaitedByRebuild is the partitions without which a rebuild does not end. A catch-up goes on without the disputed
+// ones in which the store is no party. Those arrive once the dispute is decided, as at a store that never left.
+func (a *applier) awaitedByRebuild(parts *db.PartitionState) cluster.PartitionSet {
+	if parts.Inherited.Partitions.Len() == 0 {
+		return parts.Assigned
+	}
+	layout := a.layout.Current()
+	return parts.Assigned.Without(layout.Disputed.Without(parts.Inherited.Partitions).Without(layout.Suspected(a.self)))
 }
 
 func (a *applier) drop(d *db.DB, partitions cluster.PartitionSet, why any) {

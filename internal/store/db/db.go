@@ -92,8 +92,8 @@ type DB struct {
 	// These are Apply's own.
 	hashes       []uint64 // of an entry's keys
 	unpacedBytes float64  // see pace
-	// lastChange is Unchanged for every partition, as far as it is known since the database was opened.
-	lastChange Unchanged
+
+	lastChanges lastChanges
 
 	// These are the writer's own.
 	deletionsUnflushed bool // see deletionsAreDue
@@ -177,8 +177,8 @@ func (d *DB) load(start AppliedState, parts *PartitionState) error {
 		return err
 	}
 	d.buffer.StartAt(state.Applied)
-	for p := range d.lastChange {
-		d.lastChange[p] = state.Applied.Index
+	if err := d.lastChanges.load(d.pebble, state.Applied.Position); err != nil {
+		return err
 	}
 	d.amended.Store(state.Partitions)
 	d.saved.Store(state.Partitions)

@@ -57,13 +57,14 @@ func IsClientsRecord(key []byte) bool {
 }
 
 // TrackChanges has the partition state keep Unchanged for those of some partitions that can be read, and for no others.
-// Only the goroutine that applies the log may call it.
+// Only the goroutine that applies the log may call it, and only in format.Fourth.
 func (d *DB) TrackChanges(partitions cluster.PartitionSet) {
 	parts, applied := d.Partitions(), max(d.Applied().Index, Genesis)
+	d.lastChanges.saved.Store(true)
 	var next Unchanged
 	for p := range partitions.All() {
 		if parts.has(p, applied) {
-			next[p] = cmp.Or(parts.Unchanged[p], max(d.lastChange[p], parts.Since[p], Genesis))
+			next[p] = cmp.Or(parts.Unchanged[p], max(d.lastChanges.of(p), parts.Since[p], Genesis))
 		}
 	}
 	if next != parts.Unchanged {
@@ -79,7 +80,7 @@ func (d *DB) noteChanges(e *wire.Applied, hashes []uint64) {
 			continue
 		}
 		p := cluster.PartitionOfHash(hash)
-		if d.lastChange[p] = e.Position.Index; parts.Unchanged.Since(p, e.Position.Index-1) {
+		if d.lastChanges.note(p, e.Position.Index); parts.Unchanged.Since(p, e.Position.Index-1) {
 			d.Amend(func(parts *PartitionState) { parts.Unchanged[p] = e.Position.Index })
 			parts = d.Partitions()
 		}

@@ -204,6 +204,7 @@ func (d *DB) writeBackLocked() (err error) {
 		return err
 	}
 	own = append(own, keyValue{keyspace.AppliedKey, u.through.Append(nil)})
+	own = d.lastChanges.appendRecord(own, u.through.Position)
 	for _, end := range u.termEnds {
 		own = append(own, termEndRecord(end))
 	}

@@ -41,6 +41,9 @@ var (
 	PartitionsKey = []byte("mholdings")
 )
 
+// LastChangesKey has the index of the last write by a client to each partition. Since format.Fourth.
+var LastChangesKey = []byte("mchanged")
+
 // IsClientKey reports whether a key is one that clients set and get.
 func IsClientKey(key []byte) bool { return len(key) > 0 && key[0] == engine.NamespaceKey }
 

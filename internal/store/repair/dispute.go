@@ -35,3 +35,13 @@ func (a *Repairer) keptInDispute(ctx context.Context, old *db.DB, atLeast logpos
 	}
 	return kept
 }
+
+// neverHadInDispute returns the disputed partitions of which a sound database has no copy, as when the layout has added
+// one during the dispute. No peer gives those, so a rebuild that waited for them would keep a party's site away for ever.
+func (a *Repairer) neverHadInDispute(old *db.DB) cluster.PartitionSet {
+	if old == nil || old.Quarantined() != nil || old.FlushedIndex() <= db.Genesis {
+		return cluster.PartitionSet{}
+	}
+	parts := old.Partitions()
+	return a.layout.Current().Disputed.Without(parts.Held).Without(parts.Inherited.Partitions).Without(a.layout.Current().Suspected(a.self))
+}

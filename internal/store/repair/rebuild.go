@@ -206,7 +206,7 @@ func (a *Repairer) rebuild(ctx context.Context, old *db.DB, mayGoBack bool) erro
 	}
 	asked := a.peers.PossibleSources(wanted, a.failedSurveys > 0)
 	kept := a.keptInDispute(ctx, old, atLeast)
-	wanted = wanted.Without(kept)
+	wanted = wanted.Without(kept).Without(a.neverHadInDispute(old))
 	start, err := a.peers.Survey(ctx, asked, wanted, atLeast)
 	own := a.ownSalvage(old, atLeast)
 	if err != nil && own != nil {

@@ -1,0 +1,61 @@
+package db
+
+import (
+	"errors"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"holdout/internal/cluster"
+	"holdout/internal/codec"
+	"holdout/internal/logpos"
+	"holdout/internal/store/keyspace"
+)
+
+// lastChanges has an index for every partition, after which no entry that the database has applied changed its clients'
+// records. Unchanged starts from there when a dispute begins. An index that is too high is safe, and only proves less.
+type lastChanges struct {
+	indexes [cluster.Partitions]atomic.Uint64
+	saved   atomic.Bool // they go to the disk with each write-back, which needs format.Fourth
+}
+
+func (c *lastChanges) of(p cluster.Partition) logpos.Index { return logpos.Index(c.indexes[p].Load()) }
+
+func (c *lastChanges) note(p cluster.Partition, at logpos.Index) {
+	if c.of(p) != at { // a load costs far less than a store
+		c.indexes[p].Store(uint64(at))
+	}
+}
+
+func (c *lastChanges) appendRecord(own []keyValue, through logpos.Position) []keyValue {
+	if !c.saved.Load() {
+		return own
+	}
+	b := logpos.AppendPosition(nil, through)
+	for p := range c.indexes {
+		b = codec.AppendUint(b, min(c.indexes[p].Load(), uint64(through.Index)))
+	}
+	return append(own, keyValue{keyspace.LastChangesKey, b})
+}
+
+// load believes only a record that was saved at the database's very position. A recovery or a catch-up moves on without it.
+func (c *lastChanges) load(from *pebble.DB, applied logpos.Position) error {
+	for p := range c.indexes {
+		c.indexes[p].Store(uint64(applied.Index))
+	}
+	value, closer, err := from.Get(keyspace.LastChangesKey)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer closer.Close()
+	in := codec.NewReader(value)
+	if logpos.ReadPosition(in) != applied {
+		return nil
+	}
+	for p := range c.indexes {
+		c.indexes[p].Store(in.Uint())
+	}
+	return in.Finish()
+}
