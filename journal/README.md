@@ -224,6 +224,9 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [backup-counts-ids-twice](bug-backup-counts-ids-twice.md) | a backup after a move counted settled ids twice |
 | [disputed-partition-is-served](bug-disputed-partition-is-served.md) | a partition whose copies disagreed went on serving, and an election forgot it |
 | [scrub-restarts-with-each-leader](bug-scrub-restarts-with-each-leader.md) | no scrub of 3 TB finished, since each leader began again |
+| [absent-twin-of-a-losing-copy-pays](bug-absent-twin-of-a-losing-copy-pays.md) | a copy of an outvoted copy was away at the decision, and later paid a wrong balance |
+| [second-copy-bars-the-right-party](bug-second-copy-bars-the-right-party.md) | a party waited for ever for a disputed partition that it never had |
+| [leads-about-stores](bug-leads-about-stores.md) | six suspicions about catch-ups, disputes and hung disks, of which two were bugs |
 | [outage-bars-the-right-copy](bug-outage-bars-the-right-copy.md) | a party to a dispute that its log had left behind could neither vote nor be trusted |
 | [disputed-holds-stop-all-expiry](bug-disputed-holds-stop-all-expiry.md) | overdue holds of a disputed account stopped the expiry of all others |
 | [lookup-in-a-dispute-fails-other-reads](bug-lookup-in-a-dispute-fails-other-reads.md) | a LOOKUP that led into a disputed partition failed other clients' reads |
@@ -281,6 +284,9 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [readdress-stops-the-right-copy](bug-readdress-stops-the-right-copy.md) | a party to a dispute could be moved onto an empty folder |
 | [two-readdresses-stop-writes](bug-two-readdresses-stop-writes.md) | the leader counted on a process that it had just moved |
 | [damaged-long-value-stalls-the-start](bug-damaged-long-value-stalls-the-start.md) | Pebble searches a damaged block for a flipped bit; still open |
+| [readdress-stops-the-right-copy](bug-readdress-stops-the-right-copy.md) | a party to a dispute can be moved onto an empty folder; still open |
+| [two-readdresses-stop-writes](bug-two-readdresses-stop-writes.md) | the leader counts on a process that it has just moved; still open |
+| [damaged-long-value-stalls-the-start](bug-damaged-long-value-stalls-the-start.md) | Pebble searched a damaged block for a flipped bit, for a minute |
 | [return-at-the-peak](bug-return-at-the-peak.md) | a copy that grew while it waited, six other faults of a return, and why it is still too slow |
 | [windows-starve-a-gateway](bug-windows-starve-a-gateway.md) | windows that shared a leader swung, took a queue for the floor, and gave their share away |
 | [waiting-replies-eat-memory](bug-waiting-replies-eat-memory.md) | replies behind an unanswered command passed the limit on memory |
@@ -362,7 +368,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [no-snapshot-follows-a-gap](bug-no-snapshot-follows-a-gap.md) | nothing took a snapshot after a gap in the archive |
 | [lost-newest-segments-go-unnoticed](bug-lost-newest-segments-go-unnoticed.md) | the loss of the archive's newest segments went unnoticed |
 | [resent-payment-is-overtaken](bug-resent-payment-is-overtaken.md) | a later command can overtake a payment that waits to be sent again; open |
-| [site-votes-before-its-old-ids-are-compared](bug-site-votes-before-its-old-ids-are-compared.md) | a returning site votes before its old ids are compared; open |
+| [site-votes-before-its-old-ids-are-compared](bug-site-votes-before-its-old-ids-are-compared.md) | a returning site voted before its old ids were compared |
 | [reconcile-passes-a-backward-batch](bug-reconcile-passes-a-backward-batch.md) | a reconciliation passed when every payment went backward |
 | [reconcile-reads-half-an-amount](bug-reconcile-reads-half-an-amount.md) | a reconciliation could read 1,234.50 as 1 |
 | [reader-returns-to-the-original-cluster](bug-reader-returns-to-the-original-cluster.md) | a reader that returned to the original cluster skipped postings |

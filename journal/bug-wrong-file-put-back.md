@@ -69,3 +69,6 @@ None of these comes of a crash, or of a whole disk that is old. Somebody has to 
 - A file that was exchanged before this release first saw it: a table of the same size, first key and last key, or a file of ids from format 5 that has not been rewritten yet. The directory may then be, byte for byte, that of another healthy store. The same holds for a table if the list is removed or exchanged along with it.
 - Two tables that earlier releases wrote, with the same size and the same 16 KiB at each end. They have no nonce.
 - A table that is overwritten in place while the store has it open. The patrol notices it on its next round.
+
+No check at a start can close the first two. The earlier release wrote nothing that ties a file to its store, so the directory is one that a healthy store could have written, and to refuse it is to refuse that store's upgrade.
+Only another copy can tell. The scrub does, and a catch-up [now compares old ids](bug-site-votes-before-its-old-ids-are-compared.md). Making every upgraded store wait for a comparison would keep the only copy from ever starting.

@@ -48,7 +48,7 @@ A copy lets the log win, which it used to know from the mere presence of a key. 
 | the old files are intact | all their checksums are read, beside the transfer | yes |
 | the old ids and postings are equal | they follow from the history, as for a store that never left. A scrub compares them a minute later | no |
 
-Comparing the last before the vote would take about 40 core-minutes a store at the target, at both ends, against a goal of ten minutes for the whole return. The checksums take five minutes at 2 GB/s.
+Comparing the last before the vote would take about 40 core-minutes a store at the target, at both ends, against a goal of ten minutes for the whole return. The checksums take five minutes at 2 GB/s. From format 8 on, [the ids are compared first all the same](bug-site-votes-before-its-old-ids-are-compared.md).
 
 ## The roofline
 

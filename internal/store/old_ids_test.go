@@ -1,25 +1,23 @@
 package store
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/engine"
-	"holdout/internal/lab/known"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/lab/storetest"
 	"holdout/internal/wire"
 )
 
-func TestAStoreThatReturnsWithoutAnOldIDDoesNotServe(t *testing.T) {
-	simtest.Run(t, testAStoreThatReturnsWithoutAnOldIDDoesNotServe)
+func TestAStoreThatReturnsWithoutAnOldIDFetchesItBeforeItServes(t *testing.T) {
+	simtest.Run(t, testAStoreThatReturnsWithoutAnOldIDFetchesItBeforeItServes)
 }
 
 // The store is fed one entry without its id. That stands for a fault that leaves every checksum right.
-func testAStoreThatReturnsWithoutAnOldIDDoesNotServe(t *testing.T) {
+func testAStoreThatReturnsWithoutAnOldIDFetchesItBeforeItServes(t *testing.T) {
 	a := newAbsence(t)
 	a.trade(5, 10)
 	paid := storetest.LastIDEffect(a.postings.Times.Uptime, 0, "TRANSFER paid nobody else 1")
@@ -45,11 +43,9 @@ func testAStoreThatReturnsWithoutAnOldIDDoesNotServe(t *testing.T) {
 		}
 		return len(answer.Values[0]) == 0
 	}
-	var seen error
 	if servesWithoutIt(a.comeBack(disk)) {
-		seen = errors.New("it serves, and takes a spent id for new")
+		t.Error("it serves, and takes a spent id for new")
 	}
-	known.Bug(t, "site-votes-before-its-old-ids-are-compared", "takes a spent id for new", seen)
 	if servesWithoutIt(a.comeBack(vfs.NewCrashableMem())) {
 		t.Error("a whole copy lacks the id too")
 	}

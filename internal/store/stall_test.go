@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -62,5 +63,48 @@ func TestAWideColdReadShowsThatItGoesOn(t *testing.T) {
 		if _, err := d.Read(&wire.Fetch{Keys: keys}, func() error { steps++; return nil }); err != nil || steps < 10 {
 			t.Errorf("%d keys of namespace %c were read in %d steps: %v", len(keys), namespace, steps, err)
 		}
+	}
+}
+
+// Site one's disk hangs while site two is refilled. One is a source, or else is ahead of two in the queue for a refill.
+func TestADiskThatHangsHoldsUpNoOtherSitesRefill(t *testing.T) {
+	for name, isSource := range map[string]bool{"at a source": true, "at another receiver": false} {
+		t.Run(name, func(t *testing.T) { // in real time, since virtual time stands still while a hung write holds a mutex
+			t.Parallel()
+			r := newRig(t)
+			r.Churn(50)
+			r.settleIDs("old", 100, 1)
+			r.startSite("three")
+			var hanging, hung atomic.Bool
+			mended := make(chan struct{})
+			mend := sync.OnceFunc(func() { close(mended) })
+			defer mend()
+			disk := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+				if hanging.Load() && strings.HasSuffix(op.Path, ".records") && (op.Kind == errorfs.OpFileReadAt) == isSource {
+					hung.Store(true)
+					<-mended
+				}
+				return nil
+			}))
+			if hanging.Store(!isSource); !isSource {
+				r.trim("one")
+			}
+			stuck := r.startOn("one/store-0", t.TempDir(), disk)
+			if isSource {
+				stuck.awaitFlushed(r.Last())
+				hanging.Store(true)
+			} else {
+				r.eventually("the disk hangs", hung.Load)
+			}
+			r.trim("two")
+			for _, s := range r.startSite("two") {
+				s.expectAll()
+			}
+			if !hung.Load() {
+				t.Error("the disk never hung")
+			}
+			mend()
+			stuck.expectAll()
+		})
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"holdout/internal/lab/simtest"
 	"holdout/internal/posting/stored"
 	"holdout/internal/storage/backupfile"
+	"holdout/internal/store/db"
 	"holdout/internal/store/repair"
 	"holdout/internal/wire"
 )
@@ -149,6 +150,28 @@ func TestAPartyKeepsItsSideOfADisputeThroughAnOutage(t *testing.T) {
 	})
 }
 
+func TestAPartyReturnsThoughItWasGivenAnotherDisputedPartition(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		const added = cluster.Partitions - 1
+		r := newRig(t)
+		r.cluster.SetRuling(0, cluster.Ruling{Disputed: true, Suspects: []cluster.Process{"one/store-0", "two/store-0"}})
+		r.cluster.SetRuling(added, cluster.Ruling{Disputed: true, Suspects: []cluster.Process{"one/store-0", "two/store-1"}})
+		r.BeginTerm(3, 0x33)
+		r.Churn(20)
+		peer, s := r.startSite("one")[0], r.startSite("two")[0]
+		had := s.owned()
+		r.place(s.self, had.Union(db.Only(added)), s, peer)
+		s = r.strand(s)
+		r.eventually("it serves what it had", func() bool { return s.report().Serving && s.report().Serves == had })
+
+		r.cluster = r.cluster.Clone()
+		r.cluster.SetRuling(added, cluster.Ruling{})
+		r.place(s.self, s.owned(), s, peer)
+		r.eventually("the other partition has arrived", func() bool { return s.report().Serves.Has(added) })
+		s.expectAll()
+	})
+}
+
 func TestAPartyThatHasMissedAClientsWriteDoesNotReturnWithoutIt(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		d := newDispute(t)
@@ -162,24 +185,82 @@ func TestAPartyThatHasMissedAClientsWriteDoesNotReturnWithoutIt(t *testing.T) {
 	})
 }
 
-// No client writes to partition 0. But the other party restarts before it hears of the dispute, and so no longer knows that.
+func (d *dispute) rule(r cluster.Ruling) {
+	d.cluster = d.cluster.Clone()
+	d.cluster.SetRuling(0, r)
+	d.place(d.away.self, d.away.owned(), d.sources...)
+	d.eventually("the peer obeys", func() bool { return d.sources[0].report().Layout == d.cluster.Version })
+}
+
+func (d *dispute) problemOnReturn() error {
+	s := d.comeBack(d.disk)
+	time.Sleep(10 * time.Second)
+	_, problem := s.databases.Serving()
+	return problem
+}
+
+func TestAPartyReturnsThoughItsPeerRestartedBeforeItHeardOfTheDispute(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		d := newDispute(t)
+		disputed := d.cluster.RulingOn(0)
+		d.rule(cluster.Ruling{})
+		d.goOn()
+		d.sources[0] = d.sources[0].restartOn(d.sources[0].crashAfterFlush())
+		d.rule(disputed)
+		if err := d.problemOnReturn(); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestAPeerRemembersAClientsWriteFromBeforeItsRestartAndTheDispute(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		d := newDispute(t)
+		disputed := d.cluster.RulingOn(0)
+		d.rule(cluster.Ruling{})
+		d.add([]engine.Effect{{Key: d.key, Value: []byte("acknowledged")}})
+		d.goOn()
+		d.sources[0] = d.sources[0].restartOn(d.sources[0].crashAfterFlush())
+		if d.rule(disputed); d.problemOnReturn() == nil {
+			t.Error("it serves without the write")
+		}
+	})
+}
+
+// No client writes to partition 0. But the only other party was copied after this one left, and so does not know that.
 func TestAPartyReturnsThoughNoPeerCanProveThatItMissedNoWrite(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		d := newDispute(t)
-		rule := func(r cluster.Ruling) {
-			d.cluster = d.cluster.Clone()
-			d.cluster.SetRuling(0, r)
-			d.place(d.away.self, d.away.owned(), d.sources...)
-			d.eventually("the peer obeys", func() bool { return d.sources[0].report().Layout == d.cluster.Version })
-		}
-		disputed := d.cluster.RulingOn(0)
-		rule(cluster.Ruling{})
+		d.rule(cluster.Ruling{})
 		d.goOn()
-		d.sources[0] = d.sources[0].restartOn(d.sources[0].crashAfterFlush())
-		rule(disputed)
-		s := d.comeBack(d.disk)
-		time.Sleep(10 * time.Second)
-		_, problem := s.databases.Serving()
-		known.Bug(t, "outage-bars-the-right-copy", "its log holds only what follows", problem)
+		d.trim("three")
+		copies := d.startSite("three")
+		for _, s := range d.sources {
+			s.crash()
+		}
+		d.sources = copies
+		d.rule(cluster.Ruling{Disputed: true, Suspects: []cluster.Process{"one/store-0", "three/store-0"}})
+		known.Bug(t, "outage-bars-the-right-copy", "its log holds only what follows", d.problemOnReturn())
+	})
+}
+
+// The party drops a record's entry from its index of what is due, for a write that it then loses in a crash.
+func TestARecordThatAPartyInheritsStillExpires(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		d := newDispute(t)
+		record := engine.Effect{Key: d.stream, Value: []byte("due"), Due: d.postings.Times.Time - 1}
+		d.add([]engine.Effect{record})
+		s := d.away.restartOn(d.disk)
+		s.awaitFlushed(d.Last())
+		s.databases.Current().KeepInMemoryAfter(d.Last())
+		d.add([]engine.Effect{{Key: d.stream, Value: []byte("not due")}})
+		s.expectNominees(record.Due)
+		if err := s.databases.Current().Whitebox().Pebble().Flush(); err != nil {
+			t.Fatal(err)
+		}
+		disk := s.crash()
+		d.add([]engine.Effect{record})
+		s = d.comeBack(disk)
+		s.expectNominees(record.Due, record)
 	})
 }

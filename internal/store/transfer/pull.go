@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
 	"holdout/internal/engine"
+	"holdout/internal/format"
 	"holdout/internal/logpos"
 	"holdout/internal/store/db"
 	"holdout/internal/store/storeconf"
@@ -38,15 +40,22 @@ type pull struct {
 	answered      atomic.Bool   // some chunk has come
 
 	// The scheduler's, before and after the pull runs.
-	in    *stream // nil if it must be dialled
-	state received
-	err   error
+	in     *stream // nil if it must be dialled
+	state  received
+	oldIDs idComparison
+	err    error
 }
 
 func (p *pull) run(ctx context.Context) (err error) {
 	q := request{pull: true, partition: p.partition, since: p.since, move: p.move, cursor: p.state.cursor, after: p.after, need: p.need, keptAt: p.keptAt}
 	// The pull before this one may have broken off with ids that no seal has covered yet.
 	w := &chunkWriter{pull: p, sealed: p.state, sealedAt: p.Clock.Monotonic(), mustSeal: p.state.phase.sendsDataset()}
+	if p.inherited && p.state.phase == recordPhase && (p.copies != nil || p.keptAt != 0) {
+		// These compare no ranges, but only a listing enters the inherited records into the expiry index again.
+		if err := p.into.ListInherited(p.partition, p.state.path, func(_, _ []byte, _ db.Record) bool { return ctx.Err() == nil }); err != nil || ctx.Err() != nil {
+			return cmp.Or(err, ctx.Err())
+		}
+	}
 	if p.copies != nil {
 		if err := p.provePatch(ctx, q, p.copies); err != nil {
 			return err
@@ -62,6 +71,18 @@ func (p *pull) run(ctx context.Context) (err error) {
 	}
 	conn := p.in.conn
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	if p.inherited && p.keptAt == 0 && p.oldIDs == idsUncompared && p.layout.Current().Format >= format.Fourth {
+		if p.oldIDs, err = p.compareOldIDs(ctx, q); err != nil {
+			return err
+		}
+		if p.oldIDs == idsDiffer && p.state.phase != recordPhase { // before a restart, old ids may have been passed over
+			p.state.cursor = cursor{phase: firstDatasetPhase}
+			q.cursor, w.sealed = p.state.cursor, p.state
+		}
+	}
+	if p.oldIDs == idsDiffer {
+		q.after = engine.Times{}
+	}
 	if !p.inherited || p.keptAt != 0 || p.state.phase != recordPhase {
 		return p.fetch(ctx, q, w)
 	}

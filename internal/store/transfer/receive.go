@@ -68,6 +68,7 @@ type scheduler struct {
 type partitionProgress struct {
 	received
 	incarnation uint32
+	oldIDs      idComparison
 }
 
 // Run runs a scheduler whenever partitions are arriving.
@@ -162,7 +163,7 @@ func (m *scheduler) loadProgress(parts *db.PartitionState) error {
 			if err != nil {
 				return err
 			}
-			m.states[p] = partitionProgress{state, parts.Incarnation[p]}
+			m.states[p] = partitionProgress{received: state, incarnation: parts.Incarnation[p]}
 		}
 	}
 	return nil
@@ -171,7 +172,7 @@ func (m *scheduler) loadProgress(parts *db.PartitionState) error {
 func (m *scheduler) start(ctx context.Context, parts *db.PartitionState, partition cluster.Partition, s *source, copies []cluster.Process) {
 	p := &pull{
 		Receiver: m.Receiver, into: m.into, source: s, peer: s.Peer, copies: copies, partition: partition, incarnation: parts.Incarnation[partition], since: parts.Since[partition],
-		move: m.isLocal(s), began: m.Clock.Monotonic(), state: m.states[partition].received,
+		move: m.isLocal(s), began: m.Clock.Monotonic(), state: m.states[partition].received, oldIDs: m.states[partition].oldIDs,
 	}
 	if p.inherited = parts.Inherited.Partitions.Has(partition); p.inherited {
 		p.after = parts.Inherited.From.Times
@@ -201,7 +202,7 @@ func (m *scheduler) start(ctx context.Context, parts *db.PartitionState, partiti
 func (m *scheduler) finish(p *pull) {
 	delete(m.pulls, p.partition)
 	if m.states[p.partition].incarnation == p.incarnation {
-		m.states[p.partition] = partitionProgress{p.state, p.incarnation}
+		m.states[p.partition] = partitionProgress{p.state, p.incarnation, p.oldIDs}
 	}
 	s, now := p.source, m.Clock.Monotonic()
 	if p.answered.Load() {

@@ -208,6 +208,9 @@ func (s *sendJob) sendFromOneView() (refusal error) {
 		return err
 	}
 	defer v.Close()
+	if s.comparesIDs {
+		return s.sendIDSum()
+	}
 	s.viewEnd = s.Clock.Monotonic() + s.Tuning.CopyRound
 	if s.cursor.phase == recordPhase && s.sketch != nil {
 		err = s.sendDifference()

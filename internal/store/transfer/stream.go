@@ -129,6 +129,9 @@ type request struct {
 
 	// keptAt, unless zero, is the index as of which the receiver keeps its own clients' records: see db.Unchanged. It needs format.Fourth.
 	keptAt logpos.Index
+	// comparesIDs asks only for the sum of the ids that after leaves out, and that outlast horizon: see oldids.go. It needs format.Fourth.
+	comparesIDs bool
+	horizon     engine.Uptime
 }
 
 func (q *request) fields(f *codec.Fields) {
@@ -141,6 +144,8 @@ func (q *request) fields(f *codec.Fields) {
 	codec.BoolField(f, 7, &q.need.supplied)
 	codec.BoolField(f, 8, &q.echo)
 	codec.UintField(f, 9, &q.keptAt)
+	codec.BoolField(f, 10, &q.comparesIDs)
+	codec.ValueField(f, 11, &q.horizon, codec.AppendInt, func(r *codec.Reader) engine.Uptime { return engine.Uptime(r.Int()) })
 }
 
 // isMetAt reports whether a chunk with this cursor is the last of the answer.

@@ -1,0 +1,146 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+
+	"holdout/internal/cluster"
+	"holdout/internal/codec"
+	"holdout/internal/engine"
+	"holdout/internal/store/db"
+	"holdout/internal/store/digest"
+	"holdout/internal/wire"
+)
+
+// A catch-up fetches no id from before the inherited position. A store that had silently lost one would let a
+// retry pay twice, so both ends first sum those ids, at the same time. This needs format.Fourth.
+//
+//	->  request   with the receiver's horizon
+//	<-  idSum...  with the later of the two horizons, until one is not stillSumming
+//
+// If the sums differ, the receiver fetches the partition's datasets whole. It keeps its own ids too,
+// because the source may be the one that is wrong. The scrub that follows each rebuild finds that.
+
+// idComparison is what a receiver knows of a partition's inherited ids. A restart forgets it.
+type idComparison uint8
+
+const (
+	idsUncompared idComparison = iota
+	idsEqual
+	idsDiffer
+)
+
+// An idSum is a source's answer to a request for the sum of the old ids.
+type idSum struct {
+	state   sumState
+	horizon engine.Uptime // the ids that have lapsed by then do not count
+	sum     wire.Sum
+}
+
+type sumState uint8
+
+const (
+	stillSumming sumState = iota
+	summed
+	noRoomToSum
+)
+
+func (s idSum) encode() []byte {
+	b := codec.AppendInt(append(codec.AppendBool(nil, false), byte(s.state)), s.horizon)
+	return codec.AppendUint(codec.AppendUint(b, s.sum.Count), s.sum.Hash)
+}
+
+func (s *stream) receiveIDSum() (idSum, error) {
+	r, err := s.receiveAnswer()
+	if err != nil {
+		return idSum{}, err
+	}
+	answer := idSum{sumState(r.Byte()), engine.Uptime(r.Int()), wire.Sum{Count: r.Uint(), Hash: r.Uint()}}
+	return answer, r.Finish()
+}
+
+// sumOldIDs sums the ids of a partition that a copy of what follows some times leaves out. It gives step the bytes that it reads.
+func sumOldIDs(v *db.View, p cluster.Partition, before engine.Times, horizon engine.Uptime, step func(bytes int) error) (wire.Sum, error) {
+	summer := digest.New(v.DB.Secret, horizon, digest.ScratchOf(v.DB), func() error { return step(0) })
+	defer summer.Close()
+	var failure error
+	add := func(_ uint64, key, value []byte) bool {
+		if failure = step(len(key) + len(value)); failure == nil && !db.MayFollow(key, value, before) {
+			failure = summer.Add(key, value, 0)
+		}
+		return failure == nil
+	}
+	for _, r := range v.Buffered(db.SettledIDs, p) {
+		if !add(db.NoBlock, r.Key, r.Value) {
+			return wire.Sum{}, failure
+		}
+	}
+	archived := v.Archive(db.SettledIDs)
+	if err := v.DB.Check(archived.Walk(p, 0, archived.End(), add)); err != nil || failure != nil {
+		return wire.Sum{}, errors.Join(err, failure)
+	}
+	sums, err := summer.Sum()
+	return sums[wire.SettledIDs], err
+}
+
+// sendIDSum takes the place of the chunks for a request that compares ids.
+func (s *sendJob) sendIDSum() (refusal error) {
+	answer := idSum{horizon: max(s.horizon, s.view.At.Horizon())}
+	send := func() {
+		if s.err = s.out.send(answer.encode()); s.takesTurns() {
+			s.turns.advance(s.Clock.Monotonic(), s.to, s.need, s.passedOver) // a sum is finished even if the turn has passed
+		}
+		s.beginChunk()
+	}
+	step := func(bytes int) error {
+		if s.passedOver += bytes; s.isOverdue() {
+			send()
+		}
+		return s.err
+	}
+	send()
+	switch sum, err := sumOldIDs(s.view, s.partition, s.after, answer.horizon, step); {
+	case errors.Is(err, digest.ErrNoRoom):
+		answer.state = noRoomToSum
+	case err != nil:
+		return err
+	default:
+		answer.state, answer.sum = summed, sum
+	}
+	send()
+	s.ended = true
+	return nil
+}
+
+// compareOldIDs finds out whether the inherited ids of the partition are the source's.
+func (p *pull) compareOldIDs(ctx context.Context, q request) (idComparison, error) {
+	v, err := p.into.View(db.Latest)
+	if err != nil {
+		return idsUncompared, err
+	}
+	defer v.Close()
+	defer context.AfterFunc(p.into.Lifetime(), p.hangUp)() // closing the database waits for the view
+	v.Narrow(db.Only(p.partition))
+	q.comparesIDs, q.horizon, q.cursor = true, v.At.Horizon(), cursor{}
+	if err := p.in.send(q.encode()); err != nil {
+		return idsUncompared, err
+	}
+	theirs, err := p.in.receiveIDSum()
+	if err != nil {
+		return idsUncompared, err
+	}
+	p.answered.Store(true)
+	scan := v.ThrottledScan(ctx, 0)
+	own, err := sumOldIDs(v, p.partition, q.after, theirs.horizon, func(int) error { return scan.Step() })
+	for err == nil && theirs.state == stillSumming {
+		theirs, err = p.in.receiveIDSum()
+	}
+	switch {
+	case err != nil:
+		return idsUncompared, err
+	case theirs.state == summed && theirs.sum == own:
+		return idsEqual, nil
+	}
+	p.Log.Warn("fetching all ids of a partition, since the source does not confirm the old ones", "partition", p.partition, "source", p.peer)
+	return idsDiffer, nil
+}
