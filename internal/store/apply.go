@@ -133,7 +133,7 @@ func (a *applier) follow(ctx context.Context, m *wire.Apply) (advanced bool) {
 	if d == nil || d.Quarantined() != nil {
 		return false
 	}
-	d.SetHurry(max(m.Base, m.Unwanted) > max(db.Genesis, d.FlushedIndex()))
+	d.AwaitFlushOf(max(m.Base, m.Unwanted))
 	before := d.Applied().Index
 	if m.Base > max(before, db.Genesis) {
 		a.strand(repair.Stranded{At: before, Base: m.Base})

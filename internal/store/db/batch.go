@@ -85,14 +85,25 @@ func (d *DB) commit(b *batch, seal bool) error {
 // seal commits the partition state and the archive as they stand, without waiting for a segment.
 func (d *DB) seal() error { return d.commit(d.newBatch(0), true) }
 
-// commitLocked first writes back what has left the buffer, and also saves the partition state if that has changed.
+// commitLocked also seals if the partition state needs that. A seal first writes back what has left the buffer.
 // Once a commit has failed, every later one fails too, because it would seal whatever the failed one had written.
 func (d *DB) commitLocked(b *batch, seal bool) (err error) {
-	if err := d.writeBackLocked(); err != nil {
-		return err
+	if d.commitFailure != nil {
+		return d.commitFailure
 	}
 	defer func() { d.commitFailure = err }()
-	seal = d.savePartitionState() || seal
+	parts, saved := d.Partitions(), d.saved.Load()
+	if seal = seal || parts.needsSealAfter(saved); seal {
+		if err := d.writeBackLocked(); err != nil {
+			return err
+		}
+		err = d.endCopies(b, d.savePartitionState())
+	} else if parts != saved {
+		err = d.savePositionChecks(b, parts.positionChecks)
+	}
+	if err != nil {
+		return err
+	}
 	if err := d.appendToArchives(&b.archived); err != nil {
 		return err
 	}
@@ -113,16 +124,18 @@ func (d *DB) commitLocked(b *batch, seal bool) (err error) {
 	return d.writeBatch(b)
 }
 
-// savePartitionState makes the present partition state the one that sealArchives returns, and reports whether it is new.
-func (d *DB) savePartitionState() bool {
+// savePartitionState makes the present partition state the one that sealArchives returns.
+// It returns the partitions that have arrived since the last one, for endCopies.
+func (d *DB) savePartitionState() (arrived cluster.PartitionSet) {
 	parts := d.Partitions()
-	if d.saved.Swap(parts) == parts {
-		return false
+	before := d.saved.Swap(parts)
+	if before == parts {
+		return arrived
 	}
 	for _, archive := range d.archives.all {
 		archive.Admit(parts.Followed())
 	}
-	return true
+	return before.Arriving.Intersect(parts.Held)
 }
 
 func (d *DB) appendToArchives(records *datasetRecords) error {

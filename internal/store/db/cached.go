@@ -128,10 +128,12 @@ func (d *DB) warmSpan(p cluster.Partition, s span, bytes int64, pacer *Pacer) in
 // warm reports whether it got to the end of the span. The walk acts on any error.
 func (v *View) warm(s span, bytesLeft *int64, pacer *Pacer) bool {
 	d, goOn := v.DB, true
+	filler := d.cache.NewFiller(v.At.Index)
+	defer filler.Flush()
 	err := v.Walk(s, func(path []byte, record Record) bool {
 		pacer.Step()
 		key := keyspace.KeyOfPath(path)
-		d.cache.Fill(key, cluster.KeyHash(d.Secret, key), cachedForm(key, record.Value), v.At.Index)
+		filler.Add(key, cluster.KeyHash(d.Secret, key), cachedForm(key, record.Value))
 		*bytesLeft -= int64(len(key) + len(record.Value))
 		goOn = *bytesLeft > 0 && d.closing.Err() == nil
 		return goOn

@@ -77,7 +77,8 @@ type DB struct {
 	// To ask would begin another memtable, which can stall the writer until that flush has ended.
 	flushesItself atomic.Bool
 	flushEnded    atomic.Bool   // so flushed may be out of date
-	hurry         atomic.Bool   // the log is waiting for a flush, to trim
+	awaitedFlush  atomic.Uint64 // see AwaitFlushOf
+	flushing      atomic.Uint64 // the index that a crash will leave, once the flushes under way have ended
 	bufferFull    chan struct{} // wakes the writer
 	bufferFreed   chan struct{} // wakes the applier
 
@@ -86,6 +87,7 @@ type DB struct {
 	deleted      atomic.Bool // Pebble may have space to give back
 	diskFull     atomic.Bool // so nothing is written to it
 
+	finalProgress [cluster.Partitions][]byte // under committing: see endCopies
 	absorber      absorber
 	filterRenewal filterRenewal
 

@@ -84,8 +84,8 @@ func (d *DB) flushIfDue(now, last time.Duration, u urgency) (time.Duration, erro
 			return last, err
 		}
 	}
-	putOff := u == flushLate && !d.hurry.Load() && !d.deletionsAreDue(now-last) || u != flushNow && now-last < d.flushInterval()
-	if putOff && !d.flushWanted || !d.unflushed.Load() {
+	putOff := u == flushLate && !d.logAwaitsFlush() && !d.deletionsAreDue(now-last) || u != flushNow && now-last < d.flushInterval()
+	if putOff && !d.flushWanted || !d.unflushed.Load() && d.saved.Load() == d.Partitions() {
 		return last, nil
 	}
 	if err := d.writeBack(); err != nil {
@@ -93,11 +93,18 @@ func (d *DB) flushIfDue(now, last time.Duration, u urgency) (time.Duration, erro
 	}
 	d.unflushed.Store(false)
 	d.deletionsUnflushed, d.flushWanted = false, false
+	d.flushing.Store(uint64(d.CommittedIndex()))
 	if d.flushesItself.Load() {
 		return now, nil
 	}
 	_, err := d.pebble.AsyncFlush()
 	return now, err
+}
+
+// logAwaitsFlush reports whether the log waits for more than the flushes under way will bring. A large flush takes
+// seconds, and a second one meanwhile would add a run for nothing.
+func (d *DB) logAwaitsFlush() bool {
+	return logpos.Index(d.awaitedFlush.Load()) > max(Genesis, d.FlushedIndex(), logpos.Index(d.flushing.Load()))
 }
 
 // deletionsAreDue reports whether deletions have waited long enough for a flush on a disk that is short of space.
@@ -154,7 +161,7 @@ func (d *DB) flushInterval() time.Duration {
 	parts, durable := d.Partitions(), d.durable.Load()
 	// A partition's old store may drop it only once it is durable here.
 	awaited := parts.HeldIn(durable).Intersect(durable.Readable(d.FlushedIndex())) != parts.Held || durable.Rebuilding != parts.Rebuilding
-	if d.hurry.Load() || awaited && parts.Arriving.Len() == 0 {
+	if d.logAwaitsFlush() || awaited && parts.Arriving.Len() == 0 {
 		return d.Tuning.FlushEvery / 10
 	} else if awaited && !parts.Rebuilding { // nobody waits for a part of a rebuild
 		return d.Tuning.FlushEvery

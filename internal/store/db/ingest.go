@@ -39,6 +39,8 @@ var ErrDropped = errors.New("the partition is no longer wanted")
 
 // Ingest writes a chunk of an arriving partition, together with the progress of its copy. Unless the batch is sealed,
 // a crash may keep it and lose records of the datasets, so the progress must then be that of the last seal.
+//
+// It looks only at Pebble to see what the log has overtaken. Whatever the log has left in memory is written later, and so wins too.
 func (d *DB) Ingest(p cluster.Partition, incarnation uint32, c Chunk, progress ArrivalProgress, seal bool) error {
 	if !d.users.TryRLock() {
 		return ErrClosing
@@ -49,9 +51,6 @@ func (d *DB) Ingest(p cluster.Partition, incarnation uint32, c Chunk, progress A
 	current := func(parts *PartitionState) bool { return parts.Arriving.Has(p) && parts.Incarnation[p] == incarnation }
 	if !current(d.Partitions()) {
 		return ErrDropped
-	}
-	if err := d.writeBackLocked(); err != nil { // putUntouched looks only at Pebble
-		return d.Check(err)
 	}
 
 	b := d.newBatch(2 * len(c.paths))
@@ -67,13 +66,11 @@ func (d *DB) Ingest(p cluster.Partition, incarnation uint32, c Chunk, progress A
 	} else {
 		err = d.putUntouched(b, c.changes)
 	}
-	if err == nil && progress.Complete {
-		err = d.deleteSpan(b, keyspace.TombstoneSpan(p))
-	}
 	if b.set(keyspace.ProgressKey(p), progress.Encoded); err == nil {
 		err = d.commitLocked(b, seal)
 	}
-	if err == nil && progress.Complete {
+	if err == nil && progress.Final != nil {
+		d.finalProgress[p] = progress.Final
 		d.Amend(func(parts *PartitionState) {
 			if current(parts) {
 				parts.Arriving, parts.Held, parts.Since[p] = parts.Arriving.Without(Only(p)), parts.Held.Union(Only(p)), max(parts.Since[p], progress.ExactFrom)
@@ -139,8 +136,8 @@ func (c *Chunk) TouchesPebble() bool { return len(c.changes) > 0 || c.replaced.L
 
 // ArrivalProgress says how far the copy of a partition has come with a chunk.
 type ArrivalProgress struct {
-	Encoded   []byte // saved with the chunk, for ReadProgress
-	Complete  bool
+	Encoded   []byte       // saved with the chunk, for ReadProgress
+	Final     []byte       // if the chunk is the last. It replaces Encoded at the next seal
 	ExactFrom logpos.Index // the highest index at which any of the partition was read
 }
 

@@ -41,8 +41,8 @@ func (d *DB) WhileOpen(do func()) {
 	}
 }
 
-// SetHurry says whether the log is waiting for a flush, so that it can be trimmed.
-func (d *DB) SetHurry(waiting bool) { d.hurry.Store(waiting) }
+// AwaitFlushOf says up to which index the log would be trimmed, if that had been flushed.
+func (d *DB) AwaitFlushOf(index logpos.Index) { d.awaitedFlush.Store(uint64(index)) }
 
 // NoteFreedSpace says that a compaction which has failed for lack of space may now succeed.
 func (d *DB) NoteFreedSpace() { d.deleted.Store(true) }

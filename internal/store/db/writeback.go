@@ -2,6 +2,7 @@ package db
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"time"
 
@@ -14,7 +15,7 @@ import (
 )
 
 // unwritten is what has left the MVCC buffer, and what Pebble has not been given yet. Pebble gets all of it in one sorted
-// batch, together with the applied state and the archives' manifests, just before a flush or any other commit.
+// batch, together with the applied state and the archives' manifests, just before a flush or a seal.
 //
 // Its fields change under both the committing lock and the buffer's lock, so either is enough to read them.
 type unwritten struct {
@@ -71,7 +72,7 @@ type indexChange struct {
 func (d *DB) absorb(after logpos.Position, seg *mvcc.Segment) (err error) {
 	d.committing.Lock()
 	defer d.committing.Unlock()
-	if d.saved.Load() != d.Partitions() { // the archives must admit new partitions before they get their records
+	if d.Partitions().needsSealAfter(d.saved.Load()) { // the archives must admit new partitions before they get their records
 		d.commitFailure = d.commitLocked(d.newBatch(0), true)
 	}
 	if d.commitFailure != nil {
@@ -112,8 +113,7 @@ func (d *DB) absorb(after logpos.Position, seg *mvcc.Segment) (err error) {
 // divide puts a segment's records into the table, except those of datasets, which it lists in the order of the log.
 // The record of a hold that has ended goes to its archive, and also deletes the open hold.
 func (d *DB) divide(seg *mvcc.Segment) {
-	a, arriving, filters := &d.absorber, d.Partitions().Arriving, d.holdFilters.Load()
-	marksWrites := d.Partitions().MarksWrites()
+	a, filters := &d.absorber, d.holdFilters.Load()
 	a.archived = a.archived.emptied()
 	for i := range seg.Len() {
 		path, record, hash := seg.Version(i)
@@ -130,10 +130,6 @@ func (d *DB) divide(seg *mvcc.Segment) {
 			d.noteDeletion()
 		}
 		a.add(path, hash, record)
-		if p := keyspace.PartitionOfPath(path); record.Value == nil && arriving.Has(p) || marksWrites.Has(p) {
-			tombstone := keyspace.AppendTombstone(nil, path)
-			a.writes = append(a.writes, writeback.Write{Key: tombstone, Value: []byte{}, Hash: hash, Ref: writeback.Ref{Shard: shardOf(tombstone)}})
-		}
 		if len(a.writes) >= writesPerPut || len(a.values) >= bytesPerPut {
 			d.putWrites()
 		}
@@ -182,10 +178,13 @@ func (d *DB) noteDeletion() {
 	}
 }
 
-// writeBack gives Pebble all that has left the buffer.
+// writeBack gives Pebble all that has left the buffer, and the partition state.
 func (d *DB) writeBack() error {
 	d.committing.Lock()
 	defer d.committing.Unlock()
+	if d.unwritten.through.Index == 0 && d.saved.Load() != d.Partitions() {
+		return d.commitLocked(d.newBatch(0), true)
+	}
 	return d.writeBackLocked()
 }
 
@@ -197,7 +196,7 @@ func (d *DB) writeBackLocked() (err error) {
 		return d.commitFailure
 	}
 	defer func() { d.commitFailure = err }()
-	d.savePartitionState()
+	arrived := d.savePartitionState()
 	d.unsealed.Store(false)
 	own, err := d.sealArchives()
 	if err != nil {
@@ -213,18 +212,28 @@ func (d *DB) writeBackLocked() (err error) {
 	// The table's headers and slots are larger than the batch's, which leaves room for a few of the database's own records.
 	const ownBytes, savedPerRecord = 128 << 10, 16
 	entries, indexBytes := d.expiry.unwrittenEntries()
-	b := d.newBatch(int(u.records.Bytes()) - savedPerRecord*u.records.Count() + indexBytes + ownBytes)
+	recordBytes := int(u.records.Bytes()) - savedPerRecord*u.records.Count()
+	if d.saved.Load().MarksWrites().Len() > 0 {
+		const usualTombstoneBytes = 32
+		recordBytes += usualTombstoneBytes * u.records.Count()
+	}
+	b := d.newBatch(recordBytes + indexBytes + ownBytes)
 	b.expiries = entries
 	b.addExpiries()
 	for _, r := range own {
 		b.set(r.key, r.value)
 	}
-	d.addRecords(b, u.records)
+	if err := d.addRecords(b, u.records, arrived); err != nil {
+		return errors.Join(err, b.pebble.Close())
+	}
 	if bytes := int64(b.pebble.Len()); bytes > d.Budget.Memtable/32 { // Pebble begins a memtable behind a large batch, and another for the flush
 		d.blocks.Expect(bytes+2*d.Budget.Memtable, d.Clock.Monotonic()+time.Second/2)
 	}
 	if err := d.writeBatch(b); err != nil {
 		return err
+	}
+	if d.flushesItself.Load() {
+		d.flushing.Store(uint64(u.through.Index))
 	}
 	d.expiry.forgetUnwritten()
 	d.pendingBytes.Add(-u.records.Bytes())
@@ -233,9 +242,11 @@ func (d *DB) writeBackLocked() (err error) {
 }
 
 // addRecords leaves out the deletion of a hold that Pebble has never had. Most holds end within one flush.
-func (d *DB) addRecords(b *batch, records *writeback.Table) {
-	filters := d.holdFilters.Load()
+// Behind each partition's records it adds what its copy needs, since those keys sort there.
+func (d *DB) addRecords(b *batch, records *writeback.Table, arrived cluster.PartitionSet) error {
+	filters, copies := d.holdFilters.Load(), d.newCopyKeys(b, arrived)
 	for path, value := range records.Sorted() {
+		copies.note(path, value == nil)
 		if keyspace.KindOfPath(path) == keyspace.PlainKind && keyspace.IsID(keyspace.KeyOfPath(path)) {
 			if hash := cluster.KeyHash(d.Secret, keyspace.KeyOfPath(path)); value != nil {
 				d.noteHold(hash)
@@ -249,4 +260,5 @@ func (d *DB) addRecords(b *batch, records *writeback.Table) {
 			b.set(path, value)
 		}
 	}
+	return copies.finish()
 }

@@ -34,7 +34,7 @@ func (d *DB) writeSegments() {
 			continue
 		}
 		wrote, err := d.writeOldest(now, false)
-		if err == nil && (d.unsealed.Load() || d.saved.Load() != d.Partitions()) {
+		if err == nil && (d.unsealed.Load() || d.Partitions().needsSealAfter(d.saved.Load())) {
 			err = d.seal()
 		}
 		if err == nil {

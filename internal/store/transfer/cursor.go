@@ -89,8 +89,13 @@ func receivedOf(d *db.DB, p cluster.Partition) (state received, err error) {
 	return state, err
 }
 
-func (state received) progress() db.ArrivalProgress {
-	return db.ArrivalProgress{Encoded: state.append(nil), Complete: state.phase == finished, ExactFrom: state.exactFrom}
+// progress is for a chunk after which the copy stands at next, and a crash would leave it at state.
+func (state received) progress(next received) db.ArrivalProgress {
+	p := db.ArrivalProgress{Encoded: state.append(nil), ExactFrom: next.exactFrom}
+	if next.phase == finished {
+		p.Final = next.append(nil)
+	}
+	return p
 }
 
 func appendRecord(b, key []byte, r db.Record) []byte {

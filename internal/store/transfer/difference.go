@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 
 	"holdout/internal/cluster"
@@ -57,6 +58,17 @@ type listing struct {
 	bytes   int // that the records would take in chunks
 	digest  rangeDigest
 	scratch []byte
+	small   smallRecords // only a source keeps them
+}
+
+// listings keeps their memory, since to grow a listing costs as much as to hash its records.
+var listings = sync.Pool{New: func() any { return new(listing) }}
+
+// newListing returns an empty listing, which should be put back into listings.
+func newListing(salt keyhash.Secret) *listing {
+	l := listings.Get().(*listing)
+	*l = listing{salt: salt, hashes: l.hashes[:0], keys: l.keys[:0], keyEnds: l.keyEnds[:0], small: smallRecords{l.small.encoded[:0], append(l.small.ends[:0], 0)}}
+	return l
 }
 
 // A recordHash has two independent halves: one for sketches, and one for digests.
@@ -182,11 +194,12 @@ func (s *stream) receiveVerdict() (v verdict, err error) {
 
 // sendDifference takes the place of sendRecords for a request with a sketch. It keeps to one view, since a range is small.
 func (s *sendJob) sendDifference() error {
-	own, kept := listing{salt: s.salt}, smallRecords{ends: []uint32{0}}
+	own := newListing(s.salt)
+	defer listings.Put(own)
 	tooMany := func() bool { return own.exceeds(3, s.Tuning.CompareRecords) }
 	err := s.view.WalkRange(s.wantedRange(), func([]byte) {}, func(key []byte, r db.Record) bool {
 		own.add(key, r)
-		if kept.add(own.scratch); s.isOverdue() {
+		if own.small.add(own.scratch); s.isOverdue() {
 			s.err, s.sentAt = s.out.send(verdict{}.encode()), s.Clock.Monotonic()
 		}
 		return s.err == nil && !tooMany()
@@ -203,7 +216,7 @@ func (s *sendJob) sendDifference() error {
 	missing, surplus := own.find(difference)
 	s.err = s.out.send(verdict{differenceFound, own.digest, surplus}.encode())
 	for _, i := range missing {
-		r, ok := kept.get(i)
+		r, ok := own.small.get(i)
 		if !ok {
 			r, err = s.view.Record(own.key(i))
 		}
@@ -228,7 +241,8 @@ func (r *differenceRate) note(rate float64) { r.set(max(rate, 0.8*r.get()+0.2*ra
 
 // catchUpRange brings the next range of an inherited partition up to date. After the last, it also fetches the datasets.
 func (p *pull) catchUpRange(ctx context.Context, q request, w *chunkWriter) error {
-	own := listing{salt: keyhash.Secret{rand.Uint64() | 1, rand.Uint64()}}
+	own := newListing(keyhash.Secret{rand.Uint64() | 1, rand.Uint64()})
+	defer listings.Put(own)
 	pace, deadline := db.NewPacer(p.Clock, 0), p.Clock.Monotonic()+p.Tuning.CopyStall/8
 	limit := p.Tuning.CompareRecords
 	if p.awaitsTurn && !p.answered.Load() {
@@ -258,7 +272,7 @@ func (p *pull) catchUpRange(ctx context.Context, q request, w *chunkWriter) erro
 		if v.outcome == differenceFound {
 			missing := float64(v.digest.records) - records + float64(len(v.surplus))
 			p.differing.note(max(0, missing+float64(len(v.surplus))) / records)
-			return p.receiveDifference(ctx, q, w, &own, v)
+			return p.receiveDifference(ctx, q, w, own, v)
 		}
 		p.differing.note(float64(cells) / records)
 		cells = max(3*cells, cellsFor(math.Abs(float64(v.digest.records)-records)))

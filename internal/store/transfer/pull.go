@@ -145,12 +145,12 @@ func (w *chunkWriter) write(ctx context.Context, head chunkHead, chunk *codec.Re
 	}
 	next := received{cursor: head.next, exactFrom: max(w.state.exactFrom, head.at), bytes: w.state.bytes + size}
 	// A seal costs a sync, which chunks without ids can do without.
-	seal := w.mustSeal || next.phase == finished || w.Clock.Monotonic()-w.sealedAt >= w.Tuning.FlushEvery/2
+	seal := w.mustSeal || w.Clock.Monotonic()-w.sealedAt >= w.Tuning.FlushEvery/2
 	if seal || next.phase == recordPhase {
 		w.sealed, w.sealedAt = next, w.Clock.Monotonic()
 	}
 	w.sealed.exactFrom = next.exactFrom
-	if err := w.into.Ingest(w.partition, w.incarnation, w.chunk, w.sealed.progress(), seal && next.phase != recordPhase); err != nil {
+	if err := w.into.Ingest(w.partition, w.incarnation, w.chunk, w.sealed.progress(next), seal && next.phase != recordPhase); err != nil {
 		return err
 	}
 	w.state, w.mustSeal = next, false

@@ -1,0 +1,37 @@
+package cache
+
+import "holdout/internal/logpos"
+
+// A Filler calls Fill for many records of one index, a batch at a time, so that their waits for memory overlap.
+type Filler struct {
+	cache  *Cache
+	at     logpos.Index
+	hashes []uint64
+	data   []byte // each key, and then its value
+	sizes  [PrefetchBatch]struct{ key, value int }
+}
+
+// NewFiller returns a Filler, which must be flushed at the end.
+func (c *Cache) NewFiller(at logpos.Index) *Filler { return &Filler{cache: c, at: at} }
+
+// Add copies a record.
+func (f *Filler) Add(key []byte, hash uint64, value []byte) {
+	size := &f.sizes[len(f.hashes)]
+	size.key, size.value = len(key), len(value)
+	f.data = append(append(f.data, key...), value...)
+	if f.hashes = append(f.hashes, hash); len(f.hashes) == PrefetchBatch {
+		f.Flush()
+	}
+}
+
+// Flush fills the cache with the records that have been added.
+func (f *Filler) Flush() {
+	f.cache.Prefetch(f.hashes)
+	rest := f.data
+	for i, hash := range f.hashes {
+		size := f.sizes[i]
+		f.cache.Fill(rest[:size.key], hash, rest[size.key:][:size.value], f.at)
+		rest = rest[size.key+size.value:]
+	}
+	f.hashes, f.data = f.hashes[:0], f.data[:0]
+}
