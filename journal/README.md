@@ -382,7 +382,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [scans-cost-a-round-trip](bug-scans-cost-a-round-trip.md) | scans and huge reads cost the next command a round trip; open |
 | [valid-lua-is-refused](bug-valid-lua-is-refused.md) | a script with the name `goto`, or a comment that begins with `--[=`, does not compile |
 | [retried-post-does-not-join](bug-retried-post-does-not-join.md) | a retried POST does not wait for its original |
-| [open-holds-crowd-out-accounts](bug-open-holds-crowd-out-accounts.md) | open holds crowd accounts out of a log's memory; open |
+| [open-holds-crowd-out-accounts](bug-open-holds-crowd-out-accounts.md) | open holds crowded accounts out of a log's memory |
 | [xinfo-fails-at-a-gap](bug-xinfo-fails-at-a-gap.md) | XINFO STREAM failed while the feed ended in a gap |
 | [xinfo-fails-at-a-gap](bug-xinfo-fails-at-a-gap.md) | XINFO STREAM fails while the feed ends in a gap; open |
 | [pipeline-of-expires-is-refused](bug-pipeline-of-expires-is-refused.md) | each long value has the whole pipeline sent again |

@@ -1,13 +1,13 @@
-# Open holds crowd accounts out of a log's memory
-
-**Open.** No fix has been tried.
+# Open holds crowded accounts out of a log's memory
 
 **Who found it.** An independent model that compared the manual and the journal with the promises.
 
-**How it shows.** With 1 MiB, a log keeps 2,000 new accounts. After 10,000 holds it keeps almost none. Their payments then wait for a store, and no answer changes.
+**How it showed.** With 1 MiB, a log kept 2,000 new accounts. After 10,000 holds it kept almost none. Their payments then waited for a store, and no answer changed.
 
-**Cause.** Accounts and holds share seven eighths of `log_memory`, and nothing is reserved for accounts.
+**Cause.** Accounts and holds shared seven eighths of `log_memory`, and nothing was reserved for accounts.
 
-**What a fix would take.** Holds could give way, but a log that lacks any open hold must look up every new id at a store.
+**Fix.** Holds take at most five eighths, so accounts always have a quarter. We did not let holds give way to accounts, because a log that lacks any open hold must look up every new id at a store.
 
-**Test.** `TestOpenHoldsLeaveRoomForAccounts` is expected to fail.
+**Cost.** A cluster with very many holds and few accounts needs up to 40% more `log_memory` to keep all its holds. The default [is four times larger](bug-return-at-the-peak.md) than in 1.2.0.
+
+**Test.** `TestOpenHoldsLeaveRoomForAccounts` fails without the fix.

@@ -17,7 +17,6 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/format"
-	"holdout/internal/lab/known"
 	"holdout/internal/wire"
 )
 
@@ -464,9 +463,7 @@ func TestOpenHoldsLeaveRoomForAccounts(t *testing.T) {
 	if count := unknownBeside(0); count > 0 {
 		t.Fatalf("%d accounts do not fit even without holds", count)
 	}
-	var seen error
 	if count := unknownBeside(10_000); count > 0 {
-		seen = fmt.Errorf("%d accounts find no room", count)
+		t.Errorf("%d accounts find no room", count)
 	}
-	known.Bug(t, "open-holds-crowd-out-accounts", "find no room", seen)
 }

@@ -6,11 +6,11 @@ import (
 )
 
 // Memory is taken as it is needed. Each partition may use a 256th of what follows:
-// accounts get at most 6/8 of the budget, and both tables together at most 7/8. The filter has
-// whatever the tables leave, and gives way when they grow. So holds and ids always have an eighth each.
-// Accounts have no such reserve: if holds fill the tables first, later accounts are fetched from the stores.
+// accounts get at most 6/8 of the budget, holds 5/8, and both together 7/8. The filter has whatever the tables
+// leave, and gives way when they grow. So holds and ids always have an eighth each, and accounts a quarter.
 const (
 	accountEighths = 6
+	holdEighths    = 5
 	tableEighths   = 7
 	// generationsInBudget lets the filter keep at least one full generation while it begins another.
 	generationsInBudget = 16
@@ -36,11 +36,11 @@ const (
 // room is how many more bytes one of a partition's tables may take.
 func (c *Cache) room(p *partition, t *table) int64 {
 	eighth := c.budget / cluster.Partitions / 8
-	room := tableEighths*eighth - p.accounts.bytes() - p.holds.bytes()
+	most := holdEighths * eighth
 	if t == &p.accounts {
-		room = min(room, accountEighths*eighth-t.bytes())
+		most = accountEighths * eighth
 	}
-	return room
+	return min(most-t.bytes(), tableEighths*eighth-p.accounts.bytes()-p.holds.bytes())
 }
 
 // crowded reports whether a table must grow or evict before it takes another key. That of the
