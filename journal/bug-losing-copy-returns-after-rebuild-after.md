@@ -44,6 +44,9 @@ We first planned a list of repaired partitions, which the store would check itse
 The cost is that such an image needs a peer even if the log still reaches back to it. If the log's disk is put back as well, it must learn the newer layout before it has fetched the entries up to the repair. Layouts pass at the first contact, but we have not tested that case.
 `TestADiskImageFromBeforeARepairDoesNotServeItsWrongCopy` fails without the fix, and `TestOnlyARepairInTheLogsOwnHistoryKeepsAStoreFromBeingFed` has the boundaries.
 
+**Still open.** A catch-up removes no id and replaces no posting. So an image whose fault was a surplus or altered id, or a wrong posting, serves that until the scrub that follows a minute later.
+`TestADiskImageFromBeforeARepairDoesNotServeASurplusID` is expected to fail. The log would have to tell the store to inherit nothing, which has not been tried.
+
 ## Tests
 
 Two new cases of `TestRulingsOutlastLeadersAndAbsences`, `TestALoserReportsAPartitionUntilNoCrashOrRecoveryCanBringItBack`, `TestALoserGivesNoDigestWhileItsPreviousDatabaseHasTheLosingCopy` and `TestALosingCopyIsNoLastResort` each fail without the fix.

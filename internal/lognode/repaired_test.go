@@ -6,12 +6,14 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/api/scrubapi"
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/lab/known"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/lab/storetest"
 	"holdout/internal/logpos"
@@ -21,13 +23,17 @@ import (
 )
 
 // plantWrongRecord gives a stopped store a record that no other has, with every checksum right.
-func (r *rig) plantWrongRecord(store cluster.Process) {
+func (r *rig) plantWrongRecord(store cluster.Process, candidate func(n int) engine.Effect) {
 	d := must(db.Open(storeconf.Environment{
 		Secret: cluster.KnownSecret, Dir: storedir.Dir{Files: vfs.Default, Root: r.config(store).Dir},
 		Budget: storeconf.DivideMemory(storeconf.MinMemoryBytes), Tuning: storeconf.DefaultTuning,
 		Clock: simtest.Clock(), Log: slog.New(slog.DiscardHandler), Stop: func(err error) { r.t.Error(err) },
 	}, db.AppliedState{}, nil))
-	check(d.Whitebox().Plant(engine.Effect{Key: storetest.KeysIn(r.cluster.PartitionsOf(store))[0], Value: []byte("wrong")}))
+	n := 0
+	for !r.cluster.PartitionsOf(store).Has(cluster.PartitionOf(cluster.KnownSecret, candidate(n).Key)) {
+		n++
+	}
+	check(d.Whitebox().Plant(candidate(n)))
 	check(d.Close(true))
 }
 
@@ -56,29 +62,53 @@ func (r *rig) scrubAll() scrubapi.Pass {
 	return leader.scrubber.Status().Last
 }
 
+// putBackImage has a wrong record repaired, and then starts its store on the disk from before. It reports if the record is back.
+func putBackImage(t *testing.T, candidate func(n int) engine.Effect) error {
+	const spoiled = "dal/store-0"
+	r := newRigWith(t, func(*cluster.Cluster) {}, "ash", "chi", "dal")
+	r.start(r.cluster.Processes()...)
+	r.write(r.register(1), 1, "SET a 1")
+	r.scrubAll()
+	r.stop(spoiled)
+	// A pass that changes hands does not count the difference that its first leader has repaired.
+	r.await("another site leads", func() bool {
+		return r.logs["ash/log"].leadership.Load() != nil || r.logs["chi/log"].leadership.Load() != nil
+	})
+	r.await("dal has stepped down", func() bool { return r.logs["dal/log"].leadership.Load() == nil })
+	r.plantWrongRecord(spoiled, candidate)
+	folder, image := r.config(spoiled).Dir, filepath.Join(t.TempDir(), "image")
+	check(os.CopyFS(image, os.DirFS(folder)))
+	r.start(spoiled)
+	pass := r.scrubAll()
+	r.await(fmt.Sprintf("the repair is recorded, after %+v", pass), func() bool {
+		store, _ := r.logs["dal/log"].layout.Current().Store(spoiled)
+		return store.Repaired.Index != 0
+	})
+	t.Logf("the first pass found %d differences", pass.Differing)
+
+	r.stop(spoiled)
+	check(os.RemoveAll(folder))
+	check(os.Rename(image, folder))
+	r.start(spoiled)
+	if pass = r.scrubAll(); pass.Differing != 0 || pass.Copies != 3*cluster.Partitions {
+		return fmt.Errorf("it serves its wrong copy again: %+v", pass)
+	}
+	return nil
+}
+
 func TestADiskImageFromBeforeARepairDoesNotServeItsWrongCopy(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
-		const spoiled = "dal/store-0"
-		r := newRigWith(t, func(*cluster.Cluster) {}, "ash", "chi", "dal")
-		r.start(r.cluster.Processes()...)
-		r.write(r.register(1), 1, "SET a 1")
-		r.scrubAll()
-		r.stop(spoiled)
-		r.plantWrongRecord(spoiled)
-		folder, image := r.config(spoiled).Dir, filepath.Join(t.TempDir(), "image")
-		check(os.CopyFS(image, os.DirFS(folder)))
-		r.start(spoiled)
-		if pass := r.scrubAll(); pass.Differing != 1 {
-			t.Fatalf("the wrong record was not found: %+v", pass)
+		record := func(n int) engine.Effect { return engine.Effect{Key: storetest.Universe[n], Value: []byte("wrong")} }
+		if err := putBackImage(t, record); err != nil {
+			t.Error(err)
 		}
+	})
+}
 
-		r.stop(spoiled)
-		check(os.RemoveAll(folder))
-		check(os.Rename(image, folder))
-		r.start(spoiled)
-		if pass := r.scrubAll(); pass.Differing != 0 || pass.Copies != 3*cluster.Partitions {
-			t.Fatalf("it serves its wrong copy again: %+v", pass)
-		}
+func TestADiskImageFromBeforeARepairDoesNotServeASurplusID(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		id := func(n int) engine.Effect { return storetest.LastIDEffect(1, time.Hour, fmt.Sprint("RELEASE hold", n)) }
+		known.Bug(t, "losing-copy-returns-after-rebuild-after", "serves its wrong copy again", putBackImage(t, id))
 	})
 }
 
