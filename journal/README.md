@@ -154,6 +154,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [formatted-replacements-found-a-second-cluster](bug-formatted-replacements-found-a-second-cluster.md) | beside replacements that were formatted by mistake, status advised emptying the only copy of the ledger |
 | [two-old-disks](bug-two-old-disks.md) | witnesses and gateways knew of lost writes, and were not asked |
 | [recover-picks-the-short-history](bug-recover-picks-the-short-history.md) | after old disks had led, a forced recovery went on from them, and showed no loss |
+| [audit-passes-a-wrong-refund](bug-audit-passes-a-wrong-refund.md) | an audit took refunds, payees, floors and states on trust; what it still cannot check |
 | [restored-with-its-memory](bug-restored-with-its-memory.md) | a leader that resumed from a snapshot of a running machine went on leading; what can be caught, and why the rest is a limit |
 | [third-voter-has-no-remedy](bug-third-voter-has-no-remedy.md) | status named no way out when every voter lacked committed entries |
 | [two-histories-share-a-term](bug-two-histories-share-a-term.md) | by a small chance, old disks led a term again, and the evidence could not tell |

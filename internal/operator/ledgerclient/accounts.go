@@ -17,7 +17,7 @@ const ScanEnd = 1 << (64 - wire.ScanSlackBits)
 
 // Account is an account's money at some moment.
 type Account struct {
-	Name, Asset string
+	Name, Asset, Floor, State string
 	posting.Balances
 }
 
@@ -48,6 +48,7 @@ func (c *Client) Accounts(ctx context.Context, cursor uint64) (accounts []Accoun
 			fields[field] = value
 		}
 		a := &accounts[i]
+		a.Floor, a.State = fields["floor"], fields["state"]
 		var badAvailable, badHeld error
 		a.Available, badAvailable = strconv.ParseInt(fields["available"], 10, 64)
 		a.Held, badHeld = strconv.ParseInt(fields["held"], 10, 64)

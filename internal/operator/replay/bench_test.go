@@ -3,12 +3,11 @@ package replay
 import (
 	"context"
 	"fmt"
-	"io"
-	"path/filepath"
+	"slices"
 	"testing"
 
 	"holdout/internal/operator/ledgerclient"
-	"holdout/internal/operator/workdir"
+	"holdout/internal/posting"
 )
 
 // dormantLedger has a million accounts without postings.
@@ -26,13 +25,31 @@ func BenchmarkListingAMillionAccounts(b *testing.B) {
 	l.idle = true
 	for b.Loop() {
 		state := Start(ledgerclient.Span{Last: l.postings[0].Cursor}.Rest())
-		work, _, err := workdir.Open(workdir.Options{Path: filepath.Join(b.TempDir(), "work"), Progress: io.Discard}, "test", &state)
-		if err != nil {
-			b.Fatal(err)
-		}
-		err = (&Replay{State: &state, Client: l, Work: work}).Run(b.Context(), func(ledgerclient.Account) error { return nil })
-		if work.Close(&err); err != nil {
-			b.Fatal(err)
-		}
+		replayOnce(b, l, &state)
+	}
+}
+
+// payingLedger gives its postings in pages of the real size.
+type payingLedger struct{ *busyLedger }
+
+func (l payingLedger) Read(_ context.Context, span *ledgerclient.Span, visit func([]ledgerclient.Posting) error) (err error) {
+	for span.Left() > 0 && err == nil {
+		page := l.postings[span.Next-1:][:min(span.Left(), 5000)]
+		span.Next += uint64(len(page))
+		err = visit(page)
+	}
+	return err
+}
+
+func BenchmarkReplayingTwoMillionPayments(b *testing.B) {
+	l := payingLedger{newLedger(1, 6000)}
+	l.idle, l.postings = true, slices.Grow(l.postings, 2_000_000)
+	for range 2_000_000 {
+		l.move(ledgerclient.Posting{Cursor: posting.Cursor{Time: 1, Number: uint64(len(l.postings) + 1)}, Kind: "transfer", Asset: "USD",
+			ID: fmt.Sprintf("%016x", l.Uint64()), From: l.names[1+l.IntN(len(l.names)-1)], To: l.names[0], Amount: new(int64(1))})
+	}
+	for b.Loop() {
+		state := Start(ledgerclient.Span{Next: 1, Last: l.postings[len(l.postings)-1].Cursor})
+		replayOnce(b, l, &state)
 	}
 }

@@ -28,14 +28,17 @@ func (r *Replay) applyToHold(p *ledgerclient.Posting) error {
 	if r.Captured = ""; id == "" {
 		return nil
 	}
-	var had int64
+	had, granted := int64(0), route(p.From, p.To)
 	if p.Kind != "hold" || !ownCommand {
 		data, err := r.Work.Get(holdKey(id))
 		if data == nil {
 			return err
 		}
 		in := codec.NewReader(data)
-		had = in.Int()
+		granted, had = in.Uint(), in.Int()
+	}
+	if ownCommand && p.Kind == "capture" && granted != route(p.From, p.To) {
+		r.fault("the hold %q was not from %q to %q, as its capture at %v is", id, p.From, p.To, p.Cursor)
 	}
 	left := had + rules[p.Kind].from.Held**p.Amount
 	switch ends := ownCommand && p.Kind != "hold"; {
@@ -44,7 +47,7 @@ func (r *Replay) applyToHold(p *ledgerclient.Posting) error {
 	case left < 0 || ends && left > 0:
 		r.fault("the hold %q had %d, but the %s at %v takes %d", id, had, p.Kind, p.Cursor, *p.Amount)
 	}
-	r.Work.Put(holdKey(id), codec.AppendInt(nil, left))
+	r.Work.Put(holdKey(id), appendLeg(nil, granted, left))
 	return nil
 }
 

@@ -30,6 +30,9 @@ func (r *Replay) apply(p *ledgerclient.Posting) error {
 	}
 	if p.Cursor.Number <= r.Instant.Number {
 		r.Postings++
+		if err := r.applyToPayment(p); err != nil { // not for later ones, with which the replay must keep up
+			return err
+		}
 	}
 	if err := r.applyToHold(p); err != nil {
 		return err
@@ -79,6 +82,12 @@ func (r *Replay) applySide(p *ledgerclient.Posting, account string, factors post
 	}
 	if read, waiting := r.unexplained[account]; waiting && (read == after || !found && read == before) {
 		delete(r.unexplained, account)
+	}
+	if opens || p.Kind == "alter" {
+		rec.terms = terms{p.Floor, p.State}
+		if r.unexplainedTerms[account] == rec.terms {
+			delete(r.unexplainedTerms, account)
+		}
 	}
 	if rec.last = after; counts {
 		rec.atInstant = after

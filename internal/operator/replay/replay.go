@@ -29,6 +29,7 @@ type State struct {
 	Postings uint64 // read so far, up to the instant
 	Unlisted int64  // accounts that had postings by the instant, and that no page has listed yet
 	Captured string // a hold whose CAPTURE was the last posting, and has left a rest to release
+	Payment  Payment
 	Assets   map[string]*Totals
 	Faults   uint64
 	Listed   []string // the first of the faults
@@ -78,7 +79,10 @@ type record struct {
 	counted         bool // it had postings by the instant, so the totals have what it began with
 	listed          bool // by an earlier page
 	atInstant, last posting.Balances
+	terms           terms // zero until a posting has given them
 }
+
+type terms struct{ floor, state string }
 
 func (r record) encode() []byte {
 	b := codec.AppendBool(codec.AppendBool(codec.AppendBytes(nil, r.asset), r.existed), r.counted)
@@ -86,7 +90,7 @@ func (r record) encode() []byte {
 	for _, n := range [...]int64{r.atInstant.Available, r.atInstant.Held, r.last.Available, r.last.Held} {
 		b = codec.AppendInt(b, n)
 	}
-	return b
+	return codec.AppendBytes(codec.AppendBytes(b, r.terms.floor), r.terms.state)
 }
 
 // Ledger is what a replay needs of a ledgerclient.Client.
@@ -103,7 +107,8 @@ type Replay struct {
 	Work   *workdir.Dir
 
 	// unexplained has the balances in the current page that no posting has given yet.
-	unexplained map[string]posting.Balances
+	unexplained      map[string]posting.Balances
+	unexplainedTerms map[string]terms // likewise
 }
 
 func accountKey(name string) string { return "a" + name }
@@ -114,7 +119,7 @@ func (r *Replay) record(account string) (rec record, found bool, err error) {
 		return record{}, false, err
 	}
 	in := codec.NewReader(data)
-	rec = record{in.Text(), in.Bool(), in.Bool(), in.Bool(), posting.Balances{Available: in.Int(), Held: in.Int()}, posting.Balances{Available: in.Int(), Held: in.Int()}}
+	rec = record{in.Text(), in.Bool(), in.Bool(), in.Bool(), posting.Balances{Available: in.Int(), Held: in.Int()}, posting.Balances{Available: in.Int(), Held: in.Int()}, terms{in.Text(), in.Text()}}
 	return rec, true, in.Finish()
 }
 
@@ -171,6 +176,9 @@ func (r *Replay) catchUp(ctx context.Context, showProgress bool) error {
 			if id := holdOf(&page[i]); id != "" {
 				names = append(names, holdKey(id))
 			}
+			if id := page[i].Refund; id != "" {
+				names = append(names, paymentKey(id))
+			}
 		}
 		if err := r.Work.Prefetch(names); err != nil {
 			return err
@@ -194,12 +202,17 @@ func (r *Replay) page(ctx context.Context, accounts []ledgerclient.Account, visi
 	if err := r.Work.Prefetch(names); err != nil {
 		return err
 	}
-	r.unexplained = map[string]posting.Balances{}
+	r.unexplained, r.unexplainedTerms = map[string]posting.Balances{}, map[string]terms{}
 	for _, a := range accounts {
-		if rec, found, err := r.record(a.Name); err != nil {
+		rec, found, err := r.record(a.Name)
+		if err != nil {
 			return err
-		} else if !found || rec.last != a.Balances {
+		}
+		if !found || rec.last != a.Balances {
 			r.unexplained[a.Name] = a.Balances
+		}
+		if read := (terms{a.Floor, a.State}); rec.terms != (terms{}) && rec.terms != read {
+			r.unexplainedTerms[a.Name] = read
 		}
 	}
 	if err := r.catchUp(ctx, false); err != nil {
@@ -215,6 +228,9 @@ func (r *Replay) page(ctx context.Context, accounts []ledgerclient.Account, visi
 		if _, unexplained := r.unexplained[a.Name]; found && (unexplained || rec.asset != a.Asset) {
 			r.fault("%q has %d available and %d held of asset %q, but its postings give %d and %d of %q",
 				a.Name, a.Available, a.Held, a.Asset, rec.last.Available, rec.last.Held, rec.asset)
+		}
+		if _, unexplained := r.unexplainedTerms[a.Name]; unexplained {
+			r.fault("%q has the floor %s and is %s, but its postings give %s and %s", a.Name, a.Floor, a.State, rec.terms.floor, rec.terms.state)
 		}
 		if !found {
 			rec = record{asset: a.Asset, existed: true, atInstant: a.Balances, last: a.Balances}

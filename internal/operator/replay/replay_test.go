@@ -222,3 +222,84 @@ func TestAnAuditFollowsEachHold(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAuditFollowsEachPayment(t *testing.T) {
+	for steps, want := range map[string]string{ // each has a kind, a payer, a payee, an amount, an id, and the original that it refunds
+		"transfer 0 1 5 a, transfer 1 0 6 r a":                                       `1 more than "a" paid`,
+		"transfer 0 1 5 a, transfer 1 0 5 r a, transfer 1 0 2 s a":                   `2 more than "a" paid`,
+		"transfer 0 1 5 a, transfer 0 1 3 r a":                                       `3 more than "a" paid`,
+		"hold 0 1 5 a, capture 0 1 3 a, release 0 1 2 a, transfer 1 0 4 r a":         `1 more than "a" paid`,
+		"hold 0 1 5 a, capture 1 0 5 a":                                              `"a" was not from`,
+		"transfer 0 1 5 a, transfer 1 0 1 a, transfer 0 1 2 a, transfer 1 0 7 r a":   "",
+		"transfer 0 1 5 a, transfer 1 0 5 r a, transfer 0 1 9 a, transfer 1 0 9 s a": "",
+		"transfer 1 0 9 r older":                                                     "",
+	} {
+		if state, _ := run(t, ledgerOf(steps), 1); len(state.Listed) != min(1, len(want)) || !strings.Contains(strings.Join(state.Listed, ""), want) {
+			t.Errorf("%s gave the faults %q", steps, state.Listed)
+		}
+	}
+	if state, _ := run(t, ledgerOf("transfer 0 1 5 a, transfer 0 1 2 a, transfer 1 0 7 r a"), 4); state.Faults > 0 {
+		t.Errorf("a replay that begins within the original gave the faults %q", state.Listed)
+	}
+}
+
+func ledgerOf(steps string) *busyLedger {
+	l := newLedger(1, 2)
+	l.idle = true
+	for step := range strings.SplitSeq(steps, ", ") {
+		var from, to int
+		p := ledgerclient.Posting{Cursor: posting.Cursor{Time: 1, Number: uint64(len(l.postings) + 1)}, Asset: "USD", Amount: new(int64)}
+		fmt.Sscan(step, &p.Kind, &from, &to, p.Amount, &p.ID, &p.Refund)
+		p.From, p.To = l.names[from], l.names[to]
+		l.move(p)
+	}
+	return l
+}
+
+// frozenLedger lists its first account as frozen, and meanwhile alters that to each of some states.
+type frozenLedger struct {
+	*busyLedger
+	states []string
+}
+
+func (l frozenLedger) Accounts(ctx context.Context, cursor uint64) ([]ledgerclient.Account, uint64, error) {
+	page, next, err := l.busyLedger.Accounts(ctx, cursor)
+	page[0].Floor, page[0].State = "0", "frozen"
+	for _, state := range l.states {
+		l.move(ledgerclient.Posting{Cursor: posting.Cursor{Time: 1, Number: uint64(len(l.postings) + 1)}, Kind: "alter", Asset: "USD", To: page[0].Name, Amount: new(int64), Floor: "0", State: state})
+	}
+	return page, next, err
+}
+
+func TestAnAuditComparesFloorsAndStates(t *testing.T) {
+	for _, c := range []struct {
+		opened    terms
+		meanwhile []string
+		faults    uint64
+	}{
+		{terms{"0", "open"}, nil, 1},
+		{terms{"-5", "frozen"}, nil, 1},
+		{terms{"0", "open"}, []string{"nodebit"}, 1},
+		{terms{"0", "open"}, []string{"frozen", "open"}, 0},
+		{terms{"0", "frozen"}, []string{"open"}, 0},
+		{terms{}, []string{"open"}, 0},
+	} {
+		l := frozenLedger{newLedger(1, 2), c.meanwhile}
+		l.idle, l.postings[0].Floor, l.postings[0].State = true, c.opened.floor, c.opened.state
+		state := Start(ledgerclient.Span{Next: 1, Last: l.postings[1].Cursor})
+		if replayOnce(t, l, &state); state.Faults != c.faults {
+			t.Errorf("%v gave the faults %q", c, state.Listed)
+		}
+	}
+}
+
+func replayOnce(t testing.TB, l Ledger, state *State) {
+	work, _, err := workdir.Open(workdir.Options{Path: filepath.Join(t.TempDir(), "work"), Progress: io.Discard}, "test", state)
+	if err != nil {
+		t.Fatal(err)
+	}
+	err = (&Replay{State: state, Client: l, Work: work}).Run(t.Context(), func(ledgerclient.Account) error { return nil })
+	if work.Close(&err); err != nil {
+		t.Fatal(err)
+	}
+}
