@@ -155,6 +155,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [two-old-disks](bug-two-old-disks.md) | witnesses and gateways knew of lost writes, and were not asked |
 | [recover-picks-the-short-history](bug-recover-picks-the-short-history.md) | after old disks had led, a forced recovery went on from them, and showed no loss |
 | [audit-passes-a-wrong-refund](bug-audit-passes-a-wrong-refund.md) | an audit took refunds, payees, floors and states on trust; what it still cannot check |
+| [left-out-hold-blocks-a-freeze](bug-left-out-hold-blocks-a-freeze.md) | the runbook had no way to give up a waiting HOLD, and an early CAPTURE cost a HOLD its turn |
 | [restored-with-its-memory](bug-restored-with-its-memory.md) | a leader that resumed from a snapshot of a running machine went on leading; what can be caught, and why the rest is a limit |
 | [third-voter-has-no-remedy](bug-third-voter-has-no-remedy.md) | status named no way out when every voter lacked committed entries |
 | [two-histories-share-a-term](bug-two-histories-share-a-term.md) | by a small chance, old disks led a term again, and the evidence could not tell |

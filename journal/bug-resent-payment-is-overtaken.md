@@ -22,6 +22,6 @@ We first guessed that only FORCE matters, since all the other debits had fitted 
 | A failover comes between the payment's last try and the later command | Commit 8c9f359f had a new leader hold back all that could overtake. The test then passed. But the first leader after a restore is a new one too, so no ALTER, ALL or FORCE could be sent again during any pause. A flag in the log for "something was waiting" would do the same after any failover |
 | The same | Logging each postponed command would be exact. A new leader would have to fetch up to 64 MiB of such records before it ran any ALTER. That is a new kind of stored data, and was not built |
 | The payment also waits for another client's write | Not built. That client may be waiting for the very debit that would be held back |
-| The payment is a HOLD | Left out. Its id cannot be released, so every new HOLD that is declined would stop its payer's resending for the whole pause |
+| The payment is a HOLD | Left out. Its id cannot be released, so every new HOLD that is declined would stop its payer's resending for the whole pause, or until its id is [spent by hand](bug-left-out-hold-blocks-a-freeze.md) |
 
 **Tests.** `TestNoLaterDebitTakesTheMoneyOfAPaymentThatWaitsToBeSentAgain` and `TestAWaitingPaymentHoldsBackNoDebitThatLeavesItsMoney` fail without the fix. `TestNothingOvertakesAPaymentThatWaitsToBeSentAgain` has the failover, and is expected to fail.

@@ -73,6 +73,7 @@ func (r *resending) noteAttempt(o command.Operation) {
 		a.queues = append(a.queues, queueKey{altersAccount, string(o.Keys.Bytes())})
 	case command.OpCapture:
 		r.holds = append(r.holds, id)
+		return // it claims nothing, and the id is that of its HOLD, which may yet need a place in the queues
 	case command.OpPostHold, command.OpAdjust:
 		r.holds = append(r.holds, o.Keys.Bytes())
 	case command.OpPostRefund:

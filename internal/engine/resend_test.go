@@ -282,3 +282,29 @@ func TestTheRunbookRestoresAWriteWithARefusedPart(t *testing.T) {
 		})
 	}
 }
+
+// The shop sends its CAPTURE before the wallet has sent the HOLD, which has the same id.
+func TestAnEarlyCaptureDoesNotCostItsHoldItsTurn(t *testing.T) {
+	const hold, freeze = "HOLD ride a b 150", "ALTER freeze a STATE NODEBIT"
+	w := newRecoveredBank(t)
+	w.expectCode("UNAVAILABLE", "CAPTURE ride", hold, freeze)
+	w.expectCode("", "OPEN bank 50", "TRANSFER topup bank a 50", hold, freeze, "CAPTURE ride")
+}
+
+func TestWhatTheRunbookLeavesOutHoldsBackNoFreeze(t *testing.T) {
+	const freeze = "ALTER freeze a STATE FROZEN"
+	for lost, giveUp := range map[string][]string{
+		"TRANSFER dear a b 101":             {"RELEASE dear"},
+		"POST dear REFUND gone LEGS a b 1":  {"RELEASE dear"},
+		"POST dear HOLD gone LEGS a b 1":    {"RELEASE dear"},
+		"ALTER dear a STATE CLOSED":         {"RELEASE dear"},
+		"HOLD dear a b 101":                 {"OPEN void 0", "ALTER dear void STATE CLOSED"},
+		"HOLD dear a b 101; INCR attempted": {"OPEN void 0", "ALTER earlier void STATE CLOSED", "ALTER dear void STATE CLOSED"},
+	} {
+		w := newRecoveredBank(t)
+		w.expectCode("UNAVAILABLE", lost, freeze)
+		w.expectCode("", append(giveUp, freeze)...)
+		w.expectCode("IDCONFLICT", lost)
+		w.expect("BALANCE a", "[[100, 0]]")
+	}
+}
