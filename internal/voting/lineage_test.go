@@ -215,16 +215,7 @@ func TestAWitnessIsHeardBeforeTheFormatIsRaised(t *testing.T) {
 	b.cfg.Format = format.First
 	b.lead(t)
 	w := NewWitness(Config{Host: 3, Sites: quorum.Hosts(1, 2)}, protocol.WitnessState{Self: protocol.FirstID(3), Term: 2, Marker: logpos.Position{Term: 2, Index: 400}}, 0)
-	for range 20 {
-		b.now += TickEvery
-		b.Tick(b.now)
-		for _, m := range b.Output().Messages {
-			w.Receive(b.now, m)
-		}
-		for _, m := range w.Output().Messages {
-			b.Receive(b.now, m)
-		}
-	}
+	b.talkTo(w)
 	var seen error
 	if b.leads() {
 		seen = errors.New("the log leads on without what the witness has seen")
