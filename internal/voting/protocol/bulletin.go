@@ -25,6 +25,10 @@ type Tally struct {
 // Electors are the hosts whose vote counts.
 func (b Bulletin) Electors() quorum.HostSet { return b.Voters.Electors() | b.Outgoing.Electors() }
 
+// CouldTie reports whether the marker may have run ahead to break a tie, and so may name an entry that a later leader replaced.
+// Otherwise most voting sites had that entry, in its own term.
+func (b Bulletin) CouldTie() bool { return b.Voters.Sites.Len()%2 == 0 || b.Outgoing.Sites != 0 }
+
 // CouldGoOn reports whether some hosts might be a quorum by themselves. A change
 // under way may have been completed or not, so either half will do.
 func (b Bulletin) CouldGoOn(hosts quorum.HostSet) bool {
