@@ -38,7 +38,7 @@ func (n *Node) upheldDissent() (all []commitReport) {
 		seconded := slices.ContainsFunc(n.dissent, func(other commitReport) bool {
 			return (other.host == 0) == (w.host == 0) && other.place() != w.place() && n.holds(other)
 		})
-		if n.holds(w) && (seconded || w.host == 0 || !n.members.Quorum(^quorum.Hosts(w.host))) {
+		if n.holds(w) && (seconded || w.host != 0 && !n.members.Quorum(^quorum.Hosts(w.host))) {
 			all = append(all, w)
 		}
 	}
