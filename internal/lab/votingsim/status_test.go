@@ -1,6 +1,7 @@
 package votingsim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -35,6 +36,27 @@ func TestTheStatusNeverTakesBackAVoterThatItHasShown(t *testing.T) {
 		if !changedPanel {
 			story.disappoint("the panel did not change right after the growth")
 		}
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// This is the course that seed 9528214 once took: see journal/bug-old-disk-behind-a-cut-stops-writes.md.
+func TestTheStatusNamesALeaderWhosePeerCannotReachTheOnlyWitness(t *testing.T) {
+	story := &telling{world: newWorld(0, Options{}), path: &prose.Path{}, variables: map[string]string{}}
+	err := story.play(func() {
+		tell := func(sentences ...string) {
+			for _, sentence := range sentences {
+				story.do(sentence)
+			}
+		}
+		tell("the cluster is down to ash and den", "dal can no longer reach den", "dal returns", "within 30 s, dal votes",
+			"15 s pass", "the disk of ash is backed up", "2 s pass", "ash leads")
+		if fatal := story.downfall(); !slices.Equal(fatal, listed(story.leader())) {
+			story.disappoint("the status says that it takes the loss of %v to stop writes", fatal)
+		}
+		tell("ash returns on the backup", "for 15 s, nothing is answered", "the network heals", "within 10 s, writes resume")
 	})
 	if err != nil {
 		t.Fatal(err)
