@@ -91,7 +91,7 @@ func (a answers) gateway(name cluster.Process, laid cluster.Gateway, view *logap
 	switch {
 	case a.awaitsRecovery(own):
 		g.Problem = "waits for an unfinished `holdout recover`"
-	case !own.Writable && !view.Writable:
+	case !own.Writable && !view.Writable, own.Writable && own.Leader == "":
 		g.Problem = "waits for a leader that takes writes"
 	case !own.Writable:
 		g.Problem = own.Reason
