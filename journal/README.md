@@ -156,10 +156,13 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [recover-picks-the-short-history](bug-recover-picks-the-short-history.md) | after old disks had led, a forced recovery went on from them, and showed no loss |
 | [audit-passes-a-wrong-refund](bug-audit-passes-a-wrong-refund.md) | an audit took refunds, payees, floors and states on trust; what it still cannot check |
 | [left-out-hold-blocks-a-freeze](bug-left-out-hold-blocks-a-freeze.md) | the runbook had no way to give up a waiting HOLD, and an early CAPTURE cost a HOLD its turn |
+| [old-disk-behind-a-cut-stops-writes](bug-old-disk-behind-a-cut-stops-writes.md) | seed 9528214 stopped writes for 15 s, and why that refusal is right |
+| [verdicts](verdicts.md) | what became of each weakened promise, neglected bug and lead of release 1.2.0 |
+| [status-prints-an-empty-name](bug-status-prints-an-empty-name.md) | status said that a gateway waits for a site with no name |
 | [restored-with-its-memory](bug-restored-with-its-memory.md) | a leader that resumed from a snapshot of a running machine went on leading; what can be caught, and why the rest is a limit |
 | [third-voter-has-no-remedy](bug-third-voter-has-no-remedy.md) | status named no way out when every voter lacked committed entries |
 | [two-histories-share-a-term](bug-two-histories-share-a-term.md) | by a small chance, old disks led a term again, and the evidence could not tell |
-| [old-disks-before-the-raise](bug-old-disks-before-the-raise.md) | in format 5, witnesses and gateways could not stop several old disks; open for what they learned from release 1.0.0 |
+| [old-disks-before-the-raise](bug-old-disks-before-the-raise.md) | in format 5, witnesses and gateways could not stop several old disks; open for a marker from release 1.0.0 that may have broken a tie |
 | [false-resignation](bug-false-resignation.md) | the resignation of a false history's leader voided every promise in the true one |
 | [fork-is-forgotten](bug-fork-is-forgotten.md) | after hundreds of power cuts, a short history no longer knew where it left the true one |
 | [away-for-thousands-of-elections](bug-away-for-thousands-of-elections.md) | a host that had missed thousands of elections could not rejoin by itself |

@@ -48,3 +48,28 @@ After that 10,000 seeds passed. It was also tried once with real logs and stores
 The cost is that a site which has found out does not stand until a leader has repaired it, or it is restarted, even if the entries that it forgot were never committed.
 No stale message can make a sound site disown an entry, nor can the key of a witness, a store or a gateway, which may send no entries and ask for no vote.
 To disown without proof, as after every leadership, would cure the lost message. It was not done, since every failover would then cut a sound log, and make one more old disk.
+
+## Why no protocol can close it
+
+Three sites A, B and C vote, and A leads. No witness is up, which three sites do not need. A snapshot of A is taken with its memory, and C is cut off at that moment.
+
+| | first run | second run |
+|---|---|---|
+| for the next 20 s | A and B go on, as promise 5 demands, and acknowledge a write through a gateway G | A's machine is paused, and no write is sent |
+| then | B and G die, A resumes from the snapshot, and C's links heal | B and G die, A resumes, and C's links heal |
+
+In both runs A has the same memory, disk and clocks, and so have C and any other gateway that was cut off with it. They get the same messages, so they must act alike.
+In the second run two of three voters are alive and have never restarted, so [the guarantees](../docs/guarantees.md#when-writes-are-refused) demand that they serve. They then serve in the first run too, without the acknowledged write.
+
+A digest in every position would not help, since nobody who saw the write is there. The only ways out give up a promise: to acknowledge a write only once all three have it, or to treat every pause as an old disk. A hypervisor can hide the pause from the clocks too.
+
+The difference must therefore come from outside. Some hypervisors change a generation ID when they restore a machine. Linux's driver, `drivers/virt/vmgenid.c`, announces that with an event, which a process gets only after it has begun to run again. Restarting on it would narrow the gap on those hosts, and would be a new feature.
+
+## An attempt at the cases that the proof leaves
+
+The proof does not cover a run in which somebody who saw the write is in touch.
+
+Commit HASH2 let the word of one gateway or one store stop a leader. `TestALeaderThatComesBackWithItsMemoryHeedsOneGateway` then showed no loss, and the core's other expected failures still did.
+But `TestThoseWhoHaveAgreedCannotStopALeader` and `TestALeaderThatComesBackWithItsMemoryHeedsTwoPlaces` failed, because one wrong position from any gateway then stops a sound cluster. It was undone.
+
+The other cases need the digest in every position. It was still not built: it changes what every process stores and sends, and the fault would stay outside the model.

@@ -173,7 +173,7 @@ Two sweeps of 100,000 plain seeds each ran on the same voting core, from 7,000,0
 At the time, each replayed with `go test ./internal/lab/votingsim -v -run 'TestRandomSeeds$' -seed N`.
 
 The first was a real bug, which [is now fixed](bug-old-disk-second-leader.md); the story `old_disk_forks_an_unfinished_change` keeps it, since the seeds now take other courses.
-The third [is fixed too](bug-two-waits-for-the-lag-bound.md), and has a story. The second was later rebuilt as a story from its description below. Writes stopped there too, but the leader had already counted itself as indispensable, so that is [a documented refusal](../docs/guarantees.md#when-writes-are-refused).
+The third [is fixed too](bug-two-waits-for-the-lag-bound.md), and has a story. The second was later [replayed, and rebuilt as a test](bug-old-disk-behind-a-cut-stops-writes.md). Writes stopped there too, but the leader had already counted itself as indispensable, so that is [a documented refusal](../docs/guarantees.md#when-writes-are-refused).
 
 | seed | what happens | what we think, and have not proved |
 |---|---|---|

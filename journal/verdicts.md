@@ -1,0 +1,68 @@
+# Verdicts on the weakened promises and the leads
+
+Independent models compared release 1.2.0 with its promises. They listed the promises that had been weakened, the bugs that had been left alone, and their untried leads. This is what became of each.
+"Given up" means that the entry has a failed attempt or a proof, and that a test is expected to fail.
+
+## Promises and bugs
+
+| what was found | verdict |
+|---|---|
+| A paused redo log could lose 30 s | [Fixed](bug-paused-redo-log-loses-more.md) |
+| The role `payments` could make money | [Fixed](bug-payments-role-makes-money.md) |
+| A plain backup shows `hash_secret` | [Given up](bug-plain-backup-holds-the-hash-secret.md) |
+| A removed user was admitted | [Fixed](bug-removed-user-is-admitted.md) |
+| A false era barred `recover --abandon` | [Fixed](bug-false-era-bars-abandoning.md) |
+| Old disks, with evidence only from 1.0.0 | [Fixed for an odd number of voters, and otherwise given up](bug-old-disks-before-the-raise.md) |
+| Another store's file is put back | [Given up for files that were exchanged before this release saw them](bug-wrong-file-put-back.md) |
+| A machine is restored with its memory | [Given up](bug-restored-with-its-memory.md) |
+| Only wrong clocks are left | [Fixed for holds from format 7, and given up for keys](bug-wrong-clocks-left-alone.md) |
+| The leader's clock goes wrong, and a lock has two holders | [Fixed for holds, and given up for keys](bug-stale-answers-bear-out-a-slow-clock.md) |
+| A site voted before its old ids were compared | [Fixed](bug-site-votes-before-its-old-ids-are-compared.md) |
+| `recover` ignored `previous` | [Fixed](bug-recover-ignores-previous.md) |
+| No snapshot followed a gap | [Fixed](bug-no-snapshot-follows-a-gap.md) |
+| The loss of the newest segments went unnoticed | [Fixed](bug-lost-newest-segments-go-unnoticed.md) |
+| Open holds crowd out accounts | [Fixed](bug-open-holds-crowd-out-accounts.md) |
+| XINFO STREAM failed at a gap | [Fixed](bug-xinfo-fails-at-a-gap.md) |
+| "Can lose" counts a dead site for 0.5 s | [Fixed if its machine refuses connections. A silent one cannot be told from a late one](bug-status-counts-what-cannot-serve.md) |
+| A retried POST did not join its original | [Fixed](bug-retried-post-does-not-join.md) |
+| Seed 9528214 stopped writes | [No bug](bug-old-disk-behind-a-cut-stops-writes.md) |
+
+## The manual
+
+| what was found | what it says now |
+|---|---|
+| The README's figures were from 10 million accounts | It says so, and gives those for 40 million |
+| "Never wrong" and "no client can make the others wait" had been dropped | Both are promises again, and what breaks them is [listed as a bug](../docs/known-issues.md) |
+| Whether NOHOLD and SETTLED spend an id | They spend the own id of a POST or an ADJUST, and never the hold's |
+| Whether status shows a client's key | It shows none. The page on monitoring was out of date |
+| The examples' outcomes | [They include WRONGASSET and BLOCKED](bug-examples-stop-at-a-frozen-account.md) |
+| Going back after an upgrade | [The page on upgrades](../docs/upgrades.md) has all the conditions, and [a backup from before it is a way back](bug-backup-before-the-upgrade-is-no-way-back.md) |
+| The loss with the last log | [It is 2 to 3 s](bug-paused-redo-log-loses-more.md) |
+
+## Leads
+
+| lead | verdict |
+|---|---|
+| 400 groups of WATCH, MULTI and EXEC got errors | [Fixed](bug-bulk-load-meets-its-deadline.md) |
+| So did 10,000 EXPIREs | [Fixed](bug-pipeline-of-expires-is-refused.md) |
+| Under faults, pipelined requests took over 11 s | **No verdict.** [A long pipeline may rightly be late](bug-bulk-load-meets-its-deadline.md), but that run was not repeated |
+| A refused tip left the wallet's money held | [Fixed](bug-wallet-cannot-capture-again.md) |
+| The archiver waits 23 s, and a log was trimmed past a new snapshot | [Fixed](bug-silent-log-leaves-a-gap.md) |
+| A large entry after a change of voters stalled the archive | [Fixed](bug-large-entry-after-a-vote-stops-the-archive.md) |
+| `authority switch` failed a backup | [Fixed](bug-authority-switch-fails-a-backup.md) |
+| A umask of 0, an expired authority, and a key in the leader's log | [All fixed](bug-leads-about-access.md) |
+| Sentinel moved clients and back | [Fixed](bug-sentinel-moves-clients-and-back.md) |
+| Status could print an empty name | [Fixed](bug-status-prints-an-empty-name.md) |
+| No runbook for full stores or a full repository | Both have one: [stores](leads-on-layouts.md), [repository](bug-full-repository-cannot-be-pruned.md) |
+| `pull.run` can skip `ListInherited` | No bug, **by reading only.** It then fetches every record, and `replaceRange` drops the inherited ones |
+| The second fetch of a LOOKUP, in the engine and the gateway | Two bugs, both fixed: [in a MULTI](bug-lookups-in-a-multi-never-finish.md) and [in a steady stream](bug-steady-lookups-starve-their-connection.md) |
+| The time that a gateway saves | [No bug](bug-empty-gateway-refuses.md) |
+| An audit counted an account twice | [Fixed](bug-account-listed-twice-counts-twice.md) |
+| `reconcile` with ids in base 64, or with refunds from before an upgrade | [No bug](bug-account-listed-twice-counts-twice.md) |
+| `format` checks only the layout's version | [It cannot know more. Status and `recover` now tell the two clusters apart](bug-formatted-replacements-found-a-second-cluster.md) |
+| Making an audit pass wrong books | Fixed for [holds](bug-audit-passes-a-wrong-hold.md), and for [refunds, floors and states](bug-audit-passes-a-wrong-refund.md). Both entries say what it cannot see |
+| Retiring the last live entry point | [It is refused while its gateway runs](leads-on-layouts.md) |
+| Draining a trusted store too soon | [Fixed](bug-fewer-copies-discard-the-right-party.md) |
+| `recover` among suspect stores | [Fixed](bug-recover-drops-the-trusted-copy.md) |
+| A disk that hangs during a refill | **No verdict.** [A stuck copy gives up its turn](bug-stuck-copy-keeps-its-turn.md) in a model, but no entry records a run with such a disk |
+| A short `id_retention` under load | [No bug](bug-leads-about-access.md) |
