@@ -33,7 +33,7 @@ So was one with TLS that was recovered on the new release before it went back. B
 This release [does not run beside 1.0.0](retiring-release-1-0-0.md), but it opens that release's folders. So one case is left: a cluster of 1.0.0 stops, and starts on this release with old disks at its sites.
 A gateway of 1.0.0 saved no position, so the only evidence is in the witnesses' folders.
 
-**The attempt that failed.** Commit HASH1 took every such marker for a committed position. The expected failure then passed, but a sound log could never lead again.
+**The attempt that failed.** Commit 7f70326f took every such marker for a committed position. The expected failure then passed, but a sound log could never lead again.
 In a tie, a leader can give one witness a marker beyond the commit index and die, and its successor then writes another entry there. `TestAMarkerThatMayHaveBrokenATieStopsNoSoundLog` shows that.
 
 **The fix.** We had said that any marker can be ahead in that way. But 1.0.0 saved the voting set beside it, and an odd number of sites cannot tie. With three or five, the marker follows the released position. With one, that site has synced the entry.

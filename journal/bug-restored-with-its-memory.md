@@ -69,7 +69,7 @@ The difference must therefore come from outside. Some hypervisors change a gener
 
 The proof does not cover a run in which somebody who saw the write is in touch.
 
-Commit HASH2 let the word of one gateway or one store stop a leader. `TestALeaderThatComesBackWithItsMemoryHeedsOneGateway` then showed no loss, and the core's other expected failures still did.
+Commit e7ce4488 let the word of one gateway or one store stop a leader. `TestALeaderThatComesBackWithItsMemoryHeedsOneGateway` then showed no loss, and the core's other expected failures still did.
 But `TestThoseWhoHaveAgreedCannotStopALeader` and `TestALeaderThatComesBackWithItsMemoryHeedsTwoPlaces` failed, because one wrong position from any gateway then stops a sound cluster. It was undone.
 
 The other cases need the digest in every position. It was still not built: it changes what every process stores and sends, and the fault would stay outside the model.
