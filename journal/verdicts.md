@@ -54,7 +54,7 @@ Independent models compared release 1.2.0 with its promises. They listed the pro
 | Sentinel moved clients and back | [Fixed](bug-sentinel-moves-clients-and-back.md) |
 | Status could print an empty name | [Fixed](bug-status-prints-an-empty-name.md) |
 | No runbook for full stores or a full repository | Both have one: [stores](leads-on-layouts.md), [repository](bug-full-repository-cannot-be-pruned.md) |
-| `pull.run` can skip `ListInherited` | No bug, **by reading only.** It then fetches every record, and `replaceRange` drops the inherited ones |
+| `pull.run` can skip `ListInherited` | [Fixed](bug-leads-about-stores.md) |
 | The second fetch of a LOOKUP, in the engine and the gateway | Two bugs, both fixed: [in a MULTI](bug-lookups-in-a-multi-never-finish.md) and [in a steady stream](bug-steady-lookups-starve-their-connection.md) |
 | The time that a gateway saves | [No bug](bug-empty-gateway-refuses.md) |
 | An audit counted an account twice | [Fixed](bug-account-listed-twice-counts-twice.md) |
@@ -64,5 +64,5 @@ Independent models compared release 1.2.0 with its promises. They listed the pro
 | Retiring the last live entry point | [It is refused while its gateway runs](leads-on-layouts.md) |
 | Draining a trusted store too soon | [Fixed](bug-fewer-copies-discard-the-right-party.md) |
 | `recover` among suspect stores | [Fixed](bug-recover-drops-the-trusted-copy.md) |
-| A disk that hangs during a refill | **No verdict.** [A stuck copy gives up its turn](bug-stuck-copy-keeps-its-turn.md) in a model, but no entry records a run with such a disk |
+| A disk that hangs during a refill | [No bug](bug-leads-about-stores.md) |
 | A short `id_retention` under load | [No bug](bug-leads-about-access.md) |
