@@ -229,6 +229,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [backup-counts-ids-twice](bug-backup-counts-ids-twice.md) | a backup after a move counted settled ids twice |
 | [disputed-partition-is-served](bug-disputed-partition-is-served.md) | a partition whose copies disagreed went on serving, and an election forgot it |
 | [scrub-restarts-with-each-leader](bug-scrub-restarts-with-each-leader.md) | no scrub of 3 TB finished, since each leader began again |
+| [quick-refund-writes-into-a-dispute](bug-quick-refund-writes-into-a-dispute.md) | a refund in the same batch as its payment changed a disputed partition |
 | [absent-twin-of-a-losing-copy-pays](bug-absent-twin-of-a-losing-copy-pays.md) | a copy of an outvoted copy was away at the decision, and later paid a wrong balance |
 | [second-copy-bars-the-right-party](bug-second-copy-bars-the-right-party.md) | a party waited for ever for a disputed partition that it never had |
 | [leads-about-stores](bug-leads-about-stores.md) | six suspicions about catch-ups, disputes and hung disks, of which two were bugs |

@@ -27,3 +27,14 @@ func TestACommandTouchesEveryRecordThatIsFetchedForIt(t *testing.T) {
 		}
 	}
 }
+
+// A batch is checked before any of its commands has run, so the payment that is refunded may have no record yet.
+func TestARefundTouchesItsTotalBeforeItsPaymentIsMade(t *testing.T) {
+	script, _ := Script(nil, words("t"), nil, false)
+	total := siblingKey(NamespaceRefunds, []byte("it"))
+	for name, c := range map[string]Command{"a refund": mustParse(t, "POST r REFUND t LEGS b a 1"), "a script": script} {
+		if !Touches(c, func(key []byte) bool { return bytes.Equal(key, total) }, Records{"it": nil}) {
+			t.Errorf("%s may write the total of the refunds without touching it", name)
+		}
+	}
+}

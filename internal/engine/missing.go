@@ -83,7 +83,7 @@ func follow(code command.Opcode, key, record []byte, visit func(key []byte)) {
 			visit(to)
 		}
 	}
-	shows, refunds := code == command.OpLookup || code == command.OpEval, code == command.OpPostRefund || code == command.OpEval
+	shows, refunds := code == command.OpLookup || code == command.OpEval, mayRefund(code)
 	if !shows && !refunds {
 		return
 	}
@@ -94,6 +94,10 @@ func follow(code command.Opcode, key, record []byte, visit func(key []byte)) {
 	if d.block != 0 && (shows && !d.described || refunds && d.payment() != 0 && !d.paysOnePair()) {
 		visit(blockKey(d.block))
 	}
+}
+
+func mayRefund(code command.Opcode) bool {
+	return code == command.OpPostRefund || code == command.OpEval
 }
 
 // siblingOf is the key, if there is one, that a command reads under the same name as a key that it names.
