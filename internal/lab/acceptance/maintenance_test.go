@@ -40,6 +40,7 @@ func drainOnto(t *testing.T, d *demotest.Demo, stays string, sites ...string) {
 func TestDrainAndHandOver(t *testing.T) {
 	t.Parallel()
 	d := demotest.Start(t, "--stores", "1")
+	changes := countChanges(t, d)
 	traffic := startTraffic(t, d)
 	d.AwaitStatus("whole copies", func(s admin.Status) bool {
 		return s.Writable && len(s.Voters) == 5 && s.Sites["sea"].Problem == ""
@@ -57,6 +58,7 @@ func TestDrainAndHandOver(t *testing.T) {
 		if s := d.Status(); slices.Contains(s.Voters, leader) {
 			t.Fatalf("%s was drained, and yet:\n%v", leader, s)
 		}
+		changes.expect(len(drained))
 		traffic.goOn(2)
 	}
 	first, last := drained[0], d.AwaitVoters(voters...).Leader // The first is sea, unless there has been an election.
@@ -73,6 +75,7 @@ func TestDrainAndHandOver(t *testing.T) {
 	traffic.goOn(2)
 	traffic.audit()
 	d.AwaitVoters(last, first)
+	changes.expect(len(drained) + 1)
 }
 
 func TestVouchForARestartedVoter(t *testing.T) {

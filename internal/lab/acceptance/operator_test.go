@@ -8,13 +8,11 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
-	"holdout/internal/api/logapi"
 	"holdout/internal/lab/demo"
 	"holdout/internal/lab/demotest"
 	"holdout/internal/lab/topology"
@@ -40,20 +38,6 @@ func compareFields(t *testing.T, text string, want map[string]string) error {
 	return nil
 }
 
-// awaitChanges demands that the count of changes of the voting set is that of the shrinks and growths in the history,
-// and at least what the test has caused. There are more if a busy machine has cost a running site its vote for a while.
-func awaitChanges(t *testing.T, d *demotest.Demo, caused int) {
-	t.Helper()
-	demotest.Await(t, "a history that accounts for every change", func() error {
-		s := admin.CollectWithHistory(t.Context(), demo.OperatorOf(d.Dir, d.Cluster()))
-		changes := slices.DeleteFunc(s.History, func(m logapi.Milestone) bool { return m.Kind != "shrank" && m.Kind != "grew" })
-		if !s.Writable || s.VotingSetChanges != uint64(len(changes)) || len(changes) < caused {
-			return fmt.Errorf("the test has caused %d changes, the status counts %d, and the history has %v", caused, s.VotingSetChanges, changes)
-		}
-		return nil
-	})
-}
-
 func get(t *testing.T, url string) string {
 	t.Helper()
 	response, err := http.Get(url)
@@ -73,7 +57,8 @@ func TestStatus(t *testing.T) {
 		must(t, err)
 		return output
 	}
-	awaitChanges(t, d, 0)
+	changes := countChanges(t, d)
+	changes.expect(0)
 	d.AwaitStatus("health", func(s admin.Status) bool { return s.Health == admin.Healthy })
 	d.Fault("kill sea")
 	for i := range 7 {
@@ -83,11 +68,10 @@ func TestStatus(t *testing.T) {
 		settled := d.AwaitVoters("ash", "chi", "dal", "sjc")
 		return compareFields(t, status("--dir", d.Dir, "--json"), map[string]string{
 			"writable": `true`, "leader": `"` + settled.Leader + `"`, "term": fmt.Sprint(settled.Term),
-			"voters": `["ash","chi","dal","sjc"]`, "panel": `["den","lax","nyc"]`, "voting_set_changes": fmt.Sprint(settled.VotingSetChanges),
+			"voters": `["ash","chi","dal","sjc"]`, "panel": `["den","lax","nyc"]`, "voting_set_changes": fmt.Sprint(changes.expect(1)),
 			"sites.sea.state": `"down"`, "sites.sea.lag_writes": `7`, "sites.dal.state": `"voting"`, "sites.dal.lag_writes": `0`,
 		})
 	})
-	awaitChanges(t, d, 1)
 	const headline = "DEGRADED: writable, 4 of 5 sites voting, can lose 3 more"
 	// Status must promise less while a busy machine makes probes late, and never more. That it
 	// otherwise says 3 at once is demanded in virtual time, by TestCanLoseIsNotTooLow.
@@ -113,7 +97,7 @@ func TestStatus(t *testing.T) {
 	d.AwaitStatus("a built-in witness to take lax's seat", func(s admin.Status) bool {
 		return fmt.Sprint(s.Panel) == "[ash den nyc]"
 	})
-	awaitChanges(t, d, 1) // of which a new panel is not one
+	changes.expect(1) // of which a new panel is not one
 	d.Fault("isolate nyc")
 	d.Fault("kill den/gateway")
 	d.AwaitStatus("a leader that no gateway reaches", func(s admin.Status) bool {

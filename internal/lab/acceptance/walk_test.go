@@ -61,6 +61,7 @@ func (b *bank) check() {
 func TestFiveSitesToOneAndBack(t *testing.T) {
 	t.Parallel()
 	d := demotest.Start(t)
+	changes := countChanges(t, d)
 	b := openBank(t, d)
 	b.move()
 
@@ -74,7 +75,7 @@ func TestFiveSitesToOneAndBack(t *testing.T) {
 		if site := status.Sites[victim]; site.State != admin.Down || site.LagWrites == 0 {
 			t.Fatalf("after killing %v:\n%v", dead, status)
 		}
-		awaitChanges(t, d, len(dead))
+		changes.expect(len(dead))
 		b.move()
 	}
 
@@ -82,7 +83,7 @@ func TestFiveSitesToOneAndBack(t *testing.T) {
 		d.Fault("start", site)
 	}
 	d.AwaitVoters(topology.Sites()...)
-	awaitChanges(t, d, 2*len(dead))
+	changes.expect(2 * len(dead))
 	b.move()
 
 	if code := d.Stop(syscall.SIGINT); code != 0 {

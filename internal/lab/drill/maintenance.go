@@ -37,6 +37,7 @@ func plannedWork() Drill {
 
 func rolling(sites int, downFor time.Duration) func(*Stage) {
 	return func(s *Stage) {
+		s.measureStalls()
 		dead := s.ShrinkTo(sites)
 		from := s.Now()
 		var previous cluster.Process
@@ -96,11 +97,19 @@ func (s *Stage) aimRestartWait(p, previous cluster.Process, sites int, span orac
 }
 
 // expectNoHarm fails the drill if a client got an error, or more than one site was out at a time.
+// Only a measured stall may cost a further site its vote.
 func (s *Stage) expectNoHarm(span oracle.Span, sites int) {
 	s.Aim(func(r *Result) Aim {
+		measured, voters := s.measuredStalls(), sites
 		for _, state := range r.States {
-			s.Expect(state.At < span.From || state.At > span.To || state.Leader == "" || len(state.Voters) >= sites-1,
-				"only %v voted at %s", state.Voters, seconds(state.At))
+			if state.At < span.From || state.At > span.To || state.Leader == "" {
+				continue
+			}
+			if len(state.Voters) < min(voters, sites-1) {
+				s.logf("only %v voted at %s; the stalls were %v", state.Voters, seconds(state.At), measured)
+				s.Expect(measured.ExplainsDrop(s.timeAt(state.At)), "only %v voted at %s, and no stall explains it", state.Voters, seconds(state.At))
+			}
+			voters = len(state.Voters)
 		}
 		errors := r.Load.Counts.Unavailable + r.Load.Counts.Unknown
 		s.Expect(errors == 0, "clients got %d UNAVAILABLE and %d UNKNOWN", r.Load.Counts.Unavailable, r.Load.Counts.Unknown)

@@ -104,6 +104,9 @@ func runOn(ctx context.Context, d *demo.Demo, v Variant, o Options) (*Result, er
 	s.logf("auditing")
 	s.watch.stop()
 	result.Findings = trial.Finish()
+	if s.stalls != nil { // only now, since the last requests may have met a stall
+		s.stalls.Stop()
+	}
 	s.noteCrashes()
 	result.States, result.Events, result.Memory = s.watch.states, s.watch.events, s.watch.memory
 	s.conclude()

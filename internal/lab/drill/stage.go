@@ -12,6 +12,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/lab/demo"
 	"holdout/internal/lab/oracle"
+	"holdout/internal/lab/stalls"
 	"holdout/internal/operator/admin"
 )
 
@@ -28,6 +29,7 @@ type Stage struct {
 	options Options
 	result  *Result
 	watch   *watch
+	stalls  *stalls.Meter
 	aims    []func(*Result) Aim
 	mayStop []cluster.Process
 }
@@ -42,6 +44,9 @@ func (s *Stage) Pick(long, short time.Duration) time.Duration {
 
 // Since is the span from then until now.
 func (s *Stage) Since(from time.Duration) oracle.Span { return oracle.Span{From: from, To: s.Now()} }
+
+// timeAt is the time of day at a time of the drill.
+func (s *Stage) timeAt(at time.Duration) time.Time { return time.Now().Add(at - s.Now()) }
 
 // Wait lets time pass, and returns the span that it took.
 func (s *Stage) Wait(d time.Duration) oracle.Span {
@@ -174,6 +179,25 @@ func (s *Stage) Expect(holds bool, otherwise string, args ...any) {
 	if !holds {
 		s.trouble(fmt.Sprintf(otherwise, args...))
 	}
+}
+
+// measureStalls is for a schedule whose demands allow for the machine's stalls. It measures until the drill ends.
+func (s *Stage) measureStalls() {
+	manifest, err := demo.ReadManifest(s.options.Demo.Dir)
+	s.must(err)
+	s.stalls, err = stalls.Start(s.options.Demo.Dir)
+	s.must(err)
+	for _, p := range manifest.Processes {
+		s.stalls.Watch(string(p.Name), p.Admin)
+	}
+}
+
+// measuredStalls is empty unless the schedule has called measureStalls.
+func (s *Stage) measuredStalls() stalls.Record {
+	if s.stalls == nil {
+		return nil
+	}
+	return s.stalls.Record()
 }
 
 // MayStop says that a process may end by itself, as on a damaged disk. If any
