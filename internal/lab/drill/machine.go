@@ -26,6 +26,7 @@ func machine() Drill {
 
 func eachWay(sites int, leaderToo bool) func(*Stage) {
 	return func(s *Stage) {
+		s.measureStalls()
 		loseStores(s, killed, sites, leaderToo)
 		if !s.Short {
 			s.awaitAllSound()
@@ -60,8 +61,8 @@ func loseStores(s *Stage, way loss, count int, leaderToo bool) {
 	s.DoEach(way.undo, stores...)
 	s.Wait(s.Pick(failureGap, time.Second))
 	s.MustServe(what, s.Since(from))
-	s.AimWait(what, s.Since(from), 2*time.Second)
 	s.expectNoErrors(what, s.Since(from))
+	s.expectNoLongWait(what, s.Since(from), stores...)
 }
 
 func (s *Stage) aimTook(what string, span oracle.Span, limit time.Duration) {
@@ -70,8 +71,39 @@ func (s *Stage) aimTook(what string, span oracle.Span, limit time.Duration) {
 }
 
 // patientClients outwait the gateway's deadline, and so read every error that it gives. The usual clients give up
-// after a second, which expectNoErrors would count as an error, although the aim for their waits is 2 s.
+// after a second, even if the machine has stalled. Use them with expectNoLongWait, which holds them to that second.
 func patientClients(o *load.Options) { o.Timeout = 15 * time.Second }
+
+// expectNoLongWait fails the drill if a request of a span waited longer than the usual clients do. A request that
+// met a measured stall may wait for that, for its backlog and for an election too. The drill's victims excuse nothing.
+func (s *Stage) expectNoLongWait(what string, span oracle.Span, victims ...string) {
+	const (
+		usual    = time.Second
+		election = 2 * time.Second // Stalls raise the election timeout to as much as 1.2 s.
+	)
+	s.Aim(func(r *Result) Aim {
+		measured := s.measuredStalls().Except(victims...)
+		var worst, worstUnstalled time.Duration
+		first := struckIn(span).From.Truncate(oracle.Tick)
+		for at, backlogFrom := first, first; at < span.To; at += oracle.Tick {
+			due, limit := oracle.Span{From: at, To: at + oracle.Tick}, usual
+			wait := max(r.Timeline.Writes(due).Worst, r.Timeline.Reads(due).Worst)
+			stalled := measured.Between(s.timeAt(backlogFrom-election), s.timeAt(due.To+wait))
+			if stalled > 0 {
+				limit += 2*stalled + election
+			} else {
+				worstUnstalled = max(worstUnstalled, wait)
+			}
+			s.Expect(wait <= limit, "%s: a request at %s waited %s, and stalls took %s", what, seconds(at), seconds(wait), seconds(stalled))
+			if wait <= usual {
+				backlogFrom = due.To
+			}
+			worst = max(worst, wait)
+		}
+		s.logf("%s: the longest wait was %s, and away from stalls %s", what, seconds(worst), seconds(worstUnstalled))
+		return Aim{what + ": worst wait", "≤ " + seconds(usual), seconds(worst), worst <= usual}
+	})
+}
 
 // expectNoErrors fails the drill if any client got an error, or lost its connection, in a span.
 func (s *Stage) expectNoErrors(what string, span oracle.Span) {

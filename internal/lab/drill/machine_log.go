@@ -85,6 +85,7 @@ func logRunsOutOfRoom(s *Stage) {
 
 // hotSpare has every copy compared with the others, after the rebuild and after the moves back.
 func hotSpare(s *Stage) {
+	s.measureStalls()
 	site, _ := s.Roles()
 	dead, from := firstStore(site), s.Now()
 	s.Do("kill %s", dead)
@@ -104,6 +105,6 @@ func hotSpare(s *Stage) {
 	})
 	s.expectCopiesAgree()
 	s.MustServe("the hot spare", s.Since(from))
-	s.AimWait("the hot spare", s.Since(from), 2*time.Second)
+	s.expectNoLongWait("the hot spare", s.Since(from), string(dead))
 	s.expectNoErrors("the hot spare", s.Since(from))
 }
