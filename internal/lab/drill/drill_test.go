@@ -2,7 +2,7 @@ package drill
 
 import (
 	"errors"
-	"flag"
+	"fmt"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -19,9 +19,6 @@ import (
 	"holdout/internal/operator/admin"
 )
 
-// The seed is fixed so that a failure can be repeated. `holdout drill` draws a new one for each run.
-var seed = flag.Uint64("seed", 1, "the seed of each drill's choices; 0 draws one")
-
 func TestMain(m *testing.M) { demotest.Main(m) }
 
 // clusters limits how many run at once: each is 21 processes.
@@ -34,13 +31,16 @@ func takeTurn(t *testing.T) {
 }
 
 // runShort scales the load to the cores that one cluster gets.
-func runShort(t *testing.T, v Variant) *Result { return runShortOn(t, demotest.Binary, v) }
+func runShort(t *testing.T, v Variant) *Result {
+	return runShortOn(t, demotest.Binary, chosenSeed(t), v)
+}
 
-func runShortOn(t *testing.T, binary func(testing.TB) string, v Variant) *Result {
+func runShortOn(t *testing.T, binary func(testing.TB) string, seed uint64, v Variant) *Result {
 	takeTurn(t)
+	t.Logf("-seed %d repeats these choices. If they fail, add that seed to failedSeeds.", seed)
 	o := Options{
 		Demo: demo.Options{Dir: filepath.Join(t.TempDir(), "demo"), BasePort: ports.Reserve(t), Binary: binary(t)},
-		Load: DefaultLoad(), Short: true, Seed: *seed, Log: t.Output(),
+		Load: DefaultLoad(), Short: true, Seed: seed, Log: t.Output(),
 	}
 	cores := float64(runtime.NumCPU() / cap(clusters))
 	o.Load.WriteRate, o.Load.ReadRate, o.Load.Accounts = 50*cores, 200*cores, 1000
@@ -61,7 +61,16 @@ func runShortOn(t *testing.T, binary func(testing.TB) string, v Variant) *Result
 	return result
 }
 
+func limitsWaits(v Variant) bool { return strings.HasPrefix(v.Name, "machine/") }
+
+// These drills hold each request to a second, so they do not run beside the storm, which takes every core.
+func TestNoClientWaitsLongForADeadStore(t *testing.T) { runShortForms(t, limitsWaits) }
+
 func TestShortFormsKeepThePromises(t *testing.T) {
+	runShortForms(t, func(v Variant) bool { return !limitsWaits(v) })
+}
+
+func runShortForms(t *testing.T, wanted func(Variant) bool) {
 	variants, err := Select("all")
 	if err != nil {
 		t.Fatal(err)
@@ -71,11 +80,21 @@ func TestShortFormsKeepThePromises(t *testing.T) {
 		variants = variants[:1]
 	}
 	for _, v := range variants {
+		if !wanted(v) {
+			continue
+		}
 		t.Run(v.Name, func(t *testing.T) {
 			if result := runShort(t, v); !result.Passed {
 				t.Error(result)
 			}
 		})
+		for _, seed := range failedSeeds[v.Name] {
+			t.Run(fmt.Sprint(v.Name, "-seed-", seed), func(t *testing.T) {
+				if result := runShortOn(t, demotest.Binary, seed, v); !result.Passed {
+					t.Error(result)
+				}
+			})
+		}
 	}
 }
 
@@ -87,7 +106,7 @@ func trustingLeases(t testing.TB) string {
 // A leader whose clock is stopped never sees its lease end. Among servers that
 // trust the lease, that plants two real leaders.
 func TestTwoLeadersAreCaught(t *testing.T) {
-	result := runShortOn(t, trustingLeases, Variant{Name: "stopped-clock", Schedule: func(s *Stage) {
+	result := runShortOn(t, trustingLeases, chosenSeed(t), Variant{Name: "stopped-clock", Schedule: func(s *Stage) {
 		leader, _ := s.Roles()
 		s.Do("clock %s --rate=0", leader)
 		s.Divide(leader, "lax")
