@@ -52,6 +52,10 @@ func main() {
 		if report(v); liesOf[v.Story] == nil || len(v.Findings)+len(v.Incomplete) > 0 {
 			os.Exit(1)
 		}
+	case "--stories": // these stories alone are on trial, whatever bugs are open
+		if slices.ContainsFunc(playAll(args[1:]), func(v *Verdict) bool { return len(v.Findings)+len(v.Incomplete) > 0 }) {
+			os.Exit(1)
+		}
 	case "--table":
 		var vs []*Verdict
 		for _, file := range args[1:] {
@@ -116,7 +120,7 @@ func playAll(patterns []string) (vs []*Verdict) {
 				file := filepath.Join(out, stories[i].name+".json")
 				os.Remove(file)
 				c := exec.Command(self, "--play", itoa(int64(i)), itoa(int64(base+500*slot)), out)
-				if slices.Contains(w("full-disks power-cut-ext4"), stories[i].name) { // what it mounts is seen by it alone, and ends with it
+				if slices.Contains(w("full-disks power-cut-ext4 full-ext4 failing-ext4"), stories[i].name) { // what it mounts is seen by it alone, and ends with it
 					c = exec.Command("unshare", append(cmd(ownMounts()), c.Args...)...)
 				}
 				c.Stdout, c.Stderr = os.Stderr, os.Stderr

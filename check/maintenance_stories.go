@@ -114,14 +114,8 @@ func safeToStopWeakened(s *Story) {
 func movesAtLast(s *Story) {
 	s.begin("log_size=2MiB")
 	s.allowExits()
-	retire := func(site string) string {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.retiring = append(s.retiring, site)
-		return "site retire --yes " + site
-	}
 	for _, site := range without(sites, "chi") {
-		s.must("D44", retire(site))
+		s.must("D44", s.retirement(site))
 	}
 	for _, refused := range []string{"site retire --yes --no-wait chi", "layout readdress --yes --no-wait chi/log"} {
 		_, ok := s.operate("", refused)
@@ -151,14 +145,14 @@ func movesAtLast(s *Story) {
 	s.mark(Mark{Kind: "other-keys"})
 	s.fillLog()
 	s.fault("pause atl/store-0")
-	s.operate("", retire("chi")+" --no-wait")
+	s.operate("", s.retirement("chi")+" --no-wait")
 	sleep(6)
 	s.comeBack("empty", "atl/store-0")
 	s.resume(3, "D44")
 	st, ok := s.await(90, func(st *Status) bool {
 		_, stays := st.Sites["chi"]
 		if stays {
-			s.operate("", retire("chi")) // in case the first order was refused
+			s.operate("", s.retirement("chi")) // in case the first order was refused
 		}
 		return st.Writable && !stays
 	})
@@ -166,7 +160,24 @@ func movesAtLast(s *Story) {
 	s.finish("D44")
 }
 
-func mixedReleases(s *Story) {
+func mixedReleases(s *Story) { mixReleases(s, func(*Story) {}) }
+
+// mixedReleasesWithStoppedClocks cuts off a leader that cannot see its lease end, after each round of faults.
+func mixedReleasesWithStoppedClocks(s *Story) {
+	mixReleases(s, func(s *Story) {
+		s.rejoin(5, "D46")
+		l := s.leader()
+		s.fault("clock " + l + " --rate=0")
+		stopped := s.lastFault
+		s.fault("isolate " + l)
+		sleep(1 + 2*s.rnd.Float64())
+		s.fault("heal")
+		s.fault("clock " + l + " --rate=1")
+		s.fault("clock " + l + " --step=" + itoa(s.lastFault-stopped) + "us") // so that only one clock is wrong at a time
+	})
+}
+
+func mixReleases(s *Story, lull func(*Story)) {
 	old, err := buildRelease(s.work)
 	if err != nil {
 		s.abandon("%v", err)
@@ -185,6 +196,7 @@ func mixedReleases(s *Story) {
 		s.fault(fault)
 		sleep(2)
 		s.fault(undo)
+		lull(s)
 	}
 	s.mend()
 	s.resume(3, "D46")
