@@ -127,6 +127,7 @@ Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage
 | [load-generator](load-generator.md) | offering the peak, and checking every answer |
 | [checker](checker.md) | judging a cluster from outside without keeping its history |
 | [continuous-integration](continuous-integration.md) | a test that hung because a thread ended, and which tests may share the cores |
+| [restored-fault-tests](restored-fault-tests.md) | exact counts and waits that only a measured stall excuses, a seed for each commit, and eight lost stories |
 | [stalls-in-cluster-tests](stalls-in-cluster-tests.md) | what a paused server did to the tests of whole clusters, and how far a sweep repeats |
 | [virtual-time](virtual-time.md) | the tests of the store and the log in virtual time, and which of them it would have weakened |
 

@@ -859,7 +859,7 @@ These 22 test functions are gone.
 
 ## Tests of whole clusters that a stall could fail
 
-We found these by reading, before any of them had failed. [The entry](stalls-in-cluster-tests.md) has the runs.
+We found these by reading, before any of them had failed. [The entry](stalls-in-cluster-tests.md) has the runs. The counts of changes, the wait of 1 s and the varying seed [have since been restored](restored-fault-tests.md).
 
 | test | change | what it still demands |
 |---|---|---|

@@ -1,0 +1,59 @@
+# Making four kinds of fault test strict again
+
+**Problem.** To stop failures by chance, we had [weakened four things](changed-fault-tests.md#tests-of-whole-clusters-that-a-stall-could-fail), as a model that reviewed the diffs pointed out.
+Needless changes of the voting set passed, a dead store could stall payments for 9 s, the drills repeated one seed, and eight combinations of faults no longer ran.
+Putting the old demands back unchanged would fail whenever the machine stalls, since a stall rightly costs a vote or a wait.
+
+## Measuring stalls
+
+`internal/lab/stalls` probes every 40 ms, and records any probe that is 100 ms late. It has a thread bound to each core, a write and sync on the cluster's disk, and a request to each server.
+
+- A single timer in the test would miss one paused server, a slow disk, or one virtual core that the host holds up.
+- We first asked for `/healthz`. That runs the server's own code, so a slow server could have excused itself. Go's HTTP server answers `OPTIONS *` without a handler.
+
+| test | what it demands | what a measured stall allows |
+|---|---|---|
+| `TestStatus`, `TestFiveSitesToOneAndBack`, `TestDrainAndHandOver` | Exactly the changes that the test causes, counted from when the cluster is first whole | Two more for each shrink that follows 250 ms of stalls within 6 s |
+| `maintenance/rolling-*` | At most one site is out | A further drop, on the same condition |
+| `machine/leader` and its like, and `machine/hot-spare` | No error, and no wait over 1 s from when a request fell due | Twice the stalled time, and 2 s for an election. No error is excused |
+
+**What is still weaker than at first.** Changes while the cluster starts are not counted, since nothing can probe a process that has not started. A pause of a whole server counts as a stall even if the server caused it.
+On saturated cores nearly everything is excused: with five clusters and builds on six cores, `machine/hot-spare` passed with waits of 15 to 28 s. So the two `machine` drills no longer run beside the storm.
+
+**A rule that lost.** We first allowed 1 s for an election, counted only the stalls of the second before a request, and stopped the probes before the last answers. One run with injected pauses failed, with waits of up to 5.6 s in its last seconds, on saturated cores.
+Its election timeout had risen to 1.2 s, the requests stood in a backlog, and the end of their wait was not measured. The rule now covers all three.
+
+## The drills' seed
+
+It is a hash of the Go files under `internal`. A commit's id is missing from an archive, and changes with a rebase or a reworded message, so a run of CI would not have tried the seed that counts. `failedSeeds` keeps the seeds that have failed.
+
+## The eight combinations
+
+| was | story | how it differs |
+|---|---|---|
+| `turnover` | `retired-return` | It adds two sites and not four, and neither adds an entry point nor readdresses |
+| `relay` | `last-site-replaced` | `moves-at-last` has the retirement onto a hung store. The readdressing at the end is left out |
+| `brimful`, `seizure` | `full-ext4`, `failing-ext4` | They do not read what a process says of its full or failed disk |
+| `retention` | `restore-late` | 50 payments in place of a load |
+| `surge` | `backup-at-peak` | It also restores the backup. As before, the full peak must be asked for, and we did not run that |
+| `revival` | `restore-storm` | |
+| `mingled` | `upgrade-stopped-clocks` | Six rounds and not eight, with fewer faults in each |
+| `countdown` | `four-dropped-return` | |
+
+Two first runs failed through mistakes in the stories. `retired-return` expected at most five of six sites to vote, and `restore-late` did not tell the judge that a restored cluster counts its terms afresh.
+
+## Runs
+
+All had six cores, shared among three to six clusters. An injected pause stopped one server, or everything, for 0.15 to 2 s about every 8 s. These runs are too few to rule out a rare failure by chance.
+
+| what | result |
+|---|---|
+| The three acceptance tests | 30 of 30 passed, 18 of them with pauses |
+| `maintenance/rolling-restart-of-3`, with pauses | 4 of 4 passed. Two drops were excused that would have failed it before |
+| The two `machine` drills, with the final rule | 11 of 11 passed, 3 of them with pauses. Away from stalls, the longest waits were about 0.5 s |
+| Seven other drills, each run with a new seed | 23 of 23 passed |
+| A link cut by hand, with no stall, in `TestStatus`, `machine/leader` and the rolling restart | Each failed on its restored demand |
+| The nine new stories | Each held with seed 1 |
+| `backup`, `recovery`, `power-cut` and `last-site-replaced`, which `.ci/run` now plays | 17 of 17 held, 7 of them with pauses |
+
+We chose those four because their faults are kills. Beside a paused or cut-off site, `holdout status` needs up to 1.6 s of the 3 s that the judge allows, and the judge excuses no stall.
