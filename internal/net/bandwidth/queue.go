@@ -3,6 +3,7 @@ package bandwidth
 import (
 	"time"
 
+	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
@@ -12,6 +13,8 @@ const (
 	standFor, mostCredit = 350 * time.Millisecond, 3 * Every / 2
 	// rateIntervals is how many of the latest give the rate.
 	rateIntervals = 8
+	// rise is how much faster than their first half the second must be, for the rate to count as still rising.
+	rise = 1.25
 )
 
 // queue follows the reports on one link, to see whether a queue stands before it.
@@ -77,15 +80,29 @@ func (r *run) add(i interval, moved bool) {
 	}
 }
 
-// rate is zero for a lane that does not move at all, as while its connection is being made.
+// rate is zero for a lane that does not move at all, as while its connection is being made, and for one that is speeding up.
 func (r *run) rate() uint64 {
-	var all interval
 	var credit time.Duration
 	for _, i := range r.intervals {
-		all.length, all.bytes, credit = all.length+i.length, all.bytes+i.bytes, credit+min(i.length, mostCredit)
+		credit += min(i.length, mostCredit)
 	}
-	if credit < standFor || r.moved < 2 {
+	if credit < standFor || r.moved < 2 || r.rising() {
 		return 0
 	}
-	return max(1, uint64(float64(all.bytes)/all.length.Seconds()))
+	return max(1, uint64(rateOver(r.intervals)))
+}
+
+// rising reports that the queue may stand before TCP's window, which is still opening, and not before the link.
+// No rate can rise so for long. One under voting.Trickle is too low for that excuse, and arrives in lumps.
+func (r *run) rising() bool {
+	half := len(r.intervals) / 2
+	return rateOver(r.intervals[half:]) > rise*max(rateOver(r.intervals[:half]), voting.Trickle)
+}
+
+func rateOver(intervals []interval) float64 {
+	var all interval
+	for _, i := range intervals {
+		all.length, all.bytes = all.length+i.length, all.bytes+i.bytes
+	}
+	return float64(all.bytes) / all.length.Seconds()
 }

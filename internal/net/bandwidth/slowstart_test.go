@@ -1,11 +1,8 @@
 package bandwidth
 
 import (
-	"fmt"
 	"testing"
 	"time"
-
-	"holdout/internal/lab/known"
 )
 
 // A follower sends no entries, so a new leader's connections may begin with small windows. As in TCP's slow start, this
@@ -43,11 +40,9 @@ func TestASlowStartIsNotTakenForAThinLink(t *testing.T) {
 		if b.out != 0 {
 			t.Errorf("a limit of %s was never lifted", Text(b.out))
 		}
-		var seen error
 		if staleFor >= patience {
-			seen = fmt.Errorf("with a growth of %v, a link of %s read under half of the log for %v, and once its window was open it still read %s for %v",
+			t.Errorf("with a growth of %v, a link of %s read under half of the log for %v, and once its window was open it still read %s for %v",
 				windowGrowth, Text(capacity), failedFor, Text(stale), staleFor)
 		}
-		known.Bug(t, "lead-goes-round", "still read", seen)
 	}
 }
