@@ -177,6 +177,7 @@ type hugeWrite struct {
 	at          time.Duration  // when it was written
 	followers   quorum.HostSet // as of then
 	loss        streak         // of one of those
+	timely      Time           // when it was last not late
 	givenUp     bool           // on those that lack it
 }
 
@@ -196,7 +197,12 @@ func (n *Node) noteHugeWrite() {
 	w := &n.lead.huge
 	w.loss.note(n.released.Index < w.last && w.followers&^n.hears() != 0, n.awake)
 	late := n.hugeWriteIsLate() || w.loss.lasted(lossPatience, n.awake)
-	if late && !n.waitsFor(n.Followers().Where(func(h quorum.Host) bool { return n.lead.reached(h) < w.last })) {
+	if !late {
+		w.timely = n.now
+		return
+	}
+	// Giving up commits the write, so it counts on no follower that may have died unnoticed.
+	if alive, _ := n.answeredAfter(w.timely); !n.waitsFor(n.lackingHuge() | n.Followers()&^alive) {
 		w.givenUp = true
 	}
 }
@@ -205,16 +211,15 @@ func (n *Node) noteHugeWrite() {
 // bound runs from the release, so a majority on fast links would otherwise cost the others their seats.
 func (n *Node) withhold(durable logpos.Index) logpos.Index {
 	l := n.lead
-	if durable < l.huge.first || n.released.Index >= l.huge.last {
+	if max(durable, n.onMostSites(l.heldAck)) < l.huge.first || n.released.Index >= l.huge.last || !n.awaitsHuge() {
 		return durable
 	}
-	for h := range (n.members.Voters.Sites & l.verdict.fit & n.hears()).Without(n.cfg.Host).All() {
-		if l.reached(h) < l.huge.last && n.deservesSeat(h) {
-			l.awaited = n.awake
-			return max(l.huge.first-1, n.released.Index)
-		}
-	}
-	return durable
+	l.awaited = n.awake
+	return min(durable, max(l.huge.first-1, n.released.Index))
+}
+
+func (n *Node) awaitsHuge() bool {
+	return (n.members.Voters.Sites & n.lead.verdict.fit & n.lackingHuge()).Where(n.deservesSeat) != 0
 }
 
 // linksFull reports that the links to most voters are known to be full, or the link to any that writes wait for, and that is to stay.

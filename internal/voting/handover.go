@@ -37,6 +37,9 @@ func (n *Node) passLead() bool {
 	if n.waitsFor(n.others().Where(func(h quorum.Host) bool { return n.links[h].disk > t.Lately })) {
 		l.awaited = n.awake // any successor would wait for it too, and so would the election
 	}
+	if n.mustAbandonHuge() {
+		return n.giveWay("a site is lost, and a huge write has yet to reach " + n.cfg.names(n.lackingHuge()))
+	}
 	if n.waitsFor(n.others().Where(func(h quorum.Host) bool { return l.peers[h].crossing == n.awake })) {
 		if n.hugeWriteIsLate() && n.members.Quorum(n.hears().Without(n.cfg.Host)) { // a successor lacks it, and tries its own links first
 			return n.giveWay("a huge write has been crossing its links for " + seconds(n.awake-l.huge.at))

@@ -211,10 +211,10 @@ func (n *Node) relay(m *pb.Message) {
 
 func (n *Node) respond(responses []*pb.Message) {
 	for _, m := range responses {
-		if protocol.ID(m.GetTo()) == n.self {
-			_ = n.raft.Step(m) // fails only for a site that Raft does not list yet
-		} else {
+		if protocol.ID(m.GetTo()) != n.self {
 			n.relay(m)
+		} else if !n.holdOwnAck(m) {
+			_ = n.raft.Step(m) // fails only for a site that Raft does not list yet
 		}
 	}
 }
@@ -284,7 +284,11 @@ func (n *Node) raftCampaign() {
 
 // raftVoteFor casts a vote that this package has already decided on.
 func (n *Node) raftVoteFor(candidate protocol.ID, req *protocol.VoteRequest) {
-	n.step(pb.MsgVote, uint64(candidate), req.Term, &pb.Message{LogTerm: new(uint64(req.Last.Term)), Index: new(uint64(req.Last.Index))})
+	last := req.Last
+	if last.Before(n.last) && !last.Before(n.lastInVotes()) { // Raft would count what this site has abandoned
+		last = n.last
+	}
+	n.step(pb.MsgVote, uint64(candidate), req.Term, &pb.Message{LogTerm: new(uint64(last.Term)), Index: new(uint64(last.Index))})
 	n.drainRaft()
 }
 
@@ -332,6 +336,14 @@ func (n *Node) raftPanelRecorded(panelID uint64, i logpos.Index) {
 	n.step(pb.MsgAppResp, panelID, n.term, &pb.Message{Index: new(uint64(i))})
 }
 
+// raftSynced tells Raft that this leader has synced its own log up to an index.
+func (n *Node) raftSynced(i logpos.Index) {
+	n.step(pb.MsgAppResp, uint64(n.self), n.term, &pb.Message{Index: new(uint64(i))})
+}
+
+// raftCommit is ahead of Node.commit until Raft has been drained.
+func (n *Node) raftCommit() logpos.Index { return logpos.Index(n.raft.BasicStatus().GetCommit()) }
+
 // raftResend has Raft send again what a follower may have missed.
 func (n *Node) raftResend(to protocol.ID) {
 	n.step(pb.MsgHeartbeatResp, uint64(to), n.term, &pb.Message{})
@@ -351,4 +363,6 @@ func (n *Node) raftProgress() {
 			p.reached, p.probing = logpos.Index(pr.Match), pr.State != tracker.StateReplicate
 		}
 	})
+	own := n.lead.peers[n.cfg.Host]
+	own.reached = max(own.reached, n.lead.heldAck)
 }

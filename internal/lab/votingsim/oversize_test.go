@@ -42,5 +42,17 @@ func TestWritesResumeWhenALinkThinsUnderAHugeOneAndASiteIsLost(t *testing.T) {
 		The links from X to F carry 1.1 Mbit/s.
 		The leader takes 1 writes of 4,000,000 bytes, 1 a second.
 		1 s passes. Y dies. 1 s passes. Within 9 s, writes resume.`))
+	if err := story.Tell(&prose.Path{}, Options{}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Only Y can be elected. It cannot know whether X had committed the write, which needs 29 s to reach F.
+func TestWritesResumeWhenTheLeaderDiesAndAHugeWriteMustCrossAThinLink(t *testing.T) {
+	story := must(ParseStory(`The cluster is down to 3 sites and three witnesses.
+		Call the leader X. Call one of the followers Y. Call the followers but Y F.
+		The links from F to the sites carry 1.1 Mbit/s.
+		The leader takes 1 writes of 4,000,000 bytes, 1 a second.
+		1 s passes. X dies. 1 s passes. Within 9 s, writes resume.`))
 	known.Bug(t, "huge-write-on-a-thin-link", `"Within 9 s, writes resume": it does not happen`, story.Tell(&prose.Path{}, Options{}))
 }

@@ -77,6 +77,28 @@ func RunOldDiskSeed(seed uint64, options Options) (Outcome, error) {
 	})
 }
 
+// RunHugeWriteSeed is chaos in which links keep thinning under huge writes, which leaders may then abandon.
+func RunHugeWriteSeed(seed uint64, options Options) (Outcome, error) {
+	return runSchedule(seed, options, func(s *schedule) {
+		s.startCluster()
+		s.shrinkTo(oneOf(s.world, 2, 3, 3, 3, 4, 5), 3)
+		s.keepBackups()
+		s.run(2 * time.Second)
+		huge := payload(0, 1_200_000)
+		thin := func(s *schedule, h *host) {
+			s.throttle(h.set(), allSites, oneOf(s.world, 1.01e6, 1.2e6, 2e6))
+			s.each(s.leader(), func(h *host) { h.input(func() { h.site.propose(huge) }) })
+			s.run(s.upToSeconds(6))
+			if s.oneIn(2) {
+				s.hosts[s.victim()].kill()
+				s.awaitElection(8 * time.Second)
+			}
+		}
+		thin(s, s.hosts[s.victim()])
+		s.looseChaos(slices.Concat(repairs, []mischief{{4, thin}}))
+	})
+}
+
 func runSchedule(seed uint64, options Options, faults func(*schedule)) (Outcome, error) {
 	s := &schedule{world: newWorld(seed, options)}
 	if seed%4 == 3 { // one old disk must be withstood without the witnesses' evidence too

@@ -18,6 +18,7 @@ const (
 	usualSeeds     = 2000
 	operatorSeeds  = 500
 	oldDiskSeeds   = 300
+	hugeWriteSeeds = 100
 	twinSeeds      = 400
 	clockSeeds     = 1000
 	lastingSeeds   = 500
@@ -34,6 +35,8 @@ func TestRandomSeeds(t *testing.T) { runSeeds(t, RunSeed, usualSeeds) }
 func TestRandomSeedsWithOperators(t *testing.T) { runSeeds(t, RunOperatorSeed, operatorSeeds) }
 
 func TestRandomSeedsWithOldDisks(t *testing.T) { runSeeds(t, RunOldDiskSeed, oldDiskSeeds) }
+
+func TestRandomSeedsWithHugeWrites(t *testing.T) { runSeeds(t, RunHugeWriteSeed, hugeWriteSeeds) }
 
 func TestRandomSeedsWithTwins(t *testing.T) { runSeeds(t, RunTwinsSeed, twinSeeds) }
 
