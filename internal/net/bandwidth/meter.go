@@ -205,7 +205,7 @@ func (m *Meter) Reported(from cluster.Process, report *wire.LinkReport) {
 	if report.Announced != 0 && l.number-report.Announced < uint64(len(l.markedAt)) {
 		l.trips = [2]time.Duration{l.trips[1], now - *l.timeOf(report.Announced)}
 	}
-	if rate := l.queue.observe(report, now); rate != 0 {
+	if rate := l.queue.observe(report, l.out.at(now) != 0, now); rate != 0 {
 		if l.out, l.provenTo = (limit{rate, now + lapse}), 0; rate >= voting.Trickle {
 			l.provenTo = now + proofLasts
 		}

@@ -38,7 +38,8 @@ type interval struct {
 func (q *queue) stands(now time.Duration) bool { return q.seenAt != 0 && now-q.seenAt < 5*Every }
 
 // observe returns what the link carries, if this report shows that, and otherwise zero.
-func (q *queue) observe(r *wire.LinkReport, now time.Duration) (rate uint64) {
+// A rate that is still rising sets no limit, but one that is known follows it.
+func (q *queue) observe(r *wire.LinkReport, limited bool, now time.Duration) (rate uint64) {
 	if r.Announced == 0 {
 		return 0
 	}
@@ -53,7 +54,9 @@ func (q *queue) observe(r *wire.LinkReport, now time.Duration) (rate uint64) {
 			run.intervals = run.intervals[min(2, len(run.intervals)):]
 		default:
 			run.add(since, lane.Bytes > last.Lanes[i].Bytes)
-			rate, q.seenAt = max(rate, run.rate()), now
+			if q.seenAt = now; limited || !run.rising() {
+				rate = max(rate, run.rate())
+			}
 		}
 	}
 	return rate
@@ -80,13 +83,13 @@ func (r *run) add(i interval, moved bool) {
 	}
 }
 
-// rate is zero for a lane that does not move at all, as while its connection is being made, and for one that is speeding up.
+// rate is zero for a lane that does not move at all, as while its connection is being made.
 func (r *run) rate() uint64 {
 	var credit time.Duration
 	for _, i := range r.intervals {
 		credit += min(i.length, mostCredit)
 	}
-	if credit < standFor || r.moved < 2 || r.rising() {
+	if credit < standFor || r.moved < 2 {
 		return 0
 	}
 	return max(1, uint64(rateOver(r.intervals)))
@@ -96,7 +99,7 @@ func (r *run) rate() uint64 {
 // No rate can rise so for long. One under voting.Trickle is too low for that excuse, and arrives in lumps.
 func (r *run) rising() bool {
 	half := len(r.intervals) / 2
-	return rateOver(r.intervals[half:]) > rise*max(rateOver(r.intervals[:half]), voting.Trickle)
+	return half > 0 && rateOver(r.intervals[half:]) > rise*max(rateOver(r.intervals[:half]), voting.Trickle)
 }
 
 func rateOver(intervals []interval) float64 {

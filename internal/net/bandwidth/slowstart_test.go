@@ -7,7 +7,7 @@ import (
 
 // A follower sends no entries, so a new leader's connections may begin with small windows. As in TCP's slow start, this
 // one carries ten segments in its first round trip, and more in each of the next, until it reaches the link's real capacity.
-// The limit that shows meanwhile should be lifted before a leader would act on it.
+// No limit may show meanwhile for so long that a leader would act on it.
 func TestASlowStartIsNotTakenForAThinLink(t *testing.T) {
 	const (
 		burstLog    = 34_000_000 // bytes a second, at 300,000 writes
@@ -40,9 +40,24 @@ func TestASlowStartIsNotTakenForAThinLink(t *testing.T) {
 		if b.out != 0 {
 			t.Errorf("a limit of %s was never lifted", Text(b.out))
 		}
-		if staleFor >= patience {
+		if failedFor+staleFor >= patience {
 			t.Errorf("with a growth of %v, a link of %s read under half of the log for %v, and once its window was open it still read %s for %v",
 				windowGrowth, Text(capacity), failedFor, Text(stale), staleFor)
 		}
+	}
+}
+
+// Or else the lowest reading of a slow start would stand for seconds.
+func TestAKnownLimitFollowsARisingRate(t *testing.T) {
+	b := newBench(t, load)
+	b.capacity = load / 10
+	b.run(2 * time.Second)
+	b.expectLimit("while it is thin")
+	for range 7 {
+		b.capacity += b.capacity / 2
+		b.run(Every)
+	}
+	if b.out != 0 && b.out < load/5 { // the reading is a mean, so it lags
+		t.Errorf("a link of %s reads %s", Text(uint64(b.capacity)), Text(b.out))
 	}
 }
