@@ -348,7 +348,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [bug-two-waits-for-the-lag-bound](bug-two-waits-for-the-lag-bound.md) | three ways to pause writes for over 10 s after one loss |
 | [bug-holes-keep-a-cut-voter](bug-holes-keep-a-cut-voter.md) | a cut between followers was not worked around while every site had a store down |
 | [bug-flood-costs-copies](bug-flood-costs-copies.md) | one client's flood took five voters to one |
-| [bug-huge-write-on-a-thin-link](bug-huge-write-on-a-thin-link.md) | all writes waited while a huge one crossed a voter's thin link; open where the leader's own links thin under it, at three sites |
+| [bug-huge-write-on-a-thin-link](bug-huge-write-on-a-thin-link.md) | all writes waited while a huge one crossed a voter's thin link; a leader can now abandon it; open where the leader dies |
 | [bug-split-votes-in-a-row](bug-split-votes-in-a-row.md) | two rivals at the ends of a slow link split the vote for 10 s |
 | [bug-thin-sites-take-turns](bug-thin-sites-take-turns.md) | two sites on thin links passed the lead back and forth, and dropped the sound one |
 | [bug-stall-behind-a-huge-write](bug-stall-behind-a-huge-write.md) | a leader's disk stalled while a huge write crossed slow links, and writes paused for up to 27 s |
@@ -430,7 +430,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [stuck-copy-keeps-its-turn](bug-stuck-copy-keeps-its-turn.md) | a site that was stuck at its last partition kept the others from being supplied |
 | [listen-on-port-zero](bug-listen-on-port-zero.md) | `serve --listen` accepted an address that nobody could dial |
 | [handover-gives-up-after-a-stall](bug-handover-gives-up-after-a-stall.md) | `holdout handover` failed if the successor stalled around its election |
-| [lead-goes-round](bug-lead-goes-round.md) | a dead voter made a handover urgent; open where a new leader's links look thin |
+| [lead-goes-round](bug-lead-goes-round.md) | a dead voter made a handover urgent, and a slow start looked like a thin link; open where a window opens very slowly |
 | [resaved-files-are-refused](bug-resaved-files-are-refused.md) | a file of users with CRLF, or without its last newline, was called incomplete |
 | [rebuild-destroys-the-only-other-copy](bug-rebuild-destroys-the-only-other-copy.md) | a store deleted an old database that had the only copy of some partitions |
 | [set-aside-deletes-the-newer-era](bug-set-aside-deletes-the-newer-era.md) | a store kept a database of a lost history, and deleted its sound one |

@@ -41,15 +41,40 @@ The simulator loses what has not wholly left, and charges three round trips for 
 
 **Cost.** A new connection, and whatever else was on the old one is sent again. A handover just behind a huge write can become an ordinary election.
 
+## A follower was lost, and the voter behind the thin link was needed
+
+**How it showed.** Of three sites, the link to one follower thins to 1.1 Mbit/s just after its trial, 4 MB set out, and the other follower dies. Writes resumed only when the entry had crossed. With real processes that took 29.6 s.
+
+**Cause.** The trial is over before the link thins. The voter that lacks the entry cannot be dropped, since it is needed. And the leader could not take the entry back, since it had committed it with the dead follower.
+
+**A wrong belief.** We had written that the survivors must elect the one that has the entry, because the dead follower may have synced it. But only the leader commits, and Raft lets it be as late as it likes in counting its own copy.
+The early commit had gained nothing, since the write is not released until every voter has it.
+
+**Fix** ([abandon.go](../internal/voting/abandon.go)). No message or stored byte changes, and no log is cut but by a successor, as usual.
+1. While it awaits a voter, the leader does not tell Raft of its own sync. It does if a change of membership waits behind the write, and can be committed without that voter.
+2. A leader that resigns before the write is committed votes as if its log ended before it, until that log changes. Safety rests on this point alone.
+3. If a site is lost, the write is 5 s old, and a voter that lacks it is needed, the leader gives way. The gateway sends the command to the successor, which tries its links and refuses it.
+
+With real processes the same schedule now paused writes for 4.6 s.
+
+**Tests.** `TestWritesResumeWhenALinkThinsUnderAHugeOneAndASiteIsLost` demands what it did, and passes. The story `leader_abandons_a_huge_write` has the loss at seven moments, and mutants for points 1 and 2.
+Point 2 is in [membership.pml](../model/README.md#sizes), where Spin finds a lost entry if a committed one may be abandoned too. No random seed had a huge write, so `TestRandomSeedsWithHugeWrites` is new. Its 100 seeds include old disks.
+
+**What failed on the way.**
+- A leader noted that it awaited a voter only once the write was committed. So it now took the wait for an unexplained stall, and resigned after 2.4 s. The story `oversize_write_costs_no_copy` caught that.
+- A follower died 9.8 s into the write. At 10 s the leader still counted on it, gave up on the other, and so committed the write. It now gives up only once the followers on which it counts have answered a later heartbeat.
+
+**Cost.** After a loss, a huge write that needs over 5 s costs an election, even if it had nearly crossed. A leader that is [restored with its memory](bug-restored-with-its-memory.md) could abandon a write that it had since committed, but that fault can already lose writes.
+
 ## What is still open
 
-Of three sites, the link to one follower thins to 1.1 Mbit/s just after its trial, 4 MB set out, and the other follower dies. Writes resume only when the entry has crossed, after about 29 s.
-`TestWritesResumeWhenALinkThinsUnderAHugeOneAndASiteIsLost` is expected to fail. At five sites, with every link thinned and a loss 0.1 s into the write, they resumed within 12 s. No answer is wrong.
+A follower can die in the few round trips between the leader's giving up on the other, which commits the write, and the end of that voter's drop. If the thin link carries under half of the demand, the leader stops waiting at once, and the same holds for the time until that drop.
+We know of both by reading only.
 
-Each cure above was built, and none reaches this. The trial is over before the link thins. The voter that lacks the entry cannot be dropped, since it is needed. And the leader cannot take the entry back for good: the dead follower may have
-synced it, so the two survivors must elect the one that has it. We have no proof that no fix exists. An entry that [entered the log in pieces](bug-neighbour-latency.md) could be abandoned half way, and that was not built.
+The larger gap is the leader's own death, which `TestWritesResumeWhenTheLeaderDiesAndAHugeWriteMustCrossAThinLink` shows. A follower that has acknowledged the write cannot know whether it was committed, so it cannot abandon it.
+It would have to hold its acknowledgement back until the leader says that all have the write. That takes a new message each way, and was not built.
 
-A slow link between two followers has the same effect. Of three sites, one follower has the write when the leader dies, so only it can be elected, and it must send the write to the other.
+Of three sites, one follower has the write when the leader dies, so only it can be elected, and it must send the write to the other.
 With 1.2 to 2.8 Mbit/s between those two, writes paused for over 12 s in all four such schedules of the real servers. Commit cd3299e has each follower test its links to the others before such a write,
 which brought the longest pause in 40 schedules down to 0.9 s. We did not keep that. It takes two new messages and two or three more round trips, and a write that enters the log in pieces would cure both cases.
 

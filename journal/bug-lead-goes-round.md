@@ -3,7 +3,7 @@
 **How it shows.** In [the burst on separate machines](peak-on-separate-machines.md#the-burst), the lead moved five times in 26 s with no fault, and twice more just after a failover. Status said "can lose 0".
 Each move delays writes. No answer was wrong, no living voter was dropped, and "can lose" erred on the low side, so no promise was broken.
 
-We found two causes, and fixed one. **The fix has not been tried on separate machines,** and we do not expect it to prevent the first five moves.
+We found two causes. One is fixed, and the other is fixed for an ordinary slow start. **Neither fix has been tried on separate machines.**
 
 ## The moves
 
@@ -27,13 +27,13 @@ After a failover, the dead leader is always such a voter. So any link with too l
 Such a move is now urgent only if the rival could seat a host that is at risk. The story `dead_voter_hastens_no_handover` and `TestAMoveForBetterLinksIsUrgentOnlyIfItSavesASeat` both fail without that.
 A living voter's link that reads under half of the log still makes a move urgent, and the logs do not say whether that was also so in the last two moves.
 
-## Open: a new leader's links look thin
+## Partly fixed: a new leader's links look thin
 
 A follower's links are tried with padding, which has a different TCP connection from the log's entries. The connection for entries is nearly idle until the site leads, so its window may be small. It must then carry the whole log at once, and the writes that waited for the election.
 A queue stands while the window opens, and after about half a second the meter takes the rate so far for the link's capacity. Another 0.7 s makes 1.2 s, which is close to the 1.3 and 1.5 s above, and to the 1.4 s of a move in the run with the outage.
 Nothing tries the link again for 3 s. Meanwhile the followers have seen no limit, which the policy takes for unlimited capacity, so any of them looks better.
 
-`TestASlowStartIsNotTakenForAThinLink` is expected to fail. It runs the real meter on a model of slow start, with a link of 1,000 Mbit/s, a round trip of 70 ms and a log of 272 Mbit/s.
+`TestASlowStartIsNotTakenForAThinLink` runs the real meter on a model of slow start, with a link of 1,000 Mbit/s, a round trip of 70 ms and a log of 272 Mbit/s. Before the fix it gave these readings.
 
 | the window grows in each round trip by a factor of | the link reads under half of the log for | with its window open, it still reads | for |
 |---|---|---|---|
@@ -53,6 +53,23 @@ We built none of these options. Each changes how soon a real fault is worked aro
 | Lift a limit as soon as the queue has drained and the link carries the demand | This is the smallest change, and would cure the stale readings. But a leader slows writes to a thin link, which also drains the queue, so a true limit could come and go. It would not cure the last row |
 | Send followers' padding on the connection for entries | This is the most promising, since it opens the right window and measures the right connection. But a new leader's first entries could wait behind up to 0.8 s of padding |
 | Ask the kernel whether a connection is in slow start | That describes only the first hop, and the simulations have no kernel |
+
+**The fix** is none of those. A link's capacity is steady, and an opening window is not. So the meter sets no limit while the later half of its intervals is a quarter faster than the earlier half, and above 1.25 Mbit/s.
+A link that becomes thin shows a falling rate, and is found as soon as before. One whose rate jumps about is found an interval or more later, at 0.1 s each. The test now passes, and also counts the time for which the link reads under half of the log.
+
+The first version ignored every rising rate. A limit that was already known would then have stayed at its lowest reading for 3 s, where it used to follow the rate upwards. `TestAKnownLimitFollowsARisingRate` covers that.
+
+Real TCP sends each window in a burst, so we tried that too, at ten phases against the meter's ticks. The table gives the runs of ten that showed any limit, before and after the fix.
+
+| round trip | growth of 2 | 1.5 | 1.25 | 1.1 |
+|---|---|---|---|---|
+| 20 ms | 0, 0 | 0, 0 | 0, 0 | 10, 0 |
+| 45 ms | 0, 0 | 10, 0 | 10, 0 | 10, 4 |
+| 70 ms | 10, 0 | 10, 0 | 10, 1 | 10, 9 |
+| 130 ms | 10, 0 | 10, 4 | 10, 4 | 10, 10 |
+| 200 ms | 10, 1 | 10, 10 | 10, 10 | 10, 10 |
+
+**Still open.** A window that opens very slowly passes for a limit, as `TestAWindowThatOpensVerySlowlyIsNotTakenForAThinLink` shows. To tell the two apart takes a longer look, and a link that is really thin would hold writes up for that long.
 
 ## Padding may keep a link thin
 

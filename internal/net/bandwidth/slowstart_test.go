@@ -1,14 +1,30 @@
 package bandwidth
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"holdout/internal/lab/known"
 )
 
 // A follower sends no entries, so a new leader's connections may begin with small windows. As in TCP's slow start, this
 // one carries ten segments in its first round trip, and more in each of the next, until it reaches the link's real capacity.
 // No limit may show meanwhile for so long that a leader would act on it.
 func TestASlowStartIsNotTakenForAThinLink(t *testing.T) {
+	for _, windowGrowth := range []float64{2, 1.5, 1.25} {
+		if err := slowStart(t, windowGrowth); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestAWindowThatOpensVerySlowlyIsNotTakenForAThinLink(t *testing.T) {
+	known.Bug(t, "lead-goes-round", "still read", slowStart(t, 1.05))
+}
+
+// slowStart says how the meter was misled, if it was.
+func slowStart(t *testing.T, windowGrowth float64) error {
 	const (
 		burstLog    = 34_000_000 // bytes a second, at 300,000 writes
 		capacity    = 125_000_000
@@ -16,35 +32,34 @@ func TestASlowStartIsNotTakenForAThinLink(t *testing.T) {
 		roundTrip   = 70 * time.Millisecond
 		patience    = 700 * time.Millisecond // of a leader, before an urgent handover
 	)
-	for _, windowGrowth := range []float64{2, 1.5, 1.25} {
-		b := newBench(t, 0)
-		b.need, b.delay = burstLog, roundTrip/2
-		if b.run(2 * trialEvery); b.limited || !b.proven {
-			t.Fatal("the idle link does not look sound")
-		}
-		b.offered = burstLog
-		var failedFor, staleFor time.Duration
-		for rate := firstWindow / roundTrip.Seconds(); rate < capacity; rate *= windowGrowth {
-			b.capacity = int(rate)
-			if b.run(roundTrip); b.out != 0 && b.out < burstLog/2 {
-				failedFor += roundTrip
-			}
-		}
-		b.capacity = capacity
-		var stale uint64
-		for range 2 * lapse / Every {
-			if b.run(Every); b.out != 0 && b.out < capacity*3/4 {
-				staleFor, stale = staleFor+Every, b.out
-			}
-		}
-		if b.out != 0 {
-			t.Errorf("a limit of %s was never lifted", Text(b.out))
-		}
-		if failedFor+staleFor >= patience {
-			t.Errorf("with a growth of %v, a link of %s read under half of the log for %v, and once its window was open it still read %s for %v",
-				windowGrowth, Text(capacity), failedFor, Text(stale), staleFor)
+	b := newBench(t, 0)
+	b.need, b.delay = burstLog, roundTrip/2
+	if b.run(2 * trialEvery); b.limited || !b.proven {
+		t.Fatal("the idle link does not look sound")
+	}
+	b.offered = burstLog
+	var failedFor, staleFor time.Duration
+	for rate := firstWindow / roundTrip.Seconds(); rate < capacity; rate *= windowGrowth {
+		b.capacity = int(rate)
+		if b.run(roundTrip); b.out != 0 && b.out < burstLog/2 {
+			failedFor += roundTrip
 		}
 	}
+	b.capacity = capacity
+	var stale uint64
+	for range 2 * lapse / Every {
+		if b.run(Every); b.out != 0 && b.out < capacity*3/4 {
+			staleFor, stale = staleFor+Every, b.out
+		}
+	}
+	if b.out != 0 {
+		t.Errorf("a limit of %s was never lifted", Text(b.out))
+	}
+	if failedFor+staleFor >= patience {
+		return fmt.Errorf("with a growth of %v, a link of %s read under half of the log for %v, and once its window was open it still read %s for %v",
+			windowGrowth, Text(capacity), failedFor, Text(stale), staleFor)
+	}
+	return nil
 }
 
 // Or else the lowest reading of a slow start would stand for seconds.
