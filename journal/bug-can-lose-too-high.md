@@ -19,8 +19,7 @@ Below it, a link is now tried even while it is in use, and passes only with four
 **Still open.** One of 600 fresh lasting schedules, seed 1405, found the status too high, and then passed ten replays. A link that lost 5% of its packets passed for sound when the word was given,
 and 22 s later cost a voter. The estimate of loss forgets a stall within about 15 s.
 The second fix below covers that seed. A third counts one stall of 0.6 to 2 s for as many resends as are remembered, which is 40 s, and believes it of a link to a witness if another site sees no loss there.
-`TestALinkThatStallsNowAndThenNeverLooksSteady` shows both. What is left is links that are all late alike, as `TestLinksThatAllStallNowAndThenNeverLookSteady` shows, and a link that has shown nothing yet, which no status can foresee.
-To count the first against the links would hold every pause of a busy machine against them for 40 s, and with them `safe-to-stop`. That was not built.
+`TestALinkThatStallsNowAndThenNeverLooksSteady` shows both. What is left is some [links that are all late alike](#links-that-all-stall-together), and a link that has shown nothing yet, which no status can foresee.
 
 **Cost.** After a link has stalled for half a second or more, "can lose" may be too low for up to 40 s, and `safe-to-stop` waits as long.
 
@@ -47,6 +46,17 @@ We first left this fix of commit cd3299e out, and took its test, `TestCanLoseIsN
 
 **Not taken from that commit.** It also held lateness on all of a site's links against those links, unless the site's own ticks had been late. That made `TestLinksThatAllStallNowAndThenNeverLookSteady` pass,
 but one stall of 1 s on all links then kept "can lose" at 0 for 42 s instead of 10. The figure is already too low on a busy machine, for a reason that is not yet known.
+
+## Links that all stall together
+
+**Cause.** A site excused lateness on most of its links as that of a busy machine. That excuse is older than the rule which tells a pause from a stall, and it overruled even a stall during which both ends were known to have run.
+
+**Fix.** Such a stall counts for 40 s, whatever the other links do. Unlike commit cd3299e, this leaves the excuse for short resends, which a busy machine causes all the time. `TestLinksThatAllStallNowAndThenNeverLookSteady` demands what it did, and passes.
+
+**Cost.** With real processes, one stall of 0.9 s on all links kept "can lose" at 0 for 42 s, where it was 8 s. We had turned that cost down before. We now take it, since one link's stall already costs as long, and the figure must err on the low side.
+In a demo, a pause of the link simulator is such a stall.
+
+**Still open.** Resends that never add up to 0.6 s are still excused on most links at once. So are stalls on all links to one witness, which does not tell of its own pauses: see `TestLinksToAWitnessThatAllStallNowAndThenNeverLookSteady`.
 
 ## The attempt to break it
 

@@ -51,7 +51,8 @@ func (n *Node) judgeStall(h quorum.Host) {
 	l.BlameStall()
 }
 
-// lossTo is the percentage of loss that this site tells of a link. If most of its links are late alike, the cause is no link.
+// lossTo is the percentage of loss that this site tells of a link. If most of its links are late alike, the cause may be
+// a busy machine. But that excuses no stall during which both ends ran.
 func (n *Node) lossTo(h quorum.Host) uint8 {
 	l := n.links[h]
 	percent := l.LossPercent()
@@ -59,7 +60,7 @@ func (n *Node) lossTo(h quorum.Host) uint8 {
 		return percent
 	}
 	others := n.hears() & n.others().Without(h)
-	if prompt := others.Where(func(other quorum.Host) bool { return n.links[other].Prompt() }); 2*prompt.Len() <= others.Len() {
+	if prompt := others.Where(func(other quorum.Host) bool { return n.links[other].Prompt() }); 2*prompt.Len() <= others.Len() && !l.Blamed() {
 		return percent
 	}
 	if n.cfg.Witnesses.Has(h) && n.promptElsewhere(h) {

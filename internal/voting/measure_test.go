@@ -11,14 +11,15 @@ import (
 	"holdout/internal/voting/quorum"
 )
 
-// stalling gives the least loss that site 1 tells of a host after a first stall, if some links stall every 30 s. Host 4 is a witness.
-func stalling(links quorum.HostSet, of quorum.Host) (least uint8) {
+// stalling gives the least loss that site 1 tells of a host after a first stall, if some links stall every 30 s. Host 4 is a witness,
+// to which site 3 tells of lossElsewhere.
+func stalling(links quorum.HostSet, of quorum.Host, lossElsewhere uint8) (least uint8) {
 	const every, stall, trip = 30 * time.Second, 1800 * time.Millisecond, 30 * time.Millisecond
 	n := &Node{links: [quorum.MaxHost + 1]*link{2: newLink(0), 3: newLink(0), 4: newLink(0)}}
 	n.cfg, least = Config{Host: 1, Sites: quorum.Hosts(1, 2, 3), Witnesses: quorum.Hosts(4), Timing: DefaultTiming()}, 100
 	answered := [quorum.MaxHost + 1]Time{}
 	for ; n.now < 4*every; n.now, n.awake = n.now+probeEvery, n.awake+probeEvery {
-		n.links[3].gossip, n.links[3].gossipAt = &protocol.Probe{Reach: protocol.Reach{Hears: quorum.Hosts(4), Links: []protocol.Link{{To: 4}}}}, n.awake
+		n.links[3].gossip, n.links[3].gossipAt = &protocol.Probe{Reach: protocol.Reach{Hears: quorum.Hosts(4), Links: []protocol.Link{{To: 4, Loss: lossElsewhere}}}}, n.awake
 		for h := range n.others().All() {
 			if links.Has(h) && n.now >= every && n.now%every < stall {
 				n.links[h].NoteProbe()
@@ -39,16 +40,22 @@ func stalling(links quorum.HostSet, of quorum.Host) (least uint8) {
 // No promise counts on a link of which both ends tell SlightLoss, or one DoubtfulLoss: see placement's TestDownfall.
 func TestALinkThatStallsNowAndThenNeverLooksSteady(t *testing.T) {
 	for h, want := range map[quorum.Host]uint8{2: linkstat.SlightLoss, 4: linkstat.DoubtfulLoss} {
-		if got := stalling(quorum.Hosts(h), h); got < want {
+		if got := stalling(quorum.Hosts(h), h, 0); got < want {
 			t.Errorf("between its stalls, the link to host %d seems to lose %d%%", h, got)
 		}
 	}
 }
 
-// That is just what a busy machine looks like.
 func TestLinksThatAllStallNowAndThenNeverLookSteady(t *testing.T) {
+	if got := stalling(quorum.Hosts(2, 3, 4), 2, 0); got < linkstat.SlightLoss {
+		t.Errorf("it looks steady, with %d%% lost", got)
+	}
+}
+
+// That is just what a witness on a busy machine looks like, and a witness cannot tell of its own pauses.
+func TestLinksToAWitnessThatAllStallNowAndThenNeverLookSteady(t *testing.T) {
 	var seen error
-	if got := stalling(quorum.Hosts(2, 3, 4), 2); got < linkstat.SlightLoss {
+	if got := stalling(quorum.Hosts(4), 4, linkstat.SlightLoss); got < linkstat.DoubtfulLoss {
 		seen = fmt.Errorf("it looks steady, with %d%% lost", got)
 	}
 	known.Bug(t, "can-lose-too-high", "it looks steady", seen)

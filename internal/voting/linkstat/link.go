@@ -84,7 +84,12 @@ func (l *Link) TakeStall(now time.Duration) (excusedFrom time.Duration, due bool
 }
 
 // BlameStall holds a stall against the link, as if it had resent as often as can be remembered.
-func (l *Link) BlameStall() { l.resends.count = mostResends }
+func (l *Link) BlameStall() {
+	l.resends.count, l.resends.blamedTil = mostResends, l.resends.at+stallMemory
+}
+
+// Blamed reports that a stall is still held against the link.
+func (l *Link) Blamed() bool { return l.resends.at < l.resends.blamedTil }
 
 // EverHeard reports whether any answer has come.
 func (l *Link) EverHeard() bool { return l.everHeard }

@@ -28,6 +28,8 @@ type resends struct {
 	at    time.Duration
 	late  bool
 	stall time.Duration // when one ended that has yet to be judged, or zero
+
+	blamedTil time.Duration
 }
 
 const (
@@ -37,6 +39,7 @@ const (
 	// One is forgotten in each resendMemory, so a host that pauses now and then never adds up to manyResends.
 	resendMemory             = 8 * time.Second
 	manyResends, mostResends = 3, 8
+	stallMemory              = (mostResends - manyResends) * resendMemory
 )
 
 // add takes in how much later than the quickest an answer came.
