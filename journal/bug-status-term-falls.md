@@ -14,6 +14,9 @@ A deposed leader is no longer named beside somebody who knows of its successor.
 
 **The cost.** The term no longer shows that elections are failing. The metric `holdout_log_term` does.
 
+**A second fix.** A log that is cut off from a leader still hears of it, since the other sites' probes tell where their logs end. Status did not use that, so the term fell when only such a log answered.
+Each log now reports the latest term in those probes, until it restarts. The tests are `TestASiteRecallsALeaderOfWhichItHasOnlyHeard` and a row of the second test above. No message between the processes changes.
+
 **What is left.** `holdout status` keeps nothing between two runs. Let the first show term 8, and let only processes that never heard of it answer the second. They say just what they would had term 7 been the last,
 and then 7 is the only true number. So the second run gives 7, or no number. Scripts rely on a number, and a zero would seem to fall in every outage.
 `TestTheTermWhenOnlyThoseWhoMissedItsLeaderAnswer` is expected to fail. No answer to a client is wrong.

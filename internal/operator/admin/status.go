@@ -185,7 +185,7 @@ func (a answers) bestInformed(c *cluster.Cluster) *logapi.Status {
 // A candidate's term may be known to nobody else, and would be gone from the status while that log is silent.
 func (a answers) lastLed() (term logpos.Term) {
 	for _, log := range a.logs {
-		if term = max(term, log.Voting.Last.Term); log.Voting.Leading {
+		if term = max(term, log.Voting.Last.Term, log.Voting.LastLed); log.Voting.Leading {
 			term = max(term, log.Voting.Term)
 		}
 	}

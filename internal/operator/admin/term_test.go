@@ -47,6 +47,7 @@ func TestTheTermDoesNotFallWhileAnybodyRecallsItsLeader(t *testing.T) {
 func testTheTermDoesNotFallWhileAnybodyRecallsItsLeader(t *testing.T) {
 	for p, recalls := range (sayings{
 		"b/log":     logIn("b", 8, 8),
+		"c/log":     logapi.Status{Site: "c", Voting: voting.Status{Term: 7, LastLed: 8}},
 		"x/gateway": gatewayapi.Status{LastLed: 8},
 		"x/witness": witnessapi.Status{Voting: voting.WitnessStatus{Term: 9, Marker: logpos.Position{Term: 8, Index: 1}}},
 	}) {
