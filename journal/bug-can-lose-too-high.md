@@ -54,7 +54,7 @@ but one stall of 1 s on all links then kept "can lose" at 0 for 42 s instead of 
 **Fix.** Such a stall counts for 40 s, whatever the other links do. Unlike commit cd3299e, this leaves the excuse for short resends, which a busy machine causes all the time. `TestLinksThatAllStallNowAndThenNeverLookSteady` demands what it did, and passes.
 
 **Cost.** With real processes, one stall of 0.9 s on all links kept "can lose" at 0 for 42 s, where it was 8 s. We had turned that cost down before. We now take it, since one link's stall already costs as long, and the figure must err on the low side.
-In a demo, a pause of the link simulator is such a stall.
+In a demo, a pause of the link simulator is such a stall. But on three cores that were kept full, all 150 readings of a healthy demo, a second apart, were right.
 
 **Still open.** Resends that never add up to 0.6 s are still excused on most links at once. So are stalls on all links to one witness, which does not tell of its own pauses: see `TestLinksToAWitnessThatAllStallNowAndThenNeverLookSteady`.
 
