@@ -6,7 +6,7 @@ const (
 	MaxValueBytes = 1 << 20  // the value of a key
 	MaxWeight     = 10_000   // keys or legs in a command or a transaction
 	MaxBytes      = 64 << 20 // a command or a transaction in all, and likewise a reply
-	MaxLogBytes   = 2 << 20  // what one that writes puts into the log, its reply included
+	MaxLogBytes   = 4 << 20  // what one that writes puts into the log, its reply included
 )
 
 // Limits on what a gateway may send. The leader enforces them, since a gateway's key can be stolen, and an
