@@ -58,7 +58,7 @@ The early commit had gained nothing, since the write is not released until every
 With real processes the same schedule now paused writes for 4.6 s.
 
 **Tests.** `TestWritesResumeWhenALinkThinsUnderAHugeOneAndASiteIsLost` demands what it did, and passes. The story `leader_abandons_a_huge_write` has the loss at seven moments, and mutants for points 1 and 2.
-Point 2 is in [membership.pml](../model/README.md#sizes), where Spin finds a lost entry if a committed one may be abandoned too. No random seed had a huge write, so `TestRandomSeedsWithHugeWrites` is new. Its 100 seeds include old disks.
+Point 2 is in [membership.pml](../model/README.md#sizes), where Spin finds a lost entry if a committed one may be abandoned too. No random seed had a huge write, so `TestRandomSeedsWithHugeWrites` is new. It runs 100 seeds, which include old disks, and a sweep of 2,000 found no failure.
 
 **What failed on the way.**
 - A leader noted that it awaited a voter only once the write was committed. So it now took the wait for an unexplained stall, and resigned after 2.4 s. The story `oversize_write_costs_no_copy` caught that.

@@ -16,6 +16,9 @@ A host's huge writes are spaced out if any other host is among them. So a bulk l
 
 **An attempt that failed.** Nine bytes in the Hellos to every log made lasting seed 2590133 fail: on its link of 1 KB/s, "can lose" was then [too high](bug-can-lose-too-high.md). That has since been fixed.
 
+**A second attempt that failed.** 3 MiB need 50 ms on a link of 500 Mbit/s, which is over half of the wait, so faster code cannot remove it. Commit 0767159c made the entries smaller instead, by halving the largest write.
+That refuses commands that the manual allows, such as an MSET of three values of 1 MiB, and five of the engine's tests failed. A client cannot split such a write and keep it atomic. And by the same arithmetic, the others would still wait 34 ms or more. We took it out without running the drill.
+
 **Still open.** The wait is rarer, and no shorter. Only cutting a write into several entries would remove it. Its values would have to be staged as records in every store, backup and scrub, which has not been tried.
 `TestAHugeWriteEntersTheLogInPieces` is expected to fail.
 
