@@ -27,7 +27,7 @@ The leader has the same state and gets the same bytes in both, since the record 
 But it has the hold's record at hand when it postpones the command. `reprieveHolds` writes a deadline 25 hours away into that record, and again once less than 24 are left. That needs no new format. The script, sent unchanged after `resume-expiry`, now pays the shop its 52.
 The error also names the refused id. A client that releases it can send the script unchanged during the pause.
 
-**Cost.** A hold that any postponed command has named ends up to 25 hours late, unless it is captured or released.
+**Cost.** A hold that any postponed command has named ends up to 25 hours late, unless it is captured or released, or [that command is answered](bug-reprieve-outlives-its-command.md).
 
 **What a fix would take.** The client would have to name the refusals that it expects, which needs a new option for EVAL and MULTI. A write that is sent unchanged would still wait.
 

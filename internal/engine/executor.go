@@ -62,7 +62,7 @@ func (x *Executor) contained(c *Command, before *savepoint, reply *Reply) {
 		if fault := recover(); fault != nil {
 			x.report(fault)
 			x.rollBack(before)
-			*reply = replyFault
+			*reply, x.reprieves.uses = replyFault, nil
 		}
 	}()
 	x.metered(c, MaxLogBytes, before, reply)
@@ -256,6 +256,9 @@ func (x *Executor) run(c *Command, reply *Reply) {
 			*reply = Error("UNAVAILABLE " + why)
 		} else if reply.Kind != KindDeferred && !c.ReadOnly() {
 			x.writes++
+			if len(x.reprieves.byHold) > 0 {
+				x.endReprieves(&before, reply)
+			}
 		}
 	}
 	x.endBlock(posting.BlockBytes)

@@ -50,6 +50,7 @@ type machine struct {
 	expiryPaused bool // see Times.ExpiryPaused
 	era          uint64
 	resending    resending
+	reprieves    reprieves
 
 	holdsOverdue bool // see Executor.SetHoldsOverdue
 	awaitsSweep  bool // the running command depends on such a hold, and will be undone
@@ -178,6 +179,9 @@ func (m *machine) execute(body []byte, reply *Reply) {
 	var o command.Operation
 	if o.Open(body); m.expiryPaused {
 		m.resending.noteAttempt(o)
+	}
+	if m.expiryPaused || len(m.reprieves.byHold) > 0 {
+		m.reprieves.note(o)
 	}
 	if !o.Code.OfMoney() {
 		*reply = m.executeOther(o)

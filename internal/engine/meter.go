@@ -80,8 +80,8 @@ func (m *machine) metered(c *Command, most int, before *savepoint, reply *Reply)
 	m.meter = meter{}
 	m.awaitsSweep, m.login, m.paidForNames = false, c.Login, c.PaidForNames()
 	m.meter.limit, m.meter.most = c.ValueLimit(), most
-	if m.expiryPaused {
-		m.resending.reason, m.resending.attempts, m.resending.holds = "", nil, nil
+	if m.expiryPaused || len(m.reprieves.byHold) > 0 {
+		m.resending.reason, m.resending.attempts, m.reprieves.uses = "", nil, nil
 	}
 	m.execute(c.Body, reply)
 	logged := reply.EncodedSize() + m.changes.charged(&before.changes)
@@ -97,6 +97,9 @@ func (m *machine) metered(c *Command, most int, before *savepoint, reply *Reply)
 		m.rollBack(before)
 		m.reprieveHolds(before, most)
 		*reply = replyPostponed(m.resending.reason)
+	}
+	if undone {
+		m.reprieves.uses = nil
 	}
 	if m.expiryPaused && m.ledger != nil && !m.ledger.outgrown() {
 		m.concludeAttempts(c, undone)

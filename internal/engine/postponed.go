@@ -17,7 +17,6 @@ import (
 type resending struct {
 	reason   string    // why the running command is postponed, if it is
 	attempts []attempt // of the running command
-	holds    [][]byte  // the ids of the holds that it would draw on or adjust
 
 	turns     int                     // counts the commands that have run
 	byID      map[string]*postponed   // those that are still undecided
@@ -72,11 +71,8 @@ func (r *resending) noteAttempt(o command.Operation) {
 	case command.OpAlter:
 		a.queues = append(a.queues, queueKey{altersAccount, string(o.Keys.Bytes())})
 	case command.OpCapture:
-		r.holds = append(r.holds, id)
 		return // it claims nothing, and the id is that of its HOLD, which may yet need a place in the queues
-	case command.OpPostHold, command.OpAdjust:
-		r.holds = append(r.holds, o.Keys.Bytes())
-	case command.OpPostRefund:
+	case command.OpPostHold, command.OpAdjust, command.OpPostRefund:
 		o.Keys.Bytes()
 	}
 	for o.Keys.Left > 0 {

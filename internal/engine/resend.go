@@ -3,7 +3,6 @@ package engine
 import (
 	"fmt"
 	"strings"
-	"time"
 )
 
 // While expiry is paused, clients send again the writes that a restore or a forced recovery has given up. Each of those
@@ -34,23 +33,4 @@ func (m *machine) unlessResending(id []byte, refusal Reply) Reply {
 func replyPostponed(reason string) Reply {
 	return Error("UNAVAILABLE this may depend on money in holds or on a write that is yet to be sent again, " +
 		"so it stays undecided until it can run or an operator runs `holdout resume-expiry`: " + reason)
-}
-
-// holdReprieve is how long a hold stays open after the last try of a postponed command that needs it.
-const holdReprieve = 24 * time.Hour
-
-// reprieveHolds puts off the deadlines of the holds that the running command needs, after it has been postponed and undone.
-// It may be unable to run before refusals are final again, and by then those holds must not have expired.
-// This is in the log, so it outlasts a failover. Holds that do not fit into most bytes are left for the next try.
-func (m *machine) reprieveHolds(since *savepoint, most int) {
-	const slack = time.Hour // so that a retry seldom writes anything
-	until := deadline(m.holdTime().add(holdReprieve).millis())
-	for _, id := range m.resending.holds {
-		var hold decision
-		if m.recall(id, &hold); hold.state == stateHeld && hold.deadline != 0 && hold.deadline < until && m.changes.charged(&since.changes) < most/2 {
-			hold.upgradeHold()
-			hold.deadline = until + deadline(slack.Milliseconds())
-			m.decide(id, &hold)
-		}
-	}
 }
