@@ -382,7 +382,9 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [payments-role-makes-money](bug-payments-role-makes-money.md) | the role payments could make money through an UNLIMITED account |
 | [dashboard-search-sends-the-secret](bug-dashboard-search-sends-the-secret.md) | the dashboard's search passed the viewer's secret on to a gateway |
 | [leads-about-access](bug-leads-about-access.md) | a writable `authority.crt`, an expired authority and a name in a log line; two leads that were no bugs |
-| [removed-user-is-admitted](bug-removed-user-is-admitted.md) | a process that missed the file admitted a removed user |
+| [removed-user-is-admitted](bug-removed-user-is-admitted.md) | a process that missed the file admitted a removed user; open where no log tells it |
+| [dead-log-keeps-a-user-out](bug-dead-log-keeps-a-user-out.md) | a dead log's file of users outlived the return to an older one |
+| [reprieve-outlives-its-command](bug-reprieve-outlives-its-command.md) | a hold stayed open for a command that no longer waited; partly open |
 | [plain-backup-holds-the-hash-secret](bug-plain-backup-holds-the-hash-secret.md) | a plain backup holds the hash secret; open |
 | [pipelined-appends-miss-deadlines](bug-pipelined-appends-miss-deadlines.md) | an idle cluster fails a pipeline of APPENDs to one key |
 | [script-with-a-table-counts-as-huge](bug-script-with-a-table-counts-as-huge.md) | a script that reads a table counts as a huge write |

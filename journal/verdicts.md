@@ -10,7 +10,7 @@ Independent models compared release 1.2.0 with its promises. They listed the pro
 | A paused redo log could lose 30 s | [Fixed](bug-paused-redo-log-loses-more.md) |
 | The role `payments` could make money | [Fixed](bug-payments-role-makes-money.md) |
 | A plain backup shows `hash_secret` | [Given up](bug-plain-backup-holds-the-hash-secret.md) |
-| A removed user was admitted | [Fixed](bug-removed-user-is-admitted.md) |
+| A removed user was admitted | [Fixed from format 8 once a log has shown the new file, and otherwise open](bug-removed-user-is-admitted.md) |
 | A false era barred `recover --abandon` | [Fixed](bug-false-era-bars-abandoning.md) |
 | Old disks, with evidence only from 1.0.0 | [Fixed for an odd number of voters, and otherwise given up](bug-old-disks-before-the-raise.md) |
 | Another store's file is put back | [Given up for files that were exchanged before this release saw them](bug-wrong-file-put-back.md) |

@@ -19,6 +19,9 @@ type admission struct {
 	filed   *users.List
 	refiled chan struct{}
 	shown   map[cluster.Process]*users.List // only each log's last, so that an operator can put an older file back
+
+	// withdrawn is the newest file that this process or a log has exchanged for an older one.
+	withdrawn *users.List
 }
 
 // Users lists those whom the process admits. It is the same pointer for as long as the list is the same.
@@ -41,6 +44,7 @@ func (a *admission) file(list *users.List) bool {
 	if a.refiled != nil {
 		close(a.refiled)
 	}
+	a.noteExchange(a.filed, list)
 	a.filed, a.refiled = list, make(chan struct{})
 	a.decide()
 	return true
@@ -53,17 +57,64 @@ func (a *admission) HeedUsers(log cluster.Process, list *users.List) bool {
 	if a.shown == nil {
 		a.shown = map[cluster.Process]*users.List{}
 	}
+	a.noteExchange(a.shown[log], list)
 	a.shown[log] = list
 	return a.decide()
 }
 
-func (a *admission) decide() (changed bool) {
-	newest := a.filed
-	for _, list := range a.shown {
-		if list.NewerThan(newest) {
-			newest = list
+func (a *admission) noteExchange(old, next *users.List) {
+	if old != nil && old.NewerThan(next) && (a.withdrawn == nil || old.NewerThan(a.withdrawn)) {
+		a.withdrawn = old
+	}
+}
+
+// DoubtedUsers gives the files that logs have shown and that the operator may have taken back since.
+// Such a file should count only while its log answers, since a dead log cannot show the one that replaced it.
+func (a *admission) DoubtedUsers() map[cluster.Process]*users.List {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	doubted := map[cluster.Process]*users.List{}
+	for log, list := range a.shown {
+		if a.withdrawn != nil && !list.NewerThan(a.withdrawn) && list.NewerThan(a.filed) {
+			doubted[log] = list
 		}
 	}
+	return doubted
+}
+
+// ForgetUsers drops a file of a log unless that has shown one since, and reports whether that changes who is admitted.
+func (a *admission) ForgetUsers(log cluster.Process, list *users.List) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.shown[log] == list {
+		delete(a.shown, log)
+	}
+	return a.decide()
+}
+
+// overruledBy names the log, if there is one, whose file shuts out a user of the process's own.
+func (a *admission) overruledBy() cluster.Process {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if sameUsers(a.admitted.Load(), a.filed) {
+		return ""
+	}
+	_, log := a.newest()
+	return log
+}
+
+func (a *admission) newest() (newest *users.List, shownBy cluster.Process) {
+	newest = a.filed
+	for log, list := range a.shown {
+		if list.NewerThan(newest) {
+			newest, shownBy = list, log
+		}
+	}
+	return newest, shownBy
+}
+
+func (a *admission) decide() (changed bool) {
+	newest, _ := a.newest()
 	next := a.filed.Intersect(newest)
 	if changed = !sameUsers(a.admitted.Load(), next); changed {
 		a.admitted.Store(next)

@@ -158,6 +158,8 @@ type Status struct {
 	Trusts      []string  `json:"trusts"`
 	Users       string    `json:"users"`
 	Problem     string    `json:"problem,omitempty"` // why the files on disk are not in use
+
+	OverruledBy cluster.Process `json:"overruled_by,omitempty"` // a log whose newer file shuts out some of those users
 }
 
 // Status is nil for a process that has no keys.
@@ -174,5 +176,6 @@ func (r *Ring) Status() *Status {
 		Trusts:      c.trust.Fingerprints(),
 		Users:       Fingerprint(filed.Roster()),
 		Problem:     *r.problem.Load(),
+		OverruledBy: r.overruledBy(),
 	}
 }

@@ -34,6 +34,9 @@ func (n *Network) spreadLayouts() {
 		_, refiled := n.keys.FiledUsers()
 		n.spawn(func() { n.announceUsers(refiled) })
 	}
+	if n.keys != nil {
+		n.spawn(n.recheckUsers)
+	}
 	n.layout.Follow(n.ctx, func(c *cluster.Cluster) {
 		peers := n.follow()
 		if c.Order != "" && !shown {

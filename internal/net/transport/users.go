@@ -1,9 +1,11 @@
 package transport
 
 import (
+	"sync"
 	"time"
 
 	"holdout/internal/auth/users"
+	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/format"
 	"holdout/internal/wire"
@@ -50,5 +52,25 @@ func (n *Network) announceUsers(refiled <-chan struct{}) {
 		for _, p := range *n.peers.Load() {
 			n.compareAgain(p)
 		}
+	}
+}
+
+// recheckUsers keeps asking each log whose file of users is in doubt, and forgets the file of one that does not answer.
+func (n *Network) recheckUsers() {
+	for clock.Sleep(n.ctx, time.Second) {
+		var asking sync.WaitGroup
+		for log, list := range n.keys.DoubtedUsers() {
+			asking.Go(func() {
+				p := n.peer(log)
+				if p != nil && n.compareWith(p.ctx, p) == nil || n.ctx.Err() != nil {
+					return
+				}
+				if n.keys.ForgetUsers(log, list) {
+					n.log.Info("a log does not answer and its file of users was taken back elsewhere, which changes who is admitted here", "log", log)
+				}
+				n.compareAgain(p) // for when it returns
+			})
+		}
+		asking.Wait()
 	}
 }

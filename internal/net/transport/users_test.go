@@ -73,3 +73,42 @@ func TestOnlyTheNewerFileOfALogShutsAUserOut(t *testing.T) {
 		t.Error("a log shows its users in a format whose releases could not read that")
 	}
 }
+
+func TestTheFileOfADeadLogCountsOnlyUntilItIsTakenBack(t *testing.T) {
+	t.Parallel()
+	refile := func(t *testing.T, gateway *node, copied certs.Folder, text []byte) {
+		must(t, os.WriteFile(copied.UsersFile(), text, 0o600))
+		reload(t, gateway)
+	}
+	for name, takeBack := range map[string]func(t *testing.T, gateway *node, copied certs.Folder, older, newer *users.List){
+		"at another log": func(_ *testing.T, gateway *node, _ certs.Folder, older, newer *users.List) {
+			gateway.takeUsers(ash, string(newer.Marshal()))
+			gateway.takeUsers(ash, string(older.Marshal()))
+		},
+		"here": func(t *testing.T, gateway *node, copied certs.Folder, older, newer *users.List) {
+			refile(t, gateway, copied, newer.Marshal())
+			refile(t, gateway, copied, older.Marshal())
+		},
+		"by a release that writes no serial": func(t *testing.T, gateway *node, copied certs.Folder, older, newer *users.List) {
+			refile(t, gateway, copied, newer.Marshal())
+			refile(t, gateway, copied, older.Roster())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			_, _, gateway, copied := withLeaver(t)
+			gateway.spawn(gateway.spreadLayouts)
+			older := gateway.keys.Users()
+			newer := older.Without("leaver")
+			gateway.takeUsers(chi, string(newer.Marshal()))
+			if by, doubted := gateway.keys.Status().OverruledBy, gateway.keys.DoubtedUsers(); by != chi || len(doubted) > 0 {
+				t.Fatalf("the gateway is overruled by %q, and doubts %v", by, doubted)
+			}
+			takeBack(t, gateway, copied, older, newer)
+			await(t, "the user to be admitted again", func() bool { return gateway.admits("leaver") })
+			if by := gateway.keys.Status().OverruledBy; by != "" {
+				t.Errorf("the gateway is still overruled by %s", by)
+			}
+		})
+	}
+}

@@ -60,6 +60,9 @@ func (o Office) ask(ctx context.Context, client *adminrpc.Client, h *Holder) err
 	if len(files) > 0 {
 		return fmt.Errorf("it lacks the latest %s", strings.Join(files, ", "))
 	}
+	if err == nil && h.Keys.OverruledBy != "" {
+		return fmt.Errorf("it refuses some users, since %s has shown a newer file of users; any change with `holdout user` makes yours the newest", h.Keys.OverruledBy)
+	}
 	return err
 }
 

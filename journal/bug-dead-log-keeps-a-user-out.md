@@ -1,0 +1,22 @@
+# A dead log kept a user out
+
+**Who found it.** An independent model testing [the fix for removed users](bug-removed-user-is-admitted.md). That fix, d89ed521, caused it.
+
+**How it showed.** A user was removed by mistake, a log died, and the older file was put back everywhere. The user still got WRONGPASS, while `holdout cert status` called the gateway up to date.
+A user whom release 1.2.0 adds while a log is down meets the same, since a file without a serial counts as the oldest.
+
+**Cause.** A process kept each log's last file until that log showed another, which a dead one never does.
+
+**Fix.** A process notes when it or any log exchanges a file for an older one. Files up to that serial are then in doubt. It asks their logs every second, and forgets the file of one that does not answer, until that log returns.
+`holdout cert status` now reports a process that refuses users because of a log's file, and names the log.
+
+| option | why it lost |
+|---|---|
+| Forget the file of every log that does not answer | The death of the only log that has a removal would let the user in again |
+| Forget all when the process's own file changes | It does nothing for a process that missed both copies, or if the log dies just afterwards |
+
+If only the dead log ever had the newer file, nothing shows that it was taken back, so it stands. `cert status` says so, and any change with `holdout user` supersedes it.
+
+**Cost.** One short connection a second to each log whose file is in doubt. A log that returns with an old file also raises that doubt.
+
+**Test.** `TestTheFileOfADeadLogCountsOnlyUntilItIsTakenBack`.
