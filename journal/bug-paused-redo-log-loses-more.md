@@ -21,4 +21,4 @@ These runs alternated, with five sites and the load on three cores of a shared m
 | write p99 at nyc, in ms | 285; 136; 110 | 196; 200; 182 |
 
 **Tests.** `TestStoresThatCrashWithTheirLogLoseAtMostThreeSeconds` was an expected failure. `TestASiteKeepsAllThatItsStoresHadLoggedHoweverManySitesVote`, `TestAStoresRedoLogGoesBackToAStalledNeighbourWhileThreeSitesVote` and `TestAStoreThatStartsWithAGapInItsRedoLogMakesACheckpointSoon` replace the tests of the pause.
-These tests now wait for a store's first flush, which the end of the pause used to cause. Until then, in the first 5 s of a new cluster, a recovery takes a crashed store for empty.
+These tests now wait for a store's first flush, which the end of the pause used to cause. That showed [another bug](bug-unflushed-store-counts-as-empty.md).

@@ -91,3 +91,15 @@ func TestStoresThatCrashWithTheirLogLoseAtMostThreeSeconds(t *testing.T) {
 	t.Run("with two voters", simtest.Subtest(func(t *testing.T) { crash(t, false) }))
 	t.Run("with three", simtest.Subtest(func(t *testing.T) { crash(t, true) }))
 }
+
+// A new store's first flush comes within 5 s. Until then, all that it has is in its redo log.
+func TestStoresThatCrashBeforeTheirFirstFlushAreRecoveredFromTheirRedoLogs(t *testing.T) {
+	for _, site := range []string{"one", "two"} {
+		t.Run(site, simtest.Subtest(func(t *testing.T) {
+			l := newLedger(t, 500, time.Hour)
+			l.tuning.FlushEvery = 100_000 * time.Hour
+			l.BeginTerm(3, 77)
+			l.expectNothingLoggedIsLost(l.startSite(site))
+		}))
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"holdout/internal/api/storeapi"
 	"holdout/internal/store/checkpoint"
@@ -70,12 +71,13 @@ func (s *Server) recoveryInventory() (storeapi.RecoveryInventory, error) {
 		return storeapi.RecoveryInventory{}, err
 	}
 	defer v.Close()
-	if v.At.Index <= db.Genesis {
+	// After a crash before the first flush, only the redo log has anything.
+	past := checkpointsOf(v.DB).Ranges()
+	if v.At.Index <= db.Genesis && !slices.ContainsFunc(past, func(r storeapi.RecoverableRange) bool { return r.Through.Writes > 0 }) {
 		return storeapi.RecoveryInventory{}, errors.New("the store is empty")
 	}
 	layout, partitions := s.layout.Current(), v.Partitions.Readable(v.At.Index)
 	floor, _ := v.DB.ReadableRange()
-	past := checkpointsOf(v.DB).Ranges()
 	for i := range past {
 		past[i].Through.Format = layout.Format
 	}
