@@ -104,3 +104,8 @@ func (v *View) readStatementIndex(step *wire.PostingStep) (*wire.PostingPage, er
 
 // ArchiveBytes is what one dataset takes on the disk.
 func (d *DB) ArchiveBytes(number int) int64 { return d.archives.each[number].DiskBytes() }
+
+// BusyStatementEntries is statements.Snapshot.BusyEntries.
+func (v *View) BusyStatementEntries(after engine.Times) [cluster.Partitions]uint64 {
+	return v.archived[StatementIndex].(statements.Snapshot).BusyEntries(after)
+}

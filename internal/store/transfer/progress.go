@@ -49,14 +49,14 @@ func (m *meter) bytesPerSecond(now time.Duration, bytes uint64) uint64 {
 	return uint64(float64(bytes-oldest.bytes) / max(now-oldest.at, storeconf.PollEvery).Seconds())
 }
 
-// bytesEach estimates the size of a partition. Keys are spread by their hash, so
+// bytesEach estimates the size of a partition, without its skew. Keys are spread by their hash, so
 // those that have arrived are a good guide. Until then it goes by the sources' disks.
 // Inherited partitions are estimated apart, and count as nothing until the first has arrived.
 func (m *scheduler) bytesEach(parts *db.PartitionState, inherited bool) uint64 {
 	var sum, n, offered uint64
 	for p, state := range m.states {
 		if state.phase == finished && parts.Inherited.Partitions.Has(p) == inherited {
-			sum, n = sum+state.bytes, n+1
+			sum, n = sum+state.bytes-min(m.skew[p], state.bytes), n+1
 		}
 	}
 	if n > 0 || inherited {
@@ -83,7 +83,7 @@ func (m *scheduler) publish(parts *db.PartitionState) {
 		}
 		a.DoneBytes += state.bytes
 		if parts.Arriving.Has(partition) {
-			state.bytes = max(state.bytes, each[parts.Inherited.Partitions.Has(partition)])
+			state.bytes = max(state.bytes, each[parts.Inherited.Partitions.Has(partition)]+m.skew[partition])
 		}
 		a.TotalBytes += state.bytes
 	}

@@ -60,6 +60,7 @@ type scheduler struct {
 	meter    meter
 
 	tasks   sync.WaitGroup
+	skew    [cluster.Partitions]uint64 // see noteSkew
 	answers chan Answer
 	ended   chan *pull
 }

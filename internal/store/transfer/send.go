@@ -119,6 +119,9 @@ func (s *Sender) meetRequest(ctx context.Context, from cluster.Process, out *str
 			o.Ranges = s.host.DurableRanges(d)
 			s.offerOrphans(&o, q)
 		}
+		if q.wantsSkew && err == nil {
+			o.skew = skewOf(d, q.after)
+		}
 		if q.wantsLineage && d.Quarantined() == nil {
 			o.lineage = lineageOf(d)
 		}

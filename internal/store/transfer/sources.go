@@ -74,6 +74,9 @@ func (m *scheduler) surveyIfDue(ctx context.Context, parts *db.PartitionState, s
 			if s.askedForAny {
 				q = askForOffer(db.Genesis)
 			}
+			if m.layout.Current().Format >= format.Fourth {
+				q.wantsSkew, q.after = true, parts.Inherited.From.Times
+			}
 			m.tasks.Go(func() {
 				select {
 				case m.answers <- m.ask(ctx, peer, q):
@@ -107,6 +110,7 @@ func (m *scheduler) hear(a Answer) {
 		a.Refusal = db.ErrOtherHistory
 	}
 	s.Answer, s.asking = a, false
+	m.noteSkew(a.skew)
 	if a.Refusal != nil || !a.busy || m.isLocal(s) || a.At.Time-m.into.Applied().Time <= MaxLagForBusy {
 		return
 	}

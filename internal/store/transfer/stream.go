@@ -132,6 +132,8 @@ type request struct {
 	// comparesIDs asks only for the sum of the ids that after leaves out, and that outlast horizon: see oldids.go. It needs format.Fourth.
 	comparesIDs bool
 	horizon     engine.Uptime
+	// wantsSkew asks an offer for the skew of the records that follow after. It needs format.Fourth.
+	wantsSkew bool
 }
 
 func (q *request) fields(f *codec.Fields) {
@@ -146,6 +148,7 @@ func (q *request) fields(f *codec.Fields) {
 	codec.UintField(f, 9, &q.keptAt)
 	codec.BoolField(f, 10, &q.comparesIDs)
 	codec.ValueField(f, 11, &q.horizon, codec.AppendInt, func(r *codec.Reader) engine.Uptime { return engine.Uptime(r.Int()) })
+	codec.BoolField(f, 12, &q.wantsSkew)
 }
 
 // isMetAt reports whether a chunk with this cursor is the last of the answer.
@@ -226,6 +229,7 @@ type Offer struct {
 	Ranges     []storeapi.RecoverableRange // of its disk; see askForOffer
 	lineage    []logpos.Position           // where its earlier terms ended, if that was asked for
 	Unchanged  db.Unchanged                // of the disputed partitions, though it withholds those
+	skew       skew                        // if that was asked for
 }
 
 func (o *Offer) fields(f *codec.Fields) {
@@ -241,6 +245,7 @@ func (o *Offer) fields(f *codec.Fields) {
 		}
 	})
 	o.Unchanged.Field(f, 2)
+	codec.Field(f, 3, len(o.skew) > 0, o.skew.append, func(r *codec.Reader) { o.skew = readSkew(r) })
 }
 
 // Reliability is how far an offer can be counted on.
