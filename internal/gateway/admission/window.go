@@ -182,8 +182,6 @@ func (w *Window) resize(least int, now time.Duration) {
 	if now >= w.hasteFutileUntil {
 		target *= 1 - w.haste
 	}
-	// A smaller window tolerates a longer queue, so that a small error in its floor does not starve it.
-	target += 0.07 * float64(w.target) * max(math.Log2(leastCeiling/float64(w.Limit())), 0)
 	size, factor := w.Limit(), (float64(w.floor)+target)/float64(w.shortest)
 	if float64(w.shortest-w.floor) > target/2 {
 		factor = math.Sqrt(factor)
@@ -212,9 +210,6 @@ func (w *Window) ProbeFloor(clusterTime time.Duration) {
 	round := clusterTime / drainEvery
 	if round != w.drainRound && w.adjusted >= periodsBetweenDrains && w.overhead > usualOverhead && w.peak >= w.Limit()*3/4 {
 		w.draining, w.adjusted, w.shrunkFrom = drainPeriods, 0, 0
-		if w.network > 0 { // a raised floor must be proved again
-			w.overhead = 0
-		}
 	}
 	w.drainRound = round
 }
