@@ -1,6 +1,8 @@
 package voting
 
 import (
+	"holdout/internal/format"
+	"holdout/internal/logpos"
 	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/quorum"
 )
@@ -87,4 +89,21 @@ func (n *Node) withholdsSnapshot(h quorum.Host) bool {
 	}
 	rest := l.verdict.fit.Without(h) & n.hears()
 	return !n.members.Joint() && l.proposal == nil && n.members.Quorum(rest)
+}
+
+// startFor is where a site's log starts over. That is usually the newest entry, since its stores can copy the rest from
+// another site. If no other site is whole, they may have the only copy of some partition, and only this log leads on from
+// them. The site then gets all that this log has.
+//
+// Its membership is the newest all the same, as no older one need name its disk. That is safe for a learner, which
+// cannot stand, and whose log will be past that membership before any gives it a vote. It needs format.Fourth.
+func (n *Node) startFor(h quorum.Host, newest logpos.Position) logpos.Position {
+	l, base := n.lead, n.log.Base()
+	if l == nil || n.cfg.Format < format.Fourth || n.members.VotingSites().Has(h) || base.Term == 0 {
+		return newest
+	}
+	if whole := l.verdict.fit & n.cfg.Sites &^ l.verdict.incomplete; whole.Without(h) != 0 {
+		return newest
+	}
+	return base
 }

@@ -196,6 +196,7 @@ func (n *Node) relay(m *pb.Message) {
 		n.send(to.Host(), &protocol.AppendReply{Term: term, Index: logpos.Index(m.GetIndex()), Reject: m.GetReject(), Hint: hint})
 	case pb.MsgSnap:
 		at, members := fromRaftSnapshot(m.GetSnapshot())
+		at = n.startFor(to.Host(), at)
 		if !n.withholdsSnapshot(to.Host()) {
 			snapshot := &protocol.Snapshot{Term: term, Seat: to, At: n.lineage.Marked(at), Members: members}
 			if n.keepsLineage() {

@@ -28,7 +28,7 @@ func (m Message) Plausible() bool {
 	case *Append:
 		return b.Plausible()
 	case *Snapshot:
-		return b.Term < logpos.Limit && b.At.Term != 0 && b.At.Within(b.Term) && b.Members.Index <= b.At.Index && b.Members.wellFormed() && b.tellsItsLineage()
+		return b.Term < logpos.Limit && b.At.Term != 0 && b.At.Within(b.Term) && b.Members.Index < logpos.Limit && b.Members.wellFormed() && b.tellsItsLineage()
 	}
 	return true
 }
