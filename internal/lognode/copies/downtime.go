@@ -15,6 +15,7 @@ import (
 // as fast while the store works, so one that crashes at each start is not forgiven for starting.
 // Every log counts for itself, and so a new leader need not begin again.
 func (t *Table) Tick(now voting.Time) {
+	t.noteLevel()
 	passed := min(now-t.ticked, remoteSilence)
 	t.ticked = now
 	for _, site := range t.sites {

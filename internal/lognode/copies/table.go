@@ -51,6 +51,7 @@ type store struct {
 	heard    bool // ever, since this log started
 	heardAt  voting.Time
 	downtime time.Duration // see Tick
+	progress
 }
 
 // Link is what is known of the way to a site.
@@ -130,6 +131,7 @@ func serving(now voting.Time, stores []*store) []*store {
 // Observe records a report. One from a process that is no store is ignored.
 func (t *Table) Observe(now voting.Time, from cluster.Process, r wire.Report) {
 	if s := t.byName[from]; s != nil {
+		s.noteProgress(now, r)
 		s.report, s.heard, s.heardAt = r, true, now
 	}
 }

@@ -1,0 +1,48 @@
+package copies
+
+import (
+	"time"
+
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
+
+// progress tells a store that is slow from one that has stopped, or is catching up after an absence.
+// Slowing the writes helps only the first, and the faults of the others should cost clients nothing.
+type progress struct {
+	advancedAt voting.Time
+	wasLevel   bool // it has been level with the furthest since it was last away
+}
+
+// noteProgress is called before a report replaces the last.
+func (s *store) noteProgress(now voting.Time, r wire.Report) {
+	if r.Start != s.report.Start || !s.alive(now) {
+		s.wasLevel = false
+	}
+	if r.Applied.Index > s.report.Applied.Index {
+		s.advancedAt = now
+	}
+}
+
+// noteLevel is called many times a second.
+func (t *Table) noteLevel() {
+	furthest := t.Furthest().Time
+	for _, s := range t.all {
+		s.wasLevel = s.wasLevel || s.report.Time+switchMargin >= furthest
+	}
+}
+
+// hopelessLag is where a site has lost its vote, if it can be spared. One that cannot must not slow the others for ever.
+const hopelessLag = 15 * time.Second
+
+// SlowestLag is how far, in log time, the slowest working store of some sites has fallen behind the furthest.
+func (t *Table) SlowestLag(now voting.Time, counts func(site string) bool) (lag time.Duration) {
+	furthest := t.Furthest().Time
+	for _, s := range t.all {
+		behind := time.Duration(furthest - s.report.Time)
+		if behind > lag && behind < hopelessLag && s.wasLevel && s.serving(now) && now-s.advancedAt < remoteSilence && counts(s.name.Place()) {
+			lag = behind
+		}
+	}
+	return lag
+}
