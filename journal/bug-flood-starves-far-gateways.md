@@ -25,6 +25,6 @@ The term that favours small windows is too weak against that. A window that shri
 | the same with 6% or 8% | 10%, 13% |
 
 The 63% looked like a fix, but its neighbours show that it was luck. It also fails `TestWindowsThatShareALeaderKeepItsQueueShortAndStarveNoShard`, where a shard is left 6% once writes have really become slower.
-The commit "admission: try to share a flood evenly among distant gateways" has it.
+`94167b30` has it.
 
 **What is left to try.** No gateway can see the others' shares, so the leader and its stores should give gateways turns. Each window would then see only its own queue.
