@@ -166,7 +166,7 @@ func (s *Pacer) Step() bool {
 // pause rests, if it is time to.
 func (s *Pacer) pause() {
 	if worked := s.clock.Monotonic() - s.rested; worked >= workBetweenRests {
-		time.Sleep(min(time.Duration(s.restPerWork)*min(worked, 2*workBetweenRests), 2*maxRest))
+		time.Sleep(min(time.Duration(s.restPerWork)*worked, 2*maxRest))
 		s.rested = s.clock.Monotonic()
 	}
 }
