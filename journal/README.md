@@ -290,9 +290,6 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [returning-sites-overload](bug-returning-sites-overload.md) | sites that returned at the peak were read, and led, with empty caches |
 | [readdress-stops-the-right-copy](bug-readdress-stops-the-right-copy.md) | a party to a dispute could be moved onto an empty folder |
 | [two-readdresses-stop-writes](bug-two-readdresses-stop-writes.md) | the leader counted on a process that it had just moved |
-| [damaged-long-value-stalls-the-start](bug-damaged-long-value-stalls-the-start.md) | Pebble searches a damaged block for a flipped bit; still open |
-| [readdress-stops-the-right-copy](bug-readdress-stops-the-right-copy.md) | a party to a dispute can be moved onto an empty folder; still open |
-| [two-readdresses-stop-writes](bug-two-readdresses-stop-writes.md) | the leader counts on a process that it has just moved; still open |
 | [damaged-long-value-stalls-the-start](bug-damaged-long-value-stalls-the-start.md) | Pebble searched a damaged block for a flipped bit, for a minute |
 | [return-at-the-peak](bug-return-at-the-peak.md) | a copy that grew while it waited, six other faults of a return, and why it is still too slow |
 | [windows-starve-a-gateway](bug-windows-starve-a-gateway.md) | windows that shared a leader swung, took a queue for the floor, and gave their share away |
@@ -369,8 +366,6 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [one-long-value-starves-payments](bug-one-long-value-starves-payments.md) | one long value set the price of every read on its connection |
 | [lookups-in-a-multi-never-finish](bug-lookups-in-a-multi-never-finish.md) | a large read was kept out of the log, and fetched the same keys until its deadline |
 | [paused-redo-log-loses-more](bug-paused-redo-log-loses-more.md) | a paused redo log made a recovery lose 30 s instead of 3; the pause is gone, and what that costs |
-| [no-snapshot-follows-a-gap](bug-no-snapshot-follows-a-gap.md) | nothing takes a snapshot after a gap in the archive; open |
-| [lost-newest-segments-go-unnoticed](bug-lost-newest-segments-go-unnoticed.md) | the loss of the archive's newest segments goes unnoticed; open |
 | [freeze-waits-behind-a-finished-payment](bug-freeze-waits-behind-a-finished-payment.md) | during the pause, a freeze waited behind a payment that had since been made |
 | [no-snapshot-follows-a-gap](bug-no-snapshot-follows-a-gap.md) | nothing took a snapshot after a gap in the archive |
 | [lost-newest-segments-go-unnoticed](bug-lost-newest-segments-go-unnoticed.md) | the loss of the archive's newest segments went unnoticed |
@@ -393,7 +388,6 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [retried-post-does-not-join](bug-retried-post-does-not-join.md) | a retried POST does not wait for its original |
 | [open-holds-crowd-out-accounts](bug-open-holds-crowd-out-accounts.md) | open holds crowded accounts out of a log's memory |
 | [xinfo-fails-at-a-gap](bug-xinfo-fails-at-a-gap.md) | XINFO STREAM failed while the feed ended in a gap |
-| [xinfo-fails-at-a-gap](bug-xinfo-fails-at-a-gap.md) | XINFO STREAM fails while the feed ends in a gap; open |
 | [pipeline-of-expires-is-refused](bug-pipeline-of-expires-is-refused.md) | each long value has the whole pipeline sent again |
 | [flapping-link](bug-flapping-link.md) | "can lose" counted on a link that failed every few seconds |
 | [bug-status-term-falls](bug-status-term-falls.md) | without a leader, status showed a candidate's term, which could fall; open where nobody who knows answers |

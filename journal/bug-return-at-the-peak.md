@@ -1,6 +1,6 @@
 # Sites that return at the peak stay out for minutes
 
-**This bug is narrower, but still open.** One of the four sites now votes within the benchmark's 150 s, where none did.
+**This bug is narrower, but still open.** One of the four sites now usually votes within the benchmark's 150 s, where none did.
 
 **Who found it, and how it showed.** Our own `bench/peak` [failed on 40 million accounts](regrowth.md#with-40-million-accounts-the-return-fails). Release 1.1.0 had all five sites voting after about 100 s.
 With release 1.2.0 only the last site voted after 150 s, and 2.0, 2.4 and 8.4 million writes waited over 2 s. Neither a larger `log_memory` nor a higher least rate for copies brought a site back.
@@ -47,8 +47,52 @@ But the copies ended hardly any sooner, and far more payments were late.
 More reads were late than the 20 to 39 million of earlier runs, in which no site came back. On busy cores a copy may now build a queue of about 35 ms in the model, instead of none. On quiet cores it is still 12 ms.
 A source has twice as many streams, and each keeps up to 24 MiB of small records, or about 2 MiB of ordinary accounts.
 
-## What to try next
+## A second attempt, at the receiver
 
-The rate is no longer the limit. It stood at hundreds of MB/s in many samples in which nothing was sent, so the copy probably waits at the receiver. We suspect its compactions, for which a copy stops at `lsm.YieldAtRuns`. They were a sixth of all the stores' time in the profile.
-Two things feed them. Each write to an inherited partition also leaves a mark, even while the site only waits for its turn. And each chunk empties the write-back table, so Pebble gets most writes to a busy account instead of the last.
-By our reading, only a chunk that seals the archives needs that. `TestACopyDoesNotMakeTheLogsWritesCostMore` shows it, and is expected to fail. That it is the remaining cause is not shown.
+We suspected the receiver, because each chunk emptied the write-back table and synced the archives. **That was a real cost, but it was not the cause.**
+
+To give a store its full load on eight cores, we ran three sites of one store each, with 20 million accounts and 75,000 writes a second. Other work shared the machine, so the figures are rough, and all are from single runs.
+
+| fault | evidence, in core-seconds for each 25 s | change | test |
+|---|---|---|---|
+| Each chunk and each finished partition forced a write-back and a sync | Ingesting took 3.7, and afterwards 1.0 to 1.6, though that copy was slower | A rebuild's progress is saved by the next flush | `TestACopyDoesNotMakeTheLogsWritesCostMore`, and three tests of crashes and races beside it |
+| Marks doubled the write-back table, which then filled the heap | After the change above, the collector took 6.4 in one profile, and afterwards under 0.3 | Marks are made only when the table is written back | `TestTheLogWinsOverAChunkWhereverItsWriteIs` |
+| While a flush for the log's trim ran, a second was begun | Two sorted runs every 15 s, and afterwards one | A flush that is under way counts | `TestTheLogsWaitForAFlushBringsOnlyOne` |
+| Filling the cache waited for memory once for each account, and listings grew anew for each range | 2.5 and 1.1 | Batches are prefetched, and listings are used again | none, since only the cost differs |
+| The default `log_memory` held 15 million accounts | Payments waited for the stores that supply the copies | It is 4 GiB, so a log may take 3 GiB more | none |
+
+A crash now loses up to 30 s of a rebuild's finished partitions, and fetches their last parts again.
+
+Two builds again ran alternately at full size. They had the redo log always on, but did not yet compare old ids. Every balance was right, and every run failed.
+
+| three runs each | these changes | and a source that does not rest for its waits for a core |
+|---|---|---|
+| sites that voted after 150 s | 2, 1, 2 | 3, 3, 2 |
+| seconds until the first site's first store served | 103, 68, 64 | 55, 71, 66 |
+| and the last site's, after the load had ended | 220, 191, 204 | 178, 196, 205 |
+| writes that waited over 2 s | 611,380, 0, 0 | 2,446,773, 107,636, 1,658,153 |
+| millions of reads that waited over 2 s during the return | 23, 19, 26 | 31, 31, 26 |
+| millions of requests that the load never got to send | 55, 22, 39 | 39, 31, 51 |
+| the stores' cores during the return | 13, rising to 19 or 20 | 13, rising to 20 |
+| and before the first loss | 9, 18, 14 | 16, 17, 16 |
+
+So the left column is no clear gain over the first attempt. We kept it, since each change removes measured work. The right column, commit `38d2efec`, lost: it gains a site, but makes far more payments late.
+
+## What is known now
+
+The machine is simply full. All processes together use 26 to 28 of its 32 cores, and the gateways and the load get less as the stores take more. On the smaller run, one store's catch-up costs about 75 core-seconds:
+
+| | core-seconds |
+|---|---|
+| the source reads and hashes every record, and sends the datasets | 33 |
+| the receiver does the same, and writes the difference | 20 |
+| it reads every account again for its cache | 10 |
+| its further compactions, and the check of its files | 12 |
+
+A store that waits for its turn also spends half a core on following the log. Most of a walk is Pebble's merging, since 12 to 18 sorted runs hold several versions of each account. The same runs make a read that misses the cache cost 25 to 60 µs.
+
+We estimate that the catch-up must cost about half as much. Three things have not been tried:
+
+- filling the cache from the comparison. `TestACatchUpReadsEachAccountOnlyOnce` shows the second reading, and is expected to fail;
+- letting a store that waits for its turn not follow the log yet;
+- finding out why the stores need up to 18 cores before any fault. It may be the compactions after the accounts are opened.
