@@ -33,3 +33,6 @@ The test is `TestOnlyAClientThatWaitsForRepliesHasItsDeadlinesRestarted`.
 **Why the manual's deadline has an exception for long pipelines.** Release 1.2.0 promised both that every command is answered within the deadline of its arrival, and that a bulk load is never refused. No gateway can keep both.
 Of the 400 groups above, each WATCH must follow the EXEC before it, so they take 20 s, and all arrive at once. At 10 s the last one must be refused or be late.
 We chose late, as that release already did for a command that waits in the socket. The exception is therefore this fix's cost. A pipeline of up to 16 commands never has it, and `TestNoCommandOfABulkLoadOutlivesTheLongestWait` bounds it.
+
+**The lead that 5,418 pipelined requests took over 11 s under faults.** The lead names no plan or seed. An independent model's load, with pipelines of up to 2,600 commands, ran again for 75 s under kills, pauses, cuts and handovers, and its checker passed all 67,708 commands.
+Forty took over 11 s, and at most 11.5 s. All were served, and all were in one pipeline of 2,511 whose replies never paused for over 0.9 s. No command in a pipeline of up to 16 took over 1.7 s. So what repeats is that exception.

@@ -80,6 +80,17 @@ In the same runs a shorter flood made 267, 151 and 183 thousand a second against
 The drills `storm/threefold`, `storm/ordinary` and `storm/links-of-5` met the same aims as release 1.1.0. So did `neighbour/floods`, against the commit before,
 but its own load saturated the six cores with no neighbour at all, so it says little.
 
+## The first case, run again after the fixes for long pipelines
+
+Each load ran once, with the demo and the client on three cores. The table gives the share of payments that were made within 1 s.
+
+| link and steady load | before the burst | 25 to 30 s after it |
+|---|---|---|
+| 20 Mbit/s, 15,000 a second | 100% | 100% |
+| 70 Mbit/s, 50,000 a second | 97.1% | 96.8% |
+
+The second recovered too, but the script gave no verdict, since the steady load alone was too much for those cores. No process took over 760 MiB.
+
 ## Tests
 
 `TestPaymentsAreOnTimeAgainSoonAfterABurstOrAnOutage`, `TestABulkLoadOnManyConnectionsIsNotRefusedEvenBesideAStormFromItsHost`, `TestABulkLoadRidesOutAFailover`,

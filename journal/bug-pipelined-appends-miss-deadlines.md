@@ -18,6 +18,9 @@ All that was past its first deadline was then refused at once. With a deadline o
 **The fix.** Only an outage of over half the deadline ends the patience, as the manual already said. None failed in the same run. On a demo with very busy cores and that deadline, three pipelines of 1,900 took 21 to 26 s each, and none failed either.
 The stream had a second form of the mistake. It emptied a batch at the deadline that its commands had when they left, so a failover turned them into UNKNOWN. It now empties only a batch for which nobody waits.
 
-**Cost.** A command deep in a pipeline can be answered after its first deadline even if there was a failover meanwhile. An APPEND still costs as much as its value. Before this fix, the first run of 3,000 was repeated and took the whole demo past 6 GiB of memory, so it was not run afterwards.
+**Cost.** A command deep in a pipeline can be answered after its first deadline even if there was a failover meanwhile. An APPEND still costs as much as its value.
+
+**The first case, run again.** On three cores none of the 3,000 failed. The whole demo took 6.9 GiB, as it had passed 6 GiB before the fix. That is the sum over five logs and five stores, each of which handles all 450 MB and took 570 to 710 MiB. The gateway took 75 MiB.
+It does not grow with the work. Over three such pipelines in a row, again without a failure, no log passed 722 MiB and no store 961 MiB, within its `store_memory` of 1 GiB.
 
 **Tests.** `TestABulkLoadPastItsFirstDeadlineRidesOutOnlyAShortOutage`, `TestABatchIsNotEmptiedWhileItsClientWaits` and, for the regression, `TestAPipelineOfEqualAPPENDsIsNotSentAgainForEachOfThem`.

@@ -45,7 +45,7 @@ Independent models compared release 1.2.0 with its promises. They listed the pro
 |---|---|
 | 400 groups of WATCH, MULTI and EXEC got errors | [Fixed](bug-bulk-load-meets-its-deadline.md) |
 | So did 10,000 EXPIREs | [Fixed](bug-pipeline-of-expires-is-refused.md) |
-| Under faults, pipelined requests took over 11 s | **No verdict.** [A long pipeline may rightly be late](bug-bulk-load-meets-its-deadline.md), but that run was not repeated |
+| Under faults, pipelined requests took over 11 s | [No bug in a new run: only the tail of a long pipeline was late, as the manual allows](bug-bulk-load-meets-its-deadline.md) |
 | A refused tip left the wallet's money held | [Fixed](bug-wallet-cannot-capture-again.md) |
 | The archiver waits 23 s, and a log was trimmed past a new snapshot | [Fixed](bug-silent-log-leaves-a-gap.md) |
 | A large entry after a change of voters stalled the archive | [Fixed](bug-large-entry-after-a-vote-stops-the-archive.md) |
