@@ -57,3 +57,35 @@ All had six cores, shared among three to six clusters. An injected pause stopped
 | `backup`, `recovery`, `power-cut` and `last-site-replaced`, which `.ci/run` now plays | 17 of 17 held, 7 of them with pauses |
 
 We chose those four because their faults are kills. Beside a paused or cut-off site, `holdout status` needs up to 1.6 s of the 3 s that the judge allows, and the judge excuses no stall.
+
+## An independent reading
+
+An independent model read these changes, and ran nothing. **Most are stricter than at b36831a7, but the rolling restart is weaker, and no test that excuses stalls is as strict as at 5d72934.** No stall excuses a lost write, a wrong answer or an error.
+
+| change | against b36831a7 | against 5d72934 |
+|---|---|---|
+| f2350d2b, the counts of changes | Stricter | Weaker, except in `TestDrainAndHandOver`, which had no count |
+| f2350d2b, the rolling restart | **Weaker:** a second site out always failed it | **Weaker** |
+| eebf1a48, the waits | Stricter | Weaker near a stall, and as strict elsewhere. The rule was widened after a failed run |
+| 8f48bfab, the seed | As strict in each run, and wider over time. The `machine` drills lose the storm's load | About as strict. Any edit of the source draws a new seed, so a failure vanishes unless its seed is added to `failedSeeds` |
+| 6e2f4c50, the combinations | Stricter: no existing story lost a demand | Weaker, by the differences listed above. The model did not compare them with the old code |
+| 0d34dccb, CI | Stricter | Four stories again, but other ones. `vouching`, `recovery-second-try`, `recovery-called-off` and `transcripts` are not played, nor eight of the nine new stories |
+
+**A stall excuses a real fault too easily.**
+
+- It need not bear on the fault. Three probes that are 100 ms late within 6 s, on any cores or processes, excuse the drop of any number of sites.
+- `changeCount.expect` also allows two more changes for a shrink that the test itself caused. So a stall before a planned kill pays for a needless drop and return at any other time. That is a mistake in the test.
+- One probe that is 100 ms late raises the limit on a wait from 1 s to 3.2 s. A longer wait is searched for stalls over a longer time, and 3 s of them excuse a wait of 9 s.
+- Nothing caps the excuses, so a run that stalls throughout passes like any other. CI runs the acceptance tests beside other clusters, and no figure says how much is excused there.
+
+**The product's own stall can excuse itself.** A held lock, a slow handler or a wrong timer cannot. But a server that fills the cores, floods the shared disk with syncs or stalls in its runtime makes the probes late.
+A rebuild in `machine/hot-spare` that starves payments in those ways would pass, and that is a fault which the drill should find.
+
+To close most of this, give no allowance for planned shrinks, demand one unbroken stall that bears on the dropped site or the leader, and fail a run that stalls for more than a set share of its time. None of that is done.
+
+**The tests of three bugs** are at least as strict as at both commits, where they existed. Each former expected failure keeps its schedule and must now pass, and a new one marks what is still open.
+
+- `lead-goes-round`: the test of slow start now counts more against the same 0.7 s. `TestAKnownLimitFollowsARisingRate` is new, and **its threshold was loosened after it failed**, before its first commit, so the history lacks the first value.
+  It accepts no limit at all, or 0.8 MB/s on a link of 6.8. By arithmetic, a limit stuck near the first 0.4 MB/s fails it. So it shows that the limit moves, and not that it follows the rate.
+- `can-lose-too-high`: the demand is unchanged. A row of `TestALinkThatKeepsResendingIsToldFromAHostThatPauses` still demands the excuse for short resends on all links, which that bug's entry lists as open.
+- `huge-write-on-a-thin-link`: the story and its 9 s are unchanged, and the mutants, seeds and sizes of the model are additions.
