@@ -58,7 +58,7 @@ func (e *edit) trust() error {
 			// Only a party can be chosen: another store may have no copy at all.
 			if store.Suspect.Has(p) && slices.Contains(meant, name) {
 				r.Trusted = append(r.Trusted, name)
-			} else if store.Suspect.Has(p) || store.Partitions.Has(p) {
+			} else { // the layout does not show what a store has kept, so each must tell the scrub
 				r.Suspects = append(r.Suspects, name)
 			}
 		}

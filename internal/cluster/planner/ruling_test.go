@@ -41,6 +41,24 @@ func TestAnOperatorTrustsExactlyOneCopy(t *testing.T) {
 	}
 }
 
+func TestTrustSuspectsAStoreFromWhichThePartitionWasTaken(t *testing.T) {
+	for name, change := range map[string]func(*world) Change{
+		"fewer copies": func(*world) Change { return Change{Copies: 1} },
+		"more stores":  func(w *world) Change { return Change{AddStores: w.endpoints(1)} },
+	} {
+		const twin = "chi/store-1"
+		w := newWorld(t, 2, 2)
+		w.change(change(w))
+		w.settle()
+		taken := cluster.AllPartitions().Without(w.current().PartitionsOf(twin))
+		w.rule(taken, cluster.Ruling{Disputed: true, Suspects: []cluster.Process{"chi/store-0"}})
+		w.change(Change{Trust: "chi/store-0", TrustFor: taken})
+		if suspected := w.current().Suspected(twin); taken.Len() == 0 || suspected != taken {
+			t.Errorf("with %s it may keep %v, and is suspected of %v", name, taken, suspected)
+		}
+	}
+}
+
 // rule records a ruling on some partitions, as the scrub does.
 func (w *world) rule(partitions cluster.PartitionSet, r cluster.Ruling) {
 	next := w.current().Clone()

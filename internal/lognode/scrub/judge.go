@@ -43,7 +43,8 @@ type verdict struct {
 	majority bool              // the first camp is one
 	trusted  bool              // the first camp has a copy that a ruling trusts, and no other camp has
 	echoes   []cluster.Process // those of the first camp that may be mere copies of the rest of it
-	unheard  []cluster.Process // they may have a copy, and gave no digest
+	unheard  []cluster.Process // they should have a copy or are suspected of one, and gave no digest
+	unplaced []cluster.Process // the other stores that gave no digest, and have not said that they keep no copy
 }
 
 func (c *comparison) judge(p cluster.Partition, l lineage, ruling cluster.Ruling) verdict {
@@ -52,10 +53,15 @@ func (c *comparison) judge(p cluster.Partition, l lineage, ruling cluster.Ruling
 		if has.Serves.Has(p) {
 			asked++
 		}
-		// The layout may have taken the partition from a suspect that is down, and may give it back.
+		if _, heard := c.sums[p][store]; heard {
+			continue
+		}
+		// The layout may have taken the partition from a store that is down, and may give it back.
 		mayKeep := slices.Contains(ruling.Suspects, store) && !has.Lacks.Has(p)
-		if _, heard := c.sums[p][store]; !heard && (has.Placed.Has(p) || has.Serves.Has(p) || mayKeep) {
+		if has.Placed.Has(p) || has.Serves.Has(p) || mayKeep {
 			v.unheard = append(v.unheard, store)
+		} else if !has.Lacks.Has(p) {
+			v.unplaced = append(v.unplaced, store)
 		}
 	}
 	if len(v.camps) == 0 || v.hearsOnlyLosers(ruling) {

@@ -19,7 +19,7 @@ func (v verdict) ruling(old cluster.Ruling) cluster.Ruling {
 	isNewLoser := func(s cluster.Process) bool { return !slices.Contains(old.Suspects, s) }
 	if undecided && v.majority || slices.ContainsFunc(v.outvoted, isNewLoser) {
 		// Any copy that was not heard may have been made from the one that loses now.
-		absent = slices.DeleteFunc(slices.Clone(v.unheard), func(s cluster.Process) bool { return slices.Contains(old.Trusted, s) })
+		absent = slices.DeleteFunc(slices.Concat(v.unheard, v.unplaced), func(s cluster.Process) bool { return slices.Contains(old.Trusted, s) })
 	}
 	switch {
 	case len(heard) == 0 || v.hearsOnlyLosers(old):

@@ -48,6 +48,9 @@ func TestRulingsOutlastLeadersAndAbsences(t *testing.T) {
 		"a loser is given the partition back":            {"aab- served 23", "aa_- served 23", "--b- refused 23"},
 		"a loser has dropped the partition":              {"aab- served 23", "aa_- served 23", "aa0- served 3", "aa0a served "},
 		"an absent copy of the loser is not served":      {"aab- served 23", "aaa- served 3", "---b refused 3", "a--b served 3", "a--a served "},
+		"nor is one whose partition was taken away":      {"aab_ served 23", "aaa_ served 3", "---b refused 3", "a--b served 3", "a--a served "},
+		"also if a dispute came first":                   {"ab-_ refused 01", "aba_ served 13", "aaa_ served 3", "aaa0 served "},
+		"a store that has no copy is not suspected":      {"aab0 served 2", "aaa0 served "},
 		"the losers cannot overturn that":                {"ab-- refused 01", "trust", "-bbb refused 123", "abbb served 123"},
 	} {
 		f := newStores("ash=a chi=a dal=a sea=a", 0)

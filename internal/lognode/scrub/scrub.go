@@ -68,7 +68,7 @@ type World interface {
 type Copy struct {
 	Placed     cluster.PartitionSet // by the layout
 	Serves     cluster.PartitionSet // empty if it is out of touch
-	Lacks      cluster.PartitionSet // it has said that it keeps nothing of these, not even in a previous database
+	Lacks      cluster.PartitionSet // it has said that it keeps nothing of these; a suspect, not even in a previous database
 	Rebuilding bool
 }
 
