@@ -80,7 +80,7 @@ func (f *feed) next(now voting.Time, released logpos.Index) (*wire.Apply, error)
 		// A store that was just added has no use for the past. Told that it is
 		// gone, it begins where its peers are, and spares the log reading it all.
 		apply.Base = max(apply.Base, released)
-	} else if f.predatesRepair(released) {
+	} else if f.report.Applied.Index > 1 && f.mayPredateRepair(released) {
 		// Told that the entries are gone, it catches up from peers, which replace its wrong records.
 		apply.Base = f.repaired.Index
 	} else if prev, known := f.logAt(f.sent.Index, released); f.heard && known && !f.contradicts(prev) {
@@ -99,10 +99,11 @@ func (f *feed) next(now voting.Time, released logpos.Index) (*wire.Apply, error)
 	return apply, nil
 }
 
-// predatesRepair reports whether the store runs on an image of its disk from before its last repair.
+// mayPredateRepair reports whether the store's database has neither reached its last repair nor begun after it. If it
+// has any entry, it is an image of the disk from before. An empty one gets none until it has taken note of the repair.
 // A repair that a forced recovery or a restore has undone is not in the log, and does not count.
-func (f *feed) predatesRepair(released logpos.Index) bool {
-	if applied := f.report.Applied.Index; applied <= 1 || applied >= f.repaired.Index {
+func (f *feed) mayPredateRepair(released logpos.Index) bool {
+	if f.report.Applied.Index >= f.repaired.Index || f.report.BegunAfter == f.repaired.Index {
 		return false
 	}
 	at, known := f.logAt(f.repaired.Index, released)
@@ -134,7 +135,7 @@ func (f *feed) logAt(i, released logpos.Index) (logpos.Position, bool) {
 func (f *feed) fill(now voting.Time, apply *wire.Apply, released logpos.Index) error {
 	full := len(f.unanswered) >= feedWindow || f.probing && len(f.unanswered) > 0
 	shared := f.sent.Index == 0 || f.sent == apply.Prev
-	if full || !shared || apply.Prev.Index == released {
+	if full || !shared || apply.Prev.Index == released || f.mayPredateRepair(released) {
 		return nil
 	}
 	entries, err := f.log.Entries(apply.Prev.Index+1, released+1, maxApplyBytes)

@@ -112,6 +112,40 @@ func TestADiskImageFromBeforeARepairDoesNotServeASurplusID(t *testing.T) {
 	})
 }
 
+func TestARepairedStoreReplaysItsWholeLogWithoutAPeer(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		const repaired = "dal/store-0"
+		r := newRigWith(t, func(*cluster.Cluster) {}, "ash", "chi", "dal")
+		r.start(r.cluster.Processes()...)
+		stream := r.register(1)
+		const valueBytes = 64 << 10
+		for n := range uint64((feedWindow + 2) * maxApplyBytes / valueBytes) { // so that the store reports in mid-replay
+			r.write(stream, n+1, fmt.Sprintf("SET a %0*d", valueBytes, n))
+		}
+		r.scrubAll()
+		r.stop(repaired)
+		r.plantWrongRecord(repaired, func(n int) engine.Effect { return engine.Effect{Key: storetest.Universe[n], Value: []byte("wrong")} })
+		r.start(repaired)
+		r.scrubAll()
+		log := r.logs["dal/log"]
+		var repair logpos.Index
+		r.await("the repair is recorded", func() bool {
+			store, _ := log.layout.Current().Store(repaired)
+			repair = store.Repaired.Index
+			return repair != 0
+		})
+		before, _ := log.stores.last(repaired)
+
+		r.stop("ash/store-0", "chi/store-0", repaired)
+		check(os.RemoveAll(r.config(repaired).Dir))
+		r.start(repaired)
+		r.await("it has replayed its log", func() bool {
+			report, _ := log.stores.last(repaired)
+			return report.Start != before.Start && report.Serving && report.Applied.Index >= repair
+		})
+	})
+}
+
 func TestOnlyARepairInTheLogsOwnHistoryKeepsAStoreFromBeingFed(t *testing.T) {
 	for name, c := range map[string]struct {
 		repaired logpos.Position
@@ -126,6 +160,25 @@ func TestOnlyARepairInTheLogsOwnHistoryKeepsAStoreFromBeingFed(t *testing.T) {
 		f.repaired = c.repaired
 		if apply := must(f.next(feedKeepAlive, 5)); (len(apply.Entries) > 0) != c.fed || (apply.Base <= 3) != c.fed {
 			t.Errorf("with a repair %s, it is sent %+v", name, apply)
+		}
+	}
+}
+
+func TestAReplayIsFedOnlyIfItBeganAfterTheLastRepair(t *testing.T) {
+	for name, c := range map[string]struct {
+		applied       logpos.Position
+		begunAfter    logpos.Index
+		fed, stranded bool
+	}{
+		"empty, and unaware of the repair": {},
+		"empty":                            {begunAfter: 4, fed: true},
+		"restarted in mid-replay":          {applied: position(3), begunAfter: 4, fed: true},
+		"an image from between repairs":    {applied: position(3), begunAfter: 2, stranded: true},
+	} {
+		f := newFeed(makeLog(t, genesis, "dddd"), c.applied)
+		f.repaired, f.report.BegunAfter = position(4), c.begunAfter
+		if apply := must(f.next(feedKeepAlive, 5)); (len(apply.Entries) > 0) != c.fed || (apply.Base > 1) != c.stranded {
+			t.Errorf("a store that is %s is sent %+v", name, apply)
 		}
 	}
 }

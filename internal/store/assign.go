@@ -30,6 +30,11 @@ func (a *applier) obey(d *db.DB) {
 	if layout := a.layout.Current(); layout.Format >= format.Fourth && layout.Version >= d.Partitions().Layout {
 		d.TrackChanges(layout.Disputed)
 	}
+	if applied <= db.Genesis {
+		if own, ok := a.layout.Current().Store(a.self); ok && d.Partitions().BegunAfter != own.Repaired.Index {
+			d.Amend(func(parts *db.PartitionState) { parts.BegunAfter = own.Repaired.Index })
+		}
+	}
 	parts := d.Partitions()
 	a.drop(d, parts.Arriving.Without(parts.Assigned), "the layout has taken them away")
 	if parts.Rebuilding && !parts.Inherited.Unverified && a.awaitedByRebuild(parts).Without(parts.Readable(applied)).Len() == 0 {

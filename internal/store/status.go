@@ -85,6 +85,7 @@ func (s *Server) report() *wire.Report {
 	report.Needs = d.FlushedIndex()
 	parts, applied := d.Partitions(), d.Applied()
 	report.Applied, report.Times, report.Writes = applied.Position, applied.Times, applied.Writes
+	report.BegunAfter = parts.BegunAfter
 	report.Layout, report.Feed = parts.Layout, parts.Followed().Union(parts.Assigned).Union(s.suspectRemnants(d, parts))
 	if durable := d.DurablePartitions(); !durable.Rebuilding {
 		report.Flushed = report.Needs

@@ -333,12 +333,15 @@ type Report struct {
 	CompactionDebt   uint8         // how many more sorted runs it has than it should. Since format.Third
 
 	Previous logpos.Position // how far its previous database had come, if it has one. Since format.Fourth
+	// BegunAfter is the index of the store's last repair at the time when its database was empty. Since format.Fourth.
+	BegunAfter logpos.Index
 }
 
 func (m *Report) fields(f *codec.Fields) {
 	codec.IntField(f, 1, &m.RetentionSetting)
 	codec.UintField(f, 2, &m.CompactionDebt)
 	codec.ValueField(f, 3, &m.Previous, logpos.AppendPosition, logpos.ReadPosition)
+	codec.UintField(f, 4, &m.BegunAfter)
 }
 
 // Headroom is the room that the store needs for what is on its way to its disk, and to compact.

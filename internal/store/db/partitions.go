@@ -36,6 +36,9 @@ type PartitionState struct {
 	Incarnation [cluster.Partitions]uint32
 	// Unchanged is tracked for the held partitions that are disputed.
 	Unchanged Unchanged
+	// BegunAfter is the index of cluster.Store.Repaired at the time when the database was empty. It tells
+	// a replay of the whole log from an image of the disk from before that repair. Since format.Fourth.
+	BegunAfter logpos.Index
 
 	positionChecks
 }
@@ -96,6 +99,7 @@ func (parts *PartitionState) Drop(partitions cluster.PartitionSet, applied logpo
 func (parts *PartitionState) fields(f *codec.Fields) {
 	parts.Inherited.fields(f)
 	parts.Unchanged.Field(f, 2)
+	codec.UintField(f, 3, &parts.BegunAfter)
 }
 
 func (parts *PartitionState) append(b []byte) []byte {
