@@ -86,9 +86,14 @@ func (s *Server) trim(trimmable, overdue logpos.Index) {
 	if _, needed := living[needs.Whole.For]; (useful || needed) && s.log.Room() > 0 {
 		forced = min(forced, overdue)
 	}
+	// A log that returns catches up by as much as the usual size, and that must not push out the entries of a gap before they are uploaded.
+	despiteGaps := s.log.TrimPoint(min(2*usual, (usual+most)/2))
 	var room diskRoom
 	s.voter.between(func() { // so that no seat is won between the question and the trim
 		unseated := s.voter.node.Unseated()
+		if a := s.archiver.Load(); a != nil {
+			wanted = min(wanted, max(a.Spares(unseated), despiteGaps))
+		}
 		upTo, heldBy := needs.Trim(wanted, forced, unseated)
 		s.log.Trim(upTo)
 		room.KeptFor, room.Full = heldBy.For, forced > max(needs.Whole.After, s.log.Base().Index)

@@ -80,7 +80,8 @@ type Archiver struct {
 	Config
 	status     atomic.Pointer[logapi.Backup]
 	resurveyed atomic.Pointer[survey]                // for the next turn to take up
-	opened     atomic.Pointer[backuprepo.Repository] // that of the survey, or nil
+	opened     atomic.Pointer[backuprepo.Repository] // that of the survey, or nil while this log may fill no gap
+	checked    atomic.Uint64                         // the index up to which this log has nothing left to fill
 
 	survey   *survey // nil until the repository has been opened
 	releases []release
@@ -327,7 +328,7 @@ func (a *Archiver) doubt() string {
 	case s.snapshot.ID == "":
 	case s.about == backuprepo.About{}:
 		return "the manifest of the newest snapshot is damaged. Run `holdout backup`."
-	case s.about.Keys != s.repository.Keys():
+	case s.keysDiffer():
 		return "the log runs with other backup recipients than the newest snapshot has, so a restore needs both keys. Restart every log and store with the same recipients, and run `holdout backup`."
 	case s.reach == a.wrote.Last && a.compare(s.about.Position, released) == logpos.Diverged:
 		return "the newest snapshot is of a history that the cluster has given up. Run `holdout backup`."
@@ -340,7 +341,9 @@ func (a *Archiver) publish(err error) {
 	status := logapi.Backup{Repository: old.Repository, Endpoint: old.Endpoint, Found: old.Found, Keys: old.Keys}
 	var opened *backuprepo.Repository
 	if a.survey != nil {
-		opened = a.survey.repository
+		if a.survey.aboutID == a.survey.snapshot.ID && !a.survey.keysDiffer() { // nothing would report a filled gap that needs a retired key
+			opened = a.survey.repository
+		}
 		a.OnFound()
 		status.Found, status.Doubt = true, a.doubt()
 		a.survey.describe(&status)

@@ -1,6 +1,7 @@
 package archiver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -47,15 +48,16 @@ type site struct {
 	*rig
 	*Archiver
 	stop       func()
-	base, held atomic.Uint64 // held is how far it knows the log, or zero if it is current
-	cutOff     atomic.Bool   // from the object store
-	readOnly   atomic.Bool   // the object store refuses its uploads
-	slow       atomic.Bool   // each of its uploads takes several turns
-	thinLink   atomic.Bool   // each entry counts as 100 KB, and takes perEntry to upload
-	hangs      atomic.Bool   // its next upload stands still for five minutes
-	oneByOne   atomic.Bool   // no two entries fit in one read
-	silent     atomic.Bool   // it does not answer the other logs
-	sending    atomic.Int64  // entries, in the run that it read last
+	settings   *cluster.Backup // of its own cluster file, if that differs
+	base, held atomic.Uint64   // held is how far it knows the log, or zero if it is current
+	cutOff     atomic.Bool     // from the object store
+	readOnly   atomic.Bool     // the object store refuses its uploads
+	slow       atomic.Bool     // each of its uploads takes several turns
+	thinLink   atomic.Bool     // each entry counts as 100 KB, and takes perEntry to upload
+	hangs      atomic.Bool     // its next upload stands still for five minutes
+	oneByOne   atomic.Bool     // no two entries fit in one read
+	silent     atomic.Bool     // it does not answer the other logs
+	sending    atomic.Int64    // entries, in the run that it read last
 }
 
 // A link is a site's way to the object store.
@@ -88,8 +90,10 @@ func newRig(t *testing.T) *rig {
 }
 
 func (s *site) start(name string) {
+	file := *s.history.Cluster
+	file.Backup = cmp.Or(s.settings, file.Backup)
 	s.Archiver = New(Config{
-		Layout: cluster.NewLive(s.history.Cluster), Site: name, Log: s, Logger: slog.New(slog.DiscardHandler), OnFound: func() {},
+		Layout: cluster.NewLive(&file), Site: name, Log: s, Logger: slog.New(slog.DiscardHandler), OnFound: func() {},
 		AnotherLogHas: s.anotherLogHas,
 		TakeSnapshot: func(context.Context) error {
 			if s.snapshotsAsked.Add(1); !s.storesAnswer.Load() {

@@ -3,6 +3,8 @@ package archiver
 import (
 	"context"
 	"errors"
+	"math"
+	"slices"
 	"time"
 
 	"holdout/internal/clock"
@@ -42,7 +44,17 @@ func (a *Archiver) fillGaps(ctx context.Context) {
 		if err == nil { // otherwise it tries again, and the turns report what ails the repository
 			checked = end
 		}
+		a.checked.Store(uint64(checked.Index))
 	}
+}
+
+// Spares returns the index up to which no gap can need this log's entries.
+// While the repository fails, only a log without a vote keeps any for that, since it may be the one that is cut off.
+func (a *Archiver) Spares(unseated bool) logpos.Index {
+	if !unseated && a.Status().Error != "" {
+		return math.MaxUint64
+	}
+	return logpos.Index(a.checked.Load())
 }
 
 func (a *Archiver) fill(ctx context.Context, repository *backuprepo.Repository, gap backuprepo.Gap, released logpos.Position) error {
@@ -56,6 +68,10 @@ func (a *Archiver) fill(ctx context.Context, repository *backuprepo.Repository, 
 		run, err := a.read(after, gap.Next.Last.Index, backuprepo.PieceBytes)
 		if err != nil || len(run.Entries) == 0 {
 			return err
+		}
+		// A restore takes the segment that ends first, so one that went on beyond the gap would take the place of Next.
+		if i := slices.IndexFunc(run.Entries, func(e backuprepo.Entry) bool { return e.Index >= gap.Next.After && len(e.Data) > 0 }); i >= 0 {
+			run.Entries = run.Entries[:i+1]
 		}
 		wrote, err := repository.InsertSegment(ctx, gap.Next.Last.Era, a.Site, fresh, run)
 		if err != nil {

@@ -1,11 +1,17 @@
 package archiver
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"filippo.io/age"
+
+	"holdout/internal/cluster"
+	"holdout/internal/lab/backuptest"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/logpos"
+	"holdout/internal/storage/backuprepo"
 )
 
 func (r *rig) trimAll(base logpos.Index) {
@@ -96,5 +102,82 @@ func TestASmallLogGoesOnFromANewSnapshotBeforeItIsTrimmed(t *testing.T) {
 		}
 		r.expectFresh(10*time.Second, 3*time.Second)
 		r.expectTimeline(true, false, true)
+	})
+}
+
+// leaveAGap stops ash, and lets the others archive without the entries that only it has.
+func (r *rig) leaveAGap() *site {
+	r.rebuildInAnOutage()
+	ash := r.sites["ash"]
+	ash.stop()
+	ash.silent.Store(true)
+	r.cutOffAll(false)
+	r.pass(time.Minute)
+	return ash
+}
+
+func TestALogWithRetiredKeysFillsNoGap(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		r := newRig(t)
+		newKey := func() (age.Identity, *cluster.Backup) {
+			key, err := age.GenerateX25519Identity()
+			r.must(err)
+			return key, &cluster.Backup{URL: "/memory", Recipients: []string{key.Recipient().String()}}
+		}
+		_, retired := newKey()
+		key, current := newKey()
+		r.restartAll(backuptest.NewBucket(), current)
+		r.snapshot()
+		r.pass(20 * time.Second)
+		ash := r.leaveAGap()
+		reader, err := backuprepo.Open(t.Context(), r.bucket, key)
+		r.must(err)
+		for _, ash.settings = range []*cluster.Backup{retired, current} {
+			ash.stop()
+			ash.start("ash")
+			r.pass(15 * time.Second)
+			v, err := reader.Verify(t.Context(), true)
+			r.must(err)
+			if filled := len(v.Timeline()) == 1; filled != (ash.settings == current) {
+				t.Errorf("the timeline is %+v", v.Timeline())
+			}
+		}
+	})
+}
+
+func TestAFillEndsWithItsGap(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		r := settled(t)
+		ash := r.leaveAGap()
+		before := r.expectTimeline(true, false).Segments
+		gaps, _, err := r.repository().Gaps(t.Context(), backuprepo.Stamp{})
+		r.must(err)
+		ash.start("ash")
+		r.pass(10 * time.Second)
+		for _, s := range r.expectTimeline(true).Segments {
+			if end := gaps[0].Next.After; !slices.Contains(before, s) && s.After < end && end < s.Last.Index {
+				t.Errorf("%+v goes on beyond the gap, which ends at %d", s, end)
+			}
+		}
+	})
+}
+
+func TestALogThatReturnsKeepsAGapsEntriesUntilItHasFilledIt(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		r := settled(t)
+		ash := r.leaveAGap()
+		returned := r.released().Index
+		ash.start("ash")
+		for range 15 {
+			ash.base.Store(uint64(max(ash.Base().Index, min(returned, ash.Spares(false)))))
+			r.pass(time.Second)
+		}
+		if r.expectTimeline(true); ash.Base().Index != returned {
+			t.Errorf("the log still begins at %v", ash.Base())
+		}
+		ash.cutOff.Store(true)
+		if r.pass(10 * time.Second); ash.Spares(false) < r.released().Index || ash.Spares(true) >= r.released().Index {
+			t.Errorf("in an outage it spares %d as a voter, and else %d", ash.Spares(false), ash.Spares(true))
+		}
 	})
 }

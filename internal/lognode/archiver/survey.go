@@ -166,3 +166,8 @@ func (s *survey) describe(status *logapi.Backup) {
 		status.Archived, status.Gap = s.head.Last.Time(), s.head.Last.Compare(s.reach) > 0
 	}
 }
+
+// keysDiffer reports whether the newest snapshot is known to have other recipients than this log.
+func (s *survey) keysDiffer() bool {
+	return s.about != backuprepo.About{} && s.about.Keys != s.repository.Keys()
+}
