@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"regexp"
 	"slices"
 )
@@ -16,31 +17,36 @@ import (
 
 const endsDir = "ends/"
 
-var endName = regexp.MustCompile(`^` + endsDir + `[a-z0-9-]+\.json$`)
+var endName = regexp.MustCompile(`^` + endsDir + `[a-z0-9-]+(\.\d+)?\.json$`)
 
-func endNameOf(site string) string { return endsDir + site + ".json" }
+// endNameOf names a record for each era, since each has an archive of its own.
+func endNameOf(era uint64, site string) string {
+	if era == 0 {
+		return endsDir + site + ".json"
+	}
+	return fmt.Sprintf("%s%s.%d.json", endsDir, site, era)
+}
 
-// prepareEnd gives a site a record, unless it has one.
-func (r *Repository) prepareEnd(ctx context.Context, site string) error {
-	if recorded := r.endRecordedBy.Load(); recorded != nil && *recorded == site {
+// prepareEnd makes a record, unless it exists.
+func (r *Repository) prepareEnd(ctx context.Context, name string) error {
+	if recorded := r.recordedEnd.Load(); recorded != nil && *recorded == name {
 		return nil
 	}
-	_, err := r.bucket.Get(ctx, endNameOf(site))
+	_, err := r.bucket.Get(ctx, name)
 	if errors.Is(err, fs.ErrNotExist) {
-		return r.recordEnd(ctx, site, Stamp{})
+		return r.recordEnd(ctx, name, Stamp{})
 	}
-	return r.blame(endNameOf(site), err)
+	return r.blame(name, err)
 }
 
 // recordEnd tries only once, as for the segment itself.
-func (r *Repository) recordEnd(ctx context.Context, site string, end Stamp) error {
-	name := endNameOf(site)
+func (r *Repository) recordEnd(ctx context.Context, name string, end Stamp) error {
 	text, err := r.encodeDocument(name, fmt.Sprintf("%d-%s", end.Era, end.inName()))
 	if err == nil {
 		err = r.bucket.Put(ctx, name, text)
 	}
 	if err == nil {
-		r.endRecordedBy.Store(&site)
+		r.recordedEnd.Store(&name)
 	}
 	return r.blame(name, err)
 }
@@ -59,19 +65,20 @@ func (r *Repository) readEnd(ctx context.Context, name string) (Stamp, error) {
 	return parseStamp(m[1:]), nil
 }
 
-// recordedEnds returns the positions that the archive is known to have reached, in their order, and what is wrong with any record.
-func (r *Repository) recordedEnds(ctx context.Context) (ends []Stamp, damage []error, err error) {
+// recordedEnds returns the positions that the archive is known to have reached, in their order, and what is wrong with any record, by its name.
+func (r *Repository) recordedEnds(ctx context.Context) (ends []Stamp, damage map[string]error, err error) {
 	objects, err := r.list(ctx, endsDir)
 	if err != nil {
 		return nil, nil, err
 	}
+	damage = map[string]error{}
 	for _, o := range objects {
 		if !endName.MatchString(o.Name) {
 			continue
 		} else if o.Cold {
-			damage = append(damage, r.blame(o.Name, errCold))
+			damage[o.Name] = r.blame(o.Name, errCold)
 		} else if end, err := r.readEnd(ctx, o.Name); isDamage(err) {
-			damage = append(damage, err)
+			damage[o.Name] = err
 		} else if err != nil {
 			return nil, nil, err
 		} else {
@@ -80,6 +87,25 @@ func (r *Repository) recordedEnds(ctx context.Context) (ends []Stamp, damage []e
 	}
 	slices.SortFunc(ends, Stamp.Compare)
 	return slices.Compact(ends), damage, nil
+}
+
+func inNameOrder(damage map[string]error) (all []error) {
+	for _, name := range slices.Sorted(maps.Keys(damage)) {
+		all = append(all, damage[name])
+	}
+	return all
+}
+
+// pruneEnds deletes the damaged records that go with no kept segment, since their sites may never replace them.
+func (r *Repository) pruneEnds(ctx context.Context, kept []Segment) error {
+	_, damage, err := r.recordedEnds(ctx)
+	if err != nil || len(damage) == 0 {
+		return err
+	}
+	for _, s := range kept {
+		delete(damage, endNameOf(s.Last.Era, s.Site))
+	}
+	return r.deleteAll(ctx, slices.Sorted(maps.Keys(damage)), func() {})
 }
 
 // lostEnds finds the recorded ends that no segment reaches. Those up to the oldest snapshot may have been pruned.

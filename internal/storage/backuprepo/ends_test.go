@@ -22,10 +22,10 @@ func TestTheLossOfTheNewestSegmentIsNoticed(t *testing.T) {
 		w.expectRestore(kept.String(), kept.Index)
 	}
 	expectNoticed(segmentsFrom(0, lost.Last.Index), "missing", lost.Last.String())
-	w.alter(endNameOf("ash"), flipABit)
-	expectNoticed(endNameOf("ash"), "damaged")
-	must(t, w.bucket.Delete(t.Context(), endNameOf("ash")))
-	expectNoticed(endNameOf("ash"), "missing")
+	w.alter(endNameOf(0, "ash"), flipABit)
+	expectNoticed(endNameOf(0, "ash"), "damaged")
+	must(t, w.bucket.Delete(t.Context(), endNameOf(0, "ash")))
+	expectNoticed(endNameOf(0, "ash"), "missing")
 
 	w.snapshot(DraftOptions{})
 	w.expectRestore("", lost.Last.Index)
@@ -76,4 +76,41 @@ func TestSegmentsThatWerePrunedOrAreBeingWrittenDoNotSeemLost(t *testing.T) {
 	must(t, err)
 	_, err = r.Resolve(t.Context(), Target{})
 	must(t, err)
+}
+
+func TestADamagedEndIsPrunedWithItsSitesLastSegment(t *testing.T) {
+	w := newWorld(t)
+	w.advance(5)
+	w.snapshot(DraftOptions{})
+	w.churn(5)
+	last, err := w.writer(w.bucket).WriteSegment(t.Context(), 0, "chi", false, w.runAfter(w.archived))
+	must(t, err)
+	w.archived = last.Last.Index
+	w.alter(endNameOf(0, "chi"), flipABit)
+	prune := func() {
+		_, err := w.reader().Prune(t.Context(), PruneOptions{Now: w.now})
+		must(t, err)
+	}
+	prune()
+	expectError(t, w.verify(), endNameOf(0, "chi"), "damaged")
+	w.advance(5)
+	w.snapshot(DraftOptions{})
+	prune()
+	must(t, w.verify())
+	w.expectRestore("", w.archived)
+}
+
+func TestTheEndOfAnEraOutlastsTheNextErasSegments(t *testing.T) {
+	w := newWorld(t)
+	w.advance(5)
+	w.snapshot(DraftOptions{})
+	lost := w.advance(5)
+	w.churn(5)
+	_, err := w.writer(w.bucket).WriteSegment(t.Context(), 7, "ash", true, w.runAfter(w.archived))
+	must(t, err)
+	_, err = w.keyless(w.bucket).Verify(t.Context(), false)
+	must(t, err)
+	must(t, w.bucket.Delete(t.Context(), lost.name()))
+	_, err = w.keyless(w.bucket).Verify(t.Context(), false)
+	expectError(t, err, segmentsFrom(0, lost.Last.Index), "missing")
 }

@@ -142,7 +142,7 @@ func (r *Repository) furthestChain(ctx context.Context, snapshots []Snapshot, en
 }
 
 func (r *Repository) resolveNewest(ctx context.Context, snapshots []Snapshot) (*Point, error) {
-	ends, doubts, err := r.recordedEnds(ctx)
+	ends, damage, err := r.recordedEnds(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -157,11 +157,12 @@ func (r *Repository) resolveNewest(ctx context.Context, snapshots []Snapshot) (*
 	if err != nil {
 		return nil, err
 	}
+	doubts := inNameOrder(damage)
 	if n := len(ends); n > 0 && ends[n-1].Compare(c.reach) > 0 {
 		doubts = append(doubts, r.errorLostEnd(ends[n-1]))
 	}
 	if n := len(p.links); n > 0 && p.Format >= format.Fourth { // the record may have been lost together with the segments
-		if _, err := r.readEnd(ctx, endNameOf(p.links[n-1].Site)); isDamage(err) {
+		if _, err := r.readEnd(ctx, endNameOf(c.reach.Era, p.links[n-1].Site)); isDamage(err) {
 			doubts = append(doubts, err)
 		} else if err != nil {
 			return nil, err

@@ -93,7 +93,10 @@ func (r *Repository) Prune(ctx context.Context, o PruneOptions) (Pruned, error) 
 	if o.DryRun {
 		return done, nil
 	}
-	return done, r.deleteAll(ctx, unneeded, r.counter(len(unneeded)))
+	if err := r.deleteAll(ctx, unneeded, r.counter(len(unneeded))); err != nil {
+		return done, err
+	}
+	return done, r.pruneEnds(ctx, catalog.Segments[done.Segments:])
 }
 
 // confirmedCatalog has the segments of two listings. If one lacked them, a snapshot of a lost history would seem to have no log that contradicts it.

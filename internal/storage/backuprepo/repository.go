@@ -7,7 +7,7 @@
 //	snapshots/STAMP-ID.json    the manifest of a snapshot, which lists the layers of each partition (manifest.go)
 //	data/PARTITION/LAYER-N     a layer's records (part.go); beside them their fingerprints, and which of them still count
 //	log/ERA/SHARD/STAMP-...    a segment: some consecutive entries of the released log (segment.go)
-//	ends/SITE.json             where the last segment of that site ends (ends.go)
+//	ends/SITE[.ERA].json       where the last segment of that site and era ends (ends.go)
 //	pending/ID/...             a snapshot that is being made, and the partitions that it has finished (pending.go)
 //	pending/probe              written by CheckWritable
 //	provisional/STAMP-ID.json  a copy of a manifest, during its commit
@@ -75,8 +75,8 @@ type Repository struct {
 	// secret is the cluster's hash secret. A writer has it from the cluster file, and a reader from the first object that it opens.
 	secret atomic.Pointer[keyhash.Secret]
 
-	// endRecordedBy is a site that is known to have its object under ends/.
-	endRecordedBy atomic.Pointer[string]
+	// recordedEnd names an object under ends/ that is known to exist.
+	recordedEnd atomic.Pointer[string]
 
 	recipients []age.Recipient
 	keys       string // a hash of the recipients

@@ -88,14 +88,14 @@ func (r *Repository) WriteSegment(ctx context.Context, era uint64, site string, 
 	} else if header.Format < format.Fourth {
 		return r.InsertSegment(ctx, era, site, fresh, run)
 	}
-	if err := r.prepareEnd(ctx, site); err != nil {
+	if err := r.prepareEnd(ctx, endNameOf(era, site)); err != nil {
 		return Segment{}, err
 	}
 	s, err := r.InsertSegment(ctx, era, site, fresh, run)
 	if err != nil {
 		return s, err
 	}
-	return s, r.recordEnd(ctx, site, s.Last)
+	return s, r.recordEnd(ctx, endNameOf(era, site), s.Last)
 }
 
 // InsertSegment is WriteSegment for a run that is not to be recorded as the end of the archive.

@@ -48,7 +48,7 @@ func (r *Repository) Verify(ctx context.Context, read bool) (Verification, error
 		return Verification{}, fmt.Errorf("%s has no snapshot, so nothing can be restored from it; `holdout backup` takes one", r)
 	}
 	v := &verifier{Repository: r, Verification: Verification{Catalog: catalog}, positions: map[string]logpos.Position{}}
-	v.problems = slices.Concat(r.lostSegments(catalog), r.lostEnds(catalog, ends), damage)
+	v.problems = slices.Concat(r.lostSegments(catalog), r.lostEnds(catalog, ends), inNameOrder(damage))
 	for _, s := range catalog.Segments {
 		if s.cold {
 			v.problems = append(v.problems, r.blame(s.name(), errCold))
@@ -126,7 +126,8 @@ func (v *verifier) checkEndIsRecorded(ctx context.Context) error {
 	if len(segments) == 0 || v.Newest == nil || v.Newest.At.Format < format.Fourth || segments[len(segments)-1].Last.Compare(v.Newest.Stamp) < 0 {
 		return nil
 	}
-	_, err := v.readEnd(ctx, endNameOf(segments[len(segments)-1].Site))
+	last := segments[len(segments)-1]
+	_, err := v.readEnd(ctx, endNameOf(last.Last.Era, last.Site))
 	return v.note(ctx, err)
 }
 
