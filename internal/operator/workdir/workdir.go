@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -30,6 +31,9 @@ const (
 	blockCacheBytes = 128 << 20
 	memTableBytes   = 64 << 20
 )
+
+// versionLine begins the job's file. Raise its number whenever a job's state or records change their meaning, since nothing in them shows that.
+const versionLine = "version 2\n"
 
 // Options say where a job works.
 type Options struct {
@@ -81,8 +85,11 @@ func claim(path, job string) error {
 	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	other, err := os.ReadFile(filepath.Join(path, jobFile))
-	if err == nil && string(other) != job {
+	text, err := os.ReadFile(filepath.Join(path, jobFile))
+	other, sameVersion := strings.CutPrefix(string(text), versionLine)
+	if err == nil && !sameVersion {
+		return fmt.Errorf("%s has the unfinished work of another release; finish it with that release, or delete the directory", path)
+	} else if err == nil && other != job {
 		return fmt.Errorf("%s has the unfinished work of another command (%s); finish that, or delete the directory", path, other)
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -90,7 +97,7 @@ func claim(path, job string) error {
 	if entries, err := os.ReadDir(path); err != nil || len(entries) > 0 {
 		return errors.Join(err, fmt.Errorf("%s is needed for work in progress, but it is not an empty directory", path))
 	}
-	return datadir.WriteFile(filepath.Join(path, jobFile), []byte(job))
+	return datadir.WriteFile(filepath.Join(path, jobFile), []byte(versionLine+job))
 }
 
 // quiet drops Pebble's notes on its routine work.

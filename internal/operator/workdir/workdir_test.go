@@ -46,3 +46,13 @@ func TestADirectoryWithOtherContentsIsRefusedAndKept(t *testing.T) {
 		t.Errorf("the directory of a finished job is still there: %v", err)
 	}
 }
+
+func TestTheWorkOfAnEarlierReleaseIsNotResumed(t *testing.T) {
+	o := Options{Path: t.TempDir(), Progress: io.Discard}
+	if err := os.WriteFile(filepath.Join(o.Path, jobFile), []byte("export"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if _, _, err := Open(o, "export", new(int)); err == nil || !strings.Contains(err.Error(), "another release") {
+		t.Errorf("the directory gave %v", err)
+	}
+}
