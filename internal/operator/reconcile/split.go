@@ -26,9 +26,14 @@ type commaUse struct {
 	suspect  error // about the first row that may have such a comma
 }
 
+// mostGroups is how many groups of digits an amount of 64 bits can have.
+const mostGroups = 9
+
 var (
-	ungroupedThousands = regexp.MustCompile(`^[^.,]*\d[ ']?\d{3}`)
-	decimalPoint       = regexp.MustCompile(`\.(\d{1,2}|\d{4,})(\D|$)`)
+	lastWord            = regexp.MustCompile(` \pL+\.?$`)
+	digitsAndSeparators = regexp.MustCompile(`\d([\d.,' ]*\d)?`)
+	ungroupedThousands  = regexp.MustCompile(`^[^.,]*\d[ ']?\d{3}`)
+	decimalPoint        = regexp.MustCompile(`\.(\d{1,2}|\d{4,})(\D|$)`)
 )
 
 func newSplitCheck(h header, l Layout) *splitCheck {
@@ -48,28 +53,42 @@ func (c *splitCheck) add(line int, cells []string, reader *csv.Reader) {
 	quoted := strings.Contains(amount, ",")
 	c.thousands.ruledOut = c.thousands.ruledOut || quoted || ungroupedThousands.MatchString(amount)
 	c.decimal.ruledOut = c.decimal.ruledOut || quoted || decimalPoint.MatchString(amount)
-	if c.amount+1 == len(cells) || !looksLikeAmount(cells[c.amount+1]) {
+	if c.amount+1 == len(cells) || numberIn(cells[c.amount+1]) == "" {
 		return
 	}
-	for i := range c.amount + 1 {
+	touchesNext := func(i int) bool { // no quotes or spaces set the two apart
 		_, start := reader.FieldPos(i)
 		_, next := reader.FieldPos(i + 1)
-		if i == c.id || next-start != len(cells[i])+1 { // quotes or spaces set the two apart
-			continue
+		return next-start == len(cells[i])+1
+	}
+	for first := range c.amount + 1 {
+		// In India's grouping, as in 1,23,456, only the last group makes it a number.
+		for last := first + 1; first != c.id && last < min(len(cells), first+mostGroups) && touchesNext(last-1); last++ {
+			joined := strings.Join(cells[first:last+1], ",")
+			c.consider(&c.thousands, ".", line, joined)
+			c.consider(&c.decimal, ",", line, joined)
+			if len(cells[last]) != 2 {
+				break
+			}
 		}
-		joined := cells[i] + "," + cells[i+1]
-		c.consider(&c.thousands, ".", line, joined)
-		c.consider(&c.decimal, ",", line, joined)
 	}
 }
 
+// numberIn returns the digits and separators of what looks like an amount. A split cuts off all that follows them, so that need not be readable.
+func numberIn(text string) string {
+	if text = lastWord.ReplaceAllString(plain(text), ""); !looksLikeAmount(text) {
+		return ""
+	}
+	return digitsAndSeparators.FindString(text)
+}
+
 func (c *splitCheck) consider(use *commaUse, decimalMark string, line int, joined string) {
-	if use.ruledOut || use.suspect != nil || !looksLikeAmount(joined) {
+	if use.ruledOut || use.suspect != nil {
 		return
 	}
-	style := c.style
+	style, number := c.style, numberIn(joined)
 	style.DecimalMark = decimalMark
-	if _, _, err := style.parse(unguard(joined)); !errors.Is(err, errNoNumber) {
+	if _, err := style.minorUnits(number); strings.Contains(number, ",") && !errors.Is(err, errNoNumber) {
 		use.suspect = fmt.Errorf("line %d: %.100q could be two cells, or one number in a row that lacks its last cell; put such a number in quotes, "+
 			"or give --whole-rows if no row lacks a cell", line, joined)
 	}
