@@ -403,6 +403,13 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [reconcile-drops-the-rows-above-the-header](bug-reconcile-drops-the-rows-above-the-header.md) | payments above a file's header were taken for titles |
 | [reconcile-passes-a-backward-payment](bug-reconcile-passes-a-backward-payment.md) | a payment that went the wrong way, or in another currency, matched |
 | [one-hung-upload-leaves-a-gap](bug-one-hung-upload-leaves-a-gap.md) | one upload that hung left a gap in the archive |
+| [filler-with-old-keys-spoils-the-new-snapshot](bug-filler-with-old-keys-spoils-the-new-snapshot.md) | a log with old keys filled a gap, and the new key could no longer restore |
+| [returning-log-is-trimmed-before-it-fills](bug-returning-log-is-trimmed-before-it-fills.md) | a returning log was trimmed before it filled a gap |
+| [damaged-end-is-never-cured](bug-damaged-end-is-never-cured.md) | a damaged record of the archive's end failed every verification |
+| [lost-end-of-an-era-goes-unnoticed](bug-lost-end-of-an-era-goes-unnoticed.md) | the loss of the last segments before a forced recovery went unnoticed |
+| [resumed-export-has-todays-balances](bug-resumed-export-has-todays-balances.md) | an export that was resumed after an upgrade had the present balances |
+| [reconcile-still-reads-half-an-amount](bug-reconcile-still-reads-half-an-amount.md) | a reconciliation still read 1,234.50 CR as 1 |
+| [example-pays-twice-before-format-8](bug-example-pays-twice-before-format-8.md) | the examples could still pay twice before format 8 |
 | [silent-log-leaves-a-gap](bug-silent-log-leaves-a-gap.md) | a gap stayed although a log had its entries, and a small log was trimmed past a new snapshot |
 | [prune-keeps-only-a-lost-history](bug-prune-keeps-only-a-lost-history.md) | after one empty listing, prune replaced sound snapshots with one of a lost history |
 | [unknown-region-goes-to-us-east-1](bug-unknown-region-goes-to-us-east-1.md) | requests for an unknown region of Amazon's went to us-east-1 |

@@ -30,8 +30,7 @@ const refused = (error) => /^(NOFUNDS|NOACCOUNT|WRONGASSET|BLOCKED|IDCONFLICT)\b
 // help. A gateway also says ERR when it turns away a connection or a login, and another may not.
 const invalid = (error) => /^ERR (?!max number of clients|this gateway|AUTH)/.test(error.message);
 
-// In seconds. It applies however long the window is. Before format 8 that is only id_retention,
-// which may just have been raised from a day.
+// In seconds. It applies however long the window is.
 const longestRetry = 23 * 3600;
 const tooOld = new Error("the cluster may have forgotten the id, so sending it again could pay twice");
 

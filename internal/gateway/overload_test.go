@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/gateway/admission"
@@ -52,7 +53,7 @@ func (noNetwork) Send(cluster.Process, transport.Lane, []byte) bool { return tru
 // newBareShard has no goroutine, no connection and no cluster.
 func newBareShard(t *testing.T) *shard {
 	layout, quiet := cluster.NewLive(cluster.Loopback([]string{"ash"}, []string{"nyc"}, 1, 7000)), slog.New(slog.DiscardHandler)
-	shared := &common{layout: layout, deadline: 10 * time.Second, payments: new(admission.Payments), upstream: &upstream.Shared{Network: noNetwork{}}}
+	shared := &common{layout: layout, clock: clock.System(), deadline: 10 * time.Second, payments: new(admission.Payments), upstream: &upstream.Shared{Network: noNetwork{}}}
 	sh := newShard(shared, quiet, quiet, defaultLimits)
 	t.Cleanup(sh.poller.Close)
 	return sh

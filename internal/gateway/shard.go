@@ -248,6 +248,9 @@ func (sh *shard) noteLogStatus(m *wire.Standing) {
 	}
 	if m.Leading {
 		sh.lastLed = max(sh.lastLed, m.Term)
+		if sh.firstLed.Load() == nil {
+			sh.firstLed.Store(new(sh.clock.Monotonic()))
+		}
 	}
 	if m.IDWindow > 0 {
 		sh.idWindow.Store(int64(m.IDWindow))

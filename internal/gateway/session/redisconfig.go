@@ -32,8 +32,9 @@ func (s *session) idSettings() [][2]string {
 	// The longest setting of any gateway or store counts, so the cluster keeps ids for at least this gateway's.
 	retention := engine.Retention(layout.Settings.IDRetention)
 	settings, window := [][2]string{{"id_retention", seconds(retention)}}, time.Duration(s.service.IDWindow.Load())
-	if layout.Format < format.Fourth && s.service.surelyBefore(format.Fourth) { // no leader tells
-		window = retention
+	if firstLed := s.service.FirstLed.Load(); firstLed != nil && layout.Format < format.Fourth && s.service.surelyBefore(format.Fourth) {
+		// No leader tells, and the retention may have had any length before this gateway's setting counted.
+		window = s.service.Config.Clock.Monotonic() - *firstLed
 	}
 	if window > 0 {
 		settings = append(settings, [2]string{"id_window", seconds(min(window, retention))})

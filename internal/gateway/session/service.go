@@ -86,7 +86,8 @@ type Service struct {
 	HoldUps  *HoldUps
 	Siblings *siblings.Siblings
 	Feed     *feed.Feed
-	IDWindow *atomic.Int64 // see wire.Standing
+	IDWindow *atomic.Int64                  // see wire.Standing
+	FirstLed *atomic.Pointer[time.Duration] // when the gateway first heard from a leader
 	Status   func() gatewayapi.Status
 	Started  time.Duration // by the monotonic clock
 

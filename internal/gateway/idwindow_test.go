@@ -1,0 +1,24 @@
+package gateway
+
+import (
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+)
+
+func TestWhileNoLeaderTellsTheIDWindowItBeginsWithTheGateway(t *testing.T) {
+	w := startBeforeTheLedger(t)
+	w.clock.jump(time.Hour)
+	client := redis.NewClient(&redis.Options{Addr: w.address})
+	defer client.Close()
+	var seconds int
+	w.await("a window", func() bool {
+		seconds, _ = strconv.Atoi(client.ConfigGet(t.Context(), "id_window").Val()["id_window"])
+		return seconds > 0
+	})
+	if window := time.Duration(seconds) * time.Second; window < time.Hour || window > 2*time.Hour {
+		t.Errorf("an hour after the gateway's start, the window is %v", window)
+	}
+}
