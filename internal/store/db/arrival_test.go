@@ -129,6 +129,24 @@ func TestTheLogWinsOverAChunkWhereverItsWriteIs(t *testing.T) {
 	}
 }
 
+// A chunk that was checked before that write-back would be written over the log's newer record.
+func TestTheLogWinsOverAChunkThatBringsAWriteBack(t *testing.T) {
+	key := storetest.Key(engine.NamespaceAccount, 1)
+	for _, inherited := range []bool{false, true} {
+		r := newRebuild(t, inherited)
+		r.write(engine.Effect{Key: key, Value: []byte("log")})
+		r.Amend(func(parts *PartitionState) { parts.Layout++ }) // which needs a seal
+		p := r.receive(key, "peer")
+		r.write()
+		v, err := r.ViewHolding(Latest, Only(p))
+		must(t, err)
+		if got, err := v.Record(key); err != nil || string(got.Value) != "log" {
+			t.Errorf("inherited %v: the record is %q (%v)", inherited, got.Value, err)
+		}
+		v.Close()
+	}
+}
+
 func TestACrashBeforeTheSealLeavesACopyAbleToGoOn(t *testing.T) {
 	r, key := newRebuild(t, true), storetest.Key(engine.NamespaceAccount, 1)
 	r.write(engine.Effect{Key: key, Value: []byte("log")})

@@ -87,7 +87,12 @@ func (d *DB) seal() error { return d.commit(d.newBatch(0), true) }
 
 // commitLocked also seals if the partition state needs that. A seal first writes back what has left the buffer.
 // Once a commit has failed, every later one fails too, because it would seal whatever the failed one had written.
-func (d *DB) commitLocked(b *batch, seal bool) (err error) {
+func (d *DB) commitLocked(b *batch, seal bool) error {
+	return d.fillAndCommitLocked(b, seal, func() error { return nil })
+}
+
+// fillAndCommitLocked is for a batch that depends on what Pebble has. Nothing is written between fill and the batch, not even a write-back.
+func (d *DB) fillAndCommitLocked(b *batch, seal bool, fill func() error) (err error) {
 	if d.commitFailure != nil {
 		return d.commitFailure
 	}
@@ -100,6 +105,9 @@ func (d *DB) commitLocked(b *batch, seal bool) (err error) {
 		err = d.endCopies(b, d.savePartitionState())
 	} else if parts != saved {
 		err = d.savePositionChecks(b, parts.positionChecks)
+	}
+	if err == nil {
+		err = fill()
 	}
 	if err != nil {
 		return err

@@ -60,15 +60,12 @@ func (d *DB) Ingest(p cluster.Partition, incarnation uint32, c Chunk, progress A
 			archive.milestones.forget()
 		}
 	}
-	var err error
-	if d.Partitions().Inherited.Partitions.Has(p) {
-		err = d.replaceUnmarked(b, c)
-	} else {
-		err = d.putUntouched(b, c.changes)
-	}
-	if b.set(keyspace.ProgressKey(p), progress.Encoded); err == nil {
-		err = d.commitLocked(b, seal)
-	}
+	err := d.fillAndCommitLocked(b, seal, func() error {
+		if b.set(keyspace.ProgressKey(p), progress.Encoded); d.Partitions().Inherited.Partitions.Has(p) {
+			return d.replaceUnmarked(b, c)
+		}
+		return d.putUntouched(b, c.changes)
+	})
 	if err == nil && progress.Final != nil {
 		d.finalProgress[p] = progress.Final
 		d.Amend(func(parts *PartitionState) {
