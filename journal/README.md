@@ -234,6 +234,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [absent-twin-of-a-losing-copy-pays](bug-absent-twin-of-a-losing-copy-pays.md) | a copy of an outvoted copy was away at the decision, and later paid a wrong balance |
 | [absent-twin-returns-after-rebuild-after](bug-absent-twin-returns-after-rebuild-after.md) | a decision overlooked an absent store whose partitions had been moved, and it later paid a wrong balance |
 | [repaired-store-cannot-replay-its-log](bug-repaired-store-cannot-replay-its-log.md) | a store that replayed its whole log was taken for an old disk image, and stranded |
+| [sealed-chunk-overwrites-the-log](bug-sealed-chunk-overwrites-the-log.md) | during a copy, an old record from a peer could replace a newer write |
 | [second-copy-bars-the-right-party](bug-second-copy-bars-the-right-party.md) | a party waited for ever for a disputed partition that it never had |
 | [leads-about-stores](bug-leads-about-stores.md) | six suspicions about catch-ups, disputes and hung disks, of which two were bugs |
 | [outage-bars-the-right-copy](bug-outage-bars-the-right-copy.md) | a party to a dispute that its log had left behind could neither vote nor be trusted |

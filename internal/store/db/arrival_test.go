@@ -203,3 +203,27 @@ func TestACatchUpReadsEachAccountOnlyOnce(t *testing.T) {
 	}
 	known.Bug(t, "return-at-the-peak", "must be read again", seen)
 }
+
+func TestTheLogWinsOverAChunkThatIsSealed(t *testing.T) {
+	key := storetest.Key(engine.NamespaceAccount, 1)
+	for _, inherited := range []bool{false, true} {
+		for _, asked := range []bool{false, true} {
+			for _, value := range [][]byte{nil, []byte("log")} {
+				r := newRebuild(t, inherited)
+				if r.write(engine.Effect{Key: key, Value: value}); !asked {
+					r.Amend(func(parts *PartitionState) { parts.Layout++ }) // which needs a seal too
+				}
+				var c Chunk
+				c.Add(key, cluster.KeyHash(r.Secret, key), Record{Value: []byte("peer")})
+				p := cluster.PartitionOf(r.Secret, key)
+				must(t, r.Ingest(p, 0, c, ArrivalProgress{Final: []byte("finished")}, asked))
+				v, err := r.ViewHolding(Latest, Only(p))
+				must(t, err)
+				if got, err := v.Record(key); err != nil || !slices.Equal(got.Value, value) {
+					t.Errorf("inherited %v, seal asked for %v: %q became %q (%v)", inherited, asked, value, got.Value, err)
+				}
+				v.Close()
+			}
+		}
+	}
+}
