@@ -462,6 +462,8 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [renewal-drops-the-hosts](bug-renewal-drops-the-hosts.md) | a file with mode 0644 lost the balancer's name |
 | [status-denies-a-working-cluster](bug-status-denies-a-working-cluster.md) | the leader denied the login, and status advised starting it |
 | [witness-with-stopped-clock-keeps-its-seat](bug-witness-with-stopped-clock-keeps-its-seat.md) | a witness that could not vote stayed in the panel, and the next loss stopped writes |
+| [restart-after-the-entry-died-needs-vouch](bug-restart-after-the-entry-died-needs-vouch.md) | unseating the only witness made a plain restart wait for an operator |
+| [only-witness-returns-to-one-site](bug-only-witness-returns-to-one-site.md) | open: the only witness returns as a suspect, and the site that could clear it is lost |
 | [dead-witness-keeps-its-seat](bug-dead-witness-keeps-its-seat.md) | the death of the last entry point was taken for an orderly shutdown |
 | [status-counts-what-cannot-serve](bug-status-counts-what-cannot-serve.md) | "can lose" and `safe-to-stop` counted a copy that was ruled against, and processes that had just died |
 | [sentinel-moves-clients-and-back](bug-sentinel-moves-clients-and-back.md) | a brief stall of a link moved clients twice |

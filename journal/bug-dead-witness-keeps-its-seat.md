@@ -12,6 +12,7 @@
 With no gateway in touch, the leader unseats the last witnesses only if all of these hold (`mayBeShuttingDown`):
 
 - Exactly two sites vote. With more, no single loss needs the panel.
+- The layout has more than one witness. This was added after [a regression](bug-restart-after-the-entry-died-needs-vouch.md).
 - None of those witnesses gave notice, and each would have been heard if it had. Before format 8, or after the leader's own restart, it cannot know, and keeps them.
 - They have been silent for 10 s, and no site was voted out and no leader elected in that time. That ends within the 15 s between two failures.
 

@@ -78,6 +78,9 @@ const shutdownPause = 10 * time.Second
 // mayBeShuttingDown is for a leader with no client to go on for, and no witness to seat. If it unseats the last, a site
 // becomes a loner, and its next start needs an operator. If it does not, the loss of either of two sites stops writes.
 // So at two sites it does, once the witnesses are known to have died unasked, and nothing more has stopped for a while.
+//
+// The layout's only witness is awaited however long it is silent, since no client can come back but through its entry point.
+// The cluster then resumes by itself once all have returned. journal/bug-restart-after-the-entry-died-needs-vouch.md has the price.
 func (n *Node) mayBeShuttingDown(p *plan) bool {
 	if p.voters.Sites.Len() != 2 || p.voters.Sites != n.members.Voters.Sites || n.awake-max(n.lead.began, n.lead.shrank) < shutdownPause {
 		return true
@@ -85,7 +88,8 @@ func (n *Node) mayBeShuttingDown(p *plan) bool {
 	return (p.voters.Panel & n.cfg.Witnesses).Where(func(h quorum.Host) bool {
 		l := n.links[h]
 		wouldHaveSaid := l.clock.Known() // not before format.Fourth, and not to a site that has restarted since
-		return l.stopping || !wouldHaveSaid || n.silence(h) < shutdownPause && !l.clock.Stopped()
+		awaited := n.silence(h) < shutdownPause || n.cfg.Witnesses&^p.retired == quorum.Hosts(h)
+		return l.stopping || !wouldHaveSaid || awaited && !l.clock.Stopped()
 	}) != 0
 }
 

@@ -76,6 +76,7 @@ var hostRules = []prose.Rule[action]{
 	{Form: "{hosts} agrees with everybody", Means: tells(agreeing)},
 
 	{Form: "the gateways? of {hosts} dies?", Means: func(t *telling) { t.killGateways(t.who()) }},
+	{Form: "the gateways? of {hosts} returns?", Means: func(t *telling) { t.clients.deadGateways &^= t.who() }},
 	{Form: "{hosts} loses? a store", Means: toEach((*host).killStore)},
 	{Form: "the stores of {hosts} stall", Means: toEach((*host).stallStores)},
 	{Form: "the stores of {hosts} are cold", Means: toEach((*host).chillStores)},

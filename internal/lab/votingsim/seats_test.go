@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"holdout/internal/lab/known"
 	"holdout/internal/lab/votingsim/prose"
 	"holdout/internal/voting/policy"
 	"holdout/internal/voting/quorum"
@@ -35,6 +36,21 @@ func TestAWitnessThatDiesWithTheLastGatewayLosesItsSeat(t *testing.T) {
 	if err := tell("lax, den and nyc"); err != nil {
 		t.Error(err)
 	}
+}
+
+// The layout's only witness keeps its seat while it is dead. It returns as a suspect, which with the lost site would be a quorum.
+func TestTheTopRankedSiteGoesOnWhenTheOnlyEntryPointReturns(t *testing.T) {
+	tell := func(remedy string) error {
+		return must(ParseStory(`The cluster is founded without lax and den. The cluster is down to ash, chi and nyc.
+			The gateways of lax, den and nyc die. Nyc dies. 16 s pass. Chi dies. 16 s pass.
+			Nyc returns. The gateway of nyc returns. 3 s pass. `+remedy+` Within 10 s, writes resume.`)).Tell(&prose.Path{}, Options{})
+	}
+	for _, remedy := range []string{"Chi returns.", "An operator looks at nyc. The operator vouches for nyc."} {
+		if err := tell(remedy); err != nil {
+			t.Fatalf("%s: %v", remedy, err)
+		}
+	}
+	known.Bug(t, "only-witness-returns-to-one-site", `"Within 10 s, writes resume": it does not happen`, tell(""))
 }
 
 // At two sites with two witnesses, the top-ranked site is spare only if both witnesses can vote.
