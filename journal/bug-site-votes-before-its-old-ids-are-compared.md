@@ -22,3 +22,5 @@ With `bench/regrow --accounts 300000 --writes 70000 --duration 20s` on three sha
 It grows with the ids that are kept. `BenchmarkSettledID` sums one in 323 ns, so a store with the target's 3.1 billion needs 17 core-minutes at each end, and more to read them. That runs beside the check of its files, but will often outlast it. We did not measure that size, or a return at the peak.
 
 **Test.** `TestAStoreThatReturnsWithoutAnOldIDFetchesItBeforeItServes` was an expected failure. `TestAStoreThatReturnsIsSentOnlyWhatHasChanged` shows that equal ids are not sent.
+
+**A fault of this fix.** The comparison holds a view while it waits for the source, and closing the database waited for that view on a mutex. A simulated connection wakes its reader by a timer, and virtual time stands still while anyone waits for a mutex, so 2 of 192 schedules of `TestSchedules` hung. Closing now polls for its users instead.

@@ -110,7 +110,7 @@ type DB struct {
 
 	// The end.
 	quarantineReason atomic.Pointer[error] // why it must not be read any more
-	users            sync.RWMutex          // read-locked by each view, and locked for good by close
+	users            userLock              // read-locked by each view, and locked for good by close
 	closing          context.Context       // ends when close begins
 	cancel           context.CancelFunc
 	written          chan struct{} // closed when the writer has ended
@@ -249,7 +249,7 @@ func (d *DB) Close(save bool) error {
 	d.cancel()
 	<-d.written
 	<-d.cleanedUp
-	d.users.Lock()
+	d.users.lockForGood()
 	d.cache.Close()
 	defer d.archives.close()
 	if d.redo != nil {
