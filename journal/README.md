@@ -231,6 +231,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [disputed-partition-is-served](bug-disputed-partition-is-served.md) | a partition whose copies disagreed went on serving, and an election forgot it |
 | [scrub-restarts-with-each-leader](bug-scrub-restarts-with-each-leader.md) | no scrub of 3 TB finished, since each leader began again |
 | [quick-refund-writes-into-a-dispute](bug-quick-refund-writes-into-a-dispute.md) | a refund in the same batch as its payment changed a disputed partition |
+| [old-disk-leader-passes-the-lag-bound](bug-old-disk-leader-passes-the-lag-bound.md) | in one simulated schedule, a leader takes writes while a voter is too far behind; open |
 | [absent-twin-of-a-losing-copy-pays](bug-absent-twin-of-a-losing-copy-pays.md) | a copy of an outvoted copy was away at the decision, and later paid a wrong balance |
 | [absent-twin-returns-after-rebuild-after](bug-absent-twin-returns-after-rebuild-after.md) | a decision overlooked an absent store whose partitions had been moved, and it later paid a wrong balance |
 | [repaired-store-cannot-replay-its-log](bug-repaired-store-cannot-replay-its-log.md) | a store that replayed its whole log was taken for an old disk image, and stranded |

@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"holdout/internal/lab/known"
 )
 
 const (
@@ -50,6 +52,12 @@ func TestSeedsThatFoundALivelock(t *testing.T) {
 	if _, err := RunOperatorSeed(20582, Options{}); err != nil {
 		t.Error(err)
 	}
+}
+
+// A change to the core may take this seed elsewhere, which does not show that the bug is gone.
+func TestALeaderBackFromAnOldDiskKeepsTheLagBound(t *testing.T) {
+	_, err := RunHugeWriteSeed(700189, Options{})
+	known.Bug(t, "old-disk-leader-passes-the-lag-bound", "the lag bound", err)
 }
 
 func TestRandomSeedsWithLastingFaults(t *testing.T) { runSeeds(t, RunLastingSeed, lastingSeeds) }
