@@ -37,15 +37,31 @@ If only a losing copy is left, and its store is out of service, a rebuild waits 
 A ruling that had ended left no trace. If an operator put back an older image of the disk, the log brought it up to date, and its wrong copy served until the next scrub. This was found by reading, and then reproduced with real logs and stores in virtual time.
 
 From format 8 on, the layout keeps one position for each store: how far it had flushed when it was last cleared of a losing copy. No crash takes a store back before that, so one that reports less is on an old image.
-Its log then tells it that the entries are gone. It catches up by difference, which replaces the wrong records. The log heeds the position only if it is in its own history, so a forced recovery or a restore that goes back before it strands nobody.
+Its log then tells it that the entries are gone. The log heeds the position only if it is in its own history, so a forced recovery or a restore that goes back before it strands nobody.
 
 We first planned a list of repaired partitions, which the store would check itself. But the image has an old layout too, so the store could have served before it heard. We did not build that.
 
 The cost is that such an image needs a peer even if the log still reaches back to it. If the log's disk is put back as well, it must learn the newer layout before it has fetched the entries up to the repair. Layouts pass at the first contact, but we have not tested that case.
 `TestADiskImageFromBeforeARepairDoesNotServeItsWrongCopy` fails without the fix, and `TestOnlyARepairInTheLogsOwnHistoryKeepsAStoreFromBeingFed` has the boundaries.
 
-**Still open.** A catch-up removes no id and replaces no posting. So an image whose fault was a surplus or altered id, or a wrong posting, serves that until the scrub that follows a minute later.
-`TestADiskImageFromBeforeARepairDoesNotServeASurplusID` is expected to fail. The log would have to tell the store to inherit nothing, which has not been tried.
+### The image kept a wrong id, and could pass it on
+
+At first the image caught up by difference. That replaces wrong balances, but removes no id and replaces no posting, so those were served until the next scrub. `TestADiskImageFromBeforeARepairDoesNotServeASurplusID` showed this.
+Looking for the same mistake elsewhere, we found that the image also supplied other stores, as a last resort or while its own log was down. Nobody suspected those stores.
+
+The store now has [one rule](../internal/store/repair/oldimage.go) for such a database. It inherits nothing from it, salvages nothing from it, and gives nothing of it to a peer. The only exception is a partition in an undecided dispute, where the store stays suspect.
+
+| how the store learns of the repair | why that is not enough alone |
+|---|---|
+| From the layout | The image has an old layout, and a newer one can come after the log's first message |
+| From its log, in each message while it is behind the repair | The log may be down while a peer asks |
+
+So it takes both. The log tells even if it has been trimmed past the repair, which is the usual case with an old image. A repair that a forced recovery has undone counts in neither.
+
+**Cost.** Such a store makes a whole copy where it made a catch-up, and a rebuild whose only source is such an image waits. The log's message has one more field, from format 8 on. It is absent once the store has flushed past the repair.
+`holdout recover` still accepts an image, like a backup from that time, since an operator turns to it only when nothing else is left.
+
+The test above, `TestAnImageFromBeforeARepairInheritsNothingOnItsLogsWord` and `TestNoStoreCopiesFromAnImageFromBeforeARepair` fail without the rule. `TestAStoreThatARecoveryTookBackBeforeItsRepairIsCopiedFrom` shows that it does not strand a recovery.
 
 ## Tests
 

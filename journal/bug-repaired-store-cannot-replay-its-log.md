@@ -15,6 +15,11 @@ Or it could feed any store that has no peer, but the last site would then pay fr
 A copy that was merely absent at a ruling still counts as repaired. It may have been wrong, and have been replaced by its catch-up before the scrub compared it.
 
 **Cost.** One field in the report and one on the disk, both zero before format 8.
-By our reading, a store that is damaged a second time in mid-replay waits for a peer or for an empty disk, since a damaged database reports no note. We have not tested that.
 
 **Test.** `TestARepairedStoreReplaysItsWholeLogWithoutAPeer` fails without the fix. `TestAReplayIsFedOnlyIfItBeganAfterTheLastRepair` has the boundaries.
+
+**Damaged again in mid-replay.** We had suspected by reading that such a store would wait for ever, and `TestARepairedStoreThatIsDamagedInMidReplayBeginsAgainWithoutAPeer` confirmed it.
+A damaged database reports how far it had come, but cannot read its note. The log took it for an image, and never admitted that it had the first entry.
+
+The log now goes by the reported flush, and a damaged database reports none. It hears the true base, but still gets no entry until an empty database has the note. If it is mended instead, it reports its flush again, and is judged then.
+Having a damaged store claim the note would have been unsafe: entries sent on that claim could reach an image that had just been mended. A rebuild from peers now takes the note too, since its sources may stand before the repair.

@@ -138,3 +138,11 @@ func (c *Cluster) DecidedAgainst(name Process) PartitionSet {
 	}
 	return c.Suspected(name).Without(undecided)
 }
+
+// LastRepair is a store's Repaired, unless a forced recovery has gone back to before that.
+func (c *Cluster) LastRepair(name Process) logpos.Position {
+	if store, ok := c.Store(name); ok && store.Repaired.Index != 0 && c.Era.Had(store.Repaired) {
+		return store.Repaired
+	}
+	return logpos.Position{}
+}

@@ -76,12 +76,16 @@ func (f *feed) next(now voting.Time, released logpos.Index) (*wire.Apply, error)
 		f.probing = true
 	}
 	apply := &wire.Apply{Base: f.log.Base().Index, Partitions: f.report.Feed}
+	if f.report.Needs < f.repaired.Index {
+		apply.Repaired = f.repaired.Index
+	}
 	if f.heard && f.report.Feed.Len() == 0 && f.report.Applied.Index == 0 {
 		// A store that was just added has no use for the past. Told that it is
 		// gone, it begins where its peers are, and spares the log reading it all.
 		apply.Base = max(apply.Base, released)
-	} else if f.report.Applied.Index > 1 && f.mayPredateRepair(released) {
-		// Told that the entries are gone, it catches up from peers, which replace its wrong records.
+	} else if f.report.Needs > 1 && f.mayPredateRepair(released) {
+		// Told that the entries are gone, it copies everything from peers. A damaged database reports no
+		// flush. It is told the true base, since its store may have to begin again from the first entry.
 		apply.Base = f.repaired.Index
 	} else if prev, known := f.logAt(f.sent.Index, released); f.heard && known && !f.contradicts(prev) {
 		apply.Prev = prev // if the store is of a history that a recovery gave up, this is how it finds out

@@ -59,9 +59,7 @@ func (s *Server) runFeed(ctx context.Context, store cluster.Process) error {
 			f.observe(now, report)
 		}
 		progress, changed := s.voter.watch()
-		if placed, ok := s.layout.Current().Store(store); ok {
-			f.repaired = placed.Repaired
-		}
+		f.repaired = s.layout.Current().LastRepair(store)
 		apply, err := f.next(now, progress.released.Index)
 		if err != nil {
 			return err

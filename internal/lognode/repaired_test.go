@@ -13,7 +13,6 @@ import (
 	"holdout/internal/api/scrubapi"
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
-	"holdout/internal/lab/known"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/lab/storetest"
 	"holdout/internal/logpos"
@@ -22,13 +21,18 @@ import (
 	"holdout/internal/store/storedir"
 )
 
-// plantWrongRecord gives a stopped store a record that no other has, with every checksum right.
-func (r *rig) plantWrongRecord(store cluster.Process, candidate func(n int) engine.Effect) {
-	d := must(db.Open(storeconf.Environment{
+// openDatabase opens that of a stopped store.
+func (r *rig) openDatabase(store cluster.Process) *db.DB {
+	return must(db.Open(storeconf.Environment{
 		Secret: cluster.KnownSecret, Dir: storedir.Dir{Files: vfs.Default, Root: r.config(store).Dir},
 		Budget: storeconf.DivideMemory(storeconf.MinMemoryBytes), Tuning: storeconf.DefaultTuning,
 		Clock: simtest.Clock(), Log: slog.New(slog.DiscardHandler), Stop: func(err error) { r.t.Error(err) },
 	}, db.AppliedState{}, nil))
+}
+
+// plantWrongRecord gives a stopped store a record that no other has, with every checksum right.
+func (r *rig) plantWrongRecord(store cluster.Process, candidate func(n int) engine.Effect) {
+	d := r.openDatabase(store)
 	n := 0
 	for !r.cluster.PartitionsOf(store).Has(cluster.PartitionOf(cluster.KnownSecret, candidate(n).Key)) {
 		n++
@@ -108,7 +112,9 @@ func TestADiskImageFromBeforeARepairDoesNotServeItsWrongCopy(t *testing.T) {
 func TestADiskImageFromBeforeARepairDoesNotServeASurplusID(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		id := func(n int) engine.Effect { return storetest.LastIDEffect(1, time.Hour, fmt.Sprint("RELEASE hold", n)) }
-		known.Bug(t, "losing-copy-returns-after-rebuild-after", "serves its wrong copy again", putBackImage(t, id))
+		if err := putBackImage(t, id); err != nil {
+			t.Error(err)
+		}
 	})
 }
 
@@ -157,7 +163,7 @@ func TestOnlyARepairInTheLogsOwnHistoryKeepsAStoreFromBeingFed(t *testing.T) {
 		"beyond the log":             {position(40), true},
 	} {
 		f := newFeed(makeLog(t, genesis, "dddd"), position(3))
-		f.repaired = c.repaired
+		f.repaired, f.report.Needs = c.repaired, 3
 		if apply := must(f.next(feedKeepAlive, 5)); (len(apply.Entries) > 0) != c.fed || (apply.Base <= 3) != c.fed {
 			t.Errorf("with a repair %s, it is sent %+v", name, apply)
 		}
@@ -176,9 +182,46 @@ func TestAReplayIsFedOnlyIfItBeganAfterTheLastRepair(t *testing.T) {
 		"an image from between repairs":    {applied: position(3), begunAfter: 2, stranded: true},
 	} {
 		f := newFeed(makeLog(t, genesis, "dddd"), c.applied)
-		f.repaired, f.report.BegunAfter = position(4), c.begunAfter
+		f.repaired, f.report.BegunAfter, f.report.Needs = position(4), c.begunAfter, c.applied.Index
 		if apply := must(f.next(feedKeepAlive, 5)); (len(apply.Entries) > 0) != c.fed || (apply.Base > 1) != c.stranded {
 			t.Errorf("a store that is %s is sent %+v", name, apply)
 		}
 	}
+}
+
+// The store's disk is as a replay would leave it on its way to the repair, and has then lost its tables.
+func TestARepairedStoreThatIsDamagedInMidReplayBeginsAgainWithoutAPeer(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		const repaired = "dal/store-0"
+		r := newRigWith(t, func(*cluster.Cluster) {}, "ash", "chi", "dal")
+		r.start(r.cluster.Processes()...)
+		r.write(r.register(1), 1, "SET a 1")
+		r.scrubAll()
+		r.stop(repaired)
+		folder, halfway := r.config(repaired).Dir, filepath.Join(t.TempDir(), "halfway")
+		check(os.CopyFS(halfway, os.DirFS(folder)))
+		r.plantWrongRecord(repaired, func(n int) engine.Effect { return engine.Effect{Key: storetest.Universe[n], Value: []byte("wrong")} })
+		r.start(repaired)
+		r.scrubAll()
+		log := r.logs["dal/log"]
+		r.await("the repair is recorded", func() bool { return log.layout.Current().LastRepair(repaired).Index != 0 })
+		repair := log.layout.Current().LastRepair(repaired).Index
+		before, _ := log.stores.last(repaired)
+
+		r.stop("ash/store-0", "chi/store-0", repaired)
+		check(os.RemoveAll(folder))
+		check(os.Rename(halfway, folder))
+		d := r.openDatabase(repaired)
+		d.Amend(func(parts *db.PartitionState) { parts.BegunAfter = repair })
+		check(d.Close(true))
+		for _, table := range must(filepath.Glob(filepath.Join(d.Dir.Current(), "*.sst"))) {
+			check(os.Truncate(table, 0))
+		}
+		check(os.RemoveAll(filepath.Join(d.Dir.Current(), storedir.CheckpointsDir)))
+		r.start(repaired)
+		r.await("it has replayed its log", func() bool {
+			report, _ := log.stores.last(repaired)
+			return report.Start != before.Start && report.Serving && report.Applied.Index >= repair
+		})
+	})
 }

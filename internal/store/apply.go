@@ -129,6 +129,7 @@ func (a *applier) follow(ctx context.Context, m *wire.Apply) (advanced bool) {
 	a.refusing = a.refusing && len(m.Entries) == 0
 	a.repairer.HearLog(m.Base, m.Prev)
 	a.repairer.HearPassed(m.Passed, m.Prev)
+	a.databases.HearOfRepair(m.Repaired)
 	d := a.databases.Current()
 	if d == nil || d.Quarantined() != nil {
 		return false

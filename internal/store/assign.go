@@ -30,10 +30,8 @@ func (a *applier) obey(d *db.DB) {
 	if layout := a.layout.Current(); layout.Format >= format.Fourth && layout.Version >= d.Partitions().Layout {
 		d.TrackChanges(layout.Disputed)
 	}
-	if applied <= db.Genesis {
-		if own, ok := a.layout.Current().Store(a.self); ok && d.Partitions().BegunAfter != own.Repaired.Index {
-			d.Amend(func(parts *db.PartitionState) { parts.BegunAfter = own.Repaired.Index })
-		}
+	if repaired := a.databases.LastRepair(); applied <= db.Genesis && d.Partitions().BegunAfter != repaired {
+		d.Amend(func(parts *db.PartitionState) { parts.BegunAfter = repaired })
 	}
 	parts := d.Partitions()
 	a.drop(d, parts.Arriving.Without(parts.Assigned), "the layout has taken them away")

@@ -91,7 +91,9 @@ func buildAside(ctx context.Context, config process.Config, on storedir.Dir, at 
 	if err != nil {
 		return err
 	}
-	go func() { end(restoreInto(ctx, env, db.HoldingAll(c.Version, c.PartitionsOf(config.Self)), at, records)) }() // Pebble never returns from some failures of the disk
+	parts := db.HoldingAll(c.Version, c.PartitionsOf(config.Self))
+	parts.BegunAfter = c.LastRepair(config.Self).Index             // which a file that was made from the old cluster's may name
+	go func() { end(restoreInto(ctx, env, parts, at, records)) }() // Pebble never returns from some failures of the disk
 	return <-ended
 }
 

@@ -286,12 +286,15 @@ type Apply struct {
 	FewVoters bool
 	// Passed repeats the report's Previous if the log came through that position on its way to Prev. Since format.Fourth.
 	Passed logpos.Position
+	// Repaired is the store's last repair, if its report is from before that. See cluster.Store.Repaired. Since format.Fourth.
+	Repaired logpos.Index
 }
 
 func (m *Apply) fields(f *codec.Fields) {
 	codec.BoolField(f, 1, &m.Redundant)
 	codec.BoolField(f, 2, &m.FewVoters)
 	codec.ValueField(f, 3, &m.Passed, logpos.AppendPosition, logpos.ReadPosition)
+	codec.UintField(f, 4, &m.Repaired)
 }
 
 // Applied is one log entry as a store sees it.

@@ -19,6 +19,8 @@ import (
 // Only the goroutine that applies the log changes it, and the start of the process before that one runs.
 type Databases struct {
 	clock    clock.Clock
+	layout   *cluster.Live
+	self     cluster.Process
 	progress *transfer.Progress
 
 	// inUse is nil while the database is being replaced, or would not open.
@@ -31,14 +33,16 @@ type Databases struct {
 	previousAt atomic.Pointer[logpos.Position]
 	// reached is how far a damaged database had come, while the store waits to make it again. See logHas.
 	reached atomic.Pointer[logpos.Position]
+	// repairedByLog is an index. See HearOfRepair.
+	repairedByLog atomic.Uint64
 	// obstacle is set while it is known that the log cannot carry on from the database.
 	obstacle atomic.Pointer[error]
 	failed   atomic.Bool // the process is about to end, and the database is not at fault
 }
 
 // NewDatabases returns the state of a store that has not opened its database yet.
-func NewDatabases(c clock.Clock, progress *transfer.Progress) *Databases {
-	return &Databases{clock: c, progress: progress}
+func NewDatabases(c clock.Clock, layout *cluster.Live, self cluster.Process, progress *transfer.Progress) *Databases {
+	return &Databases{clock: c, layout: layout, self: self, progress: progress}
 }
 
 // Current returns the database in use, whether or not it may be read. It is nil if none is open.

@@ -19,6 +19,9 @@ func (a *Repairer) keptInDispute(ctx context.Context, old *db.DB, atLeast logpos
 	offered, positions := old.Bequest()
 	durable, index := old.DurableBequest()
 	disputed := layout.Disputed.Intersect(own.Suspect.Union(own.Trusted)).Intersect(own.Partitions).Intersect(offered).Intersect(durable)
+	if a.databases.IsOldImage(old) { // which is not the copy that was trusted
+		disputed = disputed.Without(own.Trusted)
+	}
 	if disputed.Len() == 0 {
 		return kept
 	}

@@ -40,7 +40,7 @@ func (s *Databases) LastResort(since logpos.Index, wanted cluster.PartitionSet, 
 // Orphans returns the partitions that a store in service offers from its previous database, and that database.
 func (s *Databases) Orphans() (*db.DB, cluster.PartitionSet) {
 	old, orphans := s.fallback.Load(), s.orphans.Load()
-	if old == nil || orphans == nil || old.Salvaged() == nil {
+	if old == nil || orphans == nil || old.Salvaged() == nil || s.IsOldImage(old) {
 		return nil, cluster.PartitionSet{}
 	}
 	return old, orphans.Intersect(old.Salvaged().Sound)
@@ -91,10 +91,10 @@ func (a *Repairer) ownSalvage(old *db.DB, atLeast logpos.Index) *db.Salvage {
 	var own *db.Salvage
 	switch fallback := a.databases.fallback.Load(); {
 	case old == nil || old.IsEmptyOrUnfinished():
-		if fallback != nil {
+		if fallback != nil && !a.databases.IsOldImage(fallback) {
 			own = fallback.Salvaged()
 		}
-	case old.IsDamaged() && !a.Dir.PreviousIsAhead():
+	case old.IsDamaged() && !a.Dir.PreviousIsAhead() && !a.databases.IsOldImage(old):
 		if own = old.Salvaged(); own != nil && old.Partitions().Held.Without(own.Sound).Len() == 0 {
 			return nil
 		}

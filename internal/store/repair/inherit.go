@@ -36,6 +36,10 @@ func (a *Repairer) planInheritance(ctx context.Context, old *db.DB, start db.App
 	}
 	offered, positions := old.Bequest()
 	eligible := offered.Intersect(parts.Assigned).Without(layout.Ruled().Without(kept)) // the scrub has found a wrong copy of those
+	if a.databases.IsOldImage(old) {
+		a.Log.Warn("copying everything anew, since the disk is an image from before a repair", "position", old.Applied().Position)
+		eligible = eligible.Intersect(kept)
+	}
 	if eligible.Len() == 0 {
 		return nil
 	}

@@ -198,7 +198,7 @@ func (a *Repairer) rebuild(ctx context.Context, old *db.DB, mayGoBack bool) erro
 	if old != nil && !errors.Is(old.Quarantined(), ErrDiverged) && !mayGoBack {
 		atLeast = max(atLeast, old.Applied().Index)
 	}
-	parts := &db.PartitionState{Rebuilding: true}
+	parts := &db.PartitionState{Rebuilding: true, BegunAfter: a.databases.LastRepair()}
 	parts.Layout, parts.Assigned = db.Assignment(a.layout.Current(), a.self, old)
 	wanted := parts.Assigned
 	if old != nil {

@@ -39,6 +39,8 @@ type SenderHost interface {
 	LastResort(since logpos.Index, wanted cluster.PartitionSet, d *db.DB, problem error) *db.DB
 	// Orphans returns the partitions that a store in service can supply only from its previous database, and that database.
 	Orphans() (*db.DB, cluster.PartitionSet)
+	// IsOldImage reports whether a database is from before the store's last repair, and so may have a wrong copy.
+	IsOldImage(*db.DB) bool
 	// Busy reports whether the leader has lately been reading from the store.
 	Busy() bool
 	// Report returns what the store tells the logs.
@@ -105,6 +107,9 @@ func (s *Sender) meetRequest(ctx context.Context, from cluster.Process, out *str
 		if d = s.host.LastResort(q.since, q.wholePartitions(), d, err); d == nil {
 			return out.refuse(err)
 		}
+	}
+	if s.host.IsOldImage(d) {
+		return out.refuse(errOldImage)
 	}
 	withheld := s.withheldFrom(from, err != nil)
 	if !q.pull {

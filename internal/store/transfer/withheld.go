@@ -1,10 +1,13 @@
 package transfer
 
 import (
+	"errors"
 	"fmt"
 
 	"holdout/internal/cluster"
 )
+
+var errOldImage = errors.New("its disk is an image from before a repair, and may have the copy that was wrong")
 
 // CheckNotWithheld keeps a copy that the scrub has found may be wrong from spreading to another store or into a backup. See cluster.Ruling.
 func CheckNotWithheld(c *cluster.Cluster, self cluster.Process, wanted cluster.PartitionSet) error {
