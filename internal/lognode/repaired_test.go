@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,22 +13,28 @@ import (
 
 	"holdout/internal/api/scrubapi"
 	"holdout/internal/cluster"
+	"holdout/internal/cluster/planner"
 	"holdout/internal/engine"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/lab/storetest"
 	"holdout/internal/logpos"
+	"holdout/internal/store/checkpoint"
 	"holdout/internal/store/db"
 	"holdout/internal/store/storeconf"
 	"holdout/internal/store/storedir"
 )
 
-// openDatabase opens that of a stopped store.
-func (r *rig) openDatabase(store cluster.Process) *db.DB {
-	return must(db.Open(storeconf.Environment{
+func (r *rig) storeEnvironment(store cluster.Process) storeconf.Environment {
+	return storeconf.Environment{
 		Secret: cluster.KnownSecret, Dir: storedir.Dir{Files: vfs.Default, Root: r.config(store).Dir},
 		Budget: storeconf.DivideMemory(storeconf.MinMemoryBytes), Tuning: storeconf.DefaultTuning,
 		Clock: simtest.Clock(), Log: slog.New(slog.DiscardHandler), Stop: func(err error) { r.t.Error(err) },
-	}, db.AppliedState{}, nil))
+	}
+}
+
+// openDatabase opens that of a stopped store.
+func (r *rig) openDatabase(store cluster.Process) *db.DB {
+	return must(db.Open(r.storeEnvironment(store), db.AppliedState{}, nil))
 }
 
 // plantWrongRecord gives a stopped store a record that no other has, with every checksum right.
@@ -223,5 +230,59 @@ func TestARepairedStoreThatIsDamagedInMidReplayBeginsAgainWithoutAPeer(t *testin
 			report, _ := log.stores.last(repaired)
 			return report.Start != before.Start && report.Serving && report.Applied.Index >= repair
 		})
+	})
+}
+
+// The store's neighbour is down, so a recovery of its site would go back to that very checkpoint.
+func TestADecisionBarsAWrongCopyThatALiveStoreKeepsOnlyInACheckpoint(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		r := newRigWith(t, func(c *cluster.Cluster) { c.Sites[2].Copies = 2; c.Sites[2].Deal() }, "ash", "chi", "dal", "sea")
+		r.start(r.cluster.Processes()...)
+		r.write(r.register(1), 1, "SET a 1")
+		r.scrubAll()
+		wrong := engine.Effect{Key: storetest.KeysIn(r.cluster.PartitionsOf("sea/store-0"))[0], Value: []byte("wrong")}
+		p := cluster.PartitionOf(cluster.KnownSecret, wrong.Key)
+
+		r.await("dal is to keep one copy", func() bool {
+			for _, log := range r.logs {
+				if changed, _ := log.changeLayout(t.Context(), planner.Change{Site: "dal", Copies: 1}); changed.Layout != nil {
+					return true
+				}
+			}
+			return false
+		})
+		log, dropper, neighbour := r.logs["dal/log"], cluster.Process("dal/store-0"), cluster.Process("dal/store-1")
+		r.await("one store is to drop the partition", func() bool {
+			dropper, neighbour = neighbour, dropper
+			return !log.layout.Current().PartitionsOf(dropper).Has(p)
+		})
+		r.stop(neighbour)
+		r.await("it has done so", func() bool {
+			report, _ := log.stores.last(dropper)
+			return !report.Feed.Has(p)
+		})
+
+		r.stop("sea/store-0")
+		r.plantWrongRecord("sea/store-0", func(int) engine.Effect { return wrong })
+		r.start("sea/store-0")
+		r.await("the wrong copy has lost", func() bool {
+			for _, log := range r.logs {
+				if status := log.scrubber.Status(); log.leadership.Load() != nil && status.Last.Number == status.Begun {
+					log.scrubber.Order()
+				}
+			}
+			return log.layout.Current().Ruled().Has(p)
+		})
+		r.await("only the neighbour is suspect", func() bool {
+			return slices.Equal(log.layout.Current().RulingOn(p).Suspects, []cluster.Process{neighbour})
+		})
+		r.stop(dropper)
+		d := must(checkpoint.OpenDB(r.storeEnvironment(dropper), db.AppliedState{}, nil))
+		defer d.Close(false)
+		for _, past := range checkpoint.Of(d).Ranges() {
+			if past.Partitions.Has(p) {
+				t.Errorf("the store is not suspect, but its checkpoint at index %d has a copy that may be the loser's twin", past.From)
+			}
+		}
 	})
 }

@@ -69,7 +69,7 @@ func (w scrubWorld) Copies() map[cluster.Process]scrub.Copy {
 			if report := living[store]; report.Serving {
 				// A suspect is cleared only by a copy that it has reported as flushed: see noteRepairs.
 				has.Serves = report.Serves.Without(c.Suspected(store).Without(report.Durable))
-				has.Lacks = cluster.AllPartitions().Without(report.Feed)
+				has.Lacks = cluster.AllPartitions().Without(report.Feed).Without(report.Remnants)
 				if report.Layout != c.Version { // so it may not know what it is suspected of
 					has.Lacks = has.Lacks.Without(c.Suspected(store))
 				}

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"holdout/internal/cluster"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/store/checkpoint"
@@ -40,25 +42,30 @@ func TestALoserReportsAPartitionUntilNoCrashOrRecoveryCanBringItBack(t *testing.
 	})
 }
 
-// The loser is rebuilt with the right copy. It must keep its previous database for partitions whose other holder is down.
+// rebuildKeepingPrevious has site one's store rebuilt with half of its partitions. It must keep its previous database for the rest, whose other holder is down.
+func (r *rig) rebuildKeepingPrevious() (rebuilt, down *running, downDisk *vfs.MemFS) {
+	r.BeginTerm(3, 0x33)
+	r.Churn(50)
+	peers, s := r.startSite("two"), r.startSite("one")[0]
+	disk := s.crashAfterFlush()
+	r.Churn(10)
+	r.place(s.self, peers[0].owned(), peers...)
+	r.trim("one")
+	release := holdCopies(peers[0])
+	s = s.restartOn(disk)
+	r.eventually("a copy begins", func() bool { return s.Status().Copies > 0 })
+	peersDisk := peers[1].crashAfterFlush()
+	release()
+	s.awaitPlaced()
+	return s, peers[1], peersDisk
+}
+
 func TestALoserGivesNoDigestWhileItsPreviousDatabaseHasTheLosingCopy(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		r := newRig(t)
 		r.cluster.SetRuling(0, decided("two/store-0", "one/store-0"))
 		r.cluster.SetRuling(255, decided("two/store-1", "one/store-0"))
-		r.BeginTerm(3, 0x33)
-		r.Churn(50)
-		peers, s := r.startSite("two"), r.startSite("one")[0]
-		disk := s.crashAfterFlush()
-		r.Churn(10)
-		r.place(s.self, peers[0].owned(), peers...)
-		r.trim("one")
-		release := holdCopies(peers[0])
-		s = s.restartOn(disk)
-		r.eventually("a copy begins", func() bool { return s.Status().Copies > 0 })
-		peersDisk := peers[1].crashAfterFlush()
-		release()
-		s.awaitPlaced()
+		s, peer, peersDisk := r.rebuildKeepingPrevious()
 
 		ask := &wire.Digest{At: r.Last(), Partitions: db.Only(0)}
 		if _, err := s.digest(t.Context(), ask); err == nil || !strings.Contains(err.Error(), "earlier copy") {
@@ -67,10 +74,20 @@ func TestALoserGivesNoDigestWhileItsPreviousDatabaseHasTheLosingCopy(t *testing.
 		if !s.report().Feed.Has(255) {
 			t.Error("it says that it has nothing of the partition that the layout took")
 		}
-		peers[1].restartOn(peersDisk)
+		peer.restartOn(peersDisk)
 		r.eventually("the previous database is deleted", func() bool { return !s.Dir.HasPrevious() })
 		if _, err := s.digest(t.Context(), ask); err != nil || s.report().Feed.Has(255) {
 			t.Errorf("the rulings cannot end: it reports %v, and a digest gets the error %v", s.report().Feed, err)
+		}
+	})
+}
+
+func TestAStoreThatNobodySuspectsReportsWhatItsPreviousDatabaseHas(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		r := newRig(t)
+		s, _, _ := r.rebuildKeepingPrevious()
+		if report := s.report(); report.Feed.Has(255) || !report.Remnants.Has(255) {
+			t.Errorf("it follows %v, and reports remnants of %v", report.Feed, report.Remnants)
 		}
 	})
 }

@@ -79,11 +79,11 @@ func (s *Server) report() *wire.Report {
 		}
 		return report
 	}
-	if s.layout.Current().Format >= format.Fourth {
-		report.Previous = s.databases.PreviousAt()
-	}
 	report.Needs = d.FlushedIndex()
 	parts, applied := d.Partitions(), d.Applied()
+	if s.layout.Current().Format >= format.Fourth {
+		report.Previous, report.Remnants = s.databases.PreviousAt(), s.remnants(d, parts)
+	}
 	report.Applied, report.Times, report.Writes = applied.Position, applied.Times, applied.Writes
 	report.BegunAfter = parts.BegunAfter
 	report.Layout, report.Feed = parts.Layout, parts.Followed().Union(parts.Assigned).Union(s.suspectRemnants(d, parts))

@@ -338,6 +338,8 @@ type Report struct {
 	Previous logpos.Position // how far its previous database had come, if it has one. Since format.Fourth
 	// BegunAfter is the index of the store's last repair at the time when its database was empty. Since format.Fourth.
 	BegunAfter logpos.Index
+	// Remnants is the partitions of which its disk may still have a copy that it has dropped. Since format.Fourth.
+	Remnants cluster.PartitionSet
 }
 
 func (m *Report) fields(f *codec.Fields) {
@@ -345,6 +347,7 @@ func (m *Report) fields(f *codec.Fields) {
 	codec.UintField(f, 2, &m.CompactionDebt)
 	codec.ValueField(f, 3, &m.Previous, logpos.AppendPosition, logpos.ReadPosition)
 	codec.UintField(f, 4, &m.BegunAfter)
+	codec.ValueField(f, 5, &m.Remnants, func(b []byte, s cluster.PartitionSet) []byte { return s.Append(b) }, cluster.ReadPartitionSet)
 }
 
 // Headroom is the room that the store needs for what is on its way to its disk, and to compact.

@@ -31,6 +31,8 @@ type Databases struct {
 	orphans atomic.Pointer[cluster.PartitionSet]
 	// previousAt is how far the previous database had come, or nil if there is none.
 	previousAt atomic.Pointer[logpos.Position]
+	// lacksPrevious is set once the repairer has seen that there is none, until a database is moved.
+	lacksPrevious atomic.Bool
 	// reached is how far a damaged database had come, while the store waits to make it again. See logHas.
 	reached atomic.Pointer[logpos.Position]
 	// repairedByLog is an index. See HearOfRepair.
@@ -64,6 +66,9 @@ func (s *Databases) PreviousAt() logpos.Position {
 	}
 	return logpos.Position{}
 }
+
+// MayHavePrevious is false only if the store is known to have no previous database.
+func (s *Databases) MayHavePrevious() bool { return !s.lacksPrevious.Load() }
 
 // ReachedBeforeDamage is how far a damaged database had come, or nil unless the store needs the log to confirm that.
 func (s *Databases) ReachedBeforeDamage() *logpos.Position { return s.reached.Load() }

@@ -50,7 +50,7 @@ func (a *Repairer) previousContents() *storedir.Contents {
 // tendPrevious takes the next step with the previous database, if there is one. The current one may be nil.
 func (a *Repairer) tendPrevious(ctx context.Context, d *db.DB) error {
 	w, old := &a.previous, a.previousContents()
-	if old == nil {
+	if a.databases.lacksPrevious.Store(old == nil); old == nil {
 		a.databases.previousAt.Store(nil)
 		return nil
 	}

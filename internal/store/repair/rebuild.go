@@ -320,5 +320,6 @@ func (a *Repairer) discard(old *db.DB, remove func() error) error {
 		a.verifying = nil
 	}
 	a.previous = previousWatch{}
+	a.databases.lacksPrevious.Store(false)
 	return diskFailure(remove())
 }
