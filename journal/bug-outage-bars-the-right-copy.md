@@ -33,10 +33,21 @@ Our first version, 318cfd4e, began to count when a store heard of the dispute. T
 ## What remains
 
 A party still waits if no peer can give that proof. That is so if its disk lacks the last write to the partition, as after a crash before its next flush, which can be up to 30 s later. It then really lacks an acknowledged write, and no other party's version of that can be told right.
-There is no proof either after a forced recovery, or if every other party has been rebuilt since the party left. `holdout backup --disputed` still saves such a copy.
-`TestAPartyReturnsThoughNoPeerCanProveThatItMissedNoWrite` shows the case of a rebuilt peer, and is expected to fail. The index would have to travel with each copy, which we have not built.
+There is no proof either if a forced recovery has carried every other party's store over entries that it never applied. The log that had those is lost, so two histories that differ only in such an entry leave the same peer behind, and in one of them the party lacks a write.
+A party that had applied entries which the recovery gave up is of another history, and is set aside like any such store. `holdout backup --disputed` still saves a copy that waits.
+`TestAPartyReturnsThoughNoPeerCanProveThatItMissedNoWrite` shows the case of the skipped entry, and is expected to fail.
 
-A peer that had restarted before it heard of the dispute could give no proof either. Each write-back now saves the index of every partition's last write, in about 1 KB, from format 8 on. The record counts only at the very position where it was saved, since a recovery or a catch-up skips entries.
+We considered keeping the index if the skipped entries count no client's write. But the expiry of a hold is not counted, and the recovery may have rebalanced an account to match its absence. A party that had applied it would then make money.
+
+## Three more ways to the proof
+
+**A peer that was rebuilt meanwhile** knew nothing from before its copy. Each offer now has the index of every partition's last write, and the receiver adopts it once the partition has arrived, unless its own log has brought a later write.
+That costs about 1 KB in each offer to a store that is copying. `TestAPartyReturnsThoughItsPeerWasCopiedAfterItLeft` was the expected failure, and `TestACopyRemembersAClientsWriteFromBeforeItWasMade` shows that it proves nothing false.
+
+**After a forced recovery** no store inherited anything, because a catch-up cuts ids and postings by times and numbers that a recovery may use again. But a party needs no such cut: it keeps all its clients' records, and can fetch every block of postings.
+It now inherits its disputed partitions, and only those, if a peer proves that its position is in the history that was kept. `TestAPartyReturnsAfterAForcedRecovery` fails without this. Neither change was tried with real processes.
+
+**A peer that had restarted before it heard of the dispute** could give no proof either. Each write-back now saves the index of every partition's last write, in about 1 KB, from format 8 on. The record counts only at the very position where it was saved, since a recovery or a catch-up skips entries.
 We did not put it into the state of the partitions, because each change of that makes the writer seal. `TestAPartyReturnsThoughItsPeerRestartedBeforeItHeardOfTheDispute` fails without it, and `TestAPeerRemembersAClientsWriteFromBeforeItsRestartAndTheDispute` shows that it proves nothing false.
 
 The records that the party fetches come from a copy that may be wrong, since no other has them. The leader reads the same records of streams from that copy already.

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"holdout/internal/api/storeapi"
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
@@ -17,6 +19,7 @@ import (
 	"holdout/internal/storage/backupfile"
 	"holdout/internal/store/db"
 	"holdout/internal/store/repair"
+	"holdout/internal/store/storedir"
 	"holdout/internal/wire"
 )
 
@@ -132,21 +135,24 @@ func (d *dispute) goOn() {
 	}
 }
 
+func (d *dispute) expectRightCopy(s *running) {
+	s.expectAll()
+	got := s.fetch(wire.Fetch{At: d.Last(), Keys: [][]byte{d.account, d.key, d.stream, d.endedStream}})
+	if text := fmt.Sprintf("%q", got.Values); text != `["right" "right" "new" ""]` {
+		d.Errorf("it has %s %s", text, got.Failure)
+	}
+	feed := d.readAll(&siteAt{stores: []*running{s}, at: d.Last()}, wire.PostingQuery{Limit: 1000})
+	if want := d.postings.Kept(d.postings.Times); !slices.Equal(feed, want) {
+		d.Errorf("it has %d postings of %d", len(feed), len(want))
+	}
+}
+
 func TestAPartyKeepsItsSideOfADisputeThroughAnOutage(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		d := newDispute(t)
 		d.goOn()
 		d.sources[0] = d.sources[0].restartOn(d.sources[0].crashAfterFlush())
-		s := d.comeBack(d.disk)
-		s.expectAll()
-		got := s.fetch(wire.Fetch{At: d.Last(), Keys: [][]byte{d.account, d.key, d.stream, d.endedStream}})
-		if text := fmt.Sprintf("%q", got.Values); text != `["right" "right" "new" ""]` {
-			t.Errorf("it has %s %s", text, got.Failure)
-		}
-		feed := d.readAll(&siteAt{stores: []*running{s}, at: d.Last()}, wire.PostingQuery{Limit: 1000})
-		if want := d.postings.Kept(d.postings.Times); !slices.Equal(feed, want) {
-			t.Errorf("it has %d postings of %d", len(feed), len(want))
-		}
+		d.expectRightCopy(d.comeBack(d.disk))
 	})
 }
 
@@ -227,19 +233,87 @@ func TestAPeerRemembersAClientsWriteFromBeforeItsRestartAndTheDispute(t *testing
 	})
 }
 
-// No client writes to partition 0. But the only other party was copied after this one left, and so does not know that.
-func TestAPartyReturnsThoughNoPeerCanProveThatItMissedNoWrite(t *testing.T) {
+// replacePeer makes the only other party one that was copied after the absent one had left.
+func (d *dispute) replacePeer() {
+	d.goOn()
+	d.trim("three")
+	copies := d.startSite("three")
+	for _, s := range d.sources {
+		s.crash()
+	}
+	d.sources = copies
+	d.goOn()
+	d.sources[0] = d.sources[0].restartOn(d.sources[0].crashAfterFlush())
+	d.rule(cluster.Ruling{Disputed: true, Suspects: []cluster.Process{"one/store-0", "three/store-0"}})
+}
+
+func TestAPartyReturnsThoughItsPeerWasCopiedAfterItLeft(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		d := newDispute(t)
 		d.rule(cluster.Ruling{})
-		d.goOn()
-		d.trim("three")
-		copies := d.startSite("three")
-		for _, s := range d.sources {
-			s.crash()
+		d.replacePeer()
+		d.expectRightCopy(d.comeBack(d.disk))
+	})
+}
+
+func TestACopyRemembersAClientsWriteFromBeforeItWasMade(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		d := newDispute(t)
+		d.rule(cluster.Ruling{})
+		d.add([]engine.Effect{{Key: d.key, Value: []byte("acknowledged")}})
+		if d.replacePeer(); d.problemOnReturn() == nil {
+			t.Error("it serves without the write")
 		}
-		d.sources = copies
-		d.rule(cluster.Ruling{Disputed: true, Suspects: []cluster.Process{"one/store-0", "three/store-0"}})
+	})
+}
+
+// recoverFromPeer begins an era at the end of the history, with site two's stores.
+func (d *dispute) recoverFromPeer() {
+	var disks []*vfs.MemFS
+	for _, s := range d.sources {
+		disks = append(disks, s.crashAfterFlush())
+	}
+	d.recoverAt(d.All()[d.Last()].Position)
+	d.BeginTerm(d.cluster.Era.FirstTerm(), 0x44)
+	for _, site := range []string{"one", "two"} {
+		d.restartLog(site)
+		d.log(site).silent.Store(false)
+	}
+	for i, s := range d.sources {
+		d.sources[i] = s.restartOn(disks[i])
+	}
+}
+
+func TestAPartyReturnsAfterAForcedRecovery(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		d := newDispute(t)
+		d.goOn()
+		d.recoverFromPeer()
+		d.goOn()
+		d.expectRightCopy(d.comeBack(d.disk))
+	})
+}
+
+// The recovery has carried the peer's store over an entry that it never saw, and the log that had that entry is lost.
+func TestAPartyReturnsThoughNoPeerCanProveThatItMissedNoWrite(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		d := newDispute(t)
+		d.goOn()
+		peer := d.sources[0]
+		peer.awaitFlushed(d.Last())
+		order := storeapi.Alignment{Share: storeapi.Share{At: d.Last(), Partitions: peer.owned()}, Era: 101}
+		disk := peer.crash()
+		d.add(nil)
+		ahead := d.sources[1]
+		ahead.await(d.Last())
+		order.To = ahead.databases.Current().Applied().Moment(d.cluster.Format)
+		if err := (storedir.Dir{Files: disk, Root: peer.dir}).SaveAlignment(order); err != nil {
+			t.Fatal(err)
+		}
+		d.sources = d.sources[1:]
+		d.recoverFromPeer()
+		d.sources = append(d.sources, peer.restartOn(disk))
+		d.goOn()
 		known.Bug(t, "outage-bars-the-right-copy", "its log holds only what follows", d.problemOnReturn())
 	})
 }

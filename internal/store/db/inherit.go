@@ -73,6 +73,7 @@ type Heir struct {
 	Layout   uint64
 	Assigned cluster.PartitionSet
 	Eligible cluster.PartitionSet // it inherits no others
+	Kept     cluster.PartitionSet // those of them whose clients' records it keeps: see Unchanged
 	// Incarnations are those that the old database had last. A partition that was dropped after the last flush is still on its disk.
 	Incarnations [cluster.Partitions]uint32
 }
@@ -130,7 +131,11 @@ func (d *DB) rebase(heir Heir) (Inheritance, error) {
 	parts, in := *old.Partitions, old.Partitions.bequest(old.Applied)
 	in.Partitions = Filter(in.Partitions.Intersect(heir.Eligible), func(p cluster.Partition) bool { return parts.Incarnation[p] == heir.Incarnations[p] })
 	// After a forced recovery, the times and numbers by which datasets are cut may have been used twice.
-	if in.Partitions.Len() == 0 || in.From.Index <= Genesis || in.From.Term.Era() != heir.Start.Term.Era() {
+	// So it inherits only what no peer would give, and fetches the other records of those partitions from the start of the log.
+	if in.From.Term.Era() != heir.Start.Term.Era() {
+		in.Partitions, in.From.Times = in.Partitions.Intersect(heir.Kept), engine.Times{}
+	}
+	if in.Partitions.Len() == 0 || in.From.Index <= Genesis {
 		return Inheritance{}, errNothingToInherit
 	}
 	if old.Applied.Index > heir.Start.Index {

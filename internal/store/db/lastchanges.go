@@ -12,8 +12,8 @@ import (
 	"holdout/internal/store/keyspace"
 )
 
-// lastChanges has an index for every partition, after which no entry that the database has applied changed its clients'
-// records. Unchanged starts from there when a dispute begins. An index that is too high is safe, and only proves less.
+// lastChanges has an index for every followed partition, after which no entry up to the database's position changed its
+// clients' records. Unchanged starts from there when a dispute begins. An index that is too high is safe, and only proves less.
 type lastChanges struct {
 	indexes [cluster.Partitions]atomic.Uint64
 	saved   atomic.Bool // they go to the disk with each write-back, which needs format.Fourth
@@ -27,13 +27,17 @@ func (c *lastChanges) note(p cluster.Partition, at logpos.Index) {
 	}
 }
 
-func (c *lastChanges) appendRecord(own []keyValue, through logpos.Position) []keyValue {
+func (c *lastChanges) appendRecord(own []keyValue, through logpos.Position, followed cluster.PartitionSet) []keyValue {
 	if !c.saved.Load() {
 		return own
 	}
 	b := logpos.AppendPosition(nil, through)
-	for p := range c.indexes {
-		b = codec.AppendUint(b, min(c.indexes[p].Load(), uint64(through.Index)))
+	for p := range cluster.AllPartitions().All() {
+		index := through.Index
+		if followed.Has(p) {
+			index = min(index, c.of(p))
+		}
+		b = codec.AppendUint(b, index)
 	}
 	return append(own, keyValue{keyspace.LastChangesKey, b})
 }
@@ -58,4 +62,20 @@ func (c *lastChanges) load(from *pebble.DB, applied logpos.Position) error {
 		c.indexes[p].Store(in.Uint())
 	}
 	return in.Finish()
+}
+
+// LastChanges returns the indexes of some held partitions, which are to travel with their copies. They hold up to any position that was applied before the call.
+func (d *DB) LastChanges(partitions cluster.PartitionSet) (u Unchanged) {
+	for p := range partitions.All() {
+		u[p] = max(d.lastChanges.of(p), Genesis)
+	}
+	return u
+}
+
+// AdoptLastChange takes over the index of a partition's source, which has reached the one since which this database has followed it.
+// It does nothing if the log has changed the partition since then.
+func (d *DB) AdoptLastChange(p cluster.Partition, incarnation uint32, since, theirs logpos.Index) {
+	if own := d.lastChanges.of(p); theirs != 0 && theirs < own && own <= since && d.Partitions().Incarnation[p] == incarnation {
+		d.lastChanges.indexes[p].CompareAndSwap(uint64(own), uint64(theirs))
+	}
 }

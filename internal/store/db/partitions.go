@@ -136,6 +136,9 @@ func (d *DB) Amend(edit func(*PartitionState)) {
 		if next.Held.Intersect(next.Arriving).Union(next.Followed().Intersect(next.Stale)).Len() > 0 {
 			panic(fmt.Sprintf("store: some partition is in two states: arriving %v, held %v, stale %v", next.Arriving, next.Held, next.Stale))
 		}
+		for p := range next.Followed().Without(d.Partitions().Followed()).All() {
+			d.lastChanges.note(p, next.Since[p]) // any earlier entry may have changed it
+		}
 		d.amended.Store(&next)
 	})
 }

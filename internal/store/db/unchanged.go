@@ -18,8 +18,8 @@ import (
 // The peer goes by what it has applied, and not by the rulings. Those do not say at which index the leader began to refuse
 // the partition, nor whether it was served for a while in between.
 
-// Unchanged has an index for each partition, after which the database has applied every entry, and none had
-// an effect on the partition's clients' records. It is zero where that is not tracked. It needs format.Fourth.
+// Unchanged has an index for each partition, after which the database or its source has applied every entry, and none
+// had an effect on the partition's clients' records. It is zero where that is not tracked. It needs format.Fourth.
 type Unchanged [cluster.Partitions]logpos.Index
 
 // Since reports whether a copy of the partition as of an index lacks no change of its clients' records.
@@ -64,7 +64,7 @@ func (d *DB) TrackChanges(partitions cluster.PartitionSet) {
 	var next Unchanged
 	for p := range partitions.All() {
 		if parts.has(p, applied) {
-			next[p] = cmp.Or(parts.Unchanged[p], max(d.lastChanges.of(p), parts.Since[p], Genesis))
+			next[p] = min(cmp.Or(parts.Unchanged[p], Latest), max(d.lastChanges.of(p), Genesis))
 		}
 	}
 	if next != parts.Unchanged {

@@ -203,7 +203,7 @@ func (d *DB) writeBackLocked() (err error) {
 		return err
 	}
 	own = append(own, keyValue{keyspace.AppliedKey, u.through.Append(nil)})
-	own = d.lastChanges.appendRecord(own, u.through.Position)
+	own = d.lastChanges.appendRecord(own, u.through.Position, d.Partitions().Followed())
 	for _, end := range u.termEnds {
 		own = append(own, termEndRecord(end))
 	}

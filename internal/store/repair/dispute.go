@@ -27,7 +27,7 @@ func (a *Repairer) keptInDispute(ctx context.Context, old *db.DB, atLeast logpos
 	}
 	for answer := range a.peers.AskAll(ctx, a.peers.Holders(disputed), atLeast) {
 		unchanged := db.Filter(disputed, func(p cluster.Partition) bool { return answer.Unchanged.Since(p, index) })
-		if answer.Refusal != nil || unchanged.Len() == 0 || answer.At.Term.Era() != old.Applied().Term.Era() {
+		if answer.Refusal != nil || unchanged.Len() == 0 {
 			continue
 		}
 		if _, proved := a.peers.ProveHistory(ctx, []cluster.Process{answer.Peer}, answer.At.Position, positions); proved {

@@ -48,7 +48,7 @@ func (a *Repairer) planInheritance(ctx context.Context, old *db.DB, start db.App
 		a.Log.Info("copying everything, since no peer proves that the old data is of its history", "position", old.Applied().Position)
 		return nil
 	}
-	return &db.Heir{Start: start, Lineage: lineage, Layout: parts.Layout, Assigned: parts.Assigned, Eligible: eligible, Incarnations: old.Partitions().Incarnation}
+	return &db.Heir{Start: start, Lineage: lineage, Layout: parts.Layout, Assigned: parts.Assigned, Eligible: eligible, Kept: kept, Incarnations: old.Partitions().Incarnation}
 }
 
 // lineageUpTo asks peers for the terms before a position, which every copy takes over. Otherwise, once all stores had been

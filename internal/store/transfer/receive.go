@@ -187,9 +187,13 @@ func (m *scheduler) start(ctx context.Context, parts *db.PartitionState, partiti
 	}
 	pulling, cancel := context.WithCancel(ctx)
 	p.cancel, m.pulls[partition] = cancel, p
+	lastChange := s.lastChanges[partition]
 	m.tasks.Go(func() {
 		defer cancel()
-		if p.err = p.run(pulling); pulling.Err() != nil {
+		if p.err = p.run(pulling); p.err == nil {
+			p.into.AdoptLastChange(partition, p.incarnation, p.since, lastChange)
+		}
+		if pulling.Err() != nil {
 			p.err = db.ErrDropped
 		}
 		select {

@@ -118,6 +118,9 @@ func (s *Sender) meetRequest(ctx context.Context, from cluster.Process, out *str
 			o.At, o.Partitions = only.At, only.Sound
 		}
 		o.Partitions, o.Durable = o.Partitions.Without(withheld), o.Durable.Without(withheld)
+		if q.wantsLastChanges && d.Quarantined() == nil {
+			o.lastChanges = d.LastChanges(d.Partitions().Readable(o.At.Index))
+		}
 		if err != nil {
 			o.Durable = cluster.PartitionSet{} // it is about to give them up
 		} else {

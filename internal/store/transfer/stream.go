@@ -134,6 +134,8 @@ type request struct {
 	horizon     engine.Uptime
 	// wantsSkew asks an offer for the skew of the records that follow after. It needs format.Fourth.
 	wantsSkew bool
+	// wantsLastChanges asks an offer for db.DB.LastChanges. It needs format.Fourth.
+	wantsLastChanges bool
 }
 
 func (q *request) fields(f *codec.Fields) {
@@ -149,6 +151,7 @@ func (q *request) fields(f *codec.Fields) {
 	codec.BoolField(f, 10, &q.comparesIDs)
 	codec.ValueField(f, 11, &q.horizon, codec.AppendInt, func(r *codec.Reader) engine.Uptime { return engine.Uptime(r.Int()) })
 	codec.BoolField(f, 12, &q.wantsSkew)
+	codec.BoolField(f, 13, &q.wantsLastChanges)
 }
 
 // isMetAt reports whether a chunk with this cursor is the last of the answer.
@@ -230,6 +233,8 @@ type Offer struct {
 	lineage    []logpos.Position           // where its earlier terms ended, if that was asked for
 	Unchanged  db.Unchanged                // of the disputed partitions, though it withholds those
 	skew       skew                        // if that was asked for
+
+	lastChanges db.Unchanged // of all the partitions, if that was asked for
 }
 
 func (o *Offer) fields(f *codec.Fields) {
@@ -246,6 +251,7 @@ func (o *Offer) fields(f *codec.Fields) {
 	})
 	o.Unchanged.Field(f, 2)
 	codec.Field(f, 3, len(o.skew) > 0, o.skew.append, func(r *codec.Reader) { o.skew = readSkew(r) })
+	o.lastChanges.Field(f, 4)
 }
 
 // Reliability is how far an offer can be counted on.
