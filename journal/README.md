@@ -373,7 +373,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [freeze-waits-behind-a-finished-payment](bug-freeze-waits-behind-a-finished-payment.md) | during the pause, a freeze waited behind a payment that had since been made |
 | [no-snapshot-follows-a-gap](bug-no-snapshot-follows-a-gap.md) | nothing took a snapshot after a gap in the archive |
 | [lost-newest-segments-go-unnoticed](bug-lost-newest-segments-go-unnoticed.md) | the loss of the archive's newest segments went unnoticed |
-| [resent-payment-is-overtaken](bug-resent-payment-is-overtaken.md) | a later command can overtake a payment that waits to be sent again; open |
+| [resent-payment-is-overtaken](bug-resent-payment-is-overtaken.md) | a later command can overtake a payment that waits to be sent again; open for a payment that waits for another client |
 | [site-votes-before-its-old-ids-are-compared](bug-site-votes-before-its-old-ids-are-compared.md) | a returning site voted before its old ids were compared |
 | [reconcile-passes-a-backward-batch](bug-reconcile-passes-a-backward-batch.md) | a reconciliation passed when every payment went backward |
 | [reconcile-reads-half-an-amount](bug-reconcile-reads-half-an-amount.md) | a reconciliation could read 1,234.50 as 1 |
@@ -383,7 +383,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [leads-about-access](bug-leads-about-access.md) | a writable `authority.crt`, an expired authority and a name in a log line; two leads that were no bugs |
 | [removed-user-is-admitted](bug-removed-user-is-admitted.md) | a process that missed the file admitted a removed user; open where no log tells it |
 | [dead-log-keeps-a-user-out](bug-dead-log-keeps-a-user-out.md) | a dead log's file of users outlived the return to an older one |
-| [reprieve-outlives-its-command](bug-reprieve-outlives-its-command.md) | a hold stayed open for a command that no longer waited; partly open |
+| [reprieve-outlives-its-command](bug-reprieve-outlives-its-command.md) | a hold stayed open for a command that no longer waited |
 | [plain-backup-holds-the-hash-secret](bug-plain-backup-holds-the-hash-secret.md) | a plain backup holds the hash secret; open |
 | [pipelined-appends-miss-deadlines](bug-pipelined-appends-miss-deadlines.md) | an idle cluster fails a pipeline of APPENDs to one key |
 | [script-with-a-table-counts-as-huge](bug-script-with-a-table-counts-as-huge.md) | a script that reads a table counts as a huge write |

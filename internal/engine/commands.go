@@ -43,6 +43,7 @@ const (
 	NamespaceLayout  = command.NamespaceLayout
 	NamespaceOpening = command.NamespaceOpening
 	NamespaceRefunds = command.NamespaceRefunds
+	NamespaceWaiting = command.NamespaceWaiting
 )
 
 // The kinds of reply.

@@ -40,6 +40,9 @@ func NewExecutor(base View, last Entry, idRetention time.Duration, secret keyhas
 	if x.Activate(max(last.Format, format.First)); last.Postings > 0 {
 		x.Activate(format.Third) // a change without a posting would leave a gap in the ledger
 	}
+	if x.waitlist = inheritedWaitlist(last.Times); last.WaitlistSlots > 0 || last.WaitlistIncomplete {
+		x.Activate(format.Fourth)
+	}
 	return x
 }
 
@@ -62,7 +65,7 @@ func (x *Executor) contained(c *Command, before *savepoint, reply *Reply) {
 		if fault := recover(); fault != nil {
 			x.report(fault)
 			x.rollBack(before)
-			*reply, x.reprieves.uses = replyFault, nil
+			*reply, x.resending.attempts = replyFault, nil
 		}
 	}()
 	x.metered(c, MaxLogBytes, before, reply)
@@ -108,6 +111,7 @@ func (x *Executor) Discard() {
 	x.changes.rollBack(changesMark{last: x.changes.start})
 	x.changes.endEntry()
 	x.writes, x.lastPosting, x.ledger.ids = x.finished, x.ledger.entryStart, nil
+	x.reprieves.answers = nil
 }
 
 // Time is the latest stamp.
@@ -232,7 +236,10 @@ func (x *Executor) closeEntry() Entry {
 	x.endBlock(0)
 	x.raisePostingFloor()
 	x.finished, x.ledger.entryStart = x.writes, x.lastPosting
-	return Entry{Format: x.format, Times: x.times(), Writes: x.writes}
+	e := Entry{Format: x.format, Times: x.times(), Writes: x.writes}
+	x.endReprieves()
+	e.WaitlistSlots, e.WaitlistIncomplete = x.writeWaitlist()
+	return e
 }
 
 // Run runs one command, such as a Sweep, whole or not at all.
@@ -253,12 +260,15 @@ func (x *Executor) run(c *Command, reply *Reply) {
 		x.runInBlock(c, &before, reply)
 		if why := x.whyNoRoom(&before, reply); why != "" {
 			x.rollBack(&before)
-			*reply = Error("UNAVAILABLE " + why)
+			*reply, x.resending.stands = Error("UNAVAILABLE "+why), false
 		} else if reply.Kind != KindDeferred && !c.ReadOnly() {
 			x.writes++
-			if len(x.reprieves.byHold) > 0 {
-				x.endReprieves(&before, reply)
+			if x.resending.stands && len(x.waitlist.slots) > 0 {
+				x.noteAnswers(c, &before, reply)
 			}
+		}
+		if x.expiryPaused && !x.awaitsWaitlist() {
+			x.concludeAttempts(c)
 		}
 	}
 	x.endBlock(posting.BlockBytes)

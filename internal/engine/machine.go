@@ -49,6 +49,7 @@ type machine struct {
 
 	expiryPaused bool // see Times.ExpiryPaused
 	era          uint64
+	waitlist     waitlist
 	resending    resending
 	reprieves    reprieves
 
@@ -178,9 +179,9 @@ func panicMalformed(key, value []byte) {
 func (m *machine) execute(body []byte, reply *Reply) {
 	var o command.Operation
 	if o.Open(body); m.expiryPaused {
-		m.resending.noteAttempt(o)
+		m.noteAttempt(o)
 	}
-	if m.expiryPaused || len(m.reprieves.byHold) > 0 {
+	if m.keepsWaitlist() {
 		m.reprieves.note(o)
 	}
 	if !o.Code.OfMoney() {

@@ -80,10 +80,12 @@ func (m *machine) metered(c *Command, most int, before *savepoint, reply *Reply)
 	m.meter = meter{}
 	m.awaitsSweep, m.login, m.paidForNames = false, c.Login, c.PaidForNames()
 	m.meter.limit, m.meter.most = c.ValueLimit(), most
-	if m.expiryPaused || len(m.reprieves.byHold) > 0 {
-		m.resending.reason, m.resending.attempts, m.reprieves.uses = "", nil, nil
+	if m.keepsWaitlist() {
+		m.resending.reason, m.resending.attempts, m.resending.stands, m.reprieves.uses = "", nil, false, nil
 	}
-	m.execute(c.Body, reply)
+	if m.execute(c.Body, reply); m.awaitsWaitlist() && len(m.resending.attempts)+len(m.reprieves.uses) > 0 {
+		m.awaitsSweep = true
+	}
 	logged := reply.EncodedSize() + m.changes.charged(&before.changes)
 	total := max(m.meter.Total, logged)
 	undone := m.awaitsSweep || m.meter.short || total > most || m.meter.names > m.paidForNames
@@ -95,15 +97,10 @@ func (m *machine) metered(c *Command, most int, before *savepoint, reply *Reply)
 		*reply = Need{Longest: MaxValueBytes, Total: total}.Deferral()
 	} else if undone = m.resending.reason != ""; undone { // only now, since a command that ran short has skipped what a later part may need
 		m.rollBack(before)
-		m.reprieveHolds(before, most)
+		m.reprieveHolds(c, before, most)
 		*reply = replyPostponed(m.resending.reason)
 	}
-	if undone {
-		m.reprieves.uses = nil
-	}
-	if m.expiryPaused && m.ledger != nil && !m.ledger.outgrown() {
-		m.concludeAttempts(c, undone)
-	}
+	m.resending.stands = !undone
 }
 
 // undone is the reply to a command that could not run whole.

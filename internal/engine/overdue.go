@@ -60,7 +60,7 @@ func (m *machine) dependOnHolds() {
 	if m.expiryPaused {
 		m.postpone("its amount may change when a hold expires")
 	} else {
-		m.awaitsSweep = m.holdsOverdue
+		m.awaitsSweep = m.holdsOverdue || m.reprieves.ending()
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 // Restored gives the times at which a new cluster starts from a backup that has these. It needs format.Third.
 func (t Times) Restored() Times {
 	t.ExpiryPaused, t.Era = true, 0
+	t.WaitlistSlots, t.WaitlistIncomplete = 0, false // a backup leaves it out
 	t.FirstFork, t.LastFork = forksAfter(t.FirstFork, t.Postings)
 	return t
 }
@@ -43,4 +44,9 @@ func (x *Executor) BeginEra(active format.Version) {
 func (x *Executor) ExpiryPaused() bool { return x.expiryPaused }
 
 // ResumeExpiry lets holds expire again, by their original deadlines, and makes refusals final again.
-func (x *Executor) ResumeExpiry() { x.expiryPaused, x.resending = false, resending{} }
+func (x *Executor) ResumeExpiry() {
+	if len(x.resending.byID) > 0 {
+		removeAll[*postponed](&x.waitlist)
+	}
+	x.expiryPaused, x.resending = false, resending{}
+}

@@ -1,9 +1,11 @@
 package engine
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
+	"holdout/internal/codec"
 	"holdout/internal/engine/command"
 	"holdout/internal/engine/money"
 	"holdout/internal/posting"
@@ -13,20 +15,17 @@ import (
 // that goes on, as a pipeline does, the leader also postpones the commands that would shut a postponed one out, take its
 // money or miss it. It does not hold back other payments, since the postponed command may be waiting for just those.
 
-// resending is what a leader knows of the commands that it has postponed. It is not in the log.
+// resending is the index of the waitlist's postponed commands. Its hashes are keyed with the cluster's secret.
 type resending struct {
 	reason   string    // why the running command is postponed, if it is
 	attempts []attempt // of the running command
+	stands   bool      // the running command has not been undone
 
 	turns     int                     // counts the commands that have run
 	byID      map[string]*postponed   // those that are still undecided
-	byCommand map[uint64][]*postponed // by Command.Hash, the parts of each
+	byCommand map[uint64][]*postponed // the parts of each
 	queues    map[queueKey][]*postponed
-	bytes     int // that have been added to those
 }
-
-// maxPostponedBytes bounds that memory. Past it, whatever could overtake a postponed command waits until expiry is resumed.
-const maxPostponedBytes = 64 << 20
 
 // attempt is a command with an id, alone or as a part of a MULTI or a script.
 type attempt struct {
@@ -36,18 +35,39 @@ type attempt struct {
 }
 
 type postponed struct {
-	id      string
-	turn    int // the parts of one MULTI or script share theirs
-	needs   int64
-	decided bool
+	slotted
+	attempt
+	command    uint64 // the hash of the client's whole command
+	turn, part int    // the parts of one MULTI or script share their turn
+	decided    bool
+}
+
+func (p *postponed) appendRecord(b []byte) []byte {
+	b = codec.AppendInt(codec.AppendBytes(append(b, recordPostponed), p.id), p.needs)
+	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, p.command), p.turn), p.part)
+	for _, q := range p.queues {
+		b = codec.AppendUint(append(b, byte(q.claim)), q.hash)
+	}
+	return b
+}
+
+func readPostponed(r *codec.Reader) *postponed {
+	p := &postponed{attempt: attempt{id: r.Text(), needs: r.Int()}, command: r.Uint(), turn: int(r.Uint()), part: int(r.Uint())}
+	for r.Len() > 0 {
+		p.queues = append(p.queues, queueKey{claim(r.Byte()), r.Uint()})
+	}
+	return p
 }
 
 // queueKey selects the postponed commands that have one kind of claim on an account or an id.
 type queueKey struct {
 	claim claim
-	key   string
+	hash  uint64 // of the key, so that long names make no large record
 }
 
+func (m *machine) queueOf(c claim, key []byte) queueKey { return queueKey{c, m.secret.Hash(key)} }
+
+// claim is stored: add only at the end.
 type claim uint8
 
 const (
@@ -59,7 +79,7 @@ const (
 )
 
 // noteAttempt is called for each command that runs while expiry is paused.
-func (r *resending) noteAttempt(o command.Operation) {
+func (m *machine) noteAttempt(o command.Operation) {
 	if o.Code.Ids() == 0 || o.Code == command.OpLookup {
 		return
 	}
@@ -67,19 +87,19 @@ func (r *resending) noteAttempt(o command.Operation) {
 	a := attempt{id: string(id)}
 	switch o.Code {
 	case command.OpHold:
-		a.queues = append(a.queues, queueKey{grantsHold, a.id})
+		a.queues = append(a.queues, m.queueOf(grantsHold, id))
 	case command.OpAlter:
-		a.queues = append(a.queues, queueKey{altersAccount, string(o.Keys.Bytes())})
+		a.queues = append(a.queues, m.queueOf(altersAccount, o.Keys.Bytes()))
 	case command.OpCapture:
 		return // it claims nothing, and the id is that of its HOLD, which may yet need a place in the queues
 	case command.OpPostHold, command.OpAdjust, command.OpPostRefund:
 		o.Keys.Bytes()
 	}
 	for o.Keys.Left > 0 {
-		from, to := string(o.Keys.Bytes()), string(o.Keys.Bytes())
-		a.queues = append(a.queues, queueKey{debitsAccount, from}, queueKey{usesAccount, from}, queueKey{usesAccount, to})
+		from, to := o.Keys.Bytes(), o.Keys.Bytes()
+		a.queues = append(a.queues, m.queueOf(debitsAccount, from), m.queueOf(usesAccount, from), m.queueOf(usesAccount, to))
 	}
-	r.attempts = append(r.attempts, a)
+	m.resending.attempts = append(m.resending.attempts, a)
 }
 
 // orderDebit is called for each leg or hold that takes an amount of what the loaded payer has available, while expiry is paused.
@@ -90,14 +110,13 @@ func (m *machine) orderDebit(amount int64, forced bool) {
 	r, key, payer := &m.resending, m.ledger.from.key, &m.ledger.posting.From
 	affords := func(balance, debit int64) bool { return money.Affords(&payer.Terms, balance, debit) }
 	withHeld, own := payer.Available+payer.Held, &r.attempts[len(r.attempts)-1]
-	switch first := r.first(queueKey{awaitsExpiry, string(key)}); {
+	switch first := r.first(m.queueOf(awaitsExpiry, key)); {
 	case payer.Terms.Unlimited:
 	case forced:
 		m.waitBehind(debitsAccount, key)
 	case !affords(payer.Available, amount):
-		// The id of a HOLD cannot be given up, so a new one that deserves its refusal would hold others back for the whole pause.
-		if affords(withHeld, amount) && own.needs == 0 && !slices.Contains(own.queues, queueKey{grantsHold, own.id}) {
-			own.queues, own.needs = append(own.queues, queueKey{awaitsExpiry, string(key)}), amount
+		if affords(withHeld, amount) && own.needs == 0 {
+			own.queues, own.needs = append(own.queues, m.queueOf(awaitsExpiry, key)), amount
 		}
 	case first != nil && affords(withHeld, first.needs) && !affords(withHeld-amount, first.needs):
 		m.waitBehind(awaitsExpiry, key)
@@ -105,41 +124,61 @@ func (m *machine) orderDebit(amount int64, forced bool) {
 }
 
 // concludeAttempts updates the queues after a client's command has run or has been undone.
-func (m *machine) concludeAttempts(c *Command, undone bool) {
-	r, hash := &m.resending, c.Hash()
+func (m *machine) concludeAttempts(c *Command) {
+	r := &m.resending
+	if r.reason == "" && len(r.byID) == 0 {
+		return
+	}
+	hash := m.secret.Hash(c.Body)
 	r.turns++
-	for _, a := range r.attempts {
+	for part, a := range r.attempts {
 		switch p, decided := r.byID[a.id], m.recall([]byte(a.id), new(decision)); {
 		case p != nil && decided:
-			r.dequeue(p)
-		case p == nil && !decided && r.reason != "" && r.bytes <= maxPostponedBytes:
-			r.enqueue(a, hash)
+			m.dequeue(p)
+		case p == nil && !decided && r.reason != "" && !m.waitlist.incomplete():
+			p = &postponed{attempt: a, command: hash, turn: r.turns, part: part}
+			m.waitlist.add(p)
+			m.enqueue(p)
 		}
 	}
-	if !undone { // a script may have taken another branch, and then nobody will send the ids of the first again
+	if r.stands { // a script may have taken another branch, and then nobody will send the ids of the first again
 		for _, p := range r.byCommand[hash] {
-			r.dequeue(p)
+			m.dequeue(p)
 		}
 		delete(r.byCommand, hash)
 	}
 }
 
-func (r *resending) dequeue(p *postponed) {
+func (m *machine) dequeue(p *postponed) {
 	if !p.decided {
 		p.decided = true
-		delete(r.byID, p.id)
+		delete(m.resending.byID, p.id)
+		m.waitlist.remove(p)
 	}
 }
 
-func (r *resending) enqueue(a attempt, command uint64) {
+func (m *machine) enqueue(p *postponed) {
 	const entryBytes = 64
+	r := &m.resending
 	if r.byID == nil {
 		r.byID, r.byCommand, r.queues = map[string]*postponed{}, map[uint64][]*postponed{}, map[queueKey][]*postponed{}
 	}
-	p := &postponed{id: a.id, turn: r.turns, needs: a.needs}
-	r.byID[a.id], r.byCommand[command], r.bytes = p, append(r.byCommand[command], p), r.bytes+2*entryBytes+len(a.id)
-	for _, q := range a.queues {
-		r.queues[q], r.bytes = append(r.queues[q], p), r.bytes+entryBytes+len(q.key)
+	r.byID[p.id], r.byCommand[p.command] = p, append(r.byCommand[p.command], p)
+	for _, q := range p.queues {
+		r.queues[q] = append(r.queues[q], p)
+	}
+	m.waitlist.bytes += (3+len(p.queues))*entryBytes + len(p.id)
+}
+
+func (m *machine) inheritPostponed(all []*postponed) {
+	slices.SortFunc(all, func(a, b *postponed) int { return cmp.Or(a.turn-b.turn, a.part-b.part) })
+	for _, p := range all {
+		if !m.expiryPaused || m.resending.byID[p.id] != nil {
+			m.waitlist.remove(p)
+		} else {
+			m.resending.turns = p.turn
+			m.enqueue(p)
+		}
 	}
 }
 
@@ -159,10 +198,10 @@ func (m *machine) waitBehind(c claim, key []byte) {
 		return
 	}
 	r := &m.resending
-	first, own := r.first(queueKey{c, string(key)}), r.byID[r.attempts[len(r.attempts)-1].id]
+	first, own := r.first(m.queueOf(c, key)), r.byID[r.attempts[len(r.attempts)-1].id]
 	if first != nil && (own == nil || c == grantsHold || first.turn < own.turn) { // a RELEASE has the id of its HOLD
 		m.postpone(fmt.Sprintf("it must not overtake the command with the id %q", shownName([]byte(first.id))))
-	} else if r.bytes > maxPostponedBytes {
+	} else if m.waitlist.incomplete() {
 		m.postpone("too many commands are undecided to tell whether it would overtake one")
 	}
 }

@@ -1,11 +1,10 @@
 package engine
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"holdout/internal/lab/known"
+	"holdout/internal/format"
 )
 
 const (
@@ -64,18 +63,50 @@ func TestAReprieveEndsWithItsLastCommand(t *testing.T) {
 
 func TestNoReprieveOutlivesItsCommand(t *testing.T) {
 	for name, end := range map[string]func(*world){
-		"another leader runs it": func(w *world) { w.failOver(); w.expectCode("", thawPayee, firstDraw) },
-		"its id is released":     func(w *world) { w.expectCode("", "RELEASE first", thawPayee) },
+		"another leader runs it":     func(w *world) { w.failOver(); w.expectCode("", thawPayee, firstDraw) },
+		"its id is released":         func(w *world) { w.expectCode("", "RELEASE first", thawPayee) },
+		"its leader falls just then": func(w *world) { w.expectCode("", thawPayee, firstDraw); w.failOver() },
+		"it runs before a new leader has read the waitlist": func(w *world) {
+			w.resumeAndSweep()
+			w.expectCode("", thawPayee)
+			w.failOver()
+			w.executeAtOnce(mustParse(w.t, firstDraw))
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := newBankWithFrozenPayee(t, firstDraw)
+			w := newBankWithFrozenPayee(t)
+			w.x.Activate(format.Fourth)
+			w.expectCode("UNAVAILABLE", firstDraw)
 			end(w)
 			w.resumeAndSweep()
-			var seen error
-			if code := w.send("TRANSFER later a b 90"); code != "" {
-				seen = fmt.Errorf("a later payment gets %s", code)
-			}
-			known.Bug(t, "reprieve-outlives-its-command", "gets NOFUNDS", seen)
+			w.expectCode("", "TRANSFER later a b 90")
 		})
 	}
+}
+
+func TestNoPaymentIsRefusedJustAsAReprieveEnds(t *testing.T) {
+	w := newBankWithFrozenPayee(t, firstDraw)
+	w.resumeAndSweep()
+	w.expectCode("", thawPayee)
+	w.executeAtOnce(mustParse(t, "RELEASE first"))
+	for range 2 { // in the same entry, and in the next
+		if got := plain(w.executeAtOnce(mustParse(t, "TRANSFER later a b 90"))); got != "-UNAVAILABLE" {
+			t.Fatalf("before the sweep the payment gets %s", got)
+		}
+		w.commit()
+	}
+	w.expectCode("", "TRANSFER later a b 90")
+}
+
+func TestAReprieveEndsWhenItsScriptTakesAnotherBranch(t *testing.T) {
+	script, _ := Script([]byte(tipFromBonus+"; CAPTURE order; INCR orders"), words("tip order orders bonus a b"), nil, false)
+	w := newBankBeforeCheckout(t)
+	w.x.Interpret(withFallback{})
+	first := plain(w.do(script))
+	w.expectCode("", "TRANSFER topup a bonus 5")
+	if second := plain(w.do(script)); first != "-UNAVAILABLE" || second != "1" {
+		t.Fatalf("the script gets %s and then %s", first, second)
+	}
+	w.resumeAndSweep()
+	w.expect("BALANCE a", "[[95, 0]]")
 }

@@ -105,7 +105,7 @@ func TestAPostponedPaymentDelaysOnlyTheFreezeOfItsOwnAccounts(t *testing.T) {
 	w.expectCode("", "TRANSFER cheap a b 1", "OPEN other 0", "ALTER freeze-other other STATE FROZEN")
 	w.expectCode("", "RELEASE dear", "ALTER freeze a STATE FROZEN")
 
-	w.x.resending.bytes = maxPostponedBytes + 1
+	w.x.waitlist.bytes = maxWaitlistBytes + 1
 	w.expectCode("UNAVAILABLE", "TRANSFER late b a 1", "ALTER freeze-b b STATE FROZEN")
 	w.x.ResumeExpiry()
 	w.expectCode("BLOCKED", "TRANSFER late b a 1")
@@ -119,6 +119,7 @@ func TestNoLaterDebitTakesTheMoneyOfAPaymentThatWaitsToBeSentAgain(t *testing.T)
 		{rent, "POST fee FORCE LEGS a b 40"},
 		{"HOLD rent a b 70", "POST fee FORCE LEGS a b 40"},
 		{rent, refund, "TRANSFER gift a b 40"},
+		{"HOLD rent a b 70", "RELEASE rent", "TRANSFER gift a b 40"},
 		{rent, refund, "HOLD gift a b 40", "CAPTURE gift"},
 	} {
 		w := newRecoveredBank(t)
@@ -132,7 +133,7 @@ func TestNoLaterDebitTakesTheMoneyOfAPaymentThatWaitsToBeSentAgain(t *testing.T)
 func TestAWaitingPaymentHoldsBackNoDebitThatLeavesItsMoney(t *testing.T) {
 	w := newRecoveredBank(t)
 	w.expect("HOLD deposit a b 50 EX 5", "50")
-	w.expectCode("UNAVAILABLE", "HOLD declined a b 100", "TRANSFER rent a b 70")
+	w.expectCode("UNAVAILABLE", "HOLD declined a b 101", "TRANSFER rent a b 70")
 	w.expectCode("", "TRANSFER small a b 30", "POST chargeback FORCE LEGS b a 1")
 	w.expectCode("UNAVAILABLE", "TRANSFER more a b 2")
 	w.expectCode("", "RELEASE rent", "TRANSFER more a b 2")
@@ -140,19 +141,40 @@ func TestAWaitingPaymentHoldsBackNoDebitThatLeavesItsMoney(t *testing.T) {
 
 // The client goes on past UNAVAILABLE, and the leader that postponed its payment is gone.
 func TestNothingOvertakesAPaymentThatWaitsToBeSentAgain(t *testing.T) {
-	const rent = "TRANSFER rent a b 70"
+	for _, later := range []string{freezePayer, "TRANSFER gift a b 40", "POST fee FORCE LEGS a b 40"} {
+		w := newBankWithWaitingRent(t, format.Fourth)
+		w.failOver()
+		w.expectCode("UNAVAILABLE", later)
+		w.expectCode("", "RELEASE deposit")
+		w.x.ResumeExpiry()
+		w.expectCode("", waitingRent)
+	}
+}
+
+// The first time, the order was another client's top-up, the rent, a cashback for the rent, and the gift.
+// The client goes on past UNAVAILABLE, before the top-up has been sent again.
+func TestNoDebitOvertakesAPaymentThatWaitsForAnotherClient(t *testing.T) {
+	const rent = "TRANSFER rent a b 120"
 	w := newRecoveredBank(t)
-	w.expect("HOLD deposit a b 50 EX 5", "50")
-	w.expectCode("UNAVAILABLE", rent)
-	w.failOver()
-	w.send("ALTER freeze a STATE FROZEN")
-	w.expectCode("", "RELEASE deposit")
+	w.x.Activate(format.Fourth)
+	w.expectCode("UNAVAILABLE", rent, "POST back REFUND rent LEGS b a 40")
+	w.send("TRANSFER gift a b 40")
+	w.expectCode("", "OPEN bank 20", "TRANSFER topup bank a 20")
 	w.x.ResumeExpiry()
 	var seen error
 	if code := w.send(rent); code != "" {
 		seen = fmt.Errorf("the earlier payment ends as %s", code)
 	}
-	known.Bug(t, "resent-payment-is-overtaken", "ends as BLOCKED", seen)
+	known.Bug(t, "resent-payment-is-overtaken", "ends as NOFUNDS", seen)
+}
+
+// The state and the first three commands are those of the test above, but here the gift came first, from another client.
+func TestADebitThatAWaitingPaymentNeedsIsNotHeldBack(t *testing.T) {
+	const rent, refund = "TRANSFER rent a b 120", "POST back REFUND rent LEGS b a 40"
+	w := newRecoveredBank(t)
+	w.x.Activate(format.Fourth)
+	w.expectCode("UNAVAILABLE", rent, refund)
+	w.expectCode("", "TRANSFER gift a b 40", "OPEN bank 20", "POST thanks LEGS b a 40 bank a 20", rent, refund)
 }
 
 // A leader runs a lone payment on a path of its own, which world does not take.

@@ -47,6 +47,8 @@ func Sound(key, record []byte) (sound bool) {
 		return len(key) == streamKeyBytes && decodeStream(key, record).sound()
 	case NamespaceReplies:
 		decodeReplies(key, record)
+	case NamespaceWaiting:
+		decodeWaitItem(key, record)
 	case NamespaceLayout:
 		return len(record) >= layoutVersionBytes
 	case posting.Namespace:

@@ -115,6 +115,10 @@ type Times struct {
 	PostingFloor uint64 `json:"posting_floor,omitempty"`
 	// Gaps are the postings that no reader may be given. See JoinedWith.
 	Gaps posting.Gaps `json:"gaps,omitempty"`
+
+	// WaitlistSlots and WaitlistIncomplete tell a new leader of the waitlist: see waitlist.go. They are zero before format.Fourth.
+	WaitlistSlots      uint64 `json:"waitlist_slots,omitempty"`
+	WaitlistIncomplete bool   `json:"waitlist_incomplete,omitempty"`
 }
 
 // fields lists what was added after format.Second.
@@ -130,6 +134,8 @@ func (t *Times) fields(f *codec.Fields) {
 	codec.UintField(f, 10, &t.PostingTime)
 	codec.UintField(f, 11, &t.PostingFloor)
 	codec.TextField(f, 12, &t.Gaps)
+	codec.UintField(f, 13, &t.WaitlistSlots)
+	codec.BoolField(f, 14, &t.WaitlistIncomplete)
 }
 
 // setTimes puts the machine at a position of the log.

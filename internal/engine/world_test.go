@@ -104,8 +104,15 @@ func sortedEffects(e Entry) []Effect {
 	return slices.SortedStableFunc(slices.Values(e.Effects), func(a, b Effect) int { return bytes.Compare(a.Key, b.Key) })
 }
 
-// execute runs a command at the leader, and leaves the entry open.
+// execute runs a command at the leader, and leaves the entry open. The leader's own sweeps come first.
 func (w *world) execute(c Command) Reply {
+	for keys := w.x.OwnNominees(3); len(keys) > 0; keys = w.x.OwnNominees(3) {
+		w.executeAtOnce(Sweep(keys))
+	}
+	return w.executeAtOnce(c)
+}
+
+func (w *world) executeAtOnce(c Command) Reply {
 	w.fetch(func() [][]byte { return Missing([]Command{c}, w.x) })
 	return ReadReplies(codec.NewReader(AppendReplies(nil, []Reply{w.x.Run(c)})))[0]
 }

@@ -77,7 +77,7 @@ func (r *rig) elect(last logpos.Index) {
 	r.log = r.log[:last-1]
 	tail := Tail{Floor: r.applied, Entries: slices.Clone(r.log[r.applied-1:])}
 	if last > 1 {
-		tail.Last = engine.Entry{Times: engine.Times{Time: r.log[last-2].Time, Uptime: r.log[last-2].Uptime}, Writes: r.log[last-2].Writes}
+		tail.Last = engine.Entry{Times: r.log[last-2].Times, Writes: r.log[last-2].Writes}
 	}
 	r.seq = New(Config{Limits: r.limits, IDRetention: time.Hour, HashSecret: r.cluster.HashSecret, FirstFetch: uint64(r.now), Tail: tail, Resident: r, Clear: r.clear}, r, r.now)
 	r.now += time.Millisecond
@@ -113,7 +113,7 @@ func (r *rig) Propose(data []byte) (logpos.Index, error) {
 		r.t.Fatalf("time %d and %d writes follow time %d and %d writes", e.Time, e.Writes, r.log[n-1].Time, r.log[n-1].Writes)
 	}
 	r.stamped = e.Format
-	r.log = append(r.log, wire.Applied{Position: logpos.Position{Index: r.last() + 1}, Times: engine.Times{Time: e.Time, Uptime: e.Uptime}, Writes: e.Writes, Effects: e.Effects})
+	r.log = append(r.log, wire.Applied{Position: logpos.Position{Index: r.last() + 1}, Times: e.Times, Writes: e.Writes, Effects: e.Effects})
 	return r.last(), nil
 }
 

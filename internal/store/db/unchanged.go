@@ -44,13 +44,13 @@ func (u *Unchanged) Field(f *codec.Fields, tag byte) {
 }
 
 // IsClientsRecord is false for the records that are written whichever partitions are refused:
-// those of streams and of the layout, and the blocks of postings, which are placed by their numbers.
+// those of streams, of the layout and of the waitlist, and the blocks of postings, which are placed by their numbers.
 func IsClientsRecord(key []byte) bool {
 	if len(key) == 0 {
 		return true
 	}
 	switch key[0] {
-	case engine.NamespaceStream, engine.NamespaceReplies, engine.NamespaceLayout, stored.BlockNamespace:
+	case engine.NamespaceStream, engine.NamespaceReplies, engine.NamespaceLayout, engine.NamespaceWaiting, stored.BlockNamespace:
 		return false
 	}
 	return true

@@ -1,0 +1,118 @@
+package engine
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"holdout/internal/format"
+)
+
+const (
+	waitingRent = "TRANSFER rent a b 70"
+	freezePayer = "ALTER freeze a STATE FROZEN"
+)
+
+// newBankWithWaitingRent has a payment that waits for the money in a hold.
+func newBankWithWaitingRent(t *testing.T, v format.Version) *world {
+	w := newRecoveredBank(t)
+	w.x.Activate(v)
+	w.expect("HOLD deposit a b 50 EX 5", "50")
+	w.expectCode("UNAVAILABLE", waitingRent)
+	return w
+}
+
+func (w *world) expectNoWaitlist() {
+	w.t.Helper()
+	for key := range w.stored {
+		if key[0] == NamespaceWaiting {
+			w.t.Fatalf("the record %q is stored", key)
+		}
+	}
+	if w.last.WaitlistSlots != 0 || w.last.WaitlistIncomplete {
+		w.t.Fatalf("the last entry tells of a waitlist: %+v", w.last.Times)
+	}
+}
+
+func TestTheWaitlistIsStoredOnlyFromItsFormatOn(t *testing.T) {
+	w := newBankWithWaitingRent(t, format.Third)
+	w.expectNoWaitlist()
+	w.x.Activate(format.Fourth)
+	w.commit()
+	w.failOver()
+	w.expectCode("UNAVAILABLE", freezePayer)
+}
+
+func TestANewLeaderDefersOnlyCommandsWithIDsUntilItHasReadTheWaitlist(t *testing.T) {
+	w := newBankWithWaitingRent(t, format.Fourth)
+	w.failOver()
+	for line, deferred := range map[string]bool{freezePayer: true, "TRANSFER gift a b 40": true, "CAPTURE deposit": true, "INCR n": false, "BALANCE a": false} {
+		c := mustParse(t, line)
+		c.Chain = 1
+		if reply := w.executeAtOnce(c); (reply.Kind == KindDeferred) != deferred {
+			t.Errorf("%s gets %s", line, show(reply))
+		}
+	}
+}
+
+func TestAWaitlistThatIsNotYetWholeInTheLogLetsNothingOvertake(t *testing.T) {
+	w := newBankWithWaitingRent(t, format.Fourth)
+	w.expectCode("", "OPEN c 0")
+	for i := range waitlistBytesPerEntry / 1000 {
+		w.execute(mustParse(t, fmt.Sprintf("TRANSFER %01000d a b 200", i)))
+	}
+	w.expectCode("UNAVAILABLE", "TRANSFER last c b 1")
+	w.failOver()
+	w.expectCode("UNAVAILABLE", "ALTER freeze c STATE FROZEN")
+	w.resumeAndSweep()
+	w.expectCode("", "ALTER freeze c STATE FROZEN")
+	w.expectNoWaitlist()
+}
+
+func TestAPaymentThatIsUndoneForLackOfRoomKeepsItsTurn(t *testing.T) {
+	w := newBankWithWaitingRent(t, format.Fourth)
+	w.expectCode("", "RELEASE deposit")
+	w.x.RefuseGrowth("the disk is full")
+	w.expectCode("UNAVAILABLE", waitingRent)
+	w.x.RefuseGrowth("")
+	w.expectCode("UNAVAILABLE", freezePayer)
+}
+
+// One of two clusters changes its leader at random, and both get the same commands.
+func TestNoFailoverChangesAnAnswerWhileWritesAreSentAgain(t *testing.T) {
+	for seed := range uint64(60) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		steady, failing := newBankWithWaitingRent(t, format.Fourth), newBankWithWaitingRent(t, format.Fourth)
+		both := func(do func(*world)) { do(steady); do(failing) }
+		sent := []string{waitingRent}
+		for step := range 80 {
+			line := strings.NewReplacer("#", fmt.Sprint(step), "@", fmt.Sprint(random.IntN(step+1)), "%", fmt.Sprint(random.IntN(3)), "$", fmt.Sprint(1+random.IntN(60))).Replace([]string{
+				"TRANSFER i# a b $", "TRANSFER i# b a $", "POST i# FORCE LEGS a b 1", "HOLD h% a b $ EX 5", "POST i# HOLD h% KEEP LEGS a b $", "CAPTURE h%; TRANSFER i# b a $",
+				"ADJUST i# deposit $", "RELEASE i@", "ALTER i# b STATE FROZEN", "ALTER i# b STATE OPEN",
+			}[random.IntN(10)])
+			if random.IntN(2) == 0 {
+				line = sent[random.IntN(len(sent))]
+			}
+			if sent = append(sent, line); step == 50 {
+				both((*world).resumeAndSweep)
+			}
+			if random.IntN(3) == 0 {
+				failing.failOver()
+				failing.x.Activate(format.Fourth)
+			}
+			var seen [][]string
+			both(func(w *world) {
+				code := w.send(line)
+				w.sweep()
+				seen = append(seen, []string{code, show(w.do(mustParse(t, "BALANCE a b")))})
+			})
+			if !slices.Equal(seen[0], seen[1]) {
+				t.Fatalf("seed %d: after %q the answers are %q", seed, sent, seen)
+			}
+		}
+		both(func(w *world) { w.wait(2 * holdReprieve); w.wait(time.Second); w.expectNoWaitlist() })
+	}
+}

@@ -1,0 +1,36 @@
+package sequencer
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"holdout/internal/format"
+)
+
+func TestANewLeaderKnowsWhatWaitsToBeSentAgain(t *testing.T) {
+	r := newRig(t, noCache)
+	r.active = format.Fourth
+	s := r.register()
+	s.do("OPEN a 100", "OPEN b 0", "HOLD deposit a b 50 EX 1")
+	s.log[len(s.log)-1].ExpiryPaused = true // as after a restore
+	s.elect(s.last())
+	untouched := func(a answer) []answer { return []answer{a} }
+	postponed := func(line, reason string) {
+		t.Helper()
+		if text := string(s.insist(line, time.Second, untouched).Text); !strings.HasPrefix(text, "UNAVAILABLE") || !strings.Contains(text, reason) {
+			t.Fatalf("%s gets %q", line, text)
+		}
+	}
+	postponed("TRANSFER rent a b 70", "lacks the amount")
+	postponed("POST draw HOLD deposit LEGS a b 200", "lacks the amount")
+
+	s.elect(s.last())
+	postponed("TRANSFER gift a b 40", `must not overtake the command with the id "rent"`)
+	s.insist("RELEASE draw", time.Second, untouched)
+
+	s.elect(s.last())
+	s.seq.executor.ResumeExpiry()
+	s.pass(2 * time.Second)
+	s.want(s.insist("TRANSFER rent a b 70", time.Second, untouched), 30)
+}
