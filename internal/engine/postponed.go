@@ -120,8 +120,6 @@ func (m *machine) orderDebit(amount int64, forced bool) {
 		}
 	case first != nil && affords(withHeld, first.needs) && !affords(withHeld-amount, first.needs):
 		m.waitBehind(awaitsExpiry, key)
-	default:
-		m.waitBehind(debitsAccount, key)
 	}
 }
 
