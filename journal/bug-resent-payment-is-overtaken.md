@@ -1,27 +1,40 @@
 # A later command can overtake a payment that waits to be sent again
 
-**Partly fixed.** It takes a client that goes on past UNAVAILABLE, or new payments during the pause, and an operator who resumes expiry before the payment has succeeded. The runbook warns of each.
+**Fixed, but for a payment that waits for another client's write.** That takes a client that goes on past UNAVAILABLE, or new payments during the pause, and an operator who resumes expiry before the payment has succeeded.
 
 **Who found it.** The model that fixed [resending](bug-resending-spends-the-ids-of-dependent-payments.md), by reading.
 
 **How it shows.** A resent payment gets UNAVAILABLE. A later payment takes the money, or a freeze gets through after a failover. Once expiry is resumed, the first payment ends as NOFUNDS or BLOCKED, although it had been acknowledged.
 
-**Cause.** Only the clients know the original order. The leader remembers what it has postponed, but not in the log, and it held back no debit.
+**Cause.** Only the clients know the original order. The leader remembered what it had postponed, but not in the log, and it held back no debit.
 
-**The fix so far.** `orderDebit` holds back two kinds of debit. FORCE waits behind any postponed debit of its payer, since it may have left that account below its floor.
+**The first fix.** `orderDebit` holds back two kinds of debit. FORCE waits behind any postponed debit of its payer, since it may have left that account below its floor.
 Any other debit waits if it would leave too little for the first payment that lacks only its payer's held money. That cannot deadlock, as holding back every debit could, because such a payment needs only a RELEASE to get its money.
 
 We first guessed that only FORCE matters, since all the other debits had fitted once. But a payment's own refund may have funded the later debit, and the refund waits for the payment.
 
-**Cost.** During the pause, a new payment that deserves NOFUNDS can delay those debits until its id is released. Outside the pause there is none.
+**The second fix.** From format 8 the postponed commands are records, called the waitlist. Each has a numbered slot, and every log entry tells how many slots there are. A new leader reads them with sweeps of its own, and defers commands with ids until it has all.
+On real processes, a payment that waited through a restart of the whole cluster used to end as BLOCKED. Now the freeze waits, and the payment is made.
 
-**What is left, and what was tried.**
+- The records are written when an entry closes, and not by the command. A postponed command is undone, and would take them along.
+- An entry takes at most 256 KiB of them. If some are left, it says so, and a leader that starts from it holds back all that could overtake.
+- A record has hashes in place of account names, so a payroll makes no huge one.
+- A payment that succeeded and was then undone for a full disk used to lose its place. It no longer does.
+- A HOLD now holds back debits as a payment does. It had been left out because its id could not be given up, but [it can](bug-left-out-hold-blocks-a-freeze.md).
+
+**Cost.** During the pause, a new payment or HOLD that deserves NOFUNDS can delay its payer's debits until its id is given up. Each waiting payment takes about 100 bytes in the log.
+After a failover with a waitlist, payments wait for one more fetch. If that needs a store which is down and has no other copy, they wait until it returns or expiry is resumed. Outside the pause nothing waits.
+
+**Attempts that lost.**
 
 | case | attempt |
 |---|---|
-| A failover comes between the payment's last try and the later command | Commit 8c9f359f had a new leader hold back all that could overtake. The test then passed. But the first leader after a restore is a new one too, so no ALTER, ALL or FORCE could be sent again during any pause. A flag in the log for "something was waiting" would do the same after any failover |
-| The same | Logging each postponed command would be exact. A new leader would have to fetch up to 64 MiB of such records before it ran any ALTER. That is a new kind of stored data, and was not built |
-| The payment also waits for another client's write | Not built. That client may be waiting for the very debit that would be held back |
-| The payment is a HOLD | Left out. Its id cannot be released, so every new HOLD that is declined would stop its payer's resending for the whole pause, or until its id is [spent by hand](bug-left-out-hold-blocks-a-freeze.md) |
+| A failover | Commit 8c9f359f had a new leader hold back all that could overtake. But the first leader after a restore is a new one too, so no ALTER, ALL or FORCE could be sent again during any pause. A flag in the log for "something was waiting" would do the same after any failover |
+| The same | A record beside each account would need no reading in advance. But every payment would have to fetch two more keys, since keys are listed before it is known whether expiry is paused. It was not built |
+| The payment waits for another client's write | Commit ATTEMPT held back every debit behind a waiting one of its payer. That cures this case, and stops another for the whole pause, as below |
 
-**Tests.** `TestNoLaterDebitTakesTheMoneyOfAPaymentThatWaitsToBeSentAgain` and `TestAWaitingPaymentHoldsBackNoDebitThatLeavesItsMoney` fail without the fix. `TestNothingOvertakesAPaymentThatWaitsToBeSentAgain` has the failover, and is expected to fail.
+**Why the rest stays open.** An account has 100, its rent of 120 waits, and a gift of 40 arrives. If the gift came later, it must wait, or the top-up of 20 will not be enough. If it came earlier, the rent may need money that the gift's payee sends back, and then both would wait until the pause ends.
+The leader has the same state and the same commands in both histories. Holding the gift back also lets any new payment that deserves its refusal stop all debits of its payer.
+
+**Tests.** `TestNoLaterDebitTakesTheMoneyOfAPaymentThatWaitsToBeSentAgain`, `TestNothingOvertakesAPaymentThatWaitsToBeSentAgain` and `TestANewLeaderKnowsWhatWaitsToBeSentAgain` fail without the fixes. `TestNoFailoverChangesAnAnswerWhileWritesAreSentAgain` compares a cluster whose leader keeps changing with one whose leader stays.
+`TestNoDebitOvertakesAPaymentThatWaitsForAnotherClient` is expected to fail, and `TestADebitThatAWaitingPaymentNeedsIsNotHeldBack` needs the opposite reply.
