@@ -454,6 +454,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [balancer-hides-a-reset](bug-balancer-hides-a-reset.md) | behind HAProxy, a killed gateway looks like an orderly close (open) |
 | [examples-outlast-the-retention](bug-examples-outlast-the-retention.md) | the examples paid twice under a short `id_retention` |
 | [examples-stop-at-a-frozen-account](bug-examples-stop-at-a-frozen-account.md) | the examples retried BLOCKED, and dropped the later payments |
+| [examples-stop-at-noperm](bug-examples-stop-at-noperm.md) | the examples retried a payment that their role forbids, and dropped the later ones |
 | [sentinel-names-a-full-gateway](bug-sentinel-names-a-full-gateway.md) | Sentinel named a gateway that took no connections |
 | [wallet-cannot-capture-again](bug-wallet-cannot-capture-again.md) | a refused capture left the example wallet's money held |
 | [far-operator-skips-added-processes](bug-far-operator-skips-added-processes.md) | `cert status` passed while a removed user wrote, and `authority drop` cut off a site |

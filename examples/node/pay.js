@@ -26,9 +26,9 @@ const gateways = process.argv.slice(2).map(connect);
 // a broken connection and a failed login say nothing of earlier attempts.
 const refused = (error) => /^(NOFUNDS|NOACCOUNT|WRONGASSET|BLOCKED|IDCONFLICT)\b/.test(error.message);
 
-// A command that is at fault itself, such as a payment to the payer, so that sending it again cannot
-// help. A gateway also says ERR when it turns away a connection or a login, and another may not.
-const invalid = (error) => /^ERR (?!max number of clients|this gateway|AUTH)/.test(error.message);
+// A command that is at fault itself, such as a payment to the payer or one that the role forbids, so that
+// sending it again cannot help. A gateway also says ERR when it turns away a connection or a login, and another may not.
+const invalid = (error) => /^NOPERM the role payments |^ERR (?!max number of clients|this gateway|AUTH)/.test(error.message);
 
 // In seconds. It applies however long the window is.
 const longestRetry = 23 * 3600;

@@ -73,11 +73,12 @@ func installIORedis(t *testing.T) (dir string) {
 // and its gateway dies. Each payment must be reported, and made, exactly once.
 func payThroughFailures(t *testing.T, command ...string) {
 	d := demotest.Start(t, "--secure", "--no-delay", "--stores", "1")
-	succeed(t, "user", "add", "app", "--role", "read-write", "--dir", d.Dir)
+	succeed(t, "user", "add", "app", "--role", "payments", "--dir", d.Dir)
 	awaitKeys(t, d)
 	auditor, gateways := d.Client("lax"), d.Manifest().Gateways
 	expect(t, auditor, "OPEN alice 9007199254741093", 1) // more than a JavaScript number holds exactly
 	expect(t, auditor, "OPEN bob 0", 1)
+	expect(t, auditor, "OPEN mint 0 UNLIMITED", 1)
 
 	var loseReply atomic.Bool
 	ctx, cancel := context.WithTimeout(t.Context(), demotest.Patience)
@@ -113,6 +114,7 @@ func payThroughFailures(t *testing.T, command ...string) {
 	pay("p1 alice bob 10", "p1 posted 9007199254741083\n")
 	pay(fmt.Sprint("p0 alice bob 10 ", time.Now().Add(-24*time.Hour).Unix()), "p0 unresolved")
 	pay("p5 bob bob 1", "p5 invalid ERR")
+	pay("p5 mint bob 1", "p5 invalid NOPERM")
 	pay("p5 bob alice 41", "p5 refused NOFUNDS")
 	input.Close()
 	must(t, example.Wait())
