@@ -188,6 +188,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [previous-database-is-forgotten](bug-previous-database-is-forgotten.md) | a previous database was kept for ever, or was not offered to a rebuild that needed it |
 | [recover-drops-the-trusted-copy](bug-recover-drops-the-trusted-copy.md) | a recovery chose between a site's two copies without a look at their dispute |
 | [another-voters-file](bug-another-voters-file.md) | another log's segment, or another witness's state, was believed |
+| [old-bad-block-stops-a-catch-up](bug-old-bad-block-stops-a-catch-up.md) | a bad block in the last site's old ids stopped the cluster when a site returned that had them |
 | [two-damaged-copies](bug-two-damaged-copies.md) | two damaged copies did not mend each other, and an outdated one was deleted for a damaged one. **Open** where they cannot show that nothing is lost |
 | [wrong-file-put-back](bug-wrong-file-put-back.md) | another store's table or file of ids was believed |
 | [unreadable-store-file](bug-unreadable-store-file.md) | a bad sector kept a store from starting, and any unexplained error was taken for damage |

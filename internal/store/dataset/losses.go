@@ -45,6 +45,23 @@ func (l Losses) Common(other Losses) Losses {
 	return Losses{fingerprints: slices.DeleteFunc(slices.Clone(l.fingerprints), func(f uint64) bool { return !other.MayHave(f << ignoredBits) })}
 }
 
+// With adds one loss for each hash.
+func (l Losses) With(hashes []uint64) Losses {
+	l.fingerprints = slices.Sorted(slices.Values(slices.Concat(l.fingerprints, Lost(hashes).fingerprints)))
+	return l
+}
+
+// Without removes one loss for each hash. A fingerprint that was lost more often stays.
+func (l Losses) Without(hashes []uint64) Losses {
+	l.fingerprints = slices.Clone(l.fingerprints)
+	for _, hash := range hashes {
+		if i, found := slices.BinarySearch(l.fingerprints, hash>>ignoredBits); found {
+			l.fingerprints = slices.Delete(l.fingerprints, i, i+1)
+		}
+	}
+	return l
+}
+
 // Append encodes the losses, to the end of a frame.
 func (l Losses) Append(b []byte) []byte {
 	b = codec.AppendBool(b, l.Unknown)

@@ -18,3 +18,14 @@ func TestCommonLosses(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOldIDDoesNotStandInForALostOneWithItsFingerprint(t *testing.T) {
+	const old, later = 7<<ignoredBits | 1, 7<<ignoredBits | 2
+	inherited := []uint64{old}
+	if !Lost([]uint64{old}).Without(inherited).None() {
+		t.Error("an inherited id counts as lost")
+	}
+	if Lost([]uint64{old, later}).Without(inherited).None() || Lost([]uint64{later}).With([]uint64{old}).Without(inherited).None() {
+		t.Error("the later id does not count as lost")
+	}
+}

@@ -66,6 +66,15 @@ func (d *DB) Bequest() (cluster.PartitionSet, []logpos.Position) {
 	return parts.bequest(applied).Partitions, append(slices.Clone(parts.awaited), applied.Position)
 }
 
+// DurableBequest returns what an heir would find on the disk now.
+func (d *DB) DurableBequest() Inheritance {
+	state, err := d.ReadDurable()
+	if d.Check(err) != nil || state.Partitions == nil {
+		return Inheritance{}
+	}
+	return state.Partitions.bequest(state.Applied)
+}
+
 // An Heir describes a new database that is to inherit.
 type Heir struct {
 	Start    AppliedState

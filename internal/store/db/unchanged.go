@@ -89,9 +89,3 @@ func (d *DB) noteChanges(e *wire.Applied, hashes []uint64) {
 
 // KeepClientsRecords exempts those from Replaces.
 func (c *Chunk) KeepClientsRecords() { c.keepsClients = true }
-
-// DurableBequest returns the partitions that an heir would find on the disk now, and the index that their records are of.
-func (d *DB) DurableBequest() (cluster.PartitionSet, logpos.Index) {
-	in := d.DurablePartitions().bequest(AppliedState{Position: logpos.Position{Index: d.FlushedIndex()}})
-	return in.Partitions, in.From.Index
-}

@@ -17,8 +17,8 @@ func (a *Repairer) keptInDispute(ctx context.Context, old *db.DB, atLeast logpos
 		return kept
 	}
 	offered, positions := old.Bequest()
-	durable, index := old.DurableBequest()
-	disputed := layout.Disputed.Intersect(own.Suspect.Union(own.Trusted)).Intersect(own.Partitions).Intersect(offered).Intersect(durable)
+	durable := old.DurableBequest()
+	disputed := layout.Disputed.Intersect(own.Suspect.Union(own.Trusted)).Intersect(own.Partitions).Intersect(offered).Intersect(durable.Partitions)
 	if a.databases.IsOldImage(old) { // which is not the copy that was trusted
 		disputed = disputed.Without(own.Trusted)
 	}
@@ -26,7 +26,7 @@ func (a *Repairer) keptInDispute(ctx context.Context, old *db.DB, atLeast logpos
 		return kept
 	}
 	for answer := range a.peers.AskAll(ctx, a.peers.Holders(disputed), atLeast) {
-		unchanged := db.Filter(disputed, func(p cluster.Partition) bool { return answer.Unchanged.Since(p, index) })
+		unchanged := db.Filter(disputed, func(p cluster.Partition) bool { return answer.Unchanged.Since(p, durable.From.Index) })
 		if answer.Refusal != nil || unchanged.Len() == 0 {
 			continue
 		}

@@ -51,6 +51,33 @@ func (a *Repairer) planInheritance(ctx context.Context, old *db.DB, start db.App
 	return &db.Heir{Start: start, Lineage: lineage, Layout: parts.Layout, Assigned: parts.Assigned, Eligible: eligible, Kept: kept, Incarnations: old.Partitions().Incarnation}
 }
 
+// bequestToPatchWith returns the store's outdated database, and what that has with which a damaged source could be completed.
+// It is the previous one if the current one is unfinished, since that may have begun past all that the source has flushed.
+func (a *Repairer) bequestToPatchWith(current *db.DB) (*db.DB, db.Inheritance) {
+	layout, old := a.layout.Current(), current
+	if previous := a.databases.OpenPrevious(); current != nil && current.IsEmptyOrUnfinished() && previous != nil {
+		old = previous
+	}
+	if layout.Format < format.Fourth || old == nil || old.Quarantined() != nil || old.FlushedIndex() <= db.Genesis || a.databases.IsOldImage(old) {
+		return nil, db.Inheritance{}
+	}
+	in := old.DurableBequest()
+	offered, _ := old.Bequest()
+	in.Partitions = in.Partitions.Intersect(offered).Intersect(layout.PartitionsOf(a.self)).Without(layout.Ruled())
+	return old, in
+}
+
+// returnToPrevious gives up an unfinished database, and makes the previous one current again, so that the next rebuild inherits from that.
+func (a *Repairer) returnToPrevious(ctx context.Context, unfinished *db.DB) error {
+	a.Log.Warn("beginning the catch-up again from the previous database, since its only source is damaged")
+	return a.reopen(unfinished, func() error {
+		if err := a.setAside(ctx, unfinished); err != nil || !a.Dir.HasPrevious() {
+			return err
+		}
+		return a.Dir.Rename(a.Dir.Previous(), a.Dir.Current())
+	})
+}
+
 // lineageUpTo asks peers for the terms before a position, which every copy takes over. Otherwise, once all stores had been
 // replaced, none could prove the history of one that was away, and that one could never delete its previous database.
 func (a *Repairer) lineageUpTo(ctx context.Context, peers []cluster.Process, start logpos.Position) (lineage []logpos.Position) {

@@ -221,9 +221,18 @@ func (a *Repairer) rebuild(ctx context.Context, old *db.DB, mayGoBack bool) erro
 			start = own.At
 		}
 	}
-	var reading time.Duration // of the damaged copies, which get as long a rest
+	var reading time.Duration     // of the damaged copies, which get as long a rest
+	mustInherit := kept.Len() > 0 // a whole copy would give up its side of the dispute
 	if began := a.Clock.Monotonic(); err != nil && a.peers.MayPatch() && a.failedSurveys > 0 {
-		if lowest, why := a.peers.SurveyForPatches(ctx, wanted, own, atLeast); why == nil {
+		lowest, why := a.peers.SurveyForPatches(ctx, wanted, own, atLeast)
+		if outdated, in := a.bequestToPatchWith(old); why != nil && in.Partitions.Len() > 0 {
+			if at, failure := a.peers.SurveyForHeir(ctx, wanted, outdated, in, atLeast); failure == nil && outdated != old {
+				return a.returnToPrevious(ctx, old)
+			} else if failure != transfer.ErrNothingToPatch {
+				lowest, why, mustInherit = at, failure, true
+			}
+		}
+		if why == nil {
 			start, err = lowest, nil
 		} else if why != transfer.ErrNothingToPatch {
 			err, reading = fmt.Errorf("%w; %w", err, why), a.Clock.Monotonic()-began
@@ -249,7 +258,7 @@ func (a *Repairer) rebuild(ctx context.Context, old *db.DB, mayGoBack bool) erro
 	dispose := a.disposal(ctx, old)
 	if heir := a.planInheritance(ctx, old, start, parts, asked, kept); heir != nil {
 		dispose = a.inheriting(*heir, dispose)
-	} else if kept.Len() > 0 { // a whole copy would give up its side of the dispute
+	} else if mustInherit {
 		a.nextCopy = a.Clock.Monotonic() + a.Tuning.CopyRetry
 		return nil
 	}

@@ -9,6 +9,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
+	"holdout/internal/engine"
 	"holdout/internal/format"
 	"holdout/internal/logpos"
 	"holdout/internal/store/dataset"
@@ -26,7 +27,7 @@ import (
 
 // patchMode is the part of a request that asks a damaged copy for what it has of the cursor's phase. It
 // needs format.Second. After the chunks comes one more, whose cursor is finished, with the losses in place of records.
-// That cursor's block is the next phase of which the copy has anything, or zero.
+// That cursor's block is the next phase of which the copy has anything, or zero. For an heir, the copy's horizon precedes the losses.
 type patchMode uint8
 
 const (
@@ -43,7 +44,11 @@ func (s *sendJob) sendPatch() error {
 	if s.flush(); s.err != nil {
 		return s.err
 	}
-	return s.out.send(losses.Append(chunkHead{partition: s.partition, at: s.view.At.Index, next: cursor{phase: finished, block: uint64(s.following)}}.append(nil)))
+	last := chunkHead{partition: s.partition, at: s.view.At.Index, next: cursor{phase: finished, block: uint64(s.following)}}.append(nil)
+	if s.forHeir {
+		last = codec.AppendInt(last, s.view.At.Horizon())
+	}
+	return s.out.send(losses.Append(last))
 }
 
 // readPastDamage keeps to one view, since a damaged database does not change.
@@ -70,7 +75,16 @@ func (s *sendJob) readPastDamage() (losses dataset.Losses, err error) {
 		s.following = next
 	}
 	s.addBuffered(number)
+	walkRecent := func(visit func(block uint64, key, value []byte) bool) error {
+		return s.from.Check(v.Archive(number).WalkRecent(s.partition, s.after, 0, v.Archive(number).End(), visit))
+	}
+	if s.forHeir && walkRecent(func(uint64, []byte, []byte) bool { return s.sendIfDue() }) == nil { // any damage is in older files
+		return losses, walkRecent(func(_ uint64, key, value []byte) bool { return s.add(key, db.Record{Value: value}) })
+	}
 	losses, err = v.Archive(number).WalkPastDamage(s.partition, func(key, value []byte) bool { return s.add(key, db.Record{Value: value}) })
+	if err == nil && s.countsOldIDs(losses) {
+		return s.withReadableOldIDs(losses)
+	}
 	return losses, s.from.Check(err)
 }
 
@@ -79,6 +93,7 @@ type patchJob struct {
 	*Peers
 	request // its cursor moves with each chunk
 	copies  []cluster.Process
+	heir    *db.DB // has the inherited records, if the request is for an heir
 	// take gets the chunks, as one sound source would send them.
 	take func(head chunkHead, chunk *codec.Reader) error
 
@@ -156,7 +171,14 @@ func (w *patchJob) ask(ctx context.Context, peer cluster.Process) error {
 }
 
 func (w *patchJob) hearLosses(head chunkHead, chunk *codec.Reader) error {
+	var horizon engine.Uptime
+	if w.forHeir {
+		horizon = engine.Uptime(chunk.Int())
+	}
 	losses, err := dataset.ReadLosses(chunk)
+	if err == nil && w.countsOldIDs(losses) {
+		losses, err = w.withoutInheritedIDs(losses, horizon)
+	}
 	if err != nil {
 		return err
 	}
@@ -185,22 +207,49 @@ func (w *patchJob) stillLacking(chunk *codec.Reader) (*codec.Reader, error) {
 
 // provePatch is a dry run. It comes before anything is set aside, and before each real one,
 // whose ids would otherwise pile up for as long as it fails.
-func (s *Peers) provePatch(ctx context.Context, q request, copies []cluster.Process) error {
+func (s *Peers) provePatch(ctx context.Context, q request, copies []cluster.Process, heir *db.DB) error {
 	q.pull, q.patch = true, patchDryRun
-	return (&patchJob{Peers: s, request: q, copies: copies, take: func(chunkHead, *codec.Reader) error { return nil }}).run(ctx)
+	return (&patchJob{Peers: s, request: q, copies: copies, heir: heir, take: func(chunkHead, *codec.Reader) error { return nil }}).run(ctx)
 }
 
 // MayPatch reports whether the active format lets stores ask for patches.
 func (s *Peers) MayPatch() bool { return s.layout.Current().Format >= format.Second }
 
 // SurveyForPatches is survey for when damaged copies have to complete each other. It counts the store's own, if there is one.
-func (s *Peers) SurveyForPatches(ctx context.Context, wanted cluster.PartitionSet, own *db.Salvage, atLeast logpos.Index) (lowest db.AppliedState, err error) {
+func (s *Peers) SurveyForPatches(ctx context.Context, wanted cluster.PartitionSet, own *db.Salvage, atLeast logpos.Index) (db.AppliedState, error) {
+	lowest, unoffered, copies := s.findDamagedCopies(ctx, wanted, own, atLeast)
+	if len(copies) < 2 {
+		return db.AppliedState{}, ErrNothingToPatch
+	}
+	for p := range unoffered.All() {
+		if err := s.provePatch(ctx, request{since: lowest.Index, partition: p}, copies, nil); err != nil {
+			return db.AppliedState{}, err
+		}
+	}
+	return lowest, nil
+}
+
+// SurveyForHeir is survey for when what a store inherits from its outdated database has to complete a damaged copy.
+func (s *Peers) SurveyForHeir(ctx context.Context, wanted cluster.PartitionSet, old *db.DB, in db.Inheritance, atLeast logpos.Index) (db.AppliedState, error) {
+	lowest, unoffered, copies := s.findDamagedCopies(ctx, wanted, nil, atLeast)
+	if len(copies) == 0 || unoffered.Without(in.Partitions).Len() > 0 || lowest.Index < old.Applied().Index || lowest.Term.Era() != in.From.Term.Era() {
+		return db.AppliedState{}, ErrNothingToPatch
+	}
+	for p := range unoffered.All() {
+		if err := s.provePatch(ctx, request{since: lowest.Index, partition: p, after: in.From.Times, forHeir: true}, copies, old); err != nil {
+			return db.AppliedState{}, err
+		}
+	}
+	return lowest, nil
+}
+
+// findDamagedCopies also returns the lowest state among the offers, and the wanted partitions that none of them has.
+func (s *Peers) findDamagedCopies(ctx context.Context, wanted cluster.PartitionSet, own *db.Salvage, atLeast logpos.Index) (lowest db.AppliedState, unoffered cluster.PartitionSet, copies []cluster.Process) {
 	answers := slices.Collect(s.AskAll(ctx, s.PossibleSources(wanted, true), atLeast))
 	if own != nil {
 		answers = append(answers, Answer{Peer: s.self, Offer: Offer{At: own.At, Partitions: own.Sound}})
 	}
 	lowest.Index = db.Latest
-	var copies []cluster.Process
 	for _, o := range answers {
 		if o.Refusal != nil {
 			continue
@@ -212,15 +261,7 @@ func (s *Peers) SurveyForPatches(ctx context.Context, wanted cluster.PartitionSe
 			copies = append(copies, o.Peer)
 		}
 	}
-	if len(copies) < 2 {
-		return db.AppliedState{}, ErrNothingToPatch
-	}
-	for p := range wanted.All() {
-		if err := s.provePatch(ctx, request{since: lowest.Index, partition: p}, copies); err != nil {
-			return db.AppliedState{}, err
-		}
-	}
-	return lowest, nil
+	return lowest, wanted, copies
 }
 
 // ErrNothingToPatch says that a patch was not even tried.
@@ -240,6 +281,14 @@ func (m *scheduler) copiesToPatch(parts *db.PartitionState, p cluster.Partition)
 			copies = append(copies, s.Peer)
 		}
 	}
+	if len(copies) < 2 && !m.mayCompleteWith(parts.Inherited.Partitions.Has(p), m.states[p].oldIDs) {
+		return nil
+	}
 	slices.Sort(copies)
 	return copies
+}
+
+// mayCompleteWith reports whether the store's own old records of a partition may stand in for those that a damaged copy has lost.
+func (s *Peers) mayCompleteWith(inherited bool, oldIDs idComparison) bool {
+	return inherited && oldIDs != idsDiffer && s.layout.Current().Format >= format.Fourth
 }

@@ -57,12 +57,16 @@ func (p *pull) run(ctx context.Context) (err error) {
 		}
 	}
 	if p.copies != nil {
-		if err := p.provePatch(ctx, q, p.copies); err != nil {
+		q.forHeir = p.mayCompleteWith(p.inherited, p.oldIDs)
+		if p.oldIDs == idsDiffer {
+			q.after = engine.Times{}
+		}
+		if err := p.provePatch(ctx, q, p.copies, p.into); err != nil {
 			return err
 		}
 		q.patch = patchForReal
 		take := func(head chunkHead, chunk *codec.Reader) error { return w.write(ctx, head, chunk, p.replaceRange) }
-		return (&patchJob{Peers: p.Peers, request: q, copies: p.copies, take: take}).run(ctx)
+		return (&patchJob{Peers: p.Peers, request: q, copies: p.copies, heir: p.into, take: take}).run(ctx)
 	}
 	if p.in == nil {
 		if p.in, err = p.dial(ctx, p.peer); err != nil {

@@ -136,7 +136,7 @@ func (m *scheduler) step(ctx context.Context) error {
 		candidates := m.candidates(parts, p)
 		if len(candidates) == 0 {
 			sourceless.Add(p)
-			if copies := m.copiesToPatch(parts, p); len(copies) > 1 && m.freest([]*source{&m.patcher}) != nil {
+			if copies := m.copiesToPatch(parts, p); len(copies) > 0 && m.freest([]*source{&m.patcher}) != nil {
 				m.start(ctx, parts, p, &m.patcher, copies)
 			}
 		} else if s := m.freest(candidates); s != nil {

@@ -118,8 +118,10 @@ func (s *Sender) meetRequest(ctx context.Context, from cluster.Process, out *str
 			o.At, o.Partitions = only.At, only.Sound
 		}
 		o.Partitions, o.Durable = o.Partitions.Without(withheld), o.Durable.Without(withheld)
-		if q.wantsLastChanges && d.Quarantined() == nil {
+		if q.underWay && d.Quarantined() == nil {
 			o.lastChanges = d.LastChanges(d.Partitions().Readable(o.At.Index))
+		} else if q.underWay { // the copy may have begun past the last flush, before the damage was found
+			o.At = d.Applied()
 		}
 		if err != nil {
 			o.Durable = cluster.PartitionSet{} // it is about to give them up
@@ -130,7 +132,7 @@ func (s *Sender) meetRequest(ctx context.Context, from cluster.Process, out *str
 		if q.wantsSkew && err == nil {
 			o.skew = skewOf(d, q.after)
 		}
-		if q.wantsLineage && d.Quarantined() == nil {
+		if q.wantsLineage && (d.Quarantined() == nil || d.IsDamaged()) {
 			o.lineage = lineageOf(d)
 		}
 		return out.send(o.encode())

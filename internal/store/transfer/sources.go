@@ -75,7 +75,7 @@ func (m *scheduler) surveyIfDue(ctx context.Context, parts *db.PartitionState, s
 				q = askForOffer(db.Genesis)
 			}
 			if m.layout.Current().Format >= format.Fourth {
-				q.wantsSkew, q.wantsLastChanges, q.after = true, true, parts.Inherited.From.Times
+				q.wantsSkew, q.underWay, q.after = true, true, parts.Inherited.From.Times
 			}
 			m.tasks.Go(func() {
 				select {

@@ -134,8 +134,10 @@ type request struct {
 	horizon     engine.Uptime
 	// wantsSkew asks an offer for the skew of the records that follow after. It needs format.Fourth.
 	wantsSkew bool
-	// wantsLastChanges asks an offer for db.DB.LastChanges. It needs format.Fourth.
-	wantsLastChanges bool
+	// underWay says that the offer is for a copy which has begun, so that no data is given up on it. It needs format.Fourth.
+	underWay bool
+	// forHeir asks a patch to report no loss that precedes after: see inheritedids.go. It needs format.Fourth.
+	forHeir bool
 }
 
 func (q *request) fields(f *codec.Fields) {
@@ -151,7 +153,8 @@ func (q *request) fields(f *codec.Fields) {
 	codec.BoolField(f, 10, &q.comparesIDs)
 	codec.ValueField(f, 11, &q.horizon, codec.AppendInt, func(r *codec.Reader) engine.Uptime { return engine.Uptime(r.Int()) })
 	codec.BoolField(f, 12, &q.wantsSkew)
-	codec.BoolField(f, 13, &q.wantsLastChanges)
+	codec.BoolField(f, 13, &q.underWay)
+	codec.BoolField(f, 14, &q.forHeir)
 }
 
 // isMetAt reports whether a chunk with this cursor is the last of the answer.
@@ -234,7 +237,7 @@ type Offer struct {
 	Unchanged  db.Unchanged                // of the disputed partitions, though it withholds those
 	skew       skew                        // if that was asked for
 
-	lastChanges db.Unchanged // of all the partitions, if that was asked for
+	lastChanges db.Unchanged // of all the partitions, for a copy that is under way
 }
 
 func (o *Offer) fields(f *codec.Fields) {
