@@ -11,7 +11,7 @@ So stores whose `data/past` was removed by hand are refused, and always will be.
 | the store | why it had no past | now |
 |---|---|---|
 | is on a file system without hard links | it made no checkpoint, and logged a warning | **fixed.** It [refuses to start](../internal/store/storedir/links.go) |
-| had a disk too full for writes for 15 s | it gave its past up, so that deletions would free room | **fixed,** unless the reserve is used up: see below |
+| had a disk too full for writes for 15 s | it gave its past up, so that deletions would free room | **fixed,** unless it has under 5 MiB free: see below |
 | is more than 1 GiB of redo log ahead of a neighbour | the room for that is bounded | open |
 | was rebuilt, or repaired by the scrub, just before | it never had that partition as of the earlier position | open for the few seconds until its neighbours have logged as far |
 | has a damaged checkpoint or redo log | that was the only copy of those records as of the common position | open, but [damage now costs nothing before it](bug-torn-redo-tail.md) |
@@ -55,11 +55,27 @@ Release 1.2.0 chose the room. That bought writes for half a site with the cluste
 
 **The cost.** With fewer than three voters, deletions free no room in such a store until its neighbour is back. If it has the only copy of a partition, writes are refused until then, or until its disk is grown.
 
+## A reserve that something else has taken
+
+The past still went 15 s after the reserve had been nearly used up, with hundreds of megabytes free, and did not begin again until the reserve was back. We had reasoned that a store with no room cannot flush, and so could never advance its past.
+That holds only for a disk that is really full, and even that one need not give up a position which a neighbour may need. While fewer than three sites vote, the rules are now these:
+
+- The past goes only if the disk is full, or if it has been stuck for 90 s and takes the last of the reserve.
+- Even then it stays until neighbours with all the other partitions have flushed as far as this store. Of two full stores, the one that is behind therefore gives way first.
+- It begins again as soon as there is room for a checkpoint.
+
+**The cost.** Beside a neighbour that is down, such a store can fill its disk and stop following its log, until the neighbour is back or room is made.
+`TestAStoreWhoseReserveWasTakenCanBeRecovered` was the expected failure. It and `TestAStoreThatLongLacksItsReserveBeginsItsPastAgainOnceFewSitesVote` fail without these rules, and `TestDeletionsMakeRoomAtTheLastSiteWithoutTheReserve` shows that deletions still free the disk.
+
 ## What is open
 
-The past still goes if the reserve itself is used up. A store with no room cannot flush, so it could never advance its past again. The other open rows of the first table are unchanged.
+| the store | why we give up |
+|---|---|
+| has under 5 MiB free | It has no room for a checkpoint, and must still flush deletions, or its disk would stay full for good |
+| is over 1 GiB of redo log ahead of a neighbour that lags | Any bound can be passed. We did not raise it to the free space, because a store reads its whole redo log when it starts |
+| has a damaged checkpoint, or has only just been rebuilt | It has no copy of the earlier state |
 
 Once the past is gone, no recovery is possible. Let one write set `a` and `b`, which are on two stores. The first store has applied it, and has forgotten the old `a`. The second has never seen the new `b`. Clusters that differ in just those two values leave the same two disks, so neither the state before the write nor the one after it can be computed from them.
 
-**Tests.** `TestAStoreWhoseReserveWasTakenCanBeRecovered` is the expected failure. `TestAStoreThatNeededTheRoomOfItsPastCanBeRecovered` was that before, and now passes. `TestAStoreRefusesAFileSystemWithoutHardLinks` covers hard links.
+**Tests.** `TestAStoreWithNoRoomForACheckpointCanBeRecovered` is the expected failure. `TestAStoreThatNeededTheRoomOfItsPastCanBeRecovered` was that at first, and now passes. `TestAStoreRefusesAFileSystemWithoutHardLinks` covers hard links.
 `TestNearlyFullStoresThatCrashApartComeToOneState` and `TestDeletionsMakeRoomWhileThePastIsKept` fail without the reserve. `TestDeletionsMakeRoomBesideANeighbourThatIsDown` and `TestDeletionsMakeRoomAtTheLastSiteOnceTheNeighbourIsBack` show that the past does not keep a disk full for good.

@@ -181,19 +181,64 @@ func testDeletionsMakeRoomAtTheLastSiteOnceTheNeighbourIsBack(t *testing.T) {
 	c.eventually("it has room", func() bool { c.idle(1); return !c.stores[0].report().ShortOfSpace() })
 }
 
-// Another program takes half of what the disk had free.
-func TestAStoreWhoseReserveWasTakenCanBeRecovered(t *testing.T) {
-	simtest.Run(t, testAStoreWhoseReserveWasTakenCanBeRecovered)
-}
-
-func testAStoreWhoseReserveWasTakenCanBeRecovered(t *testing.T) {
+// newLastSiteWithoutReserve has another program take half of what the first store's disk had free.
+func newLastSiteWithoutReserve(t *testing.T) *siteOnSmallDisks {
 	c := newSiteOnSmallDisks(t, littleRoom)
 	c.log("two").fewVoters.Store(true)
 	c.disks[0].capacity.Store(c.disks[0].used() + littleRoom/2)
-	c.crashApart(c.deletions[:300], 2*checkpoint.StuckFlushes)
-	var seen error
-	if _, shares := c.plan(c.stores); shares == nil {
-		seen = errors.New("two intact stores have no position in common")
-	}
-	known.Bug(t, "no-common-position", "no position in common", seen)
+	return c
+}
+
+func TestAStoreWhoseReserveWasTakenCanBeRecovered(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		c := newLastSiteWithoutReserve(t)
+		c.crashApart(c.deletions[:300], 2*checkpoint.StuckFlushes)
+		c.expectSiteAt(c.stores, c.recoverFrom(c.stores))
+	})
+}
+
+func TestAStoreThatLongLacksItsReserveBeginsItsPastAgainOnceFewSitesVote(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		c := newSiteOnSmallDisks(t, littleRoom)
+		c.fillFirstDisk()
+		c.log("two").fewVoters.Store(true)
+		c.disks[0].capacity.Store(c.disks[0].used() + littleRoom/2)
+		c.idle(checkpoint.IdleFlushes)
+		c.crashApart(c.deletions[:300], 2*checkpoint.StuckFlushes)
+		c.expectSiteAt(c.stores, c.recoverFrom(c.stores))
+	})
+}
+
+func TestDeletionsMakeRoomAtTheLastSiteWithoutTheReserve(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		c := newLastSiteWithoutReserve(t)
+		c.idle(2 * checkpoint.StuckFlushes)
+		c.Add(c.deletions[:800]...)
+		c.eventually("it has room", func() bool { c.idle(1); return !c.stores[0].report().ShortOfSpace() })
+	})
+}
+
+// fillFirstDisk leaves it too little for a flush, and waits until its store has given up its past.
+func (c *siteOnSmallDisks) fillFirstDisk() {
+	set := checkpoint.Of(c.stores[0].databases.Current())
+	c.eventually("it has given up its past", func() bool {
+		c.disks[0].capacity.Store(c.disks[0].used() + storedir.LeastFree/2)
+		c.idle(1)
+		return set.IsOutOfSpace() && len(set.List()) == 0
+	})
+}
+
+// The disk was full, and then has room for a few flushes, but not for a checkpoint.
+func TestAStoreWithNoRoomForACheckpointCanBeRecovered(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		c := newLastSiteWithoutReserve(t)
+		c.fillFirstDisk()
+		c.disks[0].capacity.Store(c.disks[0].used() + 3*storedir.LeastFree)
+		c.crashApart(c.deletions[:10], 2*checkpoint.StuckFlushes)
+		var seen error
+		if _, shares := c.plan(c.stores); shares == nil {
+			seen = errors.New("two intact stores have no position in common")
+		}
+		known.Bug(t, "no-common-position", "no position in common", seen)
+	})
 }

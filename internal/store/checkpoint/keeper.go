@@ -55,8 +55,8 @@ func (k *Keeper) Run(ctx context.Context) {
 		// need them.
 		fed := k.host.LogSilence() < k.Tuning.KeepVersions || d.OutOfSpace()
 		shortOfSpace := d.IsDiskFull() || k.host.Report().ShortOfSpace()
-		mustGo := k.mustGiveUp(&reserve, d, shortOfSpace)
-		if !shortOfSpace || !mustGo && !d.IsLowOnSpace(d.FreeSpace()) {
+		mustGo := k.mustGiveUp(ctx, &reserve, d, shortOfSpace)
+		if !shortOfSpace || !mustGo && s.hasRoomToBegin() {
 			s.outOfSpace.Store(false)
 		} else if fed && mustGo && !s.outOfSpace.Swap(true) {
 			k.Log.Warn("giving up the checkpoints until the disk has room", "their_bytes", s.exclusiveBytes(), "free_bytes", d.FreeSpace(), "data_bytes", d.DiskBytes())

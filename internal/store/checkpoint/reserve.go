@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"holdout/internal/clock"
+	"holdout/internal/cluster"
 	"holdout/internal/store/db"
 	"holdout/internal/store/storedir"
 )
@@ -18,7 +19,9 @@ import (
 // Deletions must be able to free space, so the checkpoints and the redo log are given up in two cases:
 //   - The reserve itself is nearly used up, as when another program fills the disk.
 //   - They cannot advance, as when a neighbour is down, and they are the only reason why writes are refused.
-//     That is not done while fewer than three sites vote: they may then have the cluster's only whole state.
+//
+// While fewer than three sites vote they may have the cluster's only whole state. They then go only if the disk is full, or
+// if they are stuck and take the last of the reserve, and never while a neighbour may stand before the store's last flush.
 //
 // journal/bug-no-common-position.md has the alternatives.
 
@@ -38,7 +41,7 @@ type reserveWatch struct {
 }
 
 // mustGiveUp reports whether the space of the set is needed.
-func (k *Keeper) mustGiveUp(w *reserveWatch, d *db.DB, shortOfSpace bool) bool {
+func (k *Keeper) mustGiveUp(ctx context.Context, w *reserveWatch, d *db.DB, shortOfSpace bool) bool {
 	now, every := k.Clock.Monotonic(), k.Tuning.FlushEvery
 	if !shortOfSpace {
 		w.ampleAt, w.movingAt = now, now
@@ -52,8 +55,30 @@ func (k *Keeper) mustGiveUp(w *reserveWatch, d *db.DB, shortOfSpace bool) bool {
 	if !d.IsDiskFull() && (!d.IsLowOnSpace(d.FreeSpace()) || taken < storedir.LeastFree) {
 		w.ampleAt = now
 	}
-	stuck := now-w.movingAt > StuckFlushes*every && !s.indispensable.Load()
-	return now-w.ampleAt > LowSpaceFlushes*every || stuck && k.Dir.Room()+taken >= int64(k.host.Report().Headroom())
+	scarce, stuck := now-w.ampleAt > LowSpaceFlushes*every, now-w.movingAt > StuckFlushes*every
+	if s.indispensable.Load() {
+		return scarce && (stuck || d.IsDiskFull()) && (s.outOfSpace.Load() || k.neighboursHavePassed(ctx, d))
+	}
+	return scarce || stuck && k.Dir.Room()+taken >= int64(k.host.Report().Headroom())
+}
+
+// neighboursHavePassed reports whether no recovery could need the store to go back before its last flush.
+// A neighbour that does not answer may stand anywhere, so it counts only if the site is whole without it.
+func (k *Keeper) neighboursHavePassed(ctx context.Context, d *db.DB) bool {
+	flushed := d.FlushedIndex()
+	passed := d.DurablePartitions().Readable(flushed)
+	for _, ranges := range k.host.NeighbourRanges(ctx) {
+		if newest := ranges[len(ranges)-1]; newest.Through.Index >= flushed {
+			passed = passed.Union(newest.Partitions)
+		}
+	}
+	return passed == cluster.AllPartitions()
+}
+
+// hasRoomToBegin reports whether a set that was given up should be kept again.
+func (s *Set) hasRoomToBegin() bool {
+	free := s.db.FreeSpace()
+	return !s.db.IsLowOnSpace(free) || s.indispensable.Load() && free >= leastFreeForCheckpoint
 }
 
 // SetIndispensable takes the log's word on whether the set must be kept even if writes are refused for want of its room.

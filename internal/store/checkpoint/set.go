@@ -47,6 +47,8 @@ const (
 	// A checkpoint is made after each flush if so much would be replayed, and otherwise after IdleFlushes.
 	checkpointAtBytes = 16 << 20
 	IdleFlushes       = 12
+
+	leastFreeForCheckpoint = 4 * storedir.LeastFree
 )
 
 // A Set is the checkpoints and the redo log of one database.
@@ -225,7 +227,7 @@ func (s *Set) remove(name string) {
 func (s *Set) makeCheckpoint() {
 	d := s.db
 	state, err := d.ReadDurable()
-	if err != nil || state.Partitions == nil || state.Partitions.Rebuilding || d.FreeSpace() < 4*storedir.LeastFree {
+	if err != nil || state.Partitions == nil || state.Partitions.Rebuilding || d.FreeSpace() < leastFreeForCheckpoint {
 		return
 	}
 	c := Checkpoint{state.Applied, state.Partitions.Readable(state.Applied.Index).Intersect(d.Partitions().HeldIn(state.Partitions))}
