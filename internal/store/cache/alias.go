@@ -7,7 +7,7 @@ import (
 
 const (
 	// longKeyBytes leaves room in a record for the head of a large value, or an account.
-	longKeyBytes = maxRecordBytes - 40
+	longKeyBytes = smallRecordBytes - 40
 	aliasMark    = 0
 )
 

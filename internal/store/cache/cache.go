@@ -1,10 +1,10 @@
 // Package cache keeps the latest values of small records in a table outside
-// Go's heap, so that a read costs two cache misses and the collector nothing.
+// Go's heap, so that a read costs a few cache misses and the collector nothing.
 //
 // It holds one version of a record, yet serves reads at any index of the log.
 // The applier tells it of every write before that write can be read, and each
-// bucket remembers the index of its last. A bucket that has not changed since
-// the reader's index is as it was then; of any other the cache knows nothing.
+// bucket remembers the index of the last one to each class of its keys. A class that has not
+// changed since the reader's index is as it was then; of any other the cache knows nothing.
 package cache
 
 import (
@@ -24,7 +24,7 @@ import (
 
 const (
 	// maxRows keeps a shard small enough to be doubled under its lock.
-	maxRows = 512
+	maxRows = 128
 
 	// minBytes is the size of the smallest cache.
 	minBytes = maxRows * bucketBytes
@@ -113,15 +113,26 @@ func (c *Cache) lock(hash uint64) (*shard, *bucket) {
 // PrefetchBatch is how many buckets the processor's nearest cache holds with ease.
 const PrefetchBatch = 32
 
-// Prefetch brings some buckets into the processor's cache, all at once. Taking
-// a lock waits for memory, so Get and Put would fetch them one after another.
-// It reads without the locks, and makes no use of what it reads.
+// Prefetch brings the headers of up to PrefetchBatch buckets into the processor's cache, all at once, and then
+// the likely records. Taking a lock waits for memory, so Get and Put would fetch them one after another.
+// It reads without the locks, and no answer depends on what it reads.
 func (c *Cache) Prefetch(hashes []uint64) {
 	var sum uint8
-	for _, hash := range hashes {
+	var buckets [PrefetchBatch]*bucket
+	for n, hash := range hashes {
 		i := c.shardOf(hash)
 		b := c.bucket(i, rowOf(hash, c.shards[i].rows.Load()))
-		sum += b.count + b.data[0] + b.data[64] + b.data[128]
+		buckets[n] = b
+		sum += uint8(b.changed[0]) + b.count + uint8(b.starts[0]+b.starts[slots])
+	}
+	var starts [PrefetchBatch]int
+	for n, hash := range hashes {
+		starts[n] = int(buckets[n].starts[buckets[n].nextWithTag(0, tagOf(hash))])
+	}
+	for n := range hashes {
+		const usualRecordBytes = 32
+		likely := buckets[n].data[min(starts[n], dataBytes-usualRecordBytes):]
+		sum += likely[0] + likely[usualRecordBytes-1]
 	}
 	runtime.KeepAlive(sum)
 }
@@ -142,7 +153,7 @@ func (c *Cache) Get(dst, key []byte, hash uint64, at logpos.Index) ([]byte, Answ
 	key = filedAs(key, hash)
 	s, b := c.lock(hash)
 	defer s.mu.Unlock()
-	if b.changed > at {
+	if b.lastWrite(tagOf(hash)) > at {
 		return dst, Unknown
 	}
 	if slot, record := b.find(key, tagOf(hash)); record != nil {
@@ -162,8 +173,7 @@ func (c *Cache) Put(key []byte, hash uint64, value []byte, index logpos.Index) {
 	s, b := c.lock(hash)
 	defer s.mu.Unlock()
 	before := b.load()
-	b.changed = index
-	b.put(key, tagOf(hash), value)
+	b.put(key, tagOf(hash), value, index)
 	c.noteLoad(s, hash, b.load()-before)
 }
 
@@ -173,7 +183,7 @@ func (c *Cache) Offer(key []byte, hash uint64, value []byte, at logpos.Index) {
 	c.offer(key, hash, value, at, true)
 }
 
-// Fill is Offer for a record that nobody has asked for, so it evicts nothing.
+// Fill is Offer for a record that nobody has asked for, so it evicts nothing, and takes only a small one.
 func (c *Cache) Fill(key []byte, hash uint64, value []byte, at logpos.Index) {
 	c.offer(key, hash, value, at, false)
 }
@@ -206,7 +216,7 @@ func (c *Cache) Forget(partitions cluster.PartitionSet, pause func()) {
 	}
 }
 
-func (c *Cache) offer(key []byte, hash uint64, value []byte, at logpos.Index, evict bool) {
+func (c *Cache) offer(key []byte, hash uint64, value []byte, at logpos.Index, wasRead bool) {
 	key = filedAs(key, hash)
 	s, b := c.lock(hash)
 	defer s.mu.Unlock()
@@ -215,7 +225,7 @@ func (c *Cache) offer(key []byte, hash uint64, value []byte, at logpos.Index, ev
 		return
 	}
 	size := recordBytes(key, value)
-	if b.forgotten > at || size > maxRecordBytes || !evict && !b.fits(size) {
+	if min(b.forgotten, b.lastWrite(tagOf(hash))) > at || size > maxRecordBytes || !wasRead && (size > smallRecordBytes || !b.fits(size)) {
 		b.omitted |= omissionBit(tagOf(hash))
 		return
 	}

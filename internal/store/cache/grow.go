@@ -9,7 +9,7 @@ import (
 const (
 	// growAtBytes is the mean load of a bucket at which a shard doubles. It is low,
 	// so that hardly a bucket overflows while there is memory left.
-	growAtBytes    = dataBytes / 3
+	growAtBytes    = dataBytes / 2
 	prepareAtBytes = growAtBytes * 3 / 4
 	hugePageBytes  = 2 << 20
 )

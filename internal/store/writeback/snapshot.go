@@ -80,9 +80,10 @@ func (list *snapshotList) newestBefore(index logpos.Index) generation {
 
 // Get reports whether the table has a key, and returns its value, which is nil for a deletion.
 func (s *Snapshot) Get(shard uint32, key []byte, hash uint32) (value []byte, found bool) {
-	s.table.mu.RLock()
-	defer s.table.mu.RUnlock()
-	if in := &s.table.shards[shard]; len(in.slots) > 0 {
+	in := &s.table.shards[shard]
+	in.mu.RLock()
+	defer in.mu.RUnlock()
+	if len(in.slots) > 0 {
 		if _, r := in.find(key, hash, s.generation); r != nil {
 			return r.value(), true
 		}
@@ -92,9 +93,10 @@ func (s *Snapshot) Get(shard uint32, key []byte, hash uint32) (value []byte, fou
 
 // MayHave reports false only if no key of a shard has the hash.
 func (s *Snapshot) MayHave(shard, hash uint32) bool {
-	s.table.mu.RLock()
-	defer s.table.mu.RUnlock()
-	slots := s.table.shards[shard].slots
+	in := &s.table.shards[shard]
+	in.mu.RLock()
+	defer in.mu.RUnlock()
+	slots := in.slots
 	for i, mask := int(hash), len(slots)-1; mask > 0 && slots[i&mask] != 0; i++ {
 		if uint32(slots[i&mask]>>32) == hash {
 			return true
@@ -121,9 +123,10 @@ func (s *Snapshot) Range(firstShard, lastShard uint32, low, high []byte) *Cursor
 
 func (c *Cursor) fill() {
 	for t := c.snapshot.table; len(c.rest) == 0 && c.nextShard <= c.lastShard; c.nextShard++ {
-		t.mu.RLock()
-		c.sorter.collect(t.shards[c.nextShard].data, c.snapshot.generation, c.low, c.high)
-		t.mu.RUnlock()
+		in := &t.shards[c.nextShard]
+		in.mu.RLock()
+		c.sorter.collect(in.data, c.snapshot.generation, c.low, c.high)
+		in.mu.RUnlock()
 		c.rest = c.sorter.sort()
 	}
 }

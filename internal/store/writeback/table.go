@@ -24,7 +24,6 @@ import (
 // Writes come in generations, each from Begin to End. Only one goroutine at a time may call the methods
 // that write, or Bytes, Count, IsExhausted and Sorted. Any number may call Snapshot and Current beside it.
 type Table struct {
-	mu     sync.RWMutex // guards the shards' contents
 	shards []shard
 	bytes  int64
 	count  int
@@ -44,11 +43,14 @@ const (
 	never generation = math.MaxUint16
 
 	minSlots = 16
-	// writesPerLock is few enough that their slots stay in the processor's cache, and that readers hardly wait.
-	writesPerLock = 32
+	// writesPerPrefetch is few enough that their slots stay in the processor's cache.
+	writesPerPrefetch = 32
 )
 
 type shard struct {
+	// mu guards the contents. A cursor holds it while it goes through the shard. With one lock
+	// for the table, the writer would wait for that, and every read would wait behind the writer.
+	mu sync.RWMutex
 	// slots is a hash table with linear probing. A slot that is in use has a record's hash in its upper half, and one more
 	// than its offset in the lower. A key has several slots while snapshots need its older records.
 	slots      []uint64
@@ -111,15 +113,16 @@ func (t *Table) Successor() *Table {
 
 // inherit leaves the shards that were mostly empty to the collector, so that the memory follows the load.
 func (t *Table) inherit(previous *Table) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for i, old := range previous.shards {
+	for i := range previous.shards {
+		old, s := &previous.shards[i], &t.shards[i]
+		s.mu.Lock()
 		if 2*len(old.data) > cap(old.data) {
-			t.shards[i].data = old.data[:0]
+			s.data = old.data[:0]
 		}
 		if 4*old.usedSlots > len(old.slots) {
-			t.shards[i].spareSlots = old.slots
+			s.spareSlots = old.slots
 		}
+		s.mu.Unlock()
 	}
 }
 
@@ -164,13 +167,11 @@ type Ref struct {
 
 // Put copies some writes into the table, in order.
 func (t *Table) Put(writes []Write) {
-	for some := range slices.Chunk(writes, writesPerLock) {
+	for some := range slices.Chunk(writes, writesPerPrefetch) {
 		t.prefetch(some)
-		t.mu.Lock()
 		for i := range some {
 			t.put(&some[i])
 		}
-		t.mu.Unlock()
 	}
 }
 
@@ -184,7 +185,7 @@ func (t *Table) prefetch(writes []Write) {
 			sum += slots[first&(len(slots)-1)] + slots[(first+likelyProbes)&(len(slots)-1)]
 		}
 	}
-	var records [writesPerLock][]byte
+	var records [writesPerPrefetch][]byte
 	for i := range writes {
 		s := &t.shards[writes[i].Ref.Shard]
 		records[i] = s.data[s.likelyOffset(writes[i].Hash):cap(s.data)]
@@ -209,6 +210,8 @@ func (s *shard) likelyOffset(hash uint32) int {
 
 func (t *Table) put(w *Write) {
 	s := &t.shards[w.Ref.Shard]
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	if 4*s.usedSlots >= 3*len(s.slots) {
 		t.bytes += s.growSlots()
 	}
@@ -286,9 +289,10 @@ func (s *shard) growSlots() int64 {
 // Current returns the key of a record, and its value if that is still the key's newest. Otherwise the value is nil.
 // The key never changes. The value is valid only during the call of use.
 func (t *Table) Current(ref Ref, use func(key, value []byte)) {
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	if r := record(t.shards[ref.Shard].data[ref.offset:]); r.replaced() == never {
+	s := &t.shards[ref.Shard]
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if r := record(s.data[ref.offset:]); r.replaced() == never {
 		use(r.key(), r.value())
 	} else {
 		use(r.key(), nil)

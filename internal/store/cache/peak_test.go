@@ -1,0 +1,73 @@
+package cache
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"holdout/internal/cluster"
+	"holdout/internal/logpos"
+	"holdout/internal/store/storeconf"
+)
+
+// A store of the demo has 3 GiB for 20 million accounts, and a twentieth of its reads are of values of 256 bytes.
+// A miss costs as much as a hundred hits. So if one read in twenty misses, the store has no time left to supply a copy.
+func TestReadsAtThePeakHardlyEverMiss(t *testing.T) {
+	const scale, reads = 100, 200_000
+	const accounts, plainKeys = 20_000_000 / scale, 50_000 / scale
+	c, random := newCache(t, storeconf.DivideMemory(3<<30).Records/scale), rand.New(rand.NewPCG(1, 2))
+	recordOf := func(i int) (key []byte, hash uint64, value []byte) {
+		key, value = fmt.Appendf(nil, "abench:%08d", i), make([]byte, 14)
+		if i >= accounts {
+			value = make([]byte, 266)
+		}
+		return key, cluster.KnownSecret.Hash(key), value
+	}
+	for i := range accounts + plainKeys {
+		key, hash, value := recordOf(i)
+		c.Fill(key, hash, value, 1)
+	}
+	misses := 0
+	for n := range 2 * reads {
+		i := random.IntN(accounts)
+		if random.IntN(20) == 0 {
+			i = accounts + random.IntN(plainKeys)
+		}
+		key, hash, value := recordOf(i)
+		if _, answer := c.Get(nil, key, hash, 1); answer != Found {
+			c.Offer(key, hash, value, 1)
+			misses += n / reads // the first half lets the cache settle
+		}
+	}
+	if t.Logf("%d of %d reads missed", misses, reads); misses > reads/100 {
+		t.Error("that is more than one in a hundred")
+	}
+}
+
+// BenchmarkCache uses a cache far larger than the processor's. It has room for all of the smaller number of accounts, and for a third of the larger.
+func BenchmarkCache(b *testing.B) {
+	for _, accounts := range []int{5_000_000, 20_000_000} {
+		c, value := newCache(b, 226<<20), make([]byte, 14)
+		each := func(n int, pick func(int) int, use func(key []byte, hash uint64)) {
+			var keys [PrefetchBatch][]byte
+			var hashes [PrefetchBatch]uint64
+			for done := 0; done < n; done += PrefetchBatch {
+				for i := range keys {
+					keys[i] = fmt.Appendf(keys[i][:0], "abench:%08d", pick(done+i))
+					hashes[i] = cluster.KnownSecret.Hash(keys[i])
+				}
+				c.Prefetch(hashes[:])
+				for i, key := range keys {
+					use(key, hashes[i])
+				}
+			}
+		}
+		index, anyAccount := logpos.Index(0), func(int) int { return rand.IntN(accounts) }
+		put := func(key []byte, hash uint64) { index++; c.Put(key, hash, value, index) }
+		each(accounts, func(i int) int { return i }, put)
+		b.Run(fmt.Sprint("put/", accounts), func(b *testing.B) { each(b.N, anyAccount, put) })
+		b.Run(fmt.Sprint("get/", accounts), func(b *testing.B) {
+			each(b.N, anyAccount, func(key []byte, hash uint64) { c.Get(value[:0], key, hash, index) })
+		})
+	}
+}
