@@ -48,9 +48,9 @@ type Payments struct {
 }
 
 type attempt struct {
-	hash             uint64
-	came, answeredAt time.Duration
-	failed           bool
+	hash                        uint64
+	sentAfter, came, answeredAt time.Duration
+	failed                      bool
 }
 
 // SampleEvery is how many payments there are at present for each that is tracked.
@@ -74,21 +74,23 @@ func (all *Payments) adjustSample(now time.Duration) {
 	all.samples, all.countedAt = 0, now
 }
 
-// See records an attempt, and gives the time since the one before. For sentAfter, see [Profile.SentAfter].
-func (all *Payments) See(hash uint64, came, sentAfter, now time.Duration) (_ Sighting, gap time.Duration) {
+// See records an attempt, and gives the longest that its client can have waited since the one before. The gap between
+// their arrivals would not do, since a backlog arrives faster than it was made. For sentAfter, see [Profile.SentAfter].
+func (all *Payments) See(hash uint64, came, sentAfter, now time.Duration) (_ Sighting, waited time.Duration) {
 	all.mutex.Lock()
 	defer all.mutex.Unlock()
 	all.adjustSample(now)
 	slot := all.slot(hash)
 	last := *slot
-	*slot = attempt{hash: hash, came: came, answeredAt: unanswered}
-	switch gap = (came - last.came).Abs(); { // attempts on different connections may be read in either order
+	*slot = attempt{hash: hash, sentAfter: sentAfter, came: came, answeredAt: unanswered}
+	waited = min(max(came-last.sentAfter, last.came-sentAfter), longestTimeout)
+	switch gap := (came - last.came).Abs(); { // attempts on different connections may be read in either order
 	case last.hash != hash || gap < LeastTimeout || gap > longestTimeout:
 		return First, 0
 	case came < last.answeredAt, sentAfter < last.answeredAt && !last.failed:
-		return BeforeReply, gap
+		return BeforeReply, waited
 	}
-	return AfterReply, gap
+	return AfterReply, waited
 }
 
 // Answer records the reply to the attempt that came at the given time. It has failed if its client should try again.
