@@ -31,7 +31,7 @@ After a failover with a waitlist, payments wait for one more fetch. If that need
 |---|---|
 | A failover | Commit 8c9f359f had a new leader hold back all that could overtake. But the first leader after a restore is a new one too, so no ALTER, ALL or FORCE could be sent again during any pause. A flag in the log for "something was waiting" would do the same after any failover |
 | The same | A record beside each account would need no reading in advance. But every payment would have to fetch two more keys, since keys are listed before it is known whether expiry is paused. It was not built |
-| The payment waits for another client's write | Commit ATTEMPT held back every debit behind a waiting one of its payer. That cures this case, and stops another for the whole pause, as below |
+| The payment waits for another client's write | Commit 089462de held back every debit behind a waiting one of its payer. That cures this case, and stops another for the whole pause, as below |
 
 **Why the rest stays open.** An account has 100, its rent of 120 waits, and a gift of 40 arrives. If the gift came later, it must wait, or the top-up of 20 will not be enough. If it came earlier, the rent may need money that the gift's payee sends back, and then both would wait until the pause ends.
 The leader has the same state and the same commands in both histories. Holding the gift back also lets any new payment that deserves its refusal stop all debits of its payer.
