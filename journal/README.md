@@ -389,6 +389,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [pipelined-appends-miss-deadlines](bug-pipelined-appends-miss-deadlines.md) | an idle cluster fails a pipeline of APPENDs to one key |
 | [script-with-a-table-counts-as-huge](bug-script-with-a-table-counts-as-huge.md) | a script that reads a table counts as a huge write |
 | [scans-cost-a-round-trip](bug-scans-cost-a-round-trip.md) | scans and huge reads cost the next command a round trip; open |
+| [scans-refused-without-a-quorum](bug-scans-refused-without-a-quorum.md) | a gateway that reaches only the leader refused SCAN, DBSIZE and ACCOUNTS |
 | [valid-lua-is-refused](bug-valid-lua-is-refused.md) | a script with the name `goto`, or a comment that begins with `--[=`, does not compile |
 | [retried-post-does-not-join](bug-retried-post-does-not-join.md) | a retried POST does not wait for its original |
 | [open-holds-crowd-out-accounts](bug-open-holds-crowd-out-accounts.md) | open holds crowded accounts out of a log's memory |

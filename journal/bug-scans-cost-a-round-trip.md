@@ -1,6 +1,6 @@
 # Scans and huge reads cost the next command a round trip
 
-**Fixed while no key changes, and otherwise open.**
+**Payments no longer fail. The round trip remains while keys come and go, and for huge reads.**
 
 **Who found it.** The model that fixed [pipelines with statements and scans](bug-one-pipeline-is-refused-by-an-idle-cluster.md).
 
@@ -11,7 +11,7 @@
 **What failed.** Letting payments pass a SCAN or DBSIZE [gave wrong answers](bug-one-pipeline-is-refused-by-an-idle-cluster.md), and was undone.
 Having a store answer afterwards, as of the scan's place, was rejected. That place lies within an entry, and a store keeps old versions for only seconds. After a failover the scan could not be answered at all, since later commands would have run.
 
-**Fix.** Read first, and check afterwards. From format 8, the scans that wait on a connection that writes are read ahead. In its turn each sends a command through the stream, and the later commands follow at once.
+**The first fix.** Read first, and check afterwards. From format 8, the scans that wait on a connection that writes are read ahead. In its turn each sends a command through the stream, and the later commands follow at once.
 The leader confirms that no key has been written since the oldest page, and that none of the listed keys has expired. For ACCOUNTS it confirms that none has been opened. Otherwise it defers the command and all behind it, and the scan is read as before.
 
 The first version fetched each scan by itself, which was not enough. On a small database a scan takes a page from each store, and each page is priced at 64 KiB. So equal scans now share a fetch.
@@ -27,9 +27,20 @@ Another run had 100 DBSIZEs and 100 payments a second, a key written every 2 s, 
 
 **Cost.** While keys keep changing, a scan that waits is fetched twice. The failed check takes the place of the scan's usual stand-in, so it adds no round trip.
 
-**What is still open.** Any client's write of any key fails the check, so scans are as slow as before while keys are written many times a second. The same holds for ACCOUNTS while accounts are being opened.
-Nothing is read ahead on a connection that only reads, nor are pages of over 2,000 keys, as in a DBSIZE of over 1,000. A write still waits for a read of over 4 MiB.
-To do better, the leader would have to keep the names of the keys that were lately written, and send those of the page's range.
+**The second fix.** Any client's write of any key failed that check. The leader now keeps the hashes of the last 8,192 keys that were written, and of as many accounts that were opened. The check names the range of hashes that its pages cover, and up to 128 of their keys. It passes if each write in that range left one of those keys alive.
 
-**Tests.** `TestAPaymentDoesNotWaitForAScanThatWasReadAhead`, `TestAScanThatWasReadAheadOfAChangeIsReadAgain`, `TestScansKeepTheirPlaceWhileKeysAreWritten` and `TestAListingIsConfirmedOnlyWhileItIsTrue`.
+Where the round trip remains, the scans now give way. If a client keeps its pace, and a scan or a huge read has waited a third of its deadline among writes, it is refused. A client that waits for its replies is only slowed, as before, and time in an outage does not count.
+
+| 3,000 payments in 15 s, beside as many SCANs, DBSIZEs and SETs | failed payments before | after | median wait before | after |
+|---|---|---|---|---|
+| each SET overwrites a key | 2,474 | 0 | 9.7 s | 0.08 s |
+| each SET makes a new key | 2,384 | 0 | 9.7 s | 3.4 s, and 1,728 scans were refused |
+
+Each write of a key costs the leader 24 more bytes to store.
+
+**What is still open.** A key that is created or deleted in the range fails the check, and so do over 8,192 writes since the page was read.
+Nothing is read ahead on a connection that only reads, nor are pages of over 2,000 keys, as in a DBSIZE of over 1,000. A write still waits for a read of over 4 MiB.
+To do better, the leader would have to keep and log the names of the new keys, and the gateway would have to patch its pages. That was not built. A huge read cannot be helped so, since its reply does not fit the log.
+
+**Tests.** `TestAPaymentDoesNotWaitForAScanThatWasReadAhead`, `TestAScanThatWasReadAheadOfAChangeIsReadAgain`, `TestScansKeepTheirPlaceWhileKeysAreWritten`, `TestAScanIsRefusedBeforeTheWritesBehindItUnlessItsClientIsPatient` and `TestAListingIsConfirmedOnlyWhileItIsTrue`.
 `TestScansAndHugeReadsCostTheNextCommandNoRoundTrip` shows a read that was not read ahead, and is expected to fail.

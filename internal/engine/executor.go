@@ -36,7 +36,7 @@ type Executor struct {
 func NewExecutor(base View, last Entry, idRetention time.Duration, secret keyhash.Secret) *Executor {
 	x := &Executor{machine: machine{base: base, ownRetention: Retention(idRetention), secret: secret, ledger: &ledger{entryStart: last.LastPosting()}}, writes: last.Writes, finished: last.Writes}
 	x.setTimes(last.Times)
-	x.floorRaisedAt, x.keyWrittenAt, x.accountOpenedAt = last.Time, last.Time, last.Time
+	x.floorRaisedAt, x.writtenKeys.after, x.openedAccounts.after = last.Time, last.Time, last.Time
 	if x.Activate(max(last.Format, format.First)); last.Postings > 0 {
 		x.Activate(format.Third) // a change without a posting would leave a gap in the ledger
 	}

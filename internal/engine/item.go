@@ -124,7 +124,7 @@ func (m *machine) putItem(key []byte, it item) {
 	head := binary.BigEndian.AppendUint64(space[:0], uint64(it.changed))
 	head = codec.AppendUint(codec.AppendBool(head, it.live), uint64(it.deadline))
 	m.write(key, head, it.value, it.due())
-	m.keyWrittenAt = m.now
+	m.noteKeyWrite(key, it)
 }
 
 func (m *machine) putValue(key, value []byte, until deadline) {

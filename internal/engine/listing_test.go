@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"math"
+	"strings"
 	"testing"
 	"time"
 )
@@ -10,13 +12,20 @@ func TestAListingIsConfirmedOnlyWhileItIsTrue(t *testing.T) {
 		then           string
 		wait           time.Duration
 		failOver       bool
+		narrow         bool // the pages cover only the hash of k
 		keys, accounts bool // are confirmed
 	}{
 		{then: "TRANSFER t a b 1", keys: true, accounts: true},
 		{then: "OPEN c 0", keys: true},
+		{then: "OPEN c 0", narrow: true, keys: true, accounts: true},
 		{then: "SET other v", accounts: true},
+		{then: "SET other v", narrow: true, keys: true, accounts: true},
+		{then: "SET k w", keys: true, accounts: true},
 		{then: "DEL k", accounts: true},
-		{then: "PEXPIRE k 1", accounts: true},
+		{then: "RENAME k other", narrow: true, accounts: true},
+		{then: "PEXPIRE k 1", wait: time.Second, accounts: true},
+		{then: "PEXPIRE k 5000", wait: time.Second, keys: true, accounts: true},
+		{then: "MSET other v" + strings.Repeat(" k v", recentWritesKept), accounts: true},
 		{then: "BALANCE a", wait: 11 * time.Second},
 		{then: "SET other v", failOver: true},
 	} {
@@ -24,16 +33,19 @@ func TestAListingIsConfirmedOnlyWhileItIsTrue(t *testing.T) {
 		w.expect("OPEN a 10", "1")
 		w.expect("OPEN b 0", "1")
 		w.do(mustParse(t, "SET k v EX 10"))
-		at := w.commit().Time
-		listing := Listing{}.With([][]byte{key}, [][]byte{w.stored[string(key)].Value}, at)
-		w.x.Advance(at.add(c.wait))
+		page := Page{Keys: [][]byte{key}, Records: [][]byte{w.stored[string(key)].Value}, Last: math.MaxUint64, At: w.commit().Time}
+		if c.narrow {
+			page.First, page.Last = w.x.secret.Hash(key), w.x.secret.Hash(key)
+		}
+		listing := Listing{}.With(page, w.x.secret)
 		w.do(mustParse(t, c.then))
-		if listing = listing.With(nil, nil, w.commit().Time); c.failOver {
+		w.x.Advance(page.At.add(c.wait))
+		if listing = listing.With(Page{First: page.Last, Last: page.Last, At: w.commit().Time}, w.x.secret); c.failOver {
 			w.failOver()
 		}
 		for ofAccounts, want := range map[bool]bool{false: c.keys, true: c.accounts} {
 			if reply := w.execute(listing.Confirmation(ofAccounts).Chained(1)); (reply.Kind != KindDeferred) != want {
-				t.Errorf("%+v: confirmed is %v, and ofAccounts %v", c, !want, ofAccounts)
+				t.Errorf("after %.40s: confirmed is %v, narrow %v, and ofAccounts %v", c.then, !want, c.narrow, ofAccounts)
 			}
 		}
 	}

@@ -56,7 +56,7 @@ type machine struct {
 	holdsOverdue bool // see Executor.SetHoldsOverdue
 	awaitsSweep  bool // the running command depends on such a hold, and will be undone
 
-	keyWrittenAt, accountOpenedAt Time // neither has happened since: see Listing
+	writtenKeys, openedAccounts recentWrites // see Listing
 
 	sweepDisputed bool // see Executor.SetSweepDisputed
 }

@@ -38,7 +38,7 @@ func (m *machine) open(o command.Operation) Reply {
 	p.To = money.Account{Name: key[1:], Terms: terms}
 	m.begin(nil, nil)
 	m.post(posting.Open, start.Balance)
-	m.accountOpenedAt = m.now
+	m.openedAccounts.add(recentWrite{hash: m.hashesOf(key).Keyed, at: m.now})
 	m.concludeWithoutID()
 	if start != (command.Opening{}) && m.format >= format.Third {
 		e := Effect{Key: siblingKey(NamespaceOpening, key), Value: codec.AppendInt(codec.AppendInt(nil, start.Balance), start.Floor)}

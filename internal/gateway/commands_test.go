@@ -128,15 +128,20 @@ func TestEveryCommandBetweenPayments(t *testing.T) {
 
 func TestEveryCommandThroughAGatewayThatReachesOnlyTheLeader(t *testing.T) {
 	var waiting []*client
-	eachCommand(t, func(w *world) { w.direct(every[*wire.Attested](drop)) }, func(_ *world, c *client, command string, does role) {
-		if does != scansNames {
-			waiting = append(waiting, c.send(command))
-		}
+	eachCommand(t, func(w *world) { w.direct(every[*wire.Attested](drop)) }, func(_ *world, c *client, command string, _ role) {
+		waiting = append(waiting, c.send(command))
 	})
 	for _, c := range waiting {
 		c.t = t
 		c.expectSuccess()
 	}
+}
+
+func TestScansKeepTheirPlaceThroughAGatewayThatReachesOnlyTheLeader(t *testing.T) {
+	w := newLedgerWorld(t)
+	w.do(func() { w.longPages = true })
+	w.direct(every[*wire.Attested](drop))
+	w.connect().send("DBSIZE", "PING", "SET k v", "SCAN 0", "DEL k", "DBSIZE").expect("0", "PONG", "OK", "[0 [k]]", "1", "0")
 }
 
 func holdAnswers(p parcel) fate {

@@ -72,6 +72,10 @@ func (p *pipeline) RetryReads(timeouts int) {
 }
 
 func (p *pipeline) DivertReads() {
+	if p.owner != nil {
+		p.divertScan()
+		return
+	}
 	p.streamUntil = max(p.streamUntil, p.next)
 	p.rewind()
 }

@@ -19,7 +19,7 @@ import (
 //     so the later commands go on meanwhile.
 //   - A scan is no snapshot. It begins once all before it have taken effect, and nothing behind it leaves
 //     before it has ended. Its pages may be from any position until then, so a command that left sooner could show an older state.
-//     previews.go spares a connection that wait while no key changes.
+//     previews.go spares a connection that wait while no key of its pages comes or goes.
 
 func (r *request) isScan() bool { return r.Page != nil && r.Page.Postings == nil }
 
@@ -42,11 +42,11 @@ func (p *pipeline) chooseStandIn(r *request, streamed bool) {
 }
 
 // takePlace takes the reply to a stand-in.
-func (r *request) takePlace(reply *engine.Reply) {
+func (r *request) takePlace(reply *engine.Reply, bookmarks bool) {
 	if reply.Kind == engine.KindError {
 		r.Text, r.done = resp.AppendError(nil, string(reply.Text)), true
 	} else if r.isScan() {
-		r.placed = true
+		r.placed, r.Page.InLog = true, bookmarks
 	} else if bookmark, ok := engine.BookmarkOf(reply); ok {
 		r.placed = true
 		r.Page.Postings.SetBookmark(bookmark)
@@ -113,9 +113,24 @@ func (p *pipeline) addCopy(r request) {
 	p.shard.touch(pages)
 }
 
+// divertScan is for a pipeline of pages whose scan no round has confirmed. The owner takes the scan back, and sends a stand-in for it.
+// That is harmless although it has its place, since nothing behind it has left.
+func (p *pipeline) divertScan() {
+	o := p.owner
+	for n := p.requests.Head; n < p.requests.Tail; n++ {
+		if r := p.requests.At(n); r.isScan() && !r.Page.InLog && !r.done && p.original(r) != nil {
+			o.decided, o.streamUntil = r.origin, max(o.streamUntil, r.origin+1)
+			o.rewind()
+			r.withdrawn = true
+			p.refuse(r, []byte{})
+		}
+	}
+	p.rewind()
+}
+
 // original gives the owner's request of which r is a copy, unless that has its reply.
 func (p *pipeline) original(r *request) *request {
-	if o := p.owner; r.origin >= o.requests.Head && !o.requests.At(r.origin).done {
+	if o := p.owner; !r.withdrawn && r.origin >= o.requests.Head && !o.requests.At(r.origin).done {
 		p.shard.touch(o)
 		return o.requests.At(r.origin)
 	}

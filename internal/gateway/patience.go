@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"holdout/internal/gateway/admission"
+	"holdout/internal/resp"
 )
 
 // A long pipeline is slowed, and never refused, by a cluster that is making progress with it. So a command's deadline
@@ -58,9 +59,32 @@ func (p *pipeline) restartDeadline(r *request, from time.Duration) {
 	if sh.ageOf(r) < sh.deadline/10 || r.Came <= sh.longOutageAt {
 		return
 	}
-	if class := p.profile.Class(); class != admission.Paced && class != admission.Retrying && !p.profile.Outruns() {
+	if p.slowsWhenKeptWaiting() {
 		r.Deadline = max(r.Deadline, min(from+sh.deadline, r.Came+sh.longestWait))
 	}
+}
+
+func (p *pipeline) slowsWhenKeptWaiting() bool {
+	class := p.profile.Class()
+	return class != admission.Paced && class != admission.Retrying && !p.profile.Outruns()
+}
+
+var refusalObstacle = resp.AppendError(nil, "UNAVAILABLE overload: scans or huge reads are holding up this connection's writes; give them a connection of their own")
+
+// shedsObstacle refuses the next request, and reports so, if all behind it would wait a round trip that they cannot spare.
+// A client that keeps its pace would otherwise fall behind until its writes met their deadlines.
+func (p *pipeline) shedsObstacle(r *request) bool {
+	sh := p.shard
+	if r.Write || sh.now-max(r.Came, sh.unwritableAt) < sh.deadline/3 || p.lastWrite <= r.Came || p.slowsWhenKeptWaiting() {
+		return false
+	}
+	if isObstacle := r.isScan() && r.preview == nil || r.Page == nil && !r.FitsLog(); !isObstacle {
+		return false
+	}
+	sh.counts.Overloaded += uint64(r.Commands())
+	sh.noteFailure(r, "it is overloaded")
+	p.refuse(r, refusalObstacle)
+	return true
 }
 
 // noteWritable is called at each tick. A stall or a failover is no long outage: by then most of a pipeline

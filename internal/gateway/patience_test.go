@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -103,6 +104,24 @@ func TestOnlyAClientThatWaitsForRepliesHasItsDeadlinesRestarted(t *testing.T) {
 		r := request{Request: session.Request{Call: upstream.Call{Deadline: came + f.deadline}, Came: came}}
 		if s.restartDeadline(&r, f.now); (r.Deadline == came+f.deadline) != keepsPace {
 			t.Errorf("the deadline is after %v, and keepsPace is %v", r.Deadline-came, keepsPace)
+		}
+	}
+}
+
+// Both clients have been falling behind for half a deadline.
+func TestAScanIsRefusedBeforeTheWritesBehindItUnlessItsClientIsPatient(t *testing.T) {
+	for _, keepsPace := range []bool{false, true} {
+		f := limitedFlood(t, 1, false)
+		s, came := f.dial(1), f.now
+		for depth := 1; f.now < came+f.deadline/2; depth++ {
+			if f.now += 25 * time.Millisecond; keepsPace {
+				s.profile.Arrive(admission.Arrival{Commands: 1, CommandBytes: 60, Came: f.now, Unanswered: depth, Idle: depth == 1, Waiting: true}, f.now)
+			}
+		}
+		s.lastWrite = f.now
+		scan := request{Request: session.Request{Call: upstream.Call{Page: new(upstream.PageQuery)}, Came: came}}
+		if s.dispatch(&scan); bytes.Equal(scan.Text, refusalObstacle) != keepsPace || scan.placed == keepsPace {
+			t.Errorf("the scan gets %q, placed is %v, and keepsPace is %v", scan.Text, scan.placed, keepsPace)
 		}
 	}
 }

@@ -158,6 +158,8 @@ func (p *pipeline) dispatch(r *request) bool {
 		p.quote(r)
 	}
 	switch {
+	case p.shedsObstacle(r):
+		return true
 	case r.StandsIn:
 		return p.decided >= p.heavyUntil && p.sendInStream(r)
 	case r.isScan() && p.owner == nil:
@@ -294,7 +296,7 @@ func (p *pipeline) complete(r *request, reply *engine.Reply) {
 	case r.StandsIn && r.preview != nil && reply.Kind != engine.KindError:
 		p.confirmPreview(r)
 	case r.StandsIn:
-		r.takePlace(reply)
+		r.takePlace(reply, p.shard.router.HasBookmarks())
 	case p.owner != nil:
 		p.passReply(r, reply)
 	default:

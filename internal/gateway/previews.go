@@ -80,6 +80,7 @@ func (p *pipeline) previewFor(r *request) *preview {
 	}
 	v, now := new(preview), p.shard.now
 	call := upstream.Call{Page: new(*r.Page), Cost: r.Cost, Deadline: now + p.shard.deadline}
+	call.Page.InLog = true
 	p.addCopy(request{Request: session.Request{Call: call, Came: now, Pauses: r.Pauses}, preview: v})
 	return v
 }

@@ -83,7 +83,7 @@ const (
 
 	// Since format.Fourth.
 	OpBookmark  // keys: none, or the account of a statement
-	OpUnchanged // numbers: since when, and until when
+	OpUnchanged // numbers: since when, until when, the first and the last hash, and the hashes of living keys
 )
 
 // OfMoney reports whether a command works on accounts and ids.

@@ -69,7 +69,7 @@ func (o Operation) wellShaped() bool {
 	case OpBookmark:
 		return keys <= 1 && shape == [3]int{keys, 0, 0}
 	case OpUnchanged:
-		return shape == [3]int{0, 2, 0}
+		return numbers >= 4 && shape == [3]int{0, numbers, 0}
 	case OpTime:
 		return shape == [3]int{}
 	case OpSetNX, OpMSet, OpMSetNX:

@@ -7,7 +7,7 @@ import (
 
 // Invariant: nothing that the stores say reaches a client until a round, sent
 // after the read arrived, has confirmed the term of the leader that named the position.
-// A read with a bookmark needs no round: the release of that entry has confirmed it, and no attempt is answered from before there.
+// A read with a bookmark, or a scan behind its stand-in, needs no round: the release of that entry has confirmed it, and no attempt is answered from before there.
 
 // ask starts a round, or joins the one that is about to leave.
 func (s *Reads) ask() (round uint64) {
@@ -34,7 +34,7 @@ func (s *Reads) confirmByLog(a *attempt) {
 		return
 	}
 	for _, t := range a.tickets {
-		if r := t.call(); r != nil && (r.Page == nil || r.Page.Postings != nil && s.router.HasBookmarks()) && s.router.leader.takesWrites() {
+		if r := t.call(); r != nil && (r.Page == nil || s.router.HasBookmarks()) && s.router.leader.takesWrites() {
 			s.router.counts.ReadRetries++
 			t.Connection.DivertReads()
 		}

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"math"
 
+	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/wire"
 )
@@ -19,15 +20,26 @@ type PageQuery struct {
 	Question [sha256.Size]byte
 	// Listing covers the earlier pages of the scan, and this one too once it has given the reply.
 	Listing engine.Listing
+	// InLog means that the log confirms the scan, by a command that has been released or by the Confirmation of its Listing.
+	InLog bool
 
 	Postings *PostingQuery // instead of the scan
 
 	Refusal []byte // of a call that is no command's reply
 }
 
-// bookmarked reports that the log has already confirmed the read, and that any later position gives the same reply.
-func (q *PageQuery) bookmarked() bool {
-	return q != nil && q.Postings != nil && q.Postings.Bookmark != nil
+// confirmedByLog reports that the read needs no round.
+func (q *PageQuery) confirmedByLog() bool {
+	return q != nil && (q.InLog || q.Postings != nil && q.Postings.Bookmark != nil)
+}
+
+// pageOf describes the answer to a scan. Accounts are in the order of their hashes only from one partition to the next.
+func pageOf(scan wire.Scan, answer *wire.Fetched) engine.Page {
+	p := engine.Page{Keys: answer.Keys, Records: answer.Values, First: scan.From, Last: answer.Next - 1, At: answer.Time} // the end is zero, and wraps
+	if scan.Accounts {
+		p.First, p.Last = cluster.PartitionOfHash(p.First).FirstHash(), (cluster.PartitionOfHash(p.Last)+1).FirstHash()-1
+	}
+	return p
 }
 
 // LightPostings is the most that a light path may be asked for in one page. Their reply takes about HeavyBytes.
@@ -89,14 +101,15 @@ func (s *Reads) evaluateScan(a *attempt) {
 		s.end(a)
 		return
 	}
-	step, listing := t.call().Page.Step, t.call().Page.Listing
+	query, secret := *t.call().Page, s.router.Layout.Current().HashSecret
+	var listing engine.Listing
 	var outdated bool
 	var next *PageQuery
 	var text []byte
 	s.aside(page.ID, true, func() {
 		if outdated = engine.PageOutdated(page.Keys, page.Values, page.Time, present); !outdated {
-			listing = listing.With(page.Keys, page.Values, page.Time)
-			next, text = step(page)
+			next, text = query.Step(page) // which may cut the page short
+			listing = query.Listing.With(pageOf(query.Scan, page), secret)
 		}
 	}, func(a *attempt) {
 		switch c := t.call(); {
@@ -105,7 +118,7 @@ func (s *Reads) evaluateScan(a *attempt) {
 			s.fail(a, whyUndecided)
 			return
 		case next != nil:
-			c.Page, c.Cost.Fixed, c.present, next.Listing = next, next.Cost, 0, listing
+			c.Page, c.Cost.Fixed, c.present, next.Listing, next.InLog = next, next.Cost, 0, listing, query.InLog
 			t.Connection.Unfinished(&t)
 		default:
 			c.At, c.Page.Listing = a.at, listing

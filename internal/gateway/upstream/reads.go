@@ -130,7 +130,7 @@ func (s *Reads) send() {
 	log, lane := s.router.leader.Log, transport.Reads.Or(s.heavy)
 	if s.local != nil {
 		log, lane = s.local.address(&read, &a), transport.Local
-	} else if !tickets[0].call().Page.bookmarked() {
+	} else if !tickets[0].call().Page.confirmedByLog() {
 		a.round = s.ask()
 	}
 	s.attempts.Push(a)

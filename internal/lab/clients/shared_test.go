@@ -3,6 +3,7 @@ package clients
 import (
 	"bufio"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -24,23 +25,24 @@ func BenchmarkSharedConnection(b *testing.B) {
 	}
 	setUp.finish()
 	mix := []string{"BALANCE b", "GET k", "LOOKUP first", "STATEMENT b", "XREVRANGE postings + - COUNT 10", "XINFO STREAM postings", "SCAN 0", "DBSIZE", "ACCOUNTS 0"}
-	kinds := [][]string{mix}
+	kinds := map[string][]string{"mix": mix, "overwrites": {"DBSIZE", "SCAN 0", "SET k #"}, "with-new-keys": {"DBSIZE", "SCAN 0", "SET k# v"}}
+	for _, read := range mix {
+		kinds[strings.Fields(read)[0]] = []string{read}
+	}
 	payments := 0
-	for _, reads := range slices.AppendSeq(kinds, slices.Chunk(mix, 1)) {
-		name := strings.Fields(reads[0])[0]
-		if len(reads) > 1 {
-			name = "mix"
-		}
+	for _, name := range slices.Sorted(maps.Keys(kinds)) {
+		reads := kinds[name]
 		b.Run(name, func(b *testing.B) {
 			c := dialShared(b, address)
 			for due := time.Now(); b.Loop(); due = due.Add(5 * time.Millisecond) {
 				time.Sleep(time.Until(due))
 				payments++
 				c.send(fmt.Sprint("TRANSFER t", payments, " a b 1"))
-				c.send(reads[rand.IntN(len(reads))])
+				c.send(strings.ReplaceAll(reads[rand.IntN(len(reads))], "#", fmt.Sprint(payments)))
 			}
 			waits, failed := c.finish()
 			b.ReportMetric(float64(failed), "errors")
+			b.ReportMetric(float64(c.failedPayments), "failed-payments")
 			b.ReportMetric(waits[len(waits)-1].Seconds(), "last-s")
 			slices.Sort(waits)
 			b.ReportMetric(waits[len(waits)/2].Seconds(), "median-s")
@@ -56,6 +58,8 @@ type sharedConnection struct {
 	ended  chan struct{}
 	waits  []time.Duration
 	failed int
+
+	failedPayments int // which are every other command, from the first
 }
 
 func dialShared(b *testing.B, address string) *sharedConnection {
@@ -70,6 +74,7 @@ func dialShared(b *testing.B, address string) *sharedConnection {
 		for at := range c.sent {
 			if reply, err := respclient.Read(in); err != nil || reply.Line[0] == '-' {
 				c.failed++
+				c.failedPayments += 1 - len(c.waits)%2
 			}
 			c.waits = append(c.waits, time.Since(at))
 		}
