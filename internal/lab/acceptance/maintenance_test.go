@@ -53,6 +53,7 @@ func TestDrainAndHandOver(t *testing.T) {
 	voters, drained := topology.Sites(), []string{}
 	for len(voters) > 1 {
 		leader := d.AwaitVoters(voters...).Leader
+		changes.willRemove(leader)
 		operate(t, d, "drain --yes "+leader, "Without "+leader)
 		voters, drained = without(voters, leader), append(drained, leader)
 		if s := d.Status(); slices.Contains(s.Voters, leader) {

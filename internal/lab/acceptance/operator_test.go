@@ -60,6 +60,7 @@ func TestStatus(t *testing.T) {
 	changes := countChanges(t, d)
 	changes.expect(0)
 	d.AwaitStatus("health", func(s admin.Status) bool { return s.Health == admin.Healthy })
+	changes.willRemove("sea")
 	d.Fault("kill sea")
 	for i := range 7 {
 		expect(t, d.Client("nyc"), "INCR n", i+1)

@@ -68,6 +68,7 @@ func TestFiveSitesToOneAndBack(t *testing.T) {
 	alive, dead := topology.Sites(), []string{}
 	for len(alive) > 1 {
 		victim := d.AwaitVoters(alive...).Leader
+		changes.willRemove(victim)
 		d.Fault("kill", victim)
 		alive, dead = slices.DeleteFunc(alive, func(site string) bool { return site == victim }), append(dead, victim)
 		b.move() // at once: the client sees a pause, not an error

@@ -74,33 +74,34 @@ func (s *Stage) aimTook(what string, span oracle.Span, limit time.Duration) {
 // after a second, even if the machine has stalled. Use them with expectNoLongWait, which holds them to that second.
 func patientClients(o *load.Options) { o.Timeout = 15 * time.Second }
 
-// expectNoLongWait fails the drill if a request of a span waited longer than the usual clients do. A request that
-// met a measured stall may wait for that, for its backlog and for an election too. The drill's victims excuse nothing.
+// expectNoLongWait fails the drill if a request of a span waited longer than the usual clients do,
+// beyond what measured stalls can have added. The drill's victims excuse nothing.
 func (s *Stage) expectNoLongWait(what string, span oracle.Span, victims ...string) {
-	const (
-		usual    = time.Second
-		election = 2 * time.Second // Stalls raise the election timeout to as much as 1.2 s.
-	)
+	const usual = time.Second
 	s.Aim(func(r *Result) Aim {
-		measured := s.measuredStalls().Except(victims...)
-		var worst, worstUnstalled time.Duration
+		measured, terms := s.measuredStalls().Except(victims...), s.terms(r)
+		var worst, worstUnexcused time.Duration
 		first := struckIn(span).From.Truncate(oracle.Tick)
-		for at, backlogFrom := first, first; at < span.To; at += oracle.Tick {
-			due, limit := oracle.Span{From: at, To: at + oracle.Tick}, usual
-			wait := max(r.Timeline.Writes(due).Worst, r.Timeline.Reads(due).Worst)
-			stalled := measured.Between(s.timeAt(backlogFrom-election), s.timeAt(due.To+wait))
-			if stalled > 0 {
-				limit += 2*stalled + election
-			} else {
-				worstUnstalled = max(worstUnstalled, wait)
+		for _, entry := range r.Timeline.Entries() {
+			var backlogFrom time.Duration // which may be before the span
+			for at := time.Duration(0); at < span.To; at += oracle.Tick {
+				due := oracle.Span{From: at, To: at + oracle.Tick}
+				wait := max(r.Timeline.Writes(due, entry).Worst, r.Timeline.Reads(due, entry).Worst)
+				// The last request before the backlog took no longer than usual, so no earlier stall still has an effect.
+				excused := measured.Delay(entry, s.timeAt(backlogFrom-usual), s.timeAt(due.To+wait), terms)
+				if wait <= usual {
+					backlogFrom = due.To
+				}
+				if at >= first {
+					s.Expect(wait-excused <= usual, "%s: a request through %s at %s waited %s, and stalls explain %s", what, entry, seconds(at), seconds(wait), seconds(excused))
+					worst, worstUnexcused = max(worst, wait), max(worstUnexcused, wait-excused)
+				}
 			}
-			s.Expect(wait <= limit, "%s: a request at %s waited %s, and stalls took %s", what, seconds(at), seconds(wait), seconds(stalled))
-			if wait <= usual {
-				backlogFrom = due.To
-			}
-			worst = max(worst, wait)
 		}
-		s.logf("%s: the longest wait was %s, and away from stalls %s", what, seconds(worst), seconds(worstUnstalled))
+		s.logf("%s: the longest wait was %s, and without what stalls explain %s", what, seconds(worst), seconds(worstUnexcused))
+		if worstUnexcused > usual {
+			s.logf("the drill began at %s, and the stalls were %v", s.timeAt(0).Format(time.StampMilli), measured)
+		}
 		return Aim{what + ": worst wait", "≤ " + seconds(usual), seconds(worst), worst <= usual}
 	})
 }

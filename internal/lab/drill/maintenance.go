@@ -8,6 +8,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/lab/oracle"
+	"holdout/internal/lab/stalls"
 	"holdout/internal/operator/safestop"
 )
 
@@ -41,9 +42,11 @@ func rolling(sites int, downFor time.Duration) func(*Stage) {
 		dead := s.ShrinkTo(sites)
 		from := s.Now()
 		var previous cluster.Process
+		var turns []restartTurn
 		for _, p := range s.toRestart(dead) {
 			s.awaitSafeToStop(p, dead)
 			stopped := s.Now()
+			turns = append(turns, restartTurn{p.Place(), stopped})
 			s.Do("stop %s", p)
 			s.Wait(downFor)
 			s.Do("start %s", p)
@@ -54,7 +57,7 @@ func rolling(sites int, downFor time.Duration) func(*Stage) {
 		s.AwaitVoters(sites)
 		s.AwaitService()
 		s.MustServe("the restarts", s.Since(from))
-		s.expectNoHarm(s.Since(from), sites)
+		s.expectNoHarm(s.Since(from), sites, turns...)
 	}
 }
 
@@ -96,21 +99,54 @@ func (s *Stage) aimRestartWait(p, previous cluster.Process, sites int, span orac
 	s.AimWait(string(p), span, limit, entries...)
 }
 
-// expectNoHarm fails the drill if a client got an error, or more than one site was out at a time.
-// Only a measured stall may cost a further site its vote.
-func (s *Stage) expectNoHarm(span oracle.Span, sites int) {
-	s.Aim(func(r *Result) Aim {
-		measured, voters := s.measuredStalls(), sites
-		for _, state := range r.States {
-			if state.At < span.From || state.At > span.To || state.Leader == "" {
-				continue
-			}
-			if len(state.Voters) < min(voters, sites-1) {
-				s.logf("only %v voted at %s; the stalls were %v", state.Voters, seconds(state.At), measured)
-				s.Expect(measured.ExplainsDrop(s.timeAt(state.At)), "only %v voted at %s, and no stall explains it", state.Voters, seconds(state.At))
-			}
-			voters = len(state.Voters)
+// A restartTurn lasts from the stop of a process at some place until the next stop.
+type restartTurn struct {
+	place string
+	from  time.Duration
+}
+
+func placeInTurn(turns []restartTurn, at time.Duration) (place string) {
+	for _, turn := range turns {
+		if turn.from <= at {
+			place = turn.place
 		}
+	}
+	return place
+}
+
+// tooFewVoters finds the first state of a span in which fewer than the least number of sites vote. A site
+// whose drop a stall explains still counts, unless it was that site's turn to restart.
+func tooFewVoters(states []State, span oracle.Span, least int, turns []restartTurn, explained func(site string, after State) bool) (State, bool) {
+	var voters, excused []string
+	for _, state := range states {
+		if state.Leader == "" || state.At > span.To {
+			continue
+		}
+		for _, site := range without(voters, state.Voters...) {
+			if state.At >= span.From && site != placeInTurn(turns, state.At) && explained(site, state) {
+				excused = append(excused, site)
+			}
+		}
+		voters, excused = state.Voters, without(excused, state.Voters...)
+		if state.At >= span.From && len(voters)+len(excused) < least {
+			return state, true
+		}
+	}
+	return State{}, false
+}
+
+// expectNoHarm fails the drill if a client got an error, or more than one site was out at a time.
+func (s *Stage) expectNoHarm(span oracle.Span, sites int, turns ...restartTurn) {
+	s.Aim(func(r *Result) Aim {
+		measured, terms := s.measuredStalls(), s.terms(r)
+		state, found := tooFewVoters(r.States, span, sites-1, turns, func(site string, after State) bool {
+			stall, explained := measured.CauseOf(stalls.Drop{Site: site, At: s.timeAt(after.At), VotersLeft: len(after.Voters)}, terms)
+			if explained {
+				s.logf("the drop of %s at %s followed a stall of %v", site, seconds(after.At), stall)
+			}
+			return explained
+		})
+		s.Expect(!found, "only %v voted at %s, and no stall explains it", state.Voters, seconds(state.At))
 		errors := r.Load.Counts.Unavailable + r.Load.Counts.Unknown
 		s.Expect(errors == 0, "clients got %d UNAVAILABLE and %d UNKNOWN", r.Load.Counts.Unavailable, r.Load.Counts.Unknown)
 		return Aim{"errors that clients got", "0", fmt.Sprint(errors), errors == 0}

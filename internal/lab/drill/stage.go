@@ -187,6 +187,7 @@ func (s *Stage) measureStalls() {
 	s.must(err)
 	s.stalls, err = stalls.Start(s.options.Demo.Dir)
 	s.must(err)
+	s.stalls.Watch(stalls.Links, manifest.Dashboard)
 	for _, p := range manifest.Processes {
 		s.stalls.Watch(string(p.Name), p.Admin)
 	}
@@ -198,6 +199,17 @@ func (s *Stage) measuredStalls() stalls.Record {
 		return nil
 	}
 	return s.stalls.Record()
+}
+
+// terms gives the elections that the drill has seen, for judging what a stall bears on.
+func (s *Stage) terms(r *Result) (terms stalls.Terms) {
+	var last uint64
+	for _, state := range r.States {
+		if state.Leader != "" && state.Term != last {
+			terms, last = append(terms, stalls.Term{Leader: state.Leader, From: s.timeAt(state.At)}), state.Term
+		}
+	}
+	return terms
 }
 
 // MayStop says that a process may end by itself, as on a damaged disk. If any

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 )
@@ -21,13 +22,12 @@ const (
 	// shortest is what a probe sees of the briefest stall that can cost an election:
 	// a promise of 200 ms, less a heartbeat of 60 ms, less probeEvery.
 	shortest = 100 * time.Millisecond
-	// costsAVote is half of the shortest silence for which a site is dropped.
-	costsAVote = 250 * time.Millisecond
-	// dropWithin is how long a drop can follow its cause: an election, and then the lag bound.
-	dropWithin = 6 * time.Second
 )
 
-// Stall is a time for which a core, the disk or a process did not respond.
+// Links names the demo's own process, which carries the traffic between all places.
+const Links = "the links"
+
+// Stall is a time for which a core, the disk, the links or a process did not respond.
 type Stall struct {
 	Of       string
 	From, To time.Time
@@ -37,16 +37,23 @@ func (s Stall) String() string {
 	return fmt.Sprintf("%s for %v from %s", s.Of, s.To.Sub(s.From).Round(time.Millisecond), s.From.Format("15:04:05.000"))
 }
 
+// shared reports that the stall is of something that every process needs. A process's name is place/role.
+func (s Stall) shared() bool { return !strings.Contains(s.Of, "/") }
+
 // Record lists stalls in the order of their beginnings.
 type Record []Stall
 
 // Except leaves out the processes that a test has held up on purpose.
 func (r Record) Except(processes ...string) Record {
-	return slices.DeleteFunc(slices.Clone(r), func(s Stall) bool { return slices.Contains(processes, s.Of) })
+	return r.where(func(s Stall) bool { return !slices.Contains(processes, s.Of) })
 }
 
-// Between is for how long anything stalled between two times. Stalls that overlap count once.
-func (r Record) Between(from, to time.Time) (total time.Duration) {
+func (r Record) where(keep func(Stall) bool) Record {
+	return slices.DeleteFunc(slices.Clone(r), func(s Stall) bool { return !keep(s) })
+}
+
+// between is for how long anything stalled between two times. Stalls that overlap count once.
+func (r Record) between(from, to time.Time) (total time.Duration) {
 	for _, s := range r {
 		begin, end := max(s.From.Sub(from), 0), min(s.To.Sub(from), to.Sub(from))
 		if end > begin {
@@ -54,11 +61,6 @@ func (r Record) Between(from, to time.Time) (total time.Duration) {
 		}
 	}
 	return total
-}
-
-// ExplainsDrop reports whether stalls may have cost a running site its vote at the given time.
-func (r Record) ExplainsDrop(at time.Time) bool {
-	return r.Between(at.Add(-dropWithin), at) >= costsAVote
 }
 
 // Meter probes until it is stopped.
