@@ -18,14 +18,18 @@ import (
 // force runs a recovery to its end. It gives the time before which all must be kept, and what the command said.
 func (s *Story) force(flags ...string) (kept int64, said string) {
 	command := strings.Join(append([]string{"recover"}, flags...), " ")
-	out, _ := s.operate("", command)
-	phrase := regexp.MustCompile(`Type "(.*)"`).FindStringSubmatch(out)
+	var phrase []string
+	out, _ := s.despiteStalls(func() (string, bool) {
+		out, _ := s.operate("", command)
+		phrase = regexp.MustCompile(`Type "(.*)"`).FindStringSubmatch(out)
+		return out, phrase != nil
+	})
 	shown := regexp.MustCompile(`acknowledged after (\S+ \S+) UTC`).FindStringSubmatch(out)
 	if phrase == nil || shown == nil {
 		s.abandon("recover asked for no phrase, or showed no time: %s", clip(out, 300))
 	}
 	t, _ := time.Parse("2006-01-02 15:04:05.9", shown[1])
-	out, ok := s.operate(phrase[1], command)
+	out, ok := s.despiteStalls(func() (string, bool) { return s.operate(phrase[1], command) })
 	if !s.seen(ok, "D42", "recover failed: %s", out[max(0, len(out)-300):]) {
 		s.abandon("recover failed")
 	}

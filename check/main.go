@@ -163,6 +163,7 @@ func play(st story, base int, out string) {
 	os.MkdirAll(work, 0o755)
 	s := &Story{name: st.name, work: work, dir: work + "/demo", base: base, rec: &Recorder{began: time.Now()}, rnd: rand.New(rand.NewSource(seed))}
 	s.mark(Mark{Kind: "story", Text: st.name, Promises: w(st.promises)})
+	go s.watchStalls()
 	func() {
 		defer func() {
 			if e := recover(); e != nil {
