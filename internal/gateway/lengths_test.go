@@ -43,7 +43,7 @@ func TestTheGuessFollowsLongValuesOnlyWhileTheyAreCommon(t *testing.T) {
 }
 
 func TestAPipelineOfEXPIREsIsNotSentAgainForEachLongValue(t *testing.T) {
-	const values, long, short = 5000, 20_000, 300
+	const values, long, short = 20_000, 20_000, 300
 	w := newWorld(t, unmetered)
 	w.do(func() { w.executor.Activate(format.Fourth) })
 	var sets, expires []string

@@ -33,7 +33,11 @@ func (l *loader) runAndExpire(f *flood) {
 
 func TestABulkLoadOnASlowClusterNeverMeetsItsDeadline(t *testing.T) {
 	f, bulk := slowBulkLoad(t, time.Hour)
-	for start := f.now; f.now < start+3*f.deadline; {
+	needed := 20 * f.deadline // for all that is under way at first
+	if testing.Short() {
+		needed = 2 * f.deadline
+	}
+	for start := f.now; f.now < start+needed+f.deadline; {
 		bulk.runAndExpire(f)
 		if sent := f.writes.Queued(); sent > f.capacity*int(f.deadline.Milliseconds()) {
 			t.Fatalf("%d commands are at the cluster, which answers only %d in a millisecond", sent, f.capacity)
@@ -48,7 +52,7 @@ func TestABulkLoadOnASlowClusterNeverMeetsItsDeadline(t *testing.T) {
 			}
 		}
 	}
-	if c := f.counts; c.Overloaded+c.Unavailable+c.Unknown > 0 || bulk.paid < int(2*f.deadline.Milliseconds()) {
+	if c := f.counts; c.Overloaded+c.Unavailable+c.Unknown > 0 || bulk.paid < int(needed.Milliseconds()) {
 		t.Errorf("%d payments were made: %+v", bulk.paid, c)
 	}
 }

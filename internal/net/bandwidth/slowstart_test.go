@@ -2,6 +2,7 @@ package bandwidth
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -68,11 +69,22 @@ func TestAKnownLimitFollowsARisingRate(t *testing.T) {
 	b.capacity = load / 10
 	b.run(2 * time.Second)
 	b.expectLimit("while it is thin")
-	for range 7 {
-		b.capacity += b.capacity / 2
-		b.run(Every)
+	// The reading is the mean over 0.8 s, and its report takes between one and two ticks to show.
+	const span = 8
+	rates := slices.Repeat([]int{b.capacity}, span+1)
+	mean := func(ticksAgo int) (sum uint64) {
+		for _, rate := range rates[len(rates)-span-ticksAgo:][:span] {
+			sum += uint64(rate)
+		}
+		return sum / span
 	}
-	if b.out != 0 && b.out < load/5 { // the reading is a mean, so it lags
-		t.Errorf("a link of %s reads %s", Text(uint64(b.capacity)), Text(b.out))
+	for tick := range 17 {
+		if tick < 7 {
+			b.capacity += b.capacity / 2
+		}
+		rates = append(rates, b.capacity)
+		if b.run(Every); b.out < mean(2)*99/100 || b.out > mean(1) {
+			t.Errorf("at tick %d, a link of %s reads %s, want %s to %s", tick, Text(uint64(b.capacity)), Text(b.out), Text(mean(2)), Text(mean(1)))
+		}
 	}
 }
