@@ -78,6 +78,25 @@ func (c *changeCount) expect(caused int) int {
 	return len(changes)
 }
 
+// expectRefusal is for a refusal that only a leader can give. A stall can cost the leader its lease for a
+// moment, so a command that is refused for another reason soon after one is repeated. It must never succeed.
+func (c *changeCount) expectRefusal(want string, args ...string) {
+	c.t.Helper()
+	const election = 2 * time.Second
+	demotest.Await(c.t, "the leader's own refusal", func() error {
+		from := time.Now().Add(-election)
+		output, err := demotest.Run(c.t, args...)
+		if err != nil && strings.Contains(output, want) {
+			return nil
+		}
+		wrong := fmt.Errorf("holdout %v gave %v: %s; want a refusal with %q", args, err, output, want)
+		if c.collect(); err == nil || c.stalls.Record().Delay("", from, time.Now(), c.terms) == 0 {
+			c.t.Fatal(wrong)
+		}
+		return wrong
+	})
+}
+
 var lostItsVote = regexp.MustCompile(`(?:^|; )(?:dropped|voted out) (\w+):`)
 
 func (c *changeCount) judge(changes []logapi.Milestone, caused int, measured stalls.Record) error {

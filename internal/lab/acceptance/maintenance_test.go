@@ -49,7 +49,7 @@ func TestDrainAndHandOver(t *testing.T) {
 	operate(t, d, "handover sea", "sea leads")
 	expectRefusal(t, "not confirmed", "drain", "sea", "--dir", d.Dir)
 	expectRefusal(t, "no site", "drain", "paris", "--dir", d.Dir)
-	expectRefusal(t, "nothing waits for your word", "vouch", "sea", "--yes", "--dir", d.Dir)
+	changes.expectRefusal("nothing waits for your word", "vouch", "sea", "--yes", "--dir", d.Dir)
 	voters, drained := topology.Sites(), []string{}
 	for len(voters) > 1 {
 		leader := d.AwaitVoters(voters...).Leader
@@ -63,8 +63,8 @@ func TestDrainAndHandOver(t *testing.T) {
 		traffic.goOn(2)
 	}
 	first, last := drained[0], d.AwaitVoters(voters...).Leader // The first is sea, unless there has been an election.
-	expectRefusal(t, "no voter but", "drain", last, "--yes", "--dir", d.Dir)
-	expectRefusal(t, "cannot lead", "handover", first, "--dir", d.Dir)
+	changes.expectRefusal("no voter but", "drain", last, "--yes", "--dir", d.Dir)
+	changes.expectRefusal("cannot lead", "handover", first, "--dir", d.Dir)
 
 	// Of the four that are healthy and current, only the one that is let back votes again.
 	d.Fault("kill", last+"/log")

@@ -15,6 +15,7 @@ var seedFlag = flag.Uint64("seed", 0, "the seed of each drill's choices; by defa
 
 // failedSeeds are run for good, beside the commit's own seed. Add each seed with which a drill fails, and remove none.
 var failedSeeds = map[string][]uint64{
+	"machine/leader":                   {510713},
 	"maintenance/rolling-restart-of-3": {1},
 }
 
