@@ -875,3 +875,25 @@ We found these by reading, before any of them had failed. [The entry](stalls-in-
 | The drills' short forms | A step that is meant for some number of voters waits for that number | The long forms keep to the clock, and every verdict is the same |
 | The drills `machine/leader` and `machine/hot-spare` | Their clients gave up after 1 s, which counted as an error, although the aim for their waits is 2 s. They now wait for the gateway's answer | Any error or lost connection still fails them. **A wait of over 1 s no longer does** |
 | The drills under `go test` | Their seed was random. It is now 1, or what `-seed` says, and we chose it before any run | Each run is as strict. Repeated runs no longer try new choices |
+
+## A reading of the changes from b36831a7 to 706371b5
+
+A model that wrote none of them read every change that took a line out of a test, and two earlier replacements that had not been checked.
+**Three tests had lost a demand or a part of their load, and have it again. One old bound does not hold, and never did.**
+
+| test | verdict |
+|---|---|
+| `TestAStoreThatFlushesTooOftenForSharedCheckpointsKeepsItsRedoLog`, `TestTheStoresThatKeepUpWriteRedoLogsWhileANeighbourLags` | Rightly removed. They said when a paused redo log must resume. No code pauses it now, whatever the flushes or the lag. `TestAStoresRedoLogGoesBackToAStalledNeighbourWhileThreeSitesVote` demands that it grows both before and during a stall, which is stricter |
+| `TestStoresWithoutRedoLogsStillShareARecentPosition`, `TestASiteThatIsLeftWithFewVotersKeepsAllThatItsStoresHadLogged` | Stricter. The first allowed a loss of 1,200 entries with three voters. Their successor allows none that was logged, with two or three |
+| `TestStoresResumeTheirRedoLogsAndFlushWhenEntriesStopComing` | **Lost:** no test demanded that the last entry is safe 3 s after writes stop. `TestStoresThatCrashThreeSecondsAfterTheLastEntryLoseNothing` does so now |
+| `TestAPipelineOfEXPIREsIsNotSentAgainForEachLongValue` | **Weaker:** it had 5,000 values in place of 20,000, with the same limit of 20 repeats. It has 20,000 again, and passes |
+| `TestABulkLoadOnASlowClusterNeverMeetsItsDeadline` | **Weaker.** Its predecessor, an expected failure, wanted at most 10,000 commands in the gateway, so that all could be answered in time. That bound [does not hold](bug-bulk-load-meets-its-deadline.md), since the fix restarts deadlines instead. The test demanded the outcome for only 30 s of a load that takes 200 s. It now runs until all 200,000 are paid, and none may fail |
+| `TestNoRecoveryIsNumberedSoThatItCannotBeAbandoned` | Stricter. The false era is the same. The old test expected `--abandon` to fail. The new one demands that `recover` refuses before any order, names the gateway, and can be abandoned once that is stopped |
+| `TestAnAPPENDCostsNoMoreThanWhatItAdds` | Rightly removed. It was the expected failure of a wrong guess at the cause, and the manual says that APPEND pays for the whole value. Two tests have the real cause |
+| `TestAGatewayOnAnEmptyFolderRidesOutTheOutage` | Narrower: a log now tells the time. The old case, in which none does, is still refused, and [its entry](bug-empty-gateway-refuses.md) proves that it must be |
+| `TestTimeBehindManyAnsweredCommandsCountsOnlyAfterAnOutage` | As strict for a long outage. A short one now refuses nothing, which a new test demands |
+| The feed's comparison with Redis | XREAD from a made-up cursor is no longer compared, and must get FORKED. That is [a fix's cost](bug-reader-returns-to-the-original-cluster.md) |
+| `TestALeaderThatLacksWhatWasAnsweredIsNotFollowed` | As strict about following. Only the reason may come later |
+| `TestNothingOvertakesAPaymentThatWaitsToBeSentAgain`, `TestAPartyReturnsThoughNoPeerCanProveThatItMissedNoWrite`, and the tests of slow start and of stalling links | Stricter. The case that was fixed must pass, and the rest is still expected to fail |
+| `TestAPartyToADisputeIsNotReaddressed`, `TestASecondMoveDoesNotCountOnTheProcessThatTheFirstStops`, `TestAPaymentThroughAnOldGatewayWaitsForTheSweep`, `TestACopyDoesNotMakeTheLogsWritesCostMore` | They were expected failures, and now pass in the layer that has the fix. The third accepts UNAVAILABLE if no store answers for a second, as its entry says |
+| The other expected failures that became ordinary tests, the scrub's rulings, the mutants, and the tests of `reconcile` and `deploy/roll` | As strict, or stricter |
