@@ -11,7 +11,6 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/format"
-	"holdout/internal/keyhash"
 	"holdout/internal/process"
 	"holdout/internal/storage/backupfile"
 	"holdout/internal/store/db"
@@ -33,17 +32,7 @@ func Restore(ctx context.Context, config process.Config, from backupfile.Source)
 		at.Times = at.Restored()
 	}
 	return Build(ctx, config, at, func(visit backupfile.Visitor) error {
-		c := config.Layout.Current()
-		own := c.PartitionsOf(config.Self)
-		if b.HashSecret == c.HashSecret {
-			return from.Records(ctx, own, visit)
-		}
-		return from.Records(ctx, cluster.AllPartitions(), func(key, value []byte) error {
-			if !own.Has(cluster.PartitionOf(c.HashSecret, key)) {
-				return nil
-			}
-			return visit(key, value)
-		})
+		return from.Records(ctx, config.Layout.Current().PartitionsOf(config.Self), visit)
 	})
 }
 
@@ -80,7 +69,7 @@ func mayRestore(c *cluster.Cluster, b backupfile.Summary) error {
 		return fmt.Errorf("put restored_from = %q at the top of the cluster file, on every machine, before any log is formatted", b.ID)
 	case c.RestoredFrom != b.ID:
 		return fmt.Errorf("the cluster file is for backup %s, and this is backup %s", c.RestoredFrom, b.ID)
-	case b.HashSecret != keyhash.Secret{} && c.HashSecret != b.HashSecret:
+	case c.HashSecret != b.HashSecret:
 		return errors.New("the cluster file needs the backup's hash_secret, on every machine, before any log is formatted; `holdout init --restore` writes it, and a folder has it in its manifest.json")
 	case c.Format < b.Format:
 		return fmt.Errorf("put format = %d, the backup's, or a later one in the cluster file, on every machine, before any log is formatted", b.Format)

@@ -22,8 +22,6 @@ import (
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
-	"holdout/internal/format"
-	"holdout/internal/keyhash"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/storage/backupfile"
 	"holdout/internal/storage/datadir"
@@ -92,9 +90,6 @@ func Take(ctx context.Context, client *adminrpc.Client, o Options) (*backupfile.
 	t.backup.HashSecret, t.backup.MayLackWrites = client.Cluster.HashSecret, !from.current
 	if err := t.fetchAll(ctx); err != nil {
 		return nil, fmt.Errorf("%w; %s is no backup, and can be deleted", err, o.Dir)
-	}
-	if from.at.Format >= format.Fourth {
-		t.backup.HashSecret = keyhash.Secret{}
 	}
 	return t.backup, t.backup.Seal()
 }

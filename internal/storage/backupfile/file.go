@@ -115,7 +115,7 @@ func Read(from io.Reader, secret keyhash.Secret, p cluster.Partition, at Moment,
 			return File{}, err
 		case len(key)+len(value) == 0:
 			return r.finish()
-		case !engine.Sound(key, value) || !engine.Lasting(key, value, at.Times) || secret != keyhash.Secret{} && cluster.PartitionOf(secret, key) != p:
+		case !engine.Sound(key, value) || !engine.Lasting(key, value, at.Times) || cluster.PartitionOf(secret, key) != p:
 			return File{}, fmt.Errorf("it is damaged: what ends at byte %d is no record of partition %d", r.bytes, p)
 		}
 		if err := visit(key, value); err != nil {

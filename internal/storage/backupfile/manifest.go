@@ -37,7 +37,7 @@ type Summary struct {
 	ID         string         `json:"id"` // for a folder, the hash of the rest of its manifest
 	Cluster    string         `json:"cluster"`
 	ClusterID  string         `json:"cluster_id"`
-	HashSecret keyhash.Secret `json:"hash_secret,omitzero"` // it placed the records; a folder of format 8 has none
+	HashSecret keyhash.Secret `json:"hash_secret"` // it placed the records, and is part of those of ids
 	At         Moment         `json:"at"`
 }
 
@@ -68,7 +68,7 @@ func (b *Backup) Path(p cluster.Partition) string {
 // Seed makes a new cluster one that starts from this backup.
 // The cluster keeps its own format if that is later, since an older one cannot pause the expiry of holds.
 func (s Summary) Seed(c *cluster.Cluster) {
-	c.RestoredFrom, c.HashSecret, c.Format = s.ID, cmp.Or(s.HashSecret, c.HashSecret), max(c.Format, s.Format)
+	c.RestoredFrom, c.HashSecret, c.Format = s.ID, s.HashSecret, max(c.Format, s.Format)
 	c.Settings.IDRetention = cmp.Or(s.At.IDRetention, c.Settings.IDRetention)
 }
 
