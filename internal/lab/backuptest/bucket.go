@@ -1,4 +1,4 @@
-// Package backuptest has what the tests of backups share: a bucket in memory, and a made-up log.
+// Package backuptest has what the tests of backups share: a bucket in memory, an imitation of S3 that fails, and a made-up log.
 package backuptest
 
 import (
@@ -32,6 +32,8 @@ type object struct {
 	modified time.Time
 	cold     bool
 }
+
+var errCold = errors.New("InvalidObjectState")
 
 // NewBucket returns an empty bucket that never fails.
 func NewBucket() Bucket {
@@ -107,7 +109,7 @@ func (b Bucket) Get(ctx context.Context, name string) (data []byte, err error) {
 		if data = bytes.Clone(o.data); !ok {
 			return fs.ErrNotExist
 		} else if o.cold {
-			return errors.New("InvalidObjectState")
+			return errCold
 		}
 		return nil
 	})

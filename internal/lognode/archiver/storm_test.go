@@ -127,5 +127,6 @@ func TestTheArchiveHasOnlyTheGapsThatNoLogCouldAvoid(t *testing.T) {
 				before = gaps
 			}
 		}))
+		t.Run(fmt.Sprint("seed ", seed, " with keys"), simtest.Subtest(func(t *testing.T) { runKeyStorm(t, seed) }))
 	}
 }

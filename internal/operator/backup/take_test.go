@@ -3,9 +3,8 @@ package backup
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
-	"holdout/internal/lab/simtest"
-	"holdout/internal/logpos"
 	"io"
 	"net/http"
 	"os"
@@ -18,10 +17,14 @@ import (
 	"holdout/internal/api/logapi"
 	"holdout/internal/api/storeapi"
 	"holdout/internal/cluster"
+	"holdout/internal/engine"
 	"holdout/internal/format"
 	"holdout/internal/lab/known"
+	"holdout/internal/lab/simtest"
+	"holdout/internal/logpos"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/storage/backupfile"
+	"holdout/internal/storage/backuprepo"
 	"holdout/internal/voting"
 )
 
@@ -47,6 +50,9 @@ type pretence struct {
 	// archiver and voters are part of the leader's status.
 	archiver logapi.Backup
 	voters   []string
+	progress logpos.Index // of the log, beyond released
+
+	uploadsTo *backuprepo.Repository
 }
 
 var errCut = errors.New("the connection breaks")
@@ -59,9 +65,15 @@ func pretend(t *testing.T, trouble func(cluster.Process, string) error) *pretenc
 	leader.HandleFunc("/status", func(w http.ResponseWriter, _ *http.Request) {
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		adminrpc.WriteJSON(w, logapi.Status{Backup: f.archiver, Voters: f.voters, Voting: voting.Status{Leading: !f.leaderless, Released: logpos.Position{Term: term, Index: released}}})
+		adminrpc.WriteJSON(w, logapi.Status{Backup: f.archiver, Voters: f.voters, Voting: voting.Status{Leading: !f.leaderless, Released: logpos.Position{Term: term, Index: released + f.progress}}})
 	})
-	logapi.ReleasedHistory.Handle(leader, func(context.Context, struct{}) (logpos.History, error) { return pretendedHistory, nil })
+	logapi.ReleasedHistory.Handle(leader, func(context.Context, struct{}) (logpos.History, error) {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		history := pretendedHistory
+		history.End.Index += f.progress
+		return history, nil
+	})
 	env.ServeAdmin(t, c, "ash/log", leader)
 	for i, applied := range []logpos.Index{released, released - 20, released - 10} {
 		for _, p := range c.Stores(c.Sites[i].Name) {
@@ -114,6 +126,13 @@ func (f *pretence) store(p cluster.Process, stock storeapi.Stock) *http.ServeMux
 			return err
 		}
 		return backupfile.NewWriter(to, part.Partition, f.moment(p)).Finish()
+	})
+	storeapi.Upload.Handle(mux, func(ctx context.Context, order storeapi.UploadRequest, to io.WriteCloser) error {
+		f.mu.Lock()
+		repository, at := f.uploadsTo, f.moment(p)
+		f.mu.Unlock()
+		saved, err := repository.WritePart(ctx, order.PartOrder, at, func(engine.Times, backupfile.Visitor) error { return nil })
+		return errors.Join(err, json.NewEncoder(to).Encode(storeapi.UploadReport{Saved: saved}))
 	})
 	return mux
 }

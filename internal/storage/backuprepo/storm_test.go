@@ -41,23 +41,26 @@ type openDraft struct {
 
 func TestWhatIsListedAsRestorableIsRestoredExactly(t *testing.T) {
 	for seed := range *storms {
-		t.Run(fmt.Sprint("seed ", seed), simtest.Subtest(func(t *testing.T) {
-			s := newStorm(t, seed)
-			s.advance(10)
-			s.snapshot(DraftOptions{})
-			steps := []func(){s.beginBackup, s.beginBackup, s.beginBackup, s.endBackup, s.endBackup, s.endBackup, s.pruneAmidFaults, s.pruneAmidFaults, s.upset}
-			for range 30 {
-				time.Sleep(time.Second)
-				s.advance(1 + s.dice.IntN(3))
-				steps[s.dice.IntN(len(steps))]()
-			}
-			for len(s.drafts) > 0 {
-				s.endBackup()
-			}
-			s.checkTimeline()
-		}))
+		t.Run(fmt.Sprint("seed ", seed), simtest.Subtest(func(t *testing.T) { newStorm(t, seed).takeSteps(30) }))
 		t.Run(fmt.Sprint("seed ", seed, " with mishaps"), simtest.Subtest(func(t *testing.T) { newStorm(t, seed).sufferMishaps() }))
+		t.Run(fmt.Sprint("seed ", seed, " with losses"), simtest.Subtest(func(t *testing.T) { newStorm(t, seed).sufferLosses() }))
+		t.Run(fmt.Sprint("seed ", seed, " over S3"), simtest.Subtest(func(t *testing.T) { newStorm(t, seed).runOverS3() }))
 	}
+}
+
+func (s *storm) takeSteps(n int) {
+	s.advance(10)
+	s.snapshot(DraftOptions{})
+	steps := []func(){s.beginBackup, s.beginBackup, s.beginBackup, s.endBackup, s.endBackup, s.endBackup, s.pruneAmidFaults, s.pruneAmidFaults, s.upset}
+	for range n {
+		time.Sleep(time.Second)
+		s.advance(1 + s.dice.IntN(3))
+		steps[s.dice.IntN(len(steps))]()
+	}
+	for len(s.drafts) > 0 {
+		s.endBackup()
+	}
+	s.checkTimeline()
 }
 
 func newStorm(t *testing.T, seed uint64) *storm {
@@ -119,8 +122,7 @@ func (s *storm) upset() {
 		s.useNewKey()
 		s.identities = append(s.identities, old...)
 	case 1:
-		s.happen(func(w *world) { w.Elect(logpos.Term(max(w.Term.Era()+1, logpos.FirstEra) * logpos.EraTerms)) })
-		s.archived = s.Last().Index
+		s.forceARecovery()
 	default:
 		if s.damaged || slices.ContainsFunc(s.drafts, func(d openDraft) bool { return d.options.Full }) {
 			return
@@ -133,6 +135,11 @@ func (s *storm) upset() {
 			}
 		}
 	}
+}
+
+func (s *storm) forceARecovery() {
+	s.happen(func(w *world) { w.Elect(logpos.Term(max(w.Term.Era()+1, logpos.FirstEra) * logpos.EraTerms)) })
+	s.archived = s.Last().Index
 }
 
 func (s *storm) catalog() Catalog {

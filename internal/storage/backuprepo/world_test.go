@@ -3,6 +3,7 @@ package backuprepo
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -44,6 +45,7 @@ type world struct {
 	*backuptest.History
 	t          *testing.T
 	bucket     backuptest.Bucket
+	server     *backuptest.S3 // if set, a repository that is open reaches the bucket through it
 	identities []age.Identity
 	random     *rand.Rand
 	now        time.Time
@@ -75,14 +77,14 @@ var small = limits{pieceBytes: 300, mergedBytes: 4000}
 func (w *world) writer(bucket objstore.Bucket) *Repository {
 	r, err := Create(w.t.Context(), bucket, w.Cluster, *w.Cluster.Backup)
 	must(w.t, err)
-	r.limits = small
+	r.limits, r.bucket = small, w.reach(r.bucket)
 	return r
 }
 
 func (w *world) reader() *Repository {
 	r, err := Open(w.t.Context(), w.bucket, w.identities...)
 	must(w.t, err)
-	r.limits = small
+	r.limits, r.bucket = small, w.reach(r.bucket)
 	return r
 }
 
@@ -90,8 +92,15 @@ func (w *world) reader() *Repository {
 func (w *world) keyless(bucket objstore.Bucket) *Repository {
 	r, err := Open(w.t.Context(), w.bucket)
 	must(w.t, err)
-	r.bucket = bucket
+	r.bucket = w.reach(bucket)
 	return r
+}
+
+func (w *world) reach(bucket objstore.Bucket) objstore.Bucket {
+	if w.server == nil {
+		return bucket
+	}
+	return w.server.Client(w.t, bucket)
 }
 
 func (w *world) run(commands ...string) {
@@ -130,6 +139,9 @@ func (w *world) runAfter(after logpos.Index) Run {
 // archive uploads the entries that follow an index as one segment.
 func (w *world) archive(after logpos.Index) Segment {
 	s, err := w.writer(w.bucket).WriteSegment(w.t.Context(), w.Term.Era(), "ash", after == 1 || after > w.archived, w.runAfter(after))
+	if w.server != nil && errors.Is(err, objstore.ErrUnavailable) { // as an archiver does at its next turn
+		return w.archive(after)
+	}
 	must(w.t, err)
 	w.archived = s.Last.Index
 	return s

@@ -62,7 +62,7 @@ func Open(location string) (Bucket, error) {
 	case location == "":
 		return nil, errors.New("the location of the backups is empty")
 	case IsURL(location):
-		return openS3(location, minio.DefaultTransport)
+		return OpenS3(location, minio.DefaultTransport)
 	}
 	return directory(location), nil
 }

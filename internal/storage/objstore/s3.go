@@ -38,7 +38,7 @@ type s3Bucket struct {
 	bucket, prefix string // the prefix is empty or ends in a slash
 }
 
-// No error of openS3 repeats the URL, in case somebody has put a secret into it.
+// No error of OpenS3 repeats the URL, in case somebody has put a secret into it.
 var (
 	errURL = errors.New("the location is a URL, but not s3://BUCKET/PREFIX with at most the parameters endpoint and region. " +
 		"Credentials belong in the environment, such as AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
@@ -46,8 +46,8 @@ var (
 	errEndpoint = errors.New("the S3 endpoint must be https://HOST[:PORT] or http://HOST[:PORT]")
 )
 
-// openS3 sends its requests through what newTransport returns.
-func openS3(location string, newTransport func(secure bool) (*http.Transport, error)) (Bucket, error) {
+// OpenS3 sends its requests through what newTransport returns.
+func OpenS3(location string, newTransport func(secure bool) (*http.Transport, error)) (Bucket, error) {
 	u, err := url.Parse(location)
 	if err != nil || u.Scheme != "s3" || strings.ContainsAny(location, "@#") || s3utils.CheckValidBucketNameStrict(u.Host) != nil {
 		return nil, errURL

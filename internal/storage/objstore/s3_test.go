@@ -47,7 +47,7 @@ func mockBucket(t *testing.T, handler http.HandlerFunc) Bucket {
 	listener, server := make(pipes), &http.Server{Handler: handler}
 	go server.Serve(listener)
 	t.Cleanup(func() { server.Close() })
-	b, err := openS3("s3://backups/k?endpoint=http://127.0.0.1:1&region=nowhere-1", func(bool) (*http.Transport, error) {
+	b, err := OpenS3("s3://backups/k?endpoint=http://127.0.0.1:1&region=nowhere-1", func(bool) (*http.Transport, error) {
 		return &http.Transport{DisableKeepAlives: true, DialContext: func(context.Context, string, string) (net.Conn, error) {
 			ours, theirs := net.Pipe()
 			listener <- theirs
@@ -175,19 +175,25 @@ func TestABucketThatKeepsVersionsIsRecognized(t *testing.T) {
 	}
 }
 
-func TestAFailureToRenewCredentialsPasses(t *testing.T) {
+// useRole has a service on loopback issue the credentials, unless it is away. They expire when it says, in virtual time.
+func useRole(t *testing.T, expiry func() string) (away *atomic.Bool) {
 	useMadeUpKeys(t)
-	var away atomic.Bool
+	away = new(atomic.Bool)
 	issuer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		if w.Header().Set("Connection", "close"); away.Load() {
 			w.WriteHeader(http.StatusServiceUnavailable)
 		}
-		fmt.Fprint(w, `{"AccessKeyId": "made-up", "SecretAccessKey": "made-up-too", "Expiration": "2000-01-01T01:00:00Z"}`) // an hour into virtual time
+		fmt.Fprintf(w, `{"AccessKeyId": "made-up", "SecretAccessKey": "made-up-too", "Expiration": %q}`, expiry())
 	}))
-	defer issuer.Close()
+	t.Cleanup(issuer.Close)
 	t.Setenv("AWS_ACCESS_KEY_ID", "")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "")
 	t.Setenv("AWS_CONTAINER_CREDENTIALS_FULL_URI", issuer.URL)
+	return away
+}
+
+func TestAFailureToRenewCredentialsPasses(t *testing.T) {
+	away := useRole(t, func() string { return "2000-01-01T01:00:00Z" }) // an hour into virtual time
 	synctest.Test(t, func(t *testing.T) {
 		b := mockBucket(t, answering(204, ""))
 		for _, step := range []struct {

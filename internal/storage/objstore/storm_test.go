@@ -12,7 +12,9 @@ import (
 	"path"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -85,7 +87,33 @@ func TestEveryCallEndsWithTheTruthOrAnOutage(t *testing.T) {
 				cancel()
 			}
 		})
+		t.Run(fmt.Sprint("seed ", seed, " with a role"), func(t *testing.T) { callWithARole(t, rand.New(rand.NewPCG(seed, 0))) })
 	}
+}
+
+// callWithARole lets a call fail only while the issuer is away and the last credentials that it gave have expired.
+func callWithARole(t *testing.T, dice *rand.Rand) {
+	var now, validUntil atomic.Int64 // in virtual seconds
+	var away *atomic.Bool
+	away = useRole(t, func() string {
+		if !away.Load() {
+			validUntil.Store(now.Load() + 3600)
+		}
+		return time.Unix(validUntil.Load(), 0).Format(time.RFC3339)
+	})
+	synctest.Test(t, func(t *testing.T) {
+		server, model := &fickleServer{objects: map[string]string{}}, map[string]string{}
+		b := mockBucket(t, func(w http.ResponseWriter, r *http.Request) { server.handlerFor(r)(w, r) })
+		for step := range 60 {
+			time.Sleep(time.Duration(1+dice.IntN(15)) * time.Minute)
+			now.Store(time.Now().Unix())
+			away.Store(dice.IntN(2) == 0)
+			err := callAtRandom(t.Context(), b, dice, model)
+			if mayFail := away.Load() && now.Load() >= validUntil.Load(); err != nil && !(mayFail && errors.Is(err, ErrUnavailable)) {
+				t.Fatalf("step %d: %v", step, err)
+			}
+		}
+	})
 }
 
 // callAtRandom keeps the model as the bucket's answers say, and fails for an answer that contradicts it.
