@@ -34,11 +34,11 @@ func backupsWithout(rule, run, file, old, new string) mutant {
 }
 
 var repositoryRules = []mutant{
-	backupsWithout("prune reads back the snapshot that it keeps", plainRun,
+	backupsWithout("prune reads back the snapshot that it keeps", withLosses,
 		repositoryDir+"retention.go", "return true, r.readBack(ctx, m)", "return true, nil"),
-	backupsWithout("prune reads back one that replaces only a leaderless snapshot", withMishaps,
+	backupsWithout("prune reads back one that replaces only a leaderless snapshot", withLosses,
 		repositoryDir+"retention.go", "!k.sound || ", ""),
-	backupsWithout("prune keeps a new leaderless snapshot", plainRun,
+	backupsWithout("prune keeps a new leaderless snapshot", withLosses,
 		repositoryDir+"retention.go", " || max(s.Millis, s.writtenMillis) >= k.since.UnixMilli()", ""),
 	backupsWithout("prune counts back from the repository's end", plainRun,
 		repositoryDir+"retention.go", "c.present(o.Now)", "o.Now"),

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"holdout/internal/format"
 	"holdout/internal/lab/backuptest"
@@ -17,6 +18,7 @@ func (s *storm) runOverS3() {
 	s.server = &backuptest.S3{Dice: rand.New(rand.NewPCG(s.dice.Uint64(), 0)), Versioned: s.dice.IntN(2) == 0}
 	s.takeSteps(8)
 	for s.damaged {
+		s.advance(1)
 		s.endBackup()
 	}
 	s.expectNewSnapshot()
@@ -41,9 +43,9 @@ func (s *storm) sufferLosses() {
 	s.advance(10)
 	losses := []func(){
 		s.unmountTheShare, s.loseTheEndOfAnEra, s.loseASegmentWithItsRecord, s.damageTheRecordOfASiteThatLeft,
-		s.damageASnapshotWithoutChecksums, s.hideEachListing, s.hideTheManifests,
+		s.damageASnapshotWithoutChecksums, s.hideEachListing, s.hideTheManifests, s.saveAnOldSiteLate, s.damageTheOnlyVouchedSnapshot,
 	}
-	for _, i := range s.dice.Perm(len(losses))[:2] {
+	for _, i := range s.dice.Perm(len(losses))[:3] {
 		s.expectNewSnapshot()
 		s.advance(1 + s.dice.IntN(3))
 		losses[i]()
@@ -142,4 +144,35 @@ func (s *storm) hideTheManifests() {
 	shown := func(o *objstore.Object) bool { return !hidden || !strings.HasPrefix(o.Name, snapshotsDir) }
 	_, _ = w.keyless(editedListings{watched, func() func(*objstore.Object) bool { return shown }}).Prune(s.t.Context(), PruneOptions{Now: s.now}) // it may refuse
 	w.expectRestore("", s.Last().Index)
+}
+
+func (s *storm) waitTwoHours() {
+	time.Sleep(2 * time.Hour)
+	now := time.Now()
+	s.happen(func(w *world) { w.now = now })
+	s.advance(1)
+}
+
+// saveAnOldSiteLate saves the writes that a forced recovery gave up, long after the new era's first snapshot.
+func (s *storm) saveAnOldSiteLate() {
+	s.happen(func(w *world) { w.churn(3) })
+	givenUp := s.Last().Moment
+	s.forceARecovery()
+	s.expectNewSnapshot()
+	s.waitTwoHours()
+	saved, _, err := s.trySnapshot(s.writer(s.bucket), DraftOptions{Leaderless: true}, givenUp)
+	must(s.t, err)
+	s.prune(PruneOptions{Now: s.now, Keep: time.Hour})
+	s.expectRestore(saved.ID, saved.Index)
+}
+
+func (s *storm) damageTheOnlyVouchedSnapshot() {
+	w := s.fork(s.t)
+	w.bucket = backuptest.NewBucket()
+	saved := w.snapshot(DraftOptions{Leaderless: true})
+	s.waitTwoHours()
+	w.snapshot(DraftOptions{})
+	w.alter((&storm{world: w, dice: s.dice}).somePiece(), flipABit)
+	_, _ = w.keyless(w.bucket).Prune(s.t.Context(), PruneOptions{Now: s.now}) // it may refuse
+	w.expectRestore(saved.ID, saved.Index)
 }
