@@ -2,11 +2,13 @@ package golden
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -193,6 +195,7 @@ func TestTheFoldersAndTheBackupOfEachFormatAreRead(t *testing.T) {
 		if v >= format.Third {
 			source = []string{filepath.Join(d.Dir, "repository"), "--identity", filepath.Join(d.Dir, "repository.key")}
 			holdout(t, append([]string{"backup", "verify"}, source...)...)
+			expectPruneOnlyWithProof(t, source[0], source[2])
 		}
 		restored := demotest.Start(t, append([]string{"--no-delay", "--stores=1", "--restore"}, source...)...)
 		expectLedger(t, restored, v)
@@ -205,4 +208,32 @@ func TestTheFoldersAndTheBackupOfEachFormatAreRead(t *testing.T) {
 			t.Errorf("the cluster and the restored one have the formats %s", got)
 		}
 	})
+}
+
+// expectPruneOnlyWithProof prunes two copies of a repository that has two snapshots. In one, all the data is damaged.
+func expectPruneOnlyWithProof(t *testing.T, repository, key string) {
+	for _, damaged := range []bool{false, true} {
+		dir, want := t.TempDir(), 1
+		err := os.CopyFS(dir, os.DirFS(repository))
+		if damaged {
+			objects, _ := filepath.Glob(dir + "/data/*/*") // the pattern is valid
+			for _, name := range objects {
+				data, reading := os.ReadFile(name)
+				slices.Reverse(data)
+				err = errors.Join(err, reading, os.WriteFile(name, data, 0o600))
+			}
+			want = 2
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, identity := range []string{"", key} {
+			_ = exec.Command(demotest.Binary(t), "backup", "prune", dir, "--keep=0s", "--identity="+identity).Run() // it may refuse
+		}
+		if left, _ := filepath.Glob(dir + "/snapshots/*/*"); len(left) != want {
+			t.Errorf("with damaged = %v, a prune leaves %v", damaged, left)
+		} else if !damaged {
+			holdout(t, "backup", "verify", dir, "--identity", key)
+		}
+	}
 }
