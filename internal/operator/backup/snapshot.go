@@ -55,7 +55,7 @@ type snapshotting struct {
 	saved      atomic.Int64   // partitions, in this pass
 }
 
-// errMisconfigured marks a failure that another pass would only repeat.
+// errMisconfigured marks a failure that another pass at the same site would only repeat.
 var errMisconfigured = errors.New("cannot use the backup repository")
 
 // Snapshot returns once the snapshot is in the repository, with the number of bytes that were uploaded for it.
@@ -63,7 +63,7 @@ var errMisconfigured = errors.New("cannot use the backup repository")
 // It makes one pass over all partitions, at one position. If a store restarts or a site fails meanwhile, it
 // makes another pass at a later position, on any current site. That sends only what the earlier passes have not.
 func Snapshot(ctx context.Context, client *adminrpc.Client, repository *backuprepo.Repository, o SnapshotOptions) (*backuprepo.Manifest, int64, error) {
-	o.failures, o.pinID = map[string]int{}, rand.Uint64()
+	o.failures, o.unfit, o.pinID = map[string]int{}, map[string]error{}, rand.Uint64()
 	if o.StoresUpload {
 		if o.readers = storeapi.MaxReaders; o.BytesPerSecond > 0 {
 			o.readers = int(min(1+(o.BytesPerSecond-1)/readerBytesPerSecond, storeapi.MaxReaders))
@@ -98,6 +98,10 @@ func (s *snapshotting) run(ctx context.Context) (*backuprepo.Manifest, error) {
 			s.draft.KeepAlive(ctx, from.at.Format)
 			if err = s.pass(ctx, from); err == nil {
 				return s.draft.Commit(ctx, from.at, !from.current)
+			} else if needsOperator(err) && ctx.Err() == nil { // pin fails with these errors once no site is left
+				s.unfit[from.site] = err
+				fmt.Fprintf(s.Log, "Passing over %s: %v\n", from.site, err)
+				continue
 			}
 			if s.failures[from.site]++; s.saved.Load() > 0 || passes == 0 {
 				advanced, passes = time.Now(), passes+1
@@ -125,8 +129,12 @@ func (s *snapshotting) start(ctx context.Context) (from *source, err error) {
 
 func hopeless(err error) bool {
 	_, ourDisk := errors.AsType[*fs.PathError](err)
-	return ourDisk || errors.Is(err, errMisconfigured) || errors.Is(err, backuprepo.ErrOtherRecipients) || errors.Is(err, errLogsRecipients) ||
-		errors.Is(err, adminrpc.ErrDenied) || errors.Is(err, adminrpc.ErrUnknownOperation)
+	return ourDisk || errors.Is(err, errLogsRecipients) || needsOperator(err)
+}
+
+// needsOperator reports whether a process has failed because of its settings, its credentials or its release.
+func needsOperator(err error) bool {
+	return errors.Is(err, errMisconfigured) || errors.Is(err, backuprepo.ErrOtherRecipients) || errors.Is(err, adminrpc.ErrDenied) || errors.Is(err, adminrpc.ErrUnknownOperation)
 }
 
 // pass saves every partition as of the source's position.

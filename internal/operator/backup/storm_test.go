@@ -1,11 +1,14 @@
 package backup
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"testing"
+	"time"
 
 	"filippo.io/age"
 
@@ -34,7 +37,7 @@ func TestASnapshotIsTakenOnlyWhereTheArchiveCanFollowIt(t *testing.T) {
 			s := &storm{pretend(t, func(cluster.Process, string) error { return nil }), t, rand.New(rand.NewPCG(seed, 0)), &backuptest.S3{Port: 1}, backuptest.NewBucket()}
 			s.editRecipients()
 			s.expectSnapshot()
-			events := []func(){s.changeKeys, s.loseTheStorage, s.moveToAnotherServer, s.beginAFullBackupMeanwhile}
+			events := []func(){s.changeKeys, s.loseTheStorage, s.moveToAnotherServer, s.beginAFullBackupMeanwhile, s.revokeCredentials}
 			for range 2 {
 				s.restartTheLog("ash")
 				events[s.dice.IntN(len(events))]()
@@ -111,4 +114,19 @@ func (s *storm) beginAFullBackupMeanwhile() {
 		begun = true
 		return err
 	}
+}
+
+// revokeCredentials leaves one site that can use the repository.
+func (s *storm) revokeCredentials() {
+	refuse := func(sites []string) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.refused = sites
+	}
+	sites, spared, began := []string{"ash", "chi", "dal"}, s.dice.IntN(3), time.Now()
+	refuse(sites)
+	if err := s.backUp(s.objects); !errors.Is(err, errMisconfigured) || time.Since(began) > retryFor/2 {
+		s.t.Fatalf("with no site left, the backup gives %v after %v", err, time.Since(began))
+	}
+	refuse(slices.Concat(sites[:spared], sites[spared+1:]))
 }

@@ -49,10 +49,11 @@ type Options struct {
 	Disputed bool
 	Log      io.Writer
 
-	failures map[string]int // by site, in earlier attempts at the same snapshot
-	readers  int            // of each store's pin
-	yields   bool           // see storeapi.PinRequest
-	pinID    uint64         // the same for all those attempts, so that each can replace the pins of the last
+	failures map[string]int   // by site, in earlier attempts at the same snapshot
+	unfit    map[string]error // why each site that is passed over cannot take part in it
+	readers  int              // of each store's pin
+	yields   bool             // see storeapi.PinRequest
+	pinID    uint64           // the same for all those attempts, so that each can replace the pins of the last
 }
 
 // taking is a backup under way.

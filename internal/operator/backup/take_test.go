@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -53,6 +54,7 @@ type pretence struct {
 	progress logpos.Index // of the log, beyond released
 
 	uploadsTo *backuprepo.Repository
+	refused   []string // sites that cannot use it
 }
 
 var errCut = errors.New("the connection breaks")
@@ -129,8 +131,11 @@ func (f *pretence) store(p cluster.Process, stock storeapi.Stock) *http.ServeMux
 	})
 	storeapi.Upload.Handle(mux, func(ctx context.Context, order storeapi.UploadRequest, to io.WriteCloser) error {
 		f.mu.Lock()
-		repository, at := f.uploadsTo, f.moment(p)
+		repository, at, refused := f.uploadsTo, f.moment(p), slices.Contains(f.refused, p.Place())
 		f.mu.Unlock()
+		if refused {
+			return json.NewEncoder(to).Encode(storeapi.UploadReport{Misconfigured: "its credentials are revoked"})
+		}
 		saved, err := repository.WritePart(ctx, order.PartOrder, at, func(engine.Times, backupfile.Visitor) error { return nil })
 		return errors.Join(err, json.NewEncoder(to).Encode(storeapi.UploadReport{Saved: saved}))
 	})
