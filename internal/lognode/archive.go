@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"holdout/internal/process"
 	"holdout/internal/storage/datadir"
 	"holdout/internal/storage/objstore"
+	"holdout/internal/voting/protocol"
 )
 
 // runArchiver copies the released log into the backup repository, if the cluster file names one.
@@ -52,6 +54,14 @@ func (s *Server) runArchiver(ctx context.Context) error {
 	case <-time.After(time.Second): // a shared directory that hangs must not keep the log from stopping, or from beginning a new era
 	}
 	return nil
+}
+
+// keepForArchive hands the archiver the entries that some writes are about to drop by starting the log over.
+func (s *Server) keepForArchive(writes []protocol.Write) {
+	if a := s.archiver.Load(); a != nil && slices.ContainsFunc(writes, func(w protocol.Write) bool { return w.Reset != logpos.Position{} }) {
+		frozen := s.log.Frozen()
+		a.KeepDropped(frozen, frozen.Last().Index)
+	}
 }
 
 // A Snapshotter has the stores add a snapshot to the cluster's repository. That is the operator's code, which no server imports.

@@ -58,7 +58,10 @@ func (q *diskQueue) full() bool {
 
 // writeLog puts the core's writes on the disk. If that is full, it waits for room.
 func (s *Server) writeLog(ctx context.Context) error {
-	return s.voter.disk.run(ctx, func(writes []protocol.Write) error { return s.log.AppendOrWait(ctx, writes) }, s.voter.synced)
+	return s.voter.disk.run(ctx, func(writes []protocol.Write) error {
+		s.keepForArchive(writes)
+		return s.log.AppendOrWait(ctx, writes)
+	}, s.voter.synced)
 }
 
 // whyDiskFull is empty unless the log is waiting for room.

@@ -87,15 +87,19 @@ func (s *Server) trim(trimmable, overdue logpos.Index) {
 		forced = min(forced, overdue)
 	}
 	// A log that returns catches up by as much as the usual size, and that must not push out the entries of a gap before they are uploaded.
-	despiteGaps := s.log.TrimPoint(min(2*usual, (usual+most)/2))
+	withGaps := min(2*usual, (usual+most)/2)
+	despiteGaps := s.log.TrimPoint(withGaps)
 	var room diskRoom
 	s.voter.between(func() { // so that no seat is won between the question and the trim
 		unseated := s.voter.node.Unseated()
-		if a := s.archiver.Load(); a != nil {
+		a := s.archiver.Load()
+		if a != nil {
 			wanted = min(wanted, max(a.Spares(unseated), despiteGaps))
 		}
 		upTo, heldBy := needs.Trim(wanted, forced, unseated)
-		s.log.Trim(upTo)
+		if a == nil || !a.HoldsDropped(s.log.Bytes() <= withGaps) { // any trim takes the files of those first
+			s.log.Trim(upTo)
+		}
 		room.KeptFor, room.Full = heldBy.For, forced > max(needs.Whole.After, s.log.Base().Index)
 		room.Spare = heldBy.For != "" && needs.Whole.After >= wanted
 		s.voter.noRoom.Store(room.Full && unseated)

@@ -54,6 +54,7 @@ type Log interface {
 	Base() logpos.Position
 	Term(logpos.Index) (logpos.Term, error)
 	Marked(logpos.Position) logpos.Position
+	Lineage() logpos.Lineage
 	Entries(low, high logpos.Index, maxBytes uint64) ([]*pb.Entry, error)
 }
 
@@ -82,6 +83,7 @@ type Archiver struct {
 	resurveyed atomic.Pointer[survey]                // for the next turn to take up
 	opened     atomic.Pointer[backuprepo.Repository] // that of the survey, or nil while this log may fill no gap
 	checked    atomic.Uint64                         // the index up to which this log has nothing left to fill
+	dropped    atomic.Pointer[droppedLog]
 
 	survey   *survey // nil until the repository has been opened
 	releases []release

@@ -149,6 +149,12 @@ func (s *site) Base() logpos.Position { return s.entries()[s.base.Load()].Positi
 
 func (s *site) Marked(p logpos.Position) logpos.Position { return s.entries()[p.Index].Position() }
 
+func (s *site) Lineage() logpos.Lineage {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.history.Released().Terms
+}
+
 func (s *site) Term(i logpos.Index) (logpos.Term, error) {
 	if i < s.Base().Index {
 		return 0, raft.ErrCompacted

@@ -33,19 +33,27 @@ func (a *Archiver) fillGaps(ctx context.Context) {
 		if repository == nil {
 			continue
 		}
+		if dropped := a.dropped.Load(); dropped != nil {
+			a.fillFromDropped(ctx, repository, dropped)
+		}
 		released, _ := a.Released()
 		if base := (backuprepo.Stamp{Era: released.Term.Era(), Index: a.Log.Base().Index}); checked.Compare(base) < 0 {
 			checked = base
 		}
-		gaps, end, err := repository.Gaps(ctx, checked)
-		for _, gap := range gaps {
-			err = errors.Join(err, a.fill(ctx, repository, gap, released))
-		}
-		if err == nil { // otherwise it tries again, and the turns report what ails the repository
+		if end, err := a.fillAll(ctx, repository, checked, released); err == nil { // otherwise it tries again, and the turns report what ails the repository
 			checked = end
 		}
 		a.checked.Store(uint64(checked.Index))
 	}
+}
+
+// fillAll returns the end of the archive.
+func (a *Archiver) fillAll(ctx context.Context, repository *backuprepo.Repository, from backuprepo.Stamp, released logpos.Position) (backuprepo.Stamp, error) {
+	gaps, end, err := repository.Gaps(ctx, from)
+	for _, gap := range gaps {
+		err = errors.Join(err, a.fill(ctx, repository, gap, released))
+	}
+	return end, err
 }
 
 // Spares returns the index up to which no gap can need this log's entries.

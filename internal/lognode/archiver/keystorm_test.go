@@ -32,7 +32,7 @@ func runKeyStorm(t *testing.T, seed uint64) {
 	s.snapshot()
 	s.pass(20 * time.Second)
 	recovery := func() { s.elect(logpos.Term(max(s.history.Term.Era()+1, logpos.FirstEra) * logpos.EraTerms)) }
-	events := []func(){s.changeKeys, s.returnWithRetiredKeys, s.returnAndTrim, s.outlastTheLogs, recovery}
+	events := []func(){s.changeKeys, s.returnWithRetiredKeys, s.returnAndTrim, s.returnAndStartOver, s.outlastTheLogs, recovery}
 	for range 3 {
 		stopPruning := s.keepPruning(time.Duration(s.dice.IntN(60)) * time.Second)
 		events[s.dice.IntN(len(events))]()
@@ -109,6 +109,16 @@ func (s *keyStorm) returnAndTrim() {
 		if end := s.sites["chi"].Base().Index; !slices.Contains(before, added) && added.After < end && end < added.Last.Index {
 			s.t.Errorf("%+v goes on beyond the gap, which ends at %d", added, end)
 		}
+	}
+}
+
+func (s *keyStorm) returnAndStartOver() {
+	ash, former := s.leaveAGap(), &site{rig: s.rig}
+	s.restart("ash", s.history.Cluster.Backup)
+	former.base.Store(ash.base.Swap(uint64(s.released().Index)))
+	ash.KeepDropped(former, s.sites["chi"].Base().Index+logpos.Index(s.dice.IntN(200)))
+	if s.pass(15 * time.Second); s.best().Gap || ash.HoldsDropped(true) {
+		s.t.Errorf("the log has not filled the gap, or still holds its old entries: %+v", s.best())
 	}
 }
 
