@@ -409,6 +409,9 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [one-hung-upload-leaves-a-gap](bug-one-hung-upload-leaves-a-gap.md) | one upload that hung left a gap in the archive |
 | [filler-with-old-keys-spoils-the-new-snapshot](bug-filler-with-old-keys-spoils-the-new-snapshot.md) | a log with old keys filled a gap, and the new key could no longer restore |
 | [returning-log-is-trimmed-before-it-fills](bug-returning-log-is-trimmed-before-it-fills.md) | a returning log was trimmed before it filled a gap |
+| [one-refused-site-stops-all-snapshots](bug-one-refused-site-stops-all-snapshots.md) | one site that could not use the repository stopped all snapshots |
+| [late-log-drops-the-gaps-entries](bug-late-log-drops-the-gaps-entries.md) | a log that returned late dropped the entries of a gap |
+| [verify-misses-a-lost-manifest](bug-verify-misses-a-lost-manifest.md) | a lost manifest passed verification |
 | [damaged-end-is-never-cured](bug-damaged-end-is-never-cured.md) | a damaged record of the archive's end failed every verification |
 | [lost-end-of-an-era-goes-unnoticed](bug-lost-end-of-an-era-goes-unnoticed.md) | the loss of the last segments before a forced recovery went unnoticed |
 | [resumed-export-has-todays-balances](bug-resumed-export-has-todays-balances.md) | an export that was resumed after an upgrade had the present balances |

@@ -36,8 +36,10 @@ func backupsWithout(rule, run, file, old, new string) mutant {
 var repositoryRules = []mutant{
 	backupsWithout("prune reads back the snapshot that it keeps", withLosses,
 		repositoryDir+"retention.go", "return true, r.readBack(ctx, m)", "return true, nil"),
-	backupsWithout("prune reads back one that replaces only a leaderless snapshot", withLosses,
-		repositoryDir+"retention.go", "!k.sound || ", ""),
+	{rule: "prune reads back one that replaces only a leaderless snapshot", want: withLosses, edits: []edit{
+		{repositoryDir + "retention.go", "!k.sound || ", ""},
+		{repositoryDir + "retention.go", "!slices.ContainsFunc(c.Snapshots,", "!slices.ContainsFunc(vouched(c.Snapshots),"},
+	}},
 	backupsWithout("prune keeps a new leaderless snapshot", withLosses,
 		repositoryDir+"retention.go", " || max(s.Millis, s.writtenMillis) >= k.since.UnixMilli()", ""),
 	backupsWithout("prune counts back from the repository's end", plainRun,
@@ -78,6 +80,8 @@ var repositoryRules = []mutant{
 		repositoryDir+"point.go", "p.Format >= format.Fourth", "false"),
 	backupsWithout("verify notices that the record of the end is lost", withLosses,
 		repositoryDir+"verify.go", "err = v.checkEndIsRecorded(ctx)", ""),
+	backupsWithout("verify notices that a manifest is lost", withLosses,
+		repositoryDir+"draft.go", "m.At.Format >= format.Fourth", "false"),
 	backupsWithout("each era has its own record of its end", withLosses,
 		repositoryDir+"ends.go", "if era == 0 {", "if true {"),
 	backupsWithout("a cold object is not built on", withMishaps,
@@ -129,6 +133,8 @@ var archiverRules = []mutant{
 		archiverDir+"archiver.go", "case s.keysDiffer():", "case false:"),
 	backupsWithout("a log with retired keys fills no gap", withKeys,
 		archiverDir+"archiver.go", " && !a.survey.keysDiffer()", ""),
+	backupsWithout("a log that starts over fills a gap from its old entries", withKeys,
+		archiverDir+"gaps.go", "dropped != nil", "false"),
 	backupsWithout("a fill ends with its gap", withKeys,
 		archiverDir+"gaps.go", "run.Entries = run.Entries[:i+1]", ""),
 	backupsWithout("a log keeps a gap's entries until it has filled it", withKeys,
@@ -146,6 +152,8 @@ var backupCommandRules = []mutant{
 		backupDir+"archivers.go", `b.Endpoint == "" ||`, "true ||"),
 	backupsWithout("a backup that a full one displaces begins anew", plainRun,
 		backupDir+"snapshot.go", "drafts < maxDrafts", "drafts < 0"),
+	backupsWithout("a site that cannot use the repository is passed over", plainRun,
+		backupDir+"snapshot.go", "needsOperator(err) && ctx.Err() == nil", "false"),
 }
 
 var credentialRules = []mutant{

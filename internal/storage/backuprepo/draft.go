@@ -171,6 +171,9 @@ func (d *Draft) publish(ctx context.Context, m *Manifest) error {
 	if err == nil {
 		err = d.putProtected(ctx, m, m.name(), provisional.name())
 	}
+	if err == nil && m.At.Format >= format.Fourth {
+		_ = d.repository.put(ctx, m.receiptName(), nil) // the snapshot is whole without it
+	}
 	if err == nil {
 		_ = d.repository.delete(ctx, provisional.name()) // otherwise it is pruned with the snapshot
 	}

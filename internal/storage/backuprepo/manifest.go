@@ -78,7 +78,7 @@ func (r *Repository) SnapshotsFrom(ctx context.Context, from Stamp) ([]Snapshot,
 func (r *Repository) listManifests(ctx context.Context, dir string, from Stamp) (all []Snapshot, err error) {
 	err = r.bucket.List(ctx, dir, fmt.Sprintf("%s%012d/%016d", dir, from.Era, from.Index), func(o objstore.Object) bool {
 		if m := snapshotName.FindStringSubmatch(o.Name); m != nil {
-			if s := (Snapshot{ID: m[6], Stamp: parseStamp(m[1:]), Leaderless: m[7] != "", provisional: dir == provisionalDir}); s.name() == o.Name {
+			if s := (Snapshot{ID: m[6], Stamp: parseStamp(m[1:]), Leaderless: m[7] != "", provisional: dir == provisionalDir}); s.name() == o.Name || s.receiptName() == o.Name {
 				if s.Leaderless {
 					s.writtenMillis = o.Modified.UnixMilli()
 				}

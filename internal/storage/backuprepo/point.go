@@ -158,6 +158,11 @@ func (r *Repository) resolveNewest(ctx context.Context, snapshots []Snapshot) (*
 		return nil, err
 	}
 	doubts := inNameOrder(damage)
+	if lost, err := r.lostSnapshots(ctx, snapshots); err != nil {
+		return nil, err
+	} else if n := len(lost); n > 0 && lost[n-1].Compare(c.reach) > 0 {
+		doubts = append(doubts, r.blame(lost[n-1].name(), errMissing))
+	}
 	if n := len(ends); n > 0 && ends[n-1].Compare(c.reach) > 0 {
 		doubts = append(doubts, r.errorLostEnd(ends[n-1]))
 	}

@@ -41,7 +41,7 @@ type Pruned struct {
 //
 // It takes no lock, and may be interrupted anywhere. It is safe beside a backup because of the order of its steps:
 //
-//  1. It deletes the manifests that are not kept, and the markers of dead drafts.
+//  1. It deletes the receipts and then the manifests that are not kept, and the markers of dead drafts.
 //  2. It lists the data. Nothing that is written later is deleted.
 //  3. It lists the markers, and stops if there is any. A draft that begins after this finds only kept manifests to build on.
 //  4. It reads the provisional manifests, and then the final ones. A draft without a marker in step 3 has written one of them, or will fail.
@@ -56,6 +56,10 @@ func (r *Repository) Prune(ctx context.Context, o PruneOptions) (Pruned, error) 
 		return Pruned{}, err
 	}
 	provisional, err := r.allManifests(ctx, provisionalDir)
+	if err != nil {
+		return Pruned{}, err
+	}
+	receipts, err := r.needlessReceipts(ctx, catalog, k)
 	if err != nil {
 		return Pruned{}, err
 	}
@@ -77,7 +81,7 @@ func (r *Repository) Prune(ctx context.Context, o PruneOptions) (Pruned, error) 
 		}
 	}
 	done.Segments = len(unneeded)
-	passOver, err := r.drop(ctx, manifests, dead, o.DryRun)
+	passOver, err := r.drop(ctx, receipts, manifests, dead, o.DryRun)
 	if err != nil {
 		return done, err
 	}
@@ -115,7 +119,7 @@ func (r *Repository) confirmedCatalog(ctx context.Context) (Catalog, error) {
 }
 
 // drop takes step 1 of Prune. A dry run returns the names of the manifests and markers instead.
-func (r *Repository) drop(ctx context.Context, manifests []string, drafts map[string]pending, dryRun bool) (left map[string]bool, err error) {
+func (r *Repository) drop(ctx context.Context, receipts, manifests []string, drafts map[string]pending, dryRun bool) (left map[string]bool, err error) {
 	left = map[string]bool{}
 	if dryRun {
 		for _, name := range manifests {
@@ -126,7 +130,9 @@ func (r *Repository) drop(ctx context.Context, manifests []string, drafts map[st
 		}
 		return left, nil
 	}
-	err = r.deleteAll(ctx, manifests, func() {})
+	if err = r.deleteAll(ctx, receipts, func() {}); err == nil {
+		err = r.deleteAll(ctx, manifests, func() {})
+	}
 	for _, id := range slices.Sorted(maps.Keys(drafts)) {
 		if err == nil {
 			err = r.withdraw(ctx, id, drafts[id])

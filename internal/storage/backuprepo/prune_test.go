@@ -38,7 +38,7 @@ func TestAnInterruptedPruneLeavesEveryKeptMoment(t *testing.T) {
 		}
 		return nil
 	})).Prune(t.Context(), dry)
-	deletions := foreseen.Snapshots + foreseen.Segments + foreseen.DataObjects
+	deletions := 2*foreseen.Snapshots + foreseen.Segments + foreseen.DataObjects // each manifest has a receipt
 	if err != nil || foreseen.Snapshots != 2 || foreseen.Segments == 0 || foreseen.DataObjects == 0 {
 		t.Fatalf("a dry run gives %+v, %v", foreseen, err)
 	}

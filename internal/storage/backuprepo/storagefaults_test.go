@@ -42,7 +42,7 @@ func (s *storm) listOutOfOrder() {
 func (s *storm) sufferLosses() {
 	s.advance(10)
 	losses := []func(){
-		s.unmountTheShare, s.loseTheEndOfAnEra, s.loseASegmentWithItsRecord, s.damageTheRecordOfASiteThatLeft,
+		s.unmountTheShare, s.loseAManifest, s.loseTheEndOfAnEra, s.loseASegmentWithItsRecord, s.damageTheRecordOfASiteThatLeft,
 		s.damageASnapshotWithoutChecksums, s.hideEachListing, s.hideTheManifests, s.saveAnOldSiteLate, s.damageTheOnlyVouchedSnapshot,
 	}
 	for _, i := range s.dice.Perm(len(losses))[:3] {
@@ -71,6 +71,15 @@ func (s *storm) unmountTheShare() {
 	if written, err := os.ReadDir(share); err != nil || len(written) > 0 {
 		s.t.Errorf("the mount point has %v, %v", written, err)
 	}
+}
+
+func (s *storm) loseAManifest() {
+	w := s.fork(s.t)
+	w.snapshot(DraftOptions{})
+	all := w.bucket.Names(snapshotsDir)
+	name := all[s.dice.IntN(len(all))]
+	must(s.t, w.bucket.Delete(s.t.Context(), name))
+	expectError(s.t, w.verify(), name)
 }
 
 func (s *storm) loseTheEndOfAnEra() {

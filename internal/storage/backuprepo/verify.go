@@ -49,6 +49,13 @@ func (r *Repository) Verify(ctx context.Context, read bool) (Verification, error
 	}
 	v := &verifier{Repository: r, Verification: Verification{Catalog: catalog}, positions: map[string]logpos.Position{}}
 	v.problems = slices.Concat(r.lostSegments(catalog), r.lostEnds(catalog, ends), inNameOrder(damage))
+	lost, err := r.lostSnapshots(ctx, catalog.Snapshots)
+	if err != nil {
+		return Verification{}, err
+	}
+	for _, s := range lost {
+		v.problems = append(v.problems, r.blame(s.name(), errMissing))
+	}
 	for _, s := range catalog.Segments {
 		if s.cold {
 			v.problems = append(v.problems, r.blame(s.name(), errCold))
