@@ -2,28 +2,30 @@ package gateway
 
 import "testing"
 
+const invalidateAll = "[invalidate null]"
+
 func TestWhatAClientMightCacheIsInvalidatedAtOnce(t *testing.T) {
 	const k, both = "[invalidate [k]]", "[invalidate [k l]]"
 	c := newWorld(t).connect()
 	c.send("CLIENT TRACKING ON", "HELLO 3", "CLIENT TRACKING ON BCAST", "CLIENT TRACKING ON OPTIN").expect("-ERR...", "{server...", "-ERR...", "OK")
 	c.send("SET k v", "GET k", "CLIENT CACHING YES", "MULTI", "PTTL k", "GET l", "EXEC", "GET k").
-		expect("OK", "v", "OK", "OK", "QUEUED", "QUEUED", both, "[-1 null]", both, "v")
+		expect("OK", "v", "OK", "OK", "QUEUED", "QUEUED", invalidateAll, "[-1 null]", both, "v")
 	c.send("CLIENT TRACKING ON", "GET k", "BALANCE k", "SET k v", "HELLO 2", "CLIENT TRACKING OFF", "GET k", "PING").
-		expect("OK", k, "v", k, k, "[null]", k, "OK", k, "-ERR RESP2 cannot...", "OK", "v", "PONG")
+		expect("OK", invalidateAll, "v", k, invalidateAll, "[null]", k, "OK", k, "-ERR RESP2 cannot...", "OK", "v", "PONG")
 }
 
 func TestReadsOfPagesAreInvalidatedToo(t *testing.T) {
-	const feed, a, all = "[invalidate [postings]]", "[invalidate [a]]", "[invalidate null]"
+	const feed, a, all = "[invalidate [postings]]", "[invalidate [a]]", invalidateAll
 	c := newLedgerWorld(t).connect()
-	c.send("HELLO 3", "CLIENT TRACKING ON", "XLEN postings", "STATEMENT a", "DBSIZE").expect("{server...", "OK", feed, "2", feed, a, "[[1...", a, all, "0", all)
+	c.send("HELLO 3", "CLIENT TRACKING ON", "XLEN postings", "STATEMENT a", "DBSIZE").expect("{server...", "OK", all, "2", feed, all, "[[1...", a, all, "0", all)
 }
 
 func TestTrackingThatBeginsInAMULTICoversItsReads(t *testing.T) {
 	const k = "[invalidate [k]]"
 	c := newWorld(t).connect()
 	c.send("HELLO 3").expect("{server...")
-	c.send("MULTI", "CLIENT TRACKING ON", "GET k", "CLIENT TRACKING OFF", "EXEC", "GET k").expect("OK", "QUEUED", "QUEUED", "QUEUED", k, "[OK null OK]", k, "null")
-	c.send("CLIENT TRACKING ON OPTIN", "MULTI", "CLIENT CACHING YES", "GET k", "EXEC", "GET k").expect("OK", "OK", "QUEUED", "QUEUED", k, "[OK null]", k, "null")
+	c.send("MULTI", "CLIENT TRACKING ON", "GET k", "CLIENT TRACKING OFF", "EXEC", "GET k").expect("OK", "QUEUED", "QUEUED", "QUEUED", invalidateAll, "[OK null OK]", k, "null")
+	c.send("CLIENT TRACKING ON OPTIN", "MULTI", "CLIENT CACHING YES", "GET k", "EXEC", "GET k").expect("OK", "OK", "QUEUED", "QUEUED", invalidateAll, "[OK null]", k, "null")
 }
 
 func TestALibraryThatSharesReadsGetsNothingToCache(t *testing.T) {

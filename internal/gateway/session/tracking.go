@@ -15,6 +15,7 @@ import (
 // Invariant: no reply can be used from a cache. The first message comes before the reply, so the client
 // takes the reply for outdated and does not store it. One behind the reply would not do, since a client need
 // not read it before it uses the value. The second is for clients that act on a message only once they have the reply.
+// The first invalidates everything, because go-redis can be set to put off a message that names keys.
 
 // tracking is what a connection has asked for with CLIENT TRACKING and CLIENT CACHING.
 type tracking struct {
@@ -79,11 +80,10 @@ func (s *session) invalidating(names [][]byte, read bool, answer func()) {
 			which.Items = append(which.Items, engine.Bulk(name))
 		}
 	}
-	message := s.version.AppendPush(nil, bulk("invalidate"), which)
 	if read {
-		s.push(message)
+		s.push(s.version.AppendPush(nil, bulk("invalidate"), engine.Nil()))
 	}
 	if answer(); read || len(names) > 0 {
-		s.push(message)
+		s.push(s.version.AppendPush(nil, bulk("invalidate"), which))
 	}
 }

@@ -28,8 +28,10 @@ func goRedis() {
 	check(must(first.Extend()) && must(first.Unlock()), "the lock was lost")
 	check(second.Lock() == nil && must(second.Unlock()), "the lock was not released")
 
-	caching := redis.NewClient(&redis.Options{Addr: address, Protocol: 3, ClientSideCacheConfig: &redis.ClientSideCacheConfig{}})
-	checkFresh(func() int64 { return must(r.Incr(ctx, p+"cached").Result()) }, func() int64 { return must(caching.Get(ctx, p+"cached").Int64()) })
+	for _, window := range []time.Duration{0, time.Minute} {
+		caching := redis.NewClient(&redis.Options{Addr: address, Protocol: 3, ClientSideCacheConfig: &redis.ClientSideCacheConfig{}, ClientSideCacheInvalidationBatchWindow: window})
+		checkFresh(func() int64 { return must(r.Incr(ctx, p+"cached").Result()) }, func() int64 { return must(caching.Get(ctx, p+"cached").Int64()) })
+	}
 
 	must(r.ClientInfo(ctx).Result())
 	check(must(r.Command(ctx).Result())["transfer"].Arity == -5, "COMMAND lacks TRANSFER")
