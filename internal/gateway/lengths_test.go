@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"holdout/internal/engine"
 	"holdout/internal/format"
+	"holdout/internal/gateway/admission"
 	"holdout/internal/wire"
 )
 
@@ -85,5 +87,28 @@ func TestAPipelineOfEqualAPPENDsIsNotSentAgainForEachOfThem(t *testing.T) {
 	}
 	if err := appendAll(1); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestAHeavyReadThatHasWaitedBetweenPaymentsCostsTheNextNoRoundTrip(t *testing.T) {
+	w, value := newLedgerWorld(t, unmetered), mebibyte[:40_000]
+	c := w.connect()
+	c.send("SET v "+value, "GET v").expect("OK", value) // from which the gateway learns the read's price
+	w.direct(holdAnswers)
+	c.send("TRANSFER first a b 1", "GET v", "TRANSFER last a b 1")
+	w.awaitWaiting(3)
+	w.awaitSent("first")
+	w.server.shards.each(func(sh *shard) {
+		for _, p := range sh.pipelines.all() {
+			if p.requests.Len() == 3 {
+				p.requests.At(p.requests.Head + 1).Came -= admission.LongWait
+				p.lastWrite = sh.now + time.Hour // however slow the machine is
+			}
+		}
+	})
+	reads := len(seen[*wire.Read](w))
+	w.release()
+	if c.expect("999", value, "998"); len(seen[*wire.Read](w)) != reads {
+		t.Error("the read took the read path, so the last payment had to wait for it")
 	}
 }

@@ -69,7 +69,7 @@ func (p *pipeline) slowsWhenKeptWaiting() bool {
 	return class != admission.Paced && class != admission.Retrying && !p.profile.Outruns()
 }
 
-var refusalObstacle = resp.AppendError(nil, "UNAVAILABLE overload: scans or huge reads are holding up this connection's writes; give them a connection of their own")
+var refusalObstacle = resp.AppendError(nil, "UNAVAILABLE overload: scans or large reads are holding up this connection's writes; give them a connection of their own")
 
 // shedsObstacle refuses the next request, and reports so, if all behind it would wait a round trip that they cannot spare.
 // A client that keeps its pace would otherwise fall behind until its writes met their deadlines.
@@ -78,7 +78,7 @@ func (p *pipeline) shedsObstacle(r *request) bool {
 	if r.Write || sh.now-max(r.Came, sh.unwritableAt) < sh.deadline/3 || p.lastWrite <= r.Came || p.slowsWhenKeptWaiting() {
 		return false
 	}
-	if isObstacle := r.isScan() && r.preview == nil || r.Page == nil && !r.FitsLog(); !isObstacle {
+	if isObstacle := r.isScan() && r.preview == nil || r.Price.Heavy; !isObstacle {
 		return false
 	}
 	sh.counts.Overloaded += uint64(r.Commands())

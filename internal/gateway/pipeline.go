@@ -157,6 +157,7 @@ func (p *pipeline) dispatch(r *request) bool {
 	if r.Price.Bytes == 0 {
 		p.quote(r)
 	}
+	streamed = streamed || p.streamsHeavyRead(r)
 	switch {
 	case p.shedsObstacle(r):
 		return true
@@ -180,6 +181,21 @@ func (p *pipeline) dispatch(r *request) bool {
 	}
 	p.rewind()
 	return true
+}
+
+// streamsHeavyRead reports that a heavy read has been kept waiting between writes. On the read path it would cost
+// the next write another round trip, and a connection that alternates the two would never catch up.
+func (p *pipeline) streamsHeavyRead(r *request) bool {
+	const lookAhead = 64 // more reads than that are not put into the log for the sake of one write
+	if !r.Price.Heavy || p.reading > 0 || p.shard.now-r.Came < admission.LongWait || !p.writesLately() {
+		return false
+	}
+	for n := p.next + 1; n < min(p.next+lookAhead, p.requests.Tail); n++ {
+		if p.requests.At(n).Write {
+			return true
+		}
+	}
+	return false
 }
 
 // sendInStream changes streams only when the old one has answered all. So that
