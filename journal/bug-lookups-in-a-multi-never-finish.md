@@ -10,4 +10,4 @@
 
 **A lead beside it, which showed no bug.** A reading of `follow` in `engine/missing.go` had marked the fetch of a payment's block, without saying why. We tried two ways to break it on one real site.
 A payment, 500 others, and its refund and LOOKUP were answered rightly in one pipeline and in one MULTI, although the block did not exist when their records were listed.
-A script does fetch the block of each payroll whose id it declares, without paying for that. With 150 payrolls of 10,000 legs it took 0.14 s, and another client's payments waited at most 0.06 s.
+A script did [fetch the block of each payroll](bug-scripts-fetch-payrolls-unpaid.md) whose id it declared, without paying for that.

@@ -31,7 +31,7 @@ func Touches(c Command, disputed func(key []byte) bool, view View) (touches bool
 			}
 			if view != nil && o.Code.Follows(i) {
 				record, _ := view.Lookup(key)
-				follow(o.Code, key, record, visit)
+				follow(o.Code, MaxValueBytes, key, record, visit)
 				if key[0] == NamespaceID && mayRefund(o.Code) {
 					visit(siblingKey(NamespaceRefunds, key)) // whatever the record says, since the same batch may make the payment
 				}

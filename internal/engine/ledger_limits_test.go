@@ -151,6 +151,27 @@ func TestThePostingsThatRefundsReadAreNoPartOfTheLog(t *testing.T) {
 	w.expect("BALANCE b", "[[9980, 0]]")
 }
 
+func TestNoCommandFetchesAPayrollThatItHasNotPaidFor(t *testing.T) {
+	const legs, refund = 5000, "POST back REFUND payroll LEGS b bank 1"
+	script, _ := Script([]byte(refund), words("back payroll b bank"), nil, false)
+	for _, c := range []Command{mustParse(t, refund), script, Transaction([]Command{script}, nil)} {
+		w := newBank(t, format.Third)
+		w.expectCode("", "OPEN bank 0 UNLIMITED", "POST payroll LEGS"+strings.Repeat(" bank b 1", legs))
+		c = c.Limited(1 << 10).Chained(1)
+		reply := w.execute(c)
+		for key, record := range w.fetched {
+			if len(record) > legs {
+				t.Errorf("opcode %d fetched %d bytes under %q", c.Code(), len(record), key)
+			}
+		}
+		for tries := 0; reply.Kind == KindDeferred && tries < 3; tries++ {
+			reply = w.execute(c.Limited(min(2*reply.Need().Longest, MaxValueBytes)))
+		}
+		w.commit()
+		w.expect("BALANCE b", "[[4999, 0]]")
+	}
+}
+
 func TestARefundOfAnOriginalWhosePostingsAreMissingSpendsNothing(t *testing.T) {
 	w := newLedgerWorld(t)
 	w.expect("OPEN a 9", "1")

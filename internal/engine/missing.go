@@ -74,7 +74,8 @@ func (b Batch) Indirect() Batch {
 }
 
 // follow visits the keys that a command needs because of the record under a key that it names.
-func follow(code command.Opcode, key, record []byte, visit func(key []byte)) {
+// It leaves out a large block that the command's limit on values cannot pay for, since a refund would be deferred before it read that.
+func follow(code command.Opcode, limit int, key, record []byte, visit func(key []byte)) {
 	if record == nil || key[0] != NamespaceID {
 		return
 	}
@@ -91,7 +92,7 @@ func follow(code command.Opcode, key, record []byte, visit func(key []byte)) {
 	if d.payment() != 0 && (shows || refunds) {
 		visit(siblingKey(NamespaceRefunds, key))
 	}
-	if d.block != 0 && (shows && !d.described || refunds && d.payment() != 0 && !d.paysOnePair()) {
+	if d.block != 0 && (shows && !d.described || refunds && d.payment() != 0 && !d.paysOnePair() && (!d.described || d.leastBlockWork() <= limit)) {
 		visit(blockKey(d.block))
 	}
 }
@@ -168,7 +169,7 @@ func (s *shortfall) command(c *Command) {
 	for i := 0; o.Keys.Left > 0; i++ {
 		key := o.Keys.Bytes()
 		if record, _ := s.need(key); record != nil && o.Code.Follows(i) {
-			follow(o.Code, key, record, func(named []byte) { s.need(named) })
+			follow(o.Code, c.ValueLimit(), key, record, func(named []byte) { s.need(named) })
 		}
 		if sibling := siblingOf(&o, key); sibling != nil {
 			s.need(sibling)
@@ -176,7 +177,7 @@ func (s *shortfall) command(c *Command) {
 	}
 	if o.Code == command.OpExec {
 		for parts := c.Unpack().Values; parts.Left > 0; {
-			s.command(&Command{Body: parts.Bytes()})
+			s.command(new(Command{Body: parts.Bytes()}.Limited(c.ValueLimit())))
 		}
 	}
 }

@@ -143,12 +143,17 @@ func (m *machine) countPayments(original *decision, rs routes) bool {
 
 // blockWork is the cost of reading an original that has a large block. A refund pays for that as for a stored value, and is deferred until it has.
 func (m *machine) blockWork(original *decision) int {
-	const postingWork = 32
-	work := postingWork * int(min(original.number-original.block+uint64(original.legs), MaxValueBytes))
+	work := original.leastBlockWork()
 	if block, fetched := m.view(blockKey(original.block)); fetched { // or else it is still being written
 		work = max(work, len(block))
 	}
 	return min(work, MaxValueBytes)
+}
+
+// leastBlockWork is as much of that as the record of the original tells.
+func (d *decision) leastBlockWork() int {
+	const postingWork = 32
+	return postingWork * int(min(d.number-d.block+uint64(d.legs), MaxValueBytes/postingWork))
 }
 
 // judgeRefund checks legs against an original. If they pass, the record that it returns counts them.
