@@ -492,6 +492,6 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [roll-goes-by-an-old-answer](bug-roll-goes-by-an-old-answer.md) | `deploy/roll` asked before its upload, and `safe-to-stop --wait` kept its first layout |
 | [unflushed-store-counts-as-empty](bug-unflushed-store-counts-as-empty.md) | a recovery overlooked the redo log of a store that crashed before its first flush |
 | [time-left-ignores-a-busy-account](bug-time-left-ignores-a-busy-account.md) | status left a busy account's index out of the time that a copy had left |
-| [flood-starves-far-gateways](bug-flood-starves-far-gateways.md) | open: under a flood of reads, the furthest gateways get a small part of their share |
+| [flood-starves-far-gateways](bug-flood-starves-far-gateways.md) | under a flood of reads, the furthest gateways got a small part of their share |
 | [emptied-log-strands-the-only-copy](bug-emptied-log-strands-the-only-copy.md) | a log that started over left behind stores that had the only copy |
 | [bulk-load-outruns-a-store](bug-bulk-load-outruns-a-store.md) | partly open: a bulk load ran at the pace of the fastest site, and cost slower ones their votes |

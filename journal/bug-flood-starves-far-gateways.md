@@ -1,16 +1,14 @@
 # A flood of reads starves the furthest gateways
 
-This bug is open.
-
 **Who found it.** The model that ran [the peak on separate machines](peak-on-separate-machines.md). In an audit, the LOOKUPs of the furthest gateways were starved while the others finished.
 
-**How it shows.** `TestAFloodOfReadsLeavesTheFurthestGatewaysTheirShare`, which is expected to fail, runs 24 real windows against one modelled queue that serves 600,000 reads a second. The gateways are 2, 25 and 70 ms away, and the furthest begin last.
-One of those gets 3,200 reads a second, and a nearer one 78,000. We have not shown that this is all that happened on the real machines.
+**How it shows.** `TestAFloodOfReadsLeavesTheFurthestGatewaysTheirShare` runs 24 real windows against one modelled queue that serves 600,000 reads a second. The gateways are 2, 25 and 70 ms away, and the furthest begin last.
+One of those got 3,200 reads a second, and a nearer one 78,000. We have not shown that this is all that happened on the real machines.
 
-**Cause.** The leader serves reads as they come. Each gateway's window aims at a queue of 100 ms above its own floor, so those with a higher floor take the room. In the test the floors, less the distances, differ by only 12 ms.
+**Cause.** A store served reads as they came. Each gateway's window aims at a queue of 100 ms above its own floor, so those with a higher floor take the room. In the test the floors, less the distances, differ by only 12 ms.
 The term that favours small windows is too weak against that. A window that shrinks in vain also raises its floor, and then starves others.
 
-**Attempts.** Each figure is the least share that any gateway got, as a part of an even one. It is the worst of 24 cases: 3 or 24 gateways, three capacities and four orders of starting.
+**Attempts in the gateway, which all lost.** Each figure is the least share that any gateway got, as a part of an even one. It is the worst of 24 cases: 3 or 24 gateways, three capacities and four orders of starting.
 
 | change | least share |
 |---|---|
@@ -27,4 +25,11 @@ The term that favours small windows is too weak against that. A window that shri
 The 63% looked like a fix, but its neighbours show that it was luck. It also fails `TestWindowsThatShareALeaderKeepItsQueueShortAndStarveNoShard`, where a shard is left 6% once writes have really become slower.
 `94167b30` has it.
 
-**What is left to try.** No gateway can see the others' shares, so the leader and its stores should give gateways turns. Each window would then see only its own queue.
+**Fix.** No gateway can see the others' shares, so no rule of its own could be fair. A store now gives the gateways turns, by the number of keys that they ask for. Each window then sees only its own queue. With the store's queue in the model, the least share is 99% in all 24 cases.
+The leader needed no change: it passes on each gateway's reads from that connection's own goroutine, and its streams already take turns.
+
+The leader's probe must not get a turn of its own. Its answer stands for those to all earlier reads, so a store with a long queue would have looked quick, and never been hedged. It still goes last.
+
+**Cost.** About 0.5 µs for each fetch while the queue is full. Heavy reads and pages of postings have other queues, which budgets limit and not these windows.
+
+**Tests.** That one, `TestAFloodIsSharedWhateverItsSizeAndWhoeverBeginsIt`, and `TestAGatewaysReadPassesAnothersFloodAndTheLeadersProbeDoesNot` on a real store.

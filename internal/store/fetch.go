@@ -97,8 +97,10 @@ func (s *Server) queueFetch(f *wire.Fetch) {
 	} else if f.Heavy {
 		queue = s.heavyFetches
 	} else if f.Exact {
-		queue = s.fetches
-		s.noteQueue()
+		if s.noteQueue(); !s.queueRead(f) {
+			s.refuseFetch(f, errOverloaded)
+		}
+		return
 	}
 	select {
 	case queue <- f:
@@ -165,15 +167,16 @@ func (s *Server) nextFetch(ctx context.Context) (f *wire.Fetch) {
 	}
 	select {
 	case f = <-first:
-		return f
+		return s.readTurns.orNextRead(f)
 	default:
 	}
 	select {
 	case f = <-s.prefetches:
 	case f = <-s.fetches:
 	case <-ctx.Done():
+		return nil
 	}
-	return f
+	return s.readTurns.orNextRead(f)
 }
 
 func (s *Server) answerFetch(f *wire.Fetch, worker int) {

@@ -30,6 +30,27 @@ func testAPrefetchPassesAFullQueueOfReads(t *testing.T) {
 	r.run(s)
 }
 
+func TestAGatewaysReadPassesAnothersFloodAndTheLeadersProbeDoesNot(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		r := newRig(t)
+		s := r.openOn("one/store-0", r.TempDir(), vfs.NewCrashableMem())
+		const flood = 100
+		keys := [][]byte{[]byte("kk")}
+		for id := range uint64(flood) {
+			s.admit(&wire.Fetch{ID: id, Exact: true, Keys: keys, ReplyTo: "near/gateway"})
+		}
+		probe, read := &wire.Fetch{Exact: true, ReplyTo: "two/log"}, &wire.Fetch{Exact: true, Keys: keys, ReplyTo: "far/gateway"}
+		s.admit(probe)
+		s.admit(read)
+		for place := range flood + 2 {
+			if f := s.nextFetch(t.Context()); f == read != (place == 1) || f == probe != (place == flood+1) {
+				t.Errorf("at place %d is a fetch of %s", place, f.ReplyTo)
+			}
+		}
+		r.run(s)
+	})
+}
+
 func TestReadsKeepAThirdOfAStoreThatPrefetchesWouldFill(t *testing.T) {
 	simtest.Run(t, testReadsKeepAThirdOfAStoreThatPrefetchesWouldFill)
 }

@@ -1,15 +1,14 @@
 package admission
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"holdout/internal/lab/known"
+	"holdout/internal/fairqueue"
 )
 
-// floodShares runs gateways at different distances, each with endless reads, against one queue. It gives each one's reads a second.
+// floodShares runs gateways at different distances, each with endless reads, against one store's queue. It gives each one's reads a second.
 func floodShares(perSecond, least int, trips []time.Duration, startAt func(i int) time.Duration) []int {
 	const step, length, measured = time.Millisecond, 60 * time.Second, 30 * time.Second
 	type batch struct {
@@ -21,6 +20,7 @@ func floodShares(perSecond, least int, trips []time.Duration, startAt func(i int
 		windows[i] = NewWindow(ReadDelayTarget)
 		windows[i].SetNetworkFloor(trips[i] + 20*time.Millisecond)
 	}
+	var queue fairqueue.Queue[int, batch]
 	answers, freeAt := map[time.Duration][]batch{}, time.Duration(0)
 	for now := time.Duration(0); now < length; now += step {
 		for _, b := range answers[now] {
@@ -38,14 +38,18 @@ func floodShares(perSecond, least int, trips []time.Duration, startAt func(i int
 			}
 			if reads > 0 {
 				underWay[i] += reads
-				freeAt = max(freeAt, now) + time.Duration(reads)*time.Second/time.Duration(perSecond)
-				due := (freeAt + trips[i]).Truncate(step) + step
-				answers[due] = append(answers[due], batch{i, reads, now})
+				queue.Push(i, reads, batch{i, reads, now})
 			}
 			if now%tickEvery == 0 {
 				w.ProbeFloor(now)
 				w.Tick(underWay[i], least, false, now)
 			}
+		}
+		for queue.Len() > 0 && freeAt < now+step {
+			b := queue.Pop()
+			freeAt = max(freeAt, now) + time.Duration(b.reads)*time.Second/time.Duration(perSecond)
+			due := (freeAt + trips[b.gateway]).Truncate(step) + step
+			answers[due] = append(answers[due], b)
 		}
 	}
 	for i := range served {
@@ -64,9 +68,26 @@ func TestAFloodOfReadsLeavesTheFurthestGatewaysTheirShare(t *testing.T) {
 		}
 		return time.Second
 	})
-	var seen error
 	if least := slices.Min(served); least < perSecond/gateways/3 {
-		seen = fmt.Errorf("a gateway %v away gets under a third of its share: %d reads a second, and another %d", trips[slices.Index(served, least)], least, slices.Max(served))
+		t.Errorf("a gateway %v away gets under a third of its share: %d reads a second, and another %d", trips[slices.Index(served, least)], least, slices.Max(served))
 	}
-	known.Bug(t, "flood-starves-far-gateways", "under a third of its share", seen)
+}
+
+func TestAFloodIsSharedWhateverItsSizeAndWhoeverBeginsIt(t *testing.T) {
+	for _, gateways := range []int{3, 24} {
+		trips := slices.Repeat([]time.Duration{2 * time.Millisecond, 25 * time.Millisecond, 70 * time.Millisecond}, gateways/3)
+		for _, each := range []int{5_000, 25_000, 60_000} {
+			for late := range 4 { // which third, if any
+				served := floodShares(each*gateways, 128, trips, func(i int) time.Duration {
+					if i%3 == late {
+						return 10 * time.Second
+					}
+					return time.Second
+				})
+				if share := 100 * slices.Min(served) / each; share < 90 {
+					t.Errorf("%d gateways, %d a second each, third %d late: the least share is %d%%", gateways, each, late, share)
+				}
+			}
+		}
+	}
 }
