@@ -1,6 +1,6 @@
 # The only witness returns to one of two sites
 
-**Open.** It costs availability, and never a write.
+**Open, and no fix is safe.** It costs availability, and never a write.
 
 **Who found it.** The model that fixed [a regression](bug-restart-after-the-entry-died-needs-vouch.md), in the simulator.
 
@@ -10,6 +10,24 @@
 
 **What was tried.** Commit 48be28b6 unseated the witness. That cured this, but a mere restart of the top-ranked log then needed an operator, even with everything back.
 
-**What might cure both.** A panel of the top-ranked site and the dead witness would make every quorum that site plus one other host. No panel has an even size today, so the markers, the policy and the fences of `holdout recover` would all have to be checked first. It has not been tried.
+**Why going on cannot be safe.** At two sites, either may go on with the only witness. So take this run:
+
+1. The entry point is cut off, and then the top-ranked site, ash.
+2. The entry point reaches chi again. The two are a quorum, and acknowledge writes.
+3. Chi dies. The witness returns on its disk from the first step, and reaches ash.
+
+Ash and the witness now have the same disks as in the bug's run, and have heard the same messages. If they go on there, they go on here, and lose chi's writes with only one old disk.
+The story `only_witness_may_have_served_the_other_site` is this run. It passes, and with a mutant that believes the witness it loses acknowledged writes.
+
+**Why no other panel helps.** The only way out is to forbid the second step beforehand, as a panel of ash and the witness would. But a leader cannot tell a dead entry point from one that is cut off, nor know which site will be lost.
+
+| the witness | the lost site | today | with that panel |
+|---|---|---|---|
+| was cut off | chi | resumes | resumes |
+| restarted | chi | `holdout vouch` | resumes |
+| was cut off | ash | resumes | a forced recovery |
+| restarted | ash | `holdout vouch` | a forced recovery |
+
+That would trade one use of `vouch` for two forced recoveries, and break the promise above. We did not build it.
 
 **The test.** `TestTheTopRankedSiteGoesOnWhenTheOnlyEntryPointReturns` is expected to fail. It also shows that both remedies work.

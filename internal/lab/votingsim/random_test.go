@@ -12,8 +12,6 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"holdout/internal/lab/known"
 )
 
 const (
@@ -54,10 +52,11 @@ func TestSeedsThatFoundALivelock(t *testing.T) {
 	}
 }
 
-// A change to the core may take this seed elsewhere, which does not show that the bug is gone.
+// A change to the core may take this seed elsewhere. The story absent_successor_gives_a_laggard_no_fresh_start does not depend on chance.
 func TestALeaderBackFromAnOldDiskKeepsTheLagBound(t *testing.T) {
-	_, err := RunHugeWriteSeed(700189, Options{})
-	known.Bug(t, "old-disk-leader-passes-the-lag-bound", "the lag bound", err)
+	if _, err := RunHugeWriteSeed(700189, Options{}); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestRandomSeedsWithLastingFaults(t *testing.T) { runSeeds(t, RunLastingSeed, lastingSeeds) }
