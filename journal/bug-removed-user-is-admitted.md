@@ -18,8 +18,18 @@ A process admits only the users who stand alike in its own file and in the newes
 | Believe any peer | A gateway's key could shut every user out |
 | Keep the highest serial ever heard | An operator could not put an older file back without restarting everything |
 
-**What is open.** The user keeps all its rights at a process that missed the file and has heard from no log that has it. If no log has the new file, or the format is below 8, nothing tells that process, and the user can write there for any length of time.
-A gateway that reaches no log cannot write, but nothing makes its commands wait for the first exchange once it does. A process that restarts on its old file admits the user until its first exchange with a log, which it begins at once. A file that is edited by hand keeps its serial, and so counts only where it is copied.
+**A second fix, for a gateway that was down or cut off.** That is the usual way to miss a file. Such a gateway took the user's commands while it reached no log, and ran them once it did. On real processes, an INCR that was sent seconds after the removal succeeded.
+A log now names its file's serial when it calls a gateway. If that is news, the gateway fetches the file before it reads anything else from that log. Before it sends a command, it fails those of a removed user that waited for a leader, and ends their connections.
+That costs one short connection, and only a gateway that has missed a file. Refusing all logins while no log answers was rejected, since a restart of the last site's log would then give every client errors instead of a pause.
+`TestAGatewayHearsOfARemovalBeforeAnythingElseFromALog` and `TestACommandThatWaitedForALeaderDoesNotOutliveItsUser` each fail without their half.
+
+**What is open.** The user keeps all its rights at a process that missed the file, while no log in its reach has it, or the format is below 8. On an admin address it also keeps them for the moment that the first exchange takes.
+A file that is edited by hand keeps its serial, and so counts only where it is copied.
+
+**Why only a feature would close that.** Take two runs. In one the operator removes a user, and in the other it adds one. In both, the copy breaks off before its first byte, or is never made, at this process and at all that it reaches.
+The process sees the same in both. So if it refuses the user in the first, it refuses a rightful user in the second, and since it cannot know whom, it must refuse all.
+Refusing all after a broken copy breaks the promise that a partial file leaves the last one in force. Refusing all without a log shuts the operator out of `status` and `recover` just when every log is lost. Neither helps where the logs missed the file too.
+It would take files that expire unless they are renewed, or a `user remove` that goes through the log and so fails when it cannot. Both are new features.
 
 **Cost.** Each change of users takes two short connections from each log to each peer. Logins and commands cost the same.
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"holdout/internal/api/gatewayapi"
+	"holdout/internal/auth/users"
 	"holdout/internal/cluster"
 	"holdout/internal/gateway/admission"
 	"holdout/internal/gateway/fifo"
@@ -48,6 +49,7 @@ type shard struct {
 	now          time.Duration
 	stopBy       time.Duration // caps every deadline once the gateway is stopping
 	pausesSeen   uint32        // those that it has acted on: see package pause
+	users        *users.List   // those that it has acted on: see dropLapsed
 	router       *upstream.Router
 	roster       wire.Roster   // the newest that a leader has told of
 	networkFloor time.Duration // likewise: the least since the floors were last forgotten for it
@@ -98,6 +100,9 @@ func newShard(shared *common, logger, leaderLog *slog.Logger, l limits) *shard {
 		stopBy:     math.MaxInt64,
 		sharers:    sharers{},
 		pipelines:  pipelineSet{set: map[*pipeline]struct{}{}, hosts: map[netip.Addr]*hostUsage{}},
+	}
+	if shared.keys != nil {
+		sh.users = shared.keys.Users()
 	}
 	sh.poller.SignalOn(shared.work)
 	sh.router = upstream.NewRouter(shared.upstream, sh, &sh.counts, logger, leaderLog)
@@ -187,6 +192,7 @@ func (sh *shard) Wake() {
 // flush sends what can be sent, and counts the commands.
 func (sh *shard) flush() int {
 	sh.dropStale()
+	sh.dropLapsed()
 	sh.router.ChooseLeader()
 	sh.writeQueue.serve()
 	sh.readQueue.serve()

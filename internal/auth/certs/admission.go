@@ -92,6 +92,14 @@ func (a *admission) ForgetUsers(log cluster.Process, list *users.List) bool {
 	return a.decide()
 }
 
+// MissedUsers reports whether a file with this serial is newer than all that the process goes by.
+func (a *admission) MissedUsers(serial int64) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	newest, _ := a.newest()
+	return serial > newest.Serial()
+}
+
 // overruledBy names the log, if there is one, whose file shuts out a user of the process's own.
 func (a *admission) overruledBy() cluster.Process {
 	a.mutex.Lock()

@@ -92,6 +92,9 @@ func (l *List) successor() *List {
 // NewerThan reports whether the list comes from a later change than another.
 func (l *List) NewerThan(other *List) bool { return l.serial > other.serial }
 
+// Serial is the number by which NewerThan goes.
+func (l *List) Serial() int64 { return l.serial }
+
 // Intersect gives a list of the users whom another has too, with the same role and secret.
 func (l *List) Intersect(other *List) *List {
 	common := &List{byName: maps.Clone(l.byName), serial: l.serial}

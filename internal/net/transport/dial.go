@@ -49,7 +49,7 @@ func (n *Network) connect(ctx context.Context, p *peer, lane Lane) (*admitted, e
 		conn, err = n.secureCall(raw, to)
 	}
 	if err == nil {
-		err = introduce(conn, hello{c.Format, format.Newest, clusterID, n.self, to, lane, n.era, c.FirstFingerprint()})
+		err = introduce(conn, hello{c.Format, format.Newest, clusterID, n.self, to, lane, n.era, c.FirstFingerprint(), n.usersSerialFor(to, c)})
 	}
 	if !keep() {
 		err = ctx.Err()

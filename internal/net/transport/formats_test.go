@@ -27,7 +27,7 @@ func callAs(t *testing.T, c *cluster.Cluster, active, newest format.Version, lan
 	must(t, err)
 	t.Cleanup(func() { conn.Close() })
 	must(t, conn.SetDeadline(time.Now().Add(30*time.Second)))
-	err = introduce(conn, hello{active, newest, c.FullID(), ash, chi, lane, 0, ""})
+	err = introduce(conn, hello{active, newest, c.FullID(), ash, chi, lane, 0, "", 0})
 	return conn, err
 }
 

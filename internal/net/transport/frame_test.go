@@ -42,7 +42,7 @@ func TestALengthAloneClaimsLittleMemory(t *testing.T) {
 }
 
 func FuzzGreeting(f *testing.F) {
-	body := hello{format.First, format.Newest, "id", ash, chi, Bulk, 0, ""}.encode()
+	body := hello{format.First, format.Newest, "id", ash, chi, Bulk, 0, "", 0}.encode()
 	f.Add(body)
 	f.Add(slices.Concat([]byte(magic), framed(string(body))))
 	f.Fuzz(func(t *testing.T, b []byte) {

@@ -18,7 +18,7 @@ type opening struct {
 func TestTheConnectionsOfEachFormatAreStillSpoken(t *testing.T) {
 	var samples []opening
 	for _, lane := range []Lane{Control, laneCount - 1, layoutLane, streamLane} {
-		samples = append(samples, opening{hello{format.Newest, 77, "id", ash, chi, lane, 101, ""}, format.Newest, []byte("frame")})
+		samples = append(samples, opening{hello{format.Newest, 77, "id", ash, chi, lane, 101, "", 0}, format.Newest, []byte("frame")})
 	}
 	golden.Encodings(t, "connections.txt", samples, func(o opening) []byte {
 		var sent bytes.Buffer

@@ -38,9 +38,13 @@ type hello struct {
 	lane           Lane
 	era            uint64
 	firstLayout    string // see cluster.Layout.FirstFingerprint; since format.Third
+	usersSerial    int64  // of a log's file of users, to a gateway; since format.Fourth
 }
 
-func (h *hello) fields(f *codec.Fields) { codec.TextField(f, 1, &h.firstLayout) }
+func (h *hello) fields(f *codec.Fields) {
+	codec.TextField(f, 1, &h.firstLayout)
+	codec.IntField(f, 2, &h.usersSerial)
+}
 
 func (h hello) encode() []byte {
 	b := codec.AppendUint(codec.AppendUint(nil, h.active), h.newest)

@@ -136,6 +136,9 @@ func (n *Network) receiveFrames(ctx context.Context, conn net.Conn, p *peer, h h
 	case <-ctx.Done():
 		return
 	}
+	if n.catchUpOnUsers(ctx, p, h.usersSerial) != nil {
+		return // the log calls again
+	}
 	// The first byte takes a round trip. Later ones keep the pulses' pace, however long the link is.
 	incoming := &impatientReader{conn: conn, from: socket.CountingReader(conn, &lane.received), patience: n.timing.patient, laterPatience: n.timing.silence}
 	frames := frameReader{from: bufio.NewReaderSize(incoming, bufferBytes), maxBytes: uint32(largestFrame(h.from, h.lane))}

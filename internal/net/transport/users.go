@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"sync"
 	"time"
 
@@ -13,9 +14,13 @@ import (
 
 // A log shows its file of users whenever it compares layouts, so that a process which has missed the file still refuses a removed user.
 
+func (n *Network) showsUsers(own *cluster.Cluster) bool {
+	return n.keys != nil && own.Format >= format.Fourth && wire.MaySendLayout(n.self)
+}
+
 // usersToShow is empty for any other process, and before format.Fourth. A list that would not fit a frame must not keep layouts from spreading.
 func (n *Network) usersToShow(own *cluster.Cluster) string {
-	if n.keys == nil || own.Format < format.Fourth || !wire.MaySendLayout(n.self) {
+	if !n.showsUsers(own) {
 		return ""
 	}
 	filed, _ := n.keys.FiledUsers()
@@ -23,6 +28,24 @@ func (n *Network) usersToShow(own *cluster.Cluster) string {
 		return string(text)
 	}
 	return ""
+}
+
+// usersSerialFor is what a log says of its file when it calls a gateway, and otherwise zero.
+func (n *Network) usersSerialFor(to cluster.Process, own *cluster.Cluster) int64 {
+	if !n.showsUsers(own) || to.Role() != cluster.RoleGateway {
+		return 0
+	}
+	filed, _ := n.keys.FiledUsers()
+	return filed.Serial()
+}
+
+// catchUpOnUsers fetches the file of a log whose hello names one that this gateway has missed. It comes before
+// that log's first frame, so a gateway that was down or cut off follows no leader while it admits a user whom that one has removed.
+func (n *Network) catchUpOnUsers(ctx context.Context, log *peer, serial int64) error {
+	if n.keys == nil || !n.keys.MissedUsers(serial) {
+		return nil
+	}
+	return n.compareWith(ctx, log)
 }
 
 // takeUsers believes whom it would believe about a layout.

@@ -112,3 +112,14 @@ func TestTheFileOfADeadLogCountsOnlyUntilItIsTakenBack(t *testing.T) {
 		})
 	}
 }
+
+// Neither process spreads layouts here, as if the first comparison after a cut or a restart were still to come.
+func TestAGatewayHearsOfARemovalBeforeAnythingElseFromALog(t *testing.T) {
+	t.Parallel()
+	c, office, gateway, _ := withLeaver(t)
+	must(t, office.RemoveUser("leaver"))
+	awaitDelivery(t, startSecure(t, c, ash, office, ash), gateway, "ash leads")
+	if gateway.admits("leaver") {
+		t.Error("the gateway could follow that log, and still admits the user")
+	}
+}
