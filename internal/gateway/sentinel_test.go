@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/gateway/siblings"
 	"holdout/internal/net/adminrpc"
@@ -38,7 +39,7 @@ func TestALoneGatewayNamesItself(t *testing.T) {
 
 // awaitEachProbe keeps a gateway from taking a sibling for silent when the machine is slow. Package siblings tests silence, in virtual time.
 func awaitEachProbe(s *Server) {
-	s.sessions.Siblings = siblings.New(s.cfg.Clock, func(ctx context.Context, gateway cluster.Process) siblings.Health {
+	s.sessions.Siblings = siblings.New(func(ctx context.Context, gateway cluster.Process) siblings.Health {
 		return s.healthOf(context.WithoutCancel(ctx), gateway)
 	})
 }
@@ -160,5 +161,20 @@ func TestSentinelJudgesAGatewayByWhatItsClientsGetAsStatusDoes(t *testing.T) {
 		if status, health := w.server.Status(), w.server.health(); status.Writable || health.Writable != named {
 			t.Errorf("when writes fail because %s, status says %q, and Sentinel is told %+v", why, status.Reason, health)
 		}
+	}
+}
+
+type stoppedClock struct{ clock.Clock }
+
+func (stoppedClock) Monotonic() time.Duration { return time.Hour }
+
+func TestAGatewayWhoseClockHasStoppedClaimsNoClients(t *testing.T) {
+	w := newWorld(t)
+	w.connect().send("SET k v").expect("OK")
+	w.await("its claim", func() bool { return w.server.health().Writable })
+	frozen := &Server{cfg: w.server.cfg, shards: w.server.shards}
+	frozen.cfg.Clock = stoppedClock{}
+	if health := frozen.health(); !health.Accepting || health.Writable || health.Faltering {
+		t.Errorf("its health is %+v", health)
 	}
 }

@@ -41,12 +41,19 @@ func (s *shards) whyNotWritable() string {
 
 // Status is safe to call at any time. It takes a round trip to the nearest quorum.
 func (s *Server) Status() gatewayapi.Status {
-	own, timers := s.cfg.Clock.Monotonic(), time.Now()
+	clockStood := s.watchClock()
 	reason := s.shards.whyNotWritable()
 	status := s.snapshot()
-	status.ClockStill = time.Since(timers) > 0 && s.cfg.Clock.Monotonic() == own
+	status.ClockStill = clockStood()
 	status.Writable, status.Reason = reason == "", reason
 	return status
+}
+
+// watchClock gives a function that reports whether the gateway's clock has stood still since this call.
+// Such a gateway would never miss its leader, so it is no spare for another.
+func (s *Server) watchClock() (stood func() bool) {
+	own, timers := s.cfg.Clock.Monotonic(), time.Now()
+	return func() bool { return time.Since(timers) > 0 && s.cfg.Clock.Monotonic() == own }
 }
 
 // Glance is Status without the round trip, and so may take a deposed leader for one that takes writes.
@@ -106,7 +113,7 @@ func (s *Server) healthOf(ctx context.Context, gateway cluster.Process) (health 
 
 // health believes what the leader says, unlike Status: it decides only where a client goes, and must be quick.
 func (s *Server) health() siblings.Health {
-	now, connections := s.cfg.Clock.Monotonic(), 0
+	now, connections, clockStood := s.cfg.Clock.Monotonic(), 0, s.watchClock()
 	for _, sh := range s.shards.all {
 		connections += sh.pipelines.len()
 	}
@@ -120,6 +127,9 @@ func (s *Server) health() siblings.Health {
 	var ofShards []siblings.Health
 	s.shards.each(func(sh *shard) { ofShards = append(ofShards, sh.outages.Health(sh.takesWrites(), sh.now)) })
 	health := siblings.Worst(ofShards)
+	if clockStood() {
+		health = siblings.NeverWritable()
+	}
 	sh := s.shards.all[0]
 	sh.lock()
 	defer sh.unlock()

@@ -30,18 +30,8 @@ func (s *Server) inServiceBy(status *logapi.Status) logapi.InService {
 			in.Copies[store] = report.Serves
 		}
 	}
-	in.Discount(slices.Concat(leavingGateways(layout), s.readdressed.lately(s.layout))...)
+	in.Discount(slices.Concat(logapi.LeavingGateways(layout), s.readdressed.lately(s.layout))...)
 	return in
-}
-
-func leavingGateways(c *cluster.Cluster) (leaving []cluster.Process) {
-	for _, name := range c.AllGateways() {
-		gateway, _ := c.Gateway(name)
-		if entry, _ := c.Entry(name.Place()); gateway.Leaving || entry.Retiring {
-			leaving = append(leaving, name)
-		}
-	}
-	return leaving
 }
 
 // refuseIfNeeded fails if a change, which leads to the layout next, would stop a process that the cluster cannot do without.
@@ -65,7 +55,7 @@ func (s *Server) refuseIfNeeded(change planner.Change, next *cluster.Cluster) er
 
 func whyNeeded(in logapi.InService, change planner.Change, next *cluster.Cluster) error {
 	moved := change.Readdress
-	if err := in.NeedsGateways(append(leavingGateways(next), moved)); err != nil && len(in.Gateways) > 0 {
+	if err := in.NeedsGateways(append(logapi.LeavingGateways(next), moved)); err != nil && len(in.Gateways) > 0 {
 		return fmt.Errorf("%w; start or add another first", err)
 	}
 	if _, isSite := next.Site(change.Retire); isSite {

@@ -13,7 +13,7 @@ import (
 var ErrNoOtherRoom = errors.New("grow their disks, free some space, or add stores first")
 
 // InService is what could serve or vote now. Whatever stops a process on purpose first asks it whether the cluster
-// needs that one, and status asks it what is spare.
+// needs that one, and status and Sentinel ask it what is spare.
 type InService struct {
 	Cluster  *cluster.Cluster
 	Leader   *Status
@@ -30,6 +30,25 @@ func (s *InService) Discount(leaving ...cluster.Process) {
 			s.Leader.Outlook.Voting.Fit &^= quorum.Hosts(s.Cluster.HostOf(p.Place()))
 		}
 	}
+}
+
+// LeavingGateways are those that a layout will stop, however well they serve now.
+func LeavingGateways(c *cluster.Cluster) []cluster.Process {
+	return slices.DeleteFunc(slices.Clone(c.AllGateways()), func(p cluster.Process) bool { return !leaves(c, p, "") })
+}
+
+// leaves is for clients that are bound to one entry point, or to none. That one's retirement ends all their gateways at once, and so speaks against none.
+func leaves(c *cluster.Cluster, name cluster.Process, boundTo string) bool {
+	gateway, _ := c.Gateway(name)
+	entry, _ := c.Entry(name.Place())
+	return gateway.Leaving || entry.Retiring && entry.Name != boundTo
+}
+
+// SpareGateways are those that clients could go to without these processes: at one entry point, or at any if that is empty.
+func (s InService) SpareGateways(entry string, stopped ...cluster.Process) []cluster.Process {
+	return slices.DeleteFunc(slices.Clone(s.Gateways), func(p cluster.Process) bool {
+		return entry != "" && p.Place() != entry || slices.Contains(stopped, p) || leaves(s.Cluster, p, entry)
+	})
 }
 
 // spareAt is the partitions in which a store could stand in for another, and those in which it could take writes too.
@@ -127,7 +146,7 @@ func (s InService) NeedsRegion(region string) (err error) {
 
 // NeedsGateways fails unless some gateway serves that is not among these processes.
 func (s InService) NeedsGateways(stopped []cluster.Process) error {
-	if slices.ContainsFunc(s.Gateways, func(other cluster.Process) bool { return !slices.Contains(stopped, other) }) {
+	if len(s.SpareGateways("", stopped...)) > 0 {
 		return nil
 	}
 	return errors.New("clients would be cut off: no other gateway takes writes")

@@ -2,9 +2,9 @@ package session
 
 import (
 	"net"
-	"slices"
 	"strconv"
 
+	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 )
@@ -75,12 +75,10 @@ func clientAddress(layout *cluster.Cluster, name cluster.Process) (host, port st
 	return host, port
 }
 
-// otherGateways lists those of the entry point that are not leaving it.
+// otherGateways lists those of the entry point to which this one may send its clients. Package siblings asks each how it is.
 func (s *Service) otherGateways(layout *cluster.Cluster) []cluster.Process {
-	return slices.DeleteFunc(layout.Gateways(s.Config.Self.Place()), func(name cluster.Process) bool {
-		gateway, _ := layout.Gateway(name)
-		return name == s.Config.Self || gateway.Leaving
-	})
+	in := logapi.InService{Cluster: layout, Gateways: layout.AllGateways()}
+	return in.SpareGateways(s.Config.Self.Place(), s.Config.Self)
 }
 
 // gatewayFor picks a client's gateway. If none is fit, this one at least was reached.

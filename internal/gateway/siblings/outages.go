@@ -44,6 +44,9 @@ func (o *Outages) Health(writable bool, now time.Duration) Health {
 	}
 }
 
+// NeverWritable is what a gateway says of its writes if it cannot tell whether it takes any.
+func NeverWritable() Health { return Health{OutFor: always} }
+
 // Worst combines what the parts of one gateway say of their writes.
 func Worst(parts []Health) Health {
 	worst := parts[0]

@@ -18,7 +18,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"holdout/internal/clock"
 	"holdout/internal/cluster"
 )
 
@@ -52,15 +51,14 @@ func (h Health) keepsClients() bool { return (h.Writable || h.Faltering) && !h.R
 
 // Siblings is one gateway's knowledge of those of its entry point, itself included.
 type Siblings struct {
-	ask   func(context.Context, cluster.Process) Health
-	clock clock.Clock
+	ask func(context.Context, cluster.Process) Health
 
 	mutex  sync.Mutex
 	probes map[cluster.Process]*probe // the latest of each
 }
 
 type probe struct {
-	began time.Duration
+	began time.Time // by the timers, or a gateway whose clock has stopped would never ask again
 	// suspect is set if a recent probe ran out of patience. Then nobody waits for this one.
 	suspect bool
 
@@ -70,8 +68,8 @@ type probe struct {
 }
 
 // New takes the way to ask a gateway, which must return when its context ends.
-func New(c clock.Clock, ask func(context.Context, cluster.Process) Health) *Siblings {
-	return &Siblings{ask: ask, clock: c, probes: map[cluster.Process]*probe{}}
+func New(ask func(context.Context, cluster.Process) Health) *Siblings {
+	return &Siblings{ask: ask, probes: map[cluster.Process]*probe{}}
 }
 
 // Choose picks one of the gateways for a client's host, within Patience. It reports false if none is fit.
@@ -111,11 +109,11 @@ func (s *Siblings) Of(gateway cluster.Process) Health {
 func (s *Siblings) probe(gateways []cluster.Process) []*probe {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	now, probes := s.clock.Monotonic(), make([]*probe, len(gateways))
+	now, probes := time.Now(), make([]*probe, len(gateways))
 	for i, gateway := range gateways {
 		p := s.probes[gateway]
-		if p == nil || p.finished() && now-p.began >= freshFor {
-			p = &probe{began: now, suspect: p != nil && p.timedOut && now-p.began < suspectFor, done: make(chan struct{})}
+		if p == nil || p.finished() && now.Sub(p.began) >= freshFor {
+			p = &probe{began: now, suspect: p != nil && p.timedOut && now.Sub(p.began) < suspectFor, done: make(chan struct{})}
 			s.probes[gateway] = p
 			go s.run(p, gateway)
 		}

@@ -8,7 +8,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"holdout/internal/clock"
 	"holdout/internal/cluster"
 )
 
@@ -16,14 +15,6 @@ var (
 	three = []cluster.Process{"nyc/gateway", "nyc/gateway-1", "nyc/gateway-2"}
 	well  = Health{Accepting: true, Writable: true, WritableFor: time.Hour}
 )
-
-// bubbleClock follows the virtual time of package synctest.
-type bubbleClock struct {
-	clock.Clock
-	start time.Time
-}
-
-func (c bubbleClock) Monotonic() time.Duration { return time.Since(c.start) }
 
 // entry is an entry point whose gateways are well, unless a test says otherwise.
 type entry struct {
@@ -36,7 +27,7 @@ type entry struct {
 
 func newEntry() *entry {
 	e := &entry{health: map[cluster.Process]Health{three[0]: well, three[1]: well, three[2]: well}}
-	e.Siblings = New(bubbleClock{start: time.Now()}, func(ctx context.Context, p cluster.Process) Health {
+	e.Siblings = New(func(ctx context.Context, p cluster.Process) Health {
 		e.mutex.Lock()
 		health, silent := e.health[p], e.silent == p
 		e.asked++

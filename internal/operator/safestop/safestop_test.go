@@ -170,6 +170,14 @@ func TestAGatewayWhoseClockHasStoppedIsNoSpare(t *testing.T) {
 	}
 }
 
+func TestAGatewayThatIsLeavingIsNoSpare(t *testing.T) {
+	s, lead := settled(3)
+	s.cluster.Entries[1].Retiring, s.cluster.Entries[2].Gateways[0].Leaving = true, true
+	if err := s.inService(lead).Needs("nyc/gateway", logapi.MakingWay); err == nil {
+		t.Error("the only gateway that stays may stop")
+	}
+}
+
 func TestAWaitCoversAProcessThatWasAddedMeanwhile(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s, lead := settled(3)
