@@ -232,7 +232,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [disputed-partition-is-served](bug-disputed-partition-is-served.md) | a partition whose copies disagreed went on serving, and an election forgot it |
 | [scrub-restarts-with-each-leader](bug-scrub-restarts-with-each-leader.md) | no scrub of 3 TB finished, since each leader began again |
 | [quick-refund-writes-into-a-dispute](bug-quick-refund-writes-into-a-dispute.md) | a refund in the same batch as its payment changed a disputed partition |
-| [old-disk-leader-passes-the-lag-bound](bug-old-disk-leader-passes-the-lag-bound.md) | in one simulated schedule, a leader takes writes while a voter is too far behind; open |
+| [old-disk-leader-passes-the-lag-bound](bug-old-disk-leader-passes-the-lag-bound.md) | a site timed entries from when it learnt of them, and as leader let a voter fall too far behind |
 | [absent-twin-of-a-losing-copy-pays](bug-absent-twin-of-a-losing-copy-pays.md) | a copy of an outvoted copy was away at the decision, and later paid a wrong balance |
 | [absent-twin-returns-after-rebuild-after](bug-absent-twin-returns-after-rebuild-after.md) | a decision overlooked an absent store whose partitions had been moved, and it later paid a wrong balance |
 | [repaired-store-cannot-replay-its-log](bug-repaired-store-cannot-replay-its-log.md) | a store that replayed its whole log was taken for an old disk image, and stranded |
@@ -473,7 +473,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [status-denies-a-working-cluster](bug-status-denies-a-working-cluster.md) | the leader denied the login, and status advised starting it |
 | [witness-with-stopped-clock-keeps-its-seat](bug-witness-with-stopped-clock-keeps-its-seat.md) | a witness that could not vote stayed in the panel, and the next loss stopped writes |
 | [restart-after-the-entry-died-needs-vouch](bug-restart-after-the-entry-died-needs-vouch.md) | unseating the only witness made a plain restart wait for an operator |
-| [only-witness-returns-to-one-site](bug-only-witness-returns-to-one-site.md) | open: the only witness returns as a suspect, and the site that could clear it is lost |
+| [only-witness-returns-to-one-site](bug-only-witness-returns-to-one-site.md) | open: the only witness returns as a suspect beside one site, and why it must not be believed |
 | [dead-witness-keeps-its-seat](bug-dead-witness-keeps-its-seat.md) | the death of the last entry point was taken for an orderly shutdown |
 | [status-counts-what-cannot-serve](bug-status-counts-what-cannot-serve.md) | "can lose" and `safe-to-stop` counted a copy that was ruled against, and processes that had just died |
 | [sentinel-moves-clients-and-back](bug-sentinel-moves-clients-and-back.md) | a brief stall of a link moved clients twice |
@@ -483,6 +483,8 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [safe-to-stop-the-only-store-with-room](bug-safe-to-stop-the-only-store-with-room.md) | status, `safe-to-stop` and `drain` counted a full store as a spare copy |
 | [readdress-stops-the-indispensable-log](bug-readdress-stops-the-indispensable-log.md) | a change of layout stopped a needed log, the only copy or the last live gateway |
 | [far-operator-recovers-a-working-cluster](bug-far-operator-recovers-a-working-cluster.md) | a second's silence was taken for "no leader", and a forced recovery lost payments |
+| [far-status-denies-writes](bug-far-status-denies-writes.md) | from far away, status called a writable cluster not writable |
+| [three-rules-for-a-spare-gateway](bug-three-rules-for-a-spare-gateway.md) | Sentinel, `safe-to-stop` and the leader disagreed on which gateways count |
 | [far-status-fails-on-one-denial](bug-far-status-fails-on-one-denial.md) | status took one near denial for everybody's, and an unreachable leader for a dead one |
 | [examples-change-the-id](bug-examples-change-the-id.md) | a byte order mark made an example pay twice, and two ids that were no UTF-8 became one |
 | [new-gateway-refuses-a-payment-that-was-made](bug-new-gateway-refuses-a-payment-that-was-made.md) | a gateway took its old file's format for the active one, and gave a retry a final ERR |

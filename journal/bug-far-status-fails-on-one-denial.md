@@ -10,7 +10,7 @@
 
 A gateway's word cannot simply stand in for a silent leader's, because a gateway believes in a dead leader for 500 ms. So status asks it again 600 ms after the start, and believes it if it still writes through that leader.
 
-Status promises an answer within 2 s, so from over 300 ms away it cannot hear a gateway at all. It then says that the gateways may be taking writes. [Commands that act wait longer](bug-far-operator-recovers-a-working-cluster.md).
+Status promises an answer within 2 s, so from far away it cannot hear a gateway at all. It then [says that it does not know](bug-far-status-denies-writes.md). [Commands that act wait longer](bug-far-operator-recovers-a-working-cluster.md).
 
 **Tests.** `TestANearDenialDoesNotSpeakForDistantProcesses`, `TestALeaderOutOfReachIsToldFromOneThatHasJustDied`.
 

@@ -25,6 +25,8 @@ const (
 	// askTimeout is how long a process has to answer before status shows it as down. A request takes three
 	// round trips, so a distant process can miss it. No command may go ahead because of that silence.
 	askTimeout = time.Second
+	// undecidedTimeout replaces it while the answers do not show whether the cluster is writable. Status must end within 2 s.
+	undecidedTimeout = 1600 * time.Millisecond
 	// Patience is how long a process has to answer before a command may act as if it were gone.
 	Patience = 3 * time.Second
 	// leaderForgotten is a little longer than a gateway goes on believing in a leader that has died.
@@ -57,9 +59,10 @@ type answers struct {
 	ailments map[cluster.Process]string          // why a log or a store that is up has no data to serve
 	markers  map[cluster.Process]logpos.Position // of the witnesses
 	ended    map[cluster.Process]bool            // their machines refuse the connection
+	late     map[cluster.Role]bool               // the time ran out for a process of these roles
 
 	suspended    bool   // some log or witness waits for a forced recovery
-	lateGateway  bool   // the time ran out for one
+	unconfirmed  bool   // a gateway claims to write through a silent log, and could not be asked again in time
 	hiddenLeader string // a site whose log has not answered, although a gateway goes on writing through it
 }
 
@@ -67,6 +70,7 @@ func newAnswers() answers {
 	return answers{
 		up:       map[cluster.Process]bool{},
 		ended:    map[cluster.Process]bool{},
+		late:     map[cluster.Role]bool{},
 		ailments: map[cluster.Process]string{},
 		markers:  map[cluster.Process]logpos.Position{},
 		running:  map[cluster.Process]Running{},
@@ -78,7 +82,7 @@ func newAnswers() answers {
 	}
 }
 
-// Collect asks every process and sums up. It cannot fail, and gives each a second:
+// Collect asks every process and sums up. It cannot fail, and gives each a second, or undecidedTimeout:
 // a process that does not answer is part of the result.
 func Collect(ctx context.Context, client *adminrpc.Client) Status {
 	return collect(ctx, client, askTimeout)
@@ -90,12 +94,12 @@ func CollectPatiently(ctx context.Context, client *adminrpc.Client) Status {
 }
 
 func collect(ctx context.Context, client *adminrpc.Client, limit time.Duration) Status {
-	const forSecondQuestion = 300 * time.Millisecond // what status can spare of its two seconds
+	const forSecondQuestion = 300 * time.Millisecond
 	c, began := client.Cluster, time.Now()
-	whole, cancel := context.WithTimeout(ctx, limit+forSecondQuestion)
+	whole, cancel := context.WithTimeout(ctx, max(limit+forSecondQuestion, undecidedTimeout))
 	defer cancel()
-	ctx, cancel = context.WithTimeout(ctx, limit)
-	defer cancel()
+	ctx, stopAsking := context.WithCancel(whole)
+	defer stopAsking()
 	// The silence of a site ends when its log answers.
 	silence, endSilence := map[string]context.Context{}, map[string]context.CancelFunc{}
 	for _, site := range c.Sites {
@@ -103,6 +107,13 @@ func collect(ctx context.Context, client *adminrpc.Client, limit time.Duration) 
 	}
 	heard := newAnswers()
 	var mu sync.Mutex
+	defer time.AfterFunc(limit, func() {
+		mu.Lock()
+		defer mu.Unlock()
+		if heard.decisive() {
+			stopAsking()
+		}
+	}).Stop()
 	var asking sync.WaitGroup
 	for _, p := range c.Processes() {
 		asking.Go(func() {
@@ -118,7 +129,7 @@ func collect(ctx context.Context, client *adminrpc.Client, limit time.Duration) 
 				heard.ended[p] = true
 				return
 			} else {
-				heard.lateGateway = heard.lateGateway || p.Role() == cluster.RoleGateway && ctx.Err() != nil
+				heard.late[p.Role()] = heard.late[p.Role()] || time.Since(began) >= limit || ctx.Err() != nil
 				return
 			}
 			if p.Role() == cluster.RoleLog {
@@ -126,17 +137,37 @@ func collect(ctx context.Context, client *adminrpc.Client, limit time.Duration) 
 			}
 			if g := heard.gateways[p]; g != nil && g.Writable && silence[g.Leader] != nil {
 				asking.Go(func() {
-					if stillWrites(silence[g.Leader], client, p, g.Leader, began) {
-						mu.Lock()
-						defer mu.Unlock()
+					writes, err := stillWrites(silence[g.Leader], client, p, g.Leader, began)
+					mu.Lock()
+					defer mu.Unlock()
+					if log := cluster.LogAt(g.Leader); writes {
 						heard.hiddenLeader = g.Leader
+					} else if err != nil && whole.Err() != nil && !heard.up[log] && !heard.ended[log] {
+						heard.unconfirmed = true
 					}
 				})
 			}
 		})
 	}
 	asking.Wait()
+	mu.Lock()
+	defer mu.Unlock()
 	return heard.sumUp(c)
+}
+
+// decisive reports that some gateway has answered, and so has the leader of each that claims to write.
+func (a answers) decisive() bool {
+	for _, g := range a.gateways {
+		if g.Writable && a.logs[g.Leader] == nil && g.Leader != a.hiddenLeader {
+			return false
+		}
+	}
+	return len(a.gateways) > 0
+}
+
+// mayBeWritable is for answers that show no way to write. It reports that only this asker's lack of time may be to blame.
+func (a answers) mayBeWritable(view *logapi.Status) bool {
+	return a.unconfirmed || len(a.gateways) == 0 && a.late[cluster.RoleGateway] && (view.Writable || a.late[cluster.RoleLog])
 }
 
 // discountEnded takes the logs and witnesses that have just died out of a leader's margin. The leader itself waits half a second for them.
@@ -151,9 +182,13 @@ func (a answers) discountEnded(c *cluster.Cluster, leader *logapi.Status) {
 }
 
 // stillWrites tells a leader that is only out of this asker's reach from one that had just died at some moment.
-func stillWrites(ctx context.Context, client *adminrpc.Client, gateway cluster.Process, leader string, since time.Time) bool {
+func stillWrites(ctx context.Context, client *adminrpc.Client, gateway cluster.Process, leader string, since time.Time) (bool, error) {
+	if !clock.Sleep(ctx, leaderForgotten-time.Since(since)) {
+		return false, ctx.Err()
+	}
 	var status gatewayapi.Status
-	return clock.Sleep(ctx, leaderForgotten-time.Since(since)) && AskPatiently(ctx, client, gateway, &status) == nil && status.Writable && status.Leader == leader
+	err := AskPatiently(ctx, client, gateway, &status)
+	return err == nil && status.Writable && status.Leader == leader, err
 }
 
 func askStatus(ctx context.Context, client *adminrpc.Client, p cluster.Process) (answer any, shared common, err error) {

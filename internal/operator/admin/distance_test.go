@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -44,7 +45,7 @@ func TestACommandHearsADistantCluster(t *testing.T) {
 		s := newScene(t)
 		for p, status := range map[cluster.Process]any{"b/log": lastSite, "x/gateway": gatewayapi.Status{Writable: true, Leader: "b"}} {
 			s.answersWith(p, func() any {
-				time.Sleep(1100 * time.Millisecond)
+				time.Sleep(2100 * time.Millisecond)
 				return status
 			})
 		}
@@ -60,4 +61,34 @@ func TestACommandHearsADistantCluster(t *testing.T) {
 			t.Errorf("the warning is %q", warning)
 		}
 	})
+}
+
+// A request takes three round trips.
+func TestDistanceNeverMakesAClusterLookUnwritable(t *testing.T) {
+	const ms = time.Millisecond
+	for _, trips := range []struct {
+		log, gateway time.Duration
+		headline     string
+	}{
+		{350 * ms, 350 * ms, "DEGRADED: writable"}, {500 * ms, 500 * ms, "DEGRADED: writable"}, {350 * ms, 310 * ms, "DEGRADED: writable"},
+		{0, 500 * ms, "DEGRADED: writable"}, {900 * ms, 0, "DEGRADED: writable"},
+		{900 * ms, 900 * ms, "UNKNOWN"}, {900 * ms, 310 * ms, "UNKNOWN"}, {0, 900 * ms, "UNKNOWN"},
+	} {
+		t.Run(fmt.Sprint(trips.log, trips.gateway), simtest.Subtest(func(t *testing.T) {
+			s, began := newScene(t), time.Now()
+			s.answersWith("b/log", func() any {
+				time.Sleep(3 * trips.log)
+				return lastSite
+			})
+			s.answersWith("x/gateway", func() any {
+				time.Sleep(3 * trips.gateway)
+				return gatewayapi.Status{Writable: true, Leader: "b"}
+			})
+			headline := Collect(t.Context(), s.env.AdminClient(s.Cluster)).Headline()
+			if took := time.Since(began); !strings.HasPrefix(headline, trips.headline) || took > undecidedTimeout {
+				t.Errorf("after %v: %s", took, headline)
+			}
+			time.Sleep(Patience) // for the answers that are still on their way
+		}))
+	}
 }

@@ -66,6 +66,7 @@ type Status struct {
 	cluster *cluster.Cluster
 
 	newerLayoutAt cluster.Process
+	undecided     bool // see Unknown
 }
 
 // NewerLayoutAt names a log whose layout is newer than the one that this status covers, or is empty.
@@ -89,6 +90,7 @@ const (
 	Healthy     Health = "healthy"
 	Degraded    Health = "degraded"
 	NotWritable Health = "not-writable"
+	Unknown     Health = "unknown" // no way to write was seen, but the processes that could show one did not answer in time
 )
 
 func (a answers) sumUp(c *cluster.Cluster) Status {
@@ -135,8 +137,9 @@ func (a answers) sumUp(c *cluster.Cluster) Status {
 		if split, ok := a.split(s); ok {
 			s.Reason, s.Remedy, s.Vouchable = split.reason(), split.remedy(), nil
 		}
-		if a.lateGateway && len(a.gateways) == 0 && len(a.up) > 0 {
-			s.Remedy += " No gateway has answered this machine in time. If it is only far from them, or cut off, they may be taking writes."
+		if s.undecided = a.mayBeWritable(view); s.undecided {
+			s.Reason = "too few processes have answered this machine in time to tell whether writes go on; " + s.Reason
+			s.Remedy = "If this machine is only far from the gateways, or cut off, they may be taking writes: ask again from one that is near them. Otherwise: " + s.Remedy
 		}
 	}
 	s.IDRetention, s.ExpiryPaused = view.IDRetention, view.ExpiryPaused
@@ -149,6 +152,8 @@ func (a answers) sumUp(c *cluster.Cluster) Status {
 
 func (s Status) health() Health {
 	switch {
+	case s.undecided:
+		return Unknown
 	case !s.Writable:
 		return NotWritable
 	case slices.ContainsFunc(s.Concerns, func(c Concern) bool { return c.Degrades }):

@@ -18,6 +18,9 @@ const briefHistory = 6
 
 // Headline answers the operator's first question in one line.
 func (s Status) Headline() string {
+	if s.Health == Unknown {
+		return "UNKNOWN: " + s.Reason
+	}
 	if !s.Writable {
 		return "NOT WRITABLE: " + s.Reason
 	}
