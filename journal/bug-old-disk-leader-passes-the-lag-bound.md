@@ -11,10 +11,11 @@ Ash caught up 5.3 s after that entry's release, and so took it for new. It knew 
 
 **A wrong guess.** We blamed the old disk's commit index. No old disk is needed: the new stories break the bound with a successor that only restarted, was cut off or paused, or got its entries late.
 
-**Fix.** A site times a release when the leader tells of it, whether it has the entry or not. After a start, a pause or a time without a leader, it times nothing until it has again watched a leader release entries for half a second.
+**Fix.** A site times a release when the leader tells of it, whether it has the entry or not. After a start, a pause or a time without a leader, it times nothing until it has again watched a leader release entries for two heartbeats.
 As before, a leader takes no write while a voter that is in touch lacks an entry that it could not time. No quorum, message or stored byte changes.
 
 **Cost.** A site that leads soon after an absence waits for a lagging voter, until that has caught up or is voted out, even if it was within the bound.
 
 **Tests.** `TestALeaderBackFromAnOldDiskKeepsTheLagBound`, and the stories `absent_successor_gives_a_laggard_no_fresh_start` and `late_successor_gives_a_laggard_no_fresh_start`. All three fail without the fix, and each half of it has a mutant.
-The new rule also stops the laggards of two older mutants, which lack entries from the first moments of the cluster. Those mutants now take it out too.
+
+**An attempt that failed.** The first version, in the commit before this entry's last, also took a new leader's own first entry for untimed. Such a leader held writes until its furthest voter had answered. No random seed minded, but six stories and three more mutants failed.
