@@ -138,7 +138,6 @@ func (a answers) sumUp(c *cluster.Cluster) Status {
 			s.Reason, s.Remedy, s.Vouchable = split.reason(), split.remedy(), nil
 		}
 		if s.undecided = a.mayBeWritable(view); s.undecided {
-			s.Reason = "too few processes have answered this machine in time to tell whether writes go on; " + s.Reason
 			s.Remedy = "If this machine is only far from the gateways, or cut off, they may be taking writes: ask again from one that is near them. Otherwise: " + s.Remedy
 		}
 	}

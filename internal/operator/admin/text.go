@@ -19,7 +19,7 @@ const briefHistory = 6
 // Headline answers the operator's first question in one line.
 func (s Status) Headline() string {
 	if s.Health == Unknown {
-		return "UNKNOWN: " + s.Reason
+		return "UNKNOWN: too few processes have answered this machine in time to tell whether writes go on; " + s.Reason
 	}
 	if !s.Writable {
 		return "NOT WRITABLE: " + s.Reason
