@@ -158,6 +158,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [audit-passes-a-wrong-refund](bug-audit-passes-a-wrong-refund.md) | an audit took refunds, payees, floors and states on trust; what it still cannot check |
 | [left-out-hold-blocks-a-freeze](bug-left-out-hold-blocks-a-freeze.md) | the runbook had no way to give up a waiting HOLD, and an early CAPTURE cost a HOLD its turn |
 | [old-disk-behind-a-cut-stops-writes](bug-old-disk-behind-a-cut-stops-writes.md) | seed 9528214 stopped writes for 15 s, and why that refusal is right |
+| [six-rules](six-rules.md) | where each rule against lost data is written, and what became of every weaker copy |
 | [verdicts](verdicts.md) | what became of each weakened promise, neglected bug and lead of release 1.2.0 |
 | [status-prints-an-empty-name](bug-status-prints-an-empty-name.md) | status said that a gateway waits for a site with no name |
 | [restored-with-its-memory](bug-restored-with-its-memory.md) | a leader that resumed from a snapshot of a running machine went on leading; what can be caught, and why the rest is a limit |

@@ -65,12 +65,17 @@ But the receiver has the log from the lower position on, and needs nothing that 
 We had hoped that this would mend the first case below, and it does not. The state comes before the records in its batch, so only the *next* surviving state shows where that batch ended. The first flush after the position therefore cannot be left out.
 Cutting just before the earlier state's number lost keys in the second test. And a compaction into the last level sets that number to zero. It would take a stored record of where each flush ends, and even that would not help with two bad blocks that are both older than the lower position.
 
+**The fifth fix: [an outdated copy completes a damaged one](bug-old-bad-block-stops-a-catch-up.md)** *(format 8)*. It counts fingerprints after all, because there one bad block is enough to stop the cluster, and the outdated copy has passed all its checksums.
+
 **Open: where they still refuse,** if the checkpoints of both are damaged too, although everything may be intact in one or the other, because nothing shows that it is.
 `TestCopiesThatHaveEverythingBetweenThemButCannotShowIt` is the expected failure, with a case of each.
 
 - The ranges of keys of two bad blocks overlap or touch, and neither table can be left out. A block of a small table can span many partitions, and nobody knows which keys it had.
 - Both have lost ids, and one does not know which: its index is damaged too, or so is `ids-tail.hashes`, or it crashed within a flush of writing a new index, or the damage is from before the upgrade and among the newest ids. That it can read an id with each fingerprint that the other has lost would be no proof: that may be another id, or an earlier use of the same.
 - One has lost its newest table, or its whole MANIFEST. Its position and the extent of its ids are then unknown, so it supplies nothing. A bad record in the MANIFEST is nearly as bad: it then stands at an earlier index, which the log may not reach, and whose tables may be gone. A fix would have to make a MANIFEST from the tables, and tell the live ones from those that a compaction had replaced.
+
+**Why we give up.** In general no fix is possible. Take two bad blocks whose ranges overlap, and two clusters that differ only in one account within that overlap. All that can still be read is the same in both, and in one of them the account is lost. A store that served in the first would serve in the second.
+The same holds for an id if neither copy knows its losses. Some narrower cases could be mended: a bad block in the very first later flush, a copy that alone does not know its losses, and a lost MANIFEST. Each takes damage to both copies and both their checkpoints, and a mechanism of its own.
 
 ## The attempt to break it
 

@@ -38,7 +38,7 @@ func (a *answeredPosition) position() logpos.Position {
 
 // shows reports whether a log's status proves that it holds a position.
 func shows(holds, at logpos.Position) bool {
-	return at == logpos.Position{} || holds.Term == at.Term && holds.Mark == at.Mark && holds.Index >= at.Index
+	return at == logpos.Position{} || logpos.History{End: holds}.Compare(at) == logpos.Contained
 }
 
 const whyBehind = gatewayapi.LeaderIsBehind + ", and may be on an old disk"
