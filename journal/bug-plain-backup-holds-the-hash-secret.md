@@ -1,27 +1,39 @@
 # A plain backup holds the hash secret
 
-**Open.** No fix is possible for a cluster that exists, as long as the folder alone must restore it.
+**Given up,** after one attempt. A folder that alone restores a cluster must give away the key of its ids' fingerprints, and today that key is `hash_secret`.
 
 **Who found it.** An independent model that compared the manual and the journal with the promises.
 
 **How it shows.** `manifest.json` in a plain folder has `hash_secret` in the clear. Whoever has it and a login can choose ids that collide, and slow every write. The secret can never change. The folder is readable by its owner alone, but a copy may not be.
 
-**Cause.** A restore needs the secret, since it placed the records and is part of those of ids.
+**Cause.** The secret has two jobs. It places the records, and it is the key of the fingerprint by which an id's record tells a retry from another command (`fingerprintOf` in `engine/decision.go`).
 
-**Why it cannot be hidden.**
+## The attempt
 
-1. A restored cluster must tell a retry from another payment under the same id.
-2. An id's record has a fingerprint of the command for that, which is SipHash under this secret (`fingerprintOf` in `engine/decision.go`). The command itself is not kept, so the fingerprints cannot be made again under another secret.
-3. So a restore must get the very secret that also places the keys.
-4. A plain folder is restored with no other input. Whatever a restore can work out from it, any reader can too.
+In commit `ec7b9a8a` a folder of format 8 has no secret. A restore draws a new one, reads every partition, and places each record anew. Older folders restore as before. We tried it on a demo of real processes, with one transfer and one hold:
 
-So the secret can be kept from a reader only by something outside the folder. We built none of these:
+| after the restore | answer |
+|---|---|
+| `BALANCE`, `LOOKUP`, `XLEN postings` and `CAPTURE` | right |
+| the same `TRANSFER` or `HOLD` again | **IDCONFLICT**, in place of the first outcome |
+| that id with another amount | IDCONFLICT |
+
+A client that takes this for a refusal pays again under a new id, so we took the change out. We had guessed that placing the records anew would be the hard part, but it took ten lines.
+
+## Why the fingerprints' key cannot be hidden
+
+1. A restored cluster must give a retry its first outcome, and refuse any other command with that id.
+2. The record keeps only the fingerprint. Postings cannot stand in for the command, since a refusal has none. So fingerprints cannot be made again under another key.
+3. A plain folder is restored with no other input. Whatever a restore can work out from it, any reader can too.
+
+## The other ways
 
 | way | why not |
 |---|---|
-| Take the secret from the old cluster file, or from a second file | An operator who has lost every machine, and kept the folder as the manual said, has lost all data. That is far worse than slow writes |
+| Take the secret from the old cluster file or a second file, or seal it with the authority's key | An operator who has kept only the folder, as the manual allows, would lose all data. That is far worse than slow writes |
+| Ignore the fingerprints of restored ids | Another payment under an old id would be told that it was made |
 | Encrypt it | That exists: `holdout backup FOLDER --recipient KEY`, which also hides the data |
 | Refuse plain folders | They are [the only way back](bug-backup-before-the-upgrade-is-no-way-back.md) to release 1.1.0, and the only form of a disputed copy |
-| Give new clusters two secrets, and save only the one for fingerprints | It helps no cluster that exists. It is also a new feature, since a restore would have to place every record anew |
+| Give fingerprints a key of their own, save only that, and place the records anew as in the attempt | **This could work, and we have not built it.** It is a new feature: a second secret in the cluster file, and a second kind of id record. An existing cluster would gain only once its last old id and hold had gone |
 
 **Test.** `TestAPlainBackupDoesNotShowTheHashSecret` is expected to fail.
