@@ -12,6 +12,6 @@
 
 **The tests** are `TestWorkOnPostingsThatWereGivenUpIsDoneAnew`, `TestAnExportHasNoRowOfAHistoryThatWasGivenUp` and `TestAResumedAuditPassesSoundBooks`.
 
-**Not tried.** By reading, a running replay misses a recovery that falls wholly between a page of accounts and its next request, and gives up only postings that it has not yet heard of. That page could then have a balance of the lost history.
+**A second case.** A running replay missed a recovery that fell between a page of accounts and its next request, and gave up only postings that it had not yet heard of. The export then had balances of the lost history, as `TestAnExportHasNoBalanceOfPostingsThatWereGivenUpUnread` showed. The pipeline that reads the accounts now also asks for the feed's end, and the replay must reach that very posting. A recovery closes every connection, so it cannot fall within a pipeline. This takes up to one more request for each 5,000 accounts.
 
 **The cost.** Resuming takes one more request. A ledger that keeps no posting at all offers nothing to compare, so its jobs always begin anew.

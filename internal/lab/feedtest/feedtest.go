@@ -30,6 +30,8 @@ type Ledger struct {
 	Lapsed int
 	// GapAfter is the number of a posting that ends a page, and from which the feed cannot be read on.
 	GapAfter int
+	// AfterPipeline is called once, when all requests that came in one packet have been answered.
+	AfterPipeline func()
 
 	mu       sync.Mutex
 	now      uint64
@@ -122,7 +124,7 @@ func (l *Ledger) post(fields ...any) {
 
 func (l *Ledger) serve(conn net.Conn) {
 	defer conn.Close()
-	in := resp.NewReader(conn, resp.Limits{Arguments: 16, ArgumentBytes: 1 << 10, CommandBytes: 1 << 14})
+	in := resp.NewReader(packets{l, conn}, resp.Limits{Arguments: 16, ArgumentBytes: 1 << 10, CommandBytes: 1 << 14})
 	for words, err := in.Read(); err == nil; words, err = in.Read() {
 		var request []string
 		for _, word := range words {
@@ -133,6 +135,21 @@ func (l *Ledger) serve(conn net.Conn) {
 		l.mu.Unlock()
 		conn.Write(reply)
 	}
+}
+
+type packets struct {
+	*Ledger
+	conn net.Conn
+}
+
+func (p packets) Read(b []byte) (int, error) {
+	p.mu.Lock()
+	if p.AfterPipeline != nil {
+		p.AfterPipeline()
+		p.AfterPipeline = nil
+	}
+	p.mu.Unlock()
+	return p.conn.Read(b)
 }
 
 type refusal string

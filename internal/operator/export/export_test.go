@@ -192,3 +192,18 @@ func TestBalancesNeedOnlyThePostingsSinceTheirInstant(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExportHasNoBalanceOfPostingsThatWereGivenUpUnread(t *testing.T) {
+	l, client := feedtest.Start(t)
+	l.Open("alice", "USD", 100)
+	l.Open("bob", "USD", 0)
+	l.Once("^ACCOUNTS 0", func() {
+		l.Pay("lost", "alice", "bob", 30)
+		l.Once("^ACCOUNT bob", func() { l.AfterPipeline = func() { l.GiveUp(1) } })
+	})
+	file := filepath.Join(t.TempDir(), "balances.csv")
+	_, err := Balances(t.Context(), Options{Client: client, File: file, Format: CSV, Progress: io.Discard}, time.Time{})
+	if text, _ := os.ReadFile(file); err != nil || !strings.HasSuffix(string(text), "alice,USD,100,0\nbob,USD,0,0\n") {
+		t.Errorf("it gives %q, %v", text, err)
+	}
+}

@@ -19,6 +19,8 @@ const ScanEnd = 1 << (64 - wire.ScanSlackBits)
 type Account struct {
 	Name, Asset, Floor, State string
 	posting.Balances
+	// Newest is the last posting just after the account was read, in the same history. It is zero if none was kept.
+	Newest posting.Cursor
 }
 
 // Accounts gives the page of accounts at a cursor, and the next cursor. The first cursor is zero, and so is the one after the last page.
@@ -39,16 +41,21 @@ func (c *Client) Accounts(ctx context.Context, cursor uint64) (accounts []Accoun
 	for _, name := range list(page[1]) {
 		accounts, commands = append(accounts, Account{Name: text(name)}), append(commands, []any{"ACCOUNT", name})
 	}
-	if replies, err = c.ask(ctx, commands...); err != nil {
+	// A forced recovery closes every connection, so the replies to one pipeline are of one history.
+	if replies, err = c.ask(ctx, append(commands, askBounds)...); err != nil {
 		return nil, 0, err
 	}
-	for i, reply := range replies {
+	bounds, err := parseBounds(replies[len(accounts)])
+	if err != nil {
+		return nil, 0, err
+	}
+	for i, reply := range replies[:len(accounts)] {
 		fields := map[string]string{}
 		for field, value := range pairs(reply) {
 			fields[field] = value
 		}
 		a := &accounts[i]
-		a.Floor, a.State = fields["floor"], fields["state"]
+		a.Floor, a.State, a.Newest = fields["floor"], fields["state"], bounds.Newest
 		var badAvailable, badHeld error
 		a.Available, badAvailable = strconv.ParseInt(fields["available"], 10, 64)
 		a.Held, badHeld = strconv.ParseInt(fields["held"], 10, 64)

@@ -134,17 +134,23 @@ type Bounds struct {
 	GapEnd      posting.Cursor // the last posting of the last gap among those that are kept, or zero
 }
 
+var askBounds = []any{"XINFO", "BOUNDS", "postings"}
+
 // Bounds tells how far the feed is final, and from where it is unbroken.
 func (c *Client) Bounds(ctx context.Context) (Bounds, error) {
-	replies, err := c.ask(ctx, []any{"XINFO", "BOUNDS", "postings"})
+	replies, err := c.ask(ctx, askBounds)
 	if err != nil {
 		return Bounds{}, err
 	}
-	fields := maps.Collect(pairs(replies[0]))
+	return parseBounds(replies[0])
+}
+
+func parseBounds(reply any) (_ Bounds, err error) {
+	fields := maps.Collect(pairs(reply))
 	cursor := func(field string) posting.Cursor {
 		parsed, ok := posting.ParseCursor([]byte(fields[field]), 0)
 		if !ok {
-			err = fmt.Errorf("XINFO BOUNDS gave %.300v", replies[0])
+			err = fmt.Errorf("XINFO BOUNDS gave %.300v", reply)
 		}
 		return parsed
 	}

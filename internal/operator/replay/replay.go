@@ -151,9 +151,24 @@ func (r *Replay) Run(ctx context.Context, visit func(ledgerclient.Account) error
 // catchUp reads the feed up to its present end.
 func (r *Replay) catchUp(ctx context.Context, showProgress bool) error {
 	newest, err := r.Client.Newest(ctx)
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
+	}
+	return r.readUpTo(ctx, newest, showProgress)
+}
+
+// catchUpWith reads every posting that some accounts may show. It fails if a recovery has since given up any of those.
+func (r *Replay) catchUpWith(ctx context.Context, accounts []ledgerclient.Account) error {
+	if len(accounts) > 0 && accounts[0].Newest.Number != 0 {
+		if err := r.readUpTo(ctx, accounts[0].Newest, false); err != nil {
+			return err
+		}
+	}
+	return r.catchUp(ctx, false)
+}
+
+func (r *Replay) readUpTo(ctx context.Context, newest posting.Cursor, showProgress bool) error {
+	switch {
 	case newest.Number == 0 && max(r.Span.Last.Number, r.Span.Next) != 0:
 		return fmt.Errorf("%w: none is kept any more", ledgerclient.ErrLapsed)
 	case newest.Number < r.Span.Last.Number:
@@ -215,7 +230,7 @@ func (r *Replay) page(ctx context.Context, accounts []ledgerclient.Account, visi
 			r.unexplainedTerms[a.Name] = read
 		}
 	}
-	if err := r.catchUp(ctx, false); err != nil {
+	if err := r.catchUpWith(ctx, accounts); err != nil {
 		return err
 	}
 	for _, a := range accounts {
