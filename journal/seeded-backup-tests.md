@@ -6,56 +6,34 @@ A seeded test ran backups, prunes, changes of key and recoveries side by side. I
 
 ## What we did
 
-The old seeds take the same steps as before. Each now has a second run, which mixes those steps with seven longer mishaps, such as a return to old disks.
-The archiver and the S3 client got seeded tests of their own. One test across all three would need the archiver, an S3 server and a model of the data in one rig. We did not build that, so a fault in one layer never meets a fault in another.
+Each seed now has several kinds of run, and the earlier kinds take the same steps as before. We first took out 31 fixes by hand, which left about a dozen unguarded and proved nothing for later code. Now [58 mutants](../internal/lab/mutants/backups_test.go) each take out one fix, and one of the usual 12 seeds must fail for each.
 
-We then took out each fix alone, and ran only its package's seeded test, with the usual 12 seeds. All 31 edits made it fail.
-
-| fix taken out | in | runs that failed |
+| test | its runs | mutants |
 |---|---|--:|
-| **`TestWhatIsListedAsRestorableIsRestoredExactly`** | `backuprepo` | of 24 |
-| Prune reads back the snapshot that it keeps | retention.go | 6 |
-| It also reads one that replaces only a leaderless snapshot | retention.go | 5 |
-| It keeps a new leaderless snapshot | retention.go | 5 |
-| It counts back from the repository's end | retention.go | 19 |
-| It relies on no snapshot of a lost history | retention.go | 3 |
-| It relies on none that is older than an entry before it | retention.go | 1 |
-| It lists the manifests twice | prune.go | 1 |
-| It lists the segments twice | prune.go | 1 |
-| It listens for a draft's pulse | pending.go | 8 |
-| It withdraws a failed draft | pending.go | 6 |
-| A running draft keeps writing its pulse | draft.go | 12 |
-| A full backup displaces an earlier draft | bases.go | 6 |
-| A later draft builds on nothing that a full one replaces | bases.go | 6 |
-| A base is of the present history | bases.go | 4 |
-| A restore passes over a snapshot of a lost history | point.go | 4 |
-| A restore notices that the newest segments are lost | point.go | 4 |
-| A cold object is not built on | part.go | 6 |
-| Damage to an object's key is called damage | part.go | 5 |
-| **`TestTheArchiveHasOnlyTheGapsThatNoLogCouldAvoid`** | `archiver` | of 12 |
-| A log makes no repository | survey.go | 2 |
-| An upload may take over 20 s | archiver.go | 3 |
-| A log waits for one that has the entries | archiver.go | 4 |
-| A large entry after an election is archived | archiver.go | 4 |
-| The archive does not pass a snapshot of a lost history | archiver.go | 7 |
-| A small log goes on from a new snapshot at once | archiver.go | 7 |
-| A log fills a gap | gaps.go | 4 |
-| It fills none between two histories | gaps.go | 7 |
-| A snapshot follows a gap | gaps.go | 10 |
-| **`TestEveryCallEndsWithTheTruthOrAnOutage`** | `objstore` | of 12 |
-| A proxy's page is no answer | s3answers.go | 12 |
-| Nor is its 404 | s3answers.go | 10 |
-| A request that stands still is ended | s3.go | 11 |
-| Throttling and a damaged upload count as an outage | s3.go | 12 |
+| `TestWhatIsListedAsRestorableIsRestoredExactly` | Independent steps; longer mishaps, such as a return to old disks; storage that loses or hides objects; and the real S3 client behind a proxy and a server that fail | 36 |
+| `TestTheArchiveHasOnlyTheGapsThatNoLogCouldAvoid` | Three archivers under faults; and with changes of key, beside running prunes | 14 |
+| `TestASnapshotIsTakenOnlyWhereTheArchiveCanFollowIt` | The `backup` command, while keys, credentials and locations change | 6 |
+| `TestEveryCallEndsWithTheTruthOrAnOutage` | Single calls to S3; and with a role whose credentials cannot be renewed | 2 |
 
-Three of these are caught by one run only, so a change to the steps may lose them. Two were missed at first. The test pruned beside a leaderless snapshot only after other damage. And it looked for a needless gap only once, by when the other log had filled it.
+The mutants take 165 s of CPU time, or 65 s on three cores. The first test also passed 200 seeds, and the next two passed 250 each.
 
-The new runs found [a bug in prune](bug-prune-keeps-only-a-lost-history.md).
+## What they found, and our mistakes
+
+The mishaps found [a bug in prune](bug-prune-keeps-only-a-lost-history.md). Two other failures were errors in new steps:
+
+- One expected a new snapshot to cure a damaged record of the archive's end. But that record may have named a later segment, so the restore rightly asks for `--until` [until a prune](bug-damaged-end-is-never-cured.md). The step now demands that refusal.
+- One took a full snapshot at the very position of a damaged one, so that their random ids decided which was the newer. A real log advances meanwhile, even if it is idle. This failure by chance seemed to catch three mutants, which shows that one must read why each mutant fails.
+
+Both fixes for leaderless snapshots escaped their first mutants, and got steps of their own. One of them needs two edits, since two conditions cover each other.
 
 ## What no seeded test guards
 
 These fixes have only the tests that their own entries name:
 
-- the refusals of the `backup` command: other keys at a log, a second repository, a new endpoint, two parties at one site, and the way back from an upgrade;
-- the report of an unfinished change of keys, and a share that vanishes under a running command;
-- the S3 client's renewal of credentials, its check of a listing's order, versioning, unknown regions, and the race on an upload's body.
+- [the refusal of an unknown region](bug-unknown-region-goes-to-us-east-1.md), which concerns only Amazon's host names, while the seeded tests use loopback;
+- [the refusal of a repository before format 7](bug-backup-before-the-upgrade-is-no-way-back.md), which takes the old releases to show;
+- the refusal to mix two parties to a dispute, which concerns only plain folders;
+- the parts of fixes that lie in the log server or in status, such as the log's note of its repository;
+- a restore's refusal [when the newest manifest is lost](bug-verify-misses-a-lost-manifest.md).
+
+They remain four tests, and not one. The archiver's has no model of the data, and none of them has real stores.
