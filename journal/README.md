@@ -421,6 +421,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [resumed-export-has-todays-balances](bug-resumed-export-has-todays-balances.md) | an export that was resumed after an upgrade had the present balances |
 | [reconcile-still-reads-half-an-amount](bug-reconcile-still-reads-half-an-amount.md) | a reconciliation still read 1,234.50 CR as 1 |
 | [example-pays-twice-before-format-8](bug-example-pays-twice-before-format-8.md) | the examples could still pay twice before format 8 |
+| [examples-give-up-during-an-upgrade](bug-examples-give-up-during-an-upgrade.md) | a restarted gateway claimed no id window in format 7, so the examples did not retry |
 | [silent-log-leaves-a-gap](bug-silent-log-leaves-a-gap.md) | a gap stayed although a log had its entries, and a small log was trimmed past a new snapshot |
 | [prune-keeps-only-a-lost-history](bug-prune-keeps-only-a-lost-history.md) | after one empty listing, prune replaced sound snapshots with one of a lost history |
 | [unknown-region-goes-to-us-east-1](bug-unknown-region-goes-to-us-east-1.md) | requests for an unknown region of Amazon's went to us-east-1 |

@@ -10,4 +10,4 @@
 
 **Test.** `TestWhileNoLeaderTellsTheIDWindowItBeginsWithTheGateway`.
 
-**Cost.** Before format 8, the examples answer `unresolved` instead of retrying through a gateway that has just started.
+**Cost.** The examples answered `unresolved` instead of retrying through a gateway that had just started. That is now so [only before format 7](bug-examples-give-up-during-an-upgrade.md).

@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
+
+	"holdout/internal/format"
+	"holdout/internal/wire"
 )
 
 func TestWhileNoLeaderTellsTheIDWindowItBeginsWithTheGateway(t *testing.T) {
@@ -21,4 +24,16 @@ func TestWhileNoLeaderTellsTheIDWindowItBeginsWithTheGateway(t *testing.T) {
 	if window := time.Duration(seconds) * time.Second; window < time.Hour || window > 2*time.Hour {
 		t.Errorf("an hour after the gateway's start, the window is %v", window)
 	}
+}
+
+func TestInFormatSevenANewGatewayLearnsTheIDWindowFromAStore(t *testing.T) {
+	w := startInFormat(t, format.Third)
+	w.direct(func(p parcel) fate {
+		if answer, ok := p.message.(*wire.Fetched); ok {
+			answer.IDRetention = 5 * time.Hour
+		}
+		return pass
+	})
+	c := w.connect()
+	w.await("the stores' window", func() bool { return c.send("CONFIG GET id_window").read() == "[id_window 18000]" })
 }

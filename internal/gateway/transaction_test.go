@@ -46,9 +46,11 @@ func TestEXECFailsIfItsWATCHWasReadBeforeTheGatewayKnewToWatchAccounts(t *testin
 }
 
 // startBeforeTheLedger gives a gateway whose cluster has not finished its upgrade to format.Third.
-func startBeforeTheLedger(t *testing.T) *world {
+func startBeforeTheLedger(t *testing.T) *world { return startInFormat(t, format.Second) }
+
+func startInFormat(t *testing.T, v format.Version) *world {
 	layout := cluster.Loopback([]string{"ash", "chi"}, []string{"nyc"}, testStores, ports.Reserve(t))
-	layout.Format, layout.Settings.CommandDeadline = format.Second, 2*testTimeout
+	layout.Format, layout.Settings.CommandDeadline = v, 2*testTimeout
 	w := startWorldOf(t, layout, "ash/log", 1, func(*Server) {})
 	w.await("a writable gateway", func() bool { return w.server.Status().Writable })
 	return w

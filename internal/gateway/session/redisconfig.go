@@ -8,6 +8,8 @@ import (
 	"holdout/internal/engine"
 	"holdout/internal/engine/glob"
 	"holdout/internal/format"
+	"holdout/internal/gateway/upstream"
+	"holdout/internal/wire"
 )
 
 // redisConfig says in Redis's terms that every write goes to a log, and that there is one database.
@@ -15,6 +17,9 @@ import (
 var redisConfig = [][2]string{{"save", ""}, {"appendonly", "yes"}, {"databases", "1"}}
 
 func (s *session) config(args [][]byte) engine.Reply {
+	if len(args) == 3 && lower(args[2]) == "id_window" && !s.transaction.open {
+		s.learnIDWindow()
+	}
 	var pairs []engine.Reply
 	for _, setting := range slices.Concat(redisConfig, s.idSettings()) {
 		matches := func(pattern []byte) bool { return glob.Match([]byte(lower(pattern)), []byte(setting[0])) }
@@ -23,6 +28,22 @@ func (s *session) config(args [][]byte) engine.Reply {
 		}
 	}
 	return engine.Map(pairs...)
+}
+
+// learnIDWindow is for format.Third, in which no leader tells the window, but every answer of a store has it.
+func (s *session) learnIDWindow() {
+	known, c := s.service.IDWindow, s.connection
+	if known.Load() != 0 || s.service.Config.Layout.Current().Format != format.Third || !s.service.surelyBefore(format.Fourth) {
+		return
+	}
+	read := s.scanner().query(0, engine.Scan{Count: 1}, func(page *wire.Fetched) (*upstream.PageQuery, engine.Reply) {
+		known.CompareAndSwap(0, int64(page.IDsKeptFor()))
+		return nil, engine.OK
+	})
+	if !s.scanner().isDisputed(read) {
+		c.stage(scanRequest(read))
+		c.await(c.count - 1)
+	}
 }
 
 // idSettings tells a client for how long it may retry. It leaves id_window out until a leader has told that.
@@ -34,7 +55,7 @@ func (s *session) idSettings() [][2]string {
 	settings, window := [][2]string{{"id_retention", seconds(retention)}}, time.Duration(s.service.IDWindow.Load())
 	if firstLed := s.service.FirstLed.Load(); firstLed != nil && layout.Format < format.Fourth && s.service.surelyBefore(format.Fourth) {
 		// No leader tells, and the retention may have had any length before this gateway's setting counted.
-		window = s.service.Config.Clock.Monotonic() - *firstLed
+		window = max(window, s.service.Config.Clock.Monotonic()-*firstLed)
 	}
 	if window > 0 {
 		settings = append(settings, [2]string{"id_window", seconds(min(window, retention))})
