@@ -372,6 +372,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [steady-lookups-starve-their-connection](bug-steady-lookups-starve-their-connection.md) | each LOOKUP's second fetch restarted the earlier ones |
 | [one-long-value-starves-payments](bug-one-long-value-starves-payments.md) | one long value set the price of every read on its connection |
 | [reads-of-40-kb-starve-payments](bug-reads-of-40-kb-starve-payments.md) | heavy reads and payments on one connection each waited a round trip for the other |
+| [steady-watches-outlive-their-deadline](bug-steady-watches-outlive-their-deadline.md) | a backlog behind WATCHes or INFOs grew unseen, and commands were answered long after their deadline |
 | [lookups-in-a-multi-never-finish](bug-lookups-in-a-multi-never-finish.md) | a large read was kept out of the log, and fetched the same keys until its deadline |
 | [scripts-fetch-payrolls-unpaid](bug-scripts-fetch-payrolls-unpaid.md) | a script fetched the block of each payroll that it declared, without paying |
 | [paused-redo-log-loses-more](bug-paused-redo-log-loses-more.md) | a paused redo log made a recovery lose 30 s instead of 3; the pause is gone, and what that costs |

@@ -2,12 +2,17 @@ package gateway
 
 import (
 	"bytes"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"holdout/internal/api/gatewayapi"
+	"holdout/internal/cluster"
 	"holdout/internal/gateway/admission"
 	"holdout/internal/gateway/session"
 	"holdout/internal/gateway/upstream"
+	"holdout/internal/lab/ports"
 	"holdout/internal/wire"
 )
 
@@ -112,6 +117,28 @@ func TestOnlyAClientThatWaitsForRepliesHasItsDeadlinesRestarted(t *testing.T) {
 	}
 }
 
+// The session hands over one command at a time, as between WATCHes, so the whole backlog waits in the reader.
+func TestABacklogThatGrowsInTheReaderShowsAClientThatKeepsItsPace(t *testing.T) {
+	for _, keepsPace := range []bool{false, true} {
+		const commands = 100
+		f := limitedFlood(t, 1, false)
+		s, start := f.dial(1), f.now
+		for served := range int64(commands) {
+			came, backlog := start, commands-served
+			if keepsPace {
+				came, backlog = start+(f.now-start)/2, served
+			}
+			s.staging.unread.Store(backlog * framingBytes)
+			s.admitAll([]session.Request{{Call: upstream.Call{Command: increment, Write: true, Cost: increment.Cost(), Deadline: f.now + f.deadline}, Came: came}})
+			s.advance()
+			f.run(2 * floodFloor)
+		}
+		if s.slowsWhenKeptWaiting() == keepsPace {
+			t.Errorf("a client for which keepsPace is %v is misjudged", keepsPace)
+		}
+	}
+}
+
 // Both clients have been falling behind for half a deadline.
 func TestAScanIsRefusedBeforeTheWritesBehindItUnlessItsClientIsPatient(t *testing.T) {
 	for _, keepsPace := range []bool{false, true} {
@@ -163,4 +190,26 @@ func TestABatchIsNotEmptiedWhileItsClientWaits(t *testing.T) {
 	w.server.shards.each(func(sh *shard) { sh.router.EmptyExpired() })
 	w.release()
 	c.expect("1")
+}
+
+func TestINFOsThatHaveFallenBehindShareARoundTrip(t *testing.T) {
+	var statuses atomic.Int64
+	var w atomic.Pointer[world]
+	layout := cluster.Loopback([]string{"ash", "chi"}, []string{"nyc"}, testStores, ports.Reserve(t))
+	w.Store(startWorldOf(t, layout, "ash/log", 1, func(s *Server) {
+		s.sessions.Status = func() gatewayapi.Status {
+			statuses.Add(1)
+			w.Load().clock.jump(time.Second)
+			return gatewayapi.Status{}
+		}
+	}))
+	w.Load().await("a writable gateway", func() bool { return w.Load().server.Status().Writable })
+	const infos = 8
+	c := w.Load().connect().send(slices.Repeat([]string{"INFO server"}, infos)...)
+	for range infos {
+		c.expectSuccess()
+	}
+	if statuses.Load() != 2 {
+		t.Errorf("%d INFOs waited for %d statuses", infos, statuses.Load())
+	}
 }

@@ -35,7 +35,7 @@ func (p *pipeline) noteArrival(requests []session.Request) {
 		CommandBytes: size,
 		UnreadCame:   time.Duration(p.staging.unreadCame.Load()),
 		Idle:         p.requests.Len() == 0 && requests[0].Came >= p.progressed,
-		Waiting:      p.next < p.requests.Tail || unread > muchUnread,
+		Waiting:      p.next < p.requests.Tail || unread > muchUnread || p.patience.behind > 0 && now-last.Came > admission.LongWait,
 		Unanswered:   p.unanswered + commands,
 		Unread:       unread / size,
 	}, now)

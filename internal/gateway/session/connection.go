@@ -296,11 +296,20 @@ func (c *connection) submit() {
 	if len(c.staged) == 0 {
 		return
 	}
-	c.pipeline.Submit(c.staged, c.dates.inSocket(), c.dates.newest)
+	c.pipeline.Submit(c.staged, c.backlog(), c.dates.newest)
 	c.staged, c.stagedBytes = Emptied(c.staged), 0 // before the wait, which may be long
 	if since, heldBack := c.pipeline.AwaitRoom(); heldBack {
 		c.excuse(since)
 	}
+}
+
+// backlog is how many bytes of input wait behind the present command. What the parser has
+// follows at once, unless the reader has been waiting for answers. Meanwhile more may have come too.
+func (c *connection) backlog() int {
+	if c.awaitedUntil == 0 || c.unread.socket == nil {
+		return c.dates.inSocket()
+	}
+	return c.commands.Unparsed() + c.unread.inSocket()
 }
 
 // await returns once the request with this number has been answered.

@@ -1,10 +1,13 @@
 package session
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"holdout/internal/clock"
+	"holdout/internal/net/socket"
+	"holdout/internal/resp"
 )
 
 // congested is a pipeline whose budget is spent until a certain time, and a clock that moves only while the reader waits for it.
@@ -28,5 +31,16 @@ func TestPayingForAnINFOHoldsNoCommandPastItsDeadline(t *testing.T) {
 	c.arrived = p.now
 	if c.payUp(); p.now != p.spentUntil || c.unpaid != 0 {
 		t.Errorf("the next commands have left %d bytes unpaid", c.unpaid)
+	}
+}
+
+func TestTheBacklogBehindAnAwaitedAnswerIncludesAllThatHasCome(t *testing.T) {
+	const parsed, buffered, later = "EXEC\r\n", "PING\r\nPING\r\n", 100
+	c := &connection{commands: resp.NewReader(strings.NewReader(parsed+buffered), resp.Limits{Arguments: 9, ArgumentBytes: 99, CommandBytes: 999}), awaitedUntil: time.Second}
+	c.unread.socket = struct{ socket.Observable }{}
+	c.unread.take(uint64(len(parsed+buffered)), 0, &c.dates)
+	c.unread.see(uint64(len(parsed+buffered)+later), time.Second)
+	if _, err := c.commands.Read(); err != nil || c.backlog() != len(buffered)+later {
+		t.Errorf("the backlog is %d bytes: %v", c.backlog(), err)
 	}
 }

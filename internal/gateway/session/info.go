@@ -6,6 +6,7 @@ import (
 	"runtime/metrics"
 	"slices"
 	"strings"
+	"time"
 
 	"holdout/internal/engine"
 )
@@ -17,9 +18,7 @@ func (s *session) info(args [][]byte) engine.Reply {
 			return slices.Contains([]string{strings.ToLower(section), "all", "default", "everything"}, lower(arg))
 		})
 	}
-	// A status takes every shard's mutex several times, so those who ask together share one.
-	shared, _, _ := s.service.asking.Do("", func() (any, error) { return s.service.infoSections(), nil })
-	sections := slices.Clip(shared.([][]string))
+	sections := slices.Clip(s.freshSections())
 	if wanted("Keyspace") {
 		writable := slices.Contains(sections[len(sections)-1], "writable:1")
 		sections = append(sections, keyspaceSection(s.recentKeyCount(writable && !s.transaction.open)))
@@ -32,6 +31,26 @@ func (s *session) info(args [][]byte) engine.Reply {
 		}
 	}
 	return bulk(strings.Join(lines, "\r\n"))
+}
+
+// lastInfo is the status that a connection last waited for, and when it asked for that.
+type lastInfo struct {
+	sections [][]string
+	askedAt  time.Duration
+}
+
+// freshSections waits a round trip for a status, and the commands behind it wait too. So once a connection
+// has fallen behind, an INFO takes the last status, which was asked for well after that INFO came.
+func (s *session) freshSections() [][]string {
+	const behind = 250 * time.Millisecond
+	c := s.connection
+	if s.lastInfo == nil || s.lastInfo.askedAt-c.dates.ofCommand(c.commands.Unparsed(), c.came) < behind {
+		askedAt := c.clock.Monotonic()
+		// A status takes every shard's mutex several times, so those who ask together share one.
+		shared, _, _ := s.service.asking.Do("", func() (any, error) { return s.service.infoSections(), nil })
+		s.lastInfo, c.awaitedUntil = &lastInfo{shared.([][]string), askedAt}, c.clock.Monotonic()
+	}
+	return s.lastInfo.sections
 }
 
 func keyspaceSection(count keyCount) []string {

@@ -40,6 +40,8 @@ type session struct {
 	transaction   transaction
 	balances      balances
 	large, modest share // of the server's memory for assembling
+
+	lastInfo *lastInfo
 }
 
 // clientSettings is what CLIENT and READONLY can change.

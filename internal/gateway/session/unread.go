@@ -87,6 +87,12 @@ func (u *unread) see(bytes uint64, now time.Duration) {
 	u.pending.Push(arrival{bytes, now})
 }
 
+func (u *unread) inSocket() int {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return int(u.seen - u.taken)
+}
+
 // take follows a read, and notes when what it gave had come. TLS may give what it took from the socket earlier.
 func (u *unread) take(taken uint64, now time.Duration, dates *inputDates) {
 	u.mutex.Lock()
