@@ -29,6 +29,6 @@ The error also names the refused id. A client that releases it can send the scri
 
 **Cost.** A hold that any postponed command has named ends up to 25 hours late, unless it is captured or released, or [that command is answered](bug-reprieve-outlives-its-command.md).
 
-**What a fix would take.** The client would have to name the refusals that it expects, which needs a new option for EVAL and MULTI. A write that is sent unchanged would still wait.
+**What a fix would take.** [Storing the waiting commands](bug-resent-payment-is-overtaken.md) does not help, since both histories would store the same. The client would have to name the refusals that it expects, which needs a new option for EVAL and MULTI. A write that is sent unchanged would still wait.
 
 **Tests.** `TestAWriteWithARefusedPartCanBeSentAgainUnchanged` is expected to fail. `TestAPartThatHadSucceededIsNotRefusedWhenSentAgain` needs the opposite reply to the same command in the same state. `TestTheRunbookRestoresAWriteWithARefusedPart` follows both ways of the runbook. `TestAScriptWithAFallbackLosesNothingWhenSentAgain` and `TestOnlyTheHoldsOfAPostponedCommandOutlastThePauseAndNotForEver` fail without the fix.
