@@ -897,3 +897,12 @@ A model that wrote none of them read every change that took a line out of a test
 | `TestNothingOvertakesAPaymentThatWaitsToBeSentAgain`, `TestAPartyReturnsThoughNoPeerCanProveThatItMissedNoWrite`, and the tests of slow start and of stalling links | Stricter. The case that was fixed must pass, and the rest is still expected to fail |
 | `TestAPartyToADisputeIsNotReaddressed`, `TestASecondMoveDoesNotCountOnTheProcessThatTheFirstStops`, `TestAPaymentThroughAnOldGatewayWaitsForTheSweep`, `TestACopyDoesNotMakeTheLogsWritesCostMore` | They were expected failures, and now pass in the layer that has the fix. The third accepts UNAVAILABLE if no store answers for a second, as its entry says |
 | The other expected failures that became ordinary tests, the scrub's rulings, the mutants, and the tests of `reconcile` and `deploy/roll` | As strict, or stricter |
+
+The same model read these later changes.
+
+| test | verdict |
+|---|---|
+| `TestAFloodOfReadsLeavesTheFurthestGatewaysTheirShare` | As strict. Its model has the store's real queue, with the same load and limit. A new test demands 90% of a share |
+| `TestAWaitingPaymentHoldsBackNoDebitThatLeavesItsMoney` | Needed, and as strict for a HOLD that can never succeed. Its HOLD is 101 and not 100, because one that lacks only held money now rightly holds debits back |
+| `TestACommandHearsADistantCluster` | Stricter: the commands must hear answers that take 2.1 s, and not 1.1 |
+| `TestNoReprieveOutlivesItsCommand`, `TestNothingOvertakesAPaymentThatWaitsToBeSentAgain` | They pass, but in format 8. No test is expected to fail in format 7 |

@@ -11,6 +11,8 @@ Putting the old demands back unchanged would fail whenever the machine stalls, s
 - A single timer in the test would miss one paused server, a slow disk, or one virtual core that the host holds up.
 - We first asked for `/healthz`. That runs the server's own code, so a slow server could have excused itself. Go's HTTP server answers `OPTIONS *` without a handler.
 
+These were the first rules. [The present ones](#closing-those-gaps) are stricter.
+
 | test | what it demands | what a measured stall allows |
 |---|---|---|
 | `TestStatus`, `TestFiveSitesToOneAndBack`, `TestDrainAndHandOver` | Exactly the changes that the test causes, counted from when the cluster is first whole | Two more for each shrink that follows 250 ms of stalls within 6 s |
@@ -81,7 +83,7 @@ An independent model read these changes, and ran nothing. **Most are stricter th
 **The product's own stall can excuse itself.** A held lock, a slow handler or a wrong timer cannot. But a server that fills the cores, floods the shared disk with syncs or stalls in its runtime makes the probes late.
 A rebuild in `machine/hot-spare` that starves payments in those ways would pass, and that is a fault which the drill should find.
 
-To close most of this, give no allowance for planned shrinks, demand one unbroken stall that bears on the dropped site or the leader, and fail a run that stalls for more than a set share of its time. None of that is done.
+To close most of this, give no allowance for planned shrinks, demand one unbroken stall that bears on the dropped site or the leader, and fail a run that stalls for more than a set share of its time. [The last section](#closing-those-gaps) says what became of that.
 
 **The tests of three bugs** are at least as strict as at both commits, where they existed. Each former expected failure keeps its schedule and must now pass, and a new one marks what is still open.
 
@@ -89,3 +91,38 @@ To close most of this, give no allowance for planned shrinks, demand one unbroke
   It accepts no limit at all, or 0.8 MB/s on a link of 6.8. By arithmetic, a limit stuck near the first 0.4 MB/s fails it. So it shows that the limit moves, and not that it follows the rate.
 - `can-lose-too-high`: the demand is unchanged. A row of `TestALinkThatKeepsResendingIsToldFromAHostThatPauses` still demands the excuse for short resends on all links, which that bug's entry lists as open.
 - `huge-write-on-a-thin-link`: the story and its 9 s are unchanged, and the mutants, seeds and sizes of the model are additions.
+
+## Closing those gaps
+
+A stall now excuses only what it can have caused. The rules are in `lab/stalls/excuses.go` and `check/stalls.go`, and unit tests judge them on made-up records.
+A stall of a core, the disk or the demo's links bears on every process, since a server's busiest thread may be on any core.
+
+| demand | what a stall allows |
+|---|---|
+| No running site loses its vote | A drop within 6 s of one unbroken stall of that site's log or the leader's. It must last 1.1 s, or 0.4 s if fewer than three voters stay. The site's own store must stall for 4.9 s |
+| The count of changes is exact | Each dropped site is judged by itself. One that the test killed or drained earns nothing |
+| A rolling restart has at most one site out | A site whose own drop is explained does not count, unless it was its turn to restart |
+| No request waits over 1 s | The time for which its own gateway or the leader's site stood still. If an election followed, twice that again, but at most 1.2 s more. One late probe now allows 1.1 or 1.3 s, where it allowed 3.2 |
+| The stories of `check/` get status in 3 s, an answer in 11 s, and writes in 10 or 20 s | The time for which the recorder itself stood still. An operator's command waits for 10 s after a stall of 0.5 s, and is repeated if it fails across one |
+
+`TestAKnownLimitFollowsARisingRate` now demands the mean of the last 0.8 s at every tick, at most two ticks late, until the reading has reached the link's new rate. It fails if a known limit ignores a rising rate.
+
+**We did not cap the excuses.** A run that fails because the machine stalled too much fails by chance. So on saturated cores long waits still pass: one of 20 s did, with two clusters on three cores.
+A server that saturates the cores or the disk by itself still earns that excuse. Nobody but their author has read these rules yet.
+
+The runs had three cores of a busy machine. A pause stopped one server, or everything, for 0.15 to 2 s about every 8 s.
+
+| what | result |
+|---|---|
+| The three acceptance tests with pauses, beside one to three other clusters | 17 of 18 passed. After the change below, 21 of 21 did, two at a time |
+| The two `machine` drills and the rolling restart with pauses, alone | 16 of 16 passed. The longest wait that stalls did not explain was 0.77 s |
+| The same beside one to three other clusters | 9 of 10 passed |
+| CI's four stories, with everything frozen for 3.2 s about every 13 s, mostly during an operator's command | All held. The earlier judge fails the record of `power-cut` |
+| A site cut off while another site's store is paused, and an entry point cut off while a follower is paused | `TestStatus` and `machine/leader` failed, as they must |
+
+**What failed.**
+
+- `TestDrainAndHandOver` asked for a refusal just after a pause, and got "no lease" in place of the reason that it wanted. It now asks again, but only within 2 s of a measured stall. A success still fails it.
+- With four clusters on three cores, `machine/leader` waited in vain for the site with a hole to be voted out. The cluster kept losing its leader and could lose no site, so it rightly kept that voter. The seed is in `failedSeeds`, and passed four times alone.
+- Three stories failed under the same overload, in which one demo did not even start. The judge does not excuse cores that are merely too few.
+  One also showed a mistake in our first rule, which repeated a command at once, and so in the middle of the election that the freeze had caused.

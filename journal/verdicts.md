@@ -33,11 +33,30 @@ Independent models compared release 1.2.0 with its promises. They listed the pro
 |---|---|
 | The README's figures were from 10 million accounts | It says so, and gives those for 40 million |
 | "Never wrong" and "no client can make the others wait" had been dropped | Both are promises again, and what breaks them is [listed as a bug](../docs/known-issues.md) |
+| "None loses a write" left out the marked limits | The README says which bugs lose writes, and that the limits can too |
 | Whether NOHOLD and SETTLED spend an id | They spend the own id of a POST or an ADJUST, and never the hold's |
 | Whether status shows a client's key | It shows none. The page on monitoring was out of date |
 | The examples' outcomes | [They include WRONGASSET and BLOCKED](bug-examples-stop-at-a-frozen-account.md) |
 | Going back after an upgrade | [The page on upgrades](../docs/upgrades.md) has all the conditions, and [a backup from before it is a way back](bug-backup-before-the-upgrade-is-no-way-back.md) |
 | The loss with the last log | [It is 2 to 3 s](bug-paused-redo-log-loses-more.md) |
+
+## Promises that changed after release 1.2.0
+
+A model that wrote none of the changes compared every edit of the manual since ef9ce5b4 with that release's 249 promises. This was a reading, and no test of the code. These promises had become weaker.
+
+| promise | how it changed | verdict |
+|---|---|---|
+| A gateway without a quorum refuses only SCAN | The manual had added DBSIZE and ACCOUNTS, to match the code | [Fixed from format 8](bug-scans-refused-without-a-quorum.md) |
+| Every command is answered within its deadline | A long pipeline's may be later | [A fix's cost](bug-bulk-load-meets-its-deadline.md) |
+| Only overload refuses a read | A connection's own scans and large reads can be refused | [A fix's cost](bug-scans-cost-a-round-trip.md) |
+| A refusal spends its id, and resuming expiry releases every overdue hold | Not so for a command that waits after a restore | [A fix's cost](bug-resending-spends-the-ids-of-dependent-payments.md) |
+| The libraries work unchanged | Three caches are refused | [A fix's cost](bug-go-redis-cache-reads-stale.md) |
+| The feed's replies are those of Redis | A made-up cursor gets FORKED | [A fix's cost](bug-reader-returns-to-the-original-cluster.md) |
+| A subscriber hears within a second that its gateway is cut off | It takes two | [A fix's cost](bug-sentinel-moves-clients-and-back.md) |
+| Deletions free room | Not at the last two sites while a neighbouring store is down | [A fix's cost](bug-no-common-position.md) |
+| A client's cache is never stale | It can be, if it shares reads and the gateway does not know its library's name | **Still weaker.** [Such a library cannot be recognized](bug-go-redis-cache-reads-stale.md) |
+
+The manual stated most of those costs without saying what they pay for. [The guarantees](../docs/guarantees.md#what-some-guarantees-cost) now do.
 
 ## Leads
 
