@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"holdout/internal/api/gatewayapi"
 	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
+	"holdout/internal/format"
 	"holdout/internal/net/adminrpc"
 )
 
@@ -17,6 +19,9 @@ import (
 //
 // Invariant: every log and gateway that a recovery counts as running has said itself that it knows of no leader,
 // both in the survey and after the operator has agreed. Its silence never stands for that.
+//
+// The old voters can elect a leader after an interrupted recovery has fenced the gateways. If that leader says itself that it
+// takes no write for this reason, the command may suspend the voters. It gives no order until it is run again without a leader.
 
 // leadReports is what logs and gateways say of the lead.
 type leadReports struct {
@@ -33,6 +38,9 @@ func askWhoLeads(ctx context.Context, client *adminrpc.Client) leadReports {
 
 // refuseIfLed takes the word of followers and gateways too: a leader may be out of the operator's reach, and not of theirs.
 func (said leadReports) refuseIfLed() error {
+	if said.fencedLeader() != "" {
+		return nil
+	}
 	var leader, hint string
 	for _, status := range said.gateways {
 		leader = cmp.Or(leader, status.Leader)
@@ -51,20 +59,55 @@ func (said leadReports) refuseIfLed() error {
 	return nil
 }
 
-// refuseIfLedSince asks again, since a leader may have returned while the operator thought it over.
-func (r *Recovery) refuseIfLedSince(ctx context.Context) error {
+// fencedLeader returns the log that leads, if an earlier recovery keeps it from writing and nobody knows of another leader.
+func (said leadReports) fencedLeader() (fenced cluster.Process) {
+	var named []string
+	for _, status := range said.gateways {
+		named = append(named, status.Leader)
+	}
+	for log, status := range said.logs {
+		if named = append(named, status.Leader); status.Voting.Leading {
+			named = append(named, status.Site)
+		}
+		if status.Voting.Leading && !status.Writable && strings.Contains(status.Refusal, logapi.MissedRecovery) {
+			fenced = log
+		}
+	}
+	if fenced == "" || slices.ContainsFunc(named, func(site string) bool { return site != "" && site != fenced.Place() }) {
+		return ""
+	}
+	return fenced
+}
+
+// refuseIfLedSince asks again, since a leader may have returned while the operator thought it over. It returns a fenced leader, if there is one.
+func (r *Recovery) refuseIfLedSince(ctx context.Context) (fenced cluster.Process, err error) {
 	var answered []cluster.Process
 	for _, layout := range r.layouts() {
 		said := askWhoLeads(ctx, r.client.For(layout))
 		if err := cmp.Or(said.refuseIfLed(), ctx.Err()); err != nil {
-			return err
+			return "", err
 		}
+		fenced = cmp.Or(fenced, said.fencedLeader())
 		answered = slices.AppendSeq(slices.AppendSeq(answered, maps.Keys(said.logs)), maps.Keys(said.gateways))
 	}
 	for _, p := range slices.Concat(slices.Sorted(maps.Keys(r.statuses)), slices.Sorted(maps.Keys(r.gateways))) {
 		if !slices.Contains(answered, p) {
-			return fmt.Errorf("nothing was changed, so run this again: %s no longer says whether it knows of a leader", p)
+			return "", fmt.Errorf("nothing was changed, so run this again: %s no longer says whether it knows of a leader", p)
 		}
 	}
-	return nil
+	return fenced, nil
+}
+
+// depose ends the lead of a fenced leader, and always returns an error. The logs have grown since the plan was made, so the operator must see a new one.
+func (r *Recovery) depose(ctx context.Context, leader cluster.Process) error {
+	if r.Format() < format.Fourth {
+		return fmt.Errorf("%s leads, though an unfinished recovery keeps it from writing. Nothing was changed: stop other logs, or else witnesses, until none leads, and run this again", leader.Place())
+	}
+	if err := r.suspendVoters(ctx); err != nil {
+		return err
+	}
+	if keepTrying(ctx, patience, func(ctx context.Context) error { return askWhoLeads(ctx, r.client).refuseIfLed() }) != nil {
+		return fmt.Errorf("the old voters are suspended, but %s has not stepped down; restart it, and run this again to finish the recovery", leader)
+	}
+	return fmt.Errorf("%s was still leading, so the old voters have only been suspended; run this again to finish the recovery", leader.Place())
 }

@@ -104,3 +104,37 @@ func testWitnessesOfALostEraAreFencedByTheNextRecovery(t *testing.T) {
 	}
 	f.wantSuspended(t)
 }
+
+// The first command gets no further than the gateways, and the old voters then elect a leader.
+func TestARecoveryCanBeFinishedBesideALeaderThatItsFenceKeepsFromWriting(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		f := newFakeCluster(t)
+		f.change("den/gateway", func(p *fakeProcess) { p.refuses = string(enterEra) })
+		_, err := f.plan(t, "sea").Force(t.Context())
+		wantError(t, err, "could not be fenced")
+		f.change("den/gateway", func(p *fakeProcess) { p.refuses = "" })
+
+		f.change("ash/log", func(p *fakeProcess) { f.leader, p.refusal = "ash", "its disk is full" })
+		_, err = planRecovery(t.Context(), f.Client, Choice{Site: "sea"})
+		wantError(t, err, "ash leads")
+
+		f.change("ash/log", func(p *fakeProcess) { p.refusal = logapi.MissedRecovery })
+		agreed := f.plan(t, "sea")
+		f.change("ash/log", func(p *fakeProcess) { p.refusal = "" })
+		_, err = agreed.Force(t.Context())
+		wantError(t, err, "ash leads")
+		f.wantSuspended(t)
+
+		f.change("ash/log", func(p *fakeProcess) { p.refusal = logapi.MissedRecovery })
+		_, err = f.plan(t, "sea").Force(t.Context())
+		if wantError(t, err, "run this again"); slices.Contains(f.ordersSoFar(), "sea/log found") {
+			t.Error("sea was given an order while its log could still grow")
+		}
+		f.wantSuspended(t, fakeVoters...)
+
+		f.change("ash/log", func(*fakeProcess) { f.leader = "" })
+		if _, err := f.plan(t, "sea").Force(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+	})
+}
