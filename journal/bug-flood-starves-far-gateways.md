@@ -30,6 +30,8 @@ The leader needed no change: it passes on each gateway's reads from that connect
 
 The leader's probe must not get a turn of its own. Its answer stands for those to all earlier reads, so a store with a long queue would have looked quick, and never been hedged. It still goes last.
 
+The starvation did not repeat on one machine. With the demo's stores on one busy core, each of three gateways got about 200,000 LOOKUPs a second, before the fix and after. So the gain is shown only in the model, and a full link would still be shared as before.
+
 **Cost.** About 0.5 µs for each fetch while the queue is full. Heavy reads and pages of postings have other queues, which budgets limit and not these windows.
 
 **Tests.** That one, `TestAFloodIsSharedWhateverItsSizeAndWhoeverBeginsIt`, and `TestAGatewaysReadPassesAnothersFloodAndTheLeadersProbeDoesNot` on a real store.
