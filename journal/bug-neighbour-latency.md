@@ -22,6 +22,10 @@ That refuses commands that the manual allows, such as an MSET of three values of
 **Still open.** The wait is rarer, and no shorter. Only cutting a write into several entries would remove it. Its values would have to be staged as records in every store, backup and scrub, which has not been tried.
 `TestAHugeWriteEntersTheLogInPieces` is expected to fail.
 
+**Why that takes a new feature.** No entry is released before an earlier one, and an entry's bytes set out only once it has its place in the log. So whatever follows it waits for its size divided by the link's rate.
+Within that design there are three levers. The size is promised, as the second attempt found. Compression does nothing for values that are random or encrypted. And a longer pause between such writes would run a client's next one into its deadline.
+The values must therefore travel before the write is ordered, as staged records or in a new exchange between the logs. We made no further attempt.
+
 ## The attempt to break it
 
 An independent review read the change. Neither a gateway nor a leader writes the new field before its own layout has format 6, and without it both messages are as before. The pause is at most half of the deadline, so one client's next huge write is delayed and not refused; several that one host sends at once can run out of time. It ran no variation.

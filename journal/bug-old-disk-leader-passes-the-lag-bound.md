@@ -18,4 +18,6 @@ As before, a leader takes no write while a voter that is in touch lacks an entry
 
 **Tests.** `TestALeaderBackFromAnOldDiskKeepsTheLagBound`, and the stories `absent_successor_gives_a_laggard_no_fresh_start` and `late_successor_gives_a_laggard_no_fresh_start`. All three fail without the fix, and each half of it has a mutant.
 
-**An attempt that failed.** The first version, in the commit before this entry's last, also took a new leader's own first entry for untimed. Such a leader held writes until its furthest voter had answered. No random seed minded, but six stories and three more mutants failed.
+**An attempt that failed.** The first version, commit e033f43e, also took a new leader's own first entry for untimed. Such a leader held writes until its furthest voter had answered. No random seed minded, but six stories and three more mutants failed.
+
+**The sweep.** The fix passed the usual seeds and 19,200 new ones, but for one that showed [an older bug](bug-can-lose-overlooks-a-leader.md).

@@ -59,6 +59,13 @@ func TestALeaderBackFromAnOldDiskKeepsTheLagBound(t *testing.T) {
 	}
 }
 
+// In this seed, sjc is elected over a thin link, and drops two sites that any other leader would have kept.
+func TestCanLoseAllowsForALeaderThatAThinLinkElects(t *testing.T) {
+	if _, err := RunLastingSeed(820161, Options{}); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestRandomSeedsWithLastingFaults(t *testing.T) { runSeeds(t, RunLastingSeed, lastingSeeds) }
 
 func TestRandomSeedsWithABadPolicy(t *testing.T) { runSeeds(t, RunBadPolicySeed, badPolicySeeds) }

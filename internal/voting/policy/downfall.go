@@ -172,6 +172,11 @@ func (p *playout) settle(at situation) []host {
 			worst = losses
 		}
 	}
+	if len(worst) > 0 {
+		for _, a := range p.doubtfulOutcomes(at) {
+			worst = shorter(worst, p.lose(situation{voters: p.seat(p.voting(a.leader, a.seated)), alive: at.alive}))
+		}
+	}
 	p.afterSettling[at] = worst
 	p.situations++
 	return worst
@@ -182,17 +187,34 @@ func (p *playout) outcomes(at situation) []arrangement {
 	if p.sureToElect(at.seated()|at.outgoing.Panel&at.alive&^p.Sites, at.elects) == 0 {
 		return nil
 	}
+	return p.lastingLeaders(at)
+}
+
+// doubtfulOutcomes is outcomes for the voters that only links which are not counted on could elect.
+// No promise rests on such a leader, but it may win all the same, and drop the sites that it cannot feed.
+func (p *playout) doubtfulOutcomes(at situation) []arrangement {
+	doubtful := p.lenient.electable(at) &^ p.electable(at)
+	if doubtful == 0 {
+		return nil
+	}
+	return slices.DeleteFunc(p.lenient.lastingLeaders(at), func(a arrangement) bool { return !doubtful.Has(a.leader) })
+}
+
+func (g *graph) electable(at situation) hosts {
+	return where(at.alive&at.voters.Sites&g.quick, func(h host) bool { return at.elects(g.joined[h] & at.alive & g.quick) })
+}
+
+// lastingLeaders lists the arrangements of the electable voters that would hand over to no other.
+func (g *graph) lastingLeaders(at situation) []arrangement {
 	var all []arrangement
-	for h := range (at.alive & at.voters.Sites & p.quick).All() {
-		if at.elects(p.joined[h] & at.alive & p.quick) {
-			a := p.arrange(h, at.voters, at.seated())
-			a.reach = p.reach(h, at.alive|^p.Fit)
-			all = append(all, a)
-		}
+	for h := range g.electable(at).All() {
+		a := g.arrange(h, at.voters, at.seated())
+		a.reach = g.reach(h, at.alive|^g.Fit)
+		all = append(all, a)
 	}
 	return slices.DeleteFunc(slices.Clone(all), func(a arrangement) bool {
 		return slices.ContainsFunc(all, func(rival arrangement) bool {
-			return p.usable(a.leader).Has(rival.leader) && p.Contenders.Has(rival.leader) && p.compare(rival, a) > 0
+			return g.usable(a.leader).Has(rival.leader) && g.Contenders.Has(rival.leader) && g.compare(rival, a) > 0
 		})
 	})
 }
