@@ -418,6 +418,8 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [one-refused-site-stops-all-snapshots](bug-one-refused-site-stops-all-snapshots.md) | one site that could not use the repository stopped all snapshots |
 | [late-log-drops-the-gaps-entries](bug-late-log-drops-the-gaps-entries.md) | a log that returned late dropped the entries of a gap |
 | [verify-misses-a-lost-manifest](bug-verify-misses-a-lost-manifest.md) | a lost manifest passed verification |
+| [reconcile-splits-yen-and-rupees](bug-reconcile-splits-yen-and-rupees.md) | a reconciliation read 1,234円 as 1 |
+| [audit-fails-with-an-old-file](bug-audit-fails-with-an-old-file.md) | an audit failed with an old cluster file |
 | [damaged-end-is-never-cured](bug-damaged-end-is-never-cured.md) | a damaged record of the archive's end failed every verification |
 | [lost-end-of-an-era-goes-unnoticed](bug-lost-end-of-an-era-goes-unnoticed.md) | the loss of the last segments before a forced recovery went unnoticed |
 | [resumed-export-has-todays-balances](bug-resumed-export-has-todays-balances.md) | an export that was resumed after an upgrade had the present balances |

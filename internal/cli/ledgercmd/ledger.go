@@ -58,14 +58,23 @@ func (f *ledgerFlags) connect() (client *ledgerclient.Client, clusterID string, 
 	if trust != nil {
 		secure = trust.ForClients()
 	}
-	gateways := ledgerclient.GatewaysOf(c, func(cluster.Process) *tls.Config { return secure })
 	if len(f.gateways) > 0 {
-		gateways = nil
+		var gateways []ledgerclient.Gateway
 		for _, address := range f.gateways {
 			gateways = append(gateways, ledgerclient.Gateway{Address: address, TLS: secure})
 		}
+		return ledgerclient.New(gateways, login), c.ID, nil
 	}
-	return ledgerclient.New(gateways, login), c.ID, nil
+	forEach := func(cluster.Process) *tls.Config { return secure }
+	client = ledgerclient.New(ledgerclient.GatewaysOf(c, forEach), login)
+	client.FindGateways = func() []ledgerclient.Gateway { // the file may be old
+		current, err := f.Client()
+		if err != nil {
+			return nil
+		}
+		return ledgerclient.GatewaysOf(current.Cluster, forEach)
+	}
+	return client, c.ID, nil
 }
 
 // moment is a flag's time. It is zero if the flag was not given.

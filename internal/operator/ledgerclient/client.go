@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"time"
 
 	"github.com/redis/go-redis/v9"
@@ -31,6 +32,10 @@ const (
 // Client asks one gateway, and moves on to the next when that one cannot answer.
 // One goroutine at a time may use it.
 type Client struct {
+	// FindGateways, if set, is called once, when every known gateway has failed.
+	FindGateways func() []Gateway
+
+	login    users.Login
 	gateways []*redis.Client
 	current  int
 }
@@ -56,18 +61,25 @@ func init() { logging.Disable() }
 
 // New makes a client that never sends the secret. In a cluster without keys, login is zero.
 func New(gateways []Gateway, login users.Login) *Client {
-	c := &Client{}
+	c := &Client{login: login}
+	c.add(gateways)
+	return c
+}
+
+func (c *Client) add(gateways []Gateway) {
 	for _, gateway := range gateways {
+		if slices.ContainsFunc(c.gateways, func(known *redis.Client) bool { return known.Options().Addr == gateway.Address }) {
+			continue
+		}
 		options := &redis.Options{
 			Addr: gateway.Address, TLSConfig: gateway.TLS,
 			Protocol: 2, ReadTimeout: replyTimeout, MaxRetries: -1, DialerRetries: 1, ContextTimeoutEnabled: true,
 		}
 		if gateway.TLS != nil {
-			options.Dialer = provingDialer(gateway.TLS, login)
+			options.Dialer = provingDialer(gateway.TLS, c.login)
 		}
 		c.gateways = append(c.gateways, redis.NewClient(options))
 	}
-	return c
 }
 
 // Close ends the connections.
@@ -91,6 +103,10 @@ func (c *Client) ask(ctx context.Context, commands ...[]any) ([]any, error) {
 		final := errors.As(err, &refusal) && !passingRefusal.MatchString(refusal.Error())
 		if final || time.Since(began) > patience {
 			return nil, fmt.Errorf("%s at %s: %w", commands[0][0], c.gateways[c.current].Options().Addr, err)
+		}
+		if c.current == len(c.gateways)-1 && c.FindGateways != nil {
+			c.add(c.FindGateways())
+			c.FindGateways = nil
 		}
 		if clock.Sleep(ctx, retryPause); ctx.Err() != nil {
 			return nil, context.Cause(ctx)
