@@ -6,8 +6,8 @@
 
 **Cause.** A request takes three round trips. Status spent 600 ms on asking for the layout, then gave each process a second, and took silence for an outage.
 
-**Fix.** It asks for the layout and the statuses at once. If after a second no gateway has answered, or the leader of one has not, it waits until 1.6 s. If the answers that could show a way to write are still late, its first word is UNKNOWN.
-A refused connection is an answer, and so is a gateway that takes no writes, so those still give NOT WRITABLE. A longer wait was rejected, since status promises to end within 2 s.
+**Fix.** It asks for the layout and the statuses at once. If after a second the answers show no way to write, but more may come that do, it waits until 1.6 s. If the answers that could show a way to write are still late, its first word is UNKNOWN.
+A refused connection is an answer, so dead processes on live machines still give NOT WRITABLE. A longer wait was rejected, since status promises to end within 2 s.
 
 | round trip | before | now |
 |---|---|---|
@@ -16,6 +16,8 @@ A refused connection is an answer, and so is a gateway that takes no writes, so 
 | 500 ms | NOT WRITABLE | HEALTHY, in 1.56 s |
 | 600 ms and 1.5 s | NOT WRITABLE | UNKNOWN, in 1.62 s |
 
-**Test.** `TestDistanceNeverMakesAClusterLookUnwritable`.
+**A fault in the first fix.** It took one gateway's refusal for that of all. An independent model showed NOT WRITABLE again, beside a near gateway that was cut off.
 
-**Cost.** While every gateway hangs, status and the dashboard take 1.6 s instead of 1 s. In JSON, `health` can be `unknown`, and `writable` is then false as before.
+**Tests.** `TestDistanceNeverMakesAClusterLookUnwritable` and `TestANearGatewayThatIsCutOffDoesNotSpeakForDistantOnes`.
+
+**Cost.** While a gateway hangs and no other takes writes, status and the dashboard take 1.6 s instead of 1 s. A real outage in which a gateway and a log are silent is called UNKNOWN, with its reason and remedy as before. In JSON, `health` can be `unknown`, and `writable` is then false as before.

@@ -23,7 +23,7 @@ A log now names its file's serial when it calls a gateway. If that is news, the 
 That costs one short connection, and only a gateway that has missed a file. Refusing all logins while no log answers was rejected, since a restart of the last site's log would then give every client errors instead of a pause.
 `TestAGatewayHearsOfARemovalBeforeAnythingElseFromALog` and `TestACommandThatWaitedForALeaderDoesNotOutliveItsUser` each fail without their half.
 
-**What is open.** The user keeps all its rights at a process that missed the file, while no log in its reach has it, or the format is below 8. On an admin address it also keeps them for the moment that the first exchange takes.
+**What is open.** The user keeps all its rights at a process that missed the file, while no log in its reach has it, or the format is below 8. It also keeps them for the moment that an exchange takes: on an admin address, and at a gateway that stalled for under 2 s and so kept its connections, as an independent model showed.
 A file that is edited by hand keeps its serial, and so counts only where it is copied.
 
 **Why only a feature would close that.** Take two runs. In one the operator removes a user, and in the other it adds one. In both, the copy breaks off before its first byte, or is never made, at this process and at all that it reaches.

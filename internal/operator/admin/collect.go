@@ -110,7 +110,7 @@ func collect(ctx context.Context, client *adminrpc.Client, limit time.Duration) 
 	defer time.AfterFunc(limit, func() {
 		mu.Lock()
 		defer mu.Unlock()
-		if heard.decisive() {
+		if heard.decisive(c) {
 			stopAsking()
 		}
 	}).Stop()
@@ -155,19 +155,22 @@ func collect(ctx context.Context, client *adminrpc.Client, limit time.Duration) 
 	return heard.sumUp(c)
 }
 
-// decisive reports that some gateway has answered, and so has the leader of each that claims to write.
-func (a answers) decisive() bool {
-	for _, g := range a.gateways {
-		if g.Writable && a.logs[g.Leader] == nil && g.Leader != a.hiddenLeader {
-			return false
+// decisive reports that some gateway writes through a leader that is known to run, or that all have answered and none claims to.
+func (a answers) decisive(c *cluster.Cluster) bool {
+	open := false
+	for _, p := range c.AllGateways() {
+		g := a.gateways[p]
+		if g != nil && g.Writable && (a.logs[g.Leader] != nil || g.Leader == a.hiddenLeader) {
+			return true
 		}
+		open = open || g != nil && g.Writable || g == nil && !a.ended[p] && !a.denies(p)
 	}
-	return len(a.gateways) > 0
+	return !open
 }
 
 // mayBeWritable is for answers that show no way to write. It reports that only this asker's lack of time may be to blame.
 func (a answers) mayBeWritable(view *logapi.Status) bool {
-	return a.unconfirmed || len(a.gateways) == 0 && a.late[cluster.RoleGateway] && (view.Writable || a.late[cluster.RoleLog])
+	return a.unconfirmed || a.late[cluster.RoleGateway] && (view.Writable || a.late[cluster.RoleLog])
 }
 
 // discountEnded takes the logs and witnesses that have just died out of a leader's margin. The leader itself waits half a second for them.

@@ -92,3 +92,23 @@ func TestDistanceNeverMakesAClusterLookUnwritable(t *testing.T) {
 		}))
 	}
 }
+
+func TestANearGatewayThatIsCutOffDoesNotSpeakForDistantOnes(t *testing.T) {
+	for headline, wait := range map[string]time.Duration{"DEGRADED: writable": 1200 * time.Millisecond, "UNKNOWN": Patience} {
+		t.Run(headline, simtest.Subtest(func(t *testing.T) {
+			s := newScene(t)
+			s.Cluster = cluster.Loopback(everybody, []string{"x", "y"}, 1, s.env.FirstPort)
+			s.answersWith("x/gateway", func() any { return gatewayapi.Status{} })
+			for p, status := range map[cluster.Process]any{"b/log": lastSite, "y/gateway": gatewayapi.Status{Writable: true, Leader: "b"}} {
+				s.answersWith(p, func() any {
+					time.Sleep(wait)
+					return status
+				})
+			}
+			if got := Collect(t.Context(), s.env.AdminClient(s.Cluster)).Headline(); !strings.HasPrefix(got, headline) {
+				t.Error(got)
+			}
+			time.Sleep(Patience)
+		}))
+	}
+}

@@ -13,6 +13,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/cluster/planner"
 	"holdout/internal/format"
+	"holdout/internal/lab/known"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/admin"
@@ -111,4 +112,15 @@ func TestANearDenialDoesNotSpeakForDistantProcesses(t *testing.T) {
 			t.Errorf("ash takes the login, but status does not show it (%v)", err)
 		}
 	})
+}
+
+func TestAFarStatusWithAnOldFileEndsWithinTwoSeconds(t *testing.T) {
+	var seen error
+	simtest.Run(t, func(t *testing.T) {
+		began := time.Now()
+		if _, seen = Status(t.Context(), farOperator(t), admin.Collect); seen == nil && time.Since(began) > 2*time.Second {
+			seen = errors.New("it takes " + time.Since(began).String())
+		}
+	})
+	known.Bug(t, "far-status-with-an-old-file-is-slow", "it takes", seen)
 }
