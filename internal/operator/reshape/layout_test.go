@@ -115,12 +115,12 @@ func TestANearDenialDoesNotSpeakForDistantProcesses(t *testing.T) {
 }
 
 func TestAFarStatusWithAnOldFileEndsWithinTwoSeconds(t *testing.T) {
-	var seen error
 	simtest.Run(t, func(t *testing.T) {
 		began := time.Now()
-		if _, seen = Status(t.Context(), farOperator(t), admin.Collect); seen == nil && time.Since(began) > 2*time.Second {
+		_, seen := Status(t.Context(), farOperator(t), admin.Collect)
+		if seen == nil && time.Since(began) > 2*time.Second {
 			seen = errors.New("it takes " + time.Since(began).String())
 		}
+		known.Bug(t, "far-status-with-an-old-file-is-slow", "it takes", seen)
 	})
-	known.Bug(t, "far-status-with-an-old-file-is-slow", "it takes", seen)
 }
