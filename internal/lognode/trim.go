@@ -8,6 +8,7 @@ import (
 
 	"holdout/internal/api/logapi"
 	"holdout/internal/logpos"
+	"holdout/internal/storage/wal"
 	"holdout/internal/voting"
 	"holdout/internal/voting/quorum"
 )
@@ -97,7 +98,7 @@ func (s *Server) trim(trimmable, overdue logpos.Index) {
 			wanted = min(wanted, max(a.Spares(unseated), despiteGaps))
 		}
 		upTo, heldBy := needs.Trim(wanted, forced, unseated)
-		if a == nil || !a.HoldsDropped(s.log.Bytes() <= withGaps) { // any trim takes the files of those first
+		if a == nil || !a.HoldsDropped(s.log.Bytes() <= withGaps && s.log.BytesSinceReset() <= wal.MostBytesSinceReset) { // any trim takes the files of those first
 			s.log.Trim(upTo)
 		}
 		room.KeptFor, room.Full = heldBy.For, forced > max(needs.Whole.After, s.log.Base().Index)

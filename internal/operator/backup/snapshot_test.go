@@ -152,3 +152,14 @@ func testNoSnapshotIsAddedBeforeTheEndOfAnotherLogsArchive(t *testing.T) {
 		t.Errorf("the backup gave %v", err)
 	}
 }
+
+func TestASiteThatIsAwayIsWaitedForThoughTheOthersAreUnfit(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		f := pretend(t, func(cluster.Process, string) error { return nil })
+		f.empty = "ash"
+		unfit := map[string]error{"chi": errMisconfigured, "dal": errMisconfigured}
+		if _, err := pinSource(t.Context(), f.client, Options{Leaderless: true, Log: io.Discard, unfit: unfit}); err == nil || hopeless(err) {
+			t.Errorf("it gives %v", err)
+		}
+	})
+}

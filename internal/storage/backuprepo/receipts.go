@@ -3,6 +3,7 @@ package backuprepo
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 )
@@ -49,15 +50,13 @@ func (r *Repository) needlessReceipts(ctx context.Context, c Catalog, k retentio
 			names = append(names, s.receiptName())
 		}
 	}
-	if k.oldest.Time().After(k.since) { // moments within the retention may have gone with a lost one
-		return names, nil
-	}
 	lost, err := r.lostSnapshots(ctx, c.Snapshots)
 	k.sound = true // nothing is deleted for the sake of k.oldest here
 	for _, s := range lost {
-		if !k.keeps(s) {
-			names = append(names, s.receiptName())
+		if k.keeps(s) || k.oldest.Time().After(k.since) { // its data and its log are needed if it is put back
+			return nil, fmt.Errorf("nothing is pruned: %w. Put it back, or delete %s to give up that snapshot", r.blame(s.name(), errMissing), s.receiptName())
 		}
+		names = append(names, s.receiptName())
 	}
 	return names, err
 }

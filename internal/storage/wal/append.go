@@ -89,7 +89,9 @@ func (l *Log) appendGroup(writes []protocol.Write, bytes int64) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for n, c := range changes {
-		l.index.apply(c)
+		if l.index.apply(c); c.reset {
+			l.resetIn = t.number
+		}
 		l.cache.apply(c, writes[n].Entries)
 	}
 	l.state, l.anchored = &state, len(state.Lineage) > 0

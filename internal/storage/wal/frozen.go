@@ -13,3 +13,19 @@ func (l *Log) Frozen() *Log {
 	}
 	return &Log{files: l.files, index: x, segments: slices.Clone(l.segments), state: l.state, poison: ErrClosed}
 }
+
+// MostBytesSinceReset is how far a log may grow before the segments ahead of a reset must be trimmed.
+// Open sees a reset only in the oldest segment, or in those at the end that it checks.
+const MostBytesSinceReset = defaultCheckBytes / 2
+
+// BytesSinceReset is the size of the segments that follow the one with the last reset.
+func (l *Log) BytesSinceReset() (total int64) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	for _, s := range l.segments {
+		if s.number > l.resetIn {
+			total += s.bytes
+		}
+	}
+	return total
+}

@@ -26,6 +26,9 @@ func TestFrozenEntriesOutlastAResetButNotATrim(t *testing.T) {
 	if got, err := frozen.Entries(1, frozen.Last().Index+1, math.MaxUint64); err != nil || len(got) != 29 || !sameEntry(got[28], entry(1, 29, 1000)) {
 		t.Fatalf("after a reset it has %d entries, and the error %v", len(got), err)
 	}
+	if n := l.BytesSinceReset(); n == 0 || n > l.Bytes()*2/3 {
+		t.Errorf("%d of %d bytes follow the reset", n, l.Bytes())
+	}
 	l.Trim(125)
 	if err := l.Close(); err != nil { // which waits for the trim
 		t.Fatal(err)

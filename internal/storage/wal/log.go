@@ -85,7 +85,8 @@ type Log struct {
 	cache    cache
 	segments []extent // oldest first; the last is the tail
 	state    *protocol.State
-	anchored bool // a record in the tail, written since Open, has the whole lineage
+	anchored bool          // a record in the tail, written since Open, has the whole lineage
+	resetIn  segmentNumber // has the last reset since Open
 	poison   error
 
 	damage     error        // that the log has outlived, until Shed has told of it
