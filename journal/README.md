@@ -382,6 +382,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [lost-newest-segments-go-unnoticed](bug-lost-newest-segments-go-unnoticed.md) | the loss of the archive's newest segments went unnoticed |
 | [resent-payment-is-overtaken](bug-resent-payment-is-overtaken.md) | a later command can overtake a payment that waits to be sent again; open for a payment that waits for another client |
 | [site-votes-before-its-old-ids-are-compared](bug-site-votes-before-its-old-ids-are-compared.md) | a returning site voted before its old ids were compared |
+| [low-space-spoils-a-return](bug-low-space-spoils-a-return.md) | a disk that was low on space made a returning store fetch all its ids, or kept it out |
 | [reconcile-passes-a-backward-batch](bug-reconcile-passes-a-backward-batch.md) | a reconciliation passed when every payment went backward |
 | [reconcile-reads-half-an-amount](bug-reconcile-reads-half-an-amount.md) | a reconciliation could read 1,234.50 as 1 |
 | [reader-returns-to-the-original-cluster](bug-reader-returns-to-the-original-cluster.md) | a reader that returned to the original cluster skipped postings |

@@ -20,3 +20,13 @@ If only the dead log ever had the newer file, nothing shows that it was taken ba
 **Cost.** One short connection a second to each log whose file is in doubt. A log that returns with an old file also raises that doubt.
 
 **Test.** `TestTheFileOfADeadLogCountsOnlyUntilItIsTakenBack`.
+
+## A user whom the earlier release adds
+
+We tried this lead on real processes in format 8. This release's `holdout user` made a change, a log was killed, and release 1.2.0's command added a user, which drops the serial.
+The user could write while the log was down, and got WRONGPASS once the log was back with the earlier file. `holdout cert status` said that the log lacked the latest users, that the gateway refused some because of that log, and what to do.
+Copying the file to the log cured it within 5 s. With this release's command the user was never refused.
+
+**It is no bug.** The gateway has a file without a serial, and a log shows one with a serial that lacks the user. It sees exactly that if it has missed the first removal after an upgrade, and then it must refuse.
+A list of removed users in the file would tell those two apart, but would admit a user whom the earlier release had removed. It was not built.
+The refusal takes two departures from the manual, which has the operator put the new `holdout` on the path before an upgrade, and copy each new file to every machine.

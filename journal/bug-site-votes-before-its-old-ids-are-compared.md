@@ -7,7 +7,7 @@
 **Cause.** A [catch-up](catching-up-by-difference.md#what-is-proved-and-when) compared accounts, keys and holds, and left old ids and postings to a scrub a minute later.
 
 **Fix** *(format 8)*. Before a partition's difference is sent, both ends sum the ids that it will leave out, at the same time and with the scrub's digest. If the sums differ, the receiver fetches all of that partition's ids and postings.
-It keeps its own too, because the source may be the one that is wrong. A source that has no room to sort its ids sends them all, so a full disk bars no return.
+It keeps its own too, because the source may be the one that is wrong. An end that has no room to sort its ids [sums them in memory](bug-low-space-spoils-a-return.md).
 
 | option | why not |
 |---|---|

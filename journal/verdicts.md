@@ -85,3 +85,5 @@ The manual stated most of those costs without saying what they pay for. [The gua
 | `recover` among suspect stores | [Fixed](bug-recover-drops-the-trusted-copy.md) |
 | A disk that hangs during a refill | [No bug](bug-leads-about-stores.md) |
 | A short `id_retention` under load | [No bug](bug-leads-about-access.md) |
+| A source that is low on space sends all its ids again | [Fixed, and so is a receiver that then never returned](bug-low-space-spoils-a-return.md) |
+| A returning log shuts out a user whom release 1.2.0's command added | [It does, until it has the file. No bug: the gateway cannot tell this from a removal, and says why it refuses](bug-dead-log-keeps-a-user-out.md#a-user-whom-the-earlier-release-adds) |

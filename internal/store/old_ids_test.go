@@ -1,14 +1,17 @@
 package store
 
 import (
+	"encoding/binary"
 	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/lab/storetest"
+	"holdout/internal/store/storedir"
 	"holdout/internal/wire"
 )
 
@@ -48,5 +51,42 @@ func testAStoreThatReturnsWithoutAnOldIDFetchesItBeforeItServes(t *testing.T) {
 	}
 	if servesWithoutIt(a.comeBack(vfs.NewCrashableMem())) {
 		t.Error("a whole copy lacks the id too")
+	}
+}
+
+// The partition has more ids than a digest sorts without a scratch file, for which such a disk has no room.
+func TestADiskThatIsLowOnSpaceCostsAReturnNoOldIDs(t *testing.T) {
+	t.Parallel()
+	var ids []engine.Effect
+	for n, key := uint64(0), []byte{engine.NamespaceID}; len(ids) < 66_000; n++ {
+		if key = binary.BigEndian.AppendUint64(key[:1], n); cluster.PartitionOf(cluster.KnownSecret, key) == 0 {
+			ids = append(ids, engine.Effect{Key: slices.Clone(key)})
+		}
+	}
+	for _, low := range []string{"the source", "the receiver"} {
+		t.Run(low, simtest.Subtest(func(t *testing.T) {
+			a, ids := newAbsence(t), slices.Clone(ids)
+			a.addMegabytes(16)
+			settled := storetest.LastIDEffect(a.postings.Times.Uptime, 0, "RELEASE hold").Value
+			for i := range ids {
+				ids[i].Value = settled
+			}
+			a.add(ids)
+			a.trade(5, 10)
+			a.leave()
+			a.trade(2, 6)
+			var disk vfs.FS = a.disk
+			if low == "the source" {
+				a.sources[0].await(a.Last())
+				a.sources[0] = a.sources[0].restartOn(newFixedDisk(a.sources[0].crashAfterFlush(), 3*storedir.LeastFree/2))
+			} else {
+				disk = newFixedDisk(disk, fixedDiskReserve+4<<20)
+			}
+			s := a.comeBack(disk)
+			s.await(a.Last())
+			if sent := s.Status().CopiedBytes; sent > uint64(len(ids)) {
+				t.Errorf("it was sent %d bytes", sent)
+			}
+		}))
 	}
 }

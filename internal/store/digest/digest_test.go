@@ -82,6 +82,26 @@ func TestOnlyTheMeaningCounts(t *testing.T) {
 	}
 }
 
+func TestIDsHaveTheSameSumWithoutAScratchFile(t *testing.T) {
+	live := settle(t, "live", 1000, now)
+	records := slices.Concat(live, settle(t, "old", 300, now-engine.Uptime(2*time.Hour)), live[:500])
+	ids := IDs{Secret: cluster.KnownSecret, Horizon: now, Scratch: Scratch{HasRoom: func() bool { return false }}, GoOn: func() error { return nil }}
+	ids.Walk = func(visit func(key, value []byte) bool) error {
+		for _, r := range records {
+			if !visit(r.Key, r.Value) {
+				break
+			}
+		}
+		return nil
+	}
+	want := sum(t, defaultRunHashes, live)[wire.SettledIDs]
+	for _, perPass := range []uint64{idsPerPass, 1000, 37} {
+		if got, err := ids.sum(10, perPass); got != want || err != nil {
+			t.Errorf("in passes of %d the sum is %v, %v; want %v", perPass, got, err, want)
+		}
+	}
+}
+
 // BenchmarkSettledID includes the id's share of sorting and merging.
 func BenchmarkSettledID(b *testing.B) {
 	id := settle(b, "01234567890123456789012345678901", 1, now)[0]

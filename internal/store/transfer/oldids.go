@@ -42,7 +42,6 @@ type sumState uint8
 const (
 	stillSumming sumState = iota
 	summed
-	noRoomToSum
 )
 
 func (s idSum) encode() []byte {
@@ -61,26 +60,21 @@ func (s *stream) receiveIDSum() (idSum, error) {
 
 // sumOldIDs sums the ids of a partition that a copy of what follows some times leaves out. It gives step the bytes that it reads.
 func sumOldIDs(v *db.View, p cluster.Partition, before engine.Times, horizon engine.Uptime, step func(bytes int) error) (wire.Sum, error) {
-	summer := digest.New(v.DB.Secret, horizon, digest.ScratchOf(v.DB), func() error { return step(0) })
-	defer summer.Close()
-	var failure error
-	add := func(_ uint64, key, value []byte) bool {
-		if failure = step(len(key) + len(value)); failure == nil && !db.MayFollow(key, value, before) {
-			failure = summer.Add(key, value, 0)
+	walk := func(visit func(key, value []byte) bool) (failure error) {
+		visitOld := func(_ uint64, key, value []byte) bool {
+			failure = step(len(key) + len(value))
+			return failure == nil && (db.MayFollow(key, value, before) || visit(key, value))
 		}
-		return failure == nil
-	}
-	for _, r := range v.Buffered(db.SettledIDs, p) {
-		if !add(db.NoBlock, r.Key, r.Value) {
-			return wire.Sum{}, failure
+		for _, r := range v.Buffered(db.SettledIDs, p) {
+			if !visitOld(db.NoBlock, r.Key, r.Value) {
+				return failure
+			}
 		}
+		archived := v.Archive(db.SettledIDs)
+		err := v.DB.Check(archived.Walk(p, 0, archived.End(), visitOld))
+		return errors.Join(err, failure)
 	}
-	archived := v.Archive(db.SettledIDs)
-	if err := v.DB.Check(archived.Walk(p, 0, archived.End(), add)); err != nil || failure != nil {
-		return wire.Sum{}, errors.Join(err, failure)
-	}
-	sums, err := summer.Sum()
-	return sums[wire.SettledIDs], err
+	return digest.IDs{Secret: v.DB.Secret, Horizon: horizon, Scratch: digest.ScratchOf(v.DB), GoOn: func() error { return step(0) }, Walk: walk}.Sum()
 }
 
 // sendIDSum takes the place of the chunks for a request that compares ids.
@@ -99,14 +93,11 @@ func (s *sendJob) sendIDSum() (refusal error) {
 		return s.err
 	}
 	send()
-	switch sum, err := sumOldIDs(s.view, s.partition, s.after, answer.horizon, step); {
-	case errors.Is(err, digest.ErrNoRoom):
-		answer.state = noRoomToSum
-	case err != nil:
+	sum, err := sumOldIDs(s.view, s.partition, s.after, answer.horizon, step)
+	if err != nil {
 		return err
-	default:
-		answer.state, answer.sum = summed, sum
 	}
+	answer.state, answer.sum = summed, sum
 	send()
 	s.ended = true
 	return nil
