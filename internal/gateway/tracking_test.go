@@ -4,9 +4,14 @@ import "testing"
 
 const invalidateAll = "[invalidate null]"
 
+func (c *client) asGoRedis() *client {
+	c.send("CLIENT SETINFO LIB-NAME go-redis(,go1.26)").expect("OK")
+	return c
+}
+
 func TestWhatAClientMightCacheIsInvalidatedAtOnce(t *testing.T) {
 	const k, both = "[invalidate [k]]", "[invalidate [k l]]"
-	c := newWorld(t).connect()
+	c := newWorld(t).connect().asGoRedis()
 	c.send("CLIENT TRACKING ON", "HELLO 3", "CLIENT TRACKING ON BCAST", "CLIENT TRACKING ON OPTIN").expect("-ERR...", "{server...", "-ERR...", "OK")
 	c.send("SET k v", "GET k", "CLIENT CACHING YES", "MULTI", "PTTL k", "GET l", "EXEC", "GET k").
 		expect("OK", "v", "OK", "OK", "QUEUED", "QUEUED", invalidateAll, "[-1 null]", both, "v")
@@ -16,13 +21,13 @@ func TestWhatAClientMightCacheIsInvalidatedAtOnce(t *testing.T) {
 
 func TestReadsOfPagesAreInvalidatedToo(t *testing.T) {
 	const feed, a, all = "[invalidate [postings]]", "[invalidate [a]]", invalidateAll
-	c := newLedgerWorld(t).connect()
+	c := newLedgerWorld(t).connect().asGoRedis()
 	c.send("HELLO 3", "CLIENT TRACKING ON", "XLEN postings", "STATEMENT a", "DBSIZE").expect("{server...", "OK", all, "2", feed, all, "[[1...", a, all, "0", all)
 }
 
 func TestTrackingThatBeginsInAMULTICoversItsReads(t *testing.T) {
 	const k = "[invalidate [k]]"
-	c := newWorld(t).connect()
+	c := newWorld(t).connect().asGoRedis()
 	c.send("HELLO 3").expect("{server...")
 	c.send("MULTI", "CLIENT TRACKING ON", "GET k", "CLIENT TRACKING OFF", "EXEC", "GET k").expect("OK", "QUEUED", "QUEUED", "QUEUED", invalidateAll, "[OK null OK]", k, "null")
 	c.send("CLIENT TRACKING ON OPTIN", "MULTI", "CLIENT CACHING YES", "GET k", "EXEC", "GET k").expect("OK", "OK", "QUEUED", "QUEUED", invalidateAll, "[OK null]", k, "null")
@@ -36,4 +41,11 @@ func TestALibraryThatSharesReadsGetsNothingToCache(t *testing.T) {
 	c.send("HELLO 3", "CLIENT TRACKING ON OPTIN", "CLIENT SETINFO LIB-NAME rueidis", "GET k").expect("{server...", "OK", "OK", "null")
 	c.send("CLIENT CACHING YES", "MULTI", "PTTL k", "GET k", "EXEC").expect("OK", "OK", refused, refused, "-EXECABORT...")
 	c.send("CLIENT CACHING YES", "XLEN postings", "XLEN postings").expect("OK", refused, "2")
+}
+
+func TestALibraryThatIsNotKnownGetsNothingToCache(t *testing.T) {
+	const refused = "-ERR this library's client-side cache..."
+	c := newLedgerWorld(t).connect()
+	c.send("HELLO 3", "CLIENT TRACKING ON", "GET k", "BALANCE a", "SET k v").expect("{server...", "OK", refused, refused, "OK", "[invalidate [k]]")
+	c.send("CLIENT SETINFO LIB-NAME shop", "GET k", "CLIENT TRACKING OFF", "CLIENT TRACKING ON", "GET k").expect("OK", refused, "OK", refused, "v")
 }
