@@ -6,6 +6,7 @@ package main
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 )
 
@@ -50,7 +51,7 @@ func (s *Story) letRun(seconds float64) {
 
 // despiteStalls runs an operator's command. A long stall is a fault like any other: it can cost an election, and a command that it
 // strikes takes the processes for dead. So the command waits for the 10 s of promise B5 after one, and is
-// repeated if it fails across one. Any other failure is final, and so is the third.
+// repeated if one can explain its failure. Any other failure is final, and so is the third.
 func (s *Story) despiteStalls(command func() (string, bool)) (string, bool) {
 	for try := 1; ; try++ {
 		last := s.lastLongStall()
@@ -58,11 +59,17 @@ func (s *Story) despiteStalls(command func() (string, bool)) (string, bool) {
 			s.letRun(10 - float64(s.ranSince(last.To))/1e6)
 		}
 		out, ok := command()
-		if ok || s.lastLongStall() == last || try == 3 {
+		if struck := s.lastLongStall(); ok || struck == last || try == 3 || !stallExplains(out, s.ranSince(struck.To)) {
 			return out, ok
 		}
 		s.note("a command failed across a stall, and is repeated: %s", clip(out, 200))
 	}
+}
+
+// stallExplains judges a command's failure, so long after a stall ended. No stall explains
+// a crash, or a failure after the 20 s in which the cluster must be back from any fault.
+func stallExplains(output string, after int64) bool {
+	return after <= 20*sec && !strings.Contains(output, "panic: ") && !strings.Contains(output, "fatal error: ")
 }
 
 func (s *Story) lastLongStall() *Mark {

@@ -31,3 +31,20 @@ func TestAStallExcusesOnlyItsOwnLength(t *testing.T) {
 		}
 	}
 }
+
+func TestAStallExplainsNeitherACrashNorAMuchLaterFailure(t *testing.T) {
+	for _, c := range []struct {
+		output    string
+		after     int64
+		explained bool
+	}{
+		{"no log answers", sec, true},
+		{"not safe to stop", 79 * sec, false},
+		{"panic: runtime error", sec, false},
+		{"fatal error: concurrent map writes", sec, false},
+	} {
+		if stallExplains(c.output, c.after) != c.explained {
+			t.Errorf("%+v is misjudged", c)
+		}
+	}
+}

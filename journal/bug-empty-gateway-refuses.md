@@ -18,7 +18,7 @@ On one real site whose log had restarted and whose witness was down, an INCR thr
 
 **Cost.** About ten bytes in each such answer.
 
-**Test.** `TestAGatewayOnAnEmptyFolderRidesOutTheOutage`.
+**Tests.** `TestAGatewayOnAnEmptyFolderRidesOutTheOutage` shows the fix. The rest still breaks the promise of a pause without an error, so the earlier expected failure is back, as `TestAGatewayOnAnEmptyFolderThatReachesNoLogRidesOutTheOutage`.
 
 **A lead beside it, which showed no bug.** A reading had marked the line in which `keepTime` saves the time. A saved time is unsafe only if the log's time can later be lower, as after a recovery. It is saved under the era in which the server started, and a later era ignores it.
 A save that fails, or a folder that is put back, leaves an older time, which can only refuse more. `TestATimeKeptBeforeARecoveryDatesNoCommand` and `TestAKeptTimeThatIsOldDatesNoCommand` show both.

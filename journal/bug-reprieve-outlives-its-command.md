@@ -33,3 +33,8 @@ An answer counts only when its entry closes, since a large entry can be discarde
 **Cost.** Two writes of the hold's record in place of one, and two small records for each wait. Past 64 MiB of waiting commands, every reprieve runs its full time. So does one whose command is never sent again, since nothing says that it will not be.
 
 **Tests.** `TestAReprieveEndsWithItsLastCommand`, `TestNoReprieveOutlivesItsCommand`, `TestAReprieveEndsWhenItsScriptTakesAnotherBranch` and `TestNoPaymentIsRefusedJustAsAReprieveEnds`.
+
+## In format 7
+
+A new leader still forgets the hold's own deadline, for [the same reason as it forgets the waiting commands](bug-resent-payment-is-overtaken.md#in-format-7). The options above that store nothing would lose an acknowledged capture.
+`TestNoReprieveOutlivesItsCommandBeforeTheUpgradeIsFinished` expects that case to fail, and demands that a RELEASE ends the reprieve in format 7 too.

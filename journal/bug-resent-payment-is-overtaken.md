@@ -1,6 +1,6 @@
 # A later command can overtake a payment that waits to be sent again
 
-**Fixed, but for a payment that waits for another client's write.** That takes a client that goes on past UNAVAILABLE, or new payments during the pause, and an operator who resumes expiry before the payment has succeeded.
+**Fixed from format 8, but for a payment that waits for another client's write.** That takes a client that goes on past UNAVAILABLE, or new payments during the pause, and an operator who resumes expiry before the payment has succeeded.
 
 **Who found it.** The model that fixed [resending](bug-resending-spends-the-ids-of-dependent-payments.md), by reading.
 
@@ -38,3 +38,9 @@ The leader has the same state and the same commands in both histories. Holding t
 
 **Tests.** `TestNoLaterDebitTakesTheMoneyOfAPaymentThatWaitsToBeSentAgain`, `TestNothingOvertakesAPaymentThatWaitsToBeSentAgain` and `TestANewLeaderKnowsWhatWaitsToBeSentAgain` fail without the fixes. `TestNoFailoverChangesAnAnswerWhileWritesAreSentAgain` compares a cluster whose leader keeps changing with one whose leader stays.
 `TestNoDebitOvertakesAPaymentThatWaitsForAnotherClient` is expected to fail, and `TestADebitThatAWaitingPaymentNeedsIsNotHeldBack` needs the opposite reply.
+
+## In format 7
+
+The second fix needs format 8, so a cluster that has a forced recovery before its upgrade is finished still has the failover's case. A restored cluster begins in format 8.
+It stays open because release 1.2.0 must be able to read and lead a log of format 7, and knows no waitlist. The one attempt that stores nothing, 8c9f359f, lost as told above.
+`TestNothingOvertakesAWaitingPaymentBeforeTheUpgradeIsFinished` is the earlier expected failure, which the fix had moved to format 8.

@@ -906,3 +906,31 @@ The same model read these later changes.
 | `TestAWaitingPaymentHoldsBackNoDebitThatLeavesItsMoney` | Needed, and as strict for a HOLD that can never succeed. Its HOLD is 101 and not 100, because one that lacks only held money now rightly holds debits back |
 | `TestACommandHearsADistantCluster` | Stricter: the commands must hear answers that take 2.1 s, and not 1.1 |
 | `TestNoReprieveOutlivesItsCommand`, `TestNothingOvertakesAPaymentThatWaitsToBeSentAgain` | They pass, but in format 8. No test is expected to fail in format 7 |
+
+## A reading of the changes from 706371b5 to 71ec47ff
+
+Another model, which wrote none of them, read every change that took a line out of a test, the lab or `check/`.
+**Three expected failures had been dropped while their cases were still open, and are back. The stories excused too many failed commands, and now excuse fewer.** No stall excuses a wrong answer, a lost write or an error to a client.
+
+| test | verdict |
+|---|---|
+| `lab/stalls/excuses.go`, with the counts of changes, the rolling restart and the waits of the `machine` drills | Stricter. A stall must be unbroken, long enough and of the right process, and a planned drop earns nothing. The removed `TestOnlyARecentStallExplainsADrop` has successors for all its cases. A stall of any core or of the disk still excuses every process, and so now does one of the demo's links |
+| `check/stalls.go`, for limits on time | **Weaker, by exactly the time for which the recorder stood still.** That is kept, since the old judge failed a frozen machine and not the product. A server that is paused or slow by itself gains nothing |
+| `check/stalls.go`, for an operator's commands | **Weaker, and narrowed.** A stall of 0.5 s anywhere in a command excused any failure, even a panic, or a wait of 80 s that ran out. A crash is final again, and so is a failure over 20 s after the stall. A rare failure within those 20 s can still hide, though the record notes it. The 10 s of rest after a stall can also let a command miss the moment at which its story aims |
+| `changeCount.expectRefusal` | As strict about the outcome: a success fails at once, and the wanted words must come. Another refusal is passed over only within 2 s of a measured stall |
+| The two tests of the feed in `lognode/repaired_test.go` | Needed, and the demands are the same. They now describe a store that has flushed. A store that reports no flush is told the log's true base, which `TestARepairedStoreThatIsDamagedInMidReplayBeginsAgainWithoutAPeer` needs. The test of the surplus id must now pass |
+| `TestAPartyReturnsThoughNoPeerCanProveThatItMissedNoWrite` | Stricter. Its old case must now pass, with a further restart and a check of the copy's content. The new case has the same symptom, and is the one that the known issues describe |
+| `TestAStoreWhoseReserveWasTakenCanBeRecovered` | Stricter. It keeps its disk and its load, and must now recover to the right state. The new expected failure is a further case |
+| `TestNothingOvertakesAPaymentThatWaitsToBeSentAgain`, `TestNoReprieveOutlivesItsCommand` | **Lost:** they pass because they moved to format 8. Their failovers still fail in format 7, and are expected failures and known issues again |
+| `TestAGatewayOnAnEmptyFolderRidesOutTheOutage`, which changed earlier | **Lost:** a proof that its old case cannot be fixed does not keep the promise. That expected failure is back too |
+| `TestAListingIsConfirmedOnlyWhileItIsTrue` | Its row for PEXPIRE now waits until the key has expired. That is right, since the listing is true until then. The other rows are the same or new |
+| `TestABulkLoadOnASlowClusterNeverMeetsItsDeadline`, the pipeline of EXPIREs, `TestAKnownLimitFollowsARisingRate`, the examples, and the old-disk leader's seed | Stricter. The first is as it was under `-short` |
+| The tests of tracking, of a gateway that reaches only the leader, of floods, of distance, of an interrupted prune, the backups' storms, and the rigs | As strict, or stricter. The engine's rig runs the leader's own sweeps first, and new tests cover a command that comes before them |
+
+**The new rules for stalls can fail by chance, on cores that are far too few.** By reading, there are three ways.
+
+- Many short stalls can make a site's links look lossy, so that it is dropped on the policy's advice. No single stall explains that drop.
+- A request can wait for two followers that stall at once, and no follower's stall counts.
+- The stories see only the recorder's stalls, so a slow disk or one starved server excuses nothing, as before.
+
+We did not loosen them. `.ci/run` gives the drills and the stories steps of their own, so only the first way concerns the tests that run beside many other clusters.

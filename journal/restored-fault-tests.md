@@ -108,7 +108,7 @@ A stall of a core, the disk or the demo's links bears on every process, since a 
 `TestAKnownLimitFollowsARisingRate` now demands the mean of the last 0.8 s at every tick, at most two ticks late, until the reading has reached the link's new rate. It fails if a known limit ignores a rising rate.
 
 **We did not cap the excuses.** A run that fails because the machine stalled too much fails by chance. So on saturated cores long waits still pass: one of 20 s did, with two clusters on three cores.
-A server that saturates the cores or the disk by itself still earns that excuse. Nobody but their author has read these rules yet.
+A server that saturates the cores or the disk by itself still earns that excuse. Another model has since [read these rules](changed-fault-tests.md#a-reading-of-the-changes-from-706371b5-to-71ec47ff).
 
 The runs had three cores of a busy machine. A pause stopped one server, or everything, for 0.15 to 2 s about every 8 s.
 

@@ -24,6 +24,8 @@ Independent models compared release 1.2.0 with its promises. They listed the pro
 | Open holds crowd out accounts | [Fixed](bug-open-holds-crowd-out-accounts.md) |
 | XINFO STREAM failed at a gap | [Fixed](bug-xinfo-fails-at-a-gap.md) |
 | "Can lose" counts a dead site for 0.5 s | [Fixed if its machine refuses connections. A silent one cannot be told from a late one](bug-status-counts-what-cannot-serve.md) |
+| An emptied gateway that reaches no log refuses what waited | [Given up](bug-empty-gateway-refuses.md) |
+| In format 7 a new leader forgets the waiting commands | [Given up](bug-resent-payment-is-overtaken.md#in-format-7), since the fix needs format 8 |
 | A retried POST did not join its original | [Fixed](bug-retried-post-does-not-join.md) |
 | Seed 9528214 stopped writes | [No bug](bug-old-disk-behind-a-cut-stops-writes.md) |
 

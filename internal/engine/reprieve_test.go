@@ -1,10 +1,12 @@
 package engine
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"holdout/internal/format"
+	"holdout/internal/lab/known"
 )
 
 const (
@@ -82,6 +84,24 @@ func TestNoReprieveOutlivesItsCommand(t *testing.T) {
 			w.expectCode("", "TRANSFER later a b 90")
 		})
 	}
+}
+
+func TestNoReprieveOutlivesItsCommandBeforeTheUpgradeIsFinished(t *testing.T) {
+	const later = "TRANSFER later a b 90"
+	w := newBankWithFrozenPayee(t, firstDraw)
+	w.expectCode("", "RELEASE first", thawPayee)
+	w.resumeAndSweep()
+	w.expectCode("", later)
+
+	w = newBankWithFrozenPayee(t, firstDraw)
+	w.failOver()
+	w.expectCode("", thawPayee, firstDraw)
+	w.resumeAndSweep()
+	var seen error
+	if code := w.send(later); code != "" {
+		seen = fmt.Errorf("a later payment gets %s", code)
+	}
+	known.Bug(t, "reprieve-outlives-its-command", "gets NOFUNDS", seen)
 }
 
 func TestNoPaymentIsRefusedJustAsAReprieveEnds(t *testing.T) {

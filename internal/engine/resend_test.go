@@ -151,6 +151,19 @@ func TestNothingOvertakesAPaymentThatWaitsToBeSentAgain(t *testing.T) {
 	}
 }
 
+func TestNothingOvertakesAWaitingPaymentBeforeTheUpgradeIsFinished(t *testing.T) {
+	w := newBankWithWaitingRent(t, format.Third)
+	w.failOver()
+	w.send(freezePayer)
+	w.expectCode("", "RELEASE deposit")
+	w.x.ResumeExpiry()
+	var seen error
+	if code := w.send(waitingRent); code != "" {
+		seen = fmt.Errorf("the earlier payment ends as %s", code)
+	}
+	known.Bug(t, "resent-payment-is-overtaken", "ends as BLOCKED", seen)
+}
+
 // The first time, the order was another client's top-up, the rent, a cashback for the rent, and the gift.
 // The client goes on past UNAVAILABLE, before the top-up has been sent again.
 func TestNoDebitOvertakesAPaymentThatWaitsForAnotherClient(t *testing.T) {

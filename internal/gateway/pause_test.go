@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"net"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"holdout/internal/engine"
 	"holdout/internal/gateway/session"
 	"holdout/internal/gateway/upstream"
+	"holdout/internal/lab/known"
 	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/recovery"
 	"holdout/internal/wire"
@@ -176,6 +178,20 @@ func TestAGatewayOnAnEmptyFolderRidesOutTheOutage(t *testing.T) {
 		w.elect()
 		client.expect(c.want)
 	}
+}
+
+func TestAGatewayOnAnEmptyFolderThatReachesNoLogRidesOutTheOutage(t *testing.T) {
+	t.Parallel()
+	w := startLeaderless(t, 0)
+	w.await("an open port", w.server.shards.listening.Load)
+	c := w.connect().send("INCR n")
+	w.awaitWaiting(1)
+	w.elect()
+	var seen error
+	if reply := c.read(); reply != "1" {
+		seen = errors.New(reply)
+	}
+	known.Bug(t, "empty-gateway-refuses", "UNAVAILABLE the gateway was frozen or without a leader", seen)
 }
 
 // Its time of day has no say, even if it is far behind the log's time.
