@@ -933,4 +933,4 @@ Another model, which wrote none of them, read every change that took a line out 
 - A request can wait for two followers that stall at once, and no follower's stall counts.
 - The stories see only the recorder's stalls, so a slow disk or one starved server excuses nothing, as before.
 
-We did not loosen them. `.ci/run` gives the drills and the stories steps of their own, so only the first way concerns the tests that run beside many other clusters.
+We did not loosen them. `.ci/run` gives the drills and the stories steps of their own, so only the first way concerns the tests that run beside many other clusters. The three tests that count changes passed 18 of 18 runs, with three clusters and other work on three cores.
