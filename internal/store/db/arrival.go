@@ -43,6 +43,7 @@ type copyKeys struct {
 	db                             *DB
 	batch                          *batch
 	arriving, marksWrites, arrived cluster.PartitionSet
+	listsWrites                    bool
 
 	partition int      // all before it are done
 	paths     [][]byte // of that partition, which need a tombstone
@@ -51,7 +52,7 @@ type copyKeys struct {
 
 func (d *DB) newCopyKeys(b *batch, arrived cluster.PartitionSet) *copyKeys {
 	parts := d.saved.Load()
-	return &copyKeys{db: d, batch: b, arriving: parts.Arriving, marksWrites: parts.MarksWrites(), arrived: arrived}
+	return &copyKeys{db: d, batch: b, arriving: parts.Arriving, marksWrites: parts.MarksWrites(), arrived: arrived, listsWrites: parts.Inherited.ListsWrites}
 }
 
 // note is called for each record in path order, before that is added to the batch.
@@ -65,12 +66,15 @@ func (c *copyKeys) note(path []byte, deleted bool) {
 
 func (c *copyKeys) addUpTo(partition int) {
 	for b := c.batch; c.partition < partition; c.partition++ {
-		for _, path := range c.paths {
-			b.scratch = keyspace.AppendTombstone(b.scratch[:0], path)
-			b.set(b.scratch, nil)
+		p := cluster.Partition(c.partition)
+		if c.listsWrites && c.marksWrites.Has(p) && len(c.paths) > 0 {
+			b.addWrittenList(p, c.db.unwritten.through.Index, c.paths)
+		} else {
+			for _, path := range c.paths {
+				b.addTombstone(path)
+			}
 		}
-		c.paths = c.paths[:0]
-		if p := cluster.Partition(c.partition); c.arrived.Has(p) {
+		if c.paths = c.paths[:0]; c.arrived.Has(p) {
 			c.err = errors.Join(c.err, c.db.endCopies(b, Only(p)))
 		}
 	}

@@ -19,7 +19,8 @@ type Chunk struct {
 	changes  []mvcc.Change
 	paths    []byte // the memory of their paths
 	archived datasetRecords
-	replaced span // see Replaces
+	replaced span         // see Replaces
+	exactAt  logpos.Index // see ExactAt
 
 	keepsClients bool // see KeepClientsRecords
 }

@@ -34,6 +34,8 @@ type Inheritance struct {
 	Partitions cluster.PartitionSet
 	// Unverified is set until the inherited files have been checked against their checksums. The rebuild does not end before.
 	Unverified bool
+	// ListsWrites says that lists stand in for those tombstones: see written.go. It needs format.Fourth.
+	ListsWrites bool
 }
 
 func (in *Inheritance) fields(f *codec.Fields) {
@@ -85,6 +87,7 @@ type Heir struct {
 	Kept     cluster.PartitionSet // those of them whose clients' records it keeps: see Unchanged
 	// Incarnations are those that the old database had last. A partition that was dropped after the last flush is still on its disk.
 	Incarnations [cluster.Partitions]uint32
+	ListsWrites  bool // see Inheritance
 }
 
 // errNothingToInherit means that the old database's last flush has none of the partitions in a state that is of use.
@@ -150,6 +153,7 @@ func (d *DB) rebase(heir Heir) (Inheritance, error) {
 	if old.Applied.Index > heir.Start.Index {
 		panic(fmt.Sprintf("store: a database at %v would be inherited by one at %v", old.Applied.Position, heir.Start.Position))
 	}
+	in.ListsWrites = heir.ListsWrites
 	parts.Drop(parts.Followed().Without(in.Partitions), old.Applied.Index)
 	parts.Layout, parts.Assigned, parts.Rebuilding, parts.Inherited = heir.Layout, heir.Assigned, true, in
 	parts.Held, parts.Arriving, parts.positionChecks = cluster.PartitionSet{}, cluster.PartitionSet{}, positionChecks{}
@@ -247,6 +251,9 @@ func (c *Chunk) Replaces(r Range) (err error) {
 	return err
 }
 
+// ExactAt says that the chunk's records, and its lack of others, have every write of the log up to an index.
+func (c *Chunk) ExactAt(index logpos.Index) { c.exactAt = index }
+
 // Remove adds the deletions of some outdated records to the chunk.
 func (c *Chunk) Remove(keys [][]byte, hashOf func(key []byte) uint64) {
 	for _, key := range keys {
@@ -278,6 +285,9 @@ func (d *DB) replaceUnmarked(b *batch, c Chunk) (err error) {
 		changes = slices.DeleteFunc(changes, func(c mvcc.Change) bool { return IsClientsRecord(keyspace.KeyOfPath(c.Path)) })
 	}
 	if err != nil || len(changes) == 0 {
+		return err
+	}
+	if err := d.expandWrittenLists(keyspace.PartitionOfPath(changes[0].Path), c.exactAt); err != nil {
 		return err
 	}
 	marks, err := d.pebble.NewIter(&pebble.IterOptions{

@@ -100,6 +100,7 @@ func (parts *PartitionState) fields(f *codec.Fields) {
 	parts.Inherited.fields(f)
 	parts.Unchanged.Field(f, 2)
 	codec.UintField(f, 3, &parts.BegunAfter)
+	codec.BoolField(f, 4, &parts.Inherited.ListsWrites)
 }
 
 func (parts *PartitionState) append(b []byte) []byte {

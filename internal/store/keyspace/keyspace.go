@@ -5,6 +5,7 @@
 //	'r' partition 0 hash key     a client key's record, in hash order for SCAN
 //	'r' partition 1 key          any other record, but for those of datasets
 //	'r' partition 2 kind ...     while the partition arrives, the tombstone of a path
+//	'r' partition 2 255 index    in place of tombstones, a list of paths that the log has written
 //	'r' partition 3              how far its copy has come
 //
 // A record's Pebble key is called its path, to tell it from the engine's key.
@@ -18,6 +19,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
 	"holdout/internal/engine"
+	"holdout/internal/logpos"
 	"holdout/internal/store/damage"
 )
 
@@ -30,6 +32,7 @@ const (
 	PlainKind     = 1
 	tombstoneKind = 2
 	progressKind  = 3
+	listKind      = 255 // among the tombstones
 
 	PlainHeadBytes   = 3
 	scannedHeadBytes = PlainHeadBytes + 8
@@ -104,6 +107,11 @@ func TombstoneSpan(p cluster.Partition) Span {
 // AppendTombstone appends the key of the tombstone of a path.
 func AppendTombstone(b, path []byte) []byte {
 	return append(append(b, RecordTag, path[1], tombstoneKind), path[2:]...)
+}
+
+// WrittenListKey is the key of a list of paths that the log has written up to an index. It lies in the TombstoneSpan.
+func WrittenListKey(p cluster.Partition, through logpos.Index) []byte {
+	return binary.BigEndian.AppendUint64([]byte{RecordTag, byte(p), tombstoneKind, listKind}, uint64(through))
 }
 
 // ProgressKey is where the copy of a partition saves how far it has come.

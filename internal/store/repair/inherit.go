@@ -48,7 +48,10 @@ func (a *Repairer) planInheritance(ctx context.Context, old *db.DB, start db.App
 		a.Log.Info("copying everything, since no peer proves that the old data is of its history", "position", old.Applied().Position)
 		return nil
 	}
-	return &db.Heir{Start: start, Lineage: lineage, Layout: parts.Layout, Assigned: parts.Assigned, Eligible: eligible, Kept: kept, Incarnations: old.Partitions().Incarnation}
+	return &db.Heir{
+		Start: start, Lineage: lineage, Layout: parts.Layout, Assigned: parts.Assigned, Eligible: eligible, Kept: kept,
+		Incarnations: old.Partitions().Incarnation, ListsWrites: layout.Format >= format.Fourth,
+	}
 }
 
 // bequestToPatchWith returns the store's outdated database, and what that has with which a damaged source could be completed.

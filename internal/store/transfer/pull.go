@@ -185,6 +185,9 @@ func (p *pull) unpack(ctx context.Context, head chunkHead, chunk *codec.Reader, 
 	if err := decodeChunk(c, chunk, p.into.Secret, p.partition); err != nil {
 		return err
 	}
+	if p.copies == nil { // a damaged copy may leave out its later tables
+		c.ExactAt(head.at)
+	}
 	if p.inherited && p.state.phase == recordPhase {
 		if err := complete(c, head.next); err != nil {
 			return err
