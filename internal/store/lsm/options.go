@@ -58,10 +58,8 @@ func Options(files vfs.FS, b storeconf.Budget, logger Logger, check func(error) 
 	// Pebble's format allows values in blob files, but the checks at a start and the checksum scan know only tables.
 	o.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy { return pebble.ValueSeparationPolicy{Enabled: false} }
 	for i := range o.Levels {
-		o.Levels[i].FilterPolicy, o.Levels[i].BlockSize, o.Levels[i].IndexBlockSize = bloom.FilterPolicy(10), 4<<10, 4<<10
+		o.Levels[i].FilterPolicy = bloom.FilterPolicy(10)
 	}
-	// Filters keep most searches out of the blocks of level 0, but every copy and compaction reads them all, with a system call for each.
-	o.Levels[0].BlockSize = 16 << 10
 	// A filter is read whole. The last level's would be most of them, and once they
 	// do not fit the cache, each costs far more than the block that it might save.
 	o.Levels[len(o.Levels)-1].FilterPolicy = pebble.NoFilterPolicy
