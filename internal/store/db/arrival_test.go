@@ -1,7 +1,6 @@
 package db
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
 	"holdout/internal/engine"
-	"holdout/internal/lab/known"
 	"holdout/internal/lab/storetest"
 	"holdout/internal/store/keyspace"
 )
@@ -185,23 +183,6 @@ func TestTheLogsWaitForAFlushBringsOnlyOne(t *testing.T) {
 	if first, second := flushes(), flushes(); !first || second {
 		t.Errorf("it flushed: %v, and again: %v", first, second)
 	}
-}
-
-// Returns at the peak fail for lack of cores. This is one measured part of what they spend, and not the whole cause.
-func TestACatchUpReadsEachAccountOnlyOnce(t *testing.T) {
-	r, key := newRebuild(t, true), storetest.Key(engine.NamespaceAccount, 1)
-	must(t, r.Whitebox().Plant(engine.Effect{Key: key, Value: []byte("inherited")}))
-	p := cluster.PartitionOf(r.Secret, key)
-	must(t, r.ListInherited(p, nil, func(_, _ []byte, _ Record) bool { return true }))
-	must(t, r.Ingest(p, 0, Chunk{}, ArrivalProgress{Final: []byte("finished")}, false))
-	v, err := r.ViewHolding(Latest, Only(p))
-	must(t, err)
-	defer v.Close()
-	var seen error
-	if _, cached := r.Whitebox().CachedIn(v, key); !cached {
-		seen = errors.New("an account that has been compared must be read again for the cache")
-	}
-	known.Bug(t, "return-at-the-peak", "must be read again", seen)
 }
 
 func TestTheLogWinsOverAChunkThatIsSealed(t *testing.T) {

@@ -86,12 +86,17 @@ const gentleWarming = 10 * time.Second
 // reading as many bytes as its share of the cache can hold; reads then choose the rest.
 func (d *DB) warm(partitions cluster.PartitionSet, held, warmers, restPerWork int) {
 	var left [cluster.Partitions]int64 // above zero as long as all goes well
+	var compared cluster.PartitionSet
 	for p := range partitions.All() {
 		left[p] = d.cache.MaxBytes() / int64(held)
+		if size, ok := d.compared.whole(p, d.Partitions().Incarnation[p]); ok {
+			left[p] -= size
+			compared.Add(p)
+		}
 	}
 	going := func(p cluster.Partition) bool { return left[p] > 0 }
 	began := d.Clock.Monotonic()
-	for _, spanOf := range []func(cluster.Partition) span{keyspace.AccountSpan, keyspace.ClientSpan} {
+	read := func(partitions cluster.PartitionSet, spanOf func(cluster.Partition) span) {
 		var group errgroup.Group
 		group.SetLimit(warmers)
 		for p := range Filter(partitions, going).All() {
@@ -109,6 +114,8 @@ func (d *DB) warm(partitions cluster.PartitionSet, held, warmers, restPerWork in
 		}
 		_ = group.Wait()
 	}
+	read(partitions.Without(compared), keyspace.AccountSpan)
+	read(partitions, keyspace.ClientSpan)
 	d.cache.Filled(Filter(partitions, going))
 }
 

@@ -41,6 +41,7 @@ type DB struct {
 	// The data, in the order in which a read looks.
 	cache       *cache.Cache
 	cacheUsers  readers
+	compared    comparedRanges
 	asked       atomic.Bool // some Fetch has come
 	buffer      *mvcc.Buffer
 	unwritten   unwritten
@@ -179,6 +180,7 @@ func (d *DB) load(start AppliedState, parts *PartitionState) error {
 		return err
 	}
 	d.buffer.StartAt(state.Applied)
+	d.compared.openedAt = state.Applied.Index
 	if err := d.lastChanges.load(d.pebble, state.Applied.Position); err != nil {
 		return err
 	}

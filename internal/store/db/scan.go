@@ -136,7 +136,7 @@ const (
 	workBetweenRests = time.Millisecond
 	maxRest          = 50 * time.Millisecond
 	// stepsPerLook spares most steps a look at the clock.
-	stepsPerLook = 32
+	stepsPerLook = 64
 )
 
 // Pacer paces long work by the time that it takes, which covers the disk as well as the

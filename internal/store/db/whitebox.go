@@ -97,7 +97,7 @@ func (w Whitebox) ReadsThrough(p cluster.Partition) bool { return w.db.readsThro
 
 // CachedIn looks for a key in the cache alone.
 func (w Whitebox) CachedIn(v *View, key []byte) (value []byte, ok bool) {
-	return v.cached(new([]byte), key, cluster.KeyHash(w.db.Secret, key))
+	return v.cached(&[]byte{}, key, cluster.KeyHash(w.db.Secret, key))
 }
 
 // StoredIn looks for a key below the buffer.

@@ -50,6 +50,9 @@ var LastChangesKey = []byte("mchanged")
 // IsClientKey reports whether a key is one that clients set and get.
 func IsClientKey(key []byte) bool { return len(key) > 0 && key[0] == engine.NamespaceKey }
 
+// IsAccount reports whether a key is that of an account.
+func IsAccount(key []byte) bool { return len(key) > 0 && key[0] == engine.NamespaceAccount }
+
 // IsID reports whether a key is that of an id, settled or not.
 func IsID(key []byte) bool { return len(key) > 0 && key[0] == engine.NamespaceID }
 

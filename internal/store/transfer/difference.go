@@ -15,6 +15,7 @@ import (
 	"holdout/internal/codec"
 	"holdout/internal/keyhash"
 	"holdout/internal/store/db"
+	"holdout/internal/store/keyspace"
 )
 
 // An inherited partition has outdated records, which do not say when they were written. So the receiver
@@ -58,7 +59,7 @@ type listing struct {
 	bytes   int // that the records would take in chunks
 	digest  rangeDigest
 	scratch []byte
-	small   smallRecords // only a source keeps them
+	small   smallRecords
 }
 
 // listings keeps their memory, since to grow a listing costs as much as to hash its records.
@@ -90,6 +91,7 @@ func (l *listing) add(key []byte, r db.Record) {
 	l.hashes, l.keys, l.bytes = append(l.hashes, h), append(l.keys, key...), l.bytes+len(l.scratch)
 	l.keyEnds = append(l.keyEnds, uint32(len(l.keys)))
 	l.digest.add(h)
+	l.small.add(l.scratch)
 }
 
 // exceeds reports whether the listing has reached so many times the size of a range.
@@ -127,6 +129,20 @@ func (l *listing) find(hashes []uint64) (numbers []int, unknown []uint64) {
 		unknown = append(unknown, h)
 	}
 	return numbers, unknown
+}
+
+// addAccounts adds the listing's accounts, but for those with some numbers, which are in order. It reports whether it had kept them all.
+func (l *listing) addAccounts(to *db.ComparedAccounts, except []int) bool {
+	for i := range l.hashes {
+		if len(except) > 0 && except[0] == i {
+			except = except[1:]
+		} else if r, kept := l.small.get(i); kept {
+			to.Add(l.key(i), r)
+		} else if keyspace.IsAccount(l.key(i)) {
+			return false
+		}
+	}
+	return true
 }
 
 // smallRecords keeps the small records of a listing, by their numbers. A search for one in Pebble
@@ -198,8 +214,7 @@ func (s *sendJob) sendDifference() error {
 	defer listings.Put(own)
 	tooMany := func() bool { return own.exceeds(3, s.Tuning.CompareRecords) }
 	err := s.view.WalkRange(s.wantedRange(), func([]byte) {}, func(key []byte, r db.Record) bool {
-		own.add(key, r)
-		if own.small.add(own.scratch); s.isOverdue() {
+		if own.add(key, r); s.isOverdue() {
 			s.err, s.sentAt = s.out.send(verdict{}.encode()), s.Clock.Monotonic()
 		}
 		return s.err == nil && !tooMany()
@@ -301,6 +316,9 @@ func (p *pull) receiveDifference(ctx context.Context, q request, w *chunkWriter,
 		}
 		if digest != v.digest {
 			return fmt.Errorf("partition %d: %w", p.partition, errUnequal)
+		}
+		if w.compared != nil && !own.addAccounts(w.compared, numbers) {
+			w.compared = nil
 		}
 		keys := make([][]byte, 0, len(outdated))
 		for key := range outdated {

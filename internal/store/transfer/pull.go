@@ -90,7 +90,7 @@ func (p *pull) run(ctx context.Context) (err error) {
 	if !p.inherited || p.keptAt != 0 || p.state.phase != recordPhase {
 		return p.fetch(ctx, q, w)
 	}
-	for ; err == nil && q.cursor.phase == recordPhase; q.cursor = p.state.cursor {
+	for w.compared = new(db.ComparedAccounts); err == nil && q.cursor.phase == recordPhase; q.cursor = p.state.cursor {
 		err = p.catchUpRange(ctx, q, w)
 	}
 	return err
@@ -121,16 +121,24 @@ type completer func(c *db.Chunk, next cursor) error
 
 // replaceRange is the completer for a chunk that has all of the source's records up to its cursor.
 func (p *pull) replaceRange(c *db.Chunk, next cursor) error {
-	r := db.Range{Partition: p.partition, Low: p.state.path}
-	if next.phase == recordPhase {
-		if r.High = next.path; bytes.Equal(r.Low, r.High) {
-			return nil
-		}
+	r, moved := p.rangeUpTo(next)
+	if !moved {
+		return nil
 	}
 	if p.keptAt != 0 {
 		c.KeepClientsRecords()
 	}
 	return c.Replaces(r)
+}
+
+// rangeUpTo is the records that the cursor passes on its way to next, in the phase of the records.
+func (p *pull) rangeUpTo(next cursor) (r db.Range, moved bool) {
+	r = db.Range{Partition: p.partition, Low: p.state.path}
+	if next.phase != recordPhase {
+		return r, true
+	}
+	r.High = next.path
+	return r, !bytes.Equal(r.Low, r.High)
 }
 
 // A chunkWriter writes the chunks of one pull.
@@ -140,6 +148,7 @@ type chunkWriter struct {
 	sealed   received // the progress that a crash may leave
 	sealedAt time.Duration
 	mustSeal bool
+	compared *db.ComparedAccounts // the source's since the cursor last moved, or nil if they are not all known
 }
 
 func (w *chunkWriter) write(ctx context.Context, head chunkHead, chunk *codec.Reader, complete completer) error {
@@ -157,11 +166,25 @@ func (w *chunkWriter) write(ctx context.Context, head chunkHead, chunk *codec.Re
 	if err := w.into.Ingest(w.partition, w.incarnation, w.chunk, w.sealed.progress(next), seal && next.phase != recordPhase); err != nil {
 		return err
 	}
+	w.cacheAccounts(head)
 	w.state, w.mustSeal = next, false
 	w.answered.Store(true)
 	w.receivedBytes.Add(size)
 	w.progress.bytes.Add(size)
 	return nil
+}
+
+// cacheAccounts follows the ingestion of a chunk, and comes before the cursor moves.
+func (w *chunkWriter) cacheAccounts(head chunkHead) {
+	if w.compared == nil || w.state.phase != recordPhase {
+		return
+	}
+	for key, r := range w.chunk.Records {
+		w.compared.Add(key, r)
+	}
+	if r, moved := w.rangeUpTo(head.next); moved {
+		w.into.CacheCompared(r, w.incarnation, head.at, w.compared)
+	}
 }
 
 func (p *pull) hangUp() {
