@@ -83,28 +83,6 @@ func (a *absence) expectEqual(s *running) {
 	a.expectPostings([]*running{s}, a.Last())
 }
 
-// expectCached demands that the cache knows most of some keys, and is wrong about none.
-func (a *absence) expectCached(s *running, keys [][]byte) {
-	a.eventually("the cache is filled", func() bool { return s.databases.Current().WarmPartitions() == s.owned() })
-	v, err := s.databases.Current().View(a.Last())
-	if err != nil {
-		a.Fatal(err)
-	}
-	defer v.Close()
-	state, known := a.StateAt(a.Last()), 0
-	for _, key := range keys {
-		if value, ok := v.DB.Whitebox().CachedIn(v, key); ok {
-			want := state[string(key)]
-			if known++; string(value) != string(want) || (value == nil) != (want == nil) {
-				a.Errorf("%q is cached as %q, want %q", key, value, want)
-			}
-		}
-	}
-	if known <= len(keys)/2 {
-		a.Errorf("only %d of %d keys are cached", known, len(keys))
-	}
-}
-
 // wholeCopyBytes is what an empty store of site one receives. The present one must have stopped.
 func (a *absence) wholeCopyBytes() uint64 {
 	s := a.comeBack(vfs.NewCrashableMem())
@@ -170,7 +148,6 @@ func TestACatchUpIsExactHoweverMuchHasChanged(t *testing.T) {
 				if copies := s.Status().Copies; copies != 1 {
 					t.Fatalf("it began %d times", copies)
 				}
-				a.expectCached(s, crowd)
 			})
 		})
 	}

@@ -1,8 +1,12 @@
 package store
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/lab/storetest"
 )
@@ -58,4 +62,58 @@ func testARebuildFillsTheCacheAsPartitionsArrive(t *testing.T) {
 	}
 	copied.awaitCached()
 	copied.expectAll()
+}
+
+// The accounts are small, so the cache gets them from the comparison: by difference if few have changed, and else in whole ranges.
+func TestACatchUpCachesExactlyTheAccountsThatExist(t *testing.T) {
+	var accounts [][]byte
+	for i := 0; len(accounts) < 1000; i++ {
+		if key := fmt.Appendf(nil, "%ccrowd-%07d", engine.NamespaceAccount, i); cluster.PartitionOf(cluster.KnownSecret, key) == 0 {
+			accounts = append(accounts, key)
+		}
+	}
+	for _, changed := range []int{20, 900} {
+		t.Run(fmt.Sprint(changed), func(t *testing.T) {
+			simtest.Run(t, func(t *testing.T) {
+				a := newAbsence(t)
+				a.tuning.CompareRecords = 300
+				a.meddle(0, func([]byte) verdict { time.Sleep(time.Millisecond); return forward })
+				change := func(count int) {
+					var effects []engine.Effect
+					for n, i := range a.Random.Perm(len(accounts))[:count] {
+						if effects = append(effects, engine.Effect{Key: accounts[i]}); n%4 > 0 {
+							effects[n].Value = fmt.Appendf(nil, "%040x", a.Random.Uint64())
+						}
+					}
+					a.add(effects)
+				}
+				change(len(accounts))
+				a.leave()
+				change(changed)
+				s := a.comeBack(a.disk)
+				for back := a.Last(); s.Status().Applied.Index < back || !s.Status().Serving; time.Sleep(20 * time.Millisecond) {
+					change(2)
+				}
+				s.await(a.Last())
+				d := s.databases.Current()
+				a.eventually("the cache is filled", func() bool { return d.WarmPartitions() == s.owned() })
+				v, err := d.View(a.Last())
+				if err != nil {
+					t.Fatal(err)
+				}
+				defer v.Close()
+				state, known := a.StateAt(a.Last()), 0
+				for _, key := range accounts {
+					if value, ok := d.Whitebox().CachedIn(v, key); ok {
+						if known++; string(value) != string(state[string(key)]) {
+							t.Errorf("%q is cached as %q, want %q", key, value, state[string(key)])
+						}
+					}
+				}
+				if known < len(accounts)*9/10 {
+					t.Errorf("only %d of %d accounts are cached", known, len(accounts))
+				}
+			})
+		})
+	}
 }

@@ -1,11 +1,13 @@
 package cache
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
 
 	"holdout/internal/cluster"
+	"holdout/internal/lab/known"
 	"holdout/internal/logpos"
 	"holdout/internal/store/storeconf"
 )
@@ -42,6 +44,20 @@ func TestReadsAtThePeakHardlyEverMiss(t *testing.T) {
 	if t.Logf("%d of %d reads missed", misses, reads); misses > reads/100 {
 		t.Error("that is more than one in a hundred")
 	}
+}
+
+// A site that has to lead soon after its return is short of cores. This is one measured part of what it spends, and not the whole cause.
+func TestAStoreThatNobodyHasReadHasTheValuesThatAreWrittenOften(t *testing.T) {
+	c := newCache(t, minBytes)
+	key, hash := keyOf(1)
+	for index := range logpos.Index(10) {
+		c.Put(key, hash, make([]byte, 266), index+1)
+	}
+	var seen error
+	if _, answer := c.Get(nil, key, hash, 10); answer != Found {
+		seen = errors.New("its first read must search Pebble")
+	}
+	known.Bug(t, "return-at-the-peak", "must search Pebble", seen)
 }
 
 // BenchmarkCache uses a cache far larger than the processor's. It has room for all of the smaller number of accounts, and for a third of the larger.
