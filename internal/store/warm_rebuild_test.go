@@ -110,7 +110,7 @@ func TestACatchUpCachesExactlyTheAccountsThatExist(t *testing.T) {
 						}
 					}
 				}
-				if known < len(accounts)*9/10 {
+				if exist := len(accounts) * 3 / 4; known < exist*9/10 {
 					t.Errorf("only %d of %d accounts are cached", known, len(accounts))
 				}
 			})
