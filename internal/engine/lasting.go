@@ -20,10 +20,10 @@ func Lapsed(key, record []byte, horizon Uptime) bool {
 
 // Lasting reports whether a sound record is clients' data at a position, and so would mean
 // something in another cluster. Tombstones serve only WATCHes, and streams only
-// gateways, none of which outlive their cluster.
+// gateways, none of which outlive their cluster. The commands on the waitlist do, and only it has their holds' own deadlines.
 func Lasting(key, record []byte, at Times) bool {
 	switch key[0] {
-	case NamespaceAccount, NamespaceOpening, NamespaceRefunds:
+	case NamespaceAccount, NamespaceOpening, NamespaceRefunds, NamespaceWaiting:
 		return true
 	case NamespaceID, stored.BlockNamespace, stored.EntryNamespace:
 		return !Lapsed(key, record, at.Horizon())

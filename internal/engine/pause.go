@@ -14,7 +14,6 @@ import (
 // Restored gives the times at which a new cluster starts from a backup that has these. It needs format.Third.
 func (t Times) Restored() Times {
 	t.ExpiryPaused, t.Era = true, 0
-	t.WaitlistSlots, t.WaitlistIncomplete = 0, false // a backup leaves it out
 	t.FirstFork, t.LastFork = forksAfter(t.FirstFork, t.Postings)
 	return t
 }

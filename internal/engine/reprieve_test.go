@@ -66,6 +66,7 @@ func TestAReprieveEndsWithItsLastCommand(t *testing.T) {
 func TestNoReprieveOutlivesItsCommand(t *testing.T) {
 	for name, end := range map[string]func(*world){
 		"another leader runs it":     func(w *world) { w.failOver(); w.expectCode("", thawPayee, firstDraw) },
+		"a restored cluster runs it": func(w *world) { w.restoreBackup(); w.expectCode("", thawPayee, firstDraw) },
 		"its id is released":         func(w *world) { w.expectCode("", "RELEASE first", thawPayee) },
 		"its leader falls just then": func(w *world) { w.expectCode("", thawPayee, firstDraw); w.failOver() },
 		"it runs before a new leader has read the waitlist": func(w *world) {

@@ -145,6 +145,9 @@ func (x *Executor) OwnNominees(limit int) (keys [][]byte) {
 	return keys
 }
 
+// ReadsWaitlist reports that OwnNominees lists slots, a sweep of which writes nothing.
+func (x *Executor) ReadsWaitlist() bool { return x.waitlist.unread > 0 }
+
 // readWaitlist takes in a nominee if it is an unread slot.
 func (m *machine) readWaitlist(key []byte) {
 	if len(key) != waitlistKeyBytes || key[0] != NamespaceWaiting {

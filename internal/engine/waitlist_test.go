@@ -2,6 +2,7 @@ package engine
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -44,6 +45,21 @@ func TestTheWaitlistIsStoredOnlyFromItsFormatOn(t *testing.T) {
 	w.commit()
 	w.failOver()
 	w.expectCode("UNAVAILABLE", freezePayer)
+}
+
+// restoreBackup goes on with only what a backup has.
+func (w *world) restoreBackup() {
+	maps.DeleteFunc(w.stored, func(_ string, e Effect) bool { return e.Value == nil || !Lasting(e.Key, e.Value, w.last.Times) })
+	w.last.Times = w.last.Restored()
+	w.failOver()
+}
+
+func TestNothingOvertakesAWaitingPaymentAfterASecondRestore(t *testing.T) {
+	w := newBankWithWaitingRent(t, format.Fourth)
+	w.restoreBackup()
+	w.expectCode("UNAVAILABLE", freezePayer)
+	w.expectCode("", "RELEASE deposit", waitingRent, freezePayer)
+	w.expectNoWaitlist()
 }
 
 func TestANewLeaderDefersOnlyCommandsWithIDsUntilItHasReadTheWaitlist(t *testing.T) {

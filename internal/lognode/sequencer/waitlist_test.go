@@ -34,3 +34,30 @@ func TestANewLeaderKnowsWhatWaitsToBeSentAgain(t *testing.T) {
 	s.pass(2 * time.Second)
 	s.want(s.insist("TRANSFER rent a b 70", time.Second, untouched), 30)
 }
+
+// newLeaderWithWaitlist has just been elected while expiry is paused, and so many commands have waited at once.
+func newLeaderWithWaitlist(t *testing.T, slots uint64) *stream {
+	r := newRig(t, noCache)
+	r.active = format.Fourth
+	s := r.register()
+	s.do("OPEN a 100", "OPEN b 0")
+	last := &s.log[len(s.log)-1]
+	last.ExpiryPaused, last.WaitlistSlots = true, slots
+	s.elect(s.last())
+	return s
+}
+
+func TestTheLongestWaitlistIsReadFromDistantStoresWithinThreeSeconds(t *testing.T) {
+	const roundTrip = 70 * time.Millisecond
+	s := newLeaderWithWaitlist(t, 1<<19)
+	for elected := s.now; len(s.seq.executor.OwnNominees(1)) > 0; s.now += roundTrip - TickEvery {
+		if s.now-elected > 3*time.Second {
+			t.Fatal("payments still wait")
+		}
+		s.tick()
+		s.release()
+		s.apply()
+		s.deliver(s.takeAnswers()...)
+	}
+	s.want(s.do("TRANSFER new a b 1"), 99)
+}
