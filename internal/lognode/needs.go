@@ -69,6 +69,11 @@ func whyNeeded(in logapi.InService, change planner.Change, next *cluster.Cluster
 		remedy = "`holdout store replace` moves a store without stopping it"
 	case moved.Role() == cluster.RoleLog && survey.Voters.Sites.Has(host):
 		remedy = "Bring back the sites and witnesses that are away"
+	case moved.Role() == cluster.RoleLog:
+		if err := in.NeedsStoresAt(moved.Place()); err != nil {
+			return fmt.Errorf("%s and its stores would stop for its move, and %w", moved, err)
+		}
+		return nil
 	case moved.Role() == cluster.RoleWitness && survey.Fit.Has(host):
 		remedy = "Bring back the sites and witnesses that are away, or add another witness first"
 	default:

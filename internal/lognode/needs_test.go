@@ -214,3 +214,19 @@ func TestRetiringTheLastLiveWitnessLeavesAQuorum(t *testing.T) {
 		r.awaitLeaderWhose("the panel is ash", func(s logapi.Status) bool { return strings.Join(s.Panel, " ") == "ash" })
 	})
 }
+
+func TestADrainedLogIsNotReaddressedWhileItsStoresHaveTheOnlyCopy(t *testing.T) {
+	for lost, refusal := range map[cluster.Process]string{"ash/store-0": "current copy of 128 partitions", "chi/store-0": ""} {
+		t.Run(string(lost), simtest.Subtest(func(t *testing.T) {
+			r := newRig(t, 1<<30, "ash", "chi")
+			r.startWithGateway()
+			if err := r.awaitCanLose(1).drain(t.Context(), r.cluster.HostOf("chi")); err != nil {
+				t.Fatal(err)
+			}
+			r.awaitLeaderWhose("only ash votes", func(s logapi.Status) bool { return slices.Equal(s.Voters, []string{"ash"}) })
+			r.stop(lost)
+			r.awaitLeaderWhose("the store is missed", func(s logapi.Status) bool { return !s.Store(lost).InTouch })
+			r.expectChange(readdress("chi/log"), refusal)
+		}))
+	}
+}

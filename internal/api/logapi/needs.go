@@ -152,6 +152,15 @@ func (s InService) NeedsGateways(stopped []cluster.Process) error {
 	return errors.New("clients would be cut off: no other gateway takes writes")
 }
 
+// NeedsStoresAt is for a site that does not vote. The leader uses its current stores all the same.
+func (s InService) NeedsStoresAt(site string) error {
+	stores := s.Cluster.Stores(site)
+	if !slices.ContainsFunc(stores, func(p cluster.Process) bool { return s.Copies[p].Len() > 0 }) {
+		return nil
+	}
+	return s.needsCopies(stores)
+}
+
 // NeedsRoomAt is for a site that is to be drained or retired. The voting core keeps
 // such a site until the others have a quorum and a whole copy, but knows nothing of their room.
 func (s InService) NeedsRoomAt(site string) error {
