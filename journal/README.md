@@ -366,7 +366,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [tracking-begun-in-multi-misses-its-reads](bug-tracking-begun-in-multi-misses-its-reads.md) | reads behind CLIENT TRACKING in one MULTI got no invalidation |
 | [go-redis-cache-reads-stale](bug-go-redis-cache-reads-stale.md) | go-redis used a value before it read the invalidation, and three other libraries share reads |
 | [go-redis-batched-cache-reads-stale](bug-go-redis-batched-cache-reads-stale.md) | go-redis's cache gave stale values if it batched its invalidations |
-| [unnamed-cache-reads-stale](bug-unnamed-cache-reads-stale.md) | a cache gave stale values if its library hid its name |
+| [unnamed-cache-reads-stale](bug-unnamed-cache-reads-stale.md) | a cache gave stale values if its library hid its name; open |
 | [multi-runs-despite-a-bad-subcommand](bug-multi-runs-despite-a-bad-subcommand.md) | transactions that Redis discards made their payment |
 | [statements-beside-payments-miss-deadlines](bug-statements-beside-payments-miss-deadlines.md) | each switch between a page and a write cost a round trip; bookmarks |
 | [one-pipeline-is-refused-by-an-idle-cluster](bug-one-pipeline-is-refused-by-an-idle-cluster.md) | pages and scans in a pipeline of payments ran into the deadline |

@@ -15,6 +15,6 @@ rueidis never drops such a pending entry. node-redis does, but only once it has 
 | Send the first message as soon as the command arrives | It narrows the window for node-redis, and does nothing for rueidis. |
 | **Refuse those libraries what they would cache** | node-redis gives its name first, and is refused tracking. rueidis gives it afterwards, so its cached reads are refused. Its locks use only scripts, and still work. |
 
-**Cost.** Programs that use those three caches must turn them off, and lose nothing by it. A library that hid its name got through, until [a later fix](bug-unnamed-cache-reads-stale.md).
+**Cost.** Programs that use those three caches must turn them off, and lose nothing by it. A library that hides its name cannot be recognized.
 
 **Tests.** `TestWhatAClientMightCacheIsInvalidatedAtOnce`, `TestALibraryThatSharesReadsGetsNothingToCache`, and `TestClients` with the real libraries.

@@ -52,11 +52,11 @@ A model that wrote none of the changes compared every edit of the manual since e
 | Every command is answered within its deadline | A long pipeline's may be later | [A fix's cost](bug-bulk-load-meets-its-deadline.md) |
 | Only overload refuses a read | A connection's own scans and large reads can be refused | [A fix's cost](bug-scans-cost-a-round-trip.md) |
 | A refusal spends its id, and resuming expiry releases every overdue hold | Not so for a command that waits after a restore | [A fix's cost](bug-resending-spends-the-ids-of-dependent-payments.md) |
-| The libraries work unchanged | Every cache but go-redis's is refused | [A fix's cost](bug-unnamed-cache-reads-stale.md) |
+| The libraries work unchanged | Three caches are refused | [A fix's cost](bug-go-redis-cache-reads-stale.md) |
 | The feed's replies are those of Redis | A made-up cursor gets FORKED | [A fix's cost](bug-reader-returns-to-the-original-cluster.md) |
 | A subscriber hears within a second that its gateway is cut off | It takes two | [A fix's cost](bug-sentinel-moves-clients-and-back.md) |
 | Deletions free room | Not at the last two sites while a neighbouring store is down | [A fix's cost](bug-no-common-position.md) |
-| A client's cache is never stale | It could be, if it shared reads and the gateway did not know its library's name | [Fixed](bug-unnamed-cache-reads-stale.md) |
+| A client's cache is never stale | It can be, if it shares reads and the gateway does not know its library's name | **Still weaker.** [An open bug](bug-unnamed-cache-reads-stale.md) |
 
 The manual stated most of those costs without saying what they pay for. [The guarantees](../docs/guarantees.md#what-some-guarantees-cost) now do.
 

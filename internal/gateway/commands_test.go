@@ -86,7 +86,7 @@ func TestEveryCommandHasAnExample(t *testing.T) {
 
 func TestEveryCommandUnderTracking(t *testing.T) {
 	eachCommand(t, func(*world) {}, func(_ *world, c *client, command string, does role) {
-		c.asGoRedis().send("HELLO 3", "CLIENT TRACKING ON", command, "PING").expect("{server...", "OK")
+		c.send("HELLO 3", "CLIENT TRACKING ON", command, "PING").expect("{server...", "OK")
 		if does != writesData && does != needsNoData {
 			c.expect("[invalidate...")
 		}

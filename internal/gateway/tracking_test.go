@@ -1,17 +1,18 @@
 package gateway
 
-import "testing"
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"holdout/internal/lab/known"
+)
 
 const invalidateAll = "[invalidate null]"
 
-func (c *client) asGoRedis() *client {
-	c.send("CLIENT SETINFO LIB-NAME go-redis(,go1.26)").expect("OK")
-	return c
-}
-
 func TestWhatAClientMightCacheIsInvalidatedAtOnce(t *testing.T) {
 	const k, both = "[invalidate [k]]", "[invalidate [k l]]"
-	c := newWorld(t).connect().asGoRedis()
+	c := newWorld(t).connect()
 	c.send("CLIENT TRACKING ON", "HELLO 3", "CLIENT TRACKING ON BCAST", "CLIENT TRACKING ON OPTIN").expect("-ERR...", "{server...", "-ERR...", "OK")
 	c.send("SET k v", "GET k", "CLIENT CACHING YES", "MULTI", "PTTL k", "GET l", "EXEC", "GET k").
 		expect("OK", "v", "OK", "OK", "QUEUED", "QUEUED", invalidateAll, "[-1 null]", both, "v")
@@ -21,13 +22,13 @@ func TestWhatAClientMightCacheIsInvalidatedAtOnce(t *testing.T) {
 
 func TestReadsOfPagesAreInvalidatedToo(t *testing.T) {
 	const feed, a, all = "[invalidate [postings]]", "[invalidate [a]]", invalidateAll
-	c := newLedgerWorld(t).connect().asGoRedis()
+	c := newLedgerWorld(t).connect()
 	c.send("HELLO 3", "CLIENT TRACKING ON", "XLEN postings", "STATEMENT a", "DBSIZE").expect("{server...", "OK", all, "2", feed, all, "[[1...", a, all, "0", all)
 }
 
 func TestTrackingThatBeginsInAMULTICoversItsReads(t *testing.T) {
 	const k = "[invalidate [k]]"
-	c := newWorld(t).connect().asGoRedis()
+	c := newWorld(t).connect()
 	c.send("HELLO 3").expect("{server...")
 	c.send("MULTI", "CLIENT TRACKING ON", "GET k", "CLIENT TRACKING OFF", "EXEC", "GET k").expect("OK", "QUEUED", "QUEUED", "QUEUED", invalidateAll, "[OK null OK]", k, "null")
 	c.send("CLIENT TRACKING ON OPTIN", "MULTI", "CLIENT CACHING YES", "GET k", "EXEC", "GET k").expect("OK", "OK", "QUEUED", "QUEUED", invalidateAll, "[OK null]", k, "null")
@@ -43,9 +44,13 @@ func TestALibraryThatSharesReadsGetsNothingToCache(t *testing.T) {
 	c.send("CLIENT CACHING YES", "XLEN postings", "XLEN postings").expect("OK", refused, "2")
 }
 
-func TestALibraryThatIsNotKnownGetsNothingToCache(t *testing.T) {
-	const refused = "-ERR this library's client-side cache..."
-	c := newLedgerWorld(t).connect()
-	c.send("HELLO 3", "CLIENT TRACKING ON", "GET k", "BALANCE a", "SET k v").expect("{server...", "OK", refused, refused, "OK", "[invalidate [k]]")
-	c.send("CLIENT SETINFO LIB-NAME shop", "GET k", "CLIENT TRACKING OFF", "CLIENT TRACKING ON", "GET k").expect("OK", refused, "OK", refused, "v")
+// This is what rueidis sends with DisableClientSetInfo. It gives the reply to later reads too.
+func TestALibraryThatHidesItsNameGetsNothingToCache(t *testing.T) {
+	c := newWorld(t).connect()
+	c.send("HELLO 3", "CLIENT TRACKING ON OPTIN", "CLIENT CACHING YES", "MULTI").expect("{server...", "OK", "OK", "OK")
+	var seen error
+	if reply := c.send("PTTL k").read(); !strings.HasPrefix(reply, "-ERR") {
+		seen = fmt.Errorf("the cached read gets %s", reply)
+	}
+	known.Bug(t, "unnamed-cache-reads-stale", "gets QUEUED", seen)
 }

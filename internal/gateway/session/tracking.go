@@ -26,17 +26,16 @@ type tracking struct {
 // applies reports whether the client may cache the reply to the present command.
 func (t tracking) applies() bool { return t.on && (t.optedIn || !t.optIn) }
 
-// Some libraries answer a cached read with the reply to an equal one that is under way. That reply can be older than a write
-// which was acknowledged before the second read began, and no message prevents it. A library can hide or change its
-// name, so only this one may cache, whose source shows that it shares no reply which was invalidated.
-const soundLibrary = "go-redis"
+// sharingLibraries, as CLIENT SETINFO names them, answer a cached read with the reply to an equal one that is under way.
+// That reply can be older than a write which was acknowledged before the second read began, and no message prevents it.
+var sharingLibraries = []string{"node-redis", "rueidis", "valkey"}
 
-const errSharedReads = "ERR this library's client-side cache may give stale values, so turn it off: " +
-	"set DisableCache in rueidis and valkey-go, leave out clientSideCache in node-redis, or send CLIENT TRACKING OFF"
+const errSharedReads = "ERR this library's client-side cache can give stale values, so turn it off: " +
+	"set DisableCache in rueidis and valkey-go, or leave out clientSideCache in node-redis"
 
-func (s *session) mayShareReads() bool {
+func (s *session) sharesReads() bool {
 	name, _, _ := strings.Cut(s.library, "(") // a framework adds its own name in brackets
-	return name != soundLibrary
+	return slices.Contains(sharingLibraries, name)
 }
 
 func (s *session) setTracking(args [][]byte) engine.Reply {
@@ -54,7 +53,7 @@ func (s *session) setTracking(args [][]byte) engine.Reply {
 	switch {
 	case t.on && s.version != resp.Version3:
 		return engine.Error("ERR CLIENT TRACKING needs HELLO 3 first")
-	case t.on && s.library != "" && s.mayShareReads():
+	case t.on && s.sharesReads():
 		return engine.Error(errSharedReads)
 	}
 	s.tracking = t
@@ -64,7 +63,7 @@ func (s *session) setTracking(args [][]byte) engine.Reply {
 // refuseSharedRead refuses a read that such a library may cache. rueidis turns tracking on by default, and
 // before it gives its name. Refusing only these reads keeps the programs working that never use its cache.
 func (s *session) refuseSharedRead() bool {
-	refused := s.tracking.applies() && s.mayShareReads()
+	refused := s.tracking.applies() && s.sharesReads()
 	if refused {
 		s.reject(errSharedReads)
 	}

@@ -14,8 +14,6 @@ func useRueidis() {
 
 	// Its cache is on by default, and must never hide a write. So reads through it are refused, until it is turned off.
 	checkCacheRefused(r.DoCache(ctx, r.B().Get().Key(p+"cached").Cache(), time.Minute).Error())
-	unnamed := must(rueidis.NewClient(rueidis.ClientOption{InitAddress: []string{address}, ClientSetInfo: rueidis.DisableClientSetInfo}))
-	checkCacheRefused(unnamed.DoCache(ctx, r.B().Get().Key(p+"cached").Cache(), time.Minute).Error())
 	plain := must(rueidis.NewClient(rueidis.ClientOption{InitAddress: []string{address}, DisableCache: true}))
 	checkFresh(
 		func() int64 { return must(r.Do(ctx, r.B().Incr().Key(p+"cached").Build()).AsInt64()) },
