@@ -1,11 +1,15 @@
 package sequencer
 
 import (
+	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"holdout/internal/engine"
 	"holdout/internal/format"
+	"holdout/internal/lab/known"
 )
 
 func TestANewLeaderKnowsWhatWaitsToBeSentAgain(t *testing.T) {
@@ -60,4 +64,28 @@ func TestTheLongestWaitlistIsReadFromDistantStoresWithinThreeSeconds(t *testing.
 		s.deliver(s.takeAnswers()...)
 	}
 	s.want(s.do("TRANSFER new a b 1"), 99)
+}
+
+func TestAPaymentWaitsForNoStoreThatHasOnlyAPartOfTheWaitlist(t *testing.T) {
+	pay := func(slots uint64) error {
+		s := newLeaderWithWaitlist(t, slots)
+		s.resident = func(key []byte) bool { return key[0] != engine.NamespaceWaiting }
+		for range 100 {
+			s.residentAt = s.applied
+			b := s.send(s.batch("TRANSFER new a b 1"))
+			s.now += 100 * time.Millisecond
+			s.tick()
+			s.deliver(slices.DeleteFunc(s.takeAnswers(), func(a answer) bool { return strings.HasSuffix(string(a.to), "store-1") })...)
+			s.release()
+			s.apply()
+			if s.replyTo(b).Kind == engine.KindInteger {
+				return nil
+			}
+		}
+		return errors.New("the payment still waits after 10 s")
+	}
+	if err := pay(0); err != nil {
+		t.Fatal("without a waitlist,", err)
+	}
+	known.Bug(t, "waitlist-needs-every-store", "still waits", pay(100))
 }
