@@ -37,3 +37,15 @@ func TestInFormatSevenANewGatewayLearnsTheIDWindowFromAStore(t *testing.T) {
 	c := w.connect()
 	w.await("the stores' window", func() bool { return c.send("CONFIG GET id_window").read() == "[id_window 18000]" })
 }
+
+func TestInFormatSevenAGatewayThatReachesOnlyTheLeaderLearnsTheIDWindow(t *testing.T) {
+	w := startInFormat(t, format.Third)
+	w.direct(func(p parcel) fate {
+		if answer, ok := p.message.(*wire.Fetched); ok {
+			answer.IDRetention = 5 * time.Hour
+		}
+		return every[*wire.Attested](drop)(p)
+	})
+	c := w.connect()
+	w.await("the stores' window", func() bool { return c.send("CONFIG GET id_window").read() == "[id_window 18000]" })
+}

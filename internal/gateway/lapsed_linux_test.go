@@ -1,6 +1,10 @@
 package gateway
 
-import "testing"
+import (
+	"testing"
+
+	"holdout/internal/cluster"
+)
 
 func TestACommandThatWaitedForALeaderDoesNotOutliveItsUser(t *testing.T) {
 	withAndWithoutTLS(t, func(t *testing.T, d listenerKind) {
@@ -32,5 +36,34 @@ func TestACommandThatWaitedForALeaderDoesNotOutliveItsUser(t *testing.T) {
 			return counts
 		})
 		d.call().say("GET n").expect("1")
+	})
+}
+
+// The test plays the leader's file itself, and keeps the wait for it from running out.
+func TestAStalledGatewayAsksForTheUsersBeforeItSendsAnything(t *testing.T) {
+	withAndWithoutTLS(t, func(t *testing.T, d listenerKind) {
+		ring, leaver := d.server.cfg.Keys, d.call()
+		if ring == nil { // nobody can be removed
+			return
+		}
+		filed, answered := ring.Users(), make(chan struct{})
+		d.server.shards.each(func(sh *shard) {
+			sh.keys, sh.users = ring, filed
+			sh.fetchUsers = func(log cluster.Process) {
+				<-answered
+				ring.HeedUsers(log, filed.Without("app"))
+			}
+			sh.now -= 2 * longStall
+			sh.recheckFor = testTimeout
+		})
+		leaver.say("INCR n")
+		d.awaitWaiting(1)
+		d.server.shards.each(func(sh *shard) { sh.flush() })
+		close(answered)
+		leaver.expect("-UNAVAILABLE this user was removed...")
+
+		ring.HeedUsers("ash/log", filed)
+		d.server.shards.each((*shard).dropLapsed)
+		d.call().say("INCR n").expect("1")
 	})
 }

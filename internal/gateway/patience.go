@@ -66,7 +66,7 @@ func (p *pipeline) restartDeadline(r *request, from time.Duration) {
 
 func (p *pipeline) slowsWhenKeptWaiting() bool {
 	class := p.profile.Class()
-	return class != admission.Paced && class != admission.Retrying && !p.profile.Outruns()
+	return (class != admission.Paced || p.profile.SentOneBatch()) && class != admission.Retrying && !p.profile.Outruns()
 }
 
 var refusalObstacle = resp.AppendError(nil, "UNAVAILABLE overload: scans or large reads are holding up this connection's writes; give them a connection of their own")

@@ -157,6 +157,25 @@ func TestAScanIsRefusedBeforeTheWritesBehindItUnlessItsClientIsPatient(t *testin
 	}
 }
 
+// Both connections have a usual depth of one, and outgrow it with commands that trickle in.
+func TestOneBatchOnAUsedConnectionIsSlowedAndNotRefused(t *testing.T) {
+	for pieces, patient := range map[int]bool{5: true, 200: false} {
+		f := limitedFlood(t, 1, false)
+		s := f.dial(1)
+		for range 60 {
+			f.now += 50 * time.Millisecond
+			s.profile.Arrive(admission.Arrival{Commands: 1, CommandBytes: 60, Came: f.now, Unanswered: 1, Idle: true}, f.now)
+		}
+		for i := range pieces {
+			f.now += 5 * time.Millisecond
+			s.profile.Arrive(admission.Arrival{Commands: 28, CommandBytes: 60, Came: f.now, Unanswered: 28 * (i + 1), Idle: i == 0, Waiting: i > 0}, f.now)
+		}
+		if s.slowsWhenKeptWaiting() != patient {
+			t.Errorf("a client that has sent %d pieces is misjudged", pieces)
+		}
+	}
+}
+
 func TestABulkLoadPastItsFirstDeadlineRidesOutOnlyAShortOutage(t *testing.T) {
 	for _, long := range []bool{false, true} {
 		f := limitedFlood(t, 1, false)

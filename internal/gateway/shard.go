@@ -50,6 +50,7 @@ type shard struct {
 	stopBy       time.Duration // caps every deadline once the gateway is stopping
 	pausesSeen   uint32        // those that it has acted on: see package pause
 	users        *users.List   // those that it has acted on: see dropLapsed
+	recheckUntil time.Duration // it sends nothing before: see recheckUsers
 	router       *upstream.Router
 	roster       wire.Roster   // the newest that a leader has told of
 	networkFloor time.Duration // likewise: the least since the floors were last forgotten for it
@@ -118,7 +119,7 @@ func newShard(shared *common, logger, leaderLog *slog.Logger, l limits) *shard {
 // lock also reads the clock, once for all that happens until unlock.
 func (sh *shard) lock() {
 	sh.mutex.Lock()
-	sh.now = sh.clock.Monotonic()
+	sh.readClock()
 	sh.takeIn()
 }
 
@@ -126,9 +127,16 @@ func (sh *shard) tryLock() bool {
 	if !sh.mutex.TryLock() {
 		return false
 	}
-	sh.now = sh.clock.Monotonic()
+	sh.readClock()
 	sh.takeIn()
 	return true
+}
+
+func (sh *shard) readClock() {
+	before := sh.now
+	if sh.now = sh.clock.Monotonic(); sh.now-before > longStall {
+		sh.recheckUsers()
+	}
 }
 
 func (sh *shard) unlock() {
@@ -192,6 +200,9 @@ func (sh *shard) Wake() {
 // flush sends what can be sent, and counts the commands.
 func (sh *shard) flush() int {
 	sh.dropStale()
+	if sh.now < sh.recheckUntil {
+		return 0
+	}
 	sh.dropLapsed()
 	sh.router.ChooseLeader()
 	sh.writeQueue.serve()
@@ -237,6 +248,8 @@ func (sh *shard) receive(from cluster.Process, message wire.Message) {
 	status, isStatus := message.(*wire.Standing)
 	if isStatus {
 		sh.noteLogStatus(status)
+	} else if answer, ok := message.(*wire.Fetched); ok && sh.idWindow.Load() == 0 {
+		sh.noteIDWindow(answer)
 	}
 	flush := sh.router.Receive(from, message)
 	if isStatus && from == sh.router.Leader().Log {
@@ -268,6 +281,13 @@ func (sh *shard) noteLogStatus(m *wire.Standing) {
 		sh.roster = m.Roster
 		sh.noteNetworkFloor(m.Floor)
 		sh.budgets[admission.WritesInDebt].SetDebt(m.CompactionDebt)
+	}
+}
+
+// noteIDWindow is for format.Third, in which only the stores tell it. It needs no confirmed read, just as a leader's word does not.
+func (sh *shard) noteIDWindow(answer *wire.Fetched) {
+	if answer.IDRetention > 0 && answer.Term == sh.router.Leader().Term {
+		sh.idWindow.CompareAndSwap(0, int64(answer.IDsKeptFor()))
 	}
 }
 

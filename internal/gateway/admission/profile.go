@@ -53,6 +53,7 @@ type Profile struct {
 // run is what a connection has done since its client last had all its replies.
 type run struct {
 	began     time.Duration
+	sentUntil time.Duration // when the last of its known input came
 	bytes     int
 	pipelined bool // it has been deep, or held back
 	trickled  bool
@@ -92,6 +93,9 @@ func (p *Profile) Class() Class {
 // That shows a client that keeps its pace even if it was behind from its start, and so has no usual depth and is never Paced.
 func (p *Profile) Outruns() bool { return p.outran }
 
+// SentOneBatch reports that the connection's whole backlog came in one short burst. So far it keeps no pace, even if it is Paced.
+func (p *Profile) SentOneBatch() bool { return p.sentUntil-p.began < fillTime/2 }
+
 // Arrive takes note of commands that have been read.
 func (p *Profile) Arrive(a Arrival, now time.Duration) {
 	if a.Idle {
@@ -99,6 +103,7 @@ func (p *Profile) Arrive(a Arrival, now time.Duration) {
 	}
 	p.trickled = p.trickled || p.bytes < batchBytes && a.Came-p.began > batchTime ||
 		p.bytes+a.Unread*a.CommandBytes < batchBytes && a.UnreadCame-p.began > batchTime
+	p.sentUntil = max(p.sentUntil, a.Came, a.UnreadCame)
 	p.bytes += a.Commands * a.CommandBytes
 	depth, behind := a.Unanswered+a.Unread, a.Waiting || p.backlogged(now)
 	p.pipelined = p.pipelined || depth >= DeepPipeline

@@ -9,7 +9,6 @@ import (
 	"holdout/internal/engine/glob"
 	"holdout/internal/format"
 	"holdout/internal/gateway/upstream"
-	"holdout/internal/wire"
 )
 
 // redisConfig says in Redis's terms that every write goes to a log, and that there is one database.
@@ -30,20 +29,18 @@ func (s *session) config(args [][]byte) engine.Reply {
 	return engine.Map(pairs...)
 }
 
-// learnIDWindow is for format.Third, in which no leader tells the window, but every answer of a store has it.
+// learnIDWindow is for format.Third, in which no leader tells the window, but the gateway takes it from the first answer of a store.
 func (s *session) learnIDWindow() {
-	known, c := s.service.IDWindow, s.connection
-	if known.Load() != 0 || s.service.Config.Layout.Current().Format != format.Third || !s.service.surelyBefore(format.Fourth) {
+	c := s.connection
+	if s.service.IDWindow.Load() != 0 || s.service.Config.Layout.Current().Format != format.Third || s.service.FirstLed.Load() == nil {
 		return
 	}
-	read := s.scanner().query(0, engine.Scan{Count: 1}, func(page *wire.Fetched) (*upstream.PageQuery, engine.Reply) {
-		known.CompareAndSwap(0, int64(page.IDsKeptFor()))
-		return nil, engine.OK
-	})
-	if !s.scanner().isDisputed(read) {
-		c.stage(scanRequest(read))
-		c.await(c.count - 1)
+	if c.count > 0 {
+		c.await(c.count - 1) // behind a write, the read would be answered by the leader
 	}
+	read, _ := engine.Parse([][]byte{[]byte("EXISTS"), []byte("id_window")})
+	c.stage(&Request{Call: upstream.Call{Command: read, Cost: read.Cost()}, Unasked: true, Bytes: read.Size()})
+	c.await(c.count - 1)
 }
 
 // idSettings tells a client for how long it may retry. It leaves id_window out until a leader has told that.

@@ -22,6 +22,7 @@ type Request struct {
 	// render, if set, replaces the plain rendering of the command's reply.
 	Render    func(out []byte, reply engine.Reply) []byte
 	Version   resp.Version
+	Unasked   bool          // the command is the session's own, so the client gets no reply to it
 	FromCache bool          // the text shows postings that the gateway has read earlier
 	Pauses    uint32        // that were over when it came: see package pause
 	Bytes     int           // of its arguments

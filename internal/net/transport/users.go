@@ -48,6 +48,13 @@ func (n *Network) catchUpOnUsers(ctx context.Context, log *peer, serial int64) e
 	return n.compareWith(ctx, log)
 }
 
+// FetchUsers returns once a log has shown its file of users, or has failed to.
+func (n *Network) FetchUsers(log cluster.Process) {
+	if p := n.peer(log); p != nil && n.layout.Current().Format >= format.Fourth {
+		_ = n.compareWith(p.ctx, p) // a log with a new file keeps calling by itself
+	}
+}
+
 // takeUsers believes whom it would believe about a layout.
 func (n *Network) takeUsers(from cluster.Process, text string) {
 	if n.keys == nil || text == "" || !wire.MaySendLayout(from) || n.layout.Current().Gone(from) {
