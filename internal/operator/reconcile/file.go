@@ -102,7 +102,7 @@ func (h header) checkTitles(titles []byte) error {
 		reader := newReader(bytes.NewReader(line), h.separator)
 		reader.LazyQuotes = true
 		cells, _ := reader.Read()
-		if len(cells) > max(h.id, h.amount) && !isTotal(unguard(cells[h.id])) && looksLikeAmount(cells[h.amount]) {
+		if len(cells) > max(h.id, h.amount) && !isTotal(unguard(cells[h.id])) && numberIn(cells[h.amount]) != "" {
 			return fmt.Errorf("line %d: %.100q could be a payment, but is above the header in line %d; move the header up, or remove the line if it is a title", i+1, bytes.TrimSpace(line), h.line-1)
 		}
 	}

@@ -157,9 +157,10 @@ func TestAnUnquotedThousandsCommaDoesNotCutAnAmountShort(t *testing.T) {
 		{"id,amount,ref,note\na,1,234.50usd,x\n", cents, `line 2: "1,234.50usd" could be`},
 		{"id,amount,ref,note\na,12,50 Euro,x\n", cents, `line 2: "12,50 Euro" could be`},
 		{"id,amount,ref,note\na,1,23,456.00\n", cents, `line 2: "1,23,456.00" could be`},
+		{"id,amount,address\na,12,345 Main Street\n", cents, `line 2: "12,345 Main Street" could be`},
 
 		{"id,amount,date\na,12,2027-01-08\n", cents, "a=1200"},
-		{"id,amount,address\na,12,345 Main Street\n", cents, "a=1200"},
+		{"id,amount,address\na,12.00,345 Main Street\n", cents, "a=1200"},
 		{"id,amount,fee\na,500,15\n", minor, "a=500"},
 		{"id,amount,fee\na,500,150\nb,2500,750\n", minor, "a=500 b=2500"},
 		{"id,amount,fee\na,12,1\nb,12.5,1\n", cents, "a=1200 b=1250"},

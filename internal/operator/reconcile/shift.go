@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 )
 
 // shiftCheck finds the rows in which a separator outside quotes may have split the amount, or have pushed another cell into its column.
@@ -31,20 +32,41 @@ func filled(cells []string) int {
 // add takes the next row, which has a cell for the amount. Its error may be about an earlier row.
 func (c *shiftCheck) add(line int, cells []string) error {
 	surplus, following := max(0, len(cells)-c.width, filled(cells)-c.named), cells[c.amount+1:]
-	if filled(cells) > c.width || slices.ContainsFunc(following[:surplus], looksLikeAmount) {
+	if filled(cells) > c.width || slices.ContainsFunc(following[:surplus], isBareNumber) || surplus > 0 && c.splitsNumber(cells, 0) {
 		return fmt.Errorf("line %d: it has %d cells, and the header names only %d; a cell with %q in it must be in quotes", line, len(cells), c.named, c.separator)
 	}
 	if c.narrowest.line == 0 || len(cells) < c.narrowest.cells {
 		c.narrowest = rowWidth{line, len(cells)}
 	}
-	if c.separator == ',' && len(following) > 0 && len(cells) > c.joinable.cells && looksLikeAmount(following[0]) {
-		if _, _, err := c.style.parse(unguard(cells[c.amount] + "," + following[0])); !errors.Is(err, errNoNumber) {
-			c.joinable = rowWidth{line, len(cells)}
-		}
+	if len(cells) > c.joinable.cells && c.splitsNumber(cells, c.amount) {
+		c.joinable = rowWidth{line, len(cells)}
 	}
 	if c.joinable.cells > c.narrowest.cells {
 		return fmt.Errorf("line %d: its amount and the next cell could be one number, since it has %d cells and line %d only %d; put such a number in quotes, or give every row all its cells",
 			c.joinable.line, c.joinable.cells, c.narrowest.line, c.narrowest.cells)
 	}
 	return nil
+}
+
+// splitsNumber reports whether the amount may end in a later cell, because commas have split a number that begins between a column and the amount's.
+func (c *shiftCheck) splitsNumber(cells []string, column int) bool {
+	if c.separator != ',' || c.amount+1 == len(cells) || numberIn(cells[c.amount+1]) == "" {
+		return false
+	}
+	style := c.style
+	if style.Decimals <= 0 && !isBareNumber(cells[c.amount+1]) { // among whole amounts, "1250,2 coffees" has no decimal comma
+		style.DecimalMark = "."
+	}
+	for first := column; first <= c.amount; first++ {
+		for last := first + 1; first != c.id && last < min(len(cells), first+mostGroups); last++ {
+			if strings.Contains(cells[last], ",") { // so it was in quotes
+				break
+			}
+			number := numberIn(strings.Join(cells[first:last+1], ","))
+			if _, err := style.minorUnits(number); strings.Contains(number, ",") && !errors.Is(err, errNoNumber) {
+				return true
+			}
+		}
+	}
+	return false
 }

@@ -30,11 +30,8 @@ type commaUse struct {
 const mostGroups = 9
 
 var (
-	lastWord            = regexp.MustCompile(` [^\d ]+$`)
-	suffix              = regexp.MustCompile(`(\d)[^\d ]+$`)
-	digitsAndSeparators = regexp.MustCompile(`\d([\d.,' ]*\d)?`)
-	ungroupedThousands  = regexp.MustCompile(`^[^.,]*\d[ ']?\d{3}`)
-	decimalPoint        = regexp.MustCompile(`\.(\d{1,2}|\d{4,})(\D|$)`)
+	ungroupedThousands = regexp.MustCompile(`^[^.,]*\d[ ']?\d{3}`)
+	decimalPoint       = regexp.MustCompile(`\.(\d{1,2}|\d{4,})(\D|$)`)
 )
 
 func newSplitCheck(h header, l Layout) *splitCheck {
@@ -73,14 +70,6 @@ func (c *splitCheck) add(line int, cells []string, reader *csv.Reader) {
 			}
 		}
 	}
-}
-
-// numberIn returns the digits and separators of what looks like an amount. A split cuts off all that follows them, so that need not be readable.
-func numberIn(text string) string {
-	if text = suffix.ReplaceAllString(lastWord.ReplaceAllString(plain(text), ""), "$1"); !looksLikeAmount(text) {
-		return ""
-	}
-	return digitsAndSeparators.FindString(text)
 }
 
 func (c *splitCheck) consider(use *commaUse, decimalMark string, line int, joined string) {
