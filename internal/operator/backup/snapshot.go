@@ -91,7 +91,8 @@ func (s *snapshotting) run(ctx context.Context) (*backuprepo.Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	advanced := time.Now() // when a pass last ended that had saved something
+	// A pass advances if it saves something, or is the first at its site. So sites that fail slowly cannot use up the turn of another.
+	advanced := time.Now()
 	for passes := 0; ; from, err = s.pin(ctx) {
 		if err == nil {
 			fmt.Fprintf(s.Log, "Reading position %d from the stores of %s.\n", from.at.Index, from.site)
@@ -99,11 +100,11 @@ func (s *snapshotting) run(ctx context.Context) (*backuprepo.Manifest, error) {
 			if err = s.pass(ctx, from); err == nil {
 				return s.draft.Commit(ctx, from.at, !from.current)
 			} else if needsOperator(err) && ctx.Err() == nil { // pin fails with these errors once no site is left
-				s.unfit[from.site] = err
+				s.unfit[from.site], advanced = err, time.Now()
 				fmt.Fprintf(s.Log, "Passing over %s: %v\n", from.site, err)
 				continue
 			}
-			if s.failures[from.site]++; s.saved.Load() > 0 || passes == 0 {
+			if s.failures[from.site]++; s.saved.Load() > 0 || s.failures[from.site] == 1 {
 				advanced, passes = time.Now(), passes+1
 			}
 		}

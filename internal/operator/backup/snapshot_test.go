@@ -163,3 +163,16 @@ func TestASiteThatIsAwayIsWaitedForThoughTheOthersAreUnfit(t *testing.T) {
 		}
 	})
 }
+
+func TestEverySiteIsTriedHoweverSlowlyTheOthersFail(t *testing.T) {
+	for _, stalled := range [][]string{{"chi", "dal"}, {"chi", "dal", "ash"}} {
+		t.Run(strings.Join(stalled, ","), simtest.Subtest(func(t *testing.T) {
+			f := pretend(t, func(cluster.Process, string) error { return nil })
+			f.uploadsTo, f.stalled = f.repository(t), stalled
+			_, _, err := Snapshot(t.Context(), f.client, f.uploadsTo, SnapshotOptions{StoresUpload: true, Options: Options{Log: io.Discard}})
+			if (err == nil) != (len(stalled) == 2) {
+				t.Errorf("with %v failing, it gives %v", stalled, err)
+			}
+		}))
+	}
+}

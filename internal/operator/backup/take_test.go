@@ -17,6 +17,7 @@ import (
 
 	"holdout/internal/api/logapi"
 	"holdout/internal/api/storeapi"
+	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/format"
@@ -55,6 +56,7 @@ type pretence struct {
 
 	uploadsTo *backuprepo.Repository
 	refused   []string // sites that cannot use it
+	stalled   []string // sites whose uploads fail, but only after a long time
 }
 
 var errCut = errors.New("the connection breaks")
@@ -135,6 +137,12 @@ func (f *pretence) store(p cluster.Process, stock storeapi.Stock) *http.ServeMux
 		f.mu.Unlock()
 		if refused {
 			return json.NewEncoder(to).Encode(storeapi.UploadReport{Misconfigured: "its credentials are revoked"})
+		}
+		if slices.Contains(f.stalled, p.Place()) {
+			for began := time.Now(); time.Since(began) < retryFor && clock.Sleep(ctx, time.Second); {
+				json.NewEncoder(to).Encode(storeapi.UploadReport{})
+			}
+			return errors.New("the object store is unavailable")
 		}
 		saved, err := repository.WritePart(ctx, order.PartOrder, at, func(engine.Times, backupfile.Visitor) error { return nil })
 		return errors.Join(err, json.NewEncoder(to).Encode(storeapi.UploadReport{Saved: saved}))

@@ -2,8 +2,8 @@ package objstore
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"os"
 )
 
 // Anchored returns a bucket that is unavailable while its storage is gone. The anchor names an object that is never deleted.
@@ -23,7 +23,12 @@ type anchoredDirectory struct {
 }
 
 func (d anchoredDirectory) confirm(outcome error) error {
-	if _, err := os.Stat(d.path(d.anchor)); err != nil {
+	if errors.Is(outcome, ErrUnavailable) {
+		return outcome
+	}
+	if _, err := d.stat(d.anchor); errors.Is(err, ErrUnavailable) {
+		return err
+	} else if err != nil {
 		return fmt.Errorf("%w, as when a share is not mounted: %v", ErrUnavailable, err) // without wrapping, since no object is known to be missing
 	}
 	return outcome

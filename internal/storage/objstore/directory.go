@@ -15,6 +15,7 @@ import (
 )
 
 // directory is a Bucket with one file for each object. Only the owner can read the files.
+// Every call to the file system goes through unlessStalled.
 type directory string
 
 const (
@@ -34,6 +35,12 @@ func (d directory) Put(ctx context.Context, name string, data []byte) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
+	data = slices.Clone(data)
+	_, err := unlessStalled(int64(len(data)), func() (any, error) { return nil, d.write(name, data) })
+	return err
+}
+
+func (d directory) write(name string, data []byte) error {
 	parent := filepath.Dir(d.path(name))
 	file, err := os.CreateTemp(parent, partialPrefix)
 	for try := 0; errors.Is(err, fs.ErrNotExist) && try < 3; try++ { // Delete may remove an empty parent at any time
@@ -72,10 +79,20 @@ func (d directory) Get(ctx context.Context, name string) ([]byte, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	if info, err := os.Stat(d.path(name)); err == nil && info.Size() > MaxObjectBytes {
+	var size int64
+	if info, err := d.stat(name); errors.Is(err, ErrUnavailable) {
+		return nil, err
+	} else if err == nil {
+		size = info.Size()
+	}
+	if size > MaxObjectBytes {
 		return nil, errTooLarge
 	}
-	return os.ReadFile(d.path(name))
+	return unlessStalled(size, func() ([]byte, error) { return os.ReadFile(d.path(name)) })
+}
+
+func (d directory) stat(name string) (fs.FileInfo, error) {
+	return unlessStalled(0, func() (fs.FileInfo, error) { return os.Stat(d.path(name)) })
 }
 
 func (d directory) List(ctx context.Context, dir, after string, visit func(Object) bool) error {
@@ -90,7 +107,7 @@ func (d directory) walk(ctx context.Context, dir, after string, visit func(Objec
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	entries, err := os.ReadDir(d.path(dir))
+	entries, err := unlessStalled(0, func() ([]fs.DirEntry, error) { return os.ReadDir(d.path(dir)) })
 	if err != nil {
 		return unlessGone(err)
 	}
@@ -116,13 +133,13 @@ func (d directory) walk(ctx context.Context, dir, after string, visit func(Objec
 }
 
 func (d directory) visitFile(name string, e fs.DirEntry, visit func(Object) bool) error {
-	info, err := e.Info()
+	info, err := unlessStalled(0, e.Info)
 	switch {
 	case err != nil:
 		return unlessGone(err)
 	case strings.HasPrefix(e.Name(), partialPrefix):
 		if time.Since(info.ModTime()) > partialLife {
-			_ = os.Remove(d.path(name)) // a reader may lack the right to
+			_, _ = unlessStalled(0, func() (any, error) { return nil, os.Remove(d.path(name)) }) // a reader may lack the right to
 		}
 	case !visit(Object{Name: name, Bytes: info.Size(), Modified: info.ModTime()}):
 		return fs.SkipAll
@@ -134,6 +151,11 @@ func (d directory) Delete(ctx context.Context, name string) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
+	_, err := unlessStalled(0, func() (any, error) { return nil, d.remove(name) })
+	return err
+}
+
+func (d directory) remove(name string) error {
 	if err := os.Remove(d.path(name)); err != nil {
 		return unlessGone(err)
 	}
