@@ -14,6 +14,6 @@
 
 **Tests.** `TestALogThatStartsOverStillFillsAGap` and `TestFrozenEntriesOutlastAResetButNotATrim`. The former first had logs of 1 MiB, and failed with the fix too. It passes with 4 MiB, and now checks that the gap does not outgrow the stopped log while the cluster idles.
 
-**What an independent test of the fix found.** If 256 MiB followed while the old files were kept, a restart skipped the segment with the reset, and the log claimed entries that it never had. The old files now go after 128 MiB. Only that count has a test.
+**What an independent test of the fix found.** If 256 MiB followed while the old files were kept, a restart skipped the segment with the reset, and the log claimed entries that it never had. The old files now go after 128 MiB. At first only that count had a test, so the rule could have been removed unnoticed. `TestDroppedEntriesAreGivenUpBeforeTheyCanHideAReset` now fails without it. [An absent store could hide the reset too](bug-absent-store-hides-the-reset.md).
 
 **Cost.** With backups, a log that starts over keeps its old files for about 5 s longer, and 16 bytes of memory for each entry. The view is not on disk, so a log that restarts again before the upload has ended fills no more.

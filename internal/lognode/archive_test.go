@@ -11,6 +11,8 @@ import (
 	"holdout/internal/logpos"
 	"holdout/internal/storage/backuprepo"
 	"holdout/internal/storage/objstore"
+	"holdout/internal/storage/wal"
+	"holdout/internal/voting/protocol"
 )
 
 func TestALogThatStartsOverStillFillsAGap(t *testing.T) {
@@ -58,4 +60,25 @@ func (p *pair) writeUntilChiHasTrimmed(index logpos.Index) {
 		p.do(filler)
 		time.Sleep(100 * time.Millisecond)
 	}
+}
+
+// Otherwise a restart would not see the reset, and the log would claim the entries that it jumped over.
+func TestDroppedEntriesAreGivenUpBeforeTheyCanHideAReset(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		p := &pair{rig: newRigWith(t, func(c *cluster.Cluster) {
+			c.Settings.LogBytes, c.Backup = 8*wal.MostBytesSinceReset, &cluster.Backup{URL: filepath.Join(t.TempDir(), "away"), Unencrypted: true}
+		}, "ash")}
+		p.start(p.cluster.Processes()...)
+		p.stream = p.register(1)
+		ash := p.logs["ash/log"]
+		p.do(filler)
+		p.await("the archiver holds dropped entries", func() bool {
+			ash.keepForArchive([]protocol.Write{{Reset: ash.log.Last()}})
+			return ash.archiver.Load() != nil && ash.archiver.Load().HoldsDropped(true)
+		})
+		for ash.log.BytesSinceReset() <= wal.MostBytesSinceReset {
+			p.do(filler)
+		}
+		p.await("it has given them up", func() bool { return !ash.archiver.Load().HoldsDropped(true) })
+	})
 }

@@ -86,7 +86,7 @@ type Log struct {
 	segments []extent // oldest first; the last is the tail
 	state    *protocol.State
 	anchored bool          // a record in the tail, written since Open, has the whole lineage
-	resetIn  segmentNumber // has the last reset since Open
+	resetIn  segmentNumber // has the last reset
 	poison   error
 
 	damage     error        // that the log has outlived, until Shed has told of it

@@ -212,6 +212,9 @@ func (l *Log) replay(s *scanned, prev scanned) error {
 		x.apply(x.resuming(change{after: s.last}))
 	}
 	for _, c := range s.changes {
+		if c.reset {
+			l.resetIn = s.number
+		}
 		if c.resumes {
 			c = x.resuming(c)
 		}

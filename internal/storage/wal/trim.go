@@ -43,6 +43,7 @@ func (l *Log) TrimPoint(keepBytes int64) logpos.Index {
 // Trim drops the oldest segments that hold no entry after upTo, which must be
 // one that no write will replace. It does not wait for the disk, so a crash may
 // bring some of the entries back. The last segment that has the whole lineage stays.
+// Those before a reset go whatever upTo is, since they hold no entry and would hide the reset from Open.
 func (l *Log) Trim(upTo logpos.Index) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -50,7 +51,7 @@ func (l *Log) Trim(upTo logpos.Index) {
 		oldest := l.segments[0].number
 		last := l.index.lastUpTo(oldest)
 		restIsEmpty := !slices.ContainsFunc(l.segments[1:len(l.segments)-1], func(s extent) bool { return !s.empty })
-		if last > upTo || restIsEmpty && !l.anchored && l.state != nil && len(l.state.Lineage) > 0 {
+		if last > upTo && oldest >= l.resetIn || restIsEmpty && !l.anchored && l.state != nil && len(l.state.Lineage) > 0 {
 			break
 		}
 		l.index.trim(last)

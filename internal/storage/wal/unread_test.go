@@ -205,3 +205,25 @@ func TestEntriesThatAResetJumpedOverAreNeverInvented(t *testing.T) {
 		}
 	}
 }
+
+func TestAReaderThatIsFarBehindDoesNotHideAReset(t *testing.T) {
+	for _, restartAtOnce := range []bool{false, true} {
+		disk, _ := longLog(t, 50)
+		l := mustOpen(t, roomy(disk))
+		const base = 55
+		write := applying(base + 1)
+		write.Reset = logpos.Position{Term: 1, Index: base}
+		if mustAppend(t, l, write); restartAtOnce {
+			l.Close()
+			l = mustOpen(t, skipping(roomy(disk)))
+		}
+		for i := logpos.Index(base + 2); i < 125; i++ {
+			mustAppend(t, l, applying(i))
+			l.Trim(10)
+		}
+		l.Close()
+		if got := mustOpen(t, skipping(roomy(disk))).Base().Index; got != base {
+			t.Errorf("with restartAtOnce = %v, the log claims the entries after %d", restartAtOnce, got)
+		}
+	}
+}
