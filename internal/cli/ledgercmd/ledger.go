@@ -1,11 +1,13 @@
 package ledgercmd
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,6 +16,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/operator/ledgerclient"
 	"holdout/internal/operator/replay"
+	"holdout/internal/operator/reshape"
 	"holdout/internal/operator/workdir"
 )
 
@@ -67,8 +70,12 @@ func (f *ledgerFlags) connect() (client *ledgerclient.Client, clusterID string, 
 	}
 	forEach := func(cluster.Process) *tls.Config { return secure }
 	client = ledgerclient.New(ledgerclient.GatewaysOf(c, forEach), login)
+	fileClient := sync.OnceValues(f.FileClient)
 	client.FindGateways = func() []ledgerclient.Gateway { // the file may be old
-		current, err := f.Client()
+		current, err := fileClient()
+		if err == nil {
+			current, err = reshape.Refresh(context.Background(), current)
+		}
 		if err != nil {
 			return nil
 		}

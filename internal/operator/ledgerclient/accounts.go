@@ -10,7 +10,13 @@ import (
 	"holdout/internal/wire"
 )
 
-const accountsPerPage = 5000
+const (
+	accountsPerPage = 5000
+	// pageAttempts allows for forced recoveries that give up an account between its listing and its reading. A listing that stays wrong is an error.
+	pageAttempts = 3
+)
+
+var errAccountGone = errors.New("ACCOUNT does not know it")
 
 // ScanEnd is above every cursor of Accounts. The cursors rise evenly towards it.
 const ScanEnd = 1 << (64 - wire.ScanSlackBits)
@@ -26,6 +32,15 @@ type Account struct {
 // Accounts gives the page of accounts at a cursor, and the next cursor. The first cursor is zero, and so is the one after the last page.
 // Each account is as it was at some moment of its own during the call.
 func (c *Client) Accounts(ctx context.Context, cursor uint64) (accounts []Account, next uint64, err error) {
+	for range pageAttempts {
+		if accounts, next, err = c.readPage(ctx, cursor); !errors.Is(err, errAccountGone) {
+			break
+		}
+	}
+	return accounts, next, err
+}
+
+func (c *Client) readPage(ctx context.Context, cursor uint64) (accounts []Account, next uint64, err error) {
 	replies, err := c.ask(ctx, []any{"ACCOUNTS", cursor, "COUNT", accountsPerPage})
 	if err != nil {
 		return nil, 0, err
@@ -50,6 +65,9 @@ func (c *Client) Accounts(ctx context.Context, cursor uint64) (accounts []Accoun
 		return nil, 0, err
 	}
 	for i, reply := range replies[:len(accounts)] {
+		if reply == nil {
+			return nil, 0, fmt.Errorf("ACCOUNTS lists %q, but %w", accounts[i].Name, errAccountGone)
+		}
 		fields := map[string]string{}
 		for field, value := range pairs(reply) {
 			fields[field] = value

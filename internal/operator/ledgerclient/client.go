@@ -27,17 +27,20 @@ const (
 	// patience is how long a request is tried again. Longer outages end the job, which can then be resumed.
 	patience   = time.Minute
 	retryPause = 200 * time.Millisecond
+	// searchPause leaves most of the time to the known gateways, where a search is slow because no log can be reached.
+	searchPause = 5 * time.Second
 )
 
 // Client asks one gateway, and moves on to the next when that one cannot answer.
 // One goroutine at a time may use it.
 type Client struct {
-	// FindGateways, if set, is called once, when every known gateway has failed.
+	// FindGateways, if set, is called whenever the last known gateway has failed, but no sooner than searchPause after its last call.
 	FindGateways func() []Gateway
 
 	login    users.Login
 	gateways []*redis.Client
 	current  int
+	searched time.Time
 }
 
 // Gateway is a gateway's address for clients. TLS is nil in a cluster without keys.
@@ -104,9 +107,9 @@ func (c *Client) ask(ctx context.Context, commands ...[]any) ([]any, error) {
 		if final || time.Since(began) > patience {
 			return nil, fmt.Errorf("%s at %s: %w", commands[0][0], c.gateways[c.current].Options().Addr, err)
 		}
-		if c.current == len(c.gateways)-1 && c.FindGateways != nil {
+		if c.current == len(c.gateways)-1 && c.FindGateways != nil && time.Since(c.searched) >= searchPause {
 			c.add(c.FindGateways())
-			c.FindGateways = nil
+			c.searched = time.Now()
 		}
 		if clock.Sleep(ctx, retryPause); ctx.Err() != nil {
 			return nil, context.Cause(ctx)

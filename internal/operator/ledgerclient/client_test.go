@@ -11,6 +11,11 @@ import (
 
 // gatewayThatAnswers gives one reply to every LOOKUP.
 func gatewayThatAnswers(t *testing.T, reply string) Gateway {
+	return scriptedGateway(t, map[string]func() string{"LOOKUP": func() string { return reply }})
+}
+
+// scriptedGateway knows only the given commands.
+func scriptedGateway(t *testing.T, replies map[string]func() string) Gateway {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -20,10 +25,10 @@ func gatewayThatAnswers(t *testing.T, reply string) Gateway {
 		defer conn.Close()
 		in := resp.NewReader(conn, resp.Limits{Arguments: 16, ArgumentBytes: 1 << 10, CommandBytes: 1 << 14})
 		for words, err := in.Read(); err == nil; words, err = in.Read() {
-			if string(words[0]) != "LOOKUP" {
+			if reply := replies[string(words[0])]; reply == nil {
 				io.WriteString(conn, "-ERR unknown command\r\n")
 			} else {
-				io.WriteString(conn, reply)
+				io.WriteString(conn, reply())
 			}
 		}
 	}

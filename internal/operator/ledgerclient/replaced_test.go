@@ -37,3 +37,16 @@ func TestGatewaysThatReplacedTheKnownOnesAreFound(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestASearchThatFoundNoGatewayIsRepeated(t *testing.T) {
+	c := New([]Gateway{gatewayThatAnswers(t, "-UNAVAILABLE\r\n")}, users.Login{})
+	defer c.Close()
+	var present []Gateway
+	c.FindGateways = func() (found []Gateway) {
+		found, present = present, []Gateway{gatewayThatAnswers(t, "$-1\r\n")}
+		return found
+	}
+	if _, err := c.Lookup(t.Context(), []string{"id"}); err != nil {
+		t.Error(err)
+	}
+}
