@@ -44,7 +44,7 @@ func (o Office) SecretFile(user string) string { return filepath.Join(o.Private(
 
 // Found makes an authority, a certificate for each process, and the first admin.
 func (o Office) Found(c *cluster.Cluster) error {
-	for _, path := range []string{string(o.Keys), o.authorityFile()} {
+	for _, path := range []string{string(o.Keys), o.authorityFile(), o.SecretFile(FirstAdmin)} {
 		if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("%s exists, and a cluster may depend on it; give another folder", path)
 		}

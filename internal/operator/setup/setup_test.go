@@ -106,3 +106,15 @@ func TestTheStepsOfANewAuthorityKeepTheirOrderAndCanBeRepeated(t *testing.T) {
 		}
 	}
 }
+
+func TestFoundingOverwritesNoSecretOfAnEarlierCluster(t *testing.T) {
+	o, c := founded(t)
+	before, err := ReadLogin(FirstAdmin, o.SecretFile(FirstAdmin))
+	must(t, err)
+	must(t, os.RemoveAll(string(o.Keys)))
+	must(t, os.Remove(o.authorityFile()))
+	refused(t, o.Found(c), "admin.secret exists")
+	if after, err := ReadLogin(FirstAdmin, o.SecretFile(FirstAdmin)); after != before {
+		t.Errorf("the secret has changed, and reading it gives %v", err)
+	}
+}
