@@ -429,6 +429,15 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [verify-misses-a-lost-manifest](bug-verify-misses-a-lost-manifest.md) | a lost manifest passed verification |
 | [reconcile-splits-yen-and-rupees](bug-reconcile-splits-yen-and-rupees.md) | a reconciliation read 1,234円 as 1 |
 | [audit-fails-with-an-old-file](bug-audit-fails-with-an-old-file.md) | an audit failed with an old cluster file |
+| [reconcile-splits-yen-before-an-empty-note](bug-reconcile-splits-yen-before-an-empty-note.md) | a reconciliation still read 1,234円 as 1 before an empty cell |
+| [reconcile-skips-yen-above-the-header](bug-reconcile-skips-yen-above-the-header.md) | a reconciliation took a payment of 7円 above the header for a title |
+| [reconcile-passes-pesos-for-dollars](bug-reconcile-passes-pesos-for-dollars.md) | a reconciliation passed pesos for dollars |
+| [failing-uploads-stop-all-snapshots](bug-failing-uploads-stop-all-snapshots.md) | sites whose uploads failed slowly kept a sound site from being tried |
+| [hung-share-stops-snapshots-for-ever](bug-hung-share-stops-snapshots-for-ever.md) | a share that hung at one store stopped all snapshots |
+| [absent-store-hides-the-reset](bug-absent-store-hides-the-reset.md) | a log that started over without its store claimed entries that it never had |
+| [audit-stops-at-an-account-that-was-given-up](bug-audit-stops-at-an-account-that-was-given-up.md) | an audit failed at an account that a forced recovery had given up |
+| [audit-looks-for-gateways-only-once](bug-audit-looks-for-gateways-only-once.md) | an audit with an old file looked for gateways only once |
+| [init-overwrites-a-secret](bug-init-overwrites-a-secret.md) | a new cluster's admin secret replaced that of an earlier one |
 | [damaged-end-is-never-cured](bug-damaged-end-is-never-cured.md) | a damaged record of the archive's end failed every verification |
 | [lost-end-of-an-era-goes-unnoticed](bug-lost-end-of-an-era-goes-unnoticed.md) | the loss of the last segments before a forced recovery went unnoticed |
 | [resumed-export-has-todays-balances](bug-resumed-export-has-todays-balances.md) | an export that was resumed after an upgrade had the present balances |
