@@ -438,6 +438,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [audit-stops-at-an-account-that-was-given-up](bug-audit-stops-at-an-account-that-was-given-up.md) | an audit failed at an account that a forced recovery had given up |
 | [audit-looks-for-gateways-only-once](bug-audit-looks-for-gateways-only-once.md) | an audit with an old file looked for gateways only once |
 | [init-overwrites-a-secret](bug-init-overwrites-a-secret.md) | a new cluster's admin secret replaced that of an earlier one |
+| [reconcile-skips-a-row-after-a-carriage-return](bug-reconcile-skips-a-row-after-a-carriage-return.md) | a reconciliation skipped a payment after a lone carriage return |
 | [damaged-end-is-never-cured](bug-damaged-end-is-never-cured.md) | a damaged record of the archive's end failed every verification |
 | [lost-end-of-an-era-goes-unnoticed](bug-lost-end-of-an-era-goes-unnoticed.md) | the loss of the last segments before a forced recovery went unnoticed |
 | [resumed-export-has-todays-balances](bug-resumed-export-has-todays-balances.md) | an export that was resumed after an upgrade had the present balances |

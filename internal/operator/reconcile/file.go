@@ -123,7 +123,7 @@ func (l Layout) read(file io.Reader, visit func(payment) error) error {
 		return err
 	}
 	in.Discard(h.offset)
-	limited := &io.LimitedReader{R: in}
+	limited := &io.LimitedReader{R: &lineEndCheck{in: in, header: h}}
 	rows, shifts := newReader(limited, h.separator), shiftCheck{header: h, style: l.AmountStyle}
 	splits := newSplitCheck(h, l)
 	for {

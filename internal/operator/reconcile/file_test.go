@@ -180,3 +180,21 @@ func TestAnUnquotedThousandsCommaDoesNotCutAnAmountShort(t *testing.T) {
 		t.Errorf("a whole row gave %q", got)
 	}
 }
+
+func TestACarriageReturnHidesNoPayment(t *testing.T) {
+	for rows, want := range map[string]string{
+		"a,1,x\rz,9,y\n":       "line 2: it has a carriage return",
+		"a, 1, x\rz, 9, y\n":   "line 2: it has a carriage return",
+		"a,1,\"x\rz\",9,y\n":   "a=1",
+		"a,1,\"x\rz\n\",9,y\n": "a=1",
+		"a,1\r,x\r\r\n":        "a=1",
+		"a,1,\rz,9,y\n":        "line 2: it has a carriage return",
+	} {
+		if got := readAll("id,amount,n,m,o\n"+rows, AmountStyle{}); !strings.HasPrefix(got, want) {
+			t.Errorf("%q gave %q, want %q", rows, got, want)
+		}
+	}
+	if got := readAll("note,id,amount,m,o\n,a,1\r,z,9\n", AmountStyle{}); !strings.Contains(got, "carriage return") {
+		t.Errorf("a row that begins with an empty cell gave %q", got)
+	}
+}

@@ -54,7 +54,7 @@ func (c *shiftCheck) splitsNumber(cells []string, column int) bool {
 		return false
 	}
 	style := c.style
-	if style.Decimals <= 0 && !isBareNumber(cells[c.amount+1]) { // among whole amounts, "1250,2 coffees" has no decimal comma
+	if style.Decimals < 0 && !isBareNumber(cells[c.amount+1]) { // among minor units, "1250,2 coffees" has no decimal comma
 		style.DecimalMark = "."
 	}
 	for first := column; first <= c.amount; first++ {

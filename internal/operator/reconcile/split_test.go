@@ -33,6 +33,9 @@ func TestEveryCheckSeesAnAmountWhateverFollowsIt(t *testing.T) {
 			}
 		}
 	}
+	if got := readAll("id,amount,note\na,12,50 Kč,\n", AmountStyle{}); !strings.Contains(got, "must be in quotes") {
+		t.Errorf("a decimal comma gave %q", got)
+	}
 }
 
 func TestANoteThatCannotContinueTheAmountMayBeginWithANumber(t *testing.T) {
@@ -41,7 +44,7 @@ func TestANoteThatCannotContinueTheAmountMayBeginWithANumber(t *testing.T) {
 		"day,id,amount,note\n2027-01-08,a,12.50,2 coffees,\n": 2,
 		"id,name,amount,note\na,Ann,\"12,50\",2 coffees,\n":   2,
 		"id;amount;note\na;12,50;345 Main Street;\n":          2,
-		"id,amount,note\na,1250,7-Eleven,\n":                  0,
+		"id,amount,note\na,1250,7-Eleven,\n":                  -1,
 		"id,amount,note\na,1250,345 Main Street\nb,5\n":       -1,
 	} {
 		if got := readAll(text, AmountStyle{Decimals: decimals}); !strings.HasPrefix(got, "a=1250") {
