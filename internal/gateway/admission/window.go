@@ -11,7 +11,7 @@ const (
 	// They come down while clients are timing out.
 	ReadDelayTarget, WriteDelayTarget = 100 * time.Millisecond, 150 * time.Millisecond
 	// The ceiling of a window lies between these.
-	leastCeiling, mostCeiling = 512, 64 << 10
+	leastCeiling, mostCeiling = 8 << 10, 64 << 10
 	// minPeriod is the shortest time between two changes of a window.
 	minPeriod     = 50 * time.Millisecond
 	periodsInVain = 2
