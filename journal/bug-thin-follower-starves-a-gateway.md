@@ -9,7 +9,7 @@ A client of another entry point waited 3.9 s, so status rightly calls the cluste
 
 **Cause.** The leader slows writes to what that voter's link carries, on purpose. The gateway's window counts commands, and starts at 8,192. It shrinks only once answers are late, and by then all 3 MB are in the stream, which runs in order.
 
-**The attempt that lost.** Commit 5a40441e lowered that start to 512. On real processes the gap fell from 24 s to 6.5 s in one run, which confirms the cause. But `TestFloorsDoNotPushEachOtherUp` and `TestWindowsThatShareALeaderKeepItsQueueShortAndStarveNoShard` failed. Values of 2 KB would also bring the bug back.
+**The attempt that lost.** Commit c56555a3 lowered that start to 512. On real processes the gap fell from 24 s to 6.5 s in one run, which confirms the cause. But `TestFloorsDoNotPushEachOtherUp` and `TestWindowsThatShareALeaderKeepItsQueueShortAndStarveNoShard` failed. Values of 2 KB would also bring the bug back.
 
 **What is left to try.** The window could also bound the bytes under way, by what was answered in the last second or about 512 KiB. There was no time to build that and test it under overload and failover.
 
