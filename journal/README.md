@@ -298,7 +298,8 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [readdress-stops-the-right-copy](bug-readdress-stops-the-right-copy.md) | a party to a dispute could be moved onto an empty folder |
 | [two-readdresses-stop-writes](bug-two-readdresses-stop-writes.md) | the leader counted on a process that it had just moved |
 | [damaged-long-value-stalls-the-start](bug-damaged-long-value-stalls-the-start.md) | Pebble searched a damaged block for a flipped bit, for a minute |
-| [return-at-the-peak](bug-return-at-the-peak.md) | a copy that grew while it waited, six other faults of a return, and why it is still too slow |
+| [return-at-the-peak](bug-return-at-the-peak.md) | a copy that grew while it waited, a source whose reads had no time left, and what a catch-up costs |
+| [backlog-looks-like-a-short-timeout](bug-backlog-looks-like-a-short-timeout.md) | a timeout of a second was read as a fifth of that, and one gateway refused its clients for minutes |
 | [windows-starve-a-gateway](bug-windows-starve-a-gateway.md) | windows that shared a leader swung, took a queue for the floor, and gave their share away |
 | [waiting-replies-eat-memory](bug-waiting-replies-eat-memory.md) | replies behind an unanswered command passed the limit on memory |
 | [connections-eat-memory](bug-connections-eat-memory.md) | what each connection kept, and garbage, took a gateway to 4.6 GiB |

@@ -22,7 +22,7 @@ half a million reads a second each, and after a failover any other two must. All
 - *A Go map.* Twenty million entries for the collector to walk, and no hard bound. Not built.
 - *A table behind the window, mirroring Pebble.* Each read would first try eight layers. Not built.
 - *A table in front of the window.* Chosen: [internal/store/cache](../internal/store/cache). It lies outside Go's heap, in buckets
-  of 512 bytes that hold up to 20 records.
+  of 512 bytes that hold up to 20 records. They were [later made four times as large](bug-return-at-the-peak.md#a-third-attempt-the-sources-reads).
 
 It has one version of each record, and reads name a position. So a bucket remembers the index of its last write, and a reader from
 before that goes the old way, through the layers. A second index, of the last write that the bucket may have lost, tells whether a value

@@ -78,9 +78,9 @@ Two builds again ran alternately at full size. They had the redo log always on, 
 
 So the left column is no clear gain over the first attempt. We kept it, since each change removes measured work. The right column, commit `38d2efec`, lost: it gains a site, but makes far more payments late.
 
-## What is known now
+## What we knew then
 
-The machine is simply full. All processes together use 26 to 28 of its 32 cores, and the gateways and the load get less as the stores take more. On the smaller run, one store's catch-up costs about 75 core-seconds:
+The machine is full. All processes together use 26 to 28 of its 32 cores, and the gateways and the load get less as the stores take more. On the smaller run, one store's catch-up costs about 75 core-seconds:
 
 | | core-seconds |
 |---|---|
@@ -91,8 +91,46 @@ The machine is simply full. All processes together use 26 to 28 of its 32 cores,
 
 A store that waits for its turn also spends half a core on following the log. Most of a walk is Pebble's merging, since 12 to 18 sorted runs hold several versions of each account. The same runs make a read that misses the cache cost 25 to 60 µs.
 
-We estimate that the catch-up must cost about half as much. Three things have not been tried:
+We estimated that the catch-up must cost about half as much.
 
-- filling the cache from the comparison. `TestACatchUpReadsEachAccountOnlyOnce` shows the second reading, and is expected to fail;
-- letting a store that waits for its turn not follow the log yet;
-- finding out why the stores need up to 18 cores before any fault. It may be the compactions after the accounts are opened.
+## A third attempt: the source's reads
+
+**We were wrong to blame the late requests on the cores alone.** In every dump of a source's goroutines all eight workers for reads were occupied, though they used only 1.7 cores.
+
+| fault | evidence | change | test |
+|---|---|---|---|
+| One read in twenty missed the cache, and cost about 60 µs. Half were values of 256 bytes, which no bucket could hold. The rest were accounts whose buckets had overflowed by chance | 1.4 of a source's 3.8 cores. In a model of the load 7.8% missed, and now 0.3% | Buckets have 2 KiB instead of 512 bytes. A record of up to 448 bytes enters when it is read | `TestReadsAtThePeakHardlyEverMiss` |
+| A copy held the write-back table's one lock while it went through a shard. The writer waited for that, and all reads behind the writer | A third of the workers in the dumps | Each shard has its own lock | `TestAReaderOfOneShardHoldsUpNoOther` |
+| One gateway starved itself | [Its own entry](bug-backlog-looks-like-a-short-timeout.md) | | |
+
+Both tests fail without their changes. In `BenchmarkCache`, a read or a write costs the same as before while the accounts fit. If only a third of them fit, a write costs 610 ns instead of 520.
+
+| three runs each, at full size | these changes | and the shorter rests of `38d2efec` |
+|---|---|---|
+| sites that voted after 150 s | 2, 2, 2 | 2, 2, 2 |
+| seconds until the first site's first store served | 71, 64, 60 | 61, 63, 81 |
+| writes that waited over 2 s during the return | 0, 0, 0 | 21,241, 0, 1,375,375 |
+| and afterwards, mostly at the last loss | 0, 782,359, 0 | 9,911, 0, 1,277,875 |
+| millions of reads that waited over 2 s during the return | 0, 0.1, 0 | 1.3, 0.1, 0.9 |
+| requests that were never sent | 0, 0, 0 | 0, 0, 165,133 |
+
+So the clients were now served, but the copies were no faster: the freed cores went to the reads that had been dropped before. The shorter rests lost again.
+
+## A fourth attempt: the catch-up's cost
+
+We profiled five sites of one store each, with half of the accounts and half of the load, so that each store had its full share.
+
+| fault | evidence, in core-seconds for each 25 s | change | test |
+|---|---|---|---|
+| While a store waited or copied, each write of the log left a second record in Pebble, so that no older chunk would replace it | A waiting store's flushes took 1.6 to 3.2, and afterwards 0.6 to 1.5 | One list for each partition and write-back, in format 8. Only a chunk that is older than a list expands it | `TestWritesDuringACatchUpCostPebbleNoSecondRecordEach`, `TestAListedWriteWinsOverEveryOlderChunk` |
+| The receiver read every account a second time, for its cache | 4.6, and afterwards 3.0 for over half as many accounts again | The comparison fills the cache | `TestAccountsAreReadAgainOnlyIfTheComparisonLeftAGap`, `TestACatchUpCachesExactlyTheAccountsThatExist` |
+| During the first copy the machine had about three cores to spare | The source's streams rested for 70% of the time in which they had work | A busy source may use half of its cores, and not a quarter | none |
+
+Each test fails without its change, or with a planted mistake. Our first test of the cache passed with stale balances in it, since one large record made the store read everything again.
+
+**What it cost.** A chunk that is as new as the log's write now replaces that record. So a source that is silently wrong about such a record passes it on, as it always did for the others, until the scrub finds it.
+
+**Tried and not kept.**
+
+- Blocks of 16 KiB in level 0, commit `49549d7a`, would save some of the reading. But a bad block then loses more, and two tests of damaged tables failed.
+- To mark no write until a partition's copy begins would be simpler than the lists. We did not build it, since an old copy that is the last one left could then no longer be used.
