@@ -13,7 +13,7 @@
 //	a read                  view, read, cached, holds, prefetch, scan
 //	special reads           accounts, postings, preload
 //	what is due             expiry
-//	which partitions        partitions, ingest, arrival, inherit, history, cleanup
+//	which partitions        partitions, ingest, arrival, inherit, written, compared, history, cleanup
 //	Pebble and the disk     pebble, freespace
 //	damage                  fault, verify, salvage
 //	checkpoints, recovery   link, realign
