@@ -50,3 +50,8 @@ type StoreRemains struct {
 
 // MissedRecovery is in the refusal of a log that a later era shuts out.
 const MissedRecovery = "know of a forced recovery"
+
+// IsBeforeEra reports whether the log's layout is from before the era of that number.
+func (s Status) IsBeforeEra(number uint64) bool {
+	return number != 0 && s.Layout < uint64(recovery.Era{Number: number}.FirstTerm())
+}

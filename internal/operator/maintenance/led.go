@@ -20,8 +20,8 @@ import (
 // Invariant: every log and gateway that a recovery counts as running has said itself that it knows of no leader,
 // both in the survey and after the operator has agreed. Its silence never stands for that.
 //
-// The old voters can elect a leader after an interrupted recovery has fenced the gateways. If that leader says itself that it
-// takes no write for this reason, the command may suspend the voters. It gives no order until it is run again without a leader.
+// The old voters can elect a leader after an interrupted recovery has fenced the gateways. If that leader says itself that it takes no
+// write, for this reason or for want of a quorum, the command may suspend the voters. It gives no order until it is run again without a leader.
 
 // leadReports is what logs and gateways say of the lead.
 type leadReports struct {
@@ -51,6 +51,8 @@ func (said leadReports) refuseIfLed() error {
 		}
 		if status.Voting.Leading && !status.Writable && len(status.Voters) == 1 {
 			hint = ". If it refuses writes for good, because its log does not reach back to a store, stop the witnesses, restart that log, and run this again"
+		} else if status.Writable && said.gatewaysShun(status) {
+			hint = ". It has a quorum, but an unfinished recovery has fenced gateways: give that up with --abandon, or else restart every log and run this again"
 		}
 	}
 	if leader != "" {
@@ -69,12 +71,25 @@ func (said leadReports) fencedLeader() (fenced cluster.Process) {
 		if named = append(named, status.Leader); status.Voting.Leading {
 			named = append(named, status.Site)
 		}
-		if status.Voting.Leading && !status.Writable && strings.Contains(status.Refusal, logapi.MissedRecovery) {
+		// Only a log that has restarted heeds a gateway's fence. One that has not sees just that those who do confirm nothing.
+		shutOut := strings.Contains(status.Refusal, logapi.MissedRecovery) || status.Voting.Refusal != "" && said.gatewaysShun(status)
+		if status.Voting.Leading && !status.Writable && shutOut {
 			fenced = log
 		}
 	}
 	if fenced == "" || slices.ContainsFunc(named, func(site string) bool { return site != "" && site != fenced.Place() }) {
 		return ""
+	}
+	return fenced
+}
+
+// gatewaysShun reports whether some gateway is fenced for a later era than a log's, and none takes writes.
+func (said leadReports) gatewaysShun(log logapi.Status) (fenced bool) {
+	for _, gateway := range said.gateways {
+		if gateway.Writable {
+			return false
+		}
+		fenced = fenced || log.IsBeforeEra(gateway.Era)
 	}
 	return fenced
 }

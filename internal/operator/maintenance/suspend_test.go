@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"holdout/internal/api/gatewayapi"
 	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
 	"holdout/internal/format"
@@ -137,4 +138,39 @@ func TestARecoveryCanBeFinishedBesideALeaderThatItsFenceKeepsFromWriting(t *test
 			t.Fatal(err)
 		}
 	})
+}
+
+// The leader has not restarted, so it does not heed the fence. Its followers do, and confirm nothing.
+func TestARecoveryCanBeFinishedBesideALeaderThatMissedTheFence(t *testing.T) {
+	const noQuorum = "no quorum of the voters has confirmed that ash still leads"
+	fenced := gatewayapi.Status{Era: 1}
+	for name, c := range map[string]struct {
+		refusal, unconfirmed string
+		den, nyc             gatewayapi.Status
+		want                 string
+		suspended            []cluster.Process
+	}{
+		"every gateway is fenced":         {noQuorum, noQuorum, fenced, fenced, "run this again to finish", fakeVoters},
+		"one gateway is fenced":           {noQuorum, noQuorum, fenced, gatewayapi.Status{Leader: "ash"}, "run this again to finish", fakeVoters},
+		"no gateway is fenced":            {refusal: noQuorum, unconfirmed: noQuorum, want: "ash leads"},
+		"a gateway takes writes":          {noQuorum, noQuorum, fenced, gatewayapi.Status{Leader: "ash", Writable: true}, "ash leads", nil},
+		"a gateway hears another leader":  {noQuorum, noQuorum, fenced, gatewayapi.Status{Leader: "sea"}, "leads, so there is nothing", nil},
+		"the leader has only a full disk": {"its disk is full", "", fenced, fenced, "ash leads", nil},
+		"the leader could write":          {"", "", fenced, fenced, "--abandon", nil},
+	} {
+		t.Run(name, simtest.Subtest(func(t *testing.T) {
+			f := newFakeCluster(t)
+			f.change("ash/log", func(p *fakeProcess) { f.leader, p.refusal, p.unconfirmed = "ash", c.refusal, c.unconfirmed })
+			f.change("den/gateway", func(p *fakeProcess) { p.says = &c.den })
+			f.change("nyc/gateway", func(p *fakeProcess) { p.says = &c.nyc })
+			r, err := planRecovery(t.Context(), f.Client, Choice{Site: "ash"})
+			if err == nil {
+				_, err = r.Force(t.Context())
+			}
+			if wantError(t, err, c.want); slices.Contains(f.ordersSoFar(), "ash/log found") {
+				t.Error("ash was given an order while it led")
+			}
+			f.wantSuspended(t, c.suspended...)
+		}))
+	}
 }
