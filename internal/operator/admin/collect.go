@@ -49,19 +49,19 @@ func AskPatiently(ctx context.Context, client *adminrpc.Client, p cluster.Proces
 
 // answers is what the processes said in one collection.
 type answers struct {
-	up       map[cluster.Process]bool
-	logs     map[string]*logapi.Status // by site
-	stores   map[cluster.Process]*storeapi.Status
-	gateways map[cluster.Process]*gatewayapi.Status
-	running  map[cluster.Process]Running
-	keys     map[cluster.Process]*certs.Status   // of those that have any
-	denials  map[cluster.Process]error           // by those that run, but would not answer this asker
-	ailments map[cluster.Process]string          // why a log or a store that is up has no data to serve
-	markers  map[cluster.Process]logpos.Position // of the witnesses
-	ended    map[cluster.Process]bool            // their machines refuse the connection
-	late     map[cluster.Role]bool               // the time ran out for a process of these roles
+	up        map[cluster.Process]bool
+	logs      map[string]*logapi.Status // by site
+	stores    map[cluster.Process]*storeapi.Status
+	gateways  map[cluster.Process]*gatewayapi.Status
+	running   map[cluster.Process]Running
+	keys      map[cluster.Process]*certs.Status   // of those that have any
+	denials   map[cluster.Process]error           // by those that run, but would not answer this asker
+	ailments  map[cluster.Process]string          // why a log or a store that is up has no data to serve
+	markers   map[cluster.Process]logpos.Position // of the witnesses
+	ended     map[cluster.Process]bool            // their machines refuse the connection
+	late      map[cluster.Role]bool               // the time ran out for a process of these roles
+	suspended []cluster.Process                   // the logs and witnesses that wait for a forced recovery
 
-	suspended    bool   // some log or witness waits for a forced recovery
 	unconfirmed  bool   // a gateway claims to write through a silent log, and could not be asked again in time
 	hiddenLeader string // a site whose log has not answered, although a gateway goes on writing through it
 }
@@ -222,14 +222,18 @@ func (a *answers) add(p cluster.Process, answer any) {
 	switch answer := answer.(type) {
 	case *logapi.Status:
 		a.logs[p.Place()], a.ailments[p] = answer, answer.Damage
-		a.suspended = a.suspended || answer.Suspended
+		if answer.Suspended {
+			a.suspended = append(a.suspended, p)
+		}
 	case *storeapi.Status:
 		a.stores[p], a.ailments[p] = answer, answer.Problem
 	case *gatewayapi.Status:
 		a.gateways[p] = answer
 	case *witnessapi.Status:
 		a.markers[p] = answer.Voting.Marker
-		a.suspended = a.suspended || answer.Suspended
+		if answer.Suspended {
+			a.suspended = append(a.suspended, p)
+		}
 	}
 }
 

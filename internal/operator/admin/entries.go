@@ -7,7 +7,6 @@ import (
 	"holdout/internal/api/gatewayapi"
 	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
-	"holdout/internal/voting/recovery"
 )
 
 // EntryStatus describes one entry point.
@@ -114,7 +113,7 @@ func (a answers) writesThroughUnseenLeader(g *gatewayapi.Status, view *logapi.St
 // awaitsRecovery reports a gateway that was fenced for an era which no log in reach has entered.
 func (a answers) awaitsRecovery(g *gatewayapi.Status) bool {
 	for _, log := range a.logs {
-		if log.Layout >= uint64(recovery.Era{Number: g.Era}.FirstTerm()) {
+		if !log.IsBeforeEra(g.Era) {
 			return false
 		}
 	}

@@ -2,8 +2,11 @@ package admin
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
+	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
 	"holdout/internal/net/bandwidth"
 )
@@ -11,7 +14,7 @@ import (
 // LinkState is what the probes of the voting protocol find of a link.
 type LinkState string
 
-// Nothing can be said of a link while the log or the witness at one end is down.
+// Nothing can be said of a link while the log or the witness at one end is down, or may be fenced by a forced recovery.
 const (
 	LinkUp      LinkState = "up"
 	LinkCut     LinkState = "cut"
@@ -48,11 +51,11 @@ func (a answers) links(c *cluster.Cluster) []Link {
 	links, places := []Link{}, c.Places()
 	for i, site := range c.Sites {
 		for _, peer := range places[i+1:] {
-			link := Link{Site: site.Name, Peer: peer, State: LinkUnknown}
+			link, other := Link{Site: site.Name, Peer: peer, State: LinkUnknown}, c.VoterAt(c.HostOf(peer))
 			switch trip, heard := a.roundTrip(site.Name, peer); {
 			case heard:
 				link.State, link.RoundTrip = LinkUp, trip
-			case a.logs[site.Name] != nil && a.up[c.VoterAt(c.HostOf(peer))]:
+			case a.logs[site.Name] != nil && a.up[other] && !a.mayBeFenced(cluster.LogAt(site.Name)) && !a.mayBeFenced(other):
 				link.State = LinkCut
 			}
 			if log := a.logs[site.Name]; log != nil {
@@ -67,6 +70,18 @@ func (a answers) links(c *cluster.Cluster) []Link {
 		}
 	}
 	return links
+}
+
+// mayBeFenced reports whether a forced recovery may keep a log or a witness from answering probes, however sound its links are.
+// A log says when it heeds another's fence. A witness does not, so any fenced gateway counts.
+func (a answers) mayBeFenced(host cluster.Process) bool {
+	if slices.Contains(a.suspended, host) {
+		return true
+	}
+	if log := a.logs[host.Place()]; log != nil {
+		return strings.Contains(log.Refusal, logapi.MissedRecovery)
+	}
+	return slices.ContainsFunc(slices.Collect(maps.Values(a.gateways)), a.awaitsRecovery)
 }
 
 // roundTrip takes either end's word, since a probe has crossed the link both ways.

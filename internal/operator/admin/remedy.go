@@ -24,9 +24,9 @@ func (a answers) remedy(s Status, view *logapi.Status) string {
 			"If it has run before, format nothing, and see whether its disks are mounted."
 	}
 	var steps []string
-	if a.suspended || slices.ContainsFunc(slices.Collect(maps.Values(a.gateways)), a.awaitsRecovery) {
+	if a.suspended != nil || slices.ContainsFunc(slices.Collect(maps.Values(a.gateways)), a.awaitsRecovery) {
 		steps = append(steps, "A forced recovery is unfinished, or its site is down: start that, run `holdout recover` again, or give it up with `holdout recover --abandon`.")
-	} else if strings.Contains(view.Refusal, logapi.MissedRecovery) { // such hosts ignore each other, which looks like a cut
+	} else if strings.Contains(view.Refusal, logapi.MissedRecovery) {
 		return "A forced recovery has shut the old voters out. Start a site that has heard of it, or run `holdout recover` again, with --abandon if it never began."
 	}
 	if silent := slices.DeleteFunc(s.needed(view), func(p cluster.Process) bool { return a.up[p] || a.denies(p) }); len(silent) > 0 {
@@ -35,7 +35,7 @@ func (a answers) remedy(s Status, view *logapi.Status) string {
 	if denying := slices.DeleteFunc(s.needed(view), func(p cluster.Process) bool { return !a.denies(p) }); len(denying) > 0 {
 		steps = append(steps, "Copy the latest keys and users to "+andProcesses(s.cluster, denying)+".")
 	}
-	if cut := s.cutLinks(); cut != nil && !a.suspended { // which looks like a cut
+	if cut := s.cutLinks(); cut != nil {
 		steps = append(steps, "Mend the network: "+and(cut)+".")
 	}
 	if stranded := a.strandedStores(s); stranded != nil {
