@@ -24,6 +24,6 @@ Such stores get no vote in a dispute that is still undecided.
 **Fix.** From format 8 on every report lists them, and a decision suspects a store that has one. A store whose present copy is trusted also deletes the checkpoints that have an earlier one.
 We could have suspected every store, as `--trust` does, which needs no format. But each would then count as repaired, and [its old disk images](bug-losing-copy-returns-after-rebuild-after.md) would be useless after a repair anywhere.
 
-**Cost.** A finding stays `repairing` until every store that lacks the partition has deleted its previous database. A site that deletes such checkpoints cannot be recovered from its stores until its absent store is back. Each report looks at the labels of the checkpoints, in memory.
+**Cost.** A finding stays `repairing` until every store that lacks the partition has deleted its previous database, or [left it to an operator](bug-kept-previous-database-holds-up-a-repair.md). A site that deletes such checkpoints cannot be recovered from its stores until its absent store is back. Each report looks at the labels of the checkpoints, in memory.
 
 **Tests.** `TestADecisionBarsAWrongCopyThatALiveStoreKeepsOnlyInACheckpoint` fails without the fix. `TestAStoreThatNobodySuspectsReportsWhatItsPreviousDatabaseHas` covers the other kind of remnant.

@@ -272,31 +272,37 @@ func TestACopyCanProveTheHistoryFromBeforeItWasMade(t *testing.T) {
 func TestThePreviousDatabaseIsDeletedIfOnlyTheLogRemembersItsTerm(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		r := newRig(t)
-		r.cluster.Format = format.Second
-		r.BeginTerm(3, 0x33)
-		r.Churn(20)
-		first, s := r.startSite("two"), r.startSite("one")[0]
-		disk := s.crashAfterFlush()
-		r.BeginTerm(4, 0x44)
-		r.Churn(5)
-		r.trim("three")
-		copies := r.startSite("three")
-		for _, source := range first {
-			source.crash()
-		}
-		r.cluster = r.cluster.Clone()
-		r.cluster.Format = format.Fourth
-		r.place(s.self, s.owned(), copies...)
-		r.trim("one")
-		s = s.restartOn(disk)
-		s.expectAll()
-		time.Sleep(longEnoughToDelete)
-		if !s.Dir.HasPrevious() {
-			t.Fatal("it is deleted without proof")
-		}
+		s, _ := r.rebuildWithoutLineage(t)
 		s.log.remembers.Store(true)
 		r.eventually("the previous database is deleted", func() bool { return !s.Dir.HasPrevious() })
 	})
+}
+
+// rebuildWithoutLineage leaves a store with a previous database whose term nobody remembers.
+func (r *rig) rebuildWithoutLineage(t *testing.T) (s *running, copies []*running) {
+	r.cluster.Format = format.Second
+	r.BeginTerm(3, 0x33)
+	r.Churn(20)
+	first, s := r.startSite("two"), r.startSite("one")[0]
+	disk := s.crashAfterFlush()
+	r.BeginTerm(4, 0x44)
+	r.Churn(5)
+	r.trim("three")
+	copies = r.startSite("three")
+	for _, source := range first {
+		source.crash()
+	}
+	r.cluster = r.cluster.Clone()
+	r.cluster.Format = format.Fourth
+	r.place(s.self, s.owned(), copies...)
+	r.trim("one")
+	s = s.restartOn(disk)
+	s.expectAll()
+	time.Sleep(longEnoughToDelete)
+	if !s.Dir.HasPrevious() {
+		t.Fatal("it is deleted without proof")
+	}
+	return s, copies
 }
 
 // The only source of a rebuild dies. A previous database has the partitions too, but from before the rebuild began.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"holdout/internal/lab/simtest"
 	"holdout/internal/store/checkpoint"
 	"holdout/internal/store/db"
+	"holdout/internal/store/storedir"
 	"holdout/internal/wire"
 )
 
@@ -88,6 +90,36 @@ func TestAStoreThatNobodySuspectsReportsWhatItsPreviousDatabaseHas(t *testing.T)
 		s, _, _ := r.rebuildKeepingPrevious()
 		if report := s.report(); report.Feed.Has(255) || !report.Remnants.Has(255) {
 			t.Errorf("it follows %v, and reports remnants of %v", report.Feed, report.Remnants)
+		}
+	})
+}
+
+func TestAPreviousDatabaseOfUnknownHistoryDoesNotHoldUpARepairForEver(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		r := newRig(t)
+		s, copies := r.rebuildWithoutLineage(t)
+		r.cluster = r.cluster.Clone()
+		r.cluster.SetRuling(0, decided(copies[0].self, s.self))
+		r.place(s.self, s.owned(), append(copies, s)...)
+		r.eventually("it gives the digest that ends the ruling", func() bool {
+			_, err := s.digest(t.Context(), &wire.Digest{At: r.Last(), Partitions: db.Only(0)})
+			return err == nil && !s.Dir.HasPrevious()
+		})
+		names, err := s.Dir.Files.List(s.Dir.Root)
+		if !slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, storedir.LostPreviousSuffix) }) {
+			t.Errorf("it was deleted without proof: the folder has %v (%v)", names, err)
+		}
+	})
+}
+
+func TestALoserKeepsAPreviousDatabaseThatMayHaveTheLastCopyOfAPartition(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		r := newRig(t)
+		r.cluster.SetRuling(0, decided("two/store-0", "one/store-0"))
+		s, _, _ := r.rebuildKeepingPrevious()
+		time.Sleep(longEnoughToDelete)
+		if _, offered := s.databases.Orphans(); !s.Dir.HasPrevious() || !offered.Has(255) {
+			t.Errorf("it offers only %v from a previous database", offered)
 		}
 	})
 }

@@ -125,6 +125,9 @@ func (a *Repairer) deletePrevious(d *db.DB, successors []storedir.Successor) err
 		w.contents = nil
 		return diskFailure(err)
 	}
+	if w.warned && a.inService && a.holdsUpRepair(successors) { // not at the first look, when the log may not have answered yet
+		return a.leavePreviousToOperator("nothing shows whether it is of this history, and it may have a copy that the scrub has found wrong")
+	}
 	if !w.warned {
 		w.warned = true
 		a.Log.Warn("keeping the previous database until other stores prove that they have its partitions", "partitions", orphans, "position", w.contents.At)
@@ -141,6 +144,19 @@ func (a *Repairer) deletePrevious(d *db.DB, successors []storedir.Successor) err
 	}
 	a.openFallback(d)
 	return nil
+}
+
+// holdsUpRepair reports whether a ruling waits for the previous database to go, while all its partitions are in stores
+// that have come as far. Only the proof of one history is missing then. That may never come, and either answer would end its use.
+func (a *Repairer) holdsUpRepair(successors []storedir.Successor) bool {
+	old := a.previous.contents
+	needed := old.Partitions
+	for _, next := range successors {
+		if end := next.History.End; end.Index >= old.At.Index && end.Term >= old.At.Term {
+			needed = needed.Without(next.Partitions)
+		}
+	}
+	return needed.Len() == 0 && a.layout.Current().DecidedAgainst(a.self).Len() > 0
 }
 
 func (a *Repairer) leavePreviousToOperator(why string) error {
