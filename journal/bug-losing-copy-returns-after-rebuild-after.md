@@ -59,7 +59,7 @@ The store now has [one rule](../internal/store/repair/oldimage.go) for such a da
 So it takes both. The log tells even if it has been trimmed past the repair, which is the usual case with an old image. A repair that a forced recovery has undone counts in neither.
 
 **Cost.** Such a store makes a whole copy where it made a catch-up, and a rebuild whose only source is such an image waits. The log's message has one more field, from format 8 on. It is absent once the store has flushed past the repair.
-`holdout recover` still accepts an image, like a backup from that time, since an operator turns to it only when nothing else is left.
+`holdout recover` still accepts an image whose log is lost, like a backup from that time, since an operator turns to it only when nothing else is left. Beside a log that has every entry, the image is [replaced by a replay](bug-site-image.md).
 
 The test above, `TestAnImageFromBeforeARepairInheritsNothingOnItsLogsWord` and `TestNoStoreCopiesFromAnImageFromBeforeARepair` fail without the rule. `TestAStoreThatARecoveryTookBackBeforeItsRepairIsCopiedFrom` shows that it does not strand a recovery.
 

@@ -84,9 +84,9 @@ func (f *feed) next(now voting.Time, released logpos.Index) (*wire.Apply, error)
 		// gone, it begins where its peers are, and spares the log reading it all.
 		apply.Base = max(apply.Base, released)
 	} else if f.report.Needs > 1 && f.mayPredateRepair(released) {
-		// Told that the entries are gone, it copies everything from peers. A damaged database reports no
-		// flush. It is told the true base, since its store may have to begin again from the first entry.
-		apply.Base = f.repaired.Index
+		// Told that the entries are gone, it copies everything from peers, or else begins again from the first entry.
+		// A damaged database reports no flush, and is not judged until it has been mended.
+		apply.Base, apply.TrueBase = f.repaired.Index, apply.Base
 	} else if prev, known := f.logAt(f.sent.Index, released); f.heard && known && !f.contradicts(prev) {
 		apply.Prev = prev // if the store is of a history that a recovery gave up, this is how it finds out
 		if f.leadsTo(prev, f.report.Previous) {

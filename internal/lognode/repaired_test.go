@@ -74,7 +74,8 @@ func (r *rig) scrubAll() scrubapi.Pass {
 }
 
 // putBackImage has a wrong record repaired, and then starts its store on the disk from before. It reports if the record is back.
-func putBackImage(t *testing.T, candidate func(n int) engine.Effect) error {
+// The absent stores are down until the store serves again.
+func putBackImage(t *testing.T, candidate func(n int) engine.Effect, absent ...cluster.Process) error {
 	const spoiled = "dal/store-0"
 	r := newRigWith(t, func(*cluster.Cluster) {}, "ash", "chi", "dal")
 	r.start(r.cluster.Processes()...)
@@ -97,10 +98,18 @@ func putBackImage(t *testing.T, candidate func(n int) engine.Effect) error {
 	})
 	t.Logf("the first pass found %d differences", pass.Differing)
 
-	r.stop(spoiled)
+	before, _ := r.logs["dal/log"].stores.last(spoiled)
+	r.stop(append(absent, spoiled)...)
 	check(os.RemoveAll(folder))
 	check(os.Rename(image, folder))
 	r.start(spoiled)
+	if len(absent) > 0 {
+		r.await("it has replayed its log", func() bool {
+			report, _ := r.logs["dal/log"].stores.last(spoiled)
+			return report.Start != before.Start && report.Serving && report.Applied.Index >= before.Applied.Index
+		})
+		r.start(absent...)
+	}
 	if pass = r.scrubAll(); pass.Differing != 0 || pass.Copies != 3*cluster.Partitions {
 		return fmt.Errorf("it serves its wrong copy again: %+v", pass)
 	}
@@ -120,6 +129,15 @@ func TestADiskImageFromBeforeARepairDoesNotServeASurplusID(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		id := func(n int) engine.Effect { return storetest.LastIDEffect(1, time.Hour, fmt.Sprint("RELEASE hold", n)) }
 		if err := putBackImage(t, id); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestADiskImageFromBeforeARepairIsReplacedFromAWholeLogWithoutAPeer(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		record := func(n int) engine.Effect { return engine.Effect{Key: storetest.Universe[n], Value: []byte("wrong")} }
+		if err := putBackImage(t, record, "ash/store-0", "chi/store-0"); err != nil {
 			t.Error(err)
 		}
 	})

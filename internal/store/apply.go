@@ -128,6 +128,7 @@ func (a *applier) follow(ctx context.Context, m *wire.Apply) (advanced bool) {
 	}
 	a.refusing = a.refusing && len(m.Entries) == 0
 	a.repairer.HearLog(m.Base, m.Prev)
+	a.repairer.HearTrueBase(m.TrueBase)
 	a.repairer.HearPassed(m.Passed, m.Prev)
 	a.databases.HearOfRepair(m.Repaired)
 	d := a.databases.Current()
@@ -137,7 +138,7 @@ func (a *applier) follow(ctx context.Context, m *wire.Apply) (advanced bool) {
 	d.AwaitFlushOf(max(m.Base, m.Unwanted))
 	before := d.Applied().Index
 	if m.Base > max(before, db.Genesis) {
-		a.strand(repair.Stranded{At: before, Base: m.Base})
+		a.strand(repair.Stranded{At: before, Base: m.Base, OldImage: m.TrueBase != 0})
 		return false
 	}
 	a.databases.Unobstruct()

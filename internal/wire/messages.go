@@ -288,6 +288,8 @@ type Apply struct {
 	Passed logpos.Position
 	// Repaired is the store's last repair, if its report is from before that. See cluster.Store.Repaired. Since format.Fourth.
 	Repaired logpos.Index
+	// TrueBase is the log's own base, if Base is the repair's index to keep such a database from going on. Since format.Fourth.
+	TrueBase logpos.Index
 }
 
 func (m *Apply) fields(f *codec.Fields) {
@@ -295,6 +297,7 @@ func (m *Apply) fields(f *codec.Fields) {
 	codec.BoolField(f, 2, &m.FewVoters)
 	codec.ValueField(f, 3, &m.Passed, logpos.AppendPosition, logpos.ReadPosition)
 	codec.UintField(f, 4, &m.Repaired)
+	codec.UintField(f, 5, &m.TrueBase)
 }
 
 // Applied is one log entry as a store sees it.

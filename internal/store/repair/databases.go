@@ -134,9 +134,15 @@ func (s *Databases) problemOf(d *db.DB) error {
 }
 
 // Stranded is the obstacle of a database that is sound, but that its own log cannot carry on from.
-type Stranded struct{ At, Base logpos.Index }
+type Stranded struct {
+	At, Base logpos.Index
+	OldImage bool // Base is the store's last repair, and the log refuses it the entries before that
+}
 
 func (s Stranded) Error() string {
+	if s.OldImage {
+		return fmt.Sprintf("the store is at index %d, on a disk image from before its repair at %d", s.At, s.Base)
+	}
 	return fmt.Sprintf("the store is at index %d, and its log holds only what follows %d", s.At, s.Base)
 }
 

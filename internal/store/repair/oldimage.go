@@ -24,3 +24,15 @@ func (s *Databases) IsOldImage(d *db.DB) bool {
 	applied, repaired := d.Applied().Index, s.LastRepair()
 	return db.Genesis < applied && applied < repaired && d.Partitions().BegunAfter != repaired
 }
+
+// HearTrueBase notes the index after which the log has every entry, while it refuses them to an image. It is zero otherwise.
+func (a *Repairer) HearTrueBase(base logpos.Index) { a.trueBase = base }
+
+// mustReplayOverImage reports whether only the log can replace an image, and has all that was ever written. That log has
+// released the repair, so it goes further than the image. A party to an undecided dispute keeps its copy, and waits.
+func (a *Repairer) mustReplayOverImage(d *db.DB) bool {
+	if a.trueBase != db.Genesis || a.failedSurveys < MaxFailedSurveys || a.databases.StrandedDB() == nil || !a.databases.IsOldImage(d) {
+		return false
+	}
+	return a.layout.Current().Disputed.Intersect(d.Partitions().Held).Len() == 0
+}

@@ -46,6 +46,7 @@ type Repairer struct {
 	openAgain func() error // opens the current database as a start does
 
 	base           logpos.Index    // as the log last told
+	trueBase       logpos.Index    // see HearTrueBase
 	shown          logpos.Position // by the log, in answer to the last report
 	nextCopy       time.Duration   // no attempt at a rebuild before this time
 	failedSurveys  int             // attempts in a row that found no source for some partition
@@ -105,6 +106,10 @@ func (a *Repairer) Step(ctx context.Context) error {
 	if mend := a.remedy(ctx, d, problem); mend != nil {
 		a.Log.Warn("making again what is damaged; suspect the disk", "damage", problem)
 		return a.reopen(d, mend)
+	}
+	if a.mustReplayOverImage(d) {
+		a.Log.Warn("beginning again from the log's first entry, since no peer can replace the disk image", "why", problem)
+		return a.reopen(d, func() error { return a.setAside(ctx, d) })
 	}
 	switch {
 	case !a.progress.LacksSource():
