@@ -229,6 +229,10 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [recovered-file-is-refused](bug-recovered-file-is-refused.md) | a cluster file from after a forced recovery was refused by the other release |
 | [stores-taken-on-trust](bug-stores-taken-on-trust.md) | stores of different terms that could not go back were taken for one history |
 | [interrupted-recovery-cannot-be-finished](bug-interrupted-recovery-cannot-be-finished.md) | a leader that took no write kept an interrupted recovery from being finished |
+| [leader-that-missed-the-fence-stops-recover](bug-leader-that-missed-the-fence-stops-recover.md) | a leader that had not restarted still kept an interrupted recovery from being finished |
+| [status-calls-fenced-links-cut](bug-status-calls-fenced-links-cut.md) | status blamed the network for the silence of fenced hosts |
+| [site-image](bug-site-image.md) | a store on an image from before a repair waited for a peer, though its log had every entry |
+| [kept-previous-database-holds-up-a-repair](bug-kept-previous-database-holds-up-a-repair.md) | a previous database of unknown history kept its store suspect for ever |
 | [no-common-position](bug-no-common-position.md) | intact stores that shared no position could not be recovered from. **Open** where a store has no room for a checkpoint, or never had one |
 | [backup-counts-ids-twice](bug-backup-counts-ids-twice.md) | a backup after a move counted settled ids twice |
 | [disputed-partition-is-served](bug-disputed-partition-is-served.md) | a partition whose copies disagreed went on serving, and an election forgot it |
