@@ -45,7 +45,7 @@ type Pruned struct {
 //  2. It lists the data. Nothing that is written later is deleted.
 //  3. It lists the markers, and stops if there is any. A draft that begins after this finds only kept manifests to build on.
 //  4. It reads the provisional manifests, and then the final ones. A draft without a marker in step 3 has written one of them, or will fail.
-//  5. It deletes the data of step 2 that no manifest of step 4 refers to.
+//  5. It deletes the data of step 2 that no manifest of step 4 refers to, unless a missing one may: see doubt.
 func (r *Repository) Prune(ctx context.Context, o PruneOptions) (Pruned, error) {
 	catalog, err := r.confirmedCatalog(ctx)
 	if err != nil {
@@ -68,6 +68,10 @@ func (r *Repository) Prune(ctx context.Context, o PruneOptions) (Pruned, error) 
 		return Pruned{}, err
 	}
 	kept := slices.DeleteFunc(slices.Clone(catalog.Snapshots), func(s Snapshot) bool { return !k.keeps(s) })
+	doubt, err := r.doubtBeside(ctx, kept, k, o, dead)
+	if err != nil {
+		return Pruned{}, err
+	}
 	done := Pruned{Oldest: k.oldest, Unproven: k.unproven, Snapshots: len(catalog.Snapshots) - len(kept)}
 	var manifests, unneeded []string
 	for _, s := range slices.Concat(catalog.Snapshots, provisional) {
@@ -76,7 +80,7 @@ func (r *Repository) Prune(ctx context.Context, o PruneOptions) (Pruned, error) 
 		}
 	}
 	for i, s := range catalog.Segments {
-		if s.Last.Compare(k.oldest.Stamp) < 0 && i < len(catalog.Segments)-1 { // the last one tells the archivers where to go on
+		if !doubt.first && s.Last.Compare(k.oldest.Stamp) < 0 && i < len(catalog.Segments)-1 { // the last one tells the archivers where to go on
 			unneeded, done.Bytes = append(unneeded, s.name()), done.Bytes+s.Bytes
 		}
 	}
@@ -89,6 +93,7 @@ func (r *Repository) Prune(ctx context.Context, o PruneOptions) (Pruned, error) 
 	if err != nil {
 		return done, err
 	}
+	maps.DeleteFunc(garbage, func(_ string, o objstore.Object) bool { return doubt.covers(o.Modified) })
 	done.DataObjects, done.Deferred = len(garbage), deferred
 	for _, name := range slices.Sorted(maps.Keys(garbage)) {
 		unneeded, done.Bytes = append(unneeded, name), done.Bytes+garbage[name].Bytes
