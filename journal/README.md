@@ -399,6 +399,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [dead-log-keeps-a-user-out](bug-dead-log-keeps-a-user-out.md) | a dead log's file of users outlived the return to an older one |
 | [reprieve-outlives-its-command](bug-reprieve-outlives-its-command.md) | a hold stayed open for a command that no longer waited |
 | [thin-follower-starves-a-gateway](bug-thin-follower-starves-a-gateway.md) | one burst into a thin link stops a gateway's other writes; open |
+| [backlog-on-a-thin-link](bug-backlog-on-a-thin-link.md) | small writes stop if the leader dies just after a link thins; open |
 | [paused-gateway-runs-a-removed-user](bug-paused-gateway-runs-a-removed-user.md) | a gateway that stalled ran a removed user's command |
 | [examples-cannot-retry-through-a-cut-off-gateway](bug-examples-cannot-retry-through-a-cut-off-gateway.md) | in format 7, a gateway that reached only the leader told no id window |
 | [one-batch-on-a-used-connection-is-refused](bug-one-batch-on-a-used-connection-is-refused.md) | an idle cluster refused a part of one batch on a pooled connection |
@@ -433,6 +434,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [one-refused-site-stops-all-snapshots](bug-one-refused-site-stops-all-snapshots.md) | one site that could not use the repository stopped all snapshots |
 | [late-log-drops-the-gaps-entries](bug-late-log-drops-the-gaps-entries.md) | a log that returned late dropped the entries of a gap |
 | [verify-misses-a-lost-manifest](bug-verify-misses-a-lost-manifest.md) | a lost manifest passed verification |
+| [prune-without-a-receipt](bug-prune-without-a-receipt.md) | a prune destroyed a snapshot of format 7 whose manifest was missing; partly open |
 | [reconcile-splits-yen-and-rupees](bug-reconcile-splits-yen-and-rupees.md) | a reconciliation read 1,234円 as 1 |
 | [audit-fails-with-an-old-file](bug-audit-fails-with-an-old-file.md) | an audit failed with an old cluster file |
 | [reconcile-splits-yen-before-an-empty-note](bug-reconcile-splits-yen-before-an-empty-note.md) | a reconciliation still read 1,234円 as 1 before an empty cell |

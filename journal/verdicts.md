@@ -89,3 +89,5 @@ The manual stated most of those costs without saying what they pay for. [The gua
 | A short `id_retention` under load | [No bug](bug-leads-about-access.md) |
 | A source that is low on space sends all its ids again | [Fixed, and so is a receiver that then never returned](bug-low-space-spoils-a-return.md) |
 | A returning log shuts out a user whom release 1.2.0's command added | [It does, until it has the file. No bug: the gateway cannot tell this from a removal, and says why it refuses](bug-dead-log-keeps-a-user-out.md#a-user-whom-the-earlier-release-adds) |
+| Writes of 3 KB stopped for 16 s when the leader died beside a thin link | [A bug, and open](bug-backlog-on-a-thin-link.md) |
+| A prune deleted the data of a format 7 snapshot whose manifest was missing | [Fixed, except for the newest snapshot after a failed backup or beyond `--keep`](bug-prune-without-a-receipt.md) |

@@ -56,3 +56,19 @@ func TestWritesResumeWhenTheLeaderDiesAndAHugeWriteMustCrossAThinLink(t *testing
 		1 s passes. X dies. 1 s passes. Within 9 s, writes resume.`))
 	known.Bug(t, "huge-write-on-a-thin-link", `"Within 9 s, writes resume": it does not happen`, story.Tell(&prose.Path{}, Options{}))
 }
+
+// Small writes do the same. They go on without F until its link shows a limit, and Y can release nothing until F has them: 3 MB need 22 s.
+func TestWritesResumeWhenTheLeaderDiesJustAfterALinkThins(t *testing.T) {
+	tell := func(rate string) error {
+		return must(ParseStory(`The cluster is down to 3 sites and three witnesses.
+			Call the leader X. Call one of the followers Y. Call the followers but Y F.
+			The leader takes 10,000 writes of 3,000 bytes, 1,000 a second.
+			The links from F to the sites carry `+rate+` Mbit/s.
+			The leader takes 1,000 writes of 3,000 bytes, 1,000 a second.
+			X dies. 1 s passes. Within 9 s, writes resume.`)).Tell(&prose.Path{}, Options{})
+	}
+	if err := tell("100"); err != nil {
+		t.Fatal(err)
+	}
+	known.Bug(t, "backlog-on-a-thin-link", `"Within 9 s, writes resume": it does not happen`, tell("1.1"))
+}
