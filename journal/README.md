@@ -439,6 +439,8 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [audit-fails-with-an-old-file](bug-audit-fails-with-an-old-file.md) | an audit failed with an old cluster file |
 | [reconcile-splits-yen-before-an-empty-note](bug-reconcile-splits-yen-before-an-empty-note.md) | a reconciliation still read 1,234円 as 1 before an empty cell |
 | [reconcile-skips-yen-above-the-header](bug-reconcile-skips-yen-above-the-header.md) | a reconciliation took a payment of 7円 above the header for a title |
+| [reconcile-misses-a-unit-in-front](bug-reconcile-misses-a-unit-in-front.md) | a reconciliation took the end of Rs. 1,200 for the amount |
+| [reconcile-refuses-a-quoted-note](bug-reconcile-refuses-a-quoted-note.md) | a reconciliation asked for quotes that were already there |
 | [reconcile-passes-pesos-for-dollars](bug-reconcile-passes-pesos-for-dollars.md) | a reconciliation passed pesos for dollars |
 | [failing-uploads-stop-all-snapshots](bug-failing-uploads-stop-all-snapshots.md) | sites whose uploads failed slowly kept a sound site from being tried |
 | [hung-share-stops-snapshots-for-ever](bug-hung-share-stops-snapshots-for-ever.md) | a share that hung at one store stopped all snapshots |

@@ -12,4 +12,4 @@ We considered refusing every row with a surplus cell if such a text follows its 
 
 **Tests.** `TestEveryCheckSeesAnAmountWhateverFollowsIt` tries each suffix on each check. `TestANoteThatCannotContinueTheAmountMayBeginWithANumber` has files that must still pass.
 
-**Cost.** `a,12,345 Main Street` is now refused, unless another row shows how the file is written or `--whole-rows` is given. In a file whose rows differ in width, such a row is always refused. So is `a,1250,7-Eleven,` with `--decimals`, unless `--decimal-mark .` rules out a decimal comma.
+**Cost.** `a,12,345 Main Street` is now refused, unless another row shows how the file is written or `--whole-rows` is given. In a file whose rows differ in width, such a row is always refused. So is `a,1250,7-Eleven,` with `--decimals` above 0, unless `--decimal-mark .` rules out a decimal comma.

@@ -32,11 +32,8 @@ var (
 		".": regexp.MustCompile(`^(\d*|[1-9]\d{0,2}((,\d{2,3})*,\d{3}|( \d{3})+|('\d{3})+))$`),
 		",": regexp.MustCompile(`^(\d*|[1-9]\d{0,2}((\.\d{3})+|( \d{3})+|('\d{3})+))$`),
 	}
-	digits              = regexp.MustCompile(`^\d*$`)
-	ungroup             = strings.NewReplacer(".", "", ",", "", " ", "", "'", "")
-	digitsAndSeparators = regexp.MustCompile(`\d([\d.,' ]*\d)?`)
-	// roughAmount also takes the spellings that parse refuses, but no date, time or phrase.
-	roughAmount = regexp.MustCompile(`^([-+(., \p{Sc}]|[A-Z]{3}|[A-Z]+\p{Sc})*\d[\d.,' \p{Sc}]*([eE][-+]\d+)?([-) \p{Sc}]|[A-Z]{2,3}|\p{Ll}{1,3}$)*$`)
+	digits  = regexp.MustCompile(`^\d*$`)
+	ungroup = strings.NewReplacer(".", "", ",", "", " ", "", "'", "")
 
 	errNoNumber = errors.New("it is not a number such as -1,234.50, with its digits grouped by thousands and any currency before or after them")
 )
@@ -54,18 +51,6 @@ func plain(cell string) string {
 		}
 		return r
 	}, cell)
-}
-
-// isBareNumber reports whether a cell is a number without words, whether or not it can be read exactly.
-func isBareNumber(cell string) bool { return roughAmount.MatchString(plain(unguard(cell))) }
-
-// numberIn returns the digits and separators of a text that a person might take for an amount, and else nothing.
-// Whatever follows the last digit may be a unit, since no list has all the ways to write one.
-func numberIn(text string) string {
-	if text = strings.TrimRightFunc(plain(unguard(text)), func(r rune) bool { return r < '0' || r > '9' }); !isBareNumber(text) {
-		return ""
-	}
-	return digitsAndSeparators.FindString(text)
 }
 
 // parse gives an amount in minor units, and the code or else the sign of its currency, if it has one.

@@ -102,7 +102,7 @@ func (h header) checkTitles(titles []byte) error {
 		reader := newReader(bytes.NewReader(line), h.separator)
 		reader.LazyQuotes = true
 		cells, _ := reader.Read()
-		if len(cells) > max(h.id, h.amount) && !isTotal(unguard(cells[h.id])) && numberIn(cells[h.amount]) != "" {
+		if len(cells) > max(h.id, h.amount) && !isTotal(unguard(cells[h.id])) && looksLikeAmount(cells[h.amount]) {
 			return fmt.Errorf("line %d: %.100q could be a payment, but is above the header in line %d; move the header up, or remove the line if it is a title", i+1, bytes.TrimSpace(line), h.line-1)
 		}
 	}
@@ -124,11 +124,14 @@ func (l Layout) read(file io.Reader, visit func(payment) error) error {
 	}
 	in.Discard(h.offset)
 	limited := &io.LimitedReader{R: &lineEndCheck{in: in, header: h}}
-	rows, shifts := newReader(limited, h.separator), shiftCheck{header: h, style: l.AmountStyle}
+	var unparsed bytes.Buffer
+	rows, shifts := newReader(io.TeeReader(limited, &unparsed), h.separator), shiftCheck{header: h, style: l.AmountStyle}
 	splits := newSplitCheck(h, l)
 	for {
 		limited.N = maxRowBytes
+		offset := rows.InputOffset()
 		cells, err := rows.Read()
+		loose := looseSeparators(unparsed.Next(int(rows.InputOffset()-offset)), h.separator)
 		var malformed *csv.ParseError
 		switch {
 		case errors.As(err, &malformed):
@@ -147,7 +150,7 @@ func (l Layout) read(file io.Reader, visit func(payment) error) error {
 		if len(cells) <= max(h.id, h.amount) {
 			return fmt.Errorf("line %d: it has %d cells, and so no id or no amount; remove it if it is a note", p.line, len(cells))
 		}
-		if err := shifts.add(p.line, cells); err != nil {
+		if err := shifts.add(p.line, cells, loose); err != nil {
 			return err
 		}
 		if p.id, err = parseID(cells[h.id]); err != nil {
@@ -156,7 +159,7 @@ func (l Layout) read(file io.Reader, visit func(payment) error) error {
 		if p.amount, p.currency, err = l.parse(unguard(cells[h.amount])); err != nil {
 			return fmt.Errorf("line %d: the amount %.100q: %w", p.line, cells[h.amount], err)
 		}
-		splits.add(p.line, cells, rows)
+		splits.add(p.line, cells, loose, rows)
 		if err := visit(p); err != nil {
 			return err
 		}

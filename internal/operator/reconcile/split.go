@@ -42,8 +42,8 @@ func newSplitCheck(h header, l Layout) *splitCheck {
 	}
 }
 
-// add takes the row that the reader has just read.
-func (c *splitCheck) add(line int, cells []string, reader *csv.Reader) {
+// add takes the row that the reader has just read, and its looseSeparators.
+func (c *splitCheck) add(line int, cells []string, loose []bool, reader *csv.Reader) {
 	if c.keepsCells = c.keepsCells || len(cells) >= c.named && filled(cells) < len(cells); c.keepsCells || c.thousands.ruledOut && c.decimal.ruledOut {
 		return
 	}
@@ -51,13 +51,13 @@ func (c *splitCheck) add(line int, cells []string, reader *csv.Reader) {
 	quoted := strings.Contains(amount, ",")
 	c.thousands.ruledOut = c.thousands.ruledOut || quoted || ungroupedThousands.MatchString(amount)
 	c.decimal.ruledOut = c.decimal.ruledOut || quoted || decimalPoint.MatchString(amount)
-	if c.amount+1 == len(cells) || numberIn(cells[c.amount+1]) == "" {
+	if c.amount+1 == len(cells) || !looksLikeAmount(cells[c.amount+1]) {
 		return
 	}
 	touchesNext := func(i int) bool { // no quotes or spaces set the two apart
 		_, start := reader.FieldPos(i)
 		_, next := reader.FieldPos(i + 1)
-		return next-start == len(cells[i])+1
+		return loose[i] && next-start == len(cells[i])+1
 	}
 	for first := range c.amount + 1 {
 		// In India's grouping, as in 1,23,456, only the last group makes it a number.
@@ -76,7 +76,8 @@ func (c *splitCheck) consider(use *commaUse, decimalMark string, line int, joine
 	if use.ruledOut || use.suspect != nil {
 		return
 	}
-	style, number := c.style, numberIn(joined)
+	_, number := numberIn(joined)
+	style := c.style
 	style.DecimalMark = decimalMark
 	if _, err := style.minorUnits(number); strings.Contains(number, ",") && !errors.Is(err, errNoNumber) {
 		use.suspect = fmt.Errorf("line %d: %.100q could be two cells, or one number in a row that lacks its last cell; put such a number in quotes, "+
