@@ -8,6 +8,8 @@
 
 **Fix.** `numberIn` takes a text's first number, whatever surrounds it. It now lists what is not an amount (dates, times and references), so a spelling that nobody foresaw is refused.
 
+The first version took a whole earlier cell for a unit, and would have joined the id and the amount of `Ann,10,250.00`. A number must begin in the first of the joined cells.
+
 We considered the same rule for a cell by itself, in a title or after the amount. That would refuse titles and notes such as `Order 12`. There a unit in front has at most three letters. `z,Rupees 700` above the header is therefore still a title, but a file that writes any amount below the header so is refused.
 
 **Tests.** `TestEveryCheckSeesAnAmountBehindAUnit` and `TestEveryCheckSeesAnAmountWhateverFollowsIt`. `TestDatesAndReferencesAreNoAmounts` has files that must still pass.

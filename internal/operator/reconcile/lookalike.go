@@ -1,6 +1,9 @@
 package reconcile
 
-import "regexp"
+import (
+	"regexp"
+	"strings"
+)
 
 var (
 	digitsAndSeparators = regexp.MustCompile(`\d([\d.,' ]*\d)?`)
@@ -34,4 +37,13 @@ func numberIn(text string) (before, number string) {
 func looksLikeAmount(cell string) bool {
 	before, number := numberIn(cell)
 	return number != "" && (abbreviation.MatchString(before) || isBareNumber(before+number))
+}
+
+// numberAcrossCells returns the number, if any, that begins in the first of some cells that commas join, and ends in another.
+func numberAcrossCells(joined string) string {
+	before, number := numberIn(joined)
+	if strings.Contains(before, ",") || !strings.Contains(number, ",") {
+		return ""
+	}
+	return number
 }

@@ -64,8 +64,8 @@ func (c *shiftCheck) splitsNumber(cells []string, loose []bool, column int) bool
 	}
 	for first := column; first <= c.amount; first++ {
 		for last := first + 1; first != c.id && last < min(len(cells), first+mostGroups) && loose[last-1]; last++ {
-			_, number := numberIn(strings.Join(cells[first:last+1], ","))
-			if _, err := style.minorUnits(number); strings.Contains(number, ",") && !errors.Is(err, errNoNumber) {
+			number := numberAcrossCells(strings.Join(cells[first:last+1], ","))
+			if _, err := style.minorUnits(number); number != "" && !errors.Is(err, errNoNumber) {
 				return true
 			}
 		}

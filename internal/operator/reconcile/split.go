@@ -76,10 +76,10 @@ func (c *splitCheck) consider(use *commaUse, decimalMark string, line int, joine
 	if use.ruledOut || use.suspect != nil {
 		return
 	}
-	_, number := numberIn(joined)
+	number := numberAcrossCells(joined)
 	style := c.style
 	style.DecimalMark = decimalMark
-	if _, err := style.minorUnits(number); strings.Contains(number, ",") && !errors.Is(err, errNoNumber) {
+	if _, err := style.minorUnits(number); number != "" && !errors.Is(err, errNoNumber) {
 		use.suspect = fmt.Errorf("line %d: %.100q could be two cells, or one number in a row that lacks its last cell; put such a number in quotes, "+
 			"or give --whole-rows if no row lacks a cell", line, joined)
 	}

@@ -107,3 +107,9 @@ func TestACellInQuotesIsNoPartOfAnother(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEarlierCellIsNoUnitOfANumericID(t *testing.T) {
+	if got := readAll("name,id,amount,fee\nAnn,10,250.00,0.30\n", AmountStyle{Decimals: 2}); got != "10=25000" {
+		t.Error(got)
+	}
+}
