@@ -73,6 +73,14 @@ func (r *rig) scrubAll() scrubapi.Pass {
 	return leader.scrubber.Status().Last
 }
 
+// awaitOtherLeader follows the stop of dal's store, which costs dal the lead. scrubAll watches one leader, so that must be over first.
+func (r *rig) awaitOtherLeader() {
+	r.await("another site leads", func() bool {
+		return r.logs["ash/log"].leadership.Load() != nil || r.logs["chi/log"].leadership.Load() != nil
+	})
+	r.await("dal has stepped down", func() bool { return r.logs["dal/log"].leadership.Load() == nil })
+}
+
 // putBackImage has a wrong record repaired, and then starts its store on the disk from before. It reports if the record is back.
 // The absent stores are down until the store serves again.
 func putBackImage(t *testing.T, candidate func(n int) engine.Effect, absent ...cluster.Process) error {
@@ -82,11 +90,7 @@ func putBackImage(t *testing.T, candidate func(n int) engine.Effect, absent ...c
 	r.write(r.register(1), 1, "SET a 1")
 	r.scrubAll()
 	r.stop(spoiled)
-	// A pass that changes hands does not count the difference that its first leader has repaired.
-	r.await("another site leads", func() bool {
-		return r.logs["ash/log"].leadership.Load() != nil || r.logs["chi/log"].leadership.Load() != nil
-	})
-	r.await("dal has stepped down", func() bool { return r.logs["dal/log"].leadership.Load() == nil })
+	r.awaitOtherLeader()
 	r.plantWrongRecord(spoiled, candidate)
 	folder, image := r.config(spoiled).Dir, filepath.Join(t.TempDir(), "image")
 	check(os.CopyFS(image, os.DirFS(folder)))
@@ -155,6 +159,7 @@ func TestARepairedStoreReplaysItsWholeLogWithoutAPeer(t *testing.T) {
 		}
 		r.scrubAll()
 		r.stop(repaired)
+		r.awaitOtherLeader()
 		r.plantWrongRecord(repaired, func(n int) engine.Effect { return engine.Effect{Key: storetest.Universe[n], Value: []byte("wrong")} })
 		r.start(repaired)
 		r.scrubAll()
@@ -223,6 +228,7 @@ func TestARepairedStoreThatIsDamagedInMidReplayBeginsAgainWithoutAPeer(t *testin
 		r.write(r.register(1), 1, "SET a 1")
 		r.scrubAll()
 		r.stop(repaired)
+		r.awaitOtherLeader()
 		folder, halfway := r.config(repaired).Dir, filepath.Join(t.TempDir(), "halfway")
 		check(os.CopyFS(halfway, os.DirFS(folder)))
 		r.plantWrongRecord(repaired, func(n int) engine.Effect { return engine.Effect{Key: storetest.Universe[n], Value: []byte("wrong")} })

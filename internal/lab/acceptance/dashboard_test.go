@@ -61,10 +61,20 @@ func (b browser) do(steps ...chromedp.Action[chromedp.Void]) {
 	must(b.t, chromedp.Do(ctx, steps...))
 }
 
+// click uses the mouse. The element can move between aiming and clicking, when the verdict above it changes.
+// Such a click is stopped before it hits anything else, and made again.
 func (b browser) click(selector string) {
 	b.t.Helper()
 	b.await(selector+":not(:disabled)", "")
-	b.do(chromedp.Click(chromedp.CSS(selector)))
+	demotest.Await(b.t, "a click to hit "+selector, func() error {
+		b.expect(fmt.Sprintf(`window.hit = false, window.aim ??= event => (hit = !!event.target.closest(aimedAt)) || event.stopPropagation(),
+			window.aimedAt = %q, addEventListener("click", aim, {capture: true, once: true}), true`, selector))
+		b.do(chromedp.Click(chromedp.CSS(selector)))
+		if missed, _ := chromedp.Run(b.ctx, chromedp.Evaluate[bool](`window.hit === false`)); missed { // a link that was hit has left the page
+			return fmt.Errorf("it has missed")
+		}
+		return nil
+	})
 }
 
 // await waits for an element that shows a text.
