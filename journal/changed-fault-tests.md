@@ -934,3 +934,12 @@ Another model, which wrote none of them, read every change that took a line out 
 - The stories see only the recorder's stalls, so a slow disk or one starved server excuses nothing, as before.
 
 We did not loosen them. `.ci/run` gives the drills and the stories steps of their own, so only the first way concerns the tests that run beside many other clusters. The three tests that count changes passed 18 of 18 runs, with three clusters and other work on three cores.
+
+## Two tests that lost their aim
+
+Neither change alters what its test demands.
+
+- **`TestTheDashboardInABrowser`** once waited in vain for an audit, and the load was still running. The lead had moved in the same second as the click on "Stop load", so we infer that the verdict above the button changed its height between aiming and clicking.
+  A click that hits another element is now stopped and made again. A click that hits its button is never repeated.
+- **`TestARepairedStoreThatIsDamagedInMidReplayBeginsAgainWithoutAPeer`** failed in 1 of 48 runs under the race detector. It stops a store, which can cost that site the lead, and then watched the old leader's scrub while the new leader repaired the store.
+  It now waits for the lead to move first, as its neighbour already did.
