@@ -534,3 +534,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [flood-starves-far-gateways](bug-flood-starves-far-gateways.md) | under a flood of reads, the furthest gateways got a small part of their share |
 | [emptied-log-strands-the-only-copy](bug-emptied-log-strands-the-only-copy.md) | a log that started over left behind stores that had the only copy |
 | [bulk-load-outruns-a-store](bug-bulk-load-outruns-a-store.md) | partly open: a bulk load ran at the pace of the fastest site, and cost slower ones their votes |
+| [id-window-waits-out-an-outage](bug-id-window-waits-out-an-outage.md) | open: in format 7, `CONFIG GET id_window` can hold up its connection for a whole `command_deadline` in an outage |
+| [slower-batch-is-still-refused](bug-slower-batch-is-still-refused.md) | open: an idle cluster can refuse a part of one batch that takes over half a second to send |
+| [brief-burst-blocks-every-freeze](bug-brief-burst-blocks-every-freeze.md) | open: a failover just after a burst of resent payments can block every freeze and RELEASE until expiry is resumed |
+| [stalled-gateway-asks-only-the-leader](bug-stalled-gateway-asks-only-the-leader.md) | open: a gateway that has just stalled can run a removed user's write, if only followers have the new file of users |

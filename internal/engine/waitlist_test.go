@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"holdout/internal/format"
+	"holdout/internal/lab/known"
 )
 
 const (
@@ -131,4 +133,19 @@ func TestNoFailoverChangesAnAnswerWhileWritesAreSentAgain(t *testing.T) {
 		}
 		both(func(w *world) { w.wait(2 * holdReprieve); w.wait(time.Second); w.expectNoWaitlist() })
 	}
+}
+
+func TestAFailoverJustAfterABurstHoldsBackNoUnrelatedFreeze(t *testing.T) {
+	w := newBankWithWaitingRent(t, format.Fourth)
+	w.expectCode("", "OPEN c 0")
+	for i := range waitlistBytesPerEntry / 1000 {
+		w.execute(mustParse(t, fmt.Sprintf("TRANSFER %01000d a b 200", i)))
+	}
+	w.expectCode("UNAVAILABLE", "TRANSFER last a b 200")
+	w.failOver()
+	var seen error
+	if code := w.send("ALTER freeze c STATE FROZEN"); code != "" {
+		seen = errors.New(code)
+	}
+	known.Bug(t, "brief-burst-blocks-every-freeze", "UNAVAILABLE", seen)
 }

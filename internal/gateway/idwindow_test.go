@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"errors"
 	"strconv"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"holdout/internal/format"
+	"holdout/internal/lab/known"
 	"holdout/internal/wire"
 )
 
@@ -48,4 +50,20 @@ func TestInFormatSevenAGatewayThatReachesOnlyTheLeaderLearnsTheIDWindow(t *testi
 	})
 	c := w.connect()
 	w.await("the stores' window", func() bool { return c.send("CONFIG GET id_window").read() == "[id_window 18000]" })
+}
+
+func TestInFormatSevenTheIDWindowDoesNotWaitOutAnOutage(t *testing.T) {
+	w := startInFormat(t, format.Third)
+	w.direct(func(parcel) fate { return drop })
+	w.do(func() { w.leader = "" })
+	w.await("the loss of the leader", func() bool { return !w.server.Glance().Writable })
+	w.connect().send("CONFIG GET id_window")
+	var seen error
+	for end := time.Now().Add(testTimeout); seen == nil && time.Now().Before(end); time.Sleep(time.Millisecond) {
+		if w.server.snapshot().Waiting > 0 {
+			seen = errors.New("it waits for a read that no site can answer")
+		}
+	}
+	known.Bug(t, "id-window-waits-out-an-outage", "waits for a read", seen)
+	w.passDeadline()
 }

@@ -1,9 +1,12 @@
 package gateway
 
 import (
+	"errors"
+	"sync/atomic"
 	"testing"
 
 	"holdout/internal/cluster"
+	"holdout/internal/lab/known"
 )
 
 func TestACommandThatWaitedForALeaderDoesNotOutliveItsUser(t *testing.T) {
@@ -65,5 +68,28 @@ func TestAStalledGatewayAsksForTheUsersBeforeItSendsAnything(t *testing.T) {
 		ring.HeedUsers("ash/log", filed)
 		d.server.shards.each((*shard).dropLapsed)
 		d.call().say("INCR n").expect("1")
+	})
+}
+
+func TestAStalledGatewayAsksTheFollowersForTheirUsers(t *testing.T) {
+	withAndWithoutTLS(t, func(t *testing.T, d listenerKind) {
+		ring, client := d.server.cfg.Keys, d.call()
+		if ring == nil { // nobody can be removed
+			return
+		}
+		var askedAFollower atomic.Bool
+		d.server.shards.each(func(sh *shard) {
+			sh.keys, sh.users = ring, ring.Users()
+			leader := sh.router.Leader().Log
+			sh.fetchUsers = func(log cluster.Process) { askedAFollower.CompareAndSwap(false, leader != "" && log != leader) }
+			sh.now -= 2 * longStall
+			sh.recheckFor = testTimeout
+		})
+		client.say("INCR n").expect("1")
+		var seen error
+		if !askedAFollower.Load() {
+			seen = errors.New("no follower was asked")
+		}
+		known.Bug(t, "stalled-gateway-asks-only-the-leader", "no follower was asked", seen)
 	})
 }

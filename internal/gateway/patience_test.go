@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"holdout/internal/gateway/admission"
 	"holdout/internal/gateway/session"
 	"holdout/internal/gateway/upstream"
+	"holdout/internal/lab/known"
 	"holdout/internal/lab/ports"
 	"holdout/internal/wire"
 )
@@ -231,4 +233,22 @@ func TestINFOsThatHaveFallenBehindShareARoundTrip(t *testing.T) {
 	if statuses.Load() != 2 {
 		t.Errorf("%d INFOs waited for %d statuses", infos, statuses.Load())
 	}
+}
+
+func TestOneSlowBatchOnAUsedConnectionIsNotRefused(t *testing.T) {
+	f := limitedFlood(t, 1, false)
+	s := f.dial(1)
+	for range 60 {
+		f.now += 50 * time.Millisecond
+		s.profile.Arrive(admission.Arrival{Commands: 1, CommandBytes: 60, Came: f.now, Unanswered: 1, Idle: true}, f.now)
+	}
+	for i := range 5 {
+		f.now += 150 * time.Millisecond
+		s.profile.Arrive(admission.Arrival{Commands: 40, CommandBytes: 60, Came: f.now, Unanswered: 40 * (i + 1), Idle: i == 0, Waiting: i > 0}, f.now)
+	}
+	var seen error
+	if !s.slowsWhenKeptWaiting() {
+		seen = errors.New("the batch may be shed")
+	}
+	known.Bug(t, "slower-batch-is-still-refused", "may be shed", seen)
 }
