@@ -89,6 +89,7 @@ Begin with [voting-core](voting-core.md) and [leader](leader.md). In [id-storage
 | [earlier-measurements](earlier-measurements.md) | the full tables and older runs that the manual used to hold |
 | [earlier-comparisons](earlier-comparisons.md) | old against new, in earlier rounds |
 | [speed-with-postings](speed-with-postings.md) | postings, resident accounts and parking together against release 1.1.0: at first a fifth fewer writes and a longer tail, and what came of each guess at the cause |
+| [what-the-fixes-cost](what-the-fixes-cost.md) | release 1.2.0 against its fixes, at the peak |
 | [prefill](prefill.md) | giving a cluster a large past that can be checked, without loading it through a gateway |
 | [warm-up](warm-up.md) | 650 million accounts at one site, and why a log loaded them so slowly |
 | [three-terabytes](three-terabytes.md) | five sites to one and back with 3 TB on disk, and how long each copy takes |
