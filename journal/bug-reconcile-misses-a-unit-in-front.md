@@ -15,3 +15,5 @@ We considered the same rule for a cell by itself, in a title or after the amount
 **Tests.** `TestEveryCheckSeesAnAmountBehindAUnit` and `TestEveryCheckSeesAnAmountWhateverFollowsIt`. `TestDatesAndReferencesAreNoAmounts` has files that must still pass.
 
 **Cost.** `a,Store 12,200.00,0.30` needs quotes or `--whole-rows`, unless another row shows how the file is written. A title such as `Batch,No. 7` must be removed.
+
+**Still open.** Besides that title, `euro1,200` passes because `euro1` looks like a reference, and full-width digits after a comma are taken for a note. No fix was tried for those two. `TestAnAmountThatLooksLikeATitleOrAReferenceIsSeen` is expected to fail.
