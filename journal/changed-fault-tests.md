@@ -943,3 +943,7 @@ Neither change alters what its test demands.
   A click that hits another element is now stopped and made again. A click that hits its button is never repeated.
 - **`TestARepairedStoreThatIsDamagedInMidReplayBeginsAgainWithoutAPeer`** failed in 1 of 48 runs under the race detector. It stops a store, which can cost that site the lead, and then watched the old leader's scrub while the new leader repaired the store.
   It now waits for the lead to move first, as its neighbour already did.
+
+## Tests that waited for each other's ports
+
+One run of CI hung, because all 16 ranges of ports were held, and the tests that held them each waited for another. Four ranges are now kept for one such test at a time. `TestTestsThatNeedSeveralRangesAllFinish` has that case.

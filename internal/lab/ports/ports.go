@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"sync"
 	"testing"
 	"time"
 )
@@ -21,6 +22,16 @@ const (
 	stride    = Count + 1 // the port after a range is its lock
 )
 
+// Some tests need several ranges, and would wait for each other for ever once all were held. So the last
+// ranges are only for a test that already has one, and for one such test at a time, which can then finish.
+const (
+	spareRanges = 4
+	sparesLock  = firstPort + ranges*stride
+)
+
+// holders has the tests of this process that hold a range, and whether each may use the spare ones.
+var holders sync.Map
+
 // patience is how long a test waits for others to finish with their ranges.
 const patience = 20 * time.Minute
 
@@ -28,17 +39,32 @@ const patience = 20 * time.Minute
 func Reserve(t testing.TB) int {
 	t.Helper()
 	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(250 * time.Millisecond) {
-		for _, i := range rand.Perm(ranges) {
+		mayUseSpares, holds := holders.Load(t)
+		usable := ranges - spareRanges
+		if mayUseSpares == true {
+			usable = ranges
+		}
+		for _, i := range rand.Perm(usable) {
 			base := firstPort + i*stride
 			lock, err := listen(base + Count)
 			if err != nil {
 				continue
 			}
 			if allFree(base) {
-				t.Cleanup(func() { lock.Close() })
+				holders.LoadOrStore(t, false)
+				t.Cleanup(func() {
+					holders.Delete(t)
+					lock.Close()
+				})
 				return base
 			}
 			lock.Close()
+		}
+		if holds && mayUseSpares == false {
+			if lock, err := listen(sparesLock); err == nil {
+				holders.Store(t, true)
+				t.Cleanup(func() { lock.Close() })
+			}
 		}
 	}
 	t.Fatalf("no %d ports in a row came free between %d and %d", Count, firstPort, firstPort+ranges*stride)
