@@ -435,7 +435,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [one-refused-site-stops-all-snapshots](bug-one-refused-site-stops-all-snapshots.md) | one site that could not use the repository stopped all snapshots |
 | [late-log-drops-the-gaps-entries](bug-late-log-drops-the-gaps-entries.md) | a log that returned late dropped the entries of a gap |
 | [verify-misses-a-lost-manifest](bug-verify-misses-a-lost-manifest.md) | a lost manifest passed verification |
-| [prune-without-a-receipt](bug-prune-without-a-receipt.md) | a prune destroyed a snapshot of format 7 whose manifest was missing; partly open |
+| [prune-without-a-receipt](bug-prune-without-a-receipt.md) | a prune destroyed a snapshot of format 7 whose manifest was missing |
 | [reconcile-splits-yen-and-rupees](bug-reconcile-splits-yen-and-rupees.md) | a reconciliation read 1,234円 as 1 |
 | [audit-fails-with-an-old-file](bug-audit-fails-with-an-old-file.md) | an audit failed with an old cluster file |
 | [reconcile-splits-yen-before-an-empty-note](bug-reconcile-splits-yen-before-an-empty-note.md) | a reconciliation still read 1,234円 as 1 before an empty cell |

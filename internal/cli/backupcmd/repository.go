@@ -221,6 +221,11 @@ it reads back the oldest one that stays.`,
 			if pruned.Deferred {
 				fmt.Fprintln(out, "A backup is under way, or was interrupted in the last day, so the snapshots' data stays for now. A later prune deletes it.")
 			}
+			if pruned.Unclaimed > 0 {
+				fmt.Fprintf(out, "%d objects of data (%s) stay although no manifest refers to them. A failed backup leaves such data, but so does a snapshot from before format 8 whose manifest is missing. "+
+					"They go once a later snapshot is older than --keep. If you need the room now, and `holdout backup list` shows every snapshot that you want, give --none-missing.\n",
+					pruned.Unclaimed, mebibytes(pruned.UnclaimedBytes))
+			}
 			if pruned.Unproven {
 				fmt.Fprintln(out, "Snapshots that are older than --keep stay, because the one that would replace them is from before format 8, and only a key can check it. "+
 					"Give --identity, or wait until a snapshot from after `holdout finish-upgrade` is older than --keep.")
@@ -235,6 +240,9 @@ it reads back the oldest one that stays.`,
 	// A dry run shows what would be deleted for good; there is no gain to measure. It is off because it frees no room, and pruning is
 	// meant to run unattended. Turn it on before you first prune, or keep less. See journal/backup-repository.md.
 	cmd.Flags().BoolVar(&options.DryRun, "dry-run", false, "only say what would be deleted")
+	// This frees a failed backup's data at once. It is off because it destroys a snapshot that has neither its manifest nor a receipt.
+	// Turn it on if such data has filled the repository. See journal/bug-prune-without-a-receipt.md.
+	cmd.Flags().BoolVar(&options.NoneMissing, "none-missing", false, "no manifest from before format 8 is missing, so keep nothing for one")
 	cmd.Flags().StringVar(&identity, "identity", "", "the `file` with the secret key, which is needed only to check a snapshot from before format 8")
 	cmd.MarkFlagRequired("keep")
 	return cmd

@@ -21,6 +21,8 @@ type PruneOptions struct {
 	Now    time.Time
 	Keep   time.Duration // every moment of so long before Now, or before the repository's end if that is earlier, stays restorable
 	DryRun bool          // deletes nothing; the flag --dry-run says why it is off
+	// NoneMissing is the operator's word that no manifest without a receipt will be put back. The flag --none-missing says why it is off.
+	NoneMissing bool
 }
 
 // Pruned says what Prune has deleted, or would delete.
@@ -30,6 +32,9 @@ type Pruned struct {
 	Oldest                           Snapshot // that is kept
 	// Deferred means that a backup is under way or was interrupted, so that no data was deleted. The next Prune after it does that.
 	Deferred bool
+	// Unclaimed counts the objects of data that no manifest refers to, but that stay because a missing one may.
+	Unclaimed      int
+	UnclaimedBytes int64
 	// Unproven means that older snapshots stay, because the one that would replace them has no checksums and no key was given.
 	Unproven bool
 	// KeepsVersions means that the bucket keeps what is deleted, so that the Bytes are not yet free.
@@ -68,9 +73,11 @@ func (r *Repository) Prune(ctx context.Context, o PruneOptions) (Pruned, error) 
 		return Pruned{}, err
 	}
 	kept := slices.DeleteFunc(slices.Clone(catalog.Snapshots), func(s Snapshot) bool { return !k.keeps(s) })
-	doubt, err := r.doubtBeside(ctx, kept, k, o, dead)
-	if err != nil {
-		return Pruned{}, err
+	var doubt doubt
+	if !o.NoneMissing {
+		if doubt, err = r.doubtBeside(ctx, kept, k); err != nil {
+			return Pruned{}, err
+		}
 	}
 	done := Pruned{Oldest: k.oldest, Unproven: k.unproven, Snapshots: len(catalog.Snapshots) - len(kept)}
 	var manifests, unneeded []string
@@ -93,7 +100,7 @@ func (r *Repository) Prune(ctx context.Context, o PruneOptions) (Pruned, error) 
 	if err != nil {
 		return done, err
 	}
-	maps.DeleteFunc(garbage, func(_ string, o objstore.Object) bool { return doubt.covers(o.Modified) })
+	done.Unclaimed, done.UnclaimedBytes = doubt.spare(garbage)
 	done.DataObjects, done.Deferred = len(garbage), deferred
 	for _, name := range slices.Sorted(maps.Keys(garbage)) {
 		unneeded, done.Bytes = append(unneeded, name), done.Bytes+garbage[name].Bytes

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"holdout/internal/lab/known"
+	"holdout/internal/cluster"
 	"holdout/internal/lab/simtest"
 )
 
@@ -59,7 +59,10 @@ func TestAPruneStillFreesRoomWithoutReceipts(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		w, _ := withoutReceipts(t)
 		w.leaveFailedBackup()
-		if p := w.prune(PruneOptions{Now: time.Now(), Keep: 24 * time.Hour}); p.DataObjects != 1 {
+		if p := w.prune(PruneOptions{Now: time.Now(), Keep: 24 * time.Hour}); p.DataObjects != 0 || p.Unclaimed != 1 || p.UnclaimedBytes != 4 {
+			t.Errorf("without the operator's word, it gives %+v", p)
+		}
+		if p := w.prune(PruneOptions{Now: time.Now(), Keep: 24 * time.Hour, NoneMissing: true}); p.DataObjects != 1 {
 			t.Errorf("after a failed backup, it gives %+v", p)
 		}
 		for _, keep := range []time.Duration{30 * time.Minute, 0} {
@@ -71,11 +74,109 @@ func TestAPruneStillFreesRoomWithoutReceipts(t *testing.T) {
 	})
 }
 
+func (w *world) dropReceipts() {
+	for _, name := range w.bucket.Names(receiptsDir) {
+		must(w.t, w.bucket.Delete(w.t.Context(), name))
+	}
+}
+
+// advanceLater adds entries after an hour, by the clocks of both the cluster and the storage.
+func (w *world) advanceLater() {
+	time.Sleep(time.Hour)
+	w.now = time.Now()
+	w.advance(5)
+	time.Sleep(time.Minute)
+}
+
+// expectSpared prunes twice without a manifest, since the first prune removes the traces of a failed backup.
+func (w *world) expectSpared(m *Manifest, keeps ...time.Duration) {
+	w.t.Helper()
+	for _, keep := range keeps {
+		w := w.fork(w.t)
+		w.pruneWithout(m, keep)
+		w.pruneWithout(m, keep)
+		must(w.t, w.verify())
+		w.expectRestore(m.ID, m.Index)
+	}
+}
+
 func TestAPruneTellsTheNewestSnapshotOfFormat7FromAFailedBackup(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		w, snapshots := withoutReceipts(t)
 		w.leaveFailedBackup()
-		w.pruneWithout(snapshots[2], 24*time.Hour)
-		known.Bug(t, "prune-without-a-receipt", "missing", w.verify())
+		w.expectSpared(snapshots[2], 24*time.Hour, 0)
+	})
+}
+
+func TestAMissingSnapshotOfFormat7IsSpared(t *testing.T) {
+	t.Run("however old it is", simtest.Subtest(func(t *testing.T) {
+		w, snapshots := withoutReceipts(t)
+		time.Sleep(48 * time.Hour)
+		w.expectSpared(snapshots[2], 24*time.Hour, 0)
+	}))
+	t.Run("if the storage's clock is behind", simtest.Subtest(func(t *testing.T) {
+		w := newWorld(t)
+		w.now = time.Now().AddDate(0, 0, 1)
+		w.advance(5)
+		w.snapshot(DraftOptions{})
+		time.Sleep(time.Hour)
+		w.advance(5)
+		m := w.snapshot(DraftOptions{Full: true})
+		w.dropReceipts()
+		time.Sleep(48 * time.Hour)
+		w.expectSpared(m, 0)
+	}))
+	t.Run("if all the others have receipts", simtest.Subtest(func(t *testing.T) {
+		w := newWorld(t)
+		w.advanceLater()
+		m := w.snapshot(DraftOptions{})
+		w.dropReceipts()
+		w.advanceLater()
+		between := w.Last().Index
+		w.advanceLater()
+		w.snapshot(DraftOptions{Full: true})
+		w.expectSpared(m, 24*time.Hour)
+		w.pruneWithout(m, 24*time.Hour)
+		w.expectRestore(w.timeAt(between), between)
+	}))
+	t.Run("if it was begun before the oldest", simtest.Subtest(func(t *testing.T) {
+		w := newWorld(t)
+		w.advanceLater()
+		slow := w.begin(DraftOptions{Full: true}, cluster.Partitions)
+		w.advanceLater()
+		w.snapshot(DraftOptions{Full: true})
+		w.advanceLater()
+		must(t, w.save(t.Context(), slow.repository, slow, w.Last().Moment, cluster.Partitions))
+		m, err := slow.Commit(t.Context(), w.Last().Moment, false)
+		must(t, err)
+		w.dropReceipts()
+		w.expectSpared(m, 0)
+	}))
+}
+
+func TestAFailedBackupsDataGoesOnceALaterSnapshotIsOldEnough(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		w, _ := withoutReceipts(t)
+		w.leaveFailedBackup()
+		w.advanceLater()
+		w.snapshot(DraftOptions{})
+		w.dropReceipts()
+		if p := w.prune(PruneOptions{Now: time.Now()}); p.DataObjects == 0 || p.Unclaimed != 0 {
+			t.Errorf("it gives %+v", p)
+		}
+		must(t, w.verify())
+	})
+}
+
+func TestAFailedBackupsDataGoesAtOnceFromAYoungRepositoryOfFormat8(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.advanceLater()
+		w.snapshot(DraftOptions{})
+		w.advanceLater()
+		w.leaveFailedBackup()
+		if p := w.prune(PruneOptions{Now: time.Now(), Keep: 24 * time.Hour}); p.DataObjects != 1 || p.Unclaimed != 0 {
+			t.Errorf("it gives %+v", p)
+		}
 	})
 }
