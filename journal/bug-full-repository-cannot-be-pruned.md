@@ -13,3 +13,5 @@
 **Test.** `TestOnlyAnInterruptedDraftHoldsUpPrune`.
 
 **Cost.** After a failed backup and a prune, the next backup sends those partitions again.
+
+While a snapshot from before format 8 is kept, such a prune needs `--none-missing`, because [the data could be a snapshot's](bug-prune-without-a-receipt.md#what-the-first-fix-left).

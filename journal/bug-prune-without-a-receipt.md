@@ -20,7 +20,7 @@
 
 ## What the first fix left
 
-It still destroyed the newest snapshot if a failed backup had left its traces, or if its data was older than `--keep`. Both exceptions were meant to free a [full repository](bug-full-repository-cannot-be-pruned.md), and neither was a proof. Looking for more such guesses, we found three.
+It still destroyed the newest snapshot if a failed backup had left its traces, or if its data was older than `--keep`. Both exceptions were meant to free a [full repository](bug-full-repository-cannot-be-pruned.md), and neither was a proof. Looking for more such guesses, we found three. An independent model testing the operator's tools found the second of them too. It also showed that an interrupted prune removed a failed backup's traces, after which nothing could free its data for `--keep`.
 
 | the missing snapshot | what prune does now |
 |---|---|

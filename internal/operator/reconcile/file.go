@@ -3,11 +3,11 @@ package reconcile
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -96,19 +96,6 @@ func (l Layout) findHeader(start []byte) (header, error) {
 	return h, fmt.Errorf("no line has both the columns %q and %q; name them with --id-column and --amount-column. The first line is %.200q", l.IDColumn, l.AmountColumn, bytes.TrimSpace(first))
 }
 
-// checkTitles refuses a line above the header that could be a payment, as in a file that was sorted with its header.
-func (h header) checkTitles(titles []byte) error {
-	for i, line := range slices.Collect(bytes.Lines(titles)) {
-		reader := newReader(bytes.NewReader(line), h.separator)
-		reader.LazyQuotes = true
-		cells, _ := reader.Read()
-		if len(cells) > max(h.id, h.amount) && !isTotal(unguard(cells[h.id])) && looksLikeAmount(cells[h.amount]) {
-			return fmt.Errorf("line %d: %.100q could be a payment, but is above the header in line %d; move the header up, or remove the line if it is a title", i+1, bytes.TrimSpace(line), h.line-1)
-		}
-	}
-	return nil
-}
-
 func isTotal(id string) bool { return strings.EqualFold(id, "total") }
 
 // read gives visit each payment of a CSV file. Its errors name the line and the cause.
@@ -125,7 +112,7 @@ func (l Layout) read(file io.Reader, visit func(payment) error) error {
 	in.Discard(h.offset)
 	limited := &io.LimitedReader{R: &lineEndCheck{in: in, header: h}}
 	var unparsed bytes.Buffer
-	rows, shifts := newReader(io.TeeReader(limited, &unparsed), h.separator), shiftCheck{header: h, style: l.AmountStyle}
+	rows, shifts := newReader(io.TeeReader(limited, &unparsed), h.separator), shiftCheck{header: h, style: l.AmountStyle, wholeRows: l.WholeRows}
 	splits := newSplitCheck(h, l)
 	for {
 		limited.N = maxRowBytes
@@ -139,7 +126,7 @@ func (l Layout) read(file io.Reader, visit func(payment) error) error {
 		case limited.N == 0:
 			return fmt.Errorf("a row near byte %d has over %d bytes", int64(h.offset)+rows.InputOffset(), maxRowBytes)
 		case err == io.EOF:
-			return splits.finish()
+			return cmp.Or(splits.finish(), shifts.finish())
 		case err != nil:
 			return err
 		case trim(strings.Join(cells, "")) == "":

@@ -1,49 +1,94 @@
 package reconcile
 
 import (
+	"errors"
 	"regexp"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 )
 
+// This file finds what may be an amount in a cell that is not read as one.
+//
+// Invariant: every numeral may be part of an amount, whatever its script and whatever surrounds it, unless it is within
+// something that harmless knows. So a spelling that nobody foresaw can get a right file refused, but lets no wrong one pass.
+
+const (
+	dayPattern   = `(0?[1-9]|[12]\d|3[01])`
+	yearPattern  = `(19|20)\d\d`
+	timePattern  = `[012]?\d:[0-5]\d(:\d\d(\.\d+)?)?(z| ?(utc|gmt)?[-+]\d\d?(:?\d\d)?| ?[ap]m)?`
+	monthPattern = `(jan(uary?)?|feb(ruary?)?|mar(ch)?|apr(il)?|may|jun[ei]?|jul[yi]?|aug(ust)?|sep(t|tember)?|o[ck]t(ober)?|nov(ember)?|de[cz](ember)?|märz|mai)`
+)
+
+// harmless matches the dates, times and references, which have digits but are no amounts.
+var harmless = regexp.MustCompile(`(?i)\d{4}[年년] ?\d\d?[月월]( ?\d\d?[日일])?|\b(` + strings.Join([]string{
+	`\d{4}-\d\d-\d\dt` + timePattern,
+	timePattern,
+	dayPattern + `(st|nd|rd|th|\.)?[-/ ]?` + monthPattern + `(\.?[-/ ]?(19|20)?\d\d)?`,
+	monthPattern + `\.?[-/ ](` + yearPattern + `|` + dayPattern + `(st|nd|rd|th)?(,? ` + yearPattern + `)?)`,
+	dayPattern + `\.` + dayPattern + `\.(19|20)?\d\d`,
+	`q[1-4][- ]` + yearPattern,
+	`[a-z]*\d+([-/a-z]+\d+){2,}[a-z]*`, // three numbers or more, as in 2027-01-18 or a UUID
+	`\d{4,}[-/]\d+|\d+-[a-z]\d+`,
+	dayPattern + `/(` + yearPattern + `|` + dayPattern + `)`,
+	`(?-i:[a-z]+_\w+)`,
+	`(account|batch|customer|invoice|order|payment|payout|receipt|refund|transfer|user)([-_]| ?#)?\d+`,
+	`(amex|mastercard|visa) \d{4}`,
+}, "|") + `)\b`)
+
 var (
-	digitsAndSeparators = regexp.MustCompile(`\d([\d.,' ]*\d)?`)
+	digitsAndSeparators = regexp.MustCompile(`\d+([.,]\d+)*`)
 	// roughAmount also takes the spellings that parse refuses, but no date, time or phrase.
 	roughAmount = regexp.MustCompile(`^([-+(., \p{Sc}]|[A-Z]{3}|[A-Z]+\p{Sc})*\d[\d.,' \p{Sc}]*([eE][-+]\d+)?([-) \p{Sc}]|[A-Z]{2,3}|\p{Ll}{1,3}$)*$`)
-
-	// These come before or after digits that are part of a reference, a date or a time, as in order-12, 234-A7 and 10:30.
-	referenceStart = regexp.MustCompile(`([#_]|^[a-z]{4,}|\pL{4,}-)$`)
-	referenceRest  = regexp.MustCompile(`^[-/:_A-Za-z年月년월]+\d`)
-	// abbreviation is a unit of up to three letters, such as Rs., RM or S/, with any signs around it.
-	abbreviation = regexp.MustCompile(`^\PL*(\pL\PL*){0,3}$`)
-	wordedDate   = regexp.MustCompile(`(?i)^(Q[1-4]( \d{4})?$|\d\d?[\pL. ]+(19|20)\d\d\b|(\d\d? )?(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[.,]? \d)`)
+	// noteStart has more letters before its first digit than a unit such as Rs., RM or S/, or has the shape of #12 or 12-A7.
+	noteStart = regexp.MustCompile(`^(([^\pL\d]*\pL){4}\D*|\D*[#_]|\D*\d+[-/:_A-Za-z]+)\d`)
 )
 
 // isBareNumber reports whether a cell is a number without words, whether or not it can be read exactly.
 func isBareNumber(cell string) bool { return roughAmount.MatchString(plain(unguard(cell))) }
 
-// numberIn returns the digits and separators of the first number in a text, and what comes before them.
-// It returns no number for a reference, a date or a time. Any other text on either side may be a unit, since no list has all the ways to write one.
-func numberIn(text string) (before, number string) {
-	text = plain(unguard(text))
-	at := digitsAndSeparators.FindStringIndex(text)
-	if at == nil || !isBareNumber(text) && (referenceStart.MatchString(text[:at[0]]) || referenceRest.MatchString(text[at[1]:]) || wordedDate.MatchString(text)) {
-		return "", ""
-	}
-	return text[:at[0]], text[at[0]:at[1]]
+// visible drops what cannot be seen in a cell. The numerals of other scripts become nines, since only their places matter.
+func visible(cell string) string {
+	return strings.Map(func(r rune) rune {
+		switch {
+		case r <= unicode.MaxASCII:
+		case unicode.IsNumber(r):
+			return '9'
+		case unicode.Is(unicode.Cf, r):
+			return -1
+		}
+		return r
+	}, plain(unguard(cell)))
 }
 
-// looksLikeAmount reports whether a person might take a cell for a payment's amount. Titles and notes such as "Order 12" are
-// too common to count. A file that writes such words in its amounts is refused at any row whose amount is in its place.
-func looksLikeAmount(cell string) bool {
-	before, number := numberIn(cell)
-	return number != "" && (abbreviation.MatchString(before) || isBareNumber(before+number))
+// unexplained gives a cell without what is harmless.
+func unexplained(cell string) string { return harmless.ReplaceAllString(visible(cell), "_") }
+
+func mayHaveAmount(cell string) bool { return strings.ContainsFunc(unexplained(cell), unicode.IsDigit) }
+
+// mayBeNote reports whether a cell with a number looks as notes and references do. So does "Rupees 700", so this alone excuses no row.
+func mayBeNote(cell string) bool {
+	start := noteStart.FindString(visible(cell))
+	return start != "" && !isBareNumber(start)
 }
 
-// numberAcrossCells returns the number, if any, that begins in the first of some cells that commas join, and ends in another.
-func numberAcrossCells(joined string) string {
-	before, number := numberIn(joined)
-	if strings.Contains(before, ",") || !strings.Contains(number, ",") {
-		return ""
+// couldJoin reports whether a number could begin in the first of some cells and go on in the next, if commas joined them.
+func (s AmountStyle) couldJoin(cells []string) bool {
+	next, _ := utf8.DecodeRuneInString(visible(cells[1]))
+	return unicode.IsDigit(next) && s.joinsAs(visible, cells) && s.joinsAs(unexplained, cells) // the quicker tests rule out most
+}
+
+func (s AmountStyle) joinsAs(read func(cell string) string, cells []string) bool {
+	joined := read(cells[0])
+	comma := len(joined)
+	for _, cell := range cells[1:] {
+		joined += "," + read(cell)
 	}
-	return number
+	for _, at := range digitsAndSeparators.FindAllStringIndex(joined, -1) {
+		if at[0] < comma && comma < at[1] {
+			_, err := s.minorUnits(joined[at[0]:at[1]])
+			return !errors.Is(err, errNoNumber)
+		}
+	}
+	return false
 }

@@ -1,11 +1,9 @@
 package reconcile
 
 import (
-	"errors"
 	"fmt"
 	"regexp"
 	"slices"
-	"strings"
 )
 
 // shiftCheck finds the rows in which a separator outside quotes may have split the amount, or have pushed another cell into its column.
@@ -14,10 +12,16 @@ import (
 // and drop empty cells at the end. They are accepted only where no other way to divide the row gives an amount.
 type shiftCheck struct {
 	header
-	style AmountStyle
+	style     AmountStyle
+	wholeRows bool
 
 	narrowest rowWidth
 	joinable  rowWidth // the widest row whose amount makes one number with the next cell
+
+	// The row a,1,200,Rent 7 has a note, or else an amount with words in front that a split number has pushed on.
+	// One program writes the whole file, so a row whose amount is surely in its place, and so has no such words, settles that for all.
+	doubt   error
+	settled bool
 }
 
 var hyphenatedName = regexp.MustCompile(`^\d+-\pL{3}`)
@@ -39,6 +43,7 @@ func (c *shiftCheck) add(line int, cells []string, loose []bool) error {
 	if filled(cells) > c.width || mayHaveShifted && (slices.ContainsFunc(following[:surplus], isBareNumber) || c.splitsNumber(cells, loose, 0)) {
 		return fmt.Errorf("line %d: it has %d cells, and the header names only %d; a cell with %q in it must be in quotes", line, len(cells), c.named, c.separator)
 	}
+	c.addNote(line, cells, loose)
 	if c.narrowest.line == 0 || len(cells) < c.narrowest.cells {
 		c.narrowest = rowWidth{line, len(cells)}
 	}
@@ -52,9 +57,26 @@ func (c *shiftCheck) add(line int, cells []string, loose []bool) error {
 	return nil
 }
 
-// splitsNumber reports whether the amount may end in a later cell, because commas have split a number that begins between a column and the amount's.
+func (c *shiftCheck) addNote(line int, cells []string, loose []bool) {
+	if c.settled = c.settled || c.wholeRows && len(cells) == c.width || !c.maySplitNumber(cells, loose, 0); c.settled {
+		c.doubt = nil
+	} else if c.doubt == nil && mayBeNote(cells[c.amount+1]) {
+		c.doubt = fmt.Errorf("line %d: its amount could be %.100q, if a comma has split an earlier number; put the amounts in quotes, "+
+			"or give --whole-rows if every row has just the header's cells", line, cells[c.amount+1])
+	}
+}
+
+// finish fails if the whole file has left a row in doubt.
+func (c *shiftCheck) finish() error { return c.doubt }
+
+// splitsNumber is maySplitNumber without the rows that are left to addNote.
 func (c *shiftCheck) splitsNumber(cells []string, loose []bool, column int) bool {
-	if c.separator != ',' || c.amount+1 == len(cells) || !looksLikeAmount(cells[c.amount+1]) {
+	return c.maySplitNumber(cells, loose, column) && (!mayBeNote(cells[c.amount+1]) || c.maySplitNumber(cells, loose, c.amount))
+}
+
+// maySplitNumber reports whether the amount may end in a later cell, because commas have split a number that begins between a column and the amount's.
+func (c *shiftCheck) maySplitNumber(cells []string, loose []bool, column int) bool {
+	if c.separator != ',' || c.amount+1 == len(cells) {
 		return false
 	}
 	// Among minor units, "1250,2 coffees" has no decimal comma. Among whole amounts "12,50 Kč" may have one, but not "1250,7-Eleven".
@@ -64,9 +86,8 @@ func (c *shiftCheck) splitsNumber(cells []string, loose []bool, column int) bool
 	}
 	for first := column; first <= c.amount; first++ {
 		for last := first + 1; first != c.id && last < min(len(cells), first+mostGroups) && loose[last-1]; last++ {
-			number := numberAcrossCells(strings.Join(cells[first:last+1], ","))
-			if _, err := style.minorUnits(number); number != "" && !errors.Is(err, errNoNumber) {
-				return true
+			if style.couldJoin(cells[first : last+1]) {
+				return mayHaveAmount(next)
 			}
 		}
 	}

@@ -2,7 +2,6 @@ package reconcile
 
 import (
 	"encoding/csv"
-	"errors"
 	"fmt"
 	"regexp"
 	"strings"
@@ -51,7 +50,7 @@ func (c *splitCheck) add(line int, cells []string, loose []bool, reader *csv.Rea
 	quoted := strings.Contains(amount, ",")
 	c.thousands.ruledOut = c.thousands.ruledOut || quoted || ungroupedThousands.MatchString(amount)
 	c.decimal.ruledOut = c.decimal.ruledOut || quoted || decimalPoint.MatchString(amount)
-	if c.amount+1 == len(cells) || !looksLikeAmount(cells[c.amount+1]) {
+	if c.amount+1 == len(cells) {
 		return
 	}
 	touchesNext := func(i int) bool { // no quotes or spaces set the two apart
@@ -62,9 +61,8 @@ func (c *splitCheck) add(line int, cells []string, loose []bool, reader *csv.Rea
 	for first := range c.amount + 1 {
 		// In India's grouping, as in 1,23,456, only the last group makes it a number.
 		for last := first + 1; first != c.id && last < min(len(cells), first+mostGroups) && touchesNext(last-1); last++ {
-			joined := strings.Join(cells[first:last+1], ",")
-			c.consider(&c.thousands, ".", line, joined)
-			c.consider(&c.decimal, ",", line, joined)
+			c.consider(&c.thousands, ".", line, cells, first, last)
+			c.consider(&c.decimal, ",", line, cells, first, last)
 			if len(cells[last]) != 2 {
 				break
 			}
@@ -72,16 +70,15 @@ func (c *splitCheck) add(line int, cells []string, loose []bool, reader *csv.Rea
 	}
 }
 
-func (c *splitCheck) consider(use *commaUse, decimalMark string, line int, joined string) {
+func (c *splitCheck) consider(use *commaUse, decimalMark string, line int, cells []string, first, last int) {
 	if use.ruledOut || use.suspect != nil {
 		return
 	}
-	number := numberAcrossCells(joined)
-	style := c.style
+	style, next := c.style, cells[c.amount+1]
 	style.DecimalMark = decimalMark
-	if _, err := style.minorUnits(number); number != "" && !errors.Is(err, errNoNumber) {
+	if style.couldJoin(cells[first:last+1]) && mayHaveAmount(next) && (first == c.amount || !mayBeNote(next)) { // the rest is left to shiftCheck.addNote
 		use.suspect = fmt.Errorf("line %d: %.100q could be two cells, or one number in a row that lacks its last cell; put such a number in quotes, "+
-			"or give --whole-rows if no row lacks a cell", line, joined)
+			"or give --whole-rows if no row lacks a cell", line, strings.Join(cells[first:last+1], ","))
 	}
 }
 
