@@ -2,6 +2,7 @@ package witness
 
 import (
 	"errors"
+	"fmt"
 	"holdout/internal/logpos"
 	"holdout/internal/voting/quorum"
 	"os"
@@ -127,11 +128,13 @@ func (f badFile) WriteAt(b []byte, offset int64) (int, error) {
 func TestAStartRewritesTheUnreadableSlotsAndNoOthers(t *testing.T) {
 	for bad, want := range map[[slotCount]bool]logpos.Term{{}: 5, {true, false}: 5, {false, true}: 4, {true, true}: 0} {
 		for _, errno := range []error{syscall.EIO, syscall.EBADMSG} {
-			c, disk := newFolder(t), &badSlots{FS: vfs.Default, bad: bad, err: errno}
-			putState(t, c, hostOf(c), 5, c.Stamp())
-			if term, err := termAtStart(c, format.Second, disk); err != nil || term != want || disk.written != bad {
-				t.Errorf("with slots %v unreadable it has term %d, and wrote %v; error %v", bad, term, disk.written, err)
-			}
+			t.Run(fmt.Sprint(bad, errno), func(t *testing.T) {
+				c, disk := newFolder(t), &badSlots{FS: vfs.Default, bad: bad, err: errno}
+				putState(t, c, hostOf(c), 5, c.Stamp())
+				if term, err := termAtStart(c, format.Second, disk); err != nil || term != want || disk.written != bad {
+					t.Errorf("with slots %v unreadable it has term %d, and wrote %v; error %v", bad, term, disk.written, err)
+				}
+			})
 		}
 	}
 }

@@ -36,6 +36,7 @@ var holders sync.Map
 const patience = 20 * time.Minute
 
 // Reserve returns the first of Count free ports, which are the test's until it ends.
+// A test is sure to get only five ranges, so a longer loop needs a subtest for each round.
 func Reserve(t testing.TB) int {
 	t.Helper()
 	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(250 * time.Millisecond) {
@@ -74,7 +75,8 @@ func Reserve(t testing.TB) int {
 func allFree(base int) bool {
 	for port := base; port < base+Count; port++ {
 		// Dial, don't listen: a child forked meanwhile would hold the port for a moment.
-		if conn, err := net.Dial("tcp", address(port)); err == nil {
+		network, address := endpoint(port)
+		if conn, err := net.Dial(network, address); err == nil {
 			conn.Close()
 			return false
 		}
@@ -82,6 +84,7 @@ func allFree(base int) bool {
 	return true
 }
 
-func listen(port int) (net.Listener, error) { return net.Listen("tcp", address(port)) }
+func listen(port int) (net.Listener, error) { return net.Listen(endpoint(port)) }
 
-func address(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
+// endpoint is replaced by this package's test, which must not take every range from the tests beside it.
+var endpoint = func(port int) (network, address string) { return "tcp", fmt.Sprintf("127.0.0.1:%d", port) }

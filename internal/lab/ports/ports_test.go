@@ -2,12 +2,20 @@ package ports
 
 import (
 	"fmt"
+	"os"
 	"sync"
 	"testing"
 	"time"
 )
 
 func TestTestsThatNeedSeveralRangesAllFinish(t *testing.T) {
+	dir, err := os.MkdirTemp("", "ports") // t.TempDir is too long for the name of a socket
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer os.RemoveAll(dir)
+	endpoint = func(port int) (string, string) { return "unix", fmt.Sprint(dir, "/", port) }
+
 	var tests sync.WaitGroup
 	for i := range ranges + 4 {
 		tests.Go(func() {
