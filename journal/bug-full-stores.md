@@ -8,13 +8,13 @@
 
 A disk can fill all the same. A compaction then fails before it takes the room that a flush needs, and at last the store stops writing and serves from memory. A log leaves its site's stores their room, since they may share a disk.
 
-**The tests.** `TestWritesAreRefusedOnlyWhileNoCopyHasRoom`, `TestWithoutRoomCommandsMayOnlyReadAndDelete`, `TestAStoreWhoseDiskIsFullServesOnAndResumes`, `TestDeletionsGiveACrampedStoreItsRoomBack`.
+**The tests.** `TestWritesAreRefusedOnlyWhileNoCopyHasRoom`, `TestWithoutRoomCommandsMayOnlyReadAndDelete`, `TestAStoreWhoseDiskIsFullServesOnAndResumes`, `TestDeletionsGiveANearlyFullStoreItsRoomBack`.
 
 **The cost.** Writes stop with up to 3 GiB free on each store's disk, and a disk of under 2 GiB holds only 30% data. A log that grows for a store is full up to 2 GiB sooner. A write that does fail, as when something else fills the disk in the middle of a flush, still stops the process. So does a log whose disk something else has filled to the last byte.
 
 **What failed.** At first a store stopped writing as soon as a second copy of its data would not fit. A quick client overshot that, and then no deletion could reach the disk.
 
-**Two stalls that were found later,** when `TestDeletionsGiveACrampedStoreItsRoomBack` timed out under the race detector. Their fixes were first written in commit cd3299e.
+**Two stalls that were found later,** when `TestDeletionsGiveANearlyFullStoreItsRoomBack` timed out under the race detector. Their fixes were first written in commit cd3299e.
 
 - The compaction that frees the room of deleted keys was tried only once. It is now tried again, after a pause that doubles. `TestACompactionThatFoundNoRoomIsTriedAgain` shows that. This was our first guess at the cause, and the test still timed out afterwards.
 - With twelve runs Pebble begins a compaction of its own, and retries it at once if it has no room, so the one that the store had asked for never got its turn. The store flushed its deletions only before it asked for the next, so they stayed in memory and freed nothing.

@@ -12,7 +12,7 @@ Trying the other doors found two more: pipelined `/healthz` requests on 500 conn
 - A guest that has had a handshake and proves nothing keeps its seat for 500 ms, so strangers get about 1,000 handshakes a second at a door.
 - At an admin address, a stranger's connection gets four answers a second.
 
-**The tests.** `TestOneHostCannotFillTheQueueBehindTheLobby`, `TestStrangersGetOnlySoManyHandshakes`, `TestOnlyTheHostThatKeepsTheBacklogLongIsShunned` and `TestTheKernelIgnoresOnlyAShunnedHostsAttempts` in `lobby`; `TestOnlyAnAdminsRequestsAreNotPaced` in `operator/admin`.
+**The tests.** `TestOneHostCannotFillTheQueueBehindTheLimiter`, `TestStrangersGetOnlySoManyHandshakes`, `TestOnlyTheHostThatKeepsTheBacklogLongIsShunned` and `TestTheKernelIgnoresOnlyAShunnedHostsAttempts` in `lobby`; `TestOnlyAnAdminsRequestsAreNotPaced` in `operator/admin`.
 The case now has 0 of 51 logins fail, and the gateway stays under 240 MB. Under 40,000 to 60,000 attempts a second at each of the three doors, and under the floods of hellos, logins and probes, none of 110 handshakes from another host failed, and there was no election.
 
 **What it cost.** A host that opens more than about 6,000 connections faster than they are accepted has some wait a second. Clients behind the flooder's own address suffer with it.

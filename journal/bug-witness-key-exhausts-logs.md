@@ -18,7 +18,7 @@
 | a lobby | a quarter of the process's descriptors |
 | refused frames | one line in the log a second |
 
-**The tests.** `calls_test.go` in `transport`, `listen_test.go` in `operator/admin`, `TestAShortFrameCannotHaveAHugeListDecoded`, `TestAConnectionHasOneLargeInputInAnInbox`, `TestOneGatewayCannotFillTheHeavyQueue`, `TestOneAskerCannotQueueWithoutLimit` and `TestALobbyLeavesMostDescriptorsAlone`. Both cases hold.
+**The tests.** `calls_test.go` in `transport`, `listen_test.go` in `operator/admin`, `TestAShortFrameCannotHaveAHugeListDecoded`, `TestAConnectionHasOneLargeInputInAnInbox`, `TestOneGatewayCannotFillTheHeavyQueue`, `TestOneAskerCannotQueueWithoutLimit` and `TestALimiterLeavesMostDescriptorsAlone`. Both cases hold.
 
 **What it cost.** With fewer than 19,456 descriptors, a lobby is smaller than it was. A gateway's or a store's key can still make a process hold several hundred megabytes, as an honest one can, and can keep cores busy.
 With 40 unfinished frames of the largest size from each, the leader peaked at 470 MB and then at 730, and writes went on.

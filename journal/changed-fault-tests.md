@@ -947,3 +947,29 @@ Neither change alters what its test demands.
 ## Tests that waited for each other's ports
 
 One run of CI hung, because all 16 ranges of ports were held, and the tests that held them each waited for another. Four ranges are now kept for one such test at a time. `TestTestsThatNeedSeveralRangesAllFinish` has that case.
+
+A model that had not written that fix saw its test hang without it, and **found that CI could still hang.** Only five ranges are assured, and `TestAStartRewritesTheUnreadableSlotsAndNoOthers` took eight. It kept the spare ones while it waited for more.
+The new test runs in the same step of CI, and held all the others while it waited for the spare ones. Started together, the two hung in both of two runs.
+
+The witness's test now has a subtest for each case, with the same demands. The test of the ports has sockets of its own, so it takes no range from its neighbours. The pair passed four of four runs.
+
+We counted the ranges of each test in the gateway, the witness, the transport, the links and the commands, and read the tests of whole clusters. None needs over five, except two of the gateway's, which take another each time that the machine was too slow for their scene.
+A subtest gets no spare range for its parent's sake. By reading, only `TestClients` has such a subtest, and a deadlock would take twelve at once.
+
+## A third reading
+
+A model that wrote none of these changes compared each with what it replaced. **Two had lost something, and have it again.**
+
+| change | verdict |
+|---|---|
+| The dashboard's click, in 5905b34e | **Weaker, and narrowed.** It tried for 90 s, so a button that was covered for a minute passed. A click that missed could also still follow a link. It now tries three times, and cancels the default action. Two misses in a row still pass, where one used to fail |
+| The wait for the lead to move, in 5905b34e | As strict: the faults and demands are the same. `TestARepairedStoreReplaysItsWholeLogWithoutAPeer` got the wait too |
+| `check/stalls.go`, in 2268f1e7 | Stricter. It only adds two conditions under which a failure is final |
+| `TestAnInterruptedPruneLeavesEveryKeptMoment` | As strict. The count of deletions includes the receipts, and is still exact. It tries only some points of interruption, and passed when we tried all |
+| `TestStoresWithoutRedoLogsStillShareARecentPosition` | **Lost a part of its fault.** Its stores crashed 30 writes apart while three sites voted, and its successors' stores crash together. `TestStoresThatCrashApartWhileThreeSitesVoteShareARecentPosition` has the old load, fault and bound. The demand for no redo files and at most two checkpoints went with the pause |
+| `TestASiteThatIsLeftWithFewVotersKeepsAllThatItsStoresHadLogged` | As strict. It is the case "two are left" of `TestASiteKeepsAllThatItsStoresHadLoggedHoweverManySitesVote` |
+| `TestAStoreResumesItsRedoLogInTimeToGoBackToAStalledNeighbour` | Stricter. Its successor keeps the schedule, and wants the redo log to reach back to the stalled store and to grow throughout. It drops only the demand for a pause |
+| `TestStoresResumeTheirRedoLogsAndFlushWhenEntriesStopComing` | As strict about loss. It wanted a flush after 3 s. Its successor cuts the power then, and wants every entry back |
+| `TestABulkLoadIsNotReadFasterThanASlowClusterAnswersByItsDeadline` | Stricter. It was an expected failure, so its bound never held. Its successor must pass, and allows no failed command |
+| Two new skips under `-short`: the backups' mutants, and `TestTheDefaultLogMemoryHolds40MillionAccounts` | Nothing is lost. Both tests are new, and `.ci/run` also runs them without `-short` |
+| `TestStatusIsTakenAtItsWord` skips its full disk on a kernel that cannot fake one | Nothing is lost. In CI it fails instead |

@@ -36,3 +36,16 @@ The review proposed a test that forbids this. We searched for such comparisons i
 - A gateway compares the marks of one term to learn that it has had two leaders. That can only refuse.
 - `applier.agrees` also only refuses. The log has by then found the store's whole position in its own entries. It is stricter than `Compare` across eras, because a store must start over there.
 - In the backups, a mark picks the segments of one term, and the snapshot is then checked against those.
+
+## Six fixes that were taken out again
+
+The entries of these bugs did not say that their tests had been seen to fail. An independent model took the rule of each fix out of 0d9042a5, and each test failed.
+
+| what was taken out | test |
+|---|---|
+| [Members that only a witness, a gateway or a store knows of](bug-recover-overlooks-added-voters.md) | `TestALogThatOnlyAGatewayKnowsOfIsFound` |
+| [Only silence counts as death](bug-recover-passes-over-a-site-with-old-users.md) | `TestAProcessThatAnswersAtAllIsNotTakenForDead` |
+| [Advice goes by what all of a site's stores reach](bug-recover-advises-the-larger-loss.md) | `TestAnotherSiteIsAdvisedOnlyIfAllItsStoresComeFurther` |
+| [The suspension of the voters](bug-emptied-gateways-take-doomed-writes.md) | `TestVotersStaySuspendedUntilARecoveryIsAbandonedOrFinished` |
+| [The comparison of origins](bug-formatted-replacements-found-a-second-cluster.md) | `TestLaterTermsProveNothingAgainstAClusterThatBeganFromNothing` |
+| [The founder's signature](bug-reset-admin-voids-the-recovery-order.md) | `TestAnOrderOutlivesItsSignersSecret` |

@@ -57,6 +57,7 @@ A model that wrote none of the changes compared every edit of the manual since e
 | A subscriber hears within a second that its gateway is cut off | It takes two | [A fix's cost](bug-sentinel-moves-clients-and-back.md) |
 | Deletions free room | Not at the last two sites while a neighbouring store is down | [A fix's cost](bug-no-common-position.md) |
 | A client's cache is never stale | It can be, if it shares reads and the gateway does not know its library's name | **Still weaker.** [An open bug](bug-unnamed-cache-reads-stale.md) |
+| A command without a reply was never run if the gateway closed in an orderly way | Only a reply says so now. The promise had excepted a proxy that hides a reset, and the recommended one does | **Still weaker.** [An open bug](bug-balancer-hides-a-reset.md) |
 
 The manual stated most of those costs without saying what they pay for. [The guarantees](../docs/guarantees.md#what-some-guarantees-cost) now do.
 

@@ -62,19 +62,21 @@ func (b browser) do(steps ...chromedp.Action[chromedp.Void]) {
 }
 
 // click uses the mouse. The element can move between aiming and clicking, when the verdict above it changes.
-// Such a click is stopped before it hits anything else, and made again.
+// Such a click is stopped before it hits anything else, and made again, but only twice.
 func (b browser) click(selector string) {
 	b.t.Helper()
 	b.await(selector+":not(:disabled)", "")
-	demotest.Await(b.t, "a click to hit "+selector, func() error {
-		b.expect(fmt.Sprintf(`window.hit = false, window.aim ??= event => (hit = !!event.target.closest(aimedAt)) || event.stopPropagation(),
+	for range 3 {
+		b.expect(fmt.Sprintf(`window.hit = false,
+			window.aim ??= event => (hit = !!event.target.closest(aimedAt)) || (event.stopPropagation(), event.preventDefault()),
 			window.aimedAt = %q, addEventListener("click", aim, {capture: true, once: true}), true`, selector))
 		b.do(chromedp.Click(chromedp.CSS(selector)))
-		if missed, _ := chromedp.Run(b.ctx, chromedp.Evaluate[bool](`window.hit === false`)); missed { // a link that was hit has left the page
-			return fmt.Errorf("it has missed")
+		if missed, _ := chromedp.Run(b.ctx, chromedp.Evaluate[bool](`window.hit === false`)); !missed { // a link that was hit has left the page
+			return
 		}
-		return nil
-	})
+		b.t.Logf("a click has missed %s", selector)
+	}
+	b.t.Fatalf("%s is covered, or keeps moving", selector)
 }
 
 // await waits for an element that shows a text.
