@@ -520,7 +520,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [readdress-stops-the-indispensable-log](bug-readdress-stops-the-indispensable-log.md) | a change of layout stopped a needed log, the only copy or the last live gateway |
 | [far-operator-recovers-a-working-cluster](bug-far-operator-recovers-a-working-cluster.md) | a second's silence was taken for "no leader", and a forced recovery lost payments |
 | [can-lose-overlooks-a-leader](bug-can-lose-overlooks-a-leader.md) | "can lose" left out a leader that only a thin link could elect |
-| [far-status-with-an-old-file-is-slow](bug-far-status-with-an-old-file-is-slow.md) | open: from far away, status with an old file takes over 2 s |
+| [far-status-with-an-old-file-is-slow](bug-far-status-with-an-old-file-is-slow.md) | from far away, status with an old file took over 2 s |
 | [far-status-denies-writes](bug-far-status-denies-writes.md) | from far away, status called a writable cluster not writable |
 | [three-rules-for-a-spare-gateway](bug-three-rules-for-a-spare-gateway.md) | Sentinel, `safe-to-stop` and the leader disagreed on which gateways count |
 | [far-status-fails-on-one-denial](bug-far-status-fails-on-one-denial.md) | status took one near denial for everybody's, and an unreachable leader for a dead one |

@@ -60,6 +60,7 @@ type answers struct {
 	markers   map[cluster.Process]logpos.Position // of the witnesses
 	ended     map[cluster.Process]bool            // their machines refuse the connection
 	late      map[cluster.Role]bool               // the time ran out for a process of these roles
+	unheard   []cluster.Process                   // see errNoTime
 	suspended []cluster.Process                   // the logs and witnesses that wait for a forced recovery
 
 	unconfirmed  bool   // a gateway claims to write through a silent log, and could not be asked again in time
@@ -128,6 +129,9 @@ func collect(ctx context.Context, client *adminrpc.Client, limit time.Duration) 
 			} else if errors.Is(err, syscall.ECONNREFUSED) {
 				heard.ended[p] = true
 				return
+			} else if errors.Is(err, errNoTime) {
+				heard.unheard = append(heard.unheard, p)
+				return
 			} else {
 				heard.late[p.Role()] = heard.late[p.Role()] || time.Since(began) >= limit || ctx.Err() != nil
 				return
@@ -195,8 +199,8 @@ func stillWrites(ctx context.Context, client *adminrpc.Client, gateway cluster.P
 }
 
 func askStatus(ctx context.Context, client *adminrpc.Client, p cluster.Process) (answer any, shared common, err error) {
-	var text json.RawMessage
-	if err := AskPatiently(ctx, client, p, &text); err != nil {
+	text, err := statusText(ctx, client, p)
+	if err != nil {
 		return nil, shared, err
 	}
 	answer = BlankStatus(p.Role())
@@ -239,3 +243,6 @@ func (a *answers) add(p cluster.Process, answer any) {
 
 // denies reports a process that runs, but would not answer this asker. Nobody is told to start it.
 func (a answers) denies(p cluster.Process) bool { return a.denials[p] != nil }
+
+// excused reports a process whose lack of an answer does not show that it is down.
+func (a answers) excused(p cluster.Process) bool { return a.denies(p) || slices.Contains(a.unheard, p) }

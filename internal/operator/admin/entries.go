@@ -27,7 +27,7 @@ type EntryStatus struct {
 	Traffic                  // the sum of its gateways', with the worst of their latencies
 	Gateways []GatewayStatus `json:"gateways"`
 
-	witnessDenies bool
+	witnessExcused bool
 }
 
 // GatewayStatus describes one gateway.
@@ -41,7 +41,7 @@ type GatewayStatus struct {
 	Traffic
 	CostlyClient *gatewayapi.CostlyClient `json:"costly_client,omitempty"`
 
-	denies bool
+	excused bool
 }
 
 // Traffic is what clients are doing.
@@ -64,7 +64,7 @@ func (a answers) entry(e cluster.Entry, rank int, view *logapi.Status) EntryStat
 	entry := EntryStatus{
 		Rank: rank, Region: e.Region, Retiring: e.Retiring, Surplus: slices.Contains(view.SurplusWitnesses, e.Name), Gateways: []GatewayStatus{},
 		WitnessUp: a.up[cluster.WitnessAt(e.Name)], Seated: slices.Contains(view.Panel, e.Name), WhyUnseated: view.Voting.Unseated[e.Host],
-		witnessDenies: a.denies(cluster.WitnessAt(e.Name)),
+		witnessExcused: a.excused(cluster.WitnessAt(e.Name)),
 	}
 	if !e.WitnessOnly() {
 		entry.Address, entry.Problem = e.Gateways[0].Client, "no gateway of it answers"
@@ -81,7 +81,7 @@ func (a answers) entry(e cluster.Entry, rank int, view *logapi.Status) EntryStat
 
 func (a answers) gateway(name cluster.Process, laid cluster.Gateway, view *logapi.Status) GatewayStatus {
 	own, answered := a.gateways[name]
-	g := GatewayStatus{Name: name, Address: laid.Client, Up: answered, Leaving: laid.Leaving, denies: a.denies(name)}
+	g := GatewayStatus{Name: name, Address: laid.Client, Up: answered, Leaving: laid.Leaving, excused: a.excused(name)}
 	if !answered {
 		g.Problem = "does not answer"
 		return g

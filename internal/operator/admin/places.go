@@ -43,8 +43,9 @@ type SiteStatus struct {
 	LogMemory logapi.Memory `json:"log_memory,omitzero"`
 	Problem   string        `json:"problem,omitempty"`
 
-	logDenies bool
-	logHidden bool // it leads, out of this asker's reach
+	logDenies  bool
+	logUnheard bool // see errNoTime
+	logHidden  bool // it leads, out of this asker's reach
 }
 
 // StoreState is what a store is doing.
@@ -73,7 +74,7 @@ type StoreStatus struct {
 
 	ShortOfSpace bool `json:"short_of_space,omitempty"` // so writes depend on the other copies of its partitions
 
-	denies bool
+	excused bool
 }
 
 // replaced is true of a store that was down for so long that the others of its site now hold all that it did.
@@ -110,6 +111,8 @@ func (a answers) site(c *cluster.Cluster, laid cluster.Site, rank int, view *log
 	switch {
 	case a.denies(cluster.LogAt(name)):
 		site.State, site.Problem, site.logDenies = Down, "its log runs with other keys or users", true
+	case slices.Contains(a.unheard, cluster.LogAt(name)):
+		site.State, site.Problem, site.logUnheard, site.logHidden = Down, "there was no time to ask its log", true, name == a.hiddenLeader
 	case !answered && name == a.hiddenLeader:
 		site.State, site.Problem, site.logHidden = Down, "its log leads, but does not answer this machine", true
 	case !answered:
@@ -128,7 +131,7 @@ func (a answers) site(c *cluster.Cluster, laid cluster.Site, rank int, view *log
 }
 
 func (a answers) store(name cluster.Process, laid cluster.Store, view *logapi.Status) StoreStatus {
-	store := StoreStatus{Name: name, State: StoreDown, Partitions: laid.Goal().Len(), Going: laid.Going.Len(), Copying: a.copying(name, view), denies: a.denies(name)}
+	store := StoreStatus{Name: name, State: StoreDown, Partitions: laid.Goal().Len(), Going: laid.Going.Len(), Copying: a.copying(name, view), excused: a.excused(name)}
 	if i := slices.IndexFunc(view.Outages, func(o planner.Outage) bool { return o.Store == name }); i >= 0 {
 		store.Outage = &view.Outages[i]
 	}

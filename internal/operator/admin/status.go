@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -66,6 +67,7 @@ type Status struct {
 	cluster *cluster.Cluster
 
 	newerLayoutAt cluster.Process
+	denial        error
 	undecided     bool // see Unknown
 }
 
@@ -90,7 +92,7 @@ const (
 	Healthy     Health = "healthy"
 	Degraded    Health = "degraded"
 	NotWritable Health = "not-writable"
-	Unknown     Health = "unknown" // no way to write was seen, but the processes that could show one did not answer in time
+	Unknown     Health = "unknown" // no way to write was seen, but the processes that could show one did not answer in time; or see Incomplete
 )
 
 func (a answers) sumUp(c *cluster.Cluster) Status {
@@ -146,8 +148,31 @@ func (a answers) sumUp(c *cluster.Cluster) Status {
 	s.CertificatesExpire = a.firstExpiry()
 	s.Concerns = append(s.concerns(), a.keyConcerns(c, s.Time)...)
 	s.Health = s.health()
+	if denying := slices.Sorted(maps.Keys(a.denials)); len(denying) > 0 && len(a.up) == 0 {
+		s.denial = a.denials[denying[0]]
+	}
+	if len(a.unheard) > 0 {
+		unheard := slices.DeleteFunc(slices.Clone(c.Processes()), func(p cluster.Process) bool { return !slices.Contains(a.unheard, p) })
+		return s.Incomplete(andProcesses(c, unheard) + " (shown as down)")
+	}
 	return s
 }
+
+// Incomplete is for a status that lacks some processes because the cluster file did. It can then be neither healthy nor unwritable.
+func (s Status) Incomplete(lacks string) Status {
+	advice := "Your cluster file is out of date, which left no time to ask " + lacks + ". Renew it with `holdout layout`."
+	s.Concerns = append([]Concern{{Runbook: "HoldoutProcessDown", Text: advice}}, s.Concerns...)
+	if !s.Writable {
+		s.Remedy, s.Vouchable = advice, nil
+	}
+	if s.Health != Degraded {
+		s.Health = Unknown
+	}
+	return s
+}
+
+// Denial is why a process has refused the login, if no other has taken it.
+func (s Status) Denial() error { return s.denial }
 
 func (s Status) health() Health {
 	switch {

@@ -18,7 +18,7 @@ const briefHistory = 6
 
 // Headline answers the operator's first question in one line.
 func (s Status) Headline() string {
-	if s.Health == Unknown {
+	if s.Health == Unknown && !s.Writable {
 		return "UNKNOWN: too few processes have answered this machine in time to tell whether writes go on; " + s.Reason
 	}
 	if !s.Writable {
@@ -49,7 +49,7 @@ func (s Status) Headline() string {
 // downVoters are in the voting set still, as in the seconds after a loss.
 func (s Status) downVoters() []string {
 	return slices.DeleteFunc(slices.Clone(s.Voters), func(site string) bool {
-		return s.Sites[site].State != Down || s.Sites[site].logDenies || s.Sites[site].logHidden
+		return s.Sites[site].State != Down || s.Sites[site].logDenies || s.Sites[site].logHidden || s.Sites[site].logUnheard
 	})
 }
 

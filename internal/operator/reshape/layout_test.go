@@ -13,7 +13,6 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/cluster/planner"
 	"holdout/internal/format"
-	"holdout/internal/lab/known"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/admin"
@@ -23,13 +22,19 @@ import (
 
 // farOperator has a file from before the site dal was added. Every process of that file answers, but late. dal is silent.
 func farOperator(t *testing.T) *adminrpc.Client {
-	const threeRoundTrips = 720 * time.Millisecond
+	return operatorAt(t, 720*time.Millisecond, false)
+}
+
+func operatorAt(t *testing.T, threeRoundTrips time.Duration, dalAnswers bool) *adminrpc.Client {
 	env := simtest.NewEnv(t)
 	old := cluster.Loopback([]string{"ash", "chi"}, []string{"nyc"}, 1, env.FirstPort)
 	old.Format = format.Newest - 1
 	grown := withSite(t, old, "dal", "127.0.0.2")
 	live := cluster.NewLive(grown)
-	for _, p := range old.Processes() {
+	for _, p := range grown.Processes() {
+		if !old.Has(p) && !dalAnswers {
+			continue
+		}
 		mux, status := http.NewServeMux(), admin.BlankStatus(p.Role())
 		if p.Role() == cluster.RoleLog {
 			status = logapi.Status{Site: p.Place(), Layout: grown.Version, Voting: voting.Status{Leading: p == "ash/log"}}
@@ -115,12 +120,41 @@ func TestANearDenialDoesNotSpeakForDistantProcesses(t *testing.T) {
 }
 
 func TestAFarStatusWithAnOldFileEndsWithinTwoSeconds(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) {
-		began := time.Now()
-		_, seen := Status(t.Context(), farOperator(t), admin.Collect)
-		if seen == nil && time.Since(began) > 2*time.Second {
-			seen = errors.New("it takes " + time.Since(began).String())
-		}
-		known.Bug(t, "far-status-with-an-old-file-is-slow", "it takes", seen)
-	})
+	for _, ms := range []time.Duration{10, 190, 240, 290, 310, 400, 520} {
+		t.Run((ms * time.Millisecond).String(), simtest.Subtest(func(t *testing.T) {
+			client, began := operatorAt(t, 3*ms*time.Millisecond, true), time.Now()
+			status, err := Status(t.Context(), client, admin.CollectWithHistory)
+			if took := time.Since(began); err != nil || took > 2*time.Second {
+				t.Fatalf("it takes %v (%v)", took, err)
+			}
+			inTime, text := ms < 300, status.String()
+			if len(status.Sites) != 3 || !status.Sites["ash"].LogUp || status.Sites["dal"].LogUp != inTime || strings.Contains(text, "no time to ask dal") == inTime {
+				t.Errorf("it says:\n%s", text)
+			}
+			if !inTime && (status.Health != admin.Unknown || strings.Contains(text, "Start")) {
+				t.Errorf("it judges what it has not heard:\n%s", text)
+			}
+		}))
+	}
+}
+
+func TestStatusEndsWithinTwoSecondsThoughALogWithholdsItsLayout(t *testing.T) {
+	for _, delay := range []time.Duration{0, time.Minute} {
+		t.Run(delay.String(), simtest.Subtest(func(t *testing.T) {
+			env := simtest.NewEnv(t)
+			c := cluster.Loopback([]string{"ash"}, []string{"nyc"}, 1, env.FirstPort)
+			env.ServeAdmin(t, c, "ash/log", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if r.URL.Path != layoutPath {
+					adminrpc.WriteJSON(w, logapi.Status{Site: "ash", Layout: c.Version + 1})
+				} else if clock.Sleep(r.Context(), delay) {
+					http.Error(w, "stopping", http.StatusServiceUnavailable)
+				}
+			}))
+			began := time.Now()
+			status, err := Status(t.Context(), env.AdminClient(c), admin.Collect)
+			if took := time.Since(began); err != nil || took > 2*time.Second || status.Health != admin.Unknown {
+				t.Errorf("after %v, it says %s (%v)", took, status.Headline(), err)
+			}
+		}))
+	}
 }

@@ -7,11 +7,12 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/format"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/admin"
 )
 
-// layoutPatience keeps status quick while every log hangs. Distant logs miss it, so nothing is concluded from their silence.
+// layoutPatience is how long status waits for layouts if no answer names a newer one. Distant logs miss it, so nothing is concluded from their silence.
 const layoutPatience = 600 * time.Millisecond
 
 // statusPatience bounds the wait for the layout and the collection that follows it, since status must end within 2 s.
@@ -19,40 +20,64 @@ const statusPatience = 1800 * time.Millisecond
 
 // Status is admin.Collect for a client whose layout may be old. If a log that answers has a newer one, it asks the processes of that.
 func Status(ctx context.Context, client *adminrpc.Client, collect func(context.Context, *adminrpc.Client) admin.Status) (admin.Status, error) {
-	// The processes of the file are asked at once, since distant ones need all the time that there is.
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	filed, ofFile := client, make(chan admin.Status, 1)
-	go func() { ofFile <- collect(ctx, filed) }()
 	briefly, cancel := context.WithTimeout(ctx, layoutPatience)
 	defer cancel()
 	inTime, cancel := context.WithTimeout(ctx, statusPatience)
 	defer cancel()
-	client, err := Refresh(briefly, client)
-	denied := errors.Is(err, adminrpc.ErrDenied)
-	if err != nil && !denied {
-		return admin.Status{}, err
+	layouts, unanswered := make(chan answer), 0
+	returned := make(chan struct{})
+	defer close(returned)
+	askLog := func(client *adminrpc.Client, log cluster.Process) {
+		unanswered++
+		go func() {
+			select {
+			case layouts <- askLayout(inTime, client, log):
+			case <-returned:
+			}
+		}()
+	}
+	for _, log := range client.Cluster.Logs() {
+		askLog(client, log)
+	}
+	// The processes of the file are asked at once, and only once, since distant ones need all the time that there is.
+	shared := admin.AskingOnce(inTime)
+	begin := func(ctx context.Context, client *adminrpc.Client) <-chan admin.Status {
+		collected := make(chan admin.Status, 1)
+		go func() { collected <- collect(ctx, client) }()
+		return collected
 	}
 	var status admin.Status
-	if client.Cluster.Version == filed.Cluster.Version {
-		status = <-ofFile
-	} else {
-		status = collect(inTime, client)
+	collecting, awaitingLogs, repeated := begin(shared, client), briefly.Done(), false
+	for {
+		select {
+		case <-awaitingLogs:
+			awaitingLogs = nil
+		case a := <-layouts:
+			if unanswered--; errors.Is(a.err, format.ErrUnsupported) {
+				return admin.Status{}, fmt.Errorf("the cluster's %w", a.err)
+			} else if a.newer != nil && a.newer.Version > client.Cluster.Version {
+				client = client.For(a.newer)
+				collecting = begin(shared, client)
+			}
+		case status = <-collecting:
+			if collecting = nil; status.NewerLayoutAt() != "" {
+				askLog(client, status.NewerLayoutAt()) // its layout may have changed since it was first asked
+			}
+		}
+		outdated := status.NewerLayoutAt() != ""
+		switch {
+		case collecting != nil || unanswered > 0 && (outdated || awaitingLogs != nil):
+		case status.Denial() != nil:
+			return admin.Status{}, fmt.Errorf("%w; no other process has taken the login within a second", status.Denial())
+		case !outdated:
+			return status, nil
+		case repeated || inTime.Err() != nil:
+			return status.Incomplete("any processes that it lacks"), nil
+		default: // that log has just died
+			shared, repeated = admin.AskingOnce(inTime), true
+			collecting = begin(shared, client)
+		}
 	}
-	if denied && len(status.Software.Processes) == 0 {
-		return admin.Status{}, fmt.Errorf("%w; no other process has taken the login within a second", err)
-	}
-	if status.NewerLayoutAt() == "" {
-		return status, nil
-	}
-	current, err := WithLayoutOf(ctx, client, status.NewerLayoutAt())
-	if err == nil {
-		return collect(ctx, current), nil
-	}
-	if status = collect(ctx, client); status.NewerLayoutAt() == "" {
-		return status, nil // that log has just died
-	}
-	return admin.Status{}, err
 }
 
 // WithLayoutOf gives a client with a log's layout, if that is newer.
