@@ -27,6 +27,7 @@ type admissionQueue struct {
 	shard      *shard
 	path       path
 	window     *admission.Window
+	volume     *admission.Volume // nil for reads, which cross no link between sites
 	waiting    admission.Queue[*pipeline]
 	controller admission.Controller
 	bottleneck []byte // the refusal while a link is known to be full
@@ -52,7 +53,7 @@ func newAdmissionQueue(sh *shard, path path, w *admission.Window) *admissionQueu
 }
 
 func (q *admissionQueue) hasRoom() bool {
-	return q.path.Serving() && q.path.Queued() < q.window.Limit()
+	return q.path.Serving() && q.path.Queued() < q.window.Limit() && (q.volume == nil || !q.volume.Full())
 }
 
 // pass reports whether the next request may go on. If not, it has been refused, or p is to queue.
@@ -181,6 +182,7 @@ func (q *admissionQueue) tick() {
 	q.window.SetHaste(haste)
 	q.controller.Tick(admission.Path{
 		Stopped: !q.path.Serving() || q.window.Still(now), MovedAt: q.window.MovedAt(), Saturated: q.bottleneck != nil, Haste: haste,
+		Opening: q.volume != nil && q.volume.Opening(),
 	}, now)
 	for flow := range q.waiting.Flows() {
 		limit, limited := q.controller.Limit(flow.Class(), now)

@@ -27,7 +27,8 @@ type flood struct {
 	*shard
 	writes   *modelPath
 	capacity int
-	dice     *rand.Rand // chooses which client sends first
+	further  time.Duration // comes on top of floodFloor
+	dice     *rand.Rand    // chooses which client sends first
 	underWay fifo.Queue[flight]
 	clients  []*floodClient
 	others   func() // runs once a millisecond, for clients of other kinds
@@ -37,13 +38,22 @@ type flood struct {
 type modelPath struct {
 	leaderless bool
 	waiting    fifo.Queue[upstream.Ticket]
-	commands   int // that have been sent
+	commands   int               // that have been sent
+	volume     *admission.Volume // of a flood's stream
+	prices     fifo.Queue[int]   // of the commands in that volume
 }
 
-func (m *modelPath) Add(t upstream.Ticket) { m.waiting.Push(t) }
-func (m *modelPath) Serving() bool         { return !m.leaderless }
-func (m *modelPath) Queued() int           { return m.waiting.Len() + m.commands }
-func (m *modelPath) InFlight() int         { return m.commands }
+func (m *modelPath) Add(t upstream.Ticket) {
+	if m.waiting.Push(t); m.volume != nil {
+		price := t.Connection.Call(t.Number, t.Epoch).Price.Bytes
+		m.prices.Push(price)
+		m.volume.Add(price)
+	}
+}
+
+func (m *modelPath) Serving() bool { return !m.leaderless }
+func (m *modelPath) Queued() int   { return m.waiting.Len() + m.commands }
+func (m *modelPath) InFlight() int { return m.commands }
 
 // noNetwork loses every frame.
 type noNetwork struct{}
@@ -73,6 +83,7 @@ type floodClient struct {
 	*pipeline
 	depth           int
 	command         func() engine.Command // the next, if it is not an INCR
+	cost            engine.Cost           // of each, if the test is about that
 	served, refused int
 	longest         time.Duration // of those served
 	sentAt          fifo.Queue[time.Duration]
@@ -89,6 +100,7 @@ func newFlood(t *testing.T, capacity int) *flood {
 	f := &flood{shard: newBareShard(t), writes: new(modelPath), capacity: capacity, dice: rand.New(rand.NewPCG(*floodSeed, 0))}
 	f.now, f.stopBy, f.writeQueue.path = time.Hour, 2*time.Hour, f.writes
 	f.budgets[admission.OrdinaryWrites] = steadyBudget(1e12)
+	f.writes.volume = f.writeQueue.volume
 	return f
 }
 
@@ -109,16 +121,19 @@ func (f *flood) run(length time.Duration) {
 	}
 	s, window := f.writes, f.writeQueue.window
 	for end := f.now + length; f.now < end; f.now += time.Millisecond {
-		for n := 0; n < f.capacity && f.underWay.Len() > 0 && f.now-f.underWay.First().sentAt >= floodFloor; n++ {
+		for n := 0; n < f.capacity && f.underWay.Len() > 0 && f.now-f.underWay.First().sentAt >= floodFloor+f.further; n++ {
 			t := *f.underWay.First()
 			f.underWay.Pop()
 			s.commands--
 			window.Observe(1, f.now-t.sentAt, f.now)
+			s.volume.Answered(*s.prices.First(), f.now-t.sentAt, f.now)
+			s.prices.Pop()
 			t.Connection.Resolve(&t.Ticket)
 			t.Connection.Complete(&t.Ticket, &engine.Reply{Kind: engine.KindInteger})
 		}
 		if f.now%tickEvery == 0 {
 			window.Tick(s.Queued(), f.limits.leastWindow, false, f.now)
+			s.volume.Tick(f.now)
 			f.writeQueue.tick()
 		}
 		for i := 0; i < len(f.touched); i++ {
@@ -166,7 +181,7 @@ func (c *floodClient) goOn() {
 		if c.command != nil {
 			command = c.command()
 		}
-		requests = append(requests, session.Request{Call: upstream.Call{Command: command, Write: true, Deadline: c.shard.now + c.shard.deadline}, Came: c.shard.now})
+		requests = append(requests, session.Request{Call: upstream.Call{Command: command, Cost: c.cost, Write: true, Deadline: c.shard.now + c.shard.deadline}, Came: c.shard.now})
 	}
 	c.admitAll(requests)
 	c.advance()

@@ -146,6 +146,9 @@ func (c claim) EndWait(bytes int, granted bool) {
 			p.shard.budgets[c.kind].Refund(bytes)
 		} else {
 			p.credit += bytes
+			if r.Write && p.shard.writeQueue.volume.Full() { // any number of connections may have been admitted to the same room
+				r.admitted = false
+			}
 		}
 	}
 	p.advance()

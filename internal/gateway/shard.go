@@ -109,6 +109,7 @@ func newShard(shared *common, logger, leaderLog *slog.Logger, l limits) *shard {
 	sh.router = upstream.NewRouter(shared.upstream, sh, &sh.counts, logger, leaderLog)
 	sh.router.SetSites(shared.layout.Current().Sites)
 	sh.writeQueue, sh.readQueue = newAdmissionQueue(sh, sh.router.Stream, &sh.router.Stream.Window), newAdmissionQueue(sh, sh.router.Reads, &sh.router.Reads.Window)
+	sh.writeQueue.volume = &sh.router.Stream.Volume
 	sh.openLocalQueues()
 	for kind := range sh.budgets {
 		sh.budgets[kind] = admission.NewBudget[claim](&sh.limits.rates[kind])

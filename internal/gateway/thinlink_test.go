@@ -1,32 +1,69 @@
 package gateway
 
 import (
-	"fmt"
+	"strings"
 	"testing"
 	"time"
 
-	"holdout/internal/lab/known"
+	"holdout/internal/engine"
+	"holdout/internal/gateway/admission"
 )
 
-// The cluster takes 125 writes a second, as it does of 1 KB each over a link of 1.1 Mbit/s. The gateway has yet to find that out.
+func repeatSET(t *testing.T, clients []*floodClient, bytes int) {
+	set, err := engine.Parse([][]byte{[]byte("SET"), []byte("k"), []byte(strings.Repeat("v", bytes))})
+	must(t, err)
+	for _, c := range clients {
+		c.command, c.cost = func() engine.Command { return set }, set.Cost()
+	}
+}
+
+// besideABurst gives a light client's fortunes, and the most commands that were ever under way.
+// The cluster takes 125 KB a second, as it does over a link of 1.1 Mbit/s. The gateway has yet to find that out.
+func besideABurst(t *testing.T, connections, depth, kilobytes int) (light *floodClient, most int) {
+	f := newFlood(t, 0)
+	f.others = func() {
+		if f.capacity = 0; f.now%(time.Duration(kilobytes)*8*time.Millisecond) == 0 {
+			f.capacity = 1
+		}
+		f.budgets[admission.LargeWrites].Serve(f.now)
+		most = max(most, f.writes.Queued())
+	}
+	light = f.connect(1, 1, 1)[0]
+	f.run(5 * time.Second)
+	repeatSET(t, f.connect(2, connections, depth), 1000*kilobytes)
+	f.run(30 * time.Second)
+	light.longest = max(light.longest, f.now-*light.sentAt.First()) // it may still be waiting
+	return light, most
+}
+
 func TestABurstIntoAThinLinkFailsNoOtherClient(t *testing.T) {
-	burst := func(depth int) error {
-		f := newFlood(t, 0)
-		f.others = func() {
-			if f.capacity = 0; f.now%(8*time.Millisecond) == 0 {
-				f.capacity = 1
-			}
+	for _, burst := range []struct{ depth, kilobytes int }{{100, 1}, {3000, 1}, {3000, 2}, {300, 30}} {
+		if light, _ := besideABurst(t, 1, burst.depth, burst.kilobytes); light.served == 0 || light.refused > 0 || light.longest > light.shard.deadline {
+			t.Errorf("beside %+v, the other client waited for %v: %d served, %d refused", burst, light.longest, light.served, light.refused)
 		}
-		light := f.connect(1, 1, 1)[0]
-		f.run(5 * time.Second)
-		f.connect(2, 1, depth)
-		if f.run(30 * time.Second); light.served == 0 || light.refused > 0 || light.longest > f.deadline {
-			return fmt.Errorf("the other client waited for %v: %d served, %d refused", light.longest, light.served, light.refused)
-		}
-		return nil
 	}
-	if err := burst(100); err != nil {
-		t.Fatal("beside a small burst,", err)
+}
+
+// So many connections are an overload, in which any client can be refused. They all find room, and then wait for their budget.
+func TestABurstOnManyConnectionsKeepsToTheVolumeToo(t *testing.T) {
+	if light, most := besideABurst(t, 1000, 1, 3); most*3000 > admission.UnprovenBytes || light.served < 3 {
+		t.Errorf("%d commands were under way, and the other client had %d served", most, light.served)
 	}
-	known.Bug(t, "thin-follower-starves-a-gateway", "the other client waited", burst(3000))
+}
+
+// The load comes all at once, to an idle gateway that is far from a cluster with room to spare.
+// It is 30 times the unproven volume, so the seventh round trip carries it all.
+func TestALoadThatStartsAtOnceIsNotRefusedAndSoonRunsAtFullSpeed(t *testing.T) {
+	const connections, latency = 8000, 400 * time.Millisecond
+	f := newFlood(t, connections)
+	f.further = latency - floodFloor
+	f.connect(1, 1, 1)
+	f.run(10 * time.Second) // until its first answer has long ceased to look like the end of an outage
+	repeatSET(t, f.connect(1, connections, 1), 1800)
+	if f.run(8 * latency); sumOf(f.clients).refused > 0 {
+		t.Errorf("%d were refused", sumOf(f.clients).refused)
+	}
+	if f.run(10 * latency); sumOf(f.clients).longest != latency {
+		t.Errorf("a write still takes %v", sumOf(f.clients).longest)
+	}
 }

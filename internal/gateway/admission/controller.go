@@ -1,6 +1,7 @@
 // Package admission decides which waiting commands a gateway sends next, and which it refuses.
 //
 // A [Window] limits what is under way, so that the excess waits at the gateway and not in the cluster.
+// A [Volume] does so for a burst, before any answer has shown what the cluster carries.
 // A [Queue] gives client hosts equal turns at it. A [Controller] watches how long commands wait, wherever in the
 // gateway or its sockets they do so, and refuses those that have waited too long once the queue no longer drains.
 // How long is too long depends on the connection's [Class], which its [Profile] infers from how the client behaves.
@@ -64,6 +65,8 @@ type Path struct {
 	MovedAt time.Duration // when the path last had an answer, or nothing to wait for
 	// Saturated means that a link is known to be full. A queue is then overload from its first moment.
 	Saturated bool
+	// Opening means that its [Volume] has yet to grow. Such a queue says nothing of the cluster.
+	Opening bool
 	// Haste, from 0 to under 1, is the part of ShortWait that the timeouts of retrying clients do not leave.
 	Haste float64
 }
@@ -98,6 +101,9 @@ func (c *Controller) Tick(path Path, now time.Duration) {
 		c.stoppedAt, c.graceUntil = now, max(c.graceUntil, now+min(graceFactor*(now-c.movedAt), maxGrace))
 	} else {
 		c.movedAt = path.MovedAt
+	}
+	if path.Opening {
+		c.graceUntil = max(c.graceUntil, now+Interval)
 	}
 	if path.Saturated {
 		c.graceUntil = 0

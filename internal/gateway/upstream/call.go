@@ -82,6 +82,7 @@ type Ticket struct {
 
 	answered bool      // by the stream
 	turn     uint32    // once it has been sent: see Turns
+	volume   int32     // what it still counts for in its stream's Volume
 	original *Original // once retries can join it
 }
 
@@ -121,6 +122,11 @@ func (l *line) Take(n int) (tickets []Ticket, commands int) {
 func (t *Ticket) call() *Call { return t.Connection.Call(t.Number, t.Epoch) }
 
 func (t Ticket) live() bool { return t.call() != nil }
+
+func (t *Ticket) takeVolume() (bytes int) {
+	bytes, t.volume = int(t.volume), 0
+	return bytes
+}
 
 func (t *Ticket) resolve() { t.Connection.Resolve(t) }
 

@@ -49,6 +49,7 @@ func (s *Stream) replied(m *wire.Replies) {
 		s.RoundTrip.observe(latency)
 		s.Delay.Observe(latency, s.router.now())
 	}
+	s.freeVolume(b)
 	before := s.commands
 	s.deliver(b)
 	for n := m.Number; n < s.sent.Tail && s.withheld > 0; n++ {
@@ -63,6 +64,17 @@ func (s *Stream) replied(m *wire.Replies) {
 		s.sent.Pop()
 		s.again = max(s.again, s.sent.Head)
 		s.startWaiting()
+	}
+}
+
+// freeVolume gives up a batch's room at its first answer, since a parked command keeps no other connection waiting.
+func (s *Stream) freeVolume(b *batch) {
+	var bytes int
+	for i := range b.tickets {
+		bytes += b.tickets[i].takeVolume()
+	}
+	if now := s.router.now(); bytes > 0 {
+		s.Volume.Answered(bytes, now-max(s.since, b.sentAt), now)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/gateway/admission"
 	"holdout/internal/gateway/fifo"
 	"holdout/internal/gateway/pause"
 	"holdout/internal/net/transport"
@@ -30,6 +31,8 @@ type Rounds interface {
 
 // Shared is what the routers of one gateway have in common. It is safe for concurrent use.
 type Shared struct {
+	volumes admission.VolumePool
+
 	Network   Network
 	Rounds    Rounds
 	Layout    *cluster.Live

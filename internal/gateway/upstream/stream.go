@@ -39,6 +39,7 @@ type Stream struct {
 	Delay     admission.DelayMeter
 	waiting   line // never sent
 	Window    admission.Window
+	Volume    admission.Volume // of the commands from Add until their batch's first answer. Only the light stream is held to it
 	RoundTrip RoundTrip
 	nonce     uint64 // tells the answer to this registration from those to earlier ones
 	id        engine.StreamID
@@ -101,7 +102,11 @@ func (b *batch) replaceCommands(commands []engine.Command) {
 
 func newStream(r *Router, heavy bool) *Stream {
 	probes := rand.Uint64() >> 16 // so that the echo of another stream's probe is not taken for one of its own
-	return &Stream{router: r, heavy: heavy, Window: admission.NewWindow(admission.WriteDelayTarget), nonce: rand.Uint64(), probes: probes, outdated: probes}
+	pool := &r.volumes
+	if heavy {
+		pool = new(admission.VolumePool)
+	}
+	return &Stream{router: r, heavy: heavy, Volume: pool.Join(), Window: admission.NewWindow(admission.WriteDelayTarget), nonce: rand.Uint64(), probes: probes, outdated: probes}
 }
 
 func (s *Stream) lane() transport.Lane { return transport.Bulk.Or(s.heavy) }
@@ -120,6 +125,8 @@ func (s *Stream) Add(t Ticket) {
 	if c := t.call(); c == nil || c.Write != t.Write || c.asksForPage() || c.Price.Heavy && !s.heavy {
 		panic(fmt.Sprintf("upstream: call %d has lapsed (%v), or does not belong in this stream (heavy %v)", t.Number, c == nil, s.heavy))
 	}
+	t.volume = int32(t.call().Price.Bytes)
+	s.Volume.Add(int(t.volume))
 	s.waiting.Push(t)
 }
 
@@ -181,6 +188,7 @@ func (s *Stream) mayStartBatch() bool {
 // dropLapsed reports whether a live command is left waiting.
 func (s *Stream) dropLapsed() bool {
 	for s.waiting.Len() > 0 && s.waiting.First().call() == nil {
+		s.Volume.Add(-s.waiting.First().takeVolume())
 		s.waiting.First().resolve()
 		s.waiting.Pop()
 	}
@@ -244,6 +252,7 @@ func (s *Stream) tick() {
 	s.dropLapsed()
 	s.emptyExpired()
 	s.waiting.Shrink()
+	s.Volume.Tick(s.router.now())
 	switch now := s.router.now(); {
 	case !s.router.leader.Known():
 	case s.expectsAnswer() && now >= s.probeAt:
@@ -300,6 +309,7 @@ func (s *Stream) forgotten() {
 	for ; s.sent.Len() > 0; s.sent.Pop() {
 		tickets := s.sent.First().tickets
 		for i := range tickets {
+			s.Volume.Add(-tickets[i].takeVolume())
 			if !tickets[i].answered {
 				s.giveUp(&tickets[i], "the cluster has forgotten this gateway's stream")
 			}

@@ -1,0 +1,91 @@
+package upstream
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"holdout/internal/engine"
+	"holdout/internal/gateway/admission"
+	"holdout/internal/wire"
+)
+
+// fillVolume adds commands, each a little over an eighth of the unproven volume, while there is room. It calls added after each.
+func (r *rig) fillVolume(added func()) (commands int) {
+	for ; !r.Stream.Volume.Full() && commands < 100; commands++ {
+		r.Stream.Add(r.ticket("SET", "k", strings.Repeat("v", admission.UnprovenBytes/8)))
+		added()
+	}
+	return commands
+}
+
+func (r *rig) sendEach() { r.Flush() }
+
+func (r *rig) answerAll(reply engine.Reply) {
+	for n := r.Stream.sent.Head; n < r.Stream.sent.Tail; n++ {
+		r.answer(n+1, reply)
+	}
+}
+
+func TestOnlyPromptAndRecentAnswersRaiseTheVolume(t *testing.T) {
+	const prompt, late = 100 * time.Millisecond, 3 * time.Second
+	r := newRig(t)
+	pass := func(d time.Duration) {
+		for end := r.now + d; r.now < end; r.Stream.tick() {
+			r.now += prompt
+			r.Receive("ash/log", &wire.Standing{Term: 1, Leading: true})
+		}
+	}
+	for i, flight := range []struct {
+		idle     time.Duration
+		commands int
+		latency  time.Duration
+	}{{0, 8, prompt}, {0, 8, prompt}, {0, 16, prompt}, {0, 32, late}, {0, 8, prompt}, {0, 8, prompt}, {0, 16, prompt}, {late, 8, prompt}} {
+		pass(flight.idle)
+		if commands := r.fillVolume(r.sendEach); commands != flight.commands {
+			t.Fatalf("flight %d has %d commands, want %d", i, commands, flight.commands)
+		}
+		pass(flight.latency)
+		r.answerAll(engine.Integer(1))
+	}
+}
+
+// Room that is never given back would stop the gateway's writes for good.
+func TestTheVolumeIsFreedHoweverACommandLeaves(t *testing.T) {
+	for name, leave := range map[string]func(*rig){
+		"parked": func(r *rig) {
+			r.fillVolume(r.sendEach)
+			r.answerAll(parked)
+		},
+		"parked, and then answered": func(r *rig) {
+			r.fillVolume(r.sendEach)
+			r.answerAll(parked)
+			r.answerAll(engine.Integer(1))
+		},
+		"lapsed before it was sent": func(r *rig) {
+			r.fillVolume(func() {})
+			clear(r.calls)
+			r.Flush()
+		},
+		"forgotten": func(r *rig) {
+			r.fillVolume(r.sendEach)
+			for n := r.Stream.sent.Head; n < r.Stream.sent.Tail; n++ {
+				r.Stream.sent.At(n).tickets[0].Connection = resigned{r}
+			}
+			r.Receive("ash/log", &wire.Replies{Stream: 1, Forgotten: true})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			leave(r)
+			if commands := r.fillVolume(func() {}); commands != 8 {
+				t.Errorf("there is room for %d commands, want 8", commands)
+			}
+		})
+	}
+}
+
+// resigned is a connection that expects to lose its calls.
+type resigned struct{ *rig }
+
+func (resigned) GiveUp(Ticket, string) {}
