@@ -537,5 +537,5 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [bulk-load-outruns-a-store](bug-bulk-load-outruns-a-store.md) | partly open: a bulk load ran at the pace of the fastest site, and cost slower ones their votes |
 | [id-window-waits-out-an-outage](bug-id-window-waits-out-an-outage.md) | open: in format 7, `CONFIG GET id_window` can hold up its connection for a whole `command_deadline` in an outage |
 | [slower-batch-is-still-refused](bug-slower-batch-is-still-refused.md) | open: an idle cluster can refuse a part of one batch that takes over half a second to send |
-| [brief-burst-blocks-every-freeze](bug-brief-burst-blocks-every-freeze.md) | open: a failover just after a burst of resent payments can block every freeze and RELEASE until expiry is resumed |
+| [brief-burst-blocks-every-freeze](bug-brief-burst-blocks-every-freeze.md) | a failover just after a burst of resent payments blocked every freeze and RELEASE until expiry was resumed |
 | [stalled-gateway-asks-only-the-leader](bug-stalled-gateway-asks-only-the-leader.md) | open: a gateway that has just stalled can run a removed user's write, if only followers have the new file of users |

@@ -24,7 +24,6 @@ type Executor struct {
 	writes   uint64
 	finished uint64 // writes, as of the last entry
 	noRoom   string // see RefuseGrowth
-	bound    bound
 	scratch  []byte // for encoding a batch's replies
 	report   func(fault any)
 
@@ -112,6 +111,7 @@ func (x *Executor) Discard() {
 	x.changes.endEntry()
 	x.writes, x.lastPosting, x.ledger.ids = x.finished, x.ledger.entryStart, nil
 	x.reprieves.answers = nil
+	x.discardWaitlistChanges()
 }
 
 // Time is the latest stamp.
@@ -170,12 +170,17 @@ func (x *Executor) Inherit(effects []Effect) {
 }
 
 // Size bounds the encoding of the unfinished entry's effects. It is zero if there are none.
-func (x *Executor) Size() int {
-	if l := x.ledger; len(l.ids) > 0 {
-		return x.changes.size + len(l.ids) + l.block.Size() + blockOverhead
+func (x *Executor) Size() int { return x.entrySize() }
+
+func (m *machine) entrySize() int {
+	if l := m.ledger; len(l.ids) > 0 {
+		return m.recordsSize() + len(l.ids) + l.block.Size() + blockOverhead
 	}
-	return x.changes.size
+	return m.recordsSize()
 }
+
+// recordsSize is entrySize without the open block of postings.
+func (m *machine) recordsSize() int { return m.changes.size + m.waitlistDue() }
 
 // LoggedSize is about the length of the unfinished entry's encoding. Unlike Size, it leaves out the effects that its postings imply.
 func (x *Executor) LoggedSize() int {

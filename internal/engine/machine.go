@@ -33,6 +33,7 @@ type machine struct {
 	secret          keyhash.Secret
 	interpreter     Interpreter
 	changes         changes
+	bound           bound
 	meter           meter
 	paidForNames    int    // by the running command: see useHold
 	record          []byte // for encoding one

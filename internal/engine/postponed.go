@@ -170,13 +170,14 @@ func (m *machine) enqueue(p *postponed) {
 	m.waitlist.bytes += (3+len(p.queues))*entryBytes + len(p.id)
 }
 
-func (m *machine) inheritPostponed(all []*postponed) {
+func (m *machine) indexPostponed(all []*postponed) {
+	m.resending = resending{}
 	slices.SortFunc(all, func(a, b *postponed) int { return cmp.Or(a.turn-b.turn, a.part-b.part) })
 	for _, p := range all {
 		if !m.expiryPaused || m.resending.byID[p.id] != nil {
 			m.waitlist.remove(p)
 		} else {
-			m.resending.turns = p.turn
+			m.resending.turns, p.decided = p.turn, false
 			m.enqueue(p)
 		}
 	}

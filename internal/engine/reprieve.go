@@ -148,9 +148,11 @@ func (m *machine) indexWaiter(w *holdWaiter) {
 	m.waitlist.bytes += entryBytes + len(w.id) + len(w.hold)
 }
 
-func (m *machine) inheritReprieves(all []*reprieve, waiters []*holdWaiter) {
+func (m *machine) indexReprieves(all []*reprieve, waiters []*holdWaiter) {
 	r := &m.reprieves
+	*r = reprieves{answers: r.answers}
 	for _, p := range all {
+		p.waiters = 0
 		r.indexReprieve(p)
 	}
 	for _, w := range waiters {

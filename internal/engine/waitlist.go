@@ -14,12 +14,15 @@ import (
 //
 // Invariant: at the end of an entry the records have every item, or else Times.WaitlistIncomplete is set.
 // They are written only when an entry closes, so no command that is undone takes them along.
+//
+// Invariant: during the pause an entry has all that its commands have changed in the waitlist, so no
+// client is told that a command waits before the log knows. Those records count towards the entry's size.
 
 const (
 	// maxWaitlistBytes bounds its memory. Past that it is incomplete: whatever could overtake
 	// a postponed command waits until expiry is resumed, and every reprieve runs its full time.
 	maxWaitlistBytes = 64 << 20
-	// waitlistBytesPerEntry is passed by at most one record. The rest follow in the next entries.
+	// waitlistBytesPerEntry is the pace of a backlog: the items from before the format was raised, or the changes after the pause.
 	waitlistBytesPerEntry = 256 << 10
 	waitlistKeyBytes      = 1 + 4
 )
@@ -27,14 +30,23 @@ const (
 type waitlist struct {
 	slots     []waitSlot
 	free      []int
-	unwritten []int
-	unread    int // slots of an earlier leader. Until there are none, nothing is added or removed
-	bytes     int // that have been added
+	unwritten []int // may list some that are no longer so
+	unread    int   // slots of an earlier leader. Until there are none, nothing is added or removed
+	bytes     int   // that have been added
+
+	undo  []slotBefore // for each change since the last entry
+	grown int          // by how much those changes have raised the unwritten bytes
 }
 
 type waitSlot struct {
-	item              waitItem // nil if it is free
-	unread, unwritten bool
+	item      waitItem // nil if it is free
+	unwritten int32    // the size of the effect that it needs, if any
+	unread    bool
+}
+
+type slotBefore struct {
+	number int
+	waitSlot
 }
 
 // waitItem is a *postponed, a *reprieve or a *holdWaiter.
@@ -91,43 +103,87 @@ func (w *waitlist) add(item waitItem) {
 		w.free, w.slots = append(w.free, len(w.slots)), append(w.slots, waitSlot{})
 	}
 	*item.number(), w.free = w.free[0], w.free[1:]
-	w.slots[*item.number()].item = item
 	w.rewrite(item)
 }
 
 func (w *waitlist) remove(item waitItem) {
-	w.slots[*item.number()].item, w.free = nil, append(w.free, *item.number())
-	w.rewrite(item)
+	w.set(*item.number(), nil)
+	w.free = append(w.free, *item.number())
 }
 
 // rewrite must follow each change of an item.
-func (w *waitlist) rewrite(item waitItem) {
-	if s := &w.slots[*item.number()]; !s.unwritten {
-		s.unwritten, w.unwritten = true, append(w.unwritten, *item.number())
+func (w *waitlist) rewrite(item waitItem) { w.set(*item.number(), item) }
+
+func (w *waitlist) set(slot int, item waitItem) {
+	s, size := &w.slots[slot], effectOverhead+waitlistKeyBytes
+	if item != nil {
+		size += len(item.appendRecord(nil))
 	}
+	if s.unwritten == 0 {
+		w.unwritten = append(w.unwritten, slot)
+	}
+	w.undo, w.grown = append(w.undo, slotBefore{slot, *s}), w.grown+size-int(s.unwritten)
+	s.item, s.unwritten = item, int32(size)
+}
+
+// waitlistDue is how many bytes the waitlist must add to the unfinished entry.
+func (m *machine) waitlistDue() int {
+	if !m.expiryPaused || m.format < format.Fourth {
+		return 0
+	}
+	return max(m.waitlist.grown, 0)
+}
+
+// hasRoomToWait reports whether the records of the running command, which has been undone, would keep the entry within its Bound.
+func (m *machine) hasRoomToWait() bool {
+	if m.bound.why == "" || m.format < format.Fourth {
+		return true
+	}
+	const recordBytes = effectOverhead + waitlistKeyBytes + 3*binary.MaxVarintLen64
+	size := m.entrySize()
+	for _, a := range m.resending.attempts {
+		size += recordBytes + len(a.id) + len(a.queues)*(1+binary.MaxVarintLen64)
+	}
+	for _, use := range m.reprieves.uses {
+		size += 2*(recordBytes+len(use.hold)) + len(use.id)
+	}
+	return size <= m.bound.bytes
+}
+
+// discardWaitlistChanges puts the waitlist back as it was at the last entry.
+func (m *machine) discardWaitlistChanges() {
+	w := &m.waitlist
+	if len(w.undo) == 0 {
+		return
+	}
+	for _, before := range slices.Backward(w.undo) {
+		w.slots[before.number] = before.waitSlot
+	}
+	w.undo, w.grown = nil, 0
+	m.indexWaitlist()
 }
 
 // writeWaitlist puts its changes into the entry that is being closed, and gives what that entry must say of it.
 func (m *machine) writeWaitlist() (slots uint64, incomplete bool) {
-	w := &m.waitlist
-	if m.format < format.Fourth {
-		if len(w.free) == len(w.slots) {
-			*w = waitlist{bytes: w.bytes}
-		}
-		return 0, false
-	}
-	for before := m.changes.size; len(w.unwritten) > 0 && m.changes.size-before < waitlistBytesPerEntry; w.unwritten = w.unwritten[1:] {
+	w, stored := &m.waitlist, m.format >= format.Fourth
+	for room := m.waitlistDue() + waitlistBytesPerEntry; stored && len(w.unwritten) > 0 && room > 0; w.unwritten = w.unwritten[1:] {
 		s, key := &w.slots[w.unwritten[0]], waitlistKey(w.unwritten[0])
-		if s.unwritten = false; s.item == nil {
+		switch {
+		case s.unwritten == 0:
+		case s.item == nil:
 			m.erase(key)
-		} else {
+		default:
 			m.write(key, s.item.appendRecord(nil), nil, 0)
 		}
+		room, s.unwritten = room-int(s.unwritten), 0
 	}
-	if len(w.free) == len(w.slots) && len(w.unwritten) == 0 {
+	if w.undo, w.grown = nil, 0; len(w.free) == len(w.slots) && (!stored || len(w.unwritten) == 0) {
 		*w = waitlist{bytes: w.bytes}
 	}
-	return uint64(len(w.slots)), w.incomplete() || slices.ContainsFunc(w.unwritten, func(slot int) bool { return w.slots[slot].item != nil })
+	if !stored {
+		return 0, false
+	}
+	return uint64(len(w.slots)), w.incomplete() || slices.ContainsFunc(w.unwritten, func(slot int) bool { return w.slots[slot].item != nil && w.slots[slot].unwritten != 0 })
 }
 
 // OwnNominees lists at most limit keys that the executor needs a Sweep of, and that no store will nominate:
@@ -157,16 +213,29 @@ func (m *machine) readWaitlist(key []byte) {
 	if slot >= len(w.slots) || !w.slots[slot].unread {
 		return
 	}
-	if w.slots[slot].unread = false; m.read(key) == nil {
-		w.free = append(w.free, slot)
-	} else {
+	if w.slots[slot].unread = false; m.read(key) != nil {
 		item := decodeWaitItem(key, m.read(key))
 		w.slots[slot].item, *item.number() = item, slot
 	}
 	if w.unread--; w.unread == 0 {
-		m.inheritPostponed(itemsOf[*postponed](w))
-		m.inheritReprieves(itemsOf[*reprieve](w), itemsOf[*holdWaiter](w))
+		m.indexWaitlist()
 	}
+}
+
+// indexWaitlist makes anew all that follows from the slots.
+func (m *machine) indexWaitlist() {
+	w, bytes := &m.waitlist, m.waitlist.bytes
+	if w.free = nil; !w.incomplete() {
+		w.bytes = 0 // or each item would count again
+	}
+	for slot, s := range w.slots {
+		if s.item == nil {
+			w.free = append(w.free, slot)
+		}
+	}
+	m.indexPostponed(itemsOf[*postponed](w))
+	m.indexReprieves(itemsOf[*reprieve](w), itemsOf[*holdWaiter](w))
+	w.bytes = max(w.bytes, bytes)
 }
 
 func itemsOf[T waitItem](w *waitlist) (items []T) {

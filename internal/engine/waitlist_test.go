@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -11,7 +10,6 @@ import (
 	"time"
 
 	"holdout/internal/format"
-	"holdout/internal/lab/known"
 )
 
 const (
@@ -143,9 +141,83 @@ func TestAFailoverJustAfterABurstHoldsBackNoUnrelatedFreeze(t *testing.T) {
 	}
 	w.expectCode("UNAVAILABLE", "TRANSFER last a b 200")
 	w.failOver()
-	var seen error
-	if code := w.send("ALTER freeze c STATE FROZEN"); code != "" {
-		seen = errors.New(code)
+	w.expectCode("", "ALTER freeze c STATE FROZEN")
+}
+
+// burst runs payments whose records would take more than one entry of a backlog, and leaves the entry open.
+func (w *world) burst(legs string) {
+	for i := range 2 * waitlistBytesPerEntry / 1000 {
+		w.execute(mustParse(w.t, fmt.Sprintf("TRANSFER %01000d %s", i, legs)))
 	}
-	known.Bug(t, "brief-burst-blocks-every-freeze", "UNAVAILABLE", seen)
+}
+
+func TestAWaitlistFromBeforeTheRaiseLetsNothingOvertakeWhileItIsWritten(t *testing.T) {
+	w := newBankWithWaitingRent(t, format.Third)
+	w.burst("a b 200")
+	w.expectCode("", "OPEN c 0")
+	w.expectCode("UNAVAILABLE", "TRANSFER last c b 1")
+	w.x.Activate(format.Fourth)
+	if entry := w.commit(); len(entry.Append(nil)) > waitlistBytesPerEntry+2000 {
+		t.Fatal("one entry has all of the backlog")
+	}
+	w.failOver()
+	w.expectCode("UNAVAILABLE", "ALTER freeze c STATE FROZEN")
+}
+
+func TestADiscardedEntryLeavesTheWaitlistAsItWas(t *testing.T) {
+	w := newBankWithWaitingRent(t, format.Fourth)
+	w.expectCode("", "RELEASE deposit")
+	w.execute(mustParse(t, waitingRent))
+	if w.burst("a b 200"); w.x.Size() < waitlistBytesPerEntry {
+		t.Errorf("the entry is said to have only %d bytes", w.x.Size())
+	}
+	if w.x.Discard(); w.x.Size() != 0 || len(w.commit().Effects) != 0 {
+		t.Error("the next entry has a part of the discarded one")
+	}
+	w.expectCode("UNAVAILABLE", freezePayer)
+	w.expectCode("", waitingRent, freezePayer)
+	w.expectNoWaitlist()
+}
+
+// One of two clusters also runs commands in entries that it discards, and changes its leader.
+func TestNoDiscardedEntryChangesAnAnswerWhileWritesAreSentAgain(t *testing.T) {
+	lines := []string{waitingRent, freezePayer, "ALTER thaw a STATE OPEN", "RELEASE rent", "RELEASE deposit", "CAPTURE deposit; TRANSFER back b a 80", "TRANSFER gift a b 40",
+		"POST draw HOLD deposit KEEP LEGS a b 200", "RELEASE draw", "POST fee FORCE LEGS a b 1", "HOLD ride a b 60 EX 5", "RELEASE ride", "RELEASE back"}
+	for seed := range uint64(100) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		steady, discarding := newBankWithWaitingRent(t, format.Fourth), newBankWithWaitingRent(t, format.Fourth)
+		for step := range 16 {
+			for range random.IntN(4) {
+				first, _, _ := strings.Cut(lines[random.IntN(len(lines))], ";")
+				discarding.execute(mustParse(t, first))
+			}
+			discarding.x.Discard()
+			line := lines[random.IntN(len(lines))]
+			answer := func(w *world) string {
+				if step == 10 {
+					w.resumeAndSweep()
+				}
+				code := w.send(line)
+				if w == discarding && random.IntN(4) == 0 {
+					w.failOver()
+					w.x.Activate(format.Fourth)
+				}
+				w.sweep()
+				return code + show(w.do(mustParse(t, "BALANCE a b")))
+			}
+			if want, got := answer(steady), answer(discarding); got != want {
+				t.Fatalf("seed %d, step %d: %s gives %s, want %s", seed, step, line, got, want)
+			}
+		}
+	}
+}
+
+func TestWaitingCommandsKeepAnEntryWithinItsBound(t *testing.T) {
+	const most = 100_000
+	w := newBankWithWaitingRent(t, format.Fourth)
+	w.x.Bound(most, "a link is thin")
+	w.burst("a b 200")
+	if entry := w.commit(); len(entry.Append(nil)) > most {
+		t.Fatalf("the entry has %d bytes", len(entry.Append(nil)))
+	}
 }
