@@ -404,7 +404,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [paused-gateway-runs-a-removed-user](bug-paused-gateway-runs-a-removed-user.md) | a gateway that stalled ran a removed user's command |
 | [examples-cannot-retry-through-a-cut-off-gateway](bug-examples-cannot-retry-through-a-cut-off-gateway.md) | in format 7, a gateway that reached only the leader told no id window |
 | [one-batch-on-a-used-connection-is-refused](bug-one-batch-on-a-used-connection-is-refused.md) | an idle cluster refused a part of one batch on a pooled connection |
-| [waitlist-needs-every-store](bug-waitlist-needs-every-store.md) | after a failover during the pause, one store that is down stops all payments; open |
+| [waitlist-needs-every-store](bug-waitlist-needs-every-store.md) | after a failover during the pause, a last copy that follows the log but answers no fetch stops all payments; open |
 | [readdress-stops-the-log-of-the-only-copy](bug-readdress-stops-the-log-of-the-only-copy.md) | readdressing stopped a drained site whose stores had the only current copy |
 | [waitlist-delays-a-failover](bug-waitlist-delays-a-failover.md) | a new leader took 16 s to read the commands that wait |
 | [reprieve-outlives-a-second-restore](bug-reprieve-outlives-a-second-restore.md) | a backup left out the commands that wait to be sent again |
