@@ -19,7 +19,7 @@ This also ended a fault that we found by reading: a waiting MULTI that succeeded
 
 On real processes, we killed the log at the reply to a MULTI of 2,000 such payments. An unrelated freeze and a RELEASE now succeed, and a freeze of the last payer still waits.
 
-**Cost.** The same records are written, but sooner, and each is encoded twice. A discarded entry that had changed the waitlist rebuilds its index. Outside the pause, a command checks one more flag.
+**Cost.** The same records are written, but sooner, and each is encoded twice. Postponing 80,000 payments on two cores took 1.97 s against 1.86 s, in one run each. A discarded entry that had changed the waitlist rebuilds its index. Outside the pause, a command checks one more flag.
 
 The commands that [waited in format 7](bug-resent-payment-is-overtaken.md#in-format-7) are still written at 256 KiB an entry once the format is raised. A leader that takes over before the last of those entries lacks some, and holds back all that could overtake.
 
