@@ -13,7 +13,6 @@
  * With REGIONS any two sites may be twins in one membership and not in the next,
  * which covers any labels, and leaders that hold different ones.
  * With ABANDONS a former leader votes as if it lacked what it wrote and did not commit.
- * With SKIPS any site may acknowledge any entry with a marker, as a witness does.
  */
 #include "quorum.pml"
 
@@ -38,18 +37,9 @@ byte term, changes, writes;
 #ifdef ABANDONS
 byte leading, opening; /* the leader's site, and the index of its term's first entry */
 byte votesAs[SITES];   /* the position that counts in a site's votes until its log changes, or zero */
-#define LogInVotes(s) (votesAs[s] != 0 -> votesAs[s] : End(s))
+#define EndInVotes(s) (votesAs[s] != 0 -> votesAs[s] : End(s))
 #else
-#define LogInVotes(s) End(s)
-#endif
-#ifdef SKIPS
-byte skipped[SITES]; /* each site's marker */
-byte skipping;       /* the sites that answer with one in the current step */
-#endif
-#if defined(SKIPS) && !defined(NO_SITE_MARKER_IN_VOTE)
-#define EndInVotes(s) (skipped[s] > LogInVotes(s) -> skipped[s] : LogInVotes(s))
-#else
-#define EndInVotes(s) LogInVotes(s)
+#define EndInVotes(s) End(s)
 #endif
 byte x, y; /* the choices of the current step */
 
@@ -197,12 +187,7 @@ inline commit(informed) {
 	for (h : 0 .. HOSTS - 1) { When(Has(y, h) && QuorumAt(LEADER, from, y & ~Just(h)), least = false) }
 	if
 	:: least ->
-#ifdef SKIPS
-		for (h : 0 .. SITES - 1) { When(Has(y & skipping, h) && !Holds(h, LEADER, x), skipped[h] = Position(term, x)) }
-		for (h : 0 .. HOSTS - 1) { When(Has(y & ~skipping, h), sync(h, x)) }
-#else
 		for (h : 0 .. HOSTS - 1) { When(Has(y, h), sync(h, x)) }
-#endif
 		printf("the set %d commits entry %d\n", y, x);
 #ifdef REGIONS
 		checkTwoOldDisks(logs[LEADER].was[from]);
@@ -315,9 +300,6 @@ active proctype cluster() {
 			if
 			:: MayCommit(x) ->
 				choose(y, 1, EVERYONE);
-#ifdef SKIPS
-				choose(skipping, 0, ALL_SITES);
-#endif
 				if
 				:: d_step { commit(false) }
 				:: d_step { commit(true) }
@@ -332,9 +314,6 @@ active proctype cluster() {
 		:: Leading && Was != Next -> d_step { propose(Next, Next, 0) }
 		:: Leading -> endTerm()
 		fi;
-#ifdef SKIPS
-		skipping = 0;
-#endif
 		x = 0; y = 0
 	}
 	od

@@ -74,8 +74,6 @@ var sizes = []size{
 		model: "membership", name: "abandoned_write", defines: "SITES=3 WITNESSES=1 TERMS=3 CHANGES=0 WRITES=2 ABANDONS",
 		needs: map[string]string{"NO_COMMITTED_ENTRIES_IN_VOTE": nothingLost},
 	},
-	{model: "membership", name: "skipped_change", defines: "SITES=3 WITNESSES=1 TERMS=1 CHANGES=1 WRITES=0 SKIPS", needs: map[string]string{"NO_SITE_MARKER_IN_VOTE": nothingLost}},
-	{model: "membership", name: "skipped_and_abandoned", defines: "SITES=3 WITNESSES=0 TERMS=2 CHANGES=1 WRITES=0 SKIPS ABANDONS", large: true},
 	{model: "membership", name: "abandoned_change", defines: "SITES=3 WITNESSES=1 TERMS=2 CHANGES=1 WRITES=0 ABANDONS"},
 	{model: "membership", name: "abandoned_write_and_change", defines: "SITES=3 WITNESSES=1 TERMS=2 CHANGES=1 WRITES=1 ABANDONS", large: true},
 	{model: "membership", name: "abandoned_changes", defines: "SITES=2 WITNESSES=1 TERMS=3 CHANGES=2 WRITES=0 ABANDONS", large: true},

@@ -74,12 +74,8 @@ func (n *Node) abandonHuge() {
 
 // lastInVotes is the position that a candidate's log must have reached to get this site's vote.
 func (n *Node) lastInVotes() logpos.Position {
-	last := n.last
 	if a := n.abandoned; a.last == n.last && n.commit <= a.after.Index {
-		last = a.after
+		return a.after
 	}
-	if last.Before(n.marker) {
-		return n.marker
-	}
-	return last
+	return n.last
 }

@@ -49,7 +49,6 @@
 //	lease.go       heartbeats, and the lease that their replies give
 //	outbox.go      which followers may get ahead of the leader's disk
 //	release.go     markers, and the released position
-//	skip.go        a site's marker, by which a change need not wait behind its backlog
 //	confirm.go     the quorum with which a gateway confirms a read
 //	health.go      the leader's verdict on each host, by the figures of package hoststat
 //	seats.go       dropping, taking back, and seating the panel, as hoststat/backoff.go allows

@@ -337,13 +337,6 @@ func (n *Node) raftPanelRecorded(panelID uint64, i logpos.Index) {
 	n.step(pb.MsgAppResp, panelID, n.term, &pb.Message{Index: new(uint64(i))})
 }
 
-// raftForgetLearner has Raft find out afresh what a learner holds.
-func (n *Node) raftForgetLearner(id protocol.ID) {
-	for _, kind := range []pb.ConfChangeType{pb.ConfChangeRemoveNode, pb.ConfChangeAddLearnerNode} {
-		n.raft.ApplyConfChange(&pb.ConfChangeV2{Changes: []*pb.ConfChangeSingle{{Type: kind.Enum(), NodeId: new(uint64(id))}}})
-	}
-}
-
 // raftSynced tells Raft that this leader has synced its own log up to an index.
 func (n *Node) raftSynced(i logpos.Index) {
 	n.step(pb.MsgAppResp, uint64(n.self), n.term, &pb.Message{Index: new(uint64(i))})
@@ -369,9 +362,6 @@ func (n *Node) raftProgress() {
 		if id&quorum.PanelBit == 0 {
 			p := n.lead.peers[protocol.ID(id).Host()]
 			p.reached, p.probing = logpos.Index(pr.Match), pr.State != tracker.StateReplicate
-			if p.overstated {
-				p.reached = min(p.reached, p.acknowledged)
-			}
 		}
 	})
 	own := n.lead.peers[n.cfg.Host]

@@ -61,9 +61,6 @@ func (n *Node) write(w protocol.Write) {
 	n.seq++
 	w.Seq = n.seq
 	w.State = protocol.State{Self: n.self, Term: n.term, Vote: n.vote, Commit: n.commit, Applied: n.applied.Index, Members: n.members}
-	if n.applied.Before(n.marker) { // after that, the log says as much for good
-		w.State.Marker, w.State.Bulletin = n.marker, n.markerBulletin
-	}
 	p := pendingWrite{seq: w.Seq, started: n.awake, state: w.State, alters: n.last.Index + 1}
 	if len(w.Entries) > 0 {
 		n.assertChangeIsLogged(w.Entries)

@@ -39,14 +39,6 @@ type Remains struct {
 	Stores   map[cluster.Process]StoreRemains `json:"Stores"`
 	// Committed is a tally up to which its log is known to be the voters' too. Release 1.0.0 gives none.
 	Committed *protocol.Tally `json:"Committed"`
-	// Skipped is what it has acknowledged beyond the end of its log, if anything. Since format.Fourth.
-	Skipped *Skipped `json:"Skipped,omitempty"`
-}
-
-// Skipped is a site's marker. As a witness's does, it may tell of a later membership than any log.
-type Skipped struct {
-	Marker   logpos.Position   `json:"Marker"`
-	Bulletin protocol.Bulletin `json:"Bulletin"`
 }
 
 // StoreRemains describes a store, of any site, that is serving and in touch with the log.

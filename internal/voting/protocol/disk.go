@@ -18,10 +18,6 @@ type State struct {
 	Applied logpos.Index   // at most Commit
 	Members Membership     // as of Applied, or as a later recovery forced it
 	Lineage logpos.Lineage // of the log as this write leaves it. Since format.Second
-
-	// Since format.Fourth, and only until Applied has reached it:
-	Marker   logpos.Position // that the site has acknowledged without having the entries
-	Bulletin Bulletin        // that came with the marker
 }
 
 // Write is one change to a site's disk. Writes must reach it in order, and

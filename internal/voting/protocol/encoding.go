@@ -39,20 +39,13 @@ func DecodeMessage(b []byte) (Message, error) {
 // Append appends s's encoding to b.
 func (s State) Append(b []byte) []byte {
 	b = appendUints(b, uint64(s.Self), uint64(s.Term), uint64(s.Vote), uint64(s.Commit), uint64(s.Applied))
-	b = appendLineage(s.Members.Append(b), s.Lineage)
-	if s.Marker != (logpos.Position{}) || s.Bulletin != (Bulletin{}) {
-		b = s.Bulletin.append(appendPositions(b, s.Marker))
-	}
-	return b
+	return appendLineage(s.Members.Append(b), s.Lineage)
 }
 
 // DecodeState reads what State.Append wrote.
 func DecodeState(b []byte) (State, error) {
 	r := reader{codec.NewReader(b)}
 	s := State{Self: r.id(), Term: r.term(), Vote: r.id(), Commit: r.index(), Applied: r.index(), Members: r.membership(), Lineage: r.lineage()}
-	if len(s.Lineage) > 0 && r.Len() > 0 {
-		s.Marker, s.Bulletin = r.position(), r.bulletin()
-	}
 	return s, r.Finish()
 }
 

@@ -196,6 +196,5 @@ func (e Era) Join(log protocol.Log, state protocol.State) (w protocol.Write, ok 
 		return protocol.Write{}, false
 	}
 	state.Term, state.Vote, state.Members = e.FirstTerm(), 0, e.members()
-	state.Marker, state.Bulletin = logpos.Position{}, protocol.Bulletin{}
 	return protocol.Write{State: state}, true
 }
