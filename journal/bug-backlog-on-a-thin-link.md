@@ -21,8 +21,29 @@ In the voting simulator it needs no paused follower either. The leader died afte
 
 **A pause that looks the same.** In another real run the leader had dropped both the paused follower and the thin one before it was killed. It was the only voter, so writes rightly waited for its return, and status said so. The first report does not show which of the two it met.
 
-**Why it is not fixed.** No fix was built, since neither way is small or safe.
-- The backlog could be bounded by what any link carries in 10 s. At 0.15 Mbit/s that is 187 KB, which would hold a healthy cluster to 25 Mbit/s over a round trip of 60 ms. A thinner link would break it again.
-- The needed voter could skip its backlog, and acknowledge entries that it lacks. It would then count as a copy that it is not. That takes a new kind of vote, and new models.
+**No bound on the backlog can fix it.** A link of 0.15 Mbit/s carries 187 KB in 10 s. That bound would hold a healthy cluster to 25 Mbit/s over a round trip of 60 ms, and a thinner link would break it again.
+
+## The attempt that was removed
+
+The attempt lets the needed voter acknowledge a change of membership as a witness does, with a marker that comes in a heartbeat. It then votes as if its log ended there, and does not stand until it does.
+A marker helps to commit and never to release, so we were wrong to fear that the voter would count as a copy. The lost site is dropped, and the panel then helps to drop the thin one in the usual way. It needs format 8.
+
+- With real processes, eight clients and links of 0.15 Mbit/s, the first version paused writes for 4.2 s. Without it they had not resumed after 50 s. Each is one run.
+- This bug's test passed, and so did that of [the huge write whose leader dies](bug-huge-write-on-a-thin-link.md#what-is-still-open).
+- The simulator's 5,100 usual seeds passed. We did not count how many of them use a marker.
+- Spin exhausted two sizes of membership.pml, with 230,307 and 964,174 states. It finds a lost entry if votes ignore the marker.
+
+These went wrong on the way, and are handled in that commit:
+- A marker for the change alone did nothing, since a new leader proposes no change until its first entry is committed.
+- A marker committed a huge write that the leader could have abandoned, which broke `TestWritesResumeWhenALinkThinsUnderAHugeOneAndASiteIsLost`.
+- Raft must be told that the voter has the entries, and then never sends them again in that term. The leader now asks behind the backlog, and stands again if that was lost. We found this by reading.
+- The voter helps to commit memberships that it knows nothing of. `holdout recover` would then call the old leader and that voter a fence, while the new leader went on with the panel. The marker now brings a bulletin, as a witness's does. We found this by reading too.
+
+**Why it was removed.** The last of those would lose acknowledged writes, and the seeds had passed with it in place. This bug costs only time. What remains to be done:
+- Test a forced recovery beside such a marker. Its table of survivors would show that log twice.
+- Write stories and mutants for a voter that restarts, or goes back to an old disk, with a marker, and for a backlog that is lost. fencing.pml does not have the rule.
+- Run all the mutants and the cluster simulator.
+
+It would not help where no panel can outvote the thin voter, or before format 8.
 
 **Test.** `TestWritesResumeWhenTheLeaderDiesJustAfterALinkThins` is expected to fail. Its control, with a link that carries the load, must pass.

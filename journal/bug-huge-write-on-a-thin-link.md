@@ -73,6 +73,7 @@ We know of both by reading only.
 
 The larger gap is the leader's own death, which `TestWritesResumeWhenTheLeaderDiesAndAHugeWriteMustCrossAThinLink` shows. A follower that has acknowledged the write cannot know whether it was committed, so it cannot abandon it.
 It would have to hold its acknowledgement back until the leader says that all have the write. That takes a new message each way, and was not built.
+[A marker at the voter that lacks it](bug-backlog-on-a-thin-link.md#the-attempt-that-was-removed) passed this test, but was removed.
 
 Of three sites, one follower has the write when the leader dies, so only it can be elected, and it must send the write to the other.
 With 1.2 to 2.8 Mbit/s between those two, writes paused for over 12 s in all four such schedules of the real servers. Commit cd3299e has each follower test its links to the others before such a write,
