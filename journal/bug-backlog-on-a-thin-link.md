@@ -25,7 +25,7 @@ In the voting simulator it needs no paused follower either. The leader died afte
 
 ## The attempt that was removed
 
-The attempt lets the needed voter acknowledge a change of membership as a witness does, with a marker that comes in a heartbeat. It then votes as if its log ended there, and does not stand until it does.
+Commit 0a02096d lets the needed voter acknowledge a change of membership as a witness does, with a marker that comes in a heartbeat. It then votes as if its log ended there, and does not stand until it does.
 A marker helps to commit and never to release, so we were wrong to fear that the voter would count as a copy. The lost site is dropped, and the panel then helps to drop the thin one in the usual way. It needs format 8.
 
 - With real processes, eight clients and links of 0.15 Mbit/s, the first version paused writes for 4.2 s. Without it they had not resumed after 50 s. Each is one run.
