@@ -6,7 +6,7 @@
 
 **Cause.** A log names its file when it connects, and connections survive a stall of under 2 s. The logs were calling with the new file, but the gateway sent the command before it had finished those handshakes.
 
-**Fix.** After a stall of over a second, the gateway asks the leader for its file before it sends anything new. It then fails the waiting commands of a user who is gone.
+**Fix.** After a stall of over a second, the gateway asks the leader for its file before it sends anything new. It [now asks the followers too](bug-stalled-gateway-asks-only-the-leader.md). It then fails the waiting commands of a user who is gone.
 
 Naming the file in each pulse would not do, since the gateway can send before it has read the pulses that piled up.
 

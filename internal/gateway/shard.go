@@ -135,9 +135,8 @@ func (sh *shard) tryLock() bool {
 
 func (sh *shard) readClock() {
 	before := sh.now
-	if sh.now = sh.clock.Monotonic(); sh.now-before > longStall {
-		sh.recheckUsers()
-	}
+	sh.now = sh.clock.Monotonic()
+	sh.noteStall(before)
 }
 
 func (sh *shard) unlock() {

@@ -156,9 +156,12 @@ func (r *Router) Greet(heldUp bool, callers wire.Callers) {
 }
 
 // HeardLogs lists the logs that have answered lately.
-func (r *Router) HeardLogs() (logs []cluster.Process) {
+func (r *Router) HeardLogs() []cluster.Process { return r.LogsHeardSince(r.now() - Silence) }
+
+// LogsHeardSince lists the logs that have answered after a time.
+func (r *Router) LogsHeardSince(t time.Duration) (logs []cluster.Process) {
 	for _, s := range r.logs {
-		if r.now() < s.until {
+		if s.until != 0 && s.until-Silence > t {
 			logs = append(logs, s.log)
 		}
 	}
