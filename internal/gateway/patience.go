@@ -64,9 +64,14 @@ func (p *pipeline) restartDeadline(r *request, from time.Duration) {
 	}
 }
 
-func (p *pipeline) slowsWhenKeptWaiting() bool {
+func (p *pipeline) slowsWhenKeptWaiting() bool { return p.patientWithin(p.shard.deadline) }
+
+// patientWithin judges the client for a rule that refuses commands of that age. A batch that is sent slowly looks
+// like a pace until it ends. So a client that has fallen silent before its first command is that old is patient, however it sent.
+func (p *pipeline) patientWithin(age time.Duration) bool {
 	class := p.profile.Class()
-	return (class != admission.Paced || p.profile.SentOneBatch()) && class != admission.Retrying && !p.profile.Outruns()
+	keptPace := class == admission.Paced && !p.profile.SentOneBatch() || p.profile.Outruns()
+	return class != admission.Retrying && (!keptPace || p.profile.FellSilent(age, p.shard.now))
 }
 
 var refusalObstacle = resp.AppendError(nil, "UNAVAILABLE overload: scans or large reads are holding up this connection's writes; give them a connection of their own")
@@ -74,8 +79,8 @@ var refusalObstacle = resp.AppendError(nil, "UNAVAILABLE overload: scans or larg
 // shedsObstacle refuses the next request, and reports so, if all behind it would wait a round trip that they cannot spare.
 // A client that keeps its pace would otherwise fall behind until its writes met their deadlines.
 func (p *pipeline) shedsObstacle(r *request) bool {
-	sh := p.shard
-	if r.Write || sh.now-max(r.Came, sh.unwritableAt) < sh.deadline/3 || p.lastWrite <= r.Came || p.slowsWhenKeptWaiting() {
+	sh, age := p.shard, p.shard.deadline/3
+	if r.Write || sh.now-max(r.Came, sh.unwritableAt) < age || p.lastWrite <= r.Came || p.patientWithin(age) {
 		return false
 	}
 	if isObstacle := r.isScan() && r.preview == nil || r.Price.Heavy; !isObstacle {

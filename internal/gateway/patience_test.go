@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"bytes"
-	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -13,7 +12,6 @@ import (
 	"holdout/internal/gateway/admission"
 	"holdout/internal/gateway/session"
 	"holdout/internal/gateway/upstream"
-	"holdout/internal/lab/known"
 	"holdout/internal/lab/ports"
 	"holdout/internal/wire"
 )
@@ -235,20 +233,45 @@ func TestINFOsThatHaveFallenBehindShareARoundTrip(t *testing.T) {
 	}
 }
 
+// Each rule is tried on the batch's first command, at the moment when it would refuse that.
 func TestOneSlowBatchOnAUsedConnectionIsNotRefused(t *testing.T) {
-	f := limitedFlood(t, 1, false)
-	s := f.dial(1)
-	for range 60 {
-		f.now += 50 * time.Millisecond
-		s.profile.Arrive(admission.Arrival{Commands: 1, CommandBytes: 60, Came: f.now, Unanswered: 1, Idle: true}, f.now)
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		pieces       []int
+		gap          time.Duration
+		shed, missed bool
+	}{
+		"over 0.6 s":                  {pieces: slices.Repeat([]int{40}, 5), gap: 150 * ms},
+		"over 2.5 s":                  {pieces: slices.Repeat([]int{4}, 51), gap: 50 * ms},
+		"with its bulk after a break": {pieces: []int{20, 500}, gap: 1500 * ms},
+		"over 8 s":                    {pieces: slices.Repeat([]int{4}, 81), gap: 100 * ms, shed: true},
+		"a pace that does not end":    {pieces: slices.Repeat([]int{4}, 200), gap: 100 * ms, shed: true, missed: true},
+	} {
+		f := limitedFlood(t, 1, false)
+		f.longestWait = time.Hour
+		s := f.dial(1)
+		for range 60 {
+			f.now += 50 * ms
+			s.profile.Arrive(admission.Arrival{Commands: 1, CommandBytes: 60, Came: f.now, Unanswered: 1, Idle: true}, f.now)
+		}
+		came, sent, depth := f.now+c.gap, 0, 0
+		sendFor := func(age time.Duration) {
+			for ; sent < len(c.pieces) && time.Duration(sent)*c.gap <= age; sent++ {
+				f.now, depth = came+time.Duration(sent)*c.gap, depth+c.pieces[sent]
+				s.profile.Arrive(admission.Arrival{Commands: c.pieces[sent], CommandBytes: 60, Came: f.now, Unanswered: depth, Idle: sent == 0, Waiting: sent > 0}, f.now)
+				s.lastWrite = f.now
+			}
+			f.now = came + age
+		}
+		scan := request{Request: session.Request{Call: upstream.Call{Page: new(upstream.PageQuery)}, Came: came}}
+		write := request{Request: session.Request{Call: upstream.Call{Write: true, Deadline: came + f.deadline}, Came: came}}
+		for _, age := range []time.Duration{f.deadline / 3, f.deadline} { // or the last payments of a pace would wait for all its scans
+			if sendFor(age); s.shedsObstacle(new(scan)) != c.shed {
+				t.Errorf("%s: after %v, shed is %v", name, age, !c.shed)
+			}
+		}
+		if s.restartDeadline(&write, f.now); f.late(&write) != c.missed {
+			t.Errorf("%s: missed is %v", name, !c.missed)
+		}
 	}
-	for i := range 5 {
-		f.now += 150 * time.Millisecond
-		s.profile.Arrive(admission.Arrival{Commands: 40, CommandBytes: 60, Came: f.now, Unanswered: 40 * (i + 1), Idle: i == 0, Waiting: i > 0}, f.now)
-	}
-	var seen error
-	if !s.slowsWhenKeptWaiting() {
-		seen = errors.New("the batch may be shed")
-	}
-	known.Bug(t, "slower-batch-is-still-refused", "may be shed", seen)
 }

@@ -17,6 +17,8 @@ const (
 	batchBytes, batchTime = 48 << 10, 10 * time.Millisecond
 	// fillTime is how long a bulk load may take to send its batch, or to fill its window.
 	fillTime = time.Second
+	// silentAfter is how long a client must send nothing to show that it waits for its replies.
+	silentAfter = 500 * time.Millisecond
 
 	// Each sampled retry adds retryWeight to a connection's score, and each other sampled payment takes one off.
 	// So the score rises only if over a fifth of the payments are retries, and a few duplicates in a bulk load do not count.
@@ -60,6 +62,10 @@ type run struct {
 	outran    bool  // see Outruns
 	filled    int32 // its greatest depth within fillTime
 
+	// Input that comes while the reader waits for an answer has no date yet. It shows only in that more is unread than ever.
+	mostUnread           int           // in bytes
+	arrivedAt, grewAfter time.Duration // the last arrival, and the one before mostUnread grew
+
 	heldBack          bool          // the gateway is not reading its socket
 	heldSince, heldTo time.Duration // the latest stretch of that, with samplePeriod added at its end
 }
@@ -96,6 +102,12 @@ func (p *Profile) Outruns() bool { return p.outran }
 // SentOneBatch reports that the connection's whole backlog came in one short burst. So far it keeps no pace, even if it is Paced.
 func (p *Profile) SentOneBatch() bool { return p.sentUntil-p.began < fillTime/2 }
 
+// FellSilent reports that the connection's whole backlog came within a time, and that its client has since been waiting.
+func (p *Profile) FellSilent(within, now time.Duration) bool {
+	last := max(p.sentUntil, p.grewAfter)
+	return last-p.began < within && now-last >= silentAfter
+}
+
 // Arrive takes note of commands that have been read.
 func (p *Profile) Arrive(a Arrival, now time.Duration) {
 	if a.Idle {
@@ -104,6 +116,10 @@ func (p *Profile) Arrive(a Arrival, now time.Duration) {
 	p.trickled = p.trickled || p.bytes < batchBytes && a.Came-p.began > batchTime ||
 		p.bytes+a.Unread*a.CommandBytes < batchBytes && a.UnreadCame-p.began > batchTime
 	p.sentUntil = max(p.sentUntil, a.Came, a.UnreadCame)
+	if unread := a.Unread * a.CommandBytes; unread > p.mostUnread {
+		p.mostUnread, p.grewAfter = unread, p.arrivedAt
+	}
+	p.arrivedAt = now
 	p.bytes += a.Commands * a.CommandBytes
 	depth, behind := a.Unanswered+a.Unread, a.Waiting || p.backlogged(now)
 	p.pipelined = p.pipelined || depth >= DeepPipeline
