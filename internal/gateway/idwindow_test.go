@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"errors"
 	"strconv"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"holdout/internal/format"
-	"holdout/internal/lab/known"
 	"holdout/internal/wire"
 )
 
@@ -57,13 +55,26 @@ func TestInFormatSevenTheIDWindowDoesNotWaitOutAnOutage(t *testing.T) {
 	w.direct(func(parcel) fate { return drop })
 	w.do(func() { w.leader = "" })
 	w.await("the loss of the leader", func() bool { return !w.server.Glance().Writable })
-	w.connect().send("CONFIG GET id_window")
-	var seen error
-	for end := time.Now().Add(testTimeout); seen == nil && time.Now().Before(end); time.Sleep(time.Millisecond) {
-		if w.server.snapshot().Waiting > 0 {
-			seen = errors.New("it waits for a read that no site can answer")
-		}
+	w.connect().send("CONFIG GET id_window", "PING").expect("[]", "PONG") // the deadline is beyond the test's patience
+}
+
+func TestInFormatSevenTheIDWindowIsGivenUpWithTheLeaderAndLearnedFromTheNext(t *testing.T) {
+	w := startInFormat(t, format.Third)
+	w.direct(holdAnswers)
+	c := w.connect().send("CONFIG GET id_window", "PING")
+	w.await("the read", func() bool { return w.server.snapshot().Counts.Commands > 0 })
+	w.do(func() { w.leader = "" })
+	c.expect("[]", "PONG")
+	if failed := w.server.snapshot().Counts.Unavailable; failed > 0 {
+		t.Errorf("%d commands count as failed", failed)
 	}
-	known.Bug(t, "id-window-waits-out-an-outage", "waits for a read", seen)
-	w.passDeadline()
+
+	w.direct(func(p parcel) fate {
+		if answer, ok := p.message.(*wire.Fetched); ok {
+			answer.IDRetention = 5 * time.Hour
+		}
+		return pass
+	})
+	w.do(func() { w.leader = "ash/log" })
+	w.await("the stores' window", func() bool { return c.send("CONFIG GET id_window").read() == "[id_window 18000]" })
 }

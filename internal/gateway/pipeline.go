@@ -107,6 +107,7 @@ type pipeline struct {
 	touched     bool // it is in shard.touched
 	ended       bool // nothing more will be submitted
 	abandoned   bool // replies are thrown away
+	forwent     bool // see Forwent
 }
 
 // advance answers what can be answered, and sends off what can be sent.

@@ -16,8 +16,8 @@ import (
 var redisConfig = [][2]string{{"save", ""}, {"appendonly", "yes"}, {"databases", "1"}}
 
 func (s *session) config(args [][]byte) engine.Reply {
-	if len(args) == 3 && lower(args[2]) == "id_window" && !s.transaction.open {
-		s.learnIDWindow()
+	if len(args) == 3 && lower(args[2]) == "id_window" && !s.transaction.open && !s.learnIDWindow() {
+		return engine.Map() // even if a leader is back by now: a window that is too short would make the client stop retrying
 	}
 	var pairs []engine.Reply
 	for _, setting := range slices.Concat(redisConfig, s.idSettings()) {
@@ -30,17 +30,19 @@ func (s *session) config(args [][]byte) engine.Reply {
 }
 
 // learnIDWindow is for format.Third, in which no leader tells the window, but the gateway takes it from the first answer of a store.
-func (s *session) learnIDWindow() {
+// It reports false if it gave up for want of a leader.
+func (s *session) learnIDWindow() bool {
 	c := s.connection
 	if s.service.IDWindow.Load() != 0 || s.service.Config.Layout.Current().Format != format.Third || s.service.FirstLed.Load() == nil {
-		return
+		return true
 	}
 	if c.count > 0 {
 		c.await(c.count - 1) // behind a write, the read would be answered by the leader
 	}
 	read, _ := engine.Parse([][]byte{[]byte("EXISTS"), []byte("id_window")})
-	c.stage(&Request{Call: upstream.Call{Command: read, Cost: read.Cost()}, Unasked: true, Bytes: read.Size()})
+	c.stage(&Request{Call: upstream.Call{Command: read, Cost: read.Cost()}, Unasked: true, Optional: true, Bytes: read.Size()})
 	c.await(c.count - 1)
+	return !c.pipeline.Forwent()
 }
 
 // idSettings tells a client for how long it may retry. It leaves id_window out until a leader has told that.

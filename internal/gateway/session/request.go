@@ -23,6 +23,7 @@ type Request struct {
 	Render    func(out []byte, reply engine.Reply) []byte
 	Version   resp.Version
 	Unasked   bool          // the command is the session's own, so the client gets no reply to it
+	Optional  bool          // the session can do without the answer, so it waits for no leader
 	FromCache bool          // the text shows postings that the gateway has read earlier
 	Pauses    uint32        // that were over when it came: see package pause
 	Bytes     int           // of its arguments

@@ -27,6 +27,8 @@ type Pipeline interface {
 	// AwaitAnswer returns once the request with this number has been answered. It reports false if a write
 	// that was answered UNKNOWN may still take effect, or a later write is on its way.
 	AwaitAnswer(number uint64) (settled bool)
+	// Forwent reports that the latest Optional request was given up for want of a leader.
+	Forwent() bool
 	// OneAtATime reports that memory is so short that the reader must wait for all answers before it takes another command.
 	OneAtATime() bool
 
