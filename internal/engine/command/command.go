@@ -362,16 +362,6 @@ func (code Opcode) Follows(i int) bool {
 	return code.MayFollow()
 }
 
-// MayBeLocal reports whether a connection in READONLY may have the command answered from a position that is slightly old.
-// That leaves out LOOKUP, where an old "no such id" invites a second payment, and WATCH, transactions and scripts.
-func (c Command) MayBeLocal() bool {
-	switch c.Code() {
-	case OpGet, OpMGet, OpExists, OpStrlen, OpType, OpTTL, OpPTTL, OpBalance, opAccount:
-		return true
-	}
-	return false
-}
-
 // MayPay reports whether a write may move money between accounts. Opening an account does not count.
 func (c Command) MayPay() (pays bool) {
 	c.EachPart(func(o Operation) { pays = pays || o.Code == OpEval || o.Code.OfMoney() && o.Code != OpOpen })

@@ -87,7 +87,7 @@ func (s *session) stageBalances() {
 		panic("session: merged BALANCE commands do not parse: " + err.Error())
 	}
 	var r Request
-	s.fillRequest(&r, &command, splitBalances(s.version, b.ends))
+	s.fillRequest(&r, &command, s.readsLocally(balanceName), splitBalances(s.version, b.ends))
 	r.Merged, r.Answers, r.Came = uint8(b.commands-1), c.handled, b.came
 	*b = balances{args: b.args[:0], names: b.names[:0]}
 	c.stageDated(&r)

@@ -1,7 +1,10 @@
 package session
 
 import (
+	"slices"
+
 	"holdout/internal/engine"
+	"holdout/internal/engine/command"
 	"holdout/internal/format"
 )
 
@@ -18,6 +21,16 @@ func (s *session) readOnly([][]byte) engine.Reply {
 func (s *session) readWrite([][]byte) engine.Reply {
 	s.localReads = false
 	return engine.OK
+}
+
+// mayBeLocal lists the engine's commands that READONLY lets a site answer from a position that is slightly old.
+// It leaves out LOOKUP, where an old "no such id" invites a second payment.
+// It goes by name, since commands that must be linearizable share these opcodes, as TOUCH does that of EXISTS.
+var mayBeLocal = []string{"balance", "get", "mget", "account", "exists", "strlen", "type", "ttl", "pttl"}
+
+// readsLocally reports whether the command of that name is to be a local read.
+func (s *session) readsLocally(name []byte) bool {
+	return s.mayReadLocally() && slices.ContainsFunc(mayBeLocal, func(listed string) bool { return command.IsWord(name, listed) })
 }
 
 // mayReadLocally is false after a WATCH, even a refused one. EXEC checks only for changes since

@@ -71,11 +71,12 @@ func (s *session) eval(args [][]byte) {
 	source, keys, mistake := s.prepareScript(name == "evalsha", args)
 	switch mistake {
 	case nil:
-		s.take(engine.Script(source, args[3:3+keys], args[3+keys:], readOnly))
+		script, err := engine.Script(source, args[3:3+keys], args[3+keys:], readOnly)
+		s.take(script, false, err)
 	case errManyScripts: // overload must not make a MULTI run in part
 		s.reject(mistake.Error())
 	default: // as in Redis, it fails only its own command of a MULTI
-		s.take(engine.Constant(engine.Error(mistake.Error())), nil)
+		s.take(engine.Constant(engine.Error(mistake.Error())), false, nil)
 	}
 }
 

@@ -130,7 +130,8 @@ func (s *session) handle(args [][]byte) {
 		s.handleLocal(local, args)
 		s.countAsLocalReader(s.localReads)
 	} else {
-		s.take(engine.Parse(args))
+		command, err := engine.Parse(args)
+		s.take(command, s.readsLocally(args[0]), err)
 	}
 	if s.tracking.optedIn && !s.transaction.open && !(ok && local.name == "client") {
 		s.tracking.optedIn = false
@@ -138,7 +139,7 @@ func (s *session) handle(args [][]byte) {
 }
 
 // take queues or forwards a command of the engine's, unless it was refused with err.
-func (s *session) take(command engine.Command, err error) {
+func (s *session) take(command engine.Command, localRead bool, err error) {
 	if err == nil {
 		command, err = s.authorize(command)
 	}
@@ -149,7 +150,7 @@ func (s *session) take(command engine.Command, err error) {
 	case s.transaction.open:
 		s.enqueue(command)
 	default:
-		s.forward(command, nil)
+		s.forward(command, localRead, nil)
 	}
 }
 
@@ -180,14 +181,14 @@ func (s *session) handleLocal(local *localCommand, args [][]byte) {
 }
 
 // forward sends a command to the cluster, unless its reply is known already.
-func (s *session) forward(command engine.Command, render func([]byte, engine.Reply) []byte) {
+func (s *session) forward(command engine.Command, localRead bool, render func([]byte, engine.Reply) []byte) {
 	if command.IsConstant() {
 		reply, _ := command.Constant()
 		s.reply(reply)
 		return
 	}
 	var r Request
-	s.fillRequest(&r, &command, render)
+	s.fillRequest(&r, &command, localRead, render)
 	if s.tracking.applies() {
 		s.invalidating(command.Names(), !command.Writes(), func() { s.connection.answer(&r) })
 	} else {
@@ -195,9 +196,9 @@ func (s *session) forward(command engine.Command, render func([]byte, engine.Rep
 	}
 }
 
-func (s *session) fillRequest(r *Request, command *engine.Command, render func([]byte, engine.Reply) []byte) {
+func (s *session) fillRequest(r *Request, command *engine.Command, localRead bool, render func([]byte, engine.Reply) []byte) {
 	r.Command, r.Write, r.Cost, r.Bytes = *command, !command.ReadOnly(), command.Cost(), command.Size()
-	r.Local, r.Render, r.Version = s.mayReadLocally() && command.MayBeLocal(), render, s.version
+	r.Local, r.Render, r.Version = localRead, render, s.version
 }
 
 func (s *session) reply(reply engine.Reply) { s.answer(s.version.AppendReply(nil, reply)) }

@@ -149,14 +149,14 @@ func (s *session) exec(args [][]byte) {
 		return
 	}
 	if t.settings == nil && t.scripts == nil {
-		s.forward(command, nil)
+		s.forward(command, false, nil)
 		return
 	}
 	ran, version, outside := false, s.version, s.tracking
 	if t.tracked {
 		s.tracking = tracking{on: true}
 	}
-	s.forward(command, func(out []byte, reply engine.Reply) []byte {
+	s.forward(command, false, func(out []byte, reply engine.Reply) []byte {
 		ran = reply.Kind == engine.KindArray
 		return version.AppendReply(out, reply)
 	})
@@ -206,7 +206,7 @@ func (s *session) watch(args [][]byte) {
 		command = command.WatchingAccounts()
 	}
 	w := t.addWatch(args[1:])
-	s.forward(command, func(out []byte, reply engine.Reply) []byte {
+	s.forward(command, false, func(out []byte, reply engine.Reply) []byte {
 		if reply.Kind == engine.KindError {
 			return resp.AppendError(out, string(reply.Text))
 		}

@@ -94,6 +94,12 @@ func TestOnlyLocalReadsTakeOneTripToTheNearestSite(t *testing.T) {
 			expect(false, []any{"WATCH", "k"}, get, get, get, get)
 			expect(false, []any{"WATCH", "k"}, get, get, []any{"STATEMENT", "a"})
 			expect(false, []any{"XLEN", "postings"})
+			for _, words := range [][]any{{"exists", "k"}, {"STRLEN", "k"}, {"TYPE", "k"}, {"PTTL", "k"}} {
+				expect(true, words, words)
+			}
+			for _, words := range [][]any{{"GETEX", "k"}, {"TOUCH", "k"}, {"EXPIRETIME", "k"}, {"PEXPIRETIME", "k"}, {"SETRANGE", "k", 0, ""}} {
+				expect(false, words, words) // each has the opcode of a local read
+			}
 		}
 	})
 }
