@@ -61,11 +61,12 @@ type Feed struct {
 	blocked    atomic.Int64
 	lastFork   atomic.Uint64 // see engine.Times
 	background sync.WaitGroup
+	turns      turns
 }
 
 // New returns a feed that asks the cluster outside any connection's order. It has a goroutine only while it has readers.
 func New(asker Asker, layout *cluster.Live, clock clock.Clock, deadline time.Duration) *Feed {
-	f := &Feed{cluster: asker, layout: layout, clock: clock}
+	f := &Feed{cluster: asker, layout: layout, clock: clock, turns: newTurns()}
 	f.head = newHead(f.poll, deadline/2, &f.background)
 	f.cache.fetch, f.cache.background = f.fetch, &f.background
 	return f
@@ -168,27 +169,33 @@ func (f *Feed) render(c Command, after posting.Cursor, version resp.Version, res
 	if c.end != lastPossible && c.end.Compare(head) < 0 && c.firstLimit() < c.count { // the range ends here
 		ahead = wanted
 	}
-	timeout := time.NewTimer(sharedPatience)
+	patience := sharedPatience // for fetches alone, since a reader that has waited for its turn should not then give up
+	timeout := time.NewTimer(patience)
 	defer timeout.Stop()
 	r := &rangeReader{Command: c, version: version}
 	for full := false; !full && first <= head.Number; {
 		f.cache.cover(first, max(first, wanted), max(first, ahead), size)
+		began := time.Now()
+		timeout.Reset(patience)
 		spans, ok := f.cache.get(first, head.Number, timeout.C)
-		if !ok {
+		if patience -= time.Since(began); !ok {
 			return nil
 		}
 		if len(spans) == 0 {
 			continue
 		}
-		if r.text == nil {
-			postings := int(wanted - after.Number)
-			if !reserve(min(postings*renderedBytes, maxReplyBytes)) {
-				return nil
-			}
-			r.reserve(postings)
+		postings := int(wanted - after.Number)
+		if r.text == nil && !reserve(min(postings*renderedBytes, maxReplyBytes)) {
+			return nil
 		}
 		var err error
-		if full, err = r.addSpans(spans); err != nil {
+		f.turns.take(postings*renderedBytes, func() {
+			if r.text == nil {
+				r.reserve(postings)
+			}
+			full, err = r.addSpans(spans)
+		})
+		if err != nil {
 			return nil
 		}
 		first = spans[len(spans)-1].Last + 1
