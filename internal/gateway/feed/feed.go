@@ -185,17 +185,17 @@ func (f *Feed) render(c Command, after posting.Cursor, version resp.Version, res
 			continue
 		}
 		postings := int(wanted - after.Number)
-		if r.text == nil && !reserve(min(postings*renderedBytes, maxReplyBytes)) {
-			return nil
-		}
 		var err error
 		f.turns.take(postings*renderedBytes, func() {
-			if r.text == nil {
+			if r.text == nil { // only now, or those that wait for a turn would use up the memory
+				if ok = reserve(min(postings*renderedBytes, maxReplyBytes)); !ok {
+					return
+				}
 				r.reserve(postings)
 			}
 			full, err = r.addSpans(spans)
 		})
-		if err != nil {
+		if !ok || err != nil {
 			return nil
 		}
 		first = spans[len(spans)-1].Last + 1
