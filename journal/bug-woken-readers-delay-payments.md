@@ -14,7 +14,7 @@
 | memory reserved before the turn | 0.11 s | 250, and 1,750 were refused | 318 MiB |
 | memory reserved in the turn | 0.08 s | 2,000 in 11.0 s | 294 MiB |
 
-The second row is the commit "feed: try turns for rendering, after the memory is reserved". It lost because those that waited used up the memory.
+The second row is commit 5ae74bec. It lost because those that waited used up the memory.
 
 **Cost.** Many readers of large replies cannot use the other half of an idle gateway's cores. That was not measured. Payments and small replies cost the same.
 
