@@ -256,6 +256,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [false-fence](bug-false-fence.md) | `recover` called the old voters fenced, and both sides paid |
 | [needless-gap-in-the-archive](bug-needless-gap-in-the-archive.md) | after an outage of the object store, a rebuilt log skipped entries that the other sites still had |
 | [cursor-restores-a-later-moment](bug-cursor-restores-a-later-moment.md) | a cursor in a gap restored the next snapshot; and smaller faults in key files and the runbook |
+| [restore-believes-that-stamps-rise](bug-restore-believes-that-stamps-rise.md) | a restore to a time gave another moment if the clocks had once been wrong |
 | [restore-mixes-backups](bug-restore-mixes-backups.md) | a cluster served a mixture of two backups |
 | [restore-expires-captured-holds](bug-restore-expires-captured-holds.md) | a CAPTURE that a restore or a recovery gave up could not be sent again |
 | [leaderless-backup](bug-leaderless-backup.md) | a stale or empty backup was called complete |

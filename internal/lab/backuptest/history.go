@@ -59,6 +59,9 @@ func (h *History) Elect(term logpos.Term) {
 	h.add(nil, engine.Entry{Times: h.Last().Times, Writes: h.Last().Writes})
 }
 
+// SetClocks puts the time of day of later entries ahead of the time that Run is given.
+func (h *History) SetClocks(ahead time.Duration) { h.executor.SetSkew(engine.Skew(ahead)) }
+
 // Run adds an entry with some commands, at a time of day.
 func (h *History) Run(now time.Time, commands ...string) {
 	if last := h.Last().Time; last != 0 {

@@ -179,23 +179,6 @@ func (r *Repository) resolveNewest(ctx context.Context, snapshots []Snapshot) (*
 	return p, nil
 }
 
-func (r *Repository) resolveTime(ctx context.Context, snapshots []Snapshot, t Stamp) (*Point, error) {
-	earlier := slices.DeleteFunc(slices.Clone(snapshots), func(s Snapshot) bool { return s.Millis > t.Millis })
-	if len(earlier) == 0 {
-		return nil, fmt.Errorf("%v is before the oldest snapshot in %s, which is of %v", t, r, snapshots[0].Stamp)
-	}
-	c, err := r.furthestChain(ctx, earlier, func(reach Stamp) bool { return reach.Millis > t.Millis })
-	switch {
-	case err != nil:
-		return nil, err
-	case c.reach.Millis < t.Millis && c.beyond == nil && len(earlier) == len(snapshots):
-		return nil, fmt.Errorf("%v is after the newest moment in %s, which is %v", t, r, c.reach)
-	case c.reach.Millis < t.Millis:
-		return nil, fmt.Errorf("%v cannot be restored: the log in %s has a gap after %v (%s); %s", t, r, c.reach, segmentsFrom(c.reach.Era, c.reach.Index), seeList)
-	}
-	return r.cut(ctx, c, func(at Stamp, _ []byte) bool { return at.Millis <= t.Millis })
-}
-
 func (r *Repository) resolveID(ctx context.Context, snapshots []Snapshot, id string, index logpos.Index) (*Point, error) {
 	i := slices.IndexFunc(snapshots, func(s Snapshot) bool { return s.ID == id })
 	if i < 0 {

@@ -1,0 +1,189 @@
+package backuprepo
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"holdout/internal/engine"
+)
+
+// Stamps are times of day, so they go wherever the cluster's clocks are set. A time may thus be passed at several
+// places in the log, however far apart, and only a look at the whole archive shows that it means one position.
+
+// clockSlack is how far the time of day may move although nobody has set a clock, as when the leader changes.
+const clockSlack = time.Second
+
+// A crossing is a place where the stamps pass a time.
+type crossing struct {
+	last Stamp         // the position before it
+	next *engine.Times // of the entry after it, if that is in the archive
+	err  error         // why it cannot be restored
+}
+
+// A timeSearch goes through a repository in the order of positions, and collects the crossings of one time.
+type timeSearch struct {
+	repository *Repository
+	time       Stamp
+	at         Stamp // how far it has come
+	crossings  []crossing
+	setBack    bool // the stamps fall somewhere
+}
+
+// resolveTime finds the one position at which the clocks showed a time. If there may be several, it refuses and names them.
+func (r *Repository) resolveTime(ctx context.Context, snapshots []Snapshot, t Stamp) (*Point, error) {
+	segments, err := r.allSegments(ctx)
+	if err != nil {
+		return nil, err
+	}
+	s := timeSearch{repository: r, time: t}
+	if err := s.walk(ctx, Catalog{Snapshots: snapshots, Segments: segments}); err != nil {
+		return nil, err
+	}
+	var shown, skipped []candidate
+	for _, x := range s.crossings {
+		c := candidate{err: x.err}
+		if x.err == nil {
+			c.point, c.err = r.pointAt(ctx, snapshots, x.last)
+		}
+		// Unless the stamps also fall, a leap leaves every commit on its own side of the time. It may be no more than a pause of all machines.
+		if c.err == nil && s.setBack && x.next != nil && leapsOver(t, c.point.At.Times, *x.next) {
+			skipped = append(skipped, c)
+		} else {
+			shown = append(shown, c)
+		}
+	}
+	const choose = "To choose, give --until such an id, or a posting's cursor"
+	switch {
+	case len(shown) == 1:
+		return shown[0].point, shown[0].err
+	case len(shown) > 1:
+		return nil, fmt.Errorf("%v may mean several moments in %s, since the times there go back, as when clocks are set:%s\n%s", t, r, listCandidates(shown), choose)
+	case s.at.Millis < t.Millis:
+		return nil, fmt.Errorf("%v is after the newest moment in %s, which is %v", t, r, s.at)
+	}
+	return nil, fmt.Errorf("no moment in %s has the time %v, because the cluster's clocks were wrong. They leapt over it after:%s\n%s", r, t, listCandidates(skipped), choose)
+}
+
+// A candidate is the point before a crossing, or why there is none.
+type candidate struct {
+	point *Point
+	err   error
+}
+
+func listCandidates(candidates []candidate) string {
+	var lines strings.Builder
+	for _, c := range candidates {
+		if c.err != nil {
+			fmt.Fprintf(&lines, "\n  one that is out of reach: %v", c.err)
+		} else {
+			fmt.Fprintf(&lines, "\n  %s, of %v, up to the cursor %v", c.point.ID, c.point.Stamp, c.point.Stamp.Cursor)
+		}
+	}
+	return lines.String()
+}
+
+// leapsOver reports whether the clocks were set ahead between two entries, and did not show a time either before or after that.
+func leapsOver(t Stamp, before, after engine.Times) bool {
+	ran := time.Duration(after.Time - before.Time).Milliseconds()
+	return stampOf(0, 0, before).Millis+ran < t.Millis && t.Millis < stampOf(0, 0, after).Millis-ran
+}
+
+// pointAt returns the point at a position, from the last snapshot that leads there. One of that index with another stamp is of another history.
+func (r *Repository) pointAt(ctx context.Context, snapshots []Snapshot, at Stamp) (*Point, error) {
+	earlier := slices.DeleteFunc(slices.Clone(snapshots), func(s Snapshot) bool { return s.Compare(at) >= 0 && s.Stamp != at })
+	c, err := r.furthestChain(ctx, earlier, func(reach Stamp) bool { return reach.Compare(at) >= 0 })
+	if err != nil {
+		return nil, err
+	}
+	p, err := r.cut(ctx, c, func(entry Stamp, _ []byte) bool { return entry.Compare(at) <= 0 })
+	if err == nil && p.Stamp != at {
+		return nil, fmt.Errorf("%v cannot be restored: %s has two histories of the log at position %d; %s", at, r, at.Index, seeList)
+	}
+	return p, err
+}
+
+func (s *timeSearch) walk(ctx context.Context, c Catalog) error {
+	if s.at = c.Snapshots[0].Stamp; s.at.Millis > s.time.Millis {
+		s.refuse(fmt.Errorf("%v is before the oldest snapshot in %s, which is of %v", s.time, s.repository, s.at))
+	}
+	for _, ch := range c.chains() {
+		s.crossGap(ch.snapshot.Stamp)
+		for i := range ch.links {
+			if err := s.crossLink(ctx, ch.links[:i], ch.links[i]); err != nil {
+				return err
+			}
+		}
+	}
+	if n := len(c.Segments); s.at.Millis == s.time.Millis {
+		s.crossings = append(s.crossings, crossing{last: s.at})
+	} else if s.at.Millis < s.time.Millis && n > 0 && c.Segments[n-1].Last.Compare(s.at) > 0 {
+		s.refuse(s.errorGap())
+	}
+	return nil
+}
+
+// crossGap goes on to a position to which the archive does not lead. Of the times on the way, only the first can be restored.
+func (s *timeSearch) crossGap(to Stamp) {
+	if s.passes(to) && s.at.Millis == s.time.Millis {
+		s.crossings = append(s.crossings, crossing{last: s.at})
+	} else if s.passes(to) {
+		s.refuse(s.errorGap())
+	}
+	s.moveTo(to)
+}
+
+// crossLink reads a segment only if its name shows that the stamps pass the time in it, or fall.
+func (s *timeSearch) crossLink(ctx context.Context, before []link, l link) error {
+	defer s.moveTo(l.Last)
+	if !s.passes(l.Last) && l.Last.Millis >= s.at.Millis {
+		return nil
+	}
+	run, err := s.repository.readSegment(ctx, l.Segment)
+	if isDamage(err) || errors.Is(err, errWrongKey) { // the restore may not need it
+		if s.passes(l.Last) {
+			s.refuse(err)
+		}
+		return nil
+	} else if err != nil {
+		return err
+	}
+	joined := len(before) == 0 || before[len(before)-1].Mark == run.at(l.from).Mark
+	for _, e := range run.between(l.from, l.through) {
+		if len(e.Data) == 0 {
+			continue
+		}
+		header, err := engine.DecodeEntryHeader(e.Data)
+		if err != nil {
+			return s.repository.blame(l.name(), err)
+		}
+		to := stampOf(l.Last.Era, e.Index, header.Times)
+		if !joined { // the names connect, but the histories do not
+			s.crossGap(to)
+		} else if s.passes(to) {
+			s.crossings = append(s.crossings, crossing{last: s.at, next: &header.Times})
+		}
+		s.moveTo(to)
+		joined = true
+	}
+	return nil
+}
+
+// passes reports whether a step leaves the time, or goes from before it to after it.
+func (s *timeSearch) passes(to Stamp) bool {
+	from, t := s.at.Millis, s.time.Millis
+	return from == t && to.Millis != t || from < t && t < to.Millis
+}
+
+func (s *timeSearch) moveTo(to Stamp) {
+	s.at, s.setBack = to, s.setBack || to.Millis < s.at.Millis-clockSlack.Milliseconds()
+}
+
+func (s *timeSearch) refuse(err error) { s.crossings = append(s.crossings, crossing{err: err}) }
+
+func (s *timeSearch) errorGap() error {
+	return fmt.Errorf("%v cannot be restored: the log in %s has a gap after %v (%s); %s", s.time, s.repository, s.at, segmentsFrom(s.at.Era, s.at.Index), seeList)
+}
