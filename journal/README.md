@@ -231,6 +231,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [stores-taken-on-trust](bug-stores-taken-on-trust.md) | stores of different terms that could not go back were taken for one history |
 | [interrupted-recovery-cannot-be-finished](bug-interrupted-recovery-cannot-be-finished.md) | a leader that took no write kept an interrupted recovery from being finished |
 | [leader-that-missed-the-fence-stops-recover](bug-leader-that-missed-the-fence-stops-recover.md) | a leader that had not restarted still kept an interrupted recovery from being finished |
+| [status-hides-an-unfinished-recovery](bug-status-hides-an-unfinished-recovery.md) | while the old voters took writes, status blamed the network for suspended hosts |
 | [status-calls-fenced-links-cut](bug-status-calls-fenced-links-cut.md) | status blamed the network for the silence of fenced hosts |
 | [site-image](bug-site-image.md) | a store on an image from before a repair waited for a peer, though its log had every entry |
 | [kept-previous-database-holds-up-a-repair](bug-kept-previous-database-holds-up-a-repair.md) | a previous database of unknown history kept its store suspect for ever |

@@ -13,6 +13,8 @@ type Status struct {
 	Syncs  uint64               `json:"syncs"` // since the start
 	// Suspended means that it answers no voter until a forced recovery is finished or abandoned.
 	Suspended bool `json:"suspended,omitempty"`
+	// Fenced means that it answers no voter because of a forced recovery, if only on a peer's word. Release 1.2.0 does not say.
+	Fenced *bool `json:"fenced,omitempty"`
 }
 
 // Vouch takes the Start of the status that the operator judged by.

@@ -45,6 +45,9 @@ to finish, or with --abandon to go back, which it allows only if no log has the 
 				for _, gateway := range freed {
 					fmt.Fprintf(cmd.OutOrStdout(), "%s is back with the old voters.\n", gateway)
 				}
+				if err == nil {
+					_, err = fmt.Fprintln(cmd.OutOrStdout(), "The recovery is abandoned. The logs and witnesses that waited for it go back to the old voters; see `holdout status`.")
+				}
 				return err
 			}
 			recovery, err := maintenance.PlanRecovery(cmd.Context(), client, choice)

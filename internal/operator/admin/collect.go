@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -58,6 +59,7 @@ type answers struct {
 	denials   map[cluster.Process]error           // by those that run, but would not answer this asker
 	ailments  map[cluster.Process]string          // why a log or a store that is up has no data to serve
 	markers   map[cluster.Process]logpos.Position // of the witnesses
+	fenced    map[cluster.Process]bool            // whether a forced recovery silences a log or a witness, of those that say
 	ended     map[cluster.Process]bool            // their machines refuse the connection
 	late      map[cluster.Role]bool               // the time ran out for a process of these roles
 	unheard   []cluster.Process                   // see errNoTime
@@ -70,6 +72,7 @@ type answers struct {
 func newAnswers() answers {
 	return answers{
 		up:       map[cluster.Process]bool{},
+		fenced:   map[cluster.Process]bool{},
 		ended:    map[cluster.Process]bool{},
 		late:     map[cluster.Role]bool{},
 		ailments: map[cluster.Process]string{},
@@ -226,6 +229,7 @@ func (a *answers) add(p cluster.Process, answer any) {
 	switch answer := answer.(type) {
 	case *logapi.Status:
 		a.logs[p.Place()], a.ailments[p] = answer, answer.Damage
+		a.fenced[p] = strings.Contains(answer.Refusal, logapi.MissedRecovery)
 		if answer.Suspended {
 			a.suspended = append(a.suspended, p)
 		}
@@ -235,10 +239,18 @@ func (a *answers) add(p cluster.Process, answer any) {
 		a.gateways[p] = answer
 	case *witnessapi.Status:
 		a.markers[p] = answer.Voting.Marker
+		if answer.Fenced != nil {
+			a.fenced[p] = *answer.Fenced
+		}
 		if answer.Suspended {
 			a.suspended = append(a.suspended, p)
 		}
 	}
+}
+
+// isFenced reports a log or a witness that says itself that a forced recovery keeps it out of the voting.
+func (a answers) isFenced(host cluster.Process) bool {
+	return a.fenced[host] || slices.Contains(a.suspended, host)
 }
 
 // denies reports a process that runs, but would not answer this asker. Nobody is told to start it.

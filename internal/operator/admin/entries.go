@@ -28,6 +28,7 @@ type EntryStatus struct {
 	Gateways []GatewayStatus `json:"gateways"`
 
 	witnessExcused bool
+	witnessFenced  bool
 }
 
 // GatewayStatus describes one gateway.
@@ -64,7 +65,7 @@ func (a answers) entry(e cluster.Entry, rank int, view *logapi.Status) EntryStat
 	entry := EntryStatus{
 		Rank: rank, Region: e.Region, Retiring: e.Retiring, Surplus: slices.Contains(view.SurplusWitnesses, e.Name), Gateways: []GatewayStatus{},
 		WitnessUp: a.up[cluster.WitnessAt(e.Name)], Seated: slices.Contains(view.Panel, e.Name), WhyUnseated: view.Voting.Unseated[e.Host],
-		witnessExcused: a.excused(cluster.WitnessAt(e.Name)),
+		witnessExcused: a.excused(cluster.WitnessAt(e.Name)), witnessFenced: a.isFenced(cluster.WitnessAt(e.Name)),
 	}
 	if !e.WitnessOnly() {
 		entry.Address, entry.Problem = e.Gateways[0].Client, "no gateway of it answers"

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
 	"holdout/internal/net/bandwidth"
 )
@@ -73,15 +72,10 @@ func (a answers) links(c *cluster.Cluster) []Link {
 }
 
 // mayBeFenced reports whether a forced recovery may keep a log or a witness from answering probes, however sound its links are.
-// A log says when it heeds another's fence. A witness does not, so any fenced gateway counts.
+// A witness of release 1.2.0 does not say when it heeds another's fence, so for it any fenced gateway counts.
 func (a answers) mayBeFenced(host cluster.Process) bool {
-	if slices.Contains(a.suspended, host) {
-		return true
-	}
-	if log := a.logs[host.Place()]; log != nil {
-		return strings.Contains(log.Refusal, logapi.MissedRecovery)
-	}
-	return slices.ContainsFunc(slices.Collect(maps.Values(a.gateways)), a.awaitsRecovery)
+	_, says := a.fenced[host]
+	return a.isFenced(host) || !says && slices.ContainsFunc(slices.Collect(maps.Values(a.gateways)), a.awaitsRecovery)
 }
 
 // roundTrip takes either end's word, since a probe has crossed the link both ways.

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -44,6 +45,7 @@ type SiteStatus struct {
 	Problem   string        `json:"problem,omitempty"`
 
 	logDenies  bool
+	logFenced  bool
 	logUnheard bool // see errNoTime
 	logHidden  bool // it leads, out of this asker's reach
 }
@@ -95,7 +97,7 @@ func (a answers) site(c *cluster.Cluster, laid cluster.Site, rank int, view *log
 		LagWrites: seen.LagWrites, Problem: seen.Problem, Retiring: laid.Retiring, Whole: seen.Whole || answered && own.Sites[name].Whole,
 	}
 	if answered {
-		site.LogRoom, site.LogMemory = own.Room, own.Memory
+		site.LogRoom, site.LogMemory, site.logFenced = own.Room, own.Memory, a.isFenced(cluster.LogAt(name))
 	}
 	for _, laid := range laid.Stores {
 		store := a.store(cluster.StoreAt(name, laid.Number), laid, view)
@@ -118,7 +120,7 @@ func (a answers) site(c *cluster.Cluster, laid cluster.Site, rank int, view *log
 	case !answered:
 		site.State, site.Problem = Down, "its log does not answer"
 	case view.Writable && name != view.Site && !seen.InTouch:
-		site.State, site.Problem = Down, "running, but out of the leader's reach"
+		site.State, site.Problem = Down, "running, but "+cmp.Or(when(site.logFenced, "fenced by a forced recovery"), "out of the leader's reach")
 	case slices.Contains(view.Voters, name):
 		site.State = Voting
 	case site.StandsBy && !site.Drained && !site.Retiring && site.Whole && (view.Voting.Sites[laid.Host].Ready || !view.Voting.Leading):

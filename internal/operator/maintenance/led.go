@@ -53,6 +53,8 @@ func (said leadReports) refuseIfLed() error {
 			hint = ". If it refuses writes for good, because its log does not reach back to a store, stop the witnesses, restart that log, and run this again"
 		} else if status.Writable && said.gatewaysShun(status) {
 			hint = ". It has a quorum, but an unfinished recovery has fenced gateways: give that up with --abandon, or else restart every log and run this again"
+		} else if status.Suspended {
+			hint = cmp.Or(hint, ". An unfinished recovery still keeps some hosts out of the voting: give that up with --abandon")
 		}
 	}
 	if leader != "" {

@@ -59,6 +59,18 @@ func testVotersStaySuspendedUntilARecoveryIsAbandonedOrFinished(t *testing.T) {
 	f.wantSuspended(t)
 }
 
+func TestARecoveryThatALeaderStopsNamesTheUnfinishedOne(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		f := newFakeCluster(t)
+		f.setDown(true, "den/gateway", "nyc/gateway")
+		f.interruptAtTheOrder(t)
+		f.setDown(false, "den/gateway", "nyc/gateway")
+		f.change("ash/log", func(*fakeProcess) { f.leader = "ash" })
+		_, err := planRecovery(t.Context(), f.Client, Choice{})
+		wantError(t, err, "give that up with --abandon")
+	})
+}
+
 // The operator's file names no format, as one that is written by hand need not.
 func TestAVoterThatCannotBeFencedStopsTheRecovery(t *testing.T) {
 	simtest.Run(t, testAVoterThatCannotBeFencedStopsTheRecovery)
