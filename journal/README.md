@@ -542,7 +542,8 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [brief-burst-blocks-every-freeze](bug-brief-burst-blocks-every-freeze.md) | a failover just after a burst of resent payments blocked every freeze and RELEASE until expiry was resumed |
 | [stalled-gateway-asks-only-the-leader](bug-stalled-gateway-asks-only-the-leader.md) | open: a gateway that has just stalled can run a removed user's write, if only followers have the new file of users |
 | [cold-flood-is-never-shed](bug-cold-flood-is-never-shed.md) | open: pipelines that overload a gateway from their first second are never shed |
-| [steady-watches-fail-payments](bug-steady-watches-fail-payments.md) | open: steady WATCH groups make the payments on their connection fail |
+| [steady-watches-fail-payments](bug-steady-watches-fail-payments.md) | steady WATCH groups made the payments on their connection fail; open: they still delay them |
+| [blocks-hide-a-backlog](bug-blocks-hide-a-backlog.md) | an idle cluster refused the payments in a long pipeline with blocking XREADs |
 | [woken-readers-delay-payments](bug-woken-readers-delay-payments.md) | readers that one payroll woke delayed another host's payments by seconds |
 | [unlisted-reads-are-stale](bug-unlisted-reads-are-stale.md) | after READONLY, GETEX, TOUCH, EXPIRETIME, PEXPIRETIME and an empty SETRANGE gave stale replies |
 | [id-window-waits-out-an-outage](bug-id-window-waits-out-an-outage.md) | in format 7, `CONFIG GET id_window` held up its connection for a whole `command_deadline` in an outage |

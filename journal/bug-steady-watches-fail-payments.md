@@ -1,11 +1,35 @@
 # Steady WATCH groups make the payments on their connection fail
 
+**Payments no longer fail. The round trip at each EXEC remains.**
+
 **Who found it.** An independent model testing the clients' commands.
 
 **How it showed.** On an idle demo, one connection sent 30 groups of WATCH, MULTI and EXEC a second, and 30 payments. Of those payments, 6 to 23% got UNAVAILABLE.
 
 **Cause.** An EXEC carries the time that its WATCH read. So `awaitWatches` stops reading the connection for a round trip at each EXEC, and a client that sends more than one group in a round trip falls behind until its deadlines pass.
 
-**Still open.** No fix was attempted, for lack of time. The groups could give way to the payments, [as scans do](bug-scans-cost-a-round-trip.md). Removing the round trip would take an EXEC that refers to a WATCH earlier in its stream.
+**Fix.** The groups give way, [as scans do](bug-scans-cost-a-round-trip.md). If a client keeps its pace, and a command that would stop its reader has used three quarters of its deadline, that command is refused.
+Two other commands stop the reader, and follow the same rule: an EXEC that changes the connection's settings or flushes scripts, and an XREAD with BLOCK. The second also needed [a fix of its own](bug-blocks-hide-a-backlog.md).
+A patient client is only slowed, and commands that have waited through a long outage keep their whole deadline.
 
-**Test.** `TestAPaymentBehindAnEXECWaitsForNoWATCH` shows the round trip, and is expected to fail.
+| beside 900 payments in 30 s, on the demo | failed payments | median wait | longest wait |
+|---|---|---|---|
+| 30 groups a second | 0 | 3.6 s | 4.9 s |
+| the same, with a GET and a payment before each MULTI | 0 | 4.1 s | 5.3 s |
+| 300 groups a second | 0 | 7.0 s | 7.5 s |
+| 30 MULTIs with CLIENT SETNAME a second | 0 | 3.8 s | 4.9 s |
+| 30 blocking XREADs a second | 0 | 4.8 s | 6.6 s |
+
+These options were weighed and not built:
+
+| option | why it lost |
+|---|---|
+| Refuse at a third of the deadline, as for scans | The payments would wait less, but [a batch of groups that takes 8 s to send](bug-slower-batch-is-still-refused.md) would be refused again |
+| Drop a WATCH that is still unanswered at its EXEC, and take both to happen at one instant | That is wrong if a read lies between them. If the EXEC ends as UNKNOWN, the WATCH could not be answered OK either |
+| An EXEC that refers to a WATCH earlier in its stream | The leader would have to keep what each WATCH saw, across failovers too. This is what would remove the round trip |
+
+**Cost.** Each such command reads the clock once more. One that was 7.5 to 9.6 s old could still run before, and is now refused if its client keeps its pace. Payments do no more work.
+
+**What is still open.** Such a connection falls seconds behind, and an idle cluster refuses its excess EXECs.
+
+**Tests.** `TestWhatStopsTheReaderGivesWayToPaymentsUnlessItsClientIsPatient` fails without the fix. `TestAPaymentBehindAnEXECWaitsForNoWATCH` shows the round trip, and is expected to fail.

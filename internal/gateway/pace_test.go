@@ -2,10 +2,14 @@ package gateway
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"holdout/internal/gateway/admission"
+	"holdout/internal/gateway/session"
+	"holdout/internal/gateway/upstream"
 	"holdout/internal/lab/known"
 )
 
@@ -39,4 +43,84 @@ func TestAPaymentBehindAnEXECWaitsForNoWATCH(t *testing.T) {
 	c.expect("OK", "OK", "QUEUED", "[1]")
 	c.expectSuccess()
 	known.Bug(t, "steady-watches-fail-payments", "only after the answer", seen)
+}
+
+// The first group keeps the reader waiting until all behind it have used most of their deadline.
+func TestWhatStopsTheReaderGivesWayToPaymentsUnlessItsClientIsPatient(t *testing.T) {
+	for name, obstacle := range map[string]struct{ commands, replies []string }{
+		"a WATCH":   {[]string{"WATCH n", "MULTI", "INCR n", "EXEC"}, []string{"OK", "OK", "QUEUED", "[1]"}},
+		"a setting": {[]string{"MULTI", "CLIENT SETNAME x", "INCR n", "EXEC"}, []string{"OK", "QUEUED", "QUEUED", "[OK 1]"}},
+		"a BLOCK":   {[]string{"XREAD BLOCK 1 STREAMS postings $"}, []string{"nil"}},
+	} {
+		for _, keepsPace := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, " ", keepsPace), func(t *testing.T) {
+				w := newLedgerWorld(t)
+				c := w.connect()
+				w.awaitWaiting(0)
+				w.direct(holdAnswers)
+				c.send(slices.Concat([]string{"WATCH k", "MULTI", "EXEC"}, obstacle.commands, []string{"TRANSFER t a b 1", "EXISTS n"})...)
+				w.awaitWaiting(2)
+				w.server.shards.each(func(sh *shard) {
+					for _, p := range sh.pipelines.all() {
+						if keepsPace {
+							keepPace(&p.profile, sh.now, 2*sh.deadline)
+						}
+					}
+				})
+				w.jumpWithoutOutage(w.server.sessions.Limits.Deadline * 3 / 4)
+				w.release()
+				c.expect("OK", "OK", "[]")
+				replies := slices.Clone(obstacle.replies)
+				if keepsPace {
+					replies[len(replies)-1] = "-UNAVAILABLE overload: commands like this one..."
+				}
+				c.expect(replies...)
+				c.expectSuccess()
+				if keepsPace {
+					c.expect("0")
+				}
+			})
+		}
+	}
+}
+
+// jumpWithoutOutage lets time pass, and has the gateway forget that it heard from no leader meanwhile.
+func (w *world) jumpWithoutOutage(d time.Duration) {
+	w.clock.jump(d)
+	jumped := w.clock.Monotonic()
+	w.await("a writable gateway", func() (writable bool) {
+		w.server.shards.each(func(sh *shard) { writable, sh.longOutageAt = sh.writableAt >= jumped, 0 }) // there is one shard
+		return writable
+	})
+}
+
+// Both clients' commands wait in the reader, behind XREADs that block for a moment.
+func TestTheEndOfABlockIsNotTakenForANewCommand(t *testing.T) {
+	for _, keepsPace := range []bool{false, true} {
+		f := limitedFlood(t, 1, false)
+		f.longestWait = time.Hour
+		s, came := f.dial(1), f.now
+		for f.now < came+2*f.deadline {
+			s.admitAll([]session.Request{{Call: upstream.Call{Command: increment, Write: true, Cost: increment.Cost(), Deadline: came + f.deadline}, Came: came}})
+			if keepsPace && f.now == came {
+				keepPace(&s.profile, came, 2*f.deadline)
+			}
+			s.advance()
+			f.run(2 * floodFloor)
+			s.admitAll([]session.Request{{Text: []byte("*-1\r\n"), Call: upstream.Call{Deadline: f.now + f.deadline}, Came: f.now, Resumed: true}})
+			s.advance()
+		}
+		if refused := f.counts.Unavailable; refused > 0 != keepsPace || s.slowsWhenKeptWaiting() == keepsPace {
+			t.Errorf("a client for which keepsPace is %v is misjudged, and %d commands were refused", keepsPace, refused)
+		}
+	}
+}
+
+// keepPace shows a profile a client that goes on sending for so long, although it gets no reply.
+func keepPace(profile *admission.Profile, from, length time.Duration) {
+	const steps = 100
+	for sent := range steps {
+		now := from + length*time.Duration(sent)/steps
+		profile.Arrive(admission.Arrival{Commands: 1, CommandBytes: 60, Came: now, Unanswered: 1 + sent, Idle: sent == 0, Waiting: true}, now)
+	}
 }

@@ -36,6 +36,9 @@ func (p *pipeline) noteRead(r *request) {
 	if p.requests.Len() <= nearFront {
 		a.near = p.requests.Tail
 	}
+	if r.Resumed {
+		return
+	}
 	if a.behind++; r.Came >= a.servedAt {
 		a.behind = 0
 	} else if a.behind >= nearFront {

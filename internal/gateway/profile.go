@@ -24,6 +24,9 @@ func (p *pipeline) noteArrival(requests []session.Request) {
 	if p.requests.Tail == 0 {
 		p.profile.Inherit(p.hostUsage.closes, now)
 	}
+	if last.Resumed {
+		return
+	}
 	commands := 0
 	for i := range requests {
 		commands += requests[i].Commands()
@@ -34,7 +37,7 @@ func (p *pipeline) noteArrival(requests []session.Request) {
 		Commands:     commands,
 		CommandBytes: size,
 		UnreadCame:   time.Duration(p.staging.unreadCame.Load()),
-		Idle:         p.requests.Len() == 0 && requests[0].Came >= p.progressed,
+		Idle:         p.requests.Len() == 0 && !requests[0].Resumed && requests[0].Came >= p.progressed,
 		Waiting:      p.next < p.requests.Tail || unread > muchUnread || p.patience.behind > 0 && now-last.Came > admission.LongWait,
 		Unanswered:   p.unanswered + commands,
 		Unread:       unread / size,

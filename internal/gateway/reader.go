@@ -21,6 +21,13 @@ func (p *pipeline) AwaitAnswer(number uint64) (settled bool) {
 	return p.writes == 0
 }
 
+// KeepsPace reports that the client is not slowed by waiting, and that there has been no long outage since a command came.
+func (p *pipeline) KeepsPace(came time.Duration) bool {
+	p.shard.lock()
+	defer p.shard.unlock()
+	return came > p.shard.longOutageAt && !p.slowsWhenKeptWaiting()
+}
+
 // PayForOwnWork returns once so many bytes of the reader's work are paid for.
 func (p *pipeline) PayForOwnWork(bytes int) {
 	p.shard.lock()

@@ -65,6 +65,9 @@ type Command struct {
 	timeout time.Duration // zero for none
 }
 
+// MayBlock reports that the command can keep its connection's later ones waiting.
+func (c Command) MayBlock() bool { return c.blocks }
+
 // Parse checks a command, which is given as its name and arguments and has the arity of that name. The text of an error is the reply.
 func Parse(args [][]byte) (Command, error) {
 	switch name := lower(args[0]); name {

@@ -252,7 +252,7 @@ func (c *connection) stage(r *Request) {
 func (c *connection) stageDated(r *Request) {
 	r.Deadline, r.Pauses = min(c.arrived+c.service.Limits.Deadline, c.came+c.service.Limits.LongestWait), c.pauses
 	if c.unblocked > 0 { // the command that blocked begins anew
-		r.Deadline, r.Came = c.unblocked+c.service.Limits.Deadline, c.unblocked
+		r.Deadline, r.Came, r.Resumed = c.unblocked+c.service.Limits.Deadline, c.unblocked, true
 	}
 	if r.Text != nil {
 		c.unpaid += engine.CommandCost + c.unparsed + len(r.Text) - r.discount
@@ -310,6 +310,19 @@ func (c *connection) backlog() int {
 		return c.dates.inSocket()
 	}
 	return c.commands.Unparsed() + c.unread.inSocket()
+}
+
+const errGivesWay = "UNAVAILABLE overload: commands like this one are holding up the others of this connection; give them a connection of their own"
+
+// givesWay reports that the present command, which would make the reader wait for the cluster, is to be refused instead.
+// A client that keeps its pace would otherwise fall behind until its other commands met their deadlines.
+// That is left until they nearly do, since a batch that is sent slowly looks like a pace until it ends.
+func (c *connection) givesWay() bool {
+	if c.clock.Monotonic()-c.arrived < c.service.Limits.Deadline*3/4 {
+		return false
+	}
+	c.submit()
+	return c.pipeline.KeepsPace(c.came)
 }
 
 // await returns once the request with this number has been answered.

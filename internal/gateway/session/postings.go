@@ -17,6 +17,10 @@ func (s *session) readPostings(args [][]byte) {
 		s.reject(err.Error())
 		return
 	}
+	if command.MayBlock() && s.connection.givesWay() {
+		s.reject(errGivesWay)
+		return
+	}
 	s.service.Feed.Run(command, feedClient{s})
 }
 

@@ -27,6 +27,9 @@ type Pipeline interface {
 	// AwaitAnswer returns once the request with this number has been answered. It reports false if a write
 	// that was answered UNKNOWN may still take effect, or a later write is on its way.
 	AwaitAnswer(number uint64) (settled bool)
+	// KeepsPace reports that waiting does not slow the client, so that a command which came at that time will not have its
+	// deadline restarted. It reports false if a long outage is what has kept that command waiting.
+	KeepsPace(came time.Duration) bool
 	// Forwent reports that the latest Optional request was given up for want of a leader.
 	Forwent() bool
 	// OneAtATime reports that memory is so short that the reader must wait for all answers before it takes another command.

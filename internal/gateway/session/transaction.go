@@ -45,6 +45,9 @@ func (t *transaction) memory() int {
 	return t.size + t.watchSize + itemBytes*(len(t.commands)+len(t.watched))
 }
 
+// hasRehearsed reports that later commands depend on whether the transaction runs.
+func (t *transaction) hasRehearsed() bool { return t.settings != nil || t.scripts != nil }
+
 func (t *transaction) doom() {
 	if t.open {
 		t.doomed, t.commands, t.scripts, t.size = true, nil, nil, 0
@@ -136,6 +139,10 @@ func (s *session) exec(args [][]byte) {
 		s.reply(engine.Error("EXECABORT Transaction discarded because of previous errors."))
 		return
 	}
+	if (len(t.watches) > 0 || t.hasRehearsed()) && s.connection.givesWay() {
+		s.reject(errGivesWay)
+		return
+	}
 	watches, ok := s.awaitWatches(&t)
 	if !ok {
 		s.reply(engine.Reply{Kind: engine.KindNilArray})
@@ -148,7 +155,7 @@ func (s *session) exec(args [][]byte) {
 		s.keepRehearsed(&t)
 		return
 	}
-	if t.settings == nil && t.scripts == nil {
+	if !t.hasRehearsed() {
 		s.forward(command, false, nil)
 		return
 	}
