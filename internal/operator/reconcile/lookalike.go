@@ -40,6 +40,8 @@ var (
 	digitsAndSeparators = regexp.MustCompile(`\d+([.,]\d+)*`)
 	// roughAmount also takes the spellings that parse refuses, but no date, time or phrase.
 	roughAmount = regexp.MustCompile(`^([-+(., \p{Sc}]|[A-Z]{3}|[A-Z]+\p{Sc})*\d[\d.,' \p{Sc}]*([eE][-+]\d+)?([-) \p{Sc}]|[A-Z]{2,3}|\p{Ll}{1,3}$)*$`)
+	// freeEnd is a last number that nothing ties to what comes before it.
+	freeEnd = regexp.MustCompile(` [-+]?\d{1,3}$`)
 	// noteStart has more letters before its first digit than a unit such as Rs., RM or S/, or has the shape of #12 or 12-A7.
 	noteStart = regexp.MustCompile(`^(([^\pL\d]*\pL){4}\D*|\D*[#_]|\D*\d+[-/:_A-Za-z]+)\d`)
 )
@@ -49,20 +51,33 @@ func isBareNumber(cell string) bool { return roughAmount.MatchString(plain(ungua
 
 // visible drops what cannot be seen in a cell. The numerals of other scripts become nines, since only their places matter.
 func visible(cell string) string {
+	var last rune
 	return strings.Map(func(r rune) rune {
 		switch {
 		case r <= unicode.MaxASCII:
+		case unicode.IsDigit(last) && unicode.In(r, unicode.No, unicode.Nl): // a footnote or a fraction is no further digit
+			r = '*'
 		case unicode.IsNumber(r):
+			last = r
 			return '9'
 		case unicode.Is(unicode.Cf, r):
 			return -1
 		}
+		last = r
 		return r
 	}, plain(unguard(cell)))
 }
 
 // unexplained gives a cell without what is harmless.
 func unexplained(cell string) string { return harmless.ReplaceAllString(visible(cell), "_") }
+
+// joinable is unexplained for a cell whose end may go on in the next. A date among words excuses no free number there, as in "Rent for March 1,200".
+func joinable(cell string) string {
+	if rest := unexplained(cell); rest == "_" || !freeEnd.MatchString(visible(cell)) {
+		return rest
+	}
+	return visible(cell)
+}
 
 func mayHaveAmount(cell string) bool { return strings.ContainsFunc(unexplained(cell), unicode.IsDigit) }
 
@@ -75,7 +90,7 @@ func mayBeNote(cell string) bool {
 // couldJoin reports whether a number could begin in the first of some cells and go on in the next, if commas joined them.
 func (s AmountStyle) couldJoin(cells []string) bool {
 	next, _ := utf8.DecodeRuneInString(visible(cells[1]))
-	return unicode.IsDigit(next) && s.joinsAs(visible, cells) && s.joinsAs(unexplained, cells) // the quicker tests rule out most
+	return unicode.IsDigit(next) && s.joinsAs(visible, cells) && s.joinsAs(joinable, cells) // the quicker tests rule out most
 }
 
 func (s AmountStyle) joinsAs(read func(cell string) string, cells []string) bool {
