@@ -473,6 +473,8 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [reconcile-passes-a-period-it-cannot-see](bug-reconcile-passes-a-period-it-cannot-see.md) | a period without postings was taken for one without payments |
 | [export-replaces-a-file](bug-export-replaces-a-file.md) | a file that was saved during an export was overwritten |
 | [resumed-audit-fails-sound-books](bug-resumed-audit-fails-sound-books.md) | a checkpoint altered the name of an asset that is not UTF-8 |
+| [audit-passes-an-account-that-was-never-opened](bug-audit-passes-an-account-that-was-never-opened.md) | open: such an account looks like one from before an upgrade |
+| [reconcile-takes-an-amount-for-a-date](bug-reconcile-takes-an-amount-for-a-date.md) | dates and captions excused amounts; partly open |
 | [interrupted-audit-fails-for-good](bug-interrupted-audit-fails-for-good.md) | a checkpoint whose postings had lapsed failed every later audit |
 | [audit-fails-while-old-postings-lapse](bug-audit-fails-while-old-postings-lapse.md) | an audit failed if its next page lapsed while it ran |
 | [resumed-job-keeps-a-lost-history](bug-resumed-job-keeps-a-lost-history.md) | exports, audits and reconciliations went on with postings that a recovery had given up |

@@ -18,6 +18,8 @@
 
 **What remains.** In a repository of 1.2.0, if the very first segment of the new history passes the lost snapshot, only a key shows the fault, so `list` does not. A snapshot that 1.2.0 has already built wrongly cannot be recognized. The first snapshot of format 8 is whole, so the fault ends there.
 
+Both are open. A name has only the mark of its segment's last entry, so an election within the segment looks just like a lost history. A manifest does not say which snapshot it built on, and a layer has no position. Comparing each snapshot with a replay from an earlier one would show the fault while that one is kept, but has not been tried. `TestNoSpanIsListedFromALostSnapshotThatTheFirstNewSegmentPasses` and `TestASnapshotThatAnEarlierReleaseBuiltOnALostHistoryIsRefused` are expected to fail. They imitate what 1.2.0 wrote.
+
 **Tests.** `TestASnapshotBuildsOnlyOnItsOwnHistory`, `TestTheLogDoesNotPassASnapshotThatOldDisksHaveGivenUp`, `TestASnapshotOfALostHistoryReplacesNothing`.
 
 **Cost.** Each log reads the manifest of each new snapshot, and again every ten minutes. While the leader runs 1.2.0, the first snapshot after an election is whole.
