@@ -222,8 +222,9 @@ it reads back the oldest one that stays.`,
 				fmt.Fprintln(out, "A backup is under way, or was interrupted in the last day, so the snapshots' data stays for now. A later prune deletes it.")
 			}
 			if pruned.Unclaimed > 0 {
-				fmt.Fprintf(out, "%d objects of data (%s) stay although no manifest refers to them. A failed backup leaves such data, but so does a snapshot from before format 8 whose manifest is missing. "+
-					"They go once a later snapshot is older than --keep. If you need the room now, and `holdout backup list` shows every snapshot that you want, give --none-missing.\n",
+				fmt.Fprintf(out, "Nothing goes, because no manifest refers to %d objects of data (%s). A failed backup or an interrupted prune leaves such data. "+
+					"But so does a snapshot from before format 8 whose manifest is missing, and that may need the older snapshots' data too. "+
+					"If `holdout backup list` shows every snapshot that you want, prune once with --none-missing. Otherwise all stays until a snapshot of format 8 is older than --keep.\n",
 					pruned.Unclaimed, mebibytes(pruned.UnclaimedBytes))
 			}
 			if pruned.Unproven {
@@ -233,6 +234,9 @@ it reads back the oldest one that stays.`,
 			if pruned.KeepsVersions {
 				fmt.Fprintln(out, "The bucket keeps versions, so this frees no room until its noncurrent versions expire.")
 			}
+			if pruned.Unclaimed > 0 && pruned.Withheld > 0 { // the next run will do no better, so a schedule must notice
+				return fmt.Errorf("%d snapshots that are older than --keep stay, and no room is freed; if no snapshot is missing, give --none-missing", pruned.Withheld)
+			}
 			return nil
 		},
 	}
@@ -241,7 +245,7 @@ it reads back the oldest one that stays.`,
 	// meant to run unattended. Turn it on before you first prune, or keep less. See journal/backup-repository.md.
 	cmd.Flags().BoolVar(&options.DryRun, "dry-run", false, "only say what would be deleted")
 	// This frees a failed backup's data at once. It is off because it destroys a snapshot that has neither its manifest nor a receipt.
-	// Turn it on if such data has filled the repository. See journal/bug-prune-without-a-receipt.md.
+	// Turn it on for one run if such data holds up a prune. See journal/bug-prune-without-a-receipt.md.
 	cmd.Flags().BoolVar(&options.NoneMissing, "none-missing", false, "no manifest from before format 8 is missing, so keep nothing for one")
 	cmd.Flags().StringVar(&identity, "identity", "", "the `file` with the secret key, which is needed only to check a snapshot from before format 8")
 	cmd.MarkFlagRequired("keep")

@@ -38,10 +38,10 @@ var repositoryRules = []mutant{
 		repositoryDir+"retention.go", "return true, r.readBack(ctx, m)", "return true, nil"),
 	{rule: "prune reads back one that replaces only a leaderless snapshot", want: withLosses, edits: []edit{
 		{repositoryDir + "retention.go", "!k.sound || ", ""},
-		{repositoryDir + "retention.go", "!slices.ContainsFunc(c.Snapshots,", "!slices.ContainsFunc(vouched(c.Snapshots),"},
+		{repositoryDir + "retention.go", "if firstWanted >= 0", "if s == candidates[0] || firstWanted >= 0"},
 	}},
 	backupsWithout("prune keeps a new leaderless snapshot", withLosses,
-		repositoryDir+"retention.go", " || max(s.Millis, s.writtenMillis) >= k.since.UnixMilli()", ""),
+		repositoryDir+"retention.go", " || s.Leaderless && max(s.Millis, s.writtenMillis) >= k.since.UnixMilli()", ""),
 	backupsWithout("prune counts back from the repository's end", plainRun,
 		repositoryDir+"retention.go", "c.present(o.Now)", "o.Now"),
 	backupsWithout("prune relies on no snapshot of a lost history", withMishaps,

@@ -153,7 +153,7 @@ func (d *Draft) Commit(ctx context.Context, at backupfile.Moment, mayLackWrites 
 	if err := backupfile.CheckBalanced(&m.Tally); err != nil {
 		return nil, err
 	}
-	if err := d.publish(ctx, m); err != nil {
+	if err := d.publish(ctx, m, sizes); err != nil {
 		return nil, err
 	}
 	d.tidy(ctx)
@@ -164,7 +164,7 @@ func (d *Draft) Commit(ctx context.Context, at backupfile.Moment, mayLackWrites 
 //
 // One copy would not do. If the marker were gone, that copy would have to be deleted, but Prune might have deleted the older snapshots for its sake.
 // Prune deletes a provisional manifest only if it keeps a later snapshot, so then nothing is lost with the final one.
-func (d *Draft) publish(ctx context.Context, m *Manifest) error {
+func (d *Draft) publish(ctx context.Context, m *Manifest, data inventory) error {
 	provisional := m.Snapshot
 	provisional.provisional = true
 	err := d.putProtected(ctx, m, provisional.name(), markerName(d.ID))
@@ -172,7 +172,7 @@ func (d *Draft) publish(ctx context.Context, m *Manifest) error {
 		err = d.putProtected(ctx, m, m.name(), provisional.name())
 	}
 	if err == nil && m.At.Format >= format.Fourth {
-		_ = d.repository.put(ctx, m.receiptName(), nil) // the snapshot is whole without it
+		_ = d.repository.put(ctx, m.receiptName(), m.receipt(data)) // the snapshot is whole without it
 	}
 	if err == nil {
 		_ = d.repository.delete(ctx, provisional.name()) // otherwise it is pruned with the snapshot

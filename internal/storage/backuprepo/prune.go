@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"holdout/internal/cluster"
 	"holdout/internal/storage/objstore"
 )
 
@@ -32,9 +31,11 @@ type Pruned struct {
 	Oldest                           Snapshot // that is kept
 	// Deferred means that a backup is under way or was interrupted, so that no data was deleted. The next Prune after it does that.
 	Deferred bool
-	// Unclaimed counts the objects of data that no manifest refers to, but that stay because a missing one may.
+	// Unclaimed counts the objects of data that no manifest refers to, but that a missing one may. If there are any, nothing was deleted.
 	Unclaimed      int
 	UnclaimedBytes int64
+	// Withheld counts the snapshots that would have gone, had it been known that none is missing.
+	Withheld int
 	// Unproven means that older snapshots stay, because the one that would replace them has no checksums and no key was given.
 	Unproven bool
 	// KeepsVersions means that the bucket keeps what is deleted, so that the Bytes are not yet free.
@@ -43,6 +44,7 @@ type Pruned struct {
 
 // Prune deletes all that no kept moment needs. It always keeps the newest snapshot and all after it. It needs no key.
 // An older snapshot goes only once the one that replaces it has been read back: see chooseRetention.
+// Nothing goes while a snapshot may be missing: see needlessReceipts and mayMissASnapshot.
 //
 // It takes no lock, and may be interrupted anywhere. It is safe beside a backup because of the order of its steps:
 //
@@ -50,7 +52,7 @@ type Pruned struct {
 //  2. It lists the data. Nothing that is written later is deleted.
 //  3. It lists the markers, and stops if there is any. A draft that begins after this finds only kept manifests to build on.
 //  4. It reads the provisional manifests, and then the final ones. A draft without a marker in step 3 has written one of them, or will fail.
-//  5. It deletes the data of step 2 that no manifest of step 4 refers to, unless a missing one may: see doubt.
+//  5. It deletes the data of step 2 that no manifest of step 4 refers to.
 func (r *Repository) Prune(ctx context.Context, o PruneOptions) (Pruned, error) {
 	catalog, err := r.confirmedCatalog(ctx)
 	if err != nil {
@@ -73,13 +75,16 @@ func (r *Repository) Prune(ctx context.Context, o PruneOptions) (Pruned, error) 
 		return Pruned{}, err
 	}
 	kept := slices.DeleteFunc(slices.Clone(catalog.Snapshots), func(s Snapshot) bool { return !k.keeps(s) })
-	var doubt doubt
-	if !o.NoneMissing {
-		if doubt, err = r.doubtBeside(ctx, kept, k); err != nil {
+	done := Pruned{Oldest: k.oldest, Unproven: k.unproven, Snapshots: len(catalog.Snapshots) - len(kept)}
+	if doubt, err := r.mayMissASnapshot(ctx, kept, k); err != nil {
+		return Pruned{}, err
+	} else if doubt && !o.NoneMissing {
+		if unclaimed, deferred, err := r.findUnclaimed(ctx, catalog, dead); err != nil {
 			return Pruned{}, err
+		} else if deferred || len(unclaimed) > 0 {
+			return done.withheld(catalog, unclaimed, deferred), nil
 		}
 	}
-	done := Pruned{Oldest: k.oldest, Unproven: k.unproven, Snapshots: len(catalog.Snapshots) - len(kept)}
 	var manifests, unneeded []string
 	for _, s := range slices.Concat(catalog.Snapshots, provisional) {
 		if !k.keeps(s) {
@@ -87,7 +92,7 @@ func (r *Repository) Prune(ctx context.Context, o PruneOptions) (Pruned, error) 
 		}
 	}
 	for i, s := range catalog.Segments {
-		if !doubt.first && s.Last.Compare(k.oldest.Stamp) < 0 && i < len(catalog.Segments)-1 { // the last one tells the archivers where to go on
+		if k.sound && s.Last.Compare(k.oldest.Stamp) < 0 && i < len(catalog.Segments)-1 { // the last one tells the archivers where to go on
 			unneeded, done.Bytes = append(unneeded, s.name()), done.Bytes+s.Bytes
 		}
 	}
@@ -100,7 +105,6 @@ func (r *Repository) Prune(ctx context.Context, o PruneOptions) (Pruned, error) 
 	if err != nil {
 		return done, err
 	}
-	done.Unclaimed, done.UnclaimedBytes = doubt.spare(garbage)
 	done.DataObjects, done.Deferred = len(garbage), deferred
 	for _, name := range slices.Sorted(maps.Keys(garbage)) {
 		unneeded, done.Bytes = append(unneeded, name), done.Bytes+garbage[name].Bytes
@@ -194,9 +198,7 @@ func (r *Repository) findGarbage(ctx context.Context, kept []Snapshot, passOver 
 // spare takes out of the garbage all that some snapshots refer to.
 func (r *Repository) spare(ctx context.Context, garbage inventory, snapshots []Snapshot) error {
 	return inOrder(ctx, snapshots, transfersAtOnce, r.manifest, func(_ Snapshot, m *Manifest) error {
-		for p, part := range m.Parts {
-			part.objects(cluster.Partition(p), func(name string) { delete(garbage, name) })
-		}
+		m.claim(garbage)
 		return nil
 	})
 }

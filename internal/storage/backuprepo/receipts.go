@@ -4,15 +4,38 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
+
+	"holdout/internal/cluster"
 )
 
-// No object refers to a manifest, so one that is lost would look like one that was pruned. Since format.Fourth each has a receipt: an empty object of the same name.
+// No object refers to a manifest, so one that is lost would look like one that was pruned. Since format.Fourth each has a receipt: an object of the same name, mostly empty.
 //
 // Invariant: a receipt is written after its manifest, and deleted before it.
 
 const receiptsDir = "receipts/"
+
+// claimsAll is the receipt of a snapshot that referred to all the data there was, as the first one does. While it is kept, no earlier one can lose any.
+const claimsAll = "This snapshot has all the data that was written before it.\n"
+
+// receipt is the content of a manifest's receipt, given the data in the repository.
+func (m *Manifest) receipt(data inventory) []byte {
+	others := maps.Clone(data)
+	m.claim(others)
+	if len(others) > 0 {
+		return nil
+	}
+	return []byte(claimsAll)
+}
+
+// claim takes out of some data all that the manifest refers to.
+func (m *Manifest) claim(data inventory) {
+	for p, part := range m.Parts {
+		part.objects(cluster.Partition(p), func(name string) { delete(data, name) })
+	}
+}
 
 // receiptName is that of the final manifest's receipt.
 func (s Snapshot) receiptName() string {
@@ -51,9 +74,8 @@ func (r *Repository) needlessReceipts(ctx context.Context, c Catalog, k retentio
 		}
 	}
 	lost, err := r.lostSnapshots(ctx, c.Snapshots)
-	k.sound = true // nothing is deleted for the sake of k.oldest here
 	for _, s := range lost {
-		if k.keeps(s) || k.oldest.Time().After(k.since) { // its data and its log are needed if it is put back
+		if k.keeps(s) { // its data and its log are needed if it is put back
 			return nil, fmt.Errorf("nothing is pruned: %w. Put it back, or delete %s to give up that snapshot", r.blame(s.name(), errMissing), s.receiptName())
 		}
 		names = append(names, s.receiptName())

@@ -5,7 +5,7 @@
 //
 //	repository.json            which cluster that is, and whether the objects are encrypted
 //	snapshots/STAMP-ID.json    the manifest of a snapshot, which lists the layers of each partition (manifest.go)
-//	receipts/STAMP-ID.json     an empty object that shows the loss of that manifest (receipts.go)
+//	receipts/STAMP-ID.json     shows the loss of that manifest (receipts.go)
 //	data/PARTITION/LAYER-N     a layer's records (part.go); beside them their fingerprints, and which of them still count
 //	log/ERA/SHARD/STAMP-...    a segment: some consecutive entries of the released log (segment.go)
 //	ends/SITE[.ERA].json       where the last segment of that site and era ends (ends.go)

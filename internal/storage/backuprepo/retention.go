@@ -14,14 +14,14 @@ import (
 type retention struct {
 	oldest Snapshot
 	since  time.Time
-	// sound means that oldest has been read back. Until then no snapshot goes.
+	// sound means that oldest is old enough, is of the log's history and has been read back. Until then nothing before it goes, listed or not.
 	sound bool
 	// unproven means that a later snapshot would have done, had there been a way to check it.
 	unproven bool
 }
 
 func (k retention) keeps(s Snapshot) bool {
-	return s.Compare(k.oldest.Stamp) >= 0 || s.Leaderless && (!k.sound || max(s.Millis, s.writtenMillis) >= k.since.UnixMilli())
+	return !k.sound || s.Compare(k.oldest.Stamp) >= 0 || s.Leaderless && max(s.Millis, s.writtenMillis) >= k.since.UnixMilli()
 }
 
 // present is the earlier of this machine's time and that of the repository's end, so that neither clock alone can make anything seem old.
@@ -47,14 +47,12 @@ func (r *Repository) chooseRetention(ctx context.Context, c Catalog, o PruneOpti
 	firstWanted := slices.IndexFunc(c.Segments, func(s Segment) bool { return !s.Last.Time().Before(k.since) })
 	for _, s := range slices.Backward(candidates) {
 		wish := retention{oldest: s, since: k.since, sound: true}
-		if !slices.ContainsFunc(c.Snapshots, func(s Snapshot) bool { return !wish.keeps(s) }) { // it would replace none, so it is not worth reading
-			break
-		} else if firstWanted >= 0 && c.Segments[firstWanted].Last.Compare(s.Stamp) < 0 {
+		if firstWanted >= 0 && c.Segments[firstWanted].Last.Compare(s.Stamp) < 0 {
 			continue
 		}
 		switch proved, err := r.replacesAllBefore(ctx, c, s); {
 		case errors.Is(err, ErrNeedsIdentity): // the earlier ones have no checksums either
-			k.unproven = true
+			k.unproven = slices.ContainsFunc(c.Snapshots, func(s Snapshot) bool { return !wish.keeps(s) })
 			return k, nil
 		case err != nil: // an older snapshot and the log after it may be the only way to the kept moments
 			return k, fmt.Errorf("nothing is pruned, because the oldest snapshot to keep cannot be read: %w", err)

@@ -2,62 +2,48 @@ package backuprepo
 
 import (
 	"context"
+	"errors"
 	"slices"
-	"time"
 )
 
-// A snapshot from before format.Fourth has no receipt, so nothing shows that its manifest is missing. Its data then looks like garbage.
-// Traces of a failed backup prove nothing about that data, since a later snapshot builds on what the failed one has saved.
+// A snapshot from before format.Fourth has no receipt, so all that shows the loss of its manifest is unclaimed data, which no manifest refers to.
+// A failed backup leaves such data too. Neither its traces nor the objects' times tell the two apart, and the
+// missing snapshot may build on any other that was there when its backup began.
 //
-// A doubt says which garbage such a snapshot could need, by when it was written. The zero value keeps none.
-type doubt struct {
-	// first means that the missing one may be the oldest to keep, which also needs the log before the oldest that is listed.
-	first bool
-	// later means that the missing one may follow the oldest that is kept.
-	later bool
-	// The oldest kept snapshot was taken between these times, whether the cluster's clock or the storage's is ahead.
-	began, ended time.Time
-	// next is when the manifest after the oldest was written, or zero if there is none.
-	next time.Time
-}
+// Invariant: while unclaimed data may be that of a snapshot which is to be kept, no snapshot, log or data goes.
 
-func (r *Repository) doubtBeside(ctx context.Context, kept []Snapshot, k retention) (doubt, error) {
+// mayMissASnapshot reports whether a snapshot that is to be kept could have neither its manifest nor a receipt.
+func (r *Repository) mayMissASnapshot(ctx context.Context, kept []Snapshot, k retention) (bool, error) {
 	receipts, err := r.allManifests(ctx, receiptsDir)
-	if err != nil {
-		return doubt{}, err
-	}
-	d := doubt{first: k.oldest.Time().After(k.since), later: slices.ContainsFunc(kept, func(s Snapshot) bool {
+	lacksReceipt := func(s Snapshot) bool {
 		return !slices.ContainsFunc(receipts, func(receipt Snapshot) bool { return receipt.ID == s.ID })
-	})}
-	if !d.first && !d.later {
-		return d, nil
 	}
-	manifests, err := r.list(ctx, snapshotsDir)
-	times, chain := []time.Time{k.oldest.Time()}, vouched(kept)
-	for _, o := range manifests {
-		if o.Name == k.oldest.name() {
-			times = append(times, o.Modified)
-		} else if len(chain) > 1 && o.Name == chain[1].name() {
-			d.next = o.Modified
-		}
+	if err != nil || slices.ContainsFunc(kept, lacksReceipt) {
+		return true, err
+	} else if k.sound { // the oldest replaces all from before the upgrade
+		return false, nil
 	}
-	d.began = slices.MinFunc(times, time.Time.Compare).Truncate(time.Second) // as S3 does to the times of objects
-	d.ended = slices.MaxFunc(times, time.Time.Compare)
-	return d, err
+	receipt, err := r.get(ctx, k.oldest.receiptName())
+	if errors.Is(err, errMissing) { // another prune has taken it
+		err = nil
+	}
+	return string(receipt) != claimsAll, err
 }
 
-// spare takes out of the garbage all that a missing snapshot could need, and says how much that is.
-func (d doubt) spare(garbage inventory) (objects int, bytes int64) {
-	// A later snapshot has no old objects but those of the oldest, unless the two were taken side by side. Then it may have any.
-	sideBySide := false
-	for _, o := range garbage {
-		sideBySide = sideBySide || !o.Modified.Before(d.began) && (d.next.IsZero() || !o.Modified.After(d.next))
+// findUnclaimed finds the data that not even a snapshot which is to go refers to. Beside a backup it cannot tell, and defers.
+func (r *Repository) findUnclaimed(ctx context.Context, c Catalog, dead map[string]pending) (_ inventory, deferred bool, _ error) {
+	markers := map[string]bool{}
+	for id := range dead {
+		markers[markerName(id)] = true
 	}
-	for name, o := range garbage {
-		if d.first && !o.Modified.After(d.ended) || d.later && (sideBySide || !o.Modified.Before(d.began)) {
-			objects, bytes = objects+1, bytes+o.Bytes
-			delete(garbage, name)
-		}
+	return r.findGarbage(ctx, c.Snapshots, markers)
+}
+
+// withheld turns what a prune meant to do into the report of one that has done nothing.
+func (p Pruned) withheld(c Catalog, unclaimed inventory, deferred bool) Pruned {
+	report := Pruned{Oldest: vouched(c.Snapshots)[0], Withheld: p.Snapshots, Unproven: p.Unproven, Deferred: deferred, Unclaimed: len(unclaimed)}
+	for _, o := range unclaimed {
+		report.UnclaimedBytes += o.Bytes
 	}
-	return objects, bytes
+	return report
 }

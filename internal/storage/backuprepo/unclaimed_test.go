@@ -1,6 +1,8 @@
 package backuprepo
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -154,18 +156,98 @@ func TestAMissingSnapshotOfFormat7IsSpared(t *testing.T) {
 	}))
 }
 
-func TestAFailedBackupsDataGoesOnceALaterSnapshotIsOldEnough(t *testing.T) {
+func TestAFailedBackupsDataGoesOnceASnapshotOfFormat8IsOldEnough(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		w, _ := withoutReceipts(t)
 		w.leaveFailedBackup()
 		w.advanceLater()
 		w.snapshot(DraftOptions{})
-		w.dropReceipts()
-		if p := w.prune(PruneOptions{Now: time.Now()}); p.DataObjects == 0 || p.Unclaimed != 0 {
+		w.leaveFailedBackup()
+		if p := w.prune(PruneOptions{Now: time.Now()}); p.Snapshots != 3 || p.DataObjects == 0 || p.Unclaimed != 0 {
 			t.Errorf("it gives %+v", p)
 		}
 		must(t, w.verify())
 	})
+}
+
+func TestAPruneThatCanFreeNoDataOfFormat7DeletesNoSnapshot(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		whole, snapshots := withoutReceipts(t)
+		for _, running := range []bool{false, true} {
+			w := whole.fork(t)
+			if running {
+				w.begin(DraftOptions{Full: true}, 1)
+			} else {
+				w.leaveFailedBackup()
+			}
+			before := w.bucket.Names("")
+			p := w.prune(PruneOptions{Now: time.Now()})
+			if p.Snapshots != 0 || p.Withheld != 2 || p.Deferred != running || p.Oldest.ID != snapshots[0].ID || !slices.Equal(before, w.bucket.Names("")) {
+				t.Errorf("with a backup for which running is %v, it gives %+v", running, p)
+			}
+		}
+	})
+}
+
+func TestAMissingSnapshotOfFormat7IsSparedWhateverTheObjectsTimes(t *testing.T) {
+	for _, full := range []bool{true, false} { // an incremental one builds on a snapshot that is to go
+		t.Run(fmt.Sprint("beside two others, full is ", full), simtest.Subtest(func(t *testing.T) {
+			w := newWorld(t)
+			w.advanceLater()
+			w.snapshot(DraftOptions{})
+			w.advanceLater()
+			slow := w.begin(DraftOptions{Full: full}, cluster.Partitions)
+			marker, err := w.bucket.Get(t.Context(), markerName(slow.ID))
+			must(t, err)
+			must(t, w.bucket.Delete(t.Context(), markerName(slow.ID))) // so that the others leave it alone, as a full one of release 1.2.0 does
+			w.advanceLater()
+			w.snapshot(DraftOptions{Full: true})
+			w.advanceLater()
+			w.snapshot(DraftOptions{Full: true})
+			w.advanceLater()
+			must(t, w.bucket.Put(t.Context(), markerName(slow.ID), marker))
+			must(t, w.save(t.Context(), slow.repository, slow, w.Last().Moment, cluster.Partitions))
+			m, err := slow.Commit(t.Context(), w.Last().Moment, false)
+			must(t, err)
+			w.dropReceipts()
+			w.expectSpared(m, 30*time.Minute, 90*time.Minute)
+		}))
+	}
+	t.Run("in a copy that got its data last", simtest.Subtest(func(t *testing.T) {
+		w := newWorld(t)
+		w.advanceLater()
+		m := w.snapshot(DraftOptions{})
+		w.dropReceipts()
+		w.advanceLater()
+		w.snapshot(DraftOptions{Full: true})
+		time.Sleep(time.Hour)
+		for _, name := range w.bucket.Names(dataDir) {
+			w.alter(name, func([]byte) {})
+		}
+		w.expectSpared(m, 24*time.Hour)
+	}))
+}
+
+func TestADamagedSnapshotDoesNotReplaceAMissingOne(t *testing.T) {
+	for _, receipts := range []bool{true, false} {
+		t.Run(fmt.Sprint("receipts is ", receipts), simtest.Subtest(func(t *testing.T) {
+			w := newWorld(t)
+			w.advanceLater()
+			older := w.snapshot(DraftOptions{})
+			w.advanceLater()
+			name := w.snapshot(DraftOptions{Full: true}).pieces(cluster.AllPartitions())[0].name
+			w.alter(name, flipABit)
+			must(t, w.bucket.Delete(t.Context(), older.name()))
+			if !receipts {
+				w.dropReceipts()
+			}
+			before := w.bucket.Names("")
+			_, err := w.keyless(w.bucket).Prune(t.Context(), PruneOptions{Now: time.Now()})
+			if expectError(t, err, name, "damaged"); !slices.Equal(before, w.bucket.Names("")) {
+				t.Error("it has deleted something")
+			}
+		}))
+	}
 }
 
 func TestAFailedBackupsDataGoesAtOnceFromAYoungRepositoryOfFormat8(t *testing.T) {
