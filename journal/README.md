@@ -459,6 +459,9 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [example-pays-twice-before-format-8](bug-example-pays-twice-before-format-8.md) | the examples could still pay twice before format 8 |
 | [examples-give-up-during-an-upgrade](bug-examples-give-up-during-an-upgrade.md) | a restarted gateway claimed no id window in format 7, so the examples did not retry |
 | [silent-log-leaves-a-gap](bug-silent-log-leaves-a-gap.md) | a gap stayed although a log had its entries, and a small log was trimmed past a new snapshot |
+| [prune-skips-the-read-back](bug-prune-skips-the-read-back.md) | with one manifest missing and the next snapshot damaged, prune left nothing to restore |
+| [prune-believes-modification-times](bug-prune-believes-modification-times.md) | prune destroyed a missing snapshot of format 7 that was slow or had been copied |
+| [prune-deletes-snapshots-and-frees-nothing](bug-prune-deletes-snapshots-and-frees-nothing.md) | in format 7, prune deleted manifests, kept their data and reported success |
 | [prune-keeps-only-a-lost-history](bug-prune-keeps-only-a-lost-history.md) | after one empty listing, prune replaced sound snapshots with one of a lost history |
 | [unknown-region-goes-to-us-east-1](bug-unknown-region-goes-to-us-east-1.md) | requests for an unknown region of Amazon's went to us-east-1 |
 | [authority-switch-fails-a-backup](bug-authority-switch-fails-a-backup.md) | a change of the authority failed a running backup |

@@ -40,3 +40,5 @@ Prune says how much it has kept, and why. Only the operator can know that no man
 | Free only what a failed backup's own lists name, or what was written while it ran | The next snapshot builds on exactly those objects |
 | Take a failed backup's traces as proof that no snapshot followed, since that would have removed them | A snapshot leaves the traces of a backup that may still be running |
 | Write receipts in format 7 too | Release 1.2.0 prunes a manifest and leaves its receipt, which would then pass for a loss and stop our prunes. It also does nothing for the snapshots that exist |
+
+The times were no proof either, and [a rule without them](bug-prune-believes-modification-times.md) has replaced both tables.
