@@ -544,7 +544,9 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [bulk-load-outruns-a-store](bug-bulk-load-outruns-a-store.md) | partly open: a bulk load ran at the pace of the fastest site, and cost slower ones their votes |
 | [id-window-waits-out-an-outage](bug-id-window-waits-out-an-outage.md) | open: in format 7, `CONFIG GET id_window` can hold up its connection for a whole `command_deadline` in an outage |
 | [slower-batch-is-still-refused](bug-slower-batch-is-still-refused.md) | open: an idle cluster can refuse a part of one batch that takes over half a second to send |
-| [brief-burst-blocks-every-freeze](bug-brief-burst-blocks-every-freeze.md) | a failover just after a burst of resent payments blocked every freeze and RELEASE until expiry was resumed |
+| [freeze-overtakes-a-large-multi](bug-freeze-overtakes-a-large-multi.md) | on a thin link, a freeze overtook a large resent MULTI, which was then refused for good |
+| [discarded-entries-fill-the-waitlist](bug-discarded-entries-fill-the-waitlist.md) | on a thin link, retries of a large resent MULTI blocked every freeze and RELEASE |
+| [brief-burst-blocks-every-freeze](bug-brief-burst-blocks-every-freeze.md) | partly open: a failover just after a burst of resent payments blocked every freeze and RELEASE until expiry was resumed |
 | [stalled-gateway-asks-only-the-leader](bug-stalled-gateway-asks-only-the-leader.md) | open: a gateway that has just stalled can run a removed user's write, if only followers have the new file of users |
 | [cold-flood-is-never-shed](bug-cold-flood-is-never-shed.md) | open: pipelines that overload a gateway from their first second are never shed |
 | [steady-watches-fail-payments](bug-steady-watches-fail-payments.md) | steady WATCH groups made the payments on their connection fail; open: they still delay them |
@@ -553,5 +555,4 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [unlisted-reads-are-stale](bug-unlisted-reads-are-stale.md) | after READONLY, GETEX, TOUCH, EXPIRETIME, PEXPIRETIME and an empty SETRANGE gave stale replies |
 | [id-window-waits-out-an-outage](bug-id-window-waits-out-an-outage.md) | in format 7, `CONFIG GET id_window` held up its connection for a whole `command_deadline` in an outage |
 | [slower-batch-is-still-refused](bug-slower-batch-is-still-refused.md) | an idle cluster refused a part of one batch that took over half a second to send |
-| [brief-burst-blocks-every-freeze](bug-brief-burst-blocks-every-freeze.md) | open: a failover just after a burst of resent payments can block every freeze and RELEASE until expiry is resumed |
 | [stalled-gateway-asks-only-the-leader](bug-stalled-gateway-asks-only-the-leader.md) | a gateway that had stalled ran a removed user's write, if only followers had the new file of users |

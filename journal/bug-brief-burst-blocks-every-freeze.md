@@ -7,7 +7,6 @@
 **Cause.** An entry took at most 256 KiB of the waitlist's records, and set `WaitlistIncomplete` if more were left. The next leader lacked those, so it held back all that could overtake one.
 
 **Fix.** During the pause, an entry has every record that its commands have changed. The records count towards the entry's size, so the usual limits close it, and a huge one waits until the links are known to carry it.
-A command whose records the links cannot carry is refused, and gets no place in the waitlist.
 
 A huge entry is discarded while the links are tried, and that now puts the waitlist back too. Otherwise its records would follow in the next entry, unchecked.
 This also ended a fault that we found by reading: a waiting MULTI that succeeded in a discarded entry lost its place, so a freeze could overtake it.
@@ -24,3 +23,10 @@ On real processes, we killed the log at the reply to a MULTI of 2,000 such payme
 The commands that [waited in format 7](bug-resent-payment-is-overtaken.md#in-format-7) are still written at 256 KiB an entry once the format is raised. A leader that takes over before the last of those entries lacks some, and holds back all that could overtake.
 
 **Tests.** `TestAFailoverJustAfterABurstHoldsBackNoUnrelatedFreeze`, `TestADiscardedEntryLeavesTheWaitlistAsItWas`, `TestNoDiscardedEntryChangesAnAnswerWhileWritesAreSentAgain` and `TestWaitingCommandsKeepAnEntryWithinItsBound` fail without the fix.
+
+## What is still open
+
+Commit 0a2d9d10 refused a command whose records the links could not carry. That [let a freeze overtake it](bug-freeze-overtakes-a-large-multi.md), which is worse than this bug. It also [counted discarded records](bug-discarded-entries-fill-the-waitlist.md).
+
+Such a command now keeps its place, and the records that do not fit follow at 256 KiB an entry. A leader that takes over before the last of those still holds back all that could overtake.
+One small record for a whole MULTI would narrow that, but not for one with thousands of accounts. `TestAFailoverJustAfterABurstOnAThinLinkHoldsBackNoUnrelatedFreeze` is expected to fail.

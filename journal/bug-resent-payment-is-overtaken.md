@@ -17,7 +17,7 @@ We first guessed that only FORCE matters, since all the other debits had fitted 
 On real processes, a payment that waited through a restart of the whole cluster used to end as BLOCKED. Now the freeze waits, and the payment is made.
 
 - The records are written when an entry closes, and not by the command. A postponed command is undone, and would take them along.
-- An entry has the records of all its commands. At first it took only 256 KiB of them, which was [a bug](bug-brief-burst-blocks-every-freeze.md).
+- An entry has the records of all its commands, if the links can carry them. At first it took only 256 KiB of them, which was [a bug](bug-brief-burst-blocks-every-freeze.md).
 - A record has hashes in place of account names, so a payroll makes no huge one.
 - A payment that succeeded and was then undone for a full disk used to lose its place. It no longer does.
 - A HOLD now holds back debits as a payment does. It had been left out because its id could not be given up, but [it can](bug-left-out-hold-blocks-a-freeze.md).

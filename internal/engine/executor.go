@@ -275,6 +275,9 @@ func (x *Executor) run(c *Command, reply *Reply) {
 		if x.expiryPaused && !x.awaitsWaitlist() {
 			x.concludeAttempts(c)
 		}
+		if x.bound.why != "" {
+			x.fitWaitlist()
+		}
 	}
 	x.endBlock(posting.BlockBytes)
 	x.changes.commit()
@@ -286,7 +289,7 @@ func (x *Executor) whyNoRoom(before *savepoint, reply *Reply) string {
 		return x.noRoom
 	}
 	if x.bound.why != "" && reply.Kind != KindDeferred {
-		if x.Size()+reply.EncodedSize() > x.bound.bytes {
+		if reply.EncodedSize() > x.roomInBound() {
 			return x.bound.why
 		}
 		x.bound.bytes -= reply.EncodedSize() // which will be recorded too

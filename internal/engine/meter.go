@@ -89,7 +89,6 @@ func (m *machine) metered(c *Command, most int, before *savepoint, reply *Reply)
 	logged := reply.EncodedSize() + m.changes.charged(&before.changes)
 	total := max(m.meter.Total, logged)
 	undone := m.awaitsSweep || m.meter.short || total > most || m.meter.names > m.paidForNames
-	postponed := false
 	if undone {
 		m.rollBack(before)
 		*reply = m.undone(*c, Need{Longest: m.meter.Longest, Total: total})
@@ -98,12 +97,8 @@ func (m *machine) metered(c *Command, most int, before *savepoint, reply *Reply)
 		*reply = Need{Longest: MaxValueBytes, Total: total}.Deferral()
 	} else if undone = m.resending.reason != ""; undone { // only now, since a command that ran short has skipped what a later part may need
 		m.rollBack(before)
-		*reply, postponed = replyPostponed(m.resending.reason), true
-	}
-	if m.resending.reason != "" && !m.hasRoomToWait() {
-		*reply, m.resending.reason = Error("UNAVAILABLE "+m.bound.why), ""
-	} else if postponed {
 		m.reprieveHolds(c, before, most)
+		*reply = replyPostponed(m.resending.reason)
 	}
 	m.resending.stands = !undone
 }

@@ -17,12 +17,13 @@ import (
 //
 // Invariant: during the pause an entry has all that its commands have changed in the waitlist, so no
 // client is told that a command waits before the log knows. Those records count towards the entry's size.
+// The exception is an entry that the links cannot carry: see fitWaitlist.
 
 const (
 	// maxWaitlistBytes bounds its memory. Past that it is incomplete: whatever could overtake
 	// a postponed command waits until expiry is resumed, and every reprieve runs its full time.
 	maxWaitlistBytes = 64 << 20
-	// waitlistBytesPerEntry is the pace of a backlog: the items from before the format was raised, or the changes after the pause.
+	// waitlistBytesPerEntry is the pace of a backlog: the items from before the format was raised, those that passed a Bound, or the changes after the pause.
 	waitlistBytesPerEntry = 256 << 10
 	waitlistKeyBytes      = 1 + 4
 )
@@ -34,8 +35,10 @@ type waitlist struct {
 	unread    int   // slots of an earlier leader. Until there are none, nothing is added or removed
 	bytes     int   // that have been added
 
-	undo  []slotBefore // for each change since the last entry
-	grown int          // by how much those changes have raised the unwritten bytes
+	undo        []slotBefore // for each change since the last entry
+	grown       int          // by how much those changes have raised the unwritten bytes
+	bytesBefore int          // bytes, as of the last entry
+	entryFull   bool         // the unfinished entry has no room for a backlog
 }
 
 type waitSlot struct {
@@ -93,6 +96,7 @@ func inheritedWaitlist(t Times) waitlist {
 	if t.WaitlistIncomplete {
 		w.bytes = maxWaitlistBytes + 1
 	}
+	w.bytesBefore = w.bytes
 	return w
 }
 
@@ -134,20 +138,15 @@ func (m *machine) waitlistDue() int {
 	return max(m.waitlist.grown, 0)
 }
 
-// hasRoomToWait reports whether the records of the running command, which has been undone, would keep the entry within its Bound.
-func (m *machine) hasRoomToWait() bool {
-	if m.bound.why == "" || m.format < format.Fourth {
-		return true
+// roomInBound is what the unfinished entry's Bound leaves, before the waitlist takes any.
+func (m *machine) roomInBound() int { return m.bound.bytes - (m.entrySize() - m.waitlistDue()) }
+
+// fitWaitlist leaves as a backlog the records that would take the entry past its Bound.
+// Their commands keep their places, or else a freeze could overtake them.
+func (m *machine) fitWaitlist() {
+	if room := max(m.roomInBound(), 0); m.waitlistDue() > room {
+		m.waitlist.grown, m.waitlist.entryFull = room, true
 	}
-	const recordBytes = effectOverhead + waitlistKeyBytes + 3*binary.MaxVarintLen64
-	size := m.entrySize()
-	for _, a := range m.resending.attempts {
-		size += recordBytes + len(a.id) + len(a.queues)*(1+binary.MaxVarintLen64)
-	}
-	for _, use := range m.reprieves.uses {
-		size += 2*(recordBytes+len(use.hold)) + len(use.id)
-	}
-	return size <= m.bound.bytes
 }
 
 // discardWaitlistChanges puts the waitlist back as it was at the last entry.
@@ -159,14 +158,23 @@ func (m *machine) discardWaitlistChanges() {
 	for _, before := range slices.Backward(w.undo) {
 		w.slots[before.number] = before.waitSlot
 	}
-	w.undo, w.grown = nil, 0
+	w.bytes = w.bytesBefore
+	w.beginEntry()
 	m.indexWaitlist()
+}
+
+func (w *waitlist) beginEntry() {
+	w.undo, w.grown, w.bytesBefore, w.entryFull = nil, 0, w.bytes, false
 }
 
 // writeWaitlist puts its changes into the entry that is being closed, and gives what that entry must say of it.
 func (m *machine) writeWaitlist() (slots uint64, incomplete bool) {
 	w, stored := &m.waitlist, m.format >= format.Fourth
-	for room := m.waitlistDue() + waitlistBytesPerEntry; stored && len(w.unwritten) > 0 && room > 0; w.unwritten = w.unwritten[1:] {
+	room := m.waitlistDue()
+	if !w.entryFull {
+		room += waitlistBytesPerEntry
+	}
+	for ; stored && len(w.unwritten) > 0 && room > 0; w.unwritten = w.unwritten[1:] {
 		s, key := &w.slots[w.unwritten[0]], waitlistKey(w.unwritten[0])
 		switch {
 		case s.unwritten == 0:
@@ -177,9 +185,10 @@ func (m *machine) writeWaitlist() (slots uint64, incomplete bool) {
 		}
 		room, s.unwritten = room-int(s.unwritten), 0
 	}
-	if w.undo, w.grown = nil, 0; len(w.free) == len(w.slots) && (!stored || len(w.unwritten) == 0) {
+	if len(w.free) == len(w.slots) && (!stored || len(w.unwritten) == 0) {
 		*w = waitlist{bytes: w.bytes}
 	}
+	w.beginEntry()
 	if !stored {
 		return 0, false
 	}

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"holdout/internal/format"
+	"holdout/internal/lab/known"
 )
 
 const (
@@ -220,4 +222,71 @@ func TestWaitingCommandsKeepAnEntryWithinItsBound(t *testing.T) {
 	if entry := w.commit(); len(entry.Append(nil)) > most {
 		t.Fatalf("the entry has %d bytes", len(entry.Append(nil)))
 	}
+}
+
+// waitingPayroll is a MULTI that lacks money, and whose records take several entries of a backlog.
+func waitingPayroll(t *testing.T, payer string) Command {
+	var parts []Command
+	for i := range 3 * waitlistBytesPerEntry / 1000 {
+		parts = append(parts, mustParse(t, fmt.Sprintf("TRANSFER %01000d %s b 1", i, payer)))
+	}
+	return Transaction(parts, nil)
+}
+
+// newBankWithAPayrollPastTheBound has had one entry, which had room for few of the payroll's records.
+func newBankWithAPayrollPastTheBound(t *testing.T) *world {
+	const most, oneRecord = 100_000, 1100
+	w := newBankWithWaitingRent(t, format.Fourth)
+	w.expectCode("", "OPEN firm 0", "OPEN c 0")
+	w.x.Bound(most, "a link is thin")
+	w.execute(waitingPayroll(t, "firm"))
+	w.x.Bound(0, "")
+	if entry := w.commit(); len(entry.Append(nil)) > most+oneRecord {
+		t.Fatalf("the entry has %d bytes", len(entry.Append(nil)))
+	}
+	return w
+}
+
+func TestNoFreezeOvertakesACommandWhoseRecordsPassTheBound(t *testing.T) {
+	for entries := range 5 {
+		w := newBankWithAPayrollPastTheBound(t)
+		for range entries {
+			w.expectCode("UNAVAILABLE", "ALTER stop firm STATE FROZEN")
+		}
+		w.failOver()
+		if w.expectCode("UNAVAILABLE", "ALTER stop firm STATE FROZEN"); entries >= 3 {
+			w.expectCode("", "ALTER unrelated c STATE FROZEN")
+		}
+	}
+}
+
+func TestDiscardedEntriesDoNotFillTheWaitlist(t *testing.T) {
+	w := newBankWithWaitingRent(t, format.Fourth)
+	w.expectCode("", "OPEN firm 0", "OPEN c 0")
+	payroll := waitingPayroll(t, "firm")
+	for range maxWaitlistBytes/len(payroll.Body) + 1 {
+		w.execute(payroll)
+		w.x.Discard()
+	}
+	w.expectCode("", "ALTER unrelated c STATE FROZEN")
+}
+
+func TestADiscardedEntryLeavesAnIncompleteWaitlistSo(t *testing.T) {
+	w := newBankWithAPayrollPastTheBound(t)
+	w.expectCode("UNAVAILABLE", "TRANSFER last c b 1")
+	w.failOver()
+	w.execute(mustParse(t, "RELEASE deposit"))
+	w.execute(mustParse(t, waitingRent))
+	w.x.Discard()
+	w.expectCode("UNAVAILABLE", "ALTER stop c STATE FROZEN")
+}
+
+func TestAFailoverJustAfterABurstOnAThinLinkHoldsBackNoUnrelatedFreeze(t *testing.T) {
+	w := newBankWithAPayrollPastTheBound(t)
+	w.failOver()
+	var seen error
+	if code := w.send("ALTER unrelated c STATE FROZEN"); code != "" {
+		seen = errors.New(code)
+	}
+	known.Bug(t, "brief-burst-blocks-every-freeze", "UNAVAILABLE", seen)
 }
