@@ -27,7 +27,7 @@ With real processes, three voters and one of them on 1.1 Mbit/s, these were the 
 **Cost.** After 2 s of quiet, a burst of over 512 KiB takes one more round trip for each doubling. That is about 2,000 transfers. A steady load is not held back, since the bound is then 2 s of it.
 In the demo on one core, three bursts of 8,000 small SETs took 0.16 to 0.19 s before, and 0.18 to 0.25 s after. For 3,000 of 1 KB it was 0.38 to 0.44 s, and 0.39 to 0.55 s. One run of 400,000 took 9.5 s, and 9.1 s. The full peak was not measured.
 
-**What it cannot bound.** What was already under way when a link thins must still cross it, unless that voter is dropped. Commands that cost over 64 KiB have a stream of their own, and keep their own limits.
+**What it cannot bound.** What was already under way when a link thins must still cross it, unless that voter is dropped. Commands that cost over 64 KiB have a stream of their own, and keep their own limits. Writes that change nothing [still count as proof](bug-repeated-load-opens-the-volume.md).
 
 **Tests.** `TestABurstIntoAThinLinkFailsNoOtherClient` waits 24 s without the fix. Its burst used to be of INCRs that stood for 1 KB each, and is now of real values of 1, 2 and 30 KB.
 `TestABurstOnManyConnectionsKeepsToTheVolumeToo` and `TestALoadThatStartsAtOnceIsNotRefusedAndSoonRunsAtFullSpeed` fail without the last two points. `TestTheVolumeIsFreedHoweverACommandLeaves` guards against a leak, which would stop the gateway's writes.

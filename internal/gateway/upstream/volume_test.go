@@ -1,12 +1,14 @@
 package upstream
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"holdout/internal/engine"
 	"holdout/internal/gateway/admission"
+	"holdout/internal/lab/known"
 	"holdout/internal/wire"
 )
 
@@ -89,3 +91,18 @@ func TestTheVolumeIsFreedHoweverACommandLeaves(t *testing.T) {
 type resigned struct{ *rig }
 
 func (resigned) GiveUp(Ticket, string) {}
+
+// Nil is what a SET NX gets if its key exists. Its value then crosses no link between sites.
+func TestWritesThatLoggedNothingDoNotRaiseTheVolume(t *testing.T) {
+	r := newRig(t)
+	for range 64 {
+		r.Stream.Add(r.ticket("SET", "k", strings.Repeat("v", admission.UnprovenBytes/8), "NX"))
+		r.Flush()
+		r.answerAll(engine.Reply{})
+	}
+	var seen error
+	if commands := r.fillVolume(func() {}); commands > 8 {
+		seen = fmt.Errorf("there is room for %d commands, want 8", commands)
+	}
+	known.Bug(t, "repeated-load-opens-the-volume", "there is room for", seen)
+}
