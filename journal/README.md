@@ -547,6 +547,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [slower-batch-is-still-refused](bug-slower-batch-is-still-refused.md) | open: an idle cluster can refuse a part of one batch that takes over half a second to send |
 | [freeze-overtakes-a-large-multi](bug-freeze-overtakes-a-large-multi.md) | on a thin link, a freeze overtook a large resent MULTI, which was then refused for good |
 | [discarded-entries-fill-the-waitlist](bug-discarded-entries-fill-the-waitlist.md) | on a thin link, retries of a large resent MULTI blocked every freeze and RELEASE |
+| [discarded-retry-keeps-a-hold-open](bug-discarded-retry-keeps-a-hold-open.md) | a retry in a discarded entry kept its holds open for a day |
 | [brief-burst-blocks-every-freeze](bug-brief-burst-blocks-every-freeze.md) | partly open: a failover just after a burst of resent payments blocked every freeze and RELEASE until expiry was resumed |
 | [stalled-gateway-asks-only-the-leader](bug-stalled-gateway-asks-only-the-leader.md) | open: a gateway that has just stalled can run a removed user's write, if only followers have the new file of users |
 | [cold-flood-is-never-shed](bug-cold-flood-is-never-shed.md) | open: pipelines that overload a gateway from their first second are never shed |

@@ -98,11 +98,13 @@ func (m *machine) reprieveHolds(c *Command, since *savepoint, most int) {
 		}
 		m.reprieves.last = until + deadline(slack.Milliseconds())
 		if p != nil {
+			renewed := *p // since a discarded entry puts the old one back
 			if hold.deadline != p.granted {
-				p.own = hold.deadline
+				renewed.own = hold.deadline
 			}
-			p.granted = m.reprieves.last
-			m.waitlist.rewrite(p)
+			renewed.granted = m.reprieves.last
+			m.reprieves.indexReprieve(&renewed)
+			m.waitlist.rewrite(&renewed)
 		}
 		hold.upgradeHold()
 		hold.deadline = m.reprieves.last

@@ -290,3 +290,14 @@ func TestAFailoverJustAfterABurstOnAThinLinkHoldsBackNoUnrelatedFreeze(t *testin
 	}
 	known.Bug(t, "brief-burst-blocks-every-freeze", "UNAVAILABLE", seen)
 }
+
+func TestAHoldGetsItsOwnDeadlineBackAfterARetryWasDiscarded(t *testing.T) {
+	w := newBankWithFrozenPayee(t, firstDraw)
+	w.wait(2 * time.Hour)
+	w.execute(mustParse(t, firstDraw))
+	w.x.Discard()
+	w.expectCode("UNAVAILABLE", firstDraw)
+	w.expectCode("", thawPayee, firstDraw)
+	w.resumeAndSweep()
+	w.expect("BALANCE a", "[[90, 0]]")
+}
