@@ -401,7 +401,8 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [removed-user-is-admitted](bug-removed-user-is-admitted.md) | a process that missed the file admitted a removed user; open where no log tells it |
 | [dead-log-keeps-a-user-out](bug-dead-log-keeps-a-user-out.md) | a dead log's file of users outlived the return to an older one |
 | [reprieve-outlives-its-command](bug-reprieve-outlives-its-command.md) | a hold stayed open for a command that no longer waited |
-| [thin-follower-starves-a-gateway](bug-thin-follower-starves-a-gateway.md) | one burst into a thin link stopped a gateway's other writes |
+| [thin-follower-starves-a-gateway](bug-thin-follower-starves-a-gateway.md) | partly open: one burst into a thin link stopped a gateway's other writes |
+| [heavy-load-times-out-on-a-thin-link](bug-heavy-load-times-out-on-a-thin-link.md) | open: on a thin link, much of a bulk load of large values can get UNKNOWN |
 | [repeated-load-opens-the-volume](bug-repeated-load-opens-the-volume.md) | open: a repeated bulk load into a thin link can stop a gateway's other writes |
 | [backlog-on-a-thin-link](bug-backlog-on-a-thin-link.md) | small writes stop if the leader dies just after a link thins; open |
 | [paused-gateway-runs-a-removed-user](bug-paused-gateway-runs-a-removed-user.md) | a gateway that stalled ran a removed user's command |

@@ -31,3 +31,11 @@ In the demo on one core, three bursts of 8,000 small SETs took 0.16 to 0.19 s be
 
 **Tests.** `TestABurstIntoAThinLinkFailsNoOtherClient` waits 24 s without the fix. Its burst used to be of INCRs that stood for 1 KB each, and is now of real values of 1, 2 and 30 KB.
 `TestABurstOnManyConnectionsKeepsToTheVolumeToo` and `TestALoadThatStartsAtOnceIsNotRefusedAndSoonRunsAtFullSpeed` fail without the last two points. `TestTheVolumeIsFreedHoweverACommandLeaves` guards against a leak, which would stop the gateway's writes.
+
+## What is still open
+
+An independent model testing this fix sent bursts through three gateways of four shards each. The other client waited for 18 s, and the bursts got UNKNOWN. With one such gateway it waited for 9.4 s.
+
+Each gateway has its own volume, and nothing bounds their sum. A smaller volume would only move the bug to a cluster with more gateways. A fix must have the leader share out the room, which changes the protocol. There was no time to attempt that.
+
+`TestBurstsAtSeveralGatewaysIntoOneThinLinkFailNoOtherClient` is expected to fail.
