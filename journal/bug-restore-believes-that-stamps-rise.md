@@ -18,6 +18,7 @@
 | `prune` | It stops at the first snapshot or segment that is not old, so a stamp that is behind deletes nothing. One that is ahead keeps all after it until that stamp is old |
 | `list`, `verify`, a restore to a cursor or to the newest moment | They order by position or by the postings' numbers |
 | `export`, `audit`, `reconcile` | They use the postings' times, which never fall |
+| Status | It shows the latest time that any log calls restorable, since logs report no position. By reading, a log that lost the repository while the clocks were ahead would keep that time in status, beside its own error. This was neither run nor changed |
 
 A setback that no name shows, because it is shorter than its segment, is seen only if that segment passes the time. The manual already asks for a cursor there.
 
