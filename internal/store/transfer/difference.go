@@ -9,7 +9,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
@@ -244,16 +243,6 @@ func (s *sendJob) sendDifference() error {
 	return nil
 }
 
-// A differenceRate remembers how many hashes have lately differed for each record, to size the next sketch.
-// Keys are spread over the partitions by their hashes, so one partition is a good guide to the next.
-type differenceRate struct{ bits atomic.Uint64 }
-
-func (r *differenceRate) get() float64     { return math.Float64frombits(r.bits.Load()) }
-func (r *differenceRate) set(rate float64) { r.bits.Store(math.Float64bits(rate)) }
-
-// note lets the rate rise at once and fall slowly, because a sketch that is too small is wasted altogether.
-func (r *differenceRate) note(rate float64) { r.set(max(rate, 0.8*r.get()+0.2*rate)) }
-
 // catchUpRange brings the next range of an inherited partition up to date. After the last, it also fetches the datasets.
 func (p *pull) catchUpRange(ctx context.Context, q request, w *chunkWriter) error {
 	own := newListing(keyhash.Secret{rand.Uint64() | 1, rand.Uint64()})
@@ -273,7 +262,9 @@ func (p *pull) catchUpRange(ctx context.Context, q request, w *chunkWriter) erro
 		return err
 	}
 	records := float64(len(own.hashes))
-	cells := max(cellsFor(p.differing.get()*records), int(freeSketchShare*float64(own.bytes))/cellBytes)
+	nth := (p.listed + len(own.hashes)/2) / p.Tuning.CompareRecords
+	p.listed += len(own.hashes)
+	cells := max(cellsFor(p.differing.get(nth)*records), int(freeSketchShare*float64(own.bytes))/cellBytes)
 	for cells <= maxCells && float64(cells*cellBytes) <= maxSketchShare*float64(own.bytes) {
 		q.salt = own.salt
 		if err := errors.Join(p.in.send(q.encode()), p.in.send(own.toggleInto(newSketch(cells)).encode())); err != nil {
@@ -286,13 +277,13 @@ func (p *pull) catchUpRange(ctx context.Context, q request, w *chunkWriter) erro
 		p.progress.bytes.Add(uint64(8 * len(v.surplus)))
 		if v.outcome == differenceFound {
 			missing := float64(v.digest.records) - records + float64(len(v.surplus))
-			p.differing.note(max(0, missing+float64(len(v.surplus))) / records)
+			p.differing.note(nth, max(0, missing+float64(len(v.surplus))) / records)
 			return p.receiveDifference(ctx, q, w, own, v)
 		}
-		p.differing.note(float64(cells) / records)
+		p.differing.note(nth, float64(cells) / records)
 		cells = max(3*cells, cellsFor(math.Abs(float64(v.digest.records)-records)))
 	}
-	p.differing.set(0.9 * p.differing.get()) // so that a sketch is tried again now and then
+	p.differing.note(nth, p.differing.get(nth)/2) // so that a sketch is tried again now and then
 	q.salt = keyhash.Secret{}
 	return p.fetch(ctx, q, w)
 }

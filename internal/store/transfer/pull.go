@@ -38,6 +38,7 @@ type pull struct {
 	cancel        context.CancelFunc
 	receivedBytes atomic.Uint64 // by this pull
 	answered      atomic.Bool   // some chunk has come
+	listed        int           // inherited records that it has compared
 
 	// The scheduler's, before and after the pull runs.
 	in     *stream // nil if it must be dialled

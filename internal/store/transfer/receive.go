@@ -30,7 +30,7 @@ type Receiver struct {
 	host      ReceiverHost
 	progress  *Progress
 	inflow    throttle // of moves
-	differing differenceRate
+	differing differenceRates
 	// trusted has, for a quarantined partition, the peers that may supply it. None means all.
 	trusted [cluster.Partitions]atomic.Pointer[[]cluster.Process]
 }
