@@ -406,9 +406,9 @@ func (s *sendJob) beginChunk() {
 	}
 }
 
-// restPerWork has each job rest at least half of the time, and keeps all of them together to a quarter of the cores, or to one.
+// restPerWork has each job rest at least half of the time, and keeps all of them together to half of the cores, or to one.
 func (s *Sender) restPerWork() int {
-	cores := max(1, min(runtime.NumCPU(), runtime.GOMAXPROCS(0))/4)
+	cores := max(1, min(runtime.NumCPU(), runtime.GOMAXPROCS(0))/2)
 	return max(1, len(s.sending)/cores-1)
 }
 
