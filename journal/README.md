@@ -306,6 +306,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [two-readdresses-stop-writes](bug-two-readdresses-stop-writes.md) | the leader counted on a process that it had just moved |
 | [damaged-long-value-stalls-the-start](bug-damaged-long-value-stalls-the-start.md) | Pebble searched a damaged block for a flipped bit, for a minute |
 | [return-at-the-peak](bug-return-at-the-peak.md) | a copy that grew while it waited, a source whose reads had no time left, and what a catch-up costs |
+| [sources-choose-different-sites](bug-sources-choose-different-sites.md) | two stores that each apply one rule, and come to different answers |
 | [backlog-looks-like-a-short-timeout](bug-backlog-looks-like-a-short-timeout.md) | a timeout of a second was read as a fifth of that, and one gateway refused its clients for minutes |
 | [windows-starve-a-gateway](bug-windows-starve-a-gateway.md) | windows that shared a leader swung, took a queue for the floor, and gave their share away |
 | [waiting-replies-eat-memory](bug-waiting-replies-eat-memory.md) | replies behind an unanswered command passed the limit on memory |
@@ -544,18 +545,15 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [flood-starves-far-gateways](bug-flood-starves-far-gateways.md) | under a flood of reads, the furthest gateways got a small part of their share |
 | [emptied-log-strands-the-only-copy](bug-emptied-log-strands-the-only-copy.md) | a log that started over left behind stores that had the only copy |
 | [bulk-load-outruns-a-store](bug-bulk-load-outruns-a-store.md) | partly open: a bulk load ran at the pace of the fastest site, and cost slower ones their votes |
-| [id-window-waits-out-an-outage](bug-id-window-waits-out-an-outage.md) | open: in format 7, `CONFIG GET id_window` can hold up its connection for a whole `command_deadline` in an outage |
+| [id-window-waits-out-an-outage](bug-id-window-waits-out-an-outage.md) | in format 7, `CONFIG GET id_window` held up its connection for a whole `command_deadline` in an outage |
 | [slower-batch-is-still-refused](bug-slower-batch-is-still-refused.md) | open: an idle cluster can refuse a part of one batch that takes over half a second to send |
 | [freeze-overtakes-a-large-multi](bug-freeze-overtakes-a-large-multi.md) | on a thin link, a freeze overtook a large resent MULTI, which was then refused for good |
 | [discarded-entries-fill-the-waitlist](bug-discarded-entries-fill-the-waitlist.md) | on a thin link, retries of a large resent MULTI blocked every freeze and RELEASE |
 | [discarded-retry-keeps-a-hold-open](bug-discarded-retry-keeps-a-hold-open.md) | a retry in a discarded entry kept its holds open for a day |
 | [brief-burst-blocks-every-freeze](bug-brief-burst-blocks-every-freeze.md) | partly open: a failover just after a burst of resent payments blocked every freeze and RELEASE until expiry was resumed |
-| [stalled-gateway-asks-only-the-leader](bug-stalled-gateway-asks-only-the-leader.md) | open: a gateway that has just stalled can run a removed user's write, if only followers have the new file of users |
+| [stalled-gateway-asks-only-the-leader](bug-stalled-gateway-asks-only-the-leader.md) | a gateway that had stalled ran a removed user's write, if only followers had the new file of users |
 | [cold-flood-is-never-shed](bug-cold-flood-is-never-shed.md) | open: pipelines that overload a gateway from their first second are never shed |
 | [steady-watches-fail-payments](bug-steady-watches-fail-payments.md) | steady WATCH groups made the payments on their connection fail; open: they still delay them |
 | [blocks-hide-a-backlog](bug-blocks-hide-a-backlog.md) | an idle cluster refused the payments in a long pipeline with blocking XREADs |
 | [woken-readers-delay-payments](bug-woken-readers-delay-payments.md) | readers that one payroll woke delayed another host's payments by seconds |
 | [unlisted-reads-are-stale](bug-unlisted-reads-are-stale.md) | after READONLY, GETEX, TOUCH, EXPIRETIME, PEXPIRETIME and an empty SETRANGE gave stale replies |
-| [id-window-waits-out-an-outage](bug-id-window-waits-out-an-outage.md) | in format 7, `CONFIG GET id_window` held up its connection for a whole `command_deadline` in an outage |
-| [slower-batch-is-still-refused](bug-slower-batch-is-still-refused.md) | an idle cluster refused a part of one batch that took over half a second to send |
-| [stalled-gateway-asks-only-the-leader](bug-stalled-gateway-asks-only-the-leader.md) | a gateway that had stalled ran a removed user's write, if only followers had the new file of users |

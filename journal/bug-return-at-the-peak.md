@@ -1,6 +1,6 @@
 # Sites that return at the peak stay out for minutes
 
-**This bug is narrower, but still open.** One of the four sites now votes within the benchmark's 150 s, where none did, and nearly all reads are on time.
+**This bug is narrower, but still open.** On a quiet host three of the four sites now vote within the benchmark's 150 s, where none did, and the fourth has its copy after 155 s. Millions of requests can still be late.
 
 **Who found it, and how it showed.** Our own `bench/peak` [failed on 40 million accounts](regrowth.md#with-40-million-accounts-the-return-fails). Release 1.1.0 had all five sites voting after about 100 s.
 With release 1.2.0 only the last site voted after 150 s, and 2.0, 2.4 and 8.4 million writes waited over 2 s. Neither a larger `log_memory` nor a higher least rate for copies brought a site back.
@@ -147,13 +147,47 @@ Every balance was right in every run.
 **Tried and not kept.**
 
 - A busy source may use half of its cores and not a quarter, as in commit `271ca036`. The first site came hardly any sooner, and writes were late during the return in all three runs, where none had been after the third attempt.
-  So it has a quarter again. That combination, with the lists and the cache, has not been run at full size.
+  So it had a quarter again, until the next attempt.
 - Blocks of 16 KiB in level 0, commit `49549d7a`, would save some of the reading. But a bad block then loses more, and two tests of damaged tables failed.
 - To mark no write until a partition's copy begins would be simpler than the lists. We did not build it, since an old copy that is the last one left could then no longer be used.
 
+## A fifth attempt: sketches that were too small
+
+**We were wrong to suspect the control of the rate.** At half of the size, the source's goroutines waited for it in under a sixth of the samples, and rested in two thirds.
+But the profiles showed that a source hashed 1.75 times as many records as its receivers. A log of every range gave the reason.
+
+One figure for the whole store sized every sketch. Yet accounts sort by name, and the busy ones come first. In one catch-up, a quarter of a partition's first range had changed, a twentieth of the second, and nothing in the third.
+So the figure had fallen by the time that each partition began, its first sketch was too small, and the source read that range again, often twice.
+
+Each range is now sized by the same range of earlier partitions. In `TestASourceReadsEachRangeOnceThoughOnlyTheFirstAccountsAreBusy`, about 220 sketches are too small without that, and about 40 with it. It costs eight bytes of memory for each range of a partition.
+
+| at half of the size, one run each | the gateways' cores, which show how slow the shared machine was | sketches too small, for about 770 ranges | seconds until the first site served | and the last |
+|---|---|---|---|---|
+| before | 1.1 to 1.2 | not counted | 65 | 185 |
+| before | 0.9 to 1.1 | 261 to 414 | 46 | 122 |
+| with the fix | 0.8 to 0.9 | 40 to 74 | 28 | 68 |
+| and with half of a source's cores | 1.0 to 1.2 | 32 to 95 | 40 | 120 |
+
+Only the first and the last row had a machine of about the same speed. **At full size every run still failed.** These two builds ran one after the other, and not alternately.
+
+| three runs each | with the fix | and with half of a source's cores |
+|---|---|---|
+| seconds that the CPUs waited for their host | 90, 198, 13 | 1,301, 5, 21 |
+| sites that voted after 150 s | 2, 2, 2 | 1, 4, 4 |
+| seconds until the first site's first store served | 59, 73, 54 | 75, 51, 56 |
+| and the last site's | 186, 208, 185 | 184, 155, 153 |
+| writes that waited over 2 s during the return | 0, 1,367,732, 0 | 2,907,555, 0, 0 |
+| and afterwards | 0, 1,191,931, 1,299,095 | 0, 1,913,033, 0 |
+| the slowest write, s | 1.0, 45, 32 | 46, 29, 0.8 |
+| millions of reads that waited over 2 s during the return | 0, 3.7, 0 | 44, 10.4, 0.6 |
+
+Every balance was right in every run. We kept the right column, since the cluster gets its third and fourth copies most of a minute sooner. **The cost is that more reads are late** while the copies run.
+
 ## What is left to try
 
-- The first copy takes 60 s at full size and 40 s at half, and meanwhile the stores use 14 cores where they later get 17. So something other than the rests limits it. It gets about 8 MB/s, so we suspect the control of the rate, or the demo's proxies.
+- The machine is full once the first site supplies others. At half of the size, the copies took about 400 of the stores' 1,260 core-seconds, and Pebble's compactions 300.
+- [The two sources can choose different sites.](bug-sources-choose-different-sites.md)
+- In two runs about a million writes were late just after a site had begun to vote, while no read was. We suspect that its stores lagged, so that the gateways slowed the SETs and the payments behind them. We did not confirm that.
 - Each site that has returned loads its log's memory at once, which takes 0.2 cores at each of its stores while the others still copy.
-- In three of the six runs with shorter rests or more cores, the lead moved to the returned site during the copies, and most late writes came then. A store that has not been read lacks the values of 256 bytes:
+- When the lead moves to a returned site, its stores lack the values of 256 bytes, since nobody has read them there:
   `TestAStoreThatNobodyHasReadHasTheValuesThatAreWrittenOften` shows that, and is expected to fail.

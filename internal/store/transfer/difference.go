@@ -277,10 +277,10 @@ func (p *pull) catchUpRange(ctx context.Context, q request, w *chunkWriter) erro
 		p.progress.bytes.Add(uint64(8 * len(v.surplus)))
 		if v.outcome == differenceFound {
 			missing := float64(v.digest.records) - records + float64(len(v.surplus))
-			p.differing.note(nth, max(0, missing+float64(len(v.surplus))) / records)
+			p.differing.note(nth, max(0, missing+float64(len(v.surplus)))/records)
 			return p.receiveDifference(ctx, q, w, own, v)
 		}
-		p.differing.note(nth, float64(cells) / records)
+		p.differing.note(nth, float64(cells)/records)
 		cells = max(3*cells, cellsFor(math.Abs(float64(v.digest.records)-records)))
 	}
 	p.differing.note(nth, p.differing.get(nth)/2) // so that a sketch is tried again now and then

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/lab/known"
 	"holdout/internal/store/storeconf"
 )
 
@@ -89,4 +91,20 @@ func TestSitesTakeTurnsSoThatOneFinishesSoon(t *testing.T) {
 			t.Errorf("%s: the sites finished at %v; want the order %s, and the first within %d s", name, done, c.order, c.first)
 		}
 	}
+}
+
+// A site is whole only when all its stores are. One store of site a asks a little late, as if it had first to catch up with the log.
+func TestTheStoresOfTheLastSiteAllSupplyTheSameSiteFirst(t *testing.T) {
+	whole := map[string]time.Duration{}
+	for _, late := range []time.Duration{0, 15 * time.Second} {
+		askers := map[string]*asker{"a": {from: late, partitions: 100, mibPerSecond: 100}, "b": {partitions: 100, mibPerSecond: 100}}
+		for site, at := range finishes(askers) {
+			whole[site] = max(whole[site], at)
+		}
+	}
+	var seen error
+	if first := min(whole["a"], whole["b"]); first > 120*time.Second {
+		seen = fmt.Errorf("no site was whole for %v, though a copy takes 100 s", first)
+	}
+	known.Bug(t, "sources-choose-different-sites", "no site was whole", seen)
 }

@@ -3,7 +3,7 @@ import itertools, os, sys, threading, time
 import redis
 
 name, *addresses = sys.argv[1:]
-login = dict(username="app", password=os.environ["HOLDOUT_SECRET"], ssl=True, ssl_ca_certs=os.environ["HOLDOUT_AUTHORITY"], socket_timeout=12)
+login: dict = dict(username="app", password=os.environ["HOLDOUT_SECRET"], ssl=True, ssl_ca_certs=os.environ["HOLDOUT_AUTHORITY"], socket_timeout=12)
 ids, stop = itertools.count(), threading.Event()
 
 def pay():
