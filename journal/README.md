@@ -231,6 +231,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [stores-taken-on-trust](bug-stores-taken-on-trust.md) | stores of different terms that could not go back were taken for one history |
 | [interrupted-recovery-cannot-be-finished](bug-interrupted-recovery-cannot-be-finished.md) | a leader that took no write kept an interrupted recovery from being finished |
 | [leader-that-missed-the-fence-stops-recover](bug-leader-that-missed-the-fence-stops-recover.md) | a leader that had not restarted still kept an interrupted recovery from being finished |
+| [wrong-advice-for-a-last-store](bug-wrong-advice-for-a-last-store.md) | `recover` advised a backup beside a log that had every entry |
 | [status-hides-an-unfinished-recovery](bug-status-hides-an-unfinished-recovery.md) | while the old voters took writes, status blamed the network for suspended hosts |
 | [status-calls-fenced-links-cut](bug-status-calls-fenced-links-cut.md) | status blamed the network for the silence of fenced hosts |
 | [site-image](bug-site-image.md) | a store on an image from before a repair waited for a peer, though its log had every entry |
@@ -409,6 +410,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [paused-gateway-runs-a-removed-user](bug-paused-gateway-runs-a-removed-user.md) | a gateway that stalled ran a removed user's command |
 | [examples-cannot-retry-through-a-cut-off-gateway](bug-examples-cannot-retry-through-a-cut-off-gateway.md) | in format 7, a gateway that reached only the leader told no id window |
 | [one-batch-on-a-used-connection-is-refused](bug-one-batch-on-a-used-connection-is-refused.md) | an idle cluster refused a part of one batch on a pooled connection |
+| [raise-blocks-every-freeze](bug-raise-blocks-every-freeze.md) | a failover just after the raise to format 8 can block every freeze and RELEASE |
 | [waitlist-needs-every-store](bug-waitlist-needs-every-store.md) | after a failover during the pause, a last copy that follows the log but answers no fetch stops all payments; open |
 | [readdress-stops-the-log-of-the-only-copy](bug-readdress-stops-the-log-of-the-only-copy.md) | readdressing stopped a drained site whose stores had the only current copy |
 | [waitlist-delays-a-failover](bug-waitlist-delays-a-failover.md) | a new leader took 16 s to read the commands that wait |
@@ -506,6 +508,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [few-refunds-pass-the-log-limit](bug-few-refunds-pass-the-log-limit.md) | the postings that refunds only read counted as log |
 | [one-multi-logs-26-megabytes](bug-one-multi-logs-26-megabytes.md) | the names and memos of refused payments did not count as log |
 | [balancer-hides-a-reset](bug-balancer-hides-a-reset.md) | behind HAProxy, a killed gateway looks like an orderly close (open) |
+| [examples-take-a-future-since](bug-examples-take-a-future-since.md) | a time in milliseconds let the examples retry a forgotten id |
 | [examples-outlast-the-retention](bug-examples-outlast-the-retention.md) | the examples paid twice under a short `id_retention` |
 | [examples-stop-at-a-frozen-account](bug-examples-stop-at-a-frozen-account.md) | the examples retried BLOCKED, and dropped the later payments |
 | [examples-stop-at-noperm](bug-examples-stop-at-noperm.md) | the examples retried a payment that their role forbids, and dropped the later ones |

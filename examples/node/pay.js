@@ -33,6 +33,8 @@ const invalid = (error) => /^NOPERM the role payments |^ERR (?!max number of cli
 // In seconds. It applies however long the window is.
 const longestRetry = 23 * 3600;
 const tooOld = new Error("the cluster may have forgotten the id, so sending it again could pay twice");
+const inFuture = new Error(`SINCE is in the future: ${tooOld.message}`);
+const unresolved = (error) => error === tooOld || error === inFuture;
 
 // Throws unless the cluster still remembers an id that was first sent at that time.
 async function mayRetry(gateway, since) {
@@ -41,6 +43,7 @@ async function mayRetry(gateway, since) {
   const window = Number((await gateway.call("CONFIG", "GET", "id_window"))[1]);
   if (!window) throw new Error("the gateway does not tell its id_window: it has not heard from a leader, or needs an upgrade");
   const margin = Math.min(3600, window / 2); // for wrong clocks and slow requests
+  if (age() < -margin) throw inFuture;
   if (age() > window - margin) throw tooOld;
 }
 
@@ -53,7 +56,7 @@ async function transfer(id, from, to, amount, since) {
       since ??= String(Math.floor(Date.now() / 1000));
       return BigInt(String(await gateways[0].call("TRANSFER", id, from, to, amount)));
     } catch (error) {
-      if (refused(error) || invalid(error) || error === tooOld) throw error;
+      if (refused(error) || invalid(error) || unresolved(error)) throw error;
       if (error.message === "Command timed out") gateways[0].disconnect(true); // or the attempt could run much later
       if (Date.now() > deadline) throw new Error(`the outcome of ${id} is unknown; send it again with SINCE ${since}`, { cause: error });
       gateways.push(gateways.shift());
@@ -73,7 +76,7 @@ for await (const line of createInterface({ input: process.stdin })) {
   } catch (error) {
     if (refused(error)) console.log(`${id} refused ${error.message}`);
     else if (invalid(error)) console.log(`${id} invalid ${error.message}`);
-    else if (error === tooOld) console.log(`${id} unresolved ${error.message}`);
+    else if (unresolved(error)) console.log(`${id} unresolved ${error.message}`);
     else throw error;
   }
 }

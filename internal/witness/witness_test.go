@@ -256,6 +256,9 @@ func TestOneFalseWordKeepsARestartedWitnessOut(t *testing.T) {
 	if s.Status().Voting.Leader != ash {
 		seen = errors.New("the witness ignores the leader, on a gateway's word")
 	}
+	if fenced := *s.Status().Fenced; fenced != (seen != nil) {
+		t.Errorf("its status has fenced = %v, but the outcome is: %v", fenced, seen)
+	}
 	known.Limit(t, "stolen-key-keeps-restarts-out", "ignores the leader", seen)
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"os"
 	"os/exec"
@@ -145,6 +146,13 @@ func heedRefusalsAndTheRetention(t *testing.T, command ...string) {
 	reports, err := example.Output()
 	if want := `^p1 unresolved .*\np2 refused BLOCKED.*\np3 refused WRONGASSET.*\np4 posted 90\n$`; err != nil || !regexp.MustCompile(want).Match(reports) {
 		t.Errorf("the example ended with %v, and reported:\n%s", err, reports)
+	}
+	for _, future := range []int64{ago(-5), ago(5) * 1000, math.MaxInt64} {
+		example := exec.CommandContext(t.Context(), command[0], append(command[1:], d.Manifest().Gateways["nyc"])...)
+		example.Stdin = strings.NewReader(fmt.Sprintln("p5 alice bob 1", future))
+		if report, err := example.Output(); err != nil || !strings.HasPrefix(string(report), "p5 unresolved") {
+			t.Errorf("a SINCE of %d gave %v: %s", future, err, report)
+		}
 	}
 	expect(t, bank, "BALANCE bob", [][]int{{10, 0}})
 }

@@ -10,6 +10,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/logpos"
+	"holdout/internal/voting"
 	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/recovery"
 )
@@ -455,4 +456,17 @@ func testTheShownTermRisesAtARecoveryWhateverTheClock(t *testing.T) {
 	if first := f.layouts["sea/log"].Current().Era.FirstTerm(); first.Shown() <= term.Shown() {
 		t.Errorf("the term that is shown falls from %d to %d", term.Shown(), first.Shown())
 	}
+}
+
+func TestNoBackupIsAdvisedBesideALogThatHasEveryEntry(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		f := newFakeCluster(t)
+		for base, advised := range map[logpos.Index]bool{1: false, voting.Restored.Index: true, 50: true} {
+			f.change("chi/log", func(p *fakeProcess) { p.remains.Base, p.remains.Stores = base, nil })
+			_, err := planRecovery(t.Context(), f.Client, Choice{Site: "chi"})
+			if wantError(t, err, "no store in touch with chi"); strings.Contains(err.Error(), "restore a backup") != advised {
+				t.Errorf("with a log that begins after %d: %v", base, err)
+			}
+		}
+	})
 }

@@ -107,9 +107,12 @@ func (s *Peers) Survey(ctx context.Context, asked []cluster.Process, wanted clus
 }
 
 func errNoSource(partitions cluster.PartitionSet, atLeast logpos.Index, refusals []string) error {
+	err := fmt.Errorf("no other site can supply %d of its partitions from index %d on", partitions.Len(), atLeast)
+	if len(refusals) == 0 { // so there is nobody to bring back
+		return err
+	}
 	slices.Sort(refusals)
-	return fmt.Errorf("no other site can supply %d of its partitions from index %d on; bring back one that holds them (%s)",
-		partitions.Len(), atLeast, strings.Join(refusals, "; "))
+	return fmt.Errorf("%w; bring back one that holds them (%s)", err, strings.Join(refusals, "; "))
 }
 
 // ask gets a peer's offer. The peer waits a moment if it is not yet at the index.
