@@ -232,6 +232,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [interrupted-recovery-cannot-be-finished](bug-interrupted-recovery-cannot-be-finished.md) | a leader that took no write kept an interrupted recovery from being finished |
 | [leader-that-missed-the-fence-stops-recover](bug-leader-that-missed-the-fence-stops-recover.md) | a leader that had not restarted still kept an interrupted recovery from being finished |
 | [wrong-advice-for-a-last-store](bug-wrong-advice-for-a-last-store.md) | `recover` advised a backup beside a log that had every entry |
+| [far-status-misjudges-added-hosts](bug-far-status-misjudges-added-hosts.md) | a distant status with an old file denied a working leader, and hid a lost voter |
 | [status-hides-an-unfinished-recovery](bug-status-hides-an-unfinished-recovery.md) | while the old voters took writes, status blamed the network for suspended hosts |
 | [status-calls-fenced-links-cut](bug-status-calls-fenced-links-cut.md) | status blamed the network for the silence of fenced hosts |
 | [site-image](bug-site-image.md) | a store on an image from before a repair waited for a peer, though its log had every entry |

@@ -28,6 +28,7 @@ type EntryStatus struct {
 	Gateways []GatewayStatus `json:"gateways"`
 
 	witnessExcused bool
+	witnessUnheard bool // see errNoTime
 	witnessFenced  bool
 }
 
@@ -66,6 +67,7 @@ func (a answers) entry(e cluster.Entry, rank int, view *logapi.Status) EntryStat
 		Rank: rank, Region: e.Region, Retiring: e.Retiring, Surplus: slices.Contains(view.SurplusWitnesses, e.Name), Gateways: []GatewayStatus{},
 		WitnessUp: a.up[cluster.WitnessAt(e.Name)], Seated: slices.Contains(view.Panel, e.Name), WhyUnseated: view.Voting.Unseated[e.Host],
 		witnessExcused: a.excused(cluster.WitnessAt(e.Name)), witnessFenced: a.isFenced(cluster.WitnessAt(e.Name)),
+		witnessUnheard: slices.Contains(a.unheard, cluster.WitnessAt(e.Name)),
 	}
 	if !e.WitnessOnly() {
 		entry.Address, entry.Problem = e.Gateways[0].Client, "no gateway of it answers"
@@ -97,6 +99,8 @@ func (a answers) gateway(name cluster.Process, laid cluster.Gateway, view *logap
 		g.Problem = own.Reason
 	case a.writesThroughUnseenLeader(own, view):
 		g.Writable = true
+	case !view.Writable && a.mayLead(own.Leader):
+		g.Problem = fmt.Sprintf("says that it writes through %s, which there was no time to confirm", own.Leader)
 	case !view.Writable || own.Leader != view.Site:
 		g.Problem = fmt.Sprintf("waits for %s, which takes no writes", own.Leader)
 	default:
@@ -109,6 +113,12 @@ func (a answers) gateway(name cluster.Process, laid cluster.Gateway, view *logap
 func (a answers) writesThroughUnseenLeader(g *gatewayapi.Status, view *logapi.Status) bool {
 	hidden := g.Leader != "" && g.Leader == a.hiddenLeader && a.logs[g.Leader] == nil
 	return g.Writable && !view.Writable && (hidden || a.denies(cluster.LogAt(g.Leader)))
+}
+
+// mayLead reports that only this asker's lack of time leaves a gateway's word of this leader unconfirmed.
+func (a answers) mayLead(site string) bool {
+	log := cluster.LogAt(site)
+	return slices.Contains(a.unheard, log) || a.unconfirmed && !a.up[log] && !a.ended[log]
 }
 
 // awaitsRecovery reports a gateway that was fenced for an era which no log in reach has entered.

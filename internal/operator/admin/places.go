@@ -47,6 +47,7 @@ type SiteStatus struct {
 	logDenies  bool
 	logFenced  bool
 	logUnheard bool // see errNoTime
+	leftOut    bool // the leader says that it neither votes nor is ready to stand in
 	logHidden  bool // it leads, out of this asker's reach
 }
 
@@ -96,6 +97,7 @@ func (a answers) site(c *cluster.Cluster, laid cluster.Site, rank int, view *log
 		Rank: rank, State: CatchingUp, LogUp: answered, Drained: view.Voting.Members.Drained.Has(laid.Host),
 		LagWrites: seen.LagWrites, Problem: seen.Problem, Retiring: laid.Retiring, Whole: seen.Whole || answered && own.Sites[name].Whole,
 	}
+	site.leftOut = view.Writable && !slices.Contains(view.Voters, name) && !(site.StandsBy && view.Voting.Sites[laid.Host].Ready)
 	if answered {
 		site.LogRoom, site.LogMemory, site.logFenced = own.Room, own.Memory, a.isFenced(cluster.LogAt(name))
 	}

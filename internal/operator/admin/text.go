@@ -93,7 +93,7 @@ func (s Status) text(all bool) string {
 }
 
 func (s Status) facts() string {
-	leader, panel := fmt.Sprint("no leader; the term is ", s.Term, " or later"), "stands by"
+	leader, panel := fmt.Sprint("no leader", when(s.Health == Unknown, " has answered"), "; the term is ", s.Term, " or later"), "stands by"
 	if s.Leader != "" {
 		leader = fmt.Sprint(s.Leader, " leads term ", s.Term)
 	}

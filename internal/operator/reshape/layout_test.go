@@ -120,6 +120,12 @@ func TestANearDenialDoesNotSpeakForDistantProcesses(t *testing.T) {
 }
 
 func TestAFarStatusWithAnOldFileEndsWithinTwoSeconds(t *testing.T) {
+	t.Run("240ms, and dal is silent", simtest.Subtest(func(t *testing.T) {
+		client, began := farOperator(t), time.Now()
+		if _, err := Status(t.Context(), client, admin.Collect); err != nil || time.Since(began) > 2*time.Second {
+			t.Errorf("it takes %v (%v)", time.Since(began), err)
+		}
+	}))
 	for _, ms := range []time.Duration{10, 190, 240, 290, 310, 400, 520} {
 		t.Run((ms * time.Millisecond).String(), simtest.Subtest(func(t *testing.T) {
 			client, began := operatorAt(t, 3*ms*time.Millisecond, true), time.Now()
