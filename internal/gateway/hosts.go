@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"holdout/internal/gateway/admission"
+	"holdout/internal/gateway/feed"
 	"holdout/internal/gateway/session"
 	"holdout/internal/net/preauth"
 	"holdout/internal/net/socket"
@@ -21,6 +22,7 @@ import (
 type hostUsage struct {
 	connections atomic.Int64 // changed under the mutex of members
 	assembling  session.Memory
+	feedLine    feed.Line
 	overdrawn   atomic.Bool // see noteOverdraft
 
 	// The shard's mutex guards these.

@@ -99,7 +99,7 @@ func (s *Server) welcome(sh *shard, conn net.Conn, p *pipeline, who session.Logi
 	case !session.Handshake(conn):
 		conn.Close()
 	default:
-		s.sessions.Serve(session.Conn{Socket: conn, Login: who, Pipeline: p, HostMemory: &p.hostUsage.assembling, Pauses: p.pauses}, ended)
+		s.sessions.Serve(session.Conn{Socket: conn, Login: who, Pipeline: p, HostMemory: &p.hostUsage.assembling, FeedLine: &p.hostUsage.feedLine, Pauses: p.pauses}, ended)
 		return
 	}
 	ended()

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"iter"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -42,6 +43,8 @@ type Client interface {
 	Version() resp.Version
 	// Reserve sets aside memory for a reply, until the next Answer, Forward or Ask. It reports false if there is none.
 	Reserve(bytes int) bool
+	// Line is that of the client's host.
+	Line() *Line
 	// Settle waits until the connection's earlier commands are answered, and reports whether none of them can still take effect.
 	Settle() bool
 	// Block calls wait, whose time counts towards no deadline. The channel is closed if the client closes its connection, or
@@ -61,12 +64,12 @@ type Feed struct {
 	blocked    atomic.Int64
 	lastFork   atomic.Uint64 // see engine.Times
 	background sync.WaitGroup
-	turns      turns
+	turns      Line
 }
 
 // New returns a feed that asks the cluster outside any connection's order. It has a goroutine only while it has readers.
 func New(asker Asker, layout *cluster.Live, clock clock.Clock, deadline time.Duration) *Feed {
-	f := &Feed{cluster: asker, layout: layout, clock: clock, turns: newTurns()}
+	f := &Feed{cluster: asker, layout: layout, clock: clock}
 	f.head = newHead(f.poll, deadline/2, &f.background)
 	f.cache.fetch, f.cache.background = f.fetch, &f.background
 	return f
@@ -164,41 +167,60 @@ func (f *Feed) answer(r *rangeReader, client Client) {
 // There must be one. It returns nil if the cache cannot help, or if reserve finds no memory.
 func (f *Feed) render(c Command, after posting.Cursor, version resp.Version, reserve func(bytes int) bool) *rangeReader {
 	head := f.head.latest()
-	first, wanted, size := after.Number+1, min(after.Number+uint64(c.firstLimit()), head.Number), max(c.count, leastPage)
-	ahead := min(wanted+uint64(pagesAhead*size), head.Number)
-	if c.end != lastPossible && c.end.Compare(head) < 0 && c.firstLimit() < c.count { // the range ends here
-		ahead = wanted
-	}
-	patience := sharedPatience // for fetches alone, since a reader that has waited for its turn should not then give up
-	timeout := time.NewTimer(patience)
-	defer timeout.Stop()
-	r := &rangeReader{Command: c, version: version}
-	for full := false; !full && first <= head.Number; {
-		f.cache.cover(first, max(first, wanted), max(first, ahead), size)
-		began := time.Now()
-		timeout.Reset(patience)
-		spans, ok := f.cache.get(first, head.Number, timeout.C)
-		if patience -= time.Since(began); !ok {
-			return nil
+	return renderSpans(c, countUpTo(head, c, after), version, reserve, f.cached(c, after, head))
+}
+
+// countUpTo is about how many postings a command's reply will have.
+func countUpTo(head posting.Cursor, c Command, after posting.Cursor) int {
+	return int(min(after.Number+uint64(c.firstLimit()), head.Number) - after.Number)
+}
+
+// cached lists the postings from after to head, as the cache gets them. It ends with nil if the cache cannot help.
+func (f *Feed) cached(c Command, after, head posting.Cursor) iter.Seq[[]wire.PostingSpan] {
+	return func(yield func([]wire.PostingSpan) bool) {
+		first, wanted, size := after.Number+1, after.Number+uint64(countUpTo(head, c, after)), max(c.count, leastPage)
+		ahead := min(wanted+uint64(pagesAhead*size), head.Number)
+		if c.end != lastPossible && c.end.Compare(head) < 0 && c.firstLimit() < c.count { // the range ends here
+			ahead = wanted
 		}
-		if len(spans) == 0 {
-			continue
-		}
-		postings := int(wanted - after.Number)
-		var err error
-		f.turns.take(postings*renderedBytes, func() {
-			if r.text == nil { // only now, or those that wait for a turn would use up the memory
-				if ok = reserve(min(postings*renderedBytes, maxReplyBytes)); !ok {
-					return
-				}
-				r.reserve(postings)
+		timeout := time.NewTimer(sharedPatience)
+		defer timeout.Stop()
+		for first <= head.Number {
+			f.cache.cover(first, max(first, wanted), max(first, ahead), size)
+			spans, ok := f.cache.get(first, head.Number, timeout.C)
+			if !ok {
+				yield(nil)
+				return
 			}
-			full, err = r.addSpans(spans)
-		})
-		if !ok || err != nil {
+			if len(spans) == 0 {
+				continue
+			}
+			if !yield(spans) {
+				return
+			}
+			first = spans[len(spans)-1].Last + 1
+		}
+	}
+}
+
+// renderSpans makes a reply of about so many postings from what cached lists.
+func renderSpans(c Command, postings int, version resp.Version, reserve func(bytes int) bool, list iter.Seq[[]wire.PostingSpan]) *rangeReader {
+	r := &rangeReader{Command: c, version: version}
+	for spans := range list {
+		if spans == nil {
 			return nil
 		}
-		first = spans[len(spans)-1].Last + 1
+		if r.text == nil {
+			if !reserve(min(postings*renderedBytes, maxReplyBytes)) {
+				return nil
+			}
+			r.reserve(postings)
+		}
+		if full, err := r.addSpans(spans); err != nil {
+			return nil
+		} else if full {
+			break
+		}
 	}
 	return r
 }
@@ -250,11 +272,8 @@ func (f *Feed) follow(c Command, client Client) {
 		if !f.awaitPosting(seen, timeout, client) {
 			return
 		}
-		if shared && !f.anyDisputed() {
-			if r := f.render(c, c.start, client.Version(), client.Reserve); r != nil {
-				f.answer(r, client)
-				return
-			}
+		if shared && !f.anyDisputed() && f.answerInTurn(c, client) {
+			return
 		}
 	}
 }

@@ -161,11 +161,12 @@ type client struct {
 	replies     [][]byte
 	unsettled   bool
 	noMemory    bool
+	line        *Line
 	interrupted chan struct{}
 }
 
 func (r *rig) connect() *client {
-	return &client{rig: r, version: resp.Version2, interrupted: make(chan struct{})}
+	return &client{rig: r, version: resp.Version2, line: new(Line), interrupted: make(chan struct{})}
 }
 
 func (c *client) Forward(q *upstream.PostingQuery) {
@@ -184,6 +185,7 @@ func (c *client) Block(wait func(<-chan struct{})) bool {
 func (c *client) Answer(text []byte)    { c.replies = append(c.replies, text) }
 func (c *client) Version() resp.Version { return c.version }
 func (c *client) Reserve(int) bool      { return !c.noMemory }
+func (c *client) Line() *Line           { return c.line }
 func (c *client) Settle() bool          { return !c.unsettled }
 
 // run returns the reply to a command.

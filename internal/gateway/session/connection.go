@@ -9,6 +9,7 @@ import (
 
 	"holdout/internal/clock"
 	"holdout/internal/engine"
+	"holdout/internal/gateway/feed"
 	"holdout/internal/net/socket"
 	"holdout/internal/resp"
 )
@@ -38,6 +39,7 @@ type connection struct {
 	service   *Service
 	clock     clock.Clock
 	pipeline  Pipeline
+	feedLine  *feed.Line
 	resume    func() // serve, bound once
 	ended     func()
 
@@ -69,7 +71,7 @@ type connection struct {
 func (s *Service) Serve(conn Conn, ended func()) {
 	c := &connection{
 		socket: conn.Socket, input: socket.Reader(conn.Socket), service: s, clock: s.Config.Clock,
-		pipeline: conn.Pipeline, ended: ended, slice: firstSliceBytes, pauses: conn.Pauses,
+		pipeline: conn.Pipeline, feedLine: conn.FeedLine, ended: ended, slice: firstSliceBytes, pauses: conn.Pauses,
 	}
 	c.session = newSession(s, c, s.lastClient.Add(1), conn.Login, conn.HostMemory)
 	c.commands, c.resume = resp.NewReader(c, c.session.limits()), c.serve

@@ -38,6 +38,8 @@ type feedClient struct{ *session }
 
 func (s feedClient) Version() resp.Version { return s.version }
 
+func (s feedClient) Line() *feed.Line { return s.connection.feedLine }
+
 func (s feedClient) Reserve(bytes int) bool { return s.charge(s.transaction.memory() + bytes) }
 
 func (s feedClient) Answer(text []byte) {

@@ -64,8 +64,9 @@ type Conn struct {
 	Socket     net.Conn
 	Login      Login
 	Pipeline   Pipeline
-	HostMemory *Memory // of the client's host, at the connection's shard
-	Pauses     uint32  // that were over when it was accepted: see package pause
+	HostMemory *Memory    // of the client's host, at the connection's shard
+	FeedLine   *feed.Line // likewise
+	Pauses     uint32     // that were over when it was accepted: see package pause
 }
 
 // Memory counts the bytes of half-read commands, open MULTIs and WATCHes.
