@@ -39,7 +39,6 @@ func (p *pipeline) noteArrival(requests []session.Request) {
 		UnreadCame:   time.Duration(p.staging.unreadCame.Load()),
 		Idle:         p.requests.Len() == 0 && !requests[0].Resumed && requests[0].Came >= p.progressed,
 		Waiting:      p.next < p.requests.Tail || unread > muchUnread || p.patience.behind > 0 && now-last.Came > admission.LongWait,
-		Late:         p.requests.Len() > 0 && p.shard.now-p.requests.First().Came >= p.shard.deadline/4,
 		Unanswered:   p.unanswered + commands,
 		Unread:       unread / size,
 	}, now)

@@ -61,7 +61,6 @@ type run struct {
 	trickled  bool
 	outran    bool  // see Outruns
 	filled    int32 // its greatest depth within fillTime
-	timely    int32 // and before its commands were Late
 
 	// Input that comes while the reader waits for an answer has no date yet. It shows only in that more is unread than ever.
 	mostUnread           int           // in bytes
@@ -81,7 +80,6 @@ type Arrival struct {
 	UnreadCame   time.Duration // when the last of those came, or zero
 	Idle         bool          // its client had been sent all earlier replies before these commands came
 	Waiting      bool          // some of its commands cannot be sent off yet, or much of its input is unread
-	Late         bool          // its oldest command has used a quarter of its deadline
 }
 
 // Class is the connection's as things stand.
@@ -98,7 +96,7 @@ func (p *Profile) Class() Class {
 }
 
 // Outruns reports that the connection's backlog has gone on growing, as that of one batch or of a fixed window cannot.
-// That shows a client that keeps its pace even if it was behind from its start, long before that makes it Paced.
+// That shows a client that keeps its pace even if it was behind from its start, and so has no usual depth and is never Paced.
 func (p *Profile) Outruns() bool { return p.outran }
 
 // SentOneBatch reports that the connection's whole backlog came in one short burst. So far it keeps no pace, even if it is Paced.
@@ -129,14 +127,6 @@ func (p *Profile) Arrive(a Arrival, now time.Duration) {
 		p.filled = max(p.filled, int32(depth))
 	}
 	p.outran = p.outran || behind && p.trickled && depth > outgrowFactor*int(p.filled)
-	if !a.Late {
-		p.timely = max(p.timely, int32(depth))
-	}
-	// A client that was behind from its start has no usual depth, and may be a bulk load whose window opens slowly.
-	// So it is given one only if its backlog doubles again once it is late, and is thus on its way to the deadline.
-	if p.outran && !p.steady() && depth > 2*int(p.timely) {
-		p.samples, p.usual, p.steadyAt, p.sampleTo = 1, 1, 0, now
-	}
 	if p.retrying && behind && p.score >= retryingScore { // the next retries may lie unread behind its backlog
 		p.retryingUntil = now + memory
 	}
