@@ -561,3 +561,8 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [blocks-hide-a-backlog](bug-blocks-hide-a-backlog.md) | an idle cluster refused the payments in a long pipeline with blocking XREADs |
 | [woken-readers-delay-payments](bug-woken-readers-delay-payments.md) | readers that one payroll woke delayed another host's payments by seconds |
 | [unlisted-reads-are-stale](bug-unlisted-reads-are-stale.md) | after READONLY, GETEX, TOUCH, EXPIRETIME, PEXPIRETIME and an empty SETRANGE gave stale replies |
+| [id-window-waits-out-an-outage](bug-id-window-waits-out-an-outage.md) | in format 7, `CONFIG GET id_window` held up its connection for a whole `command_deadline` in an outage |
+| [slower-batch-is-still-refused](bug-slower-batch-is-still-refused.md) | an idle cluster refused a part of one batch that took over half a second to send; open for scans, beyond 2.8 s |
+| [thin-uplink-is-shared-unfairly](bug-thin-uplink-is-shared-unfairly.md) | open: on a full, thin uplink, reads do not make way for writes, and a modest host is refused as a flood begins |
+| [brief-burst-blocks-every-freeze](bug-brief-burst-blocks-every-freeze.md) | open: a failover just after a burst of resent payments can block every freeze and RELEASE until expiry is resumed |
+| [stalled-gateway-asks-only-the-leader](bug-stalled-gateway-asks-only-the-leader.md) | a gateway that had stalled ran a removed user's write, if only followers had the new file of users |

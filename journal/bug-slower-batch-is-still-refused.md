@@ -15,7 +15,7 @@ Each now spares a client that stopped sending before its first command reached t
 | the same | 4 s | 23 | 16 |
 | 500 WATCH groups | 0.6, 2, 5 and 8 s | 290, 270, 204 and 179 | 0 |
 
-A client that is still sending when a rule acts cannot be told from one that will never stop. So the batch of 4 s still loses scans, as the manual says, and the edge for scans is at about 2.8 s.
+A client that is still sending when a rule acts cannot be told from one that will never stop. So the batch of 4 s still loses scans, which is an open bug, and the edge for scans is at about 2.8 s.
 
 | option | why it lost |
 |---|---|
@@ -26,3 +26,4 @@ A client that is still sending when a rule acts cannot be told from one that wil
 **Cost.** A client that keeps a pace for a few seconds and then stops is slowed instead of refused. The 500 groups took 22 s. Payments beside steady DBSIZEs waited 3.4 s before and after, in runs of 6 and 15 s, and none failed. Each connection takes 24 more bytes.
 
 **Test.** `TestOneSlowBatchOnAUsedConnectionIsNotRefused` fails without the fix. It used to judge the client at the instant of its last piece, when neither rule acts and no silence can have shown. It now tries both rules when they act, on that batch and four other senders.
+`TestABatchThatIsSentWithinTheDeadlineLosesNoScan` shows the scans that are still lost, and is expected to fail.

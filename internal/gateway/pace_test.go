@@ -124,3 +124,58 @@ func keepPace(profile *admission.Profile, from, length time.Duration) {
 		profile.Arrive(admission.Arrival{Commands: 1, CommandBytes: 60, Came: now, Unanswered: 1 + sent, Idle: sent == 0, Waiting: true}, now)
 	}
 }
+
+// The batch takes 4 s to send, so its client has not yet fallen silent when its first scan is judged.
+func TestABatchThatIsSentWithinTheDeadlineLosesNoScan(t *testing.T) {
+	f := limitedFlood(t, 1, false)
+	s, came := f.dial(1), f.now
+	keepPace(&s.profile, came, f.deadline/3)
+	f.now = came + f.deadline/3
+	s.lastWrite = f.now
+	var seen error
+	if s.shedsObstacle(&request{Request: session.Request{Call: upstream.Call{Page: new(upstream.PageQuery)}, Came: came}}) {
+		seen = errors.New("the scan is refused")
+	}
+	known.Bug(t, "slower-batch-is-still-refused", "is refused", seen)
+}
+
+// The first host's burst has filled the window, so that the second has had no turn at all.
+func TestAModestHostIsNotRefusedWhenAnothersFloodBegins(t *testing.T) {
+	f := limitedFlood(t, 1, false)
+	q, came := f.writeQueue, f.now
+	for _, s := range f.dialMany(1, admission.ManyConnections) {
+		s.setWait(wait{queue: q, class: admission.Paced})
+	}
+	f.now += admission.Interval
+	q.controller.Tick(admission.Path{MovedAt: f.now}, f.now)
+	var seen error
+	if q.shed(f.dial(2).pipeline, &request{Request: session.Request{Call: upstream.Call{Command: increment, Write: true}, Came: came}}, admission.Paced) {
+		seen = errors.New("its only write is refused")
+	}
+	known.Bug(t, "thin-uplink-is-shared-unfairly", "is refused", seen)
+}
+
+// The link is so thin that even the least windows keep a queue in it.
+func TestReadsMakeWayForWritesOnAThinUplink(t *testing.T) {
+	f := limitedFlood(t, 1, false)
+	reads := new(modelPath)
+	f.readQueue.path = reads
+	queues := []*admissionQueue{f.writeQueue, f.readQueue}
+	for _, q := range queues {
+		f.dial(1).setWait(wait{queue: q, class: admission.Paced})
+	}
+	f.writes.commands, reads.commands = f.limits.leastWindow, f.limits.leastWindow
+	for _, latency := range []time.Duration{floodFloor, time.Second / 2} {
+		f.now += admission.Interval
+		for _, q := range queues {
+			q.window.Observe(f.limits.leastWindow, latency, f.now)
+			q.controller.Tick(admission.Path{MovedAt: f.now}, f.now)
+		}
+		f.tickWindows()
+	}
+	var seen error
+	if r, w := f.readQueue.window.Limit(), f.writeQueue.window.Limit(); 2*r > w {
+		seen = fmt.Errorf("reads keep a window of %d, and writes one of %d", r, w)
+	}
+	known.Bug(t, "thin-uplink-is-shared-unfairly", "reads keep a window", seen)
+}
