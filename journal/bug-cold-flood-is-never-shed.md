@@ -6,6 +6,15 @@
 
 **Cause.** A connection counts as paced only once it has outgrown its usual depth, and that is known only after 2 s without a backlog. Until then it counts as a bulk load.
 
-**Still open.** No fix was attempted, for lack of time. `Outruns` already notices such a client after about 3 s, and could make it paced. But a bulk load whose window opens slowly outruns too, and must never be refused. So that needs the overload runs, with such a load among them.
+**What failed.** Both attempts made a connection paced if it outran its first second's depth, and its backlog then doubled again after its oldest command had waited a quarter of the deadline.
+
+| commit | the wait that counted | result on the demo, one run each |
+|---|---|---|
+| "gateway: try to shed a cold flood once its late backlog doubles" | without the time for which the connection was held back | Seven kinds of patient load, four of them with windows that open slowly, had no refusal. But the flood was not shed either |
+| "gateway: try to shed a cold flood by its whole wait in the socket" | all of it | The flood was shed after 8.4 s, with no UNKNOWN. But a patient load had 17,890 of its 32,000 writes refused, and none without the change |
+
+That load had 16 connections, each fed 130 commands a second for 15 s, as `redis-cli --pipe` is by a slow producer. Until its sockets are full, it sends just what the flood sends.
+
+**Still open.** Any rule that sheds the one in that time refuses the other, so the gateway goes on treating both as bulk loads.
 
 **Test.** `TestAPipelineThatOverloadsFromItsStartIsShed` is expected to fail.
