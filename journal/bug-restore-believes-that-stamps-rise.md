@@ -10,6 +10,8 @@
 
 **What did not work.** Refusing whenever the stamps pass the time twice needs only names, but a jump of a day for one second would then cost a day of times. The first version allowed a leap a second of slack, and so refused the right times beside it. It also took a snapshot of a lost history that had the very index, which a storm's seed caught.
 
+**A restart with wrong clocks.** An independent model that tested the fix restarted the whole cluster with clocks a day ahead. The log's own time then leaps too, as in an outage, so a time within the leap gave the moment of the restart. Such a time is now refused if the stamps later fall back into the leap. Right times after the correction are refused too, with both positions, until the leap's end: the archive looks the same after a real outage and a wrong setback.
+
 **The other places of this kind.**
 
 | place | finding |

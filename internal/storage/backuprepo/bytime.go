@@ -22,6 +22,8 @@ type crossing struct {
 	last Stamp         // the position before it
 	next *engine.Times // of the entry after it, if that is in the archive
 	err  error         // why it cannot be restored
+	// revisited means that the stamps later fall back between the two. What looks like an outage may then be a restart with clocks that were ahead.
+	revisited bool
 }
 
 // A timeSearch goes through a repository in the order of positions, and collects the crossings of one time.
@@ -45,7 +47,7 @@ func (r *Repository) resolveTime(ctx context.Context, snapshots []Snapshot, t St
 	}
 	var shown, skipped []candidate
 	for _, x := range s.crossings {
-		c := candidate{err: x.err}
+		c := candidate{err: x.err, doubtful: x.revisited && x.last.Millis < t.Millis}
 		if x.err == nil {
 			c.point, c.err = r.pointAt(ctx, snapshots, x.last)
 		}
@@ -58,6 +60,9 @@ func (r *Repository) resolveTime(ctx context.Context, snapshots []Snapshot, t St
 	}
 	const choose = "To choose, give --until such an id, or a posting's cursor"
 	switch {
+	case len(shown) == 1 && shown[0].doubtful:
+		return nil, fmt.Errorf("%v seems to be in an outage, but the cluster's clocks were later set back into it, so they may have skipped that time. "+
+			"The newest moment in %s is %v, and the last before the outage is:%s\n%s", t, r, s.at, listCandidates(shown), choose)
 	case len(shown) == 1:
 		return shown[0].point, shown[0].err
 	case len(shown) > 1:
@@ -70,8 +75,9 @@ func (r *Repository) resolveTime(ctx context.Context, snapshots []Snapshot, t St
 
 // A candidate is the point before a crossing, or why there is none.
 type candidate struct {
-	point *Point
-	err   error
+	point    *Point
+	err      error
+	doubtful bool // see crossing.revisited
 }
 
 func listCandidates(candidates []candidate) string {
@@ -179,7 +185,15 @@ func (s *timeSearch) passes(to Stamp) bool {
 }
 
 func (s *timeSearch) moveTo(to Stamp) {
-	s.at, s.setBack = to, s.setBack || to.Millis < s.at.Millis-clockSlack.Milliseconds()
+	if to.Millis < s.at.Millis-clockSlack.Milliseconds() {
+		s.setBack = true
+		for i, x := range s.crossings {
+			if x.next != nil && x.last.Millis <= to.Millis && to.Millis < stampOf(0, 0, *x.next).Millis {
+				s.crossings[i].revisited = true
+			}
+		}
+	}
+	s.at = to
 }
 
 func (s *timeSearch) refuse(err error) { s.crossings = append(s.crossings, crossing{err: err}) }

@@ -110,3 +110,18 @@ func TestATimeOfANewHistoryDoesNotGiveTheEndOfALostOne(t *testing.T) {
 	first := kept.tick(0, 0, 0, 0)
 	kept.expectRefusal(kept.timeAt(first), "gap")
 }
+
+func TestARestartWithClocksAheadIsNotTakenForAnOutage(t *testing.T) {
+	w := newWorld(t)
+	w.tick(0)
+	id := w.snapshot(DraftOptions{}).ID
+	stopped, restarted := w.tick(0), w.now
+	w.now = w.now.Add(day) // nothing has run through the restart, so the log's own time leaps too
+	w.tick(0, 0, 0, 0)
+	corrected := w.tick(-day, -day)
+	w.expectRestore(w.timeAt(stopped), stopped)
+	for _, later := range []time.Duration{time.Second, time.Hour} {
+		w.expectRefusal(restarted.Add(later).Format(time.RFC3339Nano), "set back into", fmt.Sprint(id, "-", stopped, ","))
+	}
+	w.expectRefusal(w.timeAt(corrected), "several moments", fmt.Sprint(id, "-", corrected, ","))
+}
