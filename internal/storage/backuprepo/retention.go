@@ -40,14 +40,14 @@ func (r *Repository) chooseRetention(ctx context.Context, c Catalog, o PruneOpti
 		return retention{}, fmt.Errorf("%s has no snapshot that a leader vouched for, so nothing is pruned; `holdout backup` takes one", r)
 	}
 	k := retention{oldest: candidates[0], since: c.present(o.Now).Add(-o.Keep)}
-	if i := slices.IndexFunc(candidates, func(s Snapshot) bool { return s.Time().After(k.since) && !s.Time().After(o.Now) }); i >= 0 {
+	if i := slices.IndexFunc(candidates, func(s Snapshot) bool { return s.Time().After(k.since) }); i >= 0 {
 		candidates = candidates[:i]
 	}
 	// After old disks or a forced recovery, an entry can be newer than a snapshot at a later position.
-	firstWanted := slices.IndexFunc(c.Segments, func(s Segment) bool { return !s.Last.Time().Before(k.since) && !s.Last.Time().After(o.Now) })
+	firstWanted := slices.IndexFunc(c.Segments, func(s Segment) bool { return !s.Last.Time().Before(k.since) })
 	for _, s := range slices.Backward(candidates) {
 		wish := retention{oldest: s, since: k.since, sound: true}
-		if s.Time().After(k.since) || firstWanted >= 0 && c.Segments[firstWanted].Last.Compare(s.Stamp) < 0 {
+		if firstWanted >= 0 && c.Segments[firstWanted].Last.Compare(s.Stamp) < 0 {
 			continue
 		}
 		switch proved, err := r.replacesAllBefore(ctx, c, s); {
