@@ -468,6 +468,8 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [prune-skips-the-read-back](bug-prune-skips-the-read-back.md) | with one manifest missing and the next snapshot damaged, prune left nothing to restore |
 | [prune-believes-modification-times](bug-prune-believes-modification-times.md) | prune destroyed a missing snapshot of format 7 that was slow or had been copied |
 | [prune-deletes-snapshots-and-frees-nothing](bug-prune-deletes-snapshots-and-frees-nothing.md) | in format 7, prune deleted manifests, kept their data and reported success |
+| [prune-misses-a-snapshot-without-data](bug-prune-misses-a-snapshot-without-data.md) | open: prune destroys a missing snapshot of format 7 that has no data of its own |
+| [stamp-ahead-stops-prune](bug-stamp-ahead-stops-prune.md) | open: one stamp that is far ahead stops every prune at that place |
 | [prune-keeps-only-a-lost-history](bug-prune-keeps-only-a-lost-history.md) | after one empty listing, prune replaced sound snapshots with one of a lost history |
 | [unknown-region-goes-to-us-east-1](bug-unknown-region-goes-to-us-east-1.md) | requests for an unknown region of Amazon's went to us-east-1 |
 | [authority-switch-fails-a-backup](bug-authority-switch-fails-a-backup.md) | a change of the authority failed a running backup |

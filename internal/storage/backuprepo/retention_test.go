@@ -11,6 +11,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/format"
+	"holdout/internal/lab/known"
 	"holdout/internal/logpos"
 	"holdout/internal/storage/objstore"
 )
@@ -252,4 +253,48 @@ func TestAnOldLeaderlessSnapshotStaysIfNoOtherIsSound(t *testing.T) {
 	_, err := w.keyless(w.bucket).Prune(t.Context(), PruneOptions{Now: w.now})
 	expectError(t, err, name)
 	w.expectRestore(saved.ID, saved.Index)
+}
+
+// snapshotHourly archives an entry and takes a snapshot for each error of the clocks.
+func (w *world) snapshotHourly(clockErrors ...time.Duration) (snapshots []*Manifest) {
+	for _, ahead := range clockErrors {
+		w.now = w.now.Add(time.Hour)
+		w.tick(ahead)
+		snapshots = append(snapshots, w.snapshot(DraftOptions{}))
+	}
+	return snapshots
+}
+
+func TestPruneGoesPastAStampThatIsFarAhead(t *testing.T) {
+	for _, stamped := range []string{"nothing", "a segment", "a snapshot"} {
+		t.Run(stamped, func(t *testing.T) {
+			w := newWorld(t)
+			w.snapshotHourly(0)
+			switch stamped {
+			case "a segment":
+				w.tick(365 * day)
+			case "a snapshot":
+				w.SetClocks(365 * day)
+				w.run("SET k ahead")
+				w.snapshot(DraftOptions{})
+			}
+			later := w.snapshotHourly(0, 0, 0, 0)
+			var err error
+			if p := w.prune(PruneOptions{Now: w.now, Keep: 90 * time.Minute}); p.Oldest.ID != later[1].ID {
+				err = fmt.Errorf("it keeps all from position %d on, not from %d", p.Oldest.Index, later[1].Index)
+			}
+			if w.expectRestore(later[1].ID, later[1].Index); stamped == "nothing" {
+				must(t, err)
+			} else {
+				known.Bug(t, "stamp-ahead-stops-prune", "it keeps all from", err)
+			}
+		})
+	}
+}
+
+func TestAStampThatIsAheadDoesNotMakeItsSnapshotOld(t *testing.T) {
+	w := newWorld(t)
+	recent := w.snapshotHourly(0, 365*day, 365*day, -day, 0)[2]
+	w.prune(PruneOptions{Now: w.now, Keep: 150 * time.Minute})
+	w.expectRestore(recent.ID, recent.Index)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/lab/known"
 	"holdout/internal/lab/simtest"
 )
 
@@ -260,5 +261,40 @@ func TestAFailedBackupsDataGoesAtOnceFromAYoungRepositoryOfFormat8(t *testing.T)
 		if p := w.prune(PruneOptions{Now: time.Now(), Keep: 24 * time.Hour}); p.DataObjects != 1 || p.Unclaimed != 0 {
 			t.Errorf("it gives %+v", p)
 		}
+	})
+}
+
+// Release 1.2.0 lets an incremental backup go on beside a full one. If nothing has changed since its base, it writes only its manifest.
+func TestAMissingSnapshotOfFormat7WithNoDataOfItsOwnIsSpared(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		w := newWorld(t)
+		w.run("OPEN a 100")
+		w.run("SET k v")
+		w.snapshot(DraftOptions{})
+		slow := w.begin(DraftOptions{}, 0)
+		marker, err := w.bucket.Get(t.Context(), markerName(slow.ID))
+		must(t, err)
+		must(t, w.bucket.Delete(t.Context(), markerName(slow.ID)))
+		w.run()
+		w.snapshot(DraftOptions{Full: true})
+		w.dropReceipts()
+		neverTaken := w.bucket.Names("")
+
+		w.run()
+		must(t, w.bucket.Put(t.Context(), markerName(slow.ID), marker))
+		must(t, w.save(t.Context(), slow.repository, slow, w.Last().Moment, cluster.Partitions))
+		m, err := slow.Commit(t.Context(), w.Last().Moment, false)
+		must(t, err)
+		w.dropReceipts()
+		if !slices.Equal(neverTaken, slices.DeleteFunc(w.bucket.Names(""), func(name string) bool { return name == m.name() })) {
+			t.Fatal("the snapshot has left more than its manifest")
+		}
+		control := w.fork(t)
+		control.prune(PruneOptions{Now: time.Now()})
+		control.expectRestore(m.ID, m.Index)
+
+		w.pruneWithout(m, 0)
+		_, _, err = w.restore(m.ID)
+		known.Bug(t, "prune-misses-a-snapshot-without-data", errMissing.Error(), err)
 	})
 }
