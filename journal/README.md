@@ -568,3 +568,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [thin-uplink-is-shared-unfairly](bug-thin-uplink-is-shared-unfairly.md) | open: on a full, thin uplink, reads do not make way for writes, and a modest host is refused as a flood begins |
 | [brief-burst-blocks-every-freeze](bug-brief-burst-blocks-every-freeze.md) | open: a failover just after a burst of resent payments can block every freeze and RELEASE until expiry is resumed |
 | [stalled-gateway-asks-only-the-leader](bug-stalled-gateway-asks-only-the-leader.md) | a gateway that had stalled ran a removed user's write, if only followers had the new file of users |
+| [wrong-clocks-mislead-a-restore](bug-wrong-clocks-mislead-a-restore.md) | open: after clocks were behind until a restart, a restore to a time gives a later moment |
+| [reconcile-misses-a-shifted-row](bug-reconcile-misses-a-shifted-row.md) | open: reconcile passes a payment above the header whose cells are shifted |
+| [freeze-overtakes-a-funded-payroll](bug-freeze-overtakes-a-funded-payroll.md) | open: on a thin link, a freeze overtakes a large resent MULTI that has its money |
+| [damaged-old-manifest-stops-prune](bug-damaged-old-manifest-stops-prune.md) | in format 7, a damaged old manifest failed every prune with no word of a remedy |

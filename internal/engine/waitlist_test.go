@@ -301,3 +301,19 @@ func TestAHoldGetsItsOwnDeadlineBackAfterARetryWasDiscarded(t *testing.T) {
 	w.resumeAndSweep()
 	w.expect("BALANCE a", "[[90, 0]]")
 }
+
+func TestNoFreezeOvertakesAFundedCommandThatPassesTheBound(t *testing.T) {
+	w := newBankWithWaitingRent(t, format.Fourth)
+	w.expectCode("", "OPEN firm 100000")
+	w.x.Bound(100_000, "a link is thin")
+	w.execute(waitingPayroll(t, "firm"))
+	w.x.Bound(0, "")
+	writes := w.commit().Writes
+	w.execute(mustParse(t, "ALTER stop firm STATE FROZEN"))
+	var seen error
+	if frozen := w.commit().Writes > writes; frozen {
+		w.expectCode("", "ALTER thaw firm STATE OPEN", "TRANSFER all firm b 100000") // so the payroll has paid nothing
+		seen = errors.New("the freeze has overtaken the payroll")
+	}
+	known.Bug(t, "freeze-overtakes-a-funded-payroll", "has overtaken", seen)
+}

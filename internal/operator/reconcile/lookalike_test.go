@@ -56,3 +56,16 @@ func TestAnAmountThatIsSpelledLikeADateOrAReferenceIsSeen(t *testing.T) {
 		known.Bug(t, "reconcile-takes-an-amount-for-a-date", "passes as one payment", seen)
 	}
 }
+
+func TestEveryShiftedPaymentAboveTheHeaderIsSeen(t *testing.T) {
+	for _, text := range []string{
+		"z,Smith, Ann,,700\nid,name,ref,amount,note\na,Bob,,200\n",
+		"Smith, Ann,settlement,z,700\nname,type,id,amount\nBob,settlement,a,200\n",
+	} {
+		var seen error
+		if readAll(text, AmountStyle{Decimals: 2}) == "a=20000" {
+			seen = fmt.Errorf("%q passes as one payment of 200", text)
+		}
+		known.Bug(t, "reconcile-misses-a-shifted-row", "passes as one payment", seen)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"holdout/internal/lab/known"
 	"holdout/internal/logpos"
 )
 
@@ -124,4 +125,37 @@ func TestARestartWithClocksAheadIsNotTakenForAnOutage(t *testing.T) {
 		w.expectRefusal(restarted.Add(later).Format(time.RFC3339Nano), "set back into", fmt.Sprint(id, "-", stopped, ","))
 	}
 	w.expectRefusal(w.timeAt(corrected), "several moments", fmt.Sprint(id, "-", corrected, ","))
+}
+
+// correctedByARestart has an entry with right clocks, and then three with clocks a day behind.
+func correctedByARestart(t *testing.T) (w *world, right logpos.Index) {
+	w = newWorld(t)
+	w.tick(0)
+	w.snapshot(DraftOptions{})
+	right = w.tick(0)
+	w.tick(-day, -day, -day)
+	w.now = w.now.Add(day)
+	w.tick(-day, -day)
+	return w, right
+}
+
+func TestARestartThatCorrectsTheClocksIsNotTakenForAnOutage(t *testing.T) {
+	w, right := correctedByARestart(t)
+	var seen error
+	if p, _, err := w.restore(w.trueTimeAt(right + 1)); err == nil && p.At.Index > right+1 {
+		seen = fmt.Errorf("it restores a later moment, at position %d", p.At.Index)
+	}
+	known.Bug(t, "wrong-clocks-mislead-a-restore", "a later moment", seen)
+}
+
+func TestARightTimeHasNoRivalThatTheClocksNeverShowed(t *testing.T) {
+	w, right := correctedByARestart(t)
+	_, _, err := w.restore(w.timeAt(right))
+	known.Bug(t, "wrong-clocks-mislead-a-restore", "several moments", err)
+
+	w = newWorld(t)
+	w.tick(day)
+	w.snapshot(DraftOptions{})
+	_, _, err = w.restore(w.timeAt(w.tick(0, 0, 0) + 1))
+	known.Bug(t, "wrong-clocks-mislead-a-restore", "several moments", err)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"regexp"
 	"slices"
@@ -79,7 +80,9 @@ func (r *Repository) Prune(ctx context.Context, o PruneOptions) (Pruned, error) 
 	if doubt, err := r.mayMissASnapshot(ctx, kept, k); err != nil {
 		return Pruned{}, err
 	} else if doubt && !o.NoneMissing {
-		if unclaimed, deferred, err := r.findUnclaimed(ctx, catalog, dead); err != nil {
+		if unclaimed, deferred, err := r.findUnclaimed(ctx, catalog, dead); errors.Is(err, errDamaged) {
+			return Pruned{}, fmt.Errorf("nothing is pruned: %w. Its data cannot be told from a missing snapshot's. If it is older than --keep, and no snapshot is missing, give --none-missing", err)
+		} else if err != nil {
 			return Pruned{}, err
 		} else if deferred || len(unclaimed) > 0 {
 			return done.withheld(catalog, unclaimed, deferred), nil

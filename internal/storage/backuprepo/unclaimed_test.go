@@ -298,3 +298,16 @@ func TestAMissingSnapshotOfFormat7WithNoDataOfItsOwnIsSpared(t *testing.T) {
 		known.Bug(t, "prune-misses-a-snapshot-without-data", errMissing.Error(), err)
 	})
 }
+
+func TestAPruneSaysHowToGetPastADamagedOldManifestOfFormat7(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		w, snapshots := withoutReceipts(t)
+		must(t, w.bucket.Put(t.Context(), snapshots[0].name(), []byte("{")))
+		_, err := w.keyless(w.bucket).Prune(t.Context(), PruneOptions{Now: time.Now()})
+		expectError(t, err, snapshots[0].name(), "--none-missing")
+		if p := w.prune(PruneOptions{Now: time.Now(), NoneMissing: true}); p.Snapshots != 2 {
+			t.Errorf("with the operator's word, it gives %+v", p)
+		}
+		must(t, w.verify())
+	})
+}
