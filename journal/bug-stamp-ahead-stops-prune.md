@@ -6,7 +6,7 @@
 
 **Cause.** `chooseRetention` stops at the first snapshot or segment that is not older than `--keep`. All that follows stays until that stamp is old, so the repository can fill up.
 
-**What did not work.** We let it pass over stamps that are later than its own clock (the commit "Try to let prune pass over stamps that are in its future"). That freed the room. But if the clocks had been ahead and then behind, it took the snapshot that was behind for old, and deleted one within `--keep`. That a stamp is wrong does not show that its moment is old.
+**What did not work.** We let it pass over stamps that are later than its own clock (60a91b5e). That freed the room. But if the clocks had been ahead and then behind, it took the snapshot that was behind for old, and deleted one within `--keep`. That a stamp is wrong does not show that its moment is old.
 
 **Still open.** A fix seems possible. Manifests have the cluster's uptime, which no setting of a clock moves, so it could prove a snapshot's age. It compares only within one history, and so needs proof that no old disks or forced recovery lie between. That was not built.
 
