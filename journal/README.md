@@ -309,6 +309,7 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [damaged-long-value-stalls-the-start](bug-damaged-long-value-stalls-the-start.md) | Pebble searched a damaged block for a flipped bit, for a minute |
 | [return-at-the-peak](bug-return-at-the-peak.md) | a copy that grew while it waited, a source whose reads had no time left, and what a catch-up costs |
 | [sources-choose-different-sites](bug-sources-choose-different-sites.md) | two stores that each apply one rule, and come to different answers |
+| [scrub-names-a-store-without-a-copy](bug-scrub-names-a-store-without-a-copy.md) | a store that was only away was reported as repaired |
 | [backlog-looks-like-a-short-timeout](bug-backlog-looks-like-a-short-timeout.md) | a timeout of a second was read as a fifth of that, and one gateway refused its clients for minutes |
 | [windows-starve-a-gateway](bug-windows-starve-a-gateway.md) | windows that shared a leader swung, took a queue for the floor, and gave their share away |
 | [waiting-replies-eat-memory](bug-waiting-replies-eat-memory.md) | replies behind an unanswered command passed the limit on memory |

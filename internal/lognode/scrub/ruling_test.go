@@ -97,3 +97,19 @@ func TestANewCopyIsComparedWhileTheLoserIsAway(t *testing.T) {
 		t.Errorf("it would go on comparing %v", again)
 	}
 }
+
+// A store that is away is suspected too, since it may have kept a copy. This one turns out to have none.
+func TestAStoreWithoutACopyIsNotSaidToHaveBeenRepaired(t *testing.T) {
+	f := newStores("ash=a chi=a dal=b sea=_", 0)
+	f.rulings = map[cluster.Partition]cluster.Ruling{}
+	f.scrubber.examine(t.Context(), cluster.AllPartitions(), 0)
+	if got := fmt.Sprint(f.rulings[odd].Suspects); got != "[dal/store-2 sea/store-3]" {
+		t.Fatalf("the suspects are %s", got)
+	}
+	f.scripts["sea/store-3"] = "0"
+	f.scrubber.examine(t.Context(), cluster.AllPartitions(), 0)
+	status := f.scrubber.Status()
+	if status.Repaired != 1 || fmt.Sprint(status.Findings[0].Stores) != "[dal/store-2]" {
+		t.Errorf("it has repaired %d: %#v", status.Repaired, status.Findings)
+	}
+}

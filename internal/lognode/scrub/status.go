@@ -127,6 +127,9 @@ func (s *Scrubber) note(p cluster.Partition, v verdict, ruling cluster.Ruling) {
 	old, wasOpen := s.open[p]
 	if len(v.camps) <= 1 {
 		if wasOpen && len(v.camps) == 1 && !v.missesAny(old.Stores) && ruling.Equal(cluster.Ruling{}) {
+			if old.State == scrubapi.Repairing { // a store that was suspected while it was away may have had no copy
+				old.Stores = slices.DeleteFunc(slices.Clone(old.Stores), func(store cluster.Process) bool { return !slices.Contains(v.camps[0].stores, store) })
+			}
 			s.close(old)
 		}
 		return
