@@ -553,7 +553,6 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [emptied-log-strands-the-only-copy](bug-emptied-log-strands-the-only-copy.md) | a log that started over left behind stores that had the only copy |
 | [bulk-load-outruns-a-store](bug-bulk-load-outruns-a-store.md) | partly open: a bulk load ran at the pace of the fastest site, and cost slower ones their votes |
 | [id-window-waits-out-an-outage](bug-id-window-waits-out-an-outage.md) | in format 7, `CONFIG GET id_window` held up its connection for a whole `command_deadline` in an outage |
-| [slower-batch-is-still-refused](bug-slower-batch-is-still-refused.md) | open: an idle cluster can refuse a part of one batch that takes over half a second to send |
 | [freeze-overtakes-a-large-multi](bug-freeze-overtakes-a-large-multi.md) | on a thin link, a freeze overtook a large resent MULTI, which was then refused for good |
 | [discarded-entries-fill-the-waitlist](bug-discarded-entries-fill-the-waitlist.md) | on a thin link, retries of a large resent MULTI blocked every freeze and RELEASE |
 | [discarded-retry-keeps-a-hold-open](bug-discarded-retry-keeps-a-hold-open.md) | a retry in a discarded entry kept its holds open for a day |
@@ -564,11 +563,8 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [blocks-hide-a-backlog](bug-blocks-hide-a-backlog.md) | an idle cluster refused the payments in a long pipeline with blocking XREADs |
 | [woken-readers-delay-payments](bug-woken-readers-delay-payments.md) | readers that one payroll woke delayed another host's payments by seconds |
 | [unlisted-reads-are-stale](bug-unlisted-reads-are-stale.md) | after READONLY, GETEX, TOUCH, EXPIRETIME, PEXPIRETIME and an empty SETRANGE gave stale replies |
-| [id-window-waits-out-an-outage](bug-id-window-waits-out-an-outage.md) | in format 7, `CONFIG GET id_window` held up its connection for a whole `command_deadline` in an outage |
 | [slower-batch-is-still-refused](bug-slower-batch-is-still-refused.md) | an idle cluster refused a part of one batch that took over half a second to send; open for scans, beyond 2.8 s |
 | [thin-uplink-is-shared-unfairly](bug-thin-uplink-is-shared-unfairly.md) | open: on a full, thin uplink, reads do not make way for writes, and a modest host is refused as a flood begins |
-| [brief-burst-blocks-every-freeze](bug-brief-burst-blocks-every-freeze.md) | open: a failover just after a burst of resent payments can block every freeze and RELEASE until expiry is resumed |
-| [stalled-gateway-asks-only-the-leader](bug-stalled-gateway-asks-only-the-leader.md) | a gateway that had stalled ran a removed user's write, if only followers had the new file of users |
 | [wrong-clocks-mislead-a-restore](bug-wrong-clocks-mislead-a-restore.md) | open: after clocks were behind until a restart, a restore to a time gives a later moment |
 | [reconcile-misses-a-shifted-row](bug-reconcile-misses-a-shifted-row.md) | open: reconcile passes a payment above the header whose cells are shifted |
 | [freeze-overtakes-a-funded-payroll](bug-freeze-overtakes-a-funded-payroll.md) | open: on a thin link, a freeze overtakes a large resent MULTI that has its money |

@@ -773,3 +773,25 @@ At a3d43c6, again ten at a time and beside a run of CI, 78 held, one was broken,
 | 5,000 lasting ones | d139cf4 | four had ["can lose" too high](bug-can-lose-too-high.md). They are fixed, and pinned |
 | 600 mixed and 600 lasting ones | 0cac6de | none failed |
 | 30,000 seeds with old disks | 0cac6de | none failed; 14,328 ended in a refusal that the judge allows |
+
+## After release 1.2.0
+
+Four independent models judged a longer list, of 249 promises, on real processes and with their own loads and checkers. Three tested `0d9042a5`, and the fourth took what they had left, at `3fda08f0`.
+Many promises were checked only in part. A promise that held in these runs can still be broken by [a known issue](../docs/known-issues.md).
+
+| part | held | broken | not checked |
+|---|---|---|---|
+| the core and status | 63 | 2 | 1, the full size, at which `bench/peak` fails |
+| clients | 93 | 5 | 0 |
+| the operator's tools | 82 | 3 | 0 |
+
+None saw an acknowledged write lost or a wrong balance in a running cluster, also from five sites to one and back. Data and backups of all three releases opened whole, and rolling upgrades under load lost nothing.
+The broken promises concerned status after an interrupted recovery, stale reads after READONLY, fairness and refusals under overload, restores by time, and prunes in format 7. Each bug has its entry.
+
+We ran their checks again after most of the fixes.
+
+| checks | commit | result |
+|---|---|---|
+| the core's, with a new seed | `08f010f0` | all 44 passed |
+| the tools' | `08f010f0` | 345 passed, and one no longer reached its case |
+| the clients' | `f8667a07` | four failed, for [cold floods](bug-cold-flood-is-never-shed.md) and [a thin uplink](bug-thin-uplink-is-shared-unfairly.md) |
