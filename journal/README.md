@@ -569,3 +569,6 @@ One entry for each bug that was found after release 1.0.0: how it showed, its ca
 | [reconcile-misses-a-shifted-row](bug-reconcile-misses-a-shifted-row.md) | open: reconcile passes a payment above the header whose cells are shifted |
 | [freeze-overtakes-a-funded-payroll](bug-freeze-overtakes-a-funded-payroll.md) | open: on a thin link, a freeze overtakes a large resent MULTI that has its money |
 | [damaged-old-manifest-stops-prune](bug-damaged-old-manifest-stops-prune.md) | in format 7, a damaged old manifest failed every prune with no word of a remedy |
+| [thin-link-undoes-a-reprieve](bug-thin-link-undoes-a-reprieve.md) | open: on a thin link, a large waiting MULTI's holds do not stay open |
+| [waitlist-backlog-costs-a-seat](bug-waitlist-backlog-costs-a-seat.md) | open: one large waiting MULTI can cost a voter on a thin link its seat |
+| [prune-doubts-too-often](bug-prune-doubts-too-often.md) | open: prune frees nothing in more cases than the manual said |

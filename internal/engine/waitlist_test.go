@@ -317,3 +317,29 @@ func TestNoFreezeOvertakesAFundedCommandThatPassesTheBound(t *testing.T) {
 	}
 	known.Bug(t, "freeze-overtakes-a-funded-payroll", "has overtaken", seen)
 }
+
+func TestAHoldStaysOpenForAWaitingDrawThatPassesTheBound(t *testing.T) {
+	w := newBankWithFrozenPayee(t)
+	w.x.Bound(1, "a link is thin")
+	w.execute(mustParse(t, firstDraw))
+	w.x.Bound(0, "")
+	w.commit()
+	w.expectCode("", thawPayee)
+	w.resumeAndSweep()
+	var seen error
+	if reply := w.execute(mustParse(t, firstDraw)); reply.Kind == KindError {
+		seen = fmt.Errorf("the draw gets %s", reply.Text)
+	}
+	known.Bug(t, "thin-link-undoes-a-reprieve", "SETTLED", seen)
+}
+
+func TestTheWaitlistsBacklogKeepsToTheBound(t *testing.T) {
+	const most = 100_000
+	w := newBankWithAPayrollPastTheBound(t)
+	w.x.Bound(most, "a link is thin")
+	var seen error
+	if entry := w.commit(); len(entry.Append(nil)) > 2*most {
+		seen = errors.New("the next entry is far past the bound")
+	}
+	known.Bug(t, "waitlist-backlog-costs-a-seat", "past the bound", seen)
+}

@@ -311,3 +311,20 @@ func TestAPruneSaysHowToGetPastADamagedOldManifestOfFormat7(t *testing.T) {
 		must(t, w.verify())
 	})
 }
+
+func TestAFailedBackupsDataGoesFromARepositoryOfFormat8AfterALongerKeep(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		w := newWorld(t)
+		for range 2 {
+			w.advanceLater()
+			w.snapshot(DraftOptions{Full: true})
+		}
+		w.prune(PruneOptions{Now: time.Now()})
+		w.leaveFailedBackup()
+		var seen error
+		if p := w.prune(PruneOptions{Now: time.Now(), Keep: 35 * day}); p.Unclaimed > 0 {
+			seen = fmt.Errorf("it frees nothing: %+v", p)
+		}
+		known.Bug(t, "prune-doubts-too-often", "frees nothing", seen)
+	})
+}

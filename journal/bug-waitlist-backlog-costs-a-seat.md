@@ -1,0 +1,11 @@
+# One large waiting MULTI can cost a voter on a thin link its seat
+
+**Who found it.** An independent model testing the fixes to the waitlist.
+
+**How it showed.** After a restore, one MULTI of 8,000 payments waited, and the voter on a link of 1.1 Mbit/s was voted out.
+
+**Cause.** The records that did not fit their entry follow at 256 KiB an entry, whatever the link carries.
+
+**Still open.** No fix was attempted, for lack of time.
+
+**Test.** `TestTheWaitlistsBacklogKeepsToTheBound` is expected to fail.
