@@ -97,3 +97,5 @@ Opening first ran at 105,000 accounts a second, with most cores idle. That was n
 We suspected flushes and compactions of the slow tail of writes. But a probe that synced 4 KiB every 2 ms on the same disk, at peak with
 4 million accounts, saw a p99 of 2.7 ms and nothing over 12 ms, and no fetch took a store more than 8 ms in the steady state of another such run.
 The tail shrank when the leader's executor got cheaper. Why writes are slower while a site catches up is not known: it happens, less, when only its stores do.
+
+Index: on disk | a cache for reads, and compacting seldom

@@ -38,3 +38,5 @@ Two more findings came from reading:
 | the poller, hedges, and scripts across failovers | a secure demo built with the race detector, for 150 s. 17,085 connections cut TLS records at random, and ended by reset, half-close or QUIT. The leader's stores were paused 75 times, and its site killed three times | nothing in 147,879 replies: each went to its own client in order, each read of twelve accounts had the right total, and each of 29,520 scripts ran once |
 | hedged prefetches; the leader's outbox and the other changes in `voting` | reading only | nothing |
 | the active format | reading only | a weakness, which stays: any peer is believed. One new binary on an empty disk, with a cluster file edited by hand to a later format, would raise the whole cluster without `finish-upgrade`'s checks |
+
+Index: what the tests and readers found | random Lua against Redis, and attacks on the poller, the hedges and the active format

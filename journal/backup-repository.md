@@ -117,3 +117,5 @@ Each ceiling is computed from a cost that was measured above. They are the ceili
 - Every store of a restore downloads and decodes the whole log since the snapshot, and a restore that is interrupted begins again.
 - Snapshots and pruning need the operator's scheduler, except for [the snapshot after a gap](bug-no-snapshot-follows-a-gap.md).
 - If the whole repository goes back to an earlier state after the cluster is gone, nothing shows that. [The loss of the newest segments alone](bug-lost-newest-segments-go-unnoticed.md) is noticed.
+
+Index: on disk | incremental snapshots without the reading key, an archive of the log without a coordinator, and pruning without a lock

@@ -41,3 +41,5 @@ The demo on an 8-core virtual machine (AMD EPYC), with 20 million accounts and 3
 
 That is about 44 MiB/s from each store, and 42 into one. If those held, 3 TB on 16 stores would take a little over an hour each way.
 **Nothing near that size has been run**, nor with cold disks. What a backup costs clients is in [the scrub's table](scrub.md#pace).
+
+Index: on disk | one position on many stores, and a restore that bypasses the log

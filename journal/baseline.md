@@ -27,3 +27,5 @@ Every run passed its audit.
 - We expected the machine's cores to be the first limit at peak. Writes level off with a third of them idle.
 
 These runs are short and have a twentieth of the target's accounts, so compaction and cold reads have not had their say. They flatter the baseline.
+
+Index: speed, in the order of the work | the first whole system, measured before any tuning

@@ -70,3 +70,5 @@ The ceilings here are computed from the measured runs above, and from [those of 
 An export takes 5.1 µs of CPU for a posting, so two cores of its own would allow 390,000 a second. It reached 210,000 while it shared them with the cluster.
 A whole audit takes 10.6 µs for a posting, which would allow 190,000 a second, and it reached 76,000.
 No command that reads in one stream can pass the roughly 800,000 a second that one reader got on four cores. Even at that rate, 25 billion postings take almost nine hours.
+
+Index: running it, and changing it | exports, reconciliation and the audit: all balances at one instant without a snapshot

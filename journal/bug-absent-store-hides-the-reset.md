@@ -11,3 +11,5 @@
 **Test.** `TestAReaderThatIsFarBehindDoesNotHideAReset`.
 
 **Cost.** None. A log that an earlier release has left in this state still gives the false alarm, and never a wrong entry.
+
+Index: availability | a log that started over without its store claimed entries that it never had

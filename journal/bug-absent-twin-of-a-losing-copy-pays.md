@@ -12,3 +12,5 @@ We thought of sparing a copy that had agreed with the majority earlier. But it m
 **Cost.** While a site is down, a finding stays `repairing`. If that site's copy is the only one in service before it has been compared, the partition is refused until another returns or an operator trusts it.
 
 **Test.** `TestRulingsOutlastLeadersAndAbsences` has a new case, and fails without the fix. Five of its other cases had an absent copy that went unsuspected, and now demand that it is suspected.
+
+Index: the operator's commands | a copy of an outvoted copy was away at the decision, and later paid a wrong balance

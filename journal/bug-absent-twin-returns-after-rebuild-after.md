@@ -27,3 +27,5 @@ We could have suspected every store, as `--trust` does, which needs no format. B
 **Cost.** A finding stays `repairing` until every store that lacks the partition has deleted its previous database, or [left it to an operator](bug-kept-previous-database-holds-up-a-repair.md). A site that deletes such checkpoints cannot be recovered from its stores until its absent store is back. Each report looks at the labels of the checkpoints, in memory.
 
 **Tests.** `TestADecisionBarsAWrongCopyThatALiveStoreKeepsOnlyInACheckpoint` fails without the fix. `TestAStoreThatNobodySuspectsReportsWhatItsPreviousDatabaseHas` covers the other kind of remnant.
+
+Index: the operator's commands | a decision overlooked an absent store whose partitions had been moved, and it later paid a wrong balance

@@ -18,3 +18,5 @@
 |---|---|
 | `reconcile` with ids in base 64 | It takes a file's ids as they are, and only its report encodes them. An id that is not UTF-8 is therefore reported as extra, and is never matched wrongly: see `TestAnIDInBase64IsNotTakenForAnother`. Decoding would misread a processor's id that begins with `base64:`, so it would need a new option |
 | `reconcile` with a refund of a payment from before an upgrade | The ledger refuses such a REFUND with NOORIGINAL, which the tests in `lab/upgrades` check. The money goes back by a plain transfer. With `--account` that matches a negative amount, as in `TestAFileOfChargebacksAgrees`. Without, it is reported as different |
+
+Index: availability | an export of balances could have an account twice; two leads on `reconcile` that were no bugs

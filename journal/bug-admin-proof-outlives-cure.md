@@ -19,3 +19,5 @@ has not been replaced by this release. `holdout authority add` marks the authori
 An independent review rolled a cluster of three sites with TLS from 1.0.0 to this release, back and forward again, under load. Each release's `safe-to-stop` paced a part of it.
 Halfway and at the end of the first two rolls it ran `status`, `cert status`, `layout`, `backup` and `scrub` of both releases, and all worked. It then raised the format and replaced the authority.
 After each of those the new commands worked and the old were denied, as intended. All 7,195 increments were acknowledged, in order, and counted once. It found no hole.
+
+Index: security | an overheard login that a new authority did not void

@@ -11,3 +11,5 @@ That guess was wrong both ways: it barred sound databases, and let the losing on
 For the same reason, a store in service offers peers every partition of `previous` that is not withheld. It costs nothing.
 
 **Test.** `TestARecoveryGoesOnFromPreviousDatabases` now has such a ruling, and fails without the fix.
+
+Index: the last copy | a recovery refused a sound database because another site had a wrong copy

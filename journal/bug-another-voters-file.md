@@ -24,3 +24,5 @@ A file that 1.1.0 wrote has only a host number, which tells it from a neighbour'
 The folder is then exactly what a healthy one could be. A segment whose header is damaged has lost its stamp too.
 
 The tests are `TestAnotherLogsSegmentIsDamage`, `TestSegmentsThatWereWrittenDuringARollbackAreBelieved`, `TestAnotherWitnesssStateIsRefused` and `TestAWitnessKeepsItsStateThroughARollbackAndARaiseThatItMissed`.
+
+Index: the last copy | another log's segment, or another witness's state, was believed

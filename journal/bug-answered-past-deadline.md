@@ -17,3 +17,5 @@
 An independent review found that **the fix refused a bulk load.** A SCAN in the load made the commands behind it count all their time in the socket, also that for which the load had been held back before the SCAN.
 A command now never counts as older than the one before it. `TestAWaitInABulkLoadDoesNotCountTheTimeForWhichItWasHeldBack` shows it, with TLS and without.
 On the demo, 30,000 scripts with a SCAN among them then took 16 s, and none was refused. A pipeline whose own waits add up to the deadline, as of thousands of WATCHes, is refused from there on.
+
+Index: replies | a payment was answered, and made, after its deadline

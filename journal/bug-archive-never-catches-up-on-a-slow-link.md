@@ -15,3 +15,5 @@ That alone is not enough. A site that lacks the next entry leaves a gap once the
 **Test.** `TestTheArchiveAdvancesOnAThinLink`.
 
 **Cost.** One more segment after each outage.
+
+Index: backups | after an outage, a slow link never carried a whole segment in time

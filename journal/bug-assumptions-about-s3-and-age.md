@@ -18,3 +18,5 @@ The race detector found a ninth in `TestAnAnswerThatIsNotS3sOrMayPassIsAnOutage`
 The library also [sends requests for a region that it does not know to us-east-1](bug-unknown-region-goes-to-us-east-1.md).
 
 **Cost.** A proxy's lasting refusal is now reported only after the retries.
+
+Index: backups | nine things that the code assumed wrongly of minio-go, S3 and age

@@ -12,3 +12,5 @@ Beginning anew could hide a fault among the lapsed postings that were already ch
 **The test** is `TestAnAuditOutlivesItsNextPostingsAndForgetsNoFault`.
 
 **The cost.** The pages before the lapse are read in vain. They are few, since a reader that is faster than the lapsing is overtaken only near its start.
+
+Index: availability | an audit failed if its next page lapsed while it ran

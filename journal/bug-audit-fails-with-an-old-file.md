@@ -11,3 +11,5 @@
 **Test.** `TestGatewaysThatReplacedTheKnownOnesAreFound`.
 
 **Cost.** None while a known gateway answers. A user who may not read the layout, or cannot reach a log, still needs a current file.
+
+Index: availability | an audit failed with an old cluster file

@@ -11,3 +11,5 @@
 **Test.** `TestASearchThatFoundNoGatewayIsRepeated`.
 
 **Cost.** None while a known gateway answers.
+
+Index: availability | an audit with an old file looked for gateways only once

@@ -13,3 +13,5 @@
 **Cost.** The work directory has one more record for each hold.
 
 **What it cannot see.** No command lists the open holds, so the audit finds a wrong one only once it is drawn on. Until then a backup, or the leader's own comparison of accounts and holds, finds it. A hold whose first posting has lapsed is not followed. A POST's postings do not say whether it ended its hold, so it is checked only for taking too much.
+
+Index: availability | an audit passed a hold that paid out of another

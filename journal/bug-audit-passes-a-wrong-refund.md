@@ -21,3 +21,5 @@ The first version also recorded the payments that are made during the replay. An
 | A debit respected the floor and the state | FORCE passes both, and a posting does not say whether it was forced |
 | An id paid only once | A forgotten id may rightly pay again, and the feed does not say what `id_retention` was at the time |
 | A refund whose original has no postings in the feed | They may have lapsed since |
+
+Index: old disks | an audit took refunds, payees, floors and states on trust; what it still cannot check

@@ -9,3 +9,5 @@
 **Why it is open.** The two clusters give the same replies, so no change to the audit alone can fix this. Failing both would fail every upgraded cluster until its first posting has lapsed. A fix takes a new field in each entry, which says that the cluster began with a ledger, and a place for it in `XINFO BOUNDS`. That has not been tried.
 
 **Test.** `TestAnAuditOfAWholeFeedFailsForAnAccountThatWasNeverOpened` is expected to fail.
+
+Index: availability | such an account looks like one from before an upgrade

@@ -15,3 +15,5 @@ A demo's own traffic still sends the secret that the demo made, since it must wo
 **Test.** `TestEveryDoor`, in "overheard logins". It also replays what was heard at the real gateway.
 
 **Cost.** With keys, these commands need upgraded gateways, and no proxy on the way may end TLS. Each of their connections costs a signature and its check.
+
+Index: availability | `audit`, `export`, `reconcile` and `bench` logged in as applications do

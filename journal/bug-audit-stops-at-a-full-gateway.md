@@ -11,3 +11,5 @@
 **Test.** `TestAFullGatewayIsPassedOver`.
 
 **Cost.** If all gateways are full, the command fails only after a minute.
+
+Index: availability | an audit failed at a full gateway, beside an empty one

@@ -11,3 +11,5 @@
 **Test.** `TestAPageIsReadAgainIfAnAccountWasGivenUp`.
 
 **Cost.** None.
+
+Index: availability | an audit failed at an account that a forced recovery had given up

@@ -13,3 +13,5 @@
 **Cost.** One small file is read for each request.
 
 **What we left.** An export, an audit or a reconciliation keeps its connection, so a switch alone does not disturb it. If it must connect again, it fails after a minute, and goes on from its checkpoint when it is run again.
+
+Index: availability | a change of the authority failed a running backup

@@ -18,3 +18,5 @@ and a snapshot outgrows the largest frame after some 13 million. Only a cluster 
 ## The attempt to break it
 
 An independent review read where a lineage is written, sent and read back, and found no limit but the frame's, above. Only a segment's first record and a snapshot carry all of it. It ran no new case.
+
+Index: old disks | a host that had missed thousands of elections could not rejoin by itself

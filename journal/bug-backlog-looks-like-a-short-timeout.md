@@ -18,3 +18,5 @@ So it refused commands, and each refusal prolongs what the gateway believes of t
 The gateway's table of payments takes 2 MiB more.
 
 **Not changed.** We considered ending the haste of a window that stays at its least. On a thin link that window may itself be the cause of the queue, so its clients would time out again.
+
+Index: replies | a timeout of a second was read as a fifth of that, and one gateway refused its clients for minutes

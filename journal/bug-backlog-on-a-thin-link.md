@@ -47,3 +47,5 @@ These went wrong on the way, and are handled in that commit:
 It would not help where no panel can outvote the thin voter, or before format 8.
 
 **Test.** `TestWritesResumeWhenTheLeaderDiesJustAfterALinkThins` is expected to fail. Its control, with a link that carries the load, must pass.
+
+Index: availability | small writes stop if the leader dies just after a link thins; open

@@ -11,3 +11,5 @@
 **Test.** `TestTheBackupFromBeforeAnUpgradeIsAWayBack` runs the manual's command, and restores the result with releases 1.1.0 and 1.2.0.
 
 **Cost.** A cluster that is still in format 6 cannot take an encrypted one-off backup.
+
+Index: backups | release 1.1.0 could not read the backup that was taken before its upgrade

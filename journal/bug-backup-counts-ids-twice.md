@@ -12,3 +12,5 @@
 
 An independent review read it. No id can be left out that is not in the file already: the fingerprint is 128 bits of SHA-256 over the key's length, the key and the value, and the set is new for each file and each attempt.
 The printed count could still be false, for a large partition or a backup by release 1.0.0. Above 1,048,576 ids in all, or before format 6, the command now says "at most" (`TestABackupsCountOfIDsIsCalledABoundUnlessItIsExact`).
+
+Index: the operator's commands | a backup after a move counted settled ids twice

@@ -17,3 +17,5 @@ More attempts alone would have cured the plain backup, but each stale site costs
 ## A backup to a URL
 
 `holdout backup s3://bucket/monday` made a local folder named `s3:`, and called the backup complete. The two functions through which every backup's path passes, `backup.Take` and `backupfile.Open`, now refuse a path that begins with a URL's scheme. `TestAURLIsNotTakenForAFolder` covers both.
+
+Index: the operator's commands | beside two stale sites a backup failed or was stale, and a URL was taken for a folder

@@ -19,3 +19,5 @@ An archiver compares the newest snapshot's term and mark with its own log before
 **Cost.** A backup makes two more short listings. A leaderless backup is not checked, since no leader can be asked, but no log is ever applied to one.
 
 **Tests.** `TestTheLogOfAClusterThatWasFormattedAgainDoesNotExtendAnOldSnapshot` and `TestNoSnapshotIsAddedBeforeTheEndOfAnotherLogsArchive`. Both failed before the fix.
+
+Index: availability | after a cluster was formatted again, moments were called restorable that were not

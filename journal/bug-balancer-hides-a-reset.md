@@ -26,3 +26,5 @@ Two changes to the gateway were weighed and not built. It could send an error be
 **What is still open.** HAProxy still hides the reset, so a client that follows the old advice behind it can run a command without an id twice. The money commands have ids, and are not affected. No change to the gateway can cure this, because a killed process sends nothing: a kill just before the command left and one just after look the same to the client.
 
 **The test.** `TestHAProxyPassesOnAReset` is expected to fail.
+
+Index: availability | behind HAProxy, a killed gateway looks like an orderly close (open)

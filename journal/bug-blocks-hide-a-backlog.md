@@ -12,3 +12,5 @@ So a patient client never had 16 late commands in a row, which restarts deadline
 **Cost.** One more branch for each request.
 
 **Test.** `TestTheEndOfABlockIsNotTakenForANewCommand` fails without the fix.
+
+Index: availability | an idle cluster refused the payments in a long pipeline with blocking XREADs

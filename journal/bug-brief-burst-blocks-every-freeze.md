@@ -30,3 +30,5 @@ Commit 0a2d9d10 refused a command whose records the links could not carry. That 
 
 Such a command now keeps its place, and the records that do not fit follow at 256 KiB an entry. A leader that takes over before the last of those still holds back all that could overtake.
 One small record for a whole MULTI would narrow that, but not for one with thousands of accounts. `TestAFailoverJustAfterABurstOnAThinLinkHoldsBackNoUnrelatedFreeze` is expected to fail.
+
+Index: availability | partly open: a failover just after a burst of resent payments blocked every freeze and RELEASE until expiry was resumed

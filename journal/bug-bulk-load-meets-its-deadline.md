@@ -36,3 +36,5 @@ We chose late, as that release already did for a command that waits in the socke
 
 **The lead that 5,418 pipelined requests took over 11 s under faults.** The lead names no plan or seed. An independent model's load, with pipelines of up to 2,600 commands, ran again for 75 s under kills, pauses, cuts and handovers, and its checker passed all 67,708 commands.
 Forty took over 11 s, and at most 11.5 s. All were served, and all were in one pipeline of 2,511 whose replies never paused for over 0.9 s. No command in a pipeline of up to 16 took over 1.7 s. So what repeats is that exception.
+
+Index: availability | a gateway read more of a bulk load than a slow link carries in 10 s

@@ -38,3 +38,5 @@ Starting the servers at a low priority would need no privilege. We did not choos
 Only root may raise a priority, unless `RLIMIT_NICE` allows it. Another user's demo behaves as before on saturated cores. Real clusters have no simulator.
 
 The second row shows that starvation alone can still lower "can lose" for a moment. It errs on the safe side, and we left it.
+
+Index: availability | why status blamed the links on saturated cores, and why it was right

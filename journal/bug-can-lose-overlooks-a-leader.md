@@ -13,3 +13,5 @@
 **Test.** `TestCanLoseAllowsForALeaderThatAThinLinkElects` fails without the fix. The figure there is now 2.
 
 **Cost.** In 300 other seeds with lasting faults, the figure fell by one in 3. No voting rule changes.
+
+Index: availability | "can lose" left out a leader that only a thin link could elect

@@ -83,3 +83,5 @@ On a machine so busy that probes come 300 ms late, it is too low with and withou
 A fifth review only read that fix. It bears on no answer. Lost probes leave the same gap as a pause, so a stall that also loses 0.6 s of them counts as one resend, beside that loss.
 
 **Not a bug: the first half second.** "Can lose" counts a dead site until the leader notices its silence. Until then nothing tells it from a live site whose answer is on its way, so the delay could be shortened but never removed. The promise of release 1.2.0 already excepts that half second.
+
+Index: availability | "can lose" counted on a link that lost packets, or carried only some requests

@@ -13,3 +13,5 @@ So such a client gets more of the executor's time than its share. No answer is w
 The gateway sends it again at the true price. From then on that connection pays 512 bytes more for each such command at once, so only its first takes a second round trip.
 
 **Not chosen.** A fixed surcharge of about 250 bytes would meet the limit, but every ordinary capture would pay it, and scripts that fit their budget might not. Allocating less cannot meet it: the record and the posting alone take 4.2 of the 4.5 KB that are allowed.
+
+Index: commands and scripts | captures between long names allocated more than they were charged

@@ -30,3 +30,5 @@ The manual says that such a command is refused. The gateway now notes when its t
 So a script under TLS that arrives just then is refused, and may try again. Without TLS nothing changes, since the kernel dates the command.
 
 `TestAClientUnderTLSIsAScriptOnlyIfItIsKnownToHaveClosedAtOnce` has both cases in virtual time, and `TestAClientThatGivesUpAsAFreezeEndsIsNotTakenForAScript` has the second on real sockets. Each failed with its fix taken out.
+
+Index: replies | a payment ran after its client had given up

@@ -27,3 +27,5 @@ An export reads the floor with `XINFO BOUNDS`, and no longer reads a clock. It s
 
 **Tests.** `TestNoPostingIsMadeInAPeriodThatAnIdleClusterHasLeftBehind` sets the clocks back by up to two days, with and without a new leader. The two tests beside it cover clocks that are ahead, and an outage.
 We also exported a period of an idle demo, set all its clocks back by an hour, and made a payment. Its posting lay behind the period, and a second export had the same rows.
+
+Index: availability | clocks that are set back could add postings to a period that an idle cluster had exported

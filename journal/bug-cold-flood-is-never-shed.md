@@ -18,3 +18,5 @@ That load had 16 connections, each fed 130 commands a second for 15 s, as `redis
 **Still open.** Any rule that sheds the one in that time refuses the other, so the gateway goes on treating both as bulk loads.
 
 **Test.** `TestAPipelineThatOverloadsFromItsStartIsShed` is expected to fail.
+
+Index: availability | pipelines that overload a gateway from their first second are never shed

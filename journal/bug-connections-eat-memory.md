@@ -47,3 +47,5 @@ A second run of 170 s had 900 that did not read, mostly of larger replies. That 
 The kernel had up to 2.6 GiB more in the buffers of all the machine's sockets. Linux limits those by the machine's memory (`tcp_mem`), and this one had 125 GiB. No machine of 4 GiB was tried.
 
 A third review read the change to three quarters, and found no hole: the total is checked by itself at each accept, and a limit on open files keeps its third in reserve.
+
+Index: replies | what each connection kept, and garbage, took a gateway to 4.6 GiB

@@ -12,3 +12,5 @@ Quoting does not help, because for such a reader the quote stands in the middle 
 **The test** is `TestNoSeparatorLaysBareAFormula`.
 
 **The cost.** A harmless memo such as `tea; -10%` is not legible in the CSV file. Parquet and JSON lines are unchanged.
+
+Index: availability | a memo became a formula in a spreadsheet that splits at semicolons

@@ -23,3 +23,5 @@ The same held for a cursor from before the oldest snapshot. An operator who want
 We ran mixed commands against SeaweedFS, from five sites down to one, with an outage of the object store, a new store, a killed backup and a prune beside a backup.
 Three restores equalled dumps that clients had read at those moments. Four more, at random times and cursors, agreed with the feed and with the clients' record of their transfers.
 Restores also equalled the dumps across `finish-upgrade`, and for a backup of a restored cluster. Every missing, cut, altered or swapped object that a restore needed failed it.
+
+Index: the operator's commands | a cursor in a gap restored the next snapshot; and smaller faults in key files and the runbook

@@ -13,3 +13,5 @@
 **Cost.** A prune lists and reads the records.
 
 **Left as it is.** Unreleased builds wrote format 8 without any record, and their repositories fail `verify` in the same way. They cannot be told from one that has lost its records. No release wrote such a repository, and `--until` restores it.
+
+Index: availability | a damaged record of the archive's end failed every verification

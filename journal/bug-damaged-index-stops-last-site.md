@@ -13,3 +13,5 @@
 ## The attempt to break it
 
 An independent review read the repair and its changed test, and found no hole.
+
+Index: the last copy | damage to what can be made again stopped the last site

@@ -11,3 +11,5 @@ This relies on Pebble reading a local table one block at a time. Its source read
 **Cost.** A long block that is read from the disk is summed twice. At the speed of the search above, that is about 0.1 ms for each MB. Accounts and holds are in short blocks.
 
 **Tests.** `TestADamagedBlockIsSummedOnlyOnce` was an expected failure, and now covers Pebble's own reads too. `TestSoundLongBlocksAreRead` would notice a change in how Pebble reads or sums.
+
+Index: replies | Pebble searched a damaged block for a flipped bit, for a minute

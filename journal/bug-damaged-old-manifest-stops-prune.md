@@ -9,3 +9,5 @@
 **Fix.** The refusal stays, as a cost of that fix, because the data of an unreadable manifest cannot be told from a missing snapshot's. The error now says so, and names `--none-missing`.
 
 **Test.** `TestAPruneSaysHowToGetPastADamagedOldManifestOfFormat7`.
+
+Index: availability | in format 7, a damaged old manifest failed every prune with no word of a remedy

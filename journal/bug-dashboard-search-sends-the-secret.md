@@ -11,3 +11,5 @@
 **Cost.** During an upgrade with keys, the search on an upgraded process works only once the gateways are upgraded too.
 
 **Test.** `TestTheSearchSendsNoSecretToTheGateway`.
+
+Index: availability | the dashboard's search passed the viewer's secret on to a gateway

@@ -13,3 +13,5 @@
 ## The attempt to break it
 
 An independent review read the sample's bounds, and pipelined DBSIZE on 1,000 connections, which kept the gateway under 210 MiB. It ran no new case of deletions.
+
+Index: commands and scripts | tombstones filled the sample

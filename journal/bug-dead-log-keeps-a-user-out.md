@@ -30,3 +30,5 @@ Copying the file to the log cured it within 5 s. With this release's command the
 **It is no bug.** The gateway has a file without a serial, and a log shows one with a serial that lacks the user. It sees exactly that if it has missed the first removal after an upgrade, and then it must refuse.
 A list of removed users in the file would tell those two apart, but would admit a user whom the earlier release had removed. It was not built.
 The refusal takes both a log that has missed the file and the earlier release's command, which the manual has the operator replace before an upgrade.
+
+Index: availability | a dead log's file of users outlived the return to an older one

@@ -9,3 +9,5 @@
 ## The attempt to break it
 
 An independent review read it. Both branches drop the site, so no decision changes.
+
+Index: availability | the history called a dead site too slow

@@ -22,3 +22,5 @@ Either half alone would have made something worse. With only the wait, a slow or
 
 **The cost.** A witness takes half a second longer to stop. If every entry point is killed or cut off, and the top-ranked of two sites restarts over 10 s later, it needs `holdout vouch`, as it always did when a gateway had stayed up.
 A last witness that was stopped on purpose still keeps its seat until a gateway returns.
+
+Index: availability | the death of the last entry point was taken for an orderly shutdown

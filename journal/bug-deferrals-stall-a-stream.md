@@ -13,3 +13,5 @@ With [parking](parking.md), answered commands leave the window, but the gateway 
 **Our wrong guess** was that confirmed stops were being kept for the parked command's sake. We wrote a fix and a test for that, and both passed. But the test's batches confirmed more than a real gateway can.
 
 **Not chosen.** The gateway could count unconfirmed deferrals against its window. Then one slow store would again hold up every connection of the stream.
+
+Index: availability | over 65,536 deferrals behind a parked batch stalled a stream for good

@@ -9,3 +9,5 @@
 **Test.** `TestADemoWaitsForTheProcessesOfTheLastOneToEnd` holds one folder for 2 s, and fails without the fix.
 
 **Cost.** None, unless a folder stays in use: that is then reported 10 s later.
+
+Index: availability | a demo that was started just after a kill came up without some processes

@@ -16,3 +16,5 @@ For room, a sound store that is out of service counts as a successor if it is st
 **The tests** are `TestACatchUpByDifferenceKeepsThePreviousDatabase` and `TestAWholeCopyTakesTheRoomOfThePreviousDatabaseOnlyWhenItMustAndMay`. Both fail without the fix.
 
 **The cost.** A whole copy on a tight disk now fills it as far as the reserve, and pauses there while the store asks its peers.
+
+Index: availability | a catch-up deleted an old database that there was room for

@@ -9,3 +9,5 @@
 **Fix.** A discarded entry also puts the count back as it was at the last entry. That is safe even if the entry had filled the waitlist, since none of its commands was answered. It costs nothing.
 
 **Tests.** `TestDiscardedEntriesDoNotFillTheWaitlist` fails without the fix. `TestADiscardedEntryLeavesAnIncompleteWaitlistSo` checks that a new leader does not forget that it lacks records.
+
+Index: availability | on a thin link, retries of a large resent MULTI blocked every freeze and RELEASE

@@ -9,3 +9,5 @@
 **Fix.** A renewal replaces the reprieve with a copy, so the discard puts the old one back. That costs one small allocation a renewal.
 
 **Test.** `TestAHoldGetsItsOwnDeadlineBackAfterARetryWasDiscarded` fails without the fix.
+
+Index: availability | a retry in a discarded entry kept its holds open for a day

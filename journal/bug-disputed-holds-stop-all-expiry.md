@@ -29,3 +29,5 @@ Neither was built.
 
 `TestHoldsThatADisputeKeepsOpenHideNoOthers` fails without the fix. It also checks that the second search reads little, and that the holds are named once the dispute has ended.
 During a dispute, a store reads the record of each hold that is due, where it otherwise only samples a large backlog. So a mass expiry of cold holds is slower then. Without a dispute nothing changes.
+
+Index: the operator's commands | overdue holds of a disputed account stopped the expiry of all others

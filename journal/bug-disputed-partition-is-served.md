@@ -70,3 +70,5 @@ But it would have to prove that they were refused throughout the entries that it
 
 `TestADisputedPartitionIsRefusedUntilAnOperatorChooses` runs real processes under load, with a forged copy at one of two sites. It kills every process, brings back an empty site, trusts the right copy, and ends with only the repaired site.
 `TestRulingsOutlastLeadersAndAbsences` has a new leader take each step of seven stories. `TestNoCommandOrExpiryUsesADisputedPartition` and `TestNothingIsReadFromASuspectCopy` cover the leader.
+
+Index: the operator's commands | a partition whose copies disagreed went on serving, and an election forgot it

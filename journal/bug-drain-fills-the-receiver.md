@@ -34,3 +34,5 @@ Likewise a forced recovery's alignment was not saved on such a disk: `TestAnAlig
 - A drain that cannot fit waits, and is not refused. The operator may be about to add a store, and the room can change during the move anyway.
 - `IsLowOnSpace` counts only the tables, while the report counts the archives too. That is sound: the first is about the room for Pebble's compactions, which never rewrite an archive.
 - The scrub's scratch files asked for no room, and could take that of a flush. That is now fixed: a digest ends before a write that finds less than half of the store's headroom free. Clients' writes are refused long before, so a cluster that has merely filled up is still scrubbed, which we had feared it would not be. `TestADigestLeavesTheLastRoomToTheLog` fails without the check.
+
+Index: availability | `store drain`, `store add` and `site add` filled a disk, and its store could not start again

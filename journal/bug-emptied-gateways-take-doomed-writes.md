@@ -25,3 +25,5 @@ No voting rule changes, since to those a suspension is a cut. It must be one in 
 **Cost.** It needs format 8, since release 1.2.0 would ignore the suspension. A log or a witness that cannot write to its disk must be stopped before a recovery. Each frame costs one more atomic load.
 
 **Tests.** `TestASuspendedLogGivesTheOldVotersNoQuorum`, `TestVotersStaySuspendedUntilARecoveryIsAbandonedOrFinished`, `TestAVoterThatCannotBeFencedStopsTheRecovery` and `TestVouchingForAFounderDoesNotDenyTheLoss`.
+
+Index: the operator's commands | after an interrupted recovery, a gateway on an empty folder acknowledged writes that were then given up

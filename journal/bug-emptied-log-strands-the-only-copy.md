@@ -16,3 +16,5 @@ It still gets the newest membership, because no older one names its new disk. Ea
 **What it cannot cure.** The leader's log must reach back to those stores. And if the last whole copy fails only after a log has started over, that log does not go back.
 
 **Test.** `TestAnEmptiedLogLeadsUpToTheOnlyWholeCopy`. On the real programs, writes now resume within 5 s of the restart.
+
+Index: availability | a log that started over left behind stores that had the only copy

@@ -17,3 +17,5 @@ We passed that size as `pebble.WithInitialSizeBytes`. Pebble pools its batches, 
 
 `NewBatchWithSize` takes the size without keeping it. `TestTheSizeOfOneBatchDoesNotPassToTheNext` fails without that.
 In the same run afterwards, batches took 244 MB instead of 637. On four saturated cores the store's CPU for a write did not change by more than the noise (5.5 and 5.7 µs).
+
+Index: the last copy | a pooled batch kept the size of a write-back, and allocated it again for nothing

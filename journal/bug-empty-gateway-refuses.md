@@ -22,3 +22,5 @@ On one real site whose log had restarted and whose witness was down, an INCR thr
 
 **A lead beside it, which showed no bug.** A reading had marked the line in which `keepTime` saves the time. A saved time is unsafe only if the log's time can later be lower, as after a recovery. It is saved under the era in which the server started, and a later era ignores it.
 A save that fails, or a folder that is put back, leaves an older time, which can only refuse more. `TestATimeKeptBeforeARecoveryDatesNoCommand` and `TestAKeptTimeThatIsOldDatesNoCommand` show both.
+
+Index: replies | a gateway that starts on an empty folder in an outage refuses what waits for its end

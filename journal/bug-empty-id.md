@@ -13,3 +13,5 @@ A refusal writes nothing, so the rule needs no new format. It holds as soon as t
 **A relative.** RELEASE of a mistyped id answers 0 and records `released`, to bar a HOLD that comes late. LOOKUP then read as if a hold had been released, but for the missing `amount`. It now adds `hold` = `none`.
 
 **Tests.** `TestAnEmptyIDIsRefusedUnlessItIsRemembered`, and `testdata/money/holds.txt` in the engine.
+
+Index: replies | payments without an id passed for repeats of the first

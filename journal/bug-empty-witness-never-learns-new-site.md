@@ -17,3 +17,5 @@
 **A fault in the first fix.** Its test failed once in CI, and that was a real bug. `compareAgain` ignored a request while it paused after an earlier call, so a peer that restarted just then was never told.
 It now counts the requests, and only a call that begins after one meets it. With 24 copies of the test on eight cores, 20 of about 4,000 runs failed before, and none of 7,168 afterwards.
 `TestARequestToCompareAgainIsNotLostBehindAnother` fails without the change.
+
+Index: availability | a witness or gateway on a new disk, with an old file, refused the only living logs

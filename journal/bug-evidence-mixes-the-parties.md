@@ -21,3 +21,5 @@ The command also asks the stores for the layout now, since no log may be up to t
 ## Test and cost
 
 `TestEvidenceComesFromOnePartyAlone` fails without the fix. An operator whose site has two parties must take two backups, as the manual always meant.
+
+Index: the operator's commands | a backup of evidence mixed two parties of one site

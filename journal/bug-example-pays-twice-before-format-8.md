@@ -11,3 +11,5 @@
 **Test.** `TestWhileNoLeaderTellsTheIDWindowItBeginsWithTheGateway`.
 
 **Cost.** The examples answered `unresolved` instead of retrying through a gateway that had just started. That is now so [only before format 7](bug-examples-give-up-during-an-upgrade.md).
+
+Index: availability | the examples could still pay twice before format 8

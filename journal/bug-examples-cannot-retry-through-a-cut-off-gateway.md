@@ -11,3 +11,5 @@
 **Cost.** If a gateway has read nothing since it started, that command waits through an outage as any read does.
 
 **Test.** `TestInFormatSevenAGatewayThatReachesOnlyTheLeaderLearnsTheIDWindow` gets no window without the fix.
+
+Index: availability | in format 7, a gateway that reached only the leader told no id window

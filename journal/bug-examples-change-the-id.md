@@ -13,3 +13,5 @@ Passing the bytes through would keep the two ids apart. But the same file, saved
 **Tests.** `keepIDsAsTheyAre` in `TestExamplesInGo` and `TestExamplesInNode`, and `TestTheWalletCapturesAgainAfterARefusal`.
 
 **Cost.** The Go example no longer takes Latin-1.
+
+Index: availability | a byte order mark made an example pay twice, and two ids that were no UTF-8 became one

@@ -11,3 +11,5 @@
 **Cost.** That command takes one more round trip, once. If the read fails, or before format 7, the window still begins with the gateway, since nothing tells what was forgotten earlier.
 
 **Test.** `TestInFormatSevenANewGatewayLearnsTheIDWindowFromAStore`.
+
+Index: availability | a restarted gateway claimed no id window in format 7, so the examples did not retry

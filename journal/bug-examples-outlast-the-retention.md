@@ -17,3 +17,5 @@ After an upgrade from format 6 the window starts at zero, since the log does not
 **The cost.** Each retry takes one more round trip to the gateway. A first attempt takes none.
 
 **A mistake on the way.** The first Node version caught its own "too old" and tried again for a minute. The original script held all the same, and only its running time of 84 s gave that away.
+
+Index: availability | the examples paid twice under a short `id_retention`

@@ -11,3 +11,5 @@
 **The tests.** `TestExamplesInGo` and `TestExamplesInNode`, in `heedRefusalsAndTheRetention`.
 
 **The cost.** None, and no attempt failed.
+
+Index: availability | the examples retried BLOCKED, and dropped the later payments

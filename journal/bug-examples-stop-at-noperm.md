@@ -11,3 +11,5 @@
 **The tests.** `TestExamplesInGo` and `TestExamplesInNode`, in `payThroughFailures`.
 
 **The cost.** None, and no attempt failed.
+
+Index: availability | the examples retried a payment that their role forbids, and dropped the later ones

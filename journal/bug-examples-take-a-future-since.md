@@ -11,3 +11,5 @@
 **Cost.** One comparison for each retry.
 
 **Tests.** `TestExamplesInGo` and `TestExamplesInNode` fail without the fix, in `heedRefusalsAndTheRetention`.
+
+Index: availability | a time in milliseconds let the examples retry a forgotten id

@@ -17,3 +17,5 @@ An independent review read how a failed script is undone, and found nothing. The
 ## Since holds have a margin
 
 The case on real processes polled until 200 ms after a hold's deadline. A hold is now [released 250 to 300 ms late](bug-stale-answers-bear-out-a-slow-clock.md#the-margin-for-holds) on purpose, so that case no longer saw an expiry. It holds when it polls until 700 ms after the deadline.
+
+Index: commands and scripts | a script's failure undid the expiry that it had reported

@@ -11,3 +11,5 @@
 **Test.** `TestBalancesNeedOnlyThePostingsSinceTheirInstant`.
 
 **Cost.** None.
+
+Index: availability | balances were refused for an instant before the oldest kept posting

@@ -12,3 +12,5 @@ A second check before the rename would only have narrowed the race. After a cras
 **The test** is `TestAFileThatAppearsDuringAnExportIsKept`.
 
 **The cost.** On a file system without hard links the last step fails, and its error says where the complete file is.
+
+Index: availability | a file that was saved during an export was overwritten

@@ -13,3 +13,5 @@
 ## The attempt to break it
 
 An independent review read the paths of a failed commit, and found no hole.
+
+Index: the last copy | a failed write ruined an intact store

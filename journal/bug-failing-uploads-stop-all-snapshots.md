@@ -11,3 +11,5 @@
 **Test.** `TestEverySiteIsTriedHoweverSlowlyTheOthersFail`, which also checks that a snapshot still ends if all sites fail.
 
 **Cost.** If every site's uploads fail, the command takes about a minute longer for each further site before it gives up. It prints each failure as it happens.
+
+Index: availability | sites whose uploads failed slowly kept a sound site from being tried

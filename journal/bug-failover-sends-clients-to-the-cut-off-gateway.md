@@ -11,3 +11,5 @@
 **Test.** Three more cases of `TestFaultsOfLinksDoNotMoveClientsToAndFro`.
 
 **Cost.** One more field between siblings. A gateway of an older release does not send it, and is judged as before.
+
+Index: availability | during a change of leader, Sentinel named a gateway that had long been cut off

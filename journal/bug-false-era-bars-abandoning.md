@@ -12,3 +12,5 @@ It took a stolen key, and a recovery that was interrupted. No answer was wrong.
 **Cost.** We first left this open, because the refusal also stops a recovery that would have been finished. But the operator need only stop that one process, and a number so close to the end would have left few for later recoveries.
 
 **Test.** `TestNoRecoveryIsNumberedSoThatItCannotBeAbandoned`.
+
+Index: security | a recovery that was numbered after a false era could not be abandoned

@@ -13,3 +13,5 @@
 ## The attempt to break it
 
 An independent review read the verdicts, and found no false one. It said "are fenced" with three witnesses that had run on, and stopped saying so once they had restarted.
+
+Index: the operator's commands | `recover` called the old voters fenced, and both sides paid

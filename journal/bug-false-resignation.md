@@ -18,3 +18,5 @@ A site that has adopted the false term still believes its resignation, and names
 A second review showed that sites and witnesses then voted in spite of their promise, so that two leases could overlap: `TestACandidateFromAnotherHistorysTermCutsNoLeaseShort`, which has a mutant.
 Now a voter too believes no resignation of a term that it has not reached. That only keeps more promises, so the Spin model is unchanged. A voter that missed a whole term waits out its promise.
 By reading, a host with a running promise now reaches the false term only by following its leader. Both histories then have a leader already.
+
+Index: old disks | the resignation of a false history's leader voided every promise in the true one

@@ -13,3 +13,5 @@ The check and the order are two requests, and at first a process could be added 
 **Tests.** `TestAFarOperatorWithAnOldFileMissesNoProcess`, `TestARaiseIsRefusedIfAProcessIsAddedAfterTheCheck`.
 
 **Cost.** Two more requests.
+
+Index: availability | the format was raised for good while four added processes ran 1.1.0

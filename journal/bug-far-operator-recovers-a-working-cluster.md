@@ -25,3 +25,5 @@ With 3 s for each round, one hung log would have let the search for the leader m
 **Tests.** `TestASlowGatewayIsNotTakenToKnowOfNoLeader`, `TestALeaderlessBackupWaitsForADistantSiteWithMoreWrites`, `TestACommandHearsADistantCluster`.
 
 **Cost.** Each of those steps takes up to 2 s longer while a process hangs or is cut off. A recovery must be run again if a log dies while its prompt is open.
+
+Index: availability | a second's silence was taken for "no leader", and a forced recovery lost payments

@@ -13,3 +13,5 @@ A longer wait alone was rejected. A near log that has missed a change would stil
 **Test.** `TestAFarOperatorWithAnOldFileMissesNoProcess` and `TestTheCurrentLayoutMayBeAtALogThatTheFileLacks`.
 
 **Cost.** The four commands take 3 s longer while a log hangs. The others, but for status, take 2.4 s longer while every log hangs. These figures follow from the timeouts, and were not measured.
+
+Index: availability | `cert status` passed while a removed user wrote, and `authority drop` cut off a site

@@ -21,3 +21,5 @@ A refused connection is an answer, so dead processes on live machines still give
 **Tests.** `TestDistanceNeverMakesAClusterLookUnwritable` and `TestANearGatewayThatIsCutOffDoesNotSpeakForDistantOnes`.
 
 **Cost.** While a gateway hangs and no other takes writes, status and the dashboard take 1.6 s instead of 1 s. A real outage in which a gateway and a log are silent is called UNKNOWN, with its reason and remedy as before. In JSON, `health` can be `unknown`, and `writable` is then false as before.
+
+Index: availability | from far away, status called a writable cluster not writable

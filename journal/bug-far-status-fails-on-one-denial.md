@@ -15,3 +15,5 @@ Status promises an answer within 2 s, so from far away it cannot hear a gateway 
 **Tests.** `TestANearDenialDoesNotSpeakForDistantProcesses`, `TestALeaderOutOfReachIsToldFromOneThatHasJustDied`.
 
 **Cost.** In the half second after a leader's death, status takes 600 ms. A collection can take 1.3 s instead of 1 s while the leader is out of reach.
+
+Index: availability | status took one near denial for everybody's, and an unreachable leader for a dead one

@@ -13,3 +13,5 @@ We did not take the gateway's word for "writable", since it goes on believing in
 **Cost.** None: no request is added.
 
 **Tests.** `TestALeaderThatThereWasNoTimeToAskIsNotSaidToRefuse` and `TestTheLeaderSpeaksForThoseThatThereWasNoTimeToAsk` fail without the fix.
+
+Index: the operator's commands | a distant status with an old file denied a working leader, and hid a lost voter

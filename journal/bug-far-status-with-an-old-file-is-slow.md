@@ -25,3 +25,5 @@ These are real processes under TLS, with a site and an entry point that the file
 **What we did not do.** A deadline alone would have shown every process as down, since the second collection would have had too little time. Showing only the added ones as down would have told the operator to start processes that run.
 
 **Tests.** `TestAFarStatusWithAnOldFileEndsWithinTwoSeconds` and `TestStatusEndsWithinTwoSecondsThoughALogWithholdsItsLayout` fail without the fix.
+
+Index: availability | from far away, status with an old file took over 2 s

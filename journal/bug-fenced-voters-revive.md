@@ -111,3 +111,5 @@ A second recovery from that site, and then an old disk, would be like the case o
 `TestAfterARecoveryNobodyKnowsThatAllSitesAnswer` fails without that, and so does the story `after_a_recovery_the_last_site_waits_for_an_absent_witness`, by a mutant. The scene itself has not been played, and the simulator cannot add a site behind a survivor's back.
 
 Another review read that change: it can only make a last site wait. With real processes, one site was recovered with one and with two of the three witnesses dead, and served at once with no `holdout vouch`.
+
+Index: the operator's commands | an old disk made fenced voters a quorum again

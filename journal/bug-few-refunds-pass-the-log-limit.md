@@ -11,3 +11,5 @@
 **Test.** `TestThePostingsThatRefundsReadAreNoPartOfTheLog`. `TestALookupNeverNeedsALargeBlock` had pinned the wrong error for 500 such refunds, and now expects the one for reading too much.
 
 **Cost.** One MULTI can have the leader decode 16 times as many postings as before. In one run on a shared core, 12 such refunds took 8 ms, and the most that fit, 209, took 195 ms. Other writes wait for that long.
+
+Index: availability | the postings that refunds only read counted as log

@@ -29,3 +29,5 @@ A difference that the scrub has not found yet protects nothing. A copy that is d
 
 `TestFewerCopiesDropNoPartyUntilTheCopyThatStaysIsRight`, `TestATrustedStoreDrainsOnlyOnceItsSuccessorHasBeenCompared`, `TestNoSiteLeavesWithACopyThatMayBeTheOnlyRightOne` and `TestANewCopyIsComparedWhileTheLoserIsAway` each fail without the fix.
 The cost is that a change of layout which concerns a disputed partition does not end until the dispute does.
+
+Index: the operator's commands | a change of layout dropped the right party to a dispute

@@ -11,3 +11,5 @@
 **Tests.** `TestAFillEndsWithItsGap` and `TestALogWithRetiredKeysFillsNoGap`.
 
 **Cost.** Such a gap stays until the log restarts with the right file, or until a snapshot has the log's newer keys.
+
+Index: availability | a log with old keys filled a gap, and the new key could no longer restore

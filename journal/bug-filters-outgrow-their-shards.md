@@ -30,3 +30,5 @@ On four cores, which the whole cluster and its load shared, this carried only 15
 The cache of records has 293 MiB in such a store, which is too little for 10 million accounts, and 42% of the store's time went to ordinary lookups in Pebble.
 A store that is to carry the peak's reads needs the memory for its accounts. We did not repeat the whole run on 32 cores.
 Nor did we measure whether eight readers contend for the four shards that a store of 1 GiB now has.
+
+Index: the last copy | a store on many cores loaded a whole Bloom filter for each read

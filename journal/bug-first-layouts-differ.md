@@ -21,3 +21,5 @@ Status shows the refused links as cut, and only the logs of the processes give t
 Clusters in format 6 send no fingerprint, because release 1.1.0 could not read it.
 
 **Test.** `TestPeersWhoseFirstLayoutsDifferRefuseEachOther`.
+
+Index: the operator's commands | machines with different first cluster files counted different quorums

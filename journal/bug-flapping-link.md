@@ -22,3 +22,5 @@ That is reported as the slightest loss which lowers "can lose", so it costs no s
 **Tests.** `TestAFlappingLinkNeverLooksSteadyUntilItHasLasted` flaps a link with periods from 1 to 30 s. `TestOneCutAndAHostThatKeepsRestartingAreForgivenAtOnce` holds the other side.
 
 **What is left.** After its first outage a link is still trusted, and so is one that lasts over 40 s between outages. Status cannot tell those from a link that has been repaired.
+
+Index: availability | "can lose" counted on a link that failed every few seconds

@@ -52,3 +52,5 @@ Seeds 5025 and 6053 break no promise, which is that a flood costs no voter. It d
 **Seeds 5025 and 6053.** The links just carried the flood, so it counted as demand, and the policy then preferred a leader with a quarter to spare. That rule is for a link that became thin at night.
 It now applies only to a link under 1 Mbit/s, or one that carries under four fifths of the highest demand of the last day. `TestAFloodMovesNoLead` replays both seeds, and `TestOnlyALinkThatHasShrunkMovesTheLead` has both sides of the rule.
 The cost: a load that grows to the limit of the leader's links is refused beyond that, though another site could carry more, until an operator moves the lead.
+
+Index: availability | one client's flood took five voters to one

@@ -15,3 +15,5 @@ A sibling: after an outage or a full log, a waiting payment ran before the sweep
 
 An independent review read the change, and ran no flood. The half second for which payments wait after an outage ran by the faster clock, so under a leader whose clock raced a payment still got NOFUNDS. It now runs by the log's time (`TestAClockThatRacesDoesNotEndTheWaitForOverdueHolds`).
 A second review read that change. The wait can now outlast half a second only while the log's time is slow or stands, and it still ends as soon as the stores have answered.
+
+Index: time | full links stopped the release of holds

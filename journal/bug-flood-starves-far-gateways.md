@@ -35,3 +35,5 @@ The starvation did not repeat on one machine. With the demo's stores on one busy
 **Cost.** About 0.5 µs for each fetch while the queue is full. Heavy reads and pages of postings have other queues, which budgets limit and not these windows.
 
 **Tests.** That one, `TestAFloodIsSharedWhateverItsSizeAndWhoeverBeginsIt`, and `TestAGatewaysReadPassesAnothersFloodAndTheLeadersProbeDoesNot` on a real store.
+
+Index: availability | under a flood of reads, the furthest gateways got a small part of their share

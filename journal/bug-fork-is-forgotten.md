@@ -29,3 +29,5 @@ A recovery from a site's stores knows only their last term. A store of an earlie
 
 An independent review read how the lineage goes through overwritten entries, snapshots, trims, salvage and a raise of the format in mid-term, and found no false mismatch. It ran no new case for those.
 A recovery from stores kept no data of a store in an earlier term. It now sets aside any such store or log that has a mark, at the cost of the room for it: `TestARecoveryFromStoresVouchesForNoEarlierTerm`.
+
+Index: old disks | after hundreds of power cuts, a short history no longer knew where it left the true one

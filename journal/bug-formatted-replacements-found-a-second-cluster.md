@@ -30,3 +30,5 @@ A review listed the places that compared marks without `History.Compare`.
 | `Era.Keeps`, for an earlier term than a committed stretch's | It stays. It asks whether a log has had nothing *released* that the era lacks, and the end of such a log may be an uncommitted entry that no history contains. A log joins an era only if `Era.Had` also holds for its committed position, and that calls `Compare` with the founder's lineage. |
 | `lacks`, in the count of lost writes | It stays. It decides only whether two counts are of one leader, and reports a loss if they are not. |
 | a checkpoint's chain of redo files | It stays. It compares whole positions, marks included, within one database. |
+
+Index: old disks | beside replacements that were formatted by mistake, status advised emptying the only copy of the ledger

@@ -13,3 +13,5 @@
 ## The attempt to break it
 
 An independent review read the order's way through a restart, and cut the power right after a recovery, which then went on with `holdout vouch`. It found nothing.
+
+Index: the operator's commands | a copy of the founder's disk could found an era twice

@@ -9,3 +9,5 @@
 **Still open.** No fix was attempted, for lack of time. During the pause, such a refusal should give the command a place.
 
 **Test.** `TestNoFreezeOvertakesAFundedCommandThatPassesTheBound` is expected to fail.
+
+Index: availability | on a thin link, a freeze overtakes a large resent MULTI that has its money

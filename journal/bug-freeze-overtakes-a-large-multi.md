@@ -16,3 +16,5 @@
 **Cost.** On a thin link, [the earlier bug](bug-brief-burst-blocks-every-freeze.md#what-is-still-open) is open again. The records cross that link once, and other writes wait behind them. Plain payments do no more work.
 
 **Test.** `TestNoFreezeOvertakesACommandWhoseRecordsPassTheBound` fails without the fix.
+
+Index: availability | on a thin link, a freeze overtook a large resent MULTI, which was then refused for good

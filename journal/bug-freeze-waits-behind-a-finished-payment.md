@@ -11,3 +11,5 @@
 **Cost.** None outside the pause.
 
 **Tests.** `TestNothingWaitsBehindAPlainPaymentThatHasSinceBeenMade` and `TestAScriptWithAFallbackLosesNothingWhenSentAgain`.
+
+Index: availability | during the pause, a freeze waited behind a payment that had since been made

@@ -31,3 +31,5 @@ The log tells the voting core that it is full, so its site is voted out or hands
 
 `TestReadsGoOnWhenAnotherProgramFillsTheLastLogsDisk` was the expected failure. `TestLogsOnFullDisksGoOnOnceThereIsRoom` and the story `full_disks_cost_no_leader` cover several sites.
 `TestAFullDiskCostsTheLogNothingEvenInACrash` cuts writes short at random, and cuts the power after each.
+
+Index: the last copy | a log stopped, and reads with it, if another program filled its disk

@@ -15,3 +15,5 @@
 **Cost.** After a failed backup and a prune, the next backup sends those partitions again.
 
 While a snapshot from before format 8 is kept, such a prune needs `--none-missing`, because [the data could be a snapshot's](bug-prune-without-a-receipt.md#what-the-first-fix-left).
+
+Index: backups | prune waited for a backup that had no room

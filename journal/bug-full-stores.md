@@ -29,3 +29,5 @@ The same done to the logs' disks stopped four logs of five. They started again o
 A store with a few kilobytes was also refused all writes on any disk of 20 GiB or more with under 2 GiB free, as a laptop's may be. A small store may now use 256 MiB of that reserve, while as much again stays free. `TestASmallStoreTakesWritesOnALargeDiskThatOthersHaveNearlyFilled` shows it.
 
 A second review saw both tests fail without their fixes. It read that `ballast` disturbs neither release 1.0.0, `format` nor a restore: only a running store writes it, in a folder that has its identity already.
+
+Index: the last copy | every store stopped at once when the disks were full

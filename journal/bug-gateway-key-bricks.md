@@ -20,3 +20,5 @@
 An independent review looked for a legal command that the leader's bounds would refuse. It compared each bound with the gateway's prices and windows, and found none.
 It sent a demo commands of 10,000 keys or legs with names of 1 KiB, scripts that declare as many, a MULTI that echoes 60 MiB, and pipelines of SETRANGE and COPY of 1 MiB. None met these bounds, and no frame was refused.
 `TestNoBatchMakesAnEntryTooLargeToSend` fails without the bound.
+
+Index: security | an entry too large for any frame

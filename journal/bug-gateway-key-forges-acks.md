@@ -17,3 +17,5 @@ An independent review read how an owner passes through a failover and through a 
 The first test fails without the check.
 
 **In format 7.** The attack on real processes decodes the answer to a read, whose times now have a block of tagged fields, so it failed before it had forged anything. Once it skipped that block, it found another gateway's stream in one round of eight, and its forged replies reached no client.
+
+Index: security | streams had no owners

@@ -21,3 +21,5 @@ A fault that exhausts memory outside records would still cost two leaders for ea
 ## The attempt to break it
 
 An independent review read the undoing of a panic and the refusal's place in its batch, and found no reply that could be false. [Eight attacks on memory](bug-unread-replies-pin-memory.md#the-attempt-to-break-it), from one host and from two, killed no log.
+
+Index: commands and scripts | a MULTI of GETEX copied gigabytes, at each leader in turn

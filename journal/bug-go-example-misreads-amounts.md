@@ -17,3 +17,5 @@
 An independent review read both examples' parsing, and found no spelling of an amount that is misread.
 
 A later review let the Go example read octal again, and its test failed.
+
+Index: replies | the Go example paid 64 for 0100

@@ -9,3 +9,5 @@
 **Cost.** None, since the cache holds nothing of Holdout's. A cache that is shared with another server's client is emptied too.
 
 **Tests.** `TestWhatAClientMightCacheIsInvalidatedAtOnce`, and `TestClients` with the real library.
+
+Index: availability | go-redis's cache gave stale values if it batched its invalidations

@@ -18,3 +18,5 @@ rueidis never drops such a pending entry. node-redis does, but only once it has 
 **Cost.** Programs that use those three caches must turn them off, and lose nothing by it. A library that hides its name cannot be recognized.
 
 **Tests.** `TestWhatAClientMightCacheIsInvalidatedAtOnce`, `TestALibraryThatSharesReadsGetsNothingToCache`, and `TestClients` with the real libraries.
+
+Index: availability | go-redis used a value before it read the invalidation, and three other libraries share reads

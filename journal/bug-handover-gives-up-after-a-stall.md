@@ -18,3 +18,5 @@ Writes pause during each handover, so a longer loop alone would have made things
 On a demo, we also paused the successor for 2 s as soon as the leader had resigned. The old command failed three times of three, after 3 s. The new one succeeded three times of three, after 9 to 10 s.
 
 **Cost.** A handover that begins and cannot succeed reports that after 18 s, where it took 3 s.
+
+Index: availability | `holdout handover` failed if the successor stalled around its election

@@ -19,3 +19,5 @@ A retiring site is now a loss until it has left, like a drained one, and so is a
 
 A later review took the rule out, and its test failed.
 An independent review read that change beside the steps of a retirement, and found no state that stays DEGRADED once a place has left, nor a dead process that passes for HEALTHY. It ran no variation.
+
+Index: availability | status said HEALTHY while a store was dead

@@ -9,3 +9,5 @@
 **Still open.** No fix was attempted, since there was no time to test one under overload. Heavy commands need their own queue in front of their volume. Closing the shared queue whenever that is full would make payments wait behind them.
 
 **Test.** `TestABurstOfHeavyWritesKeepsToTheVolume` is expected to fail.
+
+Index: availability | on a thin link, much of a bulk load of large values can get UNKNOWN

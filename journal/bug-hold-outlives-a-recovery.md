@@ -13,3 +13,5 @@
 ## The attempt to break it
 
 An independent review made ten recoveries from stores under holds of one second, and nothing stayed held after any.
+
+Index: the operator's commands | after a recovery some holds never expired

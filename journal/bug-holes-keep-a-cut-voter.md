@@ -13,3 +13,5 @@
 ## The attempt to break it
 
 An independent review read the change, and found no fault. It ran no variation.
+
+Index: availability | a cut between followers was not worked around while every site had a store down

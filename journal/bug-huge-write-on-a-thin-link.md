@@ -96,3 +96,5 @@ These held:
 A second review tried to make the 10 s cost a copy or an election on steady links, with real processes, and could not. Of 28 writes of 4 MB, none cost a seat, and the slowest took 6.1 s.
 All were served with the demo's delays (1.1 s), with round trips of 200 and 400 ms (2.7 s), and with every link at 7 to 10 Mbit/s. Beside a stream of 100 KB writes, one voter's link of 7.5 Mbit/s had four of six refused, and one of 5.5 all six.
 The demo's links have no slow start, so real TCP over long round trips is still untried.
+
+Index: availability | all writes waited while a huge one crossed a voter's thin link; a leader can now abandon it; open where the leader dies

@@ -13,3 +13,5 @@ We considered having the store report progress instead of life. That would have 
 **Tests.** `TestAShareThatHangsIsUnavailable`, and `TestEverySiteIsTriedHoweverSlowlyTheOthersFail` for the move.
 
 **Cost.** An upload to a directory is copied once more. Listing 1,000 files takes about 7 ms instead of 3 on two busy cores (`BenchmarkListingADirectoryOf1000`). A command whose own share hangs for minutes now fails instead of waiting. A process with 256 calls that never return uses no directory until it is restarted.
+
+Index: availability | a share that hung at one store stopped all snapshots

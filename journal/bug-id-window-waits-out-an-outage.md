@@ -16,3 +16,5 @@ We had feared that the Go example gives up when it gets no window. That was wron
 **Cost.** In format 7, a gateway that has served no read gives no window during a short failover, where it used to wait. Each command costs the test of one flag.
 
 **Tests.** `TestInFormatSevenTheIDWindowDoesNotWaitOutAnOutage` and `TestInFormatSevenTheIDWindowIsGivenUpWithTheLeaderAndLearnedFromTheNext` fail without the fix.
+
+Index: availability | in format 7, `CONFIG GET id_window` held up its connection for a whole `command_deadline` in an outage

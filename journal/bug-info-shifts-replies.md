@@ -25,3 +25,5 @@ An independent review, with the code in hand, attacked the demo with and without
 - 48 clients at a time, in eight kinds of pipeline, met a SIGTERM, one in an outage, and a kill. After each SIGTERM, no command had run without a reply. The kill reset every plain connection. Over TLS the client's library called that an end of input, but the one socket that we looked at beneath it was reset.
 - 64 clients gave up in an outage, behind each kind of command, by a close, a half-close, a reset or TLS's own notice. None of their payments ran.
 - Nine kinds of large command from 16 clients took a log to 0.9 GiB at most. Stores with `store_memory = "256MiB"` stayed at 200 MiB under the largest reads. [A gateway did pass its memory](bug-connections-eat-memory.md), which is fixed.
+
+Index: replies | every reply was one behind after an INFO on a full gateway

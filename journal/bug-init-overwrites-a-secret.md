@@ -11,3 +11,5 @@
 **Test.** `TestFoundingOverwritesNoSecretOfAnEarlierCluster`.
 
 **Cost.** None.
+
+Index: availability | a new cluster's admin secret replaced that of an earlier one

@@ -12,3 +12,5 @@ The period is worked out again before any work is dropped. So a `--from` whose p
 **The test** is `TestAResumedAuditPassesSoundBooks`.
 
 **The cost.** Such a job loses its work so far, and not ten seconds of it.
+
+Index: availability | a checkpoint whose postings had lapsed failed every later audit

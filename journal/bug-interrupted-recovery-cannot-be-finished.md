@@ -17,3 +17,5 @@
 **Cost.** This case takes two runs. If the leader does not step down when it is suspended, the command says to restart it. Suspension needs format 8, and before that the command says which processes to stop.
 
 **Test.** `TestARecoveryCanBeFinishedBesideALeaderThatItsFenceKeepsFromWriting` fails without the fix. It also shows that a leader which refuses for another reason, or has begun to write again, still stops the command.
+
+Index: the operator's commands | a leader that took no write kept an interrupted recovery from being finished

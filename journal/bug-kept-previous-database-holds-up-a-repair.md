@@ -17,3 +17,5 @@
 **Cost.** The database keeps its room until an operator deletes it, even if a store with the proof returns later. The repair still waits while the database may have the last copy of a partition. That wait ends when another holder returns.
 
 **Tests.** `TestAPreviousDatabaseOfUnknownHistoryDoesNotHoldUpARepairForEver` fails without the fix. `TestALoserKeepsAPreviousDatabaseThatMayHaveTheLastCopyOfAPartition` has the boundary.
+
+Index: the operator's commands | a previous database of unknown history kept its store suspect for ever

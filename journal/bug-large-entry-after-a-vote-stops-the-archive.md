@@ -11,3 +11,5 @@
 **The test.** `TestALargeEntryAfterAnElectionIsArchived`.
 
 **The cost.** One more read of the log in that case.
+
+Index: availability | a large entry after a change of voters stopped the archive

@@ -25,3 +25,5 @@ An independent review found no wrong result.
 - Compiled for arm64, the functions have a fused instruction only where they call `math.FMA`. They were not run there. With `GOAMD64=v3`, where Go fuses too, eight million results had the same checksum as without.
 
 `TestPowersAgainstRedis` demanded the last bit of any machine's Redis, though we follow only glibc 2.36 on x86-64. Elsewhere it now allows a neighbour for one result in 200, as it did before the fix.
+
+Index: commands and scripts | a script's powers and logarithms could be the neighbour of Redis's

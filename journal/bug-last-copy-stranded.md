@@ -15,3 +15,5 @@
 An independent review read every path by which such a database supplies, and found none that gives stale data or another history: the asker checks the index of each piece, and a database that a recovery gave up is not offered.
 
 It found two holes. A database that was set aside for damage offered all its partitions unread, and a peer that is short of room deletes its own on the strength of an offer. And after a crash between setting it aside and making the new one, it was never offered. Both are mended with [two damaged copies](bug-two-damaged-copies.md).
+
+Index: the last copy | nobody would hand over the last copy

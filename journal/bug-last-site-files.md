@@ -35,3 +35,5 @@ With both fixes, and the stores' checkpoints among the files, there were 1,481 c
 Three of the last failed by a mistake of the test, which looked for the segments of a log that had gone on among those set aside. With that corrected, the 47 cases of removed and halved segments at those two sites were run again, and passed.
 
 It is one file at a time, harmed while the site is down, in format 6. That a store deletes nothing is shown only by its serving all once the one file is back.
+
+Index: the last copy | the sweep of a last site's files, and the two dead ends that it found

@@ -13,3 +13,5 @@ The rule is meant to slow a bulk load, but it also holds a short pipeline whose 
 Having INFO give up its sample sooner would have left the same wait behind every other slow command.
 
 **The test.** `TestPayingForAnINFOHoldsNoCommandPastItsDeadline` uses a stand-in for the budget. The check's story has not been played again.
+
+Index: replies | an overloaded gateway answered the commands behind an INFO after their deadline

@@ -91,3 +91,5 @@ It found one weakness: a time kept before a forced recovery was believed after i
 The kept time now counts only in its own era: `TestATimeKeptBeforeARecoveryDatesNoCommand`. So after a recovery a gateway starts as on an empty folder, and `holdout recover` waits up to 2 s more for the gateways that run.
 
 A further review tried that with real processes, in four recoveries: with two sites left, and with one site and three, two or one of the entry points. As soon as `holdout recover` had returned, it sent a write and a read to each gateway that was left, one after another. All were served at the first try.
+
+Index: replies | a frozen gateway paid again after the id was forgotten

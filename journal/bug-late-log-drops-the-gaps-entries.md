@@ -17,3 +17,5 @@
 **What an independent test of the fix found.** If 256 MiB followed while the old files were kept, a restart skipped the segment with the reset, and the log claimed entries that it never had. The old files now go after 128 MiB. At first only that count had a test, so the rule could have been removed unnoticed. `TestDroppedEntriesAreGivenUpBeforeTheyCanHideAReset` now fails without it. [An absent store could hide the reset too](bug-absent-store-hides-the-reset.md).
 
 **Cost.** With backups, a log that starts over keeps its old files for about 5 s longer, and 16 bytes of memory for each entry. The view is not on disk, so a log that restarts again before the upload has ended fills no more.
+
+Index: availability | a log that returned late dropped the entries of a gap

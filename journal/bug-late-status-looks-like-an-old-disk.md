@@ -10,3 +10,5 @@ The gateway was right to wait, but it worded every such wait as an old disk. Thi
 **The fix.** For the first second, it says that the leader has yet to tell how far its log goes. Whom it follows has not changed.
 
 **The test.** `TestALateStatusIsNoSignOfAnOldDisk`. `TestALeaderThatLacksWhatWasAnsweredIsNotFollowed` now lets that second pass before it looks at the wording.
+
+Index: availability | status spoke of an old disk where there was none

@@ -81,3 +81,5 @@ Trying one gateway of each entry point would bound it. We have not reproduced th
 
 - That the moves came from padding which underrates idle links. It may do that, but each new leader's links had looked sound while they were idle, and thin only once they were in use.
 - That the moves caused most of the backlog. At one gateway at den, a write's p99 rose by 2 s over the first three moves, and by 0.7 s over the fifth. It rose by 2.8 s in five seconds shortly before the fifth, with no move at all.
+
+Index: availability | a dead voter made a handover urgent, and a slow start looked like a thin link; open where a window opens very slowly

@@ -18,3 +18,5 @@ The rest is as before: nobody may know of another leader, all are asked again af
 **Cost.** None on the payments' path. This case takes two runs, like the first.
 
 **Test.** `TestARecoveryCanBeFinishedBesideALeaderThatMissedTheFence` fails without the fix, and has five cases that must still be refused.
+
+Index: the operator's commands | a leader that had not restarted still kept an interrupted recovery from being finished

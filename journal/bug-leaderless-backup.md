@@ -22,3 +22,5 @@ A store of 1.1.0 gives no position, so it is ranked by index as before. `TestACo
 ## The attempt to break it
 
 An independent review read the first change, and found nothing. It ran no variation.
+
+Index: the operator's commands | a stale or empty backup was called complete

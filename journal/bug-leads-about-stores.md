@@ -17,3 +17,5 @@ A store removes a record's entry from its expiry index as soon as a later write 
 A party to a dispute, and a store that is patched together from damaged copies, compare no ranges and so made no listing. If a further write had restored the very same record, it was kept without an entry, and that store never reported it as due.
 
 Both now list the partition first, which costs one reading of it. `TestARecordThatAPartyInheritsStillExpires` fails without that. Its first version passed, because the removal of the entry had not been flushed.
+
+Index: the operator's commands | six suspicions about catch-ups, disputes and hung disks, of which two were bugs

@@ -17,3 +17,5 @@ Two changes to it were weighed, and not built. If a RELEASE could pass its HOLD,
 A CAPTURE that came before its HOLD was queued under the id that they share, with no claim on any account. If the HOLD was then postponed too, the leader took it to be queued already. So a freeze overtook it, and the acknowledged HOLD would have ended as BLOCKED.
 
 A CAPTURE is no longer queued, which costs nothing. `TestAnEarlyCaptureDoesNotCostItsHoldItsTurn` fails without that.
+
+Index: old disks | the runbook had no way to give up a waiting HOLD, and an early CAPTURE cost a HOLD its turn

@@ -6,3 +6,5 @@
 
 **Names.** We also checked the other half of that feature, which had no test: a name that resolves anew is followed. It held, because the transport passes the name to the dialer at every attempt and keeps no address.
 `TestANameThatResolvesAnewIsFollowed` moves a log to another machine in a simulated network, while the old one refuses connections or is silent.
+
+Index: availability | `serve --listen` accepted an address that nobody could dial

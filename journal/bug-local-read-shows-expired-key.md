@@ -19,3 +19,5 @@ The leader tells each ordinary read the present time, and so it tells each probe
 If it rests on a key whose deadline lies between its position and that present, it goes through the log, as an ordinary read does.
 
 The other option was to refuse every position whose time is over a second behind the probe's. That would send all local reads to the leader during such a pause, though hardly any of them depend on the time.
+
+Index: availability | while the log paused, a local read showed a key for seconds after its deadline

@@ -18,3 +18,5 @@ If the answer's position lacks a posting before the cursor, the gateway drops th
 Waiting at the site would be quicker, but a cursor names no index of the log, and may name a posting that will never exist. The case is rare, since it needs a cursor that is under a second old.
 
 BEFORE with a plain time is unchanged. It names no posting, and sees what any local read sees.
+
+Index: availability | a site that had not reached a cursor left a gap between two pages of a statement

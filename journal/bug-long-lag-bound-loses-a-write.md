@@ -19,3 +19,5 @@ An independent review started a real cluster of release 1.0.0, one site and two 
 Every process was rolled, the format was raised, and every process was restarted twice on its unchanged file. The processes warned, and writes went on after each step. No document, test or benchmark of the project uses a value that is now refused.
 
 A later review took out the amendment, each refusal and each end of the range. `TestASettingThatBreaksAPromiseIsNeverUsed` failed each time. `TestExtremeSettingsKeepThePromises` passes with a range of 1 s or of 2 minutes too, so it does not show the bug itself.
+
+Index: availability | settings that the cluster file accepted, and that broke promises 1 and 5

@@ -15,3 +15,5 @@
 ## The attempt to break it
 
 An independent review read the change of buffers for lost input and for a repeated read, and found neither. The case held again, and the test fails without the fix.
+
+Index: replies | the value of a SET ran as a command

@@ -44,3 +44,5 @@ A backup of format 6 has none, and `restore` says so.
 **Cost.** 21 bytes in each entry, and in each answer and report of a store, at a retention of 24 h. Nothing is added to an id.
 
 **Tests.** `TestALongerRetentionCoversIDsThatHaveSettledAlready`, `TestAnIDIsKeptForTheRetentionInForceAndNeverComesBack`, `TestStoresKeepIDsByTheHorizonAndNotByTheUptime`, and on real processes `TestTheRetentionRisesOnOneFileFallsOnAllAndOutlivesARestore`.
+
+Index: replies | a raise of `id_retention` did not cover the ids that had settled, and a restore reset it

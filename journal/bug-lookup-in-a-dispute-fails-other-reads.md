@@ -20,3 +20,5 @@ The leader could instead answer the other keys and name the refused ones. That w
 ## Test and cost
 
 `TestALookupThatLeadsIntoADisputedPartitionIsRefusedAlone` fails without the fix. Without a dispute, each read costs one more look at its call.
+
+Index: the operator's commands | a LOOKUP that led into a disputed partition failed other clients' reads

@@ -11,3 +11,5 @@
 **A lead beside it, which showed no bug.** A reading of `follow` in `engine/missing.go` had marked the fetch of a payment's block, without saying why. We tried two ways to break it on one real site.
 A payment, 500 others, and its refund and LOOKUP were answered rightly in one pipeline and in one MULTI, although the block did not exist when their records were listed.
 A script did [fetch the block of each payroll](bug-scripts-fetch-payrolls-unpaid.md) whose id it declared, without paying for that.
+
+Index: availability | a large read was kept out of the log, and fetched the same keys until its deadline

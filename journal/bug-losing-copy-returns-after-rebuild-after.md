@@ -66,3 +66,5 @@ The test above, `TestAnImageFromBeforeARepairInheritsNothingOnItsLogsWord` and `
 ## Tests
 
 Two new cases of `TestRulingsOutlastLeadersAndAbsences`, `TestALoserReportsAPartitionUntilNoCrashOrRecoveryCanBringItBack`, `TestALoserGivesNoDigestWhileItsPreviousDatabaseHasTheLosingCopy` and `TestALosingCopyIsNoLastResort` each fail without the fix.
+
+Index: the last copy | a store that had lost a dispute was given its partitions back, and served wrong balances

@@ -11,3 +11,5 @@
 **Test.** `TestTheEndOfAnEraOutlastsTheNextErasSegments`.
 
 **Cost.** One small object stays for each site that has archived in an era.
+
+Index: availability | the loss of the last segments before a forced recovery went unnoticed

@@ -24,3 +24,5 @@ An object for each end, never replaced, would have needed a prune of its own, an
 **Cost.** One more small upload for each segment, or 43,200 a day. A bucket with versioning keeps each until its noncurrent versions expire.
 
 **What cannot be told.** A repository that goes back as a whole equals an earlier, sound one. So does one that loses the segment whose writer died before recording it, or all of a site's last segments together with that site's record.
+
+Index: availability | the loss of the archive's newest segments went unnoticed

@@ -17,3 +17,5 @@ If the returning store was low on space itself, but had room for the difference,
 **Cost.** Only a store that is low on space pays: 32 MiB of hashes for each partition under way, and one more reading for each 2 million ids in it. That is about 25 readings at the target's size, which we did not measure. The scrub still gives up without room, since no service waits for it.
 
 **Tests.** Both cases of `TestADiskThatIsLowOnSpaceCostsAReturnNoOldIDs` fail without the fix. `TestIDsHaveTheSameSumWithoutAScratchFile` covers repeats and several shares.
+
+Index: availability | a disk that was low on space made a returning store fetch all its ids, or kept it out

@@ -53,3 +53,5 @@ Seventeen of the earlier fixes were also taken out, one at a time. The tests mis
 
 A fifth review read the layout against Lua's, and ran 77 scripts by hand beside Redis: `arg`, keys at the edges of the array, changes during `pairs`, late operands, and a caught error passed to built-in functions. Each agreed, or ended with an error.
 It found no order that rests on Go's maps, no work that is not charged, and no way to a library's table. Only effects are logged, so old and new leaders cannot make copies differ. But a script that compares the text of JSON with one that 1.0.0 stored may find them unequal, which the changelog now says.
+
+Index: commands and scripts | with argv-cut-short: long numbers, C's formats and strings, ties in a sort, and a short ARGV

@@ -13,3 +13,5 @@
 ## The attempt to break it
 
 An independent review read the rule and its changed test, and found no hole.
+
+Index: the last copy | the log gave up a second copy for no need

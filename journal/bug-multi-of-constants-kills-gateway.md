@@ -15,3 +15,5 @@ And CONFIG GET made 40 bytes of garbage for each byte of a pattern, for each set
 ## The attempt to break it
 
 An independent review sent MULTIs of 60 ECHOs of 1 MiB on 100 connections, from one host and from two. The gateway peaked at 748 MiB.
+
+Index: commands and scripts | local replies in a MULTI were counted at a tenth of their memory

@@ -7,3 +7,5 @@
 **Fix.** Subcommands are now in their command's row in `session/commands.go`, and one function checks them before anything is queued. That covers CLUSTER and SENTINEL too. A subcommand that Redis has and Holdout lacks aborts, as such a command does. It has no cost.
 
 **Tests.** `TestASubcommandThatRedisWouldNotQueueDoomsTheMULTI` and `TestAReaderIsRefusedSCRIPTFLUSHBeforeItIsQueued`.
+
+Index: availability | transactions that Redis discards made their payment

@@ -16,3 +16,5 @@ We also considered having sites fill holes behind the newest segment. That would
 **Test.** `TestASiteWithAShortLogLeavesNoGapThatAnotherCanAvoid` has three kinds of outage. Each failed before the fix.
 
 **A wrong guess.** We expected the rebuilt site to win about one race in five, but eight rounds on an idle cluster left no gap. There the whole backlog fits into one segment, which another site is already sending, so that covers the hole. It took a backlog of more than one segment.
+
+Index: the operator's commands | after an outage of the object store, a rebuilt log skipped entries that the other sites still had

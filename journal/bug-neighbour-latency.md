@@ -29,3 +29,5 @@ The values must therefore travel before the write is ordered, as staged records 
 ## The attempt to break it
 
 An independent review read the change. Neither a gateway nor a leader writes the new field before its own layout has format 6, and without it both messages are as before. The pause is at most half of the deadline, so one client's next huge write is delayed and not refused; several that one host sends at once can run out of time. It ran no variation.
+
+Index: commands and scripts | one client's huge writes delay the others; partly open

@@ -11,3 +11,5 @@
 **The test.** `TestTheSameBucketOnAnotherServerIsANewLocation`.
 
 **The cost.** If an operator reaches an emptied bucket by another endpoint than every log does, `holdout backup` makes a new repository in it.
+
+Index: availability | no repository could be made in a bucket of the same name on a new server

@@ -11,3 +11,5 @@
 **Test.** `TestAGatewayWithoutALeaderDoesNotSayThatAFormatIsInactive`.
 
 **Cost.** Until the upgrade is finished, such a refusal or a CONFIG GET waits for a round trip to the nearest quorum, at most twice a second. Commands that run pay nothing.
+
+Index: availability | a gateway took its old file's format for the active one, and gave a retry a final ERR

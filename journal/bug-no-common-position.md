@@ -79,3 +79,5 @@ Once the past is gone, no recovery is possible. Let one write set `a` and `b`, w
 
 **Tests.** `TestAStoreWithNoRoomForACheckpointCanBeRecovered` is the expected failure. `TestAStoreThatNeededTheRoomOfItsPastCanBeRecovered` was that at first, and now passes. `TestAStoreRefusesAFileSystemWithoutHardLinks` covers hard links.
 `TestNearlyFullStoresThatCrashApartComeToOneState` and `TestDeletionsMakeRoomWhileThePastIsKept` fail without the reserve. `TestDeletionsMakeRoomBesideANeighbourThatIsDown` and `TestDeletionsMakeRoomAtTheLastSiteOnceTheNeighbourIsBack` show that the past does not keep a disk full for good.
+
+Index: the operator's commands | intact stores that shared no position could not be recovered from. **Open** where a store has no room for a checkpoint, or never had one

@@ -51,3 +51,5 @@ On links of 300 ms it would have stayed behind for as long as holds kept expirin
 After four minutes with most places away, the clock of the holds was 22 s behind the log's time. A power cut then gave NOFUNDS to 11 of 20 payments, 3 s after their holds' deadline.
 The bound on holds that the stores have yet to apply was computed in the log's time, and compared with deadlines on the clock of the holds. So stores that lacked a hold seemed to prove that it had ended.
 Each of the two fixes had been tested without the other. `TestStoresThatLackAHoldProveNothingWhenTheClockOfTheHoldsIsFarBehind` now has both.
+
+Index: time | after an outage, a payment was refused for good for money whose hold had expired

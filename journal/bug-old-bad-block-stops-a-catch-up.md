@@ -34,3 +34,5 @@ After a restart of the source, the receiver's log must still reach back to the s
 
 `TestAStoreCatchesUpFromASourceThatHasLostOnlyIDsWhichItHasItself` and both cases of `TestACatchUpOutlivesDamageAtASourceThatHadNotFlushedAsFar` each fail without their part of the fix.
 `TestAStoreDoesNotCatchUpFromASourceThatHasLostALaterID` and `TestAnOldIDDoesNotStandInForALostOneWithItsFingerprint` show that nothing is patched over.
+
+Index: the last copy | a bad block in the last site's old ids stopped the cluster when a site returned that had them

@@ -22,3 +22,5 @@ ash could pass on dal's request and den's answer. But no process relays messages
 The cut and the old disk are two faults that last together, and the first had made ash indispensable. The guarantees [list that refusal](../docs/guarantees.md#when-writes-are-refused), provided that status names the site beforehand.
 
 **Test.** `TestTheStatusNamesALeaderWhosePeerCannotReachTheOnlyWitness` takes the same course on today's code. Status names ash beforehand, nothing is answered while the cut lasts, and writes resume without an operator once it heals.
+
+Index: old disks | seed 9528214 stopped writes for 15 s, and why that refusal is right

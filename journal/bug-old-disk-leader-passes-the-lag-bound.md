@@ -21,3 +21,5 @@ As before, a leader takes no write while a voter that is in touch lacks an entry
 **An attempt that failed.** The first version, commit e033f43e, also took a new leader's own first entry for untimed. Such a leader held writes until its furthest voter had answered. No random seed minded, but six stories and three more mutants failed.
 
 **The sweep.** The fix passed the usual seeds and 19,200 new ones, but for one that showed [an older bug](bug-can-lose-overlooks-a-leader.md).
+
+Index: the operator's commands | a site timed entries from when it learnt of them, and as leader let a voter fall too far behind

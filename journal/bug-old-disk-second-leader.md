@@ -32,3 +32,5 @@ with the mutants `lastSiteRules`; `TestRandomSeedsWithOldDisks`; and the model's
 An independent review read the rules for stand-ins and for the last witness against changes of membership, restarts and one old disk anywhere, and found no way to lose a write.
 With real processes, it emptied the last witness twice and restarted everything after each, put that witness on an old disk as the site restarted, stopped the witness before the site, and started the log before a store.
 Each time the cluster came back unattended, and at the end it grew back to five.
+
+Index: old disks | a site that had been a quorum by itself believed its own disk

@@ -46,3 +46,5 @@ If the witness has heard from no leader since, it now stops a sound cluster unti
 
 **Given up** for two or four voters, and for a change under way. The same folder is then found in a sound cluster and in one that has lost writes, so no rule on the marker can be right for both.
 The witness's count of released writes could tell them apart. That needs a new field in its messages, and a leader that waits for its stores' count before it serves. It was not built.
+
+Index: old disks | in format 5, witnesses and gateways could not stop several old disks; open for a marker from release 1.0.0 that may have broken a tie

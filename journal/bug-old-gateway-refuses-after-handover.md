@@ -17,3 +17,5 @@ Having `deploy/roll` upgrade the gateways first was rejected, since an operator 
 After that, a payment that does depend on a hold still gets UNAVAILABLE, but that takes a fault and not only an upgrade.
 
 **The test.** `TestAPaymentThroughAnOldGatewayWaitsForTheSweep`, which is now in the sequencer and has a change of leader.
+
+Index: replies | in a rolling upgrade, a payment through a gateway of 1.1.0 can be refused just after a handover

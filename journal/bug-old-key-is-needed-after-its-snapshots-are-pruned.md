@@ -14,3 +14,5 @@ For that case, and for a log that is later started with an old file, a log compa
 **Tests.** `TestNoSnapshotIsTakenWhileALogMayArchiveForAnotherKey`, `TestALogSaysIfItArchivesForOtherKeysThanTheSnapshots`.
 
 **Cost.** No snapshot can be taken during that rolling restart. Each backup first asks every log for its status.
+
+Index: backups | after a change of key, the log after a new snapshot was still for the old key

@@ -24,3 +24,5 @@ An independent review ran 50,000 random histories of writes, trims and reused fi
 Release 1.0.0 has no salvage. After a rollback it moves aside a log that still has a damaged segment; that was read, and not run.
 
 A second review read both mends, and found no hole. No intact log is moved aside by the second: both releases trim only up to the applied index that is synced.
+
+Index: the last copy | one bit in an old segment discarded the only log

@@ -17,3 +17,5 @@ The ties of the places that were cut off were older, so it went by the time of d
   and what had begun in between ended 5 s early. `TestOldTiesOfHalfTheClocksHideNoVacancy` keeps that one.
 
 **Tests.** `TestClocksThatWereCutOffFromTheLastLeaderStillBoundTheVacancy` shows the bug, and `TestAnOldTieEndsNothingEarly` guards the other side.
+
+Index: time | clocks that were set during an election could end every hold

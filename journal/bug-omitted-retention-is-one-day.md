@@ -18,3 +18,5 @@
 **Cost.** Deleting the line no longer lowers the retention to a day. No format changes.
 
 **Tests.** `TestANewClusterWhoseFileOmitsTheRetentionKeepsIDsFor35Days` and `TestAFileWithoutARetentionLeavesARunningClusterItsOwn`.
+
+Index: replies | a new cluster whose file omitted `id_retention` forgot ids after a day

@@ -11,3 +11,5 @@
 **Cost.** A client that sends for under half a second and then falls silent is slowed instead of refused.
 
 **Test.** `TestOneBatchOnAUsedConnectionIsSlowedAndNotRefused` fails without the fix.
+
+Index: availability | an idle cluster refused a part of one batch on a pooled connection

@@ -11,3 +11,5 @@
 **The test.** `TestAnUploadThatHangsLeavesNoGap`. `TestASnapshotEndsTheWaitForALogThatCannotUpload` checks the way out.
 
 **The cost.** If the only log with the entries cannot reach the object store, the archive stands still until that log is trimmed or a snapshot is taken. Entries after a gap could not have been restored before that snapshot either. A log that is silent for 23 s is still not waited for, but [fills the gap when it returns](bug-silent-log-leaves-a-gap.md).
+
+Index: availability | one upload that hung left a gap in the archive

@@ -13,3 +13,5 @@ A connection also remembers what its last deferred commands needed. A high limit
 **Tests.** `TestOneLongValueDoesNotSetThePriceOfItsNeighbours` and `TestTheGuessFollowsLongValuesOnlyWhileTheyAreCommon`.
 
 **Related cases.** One refund of a payroll each second had delayed the scripts on its connection by up to 5.4 s. With this fix the longest wait in 40 s was 0.5 s. But the fix made [a pipeline of equal APPENDs](bug-pipelined-appends-miss-deadlines.md) worse at first, because a request kept a remembered need that had gone stale. Each quote now looks it up again.
+
+Index: availability | one long value set the price of every read on its connection

@@ -11,3 +11,5 @@
 **Test.** `TestTheRecordsOfRefusalsCountTowardsTheLimitOfACommand`. It replaces the row for refusals in `TestPostingsDoNotCountTowardsTheLimitOfACommand`, which demanded the exemption.
 
 **Cost.** A MULTI of thousands of refusals with long names, which used to be answered, now gets ERR and takes no effect. Postings stay exempt, as the manual says, so the same MULTI still logs more than 4 MiB if its payments succeed.
+
+Index: availability | the names and memos of refused payments did not count as log

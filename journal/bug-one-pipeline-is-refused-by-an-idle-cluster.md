@@ -22,3 +22,5 @@ A write's reply shows a balance too, so nothing passes a scan now. A pipeline th
 The cost is that [each scan holds up its connection for a round trip](bug-scans-cost-a-round-trip.md) again. Three tests had required a payment to pass a scan, and no longer do.
 
 **Tests.** `TestNoReplyIsOlderThanAScanBeforeIt`, `TestEveryCommandBetweenPayments` and `TestAScanShowsTheKeysBeforeItAndNoneBehindIt`.
+
+Index: availability | pages and scans in a pipeline of payments ran into the deadline

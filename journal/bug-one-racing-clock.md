@@ -39,3 +39,5 @@ A second review read both fixes, and found no hole: the new waits end after a se
 Right clocks were always most of those that answered, and the log's time was never more than 180 ms ahead. The story of the 275 ms was not kept, so it is not explained.
 
 A third review wrote an adversary, which did worse. [Its entry](bug-stale-answers-bear-out-a-slow-clock.md) has the fixes, and the true bound.
+
+Index: time | one clock that raced or was stepped ended holds early

@@ -13,3 +13,5 @@
 **What an independent test of the fix found.** The snapshot gave up at once if the remaining sites were briefly away. It now waits for them as usual (`TestASiteThatIsAwayIsWaitedForThoughTheOthersAreUnfit`).
 
 **Cost.** A backup that succeeds no longer proves that the first site it tried is set up rightly. It never did for the others.
+
+Index: availability | one site that could not use the repository stopped all snapshots

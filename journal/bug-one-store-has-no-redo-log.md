@@ -29,3 +29,5 @@ Such a store writes 2.3 times as much to its disk: about 120 more bytes for each
 | write p99 at nyc, in ms | 2,000 | 203; 114; 131 | 117; 112; 116 |
 
 At 15,000 the cores were saturated. The p99 was worse in two pairs of three there, and better in all three at 2,000, so these runs settle nothing about latency. We did not measure the peak.
+
+Index: the operator's commands | a site with one store lost up to 30 s with its last log, where others lost 2 to 3

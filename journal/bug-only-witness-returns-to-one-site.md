@@ -31,3 +31,5 @@ The story `only_witness_may_have_served_the_other_site` is this run. It passes, 
 That would trade one use of `vouch` for two forced recoveries, and break the promise above. We did not build it.
 
 **The test.** `TestTheTopRankedSiteGoesOnWhenTheOnlyEntryPointReturns` is expected to fail. It also shows that both remedies work.
+
+Index: availability | the only witness returns as a suspect beside one site, and why it must not be believed

@@ -11,3 +11,5 @@
 **Cost.** A cluster with very many holds and few accounts needs up to 40% more `log_memory` to keep all its holds. The default [is four times larger](bug-return-at-the-peak.md) than in 1.2.0.
 
 **Test.** `TestOpenHoldsLeaveRoomForAccounts` fails without the fix.
+
+Index: availability | open holds crowded accounts out of a log's memory

@@ -61,3 +61,5 @@ On real processes, with half a million payments, the party was killed and the ot
 
 A store notes an index in an array for each effect that it applies. That is lost in the noise: in three alternate runs on a shared machine, `BenchmarkApply` gave 1.63 to 1.78 million keys a second with it, and 1.57 to 1.70 million without.
 The peer reads the whole partition once to find the few records that it sends.
+
+Index: the operator's commands | a party to a dispute that its log had left behind could neither vote nor be trusted

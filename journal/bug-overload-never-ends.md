@@ -95,3 +95,5 @@ The second recovered too, but the script gave no verdict, since the steady load 
 
 `TestPaymentsAreOnTimeAgainSoonAfterABurstOrAnOutage`, `TestABulkLoadOnManyConnectionsIsNotRefusedEvenBesideAStormFromItsHost`, `TestABulkLoadRidesOutAFailover`,
 `TestTheReportedLatencyIncludesTheTimeInTheSocket`, and those of `gateway/admission`.
+
+Index: replies | retries on shared connections kept every payment late; how a storm is told from a bulk load

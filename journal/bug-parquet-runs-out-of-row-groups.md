@@ -11,3 +11,5 @@
 **The test** is `TestParquetJoinsMorePartsThanAFileCanHaveRowGroups`. It joins 32,768 parts of one row. No export of billions of rows has been run.
 
 **The cost.** Such a join decodes and encodes every row again. Smaller exports are joined as before.
+
+Index: availability | a large export failed for good at its last step

@@ -15,3 +15,5 @@ Naming the file in each pulse would not do, since the gateway can send before it
 **Cost.** With TLS and from format 8, such a stall is longer by one short connection to the leader, and by at most a second. Otherwise it is one comparison for each reading of the clock.
 
 **Test.** `TestAStalledGatewayAsksForTheUsersBeforeItSendsAnything` fails without the fix.
+
+Index: availability | a gateway that stalled ran a removed user's command

@@ -22,3 +22,5 @@ These runs alternated, with five sites and the load on three cores of a shared m
 
 **Tests.** `TestStoresThatCrashWithTheirLogLoseAtMostThreeSeconds` was an expected failure. `TestASiteKeepsAllThatItsStoresHadLoggedHoweverManySitesVote`, `TestAStoresRedoLogGoesBackToAStalledNeighbourWhileThreeSitesVote` and `TestAStoreThatStartsWithAGapInItsRedoLogMakesACheckpointSoon` replace the tests of the pause.
 These tests now wait for a store's first flush, which the end of the pause used to cause. That showed [another bug](bug-unflushed-store-counts-as-empty.md).
+
+Index: availability | a paused redo log made a recovery lose 30 s instead of 3; the pause is gone, and what that costs

@@ -14,3 +14,5 @@ A refund and a draw on a hold stay allowed, since what was paid in or set aside 
 **Cost.** An application that tops up under this role needs a floor on the source, as the changelog says. The guard needs format 7, before which no command carries its user's role.
 
 **Tests.** `TestTheRolePaymentsCannotMakeMoney`, and `TestEveryDoor` on real processes.
+
+Index: availability | the role payments could make money through an UNLIMITED account

@@ -16,3 +16,5 @@ On the demo the script's five pipelines took 24 to 28 s each before, and 3 to 7 
 **Cost.** The leader looks up the keys of the commands that it takes back, which it had fetched anyway. Payments are left out.
 
 **Test.** `TestAPipelineOfEXPIREsIsNotSentAgainForEachLongValue`, which now runs a real gateway and engine instead of the guess alone.
+
+Index: availability | each long value has the whole pipeline sent again

@@ -24,3 +24,5 @@ The stream had a second form of the mistake. It emptied a batch at the deadline 
 It does not grow with the work. Over three such pipelines in a row, again without a failure, no log passed 722 MiB and no store 961 MiB, within its `store_memory` of 1 GiB.
 
 **Tests.** `TestABulkLoadPastItsFirstDeadlineRidesOutOnlyAShortOutage`, `TestABatchIsNotEmptiedWhileItsClientWaits` and, for the regression, `TestAPipelineOfEqualAPPENDsIsNotSentAgainForEachOfThem`.
+
+Index: availability | an idle cluster fails a pipeline of APPENDs to one key

@@ -37,3 +37,5 @@ A client that takes this for a refusal pays again under a new id, so we took the
 | Give fingerprints a key of their own, save only that, and place the records anew as in the attempt | **This could work, and we have not built it.** It is a new feature: a second secret in the cluster file, and a second kind of id record. An existing cluster would gain only once its last old id and hold had gone |
 
 **Test.** `TestAPlainBackupDoesNotShowTheHashSecret` is expected to fail.
+
+Index: availability | a plain backup holds the hash secret; open

@@ -24,3 +24,5 @@ Sending the whole lineage would have made each message to a store longer. Deleti
 **Cost.** The rebuild loses its progress, as with any source that is behind.
 
 **Test.** `TestARebuildGoesBackToAnotherStoresPreviousDatabase`.
+
+Index: the last copy | a previous database was kept for ever, or was not offered to a rebuild that needed it

@@ -16,3 +16,5 @@
 **Tests.** `TestAnAnswerThatIsNotS3sOrMayPassIsAnOutage`, and `TestNoSingleListingMakesPruneDeleteWhatIsNeeded`, which empties each of prune's listings in turn.
 
 **Cost.** Each page of a listing is parsed twice, and a prune makes three more short listings.
+
+Index: backups | one page from a proxy made prune delete the data of every snapshot

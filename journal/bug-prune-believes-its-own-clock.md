@@ -13,3 +13,5 @@ The same clock made every running backup look a day old. Prune now listens for [
 **Tests.** `TestPruneCountsBackFromTheRepositorysEndIfItsClockIsAhead`, `TestADraftThatIsSendingIsNotTakenForDead`.
 
 **Cost.** A repository that gets no more backups keeps its last `--keep` for good.
+
+Index: backups | with its clock ahead, prune deleted snapshots of seconds ago

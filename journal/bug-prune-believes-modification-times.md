@@ -15,3 +15,5 @@ No such snapshot can matter if all kept ones have receipts, and the oldest eithe
 **Cost.** In format 7, a prune lists the data and reads the manifests twice. After a failed backup or an interrupted prune, [it frees nothing without the operator's word](bug-prune-deletes-snapshots-and-frees-nothing.md). That also holds for the first `--keep` of a repository of format 8 whose first backup left data over.
 
 **What cannot be known.** A missing snapshot of format 7 leaves no trace if listed ones refer to all its objects. It can lose some only if it was taken beside the oldest kept one, and builds on a snapshot that goes. That is [an open bug](bug-prune-misses-a-snapshot-without-data.md).
+
+Index: availability | prune destroyed a missing snapshot of format 7 that was slow or had been copied

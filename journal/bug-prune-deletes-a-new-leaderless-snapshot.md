@@ -11,3 +11,5 @@
 **Tests.** `TestPruneKeepsALeaderlessSnapshotUntilItIsOld`, `TestASnapshotOfALostHistoryReplacesNothing`.
 
 **Cost.** The room of those snapshots.
+
+Index: backups | prune deleted a leaderless snapshot of seconds ago

@@ -16,3 +16,5 @@
 **Test.** `TestAPruneThatCanFreeNoDataOfFormat7DeletesNoSnapshot` fails without the fix.
 
 **Cost.** Until that run, or until a snapshot of format 8 is older than `--keep`, the old log stays too.
+
+Index: availability | in format 7, prune deleted manifests, kept their data and reported success

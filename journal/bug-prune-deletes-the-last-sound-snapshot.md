@@ -23,3 +23,5 @@ In fd7d8c79 we also let the first snapshot with a leader go unread, since it see
 **Cost.** A prune that deletes a snapshot downloads a whole one. A backup hashes what it sends once more, and a manifest grows by 38 bytes a layer. Without a key, an encrypted repository can hold up to twice `--keep` after the upgrade, and is not trimmed before it.
 
 With 300 MB in a local directory, on three cores of a busy machine, three prunes took 0.43 to 0.57 s, against 0.20 to 0.26 s with release 1.2.0. Three full backups took 1.8 to 2.3 s, against 1.6 to 1.9 s. Over a network, the download will dominate.
+
+Index: backups | prune deleted a sound snapshot for one with a flipped bit

@@ -9,3 +9,5 @@
 **Still open.** No fix was attempted, for lack of time.
 
 **Test.** `TestAFailedBackupsDataGoesFromARepositoryOfFormat8AfterALongerKeep` is expected to fail.
+
+Index: availability | prune frees nothing in more cases than the manual said

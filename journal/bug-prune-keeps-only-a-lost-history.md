@@ -13,3 +13,5 @@ The test for that showed a second way, with no faulty answer. Prune passes over 
 **Test.** `TestASnapshotOfALostHistoryReplacesNothing`.
 
 **Cost.** A prune lists the log twice. For 35 days that is about 1,500 more requests.
+
+Index: availability | after one empty listing, prune replaced sound snapshots with one of a lost history

@@ -18,3 +18,5 @@
 **Wrong guesses.** A backup of 1.2.0 that was paused during the full one was taken for dead, and so made no snapshot. With the present program a full backup displaces the other. A key that was deleted and set again beside two plain backups left new objects, so prune refused.
 
 **Test.** `TestAMissingSnapshotOfFormat7WithNoDataOfItsOwnIsSpared` is expected to fail.
+
+Index: availability | prune destroys a missing snapshot of format 7 that has no data of its own

@@ -11,3 +11,5 @@
 **Test.** `TestADamagedSnapshotDoesNotReplaceAMissingOne` fails without the fix. On real processes, the prune now fails in both formats, and the older snapshot restores.
 
 **Cost.** A prune downloads its oldest snapshot whenever that is older than `--keep`, even if it then finds nothing to delete.
+
+Index: availability | with one manifest missing and the next snapshot damaged, prune left nothing to restore

@@ -42,3 +42,5 @@ Prune says how much it has kept, and why. Only the operator can know that no man
 | Write receipts in format 7 too | Release 1.2.0 prunes a manifest and leaves its receipt, which would then pass for a loss and stop our prunes. It also does nothing for the snapshots that exist |
 
 The times were no proof either, and [a rule without them](bug-prune-believes-modification-times.md) has replaced both tables.
+
+Index: availability | a prune destroyed a snapshot of format 7 whose manifest was missing

@@ -14,3 +14,5 @@ An earlier review had seen the same fault on a healthy demo, where a key was gon
 **Cost.** While entries are more than 250 ms old, as on very slow links or when the log is full, PTTL of a key with a deadline waits as a write does. So does a TTL whose answer has changed since the last entry. The fix needs no new format.
 
 **Test.** `TestATimeToLiveCountsFromTheReadsArrival` read 60000 for 59850 without the fix.
+
+Index: time | PTTL was too high by a whole outage

@@ -11,3 +11,5 @@
 **Test.** `TestPushDoesNotRenameAMachineWithTwoPlaces`.
 
 **Cost.** None. A machine that is listed under two different host names is not recognized.
+
+Index: availability | `deploy/push` gave a machine with two places the name of the last

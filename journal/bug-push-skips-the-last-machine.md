@@ -11,3 +11,5 @@
 **Test.** `TestPushAndRollReachALastMachineWithoutANewline`.
 
 **Cost.** None.
+
+Index: availability | without a final newline in `machines`, a removed user went on writing

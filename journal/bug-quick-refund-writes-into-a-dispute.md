@@ -12,3 +12,5 @@ We looked for the same mistake in the other keys that are found through a record
 **Cost.** During a dispute, a script is refused for one more record of each name that it declares. Nothing changes without a dispute.
 
 **Test.** `TestARefundTouchesItsTotalBeforeItsPaymentIsMade` fails without the fix.
+
+Index: the operator's commands | a refund in the same batch as its payment changed a disputed partition

@@ -25,3 +25,5 @@ A second review read the other timers that run by one clock, and found one sibli
 and counted a store's downtime, which outlasts the fault, ten times too fast. That time is now held to twice the process's timers too: `TestALogWhoseClockRacesCountsDowntimeOnlyForDeadStores` fails without it.
 The rest cost only their own host's time. A store drops a partition only once another has it, a log is trimmed by positions, and streams and ids end by the log's time.
 A third review read that change, and found no fault. It ran no variation.
+
+Index: time | a leader whose clock raced voted healthy sites out

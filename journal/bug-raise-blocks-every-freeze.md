@@ -14,3 +14,5 @@ An unrelated freeze or RELEASE then gets UNAVAILABLE until expiry is resumed. No
 | First write a summary of the accounts that wait | This should work. It takes a new kind of record, and there was no time to test one |
 
 **Test.** `TestAFailoverJustAfterTheRaiseHoldsBackNoUnrelatedFreeze` is expected to fail.
+
+Index: availability | a failover just after the raise to format 8 can block every freeze and RELEASE

@@ -30,3 +30,5 @@ A mode that lets in the group and nobody else is kept. No release wrote that, so
 A backup that meets a malformed record names its key, but only to the admin who takes it.
 
 **Tests.** `TestDataAndTheHashSecretArePrivate` checks the modes on real processes, also after it has opened them all up. The gateway's test of a client that is held back looks for the key in the whole status.
+
+Index: security | any local user could read a store's files and `hash_secret`, and status showed a client's key

@@ -13,3 +13,5 @@
 ## The attempt to break it
 
 An independent review read the change, and found nothing. It ran no variation.
+
+Index: the operator's commands | moving the last log left no file to start it with

@@ -25,3 +25,5 @@ Three things differ from `safe-to-stop`:
 **The tests.** `TestALogThatTheQuorumNeedsIsNotReaddressed`, `TestNothingThatTheLastSiteNeedsIsReaddressed` and `TestTheLastLiveGatewayStaysInTheLayout`.
 
 **The cost.** The only gateway, or the last site's only witness, can no longer be readdressed while it runs: another must be added first. The leader's outlook errs on the low side, so beside lossy links it can refuse to move a voter or witness that was not needed. Nothing changes on the payments' path.
+
+Index: availability | a change of layout stopped a needed log, the only copy or the last live gateway

@@ -11,3 +11,5 @@
 **Cost.** The move is also refused if a second drained site has the copy, as `safe-to-stop` is.
 
 **Test.** `TestADrainedLogIsNotReaddressedWhileItsStoresHaveTheOnlyCopy` fails without the fix.
+
+Index: availability | readdressing stopped a drained site whose stores had the only current copy

@@ -18,3 +18,5 @@ So that test has moved to the log's package, where it runs real logs and stores.
 **Tests.** `TestAPartyToADisputeIsNotReaddressed` and `TestACopyThatWasRuledAgainstIsNoSpare`. On the real programs, the running party was refused. It was then stopped, moved with its folder and trusted, and all balances were right.
 
 **Cost.** A party must be stopped a second or two before it is moved.
+
+Index: replies | a party to a dispute could be moved onto an empty folder

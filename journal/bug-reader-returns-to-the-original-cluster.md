@@ -11,3 +11,5 @@
 **Cost.** A made-up pair of a time and a number gets FORKED, where Redis takes it for a time. Nothing tells it from another cluster's cursor. The manual never offered such bounds, and a time alone, or one past a cursor for XRANGE, still works. The check takes no further step.
 
 **Tests.** `TestTheOriginalClusterRefusesTheCursorsOfARestoredOne`. The naive search and the comparison with Redis now expect FORKED for made-up pairs.
+
+Index: availability | a reader that returned to the original cluster skipped postings

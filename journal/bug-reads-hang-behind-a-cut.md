@@ -15,3 +15,5 @@ That covers scans, heavy reads, hedges and reads that spill. Gateways of 1.0.0 a
 
 An independent review found no fault. The relayed fetch keeps its position, term and time, so the gateway checks the answer as it does a direct one, and its ids meet no others of the leader's.
 In 24 schedules of the whole system an entry point was cut off from all followers and a store of the leader died. Then a log or a gateway was killed or frozen. 1,541 fetches were relayed, and no answer was wrong.
+
+Index: availability | reads failed behind a cut link, while writes worked

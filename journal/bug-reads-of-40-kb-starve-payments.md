@@ -12,3 +12,5 @@ Sending every such read through the stream would have been simpler. But one long
 **Cost.** Those replies enter the log. No payment fails now, the median wait is 0.31 s, and the longest 0.65 s.
 
 **Test.** `TestAHeavyReadThatHasWaitedBetweenPaymentsCostsTheNextNoRoundTrip`.
+
+Index: availability | heavy reads and payments on one connection each waited a round trip for the other

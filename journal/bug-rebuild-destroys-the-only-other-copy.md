@@ -33,3 +33,5 @@ Every copy now takes over a peer's lineage. `TestACopyCanProveTheHistoryFromBefo
 - A successor's files are not read back first. A copy was checked as it arrived, and inherited files are verified before the store serves.
 - `ProveHistory` now calls `History.Compare` too. We tried the same for the check of a chunk's position, and `TestAStoreKnowsTheTermsThatItHasCrossed` failed. That check knows exactly where each term ended, and so is stricter than `Compare` about the positions of format 5, which have no mark. It stays as it was.
 - A store that began its own rebuild after the position of another's `previous` is not offered that one. Nothing is deleted then.
+
+Index: availability | a store deleted an old database that had the only copy of some partitions

@@ -12,3 +12,5 @@ That test is looser than the parser on purpose: with the parser's own, `50¢` wo
 **The test** is `TestAPaymentAboveTheHeaderIsNoTitle`.
 
 **The cost.** A title such as `Merchant,4242` must be removed, if its number stands in the amounts' column.
+
+Index: availability | payments above a file's header were taken for titles

@@ -11,3 +11,5 @@
 **The test.** `TestAFileOfChargebacksAgrees`.
 
 **The cost.** [A batch that went backward as a whole](bug-reconcile-passes-a-backward-batch.md) now passes if it has only chargebacks, too. Before, such a file failed whether it was right or wrong.
+
+Index: availability | a right file with only chargebacks failed

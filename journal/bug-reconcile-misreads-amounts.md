@@ -17,3 +17,5 @@ If all rows have exactly the header's width, `a,1,234.50` under three columns is
 **The tests** are `TestOnlyWhatCannotChangeAnAmountIsDropped` and `TestARowWhoseCellsMayHaveShiftedIsRefused`.
 
 **The cost.** A file with `¥500` needs `--decimals 0`. One with a code that `golang.org/x/text/currency` does not know needs `--asset`.
+
+Index: availability | a reconciliation read `12€50` as 1,250.00, and an unquoted `1,234.50` as 1.00

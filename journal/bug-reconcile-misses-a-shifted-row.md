@@ -9,3 +9,5 @@
 **Still open.** No fix was attempted, for lack of time. A stricter rule also refuses more titles: the same tester saw the present one refuse `Acme,Payouts,Page,1`.
 
 **Test.** `TestEveryShiftedPaymentAboveTheHeaderIsSeen` is expected to fail.
+
+Index: availability | reconcile passes a payment above the header whose cells are shifted

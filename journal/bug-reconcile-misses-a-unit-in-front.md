@@ -34,3 +34,5 @@ A row above the header is also seen if it has a cell of two lines, or an unquote
 **Cost.** A title such as `Shop,Studio 54` must be removed, or get a colon. `a,cust12,200.00,0.30` is treated as `Store 12` was. A row takes 7 to 15 µs to read, as against 11 to 18 before, on a busy machine. Matching the list against every cell took up to 155 µs, so that is now done last.
 
 An amount that is spelled out with no digit, such as `seven hundred` or `七百円`, is text. Above the header it cannot be told from a title, and below it the file is refused.
+
+Index: availability | a reconciliation took the end of Rs. 1,200 for the amount

@@ -21,3 +21,5 @@ In the tester's case both accounts were opened alike. The ledger is then the sam
 **Test.** `TestAFileWhosePaymentsAllWentBackwardDoesNotPass`.
 
 **Cost.** Every command with `--account` needs the new flag. Until it has that, it fails at once and says so.
+
+Index: availability | a reconciliation passed when every payment went backward

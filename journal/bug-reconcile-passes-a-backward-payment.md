@@ -15,3 +15,5 @@ Assets were dropped in the same way. The legs of one id in two assets were added
 **The tests** are `TestAPaymentThatWentTheOtherWayIsADifference` and `TestAnAmountOfAnotherAssetIsADifference`.
 
 **The cost.** `--account` takes one more sequential pass over the work directory. A file must write a chargeback or a withdrawal as a negative amount.
+
+Index: availability | a payment that went the wrong way, or in another currency, matched

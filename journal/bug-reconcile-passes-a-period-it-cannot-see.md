@@ -16,3 +16,5 @@ An export of such a period is still written, with its notice, since it has exact
 **The tests** are `TestAPeriodWhosePostingsHaveLapsedIsRefused` and `TestAPeriodMayBeginBeforeTheFirstPostingOnlyIfNoAccountDoes`.
 
 **The cost.** Reconciling a period that begins before the first posting reads the whole feed and all accounts, and that part is not resumed after an interruption. No other period pays for it.
+
+Index: availability | a period without postings was taken for one without payments

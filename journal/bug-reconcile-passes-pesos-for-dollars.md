@@ -11,3 +11,5 @@
 **Test.** `TestASignMatchesOnlyItsOwnCurrencies` tries every currency sign of Unicode against USD.
 
 **Cost.** A right sign that neither the library nor the table knows is reported as a difference.
+
+Index: availability | a reconciliation passed pesos for dollars

@@ -11,3 +11,5 @@
 **The test.** `TestOneAssetMatchesOnlyOneCurrency`.
 
 **The cost.** A few strings in memory for each asset.
+
+Index: availability | rows in several currencies matched one asset

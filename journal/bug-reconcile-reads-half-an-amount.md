@@ -22,3 +22,5 @@ Quotes or a space between the two cells settle one row, and `--decimal-mark` or 
 **Cost.** A right file needs `--whole-rows` if all its amounts are under 1,000, and a whole one stands before a number of three digits.
 
 **What is assumed.** One program wrote all rows of a file. Text with an unquoted comma, in a row that also lacks its last cell, is noticed only if it moves something other than a number into the amount's column.
+
+Index: availability | a reconciliation could read 1,234.50 as 1

@@ -11,3 +11,5 @@
 **Tests.** `TestACellInQuotesIsNoPartOfAnother`. `TestANoteThatCannotContinueTheAmountMayBeginWithANumber` has its original case back.
 
 **Cost.** One more pass over each row's bytes.
+
+Index: availability | a reconciliation asked for quotes that were already there

@@ -11,3 +11,5 @@
 **Test.** `TestACarriageReturnHidesNoPayment`.
 
 **Cost.** A note with a carriage return inside it must be in quotes.
+
+Index: availability | a reconciliation skipped a payment after a lone carriage return

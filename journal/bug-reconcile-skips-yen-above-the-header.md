@@ -11,3 +11,5 @@
 **Test.** `TestEveryCheckSeesAnAmountWhateverFollowsIt`.
 
 **Cost.** A title with one number and then words in the amounts' column, such as `Created,8 January`, must be removed. Whole dates and times still pass.
+
+Index: availability | a reconciliation took a payment of 7円 above the header for a title

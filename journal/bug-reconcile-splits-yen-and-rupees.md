@@ -13,3 +13,5 @@
 **Cost.** A few more right files need `--whole-rows`, such as one with only small, whole amounts before a note like `100th`.
 
 This fix was incomplete, and [a wider rule](bug-reconcile-splits-yen-before-an-empty-note.md) has replaced it.
+
+Index: availability | a reconciliation read 1,234円 as 1

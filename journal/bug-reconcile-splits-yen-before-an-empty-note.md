@@ -13,3 +13,5 @@ We considered refusing every row with a surplus cell if such a text follows its 
 **Tests.** `TestEveryCheckSeesAnAmountWhateverFollowsIt` tries each suffix on each check. `TestANoteThatCannotContinueTheAmountMayBeginWithANumber` has files that must still pass.
 
 **Cost.** `a,12,345 Main Street` is now refused, unless another row shows how the file is written or `--whole-rows` is given. In a file whose rows differ in width, such a row is always refused. So is `a,1250,7-Eleven,` with `--decimals` above 0, unless `--decimal-mark .` rules out a decimal comma.
+
+Index: availability | a reconciliation still read 1,234円 as 1 before an empty cell

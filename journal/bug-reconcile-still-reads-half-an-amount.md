@@ -11,3 +11,5 @@
 **Test.** `TestAnUnquotedThousandsCommaDoesNotCutAnAmountShort`.
 
 **Cost.** A few more right files need `--whole-rows`, such as one with only small, whole amounts before a note like `30 days`. A date or a longer phrase is still taken for a cell of its own.
+
+Index: availability | a reconciliation still read 1,234.50 CR as 1

@@ -16,3 +16,5 @@
 **Cost.** `a,Paid on Jan 18,200.00,0.30` needs quotes or `--whole-rows` again, unless another row shows how the file is written. A title such as `Account,No. 7` must be removed.
 
 **Still open.** `z,12:50 kr` and `z,Rs 1200/50` above the header pass for titles. So do `bank,Rupees 700`, whose id is a caption, and a row with another separator than the header's. `Refund-1,200` and `March 1,200` pass for two cells. Each has the shape of something common in right files, such as `order-12,200.00`. The tests require those to pass, so no pattern can refuse all of the one kind. Refusing every title with a digit, and every file that needs `--whole-rows` to be certain, would fix it, but would stop files that release 1.2.0 reads rightly. `TestAnAmountThatIsSpelledLikeADateOrAReferenceIsSeen` is expected to fail.
+
+Index: availability | dates and captions excused amounts; partly open

@@ -11,3 +11,5 @@
 The same lines had a second fault. A copy of another history also has "writes that this gives up", even if it has far fewer in all. The command now gives both counts, and does not advise it.
 
 **Tests.** `TestAnotherSiteIsAdvisedOnlyIfAllItsStoresComeFurther` and `TestAShorterHistoryIsToldOfButNotAdvised`.
+
+Index: the operator's commands | `recover` advised a site "to keep" 20 payments, and that site gave up 320

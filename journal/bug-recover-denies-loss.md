@@ -20,3 +20,5 @@ In a later run, the last site's stores were stopped before its log was lost. The
 
 A leader takes its tally from the furthest store that serves, so it has none once all have stopped. Its next heartbeat overwrote the witness's count. A witness now keeps the higher count, until a forced recovery begins a new era.
 To keep the count at the leader instead would not survive that log's restart. `TestAWitnessDoesNotForgetWritesThatItHasCounted` fails without the fix.
+
+Index: the operator's commands | `recover` denied a loss that witnesses knew of

@@ -11,3 +11,5 @@
 **Cost.** That refusal, which takes a dispute within a site as well as stores with no position in common.
 
 **Test.** `TestARecoveryDropsNoCopyThatMayBeTheRightOne` fails without the fix.
+
+Index: the last copy | a recovery chose between a site's two copies without a look at their dispute

@@ -48,3 +48,5 @@ The command now waits one more second for every 5 MiB of the largest store.
 **What is left.** The accounts that disagree are kept in memory, and one store's order may have 1 GiB, which is about 20 million of them.
 
 **Tests.** `TestJustTheAccountsThatDisagreeAreFoundWithinTheMemory`, `TestOnlyABulkOperationCarriesLongBodies`, and with real processes `TestStoresThatStandAnExpiryApartAreBackedUpAndRecovered`.
+
+Index: the operator's commands | with a million open holds, neither `recover` nor a leaderless backup worked

@@ -15,3 +15,5 @@ When it is aligned, it builds a staging database from hard links. That takes the
 **What stays.** A store that has finished its rebuild has no previous database, so its site has no position in common. A leaderless backup does not read previous databases.
 
 **Tests.** `TestARecoveryGoesOnFromPreviousDatabases` and `TestAPreviousDatabaseThatIsStillBeingReadIsNotPassedOver`.
+
+Index: the operator's commands | `recover` passed over the old databases of stores that were being rebuilt

@@ -18,3 +18,5 @@ Logs report the skew in JSON, in any format. A witness keeps it from format 7 on
 **What is left.** If the clocks were corrected after the last thing that any survivor heard, only the operator's clock shows that. The time can then be late by the shorter of the correction and the outage.
 
 **Tests.** `TestTheTimeOfTheLossIsATimeOfDayAndNeverTooLate` and `TestAWitnessKeepsTheSkewOfItsTally`.
+
+Index: the operator's commands | after clocks had been corrected, `recover` named a time that was later than the writes that it gave up

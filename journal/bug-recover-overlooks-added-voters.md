@@ -22,3 +22,5 @@
 **Cost.** Each newer layout that names a silent process adds up to 3 s to the survey.
 
 **Tests.** `TestVotersThatTheClusterFileDoesNotListMustBeNamed`, `TestALogThatOnlyAGatewayKnowsOfIsFound` and `TestAnEntryPointThatNoLogKnowsOfIsAskedToo`.
+
+Index: the operator's commands | with an old cluster file, `recover` went ahead beside a quorum of added sites, and both sides paid

@@ -35,3 +35,5 @@ If no process of the old file has heard of the new store, nothing can find it. T
 ## Tests
 
 `TestALogThatFallsSilentHidesNoOtherSurvivor`, `TestAStoreThatHangsIsNotPassedOver` and `TestAStoreThatTheClusterFileDoesNotListIsFound`, in `operator/maintenance`.
+
+Index: the operator's commands | one silent log, a hung disk or an old cluster file made `recover` pass over intact stores

@@ -23,3 +23,5 @@
 **What stays.** A process that is paused or cut off, or that has not yet opened its admin address, is silent. The plan lists it as not counted.
 
 **Tests.** `TestAProcessThatAnswersAtAllIsNotTakenForDead`, `TestOnlyTheOperatorCanDismissAStrangerAtAnAddress` and `TestARecoveryIsNotAbandonedBesideAProcessThatDeniesTheLogin`.
+
+Index: the operator's commands | `recover` took a site that denied the login for a dead one, and gave up its writes

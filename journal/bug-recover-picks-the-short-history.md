@@ -18,3 +18,5 @@ That chose an old disk, said that the third site "would catch up, and vote again
 ## The attempt to break it
 
 Only its author's: the case, with a short history that was longer than the true one and with one that was shorter.
+
+Index: old disks | after old disks had led, a forced recovery went on from them, and showed no loss

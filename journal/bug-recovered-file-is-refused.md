@@ -14,3 +14,5 @@ The new release said the same of a file with 1.0.0's fingerprint. So a cluster t
 ## The attempt to break it
 
 An independent review read the fix, and found no hole: every field of an era is in the text, and the new line appears only with a mark or a lineage. That line still prints a struct, so a field that is added to a lineage would change it.
+
+Index: the operator's commands | a cluster file from after a forced recovery was refused by the other release

@@ -20,3 +20,5 @@ A log now says in its status that its clock has stood for a second. `recover` pr
 A clock that stops after the plan has been shown is not noticed. `recover` then says that writes are still refused.
 
 A third review read that refusal, and found no hole: a still clock breaks only a tie, so no log with more writes is passed over for it.
+
+Index: time | clocks that were set ahead ended every hold at a recovery, and one that stood still barred it

@@ -35,3 +35,5 @@ A reader that comes to the gap, or holds one of its cursors, gets FORKED with th
 
 **Tests.** `TestStoresThatStandAnExpiryApartAreBackedUpAndRecovered` checks the feed, the statements, the audit and the exports on real processes, after the recovery and after a restore of such a backup.
 `TestNoReaderOfTheFeedSeesOrPassesAGap` tries every cursor, on stores that have the blocks and on stores that lack them.
+
+Index: availability | a forced recovery could lose or repeat the postings of holds that had just expired

@@ -27,3 +27,5 @@ It found two faults. Stores that had been restored from different backups, or st
 And the warning of `--accept-torn` said too little: in a run with 5,152 writes in the gap, the total was off by 1,588, and writes in the gap were lost outright. It now says so.
 It cannot name the writes, since one whose id belongs to a store that is behind leaves no record of itself.
 A second review read the refusal of two histories, and found no fault.
+
+Index: the operator's commands | intact stores were given up with their log, or out of reach

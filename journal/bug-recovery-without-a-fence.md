@@ -41,3 +41,5 @@ Someone who starts a demo's voter by hand, with a copy of the old cluster file, 
 
 **Tests.** `TestARecoveryIsRefusedUnlessTheVotersAreFencedOrDestroyed`, `TestAnOldDiskOfTheOnlyHostThatKnewOfARecovery`, `TestVotersThatAreOnlyStoppedMustBeNamedToo` and `TestOnlyARefusedConnectionShowsThatAVoterIsStopped`.
 The story `recovery-behind` of the independent check sees the refusal beside paused voters.
+
+Index: the operator's commands | `recover` only warned of voters that it could not fence, and both sides paid

@@ -37,3 +37,5 @@ It would take files that expire unless they are renewed, or a `user remove` that
 That change dropped the expected failure although its case was not fixed, as an independent model noticed. It is back unchanged, as `TestAProcessThatHearsFromNoLogRefusesARemovedUser`.
 `TestAnAdminAddressRefusesARemovedUserWhileALogIsCalling` and `TestAGatewayThatStalledBrieflyRefusesARemovedUser` show the moment of an exchange, and are expected to fail too.
 Asking after shorter stalls would only narrow that moment. To close it, a process would have to ask every log before every request.
+
+Index: availability | a process that missed the file admitted a removed user; open where no log tells it

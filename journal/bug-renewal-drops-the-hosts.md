@@ -11,3 +11,5 @@
 **Test.** `TestOnlyAMissingCertificateLosesItsHosts`. `TestKeysAreReplacedUnderLoad` renewed over an emptied file. It now expects the refusal, and then deletes the file.
 
 **Cost.** A damaged file must be put back or deleted before a renewal.
+
+Index: availability | a file with mode 0644 lost the balancer's name

@@ -23,3 +23,5 @@ A damaged database reports how far it had come, but cannot read its note. The lo
 
 The log now goes by the reported flush, and a damaged database reports none. It hears the true base, but still gets no entry until an empty database has the note. If it is mended instead, it reports its flush again, and is judged then.
 Having a damaged store claim the note would have been unsafe: entries sent on that claim could reach an image that had just been mended. A rebuild from peers now takes the note too, since its sources may stand before the repair.
+
+Index: the operator's commands | a store that replayed its whole log was taken for an old disk image, and stranded

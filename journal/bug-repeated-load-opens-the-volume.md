@@ -14,3 +14,5 @@
 | Have the leader tell how many bytes each batch logged | This is the likely fix, but it changes the protocol. The volume must then compare prices with logged bytes, and still shed a flood that logs nothing |
 
 **Test.** `TestWritesThatLoggedNothingDoNotRaiseTheVolume` is expected to fail.
+
+Index: availability | a repeated bulk load into a thin link can stop a gateway's other writes

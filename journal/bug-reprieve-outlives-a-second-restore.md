@@ -13,3 +13,5 @@ When stores are joined from different positions, the waitlist counts as incomple
 **Cost.** About 100 bytes in the backup for each waiting command. Only format 8 has such records.
 
 **Tests.** `TestNoReprieveOutlivesItsCommand` and `TestNothingOvertakesAWaitingPaymentAfterASecondRestore` fail without the fix.
+
+Index: availability | a backup left out the commands that wait to be sent again

@@ -38,3 +38,5 @@ An answer counts only when its entry closes, since a large entry can be discarde
 
 A new leader still forgets the hold's own deadline, for [the same reason as it forgets the waiting commands](bug-resent-payment-is-overtaken.md#in-format-7). The options above that store nothing would lose an acknowledged capture.
 `TestNoReprieveOutlivesItsCommandBeforeTheUpgradeIsFinished` expects that case to fail, and demands that a RELEASE ends the reprieve in format 7 too.
+
+Index: availability | a hold stayed open for a command that no longer waited

@@ -15,3 +15,5 @@ Those variants had no byte order mark, which some tools on Windows add. By readi
 **Fix.** The cluster file and all files of keys are read by one function, which decodes a byte order mark. The parser of `users` ignores white space around lines. The test is `TestFilesMeanTheSameHoweverAnEditorSavesThem`.
 
 **What we left.** `holdout reconcile` reports an id whose accents were decomposed as missing, since ids are byte strings and two such ids can both exist. It also refuses amounts in scientific notation, which may have been rounded, and lines that end in a carriage return alone.
+
+Index: availability | a file of users with CRLF, or without its last newline, was called incomplete

@@ -9,3 +9,5 @@
 **Fix and cost.** [No refusal spends an id while expiry is paused](bug-resending-spends-the-ids-of-dependent-payments.md). That also covers a payment that comes before its account's OPEN, its credit limit, its hold or its original.
 
 **Test.** `TestAWriteThatIsSentAgainWaitsForThatOfAnotherClient`.
+
+Index: availability | a purchase that was sent again before its top-up got NOFUNDS

@@ -11,3 +11,5 @@
 **Test.** `TestTheRunbookForResendingRestoresTheBooks` follows the steps on real processes, and fails if the page has other steps than those that it follows.
 
 **Cost.** Clients must release the holds that had expired, where a later payment needs their money.
+
+Index: availability | the runbook's last step ran an INCRBY twice

@@ -23,3 +23,5 @@ For a client that goes on, the leader remembers what it has postponed. An ALTER 
 - Postponing every debit behind a postponed payment deadlocks two clients: the payment may be waiting for money that such a debit sends round.
 - Postponing every ALTER needs no memory, but nobody could then freeze any account during the pause, and no resending with an ALTER in it could finish before the pause ends.
 - Releasing overdue holds on demand may release the one whose CAPTURE is still to come.
+
+Index: availability | after a restore, a refund, a draw on a hold and a payment before a freeze were refused for good

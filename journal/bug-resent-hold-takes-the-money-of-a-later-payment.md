@@ -9,3 +9,5 @@
 **Fix and cost.** [No refusal spends an id while expiry is paused](bug-resending-spends-the-ids-of-dependent-payments.md). During the pause, ALL waits whenever its payer's held money would change it, so the runbook has the client send the amount instead.
 
 **Test.** `TestWhatFollowedAnExpiryCanBeSentAgain`.
+
+Index: availability | a hold that was sent again got a new lifetime, and a later payment got NOFUNDS

@@ -44,3 +44,5 @@ The leader has the same state and the same commands in both histories. Holding t
 The second fix needs format 8, so a cluster that has a forced recovery before its upgrade is finished still has the failover's case. A restored cluster begins in format 8.
 It stays open because release 1.2.0 must be able to read and lead a log of format 7, and knows no waitlist. The one attempt that stores nothing, 8c9f359f, lost as told above.
 `TestNothingOvertakesAWaitingPaymentBeforeTheUpgradeIsFinished` is the earlier expected failure, which the fix had moved to format 8.
+
+Index: availability | a later command can overtake a payment that waits to be sent again; open for a payment that waits for another client

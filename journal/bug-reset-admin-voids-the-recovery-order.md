@@ -22,3 +22,5 @@ No rule at the receiver can close that. An order from an admin and an authority 
 Heeding either would let a gateway's key stop a running cluster, which [the manual](../docs/security.md#between-processes) rules out, and `TestOnlyALogOfTheClusterCanCountersignAnOrder` checks. `TestAnOrderOutlivesBothItsSigners` is expected to fail.
 
 **Tests.** `TestAnOrderOutlivesItsSignersSecret` and `TestOnlyALogOfTheClusterCanCountersignAnOrder`.
+
+Index: the operator's commands | after `user reset admin`, old voters ignored a recovery's order, and both sides paid

@@ -16,3 +16,5 @@ With several witnesses in the layout, the last still loses its seat, and such a 
 
 **A wrong guess, and the cost.** We took it that unseating the only witness gains nothing. The first draft of the story also killed the lower-ranked site, and failed with the fix: the witness returns as a suspect.
 So the fix is a trade. We chose the side on which a cluster resumes by itself once everything is back, as it did before 48be28b6.
+
+Index: availability | unseating the only witness made a plain restart wait for an operator

@@ -11,3 +11,5 @@
 **Test.** `TestAnAnswerThatIsNotS3sOrMayPassIsAnOutage`.
 
 **Cost.** None beyond that of the other fix.
+
+Index: backups | one page from a proxy made a restore leave out the archived log

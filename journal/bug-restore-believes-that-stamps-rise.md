@@ -29,3 +29,5 @@ The same tester saw a restore to a posting's own millisecond leave that posting 
 **Tests.** Those of [bytime_test.go](../internal/storage/backuprepo/bytime_test.go).
 
 **Cost.** A restore to a time lists all segments, as `backup list` does, and no longer only those after its snapshot. By calculation that is about 1,500 requests to S3 for 35 days. `init --restore` pays it once, since the stores are given a position.
+
+Index: the operator's commands | a restore to a time gave another moment if the clocks had once been wrong

@@ -45,3 +45,5 @@ Both faults needed only the runbook's own steps.
 
 On an upgraded cluster, `holdout recover` ended by saying that overdue holds expire at once, and never named `holdout resume-expiry`. It went by the format in the cluster file, which an upgrade leaves as it was.
 It now goes by the survivors' layout. A test with real processes found this, and `TestARecoveryHasTheFormatOfTheSurvivorsAndNotOfTheClusterFile` covers it. No other command read the format from the client's cluster file in this way.
+
+Index: the operator's commands | a CAPTURE that a restore or a recovery gave up could not be sent again

@@ -14,3 +14,5 @@
 
 An independent review restored two sites with real processes of release 1.0.0, rolled each process forward, back and forward, and raised the format. Writes resumed after every step, and every balance was right.
 A backup of mixed stores is refused, since it compares their positions in full. But [a recovery from the stores](bug-recovery-with-stores-ahead.md) could mix them, and that is fixed.
+
+Index: the operator's commands | a cluster served a mixture of two backups

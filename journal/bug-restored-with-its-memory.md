@@ -73,3 +73,5 @@ Commit e7ce4488 let the word of one gateway or one store stop a leader. `TestALe
 But `TestThoseWhoHaveAgreedCannotStopALeader` and `TestALeaderThatComesBackWithItsMemoryHeedsTwoPlaces` failed, because one wrong position from any gateway then stops a sound cluster. It was undone.
 
 The other cases need the digest in every position. It was still not built: it changes what every process stores and sends, and the fault would stay outside the model.
+
+Index: old disks | a leader that resumed from a snapshot of a running machine went on leading; what can be caught, and why the rest is a limit

@@ -11,3 +11,5 @@
 **The test** is `TestAResumedAuditPassesSoundBooks`.
 
 **The cost.** Work that the last release left unfinished is done again.
+
+Index: availability | a checkpoint altered the name of an asset that is not UTF-8

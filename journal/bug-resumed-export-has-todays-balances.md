@@ -11,3 +11,5 @@
 **Test.** `TestTheWorkOfAnEarlierReleaseIsNotResumed`.
 
 **Cost.** A job that an upgrade interrupts must begin again, or be finished by the old program.
+
+Index: availability | an export that was resumed after an upgrade had the present balances

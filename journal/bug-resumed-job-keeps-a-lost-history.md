@@ -15,3 +15,5 @@
 **A second case.** A running replay missed a recovery that fell between a page of accounts and its next request, and gave up only postings that it had not yet heard of. The export then had balances of the lost history, as `TestAnExportHasNoBalanceOfPostingsThatWereGivenUpUnread` showed. The pipeline that reads the accounts now also asks for the feed's end, and the replay must reach that very posting. A recovery closes every connection, so it cannot fall within a pipeline. This takes up to one more request for each 5,000 accounts.
 
 **The cost.** Resuming takes one more request. A ledger that keeps no posting at all offers nothing to compare, so its jobs always begin anew.
+
+Index: availability | exports, audits and reconciliations went on with postings that a recovery had given up

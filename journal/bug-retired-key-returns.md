@@ -34,3 +34,5 @@ The test of the fix fails without it.
 
 A second reading tried a signature by an admin on each retirement, as [the order for a recovery](bug-fenced-voters-revive.md) has. It does not help: the thief need show no retirement, only hide its own, and the two runs above are the same without one.
 The two further cases come down to those runs too, once the thief calls during the cut.
+
+Index: security | a forged layout at a process that was away; partly open

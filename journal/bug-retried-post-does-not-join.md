@@ -11,3 +11,5 @@
 **Cost.** The same list tells the gateway which pipelines are retrying. So a pipeline that keeps repeating POSTs is now shed, as one of TRANSFERs is.
 
 **Test.** `TestARetriedPOSTJoinsItsOriginal` compares the joined answer with the leader's own answer to a later retry, for each of these commands.
+
+Index: availability | a retried POST does not wait for its original

@@ -191,3 +191,5 @@ Every balance was right in every run. We kept the right column, since the cluste
 - Each site that has returned loads its log's memory at once, which takes 0.2 cores at each of its stores while the others still copy.
 - When the lead moves to a returned site, its stores lack the values of 256 bytes, since nobody has read them there:
   `TestAStoreThatNobodyHasReadHasTheValuesThatAreWrittenOften` shows that, and is expected to fail.
+
+Index: replies | a copy that grew while it waited, a source whose reads had no time left, and what a catch-up costs

@@ -13,3 +13,5 @@ A voter that cannot use the repository keeps nothing for this. Otherwise every l
 **Test.** `TestALogThatReturnsKeepsAGapsEntriesUntilItHasFilledIt`.
 
 **Cost.** With backups, a log keeps at least about 10 s of entries, within that bound. Payments still never wait for the archive, so a fill that is slower than the cluster's writes can still be overtaken.
+
+Index: availability | a returning log was trimmed before it filled a gap

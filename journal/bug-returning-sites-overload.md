@@ -103,3 +103,5 @@ to [the gateways' windows](bug-overload-never-ends.md), but did not isolate it.
 the busiest host, 14.7 million reads waited over 2 s during the return. They had caught up when it ended. The likely
 reason is that the machine has no core to spare and stores serve the leader's prefetches first, but we have not shown that.
 Nothing here has been measured on separate machines.
+
+Index: replies | sites that returned at the peak were read, and led, with empty caches

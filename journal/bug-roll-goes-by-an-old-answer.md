@@ -9,3 +9,5 @@
 **Tests.** `TestRollAsksBetweenTheUploadAndTheRestart`, `TestAWaitCoversAProcessThatWasAddedMeanwhile`.
 
 **Cost.** A second ssh connection for each process.
+
+Index: availability | `deploy/roll` asked before its upload, and `safe-to-stop --wait` kept its first layout

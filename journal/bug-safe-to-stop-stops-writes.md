@@ -13,3 +13,5 @@
 ## The attempt to break it
 
 An independent review asked about the logs, stores and witnesses of one site with two witnesses and one, and of two sites with one and none, and stopped each that it was allowed to. Writes went on within 1.3 s after all 11 answers of yes. It cut no links.
+
+Index: the operator's commands | `safe-to-stop` said yes, and writes stopped

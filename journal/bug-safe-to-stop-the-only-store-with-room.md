@@ -17,3 +17,5 @@
 **The tests.** `TestACopyWithoutRoomIsNoSpare`, and new cases in `TestEachReasonToWait` and `TestWhatTheOperatorIsTold`.
 
 **The cost.** Nothing on the payments' path.
+
+Index: availability | status, `safe-to-stop` and `drain` counted a full store as a spare copy

@@ -13,3 +13,5 @@
 ## The attempt to break it
 
 An independent review read the rule in `reads.evaluate`, and found no outdated reply that gets out. It ran no new case.
+
+Index: commands and scripts | with large-read-sees-expired-key: reads that cannot go through the log guessed at expiry

@@ -44,3 +44,5 @@ To do better, the leader would have to keep and log the names of the new keys, a
 
 **Tests.** `TestAPaymentDoesNotWaitForAScanThatWasReadAhead`, `TestAScanThatWasReadAheadOfAChangeIsReadAgain`, `TestScansKeepTheirPlaceWhileKeysAreWritten`, `TestAScanIsRefusedBeforeTheWritesBehindItUnlessItsClientIsPatient` and `TestAListingIsConfirmedOnlyWhileItIsTrue`.
 `TestScansAndHugeReadsCostTheNextCommandNoRoundTrip` shows a read that was not read ahead, and is expected to fail.
+
+Index: availability | scans and huge reads cost the next command a round trip; open

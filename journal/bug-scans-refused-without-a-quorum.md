@@ -13,3 +13,5 @@ Sending a stand-in with every scan would have been simpler, but then a connectio
 **Cost.** None while the voters can be reached.
 
 **Tests.** `TestEveryCommandThroughAGatewayThatReachesOnlyTheLeader` and `TestScansKeepTheirPlaceThroughAGatewayThatReachesOnlyTheLeader`.
+
+Index: availability | a gateway that reaches only the leader refused SCAN, DBSIZE and ACCOUNTS

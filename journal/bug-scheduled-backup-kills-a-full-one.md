@@ -13,3 +13,5 @@
 **Test.** `TestADraftThatIsSendingIsNotTakenForDead`. `TestASnapshotBuildsOnOneThatWasInterrupted` demanded the old rule. In formats 7 and 8, it now checks that a rerun builds on the killed draft both at once and later, and that the draft is withdrawn only after its silence.
 
 **Cost.** One small upload every 10 s. After a backup was killed, prune deletes no data until a backup ends at least ten minutes later, or a day has passed.
+
+Index: backups | a running `--full` was taken for dead

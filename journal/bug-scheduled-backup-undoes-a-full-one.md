@@ -18,3 +18,5 @@ Release 1.2.0 never reads a marker's text, so this does not wait for format 8.
 **Tests.** `TestNothingBuildsOnWhatAFullSnapshotReplaces`, `TestABackupThatAFullOneDisplacesBeginsAnew`.
 
 **Cost.** The first backup beside a full one also sends the partitions that the full one has not finished.
+
+Index: backups | a backup beside `--full` carried the damaged object forward

@@ -13,3 +13,5 @@
 ## The attempt to break it
 
 An independent review read the trimming and the guard for `arg`, and found nothing. It ran no new attack on the cache.
+
+Index: commands and scripts | the compiler's spare room was cached, and the table `arg` was free

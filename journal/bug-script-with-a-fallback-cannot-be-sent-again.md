@@ -32,3 +32,5 @@ The error also names the refused id. A client that releases it can send the scri
 **What a fix would take.** [Storing the waiting commands](bug-resent-payment-is-overtaken.md) does not help, since both histories would store the same. The client would have to name the refusals that it expects, which needs a new option for EVAL and MULTI. A write that is sent unchanged would still wait.
 
 **Tests.** `TestAWriteWithARefusedPartCanBeSentAgainUnchanged` is expected to fail. `TestAPartThatHadSucceededIsNotRefusedWhenSentAgain` needs the opposite reply to the same command in the same state. `TestTheRunbookRestoresAWriteWithARefusedPart` follows both ways of the runbook. `TestAScriptWithAFallbackLosesNothingWhenSentAgain` and `TestOnlyTheHoldsOfAPostponedCommandOutlastThePauseAndNotForEver` fail without the fix.
+
+Index: availability | a script that caught a refusal lost its hold after a restore; that it waits is open

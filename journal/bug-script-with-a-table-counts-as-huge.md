@@ -12,3 +12,5 @@ None of the 25 fails now, and the longest takes 0.12 s. Exempting all scripts wa
 **Cost.** A script that does log over 1.06 MiB may run once more. One that declares a value of exactly 1 MiB, or itself spends megabytes, needs the highest limit and is still spaced out.
 
 **Test.** `TestAScriptThatReadsATableIsNoHugeWrite`, which also checks that a script that logs 1.5 MB is spaced out.
+
+Index: availability | a script that reads a table counts as a huge write

@@ -11,3 +11,5 @@ Charging every script for each payroll that it declares was rejected. A script t
 **Cost.** None. The record does not tell the length of the names, so a payroll of very long names can still be fetched at the price of short ones.
 
 **Test.** `TestNoCommandFetchesAPayrollThatItHasNotPaidFor`.
+
+Index: availability | a script fetched the block of each payroll that it declared, without paying

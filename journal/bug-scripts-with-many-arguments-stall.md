@@ -13,3 +13,5 @@
 ## The attempt to break it
 
 An independent review read the charge and its place before the unpacking, and found nothing. It ran no new case.
+
+Index: commands and scripts | an empty argument cost one byte

@@ -8,3 +8,5 @@ If one comparison did both, the finding was closed with all its suspects, and an
 **Fix.** A repaired finding names only the suspects that have a copy. So it leaves out a store that had a wrong copy and was drained meanwhile, though its text still names that store.
 
 **Test.** `TestAStoreWithoutACopyIsNotSaidToHaveBeenRepaired` fails without the fix.
+
+Index: replies | a store that was only away was reported as repaired

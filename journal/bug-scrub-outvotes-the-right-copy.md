@@ -17,3 +17,5 @@ In format 5 stores did not say at all, and only those that joined an open disput
 That is why a leader now asks. The test's stores answer as in format 5, and it fails with the old rule. A leader that itself still runs 1.0.0 judges as that release did.
 
 A second review read that change, and found no hole. A leader of 1.0.0 draws an id that asks once in four billion requests, and one that was rolled back may get a late answer to its successor; either only misses a digest.
+
+Index: the operator's commands | a copy of a wrong copy outvoted the right one

@@ -33,3 +33,5 @@ In `TestAPassOverLargeStoresOutlastsItsLeaders`, a partition takes a minute and 
 `TestEveryLogHearsOfTheScrubsProgress` covers the message, and `TestAScrubIsOrderedAgainOnlyFromALeaderThatHasNotTakenItUp` the command. We did not repeat the run with 3 TB.
 
 Each log sends each other about 400 bytes every 5 s, and the leader does so up to four times a second during a pass.
+
+Index: the operator's commands | no scrub of 3 TB finished, since each leader began again

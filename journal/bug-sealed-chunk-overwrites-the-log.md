@@ -10,3 +10,5 @@ But a commit that seals writes the table back first. The chunk then replaced the
 **Cost.** None: the same write-back comes a moment earlier.
 
 **Tests.** `TestTheLogWinsOverAChunkThatBringsAWriteBack`, and `TestTheLogWinsOverAChunkThatIsSealed`, which adds deletions and fails in every case without the fix. The earlier test of this rule never sealed.
+
+Index: the operator's commands | during a copy, an old record from a peer could replace a newer write

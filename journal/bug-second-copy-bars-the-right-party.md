@@ -9,3 +9,5 @@
 **Fix.** A catch-up neither begins nor ends any later for a disputed partition in which the store has no copy and is no party. That partition arrives after the decision, as at a store that never left. This costs nothing.
 
 **Test.** `TestAPartyReturnsThoughItWasGivenAnotherDisputedPartition` fails without the fix.
+
+Index: the operator's commands | a party waited for ever for a disputed partition that it never had

@@ -13,3 +13,5 @@
 **Cost.** After a fork, a made-up pair of a time and a low number gets FORKED. The manual offers no such bound.
 
 **Not covered at first.** A cluster that had never had a fork still took any such pair for a time. [That was fixed later](bug-reader-returns-to-the-original-cluster.md).
+
+Index: availability | a cursor from an abandoned restore was taken for a time

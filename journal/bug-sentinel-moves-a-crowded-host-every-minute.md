@@ -11,3 +11,5 @@
 **Test.** `TestAGatewayTellsItsSiblingsForWhomItLacksRoom` now lets a minute pass while the host keeps its connections.
 
 **Cost.** One map lookup for each crowded host and probe.
+
+Index: availability | Sentinel forgot after a minute that a host still had no room at a gateway

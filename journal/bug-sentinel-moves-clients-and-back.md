@@ -15,3 +15,5 @@ A plain threshold on the length of an outage was weighed first. But a failover o
 **The tests.** `TestFaultsOfLinksDoNotMoveClientsToAndFro` and `TestSentinelJudgesAGatewayByWhatItsClientsGetAsStatusDoes`.
 
 **The cost.** Clients leave a gateway that is cut off a second later. A gateway of an older release does not send the two new fields, and is judged as before.
+
+Index: availability | a brief stall of a link moved clients twice

@@ -18,3 +18,5 @@ Three simpler rules were weighed and not built:
 
 **The cost.** When a gateway fills, its subscribers are told to move, and to move back a minute after it was last full. Each move closes their connections. Nothing is added to the path of a command.
 The health is JSON on the admin address. An older gateway ignores the two new fields, and is taken to have room.
+
+Index: availability | Sentinel named a gateway that took no connections

@@ -13,3 +13,5 @@ If it is too damaged for that, it is taken to have all partitions as of its rece
 **The tests** are `TestAPreviousDatabaseThatARecoveryGaveUpIsLeftToAnOperator` and `TestADatabaseOfUnknownPositionIsNotDeleted`. Both fail without the fix.
 
 **The cost.** In these cases an operator has a folder to delete, and a copy may wait for its room until then.
+
+Index: availability | a store kept a database of a lost history, and deleted its sound one

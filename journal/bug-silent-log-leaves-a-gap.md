@@ -15,3 +15,5 @@ Some gaps are made on purpose, to keep two histories apart. So a log fills a gap
 **Tests.** `TestALogThatWasSilentFillsTheGap` and `TestASmallLogGoesOnFromANewSnapshotBeforeItIsTrimmed`. `TestAGapIsReportedUntilTheNextSnapshot` and `TestTheLogDoesNotPassASnapshotThatOldDisksHaveGivenUp` fail if a gap between histories is filled.
 
 **Cost.** One more listing by each log every 5 s, and one more in each turn while there is a gap. The gap is reported until the log returns, and may cause a snapshot that proves needless. A log that returns too late to catch up from the leader's needed [a further fix](bug-late-log-drops-the-gaps-entries.md).
+
+Index: availability | a gap stayed although a log had its entries, and a small log was trimmed past a new snapshot

@@ -16,3 +16,5 @@
 **Cost.** One more field in the log's message to such a store, from format 8 on. The store still waits for a peer if the log is trimmed, since nothing then says which records are wrong. It also waits if it holds a partition in an undecided dispute, since a replay would give up its side.
 
 **Test.** `TestADiskImageFromBeforeARepairIsReplacedFromAWholeLogWithoutAPeer` fails without the fix. It ends with a scrub, which finds no wrong record.
+
+Index: the operator's commands | a store on an image from before a repair waited for a peer, though its log had every entry

@@ -24,3 +24,5 @@ It grows with the ids that are kept. `BenchmarkSettledID` sums one in 323 ns, so
 **Test.** `TestAStoreThatReturnsWithoutAnOldIDFetchesItBeforeItServes` was an expected failure. `TestAStoreThatReturnsIsSentOnlyWhatHasChanged` shows that equal ids are not sent.
 
 **A fault of this fix.** The comparison holds a view while it waits for the source, and closing the database waited for that view on a mutex. A simulated connection wakes its reader by a timer, and virtual time stands still while anyone waits for a mutex, so 2 of 192 schedules of `TestSchedules` hung. Closing now polls for its users instead.
+
+Index: availability | a returning site voted before its old ids were compared

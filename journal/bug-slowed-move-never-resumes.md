@@ -13,3 +13,5 @@
 ## The attempt to break it
 
 None has been made yet.
+
+Index: the last copy | a move that was slowed never resumed

@@ -27,3 +27,5 @@ A client that is still sending when a rule acts cannot be told from one that wil
 
 **Test.** `TestOneSlowBatchOnAUsedConnectionIsNotRefused` fails without the fix. It used to judge the client at the instant of its last piece, when neither rule acts and no silence can have shown. It now tries both rules when they act, on that batch and four other senders.
 `TestABatchThatIsSentWithinTheDeadlineLosesNoScan` shows the scans that are still lost, and is expected to fail.
+
+Index: availability | an idle cluster refused a part of one batch that took over half a second to send; open for scans, beyond 2.8 s

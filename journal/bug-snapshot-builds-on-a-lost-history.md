@@ -23,3 +23,5 @@ Both are open. A name has only the mark of its segment's last entry, so an elect
 **Tests.** `TestASnapshotBuildsOnlyOnItsOwnHistory`, `TestTheLogDoesNotPassASnapshotThatOldDisksHaveGivenUp`, `TestASnapshotOfALostHistoryReplacesNothing`.
 
 **Cost.** Each log reads the manifest of each new snapshot, and again every ten minutes. While the leader runs 1.2.0, the first snapshot after an election is whole.
+
+Index: backups | after old disks, a snapshot built on writes that were given up, and retries paid twice

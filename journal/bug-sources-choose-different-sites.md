@@ -11,3 +11,5 @@ So one store that asks late, or is slow just then, makes its source choose anoth
 **No fix was built.** Wider thresholds would only make it rarer, and would give up copies that are well on their way. The sources must agree, for instance by all following the choice of their site's first store. That needs a new message.
 
 **Test.** `TestTheStoresOfTheLastSiteAllSupplyTheSameSiteFirst` shows the late store, and is expected to fail.
+
+Index: replies | two stores that each apply one rule, and come to different answers

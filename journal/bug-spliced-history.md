@@ -18,3 +18,5 @@ A leader counts no store that is ahead of it as a copy. Only a forced recovery g
 
 An independent review put back only the last site's log, with no witness and no gateway running, and vouched for it while its stores were down. When they returned, nothing was answered, and `holdout recover` went on from them with every write.
 By the code, a log that had outgrown its stores would have passed them for its own in that recovery. That is [fixed](bug-recover-picks-the-short-history.md).
+
+Index: old disks | an old log led stores that were ahead of it, and money vanished

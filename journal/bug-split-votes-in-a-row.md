@@ -14,3 +14,5 @@
 
 An independent review wrote the story `rivals_keep_splitting_the_vote`, which has a mutant. Without the rule, 47 of 50 rolls of the dice had no leader after 6.9 s, and with it none. Seed 316 fails without it, too.
 It tried 18 sets of round trips, up to 900 ms between the rivals. In the slowest, 8 of 20 rolls needed over 6.9 s with or without the rule, and with it none needed 10.9.
+
+Index: availability | two rivals at the ends of a slow link split the vote for 10 s

@@ -18,3 +18,5 @@ The command then refuses such stores, as [the guide](../docs/maintenance.md#the-
 The first fix went by the active format. So a store that had missed the raise on 1.0.0, and was then started with a cluster file of format 6, kept its stale past.
 An independent review showed that in `TestAPastThatTheFirstReleaseLeftBehindIsDroppedAfterTheRaise`, where a recovery went back to index 4 though both stores had flushed 19.
 The rule now goes by the data: it holds unless the last flush has a mark, which 1.0.0 never writes. That change was not run with the binary of 1.0.0, and has had no second reader.
+
+Index: the operator's commands | after a roll-back, a recovery went back to the day of the roll-back

@@ -16,3 +16,5 @@ That goes by the log's own position. To compare stores with each other would mis
 An independent review read the change, and found no fault. It ran no variation.
 
 A later review took the rule out, and its test failed.
+
+Index: availability | a store that could never catch up passed for a copy, and hid the remedy

@@ -31,3 +31,5 @@ A second review **found that the second fix cost elections that could not help.*
 Worse, the leader also resigned if every log was full, when no election can be written down and reads need it to stay. Neither happened before that fix.
 It now gives way early only for a follower that tells of a prompt disk, and never if every log is full. The stories `slow_disks_behind_a_huge_write` and `full_disks_behind_a_huge_write` have mutants.
 A shared stall can still cost an election if the write needs over 2.4 s to cross, since a follower that has nothing to sync cannot tell of it.
+
+Index: availability | a leader's disk stalled while a huge write crossed slow links, and writes paused for up to 27 s

@@ -15,3 +15,5 @@ On real processes, with the file at one follower, the INCR ran in 2 of 8 tries b
 If a follower freezes or is cut off around the stall, that one stall is a second longer. We measured 1.01 s for the first, and 16 to 33 ms for the next three. A failover without a stall of the gateway costs the same as before.
 
 **Tests.** `TestAStalledGatewayAsksTheFollowersForTheirUsers` fails without the fix. `TestAStalledGatewayWaitsForNoLogThatItHadLostBefore` bounds the cost.
+
+Index: availability | a gateway that had stalled ran a removed user's write, if only followers had the new file of users

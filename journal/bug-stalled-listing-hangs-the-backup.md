@@ -12,3 +12,5 @@ The minute for which a call is repeated now counts from its first failure. It co
 **Test.** `TestOnlyARequestThatStandsStillIsGivenUp`.
 
 **Cost.** A server that needs over 20 s to begin a small answer is now taken for unavailable. It used to get a minute.
+
+Index: backups | half a listing hung `holdout backup` for good

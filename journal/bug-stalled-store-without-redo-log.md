@@ -36,3 +36,5 @@ A store now keeps its redo log for 10 s after its table has filled twice within 
 **What is left.** If two stores lag by different amounts, the one in the middle has no redo log to reach the other. A store that crashes while its redo log is paused is left with its last flush. In both cases the site goes back to the shared checkpoint before that.
 
 **The tests.** `TestAStoreResumesItsRedoLogInTimeToGoBackToAStalledNeighbour` runs real logs and stores in virtual time. `TestTheStoresThatKeepUpWriteRedoLogsWhileANeighbourLags` has each trigger, and overload.
+
+Index: the operator's commands | with redo logs paused, a stalled or restarted store made a recovery give up far more than was promised

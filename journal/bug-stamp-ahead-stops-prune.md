@@ -11,3 +11,5 @@
 **Still open.** A fix seems possible. Manifests have the cluster's uptime, which no setting of a clock moves, so it could prove a snapshot's age. It compares only within one history, and so needs proof that no old disks or forced recovery lie between. That was not built.
 
 **Tests.** `TestPruneGoesPastAStampThatIsFarAhead` is expected to fail, for a segment and for a snapshot. `TestAStampThatIsAheadDoesNotMakeItsSnapshotOld` passes, and fails with the attempt.
+
+Index: availability | one stamp that is far ahead stops every prune at that place

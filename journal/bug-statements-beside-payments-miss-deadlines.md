@@ -19,3 +19,5 @@ The bookmark needs format 8. Before that a statement waits as it did, and [the c
 The script's payments now have a median wait of 0.04 s. In `BenchmarkSharedConnection`, 200 payments and 200 statements a second wait 0.07 s, and 0.11 s at most.
 
 **Tests.** `TestEveryCommandBetweenPayments`, `TestPagesThatAreFetchedLateShowNoLaterCommand` and `TestAWriteWhoseReplyWaitsBehindAPageIsNotTakenBack`.
+
+Index: availability | each switch between a page and a write cost a round trip; bookmarks

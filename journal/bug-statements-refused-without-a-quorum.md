@@ -8,3 +8,5 @@
 
 **Test.** `TestEveryCommandThroughAGatewayThatReachesOnlyTheLeader`.
 `TestNoPageIsAnsweredUntilAQuorumHasConfirmedItsLeader` had pinned the bug, since its leader could still release entries. It now withholds both kinds of confirmation, and demands the same refusal.
+
+Index: availability | pages could not be confirmed through the log

@@ -11,3 +11,5 @@
 **Cost.** A real cut at such a host shows only once the recovery is finished or abandoned. The metric `holdout_link_up` still says only whether probes are answered, so its alert can fire meanwhile.
 
 **Test.** `TestTheSilenceOfAFencedHostIsNotCalledACut` fails without the fix.
+
+Index: the operator's commands | status blamed the network for the silence of fenced hosts

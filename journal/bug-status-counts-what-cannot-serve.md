@@ -29,3 +29,5 @@ At first all three clusters had such disks, whose every call passes through the 
 Now only the cluster that fills a disk has them, and with six clusters on three cores all 18 runs passed.
 
 **The cost.** Status says "can lose 0" from the settling of a dispute until the other copies are proved or replaced, which is true.
+
+Index: availability | "can lose" and `safe-to-stop` counted a copy that was ruled against, and processes that had just died

@@ -13,3 +13,5 @@ Believing every gateway was rejected, since a silent leader may have died a mome
 **Test.** `TestAProcessThatDeniesTheLoginIsNotTakenForDead`.
 
 **Cost.** None.
+
+Index: availability | the leader denied the login, and status advised starting it

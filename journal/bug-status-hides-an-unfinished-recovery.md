@@ -14,3 +14,5 @@ A witness now says in its status whether it heeds a peer's fence. [Status had gu
 **Cost.** A witness's status has one more field. Payments are not touched.
 
 **Tests.** `TestAWritableClusterNamesTheRecoveryThatKeepsHostsOut`, `TestARecoveryThatALeaderStopsNamesTheUnfinishedOne` and two new cases of `TestTheSilenceOfAFencedHostIsNotCalledACut` fail without the fix.
+
+Index: the operator's commands | while the old voters took writes, status blamed the network for suspended hosts

@@ -9,3 +9,5 @@
 **Fix.** Status says that such a gateway waits for a leader, which costs nothing.
 
 **Test.** `TestAGatewayThatHasJustLostItsLeaderWaitsForNoEmptyName`.
+
+Index: old disks | status said that a gateway waits for a site with no name

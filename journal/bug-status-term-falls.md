@@ -24,3 +24,5 @@ and then 7 is the only true number. So the second run gives 7, or no number. Scr
 ## The attempt to break it
 
 An independent review read the change, and found no fault in it. A recovery that was ordered by a clock that is behind could still lower the term shown, which is [fixed](bug-two-histories-share-a-term.md#the-attempt-to-break-it).
+
+Index: availability | without a leader, status showed a candidate's term, which could fall; open where nobody who knows answers

@@ -10,3 +10,5 @@ Sending only the one read again was rejected, because the reads behind it would 
 **Cost.** A read may wait one round trip before it leaves. The script's median is now 0.10 s, against 0.08 s for a lone LOOKUP.
 
 **Test.** `TestALookupThatNeedsASecondFetchRestartsNoEarlierOne`.
+
+Index: availability | each LOOKUP's second fetch restarted the earlier ones

@@ -37,3 +37,5 @@ These options were weighed and not built:
 ## Larger backlogs
 
 An independent model testing the fix found that it does not hold for these. With 300 groups a second, at least 58 of 900 other payments failed. With 60 groups of 2 KB, payments were over 36 s late. The likely cause is a full socket, which hides how long a command has waited. It also saw EXECs refused after less than 6 s. No fix was attempted, for lack of time. `TestAPaymentBehindAnEXECWaitsForNoWATCH` shows the wait that builds the backlog, but no test has these loads.
+
+Index: availability | steady WATCH groups made the payments on their connection fail; open: they still delay them

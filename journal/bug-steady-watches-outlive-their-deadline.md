@@ -18,3 +18,5 @@ An INFO also takes the connection's last status, if that was asked for at least 
 **Cost.** A client that sends more than one WATCH group in a round trip, without waiting for replies, is refused again, as in release 1.2.0. One that waits is only slowed.
 
 **Tests.** `TestTheBacklogBehindAnAwaitedAnswerIncludesAllThatHasCome`, `TestABacklogThatGrowsInTheReaderShowsAClientThatKeepsItsPace` and `TestINFOsThatHaveFallenBehindShareARoundTrip`.
+
+Index: availability | a backlog behind WATCHes or INFOs grew unseen, and commands were answered long after their deadline

@@ -33,3 +33,5 @@ It left the gateways, which do know of positions from their reads, and tell of t
 
 The argument above holds only for words that anybody can make up, so this is not shown to be incurable. If leaders signed each position that they release, a thief could only repeat true ones. That was not built.
 It needs a signature or a link of a hash chain in every reply and every store's mark. And a word would have to be ignored if its signer's authority has been replaced since, or if it has no signature, like all that was written before. Each such word may be the only one that tells of lost writes.
+
+Index: security | what the defences against old disks give a thief; open

@@ -15,3 +15,5 @@
 ## The attempt to break it
 
 An independent review read each way in which a connection ends, with TLS and without, and found no orderly close behind a lost reply. The case held again, and a test fails without the reset.
+
+Index: replies | an orderly close hid commands that had run

@@ -31,3 +31,5 @@ A third reader read that last change, and found no hole.
 
 A third review attacked that rule on the bench, with 600 seeds: two to five places, each way 5 to 200 ms, any of the other clocks stopped, and then a failover, a pause of the leader, or places that fell silent and returned.
 The log's time was never ahead by over 150 ms, and never stood still. In one seed, where three of four clocks had stood and then ran again, stamps were 0.87 s late, against the 0.78 s that it allowed. That is within the limit for half the clocks running slow.
+
+Index: time | a leader whose clock stood still released no hold, and kept the lead

@@ -21,3 +21,5 @@ It found one way to lose writes. A damaged store was made again from its log tho
 A damaged database whose receipt a forced recovery has given up is now kept as `lost-*`, as a sound one is.
 
 A second review read these changes beside the real log's feed, and found no hole. A log that has later entries names the position only each time it sends again, so the store may need several attempts.
+
+Index: the last copy | a store deleted the last copy for want of an empty file

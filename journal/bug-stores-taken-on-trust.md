@@ -32,3 +32,5 @@ In format 5 a term has no mark, so [only its number](bug-two-histories-share-a-t
 
 **Tests.** `TestStoresOfTwoHistoriesThatCannotGoBack` was the expected failure, and now demands the refusal with and without `--from`. `TestAStoreOfAnotherSiteCanProveOneHistory` and `TestStoresOfTwoTermsGoBackToOnePosition` cover the healthy cases.
 `TestAStoreProvesJustThePositionsThatItHasPassed` checks the lineage of a real store, before and after a crash.
+
+Index: the operator's commands | stores of different terms that could not go back were taken for one history

@@ -31,3 +31,5 @@ Each run has another hash seed. Connections wait for the window; the results for
 `TestMostRetriesAreRecognisedBehindALongBacklog` is deterministic, and fails with the small table. The test that had failed keeps its workload and its assertions, and now also requires every connection of the storm to be recognised.
 
 After the fix it passed with 88 hash seeds out of 88, and the other tests on the same model with 10 out of 10.
+
+Index: replies | the table of recent payments forgot first attempts before their retries were read

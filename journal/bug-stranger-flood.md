@@ -29,3 +29,5 @@ An independent review asked what the bounds do to an honest host, such as a bala
 | 9,000 | 1,153 in after a minute | all in after 6.3 s, or 4.6 s with a timeout of 1 s |
 
 So the old code had the flood's bug with honest clients too. With 1,024 and 4,096 descriptors, both filled the gateway to its limit within 1.4 s. It found no hole. IPv6 was not tried.
+
+Index: security | one host with no login took a gateway's memory, and kept others out

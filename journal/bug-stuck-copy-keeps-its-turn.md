@@ -16,3 +16,5 @@ The test now demands the second site within 500 s and 210 s. A site that is pass
 We did not choose a time limit for each turn. At the target size a copy takes over an hour, so the sites would alternate and finish together, which is what turns are there to prevent.
 
 **Test.** Two cases of `TestSitesTakeTurnsSoThatOneFinishesSoon`. We have not shown either on real processes.
+
+Index: availability | a site that was stuck at its last partition kept the others from being supplied

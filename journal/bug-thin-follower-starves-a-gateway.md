@@ -39,3 +39,5 @@ An independent model testing this fix sent bursts through three gateways of four
 Each gateway has its own volume, and nothing bounds their sum. A smaller volume would only move the bug to a cluster with more gateways. A fix must have the leader share out the room, which changes the protocol. There was no time to attempt that.
 
 `TestBurstsAtSeveralGatewaysIntoOneThinLinkFailNoOtherClient` is expected to fail.
+
+Index: availability | partly open: one burst into a thin link stopped a gateway's other writes

@@ -9,3 +9,5 @@
 **Still open.** No fix was attempted, for lack of time.
 
 **Test.** `TestAHoldStaysOpenForAWaitingDrawThatPassesTheBound` is expected to fail.
+
+Index: availability | on a thin link, a large waiting MULTI's holds do not stay open

@@ -16,3 +16,5 @@ The two badly placed sites led in turn for 10 s, and then dropped the sound one.
 ## The attempt to break it
 
 An independent review only read it. The refusal of writes ends a lag bound after the resignation at the latest, and the new rule touches no vote, lease or release.
+
+Index: availability | two sites on thin links passed the lead back and forth, and dropped the sound one

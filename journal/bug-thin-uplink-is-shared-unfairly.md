@@ -20,3 +20,5 @@ In the second run, reads also waited up to 5.3 s for a while before they were re
 **Still open.** No fix was attempted, for lack of time. The least window could be counted in bytes, and a host could be spared until it has had its turns. Both change how every overload ends, so they need all the overload runs.
 
 **Tests.** `TestReadsMakeWayForWritesOnAThinUplink` and `TestAModestHostIsNotRefusedWhenAnothersFloodBegins` show those two rules, and are expected to fail.
+
+Index: availability | on a full, thin uplink, reads do not make way for writes, and a modest host is refused as a flood begins

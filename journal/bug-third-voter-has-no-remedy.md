@@ -13,3 +13,5 @@
 ## The attempt to break it
 
 An independent review read the rule by which status picks the best voter, and found no hole. It ran no new case.
+
+Index: old disks | status named no way out when every voter lacked committed entries

@@ -15,3 +15,5 @@ Sentinel still asks each sibling for its health, and not the leader, since it mu
 **Tests.** `TestAGatewayThatIsLeavingIsNoSpare` and `TestAGatewayWhoseClockHasStoppedClaimsNoClients`.
 
 **Cost.** Sentinel moves clients off a gateway whose clock has stopped, although it may serve them until the next change of leader.
+
+Index: availability | Sentinel, `safe-to-stop` and the leader disagreed on which gateways count

@@ -11,3 +11,5 @@
 **What it leaves out.** The estimate misses up to two pages of an account in each sorted run. Our first test had only 100,000 entries, and the estimate was then 22% short, or 0.5 MB. The time also assumes that the last stream is as fast as all were together, until the measured rate has fallen.
 
 **Test.** `TestTheEstimateOfACopyCountsABusyAccount` wants the first estimate within a fifth of the bytes that come, for 400,000 entries. Without the fix, status expects 0.19 MB of 8.4.
+
+Index: availability | status left a busy account's index out of the time that a copy had left

@@ -19,3 +19,5 @@ a suspended machine sees: if half of them are suspended together, as a laptop wi
 
 An independent review read every place that carries the skew: entries, stores, reads, backups, restores and a recovery from the stores. It found none that drops it. No test had shown that the deadlines of release 1.0.0 last.
 `TestOpenHoldsKeepTheirDeadlinesThroughAnUpgradeAndABackupOfTheRelease` now does, through the raise and two power cuts, and passed at once. A forced recovery under wrong clocks was not run.
+
+Index: time | setting most wall clocks moved every deadline, for good

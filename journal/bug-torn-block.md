@@ -50,3 +50,5 @@ The older tests of damage aimed at a first record at byte 512, and now aim at by
 The padding also weakened the simulation of the whole cluster, which we had not foreseen. Its logs of 64 KiB had held 128 syncs, and now held 16.
 Its short run still passed, but the mutant without the rule "a voter keeps the log for its store that is down" survived a search of 330 s on three cores.
 Those logs are now eight times as large, so they hold as many syncs as before, and the 41st schedule catches that mutant. It used to be about one in forty.
+
+Index: the last copy | one torn 4 KiB block took seven synced entries from the log

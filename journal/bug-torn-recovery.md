@@ -74,3 +74,5 @@ By reading alone: an old log that has no leader releases nothing, so it does not
 The past of a database that is set aside may have an older, sound copy of a damaged block, and goes if room is short. No code reads it there.
 
 A third review read the three fixes in that table, and found no hole. Each new refusal comes before anything is changed, and names a way on.
+
+Index: the operator's commands | a recovery from stores that crashed apart left transfers half applied

@@ -30,3 +30,5 @@ Verifying only the last run is not enough, because one sync covers several runs 
 | after | 1,575 | 0 | 0 |
 
 At the old rate, about 11 of the 1,575 would have failed. With 24 copies at once, some runs on both sides (25 after the fix) passed the 40 s that we gave each, because the copies queue for blocks of ports. With 10 or fewer, none did.
+
+Index: the operator's commands | one torn write to a redo log made a recovery give up the whole segment

@@ -7,3 +7,5 @@
 **Fix.** `Command.Names` lists keys, accounts and ids alike. Connections without tracking pay nothing.
 
 **Test.** `TestWhatAClientMightCacheIsInvalidatedAtOnce` now demands the messages for BALANCE.
+
+Index: availability | accounts and ids got no invalidation

@@ -8,3 +8,5 @@
 It costs a tracking connection two short messages for each read, and other connections nothing.
 
 **Test.** `TestReadsOfPagesAreInvalidatedToo`.
+
+Index: availability | a client cached the feed and statements for good

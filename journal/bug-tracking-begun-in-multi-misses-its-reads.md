@@ -8,3 +8,5 @@
 `HELLO 2` was another way to be tracked without messages, and is now refused while tracking is on. Neither has a cost.
 
 **Test.** `TestTrackingThatBeginsInAMULTICoversItsReads`.
+
+Index: availability | reads behind CLIENT TRACKING in one MULTI got no invalidation

@@ -33,3 +33,5 @@ Neither was built. We looked for other records that a store volunteers:
 
 `TestNoRecordIsTakenFromALosingCopy` has the three cases, and each makes money without the fix.
 Without a ruling, an answer costs a few unions of empty sets, and a record one test of a flag. With one, each record costs a hash.
+
+Index: the operator's commands | after `scrub --trust`, a hold's accounts came along from the losing copy, and money was made

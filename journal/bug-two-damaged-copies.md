@@ -101,3 +101,5 @@ A second reader compared the check of the tables' sizes with Pebble's source. It
 
 A later review attacked the rule that a damaged database makes no room on the offer of a store that is out of service. Two such stores, both short of room, began their copies, and then lost power together three times at random moments, with new damage after the first two.
 In 10 of 10 runs both ended with all the data. That was before the patches, and it missed the sibling above.
+
+Index: the last copy | two damaged copies did not mend each other, and an outdated one was deleted for a damaged one. **Open** where they cannot show that nothing is lost

@@ -13,3 +13,5 @@
 ## The attempt to break it
 
 An independent review read it, and ran nothing. The side with the later terms need not be the false one, since the true one leaps terms too after a power cut. Status says "most likely", has the operator make sure, and keeps the stopped side's folders, so that was left.
+
+Index: old disks | where two histories met, status did not name the side to stop

@@ -45,3 +45,5 @@ A later review checked the leaps by arithmetic, and ran nothing. No leap reaches
 The term that status shows could fall at a recovery that was ordered by a clock from before 2026, or from before the last recovery, since five leaps pass the next era's lowest.
 A recovery is now numbered after the terms, as they are shown, of all surviving logs and witnesses: `TestTheShownTermRisesAtARecoveryWhateverTheClock`.
 A second review read that, and found no hole: the terms of one era can put the next one's number ahead by 34 s at most, or to the first hour of 2026 if there was no recovery before.
+
+Index: old disks | by a small chance, old disks led a term again, and the evidence could not tell

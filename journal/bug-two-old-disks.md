@@ -39,3 +39,5 @@ A last site of 1.0.0 was rolled forward, back and forward. With one witness it n
 
 A later review was to attack that checksum, but the file had gone by then. It took out, one at a time, twelve rules by which gateways and logs weigh this evidence. Their own tests missed five, which now have one each:
 `TestLogsAreToldWhatWasOnlyRead`, `TestAGatewayIsNotWritableUnderALeaderThatLacksWhatItAnswered`, `TestALeaderShowsHowFarItHoldsTheTermThatAGatewayAnswered`, `TestAStoreThatIsAheadOfItsLeaderIsNoCopy` and `TestAStoreOfAnotherHistoryIsNotToldOfATrim`.
+
+Index: old disks | witnesses and gateways knew of lost writes, and were not asked

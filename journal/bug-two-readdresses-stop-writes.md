@@ -18,3 +18,5 @@ Making every second move wait was simpler, but would add 5 s for each store when
 **Tests.** `TestASecondMoveDoesNotCountOnTheProcessThatTheFirstStops` now makes real changes, in five orders. `TestOnlyWhatReliesOnAMovedStoreWaitsOrIsRefused` covers status, a harmless second move, retiring and draining.
 
 **Cost.** Some commands wait for up to 5 s after a move, and "can lose" can be too low for as long.
+
+Index: replies | the leader counted on a process that it had just moved

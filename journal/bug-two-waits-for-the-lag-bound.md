@@ -13,3 +13,5 @@ The first two have mutants. None of the three changes a message, and we know of 
 ## The attempt to break it
 
 An independent review read the three changes, and found no fault. It failed leaders on thin links with their windows full, in the story `loss_with_a_full_window`, and writes resumed within 10 s in all 72 tellings.
+
+Index: availability | three ways to pause writes for over 10 s after one loss

@@ -11,3 +11,5 @@
 **Wrong guess.** We expected the replay from an empty checkpoint to need changes too. It needed none.
 
 **Test.** `TestStoresThatCrashBeforeTheirFirstFlushAreRecoveredFromTheirRedoLogs`. On the real programs, six such stores now give back all of 50 accounts.
+
+Index: availability | a recovery overlooked the redo log of a store that crashed before its first flush

@@ -12,3 +12,5 @@ A check of the cluster file would miss that case, and would keep a log from star
 **Test.** `TestNoRequestForAnUnknownRegionGoesToAnother`, which opens no connection.
 
 **Cost.** A region that is newer than the library still cannot be used.
+
+Index: availability | requests for an unknown region of Amazon's went to us-east-1

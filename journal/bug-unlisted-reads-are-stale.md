@@ -11,3 +11,5 @@
 **Cost.** After READONLY these five take as long as any ordinary read. Such a connection compares each command's name with up to nine others. Other connections cost the same.
 
 **Test.** `TestOnlyLocalReadsTakeOneTripToTheNearestSite` now has the five, and fails without the fix.
+
+Index: availability | after READONLY, GETEX, TOUCH, EXPIRETIME, PEXPIRETIME and an empty SETRANGE gave stale replies

@@ -18,3 +18,5 @@
 **Tests.** `TestALogMakesNoRepositoryInAnEmptyMountPoint`, `TestNoSecondRepositoryIsMadeWhereALogHasSeenOne`, `TestAShareThatIsGoneIsNeitherEmptyNorMadeAgain`, `TestAClusterThatRestartsWithoutItsShareMakesNoSecondRepository`, `TestStatusTellsWhatCannotBeRestored`.
 
 **Cost.** A repository that was deleted on purpose needs a new location. Each request to a directory takes one or two more `stat` calls.
+
+Index: backups | a log without its share made a second repository on its own disk

@@ -16,3 +16,5 @@ We also considered recognizing rueidis by its use of `OPTIN`, which would break 
 **Why it stays open.** A nameless client that shares reads can send the same bytes as one that does not. So the gateway must refuse both or neither.
 
 **Test.** `TestALibraryThatHidesItsNameGetsNothingToCache` is expected to fail.
+
+Index: availability | a cache gave stale values if its library hid its name; open

@@ -18,3 +18,5 @@ An independent review attacked one gateway from one host and then from two, on 1
 The gateway peaked at 866 MiB and the logs at 668 MiB, and no process that was watched died. The case held again.
 
 A later review did break it, with a reply of many short items. That is [fixed](bug-connections-eat-memory.md#the-attempt-to-break-it), and an unrendered reply now keeps at most an eighth more than its charge.
+
+Index: replies | 51 MiB of unread replies kept 390 MiB

@@ -22,3 +22,5 @@ But a power cut can also leave the block of a torn record unreadable, and refusi
 Unreadable blocks therefore pass for a tear only if they lie within the one record that may have been under way, or behind a receipt that can be read. `TestUnreadableBlocksAtTheEndPassForATearOnlyIfTheyCanHideNothing` has the cases.
 
 As before, a last record that goes bad after a power cut has taken its receipt cannot be told from a tear. The voting rules suspect every disk of that at every start.
+
+Index: the last copy | a bad sector stopped a log or a witness at every start

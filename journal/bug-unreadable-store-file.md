@@ -45,3 +45,5 @@ The store also still deletes Pebble's OPTIONS files and makes its markers again.
 Both were [taken up later](store-packages.md#what-the-store-assumes-of-pebble).
 
 **Tests.** The six in `internal/store/unreadable_test.go` all fail without the fix. `TestAnUnreadableIdentityIsMadeAgainFromItsSpare` covers the identity. The errors are injected into the file system's interface, and no real bad sector was tried.
+
+Index: the last copy | a bad sector kept a store from starting, and any unexplained error was taken for damage

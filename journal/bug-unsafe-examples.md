@@ -23,3 +23,5 @@ A file that states an older format still gets it, and status then asks for `hold
 
 The rule in both example clients was that only a number or a refusal is an outcome. A payment to oneself gets ERR, so it was sent again for a minute. The client then stopped, and dropped the payments behind it.
 They now report it as `invalid`, and go on. Not every ERR may be treated so: a gateway that is full answers a new connection with `ERR max number of clients reached`, as Redis does, and that says nothing about the payment.
+
+Index: commands and scripts | a script that was not safe to retry, a cluster file with an old format, and clients that retried ERR

@@ -12,3 +12,5 @@ The other name contains the source's hash. A name that merely does not occur in 
 **Cost.** A script that contains `goto` is hashed, and its tree is walked once more, when it is compiled.
 
 **Test.** `TestNamesAndCommentsAreThoseOfLua51`.
+
+Index: availability | a script with the name `goto`, or a comment that begins with `--[=`, does not compile

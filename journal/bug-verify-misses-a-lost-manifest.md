@@ -18,3 +18,5 @@
 **What an independent test of the fix found.** A prune deleted the data of a snapshot whose manifest was missing for a while. It now refuses until the manifest is back, the snapshot is too old to keep, or the operator deletes the receipt.
 
 **Cost.** One more upload for each snapshot, and one more listing for each verification, prune and restore. The loss still goes unnoticed for a snapshot from before format 8, or if the receipt is lost too or was never written.
+
+Index: availability | a lost manifest passed verification

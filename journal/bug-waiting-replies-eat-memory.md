@@ -19,3 +19,5 @@ So a host that holds over a quarter of the limit goes one command at a time soon
 **Cost.** While that memory is used up, a pipeline runs one command at a time. Otherwise it costs a few additions each time a connection advances.
 
 **Tests.** `TestRepliesThatWaitBehindACommandStayWithinTheLimit`, `TestTheEmptyPlacesOfAQueueCountAsItsMemory` and `TestOneHostsWaitingRepliesKeepNoOtherHostOut`.
+
+Index: replies | replies behind an unanswered command passed the limit on memory

@@ -9,3 +9,5 @@
 **Still open.** No fix was attempted, for lack of time.
 
 **Test.** `TestTheWaitlistsBacklogKeepsToTheBound` is expected to fail.
+
+Index: availability | one large waiting MULTI can cost a voter on a thin link its seat

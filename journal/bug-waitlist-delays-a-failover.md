@@ -13,3 +13,5 @@ Moving items down into free slots would shorten the reading in the case that was
 **Cost.** For up to 32 round trips, the reading takes all of the leader's room for prefetching. Other writes then fetch their records only at their turn.
 
 **Test.** `TestTheLongestWaitlistIsReadFromDistantStoresWithinThreeSeconds` fails without the fix.
+
+Index: availability | a new leader took 16 s to read the commands that wait

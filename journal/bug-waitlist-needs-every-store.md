@@ -25,3 +25,5 @@ No change to the waitlist can help in that case.
 | Keep the waitlist in every log's memory, as the accounts are | This would fix it wherever a payment can do without the store. The scans that load that memory and check it would have to cover the waitlist too |
 
 **Test.** `TestAPaymentWaitsForNoStoreThatHasOnlyAPartOfTheWaitlist` is expected to fail.
+
+Index: availability | after a failover during the pause, a last copy that follows the log but answers no fetch stops all payments; open

@@ -13,3 +13,5 @@ The service could instead step to the next id by itself after a refusal. That wa
 **The test.** `TestTheWalletCapturesAgainAfterARefusal`.
 
 **The cost.** A caller must keep the number of the attempt that paid, to refund it.
+
+Index: availability | a refused capture left the example wallet's money held

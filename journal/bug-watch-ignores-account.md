@@ -34,3 +34,5 @@ An account that has been paid from or to also takes 6 bytes more in a store's ca
 
 **What an independent test found.** A gateway that was cut off during `holdout finish-upgrade` still sent the old form of WATCH afterwards, and the EXEC then ran despite a change.
 The gateway has heard of the new format by the time of the EXEC, which now returns nil if any of its watches has the old form. The contract allows such a rare nil.
+
+Index: replies | EXEC ran although a watched account had changed

@@ -44,3 +44,5 @@ Afterwards, half steps were limited to when there is a queue, so that a bulk loa
 ## What is left
 
 The model has no noise and no reads. It has not been compared with many gateways on separate machines.
+
+Index: replies | windows that shared a leader swung, took a queue for the floor, and gave their share away

@@ -31,3 +31,5 @@ So the old batch ended the deferral, and its old copy of the write ran as well a
 **Tests.** `TestWhatWasTakenBackDoesNotRunWhenALeaderIsSpared` plays the case, and fails without the fix.
 `TestEachWriteRunsAsItsReplySaysWhateverBecomesOfItsBatch` runs a real gateway and engine through deferrals, lost and overtaken batches and replies, dying leaders and passing deadlines.
 Each write must have run as its reply says, and in order. It runs 8 seeds, or as many as `SEEDS` says. Both tests come from commit cd3299e.
+
+Index: replies | after two leaders had died, a pipelined write could run twice

@@ -29,3 +29,5 @@ An independent review compared what honest gateways, stores and witnesses send o
 and backups and scrubs [beside 1.0.0](bug-admin-proof-outlives-cure.md#the-attempt-to-break-it) had no frame refused, and no operator's command met the limits of the admin address.
 Over TLS, a new store copied its share of 60 values of 1 MiB. Fifty viewers on one monitor's login got all their pages and statuses. Only `/metrics` refused some, by its older limit of four at once.
 The new tests of `transport` and `lobby` passed 24 and 5 times under the race detector, sharing one core.
+
+Index: security | bounds on connections and bytes, by role

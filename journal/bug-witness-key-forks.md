@@ -28,3 +28,5 @@ So would one cut that leaves a witness on each side, and the thief could stop ev
 An independent review went through the argument, and found no gap in it.
 A second reading attacked its premises. The five promises do not demand steps 1 and 2, since those are two deaths at once, so a panel that must be unanimous would keep them, and would stop the liar.
 But it breaks no tie in any cut that parts the witnesses, and a witness that falls silent just as a site dies would stop writes until an operator forces a recovery. That trades a loss that takes a thief for one that does not, so it was not built.
+
+Index: security | why three witnesses cannot outvote a liar; open

@@ -23,3 +23,5 @@ An independent review repeated real cuts in the simulator, and found two costs t
 A second review tried the liar again, with only two gateways left, with only the liar's own, and with only another. The damper held at 2, 3 and 5 sites, and a kept lead with no fault stayed for a minute.
 Each site has its own count, so five sites settle later: twice in those 18 runs the lead moved 4 times in the minute that the story allows 3 for, with or without the exception for several entry points.
 By reading, a thief with the key of the only *gateway* is no longer damped, but he can refuse every client anyway.
+
+Index: security | a witness that makes every leader look badly placed

@@ -20,3 +20,5 @@ An independent review had a witness in the simulator forge each field of its thr
 So a thief could stop all sites at any time, with no restart, and until they were restarted. Now a witness that has nothing to say counts as having agreed, but only in format 5, and only while every other site is heard and none knows better.
 `TestBeforeTheSecondFormatAWitnessThatTurnsLiarStopsNoLeader` fails without that. So does the story `witness_that_turns_liar_stops_nothing` when it is told in format 5; in format 6 it has a mutant.
 What is left belongs to [the open bug](bug-stolen-key-keeps-restarts-out.md).
+
+Index: security | a witness that outbids every leader

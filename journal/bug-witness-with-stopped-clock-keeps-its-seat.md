@@ -21,3 +21,5 @@ Three other designs were weighed, and not built:
 
 **The cost.** About 12 bytes in each of a witness's five answers a second to each site. "Can lose" is still too high for the 2 to 3 s that it takes to notice.
 A *site* whose clock has stopped still keeps its vote, and with it its copy. It sends no probes, so "can lose" already leaves it out.
+
+Index: availability | a witness that could not vote stayed in the panel, and the next loss stopped writes

@@ -28,3 +28,5 @@ Now a read without BLOCK takes no turn, and a reader passes its host's line befo
 
 **Tests.** `TestReadersThatAPayrollWakesTakeTurnsToRender` fails without the fix. `TestAHostsWokenReadersTakeOneTurnEachAndHoldUpNoOtherHost` fails without the hosts' lines, or if memory is reserved before the turn.
 `TestOnlyABlockingReadWaitsForATurnAndNotOnceItIsInterrupted` fails if a page waits for a turn, or if the wait cannot be interrupted.
+
+Index: availability | readers that one payroll woke delayed another host's payments by seconds

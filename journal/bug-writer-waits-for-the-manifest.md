@@ -20,3 +20,5 @@ No answer was wrong. A slow sync kept the window from draining into memtables th
 In [virtual time](virtual-time.md) the five entries share a layer, which would have hidden the bug. `TestTheWriterGoesOnWhileAFlushSyncsTheManifest` writes three layers during the stall, and failed three times of three without the fix.
 
 The writer still calls `Metrics` once after each flush, where it syncs its receipt and so waits for the disk anyway. It also does so while the disk is short of room, where it needs the answer before it may go on.
+
+Index: availability | a store's writer stood still while Pebble synced its MANIFEST

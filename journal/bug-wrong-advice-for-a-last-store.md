@@ -12,3 +12,5 @@ And in a cluster of one site, a damaged store's status ended with "bring back on
 **Cost.** None.
 
 **Tests.** `TestNoBackupIsAdvisedBesideALogThatHasEveryEntry` and `TestAStoreWithNoPeerAsksForNoneToBeBroughtBack` fail without the fix.
+
+Index: the operator's commands | `recover` advised a backup beside a log that had every entry

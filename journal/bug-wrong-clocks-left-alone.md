@@ -54,3 +54,5 @@ These were found and fixed in commit cd3299e, and the figures are from then. The
 - **A leader's clock that was being corrected was set by the others alone.** Among three places it then joined the one that raced, and went 50 s ahead. It now has a vote in that. `TestTheOwnClockIsNotSetByThoseThatAreAhead`.
 
 **Tests.** `TestWrongClocksThatAreLeftAloneEndNoHoldEarly`, `logtime/holds_test.go` and `engine/holdclock_test.go`.
+
+Index: time | a few wrong clocks ended holds early once the rest were out of touch; holds now have a clock of their own

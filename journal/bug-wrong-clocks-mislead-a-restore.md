@@ -9,3 +9,5 @@
 **Still open.** No fix was attempted, for lack of time. A leap that undoes an earlier fall should be doubted, as one that a later fall undoes already is. The earlier fix stays, since a refusal that names the positions is better than the wrong moments that it ended.
 
 **Tests.** `TestARestartThatCorrectsTheClocksIsNotTakenForAnOutage` and `TestARightTimeHasNoRivalThatTheClocksNeverShowed` are expected to fail.
+
+Index: availability | after clocks were behind until a restart, a restore to a time gives a later moment

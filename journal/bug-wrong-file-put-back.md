@@ -72,3 +72,5 @@ None of these comes of a crash, or of a whole disk that is old. Somebody has to 
 
 No check at a start can close the first two. The earlier release wrote nothing that ties a file to its store, so the directory is one that a healthy store could have written, and to refuse it is to refuse that store's upgrade.
 Only another copy can tell. The scrub does, and a catch-up [now compares old ids](bug-site-votes-before-its-old-ids-are-compared.md). Making every upgraded store wait for a comparison would keep the only copy from ever starting.
+
+Index: the last copy | another store's table or file of ids was believed

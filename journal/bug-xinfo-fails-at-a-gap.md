@@ -11,3 +11,5 @@
 **Test.** `TestXINFODescribesAFeedThatEndsInAGap`.
 
 **Cost.** None.
+
+Index: availability | XINFO STREAM failed while the feed ended in a gap

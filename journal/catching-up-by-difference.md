@@ -82,3 +82,5 @@ All twelve rebuilds went by difference, the scrubs found nothing, and the load's
 - A power cut between the two renames that exchange the databases also costs a whole copy.
 - If the sources are lost for good during a catch-up, the old database is in `previous`, but `holdout recover` does not look there. That was so for whole copies too. An operator can [put it back](../docs/maintenance.md#the-last-voter-is-lost-during-a-rebuild), which we tried once on real processes.
 - No store of more than [22 GB](three-terabytes.md) has caught up. The figures for the target are arithmetic.
+
+Index: running it, and changing it | sending a site that returns only what has changed, and proving the result

@@ -70,3 +70,5 @@ page faults took under 0.1 cores; and fresh memory. This machine's host supplies
 
 The site now votes as early as the log's pace allows, in every run. **The miss is not shown to be gone:** one second of about a hundred was 2 ms over,
 on an otherwise idle machine, and we do not know why. The machine on which it was first seen has not been measured again.
+
+Index: speed, in the order of the work | what a returning site costs the others, and why

@@ -973,3 +973,5 @@ A model that wrote none of these changes compared each with what it replaced. **
 | `TestABulkLoadIsNotReadFasterThanASlowClusterAnswersByItsDeadline` | Stricter. It was an expected failure, so its bound never held. Its successor must pass, and allows no failed command |
 | Two new skips under `-short`: the backups' mutants, and `TestTheDefaultLogMemoryHolds40MillionAccounts` | Nothing is lost. Both tests are new, and `.ci/run` also runs them without `-short` |
 | `TestStatusIsTakenAtItsWord` skips its full disk on a kernel that cannot fake one | Nothing is lost. In CI it fails instead |
+
+Index: how it is tested | which fault tests changed and why, and where the new ones are weaker

@@ -59,3 +59,5 @@ rates do not depend on the load's.
   the previous, harmless loss: 1.39 s against an aim of 250 ms. Aims now count from half a second earlier, at both ends.
 - `heal SITE` mends all of that site's links, those to sites that are meant to stay cut off too. The sites' own reasons on
   the page gave it away: one learned that it had been dropped three seconds before it was let back. The afternoon now heals link by link.
+
+Index: how it is tested | judging a cluster from outside without keeping its history

@@ -49,3 +49,5 @@ We did not go on to the 5 GB at which such a store used to stall.
 - Before format 7, and for a load of payments alone, only the store's own pacing acts. We tested that in virtual time, and not on real processes.
 - Small writes from clients that do not pipeline are exempt, however many those are.
 - The debt is in no metric yet.
+
+Index: speed, in the order of the work | payments beside a bulk load: slowing its writers long before Pebble stops

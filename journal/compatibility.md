@@ -46,3 +46,5 @@ These are 20 alternating runs of the code before and after, on an 8-core AMD EPY
 | `RecognizeTransfer` in `gateway` | 184 ns (163 to 223) | 182 ns (159 to 226) |
 | `Transfer` in `engine` | 549 ns (480 to 641) | 529 ns (471 to 623) |
 | `Transfers` in `lognode/sequencer`, a round of batches | 474 µs (384 to 588) | 470 µs (398 to 578) |
+
+Index: from a command to its reply | what clients need in order to work unchanged: caches that keep nothing, and a count of keys that nobody keeps

@@ -66,3 +66,5 @@ Confirmation also made reads depend on links that they had never used, such as t
 writes and refused reads. So a read whose round goes unanswered is now sent through the log, like a write.
 
 `TestTwoLeadersAreCaught` used to plant two leaders by stopping a clock, to show that the checker notices. That no longer works, so it now builds servers without the confirmation.
+
+Index: who is in charge | reads that trust a lease against reads that ask a quorum: both measured

@@ -192,3 +192,5 @@ Most gave up waiting for a healthy status, which such links rightly deny. Neithe
 | `TestAnyMomentIsRestoredAfterFaultsAndTheLossOfTheCluster` | A snapshot to SeaweedFS that takes over 90 s. One of 0.9 MiB took over 45 s beside eight other clusters. Alone on three cores, the whole test took 64 s |
 | `TestACaptureThatARestoreGaveUpCanBeSentAgain` | A backup that outlasts the 20 s of the test's hold |
 | `TestTheActiveFormatOutlivesEveryKindOfLoss` | A running process that does not answer `finish-upgrade` in time, so that the refusal names it before the stopped site |
+
+Index: how it is tested | a test that hung because a thread ended, and which tests may share the cores

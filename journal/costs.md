@@ -64,3 +64,5 @@ The machine was shared, and its load average fell from 143 to 32 meanwhile, whic
 The first version of that drill passed at 0.2 s, probably because it was still making holds at their deadline.
 
 Later runs are in [the drills](earlier-measurements.md#results-neighbour). How all this was then attacked from its documents, and what is left, is in [the second attack](second-attack.md).
+
+Index: from a command to its reply | why no client can stall the others: prices, deferral, budgets, and holds that expire on time

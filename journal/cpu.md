@@ -92,3 +92,5 @@ With one thread, a script or a compaction would hold up the heartbeats of its pr
 
 Idle, the small machine takes 0.74 to 0.79 cores for 21 processes. An empty entry every 100 ms instead of every 25 gave 0.50 to 0.61. We kept 25: in an idle cluster those entries are what
 exercises each log's disk, and the aim would still be missed. Most of the rest is the pulses, heartbeats and reports that detect failures.
+
+Index: speed, in the order of the work | compactions that nobody asked for, a second core for the executor, and each trick measured alone

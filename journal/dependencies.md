@@ -16,3 +16,5 @@ What was checked, in January 2027, on the 39 modules that are linked into `holdo
 
 A stranger's bytes reach only the standard library (`crypto/tls`, `crypto/x509`, `net/http`) and our own parsers. A client that has logged in also reaches gopher-lua, and a peer reaches Raft and protobuf.
 Whether Go 1.26.8 is the latest patch of its release was not checked. Nor were the modules that only tests and benchmarks use.
+
+Index: security | what was checked for known flaws, and what could not be

@@ -19,3 +19,5 @@ another fault. Here the drill sees a write go by, holds up its sync, kills the p
 
 What it leaves out: plain `write`, which sockets use too. So Pebble meets a full disk when it creates or syncs a table, and never
 in the middle of one; the store's own tests cover that. The cost of asking was not measured; only drills that need it pay.
+
+Index: how it is tested | failing the disk of a running process without root

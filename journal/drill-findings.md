@@ -195,3 +195,5 @@ So the choice above needs making again, for links that carry far less than the l
 
 ## A drill that could not place its fault
 At the peak, `disks/flipped-ids` found no file of ids to damage: with two million accounts, a store's first flush held only their opening. It now waits for a later one.
+
+Index: what the tests and readers found | what the drills and fuzzers found

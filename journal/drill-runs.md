@@ -282,3 +282,5 @@ majority or a random split follows. The log is kept to 128 MiB, so that sites al
 With ordinary clients, `split/entry-lost --short` showed latencies of 0.9 to 3.4 s after its second and third faults, and never after the first. The rolling restarts showed 0.75 to 2 s at a witness, always right after the gateway beside it.
 A pool has connections for about twice its usual rate, so it takes seconds to work off what fell due while its gateway was away, and the next fault came a second later. In the long form, with 15 s between the faults, the latencies were 0.06 to 0.13 s.
 Those aims now leave out the entry point that has only just returned, and are met.
+
+Index: what the tests and readers found | the figures of earlier runs of the drills

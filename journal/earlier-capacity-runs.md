@@ -299,3 +299,5 @@ We ran it twice at `55d74c43`, on a virtual AMD EPYC with 32 cores and 128 GiB. 
 | the load's p99 | 5.8 ms for writes, and 4.1 for reads | not run |
 
 In the first run every answer was right, and the audit passed. **The kernel's cache was not limited and had room for the whole store,** so these waits say nothing of reads from a disk. Nothing larger has been built.
+
+Index: speed, in the order of the work | the runs on separate machines and beyond memory that the page on capacity used to hold

@@ -110,3 +110,5 @@ The host was busy, so these runs say little about latency. The new commit's figu
 | the most writes a second, with hot merchants | 1 million | **378,000 to 391,000** with five sites, in runs of 5 s; **447,000 and 575,000** with one site, beside other work |
 
 [The journal](cpu.md) has the designs tried, and what each of our tricks gains by itself.
+
+Index: speed, in the order of the work | old against new, in earlier rounds

@@ -599,3 +599,5 @@ Each of these has run without a find since [the last fix](drill-findings.md#long
 Not fuzzed: HTTP and TLS, which are Go's own, and the JSON of the status and of an operator's other requests.
 Two lies stop a process on purpose, since it could not go on and be right: a committed change of membership that does not
 follow from the one before, and records that are each sound but contradict each other, such as a hold for more than its payer holds.
+
+Index: speed, in the order of the work | the full tables and older runs that the manual used to hold

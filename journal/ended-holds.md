@@ -77,3 +77,5 @@ Each further store adds a searcher, but there is only one executor. The 55,000 t
 
 Every store read the whole record of each key that came due, to check its deadline. The cache has the head of a large value, with the deadline, and the check now uses that.
 `TestALargeValueIsNotReadWhenItExpires` counts the reads. When 1,500 keys of 1 MiB expired together at one site, no payment or read waited over 10 ms or so, and holds were released within 0.34 s. We did not run that on the old code, or with five sites.
+
+Index: speed, in the order of the work | 20 million open holds at a store: the expiry index, mass expiry and a restart

@@ -61,3 +61,5 @@ Weak spot: DEL, EXISTS and STRLEN fetch whole values though they need only the h
 `go test ./internal/lab/differential -seeds 40` passes: 80 random sequences of 300 pipelined bursts, half in RESP3.
 Its first run found two differences, both at the gateway. In Redis an EXEC with arguments discards the transaction and
 its watches, with an EXECABORT error. And redis-benchmark warns unless CONFIG GET answers, so that was added.
+
+Index: from a command to its reply | commands, records and their corners

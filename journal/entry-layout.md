@@ -129,3 +129,5 @@ From those 78 bytes, a link of 500 Mbit/s carries at most 800,000 transfers a se
 Numbers have no gaps, so after a forced recovery or a restore new postings reuse the numbers of lost ones. The cluster therefore keeps one record for each such event: the last number that was kept, and the time of the first posting after it.
 That time must be later than any lost posting's. A cursor with a higher number and an earlier time gets FORKED. If clocks were wrong that may not hold, so a cursor whose number exists with another time, beyond such a point, must get FORKED too.
 [What was built](postings-archive.md#forks) does without the time, and so without the records.
+
+Index: from a command to its reply | how an entry holds postings: eight layouts weighed, what changed when one was built, and where history lives

@@ -63,3 +63,5 @@ Rendering took a third of the gateway, though that was only half a core. The rat
 
 [The feed's page](earlier-measurements.md#at-the-peak) has three runs with all of these. The readers got 624,000 to 790,000. The leader, the stores and the timers had become faster too, so not all of that is from these changes.
 Statements miss their aim only in phases in which payments were also slow, by twice their usual p99. We did not find the cause of those pauses. The host was busier in those two runs than in the third.
+
+Index: speed, in the order of the work | large commands that waited for an unused budget, the gaps to Valkey, and faster readers of the feed

@@ -139,3 +139,5 @@ So the first thing to do is to profile those runs. On the executor, these are le
 - **Holds are still byte strings,** and a step of one costs about twice as much as a plain payment.
 - **Postings and replies are still encoded on the executor,** which with the entry is about a third of a plain payment's time. An id's record names its block, whose end depends on the encoded size. Workers could encode if blocks ended by an estimate instead. We did not build that.
 - **The one goroutine that applies entries to the resident tables** was half busy in that profile, so it will be the next limit.
+
+Index: from a command to its reply | typed values, prepared batches and one overlay: what each gained, and how far the executor still is from its roofline

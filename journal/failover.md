@@ -154,3 +154,5 @@ The same drill at 300,000 writes and 900,000 reads a second had not ended when w
 
 A site whose stores were filling their caches already counted as cold, and the lead did not move to it merely for a shorter wait. Since 47a64287, so does a site whose log is loading its memory.
 The election after a death still ignores that. Usually only the sites with the longest log can win it, and passing over a cold one would delay every payment, where a cold leader only has to fetch.
+
+Index: who is in charge | what clients wait for after an election, and how the gateways throttled themselves

@@ -89,3 +89,5 @@ A store keeps a partition's accounts in the order of their names, and SCAN's cur
 
 That walk is not charged for. A client that makes up cursors can keep a store's worker for heavy reads busy, though no payment waits for that worker.
 Two accounts of a partition may share a cursor's 45 bits. A store that has to search then goes back to the first of them, and some names are listed twice.
+
+Index: on disk | how a gateway serves the feed and statements: reading ahead, one poll for all who wait, and the cursor of ACCOUNTS

@@ -42,3 +42,5 @@ A crash is not a power cut, so something outside the process could remember the 
 | A page that a small parent process holds, which restarts the log at once | No counter-example is known, provided that the parent forgets as soon as a restart fails. But it needs a supervisor in every deployment, and a restored snapshot of the whole machine brings the parent back too |
 
 Until the second has been modelled with such snapshots, the refusal stays. `holdout vouch` ends it.
+
+Index: who is in charge | a restart of the last site beside an absent witness, a short probation, and the crash that still stops two sites

@@ -69,3 +69,5 @@ The stories `flood_costs_no_copy` and `thin_links_of_two_come_one_by_one` failed
 - A load that the links to a majority carry is served. A site whose own link does not carry it falls behind and loses its vote, flood or not. That can leave two voters, but never one.
 - When one follower's links become thin, the lead may move needlessly, since a rival's link to that follower is tried a moment later than the leader's. That costs a handover, and sometimes one back.
 - A load that grows beyond every link is refused in part, for good. Nothing gives up copies for it unless an operator drains sites.
+
+Index: speed, in the order of the work | why the demand is what was served, so that no flood costs a copy; and a leader that shrank onto its thin links

@@ -70,3 +70,5 @@ It now says so, and asks gateways and witnesses too for the names that they have
 A marker is an index, and an entry holds anything from no write to thousands. So each marker now brings the count of writes, the log's time and the voting set,
 and the witness saves them in the same sync. The count is that of the furthest store at the last tick. It missed a write made just before the leader was
 stopped, so the command calls it a lower bound, and never says that nothing is lost.
+
+Index: who is in charge | going on without the voters, and keeping them out when they return

@@ -49,3 +49,5 @@ witness, which is also a quorum by itself; and what counts is the membership on 
 - `pan` prints `errors: 0` and exits with 0 when it runs out of depth or memory. The test reads its warnings, and has a test of its own for that.
 - Spin rejects an inline whose parameter's name starts a field name in its argument (`t` with `disk[x].term`), and a `break` that lands on a `d_step`, hence the `skip`s.
 - Most counterexamples are found in under a second, less than it takes to compile `pan` with optimization, so those are built with `-O0`.
+
+Index: how it is tested | three Spin models, and the flaw that they found

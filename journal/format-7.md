@@ -32,3 +32,5 @@ We ran the reproductions of 20 open bugs against it, and it cured five. So we to
 | Evidence from processes that run 1.0.0 | left out, since upgrades pass through 1.1.0 |
 | Followers try their links before a huge write; lateness on all of a site's links | left out: see [the first](bug-huge-write-on-a-thin-link.md#what-is-still-open) and [the second](bug-can-lose-too-high.md#an-entry-point-without-a-gateway) |
 | A gateway on an empty directory asks for the time, which narrows [a known issue](bug-empty-gateway-refuses.md); more comparisons with Redis; a judge of `PEXPIRETIME` in `outsider` that follows clocks which are set | not yet taken, though no fault is known in them |
+
+Index: running it, and changing it | one way to add a field, and what became of the fixes that were written against format 6

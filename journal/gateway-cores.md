@@ -58,3 +58,5 @@ The event loop came [later](rounds.md).
   and the 2 ms between rounds of confirmation, and did not time the stages. At nyc and lax the floor alone rules the aim out.
 - **The peak on separate machines** was carried, but [far above the aim](overload.md#earlier-results) for its p99. Our first attempt there was spoilt by our own control, which asked the kernel about every client connection forty times a second and wrote a gigabyte of complaints.
 - Not tried: an event loop of our own over `epoll` or `io_uring`, which would save one of a request's two reads and its goroutine's wake-up, but needs a second path for TLS and for the simulation. And one stream for all of a gateway's shards, which would give the leader larger batches.
+
+Index: speed, in the order of the work | a gateway on all its cores: why the mutex was not slow but its queue was, and what shards cost the leader

@@ -83,3 +83,5 @@ Before being sent, 99% had waited at most 1.2 and 2.1 ms. The faster run took 37
 
 Opening 10 million accounts takes about 50 s. We suspected the budget of large reads, and read them ten at a time (`f421d224`).
 A test with a gateway that refuses some commands then never got through a chunk, since one refusal in a hundred commands failed it. The opening was not visibly quicker, and we took the change back.
+
+Index: speed, in the order of the work | merging pipelined reads, what else was tried at the gateway, and a cheaper load generator

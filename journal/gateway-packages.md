@@ -25,3 +25,5 @@ The list of those names was the review: anything in it that was not part of an i
 **What it costs.** A ticket now holds an interface, and each command makes a few indirect calls. The gateway before and after the split took turns in one demo, on four shared cores, for 6 s each of `holdout bench --pipeline --writes 20000 --reads 80000`.
 
 Its CPU was 3.03, 3.08 and 2.94 s before, and 3.14, 2.77 and 2.85 s after, which is no difference that these runs can show.
+
+Index: running it, and changing it | the split of the gateway, and what it cost

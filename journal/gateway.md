@@ -63,3 +63,5 @@ A few connections with deep pipelines are slowed instead, since a bulk load look
 ## Known limits
 - SCAN and HELLO cannot stand in a MULTI. A SCAN waits for the commands before it, and holds up those behind.
 - A gateway that is cut from the leader alone does not go through another site. It relies on leadership moving.
+
+Index: from a command to its reply | order on a connection, and retries

@@ -62,3 +62,5 @@ again on an 8-core virtual machine at 3,000 writes and 12,000 reads a second, th
 Folders and connections had versions. A log's file or entry of another version failed to decode, and such a file was then set aside as
 damaged. All versions are now in [one package](../internal/format/format.go), and a mismatch is its own error. A witness's state and a store's
 database have none of their own, since nothing opens them before the folder's is checked.
+
+Index: running it, and changing it | restarting every process without an error or an outage

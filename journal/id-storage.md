@@ -83,3 +83,5 @@ Filling a store through the log takes a day, so [bench/beyond](../bench/beyond) 
 From reading the code we expected three stalls, and measured before mending any: a fetch that is the last to close a lapsed generation and so waits for the file system to free it; the reads that new ids cost after a start, until
 the filters have been made again; and merges, which are not paced. None showed. While 4 GiB lapsed, the worst write took 7 ms. After a crash the store served in under 2 s, and no write waited more than 2.7 s. So nothing was changed.
 No merge of the largest tier fell within those runs, and a disk that is slower than these virtual ones will make the filters later.
+
+Index: on disk | an archive for settled ids, against Pebble alone

@@ -390,3 +390,5 @@ These leads were not followed:
 - In the middle of an upgrade, checks of WATCH and PTTL failed. That is expected of format 6 and of gateways that run 1.1.0, but it was not isolated.
 - A single store on a disk of 400 MiB refused writes after 326 to 475 large keys, against 683 in release 1.1.0. The comparison was not controlled.
 - Real power cuts, a recovery among several sites, and retention across a restore were not tried.
+
+Index: what the tests and readers found | a checker written from the documents alone, and its findings

@@ -29,3 +29,5 @@ Its store would find no id, and every retry would be paid again. So folders and 
 The attack outlasted its client because nothing was ever called off. The leader repeated a slow fetch, the store queued each repeat, and a fetch that had gone to another site still ran at the first.
 We thought of giving each fetch a deadline, which needs no message. But the asker does not know in advance how long it will wait, and a fetch that needs longer than its deadline would never be done.
 So the asker cancels, a repeat joins its original, and a deadline remains only for an asker that has died. A store looks between the steps of a long fetch, and not only before it.
+
+Index: on disk | a secret in every hash of what clients send

@@ -54,3 +54,5 @@ takes a third of its eight cores.
 - A dead store is not drained by itself. With two copies it leaves some partitions with one until an operator acts.
 - The balance is greedy. In one of its tested cases, from two copies to one, it copies a partition that it need not.
 - Each store's feed decodes every entry by itself, so the log's work for feeding grows with the number of stores.
+
+Index: running it, and changing it | changing the cluster while it runs: one record, goals and steps, and what a move costs

@@ -56,3 +56,5 @@ At a light load the cost is per message instead. At 10,000 writes and 10,000 rea
 2,000 entries a second, and the whole demo took 12 cores: 1.8 for the leader, most of it system calls and scheduling.
 Batches grow by themselves only once a core is short. Not tried: a cap on small unreleased entries, which needs no
 timer but may send them in clumps a round trip apart. What was done about both costs is in [request-path.md](request-path.md).
+
+Index: from a command to its reply | the log process and its one executor

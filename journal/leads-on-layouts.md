@@ -15,3 +15,5 @@ That needs the log's folder. With an empty one, the log began at the leader's ne
 That is the loss of a disk at each of the last two sites. It was a bug, and [is fixed](bug-emptied-log-strands-the-only-copy.md).
 
 **The runbook had no row for full stores.** The table under HoldoutNotWritable now has one.
+
+Index: availability | suspected faults in changes of layout, and what became of each

@@ -60,3 +60,5 @@ Each effect also notes how many of its bytes format 6 would not have had. The pr
 It found no wrong rule, but did find [a block that could not be decoded](entry-layout.md#what-changed-when-it-was-built).
 
 The first test on real sockets found that a gateway refused an inline `POST`, as typed into telnet. It took every line that began so for a browser's request. Now the line must also end with a version of HTTP.
+
+Index: from a command to its reply | POST, refunds and receipts in the executor, and what postings cost a transfer

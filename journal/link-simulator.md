@@ -50,3 +50,5 @@ lane then dialled eight times a second, and the simulator set aside 256 KiB of q
 a demo used 1.95 cores doing nothing else. Dials now back off (in `transport`), and the simulator allocates only for a connection
 that is made: 0.51 cores, measured side by side over 5 s at a load average of 74. An idle, healthy demo used 1.5 cores in that
 run and 0.9 in a calmer one (0.28 of it in the simulator). That is still too much.
+
+Index: how it is tested | the demo's delays, cuts and clocks

@@ -40,3 +40,5 @@ Deep pipelines that wait for the gateway's deadline hid what an application's se
   which also lets a gateway tell the servers apart.
 - **A goroutine for each connection was the first design.** The load levelled off at 220,000 to 280,000 a second with a quarter of the 32 cores idle, and clients saw latencies well above those that the gateways measured.
   We took Go's single poller for the cause, and gave each pool an epoll set of its own. That did not raise the limit: the whole machine carried 250,000 to 280,000 afterwards, as many cores were idle. [The cause](rounds.md#why-one-machine-stopped-at-270000) was the number of connections.
+
+Index: how it is tested | offering the peak, and checking every answer

@@ -60,3 +60,5 @@ every store connected to every gateway would cost an idle cluster more than it s
 ## What was left out
 
 Heavy reads, scripts and transactions stay linearizable. There is no token that carries a position from one connection to another; a client that needs that can make one ordinary read first.
+
+Index: who is in charge | how a gateway knows that the nearest site is under a second behind, without comparing clocks

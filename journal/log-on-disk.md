@@ -54,3 +54,5 @@ We broke seven things by hand, one at a time: the record's sync, the directory's
 replacement that reaches into trimmed segments, poisoning, the check of a segment's end, and the turn of the slots.
 Six were caught. The check of a segment's end was not, because a later entry usually reveals the gap. A lost vote leaves no
 gap, and now has a test.
+
+Index: on disk | the log's files, and telling a torn tail from damage

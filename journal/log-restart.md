@@ -41,3 +41,5 @@ Damage to an old, applied entry used to be found at the next start. Now it is fo
 
 Two headers cannot show that the log was reset within one term. The trim that runs every moment removes all segments before a reset, so the reset lies in the oldest segment, which is always read.
 If that trim did not happen for 256 MiB of entries, the log would list entries that it never had, and report them as damaged when they were first read. It cannot return a wrong one, and a test checks that.
+
+Index: from a command to its reply | opening a log of any length from the headers of its segments

@@ -50,3 +50,5 @@ just expired saw it expire afterwards, and failed its EXEC.
 - *Do the read again in the stream*, where it is stamped like a write. Chosen. The leader sends its present time along with each read, and the gateway takes this way only if a key that the command names has its deadline between the two times.
 
 The reads that are in flight on that connection go with it, to keep their order. So a deep pipeline over keys that keep expiring has many of its reads logged. We have not measured that case.
+
+Index: who is in charge | whose clock decides expiry

@@ -66,3 +66,5 @@ Of 20,000 random seeds, 1,243 end refusing today and 1,198 with marking. We had 
   where today writes are refused. The model's `NO_DISK_IDS_IN_READS` is this mistake, made for reads.
 - **Let each gateway's own witness record the marker** before the reply leaves, which costs a local sync and no round trip. It would guard acknowledged writes, but not votes or changes of membership, which
   need their second witness before they take effect. So it needs the larger quorums as well, with their refusals. It was not built.
+
+Index: who is in charge | sparing an operator after a power cut at two or three sites: built, measured, and not kept

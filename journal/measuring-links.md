@@ -94,3 +94,5 @@ The short forms of all 14 `disks` drills passed at 2,000 writes a second.
 its 19,000 connections carried only about 55,000 writes and 170,000 reads a second. `backbone` had not ended after 170 s, probably because that load fits its links of 50 Mbit/s.
 
 **Not measured:** what the marks and the padding cost at the peak, and how trials fare under a real network's slow start and token buckets.
+
+Index: speed, in the order of the work | finding what a link carries without loading it, and admitting no more than that

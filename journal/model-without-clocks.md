@@ -79,3 +79,5 @@ before, it has not heard of the era, and answers the old leader again. Suspicion
 
 - Conflicting commits at four and five sites, at first, because the model let a leader that had resigned start a round of heartbeats, and echo it once its successor had won.
 - A hidden variable named `t` compiles without a warning, and is then a pointer inside `pan`. The only symptom is an invalid array index.
+
+Index: how it is tested | modelling tickets and confirmed reads: a hole in the first rules, and cheaper reads that are not safe

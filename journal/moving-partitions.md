@@ -75,3 +75,5 @@ runs while the leader's site grows from two stores to four, or shrinks again. On
 - At low rates of writes a block has ids of many partitions, and is read once for each of them.
 - Pebble frees a dropped range when it next compacts there, which we do not hurry.
 - A condemned partition is fetched only from the stores that outvoted it. If they all die first, it waits for one of them, or for a restart.
+
+Index: running it, and changing it | gaining and dropping a partition while serving: the log wins

@@ -46,3 +46,5 @@ A leader's refusal to vote looks needless for its lease, since Raft steps down b
 - **An append is only for the seated disk.** Raft ignores the reply of an id that it does not list. This is argued, and not run.
 
 Some rows guard progress and not safety: those that expect "promise 5" or "progress".
+
+Index: how it is tested | taking each rule out of the core, to see the checks fail

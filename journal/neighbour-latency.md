@@ -106,3 +106,5 @@ These are three runs of `holdout drill neighbour --writes 5250 --reads 21000`, e
 | `expiries` | 22 to 36 ms | **60 to 264 ms** | 0, 0 and 0 of 2 | 0.34 s | 0.26 s | **3.81 s** |
 
 Eight cores cannot release 150,000 holds a second at five sites. On 32 cores `expiries` met every aim, but it has not been run there since the budgets last changed, and `links` never has on a quiet machine of that size.
+
+Index: from a command to its reply | the others' p99 beside one bad client: three faults of the drill, ten of the system, and why a rate does not bound a wait

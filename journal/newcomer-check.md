@@ -49,3 +49,5 @@ The development page now answers these very questions, so this check tests that 
 | Two sites become one | If the leader died, the panel elects the other site. `health.go` finds the dead site unfit, `planShrink` proposes a joint change, and the survivor commits it with the panel's marker, which `release.go` sends | **Right** |
 
 The development page now names the lists of opcodes, `sweep.go` and the list of faults. It points to the method `Status` instead of a file, and lists `lab/storetest`, which its table lacked.
+
+Index: how it is tested | whether a model that had not seen the code could tell where five changes go, and what misled it

@@ -134,3 +134,5 @@ That is inferred from the code and from the recorder's own stall, and was not re
 The list had been frozen at an old commit, so it lacked gaps, closed periods, exports, audits and catch-up by difference, and it described limits that are gone. It now has D63 to D74, and keeps the older numbers.
 The new stories `ledger-books` and `ledger-catch-up` check six of those twelve. Both held when they were first played, with seed 1 on four cores. The comparisons in `ledger-books` have no doctored record to test them.
 A bug that stood in two rows of `known.go` was counted against only one of them, chosen by the order of a map. It now counts against both.
+
+Index: what the tests and readers found | removing the second checker, and what covers each of its 75 stories now

@@ -62,3 +62,5 @@ about 370 more than the code that it replaced. [The later rule for floods](flood
 
 Eight stories had scripted what a leader measured ("ballast takes 1 s to leave"). They now throttle the simulator's links instead. The simulator reads a link's capacity off the fake link, 250 to 500 ms late, so it tests
 the policy and not the meter. The whole-system simulation and the drills test both.
+
+Index: who is in charge | one function for who leads and who votes, in place of a rule for each kind of bad link

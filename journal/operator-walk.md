@@ -70,3 +70,5 @@ It built only the archive for Linux on amd64, with the script's own two commands
 
 The product showed one small fault, which is not fixed. Just after a follower is killed, status says `5 of 5 sites voting (but sea down), can lose 4 more`, although only four sites run.
 That was seen in both tries. In the one that was timed, it showed 0.17 s after the kill and was gone at 0.44 s. The command sees for itself that the site is down, but takes the number from the leader, which has not noticed yet.
+
+Index: what the tests and readers found | running it from the documents alone, and what was in the way

@@ -141,3 +141,5 @@ With five sites, the machine carries 299,000 requests a second of ordinary clien
 Offered twice as much, it answered 99% of those within floor + 54 ms of their attempt, with no election, and no gateway passed 240 MiB.
 
 When the leader's links flapped every 3 s under 214,000 a second, the lead moved once, and every payment was answered within 0.43 s. At the whole peak on separate machines it was 1.1 s, and the aim is 99% in 2 s. Those two runs were made before the gateway worked in rounds.
+
+Index: from a command to its reply | retry storms: five policies for shedding load, and a window that did harm

@@ -18,3 +18,5 @@ A search for repeated runs of six lines, over about 70% of the files, ranked tho
 The one real copy was found by reading: `lognode` had its own function for an entry's position.
 
 The first name for `hoststat` was `tracker`, which collided with Raft's package of that name.
+
+Index: how it is tested | where `voting` and `cmd/holdout` were split, and which large packages remain

@@ -144,3 +144,5 @@ The rate of writes is limited by the sequencer's goroutine. Its measured 1.45 µ
 With the first fault planted, every schedule of `TestStalls` that we looked at failed within six seconds of virtual time. With the third, 2 of 12 did.
 
 The first of those last four would have run a write twice. The random schedules missed it because it needs a deferral to be released, heard and confirmed within the millisecond before the next parked link has its turn.
+
+Index: speed, in the order of the work | a command that lacks a record waits alone: exactly-once in parts, and what it gains

@@ -144,3 +144,5 @@ Only the first of these has a test, and a partial fix.
 - That nine gateways would carry the peak, as they had before. A request cost more on these machines.
 - That doubling the gateways would lower the p99. Their machines were then only 40% busy, but the bare write's median rose from 11 to 19 ms. The hosts had become busier, and our own added machines and packets may have had a part in that.
 - That the control was harmless. While chi was cut off, it queued a write every 50 ms at each gateway, and they all arrived together, just before the last run. It now keeps at most 200 under way.
+
+Index: speed, in the order of the work | the peak, the burst, lost sites and a total outage, from ordinary clients over TLS

@@ -44,3 +44,5 @@ reply now says how long the sender's disk has been waiting, which a new leader c
 On real processes the worst wait fell from 2.78 s to 1.61 s (`holdout drill disks/stalled --seed 1 --writes 2000 --reads 4000 --accounts 10000`; the first figure is from an earlier run, under more load).
 
 A throttled leader has been seen to cost two changes of leader. Three runs of `holdout drill laggard/leader --writes 2000 --reads 4000` each had one, so nothing was changed.
+
+Index: who is in charge | hosts that come and go, drains, planned stops and vouching

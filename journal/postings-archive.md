@@ -141,3 +141,5 @@ Both now go back to one position if they can. If they cannot, the postings in be
 - A copy that is interrupted sends the index entries of its current account again. For an account with a sixth of all entries that is tens of gigabytes at the target.
 - The steps of a query are not hedged, so a statement waits for a paused store until the routes pass it over.
 - A damaged page of the index is mended from a peer like any other data. It could be made again from the blocks, but those lie at other stores.
+
+Index: on disk | how stores keep postings and the index of statements, and how they are read

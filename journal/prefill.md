@@ -50,3 +50,5 @@ So **it is bound by CPU, and would need 33 cores to write at the disk's speed,**
 ## What it leaves out
 
 It makes no open holds, no refusals and no opening postings. The accounts look as if they were opened before the oldest posting that is kept.
+
+Index: speed, in the order of the work | giving a cluster a large past that can be checked, without loading it through a gateway

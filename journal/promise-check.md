@@ -795,3 +795,5 @@ We ran their checks again after most of the fixes.
 | the core's, with a new seed | `08f010f0` | all 44 passed |
 | the tools' | `08f010f0` | 345 passed, and one no longer reached its case |
 | the clients' | `f8667a07` | four failed, for [cold floods](bug-cold-flood-is-never-shed.md) and [a thin uplink](bug-thin-uplink-is-shared-unfairly.md) |
+
+Index: what the tests and readers found | the recorded check of the list of promises: each run's table, with its commit

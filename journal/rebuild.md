@@ -50,3 +50,5 @@ peers may be from further on. So a store that enters a new era also drops every 
 - No site can be rebuilt over a link to the leader that is slower than the writes.
 - A rebuild from other sites has no setting to slow it down.
 - Nothing larger than 2.5 GB was rebuilt. That hours work as minutes do rests on the design, and on runs that took up to four times what the log covers.
+
+Index: running it, and changing it | filling an empty site from all its peers, before and after

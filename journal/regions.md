@@ -64,3 +64,5 @@ The rules held on real processes at the first attempt: [the drill](earlier-measu
 - Three of these clusters side by side on three cores, with 75 processes and one process for all their links, never kept a leader for six minutes. No fault had been made yet, and one cluster on the same cores is healthy.
   Two of those runs were also called wrong, for a nil from LOOKUP. The checker took every nil for a malformed reply, and about 350 requests in each had never been answered, for which nil is right.
   That is the likely cause, but it is not proved, because the checker did not say which id it was. [It does now](changed-fault-tests.md#regions).
+
+Index: who is in charge | counting whole regions in "can lose", and why a healthy witness may be left off the panel

@@ -80,3 +80,5 @@ No answer was wrong, every balance was right, and no gateway went over 1.6 s wit
 
 **These were our first guesses.** [A later entry](bug-return-at-the-peak.md) has the profiles. The fastest copies ran at about 4 MiB/s, which is the least rate to which a source backs off. So the rate control probably took busy cores for a full link, as it did [with 3 TB](three-terabytes.md).
 That does not explain the late payments. The demo's logs have the default `log_memory`, which holds only 15 million accounts, so many payments need the last site's stores, which also supply the copies. A profile of those stores is the next step.
+
+Index: running it, and changing it | which of several returning sites is supplied first, and how fast

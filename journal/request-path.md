@@ -85,3 +85,5 @@ After those runs the gaps were shortened, since cores were to spare. Shared, at 
   That includes the load generator's own lateness (1.7 ms at p99) and the two gaps, which Go's timers round up to a millisecond. Precise timers were not tried.
 - Writes at the peak are at their aim of 25 ms, not under it, and one run in three was far over. We did not find out why.
 - There is one executor, so bursts above about 300,000 writes a second queue.
+
+Index: speed, in the order of the work | making messages and the executor cheap enough for the peak

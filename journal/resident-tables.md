@@ -103,3 +103,5 @@ The cluster is still slower than 5d72934, which carried 404,000 to 421,000 a sec
 Not built: a check of every id and balance by the stores themselves, which would give five sites the cost that one was spared. The spot check takes about one answer in 200 at the peak.
 Instead, each log tries every new id in its own filter as it applies it, and asks a store about the one in a thousand that seems old. That covers every id that some log's filter still has. Balances have only the sample and the scrub.
 Nor does the choice of a leader prefer a warm site. A site is given the lead no sooner than ten seconds after it has caught up, which is enough for a small cluster only.
+
+Index: from a command to its reply | accounts, holds and a filter of ids in every log: why they hold only released state, and why they gained a tenth and not threefold

@@ -126,3 +126,5 @@ The runs had three cores of a busy machine. A pause stopped one server, or every
 - With four clusters on three cores, `machine/leader` waited in vain for the site with a hole to be voted out. The cluster kept losing its leader and could lose no site, so it rightly kept that voter. The seed is in `failedSeeds`, and passed four times alone.
 - Three stories failed under the same overload, in which one demo did not even start. The judge does not excuse cores that are merely too few.
   One also showed a mistake in our first rule, which repeated a command at once, and so in the middle of the election that the freeze had caused.
+
+Index: how it is tested | exact counts and waits that only a measured stall excuses, a seed for each commit, and eight lost stories

@@ -111,3 +111,5 @@ The page also had this measurement of one site, on four cores of a busy machine.
 
 In three runs, a pipelined BALANCE cost the gateway 1.1 to 1.4 µs and the store 0.5. **That misses the aim of 1 µs for both.** A write cost the gateway 3.0 to 3.5 µs.
 [The journal](gateway-cpu.md) has the profiles and the designs tried.
+
+Index: speed, in the order of the work | every run behind the table of results, with its commits and how busy the host was

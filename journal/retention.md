@@ -30,3 +30,5 @@ clocks sets the log's time, so both of the clocks that we compared were the lead
 at more than half of the places in touch, whatever they show (`logtime.Clocks.Confirm`). A racing leader can gain 0.4 s at most. If most places' clocks race together, ids are still forgotten early.
 
 **A change of the setting** did not reach ids that had settled: see [bug-longer-retention-pays-twice](bug-longer-retention-pays-twice.md).
+
+Index: who is in charge | the clock by which ids are forgotten

@@ -23,3 +23,5 @@ The proof's row also closes a weakness. The commands sent that proof in every re
 - the word "successor" in the name of a replacement authority.
 
 They can go when a cluster in format 5 no longer has to be upgraded while it runs.
+
+Index: running it, and changing it | the code that served a running 1.0.0 is gone, and which signs 1.1.0 still needs

@@ -128,3 +128,5 @@ Each change to a fault test was checked by someone who had not made it.
 | Story `leader_on_thin_links_drops_nobody` | "Has not proposed a drop" for "the voting set has not changed" | Stricter for that leader, since a proposal that it leaves behind counts too; its mutant is caught |
 | `FuzzOpen` | A log of another version must be refused as such | Reading: only those headers leave the old path, and for them `ErrDamaged` now fails |
 | The schedule of chaos | It mends until two sites are unwounded, before it waits for a spare | Reading: with fewer, that wait could never end. No limit changed, and no other run draws differently |
+
+Index: what the tests and readers found | what a second reading of the code found

@@ -56,3 +56,5 @@ None of it gains enough to keep. The rest is spread over the crossings of the si
 ## Why one machine stopped at 270,000
 It is Little's law. The load generator may open 20,000 files, so it has 17,500 connections, each with one request under way. Across the three entry points the floor averages about 41 ms, so no server could answer more than 430,000 a second.
 Offered more than they can carry, the pools go on until the machine is busy enough to add the rest: now 299,000 a second at a mean of 58 ms, with 24 of the 32 cores busy. That is why cores stood idle, and why giving each pool an epoll set changed nothing.
+
+Index: speed, in the order of the work | an event loop against a goroutine for each connection: little CPU saved, but the collector no longer stalls the clients

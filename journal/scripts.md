@@ -65,3 +65,5 @@ Then a whole demo ran on those 8 cores, with `holdout bench --writes 1500 --read
 
 Nobody was stalled, and there was no election. But three rows are above the floor + 50 ms that we aim for. The 22 processes and the clients shared those cores, and reads, which never meet the executor, slowed too in two of the three.
 So this run cannot tell the executor's share from the machine's. [The neighbour drill](../internal/lab/drill/README.md) is the measure of that.
+
+Index: from a command to its reply | Lua on the one executor: a budget for a library that has none, and what a failed script leaves

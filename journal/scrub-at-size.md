@@ -40,3 +40,5 @@ So a pass should not read what cannot have changed.
 
 With 35 days of data and a pass every 6 h, that leaves about 1% of the ids and postings, plus the rest of the files that they lie in. This is arithmetic; the test requires under a third, with ten hours of data.
 The sums are kept only in memory, and are dropped when a store gains or loses a partition. A partition whose copies differ is read whole before any copy is condemned.
+
+Index: running it, and changing it | the scrub is not the tail at the peak; using more cores, and not reading sealed files again

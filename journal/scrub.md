@@ -49,3 +49,5 @@ The background scrub cannot be seen in p99. It can in p99.9, by up to 6 ms. It h
 The test ran out of time on two cores under the race detector, with a few thousand records. We had paced the records, and most of the work
 was elsewhere: to find a partition's newest ids, a walk went through all million slots of the archive's table, for each partition. The table now
 lists each partition's blocks. A scrub of 3,600 records went from 4.1 s to 0.7 s, on a busy 32-core machine. The figures above are from before that.
+
+Index: on disk | comparing copies that differ physically, and what that costs clients

@@ -96,3 +96,5 @@ On an overloaded machine, ordinary clients waited 4.6 s beside STRLENs with long
 - One small command at a time on each of thousands of connections needs no budget. Only [overload control](../docs/overload.md) limits that, and it tolerates more delay than 50 ms.
 - The least rates of large commands are divided among a gateway's shards. On a busy machine one connection then loads 1 MiB a second, which is why `values` takes five minutes there, and a read of 60 MiB is refused.
   Undivided, they would let a flood have four times as much when the cluster is congested already.
+
+Index: from a command to its reply | attacking those rules from their documents: why a client is a host and not a connection

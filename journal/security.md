@@ -73,3 +73,5 @@ A handshake adds a round trip, but the lanes that a failover needs are kept open
 was 1.41 to 1.50 s plain and 1.44 to 1.47 s with TLS, in three runs each. On the overloaded machine it was 1.50 and 1.57 s plain, and 1.64 and 1.83 s with TLS.
 
 A receiver now sees bytes only in whole records of up to 16 KiB. So a connection that gets less than 8 KiB a second counts as silent, which it did not before.
+
+Index: from a command to its reply | secrets without a slow hash, keys that change under load, and what TLS costs

@@ -37,3 +37,5 @@ These fixes have only the tests that their own entries name:
 - a restore's refusal [when the newest manifest is lost](bug-verify-misses-a-lost-manifest.md).
 
 They remain four tests, and not one. The archiver's has no model of the data, and none of them has real stores.
+
+Index: on disk | which fixes to backups the seeded tests guard

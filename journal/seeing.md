@@ -72,3 +72,5 @@ four could not have helped. It now marks the ones that have a vote.
 A rule with a misspelt metric is silent for ever. So the test scrapes a real cluster, changes one thing in those series, and has `promtool` show that
 exactly one alert fires; and that none does without the change. An alert for an overdue scrub was left out at first, since a pass's length depends on the data;
 [the operator's walk](operator-walk.md) says why it was added.
+
+Index: running it, and changing it | a true "can lose N more", a history that outlasts its sites, and cheap metrics

@@ -75,3 +75,5 @@ and stole time from the leader's: the median write alone was 16 to 36 ms over th
 | on four again | 100 s | 0.3 | **+70, +76, +63** | **+47, +49, +41** | 4 | 0.24 s |
 
 **These missed the aim too.** The stalls of 0.2 s were ours, in the stores. In the one run with eight threads they were gone, and the writes' p99.9 at nyc was +85, against +160 and +142. [The journal](stalls.md) has the evidence.
+
+Index: speed, in the order of the work | one verdict from several machines, real power loss, and a store far beyond its memory

@@ -33,3 +33,5 @@ probe, and a gateway that has been silent once is not waited for again until it 
 - On a starved machine, the test of ioredis once ended with "Connection is closed". Its gateway had been killed, it was asking for another, and just then the surviving gateway announced the change. ioredis takes that
   for its user's wish to disconnect, and never tries again. A real Sentinel announces seconds after a death, and ours did so within half a second, which is when clients reconnect. A gateway that had hung up was then not announced at all.
   That strands a client which moves only when it is told, so a death is now announced after 5 s. No such client has been tested.
+
+Index: running it, and changing it | gateways that come and go, and what a Sentinel should name when every gateway is a master

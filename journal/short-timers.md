@@ -79,3 +79,5 @@ On the demo, at 7,500 writes a second, the worst wait after such a step is now 2
 
 **Idle CPU is unchanged.** Heartbeats to sites are more frequent, but witnesses whose answer does not count get only every third, and so sync less. Two idle demos side by side on a shared 32-core EPYC, old against new, took
 0.81 and 0.76, 1.38 and 1.37, 1.48 and 1.50, and 1.43 and 1.41 cores.
+
+Index: speed, in the order of the work | a promise of 200 ms that grows with the delays, and what it costs in false alarms

@@ -180,3 +180,5 @@ The third [is fixed too](bug-two-waits-for-the-lag-bound.md), and has a story. T
 | 9525168 | **Two entries are committed at one index.** sjc goes back to an old disk while the set changes to sjc and sea, with sjc as its own panel. Its acknowledgement is still on its way, and commits the change 19 ms later | This is the documented limit of an old disk at a site that is a quorum by itself, which the schedule did not see coming. The old leader had not released the entries that were lost |
 | 9528214 | Writes stop for over 15 s. The leader of two goes back to an old disk, and the other site has been cut off from the only seated witness since before it was seated | With that link cut, no witness could have ruled the old disk out. If so, the status should have said so beforehand |
 | 9593681 | Writes stop for 11.4 s. The leader's appends stop 36 ms after it proposes to take a site back. It resigns after 5.5 s, and its successor waits another 5.1 s before it drops it | The two waits for the lag bound should be one |
+
+Index: what the tests and readers found | what stories and 100,000 random seeds found, and the pauses that they measured

@@ -49,3 +49,5 @@ The entries of these bugs did not say that their tests had been seen to fail. An
 | [The suspension of the voters](bug-emptied-gateways-take-doomed-writes.md) | `TestVotersStaySuspendedUntilARecoveryIsAbandonedOrFinished` |
 | [The comparison of origins](bug-formatted-replacements-found-a-second-cluster.md) | `TestLaterTermsProveNothingAgainstAClusterThatBeganFromNothing` |
 | [The founder's signature](bug-reset-admin-voids-the-recovery-order.md) | `TestAnOrderOutlivesItsSignersSecret` |
+
+Index: old disks | where each rule against lost data is written, and what became of every weaker copy

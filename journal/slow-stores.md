@@ -101,3 +101,5 @@ Pacing the flushes and the deletions, and putting all data in memory, were tried
 - That many stores hurt by making batches ask for more at their turn. We counted, and none did.
 - That gathering made things worse. In the first runs without it, two of the three load generators had not started. We nearly removed it for that.
 - That the log's change of segment, every 1.6 s at peak, was the spike. On separate machines no sync or change took 5 ms in a trace of 8 s, and on one machine they were few beside the flushes.
+
+Index: speed, in the order of the work | one slow store is nobody's problem: hedged fetches, and what many stores cost

@@ -119,3 +119,5 @@ A write's p99 at the peak was 69, 15 and 18 ms over the floor, against 147 (on t
 | Messages and timers take the CPU at low load. | Right. [Fewer wake-ups](wake-ups.md) took it from about 9 cores to under 5, for 1 ms more on a write. |
 
 The goals of 10 ms, 6 and 2 cores, and 1.5 million writes a second are all still missed. [Another entry](regrowth.md) has the tail while sites are copied.
+
+Index: speed, in the order of the work | postings, resident accounts and parking together against release 1.1.0: at first a fifth fewer writes and a longer tail, and what came of each guess at the cause

@@ -56,3 +56,5 @@ We expect 1,100 to 1,200 s, where the last run took 1,091 s. That figure is an e
 | Tests that run `holdout handover` once | The new leader stalls between its election and the order to keep the lead. This was [a defect of the command](bug-handover-gives-up-after-a-stall.md), and is fixed. A successor that loses its vote just before the command is still refused |
 | Tests that kill one of the last two voters | The other one loses its vote in the moment between the last status and the kill |
 | The Node examples and clients, and the linters of JavaScript | The npm registry cannot be reached, and its packages are not cached |
+
+Index: how it is tested | what a paused server did to the tests of whole clusters, and how far a sweep repeats

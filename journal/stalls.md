@@ -66,3 +66,5 @@ The later runs were worse on both machines, whichever the code. The share does n
 With 0.1% lost each way between the leader's site and nyc, for 53 s, the median second's p99 of writes was 107 ms at nyc, and 109 at den, which lost nothing. Then the same between the leader and its
 nearest follower, for 42 s: 111 and 122. TCP sent some 50 packets again on each of the two links, and timed out twice in all. So single losses do not explain a stall of a second, and we built no hedge.
 These tunnels carry packets of 60 kB; with ordinary ones the same rate is many more losses. Losses in bursts were not tried.
+
+Index: speed, in the order of the work | a control beside the load: which stalls were ours, a cold leader, and a share for reads

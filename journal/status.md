@@ -14,3 +14,5 @@ revive the wrong sites.
 
 The limit: if the gateways have restarted too, status shows the set that the surviving logs know, which may be old.
 Writes are refused all the same.
+
+Index: running it, and changing it | whose word status takes when nobody leads

@@ -75,3 +75,5 @@ Each row was checked against the source of Pebble 2.1.7. [Four other mismatches]
 | Nothing is durable ahead of the position | An ingested table would be | Ingesting one stops the store: `TestIngestingATableStopsTheStore` |
 
 Direct reads were not tried on a real bad sector, and their effect on the latency of a log on the same disk was not measured.
+
+Index: running it, and changing it | one interface for a kind of data, the split of the store, and the bug that an empty dataset brought

@@ -121,3 +121,5 @@ The writer's goroutine takes 1.0 µs a transfer, which limits one store to under
 
 **The stores do not check that each posting's balance is the one before plus its amount.** An account's store gets the new record and the posting's number, but not the amount. The stripe's store has the amount, but not the earlier balance.
 So the check needs a wider feed, or a table of a million accounts that sees only those which recur within a stripe. `holdout audit` makes the full check.
+
+Index: speed, in the order of the work | a hash table instead of Pebble's memtable, a collector that never rested, and a redo log only for the last two sites

@@ -48,3 +48,5 @@ From one shared 32-core machine with a load average of 45 to 70, one run each: g
 | peak resident memory of five stores in that run, with a budget of 128 MiB | 68 to 107 MiB |
 
 Reads of cold accounts were the first thing to improve: see [account-storage.md](account-storage.md).
+
+Index: on disk | old versions, expiry and copies

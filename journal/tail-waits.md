@@ -84,3 +84,5 @@ Quiet, with hot merchants, it carried 375,000 with a p99 of 107 ms, and 440,000 
 
 100 times a batching client of etcd would be 987,000. That needs a microsecond a write, of which executing alone takes 0.8, and some 25 cores for the demo's stores.
 The next step would be a second goroutine for prefetching, a third of the work; it needs an overlay that two can read. [Gateways that prefetch](who-prefetches.md) gained a fifth, at the price of a round trip.
+
+Index: speed, in the order of the work | where a slow write's time goes: the scheduler, catching up and the executor

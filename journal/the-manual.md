@@ -25,3 +25,5 @@ Most of the reduction is text that moved: the packages' READMEs have 14,500 word
 ## The test command
 
 From an empty build cache, `.ci/quick` passed in 938 s on two cores of a machine that was busy with other work. The goal was ten minutes. The longest packages are the gateway, with 146 s, and the store, with 118 s.
+
+Index: what the tests and readers found | sorting the documents by their reader, and the tests that keep them true

@@ -101,3 +101,5 @@ Its share was a thirty-second of the peak, which is a quarter of the share of on
 
 We sized the disks by the average store. We overlooked that the merchant's index lies in one store, and that a store needs 3 GiB free to take writes. We then left the run unwatched for seven minutes.
 Before dal and sjc returned, we moved 1.5 GB of that store's sealed postings to another volume there, behind symbolic links, so that some copy had room.
+
+Index: speed, in the order of the work | five sites to one and back with 3 TB on disk, and how long each copy takes

@@ -25,3 +25,5 @@ leftovers once a newer one has delivered. So frames may be lost, but never reord
 ## A test that could not fail
 With the receiver's pulses removed, the slow-link test still passed: the sender hung up, but its frame was already in the kernel's
 buffers and arrived anyway. The test now counts connections.
+
+Index: from a command to its reply | noticing a silent cut, and its healing

@@ -72,3 +72,5 @@ So a recovery that reaches both twins and one witness is not called fenced, and 
 - The twins' region dies during the change that replaces one of them. Growth from one site has the same window.
 - The only voter dies before its twin has a seat. That window is now [about 2 s](fewer-needless-stops.md).
 - Most of the panel loses its disks at once. A last site lets new disks stand in, because every quorum includes that site. No one twin is in every quorum.
+
+Index: who is in charge | two sites in one region: the simple rules that lose writes, and the six that do not

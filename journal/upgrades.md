@@ -93,3 +93,5 @@ Everything shared three cores, without TLS. The trial found three faults, of whi
 - **The changelog had no step for two differences:** LOOKUP has more pairs, and an UNLIMITED account can be opened with a negative balance. Nor did it say there that earlier payments cannot be named in a REFUND.
 
 The only other differences were those of WATCH, READONLY and READWRITE, and the words of one ERR.
+
+Index: running it, and changing it | one format number, and how its raise travels ahead of the data

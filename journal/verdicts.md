@@ -93,3 +93,5 @@ The manual stated most of those costs without saying what they pay for. [The gua
 | Writes of 3 KB stopped for 16 s when the leader died beside a thin link | [A bug, and open](bug-backlog-on-a-thin-link.md) |
 | A prune deleted the data of a format 7 snapshot whose manifest was missing | [Fixed](bug-prune-without-a-receipt.md) |
 | Once in 15 runs of two rival recoveries, the site of the earlier one had not rejoined after 100 s | Not reproduced, and not explained: that run kept no logs. The site rejoined in all of 128 new runs with real processes, and the later recovery prevailed each time. Of those, 48 were on 5b134a3d, from the time of the report. In another 48 the site had been paused or killed, and it and an old voter returned in a random order: it voted after 9 to 19 s |
+
+Index: old disks | what became of each weakened promise, neglected bug and lead of release 1.2.0

@@ -86,3 +86,5 @@ Go runs the timers of a virtual clock in one context of the detector. A timer th
 
 Going back to the real clock under the detector would have brought back the timeouts that virtual time had removed. One thread for the whole package would have taken over ten minutes for `store`.
 So under the detector each test in virtual time now runs in a process of its own, on one thread, as the cluster's schedules always have. On 17 cores, `lognode` then takes 18 s and `store` 114 s.
+
+Index: how it is tested | the tests of the store and the log in virtual time, and which of them it would have weakened

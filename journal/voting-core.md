@@ -65,3 +65,5 @@ not for 1.2 s.
 
 It has no vote there. But following the witnesses all the time means that a shrink to four or two starts from a panel known to be good, and
 that status always shows who would break a tie. It costs two log entries whenever a witness comes or goes.
+
+Index: who is in charge | what is Raft's, what is ours, and why

@@ -33,3 +33,5 @@ The simulator's profile is flat. Allocation is a quarter of it, and much of that
 | No closure for a message whose receiver is not paused, and one allocation for a probe's links | 5 to 9% of 300 seeds, in two runs each |
 | Collecting garbage at 300% instead of 1000%, so that the heap fits a cache | none: 5 to 9% slower |
 | Building with profile-guided optimization | 7 to 12%; not kept, since it needs a stored profile that goes stale, and a second build of every package |
+
+Index: who is in charge | splitting the voting core, one comparison of two histories, and what its tests cost

@@ -124,3 +124,5 @@ We left them alone, since they set how soon a failure is noticed.
 
 These hand-offs remain, and each costs a wake-up: from a connection to a store's fetch worker or applier, to the sequencer, to the log's disk and feeds, and to a gateway's readers and writers.
 A store could answer on the connection's goroutine when every key is in its cache.
+
+Index: speed, in the order of the work | what messages and timers cost in threads woken, gaps that follow the round trip, and why one thread a process lost

@@ -68,3 +68,5 @@ In most seconds a write's p99 was 14 to 24 ms. It was 383 ms in the load's first
 - The load used 40 million of the accounts. `holdout bench` keeps 48 bytes for each account, and reads each before and after a run, which took 29 and about 20 s here. With all 650 million that would be 31 GB and 13 minutes, so we did not change it, and let the checker sample the others.
 - The page cache held all 15 GiB.
 - There were only 10 million ids. [The run with 3 TB](three-terabytes.md) times the loading of those.
+
+Index: speed, in the order of the work | 650 million accounts at one site, and why a log loaded them so slowly

@@ -38,3 +38,5 @@ Release 1.2.0 and `24c4dcfb` ran this alternately, three times each, on the same
 
 **So the fixes cost about a third of the highest throughput, and a write's p99 at the peak is nine to a hundred times as far over the floor.** The noise of the runs above had hidden that.
 We suspect that the logs' syncs wait behind the ten redo logs, since all sites share one disk here. No run has confirmed that, and none had a disk for each process. It may also be behind some of the late writes in `bench/peak`.
+
+Index: speed, in the order of the work | release 1.2.0 against its fixes, at the peak

@@ -118,3 +118,5 @@ It shows only that **the memory has not changed:** 17.7 to 17.8 GiB before, and 
 - **A store's write** still takes 2.6 to 2.8 µs by itself. [Its next steps](store-write-path.md#what-is-left) are as they were.
 - **Memory** was not worked on, beyond the empty batches. With 2 million accounts the servers had 16.5 GiB at the start of this work, of which the stores had 11.7. The demo gives each store 3 GiB.
 - **Cold statements** [still miss their goal](speed-with-postings.md#readers-and-statements). We did not look for a further cause.
+
+Index: speed, in the order of the work | a profile of all five sites at the peak, a longer gap at busy gateways, and ten options that gained less

@@ -56,3 +56,5 @@ Not built: have the nearest stores answer the leader directly, while the batch t
   The next two pairs showed that it does.
 - These runs have a million accounts, all cached. With cold data the leader's stores would do more for each fetch, and spreading that
   over three sites would be worth more. We have not measured it.
+
+Index: from a command to its reply | the leader or the gateways: both built and measured

@@ -143,3 +143,5 @@ Seed 3590059, which has a lossy link to an entry point, failed in one run of fiv
 The sweep after that, of 20,000 mixed schedules and 1,024 with lasting faults, failed once, with another wrong answer. In seed 8008071 a key was read 20 s after it had expired. After a long outage the new leader held commands
 until another place had told it the time, but reads went by the log's old time. They now go by the leader's own clock in that state, which sends a read of such a key after the commands. The seed failed 51 of 128 runs before, and none of 128 since.
 On that code, 20,000 fresh mixed schedules passed. One of 512 with lasting faults found the status too high again, beside a lossy link to an entry point (seed 9016878).
+
+Index: how it is tested | the real servers under virtual time: the seams, the judge, and what the schedules found

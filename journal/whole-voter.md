@@ -83,3 +83,5 @@ A log still stops if its own next entry does not fit. We have not tried this on 
 - The log is kept until the rebuild on the neighbours has ended, which for terabytes takes hours. A site may well run out of room first, and then finishes the rebuild without a vote.
 - The shares are even, so one neighbour without room stops the hot spare, though the others might have enough between them.
 - Nothing here has been run at the peak load, or with a rebuild of more than 100,000 accounts.
+
+Index: running it, and changing it | a write that was lost with every disk intact: keeping the log for a dead store, and the hot spare

@@ -197,3 +197,5 @@ The guess was that all stores spill their tables of ids at once. They do, but th
 
 So there was no spike on a quiet host. On the noisy one, it came at the same point as before, and the stores' applying and fetching were slow together.
 Something at that point may be more sensitive to a busy host, such as the first use of fresh memory. The cause is not proved, and one quiet run does not show that it is cured.
+
+Index: from a command to its reply | why five sites carry about 550,000 writes a second: the lock of the resident tables, listing side by side, and the executor's roofline

@@ -80,9 +80,10 @@ func TestEveryLinkLeadsSomewhere(t *testing.T) {
 
 func TestEveryPageIsInItsIndex(t *testing.T) {
 	pages := readPages(t)
-	for folder, index := range map[string]string{"docs": "README.md", "journal": "journal/README.md"} {
+	pages[filepath.Join(root, "journal/index")] = outputOf(t, "journal/index")
+	for folder, index := range map[string]string{"docs": "README.md", "journal": "journal/index"} {
 		index = filepath.Join(root, index)
-		listed := map[string]bool{index: true}
+		listed := map[string]bool{index: true, filepath.Join(root, "journal/README.md"): true}
 		linksOf(index, pages[index], func(target, _ string) { listed[target] = true })
 		for path := range pages {
 			if filepath.Dir(path) == filepath.Join(root, folder) && !listed[path] {
