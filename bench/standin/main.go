@@ -1,6 +1,6 @@
 // Standin is the least that a Redis server in Go can do for `holdout bench`: it keeps
 // balances in memory, and holds each reply for as long as the network would. What
-// it carries is the control for a gateway's figures: see bench/frontdoor.
+// it carries is the control for a gateway's figures.
 //
 //	standin -listen 127.0.0.1:6379 -write 42ms -read 26ms
 //

@@ -6,6 +6,10 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/spf13/cobra"
+
+	"holdout/internal/cli/drillcmd"
 )
 
 // Many commands of the manual need machines or faults that no test has. They must at least exist, with each of their flags.
@@ -14,8 +18,8 @@ func TestEveryCommandInTheManualExists(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	shown := regexp.MustCompile("(?m)(?:^ *|`|\\$ |\\$\\(|; |do |until )(?:\\./)?holdout ([a-z][^`\n#;|&)]*)")
-	root, seen := rootCommand(), 0
+	shown := regexp.MustCompile("(?m)(?:^ *|`|\\$ |\\$\\(|; |do |until )(?:\\./)?(holdout|holdout-lab) ([a-z][^`\n#;|&)]*)")
+	roots, seen := map[string]*cobra.Command{"holdout": rootCommand(), "holdout-lab": drillcmd.Root()}, 0
 	for _, page := range append(pages, "../../README.md") {
 		text, err := os.ReadFile(page)
 		if err != nil {
@@ -23,10 +27,10 @@ func TestEveryCommandInTheManualExists(t *testing.T) {
 		}
 		for _, match := range shown.FindAllStringSubmatch(strings.ReplaceAll(string(text), "\\\n", ""), -1) {
 			seen++
-			words := strings.Fields(match[1])
-			cmd, rest, err := root.Find(words)
-			if err != nil || !cmd.Runnable() && len(rest) > 0 && rest[0][0] >= 'a' && rest[0][0] <= 'z' {
-				t.Errorf("%s: there is no command `holdout %s`", page, match[1])
+			words := strings.Fields(match[2])
+			cmd, rest, err := roots[match[1]].Find(words)
+			if err != nil || cmd.Hidden || !cmd.Runnable() && len(rest) > 0 && rest[0][0] >= 'a' && rest[0][0] <= 'z' {
+				t.Errorf("%s: there is no command `%s %s`", page, match[1], match[2])
 				continue
 			}
 			for _, word := range rest {

@@ -89,14 +89,8 @@ func TestAnInterruptedStatusIsNoSuccess(t *testing.T) {
 	}
 }
 
-// That happens when a command is recalled from the shell's history: the trial's name is taken.
-func TestATrialThatCannotBeginSparesAnEarlierRecording(t *testing.T) {
-	file := filepath.Join(t.TempDir(), "1.json")
-	if err := os.WriteFile(file, []byte("a day's work"), 0o644); err != nil {
-		t.Fatal(err)
-	}
-	expectRefusal(t, "did not run", "trial", "record", "monday", file, "--gateway", fmt.Sprint("127.0.0.1:", ports.Reserve(t)), "--patience=1ms")
-	if text, err := os.ReadFile(file); string(text) != "a day's work" {
-		t.Errorf("the file holds %q (%v)", text, err)
-	}
+func TestACommandThatHasMovedNamesItsBinary(t *testing.T) {
+	expectRefusal(t, "`holdout-lab drill`", "drill", "flap", "--short")
+	expectRefusal(t, "`holdout-lab drill`", "drill", "--help")
+	expectRefusal(t, "`holdout-lab trial`", "trial", "judge", "1.json")
 }

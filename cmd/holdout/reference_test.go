@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/spf13/cobra"
+
+	"holdout/internal/cli/drillcmd"
 )
 
 var rewrite = flag.Bool("rewrite", false, "write docs/cli.md anew, instead of checking it")
@@ -40,7 +42,8 @@ func reference(root *cobra.Command) string {
 			}
 		}
 	}
-	for _, cmd := range visible(root) {
+	page.WriteString("\nA second binary, `holdout-lab`, has [drill](#holdout-lab-drill) and [trial](#holdout-lab-trial).\n")
+	for _, cmd := range append(visible(root), visible(drillcmd.Root())...) {
 		describe(&page, cmd, "##")
 	}
 	return page.String()

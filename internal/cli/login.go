@@ -11,7 +11,6 @@ import (
 
 	"holdout/internal/auth/certs"
 	"holdout/internal/auth/users"
-	"holdout/internal/lab/load"
 	"holdout/internal/operator/setup"
 )
 
@@ -63,17 +62,4 @@ func (f *LoginFlags) Credentials(clusterFile string) (certs.Trust, users.Login, 
 		err = fmt.Errorf("this cluster needs a login, and there is no secret for %s (%w); give --user and --secret-file", user, err)
 	}
 	return trust, login, err
-}
-
-// GiveAccess has a load use TLS and log in at the gateways, if the cluster has keys.
-func (f *LoginFlags) GiveAccess(clusterFile string, gateways []load.Gateway) error {
-	trust, login, err := f.Credentials(clusterFile)
-	if err != nil || trust == nil {
-		return err
-	}
-	folder, _ := f.Find(clusterFile)
-	for i := range gateways {
-		gateways[i].Access = &load.Access{Keys: folder, Login: login}
-	}
-	return nil
 }

@@ -10,8 +10,6 @@ import (
 
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
-	"holdout/internal/lab/demo"
-	"holdout/internal/lab/skew"
 	"holdout/internal/process"
 	"holdout/internal/storage/backuprepo"
 	"holdout/internal/storage/datadir"
@@ -19,8 +17,8 @@ import (
 
 // ProcessFlags say which process of which cluster a command is, and where it keeps its state.
 type ProcessFlags struct {
-	ClusterFile, Dir, ClockFile string
-	log                         logFlags
+	ClusterFile, Dir string
+	log              logFlags
 }
 
 func (f *ProcessFlags) Register(cmd *cobra.Command) {
@@ -61,13 +59,7 @@ func (f *ProcessFlags) ProcessFrom(load func(path string) (*cluster.Cluster, err
 	if err := datadir.MakePrivate(f.ClusterFile); err != nil {
 		p.Logger.Warn("every user of this machine can read hash_secret in the cluster file; let only this process's user or group read it", "error", err)
 	}
-	if f.ClockFile != "" {
-		if !demo.Runs(c) {
-			return p, fmt.Errorf("--%s is only for the processes of `holdout demo`, and %s is not a demo's cluster file", demo.ClockFlag, f.ClusterFile)
-		}
-		p.Clock, err = skew.Follow(f.ClockFile)
-	}
-	return p, err
+	return p, nil
 }
 
 // logFlags say how a server writes its log, which goes to standard error.

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"holdout/internal/cluster"
-	"holdout/internal/lab/demo"
+	"holdout/internal/cluster/demodir"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/reshape"
 	"holdout/internal/operator/setup"
@@ -34,7 +34,7 @@ func (f *TargetFlags) RegisterFiles(cmd *cobra.Command) {
 
 func (f *TargetFlags) RegisterCluster(cmd *cobra.Command) {
 	f.cmd = cmd
-	cmd.Flags().StringVar(&f.DemoDir, "dir", demo.DefaultDir, "the demo's folder")
+	cmd.Flags().StringVar(&f.DemoDir, "dir", demodir.Default, "the demo's folder")
 	cmd.Flags().StringVar(&f.ClusterFile, "cluster", "", "the cluster file, for a cluster that is not a demo")
 	cmd.MarkFlagsMutuallyExclusive("dir", "cluster")
 }
@@ -90,7 +90,7 @@ func (f *TargetFlags) Load() (*cluster.Cluster, error) {
 	if f.ClusterFile != "" {
 		return cluster.Load(f.ClusterFile)
 	}
-	c, err := demo.LoadCluster(f.DemoDir)
+	c, err := demodir.Load(f.DemoDir)
 	if err == nil && !f.cmd.Flags().Changed("dir") { // an operator who has forgotten --cluster must not take this for the real one
 		fmt.Fprintf(f.cmd.ErrOrStderr(), "note: this is the demo in %s; give --cluster for a real cluster\n", f.DemoDir)
 	}
@@ -101,7 +101,7 @@ func (f *TargetFlags) File() string {
 	if f.ClusterFile != "" {
 		return f.ClusterFile
 	}
-	return demo.ClusterFile(f.DemoDir)
+	return demodir.File(f.DemoDir)
 }
 
 func (f *TargetFlags) Office() (setup.Office, error) {

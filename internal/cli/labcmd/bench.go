@@ -50,7 +50,7 @@ give runs that overlap a --prefix each. An interrupt ends the load early, and st
 			var err error
 			if len(addresses) > 0 {
 				options.Gateways = load.NamedGateways(addresses)
-				if err := target.Login.GiveAccess(target.ClusterFile, options.Gateways); err != nil {
+				if err := GiveAccess(&target.Login, target.ClusterFile, options.Gateways); err != nil {
 					return err
 				}
 				report, err = load.Run(cmd.Context(), options)
@@ -74,12 +74,13 @@ give runs that overlap a --prefix each. An interrupt ends the load early, and st
 	// This keeps lines of progress out of logs. It is off because a long job would seem to hang. Turn it on in scheduled jobs. See
 	// journal/load-generator.md.
 	flags.BoolVar(&quiet, "quiet", false, "show no progress")
-	addLoadFlags(cmd, &options)
+	AddLoadFlags(cmd, &options)
 	cmd.MarkFlagsMutuallyExclusive("dir", "gateway")
 	return cmd
 }
 
-func addLoadFlags(cmd *cobra.Command, o *load.Options) {
+// AddLoadFlags gives a command the flags that describe a load.
+func AddLoadFlags(cmd *cobra.Command, o *load.Options) {
 	flags := cmd.Flags()
 	flags.Float64Var(&o.WriteRate, "writes", o.WriteRate, "writes a second, in all")
 	flags.Float64Var(&o.ReadRate, "reads", o.ReadRate, "reads a second, in all")
@@ -142,7 +143,7 @@ func benchCluster(ctx context.Context, target *cli.TargetFlags, options load.Opt
 		return nil, err
 	}
 	options.Gateways = load.GatewaysOf(client.Cluster)
-	if err := target.Login.GiveAccess(target.File(), options.Gateways); err != nil {
+	if err := GiveAccess(&target.Login, target.File(), options.Gateways); err != nil {
 		return nil, err
 	}
 	before := admin.Collect(ctx, client)
@@ -165,4 +166,17 @@ func printReport(cmd *cobra.Command, report *load.Report, asJSON bool) error {
 	}
 	_, err := fmt.Fprint(cmd.OutOrStdout(), report)
 	return err
+}
+
+// GiveAccess has a load use TLS and log in at the gateways, if the cluster has keys.
+func GiveAccess(f *cli.LoginFlags, clusterFile string, gateways []load.Gateway) error {
+	trust, login, err := f.Credentials(clusterFile)
+	if err != nil || trust == nil {
+		return err
+	}
+	folder, _ := f.Find(clusterFile)
+	for i := range gateways {
+		gateways[i].Access = &load.Access{Keys: folder, Login: login}
+	}
+	return nil
 }

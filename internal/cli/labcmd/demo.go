@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"holdout/internal/cli/backupcmd"
+	"holdout/internal/cluster/demodir"
 	"holdout/internal/lab/demo"
 	"holdout/internal/operator/backup"
 	"holdout/internal/sched"
@@ -54,7 +55,7 @@ data that it finds in its folder, and runs until it is interrupted.`,
 		},
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&options.Dir, "dir", demo.DefaultDir, "folder for the data and logs")
+	flags.StringVar(&options.Dir, "dir", demodir.Default, "folder for the data and logs")
 	flags.IntVar(&options.BasePort, "base-port", demo.DefaultBasePort, "first of the 500 loopback ports to use")
 	flags.IntVar(&options.Stores, "stores", 0, fmt.Sprintf("stores a site (default %d, or as the folder's data has)", demo.DefaultStores))
 	flags.IntVar(&options.Copies, "copies", 0, "how many of a site's stores hold each partition: 1 or 2 (default 1, or as the folder's data has)")

@@ -1,2 +1,2 @@
-// Package labcmd has the commands that show and test a cluster: the demo and its faults, the benchmark, drills and trials.
+// Package labcmd has the commands that show a cluster at work: the demo, its faults, and the benchmark.
 package labcmd

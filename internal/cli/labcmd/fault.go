@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"holdout/internal/cluster/demodir"
 	"holdout/internal/lab/demo"
 )
 
@@ -27,7 +28,7 @@ places. To isolate a region leaves the links within it as they are.`,
   holdout fault clock chi --step=-500ms
   holdout fault heal`,
 	}
-	dir := cmd.PersistentFlags().String("dir", demo.DefaultDir, "the demo's folder")
+	dir := cmd.PersistentFlags().String("dir", demodir.Default, "the demo's folder")
 	for _, verb := range demo.Verbs() {
 		cmd.AddCommand(verbCommand(verb, dir))
 	}

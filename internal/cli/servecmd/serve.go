@@ -12,6 +12,7 @@ import (
 	"holdout/internal/cli"
 	"holdout/internal/cluster"
 	"holdout/internal/lab/demo"
+	"holdout/internal/lab/skew"
 	"holdout/internal/process"
 )
 
@@ -19,6 +20,7 @@ func ServeCommand() *cobra.Command {
 	var flags cli.ProcessFlags
 	var keysDir cli.KeysFlag
 	var insecure bool
+	var clockFile string
 	var listenOn map[string]string
 	cmd := &cobra.Command{
 		Use:   "serve PROCESS --cluster FILE --dir DIR",
@@ -34,6 +36,15 @@ the process listens only on loopback.`,
 			p, err := flags.Process(args[0])
 			if err != nil {
 				return err
+			}
+			if clockFile != "" {
+				if !demo.Runs(p.Layout.Current()) {
+					return fmt.Errorf("--%s is only for the processes of `holdout demo`, and %s is not a demo's cluster file", demo.ClockFlag, flags.ClusterFile)
+				}
+				p.Clock, err = skew.Follow(clockFile)
+				if err != nil {
+					return err
+				}
 			}
 			p.Insecure, p.ListenOn = insecure, listenOn
 			for advertised, local := range listenOn {
@@ -66,7 +77,7 @@ the process listens only on loopback.`,
 	cmd.Flags().BoolVar(&insecure, "insecure", false, "listen beyond loopback without keys: whoever reaches the process can do anything")
 	// This lets a test step or stop the process's clocks, and gains nothing else. It is off because a wrong clock
 	// costs elections. Only the demo turns it on, and any other cluster refuses it. See journal/log-time.md.
-	cmd.Flags().StringVar(&flags.ClockFile, demo.ClockFlag, "", "follow a demo's clock faults; never for production")
+	cmd.Flags().StringVar(&clockFile, demo.ClockFlag, "", "follow a demo's clock faults; never for production")
 	cmd.Flags().MarkHidden(demo.ClockFlag)
 	return cmd
 }

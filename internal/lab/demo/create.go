@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"os/exec"
 	"runtime"
@@ -15,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"holdout/internal/cluster"
+	"holdout/internal/cluster/demodir"
 	"holdout/internal/format"
 	"holdout/internal/lab/topology"
 	"holdout/internal/operator/backup"
@@ -23,9 +23,9 @@ import (
 
 // prepareCluster leaves a cluster file in the folder that has this run's ports.
 func (d *Demo) prepareCluster() error {
-	old, err := loadOwnCluster(d.options.Dir)
+	old, err := demodir.Load(d.options.Dir)
 	switch {
-	case errors.Is(err, fs.ErrNotExist):
+	case errors.Is(err, demodir.ErrNoDemo):
 		return d.create()
 	case err != nil:
 		return err

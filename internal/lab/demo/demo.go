@@ -30,6 +30,7 @@ import (
 
 	"holdout/internal/auth/certs"
 	"holdout/internal/cluster"
+	"holdout/internal/cluster/demodir"
 	"holdout/internal/lab/disks"
 	"holdout/internal/lab/links"
 	"holdout/internal/lab/skew"
@@ -41,7 +42,6 @@ import (
 
 // What a demo uses unless told otherwise.
 const (
-	DefaultDir      = "holdout-demo"
 	DefaultBasePort = 7000
 	DefaultStores   = 2
 )
@@ -139,7 +139,7 @@ func (o *Options) complete() (err error) {
 			return err
 		}
 	}
-	o.Dir, err = filepath.Abs(cmp.Or(o.Dir, DefaultDir))
+	o.Dir, err = filepath.Abs(cmp.Or(o.Dir, demodir.Default))
 	return err
 }
 

@@ -1,20 +1,18 @@
 package demo
 
 import (
-	"errors"
-	"fmt"
-	"io/fs"
 	"path/filepath"
 	"slices"
 	"strings"
 
 	"holdout/internal/cluster"
+	"holdout/internal/cluster/demodir"
 	"holdout/internal/lab/topology"
 )
 
 // Names within a demo's folder.
 const (
-	clusterFile  = "cluster.toml"
+	clusterFile  = demodir.FileName
 	draftFile    = "cluster.toml.new"
 	manifestFile = "demo.json"
 	logsDir      = "logs"
@@ -22,7 +20,6 @@ const (
 )
 
 const (
-	clusterName = "demo"
 	maxStores   = 32
 	maxGateways = 8
 	// maxStoresWithRegions leaves ports for the sixth site.
@@ -42,38 +39,11 @@ func (d *Demo) LogFile(p cluster.Process) string {
 // DataDir is the folder with all the state of a process.
 func (d *Demo) DataDir(p cluster.Process) string { return d.path(string(p)) }
 
-// LoadCluster reads the cluster file of the demo in dir, running or not.
-func LoadCluster(dir string) (*cluster.Cluster, error) {
-	c, err := loadOwnCluster(dir)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("there is no demo in %s; start one with `holdout demo`, or give its --dir, or a real cluster's --cluster file", dir)
-	}
-	return c, err
-}
-
-// loadOwnCluster refuses a real cluster's file, which has the same name. Whatever
-// takes it for a demo's would give it loopback addresses.
-func loadOwnCluster(dir string) (*cluster.Cluster, error) {
-	c, err := cluster.Load(ClusterFile(dir))
-	if err == nil && !isOwn(c) {
-		return nil, fmt.Errorf("%s is not a demo's; give another --dir, or to manage that cluster, give the file as --cluster", ClusterFile(dir))
-	}
-	return c, err
-}
-
-func isOwn(c *cluster.Cluster) bool {
-	return c.Name == clusterName && len(c.Entries) > 0 && basePortOf(c) >= 1
-}
-
 // Runs reports whether a cluster is one that the demo runs. No real cluster passes for one,
 // whatever its name, because every address must be on loopback and every place behind the link simulator.
 func Runs(c *cluster.Cluster) bool {
-	return isOwn(c) && !slices.ContainsFunc(addressesOf(c), func(address *string) bool { return *address != loopback(portOf(*address)) })
+	return demodir.IsOfADemo(c) && !slices.ContainsFunc(addressesOf(c), func(address *string) bool { return *address != loopback(portOf(*address)) })
 }
-
-// ClusterFile is that of the demo in dir. A secure demo has its keys beside it, as
-// `holdout init` would leave them, and so its servers and commands find them.
-func ClusterFile(dir string) string { return filepath.Join(dir, clusterFile) }
 
 // layOut describes a new demo cluster.
 func layOut(basePort, stores, copies, gateways int, regions []topology.Region) *cluster.Cluster {
@@ -85,7 +55,7 @@ func layOut(basePort, stores, copies, gateways int, regions []topology.Region) *
 		sites = append(sites, region.Sites...)
 	}
 	c := cluster.Loopback(sites, topology.Entries(), stores, basePort+1)
-	c.Name = clusterName
+	c.Name = demodir.ClusterName
 	c.Settings.StoreMemoryBytes = storeMemory(stores * len(c.Sites))
 	for i := range c.Sites {
 		c.Sites[i].Proxy = loopback(basePort + proxyOffsetOf(c.Sites[i].Host))
@@ -125,3 +95,9 @@ func storeMemory(stores int) int64 {
 	share := min(machineMemory()/4, ample) / int64(stores)
 	return max(step, share/step*step)
 }
+
+// ClusterFile is that of the demo in dir.
+func ClusterFile(dir string) string { return demodir.File(dir) }
+
+// LoadCluster reads the cluster file of the demo in dir, running or not.
+func LoadCluster(dir string) (*cluster.Cluster, error) { return demodir.Load(dir) }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/cluster/demodir"
 	"holdout/internal/operator/setup"
 )
 
@@ -77,7 +78,7 @@ func (d *Demo) printWelcome(out io.Writer, m Manifest) {
 	if words["Victim"] = "chi"; len(d.Cluster().Regions()) > 0 {
 		words["Regions"], words["Victim"] = strings.Join(d.Cluster().Regions(), ", "), d.Cluster().Regions()[0]
 	}
-	if defaultDir, _ := filepath.Abs(DefaultDir); d.options.Dir != defaultDir {
+	if defaultDir, _ := filepath.Abs(demodir.Default); d.options.Dir != defaultDir {
 		words["Dir"] = " --dir " + d.options.Dir
 	}
 	if office := d.office(); d.keys != nil {

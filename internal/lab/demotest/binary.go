@@ -51,7 +51,7 @@ func MainAsNextRelease(m *testing.M) {
 func PlainBinary(t testing.TB) string {
 	t.Helper()
 	Binary(t) // which leaves only the linking to do
-	binary, err := buildIn(t.TempDir())
+	binary, err := buildIn(t.TempDir(), "holdout")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -62,8 +62,21 @@ var build = sync.OnceValues(func() (string, error) {
 	if buildDir == "" {
 		return "", errors.New("TestMain must call demotest.Main")
 	}
-	return buildIn(buildDir, "-ldflags="+linkerFlags)
+	return buildIn(buildDir, "holdout", "-ldflags="+linkerFlags)
 })
+
+var buildLab = sync.OnceValues(func() (string, error) { return buildIn(buildDir, "holdout-lab", "-ldflags="+linkerFlags) })
+
+// LabBinary is the path of holdout-lab, which lies beside Binary as it does in a release.
+func LabBinary(t testing.TB) string {
+	t.Helper()
+	Binary(t)
+	binary, err := buildLab()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return binary
+}
 
 var moduleRoot = sync.OnceValues(func() (string, error) {
 	goMod, err := exec.Command("go", "env", "GOMOD").Output()
@@ -73,16 +86,16 @@ var moduleRoot = sync.OnceValues(func() (string, error) {
 	return filepath.Dir(string(bytes.TrimSpace(goMod))), nil
 })
 
-func buildIn(dir string, flags ...string) (binary string, err error) {
+func buildIn(dir, name string, flags ...string) (binary string, err error) {
 	root, err := moduleRoot()
 	if err != nil {
 		return "", err
 	}
 	dependOnSources(root)
-	binary = filepath.Join(dir, "holdout")
-	args := slices.Concat([]string{"build", "-C", root, "-o", binary}, flags, []string{"./cmd/holdout"})
+	binary = filepath.Join(dir, name)
+	args := slices.Concat([]string{"build", "-C", root, "-o", binary}, flags, []string{"./cmd/" + name})
 	if output, err := exec.Command("go", args...).CombinedOutput(); err != nil {
-		return "", fmt.Errorf("building holdout: %w\n%s", err, output)
+		return "", fmt.Errorf("building %s: %w\n%s", name, err, output)
 	}
 	return binary, nil
 }
@@ -107,7 +120,7 @@ func Mutant(t testing.TB, file, old, new string) (binary string) {
 	edited, overlay := filepath.Join(dir, "edited.go"), filepath.Join(dir, "overlay.json")
 	must(os.WriteFile(edited, []byte(strings.Replace(string(source), old, new, 1)), 0o600))
 	must(os.WriteFile(overlay, fmt.Appendf(nil, `{"Replace": {%q: %q}}`, file, edited), 0o600))
-	binary, err = buildIn(dir, "-overlay", overlay)
+	binary, err = buildIn(dir, "holdout", "-overlay", overlay)
 	must(err)
 	return binary
 }

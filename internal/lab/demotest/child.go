@@ -33,7 +33,24 @@ func Command(t testing.TB, args ...string) *exec.Cmd {
 // Run runs the binary to its end, and returns all that it printed.
 func Run(t testing.TB, args ...string) (output string, err error) {
 	t.Helper()
-	child := startChild(t, Command(t, args...))
+	return runToEnd(t, Command(t, args...))
+}
+
+// LabCommand is Command for holdout-lab.
+func LabCommand(t testing.TB, args ...string) *exec.Cmd {
+	t.Helper()
+	return exec.Command(LabBinary(t), args...)
+}
+
+// RunLab is Run for holdout-lab.
+func RunLab(t testing.TB, args ...string) (output string, err error) {
+	t.Helper()
+	return runToEnd(t, LabCommand(t, args...))
+}
+
+func runToEnd(t testing.TB, cmd *exec.Cmd) (output string, err error) {
+	t.Helper()
+	child := startChild(t, cmd)
 	err = child.Wait()
 	return child.Output(), err
 }

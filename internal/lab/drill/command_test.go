@@ -19,7 +19,7 @@ import (
 func TestTheCommandGivesJSONAndAPageAndCleansUp(t *testing.T) {
 	takeTurn(t)
 	dir, pageFile := t.TempDir(), filepath.Join(t.TempDir(), "drill.html")
-	command := demotest.Command(t, "drill", "massacre/five-to-two", "--short", "--json", "--writes=100", "--reads=400",
+	command := demotest.LabCommand(t, "drill", "massacre/five-to-two", "--short", "--json", "--writes=100", "--reads=400",
 		"--accounts=1000", "--dir", dir, "--page", pageFile, "--base-port", strconv.Itoa(ports.Reserve(t)))
 	var output bytes.Buffer
 	command.Stdout = &output

@@ -61,7 +61,7 @@ func Select(name string) (variants []Variant, err error) {
 		}
 	}
 	if variants == nil {
-		return nil, fmt.Errorf("there is no drill %q; give all, one of %s, or a variant that `holdout drill --help` lists",
+		return nil, fmt.Errorf("there is no drill %q; give all, one of %s, or a variant that `holdout-lab drill --help` lists",
 			name, strings.Join(drills, " "))
 	}
 	return variants, nil

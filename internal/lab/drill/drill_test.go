@@ -40,7 +40,7 @@ func runShortOn(t *testing.T, binary func(testing.TB) string, seed uint64, v Var
 	t.Logf("-seed %d repeats these choices. If they fail, add that seed to failedSeeds.", seed)
 	o := Options{
 		Demo: demo.Options{Dir: filepath.Join(t.TempDir(), "demo"), BasePort: ports.Reserve(t), Binary: binary(t)},
-		Load: DefaultLoad(), Short: true, Seed: seed, Log: t.Output(),
+		Lab:  demotest.LabBinary(t), Load: DefaultLoad(), Short: true, Seed: seed, Log: t.Output(),
 	}
 	cores := float64(runtime.NumCPU() / cap(clusters))
 	o.Load.WriteRate, o.Load.ReadRate, o.Load.Accounts = 50*cores, 200*cores, 1000

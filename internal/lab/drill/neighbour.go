@@ -73,7 +73,7 @@ func beside(s *Stage, attacks []neighbour.Attack) {
 		from, host := s.Now(), neighbourHosts+n
 		s.Mark(attack.Name)
 		prepare(s, attack, gateways[0].From(host))
-		attacker, err := attack.Spawn(s.options.Demo.Binary, gateways[0], host)
+		attacker, err := attack.Spawn(s.options.Lab, gateways[0], host)
 		s.must(err)
 
 		ctx, stop := context.WithTimeout(s.ctx, max(attack.Lasts, s.Pick(10*time.Second, 2*time.Second)))

@@ -22,10 +22,12 @@ const patience = 3 * time.Minute
 
 // Options say how to run a variant.
 type Options struct {
-	// Demo.Dir must not exist yet. It is removed afterwards, unless the drill failed.
+	// Demo.Binary must be given. Demo.Dir must not exist yet. It is removed afterwards, unless the drill failed.
 	Demo  demo.Options
 	Load  load.Options // but for its gateways
 	Short bool
+	// Lab is the holdout-lab binary, in which a bad neighbour runs.
+	Lab string
 	// From is the binary of an older release, for the upgrade drill. By default it is Demo.Binary itself.
 	From string
 	// Seed decides the schedule's choices. Zero draws one.

@@ -15,7 +15,7 @@ import (
 	"holdout/internal/lab/topology"
 )
 
-// share is a `holdout trial record` under way.
+// share is a `holdout-lab trial record` under way.
 type share struct {
 	*demotest.Child
 	file string
@@ -23,8 +23,8 @@ type share struct {
 
 func startShare(t *testing.T, d *demotest.Demo, number int, from string) share {
 	file := filepath.Join(t.TempDir(), "recording")
-	return share{demotest.Background(t, "trial", "record", "outage", file, "--dir", d.Dir, "--from", from,
-		fmt.Sprintf("--share=%d/2", number), "--writes=200", "--reads=400", "--accounts=1001", "--warmup=0", "--duration=1h"), file}
+	return share{demotest.Spawn(t, demotest.LabCommand(t, "trial", "record", "outage", file, "--dir", d.Dir, "--from", from,
+		fmt.Sprintf("--share=%d/2", number), "--writes=200", "--reads=400", "--accounts=1001", "--warmup=0", "--duration=1h")), file}
 }
 
 // awaitSeconds lets the share's load run on for so many reports.
@@ -76,7 +76,7 @@ func TestSharesRideOutTheLossOfAllSitesAndAreJudgedTogether(t *testing.T) {
 		if err := os.WriteFile(filepath.Join(dir, "marks"), []byte(marks), 0o644); err != nil {
 			t.Fatal(err)
 		}
-		output, err = demotest.Run(t, append([]string{"trial", "judge", "--json", "--marks", filepath.Join(dir, "marks"), "--page", filepath.Join(dir, "page")}, files...)...)
+		output, err = demotest.RunLab(t, append([]string{"trial", "judge", "--json", "--marks", filepath.Join(dir, "marks"), "--page", filepath.Join(dir, "page")}, files...)...)
 		results := []Result{{}}
 		json.NewDecoder(strings.NewReader(output)).Decode(&results)
 		return results[0], output, err
@@ -103,7 +103,7 @@ func TestSharesRideOutTheLossOfAllSitesAndAreJudgedTogether(t *testing.T) {
 	if result, output, err := judge(marks, shares[0].file, withLostWrite(t, shares[1].file)); err == nil || len(result.Verdicts) == 0 || result.Verdicts[oracle.Durable-1].Ruling != oracle.Broken {
 		t.Errorf("a write that one share saw lost went unnoticed: %.3000s", output)
 	}
-	if output, err := demotest.Run(t, "trial", "record", "outage", filepath.Join(t.TempDir(), "again"), "--dir", d.Dir, "--share=1/2", "--accounts=100"); err == nil || !strings.Contains(output, "has run already") {
+	if output, err := demotest.RunLab(t, "trial", "record", "outage", filepath.Join(t.TempDir(), "again"), "--dir", d.Dir, "--share=1/2", "--accounts=100"); err == nil || !strings.Contains(output, "has run already") {
 		t.Errorf("a trial's name was taken twice: %s", output)
 	}
 }

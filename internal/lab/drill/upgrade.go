@@ -18,7 +18,7 @@ import (
 )
 
 func upgrade() Drill {
-	return Drill{Name: "upgrade", About: "a rolling upgrade from an older release, given by --from, to this binary", Variants: []Variant{
+	return Drill{Name: "upgrade", About: "a rolling upgrade from an older release, given by --from, to that of --binary", Variants: []Variant{
 		{Name: "there-and-back", About: "forward, back and forward again, with the leader's site lost in the middle; then the format is raised", Schedule: thereAndBack, Upgrades: true},
 	}}
 }
@@ -28,9 +28,8 @@ func (o Options) installed() string { return filepath.Join(o.Demo.Dir, "holdout"
 
 // install decides what each process runs from its next start. The empty path is the new binary.
 func (o Options) install(binary string) error {
-	self, err := os.Executable()
 	draft := o.installed() + ".new"
-	return errors.Join(err, os.MkdirAll(o.Demo.Dir, 0o755), os.Symlink(cmp.Or(binary, o.Demo.Binary, self), draft), os.Rename(draft, o.installed()))
+	return errors.Join(os.MkdirAll(o.Demo.Dir, 0o755), os.Symlink(cmp.Or(binary, o.Demo.Binary), draft), os.Rename(draft, o.installed()))
 }
 
 func thereAndBack(s *Stage) {

@@ -2,7 +2,6 @@ package neighbour
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,7 +19,7 @@ import (
 // An attack runs in a process of its own, as a client would. A drill's process also carries the links between
 // all places, and times the others. Thousands of goroutines there would delay both, whatever the cluster did.
 
-// Subcommand is the hidden command of the holdout binary that calls Serve.
+// Subcommand is the hidden command of the holdout-lab binary that calls Serve.
 const Subcommand = "neighbour"
 
 // Attacker is a process that is ready to attack.
@@ -32,12 +31,12 @@ type Attacker struct {
 
 // Spawn readies the attack on a gateway without keys, from one of the clients' hosts.
 func (a Attack) Spawn(binary string, g load.Gateway, host int) (*Attacker, error) {
-	self, err := os.Executable()
-	cmd := exec.Command(cmp.Or(binary, self), Subcommand, a.Name, g.Address, strconv.Itoa(host))
+	cmd := exec.Command(binary, Subcommand, a.Name, g.Address, strconv.Itoa(host))
 	cmd.Stderr = os.Stderr
 	orders, errIn := cmd.StdinPipe()
 	output, errOut := cmd.StdoutPipe()
-	if err = errors.Join(err, errIn, errOut); err == nil {
+	err := errors.Join(errIn, errOut)
+	if err == nil {
 		err = spawn.Start(cmd)
 	}
 	if err != nil {

@@ -19,12 +19,12 @@ var rewrite = flag.Bool("rewrite", false, "write THIRD-PARTY-NOTICES.txt anew, i
 var licenceFile = regexp.MustCompile(`(?i)^(licen[cs]e|copying|notice|patents)([-_]\w+)?(\.md|\.txt)?$`)
 
 // licences gives, for each text, the files that have it. They are those of every
-// package that some build of the binary links, and of the folders above it in its module.
+// package that some build of the binaries links, and of the folders above it in its module.
 func licences(t *testing.T) map[string][]string {
 	const line = `{{.Dir}}|{{if .Standard}}{{.Root}}|go{{else}}{{.Module.Dir}}|{{.Module.Path}}{{end}}`
 	files, seen := map[string][]string{}, map[string]bool{}
 	for _, build := range []string{"linux amd64 1", "linux amd64 0", "linux arm64 0", "darwin amd64 0", "darwin arm64 0"} {
-		list, with := exec.Command("go", "list", "-C", root, "-deps", "-f", line, "./cmd/holdout"), strings.Fields(build)
+		list, with := exec.Command("go", "list", "-C", root, "-deps", "-f", line, "./cmd/..."), strings.Fields(build)
 		list.Env, list.Stderr = append(os.Environ(), "GOOS="+with[0], "GOARCH="+with[1], "CGO_ENABLED="+with[2]), t.Output()
 		output, err := list.Output()
 		if err != nil {

@@ -6,6 +6,7 @@ import (
 	"go/token"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path"
 	"path/filepath"
 	"regexp"
@@ -100,6 +101,34 @@ func TestImportsRunDownward(t *testing.T) {
 		for _, imported := range s.imports() {
 			if pkg, ours := strings.CutPrefix(imported, internal); ours && table[listedAs(pkg)].rank < table[s.pkg].rank {
 				t.Errorf("%s imports %s, which is above it in docs/development.md", s.path, pkg)
+			}
+		}
+	}
+}
+
+// The server's binary has of the lab only what `holdout demo`, `fault` and `bench` need.
+func TestTheServersBinaryLinksNoDrill(t *testing.T) {
+	readSources(t) // so that Go's cache of results knows of them
+	list := exec.Command("go", "list", "-C", root, "-deps", "./cmd/holdout")
+	list.Stderr = t.Output()
+	linked, err := list.Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	allowed := []string{"demo", "disks", "links", "load", "skew", "spawn", "topology"}
+	for _, pkg := range strings.Fields(string(linked)) {
+		if name, ofTheLab := strings.CutPrefix(pkg, internal+"lab/"); ofTheLab && !slices.Contains(allowed, name) {
+			t.Errorf("cmd/holdout links lab/%s; what needs that belongs in cmd/holdout-lab", name)
+		}
+	}
+}
+
+// Every command imports cli, so whatever that imports is in all of them.
+func TestWhatCommandsShareImportsNoneOfTheLab(t *testing.T) {
+	for _, s := range readSources(t) {
+		for _, imported := range s.imports() {
+			if s.pkg == "cli" && strings.HasPrefix(imported, internal+"lab/") {
+				t.Errorf("%s imports %s", s.path, imported)
 			}
 		}
 	}

@@ -1,10 +1,13 @@
-package labcmd
+package drillcmd
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -25,7 +28,7 @@ type drillFlags struct {
 	quiet    bool
 }
 
-func DrillCommand() *cobra.Command {
+func drillCommand() *cobra.Command {
 	f := drillFlags{options: drill.Options{Load: drill.DefaultLoad()}}
 	cmd := &cobra.Command{
 		Use:   "drill NAME...",
@@ -37,10 +40,10 @@ a crash fails the drill. Aims, such as the worst wait, are reported beside them.
 NAME is all, a drill, or one of its variants, as in afternoon/mixed:
 
 ` + drillList(),
-		Example: `  holdout drill afternoon/mixed
-  holdout drill flap --short --json
-  holdout drill all --parallel 3
-  holdout drill upgrade --from 1.1.0`,
+		Example: `  holdout-lab drill afternoon/mixed
+  holdout-lab drill flap --short --json
+  holdout-lab drill all --parallel 3
+  holdout-lab drill upgrade --from 1.3.0`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: f.run,
 	}
@@ -55,9 +58,10 @@ NAME is all, a drill, or one of its variants, as in afternoon/mixed:
 	flags.IntVar(&f.options.Load.Accounts, "accounts", f.options.Load.Accounts, "number of accounts")
 	flags.DurationVar(&f.options.Load.Timeout, "timeout", f.options.Load.Timeout, "how long a client waits before it sends again")
 	flags.DurationVar(&f.options.Load.Backoff, "backoff", f.options.Load.Backoff, "pause before the first retry; 0 retries at once")
-	// As for `holdout bench`: see addClientFlags.
+	// As for `holdout bench`: see addClientFlags in labcmd.
 	flags.BoolVar(&f.options.Load.Pipeline, "pipeline", false, "use a few deep pipelines without a timeout, instead of pools")
-	flags.StringVar(&f.options.From, "from", "", "what the upgrade drill starts from: a binary, or else a release or commit to build from the git checkout here (default: this binary)")
+	flags.StringVar(&f.options.From, "from", "", "what the upgrade drill starts from: a binary, or else a release or commit to build from the git checkout here (default: the same as --binary)")
+	flags.StringVar(&f.options.Demo.Binary, "binary", "", "the holdout executable that runs the servers (default: the one beside this program)")
 	flags.StringVar(&f.page, "page", "drill.html", "where to write the page")
 	// JSON gives programs fields that keep their names. It is off because text is easier for a person to read. Turn it on in scripts.
 	// See journal/drill-runs.md.
@@ -72,8 +76,8 @@ NAME is all, a drill, or one of its variants, as in afternoon/mixed:
 	return cmd
 }
 
-// NeighbourCommand is for the neighbour drill's own use.
-func NeighbourCommand() *cobra.Command {
+// neighbourCommand is for the neighbour drill's own use.
+func neighbourCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:    neighbour.Subcommand + " ATTACK ADDRESS HOST",
 		Hidden: true,
@@ -107,6 +111,9 @@ func (f *drillFlags) run(cmd *cobra.Command, names []string) error {
 	if f.parallel < 1 {
 		return errors.New("--parallel must be 1 or more")
 	}
+	if err := f.findBinaries(); err != nil {
+		return err
+	}
 	if !f.quiet {
 		f.options.Log = cmd.ErrOrStderr()
 	}
@@ -129,6 +136,23 @@ func (f *drillFlags) run(cmd *cobra.Command, names []string) error {
 		return err
 	}
 	return errors.Join(err, f.publish(cmd, results), failures(results))
+}
+
+// findBinaries makes the paths absolute, since the upgrade drill links to the servers' binary from another folder.
+func (f *drillFlags) findBinaries() error {
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	servers, err := filepath.Abs(cmp.Or(f.options.Demo.Binary, filepath.Join(filepath.Dir(self), "holdout")))
+	if err != nil {
+		return err
+	}
+	if _, err := exec.LookPath(servers); err != nil {
+		return fmt.Errorf("a drill needs the holdout binary for its servers (%w); put it beside holdout-lab, as `go build -o . ./cmd/...` does, or give --binary", err)
+	}
+	f.options.Lab, f.options.Demo.Binary = self, servers
+	return nil
 }
 
 func (f *drillFlags) publish(cmd *cobra.Command, results []*drill.Result) error {

@@ -1,4 +1,4 @@
-package labcmd
+package drillcmd
 
 import (
 	"encoding/json"
@@ -10,13 +10,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"holdout/internal/cli"
+	"holdout/internal/cli/labcmd"
 	"holdout/internal/lab/drill"
 	"holdout/internal/lab/load"
 	"holdout/internal/lab/oracle"
 	"holdout/internal/net/adminrpc"
 )
 
-func TrialCommand() *cobra.Command {
+func trialCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "trial",
 		Short: "Load a real cluster from several machines, and check every promise",
@@ -45,7 +46,7 @@ func recordCommand() *cobra.Command {
 		Long: `Run this on each machine, with the same NAME, which must be new to the cluster,
 and the same load: rates and accounts are those of all shares together. The load
 starts when every share has opened its accounts.`,
-		Example: `  holdout trial record monday 1.json --share 1/3 --from nyc --cluster cluster.toml --writes 150000 --reads 600000`,
+		Example: `  holdout-lab trial record monday 1.json --share 1/3 --from nyc --cluster cluster.toml --writes 150000 --reads 600000`,
 		Args:    cobra.ExactArgs(2),
 		RunE:    f.run,
 	}
@@ -58,7 +59,7 @@ starts when every share has opened its accounts.`,
 	// This keeps lines of progress out of logs. It is off because a long job would seem to hang. Turn it on in scheduled jobs. See
 	// journal/checker.md.
 	flags.BoolVar(&f.quiet, "quiet", false, "show no progress")
-	addLoadFlags(cmd, &f.options)
+	labcmd.AddLoadFlags(cmd, &f.options)
 	cmd.MarkFlagsMutuallyExclusive("dir", "cluster", "gateway")
 	return cmd
 }
@@ -76,7 +77,7 @@ func (f *recordFlags) run(cmd *cobra.Command, args []string) (err error) {
 		}
 		f.options.Gateways, clusterFile = load.GatewaysOf(client.Cluster), f.target.File()
 	}
-	if err := f.target.Login.GiveAccess(clusterFile, f.options.Gateways); err != nil {
+	if err := labcmd.GiveAccess(&f.target.Login, clusterFile, f.options.Gateways); err != nil {
 		return err
 	}
 	if !f.quiet {
@@ -109,7 +110,7 @@ func judgeCommand() *cobra.Command {
 
 Each line of the marks is a time, as from ` + "`date +%s.%N`" + `, what the cluster must do
 from then until the next mark (serve, refuse or excused), and what happened.`,
-		Example: `  holdout trial judge 1.json 2.json 3.json --marks marks.txt`,
+		Example: `  holdout-lab trial judge 1.json 2.json 3.json --marks marks.txt`,
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, files []string) error {
 			result, err := drill.JudgeFiles(files, marksFile)
