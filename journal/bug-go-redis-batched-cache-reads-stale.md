@@ -1,5 +1,7 @@
 # go-redis's cache gave stale values if it batched its invalidations
 
+**Outdated:** [every cache is now refused](nothing-can-be-cached.md), and the gateway sends no invalidations.
+
 **Who found it, and how it showed.** An independent model testing the clients set `ClientSideCacheInvalidationBatchWindow`. Nine of ten reads were older than an acknowledged write.
 
 **Cause.** [The earlier fix](bug-go-redis-cache-reads-stale.md) invalidates a read's keys just before its reply. With that option go-redis 9.24 only queues such a message, and stores the reply meanwhile.

@@ -1,5 +1,7 @@
 # Clients' caches gave stale values
 
+**Outdated:** [every cache is now refused](nothing-can-be-cached.md), and the gateway sends no invalidations.
+
 **Who found it, and how it showed.** An independent model that checked clients' records turned on go-redis's cache, with sites close together. Three of four reads after another client's acknowledged write gave the old value.
 
 **Cause.** The invalidation followed the reply. We had assumed that a client reads both together, but go-redis reads an idle connection only every 5 ms.

@@ -1,5 +1,7 @@
 # Tracking that began in a MULTI missed its reads
 
+**Outdated:** [every cache is now refused](nothing-can-be-cached.md), and the gateway sends no invalidations.
+
 **Who found it, and how it showed.** An independent model that checked clients' records sent `CLIENT TRACKING ON`, or `CLIENT CACHING YES`, and a GET in one MULTI. The key was never invalidated.
 
 **Cause.** Such settings take effect only once EXEC has run, and EXEC was sent under the old ones.

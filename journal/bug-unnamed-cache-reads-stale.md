@@ -1,6 +1,6 @@
 # A cache gave stale values if its library hid its name
 
-**Open.**
+**Fixed by [refusing every cache](nothing-can-be-cached.md).** What follows is from before that.
 
 **Who found it.** An independent model that compared the manual with the promises. [The earlier fix](bug-go-redis-cache-reads-stale.md) had left it, with only a warning.
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"holdout/internal/engine"
+	"holdout/internal/engine/command"
 	"holdout/internal/wire"
 )
 
@@ -65,7 +66,7 @@ func eachCommand(t *testing.T, prepare func(*world), visit func(w *world, c *cli
 
 func (c *client) expectSuccess() {
 	c.t.Helper()
-	if got := c.read(); strings.HasPrefix(got, "[invalidate") || len(got) > 1 && got[0] == '-' && got[1] >= 'A' {
+	if got := c.read(); len(got) > 1 && got[0] == '-' && got[1] >= 'A' {
 		c.t.Fatalf("the reply is %s", got)
 	}
 }
@@ -84,14 +85,13 @@ func TestEveryCommandHasAnExample(t *testing.T) {
 	}
 }
 
-func TestEveryCommandUnderTracking(t *testing.T) {
+func TestNoCommandGivesDataToACache(t *testing.T) {
 	eachCommand(t, func(*world) {}, func(_ *world, c *client, command string, does role) {
-		c.send("HELLO 3", "CLIENT TRACKING ON", command, "PING").expect("{server...", "OK")
-		if does != writesData && does != needsNoData {
-			c.expect("[invalidate...")
-		}
-		if c.expectSuccess(); does != needsNoData {
-			c.expect("[invalidate...")
+		c.send("HELLO 3", "CLIENT TRACKING ON OPTIN", "CLIENT CACHING YES", command, "PING").expect("{server...", "OK", noCache)
+		if does == needsNoData {
+			c.expectSuccess()
+		} else {
+			c.expect(noCache)
 		}
 		c.expect("PONG")
 	})
@@ -156,6 +156,16 @@ func (w *world) awaitSent(name string) {
 
 func (w *world) wasSent(name string) bool {
 	return slices.ContainsFunc(seen[*wire.Batch](w), func(b *wire.Batch) bool {
-		return slices.ContainsFunc(b.Commands, func(c engine.Command) bool { return len(c.Names()) > 0 && string(c.Names()[0]) == name })
+		return slices.ContainsFunc(b.Commands, func(c engine.Command) bool { return len(namesIn(c)) > 0 && string(namesIn(c)[0]) == name })
 	})
+}
+
+// namesIn lists the keys, accounts and ids that a command names.
+func namesIn(c engine.Command) (names [][]byte) {
+	c.EachPart(func(o command.Operation) {
+		for o.Keys.Left > 0 {
+			names = append(names, o.Keys.Bytes()[1:])
+		}
+	})
+	return names
 }

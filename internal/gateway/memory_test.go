@@ -241,7 +241,7 @@ func TestOneHostsWaitingRepliesKeepNoOtherHostOut(t *testing.T) {
 	other := w.connect().send("INCR n", "INCR n")
 	w.await("its commands to be sent or refused", func() bool {
 		sent := slices.ContainsFunc(seen[*wire.Batch](w), func(b *wire.Batch) bool {
-			return slices.ContainsFunc(b.Commands, func(c engine.Command) bool { return len(c.Names()) > 0 && string(c.Names()[0]) == "n" })
+			return slices.ContainsFunc(b.Commands, func(c engine.Command) bool { return len(namesIn(c)) > 0 && string(namesIn(c)[0]) == "n" })
 		})
 		return sent || w.counts().Overloaded > 0
 	})

@@ -70,7 +70,7 @@ func TestOtherConnectionsAreAnsweredWhileACommandIsParked(t *testing.T) {
 	t.Parallel()
 	w, stalled := newWorld(t), true
 	w.parkWhen(func(c engine.Command) bool {
-		return stalled && slices.ContainsFunc(c.Names(), func(key []byte) bool { return string(key) == "slow" })
+		return stalled && slices.ContainsFunc(namesIn(c), func(key []byte) bool { return string(key) == "slow" })
 	})
 	c := w.connect().send("INCR slow", "INCR n")
 	w.await("a parked batch", func() (parked bool) {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"holdout/internal/engine"
-	"holdout/internal/gateway/feed"
 )
 
 // localCommand is a command that a session handles itself. The others have their rows in engine.Specs.
@@ -20,8 +19,7 @@ type localCommand struct {
 	subcommands *subcommands
 	notInMulti  bool
 	needsLedger bool // see refuseBeforeLedger
-	// reads is set if the command reads pages of the cluster's data, which no MULTI can. It gives the names under which a client might cache the reply.
-	reads func(args [][]byte) [][]byte
+	readsPages  bool // of the cluster's data, which no MULTI can
 }
 
 // subcommands is what may follow a command's name.
@@ -59,12 +57,6 @@ var (
 	}
 )
 
-func noNames([][]byte) [][]byte { return nil }
-
-func firstName(args [][]byte) [][]byte { return args[1:2] }
-
-func feedName([][]byte) [][]byte { return [][]byte{[]byte(feed.StreamName)} }
-
 // check finds the mistakes that Redis finds before it queues a command, and which so doom a MULTI.
 func (c *localCommand) check(args [][]byte, onlyReads bool) error {
 	if !engine.FitsArity(len(args), c.arity) {
@@ -95,14 +87,14 @@ func init() {
 		{name: "discard", arity: 1, act: (*session).discard},
 		{name: "watch", arity: -2, act: (*session).watch},
 		{name: "unwatch", arity: 1, reply: (*session).unwatch},
-		{name: "scan", arity: -2, act: (*session).scan, reads: noNames},
-		{name: "accounts", arity: -2, act: (*session).accounts, reads: noNames, needsLedger: true},
-		{name: "statement", arity: -2, act: (*session).readPostings, reads: firstName, needsLedger: true},
-		{name: "xread", arity: -4, act: (*session).readPostings, reads: feedName, needsLedger: true},
-		{name: "xrange", arity: -4, act: (*session).readPostings, reads: feedName, needsLedger: true},
-		{name: "xrevrange", arity: -4, act: (*session).readPostings, reads: feedName, needsLedger: true},
-		{name: "xlen", arity: 2, act: (*session).readPostings, reads: feedName, needsLedger: true},
-		{name: "xinfo", arity: -2, act: (*session).readPostings, reads: feedName, needsLedger: true},
+		{name: "scan", arity: -2, act: (*session).scan, readsPages: true},
+		{name: "accounts", arity: -2, act: (*session).accounts, readsPages: true, needsLedger: true},
+		{name: "statement", arity: -2, act: (*session).readPostings, readsPages: true, needsLedger: true},
+		{name: "xread", arity: -4, act: (*session).readPostings, readsPages: true, needsLedger: true},
+		{name: "xrange", arity: -4, act: (*session).readPostings, readsPages: true, needsLedger: true},
+		{name: "xrevrange", arity: -4, act: (*session).readPostings, readsPages: true, needsLedger: true},
+		{name: "xlen", arity: 2, act: (*session).readPostings, readsPages: true, needsLedger: true},
+		{name: "xinfo", arity: -2, act: (*session).readPostings, readsPages: true, needsLedger: true},
 		{name: "eval", arity: -3, act: (*session).eval},
 		{name: "evalsha", arity: -3, act: (*session).eval},
 		{name: "eval_ro", arity: -3, act: (*session).eval},
@@ -116,7 +108,7 @@ func init() {
 		{name: "client", arity: -2, reply: (*session).client, subcommands: ofClient},
 		{name: "command", arity: -1, reply: (*session).command, subcommands: ofCommand},
 		{name: "info", arity: -1, reply: (*session).info},
-		{name: "dbsize", arity: 1, act: (*session).dbsize, reads: noNames},
+		{name: "dbsize", arity: 1, act: (*session).dbsize, readsPages: true},
 		{name: "cluster", arity: -2, reply: (*session).cluster, subcommands: ofCluster},
 		{name: "readonly", arity: 1, reply: (*session).readOnly},
 		{name: "readwrite", arity: 1, reply: (*session).readWrite},

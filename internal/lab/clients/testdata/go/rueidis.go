@@ -9,12 +9,16 @@ import (
 )
 
 func useRueidis() {
-	options := rueidis.ClientOption{InitAddress: []string{address}}
-	r := must(rueidis.NewClient(options))
+	r := must(rueidis.NewClient(rueidis.ClientOption{InitAddress: []string{address}}))
+	uncached := rueidis.ClientOption{InitAddress: []string{address}, DisableCache: true}
 
 	// Its cache is on by default, and must never hide a write. So reads through it are refused, until it is turned off.
 	checkCacheRefused(r.DoCache(ctx, r.B().Get().Key(p+"cached").Cache(), time.Minute).Error())
-	plain := must(rueidis.NewClient(rueidis.ClientOption{InitAddress: []string{address}, DisableCache: true}))
+	nameless := must(rueidis.NewClient(rueidis.ClientOption{InitAddress: []string{address}, ClientSetInfo: rueidis.DisableClientSetInfo}))
+	checkCacheRefused(nameless.DoCache(ctx, r.B().Get().Key(p+"cached").Cache(), time.Minute).Error())
+	_, err := rueidislock.NewLocker(rueidislock.LockerOption{ClientOption: rueidis.ClientOption{InitAddress: []string{address}}})
+	checkCacheRefused(err)
+	plain := must(rueidis.NewClient(uncached))
 	checkFresh(
 		func() int64 { return must(r.Do(ctx, r.B().Incr().Key(p+"cached").Build()).AsInt64()) },
 		func() int64 {
@@ -31,7 +35,7 @@ func useRueidis() {
 	fmt.Println("refused", r.Do(ctx, r.B().Arbitrary("TRANSFER").Args(p+"t2", p+"ann", p+"shop", "70").Build()).Error())
 
 	locker := func() rueidislock.Locker {
-		return must(rueidislock.NewLocker(rueidislock.LockerOption{ClientOption: options, KeyValidity: 100 * time.Second, TryNextAfter: time.Minute}))
+		return must(rueidislock.NewLocker(rueidislock.LockerOption{ClientOption: uncached, KeyValidity: 100 * time.Second, TryNextAfter: time.Minute}))
 	}
 	held, release, err := locker().WithContext(ctx, p+"lock")
 	check(err == nil, err)

@@ -23,6 +23,7 @@ func useValkey() {
 	fmt.Println("paid", must(valkey.NewLuaScript(payScript).Exec(ctx, r, payKeys, []string{"70"}).AsInt64()))
 	fmt.Println("refused", r.Do(ctx, r.B().Arbitrary("TRANSFER").Args(p+"t2", p+"ann", p+"shop", "70").Build()).Error())
 
+	options.DisableCache = true
 	locker := must(valkeylock.NewLocker(valkeylock.LockerOption{ClientOption: options, KeyValidity: 100 * time.Second, TryNextAfter: time.Minute}))
 	for range 2 {
 		_, release, err := locker.WithContext(ctx, p+"lock")
