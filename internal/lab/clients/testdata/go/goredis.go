@@ -7,6 +7,7 @@ import (
 	"github.com/go-redsync/redsync/v4"
 	"github.com/go-redsync/redsync/v4/redis/goredis/v9"
 	"github.com/redis/go-redis/v9"
+	"github.com/redis/go-redis/v9/logging"
 )
 
 func goRedis() {
@@ -28,6 +29,7 @@ func goRedis() {
 	check(must(first.Extend()) && must(first.Unlock()), "the lock was lost")
 	check(second.Lock() == nil && must(second.Unlock()), "the lock was not released")
 
+	logging.Disable() // it says that it has turned its cache off
 	for _, window := range []time.Duration{0, time.Minute} {
 		caching := redis.NewClient(&redis.Options{Addr: address, Protocol: 3, ClientSideCacheConfig: &redis.ClientSideCacheConfig{}, ClientSideCacheInvalidationBatchWindow: window})
 		checkFresh(func() int64 { return must(r.Incr(ctx, p+"cached").Result()) }, func() int64 { return must(caching.Get(ctx, p+"cached").Int64()) })

@@ -35,7 +35,7 @@ func useRueidis() {
 	fmt.Println("refused", r.Do(ctx, r.B().Arbitrary("TRANSFER").Args(p+"t2", p+"ann", p+"shop", "70").Build()).Error())
 
 	locker := func() rueidislock.Locker {
-		return must(rueidislock.NewLocker(rueidislock.LockerOption{ClientOption: uncached, KeyValidity: 100 * time.Second, TryNextAfter: time.Minute}))
+		return must(rueidislock.NewLocker(rueidislock.LockerOption{ClientOption: uncached, KeyValidity: 100 * time.Second, TryNextAfter: 3 * time.Second}))
 	}
 	held, release, err := locker().WithContext(ctx, p+"lock")
 	check(err == nil, err)
