@@ -32,7 +32,9 @@ func newAuthority(t testing.TB, clusterID string) *Authority {
 
 func newRing(t testing.TB) (*Ring, *Authority) {
 	f, a := Folder(t.TempDir()), newAuthority(t, "ours")
-	must(t, errors.Join(f.SaveAuthorities(Trust{a.Certificate()}), f.SaveUsers(new(users.List)), a.Issue(f, self, []string{"10.0.0.1"}, time.Hour)))
+	list, err := new(users.List).With(users.NewLogin("admin"), users.Admin)
+	must(t, err)
+	must(t, errors.Join(f.SaveAuthorities(Trust{a.Certificate()}), f.SaveUsers(list), a.Issue(f, self, []string{"10.0.0.1"}, time.Hour)))
 	r, err := Open(f, "ours", self)
 	must(t, err)
 	return r, a
@@ -119,4 +121,13 @@ func FuzzParseTrust(f *testing.F) {
 			t.Fatalf("%q trusts nobody, and is no error", text)
 		}
 	})
+}
+
+func TestADamagedAuthorityIsNotPassedOver(t *testing.T) {
+	first, second := encodeCertificate(newAuthority(t, "ours").Certificate().Raw), encodeCertificate(newAuthority(t, "ours").Certificate().Raw)
+	for _, damaged := range [][]byte{first[:len(first)/2], first[len(first)/2:]} {
+		if trust, err := parseTrust(slices.Concat(damaged, []byte("\n"), second)); err == nil {
+			t.Errorf("it takes %d of two authorities", len(trust))
+		}
+	}
 }

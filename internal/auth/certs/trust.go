@@ -20,7 +20,8 @@ var ErrWrongCertificate = errors.New("wrong certificate")
 type Trust []*x509.Certificate
 
 func parseTrust(text []byte) (trust Trust, err error) {
-	for len(bytes.TrimSpace(text)) > 0 || len(trust) == 0 {
+	begun, ended := bytes.Count(text, []byte("-----BEGIN")), bytes.Count(text, []byte("-----END")) // pem.Decode passes over a damaged block
+	for len(bytes.TrimSpace(text)) > 0 || len(trust) < max(1, begun, ended) {
 		var block *pem.Block
 		if block, text = pem.Decode(text); block == nil {
 			return nil, errors.New("it is not a whole list of certificates")

@@ -6,7 +6,6 @@
 package users
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"maps"
@@ -15,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 )
 
 // Role is what a user may do. Each includes those before it.
@@ -106,7 +106,7 @@ func (l *List) Intersect(other *List) *List {
 const serialPrefix = "# serial "
 
 // lastLine shows that a file is whole. Half a list would log the other half out.
-const lastLine = "# end\n"
+const lastLine = "# end"
 
 // Marshal gives the text that Parse turns back into l.
 func (l *List) Marshal() []byte {
@@ -119,16 +119,20 @@ func (l *List) Roster() []byte {
 	for _, user := range l.All() {
 		text = fmt.Appendf(text, "%s %s %s\n", user.Name, user.Role, user.hash)
 	}
-	return append(text, lastLine...)
+	return append(text, lastLine+"\n"...)
 }
 
 // Parse reads a users file.
 func Parse(text []byte) (*List, error) {
-	if end := strings.TrimSpace(lastLine); !bytes.HasSuffix(bytes.TrimSpace(text), []byte(end)) {
-		return nil, fmt.Errorf("it does not end with %q: copy the whole file", end)
+	lines := strings.Split(strings.TrimRightFunc(string(text), unicode.IsSpace), "\n")
+	switch end := slices.IndexFunc(lines, func(line string) bool { return strings.TrimSpace(line) == lastLine }); {
+	case end < 0:
+		return nil, fmt.Errorf("it does not end with the line %q: copy the whole file", lastLine)
+	case end < len(lines)-1:
+		return nil, fmt.Errorf("it goes on after %q in line %d: copy the file again", lastLine, end+1)
 	}
 	l := &List{byName: map[string]User{}}
-	for i, line := range strings.Split(string(text), "\n") {
+	for i, line := range lines {
 		if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
 			if serial, ok := strings.CutPrefix(line, serialPrefix); ok && l.serial == 0 {
 				l.serial, _ = strconv.ParseInt(serial, 10, 63) // any other text is a mere comment
@@ -143,6 +147,9 @@ func Parse(text []byte) (*List, error) {
 			return nil, fmt.Errorf("line %d: %w", i+1, err)
 		}
 		l.byName[user.Name] = user
+	}
+	if len(l.byName) == 0 {
+		return nil, errors.New("it lists no user, so nobody could log in")
 	}
 	return l, nil
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/pbkdf2"
 	"crypto/sha256"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -58,6 +59,21 @@ func TestPartOfAFileIsNoList(t *testing.T) {
 		// Only the last newline may be missing, as it is after a shell or a store of secrets has passed the file on.
 		if l, err := Parse(text[:n]); err == nil && (n < len(text)-1 || !slices.Equal(l.Marshal(), text)) {
 			t.Fatalf("took %q", text[:n])
+		}
+	}
+}
+
+func TestAFileThatOnlyLooksWholeIsNoList(t *testing.T) {
+	whole := string(listOf(t, Admin, NewLogin("ann"), NewLogin("bob")).Marshal())
+	body := strings.TrimSuffix(whole, lastLine+"\n")
+	for text, cause := range map[string]string{
+		body + "# to the # end\n":                                 "does not end with the line",
+		strings.ReplaceAll(whole, "\n", "\u2028"):                 "does not end with the line",
+		whole + string(listOf(t, Admin, NewLogin("cy")).Roster()): "goes on after",
+		string(new(List).Marshal()):                               "lists no user",
+	} {
+		if _, err := Parse([]byte(text)); err == nil || !strings.Contains(err.Error(), cause) {
+			t.Errorf("%q gives the error %v, and not %q", text, err, cause)
 		}
 	}
 }

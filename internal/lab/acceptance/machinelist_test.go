@@ -52,3 +52,23 @@ func TestRollAsksBetweenTheUploadAndTheRestart(t *testing.T) {
 		t.Errorf("it ended with %v, after:\n%s", err, calls)
 	}
 }
+
+func TestPushAndRollReadTheMachinesHoweverTheyAreSaved(t *testing.T) {
+	t.Parallel()
+	const clean = "127.0.0.2 ash log store-0\n127.0.0.3 nyc gateway\n"
+	wide := strings.Join(strings.Split(clean, ""), "\x00") + "\x00"
+	for _, script := range []string{"deploy/push", "deploy/roll"} {
+		want, err := rehearseScript(t, script, clean)
+		must(t, err)
+		for _, saved := range []string{strings.ReplaceAll(clean, "\n", "\r"), strings.ReplaceAll(clean, "\n", " \r\n\r\n"), "\ufeff" + clean, "\xff\xfe" + wide} {
+			if calls, err := rehearseScript(t, script, saved); err != nil || calls != want {
+				t.Errorf("with %q, %s ended with %v, after:\n%s", saved, script, err, calls)
+			}
+		}
+		for _, unfit := range []string{"", "\n", wide, clean + "127.0.0.4 de"} {
+			if calls, err := rehearseScript(t, script, unfit); err == nil || calls != "" {
+				t.Errorf("with %q, %s ended with %v, after:\n%s", unfit, script, err, calls)
+			}
+		}
+	}
+}

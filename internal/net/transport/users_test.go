@@ -57,14 +57,15 @@ func TestOnlyTheNewerFileOfALogShutsAUserOut(t *testing.T) {
 	t.Parallel()
 	c, office, gateway, _ := withLeaver(t)
 	newer := string(gateway.keys.Users().Without("leaver").Marshal())
+	unnumbered := string(gateway.keys.Users().Without("leaver").Roster())
 	for _, from := range []cluster.Process{"den/gateway", "den/witness", "ash/store-0"} {
 		gateway.takeUsers(from, newer)
 	}
-	if gateway.takeUsers(chi, string(new(users.List).Marshal())); !gateway.admits("leaver") {
+	if gateway.takeUsers(chi, unnumbered); !gateway.admits("leaver") {
 		t.Error("the user is shut out")
 	}
 	gateway.takeUsers(ash, newer)
-	if gateway.takeUsers(chi, string(new(users.List).Marshal())); gateway.admits("leaver") {
+	if gateway.takeUsers(chi, unnumbered); gateway.admits("leaver") {
 		t.Error("a log that has missed the file lets the user in again")
 	}
 	older := c.Clone()

@@ -16,6 +16,7 @@ func TestFilesMeanTheSameHoweverAnEditorSavesThem(t *testing.T) {
 	for name, resave := range map[string]func(string) string{
 		"with a byte order mark":   func(text string) string { return "\ufeff" + text },
 		"with CRLF":                func(text string) string { return strings.ReplaceAll(text, "\n", "\r\n") },
+		"with CR":                  func(text string) string { return strings.ReplaceAll(text, "\n", "\r") },
 		"with trailing spaces":     func(text string) string { return strings.ReplaceAll(text, "\n", " \n") },
 		"without the last newline": strings.TrimSpace,
 		"with blank lines":         func(text string) string { return " \n" + text + " \n\n" },

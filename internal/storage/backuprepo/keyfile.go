@@ -3,40 +3,30 @@ package backuprepo
 import (
 	"errors"
 	"fmt"
-	"io"
-	"os"
 	"regexp"
 	"strings"
 
 	"filippo.io/age"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-)
 
-// maxKeyFileBytes has room for thousands of keys.
-const maxKeyFileBytes = 1 << 20
+	"holdout/internal/textfile"
+)
 
 var secretKeyText = regexp.MustCompile(`(?i)AGE-SECRET-KEY-(PQ-)?1[0-9A-Z]{6,}`)
 
 // ReadIdentities reads a file of age secret keys. No error quotes a key.
 //
 // A key comes back from a password manager, an editor or paper, and is needed in an emergency. So this takes
-// the keys wherever they stand in the text, in either letter case, and after a byte order mark of UTF-8 or UTF-16.
+// the keys wherever they stand in the text, and in either letter case.
 func ReadIdentities(path string) (all []age.Identity, err error) {
 	if secretKeyText.MatchString(path) {
 		return nil, errors.New("give the name of the file that has the secret key, and not the key itself")
 	}
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), maxKeyFileBytes+1))
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, err
 	}
 	keys := secretKeyText.FindAllString(string(text), -1)
-	if len(keys) == 0 || len(text) > maxKeyFileBytes {
+	if len(keys) == 0 {
 		return nil, fmt.Errorf("%s is no file of age secret keys, such as `holdout backup keygen` writes. A secret key begins with AGE-SECRET-KEY-", path)
 	}
 	for i, key := range keys {
