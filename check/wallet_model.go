@@ -27,7 +27,7 @@ type walletID struct {
 
 	isHold, expires bool
 	hold            accountPair
-	left            int64
+	left, drawn     int64
 	endedBy         string // the verb that ended a hold
 	endAmount       int64
 
@@ -273,7 +273,7 @@ func (d *draft) settle(c []string) {
 		if d.move("capture", h.hold, h.endAmount); h.left > h.endAmount {
 			d.move("release", h.hold, h.left-h.endAmount)
 		}
-		h.state, h.paid = "captured", map[accountPair]int64{h.hold: h.endAmount}
+		h.state, h.drawn, h.paid = "captured", h.drawn+h.endAmount, map[accountPair]int64{h.hold: h.endAmount}
 	case "RELEASE":
 		d.move("release", h.hold, h.left)
 		h.state = "released"
@@ -307,6 +307,7 @@ func (d *draft) post(id string, named map[string]string, legs []string) {
 		}
 		if drawn := min(h.left, amount); drawn > 0 && p.from == h.hold.from {
 			d.move("capture", p, drawn)
+			h.drawn += drawn
 			if h.left, amount = h.left-drawn, amount-drawn; amount == 0 {
 				continue
 			}
@@ -364,6 +365,9 @@ func (wa *wallet) read(c []string) map[string]string {
 	maps.Copy(fields, r.lookup)
 	if r.endedBy != "" {
 		delete(fields, "amount") // a settled hold's amount has had another meaning since before the ledger
+	}
+	if r.isHold {
+		fields["captured"] = itoa(r.drawn)
 	}
 	if r.state == "held" {
 		fields["held"] = itoa(r.left)

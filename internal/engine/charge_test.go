@@ -203,6 +203,6 @@ func TestAnExpiryOutlastsTheScriptThatWasToldOfIt(t *testing.T) {
 			t.Fatalf("%s: got %s", settle, got)
 		}
 		w.expect("BALANCE a b", "[[10, 0], [0, 0]]")
-		w.expect("LOOKUP h", `{"state" "expired" "amount" "7"}`)
+		w.expect("LOOKUP h", `{"state" "expired" "amount" "7" "captured" "0"}`)
 	}
 }

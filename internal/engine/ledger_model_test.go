@@ -190,7 +190,7 @@ func (b *book) lookup(id string) string {
 	if d.paid != nil {
 		pairs["refunded"] = fmt.Sprint(d.refunded[[2]string{pairs["from"], pairs["to"]}])
 	}
-	if d.state == "captured" {
+	if d.state == "held" || d.state == "captured" || d.state == "expired" || d.state == "released" && pairs["hold"] != "none" {
 		pairs["captured"] = fmt.Sprint(d.drawn)
 	}
 	if d.state == "held" {

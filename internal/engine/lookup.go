@@ -36,7 +36,7 @@ func (m *machine) lookup(id []byte) Reply {
 	case d.state == stateVoided:
 		p.text("hold", "none")
 	case d.state == stateCaptured:
-		p.number("captured", addUpToMax(d.drawn, d.captured))
+		p.number("captured", d.taken())
 	}
 	if d.from != nil {
 		p.bytes("from", d.from[1:])
@@ -45,8 +45,14 @@ func (m *machine) lookup(id []byte) Reply {
 	if d.verb != verbUnknown {
 		m.listDetails(&p, id, &d)
 	}
+	if d.state.granted() && d.state != stateCaptured { // release 1.3.0 lacks the pair in these states, so it comes last
+		p.number("captured", d.taken())
+	}
 	return Map(p...)
 }
+
+// taken is all that CAPTURE and POST have drawn on a hold. One that is open, released or expired may have paid too.
+func (d *decision) taken() int64 { return addUpToMax(d.drawn, d.captured) }
 
 func (m *machine) listDetails(p *fieldList, id []byte, d *decision) {
 	p.number("legs", d.legs)

@@ -18,7 +18,9 @@ func TestLookupKeepsItsOlderFieldsInTheirPlaces(t *testing.T) {
 			w.do(mustParse(t, command))
 			return strings.TrimRight(show(w.do(mustParse(t, "LOOKUP "+strings.Fields(command)[1]))), "]}")
 		}
-		if old, now := lookUp(before), lookUp(after); !strings.HasPrefix(now, old) {
+		old, now := lookUp(before), lookUp(after)
+		old, lastPairIsNew := strings.CutSuffix(old, ` "captured" "0"`)
+		if !strings.HasPrefix(now, old) || lastPairIsNew != strings.HasSuffix(now, ` "captured" "0"`) {
 			t.Errorf("after %s, LOOKUP gave %s, and now gives %s", command, old, now)
 		}
 	}

@@ -42,7 +42,7 @@ func TestTheLedgerBeginsAtTheRaiseAndOlderIDsStillReplay(t *testing.T) {
 	run(older...)
 	run(
 		[]string{"POST p HOLD open KEEP LEGS alice bob 20", "-1 ", "balance:40"}, // the cluster's first posting
-		[]string{"LOOKUP open", "state:held", "amount:50", "held:30", "deadline:"},
+		[]string{"LOOKUP open", "state:held", "amount:50", "held:30", "captured:20", "deadline:"},
 		[]string{"CAPTURE open 25", "25"},
 		[]string{"POST back REFUND open LEGS bob alice 25", "balance:30"},
 		[]string{"POST old REFUND paid LEGS bob alice 1", "NOORIGINAL"},
