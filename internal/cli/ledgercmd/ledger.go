@@ -6,7 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strconv"
+	"regexp"
 	"sync"
 	"time"
 
@@ -18,6 +18,7 @@ import (
 	"holdout/internal/operator/replay"
 	"holdout/internal/operator/reshape"
 	"holdout/internal/operator/workdir"
+	"holdout/internal/posting"
 )
 
 const resumableHelp = `
@@ -92,11 +93,16 @@ const momentHelp = `
 A TIME is a date such as 2027-01-08, which begins at midnight UTC, or a time with
 its zone such as 2027-01-08T09:00:00-05:00, or Unix milliseconds.`
 
+// finerThanNanoseconds matches the digits that time.Parse would drop without a word.
+var finerThanNanoseconds = regexp.MustCompile(`[.,]\d{9}0*[1-9]`)
+
 func (m *moment) Set(text string) (err error) {
-	const year2001 = 1e12 // anything earlier is a mistake, such as Unix seconds or a date without its dashes
-	if milliseconds, err := strconv.ParseInt(text, 10, 64); err == nil && milliseconds >= year2001 {
-		m.Time = time.UnixMilli(milliseconds).UTC()
+	if millis, ok := posting.ParseMillis(text); ok {
+		m.Time = time.UnixMilli(int64(millis)).UTC()
 		return nil
+	}
+	if finerThanNanoseconds.MatchString(text) {
+		return errors.New("a second may have at most nine decimal places")
 	}
 	for _, layout := range []string{time.DateOnly, time.RFC3339} {
 		if parsed, err := time.Parse(layout, text); err == nil && parsed.Unix() > 0 {

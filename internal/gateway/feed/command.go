@@ -25,6 +25,7 @@ var (
 	errSyntax     = errors.New("ERR syntax error")
 	errNotInteger = errors.New("ERR value is not an integer or out of range")
 	errBadCursor  = errors.New("ERR Invalid stream ID specified as stream command argument")
+	errBadMoment  = errors.New("ERR a moment is a posting's cursor, or a time in Unix milliseconds, not seconds")
 	errOnlyStream = errors.New("ERR the only stream is '" + StreamName + "'")
 	errNoGroups   = errors.New("ERR the feed has no consumer groups: keep the last cursor that you have handled, and give it to XREAD")
 	//lint:ignore ST1005 it is Redis's sentence
@@ -252,8 +253,8 @@ func parseStatement(account []byte, options [][]byte) (Command, error) {
 		case len(options) < 2:
 			return c, errSyntax
 		case option == "before" && !bounded:
-			if c.start, bounded = posting.ParseCursor(options[1], 0); !bounded {
-				return c, errors.New("ERR BEFORE takes a cursor, or a time in Unix milliseconds")
+			if c.start, bounded = posting.ParseMoment(options[1]); !bounded {
+				return c, errBadMoment
 			}
 		case option == "count" && !counted:
 			count, ok := parseInteger(options[1])

@@ -38,8 +38,9 @@ func testMistakes(t *testing.T) {
 		"XINFO CONSUMERS postings g":                "-ERR unknown subcommand",
 		"STATEMENT a COUNT 0":                       "-ERR COUNT must be a positive integer",
 		"STATEMENT a COUNT":                         "-ERR syntax error",
-		"STATEMENT a BEFORE 1 BEFORE 2":             "-ERR syntax error",
-		"STATEMENT a BEFORE yesterday":              "-ERR BEFORE takes a cursor",
+		"STATEMENT a BEFORE 1-1 BEFORE 2-2":         "-ERR syntax error",
+		"STATEMENT a BEFORE 1799366400":             "-ERR a moment is",
+		"STATEMENT a BEFORE yesterday":              "-ERR a moment is",
 		"STATEMENT a AFTER 1":                       "-ERR syntax error",
 		"STATEMENT " + strings.Repeat("a", 1<<10+1): "-ERR keys, accounts and ids may be up to 1024 bytes",
 	} {

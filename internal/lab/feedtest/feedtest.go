@@ -91,6 +91,9 @@ func (l *Ledger) Tick() time.Time {
 	return time.UnixMilli(int64(l.now))
 }
 
+// PostNextAt gives the next posting a time, which may be that of the last.
+func (l *Ledger) PostNextAt(at time.Time) { l.now = uint64(at.UnixMilli()) - 1 }
+
 // Inherit makes an account that has no posting, as in a cluster that was upgraded.
 func (l *Ledger) Inherit(name, asset string, balance int64) {
 	l.accounts[name] = account{asset, balance}

@@ -187,6 +187,7 @@ func (s Span) Left() uint64 { return max(s.Last.Number+1, s.Next) - s.Next }
 // Period gives the postings from one moment until just before another. A zero from means the oldest that is kept,
 // and a zero until means now. It fails with the gateway's TRIMMED if some of them are no longer kept.
 func (c *Client) Period(ctx context.Context, from, until time.Time) (Span, error) {
+	from, until = roundUp(from), roundUp(until)
 	bounds, err := c.Bounds(ctx)
 	if err != nil {
 		return Span{}, err
@@ -214,7 +215,7 @@ func (c *Client) Period(ctx context.Context, from, until time.Time) (Span, error
 	}
 	// The period ends before every posting that is kept. It is known to be empty only if it begins after one that has lapsed.
 	if last.Number == 0 && !until.IsZero() && (first.Number == 1 || from.IsZero()) {
-		return Span{}, fmt.Errorf("no posting from before %s is kept, so nothing is known of that time", until.UTC().Format(time.RFC3339))
+		return Span{}, fmt.Errorf("no posting from before %s is kept, so nothing is known of that time", until.UTC().Format(time.RFC3339Nano))
 	}
 	span := Span{From: lower, Next: first.Number, Last: last, GapEnd: bounds.GapEnd}
 	followsLapsed := last.Number == 0 && !until.IsZero() // so only its bound says where the later postings begin
@@ -226,15 +227,21 @@ func (c *Client) Period(ctx context.Context, from, until time.Time) (Span, error
 	return span, nil
 }
 
+// roundUp gives the whole millisecond that divides the postings as a moment does. Their times are
+// whole milliseconds, so a posting is before the moment exactly if it is before the result.
+func roundUp(moment time.Time) time.Time {
+	return moment.Add(time.Millisecond - time.Nanosecond).Truncate(time.Millisecond)
+}
+
 func boundAt(moment time.Time) string {
 	return posting.Cursor{Time: uint64(max(1, moment.UnixMilli()))}.String()
 }
 
 // checkEnded refuses a moment before which more postings may yet be made.
 func (b Bounds) checkEnded(moment time.Time) error {
-	if b.ClosedUntil.Before(moment.Truncate(time.Millisecond)) {
+	if b.ClosedUntil.Before(moment) {
 		return fmt.Errorf("postings may yet be made before %s; try again once the cluster has a later posting, or a minute after that time if it has an earlier one",
-			moment.UTC().Format(time.RFC3339))
+			moment.UTC().Format(time.RFC3339Nano))
 	}
 	return nil
 }

@@ -1,0 +1,24 @@
+package posting
+
+import (
+	"bytes"
+	"strconv"
+)
+
+// leastMillis is in the year 2001. A smaller number is a mistake, such as Unix seconds or a date without its dashes.
+const leastMillis = 1e12
+
+// ParseMillis reads a time in Unix milliseconds, wherever a user may give one for a moment.
+func ParseMillis(text string) (millis uint64, ok bool) {
+	millis, err := strconv.ParseUint(text, 10, 63)
+	return millis, err == nil && millis >= leastMillis
+}
+
+// ParseMoment reads a cursor, or else Unix milliseconds. Those get the number zero, and so stand just before all postings of their millisecond.
+func ParseMoment(text []byte) (moment Cursor, ok bool) {
+	if bytes.ContainsRune(text, '-') {
+		return ParseCursor(text, 0)
+	}
+	moment.Time, ok = ParseMillis(string(text))
+	return moment, ok
+}
