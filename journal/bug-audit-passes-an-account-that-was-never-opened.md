@@ -6,8 +6,18 @@
 
 **Cause.** The feed of a cluster that was upgraded to format 7, or restored from an earlier backup, also begins with posting 1. There such an account is sound. Nothing that is stored says which kind of cluster this is.
 
-**Why it is open.** The two clusters give the same replies, so no change to the audit alone can fix this. Failing both would fail every upgraded cluster until its first posting has lapsed. A fix takes a new field in each entry, which says that the cluster began with a ledger, and a place for it in `XINFO BOUNDS`. That has not been tried.
+**Why it stayed open for a release.** The two clusters give the same replies, so the audit cannot tell them apart. We looked only for a way to tell, and did not think of asking.
 
-**Test.** `TestAnAuditOfAWholeFeedFailsForAnAccountThatWasNeverOpened` is expected to fail.
+**Options.**
 
-Index: availability | such an account looks like one from before an upgrade
+| option | verdict |
+|---|---|
+| A field in each entry that says whether the cluster began with a ledger | It needs a format, and says nothing of the clusters that exist already |
+| Show the mark that an account's record has if it is older than the postings | A record without a version counts as so marked, so an invented one could vouch for itself |
+| Fail, unless the user gives `--brought-forward` | Chosen. The operator knows whether the cluster ever ran release 1.1.0, and the default passes no money that could have been traced |
+
+**Fix.** The feed counts as whole if the replay has read posting 1, or if the cluster has made no posting. Each account that is then brought forward is a fault, whether or not it has money. The fault is noted at once, so it survives if the audit must begin again because posting 1 has lapsed meanwhile.
+
+**What remains.** Once posting 1 has lapsed, or behind a gap, an invented account looks like an idle one. The report counts such accounts and sums their money.
+
+**Test.** `TestAnAuditOfAWholeFeedFailsForAnAccountThatWasNeverOpened` covers an idle account, one that has paid, and a feed that is empty or has lapsed, each with and without the flag.

@@ -139,13 +139,14 @@ func (f *periodFlags) register(cmd *cobra.Command) {
 func AuditCommand() *cobra.Command {
 	var flags ledgerFlags
 	var work string
-	var asJSON bool
+	var asJSON, broughtForward bool
 	cmd := &cobra.Command{
 		Use:   "audit",
 		Short: "Replay the postings, and prove that they give every balance",
 		Long: `Replay every posting that is kept. Check that each one follows from those before it,
 that they give the balances of every account, and that the accounts of each asset add
-up to what they were opened with. The command fails if any of that is untrue.` + resumableHelp,
+up to what they were opened with. The command fails if any of that is untrue.
+While the first posting is kept, it also fails for an account that no posting opens.` + resumableHelp,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			client, clusterID, err := flags.connect()
@@ -153,7 +154,7 @@ up to what they were opened with. The command fails if any of that is untrue.` +
 				return err
 			}
 			defer client.Close()
-			report, err := replay.Audit(cmd.Context(), client, clusterID, workdir.Options{Path: work, Progress: flags.progress(cmd)})
+			report, err := replay.Audit(cmd.Context(), client, clusterID, broughtForward, workdir.Options{Path: work, Progress: flags.progress(cmd)})
 			if err != nil {
 				return err
 			}
@@ -170,6 +171,9 @@ up to what they were opened with. The command fails if any of that is untrue.` +
 	}
 	flags.register(cmd)
 	cmd.Flags().StringVar(&work, "work", "audit.partial", "the `directory` for work in progress, which is deleted at the end")
+	// This passes a cluster with accounts from before format 7. It is off because an invented account would pass too. Turn it on in
+	// such a cluster, until its first posting has lapsed. See journal/bug-audit-passes-an-account-that-was-never-opened.md.
+	cmd.Flags().BoolVar(&broughtForward, "brought-forward", false, "the cluster has accounts from before format 7, so take on trust what an account without an open posting began with")
 	// JSON gives programs fields that keep their names. It is off because text is easier for a person to read. Turn it on in scripts.
 	// See journal/books.md.
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the report as JSON")

@@ -176,6 +176,7 @@ type Span struct {
 	GapEnd posting.Cursor // see Bounds; it is no bound that XRANGE takes
 	// BeforeFirst says that the period begins before the cluster's very first posting. A cluster that was upgraded has no postings of its earlier payments.
 	BeforeFirst bool
+	NoneYet     bool // the cluster had made no posting at all
 }
 
 // FromOldest is a span that begins with the oldest posting that is kept. It is empty until it is given its Last.
@@ -222,8 +223,8 @@ func (c *Client) Period(ctx context.Context, from, until time.Time) (Span, error
 	if first.Number == 0 || first.Number > last.Number && !followsLapsed {
 		span = Span{From: fromOldest, Last: last, GapEnd: bounds.GapEnd}.Rest()
 	}
-	noneYet := bounds.ClosedUntil.UnixMilli() == 0
-	span.BeforeFirst = !from.IsZero() && (noneYet || first.Number == 1 && from.Before(TimeOf(first)))
+	span.NoneYet = bounds.ClosedUntil.UnixMilli() == 0
+	span.BeforeFirst = !from.IsZero() && (span.NoneYet || first.Number == 1 && from.Before(TimeOf(first)))
 	return span, nil
 }
 

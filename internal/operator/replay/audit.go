@@ -25,9 +25,16 @@ type Report struct {
 }
 
 // Audit replays all the postings that are kept since the last gap, and compares the result with every account.
-func Audit(ctx context.Context, client *ledgerclient.Client, clusterID string, o workdir.Options) (report Report, err error) {
+//
+// An account from before format 7 has no open posting, and nor would one that a store had invented. Only
+// the user can tell which it is, and says by broughtForward that there are accounts of the first kind.
+func Audit(ctx context.Context, client *ledgerclient.Client, clusterID string, broughtForward bool, o workdir.Options) (report Report, err error) {
 	var state State
-	work, resumed, err := workdir.Open(o, "audit of cluster "+clusterID, &state)
+	job := "audit of cluster " + clusterID
+	if broughtForward {
+		job += ", with --brought-forward"
+	}
+	work, resumed, err := workdir.Open(o, job, &state)
 	if err != nil {
 		return Report{}, err
 	}
@@ -41,7 +48,9 @@ func Audit(ctx context.Context, client *ledgerclient.Client, clusterID string, o
 			return err
 		}
 		earlier := state
-		if state = Start(span); earlier.Faults > 0 { // their postings may be gone, so they might not be found again
+		state = Start(span)
+		state.WantsOpenings = !broughtForward
+		if earlier.Faults > 0 { // their postings may be gone, so they might not be found again
 			state.fault("before the audit had to begin again, it found %d faults. The first: %s", earlier.Faults, earlier.Listed[0])
 		}
 		return work.Reset(cause)

@@ -25,7 +25,7 @@ func tenPostings(t *testing.T, spoiled bool) (*feedtest.Ledger, func() (Report, 
 		l.Pay(fmt.Sprint(i), "alice", "bob", 1)
 	}
 	o := workdir.Options{Path: filepath.Join(t.TempDir(), "work"), Progress: io.Discard, CheckpointEvery: 1}
-	return l, func() (Report, error) { return Audit(t.Context(), client, "cluster", o) }
+	return l, func() (Report, error) { return Audit(t.Context(), client, "cluster", false, o) }
 }
 
 func TestAResumedAuditPassesSoundBooks(t *testing.T) {
@@ -64,6 +64,34 @@ func TestAnAuditOutlivesItsNextPostingsAndForgetsNoFault(t *testing.T) {
 		l.OnceAfter(4, func() { l.Lapsed = 7 })
 		if report, err := audit(); err != nil || report.Postings != 3 || (report.Faults > 0) != spoiled {
 			t.Errorf("spoiled %v: %+v, %v", spoiled, report, err)
+		}
+	}
+}
+
+func TestAnAuditOfAWholeFeedFailsForAnAccountThatWasNeverOpened(t *testing.T) {
+	opened := func(l *feedtest.Ledger) {
+		l.Open("alice", "USD", 100)
+		l.Open("bob", "USD", 0)
+	}
+	for name, c := range map[string]struct {
+		history func(*feedtest.Ledger)
+		whole   bool
+	}{
+		"it is idle":                   {opened, true},
+		"it has paid":                  {func(l *feedtest.Ledger) { opened(l); l.Pay("p", "stranger", "bob", 1000) }, true},
+		"there is no posting yet":      {func(*feedtest.Ledger) {}, true},
+		"the first posting has lapsed": {func(l *feedtest.Ledger) { opened(l); l.Lapsed = 1 }, false},
+		"all postings have lapsed":     {func(l *feedtest.Ledger) { opened(l); l.Lapsed = 2 }, false},
+	} {
+		for _, broughtForward := range []bool{false, true} {
+			l, client := feedtest.Start(t)
+			l.Inherit("stranger", "USD", 1000)
+			c.history(l)
+			report, err := Audit(t.Context(), client, "cluster", broughtForward, workdir.Options{Path: filepath.Join(t.TempDir(), "work"), Progress: io.Discard})
+			named := report.Faults == 1 && strings.HasPrefix(report.Listed[0], `"stranger" began with 1000 available`)
+			if fails := c.whole && !broughtForward; err != nil || fails != named || !fails && report.Faults > 0 {
+				t.Errorf("if %s, and with the flag %v, the audit gives %q, %v", name, broughtForward, report.Listed, err)
+			}
 		}
 	}
 }

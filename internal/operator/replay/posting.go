@@ -30,6 +30,7 @@ func (r *Replay) apply(p *ledgerclient.Posting) error {
 	}
 	if p.Cursor.Number <= r.Instant.Number {
 		r.Postings++
+		r.Whole = r.Whole || p.Cursor.Number == 1
 		if err := r.applyToPayment(p); err != nil { // not for later ones, with which the replay must keep up
 			return err
 		}
@@ -73,7 +74,7 @@ func (r *Replay) applySide(p *ledgerclient.Posting, account string, factors post
 		if counts && opens {
 			addTo(r.totals(p.Asset).Opened, after)
 		} else if counts {
-			r.totals(p.Asset).bringForward(before)
+			r.bringForward(account, p.Asset, before)
 		}
 	}
 	if rec.last != before || rec.asset != p.Asset || opens && found {

@@ -26,6 +26,10 @@ type State struct {
 	Scan    uint64 // the cursor of the next page of accounts
 	Done    bool
 
+	// WantsOpenings makes it a fault if an account has no open posting although the feed is whole.
+	WantsOpenings bool
+	Whole         bool // the replay has begun with the cluster's very first posting, or there was none
+
 	Postings uint64 // read so far, up to the instant
 	Unlisted int64  // accounts that had postings by the instant, and that no page has listed yet
 	Captured string // a hold whose CAPTURE was the last posting, and has left a rest to release
@@ -47,7 +51,7 @@ type Totals struct {
 
 // Start replays the postings of a span, whose end is the instant. An empty span only finds the balances.
 func Start(span ledgerclient.Span) State {
-	return State{Instant: span.Last, Span: span, Assets: map[string]*Totals{}}
+	return State{Instant: span.Last, Span: span, Whole: span.NoneYet, Assets: map[string]*Totals{}}
 }
 
 func (s *State) totals(asset string) *Totals {
@@ -67,9 +71,15 @@ func addTo(sum *big.Int, b posting.Balances) {
 	sum.Add(sum, big.NewInt(b.Available)).Add(sum, big.NewInt(b.Held))
 }
 
-func (t *Totals) bringForward(b posting.Balances) {
+// bringForward takes on trust what an account had before its first posting that was read.
+func (s *State) bringForward(account, asset string, b posting.Balances) {
+	t := s.totals(asset)
 	t.Older++
 	addTo(t.BroughtForward, b)
+	if s.WantsOpenings && s.Whole {
+		s.fault("%q began with %d available and %d held, but every posting is kept and none opens it; if it is older than format 7, give --brought-forward",
+			account, b.Available, b.Held)
+	}
 }
 
 // record is what the postings so far say of one account.
@@ -258,7 +268,7 @@ func (r *Replay) page(ctx context.Context, accounts []ledgerclient.Account, visi
 		if rec.counted {
 			r.Unlisted--
 		} else {
-			totals.bringForward(a.Balances)
+			r.bringForward(a.Name, a.Asset, a.Balances)
 		}
 		totals.Accounts++
 		addTo(totals.Sum, a.Balances)

@@ -12,7 +12,6 @@ import (
 	"strings"
 	"testing"
 
-	"holdout/internal/lab/known"
 	"holdout/internal/operator/ledgerclient"
 	"holdout/internal/operator/workdir"
 	"holdout/internal/posting"
@@ -303,15 +302,4 @@ func replayOnce(t testing.TB, l Ledger, state *State) {
 	if work.Close(&err); err != nil {
 		t.Fatal(err)
 	}
-}
-
-func TestAnAuditOfAWholeFeedFailsForAnAccountThatWasNeverOpened(t *testing.T) {
-	l := newLedger(1, 100)
-	l.idle, l.names = true, append(l.names, "never-opened")
-	l.balances["never-opened"] = posting.Balances{Available: 1000}
-	var seen error
-	if state, _ := run(t, l, 1); state.Faults == 0 {
-		seen = fmt.Errorf("the audit passes with %v brought forward", state.Assets["USD"].BroughtForward)
-	}
-	known.Bug(t, "audit-passes-an-account-that-was-never-opened", "1000 brought forward", seen)
 }
