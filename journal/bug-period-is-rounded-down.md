@@ -19,3 +19,5 @@ Go's parser also drops all digits after the ninth, so `.0000000001` became `.0`,
 **One rule for Unix time.** The exports refused a number before September 2001, because it is nearly always Unix seconds. `STATEMENT ... BEFORE` took it, and answered with an empty list. Both now call `posting.ParseMillis`, as ACCOUNT with AT does.
 
 **Test.** `TestPeriodsThatMeetHaveEachPostingOnceAndInThePeriodOfItsTime` cuts a history at random instants, from a nanosecond to a millisecond beside its postings. It spells each end in a random way, and checks each file against the postings' times. All four of its seeds failed before the fix.
+
+Index: the operator's commands | a time with a fraction of a millisecond, and one rule for Unix time
