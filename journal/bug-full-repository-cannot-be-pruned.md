@@ -1,5 +1,7 @@
 # A full repository could not be pruned
 
+The rules for what a prune deletes have changed since: see [Prune infers nothing](prune-infers-nothing.md).
+
 **Who found it.** An independent model testing the operator's tools.
 
 **How it showed.** The repository's disk filled during a backup. Prune deleted no data because of that backup's marker, and said to try after the next backup, which had no room.

@@ -1,5 +1,7 @@
 # Prune believed its own clock
 
+The rules for what a prune deletes have changed since: see [Prune infers nothing](prune-infers-nothing.md).
+
 **Who found it.** A model that searched the code for deletions without proof. An independent model then showed it on the real programs.
 
 **How it showed.** On a machine whose clock was 40 days ahead of the cluster's, `prune --keep 35d` deleted all but the last of three new snapshots.

@@ -1,12 +1,14 @@
 # A prune took modification times as proof that data was no snapshot's
 
+The rules for what a prune deletes have changed since: see [Prune infers nothing](prune-infers-nothing.md).
+
 **Who found it.** An independent model testing backups, as a gap in [two earlier fixes](bug-prune-without-a-receipt.md).
 
 **How it showed.** A manifest of format 7 was moved aside during a prune. Its snapshot was destroyed if its backup had overlapped two others, or if the repository was a copy that got its data after its manifests.
 
 **Cause.** Prune decided by each object's time whether a missing snapshot could need it. A slow backup's objects can be of any age, and a copy has new times.
 
-**Fix** ([unclaimed.go](../internal/storage/backuprepo/unclaimed.go)). No object's time counts. If a snapshot without a receipt could be missing, prune first looks for data that no manifest refers to. If there is any, or a running backup keeps it from telling, it deletes nothing.
+**Fix** (`unclaimed.go`). No object's time counts. If a snapshot without a receipt could be missing, prune first looks for data that no manifest refers to. If there is any, or a running backup keeps it from telling, it deletes nothing.
 
 No such snapshot can matter if all kept ones have receipts, and the oldest either is past `--keep` and has been read back, or referred to all the data there was when it was made. Its receipt now records the latter, so a young repository of format 8 still frees a failed backup's data at once.
 

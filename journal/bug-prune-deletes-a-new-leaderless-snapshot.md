@@ -1,5 +1,7 @@
 # Prune deleted a new leaderless snapshot
 
+The rules for what a prune deletes have changed since: see [Prune infers nothing](prune-infers-nothing.md).
+
 **Who found it.** An independent model testing backups.
 
 **How it showed.** An operator saved a site's stores with `--leaderless`, recovered from another site, and took a snapshot. `prune --keep 35d` deleted the first one, which was 13 s old and the only copy of 20 payments.

@@ -1,5 +1,7 @@
 # A prune of format 7 deleted snapshots and freed nothing
 
+The rules for what a prune deletes have changed since: see [Prune infers nothing](prune-infers-nothing.md).
+
 **Who found it.** An independent model testing backups, as a regression from [the fix for missing manifests](bug-prune-without-a-receipt.md).
 
 **How it showed.** A failed backup had filled a repository. Prune deleted two snapshots, freed 0 bytes and succeeded, where release 1.2.0 freed 54 MiB. It promised that the data would go after a later snapshot, but with a failed backup after each, four prunes freed nothing.

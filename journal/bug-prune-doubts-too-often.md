@@ -1,5 +1,7 @@
 # Prune frees nothing in more cases than the manual said
 
+This is fixed: see [Prune infers nothing](prune-infers-nothing.md).
+
 **Who found it.** An independent model testing the fixes to prune.
 
 **How it showed.** Prune freed nothing after a successful backup of format 7 during which a store had restarted. In a repository that only ever had format 8, a failed backup's data did the same after `--keep` was raised, or one receipt could not be written. Nothing was lost.

@@ -1,5 +1,7 @@
 # A prune destroys a missing snapshot of format 7 that has no data of its own
 
+This is fixed: see [Prune infers nothing](prune-infers-nothing.md).
+
 **Who found it.** The model that wrote [the last fix for missing manifests](bug-prune-believes-modification-times.md), by reasoning. Another model then showed it on the real programs.
 
 **How it showed.** An idle cluster of release 1.2.0 took a snapshot, and then ran `backup --full` and a plain `backup` side by side. The plain one came last, and referred only to the first snapshot's objects. Its manifest was moved aside, and the present `prune --keep 0s` kept the full one and deleted those objects. Once the manifest was back, `verify` named a missing object. That happened in 3 runs of 3, and in none with the manifest in place.

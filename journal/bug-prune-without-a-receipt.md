@@ -1,12 +1,14 @@
 # A prune destroyed a snapshot of format 7 whose manifest was missing for a while
 
+The rules for what a prune deletes have changed since: see [Prune infers nothing](prune-infers-nothing.md).
+
 **Who found it.** An independent model testing backups, as a gap in [the fix for lost manifests](bug-verify-misses-a-lost-manifest.md).
 
 **How it showed.** With real processes in format 7, the newest manifest was moved aside, and `prune --keep 35d` deleted 11 objects and succeeded. Once the manifest was back, its snapshot lacked them. Without the oldest manifest, the log before the next snapshot went too.
 
 **Cause.** Only a receipt shows that a manifest is missing, and there are none before format 8. Prune took whatever no listed manifest refers to for garbage.
 
-**The first fix** ([unclaimed.go](../internal/storage/backuprepo/unclaimed.go)). While some kept snapshot has no receipt, prune leaves what a missing one could need, going by the time at which each object was written.
+**The first fix** (`unclaimed.go`). While some kept snapshot has no receipt, prune leaves what a missing one could need, going by the time at which each object was written.
 
 | written | stays |
 |---|---|

@@ -1,5 +1,7 @@
 # One stamp that is far ahead stops every prune at that place
 
+This is fixed: see [Prune infers nothing](prune-infers-nothing.md).
+
 **Who found it.** A model that read the code after fixing [restores to a time](bug-restore-believes-that-stamps-rise.md). Another model then showed it on the real programs.
 
 **How it showed.** All clocks were 40 days ahead for about 20 s, and a snapshot was taken. Three more followed the correction. `prune --keep 1s` deleted nothing, gave no reason and exited 0. With right clocks it deleted four snapshots of five.

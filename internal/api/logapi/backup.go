@@ -17,7 +17,7 @@ type Backup struct {
 	Endpoint string `json:"endpoint,omitempty"`
 	// Found means that this log has seen a repository at that location, now or earlier. If the location then seems empty, something is wrong.
 	Found bool `json:"found,omitempty"`
-	// Keys is a hash of the recipients for which this log encrypts. Release 1.2.0 gives neither this nor Found.
+	// Keys is a hash of the recipients for which this log encrypts.
 	Keys string `json:"keys,omitempty"`
 	// Archiving means that this site wrote the newest segment of the log. The other sites look every few seconds.
 	Archiving bool `json:"archiving"`

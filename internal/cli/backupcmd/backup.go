@@ -12,7 +12,6 @@ import (
 
 	"holdout/internal/cli"
 	"holdout/internal/cluster"
-	"holdout/internal/format"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/backup"
 	"holdout/internal/operator/reshape"
@@ -110,7 +109,7 @@ func takeSnapshot(cmd *cobra.Command, client *adminrpc.Client, to *cluster.Backu
 	var r *backuprepo.Repository
 	if to == client.Cluster.Backup {
 		r, err = backup.OpenOwn(cmd.Context(), client, bucket)
-	} else if err = checkWayBack(client.Cluster.Format, options.Leaderless); err == nil {
+	} else {
 		r, err = backuprepo.Create(cmd.Context(), bucket, client.Cluster, *to)
 	}
 	if err != nil {
@@ -127,16 +126,6 @@ func takeSnapshot(cmd *cobra.Command, client *adminrpc.Client, to *cluster.Backu
 	fmt.Fprintf(cmd.OutOrStdout(), "The snapshot in %s is %s. %s were sent.\n", r, verdict, mebibytes(sent))
 	describeSnapshot(cmd.OutOrStdout(), r, m)
 	return nil
-}
-
-// checkWayBack refuses a one-off repository while the cluster can still run a release that reads none.
-// A leaderless backup is exempt, since it is taken in an emergency, and its cluster file may not have the active format.
-func checkWayBack(active format.Version, leaderless bool) error {
-	if active >= format.Third || leaderless {
-		return nil
-	}
-	return fmt.Errorf("the cluster has format %d, and releases up to 1.1.0 cannot read a repository, so this backup would be no way back from an upgrade. "+
-		"Until `holdout finish-upgrade`, give a new folder, without --recipient or --unencrypted", active)
 }
 
 func takeFolder(cmd *cobra.Command, client *adminrpc.Client, options backup.Options) error {

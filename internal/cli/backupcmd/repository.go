@@ -192,10 +192,11 @@ func pruneCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "prune LOCATION --keep DURATION",
 		Short: "Delete what a repository needs only for older moments",
-		Long: `Delete what a repository needs only for moments that are older than --keep. The newest
-snapshot and the log after it always stay. It needs neither the cluster nor a key, may
-run beside a backup, and may be interrupted at any time. Before it deletes a snapshot,
-it reads back the oldest one that stays.`,
+		Long: `Delete what a repository needs only for moments that are older than --keep. Age is the
+time for which the cluster was writable, up to the newest snapshot. That snapshot and
+the log after it always stay. It needs neither the cluster nor a key, may run beside a
+backup, and may be interrupted at any time. Before it deletes a snapshot, it reads back
+the oldest one that stays.`,
 		Example: "  holdout backup prune s3://backups/kestrel --keep 35d",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
@@ -216,26 +217,13 @@ it reads back the oldest one that stays.`,
 			if options.DryRun {
 				verb = "Would delete"
 			}
-			fmt.Fprintf(out, "%s %d snapshots, %d segments of the log and %d objects of data: %s.\nThe oldest snapshot that stays is %s, of %v.\n",
-				verb, pruned.Snapshots, pruned.Segments, pruned.DataObjects, mebibytes(pruned.Bytes), pruned.Oldest.ID, pruned.Oldest.Stamp)
+			fmt.Fprintf(out, "%s %d snapshots, %d segments of the log and %d objects of data: %s.\nThe oldest snapshot that stays is %s, of %v.\nIt stays because %s.\n",
+				verb, pruned.Snapshots, pruned.Segments, pruned.DataObjects, mebibytes(pruned.Bytes), pruned.Oldest.ID, pruned.Oldest.Stamp, pruned.Why)
 			if pruned.Deferred {
 				fmt.Fprintln(out, "A backup is under way, or was interrupted in the last day, so the snapshots' data stays for now. A later prune deletes it.")
 			}
-			if pruned.Unclaimed > 0 {
-				fmt.Fprintf(out, "Nothing goes, because no manifest refers to %d objects of data (%s). A failed backup or an interrupted prune leaves such data. "+
-					"But so does a snapshot from before format 8 whose manifest is missing, and that may need the older snapshots' data too. "+
-					"If `holdout backup list` shows every snapshot that you want, prune once with --none-missing. Otherwise all stays until a snapshot of format 8 is older than --keep.\n",
-					pruned.Unclaimed, mebibytes(pruned.UnclaimedBytes))
-			}
-			if pruned.Unproven {
-				fmt.Fprintln(out, "Snapshots that are older than --keep stay, because the one that would replace them is from before format 8, and only a key can check it. "+
-					"Give --identity, or wait until a snapshot from after `holdout finish-upgrade` is older than --keep.")
-			}
 			if pruned.KeepsVersions {
 				fmt.Fprintln(out, "The bucket keeps versions, so this frees no room until its noncurrent versions expire.")
-			}
-			if pruned.Unclaimed > 0 && pruned.Withheld > 0 { // the next run will do no better, so a schedule must notice
-				return fmt.Errorf("%d snapshots that are older than --keep stay, and no room is freed; if no snapshot is missing, give --none-missing", pruned.Withheld)
 			}
 			return nil
 		},
@@ -244,9 +232,9 @@ it reads back the oldest one that stays.`,
 	// A dry run shows what would be deleted for good; there is no gain to measure. It is off because it frees no room, and pruning is
 	// meant to run unattended. Turn it on before you first prune, or keep less. See journal/backup-repository.md.
 	cmd.Flags().BoolVar(&options.DryRun, "dry-run", false, "only say what would be deleted")
-	// This frees a failed backup's data at once. It is off because it destroys a snapshot that has neither its manifest nor a receipt.
-	// Turn it on for one run if such data holds up a prune. See journal/bug-prune-without-a-receipt.md.
-	cmd.Flags().BoolVar(&options.NoneMissing, "none-missing", false, "no manifest from before format 8 is missing, so keep nothing for one")
+	// This lets a repository of an earlier release be pruned at once. It is off because it destroys a snapshot that has neither its manifest
+	// nor a receipt. Turn it on for one run if prune asks for it. See journal/prune-infers-nothing.md.
+	cmd.Flags().BoolVar(&options.NoneMissing, "none-missing", false, "confirm that backup list shows every snapshot of a repository that an earlier release made")
 	cmd.Flags().StringVar(&identity, "identity", "", "the `file` with the secret key, which is needed only to check a snapshot from before format 8")
 	cmd.MarkFlagRequired("keep")
 	return cmd

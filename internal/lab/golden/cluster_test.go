@@ -229,7 +229,7 @@ func expectPruneOnlyWithProof(t *testing.T, repository, key string) {
 			t.Fatal(err)
 		}
 		for _, identity := range []string{"", key} {
-			_ = exec.Command(demotest.Binary(t), "backup", "prune", dir, "--keep=0s", "--identity="+identity).Run() // it may refuse
+			_ = exec.Command(demotest.Binary(t), "backup", "prune", dir, "--keep=0s", "--none-missing", "--identity="+identity).Run() // it may refuse
 		}
 		if left, _ := filepath.Glob(dir + "/snapshots/*/*"); len(left) != want {
 			t.Errorf("with damaged = %v, a prune leaves %v", damaged, left)

@@ -25,9 +25,6 @@ func TestTheBackupFromBeforeAnUpgradeIsAWayBack(t *testing.T) {
 		old, folder := binaryBefore(t, lacking), filepath.Join(t.TempDir(), "backup")
 		d := demotest.Start(t, "--no-delay", "--stores=1", "--binary", old)
 		expect(t, d, "OPEN alice 100", "1")
-		if d.Cluster().Format < format.Third {
-			says(t, demotest.Binary(t), false, "no way back", "backup", folder, "--unencrypted", "--dir", d.Dir)
-		}
 		here := strings.NewReplacer("before-upgrade", folder, "kestrel", d.Dir)
 		says(t, demotest.Binary(t), true, "is complete", strings.Fields(here.Replace(string(command[1])))...)
 		d.Stop(syscall.SIGTERM)

@@ -65,7 +65,7 @@ func (s *snapshotting) checkArchiversKeys(ctx context.Context) error {
 	var silent []cluster.Process
 	for _, log := range s.client.Cluster.Logs() {
 		switch b, answered := archivers[log]; {
-		case !answered && slices.Contains(leader.voters, log.Place()), b.Repository == s.repository.String() && b.Keys == "":
+		case !answered && slices.Contains(leader.voters, log.Place()):
 			silent = append(silent, log)
 		case b.Repository == s.repository.String() && b.Keys != s.repository.Keys():
 			return fmt.Errorf("%w, and %s runs with others; give both the same file, and restart the log", errLogsRecipients, log)

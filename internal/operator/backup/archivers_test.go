@@ -53,7 +53,7 @@ func TestNoSnapshotIsTakenWhileALogMayArchiveForAnotherKey(t *testing.T) {
 		}
 		o.StoresUpload = true
 		for _, c := range []struct{ keys, voter, want string }{
-			{old.Keys(), "ash", "ash/log runs with others"}, {"", "ash", "ash/log does not say"}, {changed.Keys(), "chi", "chi/log does not say"},
+			{old.Keys(), "ash", "ash/log runs with others"}, {changed.Keys(), "chi", "chi/log does not say"},
 		} {
 			f.report(logapi.Backup{Repository: bucket.String(), Keys: c.keys}, c.voter)
 			if _, _, err := Snapshot(t.Context(), f.client, changed, o); err == nil || !strings.Contains(err.Error(), c.want) {

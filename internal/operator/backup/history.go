@@ -2,13 +2,11 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
 	"holdout/internal/logpos"
-	"holdout/internal/net/adminrpc"
 	"holdout/internal/storage/backuprepo"
 )
 
@@ -41,11 +39,7 @@ func (s *snapshotting) leadersHistory(ctx context.Context) (logpos.History, erro
 	}
 	ctx, cancel := context.WithTimeout(ctx, pinTimeout)
 	defer cancel()
-	history, err := logapi.ReleasedHistory.Call(ctx, s.client, cluster.LogAt(leader.site), struct{}{})
-	if errors.Is(err, adminrpc.ErrUnknownOperation) { // a leader of release 1.2.0 can vouch only for its present term
-		return logpos.History{End: leader.released}, nil
-	}
-	return history, err
+	return logapi.ReleasedHistory.Call(ctx, s.client, cluster.LogAt(leader.site), struct{}{})
 }
 
 // refuseIfRepositoryIsAhead keeps a snapshot from being placed among the objects of an earlier history. A repository orders

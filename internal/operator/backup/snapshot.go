@@ -96,7 +96,7 @@ func (s *snapshotting) run(ctx context.Context) (*backuprepo.Manifest, error) {
 	for passes := 0; ; from, err = s.pin(ctx) {
 		if err == nil {
 			fmt.Fprintf(s.Log, "Reading position %d from the stores of %s.\n", from.at.Index, from.site)
-			s.draft.KeepAlive(ctx, from.at.Format)
+			s.draft.KeepAlive(ctx)
 			if err = s.pass(ctx, from); err == nil {
 				return s.draft.Commit(ctx, from.at, !from.current)
 			} else if needsOperator(err) && ctx.Err() == nil { // pin fails with these errors once no site is left

@@ -83,7 +83,7 @@ func testASnapshotBuildsOnlyOnItsOwnHistory(t *testing.T) {
 	// buildsOn takes a snapshot after one at another position, which has a layer of history.
 	buildsOn := func(at logpos.Position) (bool, error) {
 		ctx, r := t.Context(), f.repository(t)
-		moment := backupfile.Moment{Format: format.First, Term: at.Term, Index: at.Index, Mark: at.Mark}
+		moment := backupfile.Moment{Format: format.Newest, Term: at.Term, Index: at.Index, Mark: at.Mark}
 		draft, err := r.Begin(ctx, backuprepo.DraftOptions{})
 		for p := range cluster.AllPartitions().All() {
 			saved, writing := r.WritePart(ctx, backuprepo.PartOrder{Partition: p}, moment, func(_ engine.Times, visit backupfile.Visitor) error {

@@ -89,9 +89,9 @@ func pretend(t *testing.T, trouble func(cluster.Process, string) error) *pretenc
 
 func (f *pretence) moment(p cluster.Process) backupfile.Moment {
 	if p.Place() == f.astray {
-		return backupfile.Moment{Format: format.First, Term: term - 1, Index: f.pinned[p]}
+		return backupfile.Moment{Format: format.Newest, Term: term - 1, Index: f.pinned[p]}
 	}
-	return backupfile.Moment{Format: format.First, Term: term, Index: f.pinned[p]}
+	return backupfile.Moment{Format: format.Newest, Term: term, Index: f.pinned[p]}
 }
 
 func (f *pretence) store(p cluster.Process, stock storeapi.Stock) *http.ServeMux {

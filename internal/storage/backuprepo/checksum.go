@@ -17,7 +17,7 @@ import (
 // or of a hash of each one's name and content. It finds damage, and not forgery. Zero means that there is none.
 type Checksum [12]byte
 
-// hasChecksums reports whether what is written as of a moment gets checksums.
+// hasChecksums reports whether what was written as of a moment has checksums.
 func hasChecksums(at backupfile.Moment) bool { return at.Format >= format.Fourth }
 
 func objectChecksum(name string, stored []byte) Checksum {

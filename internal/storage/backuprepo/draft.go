@@ -12,7 +12,6 @@ import (
 
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
-	"holdout/internal/format"
 	"holdout/internal/storage/backupfile"
 )
 
@@ -61,9 +60,9 @@ func (r *Repository) Begin(ctx context.Context, options DraftOptions) (*Draft, e
 }
 
 // KeepAlive shows other backups and prunes that the draft is running, until it is committed or abandoned.
-// It does nothing in a format without pulses, or a second time. It must not be called beside Commit or Abandon.
-func (d *Draft) KeepAlive(ctx context.Context, active format.Version) {
-	if active < format.Fourth || d.stopPulse != nil {
+// It does nothing a second time. It must not be called beside Commit or Abandon.
+func (d *Draft) KeepAlive(ctx context.Context) {
+	if d.stopPulse != nil {
 		return
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -153,7 +152,7 @@ func (d *Draft) Commit(ctx context.Context, at backupfile.Moment, mayLackWrites 
 	if err := backupfile.CheckBalanced(&m.Tally); err != nil {
 		return nil, err
 	}
-	if err := d.publish(ctx, m, sizes); err != nil {
+	if err := d.publish(ctx, m); err != nil {
 		return nil, err
 	}
 	d.tidy(ctx)
@@ -164,20 +163,21 @@ func (d *Draft) Commit(ctx context.Context, at backupfile.Moment, mayLackWrites 
 //
 // One copy would not do. If the marker were gone, that copy would have to be deleted, but Prune might have deleted the older snapshots for its sake.
 // Prune deletes a provisional manifest only if it keeps a later snapshot, so then nothing is lost with the final one.
-func (d *Draft) publish(ctx context.Context, m *Manifest, data inventory) error {
+func (d *Draft) publish(ctx context.Context, m *Manifest) error {
 	provisional := m.Snapshot
 	provisional.provisional = true
 	err := d.putProtected(ctx, m, provisional.name(), markerName(d.ID))
 	if err == nil {
 		err = d.putProtected(ctx, m, m.name(), provisional.name())
 	}
-	if err == nil && m.At.Format >= format.Fourth {
-		_ = d.repository.put(ctx, m.receiptName(), m.receipt(data)) // the snapshot is whole without it
+	if err != nil {
+		return err
 	}
-	if err == nil {
-		_ = d.repository.delete(ctx, provisional.name()) // otherwise it is pruned with the snapshot
+	if err := d.repository.putReceipt(ctx, m.Snapshot); err != nil {
+		return fmt.Errorf("snapshot %s is written, but not the receipt that would show its loss: %w", m.ID, err)
 	}
-	return err
+	_ = d.repository.delete(ctx, provisional.name()) // otherwise it is pruned with the snapshot
+	return nil
 }
 
 func (d *Draft) putProtected(ctx context.Context, m *Manifest, name, protector string) error {

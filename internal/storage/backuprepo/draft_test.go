@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
-	"holdout/internal/format"
 	"holdout/internal/lab/simtest"
 )
 
@@ -64,13 +63,15 @@ func TestNothingBuildsOnWhatAFullSnapshotReplaces(t *testing.T) {
 
 func TestADraftThatIsSendingIsNotTakenForDead(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
-		for active, onePartition := range map[format.Version]time.Duration{format.Third: draftLife / 2, format.Fourth: 2 * draftLife} {
+		for pulsing, silence := range map[bool]time.Duration{false: draftLife / 2, true: 2 * draftLife} {
 			w := newWorld(t)
 			w.churn(5)
 			slow := w.begin(DraftOptions{Full: true}, 10)
-			slow.KeepAlive(t.Context(), active)
-			time.Sleep(onePartition)
-			if w.snapshot(DraftOptions{}); active >= format.Fourth {
+			if pulsing {
+				slow.KeepAlive(t.Context())
+			}
+			time.Sleep(silence)
+			if w.snapshot(DraftOptions{}); pulsing {
 				w.prune(PruneOptions{Now: time.Now().AddDate(1, 0, 0)})
 			}
 			must(t, w.finish(slow, len(w.Entries)-1))
@@ -80,13 +81,12 @@ func TestADraftThatIsSendingIsNotTakenForDead(t *testing.T) {
 
 func TestOnlyAnInterruptedDraftHoldsUpPrune(t *testing.T) {
 	for name, c := range map[string]struct {
-		active                         format.Version
-		interrupted, takesNoMoreWrites bool
+		interrupted, takesNoMoreWrites, noPulse bool
 	}{
-		"it failed":                    {active: format.Fourth},
-		"it failed, and cannot say so": {active: format.Fourth, takesNoMoreWrites: true},
-		"it failed before the upgrade": {active: format.Third},
-		"it was interrupted":           {active: format.Fourth, interrupted: true},
+		"it failed":                        {},
+		"it failed, and cannot say so":     {takesNoMoreWrites: true},
+		"it failed before its first pulse": {noPulse: true},
+		"it was interrupted":               {interrupted: true},
 	} {
 		t.Run(name, simtest.Subtest(func(t *testing.T) {
 			w := newWorld(t)
@@ -101,7 +101,10 @@ func TestOnlyAnInterruptedDraftHoldsUpPrune(t *testing.T) {
 			})
 			ctx, interrupt := context.WithCancel(t.Context())
 			defer interrupt()
-			if d.KeepAlive(ctx, c.active); c.interrupted {
+			if !c.noPulse {
+				d.KeepAlive(ctx)
+			}
+			if c.interrupted {
 				interrupt()
 			}
 			d.Abandon(ctx)

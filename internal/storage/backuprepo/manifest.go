@@ -148,9 +148,7 @@ func (r *Repository) encodeDocument(name string, content any) (_ []byte, err err
 		if d.Sealed, err = r.seal(d.Checksum, text); err != nil {
 			return nil, err
 		}
-		if hasChecksums(m.At) {
-			d.SealedChecksum = objectChecksum(name, d.Sealed)
-		}
+		d.SealedChecksum = objectChecksum(name, d.Sealed)
 	}
 	return json.Marshal(d)
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
-	"holdout/internal/format"
 )
 
 // sufferMishaps mixes the storm's steps with faults that take several steps in a row to do harm.
@@ -85,7 +84,7 @@ func (s *storm) returnToOldDisks() {
 func (s *storm) backUpSlowly() {
 	s.advance(1)
 	slow, index := s.begin(DraftOptions{Full: true}, s.dice.IntN(20)), len(s.Entries)-1
-	slow.KeepAlive(s.t.Context(), format.Newest)
+	slow.KeepAlive(s.t.Context())
 	time.Sleep(pulseLife + time.Duration(s.dice.IntN(2))*draftLife + time.Minute)
 	s.expectNewSnapshot()
 	s.pruneAmidFaults()
@@ -94,7 +93,7 @@ func (s *storm) backUpSlowly() {
 
 func (s *storm) failABackup() {
 	d := s.begin(DraftOptions{Full: true}, cluster.Partitions)
-	d.KeepAlive(s.t.Context(), format.Newest)
+	d.KeepAlive(s.t.Context())
 	d.Abandon(s.t.Context())
 	if pruned := s.prune(PruneOptions{Now: s.now}); pruned.DataObjects == 0 {
 		s.t.Fatalf("after a failed backup, a prune frees no room: %+v", pruned)

@@ -53,7 +53,7 @@ type Base struct {
 // the first snapshot of each era is whole. So is the first with checksums, since Prune could otherwise never check a snapshot.
 func (b *Base) fits(at backupfile.Moment) bool {
 	return b.At.Term.Era() == at.Term.Era() && b.At.Index <= at.Index && b.At.Uptime <= at.Uptime && b.At.Postings <= at.Postings &&
-		!positionOf(at).Lacks(positionOf(b.At)) && !(hasChecksums(at) && b.Part.lacksChecksums())
+		!positionOf(at).Lacks(positionOf(b.At)) && !b.Part.lacksChecksums()
 }
 
 func positionOf(at backupfile.Moment) logpos.Position {

@@ -34,7 +34,7 @@ const (
 // markerName is that of the object which tells Prune that a snapshot is being made. It is written only once.
 func markerName(id string) string { return pendingDir + id + "/begun" }
 
-// pulseName is that of the object which a running draft keeps writing, since format.Fourth. A draft that fails empties it, which takes no room.
+// pulseName is that of the object which a running draft keeps writing. A draft that fails empties it, which takes no room.
 func pulseName(id string) string { return pendingDir + id + "/pulse" }
 
 func finishedName(id string, p cluster.Partition) string {
@@ -51,7 +51,7 @@ type pending struct {
 	active          time.Time // when it last wrote one of those objects, by the storage's clock
 }
 
-// dead reports whether a draft has ended, or has been silent for longer than it may. One without a pulse is silent during each partition.
+// dead reports whether a draft has ended, or has been silent for longer than it may. One has no pulse until it has chosen a position.
 func (p pending) dead(now time.Time, ifPulsing time.Duration) bool {
 	return !p.marked || p.failed || now.Sub(p.active) > draftLife || p.pulsing && now.Sub(p.active) > ifPulsing
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"holdout/internal/cluster"
 	"holdout/internal/storage/objstore"
 )
 
@@ -18,8 +19,8 @@ var dataName = regexp.MustCompile(`^` + dataDir + `\d{3}/` + idPattern + `(-\d+|
 
 // PruneOptions says what to keep.
 type PruneOptions struct {
-	Now    time.Time
-	Keep   time.Duration // every moment of so long before Now, or before the repository's end if that is earlier, stays restorable
+	Now    time.Time     // decides only the age of leaderless snapshots, and which drafts are dead
+	Keep   time.Duration // every moment of so much uptime before the newest snapshot stays restorable
 	DryRun bool          // deletes nothing; the flag --dry-run says why it is off
 	// NoneMissing is the operator's word that no manifest without a receipt will be put back. The flag --none-missing says why it is off.
 	NoneMissing bool
@@ -30,22 +31,16 @@ type Pruned struct {
 	Snapshots, Segments, DataObjects int
 	Bytes                            int64
 	Oldest                           Snapshot // that is kept
+	Why                              string   // that is kept, as a clause
 	// Deferred means that a backup is under way or was interrupted, so that no data was deleted. The next Prune after it does that.
 	Deferred bool
-	// Unclaimed counts the objects of data that no manifest refers to, but that a missing one may. If there are any, nothing was deleted.
-	Unclaimed      int
-	UnclaimedBytes int64
-	// Withheld counts the snapshots that would have gone, had it been known that none is missing.
-	Withheld int
-	// Unproven means that older snapshots stay, because the one that would replace them has no checksums and no key was given.
-	Unproven bool
 	// KeepsVersions means that the bucket keeps what is deleted, so that the Bytes are not yet free.
 	KeepsVersions bool
 }
 
 // Prune deletes all that no kept moment needs. It always keeps the newest snapshot and all after it. It needs no key.
 // An older snapshot goes only once the one that replaces it has been read back: see chooseRetention.
-// Nothing goes while a snapshot may be missing: see needlessReceipts and mayMissASnapshot.
+// Nothing goes while a snapshot may be missing: see needlessReceipts and requireReceipts.
 //
 // It takes no lock, and may be interrupted anywhere. It is safe beside a backup because of the order of its steps:
 //
@@ -54,12 +49,18 @@ type Pruned struct {
 //  3. It lists the markers, and stops if there is any. A draft that begins after this finds only kept manifests to build on.
 //  4. It reads the provisional manifests, and then the final ones. A draft without a marker in step 3 has written one of them, or will fail.
 //  5. It deletes the data of step 2 that no manifest of step 4 refers to.
+//
+// It writes only after that, since the repository may be full.
 func (r *Repository) Prune(ctx context.Context, o PruneOptions) (Pruned, error) {
 	catalog, err := r.confirmedCatalog(ctx)
 	if err != nil {
 		return Pruned{}, err
 	}
 	k, err := r.chooseRetention(ctx, catalog, o)
+	if err != nil {
+		return Pruned{}, err
+	}
+	complete, err := r.requireReceipts(ctx, k, o.NoneMissing)
 	if err != nil {
 		return Pruned{}, err
 	}
@@ -76,18 +77,7 @@ func (r *Repository) Prune(ctx context.Context, o PruneOptions) (Pruned, error) 
 		return Pruned{}, err
 	}
 	kept := slices.DeleteFunc(slices.Clone(catalog.Snapshots), func(s Snapshot) bool { return !k.keeps(s) })
-	done := Pruned{Oldest: k.oldest, Unproven: k.unproven, Snapshots: len(catalog.Snapshots) - len(kept)}
-	if doubt, err := r.mayMissASnapshot(ctx, kept, k); err != nil {
-		return Pruned{}, err
-	} else if doubt && !o.NoneMissing {
-		if unclaimed, deferred, err := r.findUnclaimed(ctx, catalog, dead); errors.Is(err, errDamaged) {
-			return Pruned{}, fmt.Errorf("nothing is pruned: %w. Its data cannot be told from a missing snapshot's. If it is older than --keep, and no snapshot is missing, give --none-missing", err)
-		} else if err != nil {
-			return Pruned{}, err
-		} else if deferred || len(unclaimed) > 0 {
-			return done.withheld(catalog, unclaimed, deferred), nil
-		}
-	}
+	done := Pruned{Oldest: k.oldest, Why: k.why, Snapshots: len(catalog.Snapshots) - len(kept)}
 	var manifests, unneeded []string
 	for _, s := range slices.Concat(catalog.Snapshots, provisional) {
 		if !k.keeps(s) {
@@ -119,7 +109,14 @@ func (r *Repository) Prune(ctx context.Context, o PruneOptions) (Pruned, error) 
 	if err := r.deleteAll(ctx, unneeded, r.counter(len(unneeded))); err != nil {
 		return done, err
 	}
-	return done, r.pruneEnds(ctx, catalog.Segments[done.Segments:])
+	err = r.pruneEnds(ctx, catalog.Segments[done.Segments:])
+	if err != nil || !hasReceipt(k.newestFormat) { // its cluster may go on writing snapshots without one
+		return done, err
+	}
+	if err := r.supplyReceipts(ctx, kept, complete); err != nil {
+		return done, fmt.Errorf("all that is not kept was deleted, but a receipt could not be written: %w", err)
+	}
+	return done, nil
 }
 
 // confirmedCatalog has the segments of two listings. If one lacked them, a snapshot of a lost history would seem to have no log that contradicts it.
@@ -149,8 +146,10 @@ func (r *Repository) drop(ctx context.Context, receipts, manifests []string, dra
 		}
 		return left, nil
 	}
-	if err = r.deleteAll(ctx, receipts, func() {}); err == nil {
-		err = r.deleteAll(ctx, manifests, func() {})
+	for _, names := range [][]string{receipts, manifests, receipts} { // a backup or another prune may have just written a receipt
+		if err == nil {
+			err = r.deleteAll(ctx, names, func() {})
+		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(drafts)) {
 		if err == nil {
@@ -201,7 +200,9 @@ func (r *Repository) findGarbage(ctx context.Context, kept []Snapshot, passOver 
 // spare takes out of the garbage all that some snapshots refer to.
 func (r *Repository) spare(ctx context.Context, garbage inventory, snapshots []Snapshot) error {
 	return inOrder(ctx, snapshots, transfersAtOnce, r.manifest, func(_ Snapshot, m *Manifest) error {
-		m.claim(garbage)
+		for p, part := range m.Parts {
+			part.objects(cluster.Partition(p), func(name string) { delete(garbage, name) })
+		}
 		return nil
 	})
 }

@@ -27,7 +27,7 @@ func TestAnInterruptedPruneLeavesEveryKeptMoment(t *testing.T) {
 		whole.advance(2)
 	}
 	oldest := snapshots[2].Index + 2
-	options := PruneOptions{Now: whole.now, Keep: whole.now.Sub(stampOf(0, 0, whole.Entries[oldest].Times).Time())}
+	options := PruneOptions{Now: whole.now, Keep: time.Duration(snapshots[3].At.Uptime - whole.Entries[oldest].Uptime)}
 	must(t, whole.bucket.Put(t.Context(), dataDir+"notes.txt", nil))
 
 	dry := options

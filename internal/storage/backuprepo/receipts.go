@@ -4,37 +4,71 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
-	"holdout/internal/cluster"
+	"holdout/internal/format"
 )
 
-// No object refers to a manifest, so one that is lost would look like one that was pruned. Since format.Fourth each has a receipt: an object of the same name, mostly empty.
+// No object refers to a manifest, so one that is lost would look like one that was pruned, and its data like a failed backup's.
+// So each has a receipt: an empty object of the same name. Snapshots of format 7 were written without one.
 //
 // Invariant: a receipt is written after its manifest, and deleted before it.
+// Invariant: a prune deletes only if it knows that every snapshot to keep has its manifest or its receipt. So data that no manifest refers to is garbage.
 
-const receiptsDir = "receipts/"
+const (
+	receiptsDir = "receipts/"
+	// receiptsComplete is an empty object which says that no snapshot is missing without a receipt.
+	receiptsComplete = receiptsDir + "complete"
+)
 
-// claimsAll is the receipt of a snapshot that referred to all the data there was, as the first one does. While it is kept, no earlier one can lose any.
-const claimsAll = "This snapshot has all the data that was written before it.\n"
-
-// receipt is the content of a manifest's receipt, given the data in the repository.
-func (m *Manifest) receipt(data inventory) []byte {
-	others := maps.Clone(data)
-	m.claim(others)
-	if len(others) > 0 {
-		return nil
+// putReceipt takes the receipt back if a prune has deleted the manifest meanwhile. A prune that deletes it later does that itself: see drop.
+func (r *Repository) putReceipt(ctx context.Context, s Snapshot) error {
+	if err := r.put(ctx, s.receiptName(), nil); err != nil {
+		return err
 	}
-	return []byte(claimsAll)
+	_, err := r.get(ctx, s.name())
+	if errors.Is(err, errMissing) {
+		return r.delete(ctx, s.receiptName())
+	}
+	return err
 }
 
-// claim takes out of some data all that the manifest refers to.
-func (m *Manifest) claim(data inventory) {
-	for p, part := range m.Parts {
-		part.objects(cluster.Partition(p), func(name string) { delete(data, name) })
+// requireReceipts fails if a snapshot that is to be kept could be missing unnoticed.
+// None from before the upgrade is kept once a snapshot of format 8 replaces all before it.
+func (r *Repository) requireReceipts(ctx context.Context, k retention, noneMissing bool) (complete bool, err error) {
+	_, err = r.get(ctx, receiptsComplete)
+	if !errors.Is(err, errMissing) {
+		return err == nil, err
 	}
+	if noneMissing || k.sound && hasReceipt(k.oldestFormat) {
+		return false, nil
+	}
+	return false, fmt.Errorf("nothing is pruned, because %s has no object %s, as when an earlier release made it. So a snapshot whose manifest is missing could go unnoticed, "+
+		"and lose its data. If `holdout backup list` shows every snapshot that you want, give --none-missing. Otherwise wait until a snapshot of format 8 or later is older than --keep", r, receiptsComplete)
+}
+
+// hasReceipt reports whether the snapshots of a format were written with receipts.
+func hasReceipt(v format.Version) bool { return v >= format.Fourth }
+
+// supplyReceipts writes those that some snapshots lack, as after a backup that was killed, and then says that all are there.
+func (r *Repository) supplyReceipts(ctx context.Context, snapshots []Snapshot, complete bool) error {
+	receipts, err := r.allManifests(ctx, receiptsDir)
+	if err != nil {
+		return err
+	}
+	for _, s := range snapshots {
+		if slices.ContainsFunc(receipts, func(receipt Snapshot) bool { return receipt.ID == s.ID }) {
+			continue
+		}
+		if err := r.putReceipt(ctx, s); err != nil {
+			return err
+		}
+	}
+	if complete {
+		return nil
+	}
+	return r.put(ctx, receiptsComplete, nil)
 }
 
 // receiptName is that of the final manifest's receipt.

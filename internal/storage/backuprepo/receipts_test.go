@@ -1,10 +1,12 @@
 package backuprepo
 
 import (
+	"errors"
+	"strings"
 	"testing"
 	"time"
 
-	"holdout/internal/format"
+	"holdout/internal/storage/objstore"
 )
 
 func TestALostManifestIsNamedUntilItWouldHaveBeenPruned(t *testing.T) {
@@ -53,12 +55,47 @@ func TestNoManifestSeemsLostBesideABackupAndAPrune(t *testing.T) {
 	}
 }
 
-func TestFormat7HasNoReceipts(t *testing.T) {
+func TestABackupFailsWithoutItsReceiptAndAPruneSuppliesIt(t *testing.T) {
 	w := newWorld(t)
-	w.churn(2)
-	at := w.Last().Moment
-	at.Format = format.Third
-	if _, _, err := w.trySnapshot(w.writer(w.bucket), DraftOptions{}, at); err != nil || w.bucket.Names(receiptsDir) != nil {
-		t.Error(w.bucket.Names(receiptsDir), err)
+	w.advance(5)
+	w.snapshot(DraftOptions{})
+	w.advance(5)
+	_, _, err := w.trySnapshot(w.writer(w.refusingReceipts()), DraftOptions{}, w.Last().Moment)
+	expectError(t, err, "not the receipt", "quota")
+	w.prune(PruneOptions{Now: w.now, Keep: time.Hour})
+	newest := w.bucket.Names(snapshotsDir)[1]
+	must(t, w.bucket.Delete(t.Context(), newest))
+	_, err = w.keyless(w.bucket).Prune(t.Context(), PruneOptions{Now: w.now})
+	expectError(t, err, "nothing is pruned", newest)
+}
+
+func (w *world) refusingReceipts() objstore.Bucket {
+	return w.bucket.With(func(verb, name string) error {
+		if verb == "put" && strings.HasPrefix(name, receiptsDir) {
+			return errors.New("the quota is used up")
+		}
+		return nil
+	})
+}
+
+func TestNoReceiptOutlivesASnapshotThatIsPrunedBesideItsWriter(t *testing.T) {
+	for _, writer := range []string{"after the prune", "within the prune"} {
+		w := newWorld(t)
+		w.advance(2)
+		old := w.snapshot(DraftOptions{})
+		w.advance(2)
+		w.snapshot(DraftOptions{})
+		write := func() error { return w.keyless(w.bucket).putReceipt(t.Context(), old.Snapshot) }
+		_, err := w.keyless(w.bucket.With(func(verb, name string) error {
+			if writer == "within the prune" && verb == "delete" && name == old.name() {
+				return write()
+			}
+			return nil
+		})).Prune(t.Context(), PruneOptions{Now: w.now})
+		must(t, err)
+		if writer == "after the prune" {
+			must(t, write())
+		}
+		must(t, w.verify())
 	}
 }

@@ -6,6 +6,7 @@
 //	repository.json            which cluster that is, and whether the objects are encrypted
 //	snapshots/STAMP-ID.json    the manifest of a snapshot, which lists the layers of each partition (manifest.go)
 //	receipts/STAMP-ID.json     shows the loss of that manifest (receipts.go)
+//	receipts/complete          says that no snapshot lacks both
 //	data/PARTITION/LAYER-N     a layer's records (part.go); beside them their fingerprints, and which of them still count
 //	log/ERA/SHARD/STAMP-...    a segment: some consecutive entries of the released log (segment.go)
 //	ends/SITE[.ERA].json       where the last segment of that site and era ends (ends.go)
@@ -146,7 +147,11 @@ func Create(ctx context.Context, bucket objstore.Bucket, c *cluster.Cluster, set
 	}
 	if empty { // several backups may get here at once, and they write the same
 		text, _ := json.MarshalIndent(Owner{layoutVersion, c.Name, c.ID, c.HashSecret.Fingerprint(), !settings.Unencrypted}, "", "  ")
-		if err := bucket.Put(ctx, ownerName, append(text, '\n')); err != nil {
+		err := bucket.Put(ctx, ownerName, append(text, '\n'))
+		if err == nil {
+			err = bucket.Put(ctx, receiptsComplete, nil)
+		}
+		if err != nil {
 			return nil, fmt.Errorf("%s: %w", bucket, err)
 		}
 	}

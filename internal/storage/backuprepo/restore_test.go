@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
-	"holdout/internal/format"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/logpos"
 	"holdout/internal/posting"
@@ -119,17 +118,13 @@ func TestLayersAreDroppedOnceTheyHaveLapsedOrAreMostlyOutdated(t *testing.T) {
 }
 
 func TestASnapshotBuildsOnOneThatWasInterrupted(t *testing.T) {
-	for active, life := range map[format.Version]time.Duration{format.Third: draftLife, format.Fourth: pulseLife} {
-		for _, atOnce := range []bool{true, false} {
-			t.Run(fmt.Sprintf("format=%v/atOnce=%v", active, atOnce), simtest.Subtest(func(t *testing.T) {
-				checkRerunOfAKilledDraft(t, active, life+time.Second, atOnce)
-			}))
-		}
+	for _, atOnce := range []bool{true, false} {
+		t.Run(fmt.Sprint("atOnce=", atOnce), simtest.Subtest(func(t *testing.T) { checkRerunOfAKilledDraft(t, pulseLife+time.Second, atOnce) }))
 	}
 }
 
 // A rerun builds on the killed draft at any time, but only a snapshot that ends deadAfter later withdraws it.
-func checkRerunOfAKilledDraft(t *testing.T, active format.Version, deadAfter time.Duration, atOnce bool) {
+func checkRerunOfAKilledDraft(t *testing.T, deadAfter time.Duration, atOnce bool) {
 	w := newWorld(t)
 	for i := range 1000 {
 		w.run(fmt.Sprint("SET k", i, " v"))
@@ -138,7 +133,7 @@ func checkRerunOfAKilledDraft(t *testing.T, active format.Version, deadAfter tim
 	killed, err := r.Begin(t.Context(), DraftOptions{})
 	must(t, err)
 	life, kill := context.WithCancel(t.Context())
-	killed.KeepAlive(life, active)
+	killed.KeepAlive(life)
 	must(t, w.save(t.Context(), r, killed, w.Last().Moment, cluster.Partitions))
 	synctest.Wait()
 	kill()

@@ -5,13 +5,12 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"holdout/internal/cluster"
-	"holdout/internal/format"
-	"holdout/internal/lab/known"
 	"holdout/internal/logpos"
 	"holdout/internal/storage/objstore"
 )
@@ -130,23 +129,20 @@ func TestASnapshotWithoutChecksumsReplacesNothingUntilAKeyHasCheckedIt(t *testin
 	w.useNewKey()
 	for range 2 {
 		w.advance(10)
-		at := w.Last().Moment
-		at.Format = format.Third
-		m, _, err := w.trySnapshot(w.writer(w.bucket), DraftOptions{}, at)
-		must(t, err)
+		m := w.snapshotInFormat7(DraftOptions{})
 		if text, _ := w.bucket.Get(t.Context(), m.name()); bytes.Count(text, []byte(`checksum"`)) != 1 {
 			t.Errorf("a manifest of format 7 has fields of format 8")
 		}
 	}
-	if pruned := w.prune(PruneOptions{Now: w.now}); pruned.Snapshots != 0 || !pruned.Unproven {
+	if pruned := w.prune(PruneOptions{Now: w.now, NoneMissing: true}); pruned.Snapshots != 0 || !strings.Contains(pruned.Why, "--identity") {
 		t.Errorf("without a key, it gives %+v", pruned)
 	}
-	if pruned, err := w.fork(t).reader().Prune(t.Context(), PruneOptions{Now: w.now}); err != nil || pruned.Snapshots != 1 {
+	if pruned, err := w.fork(t).reader().Prune(t.Context(), PruneOptions{Now: w.now, NoneMissing: true}); err != nil || pruned.Snapshots != 1 {
 		t.Errorf("with the key, it gives %+v, %v", pruned, err)
 	}
 	w.advance(1)
 	w.snapshot(DraftOptions{})
-	if pruned := w.prune(PruneOptions{Now: w.now}); pruned.Snapshots != 2 || pruned.Unproven {
+	if pruned := w.prune(PruneOptions{Now: w.now}); pruned.Snapshots != 2 || strings.Contains(pruned.Why, "--identity") {
 		t.Errorf("after the upgrade, it gives %+v", pruned)
 	}
 	w.expectRestore("", w.Last().Index)
@@ -279,15 +275,10 @@ func TestPruneGoesPastAStampThatIsFarAhead(t *testing.T) {
 				w.snapshot(DraftOptions{})
 			}
 			later := w.snapshotHourly(0, 0, 0, 0)
-			var err error
 			if p := w.prune(PruneOptions{Now: w.now, Keep: 90 * time.Minute}); p.Oldest.ID != later[1].ID {
-				err = fmt.Errorf("it keeps all from position %d on, not from %d", p.Oldest.Index, later[1].Index)
+				t.Errorf("it keeps all from position %d on, not from %d", p.Oldest.Index, later[1].Index)
 			}
-			if w.expectRestore(later[1].ID, later[1].Index); stamped == "nothing" {
-				must(t, err)
-			} else {
-				known.Bug(t, "stamp-ahead-stops-prune", "it keeps all from", err)
-			}
+			w.expectRestore(later[1].ID, later[1].Index)
 		})
 	}
 }
@@ -297,4 +288,35 @@ func TestAStampThatIsAheadDoesNotMakeItsSnapshotOld(t *testing.T) {
 	recent := w.snapshotHourly(0, 365*day, 365*day, -day, 0)[2]
 	w.prune(PruneOptions{Now: w.now, Keep: 150 * time.Minute})
 	w.expectRestore(recent.ID, recent.Index)
+}
+
+func TestNoClockChangesWhatAPruneKeeps(t *testing.T) {
+	errs := []time.Duration{0, 365 * day, -365 * day}
+	for n := range 3 * 3 * 3 * 3 {
+		w := newWorld(t)
+		snapshots := w.snapshotHourly(0, errs[n%3], errs[n/3%3], errs[n/9%3])
+		if p := w.prune(PruneOptions{Now: w.now.Add(errs[n/27]), Keep: 90 * time.Minute}); p.Oldest.ID != snapshots[1].ID {
+			t.Fatalf("with the clocks numbered %d, it gives %+v", n, p)
+		}
+	}
+}
+
+func TestAPruneSaysWhyTheOldestSnapshotStays(t *testing.T) {
+	w := newWorld(t)
+	expectWhy := func(keep time.Duration, deleted int, why string) {
+		t.Helper()
+		if p := w.prune(PruneOptions{Now: w.now, Keep: keep}); p.Snapshots != deleted || !strings.Contains(p.Why, why) {
+			t.Errorf("want %d deleted and %q, but it gives %+v", deleted, why, p)
+		}
+	}
+	w.snapshotHourly(0)
+	expectWhy(day, 0, "it is the newest")
+	second := w.snapshotHourly(0)[0]
+	w.now = w.now.Add(time.Hour)
+	w.run("SET k unarchived")
+	third := w.snapshot(DraftOptions{})
+	expectWhy(day, 0, second.ID+", is younger than --keep: the cluster was writable for 1h0m0s")
+	expectWhy(0, 1, third.ID+", lies beyond the end of the archived log")
+	w.advance(1)
+	expectWhy(0, 1, "it is the newest")
 }

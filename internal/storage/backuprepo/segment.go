@@ -9,7 +9,6 @@ import (
 
 	"holdout/internal/codec"
 	"holdout/internal/engine"
-	"holdout/internal/format"
 	"holdout/internal/logpos"
 	"holdout/internal/storage/objstore"
 )
@@ -82,12 +81,6 @@ type Run struct {
 
 // WriteSegment adds a run of released entries to the end of the archive. The last of them must have data, since its time goes into the name.
 func (r *Repository) WriteSegment(ctx context.Context, era uint64, site string, fresh bool, run Run) (Segment, error) {
-	header, err := engine.DecodeEntryHeader(run.Entries[len(run.Entries)-1].Data)
-	if err != nil {
-		return Segment{}, err
-	} else if header.Format < format.Fourth {
-		return r.InsertSegment(ctx, era, site, fresh, run)
-	}
 	if err := r.prepareEnd(ctx, endNameOf(era, site)); err != nil {
 		return Segment{}, err
 	}

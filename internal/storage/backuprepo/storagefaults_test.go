@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"holdout/internal/format"
 	"holdout/internal/lab/backuptest"
 	"holdout/internal/storage/objstore"
 )
@@ -117,12 +116,12 @@ func (s *storm) damageTheRecordOfASiteThatLeft() {
 // damageASnapshotWithoutChecksums takes one as release 1.2.0 did.
 func (s *storm) damageASnapshotWithoutChecksums() {
 	w, at, sound := s.fork(s.t), s.Last().Moment, s.ways()[s.Last().Index]
-	at.Format = format.Third
-	_, _, err := w.trySnapshot(w.writer(w.bucket), DraftOptions{Full: true}, at)
-	must(s.t, err)
+	w.History = &backuptest.History{Cluster: s.Cluster, Term: s.Term, Entries: slices.Clone(s.Entries)}
+	w.snapshotInFormat7(DraftOptions{Full: true})
+	w.Entries[at.Index].Moment = at
 	w.alter((&storm{world: w, dice: s.dice}).somePiece(), flipABit)
 	for _, r := range []*Repository{w.keyless(w.bucket), w.reader()} {
-		_, _ = r.Prune(s.t.Context(), PruneOptions{Now: s.now}) // it may refuse
+		_, _ = r.Prune(s.t.Context(), PruneOptions{Now: s.now, NoneMissing: true}) // it may refuse
 		w.expectRestore(sound, at.Index)
 	}
 }
@@ -169,9 +168,12 @@ func (s *storm) saveAnOldSiteLate() {
 	s.forceARecovery()
 	s.expectNewSnapshot()
 	s.waitTwoHours()
+	s.snapshot(DraftOptions{}) // which makes the first one old
 	saved, _, err := s.trySnapshot(s.writer(s.bucket), DraftOptions{Leaderless: true}, givenUp)
 	must(s.t, err)
-	s.prune(PruneOptions{Now: s.now, Keep: time.Hour})
+	for _, now := range []time.Time{s.now, s.now.AddDate(1, 0, 0)} {
+		s.prune(PruneOptions{Now: now, Keep: time.Hour})
+	}
 	s.expectRestore(saved.ID, saved.Index)
 }
 

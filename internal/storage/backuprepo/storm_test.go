@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
-	"holdout/internal/format"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/logpos"
 	"holdout/internal/storage/objstore"
@@ -88,7 +87,7 @@ func (s *storm) beginBackup() {
 		options = DraftOptions{Full: true}
 	}
 	d := s.begin(options, s.dice.IntN(3)*10)
-	d.KeepAlive(s.t.Context(), format.Newest)
+	d.KeepAlive(s.t.Context())
 	s.drafts = append(s.drafts, openDraft{d, len(s.Entries) - 1, s.damaged && options.Full})
 }
 

@@ -58,7 +58,7 @@ func (r *Repository) WritePart(ctx context.Context, order PartOrder, at backupfi
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	u := &upload{repository: r, order: order, checksums: hasChecksums(at), began: time.Now()}
+	u := &upload{repository: r, order: order, began: time.Now()}
 	u.sending, u.ctx = errgroup.WithContext(ctx)
 	u.sending.SetLimit(uploadsAtOnce)
 	history, state, prints := u.newLayer(), u.newLayer(), r.newFingerprinter()
@@ -128,7 +128,6 @@ func (r *Repository) inherit(ctx context.Context, order PartOrder, saved *SavedP
 type upload struct {
 	repository *Repository
 	order      PartOrder
-	checksums  bool
 	ctx        context.Context
 	sending    *errgroup.Group
 	sent       atomic.Int64
@@ -149,10 +148,7 @@ func (u *upload) sendSealed(name string, payload []byte, to *receipt) {
 	u.sending.Go(func() error {
 		sealed, err := u.repository.putSealed(u.ctx, name, payload)
 		u.sent.Add(int64(len(sealed)))
-		var sum Checksum
-		if u.checksums {
-			sum = objectChecksum(name, sealed)
-		}
+		sum := objectChecksum(name, sealed)
 		to.mu.Lock()
 		defer to.mu.Unlock()
 		to.bytes += int64(len(sealed))
