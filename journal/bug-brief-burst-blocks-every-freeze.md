@@ -1,5 +1,7 @@
 # A failover just after a burst of resent payments blocked every freeze and RELEASE until expiry was resumed
 
+**Outdated:** [RESEND](resend.md) has replaced the waitlist and its runbook. The code and most tests that are named below are gone.
+
 **Who found it.** An independent model testing the gateway's fixes.
 
 **How it showed.** The leader died just after 2,000 payments with ids of 1,000 bytes began to wait. An unrelated freeze and a RELEASE got UNAVAILABLE, after a second restore too. Ids of up to 200 bytes did not show it.

@@ -1,5 +1,7 @@
 # On a thin link, retries of a large resent MULTI blocked every freeze and RELEASE
 
+**Outdated:** [RESEND](resend.md) has replaced the waitlist and its runbook. The code and most tests that are named below are gone.
+
 **Who found it.** An independent model testing the fixes to the engine. No release had it.
 
 **How it showed.** After a restore, with one voter on 1.1 Mbit/s, a client sent a waiting MULTI of 8,000 payments 20 times. Every freeze and RELEASE then got UNAVAILABLE, although nothing was waiting. Healing the link and a failover did not help.

@@ -1,5 +1,7 @@
 # On a thin link, a freeze overtook a large resent MULTI
 
+**Outdated:** [RESEND](resend.md) has replaced the waitlist and its runbook. The code and most tests that are named below are gone.
+
 **Who found it.** An independent model testing the fixes to the engine. No release had it.
 
 **How it showed.** After a restore, one of three voters had links of 1.1 Mbit/s. A pipeline resent a MULTI of 8,000 payments that lacked a top-up, and then the freeze of their payer. The freeze succeeded, and the MULTI ended as BLOCKED for good.

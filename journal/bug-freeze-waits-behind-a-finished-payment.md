@@ -1,5 +1,7 @@
 # A freeze waited behind a payment that had already been made
 
+**Outdated:** [RESEND](resend.md) has replaced the waitlist and its runbook. The code and most tests that are named below are gone.
+
 **Who found it.** A model that read [the rule for resending](bug-resending-spends-the-ids-of-dependent-payments.md) afresh.
 
 **How it showed.** While expiry was paused, a payment got UNAVAILABLE, and succeeded at its next try. A freeze of its payer then still got "it must not overtake" that payment.

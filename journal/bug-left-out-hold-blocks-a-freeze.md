@@ -1,5 +1,7 @@
 # A HOLD that was left out held back a freeze
 
+**Outdated:** [RESEND](resend.md) has replaced the waitlist and its runbook. The code and most tests that are named below are gone.
+
 **Who found it.** An independent model suspected, by reading, that a postponed payment which the runbook says to leave out stays in the leader's queues.
 
 **How it showed.** It was true of a HOLD. The runbook said to send the other parts of its MULTI without it. A later freeze then got "it must not overtake" until expiry was resumed. Other payments leave the queues once their id is released, but a RELEASE waits behind its own HOLD.

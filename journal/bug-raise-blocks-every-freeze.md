@@ -1,5 +1,7 @@
 # A failover just after the raise to format 8 can block every freeze and RELEASE
 
+**Outdated:** [RESEND](resend.md) has replaced the waitlist and its runbook. The code and most tests that are named below are gone.
+
 **Open.** It was found by the model that fixed [the same fault after a burst](bug-brief-burst-blocks-every-freeze.md), and has been shown only on the engine.
 
 **How it shows.** Resent commands wait in format 7, and their records would take over 256 KiB. `holdout finish-upgrade` raises the format, and the leader changes within the next few entries.

@@ -1,5 +1,7 @@
 # A second restore forgot the commands that waited
 
+**Outdated:** [RESEND](resend.md) has replaced the waitlist and its runbook. The code and most tests that are named below are gone.
+
 **Who found it.** An independent model testing [the stored waitlist](bug-resent-payment-is-overtaken.md).
 
 **How it showed.** After a restore, a draw on an 8 s hold waited once. That cluster was backed up and restored too, and there the draw succeeded. The rest of the hold stayed open after `resume-expiry`, and a payment got a final NOFUNDS.

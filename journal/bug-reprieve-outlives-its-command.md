@@ -1,5 +1,7 @@
 # A hold stayed open for a command that no longer waited
 
+**Outdated:** [RESEND](resend.md) has replaced the waitlist and its runbook. The code and most tests that are named below are gone.
+
 **Who found it.** An independent model testing [the fix that keeps a waiting command's holds open](bug-script-with-a-fallback-cannot-be-sent-again.md). That fix, 8e89f966, caused it.
 
 **How it showed.** After a restore, a draw with KEEP waited once and then succeeded. The rest of its 8 s hold stayed open after `resume-expiry`, and a later payment got a final NOFUNDS.

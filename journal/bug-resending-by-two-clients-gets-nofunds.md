@@ -1,5 +1,7 @@
 # Resending by two clients got NOFUNDS
 
+**Outdated:** [RESEND](resend.md) has replaced the waitlist and its runbook. The code and most tests that are named below are gone.
+
 **Found by** an independent model testing the operator's tools, on real processes.
 
 **How it showed.** After a restore, a shop sent a purchase again before the bank had sent the top-up. The purchase got NOFUNDS for good, unless some unrelated hold was overdue.

@@ -1,5 +1,7 @@
 # Resending after a restore spent the ids of dependent payments
 
+**Outdated:** [RESEND](resend.md) has replaced the waitlist and its runbook. The code and most tests that are named below are gone.
+
 **Found by** an independent model testing the operator's tools, on real processes, together with [the resent hold](bug-resent-hold-takes-the-money-of-a-later-payment.md) and [the two clients](bug-resending-by-two-clients-gets-nofunds.md). This entry has the fix of all three.
 
 **How it showed.** One client followed the runbook after a restore. A payment that had spent the money of an expired hold got UNAVAILABLE, as documented. Its refund then got NOORIGINAL, and a POST on a waiting HOLD got NOHOLD, both for good. A later freeze overtook a waiting payment, which ended as BLOCKED. Three acknowledged payments were lost.

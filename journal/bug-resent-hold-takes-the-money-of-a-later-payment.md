@@ -1,5 +1,7 @@
 # A resent hold took the money of a later payment
 
+**Outdated:** [RESEND](resend.md) has replaced the waitlist and its runbook. The code and most tests that are named below are gone.
+
 **Found by** an independent model testing the operator's tools, on real processes.
 
 **How it showed.** A hold was granted after the restored moment and expired, and its money was spent. Both were sent again in order, and the payment got NOFUNDS for good.

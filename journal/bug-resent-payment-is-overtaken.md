@@ -1,5 +1,7 @@
 # A later command can overtake a payment that waits to be sent again
 
+**Outdated:** [RESEND](resend.md) has replaced the waitlist and its runbook. The code and most tests that are named below are gone.
+
 **Fixed from format 8, but for a payment that waits for another client's write.** That takes a client that goes on past UNAVAILABLE, or new payments during the pause, and an operator who resumes expiry before the payment has succeeded.
 
 **Who found it.** The model that fixed [resending](bug-resending-spends-the-ids-of-dependent-payments.md), by reading.

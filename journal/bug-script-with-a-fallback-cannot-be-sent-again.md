@@ -1,5 +1,7 @@
 # A script with a fallback cannot be sent again unchanged
 
+**Now a limit of the fault model.** The proof below stands. [RESEND](resend.md) sends the commands that the script ran, and no hold is kept open for a script any more.
+
 **The loss is fixed, and the wait is open.** The leader cannot know the right answer, so it waits, and keeps the script's holds open meanwhile.
 
 **Found by** an independent model testing [the fix for resending](bug-resending-spends-the-ids-of-dependent-payments.md), on real processes. That fix, 1ef4b83f, caused it.

@@ -1,5 +1,7 @@
 # On a thin link, a large waiting MULTI's holds do not stay open
 
+**Outdated:** [RESEND](resend.md) has replaced the waitlist and its runbook. The code and most tests that are named below are gone.
+
 **Who found it.** An independent model testing the fixes to the waitlist.
 
 **How it showed.** After a restore, a MULTI of draws on 900 overdue holds waited for a frozen payee. Its only try met a link of 1.1 Mbit/s. After `resume-expiry` it got SETTLED.

@@ -1,5 +1,7 @@
 # One large waiting MULTI can cost a voter on a thin link its seat
 
+**Outdated:** [RESEND](resend.md) has replaced the waitlist and its runbook. The code and most tests that are named below are gone.
+
 **Who found it.** An independent model testing the fixes to the waitlist.
 
 **How it showed.** After a restore, one MULTI of 8,000 payments waited, and the voter on a link of 1.1 Mbit/s was voted out.

@@ -1,5 +1,7 @@
 # A new leader took 16 s to read the waitlist
 
+**Outdated:** [RESEND](resend.md) has replaced the waitlist and its runbook. The code and most tests that are named below are gone.
+
 **Who found it.** An independent model testing [the stored waitlist](bug-resent-payment-is-overtaken.md). That fix, 3ee744a8, caused it.
 
 **How it showed.** After a restore with 32 stores in each site, 150,000 payments waited once, and all but one then succeeded. The leader's site died. Payments resumed after 16 s, and after 0.8 s if only one had ever waited.

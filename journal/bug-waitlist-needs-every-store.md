@@ -1,5 +1,7 @@
 # After a failover during the pause, payments need every store
 
+**Outdated:** [RESEND](resend.md) has replaced the waitlist and its runbook. The code and most tests that are named below are gone.
+
 **Open,** but it takes a rarer fault than we first wrote.
 
 **Who found it.** The model that wrote [the stored waitlist](bug-resent-payment-is-overtaken.md), by reading. That fix, 3ee744a8, caused it. A test of the sequencer shows it, and real processes have not.

@@ -22,7 +22,7 @@ var onOneKey = []string{
 	"GETSET k v", "GETEX k", "GETEX k EX 900", "GETEX k PERSIST", "GETEX k PXAT 1", "GETDEL k", "STRLEN k", `APPEND k ""`, "APPEND k v",
 	"SETRANGE k 0 v", "SETRANGE j 1000000 v", "GETRANGE k 0 -1", "SUBSTR k 0 0", "INCR k", "DECR j", "INCRBY j 1", "DECRBY k 1", "INCRBYFLOAT k 1", "INCRBYFLOAT j 1",
 	"EXISTS k", "TOUCH k", "TYPE k", "DEL k", "UNLINK k", "RENAME k j", "RENAMENX k j", "COPY k j REPLACE", "WATCH k",
-	"EXPIRE k 900", "PEXPIRE k 900000", "EXPIREAT k 9000000000", "PEXPIREAT k 9000000000000", "PERSIST k", "TTL k", "PTTL k", "EXPIRETIME k", "PEXPIRETIME k", "TIME",
+	"EXPIRE k 900", "PEXPIRE k 900000", "EXPIREAT k 9000000000", "PEXPIREAT k 9000000000000", "PERSIST k", "TTL k", "PTTL k", "EXPIRETIME k", "PEXPIRETIME k", "TIME", "RESEND",
 }
 
 // allocated is what running c takes, with its reply and effects thrown away.

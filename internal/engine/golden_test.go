@@ -22,7 +22,7 @@ SETEX k 60 v; PSETEX k 900 v; GETSET k 1; GETEX k EX 60; GETEX k PERSIST; APPEND
 TOUCH k; WATCH k; RENAME k l; RENAMENX l m; COPY m n; UNLINK m; EXPIREAT n 1900000000; PEXPIREAT n 1900000000001 GT; EXPIRETIME n; PEXPIRETIME n; TIME
 OPEN c -5 FLOOR -9 ASSET USD STRICT; ACCOUNT c; ALTER x1 c FLOOR NONE STATE NODEBIT; HOLD h6 a b 9 MEMO m; ADJUST x2 h6 8 EX 60
 POST p1 MEMO m LEGS a b 1 b a ALL; POST p2 HOLD h6 KEEP LEGS a b 2; POST p3 REFUND p2 FORCE LEGS b a 1; POST p4 LEGS a c 1
-INCR n & GET n & TRANSFER t5 a b 1; EVAL source key argument`
+INCR n & GET n & TRANSFER t5 a b 1; EVAL source key argument; RESEND & TRANSFER t6 a b 999`
 
 func goldenCommand(t *testing.T, text string) Command {
 	if args := words(text); string(args[0]) == "EVAL" {

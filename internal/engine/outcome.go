@@ -60,7 +60,10 @@ func (m *machine) refuse(id []byte, d *decision, v money.Verdict, accounts comma
 	d.state, d.result, d.number = refusedStates[v.Refusal], v.Place, 0
 	m.describe(d, d.memo)
 	m.decide(id, d)
-	return m.unlessResending(id, d.refusal(accounts))
+	if isAbsence(v.Refusal) {
+		return m.unlessStillToCome(id, d.refusal(accounts))
+	}
+	return m.unlessPaused(id, d.refusal(accounts))
 }
 
 // refusalTexts has the code of each refusal, and its text for a command with legs and for one without.

@@ -33,10 +33,13 @@ func Transaction(cmds []Command, watches []Watch) Command {
 	return d.Pack()
 }
 
-// exec runs all the commands under one stamp. One that fails does not undo the others.
+// exec runs all the commands under one stamp. One that fails does not undo the others, except in a RESEND.
 func (m *machine) exec(o command.Operation) Reply {
 	if m.watchFailed(o) {
 		return Reply{Kind: KindNilArray}
+	}
+	if o.Resends() {
+		return m.resend(o.Values)
 	}
 	replies := make([]Reply, o.Values.Left)
 	for i := 0; i < len(replies) && !m.mustStop(); i++ {

@@ -15,8 +15,8 @@ func ResumeExpiryCommand() *cobra.Command {
 		Use:   "resume-expiry",
 		Short: "Let holds expire again, after a restore or a forced recovery",
 		Long: `After a restore or a forced recovery no hold expires and no refusal spends an id, so that
-clients can send again what was acknowledged and then lost. Run this once all of that has
-succeeded. Every hold that is past its deadline is then released, and can no longer be captured.
+clients can send again, with RESEND, what was acknowledged and then lost. Run this once all of that
+has succeeded. Every hold that is past its deadline is then released, and can no longer be captured.
 It changes nothing if expiry is not paused.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

@@ -77,6 +77,7 @@ to finish, or with --abandon to go back, which it allows only if no log has the 
 			}
 			if err == nil {
 				cli.ExplainExpiry(cmd.OutOrStdout(), recovery.Format())
+				fmt.Fprintln(cmd.OutOrStdout(), "If clocks were corrected during the outage, the time above may be too late by that much, so begin earlier.")
 			}
 			return err
 		},

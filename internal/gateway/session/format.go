@@ -47,3 +47,11 @@ func (s *Service) lacksLedger() engine.Reply {
 	}
 	return replyFormatUnknown
 }
+
+// lacksResend is the reply to RESEND while this gateway has not heard of format.Fifth.
+func (s *Service) lacksResend() engine.Reply {
+	if s.surelyBefore(format.Fifth) {
+		return engine.ReplyResendNeedsUpgrade
+	}
+	return engine.Error("UNAVAILABLE RESEND needs format 9, and no leader has told this gateway whether that is active")
+}

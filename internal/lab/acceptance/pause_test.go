@@ -32,8 +32,8 @@ func sendTheLostCaptureAgain(t *testing.T, d *demotest.Demo) {
 	client := d.Client("nyc")
 	expect(t, client, "BALANCE alice", "[[0 100]]")
 	expect(t, client, "CAPTURE order", 60)
-	expectError(t, client, "TRANSFER later alice bob 40", "UNAVAILABLE this may depend on money in holds")
-	expectError(t, client, "TRANSFER dear alice bob 41", "UNAVAILABLE this may depend on money in holds") // a payment to alice may be waiting too
+	expectError(t, client, "TRANSFER later alice bob 40", "UNAVAILABLE this may depend on a write")
+	expectError(t, client, "TRANSFER dear alice bob 41", "UNAVAILABLE this may depend on a write") // a payment to alice may be waiting too
 
 	operate(t, d, "resume-expiry", "Holds expire")
 	expectError(t, client, "TRANSFER dear alice bob 41", "NOFUNDS")

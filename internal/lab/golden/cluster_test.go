@@ -42,7 +42,7 @@ var questions = []step{
 	{"BALANCE bank alice bob", "[[-7 0] [62 10] [35 0]]"},
 	{"TRANSFER paid alice bob 30", "70"}, {"TRANSFER paid alice bob 31", "IDCONFLICT"}, {"TRANSFER refused bob alice 99", "NOFUNDS"},
 	{"LOOKUP captured", "map[amount:5 captured:3 "}, {"LOOKUP released", "map[amount:* captured:0 "}, {"LOOKUP open", "map[amount:10 captured:0 "},
-	{"CAPTURE captured 3", "3"}, {"CAPTURE released", "SETTLED"}, {"CAPTURE open 6", "6"},
+	{"CAPTURE captured 3", "3"}, {"CAPTURE open 6", "6"},
 	{"TRANSFER new bank bob 1", "-8"}, {"BALANCE alice bob", "[[66 0] [42 0]]"},
 	{"MGET plain lasting gone", "[value value <nil>]"}, {"PERSIST lasting", "1"}, {"INCR counter", "42"}, {"GETRANGE long 5000 -1", "end"},
 }
@@ -74,6 +74,9 @@ var ledgerQuestions = []step{
 
 // newRefusals follow the ledger's questions. A restored cluster makes none of them final until resume-expiry.
 var newRefusals = []step{{"POST excess REFUND order LEGS cafe dora 6", "EXCEEDS"}, {"TRANSFER thaw mint dora 1", "BLOCKED"}}
+
+// lateCapture is a new refusal in every format.
+var lateCapture = []step{{"CAPTURE released", "SETTLED"}}
 
 // receipt is how the reply of a POST, an ADJUST or an ALTER begins.
 const receipt = "map["
@@ -174,6 +177,7 @@ func TestTheFoldersAndTheBackupOfEachFormatAreRead(t *testing.T) {
 		d.Start("--no-delay")
 		expectLedger(t, d, v)
 		ask(t, d, questions)
+		ask(t, d, lateCapture)
 		if v >= format.Third {
 			ask(t, d, newRefusals)
 		}
@@ -202,6 +206,7 @@ func TestTheFoldersAndTheBackupOfEachFormatAreRead(t *testing.T) {
 		expectLedger(t, restored, v)
 		ask(t, restored, questions)
 		holdout(t, "resume-expiry", "--dir", restored.Dir)
+		ask(t, restored, lateCapture)
 		if v >= format.Third {
 			ask(t, restored, newRefusals)
 		}
