@@ -1,5 +1,7 @@
 # Reconcile passes a payment above the header whose cells are shifted
 
+Outdated by [the rules that replaced all guessing in `reconcile`](reconcile-understands-or-refuses.md), which have their own tests.
+
 **Who found it.** An independent model testing the fixes to reconcile.
 
 **How it showed.** The rows `z,Smith, Ann,,700` and `Smith, Ann,settlement,z,700` above the header passed as titles, although the ledger had no payment `z`.

@@ -1,5 +1,7 @@
 # A reconciliation missed a number behind a unit
 
+Outdated by [the rules that replaced all guessing in `reconcile`](reconcile-understands-or-refuses.md), which have their own tests.
+
 **Who found it.** An independent model testing the latest fixes.
 
 **How it showed.** Under `id,balance,amount,note`, the row `a,Rs. 1,200,7.50` matched a payment of 200. So did `a,200,000円(税10%),` under `id,amount,note`. The payment `z,RM700` above the header was skipped.
@@ -20,7 +22,7 @@ We considered the same rule for a cell by itself, in a title or after the amount
 
 That title still passed. So did `euro1,200`, and full-width digits after a comma. The list of harmless things was the right idea, but it was matched against the start of a cell's first number, and a match excused the whole cell. Any four letters counted as a reference.
 
-Now [every numeral counts](../internal/operator/reconcile/lookalike.go), in any script and anywhere in its cell, unless it is within a date, a time or a known kind of reference. Those excuse only their own characters. Two more things are evidence:
+Now every numeral counts, in any script and anywhere in its cell, unless it is within a date, a time or a known kind of reference. Those excuse only their own characters. Two more things are evidence:
 
 - A title may have a number among words if its id's cell is a known caption, such as `Account`, or ends in a colon.
 - `a,3,200.00,Rent 7` could be an amount with a word in front, which the number `3,200.00` has pushed on. It passes if any row's amount is surely in its place, since that shows how the file writes amounts. Without this rule, most files with a quantity and a note would need `--whole-rows`.

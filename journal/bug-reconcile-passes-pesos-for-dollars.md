@@ -1,5 +1,7 @@
 # A reconciliation passed pesos for dollars
 
+Outdated by [the rules that replaced all guessing in `reconcile`](reconcile-understands-or-refuses.md), which have their own tests.
+
 **Who found it.** An independent model testing backups.
 
 **How it showed.** `₱12.50`, `￥12.50`, `₿12.50` and `€12.50 USD` each matched a payment of 12.50 USD.

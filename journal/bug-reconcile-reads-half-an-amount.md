@@ -1,5 +1,7 @@
 # A reconciliation could read 1,234.50 as 1
 
+Outdated by [the rules that replaced all guessing in `reconcile`](reconcile-understands-or-refuses.md), which have their own tests.
+
 **Who found it.** The model that fixed [misread amounts](bug-reconcile-misreads-amounts.md), by reading.
 
 **How it showed.** Under the header `id,amount,note`, the row `a,1,234.50` gave 1.00. A payment of 1.00 would match it, and one of 1,234.50 would be a difference. A decimal comma, as in `a,12,50`, did the same. A split number in an earlier column put its second half in the amount's place.

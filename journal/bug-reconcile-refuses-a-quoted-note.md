@@ -1,5 +1,7 @@
 # A reconciliation asked for quotes that were already there
 
+Outdated by [the rules that replaced all guessing in `reconcile`](reconcile-understands-or-refuses.md), which have their own tests.
+
 **Who found it.** An independent model testing the latest fixes.
 
 **How it showed.** With `--decimals 0`, the right row `"a","1250","7-Eleven",` was refused, and the error asked for quotes.

@@ -1,5 +1,7 @@
 # A reconciliation read 1,234円 as 1
 
+Outdated by [the rules that replaced all guessing in `reconcile`](reconcile-understands-or-refuses.md), which have their own tests.
+
 **Who found it.** An independent model testing the operator's tools.
 
 **How it showed.** Without quotes, in a row that lacked its last cell, `1,234円`, `1,234/-`, `1,234Kč` and `1,234.00Dr` each matched a payment of 1.

@@ -1,5 +1,7 @@
 # A reconciliation still read 1,234円 as 1 before an empty cell
 
+Outdated by [the rules that replaced all guessing in `reconcile`](reconcile-understands-or-refuses.md), which have their own tests.
+
 **Who found it.** An independent model testing backups.
 
 **How it showed.** Under `id,amount,note`, the rows `a,1,234円,` and `a,1,234 dollars,` matched a payment of 1. So did `a,1,234円` with a space at its end.

@@ -1,5 +1,7 @@
 # A reconciliation still read 1,234.50 CR as 1
 
+Outdated by [the rules that replaced all guessing in `reconcile`](reconcile-understands-or-refuses.md), which have their own tests.
+
 **Who found it.** An independent model that tested [an earlier fix](bug-reconcile-reads-half-an-amount.md).
 
 **How it showed.** Without quotes, in a row that lacked its last cells, `1,234.50 CR`, `1,234.50 kr` and `1,23,456.00` each matched a payment of 1.00.

@@ -1,5 +1,7 @@
 # Reconcile took an amount for a date or a title
 
+Outdated by [the rules that replaced all guessing in `reconcile`](reconcile-understands-or-refuses.md), which have their own tests.
+
 **Who found it.** An independent model testing [the last fix](bug-reconcile-misses-a-unit-in-front.md#the-second-fix).
 
 **How it showed.** These wrong files matched the ledger. That fix had caused the first three.
@@ -11,7 +13,7 @@
 | `a,200,234¹` | The footnote counted as a fourth digit, so the cells made no number | A numeral that is no digit ends the number before it |
 | `z,Smith, Ann,700` above a header of four columns | The amount was looked for further right only in a row with surplus cells | It is looked for up to the next empty cell too |
 
-**Tests.** Those of [lookalike_test.go](../internal/operator/reconcile/lookalike_test.go).
+**Tests.** Those of lookalike_test.go.
 
 **Cost.** `a,Paid on Jan 18,200.00,0.30` needs quotes or `--whole-rows` again, unless another row shows how the file is written. A title such as `Account,No. 7` must be removed.
 

@@ -28,6 +28,8 @@ const pageSize = 2
 type Ledger struct {
 	// Lapsed is the number of the last posting that is no longer kept.
 	Lapsed int
+	// Decisions has what LOOKUP gives for each id.
+	Decisions map[string][]any
 	// GapAfter is the number of a posting that ends a page, and from which the feed cannot be read on.
 	GapAfter int
 	// AfterPipeline is called once, when all requests that came in one packet have been answered.
@@ -211,7 +213,7 @@ func (l *Ledger) answer(request []string) any {
 		}
 		return []any{}
 	case "LOOKUP":
-		return []any{}
+		return l.Decisions[request[1]]
 	}
 	return refusal("ERR unknown command")
 }

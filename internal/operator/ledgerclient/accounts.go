@@ -88,6 +88,8 @@ func (c *Client) readPage(ctx context.Context, cursor uint64) (accounts []Accoun
 type Decision struct {
 	State  string
 	Cursor posting.Cursor // of its first posting, if it made one
+
+	Captured int64 // what was paid from a hold, whatever its state
 }
 
 // Lookup gives the decision of each id.
@@ -103,6 +105,8 @@ func (c *Client) Lookup(ctx context.Context, ids []string) ([]Decision, error) {
 			switch field {
 			case "state":
 				decisions[i].State = value
+			case "captured":
+				decisions[i].Captured, _ = strconv.ParseInt(value, 10, 64)
 			case "cursor":
 				decisions[i].Cursor, _ = posting.ParseCursor([]byte(value), 0)
 			}

@@ -15,6 +15,8 @@ type AmountStyle struct {
 	// Decimals is how many decimal places a minor unit is, such as 2 if the ledger counts cents and the file
 	// has dollars. If it is negative, the file must have whole minor units, written without a fraction or a currency.
 	Decimals int
+	// DecimalsOf replaces Decimals for the rows that give one of these codes, which are in capitals.
+	DecimalsOf map[string]int
 	// DecimalMark is "." or ",". If it is empty, an amount that could be read either way is an error.
 	DecimalMark string
 	// AssetCode may stand beside an amount, as the codes of ISO 4217 may.
@@ -35,7 +37,8 @@ var (
 	digits  = regexp.MustCompile(`^\d*$`)
 	ungroup = strings.NewReplacer(".", "", ",", "", " ", "", "'", "")
 
-	errNoNumber = errors.New("it is not a number such as -1,234.50, with its digits grouped by thousands and any currency before or after them")
+	errNeedsDecimals = errors.New("it is in units of a currency, and the ledger counts minor units; give --decimals, such as 2 for cents, or 0 if the file has minor units")
+	errNoNumber      = errors.New("it is not a number such as -1,234.50, with its digits grouped by thousands and any currency before or after them")
 )
 
 // plain writes each kind of minus, space and apostrophe as the one in ASCII.
@@ -53,9 +56,9 @@ func plain(cell string) string {
 	}, cell)
 }
 
-// parse gives an amount in minor units, and the code or else the sign of its currency, if it has one.
+// parse gives an amount in minor units, and the code or else the sign of its currency, if it has one or the file has stated one for it.
 // It never rounds, and never guesses: it drops only what cannot change the amount.
-func (s AmountStyle) parse(cell string) (amount int64, currency string, err error) {
+func (s AmountStyle) parse(cell, stated string) (amount int64, currency string, err error) {
 	text := plain(cell)
 	if scientific.MatchString(text) {
 		return 0, "", errors.New("it is in scientific notation, in which a spreadsheet may have rounded it; export the file again with that column as text")
@@ -68,6 +71,12 @@ func (s AmountStyle) parse(cell string) (amount int64, currency string, err erro
 	around, code := cutFirst(parts[1]+"#"+parts[3], currencyCode)
 	around, sign := cutFirst(around, currencySign)
 	if err := s.checkCurrency(code, sign); err != nil {
+		return 0, "", err
+	}
+	if currency, err = oneCurrency(stated, cmp.Or(code, sign)); err != nil {
+		return 0, "", err
+	}
+	if s.Decimals, err = s.decimalsFor(currency); err != nil {
 		return 0, "", err
 	}
 	if amount, err = s.minorUnits(number); err != nil {
@@ -85,8 +94,8 @@ func (s AmountStyle) parse(cell string) (amount int64, currency string, err erro
 	default:
 		return 0, "", errNoNumber
 	}
-	if currency = cmp.Or(code, sign); currency != "" && s.Decimals < 0 {
-		return 0, "", errors.New("it names a currency, and the ledger counts minor units; give --decimals, such as 2 for cents, or 0 if the file has minor units")
+	if code+sign != "" && s.Decimals < 0 {
+		return 0, "", errNeedsDecimals
 	}
 	return amount, currency, nil
 }

@@ -1,7 +1,9 @@
 package reconcile
 
 import (
+	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -14,7 +16,83 @@ const (
 	fractionSigns = "¢￠₥₰"
 	// anySign stands for whichever currency is meant.
 	anySign = "¤"
+	// mostUsualDecimals is the most that currencies in daily use have. A ledger that counts finer units does so on purpose.
+	mostUsualDecimals = 3
 )
+
+// currencyCell matches a sign or a code. Mixed case is left out, since GBp means pence.
+var currencyCell = regexp.MustCompile(`^(\p{Sc}|[A-Z]{3,}|[a-z]{3,})$`)
+
+func isISO(code string) bool {
+	_, err := currency.ParseISO(code)
+	return err == nil
+}
+
+// usualDecimals gives the decimal places of a currency's minor unit.
+func usualDecimals(code string) (places int, known bool) {
+	unit, err := currency.ParseISO(code)
+	places, _ = currency.Standard.Rounding(unit)
+	return places, err == nil
+}
+
+func (s AmountStyle) givesDecimals(code string) bool {
+	_, own := s.DecimalsOf[code]
+	return own || s.Decimals >= 0
+}
+
+// decimalsFor refuses to read one currency with the decimal places of another, since 120 yen would then match 12,000.
+func (s AmountStyle) decimalsFor(code string) (int, error) {
+	if places, own := s.DecimalsOf[code]; own {
+		return places, nil
+	}
+	usual, known := usualDecimals(code)
+	if known && s.Decimals > 0 && s.Decimals <= mostUsualDecimals && s.Decimals != usual {
+		return 0, fmt.Errorf("%s usually has %d decimal places; add --decimals %[1]s=%[2]d, or %[1]s=%d if the ledger counts it so", code, usual, s.Decimals)
+	}
+	return s.Decimals, nil
+}
+
+// contradict reports whether two codes or signs of the file cannot mean one currency.
+func contradict(a, b string) bool {
+	if a == "" || b == "" || a == b {
+		return false
+	}
+	switch signA, signB := currencySign.MatchString(a), currencySign.MatchString(b); {
+	case signA && signB:
+		return !signsAgree(a, b)
+	case signA || signB:
+		return otherCurrency(a, b) || otherCurrency(b, a)
+	}
+	return true
+}
+
+// oneCurrency joins two things that the file says of one amount. It prefers a code to a sign.
+func oneCurrency(a, b string) (string, error) {
+	if contradict(a, b) {
+		return "", fmt.Errorf("the file gives both %s and %s as the currency", a, b)
+	}
+	if currencySign.MatchString(a) {
+		return cmp.Or(b, a), nil
+	}
+	return cmp.Or(a, b), nil
+}
+
+// currencyDifference compares the file's code or sign with the ledger's asset. Clients name their assets,
+// so one whose name is no ISO 4217 code is the currency that the user has stated. An asset without a name contradicts nothing.
+func currencyDifference(written, asset, stated string) string {
+	switch {
+	case written == "" || strings.EqualFold(written, asset) || asset == "" && stated == "":
+		return ""
+	case isISO(asset):
+		stated = asset
+	case stated == "":
+		return fmt.Sprintf("the file has %s, and the ledger %s; give --asset-currency %[1]s if they are the same", written, asset)
+	}
+	if contradict(written, strings.ToUpper(stated)) {
+		return fmt.Sprintf("the file has %s, and the ledger %s", written, stated)
+	}
+	return ""
+}
 
 // moreCurrencies adds to the library, which knows at most one sign for each currency.
 var moreCurrencies = map[string]string{
@@ -39,7 +117,7 @@ func (s AmountStyle) checkCurrency(code, sign string) error {
 	if sign != "" && strings.Contains(fractionSigns, sign) {
 		return fmt.Errorf("%s is a fraction of a currency's unit; write the amount as the others are written", sign)
 	}
-	if _, err := currency.ParseISO(code); code != "" && err != nil && code != s.AssetCode {
+	if code != "" && !isISO(code) && code != s.AssetCode {
 		return fmt.Errorf("%s is no known currency, and may change the amount; remove it, or give it as --asset if it is the ledger's asset", code)
 	}
 	if otherCurrency(sign, code) {
@@ -70,8 +148,7 @@ func (c currencies) add(asset, written string) (other string) {
 		return ""
 	}
 	for _, earlier := range c[asset] {
-		twoSigns := currencySign.MatchString(written) && currencySign.MatchString(earlier)
-		if twoSigns && !signsAgree(written, earlier) || otherCurrency(written, earlier) || otherCurrency(earlier, written) {
+		if contradict(written, earlier) {
 			return earlier
 		}
 	}

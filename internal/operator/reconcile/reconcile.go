@@ -30,6 +30,7 @@ type Scope struct {
 	From, Until    time.Time // see ledgerclient.Client.Period
 	Account, Asset string    // empty for all
 	Direction      Direction // needed with an Account
+	AssetCurrency  string    // what the file calls the asset, if the asset's name is no ISO 4217 code
 }
 
 // check refuses to compare an account's payments without their direction. The file names no accounts,
@@ -38,6 +39,8 @@ func (s Scope) check() error {
 	switch {
 	case s.Account == "" && s.Direction != Unknown:
 		return errors.New("--direction needs --account")
+	case s.AssetCurrency != "" && s.Account == "" && s.Asset == "":
+		return errors.New("--asset-currency needs --asset or --account")
 	case s.Account != "" && s.Direction != Into && s.Direction != OutOf:
 		return fmt.Errorf("say which way the file's positive amounts move money: --direction in if %q gets them, as a shop gets its sales, "+
 			"or --direction out if it pays them, as a processor pays top-ups", s.Account)
@@ -52,7 +55,12 @@ type Options struct {
 	File      string
 	Layout
 	Scope
-	Work workdir.Options
+	Work  workdir.Options
+	Notes io.Writer // is told of each line that is passed over
+}
+
+func (o Options) passOver(line int, reason string) {
+	fmt.Fprintf(o.Notes, "Line %d is passed over: %s.\n", line, reason)
 }
 
 // Summary counts the ids, and tells what they were compared with.
@@ -85,7 +93,7 @@ func Run(ctx context.Context, o Options, out io.Writer) (summary Summary, err er
 	}
 	// The whole file is checked first, so that a mistake in it leaves no work behind.
 	digest, lines := sha256.New(), 0
-	if err := o.readFile(digest, func(p payment) error { lines = p.line; return ctx.Err() }); err != nil {
+	if err := o.readFile(digest, func(p payment) error { lines = p.line; return ctx.Err() }, o.passOver); err != nil {
 		return Summary{}, err
 	}
 	j := &job{Options: o}
@@ -147,7 +155,7 @@ func (j *job) checkAccount(ctx context.Context) error {
 	return nil
 }
 
-func (o Options) readFile(copyTo io.Writer, visit func(payment) error) error {
+func (o Options) readFile(copyTo io.Writer, visit func(payment) error, passOver func(line int, reason string)) error {
 	file, err := os.Open(o.File)
 	if err != nil {
 		return err
@@ -156,7 +164,7 @@ func (o Options) readFile(copyTo io.Writer, visit func(payment) error) error {
 	if info, err := file.Stat(); err != nil || !info.Mode().IsRegular() {
 		return errors.Join(err, fmt.Errorf("%s is not a regular file, and it must be read twice", o.File))
 	}
-	if err := o.read(io.TeeReader(file, copyTo), visit); err != nil {
+	if err := o.read(io.TeeReader(file, copyTo), visit, passOver); err != nil {
 		return fmt.Errorf("%s: %w", o.File, err)
 	}
 	return nil
@@ -168,22 +176,17 @@ func (j *job) addFile(ctx context.Context, lines int) error {
 		if p.line <= j.state.Line {
 			return nil
 		}
-		data, err := j.work.Get(p.id)
+		data, err := j.work.Get(p.key())
 		r := decode(data)
-		if r.line == 0 {
-			r.line, r.amount, r.currency = p.line, p.amount, p.currency
-		} else if r.repeatedAt == 0 {
-			r.repeatedAt = p.line
-		}
-		if err := errors.Join(err, ctx.Err()); err != nil {
+		if err := errors.Join(err, r.addRow(p), ctx.Err()); err != nil {
 			return err
 		}
-		j.work.Put(p.id, r.encode())
+		j.work.Put(p.key(), r.encode())
 		if j.state.Line = p.line; p.line%linesPerReport == 0 {
 			bar.Set(p.line)
 		}
 		return j.work.CheckpointIfDue()
-	})
+	}, func(int, string) {})
 	if err != nil {
 		return err
 	}
@@ -197,13 +200,13 @@ func (j *job) addLedger(ctx context.Context) error {
 			j.state.From = ledgerclient.TimeOf(page[0].Cursor)
 		}
 		var payments []*ledgerclient.Posting
-		var ids []string
+		var keys []string
 		for i := range page {
 			if p := &page[i]; j.covers(p) {
-				payments, ids = append(payments, p), append(ids, p.ID)
+				payments, keys = append(payments, p), append(keys, paymentKey(p.ID))
 			}
 		}
-		if err := j.work.Prefetch(ids); err != nil {
+		if err := j.work.Prefetch(keys); err != nil {
 			return err
 		}
 		for _, p := range payments {
@@ -228,17 +231,28 @@ func (s Scope) covers(p *ledgerclient.Posting) bool {
 	return (p.Kind == "transfer" || p.Kind == "capture") && (s.Asset == "" || p.Asset == s.Asset) && (s.Account == "" || p.From == s.Account || p.To == s.Account)
 }
 
+// addPosting counts a posting towards the first id that the file has for it: its own, that of the hold that it drew on, or that of the payment that it refunds.
 func (j *job) addPosting(p *ledgerclient.Posting) error {
-	id := p.ID
-	data, err := j.work.Get(id)
-	if data == nil && err == nil && p.Hold != "" { // a processor may know a POST only by the id of the hold that it drew on
-		var hold []byte
-		if hold, err = j.work.Get(p.Hold); hold != nil {
-			id, data = p.Hold, hold
+	keys := []string{paymentKey(p.ID), refundKey(p.ID)}
+	if p.Hold != "" {
+		keys = append(keys, paymentKey(p.Hold))
+	}
+	if p.Refund != "" {
+		keys = append(keys, refundKey(p.Refund))
+	}
+	key, r := keys[0], record{}
+	for _, candidate := range keys {
+		data, err := j.work.Get(candidate)
+		if err != nil {
+			return err
+		}
+		if data != nil {
+			key, r = candidate, decode(data)
+			break
 		}
 	}
-	r := decode(data)
 	r.add(p, j.Account)
-	j.work.Put(id, r.encode())
-	return err
+	r.byOriginal = r.byOriginal || p.Refund != "" && key == refundKey(p.Refund)
+	j.work.Put(key, r.encode())
+	return nil
 }

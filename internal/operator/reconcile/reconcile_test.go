@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -37,21 +38,27 @@ func (r rig) openWallet() {
 // expect reconciles some rows, and looks for a text in the differences or the error.
 func (r rig) expect(rows string, scope Scope, want string) {
 	r.t.Helper()
+	r.expectFile("id,amount\n"+strings.ReplaceAll(rows, " ", "\n"), Layout{IDColumn: "id", AmountColumn: "amount"}, scope, regexp.QuoteMeta(want))
+}
+
+// expectFile looks for a pattern in the notes, the differences and the error, in that order. The file must agree only if the pattern says so.
+func (r rig) expectFile(text string, layout Layout, scope Scope, pattern string) {
+	r.t.Helper()
+	var out strings.Builder
 	o := Options{
-		Client: r.client, File: filepath.Join(r.dir, "visa.csv"), Layout: Layout{IDColumn: "id", AmountColumn: "amount"}, Scope: scope,
+		Client: r.client, File: filepath.Join(r.dir, "visa.csv"), Layout: layout, Scope: scope, Notes: &out,
 		Work: workdir.Options{Path: filepath.Join(r.dir, "work"), Progress: io.Discard, CheckpointEvery: 1},
 	}
-	if err := os.WriteFile(o.File, []byte("id,amount\n"+strings.ReplaceAll(rows, " ", "\n")), 0o600); err != nil {
+	if err := os.WriteFile(o.File, []byte(text), 0o600); err != nil {
 		r.t.Fatal(err)
 	}
-	var out strings.Builder
 	if summary, err := Run(r.t.Context(), o, &out); err != nil {
 		fmt.Fprint(&out, err)
 	} else if summary.Agrees() {
 		out.WriteString(agrees)
 	}
-	if !strings.Contains(out.String(), want) {
-		r.t.Errorf("%q gave %q, which lacks %q", rows, out.String(), want)
+	if got := out.String(); !regexp.MustCompile(pattern).MatchString(got) || strings.HasSuffix(got, agrees) != strings.HasSuffix(pattern, agrees) {
+		r.t.Errorf("%q gave %q, which lacks %q", text, got, pattern)
 	}
 }
 
@@ -110,8 +117,8 @@ func TestAnAmountOfAnotherAssetIsADifference(t *testing.T) {
 
 func TestOneAssetMatchesOnlyOneCurrency(t *testing.T) {
 	r := newRig(t)
-	r.Open("visa", "cash", 1000)
-	r.Open("alice", "cash", 0)
+	r.Open("visa", "", 1000)
+	r.Open("alice", "", 0)
 	for _, id := range []string{"a", "b", "c"} {
 		r.Pay(id, "visa", "alice", 50)
 	}
@@ -119,6 +126,41 @@ func TestOneAssetMatchesOnlyOneCurrency(t *testing.T) {
 		r.expect(rows, Scope{}, "for one asset")
 	}
 	r.expect("a,$50 b,50USD c,50", paidByVisa, agrees)
+}
+
+func TestAnAssetWithAnotherNameIsOnlyTheCurrencyThatTheUserStates(t *testing.T) {
+	r := newRig(t)
+	r.Open("visa", "cash", 1000)
+	r.Open("alice", "cash", 0)
+	r.Pay("a", "visa", "alice", 50)
+	r.expect("a,50", Scope{}, agrees)
+	r.expect("a,50JPY", Scope{}, "give --asset-currency JPY")
+	r.expect("a,$50", Scope{AssetCurrency: "usd"}, "needs --asset or --account")
+	for rows, want := range map[string]string{"a,$50": agrees, "a,50USD": agrees, "a,50EUR": "the file has EUR", "a,€50": "the file has €"} {
+		r.expect(rows, Scope{Asset: "cash", AssetCurrency: "usd"}, want)
+	}
+}
+
+func TestOneNumberOfDecimalsDoesNotServeYenAndDollars(t *testing.T) {
+	r := newRig(t)
+	r.openWallet()
+	r.Open("bank", "JPY", 100000)
+	r.Open("bob", "JPY", 0)
+	r.Pay("a", "visa", "alice", 50)
+	r.Pay("b", "bank", "bob", 12000)
+	r.expectFile("id,amount\na,0.50\nb,120", cents, Scope{}, "cannot serve JPY and USD")
+	both := with(func(l *Layout) { l.DecimalsOf = map[string]int{"JPY": 0} })
+	r.expectFile("id,amount,currency\na,0.50,usd\nb,120,jpy", both, Scope{}, "different,b,3,120,12000")
+	r.expectFile("id,amount,currency\na,0.50,usd\nb,12000,jpy", both, Scope{}, agrees)
+}
+
+func TestAHoldThatWasPartlyCapturedDoesNotLookUnpaid(t *testing.T) {
+	r := newRig(t)
+	r.openWallet()
+	r.Pay("capture", "visa", "alice", 30, "hold", "h")
+	r.Decisions = map[string][]any{"h": {"state", "released", "amount", 50, "captured", 30}}
+	r.expect("h,30", paidByVisa, agrees)
+	r.expect("h,30", Scope{From: r.Tick()}, "the hold is released, and 30 of it was captured")
 }
 
 func TestAFileOfChargebacksAgrees(t *testing.T) {

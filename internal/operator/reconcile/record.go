@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"cmp"
 	"fmt"
 	"math/big"
 
@@ -18,22 +19,33 @@ const (
 	OutOf   Direction = "out"
 )
 
+// An id has up to two records, under keys that differ in their last byte. A processor often lists a refund under the id of its payment.
+func paymentKey(id string) string { return id + "\x00" }
+func refundKey(id string) string  { return id + "\x01" }
+func idOf(key string) string      { return key[:len(key)-1] }
+
 // record is what both sides say of one id.
 type record struct {
 	line, repeatedAt int // in the file, or zero
 	amount           int64
 	currency         string
+	corrections      bool // the rows so far only correct a payment that is in none of them
+	optional         bool // see payment
 
 	moved         *big.Int // in all, or into the one account; nil if the ledger moved nothing under this id
 	refund        bool
 	asset         string
 	severalAssets bool
+	byOriginal    bool // the ledger's side is the refunds of this id, of which the file may list several
 }
 
 func (r record) encode() []byte {
 	b := codec.AppendInt(codec.AppendUint(codec.AppendUint(nil, r.line), r.repeatedAt), r.amount)
 	b = codec.AppendBytes(codec.AppendBytes(b, r.currency), r.asset)
-	if b = codec.AppendBool(codec.AppendBool(b, r.refund), r.severalAssets); r.moved != nil {
+	for _, flag := range []bool{r.corrections, r.optional, r.refund, r.severalAssets, r.byOriginal} {
+		b = codec.AppendBool(b, flag)
+	}
+	if r.moved != nil {
 		b = r.moved.Append(b, 10)
 	}
 	return b
@@ -42,10 +54,45 @@ func (r record) encode() []byte {
 func decode(data []byte) (r record) {
 	if data != nil {
 		in := codec.NewReader(data)
-		r = record{line: int(in.Uint()), repeatedAt: int(in.Uint()), amount: in.Int(), currency: in.Text(), asset: in.Text(), refund: in.Bool(), severalAssets: in.Bool()}
+		r = record{
+			line: int(in.Uint()), repeatedAt: int(in.Uint()), amount: in.Int(), currency: in.Text(), asset: in.Text(),
+			corrections: in.Bool(), optional: in.Bool(), refund: in.Bool(), severalAssets: in.Bool(), byOriginal: in.Bool(),
+		}
 		r.moved, _ = new(big.Int).SetString(string(data[len(data)-in.Len():]), 10)
 	}
 	return r
+}
+
+func (p payment) key() string {
+	if p.refund && !p.correction {
+		return refundKey(p.id)
+	}
+	return paymentKey(p.id)
+}
+
+// addRow counts a row of the file. Refunds and corrections add up, and a payment that is repeated keeps its first amount.
+func (r *record) addRow(p payment) (err error) {
+	if r.line == 0 {
+		r.line, r.amount, r.currency, r.corrections, r.optional = p.line, p.amount, p.currency, p.correction, p.optional
+		return nil
+	}
+	corrects := p.correction || r.corrections
+	r.corrections, r.optional = r.corrections && p.correction, r.optional && p.optional
+	if !corrects {
+		r.repeatedAt = cmp.Or(r.repeatedAt, p.line)
+	}
+	if !corrects && !p.refund {
+		return nil
+	}
+	sum := r.amount + p.amount
+	if sum > r.amount != (p.amount > 0) {
+		return fmt.Errorf("line %d: the sum of its id's amounts does not fit in 64 bits", p.line)
+	}
+	r.amount = sum
+	if r.currency, err = oneCurrency(r.currency, p.currency); err != nil {
+		return fmt.Errorf("line %d: for the id of line %d, %w", p.line, r.line, err)
+	}
+	return nil
 }
 
 // add counts a payment, by how much it changed an account, or in full if that is empty.
@@ -71,13 +118,14 @@ func (r record) ledgerAmount(d Direction) *big.Int {
 }
 
 // difference compares the two sides of an id that both have.
-func (r record) difference(d Direction) (detail string, differs bool) {
+func (r record) difference(s Scope) (detail string, differs bool) {
+	d, currencies := s.Direction, currencyDifference(r.currency, r.asset, s.AssetCurrency)
 	ledger, file := r.ledgerAmount(d), big.NewInt(r.amount)
 	switch {
 	case r.severalAssets:
 		return "the id moved several assets, which have no sum; give --asset or --account", true
-	case otherCurrency(r.currency, r.asset):
-		return fmt.Sprintf("the file has %s, and the ledger %s", r.currency, r.asset), true
+	case currencies != "":
+		return currencies, true
 	case d != Unknown && ledger.Sign()*file.Sign() < 0:
 		return fmt.Sprintf("the money went the other way than its sign and --direction %s say", d), true
 	}

@@ -6,7 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"holdout/internal/operator/export"
@@ -28,30 +31,47 @@ func (j *job) report(ctx context.Context, out io.Writer) (s Summary, err error) 
 		}
 		table.Write(cells)
 	}
-	written := currencies{}
-	var missingIDs []string
+	written, byDecimals := currencies{}, map[int]string{} // an asset for each usual number of decimal places that --decimals has served
+	var missingKeys []string
 	var missing []record
 	explainMissing := func() error {
-		decisions, err := j.Client.Lookup(ctx, missingIDs)
-		for i, d := range decisions {
-			list(&s.Missing, "missing", missingIDs[i], missing[i], whyMissing(d))
+		var ids []string
+		for _, key := range missingKeys {
+			ids = append(ids, idOf(key))
 		}
-		missingIDs, missing = nil, nil
+		decisions, err := j.Client.Lookup(ctx, ids)
+		for i, d := range decisions {
+			detail := whyMissing(d)
+			if d.State != "" && missingKeys[i] == refundKey(ids[i]) {
+				detail = "the id is " + d.State + ", but no money went back under it or as its refund within the period, account and asset"
+			}
+			list(&s.Missing, "missing", ids[i], missing[i], detail)
+		}
+		missingKeys, missing = nil, nil
 		return err
 	}
-	err = j.work.Each(func(id string, data []byte) error {
-		switch r := decode(data); {
-		case r.repeatedAt != 0:
+	err = j.work.Each(func(key string, data []byte) error {
+		switch id, r := idOf(key), decode(data); {
+		case r.repeatedAt != 0 && !r.byOriginal:
 			list(&s.Repeated, "repeated", id, r, fmt.Sprintf("the file has this id again at line %d", r.repeatedAt))
 		case r.line == 0:
 			list(&s.Extra, "extra", id, r, "the file does not have this payment")
+		case r.moved == nil && r.optional:
+			j.passOver(r.line, "it is a fee or a payout that the ledger does not have")
 		case r.moved == nil:
-			if missingIDs, missing = append(missingIDs, id), append(missing, r); len(missing) == lookupsAtOnce {
+			if missingKeys, missing = append(missingKeys, key), append(missing, r); len(missing) == lookupsAtOnce {
 				return explainMissing()
 			}
 		default:
-			if detail, differs := r.difference(j.Direction); differs {
+			_, ownDecimals := j.DecimalsOf[r.currency]
+			if places, known := usualDecimals(r.asset); known && !ownDecimals && j.Decimals > 0 {
+				byDecimals[places] = r.asset
+			}
+			if detail, differs := r.difference(j.Scope); differs {
 				list(&s.Different, "different", id, r, detail)
+			} else if len(byDecimals) > 1 {
+				list(&s.Different, "different", id, r, "one --decimals cannot serve "+strings.Join(slices.Sorted(maps.Values(byDecimals)), " and ")+
+					"; give --decimals CODE=N and a column of currencies, or reconcile each asset apart")
 			} else if other := written.add(r.asset, r.currency); other != "" {
 				list(&s.Different, "different", id, r, fmt.Sprintf("the file has both %s and %s for one asset of the ledger", r.currency, other))
 			} else {
@@ -71,6 +91,8 @@ func whyMissing(d ledgerclient.Decision) string {
 	switch {
 	case d.State == "":
 		return "the ledger does not know this id"
+	case d.Captured > 0 && d.State != "captured":
+		return fmt.Sprintf("the hold is %s, and %d of it was captured, but under other ids of the file or outside the period, account and asset", d.State, d.Captured)
 	case d.State != "posted" && d.State != "captured":
 		return "the id is " + d.State
 	case d.Cursor.Number == 0:

@@ -1,0 +1,186 @@
+package reconcile
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// A role is what a column gives. It follows from a flag or from the column's name, and never from what the cells look like:
+// two rows cannot show whether "H" is an initial, a direction or a status.
+type role int
+
+const (
+	unexplained role = iota // its cells must be empty
+	ignored
+	descriptive
+	ids
+	amounts
+	currencyCodes
+	kinds // a direction, a status or a type
+)
+
+// A meaning is what a value in a column of kinds says of its row.
+type meaning int
+
+const (
+	unknown    meaning = iota
+	counted            // the amount counts with its own sign
+	forward            // likewise, but it cannot be negative
+	backward           // it cannot be positive, and may have the id of the payment that it refunds
+	negated            // likewise, but it is written without its minus
+	adjustment         // it has either sign, and is summed with the refunds of its id
+	correction         // it is summed with the payment of its id
+	overhead           // a fee or a payout, which the ledger need not have
+	skipped
+)
+
+func meanings(values map[meaning]string) map[string]meaning {
+	byValue := map[string]meaning{}
+	for m, text := range values {
+		for value := range strings.FieldsSeq(text) {
+			byValue[value] = m
+		}
+	}
+	return byValue
+}
+
+type column struct {
+	role
+	dates    bool
+	plain    bool               // its meanings are the plainKinds, and no row has yet had one that goes forward
+	meanings map[string]meaning // by value, in lower case
+}
+
+// isChecked reports whether a row fails if another column's cell stands in this one.
+func (c column) isChecked() bool { return c.role == ids || c.role == currencyCodes || c.role == kinds }
+
+// settleOn lets a column have only one plain word for a payment. Beside "deposit", a "payment" may go the other way.
+func (c *column) settleOn(word string) {
+	if c.plain {
+		maps.DeleteFunc(c.meanings, func(value string, m meaning) bool { return m == forward && value != word })
+		c.plain = false
+	}
+}
+
+// table is a file's header, with the role of each column.
+type table struct {
+	Layout
+	header
+	columns    []column
+	debit      int    // the column of amounts that go the other way, or -1
+	currency   string // of every row, if the header or a title gives one
+	wholeUnits bool   // the amounts are known not to be minor units
+}
+
+func newTable(l Layout, h header) (*table, error) {
+	known, with := processorOf(h)
+	t := &table{Layout: l, header: h, columns: make([]column, len(h.names)), debit: -1}
+	t.DebitColumn, t.CurrencyColumn = cmp.Or(l.DebitColumn, with.debit), cmp.Or(l.CurrencyColumn, with.currency)
+	if err := t.readCurrency(); err != nil {
+		return nil, err
+	}
+	t.wholeUnits, t.WholeRows = t.currency != "" || known.kinds != nil, l.WholeRows || known.kinds != nil
+	for i, name := range h.names {
+		t.columns[i] = t.byName(name, known)
+	}
+	for _, name := range l.IgnoredColumns {
+		for _, i := range h.places(name) {
+			t.columns[i] = column{role: ignored}
+		}
+	}
+	if err := errors.Join(t.explain("--count", l.Count, counted), t.explain("--negate", l.Negate, negated), t.explain("--skip", l.Skip, skipped)); err != nil {
+		return nil, err
+	}
+	if t.CurrencyColumn != "" {
+		if _, err := t.assign(t.CurrencyColumn, currencyCodes); err != nil {
+			return nil, err
+		}
+	}
+	if t.DebitColumn != "" {
+		var err error
+		if t.debit, err = t.assign(t.DebitColumn, amounts); err != nil {
+			return nil, err
+		}
+	}
+	t.columns[h.id].role, t.columns[h.amount].role = ids, amounts // which keep their meanings, as for --skip id=Total
+	if !slices.ContainsFunc(t.columns, func(c column) bool { return c.role == currencyCodes }) {
+		t.currency = cmp.Or(t.currency, currencyOfTitles(h.above))
+	}
+	return t, nil
+}
+
+func (t *table) byName(name string, known processor) column {
+	words := wordsOf(name)
+	if t.currency != "" { // the amounts have their own currency, so that of "Fee (EUR)" says nothing of them
+		words = slices.DeleteFunc(words, func(word string) bool { return currencyNamed(word) != "" })
+	}
+	switch {
+	case known.kinds != nil && strings.EqualFold(name, known.kindColumn):
+		return column{role: kinds, meanings: maps.Clone(known.kinds)}
+	case known.kinds != nil && known.others.MatchString(strings.ToLower(name)):
+		return column{role: ignored}
+	case isNamedBy(words, currencyWords):
+		return column{role: currencyCodes}
+	case isNamedBy(words, kindWords):
+		return column{role: kinds, plain: true, meanings: maps.Clone(plainKinds)}
+	case isNamedBy(words, descriptiveWords, dateWords):
+		return column{role: descriptive, dates: isNamedBy(words, dateWords)}
+	}
+	return column{role: unexplained}
+}
+
+func (t *table) assign(name string, r role) (place int, err error) {
+	places := t.places(name)
+	if len(places) != 1 || places[0] == t.id || places[0] == t.amount {
+		return 0, fmt.Errorf("the header must have one column %q beside the ids and the amounts", name)
+	}
+	t.columns[places[0]] = column{role: r}
+	return places[0], nil
+}
+
+// explain takes the values of a flag, each of the form COLUMN=VALUE.
+func (t *table) explain(flag string, rules []string, m meaning) error {
+	for _, rule := range rules {
+		name, value, ok := strings.Cut(rule, "=")
+		if !ok || t.lacks(trim(name)) {
+			return fmt.Errorf("%s %q must be COLUMN=VALUE, with a column of the header", flag, rule)
+		}
+		for _, i := range t.places(trim(name)) {
+			c := &t.columns[i]
+			if c.meanings == nil {
+				c.meanings = map[string]meaning{}
+			}
+			if c.role != ignored { // in which other values need no meaning
+				c.role = kinds
+			}
+			c.meanings[strings.ToLower(trim(value))] = m
+		}
+	}
+	return nil
+}
+
+// readCurrency reads a name such as "Amount (EUR)".
+func (t *table) readCurrency() (err error) {
+	for _, word := range wordsOf(t.names[t.amount] + " " + t.DebitColumn) {
+		if t.currency, err = oneCurrency(t.currency, currencyNamed(word)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// currencyOfTitles reads a title such as "Currency: EUR" or "All amounts in EUR".
+func currencyOfTitles(titles []string) string {
+	words := wordsOf(strings.Join(titles, " "))
+	for i := 1; i < len(words); i++ {
+		before := strings.ToLower(words[i-1])
+		if named := currencyNamed(words[i]); named != "" && (before == "in" || currencyWords[before]) {
+			return named
+		}
+	}
+	return ""
+}

@@ -1,0 +1,78 @@
+package reconcile
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// A word that these lists lack makes a file be refused until the user explains it. So a gap in them costs a flag, and never a wrong answer.
+var (
+	// qualifiers say whose date, name or status it is. Words such as "refund" and "failure" must stay out, since such a column gives a status.
+	qualifiers = set(`account at bank batch billing booking branch business buyer by card cardholder client code company contact counterparty creation customer de der
+		external first full holder internal invoice item last local merchant of on order our payee payer payment posting processing processor product psp
+		receipt recipient running scheme seller sender settlement shipping shop statement store supplier terminal total transaction tx txn user utc value vendor zone`)
+	dateWords = set(`created date datetime day month time timestamp year buchungsdatum buchungstag data datum fecha heure hora uhrzeit valutadatum wertstellung 日付 日期`)
+	// descriptiveWords name what cannot change whether, which way or in what currency an amount moved.
+	descriptiveWords = set(`account address amount arn balance bank batch bic branch brand buyer card cardholder channel city client comment comments commission company
+		count counterparty country customer desc description details email fee fees gross iban id index invoice item line location memo merchant method
+		name narrative net no note notes nr num number order payee payer phone postcode price product qty quantity recipient ref reference region remark remarks row
+		seller sender shop sku store supplier tax terminal timezone title total user vat vendor zip
+		beschreibung brutto buchungstext empfänger gebühr gebühren kunde netto notiz referenz saldo verwendungszweck
+		brut commentaire frais libellé nom référence solde cliente comisión concepto descripción descrição descrizione nombre nome nota referencia naam omschrijving`)
+	currencyWords = set(`ccy cur curr currency devise divisa moeda moneda munt valuta waehrung waluta währung 通貨 币种`)
+	kindWords     = set(`category kind outcome result state status type`)
+
+	// plainKinds are the values of a column of statuses or types that mean the same everywhere.
+	// "Credit" does not: it is money received to a bank, and a refund to a card processor.
+	plainKinds = meanings(map[meaning]string{
+		forward:  "capture charge deposit payment purchase sale",
+		counted:  "booked captured cleared complete completed ok paid posted settled succeeded success successful",
+		backward: "chargeback refund",
+	})
+	// alarmingWords show that a descriptive column gives a status after all, if a cell has nothing else.
+	alarmingWords = set(`canceled cancelled declined denied failed pending refunded refused rejected returned reversal reversed void voided`)
+
+	// currencyNames may stand in the name of the amounts' column.
+	currencyNames = map[string]string{
+		"dollar": "$", "dollars": "$", "euro": "EUR", "euros": "EUR", "pound": "£", "pounds": "£", "rupee": "₨", "rupees": "₨", "yen": "JPY", "yuan": "CNY", "円": "JPY", "元": "CNY",
+	}
+	// everydayCodes are codes of currencies only in capitals.
+	everydayCodes = set(`all top try`)
+
+	wordPattern = regexp.MustCompile(`\p{Lu}+[^\P{L}\p{Lu}]*|[^\P{L}\p{Lu}]+|\p{Sc}`)
+)
+
+func set(text string) map[string]bool {
+	words := map[string]bool{}
+	for word := range strings.FieldsSeq(text) {
+		words[word] = true
+	}
+	return words
+}
+
+// wordsOf splits a name such as "Created (UTC)", "created_utc" or "createdAt".
+func wordsOf(name string) []string { return wordPattern.FindAllString(name, -1) }
+
+// isNamedBy reports whether a name has a word of these lists, and beside them only qualifiers.
+func isNamedBy(words []string, lists ...map[string]bool) bool {
+	found := false
+	for _, word := range words {
+		word = strings.ToLower(word)
+		if slices.ContainsFunc(lists, func(list map[string]bool) bool { return list[word] }) {
+			found = true
+		} else if !qualifiers[word] {
+			return false
+		}
+	}
+	return found
+}
+
+// currencyNamed gives the code or sign that a word of a header stands for, if any.
+func currencyNamed(word string) string {
+	lower, upper := strings.ToLower(word), strings.ToUpper(word)
+	if currencySign.MatchString(word) || isISO(word) && (word == upper || !everydayCodes[lower]) {
+		return upper
+	}
+	return currencyNames[lower]
+}
