@@ -1,5 +1,7 @@
 # A restore to a time believed that stamps only rise
 
+The rule has changed since: see [A time is restored only where the clocks ran through it](restore-by-time.md).
+
 **Who found it.** An independent model testing backups.
 
 **How it showed.** All clocks were a day ahead for 8 s. A restore to a time 40 s after their correction stopped at the jump, lacked 50 payments and exited 0. In a second run a snapshot was taken while they were a day behind. A restore to an earlier time took that snapshot, with the bad payment that it was meant to undo.

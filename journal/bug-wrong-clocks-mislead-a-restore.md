@@ -1,5 +1,7 @@
 # Wrong clocks can still mislead a restore to a time
 
+The wrong moment is fixed, and the refusals are a stated limit: see [A time is restored only where the clocks ran through it](restore-by-time.md).
+
 **Who found it.** An independent model testing [the fix for stamps that fall](bug-restore-believes-that-stamps-rise.md).
 
 **How it showed.** All clocks were a day behind for 10 s, and were corrected while the whole cluster restarted. A restore to a time in those seconds gave 241 payments where 85 were due, and exited 0. Right times before the fault were refused as "several moments". So were right times if the oldest snapshot was stamped ahead. Those refusals are new with that fix.

@@ -1,8 +1,10 @@
 package archiver
 
 import (
+	"fmt"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"filippo.io/age"
@@ -180,4 +182,43 @@ func TestALogThatReturnsKeepsAGapsEntriesUntilItHasFilledIt(t *testing.T) {
 			t.Errorf("in an outage it spares %d as a voter, and else %d", ash.Spares(false), ash.Spares(true))
 		}
 	})
+}
+
+func TestARunningClusterMendsARepositoryThatGoesBackAsAWhole(t *testing.T) {
+	for _, trimmed := range []bool{false, true} {
+		t.Run(fmt.Sprint("the logs are trimmed: ", trimmed), simtest.Subtest(func(t *testing.T) {
+			r := settled(t)
+			earlier := r.bucket.Clone()
+			r.pass(30 * time.Second)
+			r.snapshot()
+			if trimmed {
+				r.trimAll(r.released().Index)
+			}
+			r.pass(10 * time.Second)
+			r.goBackTo(earlier)
+			if r.pass(gapAfter + 10*time.Second); r.best().Gap != trimmed {
+				t.Fatalf("the status is %+v", r.best())
+			}
+			r.storesAnswer.Store(true)
+			r.pass(4 * snapshotAfter)
+			r.expectFresh(10*time.Second, 3*time.Second)
+			if trimmed {
+				r.expectTimeline(true, false, true)
+			} else {
+				r.expectTimeline(true)
+			}
+		}))
+	}
+}
+
+// goBackTo puts an earlier copy in the place of the repository, while the archivers are idle.
+func (r *rig) goBackTo(earlier backuptest.Bucket) {
+	synctest.Wait()
+	for _, name := range r.bucket.Names("") {
+		if data, err := earlier.Get(r.t.Context(), name); err == nil {
+			r.must(r.bucket.Put(r.t.Context(), name, data))
+		} else {
+			r.must(r.bucket.Delete(r.t.Context(), name))
+		}
+	}
 }

@@ -1,7 +1,9 @@
 package backuprepo
 
 import (
+	"flag"
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -91,12 +93,15 @@ func TestATimeInAGapIsNotTakenFromWrongClocks(t *testing.T) {
 func TestAnOutageIsNoLeapOfTheClocks(t *testing.T) {
 	w := newWorld(t)
 	w.tick(0)
-	w.snapshot(DraftOptions{})
+	id := w.snapshot(DraftOptions{}).ID
 	w.tick(day)
 	last := w.tick(0)
 	w.now = w.now.Add(time.Hour)
 	w.tick(0)
-	w.expectRestore(w.now.Add(-time.Minute).Format(time.RFC3339), last)
+	named := fmt.Sprint(id, "-", last)
+	w.expectRefusal(w.now.Add(-time.Minute).Format(time.RFC3339), "was down", named+",")
+	w.expectRestore(named, last)
+	w.expectRestore(w.timeAt(last), last)
 }
 
 func TestATimeOfANewHistoryDoesNotGiveTheEndOfALostOne(t *testing.T) {
@@ -122,7 +127,7 @@ func TestARestartWithClocksAheadIsNotTakenForAnOutage(t *testing.T) {
 	corrected := w.tick(-day, -day)
 	w.expectRestore(w.timeAt(stopped), stopped)
 	for _, later := range []time.Duration{time.Second, time.Hour} {
-		w.expectRefusal(restarted.Add(later).Format(time.RFC3339Nano), "set back into", fmt.Sprint(id, "-", stopped, ","))
+		w.expectRefusal(restarted.Add(later).Format(time.RFC3339Nano), "leapt while it restarted", fmt.Sprint(id, "-", stopped, ","))
 	}
 	w.expectRefusal(w.timeAt(corrected), "several moments", fmt.Sprint(id, "-", corrected, ","))
 }
@@ -141,21 +146,112 @@ func correctedByARestart(t *testing.T) (w *world, right logpos.Index) {
 
 func TestARestartThatCorrectsTheClocksIsNotTakenForAnOutage(t *testing.T) {
 	w, right := correctedByARestart(t)
-	var seen error
-	if p, _, err := w.restore(w.trueTimeAt(right + 1)); err == nil && p.At.Index > right+1 {
-		seen = fmt.Errorf("it restores a later moment, at position %d", p.At.Index)
-	}
-	known.Bug(t, "wrong-clocks-mislead-a-restore", "a later moment", seen)
+	w.expectRefusal(w.trueTimeAt(right+1), "leapt while it restarted")
 }
 
+// Right clocks and then slow ones leave the same archive as fast clocks and then right ones.
 func TestARightTimeHasNoRivalThatTheClocksNeverShowed(t *testing.T) {
 	w, right := correctedByARestart(t)
 	_, _, err := w.restore(w.timeAt(right))
-	known.Bug(t, "wrong-clocks-mislead-a-restore", "several moments", err)
+	known.Limit(t, "wrong-clocks-mislead-a-restore", "several moments", err)
 
 	w = newWorld(t)
 	w.tick(day)
 	w.snapshot(DraftOptions{})
 	_, _, err = w.restore(w.timeAt(w.tick(0, 0, 0) + 1))
-	known.Bug(t, "wrong-clocks-mislead-a-restore", "several moments", err)
+	known.Limit(t, "wrong-clocks-mislead-a-restore", "several moments", err)
+}
+
+func TestATimeThatOnlyWrongClocksShowedIsRefused(t *testing.T) {
+	const ahead = 3 * time.Second
+	w := newWorld(t)
+	w.tick(0)
+	w.snapshot(DraftOptions{})
+	for range 20 {
+		w.tick(ahead)
+	}
+	due := w.Last().Index - 3
+	var seen error
+	if p, _, err := w.restore(w.trueTimeAt(due)); err == nil && p.At.Index != due {
+		seen = fmt.Errorf("it restores another moment: position %d, and not %d", p.At.Index, due)
+	}
+	known.Limit(t, "wrong-clocks-mislead-a-restore", "another moment", seen)
+}
+
+// The log of a healthy cluster commits at least every second, with or without writes. Its time of day can step a little, as when the leader changes.
+func TestEveryTimeOfAnIdleClusterIsRestored(t *testing.T) {
+	w := newWorld(t)
+	w.tick(0)
+	first := w.snapshot(DraftOptions{}).Index
+	for i, pause := range []time.Duration{25 * time.Millisecond, time.Second, 25 * time.Millisecond, longestStep - 200*time.Millisecond} {
+		w.now = w.now.Add(pause)
+		w.SetClocks(time.Duration(i) * 200 * time.Millisecond)
+		w.Run(w.now)
+	}
+	w.archive(w.archived)
+	for i := first; i < w.Last().Index; i++ {
+		from, to := stampOf(0, 0, w.Entries[i].Times).Millis, stampOf(0, 0, w.Entries[i+1].Times).Millis
+		for _, millis := range []int64{from, from + 1, (from + to) / 2, to - 1} {
+			w.expectRestore(Stamp{Millis: millis}.String(), i)
+		}
+	}
+}
+
+var clockSeeds = flag.Uint64("clocks", 40, "how many histories TestNoClocksGiveAMomentThatTheyDidNotShow tries")
+
+// Clocks are set, and clusters restart with other clocks, at random. Each entry's true time is then asked for.
+func TestNoClocksGiveAMomentThatTheyDidNotShow(t *testing.T) {
+	var right, refused, shownByWrongClocks int
+	for seed := range *clockSeeds {
+		w := newWorld(t)
+		truth, everWrong := w.sufferClocks(rand.New(rand.NewPCG(seed, 3)), seed%10 != 0)
+		r := w.reader()
+		for index, at := range truth {
+			p, err := r.Resolve(t.Context(), Target{kind: byTime, at: Stamp{Millis: at.UnixMilli()}})
+			switch {
+			case err == nil && p.At.Index == index:
+				right++
+			case !everWrong:
+				t.Fatalf("seed %d: with right clocks, the time of position %d gives %+v, %v", seed, index, p, err)
+			case err != nil:
+				refused++
+			case at.Sub(p.Stamp.Time()).Abs() <= longestStep:
+				shownByWrongClocks++
+			default:
+				t.Fatalf("seed %d: %v is the time of position %d, but gives position %d, of %v", seed, at, index, p.At.Index, p.Stamp)
+			}
+		}
+	}
+	t.Logf("right %d, refused %d, another moment at which wrong clocks showed that time %d", right, refused, shownByWrongClocks)
+	if right < refused/2 {
+		t.Error("too many times are refused")
+	}
+}
+
+// sufferClocks makes a history with outages, and returns the true time of each entry.
+func (w *world) sufferClocks(dice *rand.Rand, mayBeWrong bool) (truth map[logpos.Index]time.Time, everWrong bool) {
+	w.tick(0)
+	w.snapshot(DraftOptions{})
+	truth = map[logpos.Index]time.Time{}
+	var wrong, leapt time.Duration // by how much the clocks, and the log's own time, are ahead
+	for range 14 {
+		next := []time.Duration{0, 0, 0, day, -day, time.Hour, -10 * time.Second}[dice.IntN(7)]
+		if !mayBeWrong {
+			next = 0
+		}
+		switch dice.IntN(5) {
+		case 0:
+			wrong = next
+		case 1: // a restart, which only the time of day can measure
+			outage := time.Duration(1+dice.IntN(100)) * time.Minute
+			seen := max(0, outage+next-wrong)
+			w.now, leapt, wrong = w.now.Add(seen), leapt+seen-outage, next
+		}
+		everWrong = everWrong || wrong != 0
+		first := w.tick(wrong-leapt, wrong-leapt, wrong-leapt)
+		for i := first; i <= w.Last().Index; i++ {
+			truth[i] = time.Unix(0, int64(w.Entries[i].Time)).Add(-leapt)
+		}
+	}
+	return truth, everWrong
 }

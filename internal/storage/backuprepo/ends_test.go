@@ -1,9 +1,11 @@
 package backuprepo
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
+	"holdout/internal/lab/known"
 	"holdout/internal/storage/objstore"
 )
 
@@ -113,4 +115,20 @@ func TestTheEndOfAnEraOutlastsTheNextErasSegments(t *testing.T) {
 	must(t, w.bucket.Delete(t.Context(), lost.name()))
 	_, err = w.keyless(w.bucket).Verify(t.Context(), false)
 	expectError(t, err, segmentsFrom(0, lost.Last.Index), "missing")
+}
+
+// The repository then has the very bytes that it had when nothing was lost. A cluster that still runs mends it: see the archiver's tests.
+func TestARepositoryThatGoesBackAsAWholeIsNotCalledSound(t *testing.T) {
+	w := newWorld(t)
+	w.advance(5)
+	w.snapshot(DraftOptions{})
+	w.advance(5)
+	earlier := w.bucket.Clone()
+	w.advance(5)
+	w.bucket = earlier
+	var seen error
+	if p, _, err := w.restore(""); err == nil && w.verify() == nil && p.At.Index < w.archived {
+		seen = errors.New("it is called sound, and its newest moment lacks writes that were archived")
+	}
+	known.Limit(t, "repository-goes-back", "called sound", seen)
 }
