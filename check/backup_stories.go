@@ -109,7 +109,7 @@ func backupAmidFaults(s *Story) {
 		s.must("D44", "store add --no-wait "+site)
 		from, done := s.rec.now(), make(chan bool)
 		go func() {
-			_, ok := s.operate("", "backup "+folder+" --rate 1 --from "+site)
+			_, ok := s.operate("", "backup --plain "+folder+" --rate 1 --from "+site)
 			done <- ok
 		}()
 		if sleep(.2); fault != "" {
@@ -138,7 +138,7 @@ func backupAmidFaults(s *Story) {
 func restoreByHand(s *Story) {
 	s.start()
 	feed, folder := s.postSome("kept", 30), s.work+"/monday"
-	s.must("D38", "backup "+folder)
+	s.must("D38", "backup --plain "+folder)
 	s.down()
 	dir := s.work + "/by-hand"
 	byHand := func(format string, a ...any) string {

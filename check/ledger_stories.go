@@ -67,7 +67,7 @@ func (s *Story) checkFork(what string, old []Posting, kept int) {
 func ledgerForks(s *Story) {
 	s.start()
 	kept := len(s.postSome("first", 12))
-	s.must("D38", "backup "+s.work+"/monday")
+	s.must("D38", "backup --plain "+s.work+"/monday")
 	old := s.postSome("second", 12)
 	s.down()
 	s.mu.Lock()

@@ -28,7 +28,7 @@ func retryAfterLateRestore(s *Story) {
 	}
 	pay(0, "before the backup")
 	folder := s.work + "/monday"
-	s.must("D38", "backup "+folder)
+	s.must("D38", "backup --plain "+folder)
 	s.crashes()
 	s.down()
 	sleep(retention + 5)
@@ -59,7 +59,7 @@ func backupAtPeak(s *Story) {
 	s.must("D44", "store add --yes --no-wait "+site)
 	s.must("D44", "store copies "+site+" 2 --yes --no-wait")
 	began := s.rec.now()
-	s.must("D38", "backup "+folder+" --from "+site)
+	s.must("D38", "backup --plain "+folder+" --from "+site)
 	out, ok := run(time.Minute, "", "backup", "verify", folder)
 	s.seen(ok, "D38", "the backup does not verify: %s", out)
 	s.must("D44", "layout follow")
@@ -84,7 +84,7 @@ func backupAtPeak(s *Story) {
 func stormAfterRestore(s *Story) {
 	s.begin()
 	folder, began := s.work+"/monday", s.rec.now()
-	s.must("D38", "backup "+folder)
+	s.must("D38", "backup --plain "+folder)
 	s.finish("D38")
 	s.replaceDemo("second", "--restore", folder)
 	s.afterCut(began, "the restore", "D38 D39")

@@ -1,6 +1,6 @@
 # A plain backup holds the hash secret
 
-**Given up,** after one attempt. A folder that alone restores a cluster must give away the key of its ids' fingerprints, and today that key is `hash_secret`.
+**The secret stays in a plain folder, but [no backup is plain by default](#no-backup-is-readable-by-default) any more.** A folder that alone restores a cluster must give away the key of its ids' fingerprints, and today that key is `hash_secret`.
 
 **Who found it.** An independent model that compared the manual and the journal with the promises.
 
@@ -36,6 +36,12 @@ A client that takes this for a refusal pays again under a new id, so we took the
 | Refuse plain folders | They are [the only way back](bug-backup-before-the-upgrade-is-no-way-back.md) to release 1.1.0, and the only form of a disputed copy |
 | Give fingerprints a key of their own, save only that, and place the records anew as in the attempt | **This could work, and we have not built it.** It is a new feature: a second secret in the cluster file, and a second kind of id record. An existing cluster would gain only once its last old id and hold had gone |
 
-**Test.** `TestAPlainBackupDoesNotShowTheHashSecret` is expected to fail.
+## No backup is readable by default
 
-Index: availability | a plain backup holds the hash secret; open
+The proof above stands, so the leak could only be ended where it began: `holdout backup FOLDER` wrote plain files because a flag was *missing*. It now refuses unless it gets `--recipient`, `--unencrypted` or `--plain`, and the error names all three. `--disputed` needs `--plain` too, since evidence is never mixed into a repository.
+
+We did not make up a key and print it, because an operator who has kept only the folder would lose all data. Nor did we let `--unencrypted` mean a plain folder, since schedules already use it for repositories. The cost is one flag in each schedule that takes plain folders.
+
+**Tests.** `TestNoBackupIsReadableUnlessTheOperatorSaysSo` searches every file for the secret and for a client's value. `TestAPlainBackupDoesNotShowTheHashSecret` is expected to fail, as a limit of the fault model.
+
+Index: backups | a plain backup holds the hash secret, so it now takes `--plain`

@@ -81,7 +81,7 @@ func trustCopy(cmd *cobra.Command, client *adminrpc.Client, consent *cli.Consent
 		return err
 	}
 	warning := fmt.Sprintf("Partitions %v will be served from %s, and every copy that differs from its own will be DISCARDED.\n"+
-		"To keep the other copies, first run `holdout backup FOLDER --from STORE --disputed` for each.", change.TrustFor, trusted)
+		"To keep the other copies, first run `holdout backup FOLDER --plain --from STORE --disputed` for each.", change.TrustFor, trusted)
 	if err := consent.Confirm(cmd, warning, "trust "+trusted); err != nil {
 		return err
 	}

@@ -25,6 +25,7 @@ func BackupCommand() *cobra.Command {
 	var options backup.SnapshotOptions
 	var to RepositoryFlags
 	var rate uint32
+	var plain bool
 	cmd := &cobra.Command{
 		Use:   "backup [LOCATION]",
 		Short: "Save all data as of one instant, in a backup repository or a new folder",
@@ -35,15 +36,19 @@ Without LOCATION, the stores add a snapshot to the repository that the cluster f
 names. It is compressed and encrypted, and only what is new is sent.
 
 LOCATION may be another repository: s3://BUCKET/PREFIX or a directory, with --recipient
-or --unencrypted. The data then passes through this machine. A new folder without either
-flag gets a whole backup as plain files, which are not encrypted.`,
+or --unencrypted. The data then passes through this machine. With --plain, LOCATION is a
+new folder, which gets a whole backup as plain files. Whoever can read those, or an
+unencrypted repository, has all data and the cluster's hash_secret.`,
 		Example: `  holdout backup --cluster cluster.toml
   holdout backup s3://backups/kestrel --recipient "$(holdout backup keygen backup.key)" --cluster cluster.toml
-  holdout backup monday --cluster cluster.toml`,
+  holdout backup monday --plain --cluster cluster.toml`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if options.Disputed && options.Site == "" {
 				return errors.New("--disputed needs --from, to say whose copy to take")
+			}
+			if options.Disputed && !plain {
+				return errors.New("a disputed copy is only evidence, and must not be mixed with a repository's backups; give a new folder and --plain")
 			}
 			if len(args) > 0 {
 				to.URL = args[0]
@@ -60,6 +65,8 @@ flag gets a whole backup as plain files, which are not encrypted.`,
 			}
 			options.BytesPerSecond, options.Log = int64(rate)<<20, cmd.OutOrStdout()
 			switch own := client.Cluster.Backup; {
+			case plain && (to.URL == "" || objstore.IsURL(to.URL) || own != nil && sameLocation(to.URL, own.URL)):
+				return errors.New("--plain needs a new folder on this machine as the location")
 			case own != nil && (to.URL == "" || sameLocation(to.URL, own.URL)):
 				if to.saysEncryption() && !slices.Equal(to.Recipients, own.Recipients) {
 					return errors.New("the cluster file says how this repository is encrypted; leave out --recipient and --unencrypted")
@@ -67,15 +74,20 @@ flag gets a whole backup as plain files, which are not encrypted.`,
 				options.StoresUpload = !options.Leaderless // only this process can join stores that stand at different positions
 				return takeSnapshot(cmd, client, own, options)
 			case to.URL == "":
-				return errors.New("the cluster file has no [backup], so give the location: a new folder, or s3://BUCKET/PREFIX")
+				return errors.New("the cluster file has no [backup], so give the location: a directory or s3://BUCKET/PREFIX with --recipient, or a new folder with --plain")
 			case to.saysEncryption() || objstore.IsURL(to.URL):
 				return takeSnapshot(cmd, client, &to.Backup, options)
 			}
 			options.Dir = to.URL
-			return takeFolder(cmd, client, options.Options)
+			return takeFolder(cmd, client, options.Options, plain)
 		},
 	}
 	to.registerEncryption(cmd)
+	// Plain files restore with no key to lose; there is no gain to measure. It is off because they show all data and the hash secret.
+	// Turn it on for a folder that you keep private. See journal/bug-plain-backup-holds-the-hash-secret.md.
+	cmd.Flags().BoolVar(&plain, "plain", false, "write a new folder of plain files, so that whoever can read them can read all data")
+	cmd.MarkFlagsMutuallyExclusive("plain", "recipient")
+	cmd.MarkFlagsMutuallyExclusive("plain", "unencrypted")
 	// See backuprepo.DraftOptions for why this is off.
 	cmd.Flags().BoolVar(&options.Full, "full", false, "send everything again, and share nothing with the repository's earlier snapshots")
 	target.Register(cmd)
@@ -99,9 +111,6 @@ func sameLocation(typed, own string) bool {
 }
 
 func takeSnapshot(cmd *cobra.Command, client *adminrpc.Client, to *cluster.Backup, options backup.SnapshotOptions) error {
-	if options.Disputed {
-		return errors.New("a disputed copy is only evidence, and must not be mixed with a repository's backups; give a new folder")
-	}
 	bucket, err := objstore.Open(to.URL)
 	if err != nil {
 		return err
@@ -128,9 +137,13 @@ func takeSnapshot(cmd *cobra.Command, client *adminrpc.Client, to *cluster.Backu
 	return nil
 }
 
-func takeFolder(cmd *cobra.Command, client *adminrpc.Client, options backup.Options) error {
+func takeFolder(cmd *cobra.Command, client *adminrpc.Client, options backup.Options, plain bool) error {
 	if r, err := (backup.Choice{From: options.Dir}).Repository(cmd.Context()); err == nil {
 		return fmt.Errorf("%s is a backup repository; to add a snapshot to it, give --recipient or --unencrypted as before", r)
+	}
+	if !plain {
+		return errors.New("a backup has all data and the cluster's hash_secret, so say who may read it. Give --recipient KEY to encrypt it, " +
+			"with a key from `holdout backup keygen`. Or give --plain for a folder of plain files, or --unencrypted for a repository")
 	}
 	b, err := backup.Take(cmd.Context(), client, options)
 	if err == nil && b.MayLackWrites {

@@ -45,11 +45,11 @@ func TestBackupRestoreAndScrub(t *testing.T) {
 	acknowledged := tellers.await(300)
 	dir := filepath.Join(t.TempDir(), "backup")
 	before := old.Status()
-	if printed := mustRun(t, "backup", dir, "--dir", old.Dir); strings.Contains(printed, "stores of "+before.Leader) && before.Leader != "" && old.Status().Term == before.Term {
+	if printed := mustRun(t, "backup", dir, "--plain", "--dir", old.Dir); strings.Contains(printed, "stores of "+before.Leader) && before.Leader != "" && old.Status().Term == before.Term {
 		t.Errorf("the backup read the leader's site:\n%s", printed)
 	}
 	tellers.stop()
-	expectRefusal(t, "not empty", "backup", dir, "--dir", old.Dir)
+	expectRefusal(t, "not empty", "backup", dir, "--plain", "--dir", old.Dir)
 	expectRefusal(t, "this very cluster", "restore", "chi/store-0", "--from", dir, "--cluster", filepath.Join(old.Dir, "cluster.toml"), "--dir", t.TempDir())
 	old.Stop(syscall.SIGTERM)
 	mustRun(t, "backup", "verify", dir)

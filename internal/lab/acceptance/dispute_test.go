@@ -66,7 +66,7 @@ func TestADisputedPartitionIsRefusedUntilAnOperatorChooses(t *testing.T) {
 		if pipeline.Exec(t.Context()); beside.Val() != "v" {
 			t.Errorf("a read beside a refused one gave %v", beside)
 		}
-		expectRefusal(t, "disagree", "backup", filepath.Join(t.TempDir(), "b"), "--dir", d.Dir)
+		expectRefusal(t, "disagree", "backup", filepath.Join(t.TempDir(), "b"), "--plain", "--dir", d.Dir)
 	}
 	isRefused()
 	tellers.await(100)
@@ -85,7 +85,7 @@ func TestADisputedPartitionIsRefusedUntilAnOperatorChooses(t *testing.T) {
 		t.Error("a disputed partition was copied")
 	}
 
-	mustRun(t, "backup", filepath.Join(t.TempDir(), "evidence"), "--dir", d.Dir, "--from", "sea", "--disputed")
+	mustRun(t, "backup", filepath.Join(t.TempDir(), "evidence"), "--plain", "--dir", d.Dir, "--from", "sea", "--disputed")
 	expectRefusal(t, "no site or store with a disputed copy", "scrub", "--dir", d.Dir, "--trust", "ash", "--yes")
 	tellers = startTellersExcusing(t, client, "after-more", refusalsIn(d, planted))
 	mustRun(t, "scrub", "--dir", d.Dir, "--trust", "chi", "--yes")
@@ -124,7 +124,7 @@ func startWithForgedSite(t *testing.T, victim string) (*demotest.Demo, cluster.P
 	for _, command := range []string{"OPEN alice 100", "OPEN bob 0", "TRANSFER paid alice bob 30", "OPEN account-idle 7", "SET lasting v"} {
 		old.Do(command)
 	}
-	mustRun(t, "backup", backup, "--dir", old.Dir)
+	mustRun(t, "backup", backup, "--plain", "--dir", old.Dir)
 	old.Stop(syscall.SIGTERM)
 
 	d := demotest.Start(t, "--no-delay", "--stores", "1", "--restore", backup)

@@ -174,7 +174,7 @@ func (d *doors) tryCommands(t *testing.T) {
 	expectRefusal(t, "wrong user or secret", "status", "--dir", d.Dir, "--secret-file", d.foreign.SecretFile("admin"))
 	expectRefusal(t, "does not have this cluster's keys", "status", "--dir", d.Dir, "--keys", string(d.foreign.Keys))
 	expectRefusal(t, "needs an admin", "drain", "sea", "--yes", "--dir", d.Dir, "--user", "read-write")
-	d.holdout(t, "backup", filepath.Join(t.TempDir(), "backup"))
+	d.holdout(t, "backup", filepath.Join(t.TempDir(), "backup"), "--plain")
 	expectRefusal(t, "NOPERM", "bench", "--accounts", "10", "--dir", d.Dir, "--user", "read-only")
 
 	bare := filepath.Join(t.TempDir(), "cluster.toml")

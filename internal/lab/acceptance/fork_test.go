@@ -62,7 +62,7 @@ func TestACursorThatARecoveryOrARestoreGaveUpIsForked(t *testing.T) {
 	expect(t, client, "OPEN bob 0", 1)
 	expect(t, client, "TRANSFER kept alice bob 30", 70)
 	kept, backup := feedOf(t, d), filepath.Join(t.TempDir(), "backup")
-	mustRun(t, "backup", backup, "--dir", d.Dir)
+	mustRun(t, "backup", backup, "--plain", "--dir", d.Dir)
 	demotest.Await(t, "sea to have the payment", func() error {
 		if writes := logStatus(t, d, "sea").Sites["sea"].Writes; writes < 3 {
 			return fmt.Errorf("it has %d writes", writes)

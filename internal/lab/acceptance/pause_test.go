@@ -48,7 +48,7 @@ func TestACaptureThatARestoreGaveUpCanBeSentAgain(t *testing.T) {
 	t.Parallel()
 	old, backup := demotest.Start(t, "--no-delay", "--stores=1"), filepath.Join(t.TempDir(), "backup")
 	overdue := holdAll(t, old)
-	mustRun(t, "backup", backup, "--dir", old.Dir)
+	mustRun(t, "backup", backup, "--plain", "--dir", old.Dir)
 	expect(t, old.Client("nyc"), "CAPTURE order", 60)
 	old.Stop(syscall.SIGTERM)
 	time.Sleep(time.Until(overdue))

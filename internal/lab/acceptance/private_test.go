@@ -1,9 +1,12 @@
 package acceptance
 
 import (
+	"bytes"
+	"encoding/hex"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -41,7 +44,7 @@ func TestDataAndTheHashSecretArePrivate(t *testing.T) {
 		}
 	}
 	backup, office := filepath.Join(scratch, "backup"), filepath.Join(scratch, "office")
-	must(demotest.Command(t, "backup", backup, "--dir", d.Dir).Run())
+	must(demotest.Command(t, "backup", backup, "--plain", "--dir", d.Dir).Run())
 	must(demotest.Command(t, "init", office, "--site", "ash=127.0.0.1", "--entry", "nyc=127.0.0.1").Run())
 	redirected, err := os.Create(filepath.Join(scratch, "new.toml"))
 	must(err)
@@ -74,6 +77,41 @@ func TestDataAndTheHashSecretArePrivate(t *testing.T) {
 		info, err := os.Stat(file)
 		if must(err); info.Mode() != want {
 			t.Errorf("a process left a cluster file of mode %v with %v", mode, info.Mode())
+		}
+	}
+}
+
+func TestNoBackupIsReadableUnlessTheOperatorSaysSo(t *testing.T) {
+	t.Parallel()
+	const value = "a client's own words"
+	d, scratch := demotest.Start(t, "--no-delay", "--stores=1"), t.TempDir()
+	must(t, d.Client("nyc").Set(t.Context(), "k", value, 0).Err())
+	secret, err := d.Cluster().HashSecret.MarshalText()
+	must(t, err)
+	rawSecret, err := hex.DecodeString(string(secret))
+	must(t, err)
+	recipient := strings.TrimSpace(mustRun(t, "backup", "keygen", filepath.Join(t.TempDir(), "key")))
+	folder := filepath.Join(scratch, "backup")
+	for _, refused := range [][]string{
+		{folder}, {folder, "--full"}, {folder, "--leaderless"}, {folder, "--from=ash", "--disputed"}, {folder, "--from=ash", "--disputed", "--recipient", recipient},
+		{"--plain"}, {folder, "--plain", "--recipient", recipient}, {folder, "--plain", "--unencrypted"},
+	} {
+		expectRefusal(t, "plain", append([]string{"backup", "--dir", d.Dir}, refused...)...)
+	}
+	if written := everythingIn(t, scratch); len(written) > 1 {
+		t.Errorf("the backups that were refused have left %v", written)
+	}
+	for flag, readable := range map[string]bool{"--recipient=" + recipient: false, "--plain": true} {
+		dir := t.TempDir()
+		mustRun(t, "backup", dir, flag, "--dir", d.Dir)
+		var all []byte
+		for _, path := range everythingIn(t, dir) {
+			data, _ := os.ReadFile(path) // a directory gives none
+			all = append(all, data...)
+		}
+		showsSecret := bytes.Contains(all, secret) || bytes.Contains(all, rawSecret)
+		if showsValue := bytes.Contains(all, []byte(value)); showsSecret != readable || showsValue != readable {
+			t.Errorf("with %s, the backup shows the secret: %v, and the value: %v", flag, showsSecret, showsValue)
 		}
 	}
 }

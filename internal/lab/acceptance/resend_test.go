@@ -174,7 +174,7 @@ func TestTheRunbookForResendingRestoresTheBooks(t *testing.T) {
 	}
 	allAtOnce(shoppers, old, func(s *shopper) { s.shop(0) })()
 	wait := allAtOnce(shoppers, old, func(s *shopper) { s.shop(1); s.shop(2) })
-	mustRun(t, "backup", backup, "--dir", old.Dir)
+	mustRun(t, "backup", backup, "--plain", "--dir", old.Dir)
 	wait()
 	allAtOnce(shoppers, old, func(s *shopper) {
 		for round := 3; round < resendingRounds; round++ {

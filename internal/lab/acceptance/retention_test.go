@@ -66,7 +66,7 @@ func TestTheRetentionRisesOnOneFileFallsOnAllAndOutlivesARestore(t *testing.T) {
 	mustRun(t, "scrub", "--dir", d.Dir)
 
 	backup := filepath.Join(t.TempDir(), "backup")
-	mustRun(t, "backup", backup, "--dir", d.Dir)
+	mustRun(t, "backup", backup, "--plain", "--dir", d.Dir)
 	d.Stop(syscall.SIGTERM)
 	restored := demotest.Start(t, "--no-delay", "--stores=1", "--restore", backup)
 	awaitRetention(restored, long, false)

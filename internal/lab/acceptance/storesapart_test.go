@@ -68,7 +68,7 @@ func TestStoresThatStandAnExpiryApartAreBackedUpAndRecovered(t *testing.T) {
 	awaitStores(t, d, "chi")
 
 	saved := filepath.Join(t.TempDir(), "backup")
-	mustRun(t, "backup", saved, "--leaderless", "--dir", d.Dir)
+	mustRun(t, "backup", saved, "--plain", "--leaderless", "--dir", d.Dir)
 	output, err := demotest.Run(t, "backup", "verify", saved)
 	must(t, err)
 	var available, held int

@@ -150,7 +150,7 @@ func writeCluster(t *testing.T) []byte {
 	holdout(t, "backup", "--dir", d.Dir)
 	ask(t, d, archivedHistory)
 	written := time.Now()
-	holdout(t, "backup", filepath.Join(d.Dir, "backup"), "--dir", d.Dir)
+	holdout(t, "backup", filepath.Join(d.Dir, "backup"), "--plain", "--dir", d.Dir)
 	d.AwaitStatus("the log to be archived", func(s admin.Status) bool { return s.Backup.Restorable.After(written.Add(time.Second)) })
 	d.Stop(syscall.SIGTERM)
 	forgetBackupLocation(t, d)

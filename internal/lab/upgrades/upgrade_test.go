@@ -127,7 +127,7 @@ func TestTheActiveFormatOutlivesEveryKindOfLoss(t *testing.T) {
 
 	// Until the raise, all that the new binaries write is for the old one to read.
 	before, after := filepath.Join(t.TempDir(), "before"), filepath.Join(t.TempDir(), "after")
-	says(t, next, true, "", "backup", before, "--dir", d.Dir)
+	says(t, next, true, "", "backup", before, "--plain", "--dir", d.Dir)
 	says(t, old, true, "", "backup", "verify", before)
 	d.AwaitWhole()
 	says(t, old, true, "HoldoutUpgradeUnfinished", "status", "--dir", d.Dir)
@@ -141,7 +141,7 @@ func TestTheActiveFormatOutlivesEveryKindOfLoss(t *testing.T) {
 	for range 2 {
 		finishUpgrade(t, d, "--ignore=sea")
 	}
-	says(t, next, true, "", "backup", after, "--dir", d.Dir)
+	says(t, next, true, "", "backup", after, "--plain", "--dir", d.Dir)
 	says(t, old, false, "run a later release", "backup", "verify", after)
 	demotest.Await(t, "the demo to rewrite its file", func() error {
 		if d.Cluster().Format != format.Newest {

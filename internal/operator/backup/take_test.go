@@ -282,6 +282,6 @@ func TestAPlainBackupDoesNotShowTheHashSecret(t *testing.T) {
 		if bytes.Contains(manifest, secret) {
 			seen = errors.New("the manifest has the secret in the clear")
 		}
-		known.Bug(t, "plain-backup-holds-the-hash-secret", "in the clear", seen)
+		known.Limit(t, "plain-backup-holds-the-hash-secret", "in the clear", seen)
 	})
 }

@@ -55,7 +55,7 @@ func RefuseIfOutOfService(ctx context.Context, client *adminrpc.Client, proposed
 	for name, store := range proposed.AllStores() {
 		if lacking := store.Trusted.Intersect(partitions).Without(stocks[name].Partitions); lacking.Len() > 0 {
 			return fmt.Errorf("%s cannot serve partitions %v now, so nothing was changed, and `holdout status` says why; "+
-				"if it cannot catch up, save its copy with `holdout backup FOLDER --from %s --disputed`", name, lacking, name)
+				"if it cannot catch up, save its copy with `holdout backup FOLDER --plain --from %s --disputed`", name, lacking, name)
 		}
 	}
 	return nil

@@ -207,7 +207,7 @@ func (r *Recovery) chooseStores(ctx context.Context, o Choice) error {
 		switch err := r.settle(ctx, c); {
 		case err != nil && !c.ledUpTo && (!settled || better(c.common)):
 			refusal = errors.Join(refusal, fmt.Errorf("the stores of %s have every partition, and more than any log to go on from: %w. "+
-				"Empty none of them; if they have the same writes, `holdout backup FOLDER --leaderless --from %[1]s` saves them", c.site, err))
+				"Empty none of them; if they have the same writes, `holdout backup FOLDER --plain --leaderless --from %[1]s` saves them", c.site, err))
 		case c.ledUpTo && log == "" && !r.outdoes(c.end, cluster.LogAt(c.site)): // that log has as much, once they are in touch
 		case err == nil && refusal == nil:
 			if better(c.end) { // how far they had flushed, by which they are sorted, does not tell
@@ -288,7 +288,7 @@ func (r *Recovery) whatOfOther(c *wholeCopy) (text string) {
 	} else {
 		text += fmt.Sprintf("It is of another history, which has %d writes where this has %d.\n", reach.Writes, kept)
 	}
-	text += fmt.Sprintf("To save a copy first, try `holdout backup FOLDER --leaderless --from %s`.\n", c.site)
+	text += fmt.Sprintf("To save a copy first, try `holdout backup FOLDER --plain --leaderless --from %s`.\n", c.site)
 	if reach.Writes > c.behind.Writes {
 		text += "Such a backup would lack the last writes, which only their redo logs have.\n"
 	}
@@ -324,5 +324,5 @@ func (r *Recovery) whatOfStores() (text string) {
 	case c.ahead != c.behind:
 		return text + "They stand at different positions, with no write in between. Every write that they have is kept.\n"
 	}
-	return text + fmt.Sprintf("Every write that they have is kept. `holdout backup FOLDER --leaderless --from %s` would save a copy first.\n", c.site)
+	return text + fmt.Sprintf("Every write that they have is kept. `holdout backup FOLDER --plain --leaderless --from %s` would save a copy first.\n", c.site)
 }
