@@ -95,3 +95,32 @@ func stormAfterRestore(s *Story) {
 	s.storm(25)
 	s.finishAlone(site, "D39 D7")
 }
+
+// resendAfterRestore sends lost writes backwards: first as they were, and then with RESEND, before and after a failover.
+func resendAfterRestore(s *Story) {
+	s.idle()
+	s.talk(s.connect(0), "D17", "OPEN a 100 => 1", "OPEN b 0 => 1", "HOLD order a b 60 EX 3600 => 40")
+	folder := s.work + "/monday"
+	s.must("D38", "backup "+folder)
+	s.talk(s.connect(0), "D17", "CAPTURE order 10 => 10", "TRANSFER rent a b 90 => 0", "OPEN c 0 => 1", "TRANSFER gift b c 100 => 0")
+	s.crashes()
+	s.down()
+	s.mark(Mark{Kind: "rollback"})
+	s.replaceDemo("second", "--restore", folder)
+	resend := func(p *Plain, write, reply string) {
+		s.talk(p, "D39", "MULTI => OK", "RESEND => QUEUED", write+" => QUEUED", "EXEC => "+reply)
+	}
+	p := s.connect(0)
+	s.talk(p, "D39", "TRANSFER gift b c 100 => UNAVAILABLE", "TRANSFER rent a b 90 => UNAVAILABLE", "LOOKUP rent => nil")
+	resend(p, "TRANSFER gift b c 100", "UNAVAILABLE")
+	resend(p, "OPEN c 0", "[OK 1]")
+	resend(p, "TRANSFER gift b c 100", "[OK -100]")
+	s.fault("kill " + s.leader())
+	p = s.connect(1)
+	resend(p, "TRANSFER rent a b 90", "[OK -50]")
+	resend(p, "TRANSFER gift b c 100", "[OK -100]")
+	resend(p, "CAPTURE order", "ERR")
+	resend(p, "CAPTURE order 10", "[OK 10]")
+	s.must("D39", "resume-expiry")
+	s.talk(p, "D18 D39", "TRANSFER rent a b 90 => -50", "BALANCE a b c => [[0 0] [0 0] [100 0]]", "TRANSFER new a b 1 => NOFUNDS")
+}

@@ -7,7 +7,7 @@ Index: Resending | RESEND replaces the waitlist, which guessed the original orde
 A restore or a forced recovery gives up acknowledged writes, and clients send them again. The leader took them for new writes and judged them again, so the outcome depended on an order that only the clients knew.
 Release 1.3.0 guessed that order with a *waitlist*. It remembered each postponed command, held back whatever might overtake one, and gave the holds that one needed a later deadline, a *reprieve*. That took 753 lines in three files, records in the log, and a sweep by which each new leader read them back.
 
-Every fix to it had bred another bug. Nine known issues were open at 7970acd7. Five could end in a wrong final refusal, and four blocked freezes or payments. A run on real processes found a tenth: the count of the waitlist's bytes never fell, so after 160,000 commands had ever waited, a resent payment lost its money to a new debit.
+Every fix to it had bred another bug. Nine known issues were open at 7970acd7. Five could end in a wrong final refusal, and four blocked commands or cost a voter its seat. A run on real processes found a tenth: the count of the waitlist's bytes never fell, so after 160,000 commands had ever waited, a resent payment lost its money to a new debit.
 Four wrong balances were on no list. Each needs a client that leaves the runbook's order:
 
 | what is sent again | the payee had | the payee got |
@@ -36,12 +36,13 @@ A write that succeeded needs no judging. If every amount is named, the writes ar
 - **It needs the role that may use FORCE,** since a payment that never succeeded overdraws its payer.
 - **Only an absence waits.** The prototype answered UNAVAILABLE to every refusal, so WRONGASSET or EXCEEDS would have been retried for ever. Those now get ERR.
 - **A draw on an ended hold is paid from what is available,** where the hold's money has gone. A CAPTURE cannot be treated so, since it has no id of its own under which to record the payment. Its client sends a POST.
-- **The order within one hold still matters,** but only for progress. In the prototype's 3,000 random histories without it, one left a CAPTURE waiting above its hold, and the others had the right balances.
+- **The order within one hold still matters.** In the prototype's 3,000 random histories without it, one left a CAPTURE waiting above its hold, and the others had the right balances. A draw that overtakes an ADJUST can also use the hold up. The CAPTURE then gets an error and pays nothing, and a POST in its place pays the right amount.
 
 ## The pause had to become stricter
 
-We had assumed that the pause already made no refusal final. Sending every story without RESEND, in every order, showed otherwise once the waitlist was gone. A RELEASE that came before its HOLD spent the hold's id. A CAPTURE that came before its ADJUST got ERR. And a draw that came before an ADJUST could use the hold up, so that the CAPTURE got SETTLED.
+We had assumed that the pause already made no refusal final. Reading each error path with the waitlist gone showed otherwise. A RELEASE that came before its HOLD spent the hold's id. A CAPTURE that came before its ADJUST got ERR. And a draw that came before an ADJUST could use the hold up, so that the CAPTURE got SETTLED.
 All three are now postponed. So is every leg with ALL, which replaces a rule about overdue holds and two queues.
+The price is that a true SETTLED waits too, since the record of a hold does not say whether it ended before the restore.
 
 A CAPTURE without an amount still runs during the pause. Postponing it would lose new captures, since their holds would expire at the moment when they could run. So without RESEND it can still pay another amount than the first time, and the fault model says so.
 
@@ -53,5 +54,7 @@ A CAPTURE without an amount still runs during the pause. Postponing it would los
 
 ## Evidence
 
-`resend_orders_test.go` in the engine has the waitlist's stories and the four cases above. Each is sent in every order, with and without a failover before each command, and again after two tries without RESEND in format 8. It also shuffles 400 seeded histories of 90 commands, amid failovers and discarded entries, and compares every account with the cluster that had lost them.
-`TestTheRunbookForResendingRestoresTheBooks` follows the runbook on real processes, with many clients and a failover.
+`resend_orders_test.go` in the engine has the waitlist's stories and the four cases above. Each is sent in every order, with and without a failover before each command, and again after two tries without RESEND in format 8. It also shuffles 400 seeded histories of 90 commands, amid failovers and discarded entries, and compares every account with the cluster that had lost them. Sixteen mutants, one for each rule, each fail at least one of the engine's tests.
+`TestTheRunbookForResendingRestoresTheBooks` follows the runbook on real processes, with 16 clients and a failover. Two tests in `lab/upgrades` finish the upgrade during a pause: one after release 1.3.0 has stored a waitlist, with a rollback on the way, and one after a forced recovery in format 8.
+
+The run that had filled the waitlist was repeated with its 180,000 waiting payments. The freeze now succeeds, and the rent is paid under RESEND. If the rent is sent without RESEND and expiry is resumed before it has succeeded, a new debit still takes its money. That is the limit in the fault model.
