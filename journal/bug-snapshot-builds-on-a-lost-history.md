@@ -1,5 +1,7 @@
 # A snapshot built on a history that was given up
 
+What this entry left open is settled: see [Snapshots of format 7 are unproven](#snapshots-of-format-7-are-unproven).
+
 **Who found it.** An independent model testing backups.
 
 **How it showed.** All hosts went back to old disks, which gave up 10 payments that a snapshot had. The next snapshot built on that one. Its restore had the ids of the lost payments and lacked those of 20 new ones, so retries paid twice. `verify` passed.
@@ -23,5 +25,21 @@ Both are open. A name has only the mark of its segment's last entry, so an elect
 **Tests.** `TestASnapshotBuildsOnlyOnItsOwnHistory`, `TestTheLogDoesNotPassASnapshotThatOldDisksHaveGivenUp`, `TestASnapshotOfALostHistoryReplacesNothing`.
 
 **Cost.** Each log reads the manifest of each new snapshot, and again every ten minutes. While the leader runs 1.2.0, the first snapshot after an election is whole.
+
+## Snapshots of format 7 are unproven
+
+No check can tell a wrongly built snapshot from a sound one, but the operator knows whether all hosts ever went back to old disks. So `list` and `verify` call every snapshot of format 7 unproven, with the log up to the next snapshot of a later format. A restore from one needs `--unproven`, and its error asks that question. Status asks for a new snapshot while the newest is of format 7. Both expected failures are ordinary tests now.
+
+| other way | why not |
+|---|---|
+| Compare each snapshot with a replay from an earlier one | It needs the key and the earlier snapshot, which a prune has usually taken. One-off repositories have no log |
+| Refuse such snapshots | Nearly all are sound, and one may be the only backup |
+| Warn, and restore | A script would go on, and retries would pay twice |
+
+**A wrong guess.** This entry said that the first snapshot of format 8 is whole. That rested on its refusing any base without checksums, and an empty partition has none to lack. If the mixed snapshot had left a partition empty by omitting an id, the next snapshot built on that, and omitted it too. We saw this in the code. Our first test of it passed without the fix, because its payment was later in uptime than the lost snapshot. `TestNoSnapshotBuildsOnAnEmptyPartitionOfFormat7` fails without it. A draft now builds on no partition of format 7.
+
+A snapshot that release 1.3.0 took after such a mixed one can have inherited the gap. That takes old disks under release 1.2.0, and a cluster so small that one of its 256 partitions had no record at all. Its manifest is the same as if that partition were rightly empty, so this is a stated limit, with `TestASnapshotOfFormat8ThatBuiltOnAWronglyEmptyPartitionIsRefused`. `holdout backup --full` ends it.
+
+**Cost.** `backup list` reads every manifest, since a name has no format.
 
 Index: backups | after old disks, a snapshot built on writes that were given up, and retries paid twice

@@ -136,6 +136,9 @@ func listBackupsCommand() *cobra.Command {
 				if fmt.Fprintf(table, "%s\t%v\t%d\t%v", s.ID, s.Stamp, s.Index, s.Cursor); s.Leaderless {
 					fmt.Fprint(table, "  (leaderless)")
 				}
+				if catalog.Unproven(s) {
+					fmt.Fprint(table, "  (unproven)")
+				}
 				fmt.Fprintln(table)
 			}
 			fmt.Fprintln(table)
@@ -149,14 +152,28 @@ func printTimeline(out io.Writer, catalog backuprepo.Catalog) error {
 	fmt.Fprintln(table, "MOMENTS\tFROM\tUNTIL\tCURSORS")
 	for _, span := range catalog.Timeline() {
 		verdict := "GAP"
-		if span.Restorable {
+		if span.Unproven {
+			verdict = "unproven"
+		} else if span.Restorable {
 			verdict = "restorable"
 		} else if span.From.Era != span.To.Era {
 			verdict = "GAP (forced recovery)"
 		}
 		fmt.Fprintf(table, "%s\t%v\t%v\t%v to %v\n", verdict, span.From, span.To, span.From.Cursor, span.To.Cursor)
 	}
+	if unproven := unprovenIn(catalog); len(unproven) > 0 {
+		fmt.Fprintf(table, "\nThese snapshots are unproven: %s.\n%s. A snapshot that you take now is not in doubt.\n", strings.Join(unproven, ", "), backuprepo.UnprovenAdvice)
+	}
 	return table.Flush()
+}
+
+func unprovenIn(catalog backuprepo.Catalog) (ids []string) {
+	for _, s := range catalog.Snapshots {
+		if catalog.Unproven(s) {
+			ids = append(ids, s.ID)
+		}
+	}
+	return ids
 }
 
 func verifyRepository(cmd *cobra.Command, r *backuprepo.Repository, quick bool) error {
@@ -168,7 +185,11 @@ func verifyRepository(cmd *cobra.Command, r *backuprepo.Repository, quick bool) 
 	if quick {
 		fmt.Fprintf(out, "No object is missing from %s: %d snapshots and %d segments of the log. Their contents were not read.\n\n", r, len(v.Snapshots), len(v.Segments))
 	} else {
-		fmt.Fprintf(out, "The repository %s is sound: %d snapshots and %d segments of the log. Its newest snapshot:\n", r, len(v.Snapshots), len(v.Segments))
+		verdict := "is sound"
+		if len(unprovenIn(v.Catalog)) > 0 {
+			verdict = "has no damage, but has unproven snapshots"
+		}
+		fmt.Fprintf(out, "The repository %s %s: %d snapshots and %d segments of the log. Its newest snapshot:\n", r, verdict, len(v.Snapshots), len(v.Segments))
 		describeSnapshot(out, r, v.Newest)
 		fmt.Fprintf(out, "  history   %d postings, and at most %d settled ids\n\n", v.Tally.Postings, v.Tally.SettledIDs)
 	}

@@ -65,13 +65,20 @@ No hold expires in the new cluster until you run holdout resume-expiry.`,
 	cmd.Flags().StringVar(&choice.From, "from", "", "the `location` of a backup repository, or a backup's folder")
 	cmd.Flags().StringVar(&choice.Until, "until", "", "the `moment` to restore: a time, a posting's cursor or a snapshot's id (default: the one that the cluster file names)")
 	cmd.Flags().StringVar(&choice.Identity, "identity", "", IdentityUsage)
+	RegisterUnproven(cmd, &choice)
 	cmd.MarkFlagRequired("from")
 	return cmd
 }
 
+func RegisterUnproven(cmd *cobra.Command, choice *backup.Choice) {
+	// This restores a repository's snapshot of format 7; there is no gain to measure. It is off because such a snapshot can mix two
+	// histories. Turn it on if the cluster's hosts never all went back to old disks. See journal/bug-snapshot-builds-on-a-lost-history.md.
+	cmd.Flags().BoolVar(&choice.Unproven, "unproven", false, "accept a repository's snapshot of format 7, which is sound unless all hosts once went back to old disks")
+}
+
 func CheckRestoreFlags(choice backup.Choice) error {
-	if choice.From == "" && choice.Until+choice.Identity != "" {
-		return errors.New("--until and --identity need --restore")
+	if choice.From == "" && (choice.Until+choice.Identity != "" || choice.Unproven) {
+		return errors.New("--until, --identity and --unproven need --restore")
 	}
 	return nil
 }

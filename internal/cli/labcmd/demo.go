@@ -45,7 +45,7 @@ data that it finds in its folder, and runs until it is interrupted.`,
 					return err
 				}
 				backupcmd.DescribePoint(cmd.OutOrStdout(), source)
-				options.Restore, options.Until, options.Identity = restore.From, source.About().ID, restore.Identity
+				options.Restore, options.Until, options.Identity, options.Unproven = restore.From, source.About().ID, restore.Identity, restore.Unproven
 			}
 			// The link simulator runs here. More threads would only wake each other.
 			runtime.GOMAXPROCS(max(1, runtime.GOMAXPROCS(0)/8))
@@ -73,6 +73,7 @@ data that it finds in its folder, and runs until it is interrupted.`,
 	flags.StringVar(&restore.From, "restore", "", "start a new demo from the backup at this `location`")
 	flags.StringVar(&restore.Until, "until", "", backupcmd.UntilUsage)
 	flags.StringVar(&restore.Identity, "identity", "", backupcmd.IdentityUsage)
+	backupcmd.RegisterUnproven(cmd, &restore)
 	flags.StringVar(&options.Binary, "binary", "", "the holdout executable that runs the servers; replace it to rehearse an upgrade (default: this one)")
 	return cmd
 }

@@ -88,5 +88,6 @@ It ends by saying which losses the layout survives.`,
 	flags.StringVar(&restore.From, "restore", "", "the `location` of the backup that the cluster will start from: see holdout restore")
 	flags.StringVar(&restore.Until, "until", "", backupcmd.UntilUsage)
 	flags.StringVar(&restore.Identity, "identity", "", backupcmd.IdentityUsage)
+	backupcmd.RegisterUnproven(cmd, &restore)
 	return cmd
 }

@@ -85,7 +85,7 @@ func (d *Demo) create() error {
 	}
 	c.HashSecret, c.Format = cluster.NewHashSecret(), build.Newest
 	if d.options.Restore != "" {
-		source, err := backup.Choice{From: d.options.Restore, Until: d.options.Until, Identity: d.options.Identity}.Open(context.Background())
+		source, err := backup.Choice{From: d.options.Restore, Until: d.options.Until, Identity: d.options.Identity, Unproven: d.options.Unproven}.Open(context.Background())
 		if err != nil {
 			return err
 		}
@@ -103,6 +103,9 @@ func (d *Demo) create() error {
 	restore := []string{"restore", "--from", d.options.Restore}
 	if d.options.Identity != "" {
 		restore = append(restore, "--identity", d.options.Identity)
+	}
+	if d.options.Unproven {
+		restore = append(restore, "--unproven")
 	}
 	var formatting errgroup.Group
 	for _, p := range d.Cluster().Processes() {

@@ -62,6 +62,7 @@ type Options struct {
 	// Restore is the folder of a backup or the location of a repository, for a new demo to start from.
 	// Until is the moment in that repository, and Identity the file with its secret key.
 	Restore, Until, Identity string
+	Unproven                 bool // see backup.Choice
 	// BackupTo is where the demo is to keep its own backups. Nil leaves that as the cluster file has it.
 	BackupTo *cluster.Backup
 	// Binary is the holdout executable that runs the servers; by default this one. It is

@@ -201,6 +201,7 @@ func TestTheFoldersAndTheBackupOfEachFormatAreRead(t *testing.T) {
 			source = []string{filepath.Join(d.Dir, "repository"), "--identity", filepath.Join(d.Dir, "repository.key")}
 			holdout(t, append([]string{"backup", "verify"}, source...)...)
 			expectPruneOnlyWithProof(t, source[0], source[2])
+			source = acceptIfUnproven(t, v, source)
 		}
 		restored := demotest.Start(t, append([]string{"--no-delay", "--stores=1", "--restore"}, source...)...)
 		expectLedger(t, restored, v)
@@ -214,6 +215,24 @@ func TestTheFoldersAndTheBackupOfEachFormatAreRead(t *testing.T) {
 			t.Errorf("the cluster and the restored one have the formats %s", got)
 		}
 	})
+}
+
+// acceptIfUnproven checks that only a repository of format 7 is called unproven, and returns the arguments that restore it.
+func acceptIfUnproven(t *testing.T, v format.Version, source []string) []string {
+	for _, args := range [][]string{{"backup", "list", source[0]}, append([]string{"backup", "verify"}, source...)} {
+		if printed := holdout(t, args...); strings.Contains(printed, "unproven") != (v == format.Third) || strings.Contains(printed, "restorable") == (v == format.Third) {
+			t.Errorf("%v says:\n%s", args, printed)
+		}
+	}
+	if v != format.Third {
+		return source
+	}
+	initialize := append([]string{"init", filepath.Join(t.TempDir(), "new"), "--site=ash=127.0.0.1", "--entry=nyc=127.0.0.1", "--restore"}, source...)
+	if printed, err := demotest.Run(t, initialize...); err == nil || !strings.Contains(printed, "--unproven") {
+		t.Errorf("without the flag, a restore gives %v:\n%s", err, printed)
+	}
+	holdout(t, append(initialize, "--unproven")...)
+	return append(source, "--unproven")
 }
 
 // expectPruneOnlyWithProof prunes two copies of a repository that has two snapshots. In one, all the data is damaged.

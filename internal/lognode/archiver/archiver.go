@@ -332,6 +332,8 @@ func (a *Archiver) doubt() string {
 		return "the manifest of the newest snapshot is damaged. Run `holdout backup`."
 	case s.keysDiffer():
 		return "the log runs with other backup recipients than the newest snapshot has, so a restore needs both keys. Restart every log and store with the same recipients, and run `holdout backup`."
+	case s.about.Unproven:
+		return "the newest snapshot is of format 7, so a restore from it needs --unproven. Run `holdout backup`."
 	case s.reach == a.wrote.Last && a.compare(s.about.Position, released) == logpos.Diverged:
 		return "the newest snapshot is of a history that the cluster has given up. Run `holdout backup`."
 	}

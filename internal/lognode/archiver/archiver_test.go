@@ -21,6 +21,7 @@ import (
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/format"
 	"holdout/internal/lab/backuptest"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/logpos"
@@ -595,6 +596,20 @@ func TestALogSaysIfItArchivesForOtherKeysThanTheSnapshots(t *testing.T) {
 			r.snapshot()
 			if r.pass(5 * time.Second); r.sites["chi"].Status().Doubt != "" {
 				t.Errorf("after a snapshot for its key, the status is %+v", r.sites["chi"].Status())
+			}
+		}
+	})
+}
+
+func TestALogSaysIfTheNewestSnapshotIsUnproven(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		r := settled(t)
+		for _, v := range []format.Version{format.Third, format.Newest} {
+			at := r.released().Moment
+			at.Format = v
+			r.snapshotIn(r.repository(), at)
+			if r.pass(5 * time.Second); strings.Contains(r.sites["chi"].Status().Doubt, "--unproven") != (v == format.Third) {
+				t.Errorf("after a snapshot of format %d, the status is %+v", v, r.sites["chi"].Status())
 			}
 		}
 	})

@@ -18,6 +18,7 @@ type Choice struct {
 	From     string // a repository, or a folder that Take wrote
 	Until    string // as backuprepo.ParseTarget reads it
 	Identity string // the file with the secret key, if any
+	Unproven bool   // see backuprepo.Target
 	// Default stands in for an empty Until, if From is a repository.
 	Default  string
 	Progress func(done, total int)
@@ -62,6 +63,7 @@ func (c Choice) Open(ctx context.Context) (backupfile.Source, error) {
 	} else if err != nil {
 		return nil, err
 	}
+	target.Unproven = c.Unproven
 	return r.Resolve(ctx, target)
 }
 

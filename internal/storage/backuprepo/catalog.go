@@ -14,11 +14,22 @@ type Catalog struct {
 	Snapshots []Snapshot // oldest first
 	Segments  []Segment  // in the order of their ends
 
-	stray map[string]bool // see findStrays
+	stray    map[string]bool // see findStrays
+	unproven map[string]bool
 }
 
 // Catalog lists the repository. It needs no key.
-func (r *Repository) Catalog(ctx context.Context) (c Catalog, err error) {
+func (r *Repository) Catalog(ctx context.Context) (Catalog, error) {
+	c, err := r.listCatalog(ctx)
+	if err == nil {
+		err = r.findUnproven(ctx, &c)
+	}
+	return c, err
+}
+
+// listCatalog calls no snapshot unproven, and so need not read every manifest.
+func (r *Repository) listCatalog(ctx context.Context) (c Catalog, err error) {
+	c.unproven = map[string]bool{}
 	if c.Snapshots, err = r.Snapshots(ctx); err != nil {
 		return c, err
 	}
@@ -66,6 +77,7 @@ func (r *Repository) ErrorAhead(end logpos.Index) error {
 type Span struct {
 	From, To   Stamp
 	Restorable bool
+	Unproven   bool // a restore of a moment before To needs the operator's word: see unproven.go
 }
 
 // Timeline divides the time from the oldest snapshot to the end of the archive into restorable spans and the gaps between them.
@@ -77,7 +89,7 @@ func (c Catalog) Timeline() (spans []Span) {
 	}
 	for _, ch := range c.chains() {
 		addGapUntil(ch.snapshot.Stamp)
-		spans = append(spans, Span{ch.snapshot.Stamp, ch.reach, true})
+		spans = append(spans, c.spansOf(ch)...)
 	}
 	if n := len(c.Segments); n > 0 {
 		addGapUntil(c.Segments[n-1].Last)

@@ -182,6 +182,7 @@ func (r *Repository) manifest(ctx context.Context, s Snapshot) (*Manifest, error
 type About struct {
 	Position logpos.Position
 	Keys     string // see KeysOf
+	Unproven bool   // see unproven.go
 }
 
 // About gives zero if the manifest is lost or damaged.
@@ -192,7 +193,7 @@ func (r *Repository) About(ctx context.Context, s Snapshot) (About, error) {
 	} else if err != nil {
 		return About{}, err
 	}
-	return About{positionOf(m.At), m.Keys}, nil
+	return About{positionOf(m.At), m.Keys, isUnproven(m.At)}, nil
 }
 
 // ChangesKeys reports whether the newest snapshot is known to be for other recipients than the next would be.

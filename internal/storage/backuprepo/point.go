@@ -20,6 +20,8 @@ type Target struct {
 	kind     targetKind
 	at       Stamp // of which only the field that goes with the kind is set
 	snapshot string
+	// Unproven accepts a snapshot of format 7. The flag --unproven says why it is off.
+	Unproven bool
 }
 
 type targetKind int
@@ -98,6 +100,14 @@ func (r *Repository) follow(ctx context.Context, from Snapshot, enough func(Stam
 
 // Resolve finds the point that a target means. It never settles for an earlier one because of a gap in the archive.
 func (r *Repository) Resolve(ctx context.Context, t Target) (*Point, error) {
+	p, err := r.findPoint(ctx, t)
+	if err == nil && isUnproven(p.snapshot.At) && !t.Unproven {
+		return nil, r.errorUnproven(p.snapshot.Snapshot)
+	}
+	return p, err
+}
+
+func (r *Repository) findPoint(ctx context.Context, t Target) (*Point, error) {
 	snapshots, err := r.Snapshots(ctx)
 	if err != nil {
 		return nil, err

@@ -125,7 +125,7 @@ func (r *Repository) confirmedCatalog(ctx context.Context) (Catalog, error) {
 	if err != nil {
 		return Catalog{}, err
 	}
-	c, err := r.Catalog(ctx)
+	c, err := r.listCatalog(ctx)
 	c.Segments = append(c.Segments, earlier...)
 	slices.SortFunc(c.Segments, func(a, b Segment) int {
 		return cmp.Or(a.Last.Compare(b.Last), cmp.Compare(a.After, b.After), cmp.Compare(a.Site, b.Site))

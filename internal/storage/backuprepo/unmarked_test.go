@@ -44,6 +44,7 @@ func (w *world) expectSpared(m *Manifest, keeps ...time.Duration) {
 	}
 	must(w.t, w.bucket.Put(w.t.Context(), m.name(), manifest))
 	must(w.t, w.verify())
+	w.acceptsUnproven = true
 	w.expectRestore(m.ID, m.Index)
 }
 
@@ -221,6 +222,7 @@ func TestAMissingSnapshotOfFormat7WithNoDataOfItsOwnIsSpared(t *testing.T) {
 			t.Fatal("the snapshot has data of its own")
 		}
 		control := w.fork(t)
+		control.acceptsUnproven = true
 		control.prune(PruneOptions{Now: time.Now(), NoneMissing: true})
 		control.expectRestore(m.ID, m.Index)
 		w.expectSpared(m, 0)

@@ -41,7 +41,7 @@ func (r *Repository) Verify(ctx context.Context, read bool) (Verification, error
 	if err != nil {
 		return Verification{}, err
 	}
-	catalog, err := r.Catalog(ctx)
+	catalog, err := r.listCatalog(ctx)
 	if err != nil {
 		return Verification{}, err
 	} else if len(catalog.Snapshots) == 0 {
@@ -102,6 +102,7 @@ func (v *verifier) checkManifests(ctx context.Context, read bool) error {
 		} else if err != nil {
 			continue
 		}
+		v.unproven[s.ID] = isUnproven(m.At)
 		for p, part := range m.Parts {
 			if err := v.note(ctx, v.checkPresent(sizes, cluster.Partition(p), part)); err != nil {
 				return err

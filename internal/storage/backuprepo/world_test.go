@@ -43,13 +43,14 @@ func expectError(t *testing.T, err error, words ...string) {
 // A world is a cluster's history, and a repository of it.
 type world struct {
 	*backuptest.History
-	t          *testing.T
-	bucket     backuptest.Bucket
-	server     *backuptest.S3 // if set, a repository that is open reaches the bucket through it
-	identities []age.Identity
-	random     *rand.Rand
-	now        time.Time
-	archived   logpos.Index
+	t               *testing.T
+	bucket          backuptest.Bucket
+	server          *backuptest.S3 // if set, a repository that is open reaches the bucket through it
+	identities      []age.Identity
+	random          *rand.Rand
+	now             time.Time
+	archived        logpos.Index
+	acceptsUnproven bool
 }
 
 func newWorld(t *testing.T) *world {
@@ -227,6 +228,7 @@ func (w *world) snapshot(options DraftOptions) *Manifest {
 func (w *world) restore(until string) (*Point, state, error) {
 	target, err := ParseTarget(until)
 	must(w.t, err)
+	target.Unproven = w.acceptsUnproven
 	p, err := w.reader().Resolve(w.t.Context(), target)
 	if err != nil {
 		return nil, nil, err
