@@ -23,6 +23,11 @@ const logFolder = "wal"
 // asidePrefix begins the name of a damaged log's folder.
 const asidePrefix = logFolder + "-damaged-"
 
+// Needs reports whether a log's vote rests on a path within its folder.
+func Needs(name string) bool {
+	return name == logFolder || filepath.Dir(name) == logFolder && !wal.IsSpare(name)
+}
+
 func votingConfig(cfg process.Config) voting.Config {
 	core := cfg.Layout.Current().Voting()
 	core.Host, core.Seed, core.MarkSeed = cfg.Layout.Current().HostOf(cfg.Self.Place()), rand.Uint64(), rand.Uint64()

@@ -10,7 +10,10 @@ import (
 
 // A file whose name is suspensionName holds a cluster.Suspension. The eras are in the name,
 // since a host could neither ignore contents that it cannot read, nor ever know when they lapse.
-const suspensionName = "suspended-in-era-%d-for-%d"
+const (
+	suspensionPrefix = "suspended-in-era-"
+	suspensionName   = suspensionPrefix + "%d-for-%d"
+)
 
 // keepSuspension takes up the latest suspension in the folder, and keeps later ones there.
 func (c Config) keepSuspension() error {

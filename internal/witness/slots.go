@@ -24,6 +24,9 @@ const (
 	slotCount = 2
 )
 
+// Needs reports whether a witness's vote rests on a path within its folder.
+func Needs(name string) bool { return name == stateFile }
+
 var errForeignState = errors.New("the file `" + stateFile + "` is another witness's; put back this one's own, or remove it to start as a replacement disk")
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -36,6 +39,8 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // A newer slot that is damaged or unreadable looks like a tear, and gives the state before.
 // That is a host on an old disk, which the voting rules withstand.
 type slots struct {
+	files      vfs.FS
+	path       string
 	file       vfs.File
 	stamp      uint32  // see process.Config.Stamp
 	unstamped  bool    // a slot was found without one, as release 1.1.0 writes them
@@ -45,11 +50,12 @@ type slots struct {
 
 // openSlots returns the newest readable state, if there is one.
 func openSlots(fs vfs.FS, dir string, stamp uint32) (s *slots, state protocol.WitnessState, found bool, err error) {
-	file, err := fs.OpenReadWrite(fs.PathJoin(dir, stateFile), vfs.WriteCategoryUnspecified)
+	path := fs.PathJoin(dir, stateFile)
+	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, state, false, err
 	}
-	s = &slots{file: file, stamp: stamp}
+	s = &slots{files: fs, path: path, file: file, stamp: stamp}
 	if state, found, err = s.load(); err == nil {
 		err = datadir.SyncDirOn(fs, dir)
 	}
@@ -105,6 +111,9 @@ func (s *slots) write(b []byte, offset int64) error {
 	_, err := s.file.WriteAt(b, offset)
 	if err == nil {
 		err = s.file.SyncData()
+	}
+	if err == nil {
+		err = datadir.Confirm(s.files, s.path)
 	}
 	if err != nil {
 		return fmt.Errorf("saving the witness's state: %w", err)

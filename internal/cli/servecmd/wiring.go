@@ -22,8 +22,10 @@ import (
 	"holdout/internal/operator/reshape"
 	"holdout/internal/process"
 	"holdout/internal/sched"
+	"holdout/internal/storage/datadir"
 	"holdout/internal/store"
 	"holdout/internal/store/storeconf"
+	"holdout/internal/store/storedir"
 	"holdout/internal/witness"
 )
 
@@ -34,17 +36,17 @@ func serve(ctx context.Context, p process.Config) error {
 	case cluster.RoleLog:
 		defer runtime.KeepAlive(cli.Ballast(256 << 20))
 		gcpace.Start()
-		return runEras(ctx, p, openLog)
+		return runGuarded(ctx, p, openLog, lognode.Needs)
 	case cluster.RoleStore:
 		storeconf.LimitHeap(p.Layout.Current().Settings.StoreMemoryBytes)
 		storeconf.SpreadThreads()
-		return runEras(ctx, p, store.Open)
+		return runGuarded(ctx, p, store.Open, storedir.Needs)
 	case cluster.RoleGateway:
 		defer runtime.KeepAlive(cli.Ballast(128 << 20))
 		go gateway.LimitHeap(ctx)
 		return runEras(ctx, p, gateway.Open)
 	default:
-		return runEras(ctx, p, witness.Open)
+		return runGuarded(ctx, p, witness.Open, witness.Needs)
 	}
 }
 
@@ -59,6 +61,23 @@ func openLog(p process.Config) (*lognode.Server, error) {
 type server[Status any] interface {
 	Run(context.Context) error
 	Status() Status
+}
+
+// runGuarded is runEras for a server that others count on for what it has on its disk. If that is taken out of
+// its folder, the process ends as in a crash: it has nothing left to save, and must not act on a vote for another moment.
+func runGuarded[Status any, Server server[Status]](ctx context.Context, p process.Config, open func(process.Config) (Server, error), needs func(string) bool) error {
+	guard := datadir.NewGuard(p.Dir, func(name string) bool { return process.Needs(name) || needs(name) })
+	p.Files = guard
+	running, ended := context.WithCancel(context.WithoutCancel(ctx))
+	result := make(chan error, 1)
+	go func() {
+		defer ended()
+		result <- runEras(ctx, p, open)
+	}()
+	if loss := guard.Patrol(running); loss != nil {
+		return loss
+	}
+	return <-result
 }
 
 // runEras opens the server anew after each forced recovery.

@@ -49,6 +49,9 @@ func Open(files vfs.FS, dir, clusterID string, p cluster.Process) (*Folder, erro
 		f.Close()
 		return nil, fmt.Errorf("folder %s: %w", dir, err)
 	}
+	if g, guarded := files.(*Guard); guarded {
+		g.begin()
+	}
 	return f, nil
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"holdout/internal/codec"
 	"holdout/internal/logpos"
+	"holdout/internal/storage/datadir"
 	"holdout/internal/voting/protocol"
 )
 
@@ -162,6 +163,9 @@ func (t *tail) write(record []byte) error {
 		t.buffer = record
 	}
 	if err := t.file.writeAndSync(record, t.end); err != nil {
+		return err
+	}
+	if err := datadir.Confirm(t.file.files.fs, t.file.path); err != nil {
 		return err
 	}
 	t.end, t.empty = roundUp(end, sectorBytes), false

@@ -40,7 +40,7 @@ func BenchmarkSync(b *testing.B) {
 				if err != nil {
 					b.Fatal(err)
 				}
-				t, record := &tail{file: tailFile{file, f}}, make([]byte, size)
+				t, record := &tail{file: tailFile{File: file, files: f}}, make([]byte, size)
 				waits := make([]time.Duration, b.N)
 				b.ResetTimer()
 				for n := range waits {

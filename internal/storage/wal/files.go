@@ -25,6 +25,9 @@ const (
 	freshSpare = "fresh" + spareSuffix
 )
 
+// IsSpare reports whether a file in the log's directory holds nothing that counts.
+func IsSpare(name string) bool { return strings.HasSuffix(name, spareSuffix) }
+
 func (s segmentNumber) fileName() string { return fmt.Sprintf("%010d%s", s, segmentSuffix) }
 
 func damaged(s segmentNumber, format string, args ...any) error {
@@ -62,7 +65,7 @@ func (f *files) prepare() ([]segmentNumber, error) {
 		if f.readStampedFrom(name) {
 			continue
 		}
-		if strings.HasSuffix(name, spareSuffix) {
+		if IsSpare(name) {
 			if err := f.fs.Remove(f.path(name)); err != nil {
 				return nil, err
 			}

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/sched"
+	"holdout/internal/storage/datadir"
 	"holdout/internal/voting/protocol"
 )
 
@@ -71,11 +72,12 @@ func (f *files) retryWhileFull(bytes int, write func() error) error {
 type tailFile struct {
 	vfs.File
 	files *files
+	path  string
 }
 
 func (f *files) openTail(s segmentNumber) (tailFile, error) {
 	file, err := f.openToWrite(s.fileName())
-	return tailFile{file, f}, err
+	return tailFile{file, f, f.path(s.fileName())}, err
 }
 
 func (t tailFile) WriteAt(b []byte, offset int64) (n int, err error) {
@@ -88,7 +90,7 @@ func (t tailFile) WriteAt(b []byte, offset int64) (n int, err error) {
 
 // writeAndSync makes the same two system calls on a real disk as WriteAt and SyncData would, in the way that wakes fewest threads.
 func (t tailFile) writeAndSync(b []byte, offset int64) error {
-	if t.files.fs == vfs.Default {
+	if datadir.IsReal(t.files.fs) {
 		if written, err := sched.WriteAndSync(t.Fd(), b, offset); written {
 			return err
 		}

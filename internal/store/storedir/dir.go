@@ -24,6 +24,11 @@ type Dir struct {
 	UseCheckpoint string // or the view of one that is opened, only for reading, on the checkpoint in this directory
 }
 
+const currentDir = "data"
+
+// Needs reports whether a store's copy rests on a path within its data directory.
+func Needs(name string) bool { return name == currentDir || strings.HasPrefix(name, currentDir+"/") }
+
 // Current is the path of the database in use.
 func (s Dir) Current() string {
 	if s.UseCheckpoint != "" {
@@ -32,7 +37,7 @@ func (s Dir) Current() string {
 	if s.UsePrevious {
 		return s.Previous()
 	}
-	return s.Files.PathJoin(s.Root, "data")
+	return s.Files.PathJoin(s.Root, currentDir)
 }
 
 // Previous is the path of the database that the current one has replaced.
