@@ -1,5 +1,7 @@
 # Status blamed the true site for a cluster that was formatted by mistake
 
+*Since then, [`holdout format` asks its peers](format-asks-its-peers.md).*
+
 **Who found it.** An independent model that followed the commands' own advice after disasters.
 
 **How it showed.** Four sites were destroyed while sea was without power. Their replacements were prepared with `holdout format`, and founded an empty cluster. When sea returned, status said that it had most likely come back on old disks, and advised starting it on empty folders. That left none of the 40 accounts, and a healthy cluster.

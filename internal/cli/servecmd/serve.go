@@ -46,7 +46,7 @@ the process listens only on loopback.`,
 					return err
 				}
 			}
-			p.Insecure, p.ListenOn = insecure, listenOn
+			p.Insecure, p.ListenOn, p.Met = insecure, listenOn, new(process.Acquaintances)
 			for advertised, local := range listenOn {
 				if !cluster.IsAddress(local) { // with port 0 the kernel would choose one, which nobody could know
 					return fmt.Errorf("--listen has %q for %s: it must be host:port, with a port from 1 to 65535", local, advertised)

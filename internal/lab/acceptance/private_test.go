@@ -3,6 +3,7 @@ package acceptance
 import (
 	"bytes"
 	"encoding/hex"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"testing"
 
 	"holdout/internal/lab/demotest"
+	"holdout/internal/lab/ports"
 )
 
 func expectPrivate(t *testing.T, paths ...string) {
@@ -45,7 +47,7 @@ func TestDataAndTheHashSecretArePrivate(t *testing.T) {
 	}
 	backup, office := filepath.Join(scratch, "backup"), filepath.Join(scratch, "office")
 	must(demotest.Command(t, "backup", backup, "--plain", "--dir", d.Dir).Run())
-	must(demotest.Command(t, "init", office, "--site", "ash=127.0.0.1", "--entry", "nyc=127.0.0.1").Run())
+	must(demotest.Command(t, "init", office, "--site", "ash=127.0.0.1", "--entry", "nyc=127.0.0.1", "--first-port", fmt.Sprint(ports.Reserve(t))).Run())
 	redirected, err := os.Create(filepath.Join(scratch, "new.toml"))
 	must(err)
 	defer redirected.Close()

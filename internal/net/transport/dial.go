@@ -58,6 +58,7 @@ func (n *Network) connect(ctx context.Context, p *peer, lane Lane) (*admitted, e
 		conn.Close()
 		return nil, fmt.Errorf("reaching %s at %s: %w", to, target, err)
 	}
+	n.met.Meet(to)
 	return &admitted{conn, raw}, nil
 }
 

@@ -143,5 +143,8 @@ func (n *Network) admit(greeting []byte) (hello, error) {
 	default:
 		err = n.agree(h, h.active)
 	}
+	if err == nil && c.Has(h.from) {
+		n.met.Meet(h.from)
+	}
 	return h, err
 }

@@ -83,6 +83,7 @@ type Network struct {
 	keys   *certs.Ring // may be nil
 	clock  clock.Clock
 	log    *slog.Logger
+	met    *process.Acquaintances
 	timing timing
 	dial   func(ctx context.Context, address string) (net.Conn, error)
 
@@ -123,7 +124,7 @@ func Listen(cfg process.Config) (*Network, error) {
 func listen(cfg process.Config, t timing) (*Network, error) {
 	c, self := cfg.Layout.Current(), cfg.Self
 	n := &Network{
-		layout: cfg.Layout, self: self, era: c.Era.Number, keys: cfg.Keys, clock: cfg.Clock, log: cfg.Logger, timing: t,
+		layout: cfg.Layout, self: self, era: c.Era.Number, keys: cfg.Keys, clock: cfg.Clock, log: cfg.Logger, met: cfg.Met, timing: t,
 		dial:    cfg.Dial,
 		kept:    map[cluster.Role][]Lane{},
 		calls:   calls{open: map[line][]*call{}},

@@ -11,6 +11,7 @@ import (
 	"net/http/pprof"
 
 	"holdout/internal/auth/certs"
+	"holdout/internal/cluster"
 	"holdout/internal/format"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/process"
@@ -38,14 +39,15 @@ func StatusView(cfg process.Config, status func() any) func(*http.ServeMux) {
 
 // common is the part of a status that every process has.
 type common struct {
-	Running Running       `json:"running"`
-	Keys    *certs.Status `json:"keys,omitempty"`
+	Running Running           `json:"running"`
+	Keys    *certs.Status     `json:"keys,omitempty"`
+	Met     []cluster.Process `json:"met,omitempty"` // see process.Acquaintances
 }
 
 // withCommon adds those fields to a server's status, which spares a collection a second handshake.
 func withCommon(status any, cfg process.Config) any {
 	var fields map[string]json.RawMessage
-	for _, part := range []any{status, common{Running{format.ThisBuild(), cfg.Layout.Current().Format}, cfg.Keys.Status()}} {
+	for _, part := range []any{status, common{Running{format.ThisBuild(), cfg.Layout.Current().Format}, cfg.Keys.Status(), cfg.Met.List()}} {
 		text, err := json.Marshal(part)
 		if err != nil || json.Unmarshal(text, &fields) != nil {
 			return status // whose encoding will say what is wrong
