@@ -5,7 +5,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"os"
 	"os/signal"
 	"syscall"
 
@@ -27,10 +26,7 @@ func main() {
 	sched.TakeShortTurns()
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal ends the program at once
-	if err := rootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "holdout:", err)
-		os.Exit(1)
-	}
+	cli.Exit(rootCommand().ExecuteContext(ctx))
 }
 
 func rootCommand() *cobra.Command {

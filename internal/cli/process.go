@@ -1,9 +1,10 @@
 package cli
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"log/slog"
-	"os"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -11,6 +12,7 @@ import (
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/process"
+	"holdout/internal/stderr"
 	"holdout/internal/storage/backuprepo"
 	"holdout/internal/storage/datadir"
 )
@@ -47,7 +49,7 @@ func (f *ProcessFlags) ProcessFrom(load func(path string) (*cluster.Cluster, err
 		}
 	}
 	p := process.Config{Layout: cluster.NewLive(c), Self: cluster.Process(name), Dir: f.Dir, Clock: clock.System()}
-	if p.Logger, err = f.log.logger(); err != nil {
+	if p.Logger, err = f.log.logger(stderr.Writer); err != nil {
 		return p, err
 	}
 	p.Logger = p.Logger.With("process", p.Self)
@@ -62,6 +64,17 @@ func (f *ProcessFlags) ProcessFrom(load func(path string) (*cluster.Cluster, err
 	return p, nil
 }
 
+// DetachLog is a server's first step. From then on, nothing that it logs waits for whatever reads that.
+func (f *ProcessFlags) DetachLog(name string) {
+	stderr.Detach(func(dropped uint64) []byte {
+		var line bytes.Buffer
+		if logger, err := f.log.logger(&line); err == nil {
+			logger.Error("dropped lines of this log, because its reader was stalled or gone", "process", name, "lines", dropped)
+		}
+		return line.Bytes()
+	})
+}
+
 // logFlags say how a server writes its log, which goes to standard error.
 type logFlags struct{ format, level string }
 
@@ -70,7 +83,7 @@ func (f *logFlags) register(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.level, "log-level", "info", "the least that is logged: debug, info, warn or error")
 }
 
-func (f *logFlags) logger() (*slog.Logger, error) {
+func (f *logFlags) logger(to io.Writer) (*slog.Logger, error) {
 	var level slog.Level
 	if level.UnmarshalText([]byte(f.level)) != nil {
 		return nil, fmt.Errorf("--log-level is debug, info, warn or error, not %q", f.level)
@@ -78,9 +91,9 @@ func (f *logFlags) logger() (*slog.Logger, error) {
 	options := &slog.HandlerOptions{Level: level}
 	switch f.format {
 	case "text":
-		return slog.New(slog.NewTextHandler(os.Stderr, options)), nil
+		return slog.New(slog.NewTextHandler(to, options)), nil
 	case "json":
-		return slog.New(slog.NewJSONHandler(os.Stderr, options)), nil
+		return slog.New(slog.NewJSONHandler(to, options)), nil
 	}
 	return nil, fmt.Errorf("--log-format is text or json, not %q", f.format)
 }

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os/signal"
 	"slices"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -30,9 +32,19 @@ SITE/store-N, ENTRY/gateway[-N] or ENTRY/witness. A process that starts on an em
 folder counts as a replaced disk, and is rebuilt from the other sites.
 
 With keys, every address speaks TLS and needs a certificate or a login. Without,
-the process listens only on loopback.`,
+the process listens only on loopback.
+
+It exits 0 when it leaves the cluster or is moved to another address, and 78 if it
+is started after it has left. After SIGTERM or SIGINT it exits with the status in
+HOLDOUT_STOPPED_STATUS, or else 0. It ignores SIGHUP.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			flags.DetachLog(args[0])
+			signal.Ignore(syscall.SIGHUP) // there is nothing to reload, and systemd would take that death for a clean end
+			stopped, err := stoppedStatus()
+			if err != nil {
+				return err
+			}
 			p, err := flags.Process(args[0])
 			if err != nil {
 				return err
@@ -64,7 +76,7 @@ the process listens only on loopback.`,
 			if err = serve(cmd.Context(), p); err != nil {
 				p.Logger.Error("stopped", "error", err)
 			}
-			return err
+			return withExitStatus(cmd.Context(), err, stopped)
 		},
 	}
 	flags.Register(cmd)

@@ -21,6 +21,7 @@ import (
 	"holdout/internal/format"
 	"holdout/internal/operator/admin"
 	"holdout/internal/process"
+	"holdout/internal/stderr"
 )
 
 // Handle serves /metrics for a process with the given status.
@@ -47,6 +48,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	s.with("release", build.Release).with("commit", build.Commit).gauge("build_info", "Always 1; the labels say what the process runs.", 1)
 	s.gauge("format_newest", "The latest format that the process's binary speaks.", float64(build.Newest))
 	s.gauge("format_active", "The cluster's active format, as far as the process has heard.", float64(layout.Format))
+	s.counter("stderr_dropped_lines_total", "Lines that it logged and could not write, because their reader was stalled or gone.", stderr.Dropped())
 	s.disk(c.cfg.Dir)
 	if keys := c.cfg.Keys.Status(); keys != nil {
 		s.gauge("certificate_expiry_timestamp_seconds", "When its certificate, or that of the issuer, expires.", float64(keys.Expires.Unix()))
