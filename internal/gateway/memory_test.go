@@ -107,6 +107,9 @@ func TestTheHeapsLimitLeavesRoomForWhatIsInUse(t *testing.T) {
 	if full := heapLimit(3700<<20, 4<<30); full >= 4<<30 {
 		t.Errorf("on a machine of 4 GiB the limit is %d MiB", full>>20)
 	}
+	if confined := heapLimit(100<<20, 1<<30); confined >= 1<<30 {
+		t.Errorf("in a cgroup of 1 GiB the limit is %d MiB", confined>>20)
+	}
 }
 
 func TestAConnectionThatIsHeldBackKeepsNoListFromItsLastBurst(t *testing.T) {

@@ -108,7 +108,7 @@ func testAFailedDiskBeginsNoRebuild(t *testing.T) {
 	r.trim("one")
 
 	s := r.openOn(first.self, first.dir, left)
-	s.fail(db.DiskFailed(syscall.ENOSPC))
+	s.fail(db.ExplainStop(syscall.ENOSPC))
 	for a, end := s.applier, time.Now().Add(time.Second/4); time.Now().Before(end); time.Sleep(storeconf.PollEvery) {
 		_ = a.maintain(t.Context())
 	}

@@ -122,7 +122,7 @@ func (s *Server) align(ctx context.Context, a storeapi.Alignment) error {
 func (s *Server) applyAlignment() error {
 	a, err := s.Dir.Alignment()
 	if err != nil {
-		return db.DiskFailed(err)
+		return db.ExplainStop(err)
 	}
 	d, era := s.databases.Current(), s.layout.Current().Era
 	if a.Era == 0 || d == nil || a.Era != era.Number || a.To.Index != era.End.Index || a.At != d.Applied().Index || d.Applied().Position == era.End {

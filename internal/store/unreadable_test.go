@@ -50,7 +50,7 @@ func (c *lastCopy) pathOf(name string) string { return c.stopped.Dir.Current() +
 func TestAnUnreadableFileIsRepairedFromAPeer(t *testing.T) {
 	t.Parallel()
 	for _, kind := range []string{".sst", db.ManifestPrefix, ".records"} {
-		for _, errno := range []syscall.Errno{syscall.EIO, syscall.EBADMSG} {
+		for _, errno := range []syscall.Errno{syscall.EIO, syscall.EBADMSG, syscall.ENODATA} {
 			t.Run(kind+" "+errno.Error(), simtest.Subtest(func(t *testing.T) {
 				l := newLedger(t, 200, time.Hour)
 				l.tuning.ChecksumScanRest = 10 * time.Millisecond

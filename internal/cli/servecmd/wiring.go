@@ -8,11 +8,11 @@ import (
 	"os"
 	"runtime"
 
-	"holdout/internal/cli"
 	"holdout/internal/cluster"
 	"holdout/internal/gateway"
 	"holdout/internal/lognode"
 	"holdout/internal/lognode/gcpace"
+	"holdout/internal/machine"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/admin"
 	"holdout/internal/operator/admin/dashboard"
@@ -31,18 +31,23 @@ import (
 
 // serve runs the server of a process's role, with its admin address, until ctx ends.
 func serve(ctx context.Context, p process.Config) error {
+	if err := checkOpenFiles(); err != nil {
+		return err
+	}
+	p.MemoryBytes = machine.Memory()
+	warnOfLittleMemory(p)
 	sched.UseKernelTimer()
 	switch p.Self.Role() {
 	case cluster.RoleLog:
-		defer runtime.KeepAlive(cli.Ballast(256 << 20))
+		defer runtime.KeepAlive(ballast(p, 256<<20))
 		gcpace.Start()
 		return runGuarded(ctx, p, openLog, lognode.Needs)
 	case cluster.RoleStore:
-		storeconf.LimitHeap(p.Layout.Current().Settings.StoreMemoryBytes)
+		storeconf.LimitHeap(p.StoreMemory())
 		storeconf.SpreadThreads()
 		return runGuarded(ctx, p, store.Open, storedir.Needs)
 	case cluster.RoleGateway:
-		defer runtime.KeepAlive(cli.Ballast(128 << 20))
+		defer runtime.KeepAlive(ballast(p, 128<<20))
 		go gateway.LimitHeap(ctx)
 		return runEras(ctx, p, gateway.Open)
 	default:

@@ -9,13 +9,13 @@ import (
 	"cmp"
 	"container/list"
 	"crypto/tls"
-	"math"
 	"net"
 	"net/netip"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
+
+	"holdout/internal/machine"
 )
 
 const (
@@ -40,12 +40,6 @@ func sizeFor(descriptors int) size {
 	s := size{seats: min(Seats, all/2), reserve: min(reserve, all/4)}
 	s.queued = all - s.seats - s.reserve
 	return s
-}
-
-func descriptors() int {
-	limit := syscall.Rlimit{Cur: 1024}
-	syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // on failure, the usual limit stands
-	return int(min(limit.Cur, math.MaxInt32))
 }
 
 // Lobby is ready to use as it is.
@@ -90,7 +84,7 @@ func (l *Limiter) Enter(conn net.Conn) *Pending {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.hosts == nil {
-		l.hosts, l.size = map[netip.Addr]*host{}, cmp.Or(l.size, sizeFor(descriptors()))
+		l.hosts, l.size = map[netip.Addr]*host{}, cmp.Or(l.size, sizeFor(machine.OpenFiles()))
 	}
 	address := HostOf(conn)
 	if l.hosts[address] == nil {

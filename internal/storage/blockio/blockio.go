@@ -6,22 +6,13 @@
 package blockio
 
 import (
-	"errors"
 	"io"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // BlockBytes is the page that Linux writes back, and the physical sector of most drives.
 const BlockBytes = 4096
-
-// Unreadable reports whether the error of a read says that the disk has lost those bytes.
-// A bad sector gives EIO, and a file system's failed checksum gives EIO or EBADMSG.
-// Any other error says nothing about the file, and must not be taken for damage.
-func Unreadable(err error) bool {
-	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)
-}
 
 // ReadAt fills b from an offset. It puts zeros in place of the blocks that are unreadable, and returns
 // their offsets in rising order. If the file ends early, the rest of b is zeros and the error is io.EOF.

@@ -9,6 +9,7 @@ import (
 
 	"holdout/internal/codec"
 	"holdout/internal/logpos"
+	"holdout/internal/storage/blockio"
 	"holdout/internal/storage/datadir"
 	"holdout/internal/voting/protocol"
 )
@@ -213,7 +214,7 @@ func (l *Log) begin(h header, spare string) error {
 	if err := l.files.retryWhileFull(0, func() error { return l.files.rename(spare, h.number.fileName()) }); err != nil {
 		return err
 	}
-	if err := l.files.noteStamped(h.number); err != nil && !isFull(err) { // or else with the next segment
+	if err := l.files.noteStamped(h.number); err != nil && !blockio.Full(err) { // or else with the next segment
 		return err
 	}
 	file, err := l.files.openTail(h.number)

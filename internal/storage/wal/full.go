@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/sched"
+	"holdout/internal/storage/blockio"
 	"holdout/internal/storage/datadir"
 	"holdout/internal/voting/protocol"
 )
@@ -45,16 +46,16 @@ func (l *Log) AppendOrWait(ctx context.Context, writes []protocol.Write) error {
 // WaitsForRoom reports whether a write is waiting because the disk is full.
 func (l *Log) WaitsForRoom() bool { return l.files.full.waiting.Load() }
 
-func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) }
-
 // retryWhileFull calls write, which needs about so many bytes, until the disk has room for it.
 func (f *files) retryWhileFull(bytes int, write func() error) error {
 	for doubts := 0; ; {
 		err := write()
-		if !isFull(err) || f.full.ctx == nil {
+		if !blockio.Full(err) || f.full.ctx == nil {
 			return err
 		}
-		if usage, unknown := f.fs.GetDiskUsage(f.dir); unknown == nil && usage.AvailBytes < uint64(bytes+ampleBytes) {
+		usage, unknown := f.fs.GetDiskUsage(f.dir)
+		overQuota := errors.Is(err, syscall.EDQUOT) // which the free space does not show
+		if overQuota || unknown == nil && usage.AvailBytes < uint64(bytes+ampleBytes) {
 			doubts = 0
 		} else if doubts++; doubts > maxDoubts {
 			return err

@@ -142,3 +142,21 @@ func TestALogOpensOnAFullDiskAndWritesOnceThereIsRoom(t *testing.T) {
 		})
 	}
 }
+
+func TestALogWaitsUnderAQuotaThoughTheDiskClaimsToHaveRoom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var failing errorfs.Toggle
+		failing.Injector = errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileWriteAt {
+				return syscall.EDQUOT
+			}
+			return nil
+		})
+		l := mustOpen(t, small(errorfs.Wrap(vfs.NewMem(), &failing)))
+		failing.On()
+		time.AfterFunc(time.Minute, failing.Off)
+		if err := l.AppendOrWait(t.Context(), []protocol.Write{single(1, 10)}); err != nil {
+			t.Errorf("a write gave %v", err)
+		}
+	})
+}

@@ -142,7 +142,7 @@ func (k *keeper) dispose(s segmentNumber) error {
 		return err
 	}
 	name := k.newName()
-	if err := k.files.rename(s.fileName(), name); isFull(err) {
+	if err := k.files.rename(s.fileName(), name); blockio.Full(err) {
 		return k.files.remove(s.fileName())
 	} else if err != nil {
 		return err
@@ -159,7 +159,7 @@ func (k *keeper) fill() error {
 		if k.filling == "" {
 			k.filling = k.newName()
 		}
-		if err := k.files.overwrite(k.filling, zeros[:step], at); isFull(err) {
+		if err := k.files.overwrite(k.filling, zeros[:step], at); blockio.Full(err) {
 			return nil
 		} else if err != nil {
 			return err

@@ -9,6 +9,7 @@ import (
 
 	"holdout/internal/format"
 	"holdout/internal/logpos"
+	"holdout/internal/storage/blockio"
 	"holdout/internal/voting/protocol"
 )
 
@@ -248,10 +249,10 @@ func (l *Log) resume(s scanned) error {
 	l.tail, t.retired = t, s.damage != nil || s.end%blockBytes != 0 || l.files.stamp != 0 && l.files.stampedFrom == 0
 	// On a full disk the log opens all the same, and its first write waits for room.
 	if t.retired {
-		if err = l.rotate(freshSpare); errors.Is(err, errNotBegun) && isFull(err) {
+		if err = l.rotate(freshSpare); errors.Is(err, errNotBegun) && blockio.Full(err) {
 			return nil
 		}
-	} else if err = t.leaveReceipt(); isFull(err) {
+	} else if err = t.leaveReceipt(); blockio.Full(err) {
 		t.retired = true
 		return nil
 	} else if err == nil {

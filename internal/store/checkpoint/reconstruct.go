@@ -97,7 +97,7 @@ func InstallReconstruction(env storeconf.Environment) error {
 		err = env.Dir.Rename(stage, env.Dir.Current())
 	}
 	if err != nil {
-		return db.DiskFailed(err)
+		return db.ExplainStop(err)
 	}
 	env.Log.Warn("the damaged database has been reconstructed from a checkpoint and the redo log", "position", at)
 	return nil

@@ -151,20 +151,20 @@ func (s *Set) linkTo(c Checkpoint, to storedir.Dir) error {
 // InstallStaging comes before the database is opened. After a crash it goes on where it stopped.
 func InstallStaging(env storeconf.Environment, era recovery.Era) error {
 	if _, err := env.Dir.Files.Stat(env.Dir.StagingPath(era.Number, era.End.Index)); err != nil {
-		if db.IsDiskFailure(err) {
-			return db.DiskFailed(err)
+		if db.IsSystemError(err) {
+			return db.ExplainStop(err)
 		}
 		return nil
 	}
 	if _, err := env.Dir.Files.Stat(env.Dir.Current()); err == nil {
 		aside, err := env.Dir.KeepForOperator(env.Clock.Wall())
 		if err != nil {
-			return db.DiskFailed(err)
+			return db.ExplainStop(err)
 		}
 		env.Log.Warn("a forced recovery goes on from this store's data, as of another position", "era", era.Number, "position", era.End, "moved_to", aside)
 	}
 	if err := env.Dir.Rename(env.Dir.StagingPath(era.Number, era.End.Index), env.Dir.Current()); err != nil {
-		return db.DiskFailed(err)
+		return db.ExplainStop(err)
 	}
 	return nil
 }

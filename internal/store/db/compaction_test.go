@@ -107,7 +107,7 @@ func TestAFolderThatCannotBeSyncedFailsTheStartWithoutAPanic(t *testing.T) {
 				t.Fatal("no sync of the folder was failed")
 			}
 			return
-		} else if !IsDiskFailure(err) && !(strings.HasPrefix(err.Error(), "the disk failed") && strings.Contains(err.Error(), syscall.EIO.Error())) {
+		} else if !IsSystemError(err) && !(strings.HasPrefix(err.Error(), "the disk failed") && strings.Contains(err.Error(), syscall.EIO.Error())) {
 			t.Fatal(err)
 		}
 	}

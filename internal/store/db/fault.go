@@ -6,6 +6,8 @@ import (
 	"syscall"
 
 	"holdout/internal/logpos"
+	"holdout/internal/storage/blockio"
+	"holdout/internal/storage/datadir"
 	"holdout/internal/store/damage"
 	"holdout/internal/store/lsm"
 )
@@ -24,29 +26,28 @@ func Damaged(why any) error {
 	return fmt.Errorf("%w: %v", ErrDamaged, why)
 }
 
-// IsDiskFailure reports whether the system has refused something other than the reading of a file.
-// A copy would not help, because it would have to be written to the same disk.
-func IsDiskFailure(err error) bool {
+// IsSystemError reports whether the system has refused something other than the reading of a file.
+// A copy would not help, because the system would refuse to write that too.
+func IsSystemError(err error) bool {
 	var errno syscall.Errno
-	return errors.As(err, &errno) && !damage.Is(err)
+	return errors.As(err, &errno) && !damage.Is(err) || errors.Is(err, datadir.ErrLost)
 }
 
-// DiskFailed explains a failure of the disk to an operator.
-func DiskFailed(err error) error {
-	return fmt.Errorf("the disk failed: %w; free some space or move the data directory to a sound disk, then start the store again", err)
+// ExplainStop tells an operator what has stopped the store, and what to do about it.
+func ExplainStop(err error) error {
+	cause, remedy := blockio.Diagnose(err)
+	return fmt.Errorf("%s: %w; %s, then start the store again", cause, err, remedy)
 }
 
-// Classify says of an error from Pebble or the ids whether the data is at fault, or the disk, or neither is known to be.
+// Classify says of an error from Pebble or the ids whether the data is at fault, or else what is.
 func Classify(err error) error {
 	switch {
 	case errors.Is(err, ErrDamaged):
 		return err
 	case damage.Is(err):
 		return Damaged(err)
-	case IsDiskFailure(err):
-		return DiskFailed(err)
 	}
-	return fmt.Errorf("an error of unknown cause: %w; the store's files are left as they are, so start it again, and report this if it comes back", err)
+	return ExplainStop(err)
 }
 
 // Check acts on an error from Pebble, if there is one, and returns it explained.
@@ -82,11 +83,11 @@ func BehindError(at, wanted logpos.Index) error {
 	return fmt.Errorf("the store is at index %d, behind %d", at, wanted)
 }
 
-// recoverDiskFailure is deferred around calls of Pebble that panic if they cannot sync a directory.
-func recoverDiskFailure(err *error) {
+// recoverSystemError is deferred around calls of Pebble that panic if they cannot sync a directory.
+func recoverSystemError(err *error) {
 	if p := recover(); p != nil {
 		failure, _ := p.(error)
-		if !IsDiskFailure(failure) {
+		if !IsSystemError(failure) {
 			panic(p)
 		}
 		*err = errors.Join(*err, failure)

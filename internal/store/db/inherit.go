@@ -90,8 +90,8 @@ type Heir struct {
 	ListsWrites  bool // see Inheritance
 }
 
-// errNothingToInherit means that the old database's last flush has none of the partitions in a state that is of use.
-var errNothingToInherit = errors.New("its disk has no partition that is of use")
+// ErrNothingToInherit means that the old database's last flush has none of the partitions in a state that is of use.
+var ErrNothingToInherit = errors.New("its disk has no partition that is of use")
 
 // Inherit makes the heir of the current database, which must be closed, in an empty directory. It changes none of the old files.
 func Inherit(env storeconf.Environment, draft storedir.Dir, heir Heir) (in Inheritance, err error) {
@@ -99,11 +99,16 @@ func Inherit(env storeconf.Environment, draft storedir.Dir, heir Heir) (in Inher
 		return in, err
 	}
 	env.Dir, env.Budget = draft, storeconf.DivideMemory(storeconf.MinMemoryBytes)
+	useless := false
 	d, err := openWith(env, false, func(d *DB) (err error) {
 		d.pebbleFS.Barred.Store(true) // no compaction is worth waiting for
 		in, err = d.rebase(heir)
+		useless = err == ErrNothingToInherit
 		return err
 	})
+	if useless { // which is no fault, for openWith to explain
+		return in, ErrNothingToInherit
+	}
 	if err != nil {
 		return in, err
 	}
@@ -137,8 +142,11 @@ func linkClosed(from storedir.Dir, to string) error {
 // The other assigned partitions begin to arrive when the log sends them, as they do after a change of the layout.
 func (d *DB) rebase(heir Heir) (Inheritance, error) {
 	old, err := d.ReadDurable()
-	if err != nil || old.Partitions == nil {
-		return Inheritance{}, errors.Join(errNothingToInherit, err)
+	if err != nil {
+		return Inheritance{}, err
+	}
+	if old.Partitions == nil {
+		return Inheritance{}, ErrNothingToInherit
 	}
 	parts, in := *old.Partitions, old.Partitions.bequest(old.Applied)
 	in.Partitions = Filter(in.Partitions.Intersect(heir.Eligible), func(p cluster.Partition) bool { return parts.Incarnation[p] == heir.Incarnations[p] })
@@ -148,7 +156,7 @@ func (d *DB) rebase(heir Heir) (Inheritance, error) {
 		in.Partitions, in.From.Times = in.Partitions.Intersect(heir.Kept), engine.Times{}
 	}
 	if in.Partitions.Len() == 0 || in.From.Index <= Genesis {
-		return Inheritance{}, errNothingToInherit
+		return Inheritance{}, ErrNothingToInherit
 	}
 	if old.Applied.Index > heir.Start.Index {
 		panic(fmt.Sprintf("store: a database at %v would be inherited by one at %v", old.Applied.Position, heir.Start.Position))

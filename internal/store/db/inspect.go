@@ -44,7 +44,7 @@ func (e RolledBackError) Error() string {
 func (d *DB) inspect(options *pebble.Options) error {
 	files, dir := d.Dir.Files, d.Dir.Current()
 	names, err := files.List(dir)
-	if IsDiskFailure(err) {
+	if IsSystemError(err) {
 		return err
 	}
 	if err := removeOptions(d.Dir, names); err != nil {

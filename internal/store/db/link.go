@@ -14,7 +14,7 @@ import (
 
 // Link makes a directory of hard links to what the last flush left.
 func (d *DB) Link(dir string) (err error) {
-	defer recoverDiskFailure(&err)
+	defer recoverSystemError(&err)
 	if err := d.pebble.Checkpoint(dir); err != nil {
 		return err
 	}
@@ -29,7 +29,7 @@ func (d *DB) Link(dir string) (err error) {
 // VerifyLinked opens a directory that link has made for reading, and compares its files with its manifests.
 // It leaves out the tables that have been verified before.
 func (d *DB) VerifyLinked(dir string, at AppliedState, verified func(name string) bool) (err error) {
-	defer recoverDiskFailure(&err)
+	defer recoverSystemError(&err)
 	linked := &DB{Environment: d.Environment, tableOptions: d.tableOptions}
 	linked.Dir.UseCheckpoint = dir
 	names, err := d.Dir.Files.List(linked.Dir.Current())

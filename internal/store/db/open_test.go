@@ -91,3 +91,17 @@ func FuzzOwnRecords(f *testing.F) {
 		}
 	})
 }
+
+func TestNothingToInheritIsNoFault(t *testing.T) {
+	files := vfs.NewMem()
+	d, err := openOnly(t, files)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := d.Close(true); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Inherit(d.Environment, d.Dir.Subdirectory("heir"), Heir{}); err != ErrNothingToInherit {
+		t.Errorf("it gave %v", err)
+	}
+}

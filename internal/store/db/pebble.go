@@ -38,7 +38,7 @@ func (d *DB) openPebble() (err error) {
 	options.Cache = d.blocks.Cache
 	d.pebbleFS.Barred.Store(true)
 	defer d.pebbleFS.Barred.Store(false)
-	defer recoverDiskFailure(&err)
+	defer recoverSystemError(&err)
 	if d.corrupt {
 		return d.openCorruptPebble(options)
 	}
@@ -108,5 +108,5 @@ func (d *DB) tableFiles() lsm.Tables {
 }
 
 func (d *DB) logger() lsm.Logger {
-	return lsm.Logger{Log: d.Log, Stop: func(err error) { d.Stop(DiskFailed(err)) }}
+	return lsm.Logger{Log: d.Log, Stop: func(err error) { d.Stop(ExplainStop(err)) }}
 }

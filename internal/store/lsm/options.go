@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"holdout/internal/machine"
 	"holdout/internal/store/damage"
 	"holdout/internal/store/storeconf"
 	"holdout/internal/store/tablelist"
@@ -38,8 +39,8 @@ func Options(files vfs.FS, b storeconf.Budget, logger Logger, check func(error) 
 		L0StopWritesThreshold:       stallAtRuns,
 		LBaseMaxBytes:               4 * b.Memtable,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, min(4, max(1, runtime.GOMAXPROCS(0)/2)) },
-		MaxOpenFiles:                4096,
-		MaxManifestFileSize:         1 << 20, // each checkpoint copies it
+		MaxOpenFiles:                min(4096, machine.OpenFiles()/2), // the rest is for the archives and the connections
+		MaxManifestFileSize:         1 << 20,                          // each checkpoint copies it
 		BlockPropertyCollectors:     []func() pebble.BlockPropertyCollector{tablelist.NewNonceCollector},
 		Logger:                      logger,
 		EventListener: &pebble.EventListener{
@@ -93,6 +94,21 @@ func (l Logger) Errorf(format string, args ...any) {
 
 // Fatalf must not return: Pebble would go on as if its write had succeeded.
 func (l Logger) Fatalf(format string, args ...any) {
-	l.Stop(fmt.Errorf(format, args...))
+	failure := fatalError{text: fmt.Sprintf(format, args...)}
+	for _, arg := range args {
+		if cause, ok := arg.(error); ok {
+			failure.cause = cause
+		}
+	}
+	l.Stop(failure)
 	select {}
 }
+
+// fatalError keeps the error that Pebble has only printed, which tells what is to blame.
+type fatalError struct {
+	text  string
+	cause error
+}
+
+func (e fatalError) Error() string { return e.text }
+func (e fatalError) Unwrap() error { return e.cause }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"hash/crc32"
+	"log/slog"
 	"sync/atomic"
 	"time"
 
@@ -99,7 +100,11 @@ func (a *Repairer) inheriting(heir db.Heir, dispose func() error) func() error {
 		}
 		in, failure := db.Inherit(a.Environment, a.heirDraft(), heir)
 		if failure != nil {
-			a.Log.Warn("copying everything, since the old data cannot be used", "why", failure)
+			level := slog.LevelWarn
+			if errors.Is(failure, db.ErrNothingToInherit) {
+				level = slog.LevelInfo
+			}
+			a.Log.Log(context.Background(), level, "copying everything, since the old data cannot be used", "why", failure)
 			return errors.Join(a.removeHeirDraft(), dispose())
 		}
 		if err := dispose(); err != nil {

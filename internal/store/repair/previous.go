@@ -214,7 +214,7 @@ func (a *Repairer) deleteClosed(ctx context.Context, which storedir.Dir, forRoom
 
 func diskFailure(err error) error {
 	if err != nil {
-		return db.DiskFailed(err)
+		return db.ExplainStop(err)
 	}
 	return nil
 }

@@ -4,11 +4,11 @@ import (
 	"errors"
 	"math/bits"
 	"slices"
-	"syscall"
 	"time"
 
 	"holdout/internal/clock"
 	"holdout/internal/posting/stored"
+	"holdout/internal/storage/blockio"
 	"holdout/internal/storage/datadir"
 	"holdout/internal/store/pagefile"
 )
@@ -120,7 +120,7 @@ func (a *archive) mergeLargeRuns() {
 		switch {
 		case a.closing.Err() != nil:
 			return
-		case errors.Is(err, errNoRoom) || errors.Is(err, syscall.ENOSPC): // statements only get slower meanwhile
+		case errors.Is(err, errNoRoom) || blockio.Full(err): // statements only get slower meanwhile
 			clock.Sleep(a.closing, fullDiskRest)
 		case err != nil:
 			a.options.Failed(err)

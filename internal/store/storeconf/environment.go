@@ -25,7 +25,7 @@ type Environment struct {
 
 // NewEnvironment divides the memory that the cluster file gives a store.
 func NewEnvironment(config process.Config, on storedir.Dir, t Tuning, stop func(error)) (Environment, error) {
-	memoryBytes := config.Layout.Current().Settings.StoreMemoryBytes
+	memoryBytes := config.StoreMemory()
 	if memoryBytes < MinMemoryBytes {
 		return Environment{}, fmt.Errorf("store_memory must be at least %d MiB", MinMemoryBytes>>20)
 	}

@@ -1,0 +1,31 @@
+// Package machine tells how much of its machine a process may use.
+package machine
+
+import (
+	"math"
+	"syscall"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+)
+
+// RaiseOpenFiles tells an operator how to give a process more descriptors.
+const RaiseOpenFiles = "raise `ulimit -n`, LimitNOFILE in the unit, or a container's `--ulimit nofile`"
+
+// OpenFiles is the limit on the process's descriptors. Go has raised it as far as it may.
+func OpenFiles() int {
+	limit := syscall.Rlimit{Cur: 1024}
+	syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // on failure, the usual limit stands
+	return int(min(limit.Cur, math.MaxInt32))
+}
+
+// Memory is the least of the machine's bytes, and of the limits of the process's cgroup and
+// those above it, in version 1 or 2. It is zero if none of them is known.
+func Memory() int64 {
+	var least uint64
+	for _, ask := range []memlimit.Provider{memlimit.FromSystem, memlimit.FromCgroup} {
+		if bytes, err := ask(); err == nil && (least == 0 || bytes < least) {
+			least = bytes
+		}
+	}
+	return int64(min(least, math.MaxInt64))
+}

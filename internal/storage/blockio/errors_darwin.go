@@ -1,0 +1,5 @@
+package blockio
+
+import "syscall"
+
+var lostBytes = []syscall.Errno{syscall.EIO, syscall.EBADMSG}
