@@ -7,7 +7,7 @@
 | rule | verdict |
 |---|---|
 | any peer answers | It refuses the second process of a script that formats and starts each in turn |
-| a peer has held an election | This was the first plan. Two of three such founders elect a leader before the third is formatted, so that script would fail now and then |
+| a peer has held an election | This was the first plan. The logs elect a leader before the witnesses are formatted, so that script would fail now and then. (A first test had two of three logs start, which elect nobody: each suspects its own disk) |
 | the cluster has a client's write | It accepts the emptied log of a live cluster that is still idle |
 | an election, and either a write or a peer that has met this very process | chosen |
 

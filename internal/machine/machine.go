@@ -6,6 +6,7 @@ import (
 	"syscall"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
+	"github.com/prometheus/procfs"
 )
 
 // RaiseOpenFiles tells an operator how to give a process more descriptors.
@@ -22,10 +23,23 @@ func OpenFiles() int {
 // those above it, in version 1 or 2. It is zero if none of them is known.
 func Memory() int64 {
 	var least uint64
-	for _, ask := range []memlimit.Provider{memlimit.FromSystem, memlimit.FromCgroup} {
-		if bytes, err := ask(); err == nil && (least == 0 || bytes < least) {
+	for _, ask := range []memlimit.Provider{installedMemory, memlimit.FromCgroup} {
+		if bytes, err := ask(); err == nil && bytes > 0 && (least == 0 || bytes < least) {
 			least = bytes
 		}
 	}
 	return int64(min(least, math.MaxInt64))
+}
+
+// installedMemory reads /proc/meminfo and does not call sysinfo, since in an LXC container only that file is the container's.
+func installedMemory() (uint64, error) {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0, err
+	}
+	info, err := proc.Meminfo()
+	if err != nil || info.MemTotalBytes == nil {
+		return 0, err
+	}
+	return *info.MemTotalBytes, nil
 }

@@ -3,6 +3,7 @@ package acceptance
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"holdout/internal/cluster"
@@ -14,18 +15,18 @@ func TestFormatTakesALateFounderButNoReplacementDisk(t *testing.T) {
 	t.Parallel()
 	c := newPlainCluster(t, "ash", "chi", "dal")
 	for _, p := range c.Processes() {
-		if p == "dal/log" {
+		if p == "nyc/witness" {
 			continue
 		}
-		if p.Role() == cluster.RoleLog || p.Role() == cluster.RoleWitness {
+		if p.Role() == cluster.RoleLog {
 			mustRun(t, c.args("format", p)...)
 		}
 		c.serve(p)
 	}
 	c.await("a leader", func(s admin.Status) bool { return s.Writable })
-	mustRun(t, c.args("format", "dal/log")...)
-	c.serve("dal/log")
-	c.awaitAllVoting()
+	mustRun(t, c.args("format", "nyc/witness")...)
+	c.serve("nyc/witness")
+	c.await("all to be healthy", func(s admin.Status) bool { return strings.HasPrefix(s.Headline(), "HEALTHY") })
 
 	for _, p := range []cluster.Process{"dal/log", "nyc/witness"} {
 		c.children[p].Process.Kill()
