@@ -52,6 +52,9 @@ func parse(text []byte, unlessStated format.Version) (*Cluster, error) {
 	if err := cmp.Or(format.Check(f.Format), withLines(err)); err != nil { // a later format may have fields of its own
 		return nil, err
 	}
+	if err := checkSpelling(text); err != nil {
+		return nil, err
+	}
 	c := &f.Cluster
 	if unlessStated != format.First && c.needsThirdFormat() {
 		return parse(text, format.First) // the servers will read the file that way, so it must state its format
@@ -69,6 +72,9 @@ func parse(text []byte, unlessStated format.Version) (*Cluster, error) {
 		c.Entries[i].fillIn()
 	}
 	if err := c.Validate(); err != nil {
+		return nil, err
+	}
+	if err := c.CheckHosts(nil); err != nil && c.Version == 0 { // a later layout is one that the cluster has released
 		return nil, err
 	}
 	if c.Version > 0 && f.Fingerprint != c.fingerprint() {

@@ -66,6 +66,9 @@ func (ch Change) Apply(c *cluster.Cluster) (next *cluster.Cluster, what string, 
 	if err := next.Validate(); err != nil {
 		return nil, "", err
 	}
+	if err := next.CheckHosts(c); err != nil {
+		return nil, "", err
+	}
 	return next, what, nil
 }
 

@@ -295,21 +295,22 @@ func TestAChangeThatCannotBeMadeSaysWhy(t *testing.T) {
 	c := cluster.Loopback([]string{"chi"}, []string{"nyc"}, 2, 1000)
 	before := string(c.EncodeLayout())
 	for want, change := range map[string]Change{
-		"change nothing":     {Site: "chi", Copies: 1},
-		`no site "nyc"`:      {Site: "nyc", Copies: 2},
-		"has no store":       {Site: "chi", Drain: []cluster.Process{"chi/log"}},
-		"would have 0":       {Site: "chi", Drain: c.Stores("chi")},
-		"would have 1":       {Site: "chi", Drain: c.Stores("chi")[:1], Copies: 2},
-		"not -1":             {Site: "chi", Copies: -1},
-		"are both":           {Site: "chi", AddStores: []cluster.Endpoint{c.Endpoint("chi/log")}},
-		"already":            {AddEntry: &cluster.Entry{Name: "chi"}},
-		"has 0 stores":       {AddSite: &cluster.Site{Name: "atl"}},
-		"have no gateway":    {Entry: "nyc", RemoveGateways: c.Gateways("nyc")},
-		"has no gateway":     {Entry: "nyc", RemoveGateways: []cluster.Process{"nyc/witness"}},
-		"last site":          {Retire: "chi"},
-		"last entry point":   {Retire: "nyc"},
-		"has 3 addresses":    {Readdress: "nyc/gateway", Addresses: []string{"h:1", "h:2"}},
-		`no process "a/log"`: {Readdress: "a/log"},
+		"change nothing":        {Site: "chi", Copies: 1},
+		`no site "nyc"`:         {Site: "nyc", Copies: 2},
+		"has no store":          {Site: "chi", Drain: []cluster.Process{"chi/log"}},
+		"would have 0":          {Site: "chi", Drain: c.Stores("chi")},
+		"would have 1":          {Site: "chi", Drain: c.Stores("chi")[:1], Copies: 2},
+		"not -1":                {Site: "chi", Copies: -1},
+		"are both":              {Site: "chi", AddStores: []cluster.Endpoint{c.Endpoint("chi/log")}},
+		"already":               {AddEntry: &cluster.Entry{Name: "chi"}},
+		"has 0 stores":          {AddSite: &cluster.Site{Name: "atl"}},
+		"have no gateway":       {Entry: "nyc", RemoveGateways: c.Gateways("nyc")},
+		"has no gateway":        {Entry: "nyc", RemoveGateways: []cluster.Process{"nyc/witness"}},
+		"last site":             {Retire: "chi"},
+		"last entry point":      {Retire: "nyc"},
+		"has 3 addresses":       {Readdress: "nyc/gateway", Addresses: []string{"h:1", "h:2"}},
+		"must name one machine": {Readdress: "nyc/gateway", Addresses: []string{"0.0.0.0:1", "h:2", "h:3"}},
+		`no process "a/log"`:    {Readdress: "a/log"},
 	} {
 		if _, _, err := change.Apply(c); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%+v gave %v, want %q", change, err, want)

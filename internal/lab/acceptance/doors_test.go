@@ -188,12 +188,10 @@ func TestWithoutKeysOnlyLoopbackAndItsOwnNameWillDo(t *testing.T) {
 	d := demotest.New(t) // for its ports
 	c := cluster.Loopback([]string{"ash"}, []string{"nyc"}, 1, d.BasePort)
 	serve := func(address *string) []string {
-		defer func(was string) { *address = was }(*address)
-		*address = strings.Replace(*address, "127.0.0.1", "0.0.0.0", 1)
 		text, err := c.Marshal()
 		file := filepath.Join(t.TempDir(), "cluster.toml")
 		must(t, errors.Join(err, os.WriteFile(file, text, 0o644)))
-		return []string{"serve", "nyc/gateway", "--cluster", file, "--dir", t.TempDir()}
+		return []string{"serve", "nyc/gateway", "--cluster", file, "--dir", t.TempDir(), "--listen", *address + "=" + strings.Replace(*address, "127.0.0.1", "0.0.0.0", 1)}
 	}
 	entry := &c.Entries[0]
 	for _, address := range []*string{&entry.Gateways[0].Client, &entry.Gateways[0].Peer, &entry.Gateways[0].Admin} {

@@ -91,7 +91,10 @@ func (p Plan) Cluster() (*cluster.Cluster, error) {
 	if err := p.assignRegions(c); err != nil {
 		return nil, err
 	}
-	return c, c.Validate()
+	if err := c.Validate(); err != nil {
+		return nil, err
+	}
+	return c, c.CheckHosts(nil)
 }
 
 func (p Plan) assignRegions(c *cluster.Cluster) error {
