@@ -1,9 +1,12 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
+	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -66,7 +69,12 @@ func (f *TargetFlags) refreshedClient(ctx context.Context) (*adminrpc.Client, er
 }
 
 // FileClient has the layout of the cluster file, which may be old.
-func (f *TargetFlags) FileClient() (*adminrpc.Client, error) {
+func (f *TargetFlags) FileClient() (*adminrpc.Client, error) { return f.fileClient(false) }
+
+// HastyClient is FileClient for a command that only reports.
+func (f *TargetFlags) HastyClient() (*adminrpc.Client, error) { return f.fileClient(true) }
+
+func (f *TargetFlags) fileClient(hasty bool) (*adminrpc.Client, error) {
 	c, err := f.Load()
 	if err != nil {
 		return nil, err
@@ -83,7 +91,25 @@ func (f *TargetFlags) FileClient() (*adminrpc.Client, error) {
 		folder, _ := f.Login.Find(f.File())
 		client.Access = adminrpc.AsUserWithFolder(folder, trust, c.ID, login)
 	}
-	return client, nil
+	client.Hasty = hasty
+	return client, f.awaitNames(client)
+}
+
+// awaitNames tells the operator of a lookup that is slow or fails. The report of a hasty client names a failure itself.
+func (f *TargetFlags) awaitNames(client *adminrpc.Client) error {
+	ctx := cmp.Or(f.cmd.Context(), context.Background())
+	note := time.AfterFunc(time.Second, func() {
+		fmt.Fprintln(os.Stderr, "note: waiting for the lookup of the cluster's host names; a name server in /etc/resolv.conf may be down")
+	})
+	client.AwaitNames(ctx)
+	if note.Stop(); ctx.Err() != nil || client.Hasty {
+		return context.Cause(ctx)
+	}
+	unfound := slices.DeleteFunc(slices.Clone(client.Cluster.Processes()), func(p cluster.Process) bool { return client.LookupProblem(p) == nil })
+	if len(unfound) > 0 {
+		fmt.Fprintf(os.Stderr, "warning: %d of the processes cannot be asked, and may seem down. For %s, %v\n", len(unfound), unfound[0], client.LookupProblem(unfound[0]))
+	}
+	return nil
 }
 
 func (f *TargetFlags) Load() (*cluster.Cluster, error) {

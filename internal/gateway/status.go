@@ -105,7 +105,7 @@ func (s *Server) healthOf(ctx context.Context, gateway cluster.Process) (health 
 		return siblings.Health{HungUp: true}
 	}
 	if err := client.Get(ctx, gateway, healthPath, &health); err != nil {
-		unreachable := ctx.Err() != nil || errors.Is(err, syscall.EHOSTUNREACH) || errors.Is(err, syscall.ENETUNREACH)
+		unreachable := ctx.Err() != nil || client.LookupProblem(gateway) != nil || errors.Is(err, syscall.EHOSTUNREACH) || errors.Is(err, syscall.ENETUNREACH)
 		return siblings.Health{HungUp: !unreachable}
 	}
 	return health

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"net"
+
+	"holdout/internal/net/hostnames"
 )
 
 // Sockets stands in for TCP.
@@ -17,7 +19,7 @@ func (c Config) Dial(ctx context.Context, address string) (net.Conn, error) {
 	if c.Sockets != nil {
 		return c.Sockets.Dial(ctx, address)
 	}
-	return new(net.Dialer).DialContext(ctx, "tcp", address)
+	return hostnames.System.Dial(ctx, "tcp", address)
 }
 
 // Listen binds one of the process's addresses. Without keys, whoever reaches it

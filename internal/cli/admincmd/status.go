@@ -62,8 +62,10 @@ type statusView struct {
 
 // show finds the cluster afresh each time, since its layout may change during a watch.
 func (v *statusView) show(ctx context.Context, out io.Writer) error {
-	client, err := v.target.FileClient()
-	if err != nil {
+	client, err := v.target.HastyClient()
+	if err != nil && ctx.Err() != nil && v.watch {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	collect, text := admin.Collect, admin.Status.String

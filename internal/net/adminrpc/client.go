@@ -2,6 +2,7 @@ package adminrpc
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -13,6 +14,7 @@ import (
 
 	"holdout/internal/auth/certs"
 	"holdout/internal/cluster"
+	"holdout/internal/net/hostnames"
 	"holdout/internal/process"
 )
 
@@ -22,6 +24,8 @@ type Client struct {
 	Access  *Access // nil for a cluster without keys
 	// Dial, unless nil, stands in for TCP. Tests in virtual time set it.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// Hasty is for a caller that only reports. It waits for names as hostnames.Resolver.AwaitBriefly does.
+	Hasty bool
 }
 
 // NewClient is for a cluster without keys.
@@ -36,9 +40,32 @@ func ClientOf(cfg process.Config) *Client {
 	return c
 }
 
-// For gives a client with the same access, for another layout of the cluster.
+// For gives a client with the same access, for another layout of the cluster. It awaits any names that are new.
 func (c *Client) For(layout *cluster.Cluster) *Client {
-	return &Client{Cluster: layout, Access: c.Access, Dial: c.Dial}
+	next := *c
+	next.Cluster = layout
+	next.AwaitNames(context.Background())
+	return &next
+}
+
+// AwaitNames looks up the names of the admin addresses, so that a slow name server takes none of the time that a process has to answer.
+func (c *Client) AwaitNames(ctx context.Context) {
+	var addresses []string
+	for _, p := range c.Cluster.Processes() {
+		addresses = append(addresses, c.Cluster.Endpoint(p).Admin)
+	}
+	switch {
+	case c.Dial != nil:
+	case c.Hasty:
+		hostnames.System.AwaitBriefly(ctx, addresses)
+	default:
+		hostnames.System.Await(ctx, addresses)
+	}
+}
+
+// LookupProblem says why a process could not be asked for want of a lookup. It is nil if that is not the cause.
+func (c *Client) LookupProblem(p cluster.Process) error {
+	return hostnames.System.Problem(c.Cluster.Endpoint(p).Admin)
 }
 
 // Do sends one request, and returns the body of a successful answer.
@@ -89,18 +116,30 @@ func (c *Client) exchange(ctx context.Context, p cluster.Process, method, path s
 	request.Header.Set(identityHeader, identity(c.Cluster, p))
 	// This ignores HTTP_PROXY, and keeps no connection to a process that may die.
 	direct := &http.Transport{DisableKeepAlives: true, DialContext: c.Dial, TLSClientConfig: c.Access.Sign(request, c.Cluster, p)}
+	if c.Dial == nil {
+		direct.DialContext = hostnames.System.Dial
+	}
 	response, err := direct.RoundTrip(request)
 	if _, plain := errors.AsType[tls.RecordHeaderError](err); plain || errors.Is(err, certs.ErrWrongCertificate) {
 		return nil, marked{fmt.Errorf("%w: %s at %s does not have this cluster's keys: %w", ErrDenied, p, address, err), ErrUnidentified}
 	}
 	if err != nil {
-		return nil, marked{fmt.Errorf("%s: %w", p, err), ErrSilent}
+		return nil, c.unanswered(p, err)
 	}
 	if err := c.checkAnswer(p, response); err != nil {
 		response.Body.Close()
 		return nil, err
 	}
 	return response, nil
+}
+
+// unanswered names a lookup as the cause, if it is. One that has failed counts as silence, since a lost data center may take its names with it.
+func (c *Client) unanswered(p cluster.Process, err error) error {
+	lookup := c.LookupProblem(p)
+	if errors.Is(lookup, hostnames.ErrPending) {
+		return fmt.Errorf("%s: %w", p, lookup)
+	}
+	return marked{fmt.Errorf("%s: %w", p, cmp.Or(lookup, err)), ErrSilent}
 }
 
 // checkAnswer lets pass only a success that is from p.

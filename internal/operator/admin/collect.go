@@ -62,7 +62,8 @@ type answers struct {
 	fenced    map[cluster.Process]bool            // whether a forced recovery silences a log or a witness, of those that say
 	ended     map[cluster.Process]bool            // their machines refuse the connection
 	late      map[cluster.Role]bool               // the time ran out for a process of these roles
-	unheard   []cluster.Process                   // see errNoTime
+	unheard   []cluster.Process                   // see errNoTime; also those whose names the name server has not spoken of
+	lookups   map[cluster.Process]error           // why the names of some were not found
 	suspended []cluster.Process                   // the logs and witnesses that wait for a forced recovery
 
 	unconfirmed  bool   // a gateway claims to write through a silent log, and could not be asked again in time
@@ -80,6 +81,7 @@ func newAnswers() answers {
 		running:  map[cluster.Process]Running{},
 		keys:     map[cluster.Process]*certs.Status{},
 		denials:  map[cluster.Process]error{},
+		lookups:  map[cluster.Process]error{},
 		logs:     map[string]*logapi.Status{},
 		stores:   map[cluster.Process]*storeapi.Status{},
 		gateways: map[cluster.Process]*gatewayapi.Status{},
@@ -129,6 +131,9 @@ func collect(ctx context.Context, client *adminrpc.Client, limit time.Duration) 
 				heard.running[p], heard.keys[p] = shared.Running, shared.Keys
 			} else if errors.Is(err, adminrpc.ErrDenied) {
 				heard.denials[p] = err
+			} else if lookup := client.LookupProblem(p); lookup != nil {
+				heard.addFailedLookup(p, lookup)
+				return
 			} else if errors.Is(err, syscall.ECONNREFUSED) {
 				heard.ended[p] = true
 				return

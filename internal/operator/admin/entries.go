@@ -100,7 +100,7 @@ func (a answers) gateway(name cluster.Process, laid cluster.Gateway, view *logap
 	case a.writesThroughUnseenLeader(own, view):
 		g.Writable = true
 	case !view.Writable && a.mayLead(own.Leader):
-		g.Problem = fmt.Sprintf("says that it writes through %s, which there was no time to confirm", own.Leader)
+		g.Problem = fmt.Sprintf("says that it writes through %s, which this machine could not confirm", own.Leader)
 	case !view.Writable || own.Leader != view.Site:
 		g.Problem = fmt.Sprintf("waits for %s, which takes no writes", own.Leader)
 	default:

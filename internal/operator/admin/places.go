@@ -116,7 +116,7 @@ func (a answers) site(c *cluster.Cluster, laid cluster.Site, rank int, view *log
 	case a.denies(cluster.LogAt(name)):
 		site.State, site.Problem, site.logDenies = Down, "its log runs with other keys or users", true
 	case slices.Contains(a.unheard, cluster.LogAt(name)):
-		site.State, site.Problem, site.logUnheard, site.logHidden = Down, "there was no time to ask its log", true, name == a.hiddenLeader
+		site.State, site.Problem, site.logUnheard, site.logHidden = Down, a.whyUnheard(cluster.LogAt(name)), true, name == a.hiddenLeader
 	case !answered && name == a.hiddenLeader:
 		site.State, site.Problem, site.logHidden = Down, "its log leads, but does not answer this machine", true
 	case !answered:

@@ -151,9 +151,10 @@ func (a answers) sumUp(c *cluster.Cluster) Status {
 	if denying := slices.Sorted(maps.Keys(a.denials)); len(denying) > 0 && len(a.up) == 0 {
 		s.denial = a.denials[denying[0]]
 	}
-	if len(a.unheard) > 0 {
-		unheard := slices.DeleteFunc(slices.Clone(c.Processes()), func(p cluster.Process) bool { return !slices.Contains(a.unheard, p) })
-		return s.Incomplete(andProcesses(c, unheard) + " (shown as down)")
+	s = a.withLookups(c, s)
+	rushed := slices.DeleteFunc(slices.Clone(c.Processes()), func(p cluster.Process) bool { return !slices.Contains(a.unheard, p) || a.lookups[p] != nil })
+	if len(rushed) > 0 {
+		return s.Incomplete(andProcesses(c, rushed) + " (shown as down)")
 	}
 	return s
 }

@@ -3,6 +3,7 @@
 package ledgerclient
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -17,6 +18,7 @@ import (
 	"holdout/internal/auth/users"
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
+	"holdout/internal/net/hostnames"
 )
 
 const (
@@ -75,7 +77,7 @@ func (c *Client) add(gateways []Gateway) {
 			continue
 		}
 		options := &redis.Options{
-			Addr: gateway.Address, TLSConfig: gateway.TLS,
+			Addr: gateway.Address, TLSConfig: gateway.TLS, Dialer: hostnames.System.Dial,
 			Protocol: 2, ReadTimeout: replyTimeout, MaxRetries: -1, DialerRetries: 1, ContextTimeoutEnabled: true,
 		}
 		if gateway.TLS != nil {
@@ -105,7 +107,11 @@ func (c *Client) ask(ctx context.Context, commands ...[]any) ([]any, error) {
 		var refusal redis.Error
 		final := errors.As(err, &refusal) && !passingRefusal.MatchString(refusal.Error())
 		if final || time.Since(began) > patience {
-			return nil, fmt.Errorf("%s at %s: %w", commands[0][0], c.gateways[c.current].Options().Addr, err)
+			address := c.gateways[c.current].Options().Addr
+			if !final {
+				err = cmp.Or(hostnames.System.Problem(address), err)
+			}
+			return nil, fmt.Errorf("%s at %s: %w", commands[0][0], address, err)
 		}
 		if c.current == len(c.gateways)-1 && c.FindGateways != nil && time.Since(c.searched) >= searchPause {
 			c.add(c.FindGateways())

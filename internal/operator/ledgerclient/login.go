@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"holdout/internal/auth/users"
+	"holdout/internal/net/hostnames"
 )
 
 // loginRefusal is a gateway's answer to AUTH. It is a redis.Error, like the refusal of any other command.
@@ -23,12 +24,17 @@ func provingDialer(config *tls.Config, login users.Login) func(ctx context.Conte
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		ctx, cancel := context.WithTimeout(ctx, loginTimeout)
 		defer cancel()
-		conn, err := (&tls.Dialer{Config: config}).DialContext(ctx, network, address)
+		raw, err := hostnames.System.Dial(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}
-		keep := context.AfterFunc(ctx, func() { conn.Close() })
-		if err := prove(conn.(*tls.Conn), login); err != nil {
+		named := config.Clone()
+		if named.ServerName == "" {
+			named.ServerName, _, _ = net.SplitHostPort(address)
+		}
+		conn := tls.Client(raw, named)
+		keep := context.AfterFunc(ctx, func() { raw.Close() })
+		if err := prove(conn, login); err != nil {
 			return nil, err
 		}
 		if !keep() {
@@ -40,6 +46,9 @@ func provingDialer(config *tls.Config, login users.Login) func(ctx context.Conte
 
 // prove may buffer the reply, since nothing follows it unasked.
 func prove(conn *tls.Conn, login users.Login) error {
+	if err := conn.Handshake(); err != nil {
+		return err
+	}
 	bound, err := login.BoundTo(conn.ConnectionState())
 	if err != nil {
 		return err
