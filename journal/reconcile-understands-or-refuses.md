@@ -23,7 +23,7 @@ Three first ideas were wrong, and were dropped on paper.
 - *Take `credit` for money received.* A card processor means a refund by it.
 - *Take `payment` and `deposit` both for the usual way.* In a bank's file they are opposites. A column may now use only one such word unexplained.
 
-A currency can only be compared with an asset that is named for one. Euros used to match an asset called `BTC`, since that is no ISO 4217 code. Such an asset now needs `--asset-currency`. Likewise `--decimals 2` made 120 yen match 12,000, so a currency with other decimal places needs its own.
+A currency can only be compared with an asset that is named for one. Euros used to match an asset called `BTC`, since that is no ISO 4217 code. Such an asset now needs `--asset-currency`. So does a header such as `Amount (kr)`, which the first version of these rules passed, because it looked only for currencies that it knew. Likewise `--decimals 2` made 120 yen match 12,000, so a currency with other decimal places needs its own.
 
 ## Processors
 

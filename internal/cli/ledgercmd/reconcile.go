@@ -72,7 +72,7 @@ settlement details need no such flag. Each line that is passed over is printed.`
 	cmd.Flags().StringVar(&o.AmountColumn, "amount-column", "amount", "the `name` of the file's column of amounts")
 	cmd.Flags().StringVar(&o.DebitColumn, "debit-column", "", "the `name` of a second column of amounts, which go the other way")
 	cmd.Flags().StringVar(&o.CurrencyColumn, "currency-column", "", "the `name` of the column of currencies, if that name does not show it")
-	cmd.Flags().StringVar(&o.AssetCurrency, "asset-currency", "", "the file's `code` for an asset that is not named by its ISO 4217 code")
+	cmd.Flags().StringVar(&o.AssetCurrency, "asset-currency", "", "the file's `name` for the asset, if one of the two is no ISO 4217 code")
 	cmd.Flags().StringArrayVar(&o.IgnoredColumns, "ignore-column", nil, "the `name` of a column that gives no currency, direction or status (repeatable)")
 	cmd.Flags().StringArrayVar(&o.Count, "count", nil, "rows with this `COLUMN=VALUE` count as they are written (repeatable)")
 	cmd.Flags().StringArrayVar(&o.Negate, "negate", nil, "rows with this `COLUMN=VALUE` go the other way (repeatable)")

@@ -163,11 +163,17 @@ func (t *table) explain(flag string, rules []string, m meaning) error {
 	return nil
 }
 
-// readCurrency reads a name such as "Amount (EUR)".
+// readCurrency reads a name such as "Amount (EUR)". A unit that it does not know is taken as it is written, and so matches only if the user says so.
 func (t *table) readCurrency() (err error) {
-	for _, word := range wordsOf(t.names[t.amount] + " " + t.DebitColumn) {
-		if t.currency, err = oneCurrency(t.currency, currencyNamed(word)); err != nil {
-			return err
+	for _, name := range []string{t.names[t.amount], t.DebitColumn} {
+		if unit := unknownUnit(name); unit != "" {
+			t.currency = unit
+			return nil
+		}
+		for _, word := range wordsOf(name) {
+			if t.currency, err = oneCurrency(t.currency, currencyNamed(word)); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -77,21 +77,23 @@ func oneCurrency(a, b string) (string, error) {
 	return cmp.Or(a, b), nil
 }
 
-// currencyDifference compares the file's code or sign with the ledger's asset. Clients name their assets,
-// so one whose name is no ISO 4217 code is the currency that the user has stated. An asset without a name contradicts nothing.
+// currencyDifference compares what the file calls a currency with the ledger's asset. Where ISO 4217 does not know
+// both names, only the user can state that they mean the same. An asset without a name contradicts nothing.
 func currencyDifference(written, asset, stated string) string {
-	switch {
-	case written == "" || strings.EqualFold(written, asset) || asset == "" && stated == "":
+	isCurrency := func(code string) bool {
+		return isISO(code) && (isISO(written) || currencySign.FindString(written) == written) && !otherCurrency(written, code)
+	}
+	if written == "" || asset == "" && stated == "" || strings.EqualFold(written, asset) || isCurrency(asset) {
 		return ""
-	case isISO(asset):
-		stated = asset
-	case stated == "":
-		return fmt.Sprintf("the file has %s, and the ledger %s; give --asset-currency %[1]s if they are the same", written, asset)
 	}
-	if contradict(written, strings.ToUpper(stated)) {
-		return fmt.Sprintf("the file has %s, and the ledger %s", written, stated)
+	difference := fmt.Sprintf("the file has %s, and the ledger %s", written, cmp.Or(asset, stated))
+	switch {
+	case otherCurrency(written, asset):
+		return difference
+	case strings.EqualFold(written, stated) || !isISO(asset) && isCurrency(stated):
+		return ""
 	}
-	return ""
+	return fmt.Sprintf("%s; give --asset-currency '%s' if they are the same", difference, written)
 }
 
 // moreCurrencies adds to the library, which knows at most one sign for each currency.

@@ -30,7 +30,7 @@ type Scope struct {
 	From, Until    time.Time // see ledgerclient.Client.Period
 	Account, Asset string    // empty for all
 	Direction      Direction // needed with an Account
-	AssetCurrency  string    // what the file calls the asset, if the asset's name is no ISO 4217 code
+	AssetCurrency  string    // what the file calls the asset, if one of the two names is no ISO 4217 code
 }
 
 // check refuses to compare an account's payments without their direction. The file names no accounts,

@@ -134,11 +134,31 @@ func TestAnAssetWithAnotherNameIsOnlyTheCurrencyThatTheUserStates(t *testing.T) 
 	r.Open("alice", "cash", 0)
 	r.Pay("a", "visa", "alice", 50)
 	r.expect("a,50", Scope{}, agrees)
-	r.expect("a,50JPY", Scope{}, "give --asset-currency JPY")
+	r.expect("a,50JPY", Scope{}, "give --asset-currency 'JPY'")
 	r.expect("a,$50", Scope{AssetCurrency: "usd"}, "needs --asset or --account")
 	for rows, want := range map[string]string{"a,$50": agrees, "a,50USD": agrees, "a,50EUR": "the file has EUR", "a,€50": "the file has €"} {
 		r.expect(rows, Scope{Asset: "cash", AssetCurrency: "usd"}, want)
 	}
+}
+
+func TestAUnitInTheHeaderThatIsNoKnownCurrencyMatchesOnlyIfTheUserSaysSo(t *testing.T) {
+	r := newRig(t)
+	r.openWallet()
+	r.Pay("a", "visa", "alice", 50)
+	for name, unit := range map[string]string{
+		"Amount (BTC)": "BTC", "Amount BTC": "BTC", "Сумма, руб": "РУБ", "Belopp [kr]": "KR", "amount in Canadian dollars": "CANADIAN DOLLARS", "Amount ($000)": "$000",
+		"Amount (US dollars)": "", "Amount (incl. VAT)": "", "NET AMOUNT": "", "amount_usd": "",
+	} {
+		text, layout, want := "id;"+name+"\na;0.50", with(func(l *Layout) { l.AmountColumn = name }), agrees
+		if unit != "" {
+			want = regexp.QuoteMeta("the file has " + unit + ", and the ledger USD")
+		}
+		r.expectFile(text, layout, Scope{}, want)
+		if unit != "" && unit != "$000" {
+			r.expectFile(text, layout, Scope{Asset: "USD", AssetCurrency: unit}, agrees)
+		}
+	}
+	r.expect("a,50EUR", Scope{Asset: "USD", AssetCurrency: "EUR"}, "the file has EUR, and the ledger USD")
 }
 
 func TestOneNumberOfDecimalsDoesNotServeYenAndDollars(t *testing.T) {

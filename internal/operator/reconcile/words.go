@@ -39,7 +39,11 @@ var (
 	}
 	// everydayCodes are codes of currencies only in capitals.
 	everydayCodes = set(`all top try`)
+	// plainUnits may stand where a name has its unit, and say nothing of the currency. Adyen writes GC and NC for its gross and net currency.
+	plainUnits = set(`cent cents excl excluding fee fees gc gross incl including minor nc net signed tax unit units us vat`)
 
+	// unitPattern matches the part of a name that is in brackets, that follows "in" or a comma, or that ends it in capitals, as in "Amount BTC".
+	unitPattern = regexp.MustCompile(`[(\[（]([^)\]）]+)|(?:(?i:[ _]in[ _])|,)(.+)|\p{Ll}[ _](\p{Lu}{2,})$`)
 	wordPattern = regexp.MustCompile(`\p{Lu}+[^\P{L}\p{Lu}]*|[^\P{L}\p{Lu}]+|\p{Sc}`)
 )
 
@@ -75,4 +79,16 @@ func currencyNamed(word string) string {
 		return upper
 	}
 	return currencyNames[lower]
+}
+
+// unknownUnit gives the unit in the name of a column of amounts, in capitals, unless every word of it is known.
+func unknownUnit(name string) string {
+	for _, parts := range unitPattern.FindAllStringSubmatch(name, -1) {
+		unit := trim(strings.Join(parts[1:], ""))
+		isUnknown := func(word string) bool { return currencyNamed(word) == "" && !plainUnits[strings.ToLower(word)] }
+		if hasNumeral(unit) || slices.ContainsFunc(wordsOf(unit), isUnknown) {
+			return strings.ToUpper(unit)
+		}
+	}
+	return ""
 }
