@@ -1,5 +1,7 @@
 # A gateway that had stalled ran a removed user's command
 
+**This now holds only in format 8.** From format 9, [the leader turns a removed user away](leader-turns-away-a-removed-user.md).
+
 **Who found it.** An independent model testing [the fix for a gateway that was away](bug-removed-user-is-admitted.md).
 
 **How it showed.** A gateway was stopped for 1.45 s, and meanwhile only the logs got the file that removed a user. That user's INCR ran when the gateway woke, in 5 of 8 tries.

@@ -1,6 +1,6 @@
 # A process that missed the file admitted a removed user
 
-**Fixed for a process that hears from a log with the new file, from format 8. The rest is open.**
+**From format 9, [the leader turns a removed user away](leader-turns-away-a-removed-user.md).** The rest is a limit of the fault model. What follows is from before that.
 
 **Who found it.** An independent model that compared the manual and the journal with the promises.
 
@@ -38,4 +38,4 @@ That change dropped the expected failure although its case was not fixed, as an 
 `TestAnAdminAddressRefusesARemovedUserWhileALogIsCalling` and `TestAGatewayThatStalledBrieflyRefusesARemovedUser` show the moment of an exchange, and are expected to fail too.
 Asking after shorter stalls would only narrow that moment. To close it, a process would have to ask every log before every request.
 
-Index: availability | a process that missed the file admitted a removed user; open where no log tells it
+Index: availability | a process that missed the file admitted a removed user

@@ -1,5 +1,7 @@
 # A gateway that had stalled ran a removed user's write, if only followers had the new file of users
 
+**This now holds only in format 8.** From format 9, [the leader turns a removed user away](leader-turns-away-a-removed-user.md).
+
 **Who found it.** An independent model testing the gateway's fixes.
 
 **How it showed.** Only the followers got the file during a stall of 1.6 s. The removed user's INCR ran in 5 of 10 tries.

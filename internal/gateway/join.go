@@ -14,7 +14,7 @@ func (p *pipeline) join(r *request) bool {
 		return r.original != nil
 	}
 	reply, ok := r.original.Reply()
-	if !ok {
+	if !ok || r.Login.LapsedIn(p.shard.router.Users()) {
 		r.original = nil
 		return false
 	}

@@ -97,7 +97,7 @@ func (p *pipeline) awaitsScan(r *request) bool {
 // fetchPages gives a copy of the first undecided request to the pipeline of pages.
 // There it is priced, queued and repeated as any read is, but in no order.
 func (p *pipeline) fetchPages(r *request) {
-	call := upstream.Call{Page: r.Page, Cost: r.Cost, Deadline: r.Deadline}
+	call := upstream.Call{Page: r.Page, Login: r.Login, Cost: r.Cost, Deadline: r.Deadline}
 	p.addCopy(request{Request: session.Request{Call: call, Came: r.Came, Pauses: r.Pauses}, origin: p.decided})
 }
 

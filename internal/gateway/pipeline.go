@@ -15,6 +15,7 @@ import (
 	"holdout/internal/gateway/fifo"
 	"holdout/internal/gateway/session"
 	"holdout/internal/gateway/upstream"
+	"holdout/internal/resp"
 )
 
 // returnToReadPath is how long after its last write a connection that is never
@@ -229,7 +230,13 @@ func (p *pipeline) sendInStream(r *request) bool {
 	return true
 }
 
+var refusalLoginLapsed = resp.AppendError(nil, string(upstream.ReplyLoginLapsed.Text))
+
 func (p *pipeline) sendRead(r *request) bool {
+	if r.Page != nil && r.Login.LapsedIn(p.shard.router.Users()) {
+		p.refuse(r, refusalLoginLapsed)
+		return true
+	}
 	if p.unfinished || !r.Price.Heavy && !p.queueFor(r).pass(p, r) {
 		return false
 	}

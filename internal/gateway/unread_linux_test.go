@@ -17,8 +17,10 @@ import (
 	"holdout/internal/auth/users"
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/format"
 	"holdout/internal/gateway/session"
 	"holdout/internal/gateway/upstream"
+	"holdout/internal/lab/ports"
 	"holdout/internal/net/socket"
 	"holdout/internal/wire"
 )
@@ -40,25 +42,33 @@ type caller struct {
 
 func withAndWithoutTLS(t *testing.T, test func(*testing.T, listenerKind)) {
 	t.Run("plain", func(t *testing.T) { test(t, listenerKind{world: newWorld(t)}) })
-	t.Run("TLS", func(t *testing.T) {
-		var d listenerKind
-		d.world = newWorldWith(t, 1, func(*cluster.Settings) {}, func(s *Server) { // for its clients only
-			folder, id := certs.Folder(t.TempDir()), s.cfg.Layout.Current().ID
-			authority, err := certs.CreateAuthority(filepath.Join(t.TempDir(), "authority"), id)
+	t.Run("TLS", func(t *testing.T) { test(t, withTLS(t, format.Newest)) })
+}
+
+// withTLS gives a gateway that has keys for its clients only. Its users are app and stayer.
+func withTLS(t *testing.T, active format.Version) (d listenerKind) {
+	c := cluster.Loopback([]string{"ash", "chi"}, []string{"nyc"}, testStores, ports.Reserve(t))
+	c.Format, c.Settings.CommandDeadline = active, 2*testTimeout
+	d.world = startWorldOf(t, c, "ash/log", 1, func(s *Server) {
+		folder := certs.Folder(t.TempDir())
+		authority, err := certs.CreateAuthority(filepath.Join(t.TempDir(), "authority"), c.ID)
+		must(t, err)
+		must(t, authority.Issue(folder, testGateway, []string{"127.0.0.1"}, time.Hour))
+		trust := certs.Trust{authority.Certificate()}
+		must(t, folder.SaveAuthorities(trust))
+		list := new(users.List)
+		for _, name := range []string{"app", "stayer"} {
+			list, err = list.With(users.Login{Name: name, Secret: testSecret}, users.ReadWrite)
 			must(t, err)
-			must(t, authority.Issue(folder, testGateway, []string{"127.0.0.1"}, time.Hour))
-			trust := certs.Trust{authority.Certificate()}
-			must(t, folder.SaveAuthorities(trust))
-			list, err := new(users.List).With(users.Login{Name: "app", Secret: testSecret}, users.ReadWrite)
-			must(t, err)
-			must(t, folder.SaveUsers(list))
-			s.cfg.Keys, err = certs.Open(folder, id, testGateway)
-			must(t, err)
-			d.tls = trust.ForClients()
-			d.tls.ServerName = "127.0.0.1"
-		})
-		test(t, d)
+		}
+		must(t, folder.SaveUsers(list))
+		s.cfg.Keys, err = certs.Open(folder, c.ID, testGateway)
+		must(t, err)
+		d.tls = trust.ForClients()
+		d.tls.ServerName = "127.0.0.1"
 	})
+	d.await("a writable gateway", func() bool { return d.server.Status().Writable })
+	return d
 }
 
 const testSecret = "0123456789abcdef0123456789abcdef"

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"holdout/internal/auth/users"
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
@@ -45,6 +46,7 @@ type world struct {
 	leader    cluster.Process
 	term      logpos.Term
 	refusal   string
+	users     *users.List   // the leader's file, unless it asks for none
 	callers   wire.Callers  // at other gateways
 	debt      uint8         // of the stores
 	idle      time.Duration // since the last entry
@@ -251,7 +253,7 @@ func (w *world) serve(self cluster.Process, message wire.Message) {
 		}
 		w.send(self, transport.Control, &wire.Attested{Attestation: a})
 	}
-	if self != w.leader {
+	if self != w.leader || w.turnsAway(message) {
 		return
 	}
 	if w.parker != nil {
@@ -278,6 +280,23 @@ func (w *world) serve(self cluster.Process, message wire.Message) {
 	case *wire.Read:
 		w.fetch(m)
 	}
+}
+
+func (w *world) turnsAway(message wire.Message) bool {
+	var serial int64
+	switch m := message.(type) {
+	case *wire.Batch:
+		serial = m.Users
+	case *wire.Read:
+		serial = m.Users
+	default:
+		return false
+	}
+	outdated := w.users != nil && serial < w.users.Serial()
+	if outdated {
+		w.send(w.leader, transport.Bulk, &wire.Users{Of: w.leader, Text: string(w.users.Marshal())})
+	}
+	return outdated
 }
 
 // holds takes every term for a part of the one history.
@@ -307,7 +326,7 @@ func (w *world) fetch(m *wire.Read) {
 	}
 	for n, a := range answers {
 		a.Present = w.present()
-		if a.ID, a.At, a.Term, a.Time = m.ID, at, m.Term, w.history.times[at]; len(a.Slots) > 0 || m.Scan != nil && n == 0 {
+		if a.ID, a.At, a.Term, a.Time = m.ID, at, m.Term, w.history.times[at]; len(a.Slots) > 0 || len(m.Keys) == 0 && n == 0 {
 			w.send(cluster.StoreAt("ash", n), transport.Reads.Or(m.Heavy), &a)
 		}
 	}

@@ -25,7 +25,9 @@ func (s *Server) handle(from cluster.Process, frame []byte) {
 	}
 	switch m := message.(type) {
 	case *wire.Batch:
-		s.onBatch(from, m, len(frame))
+		if !s.turnsAway(from, m.Users) {
+			s.onBatch(from, m, len(frame))
+		}
 	case *wire.LinkMark:
 		s.meter.Marked(from, m)
 	case *wire.LinkReport:
@@ -55,9 +57,11 @@ func (s *Server) handle(from cluster.Process, frame []byte) {
 	case *wire.Report:
 		s.onReport(from, *m)
 	case *wire.Read:
-		if m.Local != nil {
+		switch {
+		case s.turnsAway(from, m.Users):
+		case m.Local != nil:
 			s.onLocalRead(from, m)
-		} else {
+		default:
 			s.onRead(from, m)
 		}
 	case *wire.AskOffer:

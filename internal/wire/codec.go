@@ -55,6 +55,7 @@ const (
 	tagAskOffer
 	tagOffer
 	tagScrubProgress
+	tagUsers
 )
 
 var blanks = [...]func() Message{
@@ -87,6 +88,7 @@ var blanks = [...]func() Message{
 	tagPreload:    func() Message { return new(Preload) },
 	tagPreloaded:  func() Message { return new(Preloaded) },
 	tagAskOffer:   func() Message { return new(AskOffer) },
+	tagUsers:      func() Message { return new(Users) },
 	tagOffer:      func() Message { return new(Offer) },
 
 	tagScrubProgress: func() Message { return new(ScrubProgress) },

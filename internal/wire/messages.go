@@ -188,6 +188,7 @@ type Read struct {
 	Made   engine.Time // as in a Batch
 
 	Postings *PostingQuery // instead of Keys. Since format.Third
+	Users    int64         // as in a Batch
 	Local    *LocalRead    // instead of Term. Since format.Third
 }
 

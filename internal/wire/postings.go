@@ -151,6 +151,7 @@ func optionalField[T any, P interface {
 func (m *Read) fields(f *codec.Fields) {
 	optionalField(f, 1, &m.Postings)
 	optionalField(f, 2, &m.Local)
+	codec.IntField(f, 3, &m.Users)
 }
 
 func (m *Fetch) fields(f *codec.Fields) { optionalField(f, 1, &m.Postings) }

@@ -24,7 +24,7 @@ type admission struct {
 	withdrawn *users.List
 }
 
-// Users lists those whom the process admits. It is the same pointer for as long as the list is the same.
+// Users lists those whom the process admits. It has the serial of the newest file, and is the same pointer for as long as the list is the same.
 func (a *admission) Users() *users.List { return a.admitted.Load() }
 
 // FiledUsers gives the process's own file of users, and a channel that is closed when that changes.
@@ -93,18 +93,20 @@ func (a *admission) ForgetUsers(log cluster.Process, list *users.List) bool {
 }
 
 // MissedUsers reports whether a file with this serial is newer than all that the process goes by.
-func (a *admission) MissedUsers(serial int64) bool {
+func (a *admission) MissedUsers(serial int64) bool { return serial > a.Users().Serial() }
+
+// NewestUsers gives the newest file that the process knows of, and the log that has shown it, unless it is its own.
+func (a *admission) NewestUsers() (newest *users.List, shownBy cluster.Process) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	newest, _ := a.newest()
-	return serial > newest.Serial()
+	return a.newest()
 }
 
 // overruledBy names the log, if there is one, whose file shuts out a user of the process's own.
 func (a *admission) overruledBy() cluster.Process {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if sameUsers(a.admitted.Load(), a.filed) {
+	if bytes.Equal(a.admitted.Load().Roster(), a.filed.Roster()) {
 		return ""
 	}
 	_, log := a.newest()
@@ -123,11 +125,11 @@ func (a *admission) newest() (newest *users.List, shownBy cluster.Process) {
 
 func (a *admission) decide() (changed bool) {
 	newest, _ := a.newest()
-	next := a.filed.Intersect(newest)
-	if changed = !sameUsers(a.admitted.Load(), next); changed {
+	last, next := a.admitted.Load(), a.filed.Intersect(newest)
+	if !sameUsers(last, next) {
 		a.admitted.Store(next)
 	}
-	return changed
+	return last == nil || !bytes.Equal(last.Roster(), next.Roster())
 }
 
 func sameUsers(old, next *users.List) bool {

@@ -26,5 +26,5 @@ func TestAProcessThatHearsFromNoLogRefusesARemovedUser(t *testing.T) {
 	if r.Users().Check(leaver).Role != users.Nobody {
 		seen = errors.New("the removed user is admitted")
 	}
-	known.Bug(t, "removed-user-is-admitted", "is admitted", seen)
+	known.Limit(t, "removed-user-is-admitted", "is admitted", seen)
 }

@@ -95,11 +95,22 @@ func (l *List) NewerThan(other *List) bool { return l.serial > other.serial }
 // Serial is the number by which NewerThan goes.
 func (l *List) Serial() int64 { return l.serial }
 
-// Intersect gives a list of the users whom another has too, with the same role and secret.
+// Intersect gives a list of the users whom another has too, with the same role and secret. It is as new as the newer of them.
 func (l *List) Intersect(other *List) *List {
-	common := &List{byName: maps.Clone(l.byName), serial: l.serial}
+	common := &List{byName: maps.Clone(l.byName), serial: max(l.serial, other.serial)}
 	maps.DeleteFunc(common.byName, func(name string, user User) bool { return other.Find(name) != user })
 	return common
+}
+
+// Admitted is a user, and the list in which it was last found. It never changes.
+type Admitted struct {
+	User User
+	List *List
+}
+
+// LapsedIn reports whether a list has removed the user, or given it another secret or role. Nil stands for no login, and for no list.
+func (a *Admitted) LapsedIn(list *List) bool {
+	return a != nil && list != a.List && list != nil && list.Find(a.User.Name) != a.User
 }
 
 // serialPrefix begins a comment, so that earlier releases can read the file.

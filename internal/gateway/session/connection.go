@@ -252,6 +252,7 @@ func (c *connection) stage(r *Request) {
 
 // stageDated is stage for a request whose Came is set.
 func (c *connection) stageDated(r *Request) {
+	r.Login = c.session.admitted
 	r.Deadline, r.Pauses = min(c.arrived+c.service.Limits.Deadline, c.came+c.service.Limits.LongestWait), c.pauses
 	if c.unblocked > 0 { // the command that blocked begins anew
 		r.Deadline, r.Came, r.Resumed = c.unblocked+c.service.Limits.Deadline, c.unblocked, true

@@ -7,6 +7,7 @@ import (
 
 	"holdout/internal/auth/users"
 	"holdout/internal/engine"
+	"holdout/internal/gateway/upstream"
 	"holdout/internal/net/preauth"
 	"holdout/internal/net/socket"
 	"holdout/internal/resp"
@@ -23,14 +24,13 @@ const (
 const (
 	errNoLogin      = "NOAUTH Authentication required."
 	errHelloNoLogin = "NOAUTH HELLO needs a login first, or one of its own: HELLO 3 AUTH user secret"
-	errLoginLapsed  = "NOAUTH this user was removed or given a new secret; connect again"
 	errReadOnly     = "NOPERM this user may only read"
 )
 
 // Login is who a session's client is.
 type Login struct {
 	user      users.User
-	list      *users.List      // in which user was last found
+	admitted  *users.Admitted  // the user as requests carry it; nil if the gateway has no keys
 	signature engine.Login     // the user as commands carry it; nil if the gateway has no keys
 	Pending   *preauth.Pending // nil if the gateway has no keys
 	secured   *tls.Conn        // likewise
@@ -82,13 +82,13 @@ func (s *session) admits(name []byte) bool {
 		s.reject(errNoLogin)
 		return false
 	}
-	if list := ring.Users(); list != s.list {
-		if list.Find(s.user.Name) != s.user {
-			s.reject(errLoginLapsed)
+	if list := ring.Users(); list != s.admitted.List {
+		if s.admitted.LapsedIn(list) {
+			s.reject(string(upstream.ReplyLoginLapsed.Text))
 			s.quit = true // and with the connection go its MULTI and its WATCHes
 			return false
 		}
-		s.list = list
+		s.admitted = &users.Admitted{User: s.user, List: list}
 	}
 	return true
 }
@@ -148,7 +148,7 @@ func (s *session) logIn(given users.Login) engine.Reply {
 	list := s.service.Config.Keys.Users()
 	user := list.CheckOn(s.secured.ConnectionState(), given)
 	if user.Role >= users.ReadOnly {
-		s.user, s.list, s.signature = user, list, engine.NewLogin(user.Name, user.Role == users.Payments)
+		s.user, s.admitted, s.signature = user, &users.Admitted{User: user, List: list}, engine.NewLogin(user.Name, user.Role == users.Payments)
 		s.Pending.Leave()
 		return engine.OK
 	}

@@ -42,8 +42,12 @@ func (s feedClient) Line() *feed.Line { return s.connection.feedLine }
 
 func (s feedClient) Reserve(bytes int) bool { return s.charge(s.transaction.memory() + bytes) }
 
+// Answer checks the user again, since the cache may have got postings from after its removal while the command waited.
 func (s feedClient) Answer(text []byte) {
 	s.settleMemory() // the pipeline counts it from here on
+	if !s.admits(nil) {
+		return
+	}
 	c := s.connection
 	if len(text) <= upstream.LargeReplyBytes {
 		c.answer(&Request{Text: text, FromCache: true, Bytes: len(text), discount: len(text) - len(text)/renderedPerCharged})

@@ -27,6 +27,7 @@ type attempt struct {
 	reads      int              // of clients, that those stand for
 	commands   []engine.Command // one for each ticket; nil for a page
 	records    *engine.Table    // nil for a page
+	users      int64            // as in the Read
 	term       logpos.Term
 	mark       logpos.Mark     // of the first answer
 	floor      logpos.Position // what the gateway had answered from when it was sent

@@ -4,6 +4,7 @@ import (
 	"holdout/internal/logpos"
 	"time"
 
+	"holdout/internal/auth/users"
 	"holdout/internal/engine"
 	"holdout/internal/gateway/admission"
 	"holdout/internal/gateway/fifo"
@@ -17,6 +18,7 @@ type Call struct {
 	// StandsIn reports that the call has both for now: the command holds the place of the page in the stream.
 	StandsIn bool
 
+	Login         *users.Admitted // nil without keys, and for a call of the gateway's own
 	Write         bool
 	Local         bool // it is a read that the nearest site may answer
 	localFailures uint8
@@ -135,8 +137,8 @@ const (
 	maxBatchBytes    = 256 << 10 // of their prices; passed by at most one command
 )
 
-// nextBatch lists the first waiting commands, as many as should travel together.
-func nextBatch(waiting *line) []engine.Command {
+// nextBatch lists the first waiting commands, as many as should travel together. It refuses those whose users a list has removed.
+func nextBatch(waiting *line, list *users.List) []engine.Command {
 	commands := make([]engine.Command, 0, min(waiting.Len(), MaxBatchCommands))
 	for n, size := waiting.Head, 0; len(commands) < cap(commands) && size < maxBatchBytes; n++ {
 		t := waiting.At(n)
@@ -149,6 +151,9 @@ func nextBatch(waiting *line) []engine.Command {
 		}
 		commands = commands[:len(commands)+1]
 		commands[len(commands)-1] = r.Command
+		if r.Login.LapsedIn(list) {
+			commands[len(commands)-1] = r.Command.Refused(ReplyLoginLapsed)
+		}
 		size += r.Price.Bytes
 	}
 	return commands

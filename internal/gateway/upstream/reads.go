@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"holdout/internal/auth/users"
 	"holdout/internal/engine"
 	"holdout/internal/gateway/admission"
 	"holdout/internal/gateway/fifo"
@@ -93,7 +94,12 @@ func (s *Reads) Add(t Ticket) {
 func (s *Reads) flush() {
 	for s.Serving() && s.attempts.Len() < windowAttempts && s.commands < windowReads &&
 		(!s.heavy || s.bytes < windowHeavyBytes) && s.dropLapsed() {
-		s.send()
+		list := s.router.Users()
+		if first := s.waiting.First(); first.call().Page != nil && first.call().Login.LapsedIn(list) {
+			first.Connection.RetryReads(0) // no command can stand in for a page, so its connection refuses it
+		} else {
+			s.send(list)
+		}
 	}
 }
 
@@ -106,17 +112,17 @@ func (s *Reads) dropLapsed() bool {
 }
 
 // send makes one attempt of the first waiting commands. A query for a page travels alone.
-func (s *Reads) send() {
-	read, count := wire.Read{ID: s.firstID + s.attempts.Tail, Term: s.router.leader.Term, Heavy: s.heavy, Made: s.router.logTime()}, 1
+func (s *Reads) send(list *users.List) {
+	read, count := wire.Read{ID: s.firstID + s.attempts.Tail, Term: s.router.leader.Term, Heavy: s.heavy, Made: s.router.logTime(), Users: s.router.serialOf(list)}, 1
 	var commands []engine.Command
 	if first := *s.waiting.First(); first.call().Page != nil {
 		first.call().Page.fill(&read, first)
 	} else {
-		commands = nextBatch(&s.waiting)
+		commands = nextBatch(&s.waiting, list)
 		count = len(commands)
 	}
 	tickets, reads := s.waiting.Take(count)
-	a := attempt{tickets: tickets, reads: reads, commands: commands, term: read.Term, floor: s.router.answered.position(), postings: read.Postings != nil, sentAt: s.router.now()}
+	a := attempt{tickets: tickets, reads: reads, commands: commands, users: read.Users, term: read.Term, floor: s.router.answered.position(), postings: read.Postings != nil, sentAt: s.router.now()}
 	timeouts, asked := 0, 0
 	followed := refuseDisputed(s.router.Layout.Current(), commands, tickets)
 	for _, t := range a.tickets {

@@ -63,6 +63,7 @@ func (s *Stream) repeat(number uint64, b *batch) bool {
 	if b.complete {
 		return true
 	}
+	s.checkUsers(b)
 	if !s.spareLeader(number, b) || !s.router.Network.Send(s.router.leader.Log, s.lane(), b.frame) {
 		return false
 	}

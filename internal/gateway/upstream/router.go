@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"holdout/internal/api/gatewayapi"
+	"holdout/internal/auth/certs"
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
@@ -36,6 +37,7 @@ type Shared struct {
 	Network   Network
 	Rounds    Rounds
 	Layout    *cluster.Live
+	Keys      *certs.Ring // nil without TLS
 	Stopwatch *clock.Stopwatch
 	Pauses    *pause.Detector
 	// StaleAfter is how long a stream may go without a batch and be sure that the cluster still knows it.
@@ -224,6 +226,8 @@ func (r *Router) Receive(from cluster.Process, message wire.Message) (flush bool
 		r.HeavyReads.fetched(m)
 		r.Local.Ready.fetched(m)
 		r.Local.Waiting.fetched(m)
+	case *wire.Users:
+		r.resendTurnedAway()
 	case *wire.Offer:
 		r.Local.offered(from, m)
 	case *wire.Attested:

@@ -33,7 +33,7 @@ func TestAWriteThatWouldRunTwiceOrNeverStopsTheGateway(t *testing.T) {
 			r.Flush()
 		},
 		"a write on the read path": func(r *rig, write Ticket) { r.Reads.Add(write) },
-		"a batch out of order":     func(r *rig, _ Ticket) { r.Stream.sendFrame(nil, r.Stream.batchOf(2, nil)) },
+		"a batch out of order":     func(r *rig, _ Ticket) { r.Stream.sendFrame(nil, &wire.Batch{Stream: r.Stream.id, Number: 2}, nil) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			defer func() {

@@ -5,6 +5,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 )
@@ -70,5 +71,22 @@ func TestPushAndRollReadTheMachinesHoweverTheyAreSaved(t *testing.T) {
 				t.Errorf("with %q, %s ended with %v, after:\n%s", unfit, script, err, calls)
 			}
 		}
+	}
+}
+
+func TestPushSucceedsOnlyOnceEveryProcessHasTheFiles(t *testing.T) {
+	t.Parallel()
+	push := func(upToDateAfter int, args ...string) error {
+		const standIns = `ssh() { cat >/dev/null; }; tar() { :; }; sleep() { :; }; holdout() { echo "$@" >>asked; (($(grep -c '^cert status' asked) > AFTER)); }; export -f ssh tar sleep holdout; `
+		shell := exec.Command("bash", append([]string{"-c", standIns + `"$0" . "$@"`, inRepository(t, "deploy/push")}, args...)...)
+		shell.Dir, shell.Env = t.TempDir(), append(os.Environ(), "AFTER="+strconv.Itoa(upToDateAfter))
+		must(t, os.WriteFile(filepath.Join(shell.Dir, "cluster.toml"), nil, 0o600))
+		must(t, os.WriteFile(filepath.Join(shell.Dir, "machines"), []byte("127.0.0.2 ash log\n"), 0o600))
+		return shell.Run()
+	}
+	must(t, push(2))
+	must(t, push(1000, "--not-started"))
+	if push(1000) == nil {
+		t.Error("it succeeds although a process lacks the files")
 	}
 }

@@ -30,7 +30,7 @@ func TestKeysAreReplacedUnderLoad(t *testing.T) {
 	must(t, os.Truncate(folder.KeyFile("sea/log"), 0))
 	expectRefusal(t, "sea/log", "authority", "switch", "--dir", d.Dir)
 	demotest.Await(t, "a complaint", func() error {
-		if output, _ := demotest.Run(t, "cert", "status", "--dir", d.Dir); !strings.Contains(output, "PEM") {
+		if output, _ := demotest.Run(t, "cert", "status", "--dir", d.Dir); !strings.Contains(output, "log.pem is empty") {
 			return errors.New(output)
 		}
 		return nil

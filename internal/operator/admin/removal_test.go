@@ -67,7 +67,7 @@ func TestAnAdminAddressRefusesARemovedUserWhileALogIsCalling(t *testing.T) {
 	if admitted() {
 		seen = errors.New("the removed user is admitted")
 	}
-	known.Bug(t, "removed-user-is-admitted", "is admitted", seen)
+	known.Limit(t, "removed-user-is-admitted", "is admitted", seen)
 	log.Serve(ignore)
 	for end := time.Now().Add(time.Minute); admitted(); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(end) {

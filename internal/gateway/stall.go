@@ -4,8 +4,11 @@ import (
 	"sync"
 	"time"
 
-	"holdout/internal/gateway/session"
+	"holdout/internal/format"
 )
+
+// A log turns away a gateway that has missed a file of users only from format.Fifth on: see upstream/users.go.
+// Until then a gateway that wakes from a stall must ask for itself, so this file goes when format.Fourth no longer runs.
 
 const (
 	// longStall is about the time in which a running gateway hears of a new file of users.
@@ -16,7 +19,7 @@ const (
 
 // noteStall tells that the shard has not run since a time.
 func (sh *shard) noteStall(began time.Duration) {
-	if sh.now-began > longStall {
+	if sh.now-began > longStall && sh.layout.Current().Format < format.Fifth {
 		sh.recheckUsers(began)
 	}
 }
@@ -45,30 +48,4 @@ func (sh *shard) recheckUsers(began time.Duration) {
 			sh.Wake()
 		}
 	})
-}
-
-// dropLapsed ends the connections of a user who was removed or reset, if they have commands that waited for a leader.
-// A gateway that was down or cut off learns of the change only from the logs, and may have taken those commands long after it.
-//
-// It must come before the shard sends anything. Any other connection of that user ends at its next command.
-func (sh *shard) dropLapsed() {
-	if sh.keys == nil || sh.keys.Users() == sh.users {
-		return
-	}
-	before := sh.users
-	sh.users = sh.keys.Users()
-	for _, p := range sh.pipelines.all() {
-		client := p.identity.Load()
-		if client != nil && p.waitedForLeader() && before.Find(client.User) != sh.users.Find(client.User) {
-			for p.settle(); p.requests.Len() > 0; {
-				p.fail(p.requests.First(), "this user was removed or given a new secret while the command waited")
-			}
-			p.depart(session.Gone) // for those that have been parsed and not yet submitted
-		}
-	}
-}
-
-func (p *pipeline) waitedForLeader() bool {
-	sh := p.shard
-	return p.requests.Len() > 0 && (sh.writableAt <= sh.unwritableAt || p.requests.First().Came <= max(sh.unwritableAt, sh.recheckUntil))
 }
