@@ -124,6 +124,8 @@ func (j *Judge) feed() {
 			f.page(o)
 		case name == "STATEMENT":
 			f.statement(o)
+		case asksOfThePast(o):
+			f.pastAccount(o)
 		case name == "BALANCE":
 			f.balances(o)
 		case slices.Contains(verbsWithIDs, name):
@@ -266,6 +268,27 @@ func (f *Feed) balances(o *Op) {
 		if f.checked("replay"); !slices.ContainsFunc(steps[max(0, first):max(0, first, last+1)], fits) {
 			f.found("replay", o.Call, "postings %d to %d never give %s the balances of %v", least, most, o.Cmds[0][i+1], o)
 		}
+	}
+}
+
+func asksOfThePast(o *Op) bool { return o.name() == "ACCOUNT" && len(o.Cmds[0]) == 4 }
+
+// pastAccount judges ACCOUNT with AT. The load gives only the cursors of receipts, and their times.
+func (f *Feed) pastAccount(o *Op) {
+	c, r := o.Cmds[0], o.reply()
+	time, upTo := parseCursor(c[3])
+	if upTo == 0 {
+		upTo = int64(sort.Search(len(f.postings), func(i int) bool { return f.postings[i].time >= time }))
+	}
+	steps := f.statements[c[1]]
+	last, _ := stepsIn(steps, upTo, upTo)
+	right := r.T == '_'
+	if last >= 0 {
+		step := steps[last]
+		right = r.field("available") == itoa(step.available) && r.field("held") == itoa(step.held) && r.field("asset") == f.postings[step.number-1].fields["asset"]
+	}
+	if f.checked("statement"); !right {
+		f.found("statement", o.Call, "it is not what the account had after posting %d: %v", upTo, o)
 	}
 }
 

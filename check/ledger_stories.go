@@ -52,6 +52,9 @@ func (s *Story) checkFork(what string, old []Posting, kept int) {
 					r := p.ask(c...)
 					s.seen((r.code() == "FORKED") == (i >= kept) && (i >= kept || r.T != '-'), "D58", "%s kept %d postings, and %v gave %v", what, kept, c, r)
 				}
+				r := p.ask("ACCOUNT", "shop", "AT", old[i].cursor)
+				right := i >= kept && r.code() == "FORKED" || i < kept && r.field("available") == old[i].fields["to_available"]
+				s.seen(right, "D57 D58", "%s kept %d postings, and the shop at %v had %v", what, kept, old[i], r)
 			}
 			statement := postingsIn(p.ask(w("STATEMENT shop COUNT 1000")...).A)
 			slices.Reverse(statement)

@@ -24,7 +24,7 @@ func (f *Feed) wallet(ops []*Op) {
 		} else {
 			sent[c[0]+" "+c[1]] = c
 		}
-		if decided(o) && c[0] != "STATEMENT" && c[0] != "OPEN" {
+		if decided(o) && c[0] != "STATEMENT" && !asksOfThePast(o) && c[0] != "OPEN" {
 			waiting = append(waiting, f.question(o))
 		}
 	}

@@ -186,7 +186,12 @@ func (c *Client) walletStep(wa *walletLoad) {
 			c.do(wa.name, again)
 		}
 	case n < 84:
-		c.do(wa.name, cmd("ACCOUNT", c.walletAccount(wa)))
+		read := cmd("ACCOUNT", c.walletAccount(wa))
+		if cursor := recent(c, wa, &wa.cursors); cursor != "" && n >= 80 {
+			millis, _ := parseCursor(cursor)
+			read = append(read, "AT", oneOf(c, cursor, itoa(millis)))
+		}
+		c.do(wa.name, read)
 	case n < 92:
 		if original := recent(c, wa, &wa.originals); original != nil {
 			c.do(wa.name, cmd("LOOKUP", original[1]))

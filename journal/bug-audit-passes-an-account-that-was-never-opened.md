@@ -1,4 +1,4 @@
-# An audit passes an account that was never opened
+# An audit passed an account that was never opened
 
 **Who found it.** An independent model testing the operator's tools, with a mock of a gateway. No real store has been seen to invent an account.
 
@@ -21,3 +21,5 @@
 **What remains.** Once posting 1 has lapsed, or behind a gap, an invented account looks like an idle one. The report counts such accounts and sums their money.
 
 **Test.** `TestAnAuditOfAWholeFeedFailsForAnAccountThatWasNeverOpened` covers an idle account, one that has paid, and a feed that is empty or has lapsed, each with and without the flag.
+
+Index: the operator's commands | such an account looks like one from before an upgrade, so the operator says which it is

@@ -16,7 +16,7 @@
 
 Go's parser also drops all digits after the ninth, so `.0000000001` became `.0`, which is on the other side of a posting. Such a time is now refused.
 
-**One rule for Unix time.** The exports refused a number before September 2001, because it is nearly always Unix seconds. `STATEMENT ... BEFORE` took it, and answered with an empty list. Both now call `posting.ParseMillis`, as ACCOUNT with AT does.
+**One rule for Unix time.** The exports refused a number before September 2001, because it is nearly always Unix seconds. `STATEMENT ... BEFORE` took it, and answered with an empty list. Both now call `posting.ParseMillis`, as ACCOUNT with AT does. The limit moved to the start of 2000, where the virtual time of the tests begins.
 
 **Test.** `TestPeriodsThatMeetHaveEachPostingOnceAndInThePeriodOfItsTime` cuts a history at random instants, from a nanosecond to a millisecond beside its postings. It spells each end in a random way, and checks each file against the postings' times. All four of its seeds failed before the fix.
 

@@ -183,13 +183,18 @@ func (m *machine) describeAccount(key []byte) Reply {
 	if !m.inspect(key, &a) {
 		return Nil()
 	}
+	p := moneyOf(&a)
+	p.bytes("floor", a.Terms.AppendFloor(nil))
+	p.text("state", a.Terms.State.String())
+	return Map(p...)
+}
+
+func moneyOf(a *money.Account) fieldList {
 	p := make(fieldList, 0, 10)
 	p.number("available", a.Available)
 	p.number("held", a.Held)
 	p.text("asset", string(a.Terms.Asset.Bytes()))
-	p.bytes("floor", a.Terms.AppendFloor(nil))
-	p.text("state", a.Terms.State.String())
-	return Map(p...)
+	return p
 }
 
 // fieldList builds the pairs of a reply in which all values are strings, as in a Redis hash.

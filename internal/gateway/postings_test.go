@@ -47,6 +47,9 @@ func (w *world) fetchPostings(m *wire.Read) {
 			}
 		}
 	}
+	if q.Past { // the present record stands in, since the tests here are of what a gateway adds
+		answer.Keys, answer.Values = [][]byte{q.Account}, [][]byte{w.history.at(at, q.Account)}
+	}
 	if q.Backward {
 		slices.Reverse(page.Spans)
 	}
@@ -86,7 +89,7 @@ func (w *world) awaitBlocked(count int) {
 	w.await("blocked readers", func() bool { return w.server.sessions.Feed.Blocked() == count })
 }
 
-var ledgerReads = []string{"XREAD STREAMS postings 0", "XRANGE postings - +", "XREVRANGE postings + -", "STATEMENT a", "ACCOUNTS 0", "XLEN postings", "XINFO STREAM postings"}
+var ledgerReads = []string{"XREAD STREAMS postings 0", "XRANGE postings - +", "XREVRANGE postings + -", "STATEMENT a", "ACCOUNT a AT 1000000000000", "ACCOUNTS 0", "XLEN postings", "XINFO STREAM postings"}
 
 func TestTheLedgersReadsNeedTheUpgradeToBeFinished(t *testing.T) {
 	w := startBeforeTheLedger(t)

@@ -5,8 +5,8 @@ import (
 	"strconv"
 )
 
-// leastMillis is in the year 2001. A smaller number is a mistake, such as Unix seconds or a date without its dashes.
-const leastMillis = 1e12
+// leastMillis begins the year 2000. A smaller number is a mistake, such as Unix seconds or a date without its dashes.
+const leastMillis = 946_684_800_000
 
 // ParseMillis reads a time in Unix milliseconds, wherever a user may give one for a moment.
 func ParseMillis(text string) (millis uint64, ok bool) {

@@ -6,6 +6,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
+	"holdout/internal/posting"
 )
 
 // The limits of one page of postings.
@@ -33,7 +34,17 @@ type PostingQuery struct {
 	Limit int
 	// Account, if set, is the key of the account whose statement is wanted. A statement is always Backward.
 	Account []byte
+	// Past asks for the balances of Account at the bound instead, which is a posting's cursor or, without a Number, just before
+	// a millisecond. The answer has the account's record with those balances, as its only key and value. Since format.Fifth.
+	Past bool
 }
+
+// IsAhead reports whether the bound of a query that is Past has yet to pass, given the last posting and the least time of the next.
+func (q *PostingQuery) IsAhead(last posting.Cursor, closedUntil uint64) bool {
+	return q.Number > last.Number || q.Number == 0 && uint64(q.Time) > closedUntil
+}
+
+func (q *PostingQuery) fields(f *codec.Fields) { codec.BoolField(f, 1, &q.Past) }
 
 // PageStatus tells whether a PostingQuery could be answered.
 type PageStatus uint8
@@ -43,7 +54,7 @@ const (
 	PageOK        PageStatus = iota
 	PageTrimmed              // a posting that follows the bound is no longer kept
 	PageForked               // the bound is a cursor that a forced recovery or a restore gave up, or a gap comes next
-	PageNoAccount            // the account of a statement does not exist
+	PageNoAccount            // the account of a statement does not exist, or that of a query that is Past did not then
 	PageDisputed             // the copies of a partition that it needs disagree
 )
 
@@ -91,6 +102,9 @@ const (
 	StepSeek
 	// StepIndex asks for up to Limit numbers below Number that may be in the statement of Account, in falling order.
 	StepIndex
+	// StepNearest asks for the lowest number from Number on that may be in that statement or, if Backward, for the
+	// highest below Number. The answer also has the account's record, as its only value. Since format.Fifth.
+	StepNearest
 )
 
 func (s *PostingStep) append(b []byte) []byte {
@@ -108,12 +122,13 @@ func (s *PostingStep) read(r *codec.Reader) {
 func (q *PostingQuery) append(b []byte) []byte {
 	b = codec.AppendUint(codec.AppendInt(b, q.Time), q.Number)
 	b = codec.AppendBool(codec.AppendBool(codec.AppendBool(b, q.Inclusive), q.ByNumber), q.Backward)
-	return appendValue(codec.AppendUint(b, q.Limit), q.Account)
+	return codec.AppendFields(appendValue(codec.AppendUint(b, q.Limit), q.Account), q.fields)
 }
 
 func (q *PostingQuery) read(r *codec.Reader) {
 	q.Time, q.Number, q.Inclusive, q.ByNumber, q.Backward = r.Int(), r.Uint(), r.Bool(), r.Bool(), r.Bool()
 	q.Limit, q.Account = readLimit(r), readValue(r)
+	r.Fields(q.fields)
 }
 
 func (p *PostingPage) append(b []byte) []byte {

@@ -2,6 +2,7 @@ package command
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -268,4 +269,17 @@ func OpeningOf(o Operation) (start Opening, terms posting.Terms) {
 	unlimited := o.Flags.Has(FlagUnlimited)
 	terms.Floor, terms.Unlimited, terms.OpenedUnlimited = start.Floor, unlimited, unlimited
 	return start, terms
+}
+
+// ErrPastAccount is what Parse gives for ACCOUNT with AT. That is read from postings, so a gateway answers it without the engine.
+var ErrPastAccount = errors.New("ERR ACCOUNT with AT cannot stand in a MULTI or a script")
+
+func parseAccount(args [][]byte) (Command, error) {
+	switch {
+	case len(args) == 1:
+		return Draft{Code: opAccount, Names: args}.Checked()
+	case len(args) == 3 && IsWord(args[1], "at"):
+		return Command{}, ErrPastAccount
+	}
+	return Command{}, WrongArity("account")
 }

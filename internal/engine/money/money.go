@@ -107,6 +107,21 @@ func Apply(p *posting.Posting) bool {
 	return true
 }
 
+// Undo reverses Apply: it gives a posting's accounts the balances that they had before it. An Open had none before.
+func Undo(p *posting.Posting) {
+	from, to := &p.From.Balances, &p.To.Balances
+	switch p.Kind {
+	case posting.Transfer:
+		from.Available, to.Available = from.Available+p.Amount, to.Available-p.Amount
+	case posting.Hold:
+		from.Available, from.Held = from.Available+p.Amount, from.Held-p.Amount
+	case posting.Capture:
+		from.Held, to.Available = from.Held+p.Amount, to.Available-p.Amount
+	case posting.Release, posting.Expire:
+		from.Available, from.Held = from.Available-p.Amount, from.Held+p.Amount
+	}
+}
+
 func debit(b *posting.Balances, amount int64) bool {
 	before := b.Available
 	b.Available -= amount

@@ -43,6 +43,7 @@ const (
 	verbLength
 	verbInfo
 	verbBounds
+	verbPast // ACCOUNT with AT
 )
 
 // Command is one of this package's commands, whose arguments have been checked.
@@ -80,6 +81,8 @@ func Parse(args [][]byte) (Command, error) {
 		return parseRange(args[1], args[3], args[2], args[4:], true)
 	case "statement":
 		return parseStatement(args[1], args[2:])
+	case "account":
+		return parsePast(args[1], args[3])
 	case "xlen":
 		return Command{verb: verbLength, count: 1}, checkStream(args[1])
 	case "xinfo":
@@ -243,10 +246,17 @@ func predecessor(c posting.Cursor) posting.Cursor {
 	return c
 }
 
-func parseStatement(account []byte, options [][]byte) (Command, error) {
-	c := Command{start: lastPossible, backward: true, count: statementPostings, account: append([]byte{engine.NamespaceAccount}, account...)}
-	if len(account) > engine.MaxNameBytes {
-		return c, fmt.Errorf("ERR keys, accounts and ids may be up to %d bytes", engine.MaxNameBytes)
+func accountKey(name []byte) ([]byte, error) {
+	if len(name) > engine.MaxNameBytes {
+		return nil, fmt.Errorf("ERR keys, accounts and ids may be up to %d bytes", engine.MaxNameBytes)
+	}
+	return append([]byte{engine.NamespaceAccount}, name...), nil
+}
+
+func parseStatement(account []byte, options [][]byte) (c Command, err error) {
+	c = Command{start: lastPossible, backward: true, count: statementPostings}
+	if c.account, err = accountKey(account); err != nil {
+		return c, err
 	}
 	for bounded, counted := false, false; len(options) > 0; options = options[2:] {
 		switch option := lower(options[0]); {

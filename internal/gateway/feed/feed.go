@@ -109,6 +109,9 @@ func (f *Feed) direct(c Command, client Client) *upstream.PostingQuery {
 		if c.verb == verbLength || c.verb == verbInfo || c.verb == verbBounds {
 			return newSummaryReader(c, version, q.Bookmark)
 		}
+		if c.verb == verbPast {
+			return &pastReader{account: c.account, moment: c.start, bookmark: q.Bookmark, version: version}
+		}
 		return &rangeReader{Command: c.asOf(q.Bookmark), version: version, feed: f}
 	}
 	return q

@@ -48,10 +48,10 @@ func (s *Service) lacksLedger() engine.Reply {
 	return replyFormatUnknown
 }
 
-// lacksResend is the reply to RESEND while this gateway has not heard of format.Fifth.
-func (s *Service) lacksResend() engine.Reply {
+// lacksFifth is the reply to a command that needs format.Fifth, which this gateway has not heard of.
+func (s *Service) lacksFifth(name string) engine.Reply {
 	if s.surelyBefore(format.Fifth) {
-		return engine.ReplyResendNeedsUpgrade
+		return engine.NeedsFifth(name)
 	}
-	return engine.Error("UNAVAILABLE RESEND needs format 9, and no leader has told this gateway whether that is active")
+	return engine.Error("UNAVAILABLE " + name + " needs format 9, and no leader has told this gateway whether that is active")
 }

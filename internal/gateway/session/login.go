@@ -113,7 +113,7 @@ func (s *session) authorize(command engine.Command) (engine.Command, error) {
 		case string(engine.ReplyNeedsUpgrade.Text):
 			refusal = s.service.lacksLedger()
 		case string(engine.ReplyResendNeedsUpgrade.Text):
-			refusal = s.service.lacksResend()
+			refusal = s.service.lacksFifth("RESEND")
 		}
 		return command, errors.New(string(refusal.Text))
 	}

@@ -175,7 +175,11 @@ func (s *Reads) evaluatePostings(a *attempt) {
 
 // skipsPostings reports whether a statement goes back from a cursor, and the answer's position lacks some postings before that cursor.
 // The client may have the cursor from another connection, and would never learn of the gap between its two pages.
+// Likewise, a site that has not reached the moment of a past balance must not refuse that moment.
 func skipsPostings(query wire.PostingQuery, answer *wire.Fetched) bool {
+	if query.Past {
+		return query.IsAhead(answer.LastPosting(), answer.ClosedUntil())
+	}
 	fromTheEnd := query.Number == math.MaxUint64
 	return !fromTheEnd && query.Number > answer.LastPosting().Number+1
 }

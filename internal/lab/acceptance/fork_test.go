@@ -37,12 +37,14 @@ func expectFork(t *testing.T, d *demotest.Demo, kept, lost []string) {
 			t.Fatalf("the feed has %v, want %v and %d more", feed, kept, made)
 		}
 		for _, cursor := range lost {
-			for _, command := range []string{"XREAD STREAMS postings " + cursor, "XRANGE postings " + cursor + " +"} {
+			for _, command := range []string{"XREAD STREAMS postings " + cursor, "XRANGE postings " + cursor + " +", "ACCOUNT bob AT " + cursor} {
 				if got := d.Do(command); !strings.HasPrefix(got, "FORKED") {
 					t.Errorf("after %d new postings, %s gave %s", made, command, got)
 				}
 			}
 		}
+		expectPast(t, d, "bob", feed[len(feed)-1], fmt.Sprintf("map[asset: available:%d held:0]", 30+made))
+		expectPast(t, d, "bob", kept[len(kept)-1], "map[asset: available:30 held:0]")
 		after, err := d.Client("nyc").XRange(t.Context(), "postings", "("+kept[len(kept)-1], "+").Result()
 		if err != nil || len(after) != made {
 			t.Errorf("after the last cursor that was kept come %v, %v; want %d postings", after, err, made)

@@ -105,10 +105,21 @@ func TestStoresThatStandAnExpiryApartAreBackedUpAndRecovered(t *testing.T) {
 			expectRefusal(t, "the feed has a gap", "export", "postings", filepath.Join(t.TempDir(), "all.csv"), "--dir", d.Dir)
 		}
 		expectBooks()
+		afterGap := make([]string, accounts)
+		for n := range afterGap {
+			afterGap[n] = strings.NewReplacer(" floor:0", "", " state:open", "").Replace(d.Do(fmt.Sprint("ACCOUNT account-", n)))
+		}
 		mustRun(t, "resume-expiry", "--dir", d.Dir)
 		awaitExpiry()
 		expectBooks()
 		mustRun(t, "export", "balances", filepath.Join(t.TempDir(), "then.csv"), "--at", fmt.Sprint(until), "--dir", d.Dir)
+		for n, want := range afterGap {
+			account := fmt.Sprint("account-", n)
+			expectPast(t, d, account, before[3*accounts].ID, "map[asset: available:65 held:35]")
+			expectPast(t, d, account, until-1, "FORKED the feed has a gap")
+			expectPast(t, d, account, until, want)
+		}
+		expectPast(t, d, "shop", until-1, "map[asset: available:0 held:0]")
 		openAgain := (held - accounts*5) / 30
 		if got := strings.Count(d.Do(fmt.Sprintf("XRANGE postings %d +", until)), "[kind expire "); got != openAgain {
 			t.Errorf("%d holds have expired since the gap, but the feed has %d such postings", openAgain, got)

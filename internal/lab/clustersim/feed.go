@@ -1,6 +1,7 @@
 package clustersim
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -79,6 +80,7 @@ func (r *feedReader) run(ctx context.Context) {
 		if r.catchUp() && len(r.seen) > 0 {
 			r.compareStatement(oneOf(r.teller.dice, "payee", "shop"))
 			r.readAgain()
+			r.comparePast()
 		}
 	}
 }
@@ -187,6 +189,36 @@ func (r *feedReader) compareStatement(account string) {
 	}
 	if reply, err := r.teller.call("STATEMENT", account, "BEFORE", r.seen[before].cursor, "COUNT", count); err == nil && (reply != "NOACCOUNT" || len(want) > 0) {
 		r.compareBackward("the statement of "+account, r.parse(reply), want)
+	}
+}
+
+// comparePast asks what some account of the feed had at one of its cursors, or just before that cursor's millisecond.
+func (r *feedReader) comparePast() {
+	dice := r.teller.dice
+	named, after := oneOf(dice, r.seen...), len(r.seen)-dice.IntN(min(len(r.seen), 300))
+	account, moment := cmp.Or(named.fields[oneOf(dice, "from", "to")], named.fields["to"]), r.seen[after-1].cursor.String()
+	if time := r.seen[after-1].cursor.Time; dice.IntN(2) == 0 {
+		after, moment = slices.IndexFunc(r.seen, func(p seenPosting) bool { return p.cursor.Time == time }), fmt.Sprint(time)
+	}
+	var want any
+	for _, p := range r.seen[:after] {
+		for _, side := range []string{"from", "to"} {
+			if p.fields[side] == account && p.fields[side+"_available"] != "" {
+				want = []any{"available", p.fields[side+"_available"], "held", p.fields[side+"_held"], "asset", p.fields["asset"]}
+			}
+		}
+	}
+	if want == nil && r.seen[0].cursor.Number != 1 {
+		return // the reader began too late to know
+	}
+	reply, err := r.teller.call("ACCOUNT", account, "AT", moment)
+	switch {
+	case err != nil:
+	case reply == "TRIMMED" && r.mayHaveLapsed(r.seen[min(after, len(r.seen)-1)].madeAfter):
+	case fmt.Sprint(reply) != fmt.Sprint(want):
+		r.w.fail(Money, "%s had %v at %s, and is said to have had %v", account, want, moment, reply)
+	default:
+		r.w.count("past balances compared with the feed", 1)
 	}
 }
 

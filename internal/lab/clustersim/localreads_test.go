@@ -253,3 +253,24 @@ func TestAStatementThatIsPagedThroughAPoolSkipsNoPosting(t *testing.T) {
 		}
 	})
 }
+
+func TestASiteThatIsBehindRefusesNoPastMoment(t *testing.T) {
+	story(t, func(w *world) {
+		payer, c := w.connect("nyc"), w.connectLocally("lax")
+		w.must(payer, "OPEN", "from", 1000)
+		w.must(payer, "OPEN", "to", 0)
+		defer w.network.Impose(simnet.Fault{Delay: 120 * time.Millisecond, Between: func(from, to string) bool { return from == "chi/log" && to == "sjc/log" }})()
+		w.run(time.Second)
+		for i := range 6 {
+			receipt := w.must(payer, "POST", fmt.Sprint("past-", i), "LEGS", "from", "to", 1).([]any)
+			moment, want := receipt[1], i+1 // its cursor
+			if i%2 == 1 {
+				moment, want = receipt[3], i // its time
+			}
+			if got := w.must(c, "ACCOUNT", "to", "AT", moment); fmt.Sprint(got) != fmt.Sprintf("[available %d held 0 asset ]", want) {
+				w.fail(LocalPromise, "at %v the account had %d, and a local read gives %v", moment, want, got)
+			}
+			w.run(time.Second)
+		}
+	})
+}

@@ -38,8 +38,13 @@ func Answer(stores Stores, secret keyhash.Secret, q *wire.PostingQuery) (*wire.F
 	s := &search{stores: stores, secret: secret, query: *q, bound: posting.Cursor{Time: uint64(max(q.Time, 0)), Number: q.Number}}
 	s.query.Limit = min(q.Limit, wire.MaxPagePostings)
 	var page *wire.PostingPage
+	var record []byte
 	var err error
 	switch {
+	case (q.Past || q.Account != nil) && (len(q.Account) == 0 || q.Account[0] != engine.NamespaceAccount):
+		err = errors.New("the key of a statement is not that of an account")
+	case q.Past:
+		page, record, err = s.pastAccount()
 	case q.Account != nil:
 		page, err = s.statement()
 	case q.ByNumber:
@@ -59,7 +64,11 @@ func Answer(stores Stores, secret keyhash.Secret, q *wire.PostingQuery) (*wire.F
 		return nil, err
 	}
 	at := s.at
-	return &wire.Fetched{At: at.At, Term: at.Term, Mark: at.Mark, Times: at.Times, Present: at.Present, Postings: page}, nil
+	answer := &wire.Fetched{At: at.At, Term: at.Term, Mark: at.Mark, Times: at.Times, Present: at.Present, Postings: page}
+	if record != nil {
+		answer.Keys, answer.Values = [][]byte{q.Account}, [][]byte{record}
+	}
+	return answer, nil
 }
 
 // search is the work on one query.

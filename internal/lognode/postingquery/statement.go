@@ -1,14 +1,11 @@
 package postingquery
 
 import (
-	"bytes"
 	"cmp"
-	"errors"
 	"math"
 	"slices"
 
 	"holdout/internal/cluster"
-	"holdout/internal/engine"
 	"holdout/internal/posting"
 	"holdout/internal/wire"
 )
@@ -19,9 +16,6 @@ const postingsPerRound = 1000
 // statement asks the account's store for numbers, and then the stripes' stores for those postings.
 // It needs more than one such round only for a long page, or if the index has offered postings of another account.
 func (s *search) statement() (*wire.PostingPage, error) {
-	if len(s.query.Account) == 0 || s.query.Account[0] != engine.NamespaceAccount {
-		return nil, errors.New("the key of a statement is not that of an account")
-	}
 	before, err := s.endOfStatement()
 	if err != nil {
 		return nil, err
@@ -132,10 +126,7 @@ func (s *search) postingsOfAccount(numbers []uint64) (spans []accountSpan, kept 
 	name := s.query.Account[1:]
 	err = s.pick(numbers, func(span wire.PostingSpan) error {
 		return decode(span, func(p *posting.Posting) {
-			number, held := p.Cursor.Number, p.To.Held
-			if p.Kind.ChangesFrom() && bytes.Equal(p.From.Name, name) {
-				held = p.From.Held
-			}
+			number, held := p.Cursor.Number, sideOf(p, name).Held
 			switch kept++; {
 			case !p.Concerns(name):
 			case number > span.First && len(spans) > 0 && spans[len(spans)-1].Last == number-1:

@@ -40,12 +40,11 @@ func (v *View) findBlocks(misses []blockMiss, values [][]byte, fits func(bytes i
 }
 
 // readPostings answers one step of a query for postings.
-func (v *View) readPostings(step *wire.PostingStep) (*wire.PostingPage, error) {
+func (v *View) readPostings(step *wire.PostingStep, answer *wire.Fetched) (err error) {
 	if err := v.checkStep(step); err != nil {
-		return nil, err
+		return err
 	}
 	page := new(wire.PostingPage)
-	var err error
 	switch step.Kind {
 	case wire.StepRange:
 		page, err = v.postings().Range(step.Number, step.Backward, step.Limit)
@@ -56,10 +55,11 @@ func (v *View) readPostings(step *wire.PostingStep) (*wire.PostingPage, error) {
 		if number, err = v.postings().Seek(step.Time, step.Partitions); number != 0 {
 			page.Numbers = []uint64{number}
 		}
-	case wire.StepIndex:
-		return v.readStatementIndex(step)
+	case wire.StepIndex, wire.StepNearest:
+		return v.readStatementIndex(step, answer)
 	}
-	return page, v.DB.Check(err)
+	answer.Postings = page
+	return v.DB.Check(err)
 }
 
 // checkStep makes sure that the view has every partition that a step reads. A posting that it lacked would pass for one that is not kept.
@@ -76,7 +76,7 @@ func (v *View) checkStep(step *wire.PostingStep) error {
 			needed.Add(cluster.PartitionOfPosting(number))
 		}
 	case wire.StepSeek:
-	case wire.StepIndex:
+	case wire.StepIndex, wire.StepNearest:
 		if len(step.Account) == 0 || step.Account[0] != engine.NamespaceAccount {
 			return errors.New("the key of a statement is not that of an account")
 		}
@@ -92,14 +92,30 @@ func (v *View) checkStep(step *wire.PostingStep) error {
 	return nil
 }
 
-func (v *View) readStatementIndex(step *wire.PostingStep) (*wire.PostingPage, error) {
+func (v *View) readStatementIndex(step *wire.PostingStep, answer *wire.Fetched) error {
 	index, account := v.archived[StatementIndex].(statements.Snapshot), cluster.KeyHash(v.DB.Secret, step.Account)
 	records, err := v.lookUp(&wire.Fetch{Keys: [][]byte{step.Account}}, func() error { return nil })
-	if err != nil || records[0] == nil {
-		return &wire.PostingPage{Status: wire.PageNoAccount}, err
+	if err != nil {
+		return err
 	}
-	numbers, err := index.Before(v.bufferedRange, v.At.Times, account, step.Number, min(step.Limit, wire.MaxPagePostings))
-	return &wire.PostingPage{Numbers: numbers}, v.DB.Check(err)
+	page := new(wire.PostingPage)
+	if answer.Postings = page; step.Kind == wire.StepNearest {
+		answer.Values = records
+	}
+	switch {
+	case records[0] == nil:
+		page.Status = wire.PageNoAccount
+	case step.Kind == wire.StepIndex:
+		page.Numbers, err = index.Before(v.bufferedRange, v.At.Times, account, step.Number, min(step.Limit, wire.MaxPagePostings))
+	case step.Backward:
+		page.Numbers, err = index.Before(v.bufferedRange, v.At.Times, account, step.Number, 1)
+	default:
+		var number uint64
+		if number, err = index.First(v.bufferedRange, v.At.Times, account, step.Number); number != 0 {
+			page.Numbers = []uint64{number}
+		}
+	}
+	return v.DB.Check(err)
 }
 
 // ArchiveBytes is what one dataset takes on the disk.

@@ -51,8 +51,7 @@ func (d *DB) Read(f *wire.Fetch, onward func() error) (*wire.Fetched, error) {
 		return answer, v.scan(f, answer)
 	}
 	if f.Postings != nil {
-		answer.Postings, err = v.readPostings(f.Postings)
-		return answer, err
+		return answer, v.readPostings(f.Postings, answer)
 	}
 	answer.Slots = f.Slots
 	if answer.Values, err = v.lookUp(f, onward); err == nil && !f.Exact && !f.Heavy {

@@ -134,6 +134,20 @@ func (r *rig) compareStatement(random *rand.Rand) {
 	if r.must(err); !slices.Equal(got, want[:min(limit, len(want))]) {
 		r.Fatalf("%d before %d gave\n%v, want the first of\n%v", limit, before, got, want)
 	}
+	if len(want) > 0 { // First may give a posting that has lapsed, so it is asked only about those after one that has not
+		r.compareFirst(snapshot, account, want[random.IntN(len(want))]+random.Uint64N(2))
+	}
+}
+
+func (r *rig) compareFirst(snapshot Snapshot, account, from uint64) {
+	var want uint64
+	for _, e := range r.live(slices.Concat(r.held, r.waiting), func(e stored.Entry) bool { return e.Account == account && e.Number >= from }) {
+		want = e.Number // they fall
+	}
+	got, err := snapshot.First(r.buffered, r.history.Times, account, from)
+	if r.must(err); got != want {
+		r.Fatalf("the first posting from %d on is %d, want %d", from, got, want)
+	}
 }
 
 // walk takes a new snapshot every few entries, as a copy to a peer does. Of the account at which it goes on, it keeps only what it is given last.

@@ -171,6 +171,44 @@ func (s Snapshot) Before(buffered dataset.Buffered, at engine.Times, account, nu
 	return found, nil
 }
 
+// First gives the lowest number, from a given one on, of a posting that may stand in an account's statement as of one position,
+// or zero if there is none. That posting may have lapsed. It reads at most one page of each run, however many postings the account has.
+func (s Snapshot) First(buffered dataset.Buffered, at engine.Times, account, from uint64) (uint64, error) {
+	p, lowest := cluster.PartitionOfHash(account), at.Postings+1
+	// An account's entries are in falling order, so the one that is wanted is the last that does not follow this place.
+	place := stored.Entry{Account: account, Number: from}
+	var c cursor
+	for _, r := range slices.Backward(s.version.State) { // the oldest runs come first, and rule out the others
+		if r.void.Has(p) || r.top.Number < from || r.low.Number >= lowest {
+			continue
+		}
+		fences, err := r.fences()
+		if err != nil {
+			return 0, err
+		}
+		page := pageOf(fences, place)
+		c.run, c.page, c.end = r.runData, page, page+1
+		if err := c.nextPage(); err != nil {
+			return 0, err
+		}
+		for _, e := range c.entries {
+			if e.Account == account && e.Number >= from {
+				lowest = min(lowest, e.Number)
+			}
+		}
+	}
+	if from < lowest {
+		for key, value := range buffered(p, place.AppendKey(nil), stored.Entry{Account: account, Number: lowest}.AppendKey(nil), lowest) {
+			e, _ := stored.ParseEntry(key, value)
+			lowest = min(lowest, e.Number)
+		}
+	}
+	if lowest > at.Postings {
+		return 0, nil
+	}
+	return lowest, nil
+}
+
 func announce(some runs, from stored.Entry) {
 	for _, r := range some {
 		if fences, err := r.fences(); err == nil { // the read will report the error

@@ -1,0 +1,14 @@
+package session
+
+import "holdout/internal/format"
+
+// pastAccount is ACCOUNT with AT. It is not among localCommands, since a plain ACCOUNT is the engine's.
+var pastAccount = localCommand{name: "account", arity: 4, act: (*session).readPastAccount, readsPages: true}
+
+func (s *session) readPastAccount(args [][]byte) {
+	if s.service.Config.Layout.Current().Format < format.Fifth {
+		s.reply(s.service.lacksFifth("ACCOUNT with AT"))
+		return
+	}
+	s.readPostings(args)
+}
