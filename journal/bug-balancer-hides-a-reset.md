@@ -1,5 +1,7 @@
 # The balancer hides a reset
 
+**What remains of this is now [a limit of the fault model](limits-checked.md).**
+
 **Who found it.** An independent model that tested recovery and the deployment files.
 
 **How it showed.** A client behind `deploy/haproxy.cfg` had an INCR in the log when its gateway was killed. It saw an orderly close, which the manual said means "never run", and sent the INCR again. Five of five counted twice.
@@ -27,4 +29,4 @@ Two changes to the gateway were weighed and not built. It could send an error be
 
 **The test.** `TestHAProxyPassesOnAReset` is expected to fail.
 
-Index: availability | behind HAProxy, a killed gateway looks like an orderly close (open)
+Index: availability | behind HAProxy, a killed gateway looks like an orderly close

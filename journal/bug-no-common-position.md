@@ -1,5 +1,7 @@
 # Intact stores that share no position cannot be recovered from
 
+[A later check](limits-checked.md) says which part of this is a limit of the fault model, and which is still a bug.
+
 **Open,** in fewer cases than at first.
 
 **How it showed.** An independent review of [torn-recovery](bug-torn-recovery.md) listed the cases in which `holdout recover` refuses stores that each have all their files. The last site's log is lost, its stores crashed some writes apart, and one of them cannot go back to where another stands, because it lacks its *past*: its checkpoints and redo log.

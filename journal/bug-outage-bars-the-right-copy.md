@@ -1,5 +1,7 @@
 # A party to a dispute could not return after an outage
 
+**What remains of this is now [a limit of the fault model](limits-checked.md).**
+
 **Found by** an independent model testing the copies of the data, on real processes. The same fault was a known issue for a site that loses its log.
 
 ## How it showed

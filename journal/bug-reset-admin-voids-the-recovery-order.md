@@ -1,5 +1,7 @@
 # A new secret for the admin made a recovery's order void
 
+**What remains of this is now [a limit of the fault model](limits-checked.md).**
+
 **Who found it.** An independent model testing users and certificates.
 
 **How it showed.** Three voters were frozen and cut off. The operator wrongly named them as destroyed, recovered, and then ran `holdout user reset admin`. The old voters woke and reached two entry points that had the order. They ignored it, and the same 100 were paid on both sides.

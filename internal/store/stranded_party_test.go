@@ -314,7 +314,7 @@ func TestAPartyReturnsThoughNoPeerCanProveThatItMissedNoWrite(t *testing.T) {
 		d.recoverFromPeer()
 		d.sources = append(d.sources, peer.restartOn(disk))
 		d.goOn()
-		known.Bug(t, "outage-bars-the-right-copy", "its log holds only what follows", d.problemOnReturn())
+		known.Limit(t, "outage-bars-the-right-copy", "its log holds only what follows", d.problemOnReturn())
 	})
 }
 

@@ -61,5 +61,5 @@ func TestHAProxyPassesOnAReset(t *testing.T) {
 	if _, err := client.Read(command); !errors.Is(err, syscall.ECONNRESET) {
 		seen = fmt.Errorf("the reset reached the client as %v", err)
 	}
-	known.Bug(t, "balancer-hides-a-reset", "reached the client as EOF", seen)
+	known.Limit(t, "balancer-hides-a-reset", "reached the client as EOF", seen)
 }

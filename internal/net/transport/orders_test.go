@@ -183,5 +183,5 @@ func TestAnOrderOutlivesBothItsSigners(t *testing.T) {
 	if reload(t, leader); !leader.isGenuine(genuine) {
 		seen = errors.New("the order is void")
 	}
-	known.Bug(t, "reset-admin-voids-the-recovery-order", "is void", seen)
+	known.Limit(t, "reset-admin-voids-the-recovery-order", "is void", seen)
 }
