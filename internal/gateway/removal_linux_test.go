@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"bytes"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -19,14 +21,14 @@ const loginLapsed = "-NOAUTH this user was removed..."
 type removal struct {
 	listenerKind
 	ring           *certs.Ring
-	filed, newer   *users.List
+	newer          *users.List
 	leaver, stayer caller
 }
 
 func newRemoval(t *testing.T, active format.Version) removal {
 	d := removal{listenerKind: withTLS(t, active)}
 	d.ring = d.server.cfg.Keys
-	d.filed, d.newer = d.ring.Users(), d.ring.Users().Without("app")
+	d.newer = d.ring.Users().Without("app")
 	d.server.shards.each(func(sh *shard) { sh.keys, sh.upstream.Keys, sh.fetchUsers = d.ring, d.ring, func(cluster.Process) {} })
 	d.do(func() { d.executor.Activate(active) })
 	d.leaver, d.stayer = d.call(), d.call()
@@ -68,6 +70,33 @@ func TestABlockedReaderGetsNoPostingFromAfterItsRemoval(t *testing.T) {
 	d.await("the reader to block", func() bool { return d.server.sessions.Feed.Blocked() == 1 })
 	d.removeAtLeader()
 	d.stayer.say("TRANSFER t a b 1").expect("8")
+	d.leaver.expect(loginLapsed)
+}
+
+// The reader asks the cluster nothing itself: the gateway's own poll brings the file, and then the posting.
+func TestTheCacheOfPostingsServesNoUserWhoWasRemovedMeanwhile(t *testing.T) {
+	d := newRemoval(t, format.Fifth)
+	cursors := regexp.MustCompile(`\d{13}-\d+`).FindAllString(d.leaver.say("XREAD STREAMS postings 0-0").read(), -1)
+	d.do(func() {
+		elsewhere, err := engine.Parse(bytes.Fields([]byte("TRANSFER t a b 1")))
+		must(t, err)
+		d.users = d.newer
+		d.executor.Run(elsewhere)
+		d.history.add(d.executor.Finish())
+	})
+	d.leaver.say("XREAD BLOCK 0 STREAMS postings " + cursors[len(cursors)-1]).expect(loginLapsed)
+}
+
+func TestARemovedUsersRetryDoesNotTakeAnothersReply(t *testing.T) {
+	d := newRemoval(t, format.Fifth)
+	d.direct(every[*wire.Replies](hold))
+	d.stayer.say("TRANSFER t a b 1")
+	d.await("the original to be listed", func() bool { return d.server.shards.upstream.Originals.Len() == 1 })
+	d.leaver.say("TRANSFER t a b 1")
+	d.awaitWaiting(2)
+	d.ring.HeedUsers("ash/log", d.newer)
+	d.release()
+	d.stayer.expect("8")
 	d.leaver.expect(loginLapsed)
 }
 
