@@ -4,7 +4,7 @@
 A shorter stall got past that. We stopped a gateway, removed a user, waited until every log had the file, sent a command and let the gateway go on. Release 1.3.0 ran 6 of 24 such commands, a script that wrote among them. [Three earlier fixes](bug-removed-user-is-admitted.md) had each narrowed this window.
 
 **The rule.** From format 9, each batch and each read names the serial of the list that its commands were checked against. A log that knows of a newer file ignores the request, and answers with that file. The gateway checks the users again, and sends the request again.
-In the same experiment none of the 24 ran. Four other connections made 105,170 payments meanwhile, through those 24 changes, with no error and the right balance.
+In the same experiment none of the 24 ran. Four other connections made 105,170 payments meanwhile, through those 24 changes, with no error and the right balance. The same held with two leaders killed on the way, and after a raise from format 8 under that load.
 
 | question | options | choice |
 |---|---|---|
@@ -19,7 +19,7 @@ Only the chosen option of each row was built.
 **The other paths.** A local read rests on a probe through the leader that is under a second old, and the log that serves it checks too. A blocked reader of the feed is woken by the gateway's own poll, which is turned away until the gateway has the file.
 The session checks its user again before it answers from the cache of postings, and so does a retry before it takes its original's reply.
 
-**Cost.** A batch or a read grows by about ten bytes, and a payment takes one comparison of two pointers. Without keys nothing is added. A change of users has each gateway that lacks the file send its unanswered batches once more.
+**Cost.** A batch or a read grows by about ten bytes, and a payment takes one comparison of two pointers. A request has one more pointer. We counted this, and did not time it. A change of users has each gateway that lacks the file send its unanswered batches once more.
 
 **What could not be deleted.** The gateway no longer searches its connections for removed users, in any format. But in format 8 no log can turn it away. Without the question to the logs after a stall, a stall of 1 to 3 s, which its connections survive, would admit a user whom release 1.3.0 refuses.
 So `gateway/stall.go` keeps that question for format 8 alone.
