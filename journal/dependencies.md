@@ -1,6 +1,6 @@
 # Known flaws in the dependencies
 
-**`govulncheck` has not been run.** It needs the Go vulnerability database, which could not be reached from where this was checked. So no module, and not the standard library, has been compared with a list of advisories. Run this before a release:
+**`govulncheck` has not been run.** It needs the Go vulnerability database, which could not be reached from where this was checked. So no module has been compared with a list of advisories. The standard library [has been since](#the-standard-library). Run this before a release:
 
     go run golang.org/x/vuln/cmd/govulncheck@latest ./...
 
@@ -16,5 +16,21 @@ What was checked, in January 2027, on the 39 modules that are linked into `holdo
 
 A stranger's bytes reach only the standard library (`crypto/tls`, `crypto/x509`, `net/http`) and our own parsers. A client that has logged in also reaches gopher-lua, and a peer reaches Raft and protobuf.
 Whether Go 1.26.8 is the latest patch of its release was not checked. Nor were the modules that only tests and benchmarks use.
+
+## The standard library
+
+We later compared Go's versions with the OSV records in a copy of `golang/vulndb`, at its commit `f764e30d` of 16 December 2026. This goes by version ranges alone, so it does not say whether Holdout reaches the flawed code.
+
+| advisories, all named GO-2026-… | Go 1.26.8 | Go 1.27.3 |
+|---|---|---|
+| 13 in the standard library that 1.26.9 fixes: 6599, 6600, 6603 to 6605, 6607 to 6613 and 6617 | affected | fixed |
+| 6809, in `crypto/x509` | affected | fixed |
+| 6601 and 6602, in the `go` command | affected | fixed |
+| 6859, 7037, 7039, 7049, 7051 and 7052, in HTTP and MIME | affected | affected |
+| 7038, in decoding JSON | not affected | affected |
+| 6848 to 6858, in the toolchain's handling of cgo and the linker | affected | affected |
+
+Go 1.27.3 was the only later version that could be had, so releases and `.ci/run` now use it. Go 1.27.5 fixes the rest. The `go` line stays at 1.26.8, so that a machine with only that version still builds Holdout.
+The list of licences had depended on the folders that Go vendors, which differ between the two. It now names Go's licences once.
 
 Index: security | what was checked for known flaws, and what could not be

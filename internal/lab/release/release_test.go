@@ -34,6 +34,7 @@ func TestOneCommandBuildsEveryRelease(t *testing.T) {
 	dist := filepath.Join(checkout, "dist")
 	mustRun(t, root, "deploy/release", dist)
 	mustRun(t, dist, "sha256sum", "--check", "SHA256SUMS")
+	toolchain := strings.TrimSpace(mustRun(t, root, "deploy/toolchain"))
 	for _, system := range []string{"linux", "darwin"} {
 		for _, arch := range []string{"amd64", "arm64"} {
 			unpacked := t.TempDir()
@@ -42,11 +43,15 @@ func TestOneCommandBuildsEveryRelease(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
+			if info.GoVersion != toolchain && toolchain != "local" {
+				t.Errorf("the binary for %s on %s was built with %s, and go.mod names %s", system, arch, info.GoVersion, toolchain)
+			}
 			for key, value := range map[string]string{"GOOS": system, "GOARCH": arch, "CGO_ENABLED": "0"} {
 				if !slices.Contains(info.Settings, debug.BuildSetting{Key: key, Value: value}) {
 					t.Errorf("the binary for %s on %s was built with %v", system, arch, info.Settings)
 				}
 			}
+			mustRun(t, unpacked, "test", "-x", "holdout-lab")
 			mustRun(t, unpacked, "cp", "THIRD-PARTY-NOTICES.txt", checkout)
 			if system == runtime.GOOS && arch == runtime.GOARCH && !strings.HasPrefix(mustRun(t, unpacked, "./holdout", "--version"), "holdout "+format.Release) {
 				t.Error("--version does not name the release")

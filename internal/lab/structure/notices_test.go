@@ -2,6 +2,7 @@ package structure
 
 import (
 	"bytes"
+	"cmp"
 	"flag"
 	"fmt"
 	"maps"
@@ -21,7 +22,11 @@ var licenceFile = regexp.MustCompile(`(?i)^(licen[cs]e|copying|notice|patents)([
 // licences gives, for each text, the files that have it. They are those of every
 // package that some build of the binaries links, and of the folders above it in its module.
 func licences(t *testing.T) map[string][]string {
-	const line = `{{.Dir}}|{{if .Standard}}{{.Root}}|go{{else}}{{.Module.Dir}}|{{.Module.Path}}{{end}}`
+	const line = `{{.Dir}}|{{if .Standard}}|go{{else}}{{.Module.Dir}}|{{.Module.Path}}{{end}}`
+	goroot, err := exec.Command("go", "env", "GOROOT").Output()
+	if err != nil {
+		t.Fatal(err)
+	}
 	files, seen := map[string][]string{}, map[string]bool{}
 	for _, build := range []string{"linux amd64 1", "linux amd64 0", "linux arm64 0", "darwin amd64 0", "darwin arm64 0"} {
 		list, with := exec.Command("go", "list", "-C", root, "-deps", "-f", line, "./cmd/..."), strings.Fields(build)
@@ -32,7 +37,7 @@ func licences(t *testing.T) map[string][]string {
 		}
 		for text := range strings.Lines(string(output)) {
 			fields := strings.Split(strings.TrimSpace(text), "|")
-			top, module := fields[1], fields[2]
+			top, module := cmp.Or(fields[1], string(bytes.TrimSpace(goroot))), fields[2]
 			for dir := fields[0]; len(dir) >= len(top) && !seen[dir]; dir = filepath.Dir(dir) {
 				if dir == top && module == "holdout" { // below that are the notices of what we have taken from others
 					break
@@ -49,7 +54,13 @@ func licences(t *testing.T) map[string][]string {
 						t.Fatal(err)
 					}
 					licence := string(bytes.TrimRight(bytes.TrimLeft(content, "\n"), " \r\n"))
-					files[licence] = append(files[licence], module+dir[len(top):]+"/"+e.Name())
+					name := module + dir[len(top):] + "/" + e.Name()
+					if module == "go" { // its folders differ from one version of Go to the next, and its licences do not
+						name = "go/" + e.Name()
+					}
+					if !slices.Contains(files[licence], name) {
+						files[licence] = append(files[licence], name)
+					}
 				}
 			}
 		}
