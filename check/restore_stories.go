@@ -101,7 +101,7 @@ func resendAfterRestore(s *Story) {
 	s.idle()
 	s.talk(s.connect(0), "D17", "OPEN a 100 => 1", "OPEN b 0 => 1", "HOLD order a b 60 EX 3600 => 40")
 	folder := s.work + "/monday"
-	s.must("D38", "backup "+folder)
+	s.must("D38", "backup --plain "+folder)
 	s.talk(s.connect(0), "D17", "CAPTURE order 10 => 10", "TRANSFER rent a b 90 => 0", "OPEN c 0 => 1", "TRANSFER gift b c 100 => 0")
 	s.crashes()
 	s.down()

@@ -102,7 +102,7 @@ func TestTheUpgradeCanBeFinishedWhileCommandsAreOnTheWaitlistOfRelease130(t *tes
 	}
 	finish(d)
 	says(t, demotest.Binary(t), true, "", "scrub", "--dir", d.Dir)
-	says(t, demotest.Binary(t), true, "", "backup", ofNew, "--dir", d.Dir)
+	says(t, demotest.Binary(t), true, "", "backup", ofNew, "--plain", "--dir", d.Dir)
 	says(t, demotest.Binary(t), true, "", "backup", "verify", ofNew)
 	d.Stop(syscall.SIGTERM)
 
