@@ -291,20 +291,20 @@ func fullDisks(s *Story) {
 	s.scrub("B13 B14")
 }
 
-// The commit of release 1.1.0.
-const release = "5d72934"
+// The commit of release 1.3.0.
+const release = "7970acd"
 
-// buildRelease gives the binary of 1.1.0 that OLD names, or builds one in the folder.
+// buildRelease gives the binary of 1.3.0 that OLD names, or builds one in the folder.
 func buildRelease(folder string) (string, error) {
 	if old := os.Getenv("OLD"); old != "" {
 		return filepath.Abs(old)
 	}
 	out, err := exec.Command("bash", "-ec", `set -o pipefail; mkdir "$2/source"; git -C "$1" archive "$3" | tar -xC "$2/source"
-		go build -C "$2/source" -buildvcs=false -o "$2/holdout-1.1.0" ./cmd/holdout`, "build", root, folder, release).CombinedOutput()
+		go build -C "$2/source" -buildvcs=false -o "$2/holdout-1.3.0" ./cmd/holdout`, "build", root, folder, release).CombinedOutput()
 	if err != nil {
-		return "", fmt.Errorf("1.1.0 could not be built; name a binary of it in OLD: %s", out)
+		return "", fmt.Errorf("1.3.0 could not be built; name a binary of it in OLD: %s", out)
 	}
-	return folder + "/holdout-1.1.0", nil
+	return folder + "/holdout-1.3.0", nil
 }
 
 // install chooses the binary for the processes that start from now on. Its first call comes before the demo starts.
@@ -316,7 +316,7 @@ func (s *Story) install(binary string) {
 	}
 }
 
-// upgrade rolls a loaded cluster of 1.1.0 forward, back and forward, and raises its format. Then the sites that missed it all return.
+// upgrade rolls a loaded cluster of 1.3.0 forward, back and forward, and raises its format. Then the sites that missed it all return.
 func upgrade(voters int) func(*Story) {
 	return func(s *Story) {
 		old, err := buildRelease(s.work)
@@ -375,7 +375,7 @@ func upgrade(voters int) func(*Story) {
 			sleep(2)
 			p := s.process("den/witness")
 			text, _ := os.ReadFile(p.Log)
-			s.seen(!p.Running && strings.Contains(string(text), "unsupported format"), "D46", "after the raise, 1.1.0 did not refuse by name to run a witness: %s", text[max(0, len(text)-250):])
+			s.seen(!p.Running && strings.Contains(string(text), "unsupported format"), "D46", "after the raise, 1.3.0 did not refuse by name to run a witness: %s", text[max(0, len(text)-250):])
 			s.install(holdout)
 		}
 		s.mend()

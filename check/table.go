@@ -69,7 +69,7 @@ var promises = [][3]string{
 	{"D43", "old voters are fenced"},
 	{"D44", "the layout changes while it serves"},
 	{"D45", "the hot spare", "not two copies in a site"},
-	{"D46", "upgrades", "from 1.1.0"},
+	{"D46", "upgrades", "from 1.3.0"},
 	{"D47", "status is true"},
 	{"D48", "healthz and readyz", "not the metrics or alerts"},
 	{"D49", "no crashes", "under these stories' requests only"},

@@ -10,10 +10,6 @@ import (
 
 // ExplainExpiry tells an operator who has just given up writes what becomes of the holds.
 func ExplainExpiry(out io.Writer, active format.Version) {
-	if active < format.Third {
-		fmt.Fprintf(out, "In format %d, holds that are past their deadlines expire at once, so a CAPTURE that was lost may get SETTLED when it is sent again.\n", active)
-		return
-	}
 	fmt.Fprintln(out, "NO HOLD EXPIRES until you run `holdout resume-expiry`. First have your clients send again what was lost, each write in a MULTI that begins with RESEND.")
 	if active < format.Fifth {
 		fmt.Fprintf(out, "RESEND needs format %d. Upgrade the processes that are left, and run `holdout finish-upgrade`, with --ignore for each place that is gone.\n", format.Fifth)

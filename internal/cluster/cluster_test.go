@@ -8,8 +8,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"holdout/internal/format"
 )
 
 //go:embed testdata/two-sites.toml
@@ -119,7 +117,6 @@ func TestASettingThatBreaksAPromiseIsNeverUsed(t *testing.T) {
 		if told := strings.Join(old.Amendments, ""); !strings.Contains(told, test.must) || test.must == "" && told != "" {
 			t.Errorf("with %s, the operator is told %q", test.setting, told)
 		}
-		old.Format = format.Second
 		text, _ := old.Marshal()
 		if _, err := Parse(text); err != nil {
 			t.Errorf("with %s, the file that it gives out after the raise is refused: %v", test.setting, err)
@@ -127,7 +124,7 @@ func TestASettingThatBreaksAPromiseIsNeverUsed(t *testing.T) {
 		name, _, _ := strings.Cut(test.setting, " ")
 		text = regexp.MustCompile(name+` = .*`).ReplaceAll(text, []byte(test.setting))
 		if _, err := Parse(text); (err == nil) != (test.must == "") || err != nil && !strings.Contains(err.Error(), test.must) {
-			t.Errorf("with %s in a file of format 6: got %v, want %q", test.setting, err, test.must)
+			t.Errorf("with %s in a file of a later format: got %v, want %q", test.setting, err, test.must)
 		}
 	}
 }

@@ -27,7 +27,7 @@ type Gateway struct {
 	Leaving bool `toml:"leaving,omitempty" json:"leaving,omitempty"`
 }
 
-// WitnessOnly reports that the entry point takes no clients, and is there only to break ties. That needs format.Third.
+// WitnessOnly reports that the entry point takes no clients, and is there only to break ties.
 func (e Entry) WitnessOnly() bool { return len(e.Gateways) == 0 }
 
 // AddGateway gives the entry point one more, with the next number, and returns its name.

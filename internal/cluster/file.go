@@ -22,8 +22,8 @@ type file struct {
 	Settings settingsText `toml:"settings"`
 }
 
-// Load reads and checks a cluster file. One that names no format raises none:
-// a cluster may be running on it, and its data directories know their format.
+// Load reads and checks a cluster file. One that names no format, or one below format.Oldest, gets
+// that format: a cluster may be running on it, and its data directories know any later one.
 func Load(path string) (*Cluster, error) { return load(path, format.First) }
 
 // LoadNew is Load for a cluster that is being created, which gets the newest format unless the file names one.
@@ -56,15 +56,13 @@ func parse(text []byte, unlessStated format.Version) (*Cluster, error) {
 		return nil, err
 	}
 	c := &f.Cluster
-	if unlessStated != format.First && c.needsThirdFormat() {
-		return parse(text, format.First) // the servers will read the file that way, so it must state its format
-	}
 	if c.Settings, err = f.Settings.parse(); err != nil {
 		return nil, fmt.Errorf("settings: %w", err)
 	}
-	if c.Format < format.Second { // a cluster may be running on this file
+	if c.Format < format.Second { // release 1.0.0 may have written this file
 		c.Amendments = c.Settings.amend()
 	}
+	c.Format = max(c.Format, format.Oldest)
 	for i := range c.Sites {
 		c.Sites[i].fillIn()
 	}

@@ -20,7 +20,7 @@ import (
 // have one history, and of any two the one with the higher Version is the newer.
 type Layout struct {
 	Version uint64 `toml:"version,omitempty" json:"version"` // 0 until the first change
-	// Format is the active format. It never falls, not even with a later Version: see Live.Raise.
+	// Format is the active format, and at least format.Oldest. It never falls, not even with a later Version: see Live.Raise.
 	Format format.Version `toml:"format" json:"format"`
 	// MoveRate limits the bytes a second at which one store takes over partitions.
 	MoveRate Size      `toml:"move_rate,omitempty" json:"move_rate,omitempty"`
@@ -108,9 +108,9 @@ func (l *Layout) fingerprint() string {
 
 // FirstFingerprint identifies a layout that has never changed. Each process takes that one from its own cluster file, and
 // each log derives the founding voters from it. Peers must compare it, or they could count different quorums.
-// It is empty once the log has changed the layout, and before format.Third, since release 1.1.0 could not read it.
+// It is empty once the log has changed the layout.
 func (l *Layout) FirstFingerprint() string {
-	if l.Version != 0 || l.Format < format.Third {
+	if l.Version != 0 {
 		return ""
 	}
 	return l.fingerprint()

@@ -1,13 +1,10 @@
 package cluster
 
 import (
-	"errors"
 	"fmt"
 	"holdout/internal/voting/quorum"
 	"slices"
 	"strings"
-
-	"holdout/internal/format"
 )
 
 // A region is a group of places that can fail together, such as a data center. Two sites in one
@@ -124,20 +121,8 @@ func (c *Cluster) SetRegion(place, region string) error {
 	return nil
 }
 
-// ErrRegionsNeedFormat refuses what release 1.1.0 would misread. It would ignore a region, and let both twins vote.
-var ErrRegionsNeedFormat = errors.New("regions, and witnesses without a gateway, need format 7")
-
-func (c *Cluster) needsThirdFormat() bool {
-	return len(c.Regions()) > 0 || slices.ContainsFunc(c.Entries, Entry.WitnessOnly)
-}
-
 // regions must be checked after the places, whose names it needs.
 func (v *validation) regions(c *Cluster) {
-	if c.needsThirdFormat() && c.Format < format.Third {
-		v.fail("%w, and the cluster has format %d: for a new cluster, put `format = %d` in its file; "+
-			"for a running one, upgrade it, run `holdout finish-upgrade`, and then use `holdout region` or `holdout entry add`",
-			ErrRegionsNeedFormat, c.Format, format.Third)
-	}
 	for _, region := range c.Regions() {
 		if !placeName.MatchString(region) {
 			v.fail("%q cannot name a region: use up to 32 lower-case letters, digits and dashes", region)

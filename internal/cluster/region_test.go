@@ -3,8 +3,6 @@ package cluster
 import (
 	"errors"
 	"holdout/internal/voting/quorum"
-	"os"
-	"path/filepath"
 	"reflect"
 	"strings"
 	"testing"
@@ -70,13 +68,6 @@ func TestBadRegionsAreRefused(t *testing.T) {
 		"cannot name a region":         func(c *Cluster) { c.Sites[2].Region = "US East" },
 		"both a place and a region":    func(c *Cluster) { c.Sites[2].Region = "x" },
 		"no entry point has a gateway": func(c *Cluster) { c.Entries[0].Gateways = nil },
-		"holdout finish-upgrade":       func(c *Cluster) { c.Format, c.Entries = format.Second, c.Entries[:1] },
-		"need format 7": func(c *Cluster) {
-			c.Format = format.Second
-			for _, place := range c.Places() {
-				c.SetRegion(place, "")
-			}
-		},
 	} {
 		c := withRegions()
 		spoil(c)
@@ -86,16 +77,15 @@ func TestBadRegionsAreRefused(t *testing.T) {
 	}
 }
 
-// Otherwise `holdout format` would accept a file that `holdout serve` refuses.
-func TestANewFileWithRegionsMustStateItsFormat(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "cluster.toml")
-	labelled := strings.Replace(twoSites, "[[site]]\n", "[[site]]\nregion = 'east'\n", 1)
-	for text, want := range map[string]error{labelled: ErrRegionsNeedFormat, "format = 7\n" + labelled: nil} {
-		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
-			t.Fatal(err)
+func TestAFileOrALayoutOfAnOlderFormatGetsTheOldestThatRuns(t *testing.T) {
+	for stated, want := range map[string]format.Version{"": format.Oldest, "format = 5\n": format.Oldest, "format = 7\n": format.Oldest, "format = 9\n": format.Fifth} {
+		c, err := Parse([]byte(stated + strings.Replace(twoSites, "[[site]]\n", "[[site]]\nregion = 'east'\n", 1)))
+		if err != nil || c.Format != want {
+			t.Fatalf("a file with %q gave %+v, %v", stated, c, err)
 		}
-		if _, err := LoadNew(path); !errors.Is(err, want) {
-			t.Errorf("got %v, want %v", err, want)
+		c.Format = format.Second
+		if kept, err := c.WithLayout(c.EncodeLayout()); err != nil || kept.Format != format.Oldest {
+			t.Errorf("a layout of format 6 gave %+v, %v", kept, err)
 		}
 	}
 }

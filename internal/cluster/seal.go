@@ -24,7 +24,7 @@ var ErrForeignLayout = errors.New("the layout belongs to another cluster")
 // EncodeLayout gives what WithLayout reads.
 func (c *Cluster) EncodeLayout() []byte { return seal(c.ID, mustMarshal(c.Layout)) }
 
-// WithLayout gives the cluster with an encoded layout in the place of its own.
+// WithLayout gives the cluster with an encoded layout in the place of its own. One of an older release gets format.Oldest.
 func (c *Cluster) WithLayout(encoded []byte) (*Cluster, error) {
 	var sealed sealedLayout
 	if err := json.Unmarshal(encoded, &sealed); err != nil {
@@ -42,6 +42,7 @@ func (c *Cluster) WithLayout(encoded []byte) (*Cluster, error) {
 	if err := cmp.Or(format.Check(next.Format), err); err != nil {
 		return nil, fmt.Errorf("layout: %w", err)
 	}
+	next.Format = max(next.Format, format.Oldest)
 	if err := next.Validate(); err != nil {
 		return nil, fmt.Errorf("layout %d: %w", next.Version, err)
 	}

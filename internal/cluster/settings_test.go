@@ -3,8 +3,6 @@ package cluster
 import (
 	"testing"
 	"time"
-
-	"holdout/internal/format"
 )
 
 func TestAFileWithoutARetentionLeavesARunningClusterItsOwn(t *testing.T) {
@@ -17,7 +15,6 @@ func TestAFileWithoutARetentionLeavesARunningClusterItsOwn(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	c.Format = format.Third
 	for inForce, want := range map[time.Duration]time.Duration{0: day, time.Hour: day, day: day, 35 * day: 35 * day} {
 		if got := c.RetentionFor(inForce, false); got != want {
 			t.Errorf("with %v in force, the leader asks for %v, want %v", inForce, got, want)

@@ -32,32 +32,12 @@ func (p *pipeline) expire() {
 		case p.cancelled(r):
 			p.shard.counts.Deserted += uint64(r.Commands())
 			p.fail(r, "the client closed the connection while the command waited")
-		case p.forgoes(r):
-			p.fail(r, whyForgone)
 		case p.shard.late(r):
 			p.giveUp(r, p.whyLate(r))
 		default:
 			return
 		}
 	}
-}
-
-const whyForgone = "this gateway has no leader"
-
-// forgoes reports that a request is not worth holding up its connection in an outage. That counts as no failure.
-func (p *pipeline) forgoes(r *request) bool {
-	if !r.Optional {
-		return false
-	}
-	p.forwent = !p.shard.router.Leader().Known()
-	return p.forwent
-}
-
-// Forwent reports that the latest optional request was given up.
-func (p *pipeline) Forwent() bool {
-	p.shard.lock()
-	defer p.shard.unlock()
-	return p.forwent
 }
 
 // ageOf is how much of its deadline a request has used. That leaves out the time for which its connection was held back.

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"holdout/internal/engine/command"
-	"holdout/internal/format"
 	"holdout/internal/gateway/admission"
 	"holdout/internal/gateway/upstream"
 )
@@ -24,7 +23,7 @@ func (sh *shard) cooldownAfter(r *request) time.Duration {
 	bytes, usual, perSecond := r.Cost.Fixed+r.Need.Total, 8<<20, 12<<20
 	if r.Write {
 		usual, perSecond = command.HugeWriteBytes, 384<<10
-		if bytes > usual && !r.Command.ScriptsMayBeHuge() && sh.router.Layout.Current().Format >= format.Fourth && r.Command.HasScript() {
+		if bytes > usual && !r.Command.ScriptsMayBeHuge() && r.Command.HasScript() {
 			bytes = r.Cost.Fixed // the leader defers it if it turns out huge
 		}
 	}

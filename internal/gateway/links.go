@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
-	"holdout/internal/format"
 	"holdout/internal/gateway/admission"
 	"holdout/internal/net/bandwidth"
 	"holdout/internal/resp"
@@ -24,9 +23,6 @@ func (s *shards) greet(now time.Duration) {
 	var heldUp bool
 	var callers wire.Callers
 	s.each(func(sh *shard) { heldUp, callers = heldUp || sh.heldUp(), callers.And(sh.census.callers) })
-	if s.layout.Current().Format < format.Second {
-		callers = wire.NoCallers
-	}
 
 	needs, first := map[cluster.Process]uint64{}, s.all[0]
 	first.lock()

@@ -28,7 +28,7 @@ func (p *pipeline) chooseStandIn(r *request, streamed bool) {
 	if r.preview != nil && !streamed && (p.reading > 0 || !p.writesLately()) {
 		p.dropPreview(r)
 	}
-	wanted := r.preview != nil || streamed && (r.isScan() || p.shard.router.HasBookmarks())
+	wanted := r.preview != nil || streamed
 	if wanted == r.StandsIn {
 		return
 	}
@@ -42,11 +42,11 @@ func (p *pipeline) chooseStandIn(r *request, streamed bool) {
 }
 
 // takePlace takes the reply to a stand-in.
-func (r *request) takePlace(reply *engine.Reply, bookmarks bool) {
+func (r *request) takePlace(reply *engine.Reply) {
 	if reply.Kind == engine.KindError {
 		r.Text, r.done = resp.AppendError(nil, string(reply.Text)), true
 	} else if r.isScan() {
-		r.placed, r.Page.InLog = true, bookmarks
+		r.placed, r.Page.InLog = true, true
 	} else if bookmark, ok := engine.BookmarkOf(reply); ok {
 		r.placed = true
 		r.Page.Postings.SetBookmark(bookmark)

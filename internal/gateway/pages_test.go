@@ -5,9 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"holdout/internal/cluster"
-	"holdout/internal/format"
-	"holdout/internal/lab/ports"
 	"holdout/internal/wire"
 )
 
@@ -66,19 +63,6 @@ func TestNoReplyIsOlderThanAScanBeforeIt(t *testing.T) {
 			w.release()
 			c.expect("[0 [receipt]]", want)
 		})
-	}
-}
-
-// A leader of release 1.2.0 would take the command for a bad frame.
-func TestNoBookmarkIsAskedForBeforeItsFormat(t *testing.T) {
-	layout := cluster.Loopback([]string{"ash", "chi"}, []string{"nyc"}, testStores, ports.Reserve(t))
-	layout.Format, layout.Settings.CommandDeadline = format.Third, 2*testTimeout
-	w := startWorldOf(t, layout, "ash/log", 1, func(*Server) {})
-	w.await("a writable gateway", func() bool { return w.server.Status().Writable })
-	w.do(func() { w.executor.Activate(format.Third) })
-	w.connect().send("INCR n", "STATEMENT nobody", "INCR n").expect("1", "[]", "2")
-	if w.wasSent("nobody") {
-		t.Error("the statement went through the stream")
 	}
 }
 

@@ -113,7 +113,7 @@ func TestNoCommandWaitsUntilItsIdMayBeForgotten(t *testing.T) {
 	}
 }
 
-// tellTime has the leader tell the log's time, as it does all the time from format.Second.
+// tellTime has the leader tell the log's time, as it does all the time.
 func (w *world) tellTime() {
 	var now engine.Time
 	w.do(func() { now = w.executor.Time() })

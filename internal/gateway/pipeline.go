@@ -108,7 +108,6 @@ type pipeline struct {
 	touched     bool // it is in shard.touched
 	ended       bool // nothing more will be submitted
 	abandoned   bool // replies are thrown away
-	forwent     bool // see Forwent
 }
 
 // advance answers what can be answered, and sends off what can be sent.
@@ -320,7 +319,7 @@ func (p *pipeline) complete(r *request, reply *engine.Reply) {
 	case r.StandsIn && r.preview != nil && reply.Kind != engine.KindError:
 		p.confirmPreview(r)
 	case r.StandsIn:
-		r.takePlace(reply, p.shard.router.HasBookmarks())
+		r.takePlace(reply)
 	case p.owner != nil:
 		p.passReply(r, reply)
 	default:
@@ -364,7 +363,7 @@ func (p *pipeline) decide(r *request) bool {
 	case !r.done && !r.placed:
 		return false
 	case r.reading && r.Text == nil && r.At < p.position: // an earlier read was repeated, and overtook this one
-		if p.decided+1 < p.heavyUntil && !r.Local && p.shard.router.HasBookmarks() && p.shard.router.Stream.Serving() {
+		if p.decided+1 < p.heavyUntil && !r.Local && p.shard.router.Stream.Serving() {
 			p.streamUntil = max(p.streamUntil, p.next) // or each page behind it could cost another round trip
 		}
 		p.rewind()

@@ -91,18 +91,6 @@ func (w *world) awaitBlocked(count int) {
 
 var ledgerReads = []string{"XREAD STREAMS postings 0", "XRANGE postings - +", "XREVRANGE postings + -", "STATEMENT a", "ACCOUNT a AT 1000000000000", "ACCOUNTS 0", "XLEN postings", "XINFO STREAM postings"}
 
-func TestTheLedgersReadsNeedTheUpgradeToBeFinished(t *testing.T) {
-	w := startBeforeTheLedger(t)
-	for _, command := range ledgerReads {
-		if got := w.connect().send(command).read(); !strings.HasPrefix(got, "-ERR") || !strings.Contains(got, "holdout finish-upgrade") {
-			t.Errorf("%s gives %s", command, got)
-		}
-	}
-	if reads := seen[*wire.Read](w); len(reads) > 0 {
-		t.Errorf("the leader was sent %+v", reads[0])
-	}
-}
-
 func TestTheLedgersReadsStandInNoMULTIAndNoScript(t *testing.T) {
 	c := newLedgerWorld(t).connect()
 	for _, command := range ledgerReads {

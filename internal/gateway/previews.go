@@ -51,7 +51,7 @@ func (p *pipeline) previewed(yield func(*request) bool) {
 
 // readAhead is for a connection that a scan holds up.
 func (p *pipeline) readAhead() {
-	if !p.writesLately() || !p.shard.router.HasBookmarks() {
+	if !p.writesLately() {
 		return
 	}
 	v := &p.previews

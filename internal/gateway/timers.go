@@ -30,8 +30,6 @@ func (p *pipeline) setTimer() {
 		if p.requests.Oversized() && !p.ended {
 			p.lookAgainBy(sh.now + shrinkAfter)
 		}
-	case p.requests.First().Optional: // the leader may fall silent
-		p.lookAgainBy(sh.now)
 	case p.client != session.Present:
 		p.lookAgainBy(min(sh.now-sh.ageOf(p.requests.First())+lastChance, sh.nextLook(p.requests.First())))
 	case !p.timer.listed:

@@ -36,18 +36,6 @@ func TestTheGatewaysOwnCommandsTakeEffectOnlyIfEXECRunsThem(t *testing.T) {
 	}
 }
 
-func TestEXECFailsIfItsWATCHWasReadBeforeTheGatewayKnewToWatchAccounts(t *testing.T) {
-	w := startBeforeTheLedger(t)
-	c := w.connect()
-	c.send("WATCH ann", "MULTI", "SET k v", "EXEC", "WATCH ann").expect("OK", "OK", "QUEUED", "[OK]", "OK")
-	must(t, w.server.cfg.Layout.Raise(format.Third))
-	c.send("OPEN ann 5", "MULTI", "SET k v", "EXEC").expect("1", "OK", "QUEUED", "nil")
-	c.send("WATCH ann", "MULTI", "SET k v", "EXEC").expect("OK", "OK", "QUEUED", "[OK]")
-}
-
-// startBeforeTheLedger gives a gateway whose cluster has not finished its upgrade to format.Third.
-func startBeforeTheLedger(t *testing.T) *world { return startInFormat(t, format.Second) }
-
 func startInFormat(t *testing.T, v format.Version) *world {
 	layout := cluster.Loopback([]string{"ash", "chi"}, []string{"nyc"}, testStores, ports.Reserve(t))
 	layout.Format, layout.Settings.CommandDeadline = v, 2*testTimeout
@@ -56,14 +44,13 @@ func startInFormat(t *testing.T, v format.Version) *world {
 	return w
 }
 
-// A leader of release 1.1.0 would take such a command for a bad frame, and the stream would stand still.
+// A leader of release 1.3.0 would take such a command for a bad frame, and the stream would stand still.
 func TestBeforeTheUpgradeIsFinishedANewCommandStaysAtTheGatewayAndDoomsItsMULTI(t *testing.T) {
-	w := startBeforeTheLedger(t)
+	w := startInFormat(t, format.Oldest)
 	converse(w.connect(), `
-		POST p LEGS a b 1 => -ERR this needs format 7...
 		MULTI => OK
+		RESEND => -ERR RESEND needs format 9...
 		INCR n => QUEUED
-		OPEN a 1 ASSET USD => -ERR this needs format 7...
 		EXEC => -EXECABORT...`)
 	if sent := commandsSent(w); sent > 0 {
 		t.Errorf("%d commands were sent", sent)
@@ -83,12 +70,11 @@ func TestASubcommandThatRedisWouldNotQueueDoomsTheMULTI(t *testing.T) {
 
 // The upgrade may have been finished meanwhile, and the payment made through another gateway.
 func TestAGatewayWithoutALeaderDoesNotSayThatAFormatIsInactive(t *testing.T) {
-	w := startBeforeTheLedger(t)
+	w := startInFormat(t, format.Oldest)
 	w.do(func() { w.leader = "" })
 	w.await("the loss of the leader", func() bool { return !w.server.Glance().Writable })
 	converse(w.connect(), `
-		POST p LEGS a b 1 => -UNAVAILABLE this needs format 7...
-		XREAD STREAMS postings 0 => -UNAVAILABLE this needs format 7...
-		READONLY => -UNAVAILABLE this needs format 7...
-		CONFIG GET id_window => []`)
+		CONFIG GET id_window => []
+		MULTI => OK
+		RESEND => -UNAVAILABLE RESEND needs format 9...`)
 }

@@ -12,7 +12,6 @@ import (
 
 	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
-	"holdout/internal/format"
 	"holdout/internal/lognode/archiver"
 	"holdout/internal/logpos"
 	"holdout/internal/net/adminrpc"
@@ -101,7 +100,7 @@ func (s *Server) anotherLogHas(ctx context.Context, era uint64, index logpos.Ind
 	return false
 }
 
-// repositoryNoteFile names the location at which this log has seen its cluster's repository. It is written since format.Fourth.
+// repositoryNoteFile names the location at which this log has seen its cluster's repository.
 // So even after every machine has restarted without its share, `holdout backup` makes no second repository in the empty mount point.
 const repositoryNoteFile = "backup-repository"
 
@@ -111,7 +110,7 @@ func (s *Server) repositoryNote(location string) (bool, func()) {
 	text, err := datadir.ReadFileOn(s.folder.Files(), path)
 	noted := err == nil && string(text) == location
 	return noted, func() {
-		if !noted && s.layout.Current().Format >= format.Fourth {
+		if !noted {
 			noted = datadir.WriteFileOn(s.folder.Files(), path, []byte(location)) == nil
 		}
 	}

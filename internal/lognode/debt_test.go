@@ -6,14 +6,12 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
-	"holdout/internal/format"
 	"holdout/internal/wire"
 )
 
 func TestOnlyTheDebtOfServingStoresAtVotingSitesSlowsTheCluster(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := cluster.Loopback([]string{"ash", "chi", "dal"}, nil, 2, 7000)
-		c.Format = format.Third
 		s, voters := newStores(cluster.NewLive(c), "ash", racingClock{time.Now(), 1}), c.Voting().Sites.Without(c.HostOf("dal"))
 		s.observe("ash/store-0", wire.Report{Serving: true, CompactionDebt: 2})
 		s.observe("chi/store-0", wire.Report{Serving: true, CompactionDebt: 5})

@@ -7,9 +7,7 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
-	"holdout/internal/format"
 	"holdout/internal/voting"
-	"holdout/internal/wire"
 )
 
 // Stores and gateways have seen released entries, and so can tell that a log has gone back. The voting
@@ -33,9 +31,6 @@ func (s *Server) hearReleased(from cluster.Process, at logpos.Position) {
 func (s *Server) holdsFor(gateway cluster.Process) (at logpos.Position) {
 	if term, known := s.answered.Load(gateway); known {
 		s.voter.between(func() { at = s.voter.node.LastOf(term.(logpos.Term)) })
-	}
-	if at == (logpos.Position{}) && s.layout.Current().Format < format.Second {
-		return wire.HoldsNone
 	}
 	return at
 }

@@ -7,7 +7,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"holdout/internal/cluster"
-	"holdout/internal/format"
 	"holdout/internal/net/transport"
 	"holdout/internal/sched"
 	"holdout/internal/voting"
@@ -65,12 +64,9 @@ func (s *Server) runFeed(ctx context.Context, store cluster.Process) error {
 			return err
 		}
 		// An Apply can make a store start over, so none may reach one whose position the log has not judged.
-		addressed := f.heard && s.layout.Current().Format >= format.Second
-		if apply != nil && (inTouch || addressed) && !s.outgrown(f.report.Applied) {
-			if addressed {
-				apply.For = f.report.Start
-			}
-			apply.FewVoters = progress.voters < redundantVoters && s.layout.Current().Format >= format.Fourth
+		if apply != nil && f.heard && !s.outgrown(f.report.Applied) {
+			apply.For = f.report.Start
+			apply.FewVoters = progress.voters < redundantVoters
 			apply.Unwanted = logpos.Index(s.unwanted.Load())
 			send(s.net, store, transport.Bulk, apply)
 			if len(apply.Entries) > 0 && f.sent.Index < progress.released.Index {

@@ -10,7 +10,6 @@ import (
 
 	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
-	"holdout/internal/format"
 	"holdout/internal/lognode/sequencer"
 	"holdout/internal/net/bandwidth"
 	"holdout/internal/voting"
@@ -76,12 +75,12 @@ func (s *Server) measureLinks() error {
 const standInPatience = 5 * time.Second
 
 // standIns is the witnesses in touch whose entry points have no gateway in touch. Their links are tried instead, but only
-// to prove them. A witness answers such a trial only from format.Third on.
+// to prove them.
 func standIns(layout *cluster.Cluster, gateways []cluster.Process, inTouch map[quorum.Host]time.Duration) (witnesses []cluster.Process) {
 	for h := range inTouch {
 		voter := layout.VoterAt(h)
 		served := slices.ContainsFunc(gateways, func(g cluster.Process) bool { return g.Place() == voter.Place() })
-		if voter.Role() == cluster.RoleWitness && !served && layout.Format >= format.Third {
+		if voter.Role() == cluster.RoleWitness && !served {
 			witnesses = append(witnesses, voter)
 		}
 	}

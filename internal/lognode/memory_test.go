@@ -9,7 +9,6 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
-	"holdout/internal/format"
 	"holdout/internal/lab/simnet"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/net/transport"
@@ -215,22 +214,6 @@ func testAccountsThatDoNotFitAreFetched(t *testing.T) {
 	b.expect("TRANSFER u nobody shop 1", "NOACCOUNT")
 	b.requireNoMismatch()
 	if m := b.leader().memory.status(); !m.Full || m.Bytes > m.Limit || m.Accounts > accounts/2 || m.Hits < accounts/4 || m.Misses < accounts/2 {
-		t.Fatalf("the log's memory is %+v", m)
-	}
-}
-
-func TestNothingIsLoadedBeforeTheUpgradeIsFinished(t *testing.T) {
-	simtest.Run(t, testNothingIsLoadedBeforeTheUpgradeIsFinished)
-}
-
-func testNothingIsLoadedBeforeTheUpgradeIsFinished(t *testing.T) {
-	b := newBank(t, func(c *cluster.Cluster) { c.Format = format.Second }, "ash")
-	b.batch("OPEN alice 100", "OPEN bob 0")
-	b.restartLogs()
-	time.Sleep(10 * time.Second)
-	b.expect("TRANSFER t alice bob 30", 70)
-	b.requireNoMismatch()
-	if m := b.leader().memory.status(); m.Warmth() > 0 || m.Accounts != 2 {
 		t.Fatalf("the log's memory is %+v", m)
 	}
 }

@@ -8,7 +8,6 @@ import (
 
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
-	"holdout/internal/format"
 	"holdout/internal/lognode/resident"
 	"holdout/internal/net/transport"
 	"holdout/internal/wire"
@@ -38,9 +37,6 @@ func (s *Server) runPreloads(ctx context.Context) {
 	var busy sync.Map // the stores that have a scanner
 	for checkedAt := s.clock.Monotonic(); clock.Sleep(ctx, preloadEvery); {
 		layout := s.layout.Current()
-		if layout.Format < format.Third { // an older store would not understand
-			continue
-		}
 		if every := layout.Settings.ScrubEvery; every > 0 && s.clock.Monotonic()-checkedAt >= every {
 			s.memory.Recheck()
 			checkedAt = s.clock.Monotonic()

@@ -23,7 +23,7 @@ type retentionPoll struct {
 	resultOf *cluster.Cluster // nil if result is out of date
 }
 
-// hearRetention takes a process's setting, which is zero until that process knows of format.Third.
+// hearRetention takes a process's setting.
 func (s *Server) hearRetention(from cluster.Process, setting time.Duration) {
 	if r := s.leadership.Load(); r != nil && setting > 0 {
 		r.retentions.hear(from, setting)

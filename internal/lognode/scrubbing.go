@@ -9,7 +9,6 @@ import (
 	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
 	"holdout/internal/cluster/planner"
-	"holdout/internal/format"
 	"holdout/internal/lognode/scrub"
 	"holdout/internal/logpos"
 	"holdout/internal/net/transport"
@@ -39,7 +38,7 @@ func (s *Server) shareScrubProgress() func() error {
 	turns := 0
 	return func() error {
 		m := s.scrubber.Progress()
-		if turns++; m == nil || s.layout.Current().Format < format.Fourth {
+		if turns++; m == nil {
 			return nil
 		}
 		if turns >= repeatScrubAfter || m.Stamp != told && s.leadership.Load() != nil {
@@ -83,9 +82,6 @@ func (w scrubWorld) Copies() map[cluster.Process]scrub.Copy {
 }
 
 func (w scrubWorld) Send(to cluster.Process, m wire.Message) {
-	if digest, ok := m.(*wire.Digest); ok && w.layout.Current().Format < format.Third {
-		digest.SkipsSealed = false // release 1.1.0 could not read it
-	}
 	send(w.net, to, transport.Reads, m)
 }
 
@@ -97,18 +93,12 @@ func (w scrubWorld) Rulings() map[cluster.Partition]cluster.Ruling {
 	return rulings
 }
 
-// Record does nothing before format.Third, because release 1.1.0 would drop the rulings from a layout.
 func (w scrubWorld) Record(ctx context.Context, revisions []cluster.Revision) error {
-	if w.layout.Current().Format < format.Third {
-		return nil
-	}
 	r := w.leadership.Load()
 	if r == nil {
 		return errDeposed
 	}
-	if w.layout.Current().Format >= format.Fourth {
-		w.noteRepairs(revisions)
-	}
+	w.noteRepairs(revisions)
 	asked := request{planner.Change{Revisions: revisions}, make(chan outcome, 1)}
 	select {
 	case r.changes <- asked:

@@ -162,7 +162,7 @@ func TestAStoresRedoLogGoesBackToAStalledNeighbourWhileThreeSitesVote(t *testing
 }
 
 func testAStoresRedoLogGoesBackToAStalledNeighbourWhileThreeSitesVote(t *testing.T) {
-	r := newRigWith(t, func(c *cluster.Cluster) { c.Format = format.Third }, "ash", "chi", "dal")
+	r := newRigWith(t, func(c *cluster.Cluster) { c.Format = format.Oldest }, "ash", "chi", "dal")
 	r.start(r.cluster.Processes()...)
 	stream, number := r.register(1), uint64(0)
 	writeFor := func(length time.Duration) {

@@ -7,7 +7,6 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
-	"holdout/internal/format"
 	"holdout/internal/lognode/logtime"
 	"holdout/internal/lognode/sequencer"
 	"holdout/internal/net/transport"
@@ -25,7 +24,7 @@ func (s *Server) askTime() error {
 		return nil
 	}
 	var ties map[cluster.Process]wire.AskTime
-	if r != nil && s.layout.Current().Format >= format.Second {
+	if r != nil {
 		ties = r.pace.Load().Ties()
 	}
 	for _, peer := range slices.Sorted(maps.Keys(peers)) {
@@ -40,13 +39,13 @@ func (s *Server) askTime() error {
 
 func (s *Server) tellTime(to cluster.Process, ask *wire.AskTime) {
 	s.stopwatch.Tie(ask.Run, ask.Offset, int64(ask.Tied))
-	send(s.net, to, transport.Control, ask.Answer(wire.Reading(s.stopwatch.Read()), s.layout.Current().Format))
+	send(s.net, to, transport.Control, ask.Answer(wire.Reading(s.stopwatch.Read())))
 }
 
 // now is the zero Moment until the leader has read the end of the log.
 func (r *leadership) now() logtime.Moment {
 	if pace := r.pace.Load(); pace != nil {
-		return pace.Now(r.server.layout.Current().Format)
+		return pace.Now()
 	}
 	return logtime.Moment{}
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"holdout/internal/cluster"
-	"holdout/internal/format"
 	"holdout/internal/store/db"
 	"holdout/internal/store/storedir"
 	"holdout/internal/store/transfer"
@@ -27,7 +26,7 @@ func (a *applier) obey(d *db.DB) {
 			a.dropAt[p] = now + a.Tuning.Linger
 		}
 	}
-	if layout := a.layout.Current(); layout.Format >= format.Fourth && layout.Version >= d.Partitions().Layout {
+	if layout := a.layout.Current(); layout.Version >= d.Partitions().Layout {
 		d.TrackChanges(layout.Disputed)
 	}
 	if repaired := a.databases.LastRepair(); applied <= db.Genesis && d.Partitions().BegunAfter != repaired {

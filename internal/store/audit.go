@@ -13,7 +13,6 @@ import (
 func (s *Server) handleAudits(mux *http.ServeMux) {
 	storeapi.SumHolds.Handle(mux, s.sumHolds)
 	storeapi.ListHolds.Handle(mux, s.listHolds)
-	storeapi.Audit.Handle(mux, s.audit)
 }
 
 func (s *Server) sumHolds(ctx context.Context, q storeapi.HoldsRequest) ([]byte, error) {
@@ -32,17 +31,6 @@ func (s *Server) listHolds(ctx context.Context, q storeapi.HoldsRequest) ([]byte
 		}
 	})
 	return totals.Encode(), err
-}
-
-func (s *Server) audit(ctx context.Context, share storeapi.Share) (excesses []storeapi.Excess, err error) {
-	totals := holdsums.Totals{}
-	if err := s.walkHoldBalances(ctx, share, totals.Add); err != nil {
-		return nil, err
-	}
-	for account, amount := range totals {
-		excesses = append(excesses, storeapi.Excess{Account: []byte(account), Amount: amount})
-	}
-	return excesses, nil
 }
 
 // walkHoldBalances visits each account that has money held, and each open hold. The account is valid only during the call.

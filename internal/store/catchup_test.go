@@ -15,7 +15,6 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
-	"holdout/internal/format"
 	"holdout/internal/lab/simdisk"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/lab/storetest"
@@ -327,21 +326,6 @@ func testACatchUpFollowsALayoutThatHasChangedMeanwhile(t *testing.T) {
 	if sent, keyBytes := s.Status().CopiedBytes, uint64(200*len(storetest.KeysIn(s.owned()))); sent > keyBytes/4 {
 		t.Fatalf("it was sent %d bytes for 10 new partitions of 128", sent)
 	}
-}
-
-func TestBeforeTheThirdFormatAStoreThatReturnsCopiesEverything(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) {
-		a := newAbsence(t)
-		a.cluster.Format = format.Second
-		a.trade(10, 100)
-		a.leave()
-		a.trade(2, 1)
-		s := a.comeBack(a.disk)
-		a.expectEqual(s)
-		if sent := s.Status().CopiedBytes; sent < 500*200 {
-			t.Fatalf("it was sent only %d bytes, by requests that release 1.1.0 cannot read", sent)
-		}
-	})
 }
 
 func TestAHoldThatEndedMeanwhileIsGoneAndAnInheritedOneStillExpires(t *testing.T) {

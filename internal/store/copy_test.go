@@ -10,7 +10,6 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
-	"holdout/internal/format"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/lab/storetest"
 	"holdout/internal/logpos"
@@ -64,26 +63,20 @@ func TestACopySaysWhenItWasMade(t *testing.T) {
 
 func testACopySaysWhenItWasMade(t *testing.T) {
 	r := newRig(t)
-	r.cluster.Format = format.First
 	r.Churn(20)
 	source := r.startSite("two")[0]
 	at := r.trim("one")
 	s := r.start("one/store-0")
 	s.expectAll()
-	for _, active := range []format.Version{format.First, format.Second} {
-		for store, copied := range map[*running]logpos.Index{source: 0, s: at} {
-			want := []logpos.Index{copied}
-			if err := store.layout.Raise(active); err != nil {
-				t.Fatal(err)
-			}
-			got, err := store.digest(t.Context(), &wire.Digest{At: at, Partitions: db.Only(slices.Collect(source.owned().All())[0])})
-			if err != nil || !slices.Equal(got.Copied, want) {
-				t.Errorf("in format %d, %s gave %+v, %v; want %v", active, store.self, got, err, want)
-			}
-			got, err = store.digest(t.Context(), &wire.Digest{ID: wire.DigestID(1), At: at, Partitions: db.Only(slices.Collect(source.owned().All())[0])})
-			if err != nil || !slices.Equal(got.Copied, []logpos.Index{copied}) {
-				t.Errorf("in format %d, %s gave %+v, %v to a leader that asks; want %v", active, store.self, got, err, copied)
-			}
+	for store, copied := range map[*running]logpos.Index{source: 0, s: at} {
+		want := []logpos.Index{copied}
+		got, err := store.digest(t.Context(), &wire.Digest{At: at, Partitions: db.Only(slices.Collect(source.owned().All())[0])})
+		if err != nil || !slices.Equal(got.Copied, want) {
+			t.Errorf("%s gave %+v, %v; want %v", store.self, got, err, want)
+		}
+		got, err = store.digest(t.Context(), &wire.Digest{ID: wire.DigestID(1), At: at, Partitions: db.Only(slices.Collect(source.owned().All())[0])})
+		if err != nil || !slices.Equal(got.Copied, []logpos.Index{copied}) {
+			t.Errorf("%s gave %+v, %v to a leader that asks; want %v", store.self, got, err, copied)
 		}
 	}
 }

@@ -79,8 +79,5 @@ func (s *Server) answerExpiryRequest(n expiryRequest) {
 			through = 0
 		}
 	}
-	if n.ID == 0 { // the leader may run release 1.1.0, which cannot read these
-		total, through = 0, 0
-	}
 	send(wire.Nominees{Total: total, Through: through})
 }

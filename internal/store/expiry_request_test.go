@@ -54,7 +54,6 @@ func TestAStoreClaimsToHaveNamedEveryHoldOnlyIfItHas(t *testing.T) {
 				{"a large hold is due", func(n *wire.Nominate) { n.Until = 400 }, 2, 299},
 				{"there are too many", func(n *wire.Nominate) { n.Limit = 1 }, 1, 0},
 				{"it lacks an entry", func(n *wire.Nominate) { n.At++ }, 2, 0},
-				{"the question is in the old format", func(n *wire.Nominate) { n.ID, n.At = 0, 0 }, 0, 0},
 			} {
 				ask := wire.Nominate{Partitions: s.owned(), Until: 250, Limit: 100, Holds: true, ID: 7, At: s.log.Last()}
 				c.change(&ask)

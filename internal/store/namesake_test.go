@@ -17,7 +17,7 @@ import (
 // The stores of a site have other partitions, in files of the same names.
 func TestAnotherStoresFileOfIDsIsDamage(t *testing.T) {
 	t.Parallel()
-	for active := format.First; active <= format.Newest; active++ {
+	for active := format.Oldest; active <= format.Newest; active++ {
 		t.Run(fmt.Sprint("format ", active), simtest.Subtest(func(t *testing.T) { testAnotherStoresFileOfIDsIsDamage(t, active) }))
 	}
 }

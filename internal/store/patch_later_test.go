@@ -9,7 +9,6 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
-	"holdout/internal/format"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/lab/storetest"
 	"holdout/internal/logpos"
@@ -19,7 +18,7 @@ import (
 // The second copy goes on for some flushes after the first has stopped. Its bad block is in one of those, over the keys that the first has lost.
 func TestAPatchDoesWithoutADamagedTableWhoseWritesTheLogHas(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
-		c := newPatchable(t, "one", format.Second)
+		c := newPatchable(t, "one")
 		newest := make([]byte, 1000)
 		rand.Read(newest)
 		s := c.stores[1].restartOn(c.disks[1])

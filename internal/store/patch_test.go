@@ -15,7 +15,6 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
-	"holdout/internal/format"
 	"holdout/internal/lab/known"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/lab/storetest"
@@ -70,9 +69,8 @@ type patchable struct {
 	lost   []string // ids
 }
 
-func newPatchable(t *testing.T, reaching string, active format.Version) *patchable {
+func newPatchable(t *testing.T, reaching string) *patchable {
 	c := &patchable{lastTwo: lastTwo{ledger: newLedger(t, 3000, 1<<50)}}
-	c.cluster.Format = active
 	c.cluster.Sites[1].Stores = c.cluster.Sites[1].Stores[:1]
 	c.cluster.Sites[1].Deal()
 	var crowding []engine.Effect
@@ -216,7 +214,7 @@ func TestCopiesThatAreDamagedInOnePartitionArePatchedTogether(t *testing.T) {
 				continue
 			}
 			t.Run(fmt.Sprint(name, ", by the log of ", reaching), simtest.Subtest(func(t *testing.T) {
-				c := newPatchable(t, reaching, format.Second)
+				c := newPatchable(t, reaching)
 				harm(c)
 				c.start(func(disk *vfs.MemFS) vfs.FS { return snugDisk{disk} })
 				c.expectWhole()
@@ -231,41 +229,36 @@ func TestWhatMayBeLostInBothCopiesIsNotPatchedOver(t *testing.T) {
 	for name, test := range map[string]struct {
 		harm    func(*patchable)
 		refusal string
-		active  format.Version
 	}{
 		"one record": {func(c *patchable) {
 			c.spoilRecord(0, 50)
 			c.spoilRecord(1, 50)
-		}, records, format.Second},
+		}, records},
 		"one id": {func(c *patchable) {
 			c.spoilOtherIDs(0)
 			c.harm(1, ".records", []byte(c.lost[0]), func(b []byte) []byte {
 				spoilIDs(b, 1, func(ids []string) bool { return slices.Contains(ids, c.lost[0]) })
 				return b
 			})
-		}, ids, format.Second},
+		}, ids},
 		"ids of which nothing is known": {func(c *patchable) {
 			c.spoilOtherIDs(0)
 			c.spoilOtherIDs(1)
 			c.harm(1, ".hashes", nil, removed)
-		}, ids, format.Second},
-		"before the upgrade is finished": {func(c *patchable) {
-			c.spoilRecord(0, 20)
-			c.spoilRecord(1, 50)
-		}, "no other site can supply", format.First},
+		}, ids},
 	} {
 		if testing.Short() && name != "one id" {
 			continue
 		}
 		t.Run(name, simtest.Subtest(func(t *testing.T) {
-			c := newPatchable(t, "one", test.active)
+			c := newPatchable(t, "one")
 			test.harm(c)
 			c.start(func(disk *vfs.MemFS) vfs.FS { return disk })
 			c.expectRefusal(test.refusal)
 		}))
 		// The rig turns reconstruction off, which a real store cannot do. These harms spare the checkpoints.
 		t.Run(name+", but a checkpoint has it", simtest.Subtest(func(t *testing.T) {
-			c := newPatchable(t, "one", test.active)
+			c := newPatchable(t, "one")
 			c.tuning.ReconstructAfter = storeconf.DefaultTuning.ReconstructAfter
 			test.harm(c)
 			c.start(func(disk *vfs.MemFS) vfs.FS { return disk })
@@ -300,7 +293,7 @@ func TestCopiesThatHaveEverythingBetweenThemButCannotShowIt(t *testing.T) {
 			continue
 		}
 		t.Run(name, simtest.Subtest(func(t *testing.T) {
-			c := newPatchable(t, "one", format.Second)
+			c := newPatchable(t, "one")
 			harm(c)
 			c.start(func(disk *vfs.MemFS) vfs.FS { return disk })
 			s, attempts, last := c.stores[0], 0, errors.New("none yet")

@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/engine"
-	"holdout/internal/format"
 	"holdout/internal/lab/simtest"
 	"holdout/internal/lab/storetest"
 	"holdout/internal/logpos"
@@ -268,7 +268,7 @@ func TestACopyCanProveTheHistoryFromBeforeItWasMade(t *testing.T) {
 	})
 }
 
-// As above, but the copies are made at a format in which they get no lineage.
+// As above, but the copies have no lineage.
 func TestThePreviousDatabaseIsDeletedIfOnlyTheLogRemembersItsTerm(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		r := newRig(t)
@@ -280,7 +280,6 @@ func TestThePreviousDatabaseIsDeletedIfOnlyTheLogRemembersItsTerm(t *testing.T) 
 
 // rebuildWithoutLineage leaves a store with a previous database whose term nobody remembers.
 func (r *rig) rebuildWithoutLineage(t *testing.T) (s *running, copies []*running) {
-	r.cluster.Format = format.Second
 	r.BeginTerm(3, 0x33)
 	r.Churn(20)
 	first, s := r.startSite("two"), r.startSite("one")[0]
@@ -292,8 +291,15 @@ func (r *rig) rebuildWithoutLineage(t *testing.T) (s *running, copies []*running
 	for _, source := range first {
 		source.crash()
 	}
+	for _, c := range copies { // release 1.2.0 made them so
+		records := c.databases.Current().Whitebox().Pebble()
+		if err := errors.Join(records.DeleteRange([]byte("mterm"), []byte("mterm\xff"), pebble.NoSync), records.Flush()); err != nil {
+			t.Fatal(err)
+		}
+		r.Churn(1)
+		c.awaitFlushed(r.Last())
+	}
 	r.cluster = r.cluster.Clone()
-	r.cluster.Format = format.Fourth
 	r.place(s.self, s.owned(), copies...)
 	r.trim("one")
 	s = s.restartOn(disk)

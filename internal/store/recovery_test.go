@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"holdout/internal/api/holdsums"
 	"holdout/internal/api/storeapi"
 	"holdout/internal/codec"
 	"holdout/internal/engine"
@@ -127,10 +128,17 @@ func testAnAccountIsMadeToAgreeWithItsHoldsJustOnce(t *testing.T) {
 	s := r.startSite("one")[0]
 	r.log("one").silent.Store(true)
 	share := storeapi.Share{At: at, Partitions: s.owned()}
-	excesses, err := s.audit(t.Context(), share)
-	if err != nil || len(excesses) != 1 || excesses[0].Amount != 30 {
-		t.Fatalf("it finds %v, %v", excesses, err)
+	audit := func() holdsums.Totals {
+		totals := holdsums.Totals{}
+		if err := s.walkHoldBalances(t.Context(), share, totals.Add); err != nil {
+			t.Fatal(err)
+		}
+		return totals
 	}
+	if found := audit(); len(found) != 1 || found[string(alice)] != 30 {
+		t.Fatalf("it finds %v", found)
+	}
+	excesses := []storeapi.Excess{{Account: alice, Amount: 30}}
 	if err := s.align(t.Context(), storeapi.Alignment{Share: share, Era: 101, To: backupfile.Moment{Term: r.Term, Index: at}, Excesses: excesses}); err != nil {
 		t.Fatal(err)
 	}
@@ -138,8 +146,8 @@ func testAnAccountIsMadeToAgreeWithItsHoldsJustOnce(t *testing.T) {
 	r.cluster = r.cluster.InEra(recovery.Era{Number: 101, Founder: 1, End: logpos.Position{Index: at}}.Apart())
 	for range 2 {
 		s = s.restartOn(left)
-		if excesses, err := s.audit(t.Context(), share); err != nil || excesses != nil || s.Status().Applied != r.cluster.Era.End {
-			t.Fatalf("at %v it finds %v, %v", s.Status().Applied, excesses, err)
+		if found := audit(); len(found) != 0 || s.Status().Applied != r.cluster.Era.End {
+			t.Fatalf("at %v it finds %v", s.Status().Applied, found)
 		}
 		left = s.crash()
 	}

@@ -10,7 +10,6 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
-	"holdout/internal/format"
 	"holdout/internal/process"
 	"holdout/internal/storage/backupfile"
 	"holdout/internal/store/db"
@@ -28,9 +27,7 @@ func Restore(ctx context.Context, config process.Config, from backupfile.Source)
 		return err
 	}
 	at := b.At
-	if config.Layout.Current().Format >= format.Third {
-		at.Times = at.Restored()
-	}
+	at.Times = at.Restored()
 	return Build(ctx, config, at, func(visit backupfile.Visitor) error {
 		return from.Records(ctx, config.Layout.Current().PartitionsOf(config.Self), visit)
 	})

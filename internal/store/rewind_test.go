@@ -490,7 +490,7 @@ func testANearlyFullStoreGivesUpItsPastOnlyWhileItsLogFeedsIt(t *testing.T) {
 func TestStoresThatCrashApartComeToOneStateBeforeAnUpgradeIsFinished(t *testing.T) {
 	t.Parallel()
 	l := newLedger(t, 2000, 100*time.Millisecond)
-	l.cluster.Format = format.First
+	l.cluster.Format = format.Oldest
 	l.work(1)
 	stores := l.startSite("three")
 	for _, s := range stores {
@@ -502,19 +502,10 @@ func TestStoresThatCrashApartComeToOneStateBeforeAnUpgradeIsFinished(t *testing.
 	l.expectSiteAt(stores, l.recoverFrom(stores))
 }
 
-// The log is lost after a roll-back, and the new release is installed to recover. It must not go back to the roll-back.
+// The log is lost after a roll-back to release 1.0.0, and this release is installed to recover. It must not go back to the roll-back.
 func TestAPastThatTheFirstReleaseLeftBehindIsDropped(t *testing.T) {
-	dropsStalePast(t, format.First)
-}
-
-// The stores missed the raise, and their first start on the new release is with a cluster file that has it.
-func TestAPastThatTheFirstReleaseLeftBehindIsDroppedAfterTheRaise(t *testing.T) {
-	dropsStalePast(t, format.Second)
-}
-
-func dropsStalePast(t *testing.T, atLastStart format.Version) {
 	l := newLedger(t, 2000, 100*time.Millisecond)
-	l.cluster.Format = format.First
+	l.cluster.Format = format.Oldest
 	l.work(1)
 	stores := l.startSite("two")
 	for _, s := range stores {
@@ -544,9 +535,6 @@ func dropsStalePast(t *testing.T, atLastStart format.Version) {
 	}
 	stores[0].log.silent.Store(true)
 	time.Sleep(reportEvery) // for an Apply that is under way
-	raised := *l.cluster
-	raised.Format, raised.Version = atLastStart, raised.Version+1
-	l.cluster = &raised
 	for i, s := range stores {
 		stores[i] = s.restartOn(disks[i])
 	}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"holdout/internal/api/storeapi"
-	"holdout/internal/format"
 	"holdout/internal/net/transport"
 	"holdout/internal/sched"
 	"holdout/internal/store/db"
@@ -69,7 +68,7 @@ func (s *Server) Status() storeapi.Status {
 // report tells the logs how far the store is. A store with nothing to go on
 // needs everything, so that its log stands still until a copy has begun.
 func (s *Server) report() *wire.Report {
-	report := &wire.Report{Start: s.start, Bytes: s.diskUse.bytes.Load(), Room: s.diskUse.space.Load(), RetentionSetting: s.layout.Current().RetentionToReport()}
+	report := &wire.Report{Start: s.start, Bytes: s.diskUse.bytes.Load(), Room: s.diskUse.space.Load(), RetentionSetting: s.layout.Current().Settings.IDRetention}
 	d, problem := s.databases.Serving()
 	if d == nil || d.Quarantined() != nil {
 		report.Layout, report.Feed = db.Assignment(s.layout.Current(), s.self, d)
@@ -81,9 +80,7 @@ func (s *Server) report() *wire.Report {
 	}
 	report.Needs = d.FlushedIndex()
 	parts, applied := d.Partitions(), d.Applied()
-	if s.layout.Current().Format >= format.Fourth {
-		report.Previous, report.Remnants = s.databases.PreviousAt(), s.remnants(d, parts)
-	}
+	report.Previous, report.Remnants = s.databases.PreviousAt(), s.remnants(d, parts)
 	report.Applied, report.Times, report.Writes = applied.Position, applied.Times, applied.Writes
 	report.BegunAfter = parts.BegunAfter
 	report.Layout, report.Feed = parts.Layout, parts.Followed().Union(parts.Assigned).Union(s.suspectRemnants(d, parts))
@@ -96,9 +93,7 @@ func (s *Server) report() *wire.Report {
 	if problem == nil {
 		report.Serving, report.Serves = !s.stalled() && !s.leaving.Load() && !d.OutOfSpace(), parts.Readable(applied.Index).Intersect(parts.Assigned)
 		report.Full, report.Asked = s.full(), s.isBeingRead()
-		if s.layout.Current().Format >= format.Third {
-			report.CompactionDebt = d.CompactionDebt()
-		}
+		report.CompactionDebt = d.CompactionDebt()
 		report.Cold = report.Serves.Without(d.WarmPartitions()).Len() > 0
 	}
 	return report

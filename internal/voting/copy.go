@@ -1,7 +1,6 @@
 package voting
 
 import (
-	"holdout/internal/format"
 	"holdout/internal/logpos"
 	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/quorum"
@@ -96,10 +95,10 @@ func (n *Node) withholdsSnapshot(h quorum.Host) bool {
 // them. The site then gets all that this log has.
 //
 // Its membership is the newest all the same, as no older one need name its disk. That is safe for a learner, which
-// cannot stand, and whose log will be past that membership before any gives it a vote. It needs format.Fourth.
+// cannot stand, and whose log will be past that membership before any gives it a vote.
 func (n *Node) startFor(h quorum.Host, newest logpos.Position) logpos.Position {
 	l, base := n.lead, n.log.Base()
-	if l == nil || n.cfg.Format < format.Fourth || n.members.VotingSites().Has(h) || base.Term == 0 {
+	if l == nil || n.members.VotingSites().Has(h) || base.Term == 0 {
 		return newest
 	}
 	if whole := l.verdict.fit & n.cfg.Sites &^ l.verdict.incomplete; whole.Without(h) != 0 {

@@ -11,7 +11,6 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"holdout/internal/format"
 	"holdout/internal/logpos"
 	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/quorum"
@@ -66,7 +65,7 @@ func newBench(seed uint64, terms ...logpos.Term) *bench {
 	for i, term := range terms {
 		b.entries = append(b.entries, &pb.Entry{Term: new(uint64(term)), Index: new(uint64(i + 2))})
 	}
-	cfg := Config{Host: 1, Sites: quorum.Hosts(1, 2), Timing: DefaultTiming(), Format: format.Second, Seed: seed, MarkSeed: starts.Add(1)}
+	cfg := Config{Host: 1, Sites: quorum.Hosts(1, 2), Timing: DefaultTiming(), Seed: seed, MarkSeed: starts.Add(1)}
 	state := Genesis(cfg).State
 	state.Term, state.Commit, state.Applied = b.Last().Term, b.Last().Index, b.Last().Index
 	cfg.Witnesses = quorum.Hosts(3)
@@ -209,18 +208,15 @@ func TestNoVoteGoesToALogThatLacksACommittedEntry(t *testing.T) {
 	}
 }
 
-func TestWitnessesAreToldTheReleasedPositionInEachFormat(t *testing.T) {
-	for _, active := range []format.Version{format.First, format.Second} {
-		b := newBench(1, 2)
-		b.cfg.Format = active
-		b.lead(t)
-		if b.bulletin(3).Released != (logpos.Position{}) {
-			t.Error("it would replace evidence that it has not heard")
-		}
-		b.receive(3, &protocol.ProbeReply{})
-		if b.bulletin(3).Released == (logpos.Position{}) {
-			t.Errorf("in format %d, it is not told", active)
-		}
+func TestWitnessesAreToldTheReleasedPosition(t *testing.T) {
+	b := newBench(1, 2)
+	b.lead(t)
+	if b.bulletin(3).Released != (logpos.Position{}) {
+		t.Error("it would replace evidence that it has not heard")
+	}
+	b.receive(3, &protocol.ProbeReply{})
+	if b.bulletin(3).Released == (logpos.Position{}) {
+		t.Error("it is not told")
 	}
 }
 
@@ -311,24 +307,22 @@ func TestAShortHistoryIsFoundOutAfterATrimAndARestart(t *testing.T) {
 }
 
 func TestASnapshotTellsWhereItsTermsBegan(t *testing.T) {
-	for _, active := range []format.Version{format.First, format.Second} {
-		leader, joiner := newBench(1, 2), newBench(2)
-		leader.cfg.Format, joiner.vouched = active, true
-		term := leader.outgrow(t)
-		leader.receive(2, &protocol.Probe{})
-		leader.receive(2, &protocol.HeartbeatReply{Term: term, For: term, Sent: leader.now, Vouched: true})
-		for _, m := range leader.Output().Messages {
-			if snapshot, ok := m.Body.(*protocol.Snapshot); ok {
-				snapshot.Seat = joiner.self
-				joiner.receive(2, snapshot)
-			}
+	leader, joiner := newBench(1, 2), newBench(2)
+	joiner.vouched = true
+	term := leader.outgrow(t)
+	leader.receive(2, &protocol.Probe{})
+	leader.receive(2, &protocol.HeartbeatReply{Term: term, For: term, Sent: leader.now, Vouched: true})
+	for _, m := range leader.Output().Messages {
+		if snapshot, ok := m.Body.(*protocol.Snapshot); ok {
+			snapshot.Seat = joiner.self
+			joiner.receive(2, snapshot)
 		}
-		if joiner.HearCommitted(0, "a store", logpos.Position{Term: 2, Index: 2}); joiner.applied != leader.applied || joiner.isBehind() {
-			t.Fatalf("it has not joined: it is at %v", joiner.applied)
-		}
-		if joiner.HearCommitted(0, "another store", logpos.Position{Term: 2, Index: 5}); joiner.isBehind() != (active == format.Second) {
-			t.Errorf("in format %d, it sees the other history: %v", active, joiner.isBehind())
-		}
+	}
+	if joiner.HearCommitted(0, "a store", logpos.Position{Term: 2, Index: 2}); joiner.applied != leader.applied || joiner.isBehind() {
+		t.Fatalf("it has not joined: it is at %v", joiner.applied)
+	}
+	if joiner.HearCommitted(0, "another store", logpos.Position{Term: 2, Index: 5}); !joiner.isBehind() {
+		t.Error("it does not see the other history")
 	}
 }
 
@@ -351,21 +345,19 @@ func TestACopyOfADiskThatDrawsTheSameTerm(t *testing.T) {
 func TestALeapClearsTheTermsOfOrdinaryElections(t *testing.T) {
 	recovered := recovery.Era{Number: 5001}.FirstTerm()
 	for _, c := range []struct {
-		active format.Version
-		from   logpos.Term
-		width  logpos.Term
-	}{{format.First, 2, termLeap}, {format.Second, 2, logpos.FirstEra * termLeap}, {format.Second, logpos.EraTerms, logpos.FirstEra * termLeap}, {format.Second, recovered + 1, termLeap}} {
+		from  logpos.Term
+		width logpos.Term
+	}{{2, logpos.FirstEra * termLeap}, {logpos.EraTerms, logpos.FirstEra * termLeap}, {recovered + 1, termLeap}} {
 		var longest logpos.Term
 		for seed := range uint64(40) {
 			b := newBench(seed, c.from)
-			b.cfg.Format = c.active
 			term := b.lead(t)
 			if longest = max(longest, term-c.from); term <= c.from+leastLeap || c.from.Toward(term) != term {
-				t.Fatalf("in format %d it leads term %d after %d, and one answer takes another host to %d", c.active, term, c.from, c.from.Toward(term))
+				t.Fatalf("it leads term %d after %d, and one answer takes another host to %d", term, c.from, c.from.Toward(term))
 			}
 		}
 		if longest < c.width/2 || longest > leastLeap+c.width {
-			t.Errorf("in format %d the longest leap from term %d is %d, and should be near %d", c.active, c.from, longest, c.width)
+			t.Errorf("the longest leap from term %d is %d, and should be near %d", c.from, longest, c.width)
 		}
 	}
 }

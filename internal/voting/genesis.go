@@ -62,7 +62,7 @@ func founders(cfg Config) protocol.Membership {
 	m := protocol.Membership{Index: genesis.Index, Sites: cfg.Sites, Reason: "the cluster was created"}
 	voters := cfg.Regions.Voting(cfg.Sites)
 	m.Voters = quorum.Half{Sites: voters, Panel: quorum.PanelFor(voters, cfg.Witnesses)}
-	m.Voters.Twins, m.Voters.FencedByPanel = cfg.areTwins(m.Voters), cfg.fencedByPanel(m.Voters)
+	m.Voters.Twins, m.Voters.FencedByPanel = cfg.Regions.AreTwins(m.Voters), fencedByPanel(m.Voters)
 	if quorum.PanelVotes(voters.Len()) {
 		m.Voters.PanelID = quorum.PanelBit | uint64(genesis.Index)
 	}

@@ -3,7 +3,6 @@ package voting
 import (
 	"time"
 
-	"holdout/internal/format"
 	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/quorum"
 )
@@ -87,23 +86,22 @@ func (n *Node) mayBeShuttingDown(p *plan) bool {
 	}
 	return (p.voters.Panel & n.cfg.Witnesses).Where(func(h quorum.Host) bool {
 		l := n.links[h]
-		wouldHaveSaid := l.clock.Known() // not before format.Fourth, and not to a site that has restarted since
+		wouldHaveSaid := l.clock.Known() // but not to a site that has restarted since
 		awaited := n.silence(h) < shutdownPause || n.cfg.Witnesses&^p.retired == quorum.Hosts(h)
 		return l.stopping || !wouldHaveSaid || awaited && !l.clock.Stopped()
 	}) != 0
 }
 
 // fencedByPanel reports whether a half should have FencedByPanel set. With fewer than three outside witnesses it would change nothing.
-// It waits for format.Third, because the `holdout recover` of release 1.1.0 calls the last site and one witness a fence.
-func (c *Config) fencedByPanel(h quorum.Half) bool {
-	return c.Format >= format.Third && h.Sites.Len() == 1 && (h.Panel&^h.Sites).Len() >= 3
+func fencedByPanel(h quorum.Half) bool {
+	return h.Sites.Len() == 1 && (h.Panel&^h.Sites).Len() >= 3
 }
 
 // planFence comes after every other change to the sites and the panel.
 func (n *Node) planFence(p *plan) {
 	was := p.voters.FencedByPanel
-	if p.voters.FencedByPanel = n.cfg.fencedByPanel(p.voters); p.voters.FencedByPanel != was && len(p.reasons) == 0 {
-		p.because("the active format has changed what fences the last site")
+	if p.voters.FencedByPanel = fencedByPanel(p.voters); p.voters.FencedByPanel != was && len(p.reasons) == 0 {
+		p.because("an upgrade has changed what fences the last site")
 	}
 }
 

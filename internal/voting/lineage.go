@@ -6,7 +6,6 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"holdout/internal/format"
 	"holdout/internal/logpos"
 	"holdout/internal/voting/protocol"
 )
@@ -26,11 +25,6 @@ func lineageOf(log protocol.Log) (l logpos.Lineage) {
 	return l
 }
 
-// keepsLineage reports whether the lineage may be written and sent. A mark shows that some site has seen the format active.
-func (n *Node) keepsLineage() bool {
-	return n.cfg.Format >= format.Second || n.lineage.HasMarks() || len(n.synced.Lineage) > 0
-}
-
 // position names an entry of this log, or one that this leader is adding to it.
 func (n *Node) position(term logpos.Term, i logpos.Index) logpos.Position {
 	if _, found := n.lineage.Find(term); !found && term == n.stood.Term {
@@ -41,9 +35,7 @@ func (n *Node) position(term logpos.Term, i logpos.Index) logpos.Position {
 
 // drawFor readies the mark of a term that this site is about to stand in.
 func (n *Node) drawFor(term logpos.Term) {
-	if n.stood = (logpos.Position{Term: term}); n.cfg.Format >= format.Second || n.lineage.HasMarks() {
-		n.stood.Mark = max(1, logpos.Mark(rand.NewPCG(n.cfg.MarkSeed, n.cfg.Seed^uint64(term)).Uint64()))
-	}
+	n.stood = logpos.Position{Term: term, Mark: max(1, logpos.Mark(rand.NewPCG(n.cfg.MarkSeed, n.cfg.Seed^uint64(term)).Uint64()))}
 }
 
 // openings is Append.Openings.

@@ -8,7 +8,6 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"holdout/internal/format"
 	"holdout/internal/lab/known"
 	"holdout/internal/logpos"
 	"holdout/internal/voting/protocol"
@@ -64,14 +63,10 @@ func TestReplacedEntriesLeaveTheLineage(t *testing.T) {
 	}
 }
 
-func TestNoMarkOrLineageIsWrittenBeforeItsFormat(t *testing.T) {
-	for _, active := range []format.Version{format.First, format.Second} {
-		b := newBench(1, 2)
-		b.cfg.Format = active
-		b.lead(t)
-		if want := active == format.Second; b.last.Mark != 0 != want || len(b.synced.Lineage) > 0 != want {
-			t.Errorf("in format %d it has the mark %d, and keeps %v", active, b.last.Mark, b.synced.Lineage)
-		}
+func TestALeaderOnALogWithoutMarksDrawsOneAndKeepsItsLineage(t *testing.T) {
+	b := newBench(1, 2)
+	if b.lead(t); b.last.Mark == 0 || len(b.synced.Lineage) == 0 {
+		t.Errorf("it has the mark %d, and keeps %v", b.last.Mark, b.synced.Lineage)
 	}
 }
 
@@ -212,7 +207,6 @@ func TestACandidateFromAnotherHistorysTermCutsNoLeaseShort(t *testing.T) {
 // The witness has no seat, and its marker is far beyond the log. Release 1.0.0 wrote its state, which so has no released position.
 func TestAWitnessIsHeardBeforeTheFormatIsRaised(t *testing.T) {
 	b := newBench(1, 2)
-	b.cfg.Format = format.First
 	b.lead(t)
 	w := NewWitness(Config{Host: 3, Sites: quorum.Hosts(1, 2)}, protocol.WitnessState{Self: protocol.FirstID(3), Term: 2, Marker: logpos.Position{Term: 2, Index: 400}}, 0)
 	b.talkTo(w)

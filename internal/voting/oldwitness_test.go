@@ -3,7 +3,6 @@ package voting
 import (
 	"testing"
 
-	"holdout/internal/format"
 	"holdout/internal/logpos"
 	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/quorum"
@@ -31,7 +30,6 @@ func (b *bench) talkTo(w *Witness) {
 func TestAMarkerFromTheFirstReleaseStopsOldDisks(t *testing.T) {
 	for _, voters := range []quorum.HostSet{quorum.Hosts(1), quorum.Hosts(1, 2, 4), quorum.Hosts(1, 2, 4, 5, 6)} {
 		b := newBench(1, 2)
-		b.cfg.Format = format.First
 		b.lead(t)
 		if b.talkTo(witnessOfTheFirstRelease(logpos.Position{Term: 2, Index: 400}, voters, 0)); b.leads() {
 			t.Errorf("the log leads on without what %d voters had acknowledged", voters.Len())

@@ -3,8 +3,6 @@ package voting
 import (
 	"time"
 
-	"holdout/internal/format"
-	"holdout/internal/logpos"
 	"holdout/internal/voting/quorum"
 )
 
@@ -36,17 +34,4 @@ func (n *Node) makesWayFor(h quorum.Host) bool {
 func (n *Node) canWinWithout(h quorum.Host, r *round) bool {
 	r.taken = r.taken.With(h)
 	return !n.cfg.Sites.Has(h) && n.couldWin(r)
-}
-
-// agreeTacitly lets a witness that names no entry count as one that has agreed: see hearReport. One whose
-// state was written by release 1.0.0 names none, and a thief could else stop every site at any time. No evidence is lost, because all
-// other sites must be heard and know no better, and it is from them that the witness would learn of more.
-func (n *Node) agreeTacitly(h quorum.Host, released logpos.Position) {
-	if n.cfg.Format >= format.Second || released != (logpos.Position{}) || n.currentLeader() == 0 {
-		return
-	}
-	silent := n.cfg.Sites.Without(n.cfg.Host).Where(func(site quorum.Host) bool { return n.gossip(site) == nil })
-	if silent == 0 && !n.isBehind() {
-		n.agreed[n.cfg.name(h)] = true
-	}
 }

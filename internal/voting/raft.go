@@ -198,10 +198,7 @@ func (n *Node) relay(m *pb.Message) {
 		at, members := fromRaftSnapshot(m.GetSnapshot())
 		at = n.startFor(to.Host(), at)
 		if !n.withholdsSnapshot(to.Host()) {
-			snapshot := &protocol.Snapshot{Term: term, Seat: to, At: n.lineage.Marked(at), Members: members}
-			if n.keepsLineage() {
-				snapshot.Lineage = n.lineage.UpTo(at.Index)
-			}
+			snapshot := &protocol.Snapshot{Term: term, Seat: to, At: n.lineage.Marked(at), Members: members, Lineage: n.lineage.UpTo(at.Index)}
 			n.send(to.Host(), snapshot)
 		}
 		if n.lead != nil {

@@ -70,9 +70,7 @@ func (n *Node) write(w protocol.Write) {
 			n.wrote = n.last
 		}
 	}
-	if n.keepsLineage() {
-		w.State.Lineage, p.state.Lineage = n.lineage, n.lineage
-	}
+	w.State.Lineage, p.state.Lineage = n.lineage, n.lineage
 	if w.Reset != (logpos.Position{}) {
 		p.alters, n.disowned = 0, 0
 	}

@@ -1,7 +1,6 @@
 package voting
 
 import (
-	"holdout/internal/format"
 	"holdout/internal/voting/quorum"
 )
 
@@ -13,11 +12,6 @@ import (
 //
 // When only twins vote, the panel has two votes of four, and records every batch as it does for a last site. See Half.Twins.
 // journal/twins.md shows how the simpler rules lose writes.
-
-// areTwins reports whether a half should have Twins set. Before format.Third, some host may be unable to read that.
-func (c *Config) areTwins(h quorum.Half) bool {
-	return c.Format >= format.Third && c.Regions.AreTwins(h)
-}
 
 // standbys is the learners that get no vote because a twin of theirs has one.
 func (n *Node) standbys() quorum.HostSet {
@@ -107,7 +101,7 @@ func (n *Node) planBetterStandby(p *plan) {
 // planPanelWeight comes after every other change to the sites and the panel.
 func (n *Node) planPanelWeight(p *plan) {
 	was := p.voters.Twins
-	p.voters.Twins = n.cfg.areTwins(p.voters)
+	p.voters.Twins = n.cfg.Regions.AreTwins(p.voters)
 	switch {
 	case p.voters.Twins && !was:
 		p.because("%s share a region, so the panel records every write", n.cfg.names(p.voters.Sites))

@@ -11,7 +11,6 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
 	"holdout/internal/engine"
-	"holdout/internal/format"
 	"holdout/internal/logpos"
 	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/quorum"
@@ -120,13 +119,13 @@ type LaneReport struct {
 // AskTime asks a log, a gateway or a witness for the time: see package logtime.
 type AskTime struct {
 	Sent time.Duration // names the question; only the asker knows how
-	// From format.Second on, a leader ties the stopwatch of this Run to the log's time: see Reading.
+	// A leader ties the stopwatch of this Run to the log's time: see Reading.
 	Run    uint64
 	Offset time.Duration
 	Tied   engine.Time
 }
 
-// TellTime answers AskTime, with the same Sent. The rest is a Reading; before format.Second, only its Wall.
+// TellTime answers AskTime, with the same Sent. The rest is a Reading.
 type TellTime struct {
 	AskTime
 	Wall engine.Time
@@ -142,11 +141,8 @@ type Reading struct {
 	Tied   int64
 }
 
-// Answer tells as much of a reading as the active format can carry.
-func (m *AskTime) Answer(r Reading, active format.Version) *TellTime {
-	if active < format.Second {
-		return &TellTime{AskTime: AskTime{Sent: m.Sent}, Wall: engine.Time(r.Wall)}
-	}
+// Answer tells a reading.
+func (m *AskTime) Answer(r Reading) *TellTime {
 	return &TellTime{AskTime{m.Sent, r.Run, r.Offset, engine.Time(r.Tied)}, engine.Time(r.Wall), r.Set}
 }
 

@@ -13,7 +13,7 @@ type Digest struct {
 	At          logpos.Index
 	Partitions  cluster.PartitionSet
 	RestPerWork int // the store rests so many times as long as it works
-	// SkipsSealed lets the store use the sums that it remembers of its sealed files, instead of reading them. It needs format.Third.
+	// SkipsSealed lets the store use the sums that it remembers of its sealed files, instead of reading them.
 	SkipsSealed bool
 }
 
@@ -53,7 +53,7 @@ type Loss struct {
 	Majority  []cluster.Process
 }
 
-// ScrubProgress tells another log how far the scrub has got, so that it can go on from there if it comes to lead. It needs format.Fourth.
+// ScrubProgress tells another log how far the scrub has got, so that it can go on from there if it comes to lead.
 type ScrubProgress struct {
 	Stamp    logpos.Index         // rises with each change, across leaders too
 	Compared cluster.PartitionSet // by the pass under way

@@ -12,8 +12,6 @@ const (
 	SumHolds adminrpc.BulkOperation[HoldsRequest, []byte] = "sum-holds"
 	// ListHolds returns the encoded holdsums.Totals of the accounts in some buckets of that table.
 	ListHolds adminrpc.BulkOperation[HoldsRequest, []byte] = "list-holds"
-	// Audit returns the sum of every account. It is all that release 1.1.0 has, and its answer has room for about 60,000 accounts.
-	Audit adminrpc.Operation[Share, []Excess] = "audit"
 )
 
 // A HoldsRequest asks about the accounts and open holds of a share.

@@ -1,7 +1,6 @@
 package layoutcmd
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -63,11 +62,6 @@ func changeCommand(cmd *cobra.Command, changeOf func(c *changer, args []string) 
 func (c *changer) order(change planner.Change) error {
 	before := c.client.Cluster
 	_, what, err := change.Apply(before)
-	if errors.Is(err, cluster.ErrRegionsNeedFormat) { // a cluster file that states no format may be behind its cluster
-		before = before.Clone()
-		before.Format = admin.CollectPatiently(c.cmd.Context(), c.client).Software.Format
-		_, what, err = change.Apply(before)
-	}
 	if err != nil {
 		return err
 	}

@@ -30,7 +30,7 @@ type Change struct {
 
 	// Format raises the active format. The operator's command has checked that every process speaks it.
 	Format format.Version `json:"format,omitempty"`
-	// Checked, unless empty, is the processes that the cluster had at that check. Only a leader that speaks format.Fourth reads it.
+	// Checked, unless empty, is the processes that the cluster had at that check.
 	Checked []cluster.Process `json:"checked,omitempty"`
 
 	// A new place gets its host number and its placement here.

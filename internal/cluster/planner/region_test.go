@@ -1,12 +1,10 @@
 package planner
 
 import (
-	"errors"
 	"strings"
 	"testing"
 
 	"holdout/internal/cluster"
-	"holdout/internal/format"
 )
 
 func TestARunningClusterGainsRegionsATwinAndALoneWitness(t *testing.T) {
@@ -16,13 +14,6 @@ func TestARunningClusterGainsRegionsATwinAndALoneWitness(t *testing.T) {
 	twin := Change{AddSite: &cluster.Site{Name: "a2", Region: "east", Log: at("1"), Stores: []cluster.Store{{Endpoint: at("2")}}}}
 	witness := Change{AddEntry: &cluster.Entry{Name: "y", Witness: at("3")}}
 
-	old := c.Clone()
-	old.Format = format.Second
-	for _, change := range []Change{label, twin, witness} {
-		if _, _, err := change.Apply(old); !errors.Is(err, cluster.ErrRegionsNeedFormat) {
-			t.Errorf("in format 6, %+v gave %v", change, err)
-		}
-	}
 	for _, step := range []struct {
 		Change
 		want string // in what it does, or in why it is refused

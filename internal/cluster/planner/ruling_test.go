@@ -25,7 +25,7 @@ func TestAnOperatorTrustsExactlyOneCopy(t *testing.T) {
 		"a site whose second copy was not heard": {parties: stores{ash0, chi}, trust: "ash", want: ash0},
 	} {
 		c := cluster.Loopback([]string{"ash", "chi"}, []string{"nyc"}, 2, 1000)
-		c.Format, c.Sites[0].Copies = format.Third, 2
+		c.Format, c.Sites[0].Copies = format.Oldest, 2
 		c.Sites[0].Deal()
 		c.SetRuling(0, cluster.Ruling{Disputed: true, Suspects: test.parties, Trusted: test.earlierWinners})
 		next, _, err := Change{Trust: test.trust, TrustFor: c.Disputed}.Apply(c)
@@ -65,7 +65,7 @@ func (w *world) rule(partitions cluster.PartitionSet, r cluster.Ruling) {
 	for p := range partitions.All() {
 		next.SetRuling(p, r)
 	}
-	next.Format, next.Version = format.Third, next.Version+1
+	next.Format, next.Version = format.Oldest, next.Version+1
 	w.history = append(w.history, next)
 }
 
@@ -125,7 +125,7 @@ func TestNoSiteLeavesWithACopyThatMayBeTheOnlyRightOne(t *testing.T) {
 		"a loser":               {ruling: cluster.Ruling{Suspects: stores{dal}, Trusted: stores{ash}}, leaves: true},
 	} {
 		c := cluster.Loopback([]string{"ash", "chi", "dal"}, []string{"nyc"}, 1, 1000)
-		c.Format = format.Third
+		c.Format = format.Oldest
 		c.SetRuling(0, test.ruling)
 		if _, _, err := (Change{Retire: "dal"}).Apply(c); (err != nil) != test.refused {
 			t.Errorf("%s: its retirement gives %v", name, err)

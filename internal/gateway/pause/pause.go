@@ -7,7 +7,7 @@
 // The gateway's own clock shows such a pause, unless it was frozen too. Then the log's does: the stream is forgotten
 // sooner than any id (engine.StreamLife), so nothing runs before a new one is registered, and its id is the log's time.
 //
-// A clock that has run fast may be ahead by as much as it then misses. From format.Second the leader tells its time
+// A clock that has run fast may be ahead by as much as it then misses. The leader tells its time
 // several times a second, so a long gap in that counts as a pause, whatever the gateway's clock says. Before that
 // format, the clock accounts for none of the time between two streams.
 //

@@ -18,7 +18,6 @@ type localCommand struct {
 
 	subcommands *subcommands
 	notInMulti  bool
-	needsLedger bool // see refuseBeforeLedger
 	readsPages  bool // of the cluster's data, which no MULTI can
 }
 
@@ -88,13 +87,13 @@ func init() {
 		{name: "watch", arity: -2, act: (*session).watch},
 		{name: "unwatch", arity: 1, reply: (*session).unwatch},
 		{name: "scan", arity: -2, act: (*session).scan, readsPages: true},
-		{name: "accounts", arity: -2, act: (*session).accounts, readsPages: true, needsLedger: true},
-		{name: "statement", arity: -2, act: (*session).readPostings, readsPages: true, needsLedger: true},
-		{name: "xread", arity: -4, act: (*session).readPostings, readsPages: true, needsLedger: true},
-		{name: "xrange", arity: -4, act: (*session).readPostings, readsPages: true, needsLedger: true},
-		{name: "xrevrange", arity: -4, act: (*session).readPostings, readsPages: true, needsLedger: true},
-		{name: "xlen", arity: 2, act: (*session).readPostings, readsPages: true, needsLedger: true},
-		{name: "xinfo", arity: -2, act: (*session).readPostings, readsPages: true, needsLedger: true},
+		{name: "accounts", arity: -2, act: (*session).accounts, readsPages: true},
+		{name: "statement", arity: -2, act: (*session).readPostings, readsPages: true},
+		{name: "xread", arity: -4, act: (*session).readPostings, readsPages: true},
+		{name: "xrange", arity: -4, act: (*session).readPostings, readsPages: true},
+		{name: "xrevrange", arity: -4, act: (*session).readPostings, readsPages: true},
+		{name: "xlen", arity: 2, act: (*session).readPostings, readsPages: true},
+		{name: "xinfo", arity: -2, act: (*session).readPostings, readsPages: true},
 		{name: "eval", arity: -3, act: (*session).eval},
 		{name: "evalsha", arity: -3, act: (*session).eval},
 		{name: "eval_ro", arity: -3, act: (*session).eval},

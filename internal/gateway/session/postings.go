@@ -1,7 +1,6 @@
 package session
 
 import (
-	"holdout/internal/format"
 	"holdout/internal/gateway/feed"
 	"holdout/internal/gateway/upstream"
 	"holdout/internal/resp"
@@ -22,15 +21,6 @@ func (s *session) readPostings(args [][]byte) {
 		return
 	}
 	s.service.Feed.Run(command, feedClient{s})
-}
-
-// refuseBeforeLedger answers a command that processes of release 1.1.0 could not serve, while there may be any.
-func (s *session) refuseBeforeLedger() bool {
-	early := s.service.Config.Layout.Current().Format < format.Third
-	if early {
-		s.reply(s.service.lacksLedger())
-	}
-	return early
 }
 
 // feedClient is a session as a feed.Client.

@@ -5,15 +5,10 @@ import (
 
 	"holdout/internal/engine"
 	"holdout/internal/engine/command"
-	"holdout/internal/format"
 )
 
 // readOnly answers READONLY, after which the connection's reads may be local. It may still write.
-// Gateways of release 1.1.0 refuse the command, so all gateways do until the upgrade is finished.
 func (s *session) readOnly([][]byte) engine.Reply {
-	if s.service.Config.Layout.Current().Format < format.Third {
-		return s.service.lacksLedger()
-	}
 	s.localReads = true
 	return engine.OK
 }

@@ -22,8 +22,6 @@ type Request struct {
 	// render, if set, replaces the plain rendering of the command's reply.
 	Render    func(out []byte, reply engine.Reply) []byte
 	Version   resp.Version
-	Unasked   bool          // the command is the session's own, so the client gets no reply to it
-	Optional  bool          // the session can do without the answer, so it waits for no leader
 	FromCache bool          // the text shows postings that the gateway has read earlier
 	Resumed   bool          // its command has blocked, and Came is when that ended, which says nothing of the client
 	Pauses    uint32        // that were over when it came: see package pause

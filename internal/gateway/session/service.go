@@ -30,8 +30,6 @@ type Pipeline interface {
 	// KeepsPace reports that waiting does not slow the client, so that a command which came at that time will not have its
 	// deadline restarted. It reports false if a long outage is what has kept that command waiting.
 	KeepsPace(came time.Duration) bool
-	// Forwent reports that the latest Optional request was given up for want of a leader.
-	Forwent() bool
 	// OneAtATime reports that memory is so short that the reader must wait for all answers before it takes another command.
 	OneAtATime() bool
 
@@ -92,8 +90,7 @@ type Service struct {
 	HoldUps  *HoldUps
 	Siblings *siblings.Siblings
 	Feed     *feed.Feed
-	IDWindow *atomic.Int64                  // see wire.Standing
-	FirstLed *atomic.Pointer[time.Duration] // when the gateway first heard from a leader
+	IDWindow *atomic.Int64 // see wire.Standing
 	Status   func() gatewayapi.Status
 	Started  time.Duration // by the monotonic clock
 

@@ -1,7 +1,6 @@
 package upstream
 
 import (
-	"holdout/internal/format"
 	"holdout/internal/readquorum"
 )
 
@@ -34,15 +33,12 @@ func (s *Reads) confirmByLog(a *attempt) {
 		return
 	}
 	for _, t := range a.tickets {
-		if r := t.call(); r != nil && (r.Page == nil || s.router.HasBookmarks()) && s.router.leader.takesWrites() {
+		if r := t.call(); r != nil && s.router.leader.takesWrites() {
 			s.router.counts.ReadRetries++
 			t.Connection.DivertReads()
 		}
 	}
 }
-
-// HasBookmarks reports whether the leader may be asked for an engine.Bookmark.
-func (r *Router) HasBookmarks() bool { return r.Layout.Current().Format >= format.Fourth }
 
 // wantsAnotherRound reports that the rounds so far are unlikely to confirm an attempt.
 func (s *Reads) wantsAnotherRound(a *attempt) bool {

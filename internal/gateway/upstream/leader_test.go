@@ -85,7 +85,7 @@ func TestAnotherLeaderOfTheSameTermIsNotFollowed(t *testing.T) {
 }
 
 func TestALeaderThatShowsNothingIsNotFollowed(t *testing.T) {
-	for _, holds := range []logpos.Position{{}, wire.HoldsNone} {
+	for _, holds := range []logpos.Position{{}, {Index: 1}} {
 		all := logStatuses{{log: "ash/log"}}
 		if all.hear("ash/log", wire.Standing{Term: 4, Leading: true, Holds: holds}, logpos.Position{Term: 3, Index: 50}, 0); all.leader(0).Known() {
 			t.Errorf("a leader that holds %v is followed", holds)

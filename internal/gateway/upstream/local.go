@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
-	"holdout/internal/format"
 	"holdout/internal/logpos"
 	"holdout/internal/net/transport"
 	"holdout/internal/wire"
@@ -78,7 +77,7 @@ func (l *LocalReads) PathFor(seen logpos.Index) *Reads {
 // askForOffers does nothing unless clients want local reads. The questions also keep the lane of those reads open to every site.
 func (l *LocalReads) askForOffers() {
 	r := l.router
-	if r.LocalReaders != nil && r.LocalReaders.Load() > 0 && r.Layout.Current().Format >= format.Third {
+	if r.LocalReaders != nil && r.LocalReaders.Load() > 0 {
 		l.askUntil = r.now() + keepAsking
 	}
 	if r.now() < l.askUntil {

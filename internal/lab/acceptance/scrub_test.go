@@ -15,6 +15,7 @@ import (
 	"holdout/internal/api/scrubapi"
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/lab/backuptest"
 	"holdout/internal/lab/demotest"
 	"holdout/internal/posting/stored"
 	"holdout/internal/storage/backupfile"
@@ -109,36 +110,18 @@ var clientsNamespaces = []byte{
 
 // forge copies a backup with a wrong balance, a missing id, an extra id and an extra key, under valid checksums.
 func forge(t *testing.T, dir string) (forged *backupfile.Backup, planted cluster.PartitionSet) {
-	original, err := backupfile.Open(dir)
-	must(t, err)
-	records := map[string][]byte{}
-	for p := range cluster.AllPartitions().All() {
-		must(t, original.Walk(t.Context(), p, func(key, value []byte) error {
-			if records[string(key)] = bytes.Clone(value); !slices.Contains(clientsNamespaces, key[0]) || string(key) == "kempty-soon" {
+	var plants map[string][]byte
+	forged = backuptest.Forge(t, dir, func(records map[string][]byte) {
+		for key := range records {
+			if !slices.Contains(clientsNamespaces, key[0]) || key == "kempty-soon" {
 				t.Errorf("%q has leaked into the backup", key)
 			}
-			return nil
-		}))
-	}
-	plants := map[string][]byte{"aaccount-idle": records["abob"], "ipaid": nil, "istowaway": records["ipaid"], "kstowaway": records["klasting"]}
-	maps.Copy(records, plants)
-	for key := range plants {
-		planted.Add(cluster.PartitionOf(original.HashSecret, []byte(key)))
-	}
-
-	forged = &backupfile.Backup{Dir: t.TempDir(), Manifest: backupfile.Manifest{Summary: backupfile.Summary{HashSecret: original.HashSecret, At: original.At}}}
-	for p := range cluster.AllPartitions().All() {
-		var file bytes.Buffer
-		w := backupfile.NewWriter(&file, p, forged.At)
-		for key, value := range records {
-			if value != nil && cluster.PartitionOf(original.HashSecret, []byte(key)) == p {
-				must(t, w.Add([]byte(key), value))
-			}
 		}
-		must(t, errors.Join(w.Finish(), os.WriteFile(forged.Path(p), file.Bytes(), 0o600)))
-		forged.Files[p], err = backupfile.Read(&file, forged.HashSecret, p, forged.At, func(key, value []byte) error { forged.Tally.Count(key, value); return nil })
-		must(t, err)
+		plants = map[string][]byte{"aaccount-idle": records["abob"], "ipaid": nil, "istowaway": records["ipaid"], "kstowaway": records["klasting"]}
+		maps.Copy(records, plants)
+	})
+	for key := range plants {
+		planted.Add(cluster.PartitionOf(forged.HashSecret, []byte(key)))
 	}
-	must(t, forged.Seal())
 	return forged, planted
 }

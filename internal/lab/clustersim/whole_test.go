@@ -61,7 +61,7 @@ func TestOldDisksAtEveryLog(t *testing.T) { sweep(t, OldDisks, 3, nil) }
 
 // One seed for each kind of process that alone knows, and then the same with that kind away at first.
 func TestOldDisksAtEveryLogBeforeAnUpgradeIsFinished(t *testing.T) {
-	const s = FirstFormatSeeds
+	const s = OldestFormatSeeds
 	replay(t, OldDisks, s, s+1, s+2, s+3, s+4, s+5)
 }
 
@@ -87,7 +87,7 @@ func TestWiderShapes(t *testing.T) { sweepFrom(t, WideSeeds+*first, Mixed, 1, ni
 
 func TestWiderShapesWithLastingFaults(t *testing.T) { sweepFrom(t, WideSeeds+*first, Lasting, 1, nil) }
 
-func TestReshaping(t *testing.T) { sweepFrom(t, FirstFormatSeeds+*first, Reshaping, 0, nil) }
+func TestReshaping(t *testing.T) { sweepFrom(t, OldestFormatSeeds+*first, Reshaping, 0, nil) }
 
 func TestReshapingLosses(t *testing.T) { sweepFrom(t, WideSeeds+*first, ReshapingLosses, 0, nil) }
 

@@ -146,8 +146,8 @@ func (w *world) layOut() {
 	if w.seed >= WideSeeds {
 		w.widen(c)
 	}
-	if w.seed >= FirstFormatSeeds {
-		c.Format = format.First
+	if w.seed >= OldestFormatSeeds {
+		c.Format = format.Oldest
 	}
 	w.drawRegions(c)
 	w.drift = oneOf(w.dice, 0, 0, 0.1) // the most that promise 3 calls ordinary
@@ -186,8 +186,8 @@ func (w *world) connectUp(c *cluster.Cluster, jitter time.Duration) {
 // WideSeeds is the first of the seeds whose clusters have unusual shapes and settings. The others keep their schedules.
 const WideSeeds = 1 << 40
 
-// FirstFormatSeeds is the first of those whose clusters also begin in the format of the first release.
-const FirstFormatSeeds = 2 * WideSeeds
+// OldestFormatSeeds is the first of those whose clusters also begin in format.Oldest.
+const OldestFormatSeeds = 2 * WideSeeds
 
 func (w *world) widen(c *cluster.Cluster) {
 	for i := range c.Sites {

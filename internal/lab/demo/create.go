@@ -83,6 +83,9 @@ func (d *Demo) create() error {
 	if err != nil {
 		return err
 	}
+	if build.Newest < format.Oldest {
+		return fmt.Errorf("%s has no format after %d, and this release runs in none below %d: use its own `holdout demo`", d.options.Binary, build.Newest, format.Oldest)
+	}
 	c.HashSecret, c.Format = cluster.NewHashSecret(), build.Newest
 	if d.options.Restore != "" {
 		source, err := backup.Choice{From: d.options.Restore, Until: d.options.Until, Identity: d.options.Identity, Unproven: d.options.Unproven}.Open(context.Background())

@@ -1,6 +1,7 @@
 package demotest
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -8,6 +9,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -30,6 +32,8 @@ import (
 type Demo struct {
 	Dir      string
 	BasePort int
+	// Program, unless empty, runs the demo and its commands in place of Binary. It is for older releases.
+	Program string
 
 	t       testing.TB
 	child   *Child // of the last start
@@ -64,7 +68,7 @@ func (d *Demo) Args(flags ...string) []string {
 // Start runs the demo on whatever its folder holds, and waits until it takes writes.
 func (d *Demo) Start(flags ...string) {
 	d.t.Helper()
-	d.child, d.stopped = startChild(d.t, Command(d.t, d.Args(flags...)...)), false
+	d.child, d.stopped = startChild(d.t, d.command(d.Args(flags...)...)), false
 	Await(d.t, "the demo to take writes", func() error {
 		if d.child.Ended() {
 			d.t.Fatal("the demo ended")
@@ -90,14 +94,14 @@ func (d *Demo) Output() string { return d.child.Output() }
 // Fault runs `holdout fault` with the given words, such as "cut ash chi --one-way".
 func (d *Demo) Fault(words ...string) {
 	d.t.Helper()
-	d.run(append([]string{"fault", "--dir", d.Dir}, strings.Fields(strings.Join(words, " "))...)...)
+	d.MustRun(append([]string{"fault", "--dir", d.Dir}, strings.Fields(strings.Join(words, " "))...)...)
 }
 
 // Status runs `holdout status`.
 func (d *Demo) Status() admin.Status {
 	d.t.Helper()
 	var status admin.Status
-	d.must(json.Unmarshal([]byte(d.run("status", "--dir", d.Dir, "--json")), &status))
+	d.must(json.Unmarshal([]byte(d.MustRun("status", "--dir", d.Dir, "--json")), &status))
 	return status
 }
 
@@ -227,9 +231,20 @@ func (d *Demo) Login(user string) users.Login {
 	return login
 }
 
-func (d *Demo) run(args ...string) string {
+func (d *Demo) command(args ...string) *exec.Cmd {
+	return exec.Command(cmp.Or(d.Program, Binary(d.t)), args...)
+}
+
+// Run runs a command of the demo's program, and returns all that it printed.
+func (d *Demo) Run(args ...string) (output string, err error) {
 	d.t.Helper()
-	output, err := Run(d.t, args...)
+	return runToEnd(d.t, d.command(args...))
+}
+
+// MustRun is Run for a command that must succeed.
+func (d *Demo) MustRun(args ...string) string {
+	d.t.Helper()
+	output, err := d.Run(args...)
 	if err != nil {
 		d.t.Fatalf("holdout %s: %v\n%s", strings.Join(args, " "), err, output)
 	}

@@ -178,21 +178,16 @@ func TestTheFoldersAndTheBackupOfEachFormatAreRead(t *testing.T) {
 		expectLedger(t, d, v)
 		ask(t, d, questions)
 		ask(t, d, lateCapture)
+		if v < format.Third { // the ledger begins with the first write after the raise
+			ask(t, d, []step{{"STATEMENT bob", "[[*-3 [kind transfer id new *-1 [kind capture id open "}})
+		}
 		if v >= format.Third {
 			ask(t, d, newRefusals)
 		}
 		status := d.AwaitStatus("the store that was behind to catch up", func(s admin.Status) bool { return s.Health == admin.Healthy })
 		holdout(t, "scrub", "--dir", d.Dir)
 		d.Stop(syscall.SIGTERM)
-		// A process that could not read its folder would have been mended by the others, unnoticed.
-		for _, p := range d.Manifest().Processes {
-			printed, _ := os.ReadFile(p.Log)
-			for _, sign := range []string{"damaged", "unreadable", "empty", "rebuild"} {
-				if bytes.Contains(printed, []byte(sign)) {
-					t.Errorf("%s did not take up its folder:\n%s", p.Name, printed)
-				}
-			}
-		}
+		expectFoldersTakenUp(t, d, d.Cluster().Places()...)
 
 		backup := filepath.Join(d.Dir, "backup")
 		holdout(t, "backup", "verify", backup)
@@ -211,7 +206,7 @@ func TestTheFoldersAndTheBackupOfEachFormatAreRead(t *testing.T) {
 		if v >= format.Third {
 			ask(t, restored, newRefusals)
 		}
-		if got := fmt.Sprint(status.Software.Format, restored.Status().Software.Format); got != fmt.Sprint(v, format.Newest) {
+		if got := fmt.Sprint(status.Software.Format, restored.Status().Software.Format); got != fmt.Sprint(max(v, format.Oldest), format.Newest) {
 			t.Errorf("the cluster and the restored one have the formats %s", got)
 		}
 	})
@@ -233,6 +228,18 @@ func acceptIfUnproven(t *testing.T, v format.Version, source []string) []string 
 	}
 	holdout(t, append(initialize, "--unproven")...)
 	return append(source, "--unproven")
+}
+
+// expectFoldersTakenUp reads the logs of some places. A process that could not read its folder would have been mended by the others, unnoticed.
+func expectFoldersTakenUp(t *testing.T, d *demotest.Demo, places ...string) {
+	for _, p := range d.Manifest().Processes {
+		printed, _ := os.ReadFile(p.Log)
+		for _, sign := range []string{"damaged", "unreadable", "empty", "rebuild"} {
+			if slices.Contains(places, p.Name.Place()) && bytes.Contains(printed, []byte(sign)) {
+				t.Errorf("%s did not take up its folder:\n%s", p.Name, printed)
+			}
+		}
+	}
 }
 
 // expectPruneOnlyWithProof prunes two copies of a repository that has two snapshots. In one, all the data is damaged.

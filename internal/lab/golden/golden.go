@@ -11,7 +11,6 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
-	"slices"
 	"strings"
 	"testing"
 
@@ -25,6 +24,17 @@ const writeVariable = "HOLDOUT_WRITE_GOLDEN"
 // Each calls check with a file of each format that has one. Every released format must.
 // The working directory must be within the repository, as a test's is.
 func Each(t *testing.T, name string, write func(*testing.T) []byte, check func(t *testing.T, v format.Version, content []byte)) {
+	EachSince(t, format.First, name, func(t *testing.T, released string) []byte {
+		if released != "" {
+			t.Skip("only its release could write this file")
+		}
+		return write(t)
+	}, check)
+}
+
+// EachSince is Each for a file that the formats before first lack. If that of a released format is
+// missing, write is given the name of the release, whose binary must write it. Otherwise the name is empty.
+func EachSince(t *testing.T, first format.Version, name string, write func(t *testing.T, released string) []byte, check func(t *testing.T, v format.Version, content []byte)) {
 	root := "."
 	changelog, err := os.ReadFile("CHANGELOG.md")
 	for ; err != nil && len(root) < 30; changelog, err = os.ReadFile(filepath.Join(root, "CHANGELOG.md")) {
@@ -33,16 +43,22 @@ func Each(t *testing.T, name string, write func(*testing.T) []byte, check func(t
 	if err != nil {
 		t.Fatal(err)
 	}
-	for v := format.First; v <= format.Newest; v++ {
+	for v := first; v <= format.Newest; v++ {
 		t.Run(fmt.Sprint("format-", v), func(t *testing.T) {
 			path := filepath.Join(root, "internal/lab/golden/testdata", fmt.Sprint("format-", v), name)
-			released := slices.ContainsFunc(release.In(changelog), func(r release.Release) bool { return r.Format >= v })
+			var writer string
+			for _, r := range release.In(changelog) {
+				if r.Format >= v {
+					writer = r.Name // the earliest comes last
+				}
+			}
+			released := writer != ""
 			if os.Getenv(writeVariable) != "" {
-				if released {
+				if _, err := os.Stat(path); released && err == nil {
 					t.Skip("the files of a released format are never written again")
 				}
 				os.MkdirAll(filepath.Dir(path), 0o755) // the write will say why not
-				if err := os.WriteFile(path, write(t), 0o644); err != nil {
+				if err := os.WriteFile(path, write(t, writer), 0o644); err != nil {
 					t.Fatal(err)
 				}
 			}

@@ -3,7 +3,7 @@ package mutants
 const oneVote = "one vote a region"
 
 var (
-	ordinaryPair = edit{"twins.go", "c.Format >= format.Third &&", "false && c.Format >= format.Third &&"}
+	ordinaryPair = edit{"twins.go", "= n.cfg.Regions.AreTwins(", "= false && n.cfg.Regions.AreTwins("}
 	noSwap       = edit{"seats.go", "n.planStandingBy(p)", ""}
 )
 
@@ -17,8 +17,6 @@ var twinRules = []mutant{
 	without("the panel is asked until twins have been left behind", "twins_are_never_a_majority_of_three", unexpected,
 		edit{"release.go", " || n.members.Outgoing.Twins", ""}),
 	without("twins are given that weight", "twins_lose_power_and_one_returns", unexpected, ordinaryPair),
-	without("twins wait for their format", "twins_wait_for_their_format", oneVote,
-		edit{"twins.go", "c.Format >= format.Third &&", "c.Format >= format.First &&"}),
 	without("twins with one witness vote as any two sites do", "twins_outlive_their_witnesses", unexpected,
 		edit{"quorum/regions.go", " && h.Panel.Len() >= 3", ""}),
 	without("a returning region replaces a twin in the same change", "twins_are_never_a_majority_of_three", oneVote, noSwap),

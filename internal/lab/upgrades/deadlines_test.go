@@ -16,8 +16,8 @@ import (
 // Release 1.1.0 set these deadlines by the time of day, and they are now read by a stopwatch.
 func TestOpenHoldsKeepTheirDeadlinesThroughAnUpgradeAndABackupOfTheRelease(t *testing.T) {
 	t.Parallel()
-	old, backup := binaryBefore(t, format.Third), filepath.Join(t.TempDir(), "backup")
-	d := demotest.Start(t, "--no-delay", "--stores=1", "--binary", old)
+	old, backup := releaseBefore(t, format.Third), filepath.Join(t.TempDir(), "backup")
+	d := startRelease(t, old)
 	for _, step := range [][2]string{
 		{"OPEN alice 100", "1"}, {"OPEN bob 0", "1"}, {"SET key v EX 7200", "OK"},
 		{"HOLD first alice bob 10 EX 3600", "90"}, {"HOLD second alice bob 20 EX 7200", "70"}, {"HOLD third alice bob 40 EX 10800", "30"},
@@ -28,12 +28,12 @@ func TestOpenHoldsKeepTheirDeadlinesThroughAnUpgradeAndABackupOfTheRelease(t *te
 	says(t, old, true, "", "backup", backup, "--dir", d.Dir)
 	d.Stop(syscall.SIGTERM)
 
-	d.Start("--no-delay")
+	restartOnThisRelease(d)
 	raiseAndOutlast(t, d, deadline)
 
-	restoredByOld := demotest.Start(t, "--no-delay", "--stores=1", "--restore", backup, "--binary", old)
+	restoredByOld := startRelease(t, old, "--restore", backup)
 	restoredByOld.Stop(syscall.SIGTERM)
-	restoredByOld.Start("--no-delay")
+	restartOnThisRelease(restoredByOld)
 	raiseAndOutlast(t, restoredByOld, deadline)
 
 	restored := demotest.Start(t, "--no-delay", "--stores=1", "--restore", backup)

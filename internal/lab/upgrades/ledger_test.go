@@ -6,15 +6,11 @@ import (
 	"testing"
 
 	"holdout/internal/format"
-	"holdout/internal/lab/demotest"
 )
 
 func TestTheLedgerBeginsAtTheRaiseAndOlderIDsStillReplay(t *testing.T) {
 	t.Parallel()
-	d := demotest.Start(t, "--no-delay", "--stores=1", "--binary", binaryBefore(t, format.Third))
-	if d.Cluster().Format >= format.Third {
-		t.Skip("no release without the ledger is in this checkout's history")
-	}
+	d := startRelease(t, releaseBefore(t, format.Third))
 	// Each step is a command, and then parts of its reply.
 	run := func(steps ...[]string) {
 		t.Helper()
@@ -32,13 +28,7 @@ func TestTheLedgerBeginsAtTheRaiseAndOlderIDsStillReplay(t *testing.T) {
 	run(older...)
 	d.Stop(syscall.SIGTERM)
 
-	d.Start("--no-delay")
-	run(older...)
-	for _, command := range []string{"POST p LEGS alice bob 1", "ADJUST p open 1", "ALTER p bob FLOOR 1", "ACCOUNT bob", "OPEN c 0 ASSET USD", "HOLD p alice bob 1 MEMO m", "EVAL return(redis.call('ALTER','p','bob','FLOOR',1)) 2 p bob"} {
-		run([]string{command, "holdout finish-upgrade"})
-	}
-	finishUpgrade(t, d)
-	awaitFormat(d, format.Newest, d.Cluster().Processes())
+	restartOnThisRelease(d)
 	run(older...)
 	run(
 		[]string{"POST p HOLD open KEEP LEGS alice bob 20", "-1 ", "balance:40"}, // the cluster's first posting

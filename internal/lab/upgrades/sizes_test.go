@@ -3,6 +3,7 @@ package upgrades
 import (
 	"context"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -129,8 +130,11 @@ func startPaying(t *testing.T, d *demotest.Demo) *payments {
 	return p
 }
 
-func (p *payments) awaitMore() {
-	for entry, paid := range p.paid {
+func (p *payments) awaitMore() { p.awaitMoreThrough(slices.Collect(maps.Keys(p.paid))...) }
+
+func (p *payments) awaitMoreThrough(entries ...string) {
+	for _, entry := range entries {
+		paid := p.paid[entry]
 		before := paid.Load()
 		demotest.Await(p.t, "payments through "+entry, func() error {
 			if paid.Load() < before+2 {

@@ -73,17 +73,48 @@ func oldBinary(t *testing.T) string { return binaryBefore(t, format.Newest) }
 
 // binaryBefore is oldBinary among the releases that do not speak a format.
 func binaryBefore(t *testing.T, v format.Version) string {
+	if binary := findRelease(t, v); binary != "" {
+		return binary
+	}
+	t.Log("no release is in this checkout's history, so the old binary is built from the present sources")
+	return demotest.PlainBinary(t)
+}
+
+// releaseBefore is the latest release that does not speak a format. The test cannot run without one.
+func releaseBefore(t *testing.T, v format.Version) string {
+	binary := findRelease(t, v)
+	if binary == "" {
+		demotest.CannotRun(t, fmt.Sprintf("no release before format %d is in this checkout's history", v))
+	}
+	return binary
+}
+
+func findRelease(t *testing.T, lacking format.Version) string {
 	building.Lock()
 	defer building.Unlock()
 	for _, r := range releases(t) {
-		if r.Format < v && exec.Command("git", "cat-file", "-e", r.Commit).Run() == nil {
+		if r.Format < lacking && exec.Command("git", "cat-file", "-e", r.Commit).Run() == nil {
 			binary, err := release.Find(t.Context(), r.Name, t.TempDir())
 			must(t, err)
 			return binary
 		}
 	}
-	t.Log("no release is in this checkout's history, so the old binary is built from the present sources")
-	return demotest.PlainBinary(t)
+	return ""
+}
+
+// startRelease runs the demo of another binary.
+func startRelease(t *testing.T, binary string, flags ...string) *demotest.Demo {
+	d := demotest.New(t)
+	d.Program = binary
+	d.Start(append([]string{"--no-delay", "--stores=1"}, flags...)...)
+	d.AwaitWhole()
+	return d
+}
+
+// restartOnThisRelease starts a demo that another binary has left.
+func restartOnThisRelease(d *demotest.Demo) {
+	d.Program = ""
+	d.Start("--no-delay")
 }
 
 func TestTheUpgradeDrill(t *testing.T) {

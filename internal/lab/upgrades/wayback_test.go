@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"holdout/internal/format"
-	"holdout/internal/lab/demotest"
 )
 
 // The command that takes the backup is the one in docs/upgrades.md.
@@ -21,15 +20,14 @@ func TestTheBackupFromBeforeAnUpgradeIsAWayBack(t *testing.T) {
 	if command == nil {
 		t.Fatal("the manual gives no command for the backup")
 	}
-	for _, lacking := range []format.Version{format.Third, format.Newest} {
-		old, folder := binaryBefore(t, lacking), filepath.Join(t.TempDir(), "backup")
-		d := demotest.Start(t, "--no-delay", "--stores=1", "--binary", old)
+	for _, old := range []string{oldBinary(t), releaseBefore(t, format.Third)} {
+		d, folder := startRelease(t, old), filepath.Join(t.TempDir(), "backup")
 		expect(t, d, "OPEN alice 100", "1")
 		here := strings.NewReplacer("before-upgrade", folder, "kestrel", d.Dir)
-		says(t, demotest.Binary(t), true, "is complete", strings.Fields(here.Replace(string(command[1])))...)
+		says(t, old, true, "is complete", strings.Fields(here.Replace(string(command[1])))...)
 		d.Stop(syscall.SIGTERM)
 
-		back := demotest.Start(t, "--no-delay", "--stores=1", "--restore", folder, "--binary", old)
+		back := startRelease(t, old, "--restore", folder)
 		expect(t, back, "OPEN bob 0", "1")
 		expect(t, back, "TRANSFER t alice bob 30", "70")
 		back.Stop(syscall.SIGTERM)

@@ -6,7 +6,6 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"holdout/internal/format"
 	"holdout/internal/logpos"
 	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/quorum"
@@ -118,7 +117,7 @@ func (j *judge) checkSync(s *site, before protocol.State, write protocol.Write) 
 		s.checked = min(s.checked, positionOf(write.Entries[0]).Index-1)
 	}
 	j.checkCommitted(s, write.State.Commit)
-	if j.w.format >= format.Second && write.Reset != (logpos.Position{}) || !slices.Equal(before.Lineage, write.State.Lineage) {
+	if write.Reset != (logpos.Position{}) || !slices.Equal(before.Lineage, write.State.Lineage) {
 		j.checkLineage(s, write.State)
 	}
 }

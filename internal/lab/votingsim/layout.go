@@ -3,7 +3,6 @@ package votingsim
 import (
 	"slices"
 
-	"holdout/internal/format"
 	"holdout/internal/voting"
 	"holdout/internal/voting/quorum"
 	"holdout/internal/voting/recovery"
@@ -88,7 +87,7 @@ func (w *world) fullySeated() bool {
 	}
 	seat := func(witnesses quorum.HostSet) half {
 		h := seatsFor(full.sites | witnesses)
-		h.twins = w.format >= format.Third && l.makesTwins(h)
+		h.twins = l.makesTwins(h)
 		return h
 	}
 	fatalRegions := func(h half) int {
@@ -107,6 +106,6 @@ func (w *world) fullSeating() half {
 		return w.judge.seating.new // the last voter stays, drained or not
 	}
 	full := seatsFor(sites | serving&allWitnesses)
-	full.twins = w.format >= format.Third && w.layout().makesTwins(full)
+	full.twins = w.layout().makesTwins(full)
 	return full
 }

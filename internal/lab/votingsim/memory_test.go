@@ -6,7 +6,6 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"holdout/internal/format"
 	"holdout/internal/lab/known"
 	"holdout/internal/logpos"
 	"holdout/internal/voting/protocol"
@@ -54,7 +53,7 @@ func TestALeaderComesBackWithItsMemory(t *testing.T) {
 	runSeeds(t, func(seed uint64, options Options) (Outcome, error) {
 		options.Porcupine = false
 		w := newWorld(seed, options)
-		w.clients.idle, w.format = true, oneOf(w, format.First, format.Second)
+		w.clients.idle, w.lacksEvidence = true, oneOf(w, true, false)
 		return Outcome{}, w.play(func() {
 			w.startCluster()
 			w.shrinkTo(oneOf(w, 2, 3, 5), 3)

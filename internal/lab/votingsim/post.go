@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"holdout/internal/format"
 	"holdout/internal/logpos"
 	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/quorum"
@@ -132,7 +131,7 @@ func (w *world) post(m protocol.Message) {
 			return
 		}
 	}
-	if w.format < format.Second {
+	if w.lacksEvidence {
 		m.Body = withoutEvidence(m.Body)
 	}
 	if m.Bulk() {

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"holdout/internal/format"
 	"holdout/internal/logpos"
 	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/quorum"
@@ -102,7 +101,7 @@ func RunHugeWriteSeed(seed uint64, options Options) (Outcome, error) {
 func runSchedule(seed uint64, options Options, faults func(*schedule)) (Outcome, error) {
 	s := &schedule{world: newWorld(seed, options)}
 	if seed%4 == 3 { // one old disk must be withstood without the witnesses' evidence too
-		s.format = format.First
+		s.lacksEvidence = true
 	}
 	err := s.play(func() {
 		s.drawConditions()

@@ -6,7 +6,6 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"holdout/internal/format"
 	"holdout/internal/lab/votingsim/prose"
 	"holdout/internal/voting"
 	"holdout/internal/voting/quorum"
@@ -19,8 +18,6 @@ var regionRules = []prose.Rule[action]{
 	// Hosts know nothing of these two until they learn the layout.
 	{Form: "{hosts} are labelled as one region", Means: func(t *telling) { t.relabel(append(slices.Clone(t.layout().regions), t.someone())) }},
 	{Form: "the labels are removed", Means: func(t *telling) { t.relabel(nil) }},
-	{Form: "the format is {number}", Means: func(t *telling) { t.format = format.Version(t.number()) }},
-	{Form: "the format is raised", Means: func(t *telling) { t.format = format.Newest; t.publish(t.layout()) }},
 }
 
 var regionConditions = []prose.Rule[condition]{
@@ -116,9 +113,6 @@ func (j *judge) checkProposals(s *site, entries []*pb.Entry) {
 		if next.new.sites&^next.old.sites != 0 && !l.mayVoteTogether(next.new.sites) {
 			j.w.fail(oneVote, "%v proposes %v", s.host, next)
 		}
-		if next.new.twins && j.w.format < format.Third {
-			j.w.fail(oneVote, "%v proposes %v, which format %d cannot hold", s.host, next, j.w.format)
-		}
 	}
 }
 
@@ -164,7 +158,7 @@ var relabelling = mischief{3, func(s *schedule, _ *host) {
 // Some fail one host at a time, some let chaos loose, and in some an operator also changes the layout and its labels.
 func RunTwinsSeed(seed uint64, options Options) (Outcome, error) {
 	return runSchedule(seed, options, func(s *schedule) {
-		s.format = format.Newest
+		s.lacksEvidence = false
 		for _, region := range oneOf(s.world, labellings...) {
 			s.foundWithRegion(region)
 		}

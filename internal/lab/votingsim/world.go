@@ -15,7 +15,6 @@ import (
 	"strings"
 	"time"
 
-	"holdout/internal/format"
 	"holdout/internal/logpos"
 	"holdout/internal/voting"
 	"holdout/internal/voting/policy"
@@ -43,14 +42,15 @@ func (v *Violation) Error() string {
 type world struct {
 	agenda
 	Options
-	dice    *rand.Rand
-	net     network
-	timing  voting.Timing
-	format  format.Version
-	policy  voting.Policy
-	hosts   [hostSlots]*host
-	clients clients
-	judge   judge
+	dice   *rand.Rand
+	net    network
+	timing voting.Timing
+	// lacksEvidence keeps the released position from the witnesses, as a leader of release 1.0.0 did.
+	lacksEvidence bool
+	policy        voting.Policy
+	hosts         [hostSlots]*host
+	clients       clients
+	judge         judge
 
 	layouts []layout       // by version
 	knows   [hostSlots]int // the version that each host holds
@@ -72,7 +72,7 @@ type saying struct {
 
 // newWorld creates a cluster with every host still down.
 func newWorld(seed uint64, options Options) *world {
-	w := &world{Options: options, dice: rand.New(rand.NewPCG(seed, 0)), timing: voting.DefaultTiming(), format: format.Newest, policy: policy.Advise}
+	w := &world{Options: options, dice: rand.New(rand.NewPCG(seed, 0)), timing: voting.DefaultTiming(), policy: policy.Advise}
 	w.layouts = []layout{{listed: allHosts}}
 	w.net = network{agenda: &w.agenda, dice: w.dice}
 	w.net.heal(allHosts, allHosts)
@@ -99,7 +99,7 @@ func (w *world) config(h quorum.Host) voting.Config {
 	l := w.layouts[w.knows[h]]
 	return voting.Config{
 		Host: h, Sites: allSites & l.listed, Witnesses: allWitnesses & l.listed, Retired: l.retired, Regions: l.regions,
-		Names: hostNames, Format: w.format, Timing: w.timing, Policy: func(s *voting.Survey) voting.Advice { return w.policy(s) }, Seed: w.dice.Uint64(),
+		Names: hostNames, Timing: w.timing, Policy: func(s *voting.Survey) voting.Advice { return w.policy(s) }, Seed: w.dice.Uint64(),
 	}
 }
 

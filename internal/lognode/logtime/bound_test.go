@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"holdout/internal/format"
 	"holdout/internal/lab/known"
 	"holdout/internal/wire"
 )
@@ -27,7 +26,7 @@ type adversary struct {
 
 func (a adversary) attack(t *testing.T, seed uint64) *bench {
 	dice := rand.New(rand.NewPCG(seed, 1))
-	b := newBench(t, formats[seed%2], 3+dice.IntN(6))
+	b := newBench(t, 3+dice.IntN(6))
 	upTo := func(most time.Duration) time.Duration { return time.Duration(1+dice.IntN(int(most/grain))) * grain }
 	for _, p := range b.places {
 		if p.out = a.trip / 2; seed%3 == 0 {
@@ -69,10 +68,6 @@ func (a adversary) attack(t *testing.T, seed uint64) *bench {
 				p.reading = wire.Reading{Run: 1000 * (step + 1), Wall: p.reading.Wall}
 			case 3:
 				wrong[dice.IntN(len(wrong))].set(upTo(time.Minute) - 30*time.Second)
-			case 4:
-				if step > 30 {
-					b.active = format.Second
-				}
 			}
 		}
 		if b.run(upTo([]time.Duration{100 * time.Millisecond, 400 * time.Millisecond, 1500 * time.Millisecond}[dice.IntN(3)])); dice.IntN(4) == 0 {
@@ -106,25 +101,23 @@ func TestAnAdversaryEndsNothingEarlierThanTheBound(t *testing.T) {
 
 // After a power cut the places return one by one, and those whose time of day is wrong may be the first.
 func TestADisputedOutageIsNotMeasuredByTheFirstToReturn(t *testing.T) {
-	for _, active := range formats {
-		for _, by := range []time.Duration{2 * time.Hour, -2 * time.Hour, 0} {
-			for _, restReturn := range []bool{true, false} {
-				b := newBench(t, active, 8)
-				for i, p := range b.places {
-					if p.silent = i >= 5; i < 3 {
-						p.leap(by)
-					}
+	for _, by := range []time.Duration{2 * time.Hour, -2 * time.Hour, 0} {
+		for _, restReturn := range []bool{true, false} {
+			b := newBench(t, 8)
+			for i, p := range b.places {
+				if p.silent = i >= 5; i < 3 {
+					p.leap(by)
 				}
-				b.run(2*time.Second).lead(time.Minute, 0).run(1500 * time.Millisecond)
-				for _, p := range b.places[5:] {
-					p.silent = !restReturn
-				}
-				if b.run(3 * time.Second); restReturn {
-					b.expectTrue(tolerance, fmt.Sprint("three clocks are ahead by ", by))
-				}
-				if b.longestWait == 0 && by != 0 || b.longestWait > 2200*time.Millisecond || by == 0 && b.longestWait > tolerance {
-					t.Errorf("format %d, three clocks ahead by %v: a command waited %v", active, by, b.longestWait)
-				}
+			}
+			b.run(2*time.Second).lead(time.Minute, 0).run(1500 * time.Millisecond)
+			for _, p := range b.places[5:] {
+				p.silent = !restReturn
+			}
+			if b.run(3 * time.Second); restReturn {
+				b.expectTrue(tolerance, fmt.Sprint("three clocks are ahead by ", by))
+			}
+			if b.longestWait == 0 && by != 0 || b.longestWait > 2200*time.Millisecond || by == 0 && b.longestWait > tolerance {
+				t.Errorf("three clocks ahead by %v: a command waited %v", by, b.longestWait)
 			}
 		}
 	}
@@ -140,7 +133,7 @@ func endsEarly(what string, early, allowed time.Duration) error {
 
 // The leader's clock stands at the start of a lifetime, and races at its end. All others are right, and answer.
 func afterTheLeadersClockWentWrong(t *testing.T) *bench {
-	b := newBench(t, format.Second, 8).run(time.Second).lead(time.Second, 0).run(2 * time.Second)
+	b := newBench(t, 8).run(time.Second).lead(time.Second, 0).run(2 * time.Second)
 	for _, rate := range []float64{0, 1, 1, 1, 1, 3} {
 		b.places[0].rate = rate
 		b.run(time.Second)
@@ -161,8 +154,8 @@ func TestALeadersClockThatHasJustGoneWrongEndsNoKeyEarly(t *testing.T) {
 }
 
 // Three clocks of eight gain a tenth, and the other five are cut off. The leader sees just what it would had those died, and the rest run right.
-func afterWrongClocksWereLeftAlone(t *testing.T, active format.Version) *bench {
-	b := newBench(t, active, 8).run(time.Second).lead(time.Second, 0).run(2 * time.Second)
+func afterWrongClocksWereLeftAlone(t *testing.T) *bench {
+	b := newBench(t, 8).run(time.Second).lead(time.Second, 0).run(2 * time.Second)
 	for i, p := range b.places {
 		if p.silent = i >= 3; !p.silent {
 			p.rate = 1.1
@@ -172,16 +165,10 @@ func afterWrongClocksWereLeftAlone(t *testing.T, active format.Version) *bench {
 }
 
 func TestWrongClocksThatAreLeftAloneEndNoHoldEarly(t *testing.T) {
-	afterWrongClocksWereLeftAlone(t, format.Third).expectNoHoldEarly("three fast clocks are left alone")
+	afterWrongClocksWereLeftAlone(t).expectNoHoldEarly("three fast clocks are left alone")
 }
 
 func TestWrongClocksThatAreLeftAloneEndNoKeyEarly(t *testing.T) {
-	b := afterWrongClocksWereLeftAlone(t, format.Third)
+	b := afterWrongClocksWereLeftAlone(t)
 	known.Limit(t, "wrong-clocks-left-alone", "early", endsEarly("a key", b.early, time.Second))
-}
-
-// Entries of format 6 cannot carry the lag of the holds' clock.
-func TestWrongClocksThatAreLeftAloneEndNoHoldEarlyBeforeTheRaise(t *testing.T) {
-	b := afterWrongClocksWereLeftAlone(t, format.Second)
-	known.Limit(t, "wrong-clocks-left-alone", "early", endsEarly("a hold", b.holdEarly, time.Second))
 }

@@ -5,8 +5,6 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
-
-	"holdout/internal/format"
 )
 
 // All clocks are set wrongly, and then a minority run wrong. Those choose which
@@ -19,7 +17,7 @@ func TestClocksThatDifferEndNoHoldEarly(t *testing.T) {
 	var worst time.Duration
 	for _, seed := range seeds {
 		dice := rand.New(rand.NewPCG(seed, 7))
-		b := newBench(t, format.Third, 3+dice.IntN(6))
+		b := newBench(t, 3+dice.IntN(6))
 		for _, p := range b.places {
 			p.out = time.Duration(1+dice.IntN(30)) * grain
 			p.back = p.out
@@ -42,7 +40,7 @@ func TestClocksThatDifferEndNoHoldEarly(t *testing.T) {
 
 // A far clock is ahead by less than its way back, and is away as a lifetime begins. It returns by a fast link, and two others race.
 func TestAClockThatWasAwayEndsNoHoldEarly(t *testing.T) {
-	b := newBench(t, format.Third, 5)
+	b := newBench(t, 5)
 	for _, p := range b.places {
 		p.out, p.back = grain, grain
 	}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"holdout/internal/engine"
-	"holdout/internal/format"
 )
 
 // A hold that ends early lets its money be spent, while one that ends late only keeps it waiting.
@@ -99,11 +98,9 @@ func (p *Pace) unprovenOfVacancy(base, vacancy engine.Time, ranThrough bool) eng
 }
 
 // paceHolds brings the clock of the holds up to the moment.
-func (p *Pace) paceHolds(active format.Version) {
+func (p *Pace) paceHolds() {
 	c, m := p.clocks, &p.now
-	if active >= format.Third {
-		m.HoldLag, m.HoldsSlowed = m.HoldLag+time.Duration(c.unproven-p.unproven), c.tooFew()
-	}
+	m.HoldLag, m.HoldsSlowed = m.HoldLag+time.Duration(c.unproven-p.unproven), c.tooFew()
 	p.unproven = c.unproven
 	m.setHoldMargin(min(leastMargin+c.tripToMost, widestMargin))
 }

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"holdout/internal/format"
 )
 
 func (b *bench) expectNoHoldEarly(what string) {
@@ -24,7 +22,7 @@ func (b *bench) expectHoldLag(want, within time.Duration, what string) {
 
 // eightPlaces has led for a while, on right clocks.
 func eightPlaces(t *testing.T) *bench {
-	return newBench(t, format.Third, 8).run(time.Second).lead(time.Second, 0).run(2 * time.Second)
+	return newBench(t, 8).run(time.Second).lead(time.Second, 0).run(2 * time.Second)
 }
 
 // keepInTouch silences all but the first places.

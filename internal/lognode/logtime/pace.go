@@ -6,7 +6,6 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
-	"holdout/internal/format"
 	"holdout/internal/wire"
 )
 
@@ -15,8 +14,6 @@ const (
 	closeEnough = engine.Time(50 * time.Millisecond)
 	// tieLife is how long before the log's last entry a clock may have been tied to it. A leader may have lost time since.
 	tieLife = engine.Time(2 * time.Second)
-	// worthWaiting is how far the log may be ahead of the time of day, before format.Second, and still wait for it.
-	worthWaiting = engine.Time(600 * time.Millisecond)
 )
 
 // Pace is the log's time during one leadership. It is safe for concurrent use.
@@ -42,7 +39,7 @@ type Moment struct {
 	Sure    bool
 	Reached int64
 
-	// HoldLag is how much of Time may not have passed, in all leaderships together. It never falls, and is zero before format.Third.
+	// HoldLag is how much of Time may not have passed, in all leaderships together. It never falls.
 	HoldLag time.Duration
 	// HoldsSlowed means that HoldLag is growing, because most places are out of touch.
 	HoldsSlowed bool
@@ -89,7 +86,7 @@ func (c *Clocks) Resume(last engine.Entry) *Pace {
 }
 
 // Now reads the log's time.
-func (p *Pace) Now(active format.Version) Moment {
+func (p *Pace) Now() Moment {
 	c, m := p.clocks, &p.now
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -100,21 +97,15 @@ func (p *Pace) Now(active format.Version) Moment {
 	}
 	// By the ticks, the most that has passed since the stopwatch was last known to be as late as the present.
 	since := engine.Time(c.tick+1-c.reached) * engine.Time(TickEvery)
-	if !p.known && !p.measureVacancy(active, stopwatch, since) {
+	if !p.known && !p.measureVacancy(stopwatch, since) {
 		return *m
 	}
-	if active >= format.Second {
-		if skew := engine.Time(m.Skew); skew < c.low-p.base-closeEnough || skew > c.high-p.base+closeEnough {
-			m.Skew = engine.Skew(min(max(skew, c.low-p.base), c.high-p.base))
-		}
-	} else if p.base < c.low { // entries have no skew yet, so the log's time must be the time of day
-		p.base = c.low
-	} else if c.high < p.base && p.base <= c.high+worthWaiting {
-		p.base = c.high
+	if skew := engine.Time(m.Skew); skew < c.low-p.base-closeEnough || skew > c.high-p.base+closeEnough {
+		m.Skew = engine.Skew(min(max(skew, c.low-p.base), c.high-p.base))
 	}
 	m.Passed, m.stopwatch = m.Passed+time.Duration(max(0, stopwatch-m.stopwatch)), max(m.stopwatch, stopwatch)
 	m.Time, m.Sure, m.Reached = max(m.Time, stopwatch+p.base), sure, c.reached
-	p.paceHolds(active)
+	p.paceHolds()
 	switch {
 	case sure:
 		m.Latest = m.Time
@@ -203,7 +194,7 @@ func (c *Clocks) disputed() bool {
 
 // measureVacancy ties the log's time to the stopwatch, and reports whether it could. The clocks that the
 // last leader tied to the log have run through the vacancy. Unless they are most, only the time of day can tell its length.
-func (p *Pace) measureVacancy(active format.Version, stopwatch, since engine.Time) bool {
+func (p *Pace) measureVacancy(stopwatch, since engine.Time) bool {
 	c, last := p.clocks, p.now
 	if len(c.places) == 0 || c.reached == 0 || c.low == below || c.high == above || c.high > c.low+allowance && slices.ContainsFunc(c.places, unread) {
 		return false
@@ -240,7 +231,7 @@ func (p *Pace) measureVacancy(active format.Version, stopwatch, since engine.Tim
 		}
 		base = max(base, last.Time-stopwatch-since)
 	}
-	if active >= format.Third && last.Time != 0 {
+	if last.Time != 0 {
 		unproven := p.unprovenOfVacancy(base, stopwatch+base-last.Time, byTies(below, below)[median] > below)
 		if unproven > allowance && c.tooFew() && c.tick < p.began+freshFor {
 			return false // the answers of other places may be on their way

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"holdout/internal/format"
 	"holdout/internal/wire"
 )
 
@@ -17,7 +16,7 @@ func TestTheSkewRestsWhileMostClocksAreRight(t *testing.T) {
 	for seed := range uint64(24) {
 		dice := rand.New(rand.NewPCG(seed, 1))
 		upTo := func(most time.Duration) time.Duration { return time.Duration(1+dice.IntN(int(most/grain))) * grain }
-		b := newBench(t, format.Second, 3+dice.IntN(6))
+		b := newBench(t, 3+dice.IntN(6))
 		for _, p := range b.places {
 			p.out = upTo(150 * time.Millisecond)
 			p.back = p.out
@@ -62,7 +61,7 @@ func TestTheSkewRestsWhileMostClocksAreRight(t *testing.T) {
 func TestClocksThatWereCutOffFromTheLastLeaderStillBoundTheVacancy(t *testing.T) {
 	for _, restarts := range []bool{false, true} {
 		for _, by := range []time.Duration{0, time.Hour} {
-			b := newBench(t, format.Second, 8).lead(time.Second, 0).run(2 * time.Second)
+			b := newBench(t, 8).lead(time.Second, 0).run(2 * time.Second)
 			for _, p := range b.places[3:] {
 				p.silent = true
 			}
@@ -79,7 +78,7 @@ func TestClocksThatWereCutOffFromTheLastLeaderStillBoundTheVacancy(t *testing.T)
 
 // The log may have lost time since a tie, so an old one never lengthens a vacancy.
 func TestAnOldTieEndsNothingEarly(t *testing.T) {
-	b := newBench(t, format.Second, 8).lead(time.Second, 0).run(2 * time.Second)
+	b := newBench(t, 8).lead(time.Second, 0).run(2 * time.Second)
 	b.failOver(5*time.Second, false, func() {
 		b.run(time.Second)
 		for _, p := range b.places {
@@ -92,7 +91,7 @@ func TestAnOldTieEndsNothingEarly(t *testing.T) {
 func TestOldTiesOfAWrongMinorityHideNoOutage(t *testing.T) {
 	for seed := range *stories {
 		dice := rand.New(rand.NewPCG(seed, 9))
-		b := newBench(t, format.Second, 5+dice.IntN(4)).lead(time.Second, 0).run(2 * time.Second)
+		b := newBench(t, 5+dice.IntN(4)).lead(time.Second, 0).run(2 * time.Second)
 		cut := b.places[2+dice.IntN(len(b.places)-2):]
 		for _, p := range cut {
 			p.silent = true
@@ -120,7 +119,7 @@ func TestOldTiesOfAWrongMinorityHideNoOutage(t *testing.T) {
 
 // setBackAfterACut has the leader go on with two places of seven. In the vacancy that follows, all clocks are set back.
 func setBackAfterACut(t *testing.T, meanwhile func(*bench)) *bench {
-	b := newBench(t, format.Second, 8).lead(time.Second, 0).run(2 * time.Second)
+	b := newBench(t, 8).lead(time.Second, 0).run(2 * time.Second)
 	for _, p := range b.places[3:] {
 		p.silent = true
 	}
@@ -158,7 +157,7 @@ func TestAVacancyThatWasLostIsNotCountedLater(t *testing.T) {
 // One clock was slow while it was cut off, and has been set right. A short leadership hears only that one.
 // If it hid the vacancy, the next would count it by the others' ties, and end early what began in between.
 func TestOldTiesOfHalfTheClocksHideNoVacancy(t *testing.T) {
-	b := newBench(t, format.Second, 8).lead(time.Second, 0).run(2 * time.Second)
+	b := newBench(t, 8).lead(time.Second, 0).run(2 * time.Second)
 	slow := b.places[7]
 	slow.silent = true
 	b.run(2 * time.Second)

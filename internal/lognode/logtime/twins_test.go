@@ -6,14 +6,13 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
-	"holdout/internal/format"
 )
 
 // Two of four sites are no minority, and a tie goes to the earlier time. As one place of three, they are outvoted.
 func TestTwinsWithOneWrongClockBetweenThemChangeNothing(t *testing.T) {
 	for name, fault := range faults {
 		for _, first := range []int{0, 2} { // the leader and its twin, or two others
-			b := newBench(t, format.Third, 4)
+			b := newBench(t, 4)
 			b.places[first+1].twinOf = b.places[first]
 			b.lead(time.Second, 0).run(2 * time.Second)
 			fault(b.places[first])
@@ -26,7 +25,7 @@ func TestTwinsWithOneWrongClockBetweenThemChangeNothing(t *testing.T) {
 
 // It may lead next, and then measures the vacancy by its tie.
 func TestTheLeadersTwinIsTiedToTheLogButBearsNothingOut(t *testing.T) {
-	b := newBench(t, format.Third, 4)
+	b := newBench(t, 4)
 	twin := b.places[1]
 	twin.twinOf = b.places[0]
 	twin.set(day)

@@ -88,7 +88,7 @@ func paymentFrames(stream *stream, pattern string) (frames [][]byte) {
 func runPayments(b *testing.B, pattern, resident string) {
 	const batchesPerStep, storesBehind = 8, 25
 	r := newRig(b)
-	r.active = format.Third
+	r.active = format.Oldest
 	stream := r.register()
 	stream.do("OPEN a 1000000000")
 	w := &richWorld{rig: r, last: r.last(), account: r.stateAt(r.last())["aa"].Value}

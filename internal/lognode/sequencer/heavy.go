@@ -57,7 +57,7 @@ func (s *Sequencer) executeHeavy() bool {
 		q := h.queues[0]
 		h.queues = h.queues[1:]
 		j := q.jobs[0]
-		ran := j.awaited == 0 && !s.awaitsFirstSweep(j) && (room && !s.awaitsClearance(j) || !room && j.fetched == nil) && s.readyToRun(j) && room && s.runCleared(j)
+		ran := j.awaited == 0 && (room && !s.awaitsClearance(j) || !room && j.fetched == nil) && s.readyToRun(j) && room && s.runCleared(j)
 		if ran {
 			s.open.heavyBytes = requestOverhead + j.bytes + keyOverhead*len(j.fetched.Keys())
 			s.dequeue(q)

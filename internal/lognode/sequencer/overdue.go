@@ -6,7 +6,6 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
-	"holdout/internal/format"
 	"holdout/internal/wire"
 )
 
@@ -25,7 +24,7 @@ type watermark struct {
 
 // proof is what a sweep of holds will have shown, once its last question is answered and its nominees have run.
 type proof struct {
-	question   uint64 // zero before format.Third, when an answer cannot say which question it is for, nor that it is whole
+	question   uint64
 	partitions cluster.PartitionSet
 	through    engine.Time // zero if it shows nothing
 	received   int         // nominees
@@ -39,24 +38,12 @@ func (s *Sequencer) watchForOverdueHolds() {
 	maybe := s.holdsMayBeOverdue()
 	if s.executor.SetHoldsOverdue(maybe); maybe {
 		s.nominate(true)
-	} else {
-		s.firstSweepBy = 0
 	}
 }
 
 // holdsMayBeOverdue is also true in a new term, until every store has answered.
 func (s *Sequencer) holdsMayBeOverdue() bool {
 	return s.swept.lowest < s.holdsDueBy()-engine.Time(sweepAllowance)
-}
-
-// firstSweepWait bounds the wait of awaitsFirstSweep, since a store may never answer.
-const firstSweepWait = time.Second
-
-// awaitsFirstSweep reports that a job is to wait until this term has first learned that no hold is overdue. A gateway of release
-// 1.1.0 sends payments outside any chain. Those cannot be deferred, and would be refused after every change of leader.
-func (s *Sequencer) awaitsFirstSweep(j *job) bool {
-	return s.now.Now < s.firstSweepBy && s.now.Format < format.Third &&
-		slices.ContainsFunc(j.batch.Commands, func(c engine.Command) bool { return c.Chain == 0 && c.MayPay() })
 }
 
 // holdsDueBy is the latest due time of a hold that may be released now.
@@ -67,10 +54,8 @@ func (s *Sequencer) holdsDueBy() engine.Time {
 // demandProof completes a question for holds.
 func (s *Sequencer) demandProof(ask *wire.Nominate) proof {
 	routes := s.now.Routes
-	if s.now.Format >= format.Third {
-		s.lastQuestion++
-		ask.ID, ask.At = s.lastQuestion, routes.Applied
-	}
+	s.lastQuestion++
+	ask.ID, ask.At = s.lastQuestion, routes.Applied
 	return proof{question: ask.ID, partitions: ask.Partitions.Without(routes.Uncovered), through: min(ask.Until, s.storesKnowHoldsThrough())}
 }
 
@@ -99,11 +84,9 @@ func (p *proof) take(m *wire.Nominees, kept int) {
 		return
 	}
 	p.answered = true
-	switch {
-	case p.question != 0 && uint64(p.received) != m.Total:
+	p.through = min(p.through, m.Through)
+	if uint64(p.received) != m.Total {
 		p.through = 0
-	case p.question != 0:
-		p.through = min(p.through, m.Through)
 	}
 }
 

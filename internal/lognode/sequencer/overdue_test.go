@@ -14,9 +14,9 @@ import (
 )
 
 // afterAnOutage has alice hold all her 100 for a second, and elects a leader 15 s later.
-func afterAnOutage(t *testing.T, active format.Version, id string) *stream {
+func afterAnOutage(t *testing.T, id string) *stream {
 	r := newRig(t)
-	r.active = active
+	r.active = format.Oldest
 	s := r.register()
 	s.do("OPEN alice 100", "OPEN bob 0", "OPEN carol 100", "HOLD "+id+" alice bob 100 EX 1")
 	s.now += 15 * time.Second
@@ -84,51 +84,42 @@ func (r *rig) wantNoFunds(got engine.Reply) {
 const payment = "TRANSFER t alice bob 100"
 
 func TestAPaymentAfterAnOutageWaitsForTheHoldsThatRanOutInIt(t *testing.T) {
-	for _, active := range []format.Version{format.Second, format.Third} {
-		s := afterAnOutage(t, active, "h")
-		s.want(s.insist(payment, TickEvery, intact), 0)
-	}
+	s := afterAnOutage(t, "h")
+	s.want(s.insist(payment, TickEvery, intact), 0)
 }
 
-// A gateway of release 1.1.0 sends payments outside any chain, so they cannot be deferred.
+// A payment outside any chain cannot be deferred.
 func TestAnUnchainedPaymentAfterAnOutageCanBeSentAgain(t *testing.T) {
-	for _, active := range []format.Version{format.First, format.Second} {
-		s := afterAnOutage(t, active, "h")
-		b := s.send(s.batch(payment))
-		s.now += firstSweepWait
-		s.settleThrough(lost)
-		if reply := s.replyTo(b); !bytes.HasPrefix(reply.Text, []byte("UNAVAILABLE")) {
-			t.Fatalf("the reply is %d %q, though a hold is overdue", reply.Int, reply.Text)
-		}
-		s.pass(nominatePatience + TickEvery)
-		b = s.send(s.batch(payment))
-		s.settle()
-		s.want(s.replyTo(b), 0)
+	s := afterAnOutage(t, "h")
+	b := s.send(s.batch(payment))
+	s.settleThrough(lost)
+	if reply := s.replyTo(b); !bytes.HasPrefix(reply.Text, []byte("UNAVAILABLE")) {
+		t.Fatalf("the reply is %d %q, though a hold is overdue", reply.Int, reply.Text)
 	}
+	s.pass(nominatePatience + TickEvery)
+	b = s.send(s.batch(payment))
+	s.settle()
+	s.want(s.replyTo(b), 0)
 }
 
 func TestASweepThatIsStuckStopsOnlyWhatDependsOnHeldMoney(t *testing.T) {
-	for _, active := range []format.Version{format.Second, format.Third} {
-		s := afterAnOutage(t, active, "h")
-		s.want(s.try("TRANSFER other carol bob 1", lost), 99)
-		s.wantNoFunds(s.try("TRANSFER poor carol bob 100", lost))
-		s.wantNoFunds(s.try("TRANSFER hopeless alice bob 101", lost))
-		s.wantDeferred(s.insist(payment, 5*time.Second, lost))
-		s.want(s.insist(payment, nominatePatience, intact), 0)
-	}
+	s := afterAnOutage(t, "h")
+	s.want(s.try("TRANSFER other carol bob 1", lost), 99)
+	s.wantNoFunds(s.try("TRANSFER poor carol bob 100", lost))
+	s.wantNoFunds(s.try("TRANSFER hopeless alice bob 101", lost))
+	s.wantDeferred(s.insist(payment, 5*time.Second, lost))
+	s.want(s.insist(payment, nominatePatience, intact), 0)
 }
 
 func TestAClockThatRacesDoesNotEndTheWaitForOverdueHolds(t *testing.T) {
-	for _, active := range []format.Version{format.Second, format.Third} {
-		s := afterAnOutage(t, active, "h")
-		for range 10 {
-			s.wantDeferred(s.try(payment, lost))
-			const gained = 100 * time.Millisecond
-			s.now, s.wallOffset = s.now+gained, s.wallOffset-engine.Time(gained)
-			s.tick()
-		}
-		s.want(s.insist(payment, nominatePatience, intact), 0)
+	s := afterAnOutage(t, "h")
+	for range 10 {
+		s.wantDeferred(s.try(payment, lost))
+		const gained = 100 * time.Millisecond
+		s.now, s.wallOffset = s.now+gained, s.wallOffset-engine.Time(gained)
+		s.tick()
 	}
+	s.want(s.insist(payment, nominatePatience, intact), 0)
 }
 
 func TestOnlyAWholeAnswerToTheLastQuestionProvesThatNoHoldIsOverdue(t *testing.T) {
@@ -138,7 +129,7 @@ func TestOnlyAWholeAnswerToTheLastQuestionProvesThatNoHoldIsOverdue(t *testing.T
 		"it answers an older question": func(m *wire.Nominees) { m.Total, m.ID = 0, m.ID-1 },
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := afterAnOutage(t, format.Third, "h")
+			s := afterAnOutage(t, "h")
 			s.wantDeferred(s.insist(payment, 2*time.Second, func(a answer) []answer {
 				m := a.message.(*wire.Nominees)
 				m.Keys = nil
@@ -152,34 +143,30 @@ func TestOnlyAWholeAnswerToTheLastQuestionProvesThatNoHoldIsOverdue(t *testing.T
 
 // After a power cut the stores go back to their last flush, and answer while they catch up.
 func TestStoresThatLackAHoldDoNotProveThatItHasEnded(t *testing.T) {
-	for _, active := range []format.Version{format.Second, format.Third} {
-		s := afterAnOutage(t, active, "h")
-		s.applied = 1
-		s.elect(s.last())
-		s.tick()
-		s.fetch()
-		s.want(s.insist(payment, time.Second, intact), 0)
-	}
+	s := afterAnOutage(t, "h")
+	s.applied = 1
+	s.elect(s.last())
+	s.tick()
+	s.fetch()
+	s.want(s.insist(payment, time.Second, intact), 0)
 }
 
 func TestAPaymentWaitsForAWholeBacklogOfHolds(t *testing.T) {
 	const holds = 200
-	for _, active := range []format.Version{format.Second, format.Third} {
-		r := newRig(t, func(l *Limits) { l.Nominees, l.HoldsPerSecond = 8, 100 })
-		r.active = active
-		s := r.register()
-		lines := []string{fmt.Sprint("OPEN alice ", holds), "OPEN bob 0"}
-		for i := range holds {
-			lines = append(lines, fmt.Sprintf("HOLD h%d alice bob 1 EX 1", i))
-		}
-		s.do(lines...)
-		s.now += 15 * time.Second
-		s.want(s.insist(fmt.Sprint("TRANSFER t alice bob ", holds), 5*time.Second, intact), 0)
+	r := newRig(t, func(l *Limits) { l.Nominees, l.HoldsPerSecond = 8, 100 })
+	r.active = format.Oldest
+	s := r.register()
+	lines := []string{fmt.Sprint("OPEN alice ", holds), "OPEN bob 0"}
+	for i := range holds {
+		lines = append(lines, fmt.Sprintf("HOLD h%d alice bob 1 EX 1", i))
 	}
+	s.do(lines...)
+	s.now += 15 * time.Second
+	s.want(s.insist(fmt.Sprint("TRANSFER t alice bob ", holds), 5*time.Second, intact), 0)
 }
 
 func TestAPaymentWaitsForAHoldWithLongNames(t *testing.T) {
-	s := afterAnOutage(t, format.Third, strings.Repeat("h", 1000))
+	s := afterAnOutage(t, strings.Repeat("h", 1000))
 	for range 20 {
 		s.tick()
 		s.questions = slices.DeleteFunc(s.questions, func(q answer) bool { n, is := q.message.(*wire.Nominate); return is && !n.Holds })
@@ -189,31 +176,17 @@ func TestAPaymentWaitsForAHoldWithLongNames(t *testing.T) {
 }
 
 func TestMoneyThatIsRightlyHeldIsRefusedAtOnce(t *testing.T) {
-	for _, active := range []format.Version{format.Second, format.Third} {
-		s := afterAnOutage(t, active, "h")
-		s.do("HOLD long carol bob 100 EX 60")
-		for i := range 100 {
-			s.pass(TickEvery)
-			s.wantNoFunds(s.try(fmt.Sprintf("TRANSFER t%d carol bob 1", i), intact))
-		}
-	}
-}
-
-func TestNoQuestionHasAnIDBeforeTheThirdFormat(t *testing.T) {
-	s := afterAnOutage(t, format.Second, "h")
-	if s.tick(); len(s.questions) == 0 {
-		t.Fatal("no store was asked")
-	}
-	for _, q := range s.questions {
-		if n := q.message.(*wire.Nominate); n.ID != 0 || n.At != 0 {
-			t.Errorf("release 1.1.0 could not read %+v", n)
-		}
+	s := afterAnOutage(t, "h")
+	s.do("HOLD long carol bob 100 EX 60")
+	for i := range 100 {
+		s.pass(TickEvery)
+		s.wantNoFunds(s.try(fmt.Sprintf("TRANSFER t%d carol bob 1", i), intact))
 	}
 }
 
 func TestTheSweepGoesByTheClockOfTheHolds(t *testing.T) {
 	r := newRig(t)
-	r.active, r.holdMargin = format.Third, 500*time.Millisecond
+	r.active, r.holdMargin = format.Oldest, 500*time.Millisecond
 	s := r.register()
 	s.do("OPEN alice 100", "OPEN bob 0", "HOLD h alice bob 100 EX 60")
 	s.now, s.holdLag = s.now+time.Minute, 5*time.Second
@@ -225,7 +198,7 @@ func TestTheSweepGoesByTheClockOfTheHolds(t *testing.T) {
 
 func TestStoresThatLackAHoldProveNothingWhenTheClockOfTheHoldsIsFarBehind(t *testing.T) {
 	r := newRig(t)
-	r.active, r.holdLag = format.Third, time.Minute
+	r.active, r.holdLag = format.Oldest, time.Minute
 	s := r.register()
 	s.do("OPEN alice 100", "OPEN bob 0", "OPEN carol 100")
 	beforeTheHolds := s.applied
@@ -238,22 +211,4 @@ func TestStoresThatLackAHoldProveNothingWhenTheClockOfTheHoldsIsFarBehind(t *tes
 	s.fetch()
 	s.want(s.insist(payment, time.Second, intact), 0)
 	s.wantNoFunds(s.insist("TRANSFER poor carol bob 1", time.Second, intact))
-}
-
-// A gateway of release 1.1.0 sends its payments outside any chain.
-func TestAPaymentThroughAnOldGatewayWaitsForTheSweep(t *testing.T) {
-	for want, meddle := range map[string]meddler{"": intact, "UNAVAILABLE": lost} {
-		s := afterAnOutage(t, format.Second, "h")
-		b := s.send(s.batch("TRANSFER t alice bob 100"))
-		for end := s.now + firstSweepWait/2; s.now < end; s.tick() {
-			s.settleThrough(lost)
-		}
-		s.wantUnanswered(b, "before any store")
-		for end := s.now + firstSweepWait; s.now < end; s.tick() {
-			s.settleThrough(meddle)
-		}
-		if got, _, _ := strings.Cut(string(s.replyTo(b).Text), " "); got != want {
-			t.Errorf("the payment got %q, want %q", s.replyTo(b).Text, want)
-		}
-	}
 }

@@ -85,7 +85,7 @@ func newParkingChaos(t *testing.T, seed uint64, seen *parkingSeen) *parkingChaos
 		l.FetchingKeys, l.AheadKeys, l.ParkedKeys = pick(l.FetchingKeys, 30), pick(l.AheadKeys, 60), pick(l.ParkedKeys, 60)
 		l.FetchedBytes, l.RewrittenBytes = pick(l.FetchedBytes, 1000), pick(l.RewrittenBytes, 500)
 	})
-	r.active = format.Third
+	r.active = format.Oldest
 	c := &parkingChaos{rig: r, random: random, seen: seen, leaders: 1}
 	c.gateways = []*chaosGateway{{stream: r.register()}, {stream: r.register()}}
 	setup := r.register()

@@ -22,7 +22,7 @@ type stall struct {
 
 func newStall(t *testing.T, tune ...func(*Limits)) *stall {
 	r := newRig(t, tune...)
-	r.active = format.Third
+	r.active = format.Oldest
 	s := &stall{stream: r.register()}
 	s.pass(2 * nominateEvery) // no hold is overdue
 	s.do("SET warm 1")
@@ -159,22 +159,15 @@ func TestNothingIsLoggedWhileNoCommandCanRun(t *testing.T) {
 	s.expect(second, "2")
 }
 
-func TestNothingIsParkedBeforeFormatSevenOrOutsideAChain(t *testing.T) {
-	for _, old := range []bool{false, true} {
-		s := newStall(t)
-		b := s.chained("a: INCR slow", "b: INCR warm")
-		if old {
-			s.active = format.Second
-			s.elect(s.last()) // the rig does not tell a new leader the format of its log
-		} else {
-			b.Commands[1] = b.Commands[1].Chained(0)
-		}
-		s.send(b)
-		s.wait()
-		s.wantUnanswered(b, "in part")
-		s.recover()
-		s.expect(b, "1 2")
-	}
+func TestNothingIsParkedOutsideAChain(t *testing.T) {
+	s := newStall(t)
+	b := s.chained("a: INCR slow", "b: INCR warm")
+	b.Commands[1] = b.Commands[1].Chained(0)
+	s.send(b)
+	s.wait()
+	s.wantUnanswered(b, "in part")
+	s.recover()
+	s.expect(b, "1 2")
 }
 
 func TestANewLeaderRunsOnlyTheRestOfABatch(t *testing.T) {

@@ -205,7 +205,7 @@ func TestEntriesAreOfTheActiveFormatAndNotTheNewest(t *testing.T) {
 	format.Newest++
 	defer func() { format.Newest-- }()
 	r := newRig(t)
-	for _, r.active = range []format.Version{format.First, format.Newest} {
+	for _, r.active = range []format.Version{format.Oldest, format.Newest} {
 		if r.pass(2 * TickEvery); r.stamped != r.active {
 			t.Errorf("an entry of format %d while %d was active", r.stamped, r.active)
 		}

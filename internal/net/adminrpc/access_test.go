@@ -25,7 +25,7 @@ func must(t *testing.T, err error) {
 }
 
 func TestAProofThatWasOverheardIsVoid(t *testing.T) {
-	for _, active := range []format.Version{format.First, format.Newest} {
+	for _, active := range []format.Version{format.Oldest, format.Newest} {
 		t.Run(fmt.Sprint("format ", active), func(t *testing.T) {
 			layout, folder, admin := cluster.Loopback([]string{"ash"}, []string{"nyc"}, 1, 1), certs.Folder(t.TempDir()), users.NewLogin("admin")
 			layout.Format = active

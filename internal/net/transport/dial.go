@@ -3,6 +3,7 @@ package transport
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -26,6 +27,16 @@ func (a *admitted) abort() {
 
 // connect makes one attempt to reach a peer and be admitted.
 func (n *Network) connect(ctx context.Context, p *peer, lane Lane) (*admitted, error) {
+	err := n.checkFormatOf(ctx, p)
+	// A peer of another era or layout admits only the lane that brings it up to date.
+	if err != nil && (lane != layoutLane || !errors.Is(err, ErrRefused) || errors.Is(err, format.ErrUnsupported)) {
+		return nil, err
+	}
+	return n.call(ctx, p, lane, n.layout.Current().Format)
+}
+
+// call is connect, with the format that the hello is to name.
+func (n *Network) call(ctx context.Context, p *peer, lane Lane, active format.Version) (*admitted, error) {
 	c, to, target := n.layout.Current(), p.name, p.address
 	clusterID := c.FullID()
 	if c.RestoredFrom != "" {
@@ -49,7 +60,7 @@ func (n *Network) connect(ctx context.Context, p *peer, lane Lane) (*admitted, e
 		conn, err = n.secureCall(raw, to)
 	}
 	if err == nil {
-		err = introduce(conn, hello{c.Format, format.Newest, clusterID, n.self, to, lane, n.era, c.FirstFingerprint(), n.usersSerialFor(to, c)})
+		err = introduce(conn, hello{active, format.Newest, clusterID, n.self, to, lane, n.era, c.FirstFingerprint(), n.usersSerialFor(to)})
 	}
 	if !keep() {
 		err = ctx.Err()

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"bytes"
 	"errors"
 	"io"
 	"net"
@@ -105,13 +104,62 @@ func TestAStreamCarriesOneFormat(t *testing.T) {
 	}
 }
 
-// Release 1.1.0 sends committed positions in the first format only to a peer whose welcome began with a pulse.
-func TestInTheFirstFormatAPulseComesBeforeTheWelcome(t *testing.T) {
+func TestAPeerInAnOlderFormatIsRefusedWithTheWay(t *testing.T) {
 	c, _ := newCluster(t)
-	c.Format = format.First
-	var welcome bytes.Buffer
-	must(t, startSteady(t, c, chi).welcome(&welcome))
-	if want := appendHeaderOf(append([]byte(magic), pulse(format.First)...), nil); !bytes.Equal(welcome.Bytes(), want) {
-		t.Errorf("the welcome is %q, and not %q", welcome.Bytes(), want)
+	c.Format = format.Oldest
+	to := startSteady(t, c, chi)
+	for active := format.First; active < format.Oldest; active++ {
+		for newest := active; newest <= format.Oldest; newest++ {
+			for _, lane := range []Lane{Control, layoutLane, streamLane} {
+				if _, err := callAs(t, c, active, newest, lane); !errors.Is(err, ErrRefused) || !strings.Contains(err.Error(), format.WaysToUpgrade) {
+					t.Errorf("a caller in format %d of %d got %v on lane %d", active, newest, err, lane)
+				}
+			}
+		}
 	}
+	// Whoever only asks for the format has shown none, and so may send nothing.
+	conn, err := callAs(t, c, format.First, format.Newest, Control)
+	must(t, err)
+	conn.Write(framed("unproven"))
+	if io.Copy(io.Discard, conn); len(to.received()) > 0 {
+		t.Errorf("it took %q", to.received())
+	}
+}
+
+// Release 1.3.0 takes up any format that a caller names, on any lane but that of layouts.
+func TestACallerNamesItsFormatOnlyToAPeerThatHasReachedIt(t *testing.T) {
+	c, _ := newCluster(t)
+	c.Format = format.Oldest
+	listener, err := net.Listen("tcp", c.Endpoint(chi).Peer)
+	must(t, err)
+	defer listener.Close()
+	var active, named atomic.Uint64
+	active.Store(uint64(format.Third))
+	answer := func(conn net.Conn) {
+		defer conn.Close()
+		greeting, _ := readGreeting(conn)
+		if h, err := decodeHello(greeting); err == nil && h.active > format.First {
+			named.Store(uint64(h.active))
+		}
+		writeGreeting(conn, nil)
+		conn.Write(pulse(format.Version(active.Load())))
+	}
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			go answer(conn)
+		}
+	}()
+	from := startSteady(t, c, ash)
+	for _, lane := range []Lane{Control, layoutLane, streamLane} {
+		if _, err := from.connect(t.Context(), from.peer(chi), lane); !errors.Is(err, ErrRefused) || !strings.Contains(err.Error(), format.WaysToUpgrade) {
+			t.Errorf("a call on lane %d got %v", lane, err)
+		}
+	}
+	if v := named.Load(); v != 0 {
+		t.Errorf("the older peer was told of format %d", v)
+	}
+	active.Store(uint64(format.Oldest))
+	conn, err := from.connect(t.Context(), from.peer(chi), Control)
+	must(t, err)
+	conn.Close()
 }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
@@ -43,6 +44,19 @@ func appendHeader(b []byte, length, sum uint32) []byte {
 }
 
 func pulse(active format.Version) []byte { return appendHeader(nil, pulseLength, uint32(active)) }
+
+// readPulse reads a pulse, which must come next, and returns the format that it names.
+func readPulse(r io.Reader) (format.Version, error) {
+	var header [headerBytes]byte
+	if _, err := io.ReadFull(r, header[:]); err != nil {
+		return 0, err
+	}
+	active := format.Version(binary.LittleEndian.Uint32(header[4:]))
+	if !bytes.Equal(header[:], pulse(active)) {
+		return 0, errBadFrame
+	}
+	return active, nil
+}
 
 func appendHeaderOf(b, frame []byte) []byte {
 	return appendHeader(b, uint32(len(frame)), checksum(frame))

@@ -72,17 +72,6 @@ func writeGreeting(w io.Writer, body []byte) error {
 	return err
 }
 
-// welcome admits a caller to a lane. In format.First a pulse must come before it: without one,
-// release 1.1.0 leaves the committed positions out of the messages that it sends.
-func (n *Network) welcome(w io.Writer) error {
-	b := []byte(magic)
-	if n.layout.Current().Format < format.Second {
-		b = append(b, pulse(format.First)...)
-	}
-	_, err := w.Write(appendHeaderOf(b, nil))
-	return err
-}
-
 // readGreeting passes over any pulses.
 func readGreeting(r io.Reader) ([]byte, error) {
 	var got [len(magic)]byte
@@ -118,13 +107,15 @@ func (n *Network) admit(greeting []byte) (hello, error) {
 		err = fmt.Errorf("%s belongs to another cluster than %.64q: check the addresses, the id and hash_secret in the cluster file", n.self, clusterID)
 	case origin != "" && c.RestoredFrom != "" && origin != c.RestoredFrom:
 		err = fmt.Errorf("%s starts from backup %s, and %.64q from backup %.64q: restore every store from one backup, with the same restored_from on every machine", n.self, c.RestoredFrom, h.from, origin)
+	case h.active < format.Oldest && !h.asksForFormat():
+		err = format.CheckRunning(string(h.from), h.active)
 	case h.to != n.self:
 		err = fmt.Errorf("this is %s, not %.64q: use the same cluster file on every machine", n.self, h.to)
 	case h.firstLayout != "" && c.FirstFingerprint() != "" && h.firstLayout != c.FirstFingerprint():
 		err = fmt.Errorf("the cluster files of %s and %.64q have different places, regions or partitions: use the same file on every machine. "+
 			"A process that has run with the wrong one needs an empty folder", n.self, h.from)
 	case h.lane == layoutLane: // which is open even to those that have left, and so raises nothing
-		err = n.agree(h, format.First)
+		err = n.agree(h, format.Oldest)
 	case h.era != n.era || c.Era.Number != n.era:
 		if h.era < n.era && c.Order != "" {
 			n.compareAgain(n.peer(h.from))

@@ -39,7 +39,7 @@ const (
 	Bulk                // batches, entries and effects
 	Heavy               // costly commands and their answers, which nothing else must wait behind
 	Huge                // answers of many megabytes, which not even those must wait behind
-	Local               // local reads, which must not wait behind a read that a new leader holds. Since format.Third
+	Local               // local reads, which must not wait behind a read that a new leader holds
 	laneCount
 )
 

@@ -173,12 +173,12 @@ func TestStrangersAreToldWhy(t *testing.T) {
 	to := start(t, c, chi)
 	for want, h := range map[string]hello{
 		"format 99":        {99, 99, c.FullID(), ash, chi, Control, 0, "", 0},
-		"another cluster":  {format.First, format.Newest, "other", ash, chi, Control, 0, "", 0},
-		"this is chi/log":  {format.First, format.Newest, c.FullID(), ash, ash, Control, 0, "", 0},
-		"knows no process": {format.First, format.Newest, c.FullID(), "sea/log", chi, Control, 0, "", 0},
-		"is in era 0":      {format.First, format.Newest, c.FullID(), ash, chi, Control, 101, "", 0},
-		"no lane":          {format.First, format.Newest, c.FullID(), ash, chi, laneCount, 0, "", 0},
-		"takes no streams": {format.First, format.Newest, c.FullID(), ash, chi, streamLane, 0, "", 0},
+		"another cluster":  {format.Oldest, format.Newest, "other", ash, chi, Control, 0, "", 0},
+		"this is chi/log":  {format.Oldest, format.Newest, c.FullID(), ash, ash, Control, 0, "", 0},
+		"knows no process": {format.Oldest, format.Newest, c.FullID(), "sea/log", chi, Control, 0, "", 0},
+		"is in era 0":      {format.Oldest, format.Newest, c.FullID(), ash, chi, Control, 101, "", 0},
+		"no lane":          {format.Oldest, format.Newest, c.FullID(), ash, chi, laneCount, 0, "", 0},
+		"takes no streams": {format.Oldest, format.Newest, c.FullID(), ash, chi, streamLane, 0, "", 0},
 	} {
 		conn, err := net.Dial("tcp", c.Endpoint(chi).Peer)
 		if err != nil {

@@ -7,7 +7,6 @@ import (
 	"holdout/internal/auth/users"
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
-	"holdout/internal/format"
 	"holdout/internal/wire"
 )
 
@@ -24,11 +23,8 @@ type order struct {
 	from   cluster.Process // that showed it, unless it is this process's own
 }
 
-// orderToShow is the latest order that this process has. Release 1.0.0 could not read one.
+// orderToShow is the latest order that this process has.
 func (n *Network) orderToShow(own *cluster.Cluster) order {
-	if own.Format < format.Second {
-		return order{}
-	}
 	if later := n.laterOrder.Load(); later != nil && (later.era > own.Era.Number || own.Order == "") {
 		return *later
 	}
@@ -66,9 +62,9 @@ func (n *Network) isGenuine(o order) bool {
 	return err == nil && wire.MaySendLayout(founder) && !own.Gone(founder)
 }
 
-// Countersign adds the founder's signature to the order in an era's first layout. Release 1.2.0 would take such an order for a forgery.
+// Countersign adds the founder's signature to the order in an era's first layout.
 func Countersign(first *cluster.Cluster, founder *certs.Ring) error {
-	if founder == nil || first.Format < format.Fourth {
+	if founder == nil {
 		return nil
 	}
 	signature, err := founder.Sign(first.OrderText(first.Era.Number))

@@ -21,7 +21,7 @@ func cleared() bool { return false }
 // recovered gives a cluster with keys, and its layout after a recovery that the first admin has ordered.
 func recovered(t *testing.T) (before, after *cluster.Cluster, office setup.Office) {
 	before = cluster.Loopback([]string{"ash", "chi"}, []string{"nyc", "den"}, 1, ports.Reserve(t))
-	before.Format, office = format.Second, newOffice(t, before)
+	before.Format, office = format.Oldest, newOffice(t, before)
 	after = before.InEra(recovery.Era{Number: 101})
 	after.Order = signedBy(t, office, setup.FirstAdmin, after)
 	return before, after, office
@@ -124,10 +124,6 @@ func countersigned(t *testing.T, first *cluster.Cluster, office setup.Office, by
 func TestAnOrderOutlivesItsSignersSecret(t *testing.T) {
 	t.Parallel()
 	before, after, office := recovered(t)
-	if countersigned(t, after, office, "chi/log").Order != after.Order {
-		t.Error("an order is countersigned in a format whose releases could not check it")
-	}
-	before.Format, after.Format = format.Fourth, format.Fourth
 	after = countersigned(t, after, office, "chi/log")
 	must(t, office.ResetUser(setup.FirstAdmin))
 	leader := startSecure(t, before, ash, office, ash)

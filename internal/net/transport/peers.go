@@ -20,6 +20,7 @@ type peer struct {
 
 	laterEra atomic.Uint64 // the one that it last named, or zero if that was no later than this process's
 	agreed   atomic.Bool   // it has once named no later era than this process's
+	current  atomic.Bool   // it has once shown that it runs in format.Oldest or a later one
 	requests atomic.Int64  // that compareAgain has yet to meet
 }
 

@@ -96,6 +96,7 @@ func (n *Network) greet(ctx context.Context, raw net.Conn, pending *preauth.Pend
 		h, err = n.admitProven(ctx, conn, greeting)
 	}
 	if err == nil {
+		n.noteFormatOf(h)
 		return conn, h, conn.SetDeadline(time.Time{})
 	}
 	n.complain("refused a connection", "from", raw.RemoteAddr().String(), "reason", err)
@@ -104,6 +105,10 @@ func (n *Network) greet(ctx context.Context, raw net.Conn, pending *preauth.Pend
 
 // serve welcomes an admitted caller, and returns when it is done with it.
 func (n *Network) serve(ctx context.Context, conn net.Conn, h hello, c *call) {
+	if h.asksForFormat() {
+		n.tellFormat(conn)
+		return
+	}
 	if h.lane == layoutLane {
 		if writeGreeting(conn, nil) == nil {
 			n.compareLayouts(conn, h.from) // the caller tries again
@@ -127,7 +132,7 @@ func (n *Network) serve(ctx context.Context, conn net.Conn, h hello, c *call) {
 func (n *Network) receiveFrames(ctx context.Context, conn net.Conn, p *peer, h hello, c *call) {
 	lane := &p.in[h.lane]
 	connection := lane.admitted.Add(1) // before the welcome: see receiver
-	if n.welcome(conn) != nil {
+	if writeGreeting(conn, nil) != nil {
 		return
 	}
 	n.spawn(func() { n.sendPulses(ctx, conn) })

@@ -88,7 +88,7 @@ func TestACallerMustProveItsName(t *testing.T) {
 		if config != nil {
 			conn = tls.Client(conn, config)
 		}
-		err = introduce(conn, hello{active: format.First, newest: format.Newest, clusterID: c.FullID(), from: ash, to: chi, lane: lane})
+		err = introduce(conn, hello{active: format.Oldest, newest: format.Newest, clusterID: c.FullID(), from: ash, to: chi, lane: lane})
 		return err
 	}
 	good, old := showing(office, ash), showing(office, ash)
@@ -148,7 +148,7 @@ func TestANewAuthorityLosesNoFrameAndShutsOutTheOldKeys(t *testing.T) {
 					sent++
 				}
 			}
-			stolen.Write(pulse(format.First))
+			stolen.Write(pulse(format.Oldest))
 			return done()
 		})
 	}
@@ -158,7 +158,7 @@ func TestANewAuthorityLosesNoFrameAndShutsOutTheOldKeys(t *testing.T) {
 	sent++
 	connections := &to.peer(ash).in[Bulk].admitted
 	for _, step := range []func(*cluster.Cluster) error{office.AddAuthority, office.SwitchAuthority, func(*cluster.Cluster) error { return office.DropAuthorities() }} {
-		if _, err := stolen.Write(pulse(format.First)); err != nil {
+		if _, err := stolen.Write(pulse(format.Oldest)); err != nil {
 			t.Fatalf("an old key was shut out early: %v", err)
 		}
 		must(t, step(c))
@@ -170,7 +170,7 @@ func TestANewAuthorityLosesNoFrameAndShutsOutTheOldKeys(t *testing.T) {
 		proxy.slow.Store(false)
 	}
 	sendUntil("the end of the thief's connection", func() bool {
-		_, err := stolen.Write(pulse(format.First))
+		_, err := stolen.Write(pulse(format.Oldest))
 		return err != nil
 	})
 	if _, err := thief.connect(t.Context(), thief.peer(chi), Control); err == nil {
@@ -215,7 +215,7 @@ func TestARetiredKeyOpensNothing(t *testing.T) {
 	newer.Version, newer.Sites, newer.Retired = 1, newer.Sites[1:], []cluster.Retired{{Name: "ash", Host: 1}}
 	must(t, to.layout.Adopt(newer))
 	await(t, "the end of its connection", func() bool {
-		_, err := open.Write(pulse(format.First))
+		_, err := open.Write(pulse(format.Oldest))
 		return err != nil
 	})
 	if _, err := from.connect(t.Context(), from.peer(chi), Control); !errors.Is(err, ErrRefused) {

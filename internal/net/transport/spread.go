@@ -12,7 +12,6 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
-	"holdout/internal/format"
 	"holdout/internal/wire"
 )
 
@@ -215,19 +214,19 @@ func (n *Network) compareLayouts(conn net.Conn, with cluster.Process) error {
 	}
 }
 
-// news is what follows the version, since format.Second.
+// news is what follows the version.
 type news struct {
 	order
 	abandoned uint64 // see cluster.Live.Abandoned
-	users     string // a log's file of users; since format.Fourth
+	users     string // a log's file of users
 }
 
 func (m *news) fields(f *codec.Fields) { codec.TextField(f, 1, &m.users) }
 
 // newsToShow has a log pass on an abandonment, for the hosts that were away or have a new disk.
 func (n *Network) newsToShow(own *cluster.Cluster) news {
-	show := news{order: n.orderToShow(own), users: n.usersToShow(own)}
-	if era := n.layout.Abandoned(); era > own.Era.Number && own.Format >= format.Second && wire.MaySendLayout(n.self) {
+	show := news{order: n.orderToShow(own), users: n.usersToShow()}
+	if era := n.layout.Abandoned(); era > own.Era.Number && wire.MaySendLayout(n.self) {
 		show.abandoned = era
 	}
 	return show

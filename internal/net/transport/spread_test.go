@@ -70,7 +70,7 @@ func TestAPeerThatHasLeftIsCutOffAndNotBelieved(t *testing.T) {
 }
 
 func TestPeersThatStartFromDifferentBackupsRefuseEachOther(t *testing.T) {
-	for _, active := range []format.Version{format.First, format.Second} {
+	for _, active := range []format.Version{format.Oldest, format.Newest} {
 		monday := cluster.Loopback([]string{"ash", "chi"}, []string{"nyc"}, 1, ports.Reserve(t))
 		monday.Format, monday.RestoredFrom = active, "monday"
 		tuesday := monday.Clone()
@@ -92,7 +92,7 @@ func TestPeersWhoseFirstLayoutsDifferRefuseEachOther(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			first := cluster.Loopback([]string{"ash", "chi", "sea"}, []string{"nyc"}, 1, ports.Reserve(t))
-			first.Format = format.Third
+			first.Format = format.Oldest
 			edited := first.Clone()
 			edit(edited)
 			log, same, other := start(t, first, ash), start(t, first, "nyc/witness"), start(t, edited, chi)

@@ -8,19 +8,16 @@ import (
 	"holdout/internal/auth/users"
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
-	"holdout/internal/format"
 	"holdout/internal/wire"
 )
 
 // A log shows its file of users whenever it compares layouts, so that a process which has missed the file still refuses a removed user.
 
-func (n *Network) showsUsers(own *cluster.Cluster) bool {
-	return n.keys != nil && own.Format >= format.Fourth && wire.MaySendLayout(n.self)
-}
+func (n *Network) showsUsers() bool { return n.keys != nil && wire.MaySendLayout(n.self) }
 
-// usersToShow is empty for any other process, and before format.Fourth. A list that would not fit a frame must not keep layouts from spreading.
-func (n *Network) usersToShow(own *cluster.Cluster) string {
-	if !n.showsUsers(own) {
+// usersToShow is empty for any other process. A list that would not fit a frame must not keep layouts from spreading.
+func (n *Network) usersToShow() string {
+	if !n.showsUsers() {
 		return ""
 	}
 	filed, _ := n.keys.FiledUsers()
@@ -31,8 +28,8 @@ func (n *Network) usersToShow(own *cluster.Cluster) string {
 }
 
 // usersSerialFor is what a log says of its file when it calls a gateway, and otherwise zero.
-func (n *Network) usersSerialFor(to cluster.Process, own *cluster.Cluster) int64 {
-	if !n.showsUsers(own) || to.Role() != cluster.RoleGateway {
+func (n *Network) usersSerialFor(to cluster.Process) int64 {
+	if !n.showsUsers() || to.Role() != cluster.RoleGateway {
 		return 0
 	}
 	filed, _ := n.keys.FiledUsers()
@@ -50,7 +47,7 @@ func (n *Network) catchUpOnUsers(ctx context.Context, log *peer, serial int64) e
 
 // FetchUsers returns once a log has shown its file of users, or has failed to.
 func (n *Network) FetchUsers(log cluster.Process) {
-	if p := n.peer(log); p != nil && n.layout.Current().Format >= format.Fourth {
+	if p := n.peer(log); p != nil {
 		_ = n.compareWith(p.ctx, p) // a log with a new file keeps calling by itself
 	}
 }

@@ -55,7 +55,7 @@ func TestAProcessThatMissedTheFileRefusesARemovedUser(t *testing.T) {
 
 func TestOnlyTheNewerFileOfALogShutsAUserOut(t *testing.T) {
 	t.Parallel()
-	c, office, gateway, _ := withLeaver(t)
+	_, _, gateway, _ := withLeaver(t)
 	newer := string(gateway.keys.Users().Without("leaver").Marshal())
 	unnumbered := string(gateway.keys.Users().Without("leaver").Roster())
 	for _, from := range []cluster.Process{"den/gateway", "den/witness", "ash/store-0"} {
@@ -67,11 +67,6 @@ func TestOnlyTheNewerFileOfALogShutsAUserOut(t *testing.T) {
 	gateway.takeUsers(ash, newer)
 	if gateway.takeUsers(chi, unnumbered); gateway.admits("leaver") {
 		t.Error("a log that has missed the file lets the user in again")
-	}
-	older := c.Clone()
-	older.Format = format.Third
-	if startSecure(t, older, ash, office, ash).usersToShow(older) != "" {
-		t.Error("a log shows its users in a format whose releases could not read that")
 	}
 }
 

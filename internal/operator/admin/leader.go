@@ -18,26 +18,29 @@ const (
 )
 
 // Leader finds the log that leads, as a quorum has just confirmed. It may lose the lead at any
-// moment, so the operation that it is then given must check for itself.
+// moment, so the operation that it is then given must check for itself. A leader in a format below format.Oldest is refused.
 func Leader(ctx context.Context, client *adminrpc.Client) (cluster.Process, error) {
 	patience, cancel := context.WithTimeout(ctx, leaderPatience)
 	defer cancel()
 	// Each log is asked again at its own pace, so one that hangs delays no other.
 	logs := client.Cluster.Logs()
-	claims := make(chan cluster.Process, len(logs))
+	claims := make(chan claim, len(logs))
 	for _, log := range logs {
 		go func() {
-			for !claimsLead(patience, client, log) {
+			for {
+				if c, leads := claimOf(patience, client, log); leads {
+					claims <- c
+					return
+				}
 				if !clock.Sleep(patience, askAgainAfter) {
 					return
 				}
 			}
-			claims <- log
 		}()
 	}
 	select {
-	case leader := <-claims:
-		return leader, nil
+	case c := <-claims:
+		return c.log, c.running.check(c.log)
 	case <-patience.Done():
 	}
 	if ctx.Err() != nil {
@@ -61,7 +64,17 @@ func AskLeader(ctx context.Context, client *adminrpc.Client) (leader cluster.Pro
 	return leader, status, err
 }
 
-func claimsLead(ctx context.Context, client *adminrpc.Client, log cluster.Process) bool {
-	var status logapi.Status
-	return AskPatiently(ctx, client, log, &status) == nil && status.Voting.Leading && status.Voting.Refusal == ""
+// A claim is a log's word that it leads.
+type claim struct {
+	log     cluster.Process
+	running Running
+}
+
+func claimOf(ctx context.Context, client *adminrpc.Client, log cluster.Process) (c claim, leads bool) {
+	var status struct {
+		logapi.Status
+		Running Running `json:"running"`
+	}
+	err := AskPatiently(ctx, client, log, &status)
+	return claim{log, status.Running}, err == nil && status.Voting.Leading && status.Voting.Refusal == ""
 }

@@ -24,10 +24,22 @@ type Running struct {
 	Format format.Version `json:"format"` // the active one, as far as it has heard
 }
 
+// check refuses a process that says that it runs in a format below format.Oldest.
+func (r Running) check(p cluster.Process) error {
+	if r.Format == 0 {
+		return nil
+	}
+	return format.CheckRunning(string(p), r.Format)
+}
+
 func (a answers) software(c *cluster.Cluster) Software {
 	s := Software{Format: c.Format, Processes: a.running, cluster: c}
+	var heard format.Version
 	for _, r := range a.running {
-		s.Format = max(s.Format, r.Format)
+		heard = max(heard, r.Format)
+	}
+	if heard > s.Format || heard != 0 && heard < format.Oldest { // a cluster file never reads as older than that
+		s.Format = heard
 	}
 	return s
 }
@@ -96,7 +108,10 @@ func (s Software) String() string {
 
 func (list *concerns) addSoftware(s Software) {
 	const unfinished = "HoldoutUpgradeUnfinished"
+	older := s.names(func(p cluster.Process) bool { return s.Processes[p].check(p) != nil })
 	switch shutOut, next := s.lacking(s.Format), s.newest(); {
+	case older != "":
+		list.loss("HoldoutReleaseTooOld", "This release refuses %s, whose active format is below %d. %s.", older, format.Oldest, format.WaysToUpgrade)
 	case shutOut != "":
 		list.loss("HoldoutReleaseTooOld", "The active format, %d, is unknown to %s, which the others therefore refuse. Install the new release there.", s.Format, shutOut)
 	case next > s.Format && s.lacking(next) == "":

@@ -4,7 +4,6 @@ package holdaudit
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -29,9 +28,7 @@ const (
 func Excesses(ctx context.Context, client *adminrpc.Client, shares map[cluster.Process]storeapi.Share) (holdsums.Totals, error) {
 	request := storeapi.HoldsRequest{Salt: holdsums.Salt(rand.Uint64())}
 	sums := holdsums.NewTable(request.Salt)
-	if err := gather(ctx, client, shares, storeapi.SumHolds, request, sums.Merge); errors.Is(err, adminrpc.ErrUnknownOperation) {
-		return listAll(ctx, client, shares)
-	} else if err != nil {
+	if err := gather(ctx, client, shares, storeapi.SumHolds, request, sums.Merge); err != nil {
 		return nil, err
 	}
 	excesses := holdsums.Totals{}
@@ -63,25 +60,6 @@ func gather(ctx context.Context, client *adminrpc.Client, shares map[cluster.Pro
 		})
 	}
 	return asking.Wait()
-}
-
-// listAll is for stores of release 1.1.0, which can only list every account. Its memory grows with the number of holds.
-func listAll(ctx context.Context, client *adminrpc.Client, shares map[cluster.Process]storeapi.Share) (holdsums.Totals, error) {
-	excesses := holdsums.Totals{}
-	for p, share := range shares {
-		for partition := range share.Partitions.All() {
-			part := storeapi.Share{At: share.At}
-			part.Partitions.Add(partition)
-			listed, err := storeapi.Audit.Call(ctx, client, p, part)
-			if err != nil {
-				return nil, errUnread(p, err)
-			}
-			for _, e := range listed {
-				excesses.Add(e.Account, e.Amount)
-			}
-		}
-	}
-	return excesses, nil
 }
 
 func errUnread(p cluster.Process, why error) error {

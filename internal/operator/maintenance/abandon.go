@@ -58,7 +58,7 @@ func AbandonRecovery(ctx context.Context, client *adminrpc.Client) (freed []clus
 			return nil, err
 		}
 	}
-	// A gateway that is away now will return fenced. A host that misses this, or is of release 1.0.0, only stays as wary as it was.
+	// A gateway that is away now will return fenced. A host that misses this only stays as wary as it was.
 	adminrpc.FromAll(append(s.running(cluster.RoleWitness), s.layout.Logs()...), func(host cluster.Process) (struct{}, error) {
 		return struct{}{}, insist(ctx, client, host, voidEras, veto.Through)
 	})

@@ -16,7 +16,7 @@ const (
 	// enterEra gives a process the encoded layout of a forced recovery, without waiting
 	// for a log to. It answers once the process has that on disk, and shuns the old era.
 	enterEra adminrpc.Operation[[]byte, struct{}] = "enter-era"
-	// suspend answers once a log or a witness has the suspension on disk, and shuns the other voters. Since format.Fourth.
+	// suspend answers once a log or a witness has the suspension on disk, and shuns the other voters.
 	suspend adminrpc.Operation[cluster.Suspension, struct{}] = "suspend"
 	// leaveEra takes a gateway back out of an era that no log will ever begin.
 	leaveEra adminrpc.Operation[retreat, struct{}] = "leave-era"
@@ -27,10 +27,9 @@ const (
 // hearsay is what one process's layout says. Only a log's is taken for the cluster's,
 // but the others may have heard of things that no surviving log has.
 type hearsay struct {
-	Era      uint64
-	Gateways []cluster.Process // for the command of release 1.2.0, which asks only logs for their layouts
-	Begun    bool              `json:",omitempty"` // it has the era's order
-	Format   format.Version    `json:",omitempty"` // release 1.2.0 gives none
+	Era    uint64
+	Begun  bool           `json:",omitempty"` // it has the era's order
+	Format format.Version `json:",omitempty"` // release 1.2.0 gives none
 	// As cluster.Live has them.
 	Fence, Abandoned, Ordered, Suspended uint64 `json:",omitempty"`
 }
@@ -45,7 +44,7 @@ func HandleEras(mux *http.ServeMux, self cluster.Process, live *cluster.Live) {
 	askHearsay.Handle(mux, func(context.Context, struct{}) (hearsay, error) {
 		own := live.Current()
 		return hearsay{
-			Era: own.Era.Number, Gateways: own.AllGateways(), Begun: own.Order != "", Format: own.Format,
+			Era: own.Era.Number, Begun: own.Order != "", Format: own.Format,
 			Fence: live.Fence(), Abandoned: live.Abandoned(), Ordered: live.Ordered(), Suspended: live.Suspended(),
 		}, nil
 	})
@@ -62,10 +61,6 @@ func HandleEras(mux *http.ServeMux, self cluster.Process, live *cluster.Live) {
 		return struct{}{}, err
 	})
 	suspend.Handle(mux, func(_ context.Context, s cluster.Suspension) (struct{}, error) {
-		// The folder is raised first, so that no release which would ignore the suspension can open it.
-		if err := live.Raise(format.Fourth); err != nil {
-			return struct{}{}, err
-		}
 		return struct{}{}, live.Suspend(s)
 	})
 	voidEras.Handle(mux, func(_ context.Context, through uint64) (struct{}, error) { return struct{}{}, live.Abandon(through) })

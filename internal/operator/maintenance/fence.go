@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"holdout/internal/cluster"
-	"holdout/internal/format"
 	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/quorum"
 )
@@ -39,8 +38,8 @@ func (r *Recovery) checkFence(told map[cluster.Process]*cluster.Cluster, destroy
 		}
 	}
 	for h := range (hosts &^ f.loose).All() {
-		// Voters of release 1.0.0 do not fear a fence. Nor do any that hear all sites, as they may if the founder alone was told.
-		heedless := r.Format() < format.Second || r.layout.VoterAt(h) == r.founder && !r.anotherLogIn(told)
+		// Voters do not fear a fence if they hear all sites, as they may if the founder alone was told.
+		heedless := r.layout.VoterAt(h) == r.founder && !r.anotherLogIn(told)
 		if last.CouldRevive(f.loose|f.unsure, h) || heedless && last.CouldGoOn(f.loose|f.unsure|quorum.Hosts(h)) {
 			f.frail |= quorum.Hosts(h)
 		}

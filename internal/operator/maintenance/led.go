@@ -11,7 +11,6 @@ import (
 	"holdout/internal/api/gatewayapi"
 	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
-	"holdout/internal/format"
 	"holdout/internal/net/adminrpc"
 )
 
@@ -117,9 +116,6 @@ func (r *Recovery) refuseIfLedSince(ctx context.Context) (fenced cluster.Process
 
 // depose ends the lead of a fenced leader, and always returns an error. The logs have grown since the plan was made, so the operator must see a new one.
 func (r *Recovery) depose(ctx context.Context, leader cluster.Process) error {
-	if r.Format() < format.Fourth {
-		return fmt.Errorf("%s leads, though an unfinished recovery keeps it from writing. Nothing was changed: stop other logs, or else witnesses, until none leads, and run this again", leader.Place())
-	}
 	if err := r.suspendVoters(ctx); err != nil {
 		return err
 	}

@@ -80,7 +80,7 @@ func testAVoterThatCannotBeFencedStopsTheRecovery(t *testing.T) {
 	f := newFakeCluster(t)
 	f.change("den/witness", func(p *fakeProcess) { p.refuses = string(suspend) })
 	file := f.Cluster.Clone()
-	file.Format = format.First
+	file.Format = format.Oldest
 	r, err := planRecovery(t.Context(), f.For(file), Choice{Site: "sea"})
 	if err == nil {
 		_, err = r.Force(t.Context())

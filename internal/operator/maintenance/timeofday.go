@@ -3,8 +3,6 @@ package maintenance
 import (
 	"time"
 
-	"holdout/internal/format"
-	"holdout/internal/storage/backupfile"
 	"holdout/internal/voting/protocol"
 )
 
@@ -14,31 +12,14 @@ import (
 // have been set back since the tally, so this takes the lowest skew that a survivor has seen from then on.
 // This machine's clock bounds the skew too, since nothing that a survivor has seen is in the future.
 func (r *Recovery) cutoff(kept protocol.Tally) string {
-	kept = r.withSkew(kept)
 	latest := kept.Time
 	for _, t := range r.traces(r.founder) {
 		if t.Time >= kept.Time {
-			kept.Skew, latest = min(kept.Skew, r.withSkew(t.Tally).Skew), max(latest, t.Time)
+			kept.Skew, latest = min(kept.Skew, t.Skew), max(latest, t.Time)
 		}
 	}
 	kept.Skew = min(kept.Skew, time.Now().UnixNano()-int64(latest))
 	return timeOfDay(kept)
-}
-
-// withSkew gives a tally the skew of the furthest store, where it may lack its own.
-// Before format.Third a witness knows none, and a log may be of release 1.1.0, which tells none.
-func (s *survivors) withSkew(t protocol.Tally) protocol.Tally {
-	if t.Skew != 0 || s.layout.Format >= format.Third {
-		return t
-	}
-	var furthest backupfile.Moment
-	for _, remains := range s.stores {
-		if remains.At.Time > furthest.Time {
-			furthest = remains.At
-		}
-	}
-	t.Skew = int64(furthest.Skew)
-	return t
 }
 
 func timeOfDay(t protocol.Tally) string {

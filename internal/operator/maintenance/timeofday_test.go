@@ -10,7 +10,6 @@ import (
 	"holdout/internal/api/witnessapi"
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
-	"holdout/internal/format"
 	"holdout/internal/logpos"
 	"holdout/internal/storage/backupfile"
 	"holdout/internal/voting"
@@ -23,21 +22,19 @@ func TestTheTimeOfTheLossIsATimeOfDayAndNeverTooLate(t *testing.T) {
 	const hour = int64(time.Hour)
 	parted := time.Now().Add(-time.Minute)
 	for name, c := range map[string]struct {
-		format              format.Version
 		stopwatch           int64 // ahead of the true time
 		log, store, witness int64 // the skew that each tells
-		slack               time.Duration
+		slack, early        time.Duration
 	}{
-		"clocks were set back before":            {format: format.Third, stopwatch: hour, log: -hour, store: -hour, witness: -hour},
-		"clocks were set forward before":         {format: format.Third, stopwatch: -hour, log: hour, store: hour, witness: hour},
-		"clocks were set back afterwards":        {format: format.Third, stopwatch: hour, witness: -hour},
-		"clocks went wrong afterwards":           {format: format.Third, witness: hour},
-		"only the store tells a skew":            {format: format.Second, stopwatch: hour, store: -hour},
-		"the witness is not told the skew":       {format: format.Second, stopwatch: -hour, log: hour, store: hour},
-		"only this machine has the correct time": {format: format.Third, stopwatch: hour, slack: 10 * time.Minute},
+		"clocks were set back before":              {stopwatch: hour, log: -hour, store: -hour, witness: -hour},
+		"clocks were set forward before":           {stopwatch: -hour, log: hour, store: hour, witness: hour},
+		"clocks were set back afterwards":          {stopwatch: hour, witness: -hour},
+		"clocks went wrong afterwards":             {witness: hour},
+		"a witness of format 6 has no skew":        {stopwatch: -hour, log: hour, store: hour, early: time.Hour},
+		"nor has it one when clocks were set back": {stopwatch: hour, log: -hour, store: -hour},
+		"only this machine has the correct time":   {stopwatch: hour, slack: 10 * time.Minute},
 	} {
 		layout := cluster.Loopback([]string{"ash", "sea"}, []string{"nyc"}, 1, 1)
-		layout.Format = c.format
 		at, end := parted.UnixNano()+c.stopwatch, logpos.Position{Term: 2, Index: 100}
 		era := recovery.Era{}.SuccessorAt(2, end)
 		r := &Recovery{founder: "sea/log", era: era, survivors: &survivors{
@@ -54,7 +51,7 @@ func TestTheTimeOfTheLossIsATimeOfDayAndNeverTooLate(t *testing.T) {
 		_, rest, _ := strings.Cut(r.Warning(), "acknowledged after ")
 		text, _, _ := strings.Cut(rest, " UTC")
 		shown, err := time.Parse(time.DateTime, text)
-		if late := shown.Sub(parted); err != nil || late > c.slack || late < -time.Second {
+		if late := shown.Sub(parted); err != nil || late > c.slack || late < -time.Second-c.early {
 			t.Errorf("%s: it names %q, which is %v after the last write that is kept (%v)", name, text, late, err)
 		}
 	}

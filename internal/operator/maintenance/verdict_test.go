@@ -1,14 +1,12 @@
 package maintenance
 
 import (
-	"cmp"
 	"strings"
 	"testing"
 
 	"holdout/internal/api/logapi"
 	"holdout/internal/api/witnessapi"
 	"holdout/internal/cluster"
-	"holdout/internal/format"
 	"holdout/internal/voting"
 	"holdout/internal/voting/protocol"
 	"holdout/internal/voting/quorum"
@@ -44,29 +42,28 @@ func TestTheVotersAreCalledFencedOnlyIfNoOneDiskCanUndoThat(t *testing.T) {
 	for _, test := range []struct {
 		voters quorum.Half
 		told   string // ? marks a suspect, and - an empty disk
-		want   string // in format 5, whose voters may be of release 1.0.0
-		since  string // if the verdict is another in later formats
+		want   string
 	}{
-		{all, "sea sjc dal ash", "are fenced", ""},
-		{all, "sea sjc dal", "MAY NOT STAY FENCED", "are fenced"},
-		{all, "sea sjc dal-", "MAY NOT BE FENCED", ""},
-		{all, "sea sjc dal?", "MAY NOT BE FENCED", ""},
-		{all, "sea sjc dal? ash", "MAY NOT STAY FENCED", "are fenced"},
-		{all, "sea sjc", "CANNOT BE FENCED", ""},
-		{last, "sea? nyc den lax", "are fenced", ""},
-		{last, "sea? nyc den", "MAY NOT STAY FENCED", "are fenced"},
-		{last, "sea? nyc den-", "MAY NOT BE FENCED", ""},
-		{last, "sea? chi", "MAY NOT STAY FENCED", ""},
-		{last, "sea? chi nyc", "MAY NOT STAY FENCED", "are fenced"},
-		{quorum.Seat(last.Sites, quorum.Hosts(c.HostOf("nyc"))), "sea? nyc", "MAY NOT STAY FENCED", ""},
-		{quorum.Seat(quorum.Hosts(c.HostOf("sea")), c.Voting().Witnesses), "sea nyc", "MAY NOT STAY FENCED", ""},
-		{byPanel, "sea? chi nyc", "MAY NOT STAY FENCED", ""},
-		{byPanel, "sea? nyc den", "MAY NOT STAY FENCED", "are fenced"},
-		{twins, "sea? nyc den lax", "are fenced", ""},
-		{twins, "sea? nyc den", "MAY NOT STAY FENCED", "are fenced"},
-		{twins, "sea? ash chi nyc", "MAY NOT STAY FENCED", ""},
-		{twins, "sea? ash nyc", "CANNOT BE FENCED", ""},
-		{quorum.Half{}, "sea- nyc-", "CANNOT BE FENCED", ""},
+		{all, "sea sjc dal ash", "are fenced"},
+		{all, "sea sjc dal", "are fenced"},
+		{all, "sea sjc dal-", "MAY NOT BE FENCED"},
+		{all, "sea sjc dal?", "MAY NOT BE FENCED"},
+		{all, "sea sjc dal? ash", "are fenced"},
+		{all, "sea sjc", "CANNOT BE FENCED"},
+		{last, "sea? nyc den lax", "are fenced"},
+		{last, "sea? nyc den", "are fenced"},
+		{last, "sea? nyc den-", "MAY NOT BE FENCED"},
+		{last, "sea? chi", "MAY NOT STAY FENCED"},
+		{last, "sea? chi nyc", "are fenced"},
+		{quorum.Seat(last.Sites, quorum.Hosts(c.HostOf("nyc"))), "sea? nyc", "MAY NOT STAY FENCED"},
+		{quorum.Seat(quorum.Hosts(c.HostOf("sea")), c.Voting().Witnesses), "sea nyc", "MAY NOT STAY FENCED"},
+		{byPanel, "sea? chi nyc", "MAY NOT STAY FENCED"},
+		{byPanel, "sea? nyc den", "are fenced"},
+		{twins, "sea? nyc den lax", "are fenced"},
+		{twins, "sea? nyc den", "are fenced"},
+		{twins, "sea? ash chi nyc", "MAY NOT STAY FENCED"},
+		{twins, "sea? ash nyc", "CANNOT BE FENCED"},
+		{quorum.Half{}, "sea- nyc-", "CANNOT BE FENCED"},
 	} {
 		s := &survivors{
 			members: members{layout: c, up: map[cluster.Process]*cluster.Cluster{}}, logs: map[cluster.Process]logapi.Remains{},
@@ -83,12 +80,9 @@ func TestTheVotersAreCalledFencedOnlyIfNoOneDiskCanUndoThat(t *testing.T) {
 				s.logs[p], s.statuses[p] = logapi.Remains{Bulletin: bulletin}, logapi.Status{Voting: voting.Status{Suspect: suspect}}
 			}
 		}
-		for active, want := range map[format.Version]string{format.First: test.want, format.Second: cmp.Or(test.since, test.want)} {
-			c.Format = active
-			text := (&Recovery{founder: "sea/log", survivors: s}).fence(s.up, "are")
-			if !strings.Contains(text, want) || !strings.Contains(text, " off") {
-				t.Errorf("in format %d, with %s told, want %q, and it says:\n%s", active, test.told, want, text)
-			}
+		text := (&Recovery{founder: "sea/log", survivors: s}).fence(s.up, "are")
+		if !strings.Contains(text, test.want) || !strings.Contains(text, " off") {
+			t.Errorf("with %s told, want %q, and it says:\n%s", test.told, test.want, text)
 		}
 	}
 }

@@ -31,10 +31,7 @@ func RaiseFormat(ctx context.Context, client *adminrpc.Client, to format.Version
 	} else if next != to {
 		return fmt.Errorf("nothing was changed: the processes now speak format %d, not %d", next, to)
 	}
-	raise := planner.Change{Format: to}
-	if to >= format.Fourth {
-		raise.Checked = client.Cluster.Processes()
-	}
+	raise := planner.Change{Format: to, Checked: client.Cluster.Processes()}
 	if _, err := Make(ctx, client, raise); err != nil {
 		return err
 	}

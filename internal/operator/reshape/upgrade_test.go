@@ -24,19 +24,19 @@ func TestARaiseWaitsAWhileForTheGateways(t *testing.T) {
 func testARaiseWaitsAWhileForTheGateways(t *testing.T) {
 	env := simtest.NewEnv(t)
 	c, mux := cluster.Loopback([]string{"ash"}, []string{"nyc"}, 1, env.FirstPort), http.NewServeMux()
-	c.Format = format.Second
+	c.Format = format.Oldest
 	live := cluster.NewLive(c)
 	admin.StatusView(process.Config{Layout: live}, func() any { return struct{}{} })(mux)
 	env.ServeAdmin(t, c, "nyc/gateway", mux)
-	await := func() { awaitFormat(t.Context(), env.AdminClient(c), c.Gateways("nyc"), format.Third) }
+	await := func() { awaitFormat(t.Context(), env.AdminClient(c), c.Gateways("nyc"), format.Newest) }
 	await() // a gateway that never hears of it does not hold the command up
 
-	raised, _, err := planner.Change{Format: format.Third}.Apply(c)
+	raised, _, err := planner.Change{Format: format.Newest}.Apply(c)
 	if err != nil {
 		t.Fatal(err)
 	}
 	time.AfterFunc(askEvery/4, func() { _ = live.Adopt(raised) })
-	if await(); live.Current().Format != format.Third {
+	if await(); live.Current().Format != format.Newest {
 		t.Error("it returned before the gateway had the new format")
 	}
 }

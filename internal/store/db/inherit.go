@@ -34,7 +34,7 @@ type Inheritance struct {
 	Partitions cluster.PartitionSet
 	// Unverified is set until the inherited files have been checked against their checksums. The rebuild does not end before.
 	Unverified bool
-	// ListsWrites says that lists stand in for those tombstones: see written.go. It needs format.Fourth.
+	// ListsWrites says that lists stand in for those tombstones: see written.go. It is false only in a rebuild that began before format.Fourth.
 	ListsWrites bool
 }
 
@@ -87,7 +87,6 @@ type Heir struct {
 	Kept     cluster.PartitionSet // those of them whose clients' records it keeps: see Unchanged
 	// Incarnations are those that the old database had last. A partition that was dropped after the last flush is still on its disk.
 	Incarnations [cluster.Partitions]uint32
-	ListsWrites  bool // see Inheritance
 }
 
 // ErrNothingToInherit means that the old database's last flush has none of the partitions in a state that is of use.
@@ -161,7 +160,7 @@ func (d *DB) rebase(heir Heir) (Inheritance, error) {
 	if old.Applied.Index > heir.Start.Index {
 		panic(fmt.Sprintf("store: a database at %v would be inherited by one at %v", old.Applied.Position, heir.Start.Position))
 	}
-	in.ListsWrites = heir.ListsWrites
+	in.ListsWrites = true
 	parts.Drop(parts.Followed().Without(in.Partitions), old.Applied.Index)
 	parts.Layout, parts.Assigned, parts.Rebuilding, parts.Inherited = heir.Layout, heir.Assigned, true, in
 	parts.Held, parts.Arriving, parts.positionChecks = cluster.PartitionSet{}, cluster.PartitionSet{}, positionChecks{}

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"holdout/internal/cluster"
-	"holdout/internal/format"
 	"holdout/internal/logpos"
 	"holdout/internal/store/db"
 	"holdout/internal/store/storedir"
@@ -32,7 +31,7 @@ func (a *Repairer) heirDraft() storedir.Dir { return a.Dir.Subdirectory("heir") 
 // planInheritance returns nil unless a rebuild from start can begin with some of the old database's partitions.
 func (a *Repairer) planInheritance(ctx context.Context, old *db.DB, start db.AppliedState, parts *db.PartitionState, peers []cluster.Process, kept cluster.PartitionSet) *db.Heir {
 	layout := a.layout.Current()
-	if layout.Format < format.Third || old == nil || old.Quarantined() != nil || old.FlushedIndex() <= db.Genesis {
+	if old == nil || old.Quarantined() != nil || old.FlushedIndex() <= db.Genesis {
 		return nil
 	}
 	offered, positions := old.Bequest()
@@ -51,7 +50,7 @@ func (a *Repairer) planInheritance(ctx context.Context, old *db.DB, start db.App
 	}
 	return &db.Heir{
 		Start: start, Lineage: lineage, Layout: parts.Layout, Assigned: parts.Assigned, Eligible: eligible, Kept: kept,
-		Incarnations: old.Partitions().Incarnation, ListsWrites: layout.Format >= format.Fourth,
+		Incarnations: old.Partitions().Incarnation,
 	}
 }
 
@@ -62,7 +61,7 @@ func (a *Repairer) bequestToPatchWith(current *db.DB) (*db.DB, db.Inheritance) {
 	if previous := a.databases.OpenPrevious(); current != nil && current.IsEmptyOrUnfinished() && previous != nil {
 		old = previous
 	}
-	if layout.Format < format.Fourth || old == nil || old.Quarantined() != nil || old.FlushedIndex() <= db.Genesis || a.databases.IsOldImage(old) {
+	if old == nil || old.Quarantined() != nil || old.FlushedIndex() <= db.Genesis || a.databases.IsOldImage(old) {
 		return nil, db.Inheritance{}
 	}
 	in := old.DurableBequest()
@@ -84,10 +83,8 @@ func (a *Repairer) returnToPrevious(ctx context.Context, unfinished *db.DB) erro
 
 // lineageUpTo asks peers for the terms before a position, which every copy takes over. Otherwise, once all stores had been
 // replaced, none could prove the history of one that was away, and that one could never delete its previous database.
-func (a *Repairer) lineageUpTo(ctx context.Context, peers []cluster.Process, start logpos.Position) (lineage []logpos.Position) {
-	if a.layout.Current().Format >= format.Third {
-		lineage, _ = a.peers.ProveHistory(ctx, peers, start, nil)
-	}
+func (a *Repairer) lineageUpTo(ctx context.Context, peers []cluster.Process, start logpos.Position) []logpos.Position {
+	lineage, _ := a.peers.ProveHistory(ctx, peers, start, nil)
 	return lineage
 }
 

@@ -228,7 +228,7 @@ func (a *Repairer) rebuild(ctx context.Context, old *db.DB, mayGoBack bool) erro
 	}
 	var reading time.Duration     // of the damaged copies, which get as long a rest
 	mustInherit := kept.Len() > 0 // a whole copy would give up its side of the dispute
-	if began := a.Clock.Monotonic(); err != nil && a.peers.MayPatch() && a.failedSurveys > 0 {
+	if began := a.Clock.Monotonic(); err != nil && a.failedSurveys > 0 {
 		lowest, why := a.peers.SurveyForPatches(ctx, wanted, own, atLeast)
 		if outdated, in := a.bequestToPatchWith(old); why != nil && in.Partitions.Len() > 0 {
 			if at, failure := a.peers.SurveyForHeir(ctx, wanted, outdated, in, atLeast); failure == nil && outdated != old {

@@ -10,7 +10,6 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
 	"holdout/internal/engine"
-	"holdout/internal/format"
 	"holdout/internal/logpos"
 	"holdout/internal/store/dataset"
 	"holdout/internal/store/db"
@@ -212,9 +211,6 @@ func (s *Peers) provePatch(ctx context.Context, q request, copies []cluster.Proc
 	return (&patchJob{Peers: s, request: q, copies: copies, heir: heir, take: func(chunkHead, *codec.Reader) error { return nil }}).run(ctx)
 }
 
-// MayPatch reports whether the active format lets stores ask for patches.
-func (s *Peers) MayPatch() bool { return s.layout.Current().Format >= format.Second }
-
 // SurveyForPatches is survey for when damaged copies have to complete each other. It counts the store's own, if there is one.
 func (s *Peers) SurveyForPatches(ctx context.Context, wanted cluster.PartitionSet, own *db.Salvage, atLeast logpos.Index) (db.AppliedState, error) {
 	lowest, unoffered, copies := s.findDamagedCopies(ctx, wanted, own, atLeast)
@@ -269,7 +265,7 @@ var ErrNothingToPatch = errors.New("there are no two damaged copies")
 
 // copiesToPatch lists the damaged copies from which to put together a partition that nobody offers, if that may be tried now.
 func (m *scheduler) copiesToPatch(parts *db.PartitionState, p cluster.Partition) (copies []cluster.Process) {
-	if !parts.Rebuilding || !m.MayPatch() || m.Clock.Monotonic() < m.patcher.restUntil {
+	if !parts.Rebuilding || m.Clock.Monotonic() < m.patcher.restUntil {
 		return nil
 	}
 	for _, s := range m.sources {
@@ -290,5 +286,5 @@ func (m *scheduler) copiesToPatch(parts *db.PartitionState, p cluster.Partition)
 
 // mayCompleteWith reports whether the store's own old records of a partition may stand in for those that a damaged copy has lost.
 func (s *Peers) mayCompleteWith(inherited bool, oldIDs idComparison) bool {
-	return inherited && oldIDs != idsDiffer && s.layout.Current().Format >= format.Fourth
+	return inherited && oldIDs != idsDiffer
 }

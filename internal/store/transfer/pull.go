@@ -12,7 +12,6 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
 	"holdout/internal/engine"
-	"holdout/internal/format"
 	"holdout/internal/logpos"
 	"holdout/internal/store/db"
 	"holdout/internal/store/storeconf"
@@ -76,7 +75,7 @@ func (p *pull) run(ctx context.Context) (err error) {
 	}
 	conn := p.in.conn
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	if p.inherited && p.keptAt == 0 && p.oldIDs == idsUncompared && p.layout.Current().Format >= format.Fourth {
+	if p.inherited && p.keptAt == 0 && p.oldIDs == idsUncompared {
 		if p.oldIDs, err = p.compareOldIDs(ctx, q); err != nil {
 			return err
 		}

@@ -12,7 +12,6 @@ import (
 	"holdout/internal/api/storeapi"
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
-	"holdout/internal/format"
 	"holdout/internal/keyhash"
 	"holdout/internal/logpos"
 	"holdout/internal/store/db"
@@ -363,10 +362,7 @@ func (s *sendJob) isOverdue() bool {
 func (s *sendJob) flush() {
 	if s.err == nil && !s.ended {
 		s.ended = s.isMetAt(s.cursor)
-		head := chunkHead{partition: s.partition, at: s.view.At.Index, next: s.cursor}
-		if at := s.view.At; at.Mark != 0 || s.layout.Current().Format >= format.Second {
-			head.term, head.mark = at.Term, at.Mark
-		}
+		head := chunkHead{partition: s.partition, at: s.view.At.Index, term: s.view.At.Term, mark: s.view.At.Mark, next: s.cursor}
 		s.frame = append(head.append(s.frame[:0]), s.payload...)
 		s.err = s.out.sendInSteps(s.frame, min(s.limit, writeStepBytes), s.awaitRoom)
 		if s.takesTurns() && s.err == nil {
@@ -385,7 +381,7 @@ func (s *sendJob) awaitRoom(bytes int) error {
 	return nil
 }
 
-// takesTurns reports whether the job is for another site, in a cluster at format.Third or later.
+// takesTurns reports whether the job is for another site.
 func (s *sendJob) takesTurns() bool { return s.need.work > 0 }
 
 // paced reports whether this job shares the store's rate for moves. A copy for another site does only at a store that

@@ -9,7 +9,6 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
-	"holdout/internal/format"
 	"holdout/internal/store/db"
 )
 
@@ -74,9 +73,7 @@ func (m *scheduler) surveyIfDue(ctx context.Context, parts *db.PartitionState, s
 			if s.askedForAny {
 				q = askForOffer(db.Genesis)
 			}
-			if m.layout.Current().Format >= format.Fourth {
-				q.wantsSkew, q.underWay, q.after = true, true, parts.Inherited.From.Times
-			}
+			q.wantsSkew, q.underWay, q.after = true, true, parts.Inherited.From.Times
 			m.tasks.Go(func() {
 				select {
 				case m.answers <- m.ask(ctx, peer, q):
@@ -192,7 +189,7 @@ func (m *scheduler) freest(candidates []*source) (best *source) {
 
 // needAt is what to tell a source, so that it can decide whose turn it is. It is zero for one that takes no turns.
 func (m *scheduler) needAt(s *source, parts *db.PartitionState) (n need) {
-	if s.Peer.Place() == m.self.Place() || m.layout.Current().Format < format.Third {
+	if s.Peer.Place() == m.self.Place() {
 		return n
 	}
 	left := parts.Arriving.Intersect(s.Partitions)

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"holdout/internal/cluster"
-	"holdout/internal/format"
 	"holdout/internal/logpos"
 	"holdout/internal/store/db"
 	"holdout/internal/store/storedir"
@@ -29,7 +28,7 @@ func (s *Peers) FindSuccessors(ctx context.Context, search SuccessorSearch) []st
 		return found
 	}
 	q := askForOffer(search.Of.At.Index)
-	q.wantsLineage = s.layout.Current().Format >= format.Third
+	q.wantsLineage = true
 	for a := range s.askAll(ctx, search.Among, q) {
 		if a.Refusal != nil {
 			continue

@@ -1,4 +1,4 @@
-# What remains in format 7 of the limit in after_a_retirement_the_last_site_names_the_absent_witness.
+# A stated limit, however long ago the retirement was: see old_disk_opens_no_fence_of_a_retired_site.
 The cluster is down to chi and the witnesses.
 Sea is retired. Everyone learns the layout.
 Within 10 s, sea is gone.

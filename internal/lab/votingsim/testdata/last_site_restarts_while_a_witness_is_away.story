@@ -1,8 +1,7 @@
-# A stated limit: this looks just like old_disk_opens_no_fence. Each of these rules a recovery out.
-# Format 7 has a narrower rule: see last_site_restarts_beside_two_of_three_witnesses.
-The format is 6.
+# A stated limit: this looks just like old_witness_opens_no_fence_of_the_panel. Each of these rules a recovery out.
+# The last site alone may restart: see last_site_restarts_beside_two_of_three_witnesses.
 The cluster is down to chi and the witnesses.
-Den dies. Either chi restarts, or nyc restarts, or chi, nyc and lax restart.
+Den dies. Either nyc restarts, or chi, nyc and lax restart.
 For 5 s, nothing is answered.
 Chi refuses with "service resumes when more of den return...holdout vouch".
 An operator looks at the doubted.

@@ -1,6 +1,4 @@
 # A witness that is stopped on purpose says so, and keeps the last seat however long the rest of the shutdown takes.
-# Before format 8 it cannot say so, and gets the benefit of the doubt.
-Either the format is 7, or nothing happens.
 The cluster is down to ash, chi and nyc.
 The gateways of lax, den and nyc die.
 Nyc gives notice of stopping. 500 ms pass. Nyc dies.

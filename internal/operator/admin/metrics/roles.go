@@ -71,7 +71,7 @@ func (s sink) leader(layout *cluster.Cluster, log *logapi.Status) {
 	s.gauge("cluster_writes", "Client writes since the cluster was made.", float64(log.Writes))
 	s.gauge("log_hedged_fetches", "Fetches that it has sent to a second copy in this term, because a store of its site was late.", float64(log.Hedges))
 	s.gauge("log_parked_batches", "Batches that it has run in parts in this term, because a store was late.", float64(log.ParkedBatches))
-	s.gauge("cluster_id_retention_seconds", "How long settled ids are remembered, or 0 before format 7.", log.IDRetention.Seconds)
+	s.gauge("cluster_id_retention_seconds", "How long settled ids are remembered.", log.IDRetention.Seconds)
 	s.gauge("cluster_id_retention_differing_processes", "Processes whose cluster file has another id_retention.", float64(len(log.IDRetention.Differing)))
 	s.flag("cluster_expiry_paused", "Whether no hold expires, after a restore or a forced recovery.", log.ExpiryPaused)
 	s.scrub(log)
