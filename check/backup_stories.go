@@ -36,6 +36,25 @@ func (s *Story) wholeFeed() (feed []Posting) {
 	}
 }
 
+var restoredMoment = regexp.MustCompile(`as of (\S+): .* up to the cursor ([\d-]+)\.`)
+
+// committedAfter reports whether the last postings before a time are of a commit that ended after it. A restore to each one's cursor
+// then either has a later time, or stops before the commit, at the posting that was kept.
+func (s *Story) committedAfter(until time.Time, postings []Posting, kept Posting, restore []string) bool {
+	for _, p := range postings {
+		out, _ := run(time.Minute, "", append(cmd("init", s.work+"/cursor-"+p.cursor, "--site", "ash=127.0.0.1", "--entry", "nyc=127.0.0.1", "--until", p.cursor), restore...)...)
+		printed := restoredMoment.FindStringSubmatch(out)
+		if printed == nil {
+			return false
+		}
+		at, err := time.Parse(time.RFC3339Nano, printed[1])
+		if err != nil || !at.After(until) && printed[2] != kept.cursor {
+			return false
+		}
+	}
+	return true
+}
+
 func continuousBackup(s *Story) {
 	repository, key := s.work+"/repository", s.work+"/backup.key"
 	recipient, _ := run(time.Minute, "", "backup", "keygen", key)
@@ -74,6 +93,9 @@ func continuousBackup(s *Story) {
 		return atoi(millis) > until.UnixMilli()
 	})
 	got = s.wholeFeed()
+	if len(got) > 0 && len(got) < len(want) && s.committedAfter(until, want[len(got):], got[len(got)-1], restore) {
+		want = want[:len(got)]
+	}
 	s.seen(slices.EqualFunc(got, want, Posting.equal), "R1 R2 R4", "the restore to %v has %d postings, which are not the %d up to then", until, len(got), len(want))
 	s.afterCut(moment-150*ms, "the restore to a time", "R1 D39") // the log's time is not ours
 	s.serve(3, "D39")

@@ -33,3 +33,11 @@ Right clocks and then slow ones leave the same archive as fast clocks and then r
 
 - If only wrong clocks showed a time, the restore gives the moment at which they did: `TestATimeThatOnlyWrongClocksShowedIsRefused`.
 - A right time is refused if it also lies in a pause elsewhere, or before the oldest snapshot's stamp: `TestARightTimeHasNoRivalThatTheClocksNeverShowed`. Accepting it would give a wrong moment for the twin history.
+
+## A story of the check was wrong
+
+The first run of `backup-continuous` after this change failed: the restore to a time had 8,736 postings, where the story wanted 8,741. We suspected the new rule, but it can only turn an answer into a refusal. For 150 times under load, it gave the same cursors as release 1.3.0.
+
+The story wanted every posting that was stamped up to that time. But a commit has the time at which it ended, and is restored whole or not at all, as the manual says. In an archive that release 1.3.0 wrote under load, 1,273 of 13,584 commits had a posting from before their own millisecond. The failed run's archive was not kept, so we did not see that its five postings were of such a commit.
+
+The story now lets the last postings be missing only if a restore to each one's cursor shows that their commit ended later. It still fails for a binary that restores 50 ms early.
