@@ -51,7 +51,7 @@ func inRig(t *testing.T, test func(r *rig)) {
 			case "192.0.2.9:7000":
 				return nil, syscall.ECONNREFUSED
 			}
-			return connTo{address: address}, nil
+			return connTo{address: address}, ctx.Err()
 		}}
 		test(r)
 		time.Sleep(Patience) // the last lookups end
