@@ -92,12 +92,11 @@ func (f *TargetFlags) fileClient(hasty bool) (*adminrpc.Client, error) {
 		client.Access = adminrpc.AsUserWithFolder(folder, trust, c.ID, login)
 	}
 	client.Hasty = hasty
-	return client, f.awaitNames(client)
+	return client, AwaitNames(cmp.Or(f.cmd.Context(), context.Background()), client)
 }
 
-// awaitNames tells the operator of a lookup that is slow or fails. The report of a hasty client names a failure itself.
-func (f *TargetFlags) awaitNames(client *adminrpc.Client) error {
-	ctx := cmp.Or(f.cmd.Context(), context.Background())
+// AwaitNames tells the operator of a lookup that is slow or fails. The report of a hasty client names a failure itself.
+func AwaitNames(ctx context.Context, client *adminrpc.Client) error {
 	note := time.AfterFunc(time.Second, func() {
 		fmt.Fprintln(os.Stderr, "note: waiting for the lookup of the cluster's host names; a name server in /etc/resolv.conf may be down")
 	})

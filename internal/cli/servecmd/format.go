@@ -61,7 +61,11 @@ func formatFolder(ctx context.Context, p process.Config) error {
 	default:
 		return fmt.Errorf("%s needs no formatting; only logs and witnesses do", p.Self)
 	}
-	if err := admin.CheckFounder(ctx, adminrpc.ClientOf(p), p.Self); err != nil {
+	client := adminrpc.ClientOf(p)
+	if err := cli.AwaitNames(ctx, client); err != nil {
+		return err
+	}
+	if err := admin.CheckFounder(ctx, client, p.Self); err != nil {
 		return err
 	}
 	return prepare(p)
