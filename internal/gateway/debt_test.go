@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -8,7 +9,8 @@ import (
 	"holdout/internal/wire"
 )
 
-func TestCompactionDebtSlowsABulkLoadAndNoPayment(t *testing.T) {
+// newWorldInDebt has a gateway in which a write that is slowed never leaves.
+func newWorldInDebt(t *testing.T) *world {
 	w := newWorld(t, func(l *limits) { l.rates[admission.WritesInDebt] = admission.Rates{Least: 1, Most: 1} })
 	w.do(func() { w.debt = 3 })
 	w.await("every shard to hear of the debt", func() bool {
@@ -21,6 +23,11 @@ func TestCompactionDebtSlowsABulkLoadAndNoPayment(t *testing.T) {
 		}
 		return true
 	})
+	return w
+}
+
+func TestCompactionDebtSlowsABulkLoadAndNoPayment(t *testing.T) {
+	w := newWorldInDebt(t)
 	loader, payer := w.connect(), w.connect()
 	loader.write(strings.Repeat(frames("SET bulk "+mebibyte[:1000]), 20))
 	payer.send("OPEN alice 100").expect("1")
@@ -28,5 +35,71 @@ func TestCompactionDebtSlowsABulkLoadAndNoPayment(t *testing.T) {
 	payer.send("TRANSFER t1 alice bob 1", "HOLD h alice bob 2", "TRANSFER t2 alice bob 3").expect("99", "97", "94")
 	if sent := commandsIn(seen[*wire.Batch](w)); sent >= 20 {
 		t.Errorf("%d commands have been sent", sent)
+	}
+}
+
+// connectPayer gives a connection that has opened two accounts, and has yet to pay.
+func (w *world) connectPayer() *client {
+	c := w.connect()
+	c.send("OPEN alice 1000000").expect("1")
+	c.send("OPEN bob 0").expect("1")
+	return c
+}
+
+func transfers(first, count int) (commands []string) {
+	for i := range count {
+		commands = append(commands, fmt.Sprintf("TRANSFER t%d alice bob 1", first+i))
+	}
+	return commands
+}
+
+func TestAConnectionThatPaysIsNotSlowedForAStore(t *testing.T) {
+	small, large := "SET note "+mebibyte[:1000], "SET receipt "+mebibyte[:200_000]
+	var wallet []string
+	for i := range 200 {
+		wallet = append(wallet, small, fmt.Sprintf("OPEN customer%d 0", i), small, transfers(i, 1)[0])
+	}
+	for name, commands := range map[string][]string{
+		"writes before and between its payments": wallet,
+		"a large value among them":               append(append(transfers(0, 10), large), transfers(10, 1)...),
+		"a payroll":                              append(append([]string{"MULTI"}, transfers(0, 2000)...), "EXEC", small, "TRANSFER last alice bob 1"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			payer := newWorldInDebt(t).connectPayer().send(commands...)
+			for _, command := range commands {
+				if reply := payer.read(); strings.HasPrefix(reply, "-") {
+					t.Fatalf("%.40s got %s", command, reply)
+				}
+			}
+		})
+	}
+}
+
+func TestStrayPaymentsDoNotExemptABulkLoad(t *testing.T) {
+	for name, c := range map[string]struct{ payments, valueBytes, mostSent int }{
+		"one payment ahead of it":       {1, 10_000, 2 * allowancePerPayment},
+		"a connection that used to pay": {500, 60_000, mostAllowance},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorldInDebt(t)
+			loader := w.connectPayer().send(transfers(0, c.payments)...)
+			for range c.payments {
+				loader.expect("...")
+			}
+			before := commandsIn(seen[*wire.Batch](w))
+			go loader.socket.Write([]byte(strings.Repeat(frames("SET bulk "+mebibyte[:c.valueBytes]), 100))) // it ends with the connection
+			w.await("the load to be slowed", func() bool {
+				claims := 0
+				for _, sh := range w.server.shards.all {
+					sh.mutex.Lock()
+					claims += sh.budgets[admission.WritesInDebt].Claims()
+					sh.mutex.Unlock()
+				}
+				return claims > 0
+			})
+			if sent := commandsIn(seen[*wire.Batch](w)) - before; sent*c.valueBytes > c.mostSent {
+				t.Errorf("%d values of %d bytes have been sent", sent, c.valueBytes)
+			}
+		})
 	}
 }

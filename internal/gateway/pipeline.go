@@ -79,6 +79,7 @@ type pipeline struct {
 	credit        int // paid for and not used; below zero if replies have cost more than their price
 	spent         int // since its last report to costlyClients
 	debt          debt
+	allowance     allowance
 	pipelines     bool          // it has had several commands unanswered at once
 	heldFor       time.Duration // for budgets, likewise
 	identity      atomic.Pointer[gatewayapi.Client]

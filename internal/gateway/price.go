@@ -16,7 +16,7 @@ import (
 //	more than HeavyBytes                           and then it takes a heavy path
 //
 // The heavy paths have a lane, a stream, a queue at the leader and a worker at each store to themselves.
-// While the stores are behind with their compactions, writes other than ordinary payments wait for a slower budget instead.
+// While a voter's store is behind, a bulk load waits for a slower budget instead: see allowance.go.
 const (
 	freeBytes     = 512
 	ordinaryBytes = upstream.OrdinaryBytes
@@ -93,7 +93,7 @@ func (p *pipeline) pay(r *request, streamed bool) bool {
 				kind = admission.FeedFetches
 			}
 		}
-		if r.Write && p.shard.budgets[admission.WritesInDebt].InDebt() && (r.Price.Bytes > ordinaryBytes || !r.Command.MayPay()) {
+		if r.Write && p.shard.budgets[admission.WritesInDebt].InDebt() && !p.allowance.covers(r) {
 			kind, p.meteredAt = admission.WritesInDebt, nil
 		}
 		if owed := r.Price.Bytes - p.credit; owed > 0 {
@@ -110,6 +110,7 @@ func (p *pipeline) pay(r *request, streamed bool) bool {
 			p.shard.router.Stream.TimeUntil(p.shard.now + time.Second)
 		}
 	}
+	p.allowance.noteDeparture(r)
 	p.fly(r.Price, 1)
 	return true
 }

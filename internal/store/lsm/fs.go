@@ -22,7 +22,7 @@ const (
 	HurryAtRuns = CompactAtRuns * 3 / 2
 	// YieldAtRuns is where copies from peers wait, to leave the rest to the log.
 	YieldAtRuns = CompactAtRuns * 2
-	// DebtAtRuns is where the store begins to report a debt, by which gateways slow all writes but payments.
+	// DebtAtRuns is where the store begins to report a debt, by which gateways slow bulk loads.
 	DebtAtRuns = HurryAtRuns
 	// PaceAtRuns is where the store itself applies the log more and more slowly. It gets there only if
 	// payments alone outrun the compactions, or before format.Third, when it cannot report a debt.
