@@ -1,5 +1,7 @@
 # The backup before an upgrade was no way back
 
+*Formats 5 to 7 [no longer run](two-running-formats.md). Their data is still read.*
+
 **Who found it.** An independent model testing the operator's tools.
 
 **How it showed.** The manual said to take a backup before an upgrade, and its first example of one makes a repository. The command called it complete, but release 1.1.0 cannot read a repository.

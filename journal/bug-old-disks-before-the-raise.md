@@ -1,5 +1,7 @@
 # Before the raise, witnesses and gateways were not heard
 
+*Formats 5 to 7 [no longer run](two-running-formats.md). Their data is still read.*
+
 **Fixed between processes of the new release. [Partly fixed](#markers-from-release-100) for what was learned from 1.0.0.**
 
 **How it showed.** An independent check ran the case two-old-disks on the new binary, with a cluster that 1.0.0 had made and that was still in format 5. The transfer was lost, through the very gateway that had acknowledged it, and with three witnesses running.

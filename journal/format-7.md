@@ -1,5 +1,7 @@
 # Opening format 7, and the fixes that were written against format 6
 
+*Formats 5 to 7 [no longer run](two-running-formats.md). Their data is still read.*
+
 ## The problem
 
 Format 6 was in use, but had no golden files, and the manual told developers that it could still change. It had also gained fields in five different ways: optional bytes at the end of a message, an overlong varint,

@@ -1,5 +1,7 @@
 # Removing the code that served a running release 1.0.0
 
+*Formats 5 to 7 [no longer run](two-running-formats.md). Their data is still read.*
+
 **The problem.** Release 1.1.0 fixed several bugs without waiting for format 6, so it had to run beside processes of 1.0.0 that could not read the new fields.
 That left special cases on the path of every message. Each new field in those messages had to be placed so that the special cases still worked.
 

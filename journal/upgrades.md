@@ -1,5 +1,7 @@
 # Upgrades without a stop
 
+*Formats 5 to 7 [no longer run](two-running-formats.md). Their data is still read.*
+
 ## The problem
 
 There were six version numbers, for folders, log files, entries, peer messages, the admin API and backups, and a binary accepted exactly one value of each. Any change of a

@@ -61,9 +61,9 @@ type nothing struct{}
 
 func (nothing) Lookup([]byte) ([]byte, bool) { return nil, true }
 
-// postedRecord is what a transfer leaves under its id.
+// postedRecord is what a transfer leaves under its id, which lapses when the horizon reaches life.
 func (s *site) postedRecord(life time.Duration) []byte {
-	x := engine.NewExecutor(nothing{}, engine.Entry{}, life, s.cluster.HashSecret)
+	x := engine.NewExecutor(nothing{}, engine.Entry{Times: engine.Times{Uptime: engine.Uptime(life)}}, life, s.cluster.HashSecret)
 	for _, line := range []string{"OPEN a 1000000", "OPEN b 0", "TRANSFER t a b 250"} {
 		c, _ := engine.Parse(bytes.Fields([]byte(line)))
 		x.Run(c)

@@ -114,14 +114,8 @@ func (m *machine) loadFound(key []byte, latest overlay.Position, record []byte, 
 	return record != nil
 }
 
-// putAccount writes an account that the posting with a number has changed. The number is zero before format.Third.
+// putAccount writes an account that the posting with a number has changed.
 func (m *machine) putAccount(at *hashedKey, a *money.Account, number uint64) {
-	if number == 0 {
-		m.record = appendAccount(m.record[:0], &a.Balances, &a.Terms, 0)
-		m.meter.copied += len(at.key) + len(m.record)
-		m.changes.put(at.key, at.hashes, m.record, 0, note{})
-		return
-	}
 	size := chargedAccountBytes(&a.Balances)
 	m.meter.copied += len(at.key) + size + typedFreeBytes
 	v := m.changes.putTyped(at.hashes, overlay.KindAccount, len(at.key), size).Account()

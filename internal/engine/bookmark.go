@@ -13,7 +13,7 @@ type Bookmark struct {
 	NoAccount   bool   // the account that was asked about did not exist
 }
 
-// AskBookmark makes the command whose reply is for BookmarkOf. It takes the key of an account, or nil, and needs format.Fourth.
+// AskBookmark makes the command whose reply is for BookmarkOf. It takes the key of an account, or nil.
 func AskBookmark(account []byte) Command {
 	d := command.Draft{Code: command.OpBookmark}
 	if account != nil {

@@ -38,7 +38,7 @@ func (w *world) allocated(c Command) int {
 
 // The leader has whole records, whatever a command's limit, of the keys that were written lately.
 func TestNoCommandAllocatesMuchMoreThanItIsCharged(t *testing.T) {
-	for _, v := range []format.Version{format.First, format.Newest} {
+	for _, v := range []format.Version{format.Oldest, format.Newest} {
 		t.Run(fmt.Sprint("format-", v), func(t *testing.T) { checkAllocations(t, v) })
 	}
 }
@@ -105,10 +105,6 @@ func checkAllocations(t *testing.T, v format.Version) {
 	check("a constant of many items", repeated(2, Constant(Array(make([]Reply, 30000)...)), mustParse(t, "INCR j")))
 	check("scripts of many arguments", repeated(8, script("TIME", 30000)))
 	all := Transaction(captures, nil)
-	if v < format.Third {
-		check("captures of holds between long names", all)
-		return
-	}
 	if charged, got := all.Cost().Fixed, w.allocated(all.Chained(1)); got > times*charged+slack {
 		t.Fatalf("before they have paid for their names, the captures are charged %d bytes, and allocate %d", charged, got)
 	}
@@ -203,6 +199,6 @@ func TestAnExpiryOutlastsTheScriptThatWasToldOfIt(t *testing.T) {
 			t.Fatalf("%s: got %s", settle, got)
 		}
 		w.expect("BALANCE a b", "[[10, 0], [0, 0]]")
-		w.expect("LOOKUP h", `{"state" "expired" "amount" "7" "captured" "0"}`)
+		w.expect("LOOKUP h", `{"state" "expired" "amount" "7" "from" "a" "to" "b" "legs" "1" "time" "1800000000000" "user" "" "memo" "" "cursor" "1800000000000-3" "captured" "0"}`)
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"holdout/internal/engine/command"
 	"holdout/internal/engine/money"
 	"holdout/internal/engine/overlay"
-	"holdout/internal/format"
 	"holdout/internal/keyhash"
 )
 
@@ -337,9 +336,6 @@ func (m *machine) decide(key []byte, d *decision) { m.putDecision(key, d, false)
 func (m *machine) putDecision(key []byte, d *decision, implied bool) []byte {
 	if d.state != stateHeld {
 		d.forgetAt = m.forgetAt()
-	}
-	if m.format < format.Third {
-		d.details = details{}
 	}
 	var detailBytes int
 	m.record, detailBytes = d.append(m.record[:0])

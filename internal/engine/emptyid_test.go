@@ -8,7 +8,7 @@ import (
 )
 
 func TestAnEmptyIDIsRefusedUnlessItIsRemembered(t *testing.T) {
-	w, refusal := newBank(t, format.Third), show(replyEmptyID)
+	w, refusal := newBank(t, format.Oldest), show(replyEmptyID)
 	expectRefusals := func(balances string) {
 		t.Helper()
 		for _, line := range []string{`TRANSFER "" a b 1`, `HOLD "" a b 1`, `CAPTURE ""`, `RELEASE ""`, `LOOKUP ""`} {

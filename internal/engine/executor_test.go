@@ -10,6 +10,7 @@ import (
 	"holdout/internal/engine/command"
 	"holdout/internal/format"
 	"holdout/internal/keyhash"
+	"holdout/internal/posting"
 )
 
 func TestEffectsOnOneKeyCoalesce(t *testing.T) {
@@ -21,8 +22,10 @@ func TestEffectsOnOneKeyCoalesce(t *testing.T) {
 	}
 	bound := w.x.Size()
 	entry := w.commit()
-	if size := len(AppendEffects(nil, entry.Effects)); len(entry.Effects) != 1002 || size > bound {
-		t.Errorf("%d effects in %d bytes, want 1002 in at most %d", len(entry.Effects), size, bound)
+	size := len(AppendEffects(nil, entry.Effects))
+	records := slices.DeleteFunc(slices.Clone(entry.Effects), func(e Effect) bool { _, isBlock := posting.ParseKey(e.Key); return isBlock })
+	if len(records) != 1002 || size > bound {
+		t.Errorf("%d records, and effects of %d bytes; want 1002, and at most %d", len(records), size, bound)
 	}
 	w.expect("BALANCE a b", "[[0, 0], [1000, 0]]")
 }

@@ -8,11 +8,10 @@ import (
 )
 
 func TestEachRecoveryAndRestoreIsRecordedAsAFork(t *testing.T) {
-	w := newBank(t, format.Third)
+	w := newBank(t, format.Oldest)
 	lead := func(era uint64) Times {
 		w.failOver()
 		w.x.EnterEra(era)
-		w.x.Activate(format.Third)
 		return w.commit().Times
 	}
 	w.expect("TRANSFER first a b 1", "99")
@@ -32,18 +31,12 @@ func TestEachRecoveryAndRestoreIsRecordedAsAFork(t *testing.T) {
 	}
 }
 
-func TestARecoveryFromALogThatMissedTheUpgradeForksAndPauses(t *testing.T) {
-	for _, active := range []format.Version{format.Third, format.Second} { // when the era begins
-		w := newBank(t, format.Second)
-		w.failOver()
-		w.x.EnterEra(1)
-		w.x.BeginEra(active)
-		w.x.Activate(active)
-		w.commit()
-		w.x.Activate(format.Third)
-		if e := w.commit(); e.FirstFork != 1 || e.LastFork != 1 || e.ExpiryPaused != (active == format.Third) {
-			t.Errorf("an era that began in format %d has %+v", active, e.Times)
-		}
+func TestARecoveryFromALogBeforeTheLedgerForksAndPauses(t *testing.T) {
+	w := newBank(t, format.Oldest).beforeTheLedger()
+	w.x.EnterEra(1)
+	w.x.BeginEra()
+	if e := w.commit(); e.FirstFork != 1 || e.LastFork != 1 || !e.ExpiryPaused {
+		t.Errorf("the era begins with %+v", e.Times)
 	}
 }
 
@@ -51,11 +44,10 @@ func TestTwoForksFromOnePositionGiveOtherCursorsWhileTheTimeStandsStill(t *testi
 	const ahead = 1 << 50
 	seen := map[uint64]bool{ahead: true}
 	for _, later := range []time.Duration{time.Second, 3 * time.Second} {
-		w := newBank(t, format.Third)
+		w := newBank(t, format.Oldest)
 		w.last.PostingTime = ahead
 		w.last.Times = w.last.Restored()
 		w.failOver()
-		w.x.Activate(format.Third)
 		w.wait(later)
 		w.expect("TRANSFER new a b 1", "99")
 		if made := w.last.PostingTime; made < ahead || seen[made] {

@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"bytes"
+	"encoding/hex"
 	"fmt"
 	"slices"
 	"strings"
@@ -24,7 +26,7 @@ OPEN c -5 FLOOR -9 ASSET USD STRICT; ACCOUNT c; ALTER x1 c FLOOR NONE STATE NODE
 POST p1 MEMO m LEGS a b 1 b a ALL; POST p2 HOLD h6 KEEP LEGS a b 2; POST p3 REFUND p2 FORCE LEGS b a 1; POST p4 LEGS a c 1
 INCR n & GET n & TRANSFER t5 a b 1; EVAL source key argument; RESEND & TRANSFER t6 a b 999`
 
-func goldenCommand(t *testing.T, text string) Command {
+func goldenCommand(t testing.TB, text string) Command {
 	if args := words(text); string(args[0]) == "EVAL" {
 		c, _ := Script(args[1], args[2:3], args[3:], false)
 		return c
@@ -44,17 +46,52 @@ func transcribe(t *testing.T, v format.Version, commands []string) (lines []stri
 	w := newWorld(t)
 	w.x.Activate(v)
 	for _, text := range commands {
-		c := goldenCommand(t, text)
-		if !c.ReadOnly() && c.Code() != command.OpEval { // a script writes only what its commands do
-			w.execute(c)
-		}
-		lines = append(lines, fmt.Sprintf("%s\t%x\t%x\n", text, c.Append(nil), w.commit().Append(nil)))
+		lines = append(lines, w.transcribe(text))
 	}
 	return lines
 }
 
-// While an older format is active, a command must make the very bytes that it made in that release.
-func TestNothingOfALaterFormatIsWrittenBeforeItIsActive(t *testing.T) {
+func (w *world) transcribe(text string) string {
+	c := goldenCommand(w.t, text)
+	if !c.ReadOnly() && c.Code() != command.OpEval { // a script writes only what its commands do
+		w.execute(c)
+	}
+	return fmt.Sprintf("%s\t%x\t%x\n", text, c.Append(nil), w.commit().Append(nil))
+}
+
+// expectOlderEntries checks the lines of a format that no executor writes any more. Its entries must still be
+// read whole, and leave the records that the same commands leave today, as far as that format had them.
+func expectOlderEntries(t *testing.T, v format.Version, lines []string) {
+	w, older := newWorld(t), map[string]Effect{}
+	for _, line := range lines {
+		parts := strings.Split(strings.TrimSpace(line), "\t")
+		encoded, _ := hex.DecodeString(parts[2])
+		entry, err := DecodeEntry(encoded)
+		if err != nil || !bytes.Equal(entry.Append(nil), encoded) {
+			t.Fatalf("the entry of %s is read as %+v, %v", parts[0], entry, err)
+		}
+		for _, e := range entry.Effects {
+			if older[string(e.Key)] = e; e.Value == nil {
+				delete(older, string(e.Key))
+			}
+		}
+		w.transcribe(parts[0])
+	}
+	if v < format.Third {
+		w.beforeTheLedger()
+	}
+	for name, want := range older {
+		if got := w.stored[name]; !bytes.Equal(got.Value, want.Value) {
+			t.Errorf("%q was %x, and is now %x", name, want.Value, got.Value)
+		}
+	}
+	if len(w.stored) != len(older) {
+		t.Errorf("there were %d records, and are now %d", len(older), len(w.stored))
+	}
+}
+
+// While the last release's format is active, a command must make the very bytes that it made in that release.
+func TestTheEntriesOfEachFormatAreStillReadOrWritten(t *testing.T) {
 	golden.Each(t, "commands.txt", func(t *testing.T) []byte {
 		commands := strings.Split(strings.ReplaceAll(goldenCommands, "\n", "; "), "; ")
 		for _, spec := range command.Table {
@@ -65,6 +102,10 @@ func TestNothingOfALaterFormatIsWrittenBeforeItIsActive(t *testing.T) {
 		return []byte(strings.Join(transcribe(t, format.Newest, commands), ""))
 	}, func(t *testing.T, v format.Version, text []byte) {
 		want := slices.Collect(strings.Lines(string(text)))
+		if v < format.Oldest {
+			expectOlderEntries(t, v, want)
+			return
+		}
 		var commands []string
 		for _, line := range want {
 			commands = append(commands, line[:strings.IndexByte(line, '\t')])

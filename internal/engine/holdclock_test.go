@@ -16,7 +16,7 @@ func withTwoAccounts(t *testing.T, active format.Version) *world {
 }
 
 func TestAHoldOutlivesItsDeadlineByTheMarginAndAKeyDoesNot(t *testing.T) {
-	w := withTwoAccounts(t, format.Second)
+	w := withTwoAccounts(t, format.Oldest)
 	w.x.SetHoldClock(0, 250*time.Millisecond)
 	w.expect("HOLD captured alice bob 10 EX 1", "90")
 	w.expect("HOLD swept alice bob 20 EX 1", "70")
@@ -32,7 +32,7 @@ func TestAHoldOutlivesItsDeadlineByTheMarginAndAKeyDoesNot(t *testing.T) {
 }
 
 func TestAHoldIsDelayedOnlyByTheLagThatIsAddedWhileItIsOpen(t *testing.T) {
-	w := withTwoAccounts(t, format.Third)
+	w := withTwoAccounts(t, format.Oldest)
 	w.expect("HOLD before alice bob 10 EX 60", "90")
 	w.wait(55 * time.Second)
 	w.x.SetHoldClock(5*time.Second, 0)
@@ -45,11 +45,4 @@ func TestAHoldIsDelayedOnlyByTheLagThatIsAddedWhileItIsOpen(t *testing.T) {
 	w.wait(time.Second)
 	w.sweep()
 	w.expect("BALANCE alice", "[[100, 0]]")
-}
-
-func TestNoEntryHasALagBeforeTheThirdFormat(t *testing.T) {
-	w := withTwoAccounts(t, format.Second)
-	if w.x.SetHoldClock(time.Second, 0); w.commit().HoldLag != 0 {
-		t.Error("release 1.1.0 could not read the entry")
-	}
 }

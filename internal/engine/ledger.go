@@ -3,11 +3,10 @@ package engine
 import (
 	"holdout/internal/codec"
 	"holdout/internal/engine/money"
-	"holdout/internal/format"
 	"holdout/internal/posting"
 )
 
-// Every change of an account goes through post, which writes the account's record and, since format.Third, a posting.
+// Every change of an account goes through post, which writes the account's record and a posting.
 // The executor and its overlay work on the records. The log carries the postings instead: see expand.go.
 
 // ledger is the executor's state for making postings.
@@ -30,7 +29,7 @@ func (t Times) LastPosting() posting.Cursor {
 	return posting.Cursor{Time: t.PostingTime, Number: t.Postings}
 }
 
-// keepsLedger reports whether the position is of format.Third or later. A read or a new leader may not know the format, but every such entry has a retention.
+// keepsLedger reports whether the position is of format.Third or later, as all that an executor makes are. A read may not know the format, but every such entry has a retention.
 func (m *machine) keepsLedger() bool { return m.retention != 0 }
 
 // maxForkStepMillis trades the chance that two forks take the same step against how much further ahead a step puts the postings' time.
@@ -81,31 +80,22 @@ func (m *machine) post(kind posting.Kind, amount int64) bool {
 	if p.Kind, p.Amount = kind, amount; !money.Apply(p) {
 		return false
 	}
-	var version uint64
-	if m.format >= format.Third {
-		l.block.Follow(m.lastPosting.Time)
-		l.block.Add(p)
-		m.lastPosting, version = p.Cursor, p.Cursor.Number
-		p.StartsCommand, p.Cursor.Number = false, version+1
-	}
-	if kind.ChangesFrom() && kind != posting.Capture {
+	l.block.Follow(m.lastPosting.Time)
+	l.block.Add(p)
+	version := p.Cursor.Number
+	m.lastPosting = p.Cursor
+	p.StartsCommand, p.Cursor.Number = false, version+1
+	if kind.ChangesFrom() {
 		m.putAccount(&l.from, &p.From, version)
 	}
 	if kind.ChangesTo() {
 		m.putAccount(&l.to, &p.To, version)
-	}
-	if kind == posting.Capture { // an entry of an older format must have its effects in the order in which its release wrote them
-		m.putAccount(&l.from, &p.From, version)
 	}
 	return true
 }
 
 // conclude ends a command that has made postings, and records the id that they name.
 func (m *machine) conclude(id []byte, d *decision, form idForm) {
-	if m.format < format.Third {
-		m.decide(id, d)
-		return
-	}
 	l := m.ledger
 	if l.largeCommand && form == idWhole {
 		form = idNone // an ordinary effect repeats the id, but spares a copy of a record that may be long
@@ -126,9 +116,7 @@ func (m *machine) conclude(id []byte, d *decision, form idForm) {
 
 // concludeWithoutID ends an OPEN.
 func (m *machine) concludeWithoutID() {
-	if m.format >= format.Third {
-		m.ledger.ids = append(m.ledger.ids, byte(idNone))
-	}
+	m.ledger.ids = append(m.ledger.ids, byte(idNone))
 }
 
 // endBlock finishes the block if it has at least so many bytes. No savepoint may be in use.

@@ -41,6 +41,7 @@ func TestTheLedgersCommandsWaitForOverdueHolds(t *testing.T) {
 
 // The largest MULTI of each kind that an older format accepts is accepted with postings too.
 func TestPostingsDoNotCountTowardsTheLimitOfACommand(t *testing.T) {
+	largest := map[string]int{"opens": 7814, "payments": 7585, "holds": 3933} // in format 6, these came to 99% of MaxLogBytes
 	name := func(i int) string { return fmt.Sprintf("%0500d", i) }
 	for kind, line := range map[string]func(i int) string{
 		"opens":    func(i int) string { return fmt.Sprint("OPEN ", name(-1-i), " 7") },
@@ -51,21 +52,10 @@ func TestPostingsDoNotCountTowardsTheLimitOfACommand(t *testing.T) {
 		for i := range MaxWeight {
 			all = append(all, mustParse(t, line(i)))
 		}
-		charged := func(v format.Version, count int) (accepted bool, bytes int) {
-			w := newWorld(t)
-			w.x.Activate(v)
-			w.expect("OPEN "+name(0)+" 1000000", "1")
-			w.expect("OPEN "+name(1)+" 0", "1")
-			reply := w.execute(Transaction(all[:count], nil))
-			return reply.Kind == KindArray, reply.Size() + w.x.changes.charged(&changesMark{})
-		}
-		_, one := charged(format.Second, 1000)
-		_, two := charged(format.Second, 2000)
-		count := (MaxLogBytes - 2*one + two) / ((two-one)/1000 + 1) * 995 / 1000
-		if accepted, bytes := charged(format.Second, count); !accepted || bytes < MaxLogBytes*98/100 {
-			t.Fatalf("%d %s come to %d bytes in the older format; accepted: %v", count, kind, bytes, accepted)
-		}
-		if accepted, _ := charged(format.Newest, count); !accepted {
+		w := newWorld(t)
+		w.expect("OPEN "+name(0)+" 1000000", "1")
+		w.expect("OPEN "+name(1)+" 0", "1")
+		if count := largest[kind]; w.execute(Transaction(all[:count], nil)).Kind != KindArray {
 			t.Errorf("%d %s are refused", count, kind)
 		}
 	}
@@ -155,7 +145,7 @@ func TestNoCommandFetchesAPayrollThatItHasNotPaidFor(t *testing.T) {
 	const legs, refund = 5000, "POST back REFUND payroll LEGS b bank 1"
 	script, _ := Script([]byte(refund), words("back payroll b bank"), nil, false)
 	for _, c := range []Command{mustParse(t, refund), script, Transaction([]Command{script}, nil)} {
-		w := newBank(t, format.Third)
+		w := newBank(t, format.Oldest)
 		w.expectCode("", "OPEN bank 0 UNLIMITED", "POST payroll LEGS"+strings.Repeat(" bank b 1", legs))
 		c = c.Limited(1 << 10).Chained(1)
 		reply := w.execute(c)
@@ -235,25 +225,20 @@ func TestACommandTouchesTheRecordsThatItsIDsLeadTo(t *testing.T) {
 	}
 }
 
-func TestACommandTravelsAsItsLoginAndTheActiveFormatAllow(t *testing.T) {
+func TestACommandTravelsAsItsLoginAllows(t *testing.T) {
 	app := NewLogin("app", true)
 	script, _ := Script([]byte("OPEN a 1"), words("a"), nil, false)
 	for name, tc := range map[string]struct {
-		command       Command
-		before, after string
+		command Command
+		want    string
 	}{
-		"an empty account": {mustParse(t, "OPEN a 0"), "1", "1"},
-		"a floor":          {mustParse(t, "OPEN a 0 FLOOR 5"), "-ERR", "1"},
-		"a balance":        {mustParse(t, "OPEN a 1"), "-NOPERM", "-NOPERM"},
-		"a script":         {script, "-ERR", "-NOPERM"},
+		"an empty account": {mustParse(t, "OPEN a 0"), "1"},
+		"a floor":          {mustParse(t, "OPEN a 0 FLOOR 5"), "1"},
+		"a balance":        {mustParse(t, "OPEN a 1"), "-NOPERM"},
+		"a script":         {script, "-NOPERM"},
 	} {
-		for v, want := range map[format.Version]string{format.Second: tc.before, format.Newest: tc.after} {
-			w := newWorld(t)
-			w.x.Activate(v)
-			c := tc.command.By(app, v)
-			if got := plain(w.do(c)); got != want || v < format.Third && c.Login != nil {
-				t.Errorf("%s in format %d gives %s, and carries the login %q", name, v, got, c.Login)
-			}
+		if got := plain(newWorld(t).do(tc.command.By(app, format.Oldest))); got != tc.want {
+			t.Errorf("%s gives %s", name, got)
 		}
 	}
 }

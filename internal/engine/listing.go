@@ -46,7 +46,7 @@ func (l Listing) With(p Page, secret keyhash.Secret) Listing {
 }
 
 // Confirmation makes a command that succeeds only if the pages, of keys or of accounts, are still true when it runs.
-// Otherwise it is deferred, so that nothing behind it runs. It needs format.Fourth.
+// Otherwise it is deferred, so that nothing behind it runs.
 func (l Listing) Confirmation(ofAccounts bool) Command {
 	d := command.Draft{Code: command.OpUnchanged, Numbers: append([]int64{int64(l.since), int64(l.until), int64(l.first), int64(l.last)}, l.alive...)}
 	if ofAccounts {

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"holdout/internal/engine/command"
-	"holdout/internal/format"
 )
 
 // parkingStream offers the batches of one stream to an executor that parks.
@@ -18,7 +17,6 @@ type parkingStream struct {
 
 func newParkingStream(t *testing.T) *parkingStream {
 	w := newWorld(t)
-	w.x.Activate(format.Third)
 	return &parkingStream{world: w, id: w.x.Register()}
 }
 

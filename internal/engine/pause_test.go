@@ -9,11 +9,10 @@ import (
 )
 
 func TestNoHoldExpiresInANewEraUntilExpiryIsResumed(t *testing.T) {
-	w := newBank(t, format.Third)
+	w := newBank(t, format.Oldest)
 	lead := func(era uint64) {
 		w.failOver()
 		w.x.EnterEra(era)
-		w.x.Activate(format.Third)
 		w.wait(time.Minute)
 		w.sweep()
 	}
@@ -35,26 +34,24 @@ func TestNoHoldExpiresInANewEraUntilExpiryIsResumed(t *testing.T) {
 	}
 }
 
-func TestAnUpgradeLongAfterARecoveryPausesNothing(t *testing.T) {
-	w := newBank(t, format.Second)
-	for _, active := range []format.Version{format.Second, format.Third, format.Third} {
+func TestAnUpgradeLongAfterARecoveryForksAndPausesNothing(t *testing.T) {
+	w := newBank(t, format.Oldest).beforeTheLedger()
+	for range 2 {
 		w.failOver()
 		w.x.EnterEra(1)
-		w.x.Activate(active)
-		if e := w.commit(); e.ExpiryPaused || active < format.Third && e.Era != 0 {
-			t.Fatalf("an entry of format %d has %+v", active, e.Times)
+		if e := w.commit(); e.ExpiryPaused || e.Era != 1 || e.FirstFork != 1 || e.LastFork != 1 {
+			t.Fatalf("an entry has %+v", e.Times)
 		}
 	}
 }
 
 func TestAReplayDuringThePauseSpendsNoIDAndCanCaptureByScript(t *testing.T) {
-	w := newBank(t, format.Third)
+	w := newBank(t, format.Oldest)
 	w.expect("OPEN shop 0", "1")
 	w.expect("HOLD abandoned a shop 60 EX 1", "40")
 	w.expect("HOLD captured a shop 40 EX 1", "0")
 	w.failOver()
 	w.x.EnterEra(1)
-	w.x.Activate(format.Third)
 	w.wait(time.Minute)
 	w.x.SetHoldsOverdue(true)
 

@@ -10,7 +10,7 @@ import (
 func TestNoPostingIsMadeInAPeriodThatAnIdleClusterHasLeftBehind(t *testing.T) {
 	for _, step := range []time.Duration{time.Minute, 2 * time.Minute, 48 * time.Hour} {
 		for _, newLeader := range []bool{false, true} {
-			w := newBank(t, format.Third)
+			w := newBank(t, format.Oldest)
 			w.wait(time.Hour)
 			idle := w.commit()
 			ended := uint64(idle.Time.millis() - time.Minute.Milliseconds())
@@ -31,7 +31,7 @@ func TestNoPostingIsMadeInAPeriodThatAnIdleClusterHasLeftBehind(t *testing.T) {
 }
 
 func TestClocksThatAreBrieflyAheadDoNotFreezeTheTimeOfPostings(t *testing.T) {
-	w := newBank(t, format.Third)
+	w := newBank(t, format.Oldest)
 	w.wait(time.Hour)
 	w.x.SetSkew(Skew(365 * 24 * time.Hour))
 	w.wait(30 * time.Second)
@@ -43,7 +43,7 @@ func TestClocksThatAreBrieflyAheadDoNotFreezeTheTimeOfPostings(t *testing.T) {
 }
 
 func TestPeriodsCloseAfterAnOutageAndAfterClocksAreSetForward(t *testing.T) {
-	w := newBank(t, format.Third)
+	w := newBank(t, format.Oldest)
 	expectClosed := func(when string) {
 		e := w.commit()
 		if lag := e.Time.OfDay(e.Skew).millis() - int64(e.ClosedUntil()); lag != time.Minute.Milliseconds() {

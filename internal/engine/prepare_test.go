@@ -78,7 +78,7 @@ func (g *traffic) command() (c Command) {
 	default:
 		c = mustParse(g.t, first)
 	}
-	return c.By(NewLogin([]string{"", "ann", "ann", "bob"}[g.dice.IntN(4)], g.dice.IntN(8) == 0), format.Third).Limited(MaxValueBytes).Chained(1 + g.dice.Uint64N(40))
+	return c.By(NewLogin([]string{"", "ann", "ann", "bob"}[g.dice.IntN(4)], g.dice.IntN(8) == 0), format.Oldest).Limited(MaxValueBytes).Chained(1 + g.dice.Uint64N(40))
 }
 
 // storedRecords is a store that has applied every entry.
@@ -96,13 +96,11 @@ func TestAPreparationChangesNoReplyAndNoEntry(t *testing.T) {
 		both := func(do func(x *Executor)) { do(plain); do(leader.x) }
 		var batch Batch
 		both(func(x *Executor) { x.Interpret(lineByLine{}) })
-		both(func(x *Executor) { x.Advance(testEpoch); x.Activate(format.Second); batch.Stream = x.Register() })
+		both(func(x *Executor) { x.Advance(testEpoch); batch.Stream = x.Register() })
 		for step := range 400 {
 			overdue, noRoom := g.dice.IntN(10) == 0, []string{"no room", ""}[min(g.dice.IntN(30), 1)]
 			both(func(x *Executor) {
-				if x.Advance(testEpoch + Time(step)*Time(30*time.Millisecond)); step == 40 {
-					x.Activate(format.Third)
-				}
+				x.Advance(testEpoch + Time(step)*Time(30*time.Millisecond))
 				x.AddUptime(30 * time.Millisecond)
 				x.SetHoldsOverdue(overdue)
 				x.RefuseGrowth(noRoom)

@@ -2,8 +2,6 @@ package engine
 
 import (
 	"time"
-
-	"holdout/internal/format"
 )
 
 // The record of a settled id holds the Uptime at which it settled, and each position of the log has a horizon.
@@ -35,11 +33,9 @@ func (t Times) IDsKeptFor() time.Duration {
 	return t.IDWindow
 }
 
-// RaiseRetention makes the retention at least that of a setting. Before format.Third no entry can carry one.
+// RaiseRetention makes the retention at least that of a setting.
 func (x *Executor) RaiseRetention(setting time.Duration) {
-	if x.format >= format.Third {
-		x.retention = max(x.retention, Retention(setting))
-	}
+	x.retention = max(x.retention, Retention(setting))
 }
 
 // LowerRetention makes the retention at most that of a setting, but never less
@@ -57,9 +53,5 @@ func (x *Executor) AddUptime(d time.Duration) {
 
 // forgetAt is the horizon, in whole seconds, at which an id that settles now is forgotten.
 func (m *machine) forgetAt() int64 {
-	at := time.Duration(m.uptime)
-	if m.retention == 0 { // before format.Third
-		at += m.ownRetention
-	}
-	return int64(at/time.Second) + 1
+	return int64(time.Duration(m.uptime)/time.Second) + 1
 }

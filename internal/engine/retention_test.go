@@ -19,24 +19,24 @@ func newBank(t testing.TB, v format.Version) *world {
 }
 
 func TestALongerRetentionCoversIDsThatHaveSettledAlready(t *testing.T) {
-	for _, settledIn := range []format.Version{format.Second, format.Third} {
-		w := newBank(t, settledIn)
+	for _, beforeTheLedger := range []bool{true, false} {
+		w := newBank(t, format.Oldest)
 		w.expect("TRANSFER forgotten a b 1", "99")
 		w.wait(testRetention + time.Second)
 		w.expect("TRANSFER t a b 30", "69")
-		w.wait(testRetention - time.Minute)
+		if w.wait(testRetention - time.Minute); beforeTheLedger {
+			w.beforeTheLedger()
+		}
 
-		w.x.Activate(format.Third)
 		w.x.RaiseRetention(3 * testRetention)
 		w.commit()
 		w.expect("LOOKUP forgotten", "nil") // its record is still stored
 		w.failOver()                        // to a leader whose file has the old setting
-		w.x.Activate(format.Third)
 		w.wait(2*testRetention + time.Minute)
 		w.dropForgotten()
 		w.expect("TRANSFER t a b 30", "69")
 
-		if settledIn < format.Third { // its record tells only the end of its first retention
+		if beforeTheLedger { // its record tells only the end of its first retention
 			w.wait(testRetention)
 		}
 		w.wait(time.Second)
@@ -46,7 +46,7 @@ func TestALongerRetentionCoversIDsThatHaveSettledAlready(t *testing.T) {
 
 // No record is dropped here, so an id that the horizon gave back would show.
 func TestAnIDIsKeptForTheRetentionInForceAndNeverComesBack(t *testing.T) {
-	w, dice := newBank(t, format.Third), rand.New(rand.NewPCG(1, 2))
+	w, dice := newBank(t, format.Oldest), rand.New(rand.NewPCG(1, 2))
 	settled, forgotten := map[string]Uptime{}, map[string]bool{}
 	for step := range 200 {
 		id := fmt.Sprint("id", step)
@@ -65,18 +65,9 @@ func TestAnIDIsKeptForTheRetentionInForceAndNeverComesBack(t *testing.T) {
 	}
 }
 
-func TestNoEntryCarriesTheRetentionBeforeItsFormat(t *testing.T) {
-	w := newBank(t, format.Second)
-	w.x.RaiseRetention(2 * testRetention)
-	w.x.LowerRetention(2 * testRetention)
-	if w.wait(time.Hour); w.last.Times != (Times{Time: w.last.Time, Uptime: Uptime(time.Hour)}) {
-		t.Errorf("an entry of format %d has %+v", w.last.Format, w.last.Times)
-	}
-}
-
 // A batch that is held up on its way must not outlive the ids of its payments.
 func TestAShorterRetentionShortensTheLifeOfAStream(t *testing.T) {
-	w := newBank(t, format.Third)
+	w := newBank(t, format.Oldest)
 	b := Batch{Stream: w.x.Register()}
 	run := func() Outcome {
 		b.Number++

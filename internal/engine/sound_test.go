@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"holdout/internal/engine/money"
 	"holdout/internal/posting"
 )
 
@@ -116,7 +115,7 @@ func (w *world) plant(key, record []byte) bool {
 }
 
 func (m *machine) putBalances(key []byte, available, held int64) {
-	m.putAccount(&hashedKey{key, overlayKey(m.secret, key)}, &money.Account{Balances: posting.Balances{Available: available, Held: held}}, 0)
+	m.store(key, appendAccount(nil, &posting.Balances{Available: available, Held: held}, &posting.Terms{}, 0), 0, note{})
 }
 
 // unsoundRecords all decode, and no command writes any of them.

@@ -19,9 +19,9 @@ import (
 //
 //	wait 10s       the leader's clock moves
 //	outage 10s     likewise, while the cluster is not writable
-//	upgrade        the newest format becomes active, and postings begin
+//	upgrade        all so far was written by release 1.1.0; the newest format becomes active, and postings begin
 //	sweep => 2     every key is nominated; so many were due
-//	records => 3   so many records are stored
+//	records => 3   so many records are stored, beside postings and opening balances
 //	drop           the store drops the ids that count as absent, and says how many
 //	failover       a new leader takes over
 func TestStories(t *testing.T) {
@@ -77,7 +77,7 @@ func (s *session) step(line string) string {
 		s.waitUnwritable(d)
 		return ""
 	case "upgrade":
-		s.x.Activate(format.Newest)
+		s.beforeTheLedger().x.Activate(format.Newest)
 		s.commit()
 		return ""
 	case "failover":
@@ -88,7 +88,13 @@ func (s *session) step(line string) string {
 	case "drop":
 		return fmt.Sprint(s.dropForgotten())
 	case "records":
-		return fmt.Sprint(len(s.stored))
+		count := 0
+		for _, e := range s.stored {
+			if !isOfLedger(e.Key) {
+				count++
+			}
+		}
+		return fmt.Sprint(count)
 	case "other:":
 		return show(s.do(mustParse(s.t, rest)))
 	case "MULTI":

@@ -71,15 +71,16 @@ func noCommands(uint64) []Command { return nil }
 
 func TestAStreamThatConfirmsNothingStandsStill(t *testing.T) {
 	w := newWorld(t)
-	w.runBatch(Batch{Stream: w.x.Register(), Number: 1, Commands: []Command{mustParse(t, "SETRANGE long 100 x")}})
-	deferred := mustParse(t, "GET long").Limited(1)
-	stops := func(number uint64) (commands []Command) {
-		for i := range uint64(MaxBatchCommands) {
-			commands = append(commands, deferred.Chained(number*MaxBatchCommands+i))
-		}
-		return commands
+	stopped := Batch{Stream: w.x.Register(), Number: 2, Commands: []Command{mustParse(t, "INCR n").Chained(1 << 40)}}
+	left := stream{last: 1, forgetAt: w.x.now.add(StreamLife)} // release 1.1.0 let one batch take a stream past the limit
+	for chain := range uint64(command.MaxStops + 1) {
+		left.stops = append(left.stops, stop{1 + chain, 1})
 	}
-	for _, b := range []Batch{w.runUnconfirmed(2*command.MaxUnconfirmed, noCommands), w.runUnconfirmed(2*command.MaxStops/MaxBatchCommands, stops)} {
+	w.x.putStream(streamKey(stopped.Stream), left)
+	if _, outcome := w.runBatch(stopped); outcome == Ran {
+		t.Fatal("a batch ran behind too many stops")
+	}
+	for _, b := range []Batch{w.runUnconfirmed(2*command.MaxUnconfirmed, noCommands), stopped} {
 		b.Confirmed = 1
 		if _, outcome := w.runBatch(b); outcome != Ran {
 			t.Errorf("batch %d has outcome %d, though it confirms the first", b.Number, outcome)

@@ -7,17 +7,12 @@ import (
 	"time"
 
 	"holdout/internal/codec"
-	"holdout/internal/format"
 )
 
 func TestTheSkewConvertsOnlyTimesOfDay(t *testing.T) {
 	for _, skew := range []time.Duration{time.Hour, -time.Hour} {
 		w := newWorld(t)
-		w.expect("SET before v EX 100", "OK") // as of the first format
-		if w.x.SetSkew(Skew(skew)); w.commit().Skew != 0 {
-			t.Fatal("an entry of the first format has a skew")
-		}
-		w.x.Activate(format.Second)
+		w.expect("SET before v EX 100", "OK")
 		w.x.SetSkew(Skew(skew))
 		w.commit()
 		now := testEpoch.OfDay(Skew(skew)).millis() / 1000

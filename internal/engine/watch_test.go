@@ -24,7 +24,7 @@ func TestExecFailsExactlyIfAWatchedAccountHasChanged(t *testing.T) {
 		"OPEN a 5":                              false,
 	} {
 		for _, body := range []string{"INCR n", "BALANCE a"} { // run by the leader, and evaluated by a gateway
-			w := newBank(t, format.Third)
+			w := newBank(t, format.Oldest)
 			w.expect("OPEN c 100", "1")
 			w.expect("HOLD h a b 10 EX 1", "90")
 			reply := w.do(mustParse(t, "WATCH new a").WatchingAccounts())

@@ -3,13 +3,10 @@ package gateway
 import (
 	"strings"
 	"testing"
-
-	"holdout/internal/format"
 )
 
 func TestTheUserTravelsWithEveryKindOfCommand(t *testing.T) {
 	withAndWithoutTLS(t, func(t *testing.T, d listenerKind) {
-		d.do(func() { d.executor.Activate(format.Third) })
 		c, user := d.call(), "user  "
 		if d.tls != nil {
 			user = "user app "

@@ -5,12 +5,10 @@ import (
 	"testing"
 
 	"holdout/internal/engine"
-	"holdout/internal/format"
 )
 
 func TestOnlyAConnectionsFirstCaptureBetweenLongNamesIsDeferred(t *testing.T) {
 	w := newWorld(t)
-	w.do(func() { w.executor.Activate(format.Third) })
 	payer, payee := strings.Repeat("p", engine.MaxNameBytes), strings.Repeat("q", engine.MaxNameBytes)
 	c := w.connect()
 	c.send("OPEN "+payer+" 9", "OPEN "+payee+" 0").expect("1", "1")

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"holdout/internal/engine"
-	"holdout/internal/format"
 	"holdout/internal/net/transport"
 	"holdout/internal/wire"
 )
@@ -24,7 +23,6 @@ type parker struct {
 
 func (w *world) parkWhen(lacks func(engine.Command) bool) {
 	w.do(func() {
-		w.executor.Activate(format.Third)
 		w.parker = &parker{w: w, lacks: lacks}
 	})
 }

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
-	"holdout/internal/format"
 	"holdout/internal/gateway/upstream"
 	"holdout/internal/net/transport"
 	"holdout/internal/posting"
@@ -24,7 +23,6 @@ const shortPage = 3
 // newLedgerWorld has made two postings, which open the accounts a and b. The first has a thousand.
 func newLedgerWorld(t *testing.T, adjust ...func(*limits)) *world {
 	w := newWorld(t, adjust...)
-	w.do(func() { w.executor.Activate(format.Third) })
 	w.connect().send("OPEN a 1000", "OPEN b 0").expect("1", "1")
 	return w
 }

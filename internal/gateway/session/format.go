@@ -11,8 +11,6 @@ import (
 // A gateway's format comes from its disk or its cluster file, and may be lower than the active one until it hears a leader.
 // It is safe to act in a lower format, but not to tell a client that a higher one is not active.
 
-var replyFormatUnknown = engine.Error("UNAVAILABLE this needs format 7, and no leader has told this gateway whether that is active")
-
 // A confirmation says whether a quorum has confirmed the gateway's leader.
 // It is kept for a moment, or each command of a pipeline would wait for its own.
 type confirmation struct {
@@ -37,15 +35,6 @@ func (s *Service) surelyBefore(v format.Version) bool {
 		s.confirmation.Store(latest)
 	}
 	return latest.given && s.Config.Layout.Current().Format < v
-}
-
-// lacksLedger is the reply to a command that needs format.Third, which this gateway has not heard of.
-// ERR is final, and the command may be the retry of a payment that another gateway has made.
-func (s *Service) lacksLedger() engine.Reply {
-	if s.surelyBefore(format.Third) {
-		return engine.ReplyNeedsUpgrade
-	}
-	return replyFormatUnknown
 }
 
 // lacksFifth is the reply to a command that needs format.Fifth, which this gateway has not heard of.

@@ -109,10 +109,7 @@ func (s *session) authorize(command engine.Command) (engine.Command, error) {
 	signed := command.By(s.signature, s.service.Config.Layout.Current().Format)
 	if signed.IsConstant() && !command.IsConstant() {
 		refusal, _ := signed.Constant()
-		switch string(refusal.Text) {
-		case string(engine.ReplyNeedsUpgrade.Text):
-			refusal = s.service.lacksLedger()
-		case string(engine.ReplyResendNeedsUpgrade.Text):
+		if string(refusal.Text) == string(engine.ReplyResendNeedsUpgrade.Text) {
 			refusal = s.service.lacksFifth("RESEND")
 		}
 		return command, errors.New(string(refusal.Text))

@@ -149,10 +149,9 @@ type nothing struct{}
 
 func (nothing) Lookup([]byte) ([]byte, bool) { return nil, true }
 
-// LastIDEffect runs commands on an empty state, and gives what they leave under their id.
+// LastIDEffect runs commands on an empty state, and gives what they leave under their id. That lapses when the horizon is a retention past now.
 func LastIDEffect(now engine.Uptime, retention time.Duration, commands ...string) (id engine.Effect) {
-	now -= engine.Uptime(engine.Retention(retention) - retention) // so that ids can lapse sooner than any setting allows
-	x := engine.NewExecutor(nothing{}, engine.Entry{Times: engine.Times{Uptime: now}}, retention, cluster.KnownSecret)
+	x := engine.NewExecutor(nothing{}, engine.Entry{Times: engine.Times{Uptime: now + engine.Uptime(retention)}}, retention, cluster.KnownSecret)
 	for _, line := range commands {
 		c, err := engine.Parse(bytes.Fields([]byte(line)))
 		if err != nil {

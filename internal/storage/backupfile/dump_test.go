@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/format"
+	"holdout/internal/posting"
 )
 
 var moment = Moment{Format: format.First, Term: 3, Index: 70, Times: engine.Times{Time: engine.Time(time.Hour), Uptime: engine.Uptime(time.Minute)}}
@@ -37,7 +39,10 @@ func records(t testing.TB) []engine.Effect {
 		must(t, err)
 		x.Run(command)
 	}
-	return x.Finish().Effects
+	return slices.DeleteFunc(x.Finish().Effects, func(e engine.Effect) bool { // as in format 5
+		_, isBlock := posting.ParseKey(e.Key)
+		return isBlock || e.Key[0] == engine.NamespaceOpening
+	})
 }
 
 func encode(t testing.TB, p cluster.Partition, at Moment, effects []engine.Effect) []byte {

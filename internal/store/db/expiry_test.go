@@ -13,7 +13,6 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
-	"holdout/internal/format"
 	"holdout/internal/logpos"
 	"holdout/internal/store/keyspace"
 	"holdout/internal/wire"
@@ -34,7 +33,6 @@ func newHoldRig(t *testing.T) *holdRig {
 	d.Whitebox().StopWriter()
 	r := &holdRig{T: t, DB: d, records: map[string][]byte{}}
 	r.executor = engine.NewExecutor(r, engine.Entry{}, time.Hour, cluster.KnownSecret)
-	r.executor.Activate(format.Third)
 	r.each(0, 2, "OPEN a%d 1000000")
 	return r
 }

@@ -16,7 +16,7 @@ import (
 // clients' records. Unchanged starts from there when a dispute begins. An index that is too high is safe, and only proves less.
 type lastChanges struct {
 	indexes [cluster.Partitions]atomic.Uint64
-	saved   atomic.Bool // they go to the disk with each write-back, which needs format.Fourth
+	saved   atomic.Bool // they go to the disk with each write-back
 }
 
 func (c *lastChanges) of(p cluster.Partition) logpos.Index { return logpos.Index(c.indexes[p].Load()) }

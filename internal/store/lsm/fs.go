@@ -25,7 +25,7 @@ const (
 	// DebtAtRuns is where the store begins to report a debt, by which gateways slow bulk loads.
 	DebtAtRuns = HurryAtRuns
 	// PaceAtRuns is where the store itself applies the log more and more slowly. It gets there only if
-	// payments alone outrun the compactions, or before format.Third, when it cannot report a debt.
+	// payments alone outrun the compactions.
 	PaceAtRuns = CompactAtRuns * 4
 	// stallAtRuns is where Pebble stops all writes until a compaction ends, which can take many seconds.
 	stallAtRuns = CompactAtRuns * 8

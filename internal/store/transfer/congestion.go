@@ -14,7 +14,7 @@ import (
 
 // A copy to another site should take all that the link has to spare, and no more. TCP would fill the queue in front
 // of the link, and every payment would wait in that queue. So a source times small probes to the site that it
-// supplies, and keeps its rate just below that at which they begin to take longer. It needs format.Third.
+// supplies, and keeps its rate just below that at which they begin to take longer.
 
 const (
 	probeEvery = 10 * time.Millisecond

@@ -9,7 +9,7 @@ import (
 	"holdout/internal/store/db"
 )
 
-// ProveHistory asks peers whether some positions lie in the history that leads to start. It needs format.Third.
+// ProveHistory asks peers whether some positions lie in the history that leads to start.
 // If one proves that, it returns that peer's lineage.
 //
 // A marked term has one leader, which never changes an entry of its own. So a peer that has applied a

@@ -13,7 +13,7 @@ import (
 )
 
 // A catch-up fetches no id from before the inherited position. A store that had silently lost one would let a
-// retry pay twice, so both ends first sum those ids, at the same time. This needs format.Fourth.
+// retry pay twice, so both ends first sum those ids, at the same time.
 //
 //	->  request   with the receiver's horizon
 //	<-  idSum...  with the later of the two horizons, until one is not stillSumming

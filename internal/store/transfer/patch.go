@@ -24,8 +24,8 @@ import (
 // is among the losses of all. The copies may stand at different indexes, none before the one since which the
 // receiver follows the log: what it needs of them is older than that, and so was in each, unless it has lapsed.
 
-// patchMode is the part of a request that asks a damaged copy for what it has of the cursor's phase. It
-// needs format.Second. After the chunks comes one more, whose cursor is finished, with the losses in place of records.
+// patchMode is the part of a request that asks a damaged copy for what it has of the cursor's phase.
+// After the chunks comes one more, whose cursor is finished, with the losses in place of records.
 // That cursor's block is the next phase of which the copy has anything, or zero. For an heir, the copy's horizon precedes the losses.
 type patchMode uint8
 

@@ -118,7 +118,7 @@ type request struct {
 	cursor    cursor
 	patch     patchMode
 
-	// The rest needs format.Third.
+	// The rest is since format.Third.
 
 	wantsLineage bool           // in the offer
 	after        engine.Times   // the receiver has the datasets' records up to the position with these times
@@ -127,16 +127,16 @@ type request struct {
 	need         need           // see turns.go
 	echo         bool           // it asks only for an empty answer: see congestion.go
 
-	// keptAt, unless zero, is the index as of which the receiver keeps its own clients' records: see db.Unchanged. It needs format.Fourth.
+	// keptAt, unless zero, is the index as of which the receiver keeps its own clients' records: see db.Unchanged.
 	keptAt logpos.Index
-	// comparesIDs asks only for the sum of the ids that after leaves out, and that outlast horizon: see oldids.go. It needs format.Fourth.
+	// comparesIDs asks only for the sum of the ids that after leaves out, and that outlast horizon: see oldids.go.
 	comparesIDs bool
 	horizon     engine.Uptime
-	// wantsSkew asks an offer for the skew of the records that follow after. It needs format.Fourth.
+	// wantsSkew asks an offer for the skew of the records that follow after.
 	wantsSkew bool
-	// underWay says that the offer is for a copy which has begun, so that no data is given up on it. It needs format.Fourth.
+	// underWay says that the offer is for a copy which has begun, so that no data is given up on it.
 	underWay bool
-	// forHeir asks a patch to report no loss that precedes after: see inheritedids.go. It needs format.Fourth.
+	// forHeir asks a patch to report no loss that precedes after: see inheritedids.go.
 	forHeir bool
 }
 
