@@ -129,6 +129,7 @@ func TestALargeReplyIsNotCopiedToWaitForItsClient(t *testing.T) {
 }
 
 func TestAClientWaitsForItsOwnShareAndIsNamed(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, func(l *limits) { l.rates[admission.LargeWrites] = admission.Rates{Least: 100_000, Most: 100_000} })
 	greedy, other := w.connect(), w.connect()
 	greedy.send("CLIENT SETNAME loader").expect("OK")

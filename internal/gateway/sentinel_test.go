@@ -88,6 +88,7 @@ func TestASubscriberHearsWhenItsGatewayChanges(t *testing.T) {
 }
 
 func TestAGatewayThatIsCutOffSendsItsClientsOn(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	c := w.connect()
 	c.send("SET a 1").expect("OK")

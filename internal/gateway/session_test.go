@@ -101,6 +101,7 @@ func TestWatchKeepsItsPlaceInAPipeline(t *testing.T) {
 }
 
 func TestWatchNoticesAKeyThatCameAndWentAcrossAFailover(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	for _, body := range []string{"SET other v", "GET other"} {
 		watcher := w.connect()

@@ -45,7 +45,7 @@ func TestSentinelClientsFindAnotherGateway(t *testing.T) {
 		t.Parallel()
 		const python = "/usr/bin/python3"
 		if exec.Command(python, "-c", "import redis").Run() != nil {
-			demotest.CannotRun(t, "redis-py is not installed: .ci/run names its Debian package")
+			demotest.CannotRun(t, "redis-py is not installed: .ci/install names its Debian package")
 		}
 		b := b.at(t, "lax")
 		finish := b.payBy(python, "testdata/sentinel/pay.py")

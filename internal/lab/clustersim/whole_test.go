@@ -11,13 +11,15 @@ import (
 
 var (
 	first   = flag.Uint64("seed", 1, "the first seed")
-	count   = flag.Int("schedules", 0, "how many to run; by default, some for each core")
+	count   = flag.Int("schedules", 0, "how many each sweep runs, whatever the scale")
+	scale   = flag.Int("scale", 2, "multiplies each sweep's number of schedules; .ci/run gives 32")
 	workers = flag.Int("workers", runtime.GOMAXPROCS(0), "how many to run at once")
 	traces  = flag.String("traces", filepath.Join(os.TempDir(), "holdout-traces"), "the folder for the traces of schedules that fail")
 	keep    = flag.Bool("keep", false, "keep the traces of those that pass too")
 )
 
-const schedulesPerCore = 8
+// mixedSchedules is the size of the largest sweep, at a scale of one.
+const mixedSchedules = 8
 
 // mustHappen keeps the schedules from passing because they do nothing. It gives the least
 // share of them that must have each thing, which is well below what they have.
@@ -29,7 +31,7 @@ var mustHappen = map[string]int{
 	"payments sent again, safe only since outages do not count": 10, "sites destroyed": 25, "stores given up for a hot spare": 50,
 }
 
-func TestSchedules(t *testing.T) { sweep(t, Mixed, schedulesPerCore, mustHappen) }
+func TestSchedules(t *testing.T) { sweep(t, Mixed, mixedSchedules, mustHappen) }
 
 func TestLastingFaults(t *testing.T) {
 	sweep(t, Lasting, 3, map[string]int{"losses on the word of can_lose": 2, "changes of membership": 2})
@@ -124,18 +126,18 @@ func replay(t *testing.T, plot Plot, seeds ...uint64) {
 	}
 }
 
-func sweep(t *testing.T, plot Plot, perCore int, mustHappen map[string]int) {
-	sweepFrom(t, *first, plot, perCore, mustHappen)
+func sweep(t *testing.T, plot Plot, size int, mustHappen map[string]int) {
+	sweepFrom(t, *first, plot, size, mustHappen)
 }
 
-func sweepFrom(t *testing.T, first uint64, plot Plot, perCore int, mustHappen map[string]int) {
+func sweepFrom(t *testing.T, first uint64, plot Plot, size int, mustHappen map[string]int) {
 	ServeSweep(t, plot)
 	t.Parallel() // or the cores would idle during each sweep's last schedules
 	schedules := *count
 	if schedules == 0 && testing.Short() {
-		schedules = max(1, *workers/4) // the race detector makes each ten times dearer
+		schedules = max(1, *scale/4) // the race detector makes each ten times dearer
 	} else if schedules == 0 {
-		schedules = max(2, perCore**workers)
+		schedules = max(2, size**scale)
 	}
 	sweep := Sweep{Binary: os.Args[0], Test: t.Name(), Workers: *workers, Traces: *traces, KeepAll: *keep}
 	var tally Tally
@@ -146,7 +148,7 @@ func sweepFrom(t *testing.T, first uint64, plot Plot, perCore int, mustHappen ma
 	}
 	t.Log(&tally)
 	for what, oneIn := range mustHappen {
-		if got, want := tally.RunsWith[what], int64(schedules/oneIn); got < want && schedules >= 2*schedulesPerCore {
+		if got, want := tally.RunsWith[what], int64(schedules/oneIn); got < want && schedules >= 2*mixedSchedules {
 			t.Errorf("only %d schedules have %s, and not %d or more", got, what, want)
 		}
 	}

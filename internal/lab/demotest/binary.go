@@ -166,7 +166,7 @@ func Require(t testing.TB, programs ...string) {
 	t.Helper()
 	for _, name := range programs {
 		if _, err := exec.LookPath(name); err != nil {
-			CannotRun(t, name+" is not installed: .ci/run names its Debian package")
+			CannotRun(t, name+" is not installed: .ci/install names its Debian package")
 		}
 	}
 }

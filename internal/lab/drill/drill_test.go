@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"holdout/internal/lab/demo"
 	"holdout/internal/lab/demotest"
 	"holdout/internal/lab/disks"
@@ -21,13 +23,28 @@ import (
 
 func TestMain(m *testing.M) { demotest.Main(m) }
 
-// clusters limits how many run at once: each is 21 processes.
-var clusters = make(chan struct{}, max(runtime.NumCPU()/8, 1))
+// A share is eight cores or more, or all of a smaller machine. It decides the load of a drill.
+var (
+	shares        = max(runtime.NumCPU()/8, 1)
+	coresOfAShare = runtime.NumCPU() / shares
+	freeCores     = semaphore.NewWeighted(int64(shares * coresOfAShare))
+)
 
-func takeTurn(t *testing.T) {
+// takeTurn waits for half a share, but at least four cores. A cluster of 21 processes under a short drill's load uses under two.
+func takeTurn(t *testing.T) { takeCores(t, min(max(coresOfAShare/2, 4), coresOfAShare)) }
+
+func takeCores(t *testing.T, n int) {
 	t.Parallel()
-	clusters <- struct{}{}
-	t.Cleanup(func() { <-clusters })
+	if err := freeCores.Acquire(t.Context(), int64(n)); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { freeCores.Release(int64(n)) })
+}
+
+// needsAShare is true of the drills that use every core that they can get, or that any stall of a server would fail.
+func needsAShare(v Variant) bool {
+	drill, _, _ := strings.Cut(v.Name, "/")
+	return slices.Contains([]string{"storm", "neighbour", "laggard", "machine", "maintenance"}, drill)
 }
 
 // runShort scales the load to the cores that one cluster gets.
@@ -36,13 +53,17 @@ func runShort(t *testing.T, v Variant) *Result {
 }
 
 func runShortOn(t *testing.T, binary func(testing.TB) string, seed uint64, v Variant) *Result {
-	takeTurn(t)
+	if needsAShare(v) {
+		takeCores(t, coresOfAShare)
+	} else {
+		takeTurn(t)
+	}
 	t.Logf("-seed %d repeats these choices. If they fail, add that seed to failedSeeds.", seed)
 	o := Options{
 		Demo: demo.Options{Dir: filepath.Join(t.TempDir(), "demo"), BasePort: ports.Reserve(t), Binary: binary(t)},
 		Lab:  demotest.LabBinary(t), Load: DefaultLoad(), Short: true, Seed: seed, Log: t.Output(),
 	}
-	cores := float64(runtime.NumCPU() / cap(clusters))
+	cores := float64(coresOfAShare)
 	o.Load.WriteRate, o.Load.ReadRate, o.Load.Accounts = 50*cores, 200*cores, 1000
 	result, err := Run(t.Context(), v, o)
 	if errors.Is(err, disks.ErrUnsupported) {

@@ -2,6 +2,7 @@ package mutants
 
 import (
 	"encoding/json"
+	"flag"
 	"fmt"
 	"go/ast"
 	"go/parser"
@@ -19,6 +20,10 @@ const (
 	// mutantVariable names the rule that a run of the mutated binary goes without.
 	mutantVariable = "HOLDOUT_MUTANT"
 )
+
+// This takes a second instead of minutes. It is off because it runs no mutant. Turn it on after an edit to
+// code that has mutants, as the first steps of .ci/run do. See journal/lanes.md.
+var matchOnly = flag.Bool("match-only", false, "only check that each mutant's edits still match the source")
 
 // An edit replaces text that occurs once in a file, inside a function. The file is named from the core's folder.
 type edit struct{ file, old, new string }
@@ -43,6 +48,9 @@ func buildMutants(t *testing.T, pkg string, mutants []mutant) (binary string) {
 	}
 	if t.Failed() {
 		t.FailNow()
+	}
+	if *matchOnly {
+		t.Skip("every edit applies")
 	}
 
 	dir := t.TempDir()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"sync"
 	"testing"
 	"time"
@@ -14,19 +15,26 @@ import (
 // Count is the number of ports in a range: as many as a demo needs.
 const Count = 500
 
-// The ranges lie below 16384, the lowest ephemeral port we have met, so no connection can
-// take the port of a process that is down for a while.
 const (
 	firstPort = 8000
-	ranges    = 16
 	stride    = Count + 1 // the port after a range is its lock
 )
+
+// The ranges lie below the ephemeral ports, so no connection can take the port of a process that is down for a while.
+var ranges = (firstEphemeralPort() - firstPort) / stride
+
+// firstEphemeralPort is never below 16384, the lowest that we have met, nor above Linux's default.
+func firstEphemeralPort() (port int) {
+	text, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range") // other systems get the lowest
+	fmt.Sscan(string(text), &port)
+	return min(max(port, 16384), 32768)
+}
 
 // Some tests need several ranges, and would wait for each other for ever once all were held. So the last
 // ranges are only for a test that already has one, and for one such test at a time, which can then finish.
 const (
 	spareRanges = 4
-	sparesLock  = firstPort + ranges*stride
+	sparesLock  = firstPort - 1
 )
 
 // holders has the tests of this process that hold a range, and whether each may use the spare ones.
