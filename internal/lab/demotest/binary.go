@@ -9,7 +9,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -91,7 +90,9 @@ func buildIn(dir, name string, flags ...string) (binary string, err error) {
 	if err != nil {
 		return "", err
 	}
-	dependOnSources(root)
+	if err := dependOnSources(root); err != nil {
+		return "", err
+	}
 	binary = filepath.Join(dir, name)
 	args := slices.Concat([]string{"build", "-C", root, "-o", binary}, flags, []string{"./cmd/" + name})
 	if output, err := exec.Command("go", args...).CombinedOutput(); err != nil {
@@ -127,13 +128,17 @@ func Mutant(t testing.TB, file, old, new string) (binary string) {
 
 // dependOnSources keeps `go test` from reusing a cached pass after a change to a
 // server that the test does not import. It watches the files that a test looks at.
-func dependOnSources(root string) {
-	for _, dir := range []string{"cmd", "internal"} {
-		filepath.WalkDir(filepath.Join(root, dir), func(path string, _ fs.DirEntry, _ error) error {
-			os.Stat(path)
-			return nil
-		})
+// Only the binaries' own packages count, or a test that writes in its folder would have every other one run again.
+func dependOnSources(root string) error {
+	const sources = `{{if and .Module .Module.Main}}{{println .Dir}}{{range .GoFiles}}{{$.Dir}}/{{println .}}{{end}}{{range .EmbedFiles}}{{$.Dir}}/{{println .}}{{end}}{{end}}`
+	paths, err := exec.Command("go", "list", "-C", root, "-deps", "-f", sources, "./cmd/...").Output()
+	if err != nil {
+		return fmt.Errorf("listing the binaries' sources: %w", err)
 	}
+	for path := range strings.Lines(string(paths)) {
+		os.Stat(strings.TrimSuffix(path, "\n"))
+	}
+	return nil
 }
 
 // Binary is the path of the holdout binary, built once from the current sources.
