@@ -1,5 +1,7 @@
 # A suite that always passes, and does not take long
 
+The order of the steps, the cap on ports and the number of schedules have changed since: see [lanes](lanes.md).
+
 **Problem.** `.ci/run` took about 16 minutes on 32 cores, and one run hung for ten more. A test was waiting for `holdout trial record` to end after an interrupt.
 
 ## The hang

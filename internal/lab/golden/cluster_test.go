@@ -171,7 +171,9 @@ func forgetBackupLocation(t *testing.T, d *demotest.Demo) {
 }
 
 func TestTheFoldersAndTheBackupOfEachFormatAreRead(t *testing.T) {
+	t.Parallel()
 	Each(t, "cluster.tar.gz", writeCluster, func(t *testing.T, v format.Version, archive []byte) {
+		t.Parallel()
 		d := demotest.New(t)
 		tar(t, archive, d.Dir, "-x", "--no-same-owner")
 		d.Start("--no-delay")
