@@ -30,7 +30,7 @@ var (
 	freeCores     = semaphore.NewWeighted(int64(shares * coresOfAShare))
 )
 
-// takeTurn waits for half a share, but at least four cores. A cluster of 21 processes under a short drill's load uses under two.
+// takeTurn waits for half a share, but at least four cores. A cluster of 21 processes under a short drill's load uses about two.
 func takeTurn(t *testing.T) { takeCores(t, min(max(coresOfAShare/2, 4), coresOfAShare)) }
 
 func takeCores(t *testing.T, n int) {
