@@ -38,7 +38,7 @@ No check can tell a wrongly built snapshot from a sound one, but the operator kn
 
 **A wrong guess.** This entry said that the first snapshot of format 8 is whole. That rested on its refusing any base without checksums, and an empty partition has none to lack. If the mixed snapshot had left a partition empty by omitting an id, the next snapshot built on that, and omitted it too. We saw this in the code. Our first test of it passed without the fix, because its payment was later in uptime than the lost snapshot. `TestNoSnapshotBuildsOnAnEmptyPartitionOfFormat7` fails without it. A draft now builds on no partition of format 7.
 
-A snapshot that release 1.3.0 took after such a mixed one can have inherited the gap. That takes old disks under release 1.2.0, and a cluster so small that one of its 256 partitions had no record at all. Its manifest is the same as if that partition were rightly empty, so this is a stated limit, with `TestASnapshotOfFormat8ThatBuiltOnAWronglyEmptyPartitionIsRefused`. `holdout backup --full` ends it.
+A snapshot that release 1.3.0 took after such a mixed one can have inherited the gap. That takes old disks under release 1.2.0, and a cluster so small that one of its 256 partitions had no record at all. Its manifest is the same as if that partition were rightly empty, so this is a stated limit, with `TestASnapshotOfFormat8ThatBuiltOnAWronglyEmptyPartitionIsRefused`. `holdout backup --full` ends it, and so does [the first snapshot of format 9](strictness-checked.md#a-limit-that-was-wider-than-its-proof).
 
 **Cost.** `backup list` reads every manifest, since a name has no format.
 

@@ -33,7 +33,7 @@ The prototype also counted a leaderless snapshot's age from prune's own clock al
 Prune deletes only if the empty object `receipts/complete` exists, or if it can write it with a clear reason:
 
 - A new repository gets it at once.
-- A sound snapshot of format 8 that is older than `--keep` makes every snapshot without a receipt needless anyway.
+- A sound snapshot of format 8 that is older than `--keep` makes every snapshot without a receipt needless anyway. That also takes [a receipt for each later one](strictness-checked.md#prune-had-lost-a-guard).
 - `--none-missing` is the operator's word. While the newest snapshot is of format 7 it counts for one run only, since that cluster goes on writing snapshots without receipts.
 
 A backup now fails if it cannot write its receipt. Release 1.3.0 does not, and any backup can be killed just before it, so prune supplies the receipts that listed manifests lack. Data that no manifest refers to is then always garbage. `unclaimed.go`, the receipt that claimed all data, and three fields of the report are gone.

@@ -23,7 +23,7 @@ func (d *Draft) Base(p cluster.Partition, at backupfile.Moment, log logpos.Histo
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	b := d.bases[p]
-	if b == nil || isUnproven(b.At) || b.At.Index > at.Index || log.Compare(positionOf(b.At)) != logpos.Contained || log.Compare(positionOf(at)) != logpos.Contained {
+	if b == nil || mayPassOnAGap(b.At, at) || b.At.Index > at.Index || log.Compare(positionOf(b.At)) != logpos.Contained || log.Compare(positionOf(at)) != logpos.Contained {
 		return nil
 	}
 	return b

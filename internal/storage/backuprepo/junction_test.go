@@ -79,14 +79,27 @@ func TestNoSnapshotBuildsOnAnEmptyPartitionOfFormat7(t *testing.T) {
 	w.expectRestore("", w.snapshot(DraftOptions{}).Index)
 }
 
-// Its manifest has the same bytes as if that partition were rightly empty.
-func TestASnapshotOfFormat8ThatBuiltOnAWronglyEmptyPartitionIsRefused(t *testing.T) {
+// withAnInheritedGap has a snapshot that release 1.3.0 built on a wrongly empty partition.
+func withAnInheritedGap(t *testing.T) *world {
 	w := withAWronglyEmptyPartition(t)
+	w.Entries[w.Last().Index].Format = format.Fourth
 	d := w.begin(DraftOptions{}, 0)
 	for _, base := range d.bases { // release 1.3.0 refused only those that had records
 		base.At.Format = format.Fourth
 	}
 	must(t, w.finish(d, len(w.Entries)-1))
+	return w
+}
+
+func TestTheFirstSnapshotOfFormat9InheritsNoGap(t *testing.T) {
+	w := withAnInheritedGap(t)
+	w.run()
+	w.expectRestore("", w.snapshot(DraftOptions{}).Index)
+}
+
+// Its manifest has the same bytes as if that partition were rightly empty.
+func TestASnapshotOfFormat8ThatBuiltOnAWronglyEmptyPartitionIsRefused(t *testing.T) {
+	w := withAnInheritedGap(t)
 	var seen error
 	if _, got, err := w.restore(""); err == nil && !maps.Equal(got, w.stateAt(w.Last().Index)) {
 		seen = errors.New("the restore lacks an id")

@@ -60,7 +60,8 @@ func (r *Repository) Prune(ctx context.Context, o PruneOptions) (Pruned, error) 
 	if err != nil {
 		return Pruned{}, err
 	}
-	complete, err := r.requireReceipts(ctx, k, o.NoneMissing)
+	kept := slices.DeleteFunc(slices.Clone(catalog.Snapshots), func(s Snapshot) bool { return !k.keeps(s) })
+	complete, err := r.requireReceipts(ctx, kept, k, o.NoneMissing)
 	if err != nil {
 		return Pruned{}, err
 	}
@@ -76,7 +77,6 @@ func (r *Repository) Prune(ctx context.Context, o PruneOptions) (Pruned, error) 
 	if err != nil {
 		return Pruned{}, err
 	}
-	kept := slices.DeleteFunc(slices.Clone(catalog.Snapshots), func(s Snapshot) bool { return !k.keeps(s) })
 	done := Pruned{Oldest: k.oldest, Why: k.why, Snapshots: len(catalog.Snapshots) - len(kept)}
 	var manifests, unneeded []string
 	for _, s := range slices.Concat(catalog.Snapshots, provisional) {

@@ -35,32 +35,42 @@ func (r *Repository) putReceipt(ctx context.Context, s Snapshot) error {
 }
 
 // requireReceipts fails if a snapshot that is to be kept could be missing unnoticed.
-// None from before the upgrade is kept once a snapshot of format 8 replaces all before it.
-func (r *Repository) requireReceipts(ctx context.Context, k retention, noneMissing bool) (complete bool, err error) {
+// None from before the upgrade is kept once a snapshot of format 8 replaces all before it. But if one that is listed lacks its receipt, so may one that is not.
+func (r *Repository) requireReceipts(ctx context.Context, kept []Snapshot, k retention, noneMissing bool) (complete bool, err error) {
 	_, err = r.get(ctx, receiptsComplete)
 	if !errors.Is(err, errMissing) {
 		return err == nil, err
 	}
-	if noneMissing || k.sound && hasReceipt(k.oldestFormat) {
+	if noneMissing {
 		return false, nil
 	}
+	if k.sound && hasReceipt(k.oldestFormat) {
+		lacking, err := r.lackingReceipts(ctx, kept)
+		if err != nil || len(lacking) == 0 {
+			return false, err
+		}
+	}
 	return false, fmt.Errorf("nothing is pruned, because %s has no object %s, as when an earlier release made it. So a snapshot whose manifest is missing could go unnoticed, "+
-		"and lose its data. If `holdout backup list` shows every snapshot that you want, give --none-missing. Otherwise wait until a snapshot of format 8 or later is older than --keep", r, receiptsComplete)
+		"and lose its data. If `holdout backup list` shows every snapshot that you want, give --none-missing. Otherwise wait until every snapshot to keep has a receipt, and one of them is older than --keep", r, receiptsComplete)
 }
 
 // hasReceipt reports whether the snapshots of a format were written with receipts.
 func hasReceipt(v format.Version) bool { return v >= format.Fourth }
 
+func (r *Repository) lackingReceipts(ctx context.Context, snapshots []Snapshot) ([]Snapshot, error) {
+	receipts, err := r.allManifests(ctx, receiptsDir)
+	return slices.DeleteFunc(slices.Clone(snapshots), func(s Snapshot) bool {
+		return slices.ContainsFunc(receipts, func(receipt Snapshot) bool { return receipt.ID == s.ID })
+	}), err
+}
+
 // supplyReceipts writes those that some snapshots lack, as after a backup that was killed, and then says that all are there.
 func (r *Repository) supplyReceipts(ctx context.Context, snapshots []Snapshot, complete bool) error {
-	receipts, err := r.allManifests(ctx, receiptsDir)
+	lacking, err := r.lackingReceipts(ctx, snapshots)
 	if err != nil {
 		return err
 	}
-	for _, s := range snapshots {
-		if slices.ContainsFunc(receipts, func(receipt Snapshot) bool { return receipt.ID == s.ID }) {
-			continue
-		}
+	for _, s := range lacking {
 		if err := r.putReceipt(ctx, s); err != nil {
 			return err
 		}

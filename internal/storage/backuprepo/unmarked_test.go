@@ -72,6 +72,23 @@ func TestAPruneSparesASnapshotWithNeitherManifestNorReceipt(t *testing.T) {
 	})
 }
 
+// A copy may have left the receipts out, and release 1.3.0 went on if it could not write one.
+func TestAPruneSparesAMissingSnapshotOfFormat8IfOthersLackTheirReceipts(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		w := newWorld(t)
+		var snapshots []*Manifest
+		for range 4 {
+			w.advanceLater()
+			snapshots = append(snapshots, w.snapshot(DraftOptions{Full: true}))
+		}
+		w.dropReceipts()
+		w.expectSpared(snapshots[3], 0, 90*time.Minute)
+		w.expectSpared(snapshots[2], 90*time.Minute)
+		must(t, w.keyless(w.bucket).putReceipt(t.Context(), snapshots[1].Snapshot))
+		w.expectSpared(snapshots[2], 90*time.Minute)
+	})
+}
+
 func TestTheOperatorsWordAllowsASinglePruneBeforeFormat8(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		w, _ := withoutReceipts(t)
@@ -118,7 +135,7 @@ func TestARepositoryThatTakesNoReceiptsIsPrunedButNotMarked(t *testing.T) {
 		w.snapshot(DraftOptions{Full: true})
 	}
 	w.dropReceipts()
-	p, err := w.keyless(w.refusingReceipts()).Prune(t.Context(), PruneOptions{Now: w.now})
+	p, err := w.keyless(w.refusingReceipts()).Prune(t.Context(), PruneOptions{Now: w.now, NoneMissing: true})
 	if expectError(t, err, "was deleted", "quota"); p.DataObjects == 0 || len(w.bucket.Names(snapshotsDir)) != 1 || w.isMarked() {
 		t.Errorf("it gives %+v, and leaves %v", p, w.bucket.Names(receiptsDir))
 	}

@@ -16,6 +16,12 @@ import (
 
 func isUnproven(at backupfile.Moment) bool { return at.Format < format.Fourth }
 
+// mayPassOnAGap reports whether a snapshot as of a moment could inherit the fault from a base. Release 1.3.0 built on the empty
+// partitions of unproven snapshots, so any snapshot of format 8 may lack their ids. The first of a later format is therefore whole.
+func mayPassOnAGap(base, at backupfile.Moment) bool {
+	return isUnproven(base) || base.Format < format.Fifth && at.Format >= format.Fifth
+}
+
 // UnprovenAdvice tells an operator what is wrong with an unproven snapshot, and how to decide.
 const UnprovenAdvice = "A snapshot of format 7 can mix two histories, if all hosts had gone back to old disks before it was taken, and no check can tell. " +
 	"Retries after its restore would then pay twice. Did all hosts ever go back to old disks? If not, restore it with --unproven"
