@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"errors"
 	"regexp"
 	"strings"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/format"
+	"holdout/internal/lab/known"
 	"holdout/internal/wire"
 )
 
@@ -154,6 +156,22 @@ func TestAGatewayThatStalledBrieflyRefusesARemovedUser(t *testing.T) {
 	d.server.shards.each(func(sh *shard) { sh.noteStall(sh.now - 900*time.Millisecond) })
 	d.leaver.say("INCR n").expect(loginLapsed)
 	d.stayer.say("GET n").expect("nil")
+}
+
+// A leader in format 8 is not told which file admitted a command, and so short a stall looks like none.
+func TestInFormat8AGatewayThatStalledBrieflyRefusesARemovedUser(t *testing.T) {
+	d := newRemoval(t, format.Fourth)
+	d.server.shards.each(func(sh *shard) {
+		running := sh.fetchUsers
+		sh.fetchUsers, sh.recheckFor = func(log cluster.Process) { d.ring.HeedUsers(log, d.newer) }, testTimeout
+		sh.noteStall(sh.now - 900*time.Millisecond)
+		sh.fetchUsers = running // a real stall of this test must not count
+	})
+	var seen error
+	if reply := d.leaver.say("INCR n").read(); !strings.HasPrefix(reply, "-") {
+		seen = errors.New("the removed user is admitted")
+	}
+	known.Limit(t, "removed-user-is-admitted", "is admitted", seen)
 }
 
 // stall has the gateway wake from a stall that began when it had not heard from the follower for some time.

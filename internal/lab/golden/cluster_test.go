@@ -41,7 +41,7 @@ var history = []step{
 var questions = []step{
 	{"BALANCE bank alice bob", "[[-7 0] [62 10] [35 0]]"},
 	{"TRANSFER paid alice bob 30", "70"}, {"TRANSFER paid alice bob 31", "IDCONFLICT"}, {"TRANSFER refused bob alice 99", "NOFUNDS"},
-	{"LOOKUP captured", "map[amount:5 captured:3 "}, {"LOOKUP released", "map[amount:* captured:0 "}, {"LOOKUP open", "map[amount:10 captured:0 "},
+	{"LOOKUP captured", "map[amount:5 captured:3 *state:captured"}, {"LOOKUP released", "map[amount:* captured:0 *state:released"}, {"LOOKUP open", "map[amount:10 captured:0 *state:held"},
 	{"CAPTURE captured 3", "3"}, {"CAPTURE open 6", "6"},
 	{"TRANSFER new bank bob 1", "-8"}, {"BALANCE alice bob", "[[66 0] [42 0]]"},
 	{"MGET plain lasting gone", "[value value <nil>]"}, {"PERSIST lasting", "1"}, {"INCR counter", "42"}, {"GETRANGE long 5000 -1", "end"},
@@ -203,6 +203,7 @@ func TestTheFoldersAndTheBackupOfEachFormatAreRead(t *testing.T) {
 		restored := demotest.Start(t, append([]string{"--no-delay", "--stores=1", "--restore"}, source...)...)
 		expectLedger(t, restored, v)
 		ask(t, restored, questions)
+		ask(t, restored, []step{{"CAPTURE released", "UNAVAILABLE"}})
 		holdout(t, "resume-expiry", "--dir", restored.Dir)
 		ask(t, restored, lateCapture)
 		if v >= format.Third {

@@ -44,6 +44,27 @@ func TestNoSpellingHidesThatASeparatorMayHaveSplitACell(t *testing.T) {
 	}
 }
 
+func TestNoStyleOfAmountsHidesThatACommaMayHaveSplitOne(t *testing.T) {
+	for _, style := range []AmountStyle{{Decimals: -1}, {}, {Decimals: 2, DecimalMark: "."}, {Decimals: 2, DecimalMark: ","}} {
+		for _, cells := range []string{"1,234", "1,234円", "1,234/-", "200,234¹", "1,234,", "1.234,50"} {
+			expect(t, "id,amount,note\na,"+cells+"\n", with(func(l *Layout) { l.AmountStyle = style }), mayBeSplit)
+		}
+	}
+}
+
+func TestARefusalNamesTheLineOfTheDoubtfulRow(t *testing.T) {
+	for text, line := range map[string]string{
+		"id,amount,note\na,1,234.50\nb,7\n":                                          "2",
+		"id,amount,note\nb,7\na,1,234.50\n":                                          "3",
+		"id,name,amount,note\n\r\na,\"x,\"\"\r\n\",1,234円,":                          "3",
+		"id,amount,note\n" + strings.Repeat("a,1,\"x\r\n\"\r\n", 1000) + "b,1,234円,": "2002",
+		"chargeback-1,5000\nid,amount\na,7\n":                                        "1",
+		"Visa\n\nb,\"($1,234.50)\"\nid,amount\na,7\n":                                "3",
+	} {
+		expect(t, text, cents, "^line "+line+": ")
+	}
+}
+
 func TestARowThatNoSeparatorCanHaveChangedNeedsNoFlag(t *testing.T) {
 	for _, text := range []string{
 		"id,amount,date\na,200,2027-01-08\n", "id,amount,day\na,200,2027-01-08,\n", "id,amount,fee\na,200.00,0.30\n", "id,amount,address\na,200.00,345 Main Street,\n",
