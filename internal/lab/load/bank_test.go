@@ -36,6 +36,7 @@ type hold struct {
 	amount   int64
 	deadline time.Time
 	state    string
+	refunded bool
 }
 
 func newBank() *bank {
@@ -147,6 +148,19 @@ func (b *bank) execute(args []string) string {
 			return fmt.Sprintf("$%d\r\n%s\r\n", len(value), value)
 		}
 		return "$-1\r\n"
+	case "POST": // id REFUND original LEGS from to amount
+		original := b.holds[args[3]]
+		if b.outcomes["TRANSFER"+args[1]] == "" {
+			if original == nil || original.refunded || original.to != args[5] || original.from != args[6] || original.amount != number(args[7]) {
+				return "-EXCEEDS no such payment is left\r\n"
+			}
+			original.refunded = true
+		}
+		reply := b.execute([]string{"TRANSFER", args[1], args[5], args[6], args[7]})
+		if reply[0] == ':' {
+			reply = "*2\r\n$7\r\nbalance\r\n" + reply
+		}
+		return reply
 	case "LOOKUP":
 		h := b.record(args[1])
 		if h == nil {

@@ -16,7 +16,7 @@ func BenchmarkRequests(b *testing.B) {
 			const batchSize, batchesUnderWay = 64, 800
 			o := DefaultOptions()
 			o.Accounts, o.Keys, o.Repeats, o.Day, o.KeepGoing = 10_000_000, 0, 0, 0, true
-			r := &run{Options: o, entries: []string{"here"}, ledger: newLedger(o.Prefix, o.Accounts), keys: newKeyBook(o.Accounts)}
+			r := &run{Options: o, entries: []string{"here"}, ledger: newLedger(o.Prefix, o.Accounts), keys: newKeyBook(o.Accounts, 0)}
 			for a := range Account(o.Accounts) {
 				r.ledger.begin(a, Balance{Available: openingBalance})
 			}

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/hex"
@@ -14,7 +15,8 @@ import (
 const (
 	// There is a plain key for each accountsPerKey accounts, up to maxKeys.
 	accountsPerKey, maxKeys = 10, 100_000
-	valueBytes              = 256
+	// ValueBytes is the length of a plain key's value.
+	ValueBytes = 256
 )
 
 // keyBook knows what each plain key can hold. A key has one SET under way at a
@@ -36,8 +38,8 @@ type keyState struct{ made, acknowledged uint32 }
 // keyVersion names a value. Version 0 is whatever the key had before the run.
 type keyVersion struct{ key, version uint32 }
 
-func newKeyBook(accounts int) *keyBook {
-	return &keyBook{run: rand.Uint64(), keys: make([]keyState, min(accounts/accountsPerKey, maxKeys)), doubted: map[keyVersion]bool{}}
+func newKeyBook(accounts, stocked int) *keyBook {
+	return &keyBook{run: rand.Uint64(), keys: make([]keyState, cmp.Or(stocked, min(accounts/accountsPerKey, maxKeys))), doubted: map[keyVersion]bool{}}
 }
 
 func appendKey(b []byte, prefix string, key uint32) []byte {
@@ -46,11 +48,11 @@ func appendKey(b []byte, prefix string, key uint32) []byte {
 
 // value is the run, the key and the version in hexadecimal, and noise to fill it up.
 func (k *keyBook) value(of keyVersion) string {
-	raw := binary.BigEndian.AppendUint64(make([]byte, 0, valueBytes/2), k.run)
+	raw := binary.BigEndian.AppendUint64(make([]byte, 0, ValueBytes/2), k.run)
 	name := uint64(of.key)<<32 | uint64(of.version)
 	raw = binary.BigEndian.AppendUint64(raw, name)
 	var noise rand.PCG
-	for noise.Seed(k.run, name); len(raw) < valueBytes/2; {
+	for noise.Seed(k.run, name); len(raw) < ValueBytes/2; {
 		raw = binary.BigEndian.AppendUint64(raw, noise.Uint64())
 	}
 	return hex.EncodeToString(raw)
@@ -119,10 +121,37 @@ func (k *keyBook) check(least keyVersion, value string) error {
 	return nil
 }
 
+// stockKeys gives each stocked key its first version.
+func (r *run) stockKeys(ctx context.Context) error {
+	if r.StockedKeys == 0 {
+		return nil
+	}
+	for key := range r.keys.keys {
+		r.keys.keys[key] = keyState{made: 1, acknowledged: 1}
+	}
+	return census(ctx, r, Opening, r.keys.pages(), (*clerk).setKeys)
+}
+
+func (k *clerk) setKeys(page []keyVersion) error {
+	k.out = k.out[:0]
+	for _, v := range page {
+		k.out = appendText(appendKey(appendCommand(k.out, "SET", 2), k.run.Prefix, v.key), k.run.keys.value(v))
+	}
+	err := k.send()
+	for n := 0; n < len(page) && err == nil; n++ {
+		_, err = k.conn.readScalar()
+	}
+	return err
+}
+
 // auditKeys reads every key that the run has set.
 func (r *run) auditKeys(ctx context.Context) error {
-	var pages [][]keyVersion
-	for key, state := range r.keys.keys {
+	return census(ctx, r, Auditing, r.keys.pages(), (*clerk).readKeys)
+}
+
+// pages lists the acknowledged version of every key that has been set. No SET may be under way.
+func (k *keyBook) pages() (pages [][]keyVersion) {
+	for key, state := range k.keys {
 		if state.made == 0 {
 			continue
 		}
@@ -131,7 +160,7 @@ func (r *run) auditKeys(ctx context.Context) error {
 		}
 		pages[len(pages)-1] = append(pages[len(pages)-1], keyVersion{uint32(key), state.acknowledged})
 	}
-	return census(ctx, r, Auditing, pages, (*clerk).readKeys)
+	return pages
 }
 
 func (k *clerk) readKeys(page []keyVersion) error {

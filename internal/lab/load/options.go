@@ -57,6 +57,17 @@ type Options struct {
 	Keys          float64       `json:"keys"`      // share of writes, and of reads, that are of plain keys
 	Repeats       float64       `json:"repeats"`   // share of payments that are an old one again
 
+	// Of the holds that do not expire, the share LongHolds stays open, and of the transfers, the share Refunds is
+	// refunded, each after a time that is drawn evenly up to LongestWait. What still waits at the end is sent then.
+	// Both are 0 by default, so that results compare with earlier ones. bench/store sets them, since a store
+	// writes such records to its files and has to find them there. See journal/store-benchmark.md.
+	LongHolds   float64       `json:"long_holds,omitempty"`
+	Refunds     float64       `json:"refunds,omitempty"`
+	LongestWait time.Duration `json:"longest_wait_ns,omitempty"`
+
+	// StockedKeys, unless 0, is the number of plain keys, and has them all set before the load.
+	StockedKeys int `json:"stocked_keys,omitempty"`
+
 	// Circle, unless 0, makes the first so many accounts pay only each other, so
 	// that one BALANCE can show their money to be conserved.
 	Circle int `json:"circle,omitempty"`
@@ -144,10 +155,14 @@ func (o *Options) validate() error {
 		return errors.New("the duration and the patience must be positive, and no time may be negative")
 	case o.Burst.For > 0 && !within(1, maxBurst, o.Burst.Factor):
 		return fmt.Errorf("a burst's factor must be from 1 to %d", maxBurst)
-	case !within(0, 1, o.Holds, o.WideReads, o.Keys, o.Repeats, o.MerchantShare, o.HotPayer, o.HotPayee, o.MerchantShare+o.HotPayee):
+	case !within(0, 1, o.Holds, o.WideReads, o.Keys, o.Repeats, o.LongHolds, o.Refunds, o.MerchantShare, o.HotPayer, o.HotPayee, o.MerchantShare+o.HotPayee):
 		return errors.New("each share must be from 0 to 1, and so must the merchants' and the hot payee's together")
 	case o.MerchantShare > 0 && (o.Merchants <= 0 || o.MerchantLife <= 0):
 		return errors.New("hot merchants need a positive number and lifetime")
+	case o.LongHolds+o.Refunds > 0 && o.LongestWait <= 0:
+		return errors.New("long holds and refunds need a positive longest wait")
+	case o.StockedKeys < 0 || o.StockedKeys > math.MaxInt32:
+		return fmt.Errorf("the number of stocked keys must be from 0 to %d", math.MaxInt32)
 	case o.Circle != 0 && (o.Circle < minAccounts || o.Circle == o.Accounts-1):
 		return fmt.Errorf("a circle needs %d accounts, and must not leave out just one", minAccounts)
 	case o.Shift.To != "" && !slices.Contains(o.Entries(), o.Shift.To):

@@ -64,8 +64,12 @@ const (
 // maxWide is the most accounts in one read.
 const maxWide = 4
 
-// holdLife is the EX of the holds that are left to expire. The others have none.
-const holdLife = time.Second
+const (
+	// holdLife is the EX of the holds that are left to expire.
+	holdLife = time.Second
+	// longHoldLife is the EX of a long hold, which no run reaches. The other holds have none.
+	longHoldLife = 7 * 24 * time.Hour
+)
 
 // Request is one command, and its latest attempt.
 type Request struct {
@@ -78,6 +82,7 @@ type Request struct {
 	Amount   int64
 	Expires  bool
 	Captured int64 // of a Capture: at most Amount
+	Original ID    // of a Transfer that is a refund
 
 	// Since Hooks.Began. A write took effect, if at all, between FirstSent and
 	// the Done of its last attempt.
@@ -89,6 +94,7 @@ type Request struct {
 	Text    string // an error, the state that a Lookup found, or the answer to a Get or Set
 
 	source  *source
+	long    bool        // of a Hold that is to stay open
 	inDoubt bool        // some attempt may have taken effect
 	first   firstAnswer // of a Repeat
 	plain   keyVersion  // what a Set writes, or the least that a Get must find
@@ -107,6 +113,24 @@ func (r *Request) Accounts() []Account { return r.accounts[:r.wide] }
 // step is the next request of a hold.
 func (r *Request) step(kind Kind) Request {
 	return Request{Kind: kind, Entry: r.Entry, ID: r.ID, From: r.From, To: r.To, Amount: r.Amount, Expires: r.Expires, serial: r.serial, source: r.source}
+}
+
+// refund gives back all of a transfer. It has no id yet.
+func (r *Request) refund() Request {
+	return Request{Kind: Transfer, Entry: r.Entry, Original: r.ID, From: r.To, To: r.From, Amount: r.Amount, source: r.source}
+}
+
+func (r *Request) isRefund() bool { return r.Original != ID{} }
+
+// life is the EX of a hold, or zero.
+func (r *Request) life() time.Duration {
+	switch {
+	case r.Expires:
+		return holdLife
+	case r.long:
+		return longHoldLife
+	}
+	return 0
 }
 
 // dispensable is true if nothing is left undone, or unknown, by dropping the request.
@@ -150,14 +174,19 @@ func (r *Request) encode(b []byte, prefix string) []byte {
 	case Set:
 		return appendText(appendKey(appendCommand(b, "SET", 2), prefix, r.plain.key), r.value)
 	case Transfer, Hold, Repeat:
-		arguments := 4
-		if r.Expires {
-			arguments += 2
+		life := r.life()
+		switch {
+		case r.isRefund():
+			b = appendID(appendCommand(b, "POST", 7), r.ID)
+			b = appendText(appendID(appendText(b, "REFUND"), r.Original), "LEGS")
+		case life > 0:
+			b = appendID(appendCommand(b, r.Kind.String(), 6), r.ID)
+		default:
+			b = appendID(appendCommand(b, r.Kind.String(), 4), r.ID)
 		}
-		b = appendID(appendCommand(b, r.Kind.String(), arguments), r.ID)
 		b = appendNumber(appendNumber(b, prefix, int64(r.From)), prefix, int64(r.To))
-		if b = appendNumber(b, "", r.Amount); r.Expires {
-			b = appendNumber(appendText(b, "EX"), "", int64(holdLife/time.Second))
+		if b = appendNumber(b, "", r.Amount); life > 0 {
+			b = appendNumber(appendText(b, "EX"), "", int64(life/time.Second))
 		}
 		return b
 	case Capture:
@@ -183,7 +212,7 @@ func (r *Request) decode(c *conn) (err error) {
 	case Get, Set:
 		r.Text, err = c.readScalar()
 	default:
-		r.Value, err = c.readNumber(':')
+		r.Value, err = r.readValue(c)
 	}
 	if err != nil {
 		r.Outcome, r.Text = outcomeOf(err), err.Error()
@@ -192,4 +221,20 @@ func (r *Request) decode(c *conn) (err error) {
 		return nil
 	}
 	return err
+}
+
+// readValue reads the answer to a payment. That of a refund is a receipt, with the payer's balance.
+func (r *Request) readValue(c *conn) (int64, error) {
+	if !r.isRefund() {
+		return c.readNumber(':')
+	}
+	text, err := c.readField("balance")
+	if err != nil {
+		return 0, err
+	}
+	balance, err := strconv.ParseInt(text, 10, 64)
+	if err != nil {
+		return 0, malformed([]byte(text))
+	}
+	return balance, nil
 }

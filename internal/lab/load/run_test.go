@@ -172,7 +172,7 @@ func TestALyingBankFailsTheRun(t *testing.T) {
 		}, "has version 1"},
 		"a damaged value": {func(b *bank, args []string) string {
 			if args[0] == "SET" {
-				args[2] = args[2][:valueBytes-1] + "!"
+				args[2] = args[2][:ValueBytes-1] + "!"
 			}
 			return b.execute(args)
 		}, "never sent"},

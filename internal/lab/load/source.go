@@ -38,15 +38,15 @@ type source struct {
 	figures    *figures
 	past       past
 
-	// open counts the requests that are made and not concluded, and the holds
-	// that await their last step.
+	// open counts the requests that are made and not concluded, the holds
+	// that await their last step, and the transfers that await their refund.
 	open atomic.Int64
 
 	mu          sync.Mutex
 	traffic     *traffic
 	next        float64 // when the next request is due
 	retries     waiting
-	settlements waiting // each takes the place of a payment
+	settlements waiting // and refunds; each takes the place of a payment
 	lookups     waiting // beside the schedule, and not timed
 }
 
@@ -162,7 +162,11 @@ func (s *source) originate(r *Request, now time.Duration) {
 func (s *source) settle(r *Request, due time.Duration) {
 	s.settlements.takeInto(r)
 	r.Due = due
-	s.traffic.settlement(r)
+	if r.isRefund() {
+		s.traffic.roll.draw(r)
+	} else {
+		s.traffic.settlement(r)
+	}
 }
 
 // advance returns when the next request is due, and moves on to the one after.
@@ -214,8 +218,15 @@ func (s *source) attempted(r *Request) {
 		if s.run.RollCall {
 			s.traffic.roll.note(r)
 		}
-		if r.Kind == Transfer && s.run.Repeats > 0 {
+		if r.Kind != Transfer || r.isRefund() {
+			break
+		}
+		if s.run.Repeats > 0 {
 			s.past.note(r)
+		}
+		if r.Outcome == Answered && s.run.Refunds > 0 && rand.Float64() < s.run.Refunds {
+			s.later(&s.settlements, new(r.refund()), r.Done+rand.N(s.run.LongestWait))
+			return
 		}
 	}
 	s.open.Add(-1)
@@ -257,7 +268,11 @@ func (s *source) giveUp(r *Request) {
 // follow queues the last step of a hold that was granted.
 func (s *source) follow(hold *Request) {
 	if !hold.Expires {
-		s.later(&s.settlements, new(hold.step(Capture)), hold.Done+settleAfter)
+		wait := settleAfter
+		if hold.long {
+			wait += rand.N(s.run.LongestWait)
+		}
+		s.later(&s.settlements, new(hold.step(Capture)), hold.Done+wait)
 		return
 	}
 	lookup := hold.step(Lookup)

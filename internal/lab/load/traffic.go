@@ -111,6 +111,7 @@ func (t *traffic) payment(r *Request) {
 	}
 	if t.chance(t.Holds) {
 		r.Kind, r.Expires = Hold, t.random.IntN(allHolds) < expiringHolds
+		r.long = !r.Expires && t.chance(t.LongHolds)
 	}
 }
 
