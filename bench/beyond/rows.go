@@ -3,16 +3,12 @@ package main
 import (
 	"context"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
-	"strconv"
-	"strings"
 	"sync"
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
 
+	"holdout/bench/internal/procfs"
 	"holdout/internal/lab/load"
 )
 
@@ -104,33 +100,13 @@ func printRows(ctx context.Context, o options, s *site, w *waits, began time.Tim
 			return
 		}
 		writes, columns := w.drain()
-		status, pid := s.storeStatus(ctx), int(s.storePID.Load())
-		stored, read, ids := size(s.folder(theStore)), procField(pid, "io", "read_bytes"), float64(max(status.IDs.Records, 1))
+		status := s.storeStatus(ctx)
+		used, _ := procfs.UsageOf(int(s.storePID.Load())) // zero while it is down
+		stored, read, ids := procfs.FolderBytes(s.folder(theStore)), int64(used.BytesRead), float64(max(status.IDs.Records, 1))
 		fmt.Printf("%5.0f  %8d  %8.1f  %7d  %5.1f  %8.2f  %9.1f  %9.1f  %8.0f         %s\n", at.Seconds(),
-			stored>>20, float64(stored)/float64(o.memoryMiB<<20), procField(pid, "status", "VmHWM")>>10,
+			stored>>20, float64(stored)/float64(o.memoryMiB<<20), int64(used.PeakBytes)>>20,
 			ids/1e6, float64(status.IDs.MemoryBytes)/ids, float64(status.IDs.DiskBytes)/ids,
 			float64(max(read-lastRead, 0))/1e6/o.every.Seconds(), float64(writes)/o.every.Seconds(), columns)
 		lastRead = read
 	}
-}
-
-func size(dir string) (bytes int64) {
-	filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
-		if err != nil {
-			return nil // a compaction took it
-		}
-		if info, err := entry.Info(); err == nil {
-			bytes += info.Size()
-		}
-		return nil
-	})
-	return bytes
-}
-
-// procField reads the number after a name in one of a process's files in /proc.
-func procField(pid int, file, name string) int64 {
-	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/%s", pid, file))
-	_, rest, _ := strings.Cut(string(text), name+":")
-	n, _ := strconv.ParseInt(append(strings.Fields(rest), "")[0], 10, 64)
-	return n
 }

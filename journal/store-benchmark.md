@@ -1,0 +1,42 @@
+# A benchmark for the store's redesign
+
+## The problem
+
+The store is being redesigned in steps, and each step has to show its gain. The tools that we had could not show it.
+`bench/measure` runs one build at a time, and this machine's speed changes more between two runs than a step gains. [Earlier runs](store-write-path.md) lasted 12 to 24 s, and so missed the compactions, which are the largest cost.
+The load settled every hold within about a second, made no refund and had 100,000 plain keys, so a store seldom had to find any of those in its files.
+
+`bench/store` now measures two builds at the same time. [The manual](../docs/performance.md#one-store) has its method.
+
+## Choices
+
+| question | chosen | rejected, and why |
+|---|---|---|
+| How are the reads of both builds measured? | Each build has a follower and a second site, and the lead moves between the second sites. A read costs the difference within a build, over the whole run. | With one site for each build, a leader's writes would have to be estimated from another time, when other merges run. A second run would not fit beside the first in a quarter of an hour. |
+| In which order do they lead? | Old, new, new, old. | With halves, the later leader would read more files and have a warmer cache. |
+| Is a return measured under load? | No. The load ends, the source comes to rest, and then the site starts. | In a minute of load the source uses about 50 core-seconds anyway. Subtracting that cannot show a cost of 2. So the figure is not quite the 56 core-seconds that a profile gave under load. |
+| When does a restarted store answer? | When a client of the load gets a balance from the only copy. The load checks that answer. | The status says that it serves before any record has been read. |
+| How is the kernel's cache kept from standing in for memory? | The store's files are evicted four times a second. | `bench/beyond` uses a cgroup, which needs privileges. A store that maps its files would escape eviction, so the table divides the folder's size by the peak of resident memory. |
+| How do the accounts get there? | Through the gateway. | `bench/prefill` is faster, but writes the files of its own build, which the old one cannot read. |
+
+The three additions to the load are options of `internal/lab/load`, so its ledger checks them like any other request. They are off elsewhere, to keep older results comparable.
+The divisor for writes is the store's own count, which matched the clients' within 0.01%. A read is one command, which names 1.1 keys on average.
+
+## First runs
+
+Both builds had the same store here, apart from small fixes, so **a difference between the columns shows the noise**. The old build was release 1.3.0.
+All processes shared five cores of a virtual EPYC whose other cores were busy. Each figure is from one run. None is of the peak at full size.
+
+    go run ./bench/store -phases peak -scale 0.25 -duration 2m
+
+| | old | new |
+|---|---|---|
+| CPU for a write, µs | 12.9 | 12.7 |
+| in the last half | 15.3 | 15.0 |
+| bytes to disk for a write | 574 | 576 |
+| in the last half | 621 | 617 |
+| CPU for a read, µs | 3.9 | 4.2 |
+
+The followers read under 3,000 keys each, against the leaders' 5 million, so hedged reads do not blur the difference.
+
+**A small scale overstates every cost,** because timers and wake-ups are spread over fewer requests. At a scale of 0.03 for 12 s, a write took 29 to 38 µs and a read 27 to 33. Use such a run only to see that everything works.
