@@ -1,5 +1,7 @@
 # What a write costs a store
 
+[A later profile](store-designs.md), of six minutes, found that compactions are the largest cost. The runs here were too short to show that.
+
 ## The problem
 
 [With postings](speed-with-postings.md), ten stores took 8.5 cores at the peak and wrote 350 MB/s. Saturated, each site spent about 6.5 µs and 470 bytes on a write.
