@@ -24,10 +24,13 @@ From these we estimate 21,000 s of CPU in all, of which the schedules are nearly
 - *Give every lane cores of its own.* That was the review's advice, and our first plan. But a cluster leaves part of its cores idle, and the sum of the reserved cores came to about 30,000 s.
 - *Let the sweeps use every core at `SCHED_IDLE`.* A waking server would then always come first. But that priority gets 0.3% of a busy core, and a schedule's watchdog calls it hung below 0.5%. We did not try it.
 - *Keep the clusters' folders in memory,* so that no lane's writes can stall another's. The tests would then no longer meet a real disk.
-- *Separate cores for the lanes that watch a clock, with the sweeps beneath most of them at `nice 8`.* Chosen. The drills and the independent check hold answers to about a second, so they have eight cores that nothing else uses. The other tests allow 30 s or more, or [had passed beside busy loops](continuous-integration.md#a-search-for-tests-that-depend-on-luck).
+- *Separate cores for the lanes that watch a clock, with the sweeps beneath most of them at `nice` 8 or 10.* Chosen. The drills and the independent check hold answers to about a second, so they have eight cores that nothing else uses. The other tests allow 30 s or more, or [had passed beside busy loops](continuous-integration.md#a-search-for-tests-that-depend-on-luck).
 
 To try that, we ran the acceptance tests five at a time on five cores, with the model and the mutants beneath them. All passed but one, which expected a message that had just been changed.
 The lanes still share one disk. So the large compilations, including the release's four, belong to the gate, which ends before the lanes begin.
+
+Memory limits the sweeps' threads. Under the detector the tests of `store` passed 9 GiB on five cores, and from such figures we estimate 70 GB for a whole run.
+The schedules under the detector are the longest job, so they have the higher priority.
 
 If the run must be shorter, the sweeps can have the drills' cores too. We estimate that this would save one or two minutes, and we left it for the sake of steadiness.
 
