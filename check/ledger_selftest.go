@@ -9,9 +9,16 @@ import (
 // ledgerLies are the ways in which the selftest doctors the record of the story ledger-selftest.
 func ledgerLies(r *Record) []lie {
 	// find gives an op from the middle of those of a command whose reply has a text.
+	// ACCOUNT AT counts as a command of its own, since another rule judges it.
+	nameOf := func(o *Op) string {
+		if asksOfThePast(o) {
+			return "ACCOUNT AT"
+		}
+		return o.name()
+	}
 	find := func(name, text string) *Op {
 		all := slices.DeleteFunc(slices.Clone(r.Ops), func(o *Op) bool {
-			return o.name() != name || len(o.Raw) == 0 || !strings.Contains(o.Raw[0], text) || o.Raw[0][0] == '-' && text[0] != '-'
+			return nameOf(o) != name || len(o.Raw) == 0 || !strings.Contains(o.Raw[0], text) || o.Raw[0][0] == '-' && text[0] != '-'
 		})
 		return all[len(all)/2]
 	}
@@ -37,6 +44,7 @@ func ledgerLies(r *Record) []lie {
 		{"replay", "a posting has a wrong balance", func() { alter(find("XRANGE", "from_held"), "from_held") }},
 		{"statement", "a statement has a wrong amount", func() { alter(find("STATEMENT", "\namount"), "amount") }},
 		{"statement", "a statement is empty", func() { find("STATEMENT", "kind").Raw = cmd("*0\r\n") }},
+		{"statement", "an account has a wrong past balance", func() { alter(find("ACCOUNT AT", "available"), "held") }},
 		{"rules", "a receipt has a wrong balance", func() { alter(find("POST", "cursor"), "balance") }},
 		{"rules", "a receipt hides that it is a repeat", func() { alter(find("POST", "replayed\r\n$1\r\n1"), "replayed") }},
 		{"rules", "a refusal has the wrong code", func() { answerAll(find("POST", "-WRONGASSET"), cmd("-NOFUNDS\r\n")) }},
