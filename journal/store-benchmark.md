@@ -39,4 +39,19 @@ All processes shared five cores of a virtual EPYC whose other cores were busy. E
 
 The followers read under 3,000 keys each, against the leaders' 5 million, so hedged reads do not blur the difference.
 
+    go run ./bench/store -phases keys -duration 2m
+
+| 10 million plain keys in 256 MiB | old | new |
+|---|---|---|
+| CPU for a request, µs | 105 | 99 |
+| kB read for a request | 12.9 | 9.4 |
+| a read's p50 and p99, ms | 6.9 and 212 | 7.5 and 280 |
+| a write's p99, ms | 36 | 34 |
+
+Filling took 140 s and the audit about 200, while tests shared the cores for part of the time. The old store was still merging when its load began.
+So one run cannot tell apart costs that differ by a tenth, or tails that differ by a third.
+
+That run claimed a folder of 25 times the store's memory, where `du` found 3 GiB against about 220 MiB. The count took a checkpoint's hard links for files of their own, as `bench/beyond` always had. Both now count each file once.
+
 **A small scale overstates every cost,** because timers and wake-ups are spread over fewer requests. At a scale of 0.03 for 12 s, a write took 29 to 38 µs and a read 27 to 33. Use such a run only to see that everything works.
+In the same run both stores answered 0.3 s after a restart, and a return after 120,000 missed writes cost its source 2.5 core-seconds.

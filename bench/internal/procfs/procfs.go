@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 )
 
 // ticksPerSecond is the unit of CPU time in /proc.
@@ -54,16 +55,20 @@ func UsageOf(pid int) (Usage, error) {
 	return u, nil
 }
 
-// FolderBytes adds up the sizes of all the files in a folder.
+// FolderBytes adds up the sizes of all the files in a folder. A checkpoint's hard links count once.
 func FolderBytes(dir string) (bytes int64) {
+	sizes := map[uint64]int64{} // by inode
 	filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
 		if err != nil {
 			return nil // a compaction took it
 		}
 		if info, err := entry.Info(); err == nil {
-			bytes += info.Size()
+			sizes[info.Sys().(*syscall.Stat_t).Ino] = info.Size()
 		}
 		return nil
 	})
+	for _, size := range sizes {
+		bytes += size
+	}
 	return bytes
 }
