@@ -1,14 +1,17 @@
 package pagefile
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"iter"
 	"math/rand/v2"
+	"path"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -63,6 +66,8 @@ type Folder[S State] struct {
 	writers []*Writer // from Create, and still to be synced or written to
 	created bool      // a name has yet to be synced
 
+	pinnedBytes atomic.Int64
+
 	mu       sync.Mutex
 	members  []*Member   // all that are on the disk
 	current  *Version[S] // nil once closed
@@ -73,22 +78,23 @@ type Folder[S State] struct {
 }
 
 // Kind is the name of a dataset. It implements those methods of dataset.Kind that only concern the names of files.
+// Those end in ".records", unless the kind has an extension of its own, as in "accounts.sorted".
 type Kind string
 
-const fileSuffix = ".records"
+// Name is the kind without its extension.
+func (k Kind) Name() string { return strings.TrimSuffix(string(k), k.suffix()) }
 
-// Name is the kind as a string.
-func (k Kind) Name() string { return string(k) }
+func (k Kind) suffix() string { return cmp.Or(path.Ext(string(k)), ".records") }
 
 // HoldsData reports whether a file is one of the dataset's.
 func (k Kind) HoldsData(name string) bool {
-	return strings.HasPrefix(name, string(k)+"-") && strings.HasSuffix(name, fileSuffix)
+	return strings.HasPrefix(name, k.Name()+"-") && strings.HasSuffix(name, k.suffix())
 }
 
 // Link links all files of the dataset. A later opening never writes to a file of an earlier one, so both directories can be opened.
 func (k Kind) Link(files vfs.FS, from, to string) error { return Link(files, from, to, k.HoldsData) }
 
-func (k Kind) fileName(id uint64) string { return fmt.Sprintf("%s-%016x%s", k, id, fileSuffix) }
+func (k Kind) fileName(id uint64) string { return fmt.Sprintf("%s-%016x%s", k.Name(), id, k.suffix()) }
 
 // ManifestReader decodes the part of a manifest that a State wrote.
 type ManifestReader struct {
@@ -131,7 +137,7 @@ func Open[S State](kind Kind, o dataset.Options, manifest []byte, decode func(Ma
 	}
 	state := decode(r)
 	if r.Finish() != nil {
-		return nil, fmt.Errorf("the manifest of the %s is malformed", kind)
+		return nil, fmt.Errorf("the manifest of the %s is malformed", kind.Name())
 	}
 	page := make([]byte, PageBytes)
 	for e := range state.Extents() {
@@ -321,6 +327,12 @@ func (f *Folder[S]) deleteUnused(durable uint64) (err error) {
 	f.mu.Unlock()
 	for _, m := range unused {
 		err = errors.Join(err, f.options.Files.Remove(f.path(m.Name)))
+		size, closeFile := m.pages*PageBytes, m.Free
+		f.pinnedBytes.Add(size)
+		m.Free = func() {
+			closeFile()
+			f.pinnedBytes.Add(-size)
+		}
 		m.Release()
 	}
 	return err
@@ -353,6 +365,9 @@ func (f *Folder[S]) DiskBytes() (sum int64) {
 	}
 	return sum
 }
+
+// PinnedBytes is the size of the deleted files that old versions keep open, and so on the disk.
+func (f *Folder[S]) PinnedBytes() int64 { return f.pinnedBytes.Load() }
 
 // Close closes each file as soon as no version uses it. It syncs nothing.
 func (f *Folder[S]) Close() {
