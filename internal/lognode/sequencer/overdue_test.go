@@ -212,3 +212,30 @@ func TestStoresThatLackAHoldProveNothingWhenTheClockOfTheHoldsIsFarBehind(t *tes
 	s.want(s.insist(payment, time.Second, intact), 0)
 	s.wantNoFunds(s.insist("TRANSFER poor carol bob 1", time.Second, intact))
 }
+
+func TestAnAnswerInSlicesProvesThatNoHoldIsOverdue(t *testing.T) {
+	s := afterAnOutage(t, "h")
+	sliced := func(a answer) []answer {
+		last := a.message.(*wire.Nominees)
+		first := &wire.Nominees{ID: last.ID, Holds: true, Keys: last.Keys, More: true}
+		last.Keys = nil
+		return []answer{{a.to, first}, a}
+	}
+	s.want(s.insist(payment, time.Second, sliced), 0)
+	s.want(s.insist("HOLD long carol bob 100 EX 60", time.Second, sliced), 0)
+	s.wantNoFunds(s.insist("TRANSFER poor carol bob 1", time.Second, sliced))
+}
+
+func TestANewLeaderReleasesNoHoldUntilExpiryIsResumed(t *testing.T) {
+	s := afterAnOutage(t, "h")
+	s.log[len(s.log)-1].ExpiryPaused = true // as after a restore
+	for range 2 {
+		s.elect(s.last())
+		s.pass(2 * time.Second)
+		if reply := s.insist(payment, time.Second, intact); !bytes.HasPrefix(reply.Text, []byte("UNAVAILABLE")) {
+			t.Fatalf("during the pause the reply is %d %q", reply.Int, reply.Text)
+		}
+	}
+	s.seq.executor.ResumeExpiry()
+	s.want(s.insist(payment, 2*time.Second, intact), 0)
+}
