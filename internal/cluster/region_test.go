@@ -3,6 +3,8 @@ package cluster
 import (
 	"errors"
 	"holdout/internal/voting/quorum"
+	"os"
+	"path/filepath"
 	"reflect"
 	"strings"
 	"testing"
@@ -73,6 +75,18 @@ func TestBadRegionsAreRefused(t *testing.T) {
 		spoil(c)
 		if err := c.Validate(); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
+
+func TestOnlyANewClusterGetsTheNewestFormatUnasked(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "cluster.toml")
+	if err := os.WriteFile(path, []byte(twoSites), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for want, load := range map[format.Version]func(string) (*Cluster, error){format.Oldest: Load, format.Newest: LoadNew} {
+		if c, err := load(path); err != nil || c.Format != want {
+			t.Errorf("got %+v, %v; want format %d", c, err, want)
 		}
 	}
 }
