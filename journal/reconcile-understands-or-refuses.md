@@ -1,5 +1,7 @@
 # Reconcile passes only what it has understood
 
+[A later test](independent-test-of-the-books.md) changed how units are read from titles and names, and closed other ways in which a wrong file passed.
+
 ## The problem
 
 `holdout reconcile` read two columns of a file, and judged everything else by its looks. Five files of patterns, 374 lines in all, decided whether a cell was a date, a reference, a caption or half an amount. Nine entries of this journal each added a pattern, and two bugs were still open: `z,12:50 kr` above the header passed as a title, and so did `z,Smith, Ann,,700`.

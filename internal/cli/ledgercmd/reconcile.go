@@ -83,6 +83,9 @@ settlement details need no such flag. Each line that is passed over is printed.`
 	// This reads a file that has a whole amount beside another number; there is no gain to measure. It is off because the two may be one
 	// amount whose comma lacks quotes. Turn it on if the file's writer drops no cell. See journal/reconcile-understands-or-refuses.md.
 	cmd.Flags().BoolVar(&o.WholeRows, "whole-rows", false, "no row lacks a cell, so 1,234.50 without quotes is two cells")
+	// This reads a file whose header or title only seems to give a unit; there is no gain to measure. It is off because euros would
+	// then match dollars. Turn it on if the command names a unit that is none. See journal/independent-test-of-the-books.md.
+	cmd.Flags().BoolVar(&o.IgnoreUnits, "ignore-units", false, "neither the name of the amounts' column nor a title gives their currency or unit")
 	cmd.Flags().StringVar(&o.Work.Path, "work", "", "the `directory` for work in progress, which is deleted at the end (default: NAME.partial, here)")
 	return cmd
 }

@@ -100,6 +100,12 @@ func (s AmountStyle) parse(cell, stated string) (amount int64, currency string, 
 	return amount, currency, nil
 }
 
+// isMoney reports whether a cell is a number with a currency.
+func isMoney(cell string) bool {
+	parts := amountParts.FindStringSubmatch(plain(cell))
+	return parts != nil && (currencySign.MatchString(cell) || isISO(currencyCode.FindString(cell)))
+}
+
 // cutFirst takes the first match of a pattern out of a text.
 func cutFirst(text string, pattern *regexp.Regexp) (rest, match string) {
 	match = pattern.FindString(text)

@@ -56,7 +56,18 @@ type column struct {
 }
 
 // isChecked reports whether a row fails if another column's cell stands in this one.
-func (c column) isChecked() bool { return c.role == ids || c.role == currencyCodes || c.role == kinds }
+// That is not so for a status that may be empty or a number, as its neighbours often are.
+func (c column) isChecked() bool {
+	if c.role != kinds {
+		return c.role == ids || c.role == currencyCodes
+	}
+	for value := range c.meanings {
+		if value == "" || hasNumeral(value) {
+			return false
+		}
+	}
+	return true
+}
 
 // settleOn lets a column have only one plain word for a payment. Beside "deposit", a "payment" may go the other way.
 func (c *column) settleOn(word string) {
@@ -80,10 +91,9 @@ func newTable(l Layout, h header) (*table, error) {
 	known, with := processorOf(h)
 	t := &table{Layout: l, header: h, columns: make([]column, len(h.names)), debit: -1}
 	t.DebitColumn, t.CurrencyColumn = cmp.Or(l.DebitColumn, with.debit), cmp.Or(l.CurrencyColumn, with.currency)
-	if err := t.readCurrency(); err != nil {
+	if err := t.readUnit(unitsOfName(h.names[h.amount]), unitsOfName(t.DebitColumn)); err != nil {
 		return nil, err
 	}
-	t.wholeUnits, t.WholeRows = t.currency != "" || known.kinds != nil, l.WholeRows || known.kinds != nil
 	for i, name := range h.names {
 		t.columns[i] = t.byName(name, known)
 	}
@@ -107,9 +117,12 @@ func newTable(l Layout, h header) (*table, error) {
 		}
 	}
 	t.columns[h.id].role, t.columns[h.amount].role = ids, amounts // which keep their meanings, as for --skip id=Total
-	if !slices.ContainsFunc(t.columns, func(c column) bool { return c.role == currencyCodes }) {
-		t.currency = cmp.Or(t.currency, currencyOfTitles(h.above))
+	if t.currency == "" && !slices.ContainsFunc(t.columns, func(c column) bool { return c.role == currencyCodes }) {
+		if err := t.readUnit(unitsOfTitles(h.above)); err != nil {
+			return nil, fmt.Errorf("above the header, %w", err)
+		}
 	}
+	t.wholeUnits, t.WholeRows = t.currency != "" || known.kinds != nil, l.WholeRows || known.kinds != nil
 	return t, nil
 }
 
@@ -138,7 +151,7 @@ func (t *table) assign(name string, r role) (place int, err error) {
 	if len(places) != 1 || places[0] == t.id || places[0] == t.amount {
 		return 0, fmt.Errorf("the header must have one column %q beside the ids and the amounts", name)
 	}
-	t.columns[places[0]] = column{role: r}
+	t.columns[places[0]] = column{role: r, meanings: t.columns[places[0]].meanings}
 	return places[0], nil
 }
 
@@ -149,44 +162,20 @@ func (t *table) explain(flag string, rules []string, m meaning) error {
 		if !ok || t.lacks(trim(name)) {
 			return fmt.Errorf("%s %q must be COLUMN=VALUE, with a column of the header", flag, rule)
 		}
+		value = strings.ToLower(trim(value))
 		for _, i := range t.places(trim(name)) {
 			c := &t.columns[i]
 			if c.meanings == nil {
 				c.meanings = map[string]meaning{}
 			}
-			if c.role != ignored { // in which other values need no meaning
+			if c.role != ignored && c.role != currencyCodes { // in which other values need no meaning
 				c.role = kinds
 			}
-			c.meanings[strings.ToLower(trim(value))] = m
-		}
-	}
-	return nil
-}
-
-// readCurrency reads a name such as "Amount (EUR)". A unit that it does not know is taken as it is written, and so matches only if the user says so.
-func (t *table) readCurrency() (err error) {
-	for _, name := range []string{t.names[t.amount], t.DebitColumn} {
-		if unit := unknownUnit(name); unit != "" {
-			t.currency = unit
-			return nil
-		}
-		for _, word := range wordsOf(name) {
-			if t.currency, err = oneCurrency(t.currency, currencyNamed(word)); err != nil {
-				return err
+			c.meanings[value] = m
+			if m == counted && plainKinds[value] == forward {
+				c.settleOn(value)
 			}
 		}
 	}
 	return nil
-}
-
-// currencyOfTitles reads a title such as "Currency: EUR" or "All amounts in EUR".
-func currencyOfTitles(titles []string) string {
-	words := wordsOf(strings.Join(titles, " "))
-	for i := 1; i < len(words); i++ {
-		before := strings.ToLower(words[i-1])
-		if named := currencyNamed(words[i]); named != "" && (before == "in" || currencyWords[before]) {
-			return named
-		}
-	}
-	return ""
 }

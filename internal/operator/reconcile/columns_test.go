@@ -10,7 +10,8 @@ func TestAColumnOfUnknownMeaningIsRefusedByName(t *testing.T) {
 	for name, cell := range map[string]string{
 		"S/H": "S", "Dr/Cr": "Dr", "direction": "out", "sign": "-1", "Zustand": "storniert", "状態": "失敗", "x": "392", "": "jpy", "success": "0", "response code": "05",
 		"Amount Refunded": "2.00", "reversed_at": "2027-01-08", "Debit": "2.00", "refund status": "succeeded", "fee currency": "EUR", "Balance (EUR)": "9.00",
-		"note": "FAILED", "description": "JPY",
+		"note": "FAILED", "description": "JPY", "details": "DEBIT", "Notiz": "storniert", "memo": "€", "reference": "eur",
+		"Balance": "€900.00", "Fee": "0,30 EUR",
 	} {
 		text := fmt.Sprintf("id;amount;%s;date\nb;1;;\na;2;%s;\n", name, cell)
 		expect(t, text, cents, regexp.QuoteMeta(fmt.Sprintf("line 3: the column %q has %q", name, cell)))
@@ -34,6 +35,7 @@ func TestACurrencyIsReadWhereverTheFileGivesIt(t *testing.T) {
 		"Currency:;EUR\nid;amount\na;$2\n":         "both EUR and \\$",
 		"id;amount;currency\na;2 USD;EUR\n":        "both EUR and USD",
 		"id;amount;currency;ccy\na;2;USD;EUR\n":    "both USD and EUR",
+		"id;amount;fee\na;$2;€1\n":                 `^a=200 \$$`,
 		"id;amount;currency\na;2;\n":               "no code or sign",
 		"id;amount;currency\na;2;GBp\n":            "no code or sign",
 		"id;amount;currency\na;2;usd\nb;120;jpy\n": "line 3: .*add --decimals JPY=0",
@@ -85,4 +87,25 @@ func TestAColumnOfDebitsGoesTheOtherWay(t *testing.T) {
 		expect(t, "id;amount;out\n"+rows, debits, want)
 	}
 	expect(t, "id;amount\na;2\n", debits, `one column "out"`)
+}
+
+func TestAColumnOfCurrenciesIsStillReadIfItsRowsAreSkipped(t *testing.T) {
+	const text = "id;amount;currency\na;2;eur\nb;120;jpy\n"
+	for _, named := range []string{"", "currency"} {
+		expect(t, text, with(func(l *Layout) { l.CurrencyColumn, l.Skip = named, []string{"currency=jpy"} }), "^a=200 EUR over 3$")
+		expect(t, text, with(func(l *Layout) {
+			l.CurrencyColumn, l.Skip, l.Count = named, []string{"currency=jpy"}, []string{"currency=eur"}
+		}), "^a=200 EUR over 3$")
+	}
+}
+
+func TestCountingDepositsDoesNotExplainPayments(t *testing.T) {
+	deposits := with(func(l *Layout) { l.Count = []string{"type=deposit"} })
+	expect(t, "id;amount;type\na;2;payment\nb;1;deposit\n", deposits, `line 2: the column "type" has "payment"`)
+	deposits.Negate = []string{"type=payment"}
+	expect(t, "id;amount;type\na;2;payment\nb;1;deposit\n", deposits, "^a=-200 b=100$")
+}
+
+func TestAColumnThatNoFlagCanNameIsRefusedForItsEncoding(t *testing.T) {
+	expect(t, "id;amount;Geb\xfchr\na;2;1\n", cents, "save the file as CSV in UTF-8")
 }

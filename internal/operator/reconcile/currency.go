@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"golang.org/x/text/currency"
@@ -52,6 +53,28 @@ func (s AmountStyle) decimalsFor(code string) (int, error) {
 	return s.Decimals, nil
 }
 
+// decimalsDifference applies the rule of decimalsFor to a row that does not give its asset's code, and so was read before the asset was known.
+func (s AmountStyle) decimalsDifference(written, asset string) string {
+	asset = strings.ToUpper(asset)
+	_, forRow := s.DecimalsOf[written]
+	_, forAsset := s.DecimalsOf[asset]
+	if forRow || written == "" && !forAsset {
+		return ""
+	}
+	places, err := s.decimalsFor(asset)
+	if err != nil {
+		return err.Error()
+	}
+	if max(0, places) == max(0, s.Decimals) {
+		return ""
+	}
+	flag := strconv.Itoa(places)
+	if written != "" {
+		flag = fmt.Sprintf("'%s=%d'", written, places)
+	}
+	return fmt.Sprintf("the row does not name %s, so it was read with other decimal places; give --decimals %s", asset, flag)
+}
+
 // contradict reports whether two codes or signs of the file cannot mean one currency.
 func contradict(a, b string) bool {
 	if a == "" || b == "" || a == b {
@@ -93,7 +116,7 @@ func currencyDifference(written, asset, stated string) string {
 	case strings.EqualFold(written, stated) || !isISO(asset) && isCurrency(stated):
 		return ""
 	}
-	return fmt.Sprintf("%s; give --asset-currency '%s' if they are the same", difference, written)
+	return fmt.Sprintf("%s; give --asset-currency '%s' if they are the same, or --ignore-units if the header or a title was misread", difference, written)
 }
 
 // moreCurrencies adds to the library, which knows at most one sign for each currency.

@@ -246,8 +246,10 @@ func (j *job) addPosting(p *ledgerclient.Posting) error {
 		if err != nil {
 			return err
 		}
-		if data != nil {
-			key, r = candidate, decode(data)
+		found := decode(data)
+		isTheOriginal := p.Refund != "" && candidate == refundKey(p.Refund) && found.moved != nil && !found.byOriginal // and so lists none of its refunds
+		if data != nil && !isTheOriginal {
+			key, r = candidate, found
 			break
 		}
 	}

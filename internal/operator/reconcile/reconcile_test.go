@@ -231,3 +231,32 @@ func TestWorkOnPostingsThatWereGivenUpIsDoneAnew(t *testing.T) {
 	r.GiveUp(1)
 	r.expect("lost,50 unknown,1", Scope{}, "missing,lost,")
 }
+
+func TestARowWithoutACodeIsNotReadWithAnotherAssetsDecimals(t *testing.T) {
+	r := newRig(t)
+	r.Open("bank", "JPY", 100000)
+	r.Open("bob", "JPY", 0)
+	r.Pay("a", "bank", "bob", 12000)
+	decimals := func(usual int, code string, own int) Layout {
+		return with(func(l *Layout) { l.Decimals, l.DecimalsOf = usual, map[string]int{code: own} })
+	}
+	r.expectFile("id,amount\na,¥120", cents, Scope{}, "JPY usually has 0 decimal places")
+	r.expectFile("id,amount\na,¥120", decimals(2, "JPY", 0), Scope{}, "give --decimals '¥=0'")
+	r.expectFile("id,amount\na,120", decimals(2, "JPY", 0), Scope{}, "give --decimals 0")
+	r.expectFile("id,amount\na,12000", decimals(-1, "JPY", 2), Scope{}, "give --decimals 2")
+	r.expectFile("id,amount\na,¥12000", decimals(2, "¥", 0), Scope{}, agrees)
+	r.expectFile("id,amount\na,¥120", decimals(2, "JPY", 2), Scope{}, agrees)
+	r.expectFile("id,amount\na,12000", decimals(-1, "JPY", 0), Scope{}, agrees)
+}
+
+func TestAPaymentIsNeverNettedWithItsRefunds(t *testing.T) {
+	r := newRig(t)
+	r.openWallet()
+	r.Pay("a", "alice", "visa", 100)
+	r.Pay("back", "visa", "alice", 20, "refund", "a")
+	debits := with(func(l *Layout) { l.DebitColumn, l.Decimals = "debit", -1 })
+	r.expectFile("id,amount,debit\na,,80", debits, paidByVisa, "different,a,2,-80,-100,\nextra,back")
+	r.expectFile("id,amount,debit\na,,40\na,,40", debits, paidByVisa, "repeated,a")
+	r.expectFile("id,amount,debit\na,,120", debits, Scope{}, "different,a,2,-120,100,\nextra,back")
+	r.expectFile("id,amount,debit\na,,100\nback,20,", debits, paidByVisa, agrees)
+}

@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"cmp"
 	"context"
 	"encoding/csv"
 	"errors"
@@ -67,7 +68,9 @@ func (j *job) report(ctx context.Context, out io.Writer) (s Summary, err error) 
 			if places, known := usualDecimals(r.asset); known && !ownDecimals && j.Decimals > 0 {
 				byDecimals[places] = r.asset
 			}
-			if detail, differs := r.difference(j.Scope); differs {
+			detail, differs := r.difference(j.Scope)
+			detail = cmp.Or(detail, j.decimalsDifference(r.currency, r.asset))
+			if differs || detail != "" {
 				list(&s.Different, "different", id, r, detail)
 			} else if len(byDecimals) > 1 {
 				list(&s.Different, "different", id, r, "one --decimals cannot serve "+strings.Join(slices.Sorted(maps.Values(byDecimals)), " and ")+

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"unicode/utf8"
 )
 
 // A payment is one row of the file.
@@ -46,10 +47,8 @@ func (t *table) readRow(cells []string) (p payment, passOver string, err error) 
 	if p.id, err = parseID(cells[t.id]); err != nil {
 		return p, "", fmt.Errorf("the id %.100q: %w", cells[t.id], err)
 	}
-	if err := t.checkExplained(cells); err != nil {
-		return p, "", err
-	}
-	if err := t.readAmount(&p, cells); err != nil {
+	err = t.readAmount(&p, cells)
+	if err := cmp.Or(t.checkExplained(cells, err == nil && p.currency == ""), err); err != nil {
 		return p, "", err
 	}
 	err = t.readKinds(&p, cells, said)
@@ -57,11 +56,16 @@ func (t *table) readRow(cells []string) (p payment, passOver string, err error) 
 }
 
 // checkExplained refuses a row that has something in a column of unknown meaning.
-func (t *table) checkExplained(cells []string) error {
+// If its amount has no currency, that of a fee or a balance is the only one that the row gives, and cannot be passed over.
+func (t *table) checkExplained(cells []string, lacksCurrency bool) error {
 	var unknown []string
 	for i, cell := range cells {
-		alarming := t.columns[i].role == descriptive && (alarmingWords[strings.ToLower(cell)] || len(cell) == 3 && cell == strings.ToUpper(cell) && isISO(cell))
+		alarming := t.columns[i].role == descriptive && (alarmingWords[strings.ToLower(cell)] || currencyCell.MatchString(cell) && currencyNamed(cell) != "" ||
+			lacksCurrency && isMoney(cell))
 		if t.columns[i].role == unexplained && cell != "" || alarming {
+			if !utf8.ValidString(t.names[i]) {
+				return fmt.Errorf("the name of the column %.100q is not UTF-8; save the file as CSV in UTF-8", t.names[i])
+			}
 			unknown = append(unknown, fmt.Sprintf("the column %.100q has %.40q", t.names[i], cell))
 		}
 	}
@@ -83,7 +87,7 @@ func (t *table) readAmount(p *payment, cells []string) (err error) {
 			return fmt.Errorf("the column %q has %.40q, which is no code or sign of a currency; give --ignore-column if it is not the amount's currency", t.names[i], cell)
 		}
 		if stated, err = oneCurrency(stated, strings.ToUpper(cell)); err != nil {
-			return fmt.Errorf("the column %q: %w; give --ignore-column if it is not the amount's currency", t.names[i], err)
+			return fmt.Errorf("the column %q: %w; give --ignore-column if it is not the amount's currency, or --ignore-units if the header gives none", t.names[i], err)
 		}
 	}
 	if t.wholeUnits && !t.givesDecimals(stated) {

@@ -75,7 +75,8 @@ func TestARowThatNoSeparatorCanHaveChangedNeedsNoFlag(t *testing.T) {
 		expect(t, text, cents, "^a=20000( USD)?$")
 	}
 	// A checked cell after the amount shows the shift by itself.
-	expect(t, "id,amount,currency,note\na,1,234.50,usd\n", cents, "no code or sign of a currency")
+	expect(t, "id,amount,currency,note\na,1,234.50,usd\n", with(func(l *Layout) { l.IgnoredColumns = []string{"note"} }), "no code or sign of a currency")
+	expect(t, "id,amount,currency,note\na,1,234.50,usd\n", cents, `"note" has "usd"`)
 	expect(t, "id,amount,status,note\na,1,234.50,paid\n", cents, `"status" has "234.50"`)
 }
 
@@ -86,5 +87,12 @@ func TestAWholeRowMayHaveANumberAfterItsAmount(t *testing.T) {
 	} {
 		expect(t, text, cents, "give --whole-rows")
 		expect(t, text, wholeRows, "^a=20000$")
+	}
+}
+
+func TestAStatusThatMayBeEmptyOrANumberShowsNoShift(t *testing.T) {
+	for rule, text := range map[string]string{"status=": "id,amount,note,status\na,1,234.50,,\n", "code=0": "id,amount,fee,code,note\na,1,234,0,0,\n"} {
+		expect(t, text, with(func(l *Layout) { l.Count = []string{rule} }), mayBeSplit)
+		expect(t, text, with(func(l *Layout) { l.Skip = []string{rule} }), mayBeSplit)
 	}
 }

@@ -30,20 +30,22 @@ var (
 		counted:  "booked captured cleared complete completed ok paid posted settled succeeded success successful",
 		backward: "chargeback refund",
 	})
-	// alarmingWords show that a descriptive column gives a status after all, if a cell has nothing else.
-	alarmingWords = set(`canceled cancelled declined denied failed pending refunded refused rejected returned reversal reversed void voided`)
+	// alarmingWords show that a descriptive column gives a status or a direction after all, if a cell has nothing else.
+	alarmingWords = set(`canceled cancelled debit declined denied failed pending refunded refused rejected returned reversal reversed void voided
+		abgelehnt annullato annulé anulado cancelado fehlgeschlagen geannuleerd rechazado refusé storniert storno`)
 
 	// currencyNames may stand in the name of the amounts' column.
 	currencyNames = map[string]string{
 		"dollar": "$", "dollars": "$", "euro": "EUR", "euros": "EUR", "pound": "£", "pounds": "£", "rupee": "₨", "rupees": "₨", "yen": "JPY", "yuan": "CNY", "円": "JPY", "元": "CNY",
 	}
-	// everydayCodes are codes of currencies only in capitals.
-	everydayCodes = set(`all top try`)
-	// plainUnits may stand where a name has its unit, and say nothing of the currency. Adyen writes GC and NC for its gross and net currency.
-	plainUnits = set(`cent cents excl excluding fee fees gc gross incl including minor nc net signed tax unit units us vat`)
+	// everydayCodes are words too, so they are codes of currencies only in capitals.
+	everydayCodes = set(`all bob cup gel mad mop pen ron sos top try`)
+	// amountWords say that a column has amounts.
+	amountWords = set(`amount credit debit gross net sum total value bedrag belopp betrag importe importo kwota montant summe umsatz valor`)
+	// plainWords may stand beside a unit or an amountWord, and say nothing of the unit. Adyen writes GC and NC for its gross and net currency.
+	plainWords = set(`after before captured cent cents charged converted due en excl excluding facing gc ht in incl including minor money nc original otherwise out
+		paid received settled signed source stated target top ttc unit units unless up`)
 
-	// unitPattern matches the part of a name that is in brackets, that follows "in" or a comma, or that ends it in capitals, as in "Amount BTC".
-	unitPattern = regexp.MustCompile(`[(\[（]([^)\]）]+)|(?:(?i:[ _]in[ _])|,)(.+)|\p{Ll}[ _](\p{Lu}{2,})$`)
 	wordPattern = regexp.MustCompile(`\p{Lu}+[^\P{L}\p{Lu}]*|[^\P{L}\p{Lu}]+|\p{Sc}`)
 )
 
@@ -79,16 +81,4 @@ func currencyNamed(word string) string {
 		return upper
 	}
 	return currencyNames[lower]
-}
-
-// unknownUnit gives the unit in the name of a column of amounts, in capitals, unless every word of it is known.
-func unknownUnit(name string) string {
-	for _, parts := range unitPattern.FindAllStringSubmatch(name, -1) {
-		unit := trim(strings.Join(parts[1:], ""))
-		isUnknown := func(word string) bool { return currencyNamed(word) == "" && !plainUnits[strings.ToLower(word)] }
-		if hasNumeral(unit) || slices.ContainsFunc(wordsOf(unit), isUnknown) {
-			return strings.ToUpper(unit)
-		}
-	}
-	return ""
 }
