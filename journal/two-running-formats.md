@@ -33,6 +33,7 @@ The older binaries refuse format 8 by themselves. Release 1.3.0 does not: in for
 finished an upgrade that the operator had left open on purpose, and shut out any process of 1.2.0.
 
 Its welcome does not name its format, but its pulses do. So a caller in format 8 first sends a hello that names format 5, which raises nothing, and reads one pulse. It asks each peer once, and not at all if that has called first.
+That hello has none of the later fields. At first it had them, so release 1.1.0 called it malformed, and those complaints could crowd the advice out of the log.
 This costs one more handshake, and with a peer of 1.3.0 up to 400 ms for the pulse. In format 9 nobody asks. A hello that claims to be an old binary would get its answer at once, by being refused. That was
 not built, because every healthy process of 1.3.0 would then log that a peer needs a later release.
 

@@ -38,9 +38,12 @@ func (n *Network) connect(ctx context.Context, p *peer, lane Lane) (*admitted, e
 // call is connect, with the format that the hello is to name.
 func (n *Network) call(ctx context.Context, p *peer, lane Lane, active format.Version) (*admitted, error) {
 	c, to, target := n.layout.Current(), p.name, p.address
-	clusterID := c.FullID()
-	if c.RestoredFrom != "" {
-		clusterID += originMark + c.RestoredFrom
+	h := hello{active: active, newest: format.Newest, clusterID: c.FullID(), from: n.self, to: to, lane: lane, era: n.era}
+	if !h.asksForFormat() { // every release must be able to read that question, or its refusal would hide the reason
+		h.firstLayout, h.usersSerial = c.FirstFingerprint(), n.usersSerialFor(to)
+		if c.RestoredFrom != "" {
+			h.clusterID += originMark + c.RestoredFrom
+		}
 	}
 	firstHop := target
 	proxy := c.Proxy(n.self.Place())
@@ -60,7 +63,7 @@ func (n *Network) call(ctx context.Context, p *peer, lane Lane, active format.Ve
 		conn, err = n.secureCall(raw, to)
 	}
 	if err == nil {
-		err = introduce(conn, hello{active, format.Newest, clusterID, n.self, to, lane, n.era, c.FirstFingerprint(), n.usersSerialFor(to)})
+		err = introduce(conn, h)
 	}
 	if !keep() {
 		err = ctx.Err()

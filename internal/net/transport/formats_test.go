@@ -138,8 +138,12 @@ func TestACallerNamesItsFormatOnlyToAPeerThatHasReachedIt(t *testing.T) {
 	answer := func(conn net.Conn) {
 		defer conn.Close()
 		greeting, _ := readGreeting(conn)
-		if h, err := decodeHello(greeting); err == nil && h.active > format.First {
+		h, _ := decodeHello(greeting)
+		if h.active > format.First {
 			named.Store(uint64(h.active))
+		} else if h.firstLayout != "" { // as release 1.1.0 does
+			writeGreeting(conn, []byte("malformed"))
+			return
 		}
 		writeGreeting(conn, nil)
 		conn.Write(pulse(format.Version(active.Load())))
