@@ -23,7 +23,7 @@ func TestTheBackupFromBeforeAnUpgradeIsAWayBack(t *testing.T) {
 	for _, old := range []string{oldBinary(t), releaseBefore(t, format.Third)} {
 		d, folder := startRelease(t, old), filepath.Join(t.TempDir(), "backup")
 		expect(t, d, "OPEN alice 100", "1")
-		here := strings.NewReplacer("before-upgrade", folder, "kestrel", d.Dir)
+		here := strings.NewReplacer("before-upgrade", folder, "kestrel", d.Dir, " --plain", "") // as the manual says for releases up to 1.3.0
 		says(t, old, true, "is complete", strings.Fields(here.Replace(string(command[1])))...)
 		d.Stop(syscall.SIGTERM)
 
