@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"strings"
 	"testing"
 
 	"holdout/internal/cluster"
+	"holdout/internal/engine"
 	"holdout/internal/format"
 	"holdout/internal/lab/ports"
 	"holdout/internal/script"
@@ -55,6 +57,17 @@ func TestBeforeTheUpgradeIsFinishedANewCommandStaysAtTheGatewayAndDoomsItsMULTI(
 	if sent := commandsSent(w); sent > 0 {
 		t.Errorf("%d commands were sent", sent)
 	}
+}
+
+// A payroll is often as large as a command may be, and cannot be split under its id.
+func TestRESENDTakesNoneOfTheLegsThatAMULTIMayHave(t *testing.T) {
+	w := startInFormat(t, format.Fifth)
+	w.do(func() { w.executor.Activate(format.Fifth) })
+	c := w.connect()
+	payroll := "TRANSFER payroll" + strings.Repeat(" firm staff 1", engine.MaxWeight)
+	c.send("OPEN firm 0", "OPEN staff 0").expect("1", "1")
+	c.send("MULTI", "RESEND", payroll, "PING", "EXEC").expect("OK", "QUEUED", "QUEUED", "-ERR...", "-EXECABORT...")
+	c.send("MULTI", "RESEND", payroll, "EXEC").expect("OK", "QUEUED", "QUEUED", "[OK -10000]")
 }
 
 func TestASubcommandThatRedisWouldNotQueueDoomsTheMULTI(t *testing.T) {
