@@ -15,6 +15,9 @@ func Transaction(cmds []Command, watches []Watch) Command {
 	d := command.Draft{Code: command.OpExec, Flags: command.FlagReadOnly, Values: make([][]byte, len(cmds))}
 	weight, size, carried := 0, 0, 0
 	for i, c := range cmds {
+		if cmds[0].IsResend() {
+			c = c.Resent()
+		}
 		d.Values[i] = c.Body
 		weight, size, carried = weight+c.Weight(), size+c.Size(), carried+c.Carried()
 		if !c.ReadOnly() {
