@@ -20,6 +20,8 @@ Slowing the writes would not help a store that has stopped, is catching up after
 
 **What is still open.** The first 2 s of a load pass before it is slowed. A store that is ten times too slow needs 20 s for those alone. Acting sooner would slow writes for every short pause of a store. A bulk load would have to start slowly and speed up while all voters keep pace.
 
+One silence of over a second also [ends the slowing](testing-resend-from-outside.md#a-slow-store), even for a store at half the load's speed. `TestABulkLoadIsSlowedForAStoreThatWasSilentOnce` is expected to fail.
+
 **Tests.** `TestABulkLoadIsSlowedToThePaceOfAVotersStore`, `TestAStoreThatStopsOrRestartsSlowsNoWrites` and `TestAStoreThatIsHopelesslyBehindSlowsNoWrites` play the stores and a gateway to the leader's real table. `TestABulkLoadDoesNotOutrunAStoreThatIsTenTimesSlower` is expected to fail.
 
 Index: availability | partly open: a bulk load ran at the pace of the fastest site, and cost slower ones their votes
