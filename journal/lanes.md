@@ -32,7 +32,45 @@ The lanes still share one disk. So the large compilations, including the release
 Memory limits the sweeps' threads. Under the detector the tests of `store` passed 9 GiB on five cores, and from such figures we estimate 70 GB for a whole run.
 The schedules under the detector are the longest job, so they have the higher priority.
 
-If the run must be shorter, the sweeps can have the drills' cores too. We estimate that this would save one or two minutes, and we left it for the sake of steadiness.
+## The first whole run
+
+From a cold cache it took 1,129 s and 27,000 s of CPU, so our estimate was a fifth too low. Perfect packing would give 840 s. The gate took 121 s, and the drills' cores idled from 648 s on.
+Three steps failed, each in one test, so the last stage did not run.
+
+| step | seconds of CPU | ended at |
+|---|---|---|
+| schedules-race | 7,642 | 1,129 s |
+| schedules | 3,341 | 1,007 s |
+| computing-race | 2,215 | 1,061 s |
+| acceptance; under the detector | 1,631; 1,877 | 335 s; 745 s |
+| drills; stories | 1,728; 594 | 518 s; 648 s |
+| release | 1,111 | 112 s |
+| clusters-race | 913 | 940 s |
+| voting, and the model behind it | 791; 215 | 1,033 s; 1,090 s |
+
+### We found little waste
+
+We profiled seed 1 of `TestSchedules` with `perf`, on a busy machine with Go 1.26.8. It took 4.7 s of CPU, and 47 s under the detector, of which 2.8 s were the kernel's.
+
+- *The clearing of shadow memory.* A sweep overwrites `GORACE`, so CI's threshold never reaches a schedule. Passing it on cut page faults from 882,000 to 722,000, but CPU went from 47.4 s to 48.1 s. We left it.
+- *Huge pages.* The kernel has only 6% of the samples under the detector, so we did not try them.
+- *Whole files copied at each sync.* Pebble's `MemFS` does that. It costs 5% without the detector, and with it 7% or more: the detector's checks of ranges are 20%, and a third of those samples have no stack. This is the one real waste that we saw. Removing it needs a file system of our own that copies only the changed blocks, which is not built.
+- The rest is flat. The detector's checks of single reads and writes are about 30%, in a schedule and in the first 20 s of the store's tests.
+
+### So the plan changed, and not the work
+
+These changes save no CPU. We tried the script with stub steps, and the ends below are estimates from the table.
+
+| change | expected gain |
+|---|---|
+| When the stories end, `open-cores` gives their eight cores to the running sweeps, and `clusters-race` runs there. | 3,800 s of idle cores come into use; `clusters-race` ends at about 845 s |
+| `computing-race` has its lane to itself, and `computing` follows `etcd`, four packages at a time. | they end at about 860 s and 830 s |
+| The model runs in the gate, which had a fifth of its cores' time to spare. | 57 s off the voting lane |
+| The voting lane has 8 threads, not 4. The sweeps have 16 and 9, not 14 and 8. | they can fill the cores that come free |
+| Schedules of wide shapes take their turns first. | the longest schedules no longer begin last, while cores idle |
+
+The voting lane averaged less than one core, which looked like one long serial test. Its sweeps were parallel already, but each thread at `nice` 10 gets only part of a busy core. The two stories of two million entries are single simulations of 27 s each, which cannot be split.
+We expect about 930 s in all, which is still over the aim.
 
 ## What would have checked less unnoticed
 

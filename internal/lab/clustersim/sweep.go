@@ -116,10 +116,12 @@ type Outcome struct {
 	Result
 	CPU   time.Duration
 	Trace string // the file, if it was kept
+	// Ending is the part of a failed schedule's trace that says most. CI's log outlasts the file.
+	Ending string
 }
 
 func (o Outcome) String() string {
-	return fmt.Sprintf("seed %d breaks %q %s\ntrace: %s", o.Seed, o.Check, o.Why, o.Trace)
+	return fmt.Sprintf("seed %d breaks %q %s\ntrace: %s\n%s", o.Seed, o.Check, o.Why, o.Trace, o.Ending)
 }
 
 // Run yields outcomes as they come. Schedules that are under way when the loop ends are given up.
@@ -156,12 +158,56 @@ func (s Sweep) Run(ctx context.Context, seeds iter.Seq[uint64]) iter.Seq[Outcome
 
 var firstComplaint = regexp.MustCompile(`(?m)^(panic:|fatal error:|WARNING: DATA RACE).*`)
 
+// ending is the last lines of a trace. After a crash, it is those before the complaint, and the stacks that follow.
+func ending(trace []byte) string {
+	const traceLines, stackLines, width = 60, 400, 400
+	crash := len(trace)
+	complaint := firstComplaint.FindIndex(trace)
+	if complaint != nil {
+		crash = complaint[0]
+	}
+	before, after := slices.Collect(bytes.Lines(trace[:crash])), slices.Collect(bytes.Lines(trace[crash:]))
+	var b strings.Builder
+	for _, line := range slices.Concat(before[max(0, len(before)-traceLines):], after[:min(len(after), stackLines)]) {
+		fmt.Fprintf(&b, "%.*s\n", width, bytes.TrimSuffix(line, []byte("\n")))
+	}
+	return b.String()
+}
+
+// turns limits how many schedules run at once. Those of wide shapes take several times as long
+// as the others, so they go first. Otherwise the last of them would keep one core busy, and the rest idle.
+type turns struct {
+	taken  chan struct{}
+	toWide chan struct{} // hands a turn on without freeing it
+}
+
+func newTurns(n int) turns { return turns{make(chan struct{}, n), make(chan struct{})} }
+
+func (t turns) take(seed uint64) {
+	if seed < WideSeeds {
+		t.taken <- struct{}{}
+		return
+	}
+	select {
+	case t.taken <- struct{}{}:
+	case <-t.toWide:
+	}
+}
+
+func (t turns) give() {
+	select {
+	case t.toWide <- struct{}{}:
+	default:
+		<-t.taken
+	}
+}
+
 // cores is shared by all sweeps of a process. A schedule takes about 0.7 GB, and 2.5 GB under the race detector.
-var cores = make(chan struct{}, runtime.GOMAXPROCS(0))
+var cores = newTurns(runtime.GOMAXPROCS(0))
 
 func (s Sweep) runOne(ctx context.Context, seed uint64) (o Outcome) {
-	cores <- struct{}{}
-	defer func() { <-cores }()
+	cores.take(seed)
+	defer cores.give()
 	var trace bytes.Buffer
 	child := exec.CommandContext(ctx, s.Binary, "-test.run=^"+s.Test+"$")
 	child.Env = slices.Concat([]string{"GOGC=400"}, os.Environ(), s.Env, []string{fmt.Sprint(seedVariable, "=", seed), "GOMAXPROCS=1", "GORACE=halt_on_error=1"})
@@ -173,6 +219,9 @@ func (s Sweep) runOne(ctx context.Context, seed uint64) (o Outcome) {
 	_, last, _ := bytes.Cut(trace.Bytes(), []byte("\n"+resultPrefix))
 	if err != nil || json.Unmarshal(last, &o.Result) != nil {
 		o.Result = Result{Seed: seed, Check: Crashed, Why: fmt.Sprintf("%v: %s", err, firstComplaint.Find(trace.Bytes()))}
+	}
+	if o.Check != "" {
+		o.Ending = ending(trace.Bytes())
 	}
 	if ctx.Err() == nil && (o.Check != "" || s.KeepAll) {
 		if o.Trace, err = s.keep(seed, trace.Bytes()); err != nil {
