@@ -27,7 +27,7 @@ But this release went on building on it, so its own snapshots lacked the id too,
 
 ## The groups of tests
 
-Besides reading, we compared the statements that each package's tests reach on both commits, and looked at each that was reached before and is not now. That found what the lists could not: rules that a deleted test had covered in passing.
+Besides reading, we compared the statements that each package's tests reach on both commits, in 15 packages, and looked at those that were reached before and are not now. That found what the lists could not: rules that a deleted test had covered in passing.
 
 | group | how it was checked | verdict |
 |---|---|---|
@@ -60,5 +60,7 @@ Besides reading, we compared the statements that each package's tests reach on b
   No design can order all such writes, but this case has a cure without any list: during the pause, postpone each plain debit and freeze of an account that has money held. We did not build it. It would stop new payments from every such account, and would not help a payment that waits for a top-up.
 - **A file of users that only a follower has.** In format 9 a gateway that wakes from a stall no longer asks the followers first, so it goes by the leader until a follower's call arrives.
 - **A recovery beside a witness whose folder is of format 6** can name a time that is too early by the clocks' skew. Clients then resend more, which is harmless.
+
+Some statements of the gateway, the log and the store were also reached only in the old run, in code for timeouts, locks and repairs. Each commit was run once, and we did not follow those up.
 
 Index: how it is tested | an independent check of every test that changed after release 1.3.0, which found a loss of data in prune
