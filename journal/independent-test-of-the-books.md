@@ -23,11 +23,20 @@ The model read the code, and wrote 119 files to hit its weak spots, so the count
 
 For names, the first idea was to add more patterns, such as letters before a sign. It was dropped on paper, since each pattern that is missing is a wrong answer. Treating unknown words as a unit costs a flag instead, as for `Amount booked`. That flag is `--ignore-units`, which also serves a title such as `AMD sales`. `--header-line` could not take that job, because users give it for another reason and would lose the check unawares.
 
-**What is left.** A status or a currency within the text of a note is not seen, nor is a status there in a language that the list lacks. A title that only spells a currency out, as in `Canadian dollars account`, is printed and not read. A name of one unknown word, such as `BTC`, is taken to mean "amount". Three kinds of right file need editing:
+**What was left,** until [the second check](#a-second-check-of-reconcile). A status or a currency within the text of a note is not seen, nor is a status there in a language that the list lacks. A title that only spells a currency out, as in `Canadian dollars account`, is printed and not read. A name of one unknown word, such as `BTC`, is taken to mean "amount". Three kinds of right file need editing:
 
 - one in Windows-1252 with an accent in a column's name. Its error used to ask for a flag that nobody could type, and now asks for UTF-8;
 - one whose column of debits has minus signs;
 - one that lists a refund under the id of a hold which a POST drew on. The ledger's refund names only the POST, which may lie outside the period.
+
+### A second check of reconcile
+
+Another model, which had written neither the code nor those fixes, read them and ran the 119 files again. The one changed expectation is as strict: it still asserts the old refusal, once the note is ignored. The review found two more ways to pass:
+
+- `Sales in HK$` was read as `$`, and matched US dollars. Letters before a shared sign are now part of the unit.
+- No title was read if the header or a column gave a currency. So `Amounts in thousands` above a column of `usd` passed, and so did `Currency: CAD` above `Amount $` against US dollars. A title that states the unit is now always compared.
+
+The three cases that were left are narrowed, and the rest of each is [a stated limit](bug-reconcile-cannot-read-prose.md). Debits with a minus are read with `--signed-debits`. Taking the sign from the first row was rejected, since a lone negative debit may be a reversal. A refund under a hold's id is still a difference, whose line now says which ids to use. The manual's advice had been incomplete: the payment's row needs the POST's id too. An error about decimal places also gave one number twice, as in `JPY=0, or JPY=0`.
 
 ## Prune, and restores by time
 

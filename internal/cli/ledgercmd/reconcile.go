@@ -86,6 +86,9 @@ settlement details need no such flag. Each line that is passed over is printed.`
 	// This reads a file whose header or title only seems to give a unit; there is no gain to measure. It is off because euros would
 	// then match dollars. Turn it on if the command names a unit that is none. See journal/independent-test-of-the-books.md.
 	cmd.Flags().BoolVar(&o.IgnoreUnits, "ignore-units", false, "neither the name of the amounts' column nor a title gives their currency or unit")
+	// This reads a file whose debits have a minus; there is no gain to measure. It is off because a negative debit may be a reversal,
+	// which goes the other way. Turn it on if the file writes every debit so. See journal/independent-test-of-the-books.md.
+	cmd.Flags().BoolVar(&o.SignedDebits, "signed-debits", false, "the amounts of --debit-column are written with a minus")
 	cmd.Flags().StringVar(&o.Work.Path, "work", "", "the `directory` for work in progress, which is deleted at the end (default: NAME.partial, here)")
 	return cmd
 }

@@ -117,13 +117,19 @@ func newTable(l Layout, h header) (*table, error) {
 		}
 	}
 	t.columns[h.id].role, t.columns[h.amount].role = ids, amounts // which keep their meanings, as for --skip id=Total
-	if t.currency == "" && !slices.ContainsFunc(t.columns, func(c column) bool { return c.role == currencyCodes }) {
-		if err := t.readUnit(unitsOfTitles(h.above)); err != nil {
-			return nil, fmt.Errorf("above the header, %w", err)
-		}
+	stated, mentioned := unitsOfTitles(h.above)
+	if t.hasColumn(currencyCodes) || t.currency != "" && !sharedSigns[t.currency] {
+		mentioned = nil // they may be those of fees or totals
+	}
+	if err := t.readUnit(mentioned, stated); err != nil {
+		return nil, fmt.Errorf("above the header, %w", err)
 	}
 	t.wholeUnits, t.WholeRows = t.currency != "" || known.kinds != nil, l.WholeRows || known.kinds != nil
 	return t, nil
+}
+
+func (t *table) hasColumn(r role) bool {
+	return slices.ContainsFunc(t.columns, func(c column) bool { return c.role == r })
 }
 
 func (t *table) byName(name string, known processor) column {

@@ -39,7 +39,7 @@ func TestACurrencyIsReadWhereverTheFileGivesIt(t *testing.T) {
 		"id;amount;currency\na;2;\n":               "no code or sign",
 		"id;amount;currency\na;2;GBp\n":            "no code or sign",
 		"id;amount;currency\na;2;usd\nb;120;jpy\n": "line 3: .*add --decimals JPY=0",
-		"id;amount;currency\na;1.20;KWD\n":         "add --decimals KWD=3",
+		"id;amount;currency\na;1.20;KWD\n":         "add --decimals KWD=3, or KWD=2 if",
 	} {
 		expect(t, text, cents, want)
 	}

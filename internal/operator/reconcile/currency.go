@@ -48,7 +48,7 @@ func (s AmountStyle) decimalsFor(code string) (int, error) {
 	}
 	usual, known := usualDecimals(code)
 	if known && s.Decimals > 0 && s.Decimals <= mostUsualDecimals && s.Decimals != usual {
-		return 0, fmt.Errorf("%s usually has %d decimal places; add --decimals %[1]s=%[2]d, or %[1]s=%d if the ledger counts it so", code, usual, s.Decimals)
+		return 0, fmt.Errorf("%s usually has %d decimal places; add --decimals %[1]s=%[2]d, or %[1]s=%[3]d if the ledger counts it so", code, usual, s.Decimals)
 	}
 	return s.Decimals, nil
 }

@@ -260,3 +260,15 @@ func TestAPaymentIsNeverNettedWithItsRefunds(t *testing.T) {
 	r.expectFile("id,amount,debit\na,,120", debits, Scope{}, "different,a,2,-120,100,\nextra,back")
 	r.expectFile("id,amount,debit\na,,100\nback,20,", debits, paidByVisa, agrees)
 }
+
+func TestARefundUnderAHoldsIDIsToldWhichIDToUse(t *testing.T) {
+	r := newRig(t)
+	r.openWallet()
+	r.Pay("post", "visa", "alice", 50, "hold", "h")
+	r.Pay("back", "alice", "visa", 10, "refund", "post")
+	r.Decisions = map[string][]any{"h": {"state", "captured", "amount", 50, "captured", 50}}
+	const sale = "id,amount,type\nh,0.50,sale\n"
+	r.expectFile(sale+"h,-0.10,refund", cents, paidByVisa, "list the refund under its own id, or both rows under the id of that POST")
+	r.expectFile("id,amount,type\npost,0.50,sale\npost,-0.10,refund", cents, paidByVisa, agrees)
+	r.expectFile(sale+"back,-0.10,refund", cents, paidByVisa, agrees)
+}

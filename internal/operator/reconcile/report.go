@@ -45,6 +45,9 @@ func (j *job) report(ctx context.Context, out io.Writer) (s Summary, err error) 
 			detail := whyMissing(d)
 			if d.State != "" && missingKeys[i] == refundKey(ids[i]) {
 				detail = "the id is " + d.State + ", but no money went back under it or as its refund within the period, account and asset"
+				if d.Captured > 0 {
+					detail += "; if a POST drew on this hold, list the refund under its own id, or both rows under the id of that POST"
+				}
 			}
 			list(&s.Missing, "missing", ids[i], missing[i], detail)
 		}

@@ -48,7 +48,7 @@ func (t *table) readRow(cells []string) (p payment, passOver string, err error) 
 		return p, "", fmt.Errorf("the id %.100q: %w", cells[t.id], err)
 	}
 	err = t.readAmount(&p, cells)
-	if err := cmp.Or(t.checkExplained(cells, err == nil && p.currency == ""), err); err != nil {
+	if err := cmp.Or(t.checkExplained(cells, err == nil && p.currency == "", p.amount > 0 && !t.hasColumn(kinds)), err); err != nil {
 		return p, "", err
 	}
 	err = t.readKinds(&p, cells, said)
@@ -57,11 +57,12 @@ func (t *table) readRow(cells []string) (p payment, passOver string, err error) 
 
 // checkExplained refuses a row that has something in a column of unknown meaning.
 // If its amount has no currency, that of a fee or a balance is the only one that the row gives, and cannot be passed over.
-func (t *table) checkExplained(cells []string, lacksCurrency bool) error {
+// Likewise, a word within a note may be the only status of a payment. It is not looked for in a refund, whose note often says what was cancelled.
+func (t *table) checkExplained(cells []string, lacksCurrency, lacksStatus bool) error {
 	var unknown []string
 	for i, cell := range cells {
 		alarming := t.columns[i].role == descriptive && (alarmingWords[strings.ToLower(cell)] || currencyCell.MatchString(cell) && currencyNamed(cell) != "" ||
-			lacksCurrency && isMoney(cell))
+			lacksCurrency && isMoney(cell) || lacksStatus && mentionsStatus(cell))
 		if t.columns[i].role == unexplained && cell != "" || alarming {
 			if !utf8.ValidString(t.names[i]) {
 				return fmt.Errorf("the name of the column %.100q is not UTF-8; save the file as CSV in UTF-8", t.names[i])
@@ -87,7 +88,7 @@ func (t *table) readAmount(p *payment, cells []string) (err error) {
 			return fmt.Errorf("the column %q has %.40q, which is no code or sign of a currency; give --ignore-column if it is not the amount's currency", t.names[i], cell)
 		}
 		if stated, err = oneCurrency(stated, strings.ToUpper(cell)); err != nil {
-			return fmt.Errorf("the column %q: %w; give --ignore-column if it is not the amount's currency, or --ignore-units if the header gives none", t.names[i], err)
+			return fmt.Errorf("the column %q: %w; give --ignore-column if it is not the amount's currency, or --ignore-units if the header and the titles give none", t.names[i], err)
 		}
 	}
 	if t.wholeUnits && !t.givesDecimals(stated) {
@@ -111,10 +112,12 @@ func (t *table) readAmount(p *payment, cells []string) (err error) {
 		return err
 	case p.amount != 0:
 		return fmt.Errorf("it has amounts in both %q and %q", t.names[t.amount], t.names[t.debit])
-	case debit < 0:
-		return errors.New("its debit is negative, and so could go either way; write debits without a sign")
+	case debit < 0 && !t.SignedDebits:
+		return errors.New("its debit is negative, and so could go either way; give --signed-debits if every debit is written so")
+	case debit > 0 && t.SignedDebits:
+		return errors.New("its debit has no minus in spite of --signed-debits, and so could go either way; write all debits alike")
 	}
-	p.amount, p.refund = -debit, true
+	p.amount, p.refund = min(debit, -debit), true
 	return nil
 }
 

@@ -19,6 +19,10 @@ var (
 	usDollars  = regexp.MustCompile(`(?i)\bU\.?S\.? ?(\$|dollars?\b)`)
 	// unitLeads stand before a currency that a title does not write in capitals.
 	unitLeads = set(`em en in`)
+	// statementWords show that a currency's name before them is no part of a proper name, as it is in "Dollar Store".
+	statementWords = set(`account accounts balance payments payouts report sales settlement statement transactions wallet`)
+	// abbreviation matches a word that is too short to be taken for "amount", such as kr, btc or USDT.
+	abbreviation = regexp.MustCompile(`^([\p{Lu}\p{Ll}]{1,3}|\p{Lu}{4})$`)
 	// sharedSigns need a country to be one currency, so a word before them is not the name of a column.
 	sharedSigns = set(`$ £ ₨ ¥`)
 )
@@ -36,12 +40,14 @@ func (t *table) readUnit(units ...[]string) (err error) {
 	return nil
 }
 
-// unitsOfName reads a name such as "Amount (EUR)". If it has no known word for an amount, its first word is taken for one, in any language.
+// unitsOfName reads a name such as "Amount (EUR)". If it has no known word for an amount, its first word is taken for one,
+// in any language, unless that looks like a unit.
 func unitsOfName(name string) []string {
 	name = joinedUnit.ReplaceAllString(name, "$1 $2")
 	words := wordsOf(name)
 	standsForAmount := func(word string) bool { return amountWords[strings.ToLower(word)] || sharedSigns[currencyNamed(word)] }
-	if len(words) > 0 && currencyNamed(words[0]) == "" && !slices.ContainsFunc(words, standsForAmount) {
+	if len(words) > 0 && currencyNamed(words[0]) == "" && !unitNames[strings.ToLower(words[0])] && !abbreviation.MatchString(words[0]) &&
+		!slices.ContainsFunc(words, standsForAmount) {
 		_, name, _ = strings.Cut(name, words[0])
 	}
 	return unitsIn(name)
@@ -64,20 +70,37 @@ func unitsIn(text string) (units []string) {
 	return units
 }
 
-// unitsOfTitles gives the unit of each title that states one, and each sign or code of a currency in the others.
-func unitsOfTitles(titles []string) (units []string) {
+// unitsOfTitles gives the unit of each title that states one, and each currency that the others mention.
+func unitsOfTitles(titles []string) (stated, mentioned []string) {
 	for _, title := range titles {
-		if stated := unitPhrase.FindStringSubmatch(title); stated != nil {
-			units = append(units, unitsIn(stated[1])...)
-			continue
+		if phrase := unitPhrase.FindStringSubmatch(title); phrase != nil {
+			stated = append(stated, unitsIn(phrase[1])...)
+		} else {
+			mentioned = append(mentioned, currenciesMentioned(title)...)
 		}
-		before, allCapitals := "", title == strings.ToUpper(title)
-		for _, word := range wordsOf(usDollars.ReplaceAllString(title, "USD")) {
-			named, lower := currencyNamed(word), strings.ToLower(word)
-			if named != "" && (named == word && !(allCapitals && everydayCodes[lower]) || unitLeads[before] || currencyWords[before]) {
-				units = append(units, named)
-			}
-			before = lower
+	}
+	return stated, mentioned
+}
+
+// currenciesMentioned gives each code, sign or name of a currency in a title. A shared one keeps the country before it, as in HK$ or "Swiss francs".
+func currenciesMentioned(title string) (units []string) {
+	allCapitals := title == strings.ToUpper(title)
+	title = usDollars.ReplaceAllString(title, "USD")
+	words := wordsOf(title)
+	padded := slices.Concat([]string{""}, words, []string{""})
+	for i, word := range words {
+		before, after := padded[i], padded[i+2]
+		named, lower := currencyNamed(word), strings.ToLower(word)
+		led := unitLeads[strings.ToLower(before)] || currencyWords[strings.ToLower(before)]
+		beginsProperName := after != strings.ToLower(after) && !statementWords[strings.ToLower(after)] && strings.Contains(title, word+" "+after)
+		spelledOut := (currencyNames[lower] != "" || unitNames[lower]) && (led || !beginsProperName)
+		switch {
+		case spelledOut && (named == "" || sharedSigns[named]) && strings.Contains(title, before+" "+word):
+			units = append(units, unitsIn(before+" "+word)...)
+		case sharedSigns[word] && strings.Contains(title, before+word):
+			units = append(units, unitsIn(before+word)...)
+		case spelledOut, named != "" && (led || named == word && !(allCapitals && everydayCodes[lower])):
+			units = append(units, unitsIn(word)...)
 		}
 	}
 	return units

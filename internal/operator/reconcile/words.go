@@ -4,9 +4,11 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 )
 
-// A word that these lists lack makes a file be refused until the user explains it. So a gap in them costs a flag, and never a wrong answer.
+// A column's name or a status that these lists lack makes a file be refused until the user explains it.
+// Only in prose is an unknown word passed over: see journal/bug-reconcile-cannot-read-prose.md.
 var (
 	// qualifiers say whose date, name or status it is. Words such as "refund" and "failure" must stay out, since such a column gives a status.
 	qualifiers = set(`account at bank batch billing booking branch business buyer by card cardholder client code company contact counterparty creation customer de der
@@ -36,12 +38,15 @@ var (
 
 	// currencyNames may stand in the name of the amounts' column.
 	currencyNames = map[string]string{
-		"dollar": "$", "dollars": "$", "euro": "EUR", "euros": "EUR", "pound": "£", "pounds": "£", "rupee": "₨", "rupees": "₨", "yen": "JPY", "yuan": "CNY", "円": "JPY", "元": "CNY",
+		"dollar": "$", "dollars": "$", "euro": "EUR", "euros": "EUR", "pound": "£", "pounds": "£", "rupee": "₨", "rupees": "₨", "sterling": "GBP", "yen": "JPY", "yuan": "CNY", "円": "JPY", "元": "CNY",
 	}
+	// unitNames are currencies too, but have no one code or sign.
+	unitNames = set(`baht bitcoin dinar dinars dirham dirhams forint franc francs franken koruna krona krone kronen kroner kronor lira naira peso pesos reais
+		ringgit riyal riyals rouble roubles ruble rubles rupiah shekel shekels shilling shillings zloty złoty`)
 	// everydayCodes are words too, so they are codes of currencies only in capitals.
 	everydayCodes = set(`all bob cup gel mad mop pen ron sos top try`)
 	// amountWords say that a column has amounts.
-	amountWords = set(`amount credit debit gross net sum total value bedrag belopp betrag importe importo kwota montant summe umsatz valor`)
+	amountWords = set(`amount amt cost credit debit gross net sum total val value bedrag belopp betrag importe importo kwota montant summe umsatz valor`)
 	// plainWords may stand beside a unit or an amountWord, and say nothing of the unit. Adyen writes GC and NC for its gross and net currency.
 	plainWords = set(`after before captured cent cents charged converted due en excl excluding facing gc ht in incl including minor money nc original otherwise out
 		paid received settled signed source stated target top ttc unit units unless up`)
@@ -72,6 +77,16 @@ func isNamedBy(words []string, lists ...map[string]bool) bool {
 		}
 	}
 	return found
+}
+
+// mentionsStatus reports whether a text has one of the alarmingWords. Within a text, "debit" is a way to pay, as in "direct debit".
+func mentionsStatus(text string) bool {
+	for word := range strings.FieldsFuncSeq(strings.ToLower(text), func(r rune) bool { return !unicode.IsLetter(r) }) {
+		if alarmingWords[word] && word != "debit" {
+			return true
+		}
+	}
+	return false
 }
 
 // currencyNamed gives the code or sign that a word of a header stands for, if any.
