@@ -172,6 +172,7 @@ func TestAnIdleRebuildSavesWhatHasArrived(t *testing.T) {
 
 func TestTheLogsWaitForAFlushBringsOnlyOne(t *testing.T) {
 	r := newRebuild(t, false)
+	r.flushPhase = 0 // or its own turn might come too
 	flushes := func() bool {
 		r.write()
 		r.flushEnded.Store(false) // as if each took seconds
