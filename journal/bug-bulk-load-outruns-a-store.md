@@ -1,5 +1,7 @@
 # A bulk load outran the stores of slower sites
 
+A connection that pays [is no longer slowed](payments-beside-a-slow-store.md), even for its other writes.
+
 This bug is fixed for a store that is a few times too slow, and open beyond that.
 
 **Who found it.** The model that ran [the peak on separate machines](peak-on-separate-machines.md). Opening 40 million accounts got three of five sites voted out.

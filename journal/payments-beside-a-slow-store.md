@@ -1,0 +1,68 @@
+# Payments no longer wait for a slow store, but still for a shared disk
+
+**The goal** is that with no fault no write waits 2 s, and all five sites keep their votes, in this run:
+
+    bench/measure --accounts 40000000 --pipeline --day 0 --writes 150000 --reads 600000 --duration 120s
+
+**It is not met in every run.** Two causes are fixed. What remains comes with slow syncs of the one disk that all sites share in this benchmark.
+
+A model made every run here, on a virtual AMD EPYC with 32 cores, 128 GiB and one disk, whose host has other guests. The runs of each table alternated, and none is left out.
+Latencies are at the gateways in nyc, den and lax, whose floors are 40, 42 and 68 ms. The *wait for the host* is how long the machine's CPUs waited for the host's, summed over a run.
+
+## The problem
+
+In release 1.3.0, 1.7 to 3.1% of the writes waited over 2 s. Meters in a smaller cluster showed two causes.
+
+- **Debt slowed payments.** Once any voter's store is over 1 s behind, [gateways slow all writes but payments](bug-bulk-load-outruns-a-store.md). But a connection keeps its order, and 5% of this load are SETs, so the payments behind each SET waited too. With one follower's store stopped for 100 ms in every 110, a write's p99 was 1,477 and 1,927 ms. With gateways that ignored debt it was 23 and 26.
+- **All stores flushed in the same second.** Each began at a random phase, and lost it at the first flush that the log asked of all together.
+
+With no debt for lag and with staggered flushes, the slowest write of three full runs took 1.05 s.
+
+## The two changes
+
+**Each payment brings an allowance** (`9aaf46e8`) of 64 KiB for its connection's other writes. Debt slows only what exceeds that, which is a bulk load. A site that cannot keep up with payments loses its vote instead. None of the other options was built.
+
+| option | why not |
+|---|---|
+| Ignore lag altogether. | A bulk load would again cost slower sites their votes. |
+| Exempt a connection that has paid in the last few seconds. | A load that borrows a pooled connection would not be slowed, and the rule needs a clock. |
+| Exempt a write that has a payment queued behind it. | A gateway reads only 8 to 512 commands ahead, and misses the payments beyond those. |
+| Add a field that tells the leader's own debt from that of other sites. | It needs a new format, for little gain. |
+
+`TestAConnectionThatPaysIsNotSlowedForAStore`, `TestCompactionDebtSlowsABulkLoadAndNoPayment` and `TestStrayPaymentsDoNotExemptABulkLoad` cover it.
+
+**Each store keeps its own phase** (`9fa39d2d`), and flushes at those moments whatever flushes came between. With three sites and the logs in memory, a write's p99 was 27, 43 and 27 ms, against 55, 62 and 48. `TestStoresThatHaveFlushedTogetherDoNotStayInStep` covers it.
+
+## The allowance alone
+
+The guess that the allowance alone would end the waits was wrong.
+
+| run | writes over 2 s | a write's p99, ms | median at nyc, ms |
+|---|---|---|---|
+| release 1.3.0 | 10.59% | 3,181; 3,242; 4,608 | 177 |
+| with the allowance | 2.02% | 2,931; 1,573; 2,055 | 113 |
+| release 1.3.0 | 0.51% | 1,622; 1,411; 2,216 | 108 |
+| with the allowance | 1.48% | 2,574; 1,800; 2,112 | 108 |
+| release 1.3.0 | 0.10% | 1,812; 1,528; 1,800 | 68 |
+| with the allowance | 93.3% | 35,357; 35,684; 42,926 | 24,904 |
+
+The last run waited 2,295 s for the host, against 5 to 105 s in the others, and carried only 109,720 writes a second. In every run all balances were right, five sites voted at the end, and the leader handed over 15 to 35 s into the load.
+
+## Both changes, with meters
+
+These runs had both changes, and meters that were never part of a release. Every second run also had no debt for lag, to show whether that still matters. All balances were right, and five sites voted at the end.
+
+| debt for lag | writes over 2 s | slowest write, s | a write's p99, ms | the logs' longest sync, s | seconds in debt | wait for the host, s |
+|---|---|---|---|---|---|---|
+| on | 0 | 1.37 | 861; 842; 1,042 | 0.3 | 9 | 66 |
+| off | 0 | 0.57 | 422; 337; 390 | 0.4 | 0 | 3 |
+| on | 0 | 1.72 | 1,241; 1,361; 1,323 | 0.4 | 8 | 3 |
+| off | 0 | 0.78 | 456; 431; 505 | 0.6 | 0 | 7 |
+| on | 3.11% | 3.81 | 3,342; 2,076; 2,560 | 0.9 or more | 13 | 17 |
+| off | 1.81% | 3.06 | 1,503; 1,534; 2,714 | 0.9 or more | 0 | 78 |
+
+- **Throughput fell far only while the logs' syncs were slow.** They usually took 7 to 30 ms at most. In bursts of 3 to 16 s, about 50 and 90 s into each run and sometimes at 22 s, they took 100 to 960 ms. The two runs that missed the goal had the slowest syncs.
+- **Those bursts do not follow the flushes or the checkpoints.** Seconds in which four or five stores flushed passed without one.
+- **Gateways hardly waited for debt.** The average shard waited under 0.5 s of a run for it, and up to 2 s each for its budget and its window. The leader waited at most 1 s for its stores.
+- **Yet the run without debt for lag was the better of each pair.** The meters do not explain that, and three pairs can do it by chance once in eight times. One of those runs missed the goal too, so removing the rule would not be enough.
+- **The lead moved two to four times in each run,** nearly always because the leader's copy had a hole, and back a few seconds later.
