@@ -133,7 +133,7 @@ func (w *world) playClocks() {
 		w.demandService("the repair of the clocks")
 		w.run(2 * time.Second)
 	}
-	leader := []*node{w.leader}
+	leader := []*node{w.awaitLeader()}
 	disperse := w.crowd()
 	w.run(500 * time.Millisecond)
 	struck := w.now()
@@ -150,14 +150,14 @@ func (w *world) playClocks() {
 	disperse()
 	w.run(8 * time.Second)
 	mend(leader)
-	leader = []*node{w.leader}
+	leader = []*node{w.awaitLeader()}
 	others := w.members().Voters.Sites &^ w.hostsOf(leader)
 	upset("the leader's clock races", 9*time.Second, leader, func(n *node) { n.Clock.SetRate(10) })
 	if others&^w.members().Voters.Sites != 0 {
 		w.failWithStatus(Resumes, "%s, whose clock races, has cost another site its seat", leader[0].Name)
 	}
 	mend(leader)
-	leader = []*node{w.leader}
+	leader = []*node{w.awaitLeader()}
 	upset("the leader's clock leaps", 3*time.Second, leader, func(n *node) { n.Clock.Jump(14 * time.Second); n.Clock.SetWall(14 * time.Second) })
 	mend(leader)
 	for _, ahead := range []time.Duration{time.Hour, -time.Hour} {
@@ -171,6 +171,14 @@ func (w *world) playClocks() {
 	}
 	w.calmSince.Store(int64(never))
 	w.recoverAll("the last episode")
+}
+
+// awaitLeader is for a plot that strikes the leader. The lead may be on its way back to the best site, and then nobody has it.
+func (w *world) awaitLeader() *node {
+	if !w.await(oracle.ResumeWithin, func() bool { return w.leader != nil }) {
+		w.failWithStatus(Resumes, "nobody has led for %v", oracle.ResumeWithin)
+	}
+	return w.leader
 }
 
 // crowd writes so steadily that entries leave no gap for an election.
