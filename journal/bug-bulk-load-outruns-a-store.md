@@ -22,7 +22,9 @@ Slowing the writes would not help a store that has stopped, is catching up after
 
 **What is still open.** The first 2 s of a load pass before it is slowed. A store that is ten times too slow needs 20 s for those alone. Acting sooner would slow writes for every short pause of a store. A bulk load would have to start slowly and speed up while all voters keep pace.
 
-One silence of over a second also [ends the slowing](testing-resend-from-outside.md#a-slow-store), even for a store at half the load's speed. `TestABulkLoadIsSlowedForAStoreThatWasSilentOnce` is expected to fail.
+One silence of over a second also [ended the slowing](testing-resend-from-outside.md#a-slow-store), even for a store at half the load's speed. `TestABulkLoadIsSlowedForAStoreThatWasSilentOnce` shows it.
+
+**The fix for a silent store.** Only a restart now excuses a store that is behind. A silence had done so too, so that a frozen store would cost clients nothing while it caught up. That reason went when connections that pay stopped being slowed. The price is that a bulk load now also waits while a voter's store catches up after a pause of under 15 s. In one run on real processes, with a store that ran for 6 ms in every 106, the load fell from 65,000 to as few as 12,000 writes a second and the site kept its vote. That run does not show whether the store was ever silent for a second.
 
 **Tests.** `TestABulkLoadIsSlowedToThePaceOfAVotersStore`, `TestAStoreThatStopsOrRestartsSlowsNoWrites` and `TestAStoreThatIsHopelesslyBehindSlowsNoWrites` play the stores and a gateway to the leader's real table. `TestABulkLoadDoesNotOutrunAStoreThatIsTenTimesSlower` is expected to fail.
 

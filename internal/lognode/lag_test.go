@@ -101,16 +101,14 @@ func TestABulkLoadDoesNotOutrunAStoreThatIsTenTimesSlower(t *testing.T) {
 	})
 }
 
-// A store that is short of cores is silent now and then. It never gets level again, so it counts as catching up for good.
+// A store that is short of cores is silent now and then, and does not get level again by itself.
 func TestABulkLoadIsSlowedForAStoreThatWasSilentOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newBulkLoad()
 		l.run(2*time.Second, 0.5)
 		time.Sleep(1200 * time.Millisecond)
-		var seen error
 		if lag, _ := l.run(time.Minute, 0.5); lag > voting.DefaultTiming().HoleGrace {
-			seen = fmt.Errorf("the store falls %v behind, which costs its site the vote", lag)
+			t.Errorf("the store falls %v behind, which costs its site the vote", lag)
 		}
-		known.Bug(t, "bulk-load-outruns-a-store", "costs its site the vote", seen)
 	})
 }

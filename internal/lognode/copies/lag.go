@@ -7,16 +7,17 @@ import (
 	"holdout/internal/wire"
 )
 
-// progress tells a store that is slow from one that has stopped, or is catching up after an absence.
+// progress tells a store that is slow from one that has stopped, or is catching up after a restart.
 // Slowing the writes helps only the first, and the faults of the others should cost clients nothing.
+// A silence is no restart: a store that is short of cores is silent now and then, and would never get level again.
 type progress struct {
 	advancedAt voting.Time
-	wasLevel   bool // it has been level with the furthest since it was last away
+	wasLevel   bool // it has been level with the furthest since it started
 }
 
 // noteProgress is called before a report replaces the last.
 func (s *store) noteProgress(now voting.Time, r wire.Report) {
-	if r.Start != s.report.Start || !s.alive(now) {
+	if r.Start != s.report.Start {
 		s.wasLevel = false
 	}
 	if r.Applied.Index > s.report.Applied.Index {
