@@ -4,14 +4,10 @@ import "holdout/internal/engine"
 
 // While a voter's store is behind, bulk loads are slowed to its pace, and payments are not: a site that cannot keep up
 // with those loses its vote instead. A connection keeps its order, so slowing any write delays the payments behind it.
-// Therefore each payment brings an allowance for its connection's other writes, and only what exceeds that is a bulk load.
-const (
-	// allowancePerPayment has room for 60 values of 1 KB, far more than a wallet keeps beside one payment.
-	// A load of large values gains little by a stray payment. See TestStrayPaymentsDoNotExemptABulkLoad.
-	allowancePerPayment = 64 << 10
-	// mostAllowance lets the largest write pass, and is all that a load gains by borrowing a connection that used to pay.
-	mostAllowance = engine.MaxLogBytes
-)
+// Therefore a connection is a bulk load only once it has written more than an allowance since its last payment.
+
+// fullAllowance lets the largest write pass, and is all that a load gains by a stray payment, or by borrowing a connection that used to pay.
+const fullAllowance = engine.MaxLogBytes
 
 // allowance is the cost, in bytes, of the other writes that a connection may still send without being slowed.
 type allowance int
@@ -24,7 +20,7 @@ func (r *request) pays() bool {
 // noteArrival lets the writes ahead of a connection's first payment go, although that has yet to leave.
 func (a *allowance) noteArrival(r *request) {
 	if r.payment {
-		*a = max(*a, allowancePerPayment)
+		*a = fullAllowance
 	}
 }
 
@@ -34,7 +30,7 @@ func (a allowance) covers(r *request) bool { return r.payment || r.Price.Bytes <
 // noteDeparture keeps count even while no store is behind, since one can be seconds behind at its next report.
 func (a *allowance) noteDeparture(r *request) {
 	if r.payment {
-		*a = min(*a+allowancePerPayment, mostAllowance)
+		*a = fullAllowance
 	} else if r.Write {
 		*a = max(*a-allowance(r.Price.Bytes), 0)
 	}

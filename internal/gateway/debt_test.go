@@ -62,6 +62,7 @@ func TestAConnectionThatPaysIsNotSlowedForAStore(t *testing.T) {
 	for name, commands := range map[string][]string{
 		"writes before and between its payments": wallet,
 		"a large value among them":               append(append(transfers(0, 10), large), transfers(10, 1)...),
+		"a large value between each two":         {transfers(0, 1)[0], large, transfers(1, 1)[0], large, transfers(2, 1)[0]},
 		"a payroll":                              append(append([]string{"MULTI"}, transfers(0, 2000)...), "EXEC", small, "TRANSFER last alice bob 1"),
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -76,18 +77,16 @@ func TestAConnectionThatPaysIsNotSlowedForAStore(t *testing.T) {
 }
 
 func TestStrayPaymentsDoNotExemptABulkLoad(t *testing.T) {
-	for name, c := range map[string]struct{ payments, valueBytes, mostSent int }{
-		"one payment ahead of it":       {1, 10_000, 2 * allowancePerPayment},
-		"a connection that used to pay": {500, 60_000, mostAllowance},
-	} {
+	const valueBytes = 60_000
+	for name, payments := range map[string]int{"one payment ahead of it": 1, "a connection that used to pay": 500} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorldInDebt(t)
-			loader := w.connectPayer().send(transfers(0, c.payments)...)
-			for range c.payments {
+			loader := w.connectPayer().send(transfers(0, payments)...)
+			for range payments {
 				loader.expect("...")
 			}
 			before := commandsIn(seen[*wire.Batch](w))
-			go loader.socket.Write([]byte(strings.Repeat(frames("SET bulk "+mebibyte[:c.valueBytes]), 100))) // it ends with the connection
+			go loader.socket.Write([]byte(strings.Repeat(frames("SET bulk "+mebibyte[:valueBytes]), 100))) // it ends with the connection
 			w.await("the load to be slowed", func() bool {
 				claims := 0
 				for _, sh := range w.server.shards.all {
@@ -97,8 +96,8 @@ func TestStrayPaymentsDoNotExemptABulkLoad(t *testing.T) {
 				}
 				return claims > 0
 			})
-			if sent := commandsIn(seen[*wire.Batch](w)) - before; sent*c.valueBytes > c.mostSent {
-				t.Errorf("%d values of %d bytes have been sent", sent, c.valueBytes)
+			if sent := commandsIn(seen[*wire.Batch](w)) - before; sent*valueBytes > fullAllowance {
+				t.Errorf("%d values of %d bytes have been sent", sent, valueBytes)
 			}
 		})
 	}
