@@ -119,10 +119,15 @@ func (d *DB) checkAgainstReceipt(state DurableState, manifest string) error {
 	return nil
 }
 
-// HoldsData reports whether a file name is that of a table, or of a dataset's records.
+// HoldsData reports whether a file name is that of a table, of accounts, or of a dataset's records.
 func HoldsData(name string) bool {
 	for _, d := range datasets {
 		if d.HoldsData(name) {
+			return true
+		}
+	}
+	for _, kind := range filedKinds {
+		if kind.HoldsData(name) {
 			return true
 		}
 	}
