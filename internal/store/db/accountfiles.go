@@ -88,6 +88,16 @@ func (d *DB) openAccountFiles(state DurableState) (err error) {
 	return nil
 }
 
+// checkAccountFiles returns the damage for which openAccountFiles would refuse, and changes nothing.
+func (d *DB) checkAccountFiles(state DurableState) error {
+	for i, kind := range filedKinds {
+		if err := kind.CheckFiles(d.files, d.Dir.Current(), state.filedManifests[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (a *accountFiles) close() {
 	for _, files := range a.each {
 		files.Close()

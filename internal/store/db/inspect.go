@@ -72,6 +72,10 @@ func (d *DB) inspect(options *pebble.Options) error {
 	if err := d.checkAgainstReceipt(state, manifest); err != nil {
 		return err
 	}
+	// A merge moves no position, so only the files that it has replaced show that its flush is lost.
+	if err := d.checkAccountFiles(state); err != nil {
+		return err
+	}
 	if err := d.tableFiles().Adopt(tables); err != nil {
 		d.Log.Warn("not every table could be entered in the list of the store's own", "why", err)
 	}

@@ -72,10 +72,8 @@ func (d *DB) VerifyLinked(dir string, at AppliedState, verified func(name string
 	if state.Applied != at {
 		return Damaged(RolledBackError{state.Applied.Position})
 	}
-	for i, kind := range filedKinds {
-		if err := kind.CheckFiles(linked.files, linked.Dir.Current(), state.filedManifests[i]); err != nil {
-			return err
-		}
+	if err := linked.checkAccountFiles(state); err != nil {
+		return err
 	}
 	for i, kind := range datasets {
 		if err := kind.CheckFiles(linked.files, linked.Dir.Current(), state.manifests[i]); err != nil {
