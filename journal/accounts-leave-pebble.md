@@ -24,7 +24,7 @@ One batch lists the image and deletes the span. If the comparison fails, the sto
 Release 1.3.0 is kept out twice. `identity.json` gets format 9, with the active format in a field of its own, so the message is clear and the cluster's format does not rise.
 But an operator may write that file anew, and a full disk may keep the store from changing it. So the batch with the first manifest also has a field that the old release cannot decode.
 
-`safe-to-stop --upgrading`, which `deploy/roll` asks before each site, makes the second site wait for a scrub, and refuses the last. It is asked before the site's first process, because a log and a store may share a machine, and so a binary.
+`safe-to-stop --upgrading`, which `deploy/roll` asks before each site, makes each site after the first wait for a scrub, and refuses the last. It is asked before the site's first process, because a log and a store may share a machine, and so a binary.
 
 ## Measurements
 

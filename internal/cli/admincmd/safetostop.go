@@ -69,7 +69,7 @@ Given a region, it says whether all of that region's processes can be stopped at
 	cmd.Flags().StringSliceVar(&ignored, "ignore", nil, "regions, places or processes that are known to be down, and need not be waited for")
 	// This keeps one mistake in a conversion from reaching every site. It is off because a plain restart converts nothing, and a scrub
 	// can take hours. deploy/roll turns it on before each site. See journal/accounts-leave-pebble.md.
-	cmd.Flags().BoolVar(&upgrading, "upgrading", false, "its site is about to be upgraded: from release 1.3.0, the second site awaits a scrub, and the last is refused")
+	cmd.Flags().BoolVar(&upgrading, "upgrading", false, "its site is about to be upgraded: from release 1.3.0, each site after the first awaits a scrub, and the last is refused")
 	cmd.Flags().BoolVar(&lastSite, "last-site", false, "with --upgrading, allow the last site that runs release 1.3.0; only a backup is then a way back")
 	return cmd
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"holdout/internal/api/scrubapi"
@@ -18,8 +19,9 @@ import (
 )
 
 // A store of release 1.3.0 converts its folder for good when it is upgraded. Every site would repeat a mistake in that, and
-// the wrong copies would then outvote the right ones. So the second site waits until a scrub has compared the first
-// with the others, and the last site, which is the way back, waits for the operator.
+// the wrong copies would then outvote the right ones. So each site waits until a scrub has compared the converted ones
+// with the others, and the last site, which is the way back, waits for the operator. One scrub after the first site
+// would not do: a scrub that finds a difference also repairs it, so the next agrees although the converter is wrong.
 
 // ErrLastUnconvertedSite is the refusal that only the operator's request lifts.
 var ErrLastUnconvertedSite = errors.New("it is the last site whose stores can still run release 1.3.0, and so the way back")
@@ -43,7 +45,7 @@ func AwaitConversionTurn(ctx context.Context, client *adminrpc.Client, site stri
 		}
 		converting := slices.IndexFunc(first, func(p cluster.Process) bool { return stores[p].Unconverted > 0 })
 		if converting < 0 {
-			fmt.Fprintf(progress, "Comparing the converted stores of %s with the others.\n", first[0].Place())
+			fmt.Fprintf(progress, "Comparing the converted stores of %s with the others.\n", sitesOf(first))
 			scrubbed, err := Scrub(ctx, client, true, progress)
 			if err != nil {
 				return err
@@ -60,14 +62,22 @@ func AwaitConversionTurn(ctx context.Context, client *adminrpc.Client, site stri
 	}
 }
 
+func sitesOf(stores []cluster.Process) string {
+	var sites []string
+	for _, p := range stores {
+		sites = append(sites, p.Place())
+	}
+	return strings.Join(slices.Compact(sites), ", ")
+}
+
 // toCompareBefore lists the converted stores that a scrub must vouch for before a site is converted.
 func (stores storeStatuses) toCompareBefore(site string, evenIfLast bool) (converted []cluster.Process, err error) {
-	oldSites, newSites := map[string]bool{}, map[string]bool{}
+	oldSites := map[string]bool{}
 	for _, p := range slices.Sorted(maps.Keys(stores)) {
 		if !stores[p].AccountFiles {
 			oldSites[p.Place()] = true
 		} else if p.Place() != site {
-			newSites[p.Place()], converted = true, append(converted, p)
+			converted = append(converted, p)
 		}
 	}
 	switch {
@@ -75,15 +85,13 @@ func (stores storeStatuses) toCompareBefore(site string, evenIfLast bool) (conve
 		return nil, nil
 	case len(oldSites) == 1 && !evenIfLast:
 		return nil, ErrLastUnconvertedSite
-	case len(newSites) != 1:
-		return nil, nil
 	}
 	return converted, nil
 }
 
 func vouchesFor(pass scrubapi.Pass, converted []cluster.Process) error {
 	if pass.Differing > 0 {
-		return fmt.Errorf("the copies of %d partitions differed after the first site was converted; upgrade no other site, and see `holdout scrub --last`", pass.Differing)
+		return fmt.Errorf("the copies of %d partitions differed after a site was converted; upgrade no other site, and see `holdout scrub --last`", pass.Differing)
 	}
 	for _, p := range converted {
 		if why, skipped := pass.Skipped[p]; skipped {

@@ -10,7 +10,7 @@ import (
 	"holdout/internal/cluster"
 )
 
-func TestTheSecondSiteAwaitsAScrubAndTheLastOneARequest(t *testing.T) {
+func TestEachLaterSiteAwaitsAScrubAndTheLastOneARequest(t *testing.T) {
 	for _, c := range []struct {
 		stores, site string // a capital letter is a converted store of that site
 		evenIfLast   bool
@@ -20,9 +20,9 @@ func TestTheSecondSiteAwaitsAScrubAndTheLastOneARequest(t *testing.T) {
 		{"A a b c", "a", false, "[] <nil>"},
 		{"A A b c", "b", false, "[a/store-0 a/store-1] <nil>"},
 		{"A b c", "witness", false, "[] <nil>"},
-		{"A B c d", "c", false, "[] <nil>"},
+		{"A B c d", "c", false, "[a/store-0 b/store-1] <nil>"},
 		{"A B c", "c", false, fmt.Sprint("[] ", ErrLastUnconvertedSite)},
-		{"A B c", "c", true, "[] <nil>"},
+		{"A B c", "c", true, "[a/store-0 b/store-1] <nil>"},
 		{"A b", "b", true, "[a/store-0] <nil>"},
 		{"A B C", "c", false, "[] <nil>"},
 	} {
