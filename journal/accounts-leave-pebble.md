@@ -1,6 +1,8 @@
 # Accounts leave Pebble
 
-[The sorted files](account-files.md) now hold a store's accounts and opening balances. This entry is about the seam, the conversion and its guards. [The comparison of the designs](store-designs.md) says why this way came first.
+**This is built, but not in use.** Its gate has not been met, so the commit after `54817c3e` takes it out again. Reverting that commit brings it back, with the fixes from [an independent test](independent-test-of-account-files.md). The rest of this entry describes `54817c3e`.
+
+[The sorted files](account-files.md) hold a store's accounts and opening balances there. This entry is about the seam, the conversion and its guards. [The comparison of the designs](store-designs.md) says why this way came first.
 
 ## The seam
 
@@ -67,6 +69,8 @@ A second run, of the phase `return` for 40 s, had one sample of each figure:
 - A faulty converter is planted only in the package's test, and not under a roll.
 - The write-back now waits for the sync of its accounts, where Pebble flushed in the background. The disk is told to begin after each megabyte, but the effect on a slow disk, and on the redo log's bound of 2 to 3 s, has not been measured.
 - `TestARecoveryIsForcedFromOlderFolders` failed once, while it shared three cores with several other clusters: the leader's answers came too late for a lease. Alone it passed six times of six. We take that for starved cores, and have not proved it.
+- The tests of a rollback, and the independent check's, now leave out the stores. The guard of the roll changed two expectations. Nobody has checked those changes for being as strict.
+- No test fails if `disk.open` takes the files before Pebble.
 - The bytes are still far above the 420 that the redesign wants. The redo log's 244 are next.
 
 Index: speed, in the order of the work | the seam below the write-back table, the conversion in place, and its guards

@@ -92,7 +92,7 @@ func (d *DB) savePositionChecks(b *batch, checks positionChecks) error {
 		return err
 	}
 	defer closer.Close()
-	var sealed sealedSet
+	var sealed datasetSet
 	in := codec.NewReader(value)
 	in.Fields(sealed.fields)
 	saved := readPartitionState(in)

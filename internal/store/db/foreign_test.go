@@ -43,7 +43,7 @@ func newNamesake(t *testing.T, account int, balance string, padding int) namesak
 	d, err := openOnly(t, disk)
 	n.must(err)
 	b, noise := d.newBatch(0), rand.NewChaCha8([32]byte{})
-	b.set(n.path, Record{Value: []byte(balance)}.Append(nil)) // in Pebble, as before a conversion
+	b.put(n.path, Record{Value: []byte(balance)})
 	for i := range padding >> 10 {
 		value := make([]byte, 1<<10)
 		noise.Read(value)
