@@ -4,9 +4,9 @@
 
     bench/measure --accounts 40000000 --pipeline --day 0 --writes 150000 --reads 600000 --duration 120s
 
-**It is not met in every run.** Two causes are fixed. What remains comes with slow syncs of the one disk that all sites share in this benchmark.
+**It is not met in every run.** Two causes are fixed, and since then no write waited 2 s in five runs of six. What remains comes with slow syncs of the one disk that all sites share in this benchmark.
 
-A model made every run here, on a virtual AMD EPYC with 32 cores, 128 GiB and one disk, whose host has other guests. The runs of each table alternated, and none is left out.
+A model made every run here, on a virtual AMD EPYC with 32 cores, 128 GiB and one disk, whose host has other guests. Each table had a fresh machine, its runs alternated, and none is left out.
 Latencies are at the gateways in nyc, den and lax, whose floors are 40, 42 and 68 ms. The *wait for the host* is how long the machine's CPUs waited for the host's, summed over a run.
 
 ## The problem
@@ -65,8 +65,44 @@ These runs had both changes, and meters that were never part of a release. Every
 | on | 3.11% | 3.81 | 3,342; 2,076; 2,560 | 0.9 or more | 13 | 17 |
 | off | 1.81% | 3.06 | 1,503; 1,534; 2,714 | 0.9 or more | 0 | 78 |
 
-- **Throughput fell far only while the logs' syncs were slow.** They usually took 7 to 30 ms at most. In bursts of 3 to 16 s, about 50 and 90 s into each run and sometimes at 22 s, they took 100 to 960 ms. The two runs that missed the goal had the slowest syncs.
+- **Throughput fell far only while the logs' syncs were slow.** They usually took 7 to 30 ms at most. In bursts of up to 16 s, about 50 to 60 and 90 s into each run and sometimes at 22 s, they took 100 to 960 ms. The two runs that missed the goal had the slowest syncs.
 - **Those bursts do not follow the flushes or the checkpoints.** Seconds in which four or five stores flushed passed without one.
 - **Gateways hardly waited for debt.** The average shard waited under 0.5 s of a run for it, and up to 2 s each for its budget and its window. The leader waited at most 1 s for its stores.
 - **Yet the run without debt for lag was the better of each pair.** The meters do not explain that, and three pairs can do it by chance once in eight times. One of those runs missed the goal too, so removing the rule would not be enough.
 - **The lead moved two to four times in each run,** nearly always because the leader's copy had a hole, and back a few seconds later.
+
+## Release 1.3.0 against both changes
+
+The new code is `1e2b9a49`, which has no meters, and has all other changes up to then. No write waited 2 s in any run. All balances were right, and five sites voted at the end.
+
+| run | slowest write, s | a write's p99, ms | a read's p99 at nyc, ms | moves of the lead | wait for the host, s |
+|---|---|---|---|---|---|
+| release 1.3.0 | 0.47 | 306; 273; 326 | 993 | 2 | 455 |
+| new | 0.34 | 181; 188; 215 | 1,245 | 2 | 103 |
+| release 1.3.0 | 0.25 | 146; 152; 175 | 1,003 | 0 | 3 |
+| new | 0.16 | 88; 90; 116 | 62 | 0 | 4 |
+| release 1.3.0 | 1.56 | 460; 600; 1,357 | 6,660 | 2 | 301 |
+| new | 0.26 | 117; 117; 143 | 138 | 2 | 10 |
+
+The new code had the lower p99 of writes in each pair. But the ranges overlap, and the host delayed two of the release's runs far more. The release met the goal here and missed it in every run of the first table, so the machine matters more than these changes do.
+**The voting set changed twice in the first run of the new code.** The part of the output that was kept does not say whether a site or a witness lost its seat.
+
+A script also sampled the disk's counters and the files' sizes every 3 s. Each cell covers the three runs.
+
+| MB/s, for all ten stores or the whole disk | release 1.3.0 | new |
+|---|---|---|
+| new Pebble tables, in the busiest 3 s | 160 to 220 | 90 to 110 |
+| blocks that the file system discarded, likewise | 1,630 to 2,060 | 600 to 740 |
+| new files of the statement index, likewise | 160 to 180 | 120 to 220 |
+| all writes to the disk, likewise | 810 to 840 | 670 to 940 |
+
+So staggering has spread out the flushes, and the deletions that follow them. The disk's busiest seconds are no calmer, because **the statement index still grows in one burst** of about 10 s, from a usual 20 to 30 MB/s. All stores take the same number of postings, so they probably merge that index together.
+
+## What is still open
+
+No further fix was built, since no measurement named the cause of the slow syncs. The machine that had them had no sampling of its disk, and they may have come from its host. These are worth trying, in this order.
+
+1. Stagger or pace the merges of the statement index.
+2. Write less to the redo log, which takes 180 of the disk's 540 MB/s, or give each log a disk of its own.
+3. Find why a store of the leader counts as a hole under load, which moves the lead twice.
+4. Repeat the comparison without debt for lag, with more runs.
