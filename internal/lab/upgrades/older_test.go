@@ -2,6 +2,7 @@ package upgrades
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -40,15 +41,19 @@ func (m mixed) restart(names ...string) {
 }
 
 // awaitAdvice waits until a process has logged the ways to upgrade.
-func (m mixed) awaitAdvice(p cluster.Process) { m.awaitLine(p, format.WaysToUpgrade) }
+func (m mixed) awaitAdvice(p cluster.Process) { m.awaitLine(format.WaysToUpgrade, p) }
 
-func (m mixed) awaitLine(p cluster.Process, words string) {
-	demotest.Await(m.t, string(p)+" to log "+words, func() error {
-		text, err := os.ReadFile(m.Process(p).Log)
-		if err == nil && !strings.Contains(string(text), words) {
-			err = errors.New(string(text))
+// awaitLine waits until any of some processes has logged the words.
+func (m mixed) awaitLine(words string, anyOf ...cluster.Process) {
+	demotest.Await(m.t, fmt.Sprint(anyOf, " to log ", words), func() (all error) {
+		for _, p := range anyOf {
+			text, err := os.ReadFile(m.Process(p).Log)
+			if strings.Contains(string(text), words) {
+				return nil
+			}
+			all = errors.Join(all, err, errors.New(string(text)))
 		}
-		return err
+		return all
 	})
 }
 
@@ -81,7 +86,8 @@ func TestOlderFoldersAreRaisedBesideOldVotersThatRunOn(t *testing.T) {
 
 	m.freeze("chi", "dal", "sjc")
 	m.restart("chi", "dal", "sjc", "den")
-	m.awaitLine("chi/log", "may be on an old disk") // as after any restart while two of those who vote are away
+	// As after any restart while two of those who vote are away. Only a log with the latest entries says so; the others say that they are behind.
+	m.awaitLine("may be on an old disk", "chi/log", "dal/log", "sjc/log")
 	m.restart("lax/witness")
 	payments.awaitMoreThrough("nyc", "den")
 	m.expectNoAnswerThrough("lax")
