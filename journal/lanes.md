@@ -93,4 +93,12 @@ The ranges had ended at 16384 only because one kernel's ephemeral ports begin th
 We expected that running them side by side would matter. It does not: they used 140 s of CPU in their 168 s, and their lane has time to spare. Many of them count allocations or fill the cores, and would disturb each other. So only three more that wait for 5 to 14 s now run in parallel.
 The golden folders did matter. They took 74 s one after another, which the whole gate waited for, so the formats now run side by side.
 
+## The second whole run
+
+**The aim of 15 minutes is missed.** With the rebalanced plan, a run from a cold cache took 1,185 s, against 1,129 s for the first and an estimate of 930 s. The gate took 134 s. The run used 30,400 s of CPU, against 27,000, so no plan could have ended before 950 s.
+More threads for the sweeps made the same work dearer: the acceptance tests took 2,151 s of CPU instead of 1,631. Wide schedules now start first, yet the last minute had one schedule of wrong clocks on one core.
+So the work must shrink. The schedules under the detector take 8,171 s of it, and the release's four builds 1,187.
+
+Neither run was green. The first found a command in the manual that lacked a new flag, and [a panic](bug-schedule-panics-once.md). The second found a test of older folders that expected one log to name a doubt, which only the log with the latest entries names.
+
 Index: how it is tested | what the suite costs, which tests may share cores with the sweeps, and what smaller lanes would have left unchecked
