@@ -1,6 +1,6 @@
 # Accounts leave Pebble
 
-**This is built, but not in use.** Its gate has not been met, so the commit after `54817c3e` takes it out again. Reverting that commit brings it back, with the fixes from [an independent test](independent-test-of-account-files.md). The rest of this entry describes `54817c3e`.
+**This is built, but not in use.** It meets its gate for CPU, which was measured only after the commit that follows `54817c3e` had taken it out again. The whole CI has not run on it, and [more remains](#what-remains). Reverting that commit brings it back, with the fixes from [an independent test](independent-test-of-account-files.md). The rest of this entry describes `54817c3e`.
 
 [The sorted files](account-files.md) hold a store's accounts and opening balances there. This entry is about the seam, the conversion and its guards. [The comparison of the designs](store-designs.md) says why this way came first.
 
@@ -30,8 +30,22 @@ But an operator may write that file anew, and a full disk may keep the store fro
 
 ## Measurements
 
-**The gate has not been measured at its size.** It asks for at most 60% of the old CPU for a write, and no more than before for a read, in six minutes with 20 million accounts.
-The only run is of 8% of that, for 100 s, with all processes on three cores of an overloaded virtual Xeon. One at 15% passed the 9 GiB that it was allowed.
+The gate asks for at most 60% of the old CPU for a write, and no more than before for a read, in six minutes with 20 million accounts. Three runs of `54817c3e` had both builds side by side, on an otherwise idle virtual AMD EPYC with 32 cores. Every answer and balance was right.
+
+    go run ./bench/store -phases peak
+
+| | 1.3.0 | with the files |
+|---|---|---|
+| CPU for a write, µs | 14.49; 13.73; 13.34 | 7.03; 6.70; 6.77 |
+| the same in the last three minutes | 15.10; 16.39; 15.69 | 7.33; 7.03; 7.34 |
+| bytes to disk for a write | 650; 643; 631 | 539; 537; 540 |
+| the same in the last three minutes | 671; 698; 679 | 546; 542; 550 |
+| CPU for a read, µs | 3.14; 3.12; 3.97 | 2.66; 2.76; 2.79 |
+| the leading store's peak memory, MiB | 3,160; 3,134; 3,151 | 3,106; 3,154; 3,105 |
+
+**A write takes 49 to 51% of the CPU and 83 to 86% of the bytes, and a read 70 to 88% of the CPU.** That passes this step's gate. The whole redesign must reach 4.5 µs and 420 bytes for a write, and 1.5 µs for a read, and none of those is met.
+
+A small run had misled us into thinking that the gate was missed. It was of 8% of that size, for 100 s, with all processes on three cores of an overloaded virtual Xeon. One at 15% passed the 9 GiB that it was allowed.
 
     go run ./bench/store -phases peak -scale 0.08 -duration 100s
 
@@ -63,7 +77,7 @@ A second run, of the phase `return` for 40 s, had one sample of each figure:
 
 ## What remains
 
-- The gate's benchmark at full size, with all its phases, and a conversion of 20 million accounts under load.
+- The benchmark's other phases at full size, the whole CI, and a conversion of 20 million accounts under load.
 - The real release 1.3.0 is started on a converted folder, but not after every write of a conversion. There a test decodes the state as that release does.
 - Moves, patches and forced recoveries beside the real 1.3.0. Scrubs, a whole copy into each release, and its restoring a new backup are tested.
 - A faulty converter is planted only in the package's test, and not under a roll.
