@@ -33,6 +33,7 @@ With no debt for lag and with staggered flushes, the slowest write of three full
 
 **The allowance was first too small.** Each payment added 64 KiB, up to 4 MiB, so that a stray payment would not exempt a load of large values. But a connection that pays should never be slowed. Twelve mixes of payments and other writes ran beside a bulk load, while a follower's store ran for 6 ms in every 106.
 Nine waited at most 0.2 s. One with a SET of 200 KB before each payment waited 2.03 s, and two with 1,000 OPENs waited 0.45 and 1.28 s. So each payment now renews the whole 4 MiB, which is also simpler. No mix then waited over 0.15 s, while the bulk load fell from 65,000 to as few as 6,000 writes a second, and the site kept its vote. Each is one run of 30 s. The load at the peak stays within either allowance.
+The price is a weaker guard against bulk loads. One stray payment now lets 4 MiB pass, where it had let 128 KiB, and its test allows that. A load that pays once in every 4 MiB is never slowed, and can cost a slow site its vote.
 A write that is already waiting when its connection's first payment comes still waits for its turn.
 
 **Each store keeps its own phase** (`9fa39d2d`), and flushes at those moments whatever flushes came between. With three sites and the logs in memory, a write's p99 was 27, 43 and 27 ms, against 55, 62 and 48. `TestStoresThatHaveFlushedTogetherDoNotStayInStep` covers it.
