@@ -99,6 +99,6 @@ The golden folders did matter. They took 74 s one after another, which the whole
 More threads for the sweeps made the same work dearer: the acceptance tests took 2,151 s of CPU instead of 1,631. Wide schedules now start first, yet the last minute had one schedule of wrong clocks on one core.
 So the work must shrink. The schedules under the detector take 8,171 s of it, and the release's four builds 1,187.
 
-Neither run was green. The first found a command in the manual that lacked a new flag, and [a panic](bug-schedule-panics-once.md). The second found a test of older folders that expected one log to name a doubt, which only the log with the latest entries names.
+Neither run was green. The first found a command in the manual that lacked a new flag, and [a panic](bug-schedule-panics-once.md). The second found a test of older folders that expected one log to name a doubt, which only the log with the latest entries names. With the manual and that test mended, a third run was green, in 1,126 s.
 
 Index: how it is tested | what the suite costs, which tests may share cores with the sweeps, and what smaller lanes would have left unchecked
