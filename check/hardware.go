@@ -354,7 +354,9 @@ func upgrade(voters int) func(*Story) {
 			s.install(binary)
 			s.rnd.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
 			for _, name := range names {
-				restart(name)
+				if binary != old || !strings.Contains(name, "/store-") { // a store has converted its folder, as the documents say
+					restart(name)
+				}
 			}
 		}
 		s.rejoin(voters, "D46")

@@ -1,6 +1,6 @@
 # Sorted files for accounts
 
-**The store does not use these files yet.** Package `store/accountfiles` is there with its tests, and the change of `store/db` follows once it has been measured in real processes.
+[The next entry](accounts-leave-pebble.md) says how the store uses these files. It keeps a byte for the due time in each value, which the figures here lack.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Accounts leave Pebble
 
-**This is built, but not in use.** It meets its gate for CPU, which was measured only after the commit that follows `54817c3e` had taken it out again. The whole CI has not run on it, and [more remains](#what-remains). Reverting that commit brings it back, with the fixes from [an independent test](independent-test-of-account-files.md). The rest of this entry describes `54817c3e`.
+This was built as `54817c3e`, taken out again because a small run seemed to miss its gate for CPU, and brought back once a run at full size had met it. It has the fixes from [an independent test](independent-test-of-account-files.md). The figures here are those of `54817c3e`.
 
 [The sorted files](account-files.md) hold a store's accounts and opening balances there. This entry is about the seam, the conversion and its guards. [The comparison of the designs](store-designs.md) says why this way came first.
 

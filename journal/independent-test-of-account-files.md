@@ -1,7 +1,5 @@
 # An independent test of the files of accounts
 
-This is about [a store that is not yet in use](accounts-leave-pebble.md).
-
 A model that had written none of [this code](accounts-leave-pebble.md) ran it on real processes beside release 1.3.0, and read it against each known hazard. No run of the real store gave a wrong answer. Reading found three faults, each of which a test then showed.
 
 ## What broke

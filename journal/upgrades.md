@@ -1,5 +1,7 @@
 # Upgrades without a stop
 
+*A store [can no longer go back](accounts-leave-pebble.md) to release 1.3.0 on its own folder.*
+
 *Formats 5 to 7 [no longer run](two-running-formats.md). Their data is still read.*
 
 ## The problem

@@ -26,7 +26,7 @@ var corruptions = flag.Int("corruptions", 40, "how many damaged databases to com
 
 // harmAtRandom spoils one of some files, and says how. Those that it puts in the wrong place are of another size.
 func harmAtRandom(random *rand.Rand, files map[string][]byte) string {
-	kind := []string{".sst", ".sst", ".sst", ".records", ".index", ".hashes", db.ManifestPrefix, storedir.ReceiptFile}[random.IntN(8)]
+	kind := []string{".sst", ".sst", ".sst", ".sorted", ".sorted", ".records", ".index", ".hashes", db.ManifestPrefix, storedir.ReceiptFile}[random.IntN(10)]
 	names := slices.DeleteFunc(slices.Sorted(maps.Keys(files)), func(name string) bool {
 		return !strings.Contains(name, kind) || len(files[name]) == 0
 	})

@@ -16,8 +16,9 @@
 //	repair       which database is in use, and what to do about one that is of no use
 //	transfer     sending partitions to other stores, and receiving them
 //	checkpoint   checkpoints and the redo log
-//	db           one database: the MVCC buffer, Pebble, the datasets and the expiry index
+//	db           one database: the MVCC buffer, Pebble, the files of accounts, the datasets and the expiry index
 //	             (its layers are mvcc, writeback and lsm, and keyspace has its keys)
+//	accountfiles the sorted files of accounts, and their merges
 //	dataset      the interface to a kind of data that is kept outside Pebble
 //	storeconf    the memory budget and the timings
 //	storedir     the layout of the data directory

@@ -9,7 +9,6 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
-	"holdout/internal/lab/simtest"
 	"holdout/internal/lab/storetest"
 	"holdout/internal/logpos"
 	"holdout/internal/store/db"
@@ -17,8 +16,8 @@ import (
 
 // The second copy goes on for some flushes after the first has stopped. Its bad block is in one of those, over the keys that the first has lost.
 func TestAPatchDoesWithoutADamagedTableWhoseWritesTheLogHas(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) {
-		c := newPatchable(t, "one")
+	inEachHome(t, "the crowd", func(t *testing.T, h home) {
+		c := newPatchable(t, h, "one")
 		newest := make([]byte, 1000)
 		rand.Read(newest)
 		s := c.stores[1].restartOn(c.disks[1])
@@ -36,12 +35,12 @@ func TestAPatchDoesWithoutADamagedTableWhoseWritesTheLogHas(t *testing.T) {
 // Tables hide each other's records, and some have been compacted. From whichever index a reader follows the log,
 // each key that the log leaves alone must come exactly as it is.
 func TestAWalkWithoutLaterTablesIsExactForEveryKeyThatTheLogLeavesAlone(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) {
+	inEachHome(t, "the keys", func(t *testing.T, h home) {
 		const p = 7
 		r := newRig(t)
 		var keys [][]byte
 		for i := 0; len(keys) < 60; i++ {
-			if key := storetest.Key(engine.NamespaceAccount, i); cluster.PartitionOf(cluster.KnownSecret, key) == p {
+			if key := storetest.Key(h.namespace, i); cluster.PartitionOf(cluster.KnownSecret, key) == p {
 				keys = append(keys, key)
 			}
 		}

@@ -63,19 +63,33 @@ func beside(others []string) func([]string) bool {
 // second is ahead by writes to all of that. Only the log of one site reaches back to the first.
 type patchable struct {
 	lastTwo
+	home
 	crowd  [][]byte // in path order
 	values [][]byte // that both have of those
 	files  [2]map[string][]byte
 	lost   []string // ids
 }
 
-func newPatchable(t *testing.T, reaching string) *patchable {
-	c := &patchable{lastTwo: lastTwo{ledger: newLedger(t, 3000, 1<<50)}}
+// A home is a kind of record, and the suffix of the files that have it.
+type home struct {
+	namespace byte
+	suffix    string
+}
+
+// inEachHome runs a test with a crowd of records in Pebble's tables, and with one in the files of accounts.
+func inEachHome(t *testing.T, name string, test func(*testing.T, home)) {
+	for _, h := range []home{{engine.NamespaceRefunds, ".sst"}, {engine.NamespaceAccount, ".sorted"}} {
+		t.Run(name+", in "+h.suffix, simtest.Subtest(func(t *testing.T) { test(t, h) }))
+	}
+}
+
+func newPatchable(t *testing.T, h home, reaching string) *patchable {
+	c := &patchable{home: h, lastTwo: lastTwo{ledger: newLedger(t, 3000, 1<<50)}}
 	c.cluster.Sites[1].Stores = c.cluster.Sites[1].Stores[:1]
 	c.cluster.Sites[1].Deal()
 	var crowding []engine.Effect
 	for i := 0; len(c.crowd) < 100; i++ {
-		if k := storetest.Key(engine.NamespaceAccount, 1e6+i); cluster.PartitionOf(cluster.KnownSecret, k) == 7 {
+		if k := storetest.Key(h.namespace, 1e6+i); cluster.PartitionOf(cluster.KnownSecret, k) == 7 {
 			value := make([]byte, 1000)
 			for i := range value {
 				value[i] = byte(c.Random.Uint32()) // so that a table has it as it is
@@ -136,9 +150,19 @@ func (c *patchable) later() []byte {
 
 func (c *patchable) spoilRecord(n, record int) { c.spoilValue(n, c.values[record]) }
 
+// textOf is a part of a value that no page's checksum interrupts.
+func (c *patchable) textOf(n int, value []byte) []byte {
+	for _, content := range c.files[n] {
+		if bytes.Contains(content, value[400:500]) {
+			return value[400:500]
+		}
+	}
+	return value[500:600]
+}
+
 func (c *patchable) spoilValue(n int, value []byte) {
-	text := value[400:500]
-	c.harm(n, ".sst", text, func(b []byte) []byte { b[bytes.Index(b, text)] ^= 1; return b })
+	text := c.textOf(n, value)
+	c.harm(n, c.suffix, text, func(b []byte) []byte { b[bytes.Index(b, text)] ^= 1; return b })
 }
 
 func (c *patchable) spoilOtherIDs(n int) {
@@ -202,23 +226,23 @@ func TestCopiesThatAreDamagedInOnePartitionArePatchedTogether(t *testing.T) {
 		},
 		"a missing table and a missing file of ids": func(c *patchable) {
 			c.harm(0, ".records", nil, removed)
-			c.harm(1, ".sst", c.values[50], removed)
+			c.harm(1, c.suffix, c.textOf(1, c.values[50]), removed)
 		},
 		"a table and a file of ids that were cut short": func(c *patchable) {
 			c.harm(0, ".records", nil, func(b []byte) []byte { return b[:len(b)/2] })
-			c.harm(1, ".sst", c.values[50], func(b []byte) []byte { return b[:len(b)/2] })
+			c.harm(1, c.suffix, c.textOf(1, c.values[50]), func(b []byte) []byte { return b[:len(b)/2] })
 		},
 	} {
 		for _, reaching := range []string{"one", "two"} {
 			if testing.Short() && (name != "records and ids" || reaching != "one") {
 				continue
 			}
-			t.Run(fmt.Sprint(name, ", by the log of ", reaching), simtest.Subtest(func(t *testing.T) {
-				c := newPatchable(t, reaching)
+			inEachHome(t, fmt.Sprint(name, ", by the log of ", reaching), func(t *testing.T, h home) {
+				c := newPatchable(t, h, reaching)
 				harm(c)
 				c.start(func(disk *vfs.MemFS) vfs.FS { return snugDisk{disk} })
 				c.expectWhole()
-			}))
+			})
 		}
 	}
 }
@@ -250,20 +274,20 @@ func TestWhatMayBeLostInBothCopiesIsNotPatchedOver(t *testing.T) {
 		if testing.Short() && name != "one id" {
 			continue
 		}
-		t.Run(name, simtest.Subtest(func(t *testing.T) {
-			c := newPatchable(t, "one")
+		inEachHome(t, name, func(t *testing.T, h home) {
+			c := newPatchable(t, h, "one")
 			test.harm(c)
 			c.start(func(disk *vfs.MemFS) vfs.FS { return disk })
 			c.expectRefusal(test.refusal)
-		}))
+		})
 		// The rig turns reconstruction off, which a real store cannot do. These harms spare the checkpoints.
-		t.Run(name+", but a checkpoint has it", simtest.Subtest(func(t *testing.T) {
-			c := newPatchable(t, "one")
+		inEachHome(t, name+", but a checkpoint has it", func(t *testing.T, h home) {
+			c := newPatchable(t, h, "one")
 			c.tuning.ReconstructAfter = storeconf.DefaultTuning.ReconstructAfter
 			test.harm(c)
 			c.start(func(disk *vfs.MemFS) vfs.FS { return disk })
 			c.expectWhole()
-		}))
+		})
 	}
 }
 
@@ -292,8 +316,8 @@ func TestCopiesThatHaveEverythingBetweenThemButCannotShowIt(t *testing.T) {
 		if testing.Short() && name != "a table, and the MANIFEST" {
 			continue
 		}
-		t.Run(name, simtest.Subtest(func(t *testing.T) {
-			c := newPatchable(t, "one")
+		inEachHome(t, name, func(t *testing.T, h home) {
+			c := newPatchable(t, h, "one")
 			harm(c)
 			c.start(func(disk *vfs.MemFS) vfs.FS { return disk })
 			s, attempts, last := c.stores[0], 0, errors.New("none yet")
@@ -311,8 +335,12 @@ func TestCopiesThatHaveEverythingBetweenThemButCannotShowIt(t *testing.T) {
 				s.expectRefusal()
 				c.stores[1].expectRefusal()
 			}
-			known.Bug(t, "two-damaged-copies", "neither serves", seen)
-		}))
+			if h.suffix != ".sorted" || !strings.HasPrefix(name, "an old table") {
+				known.Bug(t, "two-damaged-copies", "neither serves", seen)
+			} else if seen != nil { // a run of accounts says after which index it was written, so the patch can do without it
+				t.Error(seen)
+			}
+		})
 	}
 }
 

@@ -44,6 +44,9 @@ func Build(ctx context.Context, config process.Config, at backupfile.Moment, rec
 		return err
 	}
 	defer dir.Close()
+	if err := requireAccountFiles(dir); err != nil {
+		return err
+	}
 	files := vfs.Default
 	home, aside := storedir.Dir{Files: files, Root: config.Dir}, storedir.Dir{Files: files, Root: files.PathJoin(config.Dir, "restoring")}
 	if _, err := files.Stat(home.Current()); !errors.Is(err, fs.ErrNotExist) {

@@ -27,7 +27,7 @@ type counts struct{ fetches, keysRead, refusals atomic.Uint64 }
 func (s *Server) Status() storeapi.Status {
 	report := s.report()
 	status := storeapi.Status{
-		Store: s.self, Serving: report.Serving,
+		Store: s.self, Serving: report.Serving, AccountFiles: true,
 		Applied: report.Applied, Flushed: report.Flushed, Writes: report.Writes, Arrival: report.Arrival,
 		Effects: s.applier.effects.Load(), Fetches: s.counts.fetches.Load(),
 		KeysRead: s.counts.keysRead.Load(), Refusals: s.counts.refusals.Load(),
@@ -43,7 +43,7 @@ func (s *Server) Status() storeapi.Status {
 		status.CatchUp = storeapi.CatchUp{ByDifference: parts.Inherited.Partitions.Len() > 0, Verifying: parts.Inherited.Unverified, WaitingBehind: s.progress.WaitingBehind()}
 		verified, left := s.repairer.Verified()
 		status.VerifiedShare, status.VerifySecondsLeft = verified, left.Seconds()
-		status.IDs = storeapi.IDStats(d.IDStats())
+		status.IDs, status.Unconverted = storeapi.IDStats(d.IDStats()), d.Unconverted().Len()
 		status.PostingBytes, status.StatementBytes = d.ArchiveBytes(db.PostingBlocks), d.ArchiveBytes(db.StatementIndex)
 	}
 	_, status.Sources = s.progress.Arriving()

@@ -24,6 +24,10 @@ type Status struct {
 	PostingBytes   int64 `json:"posting_bytes"`
 	StatementBytes int64 `json:"statement_bytes"`
 
+	// AccountFiles is false in releases up to 1.3.0, which keep accounts in Pebble. Unconverted counts the partitions that still have some there.
+	AccountFiles bool `json:"account_files"`
+	Unconverted  int  `json:"unconverted,omitempty"`
+
 	Rebuilding bool              `json:"rebuilding"` // it copies or catches up all its partitions, and serves nothing meanwhile
 	Arrival    wire.Arrival      `json:"arrival"`
 	Sources    []cluster.Process `json:"sources,omitempty"` // that are sending now

@@ -19,8 +19,9 @@ func FinishUpgradeCommand() *cobra.Command {
 		Short: "Raise the active format, once every process runs the new release",
 		Long: `Raise the cluster's active format to the newest that its processes speak. It
 refuses unless every process answers and speaks that format. Until then the cluster
-writes only the old format, and any process can go back to the old release.
-Afterwards none can, and the new release's features are switched on.`,
+writes only the old format, and a process can go back to the old release, though a
+store only on an empty folder. Afterwards none can, and the new release's
+features are switched on.`,
 		Example: `  holdout finish-upgrade --cluster kestrel/cluster.toml
   holdout finish-upgrade --ignore sea`,
 		Args: cobra.NoArgs,

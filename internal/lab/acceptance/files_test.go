@@ -360,7 +360,7 @@ type siteOperator struct {
 var (
 	identityAdvice = regexp.MustCompile(`write (\{".*\}) to identity.json`)
 	segmentName    = regexp.MustCompile(`/wal/\d+\.log$`)
-	storeDataName  = regexp.MustCompile(`\.sst$|\.records$|/MANIFEST-\d+$`)
+	storeDataName  = regexp.MustCompile(`\.sst$|\.sorted$|\.records$|/MANIFEST-\d+$`)
 )
 
 // step does what is called for, and returns nil once all is well.

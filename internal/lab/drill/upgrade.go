@@ -77,7 +77,7 @@ func (s *Stage) roll(which, binary string, processes []cluster.Process, dead []s
 	build, err := demo.BuildOf(s.options.installed())
 	s.must(err)
 	for _, p := range processes {
-		if !slices.Contains(dead, p.Place()) {
+		if !slices.Contains(dead, p.Place()) && canRun(build, p) {
 			s.awaitSafeToStop(p, dead)
 			s.DoAs(fmt.Sprintf("%s: %s to %v", which, p, build), "stop "+string(p), "start "+string(p))
 			s.Await(fmt.Sprint(p, " to run ", build), func(status admin.Status) bool { return status.Software.Processes[p].Build == build })
@@ -85,6 +85,11 @@ func (s *Stage) roll(which, binary string, processes []cluster.Process, dead []s
 		}
 	}
 	return build
+}
+
+// canRun is false of a store under release 1.3.0, since the drill has converted its folder, or may have.
+func canRun(build format.Build, p cluster.Process) bool {
+	return p.Role() != cluster.RoleStore || build.Newest >= format.Fifth
 }
 
 // raiseWithout finishes the upgrade while a site is lost, which then returns with the old binary.
@@ -103,7 +108,13 @@ func (s *Stage) raiseWithout(lost string, to format.Version) {
 	// The demo writes a new cluster file, which an old binary would not get past. Real machines keep theirs.
 	s.Await("the demo to follow", func(admin.Status) bool { return s.Demo.Cluster().Format == to })
 	s.must(errors.Join(os.WriteFile(file, oldFile, 0o600), s.options.install(s.options.From)))
-	s.Do("start %s", lost)
+	old, err := demo.BuildOf(s.options.installed())
+	s.must(err)
+	for _, p := range s.Demo.Cluster().ProcessesAt(lost) {
+		if canRun(old, p) {
+			s.Do("start %s", p)
+		}
+	}
 	s.Wait(s.Pick(10*time.Second, time.Second))
 	status := s.Status()
 	s.Expect(!slices.Contains(status.Voters, lost) && strings.Contains(status.String(), "HoldoutReleaseTooOld"), "the old release was not shut out:\n%v", status)

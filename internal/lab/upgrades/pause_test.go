@@ -85,11 +85,13 @@ func TestTheUpgradeCanBeFinishedWhileCommandsAreOnTheWaitlistOfRelease130(t *tes
 	if got := d.Do("ALTER freeze alice STATE FROZEN"); !strings.HasPrefix(got, "map[") {
 		t.Fatalf("the freeze gave %s", got)
 	}
+	unraised := filepath.Join(t.TempDir(), "unraised") // the stores have converted their folders, so a backup is the way back
+	says(t, demotest.Binary(t), true, "", "backup", unraised, "--plain", "--dir", d.Dir)
 	d.Stop(syscall.SIGTERM)
 
-	d.Start("--no-delay", "--binary", old)
-	expectPostponed(t, d, rent, fare)
-	d.Stop(syscall.SIGTERM)
+	back := demotest.Start(t, "--no-delay", "--stores=1", "--restore", unraised, "--binary", old)
+	expectPostponed(t, back, rent, fare)
+	back.Stop(syscall.SIGTERM)
 
 	d.Start("--no-delay")
 	d.AwaitWhole()

@@ -7,6 +7,7 @@ package datadir
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -36,6 +37,8 @@ type identity struct {
 	Format  format.Version  `json:"format"`
 	Cluster string          `json:"cluster"`
 	Process cluster.Process `json:"process"`
+	// Active is the format that the process runs in, if that is lower: see Require.
+	Active format.Version `json:"active_format,omitempty"`
 }
 
 // Open locks the folder of process p, after creating it if need be. An empty
@@ -114,15 +117,29 @@ func (id identity) remedy() string {
 	return fmt.Sprintf("if the folder is certainly this process's, keep all else and write %s to %s", text, identityFile)
 }
 
-// Format is the latest that anything in the folder may have.
-func (f *Folder) Format() format.Version { return f.owner.Format }
+// Format is the latest that the process has heard to be active.
+func (f *Folder) Format() format.Version { return cmp.Or(f.owner.Active, f.owner.Format) }
 
-// Raise has every binary that lacks a format refuse the folder from now on.
+// Raise notes that a format is active, and has every binary that lacks it refuse the folder from now on.
 func (f *Folder) Raise(v format.Version) error {
-	if v <= f.owner.Format {
+	return f.setFormats(max(v, f.owner.Format), max(v, f.Format()))
+}
+
+// Require has every binary that lacks a format refuse the folder from now on, although that format need not be active.
+// It is for files that only this process reads.
+func (f *Folder) Require(v format.Version) error {
+	return f.setFormats(max(v, f.owner.Format), f.Format())
+}
+
+func (f *Folder) setFormats(required, active format.Version) error {
+	next := f.owner
+	if next.Format, next.Active = required, active; active == required {
+		next.Active = 0
+	}
+	if next == f.owner {
 		return nil
 	}
-	return f.sign(identity{v, f.owner.Cluster, f.owner.Process})
+	return f.sign(next)
 }
 
 func (f *Folder) claimEmpty(id identity) error {

@@ -92,7 +92,7 @@ func (d *DB) savePositionChecks(b *batch, checks positionChecks) error {
 		return err
 	}
 	defer closer.Close()
-	var sealed datasetSet
+	var sealed sealedSet
 	in := codec.NewReader(value)
 	in.Fields(sealed.fields)
 	saved := readPartitionState(in)

@@ -11,17 +11,20 @@ import (
 	"holdout/internal/codec"
 	"holdout/internal/engine"
 	"holdout/internal/store/keyspace"
+	"holdout/internal/store/mvcc"
 )
 
 // batch writes records together with their entries in the index of what is due.
 // Pebble's batches fail only when indexed, and ours are not.
 type batch struct {
-	pebble   *pebble.Batch
-	expiries []expiryEntry  // until addExpiries
-	earliest [queues][]byte // the lowest key of the due time of each queue's first entry, after addExpiries
-	holds    [][]byte       // the keys of the open holds in it
-	archived datasetRecords // for commit
-	scratch  []byte
+	pebble        *pebble.Batch
+	expiries      []expiryEntry  // until addExpiries
+	earliest      [queues][]byte // the lowest key of the due time of each queue's first entry, after addExpiries
+	holds         [][]byte       // the keys of the open holds in it
+	archived      datasetRecords // for commit
+	accounts      []mvcc.Change  // likewise
+	savesAccounts bool           // it has the manifests of their files, even if it is not sealed
+	scratch       []byte
 }
 
 type expiryEntry struct {
@@ -44,10 +47,17 @@ func (d *DB) newBatch(bytes int) *batch {
 
 func (b *batch) set(key, value []byte) { _ = b.pebble.Set(key, value, nil) }
 
-// put writes or deletes a record. The path must stay as it is until the commit.
+// put writes or deletes a record. The path and the value must stay as they are until the commit.
 // The index entry of the record it replaces is left for the sweep to find,
 // since to delete it here we would have to read.
 func (b *batch) put(path []byte, r Record) {
+	if r.Value != nil && r.Due != 0 {
+		b.expiries = append(b.expiries, expiryEntry{queue: queueOf(path, r), due: r.Due, path: path})
+	}
+	if _, filed := filedKindOf(path); filed {
+		b.accounts = append(b.accounts, mvcc.Change{Path: path, Record: r})
+		return
+	}
 	if r.Value == nil {
 		_ = b.pebble.Delete(path, nil)
 		return
@@ -56,9 +66,6 @@ func (b *batch) put(path []byte, r Record) {
 	b.set(path, b.scratch)
 	if key := keyspace.KeyOfPath(path); keyspace.IsID(key) {
 		b.holds = append(b.holds, key)
-	}
-	if r.Due != 0 {
-		b.expiries = append(b.expiries, expiryEntry{queue: queueOf(path, r), due: r.Due, path: path})
 	}
 }
 
@@ -74,7 +81,7 @@ func (d *DB) deleteSpan(b *batch, s span) error {
 	return it.Close()
 }
 
-// commit commits a batch after the records of its datasets. Unless it is sealed, a
+// commit commits a batch after its accounts and the records of its datasets. Unless it is sealed, a
 // crash may keep the batch and lose those records.
 func (d *DB) commit(b *batch, seal bool) error {
 	d.committing.Lock()
@@ -98,7 +105,7 @@ func (d *DB) fillAndCommitLocked(b *batch, seal bool, fill func() error) (err er
 	}
 	defer func() { d.commitFailure = err }()
 	parts, saved := d.Partitions(), d.saved.Load()
-	if seal = seal || parts.needsSealAfter(saved); seal {
+	if seal = seal || parts.needsSealAfter(saved) || b.savesAccounts && !d.accounts.announced; seal {
 		if err := d.writeBackLocked(); err != nil {
 			return err
 		}
@@ -115,15 +122,24 @@ func (d *DB) fillAndCommitLocked(b *batch, seal bool, fill func() error) (err er
 	if err := d.appendToArchives(&b.archived); err != nil {
 		return err
 	}
+	if err := d.writeAccounts(b.accounts); err != nil {
+		return err
+	}
 	if seal {
 		d.unsealed.Store(false)
-		own, err := d.sealArchives()
+		own, err := d.sealFiles()
 		if err != nil {
 			return err
 		}
 		for _, r := range own {
 			b.set(r.key, r.value)
 		}
+	} else if b.savesAccounts {
+		r, err := d.accounts.seal()
+		if err != nil {
+			return err
+		}
+		b.set(r.key, r.value)
 	}
 	for _, key := range b.holds {
 		d.noteHold(cluster.KeyHash(d.Secret, key))
@@ -132,7 +148,7 @@ func (d *DB) fillAndCommitLocked(b *batch, seal bool, fill func() error) (err er
 	return d.writeBatch(b)
 }
 
-// savePartitionState makes the present partition state the one that sealArchives returns.
+// savePartitionState makes the present partition state the one that sealFiles returns.
 // It returns the partitions that have arrived since the last one, for endCopies.
 func (d *DB) savePartitionState() (arrived cluster.PartitionSet) {
 	parts := d.Partitions()
@@ -157,20 +173,29 @@ func (d *DB) appendToArchives(records *datasetRecords) error {
 	return nil
 }
 
-// sealArchives syncs the archives. It returns the records that have their manifests and the partition state.
+// sealFiles syncs the archives and the files of accounts. It returns the records that have their manifests and the partition state.
 // The partition state is always among them, so that a corrupt database can do without its oldest table.
-func (d *DB) sealArchives() (own []keyValue, err error) {
+func (d *DB) sealFiles() (own []keyValue, err error) {
+	own, sealed, err := d.sealArchives()
+	if err != nil {
+		return nil, err
+	}
+	accounts, err := d.accounts.seal()
+	sealed.accounts = true
+	return append(own, accounts, keyValue{keyspace.PartitionsKey, d.saved.Load().append(codec.AppendFields(nil, sealed.fields))}), err
+}
+
+func (d *DB) sealArchives() (own []keyValue, sealed sealedSet, err error) {
 	d.absorber.unsyncedBytes = 0
-	var sealed datasetSet
 	for i, archive := range d.archives.all {
 		if manifest, err := archive.Seal(); err != nil {
-			return nil, err
+			return nil, sealed, err
 		} else if len(manifest) > 0 {
 			own = append(own, keyValue{manifestKey(i), manifest})
 			sealed.add(i)
 		}
 	}
-	return append(own, keyValue{keyspace.PartitionsKey, d.saved.Load().append(codec.AppendFields(nil, sealed.fields))}), nil
+	return own, sealed, nil
 }
 
 // addExpiries moves the batch's index entries into Pebble's batch in rising order, which a memtable takes several times faster.

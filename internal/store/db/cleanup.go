@@ -86,10 +86,14 @@ func (d *DB) clear(partitions cluster.PartitionSet) error {
 	for _, archive := range d.archives.all {
 		archive.Drop(partitions)
 	}
+	for _, files := range d.accounts.each {
+		files.Drop(partitions)
+	}
 	if err := d.commitLocked(b, true); err != nil {
 		return err
 	}
 	d.deleted.Store(true)
+	Signal(d.accountsChanged) // files may now be mostly dead
 	d.Amend(func(parts *PartitionState) { parts.Stale = parts.Stale.Without(partitions) })
 	return nil
 }

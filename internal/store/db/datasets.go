@@ -99,20 +99,27 @@ type manifests [DatasetCount][]byte
 
 func manifestKey(number int) []byte { return []byte("m" + datasets[number].Name()) }
 
-// datasetSet says which datasets have a manifest. It is saved in front of the partition state, because a search
+// sealedSet says which manifests exist. It is saved in front of the partition state, because a search
 // for a manifest that does not exist would need every table, and a corrupt database may lack some.
-// It leaves out the settled ids, which have one from the first seal on, so that release 1.1.0 can read the rest.
-type datasetSet uint64
+type sealedSet struct {
+	// datasets leaves out the settled ids, which have one from the first seal on, so that release 1.1.0 can read the rest.
+	datasets uint64
+	// accounts is a field that release 1.3.0 does not know. So it refuses the database, in which it would not find the accounts.
+	accounts bool
+}
 
-func (s *datasetSet) fields(f *codec.Fields) { codec.UintField(f, 1, s) }
+func (s *sealedSet) fields(f *codec.Fields) {
+	codec.UintField(f, 1, &s.datasets)
+	codec.BoolField(f, 2, &s.accounts)
+}
 
-func (s *datasetSet) add(number int) {
+func (s *sealedSet) add(number int) {
 	if number != SettledIDs {
-		*s |= 1 << number
+		s.datasets |= 1 << number
 	}
 }
 
-func (s datasetSet) has(number int) bool { return s&(1<<number) != 0 }
+func (s sealedSet) has(number int) bool { return s.datasets&(1<<number) != 0 }
 
 // archives are the open datasets of a database.
 //
@@ -130,18 +137,23 @@ type archive struct {
 	milestones milestones
 }
 
-func (d *DB) openArchives(m manifests) (err error) {
+// openFiles opens the files of accounts and the archives.
+func (d *DB) openFiles(state DurableState) (err error) {
+	if err := d.openAccountFiles(state); err != nil {
+		return err
+	}
 	d.holdFilters.Store(&holdFilters{})
 	d.archives.opening = rand.Uint64() | 1
 	for i, kind := range datasets {
 		d.archives.each[i].Archive, err = kind.Open(dataset.Options{
 			Files: d.files, Dir: d.Dir.Current(), Secret: d.Secret, MemoryBytes: kind.memoryBytes(d.Budget), Damaged: d.corrupt,
 			Failed: func(err error) { _ = d.Check(err) },
-		}, m[i])
+		}, state.manifests[i])
 		if err != nil {
 			for opened := range i {
 				d.archives.each[opened].Close()
 			}
+			d.accounts.close()
 			return err
 		}
 	}
@@ -161,15 +173,6 @@ func (a *archives) close() {
 	for _, archive := range a.all {
 		archive.Close()
 	}
-}
-
-func (a *archives) verify(wanted func(name string) bool, pause func(bytes int) bool) error {
-	for _, archive := range a.all {
-		if err := archive.Verify(wanted, pause); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func (a *archives) diskBytes() (sum uint64) {

@@ -1,6 +1,7 @@
 // Package db is one database of a store. It knows nothing of the network.
 //
 //	Apply -> MVCC buffer (every version of the last seconds) -> write-back table -> Pebble (without a write-ahead log)
+//	                                                                            -> the files of accounts
 //	                                                         -> the archives of the datasets
 //	Read  <- a View of all of them, as of one index
 //
@@ -9,20 +10,20 @@
 // # Files
 //
 //	opening and closing     db, inspect
-//	a write                 writer, redolog, writeback, datasets, batch, flush, lineage
-//	a read                  view, read, cached, holds, prefetch, scan
+//	a write                 writer, redolog, writeback, datasets, accountfiles, batch, flush, lineage
+//	a read                  view, disk, read, cached, holds, prefetch, scan
 //	special reads           accounts, postings, preload
 //	what is due             expiry
 //	which partitions        partitions, ingest, arrival, inherit, written, compared, history, cleanup
-//	Pebble and the disk     pebble, freespace
+//	Pebble and the disk     pebble, freespace, convert
 //	damage                  fault, verify, salvage
 //	checkpoints, recovery   link, realign
 //	for other packages      observe, and whitebox for their tests
 //
 // # Goroutines
 //
-// One goroutine of the caller's calls Apply. The writer moves the buffer's segments downwards, and a second
-// goroutine clears away dropped partitions. Any number of goroutines may read, or call Ingest.
+// One goroutine of the caller's calls Apply. The writer moves the buffer's segments downwards, a second goroutine
+// clears away dropped partitions, and a third merges the files of accounts. Any number of goroutines may read, or call Ingest.
 //
 // Locks are taken in this order: committing, the expiry index's two, the buffer's, the write-back table's.
 // The lock named users is only ever tried, except by Close and the writer.

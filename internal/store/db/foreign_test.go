@@ -43,7 +43,7 @@ func newNamesake(t *testing.T, account int, balance string, padding int) namesak
 	d, err := openOnly(t, disk)
 	n.must(err)
 	b, noise := d.newBatch(0), rand.NewChaCha8([32]byte{})
-	b.put(n.path, Record{Value: []byte(balance)})
+	b.set(n.path, Record{Value: []byte(balance)}.Append(nil)) // in Pebble, as before a conversion
 	for i := range padding >> 10 {
 		value := make([]byte, 1<<10)
 		noise.Read(value)

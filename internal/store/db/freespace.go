@@ -22,9 +22,9 @@ const (
 	MeasureDiskEvery = time.Second / 2
 )
 
-// DiskBytes is the size of the tables and the archives.
+// DiskBytes is the size of the tables, the files of accounts and the archives.
 func (d *DB) DiskBytes() uint64 {
-	return d.tableBytes.Load() + d.archives.diskBytes()
+	return d.tableBytes.Load() + d.accounts.diskBytes() + d.archives.diskBytes()
 }
 
 // FreeSpace is what the disk would have free if Pebble flushed now, less LeastFree.
@@ -43,10 +43,16 @@ func (d *DB) IsLowOnSpace(space int64) bool {
 	return space < int64(wire.Report{Bytes: d.tableBytes.Load()}.Headroom()/2)
 }
 
-// ViewsHoldNeededSpace reports whether the disk is low on space, and has less free than the tables take that only old views still read.
+// ViewsHoldNeededSpace reports whether the disk is low on space, and has less free than the files take that only old views still read.
 func (d *DB) ViewsHoldNeededSpace() (hold bool) {
 	if space := d.FreeSpace(); d.IsLowOnSpace(space) {
-		d.WhileOpen(func() { hold = int64(d.pebble.Metrics().Table.ZombieSize) > max(space, storedir.LeastFree) })
+		d.WhileOpen(func() {
+			pinned := int64(d.pebble.Metrics().Table.ZombieSize)
+			for _, files := range d.accounts.each {
+				pinned += files.PinnedBytes()
+			}
+			hold = pinned > max(space, storedir.LeastFree)
+		})
 	}
 	return hold
 }

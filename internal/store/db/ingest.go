@@ -40,8 +40,9 @@ var ErrDropped = errors.New("the partition is no longer wanted")
 
 // Ingest writes a chunk of an arriving partition, together with the progress of its copy. Unless the batch is sealed,
 // a crash may keep it and lose records of the datasets, so the progress must then be that of the last seal.
+// Accounts are synced with the first progress that does not lag.
 //
-// It looks only at Pebble to see what the log has overtaken. Whatever the log has left in memory is written later, and so wins too.
+// It looks only at the disk to see what the log has overtaken. Whatever the log has left in memory is written later, and so wins too.
 func (d *DB) Ingest(p cluster.Partition, incarnation uint32, c Chunk, progress ArrivalProgress, seal bool) error {
 	if !d.users.TryRLock() {
 		return ErrClosing
@@ -56,6 +57,7 @@ func (d *DB) Ingest(p cluster.Partition, incarnation uint32, c Chunk, progress A
 
 	b := d.newBatch(2 * len(c.paths))
 	b.archived = c.archived
+	b.savesAccounts = !progress.Lags && (c.HasAccounts() || c.replaced.Low != nil || d.accounts.unsaved.Has(p))
 	for i, archive := range d.archives.all {
 		if len(c.archived[i]) > 0 {
 			archive.milestones.forget()
@@ -84,23 +86,27 @@ func (d *DB) putUntouched(b *batch, changes []mvcc.Change) error {
 		return nil
 	}
 	first, beyond := changes[0].Path, append(bytes.Clone(changes[len(changes)-1].Path), 0)
-	records, err := d.pebble.NewIter(&pebble.IterOptions{LowerBound: first, UpperBound: beyond})
+	tombstones, err := d.pebble.NewIter(&pebble.IterOptions{LowerBound: keyspace.AppendTombstone(nil, first), UpperBound: keyspace.AppendTombstone(nil, beyond)})
 	if err != nil {
 		return err
 	}
-	tombstones, err := d.pebble.NewIter(&pebble.IterOptions{LowerBound: keyspace.AppendTombstone(nil, first), UpperBound: keyspace.AppendTombstone(nil, beyond)})
-	if err != nil {
-		return errors.Join(err, records.Close())
-	}
-	records.First()
 	tombstones.First()
 	var tombstone []byte
-	for _, c := range changes {
-		if tombstone = keyspace.AppendTombstone(tombstone[:0], c.Path); !reaches(records, c.Path) && !reaches(tombstones, tombstone) {
-			b.put(c.Path, c.Record)
+	putBefore := func(path []byte) {
+		for ; len(changes) > 0 && bytes.Compare(changes[0].Path, path) < 0; changes = changes[1:] {
+			if tombstone = keyspace.AppendTombstone(tombstone[:0], changes[0].Path); !reaches(tombstones, tombstone) {
+				b.put(changes[0].Path, changes[0].Record)
+			}
 		}
 	}
-	return errors.Join(records.Close(), tombstones.Close())
+	err = d.walkDisk(span{Low: first, High: beyond}, func(path []byte, _ Record) bool {
+		for putBefore(path); len(changes) > 0 && bytes.Equal(changes[0].Path, path); {
+			changes = changes[1:]
+		}
+		return true
+	})
+	putBefore(beyond)
+	return errors.Join(err, tombstones.Close())
 }
 
 // reaches moves an iterator on to a key, and reports whether that is there. An
@@ -132,10 +138,16 @@ func (c *Chunk) IsSorted() bool {
 // TouchesPebble reports whether any of the records belongs to no dataset.
 func (c *Chunk) TouchesPebble() bool { return len(c.changes) > 0 || c.replaced.Low != nil }
 
+// HasAccounts reports whether any of the records is an account or an opening balance. A progress that passes those costs a sync.
+func (c *Chunk) HasAccounts() bool {
+	return slices.ContainsFunc(c.changes, func(c mvcc.Change) bool { _, filed := filedKindOf(c.Path); return filed })
+}
+
 // ArrivalProgress says how far the copy of a partition has come with a chunk.
 type ArrivalProgress struct {
 	Encoded   []byte       // saved with the chunk, for ReadProgress
 	Final     []byte       // if the chunk is the last. It replaces Encoded at the next seal
+	Lags      bool         // Encoded has the cursor of an earlier chunk, so this one need not be durable
 	ExactFrom logpos.Index // the highest index at which any of the partition was read
 }
 

@@ -27,7 +27,7 @@ import (
 // arrives like any other, and nothing reads it until it has. It differs in two ways:
 //
 //   - Its datasets already have every record up to the position From, so only later ones are fetched.
-//   - Pebble has its outdated records. To tell those from what the log has written since, every write leaves
+//   - The disk has its outdated records. To tell those from what the log has written since, every write leaves
 //     a tombstone, and not only a deletion. A peer's chunk then replaces or removes any record that has none.
 type Inheritance struct {
 	From       AppliedState
@@ -129,10 +129,8 @@ func linkClosed(from storedir.Dir, to string) error {
 			}
 		}
 	}
-	for _, kind := range datasets {
-		if err := kind.Link(files, from.Current(), to); err != nil {
-			return err
-		}
+	if err := linkFiles(files, from.Current(), to); err != nil {
+		return err
 	}
 	return datadir.SyncDirOn(files, to)
 }
@@ -174,14 +172,8 @@ func (d *DB) rebase(heir Heir) (Inheritance, error) {
 		}
 	}
 	b.setTermEnds(heir.Lineage, heir.Start.Index)
-	var sealed datasetSet
-	for number, manifest := range old.manifests {
-		if len(manifest) > 0 {
-			sealed.add(number)
-		}
-	}
 	b.set(keyspace.AppliedKey, heir.Start.Append(nil))
-	b.set(keyspace.PartitionsKey, parts.append(codec.AppendFields(nil, sealed.fields)))
+	b.set(keyspace.PartitionsKey, parts.append(codec.AppendFields(nil, old.sealed.fields)))
 	if err := d.writeBatch(b); err != nil {
 		return in, err
 	}
@@ -210,7 +202,7 @@ func (r Range) span() (span, error) {
 // reindexAhead is more than the time by which a search for what is due looks ahead.
 const reindexAhead = engine.Time(time.Hour)
 
-// ListInherited visits what Pebble has of an inherited partition, in path order from a place on, until visit returns false.
+// ListInherited visits what the disk has of an inherited partition, in path order from a place on, until visit returns false.
 // It does not look at what is still in memory, since a crash could take that back and keep what is made of the list.
 //
 // It also enters the records that are due into the index again. The old database may have removed their
@@ -224,26 +216,14 @@ func (d *DB) ListInherited(p cluster.Partition, from []byte, visit func(place, k
 		return ErrClosing
 	}
 	defer d.users.RUnlock()
-	it, err := d.pebble.NewIter(&pebble.IterOptions{LowerBound: s.Low, UpperBound: s.High})
-	if err != nil {
-		return d.Check(err)
-	}
 	var due []expiryEntry
-	for ok, soon := it.First(), d.Applied().Time+reindexAhead; ok; ok = it.Next() {
-		var r Record
-		if r, err = keyspace.DecodeRecord(it.Value()); err != nil {
-			break
-		}
+	soon := d.Applied().Time + reindexAhead
+	err = d.walkDisk(s, func(path []byte, r Record) bool {
 		if r.Due != 0 && r.Due <= soon {
-			due = append(due, expiryEntry{queue: queueOf(it.Key(), r), due: r.Due, path: bytes.Clone(it.Key())})
+			due = append(due, expiryEntry{queue: queueOf(path, r), due: r.Due, path: bytes.Clone(path)})
 		}
-		if !visit(it.Key()[2:], keyspace.KeyOfPath(it.Key()), r) {
-			break
-		}
-	}
-	if failure := it.Close(); failure != nil {
-		err = failure
-	}
+		return visit(path[2:], keyspace.KeyOfPath(path), r)
+	})
 	if err == nil && len(due) > 0 {
 		b := d.newBatch(0)
 		b.expiries = due
@@ -313,27 +293,23 @@ func (d *DB) replaceUnmarked(b *batch, c Chunk) (err error) {
 	return marks.Close()
 }
 
-// differenceTo lists the writes and deletions, in path order, after which Pebble has exactly the wanted records in a span.
+// differenceTo lists the writes and deletions, in path order, after which the disk has exactly the wanted records in a span.
 func (d *DB) differenceTo(s span, wanted []mvcc.Change) (changes []mvcc.Change, err error) {
-	it, err := d.pebble.NewIter(&pebble.IterOptions{LowerBound: s.Low, UpperBound: s.High})
-	if err != nil {
-		return nil, err
-	}
-	var encoded []byte
-	for ok := it.First(); ok; ok = it.Next() {
-		for ; len(wanted) > 0 && bytes.Compare(wanted[0].Path, it.Key()) < 0; wanted = wanted[1:] {
+	err = d.walkDisk(s, func(path []byte, r Record) bool {
+		for ; len(wanted) > 0 && bytes.Compare(wanted[0].Path, path) < 0; wanted = wanted[1:] {
 			changes = append(changes, wanted[0])
 		}
-		if len(wanted) == 0 || !bytes.Equal(wanted[0].Path, it.Key()) {
-			changes = append(changes, mvcc.Change{Path: bytes.Clone(it.Key())})
-			continue
+		if len(wanted) == 0 || !bytes.Equal(wanted[0].Path, path) {
+			changes = append(changes, mvcc.Change{Path: bytes.Clone(path)})
+			return true
 		}
-		if encoded = wanted[0].Append(encoded[:0]); !bytes.Equal(encoded, it.Value()) {
+		if wanted[0].Due != r.Due || !bytes.Equal(wanted[0].Value, r.Value) {
 			changes = append(changes, wanted[0])
 		}
 		wanted = wanted[1:]
-	}
-	return append(changes, wanted...), it.Close()
+		return true
+	})
+	return append(changes, wanted...), err
 }
 
 // WalkRange visits, in path order, the records of a range that belong to no dataset. It passes
@@ -343,12 +319,16 @@ func (v *View) WalkRange(r Range, reached func(place []byte), visit func(key []b
 	if err != nil {
 		return err
 	}
-	return v.Walk(s, func(path []byte, found Record) bool {
+	return v.Walk(s, rangeVisitor(reached, visit))
+}
+
+func rangeVisitor(reached func(place []byte), visit func(key []byte, r Record) bool) visitor {
+	return func(path []byte, found Record) bool {
 		reached(path[2:])
 		key := keyspace.KeyOfPath(path)
 		_, archived := datasetOf(key, found.Value)
 		return archived || visit(key, found)
-	})
+	}
 }
 
 // Record reads a record that belongs to no dataset. It is valid until the next read.

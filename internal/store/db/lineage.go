@@ -71,18 +71,18 @@ func (d *DB) AdoptLineage(ends []logpos.Position) error {
 // Lineage lists the latest terms first. It leaves out what cannot be read, since the store may be needed all the same.
 func (v *View) Lineage() []logpos.Position {
 	var ends []logpos.Position
-	if v.disk.SeekGE(keyspace.AppliedKey) && slices.Equal(v.disk.Key(), keyspace.AppliedKey) {
-		from := mvcc.ReadAppliedState(codec.NewReader(v.disk.Value())).Position
+	if v.disk.pebble.SeekGE(keyspace.AppliedKey) && slices.Equal(v.disk.pebble.Key(), keyspace.AppliedKey) {
+		from := mvcc.ReadAppliedState(codec.NewReader(v.disk.pebble.Value())).Position
 		if v.unwritten.through.Index > from.Index {
 			from, ends = v.unwritten.through.Position, v.unwritten.termEnds
 		}
 		ends = slices.Concat(ends, termEnds(from, v.buffered.States()))
 		slices.Reverse(ends)
 	}
-	v.disk.SetBounds([]byte(termEndPrefix), []byte(termEndPrefix+"\xff"))
-	defer v.disk.SetBounds(nil, nil)
-	for ok := v.disk.Last(); ok && len(ends) < reportedTerms; ok = v.disk.Prev() {
-		in := codec.NewReader(v.disk.Value())
+	v.disk.pebble.SetBounds([]byte(termEndPrefix), []byte(termEndPrefix+"\xff"))
+	defer v.disk.pebble.SetBounds(nil, nil)
+	for ok := v.disk.pebble.Last(); ok && len(ends) < reportedTerms; ok = v.disk.pebble.Prev() {
+		in := codec.NewReader(v.disk.pebble.Value())
 		if end := logpos.ReadPosition(in); in.Finish() == nil {
 			ends = append(ends, end)
 		}

@@ -18,12 +18,25 @@ func (d *DB) Link(dir string) (err error) {
 	if err := d.pebble.Checkpoint(dir); err != nil {
 		return err
 	}
-	for _, kind := range datasets {
-		if err := kind.Link(d.Dir.Files, d.Dir.Current(), dir); err != nil {
+	if err := linkFiles(d.Dir.Files, d.Dir.Current(), dir); err != nil {
+		return err
+	}
+	return datadir.SyncDirOn(d.Dir.Files, dir)
+}
+
+// linkFiles links the files of accounts and the archives.
+func linkFiles(files vfs.FS, from, to string) error {
+	for _, kind := range filedKinds {
+		if err := kind.Link(files, from, to); err != nil {
 			return err
 		}
 	}
-	return datadir.SyncDirOn(d.Dir.Files, dir)
+	for _, kind := range datasets {
+		if err := kind.Link(files, from, to); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // VerifyLinked opens a directory that link has made for reading, and compares its files with its manifests.
@@ -58,6 +71,9 @@ func (d *DB) VerifyLinked(dir string, at AppliedState, verified func(name string
 	}
 	if state.Applied != at {
 		return Damaged(RolledBackError{state.Applied.Position})
+	}
+	if err := linked.checkAccountFiles(state); err != nil {
+		return err
 	}
 	for i, kind := range datasets {
 		if err := kind.CheckFiles(linked.files, linked.Dir.Current(), state.manifests[i]); err != nil {

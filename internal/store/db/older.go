@@ -9,12 +9,13 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/logpos"
+	"holdout/internal/store/accountfiles"
 	"holdout/internal/store/keyspace"
 	"holdout/internal/store/lsm"
 )
 
 // A store that follows the log from some index needs no record that was written after it. So a damaged copy
-// may leave out the tables that hold only such records, and with them their bad blocks.
+// may leave out the tables, and the runs of accounts, that hold only such records, and with them their bad blocks.
 //
 // Each batch writes the applied state, so the tables have earlier states too. Take one that is at or after the index,
 // and in which the partition was already whole. Whatever has a sequence number from that of the next state on is of a later batch.
@@ -26,27 +27,39 @@ func (v *View) WalkWithoutLaterTables(r Range, since logpos.Index, reached func(
 	if err != nil {
 		return err
 	}
-	tables := lsm.TablesOfManifest(v.DB.pebble)
-	later, found := v.firstLaterSeq(tables, r.Partition, since)
-	if !found {
-		return Damaged("no table is known to have only later writes")
+	later := accountfiles.Epoch{Era: v.At.Term.Era(), Index: since}
+	seek := func(files *accountfiles.Snapshot, p cluster.Partition, from []byte) *accountfiles.Cursor {
+		return files.SeekWithout(later, p, from)
 	}
-	tables = slices.DeleteFunc(tables, func(t lsm.DescribedTable) bool { return t.SmallestSeqNum >= later })
-	var undecoded error
-	err = v.DB.tableFiles().Merge(tables, s.Low, s.High, func(path []byte, version lsm.Version) bool {
-		var record Record
-		if record, undecoded = keyspace.DecodeRecord(version.Value); undecoded != nil {
-			return false
-		}
-		reached(path[2:])
-		key := keyspace.KeyOfPath(path)
-		_, archived := datasetOf(key, record.Value)
-		return archived || visit(key, record)
-	})
-	if err = cmp.Or(err, undecoded); err != nil {
+	inPebble := v.withoutLaterTables(r.Partition, since)
+	err = walkOver(v.changesInMemory(s), func(visit visitor) error { return v.disk.walkWith(inPebble, seek, s, visit) }, rangeVisitor(reached, visit))
+	if err != nil {
 		return Damaged(err)
 	}
 	return nil
+}
+
+// withoutLaterTables returns a way to walk Pebble. That is the view's own if no table can be left out, or if
+// the partition has been converted since the view was opened, so that the tables may lack its accounts.
+func (v *View) withoutLaterTables(p cluster.Partition, since logpos.Index) func(span, visitor) error {
+	tables := lsm.TablesOfManifest(v.DB.pebble)
+	later, found := v.firstLaterSeq(tables, p, since)
+	for i, files := range v.DB.accounts.each {
+		found = found && files.Converted().Has(p) == v.disk.accounts[i].Converted().Has(p)
+	}
+	if !found {
+		return func(s span, visit visitor) error { return walkPebble(v.disk.pebble, s, visit) }
+	}
+	tables = slices.DeleteFunc(tables, func(t lsm.DescribedTable) bool { return t.SmallestSeqNum >= later })
+	return func(s span, visit visitor) error {
+		var undecoded error
+		err := v.DB.tableFiles().Merge(tables, s.Low, s.High, func(path []byte, version lsm.Version) bool {
+			var record Record
+			record, undecoded = keyspace.DecodeRecord(version.Value)
+			return undecoded == nil && visit(path, record)
+		})
+		return cmp.Or(err, undecoded)
+	}
 }
 
 // firstLaterSeq returns a sequence number from which on every write to a partition is one of the log's after an index.

@@ -67,9 +67,14 @@ func (d *DB) observePebble() {
 	}()
 }
 
+// runs puts Pebble's compactions and the merges of accounts on one scale, and gives that of the two which is further behind.
+func (d *DB) runs() int32 {
+	return max(d.pebbleFS.Runs.Load(), lsm.CompactAtRuns+d.accounts.backlog.Load())
+}
+
 // CompactionDebt is how many more sorted runs the database has than compactions that keep up would leave.
 func (d *DB) CompactionDebt() uint8 {
-	return uint8(min(max(d.pebbleFS.Runs.Load()-lsm.DebtAtRuns, 0), math.MaxUint8))
+	return uint8(min(max(d.runs()-lsm.DebtAtRuns, 0), math.MaxUint8))
 }
 
 // pacedBytesPerSecond is the rate at lsm.PaceAtRuns. It halves with every runsPerHalving more.
@@ -77,14 +82,14 @@ const pacedBytesPerSecond, runsPerHalving = 128 << 20, 4
 
 // pace delays an entry by its size, while compactions are far behind. Many short waits harm clients less than one long stall.
 func (d *DB) pace(ctx context.Context, e *wire.Applied) {
-	if d.pebbleFS.Runs.Load() < lsm.PaceAtRuns {
+	if d.runs() < lsm.PaceAtRuns {
 		return
 	}
 	for i := range e.Effects {
 		d.unpacedBytes += float64(e.Effects[i].Size())
 	}
 	for d.closing.Err() == nil && d.Quarantined() == nil {
-		rate := pacedBytesPerSecond * math.Exp2(float64(lsm.PaceAtRuns-d.pebbleFS.Runs.Load())/runsPerHalving)
+		rate := pacedBytesPerSecond * math.Exp2(float64(lsm.PaceAtRuns-d.runs())/runsPerHalving)
 		rest := min(time.Duration(d.unpacedBytes/rate*float64(time.Second)), maxRest)
 		if rest < time.Millisecond || !clock.Sleep(ctx, rest) {
 			return
@@ -93,9 +98,17 @@ func (d *DB) pace(ctx context.Context, e *wire.Applied) {
 	}
 }
 
+// mergesAreBehind holds copies back a little before there is a debt. Each of their chunks adds a run, and they must not slow clients.
+func (d *DB) mergesAreBehind() bool {
+	return lsm.CompactAtRuns+d.accounts.backlog.Load() >= lsm.DebtAtRuns-2
+}
+
 // MustDelayCopies reports whether compactions are so far behind that a copy
 // should wait. If Pebble had to stall its writes, it would stall the log's too.
 func (d *DB) MustDelayCopies() bool {
+	if d.mergesAreBehind() {
+		return true
+	}
 	if d.pebbleFS.Runs.Load() < lsm.HurryAtRuns || !d.users.TryRLock() {
 		return false
 	}

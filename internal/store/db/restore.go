@@ -3,9 +3,11 @@ package db
 import (
 	"context"
 	"errors"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/storage/backupfile"
@@ -37,7 +39,7 @@ func (d *DB) Restore(ctx context.Context, records func(backupfile.Visitor) error
 	both, ctx := errgroup.WithContext(ctx)
 	both.Go(func() error {
 		for b := range filled {
-			if err := d.writeRestored(b); err != nil {
+			if err := d.writeRestored(ctx, b); err != nil {
 				return err
 			}
 			free <- b
@@ -78,7 +80,10 @@ func (b *restoreBatch) add(key []byte, hash uint64, value []byte) {
 }
 
 // writeRestored commits a batch, and empties it.
-func (d *DB) writeRestored(from *restoreBatch) error {
+func (d *DB) writeRestored(ctx context.Context, from *restoreBatch) error {
+	// Each batch adds a run to the files of accounts. Merges that lack room can wait until the store has more.
+	for d.mergesAreBehind() && !d.accounts.lackRoom.Load() && d.Quarantined() == nil && clock.Sleep(ctx, time.Millisecond) {
+	}
 	if d.FreeSpace() < 2*int64(len(from.data)) {
 		return ErrNoRoomToRestore
 	}

@@ -82,7 +82,7 @@ func OpenCorrupt(env storeconf.Environment) (*DB, error) {
 		d.buffer.StartAt(state.Applied)
 		d.amended.Store(state.Partitions)
 		d.durable.Store(state.Partitions)
-		return d.openArchives(state.manifests)
+		return d.openFiles(state)
 	})
 	if err != nil {
 		return nil, err
@@ -90,6 +90,7 @@ func OpenCorrupt(env storeconf.Environment) (*DB, error) {
 	d.quarantineReason.CompareAndSwap(nil, new(Damaged("it does not open")))
 	close(d.written)
 	close(d.cleanedUp)
+	close(d.tended)
 	return d, nil
 }
 

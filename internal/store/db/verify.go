@@ -48,7 +48,22 @@ func (d *DB) verify(name string) error {
 	return err
 }
 
-// VerifyFiles reads some of the tables and files of ids to their ends.
+// verifyBesidePebble checks the files of accounts and the archives, as dataset.Archive describes.
+func (d *DB) verifyBesidePebble(wanted func(name string) bool, pause func(bytes int) bool) error {
+	for _, files := range d.accounts.each {
+		if err := files.Verify(wanted, pause); err != nil {
+			return err
+		}
+	}
+	for _, archive := range d.archives.all {
+		if err := archive.Verify(wanted, pause); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// VerifyFiles reads some of the files of data to their ends.
 func (d *DB) VerifyFiles(ctx context.Context, suspect func(name string) bool) error {
 	return d.VerifyFilesCounting(ctx, suspect, new(atomic.Uint64))
 }
@@ -67,7 +82,7 @@ func (d *DB) VerifyFilesCounting(ctx context.Context, suspect func(name string) 
 		read.Add(uint64(bytes))
 		return ctx.Err() == nil
 	}
-	if err := d.archives.verify(suspect, goOn); err != nil {
+	if err := d.verifyBesidePebble(suspect, goOn); err != nil {
 		return Classify(err)
 	}
 	return ctx.Err()
@@ -81,5 +96,5 @@ func (d *DB) VerifyAll(pace func(bytes int) bool) {
 			break
 		}
 	}
-	_ = d.Check(d.archives.verify(func(string) bool { return true }, pace))
+	_ = d.Check(d.verifyBesidePebble(func(string) bool { return true }, pace))
 }

@@ -3,8 +3,6 @@ package db
 import (
 	"bytes"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"holdout/internal/cluster"
 	"holdout/internal/logpos"
 	"holdout/internal/store/dataset"
@@ -23,7 +21,7 @@ type View struct {
 	DB          *DB
 	Partitions  *PartitionState
 	buffered    mvcc.Snapshot
-	disk        *pebble.Iterator
+	disk        disk
 	archived    [DatasetCount]dataset.Snapshot
 	holdFilters holdsOfView
 	unwritten   unwritten
@@ -45,8 +43,8 @@ func (d *DB) View(at logpos.Index) (*View, error) {
 // capture takes all parts of a view under one hold of the buffer's lock.
 func (d *DB) capture(at logpos.Index) (*View, error) {
 	v := &View{DB: d}
-	err := d.buffer.Snapshot(&v.buffered, at, func() (err error) {
-		if v.disk, err = d.pebble.NewIter(nil); err != nil {
+	err := d.buffer.Snapshot(&v.buffered, at, func() error {
+		if err := v.disk.open(d); err != nil {
 			return d.Check(err)
 		}
 		for i, archive := range d.archives.all {
@@ -82,7 +80,7 @@ func (v *View) Narrow(partitions cluster.PartitionSet) {
 
 // Close releases what the view has pinned. The database cannot close before that.
 func (v *View) Close() {
-	_ = v.disk.Close() // only repeats an error that a read has reported
+	v.disk.close()
 	for _, snapshot := range v.archived {
 		snapshot.Close()
 	}
@@ -104,10 +102,8 @@ func (v *View) stored(path []byte) (Record, error) {
 	if r, ok := v.unwrittenRecord(path, cluster.KeyHash(v.DB.Secret, keyspace.KeyOfPath(path))); ok {
 		return r, nil
 	}
-	if !v.disk.SeekPrefixGE(path) {
-		return Record{}, v.DB.Check(v.disk.Error())
-	}
-	return v.current()
+	r, err := v.disk.get(path)
+	return r, v.DB.Check(err)
 }
 
 // unwrittenRecord looks in the write-back table alone. The segments must not have the path.
@@ -124,41 +120,15 @@ func recordInTable(value []byte) (r Record) {
 	return r
 }
 
-func (v *View) current() (Record, error) {
-	value, err := v.disk.ValueAndErr()
-	if err != nil {
-		return Record{}, v.DB.Check(err)
-	}
-	r, err := keyspace.DecodeRecord(value)
-	return r, v.DB.Check(err)
-}
-
 // Walk visits the records of a span within one partition in path order, until
 // visit returns false. What visit gets is valid only during the call.
 func (v *View) Walk(s span, visit func(path []byte, r Record) bool) error {
-	inMemory := changeCursor{recent: v.buffered.Changes(s), unwritten: v.table.Range(shardOf(s.Low), shardOf(s.High), s.Low, s.High)}
-	v.disk.SetBounds(s.Low, s.High)
-	defer v.disk.SetBounds(nil, nil)
-	for onDisk, c := v.disk.First(), inMemory.next(); ; {
-		if !onDisk && (c.Path == nil || v.disk.Error() != nil) {
-			return v.DB.Check(v.disk.Error())
-		}
-		if c.Path != nil && (!onDisk || bytes.Compare(c.Path, v.disk.Key()) <= 0) {
-			if c.Value != nil && !visit(c.Path, c.Record) {
-				return nil
-			}
-			if onDisk && bytes.Equal(c.Path, v.disk.Key()) {
-				onDisk = v.disk.Next()
-			}
-			c = inMemory.next()
-			continue
-		}
-		r, err := v.current()
-		if err != nil || !visit(v.disk.Key(), r) {
-			return err
-		}
-		onDisk = v.disk.Next()
-	}
+	return v.DB.Check(walkOver(v.changesInMemory(s), func(visit visitor) error { return v.disk.walk(s, visit) }, visit))
+}
+
+func (v *View) changesInMemory(s span) changeSource {
+	c := changeCursor{recent: v.buffered.Changes(s), unwritten: v.table.Range(shardOf(s.Low), shardOf(s.High), s.Low, s.High)}
+	return c.next
 }
 
 // changeCursor merges the changes in a view's segments with the older ones in its write-back table.
@@ -167,8 +137,7 @@ type changeCursor struct {
 	unwritten *writeback.Cursor
 }
 
-// next returns a change without a path at the end.
-func (c *changeCursor) next() (next mvcc.Change) {
+func (c *changeCursor) next() (next mvcc.Change, _ error) {
 	path := c.unwritten.Key()
 	if len(c.recent) > 0 && (path == nil || bytes.Compare(c.recent[0].Path, path) <= 0) {
 		next, c.recent = c.recent[0], c.recent[1:]
@@ -178,7 +147,7 @@ func (c *changeCursor) next() (next mvcc.Change) {
 	if path != nil && bytes.Equal(path, next.Path) {
 		c.unwritten.Next()
 	}
-	return next
+	return next, nil
 }
 
 // WalkAccountsAndIDs visits the accounts of a partition, and those of its ids that are not in the archive, until visit returns false.

@@ -57,6 +57,7 @@ func (w Whitebox) BarCompactions() { w.db.pebbleFS.Barred.Store(true) }
 func (w Whitebox) StopWriter() {
 	w.db.cancel()
 	<-w.db.written
+	<-w.db.tended
 }
 
 // AddToBuffer applies an entry as if the clock showed now, and leaves out the cache.
@@ -89,7 +90,7 @@ func (w Whitebox) VerifyEachFile() {
 	for _, t := range w.db.tables() {
 		_ = w.db.Check(w.db.verify(t.Name))
 	}
-	_ = w.db.Check(w.db.archives.verify(func(string) bool { return true }, func(int) bool { return true }))
+	_ = w.db.Check(w.db.verifyBesidePebble(func(string) bool { return true }, func(int) bool { return true }))
 }
 
 // ReadsThrough reports whether all of a partition can be read.
@@ -113,5 +114,5 @@ func (w Whitebox) WarmFrom(v *View, p cluster.Partition, bytesLeft *int64) {
 // SeeksFor reads the keys of a Fetch from a new view, and counts the seeks that it has made in Pebble.
 func (w Whitebox) SeeksFor(v *View, f *wire.Fetch) (int, error) {
 	_, err := v.lookUp(f, func() error { return nil })
-	return v.disk.Stats().ForwardSeekCount[0], err
+	return v.disk.pebble.Stats().ForwardSeekCount[0], err
 }

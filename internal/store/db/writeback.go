@@ -2,6 +2,7 @@ package db
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -9,26 +10,29 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/logpos"
+	"holdout/internal/store/accountfiles"
 	"holdout/internal/store/keyspace"
 	"holdout/internal/store/mvcc"
 	"holdout/internal/store/writeback"
 )
 
-// unwritten is what has left the MVCC buffer, and what Pebble has not been given yet. Pebble gets all of it in one sorted
-// batch, together with the applied state and the archives' manifests, just before a flush or a seal.
+// unwritten is what has left the MVCC buffer, and what the disk has not been given yet. Its accounts go to their files, and Pebble
+// gets the rest in one sorted batch, together with the applied state and all manifests, just before a flush or a seal.
 //
 // Its fields change under both the committing lock and the buffer's lock, so either is enough to read them.
 type unwritten struct {
 	records  *writeback.Table
+	after    logpos.Position   // that the first segment in the table follows
 	through  AppliedState      // after the last segment in the table, or zero if it has none
 	termEnds []logpos.Position // of the terms that ended in those segments, oldest first
 }
 
 const (
-	// Each partition has three shards in the table: its client keys, its accounts, and all that sorts after those.
+	// Each partition has six shards in the table: its client keys, its accounts, its opening balances, and the namespaces around those two.
 	// A walk sorts only the shards that it needs, so a SCAN does not pay for millions of changed accounts.
-	shardsPerPartition = 3
-	writeBackShards    = cluster.Partitions * shardsPerPartition
+	shardsPerPartition                  = 6
+	accountShard, idShard, openingShard = 2, 3, 4
+	writeBackShards                     = cluster.Partitions * shardsPerPartition
 
 	// syncArchivesEveryBytes of segments, the archives are synced although no manifest is needed yet.
 	// One large sync before a flush would hold up a log that shares the disk.
@@ -43,13 +47,27 @@ func shardOf(path []byte) uint32 {
 	switch {
 	case len(path) < keyspace.PlainHeadBytes || keyspace.KindOfPath(path) == keyspace.ScannedKind:
 		return first
-	case keyspace.KindOfPath(path) == keyspace.PlainKind && (len(path) == keyspace.PlainHeadBytes || path[keyspace.PlainHeadBytes] <= engine.NamespaceAccount):
-		return first + 1
+	case keyspace.KindOfPath(path) != keyspace.PlainKind:
+		return first + shardsPerPartition - 1
+	case len(path) == keyspace.PlainHeadBytes:
+		return first + accountShard - 1
 	}
-	return first + 2
+	return first + uint32(shardOfNamespace[path[keyspace.PlainHeadBytes]])
 }
 
-func shardOfIDs(p cluster.Partition) uint32 { return uint32(p)*shardsPerPartition + 2 }
+var shardOfNamespace = func() (shards [256]uint8) {
+	for i := range shards {
+		shards[i] = uint8(idShard + cmp.Compare(byte(i), engine.NamespaceAccount) + cmp.Compare(byte(i), engine.NamespaceOpening))
+	}
+	return shards
+}()
+
+func shardOfIDs(p cluster.Partition) uint32 { return uint32(p)*shardsPerPartition + idShard }
+
+// isFiled reports whether a shard goes to the files of accounts.
+func isFiled(shard uint32) bool {
+	return shard%shardsPerPartition == accountShard || shard%shardsPerPartition == openingShard
+}
 
 // absorber divides segments between the write-back table and the archives. It is used under the committing lock.
 type absorber struct {
@@ -88,6 +106,9 @@ func (d *DB) absorb(after logpos.Position, seg *mvcc.Segment) (err error) {
 		return err
 	}
 	next.records.End()
+	if next.through.Index == 0 {
+		next.after = after
+	}
 	if next.through = seg.Last(); after.Term != seg.Last().Term {
 		next.termEnds = slices.Concat(next.termEnds, termEnds(after, seg.States()))
 	}
@@ -105,7 +126,7 @@ func (d *DB) absorb(after logpos.Position, seg *mvcc.Segment) (err error) {
 		return d.writeBackLocked()
 	}
 	if a.unsyncedBytes += seg.UsedBytes(); a.unsyncedBytes >= syncArchivesEveryBytes {
-		_, err = d.sealArchives()
+		_, _, err = d.sealArchives()
 	}
 	return err
 }
@@ -198,7 +219,10 @@ func (d *DB) writeBackLocked() (err error) {
 	defer func() { d.commitFailure = err }()
 	arrived := d.savePartitionState()
 	d.unsealed.Store(false)
-	own, err := d.sealArchives()
+	if err := d.writeBackAccounts(u); err != nil {
+		return err
+	}
+	own, err := d.sealFiles()
 	if err != nil {
 		return err
 	}
@@ -209,10 +233,9 @@ func (d *DB) writeBackLocked() (err error) {
 	}
 	slices.SortFunc(own, func(a, b keyValue) int { return bytes.Compare(a.key, b.key) })
 
-	// The table's headers and slots are larger than the batch's, which leaves room for a few of the database's own records.
-	const ownBytes, savedPerRecord = 128 << 10, 16
+	const ownBytes = 256 << 10
 	entries, indexBytes := d.expiry.unwrittenEntries()
-	recordBytes := int(u.records.Bytes()) - savedPerRecord*u.records.Count()
+	recordBytes := u.records.RecordBytes(func(shard uint32) bool { return !isFiled(shard) }) // the table's headers are larger than the batch's
 	if d.saved.Load().MarksWrites().Len() > 0 {
 		const usualTombstoneBytes = 32
 		recordBytes += usualTombstoneBytes * u.records.Count()
@@ -241,12 +264,26 @@ func (d *DB) writeBackLocked() (err error) {
 	return nil
 }
 
-// addRecords leaves out the deletion of a hold that Pebble has never had. Most holds end within one flush.
+func (d *DB) writeBackAccounts(u unwritten) error {
+	b := d.accounts.newBatch(accountfiles.Epoch{Era: u.after.Term.Era(), Index: u.after.Index})
+	for path, value := range u.records.Sorted(isFiled) {
+		b.put(path, value)
+	}
+	return d.commitAccounts(b)
+}
+
+// addRecords leaves out the accounts, and the deletion of a hold that Pebble has never had. Most holds end within one flush.
 // Behind each partition's records it adds what its copy needs, since those keys sort there.
 func (d *DB) addRecords(b *batch, records *writeback.Table, arrived cluster.PartitionSet) error {
 	filters, copies := d.holdFilters.Load(), d.newCopyKeys(b, arrived)
-	for path, value := range records.Sorted() {
+	wanted := func(shard uint32) bool {
+		return !isFiled(shard) || copies.arriving.Has(cluster.Partition(shard/shardsPerPartition))
+	}
+	for path, value := range records.Sorted(wanted) {
 		copies.note(path, value == nil)
+		if _, filed := filedKindOf(path); filed {
+			continue
+		}
 		if keyspace.KindOfPath(path) == keyspace.PlainKind && keyspace.IsID(keyspace.KeyOfPath(path)) {
 			if hash := cluster.KeyHash(d.Secret, keyspace.KeyOfPath(path)); value != nil {
 				d.noteHold(hash)

@@ -1,7 +1,7 @@
 // Package keyspace lays out a store's data in Pebble. These are the keys:
 //
 //	'd' queue due path           the index of what is due; no value
-//	'm' name                     the applied state, the partition state, and the manifest of each dataset
+//	'm' name                     the applied state, the partition state, and the manifests of the files beside Pebble
 //	'r' partition 0 hash key     a client key's record, in hash order for SCAN
 //	'r' partition 1 key          any other record, but for those of datasets
 //	'r' partition 2 kind ...     while the partition arrives, the tombstone of a path
@@ -9,6 +9,7 @@
 //	'r' partition 3              how far its copy has come
 //
 // A record's Pebble key is called its path, to tell it from the engine's key.
+// Accounts and opening balances have paths too, but Pebble has only those of releases up to 1.3.0, until they are converted.
 // A partition is one range of paths, so it can be streamed or dropped whole.
 package keyspace
 
@@ -43,6 +44,9 @@ var (
 	AppliedKey    = []byte("mmark")
 	PartitionsKey = []byte("mholdings")
 )
+
+// AccountFilesKey has the manifests of the files of accounts and of opening balances.
+var AccountFilesKey = []byte("maccounts")
 
 // LastChangesKey has the index of the last write by a client to each partition. Since format.Fourth.
 var LastChangesKey = []byte("mchanged")

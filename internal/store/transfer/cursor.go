@@ -92,6 +92,7 @@ func receivedOf(d *db.DB, p cluster.Partition) (state received, err error) {
 // progress is for a chunk after which the copy stands at next, and a crash would leave it at state.
 func (state received) progress(next received) db.ArrivalProgress {
 	p := db.ArrivalProgress{Encoded: state.append(nil), ExactFrom: next.exactFrom}
+	p.Lags = !bytes.Equal(p.Encoded, next.append(nil))
 	if next.phase == finished {
 		p.Final = next.append(nil)
 	}

@@ -48,8 +48,7 @@ type pull struct {
 
 func (p *pull) run(ctx context.Context) (err error) {
 	q := request{pull: true, partition: p.partition, since: p.since, move: p.move, cursor: p.state.cursor, after: p.after, need: p.need, keptAt: p.keptAt}
-	// The pull before this one may have broken off with ids that no seal has covered yet.
-	w := &chunkWriter{pull: p, sealed: p.state, sealedAt: p.Clock.Monotonic(), mustSeal: p.state.phase.sendsDataset()}
+	w := p.newChunkWriter()
 	if p.inherited && p.state.phase == recordPhase && (p.copies != nil || p.keptAt != 0) {
 		// These compare no ranges, but only a listing enters the inherited records into the expiry index again.
 		if err := p.into.ListInherited(p.partition, p.state.path, func(_, _ []byte, _ db.Record) bool { return ctx.Err() == nil }); err != nil || ctx.Err() != nil {
@@ -151,15 +150,20 @@ type chunkWriter struct {
 	compared *db.ComparedAccounts // the source's since the cursor last moved, or nil if they are not all known
 }
 
+// newChunkWriter allows for an earlier pull that broke off with accounts or ids that have not been synced.
+func (p *pull) newChunkWriter() *chunkWriter {
+	return &chunkWriter{pull: p, sealed: p.state, sealedAt: p.Clock.Monotonic(), mustSeal: p.state.phase.sendsDataset() || len(p.state.path) > 0}
+}
+
 func (w *chunkWriter) write(ctx context.Context, head chunkHead, chunk *codec.Reader, complete completer) error {
 	size := uint64(chunk.Len())
 	if err := w.unpack(ctx, head, chunk, &w.chunk, complete); err != nil {
 		return err
 	}
 	next := received{cursor: head.next, exactFrom: max(w.state.exactFrom, head.at), bytes: w.state.bytes + size}
-	// A seal costs a sync, which chunks without ids can do without.
+	// A seal costs a sync, which chunks without ids or accounts can do without.
 	seal := w.mustSeal || w.Clock.Monotonic()-w.sealedAt >= w.Tuning.FlushEvery/2
-	if seal || next.phase == recordPhase {
+	if seal || next.phase == recordPhase && !w.chunk.HasAccounts() {
 		w.sealed, w.sealedAt = next, w.Clock.Monotonic()
 	}
 	w.sealed.exactFrom = next.exactFrom

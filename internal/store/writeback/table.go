@@ -22,7 +22,7 @@ import (
 // shard sort before those of the next.
 //
 // Writes come in generations, each from Begin to End. Only one goroutine at a time may call the methods
-// that write, or Bytes, Count, IsExhausted and Sorted. Any number may call Snapshot and Current beside it.
+// that write, or Bytes, RecordBytes, Count, IsExhausted and Sorted. Any number may call Snapshot and Current beside it.
 type Table struct {
 	shards []shard
 	bytes  int64
@@ -299,11 +299,24 @@ func (t *Table) Current(ref Ref, use func(key, value []byte)) {
 	}
 }
 
-// Sorted yields every key in order, with its newest value, or nil if it was deleted.
-func (t *Table) Sorted() iter.Seq2[[]byte, []byte] {
+// RecordBytes is the memory that the records of some shards take.
+func (t *Table) RecordBytes(wanted func(shard uint32) bool) (sum int) {
+	for i := range t.shards {
+		if wanted(uint32(i)) {
+			sum += len(t.shards[i].data)
+		}
+	}
+	return sum
+}
+
+// Sorted yields every key of some shards in order, with its newest value, or nil if it was deleted.
+func (t *Table) Sorted(wanted func(shard uint32) bool) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
 		var s sorter
 		for i := range t.shards {
+			if !wanted(uint32(i)) {
+				continue
+			}
 			s.collect(t.shards[i].data, t.writing, nil, nil)
 			for _, item := range s.sort() {
 				if r := s.record(item); !yield(r.key(), r.value()) {

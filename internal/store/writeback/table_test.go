@@ -100,7 +100,7 @@ func TestATableAndItsSnapshotsAgreeWithMaps(t *testing.T) {
 			}
 		}
 		var keys []string
-		for key, value := range table.Sorted() {
+		for key, value := range table.Sorted(func(uint32) bool { return true }) {
 			if keys = append(keys, string(key)); !sameValue(value, want[string(key)]) {
 				t.Fatalf("%q would be written back as %q, want %q", key, value, want[string(key)])
 			}
