@@ -49,7 +49,7 @@ func (b *bench) beyondMemory(ctx context.Context, name string, fill func(*load.O
 			var used sample
 			report, err := c.underLoad(ctx, o, meet, func(ctx context.Context, began time.Time) error {
 				before, err := c.sample(ctx, s)
-				stopProfile := c.profile(s, name, b.duration/36)
+				stopProfile := c.profile(s.store(), name, b.duration/36)
 				for end := began.Add(o.Warmup + o.Duration); err == nil && time.Now().Before(end); {
 					err = evict(c.folderOf(s.store()))
 					if !clock.Sleep(ctx, min(evictEvery, time.Until(end))) {

@@ -71,7 +71,7 @@ func main() {
 	flag.Float64Var(&b.scale, "scale", 1, "multiplies the accounts, keys, rates and missed writes, but not the memory")
 	flag.DurationVar(&b.duration, "duration", 6*time.Minute, "how long the peak lasts; the other phases' loads follow from it")
 	flag.IntVar(&b.port, "port", 7000, "the first of 60 ports")
-	flag.StringVar(&b.profiles, "profiles", "", "a folder in which to keep CPU profiles of the stores")
+	flag.StringVar(&b.profiles, "profiles", "", "a folder in which to keep CPU profiles of the stores, and at the peak of the logs")
 	flag.Parse()
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

@@ -18,6 +18,7 @@ import (
 	"holdout/bench/internal/procfs"
 	"holdout/internal/api/storeapi"
 	"holdout/internal/clock"
+	"holdout/internal/cluster"
 	"holdout/internal/lab/load"
 	"holdout/internal/operator/admin"
 )
@@ -26,12 +27,14 @@ import (
 type sample struct {
 	procfs.Usage
 	writes, keysRead, copiedBytes float64
+	logCPUSeconds                 float64 // of its site's log
 }
 
 func (s sample) since(before sample) sample {
 	s.CPUSeconds -= before.CPUSeconds
 	s.BytesWritten -= before.BytesWritten
 	s.BytesRead -= before.BytesRead
+	s.logCPUSeconds -= before.logCPUSeconds
 	s.writes -= before.writes
 	s.keysRead -= before.keysRead
 	s.copiedBytes -= before.copiedBytes
@@ -44,7 +47,8 @@ func (c *testbed) sample(ctx context.Context, s site) (sample, error) {
 		return sample{}, fmt.Errorf("asking %s: %w", s.store(), err)
 	}
 	usage, err := procfs.UsageOf(c.pid(s.store()))
-	return sample{usage, float64(status.Writes), float64(status.KeysRead), float64(status.CopiedBytes)}, err
+	log, errOfLog := procfs.UsageOf(c.pid(s.log()))
+	return sample{usage, float64(status.Writes), float64(status.KeysRead), float64(status.CopiedBytes), log.CPUSeconds}, errors.Join(err, errOfLog)
 }
 
 func (c *testbed) sampleAll(ctx context.Context, sites ...site) (map[site]sample, error) {
@@ -114,18 +118,18 @@ func (c *testbed) underLoad(ctx context.Context, o load.Options, ready func(), s
 	return report, err
 }
 
-// profile keeps CPU profiles of a store, if those are wanted, in pieces of one length. It begins no piece after stop is called.
+// profile keeps CPU profiles of a process, if those are wanted, in pieces of one length. It begins no piece after stop is called.
 // `go tool pprof NAME-*.prof` adds the pieces up.
-func (c *testbed) profile(s site, name string, piece time.Duration) (stop func() error) {
+func (c *testbed) profile(p cluster.Process, name string, piece time.Duration) (stop func() error) {
 	if c.profiles == "" {
 		return func() error { return nil }
 	}
-	address := fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%.0f", c.layout.Endpoint(s.store()).Admin, max(piece.Seconds(), 1))
+	address := fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%.0f", c.layout.Endpoint(p).Admin, max(piece.Seconds(), 1))
 	ctx, cancel := context.WithCancel(context.Background())
 	var taking errgroup.Group
 	taking.Go(func() (err error) {
 		for n := 0; err == nil && ctx.Err() == nil; n++ {
-			err = download(address, filepath.Join(c.profiles, fmt.Sprintf("%s-%s-%02d.prof", name, s.name, n)))
+			err = download(address, filepath.Join(c.profiles, fmt.Sprintf("%s-%s-%02d.prof", name, p.Place(), n)))
 		}
 		return err
 	})

@@ -131,7 +131,7 @@ func (c *testbed) comeBack(ctx context.Context, source, away site) error {
 	if err != nil {
 		return err
 	}
-	stopProfile, began := c.profile(source, "return", time.Second), time.Now()
+	stopProfile, began := c.profile(source.store(), "return", time.Second), time.Now()
 	if err = c.serve(away.processes()...); err == nil {
 		err = c.awaitVoters(ctx, 2)
 	}

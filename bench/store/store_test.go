@@ -5,6 +5,8 @@ package main
 import (
 	"errors"
 	"math"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -54,5 +56,18 @@ func TestAMissingFigureIsNamed(t *testing.T) {
 	}
 	if figures.set("a write", newBuild, 4); figures.missing() != nil {
 		t.Error(figures.missing())
+	}
+}
+
+func TestGrowthCountsALinkedFileOnceAndADeletedOneWhole(t *testing.T) {
+	dir := t.TempDir()
+	table, redo := filepath.Join(dir, "1.sst"), filepath.Join(dir, "redo-1")
+	if err := errors.Join(os.WriteFile(table, make([]byte, 100), 0o600), os.WriteFile(redo, make([]byte, 5), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	stop := watchGrowth(dir)
+	err := errors.Join(os.Link(table, filepath.Join(dir, "2.sst")), os.Truncate(table, 130), os.Truncate(redo, 12), os.Remove(redo))
+	if grown := stop(); err != nil || grown["Pebble"] != 30 || grown["redo log"] != 7 {
+		t.Errorf("%v, %v", grown, err)
 	}
 }

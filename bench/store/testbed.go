@@ -11,7 +11,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -39,12 +38,12 @@ type site struct {
 
 func (s site) store() cluster.Process { return cluster.StoreAt(s.name, 0) }
 
-func (s site) processes() []cluster.Process {
-	return []cluster.Process{cluster.Process(s.name + "/log"), s.store()}
-}
+func (s site) log() cluster.Process { return cluster.Process(s.name + "/log") }
 
-// testbed is a cluster on the loopback address, with one entry point and without TLS. The first site's build
-// writes the cluster file, and so chooses the format. It also runs the entry point and the operator's commands.
+func (s site) processes() []cluster.Process { return []cluster.Process{s.log(), s.store()} }
+
+// testbed is a cluster on the loopback address, with one entry point and without TLS.
+// All its sites are of one build, which writes the cluster file and so chooses the format.
 type testbed struct {
 	*bench
 	sites  []site
@@ -57,7 +56,7 @@ type testbed struct {
 }
 
 // withTestbed runs work once all the sites vote and the first one leads, and then removes the cluster.
-// Two clusters can run at once if their first sites differ in their build.
+// Two clusters can run at once if they differ in their build.
 func (b *bench) withTestbed(ctx context.Context, sites []site, storeMiB int, work func(*testbed) error) error {
 	c := &testbed{bench: b, sites: sites, folder: filepath.Join(b.dir, sites[0].name), servers: map[cluster.Process]*exec.Cmd{}}
 	defer os.RemoveAll(c.folder)
@@ -87,10 +86,7 @@ func (c *testbed) serversLog() string { return filepath.Join(c.folder, "servers.
 
 func (c *testbed) folderOf(p cluster.Process) string { return filepath.Join(c.folder, string(p)) }
 
-func (c *testbed) binaryOf(p cluster.Process) string {
-	n := slices.IndexFunc(c.sites, func(s site) bool { return s.name == p.Place() })
-	return c.binaries[c.sites[max(n, 0)].build]
-}
+func (c *testbed) binary() string { return c.binaries[c.sites[0].build] }
 
 func execute(ctx context.Context, binary string, words ...string) error {
 	if output, err := exec.CommandContext(ctx, binary, words...).CombinedOutput(); err != nil {
@@ -100,7 +96,7 @@ func execute(ctx context.Context, binary string, words ...string) error {
 }
 
 func (c *testbed) operate(ctx context.Context, words ...string) error {
-	return execute(ctx, c.binaries[c.sites[0].build], append(words, "--cluster", c.file())...)
+	return execute(ctx, c.binary(), append(words, "--cluster", c.file())...)
 }
 
 func (c *testbed) create(ctx context.Context, storeMiB int) error {
@@ -109,7 +105,7 @@ func (c *testbed) create(ctx context.Context, storeMiB int) error {
 	for _, s := range c.sites {
 		words = append(words, "--site", s.name+"=127.0.0.1")
 	}
-	if err := execute(ctx, c.binaries[c.sites[0].build], words...); err != nil {
+	if err := execute(ctx, c.binary(), words...); err != nil {
 		return err
 	}
 	text, err := os.ReadFile(c.file())
@@ -130,7 +126,7 @@ func (c *testbed) create(ctx context.Context, storeMiB int) error {
 	c.client = adminrpc.NewClient(c.layout)
 	for _, p := range c.layout.Processes() {
 		if p.Role() == cluster.RoleLog || p.Role() == cluster.RoleWitness {
-			err = errors.Join(err, execute(ctx, c.binaryOf(p), "format", string(p), "--cluster", c.file(), "--dir", c.folderOf(p)))
+			err = errors.Join(err, execute(ctx, c.binary(), "format", string(p), "--cluster", c.file(), "--dir", c.folderOf(p)))
 		}
 	}
 	return err
@@ -145,7 +141,7 @@ func (c *testbed) serve(processes ...cluster.Process) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, p := range processes {
-		server := exec.Command(c.binaryOf(p), "serve", string(p), "--cluster", c.file(), "--dir", c.folderOf(p))
+		server := exec.Command(c.binary(), "serve", string(p), "--cluster", c.file(), "--dir", c.folderOf(p))
 		server.Stderr, server.SysProcAttr = output, &syscall.SysProcAttr{Setpgid: true} // an interrupt leaves it for the audit
 		if err := spawn.Start(server); err != nil {
 			return err
