@@ -1,5 +1,7 @@
 # A benchmark for the store's redesign
 
+The phase `peak` has since given each build a cluster of its own: see [folded postings](folded-postings.md).
+
 ## The problem
 
 The store is being redesigned in steps, and each step has to show its gain. The tools that we had could not show it.

@@ -49,7 +49,7 @@ func (e Entry) Append(b []byte) []byte {
 		}
 	}
 	const idsOverhead = 16
-	b = slices.Grow(b, SizeOfEffects(explicit, nil)+len(e.ids)+idsOverhead)
+	b = slices.Grow(b, SizeOfEffects(explicit)+len(e.ids)+idsOverhead)
 	return codec.AppendSoleField(AppendEffects(b, explicit), idsTag, e.ids)
 }
 
@@ -106,40 +106,20 @@ const (
 	hasDue
 )
 
-// EncodedEffects is effects that are kept as AppendEffect has written them.
-type EncodedEffects interface {
-	Count() int
-	Size() int // of what Append appends
-	Append(b []byte) []byte
-}
-
 // AppendEffects appends the encoding of a list of effects.
-func AppendEffects(b []byte, effects []Effect) []byte { return AppendJoinedEffects(b, effects, nil) }
-
-// AppendJoinedEffects is AppendEffects for a list that goes on with some encoded effects, unless those are nil.
-func AppendJoinedEffects(b []byte, effects []Effect, more EncodedEffects) []byte {
-	count := len(effects)
-	if more != nil {
-		count += more.Count()
-	}
-	b = codec.AppendUint(slices.Grow(b, SizeOfEffects(effects, more)), count)
+func AppendEffects(b []byte, effects []Effect) []byte {
+	b = codec.AppendUint(slices.Grow(b, SizeOfEffects(effects)), len(effects))
 	for i := range effects {
 		b = AppendEffect(b, effects[i].Key, effects[i].Value, effects[i].Due)
-	}
-	if more != nil {
-		b = more.Append(b)
 	}
 	return b
 }
 
-// SizeOfEffects bounds what AppendJoinedEffects appends.
-func SizeOfEffects(effects []Effect, more EncodedEffects) int {
+// SizeOfEffects bounds what AppendEffects appends.
+func SizeOfEffects(effects []Effect) int {
 	size := binary.MaxVarintLen32
 	for i := range effects {
 		size += effects[i].Size()
-	}
-	if more != nil {
-		size += more.Size()
 	}
 	return size
 }

@@ -1,14 +1,14 @@
 package lognode
 
 import (
-	"fmt"
 	"sync"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"holdout/internal/cluster"
+	"holdout/internal/expanded"
+	"holdout/internal/format"
 	"holdout/internal/keyhash"
-	"holdout/internal/lognode/expanded"
 	"holdout/internal/voting/protocol"
 	"holdout/internal/wire"
 )
@@ -44,11 +44,7 @@ func (d *decodedEntries) decode(e *pb.Entry) (*expanded.Entry, error) {
 		return new(expanded.Entry), nil
 	}
 	shared := d.find(e)
-	shared.once.Do(func() {
-		if shared.entry, shared.err = expanded.Expand(e.Data, d.secret); shared.err != nil {
-			shared.err = fmt.Errorf("log entry %v passes its checksum but cannot be decoded: %w", protocol.PositionOf(e), shared.err)
-		}
-	})
+	shared.once.Do(func() { shared.entry, shared.err = expanded.Decode(e.Data, d.secret) })
 	return shared.entry, shared.err
 }
 
@@ -56,20 +52,20 @@ func (d *decodedEntries) decode(e *pb.Entry) (*expanded.Entry, error) {
 func (d *decodedEntries) read(e *pb.Entry, records *expanded.Records) error {
 	entry, err := d.decode(e)
 	if err == nil {
-		entry.ReadRecords(records)
-		records.Position = protocol.PositionOf(e)
+		err = entry.ReadRecords(records)
 	}
-	return err
+	records.Position = protocol.PositionOf(e)
+	return undecodable(e, err)
 }
 
-// cut gives a released entry with only the effects in some partitions.
-func (d *decodedEntries) cut(e *pb.Entry, wanted cluster.PartitionSet) (part wire.Applied, err error) {
+// cut gives a released entry with only what some partitions need.
+func (d *decodedEntries) cut(e *pb.Entry, wanted cluster.PartitionSet, active format.Version) (part wire.Applied, err error) {
 	entry, err := d.decode(e)
 	if err == nil {
-		part = entry.Cut(wanted)
-		part.Position = protocol.PositionOf(e)
+		part, err = entry.Cut(wanted, active)
 	}
-	return part, err
+	part.Position = protocol.PositionOf(e)
+	return part, undecodable(e, err)
 }
 
 // find leaves the latest entries in place for a feed that is far behind.

@@ -21,9 +21,17 @@ func decodeEntry(e *pb.Entry) (wire.Applied, error) {
 	}
 	entry, err := engine.DecodeEntry(e.Data)
 	if err != nil {
-		return wire.Applied{}, fmt.Errorf("log entry %v passes its checksum but cannot be decoded: %w", at, err)
+		return wire.Applied{}, undecodable(e, err)
 	}
 	return wire.Applied{Position: at, Times: entry.Times, Writes: entry.Writes, Effects: entry.Effects}, nil
+}
+
+// undecodable explains an error of decoding, and passes nil on.
+func undecodable(e *pb.Entry, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("log entry %v passes its checksum but cannot be decoded: %w", protocol.PositionOf(e), err)
 }
 
 // timeOf is the time of day at which an entry was made, or zero for one of the voting core's own.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"holdout/internal/format"
 	"holdout/internal/logpos"
 	"holdout/internal/voting"
 	"holdout/internal/voting/protocol"
@@ -40,6 +41,7 @@ type feed struct {
 	log      markedLog
 	decoded  *decodedEntries
 	repaired logpos.Position // see cluster.Store.Repaired
+	format   format.Version  // the active one
 
 	report     wire.Report
 	heard      bool
@@ -149,7 +151,7 @@ func (f *feed) fill(now voting.Time, apply *wire.Apply, released logpos.Index) e
 		return diskError("read", err)
 	}
 	for _, e := range entries {
-		applied, err := f.decoded.cut(e, apply.Partitions)
+		applied, err := f.decoded.cut(e, apply.Partitions, f.format)
 		if err != nil {
 			return err
 		}

@@ -58,7 +58,8 @@ func (s *Server) runFeed(ctx context.Context, store cluster.Process) error {
 			f.observe(now, report)
 		}
 		progress, changed := s.voter.watch()
-		f.repaired = s.layout.Current().LastRepair(store)
+		layout := s.layout.Current()
+		f.repaired, f.format = layout.LastRepair(store), layout.Format
 		apply, err := f.next(now, progress.released.Index)
 		if err != nil {
 			return err

@@ -82,3 +82,24 @@ func appendDigits(b, packed []byte) []byte {
 	}
 	return b
 }
+
+// PackedID is an id as a block keeps it, for others that pass many ids on.
+type PackedID struct {
+	Bits   [packedIDBytes]byte
+	IsUUID bool
+}
+
+// Pack reports whether an id can be packed.
+func (p *PackedID) Pack(id []byte) bool {
+	flags := packID(&p.Bits, id)
+	p.IsUUID = flags&commandUUID != 0
+	return flags != 0
+}
+
+// Append appends the id that was packed.
+func (p *PackedID) Append(b []byte) []byte {
+	if p.IsUUID {
+		return appendUnpackedID(b, p.Bits[:], commandUUID)
+	}
+	return appendDigits(b, p.Bits[:])
+}

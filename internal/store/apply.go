@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/expanded"
 	"holdout/internal/keyhash"
 	"holdout/internal/sched"
 	"holdout/internal/store/checkpoint"
@@ -40,7 +41,8 @@ type applier struct {
 
 	dropAt   [cluster.Partitions]time.Duration // at the earliest, of those that the layout has taken away
 	search   successorSearch
-	refusing bool // the last entries failed checkApply, and that has been logged
+	unfolded expanded.Records // scratch, of take
+	refusing bool             // the last entries were refused, and that has been logged
 }
 
 func newApplier(env storeconf.Environment, layout *cluster.Live, self cluster.Process, d *repair.Databases, from *transfer.Peers, mender *repair.Repairer, advanced func()) *applier {
@@ -120,13 +122,9 @@ func (a *applier) maintain(ctx context.Context) error {
 // and is behind us. After a gap the log starts again from our next report.
 func (a *applier) follow(ctx context.Context, m *wire.Apply) (advanced bool) {
 	if err := checkApply(m, a.Secret); err != nil {
-		if !a.refusing {
-			a.Log.Error("refusing entries from the site's log; this is a bug, so please report it", "why", err)
-		}
-		a.refusing = true
+		a.refuse(err)
 		return false
 	}
-	a.refusing = a.refusing && len(m.Entries) == 0
 	a.repairer.HearLog(m.Base, m.Prev)
 	a.repairer.HearTrueBase(m.TrueBase)
 	a.repairer.HearPassed(m.Passed, m.Prev)
@@ -147,13 +145,20 @@ func (a *applier) follow(ctx context.Context, m *wire.Apply) (advanced bool) {
 	a.noteLogHolds(d, m.Prev.Index+logpos.Index(len(m.Entries)))
 	goOn := a.agrees(d, m.Prev) && d.Partitions().Followed().Without(m.Partitions).Len() == 0
 	if goOn && m.Prev.Index == db.Genesis {
-		goOn = a.take(ctx, d, &wire.Applied{Position: m.Prev})
+		goOn = a.take(ctx, d, &wire.Applied{Position: m.Prev}, m.Partitions)
 	}
 	for i := 0; goOn && i < len(m.Entries); i++ {
-		goOn = a.agrees(d, m.Entries[i].Position) && a.take(ctx, d, &m.Entries[i])
+		goOn = a.agrees(d, m.Entries[i].Position) && a.take(ctx, d, &m.Entries[i], m.Partitions)
 	}
 	checkpoint.Of(d).SetIndispensable(m.FewVoters)
 	return d.Applied().Index > before
+}
+
+func (a *applier) refuse(why error) {
+	if !a.refusing {
+		a.Log.Error("refusing entries from the site's log; this is a bug, so please report it", "why", why)
+	}
+	a.refusing = true
 }
 
 // placementSample is how many effects go by for each whose partition is checked, since that costs a hash.
@@ -201,15 +206,21 @@ func (a *applier) agrees(d *db.DB, theirs logpos.Position) bool {
 }
 
 // take applies an entry unless it is a repeat, and reports whether to go on.
-func (a *applier) take(ctx context.Context, d *db.DB, e *wire.Applied) bool {
+func (a *applier) take(ctx context.Context, d *db.DB, e *wire.Applied, cutFor cluster.PartitionSet) bool {
 	next := d.Applied().Index + 1
 	if e.Position.Index != next {
 		return e.Position.Index < next
 	}
-	if d.Apply(ctx, e) != nil {
+	defer a.unfolded.Forget()
+	if err := a.unfolded.Unfold(e, cutFor, a.Secret); err != nil {
+		a.refuse(err)
 		return false
 	}
-	a.effects.Add(uint64(len(e.Effects)))
+	if d.ApplyRecords(ctx, &a.unfolded) != nil {
+		return false
+	}
+	a.refusing = false
+	a.effects.Add(uint64(len(a.unfolded.Effects)))
 	return true
 }
 

@@ -26,7 +26,7 @@ func (f *filler) fill(v reflect.Value) {
 		return
 	case *engine.Owner: // it does not travel
 		return
-	case *engine.RecordedReplies, *engine.EncodedEffects: // these arrive decoded, as the tests of their senders check
+	case *engine.RecordedReplies: // these arrive decoded, as the tests of their senders check
 		return
 	case *protocol.ID:
 		*target = protocol.ID(f.next % quorum.MaxHost)

@@ -303,12 +303,9 @@ type Applied struct {
 	engine.Times        // zero for an entry of the voting core: time stands still
 	Writes       uint64 // likewise zero
 	Effects      []engine.Effect
-	// Encoded has further effects, unless it is nil. Only a sender sets it: the receiver finds them all in Effects.
-	Encoded engine.EncodedEffects
+	// Folded has the entry's postings and the effects that follow from them, in a form of package expanded. Since format.Fifth.
+	Folded []byte
 }
-
-// HasEffects reports whether the entry changes any record.
-func (e *Applied) HasEffects() bool { return len(e.Effects) > 0 || e.Encoded != nil }
 
 // Report tells how far a store is. It goes to every log now and then, and to
 // the store's own log after each Apply that moved it on.

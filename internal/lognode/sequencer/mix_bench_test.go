@@ -12,8 +12,8 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/expanded"
 	"holdout/internal/format"
-	"holdout/internal/lognode/expanded"
 	"holdout/internal/lognode/resident"
 	"holdout/internal/logpos"
 	"holdout/internal/wire"
@@ -156,9 +156,9 @@ func (l *busyLeader) applyAll(released <-chan []byte) {
 	var records expanded.Records
 	for data := range released {
 		began := time.Now()
-		entry, _ := expanded.Expand(data, l.cluster.HashSecret)
+		entry, _ := expanded.Decode(data, l.cluster.HashSecret)
+		_ = entry.ReadRecords(&records)
 		decoded := time.Now()
-		entry.ReadRecords(&records)
 		records.Position.Index = l.tables.Applied() + 1
 		l.tables.Apply(&records.Applied, records.Hashes)
 		l.expanding, l.applying = l.expanding+decoded.Sub(began), l.applying+time.Since(decoded)

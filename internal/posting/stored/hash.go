@@ -22,12 +22,14 @@ func Hash(key []byte) (hash uint64, ok bool) {
 	case len(key) == blockKeyBytes && (key[0] == BlockNamespace || key[0] == posting.Namespace):
 		number := binary.BigEndian.Uint64(key[1:])
 		return StripeGroup(number) | spread(number), true
-	case len(key) == entryKeyBytes && key[0] == EntryNamespace:
-		account := binary.BigEndian.Uint64(key[1:])
-		return AccountGroup(account) | spread(account^binary.BigEndian.Uint64(key[9:])), true
+	case len(key) == EntryKeyBytes && key[0] == EntryNamespace:
+		return Entry{Account: binary.BigEndian.Uint64(key[1:]), Number: binary.BigEndian.Uint64(key[9:])}.Hash(), true
 	}
 	return 0, false
 }
+
+// Hash is that of the entry's key.
+func (e Entry) Hash() uint64 { return AccountGroup(e.Account) | spread(e.Account^e.Number) }
 
 // StripeGroup is what the hashes of all Blocks in a posting's stripe have in common.
 func StripeGroup(number uint64) uint64 {

@@ -42,7 +42,7 @@ func Records(block []byte, uptime time.Duration, hashAccount func(name []byte) u
 	d.Reset(block)
 	entry := EntryAt(uptime)
 	value := entry.AppendValue(nil)
-	keys := make([]byte, 0, 2*h.Count*entryKeyBytes)
+	keys := make([]byte, 0, 2*h.Count*EntryKeyBytes)
 	for d.Next() {
 		entry.Number = d.Posting.Cursor.Number
 		previous := len(keys)

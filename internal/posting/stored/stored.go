@@ -1,7 +1,7 @@
 // Package stored defines the records in which stores and backups keep postings. It does no I/O.
 //
-// A log entry has each block of postings once. Before a log feeds the entry to its stores, it turns
-// the block into two kinds of record, which then travel like any other effect:
+// A log entry has each block of postings once. On its way into the stores (package expanded), the block
+// becomes two kinds of record, which are then kept and copied like any other:
 //
 //   - a Block for each stripe that the block has postings of, in that stripe's partition;
 //   - an Entry for each account of each posting, in that account's partition. Entries are the index of statements.
@@ -101,7 +101,8 @@ type Entry struct {
 	Hours uint32
 }
 
-const entryKeyBytes = 1 + 8 + 8
+// EntryKeyBytes is the length of an entry's key.
+const EntryKeyBytes = 1 + 8 + 8
 
 // AppendKey appends the key of the entry's record. Keys sort by account, and then by number.
 func (e Entry) AppendKey(b []byte) []byte {
@@ -117,7 +118,7 @@ func (e Entry) Lapses() time.Duration { return time.Duration(e.Hours) * time.Hou
 // ParseEntry decodes a record.
 func ParseEntry(key, value []byte) (e Entry, ok bool) {
 	hours, n := binary.Uvarint(value)
-	if len(key) != entryKeyBytes || key[0] != EntryNamespace || n <= 0 || n != len(value) || hours > math.MaxInt64/uint64(time.Hour) {
+	if len(key) != EntryKeyBytes || key[0] != EntryNamespace || n <= 0 || n != len(value) || hours > math.MaxInt64/uint64(time.Hour) {
 		return Entry{}, false
 	}
 	return Entry{Account: binary.BigEndian.Uint64(key[1:]), Number: binary.BigEndian.Uint64(key[9:]), Hours: uint32(hours)}, true

@@ -15,10 +15,10 @@ import (
 	"filippo.io/age"
 
 	"holdout/internal/cluster"
-	"holdout/internal/codec"
 	"holdout/internal/engine"
+	"holdout/internal/expanded"
+	"holdout/internal/format"
 	"holdout/internal/lab/backuptest"
-	"holdout/internal/lognode/expanded"
 	"holdout/internal/logpos"
 	"holdout/internal/storage/backupfile"
 	"holdout/internal/storage/objstore"
@@ -163,10 +163,13 @@ func (w *world) stateAt(index logpos.Index) state {
 		if e.Data == nil {
 			continue
 		}
-		entry, err := expanded.Expand(e.Data, w.Cluster.HashSecret)
+		entry, err := expanded.Decode(e.Data, w.Cluster.HashSecret)
 		must(w.t, err)
-		fed := entry.Cut(cluster.AllPartitions())
-		for _, effect := range engine.ReadEffects(codec.NewReader(engine.AppendJoinedEffects(nil, fed.Effects, fed.Encoded))) {
+		fed, err := entry.Cut(cluster.AllPartitions(), format.Newest)
+		must(w.t, err)
+		var records expanded.Records
+		must(w.t, records.Unfold(&fed, cluster.AllPartitions(), w.Cluster.HashSecret))
+		for _, effect := range records.Effects {
 			if s[string(effect.Key)] = string(effect.Value); effect.Value == nil {
 				delete(s, string(effect.Key))
 			}

@@ -62,7 +62,10 @@ func (w Whitebox) StopWriter() {
 
 // AddToBuffer applies an entry as if the clock showed now, and leaves out the cache.
 func (w Whitebox) AddToBuffer(now time.Duration, e *wire.Applied) {
-	w.db.buffer.Add(now, e, w.db.appendHashes(nil, e), w.db.Served())
+	if err := w.db.unfolded.Unfold(e, w.db.Served(), w.db.Secret); err != nil {
+		panic(err)
+	}
+	w.db.buffer.Add(now, &w.db.unfolded, w.db.Served())
 }
 
 // WriteOldest moves the oldest segment out of the buffer, whatever its age.

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/expanded"
 	"holdout/internal/keyhash"
 	"holdout/internal/logpos"
-	"holdout/internal/wire"
 )
 
 // segmentsPerBuffer trades the maps that a lookup must try against the size of
@@ -92,8 +92,7 @@ func (buf *Buffer) Release() {
 }
 
 // Add applies the entry that follows applied, as far as it touches the partitions that are followed.
-// It takes the cluster.KeyHash of each effect's key.
-func (buf *Buffer) Add(now time.Duration, e *wire.Applied, hashes []uint64, fed cluster.PartitionSet) {
+func (buf *Buffer) Add(now time.Duration, e *expanded.Records, fed cluster.PartitionSet) {
 	next := buf.nextSegment(now)
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
@@ -115,7 +114,7 @@ func (buf *Buffer) Add(now time.Duration, e *wire.Applied, hashes []uint64, fed 
 	}
 	seg := buf.open
 	seg.states, seg.followed = append(seg.states, buf.applied), seg.followed.Intersect(fed)
-	seg.addAll(e.Effects, hashes, fed)
+	seg.addAll(e, fed)
 	if buf.lastSize = seg.size(); seg.UsedBytes() > 2*buf.MaxBytes/segmentsPerBuffer { // one huge entry is no guide
 		buf.lastSize = segmentSize{}
 	}

@@ -8,12 +8,12 @@ import (
 	"math/bits"
 	"runtime"
 	"slices"
-	"sort"
 	"sync/atomic"
 	"time"
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/expanded"
 	"holdout/internal/keyhash"
 	"holdout/internal/logpos"
 	"holdout/internal/posting/stored"
@@ -28,6 +28,7 @@ type Segment struct {
 	users    *atomic.Int32
 	born     time.Duration
 	states   []AppliedState       // one for each entry
+	arrivals []arrival            // likewise
 	followed cluster.PartitionSet // by all of them
 	data     []byte               // paths and values
 	// large values are not copied, since that would be under the buffer's lock. In data, each has its number here.
@@ -73,10 +74,10 @@ const (
 	unchained link = -1 // in place of version.older: see isChained
 	never          = engine.Time(math.MaxInt64)
 
-	uncopiedBytes = 32 << 10 // from which a value is large
+	uncopiedBytes = expanded.LastingBytes // from which a value is large
 
 	versionOverheadBytes = 40 + 16 // the struct, and its share of the chains and of dues
-	stateBytes           = 32
+	stateBytes           = 32 + 48 // with its arrival
 )
 
 type segmentSize struct{ data, versions, chained, expiring, states int }
@@ -98,6 +99,7 @@ func (seg *Segment) successor(now time.Duration, before segmentSize) *Segment {
 		born:           now,
 		followed:       cluster.AllPartitions(),
 		states:         make([]AppliedState, 0, before.states*9/8),
+		arrivals:       make([]arrival, 0, before.states*9/8),
 		data:           reuse(seg.data, before.data),
 		versions:       reuse(seg.versions, before.versions),
 		chains:         seg.chains,
@@ -153,13 +155,18 @@ func (seg *Segment) First() logpos.Index { return seg.states[0].Index }
 func (seg *Segment) Last() AppliedState { return seg.states[len(seg.states)-1] }
 
 // addAll records those effects of the entry whose state was appended last that are in the given partitions.
-func (seg *Segment) addAll(effects []engine.Effect, hashes []uint64, partitions cluster.PartitionSet) {
+func (seg *Segment) addAll(e *expanded.Records, partitions cluster.PartitionSet) {
 	first := len(seg.versions)
-	for i, hash := range hashes {
-		if partitions.Has(cluster.PartitionOfHash(hash)) {
-			seg.append(&effects[i], hash)
+	appendSome := func(from, to int) {
+		for i, hash := range e.Hashes[from:to] {
+			if partitions.Has(cluster.PartitionOfHash(hash)) {
+				seg.append(&e.Effects[from+i], hash)
+			}
 		}
 	}
+	appendSome(0, e.Explicit)
+	seg.noteArrival(first, len(seg.versions)-first, e.Folded)
+	appendSome(e.Explicit, len(e.Hashes))
 	seg.linkFrom(first)
 }
 
@@ -176,12 +183,7 @@ func (seg *Segment) append(e *engine.Effect, hash uint64) {
 	v.pathBytes = uint32(len(seg.data) - v.offset)
 	newest := &seg.newest[cluster.PartitionOfHash(hash)][keyspace.KindOfPath(seg.data[v.offset:])]
 	v.sibling, *newest = *newest, link(len(seg.versions)+1)
-	if len(e.Value) >= uncopiedBytes {
-		seg.data = binary.BigEndian.AppendUint32(seg.data, uint32(len(seg.large)))
-		seg.large, seg.largeBytes = append(seg.large, e.Value), seg.largeBytes+len(e.Value)
-	} else {
-		seg.data = append(seg.data, e.Value...)
-	}
+	seg.appendValue(e.Value)
 	if e.Value != nil {
 		v.valueBytes, v.due = int32(len(e.Value)), e.Due
 	}
@@ -195,11 +197,22 @@ func (seg *Segment) append(e *engine.Effect, hash uint64) {
 	seg.versions = append(seg.versions, v)
 }
 
+func (seg *Segment) appendValue(value []byte) {
+	if len(value) < uncopiedBytes {
+		seg.data = append(seg.data, value...)
+		return
+	}
+	seg.data = binary.BigEndian.AppendUint32(seg.data, uint32(len(seg.large)))
+	seg.large, seg.largeBytes = append(seg.large, value), seg.largeBytes+len(value)
+}
+
 // part makes a segment of the entries from one index through another.
 func (seg *Segment) part(secret keyhash.Secret, from, through logpos.Index) *Segment {
 	part, versions := newSegment(seg.born, segmentSize{}), seg.versions
 	part.followed = seg.followed
 	for _, state := range seg.states[from-seg.First() : through-seg.First()+1] {
+		arrived := &seg.arrivals[state.Index-seg.First()]
+		part.noteArrival(len(part.versions), int(arrived.explicit), seg.record(&arrived.folded).Value)
 		for part.states = append(part.states, state); len(versions) > 0 && seg.indexOf(&versions[0]) <= state.Index; versions = versions[1:] {
 			if v := &versions[0]; seg.indexOf(v) == state.Index {
 				key, r := keyspace.KeyOfPath(seg.path(v)), seg.record(v)
@@ -262,22 +275,6 @@ func (seg *Segment) within(s keyspace.Span) iter.Seq[*version] {
 
 // Partitions is those of which the segment has every effect.
 func (seg *Segment) Partitions() cluster.PartitionSet { return seg.followed }
-
-// Entries yields the state after each entry, and the entry's effects. The slice is valid only until the next one.
-func (seg *Segment) Entries(yield func(AppliedState, []engine.Effect) bool) {
-	var effects []engine.Effect
-	versions := seg.versions
-	for i, state := range seg.states {
-		count := sort.Search(len(versions), func(n int) bool { return int(versions[n].entry) > i })
-		for effects = slices.Grow(effects[:0], count); len(effects) < count; versions = versions[1:] {
-			r := seg.record(&versions[0])
-			effects = append(effects, engine.Effect{Key: keyspace.KeyOfPath(seg.path(&versions[0])), Value: r.Value, Due: r.Due})
-		}
-		if !yield(state, effects) {
-			return
-		}
-	}
-}
 
 // States has the state after each entry.
 func (seg *Segment) States() []AppliedState { return seg.states }

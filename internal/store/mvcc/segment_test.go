@@ -7,6 +7,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/expanded"
 	"holdout/internal/lab/storetest"
 	"holdout/internal/logpos"
 	"holdout/internal/store/keyspace"
@@ -19,12 +20,12 @@ func TestAScanLooksAtNoVersionOfAnAccount(t *testing.T) {
 	for n := range 2000 {
 		e.Effects = append(e.Effects, engine.Effect{Key: storetest.Key(engine.NamespaceAccount, n)})
 	}
-	var hashes []uint64
-	for _, effect := range e.Effects {
-		hashes = append(hashes, cluster.KeyHash(cluster.KnownSecret, effect.Key))
+	var records expanded.Records
+	if err := records.Unfold(e, cluster.AllPartitions(), cluster.KnownSecret); err != nil {
+		t.Fatal(err)
 	}
 	buf := New(Options{Secret: cluster.KnownSecret, MaxBytes: 1 << 30, Keep: time.Hour})
-	buf.Add(0, e, hashes, cluster.AllPartitions())
+	buf.Add(0, &records, cluster.AllPartitions())
 	for i := range buf.open.versions[1:] {
 		buf.open.versions[1+i].offset = -1 // whoever looks at it panics
 	}

@@ -1,10 +1,5 @@
-// Package expanded turns a released log entry into the effects that the stores and the log's memory take. It does no I/O.
-//
-// Every log does that for every payment, so it is done in one pass over the postings. Each key is hashed once,
-// and the effects that follow from postings are kept in the encoding in which they go to a store.
-//
-// Invariant: the effects are those that engine.DecodeEntry gives, with each block of postings replaced by its stored.Records.
-package expanded
+// Package earlier is the path that package expanded replaces. It is kept only for one comparison.
+package earlier
 
 import (
 	"fmt"
@@ -163,7 +158,8 @@ func (e *Entry) Cut(wanted cluster.PartitionSet) wire.Applied {
 		count += int(isWanted[cluster.PartitionOfHash(e.implied[i].hash)])
 	}
 	if count > 0 {
-		part.Encoded = newShare(e, chosen[:count])
+		share := newShare(e, chosen[:count])
+		part.Effects = append(part.Effects, engine.ReadEffects(codec.NewReader(share.Append(codec.AppendUint(nil, share.count))))...)
 	}
 	return part
 }

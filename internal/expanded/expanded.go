@@ -1,0 +1,80 @@
+// Package expanded takes a released log entry to the records that it changes, at a log and at each store. It does no I/O.
+//
+// Most records follow from an entry's postings (engine.Entry.VisitImplied), and take three times their room. So postings
+// travel to a store in a folded form, which its redo log keeps as it arrived: see share.go. The store unfolds them (records.go).
+//
+// Invariant: whichever way an entry takes, its effects are those that engine.DecodeEntry gives, with each block of
+// postings replaced by its stored.Records.
+package expanded
+
+import (
+	"fmt"
+	"sync"
+
+	"holdout/internal/cluster"
+	"holdout/internal/engine"
+	"holdout/internal/keyhash"
+	"holdout/internal/posting"
+	"holdout/internal/wire"
+)
+
+// Entry is a log's view of one entry. Goroutines may share it. The zero value has no effects.
+type Entry struct {
+	secret   keyhash.Secret
+	explicit []engine.Effect // those that the log carries, without the blocks
+	hashes   []uint64        // of their keys
+
+	postings engine.Entry         // the entry with only its blocks
+	count    int                  // of the postings in those
+	stripes  cluster.PartitionSet // that keep them
+
+	deriving sync.Once
+	implied  impliedEffects
+	failure  error // of deriving those
+}
+
+// Decode reads the data of a sequencer's entry, but not yet its postings. The result refers to the data.
+func Decode(data []byte, secret keyhash.Secret) (*Entry, error) {
+	logged, err := engine.DecodeExplicit(data)
+	if err != nil {
+		return nil, err
+	}
+	e := &Entry{secret: secret, postings: logged, explicit: logged.Effects[:0], hashes: make([]uint64, 0, len(logged.Effects))}
+	e.postings.Effects = nil
+	for _, effect := range logged.Effects {
+		if _, isBlock := posting.ParseKey(effect.Key); !isBlock {
+			e.explicit, e.hashes = append(e.explicit, effect), append(e.hashes, cluster.KeyHash(secret, effect.Key))
+			continue
+		}
+		header, err := posting.ReadHeader(effect.Value)
+		if err != nil {
+			return nil, fmt.Errorf("block of postings: %w", err)
+		}
+		e.postings.Effects, e.count = append(e.postings.Effects, effect), e.count+int(header.Count)
+		e.stripes = e.stripes.Union(stripesOf(header))
+	}
+	return e, nil
+}
+
+// derive works out the implied effects, once for all who need them.
+func (e *Entry) derive() (*impliedEffects, error) {
+	e.deriving.Do(func() {
+		e.implied.reserve(e.count)
+		e.failure = e.implied.derive(&e.postings, e.secret, cluster.AllPartitions())
+		e.implied.dropReplaced(e.explicit, e.hashes)
+		e.implied.slots = nil
+	})
+	return &e.implied, e.failure
+}
+
+// ReadRecords fills in r as a log's memory takes it: without a position, the blocks and the index of statements.
+func (e *Entry) ReadRecords(r *Records) error {
+	implied, err := e.derive()
+	if err != nil {
+		return err
+	}
+	r.begin(&wire.Applied{Times: e.postings.Times, Writes: e.postings.Writes, Effects: e.explicit})
+	r.Hashes = append(r.Hashes, e.hashes...)
+	r.addImplied(implied)
+	return nil
+}

@@ -1,0 +1,152 @@
+package expanded
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/codec"
+	"holdout/internal/engine"
+	"holdout/internal/keyhash"
+	"holdout/internal/posting"
+	"holdout/internal/posting/stored"
+	"holdout/internal/wire"
+)
+
+const (
+	// LastingBytes is the length from which a value of Records stays valid, so that it need not be copied.
+	LastingBytes = 32 << 10
+	// mostReusedBytes keeps one huge entry from costing memory for good.
+	mostReusedBytes = 8 << 20
+)
+
+// Records is an entry with all of its effects. One that is used again allocates little, so its effects are valid only until then.
+type Records struct {
+	wire.Applied
+	Hashes   []uint64 // the cluster.KeyHash of each effect's key
+	Explicit int      // how many effects came as such. The rest follow from Folded.
+
+	implied impliedEffects
+	index   []byte // the keys of the index of statements
+	lent    bool   // the memory of implied has a value that must last
+}
+
+func (r *Records) begin(e *wire.Applied) {
+	if r.lent || cap(r.implied.data)+len(r.Effects)*usualBytes > mostReusedBytes {
+		*r = Records{}
+	}
+	effects := append(r.Effects[:0], e.Effects...)
+	r.Applied, r.Explicit, r.Hashes, r.index = *e, len(effects), r.Hashes[:0], r.index[:0]
+	r.Effects, r.implied.items, r.implied.data = effects, r.implied.items[:0], r.implied.data[:0]
+}
+
+// Forget lets go of the entry, which may be large.
+func (r *Records) Forget() {
+	clear(r.Effects)
+	r.Folded = nil
+}
+
+// Unfold fills in r from what Entry.Cut has given for some partitions.
+func (r *Records) Unfold(e *wire.Applied, wanted cluster.PartitionSet, secret keyhash.Secret) error {
+	r.begin(e)
+	for i := range e.Effects {
+		r.Hashes = append(r.Hashes, cluster.KeyHash(secret, e.Effects[i].Key))
+	}
+	if len(e.Folded) == 0 {
+		return nil
+	}
+	var uptime time.Duration
+	var err error
+	switch e.Folded[0] {
+	case formWhole:
+		uptime, err = r.unfoldWhole(e.Folded[1:], wanted, secret)
+	case formPacked:
+		uptime, err = r.unfoldPacked(e.Folded[1:], wanted, secret)
+	default:
+		err = errors.New("their form is unknown")
+	}
+	if err != nil {
+		return fmt.Errorf("the postings of entry %v: %w", e.Position, err)
+	}
+	r.addUnfolded(uptime)
+	return nil
+}
+
+func (r *Records) unfoldWhole(data []byte, wanted cluster.PartitionSet, secret keyhash.Secret) (uptime time.Duration, err error) {
+	postings, err := engine.DecodeExplicit(data)
+	if err == nil {
+		err = r.implied.derive(&postings, secret, wanted)
+	}
+	if err != nil {
+		return 0, err
+	}
+	r.implied.dropReplaced(r.Effects, r.Hashes)
+	return time.Duration(postings.Uptime), r.addBlocks(&postings, wanted)
+}
+
+// unfoldPacked refuses a record of another partition. That shows that the log places keys differently, and so has left out others.
+func (r *Records) unfoldPacked(data []byte, wanted cluster.PartitionSet, secret keyhash.Secret) (uptime time.Duration, err error) {
+	in := codec.NewReader(data)
+	uptime = time.Duration(in.Uint()) * time.Second
+	r.implied.unpack(in, secret)
+	if err := in.Finish(); err != nil {
+		return 0, err
+	}
+	for i := range r.implied.items {
+		if p := cluster.PartitionOfHash(r.implied.items[i].hash); !wanted.Has(p) {
+			return 0, fmt.Errorf("one has an effect of partition %d, in a message for partitions %v", p, wanted)
+		}
+	}
+	return uptime, nil
+}
+
+func (r *Records) add(key, value []byte, due engine.Time, hash uint64) {
+	r.Effects, r.Hashes = append(r.Effects, engine.Effect{Key: key, Value: value, Due: due}), append(r.Hashes, hash)
+}
+
+// addBlocks takes an entry that has only blocks.
+func (r *Records) addBlocks(postings *engine.Entry, wanted cluster.PartitionSet) error {
+	for _, block := range postings.Effects {
+		if _, isBlock := posting.ParseKey(block.Key); !isBlock {
+			return errors.New("an effect stands among the blocks")
+		}
+		_, err := stored.BlockRecords(block.Value, time.Duration(postings.Uptime), func(key, value []byte) {
+			if hash, _ := stored.Hash(key); wanted.Has(cluster.PartitionOfHash(hash)) {
+				r.add(key, value, 0, hash)
+			}
+		})
+		if err != nil {
+			return fmt.Errorf("block of postings: %w", err)
+		}
+	}
+	return nil
+}
+
+func (r *Records) addImplied(l *impliedEffects) {
+	for i := range l.items {
+		if item := &l.items[i]; !item.replaced {
+			r.add(l.keyOf(item), l.valueOf(item), item.due, item.hash)
+			r.lent = r.lent || item.end-item.value >= LastingBytes
+		}
+	}
+}
+
+// addUnfolded adds the implied effects, and then their records in the index of statements, for an entry of this uptime.
+func (r *Records) addUnfolded(uptime time.Duration) {
+	items := len(r.implied.items)
+	r.Effects, r.Hashes = slices.Grow(r.Effects, 2*items), slices.Grow(r.Hashes, 2*items)
+	r.addImplied(&r.implied)
+	entry := stored.EntryAt(uptime)
+	r.index = entry.AppendValue(slices.Grow(r.index, (1+items)*stored.EntryKeyBytes))
+	value := slices.Clip(r.index)
+	for i := range r.implied.items {
+		if item := &r.implied.items[i]; item.posting != 0 {
+			entry.Account, entry.Number = item.hash, item.posting
+			start := len(r.index)
+			r.index = entry.AppendKey(r.index)
+			r.add(slices.Clip(r.index[start:]), value, 0, entry.Hash())
+		}
+	}
+}
