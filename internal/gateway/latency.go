@@ -2,10 +2,10 @@ package gateway
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"holdout/internal/api/gatewayapi"
+	"holdout/internal/api/histogram"
 )
 
 const ms = time.Millisecond
@@ -18,14 +18,14 @@ type latencyMeter struct {
 	wait time.Duration // of the run of commands that is not yet in total
 	run  uint64
 
-	total, earlier gatewayapi.Waits
+	total, earlier histogram.Waits
 	earlierAt      time.Duration
 	recent         recentLatencies
 }
 
 // recentLatencies is what makes a Flow, in a form that adds up.
 type recentLatencies struct {
-	gatewayapi.Waits
+	histogram.Waits
 	count     uint64
 	perSecond float64
 }
@@ -34,7 +34,7 @@ func (r recentLatencies) flow() gatewayapi.Flow {
 	return gatewayapi.Flow{PerSecond: math.Round(r.perSecond), P50: r.Milliseconds(0.50 * float64(r.count)), P99: r.Milliseconds(0.99 * float64(r.count))}
 }
 
-func (m *latencyMeter) addTo(total *gatewayapi.Waits, recent *recentLatencies) {
+func (m *latencyMeter) addTo(total *histogram.Waits, recent *recentLatencies) {
 	total.Add(m.waits())
 	recent.Add(m.recent.Waits)
 	recent.count, recent.perSecond = recent.count+m.recent.count, recent.perSecond+m.recent.perSecond
@@ -49,13 +49,11 @@ func (m *latencyMeter) observe(wait time.Duration) {
 }
 
 func (m *latencyMeter) endRun() {
-	bucket, _ := slices.BinarySearch(gatewayapi.WaitBounds[:], m.wait)
-	m.total.Buckets[bucket] += m.run
-	m.total.Seconds += float64(m.run) * m.wait.Seconds()
+	m.total.Observe(m.wait, m.run)
 	m.run = 0
 }
 
-func (m *latencyMeter) waits() gatewayapi.Waits {
+func (m *latencyMeter) waits() histogram.Waits {
 	m.endRun()
 	return m.total
 }

@@ -195,7 +195,7 @@ func (r *leadership) begin(ctx context.Context) (*sequencer.Sequencer, error) {
 			retention := s.layout.Current().RetentionFor(tail.Last.IDRetention, tail.Last.Time == 0)
 			return sequencer.New(sequencer.Config{
 				Term: r.term, Limits: sequencer.DefaultLimits(), IDRetention: retention, HashSecret: s.layout.Current().HashSecret,
-				FirstFetch: rand.Uint64() >> 2, Tail: tail, Resident: s.memory, Fault: r.reportFault, Clear: s.clearance,
+				FirstFetch: rand.Uint64() >> 2, Tail: tail, Resident: s.memory, Fault: r.reportFault, Released: s.meters.released, Clear: s.clearance,
 			}, r, now), nil
 		}
 	}
@@ -209,7 +209,9 @@ func (r *leadership) serve(ctx context.Context, seq *sequencer.Sequencer) {
 	alarm := sched.NewTimer()
 	defer alarm.Stop()
 	defer r.gap.Stop()
+	defer r.server.meters.leave()
 	for {
+		r.server.meters.enter(sequencer.Running)
 		r.takeArrived(seq)
 		progress, changed := r.server.voter.watch()
 		if !r.lasts(ctx, progress) {
@@ -237,6 +239,7 @@ func (r *leadership) serve(ctx context.Context, seq *sequencer.Sequencer) {
 		} else {
 			alarm.Stop()
 		}
+		r.server.meters.enter(seq.Waiting())
 		select {
 		case <-alarm.C:
 		case in := <-r.inbox(seq):

@@ -55,6 +55,7 @@ func (s *Server) describe(core voting.Status) logapi.Status {
 		Refusal:   refusal,
 		Memory:    s.memory.status(),
 		Backup:    s.backupStatus(),
+		Meters:    s.meters.status(),
 		Damage:    s.damage(core),
 		Base:      s.log.Base().Index,
 		LogBytes:  s.log.Bytes(),

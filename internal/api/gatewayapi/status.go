@@ -2,9 +2,10 @@
 package gatewayapi
 
 import (
-	"holdout/internal/logpos"
 	"reflect"
 
+	"holdout/internal/api/histogram"
+	"holdout/internal/logpos"
 	"holdout/internal/wire"
 )
 
@@ -33,10 +34,11 @@ type Status struct {
 	CostlyClient *CostlyClient `json:"costly_client,omitempty"`
 
 	// Of the commands that went to the cluster, whatever their answer.
-	Writes     Flow  `json:"writes"`
-	Reads      Flow  `json:"reads"`
-	WriteWaits Waits `json:"write_waits"` // since the gateway started
-	ReadWaits  Waits `json:"read_waits"`
+	Writes Flow `json:"writes"`
+	Reads  Flow `json:"reads"`
+	// WriteWaits and ReadWaits count all commands so far, by their time from reaching the socket to their reply.
+	WriteWaits histogram.Waits `json:"write_waits"`
+	ReadWaits  histogram.Waits `json:"read_waits"`
 }
 
 // Counts are totals since the gateway started.

@@ -60,6 +60,7 @@ type Status struct {
 
 	Memory Memory `json:"memory,omitzero"`
 	Backup Backup `json:"backup,omitzero"`
+	Meters Meters `json:"meters,omitzero"`
 
 	Hedges uint64 `json:"hedges,omitempty"` // fetches that a leader has sent to second copies in its term
 	// ParkedBatches counts the batches that a leader has run in parts in its term, because a store was late.

@@ -26,6 +26,8 @@ const (
 // rig is a sequencer's whole world, moved by hand: a log, two sites' stores
 // that are at one position, and a network that delivers only when told to.
 type rig struct {
+	releasedAfter []time.Duration
+
 	t       testing.TB
 	cluster *cluster.Cluster
 	limits  Limits
@@ -79,7 +81,8 @@ func (r *rig) elect(last logpos.Index) {
 	if last > 1 {
 		tail.Last = engine.Entry{Times: r.log[last-2].Times, Writes: r.log[last-2].Writes}
 	}
-	r.seq = New(Config{Limits: r.limits, IDRetention: time.Hour, HashSecret: r.cluster.HashSecret, FirstFetch: uint64(r.now), Tail: tail, Resident: r, Clear: r.clear}, r, r.now)
+	r.seq = New(Config{Limits: r.limits, IDRetention: time.Hour, HashSecret: r.cluster.HashSecret, FirstFetch: uint64(r.now), Tail: tail, Resident: r, Clear: r.clear,
+		Released: func(after time.Duration) { r.releasedAfter = append(r.releasedAfter, after) }}, r, r.now)
 	r.now += time.Millisecond
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"holdout/internal/api/gatewayapi"
+	"holdout/internal/api/histogram"
 	"holdout/internal/api/logapi"
 	"holdout/internal/api/storeapi"
 	"holdout/internal/api/witnessapi"
@@ -23,6 +24,7 @@ func (s sink) log(layout *cluster.Cluster, log *logapi.Status) {
 	s.flag("log_kept_for_store", "Whether it is well over log_size, because a store of its site needs the oldest entries.", log.Room.KeptFor != "")
 	s.gauge("log_room_bytes", "By how much its log can still grow, on its disk and within log_limit.", float64(log.Room.Bytes))
 	s.gauge("log_room_seconds", "How long that room will last while the log is kept for a store, or 0.", log.Room.SecondsLeft)
+	s.meters(log.Meters)
 	s.memory(log.Memory)
 	s.backup(log.Backup)
 	for _, place := range layout.Places() {
@@ -40,6 +42,15 @@ func (s sink) log(layout *cluster.Cluster, log *logapi.Status) {
 	s.gauge("log_demand_bytes_per_second", "What writes add to the log while they are not held up, which each link between voters must carry.", float64(log.Demand.Log))
 	if log.Writable {
 		s.leader(layout, log)
+	}
+}
+
+func (s sink) meters(m logapi.Meters) {
+	s.waits("log_sync_seconds", "How long its disk took to write and sync entries.", m.Syncs)
+	s.waits("log_release_seconds", "From proposing an entry with commands until it was released, while it led.", m.Releases)
+	for state, seconds := range m.Executor {
+		description := s.with("state", state).describe("log_executor_seconds_total", "The time for which it has led, by what its executor was doing or waiting for.")
+		s.out <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, seconds)
 	}
 }
 
@@ -143,19 +154,19 @@ func (s sink) gateway(g *gatewayapi.Status) {
 	for answer, n := range map[string]uint64{"unavailable": g.Counts.Unavailable, "overloaded": g.Counts.Overloaded, "unknown": g.Counts.Unknown} {
 		s.with("answer", answer).counter("gateway_failures_total", "Commands answered UNAVAILABLE at their deadline, UNAVAILABLE for overload, or UNKNOWN.", n)
 	}
-	s.with("kind", "write").waits(g.WriteWaits)
-	s.with("kind", "read").waits(g.ReadWaits)
+	for kind, waits := range map[string]histogram.Waits{"write": g.WriteWaits, "read": g.ReadWaits} {
+		s.with("kind", kind).waits("gateway_wait_seconds", "From reading a command to its reply, for those that need the cluster.", waits)
+	}
 }
 
-func (s sink) waits(w gatewayapi.Waits) {
+func (s sink) waits(name, help string, w histogram.Waits) {
 	buckets, count := map[float64]uint64{}, uint64(0)
 	for i, n := range w.Buckets {
-		if count += n; i < len(gatewayapi.WaitBounds) {
-			buckets[gatewayapi.WaitBounds[i].Seconds()] = count
+		if count += n; i < len(histogram.Bounds) {
+			buckets[histogram.Bounds[i].Seconds()] = count
 		}
 	}
-	description := s.describe("gateway_wait_seconds", "From reading a command to its reply, for those that need the cluster.")
-	s.out <- prometheus.MustNewConstHistogram(description, count, w.Seconds, buckets)
+	s.out <- prometheus.MustNewConstHistogram(s.describe(name, help), count, w.Seconds, buckets)
 }
 
 func (s sink) witness(w *witnessapi.Status) {

@@ -1,0 +1,35 @@
+package copies
+
+import (
+	"fmt"
+
+	"holdout/internal/logpos"
+	"holdout/internal/voting"
+	"holdout/internal/wire"
+)
+
+// WhyHole names an own store that keeps the site's copy from being whole, and its fault. It is for when Own says so.
+func (t *Table) WhyHole(now voting.Time, base logpos.Index) string {
+	for _, s := range t.own() {
+		if fault := s.fault(now, base); fault != "" {
+			return fmt.Sprintf("%s %s", s.name, fault)
+		}
+	}
+	return "no store has some of the partitions"
+}
+
+func (s *store) fault(now voting.Time, base logpos.Index) string {
+	switch r := &s.report; {
+	case !s.alive(now):
+		return "is silent"
+	case !r.Serving:
+		return "says that it is not serving"
+	case !wire.Reaches(r.Applied.Index, base):
+		return "lacks entries that the log no longer has"
+	case s.layout.Partitions.Without(r.Serves).Len() > 0:
+		return "lacks some of its partitions"
+	case s.layout.Partitions.Without(s.recoverable(base)).Len() > 0:
+		return "has not flushed all that a restart would need"
+	}
+	return ""
+}

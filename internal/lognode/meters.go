@@ -1,0 +1,67 @@
+package lognode
+
+import (
+	"sync"
+	"time"
+
+	"holdout/internal/api/histogram"
+	"holdout/internal/api/logapi"
+	"holdout/internal/lognode/sequencer"
+)
+
+// meters records where writes wait. It goes by the process's timers, since a wrong clock must not hide a wait.
+type meters struct {
+	mu              sync.Mutex
+	syncs, releases histogram.Waits
+	spent           [sequencer.Activities]time.Duration
+	activity        sequencer.Activity
+	since           time.Time // zero unless the log leads
+}
+
+// enter ends the executor's activity, and begins another.
+func (m *meters) enter(next sequencer.Activity) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.book()
+	m.activity, m.since = next, time.Now()
+}
+
+// leave is for the end of a leadership.
+func (m *meters) leave() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.book()
+	m.since = time.Time{}
+}
+
+// book counts the present activity up to now. It needs the lock.
+func (m *meters) book() {
+	if !m.since.IsZero() {
+		spent := time.Since(m.since)
+		m.spent[m.activity] += spent
+		m.since = m.since.Add(spent)
+	}
+}
+
+func (m *meters) synced(took time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.syncs.Observe(took, 1)
+}
+
+func (m *meters) released(after time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.releases.Observe(after, 1)
+}
+
+func (m *meters) status() logapi.Meters {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.book()
+	executor := map[string]float64{}
+	for activity := range sequencer.Activities {
+		executor[activity.String()] = m.spent[activity].Seconds()
+	}
+	return logapi.Meters{Executor: executor, Syncs: m.syncs, Releases: m.releases}
+}
