@@ -7,7 +7,6 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -35,14 +34,6 @@ var errOutvoted = errors.New("most other copies contradict it")
 type digests struct {
 	mu   sync.Mutex
 	last *digestJob
-
-	sealed [cluster.Partitions]atomic.Pointer[sealedSums]
-}
-
-// sealedSums is what the last digest of a partition has left for the next.
-type sealedSums struct {
-	*digest.Sealed
-	edition db.Edition // from before its view was opened
 }
 
 type digestJob struct {
@@ -101,10 +92,6 @@ func (s *Server) digest(ctx context.Context, m *wire.Digest) (*wire.Digested, er
 	for i, p := range partitions {
 		shares[i%len(shares)].Add(p)
 	}
-	var before db.Edition
-	if d := s.databases.Current(); d != nil {
-		before = d.Edition()
-	}
 	var views []*db.View
 	for _, share := range shares { // all at once, since the position soon leaves the buffer
 		v, err := s.viewWhenReached(ctx, m.At, share)
@@ -117,7 +104,10 @@ func (s *Server) digest(ctx context.Context, m *wire.Digest) (*wire.Digested, er
 	if kept := s.suspectRemnants(views[0].DB, views[0].DB.Partitions()).Intersect(m.Partitions); kept.Len() > 0 {
 		return nil, fmt.Errorf("it has yet to delete its earlier copy of partitions %v, which is suspect", kept)
 	}
-	edition, rest := views[0].DB.Edition(), m.RestPerWork
+	sum, rest := digest.FromAllRecords, m.RestPerWork
+	if m.SkipsSealed {
+		sum = digest.FromSavedSums
+	}
 	if runtime.GOMAXPROCS(0) < coresForDigestWithoutRest {
 		rest = max(rest, 1)
 	}
@@ -128,15 +118,7 @@ func (s *Server) digest(ctx context.Context, m *wire.Digest) (*wire.Digested, er
 			v.Narrow(shares[first])
 			scan := v.ThrottledScan(ctx, rest)
 			for i := first; i < len(partitions) && err == nil; i += len(views) {
-				summer := digest.New(s.Secret, v.At.Horizon(), digest.ScratchOf(v.DB), scan.Step)
-				var sealed *digest.Sealed
-				if last := s.digests.sealed[partitions[i]].Load(); m.SkipsSealed && last != nil && last.edition == edition {
-					sealed = last.Sealed
-				}
-				if answer.Sums[i], sealed, err = summer.Partition(scan, v.At, partitions[i], sealed); err == nil {
-					s.digests.sealed[partitions[i]].Store(&sealedSums{sealed, before})
-				}
-				summer.Close()
+				answer.Sums[i], err = sum(scan, partitions[i])
 				answer.Copied[i] = v.Partitions.Since[partitions[i]]
 			}
 			return err

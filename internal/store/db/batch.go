@@ -47,6 +47,15 @@ func (d *DB) newBatch(bytes int) *batch {
 
 func (b *batch) set(key, value []byte) { _ = b.pebble.Set(key, value, nil) }
 
+// setOwn writes one of the database's own records, or deletes it if the value is nil.
+func (b *batch) setOwn(r keyValue) {
+	if r.value == nil {
+		_ = b.pebble.Delete(r.key, nil)
+	} else {
+		b.set(r.key, r.value)
+	}
+}
+
 // put writes or deletes a record. The path and the value must stay as they are until the commit.
 // The index entry of the record it replaces is left for the sweep to find,
 // since to delete it here we would have to read.
@@ -132,7 +141,7 @@ func (d *DB) fillAndCommitLocked(b *batch, seal bool, fill func() error) (err er
 			return err
 		}
 		for _, r := range own {
-			b.set(r.key, r.value)
+			b.setOwn(r)
 		}
 	} else if b.savesAccounts {
 		r, err := d.accounts.seal()
@@ -173,7 +182,7 @@ func (d *DB) appendToArchives(records *datasetRecords) error {
 	return nil
 }
 
-// sealFiles syncs the archives and the files of accounts. It returns the records that have their manifests and the partition state.
+// sealFiles syncs the archives and the files of accounts. It returns the records that have their manifests, their sums and the partition state.
 // The partition state is always among them, so that a corrupt database can do without its oldest table.
 func (d *DB) sealFiles() (own []keyValue, err error) {
 	own, sealed, err := d.sealArchives()
@@ -182,7 +191,7 @@ func (d *DB) sealFiles() (own []keyValue, err error) {
 	}
 	accounts, err := d.accounts.seal()
 	sealed.accounts = true
-	return append(own, accounts, keyValue{keyspace.PartitionsKey, d.saved.Load().append(codec.AppendFields(nil, sealed.fields))}), err
+	return append(d.unsavedSums.moveTo(own), accounts, keyValue{keyspace.PartitionsKey, d.saved.Load().append(codec.AppendFields(nil, sealed.fields))}), err
 }
 
 func (d *DB) sealArchives() (own []keyValue, sealed sealedSet, err error) {

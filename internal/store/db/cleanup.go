@@ -78,6 +78,7 @@ func (d *DB) clear(partitions cluster.PartitionSet) error {
 	b, filters := d.newBatch(0), *d.holdFilters.Load()
 	for p := range partitions.All() {
 		filters[p] = nil
+		d.voidPostingSums(p)
 		if err := d.deleteSpan(b, keyspace.WholeSpan(p)); err != nil {
 			return err
 		}

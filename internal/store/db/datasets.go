@@ -290,8 +290,6 @@ const maxMilestones = 4096
 type milestones struct {
 	mu   sync.Mutex
 	list []milestone
-
-	forgotten uint64 // how often, under the committing lock
 }
 
 // milestone says that every id that settled up to index is in a block before end.
@@ -317,7 +315,6 @@ func (m *milestones) forget() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.list = m.list[:0]
-	m.forgotten++
 }
 
 // after finds the first milestone at or after an index.

@@ -13,6 +13,7 @@
 //	a write                 writer, redolog, writeback, datasets, accountfiles, batch, flush, lineage
 //	a read                  view, disk, read, cached, holds, prefetch, scan
 //	special reads           accounts, postings, preload
+//	saved sums              sums, idsums
 //	what is due             expiry
 //	which partitions        partitions, ingest, arrival, inherit, written, compared, history, cleanup
 //	Pebble and the disk     pebble, freespace, convert
@@ -23,7 +24,8 @@
 // # Goroutines
 //
 // One goroutine of the caller's calls Apply. The writer moves the buffer's segments downwards, a second goroutine
-// clears away dropped partitions, and a third merges the files of accounts. Any number of goroutines may read, or call Ingest.
+// clears away dropped partitions, a third merges the files of accounts, and a fourth sums the ids.
+// Any number of goroutines may read, or call Ingest.
 //
 // Locks are taken in this order: committing, the expiry index's two, the buffer's, the write-back table's.
 // The lock named users is only ever tried, except by Close and the writer.

@@ -57,6 +57,7 @@ func (d *DB) Ingest(p cluster.Partition, incarnation uint32, c Chunk, progress A
 
 	b := d.newBatch(2 * len(c.paths))
 	b.archived = c.archived
+	d.voidSumsBefore(p, c)
 	b.savesAccounts = !progress.Lags && (c.HasAccounts() || c.replaced.Low != nil || d.accounts.unsaved.Has(p))
 	for i, archive := range d.archives.all {
 		if len(c.archived[i]) > 0 {

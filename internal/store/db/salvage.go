@@ -91,6 +91,7 @@ func OpenCorrupt(env storeconf.Environment) (*DB, error) {
 	close(d.written)
 	close(d.cleanedUp)
 	close(d.tended)
+	close(d.summed)
 	return d, nil
 }
 

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"time"
 
 	"holdout/internal/clock"
@@ -47,6 +46,17 @@ func (s *ThrottledScan) Step() error {
 	if !s.pacer.Step() {
 		return nil
 	}
+	return s.Err()
+}
+
+// View is the view that the scan reads.
+func (s *ThrottledScan) View() *View { return s.view }
+
+// RestPerWork is the pace that the scan was given.
+func (s *ThrottledScan) RestPerWork() int { return s.pacer.restPerWork }
+
+// Err is why the scan must end, or nil.
+func (s *ThrottledScan) Err() error {
 	if s.view.DB.closing.Err() != nil {
 		return ErrClosing
 	}
@@ -71,64 +81,44 @@ func MayFollow(key, value []byte, at engine.Times) bool {
 
 // PartitionSince is Partition for the records that may follow a position of the view's own era and history.
 func (s *ThrottledScan) PartitionSince(p cluster.Partition, after engine.Times, visit func(key []byte, r Record) error) error {
-	return s.Locate(p, after, func(_ uint64, key []byte, r Record) error { return visit(key, r) })
+	return s.PartitionFrom(p, after, 0, visit)
 }
 
-// NoBlock stands for the block of a record that was found in memory or in Pebble.
-const NoBlock = math.MaxUint64
-
-// Locate is PartitionSince, but also says in which block of its archive each record is.
-func (s *ThrottledScan) Locate(p cluster.Partition, after engine.Times, visit func(block uint64, key []byte, r Record) error) error {
+// PartitionFrom is PartitionSince for a caller who knows a block before which none of the ids is.
+func (s *ThrottledScan) PartitionFrom(p cluster.Partition, after engine.Times, firstIDBlock uint64, visit func(key []byte, r Record) error) error {
 	var failure error
-	goOn := func(block uint64, key []byte, r Record) bool {
+	goOn := func(key []byte, r Record) bool {
 		if failure = s.Step(); failure == nil && MayFollow(key, r.Value, after) {
-			failure = visit(block, key, r)
+			failure = visit(key, r)
 		}
 		return failure == nil
 	}
-	v := s.view
-	err := v.Walk(keyspace.PartitionSpan(p), func(path []byte, r Record) bool { return goOn(NoBlock, keyspace.KeyOfPath(path), r) })
+	v, first := s.view, [DatasetCount]uint64{SettledIDs: firstIDBlock}
+	err := v.Walk(keyspace.PartitionSpan(p), func(path []byte, r Record) bool { return goOn(keyspace.KeyOfPath(path), r) })
 	for number := 0; number < DatasetCount && err == nil && failure == nil; number++ {
 		visited := map[string][]byte{} // the archive may already have what the walk has found in memory
 		for _, r := range v.Buffered(number, p) {
 			visited[string(r.Key)] = r.Value
 		}
 		archived := v.archived[number]
-		err = v.DB.Check(archived.WalkRecent(p, after, 0, archived.End(), func(block uint64, key, value []byte) bool {
+		err = v.DB.Check(archived.WalkRecent(p, after, first[number], archived.End(), func(_ uint64, key, value []byte) bool {
 			earlier, ok := visited[string(key)]
-			return ok && bytes.Equal(earlier, value) || goOn(block, key, Record{Value: value})
+			return ok && bytes.Equal(earlier, value) || goOn(key, Record{Value: value})
 		}))
 	}
 	return cmp.Or(err, failure)
 }
 
-// Blocks visits a partition's records in the blocks of one archive from first up to, but without, end.
-func (s *ThrottledScan) Blocks(number int, p cluster.Partition, first, end uint64, visit func(block uint64, key []byte, r Record) error) error {
+// Blocks is dataset.Snapshot.WalkRecent for one archive of the view.
+func (s *ThrottledScan) Blocks(number int, p cluster.Partition, after engine.Times, first, end uint64, visit func(block uint64, key, value []byte) error) error {
 	var failure error
-	err := s.view.archived[number].Walk(p, first, end, func(block uint64, key, value []byte) bool {
+	err := s.view.archived[number].WalkRecent(p, after, first, end, func(block uint64, key, value []byte) bool {
 		if failure = s.Step(); failure == nil {
-			failure = visit(block, key, Record{Value: value})
+			failure = visit(block, key, value)
 		}
 		return failure == nil
 	})
 	return cmp.Or(s.view.DB.Check(err), failure)
-}
-
-// An Edition stays the same for as long as no archive gains an old record or moves one to another block, and no partition is dropped.
-type Edition struct{ opening, changes uint64 }
-
-// Edition waits for a commit that is under way, so a view that is opened afterwards has all changes that it counts.
-func (d *DB) Edition() Edition {
-	d.committing.Lock()
-	defer d.committing.Unlock()
-	e := Edition{opening: d.archives.opening}
-	for _, archive := range d.archives.all {
-		e.changes += archive.milestones.forgotten
-	}
-	for _, drops := range d.Partitions().Incarnation {
-		e.changes += uint64(drops)
-	}
-	return e
 }
 
 const (

@@ -244,7 +244,7 @@ func (d *DB) writeBackLocked() (err error) {
 	b.expiries = entries
 	b.addExpiries()
 	for _, r := range own {
-		b.set(r.key, r.value)
+		b.setOwn(r)
 	}
 	if err := d.addRecords(b, u.records, arrived); err != nil {
 		return errors.Join(err, b.pebble.Close())

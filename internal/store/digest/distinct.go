@@ -10,9 +10,11 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"holdout/internal/engine"
 	"holdout/internal/store/db"
 )
 
@@ -24,11 +26,15 @@ const (
 	runBufferBytes   = 16 << 10
 )
 
-// dated is the hash of a settled id, and the hour in which it lapses. The hash covers that time too.
+// dated is the hash of a settled id, and the second at which it lapses. The hash covers that time too.
 type dated struct {
-	hash uint64
-	hour hour
+	hash   uint64
+	lapses second
 }
+
+type second uint32
+
+func secondOf(t engine.Uptime) second { return second(max(time.Duration(t), 0) / time.Second) }
 
 func compareDated(a, b dated) int { return cmp.Compare(a.hash, b.hash) }
 
@@ -84,7 +90,7 @@ func (d *distinct) writeRun() (err error) {
 	slices.SortFunc(d.pending, compareDated)
 	d.encoded = d.encoded[:0]
 	for _, hash := range d.pending {
-		d.encoded = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(d.encoded, hash.hash), uint32(hash.hour))
+		d.encoded = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(d.encoded, hash.hash), uint32(hash.lapses))
 	}
 	d.pending, d.size = d.pending[:0], d.size+int64(len(d.encoded))
 	d.ends = append(d.ends, d.size)
@@ -154,7 +160,7 @@ type run struct {
 func (r *run) advance() error {
 	b, err := r.from.Peek(datedBytes)
 	if err == nil {
-		r.dated = dated{binary.LittleEndian.Uint64(b), hour(binary.LittleEndian.Uint32(b[8:]))}
+		r.dated = dated{binary.LittleEndian.Uint64(b), second(binary.LittleEndian.Uint32(b[8:]))}
 		_, err = r.from.Discard(datedBytes)
 	}
 	return err

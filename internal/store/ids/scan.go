@@ -1,5 +1,12 @@
 package ids
 
+import (
+	"sync"
+
+	"holdout/internal/cluster"
+	"holdout/internal/store/damage"
+)
+
 // Scanner is a snapshot that can be read from end to end. That reads each block once, whereas
 // partitions share blocks, so a walk through one after another would read each dozens of times.
 type Scanner interface {
@@ -30,4 +37,43 @@ func (s *Snapshot) Scan(first uint64, blocks int, visit func(key []byte, hash ui
 		next = number + 1
 	}
 	return next, len(numbers) == blocks, nil
+}
+
+// First is the number of the oldest block that the snapshot has.
+func (s *Snapshot) First() uint64 {
+	if len(s.generations) == 0 {
+		return s.end
+	}
+	return s.generations[0].first
+}
+
+// FirstOf is the block before which a partition's records are void.
+func (s *Snapshot) FirstOf(p cluster.Partition) uint64 { return s.firsts[p] }
+
+var readBuffers = sync.Pool{New: func() any { return new([readsAtOnce * blockBytes]byte) }}
+
+// ReadBlocks visits the records that are not void in the blocks from first up to, but without, end. It does not use the index.
+func (s *Snapshot) ReadBlocks(first, end uint64, visit func(block uint64, p cluster.Partition, key, value []byte)) error {
+	buffer := readBuffers.Get().(*[readsAtOnce * blockBytes]byte)
+	defer readBuffers.Put(buffer)
+	number := max(first, s.First())
+	visitRecord := func(key, value []byte) bool {
+		if hash := s.archive.Secret.Hash(key); !s.isVoid(hash, number) {
+			visit(number, cluster.PartitionOfHash(hash), key, value)
+		}
+		return true
+	}
+	for number < min(end, s.end) {
+		g := s.generationOf(number)
+		blocks := buffer[:min(end-number, g.end-number, readsAtOnce)*blockBytes]
+		if err := g.file.read(int64(number-g.first), blocks); err != nil {
+			return err
+		}
+		for ; len(blocks) > 0; number, blocks = number+1, blocks[blockBytes:] {
+			if !visitRecords(blocks, visitRecord) {
+				return damage.Errorf("block %d of %s is malformed", number-g.first, g.file.Name)
+			}
+		}
+	}
+	return nil
 }

@@ -1,7 +1,7 @@
 // Package keyspace lays out a store's data in Pebble. These are the keys:
 //
 //	'd' queue due path           the index of what is due; no value
-//	'm' name                     the applied state, the partition state, and the manifests of the files beside Pebble
+//	'm' name                     the applied state, the partition state, and the manifests and sums of the files beside Pebble
 //	'r' partition 0 hash key     a client key's record, in hash order for SCAN
 //	'r' partition 1 key          any other record, but for those of datasets
 //	'r' partition 2 kind ...     while the partition arrives, the tombstone of a path
@@ -47,6 +47,12 @@ var (
 
 // AccountFilesKey has the manifests of the files of accounts and of opening balances.
 var AccountFilesKey = []byte("maccounts")
+
+// The keys of the saved sums of the datasets begin with these. No other key lies between the two.
+var (
+	IDSumsPrefix      = []byte("msumsi")
+	PostingSumsPrefix = []byte("msumsp")
+)
 
 // LastChangesKey has the index of the last write by a client to each partition. Since format.Fourth.
 var LastChangesKey = []byte("mchanged")

@@ -8,6 +8,7 @@ import (
 	"holdout/internal/clock"
 	"holdout/internal/keyhash"
 	"holdout/internal/process"
+	"holdout/internal/store/idsums"
 	"holdout/internal/store/storedir"
 )
 
@@ -42,11 +43,12 @@ type Tuning struct {
 	CopyStall        time.Duration // how long a silent source is waited for
 	CopyRetry        time.Duration // the pause after an attempt at a copy has failed
 	Linger           time.Duration // how long a partition is still answered for, once the layout has taken it away
-	ChecksumScanRest time.Duration // the pause before each check of all tables
+	ChecksumScanRest time.Duration // the pause before each check of all tables, and between two rereadings of some summed ids
 
 	ReconstructAfter time.Duration // how long a damaged store that no peer can offer waits before it tries its checkpoints
 
 	CompareRecords int // how many records a catch-up compares with a peer's at a time, at most
+	IDSums         idsums.Sizes
 }
 
 // DefaultTuning is what a real store runs with.
@@ -64,6 +66,7 @@ var DefaultTuning = Tuning{
 	ReconstructAfter: time.Second,
 
 	CompareRecords: 64 << 10,
+	IDSums:         idsums.DefaultSizes,
 }
 
 // PollEvery is how often the loops look for what no message announces.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 
-	"holdout/internal/cluster"
 	"holdout/internal/codec"
 	"holdout/internal/engine"
 	"holdout/internal/store/db"
@@ -58,23 +57,29 @@ func (s *stream) receiveIDSum() (idSum, error) {
 	return answer, r.Finish()
 }
 
-// sumOldIDs sums the ids of a partition that a copy of what follows some times leaves out. It gives step the bytes that it reads.
-func sumOldIDs(v *db.View, p cluster.Partition, before engine.Times, horizon engine.Uptime, step func(bytes int) error) (wire.Sum, error) {
+// sumOldIDs sums the ids of a partition that a copy of what follows some times leaves out. The saved sums
+// usually have them all. Step is given the bytes that it reads of the others.
+func sumOldIDs(v *db.View, q db.IDQuestion, step func(bytes int) error) (wire.Sum, error) {
+	saved, err := v.SavedIDSum(q)
+	if err != nil || saved.Through >= q.Through {
+		return saved.Sum, err
+	}
 	walk := func(visit func(key, value []byte) bool) (failure error) {
 		visitOld := func(_ uint64, key, value []byte) bool {
 			failure = step(len(key) + len(value))
-			return failure == nil && (db.MayFollow(key, value, before) || visit(key, value))
+			return failure == nil && (engine.ForgetAt(value) > q.Through || visit(key, value))
 		}
-		for _, r := range v.Buffered(db.SettledIDs, p) {
-			if !visitOld(db.NoBlock, r.Key, r.Value) {
+		for _, r := range v.Buffered(db.SettledIDs, q.Partition) {
+			if !visitOld(0, r.Key, r.Value) {
 				return failure
 			}
 		}
 		archived := v.Archive(db.SettledIDs)
-		err := v.DB.Check(archived.Walk(p, 0, archived.End(), visitOld))
+		err := v.DB.Check(archived.Walk(q.Partition, saved.FirstBlock, archived.End(), visitOld))
 		return errors.Join(err, failure)
 	}
-	return digest.IDs{Secret: v.DB.Secret, Horizon: horizon, Scratch: digest.ScratchOf(v.DB), GoOn: func() error { return step(0) }, Walk: walk}.Sum()
+	rest, err := digest.IDs{Secret: v.DB.Secret, Horizon: saved.Through, Scratch: digest.ScratchOf(v.DB), GoOn: func() error { return step(0) }, Walk: walk}.Sum()
+	return wire.Sum{Count: saved.Sum.Count + rest.Count, Hash: saved.Sum.Hash + rest.Hash}, err
 }
 
 // sendIDSum takes the place of the chunks for a request that compares ids.
@@ -93,7 +98,11 @@ func (s *sendJob) sendIDSum() (refusal error) {
 		return s.err
 	}
 	send()
-	sum, err := sumOldIDs(s.view, s.partition, s.after, answer.horizon, step)
+	q := db.IDQuestion{Partition: s.partition, After: answer.horizon, Through: s.after.Uptime, StillWaiting: s.keepAlive(send)}
+	if s.host.Busy() {
+		q.RestPerWork = 1
+	}
+	sum, err := sumOldIDs(s.view, q, step)
 	if err != nil {
 		return err
 	}
@@ -101,6 +110,16 @@ func (s *sendJob) sendIDSum() (refusal error) {
 	send()
 	s.ended = true
 	return nil
+}
+
+// keepAlive returns a function to call during a wait. It sends something before the receiver takes the source for stalled.
+func (s *sendJob) keepAlive(send func()) func() error {
+	return func() error {
+		if s.err == nil && s.Clock.Monotonic()-s.sentAt >= s.Tuning.CopyStall/4 {
+			send()
+		}
+		return s.err
+	}
 }
 
 // compareOldIDs finds out whether the inherited ids of the partition are the source's.
@@ -122,7 +141,8 @@ func (p *pull) compareOldIDs(ctx context.Context, q request) (idComparison, erro
 	}
 	p.answered.Store(true)
 	scan := v.ThrottledScan(ctx, 0)
-	own, err := sumOldIDs(v, p.partition, q.after, theirs.horizon, func(int) error { return scan.Step() })
+	question := db.IDQuestion{Partition: p.partition, After: theirs.horizon, Through: q.after.Uptime, StillWaiting: scan.Err}
+	own, err := sumOldIDs(v, question, func(int) error { return scan.Step() })
 	for err == nil && theirs.state == stillSumming {
 		theirs, err = p.in.receiveIDSum()
 	}

@@ -291,7 +291,12 @@ func (s *sendJob) sendDataset() error {
 			s.addBuffered(number)
 		}
 	}
-	err := archived.WalkRecent(s.partition, s.after, first, end, func(block uint64, key, value []byte) bool {
+	recent, err := s.view.FirstBlockAfter(number, s.partition, s.after, s.keepAlive(s.flush))
+	if err != nil {
+		return err
+	}
+	first = max(first, recent)
+	err = archived.WalkRecent(s.partition, s.after, first, end, func(block uint64, key, value []byte) bool {
 		s.cursor.block = block
 		if !fromLog(key, value) {
 			s.pack(key, db.Record{Value: value})
