@@ -255,6 +255,11 @@ func (a *Repairer) rebuild(ctx context.Context, old *db.DB, mayGoBack bool) erro
 		return nil
 	}
 
+	// Beginning anew helps only by going back. Otherwise it would end the reading of the previous database, which may be the missing source.
+	if !mustInherit && a.isCopyingSince(start.Index) {
+		a.nextCopy = a.Clock.Monotonic() + a.Tuning.CopyRetry
+		return nil
+	}
 	if !a.Dir.CanBeginDatabase() {
 		a.progress.SetLacksRoom(true)
 		a.nextCopy = a.Clock.Monotonic() + a.Tuning.CopyRetry
@@ -294,6 +299,12 @@ func (a *Repairer) rebuild(ctx context.Context, old *db.DB, mayGoBack bool) erro
 	a.databases.obstacle.Store(nil)
 	a.Log.Info("copying from other sites", "partitions", parts.Assigned.Len(), "position", start.Position)
 	return nil
+}
+
+// isCopyingSince reports whether a rebuild is under way that a source at an index could supply.
+func (a *Repairer) isCopyingSince(index logpos.Index) bool {
+	d, problem := a.databases.Serving()
+	return d != nil && problem == ErrRebuilding && d.Partitions().HighestSince(d.Partitions().Arriving) <= index
 }
 
 // disposal says how to get a database out of the way. One that may be needed if the copy never finishes is set aside.
