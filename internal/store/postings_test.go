@@ -143,11 +143,15 @@ func (r *postingRig) expectPostings(stores []*running, at logpos.Index) {
 func (r *postingRig) expectOneDigest(whole *running, others ...*running) {
 	r.Helper()
 	for _, s := range others {
+		saved, errSaved := whole.digest(r.Context(), &wire.Digest{At: r.Last(), Partitions: s.owned(), SkipsSealed: true})
 		ask := &wire.Digest{At: r.Last(), Partitions: s.owned()}
 		want, errWant := whole.digest(r.Context(), ask)
 		got, errGot := s.digest(r.Context(), ask)
 		if err := errors.Join(errWant, errGot); err != nil || !slices.Equal(got.Sums, want.Sums) {
 			r.Fatalf("%s has another digest than %s, or none: %v", s.self, whole.self, err)
+		}
+		if errSaved != nil || !slices.Equal(saved.Sums, want.Sums) {
+			r.Fatalf("the saved sums of %s are not those of its records: %v", whole.self, errSaved)
 		}
 	}
 }

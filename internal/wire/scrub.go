@@ -13,7 +13,7 @@ type Digest struct {
 	At          logpos.Index
 	Partitions  cluster.PartitionSet
 	RestPerWork int // the store rests so many times as long as it works
-	// SkipsSealed lets the store use the sums that it remembers of its sealed files, instead of reading them.
+	// SkipsSealed lets the store use its saved sums of ids and postings, instead of reading them.
 	SkipsSealed bool
 }
 

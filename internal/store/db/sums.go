@@ -37,10 +37,11 @@ func (v *View) PostingSums(p cluster.Partition) (saved []byte, err error) {
 	d := v.DB
 	d.committing.Lock()
 	defer d.committing.Unlock()
-	if unsaved, ok := d.unsavedSums[postingSumsKey(p)]; ok && v.stillHolds(p) {
-		return unsaved, nil
-	} else if !v.stillHolds(p) {
+	if !v.stillHolds(p) {
 		return nil, nil
+	}
+	if unsaved, ok := d.unsavedSums[postingSumsKey(p)]; ok {
+		return unsaved, nil
 	}
 	value, closer, err := d.pebble.Get([]byte(postingSumsKey(p)))
 	if errors.Is(err, pebble.ErrNotFound) {

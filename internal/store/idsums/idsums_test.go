@@ -90,7 +90,7 @@ func newRig(t *testing.T, sizes Sizes) *rig {
 
 func (r *rig) id(p cluster.Partition, lapses int) record {
 	r.ids++
-	return record{p, binary.BigEndian.AppendUint64([]byte{engine.NamespaceID}, r.ids), codec.AppendInt(r.head, lapses)}
+	return record{p, binary.BigEndian.AppendUint64([]byte{engine.NamespaceID}, r.ids), codec.AppendInt(r.head, int64(lapses))}
 }
 
 func (r *rig) reading() Reading {

@@ -68,7 +68,7 @@ func (s *Sums) Rotate(r Reading) (wrong int, err error) {
 	untouched := func(all spans) []*span { return all.after(s.turn) }
 	_, oldest := s.oldest(untouched)
 	if oldest == nil {
-		s.turn = 0
+		s.turn, s.unsavedHead = 0, true
 		return 0, nil
 	}
 	// A step takes all spans that end in one stretch of time, which is long enough for most partitions to have one.
