@@ -59,7 +59,9 @@ func (s *Server) admit(f *wire.Fetch) {
 		s.refuseFetch(f, errOverloaded)
 	default:
 		s.waiting.fetches = append(s.waiting.fetches, waitingFetch{f, s.Clock.Monotonic() + s.Tuning.FetchWait})
-		s.askForEntries()
+		if !f.Heavy || f.ReplyTo != s.ownLog() { // the log's own checks come many times a second, and are in no hurry
+			s.askForEntries()
+		}
 	}
 }
 

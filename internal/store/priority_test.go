@@ -107,3 +107,20 @@ func testAStoreIsFullOnlyWhileReadsQueueWithoutABreak(t *testing.T) {
 	}
 	r.run(s)
 }
+
+// A follower's log would then send each entry by itself, which costs both of them more than the entries do.
+func TestALogsOwnCheckDoesNotAskForAFasterFeed(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		r := newRig(t)
+		s := r.start("one/store-0")
+		for i, f := range []wire.Fetch{{Heavy: true, ReplyTo: "one/log"}, {ReplyTo: "one/log"}, {Heavy: true, ReplyTo: "two/log"}} {
+			time.Sleep(2 * time.Second)
+			f.ID, f.At = uint64(i), 100
+			s.log.answers.Store(f.ID, make(chan *wire.Fetched, 1))
+			s.admit(&f)
+			if asked := s.report().Asked; asked != (i > 0) {
+				t.Errorf("after %+v, its report asks for entries: %v", f, asked)
+			}
+		}
+	})
+}
