@@ -84,7 +84,7 @@ func (w *paymentWriter) addBlock(first, end int64) {
 	for n := first; n < end; n++ {
 		w.encoder.Add(w.postingOf(w.payment(n)))
 	}
-	_, err := stored.BlockRecords(w.encoder.Finish(), time.Duration(w.before.Uptime), func(key, value []byte) {
+	_, err := stored.AppendBlockRecords(nil, w.encoder.Finish(), time.Duration(w.before.Uptime), func(key, value []byte) {
 		if w.wants(key) {
 			w.add(key, value)
 		}

@@ -69,7 +69,7 @@ func DecodeEntry(data []byte) (Entry, error) {
 	return e, nil
 }
 
-// DecodeExplicit is DecodeEntry without the implied effects: see VisitImplied.
+// DecodeExplicit is DecodeEntry without the implied effects: see OwnPostings.
 func DecodeExplicit(data []byte) (Entry, error) {
 	r := codec.NewReader(data)
 	e, err := readHeader(r)

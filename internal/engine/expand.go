@@ -2,6 +2,7 @@ package engine
 
 import (
 	"fmt"
+	"sync"
 
 	"holdout/internal/codec"
 	"holdout/internal/posting"
@@ -31,7 +32,7 @@ type EffectVisitor func(key, value []byte, due Time, posting uint64)
 // expansion works out the effects of an entry's blocks.
 type expansion struct {
 	visit    EffectVisitor
-	items    *codec.Reader
+	items    codec.Reader
 	block    posting.Decoder
 	from, to []byte // the keys of the accounts of the command's first posting, if that grants a hold
 	account  []byte // the key of the account that is being visited
@@ -45,20 +46,44 @@ type expansion struct {
 	scratch    []byte
 }
 
-// VisitImplied visits the effects that the blocks of an entry from DecodeExplicit imply, in the order in which the executor wrote them.
+// EntryPostings is the part of an entry from which its implied effects follow.
+type EntryPostings struct {
+	Blocks [][]byte
+	Items  []byte
+}
+
+// OwnPostings gives that part of an entry from DecodeExplicit.
+func (e *Entry) OwnPostings() EntryPostings {
+	p := EntryPostings{Items: e.ids}
+	for _, effect := range e.Effects {
+		if _, isBlock := posting.ParseKey(effect.Key); isBlock {
+			p.Blocks = append(p.Blocks, effect.Value)
+		}
+	}
+	return p
+}
+
+// expansions keeps their scratch memory. An entry often has only a few postings, and would otherwise spend more on that than on them.
+var expansions = sync.Pool{New: func() any { return new(expansion) }}
+
+// VisitImplied visits the effects that the blocks imply, in the order in which the executor wrote them.
 // A key may come more than once. If it also has an explicit effect, the executor wrote that one last.
-func (e *Entry) VisitImplied(visit EffectVisitor) error {
-	if e.ids == nil {
+func (p EntryPostings) VisitImplied(visit EffectVisitor) error {
+	if len(p.Items) == 0 {
 		return nil
 	}
-	x := expansion{visit: visit, items: codec.NewReader(e.ids)}
-	for _, effect := range e.Effects {
-		if _, isBlock := posting.ParseKey(effect.Key); isBlock && !x.readBlock(effect.Value) {
+	x := expansions.Get().(*expansion)
+	x.visit, x.items = visit, *codec.NewReader(p.Items)
+	for _, block := range p.Blocks {
+		if !x.readBlock(block) {
 			x.items.Fail()
 			break
 		}
 	}
-	if err := x.items.Finish(); err != nil {
+	err := x.items.Finish()
+	*x = expansion{from: x.from, to: x.to, account: x.account, key: x.key, scratch: x.scratch}
+	expansions.Put(x)
+	if err != nil {
 		return fmt.Errorf("log entry: %w", err)
 	}
 	return nil
@@ -82,7 +107,7 @@ func (e *Entry) expand() error {
 			effects, notes = append(effects, effect), append(notes, n)
 		}
 	}
-	err := e.VisitImplied(func(key, value []byte, due Time, _ uint64) {
+	err := e.OwnPostings().VisitImplied(func(key, value []byte, due Time, _ uint64) {
 		put(Effect{copies.clone(key), copies.clone(value), due}, note{implied: true})
 	})
 	for _, effect := range e.Effects {

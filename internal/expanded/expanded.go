@@ -1,6 +1,6 @@
 // Package expanded takes a released log entry to the records that it changes, at a log and at each store. It does no I/O.
 //
-// Most records follow from an entry's postings (engine.Entry.VisitImplied), and take three times their room. So postings
+// Most records follow from an entry's postings (engine.EntryPostings), and take three times their room. So postings
 // travel to a store in a folded form, which its redo log keeps as it arrived: see share.go. The store unfolds them (records.go).
 //
 // Invariant: whichever way an entry takes, its effects are those that engine.DecodeEntry gives, with each block of
@@ -21,11 +21,13 @@ import (
 // Entry is a log's view of one entry. Goroutines may share it. The zero value has no effects.
 type Entry struct {
 	secret   keyhash.Secret
+	times    engine.Times
+	writes   uint64
 	explicit []engine.Effect // those that the log carries, without the blocks
 	hashes   []uint64        // of their keys
 
-	postings engine.Entry         // the entry with only its blocks
-	count    int                  // of the postings in those
+	postings engine.EntryPostings
+	count    int                  // of those
 	stripes  cluster.PartitionSet // that keep them
 
 	deriving sync.Once
@@ -39,8 +41,7 @@ func Decode(data []byte, secret keyhash.Secret) (*Entry, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := &Entry{secret: secret, postings: logged, explicit: logged.Effects[:0], hashes: make([]uint64, 0, len(logged.Effects))}
-	e.postings.Effects = nil
+	e := &Entry{secret: secret, times: logged.Times, writes: logged.Writes, postings: logged.OwnPostings(), explicit: logged.Effects[:0], hashes: make([]uint64, 0, len(logged.Effects))}
 	for _, effect := range logged.Effects {
 		if _, isBlock := posting.ParseKey(effect.Key); !isBlock {
 			e.explicit, e.hashes = append(e.explicit, effect), append(e.hashes, cluster.KeyHash(secret, effect.Key))
@@ -50,8 +51,7 @@ func Decode(data []byte, secret keyhash.Secret) (*Entry, error) {
 		if err != nil {
 			return nil, fmt.Errorf("block of postings: %w", err)
 		}
-		e.postings.Effects, e.count = append(e.postings.Effects, effect), e.count+int(header.Count)
-		e.stripes = e.stripes.Union(stripesOf(header))
+		e.count, e.stripes = e.count+int(header.Count), e.stripes.Union(stripesOf(header))
 	}
 	return e, nil
 }
@@ -60,7 +60,7 @@ func Decode(data []byte, secret keyhash.Secret) (*Entry, error) {
 func (e *Entry) derive() (*impliedEffects, error) {
 	e.deriving.Do(func() {
 		e.implied.reserve(e.count)
-		e.failure = e.implied.derive(&e.postings, e.secret, cluster.AllPartitions())
+		e.failure = e.implied.derive(e.postings, e.secret, cluster.AllPartitions())
 		e.implied.dropReplaced(e.explicit, e.hashes)
 		e.implied.slots = nil
 	})
@@ -73,7 +73,7 @@ func (e *Entry) ReadRecords(r *Records) error {
 	if err != nil {
 		return err
 	}
-	r.begin(&wire.Applied{Times: e.postings.Times, Writes: e.postings.Writes, Effects: e.explicit})
+	r.begin(&wire.Applied{Times: e.times, Writes: e.writes, Effects: e.explicit})
 	r.Hashes = append(r.Hashes, e.hashes...)
 	r.addImplied(implied)
 	return nil

@@ -152,18 +152,28 @@ func TestPackedRecordsOfAnotherPartitionAreRefused(t *testing.T) {
 
 // A store keeps such a value without copying it.
 func TestALargeValueOutlastsTheNextEntry(t *testing.T) {
-	var records Records
-	var values [][]byte
-	for fill := range byte(2) {
-		l := impliedEffects{data: []byte("kk")}
-		l.add(0, 0, bytes.Repeat([]byte{fill}, LastingBytes), 0, 0)
-		if err := records.Unfold(&wire.Applied{Folded: l.pack([]uint32{0}, 0)}, cluster.AllPartitions(), cluster.KnownSecret); err != nil {
-			t.Fatal(err)
+	for form, fold := range map[string]func(value []byte) []byte{
+		"packed": func(value []byte) []byte {
+			l := impliedEffects{data: []byte("kk")}
+			l.add(0, 0, value, 0, 0)
+			return l.pack([]uint32{0}, 0)
+		},
+		"whole": func(value []byte) []byte {
+			return foldWhole(engine.EntryPostings{Blocks: [][]byte{append([]byte{1, 1, 0, 0, 0}, value...)}}, 0)
+		},
+	} {
+		var records Records
+		var values [][]byte
+		for fill := range byte(2) {
+			e := &wire.Applied{Folded: fold(bytes.Repeat([]byte{fill}, LastingBytes))}
+			if err := records.Unfold(e, cluster.AllPartitions(), cluster.KnownSecret); err != nil {
+				t.Fatal(err)
+			}
+			values = append(values, records.Effects[0].Value)
 		}
-		values = append(values, records.Effects[0].Value)
-	}
-	if bytes.Equal(values[0], values[1]) {
-		t.Error("the second has overwritten the first")
+		if bytes.Equal(values[0], values[1]) {
+			t.Errorf("%s: the second has overwritten the first", form)
+		}
 	}
 }
 
@@ -190,7 +200,7 @@ func FuzzUnfold(f *testing.F) {
 
 // BenchmarkFeed times the work for one transfer: of a log, from its entry to the messages and the records for its memory, and of all its stores.
 func BenchmarkFeed(b *testing.B) {
-	const count = 200
+	const count = 25 // as in an entry at the peak
 	data := transfers(count)
 	for _, stores := range []int{1, 2, 8} {
 		for _, active := range []format.Version{format.Fourth, format.Fifth} {

@@ -50,7 +50,7 @@ func (l *impliedEffects) add(hash uint64, key int, value []byte, due engine.Time
 }
 
 // derive adds those effects of an entry's blocks that lie in some partitions.
-func (l *impliedEffects) derive(postings *engine.Entry, secret keyhash.Secret, wanted cluster.PartitionSet) error {
+func (l *impliedEffects) derive(postings engine.EntryPostings, secret keyhash.Secret, wanted cluster.PartitionSet) error {
 	return postings.VisitImplied(func(key, value []byte, due engine.Time, number uint64) {
 		hash := secret.Hash(key)
 		if !wanted.Has(cluster.PartitionOfHash(hash)) {

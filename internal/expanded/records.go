@@ -1,6 +1,7 @@
 package expanded
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,7 +11,6 @@ import (
 	"holdout/internal/codec"
 	"holdout/internal/engine"
 	"holdout/internal/keyhash"
-	"holdout/internal/posting"
 	"holdout/internal/posting/stored"
 	"holdout/internal/wire"
 )
@@ -29,16 +29,17 @@ type Records struct {
 	Explicit int      // how many effects came as such. The rest follow from Folded.
 
 	implied impliedEffects
+	blocks  []byte // the records of blocks
 	index   []byte // the keys of the index of statements
-	lent    bool   // the memory of implied has a value that must last
+	lent    bool   // that memory has a value that must last
 }
 
 func (r *Records) begin(e *wire.Applied) {
-	if r.lent || cap(r.implied.data)+len(r.Effects)*usualBytes > mostReusedBytes {
+	if r.lent || cap(r.implied.data)+cap(r.blocks)+len(r.Effects)*usualBytes > mostReusedBytes {
 		*r = Records{}
 	}
 	effects := append(r.Effects[:0], e.Effects...)
-	r.Applied, r.Explicit, r.Hashes, r.index = *e, len(effects), r.Hashes[:0], r.index[:0]
+	r.Applied, r.Explicit, r.Hashes, r.blocks, r.index = *e, len(effects), r.Hashes[:0], r.blocks[:0], r.index[:0]
 	r.Effects, r.implied.items, r.implied.data = effects, r.implied.items[:0], r.implied.data[:0]
 }
 
@@ -57,13 +58,14 @@ func (r *Records) Unfold(e *wire.Applied, wanted cluster.PartitionSet, secret ke
 	if len(e.Folded) == 0 {
 		return nil
 	}
-	var uptime time.Duration
+	in := codec.NewReader(e.Folded[1:])
+	uptime := time.Duration(in.Uint()) * time.Second
 	var err error
 	switch e.Folded[0] {
 	case formWhole:
-		uptime, err = r.unfoldWhole(e.Folded[1:], wanted, secret)
+		err = r.unfoldWhole(in, uptime, wanted, secret)
 	case formPacked:
-		uptime, err = r.unfoldPacked(e.Folded[1:], wanted, secret)
+		err = r.unfoldPacked(in, wanted, secret)
 	default:
 		err = errors.New("their form is unknown")
 	}
@@ -74,47 +76,44 @@ func (r *Records) Unfold(e *wire.Applied, wanted cluster.PartitionSet, secret ke
 	return nil
 }
 
-func (r *Records) unfoldWhole(data []byte, wanted cluster.PartitionSet, secret keyhash.Secret) (uptime time.Duration, err error) {
-	postings, err := engine.DecodeExplicit(data)
-	if err == nil {
-		err = r.implied.derive(&postings, secret, wanted)
+func (r *Records) unfoldWhole(in *codec.Reader, uptime time.Duration, wanted cluster.PartitionSet, secret keyhash.Secret) error {
+	var space [4][]byte
+	postings := engine.EntryPostings{Items: in.Bytes(), Blocks: space[:0]}
+	for in.Len() > 0 && in.Err() == nil {
+		postings.Blocks = append(postings.Blocks, in.Bytes())
 	}
-	if err != nil {
-		return 0, err
+	if err := cmp.Or(in.Err(), r.implied.derive(postings, secret, wanted)); err != nil {
+		return err
 	}
 	r.implied.dropReplaced(r.Effects, r.Hashes)
-	return time.Duration(postings.Uptime), r.addBlocks(&postings, wanted)
+	return r.addBlocks(postings.Blocks, uptime, wanted)
 }
 
 // unfoldPacked refuses a record of another partition. That shows that the log places keys differently, and so has left out others.
-func (r *Records) unfoldPacked(data []byte, wanted cluster.PartitionSet, secret keyhash.Secret) (uptime time.Duration, err error) {
-	in := codec.NewReader(data)
-	uptime = time.Duration(in.Uint()) * time.Second
+func (r *Records) unfoldPacked(in *codec.Reader, wanted cluster.PartitionSet, secret keyhash.Secret) error {
 	r.implied.unpack(in, secret)
 	if err := in.Finish(); err != nil {
-		return 0, err
+		return err
 	}
 	for i := range r.implied.items {
 		if p := cluster.PartitionOfHash(r.implied.items[i].hash); !wanted.Has(p) {
-			return 0, fmt.Errorf("one has an effect of partition %d, in a message for partitions %v", p, wanted)
+			return fmt.Errorf("one has an effect of partition %d, in a message for partitions %v", p, wanted)
 		}
 	}
-	return uptime, nil
+	return nil
 }
 
 func (r *Records) add(key, value []byte, due engine.Time, hash uint64) {
 	r.Effects, r.Hashes = append(r.Effects, engine.Effect{Key: key, Value: value, Due: due}), append(r.Hashes, hash)
 }
 
-// addBlocks takes an entry that has only blocks.
-func (r *Records) addBlocks(postings *engine.Entry, wanted cluster.PartitionSet) error {
-	for _, block := range postings.Effects {
-		if _, isBlock := posting.ParseKey(block.Key); !isBlock {
-			return errors.New("an effect stands among the blocks")
-		}
-		_, err := stored.BlockRecords(block.Value, time.Duration(postings.Uptime), func(key, value []byte) {
+func (r *Records) addBlocks(blocks [][]byte, uptime time.Duration, wanted cluster.PartitionSet) error {
+	for _, block := range blocks {
+		var err error
+		r.blocks, err = stored.AppendBlockRecords(r.blocks, block, uptime, func(key, value []byte) {
 			if hash, _ := stored.Hash(key); wanted.Has(cluster.PartitionOfHash(hash)) {
 				r.add(key, value, 0, hash)
+				r.lent = r.lent || len(value) >= LastingBytes
 			}
 		})
 		if err != nil {

@@ -17,7 +17,7 @@ import (
 // A posting changes records in three partitions, and is kept in a fourth. So wire.Applied.Folded has one of two forms,
 // and a site's stores together get at most about 2.4 times the entry, however many they are. Redo logs keep both forms.
 //
-//	whole  = formWhole, the log's entry with only its blocks
+//	whole  = formWhole, uptime in seconds, the items of the ids, block...
 //	packed = formPacked, uptime in seconds, item...
 //	item   = head, (an account's hash | key, [value], [due])
 //
@@ -53,7 +53,7 @@ func stripesOf(block posting.Header) (partitions cluster.PartitionSet) {
 
 // Cut gives the entry for sending to a store, with only what some partitions need, and without its position.
 func (e *Entry) Cut(wanted cluster.PartitionSet, active format.Version) (part wire.Applied, err error) {
-	part = wire.Applied{Times: e.postings.Times, Writes: e.postings.Writes}
+	part = wire.Applied{Times: e.times, Writes: e.writes}
 	for i, hash := range e.hashes {
 		if wanted.Has(cluster.PartitionOfHash(hash)) {
 			part.Effects = append(part.Effects, e.explicit[i])
@@ -62,9 +62,9 @@ func (e *Entry) Cut(wanted cluster.PartitionSet, active format.Version) (part wi
 	if e.count == 0 {
 		return part, nil
 	}
-	keepsBlocks := e.stripes.Intersect(wanted).Len() > 0
+	uptime, keepsBlocks := time.Duration(e.times.Uptime), e.stripes.Intersect(wanted).Len() > 0
 	if keepsBlocks && wanted.Len() >= leastForWhole && active >= format.Fifth {
-		part.Folded = e.postings.Append([]byte{formWhole})
+		part.Folded = foldWhole(e.postings, uptime)
 		return part, nil
 	}
 	all, err := e.derive()
@@ -74,10 +74,10 @@ func (e *Entry) Cut(wanted cluster.PartitionSet, active format.Version) (part wi
 	chosen := all.choose(wanted)
 	r := Records{Applied: part}
 	if keepsBlocks {
-		err = r.addBlocks(&e.postings, wanted)
+		err = r.addBlocks(e.postings.Blocks, uptime, wanted)
 	}
 	if active >= format.Fifth {
-		r.Folded = all.pack(chosen, time.Duration(part.Uptime))
+		r.Folded = all.pack(chosen, uptime)
 		return r.Applied, err
 	}
 	// The store takes only effects. This goes once format.Oldest is format.Fifth.
@@ -85,8 +85,26 @@ func (e *Entry) Cut(wanted cluster.PartitionSet, active format.Version) (part wi
 	for i, number := range chosen {
 		r.implied.items[i] = all.items[number]
 	}
-	r.addUnfolded(time.Duration(part.Uptime))
+	r.addUnfolded(uptime)
 	return r.Applied, err
+}
+
+// beginForm leaves room for about so many more bytes. A redo log keeps only the highest uptime so far, so the form has its own.
+func beginForm(form byte, uptime time.Duration, bytes int) []byte {
+	const overhead = 32
+	return codec.AppendUint(append(make([]byte, 0, overhead+bytes), form), uint64(uptime/time.Second))
+}
+
+func foldWhole(p engine.EntryPostings, uptime time.Duration) []byte {
+	size := len(p.Items)
+	for _, block := range p.Blocks {
+		size += binary.MaxVarintLen32 + len(block)
+	}
+	b := codec.AppendBytes(beginForm(formWhole, uptime, size), p.Items)
+	for _, block := range p.Blocks {
+		b = codec.AppendBytes(b, block)
+	}
+	return b
 }
 
 // pack gives the packed form of some items, or nil if there are none.
@@ -94,9 +112,7 @@ func (l *impliedEffects) pack(chosen []uint32, uptime time.Duration) []byte {
 	if len(chosen) == 0 {
 		return nil
 	}
-	const overhead = 32
-	b := make([]byte, 0, overhead+len(chosen)*(len(l.data)/len(l.items)))
-	b = codec.AppendUint(append(b, formPacked), uint64(uptime/time.Second))
+	b := beginForm(formPacked, uptime, len(chosen)*(len(l.data)/len(l.items)))
 	var previous uint64
 	for _, number := range chosen {
 		item := &l.items[number]

@@ -2,6 +2,7 @@ package stored
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"holdout/internal/posting"
@@ -18,28 +19,31 @@ func lapsesAt(uptime time.Duration) time.Duration {
 // EntryAt is an Entry for a posting in a log entry of this uptime, without its account and its number.
 func EntryAt(uptime time.Duration) Entry { return Entry{Hours: uint32(lapsesAt(uptime)/time.Hour + 1)} }
 
-// BlockRecords is Records without the entries. It reads only the block's header, which it returns.
-func BlockRecords(block []byte, uptime time.Duration, visit func(key, value []byte)) (posting.Header, error) {
+// AppendBlockRecords is Records without the entries. It reads only the block's header. What visit gets is appended to b.
+func AppendBlockRecords(b, block []byte, uptime time.Duration, visit func(key, value []byte)) ([]byte, error) {
 	h, err := posting.ReadHeader(block)
 	if err != nil {
-		return h, err
+		return b, err
 	}
-	value := Block{Lapses: lapsesAt(uptime), Data: block}.AppendValue(make([]byte, 0, binary.MaxVarintLen64+len(block)))
+	start := len(b)
+	b = Block{Lapses: lapsesAt(uptime), Data: block}.AppendValue(slices.Grow(b, binary.MaxVarintLen64+len(block)+blockKeyBytes))
+	value := slices.Clip(b[start:])
 	for first := h.First; h.Has(first); first = StripeEnd(first) {
-		visit(AppendBlockKey(make([]byte, 0, blockKeyBytes), first), value)
+		start = len(b)
+		b = AppendBlockKey(b, first)
+		visit(slices.Clip(b[start:]), value)
 	}
-	return h, nil
+	return b, nil
 }
 
 // Records visits the records that stand for a block, in a log entry of this uptime. hashAccount gives
 // the hash of the key of the account with a name. What visit gets is never changed afterwards.
 func Records(block []byte, uptime time.Duration, hashAccount func(name []byte) uint64, visit func(key, value []byte)) error {
-	h, err := BlockRecords(block, uptime, visit)
-	if err != nil {
+	if _, err := AppendBlockRecords(nil, block, uptime, visit); err != nil {
 		return err
 	}
 	var d posting.Decoder
-	d.Reset(block)
+	h := d.Reset(block)
 	entry := EntryAt(uptime)
 	value := entry.AppendValue(nil)
 	keys := make([]byte, 0, 2*h.Count*EntryKeyBytes)
