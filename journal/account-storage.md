@@ -1,5 +1,7 @@
 # How accounts are stored
 
+[A later table](one-table.md) has replaced this cache.
+
 At peak each of ten stores holds 20 million accounts and applies 130,000 writes a second to them. Two of them also answer
 half a million reads a second each, and after a failover any other two must. All ten have about eleven cores between them.
 
@@ -21,7 +23,7 @@ half a million reads a second each, and after a failover any other two must. All
 - *A larger block cache.* Still a seek for each key, and cold wherever nobody reads. Not built.
 - *A Go map.* Twenty million entries for the collector to walk, and no hard bound. Not built.
 - *A table behind the window, mirroring Pebble.* Each read would first try eight layers. Not built.
-- *A table in front of the window.* Chosen: [internal/store/cache](../internal/store/cache). It lies outside Go's heap, in buckets
+- *A table in front of the window.* Chosen: `internal/store/cache`. It lies outside Go's heap, in buckets
   of 512 bytes that hold up to 20 records. They were [later made four times as large](bug-return-at-the-peak.md#a-third-attempt-the-sources-reads).
 
 It has one version of each record, and reads name a position. So a bucket remembers the index of its last write, and a reader from

@@ -1,5 +1,7 @@
 # What a write costs a store
 
+[Lists](one-table.md) have since replaced the write-back table.
+
 [A later profile](store-designs.md), of six minutes, found that compactions are the largest cost. The runs here were too short to show that.
 
 ## The problem

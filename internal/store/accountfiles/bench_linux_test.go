@@ -78,7 +78,7 @@ func newShare(b *testing.B, pol policy, memory int64) *share {
 	}
 	for p, names := range s.names {
 		slices.SortFunc(names, bytes.Compare)
-		packed := bytes.Join(names, nil) // as the write-back table has them near each other
+		packed := bytes.Join(names, nil) // as the write-back lists have them near each other
 		for i := range names {
 			s.names[p][i], packed = packed[:len(names[i])], packed[len(names[i]):]
 		}

@@ -8,7 +8,7 @@ import (
 	"holdout/internal/store/keyspace"
 )
 
-// A seal syncs the archives and empties the write-back table, so one for each chunk or partition of a copy would make
+// A seal syncs the archives and empties the write-back lists, so one for each chunk or partition of a copy would make
 // the log's writes cost several times as much. Nobody waits for a part of a rebuild, so its progress is saved by the next flush.
 //
 // Invariant: the batch that first calls a partition held also has the manifests of its datasets, and deletes its tombstones.

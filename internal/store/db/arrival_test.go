@@ -53,7 +53,7 @@ func (r *rebuild) crash() {
 	r.open()
 }
 
-// write takes an entry of the log as far as the write-back table.
+// write takes an entry of the log as far as the write-back lists.
 func (r *rebuild) write(effects ...engine.Effect) {
 	r.history.Add(effects...)
 	for _, e := range r.history.All()[r.Applied().Index+1:] {
@@ -87,7 +87,7 @@ func (r *rebuild) progressOf(p cluster.Partition) (progress string) {
 	return progress
 }
 
-// The write-back table spares Pebble all but the last write to each account, and each write-back syncs the archives.
+// The write-back lists spare Pebble all but the last write to each account, and each write-back syncs the archives.
 func TestACopyDoesNotMakeTheLogsWritesCostMore(t *testing.T) {
 	r := newRebuild(t, true)
 	table := r.unwritten.records

@@ -8,8 +8,8 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
-	"holdout/internal/store/cache"
 	"holdout/internal/store/keyspace"
+	"holdout/internal/store/table"
 	"holdout/internal/wire"
 )
 
@@ -19,7 +19,7 @@ func cacheable(key []byte) bool {
 	return keyspace.IsClientKey(key) || len(key) > 0 && key[0] == engine.NamespaceAccount
 }
 
-// cachedForm abridges the record of a large value, which the cache would leave out. A command
+// cachedForm abridges the record of a large value, which the table would leave out. A command
 // that needs only its head is charged for no more, so it must not have the whole read from the disk.
 func cachedForm(key, record []byte) []byte {
 	const largeValueBytes = 4 << 10
@@ -27,7 +27,7 @@ func cachedForm(key, record []byte) []byte {
 	return record
 }
 
-// suffices reports whether a record from the cache has its value, if that is no longer than limit.
+// suffices reports whether a record from the table has its value, if that is no longer than limit.
 func suffices(key, record []byte, limit int) bool {
 	omitted := engine.Omitted(key, record)
 	return omitted == 0 || omitted > limit
@@ -36,8 +36,8 @@ func suffices(key, record []byte, limit int) bool {
 // updateCache must come before the entry can be read. Every site does it, read
 // or not, so that any copy can take over the reads at once.
 func (d *DB) updateCache(e *wire.Applied, hashes []uint64, fed cluster.PartitionSet) {
-	var effects [cache.PrefetchBatch]*engine.Effect
-	var picked [cache.PrefetchBatch]uint64
+	var effects [table.PrefetchBatch]*engine.Effect
+	var picked [table.PrefetchBatch]uint64
 	for next := 0; next < len(hashes); {
 		n := 0
 		for ; next < len(hashes) && n < len(picked); next++ {
@@ -46,49 +46,49 @@ func (d *DB) updateCache(e *wire.Applied, hashes []uint64, fed cluster.Partition
 				n++
 			}
 		}
-		d.cache.Prefetch(picked[:n])
+		d.table.Prefetch(picked[:n])
 		for i, effect := range effects[:n] {
-			d.cache.Put(effect.Key, picked[i], cachedForm(effect.Key, effect.Value), e.Position.Index)
+			d.table.Put(effect.Key, picked[i], cachedForm(effect.Key, effect.Value), e.Position.Index)
 		}
 	}
 }
 
-// cached looks in the cache alone. It carves the value from the end of space.
+// cached looks in the table alone. It carves the value from the end of space.
 func (v *View) cached(space *[]byte, key []byte, hash uint64) (value []byte, ok bool) {
 	if !cacheable(key) {
 		return nil, false
 	}
 	start := len(*space)
-	grown, answer := v.DB.cache.Get(*space, key, hash, v.At.Index)
-	if *space = grown; answer == cache.Found {
+	grown, answer := v.DB.table.Get(*space, key, hash, v.At.Index)
+	if *space = grown; answer == table.Found {
 		value = grown[start:len(grown):len(grown)]
 	}
-	return value, answer != cache.Unknown
+	return value, answer != table.Unknown
 }
 
-// offerToCache tells the cache what Pebble had for a key that is in none of the segments.
+// offerToCache tells the table what the disk had for a key that is in none of the segments.
 func (v *View) offerToCache(key, value []byte) {
 	if value != nil && cacheable(key) {
-		v.DB.cache.Offer(key, cluster.KeyHash(v.DB.Secret, key), cachedForm(key, value), v.At.Index)
+		v.DB.table.Offer(key, cluster.KeyHash(v.DB.Secret, key), cachedForm(key, value), v.At.Index)
 	}
 }
 
-// maxWarmers is how many goroutines fill the cache after a start. Until it is full each
+// maxWarmers is how many goroutines fill the table after a start. Until it is full each
 // read costs thirty times as much, and one would get little time beside the fetch workers.
 const maxWarmers = 8
 
 // gentleWarming is how long a store that nobody asks warms at half speed. Just after a start it replays
-// as fast as it can into an empty buffer, and the cache doubles again and again. It is short,
+// as fast as it can into an empty buffer, and the table grows. It is short,
 // since a site may be given the lead ten seconds after it has caught up.
 const gentleWarming = 10 * time.Second
 
-// warm fills the cache with some of the held partitions, accounts first. It gives up on one after
-// reading as many bytes as its share of the cache can hold; reads then choose the rest.
+// warm fills the table with some of the held partitions, accounts first. It gives up on one after
+// reading as many bytes as its share of the table can hold; reads then choose the rest.
 func (d *DB) warm(partitions cluster.PartitionSet, held, warmers, restPerWork int) {
 	var left [cluster.Partitions]int64 // above zero as long as all goes well
 	var compared cluster.PartitionSet
 	for p := range partitions.All() {
-		left[p] = d.cache.MaxBytes() / int64(held)
+		left[p] = d.table.MaxBytes() / int64(held)
 		if size, ok := d.compared.whole(p, d.Partitions().Incarnation[p]); ok {
 			left[p] -= size
 			compared.Add(p)
@@ -116,7 +116,7 @@ func (d *DB) warm(partitions cluster.PartitionSet, held, warmers, restPerWork in
 	}
 	read(partitions.Without(compared), keyspace.AccountSpan)
 	read(partitions, keyspace.ClientSpan)
-	d.cache.Filled(Filter(partitions, going))
+	d.table.Filled(Filter(partitions, going))
 }
 
 // warmSpan returns how many of the bytes are left, or zero if it did not finish.
@@ -135,7 +135,7 @@ func (d *DB) warmSpan(p cluster.Partition, s span, bytes int64, pacer *Pacer) in
 // warm reports whether it got to the end of the span. The walk acts on any error.
 func (v *View) warm(s span, bytesLeft *int64, pacer *Pacer) bool {
 	d, goOn := v.DB, true
-	filler := d.cache.NewFiller(v.At.Index)
+	filler := d.table.NewFiller(v.At.Index)
 	defer filler.Flush()
 	err := v.Walk(s, func(path []byte, record Record) bool {
 		pacer.Step()

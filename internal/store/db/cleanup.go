@@ -22,7 +22,7 @@ const (
 	expiryEntriesPerBatch = 8192
 )
 
-// cleanUp works in the background after the partition state has changed. It clears stale partitions, warms the cache
+// cleanUp works in the background after the partition state has changed. It clears stale partitions, warms the table
 // for new ones, and compacts the archives. One goroutine does all three, so that none can bring back what another has
 // removed.
 func (d *DB) cleanUp() {
@@ -39,7 +39,7 @@ func (d *DB) cleanUp() {
 			}
 		}
 		// A rebuild warms each partition as it arrives. The site votes as soon as the last
-		// has, and may have to lead at once, so the cache must not be empty then.
+		// has, and may have to lead at once, so the table must not be empty then.
 		if cold := parts.Readable(d.Applied().Index).Without(warm); cold.Len() > 0 {
 			d.warm(cold, parts.Held.Union(parts.Assigned).Len(), warmers, warmersRest)
 			warm = warm.Union(cold)
@@ -60,10 +60,10 @@ func (d *DB) cleanUp() {
 
 // clear removes every trace of stale partitions, after which they may arrive again.
 func (d *DB) clear(partitions cluster.PartitionSet) error {
-	if !d.cacheUsers.outwait(d.closing.Done()) {
+	if !d.tableUsers.outwait(d.closing.Done()) {
 		return ErrClosing
 	}
-	d.cache.Forget(partitions, NewPacer(d.Clock, cleanupRestPerWork).pause)
+	d.table.Forget(partitions, NewPacer(d.Clock, cleanupRestPerWork).pause)
 	if err := d.seal(); err != nil { // so that no crash leaves them held, with a part gone
 		return err
 	}

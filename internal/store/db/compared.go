@@ -10,10 +10,10 @@ import (
 	"holdout/internal/store/keyspace"
 )
 
-// A catch-up reads every account to compare it with a peer's. It gives them to the cache as it goes, which
+// A catch-up reads every account to compare it with a peer's. It gives them to the table as it goes, which
 // spares the store a second reading on cores that are at their busiest.
 //
-// Invariant: the cache takes a peer's accounts only if it has been told, or will be, of every write after their index.
+// Invariant: the table takes a peer's accounts only if it has been told, or will be, of every write after their index.
 // It is spared the reading of a partition only if the ranges that it took cover that from end to end.
 
 // ComparedAccounts gathers the accounts that a peer has in a range. The zero value is empty.
@@ -26,9 +26,9 @@ func (a *ComparedAccounts) Add(key []byte, r Record) {
 	}
 }
 
-// comparedRanges says how much of each partition the cache has had from a catch-up.
+// comparedRanges says how much of each partition the table has had from a catch-up.
 type comparedRanges struct {
-	openedAt logpos.Index // the cache knows nothing of the writes up to here
+	openedAt logpos.Index // the table knows nothing of the writes up to here
 
 	mu sync.Mutex
 	of [cluster.Partitions]comparedRange
@@ -49,12 +49,12 @@ func (d *DB) CacheCompared(r Range, incarnation uint32, at logpos.Index, account
 		return
 	}
 	defer d.users.RUnlock()
-	defer d.cacheUsers.enter().Add(-1) // if the partition is dropped from now on, the cache forgets it only afterwards
+	defer d.tableUsers.enter().Add(-1) // if the partition is dropped from now on, the table forgets it only afterwards
 	p, parts := r.Partition, d.Partitions()
 	if !parts.Followed().Has(p) || parts.Incarnation[p] != incarnation || at < d.compared.openedAt {
 		return
 	}
-	filler := d.cache.NewFiller(at)
+	filler := d.table.NewFiller(at)
 	for in := codec.NewReader(encoded); in.Len() > 0; {
 		key, value := in.Bytes(), in.Bytes()
 		filler.Add(key, cluster.KeyHash(d.Secret, key), value)
@@ -75,7 +75,7 @@ func (all *comparedRanges) extend(r Range, incarnation uint32, size int) {
 	}
 }
 
-// whole reports whether the cache has had all accounts of a partition, and about how many bytes those have.
+// whole reports whether the table has had all accounts of a partition, and about how many bytes those have.
 func (all *comparedRanges) whole(p cluster.Partition, incarnation uint32) (size int64, ok bool) {
 	all.mu.Lock()
 	defer all.mu.Unlock()

@@ -35,7 +35,7 @@ func ReadContents(env storeconf.Environment) storedir.Contents {
 		return nil
 	})
 	if err == nil {
-		d.cache.Close()
+		d.table.Close()
 		_ = d.pebble.Close() // it was open only for reading
 	}
 	return contents

@@ -12,7 +12,7 @@ import (
 	"holdout/internal/store/mvcc"
 )
 
-// A disk reads the records below the write-back table, as of one moment: those in Pebble, and those in the files of accounts.
+// A disk reads the records below the write-back lists, as of one moment: those in Pebble, and those in the files of accounts.
 // It is for one goroutine. What it returns is valid until its next read.
 type disk struct {
 	pebble   *pebble.Iterator
@@ -22,11 +22,14 @@ type disk struct {
 // A visitor is given records in path order, until it returns false. What it gets is valid only during the call.
 type visitor = func(path []byte, r Record) bool
 
-// open takes Pebble first: see convert.go.
-func (k *disk) open(d *DB) (err error) {
+func (k *disk) open(d *DB) error { return k.openAround(d, func() {}) }
+
+// openAround takes Pebble first: see convert.go. A test converts in between, as the background may.
+func (k *disk) openAround(d *DB, between func()) (err error) {
 	if k.pebble, err = d.pebble.NewIter(nil); err != nil {
 		return err
 	}
+	between()
 	for i, files := range d.accounts.each {
 		k.accounts[i] = files.Snapshot()
 	}

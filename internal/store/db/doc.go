@@ -1,11 +1,11 @@
 // Package db is one database of a store. It knows nothing of the network.
 //
-//	Apply -> MVCC buffer (every version of the last seconds) -> write-back table -> Pebble (without a write-ahead log)
+//	Apply -> MVCC buffer (every version of the last seconds) -> write-back lists -> Pebble (without a write-ahead log)
 //	                                                                            -> the files of accounts
 //	                                                         -> the archives of the datasets
 //	Read  <- a View of all of them, as of one index
 //
-// In front of them all is a cache of small records, which Apply keeps current.
+// In front of them all is the table of accounts and small keys, which Apply keeps current.
 //
 // # Files
 //
@@ -27,6 +27,6 @@
 // clears away dropped partitions, a third merges the files of accounts, and a fourth sums the ids.
 // Any number of goroutines may read, or call Ingest.
 //
-// Locks are taken in this order: committing, the expiry index's two, the buffer's, the write-back table's.
+// Locks are taken in this order: committing, the expiry index's two, the buffer's, the write-back lists'.
 // The lock named users is only ever tried, except by Close and the writer.
 package db

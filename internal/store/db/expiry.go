@@ -90,26 +90,33 @@ func (x *expiryIndex) expect(b *batch) {
 	}
 }
 
-// unwrittenIndex is the part of the index that belongs to the write-back table. An entry goes to Pebble with its
+// unwrittenIndex is the part of the index that belongs to the write-back lists. An entry goes to Pebble with its
 // record, or earlier if a search asks for its time. So a record that is soon replaced, as most holds are, never has one there.
 type unwrittenIndex struct {
 	lock    sync.Mutex
-	table   *writeback.Table
+	lists   *writeback.Lists
 	added   [queues]writeback.Deadlines
 	removed [queues][]writeback.Deadline
 }
 
-// putUnwritten changes the table and its index under one lock, since a write can make an older entry of its key stale.
-func (u *unwrittenIndex) putUnwritten(table *writeback.Table, writes []writeback.Write, changes []indexChange) {
+// indexChange adds a record in the write-back lists to the index, or takes it out.
+type indexChange struct {
+	writeback.Deadline
+	queue   queue
+	removes bool
+}
+
+// publishUnwritten shows new writes and their entries under one lock, since a write can make an older entry of its key stale.
+func (u *unwrittenIndex) publishUnwritten(lists *writeback.Lists, changes []indexChange) {
 	u.lock.Lock()
 	defer u.lock.Unlock()
-	u.table = table
-	table.Put(writes)
+	u.lists = lists
+	lists.Publish()
 	for _, c := range changes {
-		if entry := (writeback.Deadline{Due: int64(c.due), Ref: writes[c.write].Ref}); c.removes {
-			u.removed[c.queue] = append(u.removed[c.queue], entry)
+		if c.removes {
+			u.removed[c.queue] = append(u.removed[c.queue], c.Deadline)
 		} else {
-			u.added[c.queue].Push(entry)
+			u.added[c.queue].Push(c.Deadline)
 		}
 	}
 }
@@ -125,13 +132,12 @@ func (u *unwrittenIndex) unwrittenBytes() (sum int64) {
 	return sum
 }
 
-// appendIfLive appends an entry, unless its record has been given another due time since.
+// appendIfLive appends an entry, unless its record has been written again since.
 func (u *unwrittenIndex) appendIfLive(entries []expiryEntry, q queue, entry writeback.Deadline) []expiryEntry {
-	u.table.Current(entry.Ref, func(path, value []byte) {
-		if due, _ := binary.Varint(value); due == entry.Due {
-			entries = append(entries, expiryEntry{queue: q, due: engine.Time(due), path: path})
-		}
-	})
+	path, value := u.lists.Current(entry.Ref)
+	if value != nil {
+		entries = append(entries, expiryEntry{queue: q, due: engine.Time(entry.Due), path: path})
+	}
 	return entries
 }
 
@@ -144,9 +150,7 @@ func (u *unwrittenIndex) unwrittenEntries() (entries []expiryEntry, batchBytes i
 			entries = u.appendIfLive(entries, q, entry)
 		}
 		for _, entry := range u.removed[q] {
-			u.table.Current(entry.Ref, func(path, _ []byte) {
-				entries = append(entries, expiryEntry{queue: q, removes: true, due: engine.Time(entry.Due), path: path})
-			})
+			entries = append(entries, expiryEntry{queue: q, removes: true, due: engine.Time(entry.Due), path: u.lists.Key(entry.Ref)})
 		}
 	}
 	for _, entry := range entries {
@@ -155,13 +159,13 @@ func (u *unwrittenIndex) unwrittenEntries() (entries []expiryEntry, batchBytes i
 	return entries, batchBytes
 }
 
-// forgetUnwritten waits for a search that has taken entries, because their paths lie in the table's memory.
+// forgetUnwritten waits for a search that has taken entries, because their paths lie in the lists' memory.
 func (u *expiryIndex) forgetUnwritten() {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.lock.Lock()
 	defer u.lock.Unlock()
-	u.table, u.added, u.removed = nil, [queues]writeback.Deadlines{}, [queues][]writeback.Deadline{}
+	u.lists, u.added, u.removed = nil, [queues]writeback.Deadlines{}, [queues][]writeback.Deadline{}
 }
 
 // takeDue removes the entries of a queue that are due by some time, and returns those that are not stale.
@@ -318,7 +322,7 @@ func (p *expiryScan) searchIndex(q queue, from []byte, upTo int) (next []byte) {
 	d := p.replica
 	d.expiry.mu.Lock()
 	defer d.expiry.mu.Unlock()
-	defer d.cacheUsers.enter().Add(-1)
+	defer d.tableUsers.enter().Add(-1)
 	if p.disputed = p.disputed.Union(d.expiry.disputed); p.disputed != d.expiry.disputed {
 		return nil // a dispute has ended, and the next search starts from the beginning
 	}
@@ -416,7 +420,7 @@ func (p *expiryScan) searchSlice(v *View, q queue, s span, upTo int) (firstLeft,
 // isDueAt reports whether an entry of the index with this time belongs to the record.
 func isDueAt(r Record, due engine.Time) bool { return r.Due != 0 && max(r.Due, 0) == due }
 
-// getForExpiry is get, but leaves out a large value whose head is in the cache. Every store checks each key that
+// getForExpiry is get, but leaves out a large value whose head is in the table. Every store checks each key that
 // comes due, and would otherwise read gigabytes from its disk when many large ones expire together.
 func (v *View) getForExpiry(path []byte, hash uint64) (Record, error) {
 	if key := keyspace.KeyOfPath(path); keyspace.IsClientKey(key) && v.Has(keyspace.PartitionOfPath(path)) {
@@ -427,12 +431,12 @@ func (v *View) getForExpiry(path []byte, hash uint64) (Record, error) {
 	return v.get(path, hash)
 }
 
-// inMemory looks in the segments and in the write-back table.
+// inMemory looks in the segments and in the write-back lists.
 func (v *View) inMemory(path []byte, hash uint64) (Record, bool) {
 	if r, ok := v.buffered.Find(path, hash); ok {
 		return r, true
 	}
-	return v.unwrittenRecord(path, hash)
+	return v.unwrittenRecord(path)
 }
 
 // presumeLive returns nil unless the iterator has a full slice of holds, and a sample of those has no stale entry.

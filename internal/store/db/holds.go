@@ -8,7 +8,6 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/store/keyspace"
-	"holdout/internal/store/writeback"
 )
 
 const (
@@ -72,16 +71,6 @@ func (h *holdFilters) prefetch(hashes []uint64) {
 		}
 	}
 	runtime.KeepAlive(sum)
-}
-
-// holdsOfView says which ids a view may have as open holds below its segments.
-type holdsOfView struct {
-	*holdFilters
-	unwritten *writeback.Snapshot
-}
-
-func (h holdsOfView) mayHave(hash uint64) bool {
-	return h.holdFilters.mayHave(hash) || h.unwritten.MayHave(shardOfIDs(cluster.PartitionOfHash(hash)), uint32(hash))
 }
 
 // filterRenewal is the state of the goroutine that makes filters. Reading millions of holds

@@ -111,7 +111,7 @@ func Inherit(env storeconf.Environment, draft storedir.Dir, heir Heir) (in Inher
 	if err != nil {
 		return in, err
 	}
-	d.cache.Close()
+	d.table.Close()
 	return in, errors.Join(d.pebble.Close(), d.Quarantined())
 }
 

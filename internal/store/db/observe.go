@@ -12,13 +12,13 @@ import (
 // ReadableRange returns the lowest and the highest state that can be read.
 func (d *DB) ReadableRange() (floor, applied AppliedState) { return d.buffer.ReadableRange() }
 
-// CommittedIndex is the last index that has left the buffer for the write-back table and the archives.
+// CommittedIndex is the last index that has left the buffer for the write-back lists and the archives.
 func (d *DB) CommittedIndex() logpos.Index { return logpos.Index(d.committed.Load()) }
 
 // DurablePartitions is the state of the partitions as a crash would leave it.
 func (d *DB) DurablePartitions() *PartitionState { return d.durable.Load() }
 
-// WarmPartitions is the partitions with which the cache has been filled.
+// WarmPartitions is the partitions with which the table has been filled.
 func (d *DB) WarmPartitions() cluster.PartitionSet { return *d.warmed.Load() }
 
 // TableSize is the size of Pebble's tables in bytes, as of the last flush.

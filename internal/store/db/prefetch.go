@@ -5,7 +5,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/keyhash"
-	"holdout/internal/store/cache"
+	"holdout/internal/store/table"
 )
 
 // Keys are random and the tables are far larger than the processor's caches, so a store
@@ -17,7 +17,7 @@ import (
 // ahead, it passes the hashes to prefetch: those of the cacheable keys, and all the others.
 func hashAhead(secret keyhash.Secret, n int, key func(int) []byte, prefetch func(cached, others []uint64)) iter.Seq2[int, uint64] {
 	return func(yield func(int, uint64) bool) {
-		var hashes, cachedSpace, otherSpace [cache.PrefetchBatch]uint64
+		var hashes, cachedSpace, otherSpace [table.PrefetchBatch]uint64
 		for first := 0; first < n; first += len(hashes) {
 			batch, cached, others := hashes[:min(len(hashes), n-first)], cachedSpace[:0], otherSpace[:0]
 			for i := range batch {
@@ -40,7 +40,7 @@ func hashAhead(secret keyhash.Secret, n int, key func(int) []byte, prefetch func
 
 // prefetch prepares for lookUp. The keys that are not cached are mostly new ids, which every segment must deny.
 func (v *View) prefetch(cached, others []uint64) {
-	v.DB.cache.Prefetch(cached)
+	v.DB.table.Prefetch(cached)
 	if len(others) == 0 {
 		return
 	}

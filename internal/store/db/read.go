@@ -36,7 +36,7 @@ func (d *DB) Read(f *wire.Fetch, onward func() error) (*wire.Fetched, error) {
 	if f.Exact {
 		at = f.At
 	}
-	defer d.cacheUsers.enter().Add(-1)
+	defer d.tableUsers.enter().Add(-1)
 	v, err := d.View(at)
 	if err != nil {
 		return nil, err
@@ -127,7 +127,7 @@ func (v *View) lookUp(f *wire.Fetch, onward func() error) ([][]byte, error) {
 		if number, ok := datasetOfKey(key); ok {
 			searches[number].add(key, hash, i, len(keys))
 		}
-		if !keyspace.IsID(key) || v.holdFilters.mayHave(hash) {
+		if !keyspace.IsID(key) || v.mayHaveHold(paths[start:], hash) {
 			misses = append(misses, miss{paths[start:], i})
 		}
 	}

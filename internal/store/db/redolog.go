@@ -2,7 +2,7 @@ package db
 
 import "holdout/internal/store/mvcc"
 
-// A RedoLog is given each segment before the write-back table is. Only one goroutine calls it at a time.
+// A RedoLog is given each segment before the write-back lists are. Only one goroutine calls it at a time.
 type RedoLog interface {
 	// Append makes the segment durable if it can. An error stops the store.
 	Append(*mvcc.Segment) error

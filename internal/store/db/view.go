@@ -23,9 +23,9 @@ type View struct {
 	buffered    mvcc.Snapshot
 	disk        disk
 	archived    [DatasetCount]dataset.Snapshot
-	holdFilters holdsOfView
+	holdFilters *holdFilters
 	unwritten   unwritten
-	table       writeback.Snapshot // of the unwritten records
+	lists       writeback.Snapshot // of the unwritten records
 }
 
 // View opens a view of an index that has been applied, or of latest.
@@ -50,8 +50,8 @@ func (d *DB) capture(at logpos.Index) (*View, error) {
 		for i, archive := range d.archives.all {
 			v.archived[i] = archive.Snapshot()
 		}
-		v.At, v.Partitions, v.unwritten, v.holdFilters = v.buffered.At, d.Partitions(), d.unwritten, holdsOfView{d.holdFilters.Load(), &v.table}
-		v.unwritten.records.Snapshot(&v.table, v.At.Index)
+		v.At, v.Partitions, v.unwritten, v.holdFilters = v.buffered.At, d.Partitions(), d.unwritten, d.holdFilters.Load()
+		v.lists = v.unwritten.records.Snapshot()
 		return nil
 	})
 	if err != nil {
@@ -84,7 +84,7 @@ func (v *View) Close() {
 	for _, snapshot := range v.archived {
 		snapshot.Close()
 	}
-	v.table.Close()
+	v.lists.Close()
 	v.buffered.Close()
 	v.DB.users.RUnlock()
 }
@@ -99,21 +99,30 @@ func (v *View) get(path []byte, hash uint64) (Record, error) {
 
 // stored looks below the segments, which must not have the path. It is fastest with paths in rising order.
 func (v *View) stored(path []byte) (Record, error) {
-	if r, ok := v.unwrittenRecord(path, cluster.KeyHash(v.DB.Secret, keyspace.KeyOfPath(path))); ok {
+	if r, ok := v.unwrittenRecord(path); ok {
 		return r, nil
 	}
 	r, err := v.disk.get(path)
 	return r, v.DB.Check(err)
 }
 
-// unwrittenRecord looks in the write-back table alone. The segments must not have the path.
-func (v *View) unwrittenRecord(path []byte, hash uint64) (Record, bool) {
-	value, ok := v.table.Get(shardOf(path), path, uint32(hash))
-	return recordInTable(value), ok
+// unwrittenRecord looks in the write-back lists alone. The segments must not have the path.
+func (v *View) unwrittenRecord(path []byte) (Record, bool) {
+	value, ok := v.lists.Get(shardOf(path), path)
+	return recordInLists(value), ok
 }
 
-// recordInTable decodes a value of the write-back table. That has never been on a disk, so it cannot be damaged.
-func recordInTable(value []byte) (r Record) {
+// mayHaveHold reports whether an id may be an open hold below the segments.
+func (v *View) mayHaveHold(path []byte, hash uint64) bool {
+	if v.holdFilters.mayHave(hash) {
+		return true
+	}
+	_, listed := v.lists.Get(shardOf(path), path)
+	return listed
+}
+
+// recordInLists decodes a value of the write-back lists. That has never been on a disk, so it cannot be damaged.
+func recordInLists(value []byte) (r Record) {
 	if value != nil {
 		r, _ = keyspace.DecodeRecord(value)
 	}
@@ -127,11 +136,11 @@ func (v *View) Walk(s span, visit func(path []byte, r Record) bool) error {
 }
 
 func (v *View) changesInMemory(s span) changeSource {
-	c := changeCursor{recent: v.buffered.Changes(s), unwritten: v.table.Range(shardOf(s.Low), shardOf(s.High), s.Low, s.High)}
+	c := changeCursor{recent: v.buffered.Changes(s), unwritten: v.lists.Range(shardOf(s.Low), shardOf(s.High), s.Low, s.High)}
 	return c.next
 }
 
-// changeCursor merges the changes in a view's segments with the older ones in its write-back table.
+// changeCursor merges the changes in a view's segments with the older ones in its write-back lists.
 type changeCursor struct {
 	recent    []mvcc.Change
 	unwritten *writeback.Cursor
@@ -142,7 +151,7 @@ func (c *changeCursor) next() (next mvcc.Change, _ error) {
 	if len(c.recent) > 0 && (path == nil || bytes.Compare(c.recent[0].Path, path) <= 0) {
 		next, c.recent = c.recent[0], c.recent[1:]
 	} else if path != nil {
-		next = mvcc.Change{Path: path, Record: recordInTable(c.unwritten.Value())}
+		next = mvcc.Change{Path: path, Record: recordInLists(c.unwritten.Value())}
 	}
 	if path != nil && bytes.Equal(path, next.Path) {
 		c.unwritten.Next()

@@ -42,9 +42,9 @@ func (w Whitebox) PlantInArchive(records ...dataset.Record) error {
 	return w.db.commit(b, true)
 }
 
-// PlantInCache puts a record into the cache alone.
+// PlantInCache puts a record into the table alone.
 func (w Whitebox) PlantInCache(key, value []byte, at logpos.Index) {
-	w.db.cache.Put(key, cluster.KeyHash(w.db.Secret, key), value, at)
+	w.db.table.Put(key, cluster.KeyHash(w.db.Secret, key), value, at)
 }
 
 // Seal commits the state of the partitions and the manifests.
@@ -60,7 +60,7 @@ func (w Whitebox) StopWriter() {
 	<-w.db.tended
 }
 
-// AddToBuffer applies an entry as if the clock showed now, and leaves out the cache.
+// AddToBuffer applies an entry as if the clock showed now, and leaves out the table.
 func (w Whitebox) AddToBuffer(now time.Duration, e *wire.Applied) {
 	if err := w.db.unfolded.Unfold(e, w.db.Served(), w.db.Secret); err != nil {
 		panic(err)
@@ -99,7 +99,7 @@ func (w Whitebox) VerifyEachFile() {
 // ReadsThrough reports whether all of a partition can be read.
 func (w Whitebox) ReadsThrough(p cluster.Partition) bool { return w.db.readsThrough(p) }
 
-// CachedIn looks for a key in the cache alone.
+// CachedIn looks for a key in the table alone.
 func (w Whitebox) CachedIn(v *View, key []byte) (value []byte, ok bool) {
 	return v.cached(&[]byte{}, key, cluster.KeyHash(w.db.Secret, key))
 }
@@ -109,7 +109,7 @@ func (w Whitebox) StoredIn(v *View, key []byte) (Record, error) {
 	return v.stored(keyspace.AppendPath(nil, key, cluster.KeyHash(w.db.Secret, key)))
 }
 
-// WarmFrom offers the cache a partition's client keys, as a view has them.
+// WarmFrom offers the table a partition's client keys, as a view has them.
 func (w Whitebox) WarmFrom(v *View, p cluster.Partition, bytesLeft *int64) {
 	v.warm(keyspace.ClientSpan(p), bytesLeft, NewPacer(w.db.Clock, 0))
 }

@@ -21,14 +21,14 @@ import (
 //
 // Its fields change under both the committing lock and the buffer's lock, so either is enough to read them.
 type unwritten struct {
-	records  *writeback.Table
-	after    logpos.Position   // that the first segment in the table follows
-	through  AppliedState      // after the last segment in the table, or zero if it has none
+	records  *writeback.Lists
+	after    logpos.Position   // that the first segment in the lists follows
+	through  AppliedState      // after the last segment in the lists, or zero if they have none
 	termEnds []logpos.Position // of the terms that ended in those segments, oldest first
 }
 
 const (
-	// Each partition has six shards in the table: its client keys, its accounts, its opening balances, and the namespaces around those two.
+	// Each partition has six shards in the lists: its client keys, its accounts, its opening balances, and the namespaces around those two.
 	// A walk sorts only the shards that it needs, so a SCAN does not pay for millions of changed accounts.
 	shardsPerPartition                  = 6
 	accountShard, idShard, openingShard = 2, 3, 4
@@ -37,8 +37,6 @@ const (
 	// syncArchivesEveryBytes of segments, the archives are synced although no manifest is needed yet.
 	// One large sync before a flush would hold up a log that shares the disk.
 	syncArchivesEveryBytes = 16 << 20
-	// writesPerPut and bytesPerPut keep the writes that are on their way into the table in the processor's cache.
-	writesPerPut, bytesPerPut = 256, 32 << 10
 )
 
 // shardOf takes a path, or a bound of a span within a partition.
@@ -62,28 +60,17 @@ var shardOfNamespace = func() (shards [256]uint8) {
 	return shards
 }()
 
-func shardOfIDs(p cluster.Partition) uint32 { return uint32(p)*shardsPerPartition + idShard }
-
 // isFiled reports whether a shard goes to the files of accounts.
 func isFiled(shard uint32) bool {
 	return shard%shardsPerPartition == accountShard || shard%shardsPerPartition == openingShard
 }
 
-// absorber divides segments between the write-back table and the archives. It is used under the committing lock.
+// absorber divides segments between the write-back lists and the archives. It is used under the committing lock.
 type absorber struct {
 	archived      datasetRecords
-	writes        []writeback.Write
-	values        []byte        // the memory of their values
-	indexChanges  []indexChange // that those writes bring
+	encoded       []byte
+	indexChanges  []indexChange // that the segment brings
 	unsyncedBytes int64
-}
-
-// indexChange adds the record of a write to the expiry index, or takes it out.
-type indexChange struct {
-	write   int
-	queue   queue
-	due     engine.Time
-	removes bool
 }
 
 // absorb takes over a segment that the buffer has retired. It follows the given position.
@@ -100,12 +87,11 @@ func (d *DB) absorb(after logpos.Position, seg *mvcc.Segment) (err error) {
 
 	a, next := &d.absorber, d.unwritten
 	bytesBefore := next.records.Bytes()
-	next.records.Begin(seg.Last().Index)
 	d.divide(seg)
 	if err := d.appendToArchives(&a.archived); err != nil {
 		return err
 	}
-	next.records.End()
+	d.expiry.publishUnwritten(next.records, a.indexChanges)
 	if next.through.Index == 0 {
 		next.after = after
 	}
@@ -121,7 +107,7 @@ func (d *DB) absorb(after logpos.Position, seg *mvcc.Segment) (err error) {
 	}
 	d.archives.postings.add(milestone{seg.Last().Index, seg.Last().Postings})
 
-	if next.records.Bytes()+d.expiry.unwrittenBytes() >= d.Budget.WriteBack || next.records.IsExhausted() {
+	if next.records.Bytes()+next.records.IndexBytes()+d.expiry.unwrittenBytes() >= d.Budget.WriteBack {
 		d.flushWanted = true
 		return d.writeBackLocked()
 	}
@@ -131,65 +117,52 @@ func (d *DB) absorb(after logpos.Position, seg *mvcc.Segment) (err error) {
 	return err
 }
 
-// divide puts a segment's records into the table, except those of datasets, which it lists in the order of the log.
+// divide appends a segment's records to the lists, except those of datasets, which it gathers in the order of the log.
 // The record of a hold that has ended goes to its archive, and also deletes the open hold.
 func (d *DB) divide(seg *mvcc.Segment) {
-	a, filters := &d.absorber, d.holdFilters.Load()
-	a.archived = a.archived.emptied()
+	a, lists, filters := &d.absorber, d.unwritten.records, d.holdFilters.Load()
+	a.archived, a.indexChanges = a.archived.emptied(), a.indexChanges[:0]
 	for i := range seg.Len() {
-		path, record, hash := seg.Version(i)
+		path, record := seg.Version(i)
 		key := keyspace.KeyOfPath(path)
-		if a.archived.take(key, record.Value) {
-			if !keyspace.IsID(key) || !engine.IsEndedHold(record.Value) {
-				continue
+		if !a.archived.take(key, record.Value) {
+			if keyspace.KindOfPath(path) == keyspace.ScannedKind && engine.IsDeletion(key, record.Value) {
+				d.noteDeletion()
 			}
+			a.add(lists, path, record)
+		} else if keyspace.IsID(key) && engine.IsEndedHold(record.Value) {
+			deletion := lists.Append(shardOf(path), path, nil)
 			if filters.mayHave(cluster.KeyHash(d.Secret, key)) {
-				a.removeFromIndex(key, record.Value)
+				a.removeFromIndex(deletion, key, record.Value)
 			}
-			record = Record{}
-		} else if keyspace.KindOfPath(path) == keyspace.ScannedKind && engine.IsDeletion(key, record.Value) {
-			d.noteDeletion()
-		}
-		a.add(path, hash, record)
-		if len(a.writes) >= writesPerPut || len(a.values) >= bytesPerPut {
-			d.putWrites()
 		}
 	}
-	d.putWrites()
 }
 
-func (a *absorber) add(path []byte, hash uint32, r Record) {
-	w := writeback.Write{Key: path, Hash: hash, Ref: writeback.Ref{Shard: shardOf(path)}}
-	if r.Value != nil {
-		start := len(a.values)
-		a.values = r.Append(a.values)
-		w.Value = a.values[start:]
-	}
-	if r.Due != 0 {
-		a.indexChanges = append(a.indexChanges, indexChange{write: len(a.writes), queue: queueOf(path, r), due: r.Due})
-	}
-	a.writes = append(a.writes, w)
-}
-
-// removeFromIndex takes the record of a hold that has ended, just before the write that deletes the open one.
-func (a *absorber) removeFromIndex(key, ended []byte) {
-	// A hold with very long names is in the last queue, and the record that ends it is not much shorter than its own.
-	const mayBeLargeBytes = 256
-	due := engine.EndedHoldDue(key, ended)
-	if due == 0 {
+func (a *absorber) add(lists *writeback.Lists, path []byte, r Record) {
+	if r.Value == nil {
+		lists.Append(shardOf(path), path, nil)
 		return
 	}
-	a.indexChanges = append(a.indexChanges, indexChange{len(a.writes), holdQueue, due, true})
-	if len(key)+len(ended) > mayBeLargeBytes {
-		a.indexChanges = append(a.indexChanges, indexChange{len(a.writes), restQueue, due, true})
+	a.encoded = r.Append(a.encoded[:0])
+	write := lists.Append(shardOf(path), path, a.encoded)
+	if r.Due != 0 {
+		a.indexChanges = append(a.indexChanges, indexChange{Deadline: writeback.Deadline{Due: int64(r.Due), Ref: write}, queue: queueOf(path, r)})
 	}
 }
 
-func (d *DB) putWrites() {
-	a := &d.absorber
-	d.expiry.putUnwritten(d.unwritten.records, a.writes, a.indexChanges)
-	clear(a.writes) // or they would keep their segment in memory
-	a.writes, a.values, a.indexChanges = a.writes[:0], a.values[:0], a.indexChanges[:0]
+// removeFromIndex takes the record of a hold that has ended, and the write that deletes the open one.
+func (a *absorber) removeFromIndex(deletion writeback.Ref, key, ended []byte) {
+	// A hold with very long names is in the last queue, and the record that ends it is not much shorter than its own.
+	const mayBeLargeBytes = 256
+	entry := writeback.Deadline{Due: int64(engine.EndedHoldDue(key, ended)), Ref: deletion}
+	if entry.Due == 0 {
+		return
+	}
+	a.indexChanges = append(a.indexChanges, indexChange{entry, holdQueue, true})
+	if len(key)+len(ended) > mayBeLargeBytes {
+		a.indexChanges = append(a.indexChanges, indexChange{entry, restQueue, true})
+	}
 }
 
 // noteDeletion says that a client has deleted a key, so that a flush and a compaction may give some room back.
@@ -235,7 +208,7 @@ func (d *DB) writeBackLocked() (err error) {
 
 	const ownBytes = 256 << 10
 	entries, indexBytes := d.expiry.unwrittenEntries()
-	recordBytes := u.records.RecordBytes(func(shard uint32) bool { return !isFiled(shard) }) // the table's headers are larger than the batch's
+	recordBytes := u.records.RecordBytes(func(shard uint32) bool { return !isFiled(shard) }) + u.records.Count() // a batch has one more byte for each
 	if d.saved.Load().MarksWrites().Len() > 0 {
 		const usualTombstoneBytes = 32
 		recordBytes += usualTombstoneBytes * u.records.Count()
@@ -274,7 +247,7 @@ func (d *DB) writeBackAccounts(u unwritten) error {
 
 // addRecords leaves out the accounts, and the deletion of a hold that Pebble has never had. Most holds end within one flush.
 // Behind each partition's records it adds what its copy needs, since those keys sort there.
-func (d *DB) addRecords(b *batch, records *writeback.Table, arrived cluster.PartitionSet) error {
+func (d *DB) addRecords(b *batch, records *writeback.Lists, arrived cluster.PartitionSet) error {
 	filters, copies := d.holdFilters.Load(), d.newCopyKeys(b, arrived)
 	wanted := func(shard uint32) bool {
 		return !isFiled(shard) || copies.arriving.Has(cluster.Partition(shard/shardsPerPartition))

@@ -282,10 +282,10 @@ func (seg *Segment) States() []AppliedState { return seg.states }
 // Len is the number of versions.
 func (seg *Segment) Len() int { return len(seg.versions) }
 
-// Version returns a version by its place in the order of the log, with the lower half of its key's hash.
-func (seg *Segment) Version(i int) (path []byte, r keyspace.Record, hash uint32) {
+// Version returns a version by its place in the order of the log.
+func (seg *Segment) Version(i int) (path []byte, r keyspace.Record) {
 	v := &seg.versions[i]
-	return seg.path(v), seg.record(v), v.hash
+	return seg.path(v), seg.record(v)
 }
 
 func (seg *Segment) prefetchChains(hashes []uint64) {

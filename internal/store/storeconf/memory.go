@@ -5,13 +5,13 @@ import (
 	"runtime/debug"
 )
 
-// Budget divides a store's memory. Only the buffer and the write-back table are on Go's heap, beside
+// Budget divides a store's memory. Only the buffer and the write-back lists are on Go's heap, beside
 // messages under way and garbage. Pebble takes its memtables out of its cache.
 type Budget struct {
-	Records   int64 // the cache of small records
+	Records   int64 // the table of accounts and small keys
 	Cache     int64 // Pebble's
 	Memtable  int64
-	WriteBack int64 // the limit of the write-back table. The batch that is made of it takes as much again
+	WriteBack int64 // the limit of the write-back lists. The batch that is made of them takes as much again
 	IDs       int64 // the index of settled ids, and the filters of open holds
 	heap      int64
 	Buffer    int64
@@ -22,7 +22,7 @@ const (
 	// minHeapBytes has room for the runtime and the connections. Below it the
 	// collector would never rest, and save next to nothing.
 	minHeapBytes = 96 << 20
-	// ampleHeapBytes is room enough for messages and garbage. What the buffer leaves beyond it goes to the write-back table.
+	// ampleHeapBytes is room enough for messages and garbage. What the buffer leaves beyond it goes to the write-back lists.
 	ampleHeapBytes = 128 << 20
 	// maxWriteBackBytes bounds the time for which a write-back keeps the writer busy, to about a second.
 	maxWriteBackBytes = 384 << 20
@@ -48,7 +48,7 @@ func DivideMemory(memoryBytes int64) Budget {
 		Memtable:  memtable,
 		WriteBack: min(memtable+max(0, heap/2-ampleHeapBytes)/2, maxWriteBackBytes),
 		IDs:       3*twelfth - memtable,
-		heap:      heap + 2*memtable, // for the write-back table, and the batch that is made of it
+		heap:      heap + 2*memtable, // for the write-back lists, and the batch that is made of them
 		Buffer:    memoryBytes / 8,
 	}
 }

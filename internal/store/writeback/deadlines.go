@@ -1,6 +1,6 @@
 package writeback
 
-// A Deadline is the time at which a record of a table comes due.
+// A Deadline is the time at which a record in the lists comes due.
 type Deadline struct {
 	Due int64
 	Ref Ref

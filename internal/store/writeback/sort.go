@@ -2,47 +2,56 @@ package writeback
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 )
 
 // minRadixItems is how many items it takes for a radix sort to be faster than comparisons.
 const minRadixItems = 64
 
-// sorter orders the records of one shard by their keys. Its memory is used again for the next shard.
+// sorter orders the records of one list by their keys. Its memory is used again for the next list.
 type sorter struct {
-	data         []byte
+	records      list
 	items, spare []item
 }
 
 // item is a record with eight bytes of its key. Sorting on those touches the records themselves only once.
 type item struct {
-	digits uint64
-	offset uint32
+	digits   uint64
+	offset   uint32
+	keyBytes uint32 // or replaced
 }
 
-func (s *sorter) record(it item) record { return record(s.data[it.offset:]) }
+// replaced marks a record whose key has a later one.
+const replaced = math.MaxUint32
 
-// collect picks the records that are visible in a generation. Unless high is nil, their keys must be from low up to, but without, high.
-func (s *sorter) collect(data []byte, g generation, low, high []byte) {
-	s.data, s.items = data, s.items[:0]
-	for offset := 0; offset < len(data); {
-		r := record(data[offset:])
-		if r.isVisibleIn(g) && (high == nil || bytes.Compare(r.key(), low) >= 0 && bytes.Compare(r.key(), high) < 0) {
-			s.items = append(s.items, item{offset: uint32(offset)})
+func (s *sorter) key(it item) []byte { return s.records.keyAt(it.offset) }
+
+// newest returns the last record of each key, in order. Unless high is nil, the keys must be from low up to, but without, high.
+func (s *sorter) newest(records list, low, high []byte) []item {
+	s.records, s.items = records, s.items[:0]
+	for offset := uint32(0); int(offset) < len(records); {
+		key, _, next := records.at(offset)
+		if high == nil || bytes.Compare(key, low) >= 0 && bytes.Compare(key, high) < 0 {
+			s.items = append(s.items, item{offset: offset, keyBytes: uint32(len(key))})
 		}
-		offset += r.size()
+		offset = next
 	}
-}
-
-// sort reads only keys, which never change, so it needs no lock.
-func (s *sorter) sort() []item {
 	s.sortFrom(s.items, 0)
-	return s.items
+	return slices.DeleteFunc(s.items, func(it item) bool { return it.keyBytes == replaced })
 }
 
 // sortFrom orders items whose keys agree in their first depth bytes, where a shorter key counts as padded with zeros.
+// Those of one key must be in the order of the list. It marks all but the last of them as replaced.
 func (s *sorter) sortFrom(items []item, depth int) {
+	if isOneKey(items, depth) {
+		for i := range len(items) - 1 {
+			items[i].keyBytes = replaced
+		}
+		return
+	}
 	if len(items) < minRadixItems {
 		s.sortByComparing(items)
 		return
@@ -55,7 +64,7 @@ func (s *sorter) sortFrom(items []item, depth int) {
 		items[i].digits = binary.BigEndian.Uint64(digits[:])
 		varying |= items[i].digits ^ items[0].digits
 	}
-	if varying == 0 { // one key has ended, and the others go on with zeros
+	if varying == 0 { // all keys have ended, or go on with zeros
 		s.sortByComparing(items)
 		return
 	}
@@ -73,11 +82,26 @@ func (s *sorter) sortFrom(items []item, depth int) {
 }
 
 func (s *sorter) sortByComparing(items []item) {
-	slices.SortFunc(items, func(a, b item) int { return bytes.Compare(s.record(a).key(), s.record(b).key()) })
+	slices.SortFunc(items, func(a, b item) int {
+		if order := bytes.Compare(s.key(a), s.key(b)); order != 0 {
+			return order
+		}
+		return cmp.Compare(a.offset, b.offset)
+	})
+	for i := range len(items) - 1 {
+		if bytes.Equal(s.key(items[i]), s.key(items[i+1])) {
+			items[i].keyBytes = replaced
+		}
+	}
+}
+
+// isOneKey reports whether some keys that agree in their first depth bytes all end at the same place within those.
+func isOneKey(items []item, depth int) bool {
+	return !slices.ContainsFunc(items, func(it item) bool { return it.keyBytes != items[0].keyBytes || int(it.keyBytes) > depth })
 }
 
 func (s *sorter) keyFrom(it item, depth int) []byte {
-	key := s.record(it).key()
+	key := s.key(it)
 	return key[min(depth, len(key)):]
 }
 
@@ -96,7 +120,7 @@ func (s *sorter) sharedBytes(items []item, depth int) int {
 	return len(shared)
 }
 
-// sortDigits is a radix sort from the lowest byte up. It leaves out the bytes that are the same in all items.
+// sortDigits is a stable radix sort from the lowest byte up. It leaves out the bytes that are the same in all items.
 func (s *sorter) sortDigits(items []item, varying uint64) {
 	s.spare = slices.Grow(s.spare[:0], len(items))
 	from, to := items, s.spare[:len(items)]

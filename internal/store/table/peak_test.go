@@ -1,27 +1,26 @@
-package cache
+package table
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
 
 	"holdout/internal/cluster"
-	"holdout/internal/lab/known"
+	"holdout/internal/engine"
 	"holdout/internal/logpos"
 	"holdout/internal/store/storeconf"
 )
 
 // A store of the demo has 3 GiB for 20 million accounts, and a twentieth of its reads are of values of 256 bytes.
 // A miss costs as much as a hundred hits. So if one read in twenty misses, the store has no time left to supply a copy.
-func TestReadsAtThePeakHardlyEverMiss(t *testing.T) {
+func TestReadsAtThePeakNeverMiss(t *testing.T) {
 	const scale, reads = 100, 200_000
 	const accounts, plainKeys = 20_000_000 / scale, 50_000 / scale
-	c, random := newCache(t, storeconf.DivideMemory(3<<30).Records/scale), rand.New(rand.NewPCG(1, 2))
+	c, random := newTable(t, storeconf.DivideMemory(3<<30).Records/scale), rand.New(rand.NewPCG(1, 2))
 	recordOf := func(i int) (key []byte, hash uint64, value []byte) {
 		key, value = fmt.Appendf(nil, "abench:%08d", i), make([]byte, 14)
 		if i >= accounts {
-			value = make([]byte, 266)
+			key[0], value = engine.NamespaceKey, make([]byte, 266)
 		}
 		return key, cluster.KnownSecret.Hash(key), value
 	}
@@ -30,40 +29,38 @@ func TestReadsAtThePeakHardlyEverMiss(t *testing.T) {
 		c.Fill(key, hash, value, 1)
 	}
 	misses := 0
-	for n := range 2 * reads {
+	for range reads {
 		i := random.IntN(accounts)
 		if random.IntN(20) == 0 {
 			i = accounts + random.IntN(plainKeys)
 		}
 		key, hash, value := recordOf(i)
 		if _, answer := c.Get(nil, key, hash, 1); answer != Found {
-			c.Offer(key, hash, value, 1)
-			misses += n / reads // the first half lets the cache settle
+			misses++
 		}
+		c.Put(key, hash, make([]byte, len(value)-2+random.IntN(5)), 1)
 	}
-	if t.Logf("%d of %d reads missed", misses, reads); misses > reads/100 {
-		t.Error("that is more than one in a hundred")
+	if misses > 0 {
+		t.Errorf("%d of %d reads missed", misses, reads)
 	}
 }
 
-// A site that has to lead soon after its return is short of cores. This is one measured part of what it spends, and not the whole cause.
+// A site that has to lead soon after its return is short of cores.
 func TestAStoreThatNobodyHasReadHasTheValuesThatAreWrittenOften(t *testing.T) {
-	c := newCache(t, minBytes)
+	c := newTable(t, minBytes)
 	key, hash := keyOf(1)
 	for index := range logpos.Index(10) {
 		c.Put(key, hash, make([]byte, 266), index+1)
 	}
-	var seen error
 	if _, answer := c.Get(nil, key, hash, 10); answer != Found {
-		seen = errors.New("its first read must search Pebble")
+		t.Error("its first read must search Pebble")
 	}
-	known.Bug(t, "return-at-the-peak", "must search Pebble", seen)
 }
 
-// BenchmarkCache uses a cache far larger than the processor's. It has room for all of the smaller number of accounts, and for a third of the larger.
-func BenchmarkCache(b *testing.B) {
+// BenchmarkTable uses a table far larger than the processor's. It has room for all of the smaller number of accounts, and for a third of the larger.
+func BenchmarkTable(b *testing.B) {
 	for _, accounts := range []int{5_000_000, 20_000_000} {
-		c, value := newCache(b, 226<<20), make([]byte, 14)
+		c, value := newTable(b, 226<<20), make([]byte, 14)
 		each := func(n int, pick func(int) int, use func(key []byte, hash uint64)) {
 			var keys [PrefetchBatch][]byte
 			var hashes [PrefetchBatch]uint64

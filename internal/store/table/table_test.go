@@ -1,18 +1,18 @@
-package cache
+package table
 
 import (
-	"bytes"
 	"fmt"
-	"holdout/internal/logpos"
-	"math/rand/v2"
-	"sort"
 	"testing"
 	"unsafe"
 
 	"holdout/internal/cluster"
+	"holdout/internal/engine"
 )
 
-func newCache(t testing.TB, maxBytes int64) *Cache {
+// minBytes has room for four pages, and for about capacity of the records that put makes.
+const minBytes, capacity = 4*pageBytes + 1024, 4 * evictTo / 28
+
+func newTable(t testing.TB, maxBytes int64) *Table {
 	c, err := New(cluster.KnownSecret, maxBytes)
 	if err != nil {
 		t.Fatal(err)
@@ -22,100 +22,29 @@ func newCache(t testing.TB, maxBytes int64) *Cache {
 }
 
 func keyOf(i int) ([]byte, uint64) {
-	key := fmt.Appendf(nil, "account-%d", i)
+	key := fmt.Appendf(nil, "%cccount-%d", engine.NamespaceAccount, i)
 	return key, cluster.KnownSecret.Hash(key)
 }
 
-func TestABucketFillsItsCacheLines(t *testing.T) {
-	if size := unsafe.Sizeof(bucket{}); size != bucketBytes {
-		t.Fatalf("a bucket has %d bytes", size)
+func plainKeyOf(i int) ([]byte, uint64) {
+	key := fmt.Appendf(nil, "%cey-%d", engine.NamespaceKey, i)
+	return key, cluster.KnownSecret.Hash(key)
+}
+
+func TestWhatIsKnownOfAPageFillsOneCacheLine(t *testing.T) {
+	if size := unsafe.Sizeof(page{}); size != 64 {
+		t.Fatalf("it has %d bytes", size)
 	}
 }
 
-// twin keeps every version of every key.
-type twin map[int][]version
-
-type version struct {
-	index logpos.Index
-	value []byte
-}
-
-func (w twin) valueAt(key int, at logpos.Index) []byte {
-	versions := w[key]
-	if n := sort.Search(len(versions), func(i int) bool { return versions[i].index > at }); n > 0 {
-		return versions[n-1].value
-	}
-	return nil
-}
-
-func randomValue(random *rand.Rand) []byte {
-	size := random.IntN(12)
-	switch random.IntN(20) {
-	case 0, 1:
-		return nil
-	case 2:
-		size = random.IntN(2 * maxRecordBytes)
-	}
-	value := make([]byte, size)
-	for i := range value {
-		value[i] = byte(random.Uint32())
-	}
-	return value
-}
-
-// Readers and the filling run up to thousands of writes late, while the table
-// grows and, with the larger numbers of keys, evicts.
-func TestAnswersAreThoseOfTheirIndex(t *testing.T) {
-	for _, keys := range []int{30, 3000, 30_000} {
-		c, w, random := newCache(t, 2*minBytes), twin{}, rand.New(rand.NewPCG(1, uint64(keys)))
-		for i := range keys {
-			w[i] = []version{{0, randomValue(random)}}
-		}
-		var answers [3]int
-		for index := logpos.Index(1); index < 150_000; index++ {
-			late := func() logpos.Index {
-				return index - 1 - logpos.Index(random.Uint64N(min(uint64(index), 1<<random.IntN(13))))
-			}
-			offer := func(i int, how func([]byte, uint64, []byte, logpos.Index)) {
-				at := late()
-				if key, hash := keyOf(i); w.valueAt(i, at) != nil {
-					how(key, hash, w.valueAt(i, at), at)
-				}
-			}
-			if i := int(index) - 1; i < keys {
-				offer(i, c.Fill)
-			} else if i == keys {
-				c.Filled(cluster.AllPartitions())
-			}
-			offer(random.IntN(keys), c.Offer)
-
-			i, at := random.IntN(keys), late()
-			key, hash := keyOf(i)
-			got, answer := c.Get([]byte{}, key, hash, at)
-			if want := w.valueAt(i, at); answer != Unknown && (!bytes.Equal(got, want) || (answer == Absent) != (want == nil)) {
-				t.Fatalf("%d keys, index %d: %s at %d is %x (answer %d), want %x", keys, index, key, at, got, answer, want)
-			}
-			answers[answer]++
-
-			i, value := random.IntN(keys), randomValue(random)
-			key, hash = keyOf(i)
-			c.Put(key, hash, value, index)
-			w[i] = append(w[i], version{index, value})
-		}
-		if answers[Found] < 10_000 || answers[Unknown] == 0 {
-			t.Errorf("%d keys: unknown, absent and found were %v", keys, answers)
-		}
-	}
-}
-
-func put(c *Cache, from, to int) {
+func put(c *Table, from, to int) {
 	for i := from; i < to; i++ {
 		key, hash := keyOf(i)
 		c.Put(key, hash, []byte("value"), 1)
 	}
 }
 
-func count(c *Cache, from, to int, want Answer) (n int) {
+func count(c *Table, from, to int, want Answer) (n int) {
 	for i := from; i < to; i++ {
 		key, hash := keyOf(i)
 		if _, answer := c.Get(nil, key, hash, 1); answer == want {
@@ -127,36 +56,35 @@ func count(c *Cache, from, to int, want Answer) (n int) {
 
 func TestItGrowsWithItsContentsAndKnowsWhatIsAbsent(t *testing.T) {
 	const keys = 100_000
-	c := newCache(t, 64<<20)
+	c := newTable(t, 64<<20)
 	put(c, 0, keys)
 	if n := count(c, keys, 2*keys, Unknown); n != keys {
 		t.Errorf("before it was filled, it spoke for %d keys that it never saw", keys-n)
 	}
 	c.Filled(cluster.AllPartitions())
-	if found, absent := count(c, 0, keys, Found), count(c, keys, 2*keys, Absent); min(found, absent) < keys*99/100 {
+	if found, absent := count(c, 0, keys, Found), count(c, keys, 2*keys, Absent); min(found, absent) < keys {
 		t.Errorf("of %d keys each, %d were found and %d absent", keys, found, absent)
 	}
-	if grownBytes(c) > 160*keys {
+	if grownBytes(c) > 80*keys {
 		t.Errorf("%d keys take %d bytes", keys, grownBytes(c))
 	}
 }
 
 func TestKeysInUseOutlastTenTimesTheCache(t *testing.T) {
-	const hot, capacity = 2000, maxRows * slots
-	c := newCache(t, minBytes)
+	const hot = 2000
+	c := newTable(t, minBytes)
 	put(c, 0, hot)
 	for round := range 50 {
 		count(c, 0, hot, Found)
 		put(c, hot+round*capacity/5, hot+(round+1)*capacity/5)
 	}
-	if n := count(c, 0, hot, Found); n < hot*99/100 || grownBytes(c) != minBytes {
+	if n := count(c, 0, hot, Found); n < hot*99/100 || grownBytes(c) > minBytes {
 		t.Errorf("%d of %d are left, in %d bytes", n, hot, grownBytes(c))
 	}
 }
 
 func TestNewFavouritesReplaceOldOnes(t *testing.T) {
-	const capacity = maxRows * slots
-	c := newCache(t, minBytes)
+	c := newTable(t, minBytes)
 	read := func(from, to int) {
 		for i := from; i < to; i++ {
 			key, hash := keyOf(i)
@@ -177,7 +105,7 @@ func TestNewFavouritesReplaceOldOnes(t *testing.T) {
 }
 
 func TestKeysThatShareAHashAreKeptApart(t *testing.T) {
-	c := newCache(t, minBytes)
+	c := newTable(t, minBytes)
 	c.Put([]byte("one"), 7, []byte("1"), 1)
 	c.Put([]byte("two"), 7, []byte("2"), 1)
 	for key, want := range map[string]string{"one": "1", "two": "2", "six": ""} {
@@ -188,12 +116,13 @@ func TestKeysThatShareAHashAreKeptApart(t *testing.T) {
 }
 
 func TestAnOldValueDoesNotReturnOnceItsSuccessorIsEvicted(t *testing.T) {
-	c, key := newCache(t, minBytes), []byte("key")
+	c, key := newTable(t, minBytes), []byte("key")
 	hash := cluster.KnownSecret.Hash(key)
-	put(c, 0, 2*maxRows*slots)
+	put(c, 0, 2*capacity)
 	c.Put(key, hash, []byte("new"), 2)
-	for i := range 2 * slots {
-		c.Put([]byte{byte(i)}, hash, []byte("neighbour"), 3)
+	for i := range capacity {
+		neighbour, hash := plainKeyOf(i)
+		c.Put(neighbour, hash, make([]byte, 200), 3)
 	}
 	c.Offer(key, hash, []byte("old"), 1)
 	if got, answer := c.Get(nil, key, hash, 3); answer != Unknown {
@@ -203,7 +132,7 @@ func TestAnOldValueDoesNotReturnOnceItsSuccessorIsEvicted(t *testing.T) {
 
 func TestForgottenPartitionsAreUnknownAndTheOthersStay(t *testing.T) {
 	const keys = 10_000
-	c := newCache(t, 16<<20)
+	c := newTable(t, 16<<20)
 	put(c, 0, keys)
 	c.Filled(cluster.AllPartitions())
 	gone := cluster.PartitionSet{1: ^uint64(0)}
@@ -224,11 +153,68 @@ func TestForgottenPartitionsAreUnknownAndTheOthersStay(t *testing.T) {
 }
 
 // grownBytes is the size to which the table has grown.
-func grownBytes(c *Cache) (sum int64) {
-	for i := range c.shards {
-		sum += int64(c.shards[i].rows.Load()) * bucketBytes
+func grownBytes(c *Table) int64 { return int64(c.inUse.Load()) * pageBytes }
+
+func TestAccountsThatFitOutlastAnyNumberOfKeys(t *testing.T) {
+	const accounts = capacity * 3 / 4
+	c := newTable(t, minBytes)
+	flood := func() {
+		for i := range capacity {
+			key, hash := plainKeyOf(i)
+			c.Put(key, hash, make([]byte, i%300), 1)
+			c.Get(nil, key, hash, 1)
+		}
 	}
-	return sum
+	flood()
+	for i := range accounts {
+		key, hash := keyOf(i)
+		c.Fill(key, hash, []byte("value"), 1)
+	}
+	flood()
+	if n := count(c, 0, accounts, Found); n < accounts {
+		t.Errorf("%d of %d accounts are left", n, accounts)
+	}
+}
+
+func TestKeysInUseKeepSomeRoomAmongTooManyAccounts(t *testing.T) {
+	c := newTable(t, minBytes)
+	for i := range 100 {
+		key, hash := plainKeyOf(i)
+		c.Put(key, hash, []byte("value"), 1)
+	}
+	put(c, 0, 5*capacity)
+	for i := range 100 {
+		key, hash := plainKeyOf(i)
+		if _, answer := c.Get(nil, key, hash, 1); answer != Found {
+			t.Fatalf("%s is gone", key)
+		}
+	}
+}
+
+func TestFillingEvictsNoAccount(t *testing.T) {
+	c := newTable(t, minBytes)
+	put(c, 0, capacity/2)
+	for i := range 3 * capacity {
+		key, hash := keyOf(capacity + i)
+		c.Fill(key, hash, []byte("value"), 1)
+	}
+	c.Filled(cluster.AllPartitions())
+	if found, absent := count(c, 0, capacity/2, Found), count(c, capacity, 4*capacity, Absent); found < capacity/2 || absent > 0 {
+		t.Errorf("%d of %d accounts are left, and %d others count as absent", found, capacity/2, absent)
+	}
+}
+
+func TestDeletedKeysGiveTheirRoomBack(t *testing.T) {
+	c := newTable(t, 64<<20)
+	c.Filled(cluster.AllPartitions())
+	for i := range 200_000 {
+		key, hash := keyOf(i)
+		c.Put(key, hash, []byte("value"), 1)
+		c.Put(key, hash, nil, 1)
+	}
+	if absent := count(c, 0, 200_000, Absent); absent < 200_000 || grownBytes(c) > 4*pageBytes {
+		t.Errorf("%d keys are known to be absent, in %d bytes", absent, grownBytes(c))
+	}
 }
 
 func TestLongKeysSurviveGrowthAndAreForgottenWithTheirPartition(t *testing.T) {

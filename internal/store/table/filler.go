@@ -1,10 +1,10 @@
-package cache
+package table
 
 import "holdout/internal/logpos"
 
 // A Filler calls Fill for many records of one index, a batch at a time, so that their waits for memory overlap.
 type Filler struct {
-	cache  *Cache
+	table  *Table
 	at     logpos.Index
 	hashes []uint64
 	data   []byte // each key, and then its value
@@ -12,7 +12,7 @@ type Filler struct {
 }
 
 // NewFiller returns a Filler, which must be flushed at the end.
-func (c *Cache) NewFiller(at logpos.Index) *Filler { return &Filler{cache: c, at: at} }
+func (t *Table) NewFiller(at logpos.Index) *Filler { return &Filler{table: t, at: at} }
 
 // Add copies a record.
 func (f *Filler) Add(key []byte, hash uint64, value []byte) {
@@ -24,13 +24,13 @@ func (f *Filler) Add(key []byte, hash uint64, value []byte) {
 	}
 }
 
-// Flush fills the cache with the records that have been added.
+// Flush fills the table with the records that have been added.
 func (f *Filler) Flush() {
-	f.cache.Prefetch(f.hashes)
+	f.table.Prefetch(f.hashes)
 	rest := f.data
 	for i, hash := range f.hashes {
 		size := f.sizes[i]
-		f.cache.Fill(rest[:size.key], hash, rest[size.key:][:size.value], f.at)
+		f.table.Fill(rest[:size.key], hash, rest[size.key:][:size.value], f.at)
 		rest = rest[size.key+size.value:]
 	}
 	f.hashes, f.data = f.hashes[:0], f.data[:0]

@@ -1,0 +1,166 @@
+// Package writeback gathers a store's changed records in memory between two flushes.
+//
+// Pebble's own memtable is a skiplist, and even a hash table costs two cache misses for each write. Yet hardly anybody
+// looks here for a key, since package table answers the reads. So a write is only appended to a list. The lists are
+// sorted once, when they are written back, and only the last write of each key is kept then. A list gets an index
+// when somebody searches it. See journal/one-table.md.
+package writeback
+
+import (
+	"encoding/binary"
+	"fmt"
+	"iter"
+	"math"
+	"slices"
+	"sync/atomic"
+)
+
+// Lists has the writes of each shard in their order. The caller chooses the shards so that all keys of a shard sort before those of the next.
+//
+// Only one goroutine at a time may call its methods, except Snapshot, Key and Current.
+type Lists struct {
+	lists []list
+	bytes int64
+	count int
+
+	indexes    []index
+	indexBytes atomic.Int64
+
+	published atomic.Pointer[[]list]
+	snapshots atomic.Int64 // that are open
+	previous  *Lists       // see Successor
+}
+
+// A list is records, one after another. It only grows, so a copy of the slice is a snapshot. A record is:
+//
+//	varint  the length of the key
+//	varint  one more than the length of the value, or zero for a deletion
+//	        the key and the value
+type list []byte
+
+// at decodes a record, and gives the offset of the next. The value is nil for a deletion.
+func (l list) at(offset uint32) (key, value []byte, next uint32) {
+	keyBytes, valueCode := uint64(l[offset]), uint64(l[offset+1])
+	start := offset + 2
+	if keyBytes|valueCode >= 0x80 {
+		var first, second int
+		keyBytes, first = binary.Uvarint(l[offset:])
+		valueCode, second = binary.Uvarint(l[offset+uint32(first):])
+		start = offset + uint32(first+second)
+	}
+	middle := start + uint32(keyBytes)
+	if valueCode == 0 {
+		return l[start:middle:middle], nil, middle
+	}
+	next = middle + uint32(valueCode) - 1
+	return l[start:middle:middle], l[middle:next:next], next
+}
+
+func (l list) keyAt(offset uint32) []byte {
+	key, _, _ := l.at(offset)
+	return key
+}
+
+// New returns empty lists.
+func New(shards int) *Lists {
+	l := &Lists{lists: make([]list, shards), indexes: make([]index, shards)}
+	l.Publish()
+	return l
+}
+
+// Successor returns empty lists. At their first write they take over the memory of these, unless a
+// snapshot is still open. By then nothing else may use these. Fresh memory would cost a page fault for every 4 KiB.
+func (l *Lists) Successor() *Lists {
+	next := New(len(l.lists))
+	next.previous = l
+	return next
+}
+
+// inherit leaves the lists that were mostly empty to the collector, so that the memory follows the load.
+func (l *Lists) inherit() {
+	previous := l.previous
+	if l.previous = nil; previous.snapshots.Load() > 0 {
+		return
+	}
+	for i, old := range previous.lists {
+		if 2*len(old) > cap(old) {
+			l.lists[i] = old[:0]
+		}
+	}
+}
+
+// Bytes is the memory that the records take.
+func (l *Lists) Bytes() int64 { return l.bytes }
+
+// IndexBytes is the memory that searches have added.
+func (l *Lists) IndexBytes() int64 { return l.indexBytes.Load() }
+
+// Count is the number of writes.
+func (l *Lists) Count() int { return l.count }
+
+// A Ref names the record of a write.
+type Ref struct{ shard, offset uint32 }
+
+// Append copies a write. A nil value deletes the key.
+func (l *Lists) Append(shard uint32, key, value []byte) Ref {
+	if l.previous != nil {
+		l.inherit()
+	}
+	before := l.lists[shard]
+	if len(before)+len(key)+len(value) >= math.MaxInt32 {
+		panic(fmt.Sprintf("writeback: shard %d has grown to %d bytes", shard, len(before)))
+	}
+	valueCode := uint64(0)
+	if value != nil {
+		valueCode = uint64(len(value)) + 1
+	}
+	after := binary.AppendUvarint(binary.AppendUvarint(before, uint64(len(key))), valueCode)
+	after = append(append(after, key...), value...)
+	l.lists[shard] = after
+	l.bytes += int64(len(after) - len(before))
+	l.count++
+	return Ref{shard, uint32(len(before))}
+}
+
+// Publish shows the writes so far to the snapshots that are taken from now on.
+func (l *Lists) Publish() { l.published.Store(new(slices.Clone(l.lists))) }
+
+// Key returns the key of a write that has been published.
+func (l *Lists) Key(ref Ref) []byte { return (*l.published.Load())[ref.shard].keyAt(ref.offset) }
+
+// Current returns the key of a write that has been published, and its value unless a later write of the key has been too.
+func (l *Lists) Current(ref Ref) (key, value []byte) {
+	records := (*l.published.Load())[ref.shard]
+	key, value, _ = records.at(ref.offset)
+	if newest, _ := l.find(ref.shard, records, key); newest != ref.offset {
+		return key, nil
+	}
+	return key, value
+}
+
+// RecordBytes is the memory that the records of some shards take.
+func (l *Lists) RecordBytes(wanted func(shard uint32) bool) (sum int) {
+	for i := range l.lists {
+		if wanted(uint32(i)) {
+			sum += len(l.lists[i])
+		}
+	}
+	return sum
+}
+
+// Sorted yields every key of some shards in order, with its newest value, or nil if it was deleted.
+func (l *Lists) Sorted(wanted func(shard uint32) bool) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		var s sorter
+		for i, records := range l.lists {
+			if !wanted(uint32(i)) {
+				continue
+			}
+			for _, item := range s.newest(records, nil, nil) {
+				if key, value, _ := records.at(item.offset); !yield(key, value) {
+					return
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,1 @@
+# One table, and lists for the write-back
