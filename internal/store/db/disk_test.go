@@ -11,8 +11,6 @@ func TestADiskThatIsOpenedDuringAConversionHasEveryAccount(t *testing.T) {
 	d, err := openOnly(t, files)
 	must(t, err)
 	defer d.Close(false)
-	d.Whitebox().StopWriter()
-	d.closing = t.Context()
 	var k disk
 	must(t, k.openAround(d, func() {
 		for worked := true; worked; must(t, err) {
