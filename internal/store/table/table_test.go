@@ -204,6 +204,21 @@ func TestFillingEvictsNoAccount(t *testing.T) {
 	}
 }
 
+// A record that the filling may not bring would cost its page the proofs of absence for good.
+func TestADeletionDuringTheFillingKeepsNoOtherRecordOut(t *testing.T) {
+	c := newTable(t, minBytes)
+	gone, hash := plainKeyOf(0)
+	c.Put(gone, hash, nil, 2)
+	c.makeRoom(c.open(0), 30)
+	for i := range 10 {
+		key, hash := keyOf(i)
+		c.Fill(key, hash, []byte("value"), 1)
+	}
+	if _, answer := c.Get(nil, gone, hash, 2); answer != Absent || count(c, 0, 10, Found) < 10 {
+		t.Errorf("the deleted key has answer %d, and %d of 10 others are there", answer, count(c, 0, 10, Found))
+	}
+}
+
 func TestDeletedKeysGiveTheirRoomBack(t *testing.T) {
 	c := newTable(t, 64<<20)
 	c.Filled(cluster.AllPartitions())

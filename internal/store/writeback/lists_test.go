@@ -61,6 +61,8 @@ func randomWrite(random *rand.Rand) (key, value []byte) {
 		return key, nil
 	case 1, 2: // a busy key, or one that differs from it by a zero at the end
 		key = []byte("\x01a merchant\x00")[:11+random.IntN(2)]
+	case 4: // keys of one length, which differ only after many bytes
+		key = fmt.Appendf(nil, "\x02an account:%03d", random.IntN(300))
 	case 3: // its lengths take two bytes each
 		return append(key[:1], bytes.Repeat(key[1:2], 200)...), bytes.Repeat([]byte{byte(random.Uint32())}, 120+random.IntN(20))
 	}
