@@ -24,6 +24,7 @@ import (
 	"holdout/internal/sched"
 	"holdout/internal/storage/datadir"
 	"holdout/internal/store"
+	"holdout/internal/store/pace"
 	"holdout/internal/store/storeconf"
 	"holdout/internal/store/storedir"
 	"holdout/internal/witness"
@@ -45,6 +46,7 @@ func serve(ctx context.Context, p process.Config) error {
 	case cluster.RoleStore:
 		storeconf.LimitHeap(p.StoreMemory())
 		storeconf.SpreadThreads()
+		p.Files = pace.Files(p.Disk(), p.Dir)
 		return runGuarded(ctx, p, store.Open, storedir.Needs)
 	case cluster.RoleGateway:
 		defer runtime.KeepAlive(ballast(p, 128<<20))
@@ -72,7 +74,7 @@ type server[Status any] interface {
 // its folder, the process ends as in a crash: it has nothing left to save, and must not act on a vote for another moment.
 func runGuarded[Status any, Server server[Status]](ctx context.Context, p process.Config, open func(process.Config) (Server, error), needs func(string) bool) error {
 	guard := datadir.NewGuard(p.Dir, func(name string) bool { return process.Needs(name) || needs(name) })
-	p.Files = guard
+	guard.FS, p.Files = p.Disk(), guard
 	running, ended := context.WithCancel(context.WithoutCancel(ctx))
 	result := make(chan error, 1)
 	go func() {

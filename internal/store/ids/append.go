@@ -40,6 +40,8 @@ type appender struct {
 	blocks     []byte   // not yet written
 	hashes     []uint64 // of the block being filled
 	tail       tail
+	// spillAt, unless zero, ends the present table early. All stores take the same ids, and would otherwise spill and merge in step.
+	spillAt uint64
 
 	unordered, ordered []hashed // the memory that arrange uses again
 }
@@ -215,7 +217,8 @@ func (w *appender) live(s *Snapshot) []generation {
 // Only the appender replaces the table, so it may use it without a snapshot.
 func (a *Archive) index(block uint64, hashes []uint64) error {
 	t := a.head().table
-	if !t.hasRoom(block, len(hashes)) {
+	if early := a.appender.spillAt; !t.hasRoom(block, len(hashes)) || early > 0 && t.used.Load() >= early {
+		a.appender.spillAt = 0
 		if err := a.spill(t, extent{t.first, block}); err != nil {
 			return err
 		}

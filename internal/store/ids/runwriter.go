@@ -9,9 +9,6 @@ import (
 	"holdout/internal/store/pagefile"
 )
 
-// syncEveryBytes keeps a large merge from piling up writes that the log's syncs would wait behind.
-const syncEveryBytes = 1 << 20
-
 // runWriter writes a run under a name that Open ignores, until it is whole.
 type runWriter struct {
 	archive *Archive
@@ -34,7 +31,7 @@ func (a *Archive) createRun(shape runShape, filterBytes int64) (*runWriter, erro
 	index := newRunIndex(shape)
 	return &runWriter{
 		archive: a, run: run{index, newFilter(filterBytes, index.entries())}, name: name,
-		out:   vfs.NewSyncingFile(out, vfs.SyncingFileOptions{BytesPerSync: syncEveryBytes}),
+		out:   out,
 		chunk: make([]byte, chunkPages*pageBytes),
 	}, nil
 }

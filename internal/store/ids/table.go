@@ -22,6 +22,8 @@ const (
 
 	minTableSlots = 1 << 12 // half of them hold the fullest block
 	maxTableSlots = 1 << 21 // bounds the pause for a spill, and what Open indexes again
+	// staggeredTableSlots make a run of a megabyte. Smaller ones are no burst, even if all stores write them together.
+	staggeredTableSlots = 1 << 18
 )
 
 func fingerprintOf(hash uint64) uint64 { return hash &^ offsetMask }

@@ -1,10 +1,12 @@
 package ids
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
 	"holdout/internal/storage/datadir"
+	"holdout/internal/store/pace"
 )
 
 // fanIn runs of one tier merge into one of the next. Each tier writes the index
@@ -23,8 +25,9 @@ func (a *Archive) nudge() {
 // tend is the only goroutine that removes generations and runs, or replaces filters.
 func (a *Archive) tend() {
 	defer close(a.tended)
+	pacer := pace.NewPacer(a.closing, func() float64 { return backlog(a.head().runs, *a.durable.Load()) })
 	for {
-		worked, err := a.step()
+		worked, err := a.step(pacer, underWay{math.MaxUint64, math.MaxUint64})
 		if a.closing.Err() != nil {
 			return
 		}
@@ -41,24 +44,42 @@ func (a *Archive) tend() {
 	}
 }
 
-// step does one piece of work. It takes no snapshot, which would keep tables
-// in memory for as long as a merge lasts: the runs that it reads only it can free.
-func (a *Archive) step() (worked bool, err error) {
+// underWay is what the merges that have been begun leave to other work: the tiers below theirs, and the runs before their first block.
+type underWay struct{ tier, first uint64 }
+
+// step does one piece of work. It takes no snapshot, which would keep tables in
+// memory for as long as a merge lasts: the runs that it reads only its goroutine can free.
+func (a *Archive) step(pacer *pace.Pacer, begun underWay) (worked bool, err error) {
 	durable := *a.durable.Load()
-	if err := a.dropBefore(durable.first); err != nil {
+	if err := a.dropBefore(durable.first, begun); err != nil {
 		return false, err
 	}
 	runs := a.head().runs
 	if r, bytes, found := a.misfit(runs); found {
 		return true, a.refilter(r, bytes)
 	}
-	if from, found := mergeable(runs, durable); found && a.hasRoomToMerge(runs[from:from+fanIn]) {
-		return true, a.merge(runs, from)
+	if from, found := mergeable(runs, durable); found && runs[from].tier < begun.tier && a.hasRoomToMerge(runs[from:from+fanIn]) {
+		return true, a.merge(pacer, runs, from, begun)
 	}
 	return false, nil
 }
 
-func (a *Archive) dropBefore(first uint64) error {
+// backlog is how many more merges the runs would fill, beyond the first of each tier.
+func backlog(runs []run, durable extent) (merges float64) {
+	for len(runs) > 0 {
+		n := 1
+		for n < len(runs) && runs[n].tier == runs[0].tier {
+			n++
+		}
+		if _, due := mergeable(runs[:n], durable); due {
+			merges += float64(n-fanIn) / fanIn
+		}
+		runs = runs[n:]
+	}
+	return merges
+}
+
+func (a *Archive) dropBefore(first uint64, begun underWay) error {
 	var names []string
 	lapsed := func(e extent, f *file) bool {
 		if e.end <= first {
@@ -68,7 +89,7 @@ func (a *Archive) dropBefore(first uint64) error {
 	}
 	a.change(func(s *Snapshot) {
 		s.generations = slices.DeleteFunc(s.generations, func(g generation) bool { return lapsed(g.extent, g.file) })
-		s.runs = slices.DeleteFunc(s.runs, func(r run) bool { return lapsed(r.extent, r.file) })
+		s.runs = slices.DeleteFunc(s.runs, func(r run) bool { return r.end <= begun.first && lapsed(r.extent, r.file) })
 	})
 	return a.remove(names)
 }
@@ -121,7 +142,8 @@ func (a *Archive) hasRoomToMerge(parts []run) bool {
 	return datadir.Room(a.Files, a.Dir) >= int64(2*entries*entryBytes)
 }
 
-func (a *Archive) merge(runs []run, from int) error {
+// merge may take an hour at its pace. Filters, deletions and the merges of lower tiers must not wait so long, so it does those in between.
+func (a *Archive) merge(pacer *pace.Pacer, runs []run, from int, begun underWay) error {
 	parts := runs[from : from+fanIn]
 	shape := runShape{extent: extent{parts[0].first, parts[fanIn-1].end}, tier: parts[0].tier + 1, salt: parts[fanIn-1].salt}
 	var names []string
@@ -137,19 +159,27 @@ func (a *Archive) merge(runs []run, from int) error {
 	if err != nil {
 		return err
 	}
-	if err := a.interleave(parts, w); err != nil {
-		w.err = err
-	}
+	err = a.interleave(parts, w, func(bytes int) error {
+		more, err := pacer.Step(bytes)
+		for more && err == nil {
+			more, err = a.step(pacer, underWay{parts[0].tier, min(begun.first, parts[0].first)})
+		}
+		return cmp.Or(err, a.closing.Err())
+	})
+	w.err = cmp.Or(err, w.err)
 	merged, err := w.finish()
 	if err != nil {
 		return err
 	}
-	a.change(func(s *Snapshot) { s.runs = slices.Replace(s.runs, from, from+fanIn, merged) })
+	a.change(func(s *Snapshot) {
+		first := s.numberOf(parts[0])
+		s.runs = slices.Replace(s.runs, first, first+fanIn, merged)
+	})
 	return a.remove(names)
 }
 
-// interleave writes the entries of all parts in order, counting their blocks from the first part's.
-func (a *Archive) interleave(parts []run, w *runWriter) error {
+// interleave writes the entries of all parts in order, counting their blocks from the first part's. It tells step of the bytes that it reads.
+func (a *Archive) interleave(parts []run, w *runWriter, step func(bytes int) error) error {
 	const exhausted = entry(math.MaxUint64) // above any entry: no offset is all ones
 	var cursors [fanIn]cursor
 	var waiting [fanIn][]entry
@@ -160,7 +190,7 @@ func (a *Archive) interleave(parts []run, w *runWriter) error {
 				heads[i] = exhausted
 				return err
 			}
-			err = a.closing.Err()
+			err = step(len(waiting[i]) * pageBytes / homeWords)
 		}
 		heads[i], waiting[i] = waiting[i][0]+entry(parts[i].first-parts[0].first), waiting[i][1:]
 		return err
