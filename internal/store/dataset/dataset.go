@@ -13,6 +13,7 @@ package dataset
 
 import (
 	"iter"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -60,6 +61,8 @@ type Options struct {
 	Secret keyhash.Secret
 	// MemoryBytes is the store's budget for the indexes and caches of its datasets.
 	MemoryBytes int64
+	// Unwritten, if set, counts the bytes that an archive has only in memory, and that its next Seal needs room for.
+	Unwritten *atomic.Int64
 	// Damaged asks to open what can still be read of an archive that a normal Open refuses.
 	// No file may change, and only snapshots are used afterwards.
 	Damaged bool
@@ -86,7 +89,7 @@ type Archive interface {
 	Append(records []Record, now engine.Times) error
 
 	// Seal makes all that was appended durable, and returns the manifest that opens the archive in this state.
-	// It is called several times a second, and must be cheap if nothing has changed. The manifest may be empty
+	// It is called before each flush, and must be cheap if nothing has changed. The manifest may be empty
 	// until the first record is appended. Such an archive should have no file, so that older releases can open the store.
 	Seal() (manifest []byte, err error)
 

@@ -195,7 +195,6 @@ func (d *DB) sealFiles() (own []keyValue, err error) {
 }
 
 func (d *DB) sealArchives() (own []keyValue, sealed sealedSet, err error) {
-	d.absorber.unsyncedBytes = 0
 	for i, archive := range d.archives.all {
 		if manifest, err := archive.Seal(); err != nil {
 			return nil, sealed, err

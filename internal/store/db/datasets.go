@@ -30,11 +30,14 @@ var datasets = [...]struct {
 }{
 	SettledIDs:     {ids.Settled, func(b storeconf.Budget) int64 { return b.IDs - b.IDs/holdFilterShare }, false},
 	PostingBlocks:  {postings.Blocks, noCache, true},
-	StatementIndex: {statements.Index, noCache, true},
+	StatementIndex: {statements.Index, unsealedStatements, true},
 }
 
 // noCache is the share of a dataset that leaves caching to the kernel.
 func noCache(storeconf.Budget) int64 { return 0 }
+
+// unsealedStatements is taken from the heap. Its limit is a minute of the peak, which keeps the writer busy for half a second.
+func unsealedStatements(b storeconf.Budget) int64 { return min(b.Buffer/6, 64<<20) }
 
 // IsSorted reports whether a record that is appended to a dataset may go into a block that a walk has passed already.
 func IsSorted(number int) bool { return datasets[number].sorted }
@@ -147,7 +150,7 @@ func (d *DB) openFiles(state DurableState) (err error) {
 	for i, kind := range datasets {
 		d.archives.each[i].Archive, err = kind.Open(dataset.Options{
 			Files: d.files, Dir: d.Dir.Current(), Secret: d.Secret, MemoryBytes: kind.memoryBytes(d.Budget), Damaged: d.corrupt,
-			Failed: func(err error) { _ = d.Check(err) },
+			Unwritten: &d.pendingBytes.Int64, Failed: func(err error) { _ = d.Check(err) },
 		}, state.manifests[i])
 		if err != nil {
 			for opened := range i {

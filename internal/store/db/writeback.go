@@ -33,10 +33,6 @@ const (
 	shardsPerPartition                  = 6
 	accountShard, idShard, openingShard = 2, 3, 4
 	writeBackShards                     = cluster.Partitions * shardsPerPartition
-
-	// syncArchivesEveryBytes of segments, the archives are synced although no manifest is needed yet.
-	// One large sync before a flush would hold up a log that shares the disk.
-	syncArchivesEveryBytes = 16 << 20
 )
 
 // shardOf takes a path, or a bound of a span within a partition.
@@ -67,10 +63,9 @@ func isFiled(shard uint32) bool {
 
 // absorber divides segments between the write-back lists and the archives. It is used under the committing lock.
 type absorber struct {
-	archived      datasetRecords
-	encoded       []byte
-	indexChanges  []indexChange // that the segment brings
-	unsyncedBytes int64
+	archived     datasetRecords
+	encoded      []byte
+	indexChanges []indexChange // that the segment brings
 }
 
 // absorb takes over a segment that the buffer has retired. It follows the given position.
@@ -111,10 +106,7 @@ func (d *DB) absorb(after logpos.Position, seg *mvcc.Segment) (err error) {
 		d.flushWanted = true
 		return d.writeBackLocked()
 	}
-	if a.unsyncedBytes += seg.UsedBytes(); a.unsyncedBytes >= syncArchivesEveryBytes {
-		_, _, err = d.sealArchives()
-	}
-	return err
+	return nil
 }
 
 // divide appends a segment's records to the lists, except those of datasets, which it gathers in the order of the log.

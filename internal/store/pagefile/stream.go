@@ -77,6 +77,9 @@ func (w *Writer) write() {
 	w.written, w.pending = w.written+int64(len(w.pending)/PageBytes), w.pending[:0]
 }
 
+// Err is the error of the first write that failed.
+func (w *Writer) Err() error { return w.err }
+
 // Flush ends the page, and makes all that was appended readable.
 func (w *Writer) Flush() error {
 	w.EndPage()

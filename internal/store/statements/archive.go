@@ -1,10 +1,9 @@
 // Package statements is the dataset that says which postings stand in each account's statement.
 //
-// It is a set of stored.Entry, kept in runs: sorted lists that never change. Each Append makes a run.
-// Runs of a similar size are merged into one, so that a statement has only a few dozen to look in:
-//
-//	small runs   are merged by Append itself, and share a few small files
-//	large runs   are merged in the background, and have a file each
+// It is a set of stored.Entry, kept in runs: sorted lists that never change. Each Append makes a run in memory, and each
+// Seal merges those into a file. Files of a similar size are merged in the background, so that a statement has only some
+// dozens to look in. Nothing here depends on an entry's Account being more than an even 64-bit hash.
+// journal/index-of-statements.md has the costs.
 //
 // Runs may overlap, and may have the same entry, as they do after a partition was copied from a peer.
 // Every reader merges them and takes each entry once. A merge leaves out the entries
@@ -54,7 +53,7 @@ func (k kind) Open(o dataset.Options, manifest []byte) (dataset.Archive, error) 
 		folder.Close()
 		return nil, err
 	}
-	go a.mergeLargeRuns()
+	go a.mergeInBackground()
 	return a, nil
 }
 
@@ -66,24 +65,26 @@ func (k kind) CheckFiles(files vfs.FS, dir string, manifest []byte) error {
 	return err
 }
 
-// sharedFileBytes ends a file of small runs. One such run can keep all of its file on the disk.
-const sharedFileBytes = 256 << 10
+// maxRunsInMemory is more than half a minute's appends from the log. A copy from a peer makes them faster.
+const maxRunsInMemory = 256
 
 type archive struct {
 	*pagefile.Folder[runs]
 	options dataset.Options
 	sizes   sizes
 
-	// Append's own.
-	shared         *pagefile.Writer // nil if the next small run begins a file
-	entries, spare []stored.Entry
+	// These are Append's and Seal's own.
+	entries       []stored.Entry
+	sorter        sorter
+	unwrittenRuns int
+	unwritten     int64 // their bytes
 
 	horizon, retention atomic.Int64 // as last given to Append
 
 	wake    chan struct{}
 	closing context.Context
 	cancel  context.CancelFunc
-	stopped chan struct{} // closed when mergeLargeRuns has ended
+	stopped chan struct{} // closed when mergeInBackground has ended
 }
 
 func (a *archive) Append(records []dataset.Record, now engine.Times) error {
@@ -106,47 +107,43 @@ func (a *archive) Append(records []dataset.Record, now engine.Times) error {
 	if len(a.entries) == 0 {
 		return nil
 	}
-	a.spare = sortEntries(a.entries, a.spare)
-	top := a.entries[0]
-	for _, e := range a.entries {
-		top.Number, top.Hours = max(top.Number, e.Number), max(top.Hours, e.Hours)
+	if !isSorted(a.entries) { // as those of a peer are. The log's are oldest first
+		slices.Reverse(a.entries)
 	}
-	err := a.writeSmall(nil, top, func(w *runWriter) error {
-		for _, e := range slices.Compact(a.entries) {
-			w.add(e)
-		}
-		return nil
-	})
-	if err == nil {
-		err = a.mergeSmallRuns()
-	}
-	return err
-}
-
-// writeSmall puts a new run into the shared file, and in the place of some others. No entry's number or hours may be above top's.
-func (a *archive) writeSmall(replaced runs, top stored.Entry, fill func(*runWriter) error) (err error) {
-	if a.shared != nil && a.shared.Offset() >= sharedFileBytes {
-		a.Finish(a.shared)
-		a.shared = nil
-	}
-	if a.shared == nil {
-		if a.shared, err = a.Create(); err != nil {
-			return err
-		}
-	}
-	w := newRunWriter(a.shared, top)
-	if err := fill(w); err != nil {
-		return err
-	}
-	made := w.finish()
-	if err := a.shared.Flush(); err != nil {
-		return err
-	}
-	a.Change(func(all runs) runs { return all.replace(replaced, made) })
-	if made != nil && !a.sizes.isSmall(made) {
-		a.nudge()
+	made := runInMemory(a.sorter.sorted(a.entries))
+	a.Change(func(all runs) runs { return all.replace(nil, made) })
+	a.unwrittenRuns++
+	a.countUnwritten(made.Pages * pagefile.PageBytes)
+	if a.unwritten >= a.options.MemoryBytes || a.unwrittenRuns >= maxRunsInMemory {
+		return a.writeMemory()
 	}
 	return nil
+}
+
+func (a *archive) countUnwritten(bytes int64) {
+	if a.unwritten += bytes; a.options.Unwritten != nil {
+		a.options.Unwritten.Add(bytes)
+	}
+}
+
+// writeMemory merges the runs in memory into a file. It does not rest, since the store's writer waits for it.
+func (a *archive) writeMemory() error {
+	if parts := a.Current().inMemory(); len(parts) > 0 {
+		if err := a.merge(parts, func(int) error { return nil }); err != nil {
+			return err
+		}
+		a.nudge()
+	}
+	a.unwrittenRuns = 0
+	a.countUnwritten(-a.unwritten)
+	return nil
+}
+
+func (a *archive) Seal() ([]byte, error) {
+	if err := a.writeMemory(); err != nil {
+		return nil, err
+	}
+	return a.Folder.Seal()
 }
 
 func (a *archive) remove(unwanted func(*run) bool) {

@@ -6,11 +6,13 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
@@ -22,19 +24,25 @@ import (
 	"holdout/internal/store/pagefile"
 )
 
-const retention = 48 * time.Hour
+const (
+	retention   = 48 * time.Hour
+	memoryBytes = 6 * pagefile.PageBytes
+)
 
 // small has runs of a few thousand entries merged in the background, and no further.
-var small = kind{"statements", sizes{small: 64, largest: 8000}}
+var small = kind{"statements", sizes{busy: 1 << 8, largest: 8000}}
 
 // rig is an archive beside a plain list of what it should hold.
 type rig struct {
 	*testing.T
 	dataset.Archive
 	files   *vfs.MemFS
+	onWrite func(errorfs.Op) error // is called before each change of the disk, also by merges
 	history *postinggen.History
 	held    []stored.Entry // by the archive
 	waiting []stored.Entry // a view would have these in memory
+
+	unwritten atomic.Int64
 }
 
 func newRig(t *testing.T, seed uint64) *rig {
@@ -53,7 +61,13 @@ func (r *rig) must(err error) {
 
 func (r *rig) open(manifest []byte) {
 	var err error
-	r.Archive, err = small.Open(dataset.Options{Files: r.files, Failed: func(err error) { r.Error(err) }}, manifest)
+	disk := errorfs.Wrap(r.files, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if r.onWrite == nil || op.Kind.ReadOrWrite() == errorfs.OpIsRead {
+			return nil
+		}
+		return r.onWrite(op)
+	}))
+	r.Archive, err = small.Open(dataset.Options{Files: disk, MemoryBytes: memoryBytes, Unwritten: &r.unwritten, Failed: func(err error) { r.Error(err) }}, manifest)
 	r.must(err)
 }
 
@@ -250,7 +264,7 @@ func TestRunsStayFewAndWasteLeavesTheDisk(t *testing.T) {
 			r.settle()
 		}
 		live := len(r.live(r.held, everything))
-		if entries, all := r.count(); len(all) > 3*fanIn || entries > uint64(live)*3/2 {
+		if entries, all := r.count(); len(all) > 24 || entries > uint64(live)*3/2 {
 			t.Errorf("%d runs have %d entries, of which %d count", len(all), entries, live)
 		}
 		r.Drop(cluster.PartitionSet{math.MaxUint64, math.MaxUint64, math.MaxUint64})
@@ -260,7 +274,7 @@ func TestRunsStayFewAndWasteLeavesTheDisk(t *testing.T) {
 		}
 		r.history.Pass(2 * retention)
 		r.appendWaiting()
-		if r.settle(); r.DiskBytes() > sharedFileBytes+8*pagefile.PageBytes {
+		if r.settle(); r.DiskBytes() > 0 {
 			t.Errorf("all has lapsed, and %d bytes are left", r.DiskBytes())
 		}
 	})
@@ -280,8 +294,9 @@ func oneRun(t *testing.T) (r *rig, manifest []byte, only *run) {
 	r.history.Accounts = 5000
 	r.grow(1500)
 	r.appendWaiting()
+	manifest = r.seal()
 	_, all := r.count()
-	return r, r.seal(), all[0]
+	return r, manifest, all[0]
 }
 
 func TestDamagedFencesLoseNothing(t *testing.T) {

@@ -17,7 +17,7 @@ func (s Snapshot) BusyEntries(after engine.Times) (entries [cluster.Partitions]u
 		for i := 1; i < len(fences); i++ {
 			first, next := fences[i-1], fences[i]
 			if p := cluster.PartitionOfHash(first.account); first.account == next.account && first.number > after.Postings && !r.void.Has(p) {
-				entries[p] += entriesInPage(first.number - next.number)
+				entries[p] += r.entriesInPage(first.number - next.number)
 			}
 		}
 	}
@@ -25,10 +25,17 @@ func (s Snapshot) BusyEntries(after engine.Times) (entries [cluster.Partitions]u
 }
 
 // entriesInPage is for a full page of one account that spans so many numbers.
-// An entry takes a byte for its hours, and a varint for the step from the last number.
-func entriesInPage(span uint64) uint64 {
-	for stepBytes := uint64(1); ; stepBytes++ {
-		if entries := pagefile.PageRoom / (1 + stepBytes); span/entries>>(7*stepBytes) == 0 {
+func (r *run) entriesInPage(span uint64) uint64 {
+	if r.varints { // an entry takes a byte for its hours, and a varint for the step from the last number
+		for stepBytes := uint64(1); ; stepBytes++ {
+			if entries := pagefile.PageRoom / (1 + stepBytes); span/entries>>(7*stepBytes) == 0 {
+				return entries
+			}
+		}
+	}
+	const longestStepBits = 3 // the longest of some thousand random steps is about eight times their mean
+	for stepBits := uint64(longestStepBits); ; stepBits++ {
+		if entries := min(pageBits/(1+stepBits), maxPageEntries); span/entries>>(stepBits-longestStepBits) == 0 {
 			return entries
 		}
 	}

@@ -2,6 +2,8 @@ package statements
 
 import (
 	"slices"
+	"sort"
+	"sync"
 
 	"holdout/internal/cluster"
 	"holdout/internal/posting/stored"
@@ -9,8 +11,12 @@ import (
 	"holdout/internal/store/pagefile"
 )
 
-// chunkPages is the most that a cursor reads at once.
-const chunkPages = 16
+const (
+	// chunkPages is the most that a cursor reads at once.
+	chunkPages = 16
+	// sliceEntries is about how many are sorted at once. They fit in the processor's cache.
+	sliceEntries = 4096
+)
 
 // cursor reads some pages of a run in order.
 type cursor struct {
@@ -22,93 +28,107 @@ type cursor struct {
 
 	buffer, chunk []byte         // chunk has the pages from page on that have been read
 	space         []stored.Entry // the memory of entries
-	entries       []stored.Entry // what is left of the page that was decoded last
+	entries       []stored.Entry // that have been decoded and not yet taken
 }
 
-// nextPage replaces the entries by those of the next page.
-func (c *cursor) nextPage() (err error) {
+// readPage returns the next page, which is valid until the next call.
+func (c *cursor) readPage() (page []byte, err error) {
+	number := c.page
+	if c.page++; c.run.isInMemory() {
+		return c.run.memory[number], nil
+	}
 	if len(c.chunk) == 0 {
-		size := int(min(chunkPages, c.end-c.page)) * pagefile.PageBytes
+		size := int(min(chunkPages, c.end-number)) * pagefile.PageBytes
 		if c.skipped != nil {
 			size = pagefile.PageBytes
 		}
 		c.buffer = slices.Grow(c.buffer[:0], size)[:size]
-		c.chunk, err = c.buffer, c.run.Read(c.run.First+c.page, c.buffer)
+		c.chunk, err = c.buffer, c.run.Read(c.run.First+number, c.buffer)
 	}
-	if c.entries = nil; err == nil {
-		c.space, err = c.run.decodePage(c.space[:0], c.chunk)
-		c.entries = c.space
-	}
-	if c.skipped != nil && damage.Is(err) {
-		c.skipped(c.page)
-		err = nil
-	}
-	c.page, c.chunk = c.page+1, c.chunk[pagefile.PageBytes:]
-	return err
+	page, c.chunk = c.chunk[:pagefile.PageBytes], c.chunk[pagefile.PageBytes:]
+	return page, err
 }
 
-// fill reads on until the cursor has an entry that is not void, or has ended.
-func (c *cursor) fill() error {
-	for len(c.entries) == 0 && c.page < c.end {
-		if err := c.nextPage(); err != nil {
+// fill reads on until the cursor has so many entries that are not void, or has ended.
+func (c *cursor) fill(codec *pageCodec, least int) error {
+	for len(c.entries) < least && c.page < c.end {
+		c.space = append(c.space[:0], c.entries...)
+		page, err := c.readPage()
+		if err == nil {
+			c.space, err = c.run.decodePage(codec, c.space, page)
+		}
+		if c.skipped != nil && damage.Is(err) {
+			c.skipped(c.page - 1)
+		} else if err != nil {
 			return err
 		}
-		if c.void.Len() > 0 {
+		if c.entries = c.space; c.void.Len() > 0 {
 			c.entries = slices.DeleteFunc(c.entries, func(e stored.Entry) bool { return c.void.Has(cluster.PartitionOfHash(e.Account)) })
 		}
 	}
 	return nil
 }
 
-// interleave visits the entries of some cursors in order, each only once, until visit returns false.
-func interleave(cursors []*cursor, visit func(stored.Entry) bool) error {
-	var heap cursorHeap
-	for _, c := range cursors {
-		if err := c.fill(); err != nil {
-			return err
-		}
-		if len(c.entries) > 0 {
-			heap = append(heap, heapItem{c.entries[0], c})
-		}
-	}
-	slices.SortFunc(heap, func(a, b heapItem) int { return compare(a.head, b.head) })
-	var last stored.Entry // no posting has the number zero
-	for len(heap) > 0 {
-		e, c := heap[0].head, heap[0].cursor
-		if (e.Number != last.Number || e.Account != last.Account) && !visit(e) {
-			return nil
-		}
-		if last, c.entries = e, c.entries[1:]; len(c.entries) == 0 {
-			if err := c.fill(); err != nil {
+// take removes the entries up to and including a bound.
+func (c *cursor) take(bound *stored.Entry) (taken []stored.Entry) {
+	n := sort.Search(len(c.entries), func(i int) bool { return precedes(bound, &c.entries[i]) })
+	taken, c.entries = c.entries[:n], c.entries[n:]
+	return taken
+}
+
+// interleave visits the entries of some cursors in order, each only once, until visit returns false. The newest run should come first.
+//
+// It works in slices, which visit may change. A slice ends at the first entry beyond which some cursor has not read. So
+// the memory depends only on the number of cursors, even if a single account has all their entries.
+func interleave(cursors []*cursor, visit func([]stored.Entry) bool) error {
+	codec := pageCodecs.Get().(*pageCodec)
+	defer pageCodecs.Put(codec)
+	var slice []stored.Entry
+	var order sorter
+	for {
+		var behind *cursor
+		for _, c := range cursors {
+			if err := c.fill(codec, 1+sliceEntries/len(cursors)); err != nil {
 				return err
 			}
+			if c.page < c.end && (behind == nil || precedes(c.last(), behind.last())) {
+				behind = c
+			}
 		}
-		if len(c.entries) > 0 {
-			heap[0].head = c.entries[0]
-		} else {
-			heap[0], heap = heap[len(heap)-1], heap[:len(heap)-1]
+		slice = slice[:0]
+		for _, c := range cursors {
+			if behind == nil || c == behind {
+				slice = append(slice, c.entries...)
+			} else {
+				slice = append(slice, c.take(behind.last())...)
+			}
 		}
-		heap.fixTop()
+		if len(slice) > 0 && !visit(order.sorted(slice)) || behind == nil {
+			return nil
+		}
+		behind.entries = nil
 	}
-	return nil
 }
 
-// cursorHeap has the cursor with the first entry on top. Package container/heap would cost several calls through an interface for each entry.
-type cursorHeap []heapItem
+func (c *cursor) last() *stored.Entry { return &c.entries[len(c.entries)-1] }
 
-type heapItem struct {
-	head   stored.Entry
-	cursor *cursor
+// A finder reads single pages for the entries of one account.
+type finder struct {
+	cursor
+	codec *pageCodec
 }
 
-func (h cursorHeap) fixTop() {
-	for parent, child := 0, 1; child < len(h); parent, child = child, 2*child+1 {
-		if child+1 < len(h) && compare(h[child+1].head, h[child].head) < 0 {
-			child++
-		}
-		if compare(h[parent].head, h[child].head) <= 0 {
-			return
-		}
-		h[parent], h[child] = h[child], h[parent]
+var finders = sync.Pool{New: func() any { return &finder{codec: new(pageCodec)} }}
+
+// entriesOf returns what a page has of an account. That is valid until the next call.
+func (f *finder) entriesOf(account uint64, r *run, number int64) ([]stored.Entry, error) {
+	f.run, f.page, f.end = r.runData, number, number+1
+	page, err := f.readPage()
+	if f.run = nil; err != nil || !r.varints && pageLacks(page, account) {
+		return nil, err
 	}
+	f.space, err = r.decodePage(f.codec, f.space[:0], page)
+	first := sort.Search(len(f.space), func(i int) bool { return f.space[i].Account >= account })
+	end := sort.Search(len(f.space), func(i int) bool { return f.space[i].Account > account })
+	return f.space[first:max(first, end)], err
 }

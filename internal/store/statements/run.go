@@ -1,8 +1,8 @@
 package statements
 
 import (
-	"cmp"
 	"encoding/binary"
+	"fmt"
 	"iter"
 	"math"
 	"slices"
@@ -17,22 +17,9 @@ import (
 	"holdout/internal/store/pagefile"
 )
 
-// compare orders entries by account, and those of one account newest first, as a statement has them.
-func compare(a, b stored.Entry) int {
-	if a.Account != b.Account {
-		return cmp.Compare(a.Account, b.Account)
-	}
-	return cmp.Compare(b.Number, a.Number)
-}
-
-// A run is pages of entries in that order, each of which decodes by itself, and then the fences:
+// A run is pages of entries in the order of compare. In a file, the fences follow them:
 //
-//	page  = count in two bytes, entry...
-//	entry = 2 * hours + 1 if it begins an account, [account], number
 //	fence = the account and the number that a page begins with, in eight bytes each, for every page but the first
-//
-// The parts of an entry are varints of differences. An account counts up from the one before. Hours
-// and numbers count down from those of the account's previous entry, or else from the run's highest.
 type run struct {
 	*runData
 	void cluster.PartitionSet // dropped since the run was made
@@ -40,21 +27,27 @@ type run struct {
 
 // runData is the part of a run that a Drop leaves as it is.
 type runData struct {
-	pagefile.Extent
-	count  uint64
-	low    stored.Entry // no entry has a lower number or fewer hours
-	top    stored.Entry // nor a higher number or more hours
-	fences func() ([]fence, error)
+	pagefile.Extent // of a run in memory, only Pages is set
+	count           uint64
+	low             stored.Entry // no entry has a lower number or fewer hours
+	top             stored.Entry // nor a higher number or more hours
+	fences          func() ([]fence, error)
+	varints         bool // see decodeVarintPage
+
+	memory   [][]byte      // the pages of a run that has no file yet
+	accounts accountFilter // likewise, since a statement may have hundreds of those to look in
 }
+
+func (r *runData) isInMemory() bool { return r.Member == nil }
 
 // fence is what a page begins with. The fences stay in memory, where they take a 256th of the run's size.
 type fence struct{ account, number uint64 }
 
-const (
-	fenceBytes    = 16
-	countBytes    = 2
-	maxEntryBytes = 3 * binary.MaxVarintLen64
-)
+const fenceBytes = 16
+
+func (r *run) mayHave(account uint64) bool {
+	return !r.void.Has(cluster.PartitionOfHash(account)) && r.accounts.mayHave(account)
+}
 
 // lapsedShare estimates how many of the entries have lapsed. It is 1 only if all have.
 func (r *run) lapsedShare(horizon time.Duration) float64 {
@@ -101,9 +94,10 @@ func (r *runData) loadFences() ([]fence, error) {
 	} else if !damage.Is(err) {
 		return nil, err
 	}
-	c := cursor{run: r, end: r.Pages}
-	for c.page = 1; c.page < c.end; {
-		if err := c.nextPage(); err != nil {
+	codec := pageCodecs.Get().(*pageCodec)
+	defer pageCodecs.Put(codec)
+	for c := (cursor{run: r, page: 1, end: r.Pages}); c.page < c.end; c.entries = nil {
+		if err := c.fill(codec, 1); err != nil {
 			return nil, err
 		}
 		fences[c.page-2] = fence{c.entries[0].Account, c.entries[0].Number}
@@ -112,86 +106,20 @@ func (r *runData) loadFences() ([]fence, error) {
 }
 
 // decodePage appends the entries of a page, of which there is at least one.
-func (r *runData) decodePage(entries []stored.Entry, page []byte) ([]stored.Entry, error) {
-	count := binary.LittleEndian.Uint16(page)
-	rest, whole := page[countBytes:pagefile.PageRoom], count > 0
-	next := func() uint64 {
-		v, n := uvarint(rest)
-		rest, whole = rest[max(n, 0):], whole && n > 0
-		return v
-	}
-	var e stored.Entry
-	for range count {
-		head := next()
-		if head&1 != 0 {
-			e = stored.Entry{Account: e.Account + next(), Number: r.top.Number, Hours: r.top.Hours}
-		}
-		e.Hours -= uint32(head >> 1)
-		e.Number -= next()
-		entries = append(entries, e)
-	}
-	if !whole {
-		return nil, damage.Errorf("a page of %s is malformed", r.Name)
-	}
-	return entries, nil
-}
-
-// runWriter takes entries in order, each only once.
-type runWriter struct {
-	out    *pagefile.Writer
-	run    *runData
-	page   []byte
-	inPage uint16
-	last   stored.Entry
-	fences []fence
-}
-
-func newRunWriter(out *pagefile.Writer, top stored.Entry) *runWriter {
-	r := &runData{Extent: pagefile.Extent{Member: out.Member, First: pagefile.PagesFor(out.Offset())}, low: top, top: top}
-	return &runWriter{out: out, run: r, page: make([]byte, countBytes, pagefile.PageRoom)}
-}
-
-func (w *runWriter) add(e stored.Entry) {
-	r := w.run
-	if len(w.page)+maxEntryBytes > pagefile.PageRoom {
-		w.endPage()
-		w.fences = append(w.fences, fence{e.Account, e.Number})
-	}
-	page := w.page
-	if w.inPage > 0 && e.Account == w.last.Account {
-		page = appendUvarint(appendUvarint(page, uint64(w.last.Hours-e.Hours)<<1), w.last.Number-e.Number)
+func (r *runData) decodePage(codec *pageCodec, entries []stored.Entry, page []byte) (_ []stored.Entry, err error) {
+	var ok bool
+	if r.varints {
+		entries, ok = decodeVarintPage(entries, page, r.top)
 	} else {
-		page = appendUvarint(appendUvarint(page, uint64(r.top.Hours-e.Hours)<<1|1), e.Account-w.last.Account)
-		page = appendUvarint(page, r.top.Number-e.Number)
+		entries, ok = codec.decode(entries, page, r.top)
 	}
-	w.page, w.last = page, e
-	w.inPage++
-	r.count++
-	r.low.Number, r.low.Hours = min(r.low.Number, e.Number), min(r.low.Hours, e.Hours)
-}
-
-func (w *runWriter) endPage() {
-	binary.LittleEndian.PutUint16(w.page, w.inPage)
-	w.out.Append(w.page)
-	w.out.EndPage()
-	w.page, w.inPage, w.last = w.page[:countBytes], 0, stored.Entry{}
-	w.run.Pages++
-}
-
-// finish gives the run, or nil if it is empty. The file has yet to be flushed.
-func (w *runWriter) finish() *run {
-	r := w.run
-	if r.count == 0 {
-		return nil
+	switch {
+	case ok:
+		return entries, nil
+	case r.isInMemory():
+		panic(fmt.Sprintf("statements: a page in memory is malformed: %x", page))
 	}
-	w.endPage()
-	for _, f := range w.fences {
-		w.out.Append(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(w.page[:0], f.account), f.number))
-	}
-	w.out.EndPage()
-	fences := slices.Clone(w.fences)
-	r.Derived, r.fences = pagefile.PagesFor(int64(len(fences))*fenceBytes), func() ([]fence, error) { return fences, nil }
-	return &run{runData: r}
+	return entries, damage.Errorf("a page of %s is malformed", r.Name)
 }
 
 // runs are ordered by their highest numbers, the highest first.
@@ -215,6 +143,10 @@ func (all runs) replace(parts runs, merged *run) runs {
 	return slices.Insert(rest, place, &run{merged.runData, dropped})
 }
 
+func (all runs) inMemory() runs {
+	return slices.DeleteFunc(slices.Clone(all), func(r *run) bool { return !r.isInMemory() })
+}
+
 // top has the highest number and the most hours of all the runs.
 func (all runs) top() (top stored.Entry) {
 	for _, r := range all {
@@ -234,16 +166,20 @@ func (all runs) end() uint64 {
 func (all runs) Extents() iter.Seq[pagefile.Extent] {
 	return func(yield func(pagefile.Extent) bool) {
 		for _, r := range all {
-			if !yield(r.Extent) {
+			if !r.isInMemory() && !yield(r.Extent) {
 				return
 			}
 		}
 	}
 }
 
+// AppendManifest needs every run to be on the disk. No count is zero, so a zero in front of one marks the pages that are not varints.
 func (all runs) AppendManifest(b []byte) []byte {
 	for _, r := range all {
-		b = codec.AppendUint(r.Extent.Append(b), r.count)
+		if b = r.Extent.Append(b); !r.varints {
+			b = append(b, 0)
+		}
+		b = codec.AppendUint(b, r.count)
 		b = codec.AppendUint(codec.AppendUint(b, r.low.Number), r.top.Number)
 		b = r.void.Append(codec.AppendUint(codec.AppendUint(b, r.low.Hours), r.top.Hours))
 	}
@@ -253,6 +189,12 @@ func (all runs) AppendManifest(b []byte) []byte {
 func readRuns(in pagefile.ManifestReader) (all runs) {
 	for in.Len() > 0 && in.Err() == nil {
 		r := &runData{Extent: in.Extent(), count: in.Uint()}
+		if r.varints = r.count != 0; !r.varints {
+			r.count = in.Uint()
+		}
+		if r.count == 0 {
+			in.Fail()
+		}
 		r.low.Number, r.top.Number = in.Uint(), in.Uint()
 		r.low.Hours, r.top.Hours = uint32(in.Uint()), uint32(in.Uint())
 		r.fences = sync.OnceValues(r.loadFences)

@@ -63,12 +63,17 @@ func (r *run) cursorOver(from, through uint64) (*cursor, []fence, error) {
 
 func walk(cursors []*cursor, from, through uint64, visit func(block uint64, key, value []byte) bool) error {
 	var key, value []byte
-	return interleave(cursors, func(e stored.Entry) bool {
-		if e.Account < from || e.Account > through {
-			return e.Account < from
+	return interleave(cursors, func(entries []stored.Entry) bool {
+		for _, e := range entries {
+			if e.Account < from {
+				continue
+			}
+			key, value = e.AppendKey(key[:0]), e.AppendValue(value[:0])
+			if e.Account > through || !visit(blockOf(e.Account), key, value) {
+				return false
+			}
 		}
-		key, value = e.AppendKey(key[:0]), e.AppendValue(value[:0])
-		return visit(blockOf(e.Account), key, value)
+		return true
 	})
 }
 
@@ -116,7 +121,7 @@ func (s Snapshot) WalkPastDamage(p cluster.Partition, visit func(key, value []by
 }
 
 // announcedRuns is how many runs' pages the disk is asked for at once. An account with many postings needs only the first few.
-const announcedRuns = 16
+const announcedRuns = 32
 
 // Before gives up to limit numbers of postings that may stand in an account's statement as of one position
 // in the log. They are the highest below a number, in falling order. The caller must have the account's partition.
@@ -136,8 +141,9 @@ func (s Snapshot) Before(buffered dataset.Buffered, at engine.Times, account, nu
 	}
 
 	from := stored.Entry{Account: account, Number: number - 1}
-	candidates := slices.DeleteFunc(slices.Clone(s.version.State), func(r *run) bool { return r.void.Has(p) || r.low.Number >= number })
-	var c cursor
+	candidates := slices.DeleteFunc(slices.Clone(s.version.State), func(r *run) bool { return !r.mayHave(account) || r.low.Number >= number })
+	f := finders.Get().(*finder)
+	defer finders.Put(f)
 	for i, r := range candidates {
 		if len(found) == limit && found[limit-1] >= r.top.Number {
 			break // and the later runs have only lower numbers
@@ -151,12 +157,12 @@ func (s Snapshot) Before(buffered dataset.Buffered, at engine.Times, account, nu
 		}
 		had := len(found)
 		for page, last := pageOf(fences, from), pageOf(fences, stored.Entry{Account: account}); page <= last && len(found)-had < limit; page++ {
-			c.run, c.page, c.end = r.runData, page, page+1
-			if err := c.nextPage(); err != nil {
+			entries, err := f.entriesOf(account, r, page)
+			if err != nil {
 				return nil, err
 			}
-			for _, e := range c.entries {
-				if e.Account == account && e.Number < number && e.Lapses() > horizon {
+			for _, e := range entries {
+				if e.Number < number && e.Lapses() > horizon && len(found)-had < limit {
 					found = append(found, e.Number)
 				}
 			}
@@ -177,22 +183,22 @@ func (s Snapshot) First(buffered dataset.Buffered, at engine.Times, account, fro
 	p, lowest := cluster.PartitionOfHash(account), at.Postings+1
 	// An account's entries are in falling order, so the one that is wanted is the last that does not follow this place.
 	place := stored.Entry{Account: account, Number: from}
-	var c cursor
+	f := finders.Get().(*finder)
+	defer finders.Put(f)
 	for _, r := range slices.Backward(s.version.State) { // the oldest runs come first, and rule out the others
-		if r.void.Has(p) || r.top.Number < from || r.low.Number >= lowest {
+		if !r.mayHave(account) || r.top.Number < from || r.low.Number >= lowest {
 			continue
 		}
 		fences, err := r.fences()
 		if err != nil {
 			return 0, err
 		}
-		page := pageOf(fences, place)
-		c.run, c.page, c.end = r.runData, page, page+1
-		if err := c.nextPage(); err != nil {
+		entries, err := f.entriesOf(account, r, pageOf(fences, place))
+		if err != nil {
 			return 0, err
 		}
-		for _, e := range c.entries {
-			if e.Account == account && e.Number >= from {
+		for _, e := range entries {
+			if e.Number >= from {
 				lowest = min(lowest, e.Number)
 			}
 		}
@@ -211,7 +217,7 @@ func (s Snapshot) First(buffered dataset.Buffered, at engine.Times, account, fro
 
 func announce(some runs, from stored.Entry) {
 	for _, r := range some {
-		if fences, err := r.fences(); err == nil { // the read will report the error
+		if fences, err := r.fences(); err == nil && !r.isInMemory() { // the read will report the error
 			r.Announce(r.First+pageOf(fences, from), 1)
 		}
 	}

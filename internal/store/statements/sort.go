@@ -1,57 +1,106 @@
 package statements
 
 import (
+	"math/bits"
 	"slices"
 
 	"holdout/internal/posting/stored"
 )
 
-const (
-	radixBits = 11
-	// minRadixEntries is how many it takes for the counting to pay.
-	minRadixEntries = 256
-)
-
-// sortEntries puts entries in the order of compare. It uses spare as scratch, and returns that for the next call.
-//
-// Hashes are even, so two counting passes over their top bits leave little but each account's own entries to be
-// compared. The passes are stable, so those stay in the log's order, which slices.SortFunc only has to reverse.
-func sortEntries(entries, spare []stored.Entry) []stored.Entry {
-	if len(entries) < minRadixEntries {
-		slices.SortFunc(entries, compare)
-		return spare
+// compare orders entries by account, and those of one account newest first, as a statement has them.
+func compare(a, b stored.Entry) int {
+	switch {
+	case precedes(&a, &b):
+		return -1
+	case precedes(&b, &a):
+		return 1
 	}
-	spare = slices.Grow(spare[:0], len(entries))[:len(entries)]
-	const shift = 64 - 2*radixBits
-	distribute(spare, entries, shift)
-	distribute(entries, spare, shift+radixBits)
-	for len(entries) > 0 {
-		n := 1
-		for n < len(entries) && entries[n].Account>>shift == entries[0].Account>>shift {
-			n++
-		}
-		if n > 1 {
-			slices.SortFunc(entries[:n], compare)
-		}
-		entries = entries[n:]
-	}
-	return spare
+	return 0
 }
 
-// distribute copies entries in the order of one digit of their accounts.
-func distribute(to, from []stored.Entry, shift int) {
-	const mask = 1<<radixBits - 1
-	var places [1 << radixBits]int
-	for _, e := range from {
-		places[e.Account>>shift&mask]++
+func precedes(a, b *stored.Entry) bool {
+	return a.Account < b.Account || a.Account == b.Account && a.Number > b.Number
+}
+
+// fewEntries are sorted fastest by insertion.
+const fewEntries = 32
+
+// A sorter has the memory that one sort after another uses.
+type sorter struct {
+	spare []stored.Entry
+	ends  []uint32
+}
+
+// sorted returns the entries in the order of compare, each only once. The result is valid until the next call, and the argument is spoilt.
+//
+// Hashes are even, so one counting pass leaves about one account in each bucket. The pass is stable, so it is
+// fastest if each account's entries are newest first already. Its cost does not grow with the number of runs that they came from.
+func (s *sorter) sorted(entries []stored.Entry) []stored.Entry {
+	s.spare = slices.Grow(s.spare[:0], len(entries))[:len(entries)]
+	s.sortInto(s.spare, entries)
+	return slices.CompactFunc(s.spare, func(a, b stored.Entry) bool { return a.Number == b.Number && a.Account == b.Account })
+}
+
+func (s *sorter) sortInto(to, from []stored.Entry) {
+	if len(from) <= fewEntries {
+		copy(to, from)
+		sortNearlySorted(to)
+		return
 	}
-	place := 0
-	for digit, count := range &places {
-		places[digit], place = place, place+count
+	low, high := from[0].Account, from[0].Account
+	for i := range from {
+		low, high = min(low, from[i].Account), max(high, from[i].Account)
 	}
-	for _, e := range from {
-		place := &places[e.Account>>shift&mask]
-		to[*place] = e
-		*place++
+	if low == high {
+		copy(to, from)
+		slices.SortFunc(to, compare)
+		return
+	}
+	shift := uint(max(bits.Len64(high-low)-bits.Len(uint(len(from))), 0)) & 63
+	s.ends = append(s.ends[:0], make([]uint32, (high-low)>>shift+1)...)
+	ends := s.ends
+	for i := range from {
+		ends[(from[i].Account-low)>>shift]++
+	}
+	var crowded [][2]uint32
+	var place uint32
+	for bucket, count := range ends {
+		if count > fewEntries {
+			crowded = append(crowded, [2]uint32{place, place + count})
+		}
+		ends[bucket], place = place, place+count
+	}
+	for i := range from {
+		end := &ends[(from[i].Account-low)>>shift]
+		to[*end] = from[i]
+		*end++
+	}
+	for _, bucket := range crowded {
+		if some := to[bucket[0]:bucket[1]]; !isSorted(some) {
+			s.sortInto(some, from[:copy(from, some)])
+		}
+	}
+	sortNearlySorted(to)
+}
+
+func isSorted(entries []stored.Entry) bool {
+	for i := 1; i < len(entries); i++ {
+		if precedes(&entries[i], &entries[i-1]) {
+			return false
+		}
+	}
+	return true
+}
+
+func sortNearlySorted(entries []stored.Entry) {
+	for i := 1; i < len(entries); i++ {
+		if !precedes(&entries[i], &entries[i-1]) {
+			continue
+		}
+		e, place := entries[i], i
+		for ; place > 0 && precedes(&e, &entries[place-1]); place-- {
+			entries[place] = entries[place-1]
+		}
+		entries[place] = e
 	}
 }
