@@ -32,7 +32,7 @@ func (s *Server) keepCommonPosition(ctx context.Context) {
 		if err != nil {
 			continue
 		}
-		floor, applied := d.ReadableRange()
+		floor, applied := d.KeepableFrom(), d.Applied()
 		if s.applier.logSilence() < orphanedAfter || d.KeepsInMemory() || floor.Writes == applied.Writes {
 			d.PauseAging(false)
 			continue

@@ -1,11 +1,23 @@
 package store
 
 import (
+	"context"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"holdout/internal/api/storeapi"
+	"holdout/internal/lab/simdisk"
 	"holdout/internal/lab/simtest"
+	"holdout/internal/lab/storetest"
+	"holdout/internal/logpos"
 	"holdout/internal/store/checkpoint"
+	"holdout/internal/store/db"
 	"holdout/internal/store/storedir"
 )
 
@@ -102,4 +114,82 @@ func TestStoresThatCrashBeforeTheirFirstFlushAreRecoveredFromTheirRedoLogs(t *te
 			l.expectNothingLoggedIsLost(l.startSite(site))
 		}))
 	}
+}
+
+// startWithStalledWriters starts a site whose write-backs hang from now on, until release is called.
+// They hold a mutex, which would stop virtual time, so it needs the real clock.
+func (l *ledger) startWithStalledWriters(site string) (stores []*running, release func()) {
+	var stalled atomic.Bool
+	var waiting atomic.Int64
+	released := make(chan struct{})
+	l.BeginTerm(3, 77)
+	l.work(1)
+	for _, p := range l.cluster.Stores(site) {
+		stores = append(stores, l.startOn(p, l.TempDir(), errorfs.Wrap(simdisk.New(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if stalled.Load() && storetest.IsSync(op) && strings.Contains(op.Path, "/ids-") && !strings.Contains(op.Path, storedir.StagingPrefix) {
+				waiting.Add(1)
+				<-released
+			}
+			return nil
+		}))))
+		stores[len(stores)-1].awaitFlushed(l.Last())
+	}
+	release = sync.OnceFunc(func() { close(released) })
+	l.Cleanup(release)
+	stalled.Store(true)
+	l.eventually("every writer hangs", func() bool { l.work(1); return waiting.Load() >= int64(len(stores)) })
+	return stores, release
+}
+
+func (l *ledger) awaitLogged(stores []*running, last logpos.Index) {
+	for _, s := range stores {
+		l.eventually("the redo log has all", func() bool { return checkpoint.Of(s.databases.Current()).LeadsTo(storeapi.Share{At: last}) })
+	}
+}
+
+func TestAWriteBackThatHangsDoesNotHoldUpTheRedoLog(t *testing.T) {
+	t.Parallel()
+	l := newLedger(t, 5000, time.Hour)
+	stores, release := l.startWithStalledWriters("two")
+	last := l.work(30)
+	l.awaitLogged(stores, last)
+	var disks []*vfs.MemFS
+	for _, s := range stores {
+		disks = append(disks, s.memoryDisk().CrashClone(vfs.CrashCloneCfg{}))
+	}
+	release()
+	l.restartLog("two")
+	for i, s := range stores {
+		s.crash()
+		stores[i] = s.restartOn(disks[i])
+	}
+	if end := l.recoverFrom(stores); end != last {
+		t.Fatalf("they go on from index %d, not %d", end, last)
+	}
+	l.expectSiteAt(stores, last)
+}
+
+// A flush must end where a run of the redo log does, so the buffer cannot be stopped there.
+func TestAStoreGoesBackToAnIndexThatItCanReadAndItsRedoLogHasPassed(t *testing.T) {
+	t.Parallel()
+	l := newLedger(t, 5000, time.Hour)
+	stores, release := l.startWithStalledWriters("one")
+	s, at, last := stores[0], l.work(10)-1, l.work(10)
+	l.awaitLogged(stores, last)
+	remains, err := s.recoveryInventory()
+	if floor, _ := s.databases.Current().ReadableRange(); err != nil || floor.Index > at || remains.Floor != last {
+		t.Fatalf("it reads from %d, and offers its buffer from %d: %v", floor.Index, remains.Floor, err)
+	}
+	e := l.All()[at]
+	to := db.AppliedState{Position: e.Position, Times: e.Times, Writes: e.Writes}.Moment(remains.At.Format)
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	if err := s.align(ctx, storeapi.Alignment{Share: storeapi.Share{At: at, Partitions: s.owned()}, Era: 101, To: to}); err != nil {
+		t.Fatal(err)
+	}
+	release()
+	disk := s.crash()
+	l.recoverAt(e.Position)
+	l.restartLog("one")
+	l.expectSiteAt([]*running{s.restartOn(disk)}, at)
 }

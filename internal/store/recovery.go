@@ -77,7 +77,7 @@ func (s *Server) recoveryInventory() (storeapi.RecoveryInventory, error) {
 		return storeapi.RecoveryInventory{}, errors.New("the store is empty")
 	}
 	layout, partitions := s.layout.Current(), v.Partitions.Readable(v.At.Index)
-	floor, _ := v.DB.ReadableRange()
+	floor := v.DB.KeepableFrom()
 	for i := range past {
 		past[i].Through.Format = layout.Format
 	}
@@ -105,6 +105,9 @@ func (s *Server) align(ctx context.Context, a storeapi.Alignment) error {
 	}
 	if d.Dir.UsePrevious {
 		return s.keeper.StagePrevious(ctx, d, a)
+	}
+	if !d.KeepInMemoryAfter(a.At) { // it can still be read, but the redo log has passed it
+		return s.keeper.Rewind(ctx, d, a)
 	}
 	if err := d.FlushAt(ctx, a.At); err != nil {
 		return err

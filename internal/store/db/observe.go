@@ -54,6 +54,9 @@ func (d *DB) TakeFreedSpace() bool { return d.deleted.Swap(false) }
 // It reports false if some of them are on their way there already.
 func (d *DB) KeepInMemoryAfter(i logpos.Index) bool { return d.buffer.KeepAt(i) }
 
+// KeepableFrom is the lowest state that KeepInMemoryAfter accepts.
+func (d *DB) KeepableFrom() AppliedState { return d.buffer.SealedThrough() }
+
 // KeepsInMemory reports whether KeepInMemoryAfter is in force.
 func (d *DB) KeepsInMemory() bool { return d.buffer.KeptAt() != 0 }
 

@@ -70,7 +70,7 @@ func (w Whitebox) AddToBuffer(now time.Duration, e *wire.Applied) {
 
 // WriteOldest moves the oldest segment out of the buffer, whatever its age.
 func (w Whitebox) WriteOldest() error {
-	_, err := w.db.writeOldest(0, true)
+	_, err := w.db.logAndWriteOldest()
 	return err
 }
 

@@ -1,11 +1,12 @@
 // Package mvcc keeps every version that the last seconds of the log wrote, so that a store can be read as of any recent index.
 //
-// One goroutine adds entries to a Buffer, which gathers them in Segments. Another retires the oldest segment,
-// writes it to the layers below, and drops it. Any number read through Snapshots.
+// One goroutine adds entries to a Buffer, which gathers them in Segments. A second seals each segment for the redo log. A third retires
+// the oldest, writes it to the layers below, and drops it. Any number read through Snapshots.
 package mvcc
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,7 +40,10 @@ type Buffer struct {
 	open     *Segment   // the last of segments while it still grows, or nil
 	floor    AppliedState
 	applied  AppliedState
-	// kept, unless zero, is an index that floor does not pass while there is room: see KeepAt.
+	// The first segments are sealed, and end at sealedThrough, which is never below floor.
+	sealed        int
+	sealedThrough AppliedState
+	// kept, unless zero, is an index that sealedThrough does not pass while there is room: see KeepAt.
 	kept        atomic.Uint64
 	agingPaused atomic.Bool // no segment retires for its age
 }
@@ -55,7 +59,9 @@ type Options struct {
 func New(o Options) *Buffer { return &Buffer{Options: o, spares: make(chan *Segment, spareSegments)} }
 
 // StartAt puts a buffer that has not been used yet at the state of the layers below.
-func (buf *Buffer) StartAt(state AppliedState) { buf.floor, buf.applied = state, state }
+func (buf *Buffer) StartAt(state AppliedState) {
+	buf.floor, buf.sealedThrough, buf.applied = state, state, state
+}
 
 // PauseAging says whether segments stay whatever their age.
 func (buf *Buffer) PauseAging(paused bool) { buf.agingPaused.Store(paused) }
@@ -73,12 +79,12 @@ func (buf *Buffer) KeptAt() logpos.Index { return logpos.Index(buf.kept.Load()) 
 // IsFull reports whether the buffer has reached its limit.
 func (buf *Buffer) IsFull() bool { return buf.Bytes() >= buf.MaxBytes }
 
-// KeepAt keeps the entries after an index from retiring, for as long as there is room.
-// It reports false if the index is out of the buffer already.
+// KeepAt keeps the entries after an index from being sealed, for as long as there is room.
+// It reports false if some of them have been.
 func (buf *Buffer) KeepAt(i logpos.Index) bool {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
-	if i < buf.floor.Index {
+	if i < buf.sealedThrough.Index {
 		return false
 	}
 	buf.kept.Store(uint64(i))
@@ -106,7 +112,7 @@ func (buf *Buffer) Add(now time.Duration, e *expanded.Records, fed cluster.Parti
 	times.Time, times.Uptime = max(buf.applied.Time, e.Time), max(buf.applied.Uptime, e.Uptime)
 	buf.applied = AppliedState{e.Position, times, max(buf.applied.Writes, e.Writes)}
 
-	if next == nil && buf.open == nil { // it was retired just now
+	if next == nil && buf.open == nil { // it was sealed just now
 		next = newSegment(now, segmentSize{})
 	}
 	if next != nil {
@@ -137,33 +143,44 @@ func (buf *Buffer) nextSegment(now time.Duration) *Segment {
 	return nil
 }
 
-// Retire picks the oldest segment for writing, if it is old or in the way, or if
-// everything must go. Indexes within it cannot be read from now on.
-func (buf *Buffer) Retire(now time.Duration, everything bool) *Segment {
+// Seal picks the next segment for the redo log, if it is old or in the way, or if everything must go.
+// The layers below can from now on not be stopped within it.
+func (buf *Buffer) Seal(now time.Duration, everything bool) *Segment {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
-	if len(buf.segments) == 0 {
+	sealed, rest := buf.segments[:buf.sealed], buf.segments[buf.sealed:]
+	if len(rest) == 0 {
 		return nil
 	}
-	seg := buf.segments[0]
-	if !everything && (now-seg.born < buf.Keep || buf.agingPaused.Load()) && buf.bytesLocked() < buf.usualBytes() {
+	seg := rest[0]
+	if !everything && (now-seg.born < buf.Keep || buf.agingPaused.Load()) && bytesOf(rest) < buf.usualBytes() {
 		return nil
 	}
-	if kept := logpos.Index(buf.kept.Load()); kept != 0 && kept >= buf.floor.Index && kept < seg.Last().Index && (everything || buf.bytesLocked() < buf.MaxBytes) {
-		if kept == buf.floor.Index {
-			return nil
-		}
-		if seg == buf.open {
-			buf.open = nil
-		}
-		buf.segments = append([]*Segment{seg.part(buf.Secret, seg.First(), kept), seg.part(buf.Secret, kept+1, seg.Last().Index)}, buf.segments[1:]...)
-		seg = buf.segments[0]
+	kept := logpos.Index(buf.kept.Load())
+	keeps := kept != 0 && kept >= buf.sealedThrough.Index && kept < seg.Last().Index && (everything || bytesOf(rest) < buf.MaxBytes)
+	if keeps && kept == buf.sealedThrough.Index {
+		return nil
 	}
 	if seg == buf.open {
 		buf.open = nil
 	}
-	buf.floor = seg.Last()
+	if keeps {
+		buf.segments = slices.Concat(sealed, []*Segment{seg.part(buf.Secret, seg.First(), kept), seg.part(buf.Secret, kept+1, seg.Last().Index)}, rest[1:])
+		seg = buf.segments[buf.sealed]
+	}
+	buf.sealed, buf.sealedThrough = buf.sealed+1, seg.Last()
 	return seg
+}
+
+// Retire picks the oldest segment for writing, if it ends by an index, which must have been sealed. Indexes within it cannot be read from now on.
+func (buf *Buffer) Retire(through logpos.Index) *Segment {
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	if buf.sealed == 0 || buf.segments[0].Last().Index > through {
+		return nil
+	}
+	buf.floor = buf.segments[0].Last()
+	return buf.segments[0]
 }
 
 // usualBytes is the size from which segments retire before their time. The rest is room for what comes while the writer is
@@ -175,7 +192,7 @@ func (buf *Buffer) Drop() {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
 	buf.unpin(buf.segments[:1])
-	buf.segments = append([]*Segment(nil), buf.segments[1:]...)
+	buf.segments, buf.sealed = append([]*Segment(nil), buf.segments[1:]...), buf.sealed-1
 }
 
 // unpin ends one use of each segment.
@@ -195,14 +212,21 @@ func (buf *Buffer) unpin(segments []*Segment) {
 func (buf *Buffer) Bytes() int64 {
 	buf.mu.RLock()
 	defer buf.mu.RUnlock()
-	return buf.bytesLocked()
+	return bytesOf(buf.segments)
 }
 
-func (buf *Buffer) bytesLocked() (sum int64) {
-	for _, seg := range buf.segments {
+func bytesOf(segments []*Segment) (sum int64) {
+	for _, seg := range segments {
 		sum += seg.bytes()
 	}
 	return sum
+}
+
+// SealedThrough is the lowest state that KeepAt accepts.
+func (buf *Buffer) SealedThrough() AppliedState {
+	buf.mu.RLock()
+	defer buf.mu.RUnlock()
+	return buf.sealedThrough
 }
 
 // ReadableRange gives the lowest and the highest state that can be read.
