@@ -316,6 +316,33 @@ func (s *Story) install(binary string) {
 	}
 }
 
+// installBesideConverted installs the old release, except for the stores whose folders the new one has converted.
+func (s *Story) installBesideConverted(old string) {
+	const choose = `#!/bin/sh
+for word; do
+	[ "$last" = --dir ] && grep -qs active_format "$word/identity.json" && exec '%s' "$@"
+	last=$word
+done
+exec '%s' "$@"
+`
+	path := s.work + "/by-folder"
+	if err := os.WriteFile(path, fmt.Appendf(nil, choose, holdout, old), 0o755); err != nil {
+		s.abandon("%v", err)
+	}
+	s.install(path)
+}
+
+// restartEmptied is a store's way back to the old release. Clients must not notice it.
+func (s *Story) restartEmptied(store, ignore string) {
+	done := s.calm("D46")
+	s.must("D46", "safe-to-stop --wait 80s "+store+ignore)
+	s.fault("stop " + store)
+	os.RemoveAll(filepath.Join(s.dir, store))
+	s.fault("start " + store)
+	s.serve(.3, "D46")
+	done()
+}
+
 // upgrade rolls a loaded cluster of 1.3.0 forward, back and forward, and raises its format. Then the sites that missed it all return.
 func upgrade(voters int) func(*Story) {
 	return func(s *Story) {
@@ -354,8 +381,10 @@ func upgrade(voters int) func(*Story) {
 			s.install(binary)
 			s.rnd.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
 			for _, name := range names {
-				if binary != old || !strings.Contains(name, "/store-") { // a store has converted its folder, as the documents say
+				if binary != old || !strings.Contains(name, "/store-") {
 					restart(name)
+				} else if voters > 1 { // a converted store goes back only on an empty folder, so one at the last site cannot
+					s.restartEmptied(name, ignore)
 				}
 			}
 		}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -186,7 +187,11 @@ func mixReleases(s *Story, lull func(*Story)) {
 	s.begin("log_size=2MiB")
 	s.mark(Mark{Kind: "other-keys"})
 	for round := range 6 {
-		s.install(cmd(holdout, old)[round%2])
+		if round%2 == 0 {
+			s.install(holdout)
+		} else {
+			s.installBesideConverted(old)
+		}
 		all := s.processes()
 		for _, i := range s.rnd.Perm(len(all))[:5] {
 			s.fault("kill " + all[i].Name)
@@ -204,6 +209,9 @@ func mixReleases(s *Story, lull func(*Story)) {
 	// Each release is once the only source from which a site of the other is refilled.
 	s.install(old)
 	s.fault("stop chi")
+	for _, store := range w("chi/store-0 chi/store-1") {
+		os.RemoveAll(filepath.Join(s.dir, store))
+	}
 	s.fault("start chi")
 	s.rejoin(5, "D46")
 	s.shrink(without(sites, "chi")...)

@@ -23,8 +23,8 @@ import (
 var misread = regexp.MustCompile(`.*(dropp\w+ a frame|malformed|replacement disk|damaged|unreadable).*`)
 
 // Only at two sites and at one do the witnesses vote and keep markers, so the drill, which has four or
-// five, sends them none. Here each kind of process runs the new binary beside old ones, and then all but
-// the stores hand their folders back to the old. So a field that is written before the raise is noticed, whoever writes it.
+// five, sends them none. Here each kind of process runs the new binary beside old ones, and then hands its
+// folder back to the old, or starts empty if it is a store. So a field that is written before the raise is noticed, whoever writes it.
 func TestALoadedClusterRollsForwardBackAndForwardAtEverySize(t *testing.T) {
 	t.Parallel()
 	old, next := oldBinary(t), demotest.Binary(t)
@@ -51,10 +51,15 @@ func TestALoadedClusterRollsForwardBackAndForwardAtEverySize(t *testing.T) {
 				must(t, os.Remove(installed))
 				must(t, os.Symlink(binary, installed))
 				for _, p := range all {
-					if binary == old && p.Role() == cluster.RoleStore { // it has converted its folder: see convert_test.go
+					converted := binary == old && p.Role() == cluster.RoleStore
+					if converted && p.Place() != "ash" { // one site shows the way back, which the last site does not have
 						continue
 					}
+					dir := d.Process(p).Dir
 					d.Fault("stop", string(p))
+					if converted {
+						must(t, os.RemoveAll(dir))
+					}
 					d.Fault("start", string(p))
 					awaitSettled(d, sites)
 					payments.awaitMore()
