@@ -72,7 +72,7 @@ func New(shards int) *Lists {
 // snapshot is still open. By then nothing else may use these. Fresh memory would cost a page fault for every 4 KiB.
 func (l *Lists) Successor() *Lists {
 	next := New(len(l.lists))
-	next.previous = l
+	next.previous, l.previous = l, nil // lists that never got a write would otherwise form an endless chain
 	return next
 }
 

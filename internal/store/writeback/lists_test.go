@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
+	"weak"
 )
 
 const testShards = 3
@@ -169,4 +171,16 @@ func TestDeadlinesComeOutEarliestFirst(t *testing.T) {
 			t.Fatalf("number %d is due at %d", i, got)
 		}
 	}
+}
+
+// An idle store still flushes every few seconds, since the log's time advances.
+func TestListsThatStayEmptyDoNotKeepAllTheirPredecessors(t *testing.T) {
+	l := New(1)
+	first := weak.Make(l)
+	l = l.Successor().Successor()
+	runtime.GC()
+	if first.Value() != nil {
+		t.Error("the first lists are still in memory")
+	}
+	runtime.KeepAlive(l)
 }
