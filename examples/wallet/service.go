@@ -25,15 +25,23 @@ type request struct {
 	Attempt               uint   // how many captures of the order were refused before this one, or before the one to refund
 	Refund                string // tells one refund of an order from another
 	Memo                  string
+
+	Partial bool // an authorization may be for less than the amount, as at a fuel pump
+	Late    bool // a capture pays even if its authorization has ended, so each attempt may pay
+	Whole   bool // a refund gives back what any captures of the order paid
 }
 
 // The id of each step is made from the order's, so a step can happen only once however often it is asked for.
 func authorize(r request) []any {
-	return []any{"HOLD", "authorize:" + r.Order, r.Customer, r.Shop, r.Amount, "EX", authorizationSeconds, "MEMO", r.Memo}
+	command := []any{"HOLD", "authorize:" + r.Order, r.Customer, r.Shop}
+	if r.Partial {
+		command = append(command, "UPTO")
+	}
+	return append(command, r.Amount, "EX", authorizationSeconds, "MEMO", r.Memo)
 }
 
 // captureID differs for each attempt, because a refusal spends its id while the money stays held.
-// At most one attempt can pay, since that one ends the hold.
+// Unless it is late, at most one attempt can pay, since that one ends the hold.
 func captureID(r request) string {
 	if r.Attempt == 0 {
 		return "capture:" + r.Order
@@ -43,7 +51,11 @@ func captureID(r request) string {
 
 // capture draws on the hold first, and takes any more, such as the tip, from what is available. What is left of the hold is released.
 func capture(r request) []any {
-	command := []any{"POST", captureID(r), "HOLD", "authorize:" + r.Order, "MEMO", r.Memo, "LEGS", r.Customer, r.Shop, r.Amount}
+	command := []any{"POST", captureID(r), "HOLD", "authorize:" + r.Order, "MEMO", r.Memo}
+	if r.Late {
+		command = append(command, "LATE")
+	}
+	command = append(command, "LEGS", r.Customer, r.Shop, r.Amount)
 	if r.Tip != 0 {
 		command = append(command, r.Customer, r.Shop, r.Tip)
 	}
@@ -53,7 +65,11 @@ func capture(r request) []any {
 // refund is bounded by the ledger: all the refunds of an order together cannot pass what its capture paid.
 func refund(r request) []any {
 	id, _ := json.Marshal([]string{r.Order, r.Refund}) // so that no two pairs give the same id
-	return []any{"POST", "refund:" + string(id), "REFUND", captureID(r), "MEMO", r.Memo, "LEGS", r.Shop, r.Customer, r.Amount}
+	command := []any{"POST", "refund:" + string(id), "REFUND", captureID(r)}
+	if r.Whole {
+		command = append(command[:3], "authorize:"+r.Order, "DRAWS")
+	}
+	return append(command, "MEMO", r.Memo, "LEGS", r.Shop, r.Customer, r.Amount)
 }
 
 // unsettled matches the errors that say nothing of the command itself, so that another try may go otherwise.
@@ -84,7 +100,28 @@ func (l *ledger) service() http.Handler {
 			}
 		})
 	}
+	mux.HandleFunc("GET /pending", l.listPending)
 	return mux
+}
+
+// listPending gives a page of a customer's authorizations that are still open. The next page is after the last id.
+func (l *ledger) listPending(w http.ResponseWriter, r *http.Request) {
+	ctx, cancel := context.WithTimeout(r.Context(), 30*time.Second)
+	defer cancel()
+	var holds []redis.XMessage // a hold has the same shape as an entry of a stream
+	err := l.do(ctx, func(gateway *redis.Client) error {
+		page := redis.NewXMessageSliceCmd(ctx, "HOLDS", r.FormValue("customer"), "AFTER", r.FormValue("after"))
+		err := gateway.Process(ctx, page)
+		holds = page.Val()
+		return err
+	})
+	if final(err) {
+		http.Error(w, err.Error(), http.StatusUnprocessableEntity)
+	} else if err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+	} else {
+		json.NewEncoder(w).Encode(holds)
+	}
 }
 
 func (l *ledger) answer(ctx context.Context, w http.ResponseWriter, command []any) {
@@ -102,7 +139,7 @@ func (l *ledger) answer(ctx context.Context, w http.ResponseWriter, command []an
 		http.Error(w, "the outcome is not known; send the same request again: "+err.Error(), http.StatusServiceUnavailable)
 		return
 	}
-	receipt := map[string]any{"balance": reply} // HOLD gives only that
+	receipt := map[string]any{"balance": reply} // a HOLD without UPTO gives only that
 	if pairs, isReceipt := reply.([]any); isReceipt {
 		for ; len(pairs) > 0; pairs = pairs[2:] {
 			receipt[pairs[0].(string)] = pairs[1]

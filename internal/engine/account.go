@@ -13,7 +13,7 @@ import (
 
 // The record of an account is whether it is unlimited, its available and its held. Since format.Third a field follows:
 //
-//	field = version, [flags, [floor], asset]
+//	field = version, [flags, [floor], [limits], asset]
 //
 // The version is the number of the last posting that changed the account. It makes every record
 // differ from all earlier ones, which WATCH relies on. A posting thus has all that the record needs.
@@ -25,6 +25,7 @@ const (
 	termsPredates  = 1 << 2
 	termsAltered   = 1 << 3 // it is unlimited and was not opened so, or the reverse
 	termsFloor     = 1 << 4
+	termsLimits    = 1 << 5 // since format.Fifth
 )
 
 // decodeAccount fills in a from a record, which must not be nil. The version is zero for a record from before format.Third.
@@ -36,7 +37,7 @@ func decodeAccount(key, record []byte, a *money.Account) (version uint64) {
 		panicMalformed(key, record)
 	}
 	t := &a.Terms
-	a.Name, a.Available, a.Held, *t = key[1:], available, held, posting.Terms{}
+	a.Name, a.Available, a.Held, *t, a.Limits = key[1:], available, held, posting.Terms{}, posting.Limits{}
 	t.Unlimited, t.OpenedUnlimited, t.Predates = record[0] != 0, record[0] != 0, at == len(record)
 	if at == len(record) {
 		return 0
@@ -45,27 +46,30 @@ func decodeAccount(key, record []byte, a *money.Account) (version uint64) {
 	if version, at = codec.UintAt(field, 0); at > len(field) {
 		panicMalformed(key, record)
 	}
-	if at < len(field) {
-		terms := codec.NewReader(field[at:])
-		readTerms(terms, t)
-		mustBeWhole(terms, key, record)
+	if at < len(field) && !readTerms(field[at:], a) {
+		panicMalformed(key, record)
 	}
 	return version
 }
 
-func readTerms(r *codec.Reader, t *posting.Terms) {
-	flags := r.Byte()
+func readTerms(b []byte, a *money.Account) (ok bool) {
+	flags, t, at := b[0], &a.Terms, 1
 	t.State, t.Predates, t.OpenedUnlimited = posting.State(flags&termsStateMask), flags&termsPredates != 0, t.Unlimited != (flags&termsAltered != 0)
 	if flags&termsFloor != 0 {
-		t.Floor = r.Int()
+		t.Floor, at = codec.IntAt(b, at)
 	}
-	var ok bool
-	if t.Asset, ok = posting.AssetOf(r.Rest()); !ok || flags >= 2*termsFloor {
-		r.Fail()
+	if flags&termsLimits != 0 {
+		at = a.Limits.ReadAt(b, at)
 	}
+	if at > len(b) || flags >= 2*termsLimits {
+		return false
+	}
+	t.Asset, ok = posting.AssetOf(b[at:])
+	return ok
 }
 
-func appendAccount(b []byte, a *posting.Balances, t *posting.Terms, version uint64) []byte {
+func appendAccount(b []byte, a *money.Account, version uint64) []byte {
+	t := &a.Terms
 	b = codec.AppendInt(codec.AppendInt(codec.AppendBool(b, t.Unlimited), a.Available), a.Held)
 	if version == 0 {
 		return b
@@ -77,10 +81,20 @@ func appendAccount(b []byte, a *posting.Balances, t *posting.Terms, version uint
 	if t.Unlimited != t.OpenedUnlimited {
 		flags |= termsAltered
 	}
-	if asset := t.Asset.Bytes(); t.Floor != 0 {
-		field = append(codec.AppendInt(append(field, flags|termsFloor), t.Floor), asset...)
-	} else if flags != 0 || len(asset) > 0 {
-		field = append(append(field, flags), asset...)
+	if t.Floor != 0 {
+		flags |= termsFloor
+	}
+	if a.Limits.Any() {
+		flags |= termsLimits
+	}
+	if asset := t.Asset.Bytes(); flags != 0 || len(asset) > 0 {
+		if field = append(field, flags); flags&termsFloor != 0 {
+			field = codec.AppendInt(field, t.Floor)
+		}
+		if flags&termsLimits != 0 {
+			field = a.Limits.Append(field)
+		}
+		field = append(field, asset...)
 	}
 	return codec.EndSoleField(field, len(b))
 }
@@ -102,8 +116,8 @@ func (m *machine) load(at *hashedKey, a *money.Account) bool {
 func (m *machine) loadFound(key []byte, latest overlay.Position, record []byte, a *money.Account) bool {
 	if latest != 0 {
 		if v := m.changes.overlay.At(latest); v.Kind == overlay.KindAccount {
-			a.Name, a.Balances = key[1:], v.Account().Balances
-			a.Terms = v.Account().Terms
+			a.Name = key[1:]
+			m.changes.accountAt(latest, v.Account(), a)
 			return true
 		}
 		record = m.changes.recordAt(latest)
@@ -121,6 +135,9 @@ func (m *machine) putAccount(at *hashedKey, a *money.Account, number uint64) {
 	v := m.changes.putTyped(at.hashes, overlay.KindAccount, len(at.key), size).Account()
 	v.Available, v.Held, v.Posting = a.Available, a.Held, number
 	v.Terms = a.Terms
+	if v.HasLimits = a.Limits.Any(); v.HasLimits {
+		m.changes.overlay.SetLimits(&a.Limits)
+	}
 }
 
 // inspect is load for a command that shows the balances.
@@ -180,6 +197,7 @@ func (m *machine) describeAccount(key []byte) Reply {
 	p := moneyOf(&a)
 	p.bytes("floor", a.Terms.AppendFloor(nil))
 	p.text("state", a.Terms.State.String())
+	m.listLimits(&p, &a.Limits)
 	return Map(p...)
 }
 

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"slices"
 
+	"holdout/internal/engine/money"
 	"holdout/internal/engine/overlay"
+	"holdout/internal/posting"
 )
 
 // changes is the writes of the entry being built, and can take back the latest of them.
@@ -82,8 +84,9 @@ func (c *changes) recordAt(at overlay.Position) []byte {
 	var space [128]byte
 	switch v := c.overlay.At(at); v.Kind {
 	case overlay.KindAccount:
-		a := v.Account()
-		return c.arena.clone(appendAccount(space[:0], &a.Balances, &a.Terms, a.Posting))
+		var a money.Account
+		c.accountAt(at, v.Account(), &a)
+		return c.arena.clone(appendAccount(space[:0], &a, v.Account().Posting))
 	case overlay.KindPayment:
 		var d decision
 		d.setPayment(v.Payment())
@@ -91,6 +94,14 @@ func (c *changes) recordAt(at overlay.Position) []byte {
 		return c.arena.clone(record)
 	}
 	return c.overlay.RecordAt(at).Value
+}
+
+// accountAt fills in a, but for its name, from a version of overlay.KindAccount.
+func (c *changes) accountAt(at overlay.Position, v *overlay.Account, a *money.Account) {
+	a.Balances, a.Limits = v.Balances, posting.Limits{}
+	if a.Terms = v.Terms; v.HasLimits {
+		a.Limits = *c.overlay.LimitsAt(at)
+	}
 }
 
 // charged is the size that has been added since a mark, as far as it counts towards MaxLogBytes.

@@ -8,6 +8,7 @@ import (
 	"holdout/internal/engine/money"
 	"holdout/internal/engine/overlay"
 	"holdout/internal/keyhash"
+	"holdout/internal/posting"
 )
 
 // state is what became of an id. The numbers are stored: add only at the end.
@@ -35,6 +36,10 @@ const (
 	stateExceeds
 	stateNotEmpty
 
+	// Refusals since format.Fifth.
+	stateLimit
+	stateCeiling
+
 	stateCount
 )
 
@@ -42,7 +47,7 @@ const (
 var refusedStates = [...]state{
 	money.NoAccount: stateNoAccount, money.WrongAsset: stateWrongAsset, money.NoHold: stateNoHold, money.Settled: stateSettled,
 	money.NoOriginal: stateNoOriginal, money.Blocked: stateBlocked, money.Exceeds: stateExceeds, money.NoFunds: stateNoFunds,
-	money.NotEmpty: stateNotEmpty,
+	money.NotEmpty: stateNotEmpty, money.Limit: stateLimit, money.Ceiling: stateCeiling,
 }
 
 var stateNames = [stateCount]string{
@@ -115,8 +120,8 @@ const (
 
 func (v verb) hasLegs() bool { return v >= verbTransfer && v <= verbHold }
 
-func (v verb) givesReceipt() bool {
-	return v == verbPost || v == verbRefund || v == verbAdjust || v == verbAlter
+func (d *details) givesReceipt() bool {
+	return d.verb == verbPost || d.verb == verbRefund || d.verb == verbAdjust || d.verb == verbAlter || d.upTo
 }
 
 // details is what a record has gained in format.Third, for receipts, LOOKUP and REFUND.
@@ -138,6 +143,19 @@ type details struct {
 	drawn          int64  // by POSTs, counted up to the largest amount
 	capture        uint64 // the number of the posting by which CAPTURE paid it
 	endedElsewhere bool   // by a POST or an ADJUST, so no CAPTURE or RELEASE is a repeat
+
+	// The rest is since format.Fifth.
+
+	// Of a granted hold.
+	upTo       bool
+	countsPaid bool        // it was granted in that format
+	whileOpen  paidSums    // without what CAPTURE paid
+	countedOn  posting.Day // in its payer's sums, when it was granted; zero if none were kept
+
+	// Of a posted POST.
+	hold       []byte // the key of the hold that it names, if that countsPaid
+	holdNumber uint64 // and that hold's number, since its id may be forgotten and used again
+	laterAlls  []byte // see payment.noteAll
 }
 
 // detailsTag is that of the record's only tagged field. It starts with flags, which tell what follows.
@@ -157,6 +175,13 @@ const (
 	hasCapture
 	isEndedElsewhere
 	hasDeadline // and the hold has ended, for otherwise it stands before the details
+	countsPaid
+	isUpTo
+	hasPaid
+	hasHold
+	hasLaterAlls
+	hasCountedOn
+	firstUnknownFlag
 )
 
 // decodeDecision fills in d. It returns the length of the details, with their framing.
@@ -226,7 +251,18 @@ func (d *decision) readDetails(r *codec.Reader) {
 	if flags&hasDeadline != 0 {
 		d.deadline = deadline(r.Uint())
 	}
-	if d.verb == verbUnknown || flags >= 2*hasDeadline || flags&hasDeadline != 0 && !d.state.ended() {
+	d.countsPaid, d.upTo = flags&countsPaid != 0, flags&isUpTo != 0
+	if flags&hasPaid != 0 {
+		d.whileOpen.read(r)
+	}
+	if flags&hasHold != 0 {
+		d.hold, d.holdNumber = r.Bytes(), d.number-r.Uint()
+	}
+	if flags&hasLaterAlls != 0 {
+		d.laterAlls = r.Bytes()
+	}
+	d.countedOn = posting.Day(optional(hasCountedOn, 0))
+	if d.verb == verbUnknown || flags >= firstUnknownFlag || flags&hasDeadline != 0 && !d.state.ended() {
 		r.Fail()
 	}
 }
@@ -258,7 +294,9 @@ func (d *decision) appendDetails(b []byte) []byte {
 	flags := uint64(d.verb) | when(d.number != 0, hasNumber) | when(d.block != 0, hasBlock) | when(d.time != 0, hasTime) |
 		when(d.first != 0, hasFirst) | when(d.legs != 1, hasLegs) | when(d.described, isDescribed) |
 		when(d.from != nil && d.state != stateHeld, hasAccounts) | when(d.drawn != 0, hasDrawn) |
-		when(d.capture != 0, hasCapture) | when(d.endedElsewhere, isEndedElsewhere) | when(d.deadline != 0 && d.state.ended(), hasDeadline)
+		when(d.capture != 0, hasCapture) | when(d.endedElsewhere, isEndedElsewhere) | when(d.deadline != 0 && d.state.ended(), hasDeadline) |
+		when(d.countsPaid, countsPaid) | when(d.upTo, isUpTo) | when(d.whileOpen.paid != 0, hasPaid) | when(d.hold != nil, hasHold) | when(d.laterAlls != nil, hasLaterAlls) |
+		when(d.countedOn != 0, hasCountedOn)
 	b = codec.AppendUint(b, flags)
 	optional := func(flag, n uint64) {
 		if flags&flag != 0 {
@@ -279,6 +317,16 @@ func (d *decision) appendDetails(b []byte) []byte {
 	optional(hasDrawn, uint64(d.drawn))
 	optional(hasCapture, d.capture)
 	optional(hasDeadline, uint64(d.deadline))
+	if flags&hasPaid != 0 {
+		b = d.whileOpen.append(b)
+	}
+	if flags&hasHold != 0 {
+		b = codec.AppendUint(codec.AppendBytes(b, d.hold), d.number-d.holdNumber)
+	}
+	if flags&hasLaterAlls != 0 {
+		b = codec.AppendBytes(b, d.laterAlls)
+	}
+	optional(hasCountedOn, uint64(d.countedOn))
 	return b
 }
 

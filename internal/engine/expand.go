@@ -23,6 +23,7 @@ const (
 	idTransfer               // a posted TRANSFER; its fingerprint and its forgetAt follow
 	idPost                   // likewise, for a POST that names no other id
 	idHold                   // a new hold; its fingerprint and its deadline follow
+	idPaidHold               // likewise since format.Fifth, and then whether it has UPTO
 )
 
 // EffectVisitor is given an effect whose bytes are valid only during the call.
@@ -119,7 +120,7 @@ func (e *Entry) expand() error {
 
 func (x *expansion) visitAccount(a *posting.Side, number uint64) {
 	x.account = append(append(x.account[:0], NamespaceAccount), a.Name...)
-	x.scratch = appendAccount(x.scratch[:0], &a.Balances, &a.Terms, number)
+	x.scratch = appendAccount(x.scratch[:0], a, number)
 	x.visit(x.account, x.scratch, 0, number)
 }
 
@@ -164,11 +165,14 @@ func (x *expansion) startCommand(p *posting.Posting, block uint64) {
 		d.forgetAt, d.verb, d.block = x.items.Int(), verbTransfer, block
 	case idPost:
 		d.forgetAt, d.verb, d.block, d.time, d.first = x.items.Int(), verbPost, block, p.Cursor.Time, p.Amount
-	case idHold:
+	case idHold, idPaidHold:
 		d.state, d.deadline, d.verb, d.time, d.first, d.amount = stateHeld, deadline(x.items.Int()), verbHold, p.Cursor.Time, p.Amount, p.Amount
 		d.described, d.user, d.memo = true, p.User, p.Memo
 		x.from, x.to = append(append(x.from[:0], NamespaceAccount), p.From.Name...), append(append(x.to[:0], NamespaceAccount), p.To.Name...)
 		d.from, d.to = x.from, x.to
+		if x.form == idPaidHold {
+			d.countsPaid, d.upTo, d.countedOn = true, x.items.Bool(), p.From.Limits.Day
+		}
 	default:
 		x.items.Fail()
 	}

@@ -105,9 +105,12 @@ func (m *machine) conclude(id []byte, d *decision, form idForm) {
 		m.decide(id, d)
 	case idWhole:
 		l.ids = codec.AppendBytes(l.ids, m.putDecision(id, d, true))
-	case idHold:
+	case idHold, idPaidHold:
 		m.putDecision(id, d, true)
 		l.ids = codec.AppendInt(append(l.ids, d.arguments[:]...), d.deadline)
+		if form == idPaidHold {
+			l.ids = codec.AppendBool(l.ids, d.upTo)
+		}
 	default:
 		m.putPayment(id, d)
 		l.ids = codec.AppendInt(append(l.ids, d.arguments[:]...), d.forgetAt)

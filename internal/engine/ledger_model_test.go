@@ -1,13 +1,16 @@
 package engine
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
 	"math/big"
 	"slices"
+	"sort"
 	"strconv"
 	"strings"
+	"time"
 )
 
 // book is the ledger written the slow and obvious way: unbounded integers, commands
@@ -16,7 +19,10 @@ type book struct {
 	accounts map[string]bookAccount
 	ids      map[string]bookID
 	postings []string
-	now      int64 // in Unix milliseconds
+	lumped   map[string]bool // the holds that have had a refund with DRAWS, by their cursors; it never forgets one
+	now      int64           // in Unix milliseconds
+	skew     int64           // what the clock of TIME has more than that
+	lastTime int64           // of the postings, which never goes back
 	user     string
 }
 
@@ -24,6 +30,80 @@ type bookAccount struct {
 	available, held      *big.Int
 	floor                *big.Int // nil for none
 	asset, state, opened string
+
+	limits               map[string]string // daily, monthly, ceiling and zone, as ACCOUNT gives them
+	date                 time.Time         // the midnight, in UTC, of the date to which the sums belong; zero while none are kept
+	spentDay, spentMonth int64
+}
+
+// today gives the account with the sums of the present.
+func (b *book) today(name string) bookAccount {
+	a := b.accounts[name]
+	zone, _ := time.Parse("-07:00", cmp.Or(a.limits["zone"], "+00:00"))
+	year, month, day := time.UnixMilli(b.now + b.skew).In(zone.Location()).Date()
+	switch date := time.Date(year, month, day, 0, 0, 0, 0, time.UTC); {
+	case a.limits["daily"] == "" && a.limits["monthly"] == "":
+		a.date, a.spentDay, a.spentMonth = time.Time{}, 0, 0
+	case date.Equal(a.date) || date.AddDate(0, 0, 1).Equal(a.date):
+	case sameMonth(date, a.date):
+		a.date, a.spentDay = date, 0
+	default:
+		a.date, a.spentDay, a.spentMonth = date, 0, 0
+	}
+	return a
+}
+
+func sameMonth(a, b time.Time) bool { return a.Year() == b.Year() && a.Month() == b.Month() }
+
+func (b *book) setLimits(r request) {
+	a := b.accounts[r.account]
+	limits := map[string]string{}
+	maps.Copy(limits, a.limits)
+	for name, value := range map[string]string{"daily": r.daily, "monthly": r.monthly, "ceiling": r.ceiling, "zone": r.zone} {
+		if value == "none" || value == "+00:00" {
+			delete(limits, name)
+		} else if value != "" {
+			limits[name] = value
+		}
+	}
+	a.limits = limits
+	if b.accounts[r.account] = a; a.date.IsZero() || b.today(r.account).date.IsZero() {
+		b.accounts[r.account] = b.today(r.account)
+	}
+}
+
+// beyondLimits gives the refusal, if any, of a debit of one account and a credit of another.
+func (b *book) beyondLimits(from, to string, debit, credit int64) []string {
+	passes := func(limit string, used *big.Int, amount int64) bool {
+		return amount > 0 && limit != "" && sum(used, amount).Cmp(parseFloor(limit)) > 0
+	}
+	switch payer, payee := b.today(from), b.accounts[to]; {
+	case passes(payer.limits["daily"], big.NewInt(payer.spentDay), debit), passes(payer.limits["monthly"], big.NewInt(payer.spentMonth), debit):
+		return []string{"LIMIT"}
+	case passes(payee.limits["ceiling"], new(big.Int).Add(payee.available, payee.held), credit):
+		return []string{"CEILING"}
+	}
+	return nil
+}
+
+// count changes the sums for a posting.
+func (b *book) count(kind string, r request, payer string, amount int64) {
+	before := b.today(payer)
+	after, counted := before, b.ids[cmp.Or(r.other, r.id)].counted
+	switch {
+	case before.date.IsZero() || amount == 0:
+		return
+	case kind == "hold" || kind == "transfer" && r.link != "refund":
+		after.spentDay, after.spentMonth = capped(after.spentDay, amount), capped(after.spentMonth, amount)
+		b.accounts[payer] = after
+	case (kind == "release" || kind == "expire") && sameMonth(counted, before.date):
+		if after.spentMonth = max(after.spentMonth-amount, 0); counted.Equal(before.date) {
+			after.spentDay = max(after.spentDay-amount, 0)
+		}
+		if after.spentDay != before.spentDay || after.spentMonth != before.spentMonth {
+			b.accounts[payer] = after
+		}
+	}
 }
 
 type bookID struct {
@@ -32,35 +112,43 @@ type bookID struct {
 	state, endedBy   string
 	settledAt        int64
 
-	isHold          bool
-	from, to, memo  string
-	held, deadline  int64
-	captured, drawn int64
+	isHold           bool
+	from, to, memo   string
+	held, deadline   int64
+	captured, drawn  int64
+	total, givenBack int64     // what it has paid its payee, and all refunds of that
+	counted          time.Time // the date on which its payer's sums counted it, if they did
+	hold, holdCursor string    // of a POST that names a hold
 
 	paid, refunded map[[2]string]int64 // nil unless it is an original
 }
 
 type bookLeg struct {
 	from, to string
-	amount   int64 // zero for ALL
+	amount   int64 // zero for ALL, or zeroLeg
 }
+
+const zeroLeg = -1
 
 // request is a command in the form that the generator makes and the book reads.
 type request struct {
-	verb, id, other, account string
-	legs                     []bookLeg
-	amount, seconds          int64
-	floor, state, asset      string
-	memo                     string
-	link                     string // "hold" or "refund"
-	keep, force, strict      bool
+	verb, id, other, account      string
+	legs                          []bookLeg
+	amount, seconds               int64
+	floor, state, asset           string
+	memo                          string
+	link                          string // "hold" or "refund"
+	keep, force, strict           bool
+	daily, monthly, ceiling, zone string
+	upTo, by, late, draws         bool
 }
 
-var refusalOrder = []string{"NOACCOUNT", "WRONGASSET", "NOHOLD", "SETTLED", "NOORIGINAL", "BLOCKED", "EXCEEDS", "NOFUNDS", "NOTEMPTY"}
+var refusalOrder = []string{"NOACCOUNT", "WRONGASSET", "NOHOLD", "SETTLED", "NOORIGINAL", "BLOCKED", "EXCEEDS", "NOFUNDS", "LIMIT", "CEILING", "NOTEMPTY"}
 
 func (b *book) clone() book {
 	c := *b
 	c.accounts, c.ids, c.postings = maps.Clone(b.accounts), maps.Clone(b.ids), slices.Clip(b.postings)
+	c.lumped = maps.Clone(b.lumped)
 	return c
 }
 
@@ -84,12 +172,15 @@ func parseFloor(text string) *big.Int {
 	return floor
 }
 
-func (b *book) nextCursor() string { return fmt.Sprint(b.now, "-", len(b.postings)+1) }
+func (b *book) postingTime() int64 { return max(b.now+b.skew, b.lastTime) }
+
+func (b *book) nextCursor() string { return fmt.Sprint(b.postingTime(), "-", len(b.postings)+1) }
 
 // post makes a posting, and tells whether all numbers still fit.
 func (b *book) post(kind string, r request, from, to string, amount int64) (fits bool) {
 	fields := map[string]string{"kind": kind, "id": r.id, "user": b.user, "memo": r.memo, "to": to, "asset": b.accounts[to].asset, "cursor": b.nextCursor()}
-	fits = true
+	fits, b.lastTime = true, b.postingTime()
+	b.count(kind, r, from, amount)
 	change := func(side, name string, available, held int64) {
 		a := b.accounts[name]
 		a.available, a.held = sum(a.available, available), sum(a.held, held)
@@ -100,6 +191,7 @@ func (b *book) post(kind string, r request, from, to string, amount int64) (fits
 	case "open", "alter":
 		change("to", to, amount, 0)
 		fields["floor"], fields["state"] = b.accounts[to].floorText(), b.accounts[to].state
+		maps.Copy(fields, b.accounts[to].limits)
 	case "transfer":
 		change("from", from, -amount, 0)
 		change("to", to, amount, 0)
@@ -154,7 +246,11 @@ func (b *book) run(r request) string {
 		if !exists {
 			return "nil"
 		}
-		return sortedPairs(map[string]string{"available": a.available.String(), "held": a.held.String(), "asset": a.asset, "floor": a.floorText(), "state": a.state})
+		pairs := map[string]string{"available": a.available.String(), "held": a.held.String(), "asset": a.asset, "floor": a.floorText(), "state": a.state}
+		if maps.Copy(pairs, a.limits); !a.date.IsZero() {
+			pairs["spent_day"], pairs["spent_month"] = fmt.Sprint(b.today(r.account).spentDay), fmt.Sprint(b.today(r.account).spentMonth)
+		}
+		return sortedPairs(pairs)
 	case "LOOKUP":
 		return b.lookup(r.id)
 	case "CAPTURE":
@@ -175,7 +271,8 @@ func (b *book) open(r request) string {
 	} else if exists {
 		return "0"
 	}
-	b.accounts[r.account] = bookAccount{new(big.Int), new(big.Int), floor, r.asset, "open", opened}
+	b.accounts[r.account] = bookAccount{available: new(big.Int), held: new(big.Int), floor: floor, asset: r.asset, state: "open", opened: opened}
+	b.setLimits(r)
 	b.post("open", request{}, "", r.account, r.amount)
 	return "1"
 }
@@ -191,20 +288,23 @@ func (b *book) lookup(id string) string {
 		pairs["refunded"] = fmt.Sprint(d.refunded[[2]string{pairs["from"], pairs["to"]}])
 	}
 	if d.state == "held" || d.state == "captured" || d.state == "expired" || d.state == "released" && pairs["hold"] != "none" {
-		pairs["captured"] = fmt.Sprint(d.drawn)
+		pairs["captured"], pairs["paid"], pairs["refundable"] = fmt.Sprint(d.drawn), fmt.Sprint(d.total), fmt.Sprint(d.total-d.givenBack)
 	}
 	if d.state == "held" {
 		if pairs["held"] = fmt.Sprint(d.held); d.deadline != 0 {
-			pairs["deadline"] = fmt.Sprint(d.deadline)
+			pairs["deadline"] = fmt.Sprint(d.deadline + b.skew)
 		}
 	}
 	return sortedPairs(pairs)
 }
 
 func (b *book) newID(r request) bookID {
-	shown := map[string]string{"time": fmt.Sprint(b.now), "user": b.user, "memo": r.memo, "legs": fmt.Sprint(len(r.legs))}
+	shown := map[string]string{"time": fmt.Sprint(b.postingTime()), "user": b.user, "memo": r.memo, "legs": fmt.Sprint(len(r.legs))}
 	if len(r.legs) > 0 {
 		shown["from"], shown["to"], shown["amount"] = r.legs[0].from, r.legs[0].to, fmt.Sprint(r.legs[0].amount)
+	}
+	if r.upTo {
+		shown["amount"] = "0"
 	}
 	return bookID{command: fmt.Sprint(r), shown: shown, state: "posted", settledAt: b.now}
 }
@@ -226,23 +326,28 @@ func (b *book) decideOnce(r request) string {
 		b.expire(r.other)
 	}
 	next, d, cursor := b.clone(), b.newID(r), b.nextCursor()
-	receipt := map[string]string{"cursor": cursor, "time": fmt.Sprint(b.now), "replayed": "0"}
+	receipt := map[string]string{"cursor": cursor, "time": fmt.Sprint(b.postingTime()), "replayed": "0"}
 	var refusals []string
 	var payer string
 	switch r.verb {
 	case "ALTER":
 		payer, refusals = r.account, next.alter(r)
 	case "ADJUST":
-		payer, refusals, receipt["amount"] = b.ids[r.other].from, next.adjust(r), fmt.Sprint(r.amount)
+		payer, refusals = b.ids[r.other].from, next.adjust(r)
+		receipt["amount"] = fmt.Sprint(next.ids[r.other].held)
 	case "HOLD":
 		leg := r.legs[0]
+		if r.upTo {
+			leg.amount = b.largestHold(r, leg)
+		}
+		receipt["amount"], d.shown["amount"] = fmt.Sprint(leg.amount), fmt.Sprint(leg.amount)
 		payer, refusals = leg.from, next.reserve(r, leg)
 		d.isHold, d.state, d.from, d.to, d.memo, d.held = true, "held", leg.from, leg.to, r.memo, leg.amount
-		if r.seconds > 0 {
+		if d.counted = b.today(leg.from).date; r.seconds > 0 {
 			d.deadline = b.now + 1000*r.seconds
 		}
 	default:
-		payer, refusals = r.legs[0].from, next.pay(r, &d)
+		payer, refusals = r.legs[0].from, next.pay(r, &d, receipt)
 		receipt["amount"] = d.shown["amount"]
 	}
 	if i := slices.IndexFunc(refusalOrder, func(code string) bool { return slices.Contains(refusals, code) }); i >= 0 {
@@ -253,7 +358,7 @@ func (b *book) decideOnce(r request) string {
 	} else {
 		*b = next
 		d.shown["cursor"], receipt["balance"] = cursor, b.accounts[payer].available.String()
-		if d.outcome = sortedPairs(receipt); r.verb == "TRANSFER" || r.verb == "HOLD" {
+		if d.outcome = sortedPairs(receipt); r.verb == "TRANSFER" || r.verb == "HOLD" && !r.upTo {
 			d.outcome = receipt["balance"]
 		}
 	}
@@ -276,6 +381,7 @@ func (b *book) alter(r request) []string {
 		a.floor = parseFloor(r.floor)
 	}
 	b.accounts[r.account] = a
+	b.setLimits(r)
 	b.post("alter", r, "", r.account, 0)
 	return nil
 }
@@ -305,10 +411,20 @@ func (b *book) reserve(r request, leg bookLeg) []string {
 		return refusals
 	case b.accounts[leg.from].lacks(leg.amount):
 		return []string{"NOFUNDS"}
+	case b.beyondLimits(leg.from, leg.to, leg.amount, leg.amount) != nil:
+		return b.beyondLimits(leg.from, leg.to, leg.amount, leg.amount)
 	case !b.post("hold", r, leg.from, leg.to, leg.amount):
 		return []string{"overflow"}
 	}
 	return nil
+}
+
+// largestHold tries amounts up to that of a leg, and gives the largest that is not refused, or else 1.
+func (b *book) largestHold(r request, leg bookLeg) int64 {
+	return 1 + int64(sort.Search(int(leg.amount-1), func(i int) bool {
+		refusals := new(b.clone()).reserve(r, bookLeg{leg.from, leg.to, int64(i) + 2})
+		return refusals != nil && refusals[0] != "overflow"
+	}))
 }
 
 // whyNotOpen is the refusal of an id that is not an open hold, or "".
@@ -324,6 +440,13 @@ func (h bookID) whyNotOpen() string {
 
 func (b *book) adjust(r request) (refusals []string) {
 	h := b.ids[r.other]
+	if r.by && h.whyNotOpen() == "" {
+		wanted := sum(big.NewInt(h.held), r.amount)
+		if !wanted.IsInt64() {
+			return b.reserve(r, bookLeg{h.from, h.to, r.amount})
+		}
+		r.amount = max(wanted.Int64(), 0)
+	}
 	switch {
 	case h.whyNotOpen() != "":
 		return []string{h.whyNotOpen()}
@@ -350,35 +473,69 @@ func capped(a, b int64) int64 {
 	return math.MaxInt64
 }
 
-func (b *book) pay(r request, d *bookID) (refusals []string) {
+// holdBehind gives the id of the hold, if one is remembered, whose money a refund of an id may give back.
+func (b *book) holdBehind(id string) string {
+	if original := b.ids[id]; original.isHold {
+		return id
+	} else if hold := b.ids[original.hold]; hold.isHold && hold.shown["cursor"] == original.holdCursor {
+		return original.hold
+	}
+	return ""
+}
+
+// refund counts a leg of a refund, unless it is refused.
+func (b *book) refund(r request, leg bookLeg) (refusals []string) {
+	original, holdID, back := b.ids[r.other], b.holdBehind(r.other), [2]string{leg.to, leg.from}
+	hold := b.ids[holdID]
+	ofHold := holdID != "" && back == [2]string{hold.from, hold.to}
+	paid, found := original.paid[back]
+	if r.draws {
+		found = original.isHold && ofHold
+	}
+	switch {
+	case !found, holdID == "" && b.lumped[original.holdCursor]:
+		return []string{"NOORIGINAL"}
+	case !r.draws && sum(big.NewInt(original.refunded[back]), leg.amount).Cmp(big.NewInt(paid)) > 0,
+		ofHold && sum(big.NewInt(hold.givenBack), leg.amount).Cmp(big.NewInt(hold.total)) > 0:
+		return []string{"EXCEEDS"}
+	case r.draws:
+		b.lumped[hold.shown["cursor"]] = true
+	default:
+		original.refunded = maps.Clone(original.refunded)
+		original.refunded[back] += leg.amount
+		b.ids[r.other] = original
+	}
+	if hold = b.ids[holdID]; ofHold {
+		hold.givenBack += leg.amount
+		b.ids[holdID] = hold
+	}
+	return nil
+}
+
+func (b *book) pay(r request, d *bookID, receipt map[string]string) (refusals []string) {
 	other := b.ids[r.other]
-	rest := int64(0)
+	rest, late := int64(0), r.late && other.isHold && other.state != "held"
 	if r.link == "hold" {
 		if other.isHold && (other.from != r.legs[0].from || other.to != r.legs[0].to) {
 			refusals = append(refusals, "NOHOLD")
-		} else if why := other.whyNotOpen(); why != "" {
+		} else if why := other.whyNotOpen(); why != "" && !late {
 			refusals = append(refusals, why)
 		}
-		rest = other.held
+		if !late {
+			rest = other.held
+		}
 	}
-	other.refunded = maps.Clone(other.refunded)
 	drawn := make([]int64, len(r.legs))
 	for i, leg := range r.legs {
+		debits := leg.amount != zeroLeg
+		leg.amount = max(leg.amount, 0)
 		if leg.from == other.from {
 			drawn[i] = min(rest, leg.amount)
 			rest -= drawn[i]
 		}
-		refusals = append(refusals, b.rules(leg, drawn[i] == 0 || drawn[i] < leg.amount, r.force)...)
-		if r.link != "refund" {
-			continue
-		}
-		back := [2]string{leg.to, leg.from}
-		if paid, found := other.paid[back]; !found {
-			refusals = append(refusals, "NOORIGINAL")
-		} else if sum(big.NewInt(other.refunded[back]), leg.amount).Cmp(big.NewInt(paid)) > 0 {
-			refusals = append(refusals, "EXCEEDS")
-		} else {
-			other.refunded[back] += leg.amount
+		refusals = append(refusals, b.rules(leg, debits && (drawn[i] == 0 || drawn[i] < leg.amount), r.force)...)
+		if r.link == "refund" {
+			refusals = append(refusals, b.refund(r, leg)...)
 		}
 	}
 	if refusals != nil {
@@ -395,10 +552,16 @@ func (b *book) pay(r request, d *bookID) (refusals []string) {
 			if above.Sign() > 0 {
 				leg.amount = above.Int64()
 			}
+			if i > 0 {
+				receipt["all"] = strings.TrimSpace(fmt.Sprint(receipt["all"], " ", leg.amount))
+			}
 		}
+		leg.amount = max(leg.amount, 0)
 		switch excess := leg.amount - drawn[i]; {
 		case !r.force && payer.lacks(excess):
 			return []string{"NOFUNDS"}
+		case !r.force && r.link != "refund" && b.beyondLimits(leg.from, leg.to, excess, leg.amount) != nil:
+			return b.beyondLimits(leg.from, leg.to, excess, leg.amount)
 		case drawn[i] > 0 && !b.post("capture", r, leg.from, leg.to, drawn[i]),
 			(excess > 0 || drawn[i] == 0) && !b.post("transfer", r, leg.from, leg.to, excess):
 			return []string{"overflow"}
@@ -411,9 +574,13 @@ func (b *book) pay(r request, d *bookID) (refusals []string) {
 	}
 	switch r.link {
 	case "refund":
-		b.ids[r.other] = other
 		return nil
 	case "hold":
+		d.hold, d.holdCursor = r.other, other.shown["cursor"]
+		other.total = capped(other.total, paid[[2]string{other.from, other.to}])
+		if b.ids[r.other] = other; late {
+			break
+		}
 		other.drawn, other.held = capped(other.drawn, other.held-rest), rest
 		if b.ids[r.other] = other; rest > 0 && !r.keep {
 			b.post("release", r, other.from, other.to, rest)
@@ -442,13 +609,15 @@ func (b *book) capture(r request) string {
 		return "-ERR"
 	case b.rules(bookLeg{from: h.from, to: h.to}, false, false) != nil:
 		return "-BLOCKED"
+	case b.beyondLimits(h.from, h.to, 0, amount) != nil:
+		return "-CEILING"
 	case !next.post("capture", r, h.from, h.to, amount):
 		return "-ERR"
 	}
 	if *b = next; amount < h.held {
 		b.post("release", r, h.from, h.to, h.held-amount)
 	}
-	h.captured, h.drawn = amount, capped(h.drawn, amount)
+	h.captured, h.drawn, h.total = amount, capped(h.drawn, amount), capped(h.total, amount)
 	h.paid, h.refunded = map[[2]string]int64{{h.from, h.to}: amount}, map[[2]string]int64{}
 	b.ids[r.id] = h
 	b.end(r.id, "captured", "CAPTURE")
@@ -498,5 +667,5 @@ func (b *book) script(requests []request) (reply string) {
 }
 
 func (r request) malformed() bool {
-	return slices.ContainsFunc(r.legs, func(leg bookLeg) bool { return leg.from == leg.to || leg.amount == 0 && r.link != "" })
+	return len(r.legs) > 0 && r.legs[0].amount == zeroLeg || slices.ContainsFunc(r.legs, func(leg bookLeg) bool { return leg.from == leg.to || leg.amount == 0 && r.link != "" })
 }

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"maps"
@@ -17,7 +18,7 @@ import (
 	"holdout/internal/posting"
 )
 
-var ledgerSeeds = flag.Uint64("ledger-seeds", 150, "how many random histories to compare with the naive ledger")
+var ledgerSeeds = flag.Uint64("ledger-seeds", 150, "how many random histories to compare with the naive ledger, and as many again with limits")
 
 // newLedgerWorld is a world in which postings are made.
 func newLedgerWorld(t testing.TB) *world {
@@ -65,9 +66,19 @@ func (r request) line(dice *rand.Rand) string {
 	option(r.strict, "STRICT")
 	option(r.force, "FORCE")
 	option(r.keep, "KEEP")
+	option(r.daily != "", "DAILY", r.daily)
+	option(r.monthly != "", "MONTHLY", r.monthly)
+	option(r.ceiling != "", "CEILING", r.ceiling)
+	option(r.zone != "", "ZONE", r.zone)
+	option(r.late, "LATE")
+	option(r.draws, "DRAWS")
 	var legs string
 	for _, leg := range r.legs {
-		legs += strings.Replace(fmt.Sprintf(" %s %s %d", leg.from, leg.to, leg.amount), " 0", " ALL", 1)
+		amount := cmp.Or(map[int64]string{0: "ALL", zeroLeg: "0"}[leg.amount], fmt.Sprint(leg.amount))
+		if r.upTo {
+			amount = "UPTO " + amount
+		}
+		legs += fmt.Sprintf(" %s %s %s", leg.from, leg.to, amount)
 	}
 	switch r.verb {
 	case "OPEN":
@@ -81,6 +92,9 @@ func (r request) line(dice *rand.Rand) string {
 		head = []string{r.account}
 	case "ADJUST":
 		head = []string{r.id, r.other, fmt.Sprint(r.amount)}
+		if r.by {
+			head[2] = "BY " + head[2]
+		}
 	case "CAPTURE":
 		head = []string{strings.TrimSuffix(fmt.Sprint(r.id, " ", r.amount), " 0")}
 	case "POST":
@@ -124,6 +138,8 @@ type audit struct {
 	checked         int                         // postings
 	replayed        map[string]posting.Balances // from the postings alone
 	seen            map[string]int
+	// hasLimits makes a history of a few open accounts with limits and enough money, in which days go by.
+	hasLimits bool
 }
 
 func pick[T any](dice *rand.Rand, from ...T) T { return from[dice.IntN(len(from))] }
@@ -131,7 +147,7 @@ func pick[T any](dice *rand.Rand, from ...T) T { return from[dice.IntN(len(from)
 var auditAccounts = []string{"a", "b", "c", "d", strings.Repeat("long", 20)}
 
 func (a *audit) amount() int64 {
-	if a.dice.IntN(15) == 0 {
+	if a.dice.IntN(15) == 0 && (!a.hasLimits || a.dice.IntN(10) == 0) {
 		return math.MaxInt64>>a.dice.IntN(2) - a.dice.Int64N(50)
 	}
 	return 1 + a.dice.Int64N(1+a.dice.Int64N(40))
@@ -139,6 +155,13 @@ func (a *audit) amount() int64 {
 
 // earlier is a recent request, if possible with one of some verbs.
 func (a *audit) earlier(verbs ...string) (r request) {
+	if a.hasLimits && slices.Equal(verbs, []string{"HOLD"}) && a.dice.IntN(3) > 0 {
+		for _, r := range slices.Backward(a.made) {
+			if r.verb == "HOLD" && a.book.ids[r.id].state == "held" {
+				return r
+			}
+		}
+	}
 	for range 15 {
 		if n := len(a.made); n > 0 {
 			if r = a.made[n-1-a.dice.IntN(min(n, 40))]; slices.Contains(verbs, r.verb) && a.book.ids[r.id].state != "refused" {
@@ -191,7 +214,11 @@ func (a *audit) draw() request {
 	case "ADJUST":
 		r.link, r.other, r.seconds = "hold", a.earlier(pick(dice, "HOLD", "HOLD", "")).id, dice.Int64N(3)
 		r.amount = pick(dice, 0, a.book.ids[r.other].held, a.amount(), a.amount())
+		if r.by = dice.IntN(2) == 0; r.by {
+			r.amount *= pick[int64](dice, 1, -1)
+		}
 	case "HOLD":
+		r.upTo = dice.IntN(3) == 0
 		r.legs, r.seconds, r.memo = []bookLeg{leg()}, dice.Int64N(4), pick(dice, "", "room")
 	default:
 		for r.legs = []bookLeg{leg()}; dice.IntN(3) == 0; {
@@ -201,7 +228,27 @@ func (a *audit) draw() request {
 			a.varyPost(&r)
 		}
 	}
+	if a.hasLimits && (r.verb == "OPEN" || r.verb == "ALTER") {
+		a.varyLimits(&r)
+	}
 	return r
+}
+
+func (a *audit) varyLimits(r *request) {
+	limit := func(usual int) string {
+		if a.dice.IntN(2) == 0 {
+			return ""
+		}
+		around := fmt.Sprint(usual/2 + a.dice.IntN(usual))
+		return pick(a.dice, around, around, around, around, "0", fmt.Sprint(math.MaxInt64), map[string]string{"ALTER": "none"}[r.verb])
+	}
+	r.daily, r.monthly, r.ceiling = limit(80), limit(200), limit(500)
+	r.zone = pick(a.dice, "", "", "", "+00:00", "+05:45", "-12:00", "+14:00")
+	if r.verb == "OPEN" {
+		r.amount, r.floor, r.asset = 300, "0", "USD"
+	} else {
+		r.floor, r.state = "", "open"
+	}
 }
 
 func (a *audit) varyPost(r *request) {
@@ -210,14 +257,23 @@ func (a *audit) varyPost(r *request) {
 	if dice.IntN(5) == 0 && (r.link == "" || dice.IntN(10) == 0) {
 		r.legs[dice.IntN(len(r.legs))].amount = 0
 	}
+	defer func() {
+		if i := dice.IntN(len(r.legs)); dice.IntN(4) == 0 && (i > 0 || dice.IntN(20) == 0) {
+			r.legs[i].amount = zeroLeg
+		}
+	}()
 	switch r.link {
 	case "hold":
 		hold := a.earlier("HOLD")
+		r.late = dice.IntN(2) == 0
 		if r.other, r.keep = hold.id, dice.IntN(2) == 0; len(hold.legs) > 0 && dice.IntN(10) > 0 {
 			r.legs[0].from, r.legs[0].to = hold.legs[0].from, hold.legs[0].to
 		}
 	case "refund":
 		original := a.earlier(pick(dice, "TRANSFER", "POST", "CAPTURE"))
+		if r.draws = dice.IntN(3) == 0; r.draws && original.link == "hold" {
+			original.id = original.other
+		}
 		if r.other = original.id; original.verb == "CAPTURE" {
 			original.legs = []bookLeg{{a.book.ids[r.other].from, a.book.ids[r.other].to, 1}}
 		}
@@ -276,6 +332,11 @@ func (a *audit) step() {
 			outcome = want
 		}
 		a.seen[strings.TrimSpace(r.verb+" "+r.link)+" "+outcome]++
+		for option, given := range map[string]bool{"UPTO": r.upTo, "BY": r.by, "LATE": r.late, "DRAWS": r.draws} {
+			if given {
+				a.seen[option+" "+outcome]++
+			}
+		}
 	}
 	in := codec.NewReader(c.By(NewLogin(a.book.user, false), format.Newest).Append(nil))
 	if c = ReadCommand(in); in.Finish() != nil {
@@ -289,6 +350,7 @@ func (a *audit) step() {
 // settle commits the entry, compares its postings with the book's, and checks that replaying them gives every balance.
 func (a *audit) settle() {
 	a.commit()
+	a.book.lastTime = max(a.book.lastTime, int64(a.last.PostingFloor)) // period_test.go checks that
 	a.committed = a.book.clone()
 	a.eachPosting(uint64(a.checked)+1, func(p *posting.Posting) {
 		pairs := map[string]string{"cursor": p.Cursor.String()}
@@ -359,15 +421,45 @@ func (a *audit) disturb() {
 		a.failOver()
 		a.x.Activate(format.Newest)
 		a.book = a.committed.clone()
+	case n >= 95 && a.hasLimits:
+		a.settle()
+		a.book.skew += pick(a.dice, 5*time.Hour, 24*time.Hour, 24*time.Hour, -24*time.Hour, -24*time.Hour, -48*time.Hour, 9*24*time.Hour).Milliseconds()
+		a.x.SetSkew(Skew(time.Duration(a.book.skew) * time.Millisecond))
+		a.settle()
+	case n < 23:
+		a.settle()
+		a.restore()
+	case n < 24: // about half of the ids are then forgotten, such as a hold without its late payment
+		a.settle()
+		a.wait(testRetention/2 + time.Minute)
+		a.book.now += (testRetention/2 + time.Minute).Milliseconds()
+		a.book.forget(testRetention.Milliseconds())
+		a.settle()
 	}
+}
+
+// restore starts a new cluster from what a backup would have.
+func (a *audit) restore() {
+	maps.DeleteFunc(a.stored, func(_ string, e Effect) bool {
+		return e.Key[0] != posting.Namespace && !Lasting(e.Key, e.Value, a.last.Times)
+	})
+	a.last.Times, a.wall = a.last.Restored(), a.wall+Time(time.Second)
+	a.failOver()
+	a.x.Activate(format.Newest)
+	a.book.now += time.Second.Milliseconds()
+	a.x.AddUptime(time.Second)
+	a.book.forget(testRetention.Milliseconds())
+	a.x.ResumeExpiry()
+	a.x.firstFork, a.x.lastFork = 0, 0 // fork_test.go checks the step that a fork may give the postings' time
+	a.settle()
 }
 
 func TestTheLedgerAgreesWithANaiveBook(t *testing.T) {
 	seen, histories := map[string]int{}, uint64(0)
-	for seed := range *ledgerSeeds {
+	for seed := range 2 * *ledgerSeeds {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			a := &audit{world: newLedgerWorld(t), dice: rand.New(rand.NewPCG(seed, 7)), replayed: map[string]posting.Balances{}, seen: seen}
-			a.book = book{accounts: map[string]bookAccount{}, ids: map[string]bookID{}, now: testEpoch.millis()}
+			a := &audit{world: newLedgerWorld(t), dice: rand.New(rand.NewPCG(seed, 7)), replayed: map[string]posting.Balances{}, seen: seen, hasLimits: seed >= *ledgerSeeds}
+			a.book = book{accounts: map[string]bookAccount{}, ids: map[string]bookID{}, lumped: map[string]bool{}, now: testEpoch.millis()}
 			a.committed = a.book.clone()
 			for range 250 {
 				a.step()
@@ -380,16 +472,20 @@ func TestTheLedgerAgreesWithANaiveBook(t *testing.T) {
 	for command, outcomes := range map[string]string{
 		"OPEN":        "ok -ERR -EXISTS",
 		"ALTER":       "ok -NOACCOUNT -NOTEMPTY -IDCONFLICT",
-		"TRANSFER":    "ok -ERR -NOACCOUNT -WRONGASSET -BLOCKED -NOFUNDS -IDCONFLICT",
+		"TRANSFER":    "ok -ERR -NOACCOUNT -WRONGASSET -BLOCKED -NOFUNDS -LIMIT -CEILING -IDCONFLICT",
 		"HOLD":        "ok -ERR -NOACCOUNT -WRONGASSET -BLOCKED -NOFUNDS -SETTLED",
-		"CAPTURE":     "ok -ERR -NOHOLD -SETTLED -BLOCKED",
+		"CAPTURE":     "ok -ERR -NOHOLD -SETTLED -BLOCKED -CEILING",
 		"ADJUST hold": "ok -NOHOLD -SETTLED -BLOCKED -NOFUNDS",
 		"POST":        "ok -ERR -NOACCOUNT -WRONGASSET -BLOCKED -NOFUNDS",
 		"POST hold":   "ok -ERR -NOACCOUNT -WRONGASSET -NOHOLD -SETTLED -BLOCKED -NOFUNDS",
 		"POST refund": "ok -ERR -NOACCOUNT -WRONGASSET -NOORIGINAL -BLOCKED -EXCEEDS -NOFUNDS",
+		"UPTO":        "ok -ERR -NOACCOUNT -BLOCKED -NOFUNDS -LIMIT -CEILING",
+		"BY":          "ok -NOHOLD -SETTLED -BLOCKED -NOFUNDS -LIMIT -CEILING",
+		"LATE":        "ok -NOHOLD -BLOCKED -NOFUNDS -LIMIT -CEILING",
+		"DRAWS":       "ok -NOORIGINAL -BLOCKED -EXCEEDS",
 	} {
 		for outcome := range strings.FieldsSeq(outcomes) {
-			if histories >= 100 && seen[command+" "+outcome] == 0 {
+			if histories >= 200 && seen[command+" "+outcome] == 0 {
 				t.Errorf("no %s had the outcome %s", command, outcome)
 			}
 		}

@@ -16,7 +16,14 @@ type Listing struct {
 	until       Time    // when the first of their keys expires
 	first, last uint64  // the hashes between which they have every key or account
 	alive       []int64 // the hashes of some of their keys, which may be written as long as they live
+
+	// A page of open holds has only these. Whatever changes a hold as HOLDS shows it makes a posting of its payer, and so changes that record.
+	payer  []byte
+	digest int64
 }
+
+// ListingOfHolds is for a page that was read together with its payer's record, which had an AccountDigest.
+func ListingOfHolds(payer []byte, digest int64) Listing { return Listing{payer: payer, digest: digest} }
 
 // mostListedHashes keeps a confirmation an ordinary command.
 const mostListedHashes = 128
@@ -48,6 +55,9 @@ func (l Listing) With(p Page, secret keyhash.Secret) Listing {
 // Confirmation makes a command that succeeds only if the pages, of keys or of accounts, are still true when it runs.
 // Otherwise it is deferred, so that nothing behind it runs.
 func (l Listing) Confirmation(ofAccounts bool) Command {
+	if l.payer != nil {
+		return command.Draft{Code: command.OpSameAccount, Names: [][]byte{l.payer[1:]}, Numbers: []int64{l.digest}}.Pack()
+	}
 	d := command.Draft{Code: command.OpUnchanged, Numbers: append([]int64{int64(l.since), int64(l.until), int64(l.first), int64(l.last)}, l.alive...)}
 	if ofAccounts {
 		d.Flags = command.FlagAccounts
@@ -66,6 +76,11 @@ func (m *machine) confirmListing(o command.Operation) Reply {
 		recent = &m.openedAccounts
 	}
 	m.meter.short = m.meter.short || m.now >= l.until || !recent.leaveTrue(l, m.now)
+	return OK
+}
+
+func (m *machine) confirmAccount(key []byte, digest int64) Reply {
+	m.meter.short = m.meter.short || AccountDigest(m.read(key)) != digest
 	return OK
 }
 

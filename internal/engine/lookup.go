@@ -13,13 +13,25 @@ func (m *machine) lookup(id []byte) Reply {
 	if !m.recall(id, &d) {
 		return Nil()
 	}
+	p := m.pairsOf(id, &d)
+	if d.countsPaid {
+		p.number("refundable", new(m.bookOf(id, &d)).refundable())
+	}
+	return Map(p...)
+}
+
+// pairsOf lists all that LOOKUP gives of a known id, except what is refundable. For an open hold it reads no other record.
+func (m *machine) pairsOf(id []byte, d *decision) fieldList {
 	if d.state == stateHeld && m.keepsLedger() {
 		d.upgradeHold()
 	}
 	if !d.described && d.block != 0 {
-		m.describeFromBlock(&d)
+		m.describeFromBlock(d)
 	}
-	p := make(fieldList, 0, 24)
+	if d.payeeLiesAside() {
+		d.restorePayee(new(m.refundsOf(id, d)))
+	}
+	p := make(fieldList, 0, 30)
 	p.text("state", d.state.String())
 	if d.state.refused() { // the fields of release 1.1.0 come first, since a script may read them by their places
 		if p.text("reason", refusalTexts[d.state].code); d.blamesLeg() {
@@ -43,12 +55,15 @@ func (m *machine) lookup(id []byte) Reply {
 		p.bytes("to", d.to[1:])
 	}
 	if d.verb != verbUnknown {
-		m.listDetails(&p, id, &d)
+		m.listDetails(&p, id, d)
 	}
 	if d.state.granted() && d.state != stateCaptured { // release 1.3.0 lacks the pair in these states, so it comes last
 		p.number("captured", d.taken())
 	}
-	return Map(p...)
+	if d.countsPaid {
+		p.number("paid", new(m.bookOf(id, d)).paid())
+	}
+	return p
 }
 
 // taken is all that CAPTURE and POST have drawn on a hold. One that is open, released or expired may have paid too.

@@ -85,10 +85,17 @@ func follow(code command.Opcode, limit int, key, record []byte, visit func(key [
 		}
 	}
 	shows, refunds := code == command.OpLookup || code == command.OpEval, mayRefund(code)
-	if !shows && !refunds {
+	if !shows && !refunds && (code != command.OpPostHold || !IsEndedHold(record)) {
 		return
 	}
 	d := decisionOf(key, record)
+	if d.countsPaid && d.state.ended() {
+		visit(sinceEndKey(d.number))
+	}
+	if d.hold != nil && refunds {
+		visit(d.hold)
+		visit(sinceEndKey(d.holdNumber))
+	}
 	if d.payment() != 0 && (shows || refunds) {
 		visit(siblingKey(NamespaceRefunds, key))
 	}

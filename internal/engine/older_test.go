@@ -24,7 +24,7 @@ func (w *world) beforeTheLedger() *world {
 		case e.Key[0] == NamespaceAccount:
 			var a money.Account
 			decodeAccount(e.Key, e.Value, &a)
-			e.Value = appendAccount(nil, &a.Balances, &a.Terms, 0)
+			e.Value = appendAccount(nil, &a, 0)
 		case e.Key[0] == NamespaceID:
 			var d decision
 			decodeDecision(e.Key, e.Value, &d)

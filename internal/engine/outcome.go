@@ -36,13 +36,17 @@ func (m *machine) success(d *decision, replayed bool) (reply Reply) {
 
 // succeed is success, and spares each payment the copying of its reply.
 func (m *machine) succeed(d *decision, replayed bool, reply *Reply) {
-	if *reply = (Reply{}); !d.verb.givesReceipt() {
+	if *reply = (Reply{}); !d.givesReceipt() {
 		reply.Kind, reply.Int = KindInteger, d.result
 		return
 	}
 	r := command.Receipt{Cursor: posting.Cursor{Time: d.time, Number: d.number}, Balance: d.result, Amount: d.first, Replayed: replayed}
 	if d.verb == verbAlter {
 		r.Amount = command.NoAmount
+	}
+	if len(d.laterAlls) > 0 {
+		*reply = r.WithLaterAlls(d.laterAlls)
+		return
 	}
 	var space [5 * binary.MaxVarintLen64]byte
 	reply.Kind, reply.Text = command.KindReceipt, m.changes.arena.clone(r.Append(space[:0]))
@@ -77,6 +81,8 @@ var refusalTexts = [stateCount]struct{ code, ofLeg, whole string }{
 	stateExceeds:    {"EXCEEDS", "would give back more than it was paid", ""},
 	stateNoFunds:    {"NOFUNDS", "lacks the amount", "the payer of the hold lacks the amount"},
 	stateNotEmpty:   {"NOTEMPTY", "", "an account can be closed only with nothing available and nothing held"},
+	stateLimit:      {"LIMIT", "would pass its daily or monthly limit", "the payer of the hold would pass its daily or monthly limit"},
+	stateCeiling:    {"CEILING", "would pass its ceiling", "the payee of the hold would pass its ceiling"},
 }
 
 // blamesLeg reports whether the result of a refusal is the place of an account.

@@ -17,9 +17,9 @@ func AccountOf(key, record []byte) (a money.Account, lastPosting uint64) {
 	return a, lastPosting
 }
 
-// AccountRecord reverses AccountOf.
+// AccountRecord reverses AccountOf, for an account without limits.
 func AccountRecord(b posting.Balances, t posting.Terms, lastPosting uint64) []byte {
-	return appendAccount(nil, &b, &t, lastPosting)
+	return appendAccount(nil, &money.Account{Balances: b, Terms: t}, lastPosting)
 }
 
 // PastAccountReply is the reply to ACCOUNT with AT. It has no floor and no state, which may have been altered since.

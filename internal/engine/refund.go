@@ -18,6 +18,7 @@ type refunds struct {
 	payment  uint64 // see decision.payment; a record with another number is left from an earlier use of the id
 	forgetAt int64  // as in the original's record
 	checkAt  Time   // when to see whether the horizon has reached forgetAt
+	payee    []byte // see putPayeeAside
 	sums     []byte // each pair that has been refunded, in rising order, and its sum
 }
 
@@ -54,15 +55,44 @@ func decodeRefunds(key, record []byte) refunds {
 		return refunds{}
 	}
 	in := codec.NewReader(record)
-	r := refunds{payment: in.Uint(), forgetAt: in.Int(), checkAt: Time(in.Int()), sums: in.Rest()}
+	r := refunds{payment: in.Uint(), forgetAt: in.Int(), checkAt: Time(in.Int()), payee: in.SoleField(payeeTag), sums: in.Rest()}
 	mustBeWhole(in, key, record)
 	return r
 }
 
-// putRefunds has the record checked when its id will be forgotten, unless an outage or a longer retention delays that.
+// whenForgotten is the time at which an id will have been forgotten, unless an outage or a longer retention delays that.
+func (m *machine) whenForgotten(forgetAt int64) Time {
+	return m.now.add(max(time.Duration(seconds(forgetAt)-m.horizon), 0) + time.Second)
+}
+
 func (m *machine) putRefunds(key []byte, r refunds) {
-	r.checkAt = m.now.add(max(time.Duration(seconds(r.forgetAt)-m.horizon), 0) + time.Second)
-	m.write(key, codec.AppendInt(codec.AppendInt(codec.AppendUint(nil, r.payment), r.forgetAt), r.checkAt), r.sums, r.checkAt)
+	r.checkAt = m.whenForgotten(r.forgetAt)
+	head := codec.AppendInt(codec.AppendInt(codec.AppendUint(nil, r.payment), r.forgetAt), r.checkAt)
+	m.write(key, codec.AppendSoleField(head, payeeTag, r.payee), r.sums, r.checkAt)
+}
+
+const (
+	payeeTag = 1
+	// mostNameBytes leaves room for the rest of a settled id's record in one block of the stores' archive. Three of the longest names fit.
+	mostNameBytes = 3 * (1 + MaxNameBytes)
+)
+
+// putPayeeAside is for a POST that is described in place. With its hold's id it has four names. If those are too long for
+// one record, its payee goes into the record of its refunds, which all who need the payee read anyway.
+func (m *machine) putPayeeAside(id []byte, d *decision) {
+	if len(id)+len(d.hold)+len(d.from)+len(d.to) > mostNameBytes {
+		m.putRefunds(siblingKey(NamespaceRefunds, id), refunds{payment: d.number, forgetAt: m.forgetAt(), payee: d.to})
+		d.to = nil
+	}
+}
+
+func (d *decision) payeeLiesAside() bool { return d.hold != nil && d.described && len(d.to) == 0 }
+
+// restorePayee reverses putPayeeAside. The name is empty if the record was not at hand.
+func (d *decision) restorePayee(r *refunds) {
+	if d.payeeLiesAside() {
+		d.to = append([]byte{NamespaceAccount}, r.payee[min(1, len(r.payee)):]...)
+	}
 }
 
 // payment is, for an original, the number of the posting with which it began to pay. For any other id it is zero.
@@ -156,12 +186,22 @@ func (d *decision) leastBlockWork() int {
 	return postingWork * int(min(d.number-d.block+uint64(d.legs), MaxValueBytes/postingWork))
 }
 
-// judgeRefund checks legs against an original. If they pass, the record that it returns counts them.
-// It reports false if it cannot tell.
-func (m *machine) judgeRefund(id []byte, accounts, amounts command.List) (r refunds, v money.Verdict, ok bool) {
+// refund is a POST with REFUND while it is judged.
+type refund struct {
+	id    []byte // the key of the original
+	draws bool
+
+	// Once it has passed, these count it.
+	ofOriginal refunds
+	ofHold     *holdBook // nil unless it is bound by a hold
+}
+
+// judgeRefund checks legs against an original. It reports false if it cannot tell.
+func (m *machine) judgeRefund(r *refund, accounts, amounts command.List) (v money.Verdict, ok bool) {
 	var original decision
-	if m.recall(id, &original); original.payment() == 0 {
-		return r, money.Verdict{Refusal: money.NoOriginal}, true
+	m.recall(r.id, &original)
+	if r.draws && !original.countsPaid || !r.draws && original.payment() == 0 || !m.bindToHold(r, &original) {
+		return money.Verdict{Refusal: money.NoOriginal}, true
 	}
 	rs, legs := routes{}, make([]*route, amounts.Left)
 	for i := range legs {
@@ -172,25 +212,41 @@ func (m *machine) judgeRefund(id []byte, accounts, amounts command.List) (r refu
 		}
 		legs[i] = rs[back]
 	}
-	if !m.countPayments(&original, rs) {
-		return r, v, false
+	if r.draws {
+		rs.count(original.from[1:], original.to[1:], firstPair, math.MaxInt64) // only the hold bounds it
+	} else {
+		r.ofOriginal = m.refundsOf(r.id, &original)
+		original.restorePayee(&r.ofOriginal)
+		if !m.countPayments(&original, rs) {
+			return v, false
+		}
 	}
-	r = m.refundsOf(id, &original)
-	ordered := rs.recall(r)
+	ordered := rs.recall(r.ofOriginal)
 	for i, leg := range legs {
-		switch amount := amounts.Number(); {
+		amount, place := max(amounts.Number(), 0), 2*int64(i)
+		switch {
 		case !leg.found:
-			v = v.Or(money.Verdict{Refusal: money.NoOriginal, Place: 2 * int64(i)})
-		case amount > leg.paid-leg.refunded:
-			v = v.Or(money.Verdict{Refusal: money.Exceeds, Place: 2 * int64(i)})
+			v = v.Or(money.Verdict{Refusal: money.NoOriginal, Place: place})
+		case amount > leg.paid-leg.refunded, leg.pair == firstPair && !m.takeFromHold(r, amount):
+			v = v.Or(money.Verdict{Refusal: money.Exceeds, Place: place})
 		default:
 			leg.refunded += amount
 		}
 	}
 	if !v.Refused() {
-		r.update(ordered)
+		r.ofOriginal.update(slices.DeleteFunc(ordered, func(r *route) bool { return r.refunded == 0 }))
 	}
-	return r, v, true
+	return v, true
+}
+
+// countRefund records a refund that has been posted.
+func (m *machine) countRefund(r *refund) {
+	if !r.draws {
+		m.putRefunds(siblingKey(NamespaceRefunds, r.id), r.ofOriginal)
+	}
+	if r.ofHold != nil && r.ofHold.refunding > 0 {
+		m.countRefunded(r.ofHold, r.draws)
+	}
 }
 
 // recall gives the routes what has been refunded on them so far, and lists those that were found, in the order of their pairs.

@@ -115,7 +115,7 @@ func (w *world) plant(key, record []byte) bool {
 }
 
 func (m *machine) putBalances(key []byte, available, held int64) {
-	m.store(key, appendAccount(nil, &posting.Balances{Available: available, Held: held}, &posting.Terms{}, 0), 0, note{})
+	m.store(key, AccountRecord(posting.Balances{Available: available, Held: held}, posting.Terms{}, 0), 0, note{})
 }
 
 // unsoundRecords all decode, and no command writes any of them.

@@ -66,10 +66,13 @@ func WatchOf(reply Reply, i int, name []byte) (Watch, bool) {
 	return Watch{Key: name, Since: Time(reply.Int)}, reply.Kind == KindInteger
 }
 
-// accountDigest stands for the record of the account that has the same name as a client key, or for its absence, and is never zero.
+// AccountDigest stands for the record of an account, or for its absence, and is never zero.
 // The record has a version, so the digest changes even if the balance comes back to what it was.
+func AccountDigest(record []byte) int64 { return int64(xxhash.Sum64(record) | 1) }
+
+// accountDigest is that of the account that has the same name as a client key.
 func (m *machine) accountDigest(key []byte) int64 {
-	return int64(xxhash.Sum64(m.read(siblingKey(NamespaceAccount, key))) | 1)
+	return AccountDigest(m.read(siblingKey(NamespaceAccount, key)))
 }
 
 // watch answers with the time or, if accounts are watched too, with an array of the time and their digests.

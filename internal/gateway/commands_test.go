@@ -35,7 +35,7 @@ var everyCommand = map[role][]string{
 		"TTL k", "PTTL k", "EXPIRETIME k", "PEXPIRETIME k", "TIME", "EVAL_RO return(1) 1 k", "EVALSHA_RO sha 1 k",
 	},
 	readsPostings: {"STATEMENT a", "ACCOUNT a AT 1000000000000", "XREAD STREAMS postings 0", "XRANGE postings - +", "XREVRANGE postings + -", "XLEN postings", "XINFO STREAM postings"},
-	scansNames:    {"SCAN 0", "DBSIZE", "ACCOUNTS 0"},
+	scansNames:    {"SCAN 0", "DBSIZE", "ACCOUNTS 0", "HOLDS b"},
 	needsNoData: {
 		"PING", "ECHO e", "SELECT 0", "AUTH default x", "CLIENT ID", "COMMAND COUNT", "INFO server", "CONFIG GET save", "SCRIPT EXISTS sha",
 		"SENTINEL MYID", "ROLE", "READONLY", "READWRITE", "UNWATCH",

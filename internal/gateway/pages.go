@@ -20,8 +20,11 @@ import (
 //   - A scan is no snapshot. It begins once all before it have taken effect, and nothing behind it leaves
 //     before it has ended. Its pages may be from any position until then, so a command that left sooner could show an older state.
 //     previews.go spares a connection that wait while no key of its pages comes or goes.
+//   - Among writes, HOLDS counts as a scan, since no bookmark tells which holds were open. It is one page, so among reads it is a read.
 
-func (r *request) isScan() bool { return r.Page != nil && r.Page.Postings == nil }
+func (r *request) isScan() bool {
+	return r.Page != nil && (r.Page.Postings == nil || r.Page.Postings.OfThePresent)
+}
 
 // chooseStandIn decides whether the next request, which reads pages, is to send a command through the stream first.
 func (p *pipeline) chooseStandIn(r *request, streamed bool) {

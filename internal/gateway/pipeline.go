@@ -165,7 +165,7 @@ func (p *pipeline) dispatch(r *request) bool {
 		return true
 	case r.StandsIn:
 		return p.decided >= p.heavyUntil && p.sendInStream(r)
-	case r.isScan() && p.owner == nil:
+	case r.isScan() && r.Page.Postings == nil && p.owner == nil:
 		return p.streamed == 0 && p.placeScan(r)
 	case r.Page != nil: // it cannot travel in the stream, so it waits for all that is there
 		return p.streamed == 0 && p.sendRead(r)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
+	"holdout/internal/engine"
 	"holdout/internal/gateway/upstream"
 	"holdout/internal/net/transport"
 	"holdout/internal/posting"
@@ -47,6 +48,17 @@ func (w *world) fetchPostings(m *wire.Read) {
 	}
 	if q.Past { // the present record stands in, since the tests here are of what a gateway adds
 		answer.Keys, answer.Values = [][]byte{q.Account}, [][]byte{w.history.at(at, q.Account)}
+	}
+	if q.Holds { // it knows only one id
+		key := []byte("ih")
+		record := w.history.at(at, key)
+		if payer, _ := engine.PayerOfHold(key, record); engine.IsOpenHold(key, record) && string(payer) == string(q.Account) {
+			answer.Keys, answer.Values = [][]byte{key}, [][]byte{record}
+		}
+		page.Spans, page.Numbers = nil, []uint64{uint64(engine.AccountDigest(w.history.at(at, q.Account)))}
+		if w.history.at(at, q.Account) == nil {
+			page.Status = wire.PageNoAccount
+		}
 	}
 	if q.Backward {
 		slices.Reverse(page.Spans)

@@ -59,7 +59,7 @@ func (p *pipeline) readAhead() {
 		v.begun = v.begun[1:]
 	}
 	for v.next = max(v.next, p.next); v.next < p.requests.Tail && len(v.begun) <= v.earned && p.hasRoomAhead(); v.next++ {
-		if r := p.requests.At(v.next); r.isScan() && !r.done && r.Answers != 0 && r.Cost.Fixed <= previewBytes {
+		if r := p.requests.At(v.next); r.isScan() && (r.Page.Postings == nil || !r.Page.Postings.Heavy) && !r.done && r.Answers != 0 && r.Cost.Fixed <= previewBytes {
 			r.preview, r.StandsIn = p.previewFor(r), false
 			v.begun = append(v.begun, v.next)
 			p.holdPreview(r, 1)
@@ -79,7 +79,7 @@ func (p *pipeline) previewFor(r *request) *preview {
 		}
 	}
 	v, now := new(preview), p.shard.now
-	call := upstream.Call{Page: new(*r.Page), Cost: r.Cost, Deadline: now + p.shard.deadline}
+	call := upstream.Call{Page: r.Page.Copy(), Cost: r.Cost, Deadline: now + p.shard.deadline}
 	call.Page.InLog = true
 	p.addCopy(request{Request: session.Request{Call: call, Came: now, Pauses: r.Pauses}, preview: v})
 	return v

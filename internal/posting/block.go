@@ -12,19 +12,19 @@ import (
 //	block   = first number, count, first time, last time - first time, first time - previous time, posting...
 //	posting = head, [command], [asset], amount, [side of from], to's name or side
 //	command = flags, [time - the previous command's], id, [user], [memo], [other id]
-//	side    = name, flags, available, [held], [floor]
+//	side    = name, flags, available, [held], [floor], [limits]
 //
 // An asset or a user that is left out is that of the previous posting. A name or a user is either
 // spelled out, or refers to the offset at which the block has spelled it out before.
 
-// The bits of a posting's head, above its Kind.
+// The bits of a posting's head, above its Kind. Three are free, for what differs within a command.
 const (
 	kindMask    = 7
 	headCommand = 1 << 3
 	headAsset   = 1 << 4
 )
 
-// The bits of a command's flags.
+// The bits of a command's flags. The highest is free.
 const (
 	linkMask    = 3
 	commandHex  = 1 << 2 // the id is 32 hexadecimal digits in lower case, packed into 16 bytes
@@ -42,6 +42,7 @@ const (
 	sideHeld      = 1 << 4
 	sideFloor     = 1 << 5
 	sideOpenedSo  = 1 << 6 // Terms.OpenedUnlimited
+	sideLimits    = 1 << 7 // since format.Fifth
 )
 
 // BlockBytes is the size after which the executor ends a block, as soon as a client's command has ended.

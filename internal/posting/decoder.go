@@ -131,7 +131,10 @@ func (d *Decoder) readSide(s *Side) {
 	if flags&sideFloor != 0 {
 		s.Terms.Floor = r.Int()
 	}
-	if flags >= 2*sideOpenedSo || s.Held < 0 {
+	if s.Limits = (Limits{}); flags&sideLimits != 0 {
+		r.Raw(uint64(s.Limits.ReadAt(d.body[len(d.body)-r.Len():], 0)))
+	}
+	if s.Held < 0 {
 		r.Fail()
 	}
 }

@@ -146,6 +146,9 @@ func appendSide(b []byte, s *Side) []byte {
 	if s.Terms.Floor != 0 {
 		b, flags = codec.AppendInt(b, s.Terms.Floor), flags|sideFloor
 	}
+	if s.Limits.Any() {
+		b, flags = s.Limits.Append(b), flags|sideLimits
+	}
 	b[at] = flags
 	return b
 }

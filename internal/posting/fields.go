@@ -48,6 +48,13 @@ func (f *Fields) Of(p *Posting) []Field {
 		f.number("to_available", p.To.Available)
 		f.number("to_held", p.To.Held)
 	}
+	if p.Kind == Open || p.Kind == Alter {
+		for i, name := range SettingNames {
+			if longer := p.To.Limits.AppendSetting(f.text, i); len(longer) > len(f.text) {
+				f.formatted(name, longer)
+			}
+		}
+	}
 	return f.pairs
 }
 

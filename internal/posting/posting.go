@@ -59,7 +59,8 @@ type Command struct {
 type Side struct {
 	Name []byte
 	Balances
-	Terms Terms
+	Terms  Terms
+	Limits Limits
 }
 
 // Balances is the money in an account.

@@ -31,7 +31,14 @@ func randomPostings(dice *rand.Rand, n int) []Posting {
 		}
 		asset, _ := AssetOf(pick("", "USD", "USD", "0123456789abcdef"))
 		side := func() Side {
-			return Side{name(), Balances{signed(), number()}, Terms{signed(), asset, State(dice.IntN(4)), dice.IntN(2) == 0, dice.IntN(2) == 0, dice.IntN(2) == 0}}
+			s := Side{name(), Balances{signed(), number()}, Terms{signed(), asset, State(dice.IntN(4)), dice.IntN(2) == 0, dice.IntN(2) == 0, dice.IntN(2) == 0}, Limits{}}
+			if l := &s.Limits; dice.IntN(3) == 0 {
+				l.Daily, l.Monthly, l.Ceiling, l.Zone = Limit(number()), Limit(number()), LimitOf(number())*Limit(dice.IntN(2)), LeastZone+Zone(dice.IntN(105))
+				if l.KeepsSums() {
+					l.SpentDay, l.SpentMonth, l.Day = number(), number(), Day(1+dice.IntN(200_000))
+				}
+			}
+			return s
 		}
 		if p.Kind.ChangesFrom() {
 			p.From = side()
@@ -135,7 +142,7 @@ func TestEachKindHasItsFieldsAndItsStatements(t *testing.T) {
 		Expire:   "kind=expire " + common + "from=a to=b amount=5 from_available=1 from_held=2 in a",
 	} {
 		p := Posting{Command: Command{ID: []byte("i"), User: []byte("u")}, Kind: kind, Amount: 5,
-			From: Side{[]byte("a"), Balances{1, 2}, Terms{Asset: usd}}, To: Side{[]byte("b"), Balances{3, 4}, Terms{Asset: usd, Unlimited: true, State: StateFrozen}}}
+			From: Side{[]byte("a"), Balances{1, 2}, Terms{Asset: usd}, Limits{}}, To: Side{[]byte("b"), Balances{3, 4}, Terms{Asset: usd, Unlimited: true, State: StateFrozen}, Limits{}}}
 		if kind == Capture {
 			p.Link, p.Other = LinkHold, []byte("h")
 		}

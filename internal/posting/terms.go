@@ -2,7 +2,7 @@ package posting
 
 import "strconv"
 
-// Terms is all that an account's record holds besides its balances. It is comparable, and has no pointers.
+// Terms is all that an account's record holds besides its balances and its Limits. It is comparable, and has no pointers.
 // The zero value is an open account that has no asset and may not go below zero.
 type Terms struct {
 	Floor     int64 // the least that a debit may leave available; zero if Unlimited

@@ -135,7 +135,7 @@ func (s *Server) answerHeavyFetches(ctx context.Context) {
 // isLong picks the steps that may take more than a few milliseconds. They have workers of their own, so that a short statement never waits behind them.
 func isLong(step *wire.PostingStep) bool {
 	const fewPostings = 200
-	return len(step.Numbers) > fewPostings || step.Kind == wire.StepRange && step.Limit > fewPostings
+	return len(step.Numbers) > fewPostings || (step.Kind == wire.StepRange || step.Kind == wire.StepHolds) && step.Limit > fewPostings
 }
 
 // answerPostingFetches keeps the feed and statements, which may read the disk at length, off the workers that payments wait for.

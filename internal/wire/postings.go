@@ -37,6 +37,9 @@ type PostingQuery struct {
 	// Past asks for the balances of Account at the bound instead, which is a posting's cursor or, without a Number, just before
 	// a millisecond. The answer has the account's record with those balances, as its only key and value. Since format.Fifth.
 	Past bool
+	// Holds asks for the open holds that Account pays, whose keys follow After, as the answer's keys and values. Since format.Fifth.
+	Holds bool
+	After []byte
 }
 
 // IsAhead reports whether the bound of a query that is Past has yet to pass, given the last posting and the least time of the next.
@@ -44,7 +47,20 @@ func (q *PostingQuery) IsAhead(last posting.Cursor, closedUntil uint64) bool {
 	return q.Number > last.Number || q.Number == 0 && uint64(q.Time) > closedUntil
 }
 
-func (q *PostingQuery) fields(f *codec.Fields) { codec.BoolField(f, 1, &q.Past) }
+func (q *PostingQuery) fields(f *codec.Fields) {
+	codec.BoolField(f, 1, &q.Past)
+	codec.BoolField(f, 2, &q.Holds)
+	keyField(f, 3, &q.After)
+}
+
+// keyField lists a key, which is never empty, or nil.
+func keyField(f *codec.Fields, tag byte, key *[]byte) {
+	codec.Field(f, tag, len(*key) > 0, func(b []byte) []byte { return append(b, *key...) }, func(r *codec.Reader) {
+		if *key = r.Rest(); len(*key) == 0 {
+			r.Fail()
+		}
+	})
+}
 
 // PageStatus tells whether a PostingQuery could be answered.
 type PageStatus uint8
@@ -67,6 +83,7 @@ type PostingPage struct {
 	More bool
 
 	// Numbers is in a store's answer to a log: see PostingStep. With PageForked it has one number from the gap that was met, if any was.
+	// For a query of Holds it has the engine.AccountDigest of their payer.
 	Numbers []uint64
 }
 
@@ -87,7 +104,10 @@ type PostingStep struct {
 	Account    []byte
 	Backward   bool
 	Limit      int
+	After      []byte // since format.Fifth
 }
+
+func (s *PostingStep) fields(f *codec.Fields) { keyField(f, 1, &s.After) }
 
 // StepKind says what a PostingStep asks for, and so which of its fields count.
 type StepKind uint8
@@ -105,18 +125,22 @@ const (
 	// StepNearest asks for the lowest number from Number on that may be in that statement or, if Backward, for the
 	// highest below Number. The answer also has the account's record, as its only value. Since format.Fifth.
 	StepNearest
+	// StepHolds asks for up to Limit open holds in Partitions that Account pays, whose keys follow After, in rising order.
+	// They are the answer's keys and values, which end early only once they have MaxPageBytes. Since format.Fifth.
+	StepHolds
 )
 
 func (s *PostingStep) append(b []byte) []byte {
 	b = codec.AppendUint(s.Partitions.Append(append(b, byte(s.Kind))), s.Number)
 	b = codec.AppendUint(appendList(b, s.Numbers, codec.AppendUint[uint64]), s.Time)
-	return codec.AppendUint(codec.AppendBool(appendValue(b, s.Account), s.Backward), s.Limit)
+	return codec.AppendFields(codec.AppendUint(codec.AppendBool(appendValue(b, s.Account), s.Backward), s.Limit), s.fields)
 }
 
 func (s *PostingStep) read(r *codec.Reader) {
 	s.Kind, s.Partitions, s.Number = StepKind(r.Byte()), cluster.ReadPartitionSet(r), r.Uint()
 	s.Numbers, s.Time = readList(r, (*codec.Reader).Uint), r.Uint()
 	s.Account, s.Backward, s.Limit = readValue(r), r.Bool(), readLimit(r)
+	r.Fields(s.fields)
 }
 
 func (q *PostingQuery) append(b []byte) []byte {

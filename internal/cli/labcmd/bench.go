@@ -87,6 +87,7 @@ func AddLoadFlags(cmd *cobra.Command, o *load.Options) {
 	flags.DurationVar(&o.Duration, "duration", o.Duration, "how long to measure")
 	flags.DurationVar(&o.Warmup, "warmup", o.Warmup, "how long to run before measuring")
 	flags.IntVar(&o.Accounts, "accounts", o.Accounts, "number of accounts; those that do not exist are opened")
+	flags.BoolVar(&o.Limits, "limits", o.Limits, "open the accounts with daily and monthly limits and a ceiling, which the load does not reach")
 	flags.StringVar(&o.Prefix, "prefix", o.Prefix, "start of the accounts' names")
 	flags.Float64Var(&o.Holds, "holds", o.Holds, "share of payments made by a hold and its capture, release or expiry")
 	flags.Float64Var(&o.WideReads, "wide-reads", o.WideReads, "share of reads that span several accounts")

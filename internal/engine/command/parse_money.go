@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"holdout/internal/posting"
 )
@@ -17,8 +18,12 @@ var (
 	replyBadState   = Error("ERR the state must be OPEN, NODEBIT, FROZEN or CLOSED")
 	replyBadAll     = Error("ERR ALL cannot be used with HOLD or REFUND")
 	replyBadKeep    = Error("ERR KEEP needs HOLD")
+	replyBadLate    = Error("ERR LATE needs HOLD")
+	replyBadDraws   = Error("ERR DRAWS needs REFUND")
+	replyBadUpTo    = Error("ERR UPTO needs a positive 64-bit integer")
+	replyBadBy      = Error("ERR BY needs a 64-bit integer")
 	replyBadLegs    = Error("ERR POST must end with LEGS, and then from, to and amount for each leg")
-	replyNoChange   = Error("ERR ALTER needs FLOOR or STATE")
+	replyNoChange   = Error("ERR ALTER needs FLOOR or STATE, or DAILY, MONTHLY, CEILING or ZONE")
 	replySelfPay    = Error("ERR the payer and the payee are the same account")
 	ReplyLongMemo   = Error(fmt.Sprintf("ERR a memo may be up to %d bytes", posting.MaxMemoBytes))
 	replyLongAsset  = Error(fmt.Sprintf("ERR an asset may be up to %d bytes", posting.MaxAssetBytes))
@@ -46,6 +51,29 @@ func readOptions(args [][]byte, options ...*option) (rest [][]byte) {
 		}
 	}
 	return args
+}
+
+// misused is the reply to arguments that readOptions has left. If they begin with one of some options, it names that.
+// The options of release 1.3.0 are not named, since that release gives Redis's plain error for them.
+func misused(rest [][]byte, options ...*option) Reply {
+	for _, o := range options {
+		if len(rest) == 0 || !IsWord(rest[0], o.keyword) {
+			continue
+		}
+		if o.given {
+			return Error("ERR syntax error: " + strings.ToUpper(o.keyword) + " is given twice")
+		}
+		return Error("ERR syntax error: " + strings.ToUpper(o.keyword) + " needs a value")
+	}
+	return ReplySyntax
+}
+
+// misplaced is misused for an option that stands in the place of an amount.
+func misplaced(rest [][]byte, o *option) Reply {
+	if IsWord(rest[0], o.keyword) {
+		return Error("ERR syntax error: " + strings.ToUpper(o.keyword) + " stands once, in the place of the amount")
+	}
+	return ReplySyntax
 }
 
 // flag is f if the option was given.
@@ -89,10 +117,12 @@ func parseAmount(arg []byte) (int64, bool) {
 }
 
 // parseLeg checks from, to and amount, and gives the amount or an error reply.
-func parseLeg(code Opcode, leg [][]byte) (int64, *Reply) {
+func parseLeg(code Opcode, leg [][]byte, first bool) (int64, *Reply) {
 	amount, ok := parseAmount(leg[2])
 	switch {
 	case ok:
+	case code != OpTransfer && !first && string(leg[2]) == "0":
+		amount = AmountNothing
 	case code == OpTransfer || code == OpHold || !IsWord(leg[2], "all"):
 		return 0, &replyBadAmount
 	case code != OpPost:
@@ -113,7 +143,7 @@ func parseLegs(code Opcode, f Flags, id []byte, other, memo *option, legs [][]by
 		names = append(names, other.value)
 	}
 	for ; len(legs) > 0; legs = legs[3:] {
-		amount, mistake := parseLeg(code, legs)
+		amount, mistake := parseLeg(code, legs, len(amounts) == 0)
 		if mistake != nil {
 			return failing(*mistake)
 		}
@@ -137,27 +167,37 @@ func parseTransfer(args [][]byte) (Command, error) {
 func parsePost(args [][]byte) (Command, error) {
 	hold, refund, memo := option{keyword: "hold", hasValue: true}, option{keyword: "refund", hasValue: true}, option{keyword: "memo", hasValue: true}
 	keep, force := option{keyword: "keep"}, option{keyword: "force"}
-	rest := readOptions(args[1:], &memo, &hold, &keep, &refund, &force)
+	late, draws := option{keyword: "late"}, option{keyword: "draws"}
+	rest := readOptions(args[1:], &memo, &hold, &keep, &refund, &force, &late, &draws)
 	code, other := OpPost, &hold
 	switch {
 	case len(rest) > 0 && !IsWord(rest[0], "legs"), hold.given && refund.given:
-		return failing(ReplySyntax)
+		return failing(misused(rest, &late, &draws))
 	case len(rest) < 4 || len(rest)%3 != 1:
 		return failing(replyBadLegs)
 	case keep.given && !hold.given:
 		return failing(replyBadKeep)
+	case late.given && !hold.given:
+		return failing(replyBadLate)
+	case draws.given && !refund.given:
+		return failing(replyBadDraws)
 	case hold.given:
 		code = OpPostHold
 	case refund.given:
 		code, other = OpPostRefund, &refund
 	}
-	return parseLegs(code, force.flag(FlagForce)|keep.flag(FlagKeep), args[0], other, &memo, rest[1:])
+	f := force.flag(FlagForce) | keep.flag(FlagKeep) | late.flag(FlagLate) | draws.flag(FlagDraws)
+	return parseLegs(code, f, args[0], other, &memo, rest[1:])
 }
 
 func parseOpen(args [][]byte) (Command, error) {
 	floor, asset := option{keyword: "floor", hasValue: true}, option{keyword: "asset", hasValue: true}
 	unlimited, strict := option{keyword: "unlimited"}, option{keyword: "strict"}
-	if len(readOptions(args[2:], &unlimited, &floor, &asset, &strict)) > 0 || unlimited.given && floor.given {
+	limitFlags, limits, mistake := readWithLimits(args[2:], false, &unlimited, &floor, &asset, &strict)
+	if mistake != nil {
+		return failing(*mistake)
+	}
+	if unlimited.given && floor.given {
 		return failing(ReplySyntax)
 	}
 	var start Opening
@@ -171,19 +211,20 @@ func parseOpen(args [][]byte) (Command, error) {
 	if len(asset.value) > posting.MaxAssetBytes {
 		return failing(replyLongAsset)
 	}
-	d := Draft{Code: OpOpen, Flags: unlimited.flag(FlagUnlimited) | strict.flag(FlagStrict), Names: args[:1], Numbers: []int64{start.Balance}}
-	if floor.given || asset.given || strict.given || start.Balance < 0 {
-		d.Numbers, d.Values = append(d.Numbers, start.Floor), [][]byte{asset.value}
+	d := Draft{Code: OpOpen, Flags: unlimited.flag(FlagUnlimited) | strict.flag(FlagStrict) | limitFlags, Names: args[:1], Numbers: []int64{start.Balance}}
+	if floor.given || asset.given || strict.given || start.Balance < 0 || limitFlags != 0 {
+		d.Numbers, d.Values = append(append(d.Numbers, start.Floor), limits...), [][]byte{asset.value}
 	}
 	return d.Checked()
 }
 
 func parseAlter(args [][]byte) (Command, error) {
 	floor, state := option{keyword: "floor", hasValue: true}, option{keyword: "state", hasValue: true}
-	if len(readOptions(args[2:], &floor, &state)) > 0 {
-		return failing(ReplySyntax)
+	f, limits, mistake := readWithLimits(args[2:], true, &floor, &state)
+	if mistake != nil {
+		return failing(*mistake)
 	}
-	f := floor.flag(FlagFloor) | state.flag(FlagState)
+	f |= floor.flag(FlagFloor) | state.flag(FlagState)
 	lowest, ok := floor.integer()
 	switch {
 	case f == 0:
@@ -199,15 +240,27 @@ func parseAlter(args [][]byte) (Command, error) {
 			return failing(replyBadState)
 		}
 	}
-	return Draft{Code: OpAlter, Flags: f, Names: args[:2], Numbers: []int64{lowest, int64(s)}}.Checked()
+	return Draft{Code: OpAlter, Flags: f, Names: args[:2], Numbers: append([]int64{lowest, int64(s)}, limits...)}.Checked()
 }
 
 func parseHold(args [][]byte) (Command, error) {
 	ex, memo := option{keyword: "ex", hasValue: true}, option{keyword: "memo", hasValue: true}
-	if len(readOptions(args[4:], &ex, &memo)) > 0 {
-		return failing(ReplySyntax)
+	upTo := option{keyword: "upto", hasValue: true}
+	rest := args[4:]
+	if IsWord(args[3], upTo.keyword) {
+		rest = readOptions(args[3:], &upTo)
+		if _, ok := parseAmount(upTo.value); !ok {
+			return failing(replyBadUpTo)
+		}
 	}
-	amount, mistake := parseLeg(OpHold, args[1:])
+	if rest = readOptions(rest, &ex, &memo); len(rest) > 0 {
+		return failing(misplaced(rest, &upTo))
+	}
+	leg := args[1:4]
+	if upTo.given {
+		leg = [][]byte{args[1], args[2], upTo.value}
+	}
+	amount, mistake := parseLeg(OpHold, leg, true)
 	if mistake != nil {
 		return failing(*mistake)
 	}
@@ -215,23 +268,30 @@ func parseHold(args [][]byte) (Command, error) {
 	if mistake != nil {
 		return failing(*mistake)
 	}
-	return Draft{Code: OpHold, Names: args[:3], Numbers: []int64{amount, ms}}.withMemo(&memo)
+	return Draft{Code: OpHold, Flags: upTo.flag(FlagUpTo), Names: args[:3], Numbers: []int64{amount, ms}}.withMemo(&memo)
 }
 
 func parseAdjust(args [][]byte) (Command, error) {
-	ex := option{keyword: "ex", hasValue: true}
-	if len(readOptions(args[3:], &ex)) > 0 {
-		return failing(ReplySyntax)
-	}
+	ex, by := option{keyword: "ex", hasValue: true}, option{keyword: "by", hasValue: true}
+	rest := args[3:]
 	amount, ok := ParseInteger(args[2])
-	if !ok || amount < 0 {
+	if IsWord(args[2], by.keyword) {
+		rest = readOptions(args[2:], &by)
+		if amount, ok = ParseInteger(by.value); !ok {
+			return failing(replyBadBy)
+		}
+	}
+	if rest = readOptions(rest, &ex); len(rest) > 0 {
+		return failing(misplaced(rest, &by))
+	}
+	if !ok || amount < 0 && !by.given {
 		return failing(replyBadHeld)
 	}
 	ms, mistake := ex.lifetime("adjust")
 	if mistake != nil {
 		return failing(*mistake)
 	}
-	return Draft{Code: OpAdjust, Names: args[:2], Numbers: []int64{amount, ms}}.Checked()
+	return Draft{Code: OpAdjust, Flags: by.flag(FlagBy), Names: args[:2], Numbers: []int64{amount, ms}}.Checked()
 }
 
 func parseCapture(args [][]byte) (Command, error) {

@@ -7,7 +7,7 @@ import (
 	"holdout/internal/posting"
 )
 
-// Receipt is the reply to a POST, an ADJUST or an ALTER. As pairs it would take 640 bytes of the leader's memory
+// Receipt is the reply to a POST, an ADJUST, an ALTER or a HOLD with UPTO. As pairs it would take 640 bytes of the leader's memory
 // and 90 of the log, so it stays packed in a Reply of KindReceipt until that is decoded, or given to a script.
 type Receipt struct {
 	Cursor          posting.Cursor
@@ -47,6 +47,15 @@ func (r Receipt) pairs() Reply {
 	return Map(items...)
 }
 
+// WithLaterAlls is the receipt of a POST with ALL after its first leg, given the amounts of those legs as varints. It is not packed.
+func (r Receipt) WithLaterAlls(amounts []byte) Reply {
+	var text []byte
+	for in := codec.NewReader(amounts); in.Len() > 0 && in.Err() == nil; {
+		text = append(strconv.AppendUint(text, in.Uint(), 10), ' ')
+	}
+	return Map(append(r.pairs().Items, Bulk([]byte("all")), Bulk(text[:len(text)-1]))...)
+}
+
 // Unpacked is a reply that has not been through an encoding, as it would come out of one.
 func (r Reply) Unpacked() Reply {
 	if r.Kind == KindReceipt {
@@ -63,7 +72,7 @@ func (r Reply) Repeated() (_ Reply, ok bool) {
 		return Integer(r.Int), true
 	case r.Kind == KindMap && len(r.Items) > 0:
 		r = r.Clone()
-		r.Items[len(r.Items)-1] = Bulk([]byte("1")) // replayed
+		r.Items[min(len(r.Items), receiptItems)-1] = Bulk([]byte("1")) // replayed
 		return r, true
 	}
 	return Reply{}, false

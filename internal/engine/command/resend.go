@@ -18,21 +18,23 @@ func (c Command) Resent() Command {
 	}
 	o := c.Unpack()
 	start, terms := OpeningOf(o)
-	if start == (Opening{}) && terms == (posting.Terms{}) {
+	if start == (Opening{}) && terms == (posting.Terms{}) && o.limitCount() == 0 {
 		return c
 	}
 	c.Body = Draft{
 		Code: OpOpen, Flags: o.Flags | FlagStrict, Names: [][]byte{o.Keys.Bytes()[1:]},
-		Numbers: []int64{start.Balance, start.Floor}, Values: [][]byte{terms.Asset.Bytes()},
+		Numbers: append([]int64{start.Balance, start.Floor}, o.limitNumbers()...), Values: [][]byte{terms.Asset.Bytes()},
 	}.Pack().Body
 	return c
 }
 
-// NamesEveryAmount reports that a command moves the same money whatever has come before it.
+// NamesEveryAmount reports that a command leaves no amount to be worked out from a balance.
 func (o Operation) NamesEveryAmount() bool {
 	switch o.Code {
 	case OpEval:
 		return false
+	case OpHold:
+		return !o.Flags.Has(FlagUpTo)
 	case OpCapture, OpPost:
 		for o.Numbers.Left > 0 {
 			if o.Numbers.Number() == AmountAll {

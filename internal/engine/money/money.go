@@ -8,6 +8,7 @@ package money
 
 import (
 	"fmt"
+	"math"
 
 	"holdout/internal/posting"
 )
@@ -29,6 +30,8 @@ const (
 	Blocked
 	Exceeds
 	NoFunds
+	Limit
+	Ceiling
 	NotEmpty
 	Overflow
 	MakesMoney // and the user may not
@@ -55,6 +58,7 @@ func (v Verdict) Or(other Verdict) Verdict {
 type Leg struct {
 	Place  int64 // of its payer: see Verdict
 	Held   bool  // all of it is drawn on a hold that was granted, so it is no new debit
+	Zero   bool  // its amount is named as 0, so it is no debit either
 	Forced bool
 }
 
@@ -66,7 +70,7 @@ func Admit(leg Leg, from, to *posting.Terms) Verdict {
 	switch {
 	case from.Asset != to.Asset:
 		return Verdict{WrongAsset, leg.Place + 1}
-	case barred(from, posting.StateFrozen) || !leg.Held && barred(from, posting.StateNoDebit):
+	case barred(from, posting.StateFrozen) || !leg.Held && !leg.Zero && barred(from, posting.StateNoDebit):
 		return Verdict{Blocked, leg.Place}
 	case barred(to, posting.StateFrozen):
 		return Verdict{Blocked, leg.Place + 1}
@@ -77,6 +81,22 @@ func Admit(leg Leg, from, to *posting.Terms) Verdict {
 // Affords reports whether a debit leaves at least the floor available. A debit of zero needs no funds.
 func Affords(t *posting.Terms, available, amount int64) bool {
 	return amount == 0 || t.Unlimited || available >= t.Floor && uint64(available-t.Floor) >= uint64(amount)
+}
+
+// Spendable is the largest debit that Affords.
+func Spendable(a *Account) int64 {
+	if a.Terms.Unlimited {
+		return math.MaxInt64
+	}
+	return roomBetween(a.Terms.Floor, a.Available)
+}
+
+// roomBetween is high less low, but no less than zero and no more than the largest amount.
+func roomBetween(low, high int64) int64 {
+	if high <= low {
+		return 0
+	}
+	return int64(min(uint64(high-low), math.MaxInt64))
 }
 
 // All is the amount of a leg that says ALL.

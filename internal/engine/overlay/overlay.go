@@ -36,8 +36,9 @@ const (
 // Account is the record of an account that a posting has changed.
 type Account struct {
 	posting.Balances
-	Terms   posting.Terms
-	Posting uint64 // the number of that posting
+	Terms     posting.Terms
+	Posting   uint64 // the number of that posting
+	HasLimits bool   // see Overlay.LimitsAt
 }
 
 // Payment is the record of the id of a posted TRANSFER or POST. Package engine gives the fields their meaning.
@@ -93,6 +94,8 @@ const (
 type segment struct {
 	versions *[segmentVersions]Version
 	records  []Record // a version of KindRecord has an index into these as its body's Number
+	// limits lies beside versions, and is nil until an account needs it. Within them it would make every version half as large again.
+	limits *[segmentVersions]posting.Limits
 }
 
 // Overlay finds the latest version of a key. The zero value is empty.
@@ -125,6 +128,20 @@ func (o *Overlay) At(at Position) *Version { return &o.segmentOf(at).versions[at
 // RecordAt is for a version of KindRecord. The pointer is valid until the next append.
 func (o *Overlay) RecordAt(at Position) *Record {
 	return &o.segmentOf(at).records[o.At(at).body.Number]
+}
+
+// LimitsAt is for a version of KindAccount that HasLimits.
+func (o *Overlay) LimitsAt(at Position) *posting.Limits {
+	return &o.segmentOf(at).limits[at%segmentVersions]
+}
+
+// SetLimits is for the latest version, which must be of KindAccount, and have HasLimits set.
+func (o *Overlay) SetLimits(l *posting.Limits) {
+	s := o.segmentOf(o.last)
+	if s.limits == nil {
+		s.limits = new([segmentVersions]posting.Limits)
+	}
+	s.limits[o.last%segmentVersions], o.written = *l, o.written+int(unsafe.Sizeof(*l))
 }
 
 // Before gives the version that another has replaced, or zero if the overlay has none.
@@ -198,7 +215,7 @@ func (o *Overlay) Drop(upTo Position) {
 	for ; o.firstSegment < upTo/segmentVersions; o.firstSegment++ {
 		if s := o.segments[0]; len(o.spare) < spareSegments {
 			clear(s.records)
-			o.spare = append(o.spare, segment{s.versions, s.records[:0]})
+			o.spare = append(o.spare, segment{s.versions, s.records[:0], s.limits})
 		}
 		o.segments[0], o.segments = segment{}, o.segments[1:]
 	}

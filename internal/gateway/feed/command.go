@@ -44,6 +44,7 @@ const (
 	verbInfo
 	verbBounds
 	verbPast // ACCOUNT with AT
+	verbHolds
 )
 
 // Command is one of this package's commands, whose arguments have been checked.
@@ -60,6 +61,8 @@ type Command struct {
 	account   []byte           // the key of a statement's account
 	likelyFew bool             // see firstLimit
 	bookmark  *engine.Bookmark // see asOf
+
+	afterID []byte // of HOLDS: the key of the id that its page follows, or nil
 
 	// These are XREAD's.
 	fromNow bool // its cursor is $
@@ -83,6 +86,8 @@ func Parse(args [][]byte) (Command, error) {
 		return parseStatement(args[1], args[2:])
 	case "account":
 		return parsePast(args[1], args[3])
+	case "holds":
+		return parseHolds(args[1], args[2:])
 	case "xlen":
 		return Command{verb: verbLength, count: 1}, checkStream(args[1])
 	case "xinfo":
@@ -267,16 +272,24 @@ func parseStatement(account []byte, options [][]byte) (c Command, err error) {
 				return c, errBadMoment
 			}
 		case option == "count" && !counted:
-			count, ok := parseInteger(options[1])
-			if !ok || count < 1 {
-				return c, errors.New("ERR COUNT must be a positive integer")
+			if c.count, err = parseCount(options[1]); err != nil {
+				return c, err
 			}
-			c.count, counted = int(min(count, wire.MaxPagePostings)), true
+			counted = true
 		default:
 			return c, errSyntax
 		}
 	}
 	return c, nil
+}
+
+// parseCount takes the COUNT of STATEMENT or HOLDS.
+func parseCount(text []byte) (int, error) {
+	count, ok := parseInteger(text)
+	if !ok || count < 1 {
+		return 0, errors.New("ERR COUNT must be a positive integer")
+	}
+	return int(min(count, wire.MaxPagePostings)), nil
 }
 
 func parseInfo(subcommand []byte, args [][]byte) (Command, error) {

@@ -1,4 +1,5 @@
 // Package feed answers the commands that read postings: XREAD, XRANGE, XREVRANGE and STATEMENT, and XLEN and XINFO for Redis's tools.
+// ACCOUNT with AT (past.go) and HOLDS (holds.go) take the same way through the cluster.
 //
 // Any of them can be answered directly: it travels in its connection's order as a read, and the pages that the cluster
 // sends are rendered as they come (range.go, summary.go). Only the cluster decides that a cursor is TRIMMED or FORKED.

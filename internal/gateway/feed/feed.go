@@ -1,6 +1,8 @@
 package feed
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"iter"
 	"math"
 	"sync"
@@ -105,12 +107,18 @@ func (f *Feed) direct(c Command, client Client) *upstream.PostingQuery {
 	if c.account != nil {
 		q.Expected, q.Account = limit*statementCost, c.account
 	}
+	if q.OfThePresent = c.verb == verbHolds; q.OfThePresent {
+		q.Question = sha256.Sum256(fmt.Appendf(nil, "holds %d %d %q %q", version, c.count, c.account, c.afterID))
+	}
 	q.Begin = func() upstream.PostingReader {
 		if c.verb == verbLength || c.verb == verbInfo || c.verb == verbBounds {
 			return newSummaryReader(c, version, q.Bookmark)
 		}
 		if c.verb == verbPast {
 			return &pastReader{account: c.account, moment: c.start, bookmark: q.Bookmark, version: version}
+		}
+		if c.verb == verbHolds {
+			return &holdsReader{Command: c, version: version}
 		}
 		return &rangeReader{Command: c.asOf(q.Bookmark), version: version, feed: f}
 	}

@@ -46,6 +46,13 @@ func appendPosting(b []byte, p *posting.Posting) []byte {
 		b = appendDecimal(append(b, "$12\r\nto_available\r\n"...), p.To.Available)
 		b, pairs = appendDecimal(append(b, "$7\r\nto_held\r\n"...), p.To.Held), pairs+2
 	}
+	if terms {
+		for i, name := range posting.SettingNames {
+			if value := p.To.Limits.AppendSetting(cursor[:0], i); len(value) > 0 {
+				b, pairs = resp.AppendBulk(resp.AppendBulk(b, name), value), pairs+1
+			}
+		}
+	}
 	b[count], b[count+1] = '0'+byte(2*pairs/10), '0'+byte(2*pairs%10)
 	return b
 }

@@ -88,6 +88,7 @@ func init() {
 		{name: "unwatch", arity: 1, reply: (*session).unwatch},
 		{name: "scan", arity: -2, act: (*session).scan, readsPages: true},
 		{name: "accounts", arity: -2, act: (*session).accounts, readsPages: true},
+		{name: "holds", arity: -2, act: (*session).readHolds, readsPages: true},
 		{name: "statement", arity: -2, act: (*session).readPostings, readsPages: true},
 		{name: "xread", arity: -4, act: (*session).readPostings, readsPages: true},
 		{name: "xrange", arity: -4, act: (*session).readPostings, readsPages: true},

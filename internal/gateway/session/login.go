@@ -109,8 +109,8 @@ func (s *session) authorize(command engine.Command) (engine.Command, error) {
 	signed := command.By(s.signature, s.service.Config.Layout.Current().Format)
 	if signed.IsConstant() && !command.IsConstant() {
 		refusal, _ := signed.Constant()
-		if string(refusal.Text) == string(engine.ReplyResendNeedsUpgrade.Text) {
-			refusal = s.service.lacksFifth("RESEND")
+		if name := engine.NewInFifth(command); string(refusal.Text) == string(engine.NeedsFifth(name).Text) {
+			refusal = s.service.lacksFifth(name)
 		}
 		return command, errors.New(string(refusal.Text))
 	}

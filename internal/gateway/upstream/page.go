@@ -58,6 +58,9 @@ type PostingQuery struct {
 
 	Account  []byte           // the key of a statement's account; only such a query may be a local read
 	Bookmark *engine.Bookmark // if this is set, Begin's reader must answer as of there
+	// OfThePresent says that its answer can change, so that no bookmark serves. Among writes it keeps its place as a scan does.
+	OfThePresent bool
+	Question     [sha256.Size]byte // of such a query: see PageQuery
 
 	epoch uint32 // of the ticket for which Reader was begun
 	pages int    // that Reader has had
@@ -75,7 +78,17 @@ type PostingReader interface {
 
 // Call returns a call that asks the query.
 func (q *PostingQuery) Call() Call {
-	return Call{Page: &PageQuery{Postings: q}, Cost: engine.Cost{Fixed: engine.CommandCost + q.Fixed}}
+	return Call{Page: &PageQuery{Postings: q, Question: q.Question}, Cost: engine.Cost{Fixed: engine.CommandCost + q.Fixed}}
+}
+
+// Copy is a query that asks the same, and shares nothing that changes.
+func (q *PageQuery) Copy() *PageQuery {
+	copied := *q
+	if q.Postings != nil {
+		copied.Postings = new(*q.Postings)
+		copied.Postings.Reader = nil
+	}
+	return &copied
 }
 
 // SetBookmark has the query start again, and be answered as of a bookmark.
@@ -163,6 +176,9 @@ func (s *Reads) evaluatePostings(a *attempt) {
 			if q.pages++; q.pages == 1 || !query.Backward {
 				c.At = a.at
 			}
+			if query.Holds {
+				c.Page.Listing = listingOfHolds(query.Account, answer.Postings)
+			}
 			if done {
 				t.Connection.Complete(&t, new(engine.Bulk(text)))
 			} else {
@@ -171,6 +187,15 @@ func (s *Reads) evaluatePostings(a *attempt) {
 		}
 		s.end(a)
 	})
+}
+
+// listingOfHolds cannot be confirmed if the page has no digest, as when it is a refusal.
+func listingOfHolds(payer []byte, page *wire.PostingPage) engine.Listing {
+	var digest int64
+	for _, number := range page.Numbers {
+		digest = int64(number)
+	}
+	return engine.ListingOfHolds(payer, digest)
 }
 
 // skipsPostings reports whether a statement goes back from a cursor, and the answer's position lacks some postings before that cursor.

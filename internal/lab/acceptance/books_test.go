@@ -18,6 +18,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 	"github.com/parquet-go/parquet-go"
+	"github.com/redis/go-redis/v9"
 
 	"holdout/internal/lab/demotest"
 )
@@ -133,6 +134,38 @@ func TestAWalletsDayFromItsFirstPaymentToItsBooks(t *testing.T) {
 		expectRefusal(t, "NOPERM", "audit", "--work", filepath.Join(t.TempDir(), "work"), "--dir", d.Dir, "--user", "pager")
 	})
 	t.Run("dashboard", func(t *testing.T) { searchTheLedger(t, d) })
+	t.Run("cards", func(t *testing.T) { w.t = t; payByCard(t, w, bank) })
+}
+
+func payByCard(t *testing.T, w *walletExample, bank *redis.Client) {
+	const order = `"order": "fuel", "customer": "bea", `
+	expect(t, bank, "OPEN bea 700 ASSET USD MONTHLY 500 ZONE "+fmt.Sprintf("%+03d:00", 12-time.Now().UTC().Hour()), 1) // no month ends at noon
+	w.expect("/authorize", order+`"amount": 9000, "partial": true, "memo": "<b>pump</b>"`, `"amount":"500"`)
+	response, err := http.Get(w.root + "/pending?customer=bea")
+	must(t, err)
+	defer response.Body.Close()
+	if pending, _ := io.ReadAll(response.Body); !regexp.MustCompile(`^\[{"ID":"authorize:fuel".*"held":"500"`).Match(pending) {
+		t.Errorf("the pending payments are %s", pending)
+	}
+	b := startBrowser(t, chromedp.IgnoreCertErrors)
+	address, err := url.Parse(w.d.Manifest().Dashboard + "/ledger?find=bea")
+	must(t, err)
+	address.User = url.UserPassword("finance", w.d.Login("finance").Secret)
+	b.do(chromedp.Navigate(address.String()))
+	b.await("#holds .memo", "<b>pump</b>")
+	b.await("#account dl", "spent_month500")
+	w.expect("/authorize", `"order": "more", "customer": "bea", "amount": 1`, `^LIMIT`)
+
+	w.expect("/capture", order+`"amount": 300`, `"balance":"400"`)
+	w.expect("/capture", order+`"amount": 50, "attempt": 1, "late": true`, `"balance":"350"`)
+	w.expect("/refund", order+`"amount": 349, "refund": "a", "whole": true`, `"replayed":"0"`)
+	w.expect("/refund", order+`"amount": 2, "refund": "b"`, `^EXCEEDS`)
+	succeed(t, "audit", "--work", filepath.Join(t.TempDir(), "work"), "--dir", w.d.Dir, "--user", "finance")
+	file := filepath.Join(t.TempDir(), "all.jsonl")
+	succeed(t, "export", "postings", file, "--dir", w.d.Dir, "--user", "finance")
+	if rows, _ := os.ReadFile(file); !regexp.MustCompile(`"state":"open","daily":null,"monthly":500,"ceiling":null,"zone":"[-+:0-9]*"}`).Match(rows) {
+		t.Errorf("no row has the limit:\n%s", rows)
+	}
 }
 
 func exportTheBooks(t *testing.T, d *demotest.Demo, beforeRefunds string) {

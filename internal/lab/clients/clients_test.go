@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"holdout/internal/lab/demotest"
 	"holdout/internal/lab/ports"
@@ -65,9 +66,25 @@ func TestClients(t *testing.T) {
 			}
 		})
 	}
+	for name, program := range map[string][]string{
+		"go-redis-2": {inGo, "cards-resp2"}, "go-redis-3": {inGo, "cards-resp3"}, "ioredis": {"node", "cards.js"}, "redis-py": {"/usr/bin/python3", "cards.py"},
+	} {
+		t.Run("cards/"+name, func(t *testing.T) {
+			g, p := at("nyc"), "cards:"+name+":"
+			g.expectCLI(t, fmt.Sprintf("OPEN %sann 100\nOPEN %[1]sshop 0\n", p), "^1 1$")
+			cmd := exec.Command(program[0], append(program[1:], g.host, g.port, p, zoneAtNoon())...)
+			cmd.Dir = dir
+			if got, want := run(t, cmd), "granted 60 "+p+"h 50 refundable 5 spent 60 LIMIT"; got != want {
+				t.Errorf("it printed\n%s\nand not\n%s", got, want)
+			}
+		})
+	}
 	t.Run("redis-cli", func(t *testing.T) { useRedisCLI(t, at("den")) })
 	t.Run("redis_exporter", func(t *testing.T) { useExporter(t, at("den")) })
 }
+
+// zoneAtNoon is a ZONE in which no day ends during a test.
+func zoneAtNoon() string { return fmt.Sprintf("%+03d:00", 12-time.Now().UTC().Hour()) }
 
 // run gives all that a program printed, on one line.
 func run(t *testing.T, cmd *exec.Cmd) string {

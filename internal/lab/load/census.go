@@ -124,8 +124,12 @@ func (k *clerk) balances(c chunk, take func(a Account, b Balance, exists bool)) 
 func (k *clerk) open(accounts []Account) (allNew bool, err error) {
 	k.out = k.out[:0]
 	for _, a := range accounts {
-		k.out = appendNumber(appendCommand(k.out, "OPEN", 2), k.run.Prefix, int64(a))
+		options := k.run.openingOptions(a)
+		k.out = appendNumber(appendCommand(k.out, "OPEN", 2+len(options)), k.run.Prefix, int64(a))
 		k.out = appendNumber(k.out, "", openingBalanceOf(a))
+		for _, word := range options {
+			k.out = appendText(k.out, word)
+		}
 	}
 	if err := k.send(); err != nil {
 		return false, err

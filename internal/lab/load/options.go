@@ -38,6 +38,8 @@ type Options struct {
 	// Accounts are named Prefix and a number. Those that exist are used as they are.
 	Prefix   string `json:"prefix"`
 	Accounts int    `json:"accounts"`
+	// Limits gives each account that is opened a daily and a monthly limit, a ceiling and a zone. No run reaches them.
+	Limits bool `json:"limits,omitempty"`
 
 	// Rates are per second, in all, and on average shared evenly between the entry points.
 	WriteRate float64       `json:"write_rate"`

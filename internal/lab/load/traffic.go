@@ -34,6 +34,18 @@ func openingBalanceOf(a Account) int64 {
 	return openingBalance
 }
 
+// openingOptions gives an account limits, if the run has any. An ordinary one would have to spend its balance a hundred times to reach them.
+func (o *Options) openingOptions(a Account) []string {
+	const vast = "100000000000000"
+	switch {
+	case !o.Limits:
+		return nil
+	case a < firstOrdinary:
+		return []string{"DAILY", vast, "MONTHLY", vast, "CEILING", vast}
+	}
+	return []string{"DAILY", "99999999", "MONTHLY", "99999999", "CEILING", vast, "ZONE", "+05:30"} // any of them may become a hot merchant
+}
+
 // hotAccounts is what all the traffic of one run shares.
 type hotAccounts struct {
 	merchantSeed uint64

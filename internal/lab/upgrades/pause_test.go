@@ -111,6 +111,33 @@ func TestTheUpgradeCanBeFinishedWhileCommandsAreOnTheWaitlistOfRelease130(t *tes
 	finish(demotest.Start(t, "--no-delay", "--stores=1", "--restore", ofOld))
 }
 
+func TestAHoldOfTheLastReleaseIsListedAndPaidLateAfterTheUpgrade(t *testing.T) {
+	t.Parallel()
+	d, _ := startBeforeResend(t)
+	d.Stop(syscall.SIGTERM)
+	d.Start("--no-delay")
+	d.AwaitWhole()
+	for _, command := range []string{"HOLDS alice", "ALTER limit alice DAILY 5", "POST late HOLD deposit LATE LEGS alice bob 1"} {
+		demotest.Await(t, command+" to ask for the upgrade", func() error {
+			if got := d.Do(command); !strings.HasPrefix(got, "ERR") || !strings.Contains(got, "finish-upgrade") {
+				return errors.New(got)
+			}
+			return nil
+		})
+	}
+	finishUpgrade(t, d)
+	demotest.Await(t, "the hold to be listed", func() error {
+		if got := d.Do("HOLDS alice"); !strings.HasPrefix(got, "[[deposit [state held amount 60 from alice to bob") || !strings.HasSuffix(got, "captured 0]]]") {
+			return errors.New(got)
+		}
+		return nil
+	})
+	expect(t, d, "RELEASE deposit", "60")
+	expect(t, d, "HOLDS alice", "[]")
+	d.Do("POST late HOLD deposit LATE LEGS alice bob 1")
+	expect(t, d, "BALANCE bob", "[[1 0]]")
+}
+
 func TestTheUpgradeCanBeFinishedAfterAForcedRecovery(t *testing.T) {
 	t.Parallel()
 	d, _ := startBeforeResend(t)

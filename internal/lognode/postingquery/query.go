@@ -39,10 +39,13 @@ func Answer(stores Stores, secret keyhash.Secret, q *wire.PostingQuery) (*wire.F
 	s.query.Limit = min(q.Limit, wire.MaxPagePostings)
 	var page *wire.PostingPage
 	var record []byte
+	var keys, records [][]byte
 	var err error
 	switch {
-	case (q.Past || q.Account != nil) && (len(q.Account) == 0 || q.Account[0] != engine.NamespaceAccount):
+	case (q.Past || q.Holds || q.Account != nil) && (len(q.Account) == 0 || q.Account[0] != engine.NamespaceAccount):
 		err = errors.New("the key of a statement is not that of an account")
+	case q.Holds:
+		page, keys, records, err = s.openHolds()
 	case q.Past:
 		page, record, err = s.pastAccount()
 	case q.Account != nil:
@@ -64,7 +67,7 @@ func Answer(stores Stores, secret keyhash.Secret, q *wire.PostingQuery) (*wire.F
 		return nil, err
 	}
 	at := s.at
-	answer := &wire.Fetched{At: at.At, Term: at.Term, Mark: at.Mark, Times: at.Times, Present: at.Present, Postings: page}
+	answer := &wire.Fetched{At: at.At, Term: at.Term, Mark: at.Mark, Times: at.Times, Present: at.Present, Postings: page, Keys: keys, Values: records}
 	if record != nil {
 		answer.Keys, answer.Values = [][]byte{q.Account}, [][]byte{record}
 	}

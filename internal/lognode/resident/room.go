@@ -28,6 +28,7 @@ const (
 	slotsPerWrite        = 24
 	slotsPerSpill        = 40 // on top of that, since spills take much memory
 	earlyPercent         = 72 // of its slots in use, for a table of accounts
+	fullPercent          = 86
 	leastRecordsPerSpill = 16
 	// longestRecord has room for a hold with the longest names. Only a stream's record can be longer.
 	longestRecord = 4 << 10
@@ -50,6 +51,14 @@ func (p *partition) crowded(t *table) bool {
 		return 5*(t.count+1) > 4*t.capacity
 	}
 	return 2*(t.count+1) > t.capacity
+}
+
+// isFull is crowded for a table that cannot grow beyond a capacity. A longer search costs less than an eviction, after which the stores are asked.
+func (p *partition) isFull(t *table, capacity int) bool {
+	if t == &p.accounts {
+		return 100*(t.count+1) > fullPercent*capacity
+	}
+	return 2*(t.count+1) > capacity
 }
 
 // growsEarly reports whether a table is nearly crowded, and it is a good moment to copy it.
@@ -77,11 +86,14 @@ func (c *Cache) put(p *partition, t *table, f fingerprint, record []byte, mayEvi
 		}
 		i, _ = t.find(f)
 	}
+	before, dropped := t.spillBytes, t.dropped
 	if !t.fits(record) && (len(record) > longestRecord || c.room(p, t) < int64(spillOverhead+len(record))) {
+		if headBytes+len(record) <= mostWidth && (!found || t.record(i) != nil) {
+			t.dropped++
+		}
 		record = nil
 	}
-	before := t.spillBytes
-	if t.set(i, f, record); t.spillBytes != before {
+	if t.set(i, f, record); t.spillBytes != before || t.dropped != dropped {
 		c.tableBytes += t.spillBytes - before
 		c.widen(p, t)
 		c.makeRoom(0)
@@ -125,7 +137,7 @@ func (c *Cache) grow(p *partition, t *table) bool {
 	if capacity > t.capacity+t.capacity/32 { // a smaller gain is not worth a copy
 		c.resize(t, capacity, width)
 	}
-	return !p.crowded(t)
+	return !p.isFull(t, t.capacity)
 }
 
 // affordable is a capacity near the wanted one that fills its pages, or less if the table has no room for that.
@@ -134,11 +146,16 @@ func (c *Cache) affordable(p *partition, t *table, capacity, width int) int {
 }
 
 func (c *Cache) widen(p *partition, t *table) {
-	if c.copyDebt = max(c.copyDebt-slotsPerSpill, 0); c.copyDebt > 0 && t.capacity >= doubleUpTo && t.wouldFit <= t.count/leastRecordsPerSpill {
+	if c.copyDebt = max(c.copyDebt-slotsPerSpill, 0); c.copyDebt > 0 && t.capacity >= doubleUpTo && t.wouldFit+t.dropped <= t.count/leastRecordsPerSpill {
 		return
 	}
-	for t.wouldFit > t.count/recordsPerSpill && c.room(p, t) >= int64(t.capacity*widthStep) {
-		c.resize(t, c.affordable(p, t, t.capacity, t.width+widthStep), t.width+widthStep)
+	for t.wouldFit+t.dropped > t.count/recordsPerSpill {
+		width := t.width + widthStep
+		capacity := c.affordable(p, t, t.capacity, width) // it gives up free slots if it must
+		if p.isFull(t, capacity) {
+			return
+		}
+		c.resize(t, capacity, width)
 	}
 }
 

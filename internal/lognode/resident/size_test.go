@@ -164,6 +164,52 @@ func BenchmarkGrowth(b *testing.B) {
 	}
 }
 
+// longestLimitedRecord is that of an account with all limits and an asset of three letters, and amounts just below 100 million, after ten billion postings.
+const longestLimitedRecord = 1 + 4 + 4 + 4 + 5 + 24 + 3 + 1
+
+// withLimits opens accounts, at first with records of some length, and then gives each the longest. It reports how many the cache knows.
+func withLimits(budget int64, accounts uint64, firstBytes int) (c *Cache, known uint64) {
+	c = New(secret, budget)
+	c.Reset(logpos.Position{Term: 1, Index: 1})
+	reshaping(c, 0, accounts, make([]byte, firstBytes))
+	for range 2 { // a record that found no room before its table was widened comes back with its next payment
+		reshaping(c, 0, accounts, make([]byte, longestLimitedRecord))
+	}
+	for p := range c.partitions {
+		t := &c.partitions[p].accounts
+		for i := range t.used() {
+			if t.record(i) != nil {
+				known++
+			}
+		}
+	}
+	return c, known
+}
+
+func TestAFullTableGivesUpFreeSlotsForLongerRecords(t *testing.T) {
+	const accounts, budget = 200_000, 4 << 30 / 180 // nearly as tight as 40 million in 4 GiB, whose partitions differ less
+	for _, firstBytes := range []int{leastWidth - headBytes, longestLimitedRecord - 8} {
+		c, known := withLimits(budget, accounts, firstBytes)
+		if c.Reset(logpos.Position{}); known != accounts {
+			t.Errorf("after records of %d bytes, it knows %d accounts", firstBytes, known)
+		}
+	}
+}
+
+// BenchmarkLimits tells whether the default log_memory holds the accounts, if they are opened with limits or are given those later.
+func BenchmarkLimits(b *testing.B) {
+	for name, firstBytes := range map[string]int{"from the start": longestLimitedRecord - 8, "later": leastWidth - headBytes} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				c, known := withLimits(4<<30, uint64(*benchAccounts), firstBytes)
+				b.ReportMetric(float64(uint64(*benchAccounts)-known), "unknown")
+				b.ReportMetric(float64(c.tableBytes)/float64(*benchAccounts), "B/account")
+				c.Reset(logpos.Position{})
+			}
+		})
+	}
+}
+
 func TestALargeGenerationGetsItsPagesLittleByLittle(t *testing.T) {
 	const budget = 128 << 20
 	c := New(secret, budget)

@@ -51,6 +51,7 @@ type table struct {
 	spills     map[fingerprint][]byte // a spilled record that is not here is unknown, and must be fetched
 	spillBytes int64
 	wouldFit   int // how many of the spills a wider slot could hold
+	dropped    int // likewise, of the records that found no room to spill since the table was last copied
 
 	complete bool // it has a slot for every key of its kind in the partition
 	evicted  bool // it has left out a key since a scan last began

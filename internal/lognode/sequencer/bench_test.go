@@ -62,6 +62,9 @@ func BenchmarkTransfers(b *testing.B) {
 	b.Run("warm", func(b *testing.B) { runPayments(b, "TRANSFER %016x%016x bench:%d bench:%d 1", "ai") })
 	b.Run("cold", func(b *testing.B) { runPayments(b, "TRANSFER %016x%016x bench:%d bench:%d 1", "") })
 	b.Run("probed", func(b *testing.B) { runPayments(b, "TRANSFER %016x%016x bench:%d bench:%d 1", "a") })
+	b.Run("limits", func(b *testing.B) {
+		runPayments(b, "TRANSFER %016x%016x bench:%d bench:%d 1", "ai", "DAILY 99999999 MONTHLY 99999999 CEILING 9999999999 ZONE +05:30")
+	})
 	b.Run("post", func(b *testing.B) { runPayments(b, "POST %016x%016x LEGS bench:%d bench:%d 1", "ai") })
 }
 
@@ -85,12 +88,12 @@ func paymentFrames(stream *stream, pattern string) (frames [][]byte) {
 	return frames
 }
 
-func runPayments(b *testing.B, pattern, resident string) {
+func runPayments(b *testing.B, pattern, resident string, limits ...string) {
 	const batchesPerStep, storesBehind = 8, 25
 	r := newRig(b)
-	r.active = format.Oldest
+	r.active = format.Newest
 	stream := r.register()
-	stream.do("OPEN a 1000000000")
+	stream.do("OPEN a 1000000000 " + strings.Join(limits, " "))
 	w := &richWorld{rig: r, last: r.last(), account: r.stateAt(r.last())["aa"].Value}
 	r.seq.world = w
 	w.resident = resident

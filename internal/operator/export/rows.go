@@ -35,6 +35,10 @@ type postingRow struct {
 	ToHeld        *int64    `parquet:"to_held" json:"to_held"`
 	Floor         string    `parquet:"floor" json:"floor"`
 	State         string    `parquet:"state,dict" json:"state"`
+	Daily         *int64    `parquet:"daily" json:"daily"`
+	Monthly       *int64    `parquet:"monthly" json:"monthly"`
+	Ceiling       *int64    `parquet:"ceiling" json:"ceiling"`
+	Zone          string    `parquet:"zone,dict" json:"zone"`
 }
 
 func rowOf(p *ledgerclient.Posting) postingRow {
@@ -42,6 +46,7 @@ func rowOf(p *ledgerclient.Posting) postingRow {
 		p.Cursor.String(), int64(p.Cursor.Number), ledgerclient.TimeOf(p.Cursor), p.Kind,
 		Text(p.ID), Text(p.User), Text(p.Memo), Text(p.Asset), Text(p.Hold), Text(p.Refund), Text(p.From), Text(p.To),
 		p.Amount, p.FromAvailable, p.FromHeld, p.ToAvailable, p.ToHeld, p.Floor, p.State,
+		limit(p.Limits.Daily), limit(p.Limits.Monthly), limit(p.Limits.Ceiling), p.Limits.Zone,
 	}
 }
 
@@ -50,6 +55,7 @@ func (r postingRow) cells() []string {
 		r.Cursor, number(&r.Number), r.Time.Format("2006-01-02T15:04:05.000Z"), r.Kind,
 		Cell(r.ID), Cell(r.User), Cell(r.Memo), Cell(r.Asset), Cell(r.Hold), Cell(r.Refund), Cell(r.From), Cell(r.To),
 		number(r.Amount), number(r.FromAvailable), number(r.FromHeld), number(r.ToAvailable), number(r.ToHeld), r.Floor, r.State,
+		number(r.Daily), number(r.Monthly), number(r.Ceiling), Cell(r.Zone),
 	}
 }
 
@@ -62,6 +68,15 @@ type balanceRow struct {
 
 func (r balanceRow) cells() []string {
 	return []string{Cell(r.Account), Cell(r.Asset), number(&r.Available), number(&r.Held)}
+}
+
+// limit is nil for one that is not set.
+func limit(text string) *int64 {
+	n, err := strconv.ParseInt(text, 10, 64)
+	if err != nil {
+		return nil
+	}
+	return &n
 }
 
 func number(n *int64) string {

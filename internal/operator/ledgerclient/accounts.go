@@ -24,6 +24,7 @@ const ScanEnd = 1 << (64 - wire.ScanSlackBits)
 // Account is an account's money at some moment.
 type Account struct {
 	Name, Asset, Floor, State string
+	Limits                    Limits
 	posting.Balances
 	// Newest is the last posting just after the account was read, in the same history. It is zero if none was kept.
 	Newest posting.Cursor
@@ -68,11 +69,11 @@ func (c *Client) readPage(ctx context.Context, cursor uint64) (accounts []Accoun
 		if reply == nil {
 			return nil, 0, fmt.Errorf("ACCOUNTS lists %q, but %w", accounts[i].Name, errAccountGone)
 		}
-		fields := map[string]string{}
+		a, fields := &accounts[i], map[string]string{}
 		for field, value := range pairs(reply) {
 			fields[field] = value
+			a.Limits.set(field, value)
 		}
-		a := &accounts[i]
 		a.Floor, a.State, a.Newest = fields["floor"], fields["state"], bounds.Newest
 		var badAvailable, badHeld error
 		a.Available, badAvailable = strconv.ParseInt(fields["available"], 10, 64)

@@ -27,6 +27,7 @@ type Posting struct {
 	From, To, Floor, State                       string
 	Amount                                       *int64
 	FromAvailable, FromHeld, ToAvailable, ToHeld *int64
+	Limits                                       Limits
 
 	numbers [5]int64 // what those point at
 }
@@ -78,6 +79,8 @@ func (p *Posting) parse(item any) error {
 			p.ToAvailable = number(3, value)
 		case "to_held":
 			p.ToHeld = number(4, value)
+		default:
+			p.Limits.set(field, value)
 		}
 	}
 	if !ok {

@@ -85,7 +85,7 @@ func (r *Replay) applySide(p *ledgerclient.Posting, account string, factors post
 		delete(r.unexplained, account)
 	}
 	if opens || p.Kind == "alter" {
-		rec.terms = terms{p.Floor, p.State}
+		rec.terms = termsOf(p.Floor, p.State, p.Limits)
 		if r.unexplainedTerms[account] == rec.terms {
 			delete(r.unexplainedTerms, account)
 		}

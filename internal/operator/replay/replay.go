@@ -6,6 +6,7 @@
 package replay
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/big"
@@ -92,7 +93,11 @@ type record struct {
 	terms           terms // zero until a posting has given them
 }
 
-type terms struct{ floor, state string }
+type terms struct{ floor, state, limits string }
+
+func termsOf(floor, state string, limits ledgerclient.Limits) terms {
+	return terms{floor, state, limits.String()}
+}
 
 func (r record) encode() []byte {
 	b := codec.AppendBool(codec.AppendBool(codec.AppendBytes(nil, r.asset), r.existed), r.counted)
@@ -100,7 +105,7 @@ func (r record) encode() []byte {
 	for _, n := range [...]int64{r.atInstant.Available, r.atInstant.Held, r.last.Available, r.last.Held} {
 		b = codec.AppendInt(b, n)
 	}
-	return codec.AppendBytes(codec.AppendBytes(b, r.terms.floor), r.terms.state)
+	return append(codec.AppendBytes(codec.AppendBytes(b, r.terms.floor), r.terms.state), r.terms.limits...)
 }
 
 // Ledger is what a replay needs of a ledgerclient.Client.
@@ -129,7 +134,7 @@ func (r *Replay) record(account string) (rec record, found bool, err error) {
 		return record{}, false, err
 	}
 	in := codec.NewReader(data)
-	rec = record{in.Text(), in.Bool(), in.Bool(), in.Bool(), posting.Balances{Available: in.Int(), Held: in.Int()}, posting.Balances{Available: in.Int(), Held: in.Int()}, terms{in.Text(), in.Text()}}
+	rec = record{in.Text(), in.Bool(), in.Bool(), in.Bool(), posting.Balances{Available: in.Int(), Held: in.Int()}, posting.Balances{Available: in.Int(), Held: in.Int()}, terms{in.Text(), in.Text(), string(in.Rest())}}
 	return rec, true, in.Finish()
 }
 
@@ -201,8 +206,8 @@ func (r *Replay) readUpTo(ctx context.Context, newest posting.Cursor, showProgre
 			if id := holdOf(&page[i]); id != "" {
 				names = append(names, holdKey(id))
 			}
-			if id := page[i].Refund; id != "" {
-				names = append(names, paymentKey(id))
+			if p := &page[i]; p.Refund != "" || p.Hold != "" || p.Kind == "capture" {
+				names = append(names, refundableKey(cmp.Or(p.Refund, p.Hold, p.ID)))
 			}
 		}
 		if err := r.Work.Prefetch(names); err != nil {
@@ -236,7 +241,7 @@ func (r *Replay) page(ctx context.Context, accounts []ledgerclient.Account, visi
 		if !found || rec.last != a.Balances {
 			r.unexplained[a.Name] = a.Balances
 		}
-		if read := (terms{a.Floor, a.State}); rec.terms != (terms{}) && rec.terms != read {
+		if read := termsOf(a.Floor, a.State, a.Limits); rec.terms != (terms{}) && rec.terms != read {
 			r.unexplainedTerms[a.Name] = read
 		}
 	}
@@ -255,7 +260,7 @@ func (r *Replay) page(ctx context.Context, accounts []ledgerclient.Account, visi
 				a.Name, a.Available, a.Held, a.Asset, rec.last.Available, rec.last.Held, rec.asset)
 		}
 		if _, unexplained := r.unexplainedTerms[a.Name]; unexplained {
-			r.fault("%q has the floor %s and is %s, but its postings give %s and %s", a.Name, a.Floor, a.State, rec.terms.floor, rec.terms.state)
+			r.fault("%q has the floor %s and is %s%s, but its postings give %s and %s%s", a.Name, a.Floor, a.State, a.Limits, rec.terms.floor, rec.terms.state, rec.terms.limits)
 		}
 		if !found {
 			rec = record{asset: a.Asset, existed: true, atInstant: a.Balances, last: a.Balances}

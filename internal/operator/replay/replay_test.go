@@ -232,7 +232,15 @@ func TestAnAuditFollowsEachPayment(t *testing.T) {
 		"hold 0 1 5 a, capture 1 0 5 a":                                              `"a" was not from`,
 		"transfer 0 1 5 a, transfer 1 0 1 a, transfer 0 1 2 a, transfer 1 0 7 r a":   "",
 		"transfer 0 1 5 a, transfer 1 0 5 r a, transfer 0 1 9 a, transfer 1 0 9 s a": "",
-		"transfer 1 0 9 r older":                                                     "",
+
+		// An id with a slash names a hold.
+		"hold 0 1 9 h, capture 0 1 3 p/h, capture 0 1 6 h, transfer 0 1 2 q/h, transfer 1 0 11 r h":   "",
+		"hold 0 1 9 h, capture 0 1 3 p/h, capture 0 1 6 h, transfer 0 1 2 q/h, transfer 1 0 12 r h":   `1 more than "h" paid`,
+		"hold 0 1 9 h, capture 0 1 3 p/h, transfer 1 0 2 r h, transfer 1 0 2 s p":                     `1 more than "h" paid`,
+		"hold 0 1 9 h, capture 0 1 3 p/h, transfer 1 0 2 r p, transfer 1 0 2 s h":                     `1 more than "h" paid`,
+		"hold 0 1 9 h, capture 0 1 3 p/h, transfer 1 0 1 p/h, transfer 0 1 1 r p, transfer 1 0 3 s h": "",
+		"hold 0 1 3 h, capture 0 1 3 p/h, hold 0 1 1 h, transfer 1 0 3 r p":                           "",
+		"transfer 1 0 9 r older": "",
 	} {
 		if state, _ := run(t, ledgerOf(steps), 1); len(state.Listed) != min(1, len(want)) || !strings.Contains(strings.Join(state.Listed, ""), want) {
 			t.Errorf("%s gave the faults %q", steps, state.Listed)
@@ -250,6 +258,7 @@ func ledgerOf(steps string) *busyLedger {
 		var from, to int
 		p := ledgerclient.Posting{Cursor: posting.Cursor{Time: 1, Number: uint64(len(l.postings) + 1)}, Asset: "USD", Amount: new(int64)}
 		fmt.Sscan(step, &p.Kind, &from, &to, p.Amount, &p.ID, &p.Refund)
+		p.ID, p.Hold, _ = strings.Cut(p.ID, "/")
 		p.From, p.To = l.names[from], l.names[to]
 		l.move(p)
 	}
@@ -277,15 +286,18 @@ func TestAnAuditComparesFloorsAndStates(t *testing.T) {
 		meanwhile []string
 		faults    uint64
 	}{
-		{terms{"0", "open"}, nil, 1},
-		{terms{"-5", "frozen"}, nil, 1},
-		{terms{"0", "open"}, []string{"nodebit"}, 1},
-		{terms{"0", "open"}, []string{"frozen", "open"}, 0},
-		{terms{"0", "frozen"}, []string{"open"}, 0},
+		{terms{"0", "open", ""}, nil, 1},
+		{terms{"0", "frozen", "500"}, nil, 1},
+		{terms{"-5", "frozen", ""}, nil, 1},
+		{terms{"0", "open", ""}, []string{"nodebit"}, 1},
+		{terms{"0", "open", ""}, []string{"frozen", "open"}, 0},
+		{terms{"0", "frozen", ""}, []string{"open"}, 0},
+		{terms{"0", "frozen", "500"}, []string{"frozen"}, 0},
 		{terms{}, []string{"open"}, 0},
 	} {
 		l := frozenLedger{newLedger(1, 2), c.meanwhile}
 		l.idle, l.postings[0].Floor, l.postings[0].State = true, c.opened.floor, c.opened.state
+		l.postings[0].Limits.Daily = c.opened.limits
 		state := Start(ledgerclient.Span{Next: 1, Last: l.postings[1].Cursor})
 		if replayOnce(t, l, &state); state.Faults != c.faults {
 			t.Errorf("%v gave the faults %q", c, state.Listed)

@@ -20,7 +20,7 @@ type batch struct {
 	pebble        *pebble.Batch
 	expiries      []expiryEntry  // until addExpiries
 	earliest      [queues][]byte // the lowest key of the due time of each queue's first entry, after addExpiries
-	holds         [][]byte       // the keys of the open holds in it
+	holds         []mvcc.Change  // the open holds in it, and the deletions of ids
 	archived      datasetRecords // for commit
 	accounts      []mvcc.Change  // likewise
 	savesAccounts bool           // it has the manifests of their files, even if it is not sealed
@@ -67,15 +67,15 @@ func (b *batch) put(path []byte, r Record) {
 		b.accounts = append(b.accounts, mvcc.Change{Path: path, Record: r})
 		return
 	}
+	if keyspace.IsID(keyspace.KeyOfPath(path)) {
+		b.holds = append(b.holds, mvcc.Change{Path: path, Record: r})
+	}
 	if r.Value == nil {
 		_ = b.pebble.Delete(path, nil)
 		return
 	}
 	b.scratch = r.Append(b.scratch[:0])
 	b.set(path, b.scratch)
-	if key := keyspace.KeyOfPath(path); keyspace.IsID(key) {
-		b.holds = append(b.holds, key)
-	}
 }
 
 // deleteSpan looks first, since each range deletion slows every read until it has been compacted away.
@@ -150,8 +150,13 @@ func (d *DB) fillAndCommitLocked(b *batch, seal bool, fill func() error) (err er
 		}
 		b.set(r.key, r.value)
 	}
-	for _, key := range b.holds {
-		d.noteHold(cluster.KeyHash(d.Secret, key))
+	for _, hold := range b.holds {
+		if hold.Value != nil {
+			d.noteHold(cluster.KeyHash(d.Secret, keyspace.KeyOfPath(hold.Path)))
+		}
+	}
+	if err := d.indexHoldsOf(b); err != nil {
+		return err
 	}
 	b.addExpiries()
 	return d.writeBatch(b)
@@ -190,7 +195,7 @@ func (d *DB) sealFiles() (own []keyValue, err error) {
 		return nil, err
 	}
 	accounts, err := d.accounts.seal()
-	sealed.accounts = true
+	sealed.accounts, sealed.holdsIndexed = true, d.holdIndex.complete.Load()
 	return append(d.unsavedSums.moveTo(own), accounts, keyValue{keyspace.PartitionsKey, d.saved.Load().append(codec.AppendFields(nil, sealed.fields))}), err
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
+	"holdout/internal/engine"
 	"holdout/internal/logpos"
 	"holdout/internal/store/keyspace"
 	"holdout/internal/store/storeconf"
@@ -48,6 +49,9 @@ func (d *DB) cleanUp() {
 			warmers, warmersRest = 1, 1 // what arrives later must not take the cores from the readers
 		}
 		d.warmed.Store(new(warm))
+		if !d.holdIndex.complete.Load() && d.Check(d.indexOlderHolds()) != nil {
+			return
+		}
 		read, err := d.compactArchives()
 		if d.Check(err) != nil {
 			return
@@ -99,8 +103,8 @@ func (d *DB) clear(partitions cluster.PartitionSet) error {
 	return nil
 }
 
-// clearExpiryEntries deletes a partition's entries in the index of what is due. The sweep
-// would too, but only once they are due, which may be years away.
+// clearExpiryEntries deletes a partition's entries in the index of what is due, and in that of open holds. The sweep
+// would delete the former too, but only once they are due, which may be years away.
 func (d *DB) clearExpiryEntries(p cluster.Partition) error {
 	v, err := d.View(Latest)
 	if err != nil {
@@ -116,6 +120,10 @@ func (d *DB) clearExpiryEntries(p cluster.Partition) error {
 		if pacer.Step(); found.Due != 0 {
 			key = appendExpiryKey(key[:0], queueOf(path, found), found.Due, path)
 			_ = b.Delete(key, nil)
+		}
+		if engine.IsOpenHold(keyspace.KeyOfPath(path), found.Value) {
+			entry, _ := holdEntryOf(d.Secret, keyspace.KeyOfPath(path), found.Value)
+			_ = b.Delete(entry.appendKey(key[:0]), nil)
 		}
 		if b.Count() >= expiryEntriesPerBatch {
 			failed = b.Commit(pebble.NoSync)

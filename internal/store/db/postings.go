@@ -75,7 +75,7 @@ func (v *View) checkStep(step *wire.PostingStep) error {
 		for _, number := range step.Numbers {
 			needed.Add(cluster.PartitionOfPosting(number))
 		}
-	case wire.StepSeek:
+	case wire.StepSeek, wire.StepHolds:
 	case wire.StepIndex, wire.StepNearest:
 		if len(step.Account) == 0 || step.Account[0] != engine.NamespaceAccount {
 			return errors.New("the key of a statement is not that of an account")

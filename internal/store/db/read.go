@@ -36,6 +36,10 @@ func (d *DB) Read(f *wire.Fetch, onward func() error) (*wire.Fetched, error) {
 	if f.Exact {
 		at = f.At
 	}
+	recentHolds, err := d.holdsToRead(f)
+	if err != nil {
+		return nil, err
+	}
 	defer d.tableUsers.enter().Add(-1)
 	v, err := d.View(at)
 	if err != nil {
@@ -49,6 +53,9 @@ func (d *DB) Read(f *wire.Fetch, onward func() error) (*wire.Fetched, error) {
 	answer := &wire.Fetched{ID: f.ID, At: v.At.Index, Term: v.At.Term, Mark: v.At.Mark, Times: v.At.Times, Present: f.Present}
 	if f.Scan != nil {
 		return answer, v.scan(f, answer)
+	}
+	if recentHolds != nil {
+		return answer, v.readHolds(f.Postings, recentHolds, answer, onward)
 	}
 	if f.Postings != nil {
 		return answer, v.readPostings(f.Postings, answer)

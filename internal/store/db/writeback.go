@@ -124,7 +124,8 @@ func (d *DB) divide(seg *mvcc.Segment) {
 			a.add(lists, path, record)
 		} else if keyspace.IsID(key) && engine.IsEndedHold(record.Value) {
 			deletion := lists.Append(shardOf(path), path, nil)
-			if filters.mayHave(cluster.KeyHash(d.Secret, key)) {
+			mayBeInPebble := filters.mayHave(cluster.KeyHash(d.Secret, key))
+			if d.unindexEndedHold(key, record.Value, mayBeInPebble); mayBeInPebble {
 				a.removeFromIndex(deletion, key, record.Value)
 			}
 		}
@@ -205,9 +206,11 @@ func (d *DB) writeBackLocked() (err error) {
 		const usualTombstoneBytes = 32
 		recordBytes += usualTombstoneBytes * u.records.Count()
 	}
-	b := d.newBatch(recordBytes + indexBytes + ownBytes)
+	holds, holdBytes := d.holdIndex.writesThrough(u.through.Index)
+	b := d.newBatch(recordBytes + indexBytes + holdBytes + ownBytes)
 	b.expiries = entries
 	b.addExpiries()
+	holds.addTo(b)
 	for _, r := range own {
 		b.setOwn(r)
 	}
@@ -224,6 +227,7 @@ func (d *DB) writeBackLocked() (err error) {
 		d.flushing.Store(uint64(u.through.Index))
 	}
 	d.expiry.forgetUnwritten()
+	d.holdIndex.forget(holds)
 	d.pendingBytes.Add(-u.records.Bytes())
 	d.buffer.BetweenSnapshots(func() { d.unwritten = unwritten{records: u.records.Successor()} })
 	return nil

@@ -1,6 +1,7 @@
 // Package keyspace lays out a store's data in Pebble. These are the keys:
 //
 //	'd' queue due path           the index of what is due; no value
+//	'h' payer key                the index of open holds, by the hash of their payers; no value
 //	'm' name                     the applied state, the partition state, and the manifests and sums of the files beside Pebble
 //	'r' partition 0 hash key     a client key's record, in hash order for SCAN
 //	'r' partition 1 key          any other record, but for those of datasets
@@ -27,6 +28,7 @@ import (
 // The first byte of a key, the kinds within a partition, and what precedes the engine's key in a path.
 const (
 	ExpiryTag = 'd'
+	HoldTag   = 'h'
 	RecordTag = 'r'
 
 	ScannedKind   = 0
@@ -78,6 +80,14 @@ func AppendPath(b, key []byte, hash uint64) []byte {
 func appendScanPath(b []byte, hash uint64) []byte {
 	b = append(b, RecordTag, byte(cluster.PartitionOfHash(hash)), ScannedKind)
 	return binary.BigEndian.AppendUint64(b, hash)
+}
+
+// HoldHeadBytes precede the key of a hold in the index of open holds.
+const HoldHeadBytes = 1 + 8
+
+// AppendHoldKey appends an entry of that index, given the cluster.KeyHash of the hold's payer.
+func AppendHoldKey(b []byte, payer uint64, key string) []byte {
+	return append(binary.BigEndian.AppendUint64(append(b, HoldTag), payer), key...)
 }
 
 // KeyOfPath is the reverse of AppendPath.

@@ -26,16 +26,19 @@ const (
 var (
 	//go:embed ledger.html
 	ledgerText string
-	ledgerPage = template.Must(template.New("ledger").Funcs(template.FuncMap{"timeOf": ledgerclient.TimeOf}).Parse(ledgerText))
+	ledgerPage = template.Must(template.New("ledger").Option("missingkey=zero").Funcs(template.FuncMap{"timeOf": ledgerclient.TimeOf}).Parse(ledgerText))
 )
 
 // search is what the page shows. One name can be both an account and an id.
 type search struct {
 	Cluster, Name, Before string
+	After                 string // the id that the page of holds follows
 	Failure               string
 	Account, ID           []ledgerclient.Field
 	Statement, Postings   []ledgerclient.Posting
 	Older                 string // the cursor of the statement's next page
+	Holds                 []ledgerclient.Hold
+	MoreHolds             string // the After of their next page
 }
 
 // serveLedger reads with the viewer's own login, and never with this process's. So the
@@ -50,7 +53,7 @@ func serveLedger(w http.ResponseWriter, r *http.Request, cluster *adminrpc.Clien
 			return
 		}
 	}
-	s, status := search{Cluster: cluster.Cluster.Name, Name: r.FormValue("find"), Before: r.FormValue("before")}, http.StatusOK
+	s, status := search{Cluster: cluster.Cluster.Name, Name: r.FormValue("find"), Before: r.FormValue("before"), After: r.FormValue("after")}, http.StatusOK
 	if len(s.Name) > engine.MaxNameBytes {
 		s.Name, s.Failure, status = "", "An account or an id has at most "+strconv.Itoa(engine.MaxNameBytes)+" bytes.", http.StatusBadRequest
 	} else if s.Name != "" {
@@ -82,6 +85,9 @@ func (s *search) run(ctx context.Context, client *ledgerclient.Client) (err erro
 		if len(s.Statement) > postingsPerPage {
 			s.Statement, s.Older = s.Statement[:postingsPerPage], s.Statement[postingsPerPage-1].Cursor.String()
 		}
+		if err = s.listHolds(ctx, client); err != nil {
+			return err
+		}
 	}
 	if i := slices.IndexFunc(s.ID, func(f ledgerclient.Field) bool { return f.Name == "cursor" }); i >= 0 {
 		s.Postings, err = client.From(ctx, s.ID[i].Value, postingsPerPage)
@@ -91,6 +97,17 @@ func (s *search) run(ctx context.Context, client *ledgerclient.Client) (err erro
 		if redis.HasErrorPrefix(err, "TRIMMED") { // a hold can outlive its first posting
 			return nil
 		}
+	}
+	return err
+}
+
+// listHolds leaves the list empty in a cluster that is yet to be upgraded, where HOLDS gets ERR.
+func (s *search) listHolds(ctx context.Context, client *ledgerclient.Client) (err error) {
+	if s.Holds, err = client.Holds(ctx, s.Name, s.After, postingsPerPage+1); redis.HasErrorPrefix(err, "HOLDS needs format 9") || redis.HasErrorPrefix(err, "unknown command") {
+		return nil
+	}
+	if len(s.Holds) > postingsPerPage {
+		s.Holds, s.MoreHolds = s.Holds[:postingsPerPage], s.Holds[postingsPerPage-1].ID
 	}
 	return err
 }

@@ -23,6 +23,10 @@ func main() {
 		followWithGoRedis(protocol)
 		return
 	}
+	if protocol, ok := map[string]int{"cards-resp2": 2, "cards-resp3": 3}[os.Args[1]]; ok {
+		payByCardWithGoRedis(protocol)
+		return
+	}
 	map[string]func(){"go-redis": goRedis, "rueidis": useRueidis, "valkey-go": useValkey}[os.Args[1]]()
 	fmt.Println("locked twice")
 }

@@ -1,0 +1,48 @@
+# Each store indexes its own open holds by payer
+
+## The problem
+
+A wallet's customers could not see their pending payments. A hold is stored under its id, and an account has only the sum that it holds. A statement does not help, since a hold can be older than every posting that is kept.
+A third of the peak's writes are steps of holds, so an index must cost little for a hold that ends within seconds. It must also cover holds from older formats, and page through an account that has a million.
+
+## The options
+
+| option | result |
+|---|---|
+| A list in the account's record | Every payment would carry it, without bound |
+| The index of statements | It has no deletions, and is ordered by number and not by id |
+| Records in the payer's partition, which the logs derive | One store could answer. But every hold would cost two more effects at every log and store, and copies, backups and the scrub would carry them. Older holds would need a pass through the log. Not built |
+| A store's own index, with the partition first in its key | A partition could be dropped in one deletion, but a query would seek 256 times. Not built |
+| **A store's own index, with the payer first** | Chosen. Nothing but the store knows of it, as with the index of expiry. A query asks every store of one site, and the log merges their pages |
+
+The log first reads the account, and asks no further if it holds nothing.
+
+An entry waits in a B-tree in memory, and goes to Pebble in the same batch as its record. A hold that ends before that write-back costs one insertion and one deletion in the tree.
+The tree is needed because the write-back lists are in no order. To search those would take time in proportion to the recent holds of all accounts. A reader takes a copy-on-write snapshot of the tree *before* it opens its view, so an entry that moves to Pebble meanwhile is seen in at least one of the two.
+
+Two details would have been bugs:
+
+- An ADJUST must leave the entry's first index alone. Otherwise a write-back could take the hold's record without its entry, and after a forced recovery the ADJUST never comes again.
+- The tree's key has the hold's number. An id can be forgotten and used again while the end of its earlier hold is still in the buffer.
+
+A database of release 1.3.0 is indexed in the background, and its store refuses HOLDS until that has ended. The flag that says so is a field which that release cannot decode, so it cannot add a hold behind the index's back.
+
+## Its place in a connection
+
+A statement is answered as of a bookmark, so the writes behind it need not wait. No bookmark tells which holds were open, and postings do not have deadlines.
+Our first version therefore treated HOLDS as a SCAN, of which a connection has one under way. The test of every command between payments showed what that means: a client with one connection would get one HOLDS through in two round trips.
+
+Now HOLDS is an ordinary read among reads. Among writes it is read ahead, and the leader confirms at its place that the payer's record is unchanged. That suffices, since whatever changes a listed pair makes a posting of the payer. It is read again in its turn only if the payer has changed.
+
+## Measurements
+
+`BenchmarkHolds` reads a page of 50 from a random place among one payer's holds, on a store with the least memory and its files in memory. These are three runs on three cores of a busy machine, in µs:
+
+| open holds of the payer | as applied | all in Pebble |
+|---|---|---|
+| 1,000 | 36 to 39 | 102 to 108 |
+| 100,000 | 280 to 463 | 104 to 216 |
+| 1,000,000 | 603 to 649 | 503 to 686 |
+
+The work is one seek and 50 reads of records at any size. We take the rise for those records leaving Pebble's cache, and have not profiled it.
+A payer whose holds have just ended by the hundred thousand is slower until the next write-back and compaction, since a reader passes their stale entries. That is not measured.
