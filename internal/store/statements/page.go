@@ -69,7 +69,7 @@ func (l *layout) bytes(column int) int { return (l.values(column)*int(l.widths[c
 
 // pageCodec is the memory in which pages are encoded and decoded.
 type pageCodec struct {
-	values [columns][maxPageEntries + 64]uint64 // with a gap, or the columns would compete for the same lines of the cache. Those of isHeadColumn have 64 bits each
+	values [columns][maxPageEntries]uint64
 	page   [pagefile.PageBytes]byte
 }
 
@@ -85,11 +85,7 @@ func (c *pageCodec) encode(entries []stored.Entry, top stored.Entry) (page []byt
 	binary.LittleEndian.PutUint64(c.page[firstAccountAt:], entries[0].Account)
 	end := pageHeadBytes
 	for column, width := range l.widths {
-		if column == isHeadColumn {
-			pack(c.page[end:], c.values[column][:(l.entries+63)/64], 64)
-		} else {
-			pack(c.page[end:], c.values[column][:l.values(column)], uint(width))
-		}
+		pack(c.page[end:], c.values[column][:l.values(column)], uint(width))
 		end += l.bytes(column)
 	}
 	return c.page[:end], l.entries
@@ -98,57 +94,44 @@ func (c *pageCodec) encode(entries []stored.Entry, top stored.Entry) (page []byt
 // split deals entries into the columns until the page is full. A column widens only a few times in a page.
 func (c *pageCodec) split(entries []stored.Entry, top stored.Entry) layout {
 	l := layout{widths: widths{isHeadColumn: 1}}
-	clear(c.values[isHeadColumn][:maxPageEntries/64])
-	for {
-		next, isHead, ok := c.deal(entries, top, &l)
-		if !ok {
-			return l
-		}
-		if next = c.widened(next); next.bits() > pageBits {
-			return l
-		}
-		c.values[isHeadColumn][l.entries/64] |= isHead << (l.entries % 64)
-		l = next
-	}
-}
-
-// deal adds entries to a layout while they fit in its widths and in the page. It leaves the values of the one that
-// does not in their columns, and returns the layout with that one. It reports false if the entries have ended.
-func (c *pageCodec) deal(entries []stored.Entry, top stored.Entry, l *layout) (next layout, isHead uint64, ok bool) {
 	var beyond [columns]uint64 // the bits that each column has no room for
-	for column, width := range l.widths {
-		beyond[column] = math.MaxUint64 << width
+	for column := range beyond {
+		beyond[column] = math.MaxUint64
 	}
-	v, heads, room, headBits, followerBits := &c.values, l.heads, pageBits-l.bits(), l.widths.headBits(), l.widths.followerBits()
-	last := &entries[max(l.entries-1, 0)]
-	for i := l.entries; i < len(entries); i++ {
-		e := &entries[i]
-		if e.Account != last.Account || i == 0 {
+	v, last, room, headBits, followerBits := &c.values, entries[0], pageBits, 1, 1
+	for i, e := range entries {
+		heads, wider := l.heads, uint64(0)
+		if i == 0 || e.Account != last.Account {
 			account, number, hours := e.Account-last.Account, top.Number-e.Number, uint64(top.Hours-e.Hours)
-			v[accountColumn][heads], v[headNumberColumn][heads], v[headHoursColumn][heads] = account, number, hours
-			if room -= headBits; room < 0 || account&beyond[accountColumn]|number&beyond[headNumberColumn]|hours&beyond[headHoursColumn] != 0 {
-				l.entries, l.heads = i, heads
-				return layout{i + 1, heads + 1, l.widths}, 1, true
-			}
-			v[isHeadColumn][uint(i)/64] |= 1 << (uint(i) % 64)
-			heads++
+			v[isHeadColumn][i], v[accountColumn][heads], v[headNumberColumn][heads], v[headHoursColumn][heads] = 1, account, number, hours
+			wider = account&beyond[accountColumn] | number&beyond[headNumberColumn] | hours&beyond[headHoursColumn]
+			heads, room = heads+1, room-headBits
 		} else {
 			number, hours := last.Number-e.Number, uint64(last.Hours-e.Hours)
-			v[stepNumberColumn][i-heads], v[stepHoursColumn][i-heads] = number, hours
-			if room -= followerBits; room < 0 || number&beyond[stepNumberColumn]|hours&beyond[stepHoursColumn] != 0 {
-				l.entries, l.heads = i, heads
-				return layout{i + 1, heads, l.widths}, 0, true
-			}
+			v[isHeadColumn][i], v[stepNumberColumn][i-heads], v[stepHoursColumn][i-heads] = 0, number, hours
+			wider = number&beyond[stepNumberColumn] | hours&beyond[stepHoursColumn]
+			room -= followerBits
 		}
-		last = e
+		if wider != 0 {
+			next := c.widened(layout{i + 1, heads, l.widths})
+			if room = pageBits - next.bits(); room < 0 {
+				break
+			}
+			l.widths, headBits, followerBits = next.widths, next.widths.headBits(), next.widths.followerBits()
+			for column, width := range l.widths {
+				beyond[column] = math.MaxUint64 << width
+			}
+		} else if room < 0 {
+			break
+		}
+		l.entries, l.heads, last = i+1, heads, e
 	}
-	l.entries, l.heads = len(entries), heads
-	return *l, 0, false
+	return l
 }
 
 // widened has room for the last value of each column.
 func (c *pageCodec) widened(l layout) layout {
-	for column := accountColumn; column < columns; column++ {
+	for column := range l.widths {
 		if n := l.values(column); n > 0 {
 			l.widths[column] = max(l.widths[column], uint8(bits.Len64(c.values[column][n-1])))
 		}
@@ -163,25 +146,15 @@ func pack(to []byte, values []uint64, width uint) {
 	}
 	var word uint64
 	var filled uint
-	if width <= 56 { // a value always fits beside the bits of an unfinished byte
-		for _, value := range values {
-			word, filled = word|value<<(filled&7), filled&7+width
-			binary.LittleEndian.PutUint64(to, word)
-			to, word = to[filled/8:], word>>(filled&56)
-		}
-		return
-	}
 	for _, value := range values {
-		word |= value << filled
+		word |= value << (filled & 63)
 		if filled += width; filled >= 64 {
 			binary.LittleEndian.PutUint64(to, word)
 			filled -= 64
 			to, word = to[8:], value>>(width-filled)
 		}
 	}
-	if filled > 0 {
-		binary.LittleEndian.PutUint64(to, word)
-	}
+	binary.LittleEndian.PutUint64(to, word)
 }
 
 // valueAt loads the bits from one on, of which the caller masks what it needs. It may read slackBytes behind the value.
@@ -196,12 +169,6 @@ func unpack(values []uint64, column []byte, width uint) {
 		return
 	}
 	mask, bit := uint64(1)<<width-1, uint(0)
-	if width <= 56 {
-		for i := range values {
-			values[i], bit = binary.LittleEndian.Uint64(column[bit/8:])>>(bit%8)&mask, bit+width
-		}
-		return
-	}
 	for i := range values {
 		values[i], bit = valueAt(column, bit)&mask, bit+width
 	}

@@ -22,12 +22,8 @@ func precedes(a, b *stored.Entry) bool {
 	return a.Account < b.Account || a.Account == b.Account && a.Number > b.Number
 }
 
-const (
-	// fewEntries are sorted fastest by insertion.
-	fewEntries = 32
-	// More than 2^cachedBits entries miss the processor's cache as they are dealt, so they first go into 2^coarseBits buckets.
-	cachedBits, coarseBits = 14, 5
-)
+// fewEntries are sorted fastest by insertion.
+const fewEntries = 32
 
 // A sorter has the memory that one sort after another uses.
 type sorter struct {
@@ -42,12 +38,7 @@ type sorter struct {
 func (s *sorter) sorted(entries []stored.Entry) []stored.Entry {
 	s.spare = slices.Grow(s.spare[:0], len(entries))[:len(entries)]
 	s.sortInto(s.spare, entries)
-	for i := 1; i < len(s.spare); i++ { // repeats are rare, and this loop is several times faster than CompactFunc
-		if s.spare[i].Number == s.spare[i-1].Number && s.spare[i].Account == s.spare[i-1].Account {
-			return slices.CompactFunc(s.spare, func(a, b stored.Entry) bool { return compare(a, b) == 0 })
-		}
-	}
-	return s.spare
+	return slices.CompactFunc(s.spare, func(a, b stored.Entry) bool { return a.Number == b.Number && a.Account == b.Account })
 }
 
 func (s *sorter) sortInto(to, from []stored.Entry) {
@@ -65,11 +56,7 @@ func (s *sorter) sortInto(to, from []stored.Entry) {
 		slices.SortFunc(to, compare)
 		return
 	}
-	bucketBits := bits.Len(uint(len(from)))
-	if bucketBits > cachedBits {
-		bucketBits = coarseBits
-	}
-	shift := uint(max(bits.Len64(high-low)-bucketBits, 0)) & 63
+	shift := uint(max(bits.Len64(high-low)-bits.Len(uint(len(from))), 0)) & 63
 	s.ends = append(s.ends[:0], make([]uint32, (high-low)>>shift+1)...)
 	ends := s.ends
 	for i := range from {
