@@ -77,7 +77,7 @@ func (a *Archive) Append(records []Record, now int64) error {
 		s.generations = slices.DeleteFunc(s.generations, func(g generation) bool { return g.first == w.open.first })
 		s.generations, s.end = append(s.generations, w.open), w.open.end
 	})
-	return a.writeTail()
+	return nil
 }
 
 // hashed is a record's hash, and its number in the caller's slice.
@@ -198,6 +198,11 @@ func (w *appender) sync() error {
 // the archive in this state. It leaves out the oldest generations, as far as
 // they have been compacted, or have lapsed by the time last given to Append.
 func (a *Archive) Seal() ([]byte, error) {
+	if a.appender.unsynced {
+		if err := a.saveTail(); err != nil {
+			return nil, err
+		}
+	}
 	if err := a.appender.sync(); err != nil {
 		return nil, err
 	}

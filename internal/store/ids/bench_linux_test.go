@@ -2,6 +2,7 @@ package ids
 
 import (
 	"encoding/binary"
+	"encoding/hex"
 	"flag"
 	"math/rand/v2"
 	"syscall"
@@ -20,14 +21,16 @@ var (
 )
 
 const (
-	benchBatch      = 20_000 // a layer of the store's window at peak
-	benchKeyBytes   = 17
-	benchValueBytes = 21
+	benchBatch          = 20_000 // a layer of the store's window at peak
+	benchKeyBytes       = 33
+	benchValueBytes     = 35
+	benchBatchesPerSeal = 100
 )
 
 func appendNthKey(b []byte, n int) []byte {
 	random := rand.NewPCG(uint64(n), 1)
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(b, 'i'), random.Uint64()), random.Uint64())
+	var id [16]byte
+	return hex.AppendEncode(append(b, 'i'), binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(id[:0], random.Uint64()), random.Uint64()))
 }
 
 // BenchmarkArchive runs once, so give it -benchtime=1x, and -v for all its lines.
@@ -103,7 +106,9 @@ func (m *measured) store() {
 			records[i] = Record{Key: appendNthKey(records[i].Key[:0], n+i), Value: value}
 		}
 		err := m.archive.Append(records, 0)
-		m.must(err)
+		if m.must(err); (n/benchBatch+1)%benchBatchesPerSeal != 0 && n+benchBatch < *benchRecords {
+			continue
+		}
 		m.manifest, err = m.archive.Seal()
 		m.must(err)
 		m.must(m.archive.Durable(m.manifest))

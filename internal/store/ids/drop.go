@@ -1,6 +1,7 @@
 package ids
 
 import (
+	"bytes"
 	"math"
 
 	"holdout/internal/cluster"
@@ -99,7 +100,7 @@ func (a *Archive) Compact() (records []Record, bytesRead int, done func(), err e
 	for number := step.first; number < step.end && err == nil; number++ {
 		err = s.readBlock(number, buffer[(number-step.first)*blockBytes:][:blockBytes], func(key, value []byte) bool {
 			if !s.isVoid(a.Secret.Hash(key), number) {
-				records = append(records, Record{Key: key, Value: value})
+				records = append(records, Record{Key: bytes.Clone(key), Value: value})
 			}
 			return true
 		})

@@ -1,7 +1,6 @@
 package ids
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -9,47 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holdout/internal/codec"
-	"holdout/internal/store/pagefile"
 )
-
-// A block is records, zeros, and a checksum. A record is the lengths of its key
-// and its value, and then both. No key is empty, so a zero ends the records.
-const (
-	blockBytes = 4096
-	blockRoom  = blockBytes - pagefile.ChecksumBytes
-	// maxRecordBytes bounds a key and its value together.
-	maxRecordBytes = blockRoom - maxLengthsBytes
-
-	maxLengthsBytes = 4
-)
-
-func appendRecord(b, key, value []byte) []byte {
-	b = codec.AppendUint(codec.AppendUint(b, len(key)), len(value))
-	return append(append(b, key...), value...)
-}
-
-// visitRecords reports whether the block is well formed as far as visit went.
-func visitRecords(block []byte, visit func(key, value []byte) bool) bool {
-	for rest := block[:blockRoom]; len(rest) > 0 && rest[0] != 0; {
-		keyBytes, n := binary.Uvarint(rest)
-		if n <= 0 {
-			return false
-		}
-		valueBytes, m := binary.Uvarint(rest[n:])
-		if m <= 0 {
-			return false
-		}
-		rest = rest[n+m:]
-		if keyBytes > uint64(len(rest)) || valueBytes > uint64(len(rest))-keyBytes {
-			return false
-		}
-		if !visit(rest[:keyBytes], rest[keyBytes:][:valueBytes]) {
-			break
-		}
-		rest = rest[keyBytes+valueBytes:]
-	}
-	return true
-}
 
 // generation is one file of blocks. The file may go on past end, with blocks
 // that a crash took back; their numbers belong to the next generation.

@@ -35,16 +35,26 @@ func (w *walk) blameRun(r *runIndex) error {
 	if len(w.bad) == 0 {
 		return nil
 	}
-	return w.entries(r, func(e entry) {
-		if _, bad := slices.BinarySearch(w.bad, r.first+e.offset()); bad {
-			w.losses.fingerprints = append(w.losses.fingerprints, e.fingerprint())
-		}
-	})
+	return w.entries(r, func(e entry) { w.blame(r.first, e) })
 }
 
-// blameTail does the same for the blocks of the table.
+func (w *walk) blame(first uint64, e entry) {
+	if _, bad := slices.BinarySearch(w.bad, first+e.offset()); bad {
+		w.losses.fingerprints = append(w.losses.fingerprints, e.fingerprint())
+	}
+}
+
+// blameTail does the same for the blocks of the table. That of a damaged archive has no entries, so the file must tell.
 func (w *walk) blameTail() {
 	if len(w.bad) == 0 {
+		return
+	}
+	if s := w.snapshot; !s.archive.damaged {
+		s.table.each(func(e entry) {
+			if partitionOf(uint64(e)) == w.partition {
+				w.blame(s.table.first, e)
+			}
+		})
 		return
 	}
 	listed := w.snapshot.readTail()
@@ -64,6 +74,7 @@ func OpenDamaged(o Options, manifest []byte) (*Archive, error) {
 	if err != nil {
 		return nil, err
 	}
+	a.damaged = true
 	close(a.tended)
 	if err := a.loadDamaged(generations, live); err != nil {
 		a.Close()

@@ -1,6 +1,8 @@
 package ids
 
 import (
+	"bytes"
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -81,6 +83,30 @@ func TestLossesHaveEveryKeyThatCannotBeRead(t *testing.T) {
 			lost += losses.Len()
 		}
 		a.Close()
+	}
+	if lost == 0 {
+		t.Fatal("nothing was lost")
+	}
+}
+
+func TestAnOpenArchiveKnowsWhatABadBlockHeldBeforeItIsSealed(t *testing.T) {
+	disk := vfs.NewMem()
+	p := newPair(t, disk, tinyMemory)
+	records := p.twin.batch(p.random, 50, forever)
+	p.must(p.Append(records, p.twin.now))
+	file, err := disk.OpenReadWrite(generationName(0), vfs.WriteCategoryUnspecified)
+	p.must(err)
+	_, err = file.WriteAt([]byte("rotten"), 7)
+	p.must(errors.Join(err, file.Close()))
+	s, lost := p.Snapshot(), 0
+	defer s.Close()
+	for _, r := range records {
+		read := false
+		losses, err := s.WalkPastDamage(cluster.PartitionOf(cluster.KnownSecret, r.Key), func(key, _ []byte) bool { read = read || bytes.Equal(key, r.Key); return true })
+		if p.must(err); losses.Unknown || !read && !losses.MayHave(cluster.KnownSecret.Hash(r.Key)) {
+			t.Fatalf("%q is neither read nor named as lost", r.Key)
+		}
+		lost += losses.Len()
 	}
 	if lost == 0 {
 		t.Fatal("nothing was lost")

@@ -8,13 +8,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"holdout/internal/storage/blockio"
 	"holdout/internal/storage/datadir"
 	"holdout/internal/store/pagefile"
 )
 
 // The table is made again from the blocks, so after a restart it could not tell what a bad one held.
 // A file therefore lists the hashes of each of its blocks: a number, a count, the hashes, and a checksum.
-// It is synced with the blocks, but only Losses come of it: what it lacks is unknown.
+// It is written at each seal, by when a run has taken over most blocks of a busy store. Only Losses come of it: what it lacks is unknown.
 //
 // Invariant: the file never speaks of an earlier use of a block's number. Open replaces it before any
 // is used again, and release 1.0.0 removes it, as it does any file of ids that it does not know.
@@ -26,7 +27,7 @@ const (
 // tail is the appender's end of that file.
 type tail struct {
 	file    vfs.File // nil if the file is to be replaced
-	pending []byte
+	pending []byte   // at most half as large as the table
 }
 
 func (t *tail) add(block uint64, s salt, hashes []uint64) {
@@ -43,14 +44,22 @@ func (t *tail) end() {
 	if t.file != nil {
 		_ = t.file.Close() // nothing depends on its last writes
 	}
-	*t = tail{}
+	*t = tail{pending: t.pending[:0]}
+}
+
+// saveTail does without the file on a full disk, where a store must still start and flush.
+func (a *Archive) saveTail() error {
+	err := a.writeTail()
+	if blockio.Full(err) {
+		return a.removeTail()
+	}
+	return err
 }
 
 func (a *Archive) writeTail() (err error) {
 	t := &a.appender.tail
 	pending := t.pending
-	if t.pending = nil; t.file != nil {
-		t.pending = pending[:0]
+	if t.pending = pending[:0]; t.file != nil {
 		return a.write(t.file, pending)
 	}
 	if len(pending) == 0 {

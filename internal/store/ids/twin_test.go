@@ -53,6 +53,9 @@ func keyOf(n int) []byte {
 	if n%1000 == 0 {
 		return fmt.Appendf(nil, "%01024d", n)
 	}
+	if n%4 == 1 {
+		return fmt.Appendf(nil, "ipay-%08x-0000-4000-8000-%012x", n, 7*n)
+	}
 	return fmt.Appendf(nil, "i%d", n)
 }
 

@@ -53,6 +53,39 @@ func TestABusyAccountStreamsThroughAMerge(t *testing.T) {
 	}
 }
 
+// Time stands still here unless the test sleeps, so a merge waits at each of its rests.
+func TestALongMergeRestsAndHoldsUpNoSmallOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, 1)
+		synctest.Wait()
+		r.Archive.(*archive).sizes = defaultSizes
+		for _, entries := range []uint64{15_000, 20} {
+			for range fanIn {
+				for range entries {
+					r.history.Times.Postings++
+					r.waiting = append(r.waiting, stored.Entry{Account: rand.Uint64(), Number: r.history.Times.Postings, Hours: 100})
+				}
+				r.appendWaiting()
+				r.seal()
+			}
+			synctest.Wait()
+		}
+		var counts []int
+		for range 1000 {
+			_, all := r.count()
+			counts = slices.Compact(append(counts, len(all)))
+			time.Sleep(time.Millisecond)
+			synctest.Wait()
+		}
+		if !slices.Equal(counts, []int{2 * fanIn, fanIn + 1, 2}) {
+			t.Errorf("the number of runs went through %v", counts)
+		}
+		if got, err := allEntries(r.files, r.seal()); err != nil || !slices.Equal(got, r.live(r.held, everything)) {
+			t.Errorf("%d entries of %d are left: %v", len(got), len(r.held), err)
+		}
+	})
+}
+
 // simulateMerges runs the real policy on runs that have only sizes. It gives how often an entry is written, and the mean number of runs.
 func simulateMerges(perFlush uint64, flushEvery time.Duration, total uint64) (writes, meanRuns float64) {
 	var all runs
