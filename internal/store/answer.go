@@ -12,6 +12,8 @@ const hugeBytes, answerChunkBytes = 4 << 20, 256 << 10
 // answers then do not wait while it crosses the link. Nor does either process copy it in one go, during
 // which the garbage collector could stop every other goroutine and have to wait for this one.
 func (s *Server) sendAnswer(f *wire.Fetch, answer *wire.Fetched) {
+	s.counts.fetches.Add(1)
+	s.counts.keysRead.Add(uint64(len(answer.Values)))
 	lane, chunks := transport.Reads.Or(f.Heavy), []*wire.Fetched{answer}
 	if f.Exact && isHuge(answer) {
 		lane, chunks = transport.Huge, chunksOf(answer)

@@ -14,7 +14,8 @@ import (
 
 const (
 	maxQueuedExpiryRequests = 4
-	sweepEvery              = 100 * time.Millisecond
+	// sweepEvery is long enough for the leader to end most holds that come due, which then never enter the index on disk.
+	sweepEvery = time.Second
 )
 
 // expiryRequest is the leader's question, which keys have come due. The leader checks the answer.

@@ -67,6 +67,12 @@ func (s *Server) admit(f *wire.Fetch) {
 
 // wakeFetches lets go of the fetches that can be answered now, or have waited enough.
 func (s *Server) wakeFetches() {
+	for _, f := range s.takeReadyFetches() {
+		s.answerOrQueue(f)
+	}
+}
+
+func (s *Server) takeReadyFetches() (ready []*wire.Fetch) {
 	s.waiting.mu.Lock()
 	defer s.waiting.mu.Unlock()
 	d, err := s.databases.Serving()
@@ -80,7 +86,7 @@ func (s *Server) wakeFetches() {
 		case err != nil:
 			s.refuseFetch(w.fetch, err)
 		case w.fetch.At <= applied.Index:
-			s.queueFetch(w.fetch)
+			ready = append(ready, w.fetch)
 		case now >= w.deadline:
 			s.refuseFetch(w.fetch, db.BehindError(applied.Index, w.fetch.At))
 		default:
@@ -88,6 +94,7 @@ func (s *Server) wakeFetches() {
 		}
 		return true
 	})
+	return ready
 }
 
 func (s *Server) queueFetch(f *wire.Fetch) {
@@ -205,8 +212,6 @@ func (s *Server) answer(f *wire.Fetch, onward func() error) {
 		return
 	}
 	s.wanted.finish(f)
-	s.counts.fetches.Add(1)
-	s.counts.keysRead.Add(uint64(len(answer.Values)))
 	s.sendAnswer(f, answer)
 }
 

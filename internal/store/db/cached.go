@@ -8,6 +8,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/logpos"
 	"holdout/internal/store/keyspace"
 	"holdout/internal/store/table"
 	"holdout/internal/wire"
@@ -53,13 +54,18 @@ func (d *DB) updateCache(e *wire.Applied, hashes []uint64, fed cluster.Partition
 	}
 }
 
-// cached looks in the table alone. It carves the value from the end of space.
+// cached looks in the table alone.
 func (v *View) cached(space *[]byte, key []byte, hash uint64) (value []byte, ok bool) {
 	if !cacheable(key) {
 		return nil, false
 	}
+	return carve(v.DB.table, space, key, hash, v.At.Index)
+}
+
+// carve cuts the value of a cacheable key from the end of space.
+func carve(t *table.Table, space *[]byte, key []byte, hash uint64, at logpos.Index) (value []byte, ok bool) {
 	start := len(*space)
-	grown, answer := v.DB.table.Get(*space, key, hash, v.At.Index)
+	grown, answer := t.Get(*space, key, hash, at)
 	if *space = grown; answer == table.Found {
 		value = grown[start:len(grown):len(grown)]
 	}

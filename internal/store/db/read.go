@@ -29,9 +29,7 @@ const (
 // Read answers a Fetch whose index has been applied. It calls onward after each
 // ReadsPerStep keys that it had to look for on disk, and gives up if that fails.
 func (d *DB) Read(f *wire.Fetch, onward func() error) (*wire.Fetched, error) {
-	if !d.asked.Load() {
-		d.asked.Store(true)
-	}
+	d.noteAsked()
 	at := Latest
 	if f.Exact {
 		at = f.At
@@ -50,7 +48,7 @@ func (d *DB) Read(f *wire.Fetch, onward func() error) (*wire.Fetched, error) {
 		return nil, BehindError(v.At.Index, f.At)
 	}
 
-	answer := &wire.Fetched{ID: f.ID, At: v.At.Index, Term: v.At.Term, Mark: v.At.Mark, Times: v.At.Times, Present: f.Present}
+	answer := new(answerTo(f, v.At))
 	if f.Scan != nil {
 		return answer, v.scan(f, answer)
 	}
@@ -68,6 +66,17 @@ func (d *DB) Read(f *wire.Fetch, onward func() error) (*wire.Fetched, error) {
 		return &wire.Fetched{ID: f.ID, TooLarge: true, At: v.At.Index}, nil
 	}
 	return answer, err
+}
+
+func (d *DB) noteAsked() {
+	if !d.asked.Load() {
+		d.asked.Store(true)
+	}
+}
+
+// answerTo has no values yet.
+func answerTo(f *wire.Fetch, at AppliedState) wire.Fetched {
+	return wire.Fetched{ID: f.ID, At: at.Index, Term: at.Term, Mark: at.Mark, Times: at.Times, Present: f.Present}
 }
 
 // addAccountsOfHolds adds those that this store has. That spares the leader a
