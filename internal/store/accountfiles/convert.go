@@ -41,7 +41,7 @@ func (f *Files) Convert(work Work, source Source, commit func(install func() clu
 				break
 			}
 			w.begin(w.out, w.blockBytes, false)
-			if err := source(p, func(key, value []byte) error { return cmp.Or(w.step(), w.add(key, value)) }); err != nil {
+			if err := source(p, func(key, value []byte) error { return cmp.Or(w.step(key, value), w.add(key, value)) }); err != nil {
 				return err
 			}
 			images = append(images, placedRun{p, w.finish(Epoch{})})
@@ -81,7 +81,7 @@ func (w *pacedWriter) compare(image placedRun, source Source) error {
 	add := func(digest *maphash.Hash, key, value []byte) error {
 		encoded = codec.AppendBytes(codec.AppendBytes(encoded[:0], key), value)
 		digest.Write(encoded)
-		return w.step()
+		return w.step(key, value)
 	}
 	err := source(image.partition, func(key, value []byte) error { return add(&original, key, value) })
 	if image.run != nil && err == nil {

@@ -69,12 +69,11 @@ func (k Kind) CheckFiles(files vfs.FS, dir string, manifest []byte) error {
 
 // A Batch adds a run on top of each partition that it is given records of.
 type Batch struct {
-	files   *Files
-	after   Epoch
-	writer  runWriter
-	runs    []placedRun // the last is the one that is being written
-	started int64       // how much of the file the disk has been told to write
-	err     error
+	files  *Files
+	after  Epoch
+	writer runWriter
+	runs   []placedRun // the last is the one that is being written
+	err    error
 }
 
 type placedRun struct {
@@ -96,24 +95,10 @@ func (b *Batch) Put(p cluster.Partition, key, value []byte) {
 	}
 	if len(b.runs) == 0 || b.runs[len(b.runs)-1].partition != p {
 		b.endRun()
-		if b.err = b.startWriting(); b.err != nil {
-			return
-		}
 		b.writer.begin(f.tail, f.policy.blockBytes, true)
 		b.runs = append(b.runs, placedRun{partition: p})
 	}
 	b.err = b.writer.add(key, value)
-}
-
-// startWriting has the disk work while the rest is encoded. One large sync at the end would hold up the store's writer, and a log that shares the disk.
-func (b *Batch) startWriting() (err error) {
-	if tail := b.files.tail; len(b.runs) == 0 {
-		b.started = tail.Offset()
-	} else if tail.Offset()-b.started >= syncEveryBytes/4 {
-		b.started = tail.Offset()
-		_, err = tail.Handle.SyncTo(b.started)
-	}
-	return err
 }
 
 func (b *Batch) endRun() {

@@ -13,24 +13,32 @@ import (
 var ErrNoRoom = errors.New("the disk has too little room to merge the files of accounts")
 
 const (
-	// entriesPerStep take well under a millisecond.
-	entriesPerStep = 4096
-	// syncEveryBytes keeps a log that shares the disk from waiting behind one large sync.
-	syncEveryBytes = 4 << 20
+	// stepBytes of entries take well under a millisecond.
+	stepBytes = 128 << 10
+	// checkRoomEveryBytes is how much may be written between two looks at the free space.
+	checkRoomEveryBytes = 4 << 20
 )
 
 // Work is what a merge or a conversion asks of its store.
 type Work struct {
 	// Room is how many more bytes may be written to the disk.
 	Room func() int64
-	// Step is called every millisecond or so, and may rest. An error ends the work.
-	Step func() error
+	// Step is told every millisecond or so how many more bytes of keys and values have been handled, and may rest. An error ends the work.
+	Step func(bytes int) error
 }
 
 // Backlog is how many more runs the deepest partition has than merges that keep up would leave. The store slows its writers by it.
 func (f *Files) Backlog() int {
 	if s := f.folder.Current(); s != nil {
 		return max(0, s.deepest-f.policy.maxRuns)
+	}
+	return 0
+}
+
+// Excess is by how much the changes pass what rolling merges would leave, as a share of that. The store sets the merges' rate by it.
+func (f *Files) Excess() float64 {
+	if s := f.folder.Current(); s != nil && s.imageBytes > 0 {
+		return max(0, float64(s.changeBytes)/f.policy.meanChanges(s.imageBytes)-1)
 	}
 	return 0
 }
@@ -89,31 +97,30 @@ func (f *Files) writeWhole(work Work, write func(*pacedWriter) error, install fu
 type pacedWriter struct {
 	runWriter
 	work    Work
-	entries int
-	synced  int64
+	handled int   // bytes, since the last step
+	checked int64 // the offset at the last look at the room
 }
 
 // step is called for each entry. It gives up before the file takes the room that a write-back needs.
-func (w *pacedWriter) step() error {
-	if w.entries++; w.entries%entriesPerStep != 0 {
+func (w *pacedWriter) step(key, value []byte) error {
+	if w.handled += len(key) + len(value); w.handled < stepBytes {
 		return nil
 	}
-	if w.out.Offset()-w.synced >= syncEveryBytes {
-		if w.synced = w.out.Offset(); w.work.Room() < 0 {
+	if w.out.Offset()-w.checked >= checkRoomEveryBytes {
+		if w.checked = w.out.Offset(); w.work.Room() < 0 {
 			return ErrNoRoom
 		}
-		if err := w.out.Sync(); err != nil {
-			return err
-		}
 	}
-	return w.work.Step()
+	handled := w.handled
+	w.handled = 0
+	return w.work.Step(handled)
 }
 
 func (w *pacedWriter) merge(j job) (_ *run, err error) {
 	w.begin(w.out, w.blockBytes, !j.image)
 	c := newCursor(j.parts, nil)
 	for ; c.Valid() && err == nil; c.Next() {
-		if err = w.step(); err == nil && (c.Value() != nil || !j.image) {
+		if err = w.step(c.Key(), c.Value()); err == nil && (c.Value() != nil || !j.image) {
 			err = w.add(c.Key(), c.Value())
 		}
 	}

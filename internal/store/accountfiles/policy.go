@@ -22,6 +22,11 @@ type policy struct {
 // wasteBytes is how much dead space is not worth a merge.
 func (pol policy) wasteBytes() int64 { return max(pol.fileBytes/64, 4*pagefile.PageRoom) }
 
+// meanChanges is how many bytes of changes rolling merges leave on top of some images.
+func (pol policy) meanChanges(imageBytes int64) float64 {
+	return float64(imageBytes) * pol.changesPerImage / 2
+}
+
 // A job merges adjacent runs of a partition.
 type job struct {
 	partition cluster.Partition
@@ -75,7 +80,7 @@ func (pol policy) tooMuchChanged(s *state) (jobs []job) {
 	var fullness [cluster.Partitions]float64
 	for p := range s.converted.All() {
 		if runs := s.stacks[p]; len(runs) > 0 {
-			changes, allowed := float64(runs[:len(runs)-1].bytes()), float64(runs[len(runs)-1].bytes())*pol.changesPerImage/2
+			changes, allowed := float64(runs[:len(runs)-1].bytes()), pol.meanChanges(runs[len(runs)-1].bytes())
 			excess += changes - allowed
 			if fullness[p] = changes / allowed; fullness[p] > 1 {
 				jobs = append(jobs, s.newJob(p, 0, len(runs)))

@@ -22,7 +22,7 @@ var tiny = Kind{"accounts.sorted", policy{changesPerImage: 2, maxRuns: 4, blockB
 
 var partitions = []cluster.Partition{0, 1, 77, 255}
 
-var freely = Work{Room: func() int64 { return math.MaxInt64 }, Step: func() error { return nil }}
+var freely = Work{Room: func() int64 { return math.MaxInt64 }, Step: func(int) error { return nil }}
 
 // records are never changed once a model has been copied.
 type records map[string][]byte

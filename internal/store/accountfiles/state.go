@@ -37,6 +37,8 @@ type state struct {
 	files   []fileUse
 	deepest int // the most runs that a partition has
 	filled  int // how many partitions have a run
+
+	imageBytes, changeBytes int64 // of the converted partitions
 }
 
 // fileUse is a file as far as it has ever been used, and how much of it the runs still take.
@@ -55,8 +57,11 @@ func (s *state) survey() {
 	for i := range files {
 		places[files[i].Member], files[i].liveBytes = i, 0
 	}
-	s.deepest, s.filled = 0, 0
-	for _, runs := range &s.stacks {
+	s.deepest, s.filled, s.imageBytes, s.changeBytes = 0, 0, 0, 0
+	for p, runs := range &s.stacks {
+		if len(runs) > 0 && s.converted.Has(cluster.Partition(p)) {
+			s.imageBytes, s.changeBytes = s.imageBytes+runs[len(runs)-1].bytes(), s.changeBytes+runs[:len(runs)-1].bytes()
+		}
 		s.deepest, s.filled = max(s.deepest, len(runs)), s.filled+min(len(runs), 1)
 		for _, r := range runs {
 			i, known := places[r.file]

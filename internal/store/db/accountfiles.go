@@ -15,6 +15,7 @@ import (
 	"holdout/internal/store/dataset"
 	"holdout/internal/store/keyspace"
 	"holdout/internal/store/mvcc"
+	"holdout/internal/store/pace"
 )
 
 // Accounts and their opening balances are kept in sorted files, and not in Pebble. They keep their paths, and the disk
@@ -180,15 +181,12 @@ func (d *DB) writeAccounts(changes []mvcc.Change) error {
 	return d.commitAccounts(b)
 }
 
-// mergeRestPerWork spreads a merge out, so that it takes neither a core nor the disk from the log for long.
-const mergeRestPerWork = 2
-
 // tendAccounts merges the files, and converts partitions while no merge is due. A previous database is left as it is.
 func (d *DB) tendAccounts() {
 	defer close(d.tended)
-	converting := d.redo != nil
+	converting, pacer := d.redo != nil, pace.NewPacer(d.closing, d.mergeUrgency)
 	for d.closing.Err() == nil && d.Quarantined() == nil && !d.Dir.UsePrevious {
-		worked, err := d.mergeAccounts()
+		worked, err := d.mergeAccounts(pacer)
 		d.accounts.lackRoom.Store(errors.Is(err, accountfiles.ErrNoRoom))
 		if converting && !worked && err == nil {
 			worked, err = d.convertAccounts()
@@ -210,9 +208,19 @@ func (d *DB) tendAccounts() {
 	}
 }
 
-// pacedWork rests unless merges are behind.
-func (d *DB) pacedWork(room func() int64) accountfiles.Work {
-	pacer := NewPacer(d.Clock, mergeRestPerWork)
+// mergeUrgency raises the rate of merges, as pace.NewPacer describes. At the peak, the changes of one write-back
+// are merged at about three times the rate at which they came. Two runs too many lift the limit almost whole.
+func (d *DB) mergeUrgency() (most float64) {
+	for _, files := range d.accounts.each {
+		most = max(most, files.Excess(), float64(files.Backlog())/2)
+	}
+	return most
+}
+
+// conversionUrgency gets through 20 million accounts in about a minute and a half.
+func conversionUrgency() float64 { return 0.6 }
+
+func (d *DB) pacedWork(pacer *pace.Pacer, room func() int64) accountfiles.Work {
 	return accountfiles.Work{
 		Room: func() int64 {
 			if d.diskFull.Load() {
@@ -220,11 +228,8 @@ func (d *DB) pacedWork(room func() int64) accountfiles.Work {
 			}
 			return room()
 		},
-		Step: func() error {
-			if pacer.restPerWork = mergeRestPerWork; d.accounts.backlog.Load() > 1 {
-				pacer.restPerWork = 0
-			}
-			if pacer.pause(); d.closing.Err() != nil || d.Quarantined() != nil {
+		Step: func(bytes int) error {
+			if _, err := pacer.Step(bytes); err != nil || d.closing.Err() != nil || d.Quarantined() != nil {
 				return ErrClosing
 			}
 			return nil
@@ -233,9 +238,9 @@ func (d *DB) pacedWork(room func() int64) accountfiles.Work {
 }
 
 // mergeAccounts gives Pebble the manifests after a merge, since an idle store would otherwise never delete what that has replaced.
-func (d *DB) mergeAccounts() (worked bool, err error) {
+func (d *DB) mergeAccounts(pacer *pace.Pacer) (worked bool, err error) {
 	for _, files := range d.accounts.each {
-		merged, failure := files.Merge(d.pacedWork(d.FreeSpace))
+		merged, failure := files.Merge(d.pacedWork(pacer, d.FreeSpace))
 		if worked, err = worked || merged, cmp.Or(failure, err); err != nil && !errors.Is(err, accountfiles.ErrNoRoom) {
 			return false, err
 		}

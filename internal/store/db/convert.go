@@ -6,6 +6,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/store/keyspace"
+	"holdout/internal/store/pace"
 )
 
 // Releases up to 1.3.0 kept accounts in Pebble. Such a database opens as it is: every change goes to the files, and a read
@@ -35,7 +36,7 @@ func (d *DB) convertAccounts() (worked bool, err error) {
 			return d.readUnconverted(spanOf(p), visit)
 		}
 		var uncommitted error
-		err := files.Convert(d.pacedWork(d.Room), source, func(install func() cluster.PartitionSet) {
+		err := files.Convert(d.pacedWork(pace.NewPacer(d.closing, conversionUrgency), d.Room), source, func(install func() cluster.PartitionSet) {
 			uncommitted = d.commitImages(install, spanOf)
 		})
 		if files.Converted() == cluster.AllPartitions() {
