@@ -14,7 +14,7 @@ var ErrNoRoom = errors.New("the disk has too little room to merge the files of a
 
 const (
 	// stepBytes of entries take well under a millisecond.
-	stepBytes = 128 << 10
+	stepBytes = 32 << 10
 	// checkRoomEveryBytes is how much may be written between two looks at the free space.
 	checkRoomEveryBytes = 4 << 20
 )

@@ -2,6 +2,7 @@ package accountfiles
 
 import (
 	"fmt"
+	"math"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -122,5 +123,31 @@ func TestAReadTakesOneRunWhileTheFiltersFitAndKeepsNoMoreOfThem(t *testing.T) {
 		}
 		s.Close()
 		f.Close()
+	}
+}
+
+// The rate of merges follows the excess. One that stayed at zero would let runs pile up, and one that stayed high would bring bursts.
+func TestTheExcessGrowsWithTheChangesAndEndsWithTheMerges(t *testing.T) {
+	r, all := newRig(t, 6, 0), firstPartitions(4)
+	r.policy.maxRuns = 100
+	for images, want := range []float64{0, 0, 1, 2} {
+		b := r.NewBatch(Epoch{})
+		for p := range all.All() {
+			for i := range 1000 {
+				b.Put(p, fmt.Appendf(nil, "%06d", i), make([]byte, 100))
+			}
+		}
+		if r.must(b.Commit()); math.Abs(r.Excess()-want) > 0.1 {
+			t.Errorf("after changes of %d times the images, the excess is %.2f", images, r.Excess())
+		}
+	}
+	handled := 0
+	for merged := true; merged; {
+		var err error
+		merged, err = r.Merge(Work{Room: freely.Room, Step: func(bytes int) error { handled += bytes; return nil }})
+		r.must(err)
+	}
+	if r.Excess() > 0.1 || handled < 2*100*1000 {
+		t.Errorf("after merges that reported %d bytes, the excess is %.2f", handled, r.Excess())
 	}
 }

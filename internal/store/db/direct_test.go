@@ -44,7 +44,7 @@ func TestAnAnswerFromMemoryIsThatOfAFullRead(t *testing.T) {
 			d.Amend(func(parts *PartitionState) { parts.Drop(Only(cluster.PartitionOf(d.Secret, keys[3])), h.Last()) })
 		}
 		for range 20 {
-			f := &wire.Fetch{ID: h.Random.Uint64(), At: h.Last() + 1 - logpos.Index(h.Random.IntN(3)), Exact: true, Abridge: h.Random.IntN(2) == 0, Present: 7}
+			f := &wire.Fetch{ID: h.Random.Uint64(), At: h.Last() + 1 - logpos.Index(h.Random.IntN(3)), Exact: h.Random.IntN(20) > 0, Abridge: h.Random.IntN(2) == 0, Present: 7}
 			for slot := range uint32(h.Random.IntN(4)) {
 				f.Keys, f.Slots, f.Limits = append(f.Keys, keys[h.Random.IntN(len(keys))]), append(f.Slots, slot), append(f.Limits, 1<<h.Random.IntN(16))
 			}
@@ -58,7 +58,7 @@ func TestAnAnswerFromMemoryIsThatOfAFullRead(t *testing.T) {
 			}
 		}
 	}
-	if answered < 3000 {
+	if answered < 2800 {
 		t.Errorf("only %d reads were answered", answered)
 	}
 }
