@@ -211,6 +211,13 @@ func TestALatePaymentIsNoOriginalOnceItsHoldWithDRAWSIsForgotten(t *testing.T) {
 	}
 }
 
+func TestTheRefundsOfAnEndedHoldAreKeptAsLongAsTheHold(t *testing.T) {
+	w := newCardBank(t, "HOLD h a b 50", "CAPTURE h", "POST r REFUND h DRAWS LEGS b a 50")
+	w.wait(testRetention - time.Minute)
+	w.sweep()
+	w.expectCode("EXCEEDS", "POST s REFUND h FORCE LEGS b a 1")
+}
+
 // The leader fetches once for a whole batch, so a record that an earlier command of it makes cannot name what to fetch.
 func TestAHoldIsPaidAndRefundedWithinOneBatch(t *testing.T) {
 	lines := []string{"HOLD h a b 50", "POST p HOLD h KEEP LEGS a b 10", "POST r1 REFUND p LEGS b a 1", "CAPTURE h 5", "POST r2 REFUND h DRAWS LEGS b a 2",

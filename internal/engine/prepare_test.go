@@ -20,9 +20,10 @@ var preparedSeeds = flag.Uint64("prepared-seeds", 6, "how many histories TestAPr
 
 // traffic makes up commands on few names, so that they meet each other's writes, refusals and limits.
 type traffic struct {
-	t    *testing.T
-	dice *rand.Rand
-	ids  int
+	t      *testing.T
+	dice   *rand.Rand
+	ids    int
+	active format.Version
 }
 
 func (g *traffic) account() string {
@@ -46,6 +47,9 @@ func (g *traffic) leg() string {
 
 func (g *traffic) line() string {
 	oneOf := func(words ...string) string { return words[g.dice.IntN(len(words))] }
+	if g.active >= format.Fifth && g.dice.IntN(2) == 0 {
+		return g.cardLine(oneOf)
+	}
 	switch g.dice.IntN(20) {
 	case 0, 1:
 		return "OPEN " + g.account() + oneOf(" 9000", " 9000", " 9000", " 0 UNLIMITED", " 5 FLOOR -400", " 50 ASSET USD STRICT")
@@ -67,6 +71,21 @@ func (g *traffic) line() string {
 	return "TRANSFER " + g.id() + " " + g.leg()
 }
 
+// cardLine has only two accounts, so that a recent id is often a hold between them, or its payment.
+func (g *traffic) cardLine(oneOf func(...string) string) string {
+	switch g.dice.IntN(10) {
+	case 0:
+		return "ALTER " + g.id() + oneOf(" a0", " a1", " "+g.account()) + oneOf(" DAILY 40", " DAILY NONE", " MONTHLY 9000", " MONTHLY NONE", " CEILING 9100", " CEILING NONE", " ZONE -12:00", " ZONE +14:00")
+	case 1, 2, 3:
+		return "HOLD " + g.id() + " a0 a1 UPTO 6" + oneOf("", " EX 1")
+	case 4:
+		return "ADJUST " + g.id() + " " + g.oldID() + oneOf(" BY 2", " BY -2")
+	case 5, 6, 7:
+		return "POST " + g.id() + " HOLD " + g.oldID() + oneOf(" KEEP", "") + " LATE LEGS a0 a1 2" + oneOf("", " a1 a0 0")
+	}
+	return "POST " + g.id() + " REFUND " + g.oldID() + oneOf(" DRAWS", "") + " LEGS a1 a0 1"
+}
+
 func (g *traffic) command() (c Command) {
 	switch first := g.line(); g.dice.IntN(30) {
 	case 0:
@@ -78,7 +97,7 @@ func (g *traffic) command() (c Command) {
 	default:
 		c = mustParse(g.t, first)
 	}
-	return c.By(NewLogin([]string{"", "ann", "ann", "bob"}[g.dice.IntN(4)], g.dice.IntN(8) == 0), format.Oldest).Limited(MaxValueBytes).Chained(1 + g.dice.Uint64N(40))
+	return c.By(NewLogin([]string{"", "ann", "ann", "bob"}[g.dice.IntN(4)], g.dice.IntN(8) == 0), g.active).Limited(MaxValueBytes).Chained(1 + g.dice.Uint64N(40))
 }
 
 // storedRecords is a store that has applied every entry.
@@ -89,13 +108,14 @@ func (s storedRecords) Lookup(key []byte) ([]byte, bool) { return s[string(key)]
 // One executor works as a leader does: on prepared tables whose records are some entries old, with typed values
 // in an overlay that outlasts its entries. The other has nothing prepared, and reads each entry's effects back as bytes.
 func TestAPreparationChangesNoReplyAndNoEntry(t *testing.T) {
-	for seed := range *preparedSeeds {
+	for seed := range 2 * *preparedSeeds {
 		g, secret, sum := &traffic{t: t, dice: rand.New(rand.NewPCG(seed, 1))}, keyhash.Secret{1, 2}, crc64.New(crc64.MakeTable(crc64.ISO))
+		g.active = []format.Version{format.Oldest, format.Newest}[seed / *preparedSeeds]
 		current := storedRecords{}
 		plain, leader := NewExecutor(current, Entry{}, 4*time.Second, secret), newLaggingLeader(secret)
 		both := func(do func(x *Executor)) { do(plain); do(leader.x) }
 		var batch Batch
-		both(func(x *Executor) { x.Interpret(lineByLine{}) })
+		both(func(x *Executor) { x.Interpret(lineByLine{}); x.Activate(g.active) })
 		both(func(x *Executor) { x.Advance(testEpoch); batch.Stream = x.Register() })
 		for step := range 400 {
 			overdue, noRoom := g.dice.IntN(10) == 0, []string{"no room", ""}[min(g.dice.IntN(30), 1)]

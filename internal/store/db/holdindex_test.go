@@ -151,7 +151,7 @@ func TestTheHoldsOfAPayerAreExactInEveryLayerAndAfterEveryCrash(t *testing.T) {
 				must(t, d.Whitebox().WriteOldest())
 			}
 			if h.dice.IntN(6) == 0 {
-				must(t, d.writeBack(), d.pebble.Flush(), d.renewHoldFilter(cluster.Partition(next)))
+				must(t, d.writeBack(), d.pebble.Flush())
 			}
 			if next%20 == 0 { // what it has lost may never come again, as after a forced recovery
 				disk = disk.CrashClone(vfs.CrashCloneCfg{})
@@ -167,6 +167,27 @@ func TestTheHoldsOfAPayerAreExactInEveryLayerAndAfterEveryCrash(t *testing.T) {
 		h.expectHolds(d, d.Applied().Index, Filter(cluster.AllPartitions(), func(p cluster.Partition) bool { return p%3 == 0 }))
 		expectNoStaleEntry(t, d, len(h.openAt(d.Applied().Index)))
 		must(t, d.Close(false))
+	})
+}
+
+func TestPebbleGetsTheEntryOfAHoldWithItsFirstRecordAndNoSooner(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h, d := newHoldHistory(t, 1), openInUse(t, vfs.NewMem())
+		d.Whitebox().StopWriter()
+		h.add("HOLD early ann shop 9")
+		h.feed(d, len(h.entries)-1)
+		must(t, d.Whitebox().WriteOldest())
+		h.add("ADJUST more early BY 1", "HOLD later ann shop 9")
+		h.feed(d, len(h.entries)-1)
+		must(t, d.writeBack())
+		d.holdIndex.recent.Clear(false) // as a crash would, after which a forced recovery may give the last entry up
+		expectNoStaleEntry(t, d, 1)
+		it, err := d.pebble.NewIter(nil)
+		must(t, err)
+		if !it.SeekGE([]byte{keyspace.HoldTag}) || !bytes.HasSuffix(it.Key(), []byte("early")) {
+			t.Error("Pebble has the entry of the wrong hold")
+		}
+		must(t, it.Close(), d.Close(false))
 	})
 }
 
