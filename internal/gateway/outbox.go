@@ -19,6 +19,7 @@ const (
 type chunk struct {
 	text  []byte
 	large *largeReply
+	own   bool // the outbox has made text, so nobody else has it
 }
 
 type largeReply struct {
@@ -80,7 +81,7 @@ func (o *outbox) add(c chunk) int {
 
 func (o *outbox) close() {
 	if len(o.open) > 0 {
-		o.full.Push(chunk{text: o.open})
+		o.full.Push(chunk{text: o.open, own: true})
 		o.open = nil
 	}
 }
@@ -92,14 +93,14 @@ func (o *outbox) take() (c chunk) {
 		o.full.Pop()
 		o.full.Shrink()
 	} else if len(o.open) > 0 {
-		c.text, o.open, o.spare = o.open, o.spare, nil
+		c, o.open, o.spare = chunk{text: o.open, own: true}, o.spare, nil
 	}
 	return c
 }
 
-// reuse takes back the memory of a chunk that has been written.
+// reuse takes back the memory of a chunk that has been written. A text that was added may be the reply to several commands, as a preview is.
 func (o *outbox) reuse(c chunk) {
-	if c.text != nil && cap(c.text) <= chunkBytes/4 {
+	if c.own && cap(c.text) <= chunkBytes/4 {
 		o.spare = c.text[:0]
 	}
 }
