@@ -33,6 +33,9 @@ func (s Secret) Hash(b []byte) uint64 { return siphash.Hash(s[0], s[1], b) }
 // WideHash is for a hash that stands in for the bytes themselves.
 func (s Secret) WideHash(b []byte) [secretBytes]byte { return bytesOf(siphash.Hash128(s[0], s[1], b)) }
 
+// WideWords is WideHash as two numbers.
+func (s Secret) WideWords(b []byte) (low, high uint64) { return siphash.Hash128(s[0], s[1], b) }
+
 // Fingerprint tells one secret from another, and may be shown to anyone.
 func (s Secret) Fingerprint() string {
 	sum := s.WideHash(nil)

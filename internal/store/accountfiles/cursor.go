@@ -3,6 +3,7 @@ package accountfiles
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 )
 
 // A reader's reads double from the first size to the last, so a short walk reads little and a long one seldom.
@@ -55,15 +56,38 @@ func (r *runReader) advance() error {
 			return err
 		}
 	}
-	r.key, r.value = append(r.key[:kept], r.data[start:start+added]...), nil
-	var head [16]byte
-	copy(head[:], r.key)
-	r.head = [2]uint64{binary.BigEndian.Uint64(head[:]), binary.BigEndian.Uint64(head[8:])}
-	if valueBytes >= 0 {
+	r.replaceEnd(kept, added, r.data[start:])
+	if r.value = nil; valueBytes >= 0 {
 		r.value = r.data[start+added : size : size]
 	}
 	r.data, r.next = r.data[size:], r.next+int64(size)
 	return nil
+}
+
+// replaceEnd keeps some bytes of the key, and adds the first few of data.
+//
+// Neighbours mostly differ in a byte or two. Those are moved as one word, and the head is computed
+// from that word, since to read it back from the key would wait for the bytes that were just stored.
+func (r *runReader) replaceEnd(kept, added int, data []byte) {
+	if added > 8 || len(data) < 8 || kept+8 > cap(r.key) {
+		r.key = append(r.key[:kept], data[:added]...)
+		r.head = headOf(r.key)
+		return
+	}
+	word := binary.BigEndian.Uint64(data) &^ (math.MaxUint64 >> uint(8*added))
+	binary.BigEndian.PutUint64(r.key[kept:kept+8], word)
+	r.key = r.key[:kept+added]
+	if bits := uint(8 * kept); bits < 64 {
+		r.head[0], r.head[1] = r.head[0]&^(math.MaxUint64>>bits)|word>>bits, word<<(64-bits)
+	} else {
+		r.head[1] = r.head[1]&^(math.MaxUint64>>(bits-64)) | word>>(bits-64)
+	}
+}
+
+func headOf(key []byte) [2]uint64 {
+	var head [16]byte
+	copy(head[:], key)
+	return [2]uint64{binary.BigEndian.Uint64(head[:]), binary.BigEndian.Uint64(head[8:])}
 }
 
 // fill reads from the next entry on, and at least so many bytes. A bad page ends a walk only once that
@@ -83,13 +107,14 @@ func (r *runReader) fill(least int64) (err error) {
 type Cursor struct {
 	readers []*runReader // a binary heap, by key and then by age
 	err     error
+	end     *runReader // only has the key before which the cursor ends. It may be nil
 }
 
 func newCursor(runs stack, from []byte) *Cursor {
 	c, readers := new(Cursor), make([]runReader, len(runs))
 	for age := range readers {
 		r := &readers[age]
-		r.run, r.age = runs[age], age
+		r.run, r.age, r.key = runs[age], age, make([]byte, 0, 32)
 		if err := r.seek(from); err != nil {
 			return &Cursor{err: err}
 		}
@@ -103,8 +128,13 @@ func newCursor(runs stack, from []byte) *Cursor {
 	return c
 }
 
+// EndBefore has the cursor end before a key.
+func (c *Cursor) EndBefore(key []byte) { c.end = &runReader{key: key, head: headOf(key), age: -1} }
+
 // Valid is false at the end, and after an error.
-func (c *Cursor) Valid() bool { return len(c.readers) > 0 }
+func (c *Cursor) Valid() bool {
+	return len(c.readers) > 0 && (c.end == nil || c.readers[0].precedes(c.end))
+}
 
 // Key is valid until the cursor moves.
 func (c *Cursor) Key() []byte { return c.readers[0].key }
@@ -123,7 +153,7 @@ func (c *Cursor) Next() {
 			c.advance(child)
 		}
 	}
-	if c.Valid() {
+	if len(c.readers) > 0 {
 		c.advance(0)
 	}
 }

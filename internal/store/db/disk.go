@@ -112,16 +112,33 @@ func (k *disk) walkWith(inPebble func(span, visitor) error, seek func(*accountfi
 		own, files := keyspace.NamespaceSpan(p, filedKinds[number].namespace), &k.accounts[number]
 		walkUpTo(own.Low, inPebble)
 		walkUpTo(own.High, func(s span, visit visitor) error {
-			return walkOver(changesAt(seek(files, p, s.Low[filedHeadBytes:]), s), func(visit visitor) error {
-				if files.Converted().Has(p) {
-					return nil
-				}
-				return inPebble(s, visit)
-			}, visit)
+			c := seek(files, p, s.Low[filedHeadBytes:])
+			if files.Converted().Has(p) {
+				return walkFiles(c, s, visit)
+			}
+			return walkOver(changesAt(c, s), func(visit visitor) error { return inPebble(s, visit) }, visit)
 		})
 	}
 	walkUpTo(rest.High, inPebble)
 	return err
+}
+
+// walkFiles takes a cursor that stands at the start of a span. A return spends much of its time in this loop.
+func walkFiles(c *accountfiles.Cursor, s span, visit visitor) error {
+	path := bytes.Clone(s.Low[:filedHeadBytes])
+	if high, bounded := bytes.CutPrefix(s.High, path); bounded {
+		c.EndBefore(high)
+	}
+	for ; c.Valid(); c.Next() {
+		if c.Value() == nil {
+			continue
+		}
+		path = append(path[:filedHeadBytes], c.Key()...)
+		if r, err := keyspace.DecodeRecord(c.Value()); err != nil || !visit(path, r) {
+			return err
+		}
+	}
+	return c.Err()
 }
 
 // A changeSource gives changes in path order, and one without a path at the end. Each is valid until the next call.
@@ -130,12 +147,15 @@ type changeSource func() (mvcc.Change, error)
 // changesAt takes a cursor that stands at the start of a span.
 func changesAt(c *accountfiles.Cursor, s span) changeSource {
 	path, begun := bytes.Clone(s.Low[:filedHeadBytes]), false
-	bounded := bytes.HasPrefix(s.High, path)
+	if high, bounded := bytes.CutPrefix(s.High, path); bounded {
+		c.EndBefore(high)
+	}
 	return func() (mvcc.Change, error) {
 		if begun {
 			c.Next()
 		}
-		if begun = true; !c.Valid() || bounded && bytes.Compare(c.Key(), s.High[filedHeadBytes:]) >= 0 {
+		begun = true
+		if !c.Valid() {
 			return mvcc.Change{}, c.Err()
 		}
 		path = append(path[:filedHeadBytes], c.Key()...)
@@ -166,7 +186,7 @@ func walkOver(next changeSource, walkBelow func(visitor) error, visit visitor) e
 		return replaced
 	}
 	err := walkBelow(func(path []byte, r Record) bool {
-		if !passThrough(path) && goOn {
+		if (c.Path == nil || bytes.Compare(c.Path, path) > 0 || !passThrough(path)) && goOn {
 			goOn = visit(path, r)
 		}
 		return goOn

@@ -8,13 +8,11 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"sync"
 
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
 	"holdout/internal/keyhash"
 	"holdout/internal/store/db"
-	"holdout/internal/store/keyspace"
 )
 
 // An inherited partition has outdated records, which do not say when they were written. So the receiver
@@ -38,8 +36,6 @@ const (
 	// A range ends at Tuning.CompareRecords, or at one of these limits. They bound each side's memory, and what a failed sketch costs.
 	rangeKeyBytes = 2 << 20
 	rangeBytes    = 64 << 20
-	// smallRecordBytes is enough for an account or a hold with ordinary names.
-	smallRecordBytes = 128
 
 	// maxSketchShare is the share of a range's bytes above which its sketch is not worth sending.
 	maxSketchShare = 0.5
@@ -48,122 +44,6 @@ const (
 )
 
 var errUnequal = errors.New("the records are not the source's after their difference has been applied")
-
-// A listing has the keys and hashes of the records in a range, in path order.
-type listing struct {
-	salt    keyhash.Secret
-	hashes  []recordHash
-	keys    []byte
-	keyEnds []uint32
-	bytes   int // that the records would take in chunks
-	digest  rangeDigest
-	scratch []byte
-	small   smallRecords
-}
-
-// listings keeps their memory, since to grow a listing costs as much as to hash its records.
-var listings = sync.Pool{New: func() any { return new(listing) }}
-
-// newListing returns an empty listing, which should be put back into listings.
-func newListing(salt keyhash.Secret) *listing {
-	l := listings.Get().(*listing)
-	*l = listing{salt: salt, hashes: l.hashes[:0], keys: l.keys[:0], keyEnds: l.keyEnds[:0], small: smallRecords{l.small.encoded[:0], append(l.small.ends[:0], 0)}}
-	return l
-}
-
-// A recordHash has two independent halves: one for sketches, and one for digests.
-type recordHash struct{ sketched, summed uint64 }
-
-type rangeDigest struct{ records, sum uint64 }
-
-func (d *rangeDigest) add(h recordHash)    { d.records, d.sum = d.records+1, d.sum+h.summed }
-func (d *rangeDigest) remove(h recordHash) { d.records, d.sum = d.records-1, d.sum-h.summed }
-
-func (l *listing) hashOf(key []byte, r db.Record) recordHash {
-	l.scratch = appendRecord(l.scratch[:0], key, r)
-	wide := l.salt.WideHash(l.scratch)
-	return recordHash{binary.LittleEndian.Uint64(wide[:]), binary.LittleEndian.Uint64(wide[8:])}
-}
-
-func (l *listing) add(key []byte, r db.Record) {
-	h := l.hashOf(key, r)
-	l.hashes, l.keys, l.bytes = append(l.hashes, h), append(l.keys, key...), l.bytes+len(l.scratch)
-	l.keyEnds = append(l.keyEnds, uint32(len(l.keys)))
-	l.digest.add(h)
-	l.small.add(l.scratch)
-}
-
-// exceeds reports whether the listing has reached so many times the size of a range.
-func (l *listing) exceeds(times, records int) bool {
-	return len(l.hashes) >= times*records || len(l.keys) >= times*rangeKeyBytes
-}
-
-func (l *listing) key(i int) []byte {
-	if i == 0 {
-		return l.keys[:l.keyEnds[0]]
-	}
-	return l.keys[l.keyEnds[i-1]:l.keyEnds[i]]
-}
-
-func (l *listing) toggleInto(s sketch) sketch {
-	for _, h := range l.hashes {
-		s.toggle(h.sketched)
-	}
-	return s
-}
-
-// find returns the numbers of the records that have some of the hashes, in order, and the hashes that none has.
-func (l *listing) find(hashes []uint64) (numbers []int, unknown []uint64) {
-	wanted := make(map[uint64]struct{}, len(hashes))
-	for _, h := range hashes {
-		wanted[h] = struct{}{}
-	}
-	for i := 0; i < len(l.hashes) && len(wanted) > 0; i++ {
-		if _, ok := wanted[l.hashes[i].sketched]; ok {
-			numbers = append(numbers, i)
-			delete(wanted, l.hashes[i].sketched)
-		}
-	}
-	for h := range wanted {
-		unknown = append(unknown, h)
-	}
-	return numbers, unknown
-}
-
-// addAccounts adds the listing's accounts, but for those with some numbers, which are in order. It reports whether it had kept them all.
-func (l *listing) addAccounts(to *db.ComparedAccounts, except []int) bool {
-	for i := range l.hashes {
-		if len(except) > 0 && except[0] == i {
-			except = except[1:]
-		} else if r, kept := l.small.get(i); kept {
-			to.Add(l.key(i), r)
-		} else if keyspace.IsAccount(l.key(i)) {
-			return false
-		}
-	}
-	return true
-}
-
-// smallRecords keeps the small records of a listing, by their numbers. A search for one in Pebble
-// costs as much as listing twenty, and in a busy cluster more than one in twenty soon differs.
-type smallRecords struct {
-	encoded []byte
-	ends    []uint32 // begins with a zero
-}
-
-func (k *smallRecords) add(encoded []byte) {
-	if len(encoded) <= smallRecordBytes {
-		k.encoded = append(k.encoded, encoded...)
-	}
-	k.ends = append(k.ends, uint32(len(k.encoded)))
-}
-
-func (k *smallRecords) get(i int) (r db.Record, ok bool) {
-	if ok = k.ends[i] < k.ends[i+1]; ok {
-		_, r = readRecord(codec.NewReader(k.encoded[k.ends[i]:k.ends[i+1]]))
-	}
-	return r, ok
-}
 
 // A verdict is a source's answer to a sketch.
 type verdict struct {
@@ -230,14 +110,14 @@ func (s *sendJob) sendDifference() error {
 	missing, surplus := own.find(difference)
 	s.err = s.out.send(verdict{differenceFound, own.digest, surplus}.encode())
 	for _, i := range missing {
-		r, ok := own.small.get(i)
-		if !ok {
-			r, err = s.view.Record(own.key(i))
+		key, r, kept := own.record(i)
+		if !kept {
+			r, err = s.view.Record(key)
 		}
 		if err != nil || s.err != nil {
 			return err
 		}
-		s.add(own.key(i), r)
+		s.add(key, r)
 	}
 	s.cursor = s.afterRange()
 	return nil
@@ -261,9 +141,9 @@ func (p *pull) catchUpRange(ctx context.Context, q request, w *chunkWriter) erro
 	if err != nil {
 		return err
 	}
-	records := float64(len(own.hashes))
-	nth := (p.listed + len(own.hashes)/2) / p.Tuning.CompareRecords
-	p.listed += len(own.hashes)
+	records := float64(len(own.entries))
+	nth := (p.listed + len(own.entries)/2) / p.Tuning.CompareRecords
+	p.listed += len(own.entries)
 	cells := max(cellsFor(p.differing.get(nth)*records), int(freeSketchShare*float64(own.bytes))/cellBytes)
 	for cells <= maxCells && float64(cells*cellBytes) <= maxSketchShare*float64(own.bytes) {
 		q.salt = own.salt
@@ -294,8 +174,9 @@ func (p *pull) receiveDifference(ctx context.Context, q request, w *chunkWriter,
 	numbers, _ := own.find(v.surplus)
 	outdated, digest := make(map[string]struct{}, len(numbers)), own.digest
 	for _, i := range numbers {
-		outdated[string(own.key(i))] = struct{}{}
-		digest.remove(own.hashes[i])
+		key, _, _ := own.record(i)
+		outdated[string(key)] = struct{}{}
+		digest.remove(own.entries[i].recordHash)
 	}
 	return p.receiveChunks(ctx, q, w, func(c *db.Chunk, next cursor) error {
 		for key, r := range c.Records {
