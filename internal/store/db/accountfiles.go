@@ -165,7 +165,9 @@ func (d *DB) writeAccounts(changes []mvcc.Change) error {
 	if len(changes) == 0 {
 		return nil
 	}
-	slices.SortStableFunc(changes, func(a, b mvcc.Change) int { return bytes.Compare(a.Path, b.Path) })
+	if byPath := func(a, b mvcc.Change) int { return bytes.Compare(a.Path, b.Path) }; !slices.IsSortedFunc(changes, byPath) {
+		slices.SortStableFunc(changes, byPath)
+	}
 	b := d.accounts.newBatch(accountfiles.Epoch{})
 	var encoded []byte
 	for i, c := range changes {

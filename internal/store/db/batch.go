@@ -190,6 +190,7 @@ func (d *DB) appendToArchives(records *datasetRecords) error {
 // sealFiles syncs the archives and the files of accounts. It returns the records that have their manifests, their sums and the partition state.
 // The partition state is always among them, so that a corrupt database can do without its oldest table.
 func (d *DB) sealFiles() (own []keyValue, err error) {
+	d.seals.Add(1)
 	own, sealed, err := d.sealArchives()
 	if err != nil {
 		return nil, err

@@ -56,7 +56,11 @@ func (d *DB) Ingest(p cluster.Partition, incarnation uint32, c Chunk, progress A
 	}
 
 	b := d.newBatch(2 * len(c.paths))
-	b.archived = c.archived
+	b.archived, b.accounts = c.archived, d.ingestedAccounts[:0]
+	defer func() {
+		clear(b.accounts) // or they would keep the chunk in memory
+		d.ingestedAccounts = b.accounts
+	}()
 	d.voidSumsBefore(p, c)
 	b.savesAccounts = !progress.Lags && (c.HasAccounts() || c.replaced.Low != nil || d.accounts.unsaved.Has(p))
 	for i, archive := range d.archives.all {
@@ -151,6 +155,10 @@ type ArrivalProgress struct {
 	Lags      bool         // Encoded has the cursor of an earlier chunk, so this one need not be durable
 	ExactFrom logpos.Index // the highest index at which any of the partition was read
 }
+
+// Seals counts the commits that have had the manifests of all files. Once it has risen after a chunk
+// was ingested, no crash can keep a later batch and lose that chunk.
+func (d *DB) Seals() uint64 { return d.seals.Load() }
 
 // ReadProgress calls decode with the progress that merge last saved for a partition, if it has saved any.
 func (d *DB) ReadProgress(p cluster.Partition, decode func(*codec.Reader)) error {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -49,6 +50,7 @@ type pull struct {
 func (p *pull) run(ctx context.Context) (err error) {
 	q := request{pull: true, partition: p.partition, since: p.since, move: p.move, cursor: p.state.cursor, after: p.after, need: p.need, keptAt: p.keptAt}
 	w := p.newChunkWriter()
+	defer chunks.Put(w.chunk)
 	if p.inherited && p.state.phase == recordPhase && (p.copies != nil || p.keptAt != 0) {
 		// These compare no ranges, but only a listing enters the inherited records into the expiry index again.
 		if err := p.into.ListInherited(p.partition, p.state.path, func(_, _ []byte, _ db.Record) bool { return ctx.Err() == nil }); err != nil || ctx.Err() != nil {
@@ -143,39 +145,57 @@ func (p *pull) rangeUpTo(next cursor) (r db.Range, moved bool) {
 // A chunkWriter writes the chunks of one pull.
 type chunkWriter struct {
 	*pull
-	chunk    db.Chunk
+	chunk    *db.Chunk
 	sealed   received // the progress that a crash may leave
 	sealedAt time.Duration
 	mustSeal bool
+	lags     bool                 // accounts have come since sealed
+	seals    uint64               // the database's count, just after the last chunk
 	compared *db.ComparedAccounts // the source's since the cursor last moved, or nil if they are not all known
 }
 
+// chunks keeps their memory from one partition to the next.
+var chunks = sync.Pool{New: func() any { return new(db.Chunk) }}
+
 // newChunkWriter allows for an earlier pull that broke off with accounts or ids that have not been synced.
 func (p *pull) newChunkWriter() *chunkWriter {
-	return &chunkWriter{pull: p, sealed: p.state, sealedAt: p.Clock.Monotonic(), mustSeal: p.state.phase.sendsDataset() || len(p.state.path) > 0}
+	return &chunkWriter{pull: p, chunk: chunks.Get().(*db.Chunk), sealed: p.state, sealedAt: p.Clock.Monotonic(), seals: p.into.Seals(), mustSeal: p.state.phase.sendsDataset() || len(p.state.path) > 0}
 }
 
 func (w *chunkWriter) write(ctx context.Context, head chunkHead, chunk *codec.Reader, complete completer) error {
 	size := uint64(chunk.Len())
-	if err := w.unpack(ctx, head, chunk, &w.chunk, complete); err != nil {
+	if err := w.unpack(ctx, head, chunk, w.chunk, complete); err != nil {
 		return err
 	}
 	next := received{cursor: head.next, exactFrom: max(w.state.exactFrom, head.at), bytes: w.state.bytes + size}
-	// A seal costs a sync, which chunks without ids or accounts can do without.
-	seal := w.mustSeal || w.Clock.Monotonic()-w.sealedAt >= w.Tuning.FlushEvery/2
-	if seal || next.phase == recordPhase && !w.chunk.HasAccounts() {
-		w.sealed, w.sealedAt = next, w.Clock.Monotonic()
-	}
-	w.sealed.exactFrom = next.exactFrom
-	if err := w.into.Ingest(w.partition, w.incarnation, w.chunk, w.sealed.progress(next), seal && next.phase != recordPhase); err != nil {
+	seal := w.advanceSealed(next)
+	if err := w.into.Ingest(w.partition, w.incarnation, *w.chunk, w.sealed.progress(next), seal); err != nil {
 		return err
 	}
+	w.seals = w.into.Seals()
 	w.cacheAccounts(head)
 	w.state, w.mustSeal = next, false
 	w.answered.Store(true)
 	w.receivedBytes.Add(size)
 	w.progress.bytes.Add(size)
 	return nil
+}
+
+// advanceSealed decides which progress is saved with the next chunk, and whether that must be sealed.
+//
+// A seal syncs files under the lock that the log's writes and all other streams need. So a stream forces one only if
+// nobody else has for a while. Records that only Pebble keeps need none, unless they follow accounts that do.
+func (w *chunkWriter) advanceSealed(next received) (seal bool) {
+	now := w.Clock.Monotonic()
+	if w.into.Seals() != w.seals {
+		w.sealed, w.sealedAt, w.lags = w.state, now, false
+	}
+	seal, w.lags = w.mustSeal || now-w.sealedAt >= w.Tuning.FlushEvery/2, w.lags || w.chunk.HasAccounts()
+	if seal || next.phase == recordPhase && !w.lags {
+		w.sealed, w.sealedAt, w.lags = next, now, false
+	}
+	w.sealed.exactFrom = next.exactFrom
+	return seal
 }
 
 // cacheAccounts follows the ingestion of a chunk, and comes before the cursor moves.
