@@ -66,7 +66,7 @@ func jitterOf(trips roundTrips) time.Duration {
 func (c *rateControl) step(now time.Duration, trips roundTrips, achieved float64) {
 	roundTrip := slices.Min(trips[:])
 	c.jitter += (jitterOf(trips) - c.jitter) / 8
-	tolerated := toleratedQueue + jitterAllowance*c.jitter
+	tolerated := c.tolerated()
 	if now-c.windowBegan >= baseWindow {
 		c.base, c.windowBegan = [2]time.Duration{math.MaxInt64, c.base[0]}, now
 	}
@@ -77,6 +77,7 @@ func (c *rateControl) step(now time.Duration, trips roundTrips, achieved float64
 	case queue > tolerated:
 		c.limit = min(c.bytesPerSecond, max(achieved, c.bytesPerSecond/2))
 		c.bytesPerSecond = max(0.75*c.limit, leastBytesPerSecond)
+	case queue+trips[len(trips)-1]-roundTrip > tolerated: // one may be forming
 	case achieved < 0.7*c.bytesPerSecond: // something else is the limit, so a higher rate would be untried
 	case c.bytesPerSecond > 0.8*c.limit && c.bytesPerSecond < 1.2*c.limit:
 		c.bytesPerSecond *= 1.01
@@ -87,6 +88,24 @@ func (c *rateControl) step(now time.Duration, trips roundTrips, achieved float64
 	}
 	c.lastQueue = queue
 }
+
+// explore takes one probe within a step, and the bytes a second that were sent meanwhile. A step lasts four round trips. So on a long
+// link a rate beyond any known limit would take seconds to get anywhere, and then build a long queue before a step could tell.
+func (c *rateControl) explore(trip time.Duration, achieved float64) {
+	const longTrip = 100 * time.Millisecond
+	base := min(c.base[0], c.base[1])
+	if base == math.MaxInt64 || c.bytesPerSecond < 1.2*c.limit {
+		return
+	}
+	factor := 1 + 0.25*float64(min(base, longTrip))/float64(longTrip)
+	if trip-base > c.tolerated() {
+		c.bytesPerSecond = max(c.bytesPerSecond/factor, leastBytesPerSecond)
+	} else if achieved >= 0.7*c.bytesPerSecond {
+		c.bytesPerSecond *= factor
+	}
+}
+
+func (c *rateControl) tolerated() time.Duration { return toleratedQueue + jitterAllowance*c.jitter }
 
 // A route is the way to one site that the store is supplying.
 type route struct {
@@ -130,7 +149,13 @@ func (all *routes) probe(ctx context.Context, to cluster.Process, r *route) {
 	control := newRateControl(p.Clock.Monotonic())
 	for usedAt := p.Clock.Monotonic(); ctx.Err() == nil && p.Clock.Monotonic()-usedAt < p.Tuning.CopyStall; {
 		began := p.Clock.Monotonic()
-		trips, err := p.measure(ctx)
+		last, before := began, int64(0)
+		trips, err := p.measure(ctx, func(trip time.Duration) {
+			now, sent := p.Clock.Monotonic(), r.sent.Load()
+			control.explore(trip, float64(sent-before)/(now-last).Seconds())
+			r.bytesPerSecond.Store(int64(control.bytesPerSecond))
+			last, before = now, sent
+		})
 		if err != nil {
 			p.hangUp()
 			clock.Sleep(ctx, p.Tuning.CopyRetry)
@@ -153,7 +178,8 @@ type prober struct {
 	on *stream
 }
 
-func (p *prober) measure(ctx context.Context) (trips roundTrips, err error) {
+// measure gives each round trip but the last to between.
+func (p *prober) measure(ctx context.Context, between func(trip time.Duration)) (trips roundTrips, err error) {
 	if p.on == nil {
 		if p.on, err = p.dial(ctx, p.to); err != nil {
 			return trips, err
@@ -171,6 +197,9 @@ func (p *prober) measure(ctx context.Context) (trips roundTrips, err error) {
 		}
 		if trips[i] = p.Clock.Monotonic() - began; !clock.Sleep(ctx, probeEvery-trips[i]) {
 			return trips, ctx.Err()
+		}
+		if i < len(trips)-1 {
+			between(trips[i])
 		}
 	}
 	return trips, nil

@@ -73,3 +73,32 @@ func TestBusyCoresAreNotTakenForAFullLink(t *testing.T) {
 		}
 	}
 }
+
+// The model goes probe by probe, and each sees the queue as it was when the probe was sent.
+func TestACopyOnALongLinkSoonHasItsRate(t *testing.T) {
+	const roundTrip = 70 * time.Millisecond
+	for capacity := 100e6; capacity < 200e6; capacity += 10e6 {
+		c := newRateControl(0)
+		var now, queue, longest, reached time.Duration
+		for now < 20*time.Second {
+			var trips roundTrips
+			var achieved float64
+			for n := range trips {
+				trips[n] = roundTrip + queue
+				now, queue = now+trips[n], max(0, queue+time.Duration((c.bytesPerSecond/capacity-1)*float64(trips[n])))
+				achieved += c.bytesPerSecond / probesPerStep
+				if longest = max(longest, queue); reached == 0 && c.bytesPerSecond > 0.9*capacity {
+					reached = now
+				}
+				if n < len(trips)-1 {
+					c.explore(trips[n], c.bytesPerSecond)
+				}
+			}
+			c.step(now, trips, min(achieved, capacity))
+		}
+		t.Logf("%.0f MB/s: reached after %v, queue up to %v", capacity/1e6, reached, longest)
+		if reached == 0 || reached > 2*time.Second || longest > 3*roundTrip {
+			t.Fail()
+		}
+	}
+}
