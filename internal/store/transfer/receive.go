@@ -214,7 +214,8 @@ func (m *scheduler) finish(p *pull) {
 		s.suppliedAt, s.turnOf = now, ""
 	}
 	if p.err == nil {
-		if s.failures, s.bytesPerSecond = 0, p.bytesPerSecond(now); p.in != nil {
+		s.failures, s.bytesPerSecond, s.took = 0, p.bytesPerSecond(now), now-p.began
+		if p.in != nil {
 			s.idle = append(s.idle, p.in)
 		}
 		m.trusted[p.partition].Store(nil)
@@ -239,7 +240,11 @@ func (m *scheduler) replaceSlowSources(parts *db.PartitionState) {
 		size := float64(m.bytesEach(parts, p.inherited))
 		left := size - float64(m.states[p.partition].bytes+p.receivedBytes.Load())
 		faster := slices.DeleteFunc(m.able(parts, p.partition), func(s *source) bool {
-			return s == p.source || left*s.bytesPerSecond < 2*size*p.bytesPerSecond(now)+1
+			rate := s.bytesPerSecond
+			if s.took == 0 && s.turnOf == "" && !p.inherited { // it came when every partition had a source
+				rate = leastBytesPerSecond / StreamsPerSource
+			}
+			return s == p.source || left*rate < 2*size*p.bytesPerSecond(now)+1
 		})
 		if m.freest(faster) != nil && now >= p.source.restUntil {
 			p.cancel()

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"runtime"
+	"sync"
 	"time"
 
 	"holdout/internal/api/storeapi"
@@ -56,15 +57,17 @@ type Sender struct {
 	host    SenderHost
 	sending chan struct{} // a token for each partition being sent
 	outflow throttle      // of moves
-	turns   turns
+	turns   *turns
 	routes  routes
+
+	consulting sync.Map // has the neighbours that need not be asked for their standings yet
 }
 
 // NewSender returns a sender for a store.
 func NewSender(env storeconf.Environment, layout *cluster.Live, self cluster.Process, host SenderHost) *Sender {
 	return &Sender{
 		Environment: env, layout: layout, self: self, host: host, sending: make(chan struct{}, MaxPartitionsSent),
-		turns: turns{tuning: env.Tuning, claims: map[string]*claim{}}, routes: routes{bySite: map[string]*route{}},
+		turns: newTurns(env.Tuning), routes: routes{bySite: map[string]*route{}},
 	}
 }
 
@@ -91,6 +94,9 @@ func (s *Sender) meetRequest(ctx context.Context, from cluster.Process, out *str
 	}
 	if q.echo {
 		return out.send(codec.AppendBool(nil, false))
+	}
+	if q.wantsStandings {
+		return out.send(Offer{standings: s.turns.standings(s.Clock.Monotonic())}.encode())
 	}
 	var theirs sketch
 	if q.salt != (keyhash.Secret{}) {
@@ -151,7 +157,9 @@ func (s *Sender) meetRequest(ctx context.Context, from cluster.Process, out *str
 	defer context.AfterFunc(d.Lifetime(), func() { out.conn.Close() })()
 	job := &sendJob{Sender: s, from: d, to: from, out: out, request: q, sketch: theirs}
 	if job.takesTurns() {
-		if holder := s.turns.ask(s.Clock.Monotonic(), from, q.need); holder != from.Place() {
+		holder := s.turns.ask(s.Clock.Monotonic(), from, q.need)
+		s.consultNeighbours(ctx)
+		if holder != from.Place() {
 			return out.refuse(turnError(holder))
 		}
 		defer func() { s.turns.end(from, q.partition, job.cursor.phase == finished) }()

@@ -14,8 +14,8 @@ import (
 
 const (
 	// A stream reads, sends and writes in turn, and TCP's window limits it on a long link. One that catches up by difference
-	// also waits while the other end reads each range, and while a busy source rests. Eight keep one store's writer busy.
-	StreamsPerSource = 8
+	// also waits a round trip for each range, while the other end reads that, and while a busy source rests.
+	StreamsPerSource = 16
 	streamsPerSite   = 2 * StreamsPerSource
 	// maxBackOff bounds how often a source's rest doubles.
 	maxBackOff = 4
@@ -38,6 +38,7 @@ type source struct {
 	askTurnAt      time.Duration // it is not asked again before then
 	failures       int           // since it last finished a partition
 	bytesPerSecond float64       // of its last pull that finished
+	took           time.Duration // that pull
 	idle           []*stream     // from pulls that have just finished
 }
 
@@ -180,11 +181,44 @@ func (m *scheduler) freest(candidates []*source) (best *source) {
 		if s.turnOf != "" && (ofSource > 0 || m.Clock.Monotonic() < s.askTurnAt) {
 			continue // one request now and then keeps the store's place
 		}
-		if ofSource < StreamsPerSource && ofSite < fewest && (m.isLocal(s) || !awaited) {
+		if ofSite < fewest && (m.isLocal(s) || !awaited) && ofSource < StreamsPerSource && (ofSource == 0 || !m.spares(s)) {
 			best, fewest = s, ofSite
 		}
 	}
 	return best
+}
+
+// spares reports whether clients are waiting for a source, and stores of other sites can do its work. It then gets only one
+// stream. That shows when those stores are so slow, as behind a thin link, that the one stream brings twice as much as all of theirs.
+func (m *scheduler) spares(s *source) bool {
+	if !s.busy || m.isLocal(s) {
+		return false
+	}
+	var spare cluster.PartitionSet
+	for _, other := range m.sources {
+		if other.asking && other.Refusal == nil && other.At.Index == 0 && m.Clock.Monotonic()-other.askedAt < m.Tuning.FetchWait {
+			return true // its first answer is on its way
+		}
+		keepsUp := s.took == 0 || m.timeForAPartition(other) <= max(2*StreamsPerSource*s.took, m.Tuning.FetchWait)
+		if !other.busy && other.Refusal == nil && keepsUp {
+			spare = spare.Union(other.Partitions)
+		}
+	}
+	return m.into.Partitions().Arriving.Intersect(s.Partitions).Without(spare).Len() == 0
+}
+
+// timeForAPartition goes by a source's last pull, and by the youngest of those under way. One partition can be far larger than the rest.
+func (m *scheduler) timeForAPartition(s *source) time.Duration {
+	var ages []time.Duration
+	for _, p := range m.pulls {
+		if p.source == s {
+			ages = append(ages, m.Clock.Monotonic()-p.began)
+		}
+	}
+	if len(ages) == 0 {
+		return s.took
+	}
+	return max(s.took, slices.Min(ages))
 }
 
 // needAt is what to tell a source, so that it can decide whose turn it is. It is zero for one that takes no turns.

@@ -138,6 +138,10 @@ type request struct {
 	underWay bool
 	// forHeir asks a patch to report no loss that precedes after: see inheritedids.go.
 	forHeir bool
+
+	// The rest is since format.Fifth.
+
+	wantsStandings bool // it asks for an offer that has nothing else: see standings.go
 }
 
 func (q *request) fields(f *codec.Fields) {
@@ -155,6 +159,7 @@ func (q *request) fields(f *codec.Fields) {
 	codec.BoolField(f, 12, &q.wantsSkew)
 	codec.BoolField(f, 13, &q.underWay)
 	codec.BoolField(f, 14, &q.forHeir)
+	codec.BoolField(f, 15, &q.wantsStandings)
 }
 
 // isMetAt reports whether a chunk with this cursor is the last of the answer.
@@ -238,6 +243,7 @@ type Offer struct {
 	skew       skew                        // if that was asked for
 
 	lastChanges db.Unchanged // of all the partitions, for a copy that is under way
+	standings   standings    // if those were asked for
 }
 
 func (o *Offer) fields(f *codec.Fields) {
@@ -255,6 +261,7 @@ func (o *Offer) fields(f *codec.Fields) {
 	o.Unchanged.Field(f, 2)
 	codec.Field(f, 3, len(o.skew) > 0, o.skew.append, func(r *codec.Reader) { o.skew = readSkew(r) })
 	o.lastChanges.Field(f, 4)
+	codec.Field(f, 5, len(o.standings) > 0, o.standings.append, func(r *codec.Reader) { o.standings = readStandings(r) })
 }
 
 // Reliability is how far an offer can be counted on.

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -13,9 +14,9 @@ import (
 // When several sites need copies, a source supplies one at a time. They would otherwise share its link and finish
 // together, and the cluster would have a single copy until then. The first to finish is a source for the rest.
 //
-// A site is whole only when all its stores are, so all sources should choose the same site. They do not talk to each
-// other. Each applies the same rule to about the same facts, and rounds those so coarsely that small differences
-// do not count. A wrong choice only costs time. Among the sites that are asking, the rule keeps:
+// A site is whole only when all its stores are, so all sources of one site must choose the same site. They tell each
+// other what they know of the sites that are asking (see standings.go), and each applies the same rule to the sum.
+// A wrong choice only costs time. Among the sites that are asking a source, the rule keeps:
 //
 //  1. those that no other site is supplying, if there are any;
 //  2. of these, those that keep what they are sent, and do not ask for the same partition again and again;
@@ -23,7 +24,7 @@ import (
 //  4. of these, those that have about the least work left;
 //  5. of these, the first by name.
 //
-// journal/regrowth.md has the alternatives and the measurements.
+// journal/regrowth.md and journal/bug-sources-choose-different-sites.md have the alternatives and the measurements.
 
 const (
 	// wholeWork is the work for a partition that must be copied. An inherited one counts as 1.
@@ -52,8 +53,13 @@ type turns struct {
 
 	mu     sync.Mutex
 	claims map[string]*claim // by site
+	told   map[cluster.Process]toldStandings
 	holder string
 	asOf   time.Duration // the time up to which the holder has been charged
+}
+
+func newTurns(tuning storeconf.Tuning) *turns {
+	return &turns{tuning: tuning, claims: map[string]*claim{}, told: map[cluster.Process]toldStandings{}}
 }
 
 // A claim is what a source knows of one site that wants its data.
@@ -141,6 +147,7 @@ func (t *turns) age(now time.Duration) {
 		}
 	}
 	t.asOf = max(t.asOf, now)
+	maps.DeleteFunc(t.told, func(_ cluster.Process, s toldStandings) bool { return now-s.at > t.tuning.CopyStall })
 	for site, c := range t.claims {
 		maps.DeleteFunc(c.needs, func(_ cluster.Process, n heardNeed) bool { return now-n.at > t.tuning.CopyStall })
 		if c.sending == 0 && now-c.seenAt > t.tuning.CopyRound {
@@ -149,33 +156,59 @@ func (t *turns) age(now time.Duration) {
 	}
 }
 
-// choose is called just after a site has been seen, so there is one to choose.
-func (t *turns) choose(now time.Duration) string {
-	sites := slices.Sorted(maps.Keys(t.claims))
-	keep := func(wanted func(*claim) bool) {
-		if rest := slices.DeleteFunc(slices.Clone(sites), func(site string) bool { return !wanted(t.claims[site]) }); len(rest) > 0 {
-			sites = rest
+// standings is what this source knows of the sites that are asking it.
+func (t *turns) standings(now time.Duration) standings {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.age(now)
+	return t.ownStandings(now)
+}
+
+func (t *turns) isContested() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return len(t.claims) > 1
+}
+
+// hear notes the standings at another source of the same site.
+func (t *turns) hear(now time.Duration, source cluster.Process, theirs standings) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.told[source] = toldStandings{theirs, now}
+}
+
+func (t *turns) ownStandings(now time.Duration) standings {
+	own := standings{}
+	for site, c := range t.claims {
+		if now-c.seenAt <= t.patience(c) {
+			own[site] = standing{work: c.work(), supplied: c.isSupplied(), failing: c.failing}
 		}
 	}
-	keep(func(c *claim) bool { return now-c.seenAt <= t.patience(c) })
-	keep(func(c *claim) bool { return !c.isSupplied() })
-	keep(func(c *claim) bool { return !c.failing })
-
 	var fastest float64
-	for _, site := range sites {
+	for site := range own.keeping(standing.lacksSupply, standing.keepsData) {
 		fastest = max(fastest, t.bytesPerSecond(t.claims[site]))
 	}
-	keep(func(c *claim) bool {
-		nearlyDone := c.held.Seconds()*float64(c.work()) <= trialsToFinish*t.trial().Seconds()*float64(c.partitions*wholeWork)
-		return c.held < t.trial() || nearlyDone || farSlower*t.bytesPerSecond(c) >= fastest
-	})
-
-	least := t.claims[sites[0]].work()
-	for _, site := range sites {
-		least = min(least, t.claims[site].work())
+	for site, s := range own {
+		c := t.claims[site]
+		nearlyDone := c.held.Seconds()*float64(s.work) <= trialsToFinish*t.trial().Seconds()*float64(c.partitions*wholeWork)
+		s.slow = c.held >= t.trial() && !nearlyDone && farSlower*t.bytesPerSecond(c) < fastest
+		own[site] = s
 	}
-	keep(func(c *claim) bool { return c.work() <= least+least/8 })
-	return sites[0]
+	return own
+}
+
+// choose is called just after a site has been seen, so there is one to choose.
+func (t *turns) choose(now time.Duration) string {
+	sum := t.ownStandings(now)
+	for _, other := range t.told {
+		sum.add(other.standings)
+	}
+	sum = sum.keeping(standing.lacksSupply, standing.keepsData, standing.keepsUp)
+	least := uint64(math.MaxUint64)
+	for _, s := range sum {
+		least = min(least, s.work)
+	}
+	return slices.Min(slices.Collect(maps.Keys(sum.keeping(func(s standing) bool { return s.work-least <= least/8 }))))
 }
 
 func (t *turns) bytesPerSecond(c *claim) float64 {

@@ -1,7 +1,6 @@
 package transfer
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -9,7 +8,7 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
-	"holdout/internal/lab/known"
+	"holdout/internal/codec"
 	"holdout/internal/store/storeconf"
 )
 
@@ -27,41 +26,62 @@ type asker struct {
 	mib     int // of the present partition, which has 100
 }
 
-// finishes returns when each site had all its partitions.
-func finishes(askers map[string]*asker) map[string]time.Duration {
-	t, done := &turns{tuning: storeconf.DefaultTuning, claims: map[string]*claim{}}, map[string]time.Duration{}
-	for now := time.Second; now < 3*time.Hour && len(done) < len(askers); now += time.Second {
-		for _, site := range slices.Backward(slices.Sorted(maps.Keys(askers))) {
-			a, store := askers[site], cluster.Process(site+"/store-0")
-			if now < a.from || a.partitions == 0 || a.frozenAt != 0 && now >= a.frozenAt {
-				continue
-			}
-			n := need{work: a.partitions * wholeWork, supplied: a.supplied}
-			if a.inherited {
-				n.work = a.partitions
-			}
-			if a.sending = a.sending || t.ask(now, store, n) == site; !a.sending {
-				continue
-			}
-			if a.partitions == a.stallsWith {
-				a.mibPerSecond = 0
-			}
-			a.mib += a.mibPerSecond
-			finished := a.mib >= 100
-			if t.advance(now, store, n, a.mibPerSecond<<20) != site || finished {
-				t.end(store, cluster.Partition(a.partitions), finished)
-				a.sending = false
-			}
-			if finished && a.partitions == a.failsWith {
-				a.mib = 0
-			} else if finished {
-				if a.mib, a.partitions = 0, a.partitions-1; a.partitions == 0 {
-					done[site] = now
+// finishes returns when each site had all its partitions. Each source has askers of its own, and hears the others a second late.
+func finishes(sources ...map[string]*asker) map[string]time.Duration {
+	var all []*turns
+	for range sources {
+		all = append(all, newTurns(storeconf.DefaultTuning))
+	}
+	done := map[string]time.Duration{}
+	for now := time.Second; now < 3*time.Hour && len(done) < len(sources[0]); now += time.Second {
+		for i, t := range all {
+			for j, other := range all {
+				if j != i {
+					t.hear(now, cluster.StoreAt("last", j), readStandings(codec.NewReader(other.standings(now).append(nil))))
 				}
+			}
+		}
+		for _, site := range slices.Backward(slices.Sorted(maps.Keys(sources[0]))) {
+			var left uint64
+			for i, askers := range sources {
+				askers[site].step(now, all[i], cluster.StoreAt(site, i))
+				left += askers[site].partitions
+			}
+			if left == 0 && done[site] == 0 {
+				done[site] = now
 			}
 		}
 	}
 	return done
+}
+
+// step is one second.
+func (a *asker) step(now time.Duration, t *turns, store cluster.Process) {
+	if now < a.from || a.partitions == 0 || a.frozenAt != 0 && now >= a.frozenAt {
+		return
+	}
+	n := need{work: a.partitions * wholeWork, supplied: a.supplied}
+	if a.inherited {
+		n.work = a.partitions
+	}
+	if a.sending = a.sending || t.ask(now, store, n) == store.Place(); !a.sending {
+		return
+	}
+	if a.partitions == a.stallsWith {
+		a.mibPerSecond = 0
+	}
+	a.mib += a.mibPerSecond
+	finished := a.mib >= 100
+	if t.advance(now, store, n, a.mibPerSecond<<20) != store.Place() || finished {
+		t.end(store, cluster.Partition(a.partitions), finished)
+		a.sending = false
+	}
+	if finished {
+		a.mib = 0
+	}
+	if finished && a.partitions != a.failsWith {
+		a.partitions--
+	}
 }
 
 func TestSitesTakeTurnsSoThatOneFinishesSoon(t *testing.T) {
@@ -93,18 +113,23 @@ func TestSitesTakeTurnsSoThatOneFinishesSoon(t *testing.T) {
 	}
 }
 
-// A site is whole only when all its stores are. One store of site a asks a little late, as if it had first to catch up with the log.
+// A site is whole only when all its stores are. In each case the two stores of the last site see different things.
 func TestTheStoresOfTheLastSiteAllSupplyTheSameSiteFirst(t *testing.T) {
-	whole := map[string]time.Duration{}
-	for _, late := range []time.Duration{0, 15 * time.Second} {
-		askers := map[string]*asker{"a": {from: late, partitions: 100, mibPerSecond: 100}, "b": {partitions: 100, mibPerSecond: 100}}
-		for site, at := range finishes(askers) {
-			whole[site] = max(whole[site], at)
+	for name, change := range map[string]func(a, b *asker){
+		"one store asks late":                  func(a, _ *asker) { a.from = 15 * time.Second },
+		"one store has a thin link":            func(a, _ *asker) { a.mibPerSecond = 5 },
+		"one store needs only a difference":    func(_, b *asker) { b.inherited = true },
+		"one store has less to fetch":          func(_, b *asker) { b.partitions = 70 },
+		"one store fails to keep what it gets": func(a, _ *asker) { a.failsWith = 99 },
+	} {
+		var sources []map[string]*asker
+		for range 2 {
+			sources = append(sources, map[string]*asker{"a": {partitions: 100, mibPerSecond: 100}, "b": {partitions: 100, mibPerSecond: 100}})
+		}
+		change(sources[1]["a"], sources[1]["b"])
+		done := finishes(sources...)
+		if len(done) == 0 || slices.Min(slices.Collect(maps.Values(done))) > 120*time.Second {
+			t.Errorf("%s: the sites were whole at %v, though a copy takes 100 s", name, done)
 		}
 	}
-	var seen error
-	if first := min(whole["a"], whole["b"]); first > 120*time.Second {
-		seen = fmt.Errorf("no site was whole for %v, though a copy takes 100 s", first)
-	}
-	known.Bug(t, "sources-choose-different-sites", "no site was whole", seen)
 }
