@@ -1,0 +1,43 @@
+# Where writes wait
+
+**The problem.** At the peak on 40 million accounts, a write's p99 was hundreds of milliseconds over the floor, and nothing that a process reported said why. [The last search](payments-beside-a-slow-store.md) needed a patched binary, and an operator has none.
+
+## The meters
+
+A log now reports three things, which [the manual](../docs/monitoring.md#where-writes-wait) explains: the time of each sync, the time from proposing an entry to its release, and how its executor's time divides among nine states. `bench/measure` prints what they gained during a load.
+
+| question | chosen | rejected, and why |
+|---|---|---|
+| Count the time at each gate, or the commands that meet it? | Time. The states add up to one second a second, so the largest is the bottleneck. | A count says nothing of how long a gate stayed shut. |
+| Who reads the clock? | The goroutine that drives the sequencer, twice a step. The sequencer only names the gate. | The sequencer reads no clock, so that its tests are exact. |
+| When is a wait booked? | Also at each request for the status. | At its end only. A stall would then be invisible for as long as it lasted. |
+| Which clock? | The process's timers, but for releases, which go by the leader's own time. | The clock that drills bend would hide waits. |
+
+The state `records` needs care. It counts whenever the first batch of some gateway lacks a record, although the executor may have nothing else to do, so it overstates a loss of throughput. It does not overstate that batch's wait.
+
+The lead had moved in most runs because the leader's copy "has a hole", and no line said which store had made it. A log now writes an event with the store and its fault.
+
+## What they showed
+
+A model ran `b338a699` three times on a virtual AMD EPYC with 32 cores and one disk. It has accounts in sorted files, and none of the store's later changes. Every balance was right, and no write waited 1 s.
+
+    bench/measure --accounts 40000000 --pipeline --day 0 --writes 150000 --reads 600000 --duration 120s
+
+| | run 1 | run 2 | run 3 |
+|---|---|---|---|
+| a write's median over the floor, ms | 12.5 | 13.9 | 12.5 |
+| a write's p99 over the floor, at the worse of nyc and lax | 174 | 708 | 203 |
+| a read's | 34 | 39 | 23 |
+| a sync's median; p99; longest, at most | 1; 30; 300 | 1; 45; 750 | 1; 35; 300 |
+| a release's median; p99, at most | 30; 200 | 30; 300 | 30; 200 |
+| the executor's seconds: running; records; stores | 57; 25; 0 | 59; 24; 0.2 | 57; 25; 0 |
+| cores of the logs; the stores; the gateways | 4.9; 6.8; 2.4 | 4.8; 6.3; 2.5 | 4.6; 5.9; 2.3 |
+| how long the machine's CPUs waited for the host's, s | 8 | 147 | 5 |
+
+- **The tail is the logs' syncs.** A script read the meters each second. Each of the 18 worst seconds that it printed for a run had a sync of over 50 ms, and a release that was about as late as the writes. In a median second the longest sync took at most 15 ms, and the p99 of all writes at most 90, where the highest floor is 68.
+- **The bad seconds come in groups, about 30 s apart,** and the disk then takes hardly more bytes than usual. That fits the stores' flushes and merges, which hand it much at once.
+- **No gate of the executor matters at this load.** It runs for 46% of the time, which is 3 µs a write, and so would end near 330,000 writes a second of this mix.
+
+**A wrong guess:** we suspected that a log's sync waits for the file system's journal. But segments are written ahead and used again, so a sync changes no metadata.
+
+Index: speed, in the order of the work | the meters of the logs, and what they showed at the peak
