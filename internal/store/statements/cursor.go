@@ -23,12 +23,22 @@ type cursor struct {
 	run       *runData
 	page, end int64 // the next to decode, and the first that is not wanted
 	void      cluster.PartitionSet
+	accounts  *accountSpan // the only ones that are wanted, unless it is nil
 	// skipped, if set, is told of each damaged page, and the cursor goes on behind it.
 	skipped func(page int64)
 
 	buffer, chunk []byte         // chunk has the pages from page on that have been read
 	space         []stored.Entry // the memory of entries
 	entries       []stored.Entry // that have been decoded and not yet taken
+}
+
+// accountSpan includes both its ends.
+type accountSpan struct{ from, through uint64 }
+
+// of returns the part of some sorted entries that lies in the span.
+func (s accountSpan) of(entries []stored.Entry) []stored.Entry {
+	entries = entries[sort.Search(len(entries), func(i int) bool { return entries[i].Account >= s.from }):]
+	return entries[:sort.Search(len(entries), func(i int) bool { return entries[i].Account > s.through })]
 }
 
 // readPage returns the next page, which is valid until the next call.
@@ -49,7 +59,7 @@ func (c *cursor) readPage() (page []byte, err error) {
 	return page, err
 }
 
-// fill reads on until the cursor has so many entries that are not void, or has ended.
+// fill reads on until the cursor has so many entries that are wanted, or has ended.
 func (c *cursor) fill(codec *pageCodec, least int) error {
 	for len(c.entries) < least && c.page < c.end {
 		c.space = append(c.space[:0], c.entries...)
@@ -62,7 +72,10 @@ func (c *cursor) fill(codec *pageCodec, least int) error {
 		} else if err != nil {
 			return err
 		}
-		if c.entries = c.space; c.void.Len() > 0 {
+		if c.entries = c.space; c.accounts != nil {
+			c.entries = c.accounts.of(c.entries)
+		}
+		if c.void.Len() > 0 {
 			c.entries = slices.DeleteFunc(c.entries, func(e stored.Entry) bool { return c.void.Has(cluster.PartitionOfHash(e.Account)) })
 		}
 	}
@@ -128,7 +141,5 @@ func (f *finder) entriesOf(account uint64, r *run, number int64) ([]stored.Entry
 		return nil, err
 	}
 	f.space, err = r.decodePage(f.codec, f.space[:0], page)
-	first := sort.Search(len(f.space), func(i int) bool { return f.space[i].Account >= account })
-	end := sort.Search(len(f.space), func(i int) bool { return f.space[i].Account > account })
-	return f.space[first:max(first, end)], err
+	return accountSpan{account, account}.of(f.space), err
 }

@@ -118,6 +118,7 @@ func TestABusyStoreWritesAnEntryTwiceAndAQuietOneKeepsFewRuns(t *testing.T) {
 	}{
 		{130_000, 30 * time.Second, 2, 20},
 		{130_000, 10 * time.Second, 2, 55},
+		{5_000, 30 * time.Second, 4, 24},
 		{2_000, 30 * time.Second, 4, 24},
 	} {
 		writes, meanRuns := simulateMerges(load.perSecond*uint64(load.flushEvery/time.Second), load.flushEvery, 1<<29)
@@ -154,11 +155,11 @@ func TestRunsOfRelease130AnswerAndAreMergedWithNewOnes(t *testing.T) {
 		if had < 3 || slices.ContainsFunc(all, func(r *run) bool { return !isOld(r) }) {
 			t.Fatalf("the folder has %d runs, and all should be old", had)
 		}
+		for range 20 {
+			r.compareStatement(random)
+		}
 		for round := 0; slices.ContainsFunc(all, isOld); round++ {
-			for range 5 {
-				r.compareStatement(random)
-			}
-			if round%16 == 1 { // with a manifest that has both kinds
+			if r.compareStatement(random); round == 1 { // with a manifest that has both kinds
 				manifest := r.settle()
 				r.Close()
 				r.open(manifest)

@@ -49,27 +49,24 @@ func (s Snapshot) WalkRecent(p cluster.Partition, after engine.Times, first, end
 			cursors = append(cursors, c)
 		}
 	}
-	return walk(cursors, from, through, visit)
+	return walk(cursors, visit)
 }
 
 func lastHash(p cluster.Partition) uint64 { return (p + 1).FirstHash() - 1 }
 
-// cursorOver reads the pages that may have the accounts from one through another.
+// cursorOver reads the accounts from one through another.
 func (r *run) cursorOver(from, through uint64) (*cursor, []fence, error) {
 	fences, err := r.fences()
 	page, last := pageOf(fences, stored.Entry{Account: from, Number: math.MaxUint64}), pageOf(fences, stored.Entry{Account: through})
-	return &cursor{run: r.runData, page: page, end: last + 1}, fences, err
+	return &cursor{run: r.runData, page: page, end: last + 1, accounts: &accountSpan{from, through}}, fences, err
 }
 
-func walk(cursors []*cursor, from, through uint64, visit func(block uint64, key, value []byte) bool) error {
+func walk(cursors []*cursor, visit func(block uint64, key, value []byte) bool) error {
 	var key, value []byte
 	return interleave(cursors, func(entries []stored.Entry) bool {
 		for _, e := range entries {
-			if e.Account < from {
-				continue
-			}
 			key, value = e.AppendKey(key[:0]), e.AppendValue(value[:0])
-			if e.Account > through || !visit(blockOf(e.Account), key, value) {
+			if !visit(blockOf(e.Account), key, value) {
 				return false
 			}
 		}
@@ -108,7 +105,7 @@ func (s Snapshot) WalkPastDamage(p cluster.Partition, visit func(key, value []by
 		}
 		cursors = append(cursors, c)
 	}
-	err := walk(cursors, from, through, func(_ uint64, key, value []byte) bool {
+	err := walk(cursors, func(_ uint64, key, value []byte) bool {
 		goOn := visit(key, value)
 		unknown = unknown || !goOn
 		return goOn
