@@ -31,6 +31,13 @@ type directFile struct {
 }
 
 func (f *directFile) ReadAt(b []byte, offset int64) (int, error) {
+	if len(b) >= max(f.readAhead, 1) && isAligned(b, offset) { // it needs no memory of ours, and no copy
+		n, err := f.readBlocks(b, offset)
+		if err == nil && n < len(b) {
+			err = io.EOF
+		}
+		return n, err
+	}
 	if offset < f.offset || offset+int64(len(b)) > f.offset+int64(len(f.read)) {
 		if err := f.fill(offset, len(b)); err != nil {
 			return 0, err
@@ -51,15 +58,27 @@ func (f *directFile) fill(offset int64, bytes int) error {
 		f.memory = f.memory[-uintptr(unsafe.Pointer(&f.memory[0]))%BlockBytes:][:size]
 	}
 	f.offset, f.read = offset-int64(lead), nil
-	n, err := f.File.ReadAt(f.memory[:size], f.offset)
+	n, err := f.readBlocks(f.memory[:size], f.offset)
+	if err == nil {
+		f.read = f.memory[:n]
+	}
+	return err
+}
+
+func isAligned(b []byte, offset int64) bool {
+	return uintptr(unsafe.Pointer(&b[0]))%BlockBytes == 0 && len(b)%BlockBytes == 0 && offset%BlockBytes == 0
+}
+
+// readBlocks gives no error at the end of the file.
+func (f *directFile) readBlocks(b []byte, offset int64) (int, error) {
+	n, err := f.File.ReadAt(b, offset)
 	if errors.Is(err, syscall.EINVAL) && n%BlockBytes != 0 { // Go tried to read on from the file's end, which is not aligned
 		err = io.EOF
 	} else if errors.Is(err, syscall.EINVAL) && setDirect(f.Fd(), false) == nil { // the disk has larger blocks
-		n, err = f.File.ReadAt(f.memory[:size], f.offset)
+		n, err = f.File.ReadAt(b, offset)
 	}
 	if err != nil && err != io.EOF {
-		return err
+		return 0, err
 	}
-	f.read = f.memory[:n]
-	return nil
+	return n, nil
 }

@@ -26,9 +26,12 @@ func TestADirectReadGivesWhatAnOrdinaryOneDoes(t *testing.T) {
 			file = Direct(file, readAhead)
 			for range 100 {
 				offset, length := dice.Int64N(int64(size+BlockBytes)), 1+dice.IntN(2*BlockBytes)
+				if dice.IntN(2) == 0 { // Go aligns so large a buffer, which is then read into directly
+					offset, length = offset/BlockBytes*BlockBytes, 16*BlockBytes
+				}
 				got, want := make([]byte, length), make([]byte, length)
 				wantN, wantErr := bytes.NewReader(content).ReadAt(want, offset)
-				if n, err := file.ReadAt(got, offset); n != wantN || err != wantErr || !bytes.Equal(got, want) {
+				if n, err := file.ReadAt(got, offset); n != wantN || err != wantErr || !bytes.Equal(got[:n], want[:n]) {
 					t.Fatalf("%d bytes at %d of %d gave %d and %v, want %d and %v", length, offset, size, n, err, wantN, wantErr)
 				}
 			}
