@@ -2,6 +2,7 @@ package scrub
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"testing"
 	"testing/synctest"
@@ -53,6 +54,38 @@ func TestAPassOverLargeStoresOutlastsItsLeaders(t *testing.T) {
 			}
 		})
 	}
+}
+
+// pacedStores take two minutes for each request, and note the pace of each look.
+type pacedStores struct {
+	*fakeStores
+	began time.Time
+	paces map[string]bool
+}
+
+func (l pacedStores) Send(to cluster.Process, m wire.Message) {
+	if digest, ok := m.(*wire.Digest); ok {
+		l.paces[fmt.Sprint("late ", time.Since(l.began) > hurryAfter, ", saved ", digest.SkipsSealed, ", rest ", digest.RestPerWork)] = true
+		defer time.Sleep(2 * time.Minute)
+	}
+	l.fakeStores.Send(to, m)
+}
+
+func TestAPassTakesMoreOfTheStoresTimeOnlyIfItIsLateOrFindsADifference(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := pacedStores{newStores("ash=a chi=a dal=b", time.Hour), time.Now(), map[string]bool{}}
+		f.scrubber = New(f, time.Hour, slog.New(slog.DiscardHandler))
+		f.scrubber.examine(t.Context(), cluster.AllPartitions(), background.rest)
+		f.scrubber.pass(t.Context())
+		for pace, want := range map[string]bool{
+			"late false, saved true, rest 49": true, "late false, saved true, rest 19": false,
+			"late false, saved false, rest 19": true, "late true, saved true, rest 19": true,
+		} {
+			if f.paces[pace] != want {
+				t.Errorf("the paces were %v", f.paces)
+			}
+		}
+	})
 }
 
 func TestNeitherAnOrderNorNewerProgressIsOverwritten(t *testing.T) {

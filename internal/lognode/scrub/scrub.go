@@ -37,9 +37,13 @@ type pace struct {
 	inAll    int // partitions in any step, at most
 }
 
-var background, ordered = pace{rest: 19, perStore: 1, inAll: 16}, pace{rest: 0, perStore: 4, inAll: 64}
+var background, ordered = pace{rest: 49, perStore: 1, inAll: 16}, pace{rest: 0, perStore: 4, inAll: 64}
 
 const (
+	// A store gives 5% of its time, and not 2%, to a second look and to a pass that has taken longer than hurryAfter.
+	hurriedRest = 19
+	hurryAfter  = 6 * time.Hour
+
 	// A step that takes less than quickStep is followed by a larger one, which saves round trips.
 	quickStep = 5 * time.Second
 	// firstPassAfter leaves a new leader time to recover from whatever made it one.
@@ -178,7 +182,7 @@ func (s *Scrubber) recheck(ctx context.Context, r *rechecks) {
 		*r = rechecks{seen: inService}
 	}
 	if r.waited += firstRecheck; r.waited >= r.pause && partitions.Len() > 0 {
-		s.examine(ctx, partitions, background.rest)
+		s.examine(ctx, partitions, hurriedRest)
 		r.waited, r.pause = 0, min(max(2*r.pause, firstRecheck), lastRecheck)
 	}
 }
@@ -201,6 +205,9 @@ func (s *Scrubber) pass(ctx context.Context) (anew bool) {
 		pace = ordered
 	}
 	for left := cluster.AllPartitions().Without(from.compared); left.Len() > 0 && ctx.Err() == nil; {
+		if time.Since(s.Status().Current.Began) > hurryAfter {
+			pace.rest = min(pace.rest, hurriedRest)
+		}
 		step, began := nextStep(left, s.world.Copies(), pace.perStore, pace.inAll), time.Now()
 		if found := s.examine(ctx, step, pace.rest); ctx.Err() == nil {
 			s.count(found)
@@ -214,10 +221,10 @@ func (s *Scrubber) pass(ctx context.Context) (anew bool) {
 }
 
 // examine compares partitions, looks again at those that differ, and acts on that.
-// The second look reads everything, so no copy is condemned for a sum that its store has only remembered.
+// The second look reads everything, so no copy is condemned for a sum that its store has only saved.
 func (s *Scrubber) examine(ctx context.Context, partitions cluster.PartitionSet, rest int) *comparison {
 	first := s.compare(ctx, partitions, rest, true)
-	second := s.compare(ctx, first.differing(), rest, false)
+	second := s.compare(ctx, first.differing(), min(rest, hurriedRest), false)
 	if ctx.Err() != nil {
 		return first
 	}
