@@ -244,7 +244,7 @@ func TestARecordThatChangesAfterItWasSummedIsFound(t *testing.T) {
 			t.Run(kind+by, simtest.Subtest(func(t *testing.T) {
 				a := newLongAbsence(t)
 				if by == "the rotation" {
-					a.tuning.ChecksumScanRest = time.Second
+					a.tuning.ChecksumScanRest, a.tuning.RereadEvery = time.Second, 5*time.Second
 				}
 				a.trade(3, 1)
 				id := a.settledNow(keyInPartitionZero(engine.NamespaceID, "paid"), "RELEASE hold")
@@ -265,7 +265,7 @@ func TestARecordThatChangesAfterItWasSummedIsFound(t *testing.T) {
 				if by == "a whole reading" && slices.Equal(s.sums(s.owned(), false), right) {
 					t.Fatal("it has relied on the saved sums")
 				} else if by == "the rotation" {
-					a.postings.Pass(7 * day)
+					a.postings.Pass(a.tuning.RereadEvery)
 					a.add(nil)
 					time.Sleep(10 * time.Second)
 				}

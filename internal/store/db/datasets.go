@@ -74,6 +74,12 @@ func datasetOf(key, value []byte) (number int, ok bool) {
 	return number, ok && value != nil && datasets[number].Claims(key, value)
 }
 
+// MayLapse reports whether a key may be that of a dataset's record. No other record lapses.
+func MayLapse(key []byte) bool {
+	_, ok := datasetOfKey(key)
+	return ok
+}
+
 // IsSettled reports whether a record is that of an id whose outcome is final.
 func IsSettled(key, value []byte) bool { return keyspace.IsID(key) && engine.ForgetAt(value) != 0 }
 

@@ -25,32 +25,34 @@ const (
 	stillWaitingEvery = 100 * time.Millisecond
 )
 
+// errTaskWaits ends a step in the background. Nothing is lost but the reading that was under way.
+var errTaskWaits = errors.New("somebody is waiting for the sums")
+
 // idSummer is the goroutine that keeps the sums of the ids. Others give it tasks.
 type idSummer struct {
-	db   *DB
-	sums *idsums.Sums
+	db       *DB
+	sums     *idsums.Sums
+	rotateAt time.Duration
 }
 
 // sumIDs reads each block of ids soon after it was written, and the old ones again in rotation.
 func (d *DB) sumIDs() {
 	defer close(d.summed)
-	s := &idSummer{db: d, sums: idsums.New(d.Secret, d.Tuning.IDSums)}
+	s := &idSummer{db: d, sums: idsums.New(d.Secret, d.Tuning.IDSums), rotateAt: d.Clock.Monotonic() + d.Tuning.ChecksumScanRest}
 	err := d.Check(s.load())
 	ticker := time.NewTicker(followIDsEvery)
 	defer ticker.Stop()
-	rotated, always := d.Clock.Monotonic(), make(chan time.Time)
+	always := make(chan time.Time)
 	close(always)
 	for next := ticker.C; err == nil && d.Quarantined() == nil; {
 		select {
 		case task := <-d.idSumTasks:
 			task(s)
 		case <-next:
-			rotates := d.Clock.Monotonic()-rotated >= d.Tuning.ChecksumScanRest
 			var more bool
-			if more, err = s.step(rotates); more {
+			more, err = s.step()
+			if next = ticker.C; more {
 				next = always
-			} else if next = ticker.C; rotates {
-				rotated = d.Clock.Monotonic()
 			}
 		case <-d.closing.Done():
 			return
@@ -76,30 +78,48 @@ func (s *idSummer) load() error {
 }
 
 // step does the most urgent piece of work, and reports whether more is waiting.
-func (s *idSummer) step(rotates bool) (more bool, err error) {
-	r, done := s.begin(s.db.closing, idSumsRestPerWork)
+func (s *idSummer) step() (more bool, err error) {
+	r, done := s.begin(idSumsRestPerWork, func() error {
+		if s.db.idSumTasksWaiting.Load() > 0 {
+			return errTaskWaits
+		}
+		return nil
+	})
 	defer done()
 	if more, err = s.sums.Follow(r); !more && err == nil {
 		more, err = s.sums.Mend(r)
 	}
-	if rotates && !more && err == nil {
-		var wrong int
-		if wrong, err = s.sums.Rotate(r); wrong > 0 {
-			s.db.Log.Error("some ids are not what they were when they were last read: suspect this machine, or a bug", "sums", wrong)
-		}
+	if !more && err == nil && s.db.Clock.Monotonic() >= s.rotateAt {
+		err = s.rotate(r)
+	}
+	if err == errTaskWaits {
+		return false, nil
 	}
 	return more, s.db.Check(err)
 }
 
-// begin takes a snapshot of the archive, which done closes. A reading ends with ErrClosing once ctx has ended.
-func (s *idSummer) begin(ctx context.Context, restPerWork int) (r idsums.Reading, done func()) {
+// rotate takes one step, and then waits for as large a share of the rotation's period as it has read of the ids.
+func (s *idSummer) rotate(r idsums.Reading) error {
+	d := s.db
+	share, wrong, err := s.sums.Rotate(r)
+	if wrong > 0 {
+		d.Log.Error("some ids are not what they were when they were last read: suspect this machine, or a bug", "sums", wrong)
+	}
+	if err == nil {
+		s.rotateAt = d.Clock.Monotonic() + time.Duration(share*float64(d.Tuning.RereadEvery))
+	}
+	return err
+}
+
+// begin takes a snapshot of the archive, which done closes. A reading ends once goOn fails.
+func (s *idSummer) begin(restPerWork int, goOn func() error) (r idsums.Reading, done func()) {
 	d := s.db
 	snapshot, pacer := d.archives.each[SettledIDs].Archive.(ids.SettledArchive).Archive.Snapshot(), NewPacer(d.Clock, restPerWork)
 	pause := func() error {
-		if pacer.pause(); ctx.Err() != nil || d.closing.Err() != nil {
+		if pacer.pause(); d.closing.Err() != nil {
 			return ErrClosing
 		}
-		return nil
+		return goOn()
 	}
 	return idsums.Reading{Archive: snapshot, Retention: d.Applied().IDRetention, Pause: pause}, func() {
 		snapshot.Close()
@@ -147,7 +167,7 @@ func (v *View) SavedIDSum(q IDQuestion) (IDAnswer, error) {
 	bounds, answer := v.idBounds(), IDAnswer{Through: q.After}
 	var failure error
 	err := v.DB.withIDSums(q.StillWaiting, func(ctx context.Context, s *idSummer) {
-		r, done := s.begin(ctx, min(q.RestPerWork, idSumsRestPerWork))
+		r, done := s.begin(min(q.RestPerWork, idSumsRestPerWork), ctx.Err)
 		defer done()
 		for more := true; more && failure == nil; s.save() {
 			more, failure = s.sums.Follow(r)
@@ -160,7 +180,10 @@ func (v *View) SavedIDSum(q IDQuestion) (IDAnswer, error) {
 			}
 		}
 	})
-	return answer, errors.Join(err, v.DB.Check(failure))
+	if failure != context.Canceled {
+		err = errors.Join(err, v.DB.Check(failure))
+	}
+	return answer, err
 }
 
 func (v *View) idBounds() idsums.Bounds { return v.archived[SettledIDs].(idsums.Bounds) }
@@ -193,6 +216,8 @@ func (d *DB) withIDSums(stillWaiting func() error, task func(context.Context, *i
 	defer cancel()
 	ticker := time.NewTicker(stillWaitingEvery)
 	defer ticker.Stop()
+	d.idSumTasksWaiting.Add(1)
+	defer d.idSumTasksWaiting.Add(-1)
 	done := make(chan struct{})
 	for queue := d.idSumTasks; err == nil || queue == nil; {
 		select {

@@ -29,7 +29,7 @@ func New(secret keyhash.Secret, horizon engine.Uptime, scratch Scratch, goOn fun
 
 // Add takes a record, which need not be sound.
 func (s *Summer) Add(key, value []byte, due engine.Time) error {
-	if engine.Lapsed(key, value, s.horizon) {
+	if db.MayLapse(key) && engine.Lapsed(key, value, s.horizon) {
 		return nil
 	}
 	hash := s.hasher.Hash(key, value, due)

@@ -17,12 +17,8 @@ import (
 // The next one reads only what has been written since, and the postings of the hour that is lapsing now.
 // The files are not the unit, because merges replace them, and because each holds records of many hours.
 
-const (
-	// rereadEvery is how long the saved sums stand in for the files. A merge may have spoiled those, with every checksum right.
-	rereadEvery = engine.Uptime(7 * 24 * time.Hour)
-	// saveEveryRecords bounds the work that is lost when a digest is given up.
-	saveEveryRecords = 16 << 10
-)
+// saveEveryRecords bounds the work that is lost when a digest is given up.
+const saveEveryRecords = 16 << 10
 
 // postingSums cover the records of the postings up to a number, except those that have lapsed by a horizon.
 type postingSums struct {
@@ -73,7 +69,7 @@ func (s *Summer) addSavedPostings(scan *db.ThrottledScan, p cluster.Partition) (
 		return 0, err
 	}
 	saved, ok := decodePostingSums(encoded)
-	if !ok || saved.target > v.At.Postings || saved.horizon > s.horizon || isDueAgain(p, saved.begun, v.At.Uptime) {
+	if !ok || saved.target > v.At.Postings || saved.horizon > s.horizon || isDueAgain(p, saved.begun, v.At.Uptime, engine.Uptime(v.DB.Tuning.RereadEvery)) {
 		saved = &postingSums{begun: v.At.Uptime, groups: map[group]*groupSum{}}
 	}
 	saved.horizon = s.horizon
@@ -106,9 +102,9 @@ func (s *Summer) addSavedPostings(scan *db.ThrottledScan, p cluster.Partition) (
 }
 
 // isDueAgain gives each partition its own moment in the rotation, so that every pass of the scrub has its share.
-func isDueAgain(p cluster.Partition, begun, now engine.Uptime) bool {
-	phase := rereadEvery / cluster.Partitions * engine.Uptime(p)
-	return (begun+phase)/rereadEvery != (now+phase)/rereadEvery
+func isDueAgain(p cluster.Partition, begun, now, period engine.Uptime) bool {
+	phase := period / cluster.Partitions * engine.Uptime(p)
+	return (begun+phase)/period != (now+phase)/period
 }
 
 // lastArchivedPosting is a number up to which the view has no record of a partition's postings in its buffer.

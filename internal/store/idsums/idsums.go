@@ -58,7 +58,7 @@ type Reading struct {
 
 // Sizes bound the work and the memory of a step.
 type Sizes struct {
-	SpanIDs      uint64 // a span ends with the second in which it reaches so many
+	SpanIDs      uint64 // a span ends with the second in which it reaches so many, or fewer in a small partition
 	BatchIDs     uint64 // are read again at a time, unless one span has more
 	FollowBlocks uint64
 }
@@ -68,6 +68,8 @@ var DefaultSizes = Sizes{SpanIDs: 8 << 10, BatchIDs: 512 << 10, FollowBlocks: 4 
 
 const (
 	blocksPerPause = 64
+	// Each span may be a little larger than the last, so that one is a small part of its partition from the start.
+	leastSpanIDs, spanGrowthIDs = 128, 4
 	// A span is also limited in time. Otherwise the first ids of a copy and the log's next would enclose all the others.
 	spansPerRetention = 1024
 	leastSpanWidth    = time.Minute
@@ -119,7 +121,9 @@ func (s *Sums) Follow(r Reading) (more bool, err error) {
 	for s.next < stop && err == nil {
 		end := min(stop, s.next+blocksPerPause)
 		err = r.ReadBlocks(s.next, end, func(block uint64, p cluster.Partition, key, value []byte) {
-			into := s.partitions[p].spans.add(id{engine.ForgetAt(value), s.hasher.Hash(key, value, 0), block}, limits)
+			all := &s.partitions[p].spans
+			limits.ids = min(s.sizes.SpanIDs, leastSpanIDs+spanGrowthIDs*uint64(len(all.list)))
+			into := all.add(id{engine.ForgetAt(value), s.hasher.Hash(key, value, 0), block}, limits)
 			if s.hasVoid = s.hasVoid || into.void; into != touched {
 				touched = into
 				s.touch(p, into)

@@ -222,7 +222,7 @@ func TestTheSumsAreThoseOfAWholeReadingWhateverHappens(t *testing.T) {
 					r.must(r.sums.Mend(r.reading()))
 				case step < 27:
 					r.follow()
-					if wrong, err := r.sums.Rotate(r.reading()); wrong != 0 || err != nil {
+					if _, wrong, err := r.sums.Rotate(r.reading()); wrong != 0 || err != nil {
 						t.Fatalf("the rotation found %d wrong sums: %v", wrong, err)
 					}
 				case step < 31: // a flush
@@ -271,6 +271,15 @@ func TestAQuestionReadsNoMoreOfTenTimesAsManyIDs(t *testing.T) {
 	}
 	if read[0] != read[1] || read[0] > 4*40*partitions {
 		t.Fatalf("the questions read %v records", read)
+	}
+}
+
+func TestAQuestionReadsASmallPartOfAYoungStore(t *testing.T) {
+	r := newRig(t, DefaultSizes)
+	r.fill(2, 1, 50, 200)
+	all := r.recordsRead(r.settle)
+	if n := r.recordsRead(func() { r.expect(0, 0, 30*second, false) }); n > all/10 {
+		t.Fatalf("it read %d records of %d", n, all)
 	}
 }
 
@@ -326,11 +335,27 @@ func TestTheRotationFindsEveryChangedIDAlthoughItIsRestarted(t *testing.T) {
 			r.save()
 			r.must(true, r.load())
 			var err error
-			if wrong, err = r.sums.Rotate(r.reading()); err != nil || steps > 40 {
+			if _, wrong, err = r.sums.Rotate(r.reading()); err != nil || steps > 40 {
 				t.Fatalf("a changed id in block %d is not found: %v", block, err)
 			}
 		}
 		r.expect(spoiled.partition, 0, math.MaxInt64, false)
+	}
+}
+
+func TestTheStepsOfARotationShareOutAllIDs(t *testing.T) {
+	r := newRig(t, Sizes{SpanIDs: 10, BatchIDs: 15, FollowBlocks: 100})
+	r.fill(3, 1, 50, 2)
+	r.fill(2, 51, 50, 5)
+	r.settle()
+	var shares []float64
+	total := 0.0
+	for share := 1.0; share > 0; total += share {
+		share, _, _ = r.sums.Rotate(r.reading())
+		shares = append(shares, share)
+	}
+	if math.Abs(total-1) > 1e-9 || slices.Max(shares) > 0.1 {
+		t.Fatalf("their shares are %v", shares)
 	}
 }
 

@@ -63,13 +63,13 @@ func (s *Sums) mendFrom(r Reading, p cluster.Partition, from engine.Uptime) erro
 	return err
 }
 
-// Rotate reads the spans again that have waited longest, and returns how many of their sums were wrong.
-func (s *Sums) Rotate(r Reading) (wrong int, err error) {
+// Rotate reads the spans again that have waited longest. It returns which share of all ids those have, and how many of their sums were wrong.
+func (s *Sums) Rotate(r Reading) (share float64, wrong int, err error) {
 	untouched := func(all spans) []*span { return all.after(s.turn) }
 	_, oldest := s.oldest(untouched)
 	if oldest == nil {
 		s.turn, s.unsavedHead = 0, true
-		return 0, nil
+		return 0, 0, nil
 	}
 	// A step takes all spans that end in one stretch of time, which is long enough for most partitions to have one.
 	through := oldest.latest
@@ -90,14 +90,25 @@ func (s *Sums) Rotate(r Reading) (wrong int, err error) {
 			}
 		}
 	}
+	all := float64(s.count())
 	for _, b := range batches {
+		share += float64(b.ids) / all
 		some, err := s.reread(r, b, s.limits(r), 1)
 		if wrong += some; err != nil {
-			return wrong, err
+			return share, wrong, err
 		}
 	}
 	s.turn, s.unsavedHead = through, true
-	return wrong, nil
+	return share, wrong, nil
+}
+
+func (s *Sums) count() (ids uint64) {
+	for p := range s.partitions {
+		for _, one := range s.partitions[p].spans.list {
+			ids += one.sum.Count
+		}
+	}
+	return ids
 }
 
 // reread replaces each span of a batch by about so many that are not void. It returns how many had a sum, and a wrong one.

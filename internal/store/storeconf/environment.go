@@ -43,7 +43,8 @@ type Tuning struct {
 	CopyStall        time.Duration // how long a silent source is waited for
 	CopyRetry        time.Duration // the pause after an attempt at a copy has failed
 	Linger           time.Duration // how long a partition is still answered for, once the layout has taken it away
-	ChecksumScanRest time.Duration // the pause before each check of all tables, and between two rereadings of some summed ids
+	ChecksumScanRest time.Duration // the pause before each check of all tables, and before the first rereading of summed ids
+	RereadEvery      time.Duration // how long a saved sum stands in for its files, which a merge or bad memory may have spoiled
 
 	ReconstructAfter time.Duration // how long a damaged store that no peer can offer waits before it tries its checkpoints
 
@@ -62,6 +63,7 @@ var DefaultTuning = Tuning{
 	CopyRetry:        500 * time.Millisecond,
 	Linger:           2 * time.Second,
 	ChecksumScanRest: time.Minute,
+	RereadEvery:      7 * 24 * time.Hour,
 
 	ReconstructAfter: time.Second,
 
