@@ -26,6 +26,7 @@ import (
 	"holdout/internal/logpos"
 	"holdout/internal/posting/stored"
 	"holdout/internal/store/db"
+	"holdout/internal/store/digest"
 	"holdout/internal/store/idsums"
 	"holdout/internal/store/pagefile"
 	"holdout/internal/wire"
@@ -160,6 +161,38 @@ func TestAReturnFindsAWrongOrMissingIDAmongTheSavedSums(t *testing.T) {
 			}))
 		}
 	}
+}
+
+func TestTheSumsOfALaterPositionDoNotChangeThoseOfAnOpenView(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		a := newLongAbsence(t)
+		settle := func(name string, pause time.Duration) {
+			a.postings.Pass(pause)
+			a.add(slices.Concat(a.postings.Effects(1, 1), []engine.Effect{a.entryNow(), a.settledNow(keyInPartitionZero(engine.NamespaceID, name), "RELEASE hold")}))
+		}
+		settle("first", 0)
+		a.postings.Pass(day)
+		a.add(nil)
+		s := a.start("one/store-0")
+		s.awaitFlushed(a.Last())
+		want := s.sums(db.Only(0), false)[0]
+		v, err := s.databases.Current().View(a.Last())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer v.Close()
+		for i, pause := range []time.Duration{time.Hour, 36 * day} { // the second deletes the files that the view has
+			settle(fmt.Sprint("later", i), pause)
+			a.saveSums(s)
+			a.saveSums(s)
+			if got, err := digest.FromSavedSums(v.ThrottledScan(t.Context(), 0), 0); got != want || err != nil {
+				t.Errorf("after %v its digest is %v, and not %v: %v", pause, got, want, err)
+			}
+			if first, err := v.FirstBlockAfter(db.SettledIDs, 0, engine.Times{Uptime: 1}, t.Context().Err); first != 0 || err != nil {
+				t.Errorf("after %v a copy from it begins at block %d: %v", pause, first, err)
+			}
+		}
+	})
 }
 
 // The store has saved the sums of a partition that lacks an old entry of the index, and is then sent that entry.

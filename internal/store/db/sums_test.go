@@ -51,3 +51,26 @@ func TestADigestThatOutlivesItsPartitionSavesNothing(t *testing.T) {
 		t.Errorf("the earlier copy has the sums %q: %v", saved, err)
 	}
 }
+
+// After a crash and a forced recovery, other postings may get the numbers of those that the archives have lost.
+func TestTheSumsOfPostingsReachPebbleOnlyWithTheManifests(t *testing.T) {
+	for _, sealed := range []bool{false, true} {
+		r := newRebuild(t, false)
+		p := r.receive(storetest.Key(engine.NamespaceAccount, 1), "peer")
+		r.write()
+		must(t, r.writeBack())
+		v, err := r.ViewHolding(Latest, Only(p))
+		must(t, err)
+		v.SavePostingSums(p, []byte("sums"))
+		if v.Close(); sealed {
+			must(t, r.seal())
+		}
+		r.crash()
+		v, err = r.ViewHolding(Latest, Only(p))
+		must(t, err)
+		if saved, err := v.PostingSums(p); err != nil || (saved != nil) != sealed {
+			t.Errorf("sealed is %v, and the sums are %q: %v", sealed, saved, err)
+		}
+		v.Close()
+	}
+}

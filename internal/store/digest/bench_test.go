@@ -52,6 +52,11 @@ func BenchmarkPass(b *testing.B) {
 	if saved != s.pass("a whole reading", FromAllRecords) {
 		b.Fatal("the saved sums are wrong")
 	}
+	began, before := time.Now(), cpuTime()
+	if err := d.VerifyFiles(b.Context(), func(string) bool { return true }); err != nil {
+		b.Fatal(err)
+	}
+	b.Logf("%-18s %5.2f core-seconds in %.2f s", "the checksums", (cpuTime() - before).Seconds(), time.Since(began).Seconds())
 }
 
 type benchStore struct {
