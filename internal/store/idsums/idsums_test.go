@@ -295,6 +295,26 @@ func TestACopyBesideTheLogIsReadOnlyOnce(t *testing.T) {
 	r.expect(0, 0, math.MaxInt64, false)
 }
 
+// As in a real store, the ids of each second come in two parts.
+func TestTheNewestSpanIsReadAgainOnlyOnceAfterARestartOrARotation(t *testing.T) {
+	for what, disturb := range map[string]func(*rig){
+		"a restart":  func(r *rig) { r.save(); r.must(true, r.load()) },
+		"a rotation": func(r *rig) { _, _, _ = r.sums.Rotate(r.reading()) },
+	} {
+		r := newRig(t, DefaultSizes)
+		r.fill(2, 1, 1, 2)
+		r.settle()
+		disturb(r)
+		for now := 1; now < 10; now++ {
+			r.fill(2, now, 2, 2)
+			if n := r.recordsRead(r.settle); n != 8 && now > 1 {
+				t.Fatalf("%d s after %s it read %d records for 8 new ones", now, what, n)
+			}
+		}
+		r.expect(0, 0, math.MaxInt64, false)
+	}
+}
+
 func TestACompactionCostsAFewReadings(t *testing.T) {
 	r := newRig(t, Sizes{SpanIDs: 40, BatchIDs: 100, FollowBlocks: 100})
 	r.fill(2, 1, 3000, 2)

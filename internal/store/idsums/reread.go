@@ -128,7 +128,7 @@ func (s *Sums) reread(r Reading, b *batch, l limits, pieces uint64) (wrong int, 
 			}
 			left := old.sum
 			for _, one := range made.list {
-				one.newest, left.Count, left.Hash = nil, left.Count-one.sum.Count, left.Hash-one.sum.Hash
+				left.Count, left.Hash = left.Count-one.sum.Count, left.Hash-one.sum.Hash
 				s.touch(p, one)
 			}
 			if !old.void && (left.Count != 0 || left.Hash != 0) {
@@ -136,6 +136,10 @@ func (s *Sums) reread(r Reading, b *batch, l limits, pieces uint64) (wrong int, 
 			}
 			s.touch(p, old)
 			i := all.begunBy(old.earliest)
+			// A span that is still taking ids keeps its newest hashes. Otherwise the next id would void it again, for ever.
+			if isOpen := old.newest != nil || i == len(all.list)-1; !isOpen && len(made.list) > 0 {
+				made.list[len(made.list)-1].newest = nil
+			}
 			all.list = slices.Replace(all.list, i, i+1, made.list...)
 		}
 	}
