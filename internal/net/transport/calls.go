@@ -11,8 +11,8 @@ import (
 // A key can be stolen, so what a peer can make a process hold is bounded by its role: a few
 // connections on each lane, of which one at a time is read into a frame of bounded size.
 
-// maxCalls of one process are open on one lane. An honest one has more than one only for copies, or until those that it gave up have timed out.
-const maxCalls = 16
+// MaxCalls of one process are open on one lane. An honest one has more than one only for copies, or until those that it gave up have timed out.
+const MaxCalls = 16
 
 // The largest frames of a process that is no log.
 const (
@@ -56,7 +56,7 @@ func (cs *calls) add(c *call) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	open := append(cs.open[c.line], c)
-	if len(open) > maxCalls {
+	if len(open) > MaxCalls {
 		oldest := slices.IndexFunc(open, func(c *call) bool { return !c.carrying })
 		open[oldest].hangUp()
 		open = slices.Delete(open, oldest, oldest+1)

@@ -46,10 +46,10 @@ func TestAPeerHasFewConnectionsAndOneUnfinishedFrameOnALane(t *testing.T) {
 	to.HandleStreams(func(_ cluster.Process, conn net.Conn) { io.Copy(io.Discard, conn) })
 	for _, lane := range []Lane{Control, layoutLane, streamLane} {
 		var ended atomic.Int64
-		for range 3 * maxCalls {
+		for range 3 * MaxCalls {
 			thief.line(t, lane, &ended)
 		}
-		await(t, "all but a few idle connections to end", func() bool { return ended.Load() == 2*maxCalls })
+		await(t, "all but a few idle connections to end", func() bool { return ended.Load() == 2*MaxCalls })
 	}
 	var ended atomic.Int64
 	for range 8 {
@@ -67,7 +67,7 @@ func TestIdleConnectionsDoNotPushOutTheOneInUse(t *testing.T) {
 	for count := 1; count <= 2; count++ {
 		must(t, writeFrame(conn, []byte("frame")))
 		await(t, "the frame", func() bool { return len(to.received()) == count })
-		for range 2 * maxCalls {
+		for range 2 * MaxCalls {
 			from.line(t, Control, &idle)
 		}
 	}

@@ -9,13 +9,15 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/net/transport"
 	"holdout/internal/store/db"
 )
 
 const (
 	// A stream reads, sends and writes in turn, and TCP's window limits it on a long link. One that catches up by difference
 	// also waits a round trip for each range, while the other end reads that, and while a busy source rests.
-	StreamsPerSource = 16
+	// A store hangs up on a peer that opens too many connections, and surveys and probes need some too.
+	StreamsPerSource = transport.MaxCalls - 4
 	streamsPerSite   = 2 * StreamsPerSource
 	// maxBackOff bounds how often a source's rest doubles.
 	maxBackOff = 4
