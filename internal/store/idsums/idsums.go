@@ -63,7 +63,7 @@ type Sizes struct {
 	FollowBlocks uint64
 }
 
-// DefaultSizes take 40 MB of memory and 10 MB of disk for three billion ids.
+// DefaultSizes take 40 MB of memory and 12 MB of disk for three billion ids.
 var DefaultSizes = Sizes{SpanIDs: 8 << 10, BatchIDs: 512 << 10, FollowBlocks: 4 << 10}
 
 const (
@@ -84,7 +84,7 @@ type Sums struct {
 	turn        engine.Uptime // the spans up to here have been read again in this rotation
 	hasVoid     bool          // is false only if no span is void
 
-	unsaved     map[page]struct{}
+	unsaved     map[spanKey]struct{}
 	unsavedHead bool
 }
 
@@ -95,7 +95,7 @@ type partition struct {
 
 // New returns the sums of no blocks.
 func New(secret keyhash.Secret, sizes Sizes) *Sums {
-	return &Sums{sizes: sizes, hasher: Hasher{Secret: secret}, unsaved: map[page]struct{}{}}
+	return &Sums{sizes: sizes, hasher: Hasher{Secret: secret}, unsaved: map[spanKey]struct{}{}}
 }
 
 // Reset forgets everything, so that all blocks are read again.

@@ -315,6 +315,35 @@ func TestTheNewestSpanIsReadAgainOnlyOnceAfterARestartOrARotation(t *testing.T) 
 	}
 }
 
+func TestASaveHasOnlyTheSpansThatHaveChanged(t *testing.T) {
+	r := newRig(t, Sizes{SpanIDs: 2, BatchIDs: 1000, FollowBlocks: 100})
+	r.fill(1, 1, 1000, 2)
+	r.settle()
+	r.save()
+	r.fill(1, 1001, 1, 2)
+	r.settle()
+	bytes := 0
+	if r.sums.Save(func(_, value []byte) { bytes += len(value) }); bytes > 2*cluster.Partitions {
+		t.Fatalf("one more span takes %d bytes", bytes)
+	}
+}
+
+func TestAHashSetIsASet(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var set hashSet
+	for range 30 {
+		twin, values := map[uint64]bool{}, 1+random.Uint64N(300)
+		for range random.IntN(500) {
+			hash := random.Uint64N(values) << random.IntN(8)
+			if set.add(hash) == twin[hash] {
+				t.Fatalf("it is wrong about %d", hash)
+			}
+			twin[hash] = true
+		}
+		set.empty()
+	}
+}
+
 func TestACompactionCostsAFewReadings(t *testing.T) {
 	r := newRig(t, Sizes{SpanIDs: 40, BatchIDs: 100, FollowBlocks: 100})
 	r.fill(2, 1, 3000, 2)
@@ -399,16 +428,16 @@ func TestTheSumsDoNotSpeakForASnapshotThatHasMore(t *testing.T) {
 }
 
 func TestMalformedSumsAreMadeAgain(t *testing.T) {
-	for _, spoil := range []func(saved map[string][]byte, page string){
-		func(saved map[string][]byte, page string) { saved[page] = saved[page][:len(saved[page])-1] },
-		func(saved map[string][]byte, page string) { saved[page[:4]+"\x09"] = saved[page] },
+	for _, spoil := range []func(saved map[string][]byte, span string){
+		func(saved map[string][]byte, span string) { saved[span] = saved[span][:len(saved[span])-1] },
+		func(saved map[string][]byte, span string) { saved[span[:4]+"\x09"] = saved[span] },
 		func(saved map[string][]byte, _ string) { delete(saved, "") },
 	} {
 		r := newRig(t, DefaultSizes)
 		r.fill(2, 1, 200, 1)
 		r.settle()
 		r.save()
-		if spoil(r.saved, "\x01\x00\x00\x00\x00"); r.load() == nil {
+		if spoil(r.saved, "\x01\x00\x00\x00\x01"); r.load() == nil {
 			t.Fatal("they were loaded")
 		}
 		r.sums.Reset()

@@ -11,23 +11,20 @@ import (
 	"holdout/internal/wire"
 )
 
-// The sums are saved as records: a head with an empty key, and one for each page.
+// The sums are saved as records: a head with an empty key, and one for each span.
 
-// A page is the spans of a partition that begin in one hour. Only the pages that have changed are saved again.
-type page struct {
+// A spanKey names the record of a span.
+type spanKey struct {
 	partition cluster.Partition
-	hour      uint32
+	earliest  engine.Uptime
 }
 
-const (
-	pageKeyBytes = 1 + 4
-	pageWidth    = engine.Uptime(time.Hour)
-)
+const spanKeyBytes = 1 + 4
 
 var errMalformed = errors.New("the saved sums of the ids are malformed")
 
 func (s *Sums) touch(p cluster.Partition, changed *span) {
-	s.unsaved[page{p, uint32(changed.earliest / pageWidth)}] = struct{}{}
+	s.unsaved[spanKey{p, changed.earliest}] = struct{}{}
 }
 
 // Save gives the records that have changed since the last call, with a nil value for one that is gone.
@@ -42,15 +39,10 @@ func (s *Sums) Save(put func(key, value []byte)) {
 	}
 	for changed := range s.unsaved {
 		var b []byte
-		start := engine.Uptime(changed.hour) * pageWidth
-		for _, one := range s.partitions[changed.partition].spans.after(start - 1) {
-			if one.earliest >= start+pageWidth {
-				break
-			} else if one.earliest >= start {
-				b = one.append(b)
-			}
+		if some := s.partitions[changed.partition].spans.after(changed.earliest - 1); len(some) > 0 && some[0].earliest == changed.earliest {
+			b = some[0].append(nil)
 		}
-		put(binary.BigEndian.AppendUint32([]byte{byte(changed.partition)}, changed.hour), b)
+		put(binary.BigEndian.AppendUint32([]byte{byte(changed.partition)}, uint32(changed.earliest/second)), b)
 	}
 	s.unsavedHead = false
 	clear(s.unsaved)
@@ -66,19 +58,17 @@ func (s *Sums) Load(key, value []byte) error {
 		}
 		return r.Finish()
 	}
-	if len(key) != pageKeyBytes {
+	if len(key) != spanKeyBytes {
 		return errMalformed
 	}
-	of := page{cluster.Partition(key[0]), binary.BigEndian.Uint32(key[1:])}
-	for all := &s.partitions[of.partition].spans; r.Len() > 0; {
-		one := readSpan(r)
-		overlaps := len(all.list) > 0 && all.list[len(all.list)-1].latest >= one.earliest
-		if r.Err() != nil || overlaps || len(one.blocks) == 0 || one.blocks[len(one.blocks)-1].end > s.next {
-			s.unsaved[of] = struct{}{}
-			return errMalformed
-		}
-		all.list, s.hasVoid = append(all.list, one), s.hasVoid || one.void
+	of := spanKey{cluster.Partition(key[0]), engine.Uptime(binary.BigEndian.Uint32(key[1:])) * second}
+	all, one := &s.partitions[of.partition].spans, readSpan(r)
+	overlaps := len(all.list) > 0 && all.list[len(all.list)-1].latest >= one.earliest
+	if r.Finish() != nil || one.earliest != of.earliest || overlaps || len(one.blocks) == 0 || one.blocks[len(one.blocks)-1].end > s.next {
+		s.unsaved[of] = struct{}{}
+		return errMalformed
 	}
+	all.list, s.hasVoid = append(all.list, one), s.hasVoid || one.void
 	return nil
 }
 

@@ -22,7 +22,7 @@ type span struct {
 	blocks           extents
 	void             bool
 	// newest has the hashes of the ids that lapse at the latest time, so that more can be added. It is nil if they are not known.
-	newest map[uint64]struct{}
+	newest *hashSet
 }
 
 // spans are in the order of their times, which do not overlap.
@@ -77,16 +77,16 @@ func (s *span) add(next id) {
 	s.blocks.add(next.block)
 	if next.lapses > s.latest {
 		s.latest = next.lapses
-		if clear(s.newest); s.newest == nil {
-			s.newest = map[uint64]struct{}{}
+		if s.newest == nil {
+			s.newest = new(hashSet)
 		}
+		s.newest.empty()
 	}
 	if s.void = s.void || next.lapses < s.latest || s.newest == nil; s.void {
 		s.sum.Count++
 		return
 	}
-	known := len(s.newest)
-	if s.newest[next.hash] = struct{}{}; len(s.newest) > known {
+	if s.newest.add(next.hash) {
 		s.sum.Add(next.hash)
 	}
 }
