@@ -45,8 +45,10 @@ func (l *impliedEffects) valueOf(item *implied) []byte {
 // add takes an effect whose key is at the end of data, from an offset on.
 func (l *impliedEffects) add(hash uint64, key int, value []byte, due engine.Time, posting uint64) {
 	at := len(l.data)
-	l.data = append(l.data, value...)
-	l.items = append(l.items, implied{hash: hash, posting: posting, due: due, key: uint32(key), value: uint32(at), end: uint32(len(l.data)), deletes: value == nil})
+	l.data, l.items = append(l.data, value...), append(l.items, implied{})
+	item := &l.items[len(l.items)-1] // it is filled in place, since the processor stalls on copying a struct that has just been written
+	item.hash, item.posting, item.due, item.deletes = hash, posting, due, value == nil
+	item.key, item.value, item.end = uint32(key), uint32(at), uint32(len(l.data))
 }
 
 // derive adds those effects of an entry's blocks that lie in some partitions.

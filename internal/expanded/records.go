@@ -104,7 +104,9 @@ func (r *Records) unfoldPacked(in *codec.Reader, wanted cluster.PartitionSet, se
 }
 
 func (r *Records) add(key, value []byte, due engine.Time, hash uint64) {
-	r.Effects, r.Hashes = append(r.Effects, engine.Effect{Key: key, Value: value, Due: due}), append(r.Hashes, hash)
+	r.Effects, r.Hashes = append(r.Effects, engine.Effect{}), append(r.Hashes, hash)
+	e := &r.Effects[len(r.Effects)-1] // as in impliedEffects.add
+	e.Key, e.Value, e.Due = key, value, due
 }
 
 func (r *Records) addBlocks(blocks [][]byte, uptime time.Duration, wanted cluster.PartitionSet) error {

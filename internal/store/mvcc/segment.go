@@ -178,23 +178,26 @@ func (seg *Segment) add(e engine.Effect, hash uint64) {
 
 // append is add without the hash table.
 func (seg *Segment) append(e *engine.Effect, hash uint64) {
-	v := version{offset: len(seg.data), entry: int32(len(seg.states) - 1), hash: uint32(hash), valueBytes: deleted}
+	number := len(seg.versions)
+	seg.versions = append(seg.versions, version{})
+	v := &seg.versions[number] // it is filled in place, since the processor stalls on copying a struct that has just been written
+	v.offset, v.entry, v.hash, v.valueBytes = len(seg.data), int32(len(seg.states)-1), uint32(hash), deleted
 	seg.data = keyspace.AppendPath(seg.data, e.Key, hash)
-	v.pathBytes = uint32(len(seg.data) - v.offset)
-	newest := &seg.newest[cluster.PartitionOfHash(hash)][keyspace.KindOfPath(seg.data[v.offset:])]
-	v.sibling, *newest = *newest, link(len(seg.versions)+1)
+	path := seg.data[v.offset:]
+	newest := &seg.newest[cluster.PartitionOfHash(hash)][keyspace.KindOfPath(path)]
+	v.pathBytes, v.sibling, *newest = uint32(len(path)), *newest, link(number+1)
+	if isChained(path) {
+		seg.chained++
+	} else {
+		v.older = unchained
+	}
 	seg.appendValue(e.Value)
 	if e.Value != nil {
 		v.valueBytes, v.due = int32(len(e.Value)), e.Due
 	}
 	if v.due != 0 {
-		seg.expiring, seg.earliestExpiry = append(seg.expiring, expiringVersion{v.due, len(seg.versions)}), min(seg.earliestExpiry, v.due)
+		seg.expiring, seg.earliestExpiry = append(seg.expiring, expiringVersion{v.due, number}), min(seg.earliestExpiry, v.due)
 	}
-	if v.older = unchained; isChained(seg.path(&v)) {
-		v.older = 0
-		seg.chained++
-	}
-	seg.versions = append(seg.versions, v)
 }
 
 func (seg *Segment) appendValue(value []byte) {
