@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -80,6 +81,34 @@ func (s *payingStore) pay(d *db.DB, commands int, active format.Version) {
 	sent.Position = logpos.Position{Term: s.Term, Index: s.Last() + 1}
 	s.Entries = append(s.Entries, wire.Applied{Position: sent.Position, Times: sent.Times, Writes: sent.Writes, Effects: storetest.EffectsOf(data)})
 	must(s.T, d.Apply(s.Context(), &sent))
+}
+
+// expectEntries compares the effects of each entry that the redo log has after the newest checkpoint, which must lead to an index.
+func (s *payingStore) expectEntries(set *Set, end logpos.Index) {
+	s.Helper()
+	sorted := func(effects []engine.Effect) []engine.Effect {
+		return slices.SortedFunc(slices.Values(effects), func(a, b engine.Effect) int { return bytes.Compare(a.Key, b.Key) })
+	}
+	c := set.List()[len(set.List())-1]
+	at := c.At.Index
+	var got expanded.Records
+	for _, file := range set.chain(c) {
+		must(s.T, set.replay(file, at, end, func(e *wire.Applied) error {
+			at++
+			want, err := s.All()[at], got.Unfold(e, s.owned, cluster.KnownSecret)
+			want.Effects = slices.DeleteFunc(slices.Clone(want.Effects), func(e engine.Effect) bool { return !s.owned.KeysIn(cluster.KnownSecret)(e.Key) })
+			same := slices.EqualFunc(sorted(got.Effects), sorted(want.Effects), func(a, b engine.Effect) bool {
+				return bytes.Equal(a.Key, b.Key) && bytes.Equal(a.Value, b.Value) && (a.Value == nil) == (b.Value == nil) && a.Due == b.Due
+			})
+			if !same || e.Position != want.Position || e.Times != want.Times {
+				s.Fatalf("entry %v has other effects or times than were applied: %v", e.Position, err)
+			}
+			return err
+		}))
+	}
+	if at != end {
+		s.Fatalf("the redo log ends at index %d, not %d", at, end)
+	}
 }
 
 // expectReplay builds the database as of an index from the checkpoints and the redo log, and compares every record.
@@ -167,10 +196,12 @@ func TestAPowerCutAtAnyWriteOfTheRedoLogLosesNothingThatWasSynced(t *testing.T) 
 				if end < c.synced {
 					t.Fatalf("cut %d leads to index %d, though %d had been synced", i, end, c.synced)
 				}
-				if i%3 == 2 {
-					end -= logpos.Index(s.Random.IntN(int(end - db.Genesis + 1)))
+				s.expectEntries(Of(d), end)
+				if i == len(cuts) {
+					s.expectReplay(d, end)
+				} else if i%12 == 11 { // building a database takes too long to do it for each
+					s.expectReplay(d, end-logpos.Index(s.Random.IntN(int(min(end, 8)))))
 				}
-				s.expectReplay(d, end)
 				must(t, d.Close(false))
 			}
 		}))
