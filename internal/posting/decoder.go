@@ -124,12 +124,14 @@ func (d *Decoder) readSide(s *Side) {
 	s.Name = d.readText()
 	flags := r.Byte()
 	s.Available, s.Held = r.Int(), 0
-	s.Terms = Terms{Asset: d.asset, State: State(flags & stateMask), Unlimited: flags&sideUnlimited != 0, Predates: flags&sidePredates != 0, OpenedUnlimited: flags&sideOpenedSo != 0}
+	t := &s.Terms // it is filled in place, since the processor stalls on copying a struct that has just been written
+	t.Floor, t.Asset, t.State = 0, d.asset, State(flags&stateMask)
+	t.Unlimited, t.Predates, t.OpenedUnlimited = flags&sideUnlimited != 0, flags&sidePredates != 0, flags&sideOpenedSo != 0
 	if flags&sideHeld != 0 {
 		s.Held = r.Int()
 	}
 	if flags&sideFloor != 0 {
-		s.Terms.Floor = r.Int()
+		t.Floor = r.Int()
 	}
 	if s.Limits = (Limits{}); flags&sideLimits != 0 {
 		r.Raw(uint64(s.Limits.ReadAt(d.body[len(d.body)-r.Len():], 0)))
