@@ -1,5 +1,7 @@
 # Less work on the executor's goroutine
 
+The stores now get postings [folded](folded-postings.md), and not expanded.
+
 ## The problem
 
 All writes pass through one goroutine at the leader. With postings it took [about 3 µs for each](speed-with-postings.md#the-most-writes-a-second), so the cluster carried 283,000 to 342,000 a second.
