@@ -1,5 +1,7 @@
 # Payments no longer wait for a slow store, but still for a shared disk
 
+[A later entry](steady-disk.md) reproduces such slow syncs, and paces the merges and deletions.
+
 **The goal** is that with no fault no write waits 2 s, and all five sites keep their votes, in this run:
 
     bench/measure --accounts 40000000 --pipeline --day 0 --writes 150000 --reads 600000 --duration 120s

@@ -1,5 +1,7 @@
 # Keeping postings in the stores
 
+The index has since changed: [it writes each entry twice](index-of-statements.md).
+
 ## The problem
 
 [The layout of an entry](entry-layout.md) puts postings into the log in blocks, and decides that history is divided by time and its index by account. The stores have to keep both for 35 days:
