@@ -66,19 +66,18 @@ func measureReturn(t *testing.T, perDay, entriesPerDay int) (cost returnCost) {
 	if some := partitionRange(0, 4); !slices.Equal(s.sums(some, false), a.sources[0].sums(some, false)) {
 		t.Fatal("the stores differ")
 	}
+	s.crash()
+	a.sources[0].crash()
 	return cost
 }
 
 func TestAReturnComparesTenTimesAsManyIDsForTheSameCost(t *testing.T) {
-	var small, large returnCost
-	t.Run("both", func(t *testing.T) { // which waits for them
-		t.Run("small", simtest.Subtest(func(t *testing.T) { small = measureReturn(t, 200, 1) }))
-		t.Run("large", simtest.Subtest(func(t *testing.T) { large = measureReturn(t, 2000, 1) }))
+	simtest.Run(t, func(t *testing.T) {
+		small, large := measureReturn(t, 200, 1), measureReturn(t, 2000, 1)
+		if more := large.source + large.receiver - small.source - small.receiver; large.check < 5*small.check || more > (large.stored-small.stored)/10 {
+			t.Fatalf("the small return read %+v, and the large one %+v", small, large)
+		}
 	})
-	t.Logf("%+v, %+v", small, large)
-	if more := large.source + large.receiver - small.source - small.receiver; large.check < 5*small.check || more > (large.stored-small.stored)/10 {
-		t.Fatalf("it read %d bytes more", more)
-	}
 }
 
 func TestWhatAReturnReads(t *testing.T) {
