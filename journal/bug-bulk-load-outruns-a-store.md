@@ -1,5 +1,7 @@
 # A bulk load outran the stores of slower sites
 
+[Windows of bytes](one-flow-control.md) have replaced the debt for lag in format 9, and fixed what was open here.
+
 A connection that pays [is no longer slowed](payments-beside-a-slow-store.md), even for its other writes.
 
 This bug is fixed for a store that is a few times too slow, and open beyond that.
@@ -28,4 +30,4 @@ One silence of over a second also [ended the slowing](testing-resend-from-outsid
 
 **Tests.** `TestABulkLoadIsSlowedToThePaceOfAVotersStore`, `TestAStoreThatStopsOrRestartsSlowsNoWrites` and `TestAStoreThatIsHopelesslyBehindSlowsNoWrites` play the stores and a gateway to the leader's real table. `TestABulkLoadDoesNotOutrunAStoreThatIsTenTimesSlower` is expected to fail.
 
-Index: availability | partly open: a bulk load ran at the pace of the fastest site, and cost slower ones their votes
+Index: availability | a bulk load ran at the pace of the fastest site, and cost slower ones their votes

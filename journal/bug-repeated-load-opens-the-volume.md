@@ -1,5 +1,7 @@
 # A repeated bulk load into a thin link can stop a gateway's other writes
 
+[Windows of bytes](one-flow-control.md) have replaced the volume. They have the same bug.
+
 **Who found it.** An independent model testing [the fix for a burst into a thin link](bug-thin-follower-starves-a-gateway.md).
 
 **How it showed.** One of three voters had links of 1.1 Mbit/s. A client pipelined 7,000 SET NX of 1 KB, and the first 4,000 keys existed. Another client of that gateway got UNKNOWN, and made no write for 16 to 25 s. With only the new keys, it waited 5.8 s.
@@ -13,6 +15,6 @@
 | Take no nil or error as proof | A repeated payment gets its first answer, so it would still count. And a flood of refused commands would keep the volume opening for good, so it would never be shed |
 | Have the leader tell how many bytes each batch logged | This is the likely fix, but it changes the protocol. The volume must then compare prices with logged bytes, and still shed a flood that logs nothing |
 
-**Test.** `TestWritesThatLoggedNothingDoNotRaiseTheVolume` is expected to fail.
+**Test.** `TestWritesThatLoggedNothingDoNotRaiseTheWindow` is expected to fail.
 
 Index: availability | a repeated bulk load into a thin link can stop a gateway's other writes

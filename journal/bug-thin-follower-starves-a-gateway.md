@@ -1,5 +1,7 @@
 # One burst into a thin link stopped a gateway's other writes
 
+[Windows of bytes](one-flow-control.md) have replaced the volume, and fixed what was open here for bulk loads. Payments still start with 512 KiB at each shard.
+
 **Who found it.** An independent model testing the fixes to voting and status.
 
 **How it showed.** One of three voters gets links of 1.1 Mbit/s, and a client pipelines 3,000 SETs of 1 KB. Another client of that gateway gets only UNKNOWN for 24 s, in 5 of 8 runs. In the others the voter is dropped. Release 1.2.0 has gaps of 9 to 15 s.
@@ -9,7 +11,7 @@ A client of another entry point waited 3.9 s, so status rightly calls the cluste
 
 **The attempt that lost.** Commit c56555a3 lowered that start to 512. On real processes the gap fell from 24 s to 6.5 s in one run, which confirms the cause. But `TestFloorsDoNotPushEachOtherUp` and `TestWindowsThatShareALeaderKeepItsQueueShortAndStarveNoShard` failed. Values of 2 KB would also bring the bug back.
 
-**Fix.** [A volume](../internal/gateway/admission/volume.go) bounds the prices of the commands in the stream. It allows 512 KiB, or what was answered in the last 2 s if that is more. The rest waits in the fair queue, where other clients take turns with it.
+**Fix.** A volume bounds the prices of the commands in the stream. It allows 512 KiB, or what was answered in the last 2 s if that is more. The rest waits in the fair queue, where other clients take turns with it.
 - Only an answer that came within 2 s counts. A thin link answers in large clumps, which would otherwise raise the bound.
 - A parked command gives its room back at once, so a dead store takes none from the other partitions.
 - The shards share the 512 KiB, but each is sure of its even share. So four can have 896 KiB under way.
@@ -40,4 +42,4 @@ Each gateway has its own volume, and nothing bounds their sum. A smaller volume 
 
 `TestBurstsAtSeveralGatewaysIntoOneThinLinkFailNoOtherClient` is expected to fail.
 
-Index: availability | partly open: one burst into a thin link stopped a gateway's other writes
+Index: availability | one burst into a thin link stopped a gateway's other writes

@@ -1,5 +1,7 @@
 # A full, thin uplink is shared unfairly
 
+[Windows of bytes](one-flow-control.md) have fixed this bug.
+
 **Who found it.** An independent model testing the clients' commands saw it once at 1 and once at 4 Mbit/s. The model that looked into it repeated it twice at 1 Mbit/s.
 
 **How it showed.** One host sent 2,080 writes and as many reads a second, and a second host sent 80 writes.

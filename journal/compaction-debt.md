@@ -1,5 +1,7 @@
 # Slowing bulk writers by compaction debt
 
+[Windows of bytes](one-flow-control.md) have since replaced the budgets.
+
 ## The problem
 
 One client loaded keys of 1,000 bytes into a store that compacts on one core. From 5 GB on, another client's payments waited 9 to 22 s, and some ended as UNKNOWN.
@@ -19,7 +21,7 @@ The gateway's budgets go by the delay of light work. Compaction debt causes no d
 
 A store reports its runs beyond 18, and the leader passes the highest figure of the voting sites to the gateways. Their limit halves with every three runs.
 This is a proportional controller. It needs no knowledge of the number of gateways, or of the disk: twice as many writers just settle three runs higher.
-[The page on overload](../docs/overload.md#compaction-debt) has the rules.
+[The page on overload](../docs/overload.md#bulk-loads) has the present rules.
 
 ## The roofline
 

@@ -1,5 +1,7 @@
 # What a command may cost
 
+[Windows of bytes](one-flow-control.md) have since replaced the budgets.
+
 ## The problem
 
 One client could stall all the others with legal requests of a few hundred bytes. These were timed on the demo, with 32 cores:

@@ -1,5 +1,7 @@
 # Timing every command
 
+[Windows of bytes](one-flow-control.md) have since replaced the budgets.
+
 ## The problem
 Only payments and balances had been timed regularly. `bench/commands` now times every command on one connection, alone and pipelined, at any server of the Redis protocol.
 [The performance page](../docs/performance.md#every-command) has the present figures.

@@ -1,5 +1,7 @@
 # Keeping the others' p99 beside one bad client
 
+[Windows of bytes](one-flow-control.md) have since replaced the budgets.
+
 ## The problem
 
 After [the prices](costs.md) and [the second attack](second-attack.md), nobody waited for many seconds any more. But the `neighbour` drill asks for a p99 within floor + 50 ms,

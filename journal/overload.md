@@ -1,5 +1,7 @@
 # Overload, and clients that time out
 
+[Windows of bytes](one-flow-control.md) have since replaced the window of commands.
+
 The rules that came of this are in [overload.md](../docs/overload.md). Every run here is of `bench/overload`, whose clients retry without a pause.
 Each figure is from a single run of about ten seconds on a virtual machine with AMD EPYC cores, so only large differences mean anything.
 

@@ -1,5 +1,7 @@
 # Attacking the cost rules from their documents
 
+[Windows of bytes](one-flow-control.md) have since replaced the budgets.
+
 ## How it was done
 
 The first attacks in the `neighbour` drill were written together with [the rules](costs.md) that answer them, so they could only find what those rules had thought of.

@@ -11,24 +11,34 @@ import (
 const (
 	// freshFor is the wait up to which a flow is served in the order of arrival.
 	freshFor = 20 * time.Millisecond
-	// yieldFor is how long reads keep to their least window, once both paths are found to be overloaded.
-	yieldFor = 3 * time.Second
-	// turnCommands is how many commands a flow sends off in its turn.
-	turnCommands = 4
+	// A flow's turn is so many bytes, or so large a part of the window.
+	leastTurnBytes, turnsInWindow = 1 << 10, 64
 )
 
 var refusalQueue = resp.AppendError(nil, "UNAVAILABLE overload: commands come faster than the cluster answers them; slow down and try again")
 
-// admissionQueue admits commands to a path while its window has room, and has the other connections wait in a fair queue.
+// gates has one for each window. A request passes one that is chosen by its path and its price, and a bulk load first passes stores.
+type gates struct {
+	writes, reads, localReady, localWaiting gate // for ordinary commands
+	largeWrites, largeReads                 gate
+	heavyWrites, heavyReads                 gate // all that takes a heavy path: see heavy.go
+	stores                                  gate // see allowance.go
+}
+
+func (g *gates) all() [9]*gate {
+	return [...]*gate{&g.stores, &g.writes, &g.reads, &g.localReady, &g.localWaiting, &g.largeWrites, &g.largeReads, &g.heavyWrites, &g.heavyReads}
+}
+
+// gate admits commands while its window has room, and has the other connections wait in a fair queue.
 //
-// Its controller is the one place that refuses a command for having waited. That counts the
-// whole wait, from the socket on, and whether it is for the window or for the path's budget.
-type admissionQueue struct {
+// A gate for ordinary commands also has a controller, which is the one place that refuses a
+// command for having waited. That counts the whole wait, from the socket on.
+type gate struct {
 	shard      *shard
-	path       path
 	window     *admission.Window
-	volume     *admission.Volume // nil for reads, which cross no link between sites
 	waiting    admission.Queue[*pipeline]
+	path       path // of ordinary commands, or nil
+	heavy      path // or nil
 	controller admission.Controller
 	bottleneck []byte // the refusal while a link is known to be full
 }
@@ -38,78 +48,82 @@ type path interface {
 	Add(upstream.Ticket)
 	Serving() bool
 	Queued() int // commands that have been added and not answered
-	InFlight() int
 }
 
-// wait is what a pipeline's next request waits for. The zero value is nothing that an admission queue answers for.
+// wait is where a pipeline's next request queues. The zero value is nowhere.
 type wait struct {
-	queue     *admissionQueue
-	class     admission.Class
-	forBudget bool // of the queue's path; otherwise it is in the queue
+	gate  *gate
+	class admission.Class
+	size  uint8
 }
 
-func newAdmissionQueue(sh *shard, path path, w *admission.Window) *admissionQueue {
-	return &admissionQueue{shard: sh, path: path, window: w}
+func (sh *shard) openGates() {
+	g, r, l := &sh.gates, sh.router, &sh.limits
+	r.Stores = admission.NewStoreWindow(l.stores, l.leastWindow, l.leastLoad)
+	g.stores = gate{shard: sh, window: &r.Stores.Window}
+	open := func(terms admission.Terms, ordinary, heavy path) gate {
+		return gate{shard: sh, window: new(admission.NewWindow(terms, l.leastWindow)), path: ordinary, heavy: heavy}
+	}
+	g.writes, g.reads = open(admission.Writes, r.Stream, nil), open(admission.Reads, r.Reads, nil)
+	g.localReady, g.localWaiting = open(admission.Reads, r.Local.Ready, nil), open(admission.Reads, r.Local.Waiting, nil)
+	g.largeWrites, g.largeReads = open(l.large, nil, nil), open(l.large, nil, nil)
+	g.heavyWrites, g.heavyReads = open(l.large, nil, r.HeavyStream), open(l.large, nil, r.HeavyReads)
 }
 
-func (q *admissionQueue) hasRoom() bool {
-	return q.path.Serving() && q.path.Queued() < q.window.Limit() && (q.volume == nil || !q.volume.Full())
-}
+func (g *gate) hasRoom() bool { return !g.window.Full() && (g.path == nil || g.path.Serving()) }
 
 // pass reports whether the next request may go on. If not, it has been refused, or p is to queue.
-func (q *admissionQueue) pass(p *pipeline, r *request) bool {
+func (g *gate) pass(p *pipeline, r *request) bool {
 	switch {
-	case r.admitted:
-	case q.shed(p, r, p.profile.Class()):
-	case p.turn > 0 && p.turnAt == q:
-		p.turn -= r.Commands()
-		r.admitted = true
-	case q.waiting.Empty() && q.hasRoom():
-		r.admitted = true
-	default:
-		p.stoppedAt = q
+	case g.path != nil && r.admitted: // it has been taken back, and does not queue twice
+	case g.path != nil && g.shed(p, r, p.profile.Class()):
+		return false
+	case g.heavy != nil && !g.passHeavy(p, r):
+		p.stoppedAt = g
+		return false
+	case p.turn > 0 && p.turnAt == g:
+		p.turn -= r.Price.Bytes
+	case g.heavy == nil && (!g.waiting.Empty() || !g.hasRoom()):
+		p.stoppedAt = g
+		return false
 	}
-	return r.admitted
+	r.admitted = r.admitted || g.path != nil
+	return true
 }
 
 // shed refuses the next request if it has waited too long, and reports whether it has.
-func (q *admissionQueue) shed(p *pipeline, r *request, class admission.Class) bool {
-	if now := q.shard.now; !q.controller.Refuses(class, now-r.Came, now) {
+func (g *gate) shed(p *pipeline, r *request, class admission.Class) bool {
+	sh := g.shard
+	if !g.controller.Refuses(class, sh.now-r.Came, sh.now) {
 		return false
 	}
 	if class == admission.Retrying {
-		q.shard.timeouts.Prolong(q.shard.now)
+		sh.timeouts.Prolong(sh.now)
 	}
-	q.shard.counts.Overloaded += uint64(r.Commands())
-	q.shard.noteFailure(r, "it is overloaded")
-	if p.refuse(r, q.refusal()); p.deep() {
+	sh.counts.Overloaded += uint64(r.Commands())
+	sh.noteFailure(r, "it is overloaded")
+	if p.refuse(r, g.refusal()); p.deep() {
 		p.oweForRefusal(r)
 	}
 	return true
 }
 
-func (q *admissionQueue) refusal() []byte {
-	if q.bottleneck != nil {
-		return q.bottleneck
+func (g *gate) refusal() []byte {
+	if g.bottleneck != nil {
+		return g.bottleneck
 	}
 	return refusalQueue
 }
 
-// presses reports that the path would send more if it could, and has more than the least under way.
-func (q *admissionQueue) presses() bool { return !q.waiting.Empty() && q.window.CanShrink() }
-
-// noteWait ends an advance. It tells the admission queues what the pipeline now waits for.
+// noteWait ends an advance. It tells the gates what the pipeline now waits for.
 func (p *pipeline) noteWait() {
-	switch class := p.profile.Class(); {
-	case p.stoppedAt != nil:
-		p.setWait(wait{queue: p.stoppedAt, class: class})
-	case p.meteredAt != nil && p.next < p.requests.Tail && p.requests.At(p.next).claiming:
-		if class == admission.Single {
-			class = admission.Metered
-		}
-		p.setWait(wait{queue: p.meteredAt, class: class, forBudget: true})
-	default:
+	switch g := p.stoppedAt; {
+	case g == nil:
 		p.setWait(wait{})
+	case g.path != nil:
+		p.setWait(wait{gate: g, class: p.profile.Class()})
+	default:
+		p.setWait(wait{gate: g, size: p.shard.sizeOf(p.requests.At(p.next))})
 	}
 }
 
@@ -118,41 +132,60 @@ func (p *pipeline) setWait(to wait) {
 	if p.wait == to {
 		return
 	}
-	if q := p.wait.queue; q != nil {
-		q.controller.Leave(p.wait.class, p.shard.now)
-		q.waiting.Remove(p.place)
+	if g := p.wait.gate; g != nil {
+		g.controller.Leave(p.wait.class, p.shard.now)
+		g.waiting.Remove(p.place)
 	}
-	p.wait, p.place = to, admission.Place[*pipeline]{}
-	if q := to.queue; q != nil {
-		if q.controller.Enter(to.class, p.shard.now); !to.forBudget {
-			p.place = q.waiting.Add(p, p.host.As16(), to.class)
-			p.shard.Wake()
-		}
+	p.wait, p.place, p.queuedAt = to, admission.Place[*pipeline]{}, p.shard.now
+	if g := to.gate; g != nil {
+		g.controller.Enter(to.class, p.shard.now)
+		p.place = g.waiting.Add(p, admission.Key{Host: p.host.As16(), Class: to.class, Size: to.size})
+		p.shard.Wake()
 	}
 }
 
-// serve fills the room in the window. A merged request may take a connection beyond its turn, and its next turns are then shorter by as much.
-func (q *admissionQueue) serve() {
-	for !q.waiting.Empty() && q.hasRoom() {
-		flow := q.waiting.Next()
-		for left := turnCommands; left > 0 && !flow.Empty(); {
-			p := q.nextOf(flow, left)
-			p.setWait(wait{})
-			p.turnAt, p.turn = q, left-p.overrun
-			p.advance()
-			left, p.turn, p.overrun = min(p.turn, left-1), 0, max(-p.turn, 0)
+// serve fills the room in the window.
+func (g *gate) serve() {
+	for flow := g.nextFlow(); flow != nil; flow = g.nextFlow() {
+		turn := max(leastTurnBytes, g.window.Limit()/turnsInWindow)
+		if g.heavy != nil {
+			turn = 1
 		}
+		p := g.nextOf(flow)
+		since, pipelines := p.queuedAt, p.unanswered > 1
+		p.setWait(wait{})
+		p.turnAt, p.turn = g, turn
+		p.advance()
+		sent := turn - p.turn
+		if p.turn = 0; pipelines || sent > freeBytes {
+			p.waitedFor(sent, since)
+		}
+		g.waiting.Charge(flow, sent)
 	}
+}
+
+// nextFlow is nil if none may go.
+func (g *gate) nextFlow() *admission.Flow[*pipeline] {
+	if g.heavy != nil {
+		return g.waiting.NextOf(func(f *admission.Flow[*pipeline]) bool { return g.admitsHeavy(f.Oldest()) })
+	}
+	if flow := g.waiting.Next(); g.hasRoom() {
+		return flow
+	}
+	return nil
 }
 
 // nextOf takes the newest first, once a flow of single commands has grown stale. The oldest are then
 // the likeliest to be given up by their clients before the answer comes, and serving them in order
 // would make every command just as old. Those that waited through an outage get every
 // other place, so that a patient client's pause ends with the outage.
-func (q *admissionQueue) nextOf(flow *admission.Flow[*pipeline], count int) *pipeline {
+func (g *gate) nextOf(flow *admission.Flow[*pipeline]) *pipeline {
 	oldest := flow.Oldest()
 	waited := oldest.waited()
-	if flow.Class() != admission.Single || waited > q.shard.now-q.controller.ResumedAt() && count%2 == 0 || waited <= freshFor {
+	if g.path == nil || flow.Class != admission.Single || waited <= freshFor {
+		return oldest
+	}
+	if g.shard.oldestFirst = !g.shard.oldestFirst; g.shard.oldestFirst && waited > g.shard.now-g.controller.ResumedAt() {
 		return oldest
 	}
 	return flow.Newest()
@@ -166,57 +199,90 @@ func (p *pipeline) waited() time.Duration {
 	return p.shard.now - p.requests.At(p.next).Came
 }
 
-// tickQueues gives the windows the log's time, which is the same at all gateways.
-func (sh *shard) tickQueues() {
-	logTime := time.Duration(sh.stopwatch.Read().LogTime())
-	for _, q := range [...]*admissionQueue{sh.writeQueue, sh.readQueue, sh.localQueues[0], sh.localQueues[1]} {
-		q.window.ProbeFloor(logTime)
-		q.tick()
+func (g *gates) anyWaiting() bool {
+	for _, each := range g.all() {
+		if !each.waiting.Empty() {
+			return true
+		}
+	}
+	return false
+}
+
+// tickGates gives the windows the log's time, which is the same at all gateways.
+func (sh *shard) tickGates(logTime time.Duration) {
+	g := &sh.gates
+	if sh.router.Stores.Tick(sh.now); !g.stores.waiting.Empty() {
+		sh.router.Stream.AskStanding()
+	}
+	sh.yieldReads()
+	all := g.all()
+	for _, each := range all[1:] {
+		each.window.Tick(sh.now)
+		each.window.Probe(!each.waiting.Empty(), logTime, sh.now)
+		if each.path != nil {
+			each.tickController()
+		}
 	}
 }
 
-// tick brings the controller up to date, and advances the connections whose commands it would refuse.
-func (q *admissionQueue) tick() {
-	now := q.shard.now
-	haste := q.shard.timeouts.Haste(q.window.Floor(), now)
-	q.window.SetHaste(haste)
-	q.controller.Tick(admission.Path{
-		Stopped: !q.path.Serving() || q.window.Still(now), MovedAt: q.window.MovedAt(), Saturated: q.bottleneck != nil, Haste: haste,
-		Opening: q.volume != nil && q.volume.Opening(),
+// yieldReads has reads make way for writes while both are overloaded, but not so far that they starve.
+// A link that is shared evenly between connections would give them half, so it is not left to their lower target alone.
+func (sh *shard) yieldReads() {
+	writes, reads := &sh.gates.writes, sh.gates.reads.window
+	if reads.Pin(0); !writes.waiting.Empty() && writes.controller.Standing(sh.now) && reads.Slow() {
+		reads.Pin(writes.window.Limit() / 4)
+	}
+}
+
+// tickController brings the controller up to date, and advances the connections whose commands it would refuse.
+func (g *gate) tickController() {
+	now := g.shard.now
+	haste := g.shard.timeouts.Haste(g.window.RoundTrip(), now)
+	g.window.SetHaste(haste)
+	g.controller.Tick(admission.Path{
+		Stopped: !g.path.Serving() || g.window.Still(now), MovedAt: g.window.MovedAt(), Saturated: g.bottleneck != nil, Haste: haste, Opening: g.window.Opening(),
 	}, now)
-	for flow := range q.waiting.Flows() {
-		limit, limited := q.controller.Limit(flow.Class(), now)
+	for flow := range g.waiting.Flows() {
+		limit, limited := g.controller.Limit(flow.Class, now)
 		if !limited {
 			continue
 		}
 		for p := range flow.All() {
 			if p.waited() > limit {
-				q.shard.touch(p)
-			} else if flow.Class() == admission.Single { // these are in the order of their commands
+				g.shard.touch(p)
+			} else if flow.Class == admission.Single { // these are in the order of their commands
 				break
 			}
 		}
 	}
 }
 
-// tickWindows has reads make way for writes, but not so far that they starve. A link that is shared
-// evenly between connections would give them half, so it is not left to their lower target alone.
-func (sh *shard) tickWindows() {
-	writes, reads, heavy, now := sh.writeQueue, sh.readQueue, sh.router.HeavyStream, sh.now
-	writes.window.Tick(writes.path.Queued(), sh.limits.leastWindow, reads.presses(), now)
-	least := max(sh.limits.leastWindow, writes.path.InFlight()/4)
-	if reads.window.Tick(reads.path.Queued(), least, writes.presses(), now); writes.presses() && writes.controller.Standing(now) {
-		if now < sh.readsYieldUntil {
-			reads.window.SetSize(least)
-		} else if reads.window.Queueing() {
-			sh.readsYieldUntil = now + yieldFor
-		}
-	}
-	heavy.Window.Tick(heavy.Queued(), sh.limits.leastWindow, reads.presses(), now) // for its ceiling
-}
-
 // refuse answers the next request, which has never left the gateway.
 func (p *pipeline) refuse(r *request, text []byte) {
 	r.Text, r.done, r.Price = text, true, admission.Price{}
 	p.shard.touch(p)
+}
+
+// noteNetworkFloor tells a longer path from a queue, which the latencies of commands cannot.
+func (sh *shard) noteNetworkFloor(floor time.Duration) {
+	if floor == 0 {
+		return
+	}
+	for _, g := range sh.gates.all() {
+		g.window.SetNetworkFloor(floor) // a read needs no more round trips than a write
+	}
+	switch {
+	case floor < sh.networkFloor || sh.networkFloor == 0:
+		sh.networkFloor = floor
+	case floor > sh.networkFloor+admission.WriteDelayTarget:
+		sh.networkFloor = floor
+		sh.ForgetFloors()
+	}
+}
+
+// ForgetFloors is for when the shortest round trip may have changed.
+func (sh *shard) ForgetFloors() {
+	for _, g := range sh.gates.all() {
+		g.window.ForgetFloor()
+	}
 }

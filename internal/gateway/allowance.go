@@ -2,7 +2,7 @@ package gateway
 
 import "holdout/internal/engine"
 
-// While a voter's store is behind, bulk loads are slowed to its pace, and payments are not: a site that cannot keep up
+// Bulk loads keep to the pace of the slowest voter's stores, and payments do not: a site that cannot keep up
 // with those loses its vote instead. A connection keeps its order, so slowing any write delays the payments behind it.
 // Therefore a connection is a bulk load only once it has written more than an allowance since its last payment.
 
@@ -24,10 +24,21 @@ func (a *allowance) noteArrival(r *request) {
 	}
 }
 
-// covers reports whether a write may leave although the stores are behind.
-func (a allowance) covers(r *request) bool { return r.payment || r.Price.Bytes <= int(a) }
+// passStores reports whether the next request may go on to its other gate. A bulk load takes its room in the stores'
+// window at once, or any number of connections could be admitted to the same room.
+func (p *pipeline) passStores(r *request) bool {
+	if !r.Write || r.payment || r.Price.Free || r.stored > 0 || r.Price.Bytes <= int(p.allowance) {
+		return true
+	}
+	g := &p.shard.gates.stores
+	if !g.pass(p, r) {
+		return false
+	}
+	r.stored = int32(r.Price.Bytes)
+	g.window.Add(r.Price.Bytes)
+	return true
+}
 
-// noteDeparture keeps count even while no store is behind, since one can be seconds behind at its next report.
 func (a *allowance) noteDeparture(r *request) {
 	if r.payment {
 		*a = fullAllowance

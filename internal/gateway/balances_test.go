@@ -83,24 +83,21 @@ func TestEachOfThePipelinedBalancesIsRefusedAtTheirDeadline(t *testing.T) {
 }
 
 func TestMergingGainsAHostNoLargerShareOfAQueue(t *testing.T) {
-	const merged, room = 14, 3000
+	const merged, room, bytes = 14, 3000, 128
 	sh, path := newBareShard(t), &modelPath{leaderless: true}
-	sh.now, sh.readQueue.path = time.Hour, path
-	for kind := range sh.budgets {
-		sh.budgets[kind] = steadyBudget(1e12)
-	}
+	sh.now, sh.gates.reads.path = time.Hour, path
 	queueUp := func(host byte, beyondFirst uint8) *pipeline {
 		p := &pipeline{shard: sh, host: netip.AddrFrom4([4]byte{10, 0, 0, host}), hostUsage: new(hostUsage)}
-		call := upstream.Call{Command: engine.Constant(engine.OK), Merged: beyondFirst, Deadline: sh.now + sh.deadline}
+		call := upstream.Call{Command: engine.Constant(engine.OK), Merged: beyondFirst, Cost: engine.Cost{Fixed: bytes * (1 + int(beyondFirst))}, Deadline: sh.now + sh.deadline}
 		p.admitAll(slices.Repeat([]session.Request{{Call: call, Came: sh.now}}, room))
 		p.advance()
 		return p
 	}
 	merging, plain := queueUp(1, merged-1), queueUp(2, 0)
 	path.leaderless = false
-	sh.readQueue.window.SetSize(room)
-	sh.readQueue.serve()
-	if a, b := int(merging.next)*merged, int(plain.next); a < room/2 || max(a-b, b-a) > merged+turnCommands {
+	sh.gates.reads.window.Pin(room * bytes)
+	sh.gates.reads.serve()
+	if a, b := int(merging.next)*merged, int(plain.next); a+b < room || max(a-b, b-a) > merged+room/turnsInWindow {
 		t.Errorf("the host that merges has sent %d commands, and the other %d", a, b)
 	}
 }

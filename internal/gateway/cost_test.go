@@ -13,18 +13,13 @@ import (
 	"time"
 
 	"holdout/internal/engine"
-	"holdout/internal/gateway/admission"
 	"holdout/internal/wire"
 )
 
 var mebibyte = strings.Repeat("v", engine.MaxValueBytes)
 
-// unmetered is for tests that move much, and are not about budgets.
-func unmetered(l *limits) {
-	for kind := range l.rates {
-		l.rates[kind].Least, l.rates[kind].Most, l.rates[kind].Burst = 1<<40, 1<<40, 1<<40
-	}
-}
+// unmetered is for tests that move much, and are not about flow control.
+func unmetered(l *limits) { l.leastWindow, l.ownWork = 1<<40, 1<<40 }
 
 // holdHeavy holds up whatever is sent on the heavy paths.
 func holdHeavy(p parcel) fate {
@@ -130,7 +125,7 @@ func TestALargeReplyIsNotCopiedToWaitForItsClient(t *testing.T) {
 
 func TestAClientWaitsForItsOwnShareAndIsNamed(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, func(l *limits) { l.rates[admission.LargeWrites] = admission.Rates{Least: 100_000, Most: 100_000} })
+	w := newSlowWorld(t, 100_000)
 	greedy, other := w.connect(), w.connect()
 	greedy.send("CLIENT SETNAME loader").expect("OK")
 	greedy.write(strings.Repeat(frames("SET bulk "+mebibyte[:50_000]), 100))
@@ -150,7 +145,7 @@ func TestAClientWaitsForItsOwnShareAndIsNamed(t *testing.T) {
 }
 
 func TestAFloodThatWaitsForItsShareStaysInItsSocket(t *testing.T) {
-	w := newWorld(t, func(l *limits) { l.rates[admission.LargeWrites] = admission.Rates{Least: 100_000, Most: 100_000} })
+	w := newSlowWorld(t, 100_000)
 	go io.WriteString(w.connect().socket, strings.Repeat(frames("SET k "+mebibyte[:20_000]), 1000))
 	w.await("it to be held back", func() bool { return w.server.snapshot().CostlyClient != nil })
 	if held := w.server.snapshot().HeldBytes; held > 200_000 {
@@ -180,7 +175,7 @@ func TestAGatewayWhoseClientsGetNoWritesIsNotWritable(t *testing.T) {
 }
 
 func TestThoseWhoFillTheMemoryCannotKeepOthersOut(t *testing.T) {
-	w := newWorld(t, func(l *limits) { l.heldInAll = 1 << 20 })
+	w := newWorld(t, unmetered, func(l *limits) { l.heldInAll = 1 << 20 })
 	w.direct(holdHeavy)
 	w.connect().write(strings.Repeat(frames("SET k "+mebibyte[:1<<17-500]), 8) + strings.Repeat(frames("INCR m"), 10))
 	w.await("the memory to be full", func() bool { return w.server.snapshot().Counts.Overloaded > 0 })
@@ -189,7 +184,7 @@ func TestThoseWhoFillTheMemoryCannotKeepOthersOut(t *testing.T) {
 }
 
 func TestALargeCommandIsPaidForAsItIsRead(t *testing.T) {
-	w := newWorld(t, func(l *limits) { l.rates[admission.OwnWork] = admission.Rates{Least: 1 << 20, Most: 1 << 20} })
+	w := newWorld(t, func(l *limits) { l.ownWork = 1 << 20 })
 	go io.WriteString(w.connect().socket, frames("MSET"+strings.Repeat(" k "+mebibyte, 60)))
 	w.await("it to be held back", func() bool { return w.server.snapshot().CostlyClient != nil })
 	if read := w.server.snapshot().Counts.Commands; read > 0 {
@@ -198,7 +193,7 @@ func TestALargeCommandIsPaidForAsItIsRead(t *testing.T) {
 }
 
 func TestCommandsThatNeedNoClusterArePaidForToo(t *testing.T) {
-	w := newWorld(t, func(l *limits) { l.rates[admission.OwnWork] = admission.Rates{Least: 1 << 20, Most: 1 << 20} })
+	w := newWorld(t, func(l *limits) { l.ownWork = 1 << 20 })
 	const pings = 300_000
 	flood := w.connect()
 	go io.WriteString(flood.socket, strings.Repeat("PING\r\n", pings))
@@ -212,25 +207,38 @@ func TestCommandsThatNeedNoClusterArePaidForToo(t *testing.T) {
 
 func TestLittleIsReadOfConnectionsThatWaitForTheirShare(t *testing.T) {
 	const connections = 50
-	w := newWorld(t, func(l *limits) { l.rates[admission.LargeReads] = admission.Rates{Least: 10_000, Most: 10_000} })
+	w := newWorld(t, func(l *limits) { l.leastWindow, l.large.Start = 1, 1 })
+	w.direct(every[*wire.Read](hold))
 	for range connections {
 		c := w.connect()
 		defer c.reset()
 		go io.WriteString(c.socket, strings.Repeat(frames("MGET"+strings.Repeat(" k", 63)), 1000))
 	}
-	w.await("them to be held back", func() bool { return w.server.snapshot().CostlyClient != nil })
+	w.await("them to be held back", func() bool { return w.heldBack() == connections })
 	if read := w.server.snapshot().Counts.Commands; read > 20*connections {
 		t.Errorf("%d commands have been read", read)
 	}
 	w.passDeadline()
 }
 
+// heldBack counts the connections that are not being read, and have nothing left to take in.
+func (w *world) heldBack() (count int) {
+	w.server.shards.each(func(sh *shard) {
+		for _, p := range sh.pipelines.all() {
+			if p.staging.closed.Load() && p.staging.left.Load() == 0 {
+				count++
+			}
+		}
+	})
+	return count
+}
+
 func TestInputAfterAQuitIsPaidFor(t *testing.T) {
-	w := newWorld(t, func(l *limits) { l.rates[admission.OwnWork] = admission.Rates{Least: 100_000, Most: 100_000} })
+	w := newWorld(t, func(l *limits) { l.ownWork = 100_000 })
 	go io.WriteString(w.connect().socket, "QUIT\r\n"+strings.Repeat(mebibyte, 10))
 	w.await("it to be held back", func() bool {
 		w.server.shards.each(func(sh *shard) { // the connection lingers for only a few seconds of real time
-			if sh.budgets[admission.OwnWork].Claims() > 0 {
+			if sh.ownWork.waiting.Len() > 0 {
 				w.clock.jump(tickEvery)
 			}
 		})
@@ -239,7 +247,7 @@ func TestInputAfterAQuitIsPaidFor(t *testing.T) {
 }
 
 func TestNoMoreWorkIsDoneForAClientThatHasGone(t *testing.T) {
-	w := newWorld(t, func(l *limits) { l.rates[admission.OwnWork] = admission.Rates{Least: 50_000, Most: 50_000} })
+	w := newWorld(t, func(l *limits) { l.ownWork = 50_000 })
 	c := w.connect()
 	c.write(strings.Repeat("COMMAND\r\n", 1500)) // which would take minutes
 	w.await("the first replies", func() bool { return w.server.snapshot().Counts.Commands > 2 })

@@ -83,7 +83,7 @@ func (c *costlyClients) worst(now time.Duration) (worst *gatewayapi.CostlyClient
 	return worst
 }
 
-// waitedFor notes the end of a wait for a budget.
+// waitedFor notes the end of a wait at a gate.
 func (p *pipeline) waitedFor(bytes int, since time.Duration) {
 	now := p.shard.now
 	p.spent += bytes

@@ -93,7 +93,7 @@ func (p *pipeline) whyLate(late *request) string {
 		return whyStale
 	case p.next == p.requests.Head && cmp.Or(p.owner, p).out.bytes >= sh.backlogLimit():
 		return "overload: this connection has not read its earlier replies"
-	case late.claiming && sh.obstacle() == "":
+	case p.next == p.requests.Head && p.wait.gate != nil && p.wait.gate.path == nil && sh.obstacle() == "":
 		return "overload: this connection asks for more than its share; send less, or smaller commands"
 	case (late.reading || late.placed) && sh.router.Reads.Failure() != "" && sh.router.Leader().Known() && !sh.stopping():
 		return "the read failed: " + sh.router.Reads.Failure()

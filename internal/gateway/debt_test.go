@@ -2,27 +2,28 @@ package gateway
 
 import (
 	"fmt"
+	"math"
+	"slices"
 	"strings"
 	"testing"
 
-	"holdout/internal/gateway/admission"
 	"holdout/internal/wire"
 )
 
+// newSlowWorld has stores that apply nothing, so that a bulk load gets only so many bytes a second, after its first command.
+func newSlowWorld(t *testing.T, rate int) *world {
+	w := newWorld(t, func(l *limits) { l.leastWindow, l.stores.Start, l.leastLoad = 1, 1, rate })
+	w.do(func() { w.debt = math.MaxUint8 })
+	w.await("the gateway to hear of the debt", func() bool {
+		return slices.ContainsFunc(seen[*wire.Standing](w), func(m *wire.Standing) bool { return m.Leading && m.CompactionDebt > 0 })
+	})
+	return w
+}
+
 // newWorldInDebt has a gateway in which a write that is slowed never leaves.
 func newWorldInDebt(t *testing.T) *world {
-	w := newWorld(t, func(l *limits) { l.rates[admission.WritesInDebt] = admission.Rates{Least: 1, Most: 1} })
-	w.do(func() { w.debt = 3 })
-	w.await("every shard to hear of the debt", func() bool {
-		for _, sh := range w.server.shards.all {
-			sh.mutex.Lock()
-			inDebt := sh.budgets[admission.WritesInDebt].InDebt()
-			if sh.mutex.Unlock(); !inDebt {
-				return false
-			}
-		}
-		return true
-	})
+	w := newSlowWorld(t, 0)
+	w.server.shards.each(func(sh *shard) { sh.router.Stores.Add(1) })
 	return w
 }
 
@@ -89,11 +90,7 @@ func TestStrayPaymentsDoNotExemptABulkLoad(t *testing.T) {
 			go loader.socket.Write([]byte(strings.Repeat(frames("SET bulk "+mebibyte[:valueBytes]), 100))) // it ends with the connection
 			w.await("the load to be slowed", func() bool {
 				claims := 0
-				for _, sh := range w.server.shards.all {
-					sh.mutex.Lock()
-					claims += sh.budgets[admission.WritesInDebt].Claims()
-					sh.mutex.Unlock()
-				}
+				w.server.shards.each(func(sh *shard) { claims += sh.gates.stores.waiting.Len() })
 				return claims > 0
 			})
 			if sent := commandsIn(seen[*wire.Batch](w)) - before; sent*valueBytes > fullAllowance {

@@ -11,9 +11,16 @@ import (
 
 // This file is the pipeline's side of upstream.Connection. The shard's mutex is held in all of it.
 
-// handOver gives the next request to a path.
-func (p *pipeline) handOver(r *request, to path) {
-	to.Add(upstream.Ticket{Connection: p, Number: p.next, Epoch: p.epoch, Write: r.Write, Large: r.Price.Bytes > ordinaryBytes, Alone: p.alone(), Merged: r.Merged})
+// handOver gives the next request to a path, once it has passed a gate. The path then owes the windows their bytes.
+func (p *pipeline) handOver(r *request, passed *gate, to path) {
+	p.countUnpipelined(r)
+	p.fly(r.Price, 1)
+	passed.window.Add(r.Price.Bytes)
+	to.Add(upstream.Ticket{
+		Connection: p, Number: p.next, Epoch: p.epoch, Write: r.Write, Large: r.Price.Bytes > ordinaryBytes, Alone: p.alone(), Merged: r.Merged,
+		Window: passed.window, Bytes: int32(r.Price.Bytes), Stored: r.stored,
+	})
+	r.stored = 0
 	p.shard.Wake()
 	p.next++
 }

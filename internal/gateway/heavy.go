@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"math"
 	"time"
 
 	"holdout/internal/engine/command"
@@ -8,14 +9,18 @@ import (
 	"holdout/internal/gateway/upstream"
 )
 
-// A budget bounds the rate of heavy commands. Two further rules bound how long others can wait behind them.
+// One heavy command can fill its window for long. So three further rules bound how long others can wait behind it.
 //
-// The heavy paths are first come, first served, and no price tells how slow a command will be there.
-// So a host has little under way on them. The rest waits in the budget, which shares by host.
+// A host with nothing under way on the heavy paths may send one command into a full window, if that holds only a few.
 //
-// A huge command is one piece of work, however slowly it was paid for: a write holds up the log while it
-// crosses the links. So beside other clients, a host's huge commands are spaced out, over all shards together.
-// The log is everybody's, so for a write the clients of other gateways count too.
+// Those paths are first come, first served, and no price tells how slow a command will be there.
+// So a host has little under way on them. The rest waits at the gate, which shares by host.
+//
+// A huge command is one piece of work: a write holds up the log while it crosses the links. So beside other clients, a host's huge
+// commands are spaced out, over all shards together. The log is everybody's, so for a write the clients of other gateways count too.
+
+// fewHeavy is "a few" in the first rule.
+const fewHeavy = 4
 
 // cooldownAfter is how long a host's next huge command must wait after r, or zero if r is not huge.
 // At 500 Mbit/s, what a write has beyond one value then holds up the log for under 1% of the time.
@@ -27,21 +32,48 @@ func (sh *shard) cooldownAfter(r *request) time.Duration {
 			bytes = r.Cost.Fixed // the leader defers it if it turns out huge
 		}
 	}
-	return time.Duration(max(bytes-usual, 0)) * time.Second / time.Duration(perSecond)
+	rest := time.Duration(max(bytes-usual, 0)) * time.Second / time.Duration(perSecond)
+	return min(rest, sh.deadline/2) // the next must have time to be answered
 }
 
-// TakeTurn applies the two rules.
-func (c claim) TakeTurn() bool {
-	if c.ofDebt || !c.request().Price.Heavy {
+// sizeOf gives huge commands a flow of their own, so that nothing else waits for a host's rest.
+func (sh *shard) sizeOf(r *request) uint8 {
+	if sh.cooldownAfter(r) > 0 {
+		return math.MaxUint8
+	}
+	return admission.SizeOf(r.Price.Bytes)
+}
+
+// restAfter is cooldownAfter, if there is anybody to rest for.
+func (p *pipeline) restAfter(r *request) time.Duration {
+	if !p.shard.census.others && !(r.Write && p.hasOthersElsewhere()) {
+		return 0
+	}
+	return p.shard.cooldownAfter(r)
+}
+
+// admitsHeavy applies the three rules to a connection's next request.
+func (g *gate) admitsHeavy(p *pipeline) bool {
+	if p.next >= p.requests.Tail { // it has just been given up, and must leave the queue
 		return true
 	}
-	p, r := c.pipeline, c.request()
-	if underWay := p.hostUsage.heavy; underWay > 0 && underWay+r.Price.Bytes > upstream.HeavyWindow {
+	r, underWay := p.requests.At(p.next), p.hostUsage.heavy
+	if p.restAfter(r) > 0 && p.shard.cooldowns.Resting(p.host.As16(), p.shard.now) {
 		return false
 	}
-	rest := min(p.shard.cooldownAfter(r), p.shard.deadline/2) // the next must have time to be answered
-	alone := p.shard.census.neighbours == admission.NoNeighbours && !(r.Write && p.hasOthersElsewhere())
-	return rest == 0 || alone || p.shard.cooldowns.Begin(p.host.As16(), p.shard.now, rest)
+	if underWay == 0 {
+		return g.hasRoom() || g.heavy.Queued() < fewHeavy
+	}
+	return g.hasRoom() && (!r.Price.Heavy || underWay+r.Price.Bytes <= upstream.HeavyWindow)
+}
+
+// passHeavy reports whether the next request may go, and if so begins its host's rest.
+func (g *gate) passHeavy(p *pipeline, r *request) bool {
+	if hasTurn := p.turn > 0 && p.turnAt == g; !hasTurn && !g.waiting.Empty() || !g.admitsHeavy(p) {
+		return false
+	}
+	rest := p.restAfter(r)
+	return rest == 0 || p.shard.cooldowns.Begin(p.host.As16(), p.shard.now, rest)
 }
 
 // underWay sums the prices of a connection's requests that are on their way.

@@ -16,7 +16,7 @@ import (
 )
 
 // Whatever a connection gets, a client can have thousands of times over. So what
-// clients share is shared by host: the admission queues, the budgets, and the limits here.
+// clients share is shared by host: the turns at each gate, and the limits here.
 
 // hostUsage is what one host has at one shard.
 type hostUsage struct {
@@ -26,10 +26,10 @@ type hostUsage struct {
 	overdrawn   atomic.Bool // see noteOverdraft
 
 	// The shard's mutex guards these.
-	held   int // the memory of its requests
-	heavy  int // the prices of its heavy commands under way
-	unpaid int // those of its free commands, since the last census
-	closes admission.Closes
+	held        int // the memory of its requests
+	heavy       int // the prices of its heavy commands under way
+	unpipelined int // those of its free commands, since the last census
+	closes      admission.Closes
 }
 
 // pipelineSet is a shard's pipelines. It has a lock of its own, so that

@@ -10,13 +10,12 @@ import (
 	"time"
 
 	"holdout/internal/engine"
-	"holdout/internal/gateway/admission"
 	"holdout/internal/wire"
 )
 
-func TestAHostHasOneShareOfABudgetHoweverManyConnections(t *testing.T) {
+func TestAHostHasOneShareOfAWindowHoweverManyConnections(t *testing.T) {
 	const crowd = 200
-	w := newWorld(t, func(l *limits) { l.rates[admission.LargeWrites] = admission.Rates{Least: 40_000, Most: 40_000} })
+	w := newSlowWorld(t, 40_000)
 	set := "SET k " + mebibyte[:3000]
 	for range crowd {
 		w.connect().send(set)
@@ -69,7 +68,7 @@ func TestAHostThatFillsTheMemoryKeepsNoLargeCommandOfAnotherOut(t *testing.T) {
 
 func TestRepliesThatAMultiNeverSendsArePaidForToo(t *testing.T) {
 	const commands = 3000 // their "QUEUED"s alone would be paid for before status names anyone
-	w := newWorld(t, func(l *limits) { l.rates[admission.OwnWork] = admission.Rates{Least: 1 << 20, Most: 1 << 20} })
+	w := newWorld(t, func(l *limits) { l.ownWork = 1 << 20 })
 	flood := w.connect()
 	go io.WriteString(flood.socket, "MULTI\r\n"+strings.Repeat("COMMAND\r\n", commands))
 	go io.Copy(io.Discard, flood.socket)
@@ -117,7 +116,7 @@ func (w *world) startUnpipelinedClients() {
 	w.await("a census", func() bool { return sh.census.mostConnections.Load() > 0 })
 }
 
-func fewAreMany(l *limits) { l.rates[admission.OrdinaryWrites].Least, l.usualConnections = 10_000, 8 }
+func fewAreMany(l *limits) { l.crowd, l.usualConnections = 80, 8 }
 
 func TestBesideManyUnpipelinedClientsAHostsHugeWritesAreSpacedOut(t *testing.T) {
 	w := newWorld(t, unmetered, fewAreMany)
@@ -165,14 +164,14 @@ func TestTheLeaderIsToldWhichHostsCall(t *testing.T) {
 }
 
 func TestBesideManyUnpipelinedClientsAnOutsizedHostPaysForItsConnections(t *testing.T) {
-	w := newWorld(t, fewAreMany, func(l *limits) { l.rates[admission.OwnWork] = admission.Rates{Least: 1, Most: 1} })
+	w := newWorld(t, fewAreMany, func(l *limits) { l.ownWork = 1 })
 	w.startUnpipelinedClients()
 	for range 8 {
 		w.connect().send("PING").expect("PONG")
 	}
 	w.connect().send("PING")
 	w.await("it to wait", func() (waits bool) {
-		w.server.shards.each(func(sh *shard) { waits = sh.budgets[admission.OwnWork].Claims() > 0 })
+		w.server.shards.each(func(sh *shard) { waits = sh.ownWork.waiting.Len() > 0 })
 		return waits
 	})
 	w.connectFrom(2).send("PING").expect("PONG")

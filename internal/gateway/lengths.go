@@ -9,7 +9,7 @@ import (
 
 const (
 	guessHalfLife = 250 * time.Millisecond
-	// roundTripBytes is about what a budget of large commands grants in the time of a round trip.
+	// roundTripBytes is about what the window of large commands admits in the time of a round trip.
 	roundTripBytes = 512 << 10
 	// mostRemembered bounds the commands of a connection whose long values are remembered.
 	mostRemembered = 64

@@ -6,15 +6,17 @@ import (
 	"time"
 
 	"holdout/internal/cluster"
-	"holdout/internal/gateway/admission"
 	"holdout/internal/net/bandwidth"
 	"holdout/internal/resp"
 	"holdout/internal/wire"
 )
 
+// heldUpAfter is more than busy cores, or the loss of a site, add to a latency.
+const heldUpAfter = 150 * time.Millisecond
+
 // heldUp reports that writes wait for longer than they should, here or in the cluster.
 func (sh *shard) heldUp() bool {
-	return !sh.writeQueue.waiting.Empty() || sh.router.Stream.Waited() > sh.router.Stream.Window.Floor()+admission.WriteDelayTarget
+	return !sh.gates.writes.waiting.Empty() || sh.router.Stream.Waited() > sh.gates.writes.window.RoundTrip()+heldUpAfter
 }
 
 // greet tells all logs whether writes are held up, tries the links to them against the demand,
@@ -41,10 +43,10 @@ func (s *shards) greet(now time.Duration) {
 	s.each(func(sh *shard) { sh.noteBottleneck(thin) })
 }
 
-// noteBottleneck tells the admission queue for writes whether a link is the cause of its queue: its own, or one of the leader's.
+// noteBottleneck tells the gate for writes whether a link is the cause of its queue: its own, or one of the leader's.
 func (sh *shard) noteBottleneck(own string) {
-	sh.writeQueue.bottleneck = nil
+	sh.gates.writes.bottleneck = nil
 	if why := cmp.Or(own, sh.router.Bottleneck()); why != "" {
-		sh.writeQueue.bottleneck = resp.AppendError(nil, "UNAVAILABLE overload: "+why+"; slow down and try again")
+		sh.gates.writes.bottleneck = resp.AppendError(nil, "UNAVAILABLE overload: "+why+"; slow down and try again")
 	}
 }

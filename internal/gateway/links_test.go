@@ -16,7 +16,7 @@ func TestTheExcessOverAThinLinkIsRefusedAtOnceAndSaysWhy(t *testing.T) {
 		f.noteBottleneck("")
 		clients := f.connect(1, 3*maxQueued/2, 1)
 		f.run(admission.Interval - tickEvery)
-		return sumOf(clients).refused, string(f.writeQueue.refusal())
+		return sumOf(clients).refused, string(f.gates.writes.refusal())
 	}
 	if refused, _ := refusedSoon(""); refused > 0 {
 		t.Errorf("%d were refused in what may be only a burst", refused)

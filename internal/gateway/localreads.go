@@ -9,42 +9,29 @@ package gateway
 // noteShown is for a reply that does not name its position. The gateway has noted that position before it hands on the reply.
 func (p *pipeline) noteShown() { p.position = max(p.position, p.shard.upstream.AnsweredIndex()) }
 
-// queueFor picks the admission queue, and so the path, of the next request if that is a light read.
+// gateOfRead picks the gate of ordinary commands, and so the path, of the next request if that is a light read.
 //
 // A read stays behind an unanswered one that cannot be local. It would nearly always come back with an earlier position, and be made again.
-func (p *pipeline) queueFor(r *request) *admissionQueue {
-	sh := p.shard
+func (p *pipeline) gateOfRead(r *request) *gate {
+	g, local := &p.shard.gates, p.shard.router.Local
 	if !r.Local || r.Price.Heavy {
 		p.ordinaryUntil = p.next + 1
-		return sh.readQueue
+		return &g.reads
 	}
-	if to := sh.router.Local.PathFor(p.position); to != nil && p.decided >= p.ordinaryUntil {
-		for _, q := range sh.localQueues {
-			if q.path == to {
-				return q
-			}
-		}
+	switch to := local.PathFor(p.position); {
+	case to == nil || p.decided < p.ordinaryUntil:
+		return &g.reads
+	case to == local.Ready:
+		return &g.localReady
 	}
-	return sh.readQueue
+	return &g.localWaiting
 }
 
-func (sh *shard) openLocalQueues() {
-	ready, waiting := sh.router.Local.Ready, sh.router.Local.Waiting
-	sh.localQueues = [...]*admissionQueue{newAdmissionQueue(sh, ready, &ready.Window), newAdmissionQueue(sh, waiting, &waiting.Window)}
-}
-
-func (sh *shard) queuesForLocalReads() bool {
-	return !sh.localQueues[0].waiting.Empty() || !sh.localQueues[1].waiting.Empty()
-}
-
-// tickLocalQueues also sends the connections in those queues to the ordinary path, once no site can answer them.
-func (sh *shard) tickLocalQueues() {
-	for _, q := range sh.localQueues {
-		q.window.Tick(q.path.Queued(), sh.limits.leastWindow, false, sh.now)
-		if q.path.Serving() {
-			continue
-		}
-		for flow := range q.waiting.Flows() {
+// LocalSiteChanged also sends the connections that wait for a local read to the ordinary path, if no site can answer them.
+func (sh *shard) LocalSiteChanged() {
+	for _, g := range [...]*gate{&sh.gates.localReady, &sh.gates.localWaiting} {
+		g.window.ForgetFloor()
+		for flow := range g.waiting.Flows() {
 			for p := range flow.All() {
 				sh.touch(p)
 			}

@@ -38,22 +38,12 @@ type flood struct {
 type modelPath struct {
 	leaderless bool
 	waiting    fifo.Queue[upstream.Ticket]
-	commands   int               // that have been sent
-	volume     *admission.Volume // of a flood's stream
-	prices     fifo.Queue[int]   // of the commands in that volume
+	commands   int // that have been sent
 }
 
-func (m *modelPath) Add(t upstream.Ticket) {
-	if m.waiting.Push(t); m.volume != nil {
-		price := t.Connection.Call(t.Number, t.Epoch).Price.Bytes
-		m.prices.Push(price)
-		m.volume.Add(price)
-	}
-}
-
-func (m *modelPath) Serving() bool { return !m.leaderless }
-func (m *modelPath) Queued() int   { return m.waiting.Len() + m.commands }
-func (m *modelPath) InFlight() int { return m.commands }
+func (m *modelPath) Add(t upstream.Ticket) { m.waiting.Push(t) }
+func (m *modelPath) Serving() bool         { return !m.leaderless }
+func (m *modelPath) Queued() int           { return m.waiting.Len() + m.commands }
 
 // noNetwork loses every frame.
 type noNetwork struct{}
@@ -63,15 +53,10 @@ func (noNetwork) Send(cluster.Process, transport.Lane, []byte) bool { return tru
 // newBareShard has no goroutine, no connection and no cluster.
 func newBareShard(t *testing.T) *shard {
 	layout, quiet := cluster.NewLive(cluster.Loopback([]string{"ash"}, []string{"nyc"}, 1, 7000)), slog.New(slog.DiscardHandler)
-	shared := &common{layout: layout, clock: clock.System(), deadline: 10 * time.Second, payments: new(admission.Payments), upstream: &upstream.Shared{Network: noNetwork{}}}
+	shared := &common{costly: new(costlyClients), layout: layout, clock: clock.System(), deadline: 10 * time.Second, payments: new(admission.Payments), upstream: &upstream.Shared{Network: noNetwork{}}}
 	sh := newShard(shared, quiet, quiet, defaultLimits)
 	t.Cleanup(sh.poller.Close)
 	return sh
-}
-
-// steadyBudget grants so many bytes a second.
-func steadyBudget(rate float64) admission.Budget[claim] {
-	return admission.NewBudget[claim](&admission.Rates{Burst: 1e12, Least: rate})
 }
 
 type flight struct {
@@ -83,7 +68,6 @@ type floodClient struct {
 	*pipeline
 	depth           int
 	command         func() engine.Command // the next, if it is not an INCR
-	cost            engine.Cost           // of each, if the test is about that
 	served, refused int
 	longest         time.Duration // of those served
 	sentAt          fifo.Queue[time.Duration]
@@ -98,9 +82,7 @@ func newFlood(t *testing.T, capacity int) *flood {
 		t.Skip("it has one goroutine, and is slow under the race detector")
 	}
 	f := &flood{shard: newBareShard(t), writes: new(modelPath), capacity: capacity, dice: rand.New(rand.NewPCG(*floodSeed, 0))}
-	f.now, f.stopBy, f.writeQueue.path = time.Hour, 2*time.Hour, f.writes
-	f.budgets[admission.OrdinaryWrites] = steadyBudget(1e12)
-	f.writes.volume = f.writeQueue.volume
+	f.now, f.stopBy, f.gates.writes.path = time.Hour, 2*time.Hour, f.writes
 	return f
 }
 
@@ -119,22 +101,21 @@ func (f *flood) run(length time.Duration) {
 	for _, c := range f.clients {
 		c.served, c.refused, c.longest = 0, 0, 0
 	}
-	s, window := f.writes, f.writeQueue.window
+	s := f.writes
 	for end := f.now + length; f.now < end; f.now += time.Millisecond {
 		for n := 0; n < f.capacity && f.underWay.Len() > 0 && f.now-f.underWay.First().sentAt >= floodFloor+f.further; n++ {
 			t := *f.underWay.First()
 			f.underWay.Pop()
 			s.commands--
-			window.Observe(1, f.now-t.sentAt, f.now)
-			s.volume.Answered(*s.prices.First(), f.now-t.sentAt, f.now)
-			s.prices.Pop()
+			t.Window.Answered(int(t.Bytes), t.sentAt, f.now)
+			if t.Stored > 0 {
+				f.router.Stores.Replied(int(t.Stored), 1, t.sentAt, f.now)
+			}
 			t.Connection.Resolve(&t.Ticket)
 			t.Connection.Complete(&t.Ticket, &engine.Reply{Kind: engine.KindInteger})
 		}
 		if f.now%tickEvery == 0 {
-			window.Tick(s.Queued(), f.limits.leastWindow, false, f.now)
-			s.volume.Tick(f.now)
-			f.writeQueue.tick()
+			f.tickGates(f.now)
 		}
 		for i := 0; i < len(f.touched); i++ {
 			p := f.touched[i]
@@ -149,8 +130,10 @@ func (f *flood) run(length time.Duration) {
 		if f.others != nil {
 			f.others()
 		}
-		f.writeQueue.serve()
-		f.budgets[admission.OrdinaryWrites].Serve(f.now)
+		for _, g := range f.gates.all() {
+			g.serve()
+		}
+		f.serveOwnWork()
 		for ; s.waiting.Len() > 0; s.waiting.Pop() {
 			f.underWay.Push(flight{*s.waiting.First(), f.now})
 			s.commands++
@@ -181,7 +164,7 @@ func (c *floodClient) goOn() {
 		if c.command != nil {
 			command = c.command()
 		}
-		requests = append(requests, session.Request{Call: upstream.Call{Command: command, Cost: c.cost, Write: true, Deadline: c.shard.now + c.shard.deadline}, Came: c.shard.now})
+		requests = append(requests, session.Request{Call: upstream.Call{Command: command, Cost: command.Cost(), Write: true, Deadline: c.shard.now + c.shard.deadline}, Came: c.shard.now})
 	}
 	c.admitAll(requests)
 	c.advance()
@@ -212,7 +195,7 @@ func checkSharesUnderOverload(t *testing.T, repeating bool) {
 	if all.served < most*95/100 {
 		t.Errorf("%d were served, of %d that could be", all.served, most)
 	}
-	quickly := floodFloor + admission.WriteDelayTarget + 2*tickEvery
+	quickly := floodFloor + 150*time.Millisecond + 2*tickEvery
 	if s := sumOf(pool); s.longest > quickly+admission.ShortWait || s.served < most/3 || s.refused == 0 || s.refused > 3000*int(length/admission.ShortWait) {
 		t.Errorf("the pool had %d served, within %v, and %d refused", s.served, s.longest, s.refused)
 	}
@@ -341,31 +324,6 @@ func TestARetryJoinsItsOriginal(t *testing.T) {
 	listed(0)
 }
 
-func TestLargeReadsThatWaitForTheSameValueShareAFetch(t *testing.T) {
-	const readers = 40
-	value := strings.Repeat("v", 256<<10)
-	w := newWorld(t, func(l *limits) {
-		l.rates[admission.LargeReads] = admission.Rates{Least: 1 << 20, Usual: 1 << 20, Most: 1 << 20}
-	})
-	w.connect().send("SET big " + value).expect("OK")
-	var clients []*client
-	for range readers {
-		clients = append(clients, w.connect().send("GET big"))
-	}
-	for _, c := range clients {
-		c.expect(value)
-	}
-	fetches := 0
-	for _, m := range seen[*wire.Fetched](w) {
-		if len(m.Values[0]) > len(value) {
-			fetches++
-		}
-	}
-	if fetches > readers/2 {
-		t.Errorf("the value was fetched %d times for %d readers", fetches, readers)
-	}
-}
-
 func TestWhatIsAdmittedIsAnsweredInTimeForClientsThatTimeOut(t *testing.T) {
 	const timeout = 100 * time.Millisecond
 	f := newFlood(t, 5)
@@ -399,23 +357,35 @@ func TestARoundLetsInAFewConnectionsAndALateOneFewer(t *testing.T) {
 	})
 }
 
-// The link carries too little for the writes alone, so reads stay at their least window with too much delay.
+// The link carries too little for the writes alone, so reads always have too much delay.
 func TestFloorsDoNotPushEachOtherUp(t *testing.T) {
-	const perSecond, floor = 8000, 20 * time.Millisecond
+	const perTick, bytes, floor = 80, 270, 20 * time.Millisecond
 	f := newFlood(t, 0)
-	reads := new(modelPath)
-	f.readQueue.path = reads
-	f.writeQueue.waiting.Add(nil, admission.Host{}, admission.Single)
-	f.readQueue.waiting.Add(nil, admission.Host{}, admission.Single)
-	latency := floor
-	for end := f.now + time.Minute; f.now < end; f.now += tickEvery {
-		f.writeQueue.window.Observe(1, latency, f.now)
-		f.readQueue.window.Observe(1, latency, f.now)
-		f.writes.commands, reads.commands = f.writeQueue.window.Limit(), f.readQueue.window.Limit()
-		f.tickWindows()
-		latency += (max(floor, time.Duration(f.writes.commands+reads.commands)*time.Second/perSecond) - latency) / 8
+	f.gates.reads.path = new(modelPath)
+	gates, sent := []*gate{&f.gates.writes, &f.gates.reads}, map[*admission.Window]int{}
+	for _, g := range gates {
+		f.dial(1).setWait(wait{gate: g, class: admission.Bulk})
 	}
-	if latency > floor+2*admission.WriteDelayTarget || f.writes.commands < 3*reads.commands {
-		t.Errorf("%d writes and %d reads are under way, for %v", f.writes.commands, reads.commands, latency)
+	var link fifo.Queue[flight]
+	var worst time.Duration
+	for began := f.now; f.now < began+time.Minute; f.now += tickEvery {
+		if f.now == began+time.Minute/2 {
+			worst, sent = 0, map[*admission.Window]int{}
+		}
+		for n := 0; n < perTick && link.Len() > 0 && f.now-link.First().sentAt >= floor; n++ {
+			link.First().Window.Answered(bytes, link.First().sentAt, f.now)
+			worst = max(worst, f.now-link.First().sentAt)
+			link.Pop()
+		}
+		f.tickGates(f.now)
+		for _, g := range gates {
+			for ; !g.window.Full(); sent[g.window]++ {
+				g.window.Add(bytes)
+				link.Push(flight{upstream.Ticket{Window: g.window}, f.now})
+			}
+		}
+	}
+	if writes, reads := sent[gates[0].window], sent[gates[1].window]; worst > floor+300*time.Millisecond || writes < 3*reads {
+		t.Errorf("%d writes and %d reads were sent, and took up to %v", writes, reads, worst)
 	}
 }

@@ -142,9 +142,9 @@ func TestABatchThatIsSentWithinTheDeadlineLosesNoScan(t *testing.T) {
 // The first host's burst has filled the window, so that the second has had no turn at all.
 func TestAModestHostIsNotRefusedWhenAnothersFloodBegins(t *testing.T) {
 	f := limitedFlood(t, 1, false)
-	q, came := f.writeQueue, f.now
+	q, came := &f.gates.writes, f.now
 	for _, s := range f.dialMany(1, admission.ManyConnections) {
-		s.setWait(wait{queue: q, class: admission.Paced})
+		s.setWait(wait{gate: q, class: admission.Paced})
 	}
 	f.now += admission.Interval
 	q.controller.Tick(admission.Path{MovedAt: f.now}, f.now)
@@ -158,24 +158,23 @@ func TestAModestHostIsNotRefusedWhenAnothersFloodBegins(t *testing.T) {
 // The link is so thin that even the least windows keep a queue in it.
 func TestReadsMakeWayForWritesOnAThinUplink(t *testing.T) {
 	f := limitedFlood(t, 1, false)
-	reads := new(modelPath)
-	f.readQueue.path = reads
-	queues := []*admissionQueue{f.writeQueue, f.readQueue}
-	for _, q := range queues {
-		f.dial(1).setWait(wait{queue: q, class: admission.Paced})
+	f.gates.reads.path = new(modelPath)
+	gates := []*gate{&f.gates.writes, &f.gates.reads}
+	for _, g := range gates {
+		f.dial(1).setWait(wait{gate: g, class: admission.Paced})
 	}
-	f.writes.commands, reads.commands = f.limits.leastWindow, f.limits.leastWindow
 	for _, latency := range []time.Duration{floodFloor, time.Second / 2} {
 		f.now += admission.Interval
-		for _, q := range queues {
-			q.window.Observe(f.limits.leastWindow, latency, f.now)
-			q.controller.Tick(admission.Path{MovedAt: f.now}, f.now)
+		for _, g := range gates {
+			for range 8 {
+				g.window.Add(f.limits.leastWindow / 8)
+				g.window.Answered(f.limits.leastWindow/8, f.now-latency, f.now)
+			}
+			g.controller.Tick(admission.Path{MovedAt: f.now}, f.now)
 		}
-		f.tickWindows()
+		f.yieldReads()
 	}
-	var seen error
-	if r, w := f.readQueue.window.Limit(), f.writeQueue.window.Limit(); 2*r > w {
-		seen = fmt.Errorf("reads keep a window of %d, and writes one of %d", r, w)
+	if r, w := f.gates.reads.window.Limit(), f.gates.writes.window.Limit(); 2*r > w {
+		t.Errorf("reads keep a window of %d, and writes one of %d", r, w)
 	}
-	known.Bug(t, "thin-uplink-is-shared-unfairly", "reads keep a window", seen)
 }

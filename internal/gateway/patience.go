@@ -48,7 +48,7 @@ func (p *pipeline) noteRead(r *request) {
 
 // keepWaiting is for a long pipeline whose first request grows old only because so many others take turns with it in a queue that moves.
 func (p *pipeline) keepWaiting() {
-	q := p.wait.queue
+	q := p.wait.gate
 	if q == nil || p.next > p.requests.Head || p.requests.Len() <= nearFront || p.shard.now-q.window.MovedAt() >= stuckAfter {
 		return
 	}

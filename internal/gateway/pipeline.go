@@ -76,12 +76,11 @@ type pipeline struct {
 	replies uint64 // put there so far
 
 	flying        underWay
-	credit        int // paid for and not used; below zero if replies have cost more than their price
 	spent         int // since its last report to costlyClients
 	debt          debt
 	allowance     allowance
 	pipelines     bool          // it has had several commands unanswered at once
-	heldFor       time.Duration // for budgets, likewise
+	heldFor       time.Duration // at gates, likewise
 	identity      atomic.Pointer[gatewayapi.Client]
 	usesLongNames bool // one of its commands on a hold has been deferred, so the later ones pay for long names at once
 	lengths       lengths
@@ -94,11 +93,10 @@ type pipeline struct {
 	profile   admission.Profile
 	wait      wait
 	place     admission.Place[*pipeline]
-	meteredAt *admissionQueue // of the path whose ordinary budget it last claimed, or nil if that was a large one
-	stoppedAt *admissionQueue // during advance: where the next request has to queue
-	turnAt    *admissionQueue // and where it may pass, with so many commands
+	queuedAt  time.Duration
+	stoppedAt *gate // during advance: where the next request has to queue
+	turnAt    *gate // and where it may pass, with so many bytes
 	turn      int
-	overrun   int // by how many commands it went beyond its last turn
 
 	staging     staging
 	sender      sender
@@ -142,7 +140,7 @@ func (p *pipeline) dispatch(r *request) bool {
 		p.refuse(r, refusalGone)
 		return true
 	}
-	if r.claiming || !p.mayFetch() {
+	if !p.mayFetch() {
 		return false
 	}
 	if p.awaitsScan(r) || p.awaitsPreview(r) {
@@ -203,9 +201,15 @@ func (p *pipeline) streamsHeavyRead(r *request) bool {
 // sendInStream changes streams only when the old one has answered all. So that
 // it need not do so often, light commands follow a heavy one for a while.
 func (p *pipeline) sendInStream(r *request) bool {
-	now := p.shard.now
+	sh, now := p.shard, p.shard.now
 	heavy := r.Price.Heavy || p.streamed > 0 && now-p.lastHeavy < returnToReadPath && p.inHeavy
-	if p.streamed > 0 && p.inHeavy != heavy || !heavy && !p.shard.writeQueue.pass(p, r) || !p.pay(r, true) {
+	g, to := &sh.gates.writes, sh.gates.writes.path
+	if heavy {
+		g, to = &sh.gates.heavyWrites, sh.router.HeavyStream
+	} else if !r.ordinary() {
+		g = &sh.gates.largeWrites
+	}
+	if p.streamed > 0 && p.inHeavy != heavy || !p.passStores(r) || !g.pass(p, r) {
 		return false
 	}
 	if p.streamed == 0 {
@@ -213,11 +217,8 @@ func (p *pipeline) sendInStream(r *request) bool {
 		p.inHeavy, p.chain = heavy, p.shard.chains
 	}
 	r.Command = r.Command.Chained(p.chain)
-	if heavy {
-		p.handOver(r, p.shard.router.HeavyStream)
-	} else {
-		p.handOver(r, p.shard.writeQueue.path)
-	}
+	p.allowance.noteDeparture(r)
+	p.handOver(r, g, to)
 	p.streamed++
 	p.scans.note(r, p.next)
 	if r.Write {
@@ -237,29 +238,26 @@ func (p *pipeline) sendRead(r *request) bool {
 		p.refuse(r, refusalLoginLapsed)
 		return true
 	}
-	if p.unfinished || !r.Price.Heavy && !p.queueFor(r).pass(p, r) {
+	if p.unfinished {
 		return false
 	}
-	if !p.pay(r, false) {
-		p.shard.sharers.add(p, r)
+	g := p.gateOfRead(r)
+	to := g.path
+	if r.Price.Heavy {
+		g, to = &p.shard.gates.heavyReads, p.shard.router.HeavyReads
+	} else if !r.ordinary() {
+		g = &p.shard.gates.largeReads
+	}
+	if !g.pass(p, r) {
 		return false
 	}
-	p.shard.sharers.bring(r)
-	p.enterRead(r)
-	return true
-}
-
-func (p *pipeline) enterRead(r *request) {
 	if r.Price.Heavy || r.Page != nil {
 		p.heavyUntil = p.next + 1
 	}
-	if q := p.queueFor(r); r.Price.Heavy {
-		p.handOver(r, p.shard.router.HeavyReads)
-	} else {
-		p.handOver(r, q.path)
-	}
+	p.handOver(r, g, to)
 	p.reading, p.fetching = p.reading+1, p.fetching+1
 	r.reading, r.fetching = true, true
+	return true
 }
 
 func (p *pipeline) endFetch(r *request) {
@@ -291,8 +289,7 @@ func (p *pipeline) rewind() {
 		r.reading, r.fetching, r.Price = false, false, admission.Price{}
 	}
 	if p.next < p.requests.Tail {
-		r := p.requests.At(p.next)
-		r.claiming, r.Price = false, admission.Price{}
+		p.requests.At(p.next).Price = admission.Price{}
 	}
 	p.epoch, p.turns = p.epoch+1, upstream.Turns{}
 	p.hostUsage.heavy -= p.flying.heavy
@@ -311,8 +308,9 @@ func (p *pipeline) complete(r *request, reply *engine.Reply) {
 	if r.Write {
 		p.shard.unserved.why = ""
 	}
-	p.endFetch(r)
-	p.settleUp(r, reply, reply.Size())
+	if p.endFetch(r); r.Cost.Values > 0 {
+		p.lengths.noteReply(r, lengthShown(r.Command, reply), p.shard.now)
+	}
 	switch {
 	case r.reading && p.backlog(r) >= p.shard.backlogLimit():
 		p.rewind() // a read can be had again when the client is ready for it
@@ -404,6 +402,7 @@ func (p *pipeline) answer(r *request) {
 	if len(r.Text) == 0 {
 		p.noteServed()
 	}
+	p.shard.gates.stores.window.Add(-int(r.stored))
 	p.unanswered -= r.Commands()
 	p.requests.Pop()
 	p.progressed = p.shard.now

@@ -85,15 +85,15 @@ func (p *pipeline) drains() bool {
 	if class != admission.Paced && class != admission.Retrying || p.hostUsage.held > sh.limits.heldInAll/4 {
 		return false
 	}
-	q := sh.readQueue
+	g := &sh.gates.reads
 	if p.next < p.requests.Tail {
-		q = p.wait.queue
+		g = p.wait.gate
 	} else if p.reading == 0 {
-		q = sh.writeQueue
+		g = &sh.gates.writes
 	}
-	if q == nil { // it waits for something that no controller bounds
+	if g == nil || g.path == nil { // it waits for something that no controller bounds
 		return false
 	}
-	_, limited := q.controller.Limit(class, sh.now)
+	_, limited := g.controller.Limit(class, sh.now)
 	return limited
 }

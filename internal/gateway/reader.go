@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"holdout/internal/api/gatewayapi"
-	"holdout/internal/gateway/admission"
 	"holdout/internal/gateway/session"
 )
 
@@ -26,44 +25,6 @@ func (p *pipeline) KeepsPace(came time.Duration) bool {
 	p.shard.lock()
 	defer p.shard.unlock()
 	return came > p.shard.longOutageAt && !p.slowsWhenKeptWaiting()
-}
-
-// PayForOwnWork returns once so many bytes of the reader's work are paid for.
-func (p *pipeline) PayForOwnWork(bytes int) {
-	p.shard.lock()
-	defer p.shard.unlock()
-	if p.debt.bytes += bytes; !p.debt.claiming {
-		p.claimDebt(admission.OwnWork, 0)
-	}
-	p.awaitDebt()
-}
-
-// PayForFeedReply returns once so many bytes of a reply of postings are paid for.
-func (p *pipeline) PayForFeedReply(bytes int) {
-	p.shard.lock()
-	defer p.shard.unlock()
-	p.awaitDebt()
-	p.debt.bytes += bytes
-	p.claimDebt(admission.FeedReplies, 0)
-	p.awaitDebt()
-}
-
-// PayInAdvance is for work that is yet to be done. It reports whether that was paid for before a time, and waits no longer.
-func (p *pipeline) PayInAdvance(bytes int, until time.Duration) bool {
-	p.shard.lock()
-	defer p.shard.unlock()
-	p.awaitDebt()
-	p.debt.bytes += bytes
-	p.claimDebt(admission.OwnWork, until)
-	waited := p.debt.claiming
-	p.awaitDebt()
-	return !waited || p.shard.now < until
-}
-
-func (p *pipeline) awaitDebt() {
-	for p.debt.claiming && !p.shard.stopping() {
-		p.readerWake.Wait()
-	}
 }
 
 // Push sends a message that answers no request.

@@ -143,7 +143,7 @@ func TestOnlyTheReadThatIsTooLargeFails(t *testing.T) {
 	a := keyIn(0)
 	w.direct(func(p parcel) fate {
 		if m, ok := p.message.(*wire.Fetched); ok && len(m.Slots) > 1 {
-			*m = wire.Fetched{ID: m.ID, TooLarge: true}
+			*m = wire.Fetched{ID: m.ID, At: m.At, TooLarge: true}
 		}
 		return pass
 	})

@@ -97,14 +97,13 @@ func (s *modelSocket) step(replied func(payment int, paid bool)) {
 	}
 }
 
-// limitedFlood answers so many payments a millisecond. Connections wait for the window, or else for the budget.
-func limitedFlood(t *testing.T, capacity int, byBudget bool) *flood {
+// limitedFlood answers so many payments a millisecond. The limit is the cluster, or else a pinned window.
+func limitedFlood(t *testing.T, capacity int, pinned bool) *flood {
 	f := newFlood(t, capacity)
-	f.costly, f.stopBy = new(costlyClients), math.MaxInt64 // a shard that is stopping holds no connection back
-	f.budgets[admission.OwnWork] = steadyBudget(1e12)
-	if byBudget {
+	f.stopBy, f.limits.ownWork = math.MaxInt64, 1e12 // a shard that is stopping holds no connection back
+	if pinned {
 		f.capacity *= 100
-		f.budgets[admission.OrdinaryWrites] = steadyBudget(float64(1000 * capacity * payment(0).Cost().Fixed))
+		f.gates.writes.window.Pin(capacity * int(floodFloor.Milliseconds()) * payment(0).Cost().Fixed)
 	}
 	f.connect(200, 1, 1)
 	return f
@@ -189,10 +188,10 @@ func TestPaymentsAreOnTimeAgainSoonAfterABurstOrAnOutage(t *testing.T) {
 		timeout               time.Duration
 	}{{64, 4, time.Second}, {1, 4, time.Second}, {4, 8, 250 * time.Millisecond}, {16, 1, time.Second}, {400, 4, 500 * time.Millisecond}, {1000, 4, time.Second}} {
 		for name, trouble := range troubles {
-			for _, byBudget := range []bool{false, true} {
-				t.Run(fmt.Sprintf("%s/%v/budget=%v", name, client, byBudget), func(t *testing.T) {
+			for _, pinned := range []bool{false, true} {
+				t.Run(fmt.Sprintf("%s/%v/pinned=%v", name, client, pinned), func(t *testing.T) {
 					t.Parallel()
-					f := limitedFlood(t, capacity, byBudget)
+					f := limitedFlood(t, capacity, pinned)
 					s := &service{sockets: f.dialMany(1, client.connections), timeout: client.timeout, attempts: client.attempts, rate: capacity / 2}
 					f.others = s.step
 					if f.run(3 * time.Second); s.late(f) > 0 || f.counts.Overloaded > 0 {
@@ -238,8 +237,8 @@ func (l *loader) step() {
 func TestABulkLoadOnManyConnectionsIsNotRefusedEvenBesideAStormFromItsHost(t *testing.T) {
 	const capacity, length = 8, 20 * time.Second
 	for _, window := range []int{1000, 1 << 30} {
-		for _, byBudget := range []bool{false, true} {
-			f := limitedFlood(t, capacity, byBudget)
+		for _, pinned := range []bool{false, true} {
+			f := limitedFlood(t, capacity, pinned)
 			sockets := f.dialMany(1, 8*admission.ManyConnections)
 			bulk := &loader{sockets: sockets[:len(sockets)/2], window: window}
 			storm := &service{sockets: sockets[len(sockets)/2:], timeout: time.Second, attempts: 4, rate: 2 * capacity}
@@ -249,12 +248,12 @@ func TestABulkLoadOnManyConnectionsIsNotRefusedEvenBesideAStormFromItsHost(t *te
 			}
 			f.run(length)
 			if most := capacity * int(length.Milliseconds()); bulk.refused > 0 || bulk.paid < most/3 || f.counts.Overloaded == 0 {
-				t.Errorf("window %d, budget %v: the load had %d of %d paid and %d refused, and all had %d refused",
-					window, byBudget, bulk.paid, most, bulk.refused, f.counts.Overloaded)
+				t.Errorf("window %d, pinned %v: the load had %d of %d paid and %d refused, and all had %d refused",
+					window, pinned, bulk.paid, most, bulk.refused, f.counts.Overloaded)
 			}
 			for i, s := range storm.sockets {
 				if class := s.profile.Class(); class != admission.Retrying {
-					t.Fatalf("window %d, budget %v: connection %d of the storm has class %d", window, byBudget, i, class)
+					t.Fatalf("window %d, pinned %v: connection %d of the storm has class %d", window, pinned, i, class)
 				}
 			}
 		}

@@ -4,7 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"holdout/internal/gateway/admission"
 	"holdout/internal/script"
 	"holdout/internal/wire"
 )
@@ -47,12 +46,12 @@ func TestASlowScriptPaysKeepsItsPlaceAndRunsOnceAcrossAFailover(t *testing.T) {
 }
 
 func TestANewScriptThatWaitsToBeCompiledIsAnsweredByItsDeadline(t *testing.T) {
-	w := newWorld(t, func(l *limits) { l.rates[admission.OwnWork] = admission.Rates{Least: 1, Most: 1} })
+	w := newWorld(t, func(l *limits) { l.ownWork = 1 })
 	long := "EVAL " + counting + strings.Repeat("\t", 1000) + " 1 n"
 	alone, multi := w.connect().send(long), w.connect().send("MULTI", "INCR n", long, "EXEC")
 	w.await("both to wait", func() bool {
 		claims := 0
-		w.server.shards.each(func(sh *shard) { claims += sh.budgets[admission.OwnWork].Claims() })
+		w.server.shards.each(func(sh *shard) { claims += sh.ownWork.waiting.Len() })
 		return claims == 2
 	})
 	w.passDeadline()

@@ -13,7 +13,7 @@ func repeatSET(t *testing.T, clients []*floodClient, bytes int) {
 	set, err := engine.Parse([][]byte{[]byte("SET"), []byte("k"), []byte(strings.Repeat("v", bytes))})
 	must(t, err)
 	for _, c := range clients {
-		c.command, c.cost = func() engine.Command { return set }, set.Cost()
+		c.command = func() engine.Command { return set }
 	}
 }
 
@@ -25,7 +25,6 @@ func besideABurst(t *testing.T, connections, depth, kilobytes int) (light *flood
 		if f.capacity = 0; f.now%(time.Duration(kilobytes)*8*time.Millisecond) == 0 {
 			f.capacity = 1
 		}
-		f.budgets[admission.LargeWrites].Serve(f.now)
 		most = max(most, f.writes.Queued())
 	}
 	light = f.connect(1, 1, 1)[0]
@@ -44,15 +43,15 @@ func TestABurstIntoAThinLinkFailsNoOtherClient(t *testing.T) {
 	}
 }
 
-// So many connections are an overload, in which any client can be refused. They all find room, and then wait for their budget.
-func TestABurstOnManyConnectionsKeepsToTheVolumeToo(t *testing.T) {
-	if light, most := besideABurst(t, 1000, 1, 3); most*3000 > admission.UnprovenBytes || light.served < 3 {
+// So many connections are an overload, in which any client can be refused.
+func TestABurstOnManyConnectionsKeepsToTheWindowToo(t *testing.T) {
+	if light, most := besideABurst(t, 1000, 1, 3); most*3000 > admission.Writes.Start || light.served < 3 {
 		t.Errorf("%d commands were under way, and the other client had %d served", most, light.served)
 	}
 }
 
 // The load comes all at once, to an idle gateway that is far from a cluster with room to spare.
-// It is 30 times the unproven volume, so the seventh round trip carries it all.
+// It is 30 times the window's start, so the seventh round trip carries it all.
 func TestALoadThatStartsAtOnceIsNotRefusedAndSoonRunsAtFullSpeed(t *testing.T) {
 	const connections, latency = 8000, 400 * time.Millisecond
 	f := newFlood(t, connections)

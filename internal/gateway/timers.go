@@ -24,7 +24,7 @@ type timer struct {
 // setTimer covers each way in which time alone can change what the pipeline should do.
 func (p *pipeline) setTimer() {
 	switch sh := p.shard; {
-	case p.staging.closed.Load() && !p.claims(), p.next < p.requests.Tail && !p.mayFetch(): // room may come with time, or from other connections
+	case p.staging.closed.Load() && !p.debt.claiming(), p.next < p.requests.Tail && !p.mayFetch(): // room may come with time, or from other connections
 		p.lookAgainBy(sh.now)
 	case p.requests.Len() == 0:
 		if p.requests.Oversized() && !p.ended {

@@ -17,11 +17,11 @@ func TestOnlyTheDebtOfServingStoresAtVotingSitesSlowsTheCluster(t *testing.T) {
 		s.observe("chi/store-0", wire.Report{Serving: true, CompactionDebt: 5})
 		s.observe("chi/store-1", wire.Report{CompactionDebt: 7})
 		s.observe("dal/store-0", wire.Report{Serving: true, CompactionDebt: 9})
-		if debt := s.compactionDebt(voters); debt != 5 {
+		if _, debt := s.pace(voters); debt != 5 {
 			t.Errorf("the debt is %d, want 5", debt)
 		}
 		time.Sleep(time.Minute)
-		if debt := s.compactionDebt(voters); debt != 0 {
+		if _, debt := s.pace(voters); debt != 0 {
 			t.Errorf("silent stores leave a debt of %d", debt)
 		}
 	})

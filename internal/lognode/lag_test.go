@@ -1,7 +1,6 @@
 package lognode
 
 import (
-	"fmt"
 	"math"
 	"testing"
 	"testing/synctest"
@@ -9,34 +8,46 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
-	"holdout/internal/lab/known"
+	"holdout/internal/format"
+	"holdout/internal/gateway/admission"
 	"holdout/internal/logpos"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
 
-// bulkLoad plays the stores of three voters, of which dal's is slow, and a gateway that obeys the leader's debt.
+// bulkLoad plays the stores of three voters, of which dal's is slow, and a gateway that obeys the leader.
 type bulkLoad struct {
 	*stores
+	window  admission.StoreWindow
 	written []float64 // up to each entry, in steps of the load's full speed
 	applied float64   // by dal
 	at      int       // dal's last whole entry
 	start   wire.Report
+	// lastRelease has the gateway go by the debt alone, at a quarter of its highest rate, which halves with every three runs.
+	lastRelease bool
 }
 
-const loadStep = 20 * time.Millisecond
+// At its full speed the load writes stepBytes in each loadStep.
+const loadStep, stepBytes = 20 * time.Millisecond, 320 << 10
 
-func newBulkLoad() *bulkLoad {
+func newBulkLoad() *bulkLoad { return newBulkLoadIn(format.Fifth) }
+
+func newBulkLoadIn(active format.Version) *bulkLoad {
 	c := cluster.Loopback([]string{"ash", "chi", "dal"}, nil, 1, 7000)
-	return &bulkLoad{stores: newStores(cluster.NewLive(c), "ash", racingClock{time.Now(), 1}), written: []float64{0}}
+	c.Format = active
+	return &bulkLoad{
+		stores: newStores(cluster.NewLive(c), "ash", racingClock{time.Now(), 1}), written: []float64{0},
+		window: admission.NewStoreWindow(admission.Stores, admission.LeastWindow, admission.LeastLoad),
+	}
 }
 
-// run lets dal's store work at a part of the load's full speed.
-func (l *bulkLoad) run(length time.Duration, speed float64) (worstLag time.Duration, worstDebt uint8) {
+// run lets dal's store work at a part of the load's full speed. It also gives the least part of that speed that the load had.
+func (l *bulkLoad) run(length time.Duration, speed float64) (worstLag time.Duration, slowest float64) {
+	slowest = 1
 	for range length / loadStep {
-		debt, last := l.compactionDebt(l.followed.Voting().Sites), len(l.written)
-		// The load wants a quarter of the gateway's highest rate, which halves with every three runs of debt.
-		l.written = append(l.written, l.written[last-1]+min(1, 4*math.Exp2(-float64(debt)/3)))
+		last := len(l.written)
+		part := l.write(logpos.Index(last))
+		l.written = append(l.written, l.written[last-1]+part)
 		l.applied = min(l.applied+speed, l.written[last])
 		for l.at < last && l.written[l.at+1] <= l.applied {
 			l.at++
@@ -46,9 +57,24 @@ func (l *bulkLoad) run(length time.Duration, speed float64) (worstLag time.Durat
 		l.report("chi/store-0", wire.Report{}, last)
 		l.report("dal/store-0", l.start, l.at)
 		l.refresh(0, logpos.Index(last))
-		worstLag, worstDebt = max(worstLag, time.Duration(last-l.at)*loadStep), max(worstDebt, debt)
+		worstLag, slowest = max(worstLag, time.Duration(last-l.at)*loadStep), min(slowest, part)
 	}
-	return worstLag, worstDebt
+	return worstLag, slowest
+}
+
+// write gives the part of its full speed at which the load may write an entry.
+func (l *bulkLoad) write(entry logpos.Index) float64 {
+	applied, debt := l.pace(l.followed.Voting().Sites)
+	if l.lastRelease {
+		return min(1, 4*math.Exp2(-float64(debt)/3))
+	}
+	w, now := &l.window, time.Duration(entry)*loadStep
+	w.Hear(applied, debt)
+	w.Tick(now)
+	bytes := min(max(w.Limit()-w.UnderWay(), 0), stepBytes)
+	w.Add(bytes)
+	w.Replied(bytes, entry, now, now)
+	return float64(bytes) / stepBytes
 }
 
 func (l *bulkLoad) report(from cluster.Process, r wire.Report, at int) {
@@ -58,24 +84,42 @@ func (l *bulkLoad) report(from cluster.Process, r wire.Report, at int) {
 
 func TestABulkLoadIsSlowedToThePaceOfAVotersStore(t *testing.T) {
 	for _, speed := range []float64{0.9, 0.7, 0.5, 0.35} {
-		synctest.Test(t, func(t *testing.T) {
-			if lag, _ := newBulkLoad().run(time.Minute, speed); lag > voting.DefaultTiming().LagBound {
-				t.Errorf("at %v of the load's speed, a store falls %v behind", speed, lag)
-			}
-		})
+		for _, roll := range []struct {
+			active      format.Version
+			lastRelease bool
+		}{{format.Fifth, false}, {format.Fourth, false}, {format.Fourth, true}} {
+			synctest.Test(t, func(t *testing.T) {
+				l := newBulkLoadIn(roll.active)
+				l.lastRelease = roll.lastRelease
+				if lag, _ := l.run(time.Minute, speed); lag > voting.DefaultTiming().LagBound || l.applied < 0.6*speed*float64(time.Minute/loadStep) {
+					t.Errorf("%+v, at %v of the load's speed: a store falls %v behind, and applies %.0f steps", roll, speed, lag, l.applied)
+				}
+			})
+		}
 	}
+}
+
+func TestTheLastReleaseIsNotToldHowFarTheStoresAre(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newBulkLoadIn(format.Fourth)
+		l.run(time.Second, 1)
+		if applied, _ := l.pace(l.followed.Voting().Sites); applied != 0 {
+			t.Errorf("it is told of entry %d, and would drop the message", applied)
+		}
+	})
 }
 
 func TestAStoreThatStopsOrRestartsSlowsNoWrites(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newBulkLoad()
-		l.run(time.Second, 1)
-		if _, debt := l.run(8*time.Second, 0); debt != 0 {
-			t.Errorf("a store that has stopped makes a debt of %d", debt)
+		l.run(2*time.Second, 1)
+		l.run(1200*time.Millisecond, 0) // until then it may only be slow
+		if _, slowest := l.run(7*time.Second, 0); slowest < 1 {
+			t.Errorf("a store that has stopped slows the load to %v", slowest)
 		}
 		l.start.Start++
-		if _, debt := l.run(8*time.Second, 3); debt != 0 {
-			t.Errorf("a store that catches up after a restart makes a debt of %d", debt)
+		if _, slowest := l.run(8*time.Second, 3); slowest < 1 {
+			t.Errorf("a store that catches up after a restart slows the load to %v", slowest)
 		}
 	})
 }
@@ -83,21 +127,19 @@ func TestAStoreThatStopsOrRestartsSlowsNoWrites(t *testing.T) {
 func TestAStoreThatIsHopelesslyBehindSlowsNoWrites(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newBulkLoad()
-		l.run(17*time.Second, 0.05)
-		if _, debt := l.run(time.Minute, 0.05); debt != 0 {
-			t.Errorf("the debt is still %d", debt)
+		l.run(2*time.Second, 1)
+		l.run(17*time.Second, 0)
+		if _, slowest := l.run(time.Minute, 0.05); slowest < 1 {
+			t.Errorf("the load is still slowed to %v", slowest)
 		}
 	})
 }
 
-// What is written before the lag shows is already more than such a store can apply in time.
 func TestABulkLoadDoesNotOutrunAStoreThatIsTenTimesSlower(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var seen error
 		if lag, _ := newBulkLoad().run(time.Minute, 0.1); lag > voting.DefaultTiming().HoleGrace {
-			seen = fmt.Errorf("the store falls %v behind, which costs its site the vote", lag)
+			t.Errorf("the store falls %v behind, which costs its site the vote", lag)
 		}
-		known.Bug(t, "bulk-load-outruns-a-store", "costs its site the vote", seen)
 	})
 }
 

@@ -80,12 +80,15 @@ type Standing struct {
 	Reached uint64
 	// IDWindow is how far back a leader remembers ids, or zero if it cannot tell yet. Since format.Fourth.
 	IDWindow time.Duration
+	// Applied is an index that every working store of every voter has applied, or zero if unknown. Since format.Fifth.
+	Applied logpos.Index
 }
 
 func (m *Standing) fields(f *codec.Fields) {
 	codec.UintField(f, 1, &m.CompactionDebt)
 	codec.UintField(f, 2, &m.Reached)
 	codec.IntField(f, 3, &m.IDWindow)
+	codec.UintField(f, 4, &m.Applied)
 }
 
 // Roster is the last completed voting set. It decides nothing: gateways recall it

@@ -65,7 +65,7 @@ func (c *Counts) Add(more Counts) {
 	}
 }
 
-// CostlyClient is the client that has had most out of a gateway's budgets
+// CostlyClient is the client that has had most out of a gateway's windows
 // lately, among those that had to wait for them. Its connections count as one
 // as far as they come from one host, and have the same user and name.
 // It names no key or account, because users who may read no data can see status.

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -40,7 +41,6 @@ func TestOnlyAStandingQueueOfManyIsRefusedAndABulkLoadNever(t *testing.T) {
 		{Single, ManyConnections, Interval, ShortWait, false},
 		{Single, ManyConnections, Interval - tickEvery, time.Minute, false},
 		{Single, ManyConnections - 1, time.Minute, time.Minute, false},
-		{Metered, ManyConnections, Interval, LongWait + ms, true},
 		{Paced, ManyConnections, Interval, LongWait + ms, true},
 		{Paced, ManyConnections, Interval, LongWait, false},
 		{Paced, ManyConnections - 1, time.Minute, time.Minute, false},
@@ -76,25 +76,49 @@ func TestTheBacklogOfAnOutageIsRefusedOnlyToClientsThatHaveGivenUp(t *testing.T)
 	c.run(maxGrace-tickEvery, Path{})
 	expect("after it", Retrying)
 	c.run(2*tickEvery, Path{})
-	expect("after the grace", Single, Metered, Paced, Retrying)
+	expect("after the grace", Single, Paced, Retrying)
 }
 
-func TestAHostHasOneTurnHoweverManyConnections(t *testing.T) {
+func TestAHostHasOneShareHoweverManyConnectionsAndHoweverLargeItsCommands(t *testing.T) {
 	var q Queue[string]
 	for _, name := range []string{"a1", "a2", "a3"} {
-		q.Add(name, Host{1}, Single)
+		q.Add(name, Key{Host: Host{1}})
 	}
-	other := q.Add("b", Host{2}, Single)
-	q.Add("load", Host{1}, Bulk)
-	var turns []string
-	for n := range 7 {
-		if n == 5 {
-			q.Remove(other)
+	other := q.Add("b", Key{Host: Host{2}})
+	q.Add("load", Key{Host: Host{1}, Class: Bulk})
+	sent, bytes := map[string]int{}, map[string]int{"a3": 100, "b": 300, "load": 1000}
+	serve := func(turns int) {
+		for range turns {
+			flow := q.Next()
+			q.Charge(flow, bytes[flow.Newest()])
+			sent[flow.Newest()] += bytes[flow.Newest()]
 		}
-		turns = append(turns, q.Next().Newest())
 	}
-	if want := []string{"a3", "b", "load", "a3", "b", "load", "a3"}; !slices.Equal(turns, want) {
-		t.Errorf("the turns went to %v", turns)
+	serve(43)
+	q.Remove(other)
+	serve(33)
+	if want := map[string]int{"a3": 6000, "b": 3000, "load": 6000}; !maps.Equal(sent, want) {
+		t.Errorf("the flows have sent %v", sent)
+	}
+}
+
+// A connection leaves the queue for its turn, and returns if it has more.
+func TestAFlowThatEmptiesKeepsWhatItHasSent(t *testing.T) {
+	var q Queue[string]
+	q.Add("small", Key{Host: Host{1}})
+	place, turns := q.Add("large", Key{Host: Host{2}}), map[string]int{}
+	for range 101 {
+		flow := q.Next()
+		if turns[flow.Oldest()]++; flow.Oldest() == "small" {
+			q.Charge(flow, 1)
+			continue
+		}
+		q.Remove(place)
+		q.Charge(flow, 100)
+		place = q.Add("large", Key{Host: Host{2}})
+	}
+	if turns["large"] != 1 {
+		t.Errorf("the turns are %v", turns)
 	}
 }
 

@@ -1,13 +1,11 @@
 // Package admission decides which waiting commands a gateway sends next, and which it refuses.
 //
-// A [Window] limits what is under way, so that the excess waits at the gateway and not in the cluster.
-// A [Volume] does so for a burst, before any answer has shown what the cluster carries.
+// A [Window] limits the [Price] of what is under way, so that the excess waits at the gateway and not in the cluster.
 // A [Queue] gives client hosts equal turns at it. A [Controller] watches how long commands wait, wherever in the
 // gateway or its sockets they do so, and refuses those that have waited too long once the queue no longer drains.
 // How long is too long depends on the connection's [Class], which its [Profile] infers from how the client behaves.
 //
-// A [Budget] meters commands by their [Price], so that costly ones do not delay the others. A [Quota] and an
-// [AcceptBacklog] limit how fast new connections are let in.
+// A [Quota] and an [AcceptBacklog] limit how fast new connections are let in.
 //
 // The package does no I/O and reads no clock. Every time is a reading of the caller's monotonic clock.
 package admission
@@ -20,8 +18,6 @@ type Class uint8
 const (
 	// Single sends one command or a few, and waits for the replies, as a connection in a pool does.
 	Single Class = iota
-	// Metered is a Single whose command is large enough to be waiting for a budget.
-	Metered
 	// Bulk pipelines, and sends more only as fast as it is served. Making it wait is enough to slow it.
 	Bulk
 	// Paced pipelines at a rate of its own, as a connection that many callers share does. Waiting does not slow it.
@@ -65,7 +61,7 @@ type Path struct {
 	MovedAt time.Duration // when the path last had an answer, or nothing to wait for
 	// Saturated means that a link is known to be full. A queue is then overload from its first moment.
 	Saturated bool
-	// Opening means that its [Volume] has yet to grow. Such a queue says nothing of the cluster.
+	// Opening means that its [Window] has yet to grow. Such a queue says nothing of the cluster.
 	Opening bool
 	// Haste, from 0 to under 1, is the part of ShortWait that the timeouts of retrying clients do not leave.
 	Haste float64
@@ -125,7 +121,7 @@ func (c *Controller) Limit(class Class, now time.Duration) (limit time.Duration,
 	switch class {
 	case Single:
 		return ShortWait, overloaded
-	case Metered, Paced:
+	case Paced:
 		return LongWait, overloaded
 	case Retrying: // its retries have already shown that the queue is too long
 		return time.Duration(float64(ShortWait) * (1 - c.path.Haste)), !c.path.Stopped || overloaded

@@ -12,6 +12,13 @@ type Cooldowns struct {
 	until map[Host]time.Duration
 }
 
+// Resting reports that a host's last rest has yet to end.
+func (all *Cooldowns) Resting(host Host, now time.Duration) bool {
+	all.mutex.Lock()
+	defer all.mutex.Unlock()
+	return all.until[host] > now
+}
+
 // Begin starts a host's next rest, unless its last has yet to end.
 func (all *Cooldowns) Begin(host Host, now, length time.Duration) bool {
 	all.mutex.Lock()

@@ -17,14 +17,14 @@ func floodShares(perSecond, least int, trips []time.Duration, startAt func(i int
 	}
 	windows, underWay, served := make([]Window, len(trips)), make([]int, len(trips)), make([]int, len(trips))
 	for i := range windows {
-		windows[i] = NewWindow(ReadDelayTarget)
+		windows[i] = NewWindow(Reads, least*commandBytes)
 		windows[i].SetNetworkFloor(trips[i] + 20*time.Millisecond)
 	}
 	var queue fairqueue.Queue[int, batch]
 	answers, freeAt := map[time.Duration][]batch{}, time.Duration(0)
 	for now := time.Duration(0); now < length; now += step {
 		for _, b := range answers[now] {
-			windows[b.gateway].Observe(b.reads, now-b.sentAt, now)
+			windows[b.gateway].Answered(b.reads*commandBytes, b.sentAt, now)
 			if underWay[b.gateway] -= b.reads; now >= length-measured {
 				served[b.gateway] += b.reads
 			}
@@ -32,17 +32,17 @@ func floodShares(perSecond, least int, trips []time.Duration, startAt func(i int
 		delete(answers, now)
 		for i := range windows {
 			w := &windows[i]
-			reads := min(w.Limit()-underWay[i], 256)
+			reads := min(w.room(), 256)
 			if now < startAt(i) {
 				reads = 1 - underWay[i]
 			}
 			if reads > 0 {
 				underWay[i] += reads
+				w.Add(reads * commandBytes)
 				queue.Push(i, reads, batch{i, reads, now})
 			}
 			if now%tickEvery == 0 {
-				w.ProbeFloor(now)
-				w.Tick(underWay[i], least, false, now)
+				w.tick(now >= startAt(i), now)
 			}
 		}
 		for queue.Len() > 0 && freeAt < now+step {

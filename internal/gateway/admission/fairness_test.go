@@ -9,7 +9,6 @@ import (
 // leaderModel is one queue that the windows of many shards share. Each of them wants three times its share of the capacity.
 type leaderModel struct {
 	windows  [12]Window
-	underWay [12]int
 	capacity int // commands a millisecond
 	floor    time.Duration
 
@@ -28,7 +27,8 @@ const modelNetwork, modelFloor, modelCapacity = 40 * time.Millisecond, 45 * time
 func newLeaderModel() *leaderModel {
 	m := &leaderModel{capacity: modelCapacity, floor: modelFloor}
 	for i := range m.windows {
-		m.windows[i] = Window{target: WriteDelayTarget, network: modelNetwork}
+		m.windows[i] = NewWindow(Writes, LeastWindow/4)
+		m.windows[i].SetNetworkFloor(modelNetwork)
 	}
 	m.run(3*time.Second, 5)
 	m.overload(7 * time.Second)
@@ -46,20 +46,18 @@ func (m *leaderModel) run(length time.Duration, wanted int) (worst time.Duration
 		for ; len(m.batches) > 0 && m.now-m.batches[0].sentAt >= m.floor && m.credit > 0; m.batches = m.batches[1:] {
 			b := m.batches[0]
 			m.credit -= b.commands
-			m.underWay[b.shard] -= b.commands
 			answered[b.shard] += b.commands
 			worst = max(worst, m.now-b.sentAt)
-			m.windows[b.shard].Observe(b.commands, m.now-b.sentAt, m.now)
+			m.windows[b.shard].Answered(b.commands*commandBytes, b.sentAt, m.now)
 		}
 		for i := range m.windows {
 			w := &m.windows[i]
 			if m.now%(10*time.Millisecond) == 0 {
-				w.ProbeFloor(m.now)
-				w.Tick(m.underWay[i], 32, false, m.now)
+				w.tick(wanted > 5, m.now)
 			}
-			if n := min(wanted, w.Limit()-m.underWay[i]); n > 0 {
+			if n := min(wanted, w.room()); n > 0 {
 				m.batches = append(m.batches, modelBatch{i, n, m.now})
-				m.underWay[i] += n
+				w.Add(n * commandBytes)
 			}
 		}
 	}
@@ -97,7 +95,7 @@ func TestWindowsThatShareALeaderKeepItsQueueShortAndStarveNoShard(t *testing.T) 
 		},
 		"one shard's clients time out":             func(m *leaderModel) { m.windows[0].haste = 2.0 / 3 },
 		"writes slow down by just over the target": func(m *leaderModel) { m.floor += WriteDelayTarget * 11 / 10 },
-		"writes slow down by much":                 func(m *leaderModel) { m.floor += 2 * WriteDelayTarget },
+		"writes slow down by much":                 func(m *leaderModel) { m.floor += 300 * time.Millisecond },
 		"the capacity falls to a tenth":            func(m *leaderModel) { m.capacity /= 10 },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -108,7 +106,7 @@ func TestWindowsThatShareALeaderKeepItsQueueShortAndStarveNoShard(t *testing.T) 
 			worst, answered := m.overload(measured)
 			share := m.capacity * int(measured.Milliseconds()) / len(answered)
 			least := slices.Min(answered[:])
-			if t.Logf("the worst latency is %v over the floor, and the least share %d%%", worst-m.floor, 100*least/share); worst > m.floor+2*WriteDelayTarget || least < share/3 {
+			if t.Logf("the worst latency is %v over the floor, and the least share %d%%", worst-m.floor, 100*least/share); worst > m.floor+300*time.Millisecond || least < share/3 {
 				t.Fail()
 			}
 		})

@@ -4,5 +4,5 @@ package admission
 type Price struct {
 	Bytes int
 	Heavy bool // it takes a heavy path
-	Free  bool // it waits for no budget
+	Free  bool // it is small, and alone on its connection
 }

@@ -1,33 +1,44 @@
 package admission
 
 import (
+	"container/heap"
 	"container/list"
 	"iter"
+	"math/bits"
 )
 
-// Queue is a fair queue of connections. Each host has a Flow for each class of its connections, and
-// the flows take turns. So however many connections a client opens, it waits only for itself.
+// Queue is a fair queue of connections. Each host has a Flow for each class of its connections, and the flow that has sent the
+// fewest bytes goes next. So however many connections a client opens, and however large its commands are, it waits only for itself.
+// This is start-time fair queueing: a flow that begins to wait is level with the one that was served last.
 //
 // What queues is connections and not commands. Each waits with the first command that it has not
 // sent off, so the order within a connection holds whatever the order among them. The zero value is empty.
 type Queue[T any] struct {
-	flows map[flowKey]*Flow[T]
-	turns list.List // of those flows, none of which is empty
+	flows       map[Key]*Flow[T]
+	turns       flowHeap[T] // of those flows. An empty one stays until its turn, or it could shed what it has sent
+	level       int64
+	connections int
 }
 
 // Host is a client's IP address.
 type Host [16]byte
 
-type flowKey struct {
-	host  Host
-	class Class
+// Key names a flow.
+type Key struct {
+	Host  Host
+	Class Class
+	Size  uint8 // keeps a host's smaller commands from waiting for its much larger ones
 }
 
-// Flow is the waiting connections of one host and class, in the order in which they began to wait.
+// SizeOf gives the same Size to commands within a factor of eight.
+func SizeOf(bytes int) uint8 { return uint8(bits.Len(uint(bytes)) / 3) }
+
+// Flow is the waiting connections of one key, in the order in which they began to wait.
 type Flow[T any] struct {
-	flowKey
+	Key
 	waiting list.List
-	turn    *list.Element
+	sent    int64 // bytes, on top of the level at which it began
+	index   int   // in the heap
 }
 
 // Place is where a connection waits. The zero value is nowhere.
@@ -36,49 +47,76 @@ type Place[T any] struct {
 	element *list.Element
 }
 
-// Empty reports that no connection waits.
-func (q *Queue[T]) Empty() bool { return q.turns.Len() == 0 }
+// Len is how many connections wait.
+func (q *Queue[T]) Len() int { return q.connections }
 
-// Add puts a connection at the end of its flow. A new flow gets the last turn.
-func (q *Queue[T]) Add(connection T, host Host, class Class) Place[T] {
-	key := flowKey{host, class}
+// Empty reports that no connection waits.
+func (q *Queue[T]) Empty() bool { return q.connections == 0 }
+
+// Add puts a connection at the end of its flow.
+func (q *Queue[T]) Add(connection T, key Key) Place[T] {
 	f := q.flows[key]
 	if f == nil {
 		if q.flows == nil {
-			q.flows = map[flowKey]*Flow[T]{}
+			q.flows = map[Key]*Flow[T]{}
 		}
-		f = &Flow[T]{flowKey: key}
-		f.turn, q.flows[key] = q.turns.PushBack(f), f
+		f = &Flow[T]{Key: key, sent: q.level}
+		q.flows[key] = f
+		heap.Push(&q.turns, f)
 	}
+	q.connections++
 	return Place[T]{f, f.waiting.PushBack(connection)}
 }
 
 // Remove takes a connection out of its place, if it has one.
 func (q *Queue[T]) Remove(place Place[T]) {
-	f := place.flow
-	if f == nil {
-		return
-	}
-	if f.waiting.Remove(place.element); f.Empty() {
-		q.turns.Remove(f.turn)
-		delete(q.flows, f.flowKey)
+	if place.flow != nil {
+		place.flow.waiting.Remove(place.element)
+		q.connections--
 	}
 }
 
-// Next gives the flow whose turn it is, and passes the turn on. The queue must not be empty.
+// Next gives the flow whose turn it is, or nil if the queue is empty.
 func (q *Queue[T]) Next() *Flow[T] {
-	f := q.turns.Front().Value.(*Flow[T])
-	q.turns.MoveToBack(f.turn)
-	return f
+	for len(q.turns) > 0 && q.turns[0].Empty() {
+		delete(q.flows, heap.Pop(&q.turns).(*Flow[T]).Key)
+	}
+	if len(q.turns) == 0 {
+		return nil
+	}
+	return q.turns[0]
 }
 
-// Flows lists the flows. The queue must not change meanwhile.
-func (q *Queue[T]) Flows() iter.Seq[*Flow[T]] { return values[*Flow[T]](&q.turns) }
+// NextOf is Next among the flows that may go. It takes time in proportion to all of them.
+func (q *Queue[T]) NextOf(mayGo func(*Flow[T]) bool) (next *Flow[T]) {
+	q.Next()
+	for f := range q.Flows() {
+		if (next == nil || f.sent < next.sent) && mayGo(f) {
+			next = f
+		}
+	}
+	return next
+}
 
-// Class is that of all the flow's connections.
-func (f *Flow[T]) Class() Class { return f.class }
+// Charge ends the turn of the flow that was given last, which has sent so many bytes.
+func (q *Queue[T]) Charge(f *Flow[T], bytes int) {
+	q.level = max(q.level, f.sent)
+	f.sent = q.level + int64(bytes)
+	heap.Fix(&q.turns, f.index)
+}
 
-// Empty reports that the flow has ended. A connection that waits again starts another.
+// Flows lists the flows that are not empty. The queue must not change meanwhile.
+func (q *Queue[T]) Flows() iter.Seq[*Flow[T]] {
+	return func(yield func(*Flow[T]) bool) {
+		for _, f := range q.turns {
+			if !f.Empty() && !yield(f) {
+				return
+			}
+		}
+	}
+}
+
+// Empty reports that none of the flow's connections waits.
 func (f *Flow[T]) Empty() bool { return f.waiting.Len() == 0 }
 
 // Oldest is the connection that began to wait first.
@@ -88,11 +126,31 @@ func (f *Flow[T]) Oldest() T { return f.waiting.Front().Value.(T) }
 func (f *Flow[T]) Newest() T { return f.waiting.Back().Value.(T) }
 
 // All lists the connections, the oldest first. The flow must not change meanwhile.
-func (f *Flow[T]) All() iter.Seq[T] { return values[T](&f.waiting) }
-
-func values[T any](l *list.List) iter.Seq[T] {
+func (f *Flow[T]) All() iter.Seq[T] {
 	return func(yield func(T) bool) {
-		for e := l.Front(); e != nil && yield(e.Value.(T)); e = e.Next() {
+		for e := f.waiting.Front(); e != nil && yield(e.Value.(T)); e = e.Next() {
 		}
 	}
+}
+
+type flowHeap[T any] []*Flow[T]
+
+func (h flowHeap[T]) Len() int           { return len(h) }
+func (h flowHeap[T]) Less(i, j int) bool { return h[i].sent < h[j].sent }
+
+func (h flowHeap[T]) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].index, h[j].index = i, j
+}
+
+func (h *flowHeap[T]) Push(item any) {
+	f := item.(*Flow[T])
+	f.index, *h = len(*h), append(*h, f)
+}
+
+func (h *flowHeap[T]) Pop() any {
+	last := len(*h) - 1
+	f := (*h)[last]
+	(*h)[last], *h = nil, (*h)[:last]
+	return f
 }

@@ -3,230 +3,226 @@ package admission
 import (
 	"math"
 	"time"
+
+	"holdout/internal/gateway/fifo"
+)
+
+// Terms are what tells one window from another.
+type Terms struct {
+	// Target is the length of the queue that the window may keep in the cluster.
+	Target time.Duration
+	// Start is the bytes that the window has on trust, while no answer is late.
+	Start int
+	// HalfLife is how fast it forgets what the cluster has carried. Zero is at once.
+	HalfLife time.Duration
+	// Stretches means that on a long link the target is a round trip, so that the window opens as quickly there.
+	Stretches bool
+}
+
+// The windows share links, stores and cores. Where they compete, the one with the shorter target makes way.
+const WriteDelayTarget, ReadDelayTarget, largeDelayTarget = 100 * time.Millisecond, 50 * time.Millisecond, 20 * time.Millisecond
+
+// The terms of the four kinds of window.
+var (
+	Writes = Terms{Target: WriteDelayTarget, Start: 512 << 10, HalfLife: 500 * time.Millisecond, Stretches: true}
+	Reads  = Terms{Target: ReadDelayTarget, Start: 512 << 10, HalfLife: 500 * time.Millisecond, Stretches: true}
+	Large  = Terms{Target: largeDelayTarget, Start: 512 << 10, HalfLife: 200 * time.Millisecond}
+	Stores = Terms{Target: time.Second, Start: 300 << 10}
 )
 
 const (
-	// Both paths share links, stores and cores. Reads tolerate less delay there, so they make way for writes.
-	// Both are above what busy cores, or the loss of a site, add to a latency: a smaller window would not help against those.
-	// They come down while clients are timing out.
-	ReadDelayTarget, WriteDelayTarget = 100 * time.Millisecond, 150 * time.Millisecond
-	// The ceiling of a window lies between these.
-	leastCeiling, mostCeiling = 8 << 10, 64 << 10
-	// minPeriod is the shortest time between two changes of a window.
-	minPeriod     = 50 * time.Millisecond
-	periodsInVain = 2
-	rateEvery     = 250 * time.Millisecond
-	// stillAfter is how much longer than its floor a path must go without an answer to be out of service.
+	// LeastWindow is the bytes that each window of a gateway has, however late its answers are.
+	LeastWindow = 32 << 10
+	// distrustFor is how long a late answer counts.
+	distrustFor = 2 * time.Second
+	// stillAfter is how much longer than its latency a path must go without an answer to be out of service.
 	stillAfter = 200 * time.Millisecond
-	// usualOverhead is how much of a latency beyond the network's is believed to be work, and not a queue, without proof.
-	usualOverhead = 20 * time.Millisecond
-	// A window that has shrunk by futileFactor, while the latency stayed within a quarter of what it was, has not caused that latency.
-	futileFactor = 4
-	// hasteFutileFor is how long a window then keeps to its usual target, whatever its clients' timeouts.
-	hasteFutileFor = 5 * time.Second
-	// A raised floor is put to the test every drainEvery, for drainPeriods, unless that would leave it fewer than periodsBetweenDrains: see ProbeFloor.
-	drainEvery, drainPeriods, periodsBetweenDrains = 5 * time.Second, 3, 6
+	// A window that has been full, and slow for slowFor, is halved at the next whole probeEvery of the log's time.
+	probeEvery, slowFor = time.Second, 300 * time.Millisecond
+	// Only one probe in rareProbes is made while the latency is known to be inherent, since each then costs throughput.
+	rareProbes = 5
+	// mostInherent bounds what a probe can find, since a stall may have met it.
+	mostInherent = 500 * time.Millisecond
+	// gathering is more than a command that has been admitted waits for its batch.
+	gathering = 10 * time.Millisecond
 )
 
-// Window is how many commands a path may have under way. It is as large as it can be
-// without a standing queue in the cluster, so that what the gateway admits is answered
-// quickly, and the rest waits here, where it can still be dropped or refused with certainty.
+// Window bounds the prices of the commands that are under way, so that the excess waits at the gateway, where it can
+// still be refused with certainty. They may be what was answered within the horizon, and a little more. The horizon is a
+// round trip and the target. So the window grows while answers take less than that, and shrinks while they take more.
 //
-// It goes by the shortest latency of each period. A pause delays some answers, but
-// only a standing queue delays them all.
+// Answers can also be slow for a reason that no window cures, such as a busy machine, and the window would then starve.
+// So a full window that stays slow is halved for one round trip, and the horizon is at least half as much again as the latency
+// that remains. If the queue was its own, that latency is half the horizon, and nothing changes. All gateways
+// do this at the same instants, or each would take the others' queue for a slow machine.
 type Window struct {
-	target time.Duration // of that queue
-	size   float64       // zero for no limit but the ceiling
-	spare  bool          // it could still shrink
-	floor  time.Duration // the latency without a queue; zero if unknown
-	haste  float64       // the part of the target that the clients' timeouts do not leave
+	Terms
+	least    int
+	underWay int
+	answers  fifo.Queue[answered] // within the horizon
+	recent   int                  // their sum
+	proven   int                  // the most that this has been, fading with the half-life
+	pinned   int                  // see Pin
+	haste    float64              // the part of the target that the clients' timeouts do not leave
 
-	// The floor is the lowest latency that has been seen, but no more than the network's and the overhead together.
-	// The lowest alone would not do: after a change of leader under load, every answer may have stood in a queue.
-	lowest, network, overhead time.Duration
+	lowest, network time.Duration // the shortest latency, and the leader's word for it; zero if unknown
+	smoothed        time.Duration
+	inherent        time.Duration // the latency that halving did not remove
+	trusted         bool          // no answer has been late for distrustFor
 
-	shrunkFrom       int           // what was under way when the window began to shrink steadily, or zero
-	shrunkAt         time.Duration // the latency then
-	hasteFutileUntil time.Duration
+	movedAt, lateAt, promptAt, fullAt, tickedAt time.Duration
 
-	drainRound time.Duration // the cluster's time, in units of drainEvery
-	draining   int           // periods to go
-	adjusted   int           // periods since then
-
-	began    time.Duration // the period
-	shortest time.Duration // in it, or zero
-	peak     int           // of the commands under way in it
-	delayed  int           // periods in a row with a standing queue
-	inVain   int           // periods in a row with the least window and too much delay
-
-	moved    time.Duration // when it last had an answer, or nothing to wait for
-	answered int           // since rateAt
-	rateAt   time.Duration
-	rate     float64 // answers a second, smoothed
+	probe      time.Duration // the log's time, in units of probeEvery
+	halvedAt   time.Duration // zero unless it is halved
+	halvedFor  int           // its limit meanwhile
 }
 
-// NewWindow gives one that aims at a standing queue of the target's length.
-func NewWindow(target time.Duration) Window { return Window{target: target} }
+// answered is the bytes of the answers from one time until the next entry's.
+type answered struct {
+	at    time.Duration
+	bytes int
+}
 
-// Floor is the latency without a queue, or zero if that is not known.
-func (w *Window) Floor() time.Duration { return w.floor }
+// NewWindow gives one that always has room for so many bytes.
+func NewWindow(terms Terms, least int) Window {
+	return Window{Terms: terms, least: least, trusted: true}
+}
 
-// Rate is the answers a second.
-func (w *Window) Rate() float64 { return w.rate }
+// Limit is how many bytes may be under way now. The command that fills the window may pass it, so an empty one admits any.
+func (w *Window) Limit() int {
+	switch {
+	case w.halvedAt != 0:
+		return w.halvedFor
+	case w.pinned != 0:
+		return w.pinned
+	case w.trusted:
+		return w.proven + max(w.Start, w.least)
+	}
+	return w.proven + int(math.Ceil(float64(w.least)*(1-w.haste)))
+}
 
-// CanShrink reports that the window is larger than its least.
-func (w *Window) CanShrink() bool { return w.spare }
+// Full reports that no further command should set out.
+func (w *Window) Full() bool { return w.underWay >= w.Limit() }
 
-// Queueing reports that the cluster has had a standing queue for some periods.
-func (w *Window) Queueing() bool { return w.delayed >= periodsInVain }
+// UnderWay is the bytes that have been added and have not returned.
+func (w *Window) UnderWay() int { return w.underWay }
 
-// MovedAt is when the path last had an answer, or nothing to wait for.
-func (w *Window) MovedAt() time.Duration { return w.moved }
+// Opening reports that commands wait only for the window to grow.
+func (w *Window) Opening() bool { return w.trusted && w.pinned == 0 && w.Full() }
 
-// SetSize overrules the window until its next period ends.
-func (w *Window) SetSize(commands int) { w.size = float64(commands) }
+// Slow reports that answers have lately taken most of a round trip and the target, or more.
+func (w *Window) Slow() bool { return w.movedAt-w.promptAt >= slowFor }
+
+// RoundTrip is the latency without a queue, or zero if that is not known. Every answer may have stood in one, so the network's word counts too.
+func (w *Window) RoundTrip() time.Duration {
+	if w.network == 0 {
+		return w.lowest
+	}
+	return min(w.lowest, w.network)
+}
+
+// Horizon is the latency at which the window neither grows nor shrinks.
+func (w *Window) Horizon() time.Duration { return max(w.aim(), w.inherent*3/2) }
+
+// aim is the horizon while nothing else slows the answers.
+func (w *Window) aim() time.Duration {
+	trip, target := w.RoundTrip(), w.Target
+	if w.Stretches {
+		target = max(target, trip)
+	}
+	return trip + time.Duration(float64(target)*(1-w.haste))
+}
+
+// MovedAt is when the window last had an answer, or nothing to wait for.
+func (w *Window) MovedAt() time.Duration { return w.movedAt }
+
+// Still reports a path that has stopped answering.
+func (w *Window) Still(now time.Duration) bool {
+	return now-w.movedAt > max(w.lowest, min(w.smoothed, time.Second))+stillAfter
+}
 
 // SetNetworkFloor tells what the network alone adds to a write.
 func (w *Window) SetNetworkFloor(floor time.Duration) { w.network = floor }
 
+// ForgetFloor is for when the shortest latency may have changed.
+func (w *Window) ForgetFloor() { w.lowest = 0 }
+
 // SetHaste lowers the target by a part of it: see [Timeouts.Haste].
 func (w *Window) SetHaste(haste float64) { w.haste = haste }
 
-// Observe takes in the answers to so many commands. Their latency is zero if it is not known.
-func (w *Window) Observe(commands int, latency, now time.Duration) {
-	w.answered, w.moved = w.answered+commands, now
-	if latency > 0 && (w.shortest == 0 || latency < w.shortest) {
-		w.shortest = latency
-	}
-}
+// Pin overrules the limit, unless bytes is zero.
+func (w *Window) Pin(bytes int) { w.pinned = bytes }
 
-// Ceiling is what is answered in a second. It bounds what is sent to a leader that has just died.
-func (w *Window) Ceiling() int { return min(max(int(w.rate), leastCeiling), mostCeiling) }
+// Add counts bytes as under way. Negative ones leave without an answer, and prove nothing.
+func (w *Window) Add(bytes int) { w.underWay += bytes }
 
-// Limit is how many commands may be under way now.
-func (w *Window) Limit() int {
-	if w.size == 0 {
-		return w.Ceiling()
-	}
-	if w.draining > 0 {
-		return min(int(w.size), w.Ceiling()) / futileFactor
-	}
-	return min(int(w.size), w.Ceiling())
-}
-
-// Tick keeps the window from going under least, which is too little to be the cause of a queue.
-// If the latency stays high even so, it is the way that has become longer, unless the
-// gateway's other path is pressing on it.
-func (w *Window) Tick(underWay, least int, otherPresses bool, now time.Duration) {
-	if w.peak = max(w.peak, underWay); underWay == 0 {
-		w.moved = now
-	}
-	w.measureRate(now)
-	if w.shortest == 0 || now-w.began < max(minPeriod, w.shortest) {
-		return
-	}
-	if w.draining > 0 {
-		was := w.floor
-		if w.findFloor(); w.floor < was {
-			w.size *= float64(w.floor+w.target) / float64(was+w.target)
+// Answered takes back the bytes of commands that were sent together.
+func (w *Window) Answered(bytes int, sentAt, now time.Duration) {
+	latency := max(now-sentAt, 1)
+	if w.halvedAt != 0 && sentAt > w.halvedAt+gathering {
+		if w.halvedAt = 0; latency > w.smoothed*3/4 {
+			w.inherent = min(latency, w.RoundTrip()+mostInherent)
+		} else {
+			w.inherent = min(w.inherent, latency) * 3 / 4
 		}
-		w.draining--
-	} else {
-		w.adjust(least, otherPresses, now)
-		w.adjusted++
 	}
-	w.began, w.shortest, w.peak = now, 0, underWay
+	w.observe(latency, now)
+	w.underWay -= bytes
+	// Late answers are summed over their latency, and scaled to the horizon. A shorter sum could hold one whole clump of
+	// them, and a window whose commands leave and return together would never shrink.
+	bytes = int(float64(bytes) * min(float64(w.Horizon())/float64(latency), 1))
+	w.expire(now)
+	if q := &w.answers; q.Len() == 0 || now-q.At(q.Tail-1).at > w.Target/32 {
+		q.Push(answered{at: now})
+	}
+	w.answers.At(w.answers.Tail - 1).bytes += bytes
+	w.recent += bytes
+	w.proven = max(w.proven, w.recent)
 }
 
-// adjust ends a period.
-func (w *Window) adjust(least int, otherPresses bool, now time.Duration) {
-	if w.delayed++; w.shortest <= w.floor+w.target/2 {
-		w.delayed = 0
+func (w *Window) observe(latency, now time.Duration) {
+	if w.lowest == 0 || latency < w.lowest {
+		w.lowest = latency
 	}
-	if w.inVain++; w.peak > least+least/4 || otherPresses || w.shortest <= w.floor+w.target {
-		w.inVain = 0
+	w.smoothed += (latency - w.smoothed) / 8
+	w.inherent, w.movedAt = min(w.inherent, max(w.smoothed, latency)), now
+	if w.smoothed < w.aim()*3/4 {
+		w.promptAt = now
 	}
-	if w.floor != 0 && w.inVain >= periodsInVain {
-		w.raiseFloor(w.target / 2)
-	}
-	w.findFloor()
-	before := w.size
-	w.resize(least, now)
-	if otherPresses || w.size > before*0.99 || (w.shortest-w.shrunkAt).Abs() > w.shrunkAt/4 {
-		w.shrunkFrom, w.shrunkAt = w.peak, w.shortest
-	} else if w.peak <= w.shrunkFrom/futileFactor {
-		w.undoShrinking(now)
-	}
-	w.spare = w.size > float64(least)
-}
-
-func (w *Window) findFloor() {
-	if w.lowest == 0 || w.shortest < w.lowest {
-		w.lowest, w.overhead = w.shortest, min(w.overhead, w.shortest-w.network)
-	}
-	if w.floor = w.lowest; w.network > 0 {
-		w.floor = min(w.floor, w.network+max(w.overhead, usualOverhead))
+	if latency > w.aim() {
+		w.lateAt, w.trusted = now, false
 	}
 }
 
-// raiseFloor accepts the present latency, and leaves the window room to add so much to it.
-func (w *Window) raiseFloor(room time.Duration) {
-	w.lowest = w.shortest - w.target + room
-	w.floor, w.overhead = w.lowest, w.lowest-w.network
-}
-
-// resize moves towards the size that would meet the target. Once there is a queue, it goes half of the way: the latency shows
-// a change only a period later, so a window that went all the way would swing for ever.
-func (w *Window) resize(least int, now time.Duration) {
-	target := float64(w.target)
-	if now >= w.hasteFutileUntil {
-		target *= 1 - w.haste
-	}
-	size, factor := w.Limit(), (float64(w.floor)+target)/float64(w.shortest)
-	if float64(w.shortest-w.floor) > target/2 {
-		factor = math.Sqrt(factor)
-	}
-	if factor < 1 {
-		size = min(size, w.peak)
-	}
-	// This part favours the smaller windows, so those of all shards and gateways tend to one size.
-	growth := math.Sqrt(float64(max(size, least)*least)) / 16
-	w.size = max(float64(size)*min(max(factor, 0.5), 2)+growth, float64(least))
-}
-
-// undoShrinking is for a delay that is not this window's doing: the way has become longer, or other
-// gateways keep a longer queue than this one aims at. Shrinking further would only starve its own clients.
-func (w *Window) undoShrinking(now time.Duration) {
-	w.size, w.hasteFutileUntil = float64(w.shrunkFrom), now+hasteFutileFor
-	// A small excess gets no room, or the floors of different gateways would push each other up.
-	if excess := w.shortest - w.floor - w.target; excess > 0 {
-		w.raiseFloor(min(max(excess-usualOverhead, 0), w.target/2))
+func (w *Window) expire(now time.Duration) {
+	for horizon := max(w.Horizon(), w.smoothed); w.answers.Len() > 0 && now-w.answers.First().at > horizon; w.answers.Pop() {
+		w.recent -= w.answers.First().bytes
 	}
 }
 
-// ProbeFloor drains a full window now and then, if its floor was raised. Otherwise, when the cause of the delay fades slowly,
-// the window fills the difference with a queue and never sees a lower latency. All gateways drain together, since they share that queue.
-func (w *Window) ProbeFloor(clusterTime time.Duration) {
-	round := clusterTime / drainEvery
-	if round != w.drainRound && w.adjusted >= periodsBetweenDrains && w.overhead > usualOverhead && w.peak >= w.Limit()*3/4 {
-		w.draining, w.adjusted, w.shrunkFrom = drainPeriods, 0, 0
+// Tick must be called every few milliseconds. An outage says nothing of what the path carries,
+// and a window that faded meanwhile would be smallest just when it has a backlog to carry.
+func (w *Window) Tick(now time.Duration) {
+	if w.underWay == 0 {
+		w.movedAt = now
 	}
-	w.drainRound = round
+	if w.expire(now); w.HalfLife == 0 {
+		w.proven = w.recent
+	} else if !w.Still(now) {
+		w.proven = max(w.recent, int(float64(w.proven)*math.Exp2(-float64(now-w.tickedAt)/float64(w.HalfLife))))
+	}
+	w.trusted, w.tickedAt = w.trusted || now-w.lateAt > distrustFor, now
 }
 
-// measureRate leaves outages out. They say nothing of what the path carries, and a rate
-// that fell meanwhile would make the window smallest just when it has a backlog to carry.
-func (w *Window) measureRate(now time.Duration) {
-	if w.Still(now) {
-		w.answered, w.rateAt = 0, now
-	} else if passed := w.moved - w.rateAt; passed >= rateEvery {
-		w.rate += (float64(w.answered)/passed.Seconds() - w.rate) / 2
-		w.answered, w.rateAt = 0, w.moved
+// Probe follows Tick, for a window that must not starve. It is wanted if commands are waiting for it.
+func (w *Window) Probe(wanted bool, logTime, now time.Duration) {
+	if wanted {
+		w.fullAt = now
+	} else if w.underWay == 0 {
+		w.halvedAt, w.promptAt = 0, now
+	}
+	due := logTime/probeEvery != w.probe && (w.inherent < w.aim() || logTime/probeEvery%rareProbes == 0)
+	if w.probe = logTime / probeEvery; due && w.halvedAt == 0 && now-w.fullAt < slowFor && w.Slow() {
+		w.halvedAt, w.halvedFor = now, max(min(w.underWay, w.Limit())/2, 1)
 	}
 }
-
-// Still reports a path that has stopped answering.
-func (w *Window) Still(now time.Duration) bool { return now-w.moved > w.floor+stillAfter }
-
-// ForgetFloor is for when the shortest latency may have changed.
-func (w *Window) ForgetFloor() { w.floor, w.lowest, w.shortest = 0, 0, 0 }

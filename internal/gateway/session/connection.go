@@ -101,17 +101,19 @@ func (c *connection) serve() {
 	c.payIfOutsized(closingCost)
 	c.setNonblocking(false)
 	if delivered {
-		closeGracefully(c.socket, c.pipeline.PayForOwnWork)
+		closeGracefully(c.socket, c.pay)
 	} else {
 		c.socket.Close()
 	}
 	c.ended()
 }
 
+func (c *connection) pay(bytes int) { c.pipeline.Pay(bytes, 0) }
+
 // payIfOutsized spreads out thousands of connections that one host opens or closes at once.
 func (c *connection) payIfOutsized(bytes int) {
 	if c.pipeline.Outsized() {
-		c.pipeline.PayForOwnWork(bytes)
+		c.pay(bytes)
 	}
 }
 
@@ -277,7 +279,7 @@ func (c *connection) payUp() {
 	}
 	c.submit()
 	since := c.clock.Monotonic()
-	c.pipeline.PayForOwnWork(c.unpaid)
+	c.pay(c.unpaid)
 	c.excuse(since)
 	if c.unpaid, c.readAt = 0, c.clock.Monotonic(); !c.pipeline.Outsized() {
 		c.slice = min(2*c.slice, largestSliceBytes)
@@ -292,7 +294,7 @@ func (c *connection) afford(bytes int) bool {
 		return true
 	}
 	c.submit()
-	return c.pipeline.PayInAdvance(bytes, c.arrived+c.service.Limits.Deadline/2)
+	return c.pipeline.Pay(bytes, c.arrived+c.service.Limits.Deadline/2)
 }
 
 func (c *connection) submit() {

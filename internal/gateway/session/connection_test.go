@@ -10,7 +10,7 @@ import (
 	"holdout/internal/resp"
 )
 
-// congested is a pipeline whose budget is spent until a certain time, and a clock that moves only while the reader waits for it.
+// congested is a pipeline that pays for nothing until a certain time, and a clock that moves only while the reader waits for it.
 type congested struct {
 	Pipeline
 	clock.Clock
@@ -19,7 +19,11 @@ type congested struct {
 
 func (p *congested) Monotonic() time.Duration { return p.now }
 func (p *congested) Outsized() bool           { return false }
-func (p *congested) PayForOwnWork(int)        { p.now = p.spentUntil }
+
+func (p *congested) Pay(int, time.Duration) bool {
+	p.now = p.spentUntil
+	return true
+}
 
 func TestPayingForAnINFOHoldsNoCommandPastItsDeadline(t *testing.T) {
 	const deadline = 10 * time.Second // of commands that came at the time 0

@@ -6,7 +6,7 @@ import (
 	"holdout/internal/resp"
 )
 
-// renderedPerCharged is how many bytes of a small reply of postings are made in the time for which one byte of the gateway's own work stands.
+// renderedPerCharged is how many bytes of a reply of postings are made in the time for which one byte of the gateway's own work stands.
 const renderedPerCharged = 24
 
 // readPostings handles the commands of package feed.
@@ -46,7 +46,7 @@ func (s feedClient) Answer(text []byte) {
 	c.answer(&Request{Text: text, FromCache: true, Bytes: len(text), discount: len(text)})
 	c.submit() // the client parses the reply while its connection pays
 	since := c.clock.Monotonic()
-	c.pipeline.PayForFeedReply(len(text))
+	c.pay(len(text) / renderedPerCharged)
 	c.excuse(since)
 }
 

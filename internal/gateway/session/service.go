@@ -33,12 +33,8 @@ type Pipeline interface {
 	// OneAtATime reports that memory is so short that the reader must wait for all answers before it takes another command.
 	OneAtATime() bool
 
-	// PayForOwnWork returns once so many bytes of the reader's work are paid for.
-	PayForOwnWork(bytes int)
-	// PayForFeedReply does the same for a large reply of postings, which has a budget of its own.
-	PayForFeedReply(bytes int)
-	// PayInAdvance reports whether work that is yet to be done was paid for before a time, and waits no longer.
-	PayInAdvance(bytes int, until time.Duration) bool
+	// Pay returns once so many bytes of the reader's work are paid for. If until is not zero, it waits no longer, and reports whether they are.
+	Pay(bytes int, until time.Duration) (paid bool)
 	// Outsized reports that the client's host has so many connections that none of its work is free.
 	Outsized() bool
 	// Identify tells who the client says it is.

@@ -95,9 +95,19 @@ func (s *Reads) fetched(m *wire.Fetched) {
 		s.fail(a, "the leader "+whyBehind)
 	case m.TooLarge || a.records == nil || a.records.Complete():
 		a.last, a.fetchedIn = m, s.router.now()-a.sentAt
+		s.refund(a)
 		s.finish(a)
 	}
 	s.trim()
+}
+
+// refund does not wait for the round, which is in no queue of reads. When that takes longer, a voter has died, and holding reads back would not help.
+func (s *Reads) refund(a *attempt) {
+	back := refund{sentAt: a.sentAt, now: s.router.now()}
+	for i := range a.tickets {
+		back.add(&a.tickets[i])
+	}
+	back.end()
 }
 
 func (a *attempt) position() logpos.Position {
@@ -153,9 +163,6 @@ func (s *Reads) finish(a *attempt) {
 // asked again keeps its first present, so that the log's time catches up with it however many keys expire.
 func (s *Reads) evaluate(a *attempt) {
 	s.roundTrip.observe(s.router.now() - a.sentAt)
-	// A round waits in no queue of reads. When it takes longer, a voter has died, and holding reads back would not help.
-	s.Delay.Observe(a.fetchedIn, s.router.now())
-	s.Window.Observe(a.reads, a.fetchedIn, s.router.now())
 	s.failure = ""
 	a.evaluating = true
 	s.router.answered.note(a.position())
@@ -280,6 +287,9 @@ func (s *Reads) retry(a *attempt, timeouts int) {
 }
 
 func (s *Reads) end(a *attempt) {
+	for i := range a.tickets {
+		a.tickets[i].release()
+	}
 	s.commands, s.bytes = s.commands-a.reads, s.bytes-a.bytes
 	*a = attempt{}
 }

@@ -82,9 +82,12 @@ type Ticket struct {
 	Alone      bool  // nothing of the connection comes before the call, and little behind it
 	Merged     uint8 // as in the call
 
+	// Its path gives Bytes back to Window, which is nil for a call of the router's own, and Stored to the router's Stores.
+	Bytes, Stored int32
+	Window        *admission.Window
+
 	answered bool      // by the stream
 	turn     uint32    // once it has been sent: see Turns
-	volume   int32     // what it still counts for in its stream's Volume
 	original *Original // once retries can join it
 }
 
@@ -125,9 +128,36 @@ func (t *Ticket) call() *Call { return t.Connection.Call(t.Number, t.Epoch) }
 
 func (t Ticket) live() bool { return t.call() != nil }
 
-func (t *Ticket) takeVolume() (bytes int) {
-	bytes, t.volume = int(t.volume), 0
-	return bytes
+// release gives back the room of a ticket that has had no answer in time, if it still has any.
+func (t *Ticket) release() {
+	if t.Window != nil {
+		t.Window.Add(-int(t.Bytes))
+		t.Window = nil
+	}
+}
+
+// refund gives back the room of answered tickets. It sums those of one window, since a batch seldom has others.
+type refund struct {
+	window      *admission.Window
+	bytes       int
+	sentAt, now time.Duration
+}
+
+func (r *refund) add(t *Ticket) {
+	if t.Window == nil {
+		return
+	}
+	if t.Window != r.window {
+		r.end()
+	}
+	r.window, r.bytes, t.Window = t.Window, r.bytes+int(t.Bytes), nil
+}
+
+func (r *refund) end() {
+	if r.bytes > 0 {
+		r.window.Answered(r.bytes, r.sentAt, r.now)
+	}
+	r.bytes = 0
 }
 
 func (t *Ticket) resolve() { t.Connection.Resolve(t) }
@@ -146,7 +176,7 @@ func nextBatch(waiting *line, list *users.List) []engine.Command {
 		if r == nil || r.asksForPage() {
 			break
 		}
-		if r.Price.Bytes > HeavyWindow && size > len(commands) { // only those that share its fetch, at 1 each, wait for so much
+		if r.Price.Bytes > HeavyWindow && size > 0 { // no other waits for so much
 			break
 		}
 		commands = commands[:len(commands)+1]
@@ -164,7 +194,7 @@ const HeavyWindow = 5 * engine.MaxValueBytes / 2
 
 // What is known of the size of a call, in bytes of its price.
 const (
-	// OrdinaryBytes is the most that the budget of ordinary commands pays for.
+	// OrdinaryBytes is the most that an ordinary command costs.
 	OrdinaryBytes = 2 << 10
 	// HeavyBytes is the most that a light path carries.
 	HeavyBytes = 64 << 10

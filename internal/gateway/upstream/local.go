@@ -134,8 +134,7 @@ func (l *LocalReads) choose() {
 		}
 	}
 	if l.chosen.log != before {
-		l.Ready.Window.ForgetFloor()
-		l.Waiting.Window.ForgetFloor()
+		l.router.shard.LocalSiteChanged()
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 
 	"holdout/internal/auth/users"
 	"holdout/internal/engine"
-	"holdout/internal/gateway/admission"
 	"holdout/internal/gateway/fifo"
 	"holdout/internal/net/transport"
 	"holdout/internal/wire"
@@ -35,12 +34,10 @@ type Reads struct {
 	heavy       bool
 	local       *LocalReads // nil unless it is one of their paths
 	bytes       int         // the prices of the commands in attempts
-	Delay       admission.DelayMeter
 	waiting     line
 	attempts    fifo.Queue[attempt]
 	firstID     uint64 // random, so that an answer meant for an earlier start fits no attempt
 	commands    int    // in attempts
-	Window      admission.Window
 	roundTrip   RoundTrip
 	awaitsRound atomic.Bool   // for those who route confirmations: set before it asks, and until no attempt is left
 	askedAt     time.Duration // when it last started a round
@@ -49,17 +46,7 @@ type Reads struct {
 }
 
 func newReads(r *Router, heavy bool) *Reads {
-	return &Reads{router: r, heavy: heavy, Window: admission.NewWindow(admission.ReadDelayTarget), firstID: rand.Uint64()}
-}
-
-// Waited is how long the stores have owed their oldest answer.
-func (s *Reads) Waited() time.Duration {
-	for n := s.attempts.Head; n < s.attempts.Tail; n++ {
-		if a := s.attempts.At(n); a.tickets != nil && a.last == nil {
-			return s.router.now() - a.sentAt
-		}
-	}
-	return 0
+	return &Reads{router: r, heavy: heavy, firstID: rand.Uint64()}
 }
 
 // Serving reports that there is a log to ask.
@@ -72,9 +59,6 @@ func (s *Reads) Serving() bool {
 
 // Queued counts the reads that have been added and not answered.
 func (s *Reads) Queued() int { return s.waiting.commands + s.commands }
-
-// InFlight counts those of them that have been sent.
-func (s *Reads) InFlight() int { return s.commands }
 
 // Failure says why the last attempt failed, unless one has worked since.
 func (s *Reads) Failure() string { return s.failure }
@@ -106,6 +90,7 @@ func (s *Reads) flush() {
 // dropLapsed reports whether a live read is left waiting.
 func (s *Reads) dropLapsed() bool {
 	for s.waiting.Len() > 0 && s.waiting.First().call() == nil {
+		s.waiting.First().release()
 		s.waiting.Pop()
 	}
 	return s.waiting.Len() > 0

@@ -37,13 +37,13 @@ func TestASlowQuorumIsNotTakenForAQueue(t *testing.T) {
 	r.Flush()
 	read := lastSent[*wire.Read](r)
 	r.now += time.Millisecond
-	if waited := r.Reads.Waited(); waited != time.Millisecond {
-		t.Errorf("before their answer, the stores are blamed for %v", waited)
+	if r.window.UnderWay() == 0 {
+		t.Error("the read has left its window before the stores have answered")
 	}
 	r.Receive("ash/store-0", &wire.Fetched{ID: read.ID, Term: read.Term, At: 1, Slots: []uint32{0}, Values: [][]byte{nil}})
 	r.now += admission.ReadDelayTarget + minPatience/2
-	if waited := r.Reads.Waited(); waited > 0 || len(r.replies) > 0 {
-		t.Errorf("before the quorum's answer, the stores are blamed for %v, and the replies are %v", waited, r.replies)
+	if r.window.UnderWay() > 0 || r.window.RoundTrip() != time.Millisecond || len(r.replies) > 0 {
+		t.Errorf("before the quorum's answer, the stores are blamed for %v, and the replies are %v", r.window.RoundTrip(), r.replies)
 	}
 	r.confirmed = r.round
 	if r.Receive("chi/log", &wire.Attested{}); len(r.replies) != 1 || r.replies[0].Kind != engine.Nil().Kind {

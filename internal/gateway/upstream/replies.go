@@ -43,21 +43,15 @@ func (s *Stream) replied(m *wire.Replies) {
 	if !b.takeAnswer(m.Replies) {
 		return
 	}
-	var latency time.Duration
 	if b.complete && !b.repeated { // or else it is unclear which sending was answered
-		latency = s.router.now() - b.sentAt
-		s.RoundTrip.observe(latency)
-		s.Delay.Observe(latency, s.router.now())
+		s.RoundTrip.observe(s.router.now() - b.sentAt)
 	}
-	s.freeVolume(b)
-	before := s.commands
 	s.deliver(b)
 	for n := m.Number; n < s.sent.Tail && s.withheld > 0; n++ {
 		if later := s.sent.At(n); later.withheld {
 			s.deliver(later)
 		}
 	}
-	s.Window.Observe(before-s.commands, latency, s.router.now())
 	for s.sent.Len() > 0 && s.sent.First().finished {
 		oldest := s.sent.First()
 		s.heard, s.renewed, s.proved, s.losses = s.router.now(), oldest.sentAt, oldest.proves, 0
@@ -67,15 +61,25 @@ func (s *Stream) replied(m *wire.Replies) {
 	}
 }
 
-// freeVolume gives up a batch's room at its first answer, since a parked command keeps no other connection waiting.
-func (s *Stream) freeVolume(b *batch) {
-	var bytes int
-	for i := range b.tickets {
-		bytes += b.tickets[i].takeVolume()
+// parkedRoomFor is how long a parked command keeps its room. While the stores are merely the bottleneck, that holds
+// their queue to the window's target. But the commands that wait for one stalled store must not keep all others out.
+const parkedRoomFor = 300 * time.Millisecond
+
+func (s *Stream) releaseParked() {
+	for n := s.sent.Head; n < s.sent.Tail && s.router.now()-s.sent.At(n).sentAt > parkedRoomFor; n++ {
+		if b := s.sent.At(n); b.replies != nil && !b.released {
+			b.released = true
+			for i := range b.tickets {
+				b.tickets[i].release()
+			}
+		}
 	}
-	if now := s.router.now(); bytes > 0 {
-		s.Volume.Answered(bytes, now-max(s.since, b.sentAt), now)
-	}
+}
+
+// release gives back all the room of a ticket that will get no reply.
+func (s *Stream) release(t *Ticket) {
+	t.release()
+	s.router.Stores.Add(-int(t.Stored))
 }
 
 // takeAnswer reports whether an answer tells more than the earlier ones. Each repeats all that those have told.
@@ -102,7 +106,8 @@ func countParked(replies []engine.Reply) (parked int) {
 // Invariant: a connection gets its replies in the order of its commands. The leader sends them so, but an
 // answer may be lost. A deferral that came early would take back an earlier command that has already run.
 func (s *Stream) deliver(b *batch) {
-	withheld := false
+	withheld, stored := false, 0
+	back := refund{sentAt: max(s.since, b.sentAt), now: s.router.now()}
 	for i := range b.tickets {
 		switch t := &b.tickets[i]; {
 		case t.answered || !b.complete && b.replies[i].Kind == engine.KindParked:
@@ -111,9 +116,14 @@ func (s *Stream) deliver(b *batch) {
 		case len(b.replies) != len(b.tickets): // it ran after it was emptied
 			s.giveUp(t, "its deadline has passed")
 		default:
+			back.add(t)
+			stored += int(t.Stored)
 			s.settle(t, &b.replies[i])
 			t.Connection.Complete(t, &b.replies[i])
 		}
+	}
+	if back.end(); stored > 0 {
+		s.router.Stores.Replied(stored, s.router.AnsweredIndex(), back.sentAt, back.now)
 	}
 	if b.withheld {
 		s.withheld--
@@ -128,6 +138,7 @@ func (s *Stream) deliver(b *batch) {
 
 // giveUp ends a ticket whose reply will never be known.
 func (s *Stream) giveUp(t *Ticket, reason string) {
+	s.release(t)
 	s.settle(t, &engine.Reply{})
 	t.Connection.GiveUp(*t, reason)
 }

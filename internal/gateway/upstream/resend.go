@@ -31,6 +31,13 @@ func (s *Stream) probe() {
 	s.router.Network.Send(s.router.leader.Log, s.lane(), wire.Encode(&wire.Hello{Echo: s.probes, Heavy: s.heavy}))
 }
 
+// AskStanding has the leader tell its standing now, and not only at the next greeting. The echo is of no probe.
+func (s *Stream) AskStanding() {
+	if s.router.leader.Known() {
+		s.router.Network.Send(s.router.leader.Log, transport.Control, wire.Encode(&wire.Hello{Echo: s.outdated}))
+	}
+}
+
 // echoed takes a probe that went there and back while nothing was answered.
 func (s *Stream) echoed(probe uint64) {
 	if probe > s.outdated && probe <= s.probes && s.expectsAnswer() {

@@ -27,11 +27,12 @@ type rig struct {
 	round, confirmed uint64
 	calls            []*Call // nil once answered
 	turns            Turns
+	window           admission.Window
 	replies          []engine.Reply
 }
 
 func newRig(t *testing.T) *rig {
-	r, quiet := &rig{t: t, now: time.Hour}, slog.New(slog.DiscardHandler)
+	r, quiet := &rig{t: t, now: time.Hour, window: admission.NewWindow(admission.Writes, admission.LeastWindow)}, slog.New(slog.DiscardHandler)
 	layout := cluster.Loopback([]string{"ash", "chi"}, []string{"nyc"}, 1, 7000)
 	cfg := process.Config{Clock: clock.System()}
 	shared := &Shared{Network: r, Rounds: r, Layout: cluster.NewLive(layout), Stopwatch: cfg.Timekeeper(), Pauses: pause.New(time.Hour, r.now, 0), StaleAfter: time.Minute}
@@ -54,7 +55,8 @@ func (r *rig) ticket(words ...string) Ticket {
 	}
 	call := &Call{Command: command, Write: !command.ReadOnly(), Deadline: r.now + time.Minute, Cost: command.Cost(), Price: admission.Price{Bytes: command.Cost().Fixed}}
 	r.calls = append(r.calls, call)
-	return Ticket{Connection: r, Number: uint64(len(r.calls) - 1), Write: call.Write}
+	r.window.Add(call.Price.Bytes)
+	return Ticket{Connection: r, Number: uint64(len(r.calls) - 1), Write: call.Write, Window: &r.window, Bytes: int32(call.Price.Bytes)}
 }
 
 func lastSent[M wire.Message](r *rig) M {
@@ -94,6 +96,7 @@ func (r *rig) Complete(t *Ticket, reply *engine.Reply) {
 func (r *rig) Confirmed(logpos.Term) uint64       { return r.confirmed }
 func (r *rig) Now() time.Duration                 { return r.now }
 func (r *rig) Wake()                              {}
+func (r *rig) LocalSiteChanged()                  {}
 func (r *rig) ForgetFloors()                      {}
 func (r *rig) ResetReadTimeouts()                 {}
 func (r *rig) Call(number uint64, _ uint32) *Call { return r.calls[number] }

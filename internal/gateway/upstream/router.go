@@ -32,8 +32,6 @@ type Rounds interface {
 
 // Shared is what the routers of one gateway have in common. It is safe for concurrent use.
 type Shared struct {
-	volumes admission.VolumePool
-
 	Network   Network
 	Rounds    Rounds
 	Layout    *cluster.Live
@@ -68,6 +66,8 @@ type Shard interface {
 	Aside(large bool, work, rest func())
 	// ForgetFloors tells that the shortest round trip may have changed.
 	ForgetFloors()
+	// LocalSiteChanged tells that another site answers local reads, or none.
+	LocalSiteChanged()
 	// ResetReadTimeouts has every connection forget how often its reads have timed out.
 	ResetReadTimeouts()
 }
@@ -78,6 +78,7 @@ type Router struct {
 	Stream, HeavyStream *Stream
 	Reads, HeavyReads   *Reads
 	Local               *LocalReads
+	Stores              admission.StoreWindow // the shard sets it up, and keeps time for it
 
 	shard             Shard
 	counts            *gatewayapi.Counts

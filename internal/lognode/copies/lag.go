@@ -3,6 +3,7 @@ package copies
 import (
 	"time"
 
+	"holdout/internal/logpos"
 	"holdout/internal/voting"
 	"holdout/internal/wire"
 )
@@ -36,14 +37,15 @@ func (t *Table) noteLevel() {
 // hopelessLag is where a site has lost its vote, if it can be spared. One that cannot must not slow the others for ever.
 const hopelessLag = 15 * time.Second
 
-// SlowestLag is how far, in log time, the slowest working store of some sites has fallen behind the furthest.
-func (t *Table) SlowestLag(now voting.Time, counts func(site string) bool) (lag time.Duration) {
-	furthest := t.Furthest().Time
+// Slowest is how far the slowest working store of some sites has come, and how far in log time that is behind the furthest.
+func (t *Table) Slowest(now voting.Time, counts func(site string) bool) (applied logpos.Index, lag time.Duration) {
+	furthest := t.Furthest()
+	applied = furthest.Applied.Index
 	for _, s := range t.all {
-		behind := time.Duration(furthest - s.report.Time)
-		if behind > lag && behind < hopelessLag && s.wasLevel && s.serving(now) && now-s.advancedAt < remoteSilence && counts(s.name.Place()) {
-			lag = behind
+		behind := time.Duration(furthest.Time - s.report.Time)
+		if s.report.Applied.Index < applied && behind < hopelessLag && s.wasLevel && s.serving(now) && now-s.advancedAt < remoteSilence && counts(s.name.Place()) {
+			applied, lag = s.report.Applied.Index, behind
 		}
 	}
-	return lag
+	return applied, lag
 }

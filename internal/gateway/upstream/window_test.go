@@ -12,10 +12,10 @@ import (
 	"holdout/internal/wire"
 )
 
-// fillVolume adds commands, each a little over an eighth of the unproven volume, while there is room. It calls added after each.
-func (r *rig) fillVolume(added func()) (commands int) {
-	for ; !r.Stream.Volume.Full() && commands < 100; commands++ {
-		r.Stream.Add(r.ticket("SET", "k", strings.Repeat("v", admission.UnprovenBytes/8)))
+// fillWindow adds commands, each a little over an eighth of the window's start, while there is room. It calls added after each.
+func (r *rig) fillWindow(added func()) (commands int) {
+	for ; !r.window.Full() && commands < 100; commands++ {
+		r.Stream.Add(r.ticket("SET", "k", strings.Repeat("v", admission.Writes.Start/8)))
 		added()
 	}
 	return commands
@@ -29,12 +29,13 @@ func (r *rig) answerAll(reply engine.Reply) {
 	}
 }
 
-func TestOnlyPromptAndRecentAnswersRaiseTheVolume(t *testing.T) {
+func TestOnlyPromptAndRecentAnswersRaiseTheWindow(t *testing.T) {
 	const prompt, late = 100 * time.Millisecond, 3 * time.Second
 	r := newRig(t)
 	pass := func(d time.Duration) {
 		for end := r.now + d; r.now < end; r.Stream.tick() {
 			r.now += prompt
+			r.window.Tick(r.now)
 			r.Receive("ash/log", &wire.Standing{Term: 1, Leading: true})
 		}
 	}
@@ -42,9 +43,9 @@ func TestOnlyPromptAndRecentAnswersRaiseTheVolume(t *testing.T) {
 		idle     time.Duration
 		commands int
 		latency  time.Duration
-	}{{0, 8, prompt}, {0, 8, prompt}, {0, 16, prompt}, {0, 32, late}, {0, 8, prompt}, {0, 8, prompt}, {0, 16, prompt}, {late, 8, prompt}} {
+	}{{0, 8, prompt}, {0, 16, prompt}, {0, 32, prompt}, {0, 64, late}, {4 * late, 8, prompt}} {
 		pass(flight.idle)
-		if commands := r.fillVolume(r.sendEach); commands != flight.commands {
+		if commands := r.fillWindow(r.sendEach); commands != flight.commands {
 			t.Fatalf("flight %d has %d commands, want %d", i, commands, flight.commands)
 		}
 		pass(flight.latency)
@@ -53,24 +54,26 @@ func TestOnlyPromptAndRecentAnswersRaiseTheVolume(t *testing.T) {
 }
 
 // Room that is never given back would stop the gateway's writes for good.
-func TestTheVolumeIsFreedHoweverACommandLeaves(t *testing.T) {
+func TestTheWindowIsFreedHoweverACommandLeaves(t *testing.T) {
 	for name, leave := range map[string]func(*rig){
 		"parked": func(r *rig) {
-			r.fillVolume(r.sendEach)
+			r.fillWindow(r.sendEach)
 			r.answerAll(parked)
+			r.now += 2 * parkedRoomFor
+			r.Stream.releaseParked()
 		},
 		"parked, and then answered": func(r *rig) {
-			r.fillVolume(r.sendEach)
+			r.fillWindow(r.sendEach)
 			r.answerAll(parked)
 			r.answerAll(engine.Integer(1))
 		},
 		"lapsed before it was sent": func(r *rig) {
-			r.fillVolume(func() {})
+			r.fillWindow(func() {})
 			clear(r.calls)
 			r.Flush()
 		},
 		"forgotten": func(r *rig) {
-			r.fillVolume(r.sendEach)
+			r.fillWindow(r.sendEach)
 			for n := r.Stream.sent.Head; n < r.Stream.sent.Tail; n++ {
 				r.Stream.sent.At(n).tickets[0].Connection = resigned{r}
 			}
@@ -80,8 +83,8 @@ func TestTheVolumeIsFreedHoweverACommandLeaves(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
 			leave(r)
-			if commands := r.fillVolume(func() {}); commands != 8 {
-				t.Errorf("there is room for %d commands, want 8", commands)
+			if bytes := r.window.UnderWay(); bytes != 0 {
+				t.Errorf("%d bytes are still under way", bytes)
 			}
 		})
 	}
@@ -93,15 +96,15 @@ type resigned struct{ *rig }
 func (resigned) GiveUp(Ticket, string) {}
 
 // Nil is what a SET NX gets if its key exists. Its value then crosses no link between sites.
-func TestWritesThatLoggedNothingDoNotRaiseTheVolume(t *testing.T) {
+func TestWritesThatLoggedNothingDoNotRaiseTheWindow(t *testing.T) {
 	r := newRig(t)
 	for range 64 {
-		r.Stream.Add(r.ticket("SET", "k", strings.Repeat("v", admission.UnprovenBytes/8), "NX"))
+		r.Stream.Add(r.ticket("SET", "k", strings.Repeat("v", admission.Writes.Start/8), "NX"))
 		r.Flush()
 		r.answerAll(engine.Reply{})
 	}
 	var seen error
-	if commands := r.fillVolume(func() {}); commands > 8 {
+	if commands := r.fillWindow(func() {}); commands > 8 {
 		seen = fmt.Errorf("there is room for %d commands, want 8", commands)
 	}
 	known.Bug(t, "repeated-load-opens-the-volume", "there is room for", seen)
