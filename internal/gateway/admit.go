@@ -97,9 +97,6 @@ func (g *gate) shed(p *pipeline, r *request, class admission.Class) bool {
 	if !g.controller.Refuses(class, sh.now-r.Came, sh.now) {
 		return false
 	}
-	if class == admission.Retrying {
-		sh.timeouts.Prolong(sh.now)
-	}
 	sh.counts.Overloaded += uint64(r.Commands())
 	sh.noteFailure(r, "it is overloaded")
 	if p.refuse(r, g.refusal()); p.deep() {
@@ -211,14 +208,14 @@ func (g *gates) anyWaiting() bool {
 // tickGates gives the windows the log's time, which is the same at all gateways.
 func (sh *shard) tickGates(logTime time.Duration) {
 	g := &sh.gates
-	if sh.router.Stores.Tick(sh.now); !g.stores.waiting.Empty() {
+	if sh.router.Stores.Tick(!g.stores.waiting.Empty(), sh.now); !g.stores.waiting.Empty() {
 		sh.router.Stream.AskStanding()
 	}
 	sh.yieldReads()
 	all := g.all()
 	for _, each := range all[1:] {
-		each.window.Tick(sh.now)
-		each.window.Probe(!each.waiting.Empty(), logTime, sh.now)
+		each.window.Tick(!each.waiting.Empty(), sh.now)
+		each.window.Probe(logTime, sh.now)
 		if each.path != nil {
 			each.tickController()
 		}
@@ -237,10 +234,8 @@ func (sh *shard) yieldReads() {
 // tickController brings the controller up to date, and advances the connections whose commands it would refuse.
 func (g *gate) tickController() {
 	now := g.shard.now
-	haste := g.shard.timeouts.Haste(g.window.RoundTrip(), now)
-	g.window.SetHaste(haste)
 	g.controller.Tick(admission.Path{
-		Stopped: !g.path.Serving() || g.window.Still(now), MovedAt: g.window.MovedAt(), Saturated: g.bottleneck != nil, Haste: haste, Opening: g.window.Opening(),
+		Stopped: !g.path.Serving() || g.window.Still(now), MovedAt: g.window.MovedAt(), Saturated: g.bottleneck != nil, Opening: g.window.Opening(),
 	}, now)
 	for flow := range g.waiting.Flows() {
 		limit, limited := g.controller.Limit(flow.Class, now)

@@ -46,7 +46,7 @@ func (w *StoreWindow) Replied(bytes int, by logpos.Index, sentAt, now time.Durat
 func (w *StoreWindow) Hear(applied logpos.Index, debt uint8) { w.applied, w.debt = applied, debt }
 
 // Tick must be called every few milliseconds.
-func (w *StoreWindow) Tick(now time.Duration) {
+func (w *StoreWindow) Tick(wanted bool, now time.Duration) {
 	forgiven := int(min(now-w.tickedAt, time.Second).Seconds() * float64(w.leastRate))
 	for w.unapplied.Len() > 0 {
 		first := w.unapplied.First()
@@ -63,5 +63,5 @@ func (w *StoreWindow) Tick(now time.Duration) {
 		w.unapplied.Pop()
 	}
 	w.unapplied.Shrink()
-	w.Window.Tick(now)
+	w.Window.Tick(wanted, now)
 }

@@ -13,8 +13,8 @@ const tickEvery, commandBytes = 10 * time.Millisecond, 256
 func (w *Window) room() int { return (w.Limit() - w.underWay + commandBytes - 1) / commandBytes }
 
 func (w *Window) tick(wanted bool, now time.Duration) {
-	w.Tick(now)
-	w.Probe(wanted, now, now)
+	w.Tick(wanted, now)
+	w.Probe(now, now)
 }
 
 // link answers so many commands a millisecond, in the order of their sending, and none sooner than its floor.
@@ -102,7 +102,7 @@ func TestAFullWindowKeepsItsTargetAndLosesNoThroughput(t *testing.T) {
 	for _, floor := range []time.Duration{time.Millisecond, 70 * time.Millisecond, 300 * time.Millisecond} {
 		l, s := &link{capacity: 1000, floor: floor}, newSource(Writes, 2000)
 		l.run(10*time.Second, s)
-		if l.run(5*time.Second, s); s.answered < 5000*l.capacity*97/100 || l.worst > (floor+max(floor, Writes.Target))*11/10 {
+		if l.run(5*time.Second, s); s.answered < 5000*l.capacity*97/100 || l.worst > max(floor+Writes.Target, floor*3/2)*5/4 {
 			t.Errorf("with a floor of %v, %d a second are answered, within %v", floor, s.answered/5, l.worst)
 		}
 	}

@@ -35,7 +35,7 @@ func TestOnlyPromptAndRecentAnswersRaiseTheWindow(t *testing.T) {
 	pass := func(d time.Duration) {
 		for end := r.now + d; r.now < end; r.Stream.tick() {
 			r.now += prompt
-			r.window.Tick(r.now)
+			r.window.Tick(false, r.now)
 			r.Receive("ash/log", &wire.Standing{Term: 1, Leading: true})
 		}
 	}
@@ -98,9 +98,12 @@ func (resigned) GiveUp(Ticket, string) {}
 // Nil is what a SET NX gets if its key exists. Its value then crosses no link between sites.
 func TestWritesThatLoggedNothingDoNotRaiseTheWindow(t *testing.T) {
 	r := newRig(t)
-	for range 64 {
-		r.Stream.Add(r.ticket("SET", "k", strings.Repeat("v", admission.Writes.Start/8), "NX"))
-		r.Flush()
+	for range 3 {
+		for !r.window.Full() {
+			r.Stream.Add(r.ticket("SET", "k", strings.Repeat("v", admission.Writes.Start/8), "NX"))
+			r.Flush()
+		}
+		r.now += time.Millisecond
 		r.answerAll(engine.Reply{})
 	}
 	var seen error
