@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"time"
 
 	"holdout/internal/gateway/admission"
@@ -94,7 +95,7 @@ func (g *gate) pass(p *pipeline, r *request) bool {
 // shed refuses the next request if it has waited too long, and reports whether it has.
 func (g *gate) shed(p *pipeline, r *request, class admission.Class) bool {
 	sh := g.shard
-	if !g.controller.Refuses(class, sh.now-r.Came, sh.now) {
+	if !g.controller.Refuses(p.host.As16(), class, sh.now-r.Came, sh.now) {
 		return false
 	}
 	sh.counts.Overloaded += uint64(r.Commands())
@@ -148,6 +149,7 @@ func (g *gate) serve() {
 		if g.heavy != nil {
 			turn = 1
 		}
+		flow.FirstTurn = cmp.Or(flow.FirstTurn, g.shard.now)
 		p := g.nextOf(flow)
 		since, pipelines := p.queuedAt, p.unanswered > 1
 		p.setWait(wait{})
@@ -233,9 +235,13 @@ func (sh *shard) yieldReads() {
 
 // tickController brings the controller up to date, and advances the connections whose commands it would refuse.
 func (g *gate) tickController() {
-	now := g.shard.now
+	now, flows := g.shard.now, 0
+	for flow := range g.waiting.Flows() {
+		g.controller.NoteTurns(flow.Host, now-cmp.Or(flow.FirstTurn, now), now)
+		flows++
+	}
 	g.controller.Tick(admission.Path{
-		Stopped: !g.path.Serving() || g.window.Still(now), MovedAt: g.window.MovedAt(), Saturated: g.bottleneck != nil, Opening: g.window.Opening(),
+		Stopped: !g.path.Serving() || g.window.Still(now), MovedAt: g.window.MovedAt(), Saturated: g.bottleneck != nil, Flows: flows, Opening: g.window.Opening(),
 	}, now)
 	for flow := range g.waiting.Flows() {
 		limit, limited := g.controller.Limit(flow.Class, now)

@@ -148,11 +148,36 @@ func TestAModestHostIsNotRefusedWhenAnothersFloodBegins(t *testing.T) {
 	}
 	f.now += admission.Interval
 	q.controller.Tick(admission.Path{MovedAt: f.now}, f.now)
-	var seen error
-	if q.shed(f.dial(2).pipeline, &request{Request: session.Request{Call: upstream.Call{Command: increment, Write: true}, Came: came}}, admission.Paced) {
-		seen = errors.New("its only write is refused")
+	sheds := func(host byte) bool {
+		return q.shed(f.dial(host).pipeline, &request{Request: session.Request{Call: upstream.Call{Command: increment, Write: true}, Came: came}}, admission.Paced)
 	}
-	known.Bug(t, "thin-uplink-is-shared-unfairly", "is refused", seen)
+	q.controller.NoteTurns(f.dial(1).host.As16(), admission.Interval, f.now)
+	if flooding, modest := sheds(1), sheds(2); !flooding || modest {
+		t.Errorf("the flood's write is refused: %v; the other host's only write: %v", flooding, modest)
+	}
+}
+
+// The link carries 500 payments a second, so the flood's first burst takes four seconds to cross it.
+func TestOnAThinLinkOnlyTheHostThatFloodsIsRefused(t *testing.T) {
+	f := limitedFlood(t, 1, false)
+	flood := &service{sockets: f.dialMany(1, 2*admission.ManyConnections), timeout: time.Hour, attempts: 1}
+	modest, refused := f.dial(2), 0
+	f.others = func() {
+		f.capacity = int(f.now / time.Millisecond % 2)
+		if flood.step(); f.now%(12*time.Millisecond) == 0 {
+			modest.unsent.Push(modelAttempt{payment: -int(f.now / time.Millisecond)})
+		}
+		modest.step(func(_ int, paid bool) {
+			if !paid {
+				refused++
+			}
+		})
+	}
+	f.run(3 * time.Second)
+	f.gates.writes.bottleneck, flood.rate = refusalQueue, 4
+	if f.run(15 * time.Second); refused > 0 || modest.unanswered.Len() > 100 {
+		t.Errorf("the modest host had %d refused, and %d are unanswered", refused, modest.unanswered.Len())
+	}
 }
 
 // The link is so thin that even the least windows keep a queue in it.

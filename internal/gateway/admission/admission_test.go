@@ -51,7 +51,7 @@ func TestOnlyAStandingQueueOfManyIsRefusedAndABulkLoadNever(t *testing.T) {
 		c.enter(Bulk, 100) // whose queue is no reason to refuse others
 		c.run(time.Minute, Path{})
 		c.enter(test.class, test.connections)
-		if c.run(test.stood, Path{}); c.Refuses(test.class, test.waited, c.now) != test.refused {
+		if c.run(test.stood, Path{}); c.refuses(test.class, test.waited, c.now) != test.refused {
 			t.Errorf("%+v does not hold", test)
 		}
 	}
@@ -62,7 +62,7 @@ func TestTheBacklogOfAnOutageIsRefusedOnlyToClientsThatHaveGivenUp(t *testing.T)
 	expect := func(when string, want ...Class) {
 		t.Helper()
 		for class := range classes {
-			if refused := c.Refuses(class, time.Second, c.now); refused != slices.Contains(want, class) {
+			if refused := c.refuses(class, time.Second, c.now); refused != slices.Contains(want, class) {
 				t.Errorf("%s, refusing class %d is %v", when, class, refused)
 			}
 		}
@@ -248,6 +248,27 @@ func TestTheSampleOfPaymentsFollowsTheirRate(t *testing.T) {
 		}
 		if every := all.SampleEvery(); every != test.every {
 			t.Errorf("of %d a second, one in %d is tracked", test.perSecond, every)
+		}
+	}
+}
+
+// refuses is for a host that asks for more than its share.
+func (c *clocked) refuses(class Class, waited, now time.Duration) bool {
+	c.NoteTurns(Host{}, Interval, now)
+	return c.Refuses(Host{}, class, waited, now)
+}
+
+func TestAHostIsSparedUntilItsTurnsHaveProvedTooFew(t *testing.T) {
+	for _, test := range []struct {
+		turnsFor time.Duration
+		flows    int
+		refused  bool
+	}{{0, 2, false}, {LongWait - ms, 2, false}, {LongWait, 2, true}, {0, ManyConnections, true}} {
+		c := clocked{now: time.Hour}
+		c.enter(Single, ManyConnections)
+		c.run(Interval, Path{Flows: test.flows})
+		if c.NoteTurns(Host{1}, test.turnsFor, c.now); c.Refuses(Host{1}, Single, time.Second, c.now) != test.refused {
+			t.Errorf("%+v does not hold", test)
 		}
 	}
 }

@@ -10,7 +10,10 @@
 // The package does no I/O and reads no clock. Every time is a reading of the caller's monotonic clock.
 package admission
 
-import "time"
+import (
+	"maps"
+	"time"
+)
 
 // Class is how a connection's client behaves when it has to wait.
 type Class uint8
@@ -53,6 +56,8 @@ type Controller struct {
 	movedAt, stoppedAt time.Duration // when the path was last seen to move, and not to move
 	graceUntil         time.Duration
 	standingUntil      time.Duration
+
+	excess map[Host]time.Duration // until when each host counts as asking for more than its share
 }
 
 // Path is what a Controller needs to know of its path to the cluster.
@@ -61,6 +66,8 @@ type Path struct {
 	MovedAt time.Duration // when the path last had an answer, or nothing to wait for
 	// Saturated means that a link is known to be full. A queue is then overload from its first moment.
 	Saturated bool
+	// Flows is how many flows of its [Queue] wait.
+	Flows int
 	// Opening means that its [Window] has yet to grow. Such a queue says nothing of the cluster.
 	Opening bool
 }
@@ -96,6 +103,7 @@ func (c *Controller) Tick(path Path, now time.Duration) {
 	} else {
 		c.movedAt = path.MovedAt
 	}
+	maps.DeleteFunc(c.excess, func(_ Host, until time.Duration) bool { return until <= now })
 	if path.Opening {
 		c.graceUntil = max(c.graceUntil, now+Interval)
 	}
@@ -127,11 +135,27 @@ func (c *Controller) Limit(class Class, now time.Duration) (limit time.Duration,
 	return 0, false
 }
 
-// Refuses decides on a command that has waited so long since it reached the gateway's machine.
-func (c *Controller) Refuses(class Class, waited, now time.Duration) bool {
+// NoteTurns tells that a host has been taking turns for so long, and still has commands waiting.
+func (c *Controller) NoteTurns(host Host, length, now time.Duration) {
+	if length < LongWait {
+		return
+	}
+	if c.excess == nil {
+		c.excess = map[Host]time.Duration{}
+	}
+	c.excess[host] = now + Interval
+}
+
+// Refuses decides on a command that has waited so long since it reached the gateway's machine. A host
+// whose turns have been enough for it is spared, unless it is one of a crowd: the wait was not its doing.
+func (c *Controller) Refuses(host Host, class Class, waited, now time.Duration) bool {
 	if limit, limited := c.Limit(class, now); !limited || waited <= limit {
 		return false
 	}
+	if _, excess := c.excess[host]; !excess && class != Retrying && c.path.Flows < ManyConnections {
+		return false
+	}
+	c.NoteTurns(host, LongWait, now)
 	c.backlogs[class].overloadUntil = now + Interval
 	return true
 }

@@ -5,6 +5,7 @@ import (
 	"container/list"
 	"iter"
 	"math/bits"
+	"time"
 )
 
 // Queue is a fair queue of connections. Each host has a Flow for each class of its connections, and the flow that has sent the
@@ -36,9 +37,10 @@ func SizeOf(bytes int) uint8 { return uint8(bits.Len(uint(bytes)) / 3) }
 // Flow is the waiting connections of one key, in the order in which they began to wait.
 type Flow[T any] struct {
 	Key
-	waiting list.List
-	sent    int64 // bytes, on top of the level at which it began
-	index   int   // in the heap
+	FirstTurn time.Duration // for its owner to set
+	waiting   list.List
+	sent      int64 // bytes, on top of the level at which it began
+	index     int   // in the heap
 }
 
 // Place is where a connection waits. The zero value is nowhere.
