@@ -41,6 +41,7 @@ type gate struct {
 	path       path // of ordinary commands, or nil
 	heavy      path // or nil
 	controller admission.Controller
+	meter      gateMeter
 	bottleneck []byte // the refusal while a link is known to be full
 }
 
@@ -77,6 +78,7 @@ func (g *gate) hasRoom() bool { return !g.window.Full() && (g.path == nil || g.p
 func (g *gate) pass(p *pipeline, r *request) bool {
 	switch {
 	case g.path != nil && r.admitted: // it has been taken back, and does not queue twice
+		return true
 	case g.path != nil && g.shed(p, r, p.profile.Class()):
 		return false
 	case g.heavy != nil && !g.passHeavy(p, r):
@@ -88,6 +90,7 @@ func (g *gate) pass(p *pipeline, r *request) bool {
 		p.stoppedAt = g
 		return false
 	}
+	g.meter.pass(r.Commands(), g.shard.now-r.Came)
 	r.admitted = r.admitted || g.path != nil
 	return true
 }

@@ -99,3 +99,20 @@ func TestStrayPaymentsDoNotExemptABulkLoad(t *testing.T) {
 		})
 	}
 }
+
+func TestStatusTellsAtWhichGateCommandsWait(t *testing.T) {
+	w := newSlowWorld(t, 100_000)
+	set := "SET bulk " + mebibyte[:10_000]
+	w.connect().send(set, set, set).expect("OK", "OK", "OK")
+	w.connect().send("GET k").expect("nil")
+	gates := w.server.snapshot().Gates
+	if g := gates["stores"]; g.Commands != 3 || g.QueuedSeconds == 0 || g.WaitSeconds == 0 || g.WindowBytes == 0 {
+		t.Errorf("the stores' gate reports %+v", g)
+	}
+	if g := gates["reads"]; g.Commands != 1 || g.QueuedSeconds > 0 || g.UnderWayBytes != 0 {
+		t.Errorf("the gate for reads reports %+v", g)
+	}
+	if large, small := gates["large_writes"].Commands, gates["writes"].Commands; large != 3 || small != 0 {
+		t.Errorf("%d large writes have passed, and %d small ones", large, small)
+	}
+}

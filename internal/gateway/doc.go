@@ -27,5 +27,5 @@
 //	deadline.go, timers.go     giving up on a request in time, or when its client has gone; patience.go spares a long pipeline
 //	pause.go                   requests whose age is unknown
 //	flow.go                    the limits on memory; heap.go fits them to the machine
-//	status.go                  what the gateway reports, with latency.go, links.go and unserved.go
+//	status.go                  what the gateway reports, with latency.go, meters.go, links.go and unserved.go
 package gateway

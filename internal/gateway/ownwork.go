@@ -22,6 +22,7 @@ const (
 // ownWork is a shard's gate for that work.
 type ownWork struct {
 	waiting  admission.Queue[*pipeline]
+	meter    gateMeter     // counts claims, in place of commands
 	late     time.Duration // the last tick
 	saved    float64       // bytes
 	filledAt time.Duration
@@ -56,6 +57,7 @@ func (p *pipeline) claimDebt() {
 	w := &sh.ownWork
 	if sh.fillOwnWork(); d.bytes == 0 || w.waiting.Empty() && w.saved >= float64(d.bytes) {
 		w.saved -= float64(d.bytes)
+		w.meter.pass(1, 0)
 	} else {
 		d.claimed, d.place = d.bytes, w.waiting.Add(p, admission.Key{Host: p.host.As16(), Size: admission.SizeOf(d.bytes)})
 	}
@@ -65,6 +67,7 @@ func (p *pipeline) claimDebt() {
 func (p *pipeline) endClaim() {
 	d := &p.debt
 	p.waitedFor(d.claimed, d.at)
+	p.shard.ownWork.meter.pass(1, p.shard.now-d.at)
 	p.shard.ownWork.waiting.Remove(d.place)
 	*d = debt{bytes: d.bytes, at: p.shard.now}
 }

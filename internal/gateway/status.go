@@ -68,6 +68,7 @@ func (s *Server) Glance() gatewayapi.Status {
 func (s *Server) snapshot() gatewayapi.Status {
 	status := gatewayapi.Status{Entry: s.cfg.Self.Place(), Era: s.cfg.Layout.Current().Era.Number, FailedLogins: s.sessions.FailedLogins()}
 	status.Starting = !s.shards.listening.Load()
+	status.Gates = map[string]gatewayapi.Gate{}
 	var writes, reads recentLatencies
 	s.shards.each(func(sh *shard) {
 		status.Leader, status.Term, status.Roster = sh.router.Leader().Log.Place(), sh.router.Leader().Term, sh.roster
@@ -80,6 +81,7 @@ func (s *Server) snapshot() gatewayapi.Status {
 		status.HeldBytes += int64(sh.held)
 		status.UnsentBytes += int64(sh.unsent)
 		status.Counts.Add(sh.counts)
+		sh.addGates(status.Gates, len(s.shards.all))
 		sh.writeLatency.addTo(&status.WriteWaits, &writes)
 		sh.readLatency.addTo(&status.ReadWaits, &reads)
 	})

@@ -31,6 +31,8 @@ type Status struct {
 	FailedLogins uint64 `json:"failed_logins"` // since it started
 	Counts       Counts `json:"counts"`
 
+	Gates map[string]Gate `json:"gates,omitempty"` // by name
+
 	CostlyClient *CostlyClient `json:"costly_client,omitempty"`
 
 	// Of the commands that went to the cluster, whatever their answer.
@@ -63,6 +65,18 @@ func (c *Counts) Add(more Counts) {
 	for i := range sum.NumField() {
 		sum.Field(i).SetUint(sum.Field(i).Uint() + others.Field(i).Uint())
 	}
+}
+
+// Gate is a place where commands wait in a gateway, summed over its shards.
+type Gate struct {
+	// Since the gateway started:
+	Commands      uint64  `json:"commands"`       // that have passed it
+	WaitSeconds   float64 `json:"wait_seconds"`   // of those, from their arrival in the socket until then
+	QueuedSeconds float64 `json:"queued_seconds"` // for which the average shard has had a queue there
+
+	WindowBytes    int64   `json:"window_bytes"`
+	UnderWayBytes  int64   `json:"under_way_bytes"`
+	LatencySeconds float64 `json:"latency_seconds"` // that its bytes have lately taken to return, at the slowest shard that has any under way
 }
 
 // CostlyClient is the client that has had most out of a gateway's windows

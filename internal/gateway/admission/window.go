@@ -90,6 +90,9 @@ func (w *Window) Full() bool { return w.underWay >= w.Limit() }
 // UnderWay is the bytes that have been added and have not returned.
 func (w *Window) UnderWay() int { return w.underWay }
 
+// Latency is that of the last answers, smoothed.
+func (w *Window) Latency() time.Duration { return w.smoothed }
+
 // Opening reports that commands wait only for the window to grow.
 func (w *Window) Opening() bool { return w.trusted && w.pinned == 0 && w.Full() }
 

@@ -90,6 +90,10 @@ func (s sink) counter(name, help string, value uint64) {
 	s.out <- prometheus.MustNewConstMetric(s.describe(name, help), prometheus.CounterValue, float64(value))
 }
 
+func (s sink) seconds(name, help string, total float64) {
+	s.out <- prometheus.MustNewConstMetric(s.describe(name, help), prometheus.CounterValue, total)
+}
+
 func (s sink) flag(name, help string, set bool) {
 	value := 0.0
 	if set {

@@ -154,6 +154,15 @@ func (s sink) gateway(g *gatewayapi.Status) {
 	for answer, n := range map[string]uint64{"unavailable": g.Counts.Unavailable, "overloaded": g.Counts.Overloaded, "unknown": g.Counts.Unknown} {
 		s.with("answer", answer).counter("gateway_failures_total", "Commands answered UNAVAILABLE at their deadline, UNAVAILABLE for overload, or UNKNOWN.", n)
 	}
+	for name, gate := range g.Gates {
+		at := s.with("gate", name)
+		at.counter("gateway_gate_commands_total", "Commands that have passed the gate.", gate.Commands)
+		at.seconds("gateway_gate_wait_seconds_total", "What those waited in all, from their arrival in the socket until they passed.", gate.WaitSeconds)
+		at.seconds("gateway_gate_queued_seconds_total", "For how long the average shard has had a queue at the gate.", gate.QueuedSeconds)
+		at.gauge("gateway_gate_window_bytes", "What the gate lets be under way.", float64(gate.WindowBytes))
+		at.gauge("gateway_gate_under_way_bytes", "What is under way behind the gate.", float64(gate.UnderWayBytes))
+		at.gauge("gateway_gate_latency_seconds", "How long the cluster has lately taken for that, or 0 if there is none.", gate.LatencySeconds)
+	}
 	for kind, waits := range map[string]histogram.Waits{"write": g.WriteWaits, "read": g.ReadWaits} {
 		s.with("kind", kind).waits("gateway_wait_seconds", "From reading a command to its reply, for those that need the cluster.", waits)
 	}
