@@ -220,11 +220,26 @@ func (sh *shard) tickGates(logTime time.Duration) {
 	all := g.all()
 	for _, each := range all[1:] {
 		each.window.Tick(!each.waiting.Empty(), sh.now)
-		each.window.Probe(logTime, sh.now)
+		if each.path == nil && sh.census.crowd {
+			each.window.Yield(sh.delay())
+		} else {
+			each.window.Probe(logTime, sh.now)
+		}
 		if each.path != nil {
 			each.tickController()
 		}
 	}
+}
+
+// delay is that of ordinary commands. It goes by the worse of the two paths, since a store that is slow to write delays reads.
+func (sh *shard) delay() time.Duration {
+	return max(sh.gates.writes.window.Delay(), sh.gates.reads.window.Delay())
+}
+
+// canWait reports that the next request is to pass a gate of large commands, and so gives way to the others.
+// Beside a crowd of unpipelined clients, that goes for a patient pipeline too, however small its commands are.
+func (p *pipeline) canWait(r *request) bool {
+	return !r.ordinary() || p.shard.census.crowd && p.profile.Insatiable()
 }
 
 // yieldReads has reads make way for writes while both are overloaded, but not so far that they starve.

@@ -24,8 +24,8 @@ func (a *allowance) noteArrival(r *request) {
 	}
 }
 
-// passStores reports whether the next request may go on to its other gate. A bulk load takes its room in the stores'
-// window at once, or any number of connections could be admitted to the same room.
+// passStores reports whether the next request may go on to its other gate. A bulk load takes some room in the stores' window at once,
+// or any number of connections could be admitted to the same room. It takes the rest as it leaves, which may be seconds later.
 func (p *pipeline) passStores(r *request) bool {
 	if !r.Write || r.payment || r.Price.Free || r.stored > 0 || r.Price.Bytes <= int(p.allowance) {
 		return true
@@ -34,8 +34,8 @@ func (p *pipeline) passStores(r *request) bool {
 	if !g.pass(p, r) {
 		return false
 	}
-	r.stored = int32(r.Price.Bytes)
-	g.window.Add(r.Price.Bytes)
+	r.stored = int32(min(r.Price.Bytes, ordinaryBytes))
+	g.window.Add(int(r.stored))
 	return true
 }
 

@@ -207,7 +207,7 @@ func TestCommandsThatNeedNoClusterArePaidForToo(t *testing.T) {
 
 func TestLittleIsReadOfConnectionsThatWaitForTheirShare(t *testing.T) {
 	const connections = 50
-	w := newWorld(t, func(l *limits) { l.leastWindow, l.large.Start = 1, 1 })
+	w := newWorld(t, func(l *limits) { l.leastWindow, l.large.Start, l.large.Least = 1, 1, 1 })
 	w.direct(every[*wire.Read](hold))
 	for range connections {
 		c := w.connect()

@@ -14,6 +14,7 @@ func TestOnlyABusyGatewayFarFromItsLeaderGathersForLong(t *testing.T) {
 		{"a lone client", roundOutcome{commands: 1, underWay: 1}, 0},
 		{"a light load across a continent", roundOutcome{commands: 10, underWay: 20}, 2 * time.Millisecond},
 		{"a heavy load within a data center", roundOutcome{commands: 300, underWay: 3}, time.Millisecond},
+		{"a heavy load beside its leader", roundOutcome{commands: 1000, underWay: 3, trip: 200 * time.Microsecond}, 200 * time.Microsecond},
 		{"a heavy load across a continent", roundOutcome{commands: 300, underWay: 10}, 4 * time.Millisecond},
 		{"the same while the leader is silent", roundOutcome{commands: 300, underWay: 1000}, 4 * time.Millisecond},
 		{"the same while clients connect", roundOutcome{commands: 300, underWay: 10, arrivals: 1}, 2 * time.Millisecond},

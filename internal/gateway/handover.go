@@ -16,6 +16,10 @@ func (p *pipeline) handOver(r *request, passed *gate, to path) {
 	p.countUnpipelined(r)
 	p.fly(r.Price, 1)
 	passed.window.Add(r.Price.Bytes)
+	if r.stored > 0 {
+		p.shard.gates.stores.window.Add(r.Price.Bytes - int(r.stored))
+		r.stored = int32(r.Price.Bytes)
+	}
 	to.Add(upstream.Ticket{
 		Connection: p, Number: p.next, Epoch: p.epoch, Write: r.Write, Large: r.Price.Bytes > ordinaryBytes, Alone: p.alone(), Merged: r.Merged,
 		Window: passed.window, Bytes: int32(r.Price.Bytes), Stored: r.stored,

@@ -12,6 +12,7 @@ import (
 // One heavy command can fill its window for long. So three further rules bound how long others can wait behind it.
 //
 // A host with nothing under way on the heavy paths may send one command into a full window, if that holds only a few.
+// While the window yields, each host keeps to its pace, since even one such command after another can fill a core or a link.
 //
 // Those paths are first come, first served, and no price tells how slow a command will be there.
 // So a host has little under way on them. The rest waits at the gate, which shares by host.
@@ -46,7 +47,7 @@ func (sh *shard) sizeOf(r *request) uint8 {
 
 // restAfter is cooldownAfter, if there is anybody to rest for.
 func (p *pipeline) restAfter(r *request) time.Duration {
-	if !p.shard.census.others && !(r.Write && p.hasOthersElsewhere()) {
+	if c := &p.shard.census; !c.others && !c.crowd && !(r.Write && p.hasOthersElsewhere()) {
 		return 0
 	}
 	return p.shard.cooldownAfter(r)
@@ -58,7 +59,7 @@ func (g *gate) admitsHeavy(p *pipeline) bool {
 		return true
 	}
 	r, underWay := p.requests.At(p.next), p.hostUsage.heavy
-	if p.restAfter(r) > 0 && p.shard.cooldowns.Resting(p.host.As16(), p.shard.now) {
+	if r.Price.Heavy && p.shard.now < p.hostUsage.pacedUntil || p.restAfter(r) > 0 && p.shard.cooldowns.Resting(p.host.As16(), p.shard.now) {
 		return false
 	}
 	if underWay == 0 {
@@ -72,8 +73,13 @@ func (g *gate) passHeavy(p *pipeline, r *request) bool {
 	if hasTurn := p.turn > 0 && p.turnAt == g; !hasTurn && !g.waiting.Empty() || !g.admitsHeavy(p) {
 		return false
 	}
-	rest := p.restAfter(r)
-	return rest == 0 || p.shard.cooldowns.Begin(p.host.As16(), p.shard.now, rest)
+	if rest := p.restAfter(r); rest > 0 && !p.shard.cooldowns.Begin(p.host.As16(), p.shard.now, rest) {
+		return false
+	}
+	if r.Price.Heavy {
+		p.hostUsage.pacedUntil = p.shard.now + min(g.window.Pace(r.Price.Bytes), p.shard.deadline/10)
+	}
+	return true
 }
 
 // underWay sums the prices of a connection's requests that are on their way.

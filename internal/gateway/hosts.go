@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"holdout/internal/gateway/admission"
 	"holdout/internal/gateway/feed"
@@ -26,9 +27,10 @@ type hostUsage struct {
 	overdrawn   atomic.Bool // see noteOverdraft
 
 	// The shard's mutex guards these.
-	held        int // the memory of its requests
-	heavy       int // the prices of its heavy commands under way
-	unpipelined int // those of its free commands, since the last census
+	held        int           // the memory of its requests
+	heavy       int           // the prices of its heavy commands under way
+	unpipelined int           // those of its free commands, since the last census
+	pacedUntil  time.Duration // see heavy.go
 	closes      admission.Closes
 }
 

@@ -190,3 +190,18 @@ func TestAHeavyReadDoesNotWaitForAnotherHostsHugeOne(t *testing.T) {
 	w.connectFrom(2).send("GET k").expect(value)
 	w.passDeadline()
 }
+
+func TestBesideACrowdAPatientPipelineGivesWay(t *testing.T) {
+	for _, crowd := range []bool{false, true} {
+		f := limitedFlood(t, 8, false)
+		f.census.crowd = crowd
+		bulk, others := &loader{sockets: f.dialMany(1, 4), window: 1 << 30}, f.connect(2, 50, 1)
+		f.others = bulk.step
+		f.run(5 * time.Second)
+		bulk.paid = 0
+		f.run(5 * time.Second)
+		if gaveWay := sumOf(others).longest < floodFloor+50*time.Millisecond; gaveWay != crowd || bulk.refused > 0 || bulk.paid < 4*5000 {
+			t.Errorf("beside a crowd (%v), the others took %v, and the load had %d paid and %d refused", crowd, sumOf(others).longest, bulk.paid, bulk.refused)
+		}
+	}
+}

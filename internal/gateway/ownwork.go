@@ -13,8 +13,8 @@ const (
 	// ownWorkRate is a shard's. A byte takes 2 to 25 ns, so this can fill its cores.
 	ownWorkRate = 256 << 20
 	// The rate is halved so often beside a crowd of clients that send one command at a time, and
-	// once more for each admission.HalveAfter by which the shard's tick is late, up to mostHalvings.
-	crowdHalvings, mostHalvings = 4, 5
+	// once more for each admission.HalveAfter by which the shard's tick is late, or for each target of large commands by which that crowd is delayed, up to mostHalvings.
+	crowdHalvings, mostHalvings = 5, 6
 	// forgivenBytes of a debt for refusals, and as much again each second, are never claimed.
 	forgivenBytes = 32 << 10
 )
@@ -43,7 +43,7 @@ func (sh *shard) fillOwnWork() {
 	w := &sh.ownWork
 	halvings := int(max(w.late, 0) / admission.HalveAfter)
 	if sh.census.crowd {
-		halvings += crowdHalvings
+		halvings += crowdHalvings + int(sh.delay()/admission.Large.Target)
 	}
 	rate := float64(sh.limits.ownWork) / float64(int(1)<<min(halvings, mostHalvings))
 	if w.saved, w.filledAt = w.saved+rate*(sh.now-w.filledAt).Seconds(), sh.now; w.waiting.Empty() {

@@ -206,7 +206,7 @@ func (p *pipeline) sendInStream(r *request) bool {
 	g, to := &sh.gates.writes, sh.gates.writes.path
 	if heavy {
 		g, to = &sh.gates.heavyWrites, sh.router.HeavyStream
-	} else if !r.ordinary() {
+	} else if p.canWait(r) {
 		g = &sh.gates.largeWrites
 	}
 	if p.streamed > 0 && p.inHeavy != heavy || !p.passStores(r) || !g.pass(p, r) {
@@ -245,7 +245,7 @@ func (p *pipeline) sendRead(r *request) bool {
 	to := g.path
 	if r.Price.Heavy {
 		g, to = &p.shard.gates.heavyReads, p.shard.router.HeavyReads
-	} else if !r.ordinary() {
+	} else if p.canWait(r) {
 		g = &p.shard.gates.largeReads
 	}
 	if !g.pass(p, r) {

@@ -27,9 +27,10 @@ const (
 
 // roundOutcome is what a shard's round has found.
 type roundOutcome struct {
-	commands int // that it sent
-	underWay int // messages of one kind that await their answers
-	arrivals int // new connections and handshakes that it let in
+	commands int           // that it sent
+	underWay int           // messages of one kind that await their answers
+	trip     time.Duration // the shortest that the slower kind of them has taken, or zero
+	arrivals int           // new connections and handshakes that it let in
 }
 
 // roundRunner runs the rounds of one shard, one at a time.
@@ -62,7 +63,7 @@ func (s *shards) runRounds(ctx context.Context) {
 		for _, r := range runners {
 			r.start(&background, overslept, len(runners) == 1)
 			all.commands, all.arrivals = all.commands+r.last.commands, all.arrivals+r.last.arrivals
-			all.underWay = max(all.underWay, r.last.underWay)
+			all.underWay, all.trip = max(all.underWay, r.last.underWay), max(all.trip, r.last.trip)
 		}
 		s.releaseFrames()
 		overslept = 0
@@ -80,10 +81,14 @@ func (o roundOutcome) gap() (gap time.Duration) {
 	if o.commands > 0 {
 		gap = sched.Gap(o.underWay, time.Duration(o.commands)*perCommand)
 	}
-	if o.arrivals > 0 {
-		gap = max(gap, arrivalGap) // and no longer, or fewer connections a second would be let in
-	} else if o.commands > lightCommands {
+	if o.commands > lightCommands && o.arrivals == 0 { // or fewer connections a second would be let in
 		gap = max(gap, sched.BusyGap(o.underWay))
+	}
+	if o.trip > 0 { // a longer gap would more than double the wait, and halve the rate of a pipeline that waits for its replies
+		gap = min(gap, o.trip)
+	}
+	if o.arrivals > 0 {
+		gap = max(gap, arrivalGap)
 	}
 	return gap
 }
@@ -120,7 +125,7 @@ func (r *roundRunner) run(late time.Duration) (o roundOutcome) {
 	sh.woken.Store(false)
 	sh.takeIn() // what was left since the mutex was taken has woken nobody
 	o.commands = sh.flush()
-	o.underWay = sh.router.UnderWay()
+	o.underWay, o.trip = sh.router.UnderWay(), max(sh.gates.writes.window.Quickest(), sh.gates.reads.window.Quickest())
 	sh.unlock()
 	took := time.Since(began)
 	sh.busy.Store(o.commands > lightCommands || took > lightRound)

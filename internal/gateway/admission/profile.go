@@ -95,6 +95,9 @@ func (p *Profile) Class() Class {
 	return Bulk
 }
 
+// Insatiable reports a bulk load that the gateway has never kept up with for long.
+func (p *Profile) Insatiable() bool { return p.Class() == Bulk && !p.steady() }
+
 // Outruns reports that the connection's backlog has gone on growing, as that of one batch or of a fixed window cannot.
 // That shows a client that keeps its pace even if it was behind from its start, and so has no usual depth and is never Paced.
 func (p *Profile) Outruns() bool { return p.outran }

@@ -12,7 +12,7 @@ const (
 	// be so because of payments, which nothing slows, and a bulk load must not then stand until its deadline.
 	LeastLoad = 128 << 10
 	// holdPerRun is how long each sorted run of compaction debt keeps bytes from returning. So a load settles at a debt of about seven.
-	holdPerRun = 150 * time.Millisecond
+	holdPerRun = 60 * time.Millisecond
 )
 
 // StoreWindow is a Window for bulk loads, whose bytes return only once the stores of all voters have applied

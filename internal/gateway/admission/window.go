@@ -12,6 +12,8 @@ type Terms struct {
 	Target time.Duration
 	// Start is the bytes that the window has on trust, while no answer is late.
 	Start int
+	// Least is the bytes that it keeps in any case, if that is more than its share of LeastWindow.
+	Least int
 }
 
 // The windows share links, stores and cores. Where they compete, the one with the shorter target makes way.
@@ -21,8 +23,8 @@ const WriteDelayTarget, ReadDelayTarget = 100 * time.Millisecond, 50 * time.Mill
 var (
 	Writes = Terms{Target: WriteDelayTarget, Start: 512 << 10}
 	Reads  = Terms{Target: ReadDelayTarget, Start: 512 << 10}
-	Large  = Terms{Target: 20 * time.Millisecond, Start: 512 << 10}
-	Stores = Terms{Target: time.Second, Start: 300 << 10}
+	Large  = Terms{Target: 20 * time.Millisecond, Start: 512 << 10, Least: 128 << 10}
+	Stores = Terms{Target: 400 * time.Millisecond, Start: 300 << 10} // the leader stops all writes once its stores lag by 750 ms
 )
 
 const (
@@ -30,6 +32,8 @@ const (
 	LeastWindow = 32 << 10
 	// A window grows only while a part in headroom of it is used. Otherwise it halves in each halfLife.
 	headroom, halfLife = 4, time.Second
+	// yieldingGrowth is how long a window that yields takes to grow by its own size.
+	yieldingGrowth = 5 * time.Second
 	// distrustFor is how long a late answer counts.
 	distrustFor = 2 * time.Second
 	// stillAfter is how much longer than usual a path must go without an answer to be out of service.
@@ -62,6 +66,8 @@ type Window struct {
 	movedAt, usedAt, lateAt, promptAt, fullAt, tickedAt time.Duration
 
 	probe    probe
+	yields   bool
+	others   time.Duration // see Yield
 	inherent time.Duration // the latency that the last probe did not remove
 }
 
@@ -78,6 +84,7 @@ type probe struct {
 
 // NewWindow gives one that always has room for so many bytes.
 func NewWindow(terms Terms, least int) Window {
+	least = max(least, terms.Least)
 	return Window{Terms: terms, size: float64(max(terms.Start, least)), least: float64(least), trusted: true}
 }
 
@@ -92,6 +99,9 @@ func (w *Window) UnderWay() int { return w.underWay }
 
 // Latency is that of the last answers, smoothed.
 func (w *Window) Latency() time.Duration { return w.smoothed }
+
+// Quickest is the shortest latency, or zero if nothing is under way.
+func (w *Window) Quickest() time.Duration { return w.lowest * time.Duration(min(w.underWay, 1)) }
 
 // Opening reports that commands wait only for the window to grow.
 func (w *Window) Opening() bool { return w.trusted && w.pinned == 0 && w.Full() }
@@ -119,6 +129,28 @@ func (w *Window) SetNetworkFloor(floor time.Duration) { w.network = floor }
 // ForgetFloor is for when the shortest latency may have changed.
 func (w *Window) ForgetFloor() { w.lowest = 0 }
 
+// Delay is how long the window's commands have lately queued in the cluster.
+func (w *Window) Delay() time.Duration {
+	if w.underWay == 0 {
+		return 0
+	}
+	return w.smoothed - w.lowest
+}
+
+// Yield takes the place of Probe for a window that must starve rather than delay others. It counts their delay as its own, aims
+// at half its target, and grows slowly: by the time that a delay shows, a buffer may have hidden the excess for long.
+func (w *Window) Yield(delay time.Duration) {
+	w.yields, w.others, w.inherent, w.probe.limit = true, delay, 0, 0
+}
+
+// Pace is how long a window that yields takes to carry so many bytes, and otherwise zero.
+func (w *Window) Pace(bytes int) time.Duration {
+	if !w.yields {
+		return 0
+	}
+	return time.Duration(float64(w.lowest+w.Target/2) * float64(bytes) / w.size)
+}
+
 // Pin overrules the limit, unless bytes is zero.
 func (w *Window) Pin(bytes int) { w.pinned = bytes }
 
@@ -133,15 +165,26 @@ func (w *Window) Answered(bytes int, sentAt, now time.Duration) {
 	}
 	w.observe(latency, now)
 	w.underWay -= bytes
-
-	// The root favours the smaller windows, so those of all shards and gateways tend to one size.
-	change := min((float64(w.Horizon())/float64(latency)-1)/2+math.Sqrt(w.least/w.size)/6, 1)
-	if latency < w.RoundTrip()+w.Target/4 || w.probe.inVain && latency < w.inherent*9/8 {
-		change = 1
-	}
+	change := w.change(latency, now)
 	if change < 0 || w.usedAt >= sentAt && w.probe.limit == 0 && sentAt > w.probe.growsAt {
 		w.size = max(w.size+change*min(float64(bytes), w.size), w.least)
 	}
+}
+
+// change is by how much of itself the window should change in a round trip.
+func (w *Window) change(latency, now time.Duration) float64 {
+	if w.yields {
+		delay := max(latency-w.lowest, w.others)
+		if delay > w.Target/2 {
+			w.lateAt, w.trusted = now, false
+		}
+		return min(float64(w.lowest+w.Target/2)/float64(w.lowest+delay)-1, float64(latency)/float64(yieldingGrowth))
+	}
+	if latency < w.RoundTrip()+w.Target/4 || w.probe.inVain && latency < w.inherent*9/8 {
+		return 1
+	}
+	// The root favours the smaller windows, so those of all shards and gateways tend to one size.
+	return min((float64(w.Horizon())/float64(latency)-1)/2+math.Sqrt(w.least/w.size)/6, 1)
 }
 
 func (w *Window) observe(latency, now time.Duration) {
@@ -178,7 +221,7 @@ func (w *Window) Tick(wanted bool, now time.Duration) {
 // Probe follows Tick, for a window that must not starve.
 func (w *Window) Probe(logTime, now time.Duration) {
 	p, number := &w.probe, logTime/probeEvery
-	if w.underWay == 0 && w.fullAt != now {
+	if w.yields = false; w.underWay == 0 && w.fullAt != now {
 		p.limit, w.promptAt = 0, now
 	} else if w.Still(now) && w.smoothed < w.Horizon() { // an outage is no reason to hold back its backlog
 		w.promptAt = now

@@ -35,6 +35,7 @@ type flight struct {
 type source struct {
 	Window
 	rate, backlog, answered int
+	yieldsTo                *time.Duration // the others' delay, or nil
 }
 
 func newSource(terms Terms, rate int) *source {
@@ -55,7 +56,10 @@ func (l *link) run(length time.Duration, sources ...*source) {
 			l.flying.Pop()
 		}
 		for _, s := range sources {
-			if l.now%tickEvery == 0 {
+			if l.now%tickEvery == 0 && s.yieldsTo != nil {
+				s.Tick(s.backlog > 0, l.now)
+				s.Yield(*s.yieldsTo)
+			} else if l.now%tickEvery == 0 {
 				s.tick(s.backlog > 0, l.now)
 			}
 			for s.backlog = min(s.backlog+s.rate, 100*s.rate); s.backlog > 0 && !s.Full(); s.backlog-- {
