@@ -34,25 +34,18 @@ const (
 	headroom, halfLife = 4, time.Second
 	// yieldingGrowth is how long a window that yields takes to grow by its own size.
 	yieldingGrowth = 5 * time.Second
+	// The shortest latency rises by one part in floorDrift of the time, so that a path which has become a little longer is not a queue for ever.
+	floorDrift = 4000
 	// distrustFor is how long a late answer counts.
 	distrustFor = 2 * time.Second
 	// stillAfter is how much longer than usual a path must go without an answer to be out of service.
 	stillAfter = 200 * time.Millisecond
-	// A window that has been full, and slow for slowFor, is probed at the next whole probeEvery of the log's time.
-	// Later probes are twice or four times as far apart if that makes them latenciesApart, since each costs throughput.
-	probeEvery, slowFor, latenciesApart = time.Second, 300 * time.Millisecond, 6
-	// mostInherent bounds what a probe can find beyond the round trip, since a stall may have met it.
-	mostInherent = time.Second
 )
 
 // Window bounds the prices of the commands that are under way, so that the excess waits at the gateway, where it can
 // still be refused with certainty. It aims at what the cluster answers within its horizon, which is a round trip and the
 // target. As in FAST TCP, each round trip takes it half of the way there. While it meets no queue, it doubles.
-//
-// Answers can also be slow for a reason that no window cures, such as a busy machine, and the window would then starve.
-// So a full window that stays slow is cut to a quarter for one round trip, and the horizon is put beyond the latency
-// that remains. If the queue was its own, little remains, and nothing changes. All gateways
-// do this at the same instants, or each would take the others' queue for a slow machine.
+// probe.go keeps it from starving.
 type Window struct {
 	Terms
 	size, least float64
@@ -69,17 +62,6 @@ type Window struct {
 	yields   bool
 	others   time.Duration // see Yield
 	inherent time.Duration // the latency that the last probe did not remove
-}
-
-// probe is a window's present cut, or its last.
-type probe struct {
-	number          time.Duration // the log's time, in units of probeEvery
-	limit           int           // zero once it has ended
-	used            float64       // the bytes under way before it
-	beganAt         time.Duration
-	drainedAt, from time.Duration // when the queue from before it is gone, and the latency in that
-	inVain          bool          // the latency has not fallen
-	growsAt         time.Duration // earlier commands do not grow the window
 }
 
 // NewWindow gives one that always has room for so many bytes.
@@ -215,39 +197,8 @@ func (w *Window) Tick(wanted bool, now time.Duration) {
 	if w.trusted = w.trusted || now-w.lateAt > distrustFor && !w.Still(now); w.trusted {
 		w.size, w.inherent = max(w.size, float64(w.Start)), 0
 	}
+	if w.lowest != 0 && w.underWay > 0 {
+		w.lowest += min(now-w.tickedAt, time.Second) / floorDrift
+	}
 	w.tickedAt = now
-}
-
-// Probe follows Tick, for a window that must not starve.
-func (w *Window) Probe(logTime, now time.Duration) {
-	p, number := &w.probe, logTime/probeEvery
-	if w.yields = false; w.underWay == 0 && w.fullAt != now {
-		p.limit, w.promptAt = 0, now
-	} else if w.Still(now) && w.smoothed < w.Horizon() { // an outage is no reason to hold back its backlog
-		w.promptAt = now
-	}
-	every := time.Duration(1)
-	for w.inherent != 0 && every < 4 && every*probeEvery < latenciesApart*w.smoothed {
-		every *= 2
-	}
-	due := number != p.number && number%every == 0
-	if p.number = number; due && p.limit == 0 && w.pinned == 0 && w.Slow() && (now-w.fullAt < slowFor || w.smoothed > w.Horizon()) {
-		kept := min(max(float64(w.RoundTrip())/float64(w.smoothed), 0.25), 1) // a deeper cut would leave the cluster idle
-		used := min(float64(w.underWay), w.size)
-		*p = probe{number: number, used: used, limit: max(int(used*kept), 1), beganAt: now, drainedAt: now + min(w.smoothed, probeEvery), from: w.smoothed}
-	}
-}
-
-// followProbe ends a probe at the first answer to a command that met none of the earlier queue.
-func (w *Window) followProbe(sentAt, now time.Duration) {
-	switch p, latency := &w.probe, now-sentAt; {
-	case sentAt <= p.beganAt:
-		p.drainedAt, p.from = max(p.drainedAt, now), latency
-	case sentAt >= p.drainedAt:
-		w.inherent = min(latency, w.RoundTrip()+mostInherent)
-		if p.limit, p.growsAt, p.inVain = 0, now, latency > p.from*7/8; !p.inVain { // the queue is about to fill again
-			p.growsAt += p.from
-			w.size = max(min(w.size, 1.5*p.used*float64(w.Horizon())/float64(p.from)), w.least) // it may have had much room to spare
-		}
-	}
 }

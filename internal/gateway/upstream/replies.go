@@ -107,7 +107,9 @@ func countParked(replies []engine.Reply) (parked int) {
 // answer may be lost. A deferral that came early would take back an earlier command that has already run.
 func (s *Stream) deliver(b *batch) {
 	withheld, stored := false, 0
-	back := refund{sentAt: max(s.since, b.sentAt), now: s.router.now()}
+	// The time without a leader is no queue. But an answer that comes just after it is no quicker than others.
+	now := s.router.now()
+	back := refund{sentAt: max(b.sentAt, min(s.since, now-s.RoundTrip.Smoothed)), now: now}
 	for i := range b.tickets {
 		switch t := &b.tickets[i]; {
 		case t.answered || !b.complete && b.replies[i].Kind == engine.KindParked:

@@ -1,0 +1,81 @@
+# One flow control: windows of bytes replace the gateway's budgets
+
+A model made every run here, on a virtual AMD EPYC whose other cores were busy. Unless it says otherwise, each figure is from one run.
+
+## The problem
+
+A pipelined write passed a delay window, a volume and one of eight budgets, and then the stores' debt. Each answered the same delay, and took the others' queues for the cluster's.
+The budgets also capped an idle cluster. A pipeline got 6% of Valkey's PINGs, and one site's transfers waited for their budget about 80% of the time.
+
+## The design
+
+A gate is a window of bytes with a fair queue before it. [The gateway's notes](../internal/gateway/admission/README.md#windows) have the rules. There are four kinds of window, which differ only in their target and their start.
+The stores' window gets its bytes back when the leader says that every voter has applied them, which is a new field in format 9. In format 8 the leader still counts lag as debt, and a gateway holds bytes back for 60 ms for each run of it. So one rule at the gateway serves both formats.
+
+## Three windows that lost
+
+A model in simulated time has twelve shards before one queue, each wanting three times its share. It must keep every latency within 300 ms of the floor, and give each shard a third of its share.
+
+| window | what happened |
+|---|---|
+| **What was answered within a round trip and the target, and 32 KiB.** | Not built as it stands. If latency stays above the horizon for another reason, such as a slow disk, its rate falls to 32 KiB for each excess of latency. That is 1,200 transfers a second at an excess of 100 ms. |
+| **The same, with a memory of its peak, and a probe** ("Replace the budgets with windows that sum recent answers"). | It passed the tests of storms. But when the capacity fell to a tenth, the latency rose to 4 s. Commands leave and return in clumps, and one clump fits in the horizon however late it is, so such a window never shrinks. Scaling late answers down left 0.7 to 1.3 s, and shares of 14%. |
+| **Steered by latency, with each window probing when it sees fit.** | A window that probes alone finds the others' queue, takes it for a slow machine, and aims beyond it. The others then do the same. The latency rose from 0.24 s to 1 s within 30 s. |
+
+The window that was kept changes by half the ratio of its horizon to each answer's latency, as FAST TCP's does, so clumps do not matter. Its probe is like BBR's, and four details were each needed.
+
+- All gateways probe at whole seconds of the log's time, and the period depends only on the latency, which they share.
+- The probe cuts to a quarter. After a half, the new horizon was so close to the old that noise pushed it up.
+- It ends only at a command that left after the old queue was gone. The first answer had come too early, and differed between shards by a factor of two.
+- The window does not grow just after it. Those that happened to see the empty queue had doubled, and the least share fell to 11%.
+
+With eight phases of each trouble, the worst latency was 102 ms over the floor with none, 120 with a tenth of the capacity, and 290 when the machine was 300 ms slower. The least share was 45%.
+**A fall to a thirtieth still leaves 0.2 to 2 s, 12 to 22 s later.** A probe also costs throughput while a slow machine is saturated: the least share there was 45 to 84%.
+
+## Windows alone did not protect neighbours
+
+We guessed that a flood would add the target, 100 ms, to the others' writes. On eight cores, at 4,000 writes and 16,000 reads a second, the drill `neighbour/floods` showed otherwise.
+
+| p99 of writes over the floor, ms | budgets | the summing window alone |
+|---|---|---|
+| pipelined transfers | 50 | 2,856 |
+| pipelined SETs of 1,800 bytes | 48 | 6,848 |
+| pipelined reads | 67 | 264 |
+| SCANs with a slow pattern | 24 | 1,112 |
+| aims met, of 38 | 35 | 24 |
+
+A window finds the cluster's capacity within a second, and a reply does not wait for the stores. We did not trace these waits. The likely cause is that the stores fell behind until the leader stopped all writes, at 750 ms. Three rules were added together.
+
+- **Beside a crowd of unpipelined clients, the windows of large commands yield.** They go by that crowd's delay as well as their own, aim at 10 ms, do not probe, and grow by a fifth in a second. A patient pipeline then passes those gates too. This is the budgets' rule, kept only for when there is somebody to protect.
+- **A host keeps to the pace of a yielding window** on the heavy paths, since a window cannot be smaller than one command.
+- **The stores' target is 400 ms,** and not 1 s.
+
+A visitor also waited 5 s beside huge DELs. Each had taken its room in the stores' window, and then waited for its host's rest. A command now takes most of that room only as it leaves.
+
+On three saturated cores, at 1,200 writes a second, the p99 of writes was then 67 ms over the floor with no flood, and 67 to 113 ms beside the nine floods. No wait reached a second.
+
+## The fair queue
+
+Flows took turns of four commands, and the budgets had a second queue by bytes and sizes. One queue by bytes now serves all gates and the gateway's own work. It is start-time fair queueing, since a round robin with a deficit would spin for commands of 1 MiB.
+A host is refused only once it has had turns for 0.5 s and still waits. With eight flows or more nobody is spared, because a storm from a thousand hosts with one connection each must still be shed.
+
+## What was given up
+
+- **Clients with timeouts under about 250 ms are no longer served under overload.** The window used to learn their timeout and shorten its queue. A shard that did so alone got 14 to 26% of its share, and the remedy was another special case.
+- **Large reads of one value no longer share a fetch unless they leave together.** They shared while they waited for a budget.
+- **A store that stops slows a bulk load for up to a second,** until the leader no longer counts it as working.
+- **The guess at a client's patience stays.** Without it, a pipeline of payments must be declared or it is refused.
+
+## Rates
+
+`bench/onesite` ran `bench/commands` on three cores, with pipelines of 0.2 s.
+
+| a second | budgets | windows |
+|---|---|---|
+| PING | 164,000 | 2,303,000 |
+| GET of 100 bytes | 279,000 | 368,000 |
+| MGET of 10 | 20,000 | 153,000 |
+| TRANSFER | 135,000 | 177,000 |
+| GET of 1 MiB | 31 | 568 |
+
+Index: availability | windows of bytes replace the budgets: three designs that lost, and why neighbours still need work that yields
