@@ -25,7 +25,7 @@ func (v Visits) String() string {
 }
 
 // Visit is an innocent client on a host of its own. The ordinary load keeps its connections and sends only small
-// commands, which need no budget. So until ctx ends, this one connects again and again, and needs a little of each.
+// commands, which seldom wait at a gate. So until ctx ends, this one connects again and again, and needs a little of each.
 func Visit(ctx context.Context, g load.Gateway) (v Visits) {
 	const ownHost = 60_000
 	type step struct {
