@@ -115,7 +115,7 @@ func TestAFullWindowKeepsItsTargetAndLosesNoThroughput(t *testing.T) {
 func TestReadsMakeWayForWritesInAQueueThatTheyShare(t *testing.T) {
 	l, reads, writes := &link{capacity: 100, floor: 20 * time.Millisecond}, newSource(Reads, 200), newSource(Writes, 80)
 	l.run(15*time.Second, reads, writes)
-	if l.run(5*time.Second, reads, writes); writes.answered < 5000*writes.rate*99/100 || l.worst > l.floor+150*time.Millisecond {
-		t.Errorf("beside a flood of reads, %d writes a second get through, in %v", writes.answered/5, l.worst)
+	if l.run(time.Minute, reads, writes); writes.answered < 60_000*writes.rate*99/100 || l.worst > l.floor+150*time.Millisecond {
+		t.Errorf("beside a flood of reads, %d writes a second get through, in %v", writes.answered/60, l.worst)
 	}
 }
