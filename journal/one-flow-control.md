@@ -22,15 +22,16 @@ A model in simulated time has twelve shards before one queue, each wanting three
 | **The same, with a memory of its peak, and a probe** ("Replace the budgets with windows that sum recent answers"). | It passed the tests of storms. But when the capacity fell to a tenth, the latency rose to 4 s. Commands leave and return in clumps, and one clump fits in the horizon however late it is, so such a window never shrinks. Scaling late answers down left 0.7 to 1.3 s, and shares of 14%. |
 | **Steered by latency, with each window probing when it sees fit.** | A window that probes alone finds the others' queue, takes it for a slow machine, and aims beyond it. The others then do the same. The latency rose from 0.24 s to 1 s within 30 s. |
 
-The window that was kept changes by half the ratio of its horizon to each answer's latency, as FAST TCP's does, so clumps do not matter. Its probe is like BBR's, and four details were each needed.
+The window that was kept changes by half the ratio of its horizon to each answer's latency, as FAST TCP's does, so clumps do not matter. Its probe is like BBR's, and five details were each needed.
 
 - All gateways probe at whole seconds of the log's time, and the period depends only on the latency, which they share.
 - The probe cuts to a quarter. After a half, the new horizon was so close to the old that noise pushed it up.
 - It ends only at a command that left after the old queue was gone. The first answer had come too early, and differed between shards by a factor of two.
 - The window does not grow just after it. Those that happened to see the empty queue had doubled, and the least share fell to 11%.
+- Only a probe that removed nearly nothing may raise the horizon. Otherwise a flood of reads, probing alone, came to aim beyond the writes.
 
 With eight phases of each trouble, the worst latency was 102 ms over the floor with none, 120 with a tenth of the capacity, and 290 when the machine was 300 ms slower. The least share was 45%.
-**A fall to a thirtieth still leaves 0.2 to 2 s, 12 to 22 s later.** A probe also costs throughput while a slow machine is saturated: the least share there was 45 to 84%.
+**A fall to a thirtieth can still leave 5 s, 12 to 22 s later.** A probe also costs throughput while a slow machine is saturated: the least share there was 45 to 84%.
 
 ## Windows alone did not protect neighbours
 
