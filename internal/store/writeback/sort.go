@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"math"
+	"math/bits"
 	"slices"
 )
 
@@ -120,24 +121,50 @@ func (s *sorter) sharedBytes(items []item, depth int) int {
 	return len(shared)
 }
 
-// sortDigits is a stable radix sort from the lowest byte up. It leaves out the bytes that are the same in all items.
+// pack leaves out of the digits the upper bits of each byte in which all items agree, and returns how many bits remain.
+// Decimal numbers then take half as many passes.
+func pack(items []item, varying uint64) (packedBits int) {
+	type field struct {
+		mask  uint64
+		shift int
+	}
+	var fields [8]field
+	for i := range fields {
+		width := bits.Len8(byte(varying >> (8 * i)))
+		fields[i] = field{(1<<width - 1) << (8 * i), 8*i - packedBits}
+		packedBits += width
+	}
+	for i := range items {
+		var packed uint64
+		for _, f := range &fields {
+			packed |= items[i].digits & f.mask >> (f.shift & 63)
+		}
+		items[i].digits = packed
+	}
+	return packedBits
+}
+
+// sortDigits is a stable radix sort from the lowest bits up. Its passes are as wide as the number of items pays for.
 func (s *sorter) sortDigits(items []item, varying uint64) {
+	const maxPassBits = 11
+	packedBits, widest := pack(items, varying), min(maxPassBits, bits.Len(uint(len(items))))
+	passes := (packedBits + widest - 1) / widest
+	passBits := (packedBits + passes - 1) / passes
 	s.spare = slices.Grow(s.spare[:0], len(items))
 	from, to := items, s.spare[:len(items)]
-	for shift := 0; shift < 64; shift += 8 {
-		if byte(varying>>shift) == 0 {
-			continue
-		}
-		var places [256]uint32
+	var space [1 << maxPassBits]uint32
+	for shift, mask := 0, uint64(1)<<passBits-1; shift < packedBits; shift += passBits {
+		places := space[:mask+1]
+		clear(places)
 		for _, it := range from {
-			places[byte(it.digits>>shift)]++
+			places[it.digits>>shift&mask]++
 		}
 		var place uint32
-		for digit, count := range &places {
+		for digit, count := range places {
 			places[digit], place = place, place+count
 		}
 		for _, it := range from {
-			place := &places[byte(it.digits>>shift)]
+			place := &places[it.digits>>shift&mask]
 			to[*place] = it
 			*place++
 		}
