@@ -64,6 +64,7 @@ func isFiled(shard uint32) bool {
 // absorber divides segments between the write-back lists and the archives. It is used under the committing lock.
 type absorber struct {
 	archived     datasetRecords
+	busy         mvcc.BusyKeys
 	encoded      []byte
 	indexChanges []indexChange // that the segment brings
 }
@@ -121,7 +122,9 @@ func (d *DB) divide(seg *mvcc.Segment) {
 			if keyspace.KindOfPath(path) == keyspace.ScannedKind && engine.IsDeletion(key, record.Value) {
 				d.noteDeletion()
 			}
-			a.add(lists, path, record)
+			if !cacheable(key) || !a.busy.IsReplaced(seg, i) { // or a few busy keys would fill the lists, and bring flush after flush
+				a.add(lists, path, record)
+			}
 		} else if keyspace.IsID(key) && engine.IsEndedHold(record.Value) {
 			deletion := lists.Append(shardOf(path), path, nil)
 			mayBeInPebble := filters.mayHave(cluster.KeyHash(d.Secret, key))

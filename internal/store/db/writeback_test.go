@@ -56,6 +56,48 @@ func TestOldViewsStayExactWhileTheLayersBelowThemMoveOn(t *testing.T) {
 	}
 }
 
+func TestABusyKeyTakesRoomInTheListsAtMostTwiceForEachSegment(t *testing.T) {
+	d, err := openOnly(t, vfs.NewMem())
+	must(t, err)
+	defer d.Close(false)
+	d.Whitebox().StopWriter()
+	h := storetest.NewHistory()
+	for i := range 100 {
+		h.Add(engine.Effect{Key: storetest.Universe[i%2], Value: []byte{byte(i)}}, engine.Effect{Key: storetest.Universe[2+i], Value: []byte("once")})
+	}
+	for _, e := range h.All()[1:] {
+		d.Whitebox().AddToBuffer(0, &e)
+	}
+	if must(t, d.Whitebox().WriteOldest()); d.unwritten.records.Count() > 104 {
+		t.Errorf("the lists have %d writes of 102 keys", d.unwritten.records.Count())
+	}
+	v, err := d.View(Latest)
+	must(t, err)
+	defer v.Close()
+	expectView(t, v, h.StateAt(h.Last()))
+}
+
+// A wrong record in the table stands for a flipped bit. A restart must mend it.
+func TestNothingReachesTheDiskFromTheTable(t *testing.T) {
+	disk, h := vfs.NewMem(), storetest.NewHistory()
+	d, err := openOnly(t, disk)
+	must(t, err)
+	for range 2 {
+		h.ChurnSmall(20)
+		follow(t, d, h)
+		for _, key := range storetest.Universe {
+			d.Whitebox().PlantInCache(key, []byte("wrong"), h.Last())
+		}
+	}
+	must(t, d.Close(true))
+	d, err = openOnly(t, disk)
+	must(t, err)
+	defer d.Close(false)
+	answer, err := d.Read(&wire.Fetch{At: h.Last(), Exact: true, Keys: storetest.Universe}, func() error { return nil })
+	must(t, err)
+	must(t, h.Mismatch(storetest.Universe, answer))
+}
+
 func expectView(t *testing.T, v *View, want map[string][]byte) {
 	maps.DeleteFunc(want, func(_ string, value []byte) bool { return value == nil })
 	walked := map[string][]byte{}

@@ -291,6 +291,25 @@ func (seg *Segment) Version(i int) (path []byte, r keyspace.Record) {
 	return seg.path(v), seg.record(v)
 }
 
+// BusyKeys has the hashes of the last few thousand versions that it was asked about. The zero value is ready.
+type BusyKeys [1 << 14]uint32
+
+// IsReplaced reports true only if a segment that has stopped growing has a later version of the same path.
+// It looks only for a key that it has seen lately, since looking costs two cache misses.
+func (busy *BusyKeys) IsReplaced(seg *Segment, i int) bool {
+	v := &seg.versions[i]
+	if seen := &busy[v.hash%uint32(len(busy))]; *seen != v.hash {
+		*seen = v.hash
+		return false
+	}
+	for later := *seg.chain(v.hash); later > link(i+1); later = seg.versions[later-1].older {
+		if other := &seg.versions[later-1]; other.hash == v.hash && bytes.Equal(seg.path(other), seg.path(v)) {
+			return true
+		}
+	}
+	return false
+}
+
 func (seg *Segment) prefetchChains(hashes []uint64) {
 	var sum link
 	for _, hash := range hashes {
