@@ -1,5 +1,7 @@
 # Accounts leave Pebble
 
+The redo log has since [become smaller, and no longer waits for a write-back](folded-postings.md).
+
 This was built as `54817c3e`, taken out again because a small run seemed to miss its gate for CPU, and brought back once a run at full size had met it. It has the fixes from [an independent test](independent-test-of-account-files.md). The figures here are those of `54817c3e`.
 
 [The sorted files](account-files.md) hold a store's accounts and opening balances there. This entry is about the seam, the conversion and its guards. [The comparison of the designs](store-designs.md) says why this way came first.

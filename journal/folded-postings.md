@@ -48,6 +48,11 @@ The rates were edited into a copy of the benchmark. Only figures in one row can 
 
 In the last row's profiles, unfolding and adding to the buffer fell from 1.25 to 1.11 µs. The writer's tick was also doubled to that of the other loops, which was not measured by itself.
 
+## What is left on this path
+
+In the last row's profile, a write costs the follower's store about 0.75 µs to unfold, 0.35 to add to the buffer, 0.1 in the redo log, and 0.5 in timers and the scheduler.
+No line of the unfolding stands out any more. The entries of the statements' index are two fifths of the buffer's versions, and a plain list of them might save 0.2 µs (estimated). That was not built.
+
 ## Wrong guesses
 
 - **"A store that gets a third of the bytes uses less CPU."** It used the same. Deriving the records costs it 0.4 µs in a benchmark and about 0.7 at the real pace, which is all that the sockets, the decoding and the redo log gave back.
@@ -63,7 +68,7 @@ The redo log now has a goroutine of its own, which *seals* each segment of the b
 Logging each segment as soon as it is closed would lose less. But a flush must end where a run of the redo log does, and a store whose log is away stops its buffer at any index of the last 2 s.
 For the same reason, a recovery to an index that is sealed and still readable goes through a checkpoint.
 
-A sync for each segment remains, so a disk whose syncs take over 250 ms still falls behind.
+On the same disk, its longest pause is now 0.29 to 0.36 s, and two recoveries lost 1.97 and 2.00 s. A sync for each segment remains, so a disk whose syncs take over 250 ms still falls behind.
 
 ## Tests
 
