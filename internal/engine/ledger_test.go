@@ -456,7 +456,11 @@ func (a *audit) restore() {
 
 func TestTheLedgerAgreesWithANaiveBook(t *testing.T) {
 	seen, histories := map[string]int{}, uint64(0)
-	for seed := range 2 * *ledgerSeeds {
+	withLimits := *ledgerSeeds
+	if testing.Short() { // the race detector makes it slow, and it has one goroutine
+		withLimits /= 10
+	}
+	for seed := range *ledgerSeeds + withLimits {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			a := &audit{world: newLedgerWorld(t), dice: rand.New(rand.NewPCG(seed, 7)), replayed: map[string]posting.Balances{}, seen: seen, hasLimits: seed >= *ledgerSeeds}
 			a.book = book{accounts: map[string]bookAccount{}, ids: map[string]bookID{}, lumped: map[string]bool{}, now: testEpoch.millis()}
