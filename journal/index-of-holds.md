@@ -17,13 +17,13 @@ A third of the peak's writes are steps of holds, so an index must cost little fo
 
 The log first reads the account, and asks no further if it holds nothing.
 
-An entry waits in a B-tree in memory, and goes to Pebble in the same batch as its record. A hold that ends before that write-back costs one insertion and one deletion in the tree.
-The tree is needed because the write-back lists are in no order. To search those would take time in proportion to the recent holds of all accounts. A reader takes a copy-on-write snapshot of the tree *before* it opens its view, so an entry that moves to Pebble meanwhile is seen in at least one of the two.
+An entry waits in memory, in a map by payer that has a B-tree for each payer with several, and goes to Pebble in the same batch as its record. A hold that ends before that write-back costs one insertion and one deletion there.
+That is needed because the write-back lists are in no order. To search those would take time in proportion to the recent holds of all accounts. A reader takes a copy-on-write snapshot of its payer's entries *before* it opens its view, so an entry that moves to Pebble meanwhile is seen in at least one of the two.
 
 Two details would have been bugs:
 
 - An ADJUST must leave the entry's first index alone. Otherwise a write-back could take the hold's record without its entry, and after a forced recovery the ADJUST never comes again.
-- The tree's key has the hold's number. An id can be forgotten and used again while the end of its earlier hold is still in the buffer.
+- An entry in memory has the hold's number. An id can be forgotten and used again while the end of its earlier hold is still in the buffer.
 
 A database of release 1.3.0 is indexed in the background, and its store refuses HOLDS until that has ended. The flag that says so is a field which that release cannot decode, so it cannot add a hold behind the index's back.
 
@@ -46,3 +46,25 @@ Now HOLDS is an ordinary read among reads. Among writes it is read ahead, and th
 
 The work is one seek and 50 reads of records at any size. We take the rise for those records leaving Pebble's cache, and have not profiled it.
 A payer whose holds have just ended by the hundred thousand is slower until the next write-back and compaction, since a reader passes their stale entries. That is not measured.
+
+Through a gateway and redis-py, with two sites of two stores on those three cores and no delay, 200 pages each, in two rounds, in ms:
+
+| p50 and p99 | HOLDS of the large payer | HOLDS of a payer with 100 | STATEMENT |
+|---|---|---|---|
+| 100,000 open holds | 4.1 and 6.6; 4.8 and 6.7 | 3.5 and 5.6; 4.4 and 7.3 | 3.5 and 6.1; 3.3 and 5.8 |
+| 1,000,000 | 7.4 and 29.9; 5.4 and 7.6 | 5.4 and 10.9; 4.6 and 6.4 | 3.9 and 5.6; 3.2 and 5.2 |
+
+The first round at a million came 8 s after they had been opened. Both tables are of the first version, with one tree.
+
+### What a hold costs
+
+The load was 15,000 writes a second that were all steps of holds, on 100,000 accounts, for 25 s, with five sites on three cores. The five stores took 0.50 to 0.58 cores without the index, and 0.63 to 0.72 with one B-tree for all payers.
+We had guessed 0.4 µs for an operation on that tree. It took 1.25, nearly all in misses of the processor's cache, and the index was 20% of a store's profile. That version is the commit "Add whole card holds, HOLDS and spending limits" (97113dd6).
+With the map it is 14% of one such profile, or about 2.3 µs for a hold's whole life at each site.
+
+Keeping only a queue until somebody asks would make it nearly free for a cluster that never uses HOLDS. We did not build that, since the first HOLDS after a quiet time would have to sort all that had queued.
+
+## A bug that it uncovered
+
+500 pairs of TRANSFER and HOLDS on one connection broke the protocol. Equal commands that are read ahead share one text, and the outbox kept any text of 8 to 16 KiB that it had sent as a spare buffer, and wrote later replies into it.
+Scans have shared their previews since release 1.3.0, but four tries with SCAN did not show it there. The gateway's tests had only short replies. The outbox now reuses only what it has made itself.

@@ -38,3 +38,12 @@ These are 24 alternating runs of each Go benchmark, on three cores of a machine 
 | unfolding at a site's stores | 485; 511; 762 | 478; 508; 1,002 | |
 
 A plain transfer writes the same bytes as before, in the log and in its records.
+
+A whole cluster of five sites with one store each ran on eight cores, at 40,000 transfers a second on 500,000 accounts for 15 s, three times each in turn. Every balance was right.
+
+| | before | after | with `--limits` |
+|---|---|---|---|
+| cores of all processes, to a tenth | 4.2; 4.2; 4.2 | 4.3; 4.2; 4.3 | 4.4; 4.6; 4.5 |
+| MB/s that they wrote | 93; 93; 94 | 93; 94; 92 | 133; 133; 132 |
+
+So limits cost 5 to 10% more CPU there, but **43% more bytes,** since both sides of each posting carry them, in the log and in the archive. The peak on 40 million accounts with limits has not been run.

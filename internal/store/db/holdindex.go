@@ -5,8 +5,6 @@ import (
 	"cmp"
 	"errors"
 	"slices"
-	"strings"
-	"sync"
 	"sync/atomic"
 
 	"github.com/RaduBerinde/btreemap"
@@ -28,20 +26,6 @@ import (
 //
 // Most holds end before the next write-back, and so cost Pebble nothing. journal/index-of-holds.md has the measurements.
 
-// holdEntry is an entry that Pebble has yet to get.
-type holdEntry struct {
-	payer  uint64 // the hash of its key
-	id     string // with its namespace
-	number uint64 // so that the end of a hold leaves the entry of a later one with the same id
-}
-
-func compareHoldEntries(a, b holdEntry) int {
-	if a.payer != b.payer {
-		return cmp.Compare(a.payer, b.payer)
-	}
-	return cmp.Or(strings.Compare(a.id, b.id), cmp.Compare(a.number, b.number))
-}
-
 // holdEntryOf reports false unless the record is that of a hold, open or ended.
 func holdEntryOf(secret keyhash.Secret, key, record []byte) (holdEntry, bool) {
 	payer, number := engine.PayerOfHold(key, record)
@@ -53,42 +37,22 @@ func holdEntryOf(secret keyhash.Secret, key, record []byte) (holdEntry, bool) {
 
 func (e holdEntry) appendKey(b []byte) []byte { return keyspace.AppendHoldKey(b, e.payer, e.id) }
 
-// recentHolds has, for each entry, the index at which the log first brought it.
-type recentHolds = btreemap.BTreeMap[holdEntry, logpos.Index]
-
 type holdIndex struct {
 	// complete is false from the opening of an older release's database until indexOlderHolds has ended. Each seal saves it.
 	complete atomic.Bool
 
-	mu     sync.Mutex // is taken last
-	recent *recentHolds
+	recent recentHolds
 	ended  []holdEntry // that Pebble may have; under the committing lock
-}
-
-func newRecentHolds() *recentHolds {
-	const degree = 16
-	return btreemap.New[holdEntry, logpos.Index](degree, compareHoldEntries)
 }
 
 // indexOpenHolds must come before an entry of the log can be read. The hashes are those of its keys.
 func (d *DB) indexOpenHolds(e *wire.Applied, hashes []uint64, fed cluster.PartitionSet) {
 	for i := range e.Effects {
 		if effect := &e.Effects[i]; engine.IsOpenHold(effect.Key, effect.Value) && fed.Has(cluster.PartitionOfHash(hashes[i])) {
-			d.indexOpenHold(effect.Key, effect.Value, e.Position.Index)
+			if entry, ok := holdEntryOf(d.Secret, effect.Key, effect.Value); ok {
+				d.holdIndex.recent.add(entry, e.Position.Index)
+			}
 		}
-	}
-}
-
-func (d *DB) indexOpenHold(key, record []byte, at logpos.Index) {
-	entry, ok := holdEntryOf(d.Secret, key, record)
-	if !ok {
-		return
-	}
-	x := &d.holdIndex
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	if _, earlier, had := x.recent.ReplaceOrInsert(entry, at); had { // its first record may be written back before this one
-		x.recent.ReplaceOrInsert(entry, earlier)
 	}
 }
 
@@ -102,16 +66,7 @@ func (d *DB) unindexEndedHold(key, record []byte, mayBeInPebble bool) {
 	if mayBeInPebble {
 		x.ended = append(x.ended, entry)
 	}
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	x.recent.Delete(entry)
-}
-
-// snapshot takes constant time, since the copy shares all nodes until they change.
-func (x *holdIndex) snapshot() *recentHolds {
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	return x.recent.Clone()
+	x.recent.remove(entry)
 }
 
 // holdWrites is the part of a write-back that changes the index. Both lists are sorted.
@@ -120,15 +75,12 @@ type holdWrites struct{ open, ended []holdEntry }
 // writesThrough is for the write-back of all entries of the log up to an index. It also gives the bytes that they take in a batch.
 func (x *holdIndex) writesThrough(index logpos.Index) (w holdWrites, batchBytes int) {
 	const overhead = keyspace.HoldHeadBytes + 4
-	for entry, at := range x.snapshot().Ascend(btreemap.Min[holdEntry](), btreemap.Max[holdEntry]()) {
-		if at <= index {
-			w.open, batchBytes = append(w.open, entry), batchBytes+overhead+len(entry.id)
+	w = holdWrites{x.recent.through(index), x.ended}
+	for _, entries := range [...][]holdEntry{w.open, w.ended} {
+		for _, entry := range entries {
+			batchBytes += overhead + len(entry.id)
 		}
 	}
-	for _, entry := range x.ended {
-		batchBytes += overhead + len(entry.id)
-	}
-	w.ended = x.ended
 	slices.SortFunc(w.ended, compareHoldEntries)
 	return w, batchBytes
 }
@@ -148,13 +100,8 @@ func (w holdWrites) addTo(b *batch) {
 
 // forget is for writes that Pebble now has.
 func (x *holdIndex) forget(w holdWrites) {
-	const entriesPerLock = 256
-	for some := range slices.Chunk(w.open, entriesPerLock) {
-		x.mu.Lock()
-		for _, entry := range some {
-			x.recent.Delete(entry)
-		}
-		x.mu.Unlock()
+	for _, entry := range w.open {
+		x.recent.remove(entry)
 	}
 	x.ended = nil
 }
@@ -234,7 +181,7 @@ func (d *DB) indexSomeOlderHolds(s span) (next []byte, err error) {
 var errHoldsNotIndexed = errors.New("the store is still making its index of open holds")
 
 // holdsToRead must be called before the view of a wire.StepHolds is opened. It gives nil for any other fetch.
-func (d *DB) holdsToRead(f *wire.Fetch) (*recentHolds, error) {
+func (d *DB) holdsToRead(f *wire.Fetch) (*holdTree, error) {
 	switch {
 	case f.Postings == nil || f.Postings.Kind != wire.StepHolds:
 		return nil, nil
@@ -243,11 +190,11 @@ func (d *DB) holdsToRead(f *wire.Fetch) (*recentHolds, error) {
 	case !f.Exact || d.Applied().Index < f.At:
 		return nil, BehindError(d.Applied().Index, f.At)
 	}
-	return d.holdIndex.snapshot(), nil
+	return d.holdIndex.recent.of(d.Secret.Hash(f.Postings.Account)), nil
 }
 
 // readHolds answers a wire.StepHolds.
-func (v *View) readHolds(step *wire.PostingStep, recent *recentHolds, answer *wire.Fetched, onward func() error) error {
+func (v *View) readHolds(step *wire.PostingStep, recent *holdTree, answer *wire.Fetched, onward func() error) error {
 	if err := v.checkStep(step); err != nil {
 		return err
 	}
@@ -282,11 +229,11 @@ func (v *View) readHolds(step *wire.PostingStep, recent *recentHolds, answer *wi
 }
 
 // nextHoldEntries gives the first few ids, after one, that have an entry under a payer.
-func (v *View) nextHoldEntries(recent *recentHolds, payer uint64, after string) (ids []string, err error) {
+func (v *View) nextHoldEntries(recent *holdTree, payer uint64, after string) (ids []string, err error) {
 	const few = 64
 	least := after + "\x00"
 	for entry := range recent.Ascend(btreemap.GE(holdEntry{payer: payer, id: least}), btreemap.Max[holdEntry]()) {
-		if entry.payer != payer || len(ids) == few {
+		if len(ids) == few {
 			break
 		}
 		if len(ids) == 0 || ids[len(ids)-1] != entry.id {

@@ -134,8 +134,8 @@ func expectNoStaleEntry(t *testing.T, d *DB, holds int) {
 	for ok := it.First(); ok; ok = it.Next() {
 		entries++
 	}
-	if must(t, it.Close()); entries != holds || d.holdIndex.snapshot().Len() > 0 {
-		t.Errorf("the index has %d entries in Pebble and %d in memory, for %d holds", entries, d.holdIndex.snapshot().Len(), holds)
+	if must(t, it.Close()); entries != holds || len(d.holdIndex.recent.byPayer) > 0 {
+		t.Errorf("the index has %d entries in Pebble and %d payers in memory, for %d holds", entries, len(d.holdIndex.recent.byPayer), holds)
 	}
 }
 
@@ -177,10 +177,11 @@ func TestPebbleGetsTheEntryOfAHoldWithItsFirstRecordAndNoSooner(t *testing.T) {
 		h.add("HOLD early ann shop 9")
 		h.feed(d, len(h.entries)-1)
 		must(t, d.Whitebox().WriteOldest())
-		h.add("ADJUST more early BY 1", "HOLD later ann shop 9")
+		h.add("ADJUST more early BY 1", "HOLD later ann shop 9", "HOLD alone bob shop 9")
+		h.add("ADJUST again early BY 1")
 		h.feed(d, len(h.entries)-1)
 		must(t, d.writeBack())
-		d.holdIndex.recent.Clear(false) // as a crash would, after which a forced recovery may give the last entry up
+		clear(d.holdIndex.recent.byPayer) // as a crash would, after which a forced recovery may give the last entry up
 		expectNoStaleEntry(t, d, 1)
 		it, err := d.pebble.NewIter(nil)
 		must(t, err)
