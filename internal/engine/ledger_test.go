@@ -489,7 +489,8 @@ func TestTheLedgerAgreesWithANaiveBook(t *testing.T) {
 		"DRAWS":       "ok -NOORIGINAL -BLOCKED -EXCEEDS",
 	} {
 		for outcome := range strings.FieldsSeq(outcomes) {
-			if histories >= 200 && seen[command+" "+outcome] == 0 {
+			needsLimits := outcome == "-LIMIT" || outcome == "-CEILING"
+			if (histories >= 300 || histories >= 100 && !needsLimits) && seen[command+" "+outcome] == 0 {
 				t.Errorf("no %s had the outcome %s", command, outcome)
 			}
 		}
