@@ -33,10 +33,10 @@ const leastForWhole = cluster.Partitions / 4
 
 // The low bits of an item's head. Above them, an account has the distance from the previous item's posting, and any other has flags.
 const (
-	itemPosting = iota // only an account's hash, as when a later effect replaces its record
-	itemAccount        // the key is its name
-	itemID             // the key is an id, packed by package posting
-	itemOther
+	itemPosting = 0b00 // only an account's hash, as when a later effect replaces its record
+	itemAccount = 0b01 // the key is its name
+	itemID      = 0b10 // the key is an id, packed by package posting
+	itemOther   = 0b11
 
 	itemBits, itemMask = 2, 3
 	itemHasDue         = 1 << itemBits
