@@ -1,6 +1,7 @@
 # Accounts leave Pebble
 
 The redo log has since [become smaller, and no longer waits for a write-back](folded-postings.md).
+[A later entry](one-table.md) replaces the cache and the write-back table.
 
 This was built as `54817c3e`, taken out again because a small run seemed to miss its gate for CPU, and brought back once a run at full size had met it. It has the fixes from [an independent test](independent-test-of-account-files.md). The figures here are those of `54817c3e`.
 
@@ -86,7 +87,6 @@ A second run, of the phase `return` for 40 s, had one sample of each figure:
 - The write-back now waits for the sync of its accounts, where Pebble flushed in the background. The disk is told to begin after each megabyte, but the effect on a slow disk, and on the redo log's bound of 2 to 3 s, has not been measured.
 - `TestARecoveryIsForcedFromOlderFolders` failed once, while it shared three cores with several other clusters: the leader's answers came too late for a lease. Alone it passed six times of six. We take that for starved cores, and have not proved it.
 - The tests of a rollback, and the independent check's, now leave out the stores. The guard of the roll changed two expectations. Nobody has checked those changes for being as strict.
-- No test fails if `disk.open` takes the files before Pebble.
 - The bytes are still far above the 420 that the redesign wants. The redo log's 244 are next.
 
 Index: speed, in the order of the work | the seam below the write-back table, the conversion in place, and its guards

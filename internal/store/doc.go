@@ -27,7 +27,7 @@
 //
 //	starting and stopping   server, host, era, leave
 //	applying the log        apply, assign, successor
-//	answering reads         fetch, wanted, share, stall, answer, expiry, preload
+//	answering reads         direct, fetch, wanted, share, stall, answer, expiry, preload
 //	backups and the scrub   export, restore, digest
 //	a forced recovery       commonposition, recovery, audit
 //	reporting               status, diskuse

@@ -11,7 +11,7 @@
 //
 //	opening and closing     db, inspect
 //	a write                 writer, redolog, writeback, datasets, accountfiles, batch, flush, lineage
-//	a read                  view, disk, read, cached, holds, prefetch, scan
+//	a read                  direct, view, disk, read, cached, holds, prefetch, scan
 //	special reads           accounts, postings, holdindex, recentholds, preload
 //	saved sums              sums, idsums
 //	what is due             expiry
