@@ -43,6 +43,18 @@ So a merge does the due merges of lower tiers, the filters and the deletions at 
 | One budget of bytes for all of a store's writes | The log's own writes would wait behind a merge's. |
 | Direct writes | Young runs are read again soon, and need the kernel's cache. |
 
+## On real processes, the result is open
+
+Five sites with ten stores ran on eight cores, without distance, at 40,000 writes a second on 500,000 accounts. Each run took 66 s, in this order, with a synced log like the one above beside it.
+The old build is `e21d3d58`, and the new one adds these rules and [the new index](index-of-statements.md). Every answer and balance was right.
+
+| | old | new | old | new |
+|---|---|---|---|---|
+| that log's p99, ms | 9 | 11 | 2,279 | 6 |
+| a write's p99, ms | 77 | 165 | 5,304 | 25 |
+
+The new build lost the first pair and won the second, and **neither counts.** Other tests shared the disk, and the whole CI began at about the third run. The runs were also too short for a large merge.
+
 ## What is left
 
 - A flush still writes its accounts and its run of statements as fast as it can, though in pieces. That is the second row of the table, for one store at a time unless the log asks all to flush.
