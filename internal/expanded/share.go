@@ -120,10 +120,10 @@ func (l *impliedEffects) pack(chosen []uint32, uptime time.Duration) []byte {
 			step := (item.posting - previous) << itemBits
 			previous = item.posting
 			if !item.replaced && !item.deletes && item.due == 0 {
-				b = codec.AppendBytes(codec.AppendBytes(codec.AppendUint(b, step|itemAccount), l.keyOf(item)[1:]), l.valueOf(item))
+				b = codec.AppendBytes(codec.AppendBytes(codec.AppendUint(b, step+itemAccount), l.keyOf(item)[1:]), l.valueOf(item))
 				continue
 			}
-			b = binary.LittleEndian.AppendUint64(codec.AppendUint(b, step|itemPosting), item.hash)
+			b = binary.LittleEndian.AppendUint64(codec.AppendUint(b, step+itemPosting), item.hash)
 		}
 		if !item.replaced {
 			b = appendKeyedItem(b, l.keyOf(item), l.valueOf(item), item.due)
