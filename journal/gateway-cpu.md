@@ -30,7 +30,7 @@ The store added 0.46 to 0.58 µs to a read in all of these, so a read takes 1.6 
 On 32 cores, one gateway carried 3 million reads a second at 1.24 + 0.50 µs, with a p99 of 19 ms.
 
 ### Merging
-Shaving the steps gained little, so we made them fewer. Up to fifteen BALANCE commands that arrive together [travel as one](../internal/gateway/session/balances.go), and its reply is cut into theirs.
+Shaving the steps gained little, so we made them fewer. Up to fifteen BALANCE commands that arrive together [travel as one](../internal/gateway/session/merge.go), and its reply is cut into theirs.
 The limit keeps the price of the merged command within the ordinary budget. Nothing below the session had to learn a new kind of request, but everything that counts commands had to count these in full:
 the windows, the connection's profile, the counters and the fair queue. A turn in that queue is four commands, so a connection that goes beyond it pays that back in its next turns.
 

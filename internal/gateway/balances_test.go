@@ -101,3 +101,50 @@ func TestMergingGainsAHostNoLargerShareOfAQueue(t *testing.T) {
 		t.Errorf("the host that merges has sent %d commands, and the other %d", a, b)
 	}
 }
+
+// GETs are merged once the connection has read many short values. Long ones may then turn up among them.
+func TestPipelinedGETsEachGetTheirOwnReply(t *testing.T) {
+	w, dice := newWorld(t, unmetered), rand.New(rand.NewPCG(1, 2))
+	values := map[string]string{"none": "nil", "a": "1", "b": mebibyte[:100], "long": mebibyte[:20_000], "huge": mebibyte}
+	w.connect().send("MSET a 1 b " + values["b"] + " long " + values["long"] + " huge " + mebibyte).expect("OK")
+	for _, surprise := range []string{"", "GET long", "GET huge", "INCR n", "BALANCE nobody", "GET", "MULTI"} {
+		c := w.connect()
+		c.send(slices.Repeat([]string{"GET a"}, 20)...).expect(slices.Repeat([]string{"1"}, 20)...)
+		before := w.server.snapshot().Gates["reads"].Commands
+		var commands, replies []string
+		for i := range 100 {
+			key := []string{"none", "a", "b"}[dice.IntN(3)]
+			commands, replies = append(commands, "get "+key), append(replies, values[key])
+			switch {
+			case i != 51 || surprise == "":
+			case surprise == "MULTI":
+				commands, replies = append(commands, "MULTI", "GET a", "GET a", "EXEC"), append(replies, "OK", "QUEUED", "QUEUED", "[1 1]")
+			case strings.HasPrefix(surprise, "GET "): // together they are too large for the log
+				commands = slices.Concat(commands, []string{"SET k v"}, slices.Repeat([]string{surprise}, 6), []string{"SET k v"})
+				replies = slices.Concat(replies, []string{"OK"}, slices.Repeat([]string{values[surprise[4:]]}, 6), []string{"OK"})
+			default:
+				commands, replies = append(commands, surprise), append(replies, map[string]string{"INCR n": "1", "BALANCE nobody": "[nil]", "GET": "-ERR wrong number..."}[surprise])
+			}
+		}
+		c.send(commands...).expect(replies...)
+		if passed := w.server.snapshot().Gates["reads"].Commands - before; surprise == "" && passed != 100 {
+			t.Errorf("100 commands count as %d", passed)
+		}
+	}
+}
+
+func TestMergedGETsAreEachRefused(t *testing.T) {
+	w := newWorld(t)
+	c := w.connect()
+	c.send(slices.Repeat([]string{"GET k"}, 20)...).expect(slices.Repeat([]string{"nil"}, 20)...)
+	w.direct(every[*wire.Read](drop))
+	c.send(slices.Repeat([]string{"GET k"}, 10)...)
+	w.awaitWaiting(10)
+	w.server.shards.each(func(sh *shard) {
+		if requests := sh.pipelines.all()[0].requests.Len(); requests != 2 {
+			t.Errorf("ten GETs are %d requests", requests)
+		}
+	})
+	w.passDeadline()
+	c.expect(slices.Repeat([]string{"-UNAVAILABLE..."}, 10)...)
+}

@@ -5,6 +5,7 @@ import (
 
 	"holdout/internal/engine"
 	"holdout/internal/engine/command"
+	"holdout/internal/gateway/upstream"
 )
 
 const (
@@ -28,6 +29,12 @@ type lengths struct {
 	longestShort  int // among them
 
 	needs map[uint64]engine.Need // of the commands that were deferred, by their hashes
+}
+
+// short reports that GETs may be merged. A long value among them costs a round trip each time, since its command cannot be remembered.
+func (l *lengths) short() bool {
+	const many = 16
+	return l.sinceDeferral >= many && l.usual <= upstream.LeastGuess && len(l.needs) == 0
 }
 
 // neededBy is what the same command has lately been deferred for, or zero.

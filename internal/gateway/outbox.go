@@ -3,9 +3,11 @@ package gateway
 import (
 	"bufio"
 	"io"
+	"slices"
 
 	"holdout/internal/engine"
 	"holdout/internal/gateway/fifo"
+	"holdout/internal/gateway/upstream"
 	"holdout/internal/resp"
 )
 
@@ -67,8 +69,18 @@ func (o *outbox) grow(text []byte) int {
 	o.bytes += size
 	if o.open = text; len(text) >= chunkBytes {
 		o.close()
+	} else if len(text) > chunkBytes/16 && cap(text)-len(text) < size { // append would grow it by only a quarter at a time
+		o.open = slices.Grow(text, len(text))
 	}
 	return size
+}
+
+// addReply renders a reply that takes so much memory, unless that is large. It returns the size that it counts for.
+func (o *outbox) addReply(reply *engine.Reply, v resp.Version, memory int) int {
+	if memory > upstream.LargeReplyBytes {
+		return o.add(chunk{large: &largeReply{*reply, v, memory}})
+	}
+	return o.grow(v.AppendReply(o.open, *reply))
 }
 
 // add puts a large reply behind all the others, and returns its size.

@@ -84,6 +84,7 @@ type pipeline struct {
 	identity      atomic.Pointer[gatewayapi.Client]
 	usesLongNames bool // one of its commands on a hold has been deferred, so the later ones pay for long names at once
 	lengths       lengths
+	shortValues   atomic.Bool // a copy of lengths.short, for the reader
 
 	host      netip.Addr // of the client
 	hostUsage *hostUsage // of that host
@@ -123,6 +124,9 @@ func (p *pipeline) advance() {
 	full := !p.ended && !p.hasRoom()
 	p.staging.setClosed(full)
 	p.profile.HoldBack(full, p.unanswered, p.shard.now)
+	if short := p.lengths.short(); short != p.shortValues.Load() {
+		p.shortValues.Store(short)
+	}
 	p.noteSpare()
 	p.noteOverdraft()
 	p.setTimer()

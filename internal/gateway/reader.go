@@ -62,6 +62,8 @@ func (p *pipeline) End(client session.Presence) (delivered bool) {
 
 // The rest needs no mutex.
 
+func (p *pipeline) ReadsShortValues() bool { return p.shortValues.Load() }
+
 func (p *pipeline) IsReset() bool { return p.reset.Load() }
 
 func (p *pipeline) Identify(client gatewayapi.Client) { p.identity.Store(&client) }

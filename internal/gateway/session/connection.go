@@ -94,7 +94,7 @@ func (c *connection) serve() {
 		c.suspender.Suspend(c.resume)
 		return
 	}
-	c.session.stageBalances()
+	c.session.stageMerged()
 	c.session.close()
 	c.submit()
 	delivered := c.pipeline.End(c.client)
@@ -128,12 +128,12 @@ func (c *connection) readCommands(s *session) (more bool) {
 	for reader := c.commands; !s.quit && !c.pipeline.IsReset(); {
 		c.between = !reader.Buffered()
 		args, err := reader.Read()
-		if err == nil && s.mergeBalance(args) {
+		if err == nil && s.merge(args) {
 			c.handled++
 			s.settleMemory()
 			continue
 		}
-		s.stageBalances()
+		s.stageMerged()
 		if c.pipeline.OneAtATime() && c.count > 0 && (err == nil || resp.Skips(err)) {
 			c.await(c.count - 1)
 		}
@@ -163,7 +163,7 @@ func (c *connection) readCommands(s *session) (more bool) {
 // Read is what the parser calls when it runs out of input: the moment to pass
 // on what it has, since the client may send no more until that is answered.
 func (c *connection) Read(p []byte) (int, error) {
-	c.session.stageBalances()
+	c.session.stageMerged()
 	if c.submit(); c.unparsed >= c.slice {
 		c.unpaid, c.unparsed = c.unpaid+c.unparsed, 0
 		c.payUp()

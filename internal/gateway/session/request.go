@@ -22,6 +22,7 @@ type Request struct {
 	// render, if set, replaces the plain rendering of the command's reply.
 	Render    func(out []byte, reply engine.Reply) []byte
 	Version   resp.Version
+	Split     bool          // each item of the reply is the reply to one of the commands that it stands for
 	FromCache bool          // the text shows postings that the gateway has read earlier
 	Resumed   bool          // its command has blocked, and Came is when that ended, which says nothing of the client
 	Pauses    uint32        // that were over when it came: see package pause

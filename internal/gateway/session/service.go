@@ -35,6 +35,8 @@ type Pipeline interface {
 
 	// Pay returns once so many bytes of the reader's work are paid for. If until is not zero, it waits no longer, and reports whether they are.
 	Pay(bytes int, until time.Duration) (paid bool)
+	// ReadsShortValues reports that the stored values which the connection has lately read were many, and all short.
+	ReadsShortValues() bool
 	// Outsized reports that the client's host has so many connections that none of its work is free.
 	Outsized() bool
 	// Identify tells who the client says it is.

@@ -1,17 +1,18 @@
 package session
 
 import (
-	"bytes"
 	"math/bits"
 	"time"
 
 	"holdout/internal/engine"
+	"holdout/internal/engine/command"
 	"holdout/internal/gateway/upstream"
 	"holdout/internal/resp"
 )
 
 // BALANCE commands that follow each other in one read from the socket are merged into one request: a BALANCE of all
-// their accounts, whose reply is cut into theirs. Most of the gateway's work is for each request, so this saves most of it.
+// their accounts, whose reply is cut into theirs. GETs become an MGET likewise, while the connection's values are short.
+// Most of the gateway's work is for each request, so this saves most of it.
 //
 // That is linearizable and keeps the connection's order, because all of them have arrived before any is
 // sent, and all are answered at one position. They share a deadline, and a refusal refuses each of them.
@@ -21,13 +22,17 @@ import (
 // mostMergedAccounts follows from the price: a merged request must still be an ordinary one.
 const mostMergedAccounts = upstream.OrdinaryBytes / engine.NameCost
 
-var balanceName = []byte("balance")
+// guessedValue is the most that a short value adds to the price of an MGET.
+const guessedValue = 2 * upstream.LeastGuess
 
-// balances is the BALANCE commands that have been read, and are yet to be staged.
-type balances struct {
+var balanceName, mgetName = []byte("balance"), []byte("mget")
+
+// merged is the commands of one kind that have been read, and are yet to be staged.
+type merged struct {
+	gets     bool
 	commands int
 	args     [][]byte // of the merged command, with its name
-	names    []byte   // holds the accounts in args
+	names    []byte   // holds the names in args
 	ends     uint32   // has bit n if account n is the last of a command
 	cost     int
 	came     time.Duration
@@ -35,28 +40,31 @@ type balances struct {
 
 var _ = uint32(1 << mostMergedAccounts) // they fit in ends
 
-// mergeBalance reports whether it has taken a command. If not, the caller must call stageBalances before it handles the command.
-func (s *session) mergeBalance(args [][]byte) bool {
-	c, b := s.connection, &s.balances
-	if len(args) < 2 || len(args[0]) != len(balanceName) || string(args[0]) != "BALANCE" && !bytes.EqualFold(args[0], balanceName) {
+// merge reports whether it has taken a command. If not, the caller must call stageMerged before it handles the command.
+func (s *session) merge(args [][]byte) bool {
+	c, b := s.connection, &s.merged
+	gets, name, each := len(args) == 2 && command.IsWord(args[0], "get"), balanceName, engine.NameCost
+	if gets && c.pipeline.ReadsShortValues() {
+		name, each = mgetName, each+guessedValue
+	} else if len(args) < 2 || !command.IsWord(args[0], "balance") {
 		return false
 	}
 	cost := 0
 	for _, name := range args[1:] {
-		if cost += engine.NameCost + len(name); cost > upstream.OrdinaryBytes/2 || len(name) > engine.MaxNameBytes {
+		if cost += each + len(name); cost > upstream.OrdinaryBytes/2 || len(name) > engine.MaxNameBytes {
 			return false
 		}
 	}
 	came := c.dates.ofCommand(c.commands.Unparsed(), c.came)
-	if b.cost+cost > upstream.OrdinaryBytes || came != b.came {
-		s.stageBalances()
+	if b.cost+cost > upstream.OrdinaryBytes || came != b.came || gets != b.gets {
+		s.stageMerged()
 	}
 	if b.commands == 0 {
 		if !c.commands.Buffered() || !s.mayMerge() {
 			return false
 		}
 		s.introduce()
-		b.args, b.came = append(b.args, balanceName), came
+		b.args, b.came, b.gets = append(b.args, name), came, gets
 	}
 	for _, name := range args[1:] {
 		b.names = append(b.names, name...)
@@ -67,7 +75,7 @@ func (s *session) mergeBalance(args [][]byte) bool {
 	return true
 }
 
-// mayMerge reports that handle would do nothing with a BALANCE but forward it.
+// mayMerge reports that handle would do nothing with such a read but forward it.
 // While a partition is disputed, each command must be refused or answered by itself.
 func (s *session) mayMerge() bool {
 	cfg := s.service.Config
@@ -76,20 +84,23 @@ func (s *session) mayMerge() bool {
 		!s.connection.pipeline.OneAtATime() && cfg.Layout.Current().Disputed.Len() == 0
 }
 
-// stageBalances makes a request of the commands that mergeBalance has taken, if there are any.
-func (s *session) stageBalances() {
-	c, b := s.connection, &s.balances
+// stageMerged makes a request of the commands that merge has taken, if there are any.
+func (s *session) stageMerged() {
+	c, b := s.connection, &s.merged
 	if b.commands == 0 {
 		return
 	}
-	command, err := engine.Parse(b.args)
+	whole, err := engine.Parse(b.args)
 	if err != nil {
-		panic("session: merged BALANCE commands do not parse: " + err.Error())
+		panic("session: merged commands do not parse: " + err.Error())
 	}
 	var r Request
-	s.fillRequest(&r, &command, s.readsLocally(balanceName), splitBalances(s.version, b.ends))
+	s.fillRequest(&r, &whole, s.readsLocally(b.args[0]), nil)
+	if r.Split = b.gets; !b.gets {
+		r.Render = splitBalances(s.version, b.ends)
+	}
 	r.Merged, r.Answers, r.Came = uint8(b.commands-1), c.handled, b.came
-	*b = balances{args: b.args[:0], names: b.names[:0]}
+	*b = merged{args: b.args[:0], names: b.names[:0]}
 	c.stageDated(&r)
 }
 
