@@ -47,13 +47,16 @@ We guessed that a flood would add the target, 100 ms, to the others' writes. On 
 
 A window finds the cluster's capacity within a second, and a reply does not wait for the stores. We did not trace these waits. The likely cause is that the stores fell behind until the leader stopped all writes, at 750 ms. Three rules were added together.
 
-- **Beside a crowd of unpipelined clients, the windows of large commands yield.** They go by that crowd's delay as well as their own, aim at 10 ms, do not probe, and grow by a fifth in a second. A patient pipeline then passes those gates too. This is the budgets' rule, kept only for when there is somebody to protect.
+- **Beside a crowd of unpipelined clients, the windows of large commands yield.** They keep that crowd's delay to 10 ms, do not probe, and grow by a fifth in a second. A patient pipeline then passes those gates too. This is the budgets' rule, kept only for when there is somebody to protect.
 - **A host keeps to the pace of a yielding window** on the heavy paths, since a window cannot be smaller than one command.
 - **The stores' target is 400 ms,** and not 1 s.
 
 A visitor also waited 5 s beside huge DELs. Each had taken its room in the stores' window, and then waited for its host's rest. A command now takes most of that room only as it leaves.
 
 On three saturated cores, at 1,200 writes a second, the p99 of writes was then 67 ms over the floor with no flood, and 67 to 113 ms beside the nine floods. No wait reached a second.
+On the eight cores, 33 of the 38 aims were met. Writes were 24 to 60 ms over the floor beside eight floods, and 88 ms beside DELs of 10,000 long names, where the budgets had given 36. The worst wait was 0.21 s.
+
+The gateway's fetches of the feed have a window of their own, and its own work yields likewise. Both were first held at fixed low rates beside a crowd. By our reckoning that would have left readers behind at the peak, and capped a shard at 14,000 small MULTIs a second.
 
 ## The fair queue
 

@@ -23,11 +23,12 @@ type gates struct {
 	writes, reads, localReady, localWaiting gate // for ordinary commands
 	largeWrites, largeReads                 gate
 	heavyWrites, heavyReads                 gate // all that takes a heavy path: see heavy.go
+	feed                                    gate // see shards.Ask
 	stores                                  gate // see allowance.go
 }
 
-func (g *gates) all() [9]*gate {
-	return [...]*gate{&g.stores, &g.writes, &g.reads, &g.localReady, &g.localWaiting, &g.largeWrites, &g.largeReads, &g.heavyWrites, &g.heavyReads}
+func (g *gates) all() [10]*gate {
+	return [...]*gate{&g.stores, &g.writes, &g.reads, &g.localReady, &g.localWaiting, &g.largeWrites, &g.largeReads, &g.heavyWrites, &g.heavyReads, &g.feed}
 }
 
 // gate admits commands while its window has room, and has the other connections wait in a fair queue.
@@ -69,6 +70,7 @@ func (sh *shard) openGates() {
 	g.writes, g.reads = open(admission.Writes, r.Stream, nil), open(admission.Reads, r.Reads, nil)
 	g.localReady, g.localWaiting = open(admission.Reads, r.Local.Ready, nil), open(admission.Reads, r.Local.Waiting, nil)
 	g.largeWrites, g.largeReads = open(l.large, nil, nil), open(l.large, nil, nil)
+	g.feed = open(admission.Feed, nil, nil)
 	g.heavyWrites, g.heavyReads = open(l.large, nil, r.HeavyStream), open(l.large, nil, r.HeavyReads)
 }
 

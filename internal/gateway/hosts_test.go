@@ -205,3 +205,20 @@ func TestBesideACrowdAPatientPipelineGivesWay(t *testing.T) {
 		}
 	}
 }
+
+func TestTheGatewaysOwnWorkGivesWayAndIsOtherwiseNotCapped(t *testing.T) {
+	sh := newBareShard(t)
+	for _, step := range []struct {
+		crowd, wanted bool
+		late          time.Duration
+		part          float64
+	}{{false, true, 0, 1}, {false, true, tickEvery, leastOwnWork}, {true, true, 0, 1}, {true, false, 0, usualOwnWork}} {
+		for range time.Minute / tickEvery {
+			sh.census.crowd, sh.ownWork.wanted = step.crowd, step.wanted
+			sh.tickOwnWork(step.late)
+		}
+		if sh.ownWork.part != step.part {
+			t.Errorf("%+v: it gets %v of its rate", step, sh.ownWork.part)
+		}
+	}
+}

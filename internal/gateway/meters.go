@@ -8,7 +8,7 @@ import (
 )
 
 // gateNames are in the order of gates.all. The last is that of ownWork.
-var gateNames = [...]string{"stores", "writes", "reads", "local_reads", "lagging_local_reads", "large_writes", "large_reads", "heavy_writes", "heavy_reads", "own_work"}
+var gateNames = [...]string{"stores", "writes", "reads", "local_reads", "lagging_local_reads", "large_writes", "large_reads", "heavy_writes", "heavy_reads", "feed", "own_work"}
 
 // gateMeter tells how much a gate holds commands back.
 type gateMeter struct {

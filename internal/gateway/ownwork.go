@@ -12,9 +12,8 @@ import (
 const (
 	// ownWorkRate is a shard's. A byte takes 2 to 25 ns, so this can fill its cores.
 	ownWorkRate = 256 << 20
-	// The rate is halved so often beside a crowd of clients that send one command at a time, and
-	// once more for each admission.HalveAfter by which the shard's tick is late, or for each target of large commands by which that crowd is delayed, up to mostHalvings.
-	crowdHalvings, mostHalvings = 5, 6
+	// It keeps leastOwnWork of that however late it is. Beside a crowd of unpipelined clients, it rests at usualOwnWork.
+	leastOwnWork, usualOwnWork = 1.0 / 64, 1.0 / 32
 	// forgivenBytes of a debt for refusals, and as much again each second, are never claimed.
 	forgivenBytes = 32 << 10
 )
@@ -22,9 +21,10 @@ const (
 // ownWork is a shard's gate for that work.
 type ownWork struct {
 	waiting  admission.Queue[*pipeline]
-	meter    gateMeter     // counts claims, in place of commands
-	late     time.Duration // the last tick
-	saved    float64       // bytes
+	meter    gateMeter // counts claims, in place of commands
+	part     float64   // of the highest rate
+	wanted   bool      // a claim has waited since the last tick
+	saved    float64   // bytes
 	filledAt time.Duration
 }
 
@@ -38,14 +38,27 @@ type debt struct {
 
 func (d *debt) claiming() bool { return d.claimed > 0 }
 
+// tickOwnWork has that work give way while the shard's cores are short, which its tick shows by being late.
+// Beside a crowd it yields as a window of large commands does.
+func (sh *shard) tickOwnWork(late time.Duration) {
+	const backOff, slowly = 0.9, 1.002
+	switch w, crowd := &sh.ownWork, sh.census.crowd; {
+	case late > admission.HalveAfter || crowd && sh.delay() > admission.Large.Target/2:
+		w.part = max(w.part*backOff, leastOwnWork)
+	case !crowd:
+		w.part = min(w.part/backOff, 1)
+	case w.wanted || w.part < usualOwnWork:
+		w.part = min(w.part*slowly, 1)
+	default:
+		w.part = max(w.part/slowly/slowly, usualOwnWork)
+	}
+	sh.ownWork.wanted = !sh.ownWork.waiting.Empty()
+}
+
 // fillOwnWork saves up for no more than a tick, unless a claim waits.
 func (sh *shard) fillOwnWork() {
 	w := &sh.ownWork
-	halvings := int(max(w.late, 0) / admission.HalveAfter)
-	if sh.census.crowd {
-		halvings += crowdHalvings + int(sh.delay()/admission.Large.Target)
-	}
-	rate := float64(sh.limits.ownWork) / float64(int(1)<<min(halvings, mostHalvings))
+	rate := float64(sh.limits.ownWork) * w.part
 	if w.saved, w.filledAt = w.saved+rate*(sh.now-w.filledAt).Seconds(), sh.now; w.waiting.Empty() {
 		w.saved = min(w.saved, rate*tickEvery.Seconds())
 	}
@@ -59,6 +72,7 @@ func (p *pipeline) claimDebt() {
 		w.saved -= float64(d.bytes)
 		w.meter.pass(1, 0)
 	} else {
+		w.wanted = true
 		d.claimed, d.place = d.bytes, w.waiting.Add(p, admission.Key{Host: p.host.As16(), Size: admission.SizeOf(d.bytes)})
 	}
 	d.bytes, d.at = 0, sh.now

@@ -252,6 +252,9 @@ func (p *pipeline) sendRead(r *request) bool {
 	} else if p.canWait(r) {
 		g = &p.shard.gates.largeReads
 	}
+	if p.hostUsage == &p.shard.ownUsage && g.path == nil {
+		g = &p.shard.gates.feed
+	}
 	if !g.pass(p, r) {
 		return false
 	}

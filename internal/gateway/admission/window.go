@@ -24,6 +24,8 @@ var (
 	Writes = Terms{Target: WriteDelayTarget, Start: 512 << 10}
 	Reads  = Terms{Target: ReadDelayTarget, Start: 512 << 10}
 	Large  = Terms{Target: 20 * time.Millisecond, Start: 512 << 10, Least: 128 << 10}
+	// Feed is for the pages that a gateway fetches for all its readers. However others are delayed, those can follow the feed at the peak.
+	Feed   = Terms{Target: Large.Target, Least: 1 << 20}
 	Stores = Terms{Target: 400 * time.Millisecond, Start: 300 << 10} // the leader stops all writes once its stores lag by 750 ms
 )
 
@@ -119,8 +121,8 @@ func (w *Window) Delay() time.Duration {
 	return w.smoothed - w.lowest
 }
 
-// Yield takes the place of Probe for a window that must starve rather than delay others. It counts their delay as its own, aims
-// at half its target, and grows slowly: by the time that a delay shows, a buffer may have hidden the excess for long.
+// Yield takes the place of Probe for a window that must starve rather than delay others. It keeps their delay
+// to half its target, and grows slowly: by the time that a delay shows, a buffer may have hidden the excess for long.
 func (w *Window) Yield(delay time.Duration) {
 	w.yields, w.others, w.inherent, w.probe.limit = true, delay, 0, 0
 }
@@ -156,7 +158,8 @@ func (w *Window) Answered(bytes int, sentAt, now time.Duration) {
 // change is by how much of itself the window should change in a round trip.
 func (w *Window) change(latency, now time.Duration) float64 {
 	if w.yields {
-		delay := max(latency-w.lowest, w.others)
+		const ownWeight = 5 // its own latency counts for less, since a large command takes long even without a queue
+		delay := max((latency-w.lowest)/ownWeight, w.others)
 		if delay > w.Target/2 {
 			w.lateAt, w.trusted = now, false
 		}
