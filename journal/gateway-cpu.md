@@ -1,5 +1,7 @@
 # The gateway's CPU for a pipelined command
 
+[GETs of short values are now merged too](one-flow-control.md#rates).
+
 ## The problem
 A pipelined write cost a gateway about 3.3 µs, and a read cost 3.6 to 4.6 µs over gateway and store. The goal for a read is 1 µs.
 
