@@ -65,10 +65,11 @@ A host is refused only once it has had turns for 0.5 s and still waits. With eig
 
 ## What was given up
 
-- **Clients with timeouts under about 250 ms are no longer served under overload.** The window used to learn their timeout and shorten its queue. A shard that did so alone got 14 to 26% of its share, and the remedy was another special case.
 - **Large reads of one value no longer share a fetch unless they leave together.** They shared while they waited for a budget.
 - **A store that stops slows a bulk load for up to a second,** until the leader no longer counts it as working. One that works at a twentieth of the load's speed now holds the load to that for good, where it used to lose its vote.
-- **The guess at a client's patience stays.** Without it, a pipeline of payments must be declared or it is refused.
+
+Two guesses stay. Without that of a client's patience, a pipeline of payments must be declared or it is refused.
+The learning of short timeouts was deleted, and came back because a test of storms needs it. A shard that shortened its queue alone had got 14 to 26% of its share, so its window now keeps two fifths of its size.
 
 ## Rates
 

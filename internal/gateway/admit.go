@@ -103,6 +103,9 @@ func (g *gate) shed(p *pipeline, r *request, class admission.Class) bool {
 	if !g.controller.Refuses(p.host.As16(), class, sh.now-r.Came, sh.now) {
 		return false
 	}
+	if class == admission.Retrying {
+		sh.timeouts.Prolong(sh.now)
+	}
 	sh.counts.Overloaded += uint64(r.Commands())
 	sh.noteFailure(r, "it is overloaded")
 	if p.refuse(r, g.refusal()); p.deep() {
@@ -260,8 +263,10 @@ func (g *gate) tickController() {
 		g.controller.NoteTurns(flow.Host, now-cmp.Or(flow.FirstTurn, now), now)
 		flows++
 	}
+	haste := g.shard.timeouts.Haste(g.window.RoundTrip(), now)
+	g.window.SetHaste(haste)
 	g.controller.Tick(admission.Path{
-		Stopped: !g.path.Serving() || g.window.Still(now), MovedAt: g.window.MovedAt(), Saturated: g.bottleneck != nil, Flows: flows, Opening: g.window.Opening(),
+		Stopped: !g.path.Serving() || g.window.Still(now), MovedAt: g.window.MovedAt(), Saturated: g.bottleneck != nil, Flows: flows, Haste: haste, Opening: g.window.Opening(),
 	}, now)
 	for flow := range g.waiting.Flows() {
 		limit, limited := g.controller.Limit(flow.Class, now)

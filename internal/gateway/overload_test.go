@@ -324,6 +324,21 @@ func TestARetryJoinsItsOriginal(t *testing.T) {
 	listed(0)
 }
 
+func TestWhatIsAdmittedIsAnsweredInTimeForClientsThatTimeOut(t *testing.T) {
+	const timeout = 100 * time.Millisecond
+	f := newFlood(t, 5)
+	f.connect(1, 3000, 1)
+	for range 10 * time.Second / admission.TimeoutPeriod {
+		for range 2 * admission.ManyTimeouts {
+			f.timeouts.Note(timeout, f.now)
+		}
+		f.run(admission.TimeoutPeriod)
+	}
+	if latency := f.now - f.underWay.First().sentAt; latency >= timeout || sumOf(f.clients).served < 5*95 {
+		t.Errorf("%d were served in the last %v, after %v in the cluster", sumOf(f.clients).served, admission.TimeoutPeriod, latency)
+	}
+}
+
 func TestARoundLetsInAFewConnectionsAndALateOneFewer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		sh, q := &shard{common: &common{work: make(chan struct{}, 1)}}, admission.NewQuota(8, 1)

@@ -70,6 +70,8 @@ type Path struct {
 	Flows int
 	// Opening means that its [Window] has yet to grow. Such a queue says nothing of the cluster.
 	Opening bool
+	// Haste, from 0 to under 1, is the part of ShortWait that the timeouts of retrying clients do not leave.
+	Haste float64
 }
 
 // backlog is the waiting connections of one class.
@@ -130,7 +132,7 @@ func (c *Controller) Limit(class Class, now time.Duration) (limit time.Duration,
 	case Paced:
 		return LongWait, overloaded
 	case Retrying: // its retries have already shown that the queue is too long
-		return ShortWait, !c.path.Stopped || overloaded
+		return time.Duration(float64(ShortWait) * (1 - c.path.Haste)), !c.path.Stopped || overloaded
 	}
 	return 0, false
 }

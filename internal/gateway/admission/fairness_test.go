@@ -93,6 +93,7 @@ func TestWindowsThatShareALeaderKeepItsQueueShortAndStarveNoShard(t *testing.T) 
 				m.overload(time.Second / 10)
 			}
 		},
+		"one shard's clients time out":             func(m *leaderModel) { m.windows[0].SetHaste(2.0 / 3) },
 		"writes slow down by just over the target": func(m *leaderModel) { m.floor += WriteDelayTarget * 11 / 10 },
 		"writes slow down by much":                 func(m *leaderModel) { m.floor += 300 * time.Millisecond },
 		"the capacity falls to a tenth":            func(m *leaderModel) { m.capacity /= 10 },

@@ -60,6 +60,8 @@ type Window struct {
 
 	movedAt, usedAt, lateAt, promptAt, fullAt, tickedAt time.Duration
 
+	haste, beforeHaste float64 // see SetHaste
+
 	probe    probe
 	yields   bool
 	others   time.Duration // see Yield
@@ -135,6 +137,15 @@ func (w *Window) Pace(bytes int) time.Duration {
 	return time.Duration(float64(w.lowest+w.Target/2) * float64(bytes) / w.size)
 }
 
+// SetHaste lowers the target by a part of it: see [Timeouts.Haste]. That is in vain if other gateways keep a longer
+// queue anyway, so it leaves the window two fifths of what it would have had.
+func (w *Window) SetHaste(haste float64) {
+	if w.haste == 0 || w.smoothed > w.Horizon()*9/8 {
+		w.beforeHaste = w.size
+	}
+	w.haste = haste
+}
+
 // Pin overrules the limit, unless bytes is zero.
 func (w *Window) Pin(bytes int) { w.pinned = bytes }
 
@@ -164,6 +175,10 @@ func (w *Window) change(latency, now time.Duration) float64 {
 			w.lateAt, w.trusted = now, false
 		}
 		return min(float64(w.lowest+w.Target/2)/float64(w.lowest+delay)-1, float64(latency)/float64(yieldingGrowth))
+	}
+	if w.haste > 0 && w.size > w.beforeHaste*2/5 {
+		w.lateAt, w.trusted = now, false
+		return min((float64(w.Horizon())-w.haste*float64(w.Target))/float64(latency)-1, 1) / 2
 	}
 	if latency < w.RoundTrip()+w.Target/4 || w.probe.inVain && latency < w.inherent*9/8 {
 		return 1
