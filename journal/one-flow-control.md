@@ -19,7 +19,7 @@ A model in simulated time has twelve shards before one queue, each wanting three
 | window | what happened |
 |---|---|
 | **What was answered within a round trip and the target, and 32 KiB.** | Not built as it stands. If latency stays above the horizon for another reason, such as a slow disk, its rate falls to 32 KiB for each excess of latency. That is 1,200 transfers a second at an excess of 100 ms. |
-| **The same, with a memory of its peak, and a probe** ("Replace the budgets with windows that sum recent answers"). | It passed the tests of storms. But when the capacity fell to a tenth, the latency rose to 4 s. Commands leave and return in clumps, and one clump fits in the horizon however late it is, so such a window never shrinks. Scaling late answers down left 0.7 to 1.3 s, and shares of 14%. |
+| **The same, with a memory of its peak, and a probe** ("Replace the budgets with windows that sum recent answers", `6f007c6e`). | It passed the tests of storms. But when the capacity fell to a tenth, the latency rose to 4 s. Commands leave and return in clumps, and one clump fits in the horizon however late it is, so such a window never shrinks. Scaling late answers down left 0.7 to 1.3 s, and shares of 14%. |
 | **Steered by latency, with each window probing when it sees fit.** | A window that probes alone finds the others' queue, takes it for a slow machine, and aims beyond it. The others then do the same. The latency rose from 0.24 s to 1 s within 30 s. |
 
 The window that was kept changes by half the ratio of its horizon to each answer's latency, as FAST TCP's does, so clumps do not matter. Its probe is like BBR's, and five details were each needed.
