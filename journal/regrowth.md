@@ -1,5 +1,7 @@
 # Several sites return to the last
 
+A site's sources [now agree on who goes first](bug-sources-choose-different-sites.md), and [the return on 40 million accounts passes](returns-after-the-new-store.md).
+
 ## The problem
 
 After a loss, the time until a second copy exists is the time in which one disk can lose money. Four sites that returned together shared 32 MiB/s at each store of the last site, and finished together.

@@ -102,3 +102,26 @@ func TestACopyComesFromTheLeadersSiteOnlyAsFarAsNoOtherSuppliesIt(t *testing.T) 
 		})
 	}
 }
+
+// A source hangs up on the oldest connection of a peer that has too many, and the receiver then leaves it alone for a while.
+func TestSurveysBreakNoStreamOfACopy(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		r := newRig(t)
+		r.tuning.CopyRound, r.tuning.CopyRetry, r.cluster.MoveRate = time.Second, 500*time.Millisecond, 20_000 // two surveys a second
+		r.Churn(200)
+		source := r.startSite("one")[0]
+		r.keepBusy(source)
+		r.trim("two")
+		s, idle, looks := r.start("two/store-0"), 0, 0
+		r.eventually("it copies", func() bool { return s.Status().CopiedBytes > 0 })
+		r.eventually("most partitions have come", func() bool {
+			if looks++; len(source.sender.Slots()) < transfer.StreamsPerSource-1 {
+				idle++
+			}
+			return lacking(s) <= 2*transfer.StreamsPerSource
+		})
+		if idle > looks/20 {
+			t.Errorf("some streams were idle at %d of %d looks", idle, looks)
+		}
+	})
+}

@@ -5,6 +5,6 @@
 //
 // cursor.go explains why a copy that is read at several positions comes out exact, and stream.go has the protocol.
 // difference.go brings an outdated partition up to date, once history.go has proved that it may be kept.
-// turns.go and congestion.go decide which site a source supplies, and how fast.
+// turns.go, standings.go and congestion.go decide which site a source supplies, and how fast.
 // patch.go puts together a partition that is damaged in every copy.
 package transfer
