@@ -1,5 +1,7 @@
 # A disk that was low on space made a returning store fetch all its ids, or kept it out
 
+Only the ids that [the saved sums](saved-sums.md) do not cover are still summed this way.
+
 **Who found it.** An independent model, by reading [the fix that compares old ids](bug-site-votes-before-its-old-ids-are-compared.md), which caused it. Another reproduced it, and found the receiver's case.
 
 **How it showed.** In the store's simulation, a partition had 66,000 ids. If the source was low on space, the returning store was sent 1.85 MB in place of a few KB. It keeps those ids beside its own, so it needs room for all its ids twice, and sites with equal disks lack room together.

@@ -1,5 +1,7 @@
 # A returning site voted before its old ids were compared
 
+The cost below is gone: both ends now answer from [saved sums](saved-sums.md).
+
 **Who found it.** An independent model that compared the manual and the journal with the promises.
 
 **How it showed.** In a test, a store that lacked a spent id caught up by difference, served, and called the id absent. A retry that relied on it would have paid twice. The store must already be wrong with every checksum right, as after bad memory. A store that never left is as wrong until a scrub.

@@ -1,5 +1,7 @@
 # The scrub: the tail that it did not cause, and its speed
 
+The sums that are remembered here have been replaced by [saved ones](saved-sums.md), and the pace has changed.
+
 ## The tail at the peak
 
 A write's p99 at the peak had risen from about 25 ms over the floor to 130, and [the first scrub was the best suspect](speed-with-postings.md#the-tail-at-the-peak). The checksum scan also begins a minute after the start.
