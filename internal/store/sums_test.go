@@ -400,3 +400,25 @@ func TestADigestIsFinishedByAttemptsThatAreEachTooShort(t *testing.T) {
 		}
 	})
 }
+
+func TestAQuestionInterruptsTheRotation(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		a := newLongAbsence(t)
+		a.tuning.ChecksumScanRest, a.tuning.IDSums = 10*time.Second, idsums.Sizes{SpanIDs: 100, BatchIDs: 1, FollowBlocks: 100} // so it reads once for each partition
+		a.trade(100, 1)
+		disk := &readCounter{FS: simdisk.New(), counts: func(name string) bool { return strings.HasPrefix(name, "ids-") }}
+		s := a.startOn("one/store-0", t.TempDir(), disk)
+		a.saveSums(s)
+		var reads atomic.Int64
+		disk.onRead.Store(new(func() { reads.Add(1); time.Sleep(10 * time.Millisecond) }))
+		a.eventually("the rotation begins", func() bool { return reads.Load() > 0 })
+		v, err := s.databases.Current().View(db.Latest)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer v.Close()
+		if _, err := v.FirstBlockAfter(db.SettledIDs, 0, engine.Times{Uptime: 1}, t.Context().Err); err != nil || reads.Load() > 2 {
+			t.Fatalf("it was answered after %d reads: %v", reads.Load(), err)
+		}
+	})
+}
