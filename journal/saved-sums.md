@@ -70,7 +70,18 @@ A payment's postings and entries cost 0.2 µs, once a week.
 
 The scrub works for a fixed share of the time, so a cheaper record shortens a pass but does not lower its cost for each write. We lowered that share from 5% to 2%. A second look keeps 5%, and so does a pass after six hours, for the sake of stores with hundreds of GB of plain keys.
 
-PEAKTABLE
+These are a follower's core-seconds in `bench/store -phases peak`, from its profile, with both builds side by side. Each pair is one run. The scrub begins after a minute.
+
+| | scale 0.4 for 200 s: before | before the last two fixes | scale 0.1 for 100 s: before | `3d604bec` |
+|---|---|---|---|---|
+| the scrub | 6.75 | 2.48 | 2.14 | 0.95 |
+| the checksum scan, which no longer copies what it reads | 0.92 | 0.60 | 0.08 | 0.05 |
+| summing new ids | | 2.65 | | 0.22 |
+| in all | 7.67 | 5.73 | 2.22 | 1.22 |
+
+The last commit cut the summing from 0.60 to 0.22 core-seconds at the smaller scale, which is 0.29 µs a write. We did not run it at a larger one.
+At the full 75,000 writes a second, that makes about 0.6 µs a write while a pass runs, where it was 0.9, and 0.35 between passes (estimated). Summing ids is a new cost between passes, but each pass used to pay more for the same ids.
+We did not isolate the scrub's effect on reads.
 
 **At the target, by extrapolation,** a store has 81 million accounts and 3.1 billion payments.
 
@@ -99,4 +110,4 @@ But the peer offered an old position, so the source began anew every few surveys
 ## Tests
 
 A model runs the sums against a whole reading, through copies, repeats, compactions that lose an id, drops and crashes. A store's power is cut before each of about 130 writes, and ids are planted wrong or missing at both ends of the retention and in its middle.
-Records are also changed under a right checksum, which the rotation and a whole reading must each find. We planted 30 faults in the rules. Five survived at first, of which four concerned a view that is older than the sums. Each now fails a test.
+Records are also changed under a right checksum, which the rotation and a whole reading must each find. We planted 32 faults in the rules. Six survived at first, of which four concerned a view that is older than the sums. Each now fails a test.

@@ -411,14 +411,15 @@ func TestAQuestionInterruptsTheRotation(t *testing.T) {
 		a.saveSums(s)
 		var reads atomic.Int64
 		disk.onRead.Store(new(func() { reads.Add(1); time.Sleep(10 * time.Millisecond) }))
-		a.eventually("the rotation begins", func() bool { return reads.Load() > 0 })
+		a.eventually("the rotation begins", func() bool { return reads.Load() > 10 }) // the checksum scan takes fewer
+		before := reads.Load()
 		v, err := s.databases.Current().View(db.Latest)
 		if err != nil {
 			t.Fatal(err)
 		}
 		defer v.Close()
-		if _, err := v.FirstBlockAfter(db.SettledIDs, 0, engine.Times{Uptime: 1}, t.Context().Err); err != nil || reads.Load() > 2 {
-			t.Fatalf("it was answered after %d reads: %v", reads.Load(), err)
+		if _, err := v.FirstBlockAfter(db.SettledIDs, 0, engine.Times{Uptime: 1}, t.Context().Err); err != nil || reads.Load() > before+2 {
+			t.Fatalf("it was answered after %d more reads: %v", reads.Load()-before, err)
 		}
 	})
 }
