@@ -73,14 +73,27 @@ The learning of short timeouts was deleted, and came back because a test of stor
 
 ## Rates
 
-`bench/onesite` ran `bench/commands` on three cores, with pipelines of 0.2 s.
+`bench/onesite` ran `bench/commands` on three cores, with pipelines of 0.5 s. The two builds and Valkey 9.1.0 ran in turn, three times. The builds also differ by other work on the stores.
 
-| a second | budgets | windows |
-|---|---|---|
-| PING | 164,000 | 2,303,000 |
-| GET of 100 bytes | 279,000 | 368,000 |
-| MGET of 10 | 20,000 | 153,000 |
-| TRANSFER | 135,000 | 177,000 |
-| GET of 1 MiB | 31 | 568 |
+| thousands a second | budgets | now | Valkey |
+|---|---|---|---|
+| PING | 194; 183; 183 | 2,230; 2,203; 2,220 | 1,950; 3,192; 3,153 |
+| GET of 100 bytes | 254; 255; 269 | 743; 768; 761 | 1,039; 1,405; 1,711 |
+| MGET of 10 | 30; 29; 29 | 159; 157; 143 | 372; 287; 351 |
+| SET of 100 bytes | 132; 154; 141 | 205; 185; 196 | 207; 169; 166 |
+| TRANSFER | 141; 169; 176 | 216; 226; 236 | |
+| GET of 1 MiB | 0.04 | 0.44 to 0.49 | 3.0 to 3.1 |
+
+The windows gave all of that but for GET, which they took only to 368,000. Its gateway was then the limit, at 2.2 µs each.
+
+| change | thousand GETs a second |
+|---|---|
+| No gap between rounds is longer than a round trip. | 372, against 368 in an earlier run, so no gain showed. Kept, since by arithmetic the gap alone held this client to 500 |
+| Waiting less for readers, batches of 256, or no gap at all | 482 to 584, against 419 and 543. Not kept |
+| **Up to five GETs of short values travel as one MGET,** and the buffer of replies doubles | 958 and 992, against 496 and 495 |
+
+GETs are merged only after 16 short values and no long one, since a long value in a merged command costs a round trip each time.
+**A transfer's CPU at the gateway was not cut.** It is about 1.5 µs on one full pipeline, and its profile is flat. A BALANCE is unchanged too.
+A shard's stream now holds 98,304 commands, which is 1.4 million a second at 70 ms. No run here came near that.
 
 Index: availability | windows of bytes replace the budgets: three designs that lost, and why neighbours still need work that yields
