@@ -2,6 +2,8 @@
 
 [A later entry](steady-disk.md) reproduces such slow syncs, and paces the merges and deletions.
 
+[Later runs](where-writes-wait.md) have the new store, and [windows](one-flow-control.md) have replaced the debt.
+
 **The goal** is that with no fault no write waits 2 s, and all five sites keep their votes, in this run:
 
     bench/measure --accounts 40000000 --pipeline --day 0 --writes 150000 --reads 600000 --duration 120s

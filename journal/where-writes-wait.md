@@ -38,6 +38,28 @@ A model ran `b338a699` three times on a virtual AMD EPYC with 32 cores and one d
 - **The bad seconds come in groups, about 30 s apart,** and the disk then takes hardly more bytes than usual. That fits the stores' flushes and merges, which hand it much at once.
 - **No gate of the executor matters at this load.** It runs for 46% of the time, which is 3 µs a write, and so would end near 330,000 writes a second of this mix.
 
+## After the store's other changes
+
+Three more runs, on another machine of that kind, had `1b9e77a0`. It adds [folded postings](folded-postings.md), the store's table, the smaller index, steady writes to the disk, saved sums, [the windows](one-flow-control.md), and cards and limits. The two builds did not alternate, so small differences mean nothing. Every balance was right.
+
+| | run 1 | run 2 | run 3 |
+|---|---|---|---|
+| a write's median over the floor, ms | 12.7 | 12.6 | 12.1 |
+| a write's p99 over the floor, at the worse of nyc and lax | 154 | 153 | 131 |
+| the slowest write there | 444 | 412 | 536 |
+| a read's p99 over the floor | 25 | 17 | 14 |
+| a sync's median; p99; longest, at most | 1; 20; 200 | 1; 20; 200 | 1; 15; 300 |
+| the executor's seconds: running; records | 66; 35 | 67; 34 | 67; 35 |
+| cores of the logs; the stores; the gateways | 4.7; 5.5; 2.3 | 4.4; 4.8; 2.3 | 4.4; 4.7; 2.3 |
+| MB/s that the logs; the stores wrote | 151; 254 | 150; 255 | 151; 253 |
+| elections after the first, and changes of the voting set | 0 | 0 | 0 |
+| how long the machine's CPUs waited for the host's, s | 5 | 4 | 3 |
+
+- **A write's p99 misses its goal of 50 ms threefold, and the cause is still the logs' syncs.** Freed blocks now reach the disk at 60 to 190 MB/s, where they came in bursts of up to 800. Yet groups of bad seconds still come every 35 s or so, at the usual rate of bytes. So pacing did not remove them, and we have not found what does happen then. The next step is to trace the disk's requests in such a second.
+- **The lead no longer moves.** We never saw a hole with the new event, so its cause in the old store is unknown.
+- **The executor runs a sixth longer than before,** while the leader's process takes the same 2.0 cores. We did not find out whether limits cost that, or more and smaller steps under the new windows.
+- **The logs write 150 MB/s, against about 140 before.** We did not find out why either.
+
 **A wrong guess:** we suspected that a log's sync waits for the file system's journal. But segments are written ahead and used again, so a sync changes no metadata.
 
 Index: speed, in the order of the work | the meters of the logs, and what they showed at the peak
