@@ -35,7 +35,7 @@ func (a *applier) obey(d *db.DB) {
 	parts := d.Partitions()
 	a.drop(d, parts.Arriving.Without(parts.Assigned), "the layout has taken them away")
 	if parts.Rebuilding && !parts.Inherited.Unverified && a.awaitedByRebuild(parts).Without(parts.Readable(applied)).Len() == 0 {
-		d.Amend(func(parts *db.PartitionState) { parts.Rebuilding, parts.Inherited = false, db.Inheritance{} })
+		d.Amend(func(parts *db.PartitionState) { parts.EndRebuild(applied) })
 	}
 }
 

@@ -20,6 +20,7 @@ import (
 	"holdout/internal/lab/storetest"
 	"holdout/internal/logpos"
 	"holdout/internal/store/db"
+	"holdout/internal/store/storeconf"
 	"holdout/internal/wire"
 )
 
@@ -226,6 +227,31 @@ func testACatchUpSurvivesAPowerCutAtAnyStep(t *testing.T) {
 		a.expectEqual(again)
 		again.crash()
 	}
+}
+
+// A forced recovery prefers a database that calls itself whole to the previous one, so a crash must leave it whole.
+func TestARebuildEndsOnlyOnceTheDiskHasReachedItsCopies(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		a := newAbsence(t)
+		a.meddle(0, func([]byte) verdict { time.Sleep(3 * time.Millisecond); return forward })
+		a.trade(10, 100)
+		a.leave()
+		left := a.Last()
+		a.trade(5, 30)
+		a.tuning.KeepVersions = storeconf.DefaultTuning.KeepVersions
+		s := a.comeBack(a.disk)
+		var durable db.DurableState
+		for durable.Applied.Index <= left || durable.Partitions.Rebuilding {
+			a.trade(1, 1)
+			time.Sleep(20 * time.Millisecond)
+			if d := s.databases.Current(); d != nil {
+				d.WhileOpen(func() { durable, _ = d.ReadDurable() })
+			}
+		}
+		if whole := durable.Partitions.Readable(durable.Applied.Index); whole != cluster.AllPartitions() {
+			t.Errorf("the rebuild has ended on the disk at %v, where only %d partitions are exact", durable.Applied.Position, whole.Len())
+		}
+	})
 }
 
 // expectExactAlone checks a database against the history at its own position, which must be at least some index.

@@ -197,7 +197,7 @@ func (d *DB) sealFiles() (own []keyValue, err error) {
 	}
 	accounts, err := d.accounts.seal()
 	sealed.accounts, sealed.holdsIndexed = true, d.holdIndex.complete.Load()
-	return append(d.unsavedSums.moveTo(own), accounts, keyValue{keyspace.PartitionsKey, d.saved.Load().append(codec.AppendFields(nil, sealed.fields))}), err
+	return append(d.unsavedSums.moveTo(own), accounts, keyValue{keyspace.PartitionsKey, d.saved.Load().asSavedAt(d.CommittedIndex()).append(codec.AppendFields(nil, sealed.fields))}), err
 }
 
 func (d *DB) sealArchives() (own []keyValue, sealed sealedSet, err error) {

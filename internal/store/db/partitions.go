@@ -21,6 +21,8 @@ type PartitionState struct {
 	// Rebuilding is set from the start of a copy of everything until all that is
 	// assigned can be read. Meanwhile the store serves nothing.
 	Rebuilding bool
+	// rebuiltFrom is the first index at which the last rebuild's partitions are all exact. It is not saved: see asSavedAt.
+	rebuiltFrom logpos.Index
 	// Inherited is zero unless a rebuild is under way that began with the files of an outdated database.
 	Inherited Inheritance
 
@@ -54,6 +56,18 @@ func (parts *PartitionState) Followed() cluster.PartitionSet { return parts.Held
 // has reports whether a partition can be read at an index.
 func (parts *PartitionState) has(p cluster.Partition, at logpos.Index) bool {
 	return parts.Held.Has(p) && parts.Since[p] <= at
+}
+
+// EndRebuild is for when all that the rebuild awaited can be read at an index.
+func (parts *PartitionState) EndRebuild(applied logpos.Index) {
+	parts.Rebuilding, parts.Inherited, parts.rebuiltFrom = false, Inheritance{}, parts.HighestSince(parts.Readable(applied))
+}
+
+// asSavedAt is the state for a batch that leaves the disk at an index. The disk runs behind the buffer, so a rebuild ends later there.
+// Otherwise a crash would leave a database that lacks partitions, and that a forced recovery prefers to the previous one.
+func (parts PartitionState) asSavedAt(index logpos.Index) *PartitionState {
+	parts.Rebuilding = parts.Rebuilding || index < parts.rebuiltFrom
+	return &parts
 }
 
 // Readable returns the partitions that can be read at an index.
