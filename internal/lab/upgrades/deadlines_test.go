@@ -4,6 +4,7 @@ import (
 	"errors"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -25,7 +26,13 @@ func TestOpenHoldsKeepTheirDeadlinesThroughAnUpgradeAndABackupOfTheRelease(t *te
 		expect(t, d, step[0], step[1])
 	}
 	deadline := deadlineOfKey(t, d)
-	says(t, old, true, "", "backup", backup, "--dir", d.Dir)
+	demotest.Await(t, "the old release to have a lease", func() error { // it loses that on starved cores
+		output, err := d.Run("backup", backup, "--dir", d.Dir)
+		if err != nil && !strings.Contains(output, "the leader has no lease") {
+			t.Fatalf("holdout backup gave %v: %s", err, output)
+		}
+		return err
+	})
 	d.Stop(syscall.SIGTERM)
 
 	restartOnThisRelease(d)
