@@ -1,5 +1,7 @@
 # Accounts leave Pebble
 
+[A second independent test](independent-test-of-the-new-store.md) has since measured a slow disk, checked the changed tests, and tried moves and recoveries beside release 1.3.0.
+
 The redo log has since [become smaller, and no longer waits for a write-back](folded-postings.md).
 [A later entry](one-table.md) replaces the cache and the write-back table.
 
