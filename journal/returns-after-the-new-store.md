@@ -24,6 +24,17 @@ With release 1.3.0, `bench/peak` [failed every time](bug-return-at-the-peak.md).
 | [The last site's stores chose different sites](bug-sources-choose-different-sites.md) | | They add up what they know | see there |
 | The leader's stores went on supplying at full speed | | Once another site can supply a store, that takes one stream from them. It takes all again if that one brings twice as much as all of the other's | `TestACopyComesFromTheLeadersSiteOnlyAsFarAsNoOtherSuppliesIt` |
 
+## What a return costs without load
+
+A store with 5 million accounts missed a million writes, which is a quarter of the gate's size. Both sites shared three cores of a busy virtual Xeon, and the builds ran alternately on the same folders. A scrub after each of the later build's returns found no difference.
+
+| three runs each | `e21d3d58` | `4b23efee`, which has the rest of the new store too |
+|---|---|---|
+| the source, core-seconds | 6.6, 7.5, 7.2 | 4.4, 5.5, 4.7 |
+| the receiver | 10.3, 10.7, 10.6 | 7.6, 9.1, 8.3 |
+
+Four times that is 18 to 22 core-seconds for the source, so this does not show that the gate of 20 is met.
+
 ## At full size
 
 One build, `dadef45e`, ran once in each of three ways. It also had the store's new table, redo log and index, and [the saved sums](../internal/store/idsums), so these runs do not say what the changes above gain by themselves. Profiles and stacks were taken throughout, which costs a little.
