@@ -97,7 +97,7 @@ func TestMergingGainsAHostNoLargerShareOfAQueue(t *testing.T) {
 	path.leaderless = false
 	sh.gates.reads.window.Pin(room * bytes)
 	sh.gates.reads.serve()
-	if a, b := int(merging.next)*merged, int(plain.next); a+b < room || max(a-b, b-a) > merged+room/turnsInWindow {
+	if a, b := int(merging.next)*merged, int(plain.next); a < room/2 || a+b < room || max(a-b, b-a) > merged+4 {
 		t.Errorf("the host that merges has sent %d commands, and the other %d", a, b)
 	}
 }

@@ -100,6 +100,22 @@ func TestStrayPaymentsDoNotExemptABulkLoad(t *testing.T) {
 	}
 }
 
+// newWorldInDebt fills the window by hand. Here only the leader's word of the debt holds the load back.
+func TestABulkLoadWaitsUntilTheDebtIsPaid(t *testing.T) {
+	const commands = 20
+	w := newSlowWorld(t, 0)
+	loader := w.connect()
+	loader.write(strings.Repeat(frames("SET bulk "+mebibyte[:1000]), commands))
+	loader.expect("OK")
+	heard := len(seen[*wire.Standing](w))
+	w.await("some time to pass", func() bool { return len(seen[*wire.Standing](w)) >= heard+10 })
+	if passed := w.server.snapshot().Gates["stores"].Commands; passed != 1 {
+		t.Errorf("%d commands have passed the stores' gate", passed)
+	}
+	w.do(func() { w.debt = 0 })
+	loader.expect(slices.Repeat([]string{"OK"}, commands-1)...)
+}
+
 func TestStatusTellsAtWhichGateCommandsWait(t *testing.T) {
 	w := newSlowWorld(t, 100_000)
 	set := "SET bulk " + mebibyte[:10_000]

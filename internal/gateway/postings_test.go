@@ -118,7 +118,7 @@ func TestPipelinedStatementsDoNotWaitForEachOther(t *testing.T) {
 	c := w.connect().send(slices.Repeat([]string{"STATEMENT a", "STATEMENT b"}, count/2)...)
 	w.await("all of them to be asked at once", func() bool { // those seen would include repeats
 		inFlight := 0
-		w.server.shards.each(func(sh *shard) { inFlight = sh.router.Reads.Queued() })
+		w.server.shards.each(func(sh *shard) { inFlight = sh.router.Reads.InFlight() })
 		return inFlight == count
 	})
 	w.release()

@@ -30,6 +30,9 @@ type bulkLoad struct {
 // At its full speed the load writes stepBytes in each loadStep.
 const loadStep, stepBytes = 20 * time.Millisecond, 320 << 10
 
+// fullSpeed is the least mean pace of a load that is not slowed.
+const fullSpeed = 0.995
+
 func newBulkLoad() *bulkLoad { return newBulkLoadIn(format.Fifth) }
 
 func newBulkLoadIn(active format.Version) *bulkLoad {
@@ -111,13 +114,13 @@ func TestTheLastReleaseIsNotToldHowFarTheStoresAre(t *testing.T) {
 func TestAStoreThatStopsOrRestartsSlowsNoWrites(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newBulkLoad()
-		l.run(2*time.Second, 1)
+		l.run(time.Second, 1)
 		l.run(time.Second, 0) // until then it may only be slow
-		if _, pace := l.run(7*time.Second, 0); pace < 0.95 {
+		if _, pace := l.run(7*time.Second, 0); pace < fullSpeed {
 			t.Errorf("a store that has stopped slows the load to %v", pace)
 		}
 		l.start.Start++
-		if _, pace := l.run(8*time.Second, 3); pace < 0.95 {
+		if _, pace := l.run(8*time.Second, 3); pace < fullSpeed {
 			t.Errorf("a store that catches up after a restart slows the load to %v", pace)
 		}
 	})
@@ -128,10 +131,41 @@ func TestAStoreThatIsHopelesslyBehindSlowsNoWrites(t *testing.T) {
 		l := newBulkLoad()
 		l.run(2*time.Second, 1)
 		l.run(17*time.Second, 0)
-		if _, pace := l.run(time.Minute, 0.05); pace < 0.95 {
+		if _, pace := l.run(time.Minute, 0.05); pace < fullSpeed {
 			t.Errorf("the load is still slowed to %v", pace)
 		}
 	})
+}
+
+// In format 8 a gateway goes by the debt alone.
+func TestAStoreThatStopsRestartsOrIsHopelesslySlowMakesNoDebt(t *testing.T) {
+	for _, lastRelease := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			begin := func() *bulkLoad {
+				l := newBulkLoadIn(format.Fourth)
+				l.lastRelease = lastRelease
+				return l
+			}
+			expectNoDebt := func(l *bulkLoad, length time.Duration, speed float64) {
+				t.Helper()
+				for range length / loadStep {
+					if _, debt := l.pace(l.followed.Voting().Sites); debt != 0 {
+						t.Fatalf("a store at %v of the load's speed makes a debt of %d", speed, debt)
+					}
+					l.run(loadStep, speed)
+				}
+			}
+			l := begin()
+			l.run(time.Second, 1)
+			expectNoDebt(l, 8*time.Second, 0)
+			l.start.Start++
+			expectNoDebt(l, 8*time.Second, 3)
+
+			l = begin()
+			l.run(17*time.Second, 0.05)
+			expectNoDebt(l, time.Minute, 0.05)
+		})
+	}
 }
 
 func TestABulkLoadDoesNotOutrunAStoreThatIsTenTimesSlower(t *testing.T) {

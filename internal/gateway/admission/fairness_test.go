@@ -95,6 +95,7 @@ func TestWindowsThatShareALeaderKeepItsQueueShortAndStarveNoShard(t *testing.T) 
 		},
 		"one shard's clients time out":             func(m *leaderModel) { m.windows[0].SetHaste(2.0 / 3) },
 		"writes slow down by just over the target": func(m *leaderModel) { m.floor += WriteDelayTarget * 11 / 10 },
+		"writes slow down by well over the target": func(m *leaderModel) { m.floor += 165 * time.Millisecond },
 		"writes slow down by much":                 func(m *leaderModel) { m.floor += 300 * time.Millisecond },
 		"the capacity falls to a tenth":            func(m *leaderModel) { m.capacity /= 10 },
 	} {

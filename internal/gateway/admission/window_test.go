@@ -72,12 +72,12 @@ func (l *link) run(length time.Duration, sources ...*source) {
 
 func TestAnOutageDoesNotShrinkTheWindow(t *testing.T) {
 	l, s := &link{floor: 60 * time.Millisecond}, newSource(Reads, 50)
-	for _, steady := range []time.Duration{3000, 3260, 3520, 3780} { // the outage begins anywhere between two probes
+	for _, steady := range []time.Duration{3000, 3060, 3120, 3180, 3260, 3520, 3780} { // the outage begins anywhere between two probes
 		l.capacity = 100
 		l.run(steady*time.Millisecond, s)
 		before := s.Limit()
 		l.capacity = 0
-		if l.run(5*time.Second, s); s.Limit() < before*3/4 {
+		if l.run(5*time.Second, s); s.Limit() < before*99/100 { // it fades for one tick, before it is full
 			t.Errorf("the backlog of an outage meets a window of %d, where it was %d before", s.Limit(), before)
 		}
 	}
@@ -94,7 +94,7 @@ func TestTheWindowOpensAgainWhenTheWayHasOnlyBecomeLonger(t *testing.T) {
 			s.SetNetworkFloor(l.floor)
 			l.run(3*time.Second, s)
 			l.floor = latency
-			l.run(10*time.Second+20*latency, s)
+			l.run(max(10*time.Second, 36*latency), s)
 			if l.run(3*time.Second, s); s.answered < 3000*s.rate*99/100 {
 				t.Errorf("with a target of %v, and a latency of %v whatever the load, %d of %d are answered", terms.Target, latency, s.answered, 3000*s.rate)
 			}
@@ -115,7 +115,9 @@ func TestAFullWindowKeepsItsTargetAndLosesNoThroughput(t *testing.T) {
 func TestReadsMakeWayForWritesInAQueueThatTheyShare(t *testing.T) {
 	l, reads, writes := &link{capacity: 100, floor: 20 * time.Millisecond}, newSource(Reads, 200), newSource(Writes, 80)
 	l.run(15*time.Second, reads, writes)
-	if l.run(time.Minute, reads, writes); writes.answered < 60_000*writes.rate*99/100 || l.worst > l.floor+150*time.Millisecond {
-		t.Errorf("beside a flood of reads, %d writes a second get through, in %v", writes.answered/60, l.worst)
+	for range 12 {
+		if l.run(5*time.Second, reads, writes); writes.answered < 5000*writes.rate*99/100 || l.worst > l.floor+150*time.Millisecond {
+			t.Errorf("beside a flood of reads, %d writes a second get through, in %v", writes.answered/5, l.worst)
+		}
 	}
 }

@@ -60,6 +60,9 @@ func (s *Reads) Serving() bool {
 // Queued counts the reads that have been added and not answered.
 func (s *Reads) Queued() int { return s.waiting.commands + s.commands }
 
+// InFlight counts those of them that have been sent.
+func (s *Reads) InFlight() int { return s.commands }
+
 // Failure says why the last attempt failed, unless one has worked since.
 func (s *Reads) Failure() string { return s.failure }
 

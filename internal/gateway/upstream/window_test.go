@@ -43,7 +43,11 @@ func TestOnlyPromptAndRecentAnswersRaiseTheWindow(t *testing.T) {
 		idle     time.Duration
 		commands int
 		latency  time.Duration
-	}{{0, 8, prompt}, {0, 16, prompt}, {0, 32, prompt}, {0, 64, late}, {4 * late, 8, prompt}} {
+	}{
+		{0, 8, prompt}, {0, 16, prompt}, {0, 32, prompt}, {late, 8, prompt}, {0, 16, prompt},
+		{0, 32, late}, {0, 18, late}, {0, 11, late}, {0, 6, late}, // each late flight nearly halves it
+		{late, 8, prompt},
+	} {
 		pass(flight.idle)
 		if commands := r.fillWindow(r.sendEach); commands != flight.commands {
 			t.Fatalf("flight %d has %d commands, want %d", i, commands, flight.commands)

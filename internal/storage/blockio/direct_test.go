@@ -31,7 +31,7 @@ func TestADirectReadGivesWhatAnOrdinaryOneDoes(t *testing.T) {
 				}
 				got, want := make([]byte, length), make([]byte, length)
 				wantN, wantErr := bytes.NewReader(content).ReadAt(want, offset)
-				if n, err := file.ReadAt(got, offset); n != wantN || err != wantErr || !bytes.Equal(got[:n], want[:n]) {
+				if n, err := file.ReadAt(got, offset); n != wantN || err != wantErr || !bytes.Equal(got[:n], want[:n]) || length <= 2*BlockBytes && !bytes.Equal(got, want) {
 					t.Fatalf("%d bytes at %d of %d gave %d and %v, want %d and %v", length, offset, size, n, err, wantN, wantErr)
 				}
 			}
