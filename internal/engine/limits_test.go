@@ -246,3 +246,14 @@ func TestLimitsAndSumsTakeAtMost24BytesAndAPaymentFetchesNothingMore(t *testing.
 		t.Errorf("a transfer also needs %q", keys)
 	}
 }
+
+// redis-py drops the leading ERR, and its users then take the first word for the code. CEILING is both an option and a final refusal.
+func TestNoMistakeReadsAsTheRefusalCEILING(t *testing.T) {
+	w := newBank(t, format.Fourth)
+	for _, line := range []string{"OPEN x 0 CEILING -1", "ALTER x a CEILING much", "OPEN x 0 CEILING", "OPEN x 0 CEILING 1", "ALTER x a CEILING NONE"} {
+		text := string(w.do(mustParse(t, line).By(nil, format.Fourth)).Text)
+		if rest, isERR := strings.CutPrefix(text, "ERR "); !isERR || strings.Index(rest, "CEILING") < 1 {
+			t.Errorf("%s got %q", line, text)
+		}
+	}
+}

@@ -49,7 +49,7 @@ func readWithLimits(args [][]byte, takesNone bool, others ...*option) (f Flags, 
 		case isInteger && amount >= 0:
 			numbers[i] = amount
 		default:
-			return 0, nil, new(Error("ERR " + strings.ToUpper(o.keyword) + " must be zero or a positive 64-bit integer, or in an ALTER NONE"))
+			return 0, nil, new(Error("ERR " + optionName(o.keyword) + " must be zero or a positive 64-bit integer, or in an ALTER NONE"))
 		}
 	}
 	if len(rest) > 0 { // only now, since a limit that lacks its value has taken the next option for that
@@ -60,6 +60,9 @@ func readWithLimits(args [][]byte, takesNone bool, others ...*option) (f Flags, 
 	}
 	return f, numbers, nil
 }
+
+// optionName can begin the text of an ERR. The bare word cannot: redis-py drops the ERR, and CEILING would then read as that refusal.
+func optionName(keyword string) string { return "the option " + strings.ToUpper(keyword) }
 
 // limitCount is how many numbers an OPEN or an ALTER has for limits.
 func (o *Operation) limitCount() int {
@@ -92,7 +95,7 @@ func (o Operation) validLimits() bool {
 func (o *Operation) firstLimit() string {
 	for i, keyword := range limitKeywords {
 		if o.Flags.Has(flagDaily << i) {
-			return strings.ToUpper(keyword)
+			return optionName(keyword)
 		}
 	}
 	return ""
