@@ -12,8 +12,9 @@ Another model wrote a third from the contract, before it read the engine, and co
 | 48 clients at three gateways raced for 400 daily limits, 400 ceilings and 400 holds that each had four ways to a refund. The leader's site was killed twice | 71,863 commands in 16 s | No bound was passed, and 643 were reached exactly. Each bounded sum was what the replies added up to |
 | All clocks stepped a day ahead, a day back, into the next month and back again, with holds open | 21 commands | as the manual says |
 | With `id_retention = '10s'`: late payments refunded after their hold was forgotten and its id used again. Then all five sites were killed and started, and paused past a hold's deadline | 62 commands | as the manual says |
+| A backup and its restore, with limits, open holds and refunds. UPTO, RESEND and refusals while expiry was paused, and after it was resumed | 25 commands | as the manual says |
 
-`holdout audit` passed after each. Not tried: UPTO while expiry is paused, a restore, disputes, the role `payments`, and an upgrade from format 8.
+`holdout audit` passed after each. Not tried: disputes, the role `payments`, and an upgrade from format 8.
 
 ## What was found
 
