@@ -1,5 +1,7 @@
 # An independent test of the new store, cards and limits
 
+[A later check](changed-tests-checked.md) replaces the verdicts here on the tests of flow control, on `newLastTwo`, and on the two that nobody else had checked.
+
 A model that had written none of this code read each change as it landed, and ran it on real processes under faults. The changes were [the files of accounts](accounts-leave-pebble.md),
 [folded postings](folded-postings.md), [one table](one-table.md), [the index of statements](index-of-statements.md), saved sums, cheaper returns, [flow control](one-flow-control.md), [card holds](card-holds.md) and [limits](spending-limits.md).
 No client got a wrong answer, and no write was lost that the manual promises to keep, except by the first fault below.

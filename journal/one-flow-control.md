@@ -1,5 +1,7 @@
 # One flow control: windows of bytes replace the gateway's budgets
 
+[A check of the changed tests](changed-tests-checked.md) measures what else the windows do worse than the budgets.
+
 A model made every run here, on a virtual AMD EPYC whose other cores were busy. Unless it says otherwise, each figure is from one run.
 
 ## The problem
