@@ -82,6 +82,8 @@ A second run, of the phase `return` for 40 s, had one sample of each figure:
 
 ## What remains
 
+This was the list at `54817c3e`. [A second independent test](independent-test-of-the-new-store.md) has since covered most of it, and [the gates](store-gates.md) have later figures.
+
 - The benchmark's other phases at full size, the whole CI, and a conversion of 20 million accounts under load.
 - The real release 1.3.0 is started on a converted folder, but not after every write of a conversion. There a test decodes the state as that release does.
 - Moves, patches and forced recoveries beside the real 1.3.0. Scrubs, a whole copy into each release, and its restoring a new backup are tested.
