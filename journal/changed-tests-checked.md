@@ -34,4 +34,9 @@ Large reads of one value also no longer share a fetch while they wait, and no te
 | `TestNoHarmToOneFileOfTheLastSiteCostsMoreThanThatFile` | As strict about data. **It now excuses one wrong advice to recover, and that fault is open.** `outrunLogs` compares answers that were given at different moments, so an election between them can make a log look older than its stores. That was read, and not reproduced. In the one failure `holdout recover` refused, and changed nothing |
 | The tests of the table, the index, the sources' turns, the upgrades and the engine | As strict or stricter, by reading alone. One property of the write-back table [is gone by design](independent-test-of-the-new-store.md#the-tests-that-were-changed). The audit [checks fewer refunds](card-holds.md#the-audit), in a case that no test had |
 
+## One more, afterwards
+
+`TestAFailedAppendDuringAMoveDamagesNothing` failed once in CI under the race detector, when its store could not be opened again: "resource temporarily unavailable". A store whose disk has failed waits one second for Pebble to close, and then gives up. A real process then exits, which frees Pebble's lock, but a test's store does not.
+With 48 such tests on 16 cores, one closing of 368 took over that second, and its goroutines were waiting for a core. That test now waits for the closing. A real store still waits one second.
+
 Index: how it is tested | which changed tests were weaker, the bounds that were restored, and what the new store and the windows do worse

@@ -53,6 +53,7 @@ func TestAFailedAppendDuringAMoveDamagesNothing(t *testing.T) {
 			t.Parallel()
 			l := newLedger(t, 20_000, time.Hour)
 			l.tuning.FlushEvery = 30 * time.Millisecond
+			l.tuning.AbandonAfter = time.Hour // a real store's exit frees Pebble's lock, but here only its closing does
 			l.trade(100, 20)
 			source, disk := l.start("one/store-0"), &briefly{FS: vfs.NewMem()}
 			s := l.startOn("two/store-0", t.TempDir(), disk)

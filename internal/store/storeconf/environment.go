@@ -39,6 +39,7 @@ type Tuning struct {
 	FlushEvery       time.Duration // of a small database; bounds what a restart replays, and what the log must keep
 	FetchWait        time.Duration // how long a Fetch waits for its index
 	StallAfter       time.Duration // how long one Fetch may take before others should be asked
+	AbandonAfter     time.Duration // how long a store whose disk has failed waits for Pebble, which may be stuck on that disk for good
 	CopyRound        time.Duration // how long a source sends from one view
 	CopyStall        time.Duration // how long a silent source is waited for
 	CopyRetry        time.Duration // the pause after an attempt at a copy has failed
@@ -58,6 +59,7 @@ var DefaultTuning = Tuning{
 	FlushEvery:       5 * time.Second,
 	FetchWait:        time.Second,
 	StallAfter:       600 * time.Millisecond,
+	AbandonAfter:     time.Second,
 	CopyRound:        15 * time.Second,
 	CopyStall:        5 * time.Second,
 	CopyRetry:        500 * time.Millisecond,
