@@ -1,6 +1,6 @@
 # Sites that return at the peak stay out for minutes
 
-**Fixed:** [the benchmark passes on the new store](returns-after-the-new-store.md). This entry has the attempts up to release 1.3.0, in which three of the four sites voted within its 150 s, and millions of requests could be late.
+**Narrower, but still open:** [on the new store](returns-after-the-new-store.md) all five sites vote in time, but one run of the latest three had late writes. This entry has the attempts up to release 1.3.0, in which three of the four sites voted within its 150 s, and millions of requests could be late.
 
 **Who found it, and how it showed.** Our own `bench/peak` [failed on 40 million accounts](regrowth.md#with-40-million-accounts-the-return-fails). Release 1.1.0 had all five sites voting after about 100 s.
 With release 1.2.0 only the last site voted after 150 s, and 2.0, 2.4 and 8.4 million writes waited over 2 s. Neither a larger `log_memory` nor a higher least rate for copies brought a site back.

@@ -37,6 +37,6 @@ Large reads of one value also no longer share a fetch while they wait, and no te
 ## One more, afterwards
 
 `TestAFailedAppendDuringAMoveDamagesNothing` failed once in CI under the race detector, when its store could not be opened again: "resource temporarily unavailable". A store whose disk has failed waits one second for Pebble to close, and then gives up. A real process then exits, which frees Pebble's lock, but a test's store does not.
-With 48 such tests on 16 cores, one closing of 368 took over that second, and its goroutines were waiting for a core. That test now waits for the closing. A real store still waits one second.
+With 48 such tests on 16 cores, one closing of 368 took over that second, and its goroutines were waiting for a core. That test now waits for the closing. A real store still waits one second. A model that had not written the change read it, and found the test as strict.
 
 Index: how it is tested | which changed tests were weaker, the bounds that were restored, and what the new store and the windows do worse

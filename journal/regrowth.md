@@ -1,6 +1,6 @@
 # Several sites return to the last
 
-A site's sources [now agree on who goes first](bug-sources-choose-different-sites.md), and [the return on 40 million accounts passes](returns-after-the-new-store.md).
+A site's sources [now agree on who goes first](bug-sources-choose-different-sites.md), and [the return on 40 million accounts passes in most runs](returns-after-the-new-store.md).
 
 ## The problem
 

@@ -65,6 +65,21 @@ The later sites took 29 to 53 s each, side by side and beside the first ones' lo
 
 **A whole copy ran at 67 MB/s a store, and misses its goal.** In the third run, 78% of the receiver's stacks waited for a lock. Ingesting took 26 core-seconds a store under the database's one lock for commits, so no number of streams could pass 110 MB/s.
 
+## With the windows, one run of three failed
+
+These are three runs of `638e0f7a`, with default settings, on another machine of that kind. It adds [the windows](one-flow-control.md), among other changes. Release 1.3.0 did not run beside it. Every balance was right, and no read waited over 2 s.
+
+| seconds that the CPUs waited for their host | 91 | 12 | 7 |
+|---|---|---|---|
+| seconds until all five voted | 86 | 81 | 84 |
+| writes that waited over 2 s | **1,377,402** | 0 | 0 |
+| the slowest write, s | **70.7** | 0.8 | 1.5 |
+| requests that timed out; that were refused | 109,631; 8,678,450 | 0; 0 | 1,342; 0 |
+| a write's p99 over the floor before the first loss; during the return, ms | 75; 50,028 | 32; 347 | 20; 682 |
+
+**So the benchmark does not yet pass three times of three on this code.** In the first run the backlog began during the return, and had not cleared at the end, 28 s or more after all five voted. The gateway in den went 2.1 s without a write.
+The busy host may have begun it, but `e21d3d58` passed with 88 s of such waits. We suspect that a window shrank under the delay and stayed too small for the clients' retries. That is a guess: the gateways' metrics were not read in this run, and they are where to look first.
+
 ## What failed, and wrong guesses
 
 - **Sixteen streams.** A store keeps 16 connections of one peer, and hangs up on the oldest for the next. So a survey could break a stream, the receiver backed off, and its site lost the turn. With 32 streams, four empty sites took turns for 50 s and none finished.
