@@ -91,13 +91,10 @@ func executeBlock(t *testing.T, m *maker, first, end int64, visit func(key, valu
 	for _, r := range m.accounts(seats, first) {
 		before[string(r.key)] = r.value
 	}
-	hashAccount := func(name []byte) uint64 {
-		return m.cluster.HashSecret.Hash(append([]byte{engine.NamespaceAccount}, name...))
-	}
 	for _, r := range m.execute(before, at, commands, engine.NamespaceID, posting.Namespace) {
 		if r.key[0] == engine.NamespaceID {
 			visit(r.key, r.value)
-		} else if err := stored.Records(r.value, time.Duration(at.Uptime), hashAccount, visit); err != nil {
+		} else if err := stored.Records(r.value, time.Duration(at.Uptime), m.cluster.HashSecret.Hash, visit); err != nil {
 			t.Fatal(err)
 		}
 	}

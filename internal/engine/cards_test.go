@@ -285,7 +285,7 @@ func TestCardsWaitForFormat9(t *testing.T) {
 func TestTheLongestRecordsOfIDsFitTheArchive(t *testing.T) {
 	const mostBytes = 4088
 	long := func(c string) string { return strings.Repeat(c, MaxNameBytes) }
-	spell := strings.NewReplacer("$a", long("a"), "$b", long("b"), "$h", long("h"), "$p", long("p"), "$q", long("q"), "$m", strings.Repeat("m", 256)).Replace
+	spell := strings.NewReplacer("$a", long("a"), "$b", long("b"), "$h", long("h"), "$p", long("p"), "$q", long("q"), "$m", strings.Repeat("m", 256)+" REF "+strings.Repeat("r", posting.MaxRefBytes)).Replace
 	w := newCardBank(t, spell("OPEN $a 9000000000000000000"), spell("OPEN $b 0"), spell("HOLD $h $a $b 5000000000000000000 MEMO $m EX 99999"))
 	for _, line := range []string{
 		"POST $p HOLD $h MEMO $m LEGS $a $b 4000000000000000000" + strings.Repeat(" $a $b 1", 9),

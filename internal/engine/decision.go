@@ -146,6 +146,8 @@ type details struct {
 
 	// The rest is since format.Fifth.
 
+	ref []byte // its own or an inherited one; stored only if it is described
+
 	// Of a granted hold.
 	upTo       bool
 	countsPaid bool        // it was granted in that format
@@ -156,6 +158,13 @@ type details struct {
 	hold       []byte // the key of the hold that it names, if that countsPaid
 	holdNumber uint64 // and that hold's number, since its id may be forgotten and used again
 	laterAlls  []byte // see payment.noteAll
+}
+
+// inherit takes the reference of a hold or an original, unless the command has its own.
+func (d *details) inherit(ref []byte) {
+	if len(d.ref) == 0 {
+		d.ref = ref
+	}
 }
 
 // detailsTag is that of the record's only tagged field. It starts with flags, which tell what follows.
@@ -181,6 +190,7 @@ const (
 	hasHold
 	hasLaterAlls
 	hasCountedOn
+	hasRef
 	firstUnknownFlag
 )
 
@@ -262,6 +272,9 @@ func (d *decision) readDetails(r *codec.Reader) {
 		d.laterAlls = r.Bytes()
 	}
 	d.countedOn = posting.Day(optional(hasCountedOn, 0))
+	if flags&hasRef != 0 {
+		d.ref = r.Bytes()
+	}
 	if d.verb == verbUnknown || flags >= firstUnknownFlag || flags&hasDeadline != 0 && !d.state.ended() {
 		r.Fail()
 	}
@@ -296,7 +309,7 @@ func (d *decision) appendDetails(b []byte) []byte {
 		when(d.from != nil && d.state != stateHeld, hasAccounts) | when(d.drawn != 0, hasDrawn) |
 		when(d.capture != 0, hasCapture) | when(d.endedElsewhere, isEndedElsewhere) | when(d.deadline != 0 && d.state.ended(), hasDeadline) |
 		when(d.countsPaid, countsPaid) | when(d.upTo, isUpTo) | when(d.whileOpen.paid != 0, hasPaid) | when(d.hold != nil, hasHold) | when(d.laterAlls != nil, hasLaterAlls) |
-		when(d.countedOn != 0, hasCountedOn)
+		when(d.countedOn != 0, hasCountedOn) | when(d.described && len(d.ref) > 0, hasRef)
 	b = codec.AppendUint(b, flags)
 	optional := func(flag, n uint64) {
 		if flags&flag != 0 {
@@ -327,6 +340,9 @@ func (d *decision) appendDetails(b []byte) []byte {
 		b = codec.AppendBytes(b, d.laterAlls)
 	}
 	optional(hasCountedOn, uint64(d.countedOn))
+	if flags&hasRef != 0 {
+		b = codec.AppendBytes(b, d.ref)
+	}
 	return b
 }
 

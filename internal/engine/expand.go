@@ -28,6 +28,7 @@ const (
 
 // EffectVisitor is given an effect whose bytes are valid only during the call.
 // For that of an account, it is also given the number of the posting that implies it.
+// So it is for the key of a posting's reference, which comes after its accounts. That is no effect, and only the index of statements has it.
 type EffectVisitor func(key, value []byte, due Time, posting uint64)
 
 // expansion works out the effects of an entry's blocks.
@@ -36,7 +37,7 @@ type expansion struct {
 	items    codec.Reader
 	block    posting.Decoder
 	from, to []byte // the keys of the accounts of the command's first posting, if that grants a hold
-	account  []byte // the key of the account that is being visited
+	account  []byte // the key of the account or the reference that is being visited
 
 	// The command whose postings are being read.
 	form       idForm
@@ -109,7 +110,9 @@ func (e *Entry) expand() error {
 		}
 	}
 	err := e.OwnPostings().VisitImplied(func(key, value []byte, due Time, _ uint64) {
-		put(Effect{copies.clone(key), copies.clone(value), due}, note{implied: true})
+		if !posting.IsRefKey(key) {
+			put(Effect{copies.clone(key), copies.clone(value), due}, note{implied: true})
+		}
 	})
 	for _, effect := range e.Effects {
 		put(effect, note{})
@@ -136,6 +139,10 @@ func (x *expansion) readBlock(block []byte) bool {
 		}
 		if p.Kind.ChangesTo() {
 			x.visitAccount(&p.To, p.Cursor.Number)
+		}
+		if len(p.Ref) > 0 {
+			x.account = append(append(x.account[:0], posting.RefNamespace), p.Ref...)
+			x.visit(x.account, nil, 0, p.Cursor.Number)
 		}
 		if x.decision.legs++; string(p.From.Name) == string(x.firstPayer) {
 			x.decision.result = p.From.Available
@@ -167,7 +174,7 @@ func (x *expansion) startCommand(p *posting.Posting, block uint64) {
 		d.forgetAt, d.verb, d.block, d.time, d.first = x.items.Int(), verbPost, block, p.Cursor.Time, p.Amount
 	case idHold, idPaidHold:
 		d.state, d.deadline, d.verb, d.time, d.first, d.amount = stateHeld, deadline(x.items.Int()), verbHold, p.Cursor.Time, p.Amount, p.Amount
-		d.described, d.user, d.memo = true, p.User, p.Memo
+		d.described, d.user, d.memo, d.ref = true, p.User, p.Memo, p.Ref
 		x.from, x.to = append(append(x.from[:0], NamespaceAccount), p.From.Name...), append(append(x.to[:0], NamespaceAccount), p.To.Name...)
 		d.from, d.to = x.from, x.to
 		if x.form == idPaidHold {

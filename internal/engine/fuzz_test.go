@@ -16,7 +16,7 @@ var fuzzLines = []string{
 	"RELEASE h", "LOOKUP h", "SETEX k 5 v", "GETEX k PXAT 5", "APPEND k v", "SETRANGE k 9 v", "GETRANGE k -5 2", "INCRBYFLOAT k 1e3",
 	"RENAME k l", "COPY k l REPLACE", "TIME",
 	"OPEN c -5 FLOOR -9 ASSET USD STRICT", "ALTER x a FLOOR NONE STATE FROZEN", "ACCOUNT a", "HOLD g a b 5 MEMO m", "ADJUST x h 20 EX 5",
-	"POST p FORCE MEMO m LEGS a b ALL b a 1", "POST q HOLD h KEEP LEGS a b 3", "POST r REFUND t LEGS b a 1", "LOOKUP t",
+	"POST p FORCE MEMO m LEGS a b ALL b a 1", "POST q HOLD h KEEP LEGS a b 3", "POST s REF r MEMO m LEGS a b 1", "POST r REFUND t LEGS b a 1", "LOOKUP t",
 }
 
 // runAmongMoney checks that a command, whatever it is, leaves 100 in the two
@@ -78,20 +78,22 @@ func TestTheLeaderRefusesForgedCommands(t *testing.T) {
 	wrongNamespace := mustParse(t, "SET x 1")
 	wrongNamespace.Body[4] = NamespaceAccount
 	for name, c := range map[string]Command{
-		"a negative amount":          pay("t a b", -1),
-		"a payment to oneself":       pay("t a a", 1),
-		"a leg without a payee":      pay("t a", 1),
-		"a forced transfer":          command.Draft{Code: command.OpTransfer, Flags: command.FlagForce, Names: words("t a b"), Numbers: []int64{1}}.Pack(),
-		"a transfer of all":          pay("t a b", command.AmountAll),
-		"a refund of all":            command.Draft{Code: command.OpPostRefund, Names: words("t r a b"), Numbers: []int64{command.AmountAll}}.Pack(),
-		"a state that is none":       command.Draft{Code: command.OpAlter, Flags: command.FlagState, Names: words("t a"), Numbers: []int64{0, 4}}.Pack(),
-		"a hold adjusted below zero": command.Draft{Code: command.OpAdjust, Names: words("t h"), Numbers: []int64{-1, 0}}.Pack(),
-		"a balance below the floor":  command.Draft{Code: command.OpOpen, Names: words("a"), Numbers: []int64{-2, -1}, Values: words("USD")}.Pack(),
-		"a SET of an account":        wrongNamespace,
-		"a script's stray id":        command.Draft{Code: command.OpEval, Names: words("a a b"), Values: words("source")}.Pack(),
-		"a sweep":                    Sweep(words("kk")),
-		"a nested transaction":       Transaction([]Command{Transaction(nil, nil)}, nil),
-		"a write passed as read":     command.Draft{Code: command.OpExec, Flags: command.FlagReadOnly, Values: [][]byte{pay("t a b", 1).Body}}.Pack(),
+		"a negative amount":           pay("t a b", -1),
+		"a payment to oneself":        pay("t a a", 1),
+		"a leg without a payee":       pay("t a", 1),
+		"a forced transfer":           command.Draft{Code: command.OpTransfer, Flags: command.FlagForce, Names: words("t a b"), Numbers: []int64{1}}.Pack(),
+		"a transfer of all":           pay("t a b", command.AmountAll),
+		"a refund of all":             command.Draft{Code: command.OpPostRefund, Names: words("t r a b"), Numbers: []int64{command.AmountAll}}.Pack(),
+		"a reference that is missing": command.Draft{Code: command.OpPost, Flags: command.FlagRef, Names: words("t a b"), Numbers: []int64{1}}.Pack(),
+		"an empty reference":          command.Draft{Code: command.OpHold, Flags: command.FlagRef, Names: words("t a b"), Numbers: []int64{1, 0}, Values: [][]byte{nil}}.Pack(),
+		"a state that is none":        command.Draft{Code: command.OpAlter, Flags: command.FlagState, Names: words("t a"), Numbers: []int64{0, 4}}.Pack(),
+		"a hold adjusted below zero":  command.Draft{Code: command.OpAdjust, Names: words("t h"), Numbers: []int64{-1, 0}}.Pack(),
+		"a balance below the floor":   command.Draft{Code: command.OpOpen, Names: words("a"), Numbers: []int64{-2, -1}, Values: words("USD")}.Pack(),
+		"a SET of an account":         wrongNamespace,
+		"a script's stray id":         command.Draft{Code: command.OpEval, Names: words("a a b"), Values: words("source")}.Pack(),
+		"a sweep":                     Sweep(words("kk")),
+		"a nested transaction":        Transaction([]Command{Transaction(nil, nil)}, nil),
+		"a write passed as read":      command.Draft{Code: command.OpExec, Flags: command.FlagReadOnly, Values: [][]byte{pay("t a b", 1).Body}}.Pack(),
 	} {
 		if c.Valid() {
 			t.Errorf("%s is accepted", name)

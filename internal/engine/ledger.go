@@ -3,6 +3,7 @@ package engine
 import (
 	"holdout/internal/codec"
 	"holdout/internal/engine/money"
+	"holdout/internal/format"
 	"holdout/internal/posting"
 )
 
@@ -49,11 +50,19 @@ func (m *machine) nextCursor() posting.Cursor {
 }
 
 // begin announces a command that may make postings under the key of an id, and gives the number of its first. If it makes any, it must be concluded.
-func (m *machine) begin(id, memo []byte) uint64 {
+func (m *machine) begin(id, memo, ref []byte) uint64 {
 	p := &m.ledger.posting
 	p.ID, p.User, p.Memo, p.Link = id[min(1, len(id)):], m.login.User(), memo, posting.NoLink
+	p.Ref, p.Parts = ref, 0
 	p.StartsCommand, p.Cursor = true, m.nextCursor()
 	return p.Cursor.Number
+}
+
+// announceParts tells how many postings the command that has begun will make, unless it is refused. The first one says so, and is never rewritten.
+func (m *machine) announceParts(parts int) {
+	if parts > 1 && m.format >= format.Fifth {
+		m.ledger.posting.Parts = uint32(parts)
+	}
 }
 
 // link lets the postings of the command that has begun name another id.

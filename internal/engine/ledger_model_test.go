@@ -18,7 +18,7 @@ import (
 type book struct {
 	accounts map[string]bookAccount
 	ids      map[string]bookID
-	postings []string
+	postings []map[string]string
 	lumped   map[string]bool // the holds that have had a refund with DRAWS, by their cursors; it never forgets one
 	now      int64           // in Unix milliseconds
 	skew     int64           // what the clock of TIME has more than that
@@ -112,13 +112,13 @@ type bookID struct {
 	state, endedBy   string
 	settledAt        int64
 
-	isHold           bool
-	from, to, memo   string
-	held, deadline   int64
-	captured, drawn  int64
-	total, givenBack int64     // what it has paid its payee, and all refunds of that
-	counted          time.Time // the date on which its payer's sums counted it, if they did
-	hold, holdCursor string    // of a POST that names a hold
+	isHold              bool
+	from, to, memo, ref string
+	held, deadline      int64
+	captured, drawn     int64
+	total, givenBack    int64     // what it has paid its payee, and all refunds of that
+	counted             time.Time // the date on which its payer's sums counted it, if they did
+	hold, holdCursor    string    // of a POST that names a hold
 
 	paid, refunded map[[2]string]int64 // nil unless it is an original
 }
@@ -136,7 +136,7 @@ type request struct {
 	legs                          []bookLeg
 	amount, seconds               int64
 	floor, state, asset           string
-	memo                          string
+	memo, ref                     string
 	link                          string // "hold" or "refund"
 	keep, force, strict           bool
 	daily, monthly, ceiling, zone string
@@ -215,8 +215,20 @@ func (b *book) post(kind string, r request, from, to string, amount int64) (fits
 	if r.link != "" {
 		fields[r.link] = r.other
 	}
-	b.postings = append(b.postings, sortedPairs(fields))
+	if r.ref != "" {
+		fields["ref"] = r.ref
+	}
+	b.postings = append(b.postings, fields)
 	return fits
+}
+
+// numberParts is for the postings of one command, which follow so many others.
+func (b *book) numberParts(before int) {
+	for i, fields := range b.postings[before:] {
+		if parts := len(b.postings) - before; parts > 1 {
+			fields["part"], fields["parts"] = fmt.Sprint(i+1), fmt.Sprint(parts)
+		}
+	}
 }
 
 // forget drops the ids that have been settled for longer than a retention.
@@ -232,7 +244,7 @@ func (b *book) end(id, state, by string) {
 
 func (b *book) expire(id string) {
 	if h := b.ids[id]; h.state == "held" && h.deadline != 0 && b.now > h.deadline {
-		b.post("expire", request{id: id, memo: h.memo}, h.from, h.to, h.held)
+		b.post("expire", request{id: id, memo: h.memo, ref: h.ref}, h.from, h.to, h.held)
 		b.end(id, "expired", "time")
 	}
 }
@@ -283,7 +295,9 @@ func (b *book) lookup(id string) string {
 		return "nil"
 	}
 	pairs := maps.Clone(d.shown)
-	pairs["state"] = d.state
+	if pairs["state"] = d.state; d.ref != "" {
+		pairs["ref"] = d.ref
+	}
 	if d.paid != nil {
 		pairs["refunded"] = fmt.Sprint(d.refunded[[2]string{pairs["from"], pairs["to"]}])
 	}
@@ -306,7 +320,7 @@ func (b *book) newID(r request) bookID {
 	if r.upTo {
 		shown["amount"] = "0"
 	}
-	return bookID{command: fmt.Sprint(r), shown: shown, state: "posted", settledAt: b.now}
+	return bookID{command: fmt.Sprint(r), shown: shown, state: "posted", settledAt: b.now, ref: r.ref}
 }
 
 func (b *book) decideOnce(r request) string {
@@ -327,6 +341,9 @@ func (b *book) decideOnce(r request) string {
 	}
 	next, d, cursor := b.clone(), b.newID(r), b.nextCursor()
 	receipt := map[string]string{"cursor": cursor, "time": fmt.Sprint(b.postingTime()), "replayed": "0"}
+	asked := r
+	r.ref = cmp.Or(r.ref, b.ids[r.other].ref)
+	d.ref = r.ref
 	var refusals []string
 	var payer string
 	switch r.verb {
@@ -351,11 +368,12 @@ func (b *book) decideOnce(r request) string {
 		receipt["amount"] = d.shown["amount"]
 	}
 	if i := slices.IndexFunc(refusalOrder, func(code string) bool { return slices.Contains(refusals, code) }); i >= 0 {
-		d = b.newID(r)
+		d = b.newID(asked)
 		d.state, d.outcome, d.shown["reason"] = "refused", "-"+refusalOrder[i], refusalOrder[i]
 	} else if len(refusals) > 0 {
 		return "-ERR"
 	} else {
+		next.numberParts(len(b.postings))
 		*b = next
 		d.shown["cursor"], receipt["balance"] = cursor, b.accounts[payer].available.String()
 		if d.outcome = sortedPairs(receipt); r.verb == "TRANSFER" || r.verb == "HOLD" && !r.upTo {
@@ -600,7 +618,7 @@ func (b *book) capture(r request) string {
 		amount = h.held
 	}
 	next := b.clone()
-	switch r.memo = h.memo; {
+	switch r.memo, r.ref = h.memo, h.ref; {
 	case h.endedBy == "CAPTURE" && h.captured == amount:
 		return fmt.Sprint(amount)
 	case h.whyNotOpen() != "":
@@ -616,6 +634,7 @@ func (b *book) capture(r request) string {
 	}
 	if *b = next; amount < h.held {
 		b.post("release", r, h.from, h.to, h.held-amount)
+		b.numberParts(len(b.postings) - 2)
 	}
 	h.captured, h.drawn, h.total = amount, capped(h.drawn, amount), capped(h.total, amount)
 	h.paid, h.refunded = map[[2]string]int64{{h.from, h.to}: amount}, map[[2]string]int64{}
@@ -633,7 +652,7 @@ func (b *book) release(r request) string {
 		b.ids[r.id] = h
 		b.end(r.id, "released", "void")
 	case h.state == "held":
-		r.memo = h.memo
+		r.memo, r.ref = h.memo, h.ref
 		b.post("release", r, h.from, h.to, h.held)
 		b.end(r.id, "released", "RELEASE")
 	case h.endedBy != "RELEASE" && h.endedBy != "void":

@@ -104,6 +104,9 @@ func (r request) line(dice *rand.Rand) string {
 		head, legs = []string{r.id + legs}, ""
 	}
 	dice.Shuffle(len(options), func(i, j int) { options[i], options[j] = options[j], options[i] })
+	if r.ref != "" {
+		options = slices.Insert(options, len(r.id)%(len(options)+1), "REF "+r.ref)
+	}
 	return strings.Join(slices.Concat([]string{r.verb}, head, options), " ") + legs
 }
 
@@ -227,6 +230,9 @@ func (a *audit) draw() request {
 		if r.verb == "POST" {
 			a.varyPost(&r)
 		}
+	}
+	if r.verb == "HOLD" || r.verb == "POST" { // the choice takes no dice, so that the histories keep the rare outcomes that they had without it
+		r.ref = []string{"", "order", "", r.id, strings.Repeat("r", posting.MaxRefBytes)}[len(a.made)%5]
 	}
 	if a.hasLimits && (r.verb == "OPEN" || r.verb == "ALTER") {
 		a.varyLimits(&r)
@@ -357,7 +363,7 @@ func (a *audit) settle() {
 		for _, f := range new(posting.Fields).Of(p) {
 			pairs[f.Name] = string(f.Value)
 		}
-		if got := sortedPairs(pairs); a.checked >= len(a.book.postings) || got != a.book.postings[a.checked] {
+		if got := sortedPairs(pairs); a.checked >= len(a.book.postings) || got != sortedPairs(a.book.postings[a.checked]) {
 			a.t.Fatalf("\n got %s\nwant %s", got, a.book.postings[a.checked:])
 		}
 		a.checked++

@@ -31,7 +31,7 @@ func (m *machine) pairsOf(id []byte, d *decision) fieldList {
 	if d.payeeLiesAside() {
 		d.restorePayee(new(m.refundsOf(id, d)))
 	}
-	p := make(fieldList, 0, 30)
+	p := make(fieldList, 0, 32)
 	p.text("state", d.state.String())
 	if d.state.refused() { // the fields of release 1.1.0 come first, since a script may read them by their places
 		if p.text("reason", refusalTexts[d.state].code); d.blamesLeg() {
@@ -62,6 +62,9 @@ func (m *machine) pairsOf(id []byte, d *decision) fieldList {
 	}
 	if d.countsPaid {
 		p.number("paid", new(m.bookOf(id, d)).paid())
+	}
+	if len(d.ref) > 0 {
+		p.bytes("ref", d.ref)
 	}
 	return p
 }
@@ -97,7 +100,7 @@ func (m *machine) describeFromBlock(d *decision) {
 	}
 	// The reply must not refer to a block that is still being written.
 	p := &block.Posting
-	d.described, d.time, d.user, d.memo = true, p.Cursor.Time, bytes.Clone(p.User), bytes.Clone(p.Memo)
+	d.described, d.time, d.user, d.memo, d.ref = true, p.Cursor.Time, bytes.Clone(p.User), bytes.Clone(p.Memo), bytes.Clone(p.Ref)
 	d.from, d.to = append([]byte{NamespaceAccount}, p.From.Name...), append([]byte{NamespaceAccount}, p.To.Name...)
 	if d.verb == verbTransfer {
 		d.first = p.Amount

@@ -50,13 +50,17 @@ func (g *traffic) line() string {
 	if g.active >= format.Fifth && g.dice.IntN(2) == 0 {
 		return g.cardLine(oneOf)
 	}
+	var ref string
+	if g.active >= format.Fifth && g.ids%3 == 0 {
+		ref = fmt.Sprint(" REF order", g.ids)
+	}
 	switch g.dice.IntN(20) {
 	case 0, 1:
 		return "OPEN " + g.account() + oneOf(" 9000", " 9000", " 9000", " 0 UNLIMITED", " 5 FLOOR -400", " 50 ASSET USD STRICT")
 	case 2:
 		return "ALTER " + g.id() + " " + g.account() + oneOf(" STATE OPEN", " STATE OPEN", " STATE OPEN", " STATE NODEBIT", " STATE FROZEN", " FLOOR NONE", " FLOOR 3")
 	case 3, 4, 5:
-		return "HOLD " + g.id() + " " + g.leg() + oneOf("", " EX 1", " MEMO held")
+		return "HOLD " + g.id() + " " + g.leg() + oneOf("", " EX 1", " MEMO held") + ref
 	case 6, 7, 8:
 		return oneOf("CAPTURE ", "CAPTURE ", "RELEASE ", "LOOKUP ") + g.oldID()
 	case 9:
@@ -66,7 +70,7 @@ func (g *traffic) line() string {
 	case 11:
 		return "TRANSFER " + g.id() + " " + g.leg() + " " + g.leg()
 	case 12, 13, 14:
-		return "POST " + g.id() + oneOf("", "", " MEMO paid", " FORCE") + " LEGS " + oneOf(g.leg(), g.leg(), "a3 a0 ALL")
+		return "POST " + g.id() + oneOf("", "", " MEMO paid", " FORCE") + ref + " LEGS " + oneOf(g.leg(), g.leg(), "a3 a0 ALL")
 	}
 	return "TRANSFER " + g.id() + " " + g.leg()
 }

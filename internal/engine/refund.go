@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"cmp"
 	"math"
 	"slices"
@@ -148,7 +149,7 @@ func (rs routes) count(from, to []byte, place pair, amount int64) {
 
 var replyPostingsGone = Error("ERR the postings of the original are missing, so what it paid is unknown")
 
-// countPayments finds what an original paid on some routes. It reports false if its postings are needed, and
+// countPayments finds what an original paid on some routes, and completes its record with its reference. It reports false if its postings are needed, and
 // are missing or have not been paid for.
 func (m *machine) countPayments(original *decision, rs routes) bool {
 	switch {
@@ -163,6 +164,7 @@ func (m *machine) countPayments(original *decision, rs routes) bool {
 	if original.described && !m.meter.admitsOriginal(m.blockWork(original)) || !m.findPostings(original, &block) {
 		return false
 	}
+	original.ref = bytes.Clone(block.Posting.Ref) // the block may still be written
 	for place, p := firstPair, &block.Posting; place == firstPair || block.Next() && !p.StartsCommand; place++ {
 		if p.Kind == posting.Transfer || p.Kind == posting.Capture {
 			rs.count(p.From.Name, p.To.Name, place, p.Amount)
@@ -190,6 +192,8 @@ func (d *decision) leastBlockWork() int {
 type refund struct {
 	id    []byte // the key of the original
 	draws bool
+
+	ref []byte // the original's, once the refund has passed
 
 	// Once it has passed, these count it.
 	ofOriginal refunds
@@ -221,6 +225,7 @@ func (m *machine) judgeRefund(r *refund, accounts, amounts command.List) (v mone
 			return v, false
 		}
 	}
+	r.ref = original.ref
 	ordered := rs.recall(r.ofOriginal)
 	for i, leg := range legs {
 		amount, place := max(amounts.Number(), 0), 2*int64(i)

@@ -7,6 +7,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/keyhash"
+	"holdout/internal/posting"
 )
 
 // usualBytes is a little more than the keys and records of a transfer take.
@@ -22,11 +23,11 @@ type impliedEffects struct {
 
 type implied struct {
 	hash            uint64
-	posting         uint64 // the number that the index of statements gains for this account, or zero
+	posting         uint64 // the number that the index of statements gains for this account or reference, or zero
 	due             engine.Time
 	key, value, end uint32 // offsets in data
 	deletes         bool
-	replaced        bool // a later effect has the same key, so only the posting counts
+	replaced        bool // a later effect has the same key, or it is a reference, so only the posting counts
 }
 
 func (l *impliedEffects) reserve(postings int) {
@@ -58,12 +59,26 @@ func (l *impliedEffects) derive(postings engine.EntryPostings, secret keyhash.Se
 		if !wanted.Has(cluster.PartitionOfHash(hash)) {
 			return
 		}
+		if key[0] == posting.RefNamespace {
+			l.addRef(hash, number)
+			return
+		}
 		if n := len(l.items); n > 0 && l.items[n-1].hash == hash && l.items[n-1].posting == number {
 			number = 0 // both accounts of a posting have one hash, and one key must not be written twice
 		}
 		l.data = append(l.data, key...)
 		l.add(hash, len(l.data)-len(key), value, due, number)
 	})
+}
+
+// addRef adds an item that has no record, and only lists a posting under its reference. One of the posting's accounts may have the same hash.
+func (l *impliedEffects) addRef(hash, number uint64) {
+	for i := max(len(l.items)-2, 0); i < len(l.items); i++ {
+		if l.items[i].hash == hash && l.items[i].posting == number {
+			return
+		}
+	}
+	l.items = append(l.items, implied{hash: hash, posting: number, replaced: true})
 }
 
 // dropReplaced leaves only the last effect of each key. An explicit effect is later than any implied one.

@@ -33,7 +33,7 @@ const leastForWhole = cluster.Partitions / 4
 
 // The low bits of an item's head. Above them, an account has the distance from the previous item's posting, and any other has flags.
 const (
-	itemPosting = 0b00 // only an account's hash, as when a later effect replaces its record
+	itemPosting = 0b00 // only a hash: that of a reference, or of an account whose record a later effect replaces
 	itemAccount = 0b01 // the key is its name
 	itemID      = 0b10 // the key is an id, packed by package posting
 	itemOther   = 0b11

@@ -10,21 +10,23 @@ import (
 // The layout of a block. Numbers are varints, and parts in brackets are there if a flag says so.
 //
 //	block   = first number, count, first time, last time - first time, first time - previous time, posting...
-//	posting = head, [command], [asset], amount, [side of from], to's name or side
-//	command = flags, [time - the previous command's], id, [user], [memo], [other id]
+//	posting = head, [command], [parts], [asset], amount, [side of from], to's name or side
+//	command = flags, [time - the previous command's], id, [user], [memo], [other id], [ref]
+//	parts   = twice their number; or one more than that, and this posting's part if it is not the first
 //	side    = name, flags, available, [held], [floor], [limits]
 //
 // An asset or a user that is left out is that of the previous posting. A name or a user is either
 // spelled out, or refers to the offset at which the block has spelled it out before.
 
-// The bits of a posting's head, above its Kind. Three are free, for what differs within a command.
+// The bits of a posting's head, above its Kind. Two are free.
 const (
 	kindMask    = 7
 	headCommand = 1 << 3
 	headAsset   = 1 << 4
+	headParts   = 1 << 5 // only with headCommand, and since format.Fifth
 )
 
-// The bits of a command's flags. The highest is free.
+// The bits of a command's flags.
 const (
 	linkMask    = 3
 	commandHex  = 1 << 2 // the id is 32 hexadecimal digits in lower case, packed into 16 bytes
@@ -32,6 +34,7 @@ const (
 	commandTime = 1 << 4
 	commandUser = 1 << 5
 	commandMemo = 1 << 6
+	commandRef  = 1 << 7 // since format.Fifth
 )
 
 // The bits of a side's flags, above its State.

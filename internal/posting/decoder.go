@@ -1,6 +1,10 @@
 package posting
 
-import "holdout/internal/codec"
+import (
+	"math"
+
+	"holdout/internal/codec"
+)
 
 // Decoder reads the postings of a block in order. It allocates nothing, and no input makes it panic.
 //
@@ -50,13 +54,18 @@ func (d *Decoder) Next() bool {
 	}
 	head := r.Byte()
 	p.Kind, p.StartsCommand = Kind(head&kindMask), head&headCommand != 0
-	if p.Kind == 0 || head >= 2*headAsset || d.left == d.header.Count && !p.StartsCommand {
+	if p.Kind == 0 || head >= 2*headParts || !p.StartsCommand && (d.left == d.header.Count || head&headParts != 0) {
 		r.Fail()
 	}
 	d.left--
 	p.Cursor.Number++
 	if p.StartsCommand {
 		d.readCommand()
+		if p.Parts, p.Part = 0, 0; head&headParts != 0 {
+			d.readParts()
+		}
+	} else if p.Parts != 0 {
+		p.Part++
 	}
 	if head&headAsset != 0 {
 		var ok bool
@@ -93,7 +102,7 @@ func (d *Decoder) SkipTo(number uint64) bool {
 func (d *Decoder) readCommand() {
 	p, r := &d.Posting, &d.r
 	flags := r.Byte()
-	if p.Link = Link(flags & linkMask); p.Link > LinkRefund || flags >= 2*commandMemo {
+	if p.Link = Link(flags & linkMask); p.Link > LinkRefund {
 		r.Fail()
 	}
 	if flags&commandTime != 0 {
@@ -117,6 +126,23 @@ func (d *Decoder) readCommand() {
 	if p.Other = nil; p.Link != NoLink {
 		p.Other = r.Bytes()
 	}
+	if p.Ref = nil; flags&commandRef != 0 {
+		if p.Ref = r.Bytes(); len(p.Ref) == 0 || len(p.Ref) > MaxRefBytes {
+			r.Fail()
+		}
+	}
+}
+
+func (d *Decoder) readParts() {
+	code, part := d.r.Uint(), uint64(1)
+	if code&1 != 0 {
+		part = d.r.Uint()
+	}
+	parts := code / 2
+	if parts < 2 || parts > math.MaxInt32 || part == 0 || part > parts {
+		d.r.Fail()
+	}
+	d.Posting.Parts, d.Posting.Part = uint32(parts), uint32(part)
 }
 
 func (d *Decoder) readSide(s *Side) {

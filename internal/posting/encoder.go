@@ -66,7 +66,7 @@ func (e *Encoder) First() uint64 { return e.header.First }
 func (e *Encoder) Size() int { return len(e.body) }
 
 // Add appends a posting, which must follow the previous one of the block. The first posting of a block
-// must start a command. For one that does not, the Command and the time are those of the previous posting.
+// must start a command. For one that does not, the Command and the time are those of the previous posting, and its Part is the next.
 func (e *Encoder) Add(p *Posting) {
 	h := &e.header
 	if h.Count == 0 {
@@ -83,7 +83,10 @@ func (e *Encoder) Add(p *Posting) {
 	b := append(e.body, byte(p.Kind))
 	if p.StartsCommand {
 		b[head] |= headCommand
-		b = e.appendCommand(b, p)
+		if b = e.appendCommand(b, p); p.Parts != 0 {
+			b[head] |= headParts
+			b = appendParts(b, p)
+		}
 	}
 	if asset := p.Asset(); *asset != e.asset {
 		b[head] |= headAsset
@@ -124,8 +127,20 @@ func (e *Encoder) appendCommand(b []byte, p *Posting) []byte {
 	if p.Link != NoLink {
 		b = codec.AppendBytes(b, p.Other)
 	}
+	if len(p.Ref) > 0 {
+		flags |= commandRef
+		b = codec.AppendBytes(b, p.Ref)
+	}
 	b[at] = flags
 	return b
+}
+
+// appendParts takes one byte in the log. Only a store, which sends some of a command's postings in a block of their own, begins with a later part.
+func appendParts(b []byte, p *Posting) []byte {
+	if p.Part <= 1 {
+		return codec.AppendUint(b, 2*uint64(p.Parts))
+	}
+	return codec.AppendUint(codec.AppendUint(b, 2*uint64(p.Parts)+1), p.Part)
 }
 
 func appendSide(b []byte, s *Side) []byte {

@@ -55,6 +55,13 @@ func (f *Fields) Of(p *Posting) []Field {
 			}
 		}
 	}
+	if len(p.Ref) > 0 {
+		f.add("ref", p.Ref)
+	}
+	if p.Parts != 0 {
+		f.number("part", int64(p.Part))
+		f.number("parts", int64(p.Parts))
+	}
 	return f.pairs
 }
 

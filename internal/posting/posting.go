@@ -11,6 +11,7 @@ package posting
 const (
 	MaxMemoBytes  = 256
 	MaxAssetBytes = 16
+	MaxRefBytes   = 64
 )
 
 // Kind says what a posting did. The numbers are stored, so add new ones only at the end.
@@ -53,6 +54,10 @@ type Command struct {
 	ID, User, Memo []byte // empty where there is none
 	Link           Link
 	Other          []byte // the id that Link refers to
+
+	// The rest is since format.Fifth.
+	Ref   []byte // empty if there is none
+	Parts uint32 // how many postings the command made, or zero if that was only one
 }
 
 // Side is one of a posting's two accounts. If the posting's kind does not change that account, only Name is set.
@@ -70,7 +75,8 @@ type Balances struct{ Available, Held int64 }
 type Posting struct {
 	Cursor Cursor
 	Command
-	StartsCommand bool // it is the first posting of its command
+	StartsCommand bool   // it is the first posting of its command in its block
+	Part          uint32 // which of the Parts it is, from 1; zero if Parts is
 	Kind          Kind
 	Amount        int64 // for Open, the balance, which may be negative
 	From, To      Side  // as they are just after this posting
@@ -82,6 +88,29 @@ func (p *Posting) Asset() *Asset {
 		return &p.From.Terms.Asset
 	}
 	return &p.To.Terms.Asset
+}
+
+// The index of statements lists a posting under the keys of the accounts that it changes, and under that of its
+// reference. Such a key is one of these bytes, and then the name or the reference. No record has the key of a reference.
+const (
+	AccountNamespace = 'a'
+	RefNamespace     = 'n'
+)
+
+// IsListKey reports whether a key is that of an account or of a reference.
+func IsListKey(key []byte) bool {
+	return len(key) > 0 && key[0] == AccountNamespace || IsRefKey(key)
+}
+
+// IsRefKey reports whether a key is that of a reference.
+func IsRefKey(key []byte) bool { return len(key) > 1 && key[0] == RefNamespace }
+
+// ListedUnder reports whether the posting stands in the list of such a key.
+func (p *Posting) ListedUnder(key []byte) bool {
+	if IsRefKey(key) {
+		return string(p.Ref) == string(key[1:])
+	}
+	return p.Concerns(key[1:])
 }
 
 // Accounts yields the names of the one or two accounts in whose statements the posting stands.

@@ -23,11 +23,16 @@ func randomPostings(dice *rand.Rand, n int) []Posting {
 		if p.Cursor.Number++; p.StartsCommand {
 			p.Cursor.Time += dice.Uint64N(2) * dice.Uint64N(1000)
 			p.Command = Command{User: pick("", "app", "merchant"), Memo: pick("", "rent"), Link: Link(dice.IntN(3))}
+			if p.Ref = pick("", "", "order-7", strings.Repeat("r", MaxRefBytes)); dice.IntN(2) == 0 {
+				p.Parts, p.Part = 1000+dice.Uint32N(9000), 1+dice.Uint32N(2)*dice.Uint32N(500)
+			}
 			p.ID = pick("", "id", "0123456789abcdef0123456789abcdef", "0123456789ABCDEF0123456789abcdef",
 				"01234567-89ab-cdef-0123-456789abcdef", "01234567-89ab-cdef-0123+456789abcdef", "01234567-89ab-cdef-0123-456789abcdeg")
 			if p.Link != NoLink {
 				p.Other = pick("", "other")
 			}
+		} else if p.Parts != 0 {
+			p.Part = last.Part + 1
 		}
 		asset, _ := AssetOf(pick("", "USD", "USD", "0123456789abcdef"))
 		side := func() Side {

@@ -81,10 +81,29 @@ type Operation struct {
 
 // Memo is that of a HOLD or a POST, if it has one.
 func (o *Operation) Memo() []byte {
-	if values := o.Values; values.Left > 0 {
+	values := o.Values
+	if o.Flags.Has(FlagRef) {
+		values.Bytes()
+	}
+	if values.Left > 0 {
 		return values.Bytes()
 	}
 	return nil
+}
+
+// Ref is that of a HOLD or a POST, if it has one.
+func (o *Operation) Ref() []byte {
+	if values := o.Values; o.Flags.Has(FlagRef) {
+		return values.Bytes()
+	}
+	return nil
+}
+
+// RefEnd is where that reference ends, in the body that was opened.
+func (o *Operation) RefEnd(body []byte) int {
+	values := o.Values
+	values.Bytes()
+	return len(body) - len(values.rest)
 }
 
 // List is a cursor in one list of a valid command. A copy keeps its place.

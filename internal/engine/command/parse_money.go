@@ -26,6 +26,7 @@ var (
 	replyNoChange   = Error("ERR ALTER needs FLOOR or STATE, or DAILY, MONTHLY, CEILING or ZONE")
 	replySelfPay    = Error("ERR the payer and the payee are the same account")
 	ReplyLongMemo   = Error(fmt.Sprintf("ERR a memo may be up to %d bytes", posting.MaxMemoBytes))
+	replyBadRef     = Error(fmt.Sprintf("ERR REF needs from 1 to %d bytes", posting.MaxRefBytes))
 	replyLongAsset  = Error(fmt.Sprintf("ERR an asset may be up to %d bytes", posting.MaxAssetBytes))
 )
 
@@ -100,13 +101,21 @@ func (o *option) lifetime(command string) (ms int64, mistake *Reply) {
 	return parseLifetime(o.value, 1000, command)
 }
 
-// withMemo packs a command that may have a memo.
-func (d Draft) withMemo(memo *option) (Command, error) {
+func isRef(text []byte) bool { return len(text) > 0 && len(text) <= posting.MaxRefBytes }
+
+// withTexts packs a command that may have a memo and a reference.
+func (d Draft) withTexts(memo, ref *option) (Command, error) {
 	if len(memo.value) > posting.MaxMemoBytes {
 		return failing(ReplyLongMemo)
 	}
+	if d.Values = make([][]byte, 0, 2); ref.given {
+		if !isRef(ref.value) {
+			return failing(replyBadRef)
+		}
+		d.Flags, d.Values = d.Flags|FlagRef, append(d.Values, ref.value)
+	}
 	if memo.given {
-		d.Values = [][]byte{memo.value}
+		d.Values = append(d.Values, memo.value)
 	}
 	return d.Checked()
 }
@@ -137,7 +146,7 @@ func parseLeg(code Opcode, leg [][]byte, first bool) (int64, *Reply) {
 }
 
 // parseLegs packs a TRANSFER or a POST.
-func parseLegs(code Opcode, f Flags, id []byte, other, memo *option, legs [][]byte) (Command, error) {
+func parseLegs(code Opcode, f Flags, id []byte, other, memo, ref *option, legs [][]byte) (Command, error) {
 	names, amounts := append(make([][]byte, 0, 6), id), make([]int64, 0, 2)
 	if other.given {
 		names = append(names, other.value)
@@ -150,8 +159,8 @@ func parseLegs(code Opcode, f Flags, id []byte, other, memo *option, legs [][]by
 		names, amounts = append(names, legs[0], legs[1]), append(amounts, amount)
 	}
 	var d Draft
-	if d.Code, d.Flags, d.Names, d.Numbers = code, f, names, amounts; memo.given {
-		return d.withMemo(memo)
+	if d.Code, d.Flags, d.Names, d.Numbers = code, f, names, amounts; memo.given || ref.given {
+		return d.withTexts(memo, ref)
 	}
 	body, err := d.checkedBody()
 	return Command{Body: body}, err
@@ -161,18 +170,21 @@ func parseTransfer(args [][]byte) (Command, error) {
 	if len(args)%3 != 1 {
 		return failing(Error(WrongArity("transfer").Error()))
 	}
-	return parseLegs(OpTransfer, 0, args[0], &option{}, &option{}, args[1:])
+	return parseLegs(OpTransfer, 0, args[0], &option{}, &option{}, &option{}, args[1:])
 }
 
 func parsePost(args [][]byte) (Command, error) {
 	hold, refund, memo := option{keyword: "hold", hasValue: true}, option{keyword: "refund", hasValue: true}, option{keyword: "memo", hasValue: true}
 	keep, force := option{keyword: "keep"}, option{keyword: "force"}
 	late, draws := option{keyword: "late"}, option{keyword: "draws"}
-	rest := readOptions(args[1:], &memo, &hold, &keep, &refund, &force, &late, &draws)
+	ref := option{keyword: "ref", hasValue: true}
+	rest := readOptions(args[1:], &memo, &ref, &hold, &keep, &refund, &force, &late, &draws)
 	code, other := OpPost, &hold
 	switch {
+	case len(rest) > 0 && !IsWord(rest[0], "legs") && IsWord(ref.value, "legs"):
+		return failing(replyBadRef)
 	case len(rest) > 0 && !IsWord(rest[0], "legs"), hold.given && refund.given:
-		return failing(misused(rest, &late, &draws))
+		return failing(misused(rest, &late, &draws, &ref))
 	case len(rest) < 4 || len(rest)%3 != 1:
 		return failing(replyBadLegs)
 	case keep.given && !hold.given:
@@ -187,7 +199,7 @@ func parsePost(args [][]byte) (Command, error) {
 		code, other = OpPostRefund, &refund
 	}
 	f := force.flag(FlagForce) | keep.flag(FlagKeep) | late.flag(FlagLate) | draws.flag(FlagDraws)
-	return parseLegs(code, f, args[0], other, &memo, rest[1:])
+	return parseLegs(code, f, args[0], other, &memo, &ref, rest[1:])
 }
 
 func parseOpen(args [][]byte) (Command, error) {
@@ -245,7 +257,7 @@ func parseAlter(args [][]byte) (Command, error) {
 
 func parseHold(args [][]byte) (Command, error) {
 	ex, memo := option{keyword: "ex", hasValue: true}, option{keyword: "memo", hasValue: true}
-	upTo := option{keyword: "upto", hasValue: true}
+	upTo, ref := option{keyword: "upto", hasValue: true}, option{keyword: "ref", hasValue: true}
 	rest := args[4:]
 	if IsWord(args[3], upTo.keyword) {
 		rest = readOptions(args[3:], &upTo)
@@ -253,7 +265,9 @@ func parseHold(args [][]byte) (Command, error) {
 			return failing(replyBadUpTo)
 		}
 	}
-	if rest = readOptions(rest, &ex, &memo); len(rest) > 0 {
+	if rest = readOptions(rest, &ex, &memo, &ref); len(rest) > 0 && IsWord(rest[0], ref.keyword) {
+		return failing(misused(rest, &ref))
+	} else if len(rest) > 0 {
 		return failing(misplaced(rest, &upTo))
 	}
 	leg := args[1:4]
@@ -268,7 +282,7 @@ func parseHold(args [][]byte) (Command, error) {
 	if mistake != nil {
 		return failing(*mistake)
 	}
-	return Draft{Code: OpHold, Flags: upTo.flag(FlagUpTo), Names: args[:3], Numbers: []int64{amount, ms}}.withMemo(&memo)
+	return Draft{Code: OpHold, Flags: upTo.flag(FlagUpTo), Names: args[:3], Numbers: []int64{amount, ms}}.withTexts(&memo, &ref)
 }
 
 func parseAdjust(args [][]byte) (Command, error) {

@@ -15,7 +15,7 @@ func appendPosting(b []byte, p *posting.Posting) []byte {
 	from, to, terms := p.Kind.ChangesFrom(), p.Kind.ChangesTo(), p.Kind == posting.Open || p.Kind == posting.Alter
 	var cursor [41]byte
 	b = append(resp.AppendBulk(append(b, "*2\r\n"...), p.Cursor.Append(cursor[:0])), "*00\r\n"...)
-	count, pairs := len(b)-len("00\r\n"), 6 // every posting has from 7 to 15 pairs, so the count of their words has two digits
+	count, pairs := len(b)-len("00\r\n"), 6 // every posting has from 7 to 19 pairs, so the count of their words has two digits
 	b = resp.AppendBulk(append(b, "$4\r\nkind\r\n"...), p.Kind.String())
 	b = resp.AppendBulk(append(b, "$2\r\nid\r\n"...), p.ID)
 	b = resp.AppendBulk(append(b, "$4\r\nuser\r\n"...), p.User)
@@ -52,6 +52,13 @@ func appendPosting(b []byte, p *posting.Posting) []byte {
 				b, pairs = resp.AppendBulk(resp.AppendBulk(b, name), value), pairs+1
 			}
 		}
+	}
+	if len(p.Ref) > 0 {
+		b, pairs = resp.AppendBulk(append(b, "$3\r\nref\r\n"...), p.Ref), pairs+1
+	}
+	if p.Parts != 0 {
+		b = appendDecimal(append(b, "$4\r\npart\r\n"...), int64(p.Part))
+		b, pairs = appendDecimal(append(b, "$5\r\nparts\r\n"...), int64(p.Parts)), pairs+2
 	}
 	b[count], b[count+1] = '0'+byte(2*pairs/10), '0'+byte(2*pairs%10)
 	return b

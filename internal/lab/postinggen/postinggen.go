@@ -111,9 +111,8 @@ func summary(p *posting.Posting) Posting {
 
 // Effects is Blocks, as a log would feed them to its stores.
 func (h *History) Effects(commands, legs int) (effects []engine.Effect) {
-	hash := func(name []byte) uint64 { return h.Secret.Hash(AccountKey(name)) }
 	for _, block := range h.Blocks(commands, legs) {
-		err := stored.Records(block, time.Duration(h.Times.Uptime), hash, func(key, value []byte) {
+		err := stored.Records(block, time.Duration(h.Times.Uptime), h.Secret.Hash, func(key, value []byte) {
 			effects = append(effects, engine.Effect{Key: key, Value: value})
 		})
 		if err != nil {

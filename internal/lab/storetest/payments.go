@@ -37,8 +37,8 @@ func (p *Payments) Run(pattern string, args ...any) {
 
 // Each pattern takes a new id, the id of a recent hold, and the numbers of two accounts.
 var paymentPatterns = []string{
-	"OPEN a%[3]d 1000", "OPEN b%[4]d 0", "TRANSFER %[1]s a%[3]d b%[4]d 1", "TRANSFER %[1]s a%[3]d b%[4]d 1", "POST %[1]s LEGS a%[3]d b%[4]d 2 b%[4]d a%[3]d 1",
-	"HOLD %[2]s a%[3]d b%[4]d 5 EX 60", "ADJUST %[1]s %[2]s 3", "CAPTURE %[2]s 1", "RELEASE %[2]s", "SET k%[3]d v EX 5", "DEL k%[3]d",
+	"OPEN a%[3]d 1000", "OPEN b%[4]d 0", "TRANSFER %[1]s a%[3]d b%[4]d 1", "TRANSFER %[1]s a%[3]d b%[4]d 1", "POST %[1]s REF order%[4]d LEGS a%[3]d b%[4]d 2 b%[4]d a%[3]d 1",
+	"HOLD %[2]s a%[3]d b%[4]d 5 EX 60 REF %[2]s", "ADJUST %[1]s %[2]s 3", "CAPTURE %[2]s 1", "RELEASE %[2]s", "SET k%[3]d v EX 5", "DEL k%[3]d",
 }
 
 // idInSomeForm is plain text, hexadecimal digits or a UUID.
@@ -61,14 +61,11 @@ func (p *Payments) Next(commands int) []byte {
 // EffectsOf is the naive twin of package expanded: it gives every record that an entry writes at a site's stores.
 func EffectsOf(data []byte) (effects []engine.Effect) {
 	entry, err := engine.DecodeEntry(data)
-	hashAccount := func(name []byte) uint64 {
-		return cluster.KnownSecret.Hash(append([]byte{engine.NamespaceAccount}, name...))
-	}
 	for _, e := range entry.Effects {
 		if _, isBlock := posting.ParseKey(e.Key); !isBlock {
 			effects = append(effects, e)
 		} else if err == nil {
-			err = stored.Records(e.Value, time.Duration(entry.Uptime), hashAccount, func(key, value []byte) {
+			err = stored.Records(e.Value, time.Duration(entry.Uptime), cluster.KnownSecret.Hash, func(key, value []byte) {
 				effects = append(effects, engine.Effect{Key: key, Value: value})
 			})
 		}

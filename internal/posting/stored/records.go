@@ -36,9 +36,9 @@ func AppendBlockRecords(b, block []byte, uptime time.Duration, visit func(key, v
 	return b, nil
 }
 
-// Records visits the records that stand for a block, in a log entry of this uptime. hashAccount gives
-// the hash of the key of the account with a name. What visit gets is never changed afterwards.
-func Records(block []byte, uptime time.Duration, hashAccount func(name []byte) uint64, visit func(key, value []byte)) error {
+// Records visits the records that stand for a block, in a log entry of this uptime. hash is given
+// the key of an account or a reference, which it must not keep. What visit gets is never changed afterwards.
+func Records(block []byte, uptime time.Duration, hash func(key []byte) uint64, visit func(key, value []byte)) error {
 	if _, err := AppendBlockRecords(nil, block, uptime, visit); err != nil {
 		return err
 	}
@@ -47,17 +47,23 @@ func Records(block []byte, uptime time.Duration, hashAccount func(name []byte) u
 	entry := EntryAt(uptime)
 	value := entry.AppendValue(nil)
 	keys := make([]byte, 0, 2*h.Count*EntryKeyBytes)
+	var listKey []byte
+	var hashes []uint64 // of one posting. Two of its lists may have the same, and one key must not be written twice
+	list := func(namespace byte, name []byte) {
+		listKey = append(append(listKey[:0], namespace), name...)
+		if entry.Account = hash(listKey); !slices.Contains(hashes, entry.Account) {
+			start := len(keys)
+			keys, hashes = entry.AppendKey(keys), append(hashes, entry.Account)
+			visit(slices.Clip(keys[start:]), value)
+		}
+	}
 	for d.Next() {
-		entry.Number = d.Posting.Cursor.Number
-		previous := len(keys)
+		entry.Number, hashes = d.Posting.Cursor.Number, hashes[:0]
 		for name := range d.Posting.Accounts {
-			account, start := hashAccount(name), len(keys)
-			if start > previous && account == entry.Account {
-				continue // both sides have one hash, and one key must not be written twice
-			}
-			entry.Account = account
-			keys = entry.AppendKey(keys)
-			visit(keys[start:len(keys):len(keys)], value)
+			list(posting.AccountNamespace, name)
+		}
+		if len(d.Posting.Ref) > 0 {
+			list(posting.RefNamespace, d.Posting.Ref)
 		}
 	}
 	return d.Err()

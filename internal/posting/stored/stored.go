@@ -4,7 +4,7 @@
 // becomes two kinds of record, which are then kept and copied like any other:
 //
 //   - a Block for each stripe that the block has postings of, in that stripe's partition;
-//   - an Entry for each account of each posting, in that account's partition. Entries are the index of statements.
+//   - an Entry for each account of each posting, and for its reference, in the partition of that one's key. Entries are the index of statements.
 //
 // Both carry the time at which they lapse, so every copy agrees on which of them count at a position.
 // journal/postings-archive.md gives the reasons.
@@ -92,9 +92,9 @@ func ParseBlockValue(stripe uint64, value []byte) (b Block, ok bool) {
 	return b, err == nil && b.First < b.End
 }
 
-// Entry says that a posting may stand in an account's statement. Two accounts may have one hash, so only the posting can confirm it.
+// Entry says that a posting may stand in an account's statement, or among those that FIND gives for a reference. Two keys may have one hash, so only the posting can confirm it.
 type Entry struct {
-	Account uint64 // the hash of the account's key
+	Account uint64 // the hash of the key of the account or the reference
 	Number  uint64
 	// Hours is the horizon from which the entry counts as absent. It is coarse so that it takes
 	// almost no room in an index, and is never before the horizon at which the posting's block lapses.

@@ -81,11 +81,6 @@ func (r *Repository) readLink(ctx context.Context, l link, partitions cluster.Pa
 			s.history = codec.AppendBytes(codec.AppendBytes(s.history, key), value)
 		}
 	}
-	account := []byte{engine.NamespaceAccount}
-	hashAccount := func(name []byte) uint64 {
-		account = append(account[:1], name...)
-		return cluster.KeyHash(secret, account)
-	}
 	for _, archived := range run.between(l.from, l.through) {
 		if len(archived.Data) == 0 {
 			continue
@@ -93,7 +88,7 @@ func (r *Repository) readLink(ctx context.Context, l link, partitions cluster.Pa
 		e, err := engine.DecodeEntry(archived.Data)
 		for i := 0; err == nil && i < len(e.Effects); i++ {
 			if _, isBlock := posting.ParseKey(e.Effects[i].Key); isBlock {
-				err = stored.Records(e.Effects[i].Value, time.Duration(e.Uptime), hashAccount, add)
+				err = stored.Records(e.Effects[i].Value, time.Duration(e.Uptime), secret.Hash, add)
 			} else {
 				add(e.Effects[i].Key, e.Effects[i].Value)
 			}
