@@ -59,13 +59,31 @@ func (l *List) recognise(path string, file vfs.File) error {
 	return damage.Errorf("%s %w", l.PathBase(path), ErrForeign)
 }
 
-// Create lists a table once it has been written and closed.
+// Create lists a table once it has been written and closed, and saves the list before a MANIFEST can name that table.
 func (l *List) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := l.FS.Create(path, category)
-	if err != nil || !l.isTable(path) {
-		return file, err
+	switch {
+	case err == nil && l.isTable(path):
+		return &newTable{File: file, list: l, name: l.PathBase(path)}, nil
+	case err == nil && l.PathDir(path) == l.dir && strings.HasPrefix(l.PathBase(path), "MANIFEST-"):
+		return manifest{file, l}, nil
 	}
-	return &newTable{File: file, list: l, name: l.PathBase(path)}, nil
+	return file, err
+}
+
+// manifest saves the list before a write, and not before a sync, because a power cut may keep what was never synced.
+type manifest struct {
+	vfs.File
+	list *List
+}
+
+func (m manifest) Write(b []byte) (int, error) {
+	if m.list.hasUnsaved() {
+		if err := m.list.Save(); err != nil {
+			return 0, err
+		}
+	}
+	return m.File.Write(b)
 }
 
 type newTable struct {
@@ -101,7 +119,8 @@ func (l *List) Remove(path string) error {
 	return err
 }
 
-// OpenDir gives a directory whose Sync also saves the list, if that lacks a table.
+// OpenDir gives a directory whose Sync also saves the list, if that lacks a table. That covers tables which
+// are copied in under a MANIFEST that is there already, and does most saves outside Pebble's lock on the MANIFEST.
 func (l *List) OpenDir(path string) (vfs.File, error) {
 	dir, err := l.FS.OpenDir(path)
 	if err != nil || path != l.dir {

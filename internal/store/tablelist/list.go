@@ -5,8 +5,8 @@
 // table is opened. A start therefore reads nothing but the list. A table is listed by being written
 // through the list's file system, no matter whether Pebble builds it or it is copied from elsewhere.
 //
-// Invariant: a table is in the list on disk before the MANIFEST names it, because Pebble syncs the
-// directory in between, and that saves the list. The exceptions are the tables of an earlier
+// Invariant: a table is in the list on disk before the MANIFEST names it, because each write to the
+// MANIFEST first saves a list that has changed. The exceptions are the tables of an earlier
 // release, and all tables once the list has been lost. Adopt enters those.
 //
 // See journal/bug-wrong-file-put-back.md for the other designs.
