@@ -39,7 +39,10 @@ Large reads of one value also no longer share a fetch while they wait, and no te
 `TestAFailedAppendDuringAMoveDamagesNothing` failed once in CI under the race detector, when its store could not be opened again: "resource temporarily unavailable". A store whose disk has failed waits one second for Pebble to close, and then gives up. A real process then exits, which frees Pebble's lock, but a test's store does not.
 With 48 such tests on 16 cores, one closing of 368 took over that second, and its goroutines were waiting for a core. That test now waits for the closing. A real store still waits one second. A model that had not written the change read it, and found the test as strict.
 
-`TestEveryTableIsListedWheneverThePowerFails` failed once in the next run of CI: after a power cut, the MANIFEST named a table that was "not listed as it is". It then passed 491 times on busy cores. **That fault is open, and the test is unchanged.**
-The likely cause comes from reading. The list is saved when Pebble syncs the directory, but Pebble skips that sync if no table has been created or removed since the last one. So a table that was begun before another's sync, and finished after it, can reach the MANIFEST unlisted. The next start would then adopt it on trust. The list's code is that of release 1.3.0. Saving the list before each write to the MANIFEST should end it.
+`TestEveryTableIsListedWheneverThePowerFails` failed once in the next run of CI: after a power cut, the MANIFEST named a table that was "not listed as it is". It then passed 491 times on busy cores. The test is unchanged.
+The list was saved when Pebble synced the directory, but Pebble skips that sync if no table has been created or removed since the last one. So a table that was begun before another's sync, and finished after it, reached the MANIFEST unlisted, and the next start would have adopted it on trust. Release 1.3.0 has this fault too.
+`TestATableThatWasBegunBeforeAnothersSync...` makes that order happen with Pebble's own code, and failed each time. The list is now saved before each write to the MANIFEST. Saving it as each table is closed would be simpler, but costs two syncs for every table of a compaction.
+
+`TestAStoreWhoseReadsHangSaysThatItIsNotServing` failed in the run after that. It hung the disk's reads and asked for accounts and keys, but [the table](one-table.md) answers for those without the disk once it is full. So the test passed only if it outran the warming. With a wait for the warming it failed three times of three. It keeps that wait, and now also asks for a record that only the disk has.
 
 Index: how it is tested | which changed tests were weaker, the bounds that were restored, and what the new store and the windows do worse

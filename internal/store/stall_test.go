@@ -37,10 +37,14 @@ func testAStoreWhoseReadsHangSaysThatItIsNotServing(t *testing.T) {
 	})))
 	s.await(r.Last())
 
+	r.eventually("the table is full", func() bool { return s.databases.Current().WarmPartitions() == s.owned() })
 	hanging.Store(true)
-	r.Churn(5) // makes a table that no cache has, however far they have been warmed
+	// The table takes no stream, and no cache has the file that its flush makes. So a read of it needs the disk.
+	stream := storetest.Key(engine.NamespaceStream, 1)
+	r.Add(engine.Effect{Key: stream, Value: []byte("record")})
+	r.Churn(5)
 	r.eventually("the log hears of the stall", func() bool {
-		s.admit(&wire.Fetch{Keys: storetest.Universe, ReplyTo: "two/log"})
+		s.admit(&wire.Fetch{Keys: append([][]byte{stream}, storetest.Universe...), ReplyTo: "two/log"})
 		report, _ := s.log.reports.Load(s.self)
 		return !report.(wire.Report).Serving && s.Status().Problem == errStalled.Error()
 	})
