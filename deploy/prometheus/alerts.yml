@@ -169,10 +169,10 @@ groups:
         annotations: {summary: "An upgrade of {{ $labels.cluster }} is neither finished nor undone."}
 
       - alert: HoldoutRetentionDiffers
-        expr: max by (cluster) (max_over_time(holdout_cluster_id_retention_differing_processes[1m])) > 0
+        expr: max by (cluster) (max_over_time(holdout_cluster_id_retention_differing_processes[1m])) > 0 or max by (cluster) (max_over_time(holdout_cluster_posting_retention_differing_processes[1m])) > 0
         for: 4h
         labels: {severity: warning}
-        annotations: {summary: "The cluster files of {{ $labels.cluster }} differ from the id_retention in force."}
+        annotations: {summary: "The cluster files of {{ $labels.cluster }} differ from the retention in force."}
 
       - alert: HoldoutExpiryPaused
         expr: max by (cluster) (max_over_time(holdout_cluster_expiry_paused[1m])) == 1

@@ -373,7 +373,7 @@ func seconds(n int64) Uptime { return Uptime(n) * Uptime(time.Second) }
 // recall reads an id into d, which must be zero, and reports whether it is known. It is unknown again once its retention has passed.
 func (m *machine) recall(key []byte, d *decision) bool {
 	record := m.read(key)
-	if record == nil || Lapsed(key, record, m.horizon) {
+	if record == nil || IsForgotten(record, m.horizon) {
 		return false
 	}
 	decodeDecision(key, record, d)

@@ -2,6 +2,8 @@ package engine
 
 import (
 	"time"
+
+	"holdout/internal/format"
 )
 
 // The record of a settled id holds the Uptime at which it settled, and each position of the log has a horizon.
@@ -9,6 +11,8 @@ import (
 //
 // Invariant: the horizon never goes back. Stores drop forgotten ids whenever they like, so an id that came back would
 // be known at some sites and not at others. When the retention rises, the horizon stands still until it is far enough behind.
+//
+// Postings lapse by a second horizon, under the same rules. It is never ahead of that of the ids, and is the same before format.Fifth.
 //
 // Before format.Third a record held the end of its retention instead, and the horizon was the Uptime itself.
 // Such a record does not tell when it settled, so it counts as having settled at that end, which is never too early.
@@ -24,6 +28,12 @@ func Retention(setting time.Duration) time.Duration {
 
 // Horizon is the Uptime up to which settled ids are forgotten.
 func (t Times) Horizon() Uptime { return t.Uptime - Uptime(t.IDWindow) }
+
+// PostingHorizon is the Uptime up to which postings have lapsed.
+func (t Times) PostingHorizon() Uptime { return t.Horizon() - Uptime(t.PostingLag) }
+
+// PostingsKeptFor is the retention of postings that is in force.
+func (t Times) PostingsKeptFor() time.Duration { return max(t.PostingRetention, t.IDRetention) }
 
 // IDsKeptFor is an age below which no id has been forgotten. After a raise it is less than the retention, until that has passed.
 func (t Times) IDsKeptFor() time.Duration {
@@ -45,10 +55,24 @@ func (x *Executor) LowerRetention(setting time.Duration) {
 	x.AddUptime(0)
 }
 
+// RaisePostingRetention keeps postings for at least as long as a setting says. The stores of an earlier format would drop them anyway.
+func (x *Executor) RaisePostingRetention(setting time.Duration) {
+	if x.format >= format.Fifth {
+		x.postingRetention = max(x.postingRetention, min(setting, longestRetention))
+	}
+}
+
+// LowerPostingRetention keeps postings for at most as long as a setting says, but always for as long as ids. Older ones lapse at once, and for good.
+func (x *Executor) LowerPostingRetention(setting time.Duration) {
+	x.postingRetention = min(x.postingRetention, setting)
+	x.AddUptime(0)
+}
+
 // AddUptime counts a further stretch in which the cluster was writable.
 func (x *Executor) AddUptime(d time.Duration) {
 	x.uptime += Uptime(max(d, 0))
 	x.horizon = max(x.horizon, x.uptime-Uptime(x.retention))
+	x.postingHorizon = max(x.postingHorizon, x.uptime-Uptime(max(x.retention, x.postingRetention)))
 }
 
 // forgetAt is the horizon, in whole seconds, at which an id that settles now is forgotten.

@@ -83,3 +83,29 @@ func TestAShorterRetentionShortensTheLifeOfAStream(t *testing.T) {
 		t.Error("a batch ran after its stream had been silent for the whole retention")
 	}
 }
+
+func TestPostingsHaveAHorizonOfTheirOwnThatNeverGoesBack(t *testing.T) {
+	w := newBank(t, format.Fourth)
+	keptFor := func(want time.Duration) {
+		t.Helper()
+		if w.failOver(); time.Duration(w.last.Uptime-w.last.PostingHorizon()) != want || w.last.IDWindow != testRetention {
+			t.Fatalf("the times are %+v, but postings should reach back %v", w.last.Times, want)
+		}
+		w.x.Activate(w.last.Format)
+	}
+	w.x.RaisePostingRetention(5 * testRetention)
+	w.wait(2 * testRetention)
+	keptFor(testRetention) // the stores of that format know only one horizon
+
+	w.x.Activate(format.Fifth)
+	w.x.RaisePostingRetention(5 * testRetention)
+	w.wait(testRetention)
+	keptFor(2 * testRetention)
+	w.wait(9 * testRetention)
+	keptFor(5 * testRetention)
+	for _, setting := range []time.Duration{3 * testRetention, time.Minute} {
+		w.x.LowerPostingRetention(setting)
+		w.commit()
+		keptFor(max(setting, testRetention))
+	}
+}

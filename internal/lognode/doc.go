@@ -27,7 +27,7 @@
 //	memory.go      the accounts and ids that a log keeps in memory; preload.go loads them, spotcheck.go checks them
 //	standing.go    telling gateways who leads
 //	time.go        asking the other places for the time
-//	retention.go   which id_retention counts
+//	retention.go   which id_retention and posting_retention count
 //	evidence.go    what stores and gateways know of a log that has gone back
 //	links.go       what the links carry, and what is asked of them
 //	tail.go        the end of the log, which a new leader reads back

@@ -24,12 +24,12 @@ func (s *Server) resumeExpiry(context.Context, struct{}) (resumed bool, err erro
 // ageingRules is what the last released entry says of when ids are forgotten and holds expire.
 type ageingRules struct {
 	idWindow     time.Duration // see engine.Times.IDsKeptFor
-	idRetention  time.Duration
+	retentions   retentions
 	expiryPaused bool
 }
 
 func (r *leadership) publishRules(released engine.Times) {
-	rules := ageingRules{idRetention: released.IDRetention, idWindow: released.IDsKeptFor().Truncate(time.Second), expiryPaused: released.ExpiryPaused}
+	rules := ageingRules{retentions: retentions{released.IDRetention, released.PostingsKeptFor()}, idWindow: released.IDsKeptFor().Truncate(time.Second), expiryPaused: released.ExpiryPaused}
 	if shown := r.rules.Load(); released.Time != 0 && (shown == nil || *shown != rules) {
 		r.rules.Store(new(rules))
 	}
@@ -37,6 +37,7 @@ func (r *leadership) publishRules(released engine.Times) {
 
 func (r *leadership) describeRules(status *logapi.Status, c *cluster.Cluster) {
 	if rules := r.rules.Load(); rules != nil {
-		status.ExpiryPaused, status.IDRetention = rules.expiryPaused, r.retentionStatus(c, rules.idRetention)
+		status.ExpiryPaused = rules.expiryPaused
+		r.describeRetentions(status, c, rules.retentions)
 	}
 }

@@ -11,30 +11,33 @@ import (
 	"holdout/internal/lognode/sequencer"
 )
 
-// retentionPoll collects id_retention from the cluster files of the stores and gateways, during one term.
+// retentions is id_retention and posting_retention, as a cluster file has them.
+type retentions struct{ ids, postings time.Duration }
+
+// retentionPoll collects those from the cluster files of the stores and gateways, during one term.
 //
-// Forgetting an id cannot be undone, so one outdated or mistyped file must not shorten the retention. And a gateway
+// Forgetting an id or a posting cannot be undone, so one outdated or mistyped file must not shorten the retention. And a gateway
 // lets a command wait for a part of its own setting, so the cluster must keep ids for at least that long.
 // The longest setting therefore counts, and the retention falls only once every one of them has been heard.
 type retentionPoll struct {
 	mu       sync.Mutex
-	settings map[cluster.Process]time.Duration
+	settings map[cluster.Process]retentions
 	result   sequencer.RetentionSettings
 	resultOf *cluster.Cluster // nil if result is out of date
 }
 
 // hearRetention takes a process's setting.
-func (s *Server) hearRetention(from cluster.Process, setting time.Duration) {
-	if r := s.leadership.Load(); r != nil && setting > 0 {
+func (s *Server) hearRetention(from cluster.Process, setting retentions) {
+	if r := s.leadership.Load(); r != nil && setting.ids > 0 {
 		r.retentions.hear(from, setting)
 	}
 }
 
-func (p *retentionPoll) hear(from cluster.Process, setting time.Duration) {
+func (p *retentionPoll) hear(from cluster.Process, setting retentions) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.settings == nil {
-		p.settings = map[cluster.Process]time.Duration{}
+		p.settings = map[cluster.Process]retentions{}
 	}
 	if p.settings[from] != setting {
 		p.settings[from], p.resultOf = setting, nil
@@ -52,31 +55,39 @@ func (p *retentionPoll) count(c *cluster.Cluster) sequencer.RetentionSettings {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.resultOf != c {
-		p.result, p.resultOf = sequencer.RetentionSettings{Complete: true}, c
+		p.result, p.resultOf = sequencer.RetentionSettings{LongestForPostings: c.Settings.PostingRetention, Complete: true}, c
 		for _, process := range polled(c) {
 			setting, heard := p.settings[process]
-			p.result.Longest, p.result.Complete = max(p.result.Longest, setting), p.result.Complete && heard
+			p.result.Longest, p.result.Complete = max(p.result.Longest, setting.ids), p.result.Complete && heard
+			p.result.LongestForPostings = max(p.result.LongestForPostings, setting.postings)
 		}
 	}
 	return p.result
 }
 
-func (r *leadership) retentionStatus(c *cluster.Cluster, inForce time.Duration) logapi.RetentionStatus {
-	if inForce == 0 {
-		return logapi.RetentionStatus{}
+// describeRetentions tells what is in force, and which processes have other settings.
+func (r *leadership) describeRetentions(status *logapi.Status, c *cluster.Cluster, inForce retentions) {
+	if inForce.ids == 0 {
+		return
 	}
-	status := logapi.RetentionStatus{Seconds: inForce.Seconds(), Differing: map[cluster.Process]float64{}}
-	compare := func(process cluster.Process, setting time.Duration) {
-		leftToCluster := !c.Settings.StatesRetention() && setting == c.Settings.IDRetention
-		if setting != 0 && !leftToCluster && engine.Retention(setting) != inForce {
-			status.Differing[process] = setting.Seconds()
+	status.IDRetention = logapi.RetentionStatus{Seconds: inForce.ids.Seconds(), Differing: map[cluster.Process]float64{}}
+	status.PostingRetention = logapi.RetentionStatus{Seconds: inForce.postings.Seconds(), Differing: map[cluster.Process]float64{}}
+	compare := func(process cluster.Process, setting retentions) {
+		if setting.ids == 0 {
+			return
+		}
+		leftToCluster := !c.Settings.StatesRetention() && setting.ids == c.Settings.IDRetention
+		if !leftToCluster && engine.Retention(setting.ids) != inForce.ids {
+			status.IDRetention.Differing[process] = setting.ids.Seconds()
+		}
+		if postings := engine.Retention(max(setting.postings, inForce.ids)); postings != inForce.postings {
+			status.PostingRetention.Differing[process] = postings.Seconds()
 		}
 	}
-	compare(r.server.self, c.Settings.IDRetention)
+	compare(r.server.self, retentions{c.Settings.IDRetention, c.Settings.PostingRetention})
 	r.retentions.mu.Lock()
 	defer r.retentions.mu.Unlock()
 	for _, process := range polled(c) {
 		compare(process, r.retentions.settings[process])
 	}
-	return status
 }

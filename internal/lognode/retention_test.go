@@ -23,7 +23,7 @@ func testANewClusterWhoseFileOmitsTheRetentionKeepsIDsFor35Days(t *testing.T) {
 		r.start(r.cluster.Processes()...)
 		r.write(r.register(uint64(start+1)), 1, "SET k v")
 		for _, log := range r.logs { // the rig's gateway tells no setting, and the retention can fall only once all have
-			log.hearRetention("nyc/gateway", r.cluster.Settings.IDRetention)
+			log.hearRetention("nyc/gateway", retentions{ids: r.cluster.Settings.IDRetention})
 		}
 		time.Sleep(2 * time.Second)
 		var status logapi.RetentionStatus

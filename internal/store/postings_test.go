@@ -287,7 +287,7 @@ func testABackupHasEachKeptPostingOnce(t *testing.T) {
 		}
 	}
 	for key, value := range want {
-		if !engine.Lapsed([]byte(key), value, at.Horizon()) {
+		if !engine.Lapsed([]byte(key), value, &at.Times) {
 			t.Fatalf("the backup lacks %q", key)
 		}
 	}

@@ -75,6 +75,8 @@ func mayRestore(c *cluster.Cluster, b backupfile.Summary) error {
 		return fmt.Errorf("put format = %d, the backup's, or a later one in the cluster file, on every machine, before any log is formatted", b.Format)
 	case engine.Retention(c.Settings.IDRetention) < b.At.IDRetention:
 		return fmt.Errorf("put id_retention = %q, the backup's, in the cluster file, on every machine: with %v the cluster would forget ids that clients may still retry", b.At.IDRetention, c.Settings.IDRetention)
+	case engine.Retention(max(c.Settings.PostingRetention, c.Settings.IDRetention)) < b.At.PostingRetention:
+		return fmt.Errorf("put posting_retention = %q, the backup's, in the cluster file, on every machine, or the cluster would drop postings that the backup has", cluster.FormatPeriod(b.At.PostingRetention))
 	}
 	return nil
 }

@@ -144,7 +144,7 @@ func TestADigestLeavesTheLastRoomToTheLog(t *testing.T) {
 		s.awaitFlushed(r.Last())
 		settled := storetest.LastIDEffect(1, time.Hour, "RELEASE hold").Value
 		sumManyIDs := func() (err error) {
-			summer := digest.New(s.Secret, 0, digest.ScratchOf(s.databases.Current()), func() error { return nil })
+			summer := digest.New(s.Secret, engine.Times{}, digest.ScratchOf(s.databases.Current()), func() error { return nil })
 			defer summer.Close()
 			for i := 0; i < 70_000 && err == nil; i++ {
 				err = summer.Add(storetest.Key(engine.NamespaceID, i), settled, 0)

@@ -68,7 +68,8 @@ func (s *Server) Status() storeapi.Status {
 // report tells the logs how far the store is. A store with nothing to go on
 // needs everything, so that its log stands still until a copy has begun.
 func (s *Server) report() *wire.Report {
-	report := &wire.Report{Start: s.start, Bytes: s.diskUse.bytes.Load(), Room: s.diskUse.space.Load(), RetentionSetting: s.layout.Current().Settings.IDRetention}
+	report := &wire.Report{Start: s.start, Bytes: s.diskUse.bytes.Load(), Room: s.diskUse.space.Load()}
+	report.RetentionSetting, report.PostingRetentionSetting = s.layout.Current().RetentionSettings()
 	d, problem := s.databases.Serving()
 	if d == nil || d.Quarantined() != nil {
 		report.Layout, report.Feed = db.Assignment(s.layout.Current(), s.self, d)

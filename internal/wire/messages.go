@@ -35,9 +35,14 @@ type Hello struct {
 	Callers  Callers // at this gateway, for its leader only. Since format.Second
 	// RetentionSetting is id_retention in the gateway's cluster file. Since format.Third.
 	RetentionSetting time.Duration
+	// PostingRetentionSetting is posting_retention there. Since format.Fifth.
+	PostingRetentionSetting time.Duration
 }
 
-func (m *Hello) fields(f *codec.Fields) { codec.IntField(f, 1, &m.RetentionSetting) }
+func (m *Hello) fields(f *codec.Fields) {
+	codec.IntField(f, 1, &m.RetentionSetting)
+	codec.IntField(f, 2, &m.PostingRetentionSetting)
+}
 
 // Callers tells which hosts have lately sent small commands: none, several, or the one whose address has this hash.
 type Callers uint64
@@ -340,6 +345,8 @@ type Report struct {
 	BegunAfter logpos.Index
 	// Remnants is the partitions of which its disk may still have a copy that it has dropped. Since format.Fourth.
 	Remnants cluster.PartitionSet
+
+	PostingRetentionSetting time.Duration // posting_retention in the store's cluster file. Since format.Fifth
 }
 
 func (m *Report) fields(f *codec.Fields) {
@@ -348,6 +355,7 @@ func (m *Report) fields(f *codec.Fields) {
 	codec.ValueField(f, 3, &m.Previous, logpos.AppendPosition, logpos.ReadPosition)
 	codec.UintField(f, 4, &m.BegunAfter)
 	codec.ValueField(f, 5, &m.Remnants, func(b []byte, s cluster.PartitionSet) []byte { return s.Append(b) }, cluster.ReadPartitionSet)
+	codec.IntField(f, 6, &m.PostingRetentionSetting)
 }
 
 // Headroom is the room that the store needs for what is on its way to its disk, and to compact.

@@ -48,8 +48,9 @@ type Status struct {
 	// Standby means that this site is meant to have no vote, because its twin votes beside other regions.
 	Standby bool `json:"standby,omitempty"`
 
-	IDRetention  RetentionStatus `json:"id_retention,omitzero"`
-	ExpiryPaused bool            `json:"expiry_paused,omitempty"` // only a leader has it
+	IDRetention      RetentionStatus `json:"id_retention,omitzero"`
+	PostingRetention RetentionStatus `json:"posting_retention,omitzero"`
+	ExpiryPaused     bool            `json:"expiry_paused,omitempty"` // only a leader has it
 
 	// Suspended means that it answers no voter until a forced recovery is finished or abandoned.
 	Suspended bool `json:"suspended,omitempty"`
@@ -113,7 +114,7 @@ type Milestone struct {
 	At logpos.Position `json:"at"` // the same at every site; orders milestones, whatever the clocks say
 }
 
-// RetentionStatus tells how long ids are remembered. Only a leader has it, and only from format.Third on.
+// RetentionStatus tells how long ids are remembered, or postings are kept. Only a leader has it, and only from format.Third on.
 type RetentionStatus struct {
 	Seconds float64 `json:"seconds"` // in force
 	// Differing has the setting, in seconds, of each process whose cluster file says something else.

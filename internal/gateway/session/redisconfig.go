@@ -7,6 +7,7 @@ import (
 
 	"holdout/internal/engine"
 	"holdout/internal/engine/glob"
+	"holdout/internal/format"
 )
 
 // redisConfig says in Redis's terms that every write goes to a log, and that there is one database.
@@ -24,7 +25,7 @@ func (s *session) config(args [][]byte) engine.Reply {
 	return engine.Map(pairs...)
 }
 
-// idSettings tells a client for how long it may retry. It leaves id_window out until a leader has told that.
+// idSettings tells a client for how long it may retry, and refund. It leaves id_window out until a leader has told that.
 func (s *session) idSettings() [][2]string {
 	seconds := func(d time.Duration) string { return strconv.FormatInt(int64(d/time.Second), 10) }
 	layout := s.service.Config.Layout.Current()
@@ -33,6 +34,9 @@ func (s *session) idSettings() [][2]string {
 	settings, window := [][2]string{{"id_retention", seconds(retention)}}, time.Duration(s.service.IDWindow.Load())
 	if window > 0 {
 		settings = append(settings, [2]string{"id_window", seconds(min(window, retention))})
+	}
+	if _, postings := layout.RetentionSettings(); layout.Format >= format.Fifth {
+		settings = append(settings, [2]string{"posting_retention", seconds(engine.Retention(max(postings, retention)))})
 	}
 	return settings
 }

@@ -148,7 +148,7 @@ func (r *Router) EmptyExpired() {
 // Greet asks every log for its status, and tells it whether writes are held up. It must be called every HelloEvery.
 func (r *Router) Greet(heldUp bool, callers wire.Callers) {
 	hello := wire.Hello{HeldUp: heldUp, Unheard: r.logs.unheard(r.now()), Answered: r.Answered()}
-	hello.RetentionSetting = r.Layout.Current().Settings.IDRetention
+	hello.RetentionSetting, hello.PostingRetentionSetting = r.Layout.Current().RetentionSettings()
 	for _, s := range r.logs {
 		if hello.Callers = wire.NoCallers; s.log == r.leader.Log {
 			hello.Callers = callers

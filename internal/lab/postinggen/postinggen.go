@@ -41,7 +41,9 @@ type History struct {
 // New begins a history whose first posting has a number. The postings before that count as lapsed.
 func New(seed uint64, secret keyhash.Secret, first uint64, retention time.Duration) *History {
 	h := &History{Secret: secret, Accounts: 40, random: rand.New(rand.NewPCG(seed, 1))}
-	h.Times = engine.Times{Time: 1, Uptime: engine.Uptime(retention), IDRetention: retention, IDWindow: retention, Postings: first - 1}
+	h.Times = engine.Times{Time: 1, Uptime: engine.Uptime(retention), Postings: first - 1}
+	// Ids are forgotten sooner, so that a store shows if it goes by their horizon.
+	h.Times.IDRetention, h.Times.IDWindow, h.Times.PostingRetention, h.Times.PostingLag = retention/2, retention/2, retention, retention/2
 	if first > 1 {
 		h.Times.PostingTime = startTime
 	}
@@ -125,7 +127,7 @@ func (h *History) Effects(commands, legs int) (effects []engine.Effect) {
 // Kept lists the postings that count at some times, as Decode would give them.
 func (h *History) Kept(at engine.Times) (kept []Posting) {
 	for _, p := range h.All {
-		if p.Number <= at.Postings && p.Lapses > at.Horizon() {
+		if p.Number <= at.Postings && p.Lapses > at.PostingHorizon() {
 			p.Lapses = 0
 			kept = append(kept, p)
 		}

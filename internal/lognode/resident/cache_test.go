@@ -194,7 +194,7 @@ func (w *world) verify() (unknown []string) {
 		got, ok := known[key]
 		if want := w.state[key]; !ok {
 			unknown = append(unknown, key)
-		} else if !bytes.Equal(got, want) && !(got == nil && engine.Lapsed([]byte(key), want, w.last.Horizon())) {
+		} else if !bytes.Equal(got, want) && !(got == nil && engine.Lapsed([]byte(key), want, &w.last.Times)) {
 			w.t.Fatalf("at %d the cache has %x under %.20q, and the store has %x", w.last.Position.Index, got, key, want)
 		}
 	}

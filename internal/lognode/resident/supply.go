@@ -110,7 +110,7 @@ type Sample struct {
 
 // Compare is an error unless the store's record for key number i means the same as the cache's answer.
 func (s Sample) Compare(i int, stored []byte) error {
-	if engine.Lapsed(s.Keys[i], stored, s.horizon) {
+	if s.Keys[i][0] == engine.NamespaceID && engine.IsForgotten(stored, s.horizon) {
 		stored = nil
 	}
 	if s.records == nil {

@@ -58,7 +58,8 @@ type Status struct {
 	// HoldsSlowed means that most places are out of touch, so that holds expire up to a tenth late.
 	HoldsSlowed bool `json:"holds_slowed,omitempty"`
 
-	IDRetention logapi.RetentionStatus `json:"id_retention,omitzero"`
+	IDRetention      logapi.RetentionStatus `json:"id_retention,omitzero"`
+	PostingRetention logapi.RetentionStatus `json:"posting_retention,omitzero"`
 	// ExpiryPaused means that no hold expires until `holdout resume-expiry`.
 	ExpiryPaused bool         `json:"expiry_paused,omitempty"`
 	Backup       BackupStatus `json:"backup,omitzero"`
@@ -143,7 +144,7 @@ func (a answers) sumUp(c *cluster.Cluster) Status {
 			s.Remedy = "If this machine is only far from the gateways, or cut off, they may be taking writes: ask again from one that is near them. Otherwise: " + s.Remedy
 		}
 	}
-	s.IDRetention, s.ExpiryPaused = view.IDRetention, view.ExpiryPaused
+	s.IDRetention, s.PostingRetention, s.ExpiryPaused = view.IDRetention, view.PostingRetention, view.ExpiryPaused
 	s.Backup = a.backup(c)
 	s.CertificatesExpire = a.firstExpiry()
 	s.Concerns = append(s.concerns(), a.keyConcerns(c, s.Time)...)

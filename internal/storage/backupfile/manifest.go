@@ -70,6 +70,9 @@ func (b *Backup) Path(p cluster.Partition) string {
 func (s Summary) Seed(c *cluster.Cluster) {
 	c.RestoredFrom, c.HashSecret, c.Format = s.ID, s.HashSecret, max(c.Format, s.Format)
 	c.Settings.IDRetention = cmp.Or(s.At.IDRetention, c.Settings.IDRetention)
+	if c.Settings.PostingRetention = max(c.Settings.PostingRetention, s.At.PostingRetention); c.Settings.PostingRetention < c.Settings.IDRetention {
+		c.Settings.PostingRetention = 0
+	}
 }
 
 // DistinctIDs is how many settled ids a partition's file can have, and still have each only once.

@@ -114,7 +114,7 @@ func (r *Repository) inherit(ctx context.Context, order PartOrder, saved *SavedP
 			return since, nil, errors.New("the earlier snapshot to build on is malformed")
 		}
 	}
-	kept := slices.DeleteFunc(slices.Clone(base.Part.History), func(l Layer) bool { return l.Lapses <= saved.At.Horizon() })
+	kept := slices.DeleteFunc(slices.Clone(base.Part.History), func(l Layer) bool { return l.Lapses <= saved.At.PostingHorizon() })
 	if len(kept) < maxHistoryLayers {
 		since, saved.Part.History = base.At.Times, kept
 	}

@@ -17,19 +17,19 @@ import (
 // Summer makes the digest of one partition, in bounded memory.
 type Summer struct {
 	hasher  idsums.Hasher
-	horizon engine.Uptime
+	at      engine.Times
 	sums    wire.Sums // of all but the ids in settled
 	settled distinct
 }
 
-// New begins a digest as of a position with this horizon. Between small steps Sum calls goOn, which may rest.
-func New(secret keyhash.Secret, horizon engine.Uptime, scratch Scratch, goOn func() error) *Summer {
-	return &Summer{hasher: idsums.Hasher{Secret: secret}, horizon: horizon, settled: distinct{scratch: scratch, goOn: goOn, runHashes: defaultRunHashes}}
+// New begins a digest as of a position with these times. Between small steps Sum calls goOn, which may rest.
+func New(secret keyhash.Secret, at engine.Times, scratch Scratch, goOn func() error) *Summer {
+	return &Summer{hasher: idsums.Hasher{Secret: secret}, at: at, settled: distinct{scratch: scratch, goOn: goOn, runHashes: defaultRunHashes}}
 }
 
 // Add takes a record, which need not be sound.
 func (s *Summer) Add(key, value []byte, due engine.Time) error {
-	if db.MayLapse(key) && engine.Lapsed(key, value, s.horizon) {
+	if db.MayLapse(key) && engine.Lapsed(key, value, &s.at) {
 		return nil
 	}
 	hash := s.hasher.Hash(key, value, due)

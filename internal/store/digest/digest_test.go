@@ -42,7 +42,7 @@ func roomy(t testing.TB) Scratch {
 func sum(t testing.TB, runHashes int, lists ...[]engine.Effect) wire.Sums {
 	records := slices.Concat(lists...)
 	rand.Shuffle(len(records), func(i, j int) { records[i], records[j] = records[j], records[i] })
-	s := New(cluster.KnownSecret, now, roomy(t), func() error { return nil })
+	s := New(cluster.KnownSecret, engine.Times{Uptime: now}, roomy(t), func() error { return nil })
 	defer s.Close()
 	s.settled.runHashes = runHashes
 	for _, r := range records {
@@ -105,7 +105,7 @@ func TestIDsHaveTheSameSumWithoutAScratchFile(t *testing.T) {
 // BenchmarkSettledID includes the id's share of sorting and merging.
 func BenchmarkSettledID(b *testing.B) {
 	id := settle(b, "01234567890123456789012345678901", 1, now)[0]
-	s := New(cluster.KnownSecret, now, roomy(b), func() error { return nil })
+	s := New(cluster.KnownSecret, engine.Times{Uptime: now}, roomy(b), func() error { return nil })
 	defer s.Close()
 	for i := range b.N {
 		id.Key[1], id.Key[2], id.Key[3], id.Key[4] = byte(i), byte(i>>8), byte(i>>16), byte(i>>24)

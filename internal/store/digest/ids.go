@@ -48,7 +48,7 @@ func (ids IDs) sum(runHashes int, perPass uint64) (total wire.Sum, err error) {
 }
 
 func (ids IDs) sumWhere(runHashes int, counts func(key []byte) bool) (wire.Sum, error) {
-	s := New(ids.Secret, ids.Horizon, ids.Scratch, ids.GoOn)
+	s := New(ids.Secret, engine.Times{Uptime: ids.Horizon}, ids.Scratch, ids.GoOn)
 	defer s.Close()
 	s.settled.runHashes = runHashes
 	var failure error

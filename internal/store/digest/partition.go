@@ -55,7 +55,7 @@ func FromAllRecords(scan *db.ThrottledScan, p cluster.Partition) (wire.Sums, err
 
 func summerOf(scan *db.ThrottledScan) *Summer {
 	v := scan.View()
-	return New(v.DB.Secret, v.At.Horizon(), ScratchOf(v.DB), scan.Step)
+	return New(v.DB.Secret, v.At.Times, ScratchOf(v.DB), scan.Step)
 }
 
 func savedIDSum(scan *db.ThrottledScan, p cluster.Partition) (db.IDAnswer, error) {

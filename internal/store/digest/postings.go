@@ -63,17 +63,17 @@ func stampOf(key, value []byte) (lapses engine.Uptime, posting uint64) {
 
 // addSavedPostings brings the saved sums up to date, and adds them. It returns the number of the last posting that they cover.
 func (s *Summer) addSavedPostings(scan *db.ThrottledScan, p cluster.Partition) (covered uint64, err error) {
-	v := scan.View()
+	v, horizon := scan.View(), s.at.PostingHorizon()
 	encoded, err := v.PostingSums(p)
 	if err != nil {
 		return 0, err
 	}
 	saved, ok := decodePostingSums(encoded)
-	if !ok || saved.target > v.At.Postings || saved.horizon > s.horizon || isDueAgain(p, saved.begun, v.At.Uptime, engine.Uptime(v.DB.Tuning.RereadEvery)) {
+	if !ok || saved.target > v.At.Postings || saved.horizon > horizon || isDueAgain(p, saved.begun, v.At.Uptime, engine.Uptime(v.DB.Tuning.RereadEvery)) {
 		saved = &postingSums{begun: v.At.Uptime, groups: map[group]*groupSum{}}
 	}
-	saved.horizon = s.horizon
-	maps.DeleteFunc(saved.groups, func(g group, _ *groupSum) bool { return g.hour.end() <= s.horizon })
+	saved.horizon = horizon
+	maps.DeleteFunc(saved.groups, func(g group, _ *groupSum) bool { return g.hour.end() <= horizon })
 	for archived := lastArchivedPosting(v, p); saved.number < max(archived, saved.target); {
 		if saved.target == saved.number {
 			saved.target, saved.dataset, saved.block = archived, db.PostingBlocks, 0
@@ -84,7 +84,7 @@ func (s *Summer) addSavedPostings(scan *db.ThrottledScan, p cluster.Partition) (
 	}
 	total := &s.sums[wire.OtherRecords]
 	for g, sum := range saved.groups {
-		if sum.earliest > s.horizon {
+		if sum.earliest > horizon {
 			total.Count, total.Hash = total.Count+sum.Count, total.Hash+sum.Hash
 			continue
 		}
@@ -119,7 +119,7 @@ func lastArchivedPosting(v *db.View, p cluster.Partition) uint64 {
 
 // advance reads the records up to the target, and saves its progress on the way.
 func (s *Summer) advance(saved *postingSums, scan *db.ThrottledScan, p cluster.Partition) error {
-	v, unsaved := scan.View(), 0
+	v, horizon, unsaved := scan.View(), s.at.PostingHorizon(), 0
 	for ; saved.dataset < db.DatasetCount; saved.dataset, saved.block = saved.dataset+1, 0 {
 		var latest *groupSum // saves most looks into the groups
 		var latestHour hour
@@ -131,7 +131,7 @@ func (s *Summer) advance(saved *postingSums, scan *db.ThrottledScan, p cluster.P
 			}
 			saved.block = block
 			lapses, posting := stampOf(key, value)
-			if lapses <= s.horizon || posting <= saved.number || posting > saved.target {
+			if lapses <= horizon || posting <= saved.number || posting > saved.target {
 				return nil
 			}
 			if g := (group{saved.dataset, hourOf(lapses)}); latest == nil || g.hour != latestHour {

@@ -74,7 +74,7 @@ type archive struct {
 func (a *archive) Append(records []dataset.Record, now engine.Times) error {
 	a.changing.Lock()
 	defer a.changing.Unlock()
-	horizon := time.Duration(now.Horizon())
+	horizon := time.Duration(now.PostingHorizon())
 	lapsed := func(s *segment) bool { return s.lapses <= horizon }
 	if len(records) == 0 && !slices.ContainsFunc(a.Current(), lapsed) {
 		return nil
@@ -95,7 +95,7 @@ func (a *archive) Append(records []dataset.Record, now engine.Times) error {
 		}
 		w := a.open[block.First]
 		delete(a.open, block.First)
-		if w != nil && (w.Offset() >= maxSegmentBytes || block.Lapses-w.begun > now.IDRetention/segmentsPerRetention) {
+		if w != nil && (w.Offset() >= maxSegmentBytes || block.Lapses-w.begun > now.PostingsKeptFor()/segmentsPerRetention) {
 			all[i-1] = w.draft()
 			w.full, written = true, append(written, w)
 			w = nil

@@ -156,7 +156,7 @@ func (r *rig) walk() (found []dataset.Record) {
 
 func (r *rig) live(records []dataset.Record) []dataset.Record {
 	return slices.DeleteFunc(slices.Clone(records), func(record dataset.Record) bool {
-		return engine.Lapsed(record.Key, record.Value, r.history.Times.Horizon())
+		return engine.Lapsed(record.Key, record.Value, &r.history.Times)
 	})
 }
 

@@ -29,7 +29,7 @@ type Reader struct {
 
 // Reader joins the snapshot with the later records. It is valid until the snapshot is closed.
 func (s Snapshot) Reader(buffered dataset.Buffered, at engine.Times) *Reader {
-	return &Reader{archived: s.version.State, buffered: buffered, last: at.Postings, horizon: time.Duration(at.Horizon())}
+	return &Reader{archived: s.version.State, buffered: buffered, last: at.Postings, horizon: time.Duration(at.PostingHorizon())}
 }
 
 // blocks visits in order the kept blocks that have any of the numbers from first up to, but

@@ -31,7 +31,7 @@ func (s Snapshot) Find(queries []dataset.Query, now engine.Times) error {
 			continue
 		}
 		_, err := segment.blocks(first, first+1, &buffer, func(b stored.Block) bool {
-			if b.First == first && b.Lapses > time.Duration(now.Horizon()) {
+			if b.First == first && b.Lapses > time.Duration(now.PostingHorizon()) {
 				q.Value = b.AppendValue(nil)
 			}
 			return true

@@ -88,8 +88,8 @@ type archive struct {
 }
 
 func (a *archive) Append(records []dataset.Record, now engine.Times) error {
-	horizon := time.Duration(now.Horizon())
-	a.retention.Store(int64(now.IDRetention))
+	horizon := time.Duration(now.PostingHorizon())
+	a.retention.Store(int64(now.PostingsKeptFor()))
 	if before := time.Duration(a.horizon.Swap(int64(horizon))); before/time.Hour != horizon/time.Hour {
 		a.remove(func(r *run) bool { return r.lapsedShare(horizon) == 1 })
 		a.nudge()

@@ -119,7 +119,7 @@ func (r *rig) buffered(_ cluster.Partition, low, high []byte, _ uint64) iter.Seq
 // live sorts the entries that have not lapsed and are wanted.
 func (r *rig) live(entries []stored.Entry, wanted func(stored.Entry) bool) (found []stored.Entry) {
 	for _, e := range entries {
-		if engine.Uptime(e.Lapses()) > r.history.Times.Horizon() && wanted(e) {
+		if engine.Uptime(e.Lapses()) > r.history.Times.PostingHorizon() && wanted(e) {
 			found = append(found, e)
 		}
 	}

@@ -127,7 +127,7 @@ func (s Snapshot) Before(buffered dataset.Buffered, at engine.Times, account, nu
 	if limit == 0 || number <= 1 {
 		return nil, nil
 	}
-	p, horizon := cluster.PartitionOfHash(account), time.Duration(at.Horizon())
+	p, horizon := cluster.PartitionOfHash(account), time.Duration(at.PostingHorizon())
 	var found []uint64
 	for key, value := range buffered(p, stored.Entry{Account: account}.AppendKey(nil), stored.Entry{Account: account, Number: number}.AppendKey(nil), number) {
 		e, _ := stored.ParseEntry(key, value)
