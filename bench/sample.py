@@ -88,8 +88,8 @@ def main(folder: Path, host: str) -> None:
     while True:
         time.sleep(1 - time.time() % 1)
         sample = {"time": round(time.time(), 2), "cores": os.cpu_count(), "machine": machine(), "programs": programs()}
-        sample["processes"] = {name: metrics(address, login, trust) for name, address in addresses.items()}
-        print(json.dumps(sample, separators=(",", ":")), flush=True)
+        processes = {name: metrics(address, login, trust) for name, address in addresses.items()}
+        print(json.dumps({**sample, "processes": processes}, separators=(",", ":")), flush=True)
 
 
 if __name__ == "__main__":
