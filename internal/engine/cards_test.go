@@ -200,6 +200,8 @@ func TestALatePaymentIsNoOriginalOnceItsHoldWithDRAWSIsForgotten(t *testing.T) {
 			w.expectCode(c.want, "POST r2 REFUND late LEGS b a 19")
 			w.expectPairs("LOOKUP h", "paid=5 refundable=0")
 
+			w.wait(2 * time.Second)
+			w.sweep() // which finds out when the postings lapse
 			w.wait(testRetention + time.Minute)
 			w.sweep()
 			for key := range w.stored {

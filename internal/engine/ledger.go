@@ -53,7 +53,7 @@ func (m *machine) nextCursor() posting.Cursor {
 func (m *machine) begin(id, memo, ref []byte) uint64 {
 	p := &m.ledger.posting
 	p.ID, p.User, p.Memo, p.Link = id[min(1, len(id)):], m.login.User(), memo, posting.NoLink
-	p.Ref, p.Parts = ref, 0
+	p.Ref, p.Parts, p.Origin = ref, 0, 0
 	p.StartsCommand, p.Cursor = true, m.nextCursor()
 	return p.Cursor.Number
 }

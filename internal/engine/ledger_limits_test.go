@@ -210,8 +210,9 @@ func TestACommandTouchesTheRecordsThatItsIDsLeadTo(t *testing.T) {
 		command Command
 		keys    int
 	}{
-		"LOOKUP": {mustParse(t, "LOOKUP t"), 2}, "REFUND": {mustParse(t, "POST r REFUND t LEGS b a 1"), 5},
-		"ADJUST": {mustParse(t, "ADJUST x h 2"), 3}, "STRICT": {mustParse(t, "OPEN a 9 STRICT"), 2}, "a script": {script, 13},
+		"LOOKUP": {mustParse(t, "LOOKUP t"), 3}, "REFUND": {mustParse(t, "POST r REFUND t LEGS b a 1"), 6},
+		"ADJUST": {mustParse(t, "ADJUST x h 2"), 3}, "STRICT": {mustParse(t, "OPEN a 9 STRICT"), 2}, "a script": {script, 14},
+		"AT": {mustParse(t, "POST r REFUND t AT 1-3 LEGS b a 1"), 7},
 	} {
 		missing := Missing([]Command{tc.command}, view)
 		if len(missing) != tc.keys {

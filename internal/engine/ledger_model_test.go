@@ -19,6 +19,9 @@ type book struct {
 	accounts map[string]bookAccount
 	ids      map[string]bookID
 	postings []map[string]string
+	madeAt   []int64         // the time of each posting, by now
+	keptFor  int64           // for how many milliseconds postings are kept
+	past     map[int]bookID  // the originals whose ids are forgotten, by their first payment
 	lumped   map[string]bool // the holds that have had a refund with DRAWS, by their cursors; it never forgets one
 	now      int64           // in Unix milliseconds
 	skew     int64           // what the clock of TIME has more than that
@@ -121,6 +124,7 @@ type bookID struct {
 	hold, holdCursor    string    // of a POST that names a hold
 
 	paid, refunded map[[2]string]int64 // nil unless it is an original
+	payment        int                 // the number of the posting with which it then began to pay
 }
 
 type bookLeg struct {
@@ -136,7 +140,7 @@ type request struct {
 	legs                          []bookLeg
 	amount, seconds               int64
 	floor, state, asset           string
-	memo, ref                     string
+	memo, ref, at                 string
 	link                          string // "hold" or "refund"
 	keep, force, strict           bool
 	daily, monthly, ceiling, zone string
@@ -148,7 +152,7 @@ var refusalOrder = []string{"NOACCOUNT", "WRONGASSET", "NOHOLD", "SETTLED", "NOO
 func (b *book) clone() book {
 	c := *b
 	c.accounts, c.ids, c.postings = maps.Clone(b.accounts), maps.Clone(b.ids), slices.Clip(b.postings)
-	c.lumped = maps.Clone(b.lumped)
+	c.lumped, c.past, c.madeAt = maps.Clone(b.lumped), maps.Clone(b.past), slices.Clip(b.madeAt)
 	return c
 }
 
@@ -218,7 +222,10 @@ func (b *book) post(kind string, r request, from, to string, amount int64) (fits
 	if r.ref != "" {
 		fields["ref"] = r.ref
 	}
-	b.postings = append(b.postings, fields)
+	if o, forgotten := b.original(r); forgotten {
+		fields["original"] = fmt.Sprint(o.payment)
+	}
+	b.postings, b.madeAt = append(b.postings, fields), append(b.madeAt, b.now)
 	return fits
 }
 
@@ -233,7 +240,36 @@ func (b *book) numberParts(before int) {
 
 // forget drops the ids that have been settled for longer than a retention.
 func (b *book) forget(retentionMillis int64) {
-	maps.DeleteFunc(b.ids, func(_ string, d bookID) bool { return d.state != "held" && b.now-d.settledAt > retentionMillis })
+	for id, d := range b.ids {
+		if d.state == "held" || b.now-d.settledAt <= retentionMillis {
+			continue
+		}
+		if delete(b.ids, id); d.isHold {
+			d.isHold, d.holdCursor = false, d.shown["cursor"]
+		}
+		b.past[d.payment] = d
+	}
+}
+
+// original gives what is known of the other id of a request, or with AT of the payment that it cites.
+func (b *book) original(r request) (o bookID, forgotten bool) {
+	if r.at == "" {
+		return b.ids[r.other], false
+	}
+	i := slices.IndexFunc(b.postings, func(p map[string]string) bool { return p["cursor"] == r.at })
+	if i < 0 || b.madeAt[i]+2000 <= b.now-b.keptFor {
+		return bookID{}, false
+	}
+	p := b.postings[i]
+	part, _ := strconv.Atoi(cmp.Or(p["part"], "1"))
+	switch first := i + 2 - part; {
+	case p["id"] != r.other || p["kind"] != "transfer" && p["kind"] != "capture" || p["refund"] != "":
+		return bookID{}, false
+	case b.ids[r.other].payment == first:
+		return b.ids[r.other], false
+	default:
+		return b.past[first], true
+	}
 }
 
 func (b *book) end(id, state, by string) {
@@ -342,7 +378,8 @@ func (b *book) decideOnce(r request) string {
 	next, d, cursor := b.clone(), b.newID(r), b.nextCursor()
 	receipt := map[string]string{"cursor": cursor, "time": fmt.Sprint(b.postingTime()), "replayed": "0"}
 	asked := r
-	r.ref = cmp.Or(r.ref, b.ids[r.other].ref)
+	other, _ := b.original(r)
+	r.ref = cmp.Or(r.ref, other.ref)
 	d.ref = r.ref
 	var refusals []string
 	var payer string
@@ -492,8 +529,8 @@ func capped(a, b int64) int64 {
 }
 
 // holdBehind gives the id of the hold, if one is remembered, whose money a refund of an id may give back.
-func (b *book) holdBehind(id string) string {
-	if original := b.ids[id]; original.isHold {
+func (b *book) holdBehind(id string, original bookID) string {
+	if original.isHold {
 		return id
 	} else if hold := b.ids[original.hold]; hold.isHold && hold.shown["cursor"] == original.holdCursor {
 		return original.hold
@@ -503,7 +540,8 @@ func (b *book) holdBehind(id string) string {
 
 // refund counts a leg of a refund, unless it is refused.
 func (b *book) refund(r request, leg bookLeg) (refusals []string) {
-	original, holdID, back := b.ids[r.other], b.holdBehind(r.other), [2]string{leg.to, leg.from}
+	original, forgotten := b.original(r)
+	holdID, back := b.holdBehind(r.other, original), [2]string{leg.to, leg.from}
 	hold := b.ids[holdID]
 	ofHold := holdID != "" && back == [2]string{hold.from, hold.to}
 	paid, found := original.paid[back]
@@ -520,8 +558,11 @@ func (b *book) refund(r request, leg bookLeg) (refusals []string) {
 		b.lumped[hold.shown["cursor"]] = true
 	default:
 		original.refunded = maps.Clone(original.refunded)
-		original.refunded[back] += leg.amount
-		b.ids[r.other] = original
+		if original.refunded[back] += leg.amount; forgotten {
+			b.past[original.payment] = original
+		} else {
+			b.ids[r.other] = original
+		}
 	}
 	if hold = b.ids[holdID]; ofHold {
 		hold.givenBack += leg.amount
@@ -559,7 +600,7 @@ func (b *book) pay(r request, d *bookID, receipt map[string]string) (refusals []
 	if refusals != nil {
 		return refusals
 	}
-	paid := map[[2]string]int64{}
+	paid, first := map[[2]string]int64{}, len(b.postings)+1
 	for i, leg := range r.legs {
 		payer := b.accounts[leg.from]
 		if leg.amount == 0 {
@@ -607,7 +648,7 @@ func (b *book) pay(r request, d *bookID, receipt map[string]string) (refusals []
 			b.end(r.other, "captured", "POST")
 		}
 	}
-	d.paid, d.refunded = paid, map[[2]string]int64{}
+	d.paid, d.refunded, d.payment = paid, map[[2]string]int64{}, first
 	return nil
 }
 
@@ -632,7 +673,7 @@ func (b *book) capture(r request) string {
 	case !next.post("capture", r, h.from, h.to, amount):
 		return "-ERR"
 	}
-	if *b = next; amount < h.held {
+	if *b, h.payment = next, len(next.postings); amount < h.held {
 		b.post("release", r, h.from, h.to, h.held-amount)
 		b.numberParts(len(b.postings) - 2)
 	}
@@ -686,5 +727,5 @@ func (b *book) script(requests []request) (reply string) {
 }
 
 func (r request) malformed() bool {
-	return len(r.legs) > 0 && r.legs[0].amount == zeroLeg || slices.ContainsFunc(r.legs, func(leg bookLeg) bool { return leg.from == leg.to || leg.amount == 0 && r.link != "" })
+	return r.draws && r.at != "" || len(r.legs) > 0 && r.legs[0].amount == zeroLeg || slices.ContainsFunc(r.legs, func(leg bookLeg) bool { return leg.from == leg.to || leg.amount == 0 && r.link != "" })
 }

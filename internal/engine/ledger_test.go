@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -18,7 +19,7 @@ import (
 	"holdout/internal/posting"
 )
 
-var ledgerSeeds = flag.Uint64("ledger-seeds", 150, "how many random histories to compare with the naive ledger, and as many again with limits")
+var ledgerSeeds = flag.Uint64("ledger-seeds", 150, "how many random histories to compare with the naive ledger, as many again with limits, and a third as many that cite postings")
 
 // newLedgerWorld is a world in which postings are made.
 func newLedgerWorld(t testing.TB) *world {
@@ -72,6 +73,7 @@ func (r request) line(dice *rand.Rand) string {
 	option(r.zone != "", "ZONE", r.zone)
 	option(r.late, "LATE")
 	option(r.draws, "DRAWS")
+	option(r.at != "", "AT", r.at)
 	var legs string
 	for _, leg := range r.legs {
 		amount := cmp.Or(map[int64]string{0: "ALL", zeroLeg: "0"}[leg.amount], fmt.Sprint(leg.amount))
@@ -143,6 +145,8 @@ type audit struct {
 	seen            map[string]int
 	// hasLimits makes a history of a few open accounts with limits and enough money, in which days go by.
 	hasLimits bool
+	// cites makes one in which postings outlast ids, ids are soon used again, and refunds have AT.
+	cites bool
 }
 
 func pick[T any](dice *rand.Rand, from ...T) T { return from[dice.IntN(len(from))] }
@@ -237,7 +241,43 @@ func (a *audit) draw() request {
 	if a.hasLimits && (r.verb == "OPEN" || r.verb == "ALTER") {
 		a.varyLimits(&r)
 	}
+	if a.cites {
+		a.varyCitations(&r)
+	}
 	return r
+}
+
+func (a *audit) varyCitations(r *request) {
+	dice, postings := a.dice, a.book.postings
+	switch r.verb {
+	case "OPEN":
+		r.amount, r.floor, r.asset = 3000, "0", "USD"
+	case "ALTER":
+		r.floor, r.state = "", "open"
+	case "HOLD", "TRANSFER":
+		if r.seconds = 0; len(postings) > 0 && dice.IntN(3) == 0 {
+			r.id = cmp.Or(pick(dice, postings...)["id"], r.id)
+		}
+	}
+	if r.verb != "POST" && r.verb != "ACCOUNT" || r.link == "hold" || r.draws && dice.IntN(30) > 0 || len(postings) == 0 || dice.IntN(5) == 0 {
+		return
+	}
+	p := pick(dice, postings...)
+	for range 10 { // mostly a payment, and often one by a hold
+		if p["refund"] == "" && (p["kind"] == "capture" || p["kind"] == "transfer" && dice.IntN(3) == 0) {
+			break
+		}
+		p = pick(dice, postings...)
+	}
+	amount, _ := strconv.ParseInt(p["amount"], 10, 64)
+	*r = request{verb: "POST", id: r.id, draws: r.draws, link: "refund", other: cmp.Or(p["id"], "none"), at: p["cursor"]}
+	r.legs = []bookLeg{{p["to"], cmp.Or(p["from"], "a"), max(1, pick(dice, amount, amount/2+1, 1))}}
+	switch millis, number, _ := strings.Cut(r.at, "-"); dice.IntN(30) {
+	case 0:
+		r.at = pick(dice, postings...)["cursor"]
+	case 1:
+		r.at = pick(dice, millis+"1-"+number, millis+"-"+number+"000", millis+"-0")
+	}
 }
 
 func (a *audit) varyLimits(r *request) {
@@ -331,6 +371,7 @@ func (a *audit) step() {
 		c, want = Transaction(parts, nil), fmt.Sprint(wants)
 	default:
 		r := a.next()
+		_, forgotten := a.book.original(r)
 		lines, want = []string{r.line(a.dice)}, a.book.run(r)
 		c = mustParse(a.t, lines[0])
 		outcome := "ok"
@@ -338,7 +379,7 @@ func (a *audit) step() {
 			outcome = want
 		}
 		a.seen[strings.TrimSpace(r.verb+" "+r.link)+" "+outcome]++
-		for option, given := range map[string]bool{"UPTO": r.upTo, "BY": r.by, "LATE": r.late, "DRAWS": r.draws} {
+		for option, given := range map[string]bool{"UPTO": r.upTo, "BY": r.by, "LATE": r.late, "DRAWS": r.draws, "AT": r.at != "", "forgotten": forgotten, "reused": forgotten && a.book.ids[r.other].state != ""} {
 			if given {
 				a.seen[option+" "+outcome]++
 			}
@@ -412,14 +453,7 @@ func (a *audit) disturb() {
 			a.dropForgotten()
 		}
 	case n < 20:
-		a.settle()
-		var keys [][]byte
-		for _, key := range slices.Sorted(maps.Keys(a.stored)) {
-			if keys = append(keys, []byte(key)); key[0] == NamespaceID {
-				a.book.expire(key[1:])
-			}
-		}
-		a.execute(Sweep(keys))
+		a.sweepAll()
 	case n < 21:
 		a.x.Discard()
 		a.book = a.committed.clone()
@@ -441,7 +475,25 @@ func (a *audit) disturb() {
 		a.book.now += (testRetention/2 + time.Minute).Milliseconds()
 		a.book.forget(testRetention.Milliseconds())
 		a.settle()
+	case n < 26 && a.cites: // some of the sweeps come just before postings lapse
+		d := pick(a.dice, testRetention, testRetention+time.Second)
+		a.settle()
+		a.wait(d)
+		a.book.now += d.Milliseconds()
+		a.book.forget(testRetention.Milliseconds())
+		a.sweepAll()
 	}
+}
+
+func (a *audit) sweepAll() {
+	a.settle()
+	var keys [][]byte
+	for _, key := range slices.Sorted(maps.Keys(a.stored)) {
+		if keys = append(keys, []byte(key)); key[0] == NamespaceID {
+			a.book.expire(key[1:])
+		}
+	}
+	a.execute(Sweep(keys))
 }
 
 // restore starts a new cluster from what a backup would have.
@@ -466,10 +518,16 @@ func TestTheLedgerAgreesWithANaiveBook(t *testing.T) {
 	if testing.Short() { // the race detector makes it slow, and it has one goroutine
 		withLimits /= 10
 	}
-	for seed := range *ledgerSeeds + withLimits {
+	for seed := range *ledgerSeeds + withLimits + withLimits/3 {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			a := &audit{world: newLedgerWorld(t), dice: rand.New(rand.NewPCG(seed, 7)), replayed: map[string]posting.Balances{}, seen: seen, hasLimits: seed >= *ledgerSeeds}
-			a.book = book{accounts: map[string]bookAccount{}, ids: map[string]bookID{}, lumped: map[string]bool{}, now: testEpoch.millis()}
+			a := &audit{world: newLedgerWorld(t), dice: rand.New(rand.NewPCG(seed, 7)), replayed: map[string]posting.Balances{}, seen: seen, cites: seed >= *ledgerSeeds+withLimits}
+			a.hasLimits = seed >= *ledgerSeeds && !a.cites
+			a.book = book{accounts: map[string]bookAccount{}, ids: map[string]bookID{}, lumped: map[string]bool{}, past: map[int]bookID{}, now: testEpoch.millis()}
+			if a.cites {
+				a.book.keptFor = (4 * testRetention).Milliseconds()
+				a.x.RaisePostingRetention(4 * testRetention)
+				a.commit()
+			}
 			a.committed = a.book.clone()
 			for range 250 {
 				a.step()
@@ -493,10 +551,13 @@ func TestTheLedgerAgreesWithANaiveBook(t *testing.T) {
 		"BY":          "ok -NOHOLD -SETTLED -BLOCKED -NOFUNDS -LIMIT -CEILING",
 		"LATE":        "ok -NOHOLD -BLOCKED -NOFUNDS -LIMIT -CEILING",
 		"DRAWS":       "ok -NOORIGINAL -BLOCKED -EXCEEDS",
+		"AT":          "ok -ERR -NOORIGINAL -EXCEEDS",
+		"forgotten":   "ok -NOORIGINAL -EXCEEDS",
+		"reused":      "ok -EXCEEDS",
 	} {
 		for outcome := range strings.FieldsSeq(outcomes) {
-			needsLimits := outcome == "-LIMIT" || outcome == "-CEILING"
-			if (histories >= 300 || histories >= 100 && !needsLimits) && seen[command+" "+outcome] == 0 {
+			needsAll := outcome == "-LIMIT" || outcome == "-CEILING" || slices.Contains([]string{"AT", "forgotten", "reused"}, command)
+			if (histories >= 300 || histories >= 100 && !needsAll) && seen[command+" "+outcome] == 0 {
 				t.Errorf("no %s had the outcome %s", command, outcome)
 			}
 		}

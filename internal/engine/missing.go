@@ -97,7 +97,8 @@ func follow(code command.Opcode, limit int, key, record []byte, visit func(key [
 		visit(sinceEndKey(d.holdNumber))
 	}
 	if d.payment() != 0 && (shows || refunds) {
-		visit(siblingKey(NamespaceRefunds, key))
+		visit(siblingKey(NamespaceRefunds, key)) // the record does not tell which of the two it has
+		visit(repaidKey(d.payment()))
 	}
 	if d.block != 0 && (shows && !d.described || refunds && d.payment() != 0 && !d.paysOnePair() && (!d.described || d.leastBlockWork() <= limit)) {
 		visit(blockKey(d.block))
@@ -180,6 +181,13 @@ func (s *shortfall) command(c *Command) {
 		}
 		if sibling := siblingOf(&o, key); sibling != nil {
 			s.need(sibling)
+		}
+	}
+	if mayRefund(o.Code) && o.Flags.Has(command.FlagAt) {
+		whole := c.Unpack()
+		for number := range whole.Cited {
+			record, _ := s.need(citationKey(number, c.ValueLimit()))
+			followCitation(record, func(named []byte) { s.need(named) })
 		}
 	}
 	if o.Code == command.OpExec {

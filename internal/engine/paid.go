@@ -32,6 +32,9 @@ func (s paidSums) sound() bool { return s.paid >= 0 && s.refunded >= 0 }
 
 // sinceEnd is that second record. It is kept as long as the hold and its last late payment. Its key is made of the
 // hold's number, since the hold's id may be forgotten and used again while a late payment is still remembered.
+//
+// After a refund with DRAWS it is kept as long as the postings of all the hold's payments, since it tells a refund with AT
+// that those are no originals any more. For that it is written even while the hold is open, without sums.
 type sinceEnd struct {
 	paidSums
 	forgetAt int64
@@ -54,15 +57,36 @@ func decodeSinceEnd(key, record []byte) (s sinceEnd) {
 	return s
 }
 
-func (m *machine) putSinceEnd(key []byte, s sinceEnd) {
-	s.checkAt = m.whenForgotten(s.forgetAt)
+// putSinceEnd is for a command that pays or refunds the hold with a number.
+func (m *machine) putSinceEnd(number uint64, s sinceEnd) {
+	if s.byDraws {
+		s.forgetAt = unsealed
+	}
+	key := sinceEndKey(number)
+	m.refuseIfDisputed(key)
+	m.keepSinceEnd(key, s)
+}
+
+// markDraws is for a command that pays or refunds a hold which is still open, or that captures it.
+func (m *machine) markDraws(hold *decision) {
+	if hold.whileOpen.byDraws {
+		m.putSinceEnd(hold.number, sinceEnd{paidSums: paidSums{byDraws: true}})
+	}
+}
+
+func (m *machine) wroteInEntry(key []byte) bool {
+	return m.ledger != nil && m.changes.overlay.Find(m.hashesOf(key)) > m.changes.start
+}
+
+func (m *machine) keepSinceEnd(key []byte, s sinceEnd) {
+	s.checkAt = m.whenPassed(s.forgetAt, s.byDraws)
 	m.write(key, codec.AppendInt(codec.AppendInt(s.append(nil), s.forgetAt), s.checkAt), nil, s.checkAt)
 }
 
 // sinceEndOf reads the record of a hold that has ended.
 func (m *machine) sinceEndOf(holdID []byte, number uint64) sinceEnd {
 	key := sinceEndKey(number)
-	if m.ledger != nil && m.changes.overlay.Find(m.hashesOf(holdID)) > m.changes.start {
+	if m.wroteInEntry(holdID) {
 		record, _ := m.view(key) // the running batch may have ended the hold, and then nobody has fetched this
 		return decodeSinceEnd(key, record)
 	}
@@ -94,15 +118,23 @@ func (b *holdBook) refundable() int64 {
 	return b.paid() - b.hold.whileOpen.refunded - b.later.refunded - b.refunding
 }
 
+// linkToGrant lets the postings of the command that has begun tell by which hold it pays, even once the hold's id is used again.
+func (m *machine) linkToGrant(hold *decision) {
+	if p := &m.ledger.posting; hold.countsPaid && hold.number < p.Cursor.Number { // or else a record is wrong, and the block must still decode
+		p.Origin = hold.number
+	}
+}
+
 // countPaid counts a POST that names a hold. If that is open, the caller must write its record.
 func (m *machine) countPaid(id []byte, hold *decision, amount int64) {
 	if hold.state == stateHeld {
 		hold.whileOpen.paid = addUpToMax(hold.whileOpen.paid, amount)
+		m.markDraws(hold)
 		return
 	}
 	s := m.sinceEndOf(id, hold.number)
 	s.paid, s.byDraws, s.forgetAt = addUpToMax(s.paid, amount), s.byDraws || hold.whileOpen.byDraws, m.forgetAt()
-	m.putSinceEnd(sinceEndKey(hold.number), s)
+	m.putSinceEnd(hold.number, s)
 }
 
 // bindToHold finds the hold, if there is one, that bounds a refund on its original's first pair. It reports false if
@@ -147,8 +179,9 @@ func (m *machine) countRefunded(b *holdBook, byDraws bool) {
 	sums.refunded, sums.byDraws = sums.refunded+b.refunding, sums.byDraws || byDraws
 	if b.hold.state == stateHeld {
 		m.decide(b.id, &b.hold)
+		m.markDraws(&b.hold)
 		return
 	}
-	b.later.forgetAt = max(b.later.forgetAt, b.hold.forgetAt)
-	m.putSinceEnd(sinceEndKey(b.hold.number), b.later)
+	b.later.forgetAt, b.later.byDraws = max(b.later.forgetAt, b.hold.forgetAt), b.later.byDraws || b.hold.whileOpen.byDraws
+	m.putSinceEnd(b.hold.number, b.later)
 }

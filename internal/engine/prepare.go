@@ -9,6 +9,7 @@ import (
 	"holdout/internal/engine/command"
 	"holdout/internal/engine/overlay"
 	"holdout/internal/keyhash"
+	"holdout/internal/posting/stored"
 )
 
 // All writes of a cluster pass through the executor's one goroutine. So whatever can be known of a
@@ -78,7 +79,7 @@ func (t *Table) Follow(cmds []Command) {
 		if p := t.preparedFor(&cmds[i]); p != nil && p.follows {
 			p.followed = true
 			for _, number := range t.needed[p.firstKey:p.endKey] {
-				p.followed = p.followed && (t.fetched[number] || t.keys[number][0] != NamespaceID)
+				p.followed = p.followed && (t.fetched[number] || t.keys[number][0] != NamespaceID && t.keys[number][0] != stored.CitationNamespace)
 			}
 			t.listNeeded(&cmds[i], p)
 		}

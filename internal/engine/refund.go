@@ -3,9 +3,9 @@ package engine
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"math"
 	"slices"
-	"time"
 
 	"holdout/internal/codec"
 	"holdout/internal/engine/command"
@@ -13,11 +13,13 @@ import (
 	"holdout/internal/posting"
 )
 
-// refunds is the record of what has been given back of an original. It is kept beside the record of the
-// original's id, which never changes once it is settled. It is swept once that id has been forgotten.
+// refunds is the record of what has been given back of an original. The record of the original's id never changes once it is settled.
+//
+// Invariant: it lasts as long as a refund can reach the original. For a payment of format.Fifth, AT can do that while its
+// postings are kept, so the key has the number of the first. For an older one, the key has its id, and it is swept once that is forgotten.
 type refunds struct {
 	payment  uint64 // see decision.payment; a record with another number is left from an earlier use of the id
-	forgetAt int64  // as in the original's record
+	forgetAt int64  // by the horizon of postings, or else as in the original's record
 	checkAt  Time   // when to see whether the horizon has reached forgetAt
 	payee    []byte // see putPayeeAside
 	sums     []byte // each pair that has been refunded, in rising order, and its sum
@@ -61,13 +63,29 @@ func decodeRefunds(key, record []byte) refunds {
 	return r
 }
 
-// whenForgotten is the time at which an id will have been forgotten, unless an outage or a longer retention delays that.
-func (m *machine) whenForgotten(forgetAt int64) Time {
-	return m.now.add(max(time.Duration(seconds(forgetAt)-m.horizon), 0) + time.Second)
+func repaidKey(payment uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{NamespaceRepaid}, payment)
+}
+
+// isOfFifth reports whether the posting with a number was made in format.Fifth.
+func (m *machine) isOfFifth(number uint64) bool {
+	return m.firstInFifth != 0 && number >= m.firstInFifth
+}
+
+// noRefunds gives the key of a payment's record, and that record before any refund. The payment's id is forgotten at forgetAt.
+func (m *machine) noRefunds(id []byte, payment uint64, forgetAt int64) (key []byte, r refunds) {
+	if m.isOfFifth(payment) {
+		return repaidKey(payment), refunds{payment: payment, forgetAt: unsealed}
+	}
+	return siblingKey(NamespaceRefunds, id), refunds{payment: payment, forgetAt: forgetAt}
 }
 
 func (m *machine) putRefunds(key []byte, r refunds) {
-	r.checkAt = m.whenForgotten(r.forgetAt)
+	if r.forgetAt == unsealed && r.payment <= m.ledger.entryStart.Number {
+		r.forgetAt = m.sealedLapse()
+	}
+	m.refuseIfDisputed(key)
+	r.checkAt = m.whenPassed(r.forgetAt, key[0] == NamespaceRepaid)
 	head := codec.AppendInt(codec.AppendInt(codec.AppendUint(nil, r.payment), r.forgetAt), r.checkAt)
 	m.write(key, codec.AppendSoleField(head, payeeTag, r.payee), r.sums, r.checkAt)
 }
@@ -82,8 +100,9 @@ const (
 // one record, its payee goes into the record of its refunds, which all who need the payee read anyway.
 func (m *machine) putPayeeAside(id []byte, d *decision) {
 	if len(id)+len(d.hold)+len(d.from)+len(d.to) > mostNameBytes {
-		m.putRefunds(siblingKey(NamespaceRefunds, id), refunds{payment: d.number, forgetAt: m.forgetAt(), payee: d.to})
-		d.to = nil
+		key, r := m.noRefunds(id, d.number, m.forgetAt())
+		r.payee, d.to = d.to, nil
+		m.putRefunds(key, r)
 	}
 }
 
@@ -109,7 +128,7 @@ func (d *decision) paysOnePair() bool { return d.described && d.legs == 1 }
 
 // refundsOf reads what has been refunded of an original.
 func (m *machine) refundsOf(id []byte, original *decision) refunds {
-	key := siblingKey(NamespaceRefunds, id)
+	key, none := m.noRefunds(id, original.payment(), original.forgetAt)
 	var record []byte
 	if m.ledger != nil && original.payment() > m.ledger.entryStart.Number {
 		if at := m.changes.overlay.Find(m.hashesOf(key)); at != 0 { // the original may be of the running batch, and then nobody has fetched this
@@ -121,7 +140,7 @@ func (m *machine) refundsOf(id []byte, original *decision) refunds {
 	if r := decodeRefunds(key, record); r.payment == original.payment() {
 		return r
 	}
-	return refunds{payment: original.payment(), forgetAt: original.forgetAt}
+	return none
 }
 
 // addUpToMax adds two amounts, and stops at the largest.
@@ -165,12 +184,19 @@ func (m *machine) countPayments(original *decision, rs routes) bool {
 		return false
 	}
 	original.ref = bytes.Clone(block.Posting.Ref) // the block may still be written
+	rs.countCommand(&block)
+	return true
+}
+
+func pays(p *posting.Posting) bool { return p.Kind == posting.Transfer || p.Kind == posting.Capture }
+
+// countCommand adds what a command paid. The decoder stands at its first posting.
+func (rs routes) countCommand(block *posting.Decoder) {
 	for place, p := firstPair, &block.Posting; place == firstPair || block.Next() && !p.StartsCommand; place++ {
-		if p.Kind == posting.Transfer || p.Kind == posting.Capture {
+		if pays(p) {
 			rs.count(p.From.Name, p.To.Name, place, p.Amount)
 		}
 	}
-	return true
 }
 
 // blockWork is the cost of reading an original that has a large block. A refund pays for that as for a stored value, and is deferred until it has.
@@ -192,20 +218,28 @@ func (d *decision) leastBlockWork() int {
 type refund struct {
 	id    []byte // the key of the original
 	draws bool
+	cites bool // it has AT
+	at    posting.Cursor
 
-	ref []byte // the original's, once the refund has passed
+	ref       []byte // the original's, once the refund has passed
+	forgotten uint64 // the original's first posting, if its id no longer leads there
 
 	// Once it has passed, these count it.
 	ofOriginal refunds
 	ofHold     *holdBook // nil unless it is bound by a hold
 }
 
-// judgeRefund checks legs against an original. It reports false if it cannot tell.
-func (m *machine) judgeRefund(r *refund, accounts, amounts command.List) (v money.Verdict, ok bool) {
+// judgeRefund checks legs against an original. It gives an error instead if it cannot tell.
+func (m *machine) judgeRefund(r *refund, accounts, amounts command.List) (v money.Verdict, undecided *Reply) {
 	var original decision
-	m.recall(r.id, &original)
+	var cited *posting.Decoder
+	if m.recall(r.id, &original); r.cites {
+		if cited, undecided = m.findCited(r, &original); undecided != nil {
+			return v, undecided
+		}
+	}
 	if r.draws && !original.countsPaid || !r.draws && original.payment() == 0 || !m.bindToHold(r, &original) {
-		return money.Verdict{Refusal: money.NoOriginal}, true
+		return money.Verdict{Refusal: money.NoOriginal}, nil
 	}
 	rs, legs := routes{}, make([]*route, amounts.Left)
 	for i := range legs {
@@ -221,8 +255,11 @@ func (m *machine) judgeRefund(r *refund, accounts, amounts command.List) (v mone
 	} else {
 		r.ofOriginal = m.refundsOf(r.id, &original)
 		original.restorePayee(&r.ofOriginal)
-		if !m.countPayments(&original, rs) {
-			return v, false
+		if cited != nil {
+			original.ref = cited.Posting.Ref
+			rs.countCommand(cited)
+		} else if !m.countPayments(&original, rs) {
+			return v, &replyPostingsGone
 		}
 	}
 	r.ref = original.ref
@@ -241,13 +278,14 @@ func (m *machine) judgeRefund(r *refund, accounts, amounts command.List) (v mone
 	if !v.Refused() {
 		r.ofOriginal.update(slices.DeleteFunc(ordered, func(r *route) bool { return r.refunded == 0 }))
 	}
-	return v, true
+	return v, nil
 }
 
 // countRefund records a refund that has been posted.
 func (m *machine) countRefund(r *refund) {
 	if !r.draws {
-		m.putRefunds(siblingKey(NamespaceRefunds, r.id), r.ofOriginal)
+		key, _ := m.noRefunds(r.id, r.ofOriginal.payment, 0)
+		m.putRefunds(key, r.ofOriginal)
 	}
 	if r.ofHold != nil && r.ofHold.refunding > 0 {
 		m.countRefunded(r.ofHold, r.draws)

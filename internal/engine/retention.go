@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"holdout/internal/format"
+	"holdout/internal/posting/stored"
 )
 
 // The record of a settled id holds the Uptime at which it settled, and each position of the log has a horizon.
@@ -78,4 +79,30 @@ func (x *Executor) AddUptime(d time.Duration) {
 // forgetAt is the horizon, in whole seconds, at which an id that settles now is forgotten.
 func (m *machine) forgetAt() int64 {
 	return int64(time.Duration(m.uptime)/time.Second) + 1
+}
+
+// A record of sums must last as long as anything by which a refund can come to it: ids, or postings.
+// When postings lapse is not known until their entry is sealed. Meanwhile such a record has the forgetAt unsealed, which a sweep replaces.
+const unsealed = 0
+
+// sealedLapse is a horizon, in whole seconds, by which the postings of all sealed entries have lapsed.
+func (m *machine) sealedLapse() int64 {
+	return int64(stored.LapsesAt(time.Duration(m.uptime)) / time.Second)
+}
+
+func (m *machine) horizonOf(postings bool) Uptime {
+	if postings {
+		return m.postingHorizon
+	}
+	return m.horizon
+}
+
+// hasPassed reports whether the horizon of ids, or that of postings, has reached a record's forgetAt.
+func (m *machine) hasPassed(forgetAt int64, postings bool) bool {
+	return forgetAt != unsealed && seconds(forgetAt) <= m.horizonOf(postings)
+}
+
+// whenPassed is the time at which it will have, unless an outage or a longer retention delays that.
+func (m *machine) whenPassed(forgetAt int64, postings bool) Time {
+	return m.now.add(max(time.Duration(seconds(forgetAt)-m.horizonOf(postings)), 0) + time.Second)
 }

@@ -10,7 +10,7 @@ import (
 // The layout of a block. Numbers are varints, and parts in brackets are there if a flag says so.
 //
 //	block   = first number, count, first time, last time - first time, first time - previous time, posting...
-//	posting = head, [command], [parts], [asset], amount, [side of from], to's name or side
+//	posting = head, [command], [parts], [number - origin], [asset], amount, [side of from], to's name or side
 //	command = flags, [time - the previous command's], id, [user], [memo], [other id], [ref]
 //	parts   = twice their number; or one more than that, and this posting's part if it is not the first
 //	side    = name, flags, available, [held], [floor], [limits]
@@ -18,12 +18,13 @@ import (
 // An asset or a user that is left out is that of the previous posting. A name or a user is either
 // spelled out, or refers to the offset at which the block has spelled it out before.
 
-// The bits of a posting's head, above its Kind. Two are free.
+// The bits of a posting's head, above its Kind. One is free.
 const (
 	kindMask    = 7
 	headCommand = 1 << 3
 	headAsset   = 1 << 4
 	headParts   = 1 << 5 // only with headCommand, and since format.Fifth
+	headOrigin  = 1 << 6 // likewise
 )
 
 // The bits of a command's flags.

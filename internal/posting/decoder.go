@@ -54,7 +54,7 @@ func (d *Decoder) Next() bool {
 	}
 	head := r.Byte()
 	p.Kind, p.StartsCommand = Kind(head&kindMask), head&headCommand != 0
-	if p.Kind == 0 || head >= 2*headParts || !p.StartsCommand && (d.left == d.header.Count || head&headParts != 0) {
+	if p.Kind == 0 || head >= 2*headOrigin || !p.StartsCommand && (d.left == d.header.Count || head&(headParts|headOrigin) != 0) {
 		r.Fail()
 	}
 	d.left--
@@ -63,6 +63,11 @@ func (d *Decoder) Next() bool {
 		d.readCommand()
 		if p.Parts, p.Part = 0, 0; head&headParts != 0 {
 			d.readParts()
+		}
+		if p.Origin = 0; head&headOrigin != 0 {
+			if p.Origin = p.Cursor.Number - r.Uint(); p.Origin == 0 || p.Origin >= p.Cursor.Number {
+				r.Fail()
+			}
 		}
 	} else if p.Parts != 0 {
 		p.Part++
@@ -187,4 +192,22 @@ func Check(block []byte) (Header, error) {
 	for d.Next() {
 	}
 	return h, d.Err()
+}
+
+// CommandOf gives a block with only the postings of the command that made one of a sound block's postings.
+func CommandOf(block []byte, number uint64) []byte {
+	var d Decoder
+	h := d.Reset(block)
+	first := h.First
+	for d.Next() && d.Posting.Cursor.Number <= number {
+		if d.Posting.StartsCommand {
+			first = d.Posting.Cursor.Number
+		}
+	}
+	var e Encoder
+	d.Reset(block)
+	for more := d.SkipTo(first); more; more = d.Next() && !d.Posting.StartsCommand {
+		e.Add(&d.Posting)
+	}
+	return e.Block()
 }

@@ -87,6 +87,10 @@ func (e *Encoder) Add(p *Posting) {
 			b[head] |= headParts
 			b = appendParts(b, p)
 		}
+		if p.Origin != 0 {
+			b[head] |= headOrigin
+			b = codec.AppendUint(b, p.Cursor.Number-p.Origin)
+		}
 	}
 	if asset := p.Asset(); *asset != e.asset {
 		b[head] |= headAsset

@@ -62,6 +62,9 @@ func (f *Fields) Of(p *Posting) []Field {
 		f.number("part", int64(p.Part))
 		f.number("parts", int64(p.Parts))
 	}
+	if p.Link == LinkRefund && p.Origin != 0 {
+		f.number("original", int64(p.Origin))
+	}
 	return f.pairs
 }
 

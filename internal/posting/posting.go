@@ -58,6 +58,9 @@ type Command struct {
 	// The rest is since format.Fifth.
 	Ref   []byte // empty if there is none
 	Parts uint32 // how many postings the command made, or zero if that was only one
+	// Origin is the number of an earlier posting, which the command's ids no longer lead to once they are forgotten. For a payment
+	// by a hold of format.Fifth, that posting granted the hold. For a refund of a forgotten id, the original began with it. Otherwise it is zero.
+	Origin uint64
 }
 
 // Side is one of a posting's two accounts. If the posting's kind does not change that account, only Name is set.

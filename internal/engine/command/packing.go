@@ -85,7 +85,7 @@ func (o *Operation) Memo() []byte {
 	if o.Flags.Has(FlagRef) {
 		values.Bytes()
 	}
-	if values.Left > 0 {
+	if values.Left > 1 || values.Left == 1 && !o.Flags.Has(FlagAt) {
 		return values.Bytes()
 	}
 	return nil

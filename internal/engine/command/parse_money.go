@@ -20,6 +20,8 @@ var (
 	replyBadKeep    = Error("ERR KEEP needs HOLD")
 	replyBadLate    = Error("ERR LATE needs HOLD")
 	replyBadDraws   = Error("ERR DRAWS needs REFUND")
+	replyBadAt      = Error("ERR AT needs REFUND, and cannot be used with DRAWS")
+	replyBadCursor  = Error("ERR AT needs the cursor of a posting, such as 1799415980962-3")
 	replyBadUpTo    = Error("ERR UPTO needs a positive 64-bit integer")
 	replyBadBy      = Error("ERR BY needs a 64-bit integer")
 	replyBadLegs    = Error("ERR POST must end with LEGS, and then from, to and amount for each leg")
@@ -103,8 +105,8 @@ func (o *option) lifetime(command string) (ms int64, mistake *Reply) {
 
 func isRef(text []byte) bool { return len(text) > 0 && len(text) <= posting.MaxRefBytes }
 
-// withTexts packs a command that may have a memo and a reference.
-func (d Draft) withTexts(memo, ref *option) (Command, error) {
+// withTexts packs a command that may have a memo, a reference and a packed cursor.
+func (d Draft) withTexts(memo, ref *option, at []byte) (Command, error) {
 	if len(memo.value) > posting.MaxMemoBytes {
 		return failing(ReplyLongMemo)
 	}
@@ -116,6 +118,9 @@ func (d Draft) withTexts(memo, ref *option) (Command, error) {
 	}
 	if memo.given {
 		d.Values = append(d.Values, memo.value)
+	}
+	if at != nil {
+		d.Flags, d.Values = d.Flags|FlagAt, append(d.Values, at)
 	}
 	return d.Checked()
 }
@@ -146,7 +151,7 @@ func parseLeg(code Opcode, leg [][]byte, first bool) (int64, *Reply) {
 }
 
 // parseLegs packs a TRANSFER or a POST.
-func parseLegs(code Opcode, f Flags, id []byte, other, memo, ref *option, legs [][]byte) (Command, error) {
+func parseLegs(code Opcode, f Flags, id []byte, other, memo, ref *option, at []byte, legs [][]byte) (Command, error) {
 	names, amounts := append(make([][]byte, 0, 6), id), make([]int64, 0, 2)
 	if other.given {
 		names = append(names, other.value)
@@ -159,8 +164,8 @@ func parseLegs(code Opcode, f Flags, id []byte, other, memo, ref *option, legs [
 		names, amounts = append(names, legs[0], legs[1]), append(amounts, amount)
 	}
 	var d Draft
-	if d.Code, d.Flags, d.Names, d.Numbers = code, f, names, amounts; memo.given || ref.given {
-		return d.withTexts(memo, ref)
+	if d.Code, d.Flags, d.Names, d.Numbers = code, f, names, amounts; memo.given || ref.given || at != nil {
+		return d.withTexts(memo, ref, at)
 	}
 	body, err := d.checkedBody()
 	return Command{Body: body}, err
@@ -170,21 +175,24 @@ func parseTransfer(args [][]byte) (Command, error) {
 	if len(args)%3 != 1 {
 		return failing(Error(WrongArity("transfer").Error()))
 	}
-	return parseLegs(OpTransfer, 0, args[0], &option{}, &option{}, &option{}, args[1:])
+	return parseLegs(OpTransfer, 0, args[0], &option{}, &option{}, &option{}, nil, args[1:])
 }
 
 func parsePost(args [][]byte) (Command, error) {
 	hold, refund, memo := option{keyword: "hold", hasValue: true}, option{keyword: "refund", hasValue: true}, option{keyword: "memo", hasValue: true}
 	keep, force := option{keyword: "keep"}, option{keyword: "force"}
 	late, draws := option{keyword: "late"}, option{keyword: "draws"}
-	ref := option{keyword: "ref", hasValue: true}
-	rest := readOptions(args[1:], &memo, &ref, &hold, &keep, &refund, &force, &late, &draws)
+	ref, at := option{keyword: "ref", hasValue: true}, option{keyword: "at", hasValue: true}
+	rest := readOptions(args[1:], &memo, &ref, &hold, &keep, &refund, &force, &late, &draws, &at)
+	cursor := packCursor(at.value)
 	code, other := OpPost, &hold
 	switch {
 	case len(rest) > 0 && !IsWord(rest[0], "legs") && IsWord(ref.value, "legs"):
 		return failing(replyBadRef)
+	case at.given && cursor == nil:
+		return failing(replyBadCursor)
 	case len(rest) > 0 && !IsWord(rest[0], "legs"), hold.given && refund.given:
-		return failing(misused(rest, &late, &draws, &ref))
+		return failing(misused(rest, &late, &draws, &ref, &at))
 	case len(rest) < 4 || len(rest)%3 != 1:
 		return failing(replyBadLegs)
 	case keep.given && !hold.given:
@@ -193,13 +201,15 @@ func parsePost(args [][]byte) (Command, error) {
 		return failing(replyBadLate)
 	case draws.given && !refund.given:
 		return failing(replyBadDraws)
+	case at.given && (!refund.given || draws.given):
+		return failing(replyBadAt)
 	case hold.given:
 		code = OpPostHold
 	case refund.given:
 		code, other = OpPostRefund, &refund
 	}
 	f := force.flag(FlagForce) | keep.flag(FlagKeep) | late.flag(FlagLate) | draws.flag(FlagDraws)
-	return parseLegs(code, f, args[0], other, &memo, &ref, rest[1:])
+	return parseLegs(code, f, args[0], other, &memo, &ref, cursor, rest[1:])
 }
 
 func parseOpen(args [][]byte) (Command, error) {
@@ -282,7 +292,7 @@ func parseHold(args [][]byte) (Command, error) {
 	if mistake != nil {
 		return failing(*mistake)
 	}
-	return Draft{Code: OpHold, Flags: upTo.flag(FlagUpTo), Names: args[:3], Numbers: []int64{amount, ms}}.withTexts(&memo, &ref)
+	return Draft{Code: OpHold, Flags: upTo.flag(FlagUpTo), Names: args[:3], Numbers: []int64{amount, ms}}.withTexts(&memo, &ref, nil)
 }
 
 func parseAdjust(args [][]byte) (Command, error) {

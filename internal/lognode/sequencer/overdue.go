@@ -33,7 +33,9 @@ type proof struct {
 
 // watchForOverdueHolds tells the executor. Payments may wait meanwhile, so the stores are asked without waiting for a tick.
 func (s *Sequencer) watchForOverdueHolds() {
-	s.executor.SetSweepDisputed(s.now.Routes.Refused.Len() > 0)
+	if s.executor.SetDisputed(nil); s.now.Routes.Refused.Len() > 0 {
+		s.executor.SetDisputed(s.now.Routes.KeysIn(s.now.Routes.Refused))
+	}
 	s.raiseWatermark()
 	maybe := s.holdsMayBeOverdue()
 	if s.executor.SetHoldsOverdue(maybe); maybe {

@@ -28,6 +28,7 @@ type Posting struct {
 	Amount                                       *int64
 	FromAvailable, FromHeld, ToAvailable, ToHeld *int64
 	Limits                                       Limits
+	Original                                     uint64 // of a refund whose original's id was forgotten: the number of that one's first posting
 
 	numbers [5]int64 // what those point at
 }
@@ -79,6 +80,8 @@ func (p *Posting) parse(item any) error {
 			p.ToAvailable = number(3, value)
 		case "to_held":
 			p.ToHeld = number(4, value)
+		case "original":
+			p.Original, _ = strconv.ParseUint(value, 10, 64)
 		default:
 			p.Limits.set(field, value)
 		}

@@ -13,18 +13,20 @@ import (
 //
 // A posting does not tell whether a refund had DRAWS, so one that names a hold may give back all that the hold has paid.
 // A payment's record is written without being read, and replaces that of any earlier use of its id.
+// So a refund with AT is not checked once the id of its original has been used again.
 
 func refundableKey(id string) string { return "r" + id }
 
 // Refundable is the record of a payment or a hold.
 type Refundable struct {
+	First   uint64 // the number of its first posting
 	Granted uint64 // the number of the first posting of the hold that it is, or that it names; or zero
 	Hold    []byte // the id of the hold that it names
 	Legs    []byte // the route of each leg, and what is left of its amount. A hold has one
 }
 
 func (r *Replay) putRefundable(id string, f Refundable) {
-	r.Work.Put(refundableKey(id), append(codec.AppendBytes(codec.AppendUint(nil, f.Granted), f.Hold), f.Legs...))
+	r.Work.Put(refundableKey(id), append(codec.AppendBytes(codec.AppendUint(codec.AppendUint(nil, f.First), f.Granted), f.Hold), f.Legs...))
 }
 
 // refundable has no legs if the id's postings have not been read.
@@ -34,7 +36,7 @@ func (r *Replay) refundable(id string) (Refundable, error) {
 		return Refundable{}, err
 	}
 	in := codec.NewReader(data)
-	return Refundable{in.Uint(), in.Bytes(), in.Rest()}, nil
+	return Refundable{in.Uint(), in.Uint(), in.Bytes(), in.Rest()}, nil
 }
 
 // Payment is the command whose postings are being read.
@@ -57,15 +59,15 @@ func appendLeg(legs []byte, route uint64, amount int64) []byte {
 }
 
 func (r *Replay) applyToPayment(p *ledgerclient.Posting) (err error) {
-	if last := r.Payment; !last.Begun || p.ID != last.ID {
+	if last := r.Payment; !last.Begun || p.ID != last.ID || p.Original != 0 && last.Legs != nil {
 		if last.Whole && last.Legs != nil {
 			r.putRefundable(last.ID, last.Refundable)
 		}
-		r.Payment = Payment{ID: p.ID, Begun: true, Whole: last.Begun || p.Cursor.Number == 1}
+		r.Payment = Payment{ID: p.ID, Begun: true, Whole: last.Begun || p.Cursor.Number == 1, Refundable: Refundable{First: p.Cursor.Number}}
 	}
 	switch along := route(p.From, p.To); {
 	case p.Kind == "hold" && p.Hold == "":
-		r.putRefundable(p.ID, Refundable{Granted: p.Cursor.Number, Legs: appendLeg(nil, along, 0)})
+		r.putRefundable(p.ID, Refundable{First: p.Cursor.Number, Granted: p.Cursor.Number, Legs: appendLeg(nil, along, 0)})
 	case p.Kind != "transfer" && p.Kind != "capture" || p.Amount == nil:
 	case p.Refund != "":
 		return r.applyRefund(p)
@@ -96,7 +98,7 @@ func (r *Replay) countForHold(id string, along uint64, amount int64) (granted ui
 
 func (r *Replay) applyRefund(p *ledgerclient.Posting) error {
 	original, err := r.refundable(p.Refund)
-	if len(original.Legs) == 0 || !r.giveBack(p, p.Refund, original) || len(original.Hold) == 0 {
+	if len(original.Legs) == 0 || p.Original != 0 && p.Original < original.First || !r.giveBack(p, p.Refund, original) || len(original.Hold) == 0 {
 		return err
 	}
 	hold, err := r.refundable(string(original.Hold))

@@ -241,6 +241,11 @@ func TestAnAuditFollowsEachPayment(t *testing.T) {
 		"hold 0 1 9 h, capture 0 1 3 p/h, transfer 1 0 1 p/h, transfer 0 1 1 r p, transfer 1 0 3 s h": "",
 		"hold 0 1 3 h, capture 0 1 3 p/h, hold 0 1 1 h, transfer 1 0 3 r p":                           "",
 		"transfer 1 0 9 r older": "",
+
+		// A number at the end is that of a forgotten original. Two accounts are opened first.
+		"transfer 0 1 5 a, transfer 1 0 3 r a, transfer 1 0 3 s a 3":                                     `1 more than "a" paid`,
+		"transfer 0 1 5 a, transfer 1 0 6 a a 3":                                                         `1 more than "a" paid`,
+		"transfer 0 1 5 a, transfer 1 0 1 b, transfer 0 1 2 a, transfer 1 0 5 r a 3, transfer 1 0 2 s a": "",
 	} {
 		if state, _ := run(t, ledgerOf(steps), 1); len(state.Listed) != min(1, len(want)) || !strings.Contains(strings.Join(state.Listed, ""), want) {
 			t.Errorf("%s gave the faults %q", steps, state.Listed)
@@ -257,7 +262,7 @@ func ledgerOf(steps string) *busyLedger {
 	for step := range strings.SplitSeq(steps, ", ") {
 		var from, to int
 		p := ledgerclient.Posting{Cursor: posting.Cursor{Time: 1, Number: uint64(len(l.postings) + 1)}, Asset: "USD", Amount: new(int64)}
-		fmt.Sscan(step, &p.Kind, &from, &to, p.Amount, &p.ID, &p.Refund)
+		fmt.Sscan(step, &p.Kind, &from, &to, p.Amount, &p.ID, &p.Refund, &p.Original)
 		p.ID, p.Hold, _ = strings.Cut(p.ID, "/")
 		p.From, p.To = l.names[from], l.names[to]
 		l.move(p)

@@ -33,7 +33,7 @@ const (
 )
 
 // versionLine begins the job's file. Raise its number whenever a job's state or records change their meaning, since nothing in them shows that.
-const versionLine = "version 3\n"
+const versionLine = "version 4\n"
 
 // Options say where a job works.
 type Options struct {

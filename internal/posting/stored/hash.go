@@ -16,10 +16,10 @@ const (
 	GroupAccounts = 1 << 44
 )
 
-// Hash is the hash of the key of a Block or an Entry, or of the key by which the log names a block. It reports false for any other key.
+// Hash is the hash of the key of a Block, an Entry or a Citation, or of the key by which the log names a block. It reports false for any other key.
 func Hash(key []byte) (hash uint64, ok bool) {
 	switch {
-	case len(key) == blockKeyBytes && (key[0] == BlockNamespace || key[0] == posting.Namespace):
+	case len(key) == blockKeyBytes && (key[0] == BlockNamespace || key[0] == posting.Namespace), len(key) == citationKeyBytes && key[0] == CitationNamespace:
 		number := binary.BigEndian.Uint64(key[1:])
 		return StripeGroup(number) | spread(number), true
 	case len(key) == EntryKeyBytes && key[0] == EntryNamespace:

@@ -12,12 +12,13 @@ import (
 // An id lapses at the next whole second, and LOOKUP must find the postings of any id that it finds.
 const outlastsIDs = 2 * time.Second
 
-func lapsesAt(uptime time.Duration) time.Duration {
+// LapsesAt is the horizon at which the postings of a log entry with this uptime lapse.
+func LapsesAt(uptime time.Duration) time.Duration {
 	return (uptime + outlastsIDs).Truncate(time.Second)
 }
 
 // EntryAt is an Entry for a posting in a log entry of this uptime, without its account and its number.
-func EntryAt(uptime time.Duration) Entry { return Entry{Hours: uint32(lapsesAt(uptime)/time.Hour + 1)} }
+func EntryAt(uptime time.Duration) Entry { return Entry{Hours: uint32(LapsesAt(uptime)/time.Hour + 1)} }
 
 // AppendBlockRecords is Records without the entries. It reads only the block's header. What visit gets is appended to b.
 func AppendBlockRecords(b, block []byte, uptime time.Duration, visit func(key, value []byte)) ([]byte, error) {
@@ -26,7 +27,7 @@ func AppendBlockRecords(b, block []byte, uptime time.Duration, visit func(key, v
 		return b, err
 	}
 	start := len(b)
-	b = Block{Lapses: lapsesAt(uptime), Data: block}.AppendValue(slices.Grow(b, binary.MaxVarintLen64+len(block)+blockKeyBytes))
+	b = Block{Lapses: LapsesAt(uptime), Data: block}.AppendValue(slices.Grow(b, binary.MaxVarintLen64+len(block)+blockKeyBytes))
 	value := slices.Clip(b[start:])
 	for first := h.First; h.Has(first); first = StripeEnd(first) {
 		start = len(b)

@@ -7,6 +7,8 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/posting"
+	"holdout/internal/posting/stored"
 	"holdout/internal/store/postings"
 	"holdout/internal/store/statements"
 	"holdout/internal/wire"
@@ -16,10 +18,23 @@ func (v *View) postings() *postings.Reader {
 	return v.archived[PostingBlocks].(postings.Snapshot).Reader(v.bufferedRange, v.At.Times)
 }
 
-// blockMiss is a key of a Fetch that asks for the block of a posting.
+// blockMiss is a key of a Fetch that asks for the block of a posting, or for its stored.Citation.
 type blockMiss struct {
-	number uint64
-	slot   int
+	key  []byte
+	slot int
+}
+
+func isBlockQuery(key []byte) bool {
+	_, isBlock := posting.ParseKey(key)
+	_, _, isCitation := stored.ParseCitationKey(key)
+	return isBlock || isCitation
+}
+
+func (m blockMiss) answer(r *postings.Reader) ([]byte, error) {
+	if number, isBlock := posting.ParseKey(m.key); isBlock {
+		return r.Block(number)
+	}
+	return r.Cite(m.key)
 }
 
 // findBlocks fills in the blocks that are kept. It stops once fits, which is told the size of each, returns false.
@@ -31,7 +46,7 @@ func (v *View) findBlocks(misses []blockMiss, values [][]byte, fits func(bytes i
 				return err
 			}
 		}
-		block, err := reader.Block(m.number)
+		block, err := m.answer(reader)
 		if values[m.slot] = block; err != nil || !fits(len(block)) {
 			return v.DB.Check(err)
 		}

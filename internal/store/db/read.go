@@ -8,7 +8,6 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
-	"holdout/internal/posting"
 	"holdout/internal/store/keyspace"
 	"holdout/internal/wire"
 )
@@ -129,8 +128,8 @@ func (v *View) lookUp(f *wire.Fetch, onward func() error) ([][]byte, error) {
 			values[i], size = value, size+len(value)
 			continue
 		}
-		if number, ok := posting.ParseKey(key); ok {
-			blocks = append(blocks, blockMiss{number, i})
+		if isBlockQuery(key) {
+			blocks = append(blocks, blockMiss{key, i})
 			continue
 		}
 		start := len(paths)

@@ -84,6 +84,15 @@ func (r *Reader) Block(number uint64) (data []byte, err error) {
 	return data, err
 }
 
+// Cite answers the key of a stored.Citation.
+func (r *Reader) Cite(key []byte) (value []byte, err error) {
+	number, _, _ := stored.ParseCitationKey(key)
+	if value = stored.Cite(key, stored.Block{}, r.last); number <= r.last {
+		err = r.blocks(number, number+1, func(b stored.Block) bool { value = stored.Cite(key, b, r.last); return true })
+	}
+	return value, err
+}
+
 // largeBlockBytes is the size above which a block is not sent whole for a part of its postings.
 const largeBlockBytes = 64 << 10
 

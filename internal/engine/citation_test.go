@@ -1,0 +1,179 @@
+package engine
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"holdout/internal/format"
+	"holdout/internal/posting/stored"
+)
+
+const testPostingRetention = 10 * testRetention
+
+func newHistoryBank(t *testing.T) *world {
+	w := newBank(t, format.Fifth)
+	w.x.RaisePostingRetention(testPostingRetention)
+	return w
+}
+
+// pay runs a line that succeeds, and gives the cursor of its last posting.
+func (w *world) pay(line string) string {
+	w.t.Helper()
+	w.expectCode("", line)
+	return w.last.LastPosting().String()
+}
+
+func TestATNeedsARefundAndACursor(t *testing.T) {
+	w := newHistoryBank(t)
+	at := w.pay("TRANSFER t a b 10")
+	for _, options := range []string{"AT " + at, "HOLD t AT " + at, "REFUND t DRAWS AT " + at, "REFUND t AT " + at + " AT " + at, "REFUND t AT",
+		"REFUND t AT 1800000000000", "REFUND t AT 1-", "REFUND t AT -1", "REFUND t AT 1-18446744073709551616"} {
+		w.expectCode("ERR", "POST r "+options+" LEGS b a 1")
+	}
+	w.expectCode("", "POST r AT "+at+" MEMO m REFUND t LEGS b a 1", "POST r REFUND t MEMO m AT 0"+at+" LEGS b a 1")
+	w.expectCode("IDCONFLICT", "POST r REFUND t MEMO m LEGS b a 1", "POST r REFUND t MEMO m AT 1-1 LEGS b a 1")
+}
+
+func TestATCitesOnlyPostingsOfTheNewFormat(t *testing.T) {
+	w := newBank(t, format.Fourth)
+	old := w.pay("TRANSFER old a b 10")
+	w.expectCode("", "POST r1 REFUND old LEGS b a 4")
+	w.expectCode("ERR", "POST r2 REFUND old AT "+old+" LEGS b a 1")
+	w.x.Activate(format.Fifth)
+	w.expectCode("NOORIGINAL", "POST r2 REFUND old AT "+old+" LEGS b a 1")
+	w.expectCode("EXCEEDS", "POST r3 REFUND old LEGS b a 7")
+	w.expectCode("", "POST r4 REFUND old LEGS b a 6", "POST r5 REFUND new AT "+w.pay("TRANSFER new a b 10")+" LEGS b a 10")
+}
+
+// The refund shares an entry with its original, and that entry is sealed much later, so the postings last longer than the refund could tell.
+func TestTheBoundOfARefundLastsExactlyAsLongAsThePostings(t *testing.T) {
+	for _, lines := range [][]string{
+		{"TRANSFER t a b 10", "POST r REFUND t LEGS b a 10"},
+		{"HOLD h a b 50", "POST t HOLD h KEEP LEGS a b 10", "POST r REFUND h DRAWS LEGS b a 10", "RELEASE h"},
+		{"HOLD t a b 50", "POST p HOLD t KEEP LEGS a b 10", "POST r REFUND t DRAWS LEGS b a 10", "CAPTURE t 5"},
+	} {
+		w := newHistoryBank(t)
+		var at string
+		for _, line := range lines {
+			if w.execute(mustParse(t, line)); strings.Contains(line, "t HOLD") || line[0] == 'T' || line[0] == 'C' {
+				at = fmt.Sprint(w.x.lastPosting.Time, "-", w.x.lastPosting.Number-uint64(strings.Count(line, "CAPTURE")))
+			}
+		}
+		w.wait(time.Hour)
+		for i, d := range []time.Duration{time.Minute, 2 * testRetention, testPostingRetention - 2*testRetention - time.Minute + time.Second} {
+			w.wait(d)
+			w.sweep()
+			if code := w.send(fmt.Sprint("POST again", i, " REFUND t AT ", at, " LEGS b a 6")); code != "EXCEEDS" && code != "NOORIGINAL" {
+				t.Fatalf("%q, after %v: a second refund got %q", lines, d, code)
+			}
+		}
+		w.wait(2 * time.Minute)
+		w.sweep()
+		for key := range w.stored {
+			if key[0] == NamespaceRepaid || key[0] == NamespaceEnded {
+				t.Errorf("%q: the record %q outlasts the postings", lines, key)
+			}
+		}
+		w.expectCode("NOORIGINAL", "POST last REFUND t AT "+at+" LEGS b a 1")
+	}
+}
+
+func TestARefundFindsAPostingThatNoStoreHasYet(t *testing.T) {
+	w := newHistoryBank(t)
+	w.execute(mustParse(t, "TRANSFER first a b 1"))
+	w.execute(mustParse(t, "TRANSFER t a b 10"))
+	at := w.x.lastPosting.String()
+	w.x.Seal()
+	for i, want := range []string{"{", "-EXCEEDS", "-UNAVAILABLE"} {
+		if got := show(w.execute(mustParse(t, fmt.Sprint("POST r", i, " REFUND t AT ", at, " LEGS b a 6")))); !strings.HasPrefix(got, want) {
+			t.Fatalf("refund %d got %s, want %s", i, got, want)
+		}
+		w.x.AddUptime(time.Duration(i) * 2 * testRetention)
+	}
+}
+
+func TestARefundPaysForCitingALargeCommand(t *testing.T) {
+	w := newHistoryBank(t)
+	w.expect("OPEN c 0 UNLIMITED", "1")
+	at := w.pay("TRANSFER payroll" + strings.Repeat(" c b 1", 5000))
+	w.wait(2 * testRetention)
+	refund := mustParse(t, "POST r REFUND payroll AT "+at+" LEGS b c 5000")
+	reply := w.execute(refund.Limited(1024))
+	for key, value := range w.fetched {
+		if key[0] == stored.CitationNamespace && len(value) > 1024 {
+			t.Errorf("%d bytes were fetched for it", len(value))
+		}
+	}
+	if reply.Kind != KindDeferred {
+		t.Fatalf("with a low limit it got %s", show(reply))
+	}
+	if reply = w.do(refund.Limited(reply.Need().Longest)); reply.Kind != KindMap {
+		t.Fatalf("with the limit that it asked for, it got %s", show(reply))
+	}
+	w.expectCode("EXCEEDS", "POST more REFUND payroll AT "+at+" LEGS b c 1")
+}
+
+func TestAScriptFetchesOnlyTheCursorsThatItMayRefund(t *testing.T) {
+	const cursor = "1800000000000-7"
+	for _, c := range []struct {
+		source, args string
+		active       format.Version
+		fetched      int
+	}{
+		{"REFUND", cursor, format.Fifth, 1},
+		{"unpack(ARGV)", "refund {'at':'" + cursor + "'} 2027-01-08 1800000000000-8", format.Fifth, 2},
+		{"REFUND", cursor + "1 " + cursor + "2 " + cursor + "3 " + cursor + "4", format.Fifth, 3},
+		{"TRANSFER", cursor, format.Fifth, 0},
+		{"REFUND", cursor, format.Fourth, 0},
+	} {
+		script, _ := Script([]byte(c.source), words("r t a"), words(c.args), false)
+		fetched := 0
+		for _, key := range Missing([]Command{script.By(nil, c.active)}, Records{}) {
+			if key[0] == stored.CitationNamespace {
+				fetched++
+			}
+		}
+		if fetched != c.fetched {
+			t.Errorf("%+v: %d postings are fetched", c, fetched)
+		}
+	}
+	w := newHistoryBank(t)
+	at := w.pay("TRANSFER t a b 10")
+	hidden, _ := Script([]byte(`POST r REFUND t AT "`+strings.Replace(at, "-", `\x2d`, 1)+`" LEGS b a 1`), words("r t a b"), nil, false)
+	if got := show(w.do(hidden)); got != show(replyUndeclaredCursor) {
+		t.Errorf("a cursor that the script has put together gave %s", got)
+	}
+}
+
+func TestAResentRefundFindsItsOriginalUnderANewCursor(t *testing.T) {
+	w := newHistoryBank(t)
+	kept := w.pay("TRANSFER kept a b 10")
+	lost := fmt.Sprint(w.last.PostingTime, "-", w.last.Postings+1)
+	w.wait(time.Second)
+	w.last.Times = w.last.Restored()
+	w.failOver()
+	w.x.Activate(format.Fifth)
+	refund := "RESEND; POST r REFUND t AT " + lost + " LEGS b a 5"
+	w.expectCode("UNAVAILABLE", refund, "RESEND; POST r REFUND kept AT "+lost+" LEGS b a 5")
+	w.expectCode("", "RESEND; TRANSFER t a b 5", refund, "RESEND; POST r2 REFUND kept AT "+kept+" LEGS b a 5")
+	w.x.ResumeExpiry()
+	w.expectCode("EXCEEDS", "POST r3 REFUND t LEGS b a 1")
+	w.expectCode("NOORIGINAL", "POST r4 REFUND t AT "+lost+" LEGS b a 1")
+}
+
+// Touches cannot know these keys, since their numbers come from the same MULTI.
+func TestNoSumIsWrittenIntoADisputedPartition(t *testing.T) {
+	for namespace, line := range map[byte]string{
+		NamespaceRepaid: "TRANSFER t a b 5; POST r REFUND t LEGS b a 1",
+		NamespaceEnded:  "HOLD h a b 5; RELEASE h; POST p HOLD h LATE LEGS a b 1",
+	} {
+		w := newHistoryBank(t)
+		w.x.SetDisputed(func(key []byte) bool { return key[0] == namespace })
+		w.expectCode("UNAVAILABLE", line)
+		w.expect("BALANCE b", "[[0, 0]]")
+		w.x.SetDisputed(nil)
+		w.expectCode("", line)
+	}
+}
