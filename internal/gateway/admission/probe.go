@@ -26,10 +26,16 @@ type probe struct {
 	growsAt         time.Duration // earlier commands do not grow the window
 }
 
+// affects reports that a command may have met a shorter queue because of the probe.
+func (p *probe) affects(sentAt time.Duration) bool {
+	return sentAt > p.beganAt && (p.limit != 0 || sentAt <= p.growsAt)
+}
+
 // Probe follows Tick, for a window that must not starve.
 func (w *Window) Probe(logTime, now time.Duration) {
 	p, number := &w.probe, logTime/probeEvery
-	if w.yields = false; w.underWay == 0 && w.fullAt != now {
+	w.dips.tick(now)
+	if w.probes, w.yields = true, false; w.underWay == 0 && w.fullAt != now {
 		p.limit, w.promptAt = 0, now
 	} else if w.Still(now) && w.smoothed < w.Horizon() { // an outage is no reason to hold back its backlog
 		w.promptAt = now
@@ -42,7 +48,7 @@ func (w *Window) Probe(logTime, now time.Duration) {
 	if p.number = number; due && p.limit == 0 && w.pinned == 0 && w.Slow() && (now-w.fullAt < slowFor || w.smoothed > w.Horizon()) {
 		kept := min(max(float64(w.RoundTrip())/float64(w.smoothed), 0.25), 1) // a deeper cut would leave the cluster idle
 		used := min(float64(w.underWay), w.size)
-		*p = probe{number: number, used: used, limit: max(int(used*kept), 1), beganAt: now, drainedAt: now + min(w.smoothed, probeEvery), from: w.smoothed}
+		*p = probe{number: number, used: used, limit: max(int(used*kept), 1), beganAt: now, drainedAt: now + min(w.smoothed, probeEvery), from: w.dips.standing(w.smoothed)}
 	}
 }
 
@@ -50,7 +56,7 @@ func (w *Window) Probe(logTime, now time.Duration) {
 func (w *Window) followProbe(sentAt, now time.Duration) {
 	switch p, latency := &w.probe, now-sentAt; {
 	case sentAt <= p.beganAt:
-		p.drainedAt, p.from = max(p.drainedAt, now), latency
+		p.drainedAt, p.from = max(p.drainedAt, now), w.dips.standing(latency)
 	case sentAt >= p.drainedAt:
 		before := w.Horizon()
 		w.inherent = min(latency, w.RoundTrip()+mostInherent)

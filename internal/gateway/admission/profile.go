@@ -15,6 +15,8 @@ const (
 	// Its commands must also have trickled in: the first batchBytes of them took longer than batchTime to come.
 	// Otherwise it is a pooled connection that has been borrowed for one large batch.
 	batchBytes, batchTime = 48 << 10, 10 * time.Millisecond
+	// fullSocket is the unread bytes from which more may wait on the client's machine. Linux begins with room for about that.
+	fullSocket = 64 << 10
 	// fillTime is how long a bulk load may take to send its batch, or to fill its window.
 	fillTime = time.Second
 	// silentAfter is how long a client must send nothing to show that it waits for its replies.
@@ -67,7 +69,7 @@ type run struct {
 	arrivedAt, grewAfter time.Duration // the last arrival, and the one before mostUnread grew
 
 	heldBack          bool          // the gateway is not reading its socket
-	heldSince, heldTo time.Duration // the latest stretch of that, with samplePeriod added at its end
+	heldSince, heldTo time.Duration // the latest stretch of that or of a full socket, with samplePeriod added at its end
 }
 
 // Arrival describes a connection just after some of its commands have been read.
@@ -122,6 +124,9 @@ func (p *Profile) Arrive(a Arrival, now time.Duration) {
 	if unread := a.Unread * a.CommandBytes; unread > p.mostUnread {
 		p.mostUnread, p.grewAfter = unread, p.arrivedAt
 	}
+	if a.Unread*a.CommandBytes >= fullSocket {
+		p.noteBacklog(min(a.Came, now), now)
+	}
 	p.arrivedAt = now
 	p.bytes += a.Commands * a.CommandBytes
 	depth, behind := a.Unanswered+a.Unread, a.Waiting || p.backlogged(now)
@@ -169,17 +174,22 @@ func (p *Profile) HoldBack(held bool, unanswered int, now time.Duration) {
 	if !held && !p.heldBack {
 		return
 	}
-	if !p.backlogged(now) {
-		p.heldSince = now
-	}
-	p.heldBack, p.heldTo = held, now+samplePeriod
+	p.noteBacklog(now, now)
+	p.heldBack = held
 	p.pipelined = p.pipelined || unanswered > 1 // a pipeline of large commands is held back before it is deep
+}
+
+func (p *Profile) noteBacklog(since, now time.Duration) {
+	if !p.backlogged(now) {
+		p.heldSince = since
+	}
+	p.heldTo = now + samplePeriod
 }
 
 func (p *Profile) backlogged(now time.Duration) bool { return p.heldBack || now < p.heldTo }
 
 // SentAfter is the earliest that the client can have sent a command that came at the given time. While the
-// connection is held back, its commands may wait on the client's machine, where the gateway cannot see them.
+// connection is held back or its socket is full, its commands may wait on the client's machine, where the gateway cannot see them.
 func (p *Profile) SentAfter(came, now time.Duration) time.Duration {
 	if p.backlogged(now) {
 		return min(came, p.heldSince)

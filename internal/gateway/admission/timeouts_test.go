@@ -24,3 +24,18 @@ func TestABacklogThatDrainsQuicklyShowsNoShortTimeout(t *testing.T) {
 		}
 	}
 }
+
+// A connection whose commands are being refused is read on, but its socket may be full all the same.
+func TestACommandFromAFullSocketMayHaveBeenSentLongAgo(t *testing.T) {
+	const began, commandBytes = time.Second, 110
+	for _, unread := range []int{10, 10_000} {
+		var profile Profile
+		now := began
+		for ; now < 3*began; now += tickEvery {
+			profile.Arrive(Arrival{Commands: 32, CommandBytes: commandBytes, Came: now, Unanswered: 32, Unread: unread}, now)
+		}
+		if after := profile.SentAfter(now, now); (after == began) != (unread*commandBytes >= fullSocket) {
+			t.Errorf("with %d commands unread since %v, one that came at %v was sent after %v", unread, began, now, after)
+		}
+	}
+}

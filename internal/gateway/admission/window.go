@@ -14,6 +14,9 @@ type Terms struct {
 	Start int
 	// Least is the bytes that it keeps in any case, if that is more than its share of LeastWindow.
 	Least int
+	// DipGrowth is the most that it grows in a round trip because of a recent dip. Only that for payments
+	// does so: another might take their probes for dips, and would then not make way for them.
+	DipGrowth float64
 }
 
 // The windows share links, stores and cores. Where they compete, the one with the shorter target makes way.
@@ -21,7 +24,7 @@ const WriteDelayTarget, ReadDelayTarget = 100 * time.Millisecond, 50 * time.Mill
 
 // The terms of the four kinds of window.
 var (
-	Writes = Terms{Target: WriteDelayTarget, Start: 512 << 10}
+	Writes = Terms{Target: WriteDelayTarget, Start: 512 << 10, DipGrowth: 0.25}
 	Reads  = Terms{Target: ReadDelayTarget, Start: 512 << 10}
 	Large  = Terms{Target: 20 * time.Millisecond, Start: 512 << 10, Least: 128 << 10}
 	// Feed is for the pages that a gateway fetches for all its readers. However others are delayed, those can follow the feed at the peak.
@@ -47,7 +50,7 @@ const (
 // Window bounds the prices of the commands that are under way, so that the excess waits at the gateway, where it can
 // still be refused with certainty. It aims at what the cluster answers within its horizon, which is a round trip and the
 // target. As in FAST TCP, each round trip takes it half of the way there. While it meets no queue, it doubles.
-// probe.go keeps it from starving.
+// dips.go and probe.go keep it from starving.
 type Window struct {
 	Terms
 	size, least float64
@@ -63,6 +66,8 @@ type Window struct {
 	haste, beforeHaste float64 // see SetHaste
 
 	probe    probe
+	dips     dips
+	probes   bool // it must not starve
 	yields   bool
 	others   time.Duration // see Yield
 	inherent time.Duration // the latency that the last probe did not remove
@@ -126,7 +131,7 @@ func (w *Window) Delay() time.Duration {
 // Yield takes the place of Probe for a window that must starve rather than delay others. It keeps their delay
 // to half its target, and grows slowly: by the time that a delay shows, a buffer may have hidden the excess for long.
 func (w *Window) Yield(delay time.Duration) {
-	w.yields, w.others, w.inherent, w.probe.limit = true, delay, 0, 0
+	w.probes, w.yields, w.others, w.inherent, w.probe.limit = false, true, delay, 0, 0
 }
 
 // Pace is how long a window that yields takes to carry so many bytes, and otherwise zero.
@@ -140,14 +145,20 @@ func (w *Window) Pace(bytes int) time.Duration {
 // SetHaste lowers the target by a part of it: see [Timeouts.Haste]. That is in vain if other gateways keep a longer
 // queue anyway, so it leaves the window two fifths of what it would have had.
 func (w *Window) SetHaste(haste float64) {
-	if w.haste == 0 || w.smoothed > w.Horizon()*9/8 {
+	if w.haste == 0 || w.dips.standing(w.smoothed) > w.Horizon()*9/8 {
 		w.beforeHaste = w.size
 	}
 	w.haste = haste
 }
 
+func (w *Window) hastyTarget() time.Duration { return time.Duration((1 - w.haste) * float64(w.Target)) }
+
 // Pin overrules the limit, unless bytes is zero.
-func (w *Window) Pin(bytes int) { w.pinned = bytes }
+func (w *Window) Pin(bytes int) {
+	if w.pinned = bytes; bytes != 0 {
+		w.dips = dips{} // they may come from the probes of the window that it makes way for
+	}
+}
 
 // Add counts bytes as under way. Negative ones leave without an answer, and prove nothing.
 func (w *Window) Add(bytes int) { w.underWay += bytes }
@@ -158,9 +169,15 @@ func (w *Window) Answered(bytes int, sentAt, now time.Duration) {
 	if w.probe.limit != 0 {
 		w.followProbe(sentAt, now)
 	}
+	if w.probes && latency < w.smoothed-w.Target/4 && !w.probe.affects(sentAt) {
+		w.dips.note(latency)
+	}
 	w.observe(latency, now)
 	w.underWay -= bytes
 	change := w.change(latency, now)
+	if w.probes {
+		change = max(change, min(w.change(w.dips.standing(latency), now), w.DipGrowth))
+	}
 	if change < 0 || w.usedAt >= sentAt && w.probe.limit == 0 && sentAt > w.probe.growsAt {
 		w.size = max(w.size+change*min(float64(bytes), w.size), w.least)
 	}
@@ -176,9 +193,9 @@ func (w *Window) change(latency, now time.Duration) float64 {
 		}
 		return min(float64(w.lowest+w.Target/2)/float64(w.lowest+delay)-1, float64(latency)/float64(yieldingGrowth))
 	}
-	if w.haste > 0 && w.size > w.beforeHaste*2/5 {
+	if aim := w.RoundTrip() + w.hastyTarget(); w.haste > 0 && aim > w.inherent*4/3 && w.size > w.beforeHaste*2/5 {
 		w.lateAt, w.trusted = now, false
-		return min((float64(w.Horizon())-w.haste*float64(w.Target))/float64(latency)-1, 1) / 2
+		return min(float64(aim)/float64(latency)-1, 1) / 2
 	}
 	if latency < w.RoundTrip()+w.Target/4 || w.probe.inVain && latency < w.inherent*9/8 {
 		return 1
@@ -190,7 +207,7 @@ func (w *Window) change(latency, now time.Duration) float64 {
 func (w *Window) observe(latency, now time.Duration) {
 	w.lowest, w.movedAt = min(latency, cmp.Or(w.lowest, latency)), now
 	w.smoothed += (latency - w.smoothed) / 8
-	if w.smoothed < w.RoundTrip()+w.Target/2 {
+	if w.smoothed < w.RoundTrip()+min(w.Target/2, w.hastyTarget()) {
 		w.promptAt = now
 	}
 	if latency > w.RoundTrip()+w.Target {
@@ -212,7 +229,8 @@ func (w *Window) Tick(wanted bool, now time.Duration) {
 	} else if float64(w.underWay*headroom) < w.size {
 		w.size = max(w.size*math.Exp2(-float64(now-w.tickedAt)/float64(halfLife)), w.least)
 	}
-	if w.trusted = w.trusted || now-w.lateAt > distrustFor && !w.Still(now); w.trusted {
+	// A window that is wanted has prompt answers only because it is small, so those do not give it back its start.
+	if w.trusted = w.trusted || !wanted && now-w.lateAt > distrustFor && !w.Still(now); w.trusted {
 		w.size, w.inherent = max(w.size, float64(w.Start)), 0
 	}
 	if w.lowest != 0 && w.underWay > 0 {
