@@ -13,10 +13,10 @@ type Bookmark struct {
 	NoAccount   bool   // the account that was asked about did not exist
 }
 
-// AskBookmark makes the command whose reply is for BookmarkOf. It takes the key of an account, or nil.
+// AskBookmark makes the command whose reply is for BookmarkOf. It takes the key of an account or a reference, or nil.
 func AskBookmark(account []byte) Command {
 	d := command.Draft{Code: command.OpBookmark}
-	if account != nil {
+	if account != nil && !posting.IsRefKey(account) {
 		d.Names = [][]byte{account[1:]}
 	}
 	return d.Pack()

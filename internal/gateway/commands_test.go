@@ -34,7 +34,7 @@ var everyCommand = map[role][]string{
 		"BALANCE a", "ACCOUNT a", "LOOKUP kept", "GET k", "MGET k", "STRLEN k", "GETRANGE k 0 1", "SUBSTR k 0 1", "EXISTS k", "TOUCH k", "TYPE k",
 		"TTL k", "PTTL k", "EXPIRETIME k", "PEXPIRETIME k", "TIME", "EVAL_RO return(1) 1 k", "EVALSHA_RO sha 1 k",
 	},
-	readsPostings: {"STATEMENT a", "ACCOUNT a AT 1000000000000", "XREAD STREAMS postings 0", "XRANGE postings - +", "XREVRANGE postings + -", "XLEN postings", "XINFO STREAM postings"},
+	readsPostings: {"STATEMENT a", "FIND r", "ACCOUNT a AT 1000000000000", "XREAD STREAMS postings 0", "XRANGE postings - +", "XREVRANGE postings + -", "XLEN postings", "XINFO STREAM postings"},
 	scansNames:    {"SCAN 0", "DBSIZE", "ACCOUNTS 0", "HOLDS b"},
 	needsNoData: {
 		"PING", "ECHO e", "SELECT 0", "AUTH default x", "CLIENT ID", "COMMAND COUNT", "INFO server", "CONFIG GET save", "SCRIPT EXISTS sha",

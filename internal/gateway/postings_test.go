@@ -41,7 +41,8 @@ func (w *world) fetchPostings(m *wire.Read) {
 			if q.ByNumber {
 				side = int(c.Number - q.Number)
 			}
-			if (side != 0 && side < 0 == q.Backward || side == 0 && q.Inclusive) && (q.Account == nil || d.Posting.Concerns(q.Account[1:])) {
+			listed := q.Account == nil || d.Posting.ListedUnder(q.Account) && (q.Since == nil || c.Compare(*q.Since) > 0)
+			if (side != 0 && side < 0 == (q.Backward || q.Account != nil) || side == 0 && q.Inclusive) && listed {
 				page.Spans = append(page.Spans, wire.PostingSpan{Block: block, First: c.Number, Last: c.Number})
 			}
 		}
@@ -99,7 +100,7 @@ func (w *world) awaitBlocked(count int) {
 	w.await("blocked readers", func() bool { return w.server.sessions.Feed.Blocked() == count })
 }
 
-var ledgerReads = []string{"XREAD STREAMS postings 0", "XRANGE postings - +", "XREVRANGE postings + -", "STATEMENT a", "ACCOUNT a AT 1000000000000", "ACCOUNTS 0", "XLEN postings", "XINFO STREAM postings"}
+var ledgerReads = []string{"XREAD STREAMS postings 0", "XRANGE postings - +", "XREVRANGE postings + -", "STATEMENT a", "FIND r", "ACCOUNT a AT 1000000000000", "ACCOUNTS 0", "XLEN postings", "XINFO STREAM postings"}
 
 func TestTheLedgersReadsStandInNoMULTIAndNoScript(t *testing.T) {
 	c := newLedgerWorld(t).connect()

@@ -32,8 +32,11 @@ type PostingQuery struct {
 	Backward bool
 	// Limit is the most postings that are wanted. With zero, the answer has only a position and its times.
 	Limit int
-	// Account, if set, is the key of the account whose statement is wanted. A statement is always Backward.
+	// Account, if set, is the key of the account whose statement is wanted or, since format.Fifth, that of a reference.
+	// The bound is then always the upper one, and only since that format may the page begin at the other end.
 	Account []byte
+	// Since is the lower bound of such a page, if it has one. It is excluded, and is judged as a bound of the feed is. Since format.Fifth.
+	Since *posting.Cursor
 	// Past asks for the balances of Account at the bound instead, which is a posting's cursor or, without a Number, just before
 	// a millisecond. The answer has the account's record with those balances, as its only key and value. Since format.Fifth.
 	Past bool
@@ -51,6 +54,8 @@ func (q *PostingQuery) fields(f *codec.Fields) {
 	codec.BoolField(f, 1, &q.Past)
 	codec.BoolField(f, 2, &q.Holds)
 	keyField(f, 3, &q.After)
+	codec.Field(f, 4, q.Since != nil, func(b []byte) []byte { return codec.AppendUint(codec.AppendUint(b, q.Since.Time), q.Since.Number) },
+		func(r *codec.Reader) { q.Since = &posting.Cursor{Time: r.Uint(), Number: r.Uint()} })
 }
 
 // keyField lists a key, which is never empty, or nil.
@@ -122,8 +127,8 @@ const (
 	StepSeek
 	// StepIndex asks for up to Limit numbers below Number that may be in the statement of Account, in falling order.
 	StepIndex
-	// StepNearest asks for the lowest number from Number on that may be in that statement or, if Backward, for the
-	// highest below Number. The answer also has the account's record, as its only value. Since format.Fifth.
+	// StepNearest asks for up to Limit of those numbers from Number on, in rising order, or if Backward as StepIndex
+	// does. Unless Account is the key of a reference, the answer also has its record, as its only value. Since format.Fifth.
 	StepNearest
 	// StepHolds asks for up to Limit open holds in Partitions that Account pays, whose keys follow After, in rising order.
 	// They are the answer's keys and values, which end early only once they have MaxPageBytes. Since format.Fifth.

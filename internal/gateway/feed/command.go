@@ -25,7 +25,6 @@ var (
 	errSyntax     = errors.New("ERR syntax error")
 	errNotInteger = errors.New("ERR value is not an integer or out of range")
 	errBadCursor  = errors.New("ERR Invalid stream ID specified as stream command argument")
-	errBadMoment  = errors.New("ERR a moment is a posting's cursor, or a time in Unix milliseconds, not seconds")
 	errOnlyStream = errors.New("ERR the only stream is '" + StreamName + "'")
 	errNoGroups   = errors.New("ERR the feed has no consumer groups: keep the last cursor that you have handled, and give it to XREAD")
 	//lint:ignore ST1005 it is Redis's sentence
@@ -38,7 +37,7 @@ var lastPossible = posting.Cursor{Time: math.MaxUint64, Number: math.MaxUint64}
 type verb uint8
 
 const (
-	verbRange verb = iota // XRANGE, XREVRANGE or STATEMENT
+	verbRange verb = iota // XRANGE, XREVRANGE, STATEMENT or FIND
 	verbRead
 	verbLength
 	verbInfo
@@ -58,9 +57,15 @@ type Command struct {
 	end       posting.Cursor // always inclusive
 	backward  bool
 	count     int              // from 1 to wire.MaxPagePostings
-	account   []byte           // the key of a statement's account
+	account   []byte           // the key of a statement's account, or of the reference of a FIND
 	likelyFew bool             // see firstLimit
 	bookmark  *engine.Bookmark // see asOf
+
+	// The moments of STATEMENT or FIND, whatever its order. Without AFTER, the first is nil.
+	since  *posting.Cursor
+	before posting.Cursor
+
+	newInFifth string // see NewInFifth
 
 	afterID []byte // of HOLDS: the key of the id that its page follows, or nil
 
@@ -73,6 +78,9 @@ type Command struct {
 // MayBlock reports that the command can keep its connection's later ones waiting.
 func (c Command) MayBlock() bool { return c.blocks }
 
+// NewInFifth names the first thing in the command that needs format.Fifth. It is empty if there is none.
+func (c Command) NewInFifth() string { return c.newInFifth }
+
 // Parse checks a command, which is given as its name and arguments and has the arity of that name. The text of an error is the reply.
 func Parse(args [][]byte) (Command, error) {
 	switch name := lower(args[0]); name {
@@ -84,6 +92,8 @@ func Parse(args [][]byte) (Command, error) {
 		return parseRange(args[1], args[3], args[2], args[4:], true)
 	case "statement":
 		return parseStatement(args[1], args[2:])
+	case "find":
+		return parseFind(args[1], args[2:])
 	case "account":
 		return parsePast(args[1], args[3])
 	case "holds":
@@ -258,32 +268,7 @@ func accountKey(name []byte) ([]byte, error) {
 	return append([]byte{engine.NamespaceAccount}, name...), nil
 }
 
-func parseStatement(account []byte, options [][]byte) (c Command, err error) {
-	c = Command{start: lastPossible, backward: true, count: statementPostings}
-	if c.account, err = accountKey(account); err != nil {
-		return c, err
-	}
-	for bounded, counted := false, false; len(options) > 0; options = options[2:] {
-		switch option := lower(options[0]); {
-		case len(options) < 2:
-			return c, errSyntax
-		case option == "before" && !bounded:
-			if c.start, bounded = posting.ParseMoment(options[1]); !bounded {
-				return c, errBadMoment
-			}
-		case option == "count" && !counted:
-			if c.count, err = parseCount(options[1]); err != nil {
-				return c, err
-			}
-			counted = true
-		default:
-			return c, errSyntax
-		}
-	}
-	return c, nil
-}
-
-// parseCount takes the COUNT of STATEMENT or HOLDS.
+// parseCount takes the COUNT of STATEMENT, FIND or HOLDS.
 func parseCount(text []byte) (int, error) {
 	count, ok := parseInteger(text)
 	if !ok || count < 1 {

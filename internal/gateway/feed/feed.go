@@ -134,7 +134,7 @@ func (f *Feed) after(c *Command) (_ posting.Cursor, shared bool) {
 			return after, false
 		}
 	}
-	return after, !c.backward && !c.fromNow && f.recent.has(after, f.clock.Monotonic()) && !f.anyDisputed()
+	return after, c.readsOn() && !c.fromNow && f.recent.has(after, f.clock.Monotonic()) && !f.anyDisputed()
 }
 
 // anyDisputed reports that the cluster must be asked for every posting, since it alone knows which lie in a partition whose copies differ.
@@ -354,7 +354,7 @@ func endsInGap(answer *wire.Fetched) bool {
 
 // noteReply takes a complete reply.
 func (f *Feed) noteReply(r *rangeReader) {
-	if !r.backward && r.taken > 0 {
+	if r.readsOn() && r.taken > 0 {
 		f.recent.add(r.last, f.clock.Monotonic())
 	}
 }

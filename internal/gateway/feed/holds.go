@@ -14,7 +14,7 @@ import (
 var errMalformedHolds = errors.New("a store has sent a malformed page of holds")
 
 func parseHolds(account []byte, options [][]byte) (c Command, err error) {
-	c = Command{verb: verbHolds, backward: true, count: statementPostings} // backward only keeps it from the cache of the feed
+	c = Command{verb: verbHolds, newInFifth: "HOLDS", count: statementPostings}
 	if c.account, err = accountKey(account); err != nil {
 		return c, err
 	}

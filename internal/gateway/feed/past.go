@@ -18,13 +18,12 @@ var (
 
 // parsePast takes the two values of ACCOUNT with AT. The engine's parser has checked the rest.
 func parsePast(account, moment []byte) (c Command, err error) {
-	c = Command{verb: verbPast, backward: true, count: 1}
+	c = Command{verb: verbPast, newInFifth: "ACCOUNT with AT", backward: true, count: 1}
 	if c.account, err = accountKey(account); err != nil {
 		return c, err
 	}
-	var ok bool
-	if c.start, ok = posting.ParseMoment(moment); !ok {
-		return c, errBadMoment
+	if c.start, err = parseMoment("AT", moment); err != nil {
+		return c, err
 	}
 	// A query could not tell the first of these from a time, nor carry the second.
 	if c.start.Number == 0 && bytes.ContainsRune(moment, '-') || c.start.Time > math.MaxInt64 {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"holdout/internal/engine"
@@ -32,9 +31,9 @@ var (
 	errMalformed = errors.New("a store has sent a malformed page of postings")
 )
 
-// rangeReader renders the reply to XREAD, XRANGE, XREVRANGE or STATEMENT from successive pages. It is an upstream.PostingReader.
+// rangeReader renders the reply to XREAD, XRANGE, XREVRANGE, STATEMENT or FIND from successive pages. It is an upstream.PostingReader.
 //
-// Invariant: the cursors in a reply are strictly ordered, and lie between its bounds. Going forward their numbers
+// Invariant: the cursors in a reply are strictly ordered, and lie between its bounds. Going forward in the feed, their numbers
 // have no gap. A page that would break this is refused, whichever store or cache it came from.
 type rangeReader struct {
 	Command
@@ -47,6 +46,9 @@ type rangeReader struct {
 	head    posting.Cursor // the feed's last cursor, as the latest page showed it
 	refusal *engine.Reply
 }
+
+// readsOn reports whether the command reads the whole feed forward, and so may be served from the cache.
+func (c *Command) readsOn() bool { return !c.backward && c.account == nil }
 
 // asOf narrows a command to the postings that there were at a bookmark, if it has one.
 func (c Command) asOf(b *engine.Bookmark) Command {
@@ -66,10 +68,10 @@ func (r *rangeReader) Query() wire.PostingQuery {
 	if r.taken == 0 {
 		q.Inclusive, q.Limit, from = r.inclusive, r.firstLimit(), r.start
 	}
-	if q.Time, q.Number = int64(from.Time), from.Number; q.Time < 0 {
-		q.Time, q.Number = math.MaxInt64, math.MaxUint64
+	if r.account != nil {
+		return r.bounded(q, from)
 	}
-	return q
+	return startingAt(q, from)
 }
 
 // firstLimit spares a short range the price and the fetch of a whole page. It is only a guess, since a
@@ -105,7 +107,9 @@ func (r *rangeReader) Add(answer *wire.Fetched) (done bool, err error) {
 	}
 	if page.Status != wire.PageOK {
 		// The postings so far are right, and the client meets the same refusal when it reads on from the last of them.
-		if r.taken == 0 || page.Status == wire.PageDisputed {
+		if page.Status == wire.PageTrimmed && r.since != nil {
+			r.refusal = &replyTrimmedSince
+		} else if r.taken == 0 || page.Status == wire.PageDisputed {
 			r.refusal, err = refusalOf(answer)
 		}
 		return true, err
@@ -221,11 +225,11 @@ func (r *rangeReader) compare(a, b posting.Cursor) int {
 
 func (r *rangeReader) checkOrder(p *posting.Posting) error {
 	switch {
-	case r.account != nil && !p.Concerns(r.account[1:]):
-		return fmt.Errorf("a store has sent posting %v for the statement of another account", p.Cursor)
+	case r.account != nil && !p.ListedUnder(r.account):
+		return fmt.Errorf("a store has sent posting %v for the list of another account or reference", p.Cursor)
 	case r.taken == 0 && r.compare(p.Cursor, r.start) < 0, r.taken == 0 && p.Cursor == r.start && !r.inclusive:
 		return fmt.Errorf("a store has sent posting %v, which is not past the bound %v", p.Cursor, r.start)
-	case r.taken > 0 && r.compare(p.Cursor, r.last) <= 0, r.taken > 0 && !r.backward && p.Cursor.Number != r.last.Number+1:
+	case r.taken > 0 && r.compare(p.Cursor, r.last) <= 0, r.taken > 0 && r.readsOn() && p.Cursor.Number != r.last.Number+1:
 		return fmt.Errorf("a store has sent posting %v right after %v", p.Cursor, r.last)
 	}
 	return nil

@@ -41,7 +41,12 @@ func testMistakes(t *testing.T) {
 		"STATEMENT a BEFORE 1-1 BEFORE 2-2":         "-ERR syntax error",
 		"STATEMENT a BEFORE 1799366400":             "-ERR a moment is",
 		"STATEMENT a BEFORE yesterday":              "-ERR a moment is",
-		"STATEMENT a AFTER 1":                       "-ERR syntax error",
+		"STATEMENT a SINCE 1":                       "-ERR syntax error",
+		"STATEMENT a AFTER 20270108":                "-ERR a moment is a posting's cursor, or a time in Unix milliseconds, not seconds: AFTER has",
+		"STATEMENT a AFTER":                         "-ERR syntax error: AFTER needs a value",
+		"STATEMENT a ASC asc":                       "-ERR syntax error: ASC is given twice",
+		"FIND r BEFORE 1-1 BEFORE 2-2":              "-ERR syntax error: BEFORE is given twice",
+		"FIND " + strings.Repeat("r", 65):           "-ERR FIND needs a REF",
 		"STATEMENT " + strings.Repeat("a", 1<<10+1): "-ERR keys, accounts and ids may be up to 1024 bytes",
 	} {
 		if got := words(r.connect().run("%s", command)); !strings.HasPrefix(got, want) {

@@ -110,6 +110,13 @@ func (r *rig) answer(q wire.PostingQuery) *wire.Fetched {
 
 func (r *rig) page(q wire.PostingQuery) *wire.PostingPage {
 	all, bound, page := r.history.All, posting.Cursor{Time: uint64(q.Time), Number: q.Number}, new(wire.PostingPage)
+	lower, upper := posting.Cursor{}, lastPossible
+	if q.Since != nil {
+		lower = *q.Since
+	}
+	if q.Account != nil && !q.Backward {
+		bound, upper = lower, bound
+	}
 	place, found := slices.BinarySearchFunc(all, bound, func(p postinggen.Posting, c posting.Cursor) int { return p.Compare(c) })
 	if found && q.Inclusive == q.Backward {
 		place++
@@ -123,11 +130,11 @@ func (r *rig) page(q wire.PostingQuery) *wire.PostingPage {
 	case bound == posting.Cursor{}:
 		place = int(r.trimmed)
 	}
-	if q.Limit > 0 && !q.Backward && place < int(r.trimmed) {
+	if q.Limit > 0 && !q.Backward && place < int(r.trimmed) || q.Since != nil && r.trimmed > 0 && all[r.trimmed-1].Compare(lower) > 0 {
 		return &wire.PostingPage{Status: wire.PageTrimmed}
 	}
 	for taken := 0; taken < q.Limit && place >= int(r.trimmed) && place < len(all); place += step {
-		if q.Account != nil && !all[place].Concerns(string(q.Account[1:])) {
+		if p := all[place]; q.Account != nil && (!p.ListedUnder(q.Account) || p.Compare(lower) <= 0 || p.Compare(upper) >= 0) {
 			continue
 		}
 		if page.More = r.pageSize > 0 && taken == r.pageSize; page.More {

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"holdout/internal/format"
 	"holdout/internal/gateway/feed"
 	"holdout/internal/gateway/upstream"
 	"holdout/internal/resp"
@@ -9,11 +10,18 @@ import (
 // renderedPerCharged is how many bytes of a reply of postings are made in the time for which one byte of the gateway's own work stands.
 const renderedPerCharged = 24
 
+// pastAccount is ACCOUNT with AT. It is not among localCommands, since a plain ACCOUNT is the engine's.
+var pastAccount = localCommand{name: "account", arity: 4, act: (*session).readPostings, readsPages: true}
+
 // readPostings handles the commands of package feed.
 func (s *session) readPostings(args [][]byte) {
 	command, err := feed.Parse(args)
 	if err != nil {
 		s.reject(err.Error())
+		return
+	}
+	if name := command.NewInFifth(); name != "" && s.service.Config.Layout.Current().Format < format.Fifth {
+		s.reply(s.service.lacksFifth(name))
 		return
 	}
 	if command.MayBlock() && s.connection.givesWay() {

@@ -56,7 +56,7 @@ type PostingQuery struct {
 	Fixed, Expected int
 	Heavy           bool // its first page takes the heavy path
 
-	Account  []byte           // the key of a statement's account; only such a query may be a local read
+	Account  []byte           // the key of a statement's account or of a reference; only such a query may be a local read
 	Bookmark *engine.Bookmark // if this is set, Begin's reader must answer as of there
 	// OfThePresent says that its answer can change, so that no bookmark serves. Among writes it keeps its place as a scan does.
 	OfThePresent bool
@@ -200,10 +200,13 @@ func listingOfHolds(payer []byte, page *wire.PostingPage) engine.Listing {
 
 // skipsPostings reports whether a statement goes back from a cursor, and the answer's position lacks some postings before that cursor.
 // The client may have the cursor from another connection, and would never learn of the gap between its two pages.
-// Likewise, a site that has not reached the moment of a past balance must not refuse that moment.
+// Likewise, a site that has not reached the moment of a past balance must not refuse that moment, nor a cursor after which a statement begins.
 func skipsPostings(query wire.PostingQuery, answer *wire.Fetched) bool {
 	if query.Past {
 		return query.IsAhead(answer.LastPosting(), answer.ClosedUntil())
+	}
+	if since := query.Since; since != nil && since.Number != math.MaxUint64 && since.Number > answer.LastPosting().Number {
+		return true
 	}
 	fromTheEnd := query.Number == math.MaxUint64
 	return !fromTheEnd && query.Number > answer.LastPosting().Number+1

@@ -74,7 +74,7 @@ func TestClients(t *testing.T) {
 			g.expectCLI(t, fmt.Sprintf("OPEN %sann 100\nOPEN %[1]sshop 0\n", p), "^1 1$")
 			cmd := exec.Command(program[0], append(program[1:], g.host, g.port, p, zoneAtNoon())...)
 			cmd.Dir = dir
-			if got, want := run(t, cmd), "granted 60 "+p+"h 50 refundable 5 spent 60 LIMIT"; got != want {
+			if got, want := run(t, cmd), "granted 60 "+p+"h 50 refundable 5 spent 60 found hold release capture transfer1 transfer2 transfer since 3 LIMIT"; got != want {
 				t.Errorf("it printed\n%s\nand not\n%s", got, want)
 			}
 		})

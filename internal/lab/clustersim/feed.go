@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"holdout/internal/clock"
@@ -27,14 +28,13 @@ func (w *world) playFeed() {
 	ctx, cancel := context.WithCancel(context.Background())
 	r := &feedReader{w: w, teller: w.tellerWith(rand.New(rand.NewPCG(w.seed, 200)), w.dialCrowd)}
 	r.startOver(0)
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		r.run(ctx)
-	}()
+	buyer := w.tellerWith(rand.New(rand.NewPCG(w.seed, 201)), w.dialCrowd)
+	var clients sync.WaitGroup
+	clients.Go(func() { r.run(ctx) })
+	clients.Go(func() { payWithReferences(ctx, buyer) })
 	w.play()
 	cancel()
-	<-done
+	clients.Wait()
 	if !w.await(recoverWithin, r.catchUp) {
 		w.failWithStatus(Durable, "the feed cannot be read")
 	}
@@ -78,10 +78,27 @@ func (r *feedReader) run(ctx context.Context) {
 			r.owed = append(r.owed, id)
 		}
 		if r.catchUp() && len(r.seen) > 0 {
+			r.compareList()
 			r.compareStatement(oneOf(r.teller.dice, "payee", "shop"))
 			r.readAgain()
 			r.comparePast()
 		}
+	}
+}
+
+// payWithReferences makes holds, partial captures, payments of two legs and refunds. It needs no answers, since the feed tells what came of them.
+func payWithReferences(ctx context.Context, t *teller) {
+	for _, open := range [][]any{{"OPEN", "buyer", 0, "UNLIMITED"}, {"OPEN", "seller", 0}} {
+		if _, ok := t.persist(ctx, open...); !ok {
+			return
+		}
+	}
+	for step := 0; clock.Sleep(ctx, feedPace); step++ {
+		id, earlier, ref := fmt.Sprint("ref-", step), fmt.Sprint("ref-", step-1), fmt.Sprint("order-", step%3)
+		t.call([][]any{
+			{"HOLD", id, "buyer", "seller", 5, "REF", ref, "EX", 2}, {"CAPTURE", earlier, 3},
+			{"POST", id, "REF", ref, "LEGS", "buyer", "seller", 1, "buyer", "seller", 2}, {"POST", id, "REFUND", earlier, "LEGS", "seller", "buyer", 1},
+		}[step%4]...)
 	}
 }
 
@@ -143,6 +160,12 @@ func (r *feedReader) take(p seenPosting) {
 	} else if n == 0 && p.cursor.Number != 1 && !r.mayHaveLapsed(r.caughtUp) {
 		r.w.fail(Durable, "the feed begins with %v", p)
 	}
+	if n := len(r.seen); n > 0 {
+		r.checkPart(p, r.seen[n-1])
+	}
+	if ofBuyer := p.fields["from"] == "buyer" || p.fields["from"] == "seller"; ofBuyer != (p.fields["ref"] != "") {
+		r.w.fail(Durable, "only the buyer's payments have a reference, and all of them do, but the feed has %v", p)
+	}
 	r.seen = append(r.seen, p)
 	r.w.count("postings read from the feed", 1)
 	if p.fields["from"] == "reader" {
@@ -165,6 +188,49 @@ func (r *feedReader) take(p seenPosting) {
 			r.w.fail(Money, "%v does not follow from the balances %v", p, before)
 		}
 		r.balances[p.fields[side]] = shown
+	}
+}
+
+// checkPart expects the next part of a command until it has had its last, and then a first one or none.
+func (r *feedReader) checkPart(p, last seenPosting) {
+	follows := p.fields["part"] == "" || p.fields["part"] == "1"
+	if part, _ := strconv.Atoi(last.fields["part"]); last.fields["part"] != last.fields["parts"] {
+		follows = p.fields["part"] == fmt.Sprint(part+1) && p.fields["parts"] == last.fields["parts"] && p.fields["id"] == last.fields["id"]
+	}
+	if !follows {
+		r.w.fail(Durable, "in the feed, %v follows %v", p, last)
+	}
+}
+
+// compareList asks for the postings of a reference or an account between two that the feed has given, in either order.
+func (r *feedReader) compareList() {
+	const count = 8
+	dice := r.teller.dice
+	before := len(r.seen) - 1 - dice.IntN(min(len(r.seen), 100))
+	after := dice.IntN(before + 1)
+	command, field := []any{"FIND", fmt.Sprint("order-", dice.IntN(3))}, "ref"
+	if dice.IntN(3) == 0 {
+		command, field = []any{"STATEMENT", "payee"}, "to"
+	}
+	var want []seenPosting
+	for _, p := range r.seen[min(after+1, before):before] {
+		if p.fields[field] == command[1] && (field == "ref" || p.fields["to_available"] != "") {
+			want = append(want, p)
+		}
+	}
+	if command = append(command, "AFTER", r.seen[after].cursor, "BEFORE", r.seen[before].cursor, "COUNT", count); dice.IntN(2) == 0 {
+		command = append(command, "ASC")
+	} else {
+		slices.Reverse(want)
+	}
+	switch reply, err := r.teller.call(command...); {
+	case err != nil:
+	case reply == "TRIMMED" && r.mayHaveLapsed(r.seen[after].madeAfter):
+		r.w.count("lists refused as TRIMMED", 1)
+	case fmt.Sprint(r.parse(reply)) != fmt.Sprint(want[:min(len(want), count)]):
+		r.w.fail(Durable, "%v gives %v, where the feed has had %v", command, r.parse(reply), want)
+	default:
+		r.w.countIf("lists of a reference compared with the feed", field == "ref" && len(want) > 0)
 	}
 }
 

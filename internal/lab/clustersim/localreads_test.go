@@ -254,6 +254,23 @@ func TestAStatementThatIsPagedThroughAPoolSkipsNoPosting(t *testing.T) {
 	})
 }
 
+func TestASiteThatIsBehindRefusesNoCursorAfterWhichAListBegins(t *testing.T) {
+	story(t, func(w *world) {
+		payer, c := w.connect("nyc"), w.connectLocally("lax")
+		w.must(payer, "OPEN", "from", 1000)
+		w.must(payer, "OPEN", "to", 0)
+		defer w.network.Impose(simnet.Fault{Delay: 120 * time.Millisecond, Between: func(from, to string) bool { return from == "chi/log" && to == "sjc/log" }})()
+		w.run(time.Second)
+		for i, list := range [][]any{{"STATEMENT", "to"}, {"FIND", "order"}} {
+			cursor := w.must(payer, "POST", fmt.Sprint("after-", i), "REF", "order", "LEGS", "from", "to", 1, "from", "to", 2).([]any)[1]
+			if got, isList := w.must(c, append(list, "AFTER", cursor, "ASC")...).([]any); !isList || len(got) != 1 {
+				w.fail(LocalPromise, "one posting follows %v, and a local %v gives %v", cursor, list, got)
+			}
+			w.run(time.Second)
+		}
+	})
+}
+
 func TestASiteThatIsBehindRefusesNoPastMoment(t *testing.T) {
 	story(t, func(w *world) {
 		payer, c := w.connect("nyc"), w.connectLocally("lax")

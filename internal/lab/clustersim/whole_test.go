@@ -51,7 +51,7 @@ func TestStalls(t *testing.T) {
 }
 
 func TestFeed(t *testing.T) {
-	sweep(t, Feed, 0, map[string]int{"pages compared with the feed": 2, "past balances compared with the feed": 2, "postings seen to have lapsed": 4})
+	sweep(t, Feed, 0, map[string]int{"pages compared with the feed": 2, "past balances compared with the feed": 2, "lists of a reference compared with the feed": 2, "postings seen to have lapsed": 4})
 }
 
 func TestHugeWrites(t *testing.T) { sweep(t, HugeWrite, 1, nil) }

@@ -20,6 +20,7 @@ import (
 type Posting struct {
 	posting.Cursor
 	From, To string // From is empty if the posting is only in the statement of To
+	Ref      string
 	Amount   int64
 	Lapses   engine.Uptime
 }
@@ -33,6 +34,8 @@ type History struct {
 	Forget   bool // keeps All empty, for benchmarks
 	// NamePadding is how many spaces follow each name.
 	NamePadding int
+	// References is how many there are. Half of the commands have one, unless it is zero.
+	References int
 
 	random  *rand.Rand
 	encoder posting.Encoder
@@ -60,6 +63,9 @@ func AccountKey[T string | []byte](name T) []byte {
 	return append([]byte{engine.NamespaceAccount}, name...)
 }
 
+// RefKey is the key of a reference.
+func RefKey(number int) []byte { return fmt.Append([]byte{posting.RefNamespace}, "order-", number) }
+
 // Pass lets time go by.
 func (h *History) Pass(d time.Duration) {
 	h.Times.Time, h.Times.Uptime = h.Times.Time+engine.Time(d), h.Times.Uptime+engine.Uptime(d)
@@ -74,9 +80,13 @@ func (h *History) Blocks(commands, legs int) (blocks [][]byte) {
 			t.PostingTime = max(t.PostingTime, startTime) + uint64(h.random.IntN(3))
 		}
 		id := fmt.Appendf(nil, "%016x%016x", h.random.Uint64(), h.random.Uint64())
+		var ref []byte
+		if h.References > 0 && h.random.IntN(2) == 0 {
+			ref = RefKey(h.random.IntN(h.References))[1:]
+		}
 		for leg := range 1 + h.random.IntN(legs) {
 			t.Postings++
-			h.add(posting.Posting{Cursor: posting.Cursor{Time: t.PostingTime, Number: t.Postings}, Command: posting.Command{ID: id}, StartsCommand: leg == 0})
+			h.add(posting.Posting{Cursor: posting.Cursor{Time: t.PostingTime, Number: t.Postings}, Command: posting.Command{ID: id, Ref: ref}, StartsCommand: leg == 0})
 		}
 		if h.encoder.Size() >= posting.BlockBytes || i == commands-1 {
 			blocks = append(blocks, h.encoder.Finish())
@@ -108,7 +118,7 @@ func (h *History) name(number int) []byte {
 }
 
 func summary(p *posting.Posting) Posting {
-	return Posting{Cursor: p.Cursor, From: string(p.From.Name), To: string(p.To.Name), Amount: p.Amount}
+	return Posting{Cursor: p.Cursor, From: string(p.From.Name), To: string(p.To.Name), Ref: string(p.Ref), Amount: p.Amount}
 }
 
 // Effects is Blocks, as a log would feed them to its stores.
@@ -137,6 +147,14 @@ func (h *History) Kept(at engine.Times) (kept []Posting) {
 
 // Concerns reports whether the posting stands in the statement of an account.
 func (p Posting) Concerns(account string) bool { return p.From == account || p.To == account }
+
+// ListedUnder reports whether the posting stands in the list of the key of an account or a reference.
+func (p Posting) ListedUnder(key []byte) bool {
+	if key[0] == posting.RefNamespace {
+		return p.Ref == string(key[1:])
+	}
+	return p.Concerns(string(key[1:]))
+}
 
 // Decode lists the postings of some spans, as a gateway would.
 func Decode(spans []wire.PostingSpan, backward bool) (all []Posting, err error) {

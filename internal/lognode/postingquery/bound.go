@@ -118,29 +118,35 @@ func (s *search) forward() (*wire.PostingPage, error) {
 	if err := s.loadAroundBound(); err != nil || s.query.Limit == 0 {
 		return new(wire.PostingPage), err
 	}
-	if g, inGap := s.gaps().Find(s.bound.Number); inGap && s.bound.Time != 0 {
-		return gapPage(g), nil
-	}
-	if s.givenUp() {
-		return &wire.PostingPage{Status: wire.PageForked}, nil
-	}
-	start, err := s.divide(s.query.Inclusive)
-	if err != nil {
-		return nil, err
-	}
-	if start == s.bound.Number && s.isCursor(start) && s.probed[start] == nil {
-		start++ // the bound's own posting is not kept, which is no gap after it
-	}
-	if err := s.load(start-1, start); err != nil {
-		return nil, err
-	}
-	if s.bound != (posting.Cursor{}) && s.gapAt(start) {
-		return s.explainGap(start, wire.PageTrimmed)
+	start, refusal, err := s.firstAfterBound(s.bound == posting.Cursor{})
+	if refusal != nil || err != nil {
+		return refusal, err
 	}
 	if start > s.times().Postings {
 		return new(wire.PostingPage), nil
 	}
 	return nil, s.forwardRange(start)
+}
+
+// firstAfterBound gives the number with which the postings after a loaded bound begin. It refuses a bound
+// that was given up and, unless the oldest kept posting is all that is wanted, one whose next posting is missing.
+func (s *search) firstAfterBound(oldestServes bool) (start uint64, refusal *wire.PostingPage, err error) {
+	if g, inGap := s.gaps().Find(s.bound.Number); inGap && s.bound.Time != 0 {
+		return 0, gapPage(g), nil
+	}
+	if s.givenUp() {
+		return 0, &wire.PostingPage{Status: wire.PageForked}, nil
+	}
+	if start, err = s.divide(s.query.Inclusive); err != nil {
+		return 0, nil, err
+	}
+	if start == s.bound.Number && s.isCursor(start) && s.probed[start] == nil {
+		start++ // the bound's own posting is not kept, which is no gap after it
+	}
+	if err = s.load(start-1, start); err == nil && !oldestServes && s.gapAt(start) {
+		refusal, err = s.explainGap(start, wire.PageTrimmed)
+	}
+	return start, refusal, err
 }
 
 // afterNumber answers a query that is ByNumber.

@@ -189,7 +189,7 @@ func (s *search) nearestPosting(from uint64, backward bool) (found *posting.Post
 func (s *search) askIndex(from uint64, backward bool) (record []byte, number uint64, err error) {
 	key := s.query.Account
 	answers, err := s.ask(&wire.PostingStep{
-		Kind: wire.StepNearest, Partitions: only(cluster.PartitionOf(s.secret, key)), Account: key, Number: from, Backward: backward,
+		Kind: wire.StepNearest, Partitions: only(cluster.PartitionOf(s.secret, key)), Account: key, Number: from, Backward: backward, Limit: 1,
 	})
 	if err != nil {
 		return nil, 0, err

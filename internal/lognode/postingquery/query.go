@@ -42,7 +42,7 @@ func Answer(stores Stores, secret keyhash.Secret, q *wire.PostingQuery) (*wire.F
 	var keys, records [][]byte
 	var err error
 	switch {
-	case (q.Past || q.Holds || q.Account != nil) && (len(q.Account) == 0 || q.Account[0] != engine.NamespaceAccount):
+	case (q.Past || q.Holds || q.Account != nil) && !posting.IsListKey(q.Account), (q.Past || q.Holds) && posting.IsRefKey(q.Account):
 		err = errors.New("the key of a statement is not that of an account")
 	case q.Holds:
 		page, keys, records, err = s.openHolds()

@@ -58,7 +58,7 @@ func (s *site) Ask(steps []*wire.PostingStep) (answers []*wire.Fetched, err erro
 		if step.Partitions.Intersect(s.disputed).Len() > 0 {
 			return nil, ErrDisputed
 		}
-		answers = append(answers, &wire.Fetched{Times: s.Times, Postings: s.answer(step)})
+		answers = append(answers, &wire.Fetched{Times: s.Times, Postings: s.answer(step), Values: [][]byte{nil}})
 	}
 	return answers, nil
 }
@@ -80,20 +80,24 @@ func (s *site) spanOf(p postinggen.Posting) wire.PostingSpan {
 	if p.Number == s.opening {
 		full.Kind, full.From.Name = posting.Open, nil
 	}
-	full.From.Held, full.To.Held = s.held, s.held
+	full.From.Held, full.To.Held, full.Ref = s.held, s.held, []byte(p.Ref)
 	e.Add(&full)
 	return wire.PostingSpan{Block: e.Finish(), First: p.Number, Last: p.Number}
 }
 
 func (s *site) answer(step *wire.PostingStep) *wire.PostingPage {
 	page, kept := new(wire.PostingPage), s.kept()
-	if step.Kind == wire.StepIndex {
+	if step.Kind == wire.StepIndex || step.Kind == wire.StepNearest {
 		if string(step.Account) == "anobody" {
 			page.Status = wire.PageNoAccount
 		}
 		// The index also has postings that have lapsed, and those of an account with the same hash.
-		for _, p := range slices.Backward(s.All) {
-			if p.Number < step.Number && len(page.Numbers) < step.Limit && page.Status == wire.PageOK && (p.Concerns(string(step.Account[1:])) || p.Concerns(postinggen.Account(7))) {
+		backward, all := step.Kind == wire.StepIndex || step.Backward, slices.All(s.All)
+		if backward {
+			all = slices.Backward(s.All)
+		}
+		for _, p := range all {
+			if p.Number < step.Number == backward && len(page.Numbers) < step.Limit && page.Status == wire.PageOK && (p.ListedUnder(step.Account) || p.Concerns(postinggen.Account(7))) {
 				page.Numbers = append(page.Numbers, p.Number)
 			}
 		}
@@ -141,7 +145,11 @@ func (s *site) query(t *testing.T, q wire.PostingQuery) (all []postinggen.Postin
 			return all, page.Status
 		}
 		last := some[len(some)-1]
-		q.Time, q.Number, q.Inclusive, q.Limit = int64(last.Time), last.Number, false, q.Limit-len(some)
+		if q.Limit -= len(some); q.Account != nil && !q.Backward {
+			q.Since = &last.Cursor
+		} else {
+			q.Time, q.Number, q.Inclusive = int64(last.Time), last.Number, false
+		}
 	}
 }
 

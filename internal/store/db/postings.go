@@ -92,8 +92,8 @@ func (v *View) checkStep(step *wire.PostingStep) error {
 		}
 	case wire.StepSeek, wire.StepHolds:
 	case wire.StepIndex, wire.StepNearest:
-		if len(step.Account) == 0 || step.Account[0] != engine.NamespaceAccount {
-			return errors.New("the key of a statement is not that of an account")
+		if !posting.IsListKey(step.Account) {
+			return errors.New("the key of a statement is that of no account or reference")
 		}
 		needed.Add(cluster.PartitionOf(v.DB.Secret, step.Account))
 	default:
@@ -109,27 +109,26 @@ func (v *View) checkStep(step *wire.PostingStep) error {
 
 func (v *View) readStatementIndex(step *wire.PostingStep, answer *wire.Fetched) error {
 	index, account := v.archived[StatementIndex].(statements.Snapshot), cluster.KeyHash(v.DB.Secret, step.Account)
-	records, err := v.lookUp(&wire.Fetch{Keys: [][]byte{step.Account}}, func() error { return nil })
-	if err != nil {
-		return err
-	}
-	page := new(wire.PostingPage)
-	if answer.Postings = page; step.Kind == wire.StepNearest {
-		answer.Values = records
-	}
-	switch {
-	case records[0] == nil:
-		page.Status = wire.PageNoAccount
-	case step.Kind == wire.StepIndex:
-		page.Numbers, err = index.Before(v.bufferedRange, v.At.Times, account, step.Number, min(step.Limit, wire.MaxPagePostings))
-	case step.Backward:
-		page.Numbers, err = index.Before(v.bufferedRange, v.At.Times, account, step.Number, 1)
-	default:
-		var number uint64
-		if number, err = index.First(v.bufferedRange, v.At.Times, account, step.Number); number != 0 {
-			page.Numbers = []uint64{number}
+	page, limit := new(wire.PostingPage), min(step.Limit, wire.MaxPagePostings)
+	if answer.Postings = page; !posting.IsRefKey(step.Account) {
+		records, err := v.lookUp(&wire.Fetch{Keys: [][]byte{step.Account}}, func() error { return nil })
+		if err != nil {
+			return err
+		}
+		if step.Kind == wire.StepNearest {
+			answer.Values = records
+		}
+		if records[0] == nil {
+			page.Status = wire.PageNoAccount
+			return nil
 		}
 	}
+	search := index.From
+	if step.Kind == wire.StepIndex || step.Backward {
+		search = index.Before
+	}
+	var err error
+	page.Numbers, err = search(v.bufferedRange, v.At.Times, account, step.Number, limit)
 	return v.DB.Check(err)
 }
 

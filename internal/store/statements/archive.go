@@ -1,8 +1,9 @@
-// Package statements is the dataset that says which postings stand in each account's statement.
+// Package statements is the dataset that says which postings stand in each account's statement, and which have each reference.
 //
 // It is a set of stored.Entry, kept in runs: sorted lists that never change. Each Append makes a run in memory, and each
 // Seal merges those into a file. Files of a similar size are merged in the background, so that a statement has only some
-// dozens to look in. Nothing here depends on an entry's Account being more than an even 64-bit hash.
+// dozens to look in. Nothing here depends on an entry's Account being more than an even 64-bit hash,
+// so a reference is one more account to this package.
 // journal/index-of-statements.md has the costs.
 //
 // Runs may overlap, and may have the same entry, as they do after a partition was copied from a peer.

@@ -148,19 +148,21 @@ func (r *rig) compareStatement(random *rand.Rand) {
 	if r.must(err); !slices.Equal(got, want[:min(limit, len(want))]) {
 		r.Fatalf("%d before %d gave\n%v, want the first of\n%v", limit, before, got, want)
 	}
-	if len(want) > 0 { // First may give a posting that has lapsed, so it is asked only about those after one that has not
-		r.compareFirst(snapshot, account, want[random.IntN(len(want))]+random.Uint64N(2))
+	if len(want) > 0 { // From may give postings that have lapsed, so it is asked only about those after one that has not
+		from := want[random.IntN(len(want))] + random.Uint64N(2)
+		r.compareFrom(snapshot, account, from, 1)
+		r.compareFrom(snapshot, account, from, limit)
 	}
 }
 
-func (r *rig) compareFirst(snapshot Snapshot, account, from uint64) {
-	var want uint64
-	for _, e := range r.live(slices.Concat(r.held, r.waiting), func(e stored.Entry) bool { return e.Account == account && e.Number >= from }) {
-		want = e.Number // they fall
+func (r *rig) compareFrom(snapshot Snapshot, account, from uint64, limit int) {
+	var want []uint64
+	for _, e := range slices.Backward(r.live(slices.Concat(r.held, r.waiting), func(e stored.Entry) bool { return e.Account == account && e.Number >= from })) {
+		want = append(want, e.Number)
 	}
-	got, err := snapshot.First(r.buffered, r.history.Times, account, from)
-	if r.must(err); got != want {
-		r.Fatalf("the first posting from %d on is %d, want %d", from, got, want)
+	got, err := snapshot.From(r.buffered, r.history.Times, account, from, limit)
+	if r.must(err); !slices.Equal(got, want[:min(limit, len(want))]) {
+		r.Fatalf("%d from %d on gave\n%v, want the first of\n%v", limit, from, got, want)
 	}
 }
 

@@ -174,42 +174,61 @@ func (s Snapshot) Before(buffered dataset.Buffered, at engine.Times, account, nu
 	return found, nil
 }
 
-// First gives the lowest number, from a given one on, of a posting that may stand in an account's statement as of one position,
-// or zero if there is none. That posting may have lapsed. It reads at most one page of each run, however many postings the account has.
-func (s Snapshot) First(buffered dataset.Buffered, at engine.Times, account, from uint64) (uint64, error) {
-	p, lowest := cluster.PartitionOfHash(account), at.Postings+1
-	// An account's entries are in falling order, so the one that is wanted is the last that does not follow this place.
+// From is Before for the lowest numbers from a given one on, in rising order. Their postings may have lapsed.
+// It reads little more of a run than it could take, however many postings the account has.
+func (s Snapshot) From(buffered dataset.Buffered, at engine.Times, account, from uint64, limit int) ([]uint64, error) {
+	if limit == 0 {
+		return nil, nil
+	}
+	var found []uint64
+	end := at.Postings + 1 // of the numbers that may yet be among them
+	keepLowest := func() {
+		slices.Sort(found)
+		if found = slices.Compact(found); len(found) >= limit {
+			found, end = found[:limit], found[limit-1]
+		}
+	}
+	// An account's entries are in falling order, so those that are wanted end at this place.
 	place := stored.Entry{Account: account, Number: from}
+	candidates := slices.DeleteFunc(slices.Clone(s.version.State), func(r *run) bool { return !r.mayHave(account) || r.top.Number < from })
+	slices.Reverse(candidates) // the oldest runs come first, and rule out the others
 	f := finders.Get().(*finder)
 	defer finders.Put(f)
-	for _, r := range slices.Backward(s.version.State) { // the oldest runs come first, and rule out the others
-		if !r.mayHave(account) || r.top.Number < from || r.low.Number >= lowest {
+	for i, r := range candidates {
+		if r.low.Number >= end {
 			continue
+		}
+		if i%announcedRuns == 1 {
+			announce(candidates[i:min(i+announcedRuns, len(candidates))], place)
 		}
 		fences, err := r.fences()
 		if err != nil {
-			return 0, err
+			return nil, err
 		}
-		entries, err := f.entriesOf(account, r, pageOf(fences, place))
-		if err != nil {
-			return 0, err
-		}
-		for _, e := range entries {
-			if e.Number >= from {
-				lowest = min(lowest, e.Number)
+		had := len(found)
+		for page, last := pageOf(fences, place), pageOf(fences, stored.Entry{Account: account, Number: end}); page >= last && len(found)-had < limit; page-- {
+			entries, err := f.entriesOf(account, r, page)
+			if err != nil {
+				return nil, err
+			}
+			for _, e := range slices.Backward(entries) {
+				if from <= e.Number && e.Number < end && len(found)-had < limit {
+					found = append(found, e.Number)
+				}
 			}
 		}
-	}
-	if from < lowest {
-		for key, value := range buffered(p, place.AppendKey(nil), stored.Entry{Account: account, Number: lowest}.AppendKey(nil), lowest) {
-			e, _ := stored.ParseEntry(key, value)
-			lowest = min(lowest, e.Number)
+		if len(found) > had {
+			keepLowest()
 		}
 	}
-	if lowest > at.Postings {
-		return 0, nil
+	if from < end {
+		for key, value := range buffered(cluster.PartitionOfHash(account), place.AppendKey(nil), stored.Entry{Account: account, Number: end}.AppendKey(nil), end) {
+			e, _ := stored.ParseEntry(key, value)
+			found = append(found, e.Number)
+		}
+		keepLowest()
 	}
-	return lowest, nil
+	return found, nil
 }
 
 func announce(some runs, from stored.Entry) {
