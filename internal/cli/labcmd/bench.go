@@ -89,6 +89,7 @@ func AddLoadFlags(cmd *cobra.Command, o *load.Options) {
 	flags.IntVar(&o.Accounts, "accounts", o.Accounts, "number of accounts; those that do not exist are opened")
 	flags.BoolVar(&o.Limits, "limits", o.Limits, "open the accounts with daily and monthly limits and a ceiling, which the load does not reach")
 	flags.StringVar(&o.Prefix, "prefix", o.Prefix, "start of the accounts' names")
+	flags.BoolVar(&o.Refs, "refs", o.Refs, "give each payment a REF of 32 bytes, and so send each transfer as a POST")
 	flags.Float64Var(&o.Holds, "holds", o.Holds, "share of payments made by a hold and its capture, release or expiry")
 	flags.Float64Var(&o.WideReads, "wide-reads", o.WideReads, "share of reads that span several accounts")
 	flags.Float64Var(&o.Keys, "plain-keys", o.Keys, "share of writes and of reads that are a SET or GET of a plain key")

@@ -148,9 +148,9 @@ func (b *bank) execute(args []string) string {
 			return fmt.Sprintf("$%d\r\n%s\r\n", len(value), value)
 		}
 		return "$-1\r\n"
-	case "POST": // id REFUND original LEGS from to amount
+	case "POST": // id (REFUND original | REF reference) LEGS from to amount
 		original := b.holds[args[3]]
-		if b.outcomes["TRANSFER"+args[1]] == "" {
+		if args[2] == "REFUND" && b.outcomes["TRANSFER"+args[1]] == "" {
 			if original == nil || original.refunded || original.to != args[5] || original.from != args[6] || original.amount != number(args[7]) {
 				return "-EXCEEDS no such payment is left\r\n"
 			}

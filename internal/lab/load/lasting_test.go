@@ -2,6 +2,7 @@ package load
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -35,6 +36,27 @@ func TestLongHoldsStayOpenAndRefundsAreMadeOnce(t *testing.T) {
 		mustPass(t, o)
 		if refunds < 50 || longest < o.LongestWait/2 || len(b.values) != o.StockedKeys {
 			t.Errorf("%d refunds, a hold of at most %v, and %d keys", refunds, longest, len(b.values))
+		}
+	})
+}
+
+func TestEveryPaymentCanHaveAReference(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		b, seen := newVirtualBank(t), map[string]int{}
+		b.twist = func(b *bank, args []string) string {
+			if at := slices.Index(args, "REF"); at > 0 && args[at+1] == args[1] {
+				if seen[args[0]]++; args[0] == "HOLD" {
+					args = args[:at]
+				}
+			} else if args[0] == "TRANSFER" || args[0] == "HOLD" {
+				t.Errorf("%q has none", args)
+			}
+			return b.execute(args)
+		}
+		o := lastingOptions(t, b)
+		o.Refs = true
+		if mustPass(t, o); seen["POST"] == 0 || seen["HOLD"] == 0 {
+			t.Errorf("these had one: %v", seen)
 		}
 	})
 }

@@ -40,6 +40,8 @@ type Options struct {
 	Accounts int    `json:"accounts"`
 	// Limits gives each account that is opened a daily and a monthly limit, a ceiling and a zone. No run reaches them.
 	Limits bool `json:"limits,omitempty"`
+	// Refs gives each payment a reference of its own. A transfer is then sent as a POST.
+	Refs bool `json:"refs,omitempty"`
 
 	// Rates are per second, in all, and on average shared evenly between the entry points.
 	WriteRate float64       `json:"write_rate"`

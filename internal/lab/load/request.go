@@ -122,6 +122,14 @@ func (r *Request) refund() Request {
 
 func (r *Request) isRefund() bool { return r.Original != ID{} }
 
+// hasRef reports whether the payment has a reference, which is its id again. A refund inherits one.
+func (r *Request) hasRef() bool { return r.source != nil && r.source.run.Refs }
+
+// isPost reports whether the request is sent as a POST.
+func (r *Request) isPost() bool {
+	return r.isRefund() || (r.Kind == Transfer || r.Kind == Repeat) && r.hasRef()
+}
+
 // life is the EX of a hold, or zero.
 func (r *Request) life() time.Duration {
 	switch {
@@ -174,19 +182,28 @@ func (r *Request) encode(b []byte, prefix string) []byte {
 	case Set:
 		return appendText(appendKey(appendCommand(b, "SET", 2), prefix, r.plain.key), r.value)
 	case Transfer, Hold, Repeat:
-		life := r.life()
+		life, refWords := r.life(), 0
+		if r.hasRef() {
+			refWords = 2
+		}
 		switch {
 		case r.isRefund():
 			b = appendID(appendCommand(b, "POST", 7), r.ID)
 			b = appendText(appendID(appendText(b, "REFUND"), r.Original), "LEGS")
+		case r.isPost():
+			b = appendID(appendCommand(b, "POST", 7), r.ID)
+			b = appendText(appendID(appendText(b, "REF"), r.ID), "LEGS")
 		case life > 0:
-			b = appendID(appendCommand(b, r.Kind.String(), 6), r.ID)
+			b = appendID(appendCommand(b, r.Kind.String(), 6+refWords), r.ID)
 		default:
-			b = appendID(appendCommand(b, r.Kind.String(), 4), r.ID)
+			b = appendID(appendCommand(b, r.Kind.String(), 4+refWords), r.ID)
 		}
 		b = appendNumber(appendNumber(b, prefix, int64(r.From)), prefix, int64(r.To))
 		if b = appendNumber(b, "", r.Amount); life > 0 {
 			b = appendNumber(appendText(b, "EX"), "", int64(life/time.Second))
+		}
+		if r.Kind == Hold && r.hasRef() {
+			b = appendID(appendText(b, "REF"), r.ID)
 		}
 		return b
 	case Capture:
@@ -223,9 +240,9 @@ func (r *Request) decode(c *conn) (err error) {
 	return err
 }
 
-// readValue reads the answer to a payment. That of a refund is a receipt, with the payer's balance.
+// readValue reads the answer to a payment. That of a POST is a receipt, with the payer's balance.
 func (r *Request) readValue(c *conn) (int64, error) {
-	if !r.isRefund() {
+	if !r.isPost() {
 		return c.readNumber(':')
 	}
 	text, err := c.readField("balance")
