@@ -25,6 +25,7 @@ type request struct {
 	Attempt               uint   // how many captures of the order were refused before this one, or before the one to refund
 	Refund                string // tells one refund of an order from another
 	Memo                  string
+	Ref                   string // of an authorization, such as the number on the receipt. Its captures and refunds inherit it
 
 	Partial bool // an authorization may be for less than the amount, as at a fuel pump
 	Late    bool // a capture pays even if its authorization has ended, so each attempt may pay
@@ -37,7 +38,11 @@ func authorize(r request) []any {
 	if r.Partial {
 		command = append(command, "UPTO")
 	}
-	return append(command, r.Amount, "EX", authorizationSeconds, "MEMO", r.Memo)
+	command = append(command, r.Amount, "EX", authorizationSeconds, "MEMO", r.Memo)
+	if r.Ref != "" {
+		command = append(command, "REF", r.Ref)
+	}
+	return command
 }
 
 // captureID differs for each attempt, because a refusal spends its id while the money stays held.
@@ -100,19 +105,30 @@ func (l *ledger) service() http.Handler {
 			}
 		})
 	}
-	mux.HandleFunc("GET /pending", l.listPending)
+	// A customer's authorizations that are still open. The next page is after the last id.
+	mux.HandleFunc("GET /pending", func(w http.ResponseWriter, r *http.Request) {
+		l.list(w, r, "HOLDS", r.FormValue("customer"), "AFTER", r.FormValue("after"))
+	})
+	// All that has happened under a reference, oldest first. The next page is after the last cursor.
+	mux.HandleFunc("GET /history", func(w http.ResponseWriter, r *http.Request) {
+		command := []any{"FIND", r.FormValue("ref"), "ASC"}
+		if after := r.FormValue("after"); after != "" {
+			command = append(command, "AFTER", after)
+		}
+		l.list(w, r, command...)
+	})
 	return mux
 }
 
-// listPending gives a page of a customer's authorizations that are still open. The next page is after the last id.
-func (l *ledger) listPending(w http.ResponseWriter, r *http.Request) {
+// list answers with one page of holds or postings.
+func (l *ledger) list(w http.ResponseWriter, r *http.Request, command ...any) {
 	ctx, cancel := context.WithTimeout(r.Context(), 30*time.Second)
 	defer cancel()
-	var holds []redis.XMessage // a hold has the same shape as an entry of a stream
+	var items []redis.XMessage // each has the same shape as an entry of a stream
 	err := l.do(ctx, func(gateway *redis.Client) error {
-		page := redis.NewXMessageSliceCmd(ctx, "HOLDS", r.FormValue("customer"), "AFTER", r.FormValue("after"))
+		page := redis.NewXMessageSliceCmd(ctx, command...)
 		err := gateway.Process(ctx, page)
-		holds = page.Val()
+		items = page.Val()
 		return err
 	})
 	if final(err) {
@@ -120,7 +136,7 @@ func (l *ledger) listPending(w http.ResponseWriter, r *http.Request) {
 	} else if err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 	} else {
-		json.NewEncoder(w).Encode(holds)
+		json.NewEncoder(w).Encode(items)
 	}
 }
 

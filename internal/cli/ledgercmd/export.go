@@ -1,6 +1,7 @@
 package ledgercmd
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -9,7 +10,7 @@ import (
 )
 
 func ExportCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "export", Short: "Write postings or balances as Parquet, CSV or JSON lines"}
+	cmd := &cobra.Command{Use: "export", Short: "Write postings, balances or totals as Parquet, CSV or JSON lines"}
 
 	var period periodFlags
 	postings := exportSubcommand("postings", "Write the postings of a period to a file", func(cmd *cobra.Command, o export.Options) (export.Summary, error) {
@@ -25,7 +26,18 @@ func ExportCommand() *cobra.Command {
 	balances.Example = "  holdout export balances closing.csv --at 2027-01-09"
 	balances.Flags().Var(&at, "at", "count only the postings before this moment, and need all since then to be kept (default: now)")
 
-	cmd.AddCommand(postings, balances)
+	var separator string
+	totals := exportSubcommand("totals", "Write each asset's opening balance, credits, debits and closing balance for a period to a file", func(cmd *cobra.Command, o export.Options) (export.Summary, error) {
+		if cmd.Flags().Changed("by-prefix") && separator == "" {
+			return export.Summary{}, errors.New("--by-prefix needs a separator, such as ':'")
+		}
+		return export.Totals(cmd.Context(), o, period.from.Time, period.until.Time, separator)
+	})
+	totals.Example = "  holdout export totals january.csv --from 2027-01-01 --until 2027-02-01 --by-prefix :"
+	totals.Flags().StringVar(&separator, "by-prefix", "", "write a row for each group of accounts, which is a name up to the first such `separator`")
+	period.register(totals)
+
+	cmd.AddCommand(postings, totals, balances)
 	return cmd
 }
 

@@ -140,7 +140,7 @@ func TestAWalletsDayFromItsFirstPaymentToItsBooks(t *testing.T) {
 func payByCard(t *testing.T, w *walletExample, bank *redis.Client) {
 	const order = `"order": "fuel", "customer": "bea", `
 	expect(t, bank, "OPEN bea 700 ASSET USD MONTHLY 500 ZONE "+fmt.Sprintf("%+03d:00", 12-time.Now().UTC().Hour()), 1) // no month ends at noon
-	w.expect("/authorize", order+`"amount": 9000, "partial": true, "memo": "<b>pump</b>"`, `"amount":"500"`)
+	w.expect("/authorize", order+`"amount": 9000, "partial": true, "ref": "<i>R-7", "memo": "<b>pump</b>"`, `"amount":"500"`)
 	response, err := http.Get(w.root + "/pending?customer=bea")
 	must(t, err)
 	defer response.Body.Close()
@@ -160,10 +160,25 @@ func payByCard(t *testing.T, w *walletExample, bank *redis.Client) {
 	w.expect("/capture", order+`"amount": 50, "attempt": 1, "late": true`, `"balance":"350"`)
 	w.expect("/refund", order+`"amount": 349, "refund": "a", "whole": true`, `"replayed":"0"`)
 	w.expect("/refund", order+`"amount": 2, "refund": "b"`, `^EXCEEDS`)
+	response, err = http.Get(w.root + "/history?ref=%3Ci%3ER-7")
+	must(t, err)
+	defer response.Body.Close()
+	if history, _ := io.ReadAll(response.Body); !regexp.MustCompile(`"kind":"hold".*"kind":"capture".*"part":"1".*"kind":"release".*"parts":"2".*"kind":"transfer".*"refund":"authorize:fuel"`).Match(history) {
+		t.Errorf("the history of the reference is %s", history)
+	}
+	address.RawQuery = "find=%3Ci%3ER-7"
+	b.do(chromedp.Navigate(address.String()))
+	b.await("#reference", "Reference <i>R-7")
+	b.await("#reference table", "part 2 of 2")
+	totals := filepath.Join(t.TempDir(), "totals.csv")
+	succeed(t, "export", "totals", totals, "--by-prefix", "e", "--dir", w.d.Dir, "--user", "finance")
+	if rows, _ := os.ReadFile(totals); !strings.Contains(string(rows), "\nUSD,b,0,700,349,350,699\n") {
+		t.Errorf("the totals are\n%s", rows)
+	}
 	succeed(t, "audit", "--work", filepath.Join(t.TempDir(), "work"), "--dir", w.d.Dir, "--user", "finance")
 	file := filepath.Join(t.TempDir(), "all.jsonl")
 	succeed(t, "export", "postings", file, "--dir", w.d.Dir, "--user", "finance")
-	if rows, _ := os.ReadFile(file); !regexp.MustCompile(`"state":"open","daily":null,"monthly":500,"ceiling":null,"zone":"[-+:0-9]*"}`).Match(rows) {
+	if rows, _ := os.ReadFile(file); !regexp.MustCompile(`"state":"open","daily":null,"monthly":500,"ceiling":null,"zone":"[-+:0-9]*","ref":"","part":null,"parts":null(?s:.*)"ref":"<i>R-7","part":2,"parts":2`).Match(rows) {
 		t.Errorf("no row has the limit:\n%s", rows)
 	}
 }

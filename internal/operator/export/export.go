@@ -1,4 +1,4 @@
-// Package export writes postings or balances to one file, for other programs to read.
+// Package export writes postings, balances or totals to one file, for other programs to read.
 //
 // The rows since each checkpoint go to a part in the work directory, and the parts are joined at the end.
 // So the file appears only when it is complete, and a job that is interrupted loses only its last part.
@@ -19,7 +19,7 @@ import (
 	"holdout/internal/posting"
 )
 
-// Options are what both kinds of export need.
+// Options are what all kinds of export need.
 type Options struct {
 	Client    *ledgerclient.Client
 	ClusterID string
@@ -114,8 +114,8 @@ func Balances(ctx context.Context, o Options, at time.Time) (summary Summary, er
 	if err := o.Client.Do(ctx, ledgerclient.Job{Span: &state.Replay.Span, Resumed: resumed, Begin: begin, Run: run}); err != nil {
 		return Summary{}, err
 	}
-	if state.Replay.Faults > 0 {
-		return Summary{}, fmt.Errorf("the balances disagree with the postings, so nothing was exported; run `holdout audit`: %s", state.Replay.Listed[0])
+	if err := disagreement(&state.Replay); err != nil {
+		return Summary{}, err
 	}
 	return Summary{Rows: state.Parts.Rows, Last: state.Replay.Instant}, out.join(ctx, o.File)
 }

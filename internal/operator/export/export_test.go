@@ -67,7 +67,7 @@ func TestEachFormatHasEveryRowOnceAndTextStaysText(t *testing.T) {
 }
 
 func TestEveryColumnHasACell(t *testing.T) {
-	for _, r := range []row{postingRow{}, balanceRow{}} {
+	for _, r := range []row{postingRow{}, balanceRow{}, totalsRow{}} {
 		if columns := len(parquet.SchemaOf(r).Fields()); len(r.cells()) != columns {
 			t.Errorf("%T has %d columns and %d cells", r, columns, len(r.cells()))
 		}

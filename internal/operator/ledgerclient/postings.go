@@ -29,8 +29,10 @@ type Posting struct {
 	FromAvailable, FromHeld, ToAvailable, ToHeld *int64
 	Limits                                       Limits
 	Original                                     uint64 // of a refund whose original's id was forgotten: the number of that one's first posting
+	Ref                                          string
+	Part, Parts                                  *int64
 
-	numbers [5]int64 // what those point at
+	numbers [7]int64 // what those point at
 }
 
 func (p *Posting) parse(item any) error {
@@ -82,6 +84,12 @@ func (p *Posting) parse(item any) error {
 			p.ToHeld = number(4, value)
 		case "original":
 			p.Original, _ = strconv.ParseUint(value, 10, 64)
+		case "ref":
+			p.Ref = value
+		case "part":
+			p.Part = number(5, value)
+		case "parts":
+			p.Parts = number(6, value)
 		default:
 			p.Limits.set(field, value)
 		}
@@ -98,7 +106,16 @@ func (c *Client) page(ctx context.Context, verb, from, to string, count uint64) 
 
 // Statement gives an account's postings, newest first. They are those before a cursor, unless that is empty.
 func (c *Client) Statement(ctx context.Context, account, before string, count int) ([]Posting, error) {
-	command := []any{"STATEMENT", account, "COUNT", count}
+	return c.list(ctx, "STATEMENT", account, before, count)
+}
+
+// WithRef is Statement for the postings that have a reference.
+func (c *Client) WithRef(ctx context.Context, ref, before string, count int) ([]Posting, error) {
+	return c.list(ctx, "FIND", ref, before, count)
+}
+
+func (c *Client) list(ctx context.Context, verb, name, before string, count int) ([]Posting, error) {
+	command := []any{verb, name, "COUNT", count}
 	if before != "" {
 		command = append(command, "BEFORE", before)
 	}

@@ -95,3 +95,16 @@ func TestAnAuditOfAWholeFeedFailsForAnAccountThatWasNeverOpened(t *testing.T) {
 		}
 	}
 }
+
+func TestTheAuditFindsACommandWhosePartsDoNotFit(t *testing.T) {
+	for parts, wantFault := range map[string]bool{"1a 2a 3a": false, "1a 3a": true, "1a 2a": true, "2a 3a": true, "1a 2b 3b": true} {
+		l, audit := tenPostings(t, false)
+		for part := range strings.FieldsSeq(parts) {
+			l.Pay("split", "alice", "bob", 1, "ref", part[1:], "part", part[:1], "parts", 3)
+		}
+		l.Pay("next", "alice", "bob", 1)
+		if report, err := audit(); err != nil || report.Faults > 0 != wantFault {
+			t.Errorf("the parts %s give %+v, %v", parts, report, err)
+		}
+	}
+}

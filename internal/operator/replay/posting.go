@@ -31,8 +31,14 @@ func (r *Replay) apply(p *ledgerclient.Posting) error {
 	if p.Cursor.Number <= r.Instant.Number {
 		r.Postings++
 		r.Whole = r.Whole || p.Cursor.Number == 1
+		r.checkPart(p)
 		if err := r.applyToPayment(p); err != nil { // not for later ones, with which the replay must keep up
 			return err
+		}
+		if r.Counted != nil {
+			if err := r.Counted(p); err != nil {
+				return err
+			}
 		}
 	}
 	if err := r.applyToHold(p); err != nil {
@@ -47,6 +53,27 @@ func (r *Replay) apply(p *ledgerclient.Posting) error {
 		return r.applySide(p, p.To, *rule.to, p.ToAvailable, p.ToHeld)
 	}
 	return nil
+}
+
+// Part is what the last posting said of its command. Both numbers are zero if that made only one, or is older than format 9.
+type Part struct {
+	ID, Ref    string
+	Number, Of int64
+}
+
+// checkPart makes sure that a command's postings are all there, and agree. A replay may begin in the middle of one.
+func (s *State) checkPart(p *ledgerclient.Posting) {
+	var part Part
+	if p.Part != nil && p.Parts != nil {
+		part = Part{p.ID, p.Ref, *p.Part, *p.Parts}
+	}
+	switch last := s.Part; {
+	case last.Number < last.Of && part != Part{last.ID, last.Ref, last.Number + 1, last.Of}:
+		s.fault("the posting %v should be part %d of the %d of %q, with the same reference", p.Cursor, last.Number+1, last.Of, last.ID)
+	case last.Number == last.Of && part.Number > 1 && s.Postings > 1:
+		s.fault("the posting %v is part %d of %q, but does not follow part %d", p.Cursor, part.Number, p.ID, part.Number-1)
+	}
+	s.Part = part
 }
 
 func (r *Replay) applySide(p *ledgerclient.Posting, account string, factors posting.Balances, available, held *int64) error {

@@ -35,6 +35,7 @@ type State struct {
 	Unlisted int64  // accounts that had postings by the instant, and that no page has listed yet
 	Captured string // a hold whose CAPTURE was the last posting, and has left a rest to release
 	Payment  Payment
+	Part     Part
 	Assets   map[string]*Totals
 	Faults   uint64
 	Listed   []string // the first of the faults
@@ -120,6 +121,8 @@ type Replay struct {
 	*State
 	Client Ledger
 	Work   *workdir.Dir
+	// Counted, if set, is given each posting up to the instant. What it puts into Work is saved together with the State.
+	Counted func(*ledgerclient.Posting) error
 
 	// unexplained has the balances in the current page that no posting has given yet.
 	unexplained      map[string]posting.Balances

@@ -16,6 +16,7 @@ import (
 	"holdout/internal/engine"
 	"holdout/internal/net/adminrpc"
 	"holdout/internal/operator/ledgerclient"
+	"holdout/internal/posting"
 )
 
 const (
@@ -29,16 +30,18 @@ var (
 	ledgerPage = template.Must(template.New("ledger").Option("missingkey=zero").Funcs(template.FuncMap{"timeOf": ledgerclient.TimeOf}).Parse(ledgerText))
 )
 
-// search is what the page shows. One name can be both an account and an id.
+// search is what the page shows. One name can be an account, an id and a reference.
 type search struct {
-	Cluster, Name, Before string
-	After                 string // the id that the page of holds follows
-	Failure               string
-	Account, ID           []ledgerclient.Field
-	Statement, Postings   []ledgerclient.Posting
-	Older                 string // the cursor of the statement's next page
-	Holds                 []ledgerclient.Hold
-	MoreHolds             string // the After of their next page
+	Cluster, Name, Before   string
+	After                   string // the id that the page of holds follows
+	Failure                 string
+	Account, ID             []ledgerclient.Field
+	Statement, Postings     []ledgerclient.Posting
+	Older                   string // the cursor of the statement's next page
+	Holds                   []ledgerclient.Hold
+	Found                   []ledgerclient.Posting // with the reference
+	FoundBefore, FoundOlder string                 // as Before and Older
+	MoreHolds               string                 // the After of their next page
 }
 
 // serveLedger reads with the viewer's own login, and never with this process's. So the
@@ -53,7 +56,7 @@ func serveLedger(w http.ResponseWriter, r *http.Request, cluster *adminrpc.Clien
 			return
 		}
 	}
-	s, status := search{Cluster: cluster.Cluster.Name, Name: r.FormValue("find"), Before: r.FormValue("before"), After: r.FormValue("after")}, http.StatusOK
+	s, status := search{Cluster: cluster.Cluster.Name, Name: r.FormValue("find"), Before: r.FormValue("before"), After: r.FormValue("after"), FoundBefore: r.FormValue("ref-before")}, http.StatusOK
 	if len(s.Name) > engine.MaxNameBytes {
 		s.Name, s.Failure, status = "", "An account or an id has at most "+strconv.Itoa(engine.MaxNameBytes)+" bytes.", http.StatusBadRequest
 	} else if s.Name != "" {
@@ -82,12 +85,18 @@ func (s *search) run(ctx context.Context, client *ledgerclient.Client) (err erro
 		if s.Statement, err = client.Statement(ctx, s.Name, s.Before, postingsPerPage+1); err != nil {
 			return err
 		}
-		if len(s.Statement) > postingsPerPage {
-			s.Statement, s.Older = s.Statement[:postingsPerPage], s.Statement[postingsPerPage-1].Cursor.String()
-		}
+		s.Statement, s.Older = onePage(s.Statement)
 		if err = s.listHolds(ctx, client); err != nil {
 			return err
 		}
+	}
+	if len(s.Name) <= posting.MaxRefBytes {
+		if s.Found, err = client.WithRef(ctx, s.Name, s.FoundBefore, postingsPerPage+1); awaitsUpgrade(err, "FIND") {
+			err = nil
+		} else if err != nil {
+			return err
+		}
+		s.Found, s.FoundOlder = onePage(s.Found)
 	}
 	if i := slices.IndexFunc(s.ID, func(f ledgerclient.Field) bool { return f.Name == "cursor" }); i >= 0 {
 		s.Postings, err = client.From(ctx, s.ID[i].Value, postingsPerPage)
@@ -101,9 +110,21 @@ func (s *search) run(ctx context.Context, client *ledgerclient.Client) (err erro
 	return err
 }
 
-// listHolds leaves the list empty in a cluster that is yet to be upgraded, where HOLDS gets ERR.
+// onePage takes one posting more than a page has, and also gives the cursor of any next page.
+func onePage(postings []ledgerclient.Posting) (page []ledgerclient.Posting, older string) {
+	if len(postings) <= postingsPerPage {
+		return postings, ""
+	}
+	return postings[:postingsPerPage], postings[postingsPerPage-1].Cursor.String()
+}
+
+// awaitsUpgrade reports that a cluster does not have a command yet. The page then leaves out its list.
+func awaitsUpgrade(err error, command string) bool {
+	return redis.HasErrorPrefix(err, command+" needs format 9") || redis.HasErrorPrefix(err, "unknown command")
+}
+
 func (s *search) listHolds(ctx context.Context, client *ledgerclient.Client) (err error) {
-	if s.Holds, err = client.Holds(ctx, s.Name, s.After, postingsPerPage+1); redis.HasErrorPrefix(err, "HOLDS needs format 9") || redis.HasErrorPrefix(err, "unknown command") {
+	if s.Holds, err = client.Holds(ctx, s.Name, s.After, postingsPerPage+1); awaitsUpgrade(err, "HOLDS") {
 		return nil
 	}
 	if len(s.Holds) > postingsPerPage {
