@@ -59,6 +59,8 @@ type Options struct {
 	// FaultyDisks gives each process a Disk. Every read, write and sync of a file then takes longer.
 	// That is why it is off. Turn it on in tests that make a disk fail or stall. See journal/disk-faults.md.
 	FaultyDisks bool
+	// OnlySyncs limits those disks' faults to syncs. Nothing else then takes longer, which a load at the peak needs.
+	OnlySyncs bool
 	// Restore is the folder of a backup or the location of a repository, for a new demo to start from.
 	// Until is the moment in that repository, and Identity the file with its secret key.
 	Restore, Until, Identity string
@@ -190,7 +192,7 @@ func (d *Demo) equip(c *cluster.Cluster) (err error) {
 	defer d.mu.Unlock()
 	for _, p := range c.Processes() {
 		if d.options.FaultyDisks && d.disks[p] == nil {
-			d.disks[p] = new(disks.Disk)
+			d.disks[p] = &disks.Disk{OnlySyncs: d.options.OnlySyncs}
 		}
 		if place := p.Place(); d.clocks[place] == nil {
 			if d.clocks[place], err = skew.Create(d.path(clocksDir, place)); err != nil {

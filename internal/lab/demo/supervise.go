@@ -9,9 +9,11 @@ import (
 	"runtime"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
+	"holdout/internal/clock"
 	"holdout/internal/cluster"
 	"holdout/internal/operator/admin"
 	"holdout/internal/storage/datadir"
@@ -215,6 +217,23 @@ func (d *Demo) pause(target string) error {
 
 func (d *Demo) resume(target string) error {
 	return d.signalAll(target, func(c *child) { c.signal(syscall.SIGCONT) }, func(*child) {})
+}
+
+// Starve lets a process run for only a part of each period, as a quota of CPU time does, until stop is called.
+func (d *Demo) Starve(p cluster.Process, running, period time.Duration) (stop func()) {
+	d.mu.Lock()
+	c := d.children[p]
+	d.mu.Unlock()
+	ctx, cancel := context.WithCancel(context.Background())
+	var starving sync.WaitGroup
+	starving.Go(func() {
+		for clock.Sleep(ctx, running) {
+			c.signal(syscall.SIGSTOP)
+			clock.Sleep(ctx, period-running)
+			c.signal(syscall.SIGCONT)
+		}
+	})
+	return func() { cancel(); starving.Wait() }
 }
 
 // start returns once each process that it started answers, or has ended.

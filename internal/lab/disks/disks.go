@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -29,14 +30,21 @@ const (
 	FailingSync State = "failing its syncs" // with EIO
 	Full        State = "full"              // new files, writes at an offset and syncs get ENOSPC
 	Crowded     State = "nearly full"       // it reports no free space, but every write still succeeds
+	Slow        State = "slow"              // each sync takes SlowSync longer
 	Stalled     State = "stalled"           // reads, writes at an offset and syncs do not return
 	// Tearing lets writes at an offset reach the file, and stalls from the next sync
 	// on. A power cut may then do anything to the last of them: see Disk.Tear.
 	Tearing State = "stuck in a write"
 )
 
+// SlowSync is how long a Slow disk holds up each sync.
+const SlowSync = 500 * time.Millisecond
+
 // Disk outlives the processes that use it. The zero value is sound.
 type Disk struct {
+	// OnlySyncs lets every other call pass unasked, and so at full speed. It must be set before Attach.
+	OnlySyncs bool
+
 	mu       sync.Mutex
 	state    State
 	waiting  []call // at most one for each thread of the process
@@ -73,15 +81,32 @@ func (d *Disk) decide(c call) {
 		c.proceed()
 	case d.state == FailingSync && c.syncs():
 		c.fail(unix.EIO)
+	case d.state == Slow && c.syncs():
+		time.AfterFunc(SlowSync, func() { d.finishSync(c) })
+		d.wait(c)
 	case d.state == Full && !c.reads():
 		c.fail(unix.ENOSPC)
 	case d.state == Tearing && !d.syncWaits() && !c.syncs():
 		d.unsynced = cmp.Or(c.written(), d.unsynced)
 		c.proceed()
 	case d.state == Stalled, d.state == Tearing && d.unsynced != nil && (c.syncs() || d.syncWaits()):
-		// A thread that a signal interrupts asks again, and its earlier call is void.
-		d.waiting = append(slices.DeleteFunc(d.waiting, func(w call) bool { return w.thread == c.thread }), c)
+		d.wait(c)
 	default:
+		c.proceed()
+	}
+}
+
+// wait replaces a thread's earlier call, which is void: a thread that a signal interrupts asks again.
+func (d *Disk) wait(c call) {
+	d.waiting = append(slices.DeleteFunc(d.waiting, func(w call) bool { return w.thread == c.thread }), c)
+}
+
+// finishSync ends the delay of a Slow disk, unless the call is void or the state has changed.
+func (d *Disk) finishSync(c call) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if i := slices.Index(d.waiting, c); i >= 0 && d.state == Slow {
+		d.waiting = slices.Delete(d.waiting, i, i+1)
 		c.proceed()
 	}
 }

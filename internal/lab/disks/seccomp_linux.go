@@ -16,7 +16,7 @@ func (d *Disk) Attach() (detach func(), err error) {
 	if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
 		return nil, fmt.Errorf("%w (%w)", ErrUnsupported, err)
 	}
-	code := filter()
+	code := filter(d.OnlySyncs)
 	program := unix.SockFprog{Len: uint16(len(code)), Filter: &code[0]}
 	listener, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER,
 		unix.SECCOMP_FILTER_FLAG_NEW_LISTENER, uintptr(unsafe.Pointer(&program)))
@@ -30,7 +30,7 @@ func (d *Disk) Attach() (detach func(), err error) {
 
 // filter passes plain write(2) unasked, because sockets use it too. A file that is
 // written that way meets its fault when it is created, or synced.
-func filter() []unix.SockFilter {
+func filter(onlySyncs bool) []unix.SockFilter {
 	const (
 		load    = unix.BPF_LD | unix.BPF_W | unix.BPF_ABS
 		ifEqual = unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K
@@ -39,17 +39,23 @@ func filter() []unix.SockFilter {
 		// Where the kernel puts the call's number, and the low half of openat's flags.
 		numberAt, flagsAt = 0, 32
 	)
-	ask := unix.SockFilter{Code: answer, K: unix.SECCOMP_RET_USER_NOTIF}
+	ask, allow := unix.SockFilter{Code: answer, K: unix.SECCOMP_RET_USER_NOTIF}, unix.SockFilter{Code: answer, K: unix.SECCOMP_RET_ALLOW}
 	code := []unix.SockFilter{{Code: load, K: numberAt}}
-	for _, number := range []uint32{unix.SYS_FSYNC, unix.SYS_FDATASYNC, unix.SYS_PWRITE64, unix.SYS_PREAD64, unix.SYS_FALLOCATE, unix.SYS_STATFS} {
-		code = append(code, unix.SockFilter{Code: ifEqual, K: number, Jf: 1}, ask)
+	askAbout := func(numbers ...uint32) {
+		for _, number := range numbers {
+			code = append(code, unix.SockFilter{Code: ifEqual, K: number, Jf: 1}, ask)
+		}
 	}
+	if askAbout(unix.SYS_FSYNC, unix.SYS_FDATASYNC); onlySyncs {
+		return append(code, allow)
+	}
+	askAbout(unix.SYS_PWRITE64, unix.SYS_PREAD64, unix.SYS_FALLOCATE, unix.SYS_STATFS)
 	return append(code,
 		unix.SockFilter{Code: ifEqual, K: unix.SYS_OPENAT, Jf: 3},
 		unix.SockFilter{Code: load, K: flagsAt},
 		unix.SockFilter{Code: ifAnyOf, K: unix.O_CREAT, Jf: 1},
 		ask,
-		unix.SockFilter{Code: answer, K: unix.SECCOMP_RET_ALLOW})
+		allow)
 }
 
 // notification and response are the kernel's seccomp_notif and seccomp_notif_resp.

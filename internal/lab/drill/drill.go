@@ -34,6 +34,8 @@ type Variant struct {
 	Tested bool
 	// FaultyDisks lets the schedule make the disks of running processes fail.
 	FaultyDisks bool
+	// OnlySyncs is for FaultyDisks: see demo.Options.
+	OnlySyncs bool
 	// Regions runs the demo that has regions and twins, with two gateways at each entry point.
 	Regions bool
 	// Upgrades starts the cluster on Options.From, for the schedule to replace.
@@ -45,7 +47,7 @@ type Variant struct {
 
 // All lists the drills.
 func All() []Drill {
-	return []Drill{afternoon(), failover(), laggard(), grey(), flap(), clocks(), split(), massacre(), diskFaults(), machine(), regions(), storm(), badNeighbour(), plannedWork(), upgrade(), growth(), chaos()}
+	return []Drill{afternoon(), failover(), laggard(), grey(), flap(), clocks(), split(), massacre(), diskFaults(), machine(), slowParts(), regions(), storm(), badNeighbour(), plannedWork(), upgrade(), growth(), chaos()}
 }
 
 // Select finds the variants that a name stands for: "all", a drill such as "flap",

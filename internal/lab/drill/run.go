@@ -57,7 +57,7 @@ func Run(ctx context.Context, v Variant, o Options) (*Result, error) {
 		v.Load(&o.Load)
 	}
 	o.Demo.Settings, o.Log, o.Seed = &settings, cmp.Or(o.Log, io.Discard), cmp.Or(o.Seed, 1+rand.Uint64N(1e6))
-	o.Demo.FaultyDisks, o.Load.Pace = v.FaultyDisks, new(load.Pace)
+	o.Demo.FaultyDisks, o.Demo.OnlySyncs, o.Load.Pace = v.FaultyDisks, v.OnlySyncs, new(load.Pace)
 	if v.Regions {
 		o.Demo.Regions, o.Demo.Gateways = true, max(2, o.Demo.Gateways)
 		if o.Short {

@@ -131,7 +131,7 @@ func (r *Result) Course() string {
 			p99At(entries, due, r.Timeline.Writes), p99At(entries, due, r.Timeline.Reads))
 	}
 	table.Flush()
-	b.WriteString("These p99 are in ms, and up to a fifth too high. A backlog is waits of over a second.\n\n")
+	b.WriteString("These p99 are in ms, and up to a tenth too high. A backlog is waits of over a second.\n\n")
 	for _, state := range r.States {
 		if state.Leader != "" {
 			fmt.Fprintf(&b, "%6.1f s  %s leads term %d, with %s voting\n", state.At.Seconds(), state.Leader, state.Term, strings.Join(state.Voters, " "))

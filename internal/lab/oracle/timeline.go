@@ -18,8 +18,8 @@ const (
 	// backlogged is a wait that no settled cluster causes, so a sign of a backlog.
 	backlogged = time.Second
 
-	// Waits are counted in classes that each end a fifth higher, from 1 ms to 100 s.
-	waitClasses, classesPerDoubling = 68, 4
+	// Waits are counted in classes that each end a tenth higher, from 1 ms to 100 s.
+	waitClasses, classesPerDoubling = 136, 8
 )
 
 // Timeline is what the load's clients saw, tick by tick. Read it only after Finish.
@@ -188,7 +188,7 @@ type Figures struct {
 
 	// Of the requests that fell due in it, and were answered in the end:
 	Served, Prompt int64
-	P50, P99       time.Duration // up to a fifth too high
+	P50, P99       time.Duration // up to a tenth too high
 	Worst          time.Duration
 	// BacklogUntil is when the last that waited over a second was answered, or 0.
 	BacklogUntil time.Duration

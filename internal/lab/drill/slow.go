@@ -1,0 +1,166 @@
+package drill
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/lab/disks"
+	"holdout/internal/lab/oracle"
+	"holdout/internal/lab/topology"
+)
+
+const (
+	// From workedAround after a part became slow, a write's p99 should be within nearUsual of what it was before.
+	workedAround = 3 * time.Second
+	nearUsual    = 50 * time.Millisecond
+	// slowFor outlasts the grace of a site whose stores have fallen behind.
+	slowFor = 18 * time.Second
+)
+
+// A slowness strikes one site. It gives the process that status should blame, and its own cure.
+type slowness struct {
+	name, about string
+	strike      func(s *Stage, site string) (culprit cluster.Process, cure func())
+}
+
+var (
+	slowLog = slowness{"log", "the syncs of a log take 500 ms", func(s *Stage, site string) (cluster.Process, func()) {
+		return cluster.LogAt(site), s.slowDisks(cluster.LogAt(site))
+	}}
+	slowStores = slowness{"stores", "the syncs of a site's stores take 500 ms", func(s *Stage, site string) (cluster.Process, func()) {
+		return firstStore(site), s.slowDisks(s.Demo.Cluster().Stores(site)...)
+	}}
+	starvedStore = slowness{"cores", "a store runs for 10 ms in every 100", func(s *Stage, site string) (cluster.Process, func()) {
+		s.Mark(string(firstStore(site)) + " is starved")
+		return firstStore(site), s.Demo.Starve(firstStore(site), 10*time.Millisecond, 100*time.Millisecond)
+	}}
+	slownesses = []slowness{slowLog, slowStores, starvedStore}
+)
+
+func slowParts() Drill {
+	d := Drill{Name: "slow", About: "a disk or a store is slow, and does not die"}
+	add := func(name, about string, schedule func(*Stage)) {
+		d.Variants = append(d.Variants, Variant{Name: name, About: about, Schedule: schedule, FaultyDisks: true, OnlySyncs: true})
+	}
+	for _, kind := range slownesses {
+		add(kind.name, kind.about+", at the leader and then at a follower", slowInTurn(5, kind))
+	}
+	add("each", "all of those in a row", slowInTurn(5, slownesses...))
+	add("each-of-2", "the same at two sites", slowInTurn(2, slownesses...))
+	add("everywhere", "every disk is slow at once, so that nothing should move", slowEverywhere)
+	add("on-and-off", "the disk of the first leader's log is slow for 3 s in every 6", slowOnAndOff)
+	return d
+}
+
+func (s *Stage) slowDisks(processes ...cluster.Process) (cure func()) {
+	for _, p := range processes {
+		s.setDisk(p, disks.Slow)
+	}
+	return func() {
+		for _, p := range processes {
+			s.setDisk(p, disks.Sound)
+		}
+	}
+}
+
+func slowInTurn(sites int, kinds ...slowness) func(*Stage) {
+	return func(s *Stage) {
+		s.ShrinkTo(sites)
+		for _, kind := range kinds {
+			slowAt(s, sites, kind, true)
+			slowAt(s, sites, kind, false)
+		}
+	}
+}
+
+// slowAt strikes the leader, or else the follower that is nearest to it, since writes rely most on that one.
+func slowAt(s *Stage, sites int, kind slowness, atLeader bool) {
+	usual := s.awaitCalm(sites)
+	site, followers := s.Roles()
+	what := kind.name + " at the leader"
+	if !atLeader {
+		leader := site
+		site = slices.MinFunc(followers, func(a, b string) int { return int(topology.RoundTrip(leader, a) - topology.RoundTrip(leader, b)) })
+		what = kind.name + " at a follower"
+	}
+	from := s.Now()
+	culprit, cure := kind.strike(s, site)
+	defer cure()
+	s.Wait(s.Pick(slowFor, 2*workedAround))
+	span := s.Since(from)
+	s.aimBlamed(what, culprit)
+	s.MustServe(what, span)
+	s.AimWait(what, span, 2*time.Second)
+	s.aimUsual(what, usual, oracle.Span{From: from + workedAround, To: span.To})
+}
+
+// awaitCalm returns a span in which so many sites have voted under one leader.
+func (s *Stage) awaitCalm(sites int) oracle.Span {
+	for began := s.Now(); s.Now()-began < patience; {
+		before := s.AwaitVoters(sites)
+		span := s.Wait(s.Pick(8*time.Second, 2*time.Second))
+		if after := s.AwaitWritable(); after.Term == before.Term && after.VotingSetChanges == before.VotingSetChanges {
+			return span
+		}
+	}
+	s.Abandon("the lead and the voting set do not come to rest")
+	return oracle.Span{}
+}
+
+// aimUsual compares the writes' p99 in two spans, at the entry point that has lost the most.
+func (s *Stage) aimUsual(what string, usual, span oracle.Span) {
+	s.Aim(func(r *Result) Aim {
+		p99 := func(span oracle.Span, entry string) time.Duration { return r.Timeline.Writes(span, entry).P99 }
+		lost := func(entry string) time.Duration { return p99(span, entry) - p99(usual, entry) }
+		entry := slices.MaxFunc(r.Timeline.Entries(), func(a, b string) int { return int(lost(a) - lost(b)) })
+		var bySecond []int64
+		for at := span.From - workedAround; at < span.To; at += time.Second {
+			bySecond = append(bySecond, p99(oracle.Span{From: at, To: at + time.Second}, entry).Milliseconds())
+		}
+		s.logf("%s: the p99 at %s in each second, in ms: %v", what, entry, bySecond)
+		return Aim{
+			fmt.Sprintf("%s: p99 after %v", what, workedAround), fmt.Sprintf("≤ %d + %d ms", p99(usual, entry).Milliseconds(), nearUsual.Milliseconds()),
+			fmt.Sprintf("%d ms at %s", p99(span, entry).Milliseconds(), entry), lost(entry) <= nearUsual,
+		}
+	})
+}
+
+// aimBlamed wants status to say now that a process is slow.
+func (s *Stage) aimBlamed(what string, culprit cluster.Process) {
+	blamed := false
+	for _, concern := range s.Status().Concerns {
+		s.Mark("status: " + concern.Text)
+		blamed = blamed || concern.Runbook == "HoldoutWritesSlow" && strings.Contains(concern.Text, string(culprit))
+	}
+	s.Aim(func(*Result) Aim {
+		return Aim{what + ": status names " + string(culprit), "true", fmt.Sprint(blamed), blamed}
+	})
+}
+
+func slowEverywhere(s *Stage) {
+	const what = "every disk is slow"
+	cure := s.slowDisks(s.Demo.Cluster().Processes()...)
+	defer cure()
+	span := s.Wait(s.Pick(2*failureGap, 2*workedAround))
+	s.MustServe(what, span)
+	s.AimChanges(what, span, 0, 0)
+}
+
+func slowOnAndOff(s *Stage) {
+	const what, each = "a disk is slow now and then", 3 * time.Second
+	usual := s.awaitCalm(5)
+	leader, _ := s.Roles()
+	from := s.Now()
+	for s.Now()-from < s.Pick(time.Minute, 4*each) {
+		cure := s.slowDisks(cluster.LogAt(leader))
+		s.Wait(each)
+		cure()
+		s.Wait(each)
+	}
+	s.MustServe(what, s.Since(from))
+	s.AimChanges(what, s.Since(from), 2, 1)
+	s.aimUsual(what, usual, s.Since(from+workedAround))
+}
