@@ -31,7 +31,7 @@ Large reads of one value also no longer share a fetch while they wait, and no te
 | `TestADirectReadGivesWhatAnOrdinaryOneDoes` | Unaligned reads again compare the whole buffer |
 | `TestACatchUpSurvivesAPowerCutAtAnyStep` | Unchanged, since the store was fixed. It passed ten times |
 | `TestOpenHoldsKeepTheirDeadlines…` | As strict. Only release 1.1.0's backup is repeated, and only for want of a lease |
-| `TestNoHarmToOneFileOfTheLastSiteCostsMoreThanThatFile` | As strict about data. **It now excuses one wrong advice to recover, and that fault is open.** `outrunLogs` compares answers that were given at different moments, so an election between them can make a log look older than its stores. That was read, and not reproduced. In the one failure `holdout recover` refused, and changed nothing |
+| `TestNoHarmToOneFileOfTheLastSiteCostsMoreThanThatFile` | As strict about data. For a while it excused one wrong advice to recover. `outrunLogs` compared answers that were given at different moments, so an election between them made a log look older than its stores. Status now asks that log again after the store has answered, `TestAnElectionBetweenTwoAnswersIsNoReasonToRecover` covers it, and the excuse is gone |
 | The tests of the table, the index, the sources' turns, the upgrades and the engine | As strict or stricter, by reading alone. One property of the write-back table [is gone by design](independent-test-of-the-new-store.md#the-tests-that-were-changed). The audit [checks fewer refunds](card-holds.md#the-audit), in a case that no test had |
 
 ## One more, afterwards

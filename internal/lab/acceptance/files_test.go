@@ -378,7 +378,7 @@ func (o *siteOperator) step() error {
 	switch {
 	case onlyCopy && strings.Contains(o.storeStatus(o.owner).Problem, "no other site can supply") && o.takes("good copy"):
 		o.putBack()
-	case segmentName.MatchString(o.file) && advisesRecovery(status) && o.storesAnswer() && advisesRecovery(o.status()) && o.takes("recover"):
+	case segmentName.MatchString(o.file) && advisesRecovery(status) && o.storesAnswer() && o.takes("recover"):
 		o.recoverFromStores(status)
 	case status.Leader != "": // it may answer reads, whatever status says
 		if err := o.audit(o.end == syscall.SIGKILL && slices.Contains(o.steps, "recover")); err != nil {
@@ -389,7 +389,6 @@ func (o *siteOperator) step() error {
 	return errors.New(status.String())
 }
 
-// advisesRecovery must hold twice. A single status can have a log's answer from before its election, and the stores' from after it.
 func advisesRecovery(status admin.Status) bool {
 	return strings.Contains(status.Remedy, "`holdout recover` goes on from")
 }

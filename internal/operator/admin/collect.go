@@ -20,6 +20,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/logpos"
 	"holdout/internal/net/adminrpc"
+	"holdout/internal/voting"
 )
 
 const (
@@ -60,6 +61,7 @@ type answers struct {
 	ailments  map[cluster.Process]string          // why a log or a store that is up has no data to serve
 	markers   map[cluster.Process]logpos.Position // of the witnesses
 	fenced    map[cluster.Process]bool            // whether a forced recovery silences a log or a witness, of those that say
+	mistimed  map[cluster.Process]bool            // stores that may be ahead of their logs only because they answered later: see staysBehind
 	ended     map[cluster.Process]bool            // their machines refuse the connection
 	late      map[cluster.Role]bool               // the time ran out for a process of these roles
 	unheard   []cluster.Process                   // see errNoTime; also those whose names the name server has not spoken of
@@ -74,6 +76,7 @@ func newAnswers() answers {
 	return answers{
 		up:       map[cluster.Process]bool{},
 		fenced:   map[cluster.Process]bool{},
+		mistimed: map[cluster.Process]bool{},
 		ended:    map[cluster.Process]bool{},
 		late:     map[cluster.Role]bool{},
 		ailments: map[cluster.Process]string{},
@@ -147,6 +150,20 @@ func collect(ctx context.Context, client *adminrpc.Client, limit time.Duration) 
 			if p.Role() == cluster.RoleLog {
 				endSilence[p.Place()]()
 			}
+			for _, store := range heard.aheadOfTheirLog(c, p.Place()) {
+				if p != store && p.Role() != cluster.RoleLog {
+					continue
+				}
+				heard.mistimed[store] = true
+				if applied := heard.stores[store].Applied.Index; heard.logs[p.Place()].Leader == "" { // a leader will fill a log that is behind
+					asking.Go(func() {
+						behind := staysBehind(whole, client, p.Place(), applied)
+						mu.Lock()
+						defer mu.Unlock()
+						heard.mistimed[store] = !behind
+					})
+				}
+			}
 			if g := heard.gateways[p]; g != nil && g.Writable && silence[g.Leader] != nil {
 				asking.Go(func() {
 					writes, err := stillWrites(silence[g.Leader], client, p, g.Leader, began)
@@ -194,6 +211,22 @@ func (a answers) discountEnded(c *cluster.Cluster, leader *logapi.Status) {
 	if in.Discount(slices.Collect(maps.Keys(a.ended))...); leader.Outlook.Voting.Fit != counted {
 		leader.Foresee(c)
 	}
+}
+
+// aheadOfTheirLog is the stores of a site whose answers have an entry that their log's answer lacks.
+func (a answers) aheadOfTheirLog(c *cluster.Cluster, site string) (stores []cluster.Process) {
+	for _, p := range c.Stores(site) {
+		if log, store := a.logs[site], a.stores[p]; log != nil && store != nil && store.Applied.Index > max(log.Voting.Last.Index, voting.Restored.Index) {
+			stores = append(stores, p)
+		}
+	}
+	return stores
+}
+
+// staysBehind asks a log again. Only an answer that is given after a store's can show that the log lacks what that store has applied.
+func staysBehind(ctx context.Context, client *adminrpc.Client, site string, applied logpos.Index) bool {
+	var status logapi.Status
+	return AskPatiently(ctx, client, cluster.LogAt(site), &status) == nil && status.Voting.Last.Index < applied
 }
 
 // stillWrites tells a leader that is only out of this asker's reach from one that had just died at some moment.

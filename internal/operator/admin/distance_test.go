@@ -9,9 +9,12 @@ import (
 
 	"holdout/internal/api/gatewayapi"
 	"holdout/internal/api/logapi"
+	"holdout/internal/api/storeapi"
 	"holdout/internal/cluster"
 	"holdout/internal/gateway/upstream"
 	"holdout/internal/lab/simtest"
+	"holdout/internal/logpos"
+	"holdout/internal/voting/quorum"
 )
 
 func (s scene) answersWith(p cluster.Process, status func() any) {
@@ -109,6 +112,37 @@ func TestANearGatewayThatIsCutOffDoesNotSpeakForDistantOnes(t *testing.T) {
 				t.Error(got)
 			}
 			time.Sleep(Patience)
+		}))
+	}
+}
+
+func TestAnElectionBetweenTwoAnswersIsNoReasonToRecover(t *testing.T) {
+	const moment = 100 * time.Millisecond
+	for name, story := range map[string]struct {
+		logDelay, storeDelay time.Duration // on the way back
+		grows                bool
+	}{
+		"the log's answer comes first": {0, moment, true}, "the log's answer comes last": {2 * moment, moment, true},
+		"an old log's answer comes first": {0, moment, false}, "an old log's answer comes last": {2 * moment, moment, false},
+	} {
+		t.Run(name, simtest.Subtest(func(t *testing.T) {
+			s, began := newScene(t), time.Now()
+			s.answersWith("a/log", func() any {
+				log := logapi.Status{Site: "a", Voters: []string{"a"}, Refusal: "no leader"}
+				log.Voting.Members.Sites = quorum.Hosts(s.HostOf("a"))
+				if log.Voting.Last.Index = 70; story.grows && time.Since(began) >= moment {
+					log.Voting.Last.Index = 71
+				}
+				time.Sleep(story.logDelay)
+				return log
+			})
+			s.answersWith("a/store-0", func() any {
+				time.Sleep(story.storeDelay)
+				return storeapi.Status{Serving: true, Applied: logpos.Position{Term: 3, Index: 71}}
+			})
+			if remedy := Collect(t.Context(), s.env.AdminClient(s.Cluster)).Remedy; strings.Contains(remedy, "holdout recover") == story.grows {
+				t.Error(remedy)
+			}
 		}))
 	}
 }

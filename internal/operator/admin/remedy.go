@@ -97,10 +97,8 @@ func (a answers) allLogsBlank(s Status) bool {
 // outrunLogs names the voters, as far as they are known, whose own stores have applied what their log lacks.
 func (a answers) outrunLogs(s Status) (sites []string) {
 	for _, site := range s.siteNames() {
-		log := a.logs[site]
-		if s.Leader == "" && log != nil && (len(s.Voters) == 0 || slices.Contains(s.Voters, site)) && slices.ContainsFunc(s.cluster.Stores(site), func(p cluster.Process) bool {
-			return a.stores[p] != nil && a.stores[p].Applied.Index > max(log.Voting.Last.Index, voting.Restored.Index)
-		}) {
+		outrun := slices.ContainsFunc(a.aheadOfTheirLog(s.cluster, site), func(p cluster.Process) bool { return !a.mistimed[p] })
+		if outrun && s.Leader == "" && (len(s.Voters) == 0 || slices.Contains(s.Voters, site)) {
 			sites = append(sites, site)
 		}
 	}
