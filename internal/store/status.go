@@ -31,7 +31,7 @@ func (s *Server) Status() storeapi.Status {
 		Applied: report.Applied, Flushed: report.Flushed, Writes: report.Writes, Arrival: report.Arrival,
 		Effects: s.applier.effects.Load(), Fetches: s.counts.fetches.Load(),
 		KeysRead: s.counts.keysRead.Load(), Refusals: s.counts.refusals.Load(),
-		Copies: s.repairer.RebuildsBegun(), CopiedBytes: s.progress.CopiedBytes(),
+		Copies: s.repairer.RebuildsBegun(), CopiedBytes: s.progress.CopiedBytes(), Slowness: s.slowness.status(),
 	}
 	d, problem := s.databases.Serving()
 	_, assigned := db.Assignment(s.layout.Current(), s.self, d)

@@ -122,7 +122,7 @@ func (n *Node) makeWay() *handover {
 		return nil
 	}
 	for _, h := range n.successors() {
-		if stalled && n.lead.reached(h) > n.lead.reached(n.cfg.Host) {
+		if stalled && n.lead.reached(h) > n.lead.reached(n.cfg.Host) && n.diskWait() > slowFactor*n.disks[h].Worst() {
 			return &handover{to: h, reason: "its disk has stalled for " + seconds(n.diskWait()), started: n.awake}
 		}
 		if leaving != "" && !n.lead.verdict.incomplete.Has(h) {
@@ -143,7 +143,11 @@ func (n *Node) takeAdvice() *handover {
 			continue
 		}
 		calm := (!l.kept || r.Urgent) && !n.seatsInFlux() && l.advice.better[r.Host].lasted(n.links[r.Host].lead.Wait(n.awake, n.cfg.Timing.Calm, hoststat.LongestWait), n.awake)
-		if calm || l.advice.urgent[r.Host].lasted(urgentPatience, n.awake) {
+		patience := urgentPatience
+		if n.tooSlowForSeats().Has(n.cfg.Host) {
+			patience = 0 // that verdict has taken a second already
+		}
+		if calm || l.advice.urgent[r.Host].lasted(patience, n.awake) {
 			if r.Outside && r.Urgent {
 				n.outsideMoves.Strike(n.awake, n.cfg.Timing.Calm)
 			}

@@ -31,7 +31,8 @@ type Survey struct {
 	Standbys   quorum.HostSet `json:",omitempty"` // the twins without a vote that are healthy, current and whole; none is Eligible
 
 	Reach   map[quorum.Host]protocol.Reach // each site's latest word on its links
-	Disks   map[quorum.Host]time.Duration  // how long each host's syncs take
+	Disks   map[quorum.Host]time.Duration  // how long each host's syncs take now
+	Slow    map[quorum.Host]time.Duration  `json:",omitempty"` // how long they keep taking, for the disks that are slow: see slowdisk.go
 	Demand  protocol.Demand
 	PeakLog uint64                 // known to a leader: see Measurements
 	Noise   time.Duration          // how much queues add to round trips; a smaller difference means nothing
@@ -86,7 +87,7 @@ func (n *Node) survey(fit quorum.HostSet) Survey {
 	s := Survey{
 		Voters: m.Voters, Outgoing: m.Outgoing, Sites: n.cfg.Sites | m.Sites, Fit: fit, Eligible: m.Voters.Sites | m.Voters.Panel,
 		Reach: map[quorum.Host]protocol.Reach{n.cfg.Host: n.reach()}, Disks: map[quorum.Host]time.Duration{n.cfg.Host: n.syncs.Latency(n.awake, n.diskWait())},
-		Demand: n.measured.Demand, Noise: n.noise(), Names: n.cfg.Names, Regions: n.cfg.Regions,
+		Demand: n.measured.Demand, Slow: n.slowDisks(), Noise: n.noise(), Names: n.cfg.Names, Regions: n.cfg.Regions,
 	}
 	for h := range n.others().All() {
 		s.Disks[h] = n.links[h].disk

@@ -147,7 +147,7 @@ func (a answers) sumUp(c *cluster.Cluster) Status {
 	s.IDRetention, s.PostingRetention, s.ExpiryPaused = view.IDRetention, view.PostingRetention, view.ExpiryPaused
 	s.Backup = a.backup(c)
 	s.CertificatesExpire = a.firstExpiry()
-	s.Concerns = append(s.concerns(), a.keyConcerns(c, s.Time)...)
+	s.Concerns = append(append(s.concerns(), a.slowParts(c, view.Outlook.Voting)...), a.keyConcerns(c, s.Time)...)
 	s.Health = s.health()
 	if denying := slices.Sorted(maps.Keys(a.denials)); len(denying) > 0 && len(a.up) == 0 {
 		s.denial = a.denials[denying[0]]

@@ -72,9 +72,10 @@ func (s *SyncTimes) Add(waited, now time.Duration) {
 }
 
 // Latency is how long a sync takes now, given how long the oldest unsynced write has been waiting.
+// One slow sync counts for as long as the writes that queued behind it still wait.
 func (s *SyncTimes) Latency(now, waiting time.Duration) time.Duration {
 	if waiting == 0 && now-s.ended > syncMemory {
 		return 0
 	}
-	return max(min(waiting, now-s.ended), min(s.last, s.before))
+	return max(min(waiting, now-s.ended), min(s.last, max(s.before, waiting)))
 }

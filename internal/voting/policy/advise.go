@@ -126,6 +126,9 @@ func (g *graph) challenge(a, present arrangement) voting.Rival {
 		r.Reason = "its copy has a hole"
 	case !g.Cold.Has(a.leader) && gain >= max(worthMoving, present.wait/20, g.Noise):
 		r.Reason, r.Urgent = fmt.Sprintf("writes wait %d ms less at %s", gain.Milliseconds(), name), false
+		if g.Slow[present.leader] != 0 {
+			r.Reason = g.slowDisk(present.leader)
+		}
 	}
 	return r
 }
@@ -245,6 +248,7 @@ func (g *graph) sureToElect(alive hosts, elects func(yes hosts) bool) hosts {
 }
 
 // wait is the floor under a write: the mean round trip to the entry points, and one to the nearest majority of voters.
+// A slow disk adds its sync. The leader's own runs beside that second trip.
 func (g *graph) wait(leader host, voters hosts) (wait time.Duration) {
 	entries := g.Reach[leader].Hears &^ (g.Sites | g.witnessOnly)
 	for h := range entries.All() {
@@ -252,8 +256,8 @@ func (g *graph) wait(leader host, voters hosts) (wait time.Duration) {
 	}
 	trips := make([]time.Duration, 0, voters.Len())
 	for h := range voters.All() {
-		trips = append(trips, g.link(leader, h).RoundTrip)
+		trips = append(trips, g.link(leader, h).RoundTrip+g.Slow[h])
 	}
 	slices.Sort(trips)
-	return wait + trips[len(trips)/2]
+	return wait + max(trips[len(trips)/2], g.Slow[leader])
 }

@@ -3,7 +3,6 @@ package policy
 import (
 	"holdout/internal/voting/quorum"
 	"slices"
-	"time"
 
 	"holdout/internal/voting"
 )
@@ -61,7 +60,6 @@ func (all *search) playoutWithout(gateways hosts) *playout {
 		search: all, lostGateways: gateways, graph: graphAt(s, swing, headroom), lenient: graphAt(s, 1/swing, 1/headroom),
 		afterLoss: map[situation][]host{}, afterSettling: map[situation][]host{},
 	}
-	p.quick &^= where(s.Sites, func(h host) bool { return s.Disks[h] > steadiestLog })
 	all.playouts[gateways] = p
 	return p
 }
@@ -74,10 +72,6 @@ func graphAt(s voting.Survey, demand, margin float64) *graph {
 	s.Demand.Log = uint64(demand * float64(s.Demand.Log))
 	return newGraph(&s, margin)
 }
-
-// steadiestLog is the longest sync at which a site is sure to keep its seat. A write that begins a new
-// segment of the log takes three syncs, and may wait for a fourth; and a second's wait counts as a stall.
-const steadiestLog = 200 * time.Millisecond
 
 // Without is the survey once a host has been taken out of service in good order.
 func Without(s voting.Survey, h quorum.Host) voting.Survey {

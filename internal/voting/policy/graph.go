@@ -56,8 +56,16 @@ type graph struct {
 func newGraph(s *voting.Survey, margin float64) *graph {
 	wary := margin > 1
 	g := &graph{Survey: s, quick: ^hosts(0), fatal: map[quorum.Half]losses{}}
-	for h, latency := range s.Disks {
-		if latency > time.Duration(float64(slowest)/margin) {
+	disks := s.Slow
+	if wary {
+		disks = s.Disks
+	}
+	for h, sync := range disks {
+		limit := slowest
+		if s.Sites.Has(h) {
+			limit = voting.SlowestLog
+		}
+		if sync > time.Duration(float64(limit)/margin) {
 			g.quick &^= one(h)
 		}
 	}
@@ -171,7 +179,7 @@ func (g *graph) flaw(leader, h host) string {
 	from := g.name(leader)
 	switch {
 	case !g.quick.Has(h):
-		return fmt.Sprintf("its disk takes %.1f s to sync", g.Disks[h].Seconds())
+		return g.slowDisk(h)
 	case !g.Reach[leader].Hears.Has(h):
 		return "it is out of touch with " + from
 	case l.RoundTrip > slowest:
@@ -180,6 +188,10 @@ func (g *graph) flaw(leader, h host) string {
 		return fmt.Sprintf("over %d%% of probes from %s are lost or late", lossiest, from)
 	}
 	return fmt.Sprintf("its link from %s carries %.3g Mbit/s, and the log takes %.3g", from, mbits(l.Capacity.Out), mbits(g.Demand.Log))
+}
+
+func (g *graph) slowDisk(h host) string {
+	return fmt.Sprintf("its disk takes %d ms to sync", g.Slow[h].Milliseconds())
 }
 
 func mbits(bytes uint64) float64 { return float64(bytes) * 8 / 1e6 }

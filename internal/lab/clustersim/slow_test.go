@@ -1,0 +1,235 @@
+package clustersim
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"holdout/internal/clock"
+	"holdout/internal/cluster"
+	"holdout/internal/gateway"
+	"holdout/internal/lab/simnet"
+	"holdout/internal/lognode"
+	"holdout/internal/net/adminrpc"
+	"holdout/internal/operator/admin"
+	"holdout/internal/process"
+	"holdout/internal/store"
+	"holdout/internal/witness"
+)
+
+// These are the drills `slow` at a small size. In virtual time, only the fault can make a write slow.
+
+const (
+	worksAround = "a slow part is worked around"
+	// From workedAround after a part became slow, no write may wait over nearUsual longer than the slowest did before.
+	workedAround, nearUsual = 3 * time.Second, 50 * time.Millisecond
+)
+
+// calmStory runs a plot once chi leads the given sites.
+func calmStory(t *testing.T, sites []string, plot func(*world)) {
+	replay(t, func(w *world) {
+		w.awaitArrangement("chi", len(w.layout.Sites))
+		for _, site := range w.layout.Sites {
+			if sites != nil && !slices.Contains(sites, site.Name) {
+				voters := len(w.leader.seen.log.Voters)
+				w.inflict((*world).kill, w.at(site.Name))
+				w.awaitArrangement("", voters-1)
+			}
+		}
+		w.awaitArrangement("chi", len(w.leader.seen.log.Voters))
+		plot(w)
+	}, DemoSeed)
+}
+
+// awaitArrangement takes any leader if none is named.
+func (w *world) awaitArrangement(leader string, voters int) {
+	if !w.await(time.Minute, func() bool {
+		return w.wasWritable && (leader == "" || w.leader.Name.Place() == leader) && len(w.leader.seen.log.Voters) == voters && w.settled()
+	}) {
+		w.failWithStatus(Resumes, "%q does not lead %d sites", leader, voters)
+	}
+}
+
+// slowestWrites has a client at each gateway write for a while, and gives the longest wait of each. Every write needs a store.
+func (w *world) slowestWrites(period time.Duration) []time.Duration {
+	ctx, cancel := context.WithCancel(context.Background())
+	slowest := make([]time.Duration, len(w.gateways))
+	var clients sync.WaitGroup
+	for i, g := range w.gateways {
+		c := w.connect(g.Entry)
+		w.must(c, "PING")
+		clients.Go(func() {
+			for clock.Sleep(ctx, 10*time.Millisecond) {
+				slowest[i] = max(slowest[i], w.timeOf(c, "INCR", fmt.Sprint("cold:", g.Entry, w.now())))
+			}
+		})
+	}
+	w.run(period)
+	cancel()
+	clients.Wait()
+	w.tracef("story", "the slowest writes took %v", slowest)
+	return slowest
+}
+
+// expectWorkaround leaves the fault in force.
+func (w *world) expectWorkaround(what string, strike func()) {
+	usual := w.slowestWrites(time.Second)
+	w.calmSince.Store(int64(never))
+	w.tracef("story", "%s", what)
+	strike()
+	struck := w.now()
+	if worst := slices.Max(w.slowestWrites(workedAround - time.Second/2)); worst > 2*time.Second {
+		w.fail(worksAround, "%s, and a write waited %v", what, worst)
+	}
+	w.run(struck + workedAround - w.now())
+	for i, wait := range w.slowestWrites(5 * time.Second) {
+		if wait > usual[i]+nearUsual {
+			w.fail(worksAround, "%s, and a write at %s still took %v, where %v is usual", what, w.gateways[i].Entry, wait, usual[i])
+		}
+	}
+}
+
+// status is what `holdout status` would say.
+func (w *world) status() admin.Status {
+	for _, n := range w.nodes {
+		var status func() any
+		switch server := n.Server().(type) {
+		case *lognode.Server:
+			status = func() any { return server.Status() }
+		case *store.Server:
+			status = func() any { return server.Status() }
+		case *witness.Server:
+			status = func() any { return server.Status() }
+		case *gateway.Server:
+			status = func() any { return server.Status() }
+		default:
+			continue
+		}
+		config := process.Config{Layout: cluster.NewLive(w.layout), Self: n.Name, Sockets: w.network.Attach("chi/admin of " + string(n.Name))}
+		stop, err := admin.Serve(config, admin.StatusView(config, status), func(*http.ServeMux) {})
+		if err != nil {
+			w.fail(Crashed, "%v", err)
+		}
+		defer stop()
+	}
+	client, operator := adminrpc.NewClient(w.layout), w.network.Attach("chi/operator")
+	client.Dial = func(ctx context.Context, _, address string) (net.Conn, error) { return operator.Dial(ctx, address) }
+	return admin.Collect(context.Background(), client)
+}
+
+func (w *world) expectInStatus(check, words string) {
+	if status := w.status().String(); !strings.Contains(status, words) {
+		w.fail(check, "status does not say %q:\n%s", words, status)
+	}
+}
+
+func slowLogStory(t *testing.T, sites []string, log cluster.Process, sync time.Duration) {
+	calmStory(t, sites, func(w *world) {
+		voters := len(w.leader.seen.log.Voters)
+		w.expectWorkaround(fmt.Sprintf("each sync of %s takes %v more", log, sync), func() { w.node(log).SlowDisk(sync) })
+		w.expectInStatus(worksAround, fmt.Sprintf("The disk of %s takes", log))
+		w.node(log).SlowDisk(0)
+		w.awaitArrangement("", voters)
+	})
+}
+
+func TestTheLeadLeavesASlowDisk(t *testing.T) { slowLogStory(t, nil, "chi/log", 500*time.Millisecond) }
+
+func TestTheLeadLeavesADiskThatNeverStalls(t *testing.T) {
+	slowLogStory(t, nil, "chi/log", 300*time.Millisecond)
+}
+
+func TestWritesPassAFollowersSlowDisk(t *testing.T) {
+	slowLogStory(t, nil, "ash/log", 500*time.Millisecond)
+}
+
+func TestTheLeaderOfTheLastTwoHasASlowDisk(t *testing.T) {
+	slowLogStory(t, []string{"chi", "dal"}, "chi/log", 500*time.Millisecond)
+}
+
+func TestTheFollowerOfTheLastTwoHasASlowDisk(t *testing.T) {
+	slowLogStory(t, []string{"chi", "dal"}, "dal/log", 500*time.Millisecond)
+}
+
+// A store is starved by holding up all that it sends and receives, for 90 ms in every 100.
+func TestWritesPassAStarvedStore(t *testing.T) {
+	calmStory(t, nil, func(w *world) {
+		for _, starved := range []string{"chi/store-0", "ash/store-0"} {
+			var heal func()
+			w.expectWorkaround(starved+" is starved", func() {
+				heal = w.network.Impose(simnet.Fault{
+					Between:   func(from, to string) bool { return from == starved || to == starved },
+					Resending: func() time.Duration { return max(0, 90*time.Millisecond-w.now()%(100*time.Millisecond)) },
+				})
+			})
+			heal()
+			w.run(time.Second)
+		}
+	})
+}
+
+func (w *world) expectAtMost(leaders, changes int, while func()) {
+	before := w.leader.seen.log.Voting
+	elections := w.result.Counts["elections"]
+	w.calmSince.Store(int64(never))
+	while()
+	w.awaitArrangement("", len(w.leader.seen.log.Voters))
+	if moves, changed := int(w.result.Counts["elections"]-elections), int(w.leader.seen.log.Voting.Changes-before.Changes); moves > leaders || changed > changes {
+		w.fail(worksAround, "the leader has changed %d times, and the voting set %d times", moves, changed)
+	}
+}
+
+// The sites share a disk, which is slow in bursts. It serves some of them twice as fast as the leader.
+func TestNothingMovesWhileAllDisksAreSlow(t *testing.T) {
+	calmStory(t, nil, func(w *world) {
+		w.expectAtMost(0, 0, func() {
+			for _, sync := range []time.Duration{600 * time.Millisecond, 0, 300 * time.Millisecond, 0} {
+				for i, log := range w.inRole(cluster.RoleLog) {
+					if log.SlowDisk(sync); log != w.leader && i != 0 {
+						log.SlowDisk(sync / 2)
+					}
+				}
+				w.run(2*time.Second + 10*sync)
+			}
+		})
+	})
+}
+
+func TestADiskThatIsSlowNowAndThenCostsOneHandover(t *testing.T) {
+	calmStory(t, nil, func(w *world) {
+		w.expectAtMost(1, 0, func() {
+			for range 5 {
+				w.node("chi/log").SlowDisk(500 * time.Millisecond)
+				w.run(3 * time.Second)
+				w.node("chi/log").SlowDisk(0)
+				w.run(3 * time.Second)
+			}
+		})
+	})
+}
+
+func TestStatusNamesTheSitesThatAnAbsentWitnessMakesIndispensable(t *testing.T) {
+	calmStory(t, []string{"chi", "dal"}, func(w *world) {
+		for _, entry := range []string{"den", "lax"} {
+			w.inflict((*world).kill, w.at(entry))
+			w.await(time.Minute, func() bool { return w.wasWritable && !slices.Contains(w.leader.seen.log.Panel, entry) && w.settled() })
+		}
+		if status := w.status(); status.CanLose != 1 {
+			w.fail(CanLose, "before the last witness stops:\n%v", status)
+		}
+		w.inflict((*world).kill, []*node{w.node("nyc/gateway")})
+		w.run(2 * time.Second)
+		stopped := w.inflict((*world).stop, []*node{w.node("nyc/witness")})
+		w.run(spacing)
+		w.expectInStatus(CanLose, "Losing chi or dal stops writes")
+		w.repair(stopped)
+		w.repairAll()
+		w.demandService("the repairs")
+	})
+}
