@@ -49,8 +49,8 @@ func dealt(stores int) []cluster.PartitionSet {
 
 func expectRecords(t *testing.T, who string, got *Records, header engine.Entry, want []engine.Effect) {
 	t.Helper()
-	if got.Times != header.Times || got.Writes != header.Writes || !reflect.DeepEqual(sorted(got.Effects), sorted(want)) {
-		t.Fatalf("%s gets\n%x\nand not\n%x", who, sorted(got.Effects), sorted(want))
+	if got.Times != header.Times || got.Writes != header.Writes || !reflect.DeepEqual(sorted(got.AllEffects()), sorted(want)) {
+		t.Fatalf("%s gets\n%x\nand not\n%x", who, sorted(got.AllEffects()), sorted(want))
 	}
 	for i, effect := range got.Effects {
 		if got.Hashes[i] != cluster.KeyHash(cluster.KnownSecret, effect.Key) {
@@ -110,7 +110,7 @@ func TestPackingKeepsDeletionsAndDueTimes(t *testing.T) {
 	}
 	want.implied = sent
 	want.addUnfolded(0)
-	if !reflect.DeepEqual(records.Effects, want.Effects) || records.Effects[0].Value != nil || records.Effects[2].Value == nil {
+	if !reflect.DeepEqual(records.AllEffects(), want.AllEffects()) || records.Effects[0].Value != nil || records.Effects[2].Value == nil {
 		t.Errorf("it gives %v", records.Effects)
 	}
 }

@@ -2,6 +2,7 @@ package expanded
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -22,15 +23,16 @@ const (
 	mostReusedBytes = 8 << 20
 )
 
-// Records is an entry with all of its effects. One that is used again allocates little, so its effects are valid only until then.
+// Records is an entry with all of its effects and listings. One that is used again allocates little, so its effects are valid only until then.
 type Records struct {
 	wire.Applied
 	Hashes   []uint64 // the cluster.KeyHash of each effect's key
 	Explicit int      // how many effects came as such. The rest follow from Folded.
+	// Listings are the records of the index of statements that follow from Folded. They are not among the effects.
+	Listings []stored.Entry
 
 	implied impliedEffects
 	blocks  []byte // the records of blocks
-	index   []byte // the keys of the index of statements
 	lent    bool   // that memory has a value that must last
 }
 
@@ -39,7 +41,7 @@ func (r *Records) begin(e *wire.Applied) {
 		*r = Records{}
 	}
 	effects := append(r.Effects[:0], e.Effects...)
-	r.Applied, r.Explicit, r.Hashes, r.blocks, r.index = *e, len(effects), r.Hashes[:0], r.blocks[:0], r.index[:0]
+	r.Applied, r.Explicit, r.Hashes, r.blocks, r.Listings = *e, len(effects), r.Hashes[:0], r.blocks[:0], r.Listings[:0]
 	r.Effects, r.implied.items, r.implied.data = effects, r.implied.items[:0], r.implied.data[:0]
 }
 
@@ -134,20 +136,33 @@ func (r *Records) addImplied(l *impliedEffects) {
 	}
 }
 
-// addUnfolded adds the implied effects, and then their records in the index of statements, for an entry of this uptime.
+// addUnfolded adds the implied effects, and their listings, for an entry of this uptime.
 func (r *Records) addUnfolded(uptime time.Duration) {
 	items := len(r.implied.items)
-	r.Effects, r.Hashes = slices.Grow(r.Effects, 2*items), slices.Grow(r.Hashes, 2*items)
+	r.Effects, r.Hashes = slices.Grow(r.Effects, items), slices.Grow(r.Hashes, items)
 	r.addImplied(&r.implied)
 	entry := stored.EntryAt(uptime)
-	r.index = entry.AppendValue(slices.Grow(r.index, (1+items)*stored.EntryKeyBytes))
-	value := slices.Clip(r.index)
 	for i := range r.implied.items {
 		if item := &r.implied.items[i]; item.posting != 0 {
-			entry.Account, entry.Number = item.hash, item.posting
-			start := len(r.index)
-			r.index = entry.AppendKey(r.index)
-			r.add(slices.Clip(r.index[start:]), value, 0, entry.Hash())
+			r.Listings = append(r.Listings, stored.Entry{Account: item.hash, Number: item.posting, Hours: entry.Hours})
 		}
 	}
+}
+
+// AllEffects gives the effects, and then the listings in that form.
+func (r *Records) AllEffects() []engine.Effect {
+	all, _ := AppendListings(slices.Clip(r.Effects), nil, r.Listings)
+	return all
+}
+
+// AppendListings appends listings as effects, whose keys and values it appends to space.
+func AppendListings(effects []engine.Effect, space []byte, listings []stored.Entry) ([]engine.Effect, []byte) {
+	effects, space = slices.Grow(effects, len(listings)), slices.Grow(space, len(listings)*(stored.EntryKeyBytes+binary.MaxVarintLen32))
+	for _, listing := range listings {
+		start := len(space)
+		space = listing.AppendValue(listing.AppendKey(space))
+		record := slices.Clip(space[start:])
+		effects = append(effects, engine.Effect{Key: record[:stored.EntryKeyBytes:stored.EntryKeyBytes], Value: record[stored.EntryKeyBytes:]})
+	}
+	return effects, space
 }

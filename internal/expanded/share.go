@@ -86,6 +86,7 @@ func (e *Entry) Cut(wanted cluster.PartitionSet, active format.Version) (part wi
 		r.implied.items[i] = all.items[number]
 	}
 	r.addUnfolded(uptime)
+	r.Effects = r.AllEffects()
 	return r.Applied, err
 }
 

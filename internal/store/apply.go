@@ -220,7 +220,7 @@ func (a *applier) take(ctx context.Context, d *db.DB, e *wire.Applied, cutFor cl
 		return false
 	}
 	a.refusing = false
-	a.effects.Add(uint64(len(a.unfolded.Effects)))
+	a.effects.Add(uint64(len(a.unfolded.Effects) + len(a.unfolded.Listings)))
 	return true
 }
 

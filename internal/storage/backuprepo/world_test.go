@@ -169,7 +169,7 @@ func (w *world) stateAt(index logpos.Index) state {
 		must(w.t, err)
 		var records expanded.Records
 		must(w.t, records.Unfold(&fed, cluster.AllPartitions(), w.Cluster.HashSecret))
-		for _, effect := range records.Effects {
+		for _, effect := range records.AllEffects() {
 			if s[string(effect.Key)] = string(effect.Value); effect.Value == nil {
 				delete(s, string(effect.Key))
 			}

@@ -97,7 +97,7 @@ func (s *payingStore) expectEntries(set *Set, end logpos.Index) {
 			at++
 			want, err := s.All()[at], got.Unfold(e, s.owned, cluster.KnownSecret)
 			want.Effects = slices.DeleteFunc(slices.Clone(want.Effects), func(e engine.Effect) bool { return !s.owned.KeysIn(cluster.KnownSecret)(e.Key) })
-			same := slices.EqualFunc(sorted(got.Effects), sorted(want.Effects), func(a, b engine.Effect) bool {
+			same := slices.EqualFunc(sorted(got.AllEffects()), sorted(want.Effects), func(a, b engine.Effect) bool {
 				return bytes.Equal(a.Key, b.Key) && bytes.Equal(a.Value, b.Value) && (a.Value == nil) == (b.Value == nil) && a.Due == b.Due
 			})
 			if !same || e.Position != want.Position || e.Times != want.Times {

@@ -10,9 +10,11 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/logpos"
+	"holdout/internal/posting/stored"
 	"holdout/internal/store/accountfiles"
 	"holdout/internal/store/keyspace"
 	"holdout/internal/store/mvcc"
+	"holdout/internal/store/statements"
 	"holdout/internal/store/writeback"
 )
 
@@ -87,6 +89,9 @@ func (d *DB) absorb(after logpos.Position, seg *mvcc.Segment) (err error) {
 	if err := d.appendToArchives(&a.archived); err != nil {
 		return err
 	}
+	if err := d.appendListings(seg.Listings()); err != nil {
+		return err
+	}
 	d.expiry.publishUnwritten(next.records, a.indexChanges)
 	if next.through.Index == 0 {
 		next.after = after
@@ -133,6 +138,11 @@ func (d *DB) divide(seg *mvcc.Segment) {
 			}
 		}
 	}
+}
+
+func (d *DB) appendListings(listings []stored.Entry) error {
+	floor, _ := d.buffer.ReadableRange() // no view will be of an earlier time
+	return d.archives.each[StatementIndex].Archive.(statements.Archive).AppendEntries(listings, floor.Times)
 }
 
 func (a *absorber) add(lists *writeback.Lists, path []byte, r Record) {

@@ -23,9 +23,12 @@ func (s *Snapshot) Narrow(partitions cluster.PartitionSet) {
 // only makes a segment of the same entries, with their effects on some partitions.
 func (seg *Segment) only(secret keyhash.Secret, partitions cluster.PartitionSet) *Segment {
 	var versions []*version
+	var listed []int
 	for p := range partitions.All() {
 		versions = slices.AppendSeq(versions, seg.within(keyspace.PartitionSpan(p)))
+		listed = slices.AppendSeq(listed, seg.listingsOf(p))
 	}
+	slices.Sort(listed)
 	slices.SortFunc(versions, func(a, b *version) int { return cmp.Compare(a.offset, b.offset) })
 	narrow := newSegment(seg.born, segmentSize{})
 	narrow.followed = seg.followed.Intersect(partitions)
@@ -33,6 +36,9 @@ func (seg *Segment) only(secret keyhash.Secret, partitions cluster.PartitionSet)
 		for narrow.states = append(narrow.states, state); len(versions) > 0 && seg.indexOf(versions[0]) == state.Index; versions = versions[1:] {
 			key, r := keyspace.KeyOfPath(seg.path(versions[0])), seg.record(versions[0])
 			narrow.add(engine.Effect{Key: key, Value: r.Value, Due: r.Due}, cluster.KeyHash(secret, key))
+		}
+		for ; len(listed) > 0 && seg.indexOfListing(listed[0]) == state.Index; listed = listed[1:] {
+			narrow.list(seg.listings.entries[listed[0]])
 		}
 	}
 	return narrow

@@ -7,7 +7,6 @@ import (
 	"math"
 	"math/bits"
 	"runtime"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -16,7 +15,6 @@ import (
 	"holdout/internal/expanded"
 	"holdout/internal/keyhash"
 	"holdout/internal/logpos"
-	"holdout/internal/posting/stored"
 	"holdout/internal/store/keyspace"
 )
 
@@ -36,9 +34,9 @@ type Segment struct {
 	largeBytes     int
 	versions       []version
 	chains         []link // a hash table of the versions: the newest in each slot
-	chained        int    // how many versions are in it: see isChained
 	expiring       []expiringVersion
 	earliestExpiry engine.Time
+	listings       listings
 	// newest begins a list of the versions of each partition and kind, so that a walk need not go through all.
 	newest [cluster.Partitions][keyspace.PlainKind + 1]link
 }
@@ -60,19 +58,12 @@ type expiringVersion struct {
 	version int
 }
 
-// isChained reports whether a version is put into the hash table. The entries of the statements' index are
-// two fifths of all versions, and are read only by range. So they are left out, and find goes through their partition's list.
-func isChained(path []byte) bool {
-	return keyspace.KindOfPath(path) != keyspace.PlainKind || len(path) == keyspace.PlainHeadBytes || path[keyspace.PlainHeadBytes] != stored.EntryNamespace
-}
-
 // link is one more than the number of a version, or zero at the end of a chain.
 type link int32
 
 const (
-	deleted        = -1
-	unchained link = -1 // in place of version.older: see isChained
-	never          = engine.Time(math.MaxInt64)
+	deleted = -1
+	never   = engine.Time(math.MaxInt64)
 
 	uncopiedBytes = expanded.LastingBytes // from which a value is large
 
@@ -80,10 +71,10 @@ const (
 	stateBytes           = 32 + 48 // with its arrival
 )
 
-type segmentSize struct{ data, versions, chained, expiring, states int }
+type segmentSize struct{ data, versions, listings, expiring, states int }
 
 func (seg *Segment) size() segmentSize {
-	return segmentSize{len(seg.data), len(seg.versions), seg.chained, len(seg.expiring), len(seg.states)}
+	return segmentSize{len(seg.data), len(seg.versions), len(seg.listings.entries), len(seg.expiring), len(seg.states)}
 }
 
 // newSegment makes a segment with a little more room than the one before needed.
@@ -105,11 +96,12 @@ func (seg *Segment) successor(now time.Duration, before segmentSize) *Segment {
 		chains:         seg.chains,
 		expiring:       reuse(seg.expiring, before.expiring),
 		earliestExpiry: never,
+		listings:       listings{entries: reuse(seg.listings.entries, before.listings), places: reuse(seg.listings.places, before.listings)},
 	}
-	if next.users.Store(1); len(next.chains) == chainsFor(before.chained) {
+	if next.users.Store(1); len(next.chains) == chainsFor(before.versions) {
 		clear(next.chains)
 	} else {
-		next.chains = make([]link, chainsFor(before.chained))
+		next.chains = make([]link, chainsFor(before.versions))
 	}
 	return next
 }
@@ -128,24 +120,23 @@ func (seg *Segment) chain(hash uint32) *link { return &seg.chains[int(hash)&(len
 
 // linkFrom enters the versions from a number on into the hash table. In a loop of their own, the cache misses overlap.
 func (seg *Segment) linkFrom(first int) {
-	if 2*seg.chained > len(seg.chains) {
-		seg.chains, first = make([]link, chainsFor(seg.chained)), 0
+	if 2*len(seg.versions) > len(seg.chains) {
+		seg.chains, first = make([]link, chainsFor(len(seg.versions))), 0
 	}
 	for i := first; i < len(seg.versions); i++ {
-		if v := &seg.versions[i]; v.older != unchained {
-			chain := seg.chain(v.hash)
-			v.older, *chain = *chain, link(i+1)
-		}
+		v := &seg.versions[i]
+		chain := seg.chain(v.hash)
+		v.older, *chain = *chain, link(i+1)
 	}
 }
 
 func (seg *Segment) bytes() int64 {
-	return int64(cap(seg.data) + seg.largeBytes + cap(seg.versions)*versionOverheadBytes + cap(seg.states)*stateBytes)
+	return int64(cap(seg.data) + seg.largeBytes + cap(seg.versions)*versionOverheadBytes + cap(seg.listings.entries)*listingBytes + cap(seg.states)*stateBytes)
 }
 
 // UsedBytes is the memory that the segment's contents take.
 func (seg *Segment) UsedBytes() int64 {
-	return int64(len(seg.data) + seg.largeBytes + len(seg.versions)*versionOverheadBytes + len(seg.states)*stateBytes)
+	return int64(len(seg.data) + seg.largeBytes + len(seg.versions)*versionOverheadBytes + len(seg.listings.entries)*listingBytes + len(seg.states)*stateBytes)
 }
 
 // First is the index of the segment's first entry.
@@ -156,7 +147,7 @@ func (seg *Segment) Last() AppliedState { return seg.states[len(seg.states)-1] }
 
 // addAll records those effects of the entry whose state was appended last that are in the given partitions.
 func (seg *Segment) addAll(e *expanded.Records, partitions cluster.PartitionSet) {
-	first := len(seg.versions)
+	first, firstListing := len(seg.versions), len(seg.listings.entries)
 	appendSome := func(from, to int) {
 		for i, hash := range e.Hashes[from:to] {
 			if partitions.Has(cluster.PartitionOfHash(hash)) {
@@ -165,19 +156,29 @@ func (seg *Segment) addAll(e *expanded.Records, partitions cluster.PartitionSet)
 		}
 	}
 	appendSome(0, e.Explicit)
-	seg.noteArrival(first, len(seg.versions)-first, e.Folded)
+	seg.noteArrival(extent{int32(first), int32(len(seg.versions) - first)}, extent{int32(firstListing), int32(len(seg.listings.entries) - firstListing)}, e.Folded)
 	appendSome(e.Explicit, len(e.Hashes))
 	seg.linkFrom(first)
+	for _, listing := range e.Listings {
+		if partitions.Has(cluster.PartitionOfHash(listing.Account)) {
+			seg.list(listing)
+		}
+	}
 }
 
 // add records an effect of the entry whose state was appended last.
 func (seg *Segment) add(e engine.Effect, hash uint64) {
+	first := len(seg.versions)
 	seg.append(&e, hash)
-	seg.linkFrom(len(seg.versions) - 1)
+	seg.linkFrom(first)
 }
 
 // append is add without the hash table.
 func (seg *Segment) append(e *engine.Effect, hash uint64) {
+	if listing, ok := asListing(e); ok {
+		seg.list(listing)
+		return
+	}
 	number := len(seg.versions)
 	seg.versions = append(seg.versions, version{})
 	v := &seg.versions[number] // it is filled in place, since the processor stalls on copying a struct that has just been written
@@ -186,11 +187,6 @@ func (seg *Segment) append(e *engine.Effect, hash uint64) {
 	path := seg.data[v.offset:]
 	newest := &seg.newest[cluster.PartitionOfHash(hash)][keyspace.KindOfPath(path)]
 	v.pathBytes, v.sibling, *newest = uint32(len(path)), *newest, link(number+1)
-	if isChained(path) {
-		seg.chained++
-	} else {
-		v.older = unchained
-	}
 	seg.appendValue(e.Value)
 	if e.Value != nil {
 		v.valueBytes, v.due = int32(len(e.Value)), e.Due
@@ -213,13 +209,19 @@ func (seg *Segment) appendValue(value []byte) {
 func (seg *Segment) part(secret keyhash.Secret, from, through logpos.Index) *Segment {
 	part, versions := newSegment(seg.born, segmentSize{}), seg.versions
 	part.followed = seg.followed
+	listed := 0
 	for _, state := range seg.states[from-seg.First() : through-seg.First()+1] {
 		arrived := &seg.arrivals[state.Index-seg.First()]
-		part.noteArrival(len(part.versions), int(arrived.explicit), seg.record(&arrived.folded).Value)
+		part.noteArrival(extent{int32(len(part.versions)), arrived.versions.count}, extent{int32(len(part.listings.entries)), arrived.listings.count}, seg.record(&arrived.folded).Value)
 		for part.states = append(part.states, state); len(versions) > 0 && seg.indexOf(&versions[0]) <= state.Index; versions = versions[1:] {
 			if v := &versions[0]; seg.indexOf(v) == state.Index {
 				key, r := keyspace.KeyOfPath(seg.path(v)), seg.record(v)
 				part.add(engine.Effect{Key: key, Value: r.Value, Due: r.Due}, cluster.KeyHash(secret, key))
+			}
+		}
+		for ; listed < len(seg.listings.entries) && seg.indexOfListing(listed) <= state.Index; listed++ {
+			if seg.indexOfListing(listed) == state.Index {
+				part.list(seg.listings.entries[listed])
 			}
 		}
 	}
@@ -243,20 +245,12 @@ func (seg *Segment) indexOf(v *version) logpos.Index { return seg.First() + logp
 
 // find gives the last version of a path that was written up to an index.
 func (seg *Segment) find(path []byte, hash uint64, at logpos.Index) (keyspace.Record, bool) {
-	if !isChained(path) {
-		for v := range seg.within(keyspace.Span{Low: path, High: append(slices.Clip(path), 0)}) {
-			if seg.indexOf(v) <= at {
-				return seg.record(v), true
-			}
-		}
-		return keyspace.Record{}, false
-	}
 	for i := *seg.chain(uint32(hash)); i != 0; i = seg.versions[i-1].older {
 		if v := &seg.versions[i-1]; v.hash == uint32(hash) && seg.indexOf(v) <= at && bytes.Equal(seg.path(v), path) {
 			return seg.record(v), true
 		}
 	}
-	return keyspace.Record{}, false
+	return seg.findListing(path, at)
 }
 
 // within gives the versions in a span of one partition. Of one path, the newest comes first.

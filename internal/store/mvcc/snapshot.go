@@ -132,6 +132,11 @@ func (s *Snapshot) Within(span keyspace.Span, skip func(before AppliedState) boo
 					return
 				}
 			}
+			for listed := range seg.listedWithin(span, s.At.Index) {
+				if !yield(listed) {
+					return
+				}
+			}
 		}
 	}
 }

@@ -88,7 +88,26 @@ type archive struct {
 	stopped chan struct{} // closed when mergeInBackground has ended
 }
 
+// An Archive is what Index opens.
+type Archive interface {
+	dataset.Archive
+	// AppendEntries is Append for records that need no decoding.
+	AppendEntries([]stored.Entry, engine.Times) error
+}
+
 func (a *archive) Append(records []dataset.Record, now engine.Times) error {
+	a.entries = a.entries[:0]
+	for _, r := range records {
+		e, ok := stored.ParseEntry(r.Key, r.Value)
+		if !ok {
+			return fmt.Errorf("the record %q is no entry of a statement", r.Key)
+		}
+		a.entries = append(a.entries, e)
+	}
+	return a.AppendEntries(a.entries, now)
+}
+
+func (a *archive) AppendEntries(entries []stored.Entry, now engine.Times) error {
 	horizon := time.Duration(now.PostingHorizon())
 	a.retention.Store(int64(now.PostingsKeptFor()))
 	if before := time.Duration(a.horizon.Swap(int64(horizon))); before/time.Hour != horizon/time.Hour {
@@ -96,11 +115,7 @@ func (a *archive) Append(records []dataset.Record, now engine.Times) error {
 		a.nudge()
 	}
 	a.entries = a.entries[:0]
-	for _, r := range records {
-		e, ok := stored.ParseEntry(r.Key, r.Value)
-		if !ok {
-			return fmt.Errorf("the record %q is no entry of a statement", r.Key)
-		}
+	for _, e := range entries {
 		if e.Lapses() > horizon {
 			a.entries = append(a.entries, e)
 		}
