@@ -77,14 +77,16 @@ func (l *Lists) Successor() *Lists {
 }
 
 // inherit leaves the lists that were mostly empty to the collector, so that the memory follows the load.
+// Any other new list begins at the size of the old one. Growing to that would copy it four times over.
 func (l *Lists) inherit() {
 	previous := l.previous
-	if l.previous = nil; previous.snapshots.Load() > 0 {
-		return
-	}
+	l.previous = nil
+	isRead := previous.snapshots.Load() > 0
 	for i, old := range previous.lists {
-		if 2*len(old) > cap(old) {
+		if !isRead && 4*len(old) > cap(old) {
 			l.lists[i] = old[:0]
+		} else {
+			l.lists[i] = make(list, 0, len(old))
 		}
 	}
 }
