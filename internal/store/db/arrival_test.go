@@ -34,7 +34,7 @@ func newRebuild(t *testing.T, inherited bool) *rebuild {
 			parts.Inherited.Partitions = all
 		}
 	})
-	r.holdFilters.Store(new(holdFilters))
+	r.keyFilters.Store(new(keyFilters))
 	r.write()
 	return r
 }

@@ -21,6 +21,7 @@ type batch struct {
 	expiries      []expiryEntry  // until addExpiries
 	earliest      [queues][]byte // the lowest key of the due time of each queue's first entry, after addExpiries
 	holds         []mvcc.Change  // the open holds in it, and the deletions of ids
+	filtered      [][]byte       // the keys of its records that are of a filtered kind
 	archived      datasetRecords // for commit
 	accounts      []mvcc.Change  // likewise
 	savesAccounts bool           // it has the manifests of their files, even if it is not sealed
@@ -73,6 +74,9 @@ func (b *batch) put(path []byte, r Record) {
 	if r.Value == nil {
 		_ = b.pebble.Delete(path, nil)
 		return
+	}
+	if _, ok := filteredKindOf(keyspace.KeyOfPath(path)); ok {
+		b.filtered = append(b.filtered, keyspace.KeyOfPath(path))
 	}
 	b.scratch = r.Append(b.scratch[:0])
 	b.set(path, b.scratch)
@@ -150,10 +154,9 @@ func (d *DB) fillAndCommitLocked(b *batch, seal bool, fill func() error) (err er
 		}
 		b.set(r.key, r.value)
 	}
-	for _, hold := range b.holds {
-		if hold.Value != nil {
-			d.noteHold(cluster.KeyHash(d.Secret, keyspace.KeyOfPath(hold.Path)))
-		}
+	for _, key := range b.filtered {
+		kind, _ := filteredKindOf(key)
+		d.noteKey(kind, cluster.KeyHash(d.Secret, key))
 	}
 	if err := d.indexHoldsOf(b); err != nil {
 		return err

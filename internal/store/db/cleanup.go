@@ -79,15 +79,17 @@ func (d *DB) clear(partitions cluster.PartitionSet) error {
 
 	d.committing.Lock()
 	defer d.committing.Unlock()
-	b, filters := d.newBatch(0), *d.holdFilters.Load()
+	b, filters := d.newBatch(0), *d.keyFilters.Load()
 	for p := range partitions.All() {
-		filters[p] = nil
+		for kind := range filters {
+			filters[kind][p] = nil
+		}
 		d.voidPostingSums(p)
 		if err := d.deleteSpan(b, keyspace.WholeSpan(p)); err != nil {
 			return err
 		}
 	}
-	d.holdFilters.Store(&filters)
+	d.keyFilters.Store(&filters)
 	for _, archive := range d.archives.all {
 		archive.Drop(partitions)
 	}

@@ -28,7 +28,7 @@ var datasets = [...]struct {
 	// Its MayFollow must go by the count of postings alone, and be exact.
 	sorted bool
 }{
-	SettledIDs:     {ids.Settled, func(b storeconf.Budget) int64 { return b.IDs - b.IDs/holdFilterShare }, false},
+	SettledIDs:     {ids.Settled, func(b storeconf.Budget) int64 { return b.IDs - b.IDs/filterShare }, false},
 	PostingBlocks:  {postings.Blocks, noCache, true},
 	StatementIndex: {statements.Index, unsealedStatements, true},
 }
@@ -154,7 +154,7 @@ func (d *DB) openFiles(state DurableState) (err error) {
 	if err := d.openAccountFiles(state); err != nil {
 		return err
 	}
-	d.holdFilters.Store(&holdFilters{})
+	d.keyFilters.Store(&keyFilters{})
 	d.archives.opening = rand.Uint64() | 1
 	for i, kind := range datasets {
 		d.archives.each[i].Archive, err = kind.Open(dataset.Options{

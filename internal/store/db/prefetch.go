@@ -44,6 +44,6 @@ func (v *View) prefetch(cached, others []uint64) {
 	if len(others) == 0 {
 		return
 	}
-	v.holdFilters.prefetch(others)
+	v.keyFilters.prefetch(others)
 	v.buffered.Prefetch(others)
 }

@@ -142,7 +142,7 @@ func (v *View) lookUp(f *wire.Fetch, onward func() error) ([][]byte, error) {
 		if number, ok := datasetOfKey(key); ok {
 			searches[number].add(key, hash, i, len(keys))
 		}
-		if !keyspace.IsID(key) || v.mayHaveHold(paths[start:], hash) {
+		if v.mayHaveStored(paths[start:], hash) {
 			misses = append(misses, miss{paths[start:], i})
 		}
 	}

@@ -17,15 +17,15 @@ const Latest = mvcc.Latest
 // View reads a database as of one index. It is for one goroutine, and pins
 // memory and files until it is closed.
 type View struct {
-	At          AppliedState
-	DB          *DB
-	Partitions  *PartitionState
-	buffered    mvcc.Snapshot
-	disk        disk
-	archived    [DatasetCount]dataset.Snapshot
-	holdFilters *holdFilters
-	unwritten   unwritten
-	lists       writeback.Snapshot // of the unwritten records
+	At         AppliedState
+	DB         *DB
+	Partitions *PartitionState
+	buffered   mvcc.Snapshot
+	disk       disk
+	archived   [DatasetCount]dataset.Snapshot
+	keyFilters *keyFilters
+	unwritten  unwritten
+	lists      writeback.Snapshot // of the unwritten records
 }
 
 // View opens a view of an index that has been applied, or of latest.
@@ -50,7 +50,7 @@ func (d *DB) capture(at logpos.Index) (*View, error) {
 		for i, archive := range d.archives.all {
 			v.archived[i] = archive.Snapshot()
 		}
-		v.At, v.Partitions, v.unwritten, v.holdFilters = v.buffered.At, d.Partitions(), d.unwritten, d.holdFilters.Load()
+		v.At, v.Partitions, v.unwritten, v.keyFilters = v.buffered.At, d.Partitions(), d.unwritten, d.keyFilters.Load()
 		v.lists = v.unwritten.records.Snapshot()
 		return nil
 	})
@@ -112,9 +112,9 @@ func (v *View) unwrittenRecord(path []byte) (Record, bool) {
 	return recordInLists(value), ok
 }
 
-// mayHaveHold reports whether an id may be an open hold below the segments.
-func (v *View) mayHaveHold(path []byte, hash uint64) bool {
-	if v.holdFilters.mayHave(hash) {
+// mayHaveStored reports whether a path may have a record below the segments, other than in an archive.
+func (v *View) mayHaveStored(path []byte, hash uint64) bool {
+	if kind, ok := filteredKindOf(keyspace.KeyOfPath(path)); !ok || v.keyFilters.mayHave(kind, hash) {
 		return true
 	}
 	_, listed := v.lists.Get(shardOf(path), path)

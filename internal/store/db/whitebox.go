@@ -82,7 +82,7 @@ func (w Whitebox) KeptAt() logpos.Index { return w.db.buffer.KeptAt() }
 
 // HoldsInFilter counts what has been added to a partition's filter of open holds. The writer must have ended.
 func (w Whitebox) HoldsInFilter(p cluster.Partition) int {
-	return int(w.db.holdFilters.Load()[p].added.Load())
+	return int(w.db.keyFilters.Load()[openHolds][p].added.Load())
 }
 
 // Tables lists Pebble's tables.

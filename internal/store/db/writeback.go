@@ -118,7 +118,7 @@ func (d *DB) absorb(after logpos.Position, seg *mvcc.Segment) (err error) {
 // divide appends a segment's records to the lists, except those of datasets, which it gathers in the order of the log.
 // The record of a hold that has ended goes to its archive, and also deletes the open hold.
 func (d *DB) divide(seg *mvcc.Segment) {
-	a, lists, filters := &d.absorber, d.unwritten.records, d.holdFilters.Load()
+	a, lists, filters := &d.absorber, d.unwritten.records, d.keyFilters.Load()
 	a.archived, a.indexChanges = a.archived.emptied(), a.indexChanges[:0]
 	for i := range seg.Len() {
 		path, record := seg.Version(i)
@@ -132,7 +132,7 @@ func (d *DB) divide(seg *mvcc.Segment) {
 			}
 		} else if keyspace.IsID(key) && engine.IsEndedHold(record.Value) {
 			deletion := lists.Append(shardOf(path), path, nil)
-			mayBeInPebble := filters.mayHave(cluster.KeyHash(d.Secret, key))
+			mayBeInPebble := filters.mayHave(openHolds, cluster.KeyHash(d.Secret, key))
 			if d.unindexEndedHold(key, record.Value, mayBeInPebble); mayBeInPebble {
 				a.removeFromIndex(deletion, key, record.Value)
 			}
@@ -257,7 +257,7 @@ func (d *DB) writeBackAccounts(u unwritten) error {
 // addRecords leaves out the accounts, and the deletion of a hold that Pebble has never had. Most holds end within one flush.
 // Behind each partition's records it adds what its copy needs, since those keys sort there.
 func (d *DB) addRecords(b *batch, records *writeback.Lists, arrived cluster.PartitionSet) error {
-	filters, copies := d.holdFilters.Load(), d.newCopyKeys(b, arrived)
+	filters, copies := d.keyFilters.Load(), d.newCopyKeys(b, arrived)
 	wanted := func(shard uint32) bool {
 		return !isFiled(shard) || copies.arriving.Has(cluster.Partition(shard/shardsPerPartition))
 	}
@@ -266,10 +266,10 @@ func (d *DB) addRecords(b *batch, records *writeback.Lists, arrived cluster.Part
 		if _, filed := filedKindOf(path); filed {
 			continue
 		}
-		if keyspace.KindOfPath(path) == keyspace.PlainKind && keyspace.IsID(keyspace.KeyOfPath(path)) {
+		if kind, ok := filteredKindOf(keyspace.KeyOfPath(path)); ok {
 			if hash := cluster.KeyHash(d.Secret, keyspace.KeyOfPath(path)); value != nil {
-				d.noteHold(hash)
-			} else if !filters.mayHave(hash) {
+				d.noteKey(kind, hash)
+			} else if !filters.mayHave(kind, hash) {
 				continue
 			}
 		}
