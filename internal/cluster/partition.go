@@ -112,9 +112,11 @@ func (s PartitionSet) Without(t PartitionSet) PartitionSet {
 // All visits the partitions in order.
 func (s PartitionSet) All() iter.Seq[Partition] {
 	return func(yield func(Partition) bool) {
-		for p := range Partitions {
-			if s.Has(Partition(p)) && !yield(Partition(p)) {
-				return
+		for i, word := range s {
+			for ; word != 0; word &= word - 1 {
+				if !yield(Partition(64*i + bits.TrailingZeros64(word))) {
+					return
+				}
 			}
 		}
 	}

@@ -72,12 +72,22 @@ func (parts PartitionState) asSavedAt(index logpos.Index) *PartitionState {
 
 // Readable returns the partitions that can be read at an index.
 func (parts *PartitionState) Readable(at logpos.Index) cluster.PartitionSet {
-	return Filter(parts.Held, func(p cluster.Partition) bool { return parts.has(p, at) })
+	readable := parts.Held
+	for p, since := range &parts.Since { // it runs several times for each report, so after each entry
+		if since > at {
+			readable.Remove(cluster.Partition(p))
+		}
+	}
+	return readable
 }
 
 // HeldIn returns the held partitions that an earlier state also held, in the same incarnation.
 func (parts *PartitionState) HeldIn(earlier *PartitionState) cluster.PartitionSet {
-	return Filter(parts.Held.Intersect(earlier.Held), func(p cluster.Partition) bool { return parts.Incarnation[p] == earlier.Incarnation[p] })
+	held := parts.Held.Intersect(earlier.Held)
+	if parts.Incarnation == earlier.Incarnation {
+		return held
+	}
+	return Filter(held, func(p cluster.Partition) bool { return parts.Incarnation[p] == earlier.Incarnation[p] })
 }
 
 // HighestSince returns the highest Since of some partitions.
