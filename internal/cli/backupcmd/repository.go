@@ -6,7 +6,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -15,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"holdout/internal/cluster"
+	"holdout/internal/format"
 	"holdout/internal/operator/backup"
 	"holdout/internal/storage/backuprepo"
 	"holdout/internal/storage/datadir"
@@ -109,7 +109,7 @@ func listBackupsCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "list LOCATION",
 		Short: "Show a repository's snapshots, which moments can be restored, and any gaps",
-		Long:  "Show a repository's snapshots, which moments can be restored, and any gaps.\nIt needs neither the cluster nor a key.",
+		Long:  "Show a repository's snapshots, which postings it has, which moments can be restored,\nand any holes and gaps. It needs neither the cluster nor a key.",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			r, err := backup.Choice{From: args[0]}.Repository(cmd.Context())
@@ -142,9 +142,44 @@ func listBackupsCommand() *cobra.Command {
 				fmt.Fprintln(table)
 			}
 			fmt.Fprintln(table)
-			return errors.Join(table.Flush(), printTimeline(out, catalog))
+			postings, problem := r.Postings(cmd.Context(), backuprepo.PostingsOptions{})
+			return errors.Join(table.Flush(), printPostings(cmd, r, postings), printTimeline(out, catalog), problem)
 		},
 	}
+}
+
+// printPostings prints nothing for a repository from before format 9, or if its postings are unknown.
+func printPostings(cmd *cobra.Command, r *backuprepo.Repository, p *backuprepo.Postings) error {
+	if p == nil || p.Format < format.Fifth {
+		return nil
+	}
+	table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "POSTINGS\tFROM\tUNTIL\tNUMBERS")
+	row := func(verdict string, from, through, first, last uint64) {
+		if first <= last {
+			fmt.Fprintf(table, "%s\t%v\t%v\t%d to %d\n", verdict, backuprepo.Stamp{Millis: int64(from)}, backuprepo.Stamp{Millis: int64(through)}, first, last)
+		}
+	}
+	next, since := p.Before.Number+1, p.FirstTime()
+	for _, h := range p.Holes {
+		row("kept", since, h.From, next, h.First-1)
+		verdict := "HOLE"
+		if h.Gap {
+			verdict = "HOLE (the cluster gave them up)"
+		}
+		row(verdict, h.From, h.Through, h.First, h.Last)
+		next, since = max(next, h.Last+1), max(since, h.Through)
+	}
+	row("kept", since, p.End.Time, next, p.End.Number)
+	if p.Unread.Number != 0 {
+		fmt.Fprintf(table, "Snapshots from before format 9 also have postings, up to %v. A full `holdout backup verify` shows which.\n", p.Unread)
+	}
+	keep, _, err := r.PostingsKeptFor(cmd.Context())
+	if keep > 0 {
+		fmt.Fprintf(table, "A prune keeps the postings of each snapshot for %s.\n", cluster.FormatPeriod(keep))
+	}
+	fmt.Fprintln(table)
+	return errors.Join(table.Flush(), err)
 }
 
 func printTimeline(out io.Writer, catalog backuprepo.Catalog) error {
@@ -193,7 +228,7 @@ func verifyRepository(cmd *cobra.Command, r *backuprepo.Repository, quick bool) 
 		describeSnapshot(out, r, v.Newest)
 		fmt.Fprintf(out, "  history   %d postings, and at most %d settled ids\n\n", v.Tally.Postings, v.Tally.SettledIDs)
 	}
-	return printTimeline(out, v.Catalog)
+	return errors.Join(printPostings(cmd, r, v.Postings), printTimeline(out, v.Catalog))
 }
 
 func describeSnapshot(out io.Writer, r *backuprepo.Repository, m *backuprepo.Manifest) {
@@ -208,7 +243,7 @@ func describeSnapshot(out io.Writer, r *backuprepo.Repository, m *backuprepo.Man
 }
 
 func pruneCommand() *cobra.Command {
-	var keep, identity string
+	var keep, keepPostings, identity string
 	var options backuprepo.PruneOptions
 	cmd := &cobra.Command{
 		Use:   "prune LOCATION --keep DURATION",
@@ -218,11 +253,17 @@ time for which the cluster was writable, up to the newest snapshot. That snapsho
 the log after it always stay. It needs neither the cluster nor a key, may run beside a
 backup, and may be interrupted at any time. Before it deletes a snapshot, it reads back
 the oldest one that stays.`,
-		Example: "  holdout backup prune s3://backups/kestrel --keep 35d",
+		Example: "  holdout backup prune s3://backups/kestrel --keep 35d --keep-postings 7y",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
-			if options.Keep, err = parseKeep(keep); err != nil {
+			if options.Keep, err = parseKeep("keep", keep); err != nil {
 				return err
+			}
+			if cmd.Flags().Changed("keep-postings") {
+				options.KeepPostings = new(time.Duration)
+				if *options.KeepPostings, err = parseKeep("keep-postings", keepPostings); err != nil {
+					return err
+				}
 			}
 			out := cmd.OutOrStdout()
 			r, err := backup.Choice{From: args[0], Identity: identity, Progress: printProgress(out)}.Repository(cmd.Context())
@@ -240,6 +281,9 @@ the oldest one that stays.`,
 			}
 			fmt.Fprintf(out, "%s %d snapshots, %d segments of the log and %d objects of data: %s.\nThe oldest snapshot that stays is %s, of %v.\nIt stays because %s.\n",
 				verb, pruned.Snapshots, pruned.Segments, pruned.DataObjects, mebibytes(pruned.Bytes), pruned.Oldest.ID, pruned.Oldest.Stamp, pruned.Why)
+			if pruned.KeepPostings > 0 {
+				fmt.Fprintf(out, "The postings of each snapshot stay for %s.\n", cluster.FormatPeriod(pruned.KeepPostings))
+			}
 			if pruned.Deferred {
 				fmt.Fprintln(out, "A backup is under way, or was interrupted in the last day, so the snapshots' data stays for now. A later prune deletes it.")
 			}
@@ -250,6 +294,7 @@ the oldest one that stays.`,
 		},
 	}
 	cmd.Flags().StringVar(&keep, "keep", "", "for how long back every moment stays restorable, such as 35d or 12h")
+	cmd.Flags().StringVar(&keepPostings, "keep-postings", "", "for how long each snapshot's postings stay, such as 7y, or 0 for no longer than the snapshot (default: what the last prune was given)")
 	// A dry run shows what would be deleted for good; there is no gain to measure. It is off because it frees no room, and pruning is
 	// meant to run unattended. Turn it on before you first prune, or keep less. See journal/backup-repository.md.
 	cmd.Flags().BoolVar(&options.DryRun, "dry-run", false, "only say what would be deleted")
@@ -261,14 +306,9 @@ the oldest one that stays.`,
 	return cmd
 }
 
-// parseKeep reads a duration of Go's, or a number of days.
-func parseKeep(text string) (time.Duration, error) {
-	if digits, ok := strings.CutSuffix(text, "d"); ok {
-		if days, err := strconv.ParseUint(digits, 10, 16); err == nil {
-			return time.Duration(days) * 24 * time.Hour, nil
-		}
-	} else if keep, err := time.ParseDuration(text); err == nil && keep >= 0 {
+func parseKeep(flag, text string) (time.Duration, error) {
+	if keep, ok := cluster.ParsePeriod(text); ok && keep >= 0 {
 		return keep, nil
 	}
-	return 0, fmt.Errorf("--keep %q is not a duration such as 35d or 12h", text)
+	return 0, fmt.Errorf("--%s %q is not a duration such as 35d, 12h or 7y", flag, text)
 }

@@ -62,6 +62,17 @@ func (s *storm) beginWithoutALeader() {
 
 // returnToOldDisks leaves a snapshot of writes that are then given up. The archive passes it, as that of release 1.2.0 did.
 func (s *storm) returnToOldDisks() {
+	entries := s.snapshotALostHistory()
+	s.advance(1)
+	if entries%2 == 0 { // before the archive has reached that snapshot
+		s.prune(PruneOptions{Now: s.now})
+	}
+	s.advance(3 * entries)
+	s.expectRestore("", s.Last().Index)
+	s.pruneAmidFaults()
+}
+
+func (s *storm) snapshotALostHistory() (entries int) {
 	lost, seed, entries := newWorld(s.t), s.dice.Uint64(), 3+s.dice.IntN(5)
 	for _, event := range s.past {
 		event(lost)
@@ -72,13 +83,7 @@ func (s *storm) returnToOldDisks() {
 	s.happen(func(w *world) { w.Elect(w.Term + 50) })
 	wentBack := lost.now
 	s.happen(func(w *world) { w.now = wentBack })
-	s.advance(1)
-	if entries%2 == 0 { // before the archive has reached that snapshot
-		s.prune(PruneOptions{Now: s.now})
-	}
-	s.advance(3 * entries)
-	s.expectRestore("", s.Last().Index)
-	s.pruneAmidFaults()
+	return entries
 }
 
 func (s *storm) backUpSlowly() {

@@ -20,7 +20,7 @@ const dataDir = "data/"
 // A Part is one partition of a snapshot. It is a list of layers, most of which an earlier snapshot wrote.
 type Part struct {
 	// History has the records that never change: settled ids, postings and their index. Each snapshot
-	// adds a layer with those that were made since the last, and drops the layers that have lapsed.
+	// adds layers with those that were made since the last, and drops the layers that have lapsed.
 	History []Layer `json:"history,omitempty"`
 	// State has all other records. Each snapshot adds a layer with those that no earlier layer has.
 	State []Layer `json:"state,omitempty"`
@@ -39,6 +39,8 @@ type Layer struct {
 	Checksum Checksum `json:"checksum,omitzero"`
 	// Lapses is the horizon at which every record of a layer of history counts as absent.
 	Lapses engine.Uptime `json:"lapses,omitempty"`
+	// Postings is empty unless the layer has only blocks of postings. See postinglayers.go.
+	Postings PostingRun `json:"postings,omitzero"`
 }
 
 // A Base is a partition as an earlier snapshot or attempt saved it, for the next to build on.

@@ -19,9 +19,11 @@ var dataName = regexp.MustCompile(`^` + dataDir + `\d{3}/` + idPattern + `(-\d+|
 
 // PruneOptions says what to keep.
 type PruneOptions struct {
-	Now    time.Time     // decides only the age of leaderless snapshots, and which drafts are dead
-	Keep   time.Duration // every moment of so much uptime before the newest snapshot stays restorable
-	DryRun bool          // deletes nothing; the flag --dry-run says why it is off
+	Now  time.Time     // decides only the age of leaderless snapshots, and which drafts are dead
+	Keep time.Duration // every moment of so much uptime before the newest snapshot stays restorable
+	// KeepPostings is for how long, counted likewise, the postings of a snapshot outlive it. The repository remembers it, and nil means that value.
+	KeepPostings *time.Duration
+	DryRun       bool // deletes nothing; the flag --dry-run says why it is off
 	// NoneMissing is the operator's word that no manifest without a receipt will be put back. The flag --none-missing says why it is off.
 	NoneMissing bool
 }
@@ -30,8 +32,9 @@ type PruneOptions struct {
 type Pruned struct {
 	Snapshots, Segments, DataObjects int
 	Bytes                            int64
-	Oldest                           Snapshot // that is kept
-	Why                              string   // that is kept, as a clause
+	Oldest                           Snapshot      // that is kept
+	Why                              string        // that is kept, as a clause
+	KeepPostings                     time.Duration // the value that counted
 	// Deferred means that a backup is under way or was interrupted, so that no data was deleted. The next Prune after it does that.
 	Deferred bool
 	// KeepsVersions means that the bucket keeps what is deleted, so that the Bytes are not yet free.
@@ -44,13 +47,14 @@ type Pruned struct {
 //
 // It takes no lock, and may be interrupted anywhere. It is safe beside a backup because of the order of its steps:
 //
-//  1. It deletes the receipts and then the manifests that are not kept, and the markers of dead drafts.
+//  1. It lists the postings that are to outlive their snapshots. Then it deletes the receipts and then the
+//     manifests and lists that are not kept, and the markers of dead drafts.
 //  2. It lists the data. Nothing that is written later is deleted.
 //  3. It lists the markers, and stops if there is any. A draft that begins after this finds only kept manifests to build on.
-//  4. It reads the provisional manifests, and then the final ones. A draft without a marker in step 3 has written one of them, or will fail.
-//  5. It deletes the data of step 2 that no manifest of step 4 refers to.
+//  4. It reads the provisional manifests, then the final ones, and then the lists. A draft without a marker in step 3 has written one of them, or will fail.
+//  5. It deletes the data of step 2 that nothing of step 4 refers to.
 //
-// It writes only after that, since the repository may be full.
+// It writes nothing else until after that, since the repository may be full.
 func (r *Repository) Prune(ctx context.Context, o PruneOptions) (Pruned, error) {
 	catalog, err := r.confirmedCatalog(ctx)
 	if err != nil {
@@ -69,7 +73,11 @@ func (r *Repository) Prune(ctx context.Context, o PruneOptions) (Pruned, error) 
 	if err != nil {
 		return Pruned{}, err
 	}
-	receipts, err := r.needlessReceipts(ctx, catalog, k)
+	postings, err := r.choosePostings(ctx, catalog, k, o.KeepPostings)
+	if err != nil {
+		return Pruned{}, err
+	}
+	receipts, err := r.needlessReceipts(ctx, catalog, k, postings.keep > 0)
 	if err != nil {
 		return Pruned{}, err
 	}
@@ -77,7 +85,7 @@ func (r *Repository) Prune(ctx context.Context, o PruneOptions) (Pruned, error) 
 	if err != nil {
 		return Pruned{}, err
 	}
-	done := Pruned{Oldest: k.oldest, Why: k.why, Snapshots: len(catalog.Snapshots) - len(kept)}
+	done := Pruned{Oldest: k.oldest, Why: k.why, Snapshots: len(catalog.Snapshots) - len(kept), KeepPostings: postings.keep}
 	var manifests, unneeded []string
 	for _, s := range slices.Concat(catalog.Snapshots, provisional) {
 		if !k.keeps(s) {
@@ -90,6 +98,17 @@ func (r *Repository) Prune(ctx context.Context, o PruneOptions) (Pruned, error) 
 		}
 	}
 	done.Segments = len(unneeded)
+	if !o.DryRun && r.savePostings(ctx, postings) != nil { // the repository may be full, and the old log can go without any write
+		if err = r.deleteAll(ctx, unneeded, func() {}); err == nil {
+			err = r.savePostings(ctx, postings)
+		}
+		if err != nil {
+			return done, fmt.Errorf("no snapshot is pruned, because its postings could not be listed: %w", err)
+		}
+	}
+	for _, name := range postings.expired {
+		manifests, receipts = append(manifests, name), append(receipts, receiptsDir+name)
+	}
 	passOver, err := r.drop(ctx, receipts, manifests, dead, o.DryRun)
 	if err != nil {
 		return done, err
@@ -97,6 +116,9 @@ func (r *Repository) Prune(ctx context.Context, o PruneOptions) (Pruned, error) 
 	garbage, deferred, err := r.findGarbage(ctx, kept, passOver)
 	if err != nil {
 		return done, err
+	}
+	for _, list := range postings.fresh { // which a dry run has not written
+		list.spare(garbage)
 	}
 	done.DataObjects, done.Deferred = len(garbage), deferred
 	for _, name := range slices.Sorted(maps.Keys(garbage)) {
@@ -189,6 +211,9 @@ func (r *Repository) findGarbage(ctx context.Context, kept []Snapshot, passOver 
 			for _, s := range listed {
 				read[s.name()] = true
 			}
+		}
+		if err := r.spareLists(ctx, garbage, read); err != nil {
+			return nil, false, fmt.Errorf("no data is deleted: %w", err)
 		}
 	}
 	if i := slices.IndexFunc(kept, func(s Snapshot) bool { return !read[s.name()] }); i >= 0 {

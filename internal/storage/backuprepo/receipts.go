@@ -24,12 +24,16 @@ const (
 
 // putReceipt takes the receipt back if a prune has deleted the manifest meanwhile. A prune that deletes it later does that itself: see drop.
 func (r *Repository) putReceipt(ctx context.Context, s Snapshot) error {
-	if err := r.put(ctx, s.receiptName(), nil); err != nil {
+	return r.putReceiptOf(ctx, s.name(), s.receiptName())
+}
+
+func (r *Repository) putReceiptOf(ctx context.Context, name, receipt string) error {
+	if err := r.put(ctx, receipt, nil); err != nil {
 		return err
 	}
-	_, err := r.get(ctx, s.name())
+	_, err := r.get(ctx, name)
 	if errors.Is(err, errMissing) {
-		return r.delete(ctx, s.receiptName())
+		return r.delete(ctx, receipt)
 	}
 	return err
 }
@@ -111,7 +115,7 @@ func (r *Repository) lostSnapshots(ctx context.Context, listed []Snapshot) (lost
 }
 
 // needlessReceipts names those of the snapshots that a prune deletes, and of the lost ones that it would have deleted.
-func (r *Repository) needlessReceipts(ctx context.Context, c Catalog, k retention) (names []string, err error) {
+func (r *Repository) needlessReceipts(ctx context.Context, c Catalog, k retention, keepsPostings bool) (names []string, err error) {
 	for _, s := range c.Snapshots {
 		if !k.keeps(s) {
 			names = append(names, s.receiptName())
@@ -119,7 +123,7 @@ func (r *Repository) needlessReceipts(ctx context.Context, c Catalog, k retentio
 	}
 	lost, err := r.lostSnapshots(ctx, c.Snapshots)
 	for _, s := range lost {
-		if k.keeps(s) { // its data and its log are needed if it is put back
+		if k.keeps(s) || keepsPostings { // its data and its log, or its postings, are needed if it is put back
 			return nil, fmt.Errorf("nothing is pruned: %w. Put it back, or delete %s to give up that snapshot", r.blame(s.name(), errMissing), s.receiptName())
 		}
 		names = append(names, s.receiptName())

@@ -8,6 +8,8 @@
 //	receipts/STAMP-ID.json     shows the loss of that manifest (receipts.go)
 //	receipts/complete          says that no snapshot lacks both
 //	data/PARTITION/LAYER-N     a layer's records (part.go); beside them their fingerprints, and which of them still count
+//	postings/UPTIME-ID.json    the layers of postings that outlive a snapshot (keptpostings.go)
+//	postings/keep.json         for how long they do; this and those have receipts too
 //	log/ERA/SHARD/STAMP-...    a segment: some consecutive entries of the released log (segment.go)
 //	ends/SITE[.ERA].json       where the last segment of that site and era ends (ends.go)
 //	pending/ID/...             a snapshot that is being made, and the partitions that it has finished (pending.go)
@@ -15,10 +17,11 @@
 //	provisional/STAMP-ID.json  a copy of a manifest, during its commit
 //
 // Invariant: a manifest is written after all that it lists, and deleted before any of it. So whatever
-// is interrupted, each snapshot that can be listed can be restored. Only the objects under pending/ and ends/ are ever replaced.
+// is interrupted, each snapshot that can be listed can be restored. Only the objects under pending/, ends/ and postings/ are ever replaced.
 //
 // Names and manifests show positions, times and sizes, but nothing of clients' data. So making, listing and
 // pruning backups need no key that can read them. A restore resolves a Point (point.go) and reads its records (replay.go).
+// An export finds the postings (postings.go) and reads them (readpostings.go).
 package backuprepo
 
 import (

@@ -22,7 +22,8 @@ type Verification struct {
 	Catalog
 	Newest *Manifest
 	// Tally counts the records of the newest snapshot. A settled id may be counted twice. It is zero if they were not read.
-	Tally engine.Tally
+	Tally    engine.Tally
+	Postings *Postings
 }
 
 // verifier gathers the problems of a repository.
@@ -34,7 +35,7 @@ type verifier struct {
 	problems  []error
 }
 
-// Verify checks that every object of every snapshot is there, and that no segment has been lost. If it is to
+// Verify checks that every object of every snapshot and of the kept postings is there, and that no segment has been lost. If it is to
 // read, it also opens each of them as a restore would, and adds up the newest snapshot. Its error names each bad object.
 func (r *Repository) Verify(ctx context.Context, read bool) (Verification, error) {
 	ends, damage, err := r.recordedEnds(ctx)
@@ -61,11 +62,18 @@ func (r *Repository) Verify(ctx context.Context, read bool) (Verification, error
 			v.problems = append(v.problems, r.blame(s.name(), errCold))
 		}
 	}
-	if err = v.checkManifests(ctx, read); err == nil {
+	sizes, err := r.inventory(ctx)
+	if err == nil {
+		err = v.checkManifests(ctx, sizes, read)
+	}
+	if err == nil {
 		err = v.checkEndIsRecorded(ctx)
 	}
 	if err == nil && read && v.Newest != nil {
 		err = v.readAll(ctx)
+	}
+	if err == nil && v.Newest != nil && v.Newest.At.Format >= format.Fifth {
+		err = v.checkKeptPostings(ctx, sizes, read)
 	}
 	if extra := len(v.problems) - maxProblems; extra > 0 {
 		v.problems = append(v.problems[:maxProblems], fmt.Errorf("and %d more problems", extra))
@@ -86,11 +94,7 @@ func (v *verifier) note(ctx context.Context, err error) error {
 	return nil
 }
 
-func (v *verifier) checkManifests(ctx context.Context, read bool) error {
-	sizes, err := v.inventory(ctx)
-	if err != nil {
-		return err
-	}
+func (v *verifier) checkManifests(ctx context.Context, sizes inventory, read bool) error {
 	seen := map[string]bool{}
 	for _, s := range slices.Backward(v.Verification.Snapshots) {
 		m, err := v.manifest(ctx, s)

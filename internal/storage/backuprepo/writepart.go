@@ -16,6 +16,8 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
 	"holdout/internal/engine"
+	"holdout/internal/format"
+	"holdout/internal/posting/stored"
 	"holdout/internal/storage/backupfile"
 )
 
@@ -52,7 +54,7 @@ var layerID = regexp.MustCompile(`^` + idPattern + `$`)
 // WritePart saves a partition as of a moment. It uploads only the records that the base lacks.
 func (r *Repository) WritePart(ctx context.Context, order PartOrder, at backupfile.Moment, records Records) (*SavedPart, error) {
 	saved := &SavedPart{Base: Base{At: at, Keys: r.keys}}
-	since, known, err := r.inherit(ctx, order, saved)
+	since, blocksUntil, known, err := r.inherit(ctx, order, saved)
 	if err != nil {
 		return nil, err
 	}
@@ -62,11 +64,14 @@ func (r *Repository) WritePart(ctx context.Context, order PartOrder, at backupfi
 	u.sending, u.ctx = errgroup.WithContext(ctx)
 	u.sending.SetLimit(uploadsAtOnce)
 	history, state, prints := u.newLayer(), u.newLayer(), r.newFingerprinter()
+	blocks := &postingWriter{upload: u}
 	err = records(since, func(key, value []byte) error {
 		o := originOf(key, value)
-		switch {
-		case o.inHistory(&since):
+		switch isBlock := key[0] == stored.BlockNamespace; {
+		case o.inHistory(&since), isBlock && o.posting <= blocksUntil:
 			return nil
+		case o.inHistory(&at.Times) && isBlock && at.Format >= format.Fifth:
+			return blocks.add(key, value, o)
 		case o.inHistory(&at.Times):
 			history.Lapses = max(history.Lapses, o.lapses)
 			return history.add(key, value)
@@ -87,6 +92,7 @@ func (r *Repository) WritePart(ctx context.Context, order PartOrder, at backupfi
 		return nil, cmp.Or(failed, err)
 	}
 	history.flush()
+	blocks.flush()
 	state.flush()
 	part := &saved.Part
 	var outdated receipt
@@ -97,31 +103,35 @@ func (r *Repository) WritePart(ctx context.Context, order PartOrder, at backupfi
 	if err := u.sending.Wait(); err != nil {
 		return nil, err
 	}
-	part.History, part.State, saved.SentBytes = history.appendTo(part.History), state.appendTo(part.State), u.sent.Load()
+	part.History, part.State, saved.SentBytes = blocks.appendTo(history.appendTo(part.History)), state.appendTo(part.State), u.sent.Load()
 	part.OutdatedChecksum = outdated.checksum
 	return saved, nil
 }
 
 // inherit gives a new part the layers of its base that are still of use. It returns
-// the moment up to which those have the history, and the records of state that they have.
-func (r *Repository) inherit(ctx context.Context, order PartOrder, saved *SavedPart) (since engine.Times, known *knownRecords, err error) {
+// the moment up to which those have all history, the last posting up to which they have the blocks, and the records of state that they have.
+func (r *Repository) inherit(ctx context.Context, order PartOrder, saved *SavedPart) (since engine.Times, blocksUntil uint64, known *knownRecords, err error) {
 	base := order.Base
 	if base == nil || base.Keys != r.keys || !base.fits(saved.At) { // with other recipients, the old layers would need the old key for ever
-		return since, nil, nil
+		return since, 0, nil, nil
 	}
 	for _, l := range base.Part.layers() { // a store gets the base in a request, and makes names of objects from it
 		if !layerID.MatchString(l.ID) || l.Objects < 1 || l.Objects > l.Records || l.Records > 1<<40 {
-			return since, nil, errors.New("the earlier snapshot to build on is malformed")
+			return since, 0, nil, errors.New("the earlier snapshot to build on is malformed")
 		}
 	}
 	kept := slices.DeleteFunc(slices.Clone(base.Part.History), func(l Layer) bool { return l.Lapses <= saved.At.PostingHorizon() })
-	if len(kept) < maxHistoryLayers {
+	switch blocks := slices.DeleteFunc(slices.Clone(kept), hasNoRun); {
+	case spareLayers(blocks) >= maxHistoryLayers:
+	case len(kept)-len(blocks) < maxHistoryLayers:
 		since, saved.Part.History = base.At.Times, kept
+	case base.At.Format >= format.Fifth: // a prune may keep the postings for years, and would then keep both copies
+		blocksUntil, saved.Part.History = base.At.Postings, blocks
 	}
 	if known, err = r.loadKnown(ctx, order.Partition, base.Part); known != nil {
 		saved.Part.State = slices.Clone(base.Part.State)
 	}
-	return since, known, err
+	return since, blocksUntil, known, err
 }
 
 // upload is the work of one WritePart.

@@ -1,0 +1,318 @@
+package backuprepo
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"holdout/internal/format"
+	"holdout/internal/posting"
+	"holdout/internal/posting/stored"
+)
+
+// Snapshots, the lists that outlive them and the archived log all have postings. They overlap, and some may be of a history that
+// was given up, whose numbers were used again. This file chooses one source for each posting of the newest history.
+//
+// It works back from the end, since each run names the cursor before it, and the same number has another time in another history.
+// Behind a hole nothing vouches for a run. There it takes the latest, and leaves out what a forced recovery has given up.
+
+// Postings is what a repository has of the ledger's history.
+type Postings struct {
+	// The repository has the postings after Before, up to and including End, except for the Holes.
+	Before, End posting.Cursor
+	Holes       []Hole // oldest first
+	// Unread is the last posting of the snapshots from before format.Fifth, if those were not read. The rest does not count them.
+	Unread posting.Cursor
+	// Format is that of the newest snapshot.
+	Format format.Version
+
+	repository   *Repository
+	sources      []source      // oldest first
+	closedUntil  uint64        // see engine.Times.ClosedUntil
+	beyond       *Stamp        // see chain
+	unreadLayers []placedLayer // those behind Unread that only a list has
+}
+
+// A Hole is some postings that a repository lacks.
+type Hole struct {
+	First, Last   uint64 // their numbers
+	From, Through uint64 // their times lie between these, in Unix milliseconds
+	Gap           bool   // the cluster has given them up too: see posting.Gap
+}
+
+// A source has a run of postings, in some objects of a layer or in a link of the log.
+type source struct {
+	PostingRun
+	of     Stamp        // the latest snapshot that has it, or the end of the link
+	layer  *placedLayer // only if a list has it, and no snapshot
+	pieces []piece
+	link   *link
+}
+
+// PostingsOptions says how closely to look.
+type PostingsOptions struct {
+	// Read opens objects where their names and manifests leave a doubt. Postings.Read needs that, and it needs a key.
+	Read bool
+	// Since is a time in Unix milliseconds before which no posting is wanted. It can spare reading the snapshots from before format.Fifth.
+	Since uint64
+	// note, if set, takes the error of an object that cannot be read, and returns any that ends the search.
+	note func(error) error
+}
+
+// A search gathers the sources of Postings.
+type search struct {
+	*Postings
+	PostingsOptions
+	lists []*postingList // newest first, and without the layers that a newer one has
+	found []source
+}
+
+// Postings finds the postings that the repository has.
+func (r *Repository) Postings(ctx context.Context, o PostingsOptions) (*Postings, error) {
+	snapshots, err := r.Snapshots(ctx)
+	if err != nil {
+		return nil, err
+	} else if len(snapshots) == 0 {
+		return nil, fmt.Errorf("%s has no snapshot, and so no postings; `holdout backup` takes one", r)
+	}
+	if o.note == nil {
+		o.note = func(err error) error { return err }
+	}
+	top, err := r.furthestChain(ctx, snapshots, func(Stamp) bool { return false })
+	if err != nil {
+		return nil, err
+	}
+	s := &search{Postings: &Postings{repository: r, End: top.reach.Cursor, closedUntil: top.reach.Cursor.Time, beyond: top.beyond}, PostingsOptions: o}
+	gaps, err := s.readLists(ctx, snapshots, top.snapshot)
+	if err == nil && o.Read {
+		var end *Point
+		if end, err = r.cut(ctx, top, func(Stamp, []byte) bool { return true }); err == nil {
+			s.closedUntil, s.Format = end.At.ClosedUntil(), end.Format
+		}
+		err = o.note(err)
+	}
+	if err != nil || s.Format < format.Fifth {
+		return s.Postings, err
+	}
+	s.addChain(top)
+	if err := s.addOlderLayers(ctx); err != nil {
+		return nil, err
+	}
+	if err = s.choose(ctx); err == nil && (len(s.Holes) > 0 || s.Before.Number > snapshots[0].Cursor.Number) { // the log may have them
+		var c Catalog
+		if c, err = r.listCatalog(ctx); err == nil {
+			for _, ch := range c.chains() {
+				s.addChain(ch)
+			}
+			err = s.choose(ctx)
+		}
+	}
+	for g := range gaps.All() {
+		if g.Last.Number > s.Before.Number {
+			s.Holes = append(s.Holes, Hole{First: g.First.Number, Last: g.Last.Number, From: g.First.Time, Through: g.Last.Time, Gap: true})
+		}
+	}
+	slices.SortStableFunc(s.Holes, func(a, b Hole) int { return cmp.Compare(a.First, b.First) })
+	return s.Postings, err
+}
+
+// readLists reads the manifests and then the lists, which is the order in which a prune moves postings. It gives the gaps of one snapshot.
+func (s *search) readLists(ctx context.Context, snapshots []Snapshot, top Snapshot) (gaps posting.Gaps, err error) {
+	type outcome struct {
+		list    *postingList
+		problem error
+	}
+	r, seen := s.repository, map[string]bool{}
+	add := func(o outcome) error {
+		if o.problem != nil || o.list == nil {
+			return s.note(o.problem)
+		}
+		o.list.Layers = slices.Clone(slices.DeleteFunc(o.list.Layers, func(l placedLayer) bool { return seen[l.ID] }))
+		for _, l := range o.list.Layers {
+			if seen[l.ID] = true; hasNoRun(l.Layer) {
+				continue
+			}
+			found := source{PostingRun: l.Postings, of: o.list.stamp(), pieces: l.part().pieces(l.Partition)}
+			if o.list.outlives {
+				found.layer = &l
+			}
+			s.found = append(s.found, found)
+		}
+		s.lists = append(s.lists, o.list)
+		return nil
+	}
+	newestFirst := slices.Clone(snapshots)
+	slices.Reverse(newestFirst)
+	err = inOrder(ctx, newestFirst, transfersAtOnce, func(ctx context.Context, snapshot Snapshot) (outcome, error) {
+		m, err := r.manifest(ctx, snapshot)
+		if snapshot != top && isDamage(err) { // what only it has is then a hole
+			return outcome{}, nil
+		} else if err != nil {
+			return outcome{problem: err}, nil
+		}
+		return outcome{list: m.postingList()}, nil
+	}, func(snapshot Snapshot, o outcome) error {
+		if snapshot == top && o.list != nil {
+			gaps, s.Format = o.list.At.Gaps, o.list.At.Format
+		}
+		return add(o)
+	})
+	if err != nil {
+		return gaps, err
+	}
+	names, err := r.namesOfLists(ctx)
+	if err != nil {
+		return gaps, err
+	}
+	slices.Reverse(names)
+	return gaps, inOrder(ctx, names, requestsAtOnce, func(ctx context.Context, name string) (o outcome, _ error) {
+		o.list, o.problem = r.readList(ctx, name)
+		return o, nil
+	}, func(_ string, o outcome) error { return add(o) })
+}
+
+func (s *search) addChain(c chain) {
+	previous := c.snapshot.Cursor
+	for i, l := range c.links {
+		if l.Last.Cursor.Number > previous.Number {
+			s.found = append(s.found, source{PostingRun: PostingRun{previous, previous.Time, l.Last.Cursor}, of: l.Last, link: &c.links[i]})
+		}
+		previous = l.Last.Cursor
+	}
+}
+
+// addOlderLayers finds the runs in the layers from before format.Fifth, by reading them all.
+func (s *search) addOlderLayers(ctx context.Context) error {
+	type outcome struct {
+		runs    []PostingRun
+		problem error
+	}
+	var objects []source
+	for _, list := range s.lists {
+		for _, l := range list.Layers {
+			if last := list.At.LastPosting(); hasNoRun(l.Layer) && (!s.PostingsOptions.Read || last.Time < s.Since) {
+				s.Unread = slices.MaxFunc([]posting.Cursor{s.Unread, last}, posting.Cursor.Compare)
+				if list.outlives {
+					s.unreadLayers = append(s.unreadLayers, l)
+				}
+			} else if hasNoRun(l.Layer) {
+				for _, p := range l.part().pieces(l.Partition) {
+					objects = append(objects, source{of: list.stamp(), pieces: []piece{p}})
+				}
+			}
+		}
+	}
+	step := s.repository.counter(len(objects))
+	return inOrder(ctx, objects, transfersAtOnce, func(ctx context.Context, object source) (o outcome, _ error) {
+		var blocks []stored.Block
+		blocks, o.problem = s.repository.blocksIn(ctx, object.pieces[0])
+		for _, b := range blocks {
+			if run := runOf(b); len(o.runs) == 0 || !o.runs[len(o.runs)-1].extend(run) {
+				o.runs = append(o.runs, run)
+			}
+		}
+		return o, nil
+	}, func(object source, o outcome) error {
+		for _, object.PostingRun = range o.runs {
+			s.found = append(s.found, object)
+		}
+		step()
+		return s.note(o.problem)
+	})
+}
+
+// choose sets the sources and the holes.
+func (s *search) choose(ctx context.Context) error {
+	s.sources, s.Holes, s.Before = nil, nil, s.End
+	slices.SortStableFunc(s.found, func(a, b source) int { return cmp.Compare(b.Last.Number, a.Last.Number) })
+	var covering []source // those that have the number of s.Before
+	for rest := s.found; s.Before.Number > 0; {
+		for ; len(rest) > 0 && rest[0].Last.Number >= s.Before.Number; rest = rest[1:] {
+			covering = append(covering, rest[0])
+		}
+		covering = slices.DeleteFunc(covering, func(c source) bool { return c.Previous.Number >= s.Before.Number })
+		chosen, err := s.sourceOf(ctx, s.Before, covering)
+		if err == nil && chosen.isEmpty() {
+			chosen, err = s.sourceBehindHole(ctx, s.Before)
+		}
+		if err != nil {
+			return err
+		} else if chosen.isEmpty() {
+			break
+		}
+		if chosen.Last != s.Before {
+			s.Holes = append(s.Holes, s.holeBetween(chosen.Last, s.Before))
+		}
+		s.sources, s.Before = append(s.sources, chosen), chosen.Previous
+	}
+	slices.Reverse(s.sources)
+	return nil
+}
+
+// sourceOf gives the best source that has a posting, cut so that it ends there. It is empty if there is none.
+// A layer is cheaper to read than the log, and a later snapshot may have replaced what was damaged.
+func (s *search) sourceOf(ctx context.Context, last posting.Cursor, covering []source) (best source, err error) {
+	slices.SortStableFunc(covering, func(a, b source) int {
+		return cmp.Or(cmp.Compare(min(len(b.pieces), 1), min(len(a.pieces), 1)), b.of.Compare(a.of))
+	})
+	for _, c := range covering {
+		if last.Time < c.FirstTime || last.Time > c.Last.Time || c.Last.Number == last.Number && c.Last != last {
+			continue
+		}
+		has := last
+		if c.Last != last && s.PostingsOptions.Read {
+			has, err = s.repository.cursorIn(ctx, c, last.Number)
+		}
+		switch c.Last = last; {
+		case err != nil && !isDamage(err) && !errors.Is(err, errCold) && !errors.Is(err, errWrongKey):
+			return source{}, err
+		case err != nil && best.isEmpty(): // if no other has the posting, whoever reads this one learns what is wrong
+			best = c
+		case err == nil && has == last:
+			return c, nil
+		}
+		err = nil
+	}
+	return best, nil
+}
+
+// sourceBehindHole gives the latest source of any postings before one that is missing. It is empty if there is none.
+func (s *search) sourceBehindHole(ctx context.Context, missing posting.Cursor) (best source, err error) {
+	forks := map[uint64]uint64{} // by era: the first number that it has used again
+	for _, list := range s.lists {
+		forks[list.stamp().Era] = list.At.LastFork
+	}
+	var bestEnd uint64
+	for _, c := range s.found {
+		end := uint64(math.MaxUint64)
+		for era, fork := range forks {
+			if era > c.of.Era && fork != 0 {
+				end = min(end, fork-1)
+			}
+		}
+		if end = min(end, c.Last.Number); c.Previous.Number < end && end < missing.Number && c.FirstTime <= missing.Time && c.Last.Compare(best.Last) > 0 {
+			best, bestEnd = c, end
+		}
+	}
+	if bestEnd < best.Last.Number && s.PostingsOptions.Read {
+		best.Last, err = s.repository.cursorIn(ctx, best, bestEnd)
+	} else if bestEnd < best.Last.Number {
+		best.Last = posting.Cursor{Time: best.FirstTime, Number: bestEnd}
+	}
+	return best, s.note(err)
+}
+
+// holeBetween has the postings after one, up to and including another. A snapshot that ends with the first shows until when no other
+// was made, unless the clocks were then set back. Without that, no period could include the postings just before a hole.
+func (s *search) holeBetween(kept, missing posting.Cursor) Hole {
+	h := Hole{First: kept.Number + 1, Last: missing.Number, From: kept.Time, Through: missing.Time}
+	for _, list := range s.lists {
+		if at := list.stamp(); at.Cursor == kept && uint64(at.Millis) <= missing.Time {
+			h.From = max(h.From, uint64(at.Millis))
+		}
+	}
+	return h
+}
