@@ -48,7 +48,7 @@ func rootCommand() *cobra.Command {
 	section("Try it", labcmd.DemoCommand(), labcmd.FaultCommand(), labcmd.BenchCommand())
 	section("Set it up", setupcmd.InitCommand(), servecmd.FormatCommand(), servecmd.ServeCommand(), setupcmd.UserCommand(), setupcmd.CertCommand(), setupcmd.AuthorityCommand())
 	section("Look after it", admincmd.StatusCommand(), admincmd.SafeToStopCommand(), admincmd.DrainCommand(), admincmd.UndrainCommand(), admincmd.HandoverCommand(), backupcmd.BackupCommand(), admincmd.ScrubCommand(), admincmd.FinishUpgradeCommand(), versionCommand())
-	section("Keep the books", ledgercmd.ExportCommand(), ledgercmd.ReconcileCommand(), ledgercmd.AuditCommand())
+	section("Keep the books", ledgercmd.ExportCommand(), ledgercmd.ReconcileCommand(), ledgercmd.AuditCommand(), ledgercmd.SealCommand())
 	section("Change its layout", layoutcmd.StoreCommand(), layoutcmd.SiteCommand(), layoutcmd.GatewayCommand(), layoutcmd.EntryCommand(), layoutcmd.RegionCommand(), layoutcmd.LayoutCommand())
 	section("Bring it back", admincmd.VouchCommand(), admincmd.RecoverCommand(), backupcmd.RestoreCommand(), admincmd.ResumeExpiryCommand())
 	root.AddCommand(movedToTheLab("drill"), movedToTheLab("trial"))

@@ -43,6 +43,11 @@ func (f *LoginFlags) Register(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.secretFile, "secret-file", "", "the `file` with that user's secret (default: the secret in $HOLDOUT_SECRET, or private/USER.secret beside the keys)")
 }
 
+// IsGiven reports whether the operator has named a user or a secret.
+func (f *LoginFlags) IsGiven() bool {
+	return cmp.Or(f.user, f.secretFile, os.Getenv("HOLDOUT_USER"), os.Getenv("HOLDOUT_SECRET")) != ""
+}
+
 // Credentials gives no Trust for a cluster without keys.
 func (f *LoginFlags) Credentials(clusterFile string) (certs.Trust, users.Login, error) {
 	folder, secure := f.Find(clusterFile)

@@ -122,6 +122,12 @@ func (f *TargetFlags) Load() (*cluster.Cluster, error) {
 	return c, err
 }
 
+// NamesACluster reports whether the flags lead to a cluster file. The default demo counts if it is there, and no other keys were given.
+func (f *TargetFlags) NamesACluster() bool {
+	_, err := os.Stat(f.File())
+	return f.ClusterFile != "" || f.cmd.Flags().Changed("dir") || err == nil && f.Login.keysDir == ""
+}
+
 func (f *TargetFlags) File() string {
 	if f.ClusterFile != "" {
 		return f.ClusterFile

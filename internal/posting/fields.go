@@ -15,7 +15,7 @@ type Field struct {
 	Value []byte
 }
 
-// Of gives the pairs of a posting.
+// Of gives the pairs of a posting. Auditors keep hashes of them, so those of a posting that exists must never change: see package seal.
 func (f *Fields) Of(p *Posting) []Field {
 	f.pairs, f.text = f.pairs[:0], f.text[:0]
 	f.formatted("kind", append(f.text, p.Kind.String()...))

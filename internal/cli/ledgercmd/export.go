@@ -14,9 +14,13 @@ func ExportCommand() *cobra.Command {
 
 	var period periodFlags
 	postings := exportSubcommand("postings", "Write the postings of a period to a file", func(cmd *cobra.Command, o export.Options) (export.Summary, error) {
+		if o.Repository != nil {
+			return export.FromRepository(cmd.Context(), o, period.from.Time, period.until.Time)
+		}
 		return export.Postings(cmd.Context(), o, period.from.Time, period.until.Time)
 	})
-	postings.Example = "  holdout export postings january-8.parquet --from 2027-01-08 --until 2027-01-09"
+	postings.Example = "  holdout export postings january-8.parquet --from 2027-01-08 --until 2027-01-09\n" +
+		"  holdout export postings all.parquet --repository s3://backups/kestrel --identity backup.key"
 	period.register(postings)
 
 	var at moment
@@ -55,10 +59,14 @@ and until then the work is in the directory FILE.partial.` + momentHelp + resuma
 			if o.Format, err = export.FormatOf(o.File); err != nil {
 				return err
 			}
-			if o.Client, o.ClusterID, err = flags.connect(); err != nil {
+			if o.Repository, err = flags.openRepository(cmd); err != nil {
 				return err
+			} else if o.Repository == nil {
+				if o.Client, o.ClusterID, err = flags.connect(); err != nil {
+					return err
+				}
+				defer o.Client.Close()
 			}
-			defer o.Client.Close()
 			summary, err := run(cmd, o)
 			if err == nil {
 				fmt.Fprintf(cmd.OutOrStdout(), "%s has %d rows of %s, up to the posting %v.\n", o.File, summary.Rows, rows, summary.Last)
@@ -69,6 +77,8 @@ and until then the work is in the directory FILE.partial.` + momentHelp + resuma
 			return err
 		},
 	}
-	flags.register(cmd)
+	if flags.register(cmd); rows == "postings" {
+		flags.registerRepository(cmd)
+	}
 	return cmd
 }

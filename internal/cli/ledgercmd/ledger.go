@@ -14,11 +14,13 @@ import (
 
 	"holdout/internal/cli"
 	"holdout/internal/cluster"
+	"holdout/internal/operator/backup"
 	"holdout/internal/operator/ledgerclient"
 	"holdout/internal/operator/replay"
 	"holdout/internal/operator/reshape"
 	"holdout/internal/operator/workdir"
 	"holdout/internal/posting"
+	"holdout/internal/storage/backuprepo"
 )
 
 const resumableHelp = `
@@ -31,14 +33,31 @@ type ledgerFlags struct {
 	cli.TargetFlags
 	gateways []string
 	quiet    bool
+	archive  backup.Choice
 }
 
 func (f *ledgerFlags) register(cmd *cobra.Command) {
 	f.TargetFlags.Register(cmd)
-	cmd.Flags().StringSliceVar(&f.gateways, "gateway", nil, "`HOST:PORT` of the gateways to ask, in order (default: all in the cluster file)")
+	cmd.Flags().StringSliceVar(&f.gateways, "gateway", nil, "`HOST:PORT` of the gateways to ask, in order; no cluster file is then needed (default: all in the cluster file)")
 	// This keeps lines of progress out of logs. It is off because a long job would seem to hang. Turn it on in scheduled jobs. See
 	// journal/books.md.
 	cmd.Flags().BoolVar(&f.quiet, "quiet", false, "show no progress")
+}
+
+// registerRepository is for a command that can read a backup repository instead.
+func (f *ledgerFlags) registerRepository(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&f.archive.From, "repository", "", "read the postings from the backup repository at this `location`, and need no cluster")
+	cmd.Flags().StringVar(&f.archive.Identity, "identity", "", "the `file` with the secret key of an encrypted repository")
+}
+
+// openRepository gives nil if the command is to ask the cluster.
+func (f *ledgerFlags) openRepository(cmd *cobra.Command) (*backuprepo.Repository, error) {
+	if cmd.Flags().Changed("repository") {
+		return f.archive.Repository(cmd.Context())
+	} else if f.archive.Identity != "" {
+		return nil, errors.New("--identity needs --repository")
+	}
+	return nil, nil
 }
 
 func (f *ledgerFlags) progress(cmd *cobra.Command) io.Writer {
@@ -50,13 +69,19 @@ func (f *ledgerFlags) progress(cmd *cobra.Command) io.Writer {
 
 // connect needs no admin address, so it works wherever an application would.
 func (f *ledgerFlags) connect() (client *ledgerclient.Client, clusterID string, err error) {
-	c, err := f.Load()
-	if err != nil {
-		return nil, "", err
+	// The cluster file has the hash_secret, which a reader must not need. Without the cluster's id, a resumed job still checks its last posting.
+	c, file := &cluster.Cluster{ID: "unknown"}, ""
+	if len(f.gateways) == 0 || f.NamesACluster() {
+		if c, err = f.Load(); err != nil {
+			return nil, "", err
+		}
+		file = f.File()
 	}
-	trust, login, err := f.Login.Credentials(f.File())
+	trust, login, err := f.Login.Credentials(file)
 	if err != nil {
 		return nil, "", err
+	} else if file == "" && trust == nil && f.Login.IsGiven() {
+		return nil, "", errors.New("a login needs the cluster's certificate, by which to know its gateways: give --keys, a folder that has authority.crt")
 	}
 	var secure *tls.Config
 	if trust != nil {

@@ -60,6 +60,9 @@ func appendPosting(b []byte, p *posting.Posting) []byte {
 		b = appendDecimal(append(b, "$4\r\npart\r\n"...), int64(p.Part))
 		b, pairs = appendDecimal(append(b, "$5\r\nparts\r\n"...), int64(p.Parts)), pairs+2
 	}
+	if p.Link == posting.LinkRefund && p.Origin != 0 {
+		b, pairs = appendDecimal(append(b, "$8\r\noriginal\r\n"...), int64(p.Origin)), pairs+1
+	}
 	b[count], b[count+1] = '0'+byte(2*pairs/10), '0'+byte(2*pairs%10)
 	return b
 }

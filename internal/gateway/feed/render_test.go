@@ -19,7 +19,7 @@ func TestAPostingIsSpelledAsItsFieldsAre(t *testing.T) {
 				p.Cursor = posting.Cursor{Time: uint64(number(1)), Number: uint64(number(2))}
 				p.From.Name, p.From.Available, p.From.Held = []byte("payer"), number(3), number(4)
 				p.To.Name, p.To.Available, p.To.Held, p.To.Terms.Floor = []byte("payee"), number(5), number(6), number(7)
-				p.Ref, p.Part, p.Parts = make([]byte, i%3*32), uint32(i/2), uint32(i/2*1000)
+				p.Ref, p.Part, p.Parts, p.Origin = make([]byte, i%3*32), uint32(i/2), uint32(i/2*1000), uint64(i%4)
 				var words []string
 				for _, f := range new(posting.Fields).Of(p) {
 					words = append(words, f.Name, string(f.Value))

@@ -30,6 +30,8 @@ type Ledger struct {
 	Lapsed int
 	// Decisions has what LOOKUP gives for each id.
 	Decisions map[string][]any
+	// BeforeFifth makes it a cluster in an earlier format.
+	BeforeFifth bool
 	// GapAfter is the number of a posting that ends a page, and from which the feed cannot be read on.
 	GapAfter int
 	// AfterPipeline is called once, when all requests that came in one packet have been answered.
@@ -212,6 +214,11 @@ func (l *Ledger) answer(request []string) any {
 			return []any{"available", a.available, "held", 0, "asset", a.asset}
 		}
 		return []any{}
+	case "CONFIG":
+		if l.BeforeFifth {
+			return []any{}
+		}
+		return []any{request[2], 60}
 	case "LOOKUP":
 		return l.Decisions[request[1]]
 	}

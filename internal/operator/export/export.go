@@ -17,15 +17,17 @@ import (
 	"holdout/internal/operator/replay"
 	"holdout/internal/operator/workdir"
 	"holdout/internal/posting"
+	"holdout/internal/storage/backuprepo"
 )
 
 // Options are what all kinds of export need.
 type Options struct {
-	Client    *ledgerclient.Client
-	ClusterID string
-	File      string
-	Format    Format
-	Progress  io.Writer
+	Client     *ledgerclient.Client
+	ClusterID  string
+	Repository *backuprepo.Repository // in place of those two, for FromRepository
+	File       string
+	Format     Format
+	Progress   io.Writer
 }
 
 // Summary tells what a file has.

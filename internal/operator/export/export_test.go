@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -205,5 +206,24 @@ func TestAnExportHasNoBalanceOfPostingsThatWereGivenUpUnread(t *testing.T) {
 	_, err := Balances(t.Context(), Options{Client: client, File: file, Format: CSV, Progress: io.Discard}, time.Time{})
 	if text, _ := os.ReadFile(file); err != nil || !strings.HasSuffix(string(text), "alice,USD,100,0\nbob,USD,0,0\n") {
 		t.Errorf("it gives %q, %v", text, err)
+	}
+}
+
+func TestAMomentThatIsTooOldIsRefusedWithTheEarliest(t *testing.T) {
+	l, client := feedtest.Start(t)
+	tooOld := l.Tick()
+	l.Open("alice", "USD", 100)
+	l.Open("bob", "USD", 0)
+	l.Pay("a", "alice", "bob", 30)
+	l.Pay("b", "alice", "bob", 30)
+	l.Lapsed = 2
+	export := func(at time.Time) error {
+		_, err := Balances(t.Context(), Options{Client: client, File: filepath.Join(t.TempDir(), "b.csv"), Format: CSV, Progress: io.Discard}, at)
+		return err
+	}
+	refusal := fmt.Sprint(export(tooOld))
+	earliest, err := time.Parse(time.RFC3339, regexp.MustCompile(`\d{4}-\S+Z`).FindString(refusal))
+	if err != nil || export(earliest) != nil || export(earliest.Add(-time.Millisecond)) == nil {
+		t.Errorf("the error does not name the earliest moment: %s", refusal)
 	}
 }

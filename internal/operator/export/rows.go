@@ -42,6 +42,7 @@ type postingRow struct {
 	Ref           string    `parquet:"ref" json:"ref"`
 	Part          *int64    `parquet:"part" json:"part"`
 	Parts         *int64    `parquet:"parts" json:"parts"`
+	Original      *int64    `parquet:"original" json:"original"`
 }
 
 func rowOf(p *ledgerclient.Posting) postingRow {
@@ -50,7 +51,7 @@ func rowOf(p *ledgerclient.Posting) postingRow {
 		Text(p.ID), Text(p.User), Text(p.Memo), Text(p.Asset), Text(p.Hold), Text(p.Refund), Text(p.From), Text(p.To),
 		p.Amount, p.FromAvailable, p.FromHeld, p.ToAvailable, p.ToHeld, p.Floor, p.State,
 		limit(p.Limits.Daily), limit(p.Limits.Monthly), limit(p.Limits.Ceiling), p.Limits.Zone,
-		Text(p.Ref), p.Part, p.Parts,
+		Text(p.Ref), p.Part, p.Parts, p.Original,
 	}
 }
 
@@ -60,7 +61,7 @@ func (r postingRow) cells() []string {
 		Cell(r.ID), Cell(r.User), Cell(r.Memo), Cell(r.Asset), Cell(r.Hold), Cell(r.Refund), Cell(r.From), Cell(r.To),
 		number(r.Amount), number(r.FromAvailable), number(r.FromHeld), number(r.ToAvailable), number(r.ToHeld), r.Floor, r.State,
 		number(r.Daily), number(r.Monthly), number(r.Ceiling), Cell(r.Zone),
-		Cell(r.Ref), number(r.Part), number(r.Parts),
+		Cell(r.Ref), number(r.Part), number(r.Parts), number(r.Original),
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"math"
 	"strconv"
@@ -28,11 +29,12 @@ type Posting struct {
 	Amount                                       *int64
 	FromAvailable, FromHeld, ToAvailable, ToHeld *int64
 	Limits                                       Limits
-	Original                                     uint64 // of a refund whose original's id was forgotten: the number of that one's first posting
+	Original                                     *int64 // of a refund whose original's id was forgotten: the number of that one's first posting
 	Ref                                          string
 	Part, Parts                                  *int64
 
-	numbers [7]int64 // what those point at
+	numbers [8]int64 // what those point at
+	reply   any      // see Pairs
 }
 
 func (p *Posting) parse(item any) error {
@@ -42,13 +44,40 @@ func (p *Posting) parse(item any) error {
 	}
 	var ok bool
 	p.Cursor, ok = posting.ParseCursor([]byte(text(parts[0])), 0)
+	if p.reply = parts[1]; !ok || !p.fill(pairs(parts[1])) {
+		return fmt.Errorf("the feed has %.300v", item)
+	}
+	return nil
+}
+
+// Pairs yields the fields and values of a posting that a gateway has sent, as it sent them.
+func (p *Posting) Pairs(yield func(field, value string) bool) { pairs(p.reply)(yield) }
+
+// Set makes p, which must be zero, what the feed gives for a posting with these fields.
+func (p *Posting) Set(cursor posting.Cursor, fields []posting.Field) {
+	joined := make([]byte, 0, 512) // one string for all values takes one allocation
+	for _, f := range fields {
+		joined = append(joined, f.Value...)
+	}
+	values := string(joined)
+	p.Cursor = cursor
+	p.fill(func(yield func(field, value string) bool) {
+		for i := 0; i < len(fields) && yield(fields[i].Name, values[:len(fields[i].Value)]); i++ {
+			values = values[len(fields[i].Value):]
+		}
+	})
+}
+
+// fill reports false if a number is malformed.
+func (p *Posting) fill(fields iter.Seq2[string, string]) bool {
+	ok := true
 	number := func(place int, value string) *int64 {
 		var err error
 		p.numbers[place], err = strconv.ParseInt(value, 10, 64)
 		ok = ok && err == nil
 		return &p.numbers[place]
 	}
-	for field, value := range pairs(parts[1]) {
+	for field, value := range fields {
 		switch field {
 		case "kind":
 			p.Kind = value
@@ -83,7 +112,7 @@ func (p *Posting) parse(item any) error {
 		case "to_held":
 			p.ToHeld = number(4, value)
 		case "original":
-			p.Original, _ = strconv.ParseUint(value, 10, 64)
+			p.Original = number(7, value)
 		case "ref":
 			p.Ref = value
 		case "part":
@@ -94,10 +123,7 @@ func (p *Posting) parse(item any) error {
 			p.Limits.set(field, value)
 		}
 	}
-	if !ok {
-		return fmt.Errorf("the feed has %.300v", item)
-	}
-	return nil
+	return ok
 }
 
 func (c *Client) page(ctx context.Context, verb, from, to string, count uint64) ([]Posting, error) {
@@ -211,7 +237,7 @@ func (s Span) Left() uint64 { return max(s.Last.Number+1, s.Next) - s.Next }
 // Period gives the postings from one moment until just before another. A zero from means the oldest that is kept,
 // and a zero until means now. It fails with the gateway's TRIMMED if some of them are no longer kept.
 func (c *Client) Period(ctx context.Context, from, until time.Time) (Span, error) {
-	from, until = roundUp(from), roundUp(until)
+	from, until = RoundUp(from), RoundUp(until)
 	bounds, err := c.Bounds(ctx)
 	if err != nil {
 		return Span{}, err
@@ -235,11 +261,15 @@ func (c *Client) Period(ctx context.Context, from, until time.Time) (Span, error
 	}
 	first, err := c.one(ctx, "XRANGE", lower, "+")
 	if err != nil {
-		return Span{}, err
+		return Span{}, c.nameEarliest(ctx, err)
 	}
 	// The period ends before every posting that is kept. It is known to be empty only if it begins after one that has lapsed.
 	if last.Number == 0 && !until.IsZero() && (first.Number == 1 || from.IsZero()) {
-		return Span{}, fmt.Errorf("no posting from before %s is kept, so nothing is known of that time", until.UTC().Format(time.RFC3339Nano))
+		err := fmt.Errorf("no posting from before %s is kept, so nothing is known of that time", until.UTC().Format(time.RFC3339Nano))
+		if first.Number != 0 {
+			err = fmt.Errorf("%w. The earliest moment that can be had is %s", err, TimeOf(first).Add(time.Millisecond).Format(time.RFC3339Nano))
+		}
+		return Span{}, err
 	}
 	span := Span{From: lower, Next: first.Number, Last: last, GapEnd: bounds.GapEnd}
 	followsLapsed := last.Number == 0 && !until.IsZero() // so only its bound says where the later postings begin
@@ -251,9 +281,50 @@ func (c *Client) Period(ctx context.Context, from, until time.Time) (Span, error
 	return span, nil
 }
 
-// roundUp gives the whole millisecond that divides the postings as a moment does. Their times are
+// nameEarliest adds to a TRIMMED the first moment from which all postings are kept. It leaves any other error alone.
+func (c *Client) nameEarliest(ctx context.Context, refusal error) error {
+	if !redis.HasErrorPrefix(refusal, "TRIMMED") {
+		return refusal
+	}
+	oldest, err := c.one(ctx, "XRANGE", fromOldest, "+")
+	if err != nil || oldest.Number == 0 {
+		return errors.Join(fmt.Errorf("%w. No posting is kept, so only the present can be had", refusal), err)
+	}
+	earliest := TimeOf(oldest)
+	if _, err := c.one(ctx, "XRANGE", boundAt(earliest), "+"); err != nil { // some postings of that millisecond have lapsed
+		earliest = earliest.Add(time.Millisecond)
+	}
+	return fmt.Errorf("%w. The earliest moment that can be had now is %s; it moves on as postings lapse", refusal, earliest.Format(time.RFC3339Nano))
+}
+
+// Following gives the postings after a cursor, up to the newest. It fails unless that cursor is zero or a posting's, and the next posting is kept.
+func (c *Client) Following(ctx context.Context, after posting.Cursor) (Span, error) {
+	span := Span{From: "(" + after.String(), Next: after.Number + 1, Last: after}
+	if after.Number == 0 {
+		span.From = boundAt(time.Time{})
+	}
+	newest, err := c.Newest(ctx)
+	if err != nil {
+		return Span{}, err
+	} else if newest.Number > after.Number {
+		span.Last = newest
+	}
+	_, err = c.one(ctx, "XRANGE", span.From, "+")
+	return span, err
+}
+
+// RequireFifth fails until format 9 is active. Only then does a gateway tell the setting posting_retention.
+func (c *Client) RequireFifth(ctx context.Context, what string) error {
+	replies, err := c.ask(ctx, []any{"CONFIG", "GET", "posting_retention"})
+	if err == nil && len(list(replies[0])) == 0 {
+		return fmt.Errorf("ERR %s needs format 9, which is not active yet: upgrade every process, then run `holdout finish-upgrade`", what)
+	}
+	return err
+}
+
+// RoundUp gives the whole millisecond that divides the postings as a moment does. Their times are
 // whole milliseconds, so a posting is before the moment exactly if it is before the result.
-func roundUp(moment time.Time) time.Time {
+func RoundUp(moment time.Time) time.Time {
 	return moment.Add(time.Millisecond - time.Nanosecond).Truncate(time.Millisecond)
 }
 

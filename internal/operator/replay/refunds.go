@@ -59,7 +59,7 @@ func appendLeg(legs []byte, route uint64, amount int64) []byte {
 }
 
 func (r *Replay) applyToPayment(p *ledgerclient.Posting) (err error) {
-	if last := r.Payment; !last.Begun || p.ID != last.ID || p.Original != 0 && last.Legs != nil {
+	if last := r.Payment; !last.Begun || p.ID != last.ID || p.Original != nil && last.Legs != nil {
 		if last.Whole && last.Legs != nil {
 			r.putRefundable(last.ID, last.Refundable)
 		}
@@ -98,7 +98,7 @@ func (r *Replay) countForHold(id string, along uint64, amount int64) (granted ui
 
 func (r *Replay) applyRefund(p *ledgerclient.Posting) error {
 	original, err := r.refundable(p.Refund)
-	if len(original.Legs) == 0 || p.Original != 0 && p.Original < original.First || !r.giveBack(p, p.Refund, original) || len(original.Hold) == 0 {
+	if len(original.Legs) == 0 || p.Original != nil && uint64(*p.Original) < original.First || !r.giveBack(p, p.Refund, original) || len(original.Hold) == 0 {
 		return err
 	}
 	hold, err := r.refundable(string(original.Hold))

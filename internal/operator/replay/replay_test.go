@@ -262,7 +262,10 @@ func ledgerOf(steps string) *busyLedger {
 	for step := range strings.SplitSeq(steps, ", ") {
 		var from, to int
 		p := ledgerclient.Posting{Cursor: posting.Cursor{Time: 1, Number: uint64(len(l.postings) + 1)}, Asset: "USD", Amount: new(int64)}
-		fmt.Sscan(step, &p.Kind, &from, &to, p.Amount, &p.ID, &p.Refund, &p.Original)
+		var original int64
+		if fmt.Sscan(step, &p.Kind, &from, &to, p.Amount, &p.ID, &p.Refund, &original); original != 0 {
+			p.Original = &original
+		}
 		p.ID, p.Hold, _ = strings.Cut(p.ID, "/")
 		p.From, p.To = l.names[from], l.names[to]
 		l.move(p)

@@ -142,9 +142,14 @@ func (d *Dir) CheckpointIfDue() error {
 
 // Bar shows the progress of one step of the job, of which so much is done already.
 func (d *Dir) Bar(step string, done, total uint64) *progressbar.ProgressBar {
+	return NewBar(d.Progress, step, done, total)
+}
+
+// NewBar is Dir.Bar for a job without a directory.
+func NewBar(progress io.Writer, step string, done, total uint64) *progressbar.ProgressBar {
 	bar := progressbar.NewOptions64(int64(max(1, total)),
-		progressbar.OptionSetWriter(d.Progress), progressbar.OptionSetDescription(step),
-		progressbar.OptionThrottle(500*time.Millisecond), progressbar.OptionOnCompletion(func() { fmt.Fprintln(d.Progress) }))
+		progressbar.OptionSetWriter(progress), progressbar.OptionSetDescription(step),
+		progressbar.OptionThrottle(500*time.Millisecond), progressbar.OptionOnCompletion(func() { fmt.Fprintln(progress) }))
 	bar.Set64(int64(done))
 	return bar
 }

@@ -155,7 +155,7 @@ func (p *Postings) Cursor(ctx context.Context, number uint64) (posting.Cursor, e
 
 // Read visits the postings from one number up to and including another. It fails at once if any of them is missing. A posting is valid only during its visit.
 func (p *Postings) Read(ctx context.Context, first, last uint64, visit func(*posting.Posting) error) error {
-	if err := p.checkFormat(); err != nil || first > last {
+	if err := p.CheckFormat(); err != nil || first > last {
 		return err
 	}
 	if first <= p.Before.Number || last > p.End.Number {
@@ -177,7 +177,8 @@ func (p *Postings) Read(ctx context.Context, first, last uint64, visit func(*pos
 	})
 }
 
-func (p *Postings) checkFormat() error {
+// CheckFormat fails for a repository whose cluster has yet to reach format.Fifth.
+func (p *Postings) CheckFormat() error {
 	if p.Format < format.Fifth {
 		return fmt.Errorf("reading the postings of %s: %w", p.repository, errNeedsFifth)
 	}
@@ -197,7 +198,7 @@ func (h Hole) String() string {
 
 // CheckEnd fails if the repository is known to have had later postings than End, as a restore of its newest moment does.
 func (p *Postings) CheckEnd(ctx context.Context) error {
-	if err := p.checkFormat(); err != nil {
+	if err := p.CheckFormat(); err != nil {
 		return err
 	} else if p.beyond != nil && p.beyond.Cursor != p.End {
 		return fmt.Errorf("%s has a hole after the posting %v: its log has a gap there, and no snapshot follows that. Take one, or end the period with --until", p.repository, p.End)
@@ -211,7 +212,7 @@ func (p *Postings) CheckEnd(ctx context.Context) error {
 // Period gives the numbers of the first and the last posting from one moment until just before another, which must be whole
 // milliseconds. A zero moment means that end of the repository. It fails unless the repository has all postings of the period.
 func (p *Postings) Period(ctx context.Context, from, until time.Time) (first, last uint64, err error) {
-	if err = p.checkFormat(); err == nil && until.IsZero() {
+	if err = p.CheckFormat(); err == nil && until.IsZero() {
 		err = p.CheckEnd(ctx)
 	}
 	r, start, end := p.repository, uint64(max(from.UnixMilli(), 0)), uint64(max(until.UnixMilli(), 0))
