@@ -40,7 +40,7 @@ func (f *Files) Convert(work Work, source Source, commit func(install func() clu
 			if w.out.Offset() >= f.policy.fileBytes {
 				break
 			}
-			w.begin(w.out, w.blockBytes, false)
+			w.begin(w.out, w.out.Member, w.blockBytes, false)
 			if err := source(p, func(key, value []byte) error { return cmp.Or(w.step(key, value), w.add(key, value)) }); err != nil {
 				return err
 			}

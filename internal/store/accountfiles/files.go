@@ -34,7 +34,7 @@ var (
 
 // Files is an open set of files.
 //
-// One goroutine at a time may use a Batch or call Seal, and one may call Merge or Convert. All other methods are safe for concurrent use.
+// One goroutine at a time may use a Batch or call Add or Seal, and one may call Merge or Convert. All other methods are safe for concurrent use.
 type Files struct {
 	folder      *pagefile.Folder[*state]
 	policy      policy
@@ -95,7 +95,7 @@ func (b *Batch) Put(p cluster.Partition, key, value []byte) {
 	}
 	if len(b.runs) == 0 || b.runs[len(b.runs)-1].partition != p {
 		b.endRun()
-		b.writer.begin(f.tail, f.policy.blockBytes, true)
+		b.writer.begin(f.tail, f.tail.Member, f.policy.blockBytes, true)
 		b.runs = append(b.runs, placedRun{partition: p})
 	}
 	b.err = b.writer.add(key, value)
@@ -113,13 +113,17 @@ func (b *Batch) Commit() error {
 	if b.err != nil || len(b.runs) == 0 {
 		return b.err
 	}
-	f := b.files
 	b.endRun()
+	return b.files.putOnTop(b.runs)
+}
+
+// putOnTop takes runs that have been appended to the tail.
+func (f *Files) putOnTop(runs []placedRun) error {
 	if err := f.tail.Flush(); err != nil {
 		return err
 	}
 	f.change(func(s *state) {
-		for _, r := range b.runs {
+		for _, r := range runs {
 			s.stacks[r.partition] = append(stack{r.run}, s.stacks[r.partition]...)
 		}
 	})

@@ -85,7 +85,7 @@ func (s stack) replace(parts stack, made *run) stack {
 
 func (f *Files) writeWhole(work Work, write func(*pacedWriter) error, install func()) error {
 	err := f.folder.WriteWhole(func(out *pagefile.Writer) error {
-		return write(&pacedWriter{runWriter: runWriter{out: out, blockBytes: f.policy.blockBytes}, work: work})
+		return write(&pacedWriter{runWriter: runWriter{blockBytes: f.policy.blockBytes}, out: out, work: work})
 	}, install)
 	if blockio.Full(err) {
 		return errors.Join(ErrNoRoom, err)
@@ -96,6 +96,7 @@ func (f *Files) writeWhole(work Work, write func(*pacedWriter) error, install fu
 // A pacedWriter writes a file in the background.
 type pacedWriter struct {
 	runWriter
+	out     *pagefile.Writer
 	work    Work
 	handled int   // bytes, since the last step
 	checked int64 // the offset at the last look at the room
@@ -117,7 +118,7 @@ func (w *pacedWriter) step(key, value []byte) error {
 }
 
 func (w *pacedWriter) merge(j job) (_ *run, err error) {
-	w.begin(w.out, w.blockBytes, !j.image)
+	w.begin(w.out, w.out.Member, w.blockBytes, !j.image)
 	c := newCursor(j.parts, nil)
 	for ; c.Valid() && err == nil; c.Next() {
 		if err = w.step(c.Key(), c.Value()); err == nil && (c.Value() != nil || !j.image) {

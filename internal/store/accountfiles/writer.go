@@ -9,10 +9,17 @@ import (
 
 var errUnsorted = errors.New("the keys of a run do not rise")
 
+// A sink is a file, or the memory of a Draft.
+type sink interface {
+	Append(data []byte)
+	Offset() int64
+}
+
 // A runWriter writes one run after another, in the same memory.
 type runWriter struct {
-	out        *pagefile.Writer
-	start      int64 // of the run in the file
+	to         sink
+	file       *pagefile.Member // nil in a Draft
+	start      int64            // of the run in the file
 	blockBytes int
 	filtered   bool
 
@@ -22,8 +29,8 @@ type runWriter struct {
 }
 
 // begin starts a run. An image needs no filter, since a read comes to it last and mostly finds its key there.
-func (w *runWriter) begin(out *pagefile.Writer, blockBytes int, filtered bool) {
-	w.out, w.start, w.blockBytes, w.filtered = out, out.Offset(), blockBytes, filtered
+func (w *runWriter) begin(to sink, file *pagefile.Member, blockBytes int, filtered bool) {
+	w.to, w.file, w.start, w.blockBytes, w.filtered = to, file, to.Offset(), blockBytes, filtered
 	w.previous, w.block, w.index, w.hashes = w.previous[:0], w.block[:0], w.index[:0], w.hashes[:0]
 }
 
@@ -35,7 +42,7 @@ func (w *runWriter) add(key, value []byte) error {
 	dropped := min(len(w.previous)-kept, escape)
 	if len(w.block) >= w.blockBytes {
 		w.index = codec.AppendBytes(codec.AppendUint(w.index, len(w.block)), key[:kept+1])
-		w.out.Append(w.block)
+		w.to.Append(w.block)
 		w.block, kept, dropped = w.block[:0], 0, escape
 	}
 	added := key[kept:]
@@ -63,10 +70,10 @@ func (w *runWriter) finish(after Epoch) *run {
 	if len(w.block) == 0 {
 		return nil
 	}
-	w.out.Append(w.block)
-	r := &run{file: w.out.Member, offset: w.start, dataBytes: w.out.Offset() - w.start, indexBytes: int64(len(w.index)), after: after}
+	w.to.Append(w.block)
+	r := &run{file: w.file, offset: w.start, dataBytes: w.to.Offset() - w.start, indexBytes: int64(len(w.index)), after: after}
 	w.index = appendFilter(w.index, w.hashes)
 	r.filterBytes = int64(len(w.index)) - r.indexBytes
-	w.out.Append(w.index)
+	w.to.Append(w.index)
 	return r
 }

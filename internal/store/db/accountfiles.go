@@ -168,19 +168,69 @@ func (d *DB) writeAccounts(changes []mvcc.Change) error {
 	if byPath := func(a, b mvcc.Change) int { return bytes.Compare(a.Path, b.Path) }; !slices.IsSortedFunc(changes, byPath) {
 		slices.SortStableFunc(changes, byPath)
 	}
-	b := d.accounts.newBatch(accountfiles.Epoch{})
-	var encoded []byte
-	for i, c := range changes {
-		if i+1 == len(changes) || !bytes.Equal(c.Path, changes[i+1].Path) {
-			if encoded = c.Append(encoded[:0]); c.Value == nil {
-				b.put(c.Path, nil)
-			} else {
-				b.put(c.Path, encoded)
-			}
-			d.accounts.unsaved.Add(keyspace.PartitionOfPath(c.Path))
+	drafts := d.accounts.newDrafts()
+	for _, c := range changes {
+		drafts.put(c)
+	}
+	if err := drafts.finish(); err != nil {
+		return err
+	}
+	return d.addAccounts(drafts)
+}
+
+// accountDrafts encodes records that are not the log's, without any lock. They must come in path order, and the last of a path counts.
+type accountDrafts struct {
+	each       [len(filedKinds)]*accountfiles.Draft
+	partitions cluster.PartitionSet
+	last       mvcc.Change // waits for the next path
+	encoded    []byte
+}
+
+func (a *accountFiles) newDrafts() (drafts accountDrafts) {
+	for i, files := range a.each {
+		drafts.each[i] = files.NewDraft()
+	}
+	return drafts
+}
+
+func (a *accountDrafts) put(next mvcc.Change) {
+	c := a.last
+	if a.last = next; c.Path == nil || bytes.Equal(c.Path, next.Path) {
+		return
+	}
+	var value []byte
+	if c.Value != nil {
+		a.encoded = c.Append(a.encoded[:0])
+		value = a.encoded
+	}
+	number, _ := filedKindOf(c.Path)
+	p := keyspace.PartitionOfPath(c.Path)
+	a.each[number].Put(p, c.Path[filedHeadBytes:], value)
+	a.partitions.Add(p)
+}
+
+func (a *accountDrafts) finish() (err error) {
+	a.put(mvcc.Change{})
+	for _, draft := range a.each {
+		err = cmp.Or(err, draft.Finish())
+	}
+	return err
+}
+
+// addAccounts needs the committing lock.
+func (d *DB) addAccounts(drafts accountDrafts) error {
+	if drafts.partitions.Len() == 0 {
+		return nil
+	}
+	defer Signal(d.accountsChanged)
+	defer d.accounts.noteBacklog()
+	d.accounts.unsaved = d.accounts.unsaved.Union(drafts.partitions)
+	for i, files := range d.accounts.each {
+		if err := files.Add(drafts.each[i]); err != nil {
+			return err
 		}
 	}
-	return d.commitAccounts(b)
+	return nil
 }
 
 // tendAccounts merges the files, and converts partitions while no merge is due. A previous database is left as it is.

@@ -10,6 +10,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
 	"holdout/internal/engine"
+	"holdout/internal/store/dataset"
 	"holdout/internal/store/keyspace"
 	"holdout/internal/store/mvcc"
 )
@@ -132,8 +133,10 @@ func (d *DB) fillAndCommitLocked(b *batch, seal bool, fill func() error) (err er
 	if err != nil {
 		return err
 	}
-	if err := d.appendToArchives(&b.archived); err != nil {
-		return err
+	if seal || !b.archived.isEmpty() { // an archive drops what has lapsed when it is appended to
+		if err := d.appendToArchives(&b.archived); err != nil {
+			return err
+		}
 	}
 	if err := d.writeAccounts(b.accounts); err != nil {
 		return err
@@ -165,6 +168,14 @@ func (d *DB) fillAndCommitLocked(b *batch, seal bool, fill func() error) (err er
 	return d.writeBatch(b)
 }
 
+// admitNewPartitions must precede records of the datasets. It needs the committing lock.
+func (d *DB) admitNewPartitions() error {
+	if d.Partitions().needsSealAfter(d.saved.Load()) {
+		return d.commitLocked(d.newBatch(0), true)
+	}
+	return d.commitFailure
+}
+
 // savePartitionState makes the present partition state the one that sealFiles returns.
 // It returns the partitions that have arrived since the last one, for endCopies.
 func (d *DB) savePartitionState() (arrived cluster.PartitionSet) {
@@ -174,20 +185,29 @@ func (d *DB) savePartitionState() (arrived cluster.PartitionSet) {
 		return arrived
 	}
 	for _, archive := range d.archives.all {
-		archive.Admit(parts.Followed())
+		archive.change(func() { archive.Admit(parts.Followed()) })
 	}
 	return before.Arriving.Intersect(parts.Held)
 }
 
 func (d *DB) appendToArchives(records *datasetRecords) error {
-	floor, _ := d.buffer.ReadableRange() // no view will be of an earlier time
 	for i, archive := range d.archives.all {
-		err := archive.Append(records[i], floor.Times)
+		archive.changing.Lock()
+		err := d.appendLocked(archive, records[i])
+		archive.changing.Unlock()
 		if clear(records[i]); err != nil { // or they would keep their segment in memory
 			return err
 		}
 	}
 	return nil
+}
+
+// appendLocked needs the archive's lock.
+func (d *DB) appendLocked(a *archive, records []dataset.Record) error {
+	if floor, _ := d.buffer.ReadableRange(); a.failure == nil { // no view will be of an earlier time
+		a.failure = a.Append(records, floor.Times)
+	}
+	return a.failure
 }
 
 // sealFiles syncs the archives and the files of accounts. It returns the records that have their manifests, their sums and the partition state.
@@ -205,7 +225,7 @@ func (d *DB) sealFiles() (own []keyValue, err error) {
 
 func (d *DB) sealArchives() (own []keyValue, sealed sealedSet, err error) {
 	for i, archive := range d.archives.all {
-		if manifest, err := archive.Seal(); err != nil {
+		if manifest, err := archive.seal(); err != nil {
 			return nil, sealed, err
 		} else if len(manifest) > 0 {
 			own = append(own, keyValue{manifestKey(i), manifest})

@@ -91,7 +91,7 @@ func (d *DB) clear(partitions cluster.PartitionSet) error {
 	}
 	d.keyFilters.Store(&filters)
 	for _, archive := range d.archives.all {
-		archive.Drop(partitions)
+		archive.change(func() { archive.Drop(partitions) })
 	}
 	for _, files := range d.accounts.each {
 		files.Drop(partitions)
@@ -153,10 +153,8 @@ func (d *DB) compactArchives() (sum int, err error) {
 
 func (d *DB) compactArchive(number int) (int, error) {
 	archive := &d.archives.each[number]
-	d.committing.Lock()
-	needed := archive.NeedsCompaction(d.FreeSpace)
-	d.committing.Unlock()
-	if !needed {
+	var needed bool
+	if archive.change(func() { needed = archive.NeedsCompaction(d.FreeSpace) }); !needed {
 		return 0, nil
 	}
 	records, read, done, err := archive.Compact()
@@ -171,7 +169,7 @@ func (d *DB) compactArchive(number int) (int, error) {
 	if err := d.commitLocked(b, false); err != nil {
 		return 0, err
 	}
-	done()
+	archive.change(done)
 	d.unsealed.Store(true)
 	return read, nil
 }

@@ -95,6 +95,10 @@ func (d *datasetRecords) take(key, value []byte) bool {
 	return ok
 }
 
+func (d *datasetRecords) isEmpty() bool {
+	return !slices.ContainsFunc(d[:], func(records []dataset.Record) bool { return len(records) > 0 })
+}
+
 // emptied returns no records, in the same memory.
 func (d datasetRecords) emptied() datasetRecords {
 	for i := range d {
@@ -147,6 +151,31 @@ type archives struct {
 type archive struct {
 	dataset.Archive
 	milestones milestones
+
+	// changing keeps apart the calls that must not overlap. A copy appends under this lock alone. All others take the committing lock first.
+	changing sync.Mutex
+	failure  error // of an append, after which nothing may be sealed
+}
+
+func (a *archive) change(do func()) {
+	a.changing.Lock()
+	defer a.changing.Unlock()
+	do()
+}
+
+func (a *archive) seal() (manifest []byte, err error) {
+	a.change(func() {
+		if a.failure == nil {
+			manifest, a.failure = a.Seal()
+		}
+		err = a.failure
+	})
+	return manifest, err
+}
+
+// addMilestone is for the index up to which the log's records have been appended.
+func (a *archive) addMilestone(index logpos.Index) {
+	a.change(func() { a.milestones.add(milestone{index, a.End()}) })
 }
 
 // openFiles opens the files of accounts and the archives.

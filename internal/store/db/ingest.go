@@ -2,6 +2,7 @@ package db
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 
@@ -43,50 +44,145 @@ var ErrDropped = errors.New("the partition is no longer wanted")
 // Accounts are synced with the first progress that does not lag.
 //
 // It looks only at the disk to see what the log has overtaken. Whatever the log has left in memory is written later, and so wins too.
+//
+// Chunks of different partitions are ingested side by side. Only the first step and the last hold the committing lock.
 func (d *DB) Ingest(p cluster.Partition, incarnation uint32, c Chunk, progress ArrivalProgress, seal bool) error {
+	return d.ingestAround(arrivingChunk{c, p, incarnation}, progress, seal, func() {})
+}
+
+// ingestAround calls between just before its last step. A test has the log write then, as the background may.
+func (d *DB) ingestAround(c arrivingChunk, progress ArrivalProgress, seal bool, between func()) error {
 	if !d.users.TryRLock() {
 		return ErrClosing
 	}
 	defer d.users.RUnlock()
-	d.committing.Lock() // no segment may come between the looking and the writing
-	defer d.committing.Unlock()
-	current := func(parts *PartitionState) bool { return parts.Arriving.Has(p) && parts.Incarnation[p] == incarnation }
-	if !current(d.Partitions()) {
-		return ErrDropped
+	var selected selection
+	writeBacks, err := d.admit(c)
+	if err == nil {
+		err = d.archiveChunk(c)
 	}
-
-	b := d.newBatch(2 * len(c.paths))
-	b.archived, b.accounts = c.archived, d.ingestedAccounts[:0]
-	defer func() {
-		clear(b.accounts) // or they would keep the chunk in memory
-		d.ingestedAccounts = b.accounts
-	}()
-	d.voidSumsBefore(p, c)
-	b.savesAccounts = !progress.Lags && (c.HasAccounts() || c.replaced.Low != nil || d.accounts.unsaved.Has(p))
-	for i, archive := range d.archives.all {
-		if len(c.archived[i]) > 0 {
-			archive.milestones.forget()
-		}
+	if err == nil {
+		selected, err = d.selectRecords(c, writeBacks)
 	}
-	err := d.fillAndCommitLocked(b, seal, func() error {
-		if b.set(keyspace.ProgressKey(p), progress.Encoded); d.Partitions().Inherited.Partitions.Has(p) {
-			return d.replaceUnmarked(b, c)
-		}
-		return d.putUntouched(b, c.changes)
-	})
-	if err == nil && progress.Final != nil {
-		d.finalProgress[p] = progress.Final
-		d.Amend(func(parts *PartitionState) {
-			if current(parts) {
-				parts.Arriving, parts.Held, parts.Since[p] = parts.Arriving.Without(Only(p)), parts.Held.Union(Only(p)), max(parts.Since[p], progress.ExactFrom)
-			}
-		})
+	if between(); err == nil {
+		err = d.commitChunk(c, selected, progress, seal)
+	}
+	if err == ErrDropped {
+		return err
 	}
 	return d.Check(err)
 }
 
-// putUntouched adds to a batch those of some records, in path order, that the log has not overtaken.
-func (d *DB) putUntouched(b *batch, changes []mvcc.Change) error {
+type arrivingChunk struct {
+	Chunk
+	partition   cluster.Partition
+	incarnation uint32
+}
+
+func (c *arrivingChunk) isWantedIn(parts *PartitionState) bool {
+	return parts.Arriving.Has(c.partition) && parts.Incarnation[c.partition] == c.incarnation
+}
+
+// admit prepares the database for a chunk, and returns the count of write-backs. A seal that follows it
+// has the position that the chunk has named, and the voiding of the sums that the chunk makes wrong.
+func (d *DB) admit(c arrivingChunk) (writeBacks uint64, err error) {
+	d.committing.Lock()
+	defer d.committing.Unlock()
+	if !c.isWantedIn(d.Partitions()) {
+		return 0, ErrDropped
+	}
+	if err := d.admitNewPartitions(); err != nil {
+		return 0, err
+	}
+	d.voidSumsBefore(c.partition, c.Chunk)
+	return d.writeBacks, d.markWritesAfter(c)
+}
+
+// archiveChunk looks at the partition again under each archive's lock, so that no record follows that partition's Drop.
+func (d *DB) archiveChunk(c arrivingChunk) error {
+	for i, archive := range d.archives.all {
+		if len(c.archived[i]) == 0 {
+			continue
+		}
+		archive.changing.Lock()
+		err := ErrDropped
+		if c.isWantedIn(d.Partitions()) {
+			archive.milestones.forget()
+			err = d.appendLocked(archive, c.archived[i])
+		}
+		if archive.changing.Unlock(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// A selection is those of a chunk's changes that the log had not overtaken on the disk. It is valid until the next write-back.
+type selection struct {
+	writeBacks uint64
+	forPebble  []mvcc.Change
+	accounts   accountDrafts
+}
+
+func (d *DB) selectRecords(c arrivingChunk, writeBacks uint64) (s selection, err error) {
+	s.writeBacks, s.accounts = writeBacks, d.accounts.newDrafts()
+	if d.Partitions().Inherited.Partitions.Has(c.partition) {
+		err = d.selectUnmarked(c.Chunk, s.add)
+	} else {
+		err = d.selectUntouched(c.changes, s.add)
+	}
+	return s, cmp.Or(err, s.accounts.finish())
+}
+
+func (s *selection) add(c mvcc.Change) {
+	_, filed := filedKindOf(c.Path)
+	if filed {
+		s.accounts.put(c)
+	}
+	if !filed || c.Due != 0 {
+		s.forPebble = append(s.forPebble, c)
+	}
+}
+
+// commitChunk selects again if the log has written to the disk meanwhile, since nothing may come between the looking and the writing.
+func (d *DB) commitChunk(c arrivingChunk, selected selection, progress ArrivalProgress, seal bool) error {
+	d.committing.Lock()
+	defer d.committing.Unlock()
+	p := c.partition
+	if !c.isWantedIn(d.Partitions()) {
+		return ErrDropped
+	}
+	b := d.newBatch(0)
+	b.savesAccounts = !progress.Lags && (c.HasAccounts() || c.replaced.Low != nil || d.accounts.unsaved.Has(p))
+	err := d.fillAndCommitLocked(b, seal, func() (err error) {
+		if selected.writeBacks != d.writeBacks {
+			if err = d.markWritesAfter(c); err == nil {
+				selected, err = d.selectRecords(c, d.writeBacks)
+			}
+		}
+		if err != nil {
+			return err
+		}
+		b.set(keyspace.ProgressKey(p), progress.Encoded)
+		for _, change := range selected.forPebble {
+			b.put(change.Path, change.Record)
+		}
+		b.accounts = nil // the drafts have them all
+		return d.addAccounts(selected.accounts)
+	})
+	if err == nil && progress.Final != nil {
+		d.finalProgress[p] = progress.Final
+		d.Amend(func(parts *PartitionState) {
+			if c.isWantedIn(parts) {
+				parts.Arriving, parts.Held, parts.Since[p] = parts.Arriving.Without(Only(p)), parts.Held.Union(Only(p)), max(parts.Since[p], progress.ExactFrom)
+			}
+		})
+	}
+	return err
+}
+
+// selectUntouched selects those of some records, in path order, that the log has not overtaken.
+func (d *DB) selectUntouched(changes []mvcc.Change, selected func(mvcc.Change)) error {
 	if len(changes) == 0 {
 		return nil
 	}
@@ -96,22 +192,35 @@ func (d *DB) putUntouched(b *batch, changes []mvcc.Change) error {
 		return err
 	}
 	tombstones.First()
-	var tombstone []byte
-	putBefore := func(path []byte) {
-		for ; len(changes) > 0 && bytes.Compare(changes[0].Path, path) < 0; changes = changes[1:] {
-			if tombstone = keyspace.AppendTombstone(tombstone[:0], changes[0].Path); !reaches(tombstones, tombstone) {
-				b.put(changes[0].Path, changes[0].Record)
-			}
+	selectBefore := func(path []byte) {
+		n := 0
+		for n < len(changes) && bytes.Compare(changes[n].Path, path) < 0 {
+			n++
 		}
+		selectWithout(tombstones, changes[:n], selected)
+		changes = changes[n:]
 	}
 	err = d.walkDisk(span{Low: first, High: beyond}, func(path []byte, _ Record) bool {
-		for putBefore(path); len(changes) > 0 && bytes.Equal(changes[0].Path, path); {
+		for selectBefore(path); len(changes) > 0 && bytes.Equal(changes[0].Path, path); {
 			changes = changes[1:]
 		}
 		return true
 	})
-	putBefore(beyond)
+	selectBefore(beyond)
 	return errors.Join(err, tombstones.Close())
+}
+
+// selectWithout selects those of some changes, in path order, that have no tombstone.
+func selectWithout(tombstones *pebble.Iterator, changes []mvcc.Change, selected func(mvcc.Change)) {
+	var tombstone []byte
+	for _, c := range changes {
+		if tombstones.Valid() {
+			if tombstone = keyspace.AppendTombstone(tombstone[:0], c.Path); reaches(tombstones, tombstone) {
+				continue
+			}
+		}
+		selected(c)
+	}
 }
 
 // reaches moves an iterator on to a key, and reports whether that is there. An

@@ -262,19 +262,16 @@ func (c *Chunk) Records(yield func(key []byte, r Record) bool) {
 	}
 }
 
-// replaceUnmarked is putUntouched for an inherited partition, in which only a tombstone shows that the log has been first.
-func (d *DB) replaceUnmarked(b *batch, c Chunk) (err error) {
+// selectUnmarked is selectUntouched for an inherited partition, in which only a tombstone shows that the log has been first.
+func (d *DB) selectUnmarked(c Chunk, selected func(mvcc.Change)) (err error) {
 	changes := c.changes
 	if c.replaced.Low != nil {
 		changes, err = d.differenceTo(c.replaced, changes)
 	}
 	if c.keepsClients {
-		changes = slices.DeleteFunc(changes, func(c mvcc.Change) bool { return IsClientsRecord(keyspace.KeyOfPath(c.Path)) })
+		changes = slices.DeleteFunc(slices.Clone(changes), func(c mvcc.Change) bool { return IsClientsRecord(keyspace.KeyOfPath(c.Path)) })
 	}
 	if err != nil || len(changes) == 0 {
-		return err
-	}
-	if err := d.expandWrittenLists(keyspace.PartitionOfPath(changes[0].Path), c.exactAt); err != nil {
 		return err
 	}
 	marks, err := d.pebble.NewIter(&pebble.IterOptions{
@@ -284,12 +281,7 @@ func (d *DB) replaceUnmarked(b *batch, c Chunk) (err error) {
 		return err
 	}
 	marks.First()
-	var mark []byte
-	for _, c := range changes {
-		if mark = keyspace.AppendTombstone(mark[:0], c.Path); !reaches(marks, mark) {
-			b.put(c.Path, c.Record)
-		}
-	}
+	selectWithout(marks, changes, selected)
 	return marks.Close()
 }
 

@@ -75,11 +75,8 @@ type absorber struct {
 func (d *DB) absorb(after logpos.Position, seg *mvcc.Segment) (err error) {
 	d.committing.Lock()
 	defer d.committing.Unlock()
-	if d.Partitions().needsSealAfter(d.saved.Load()) { // the archives must admit new partitions before they get their records
-		d.commitFailure = d.commitLocked(d.newBatch(0), true)
-	}
-	if d.commitFailure != nil {
-		return d.commitFailure
+	if err := d.admitNewPartitions(); err != nil {
+		return err
 	}
 	defer func() { d.commitFailure = err }()
 
@@ -104,7 +101,7 @@ func (d *DB) absorb(after logpos.Position, seg *mvcc.Segment) (err error) {
 	d.unflushed.Store(true)
 	d.committed.Store(uint64(seg.Last().Index))
 	for _, archive := range d.archives.all {
-		archive.milestones.add(milestone{seg.Last().Index, archive.End()})
+		archive.addMilestone(seg.Last().Index)
 	}
 	d.archives.postings.add(milestone{seg.Last().Index, seg.Last().Postings})
 
@@ -196,6 +193,7 @@ func (d *DB) writeBackLocked() (err error) {
 		return d.commitFailure
 	}
 	defer func() { d.commitFailure = err }()
+	d.writeBacks++
 	arrived := d.savePartitionState()
 	d.unsealed.Store(false)
 	if err := d.writeBackAccounts(u); err != nil {

@@ -27,8 +27,12 @@ func (b *batch) addWrittenList(p cluster.Partition, through logpos.Index, paths 
 	b.set(keyspace.WrittenListKey(p, through), b.scratch)
 }
 
-// expandWrittenLists replaces the lists that may have writes after an index by tombstones. It needs the committing lock.
-func (d *DB) expandWrittenLists(p cluster.Partition, after logpos.Index) error {
+// markWritesAfter replaces the lists that may have later writes than a chunk by tombstones. It needs the committing lock.
+func (d *DB) markWritesAfter(c arrivingChunk) error {
+	p, after := c.partition, c.exactAt
+	if !c.TouchesPebble() || !d.Partitions().Inherited.Partitions.Has(p) {
+		return nil
+	}
 	lists, err := d.pebble.NewIter(&pebble.IterOptions{LowerBound: keyspace.WrittenListKey(p, after+1), UpperBound: keyspace.TombstoneSpan(p).High})
 	if err != nil {
 		return err
