@@ -26,6 +26,9 @@ func (a *ComparedAccounts) Add(key []byte, r Record) {
 	}
 }
 
+// Reset empties it, and keeps its memory.
+func (a *ComparedAccounts) Reset() { a.encoded = a.encoded[:0] }
+
 // comparedRanges says how much of each partition the table has had from a catch-up.
 type comparedRanges struct {
 	openedAt logpos.Index // the table knows nothing of the writes up to here

@@ -86,10 +86,12 @@ func (s *idSummer) step() (more bool, err error) {
 		return nil
 	})
 	defer done()
-	if more, err = s.sums.Follow(r); !more && err == nil {
+	// Partitions share blocks. So mending during a rebuild would read those again for each partition that arrives.
+	mends := !s.db.Partitions().Rebuilding
+	if more, err = s.sums.Follow(r); mends && !more && err == nil {
 		more, err = s.sums.Mend(r)
 	}
-	if !more && err == nil && s.db.Clock.Monotonic() >= s.rotateAt {
+	if mends && !more && err == nil && s.db.Clock.Monotonic() >= s.rotateAt {
 		err = s.rotate(r)
 	}
 	if err == errTaskWaits {

@@ -14,9 +14,10 @@ import (
 	"holdout/internal/wire"
 )
 
-// A page takes about a millisecond to make. The log asks for one at a time, and rests in between.
+// A page takes two or three milliseconds to make. The log asks for one at a time, and rests in between. Each page
+// sorts its partition's part of the write-back lists, which at the peak costs as much as reading 5,000 records.
 const (
-	preloadPageRecords = 2048
+	preloadPageRecords = 8192
 	preloadPageBytes   = 256 << 10
 	preloadPageBlocks  = 64
 )
@@ -45,7 +46,7 @@ func (d *DB) Preload(q *wire.Preload) (*wire.Preloaded, error) {
 
 // preloadRecords lists the accounts, open holds and streams of a partition, in the order of their keys.
 func (v *View) preloadRecords(p cluster.Partition, from []byte, page *wire.Preloaded) error {
-	size := 0
+	memory := make([]byte, 0, 4<<10) // of the records. When it grows, the earlier ones stay where they are
 	for _, namespace := range []byte{engine.NamespaceAccount, engine.NamespaceID, engine.NamespaceStream} {
 		s := keyspace.NamespaceSpan(p, namespace)
 		if len(from) > 0 && from[0] > namespace {
@@ -55,13 +56,14 @@ func (v *View) preloadRecords(p cluster.Partition, from []byte, page *wire.Prelo
 		}
 		err := v.Walk(s, func(path []byte, r Record) bool {
 			key := keyspace.KeyOfPath(path)
-			if len(page.Records) >= preloadPageRecords || size >= preloadPageBytes {
+			if len(page.Records) >= preloadPageRecords || len(memory) >= preloadPageBytes {
 				page.Cursor = bytes.Clone(key)
 				return false
 			}
 			if !IsSettled(key, r.Value) { // it has yet to move to the archive
-				both := slices.Concat(key, r.Value)
-				page.Records, size = append(page.Records, engine.Effect{Key: both[:len(key)], Value: both[len(key):]}), size+len(both)
+				memory = append(append(memory, key...), r.Value...)
+				both := slices.Clip(memory[len(memory)-len(key)-len(r.Value):])
+				page.Records = append(page.Records, engine.Effect{Key: both[:len(key):len(key)], Value: both[len(key):]})
 			}
 			return true
 		})

@@ -91,7 +91,9 @@ func (p *pull) run(ctx context.Context) (err error) {
 	if !p.inherited || p.keptAt != 0 || p.state.phase != recordPhase {
 		return p.fetch(ctx, q, w)
 	}
-	for w.compared = new(db.ComparedAccounts); err == nil && q.cursor.phase == recordPhase; q.cursor = p.state.cursor {
+	w.compared = comparisons.Get().(*db.ComparedAccounts)
+	defer comparisons.Put(w.compared)
+	for w.compared.Reset(); err == nil && q.cursor.phase == recordPhase; q.cursor = p.state.cursor {
 		err = p.catchUpRange(ctx, q, w)
 	}
 	return err
@@ -154,8 +156,11 @@ type chunkWriter struct {
 	compared *db.ComparedAccounts // the source's since the cursor last moved, or nil if they are not all known
 }
 
-// chunks keeps their memory from one partition to the next.
-var chunks = sync.Pool{New: func() any { return new(db.Chunk) }}
+// These keep their memory from one partition to the next.
+var (
+	chunks      = sync.Pool{New: func() any { return new(db.Chunk) }}
+	comparisons = sync.Pool{New: func() any { return new(db.ComparedAccounts) }}
+)
 
 // newChunkWriter allows for an earlier pull that broke off with accounts or ids that have not been synced.
 func (p *pull) newChunkWriter() *chunkWriter {
