@@ -34,6 +34,7 @@ type options struct {
 	binary, dir         string
 	port                int
 	memoryMiB, cacheMiB int64
+	logMemoryMiB        int64
 	retention, every    time.Duration
 	ids                 int64 // built before the start
 	lapseAt, crashAt    time.Duration
@@ -49,6 +50,7 @@ func main() {
 	flag.IntVar(&o.port, "port", 7000, "the first of 11 ports")
 	flag.Int64Var(&o.memoryMiB, "memory", 512, "the store's budget, in MiB")
 	flag.Int64Var(&o.cacheMiB, "cache", 256, "how many MiB more the store's cgroup has, for the kernel's cache; -1 makes no cgroup")
+	flag.Int64Var(&o.logMemoryMiB, "log-memory", 4096, "the log's budget, in MiB; with 0 it stays cold, and asks the store about every id and account")
 	flag.DurationVar(&o.load.Duration, "duration", 20*time.Minute, "how long to run")
 	flag.DurationVar(&o.retention, "retention", 15*time.Minute, "how long ids are remembered")
 	flag.DurationVar(&o.every, "every", time.Minute, "how often to print a row")

@@ -42,6 +42,7 @@ func startSite(ctx context.Context, o options) (*site, error) {
 	s := &site{dir: dir, binary: o.binary, servers: map[cluster.Process]*exec.Cmd{}, cluster: cluster.Loopback([]string{"site"}, []string{"door"}, 1, o.port)}
 	settings := &s.cluster.Settings
 	settings.StoreMemoryBytes, settings.IDRetention, settings.LogBytes = o.memoryMiB<<20, o.retention, 1<<30
+	settings.LogMemoryBytes = o.logMemoryMiB << 20
 	settings.CommandDeadline = time.Minute // it outlasts a crash of the store
 	if o.cacheMiB >= 0 {
 		err = s.makeCgroup((o.memoryMiB + o.cacheMiB) << 20)
