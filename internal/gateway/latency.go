@@ -21,6 +21,7 @@ type latencyMeter struct {
 	total, earlier histogram.Waits
 	earlierAt      time.Duration
 	recent         recentLatencies
+	greeted        histogram.Waits // see writesAreLate
 }
 
 // recentLatencies is what makes a Flow, in a form that adds up.

@@ -26,9 +26,11 @@ func (s *shards) greet(now time.Duration) {
 	var callers wire.Callers
 	s.each(func(sh *shard) { heldUp, callers = heldUp || sh.heldUp(), callers.And(sh.census.callers) })
 
+	late := s.writesAreLate()
+
 	needs, first := map[cluster.Process]uint64{}, s.all[0]
 	first.lock()
-	first.router.Greet(heldUp, callers)
+	first.router.Greet(heldUp, late, callers)
 	leader := first.router.Leader().Log
 	for _, log := range first.router.HeardLogs() {
 		needs[log] = max(s.demand.Rate(), bandwidth.LeastNeed)

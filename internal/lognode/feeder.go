@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"holdout/internal/cluster"
+	"holdout/internal/format"
 	"holdout/internal/net/transport"
 	"holdout/internal/sched"
 	"holdout/internal/voting"
@@ -68,6 +69,7 @@ func (s *Server) runFeed(ctx context.Context, store cluster.Process) error {
 		if apply != nil && f.heard && !s.outgrown(f.report.Applied) {
 			apply.For = f.report.Start
 			apply.FewVoters = progress.voters < redundantVoters
+			apply.WritesLate = layout.Format >= format.Fifth && s.audience.writesAreLate(now)
 			apply.Unwanted = logpos.Index(s.unwanted.Load())
 			send(s.net, store, transport.Bulk, apply)
 			if len(apply.Entries) > 0 && f.sent.Index < progress.released.Index {

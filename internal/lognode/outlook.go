@@ -55,10 +55,11 @@ type audience struct {
 }
 
 type hearing struct {
-	unheard quorum.HostSet
-	heldUp  bool
-	callers wire.Callers
-	until   time.Duration // when the gateway is no longer taken to run
+	unheard    quorum.HostSet
+	heldUp     bool
+	writesLate bool
+	callers    wire.Callers
+	until      time.Duration // when the gateway is no longer taken to run
 }
 
 // gatewaySilence is ten of a gateway's Hellos.
@@ -70,7 +71,7 @@ func (a *audience) observe(now time.Duration, gateway cluster.Process, hello *wi
 	if a.gateways == nil {
 		a.gateways = map[cluster.Process]hearing{}
 	}
-	a.gateways[gateway] = hearing{hello.Unheard, hello.HeldUp, hello.Callers, now + gatewaySilence}
+	a.gateways[gateway] = hearing{hello.Unheard, hello.HeldUp, hello.WritesLate, hello.Callers, now + gatewaySilence}
 }
 
 // callersBeside gives the hosts that use the other gateways.
@@ -83,6 +84,18 @@ func (a *audience) callersBeside(now time.Duration, asker cluster.Process) (all 
 		}
 	}
 	return all
+}
+
+// writesAreLate reports whether some gateway last said so.
+func (a *audience) writesAreLate(now time.Duration) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, h := range a.gateways {
+		if now < h.until && h.writesLate {
+			return true
+		}
+	}
+	return false
 }
 
 // hears reports whether some gateway is in touch with a site, in both directions.

@@ -21,10 +21,10 @@ const (
 	// pagePatience is longer than a store waits to reach a position.
 	pagePatience = 6 * time.Second
 	// A scan rests so many times as long as a page took: little while payments
-	// wait for the memory to fill, and as long as the stores' scrub when it only compares.
+	// wait for the memory to fill, and as long as the stores' scrub when it only compares or gives way to them.
 	loadingRest, comparingRest = 1, 19
 	// longestPage bounds the time that counts for a page, since most of a longer one was spent waiting.
-	longestPage = 5 * time.Millisecond
+	longestPage = 10 * time.Millisecond
 )
 
 var errNoPage = errors.New("the store has sent no page that the log can use")
@@ -83,12 +83,11 @@ func (s *Server) scanStore(ctx context.Context, store cluster.Process) {
 }
 
 func (s *Server) runScan(ctx context.Context, store cluster.Process, scan *resident.Scan) error {
-	rest := time.Duration(loadingRest)
-	if scan.OnlyCompares() {
-		rest = comparingRest
-	}
 	for {
-		began := s.clock.Monotonic()
+		began, rest := s.clock.Monotonic(), time.Duration(loadingRest)
+		if scan.OnlyCompares() || s.leadership.Load() == nil && s.audience.writesAreLate(began) { // a leader's may be late for want of it
+			rest = comparingRest
+		}
 		page, ok := ask[*wire.Preloaded](ctx, s, store, pagePatience, func(id uint64) {
 			request := scan.Request()
 			request.ID = id

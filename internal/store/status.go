@@ -32,6 +32,7 @@ func (s *Server) Status() storeapi.Status {
 		Effects: s.applier.effects.Load(), Fetches: s.counts.fetches.Load(),
 		KeysRead: s.counts.keysRead.Load(), Refusals: s.counts.refusals.Load(),
 		Copies: s.repairer.RebuildsBegun(), CopiedBytes: s.progress.CopiedBytes(), Slowness: s.slowness.status(),
+		GivingWay: s.sender.IsGivingWay(),
 	}
 	d, problem := s.databases.Serving()
 	_, assigned := db.Assignment(s.layout.Current(), s.self, d)

@@ -37,11 +37,14 @@ type Hello struct {
 	RetentionSetting time.Duration
 	// PostingRetentionSetting is posting_retention there. Since format.Fifth.
 	PostingRetentionSetting time.Duration
+	// WritesLate says that the writes which it has just answered had waited too long, so copies are to give way. Since format.Fifth.
+	WritesLate bool
 }
 
 func (m *Hello) fields(f *codec.Fields) {
 	codec.IntField(f, 1, &m.RetentionSetting)
 	codec.IntField(f, 2, &m.PostingRetentionSetting)
+	codec.BoolField(f, 3, &m.WritesLate)
 }
 
 // Callers tells which hosts have lately sent small commands: none, several, or the one whose address has this hash.
@@ -295,6 +298,8 @@ type Apply struct {
 	Repaired logpos.Index
 	// TrueBase is the log's own base, if Base is the repair's index to keep such a database from going on. Since format.Fourth.
 	TrueBase logpos.Index
+	// WritesLate repeats what some gateway has said in its last Hello. Since format.Fifth.
+	WritesLate bool
 }
 
 func (m *Apply) fields(f *codec.Fields) {
@@ -303,6 +308,7 @@ func (m *Apply) fields(f *codec.Fields) {
 	codec.ValueField(f, 3, &m.Passed, logpos.AppendPosition, logpos.ReadPosition)
 	codec.UintField(f, 4, &m.Repaired)
 	codec.UintField(f, 5, &m.TrueBase)
+	codec.BoolField(f, 6, &m.WritesLate)
 }
 
 // Applied is one log entry as a store sees it.

@@ -35,6 +35,7 @@ type Status struct {
 	NoRoom     bool              `json:"no_room,omitempty"` // and that its own disk is the reason
 	CatchUp
 	Slowness
+	GivingWay bool `json:"giving_way,omitempty"` // writes are late, so it supplies other stores only slowly
 
 	// Since the process started.
 	Effects     uint64 `json:"effects"`

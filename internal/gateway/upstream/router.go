@@ -2,6 +2,7 @@ package upstream
 
 import (
 	"fmt"
+	"holdout/internal/format"
 	"holdout/internal/logpos"
 	"log/slog"
 	"sync/atomic"
@@ -146,8 +147,9 @@ func (r *Router) EmptyExpired() {
 }
 
 // Greet asks every log for its status, and tells it whether writes are held up. It must be called every HelloEvery.
-func (r *Router) Greet(heldUp bool, callers wire.Callers) {
+func (r *Router) Greet(heldUp, writesLate bool, callers wire.Callers) {
 	hello := wire.Hello{HeldUp: heldUp, Unheard: r.logs.unheard(r.now()), Answered: r.Answered()}
+	hello.WritesLate = writesLate && r.Layout.Current().Format >= format.Fifth
 	hello.RetentionSetting, hello.PostingRetentionSetting = r.Layout.Current().RetentionSettings()
 	for _, s := range r.logs {
 		if hello.Callers = wire.NoCallers; s.log == r.leader.Log {

@@ -14,11 +14,11 @@ import (
 	"holdout/internal/wire"
 )
 
-// A page takes two or three milliseconds to make. The log asks for one at a time, and rests in between. Each page
-// sorts its partition's part of the write-back lists, which at the peak costs as much as reading 5,000 records.
+// A page of records takes about 5 ms to make. The log asks for one at a time, and rests in between. Smaller pages are mostly overhead:
+// each sorts its partition's part of the write-back lists, and a follower's store first waits some 40 ms for the log's next entries.
 const (
-	preloadPageRecords = 8192
-	preloadPageBytes   = 256 << 10
+	preloadPageRecords = 32 << 10
+	preloadPageBytes   = 768 << 10
 	preloadPageBlocks  = 64
 )
 

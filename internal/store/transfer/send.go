@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"holdout/internal/api/storeapi"
@@ -59,6 +59,7 @@ type Sender struct {
 	outflow throttle      // of moves
 	turns   *turns
 	routes  routes
+	lateAt  atomic.Pointer[time.Duration] // see GiveWay
 
 	consulting sync.Map // has the neighbours that need not be asked for their standings yet
 }
@@ -406,19 +407,11 @@ func (s *sendJob) paced() bool {
 // beginChunk makes a paced chunk small, so that neither end works on it for long, and
 // so that chunks keep coming, however low the rate and however many share it.
 func (s *sendJob) beginChunk() {
-	s.payload, s.sentAt, s.limit, s.pace = s.payload[:0], s.Clock.Monotonic(), ChunkBytes, db.NewPacer(s.Clock, 0)
+	s.payload, s.sentAt, s.limit = s.payload[:0], s.Clock.Monotonic(), ChunkBytes
 	if s.passedOver = 0; s.paced() {
 		s.limit = int(min(pacedChunkBytes, 1+s.moveRate()/(2*MaxPartitionsSent)))
 	}
-	if s.move || s.host.Busy() {
-		s.pace = db.NewPacer(s.Clock, s.restPerWork())
-	}
-}
-
-// restPerWork has each job rest at least half of the time, and keeps all of them together to half of the cores, or to one.
-func (s *Sender) restPerWork() int {
-	cores := max(1, min(runtime.NumCPU(), runtime.GOMAXPROCS(0))/2)
-	return max(1, len(s.sending)/cores-1)
+	s.pace = db.NewPacer(s.Clock, s.restPerWork(s.move || s.host.Busy()))
 }
 
 func (s *Sender) moveRate() int64 { return s.layout.Current().MoveBytesPerSecond() }

@@ -122,6 +122,7 @@ func (s sink) store(store *storeapi.Status) {
 	s.gauge("store_copy_done_bytes", "What it has received of the copy that is under way.", float64(store.Arrival.DoneBytes))
 	s.gauge("store_copy_expected_bytes", "An estimate of all that the copy under way will bring.", float64(store.Arrival.TotalBytes))
 	s.flag("store_copy_by_difference", "Whether it has kept its old data, and is sent only what has changed.", store.ByDifference)
+	s.flag("store_copy_giving_way", "Whether writes are late, so that it supplies other stores only slowly.", store.GivingWay)
 	s.flag("store_copy_waiting", "Whether its sources are supplying another site first.", store.WaitingBehind != "")
 	s.gauge("store_applied_index", "How far it has applied the log.", float64(store.Applied.Index))
 	s.gauge("store_flushed_index", "How much of the log that it has applied a restart would keep.", float64(store.Flushed))
