@@ -10,7 +10,6 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
 	"holdout/internal/engine"
-	"holdout/internal/store/dataset"
 	"holdout/internal/store/keyspace"
 	"holdout/internal/store/mvcc"
 )
@@ -192,9 +191,7 @@ func (d *DB) savePartitionState() (arrived cluster.PartitionSet) {
 
 func (d *DB) appendToArchives(records *datasetRecords) error {
 	for i, archive := range d.archives.all {
-		archive.changing.Lock()
-		err := d.appendLocked(archive, records[i])
-		archive.changing.Unlock()
+		err := d.appendTo(archive, func(now engine.Times) error { return archive.Append(records[i], now) })
 		if clear(records[i]); err != nil { // or they would keep their segment in memory
 			return err
 		}
@@ -202,10 +199,12 @@ func (d *DB) appendToArchives(records *datasetRecords) error {
 	return nil
 }
 
-// appendLocked needs the archive's lock.
-func (d *DB) appendLocked(a *archive, records []dataset.Record) error {
-	if floor, _ := d.buffer.ReadableRange(); a.failure == nil { // no view will be of an earlier time
-		a.failure = a.Append(records, floor.Times)
+// appendTo is the only way to append to an archive. No view will be of an earlier time than the one that it gives to add.
+func (d *DB) appendTo(a *archive, add func(now engine.Times) error) error {
+	a.changing.Lock()
+	defer a.changing.Unlock()
+	if floor, _ := d.buffer.ReadableRange(); a.failure == nil {
+		a.failure = add(floor.Times)
 	}
 	return a.failure
 }

@@ -10,6 +10,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
+	"holdout/internal/engine"
 	"holdout/internal/logpos"
 	"holdout/internal/store/keyspace"
 	"holdout/internal/store/mvcc"
@@ -104,13 +105,14 @@ func (d *DB) archiveChunk(c arrivingChunk) error {
 		if len(c.archived[i]) == 0 {
 			continue
 		}
-		archive.changing.Lock()
-		err := ErrDropped
-		if c.isWantedIn(d.Partitions()) {
+		err := d.appendTo(archive, func(now engine.Times) error {
+			if !c.isWantedIn(d.Partitions()) { // which commitChunk will report
+				return nil
+			}
 			archive.milestones.forget()
-			err = d.appendLocked(archive, c.archived[i])
-		}
-		if archive.changing.Unlock(); err != nil {
+			return archive.Append(c.archived[i], now)
+		})
+		if err != nil {
 			return err
 		}
 	}

@@ -138,8 +138,8 @@ func (d *DB) divide(seg *mvcc.Segment) {
 }
 
 func (d *DB) appendListings(listings []stored.Entry) error {
-	floor, _ := d.buffer.ReadableRange() // no view will be of an earlier time
-	return d.archives.each[StatementIndex].Archive.(statements.Archive).AppendEntries(listings, floor.Times)
+	a := &d.archives.each[StatementIndex]
+	return d.appendTo(a, func(now engine.Times) error { return a.Archive.(statements.Archive).AppendEntries(listings, now) })
 }
 
 func (a *absorber) add(lists *writeback.Lists, path []byte, r Record) {
