@@ -228,14 +228,12 @@ func (r *leadership) serve(ctx context.Context, seq *sequencer.Sequencer) {
 			r.gathered = nil
 		default:
 		}
-		again := seq.Step(r.conditions(seq, progress))
+		now := r.conditions(seq, progress)
+		seq.Answer(now)
+		r.flush()
+		again := seq.Step(now)
 		r.publish(seq, progress)
-		if again || len(r.requests) > 0 {
-			r.outgoing.FlushInBackground()
-		} else {
-			r.outgoing.Flush()
-		}
-		if again {
+		if r.flush(); again {
 			continue
 		}
 		if at := seq.WakeAt(); at != 0 {
@@ -256,6 +254,15 @@ func (r *leadership) serve(ctx context.Context, seq *sequencer.Sequencer) {
 			r.gathered = nil
 		case <-changed:
 		}
+	}
+}
+
+// flush sends what the sequencer has said. The system calls are left to other goroutines if its own has enough to do.
+func (r *leadership) flush() {
+	if r.busy.Load() || len(r.requests) > 0 {
+		r.outgoing.FlushInBackground()
+	} else {
+		r.outgoing.Flush()
 	}
 }
 

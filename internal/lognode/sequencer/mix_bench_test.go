@@ -67,7 +67,7 @@ func (l *busyLeader) Send(_ cluster.Process, m wire.Message) {
 
 func newBusyLeader(b *testing.B) *busyLeader {
 	r := newRig(b)
-	r.active = format.Oldest
+	r.active = format.Newest
 	l := &busyLeader{stream: r.register(), tables: resident.New(r.seq.secret, 1<<30)}
 	l.do("OPEN a 10", "OPEN b 0", "HOLD h a b 1", "RELEASE h")
 	l.last, l.endedHold = r.last(), r.stateAt(r.last())["ih"].Value

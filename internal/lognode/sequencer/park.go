@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"holdout/internal/engine"
+	"holdout/internal/sched"
 	"holdout/internal/voting"
 )
 
@@ -13,6 +14,8 @@ import (
 // engine.Parking keeps that exact. This file decides only when a part runs, and what it may cost.
 //
 // The short wait is there because each part costs a record and a message, and most answers come within it.
+// Under load, the entries set that wait instead. A part gains nothing while the entry is gathering,
+// and when the entry leaves, it takes all that is ready, which would otherwise wait for the next.
 //
 // Invariant: a parked job waits only for the stores and for older parked jobs of its queue. The
 // oldest is subject to none of the limits here, so a queue always drains. A parked job stays
@@ -30,12 +33,16 @@ func (s *Sequencer) wakeBy(at voting.Time) {
 	}
 }
 
-// partIsDue reports whether j has waited long enough, and otherwise asks for a Step when it has.
+// partIsDue reports whether j has waited long enough, and otherwise sees to it that a Step comes when it has.
 func (s *Sequencer) partIsDue(j *job) bool {
-	if s.now.Now < j.partAt {
-		s.wakeBy(j.partAt)
+	switch {
+	case s.now.Gathering: // its end brings a Step. It has no end while full entries follow each other.
+		return s.now.Now >= j.partAt+sched.LongestGap
+	case s.gathered && !s.open.empty(), s.now.Now >= j.partAt:
+		return true
 	}
-	return s.now.Now >= j.partAt
+	s.wakeBy(j.partAt)
+	return false
 }
 
 // mayBegin reports whether a queue has a job that may begin. One that is short of
