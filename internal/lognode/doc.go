@@ -20,7 +20,6 @@
 //	decoded.go     the latest entries, decoded once for all feeds; entry.go reads their headers
 //	stores.go      what the stores report
 //	reads.go       vouching for a read, and routing it; relay.go passes an answer on to a gateway that cannot hear the store
-//	memoryreads.go answering its accounts from the log's memory
 //	postings.go    reads of the feed and of statements
 //
 // Around that path:

@@ -140,11 +140,7 @@ func (s *Server) lead(ctx context.Context, term logpos.Term) error {
 	if seq != nil {
 		tasks.Go(r.controlLayout)
 		tasks.Go(func() {
-			_ = every(ctx, hedge.TickEvery, func() error {
-				r.hedger.Tick(s.clock.Monotonic())
-				s.passOnLateReads()
-				return nil
-			})
+			_ = every(ctx, hedge.TickEvery, func() error { r.hedger.Tick(s.clock.Monotonic()); return nil })
 		})
 		tasks.Go(func() { s.scrubber.Run(ctx) })
 		r.serve(ctx, seq)

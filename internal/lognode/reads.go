@@ -1,6 +1,7 @@
 package lognode
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -10,7 +11,7 @@ import (
 	"holdout/internal/wire"
 )
 
-// onRead names one position, and has its memory and every store answer as of it. Whether this
+// onRead names one position, and has every store answer as of it. Whether this
 // log still leads is for the gateway to confirm: see voting.ReadQuorum. A
 // leader that cannot vouch yet keeps the read, and with it the connection,
 // waiting: the gateway would learn only a round trip later when to ask again.
@@ -37,7 +38,10 @@ func (s *Server) onRead(from cluster.Process, read *wire.Read) {
 				s.readPostings(read.Postings, routes, wire.Fetch{ID: read.ID, ReplyTo: from, At: at.Index, Exact: true, Present: present, Heavy: read.Heavy})
 				return
 			}
-			s.readFromMemory(routedRead{fetch: whole, at: at, routes: routes, hedger: r.hedger})
+			now := s.clock.Monotonic()
+			for store, part := range routes.ForRead(rand.Float64()).Divide(whole) {
+				r.hedger.Fetch(now, store, part)
+			}
 			return
 		}
 		select {

@@ -249,18 +249,6 @@ func (m *Fetch) Limit(i int) int {
 	return 0
 }
 
-// Only gives a Fetch for some of the keys of one that has no Slots. They are named by their places, in rising order.
-func (m *Fetch) Only(places []uint32) *Fetch {
-	part := *m
-	part.Keys, part.Slots, part.Limits = make([][]byte, len(places)), places, nil
-	for i, place := range places {
-		if part.Keys[i] = m.Keys[place]; int(place) < len(m.Limits) {
-			part.Limits = append(part.Limits, m.Limits[place])
-		}
-	}
-	return &part
-}
-
 // Cancel says that nobody waits for some fetches any more. A gateway sends it to
 // the leader, which alone knows the stores, and the leader passes it on.
 type Cancel struct {

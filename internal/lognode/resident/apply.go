@@ -35,7 +35,6 @@ func (c *Cache) Apply(e *wire.Applied, hashes []uint64) {
 		}
 	}
 	c.moveTo(e.Position)
-	c.times = e.Times
 	offer(c.reuses, reuse)
 	c.horizon = max(c.horizon, e.Horizon()) // the voting core's entries have none
 	for len(c.filter.generations) > 0 && c.filter.generations[0].until <= c.horizon {

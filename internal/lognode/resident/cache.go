@@ -14,7 +14,6 @@
 //
 //	apply.go    following the log
 //	supply.go   answering the leader, and sampling those answers for a check
-//	read.go     answering clients' reads of accounts
 //	scan.go     loading from a store; a later scan compares instead
 //	room.go     dividing the memory, and evicting
 //	table.go    a flat hash table; filter.go, the Bloom filters; memory.go, their pages
@@ -50,7 +49,6 @@ type Cache struct {
 	prefetching sync.RWMutex
 
 	at         logpos.Position // zero while the cache follows no log
-	times      engine.Times    // of the entry there; zero if that is the voting core's, or the cache was reset to it
 	advancing  bool            // some effects of the entry after at are in the tables already
 	latestTerm logpos.Term     // of any entry that has effects in the tables
 	horizon    engine.Uptime
@@ -151,7 +149,7 @@ func (c *Cache) Reset(at logpos.Position) {
 }
 
 func (c *Cache) moveTo(at logpos.Position) {
-	c.at, c.times, c.latestTerm, c.advancing = at, engine.Times{}, at.Term, false
+	c.at, c.latestTerm, c.advancing = at, at.Term, false
 	c.applied.Store(uint64(at.Index))
 }
 

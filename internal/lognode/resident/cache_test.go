@@ -198,7 +198,6 @@ func (w *world) verify() (unknown []string) {
 			w.t.Fatalf("at %d the cache has %x under %.20q, and the store has %x", w.last.Position.Index, got, key, want)
 		}
 	}
-	w.verifyRead(keys)
 	if s := w.cache.Status(); s.Bytes > s.Limit {
 		w.t.Fatalf("the cache takes %d bytes of %d", s.Bytes, s.Limit)
 	}

@@ -55,7 +55,9 @@ func (c *Cache) supplySome(records *engine.Table, numbers []uint32, from logpos.
 			sample.Keys, sample.records = append(sample.Keys, keys[number]), append(sample.records, record)
 		}
 	}
-	c.sampler.offer(sample)
+	if offer(c.sampler.samples, sample) {
+		c.sampler.wanted.Store(c.sampler.always.Load())
+	}
 	return others
 }
 
@@ -136,12 +138,6 @@ func mismatch(key, cached, stored []byte) error {
 type sampler struct {
 	wanted, always atomic.Bool
 	samples        chan Sample
-}
-
-func (s *sampler) offer(sample Sample) {
-	if offer(s.samples, sample) {
-		s.wanted.Store(s.always.Load())
-	}
 }
 
 // offer reports whether the sample has any keys. It drops the sample if too many wait.
