@@ -41,7 +41,7 @@ func UintAt(b []byte, at int) (v uint64, next int) {
 	for shift := uint(0); at < len(b) && shift < 64; shift += 7 {
 		c := b[at]
 		at++
-		if v |= uint64(c&0x7f) << shift; c < 0x80 && (shift < 63 || c < 2) {
+		if v |= uint64(c&0x7f) << (shift & 63); c < 0x80 && (shift < 63 || c < 2) {
 			return v, at
 		}
 	}
@@ -54,23 +54,22 @@ func IntAt(b []byte, at int) (int64, int) {
 	return int64(v>>1) ^ -int64(v&1), next
 }
 
-// Reader decodes what the Append functions wrote.
+// Reader decodes what the Append functions wrote. It moves an offset and not a slice, so that a read stores one word and no pointer.
 type Reader struct {
-	rest []byte
-	err  error
+	b      []byte
+	at     int
+	failed bool
 }
 
 // NewReader reads from b. Slices that it returns alias b.
-func NewReader(b []byte) *Reader { return &Reader{rest: b} }
+func NewReader(b []byte) *Reader { return &Reader{b: b} }
 
 // Uint reads a varint.
 func (r *Reader) Uint() uint64 {
-	v, n := binary.Uvarint(r.rest)
-	if n <= 0 {
+	v, next := UintAt(r.b, r.at)
+	if r.at = next; next > len(r.b) {
 		r.Fail()
-		return 0
 	}
-	r.rest = r.rest[n:]
 	return v
 }
 
@@ -82,33 +81,29 @@ func (r *Reader) Int() int64 {
 
 // Byte reads one raw byte.
 func (r *Reader) Byte() byte {
-	if len(r.rest) == 0 {
-		r.Fail()
-		return 0
+	if at := r.at; uint(at) < uint(len(r.b)) {
+		r.at++
+		return r.b[at]
 	}
-	v := r.rest[0]
-	r.rest = r.rest[1:]
-	return v
+	r.Fail()
+	return 0
 }
 
 // Skip reads past a prefix if that comes next, and reports whether it did.
 func (r *Reader) Skip(prefix string) bool {
-	so := len(r.rest) >= len(prefix) && string(r.rest[:len(prefix)]) == prefix
+	so := r.Len() >= len(prefix) && string(r.b[r.at:][:len(prefix)]) == prefix
 	if so {
-		r.rest = r.rest[len(prefix):]
+		r.at += len(prefix)
 	}
 	return so
 }
 
 // Uint64 reads eight raw bytes, the least first.
 func (r *Reader) Uint64() uint64 {
-	if len(r.rest) < 8 {
-		r.Fail()
-		return 0
+	if raw := r.Raw(8); raw != nil {
+		return binary.LittleEndian.Uint64(raw)
 	}
-	v := binary.LittleEndian.Uint64(r.rest)
-	r.rest = r.rest[8:]
-	return v
+	return 0
 }
 
 // Bool reads a flag.
@@ -117,7 +112,7 @@ func (r *Reader) Bool() bool { return r.Byte() != 0 }
 // Count reads the length of a list whose elements take at least a byte each.
 func (r *Reader) Count() int {
 	n := r.Uint()
-	if n > uint64(len(r.rest)) {
+	if n > uint64(r.Len()) {
 		r.Fail()
 		return 0
 	}
@@ -126,26 +121,24 @@ func (r *Reader) Count() int {
 
 // Bytes reads length-prefixed bytes without copying them.
 func (r *Reader) Bytes() []byte {
-	if b := r.rest; len(b) > 0 && b[0] < 0x80 && int(b[0]) < len(b) { // most are short, and need no call
-		end := 1 + int(b[0])
-		r.rest = b[end:]
-		return b[1:end:end]
+	if b, at := r.b, r.at; uint(at) < uint(len(b)) && b[at] < 0x80 { // most are short, and need no call
+		if end := at + 1 + int(b[at]); end <= len(b) {
+			r.at = end
+			return b[at+1 : end : end]
+		}
 	}
-	n := r.Count()
-	v := r.rest[:n:n]
-	r.rest = r.rest[n:]
-	return v
+	return r.Raw(r.Uint())
 }
 
 // Raw reads n bytes that have no length in front, without copying them. It gives nil if there are fewer.
 func (r *Reader) Raw(n uint64) []byte {
-	if n > uint64(len(r.rest)) {
+	if n > uint64(r.Len()) {
 		r.Fail()
 		return nil
 	}
-	v := r.rest[:n:n]
-	r.rest = r.rest[n:]
-	return v
+	at, end := r.at, r.at+int(n)
+	r.at = end
+	return r.b[at:end:end]
 }
 
 // Text reads length-prefixed bytes as a string.
@@ -153,24 +146,29 @@ func (r *Reader) Text() string { return string(r.Bytes()) }
 
 // Rest reads all that is left, without copying it.
 func (r *Reader) Rest() []byte {
-	rest := r.rest
-	r.rest = nil
+	rest := r.b[r.at:]
+	r.b, r.at = nil, 0
 	return rest
 }
 
 // Len is the number of bytes not yet read.
-func (r *Reader) Len() int { return len(r.rest) }
+func (r *Reader) Len() int { return len(r.b) - r.at }
 
 // Fail marks the input as malformed, for a decoder's own range checks.
-func (r *Reader) Fail() { r.rest, r.err = nil, ErrMalformed }
+func (r *Reader) Fail() { *r = Reader{failed: true} }
 
-// Err is the first error so far.
-func (r *Reader) Err() error { return r.err }
+// Err is ErrMalformed once the Reader has failed.
+func (r *Reader) Err() error {
+	if r.failed {
+		return ErrMalformed
+	}
+	return nil
+}
 
 // Finish is the first error, or ErrMalformed if bytes are left over.
 func (r *Reader) Finish() error {
-	if len(r.rest) > 0 {
+	if r.Len() > 0 {
 		r.Fail()
 	}
-	return r.err
+	return r.Err()
 }

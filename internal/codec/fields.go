@@ -55,12 +55,12 @@ func (r *Reader) FieldBlock() []byte {
 	if !r.Skip(fieldsFollow) {
 		return nil
 	}
-	block := r.rest
+	block := r.b[r.at:]
 	for r.Byte() != 0 {
 		r.Bytes()
 	}
-	length := len(block) - len(r.rest) - 1
-	if r.err != nil || length == 0 {
+	length := len(block) - r.Len() - 1
+	if r.failed || length == 0 {
 		r.Fail()
 		return nil
 	}

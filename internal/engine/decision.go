@@ -311,25 +311,24 @@ func (d *decision) appendDetails(b []byte) []byte {
 		when(d.countsPaid, countsPaid) | when(d.upTo, isUpTo) | when(d.whileOpen.paid != 0, hasPaid) | when(d.hold != nil, hasHold) | when(d.laterAlls != nil, hasLaterAlls) |
 		when(d.countedOn != 0, hasCountedOn) | when(d.described && len(d.ref) > 0, hasRef)
 	b = codec.AppendUint(b, flags)
-	optional := func(flag, n uint64) {
+	optional := func(b []byte, flag, n uint64) []byte {
 		if flags&flag != 0 {
-			b = codec.AppendUint(b, n)
+			return codec.AppendUint(b, n)
 		}
+		return b
 	}
-	optional(hasNumber, d.number)
-	optional(hasBlock, d.number-d.block)
-	optional(hasTime, d.time)
-	optional(hasFirst, uint64(d.first))
-	optional(hasLegs, uint64(d.legs))
+	b = optional(optional(b, hasNumber, d.number), hasBlock, d.number-d.block)
+	if flags < hasTime { // as for a plain payment
+		return b
+	}
+	b = optional(optional(optional(b, hasTime, d.time), hasFirst, uint64(d.first)), hasLegs, uint64(d.legs))
 	if d.described {
 		b = codec.AppendBytes(codec.AppendBytes(b, d.user), d.memo)
 	}
 	if flags&hasAccounts != 0 {
 		b = codec.AppendBytes(codec.AppendBytes(b, d.from), d.to)
 	}
-	optional(hasDrawn, uint64(d.drawn))
-	optional(hasCapture, d.capture)
-	optional(hasDeadline, uint64(d.deadline))
+	b = optional(optional(optional(b, hasDrawn, uint64(d.drawn)), hasCapture, d.capture), hasDeadline, uint64(d.deadline))
 	if flags&hasPaid != 0 {
 		b = d.whileOpen.append(b)
 	}
@@ -339,7 +338,7 @@ func (d *decision) appendDetails(b []byte) []byte {
 	if flags&hasLaterAlls != 0 {
 		b = codec.AppendBytes(b, d.laterAlls)
 	}
-	optional(hasCountedOn, uint64(d.countedOn))
+	b = optional(b, hasCountedOn, uint64(d.countedOn))
 	if flags&hasRef != 0 {
 		b = codec.AppendBytes(b, d.ref)
 	}

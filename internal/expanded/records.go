@@ -127,13 +127,18 @@ func (r *Records) addBlocks(blocks [][]byte, uptime time.Duration, wanted cluste
 	return nil
 }
 
+// addImplied keeps its lists in local variables, since an append through a pointer takes several times as long.
 func (r *Records) addImplied(l *impliedEffects) {
+	n, longest := len(r.Effects), uint32(0)
+	effects, hashes := slices.Grow(r.Effects, len(l.items))[:n+len(l.items)], slices.Grow(r.Hashes, len(l.items))[:n+len(l.items)]
 	for i := range l.items {
 		if item := &l.items[i]; !item.replaced {
-			r.add(l.keyOf(item), l.valueOf(item), item.due, item.hash)
-			r.lent = r.lent || item.end-item.value >= LastingBytes
+			e := &effects[n]
+			e.Key, e.Value, e.Due, hashes[n] = l.keyOf(item), l.valueOf(item), item.due, item.hash
+			n, longest = n+1, max(longest, item.end-item.value)
 		}
 	}
+	r.Effects, r.Hashes, r.lent = effects[:n], hashes[:n], r.lent || longest >= LastingBytes
 }
 
 // addUnfolded adds the implied effects, and their listings, for an entry of this uptime.

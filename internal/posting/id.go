@@ -1,6 +1,10 @@
 package posting
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+)
 
 // Most ids are 128 random bits, written as hexadecimal digits or as a UUID. A block keeps only the bits.
 const (
@@ -74,13 +78,21 @@ func appendUnpackedID(b, packed []byte, flags byte) []byte {
 }
 
 func appendDigits(b, packed []byte) []byte {
-	for i := 0; i < packedIDBytes; i += 4 {
-		values := uint64(binary.BigEndian.Uint32(packed[i:]))
-		values = (values | values<<16) & 0x0000ffff0000ffff
-		values = (values | values<<8) & 0x00ff00ff00ff00ff
-		b = binary.BigEndian.AppendUint64(b, digitsOf((values|values<<4)&(15*eachByte)))
-	}
-	return b
+	b = slices.Grow(b, hexIDBytes)
+	digits, bits := (*[hexIDBytes]byte)(b[len(b):len(b)+hexIDBytes]), (*[packedIDBytes]byte)(packed)
+	first, second := binary.BigEndian.Uint64(bits[:]), binary.BigEndian.Uint64(bits[8:])
+	binary.BigEndian.PutUint64(digits[:], digitsOf(spread(first>>32)))
+	binary.BigEndian.PutUint64(digits[8:], digitsOf(spread(first&math.MaxUint32)))
+	binary.BigEndian.PutUint64(digits[16:], digitsOf(spread(second>>32)))
+	binary.BigEndian.PutUint64(digits[24:], digitsOf(spread(second&math.MaxUint32)))
+	return b[:len(b)+hexIDBytes]
+}
+
+// spread gives each four bits of 32 a byte of their own.
+func spread(values uint64) uint64 {
+	values = (values | values<<16) & 0x0000ffff0000ffff
+	values = (values | values<<8) & 0x00ff00ff00ff00ff
+	return (values | values<<4) & (15 * eachByte)
 }
 
 // PackedID is an id as a block keeps it, for others that pass many ids on.
