@@ -10,6 +10,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/format"
+	"holdout/internal/sched"
 	"holdout/internal/wire"
 )
 
@@ -143,6 +144,38 @@ func TestABatchRunsWholeIfItsRecordsComeInTime(t *testing.T) {
 	s.settle()
 	if s.expect(b, "2 1"); len(s.answersTo(b)) != 1 || s.seq.WakeAt() != 0 {
 		t.Fatalf("it had %d answers, and a step is due at %v", len(s.answersTo(b)), s.seq.WakeAt())
+	}
+}
+
+func TestAnEntryThatHasGatheredTakesEveryReadyCommand(t *testing.T) {
+	s := newStall(t)
+	s.gathering = true
+	first, second := s.send(s.chained("a: INCR warm")), s.send(s.chained("b: INCR slow", "c: INCR warm"))
+	end := s.last()
+	s.gathering = false // and no time has passed
+	s.step()
+	s.release()
+	s.expect(first, "2")
+	if s.expect(second, "parked 3"); s.last() != end+1 {
+		t.Fatalf("that took %d entries", s.last()-end)
+	}
+}
+
+func TestABatchWaitsWholeWhileItsEntryGathersButNotForEver(t *testing.T) {
+	for waited, parts := range map[time.Duration]uint64{sched.LongestGap: 0, sched.LongestGap + time.Millisecond: 1} {
+		s := newStall(t)
+		s.gathering = true
+		b := s.send(s.chained("a: INCR slow", "b: INCR warm"))
+		s.now += waited
+		s.step()
+		s.questions, s.owed = nil, s.questions
+		s.recover()
+		s.gathering = false
+		s.step()
+		s.settle()
+		if s.expect(b, "1 2"); s.seq.ParkedBatches() != parts {
+			t.Errorf("after %v, %d batches have been parked", waited, s.seq.ParkedBatches())
+		}
 	}
 }
 

@@ -46,7 +46,7 @@ type rig struct {
 	holdLag, holdMargin time.Duration
 
 	unleased, refusing, frozen bool
-	congested                  bool
+	congested, gathering       bool
 	clearance                  *Clearance // nil clears all
 	storesHaveAll              bool       // so each sends the accounts of its holds along
 
@@ -148,7 +148,7 @@ func (r *rig) conditions() Conditions {
 	return Conditions{
 		Now: r.now, LogTime: epoch + engine.Time(r.now) + r.wallOffset, Format: r.active, Routes: r.table.Routes(r.now, nil),
 		Released: r.released, Admitted: !r.unleased, Frozen: r.frozen, Congested: r.congested, Writable: !r.unleased && !r.frozen,
-		HoldLag: r.holdLag, HoldMargin: r.holdMargin,
+		HoldLag: r.holdLag, HoldMargin: r.holdMargin, Gathering: r.gathering,
 	}
 }
 
