@@ -129,16 +129,15 @@ func (r *Records) addBlocks(blocks [][]byte, uptime time.Duration, wanted cluste
 
 // addImplied keeps its lists in local variables, since an append through a pointer takes several times as long.
 func (r *Records) addImplied(l *impliedEffects) {
-	n, longest := len(r.Effects), uint32(0)
-	effects, hashes := slices.Grow(r.Effects, len(l.items))[:n+len(l.items)], slices.Grow(r.Hashes, len(l.items))[:n+len(l.items)]
+	effects, hashes, longest := r.Effects, r.Hashes, uint32(0)
 	for i := range l.items {
 		if item := &l.items[i]; !item.replaced {
-			e := &effects[n]
-			e.Key, e.Value, e.Due, hashes[n] = l.keyOf(item), l.valueOf(item), item.due, item.hash
-			n, longest = n+1, max(longest, item.end-item.value)
+			effects, hashes = append(effects, engine.Effect{}), append(hashes, item.hash)
+			e := &effects[len(effects)-1]
+			e.Key, e.Value, e.Due, longest = l.keyOf(item), l.valueOf(item), item.due, max(longest, item.end-item.value)
 		}
 	}
-	r.Effects, r.Hashes, r.lent = effects[:n], hashes[:n], r.lent || longest >= LastingBytes
+	r.Effects, r.Hashes, r.lent = effects, hashes, r.lent || longest >= LastingBytes
 }
 
 // addUnfolded adds the implied effects, and their listings, for an entry of this uptime.
