@@ -3,9 +3,9 @@ package sequencer
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"holdout/internal/engine"
-	"holdout/internal/sched"
 	"holdout/internal/voting"
 )
 
@@ -20,6 +20,9 @@ import (
 // Invariant: a parked job waits only for the stores and for older parked jobs of its queue. The
 // oldest is subject to none of the limits here, so a queue always drains. A parked job stays
 // charged to QueuedBytes and FetchedBytes until it is done, so parking adds no unbounded memory.
+
+// longestGathering is the most that an entry should gather for.
+const longestGathering = 2 * time.Millisecond
 
 // WakeAt is when the caller should Step again even if there is no input, or zero.
 func (s *Sequencer) WakeAt() voting.Time { return s.wakeAt }
@@ -37,7 +40,7 @@ func (s *Sequencer) wakeBy(at voting.Time) {
 func (s *Sequencer) partIsDue(j *job) bool {
 	switch {
 	case s.now.Gathering: // its end brings a Step. It has no end while full entries follow each other.
-		return s.now.Now >= j.partAt+sched.LongestGap
+		return s.now.Now >= j.partAt+longestGathering
 	case s.gathered && !s.open.empty(), s.now.Now >= j.partAt:
 		return true
 	}

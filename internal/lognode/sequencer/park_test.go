@@ -10,7 +10,6 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
 	"holdout/internal/format"
-	"holdout/internal/sched"
 	"holdout/internal/wire"
 )
 
@@ -162,7 +161,7 @@ func TestAnEntryThatHasGatheredTakesEveryReadyCommand(t *testing.T) {
 }
 
 func TestABatchWaitsWholeWhileItsEntryGathersButNotForEver(t *testing.T) {
-	for waited, parts := range map[time.Duration]uint64{sched.LongestGap: 0, sched.LongestGap + time.Millisecond: 1} {
+	for waited, parts := range map[time.Duration]uint64{longestGathering: 0, longestGathering + time.Millisecond: 1} {
 		s := newStall(t)
 		s.gathering = true
 		b := s.send(s.chained("a: INCR slow", "b: INCR warm"))
