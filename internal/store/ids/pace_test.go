@@ -2,12 +2,15 @@ package ids
 
 import (
 	"encoding/binary"
+	"errors"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
 func (p *pair) runsOfTier(tier uint64) int {
@@ -62,4 +65,35 @@ func TestStoresThatTakeTheSameIDsDoNotSpillTogether(t *testing.T) {
 	if slices.Min(sizes) == slices.Max(sizes) {
 		t.Errorf("all have spilled after %d ids", sizes[0])
 	}
+}
+
+func TestAnArchiveClosesWhileAMergeHasBrokenOffToMakeAFilter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const mostReads = 1000
+		var p *pair
+		var closes atomic.Bool
+		var reads atomic.Int64
+		p = newPair(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && closes.Load() {
+				if p.cancel(); reads.Add(1) > mostReads {
+					return errors.New("it goes on reading")
+				}
+			}
+			return nil
+		})), tinyMemory)
+		for p.runsOfTier(1) < fanIn {
+			p.fill(1, 1000)
+			time.Sleep(time.Millisecond)
+			synctest.Wait()
+		}
+		p.change(func(s *Snapshot) { // while the merge of those runs rests
+			for i := range s.runs {
+				s.runs[i].filter = filter{}
+			}
+		})
+		closes.Store(true)
+		if <-p.tended; reads.Load() > mostReads {
+			t.Fatal("it makes the filter again and again")
+		}
+	})
 }

@@ -94,6 +94,7 @@ func (a *Archive) dropBefore(first uint64, begun underWay) error {
 	return a.remove(names)
 }
 
+// refilter fails if the archive is closing. Work that was dropped must not pass for done, or a merge would ask for it for ever.
 func (a *Archive) refilter(r run, bytes int64) error {
 	f := newFilter(bytes, r.entries())
 	if f.memory != nil {
@@ -103,7 +104,7 @@ func (a *Archive) refilter(r run, bytes int64) error {
 			seen++
 			return seen%(chunkPages*pageWords) != 0 || a.closing.Err() == nil
 		})
-		if err != nil || a.closing.Err() != nil {
+		if err = cmp.Or(err, a.closing.Err()); err != nil {
 			f.discard()
 			return err
 		}
