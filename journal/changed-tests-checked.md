@@ -45,4 +45,6 @@ The list was saved when Pebble synced the directory, but Pebble skips that sync 
 
 `TestAStoreWhoseReadsHangSaysThatItIsNotServing` failed in the run after that. It hung the disk's reads and asked for accounts and keys, but [the table](one-table.md) answers for those without the disk once it is full. So the test passed only if it outran the warming. With a wait for the warming it failed three times of three. It keeps that wait, and now also asks for a record that only the disk has.
 
+We then ran each test of the store by itself, again and again for ten seconds, with 24 threads on two cores. One of 321 failed: `TestALargeValueIsNotReadWhenItExpires` counted the blocks that the warming read, once in about 1,000 runs. Its rig now waits for the warming.
+
 Index: how it is tested | which changed tests were weaker, the bounds that were restored, and what the new store and the windows do worse

@@ -30,6 +30,9 @@ func newHoldRig(t *testing.T) *holdRig {
 	d, err := openOnly(t, vfs.NewMem())
 	must(t, err)
 	t.Cleanup(func() { d.Close(false) })
+	for d.WarmPartitions() != d.Partitions().Held { // the warming reads blocks, which some tests count
+		time.Sleep(time.Millisecond)
+	}
 	d.Whitebox().StopWriter()
 	r := &holdRig{T: t, DB: d, records: map[string][]byte{}}
 	r.executor = engine.NewExecutor(r, engine.Entry{}, time.Hour, cluster.KnownSecret)
