@@ -47,6 +47,14 @@ func sinceEndKey(holdNumber uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(make([]byte, 0, sinceEndKeyBytes), NamespaceEnded), holdNumber)
 }
 
+// EndedHoldOf gives the number of the hold's first posting if a key is that of such a record.
+func EndedHoldOf(key []byte) (number uint64, ok bool) {
+	if len(key) != sinceEndKeyBytes || key[0] != NamespaceEnded {
+		return 0, false
+	}
+	return binary.BigEndian.Uint64(key[1:]), true
+}
+
 func decodeSinceEnd(key, record []byte) (s sinceEnd) {
 	if record != nil {
 		r := codec.NewReader(record)

@@ -35,6 +35,7 @@ func (c *Cache) Apply(e *wire.Applied, hashes []uint64) {
 		}
 	}
 	c.moveTo(e.Position)
+	c.ended.follow(&e.Times)
 	offer(c.reuses, reuse)
 	c.horizon = max(c.horizon, e.Horizon()) // the voting core's entries have none
 	for len(c.filter.generations) > 0 && c.filter.generations[0].until <= c.horizon {
@@ -99,6 +100,7 @@ func (c *Cache) write(key []byte, f fingerprint, record []byte) {
 	p := c.partitionOf(f.hash)
 	t := p.tableOf(key)
 	if t == nil {
+		c.ended.note(key, f.hash)
 		return
 	}
 	if key[0] == engine.NamespaceID {

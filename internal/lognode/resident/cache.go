@@ -14,6 +14,7 @@
 //
 //	apply.go    following the log
 //	supply.go   answering the leader, and sampling those answers for a check
+//	ended.go    proving that a hold has had no late payment or refund
 //	scan.go     loading from a store; a later scan compares instead
 //	room.go     dividing the memory, and evicting
 //	table.go    a flat hash table; filter.go, the Bloom filters; memory.go, their pages
@@ -58,6 +59,7 @@ type Cache struct {
 	copyDebt   int // slots that have been copied, and that later writes have yet to make up for: see slotsPerWrite
 	allocator  allocator
 	filter     filter
+	ended      endedHolds
 	applied    atomic.Uint64 // at.Index, without a lock
 
 	hits, misses atomic.Uint64
@@ -162,6 +164,9 @@ func (c *Cache) Exclude(partitions cluster.PartitionSet) {
 }
 
 func (c *Cache) forget(partitions cluster.PartitionSet) {
+	if partitions.Len() > 0 {
+		c.ended = endedHolds{}
+	}
 	for p := range partitions.All() {
 		old := c.partitions[p]
 		c.partitions[p] = partition{}

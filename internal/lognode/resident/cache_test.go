@@ -38,7 +38,8 @@ type world struct {
 	last     wire.Applied
 	accounts []string
 	ids      []string
-	rising   bool // names begin with a count
+	pairs    []string // for each hold, the end of a POST that pays it late
+	rising   bool     // names begin with a count
 	names    int
 }
 
@@ -89,6 +90,9 @@ func (w *world) pay(verb string) string {
 	to := (from + 1 + w.dice.IntN(len(w.accounts)-1)) % len(w.accounts)
 	w.ids = append(w.ids, w.name(engine.NamespaceID))
 	w.run("%s %s %s %s 1", verb, w.ids[len(w.ids)-1], w.accounts[from], w.accounts[to])
+	if verb == "HOLD" {
+		w.pairs = append(w.pairs, fmt.Sprintf("%s LATE LEGS %s %s 1", w.ids[len(w.ids)-1], w.accounts[from], w.accounts[to]))
+	}
 	return w.ids[len(w.ids)-1]
 }
 
@@ -102,6 +106,8 @@ func (w *world) randomCommand() {
 		w.pay("HOLD")
 	case n < 19:
 		w.run("CAPTURE %s", w.ids[max(0, len(w.ids)-1-w.dice.IntN(40))])
+	case w.dice.IntN(2) == 0 && len(w.pairs) > 0:
+		w.run("POST %s HOLD %s", w.name(engine.NamespaceID), w.pairs[max(0, len(w.pairs)-1-w.dice.IntN(40))])
 	default:
 		w.executor.Register()
 	}

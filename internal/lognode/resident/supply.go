@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"holdout/internal/cluster"
 	"holdout/internal/engine"
 )
 
@@ -85,7 +86,7 @@ func (c *Cache) lookUp(key []byte, f fingerprint) (record []byte, known bool) {
 	p := c.partitionOf(f.hash)
 	t := p.tableOf(key)
 	if t == nil {
-		return nil, false
+		return nil, c.ended.provesAbsent(key, f.hash) && !c.excluded.Has(cluster.PartitionOfHash(f.hash))
 	}
 	if i, found := t.find(f); found {
 		record = t.record(i)
