@@ -60,7 +60,6 @@ var breaks = map[string]string{
 	"D61":           "local-statement-skips-postings",
 	"D52": `witness-key-forks witness-key-stops-writes witness-key-exhausts-logs gateway-key-bricks gateway-key-forges-acks
 		retired-key-returns admin-proof-outlives-cure stolen-key-keeps-restarts-out`,
-	"": "lead-goes-round", // breaks no promise
 }
 
 // openBugs reads the known issues, and gives the bugs that break each promise. Those that are not in the list above are under "".

@@ -1,6 +1,6 @@
 # Small writes stop if the leader dies just after a voter's link has become thin
 
-**Open.**
+**Not fixed, and now a stated limit.** Links this thin are under [a stated minimum](min-link-rate.md).
 
 **Who found it.** An independent model testing the voting rules saw 16 s without a write, twice, and left it as a lead.
 
@@ -48,4 +48,4 @@ It would not help where no panel can outvote the thin voter, or before format 8.
 
 **Test.** `TestWritesResumeWhenTheLeaderDiesJustAfterALinkThins` is expected to fail. Its control, with a link that carries the load, must pass.
 
-Index: availability | small writes stop if the leader dies just after a link thins; open
+Index: availability | small writes stop if the leader dies just after a link thins; now a stated limit

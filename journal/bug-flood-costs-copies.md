@@ -1,5 +1,7 @@
 # One client's flood took five voters to one
 
+The estimate of demand and the window that are described here have been replaced by [a stated minimum](min-link-rate.md).
+
 **How it showed.** On links of 2 Mbit/s that never changed, one client wrote values of 60 KB on twelve connections, and the leader dropped all four other sites.
 In the case flood-and-a-dip-cost-copies, links of 30 Mbit/s gave a third less during a flood, with the same end. Larger floods also made leaders resign one after another.
 

@@ -1,6 +1,6 @@
 # One huge write stopped all writes while it crossed a thin link
 
-**Partly open.**
+**Not fixed, and now a stated limit.** Links this thin are under [a stated minimum](min-link-rate.md). The clearance and the abandoning that are described here were deleted with that change.
 
 **How it showed.** An independent review worked it out from the code, and a second showed it in the voting simulator. One voter of five has links of 2 Mbit/s, the leader takes one write of 4 MB, and another site dies.
 Writes had not resumed 10 s later, which breaks promise 5. No answer was wrong.
@@ -9,8 +9,8 @@ Writes had not resumed 10 s later, which breaks promise 5. No answer was wrong.
 is released only once every voter that is worth waiting for has it. All later writes are behind it, and 4 MiB need 17 s on that link.
 
 **Fix.**
-1. No entry of over 640 KiB enters the log unless the link to each voter in touch has, within the last second, been seen to carry it within the lag bound ([clearance.go](../internal/lognode/sequencer/clearance.go)).
-   Only running a command tells its size, so the leader discards the entry, tries the links with padding ([burst.go](../internal/net/bandwidth/burst.go)), and runs the batch again. Light writes go on meanwhile.
+1. No entry of over 640 KiB enters the log unless the link to each voter in touch has, within the last second, been seen to carry it within the lag bound (`clearance.go`).
+   Only running a command tells its size, so the leader discards the entry, tries the links with padding (`burst.go`), and runs the batch again. Light writes go on meanwhile.
    A command that does not fit is refused, with the link's name: at once if that has shown its limit, and otherwise after 2.5 s. No message changes.
 2. A link can become thin just after it was tried. If a site is then lost, the write is awaited for only 7.5 s more, and the voter that lacks it loses its seat, if the others are a majority.
 3. The new schedules found a sibling. A new leader sent a voter's backlog twice, since the refusal of its first probe came after it had skipped the probing. With 1 MB at 2 Mbit/s, writes paused for 9.9 s. That refusal is now ignored.
@@ -50,7 +50,7 @@ The simulator loses what has not wholly left, and charges three round trips for 
 **A wrong belief.** We had written that the survivors must elect the one that has the entry, because the dead follower may have synced it. But only the leader commits, and Raft lets it be as late as it likes in counting its own copy.
 The early commit had gained nothing, since the write is not released until every voter has it.
 
-**Fix** ([abandon.go](../internal/voting/abandon.go)). No message or stored byte changes, and no log is cut but by a successor, as usual.
+**Fix** (`abandon.go`). No message or stored byte changes, and no log is cut but by a successor, as usual.
 1. While it awaits a voter, the leader does not tell Raft of its own sync. It does if a change of membership waits behind the write, and can be committed without that voter.
 2. A leader that resigns before the write is committed votes as if its log ended before it, until that log changes. Safety rests on this point alone.
 3. If a site is lost, the write is 5 s old, and a voter that lacks it is needed, the leader gives way. The gateway sends the command to the successor, which tries its links and refuses it.
@@ -97,4 +97,4 @@ A second review tried to make the 10 s cost a copy or an election on steady link
 All were served with the demo's delays (1.1 s), with round trips of 200 and 400 ms (2.7 s), and with every link at 7 to 10 Mbit/s. Beside a stream of 100 KB writes, one voter's link of 7.5 Mbit/s had four of six refused, and one of 5.5 all six.
 The demo's links have no slow start, so real TCP over long round trips is still untried.
 
-Index: availability | all writes waited while a huge one crossed a voter's thin link; a leader can now abandon it; open where the leader dies
+Index: availability | all writes waited while a huge one crossed a voter's thin link; now a stated limit

@@ -1,5 +1,7 @@
 # Under a heavy load, the lead can move again and again without a fault
 
+**Since ended in the models by [a stated minimum](min-link-rate.md),** which also has what was not tried. The rest of this entry is from before that.
+
 **How it shows.** In [the burst on separate machines](peak-on-separate-machines.md#the-burst), the lead moved five times in 26 s with no fault, and twice more just after a failover. Status said "can lose 0".
 Each move delays writes. No answer was wrong, no living voter was dropped, and "can lose" erred on the low side, so no promise was broken.
 
@@ -82,4 +84,4 @@ Trying one gateway of each entry point would bound it. We have not reproduced th
 - That the moves came from padding which underrates idle links. It may do that, but each new leader's links had looked sound while they were idle, and thin only once they were in use.
 - That the moves caused most of the backlog. At one gateway at den, a write's p99 rose by 2 s over the first three moves, and by 0.7 s over the fifth. It rose by 2.8 s in five seconds shortly before the fifth, with no move at all.
 
-Index: availability | a dead voter made a handover urgent, and a slow start looked like a thin link; open where a window opens very slowly
+Index: availability | a dead voter made a handover urgent, and a slow start looked like a thin link; ended in the models by a stated minimum

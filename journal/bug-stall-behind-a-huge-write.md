@@ -1,5 +1,7 @@
 # A stalled leader and a huge write stopped writes
 
+Links this thin are now under [a stated minimum](min-link-rate.md). The leader no longer gives way early, and that case is a stated limit.
+
 No answer was wrong.
 
 **How it showed.** An independent review told `loss_with_a_full_window` on links of 1.8 to 2.1 Mbit/s. At 2.05, writes had not resumed after that story's 10 s in 2 of its 72 tellings. At 2.03 they never did.

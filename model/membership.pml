@@ -12,7 +12,6 @@
  * Size: SITES, WITNESSES, TERMS, and the CHANGES and WRITES proposed in all.
  * With REGIONS any two sites may be twins in one membership and not in the next,
  * which covers any labels, and leaders that hold different ones.
- * With ABANDONS a former leader votes as if it lacked what it wrote and did not commit.
  */
 #include "quorum.pml"
 
@@ -34,13 +33,6 @@ Log logs[SITES + 2];
 
 byte marker[WITNESSES + 1]; /* positions; one spare, as an array cannot be empty */
 byte term, changes, writes;
-#ifdef ABANDONS
-byte leading, opening; /* the leader's site, and the index of its term's first entry */
-byte votesAs[SITES];   /* the position that counts in a site's votes until its log changes, or zero */
-#define EndInVotes(s) (votesAs[s] != 0 -> votesAs[s] : End(s))
-#else
-#define EndInVotes(s) End(s)
-#endif
 byte x, y; /* the choices of the current step */
 
 hidden byte i, h, at, from, ayes, both, split, rival, rivalFrom, rivalAyes, least;
@@ -102,7 +94,7 @@ inline findApplied(l, informed, n) {
 /* Everyone who would vote for site s. A witness's marker is its log. */
 inline findSupporters(s, set) {
 	set = 0;
-	for (h : 0 .. SITES - 1) { When(EndInVotes(h) <= End(s), set = set | Just(h)) }
+	for (h : 0 .. SITES - 1) { When(End(h) <= End(s), set = set | Just(h)) }
 	for (h : SITES .. HOSTS - 1) {
 #ifdef NO_MARKER_IN_VOTE
 		set = set | Just(h)
@@ -146,9 +138,6 @@ inline elect() {
 		check(leaderHoldsCommitted, Holds(x, COMMITTED, logs[COMMITTED].last));
 		checkRivals();
 		When(term < TERMS, term++; copy(LEADER, x, logs[x].last); append(Was, Next));
-#ifdef ABANDONS
-		When(Leading, leading = x; opening = logs[LEADER].last)
-#endif
 	:: else
 	fi
 }
@@ -158,9 +147,6 @@ inline sync(g, n) {
 	if
 	:: g >= SITES -> marker[g - SITES] = Position(logs[LEADER].term[n], n)
 	:: g < SITES && !Holds(g, LEADER, n) -> printf("host %d syncs up to entry %d\n", g, n); copy(g, LEADER, n);
-#ifdef ABANDONS
-		votesAs[g] = 0
-#endif
 	:: else
 	fi
 }
@@ -199,18 +185,6 @@ inline commit(informed) {
 	fi
 }
 
-/* The leader abandons all that it may. To abandon less could only make it refuse a vote. */
-inline abandon() {
-#ifdef ABANDONS
-#ifndef NO_COMMITTED_ENTRIES_IN_VOTE
-	When(logs[COMMITTED].last > opening, opening = logs[COMMITTED].last);
-#endif
-	When(Position(term, opening) < End(leading), votesAs[leading] = Position(term, opening));
-	leading = 0; opening = 0;
-#endif
-	skip
-}
-
 /* Each site is left with any part of the leader's log. Witnesses get no further
  * markers: one more could only make them refuse a vote. */
 inline endTerm() {
@@ -227,7 +201,7 @@ inline endTerm() {
 		d_step { sync(x, y) }
 	}
 	skip;
-	d_step { abandon(); copy(LEADER, COMMITTED, 0) }
+	d_step { copy(LEADER, COMMITTED, 0) }
 }
 
 #ifdef NO_OWN_TERM_COMMIT

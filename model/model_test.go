@@ -70,13 +70,6 @@ var sizes = []size{
 		needs:   map[string]string{"NO_SECOND_VOTE_FOR_THE_PANEL": bothOld},
 		reaches: []string{"TWINS_GIVE_UP_A_VOTE"},
 	},
-	{
-		model: "membership", name: "abandoned_write", defines: "SITES=3 WITNESSES=1 TERMS=3 CHANGES=0 WRITES=2 ABANDONS",
-		needs: map[string]string{"NO_COMMITTED_ENTRIES_IN_VOTE": nothingLost},
-	},
-	{model: "membership", name: "abandoned_change", defines: "SITES=3 WITNESSES=1 TERMS=2 CHANGES=1 WRITES=0 ABANDONS"},
-	{model: "membership", name: "abandoned_write_and_change", defines: "SITES=3 WITNESSES=1 TERMS=2 CHANGES=1 WRITES=1 ABANDONS", large: true},
-	{model: "membership", name: "abandoned_changes", defines: "SITES=2 WITNESSES=1 TERMS=3 CHANGES=2 WRITES=0 ABANDONS", large: true},
 	{model: "membership", name: "twins_three_witnesses", defines: "SITES=2 WITNESSES=3 TERMS=2 CHANGES=1 WRITES=0 REGIONS", large: true},
 	{model: "membership", name: "twins_down_and_up", defines: "SITES=2 WITNESSES=2 TERMS=2 CHANGES=2 WRITES=0 REGIONS", large: true},
 	{model: "membership", name: "twins_two_terms", defines: "SITES=3 WITNESSES=2 TERMS=2 CHANGES=1 WRITES=0 REGIONS", large: true},

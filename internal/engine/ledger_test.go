@@ -454,9 +454,6 @@ func (a *audit) disturb() {
 		}
 	case n < 20:
 		a.sweepAll()
-	case n < 21:
-		a.x.Discard()
-		a.book = a.committed.clone()
 	case n < 22:
 		a.failOver()
 		a.x.Activate(format.Newest)

@@ -247,7 +247,7 @@ func TestRandomHistoriesComeBackInAnyOrder(t *testing.T) {
 				w.failOverIn(format.Fifth)
 			case 1:
 				w.execute(parseLine(t, "RESEND;"+order[dice.IntN(len(order))]))
-				w.x.Discard()
+				w.failOverIn(format.Fifth)
 			case 2:
 				w.wait(time.Minute)
 				w.sweep()

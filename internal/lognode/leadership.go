@@ -195,7 +195,7 @@ func (r *leadership) begin(ctx context.Context) (*sequencer.Sequencer, error) {
 			retention := s.layout.Current().RetentionFor(tail.Last.IDRetention, tail.Last.Time == 0)
 			return sequencer.New(sequencer.Config{
 				Term: r.term, Limits: sequencer.DefaultLimits(), IDRetention: retention, HashSecret: s.layout.Current().HashSecret,
-				FirstFetch: rand.Uint64() >> 2, Tail: tail, Resident: s.memory, Fault: r.reportFault, Released: s.meters.released, Clear: s.clearance,
+				FirstFetch: rand.Uint64() >> 2, Tail: tail, Resident: s.memory, Fault: r.reportFault, Released: s.meters.released,
 			}, r, now), nil
 		}
 	}
@@ -310,7 +310,8 @@ func (r *leadership) conditions(seq *sequencer.Sequencer, p progress) sequencer.
 	return sequencer.Conditions{
 		Now: r.timers.now, Unconfirmed: r.timers.unconfirmed, LogTime: now.Time, Skew: now.Skew, Format: s.layout.Current().Format, Routes: s.stores.routes.Load(),
 		Released: p.released.Index, Admitted: p.refusal == "" && !p.yields, Frozen: p.fullLogs != 0 || !s.stores.covered.Load(), Congested: p.room == voting.Congested,
-		Crowded: p.room == voting.Crowded, Gathering: r.gathered != nil, Writable: r.writable && s.audience.hears(r.timers.own, r.host),
+		Crowded: p.room == voting.Crowded, LargestEntry: int(s.layout.Current().Settings.Timing().Backlog()),
+		Gathering: r.gathered != nil, Writable: r.writable && s.audience.hears(r.timers.own, r.host),
 		NoRoom: whyShortOfSpace(s.stores.routes.Load()), HoldLag: now.HoldLag, HoldMargin: now.HoldMargin,
 		Retention: r.retentions.count(s.layout.Current()), ResumeExpiry: r.resumeExpiry.Load(),
 	}

@@ -4,13 +4,11 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
 	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
-	"holdout/internal/lognode/sequencer"
 	"holdout/internal/net/bandwidth"
 	"holdout/internal/voting"
 	"holdout/internal/voting/protocol"
@@ -31,18 +29,19 @@ type linkState struct {
 // measureLinks runs at every site, since any may have to lead.
 func (s *Server) measureLinks() error {
 	layout, last, now := s.layout.Current(), s.links.Load(), s.clock.Monotonic()
-	gateways, heldUp := s.audience.listeners(now, layout.HostOf(s.site))
+	timing := layout.Settings.Timing()
+	gateways := s.audience.listeners(now, layout.HostOf(s.site))
 	demand, limit, inTouch := s.voter.needs()
 
 	needs := map[cluster.Process]uint64{}
 	for _, site := range layout.Sites {
 		if _, ok := inTouch[site.Host]; ok && site.Name != s.site {
-			needs[cluster.LogAt(site.Name)] = max(demand.Log, bandwidth.LeastNeed)
+			needs[cluster.LogAt(site.Name)] = bandwidth.Need(demand.Log, timing.MinLinkRate)
 		}
 	}
 	for _, gateway := range gateways {
-		if needs[gateway] = max(demand.Replies, bandwidth.LeastNeed); last.strained { // to tell which end of those links is thin
-			needs[gateway] = max(demand.Log, bandwidth.LeastNeed)
+		if needs[gateway] = bandwidth.Need(demand.Replies, timing.MinLinkRate); last.strained { // to tell which end of those links is thin
+			needs[gateway] = bandwidth.Need(demand.Log, timing.MinLinkRate)
 		}
 	}
 	since := map[cluster.Process]time.Duration{}
@@ -59,12 +58,9 @@ func (s *Server) measureLinks() error {
 	if r := s.leadership.Load(); r == nil {
 		s.demand.set(demand)
 	} else {
-		// A full link counts even if nobody waits, or clients that pace themselves would raise the demand to its limit.
-		byLinks := s.voter.wasCongested.Swap(false) || bandwidth.Full(limit, s.demand.log.Served())
-		next.Demand = s.demand.add(r.releasedBytes.Swap(0), readings, heldUp, byLinks, now)
+		next.Demand = s.demand.add(r.releasedBytes.Swap(0), readings, now)
 	}
-	next.PeakLog = s.demand.log.Peak()
-	if bandwidth.Full(limit, max(next.Demand.Log, s.demand.log.Served())) {
+	if bandwidth.Full(limit, next.Demand.Log) {
 		next.bottleneck = fmt.Sprintf("the links from %s to the other voters carry only %s", s.site, bandwidth.Text(limit))
 	}
 	s.links.Store(next)
@@ -99,7 +95,7 @@ func linkStateOf(layout *cluster.Cluster, readings map[cluster.Process]bandwidth
 		if peer.Role() == cluster.RoleGateway {
 			s.Gateways |= quorum.Hosts(h)
 			s.GatewayTrips[h] = min(cmp.Or(s.GatewayTrips[h], r.RoundTrip), r.RoundTrip)
-		} else if sites |= quorum.Hosts(h); bandwidth.Full(r.Out, log) {
+		} else if sites |= quorum.Hosts(h); bandwidth.Full(r.Out, log) && r.Out < layout.Settings.Timing().ThinBelow() {
 			slow |= quorum.Hosts(h)
 		}
 		if r.Out == 0 {
@@ -139,26 +135,6 @@ func unproven(layout *cluster.Cluster, readings map[cluster.Process]bandwidth.Re
 	return before &^ proven
 }
 
-// clearance tries the links to the other voters for an entry of some size, which must cross each within the lag bound.
-func (s *Server) clearance(bytes int) sequencer.Clearance {
-	var followers quorum.HostSet
-	s.voter.between(func() { followers = s.voter.node.Followers() })
-	layout := s.layout.Current()
-	within := layout.Settings.LagBound
-	c := sequencer.Clearance{Bytes: math.MaxInt}
-	for h := range followers.All() {
-		peer := layout.VoterAt(h)
-		rate, limited := s.meter.Try(peer, uint64(float64(bytes)/within.Seconds())+1)
-		most := max(int(float64(rate)*within.Seconds()), voting.Oversize)
-		named := limited || !c.Final && most < c.Bytes // a link that is still being tried is not the reason
-		if c.Bytes, c.Final = min(c.Bytes, most), c.Final || limited; named {
-			c.Why = fmt.Sprintf("overload: the link from %s to %s has not been seen to carry more than %d bytes within %v; split the command, or try again later",
-				s.site, peer.Place(), most, within)
-		}
-	}
-	return c
-}
-
 func (s *Server) describeLinks(status *logapi.Status) {
 	status.Demand, _, _ = s.voter.needs()
 	status.Capacity = map[string]protocol.Capacity{}
@@ -168,7 +144,7 @@ func (s *Server) describeLinks(status *logapi.Status) {
 }
 
 // demand is measured by the leader. The others follow its word, so that any of them can go on from there.
-type demand struct{ log, requests, replies bandwidth.Demand }
+type demand struct{ log, requests, replies bandwidth.Traffic }
 
 func (d *demand) set(to protocol.Demand) {
 	d.log.Set(to.Log)
@@ -177,19 +153,14 @@ func (d *demand) set(to protocol.Demand) {
 }
 
 // add takes in the bytes that were released since the last call, and those that the busiest entry point sent and got.
-func (d *demand) add(released uint64, readings map[cluster.Process]bandwidth.Reading, heldUp, byLinks bool, now time.Duration) protocol.Demand {
+func (d *demand) add(released uint64, readings map[cluster.Process]bandwidth.Reading, now time.Duration) protocol.Demand {
 	var requests, replies uint64
-	var entryFull bool
 	from, to := map[string]uint64{}, map[string]uint64{}
 	for peer, r := range readings {
 		if entry := peer.Place(); peer.Role() == cluster.RoleGateway {
 			from[entry], to[entry] = from[entry]+r.Received, to[entry]+r.Sent
 			requests, replies = max(requests, from[entry]), max(replies, to[entry])
-			entryFull = entryFull || heldUp && r.In+r.Out != 0
 		}
 	}
-	d.log.Add(released, heldUp, byLinks, now)
-	d.requests.Add(requests, heldUp, byLinks || entryFull, now)
-	d.replies.Add(replies, heldUp, byLinks || entryFull, now)
-	return protocol.Demand{Log: d.log.Rate(), Requests: d.requests.Rate(), Replies: d.replies.Rate()}
+	return protocol.Demand{Log: d.log.Add(released, now), Requests: d.requests.Add(requests, now), Replies: d.replies.Add(replies, now)}
 }

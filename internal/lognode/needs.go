@@ -22,7 +22,7 @@ func (s *Server) inService() logapi.InService {
 // gateway that is on its way out of the layout. It takes those out of the status's outlook too.
 func (s *Server) inServiceBy(status *logapi.Status) logapi.InService {
 	layout := s.layout.Current()
-	gateways, _ := s.audience.listeners(s.clock.Monotonic(), layout.HostOf(s.site))
+	gateways := s.audience.listeners(s.clock.Monotonic(), layout.HostOf(s.site))
 	gateways = slices.DeleteFunc(gateways, func(p cluster.Process) bool { return !layout.Has(p) })
 	in := logapi.InService{Cluster: layout, Leader: status, Gateways: gateways, Copies: map[cluster.Process]cluster.PartitionSet{}}
 	for _, site := range layout.Sites {

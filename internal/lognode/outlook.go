@@ -56,7 +56,6 @@ type audience struct {
 
 type hearing struct {
 	unheard    quorum.HostSet
-	heldUp     bool
 	writesLate bool
 	callers    wire.Callers
 	until      time.Duration // when the gateway is no longer taken to run
@@ -71,7 +70,7 @@ func (a *audience) observe(now time.Duration, gateway cluster.Process, hello *wi
 	if a.gateways == nil {
 		a.gateways = map[cluster.Process]hearing{}
 	}
-	a.gateways[gateway] = hearing{hello.Unheard, hello.HeldUp, hello.WritesLate, hello.Callers, now + gatewaySilence}
+	a.gateways[gateway] = hearing{hello.Unheard, hello.WritesLate, hello.Callers, now + gatewaySilence}
 }
 
 // callersBeside gives the hosts that use the other gateways.
@@ -117,15 +116,15 @@ func (a *audience) deaf(gateway cluster.Process, site quorum.Host) bool {
 	return a.gateways[gateway].unheard.Has(site)
 }
 
-// listeners gives the gateways that are in touch with a site in both directions, and whether writes are held up at any gateway.
-func (a *audience) listeners(now time.Duration, site quorum.Host) (gateways []cluster.Process, heldUp bool) {
+// listeners gives the gateways that are in touch with a site in both directions.
+func (a *audience) listeners(now time.Duration, site quorum.Host) (gateways []cluster.Process) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	maps.DeleteFunc(a.gateways, func(_ cluster.Process, h hearing) bool { return now >= h.until })
 	for gateway, h := range a.gateways {
-		if heldUp = heldUp || h.heldUp; !h.unheard.Has(site) {
+		if !h.unheard.Has(site) {
 			gateways = append(gateways, gateway)
 		}
 	}
-	return gateways, heldUp
+	return gateways
 }

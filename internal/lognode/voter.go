@@ -41,8 +41,6 @@ type voter struct {
 	bulk   *bulkQueue
 	noRoom atomic.Bool // it has no vote, and its log is full of what no other site has
 
-	wasCongested atomic.Bool // since the demand was last measured
-
 	mu        sync.Mutex
 	node      *voting.Node
 	broken    bool // the core met a damaged log in the middle of a step
@@ -119,9 +117,6 @@ func (v *voter) publish(now voting.Time) {
 	next := progress{invites: v.node.Candidacy(), released: v.node.Released(), fullLogs: v.node.FullLogs(), voters: v.node.FewestVoters()}
 	if next.term, next.leading = v.node.Leading(); next.leading {
 		next.invites, next.room = next.term, v.node.Room()
-		if next.room == voting.Congested {
-			v.wasCongested.Store(true)
-		}
 		next.yields = v.stillness.yields()
 		if err := v.node.Admit(now); err != nil {
 			next.refusal = err.Error()

@@ -37,22 +37,6 @@ func (n *Node) passLead() bool {
 	if n.waitsFor(n.others().Where(func(h quorum.Host) bool { return n.links[h].disk > t.Lately })) {
 		l.awaited = n.awake // any successor would wait for it too, and so would the election
 	}
-	if n.mustAbandonHuge() {
-		return n.giveWay("a site is lost, and a huge write has yet to reach " + n.cfg.names(n.lackingHuge()))
-	}
-	if n.waitsFor(n.others().Where(func(h quorum.Host) bool { return l.peers[h].crossing == n.awake })) {
-		if n.hugeWriteIsLate() && n.members.Quorum(n.hears().Without(n.cfg.Host)) { // a successor lacks it, and tries its own links first
-			return n.giveWay("a huge write has been crossing its links for " + seconds(n.awake-l.huge.at))
-		}
-		l.awaited = n.awake // a successor would be sent the same command
-	}
-	// No successor can get ahead of a stalled disk while such an entry crosses. One that has it by then must
-	// send it again, which takes up to the lag bound, and promise 5 has no room for two of those.
-	// A follower that waits for its own disk is no reason: a successor would wait for that too.
-	underWay := (n.awaitingOversize() & n.Followers()).Where(n.syncsPromptly)
-	if n.diskWait() > 2*t.Stall && underWay != 0 && !n.allLogsFull() && n.members.Quorum(n.hears().Without(n.cfg.Host)) {
-		return n.giveWay("its disk has stalled for " + seconds(n.diskWait()) + ", behind a huge write")
-	}
 	// With no explanation for a stall that no drop has ended, the likeliest fault is its own.
 	stuck := min(l.timeline.Age(n.released.Index, n.awake), n.awake-max(n.diskStalled, l.awaited))
 	unexplained := stuck > 2*t.Stall && !n.waitsFor(n.burdened())

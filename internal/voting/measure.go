@@ -22,8 +22,6 @@ type Measurements struct {
 	GatewayTrips map[quorum.Host]time.Duration
 	// Demand is known to a leader. While it is zero, the last leader's word stands.
 	Demand protocol.Demand
-	// PeakLog is the highest Demand.Log of about the last day, or zero if that is not known.
-	PeakLog uint64
 }
 
 // SetMeasurements replaces the last ones. The core keeps the map, and does not modify it.
@@ -32,6 +30,24 @@ func (n *Node) SetMeasurements(m Measurements) {
 		m.Demand = n.measured.Demand
 	}
 	n.measured = m
+	for h := range n.others().All() {
+		n.links[h].out.Note(m.Capacity[h].Out, n.awake)
+		n.links[h].in.Note(m.Capacity[h].In, n.awake)
+	}
+}
+
+// capacityTo is what this site tells of a link's limits. It leaves out a thin reading that may yet pass, and then reports a doubt.
+func (n *Node) capacityTo(h quorum.Host) (c protocol.Capacity, doubtful bool) {
+	steady := func(limit uint64, seen linkstat.Limit) uint64 {
+		if n.isThin(limit) && !seen.Steady(n.links[h].RoundTrip(), n.awake) {
+			doubtful = true
+			return 0
+		}
+		return limit
+	}
+	c = n.measured.Capacity[h]
+	c.Out, c.In = steady(c.Out, n.links[h].out), steady(c.In, n.links[h].in)
+	return c, doubtful
 }
 
 // Demand is the latest that a leader has measured.

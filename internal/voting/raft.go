@@ -188,7 +188,6 @@ func (n *Node) relay(m *pb.Message) {
 		if n.lead != nil && n.lead.peers[to.Host()].repeating {
 			entries = nil
 		}
-		n.noteOversize(to.Host(), entries)
 		app := &protocol.Append{Term: term, Seat: to, Prev: prev, Entries: entries, Commit: logpos.Index(m.GetCommit()), Openings: n.openings(prev, entries)}
 		n.outbox = append(n.outbox, protocol.Message{To: to.Host(), Body: app})
 	case pb.MsgAppResp:
@@ -211,7 +210,7 @@ func (n *Node) respond(responses []*pb.Message) {
 	for _, m := range responses {
 		if protocol.ID(m.GetTo()) != n.self {
 			n.relay(m)
-		} else if !n.holdOwnAck(m) {
+		} else {
 			_ = n.raft.Step(m) // fails only for a site that Raft does not list yet
 		}
 	}
@@ -282,11 +281,7 @@ func (n *Node) raftCampaign() {
 
 // raftVoteFor casts a vote that this package has already decided on.
 func (n *Node) raftVoteFor(candidate protocol.ID, req *protocol.VoteRequest) {
-	last := req.Last
-	if last.Before(n.last) && !last.Before(n.lastInVotes()) { // Raft would count what this site has abandoned
-		last = n.last
-	}
-	n.step(pb.MsgVote, uint64(candidate), req.Term, &pb.Message{LogTerm: new(uint64(last.Term)), Index: new(uint64(last.Index))})
+	n.step(pb.MsgVote, uint64(candidate), req.Term, &pb.Message{LogTerm: new(uint64(req.Last.Term)), Index: new(uint64(req.Last.Index))})
 	n.drainRaft()
 }
 
@@ -334,14 +329,6 @@ func (n *Node) raftPanelRecorded(panelID uint64, i logpos.Index) {
 	n.step(pb.MsgAppResp, panelID, n.term, &pb.Message{Index: new(uint64(i))})
 }
 
-// raftSynced tells Raft that this leader has synced its own log up to an index.
-func (n *Node) raftSynced(i logpos.Index) {
-	n.step(pb.MsgAppResp, uint64(n.self), n.term, &pb.Message{Index: new(uint64(i))})
-}
-
-// raftCommit is ahead of Node.commit until Raft has been drained.
-func (n *Node) raftCommit() logpos.Index { return logpos.Index(n.raft.BasicStatus().GetCommit()) }
-
 // raftResend has Raft send again what a follower may have missed.
 func (n *Node) raftResend(to protocol.ID) {
 	n.step(pb.MsgHeartbeatResp, uint64(to), n.term, &pb.Message{})
@@ -361,6 +348,4 @@ func (n *Node) raftProgress() {
 			p.reached, p.probing = logpos.Index(pr.Match), pr.State != tracker.StateReplicate
 		}
 	})
-	own := n.lead.peers[n.cfg.Host]
-	own.reached = max(own.reached, n.lead.heldAck)
 }

@@ -78,7 +78,7 @@ func (n *Node) write(w protocol.Write) {
 		p.bytes += uint64(len(e.GetData())) + 1
 	}
 	p.last = n.last.Index
-	n.noteWrite(p)
+	n.pendingBytes += p.bytes
 	n.pending, n.writes = append(n.pending, p), append(n.writes, w)
 }
 

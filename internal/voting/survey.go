@@ -30,13 +30,14 @@ type Survey struct {
 	Voteless   quorum.HostSet `json:",omitempty"` // witnesses that answer the leader, but would elect no successor
 	Standbys   quorum.HostSet `json:",omitempty"` // the twins without a vote that are healthy, current and whole; none is Eligible
 
-	Reach   map[quorum.Host]protocol.Reach // each site's latest word on its links
-	Disks   map[quorum.Host]time.Duration  // how long each host's syncs take now
-	Slow    map[quorum.Host]time.Duration  `json:",omitempty"` // how long they keep taking, for the disks that are slow: see slowdisk.go
-	Demand  protocol.Demand
-	PeakLog uint64                 // known to a leader: see Measurements
-	Noise   time.Duration          // how much queues add to round trips; a smaller difference means nothing
-	Names   map[quorum.Host]string `json:"-"`
+	Reach  map[quorum.Host]protocol.Reach // each site's latest word on its links
+	Disks  map[quorum.Host]time.Duration  // how long each host's syncs take now
+	Slow   map[quorum.Host]time.Duration  `json:",omitempty"` // how long they keep taking, for the disks that are slow: see slowdisk.go
+	Demand protocol.Demand
+	// ThinBelow is the rate from which a link is sound, whatever the demand. If it is zero, every limit counts.
+	ThinBelow uint64                 `json:",omitempty"`
+	Noise     time.Duration          // how much queues add to round trips; a smaller difference means nothing
+	Names     map[quorum.Host]string `json:"-"`
 }
 
 // Named lists hosts by their names.
@@ -71,7 +72,7 @@ func (n *Node) Survey() Survey {
 	if !m.Joint() && (m.Voters.Sites&s.Fit).Without(n.cfg.Host).Where(func(h quorum.Host) bool { return l.peers[h].knows < m.Index }) != 0 {
 		s.Outgoing = l.left // a voter that has not heard of the change would still need it
 	}
-	s.PeakLog, s.Standbys, s.Voteless = n.measured.PeakLog, n.readyStandbys(), n.voteless()
+	s.Standbys, s.Voteless = n.readyStandbys(), n.voteless()
 	s.Suspects = s.Fit.Where(func(h quorum.Host) bool { return l.peers[h].suspect })
 	s.Cold = n.cfg.Sites.Where(func(h quorum.Host) bool { return l.peers[h].copy.Cold })
 	s.Holed = n.cfg.Sites.Where(func(h quorum.Host) bool {
@@ -87,7 +88,7 @@ func (n *Node) survey(fit quorum.HostSet) Survey {
 	s := Survey{
 		Voters: m.Voters, Outgoing: m.Outgoing, Sites: n.cfg.Sites | m.Sites, Fit: fit, Eligible: m.Voters.Sites | m.Voters.Panel,
 		Reach: map[quorum.Host]protocol.Reach{n.cfg.Host: n.reach()}, Disks: map[quorum.Host]time.Duration{n.cfg.Host: n.syncs.Latency(n.awake, n.diskWait())},
-		Demand: n.measured.Demand, Slow: n.slowDisks(), Noise: n.noise(), Names: n.cfg.Names, Regions: n.cfg.Regions,
+		Demand: n.measured.Demand, ThinBelow: n.cfg.Timing.ThinBelow(), Slow: n.slowDisks(), Noise: n.noise(), Names: n.cfg.Names, Regions: n.cfg.Regions,
 	}
 	for h := range n.others().All() {
 		s.Disks[h] = n.links[h].disk

@@ -109,3 +109,8 @@ func (n *Node) planPanelWeight(p *plan) {
 		p.because("%s no longer share a region", n.cfg.names(p.voters.Sites))
 	}
 }
+
+// syncsPromptly reports that a follower tells of no slow or stalled disk.
+func (n *Node) syncsPromptly(h quorum.Host) bool {
+	return max(n.lead.peers[h].diskWait, n.links[h].disk) <= n.cfg.Timing.Lately
+}

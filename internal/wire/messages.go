@@ -25,7 +25,7 @@ type Hello struct {
 	// Echo, if set, is a probe. It and its answer travel on the Bulk lane, behind
 	// batches and replies, so its return shows that those are lost and not just slow.
 	Echo uint64
-	// HeldUp means that its clients' writes wait for longer than they should.
+	// HeldUp is neither set nor read. Release 1.3.0 sets it while its clients' writes wait.
 	HeldUp bool
 	// Unheard is the sites whose logs have not answered it lately.
 	Unheard quorum.HostSet

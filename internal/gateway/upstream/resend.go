@@ -122,11 +122,3 @@ func (s *Stream) hurry() {
 func (s *Stream) stalled() bool {
 	return s.sent.Len() > 0 && s.router.now()-max(s.heard, s.sent.First().sentAt) > stallAfter
 }
-
-// Waited is how long the present leader has owed the oldest answer.
-func (s *Stream) Waited() time.Duration {
-	if s.sent.Len() == 0 {
-		return 0
-	}
-	return s.router.now() - max(s.since, s.sent.First().sentAt)
-}

@@ -146,9 +146,9 @@ func (r *Router) EmptyExpired() {
 	r.HeavyStream.emptyExpired()
 }
 
-// Greet asks every log for its status, and tells it whether writes are held up. It must be called every HelloEvery.
-func (r *Router) Greet(heldUp, writesLate bool, callers wire.Callers) {
-	hello := wire.Hello{HeldUp: heldUp, Unheard: r.logs.unheard(r.now()), Answered: r.Answered()}
+// Greet asks every log for its status, and tells it whether writes are late. It must be called every HelloEvery.
+func (r *Router) Greet(writesLate bool, callers wire.Callers) {
+	hello := wire.Hello{Unheard: r.logs.unheard(r.now()), Answered: r.Answered()}
 	hello.WritesLate = writesLate && r.Layout.Current().Format >= format.Fifth
 	hello.RetentionSetting, hello.PostingRetentionSetting = r.Layout.Current().RetentionSettings()
 	for _, s := range r.logs {

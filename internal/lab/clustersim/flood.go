@@ -15,7 +15,7 @@ import (
 	"holdout/internal/lab/oracle"
 )
 
-// Flooded has no fault. The links between sites have ample room for the usual load, and one client sends more than they carry.
+// Flooded has no fault. The links between sites carry the minimum rate and have ample room for the usual load, and one client sends more than they carry.
 var Flooded Plot = (*world).playFlood
 
 // playFlood demands that no voter is dropped, no leader changes, and some of the flood is served.
@@ -31,7 +31,7 @@ func (w *world) playFlood() {
 		connections, values = 3, oneOf(w.dice, 1, 3)
 	}
 	heal := w.limitSites(thin, mbits*1e6/8)
-	w.run(lookEvery)
+	w.stateLinkRate(max(mbits*1e6/12, 2e6/8)) // what the links carry at their worst
 	w.demandService("its start")
 	w.demandHealth()
 	w.run(12 * time.Second) // the lead may yet move for speed

@@ -13,17 +13,17 @@ import (
 	"holdout/internal/lab/simnet"
 )
 
-// HugeWrite has one follower's links become thin, a client send one huge write, and another site die.
+// HugeWrite has one follower's links fall to the minimum rate, a client send one huge write, and another site die.
 var HugeWrite Plot = (*world).playHugeWrite
 
-// playHugeWrite demands that sound links serve the write at once, and that thin ones neither stop writes nor cost their voter.
+// playHugeWrite demands that the write is served if that rate allows it, and that it neither stops writes nor costs a voter.
 func (w *world) playHugeWrite() {
 	kbits, values := oneOf(w.dice, 1200, 2000, 2000, 2000, 5000, 8000, 20_000), oneOf(w.dice, 1, 2, 4, 4, 4)
 	scripted, delay := w.oneIn(4), upTo(w.dice, 5*time.Second)
 	if scripted {
 		values = 1 // it may make no more
 	}
-	w.run(lookEvery)
+	w.stateLinkRate(max(kbits, 2000) * 1000 / 8) // the cluster file takes no less
 	w.demandService("its start")
 	w.demandHealth()
 	w.run(12 * time.Second) // the lead may yet move for speed
@@ -54,8 +54,9 @@ func (w *world) playHugeWrite() {
 		w.await(time.Minute, func() bool { return len(done) > 0 })
 		return <-done
 	}
-	if err := outcome(write("sound:")); err != nil {
-		w.failWithStatus(Floods, "on sound links a huge write got %v", err)
+	fits := uint64(values)*1_000_000 < w.settings.Timing().Backlog()
+	if err := outcome(write("sound:")); fits && err != nil || !fits && !oracle.NoEffect(err) {
+		w.failWithStatus(Floods, "on ample links a huge write that fits (%v) got %v", fits, err)
 	}
 	w.run(6 * time.Second) // a host's huge writes are spaced out
 
@@ -100,6 +101,20 @@ func (w *world) playHugeWrite() {
 	}
 	heal()
 	w.recoverAll(what)
+}
+
+// stateLinkRate begins a plot. It starts every process again, with a minimum link rate in its cluster file.
+func (w *world) stateLinkRate(bytesPerSecond int) {
+	w.run(lookEvery)
+	down := w.inflict((*world).kill, w.nodes)
+	w.settings.MinLinkRate = uint64(bytesPerSecond)
+	layout := *w.layout
+	layout.Settings, w.layout = w.settings, &layout
+	for _, n := range w.nodes {
+		n.file = w.layout
+	}
+	w.repair(down)
+	w.run(lookEvery)
 }
 
 // limitSites limits the links between one site and the others, or with no name, between all.

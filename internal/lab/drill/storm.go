@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"holdout/internal/cluster"
 	"holdout/internal/lab/load"
 	"holdout/internal/lab/oracle"
 )
@@ -23,10 +24,13 @@ func storm() Drill {
 		{Name: "threefold", About: "the capacity is measured, and then exceeded for a minute by deep pipelines", Schedule: threefold, Tested: true,
 			Load: func(o *load.Options) { o.Pipeline, o.Connections = true, stormPipelines }},
 		{Name: "ordinary", About: "the same from ordinary clients, which retry without a pause", Schedule: threefold, Load: impatientPools},
-		{Name: "links-of-5", About: "ten times the usual load, on links between sites that carry half as much again", Schedule: floodTheLinks(5), Load: impatientWriters},
-		{Name: "links-of-2", About: "the same at two sites", Schedule: floodTheLinks(2), Load: impatientWriters},
+		{Name: "links-of-5", About: "ten times the usual load, on links between sites that carry half as much again", Schedule: floodTheLinks(5), Settings: leastLinkRate, Load: impatientWriters},
+		{Name: "links-of-2", About: "the same at two sites", Schedule: floodTheLinks(2), Settings: leastLinkRate, Load: impatientWriters},
 	}}
 }
+
+// leastLinkRate states 2 Mbit/s, so that the links of a flood have not failed.
+func leastLinkRate(s *cluster.Settings) { s.MinLinkRate = 2e6 / 8 }
 
 func impatientPools(o *load.Options) {
 	o.Pipeline, o.Backoff, o.Connections = false, 0, int(stormPools*(o.WriteRate+o.ReadRate))
@@ -42,7 +46,7 @@ func impatientWriters(o *load.Options) {
 func floodTheLinks(sites int) func(*Stage) {
 	return func(s *Stage) {
 		s.ShrinkTo(sites)
-		s.Wait(s.Pick(failureGap, 4*time.Second)) // until the opening of the accounts no longer counts as demand
+		s.Wait(s.Pick(failureGap, 4*time.Second))
 		s.throttleBackbone(1.5)
 		from := s.Wait(time.Second).From
 		s.setPace(10)

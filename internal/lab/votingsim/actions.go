@@ -12,6 +12,7 @@ var setupRules = []prose.Rule[action]{
 	// Timing must be set before the cluster starts.
 	{Form: "the election timeout is {time}", Means: func(t *telling) { t.timing.Promise = t.time() }},
 	{Form: "the lag bound is {time}", Means: func(t *telling) { t.timing.LagBound = t.time() }},
+	{Form: "the minimum link rate is {fraction} Mbit/s", Means: func(t *telling) { t.timing.MinLinkRate = uint64(t.fraction() * 1e6 / 8) }},
 	{Form: "sites may hold up writes for {time}", Means: func(t *telling) { t.timing.Stall = t.time() }},
 	{Form: "a silent host is dropped after {time}", Means: func(t *telling) { t.timing.Silence = t.time() }},
 	{Form: "leadership moves for speed after {time}", Means: func(t *telling) { t.timing.Calm = t.time() }},

@@ -59,23 +59,17 @@ func (s *site) measure(seen voting.Measurements) {
 
 // estimate is what a leader's process makes of the writes that it serves, a flood's among them.
 type estimate struct {
-	served     bandwidth.Demand
+	served     bandwidth.Traffic
 	unreleased []lightWrite
-	heldUp     bool // since the last sample
 }
 
 type lightWrite struct {
 	index logpos.Index
 	bytes int
-	at    time.Duration
 }
 
-const (
-	// heavyWrite is the size above which a gateway calls a write heavy.
-	heavyWrite = 64 << 10
-	// usualWait is how long a write may wait, beyond its round trips, before a gateway calls it held up.
-	usualWait = 150 * time.Millisecond
-)
+// heavyWrite is the size above which a gateway calls a write heavy.
+const heavyWrite = 64 << 10
 
 // estimateDemand keeps feeding the real estimate, as the log's process does.
 func (s *site) estimateDemand() {
@@ -89,9 +83,7 @@ func (s *site) estimateDemand() {
 		for ; len(s.unreleased) > 0 && s.unreleased[0].index <= s.released.Index; s.unreleased = s.unreleased[1:] {
 			bytes += s.unreleased[0].bytes
 		}
-		waits := len(s.unreleased) > 0 && s.w.now-s.unreleased[0].at > s.node.WriteFloor(0)+usualWait
-		s.served.Add(uint64(bytes), waits, s.heldUp || bandwidth.Full(s.node.LogLimit(), s.served.Served()), s.w.now)
-		s.heldUp = false
+		s.served.Add(uint64(bytes), s.w.now)
 	}
 	s.w.after(bandwidth.Every, s.estimateDemand)
 }

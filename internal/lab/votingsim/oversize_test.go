@@ -1,14 +1,36 @@
 package votingsim
 
 import (
+	"path/filepath"
 	"testing"
 
 	"holdout/internal/lab/known"
 	"holdout/internal/lab/votingsim/prose"
 )
 
-// The largest write needs 16 s to reach one voter of five, as if its links had become thin just after they were tried.
-// All wait for that, but not once a site is lost.
+// In each of these a link is far under the minimum rate while a huge write crosses it. Some telling
+// breaks what the story expects, and none may break a promise about answers.
+func TestStoriesBelowTheMinimumLinkRate(t *testing.T) {
+	files, err := filepath.Glob("testdata/limits/*.story")
+	if err != nil || len(files) == 0 {
+		t.Fatalf("no stories: %v", err)
+	}
+	for _, file := range files {
+		story := readStory(t, file)
+		var seen error
+		for paths := []*prose.Path{{}}; len(paths) > 0; paths = append(paths[1:], paths[0].Branches()...) {
+			if err := story.Tell(paths[0], Options{}); err != nil {
+				known.Limit(t, "huge-write-on-a-thin-link", "the story:", err)
+				seen = err
+			}
+		}
+		if seen == nil {
+			t.Errorf("%s now passes, so make it an ordinary story", file)
+		}
+	}
+}
+
+// The largest write needs 16 s to reach one voter of five, whose links have failed.
 func TestWritesResumeWhileAHugeOneCrossesAThinLink(t *testing.T) {
 	tell := func(bytes string) error {
 		return must(ParseStory(`The cluster is down to 5 sites and three witnesses. Call one of the followers X.
@@ -35,16 +57,14 @@ func TestWritesResumeWhileAnAbandonedHugeOneFillsTheLinks(t *testing.T) {
 	}
 }
 
-// The link was sound when it was tried. Once Y is lost nothing is released without it, and the write needs 29 s to cross.
+// Once Y is lost nothing is released without it, and the write needs 29 s to cross.
 func TestWritesResumeWhenALinkThinsUnderAHugeOneAndASiteIsLost(t *testing.T) {
 	story := must(ParseStory(`The cluster is down to 3 sites and three witnesses.
 		Call the leader X. Call one of the followers Y. Call the followers but Y F.
 		The links from X to F carry 1.1 Mbit/s.
 		The leader takes 1 writes of 4,000,000 bytes, 1 a second.
 		1 s passes. Y dies. 1 s passes. Within 9 s, writes resume.`))
-	if err := story.Tell(&prose.Path{}, Options{}); err != nil {
-		t.Fatal(err)
-	}
+	known.Limit(t, "huge-write-on-a-thin-link", `"Within 9 s, writes resume": it does not happen`, story.Tell(&prose.Path{}, Options{}))
 }
 
 // Only Y can be elected. It cannot know whether X had committed the write, which needs 29 s to reach F.
@@ -54,7 +74,7 @@ func TestWritesResumeWhenTheLeaderDiesAndAHugeWriteMustCrossAThinLink(t *testing
 		The links from F to the sites carry 1.1 Mbit/s.
 		The leader takes 1 writes of 4,000,000 bytes, 1 a second.
 		1 s passes. X dies. 1 s passes. Within 9 s, writes resume.`))
-	known.Bug(t, "huge-write-on-a-thin-link", `"Within 9 s, writes resume": it does not happen`, story.Tell(&prose.Path{}, Options{}))
+	known.Limit(t, "huge-write-on-a-thin-link", `"Within 9 s, writes resume": it does not happen`, story.Tell(&prose.Path{}, Options{}))
 }
 
 // Small writes do the same. They go on without F until its link shows a limit, and Y can release nothing until F has them: 3 MB need 22 s.
@@ -70,5 +90,5 @@ func TestWritesResumeWhenTheLeaderDiesJustAfterALinkThins(t *testing.T) {
 	if err := tell("100"); err != nil {
 		t.Fatal(err)
 	}
-	known.Bug(t, "backlog-on-a-thin-link", `"Within 9 s, writes resume": it does not happen`, tell("1.1"))
+	known.Limit(t, "backlog-on-a-thin-link", `"Within 9 s, writes resume": it does not happen`, tell("1.1"))
 }

@@ -140,14 +140,13 @@ func (s *site) propose(data []byte) (logpos.Position, bool) {
 		return logpos.Position{}, false
 	}
 	if room := s.node.Room(); room == voting.Congested || room == voting.Crowded && len(data) > heavyWrite {
-		s.heldUp = true
 		return logpos.Position{}, false
 	}
 	position, err := s.node.Propose(s.now(), s.leads, data)
 	if err == nil {
 		s.w.judge.checkAdmission(s, position)
 		if len(data) <= heavyWrite {
-			s.unreleased = append(s.unreleased, lightWrite{position.Index, len(data), s.w.now})
+			s.unreleased = append(s.unreleased, lightWrite{position.Index, len(data)})
 		}
 	}
 	return position, err == nil

@@ -16,7 +16,6 @@ type heavyWork struct {
 	queues      []*queue // those that have jobs, in the order of their turns
 	queuedBytes int
 	underWay    []slice // proposed, and not yet applied by the stores
-	clear       func(bytes int) Clearance
 }
 
 // slice is the entry of one heavy job.
@@ -48,6 +47,17 @@ func (h *heavyWork) hasRoom(applied logpos.Index, limit int) bool {
 	return limit > 0
 }
 
+const tooLargeForLinks = "overload: the write is more than min_link_rate carries in half of lag_bound; split the command"
+
+// runWithinBacklog refuses the commands that would make the entry too large for the slowest sound link. Only running them tells their size.
+func (s *Sequencer) runWithinBacklog(j *job) {
+	if s.now.LargestEntry > 0 {
+		s.executor.Bound(s.now.LargestEntry, tooLargeForLinks)
+		defer s.executor.Bound(0, "")
+	}
+	s.run(j)
+}
+
 // executeHeavy runs at most one job into the open entry, which is empty, and reports whether it did.
 // Each queue's first job may fetch meanwhile.
 func (s *Sequencer) executeHeavy() bool {
@@ -57,8 +67,9 @@ func (s *Sequencer) executeHeavy() bool {
 		q := h.queues[0]
 		h.queues = h.queues[1:]
 		j := q.jobs[0]
-		ran := j.awaited == 0 && (room && !s.awaitsClearance(j) || !room && j.fetched == nil) && s.readyToRun(j) && room && s.runCleared(j)
+		ran := j.awaited == 0 && (room || j.fetched == nil) && s.readyToRun(j) && room
 		if ran {
+			s.runWithinBacklog(j)
 			s.open.heavyBytes = requestOverhead + j.bytes + keyOverhead*len(j.fetched.Keys())
 			s.dequeue(q)
 		}

@@ -44,7 +44,6 @@ type job struct {
 	fetchedBytes int           // its part of Sequencer.fetchedBytes
 	awaited      int           // records that it has asked for, and that may yet come
 	keysPerRound int           // unless 0, the values have proved large: fetch only when first in line, and this many keys
-	large        *large        // if it has made too large an entry, which was discarded
 	prepared     bool          // it had all its records when that was last checked
 	done         bool          // it has left its queue
 

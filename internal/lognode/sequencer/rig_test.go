@@ -1,7 +1,6 @@
 package sequencer
 
 import (
-	"cmp"
 	"errors"
 	"holdout/internal/logpos"
 	"maps"
@@ -47,8 +46,8 @@ type rig struct {
 
 	unleased, refusing, frozen bool
 	congested, gathering       bool
-	clearance                  *Clearance // nil clears all
-	storesHaveAll              bool       // so each sends the accounts of its holds along
+	largestEntry               int
+	storesHaveAll              bool // so each sends the accounts of its holds along
 
 	resident   func(key []byte) bool // which keys the log has in memory, or nil for none
 	residentAt logpos.Index
@@ -81,12 +80,10 @@ func (r *rig) elect(last logpos.Index) {
 	if last > 1 {
 		tail.Last = engine.Entry{Times: r.log[last-2].Times, Writes: r.log[last-2].Writes}
 	}
-	r.seq = New(Config{Limits: r.limits, IDRetention: time.Hour, HashSecret: r.cluster.HashSecret, FirstFetch: uint64(r.now), Tail: tail, Resident: r, Clear: r.clear,
+	r.seq = New(Config{Limits: r.limits, IDRetention: time.Hour, HashSecret: r.cluster.HashSecret, FirstFetch: uint64(r.now), Tail: tail, Resident: r,
 		Released: func(after time.Duration) { r.releasedAfter = append(r.releasedAfter, after) }}, r, r.now)
 	r.now += time.Millisecond
 }
-
-func (r *rig) clear(bytes int) Clearance { return *cmp.Or(r.clearance, &Clearance{Bytes: bytes}) }
 
 func (r *rig) Applied() logpos.Index { return r.residentAt }
 
@@ -147,7 +144,7 @@ func (r *rig) conditions() Conditions {
 	}
 	return Conditions{
 		Now: r.now, LogTime: epoch + engine.Time(r.now) + r.wallOffset, Format: r.active, Routes: r.table.Routes(r.now, nil),
-		Released: r.released, Admitted: !r.unleased, Frozen: r.frozen, Congested: r.congested, Writable: !r.unleased && !r.frozen,
+		Released: r.released, Admitted: !r.unleased, Frozen: r.frozen, LargestEntry: r.largestEntry, Congested: r.congested, Writable: !r.unleased && !r.frozen,
 		HoldLag: r.holdLag, HoldMargin: r.holdMargin, Gathering: r.gathering,
 	}
 }

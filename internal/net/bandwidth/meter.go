@@ -9,8 +9,7 @@
 // A link that carries what is needed of it proves itself, and costs a few small messages.
 // One that is idle is tried with padding, a little at first (trial.go).
 // To have shown no limit is not to be sound, so a link is proven only by what it was seen to carry.
-// Before a large entry it is tried again, for that entry (burst.go).
-// What is needed of it is what has lately been served (demand.go).
+// What is needed of it is what has lately been carried, up to the stated minimum (traffic.go).
 package bandwidth
 
 import (
@@ -84,7 +83,6 @@ type link struct {
 	told     uint64          // the limit that the peer has been told of
 	queue    queue
 	trial    trial
-	burst    burst
 	out, in  limit
 	provenTo time.Duration // until when
 
@@ -147,7 +145,7 @@ func (m *Meter) Tick(needs map[cluster.Process]uint64) map[cluster.Process]Readi
 }
 
 func (l *link) needsMark(now time.Duration) bool {
-	return l.unmarked >= leastBytes || now < l.watched || l.trial.mark != 0 || l.burst.mark != 0 || l.queue.stands(now) || l.told != l.out.at(now) || now-*l.timeOf(l.number) >= idleEvery
+	return l.unmarked >= leastBytes || now < l.watched || l.trial.mark != 0 || l.queue.stands(now) || l.told != l.out.at(now) || now-*l.timeOf(l.number) >= idleEvery
 }
 
 func (l *link) timeOf(mark uint64) *time.Duration { return &l.markedAt[mark%uint64(len(l.markedAt))] }
@@ -156,10 +154,6 @@ func (m *Meter) mark(l *link, padding int, now time.Duration) {
 	if padding > 0 {
 		l.trial.send(l.number+1, padding, now)
 	}
-	m.send(l, padding, now)
-}
-
-func (m *Meter) send(l *link, padding int, now time.Duration) {
 	l.number++
 	l.unmarked, l.told, *l.timeOf(l.number) = 0, l.out.at(now), now
 	m.net.Send(l.peer, transport.Control, wire.Encode(&wire.LinkMark{Number: l.number, Lane: uint8(transport.Control), Limit: l.told}))
@@ -210,8 +204,9 @@ func (m *Meter) Reported(from cluster.Process, report *wire.LinkReport) {
 			l.provenTo = now + proofLasts
 		}
 		l.trial.due, l.trial.done = now+trialEvery, true
+	} else if l.out.at(now) != 0 { // a connection that has sped up must not keep the limit that it showed on the way
+		l.out.rate = max(l.out.rate, l.queue.carried())
 	}
-	l.burst.observe(report, min(l.trips[0], l.trips[1]), now)
 	if padding := l.continueTrial(report, now); padding > 0 {
 		m.mark(l, padding, now)
 	}

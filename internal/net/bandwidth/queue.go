@@ -22,6 +22,7 @@ type queue struct {
 	last   wire.LinkReport // that answered an announcement
 	seenAt time.Duration   // when a report last showed a queue, or zero if the last did not
 	runs   [len(lanes)]run
+	all    run // whether or not a queue stood
 }
 
 // run is the intervals between reports, up to the last, in which a lane always had more to send.
@@ -46,6 +47,11 @@ func (q *queue) observe(r *wire.LinkReport, limited bool, now time.Duration) (ra
 	last := q.last
 	q.last, q.seenAt = *r, 0
 	since, continuous := between(&last, r)
+	if !continuous {
+		q.all = run{}
+	} else {
+		q.all.add(since, true)
+	}
 	for i, lane := range r.Lanes {
 		switch run := &q.runs[i]; {
 		case !continuous || lane.Mark >= last.Announced:
@@ -60,6 +66,14 @@ func (q *queue) observe(r *wire.LinkReport, limited bool, now time.Duration) (ra
 		}
 	}
 	return rate
+}
+
+// carried is a rate at which bytes have lately arrived, which the link so carries at least.
+func (q *queue) carried() uint64 {
+	if len(q.all.intervals) < rateIntervals {
+		return 0
+	}
+	return q.all.rate()
 }
 
 // between reports false if either end has restarted, or the link has been quiet, or a clock has erred.

@@ -6,7 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"holdout/internal/lab/known"
+	"holdout/internal/voting"
+	"holdout/internal/voting/linkstat"
 )
 
 // A follower sends no entries, so a new leader's connections may begin with small windows. As in TCP's slow start, this
@@ -20,8 +21,40 @@ func TestASlowStartIsNotTakenForAThinLink(t *testing.T) {
 	}
 }
 
+// The meter does show limits here. A site tells the others of one only if it is steady and under the minimum.
 func TestAWindowThatOpensVerySlowlyIsNotTakenForAThinLink(t *testing.T) {
-	known.Bug(t, "lead-goes-round", "still read", slowStart(t, 1.05))
+	const capacity, firstWindow, patience = 125_000_000, 10 * 1460, 700 * time.Millisecond
+	thinBelow := voting.DefaultTiming().ThinBelow()
+	for roundTrip, growths := range map[time.Duration][]float64{
+		70 * time.Millisecond:  {2, 1.5, 1.25, 1.1, 1.05, 1.02},
+		130 * time.Millisecond: {2, 1.5, 1.25, 1.1, 1.05},
+		200 * time.Millisecond: {2, 1.5, 1.25, 1.1, 1.05},
+		300 * time.Millisecond: {2, 1.5, 1.25, 1.1, 1.05},
+	} {
+		for _, growth := range growths {
+			for _, log := range []int{2_000_000, 34_000_000} {
+				b := newBench(t, 0)
+				b.need, b.delay = min(log, voting.DefaultMinLinkRate), roundTrip/2
+				b.run(2 * trialEvery)
+				b.offered = log
+				var limit linkstat.Limit
+				var toldFor time.Duration
+				now, rate := time.Duration(0), firstWindow/roundTrip.Seconds()
+				for openFor := now; openFor < 2*lapse; now, rate = now+roundTrip, rate*growth {
+					if b.capacity = int(min(rate, capacity)); b.capacity == capacity {
+						openFor += roundTrip
+					}
+					b.run(roundTrip)
+					if limit.Note(b.out, now); b.out != 0 && b.out < thinBelow && limit.Steady(roundTrip, now) {
+						toldFor += roundTrip
+					}
+				}
+				if toldFor >= patience {
+					t.Errorf("with a round trip of %v, a growth of %v and a log of %s, the link counts as thin for %v", roundTrip, growth, Text(uint64(log)), toldFor)
+				}
+			}
+		}
+	}
 }
 
 // slowStart says how the meter was misled, if it was.

@@ -29,7 +29,7 @@ type Link struct {
 	// Out and In are the bytes a second that it carries from the site and to it, if it has been seen to have a limit.
 	Out  uint64 `json:"out_bytes_per_second,omitempty"`
 	In   uint64 `json:"in_bytes_per_second,omitempty"`
-	Thin bool   `json:"thin,omitempty"` // that is less than the present writes need, or would if its site led
+	Thin bool   `json:"thin,omitempty"` // that is clearly less than min_link_rate
 }
 
 // carries is empty for a link without a known limit.
@@ -47,7 +47,7 @@ func (l Link) carries() string {
 func (l Link) String() string { return l.Site + "-" + l.Peer }
 
 func (a answers) links(c *cluster.Cluster) []Link {
-	links, places := []Link{}, c.Places()
+	links, places, thinBelow := []Link{}, c.Places(), c.Settings.Timing().ThinBelow()
 	for i, site := range c.Sites {
 		for _, peer := range places[i+1:] {
 			link, other := Link{Site: site.Name, Peer: peer, State: LinkUnknown}, c.VoterAt(c.HostOf(peer))
@@ -58,12 +58,8 @@ func (a answers) links(c *cluster.Cluster) []Link {
 				link.State = LinkCut
 			}
 			if log := a.logs[site.Name]; log != nil {
-				needOut, needIn := log.Demand.Replies, log.Demand.Requests
-				if _, isSite := c.Site(peer); isSite {
-					needOut, needIn = log.Demand.Log, log.Demand.Log
-				}
 				link.Out, link.In = log.Capacity[peer].Out, log.Capacity[peer].In
-				link.Thin = link.Out != 0 && link.Out < needOut || link.In != 0 && link.In < needIn
+				link.Thin = link.Out != 0 && link.Out < thinBelow || link.In != 0 && link.In < thinBelow
 			}
 			links = append(links, link)
 		}

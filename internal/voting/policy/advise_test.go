@@ -26,10 +26,10 @@ func TestAFloodThatCompressesMovesNoLead(t *testing.T) {
 	}
 }
 
-func TestOnlyALinkThatHasShrunkMovesTheLead(t *testing.T) {
-	for peak, moves := range map[uint64]bool{240_000: false, 700_000: true} {
+func TestOnlyALinkUnderTheMinimumMovesTheLead(t *testing.T) {
+	for thinBelow, moves := range map[uint64]bool{230_000: false, 700_000: true} {
 		s := sound(3, 3)
-		s.Leader, s.Demand.Log, s.PeakLog = 1, 240_000, peak
+		s.Leader, s.Demand.Log, s.ThinBelow = 1, 240_000, thinBelow
 		for site, reach := range s.Reach {
 			for i, l := range reach.Links {
 				if s.Sites.Has(l.To) && (site == s.Leader || l.To == s.Leader) {
@@ -38,7 +38,7 @@ func TestOnlyALinkThatHasShrunkMovesTheLead(t *testing.T) {
 			}
 		}
 		if rivals := Advise(&s).Rivals; (rivals != nil) != moves {
-			t.Errorf("after a peak of %d, the rivals are %+v", peak, rivals)
+			t.Errorf("with a minimum of %d, the rivals are %+v", thinBelow, rivals)
 		}
 	}
 }
@@ -49,7 +49,7 @@ func TestAMoveForBetterLinksIsUrgentOnlyIfItSavesASeat(t *testing.T) {
 	for _, dead := range []hosts{0, one(5)} {
 		for limit, urgent := range map[uint64]bool{demand * 2 / 3: false, demand / 3: true} {
 			s := sound(5, 3)
-			s.Leader, s.Demand.Log, s.PeakLog = 1, demand, demand
+			s.Leader, s.Demand.Log = 1, demand
 			s.Fit &^= dead
 			for site, reach := range s.Reach {
 				for i, l := range reach.Links {

@@ -29,7 +29,7 @@ const (
 	// Downfall asks it of every limit, since whatever is near one may be judged on its other side a moment later.
 	headroom = 1.25
 	// tolerance is the share of the demand that a link must carry to serve it in full. A link that is full carries
-	// about all of the demand, and either figure may err. A voter keeps its seat with less: see voting.WorthWaitingFor.
+	// about all of the demand, and either figure may err. A voter keeps its seat with half, since a copy is worth more than a flood.
 	tolerance = 0.9
 )
 
@@ -86,14 +86,13 @@ func newGraph(s *voting.Survey, margin float64) *graph {
 			}
 			if answers && timely {
 				g.joined[site] |= one(l.To)
-				kept := !wary && g.Voters.Sites.Has(l.To) && voting.WorthWaitingFor(l.Capacity.Out, s.Demand.Log)
+				kept := !wary && g.Voters.Sites.Has(l.To) && carries(l.Capacity.Out, max(voting.Trickle, s.Demand.Log/2), 1)
 				if kept || carries(l.Capacity.Out, s.Demand.Log, g.marginFor(l.To, margin)) {
 					g.feeds[site] |= one(l.To)
 				}
 				inward := s.Demand.Requests
 				if g.Sites.Has(l.To) { // requests can be many times the log, and no site sends them
 					inward = min(inward, s.Demand.Log)
-					l.Capacity = protocol.Capacity{Out: g.ifShrunk(l.Capacity.Out), In: g.ifShrunk(l.Capacity.In)}
 				}
 				if carries(l.Capacity.Out, s.Demand.Log, headroom) && carries(l.Capacity.In, inward, headroom) {
 					g.ample[site] |= one(l.To)
@@ -109,15 +108,6 @@ func newGraph(s *voting.Survey, margin float64) *graph {
 		}
 	}
 	return g
-}
-
-// ifShrunk is a limit between sites, or none if the cluster has never served clearly more. It is then the load that has
-// grown to meet the link, and not the link that has failed. Load alone moves no lead: its excess is refused.
-func (g *graph) ifShrunk(limit uint64) uint64 {
-	if g.PeakLog != 0 && limit >= voting.Trickle && carries(limit, max(g.PeakLog, g.Demand.Log), 1/headroom) {
-		return 0
-	}
-	return limit
 }
 
 // timely asks headroom of the links between a site without a seat and the other followers, as Downfall does.
@@ -143,12 +133,21 @@ func (g *graph) reach(site host, among hosts) int {
 	return (g.feeds[site] & among).Len() + (g.ample[site] & among).Len()
 }
 
-// bothEnds gives a link the lower of the capacities that its two ends have seen.
+// bothEnds gives a link the lower of the capacities that its two ends have seen, if that is under the stated minimum.
+// So no load moves the lead or costs a seat while the links are sound: its excess is refused.
 func (g *graph) bothEnds(site host, l protocol.Link) protocol.Link {
 	if in := g.link(l.To, site).Capacity.In; in != 0 && carries(l.Capacity.Out, in, 1) {
 		l.Capacity.Out = in
 	}
+	l.Capacity = protocol.Capacity{Out: g.ifThin(l.Capacity.Out), In: g.ifThin(l.Capacity.In)}
 	return l
+}
+
+func (g *graph) ifThin(limit uint64) uint64 {
+	if g.ThinBelow != 0 && limit >= g.ThinBelow {
+		return 0
+	}
+	return limit
 }
 
 // link is what a site says of its link to a host.

@@ -209,7 +209,7 @@ type Ticket uint64
 // Capacity is what a link carries from this site and to it, in bytes a second. Zero is no known limit.
 type Capacity struct{ Out, In uint64 }
 
-// Demand is the bytes a second that small writes took when they were last served without waiting.
+// Demand is the bytes a second that small writes have lately taken: see bandwidth.Traffic.
 // A flood does not raise it to what the links carry.
 type Demand struct {
 	Log      uint64 // from the leader to each other site

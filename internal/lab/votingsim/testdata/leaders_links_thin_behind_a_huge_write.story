@@ -1,4 +1,4 @@
-# The write needs 29 s to reach anybody, over links that were sound when they were tried for it. No voter can be dropped
+# The write needs 29 s to reach anybody, over links that have just failed. No voter can be dropped
 # for that, so the leader must give way to one that lacks the write, before the next failure comes 15 s later.
 For every N of 2, 3, 4 and 5:
 The cluster is down to N sites and three witnesses.

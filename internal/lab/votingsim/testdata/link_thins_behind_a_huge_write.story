@@ -1,4 +1,4 @@
-# The write needs 29 s to reach X, whose links were sound when they were tried for it. That is one failure, and
+# The write needs 29 s to reach X, whose links have just failed. That is one failure, and
 # the next comes 15 s later. Of three sites, X would then be needed. So it must have lost its seat before.
 For every N of 3, 4 and 5:
 The cluster is down to N sites and three witnesses.

@@ -1,4 +1,4 @@
-# The write needs 16 s to reach X, whose links were sound when they were tried for it. Promise 5 does not wait that long.
+# The write needs 16 s to reach X, whose links have just failed. Promise 5 does not wait that long.
 The cluster is down to 5 sites and three witnesses.
 Call one of the followers X.
 The links from X to the sites carry 2 Mbit/s. 1 s passes.

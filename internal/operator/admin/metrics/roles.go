@@ -39,7 +39,7 @@ func (s sink) log(layout *cluster.Cluster, log *logapi.Status) {
 		}
 		link.gauge("link_limit_bytes_per_second", "What the link to peer carries, or 0 if it has not been seen to have a limit.", float64(log.Capacity[place].Out))
 	}
-	s.gauge("log_demand_bytes_per_second", "What writes add to the log while they are not held up, which each link between voters must carry.", float64(log.Demand.Log))
+	s.gauge("log_demand_bytes_per_second", "What small writes have lately added to the log: the highest rate over a second, which fades by two thirds in 20 s.", float64(log.Demand.Log))
 	if log.Writable {
 		s.leader(layout, log)
 	}

@@ -1,5 +1,4 @@
-# One write takes 8 s to cross the links, which is longer than the lag bound. Another leader would
-# only be sent the same write, and nothing has been acknowledged that a voter lacks. So all wait for it.
+# One write takes 8 s to cross the links, which is longer than the lag bound.
 For every N of 2, 3 and 5:
 The cluster is down to N sites and three witnesses.
 Call one of the followers X.

@@ -1,5 +1,4 @@
-# The write needs 29 s to reach F, which is needed once Y is lost. X has not counted its own copy, so it can vote for F.
-# Y comes back with the write in its log, and must give that up.
+# The write needs 29 s to reach F, which is needed once Y is lost.
 The cluster is down to 3 sites and three witnesses.
 Call the leader X. Call one of the followers Y. Call the followers but Y F.
 The links from X to F carry 1.1 Mbit/s.

@@ -1,0 +1,12 @@
+# The largest write takes links of the minimum rate half of the lag bound. Writes that follow must not put a voter past it.
+The minimum link rate is 2 Mbit/s.
+For every N of 2, 3 and 5:
+The cluster is down to N sites and three witnesses.
+Call one of the followers X.
+Either the links from the sites to the sites carry 2 Mbit/s, or the links from X to the sites carry 2 Mbit/s.
+1 s passes. We start counting.
+The leader takes 3 writes of 622,000 bytes, 1 a second.
+6 s pass.
+The voting set has changed at most 0 times.
+The leader has changed at most 0 times.
+Within 1 s, writes resume.

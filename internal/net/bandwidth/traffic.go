@@ -1,0 +1,34 @@
+package bandwidth
+
+import "time"
+
+// trafficMemory is the time constant with which Traffic falls. A link that has become
+// thin slows the traffic to its own rate, and must stay below the estimate until the leader has acted.
+const trafficMemory = 20 * time.Second
+
+// Traffic is the bytes a second that have lately been carried: the highest mean over a second, which then fades.
+// It never makes a link thin. It sets the size of trials, and tells whether a thin link is in anybody's way.
+type Traffic struct {
+	mean, rate float64
+	at         time.Duration
+}
+
+// Add takes in the bytes that were carried since the last call, and gives the rate. It should be called once in Every.
+func (t *Traffic) Add(bytes uint64, now time.Duration) uint64 {
+	passed := min(max(now-t.at, Every), time.Second)
+	t.mean, t.at = t.mean*(1-passed.Seconds())+float64(bytes), now
+	t.rate = max(t.mean, t.rate*(1-float64(passed)/float64(trafficMemory)))
+	return t.Rate()
+}
+
+// Rate is what Add last gave.
+func (t *Traffic) Rate() uint64 { return uint64(t.rate) }
+
+// Set starts again from a rate that was measured elsewhere.
+func (t *Traffic) Set(rate uint64) { t.mean, t.rate = float64(rate), float64(rate) }
+
+// Need is the rate for which a link with so much traffic is tried. Padding is not spent on more than the stated minimum.
+func Need(traffic, minLinkRate uint64) uint64 { return max(min(traffic, minLinkRate), LeastNeed) }
+
+// Full reports that a link has a limit, and that this leaves it little or no room above its traffic.
+func Full(capacity, traffic uint64) bool { return capacity != 0 && capacity < traffic+traffic/4 }
