@@ -39,7 +39,7 @@ var systemMutants = []systemMutant{
 	systemWithout("a write that has left the gateway is not refused for certain", clustersim.NeverGuesses, 26,
 		edit{"../gateway/deadline.go", "if r.Write && r.Sent {\n\t\tr.Text", "if false {\n\t\tr.Text"}),
 	systemWithout("a reply waits for other sites", clustersim.NeverGuesses, 23,
-		edit{"release.go", "durable := n.durable()", "durable := n.withhold(max(n.durable(), l.reached(n.cfg.Host)))"}),
+		edit{"release.go", "durable := n.durable()", "durable := max(n.durable(), l.reached(n.cfg.Host))"}),
 	systemWithout("a hedge keeps the slots of its keys", clustersim.Linearizable, 3,
 		edit{"../lognode/copies/routes.go", "part.Slots[i] = f.Slots[slot]", "part.Slots[i] = f.Slots[len(f.Slots)-1-int(slot)]"}),
 	// A gateway refuses an answer from before what it has itself answered. That hides nearly every such hedge, so it is taken out too.
