@@ -21,7 +21,6 @@ type latencyMeter struct {
 	total, earlier histogram.Waits
 	earlierAt      time.Duration
 	recent         recentLatencies
-	greeted        histogram.Waits // see writesAreLate
 }
 
 // recentLatencies is what makes a Flow, in a form that adds up.
@@ -77,6 +76,7 @@ func (sh *shard) timeAnswer(answered *request) {
 	meter := &sh.readLatency
 	if answered.Write {
 		meter = &sh.writeLatency
+		sh.lateness.observe(sh.now-answered.Came, 1+uint64(answered.Merged))
 	}
 	meter.observe(sh.now - answered.Came)
 	meter.run += uint64(answered.Merged)

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"holdout/internal/api/histogram"
 	"holdout/internal/format"
 	"holdout/internal/gateway/upstream"
 	"holdout/internal/wire"
@@ -13,8 +12,6 @@ import (
 
 func TestWritesAreLateOnlyIfManyHaveJustBeen(t *testing.T) {
 	const roundTrip = 120 * ms
-	var before histogram.Waits
-	before.Observe(time.Minute, 1000)
 	for name, c := range map[string]struct {
 		prompt, slow uint64
 		wait         time.Duration
@@ -25,12 +22,11 @@ func TestWritesAreLateOnlyIfManyHaveJustBeen(t *testing.T) {
 		"a quarter":              {prompt: 750, slow: 250, wait: 400 * ms, late: true},
 		"one client's burst":     {prompt: 900, slow: 100, wait: time.Second},
 		"one costly command":     {slow: 1, wait: time.Second},
-		"a far entry point":      {slow: 1000, wait: 2 * roundTrip},
+		"a far entry point":      {slow: 1000, wait: 3 * roundTrip},
 	} {
-		now, l := before, lateness{}
-		now.Observe(roundTrip, c.prompt)
-		now.Observe(c.wait, c.slow)
-		if l.add(now, before, roundTrip); l.isTooMuch() != c.late {
+		l := lateness{roundTrip: roundTrip}
+		l.observe(roundTrip, c.prompt)
+		if l.observe(c.wait, c.slow); l.isTooMuch() != c.late {
 			t.Errorf("%s: late is %v", name, !c.late)
 		}
 	}
@@ -42,7 +38,9 @@ func TestAGatewayTellsTheLogsOfLateWritesUnlessTheyMayBeOfAnOlderRelease(t *test
 		w.connect().send("SET a 1").expect("OK")
 		sh := w.server.shards.all[0]
 		sh.lock()
-		sh.writeLatency.total.Observe(time.Minute, 1000)
+		var slow request
+		slow.Write, slow.Came, slow.Merged = true, sh.now-time.Minute, 100
+		sh.timeAnswer(&slow)
 		sh.unlock()
 		told := func() bool {
 			return slices.ContainsFunc(seen[*wire.Hello](w), func(h *wire.Hello) bool { return h.WritesLate })

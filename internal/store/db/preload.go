@@ -46,7 +46,10 @@ func (d *DB) Preload(q *wire.Preload) (*wire.Preloaded, error) {
 
 // preloadRecords lists the accounts, open holds and streams of a partition, in the order of their keys.
 func (v *View) preloadRecords(p cluster.Partition, from []byte, page *wire.Preloaded) error {
-	memory := make([]byte, 0, 4<<10) // of the records. When it grows, the earlier ones stay where they are
+	var memory []byte  // of the records. When it grows, the earlier ones stay where they are
+	if len(from) > 0 { // so the partition is large, and to grow there would cost as much as reading it
+		memory, page.Records = make([]byte, 0, preloadPageBytes+1<<10), make([]engine.Effect, 0, preloadPageRecords)
+	}
 	for _, namespace := range []byte{engine.NamespaceAccount, engine.NamespaceID, engine.NamespaceStream} {
 		s := keyspace.NamespaceSpan(p, namespace)
 		if len(from) > 0 && from[0] > namespace {

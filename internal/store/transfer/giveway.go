@@ -19,7 +19,11 @@ const (
 )
 
 // GiveWay tells the sender that writes are late just now.
-func (s *Sender) GiveWay() { s.lateAt.Store(new(s.Clock.Monotonic())) }
+func (s *Sender) GiveWay() {
+	now := s.Clock.Monotonic()
+	s.lateAt.Store(&now)
+	s.turns.excuse(now)
+}
 
 // IsGivingWay reports whether copies have less than a core.
 func (s *Sender) IsGivingWay() bool { return s.cores() < 1 }

@@ -37,6 +37,8 @@ const (
 	trialsToFinish = 10
 	// A site's measurements are halved whenever they span so many trials, so that a quick start does not excuse a later stall.
 	trialsRemembered = 20
+	// A source that gives way is about so many times slower. A thin link still shows, though later.
+	slowerWhenExcused = 8
 	// A site is failing once one of its stores has been sent the whole of one partition so many times.
 	sendsOfAFailure = 3
 )
@@ -56,6 +58,8 @@ type turns struct {
 	told   map[cluster.Process]toldStandings
 	holder string
 	asOf   time.Duration // the time up to which the holder has been charged
+
+	excusedUntil time.Duration // see excuse
 }
 
 func newTurns(tuning storeconf.Tuning) *turns {
@@ -132,6 +136,15 @@ func (t *turns) end(store cluster.Process, p cluster.Partition, finishedPartitio
 	}
 }
 
+// excuse says that the source itself is slow just now. The holder is then charged for only a part of the time. Otherwise
+// the turn would go round all the sites that have yet to be tried, and the first copy would end that much later.
+func (t *turns) excuse(now time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.age(now)
+	t.excusedUntil = now + t.trial()
+}
+
 // patience is how long a site may be silent and keep its place. One that waits asks again after each CopyRetry.
 func (t *turns) patience(c *claim) time.Duration {
 	if c.sending > 0 {
@@ -142,7 +155,11 @@ func (t *turns) patience(c *claim) time.Duration {
 
 func (t *turns) age(now time.Duration) {
 	if c := t.claims[t.holder]; c != nil {
-		if c.held += max(0, now-t.asOf); c.held > trialsRemembered*t.trial() {
+		elapsed := max(0, now-t.asOf)
+		if now <= t.excusedUntil {
+			elapsed /= slowerWhenExcused
+		}
+		if c.held += elapsed; c.held > trialsRemembered*t.trial() {
 			c.held, c.bytes, c.partitions = c.held/2, c.bytes/2, c.partitions/2
 		}
 	}

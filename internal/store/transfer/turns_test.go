@@ -19,6 +19,7 @@ type asker struct {
 	inherited      bool
 	supplied       bool
 	mibPerSecond   int
+	excused        bool   // the source gives way all the time
 	stallsWith     uint64 // partitions left, after which its chunks are empty
 	failsWith      uint64 // partitions left, after which it cannot keep what it receives
 
@@ -60,6 +61,9 @@ func (a *asker) step(now time.Duration, t *turns, store cluster.Process) {
 	if now < a.from || a.partitions == 0 || a.frozenAt != 0 && now >= a.frozenAt {
 		return
 	}
+	if a.excused {
+		t.excuse(now)
+	}
 	n := need{work: a.partitions * wholeWork, supplied: a.supplied}
 	if a.inherited {
 		n.work = a.partitions
@@ -99,6 +103,8 @@ func TestSitesTakeTurnsSoThatOneFinishesSoon(t *testing.T) {
 		"one stalls near its end":     {func(a, _, _ *asker) { a.stallsWith = 1 }, "b c", 500},
 		"one fails near its end":      {func(a, _, _ *asker) { a.failsWith = 1 }, "b c", 210},
 		"the source has a thin link":  {func(a, b, c *asker) { a.mibPerSecond, b.mibPerSecond, c.mibPerSecond = 10, 10, 10 }, "a b c", 1010},
+		"the source gives way":        {func(a, b, c *asker) { a.excused, a.mibPerSecond, b.mibPerSecond, c.mibPerSecond = true, 10, 10, 10 }, "a b c", 1001},
+		"and one has a thin link":     {func(a, b, c *asker) { a.excused, a.mibPerSecond, b.mibPerSecond, c.mibPerSecond = true, 2, 10, 10 }, "b c a", 1030},
 	} {
 		askers := map[string]*asker{}
 		for _, site := range []string{"a", "b", "c"} {
