@@ -72,9 +72,31 @@ func (c *Ceiling) Append(b []byte) []byte {
 // Read decodes what Append wrote.
 func (c *Ceiling) Read(r *codec.Reader) {
 	for class := range c {
-		c[class] = height{}
-		if h := r.Bytes(); copy(c[class][:], h) < len(h) || bytes.HasSuffix(h, []byte{0}) {
-			r.Fail()
+		c[class] = readHeight(r)
+	}
+}
+
+func readHeight(r *codec.Reader) (h height) {
+	if b := r.Bytes(); copy(h[:], b) < len(b) || bytes.HasSuffix(b, []byte{0}) {
+		r.Fail()
+	}
+	return h
+}
+
+// AppendSparse is Append without the empty classes, for a ceiling that is saved again and again. An empty height ends it.
+func (c *Ceiling) AppendSparse(b []byte) []byte {
+	for class := range c {
+		if h := bytes.TrimRight(c[class][:], "\x00"); len(h) > 0 {
+			b = append(codec.AppendBytes(b, h), byte(class))
 		}
+	}
+	return append(b, 0)
+}
+
+// ReadSparse decodes what AppendSparse wrote.
+func (c *Ceiling) ReadSparse(r *codec.Reader) {
+	*c = Ceiling{}
+	for h := readHeight(r); h != (height{}) && r.Err() == nil; h = readHeight(r) {
+		c[r.Byte()] = h
 	}
 }

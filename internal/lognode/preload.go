@@ -8,6 +8,7 @@ import (
 
 	"holdout/internal/clock"
 	"holdout/internal/cluster"
+	"holdout/internal/format"
 	"holdout/internal/lognode/resident"
 	"holdout/internal/net/transport"
 	"holdout/internal/wire"
@@ -90,7 +91,7 @@ func (s *Server) runScan(ctx context.Context, store cluster.Process, scan *resid
 		}
 		page, ok := ask[*wire.Preloaded](ctx, s, store, pagePatience, func(id uint64) {
 			request := scan.Request()
-			request.ID = id
+			request.ID, request.WantsCeiling = id, request.WantsCeiling && s.layout.Current().Format >= format.Fifth
 			send(s.net, store, transport.Reads, &request)
 		})
 		if _, inTouch := s.stores.last(store); !ok && inTouch && ctx.Err() == nil {

@@ -19,7 +19,11 @@ type Preload struct {
 	// IDs asks for the partitions' settled ids instead. All pages together have at least those that had settled by At.
 	IDs    bool
 	Cursor []byte // from the page before; empty for the first. For records, it is the lowest key that is wanted
+	// WantsCeiling asks a page of ids for CeilingOfAll. Since format.Fifth.
+	WantsCeiling bool
 }
+
+func (m *Preload) fields(f *codec.Fields) { codec.BoolField(f, 1, &m.WantsCeiling) }
 
 // Preloaded answers Preload.
 type Preloaded struct {
@@ -30,6 +34,16 @@ type Preloaded struct {
 	Records []engine.Effect
 	IDs     []SettledID
 	Ceiling idceiling.Ceiling // of IDs
+	// CeilingOfAll is at or above every id that any page of the scan has. It is nil if that is not known yet. Since format.Fifth.
+	CeilingOfAll *idceiling.Ceiling
+}
+
+func (m *Preloaded) fields(f *codec.Fields) {
+	write := func(b []byte) []byte { return m.CeilingOfAll.Append(b) }
+	codec.Field(f, 1, m.CeilingOfAll != nil, write, func(r *codec.Reader) {
+		m.CeilingOfAll = new(idceiling.Ceiling)
+		m.CeilingOfAll.Read(r)
+	})
 }
 
 // SettledID is what a filter needs to know of an id.

@@ -30,6 +30,7 @@ import (
 	"holdout/internal/api/logapi"
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/idceiling"
 	"holdout/internal/keyhash"
 )
 
@@ -73,6 +74,8 @@ type partition struct {
 	accounts table
 	holds    table // and streams
 	hasIDs   bool  // the filter has been given all its settled ids
+	// ceiling, unless it is nil, is at or above every settled id that the filter has yet to be given.
+	ceiling *idceiling.Ceiling
 
 	recordsScanned, idsScanned bool // since the last Recheck
 	recordScan, idScan         *Scan
@@ -188,6 +191,11 @@ func (c *Cache) Position() logpos.Position {
 
 // knowsIDs reports whether each id of the partition is among its holds, or was given to the filter.
 func (p *partition) knowsIDs() bool { return p.holds.complete && p.hasIDs }
+
+// knowsID is knowsIDs for one id. One that rises with time need not wait for the others, which may take hours to load.
+func (p *partition) knowsID(key []byte) bool {
+	return p.knowsIDs() || p.holds.complete && p.ceiling != nil && p.ceiling.IsBelow(key)
+}
 
 // Status tells how warm the cache is.
 func (c *Cache) Status() logapi.Memory {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"holdout/internal/idceiling"
 	"holdout/internal/logpos"
 	"maps"
 	"math/rand/v2"
@@ -140,6 +141,14 @@ func (w *world) page(q wire.Preload, most int) *wire.Preloaded {
 		kept := record != nil && new(partition).tableOf([]byte(key)) != nil
 		if kept && settled == q.IDs && key >= string(q.Cursor) && q.Partitions.Has(cluster.PartitionOf(secret, []byte(key))) {
 			wanted = append(wanted, key)
+		}
+	}
+	if q.WantsCeiling && w.dice.IntN(4) > 0 {
+		page.CeilingOfAll = new(idceiling.Ceiling)
+		for key, record := range w.state {
+			if key[0] == engine.NamespaceID && engine.ForgetAt(record) != 0 {
+				page.CeilingOfAll.Raise([]byte(key))
+			}
 		}
 	}
 	if slices.Sort(wanted); len(wanted) > most {
@@ -307,6 +316,37 @@ func TestOnlyALoadedCacheCallsAKeyAbsent(t *testing.T) {
 	}
 	if known := answers(w.cache, 0, 1, account, nobody, "kkey"); len(known) != 2 || known[nobody] != nil || w.provenNew() < 100 {
 		t.Fatalf("a loaded cache knows %q, or cannot prove ids new", known)
+	}
+}
+
+func TestIDsThatRiseAreProvedNewLongBeforeTheOldOnesAreLoaded(t *testing.T) {
+	w := newWorld(t, 1, ample)
+	w.rising = true
+	for range 300 {
+		w.pay("TRANSFER")
+	}
+	w.release(0)
+	w.cache.Reset(w.last.Position)
+	scan := w.cache.BeginScan(used)
+	for ; !scan.Request().IDs; scan = w.cache.BeginScan(used) {
+		if done, err := scan.Take(w.page(scan.Request(), 1000)); !done || err != nil {
+			t.Fatal(done, err)
+		}
+		scan.Close()
+	}
+	defer scan.Close()
+	for scan.Request().WantsCeiling {
+		if w.provenNew() > 0 {
+			t.Fatal("it proves ids new without a ceiling")
+		}
+		if done, err := scan.Take(w.page(scan.Request(), 1)); done || err != nil {
+			t.Fatal(done, err)
+		}
+	}
+	w.pay("TRANSFER") // which only the filter has
+	w.release(0)
+	if w.verify(); w.provenNew() < 100 {
+		t.Error("it does not prove higher ids new")
 	}
 }
 

@@ -74,6 +74,7 @@ func (c *Cache) nextScan(available cluster.PartitionSet) *Scan {
 	if !s.request.IDs {
 		return nil
 	}
+	s.request.WantsCeiling = s.loads
 	return s
 }
 
@@ -247,6 +248,12 @@ func (s *Scan) takeIDs(page *wire.Preloaded) (done bool, err error) {
 	for number := range s.request.Partitions.All() {
 		if c.partitions[number].idScan != s {
 			return false, errObsolete
+		}
+	}
+	if page.CeilingOfAll != nil {
+		s.request.WantsCeiling = false
+		for number := range s.request.Partitions.All() {
+			c.partitions[number].ceiling = page.CeilingOfAll
 		}
 	}
 	c.filter.lostCeiling.Merge(&page.Ceiling)

@@ -93,7 +93,7 @@ func (c *Cache) lookUp(key []byte, f fingerprint) (record []byte, known bool) {
 		return record, record != nil
 	}
 	if key[0] == engine.NamespaceID {
-		return nil, p.knowsIDs() && c.filter.provesNew(key, f.hash, c.horizon)
+		return nil, p.knowsID(key) && c.filter.provesNew(key, f.hash, c.horizon)
 	}
 	return nil, t.complete
 }

@@ -10,6 +10,7 @@ import (
 
 	"holdout/internal/cluster"
 	"holdout/internal/engine"
+	"holdout/internal/idceiling"
 	"holdout/internal/store/ids"
 	"holdout/internal/store/idsums"
 	"holdout/internal/store/keyspace"
@@ -40,6 +41,9 @@ func (d *DB) sumIDs() {
 	defer close(d.summed)
 	s := &idSummer{db: d, sums: idsums.New(d.Secret, d.Tuning.IDSums), rotateAt: d.Clock.Monotonic() + d.Tuning.ChecksumScanRest}
 	err := d.Check(s.load())
+	if err == nil {
+		s.publishCeiling()
+	}
 	ticker := time.NewTicker(followIDsEvery)
 	defer ticker.Stop()
 	always := make(chan time.Time)
@@ -137,11 +141,24 @@ func (s *idSummer) save() {
 	if len(changed) == 0 {
 		return
 	}
+	s.publishCeiling()
 	s.db.committing.Lock()
 	defer s.db.committing.Unlock()
 	for _, r := range changed {
 		s.db.unsavedSums[string(r.key)] = r.value
 	}
+}
+
+// An idCeiling is at or above every id in the archive's blocks before end.
+type idCeiling struct {
+	idceiling.Ceiling
+	end uint64
+}
+
+func (s *idSummer) publishCeiling() {
+	var c idCeiling
+	c.Ceiling, c.end = s.sums.Ceiling()
+	s.db.idCeiling.Store(&c)
 }
 
 // An IDQuestion asks for the sum of the distinct settled ids of a partition that lapse after one time, up to and with another.

@@ -9,17 +9,18 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
 	"holdout/internal/engine"
+	"holdout/internal/idceiling"
 	"holdout/internal/store/ids"
 	"holdout/internal/store/keyspace"
 	"holdout/internal/wire"
 )
 
-// A page of records takes about 5 ms to make. The log asks for one at a time, and rests in between. Smaller pages are mostly overhead:
+// A page takes about 5 ms to make. The log asks for one at a time, and rests in between. Smaller pages are mostly overhead:
 // each sorts its partition's part of the write-back lists, and a follower's store first waits some 40 ms for the log's next entries.
 const (
 	preloadPageRecords = 32 << 10
 	preloadPageBytes   = 768 << 10
-	preloadPageBlocks  = 64
+	preloadPageBlocks  = 512
 )
 
 // ErrNotArchived says that the same Preload will succeed in a few seconds.
@@ -27,6 +28,7 @@ var ErrNotArchived = errors.New("the store has not yet archived the ids up to th
 
 // Preload makes one page of what a log keeps in memory.
 func (d *DB) Preload(q *wire.Preload) (*wire.Preloaded, error) {
+	summed := d.idCeiling.Load() // before the view: a later one could lack ids that a drop or a compaction has taken from the view's blocks
 	v, err := d.ViewHolding(Latest, q.Partitions)
 	if err != nil {
 		return nil, err
@@ -37,7 +39,7 @@ func (d *DB) Preload(q *wire.Preload) (*wire.Preloaded, error) {
 	case v.At.Index < q.At:
 		return nil, BehindError(v.At.Index, q.At)
 	case q.IDs:
-		return page, v.preloadIDs(q, page)
+		return page, v.preloadIDs(q, summed, page)
 	case q.Partitions.Len() != 1:
 		return nil, fmt.Errorf("a page has the records of one partition, not of %d", q.Partitions.Len())
 	}
@@ -78,7 +80,7 @@ func (v *View) preloadRecords(p cluster.Partition, from []byte, page *wire.Prelo
 }
 
 // preloadIDs reads only the archive, so that must have every id which had settled by the position asked for.
-func (v *View) preloadIDs(q *wire.Preload, page *wire.Preloaded) error {
+func (v *View) preloadIDs(q *wire.Preload, summed *idCeiling, page *wire.Preloaded) error {
 	if v.buffered.HasAnyThrough(q.At) {
 		return ErrNotArchived
 	}
@@ -90,6 +92,12 @@ func (v *View) preloadIDs(q *wire.Preload, page *wire.Preloaded) error {
 		}
 	}
 	archive := v.archived[SettledIDs].(ids.Scanner)
+	if q.WantsCeiling {
+		var err error
+		if page.CeilingOfAll, err = v.ceilingOfIDs(archive, summed); err != nil {
+			return v.DB.Check(err)
+		}
+	}
 	next, more, err := archive.Scan(first, preloadPageBlocks, func(key []byte, hash uint64, until int64) {
 		if forgetAt := engine.Uptime(until); forgetAt > v.At.Horizon() && q.Partitions.Has(cluster.PartitionOfHash(hash)) {
 			page.IDs = append(page.IDs, wire.SettledID{Hash: hash, ForgetAt: forgetAt})
@@ -100,4 +108,16 @@ func (v *View) preloadIDs(q *wire.Preload, page *wire.Preloaded) error {
 		page.Cursor = codec.AppendUint(codec.AppendUint(nil, v.DB.archives.opening), next)
 	}
 	return v.DB.Check(err)
+}
+
+// ceilingOfIDs is at or above every id in the view's archive. It reads those that the saved sums have yet
+// to follow, and gives nil if they are more than a few seconds' worth, as after an upgrade or a copy.
+func (v *View) ceilingOfIDs(archive ids.Scanner, summed *idCeiling) (*idceiling.Ceiling, error) {
+	const mostBlocks = 8 * preloadPageBlocks
+	if summed == nil || v.archived[SettledIDs].End() >= summed.end+mostBlocks {
+		return nil, nil
+	}
+	ceiling := summed.Ceiling
+	_, _, err := archive.Scan(summed.end, mostBlocks, func(key []byte, _ uint64, _ int64) { ceiling.Raise(key) })
+	return &ceiling, err
 }

@@ -16,27 +16,10 @@ type Scanner interface {
 // Scan visits the key of each record in so many blocks from first on, with its hash and the time at which it lapses.
 // While the archive stays open, a scan may go on from next in a later snapshot, as a walk may.
 func (s *Snapshot) Scan(first uint64, blocks int, visit func(key []byte, hash uint64, until int64)) (next uint64, more bool, err error) {
-	var numbers []uint64
-	for _, g := range s.generations {
-		for number := max(first, g.first); number < g.end && len(numbers) < blocks; number++ {
-			numbers = append(numbers, number)
-		}
-	}
-	s.announceBlocks(numbers)
-	buffer := make([]byte, blockBytes)
-	for _, number := range numbers {
-		err := s.readBlock(number, buffer, func(key, value []byte) bool {
-			if hash := s.archive.Secret.Hash(key); !s.isVoid(hash, number) {
-				visit(key, hash, s.archive.Until(value))
-			}
-			return true
-		})
-		if err != nil {
-			return 0, false, err
-		}
-		next = number + 1
-	}
-	return next, len(numbers) == blocks, nil
+	first = max(first, s.First())
+	next = max(first, min(first+uint64(blocks), s.end))
+	err = s.readBlocks(first, next, func(_, hash uint64, key, value []byte) { visit(key, hash, s.archive.Until(value)) })
+	return next, next < s.end, err
 }
 
 // First is the number of the oldest block that the snapshot has.
@@ -54,12 +37,16 @@ var readBuffers = sync.Pool{New: func() any { return new([readsAtOnce * blockByt
 
 // ReadBlocks visits the records that are not void in the blocks from first up to, but without, end. It does not use the index.
 func (s *Snapshot) ReadBlocks(first, end uint64, visit func(block uint64, p cluster.Partition, key, value []byte)) error {
+	return s.readBlocks(first, end, func(block, hash uint64, key, value []byte) { visit(block, cluster.PartitionOfHash(hash), key, value) })
+}
+
+func (s *Snapshot) readBlocks(first, end uint64, visit func(block, hash uint64, key, value []byte)) error {
 	buffer := readBuffers.Get().(*[readsAtOnce * blockBytes]byte)
 	defer readBuffers.Put(buffer)
 	number := max(first, s.First())
 	visitRecord := func(key, value []byte) bool {
 		if hash := s.archive.Secret.Hash(key); !s.isVoid(hash, number) {
-			visit(number, cluster.PartitionOfHash(hash), key, value)
+			visit(number, hash, key, value)
 		}
 		return true
 	}

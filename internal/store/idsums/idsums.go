@@ -17,6 +17,7 @@ import (
 	"holdout/internal/cluster"
 	"holdout/internal/codec"
 	"holdout/internal/engine"
+	"holdout/internal/idceiling"
 	"holdout/internal/keyhash"
 	"holdout/internal/wire"
 )
@@ -81,8 +82,9 @@ type Sums struct {
 	hasher      Hasher
 	first, next uint64
 	partitions  [cluster.Partitions]partition
-	turn        engine.Uptime // the spans up to here have been read again in this rotation
-	hasVoid     bool          // is false only if no span is void
+	turn        engine.Uptime     // the spans up to here have been read again in this rotation
+	ceiling     idceiling.Ceiling // see Ceiling
+	hasVoid     bool              // is false only if no span is void
 
 	unsaved     map[spanKey]struct{}
 	unsavedHead bool
@@ -121,6 +123,7 @@ func (s *Sums) Follow(r Reading) (more bool, err error) {
 	for s.next < stop && err == nil {
 		end := min(stop, s.next+blocksPerPause)
 		err = r.ReadBlocks(s.next, end, func(block uint64, p cluster.Partition, key, value []byte) {
+			s.ceiling.Raise(key)
 			all := &s.partitions[p].spans
 			limits.ids = min(s.sizes.SpanIDs, leastSpanIDs+spanGrowthIDs*uint64(len(all.list)))
 			into := all.add(id{engine.ForgetAt(value), s.hasher.Hash(key, value, 0), block}, limits)
@@ -135,6 +138,9 @@ func (s *Sums) Follow(r Reading) (more bool, err error) {
 	}
 	return s.next < r.End(), err
 }
+
+// Ceiling is at or above every id that counts in the blocks before end. It never falls, also when ids lapse.
+func (s *Sums) Ceiling() (_ idceiling.Ceiling, end uint64) { return s.ceiling, s.next }
 
 // align takes account of the partitions that were dropped, and of the files that were deleted.
 func (s *Sums) align(b Bounds) {

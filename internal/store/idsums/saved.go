@@ -35,7 +35,7 @@ func (s *Sums) Save(put func(key, value []byte)) {
 		for p := range s.partitions {
 			b = codec.AppendUint(b, s.partitions[p].first+1) // that of a dropped one takes one byte this way
 		}
-		put(nil, b)
+		put(nil, s.ceiling.AppendSparse(b))
 	}
 	for changed := range s.unsaved {
 		var b []byte
@@ -56,6 +56,7 @@ func (s *Sums) Load(key, value []byte) error {
 		for p := range s.partitions {
 			s.partitions[p].first = r.Uint() - 1
 		}
+		s.ceiling.ReadSparse(r)
 		return r.Finish()
 	}
 	if len(key) != spanKeyBytes {
