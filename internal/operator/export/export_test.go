@@ -1,14 +1,20 @@
 package export
 
 import (
+	"bytes"
 	"encoding/base64"
+	"encoding/csv"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
+	"reflect"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -67,10 +73,51 @@ func TestEachFormatHasEveryRowOnceAndTextStaysText(t *testing.T) {
 	}
 }
 
-func TestEveryColumnHasACell(t *testing.T) {
-	for _, r := range []row{postingRow{}, balanceRow{}, totalsRow{}} {
-		if columns := len(parquet.SchemaOf(r).Fields()); len(r.cells()) != columns {
-			t.Errorf("%T has %d columns and %d cells", r, columns, len(r.cells()))
+// expectColumns fills each field of a row with a value of its own, and finds each under its name in both formats of lines.
+func expectColumns[R row](t *testing.T) {
+	var r R
+	want := map[string]any{}
+	for i, column := range parquet.SchemaOf(r).Fields() {
+		switch field := reflect.ValueOf(&r).Elem().Field(i); field.Interface().(type) {
+		case string:
+			field.SetString(fmt.Sprint("text", i))
+			want[column.Name()] = field.String()
+		case time.Time:
+			field.Set(reflect.ValueOf(time.UnixMilli(1799415980062).UTC()))
+			want[column.Name()] = "2027-01-08T13:46:20.062Z"
+		case *int64:
+			field.Set(reflect.ValueOf(new(int64(i))))
+			want[column.Name()] = float64(i)
+		default:
+			field.SetInt(int64(i))
+			want[column.Name()] = float64(i)
+		}
+	}
+	var asCSV, asJSON bytes.Buffer
+	var got map[string]any
+	table := newEncoder[R](CSV, &asCSV, written{})
+	err := errors.Join(table.header(), table.add(r), newEncoder[R](JSONLines, &asJSON, written{}).add(r), json.Unmarshal(asJSON.Bytes(), &got))
+	cells, failure := csv.NewReader(strings.NewReader(strings.TrimPrefix(asCSV.String(), "\uFEFF"))).ReadAll()
+	if err != nil || failure != nil || !maps.Equal(got, want) {
+		t.Fatalf("%T is %s and %s: %v, %v", r, &asJSON, &asCSV, err, failure)
+	}
+	for i, name := range cells[0] {
+		if cells[1][i] != fmt.Sprint(want[name]) {
+			t.Errorf("the column %s of %T has %s", name, r, cells[1][i])
+		}
+	}
+}
+
+func TestEveryColumnHasItsCell(t *testing.T) {
+	expectColumns[postingRow](t)
+	expectColumns[balanceRow](t)
+	expectColumns[totalsRow](t)
+}
+
+func TestAPlainTextNeedsNoCare(t *testing.T) {
+	for pair := range 1 << 16 {
+		if text := string([]byte{byte(pair >> 8), byte(pair)}); isPlain(text) && (Cell(text) != text || strconv.Quote(text) != `"`+text+`"` || strings.ContainsAny(text, `, \`)) {
+			t.Errorf("%q is taken for plain", text)
 		}
 	}
 }

@@ -1,8 +1,6 @@
 package export
 
 import (
-	"encoding/csv"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -51,70 +49,42 @@ type encoder[R row] interface {
 
 // newEncoder makes an encoder that will join so many parts, which are none if it writes a part itself.
 func newEncoder[R row](format Format, out io.Writer, joins written) encoder[R] {
-	switch format {
-	case Parquet:
-		groupRows, regroup := joins.rowGroups()
-		return parquetEncoder[R]{parquet.NewGenericWriter[R](out, parquet.Compression(&parquet.Zstd), parquet.MaxRowsPerRowGroup(groupRows)), regroup}
-	case CSV:
-		return csvEncoder[R]{lines{out}, csv.NewWriter(out)}
+	if format != Parquet {
+		return newLineEncoder[R](format, out)
 	}
-	encoder := json.NewEncoder(out)
-	encoder.SetEscapeHTML(false)
-	return jsonEncoder[R]{lines{out}, encoder}
+	groupRows, regroup := joins.rowGroups()
+	return &parquetEncoder[R]{GenericWriter: parquet.NewGenericWriter[R](out, parquet.Compression(&parquet.Zstd), parquet.MaxRowsPerRowGroup(groupRows)), regroup: regroup}
 }
 
-// lines is a format whose parts are joined by putting one after the other.
-type lines struct{ out io.Writer }
-
-func (l lines) addPart(part *os.File) error {
-	_, err := io.Copy(l.out, part)
-	return err
-}
-
-type jsonEncoder[R row] struct {
-	lines
-	encoder *json.Encoder
-}
-
-func (jsonEncoder[R]) header() error   { return nil }
-func (e jsonEncoder[R]) add(r R) error { return e.encoder.Encode(r) }
-func (jsonEncoder[R]) Close() error    { return nil }
-
-type csvEncoder[R row] struct {
-	lines
-	writer *csv.Writer
-}
-
-// header begins with a byte order mark, without which Excel reads UTF-8 as a local code page.
-func (e csvEncoder[R]) header() error {
-	var names []string
-	for _, field := range parquet.SchemaOf(new(R)).Fields() {
-		names = append(names, field.Name())
-	}
-	_, err := fmt.Fprintf(e.out, "\uFEFF%s\n", strings.Join(names, ","))
-	return err
-}
-
-func (e csvEncoder[R]) add(r R) error { return e.writer.Write(r.cells()) }
-
-func (e csvEncoder[R]) Close() error {
-	e.writer.Flush()
-	return e.writer.Error()
-}
+// batchRows are handed to the Parquet writer together, since it visits every column for each call.
+const batchRows = 256
 
 type parquetEncoder[R row] struct {
 	*parquet.GenericWriter[R]
 	regroup bool
+	batch   []R
 }
 
-func (parquetEncoder[R]) header() error { return nil }
+func (*parquetEncoder[R]) header() error { return nil }
 
-func (e parquetEncoder[R]) add(r R) error {
-	_, err := e.Write([]R{r})
+func (e *parquetEncoder[R]) add(r R) error {
+	if e.batch = append(e.batch, r); len(e.batch) < batchRows {
+		return nil
+	}
+	return e.writeBatch()
+}
+
+func (e *parquetEncoder[R]) writeBatch() error {
+	_, err := e.Write(e.batch)
+	e.batch = e.batch[:0]
 	return err
 }
 
-func (e parquetEncoder[R]) addPart(part *os.File) error {
+func (e *parquetEncoder[R]) Close() error {
+	return errors.Join(e.writeBatch(), e.GenericWriter.Close())
+}
+
+func (e *parquetEncoder[R]) addPart(part *os.File) error {
 	info, err := part.Stat()
 	if err != nil {
 		return err
@@ -131,7 +101,7 @@ func (e parquetEncoder[R]) addPart(part *os.File) error {
 	return nil
 }
 
-func (e parquetEncoder[R]) addGroup(group parquet.RowGroup) error {
+func (e *parquetEncoder[R]) addGroup(group parquet.RowGroup) error {
 	if !e.regroup {
 		_, err := e.WriteRowGroup(group)
 		return err

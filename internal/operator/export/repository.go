@@ -65,9 +65,9 @@ func FromRepository(ctx context.Context, o Options, from, until time.Time) (summ
 		}
 	}
 	bar := work.Bar("postings", state.Parts.Rows, state.Parts.Rows+max(state.Last.Number+1, state.Next)-state.Next)
-	err = readPages(ctx, archive, state.Next, state.Last.Number, func(page []ledgerclient.Posting) error {
+	err = readPages(ctx, archive, state.Next, state.Last.Number, func(page []postingRow) error {
 		for i := range page {
-			if err := out.add(rowOf(&page[i])); err != nil {
+			if err := out.add(page[i]); err != nil {
 				return err
 			}
 		}
@@ -82,22 +82,23 @@ func FromRepository(ctx context.Context, o Options, from, until time.Time) (summ
 	return Summary{Rows: state.Parts.Rows, Last: state.Last, Earlier: state.Earlier}, out.join(ctx, o.File)
 }
 
-// readPages gives some postings as a gateway's feed would.
-func readPages(ctx context.Context, archive *backuprepo.Postings, first, last uint64, visit func([]ledgerclient.Posting) error) error {
+// readPages gives the rows of some postings, which it makes of the fields that a gateway's feed would give.
+func readPages(ctx context.Context, archive *backuprepo.Postings, first, last uint64, visit func([]postingRow) error) error {
 	group, ctx := errgroup.WithContext(ctx)
-	pages := make(chan []ledgerclient.Posting, 2)
+	pages := make(chan []postingRow, 8)
 	group.Go(func() error {
 		defer close(pages)
 		var fields posting.Fields
-		page := make([]ledgerclient.Posting, 0, pagePostings)
+		page := make([]postingRow, 0, pagePostings)
 		return archive.Read(ctx, first, last, func(p *posting.Posting) error {
-			page = page[:len(page)+1]
-			if page[len(page)-1].Set(p.Cursor, fields.Of(p)); len(page) < pagePostings && p.Cursor.Number < last {
+			fed := new(ledgerclient.Posting) // the row's numbers point into it
+			fed.Set(p.Cursor, fields.Of(p))
+			if page = append(page, rowOf(fed)); len(page) < pagePostings && p.Cursor.Number < last {
 				return nil
 			}
 			select {
 			case pages <- page:
-				page = make([]ledgerclient.Posting, 0, pagePostings)
+				page = make([]postingRow, 0, pagePostings)
 				return nil
 			case <-ctx.Done():
 				return context.Cause(ctx)

@@ -13,36 +13,36 @@ import (
 )
 
 // A row has the same columns in every format. Its Parquet schema names them.
-type row interface{ cells() []string }
+type row interface{ spell(*line) }
 
 type postingRow struct {
-	Cursor        string    `parquet:"cursor" json:"cursor"`
-	Number        int64     `parquet:"number,delta" json:"number"`
-	Time          time.Time `parquet:"time,timestamp(millisecond)" json:"time"`
-	Kind          string    `parquet:"kind,dict" json:"kind"`
-	ID            string    `parquet:"id" json:"id"`
-	User          string    `parquet:"user,dict" json:"user"`
-	Memo          string    `parquet:"memo" json:"memo"`
-	Asset         string    `parquet:"asset,dict" json:"asset"`
-	Hold          string    `parquet:"hold" json:"hold"`
-	Refund        string    `parquet:"refund" json:"refund"`
-	From          string    `parquet:"from" json:"from"`
-	To            string    `parquet:"to" json:"to"`
-	Amount        *int64    `parquet:"amount" json:"amount"`
-	FromAvailable *int64    `parquet:"from_available" json:"from_available"`
-	FromHeld      *int64    `parquet:"from_held" json:"from_held"`
-	ToAvailable   *int64    `parquet:"to_available" json:"to_available"`
-	ToHeld        *int64    `parquet:"to_held" json:"to_held"`
-	Floor         string    `parquet:"floor" json:"floor"`
-	State         string    `parquet:"state,dict" json:"state"`
-	Daily         *int64    `parquet:"daily" json:"daily"`
-	Monthly       *int64    `parquet:"monthly" json:"monthly"`
-	Ceiling       *int64    `parquet:"ceiling" json:"ceiling"`
-	Zone          string    `parquet:"zone,dict" json:"zone"`
-	Ref           string    `parquet:"ref" json:"ref"`
-	Part          *int64    `parquet:"part" json:"part"`
-	Parts         *int64    `parquet:"parts" json:"parts"`
-	Original      *int64    `parquet:"original" json:"original"`
+	Cursor        string    `parquet:"cursor"`
+	Number        int64     `parquet:"number,delta"`
+	Time          time.Time `parquet:"time,timestamp(millisecond)"`
+	Kind          string    `parquet:"kind,dict"`
+	ID            string    `parquet:"id"`
+	User          string    `parquet:"user,dict"`
+	Memo          string    `parquet:"memo"`
+	Asset         string    `parquet:"asset,dict"`
+	Hold          string    `parquet:"hold"`
+	Refund        string    `parquet:"refund"`
+	From          string    `parquet:"from"`
+	To            string    `parquet:"to"`
+	Amount        *int64    `parquet:"amount"`
+	FromAvailable *int64    `parquet:"from_available"`
+	FromHeld      *int64    `parquet:"from_held"`
+	ToAvailable   *int64    `parquet:"to_available"`
+	ToHeld        *int64    `parquet:"to_held"`
+	Floor         string    `parquet:"floor"`
+	State         string    `parquet:"state,dict"`
+	Daily         *int64    `parquet:"daily"`
+	Monthly       *int64    `parquet:"monthly"`
+	Ceiling       *int64    `parquet:"ceiling"`
+	Zone          string    `parquet:"zone,dict"`
+	Ref           string    `parquet:"ref"`
+	Part          *int64    `parquet:"part"`
+	Parts         *int64    `parquet:"parts"`
+	Original      *int64    `parquet:"original"`
 }
 
 func rowOf(p *ledgerclient.Posting) postingRow {
@@ -55,29 +55,36 @@ func rowOf(p *ledgerclient.Posting) postingRow {
 	}
 }
 
-func (r postingRow) cells() []string {
-	return []string{
-		r.Cursor, number(&r.Number), r.Time.Format("2006-01-02T15:04:05.000Z"), r.Kind,
-		Cell(r.ID), Cell(r.User), Cell(r.Memo), Cell(r.Asset), Cell(r.Hold), Cell(r.Refund), Cell(r.From), Cell(r.To),
-		number(r.Amount), number(r.FromAvailable), number(r.FromHeld), number(r.ToAvailable), number(r.ToHeld), r.Floor, r.State,
-		number(r.Daily), number(r.Monthly), number(r.Ceiling), Cell(r.Zone),
-		Cell(r.Ref), number(r.Part), number(r.Parts), number(r.Original),
-	}
+func (r postingRow) spell(l *line) {
+	l.plain(r.Cursor)
+	l.numbers(&r.Number)
+	l.time(r.Time)
+	l.plain(r.Kind)
+	l.texts(r.ID, r.User, r.Memo, r.Asset, r.Hold, r.Refund, r.From, r.To)
+	l.numbers(r.Amount, r.FromAvailable, r.FromHeld, r.ToAvailable, r.ToHeld)
+	l.plain(r.Floor, r.State)
+	l.numbers(r.Daily, r.Monthly, r.Ceiling)
+	l.texts(r.Zone, r.Ref)
+	l.numbers(r.Part, r.Parts, r.Original)
 }
 
 type balanceRow struct {
-	Account   string `parquet:"account" json:"account"`
-	Asset     string `parquet:"asset,dict" json:"asset"`
-	Available int64  `parquet:"available" json:"available"`
-	Held      int64  `parquet:"held" json:"held"`
+	Account   string `parquet:"account"`
+	Asset     string `parquet:"asset,dict"`
+	Available int64  `parquet:"available"`
+	Held      int64  `parquet:"held"`
 }
 
-func (r balanceRow) cells() []string {
-	return []string{Cell(r.Account), Cell(r.Asset), number(&r.Available), number(&r.Held)}
+func (r balanceRow) spell(l *line) {
+	l.texts(r.Account, r.Asset)
+	l.numbers(&r.Available, &r.Held)
 }
 
 // limit is nil for one that is not set.
 func limit(text string) *int64 {
+	if text == "" { // an error would be allocated
+		return nil
+	}
 	n, err := strconv.ParseInt(text, 10, 64)
 	if err != nil {
 		return nil
@@ -85,18 +92,11 @@ func limit(text string) *int64 {
 	return &n
 }
 
-func number(n *int64) string {
-	if n == nil {
-		return ""
-	}
-	return strconv.FormatInt(*n, 10)
-}
-
 const encodedPrefix = "base64:"
 
 // Text makes a client's bytes fit a format that allows only UTF-8, in a way that can be undone.
 func Text(value string) string {
-	if utf8.ValidString(value) && !strings.ContainsRune(value, 0) && !strings.HasPrefix(value, encodedPrefix) {
+	if value == "" || utf8.ValidString(value) && !strings.ContainsRune(value, 0) && !strings.HasPrefix(value, encodedPrefix) {
 		return value
 	}
 	return encode(value)

@@ -17,17 +17,18 @@ import (
 
 // totalsRow has its sums as text, since they can pass 64 bits.
 type totalsRow struct {
-	Asset   string `parquet:"asset,dict" json:"asset"`
-	Group   string `parquet:"group" json:"group"`
-	Opening string `parquet:"opening" json:"opening"`
-	Opened  string `parquet:"opened" json:"opened"`
-	Credits string `parquet:"credits" json:"credits"`
-	Debits  string `parquet:"debits" json:"debits"`
-	Closing string `parquet:"closing" json:"closing"`
+	Asset   string `parquet:"asset,dict"`
+	Group   string `parquet:"group"`
+	Opening string `parquet:"opening"`
+	Opened  string `parquet:"opened"`
+	Credits string `parquet:"credits"`
+	Debits  string `parquet:"debits"`
+	Closing string `parquet:"closing"`
 }
 
-func (r totalsRow) cells() []string {
-	return []string{Cell(r.Asset), Cell(r.Group), r.Opening, r.Opened, r.Credits, r.Debits, r.Closing}
+func (r totalsRow) spell(l *line) {
+	l.texts(r.Asset, r.Group)
+	l.plain(r.Opening, r.Opened, r.Credits, r.Debits, r.Closing)
 }
 
 // The places of a group's sums. Its opening balance follows from these, since the replay checks that each posting leads from one balance to the next.
