@@ -43,6 +43,7 @@ type Client struct {
 	gateways []*redis.Client
 	current  int
 	searched time.Time
+	pages    pageReader
 }
 
 // Gateway is a gateway's address for clients. TLS is nil in a cluster without keys.
@@ -89,6 +90,7 @@ func (c *Client) add(gateways []Gateway) {
 
 // Close ends the connections.
 func (c *Client) Close() {
+	c.pages.close()
 	for _, gateway := range c.gateways {
 		gateway.Close()
 	}
@@ -98,27 +100,46 @@ func (c *Client) Close() {
 var passingRefusal = regexp.MustCompile(`^(UNAVAILABLE|UNKNOWN|ERR max number of clients)`)
 
 // ask sends commands in one pipeline, and gives their replies, with nil for a nil reply.
-func (c *Client) ask(ctx context.Context, commands ...[]any) ([]any, error) {
+func (c *Client) ask(ctx context.Context, commands ...[]any) (replies []any, err error) {
+	if len(commands) == 0 {
+		return nil, nil
+	}
+	err = c.persist(ctx, commands[0][0], func(gateway *redis.Client) error {
+		replies, err = askOnce(ctx, gateway, commands)
+		return err
+	})
+	return replies, err
+}
+
+// refusal is a gateway's error that the library has not read itself. It is a redis.Error, like any other.
+type refusal string
+
+func (r refusal) Error() string { return string(r) }
+
+func (refusal) RedisError() {}
+
+// persist tries a request at one gateway after another.
+func (c *Client) persist(ctx context.Context, verb any, try func(gateway *redis.Client) error) error {
 	for began := time.Now(); ; c.current = (c.current + 1) % len(c.gateways) {
-		replies, err := askOnce(ctx, c.gateways[c.current], commands)
+		err := try(c.gateways[c.current])
 		if err == nil {
-			return replies, nil
+			return nil
 		}
-		var refusal redis.Error
-		final := errors.As(err, &refusal) && !passingRefusal.MatchString(refusal.Error())
+		var refused redis.Error
+		final := errors.As(err, &refused) && !passingRefusal.MatchString(refused.Error())
 		if final || time.Since(began) > patience {
 			address := c.gateways[c.current].Options().Addr
 			if !final {
 				err = cmp.Or(hostnames.System.Problem(address), err)
 			}
-			return nil, fmt.Errorf("%s at %s: %w", commands[0][0], address, err)
+			return fmt.Errorf("%s at %s: %w", verb, address, err)
 		}
 		if c.current == len(c.gateways)-1 && c.FindGateways != nil && time.Since(c.searched) >= searchPause {
 			c.add(c.FindGateways())
 			c.searched = time.Now()
 		}
 		if clock.Sleep(ctx, retryPause); ctx.Err() != nil {
-			return nil, context.Cause(ctx)
+			return context.Cause(ctx)
 		}
 	}
 }

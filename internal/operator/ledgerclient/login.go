@@ -12,13 +12,6 @@ import (
 	"holdout/internal/net/hostnames"
 )
 
-// loginRefusal is a gateway's answer to AUTH. It is a redis.Error, like the refusal of any other command.
-type loginRefusal string
-
-func (r loginRefusal) Error() string { return string(r) }
-
-func (loginRefusal) RedisError() {}
-
 // provingDialer gives connections that are logged in. The library cannot do that, since the password depends on the connection.
 func provingDialer(config *tls.Config, login users.Login) func(ctx context.Context, network, address string) (net.Conn, error) {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
@@ -64,5 +57,5 @@ func prove(conn *tls.Conn, login users.Login) error {
 	if strings.HasPrefix(why, "WRONGPASS") {
 		why += " (a gateway from before release 1.3.0 says so to any login of this command)"
 	}
-	return loginRefusal(why)
+	return refusal(why)
 }

@@ -30,28 +30,12 @@ type Posting struct {
 	FromAvailable, FromHeld, ToAvailable, ToHeld *int64
 	Limits                                       Limits
 	Original                                     *int64 // of a refund whose original's id was forgotten: the number of that one's first posting
+	Reply                                        string // the posting as a gateway has sent it
 	Ref                                          string
 	Part, Parts                                  *int64
 
 	numbers [8]int64 // what those point at
-	reply   any      // see Pairs
 }
-
-func (p *Posting) parse(item any) error {
-	parts := list(item)
-	if len(parts) != 2 {
-		return fmt.Errorf("the feed has %.100v", item)
-	}
-	var ok bool
-	p.Cursor, ok = posting.ParseCursor([]byte(text(parts[0])), 0)
-	if p.reply = parts[1]; !ok || !p.fill(pairs(parts[1])) {
-		return fmt.Errorf("the feed has %.300v", item)
-	}
-	return nil
-}
-
-// Pairs yields the fields and values of a posting that a gateway has sent, as it sent them.
-func (p *Posting) Pairs(yield func(field, value string) bool) { pairs(p.reply)(yield) }
 
 // Set makes p, which must be zero, what the feed gives for a posting with these fields.
 func (p *Posting) Set(cursor posting.Cursor, fields []posting.Field) {
@@ -153,18 +137,12 @@ func (c *Client) From(ctx context.Context, cursor string, count uint64) ([]Posti
 	return c.page(ctx, "XRANGE", cursor, "+", count)
 }
 
-func (c *Client) postings(ctx context.Context, command ...any) ([]Posting, error) {
-	replies, err := c.ask(ctx, command)
-	if err != nil {
-		return nil, err
-	}
-	page := make([]Posting, len(list(replies[0])))
-	for i, item := range list(replies[0]) {
-		if err := page[i].parse(item); err != nil {
-			return nil, err
-		}
-	}
-	return page, nil
+func (c *Client) postings(ctx context.Context, command ...any) (page []Posting, err error) {
+	err = c.persist(ctx, command[0], func(gateway *redis.Client) error {
+		page, err = c.pages.ask(ctx, gateway, command)
+		return err
+	})
+	return page, err
 }
 
 // one gives the cursor of the first posting of a range, or zero.
@@ -282,19 +260,19 @@ func (c *Client) Period(ctx context.Context, from, until time.Time) (Span, error
 }
 
 // nameEarliest adds to a TRIMMED the first moment from which all postings are kept. It leaves any other error alone.
-func (c *Client) nameEarliest(ctx context.Context, refusal error) error {
-	if !redis.HasErrorPrefix(refusal, "TRIMMED") {
-		return refusal
+func (c *Client) nameEarliest(ctx context.Context, cause error) error {
+	if !redis.HasErrorPrefix(cause, "TRIMMED") {
+		return cause
 	}
 	oldest, err := c.one(ctx, "XRANGE", fromOldest, "+")
 	if err != nil || oldest.Number == 0 {
-		return errors.Join(fmt.Errorf("%w. No posting is kept, so only the present can be had", refusal), err)
+		return errors.Join(fmt.Errorf("%w. No posting is kept, so only the present can be had", cause), err)
 	}
 	earliest := TimeOf(oldest)
 	if _, err := c.one(ctx, "XRANGE", boundAt(earliest), "+"); err != nil { // some postings of that millisecond have lapsed
 		earliest = earliest.Add(time.Millisecond)
 	}
-	return fmt.Errorf("%w. The earliest moment that can be had now is %s; it moves on as postings lapse", refusal, earliest.Format(time.RFC3339Nano))
+	return fmt.Errorf("%w. The earliest moment that can be had now is %s; it moves on as postings lapse", cause, earliest.Format(time.RFC3339Nano))
 }
 
 // Following gives the postings after a cursor, up to the newest. It fails unless that cursor is zero or a posting's, and the next posting is kept.

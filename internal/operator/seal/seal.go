@@ -44,19 +44,26 @@ func Parse(text string, mayBeBare bool) (s Seal, err error) {
 // chain is a seal that is being extended.
 type chain struct {
 	Seal
-	pairs, message []byte
+	fields  posting.Fields
+	message []byte
 }
 
-func addPair[Text string | []byte](c *chain, field string, value Text) {
-	c.pairs = resp.AppendBulk(resp.AppendBulk(c.pairs, field), value)
-}
-
-// add extends the chain by the posting whose pairs have been added.
-func (c *chain) add(cursor posting.Cursor, pairs int) {
-	var text [41]byte
-	m := resp.AppendBulk(resp.AppendArray(append(c.message[:0], c.Hash[:]...), 2), cursor.Append(text[:0]))
-	c.message, c.pairs = append(resp.AppendArray(m, 2*pairs), c.pairs...), c.pairs[:0]
+// addReply extends the chain by a posting that a gateway has sent.
+func (c *chain) addReply(cursor posting.Cursor, reply string) {
+	c.message = append(append(c.message[:0], c.Hash[:]...), reply...)
 	c.Cursor, c.Hash = cursor, sha256.Sum256(c.message)
+}
+
+// add extends it by a posting, as a gateway would send that.
+func (c *chain) add(p *posting.Posting) {
+	var cursor [41]byte
+	pairs := c.fields.Of(p)
+	m := resp.AppendBulk(resp.AppendArray(append(c.message[:0], c.Hash[:]...), 2), p.Cursor.Append(cursor[:0]))
+	m = resp.AppendArray(m, 2*len(pairs))
+	for _, pair := range pairs {
+		m = resp.AppendBulk(resp.AppendBulk(m, pair.Name), pair.Value)
+	}
+	c.Cursor, c.Hash, c.message = p.Cursor, sha256.Sum256(m), m
 }
 
 // Options say which postings to seal.
@@ -98,12 +105,7 @@ func OfCluster(ctx context.Context, client *ledgerclient.Client, o Options) (Sea
 	c, bar := &chain{Seal: o.After}, workdir.NewBar(o.Progress, "postings", 0, span.Left())
 	err = client.Read(ctx, &span, func(page []ledgerclient.Posting) error {
 		for i := range page {
-			pairs := 0
-			for field, value := range page[i].Pairs {
-				addPair(c, field, value)
-				pairs++
-			}
-			c.add(page[i].Cursor, pairs)
+			c.addReply(page[i].Cursor, page[i].Reply)
 		}
 		bar.Add(len(page))
 		return nil
@@ -140,13 +142,8 @@ func OfRepository(ctx context.Context, r *backuprepo.Repository, o Options) (Sea
 	}
 	const barStep = 4096 // postings; a step takes a lock and reads the clock
 	c, bar := &chain{Seal: o.After}, workdir.NewBar(o.Progress, "postings", 0, last-o.After.Cursor.Number)
-	var fields posting.Fields
 	err = archive.Read(ctx, o.After.Cursor.Number+1, last, func(p *posting.Posting) error {
-		pairs := fields.Of(p)
-		for _, pair := range pairs {
-			addPair(c, pair.Name, pair.Value)
-		}
-		if c.add(p.Cursor, len(pairs)); (p.Cursor.Number-o.After.Cursor.Number)%barStep == 0 {
+		if c.add(p); (p.Cursor.Number-o.After.Cursor.Number)%barStep == 0 {
 			bar.Add(barStep)
 		}
 		return nil

@@ -18,11 +18,8 @@ func TestTheBytesOfAPostingNeverChange(t *testing.T) {
 	want := "*2 $15 1799415980962-3 *34 $4 kind $8 transfer $2 id $1 r $4 user $0  $4 memo $0  $5 asset $0  $6 refund $1 t $4 from $1 b $2 to $1 a $6 amount $1 7 " +
 		"$14 from_available $2 -7 $9 from_held $1 0 $12 to_available $1 0 $7 to_held $1 4 $3 ref $1 x $4 part $1 1 $5 parts $1 2 $8 original $1 1 "
 	c := &chain{Seal: Seal{Hash: [32]byte{31: 9}}}
-	previous, pairs := c.Hash, new(posting.Fields).Of(&p)
-	for _, pair := range pairs {
-		addPair(c, pair.Name, pair.Value)
-	}
-	if c.add(p.Cursor, len(pairs)); c.Hash != sha256.Sum256(append(previous[:], strings.ReplaceAll(want, " ", "\r\n")...)) {
+	previous := c.Hash
+	if c.add(&p); c.Hash != sha256.Sum256(append(previous[:], strings.ReplaceAll(want, " ", "\r\n")...)) {
 		t.Errorf("the hash is of %q", c.message)
 	}
 }
