@@ -35,7 +35,7 @@ const statementAccounts = 4
 
 func newPostingRig(t *testing.T, accounts int) *postingRig {
 	r := &postingRig{newRig(t), postinggen.New(1, cluster.KnownSecret, stored.StripePostings-1500, time.Hour)}
-	r.postings.Accounts = accounts
+	r.postings.Accounts, r.postings.References = accounts, 3
 	var opened []engine.Effect
 	for i := range statementAccounts {
 		opened = append(opened, engine.Effect{Key: postinggen.AccountKey(postinggen.Account(i)), Value: []byte{0, 0, 0}})
@@ -114,11 +114,15 @@ func (r *postingRig) readAll(site *siteAt, q wire.PostingQuery) (all []postingge
 			return all
 		}
 		all = append(all, page...)
-		q.Time, q.Number = int64(page[len(page)-1].Time), page[len(page)-1].Number
+		if last := page[len(page)-1]; q.Account != nil && !q.Backward {
+			q.Since = &last.Cursor
+		} else {
+			q.Time, q.Number = int64(last.Time), last.Number
+		}
 	}
 }
 
-// expectPostings compares the whole feed in both directions, and some whole statements, with the history.
+// expectPostings compares the whole feed in both directions, and the whole lists of some accounts and references, with the history.
 func (r *postingRig) expectPostings(stores []*running, at logpos.Index) {
 	r.Helper()
 	site, want := &siteAt{stores: stores, at: at}, r.postings.Kept(r.All()[at].Times)
@@ -130,12 +134,17 @@ func (r *postingRig) expectPostings(stores []*running, at logpos.Index) {
 	if got := r.readAll(site, newest); !slices.Equal(got, want) {
 		r.Fatalf("the feed at index %d has %d postings when it is read backward, want %d", at, len(got), len(want))
 	}
+	keys := [][]byte{postinggen.RefKey(0), postinggen.RefKey(1)}
 	for i := range statementAccounts {
-		name := postinggen.Account(i)
-		newest.Account = postinggen.AccountKey(name)
-		own := slices.DeleteFunc(slices.Clone(want), func(p postinggen.Posting) bool { return !p.Concerns(name) })
-		if got := r.readAll(site, newest); !slices.Equal(got, own) {
-			r.Fatalf("the statement of %s at index %d has %d postings, want %d", name, at, len(got), len(own))
+		keys = append(keys, postinggen.AccountKey(postinggen.Account(i)))
+	}
+	for _, newest.Account = range keys {
+		own := slices.DeleteFunc(slices.Clone(want), func(p postinggen.Posting) bool { return !p.ListedUnder(newest.Account) })
+		for _, newest.Backward = range []bool{true, false} {
+			if got := r.readAll(site, newest); !slices.Equal(got, own) {
+				r.Fatalf("the list of %q at index %d has %d postings, want %d; backward: %v", newest.Account, at, len(got), len(own), newest.Backward)
+			}
+			slices.Reverse(own)
 		}
 	}
 }

@@ -37,7 +37,7 @@ func expectFork(t *testing.T, d *demotest.Demo, kept, lost []string) {
 			t.Fatalf("the feed has %v, want %v and %d more", feed, kept, made)
 		}
 		for _, cursor := range lost {
-			for _, command := range []string{"XREAD STREAMS postings " + cursor, "XRANGE postings " + cursor + " +", "ACCOUNT bob AT " + cursor} {
+			for _, command := range []string{"XREAD STREAMS postings " + cursor, "XRANGE postings " + cursor + " +", "ACCOUNT bob AT " + cursor, "STATEMENT bob AFTER " + cursor, "FIND order ASC AFTER " + cursor} {
 				if got := d.Do(command); !strings.HasPrefix(got, "FORKED") {
 					t.Errorf("after %d new postings, %s gave %s", made, command, got)
 				}

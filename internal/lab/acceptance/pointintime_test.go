@@ -159,7 +159,7 @@ type clerk struct {
 func (c *clerk) step(n int) []any {
 	switch hold := n - clerkMemory; {
 	case n%4 == 0:
-		return []any{"HOLD", c.id(n), c.name + "-payer", c.name + "-payee", n%97 + 1}
+		return []any{"HOLD", c.id(n), c.name + "-payer", c.name + "-payee", n%97 + 1, "REF", c.name}
 	case hold >= 0 && hold%4 == 0:
 		return []any{[]string{"CAPTURE", "RELEASE"}[hold/4%2], c.id(hold)}
 	}
@@ -247,10 +247,13 @@ func (o *clerks) checkRestored(d *demotest.Demo, postings []redis.XMessage) {
 	}
 	d.AwaitStatus("expiry to be paused", func(s admin.Status) bool { return s.ExpiryPaused })
 	for _, c := range o.all {
-		var cursors []string
+		var cursors, ofHolds []string
 		for _, p := range postings {
 			if p.Values["from"] == c.name+"-payer" {
 				cursors = append(cursors, p.ID)
+			}
+			if p.Values["from"] == c.name+"-payer" && p.Values["kind"] != "transfer" {
+				ofHolds = append(ofHolds, p.ID)
 			}
 		}
 		steps := len(cursors)
@@ -273,6 +276,13 @@ func (o *clerks) checkRestored(d *demotest.Demo, postings []redis.XMessage) {
 			statement, err := client.Do(t.Context(), "STATEMENT", c.name+"-payer", "COUNT", min(steps, 1000)).Result()
 			if got := findAll(`\b(\d{13}-\d+)`, fmt.Sprint(statement)); err == nil && !slices.Equal(got, slices.Sorted(slices.Values(cursors[max(0, steps-1000):]))) {
 				t.Errorf("the statement of %s has %d postings, which are not its newest", c.name, len(got))
+			}
+			return err
+		})
+		demotest.Await(t, "the postings of the reference", func() error {
+			found, err := client.Do(t.Context(), "FIND", c.name, "ASC", "COUNT", 10_000).Result()
+			if got := findAll(`\b(\d{13}-\d+)`, fmt.Sprint(found)); err == nil && !slices.Equal(got, slices.Sorted(slices.Values(ofHolds))) {
+				t.Errorf("FIND %s gives %d postings, and its holds have made %d", c.name, len(got), len(ofHolds))
 			}
 			return err
 		})

@@ -81,8 +81,8 @@ func (h *History) Blocks(commands, legs int) (blocks [][]byte) {
 		}
 		id := fmt.Appendf(nil, "%016x%016x", h.random.Uint64(), h.random.Uint64())
 		var ref []byte
-		if h.References > 0 && h.random.IntN(2) == 0 {
-			ref = RefKey(h.random.IntN(h.References))[1:]
+		if h.References > 0 && id[0]%2 == 0 { // it takes no dice, so the history is otherwise the same with and without
+			ref = RefKey(int(id[1]) % h.References)[1:]
 		}
 		for leg := range 1 + h.random.IntN(legs) {
 			t.Postings++

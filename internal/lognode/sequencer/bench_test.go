@@ -65,6 +65,9 @@ func BenchmarkTransfers(b *testing.B) {
 	b.Run("limits", func(b *testing.B) {
 		runPayments(b, "TRANSFER %016x%016x bench:%d bench:%d 1", "ai", "DAILY 99999999 MONTHLY 99999999 CEILING 9999999999 ZONE +05:30")
 	})
+	b.Run("ref", func(b *testing.B) {
+		runPayments(b, "POST %016[1]x%016[2]x REF %016[2]x%016[1]x LEGS bench:%[3]d bench:%[4]d 1", "ai")
+	})
 	b.Run("post", func(b *testing.B) { runPayments(b, "POST %016x%016x LEGS bench:%d bench:%d 1", "ai") })
 }
 
