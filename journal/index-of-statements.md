@@ -65,5 +65,4 @@ In the followers' profiles the index took 0.34 µs against 1.0. The whole proces
 
 ## What is left
 
-- An index of references can use the same runs, since an entry's account is only a hash to them. The records' namespace, in package `stored`, would have to become a parameter.
 - A restart throws away a merge that is under way, which takes up to four minutes at its pace.
