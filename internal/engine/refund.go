@@ -129,6 +129,9 @@ func (d *decision) paysOnePair() bool { return d.described && d.legs == 1 }
 // refundsOf reads what has been refunded of an original.
 func (m *machine) refundsOf(id []byte, original *decision) refunds {
 	key, none := m.noRefunds(id, original.payment(), original.forgetAt)
+	if byNumber := repaidKey(original.payment()); m.ledger == nil && m.readFollowed(byNumber) != nil { // a read may not know the format
+		key = byNumber
+	}
 	var record []byte
 	if m.ledger != nil && original.payment() > m.ledger.entryStart.Number {
 		if at := m.changes.overlay.Find(m.hashesOf(key)); at != 0 { // the original may be of the running batch, and then nobody has fetched this
