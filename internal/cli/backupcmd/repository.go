@@ -142,8 +142,14 @@ func listBackupsCommand() *cobra.Command {
 				fmt.Fprintln(table)
 			}
 			fmt.Fprintln(table)
-			postings, problem := r.Postings(cmd.Context(), backuprepo.PostingsOptions{})
-			return errors.Join(table.Flush(), printPostings(cmd, r, postings), printTimeline(out, catalog), problem)
+			postings, err := r.Postings(cmd.Context(), backuprepo.PostingsOptions{})
+			if errors.Is(err, objstore.ErrUnavailable) {
+				return err
+			} else if err != nil { // the rest of the list helps to mend that, and verify is what fails for it
+				fmt.Fprintf(table, "The postings cannot be listed: %v\n\n", err)
+				postings = nil
+			}
+			return errors.Join(table.Flush(), printPostings(cmd, r, postings), printTimeline(out, catalog))
 		},
 	}
 }

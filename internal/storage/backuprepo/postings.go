@@ -111,7 +111,9 @@ func (r *Repository) Postings(ctx context.Context, o PostingsOptions) (*Postings
 		}
 	}
 	for g := range gaps.All() {
-		if g.Last.Number > s.Before.Number {
+		if i := slices.IndexFunc(s.Holes, func(h Hole) bool { return h.First <= g.First.Number && g.Last.Number <= h.Last }); i >= 0 {
+			s.Holes[i].Gap = s.Holes[i].First == g.First.Number && s.Holes[i].Last == g.Last.Number
+		} else if g.Last.Number > s.Before.Number {
 			s.Holes = append(s.Holes, Hole{First: g.First.Number, Last: g.Last.Number, From: g.First.Time, Through: g.Last.Time, Gap: true})
 		}
 	}

@@ -331,3 +331,43 @@ func TestPruneNeverDeletesAPostingThatIsToBeKept(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), simtest.Subtest(func(t *testing.T) { newStorm(t, seed).keepPostings() }))
 	}
 }
+
+func TestPostingsThatARecoveryGaveUpAreNotReadEvenBehindAHole(t *testing.T) {
+	start := time.Unix(900_000_000, 0)
+	lost, w := newWorld(t), newWorld(t)
+	w.bucket, w.Cluster = lost.bucket, lost.Cluster
+	lost.churn(30)
+	w.churn(30)
+	kept := w.Last().Postings
+	lost.churn(10)
+	lost.snapshot(DraftOptions{})
+
+	w.now = start.Add(time.Minute)
+	w.Elect(logpos.Term(logpos.FirstEra * logpos.EraTerms))
+	w.churn(3 * entriesPerRetention)
+	w.Entries[len(w.Entries)-1].LastFork = kept + 1
+	w.snapshot(DraftOptions{})
+	for range 2 {
+		p := w.postings()
+		if len(p.Holes) != 1 || p.Holes[0].First != kept+1 || lost.Last().Postings <= kept {
+			t.Fatalf("the recovery kept %d postings, and the holes are %v", kept, p.Holes)
+		}
+		must(t, w.tryPostings(p, 1, kept))
+		w.prune(PruneOptions{Now: w.now, KeepPostings: new(years)})
+	}
+}
+
+func TestAGapOfTheFeedIsAHole(t *testing.T) {
+	w := newWorld(t)
+	w.churn(30)
+	earlier := w.Last().Times
+	w.churn(5)
+	last := &w.Entries[len(w.Entries)-1]
+	last.Times = last.JoinedWith(earlier)
+	w.snapshot(DraftOptions{Leaderless: true})
+	p := w.postings()
+	_, _, err := p.Period(t.Context(), time.Time{}, time.Time{})
+	expectError(t, err, "has a gap")
+	expectError(t, w.tryPostings(p, 1, earlier.Postings+1), "has a gap")
+	must(t, w.tryPostings(p, 1, earlier.Postings))
+}
