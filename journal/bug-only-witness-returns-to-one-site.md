@@ -31,7 +31,7 @@ The story `only_witness_may_have_served_the_other_site` is this run. It passes, 
 That would trade one use of `vouch` for two forced recoveries, and break the promise above. We did not build it.
 
 **Status now says so beforehand.** With no gateway in touch the headline has no margin, so nothing warned that both sites had become indispensable. A concern now names every voter without which the hosts in touch are no quorum.
-The same rule covers [a last witness that was stopped in good order](bug-dead-witness-keeps-its-seat.md), and keeps its seat. `TestStatusNamesTheSitesThatAnAbsentWitnessMakesIndispensable` runs both on whole clusters.
+The same rule covers [a last witness that was stopped in good order](bug-dead-witness-keeps-its-seat.md), and keeps its seat. `TestStatusWarnsOfTheLastTwoSitesWhileTheOnlyEntryPointIsDown` and `TestStatusNamesTheSitesThatAnAbsentWitnessMakesIndispensable` cover the two.
 
 We considered ending that second stop. The leader would unseat the stopped witness, and seat it again when either site gives notice of its own stop, so that an orderly shutdown still needs no operator.
 But a shutdown that stops the entry points and then cuts the sites' power would need `holdout vouch`, and a site that stops and never returns would stop writes as before. That only moves the case, so we did not build it.

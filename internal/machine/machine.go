@@ -1,4 +1,4 @@
-// Package machine tells how much of its machine a process may use.
+// Package machine tells how much of its machine a process may use, and how much of it the process gets.
 package machine
 
 import (

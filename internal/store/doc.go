@@ -30,7 +30,7 @@
 //	answering reads         direct, fetch, wanted, share, stall, answer, expiry, preload
 //	backups and the scrub   export, restore, digest
 //	a forced recovery       commonposition, recovery, audit
-//	reporting               status, diskuse, slowness
+//	reporting               status, diskuse, synctimes
 //
 // One goroutine, the applier, applies entries, decides which partitions are followed, and runs the repairer.
 // So the set of partitions and the database itself change only between two entries.

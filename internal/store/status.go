@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"holdout/internal/api/storeapi"
+	"holdout/internal/format"
 	"holdout/internal/net/transport"
 	"holdout/internal/sched"
 	"holdout/internal/store/db"
@@ -31,8 +32,9 @@ func (s *Server) Status() storeapi.Status {
 		Applied: report.Applied, Flushed: report.Flushed, Writes: report.Writes, Arrival: report.Arrival,
 		Effects: s.applier.effects.Load(), Fetches: s.counts.fetches.Load(),
 		KeysRead: s.counts.keysRead.Load(), Refusals: s.counts.refusals.Load(),
-		Copies: s.repairer.RebuildsBegun(), CopiedBytes: s.progress.CopiedBytes(), Slowness: s.slowness.status(),
-		GivingWay: s.sender.IsGivingWay(),
+		Copies: s.repairer.RebuildsBegun(), CopiedBytes: s.progress.CopiedBytes(),
+		GivingWay:   s.sender.IsGivingWay(),
+		SyncSeconds: s.syncs.least().Seconds(), Starvation: s.starved(),
 	}
 	d, problem := s.databases.Serving()
 	_, assigned := db.Assignment(s.layout.Current(), s.self, d)
@@ -71,6 +73,9 @@ func (s *Server) Status() storeapi.Status {
 func (s *Server) report() *wire.Report {
 	report := &wire.Report{Start: s.start, Bytes: s.diskUse.bytes.Load(), Room: s.diskUse.space.Load()}
 	report.RetentionSetting, report.PostingRetentionSetting = s.layout.Current().RetentionSettings()
+	if s.layout.Current().Format >= format.Fifth {
+		report.Starvation = s.starved()
+	}
 	d, problem := s.databases.Serving()
 	if d == nil || d.Quarantined() != nil {
 		report.Layout, report.Feed = db.Assignment(s.layout.Current(), s.self, d)

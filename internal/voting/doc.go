@@ -52,6 +52,7 @@
 //	confirm.go     the quorum with which a gateway confirms a read
 //	health.go      the leader's verdict on each host, by the figures of package hoststat
 //	slowdisk.go    which disks are slow, beside the others
+//	starved.go     when a site that is short of cores is to blame for that, and when the load is
 //	seats.go       dropping, taking back, and seating the panel, as hoststat/backoff.go allows
 //	handover.go    handing leadership to a better site
 //	survey.go      asking a Policy who should lead and vote, with what measure.go gathers

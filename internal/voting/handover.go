@@ -106,7 +106,7 @@ func (n *Node) makeWay() *handover {
 		return nil
 	}
 	for _, h := range n.successors() {
-		if stalled && n.lead.reached(h) > n.lead.reached(n.cfg.Host) && n.diskWait() > slowFactor*n.disks[h].Worst() {
+		if stalled && n.lead.reached(h) > n.lead.reached(n.cfg.Host) && n.diskWait() > SlowFactor*n.disks[h].Worst() {
 			return &handover{to: h, reason: "its disk has stalled for " + seconds(n.diskWait()), started: n.awake}
 		}
 		if leaving != "" && !n.lead.verdict.incomplete.Has(h) {

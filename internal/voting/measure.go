@@ -16,6 +16,8 @@ type Measurements struct {
 	Capacity map[quorum.Host]protocol.Capacity
 	// Unproven is the places whose links have not lately been seen to carry the load, with or without a known limit.
 	Unproven quorum.HostSet
+	// Starvation is the percentage of the time for which its log, or the worst of its stores, is kept from running.
+	Starvation uint8
 	// Gateways is the entry points at which a gateway is in touch with this site, both ways.
 	Gateways quorum.HostSet
 	// GatewayTrips is the round trip to the nearest of those gateways, where it is known.

@@ -15,8 +15,8 @@ import (
 const (
 	// A disk that syncs within noticeableSync is never slow. A write may wait for two syncs, and should lose no more than 50 ms to them.
 	noticeableSync = 25 * time.Millisecond
-	// slowFactor leaves room for disks of different makes, and for a leader's larger writes.
-	slowFactor = 4
+	// SlowFactor is how many times worse than others a disk or a machine must be. It leaves room for different makes, and for a leader's greater load.
+	SlowFactor = 4
 	// SlowestLog is the longest sync with which a slow disk keeps its site's vote. A write that begins a new segment
 	// of the log takes three syncs, and may wait for a fourth; and a second's wait counts as a stall.
 	SlowestLog = 250 * time.Millisecond
@@ -45,7 +45,7 @@ func (n *Node) slowDisks() (slow map[quorum.Host]time.Duration) {
 		return nil
 	}
 	slices.Sort(worst)
-	limit := max(noticeableSync, slowFactor*worst[(len(worst)-1)/2]) // of two voters, the quicker sets the standard
+	limit := max(noticeableSync, SlowFactor*worst[(len(worst)-1)/2]) // of two voters, the quicker sets the standard
 	for h := range hears.All() {
 		if best := n.disks[h].Best(); best > limit {
 			if slow == nil {

@@ -26,6 +26,7 @@ type Survey struct {
 	Contenders quorum.HostSet // the voters that may be given the lead
 	Holed      quorum.HostSet // sites whose stores are missing or behind
 	Cold       quorum.HostSet // sites whose stores are filling their caches
+	Starved    quorum.HostSet `json:",omitempty"` // sites that are kept from running, unless the load is to blame: see starved.go
 	Suspects   quorum.HostSet
 	Voteless   quorum.HostSet `json:",omitempty"` // witnesses that answer the leader, but would elect no successor
 	Standbys   quorum.HostSet `json:",omitempty"` // the twins without a vote that are healthy, current and whole; none is Eligible
@@ -95,6 +96,9 @@ func (n *Node) survey(fit quorum.HostSet) Survey {
 		if gossip := n.gossip(h); gossip != nil {
 			s.Reach[h] = gossip.Reach
 		}
+	}
+	if !n.starvedByLoad() {
+		s.Starved = n.cfg.Sites.Where(n.starved)
 	}
 	return s
 }

@@ -353,6 +353,7 @@ type Report struct {
 	Remnants cluster.PartitionSet
 
 	PostingRetentionSetting time.Duration // posting_retention in the store's cluster file. Since format.Fifth
+	Starvation              uint8         // see process.Config. Since format.Fifth
 }
 
 func (m *Report) fields(f *codec.Fields) {
@@ -362,6 +363,7 @@ func (m *Report) fields(f *codec.Fields) {
 	codec.UintField(f, 4, &m.BegunAfter)
 	codec.ValueField(f, 5, &m.Remnants, func(b []byte, s cluster.PartitionSet) []byte { return s.Append(b) }, cluster.ReadPartitionSet)
 	codec.IntField(f, 6, &m.PostingRetentionSetting)
+	codec.UintField(f, 7, &m.Starvation)
 }
 
 // Headroom is the room that the store needs for what is on its way to its disk, and to compact.

@@ -59,9 +59,10 @@ type Status struct {
 	// HoldsSlowed means that a leader hears too few clocks to trust them, and so lets holds run a tenth longer.
 	HoldsSlowed bool `json:"holds_slowed,omitempty"`
 
-	Memory Memory `json:"memory,omitzero"`
-	Backup Backup `json:"backup,omitzero"`
-	Meters Meters `json:"meters,omitzero"`
+	Memory     Memory `json:"memory,omitzero"`
+	Backup     Backup `json:"backup,omitzero"`
+	Meters     Meters `json:"meters,omitzero"`
+	Starvation uint8  `json:"starved_percent,omitempty"` // of the last second, for which it was kept from running
 
 	Hedges uint64 `json:"hedges,omitempty"` // fetches that a leader has sent to second copies in its term
 	// ParkedBatches counts the batches that a leader has run in parts in its term, because a store was late.

@@ -34,8 +34,10 @@ type Status struct {
 	HeldUp     string            `json:"held_up,omitempty"` // why nothing is arriving
 	NoRoom     bool              `json:"no_room,omitempty"` // and that its own disk is the reason
 	CatchUp
-	Slowness
 	GivingWay bool `json:"giving_way,omitempty"` // writes are late, so it supplies other stores only slowly
+
+	SyncSeconds float64 `json:"sync_seconds,omitempty"`    // the least of its last few syncs
+	Starvation  uint8   `json:"starved_percent,omitempty"` // of the last second, for which it was kept from running
 
 	// Since the process started.
 	Effects     uint64 `json:"effects"`
@@ -44,12 +46,6 @@ type Status struct {
 	Refusals    uint64 `json:"refusals"`
 	Copies      uint64 `json:"copies"` // rebuilds begun
 	CopiedBytes uint64 `json:"copied_bytes"`
-}
-
-// Slowness is what a store's machine has lately made it wait for.
-type Slowness struct {
-	SyncSeconds     float64 `json:"sync_seconds,omitempty"`      // the least of its last few syncs
-	CoreWaitSeconds float64 `json:"core_wait_seconds,omitempty"` // the median by which its timers were late
 }
 
 // CatchUp says in which way a rebuild is getting its data.

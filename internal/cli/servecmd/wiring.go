@@ -38,6 +38,11 @@ func serve(ctx context.Context, p process.Config) error {
 	p.MemoryBytes = machine.Memory()
 	warnOfLittleMemory(p)
 	sched.UseKernelTimer()
+	if role := p.Self.Role(); role == cluster.RoleLog || role == cluster.RoleStore {
+		var starvation machine.Starvation
+		go starvation.Run(ctx)
+		p.Starvation = starvation.Percent
+	}
 	switch p.Self.Role() {
 	case cluster.RoleLog:
 		defer runtime.KeepAlive(ballast(p, 256<<20))

@@ -157,20 +157,46 @@ func TestTheFollowerOfTheLastTwoHasASlowDisk(t *testing.T) {
 	slowLogStory(t, []string{"chi", "dal"}, "dal/log", 500*time.Millisecond)
 }
 
-// A store is starved by holding up all that it sends and receives, for 90 ms in every 100.
-func TestWritesPassAStarvedStore(t *testing.T) {
+// starve holds up all that a process sends and receives, for 90 ms in every 100. A second later, its meter shows that.
+func (w *world) starve(p cluster.Process) (cure func()) {
+	heal := w.network.Impose(simnet.Fault{
+		Between:   func(from, to string) bool { return from == string(p) || to == string(p) },
+		Resending: func() time.Duration { return max(0, 90*time.Millisecond-w.now()%(100*time.Millisecond)) },
+	})
+	n := w.node(p)
+	time.AfterFunc(time.Second, func() { n.ReportStarvation(75) })
+	return func() { heal(); n.ReportStarvation(0) }
+}
+
+func starvationStory(t *testing.T, p cluster.Process, leadStays bool) {
 	calmStory(t, nil, func(w *world) {
-		for _, starved := range []string{"chi/store-0", "ash/store-0"} {
-			var heal func()
-			w.expectWorkaround(starved+" is starved", func() {
-				heal = w.network.Impose(simnet.Fault{
-					Between:   func(from, to string) bool { return from == starved || to == starved },
-					Resending: func() time.Duration { return max(0, 90*time.Millisecond-w.now()%(100*time.Millisecond)) },
-				})
-			})
-			heal()
-			w.run(time.Second)
+		var cure func()
+		w.expectWorkaround(string(p)+" is starved", func() { cure = w.starve(p) })
+		if leader := w.leader.Name.Place(); leader == "chi" != leadStays || len(w.leader.seen.log.Voters) != len(w.layout.Sites) {
+			w.fail(worksAround, "%s leads %v", leader, w.leader.seen.log.Voters)
 		}
+		w.expectInStatus(worksAround, string(p)+" cannot run")
+		cure()
+	})
+}
+
+func TestTheLeadLeavesAStarvedLog(t *testing.T)         { starvationStory(t, "chi/log", false) }
+func TestTheLeadLeavesAStarvedStore(t *testing.T)       { starvationStory(t, "chi/store-0", false) }
+func TestWritesPassAFollowersStarvedStore(t *testing.T) { starvationStory(t, "ash/store-0", true) }
+
+// The lead moves once to find that out, and once more to return to the best site.
+func TestALoadThatStarvesEveryLeaderDoesNotChaseTheLead(t *testing.T) {
+	calmStory(t, nil, func(w *world) {
+		w.expectAtMost(2, 0, func() {
+			w.await(30*time.Second, func() bool {
+				for _, log := range w.inRole(cluster.RoleLog) {
+					if log.ReportStarvation(0); log == w.leader {
+						log.ReportStarvation(75)
+					}
+				}
+				return false
+			})
+		})
 	})
 }
 

@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -27,21 +28,26 @@ type slowness struct {
 }
 
 var (
-	slowLog = slowness{"log", "the syncs of a log take 500 ms", func(s *Stage, site string) (cluster.Process, func()) {
+	slowLog = slowness{"log-disk", "the syncs of a log take 500 ms", func(s *Stage, site string) (cluster.Process, func()) {
 		return cluster.LogAt(site), s.slowDisks(cluster.LogAt(site))
 	}}
-	slowStores = slowness{"stores", "the syncs of a site's stores take 500 ms", func(s *Stage, site string) (cluster.Process, func()) {
+	slowStores = slowness{"store-disks", "the syncs of a site's stores take 500 ms", func(s *Stage, site string) (cluster.Process, func()) {
 		return firstStore(site), s.slowDisks(s.Demo.Cluster().Stores(site)...)
 	}}
-	starvedStore = slowness{"cores", "a store runs for 10 ms in every 100", func(s *Stage, site string) (cluster.Process, func()) {
-		s.Mark(string(firstStore(site)) + " is starved")
-		return firstStore(site), s.Demo.Starve(firstStore(site), 10*time.Millisecond, 100*time.Millisecond)
-	}}
-	slownesses = []slowness{slowLog, slowStores, starvedStore}
+	starvedStore = slowness{"store-cores", "a store runs for 10 ms in every 100", starve(firstStore)}
+	starvedLog   = slowness{"log-cores", "a log runs for 10 ms in every 100", starve(cluster.LogAt)}
+	slownesses   = []slowness{slowLog, slowStores, starvedStore, starvedLog}
 )
 
+func starve(process func(site string) cluster.Process) func(*Stage, string) (cluster.Process, func()) {
+	return func(s *Stage, site string) (cluster.Process, func()) {
+		s.Mark(string(process(site)) + " is starved")
+		return process(site), s.Demo.Starve(process(site), 10*time.Millisecond, 100*time.Millisecond)
+	}
+}
+
 func slowParts() Drill {
-	d := Drill{Name: "slow", About: "a disk or a store is slow, and does not die"}
+	d := Drill{Name: "slow", About: "a disk or a process is slow, and does not die"}
 	add := func(name, about string, schedule func(*Stage)) {
 		d.Variants = append(d.Variants, Variant{Name: name, About: about, Schedule: schedule, FaultyDisks: true, OnlySyncs: true})
 	}
@@ -83,7 +89,9 @@ func slowAt(s *Stage, sites int, kind slowness, atLeader bool) {
 	what := kind.name + " at the leader"
 	if !atLeader {
 		leader := site
-		site = slices.MinFunc(followers, func(a, b string) int { return int(topology.RoundTrip(leader, a) - topology.RoundTrip(leader, b)) })
+		site = slices.MinFunc(followers, func(a, b string) int {
+			return cmp.Compare(topology.RoundTrip(leader, a), topology.RoundTrip(leader, b))
+		})
 		what = kind.name + " at a follower"
 	}
 	from := s.Now()
@@ -94,7 +102,7 @@ func slowAt(s *Stage, sites int, kind slowness, atLeader bool) {
 	s.aimBlamed(what, culprit)
 	s.MustServe(what, span)
 	s.AimWait(what, span, 2*time.Second)
-	s.aimUsual(what, usual, oracle.Span{From: from + workedAround, To: span.To})
+	s.aimUsual(what, usual, span)
 }
 
 // awaitCalm returns a span in which so many sites have voted under one leader.
@@ -110,30 +118,43 @@ func (s *Stage) awaitCalm(sites int) oracle.Span {
 	return oracle.Span{}
 }
 
-// aimUsual compares the writes' p99 in two spans, at the entry point that has lost the most.
+// aimUsual compares the writes' p99 from workedAround into a span with the usual one, at the entry point that has lost the most.
+// It also logs what the clients have seen so far, since at the peak the audit takes longer than the drill.
 func (s *Stage) aimUsual(what string, usual, span oracle.Span) {
-	s.Aim(func(r *Result) Aim {
-		p99 := func(span oracle.Span, entry string) time.Duration { return r.Timeline.Writes(span, entry).P99 }
-		lost := func(entry string) time.Duration { return p99(span, entry) - p99(usual, entry) }
-		entry := slices.MaxFunc(r.Timeline.Entries(), func(a, b string) int { return int(lost(a) - lost(b)) })
-		var bySecond []int64
-		for at := span.From - workedAround; at < span.To; at += time.Second {
-			bySecond = append(bySecond, p99(oracle.Span{From: at, To: at + time.Second}, entry).Milliseconds())
-		}
-		s.logf("%s: the p99 at %s in each second, in ms: %v", what, entry, bySecond)
+	timeline, after := s.Timeline(), oracle.Span{From: span.From + workedAround, To: span.To}
+	p99 := func(span oracle.Span, entry string) time.Duration { return timeline.Writes(span, entry).P99 }
+	measure := func() (Aim, string) {
+		lost := func(entry string) time.Duration { return p99(after, entry) - p99(usual, entry) }
+		entry := slices.MaxFunc(timeline.Entries(), func(a, b string) int { return cmp.Compare(lost(a), lost(b)) })
 		return Aim{
 			fmt.Sprintf("%s: p99 after %v", what, workedAround), fmt.Sprintf("≤ %d + %d ms", p99(usual, entry).Milliseconds(), nearUsual.Milliseconds()),
-			fmt.Sprintf("%d ms at %s", p99(span, entry).Milliseconds(), entry), lost(entry) <= nearUsual,
+			fmt.Sprintf("%d ms at %s", p99(after, entry).Milliseconds(), entry), lost(entry) <= nearUsual,
+		}, entry
+	}
+	s.Aim(func(*Result) Aim { aim, _ := measure(); return aim })
+
+	s.Wait(2 * time.Second) // for the last answers
+	aim, entry := measure()
+	var bySecond []int64
+	for at := span.From; at+time.Second <= span.To; at += time.Second {
+		bySecond = append(bySecond, p99(oracle.Span{From: at, To: at + time.Second}, entry).Milliseconds())
+	}
+	s.logf("%s: the p99 was %s (aim %s), and in each second %v", what, aim.Measured, aim.Wanted, bySecond)
+	for _, milestone := range s.Status().History {
+		if since := milestone.Time.Sub(s.timeAt(span.From)); since > 0 {
+			s.logf("%s: after %s, %s", what, seconds(since), milestone.Text)
 		}
-	})
+	}
 }
 
 // aimBlamed wants status to say now that a process is slow.
 func (s *Stage) aimBlamed(what string, culprit cluster.Process) {
 	blamed := false
 	for _, concern := range s.Status().Concerns {
-		s.Mark("status: " + concern.Text)
-		blamed = blamed || concern.Runbook == "HoldoutWritesSlow" && strings.Contains(concern.Text, string(culprit))
+		if concern.Runbook == "HoldoutWritesSlow" {
+			s.Mark("status: " + concern.Text)
+			blamed = blamed || strings.Contains(concern.Text, string(culprit))
+		}
 	}
 	s.Aim(func(*Result) Aim {
 		return Aim{what + ": status names " + string(culprit), "true", fmt.Sprint(blamed), blamed}
@@ -162,5 +183,5 @@ func slowOnAndOff(s *Stage) {
 	}
 	s.MustServe(what, s.Since(from))
 	s.AimChanges(what, s.Since(from), 2, 1)
-	s.aimUsual(what, usual, s.Since(from+workedAround))
+	s.aimUsual(what, usual, s.Since(from))
 }

@@ -22,7 +22,7 @@ const (
 	waitClasses, classesPerDoubling = 136, 8
 )
 
-// Timeline is what the load's clients saw, tick by tick. Read it only after Finish.
+// Timeline is what the load's clients saw, tick by tick. Before Finish, only Writes and Reads may be called, and they lack the requests that still wait.
 type Timeline struct {
 	entries []string
 	lanes   [][2]lane // by entry point
@@ -203,7 +203,9 @@ func (t *Timeline) Reads(s Span, entries ...string) Figures { return t.sum(readL
 func (t *Timeline) sum(kind int, s Span, entries []string) (f Figures) {
 	var waits [waitClasses]int64
 	for _, entry := range t.orAll(entries) {
-		for _, k := range t.lanes[slices.Index(t.entries, entry)][kind].within(s) {
+		l := &t.lanes[slices.Index(t.entries, entry)][kind]
+		l.mu.Lock()
+		for _, k := range l.within(s) {
 			f.Answered, f.Failed = f.Answered+k.Answered, f.Failed+k.Failed
 			f.Served, f.Prompt = f.Served+k.Served, f.Prompt+k.Prompt
 			f.Worst, f.BacklogUntil = max(f.Worst, k.Worst), max(f.BacklogUntil, k.BacklogUntil)
@@ -211,6 +213,7 @@ func (t *Timeline) sum(kind int, s Span, entries []string) (f Figures) {
 				waits[class] += int64(count)
 			}
 		}
+		l.mu.Unlock()
 	}
 	f.P50, f.P99 = min(quantile(&waits, f.Served, 0.5), f.Worst), min(quantile(&waits, f.Served, 0.99), f.Worst)
 	return f

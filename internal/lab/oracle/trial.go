@@ -116,6 +116,9 @@ func (t *Trial) playRounds(ctx context.Context) {
 	})
 }
 
+// Timeline is what the clients have seen so far.
+func (t *Trial) Timeline() *Timeline { return t.timeline }
+
 // Now is the time since the load began. All of a trial's times count from then.
 func (t *Trial) Now() time.Duration { return time.Since(t.began) }
 

@@ -44,6 +44,8 @@ type Machine struct {
 	Options
 	image   Image
 	current *start // nil while it is down
+
+	starvation atomic.Uint32
 }
 
 // start is one life of the process.
@@ -80,6 +82,7 @@ func (m *Machine) prepare(layout *cluster.Cluster) *start {
 	s.config = process.Config{
 		Layout: cluster.NewLive(layout), Self: m.Name, Dir: dir,
 		Clock: m.Clock, Logger: m.Log(&s.over), Files: s.disk, Sockets: s.host,
+		Starvation: func() uint8 { return uint8(m.starvation.Load()) },
 	}
 	return s
 }
@@ -232,6 +235,9 @@ func (m *Machine) SlowDisk(extra time.Duration) {
 		m.current.disk.slowBy.Store(int64(extra))
 	}
 }
+
+// ReportStarvation sets what the process measures of that. It slows nothing by itself.
+func (m *Machine) ReportStarvation(percent uint8) { m.starvation.Store(uint32(percent)) }
 
 // Snapshot copies what a power cut would leave on the disk.
 func (m *Machine) Snapshot() Image { return m.image.afterCrash(0, nil) }

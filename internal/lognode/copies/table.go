@@ -177,6 +177,16 @@ func (t *Table) Own(now voting.Time, base logpos.Index) protocol.Copy {
 	return protocol.Copy{Whole: whole && certain == all, Dependent: possible != all, Cold: cold, Applied: slowest.Applied.Index}
 }
 
+// Starvation is the highest that a serving store of the own site has lately reported.
+func (t *Table) Starvation(now voting.Time) (percent uint8) {
+	for _, s := range t.own() {
+		if s.alive(now) && s.report.Serving {
+			percent = max(percent, s.report.Starvation)
+		}
+	}
+	return percent
+}
+
 // Site gives the report of the store that holds back a site's copy, and whether
 // serving stores in touch have all its partitions.
 func (t *Table) Site(now voting.Time, site string) (slowest wire.Report, whole bool) {

@@ -61,7 +61,9 @@ func advise(s *voting.Survey, witnessOnly hosts) voting.Advice {
 			options = append(options, g.arrange(h, s.Voters, hopeful))
 		}
 	}
-	slices.SortStableFunc(options, func(a, b arrangement) int { return cmp.Or(g.compare(b, a), cmp.Compare(a.wait, b.wait)) })
+	slices.SortStableFunc(options, func(a, b arrangement) int {
+		return cmp.Or(g.compare(b, a), prefer(g.Starved.Has(a.leader), g.Starved.Has(b.leader)), cmp.Compare(a.wait, b.wait))
+	})
 	for _, a := range options {
 		advice.Ranking = append(advice.Ranking, a.leader)
 		if s.Leader == 0 {
@@ -124,6 +126,11 @@ func (g *graph) challenge(a, present arrangement) voting.Rival {
 		r.Urgent = atRisk&g.usable(a.leader) != 0
 	case a.whole != present.whole:
 		r.Reason = "its copy has a hole"
+	case g.Starved.Has(a.leader):
+	case g.Starved.Has(present.leader):
+		if lost := g.Reach[present.leader].Starvation; lost/voting.SlowFactor > g.Reach[a.leader].Starvation {
+			r.Reason, r.Outside = fmt.Sprintf("its log or a store is kept from running for %d%% of the time", lost), false
+		}
 	case !g.Cold.Has(a.leader) && gain >= max(worthMoving, present.wait/20, g.Noise):
 		r.Reason, r.Urgent = fmt.Sprintf("writes wait %d ms less at %s", gain.Milliseconds(), name), false
 		if g.Slow[present.leader] != 0 {

@@ -178,7 +178,8 @@ func (m *TakeOver) append(b []byte) []byte {
 }
 
 func (m *Probe) append(b []byte) []byte {
-	b = appendPositions(appendUints(append(b, tagProbe), uint64(m.Sent), uint64(m.Resigned)), m.Last, m.Applied, m.Released)
+	b = codec.AppendFields(append(b, tagProbe), m.fields)
+	b = appendPositions(appendUints(b, uint64(m.Sent), uint64(m.Resigned)), m.Last, m.Applied, m.Released)
 	b = appendUints(appendBools(b, m.Retiring), m.Demand.Log, m.Demand.Requests, m.Demand.Replies, uint64(m.Reach.Hears), uint64(m.Reach.Gateways))
 	b = codec.AppendUint(appendBools(b, m.Reach.Whole), len(m.Reach.Links))
 	for _, l := range m.Reach.Links {
@@ -186,6 +187,8 @@ func (m *Probe) append(b []byte) []byte {
 	}
 	return b
 }
+
+func (m *Probe) fields(f *codec.Fields) { codec.UintField(f, 1, &m.Reach.Starvation) }
 
 func (m *ProbeReply) append(b []byte) []byte {
 	b = codec.AppendFields(append(b, tagProbeReply), m.fields)
@@ -293,9 +296,12 @@ func (r reader) body() Body {
 	case tagTakeOver:
 		return &TakeOver{Term: r.term(), Last: r.position()}
 	case tagProbe:
+		var added Probe
+		r.Fields(added.fields)
 		m := &Probe{Sent: r.duration(), Resigned: r.term(), Last: r.position(), Applied: r.position(), Released: r.position(),
 			Retiring: r.Bool(), Demand: Demand{Log: r.Uint(), Requests: r.Uint(), Replies: r.Uint()}, Reach: r.reach()}
 		lendMark(m.Last, &m.Applied, &m.Released)
+		m.Reach.Starvation = added.Reach.Starvation
 		return m
 	case tagProbeReply:
 		m := &ProbeReply{}

@@ -129,6 +129,8 @@ type Reach struct {
 	Gateways quorum.HostSet // see Measurements
 	Whole    bool           // its copy has no hole
 	Links    []Link         // to each of those
+
+	Starvation uint8 `json:",omitempty"` // see Measurements. Since format.Fifth
 }
 
 // Link is a site's measurement of its link to another place.

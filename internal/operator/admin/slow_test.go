@@ -1,0 +1,49 @@
+package admin
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"holdout/internal/cluster"
+	"holdout/internal/voting/quorum"
+)
+
+func TestStatusNamesWhatIsSlow(t *testing.T) {
+	c := cluster.Loopback(everybody, []string{"x"}, 1, 1000)
+	for words, happen := range map[string]func(answers){
+		"The disk of b/log takes 300 ms": func(a answers) {
+			a.logs["a"].Outlook.Voting.Slow = map[quorum.Host]time.Duration{c.HostOf("b"): 300 * time.Millisecond}
+		},
+		"The disk of x/witness takes 40 ms": func(a answers) {
+			a.logs["a"].Outlook.Voting.Slow = map[quorum.Host]time.Duration{c.HostOf("x"): 40 * time.Millisecond}
+		},
+		"The disk of c/store-0 takes 500 ms": func(a answers) { a.stores["c/store-0"].SyncSeconds, a.stores["b/store-0"].SyncSeconds = 0.5, 0.05 },
+		"For 60% of the time or more, a/log and b/store-0 cannot run": func(a answers) {
+			a.logs["a"].Starvation, a.stores["b/store-0"].Starvation, a.logs["c"].Starvation = 80, 60, 40
+		},
+	} {
+		a := healthy(c)
+		happen(a)
+		if s := a.sumUp(c); s.Health != Healthy || len(s.Concerns) != 1 || !strings.HasPrefix(s.Concerns[0].Text, words) {
+			t.Errorf("want only %q, and got:\n%v", words, s)
+		}
+	}
+}
+
+func TestStatusWarnsOfTheLastTwoSitesWhileTheOnlyEntryPointIsDown(t *testing.T) {
+	c := cluster.Loopback(everybody, []string{"x"}, 1, 1000)
+	two, witness := quorum.Hosts(c.HostOf("a"), c.HostOf("b")), quorum.Hosts(c.HostOf("x"))
+	for _, scene := range []struct {
+		voters, away quorum.HostSet
+		warns        bool
+	}{{two, witness, true}, {two, 0, false}, {two.With(c.HostOf("c")), witness, false}} {
+		a := healthy(c)
+		delete(a.gateways, "x/gateway")
+		survey := &a.logs["a"].Outlook.Voting
+		survey.Voters, survey.Fit = quorum.Seat(scene.voters, witness), survey.Fit&^scene.away
+		if s := a.sumUp(c); strings.Contains(s.String(), "Losing a or b stops writes") != scene.warns {
+			t.Errorf("%+v:\n%v", scene, s)
+		}
+	}
+}

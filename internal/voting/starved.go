@@ -1,0 +1,52 @@
+package voting
+
+import (
+	"time"
+
+	"holdout/internal/voting/quorum"
+)
+
+// A site is starved if its machines keep its log, or one of its stores, from running for most of the time. The policy then moves
+// the lead to a site that is not. But under equal quotas the cause may be the load, which would starve each leader in turn.
+//
+// Invariant: once starvation has followed the lead from one site to the next, it moves the lead no more until it has been gone for a while.
+
+const (
+	// Starved is the percentage of the time from which a site is. On saturated cores, a process loses far less to its own work.
+	Starved = 50
+	// followsWithin is how soon after one leader the next must be starved, for the load to be blamed.
+	followsWithin = 10 * time.Second
+	// loadBlamedFor is as long as a host's lapses are held against it.
+	loadBlamedFor = 2 * time.Minute
+)
+
+// starvedLeader is the last that a site has seen. Every site keeps that, since any may be the next.
+type starvedLeader struct {
+	host            quorum.Host
+	seen, loadUntil time.Duration
+}
+
+func (n *Node) starved(h quorum.Host) bool {
+	if h == n.cfg.Host {
+		return n.measured.Starvation >= Starved
+	}
+	theirs := n.gossip(h)
+	return theirs != nil && theirs.Reach.Starvation >= Starved
+}
+
+// noteStarvation is called at each tick.
+func (n *Node) noteStarvation() {
+	leader, last := n.currentLeader(), &n.starvedLeader
+	if leader == 0 || !n.starved(leader) {
+		return
+	}
+	followed := last.host != 0 && last.host != leader && n.awake-last.seen < followsWithin
+	if n.starvedByLoad() || followed && !n.starved(last.host) {
+		last.loadUntil = n.awake + loadBlamedFor
+	}
+	if !followed {
+		last.host, last.seen = leader, n.awake
+	}
+}
+
+func (n *Node) starvedByLoad() bool { return n.awake < n.starvedLeader.loadUntil }
