@@ -101,3 +101,26 @@ func TestNeitherAnOrderNorNewerProgressIsOverwritten(t *testing.T) {
 		t.Errorf("an earlier pass has met the order: %+v", other.Status())
 	}
 }
+
+// workingStores need some work for each request, and rest as they are told.
+type workingStores struct {
+	*fakeStores
+	work time.Duration
+}
+
+func (w workingStores) Send(to cluster.Process, m wire.Message) {
+	if digest, ok := m.(*wire.Digest); ok {
+		defer time.Sleep(w.work * time.Duration(digest.Partitions.Len()*(1+digest.RestPerWork)))
+	}
+	w.fakeStores.Send(to, m)
+}
+
+func TestAPassWithTwoHoursOfWorkEndsWithinADay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, began := workingStores{newStores("ash=a", time.Hour), 2 * time.Hour / cluster.Partitions}, time.Now()
+		f.scrubber = New(f, time.Hour, slog.New(slog.DiscardHandler))
+		if f.scrubber.pass(t.Context()); f.scrubber.Status().Last.Partitions != cluster.Partitions || time.Since(began) > 24*time.Hour {
+			t.Errorf("after %v the pass is %+v", time.Since(began), f.scrubber.Status().Last)
+		}
+	})
+}

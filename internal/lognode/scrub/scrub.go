@@ -43,6 +43,9 @@ const (
 	// A store gives 5% of its time, and not 2%, to a second look and to a pass that has taken longer than hurryAfter.
 	hurriedRest = 19
 	hurryAfter  = 6 * time.Hour
+	// After overdueAfter it gives 20%. The first pass over 3 billion payments would otherwise take nearly a day, and longer on a slow disk.
+	overdueRest  = 4
+	overdueAfter = 12 * time.Hour
 
 	// A step that takes less than quickStep is followed by a larger one, which saves round trips.
 	quickStep = 5 * time.Second
@@ -205,7 +208,9 @@ func (s *Scrubber) pass(ctx context.Context) (anew bool) {
 		pace = ordered
 	}
 	for left := cluster.AllPartitions().Without(from.compared); left.Len() > 0 && ctx.Err() == nil; {
-		if time.Since(s.Status().Current.Began) > hurryAfter {
+		if age := time.Since(s.Status().Current.Began); age > overdueAfter {
+			pace.rest = min(pace.rest, overdueRest)
+		} else if age > hurryAfter {
 			pace.rest = min(pace.rest, hurriedRest)
 		}
 		step, began := nextStep(left, s.world.Copies(), pace.perStore, pace.inAll), time.Now()
