@@ -91,7 +91,8 @@ The busy host may have begun it, but `e21d3d58` passed with 88 s of such waits. 
 
 ## What is left
 
-- Take the work of a chunk out of the lock. Each archive and the files of accounts could have a lock of their own, and a run could be encoded before it is taken.
+Copies now [give way to payments](copies-give-way.md), and [a chunk's work has left the lock](returns-at-size.md#a-whole-copy).
+
 - The source compares for twice as long as the receiver lists. We suspect sketches that are too small, after which it reads the range again, and the sorting of the write-back lists for each range. Neither was counted.
 - Both ends still hash every opening balance, which is half of the records. The goal of 2 core-seconds needs saved sums of those, and of the accounts that have not changed.
 - A returning store still checks all its files before it serves.
