@@ -2,7 +2,7 @@
 
 ## The problem
 
-`bench/peak` [failed one run of three](returns-after-the-new-store.md#with-the-windows-one-run-of-three-failed), on a busy host. We ran it twice more at `e3b7c470`, on a virtual AMD EPYC with 32 cores, and sampled every process's time on a core and in the kernel's run queue. The host took 1 to 12 of the cores away, and both runs failed.
+`bench/peak` [failed one run of three](returns-after-the-new-store.md#with-the-windows-one-run-of-three-failed), on a busy host. We ran it twice more at `e3b7c470`, on a virtual AMD EPYC with 32 cores, and sampled every process's time on a core and in the kernel's run queue. The host took up to 12 of the cores away, and both runs failed.
 In the second, which also took profiles, 4.0 million writes waited over 2 s, and up to 62 s. Every balance was right. The first one's verdict was lost to a mistake in our script.
 
 | the second run, by seconds of the return | 1 to 11 | 11 to 21 | 21 to 31 | 31 to 41 | 41 to 51 | 51 to 61 |
@@ -39,7 +39,7 @@ These are three runs of `659bda9c`, before its last rebase, with default setting
 | writes and reads that waited over 2 s | 0 | 0 | 0 |
 | the slowest write, s | 1.0 | 0.8 | 1.6 |
 | a write's p99 over the floor in the worst 10 s of the return, ms | 811 | 456 | 1,414 |
-| seconds of the return in which the last site's store gave way | 12 | 7 | 15 |
+| seconds of the return in which the last site's store gave way | 12 | 7 | 17 |
 | seconds until two sites voted (goal 30) | under 30 | under 30 | 30 to 40 |
 | and all five (goal 60) | 88 | 86 | 102 |
 
@@ -56,7 +56,7 @@ The times are those of each site's first store in the same three runs. The limit
 | It copies 480 to 520 MB, and compares 40 million records | 12; 13; 15 | about 2, with 4 cores at each end |
 | Its site serves its probation | 5 | the same, by design |
 | The next two sites copy side by side | 33; 44; 35 | about 4 |
-| The last site copies, and waits for most of that time first | 25; 12; 36 | about 2 |
+| The last site copies | 25; 12; 36 | about 2 |
 
 **The goal of 60 s is missed for want of cores.** All processes use 25 or 26 of the 32, about 17 of them for the load alone, and writes are late at that point. In the profiled run, the ten stores spent 570 core-seconds on the return:
 
@@ -71,7 +71,7 @@ No function has a tenth of that. With 8 spare cores it is 70 s, so the goal need
 
 ## Smaller changes, and what failed
 
-- **Giving way made the turn go round.** A site that is supplied slowly counts as having a thin link, so at a fifth of the size the first copy began 13 s later. The holder is now charged an eighth of that time, and a thin link still shows.
+- **Giving way made the turn go round.** A site that is supplied slowly counts as having a thin link. In one run at a fifth of the size, on a busy host, the first copy got under way 13 s later than in a run before. The holder is now charged an eighth of that time, and a thin link still shows.
 - **Counting late writes by the buckets of a histogram** made the threshold 200 ms in all, which far gateways passed without any backlog.
 - **Sums of ids were mended after each partition,** though partitions share blocks. They now wait for the end of the rebuild. At a fifth of the size, rereading took 7.3 core-seconds before and 2.8 afterwards, in one run each.
 - **We expected to find one slow function,** such as sketches that are too small. The source hashes about as many records as the receiver.
