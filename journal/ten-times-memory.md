@@ -9,10 +9,10 @@ One machine cannot answer this. Its page cache holds all that its disk has room 
 | | goal | measured, once |
 |---|---|---|
 | an empty site, at the peak | 150 MB/s a store | **about 85 MB/s on two cores.** It voted after 298 s. No write waited 2 s, but reads waited up to 8 s |
-| a site that missed 80 million writes | | half of its stores served after 41 s, seven of eight after 49 s, and **the last after 126 s**. The load then was an audit's reads, and not the peak |
+| a site that missed 80 million writes | | half of its stores served after 40 s, seven of eight after 48 s, and **the last after 125 s**. The load then was an audit's reads, and not the peak |
 | a leader that has just started | it carries the peak, or is warm in five minutes | **Neither.** It carried 80,000 to 115,000 writes a second, was warm after 550 s, and writes fell 112 s behind |
-| two power cuts of all logs and stores, at the peak | nothing is lost | **Nothing was lost,** and all balances were right. A leader was back 3 to 4 s after the restart |
-| the same: back on time | 15 s | **No.** After the first, writes were still 13 s behind when the second came 40 s later. After the second it took 26 s |
+| two power cuts of all logs and stores, at the peak | nothing is lost | **Nothing was lost,** and all balances were right. A leader was back 2 s after each restart |
+| the same: back on time | 15 s | **No.** After the first, writes were still 13 s behind when the second came 40 s later. After the second it took about 26 s |
 
 ## The setup
 A model ran three sites on 30 virtual machines, with TLS and the demo's round trips between the sites. A site had a log on 6 cores with `log_memory` at 10 GiB and `log_size` at 1 GiB, and eight stores on 2 cores each with `store_memory` at 1 GiB. Three gateways had 6 cores each, and their clients pipelined.
@@ -29,7 +29,7 @@ The empty site's load was the same on 4 million further accounts. The power cuts
 
 ## What the time went to
 - **The cold leader.** It had all accounts after 20 s, but loaded only 1.9 million ids a second, and the half that it had loaded saved nothing. So each new id went to a store, whose filter had 0.55 bytes an id, and on to the disk. No machine was full: the executor ran for two thirds, and the stores took 1.2 of their 2 cores. A store has as many workers for fetches as cores, and each waits for the disk, which is the likely limit. Warm, the same cluster worked off its backlog at 330,000 writes a second.
-- **The empty site.** The receivers took 1.7 of their 2 cores, of which the tunnels had 0.4. A fifth of a receiver's own time went to merging the index of ids. A store was sent 19 GB for 16 on disk. Half served after 229 s, seven of eight after 238 s, and the store of the busiest merchant after 293 s, having been sent 25 GB.
+- **The empty site.** The receivers took 1.7 of their 2 cores, of which the tunnels had 0.4. A fifth of a receiver's own time went to merging the index of ids. A store was sent 19 GB for 16 on disk. Half served after 228 s, seven of eight after 238 s, and the store of the busiest merchant after 293 s, having been sent 25 GB.
 - **The return by difference.** Each store first read its own disk, at 500 to 600 MB/s for 25 s, and was sent 2.2 GB. The last was again the merchant's. It had all its bytes after 55 s, and then sat idle for a minute. We did not find out for what; its sources were busy with the audit.
 - **After a power cut** the logs are cold again, and the backlog meets that. The nearest gateway again had the longest waits: 27 s at nyc, against 13 s at lax.
 
