@@ -19,7 +19,7 @@ Interval = tuple[Json, Json]  # two samples in a row
 
 # These two are the oracle's, in internal/lab/oracle/timeline.go.
 TICK_SECONDS = 0.25
-CLASSES_PER_DOUBLING = 4
+CLASSES_PER_DOUBLING = 8
 
 WRITES, READS = 0, 1
 LATE_SECONDS = 0.3  # no write takes this long on an untroubled cluster, even from the far coast
