@@ -371,3 +371,20 @@ func TestAGapOfTheFeedIsAHole(t *testing.T) {
 	expectError(t, w.tryPostings(p, 1, earlier.Postings+1), "has a gap")
 	must(t, w.tryPostings(p, 1, earlier.Postings))
 }
+
+// The lost snapshot is at a later position than the true one that has the same numbers, and its times are around theirs.
+func TestPostingsOfOldDisksAreNotJoinedToLaterOnes(t *testing.T) {
+	lost, w := newWorld(t), newWorld(t)
+	w.bucket, w.Cluster = lost.bucket, lost.Cluster
+	lost.churn(30)
+	w.churn(30)
+	lost.now = lost.now.Add(time.Millisecond)
+	lost.churn(60)
+	lost.snapshot(DraftOptions{Full: true})
+	w.Elect(w.Term + 50)
+	for _, entries := range []int{30, entriesPerRetention - 10} {
+		w.churn(entries)
+		w.snapshot(DraftOptions{Full: true})
+	}
+	w.expectPostings(1, w.Last().Postings)
+}
