@@ -126,9 +126,11 @@ func (g *graph) challenge(a, present arrangement) voting.Rival {
 		r.Urgent = atRisk&g.usable(a.leader) != 0
 	case a.whole != present.whole:
 		r.Reason = "its copy has a hole"
-	case g.Starved.Has(a.leader):
+	case g.Starved.Has(a.leader) || g.shorterOfCores(a.leader, present.leader):
 	case g.Starved.Has(present.leader):
-		if lost := g.Reach[present.leader].Starvation; lost/voting.SlowFactor > g.Reach[a.leader].Starvation {
+		// One site that is far better shows that the fault is the leader's. The successor need only be clearly better.
+		lost := g.Reach[present.leader].Starvation
+		if g.shorterOfCores(present.leader, a.leader) && where(g.Contenders&g.Fit, func(h host) bool { return g.Reach[h].Starvation < lost/voting.SlowFactor }) != 0 {
 			r.Reason, r.Outside = fmt.Sprintf("its log or a store is kept from running for %d%% of the time", lost), false
 		}
 	case !g.Cold.Has(a.leader) && gain >= max(worthMoving, present.wait/20, g.Noise):
@@ -138,6 +140,12 @@ func (g *graph) challenge(a, present arrangement) voting.Rival {
 		}
 	}
 	return r
+}
+
+// shorterOfCores begins at half of what makes a site starved, so the lead does not return to one that is barely over that.
+func (g *graph) shorterOfCores(site, than host) bool {
+	lost := g.Reach[site].Starvation
+	return lost >= voting.Starved/2 && lost/2 > g.Reach[than].Starvation
 }
 
 // whyLeftOut advises no change if the leader has no quorum to count on: the fault may be anywhere.

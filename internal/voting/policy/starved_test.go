@@ -1,0 +1,43 @@
+package policy
+
+import (
+	"testing"
+	"time"
+
+	"holdout/internal/voting"
+	"holdout/internal/voting/quorum"
+)
+
+// Site 1 is the best placed, and site 3 the worst.
+func TestWhereTheLeadGoesAmongSitesThatAreShortOfCores(t *testing.T) {
+	for name, c := range map[string]struct {
+		leader, successor host
+		lost              [3]uint8
+	}{
+		"to the best placed that is clearly better": {1, 2, [3]uint8{53, 20, 0}},
+		"past one that is hardly better":            {1, 3, [3]uint8{53, 40, 0}},
+		"nowhere if all are short":                  {1, 0, [3]uint8{53, 20, 20}},
+		"not back to one that is barely over it":    {2, 0, [3]uint8{45, 5, 5}},
+		"back to one that has recovered":            {2, 1, [3]uint8{20, 5, 5}},
+		"back to one that is no worse off":          {2, 1, [3]uint8{30, 29, 29}},
+	} {
+		s := Sound(quorum.Hosts(1, 2, 3), quorum.Hosts(4, 5, 6))
+		s.Leader = c.leader
+		for site, reach := range s.Reach {
+			for i := range reach.Links {
+				reach.Links[i].RoundTrip = time.Duration(site) * 10 * time.Millisecond
+			}
+			if reach.Starvation = c.lost[site-1]; reach.Starvation >= voting.Starved {
+				s.Starved |= one(site)
+			}
+			s.Reach[site] = reach
+		}
+		var got host
+		if rivals := Advise(&s).Rivals; rivals != nil {
+			got = rivals[0].Host
+		}
+		if got != c.successor {
+			t.Errorf("%s: the lead goes to %d, and not to %d", name, got, c.successor)
+		}
+	}
+}
