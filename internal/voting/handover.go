@@ -123,7 +123,7 @@ func (n *Node) makeWay() *handover {
 func (n *Node) takeAdvice() *handover {
 	l := n.lead
 	for _, r := range l.advice.Rivals {
-		if !n.couldLead(r.Host) {
+		if !n.couldLead(r.Host) || !r.Urgent && n.outOfFavour(r.Host) {
 			continue
 		}
 		calm := (!l.kept || r.Urgent) && !n.seatsInFlux() && l.advice.better[r.Host].lasted(n.links[r.Host].lead.Wait(n.awake, n.cfg.Timing.Calm, hoststat.LongestWait), n.awake)

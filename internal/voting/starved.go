@@ -18,6 +18,9 @@ const (
 	followsWithin = 10 * time.Second
 	// loadBlamedFor is as long as a host's lapses are held against it.
 	loadBlamedFor = 2 * time.Minute
+	// A site that has lost the lead while starved is not given it back for speed for outOfFavourFor, and twice as long each
+	// time, up to longestOutOfFavour times that. Busy neighbours come and go for minutes, and each move pauses writes.
+	outOfFavourFor, longestOutOfFavour = time.Minute, 16
 )
 
 // starvedLeader is the last that a site has seen. Every site keeps that, since any may be the next.
@@ -50,3 +53,14 @@ func (n *Node) noteStarvation() {
 }
 
 func (n *Node) starvedByLoad() bool { return n.awake < n.starvedLeader.loadUntil }
+
+// noteLostLead is called when another site is seen to lead.
+func (n *Node) noteLostLead(old quorum.Host) {
+	if n.links[old] != nil && n.starved(old) {
+		n.links[old].starved.Strike(n.awake, outOfFavourFor)
+	}
+}
+
+func (n *Node) outOfFavour(h quorum.Host) bool {
+	return n.links[h].starved.Waiting(n.awake, outOfFavourFor, longestOutOfFavour)
+}

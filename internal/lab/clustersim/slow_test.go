@@ -184,7 +184,23 @@ func TestTheLeadLeavesAStarvedLog(t *testing.T)         { starvationStory(t, "ch
 func TestTheLeadLeavesAStarvedStore(t *testing.T)       { starvationStory(t, "chi/store-0", false) }
 func TestWritesPassAFollowersStarvedStore(t *testing.T) { starvationStory(t, "ash/store-0", true) }
 
-// The lead moves once to find that out, and once more to return to the best site.
+func TestASiteThatIsStarvedNowAndThenCostsOneHandover(t *testing.T) {
+	calmStory(t, nil, func(w *world) {
+		w.expectAtMost(1, 0, func() {
+			for range 2 {
+				w.node("chi/log").ReportStarvation(60)
+				w.run(2 * time.Second)
+				w.node("chi/log").ReportStarvation(0)
+				w.run(8 * time.Second)
+			}
+		})
+		if w.leader.Name.Place() == "chi" {
+			w.fail(worksAround, "chi still leads")
+		}
+	})
+}
+
+// The lead moves once to find that out, and may move once more to return to the best site.
 func TestALoadThatStarvesEveryLeaderDoesNotChaseTheLead(t *testing.T) {
 	calmStory(t, nil, func(w *world) {
 		w.expectAtMost(2, 0, func() {
