@@ -2,28 +2,30 @@
 
 **The goal.** A disk whose syncs take 500 ms, or a process with a tenth of its cores, should cost payments nothing after 3 s: their p99 is then within 50 ms of the usual. Status names the cause, and the lead never moves on a healthy cluster.
 
-**It is met at small loads, and has not been measured at the peak.** A model made every run here, on three or eight cores of a busy virtual machine. Each is a single run, and the usual p99 wavered between 64 and 197 ms, which is as much as the goal allows. The stories in `clustersim/slow_test.go` have no such noise.
+**It is mostly met at small loads, and has not been measured at the peak.** A model made every run here, on three or eight cores of a busy virtual machine. Other work shared those cores, and the usual p99 wavered between 64 and 197 ms, which is as much as the goal allows. The stories in `clustersim/slow_test.go` have no such noise.
 
     holdout-lab drill slow/each slow/each-of-2 slow/everywhere slow/on-and-off --writes 1500 --reads 4000 --accounts 100000 --pipeline
 
 ## What the drills found
 
-Each cell has the p99 from 3 s on, the usual p99 in brackets, and the slowest request, in ms at the entry point that lost the most.
+Each cell has the p99 from 3 s on, the usual p99 in brackets, and the slowest request, in ms at the entry point that lost the most. No run is left out of a row.
 
 | fault | before | after |
 |---|---|---|
-| the leader's log syncs slowly, of five sites | 107 (69); 1,360 | |
-| a follower's, of five | 117 (76); 180 | |
-| the leader's, of two | **663** (128); **2,570** | 117 (76); 1,100 |
-| the follower's, of two | **5,301** (117); **5,390** | 128 (107); 1,090 |
+| the leader's log syncs slowly, of five sites | 107 (69); 1,360 | see below |
+| a follower's, of five | 117 (76); 180 | see below |
+| the leader's, of two | **663** (128); **2,570** | 117 (76); 1,100, and **152** (98); 1,260 |
+| the follower's, of two | **5,301** (117); **5,390** | 128 (107); 1,090, and 107 (76); 1,100 |
 | every disk syncs slowly | **the lead moved three times in 30 s** | nothing moved |
-| the stores sync slowly at the leader, of two | 90 (90); 130 | 128 (117); 150 |
-| a store of the leader is starved, of two | 139 (90); 180 | 139 (98); 240 |
+| the stores sync slowly at the leader, of two | 90 (90); 130 | 128 (117); 150, and 152 (152); 180 |
+| a store of the leader is starved, of two | 139 (90); 180 | 139 (98); 240, and 139 (128); 260 |
 | the leader's log is starved, of five; three runs | not run | **1,116** (165); 1,520, then 117 (98); 980, and 117 (82); 560 |
-| the same, of two | not run | **5,127** (76); **5,130** |
-| the follower's log is starved, of two | not run | **255** (152); 290 |
+| the same, of two | not run | **5,127** (76); **5,130**, and **362** (107); 1,010 |
+| the follower's log is starved, of two | not run | **255** (152); 290, and **304** (139); 320 |
 
 Before, status named a slow part only in the reason for a lost vote. Afterwards it named the process in every run. At 50,000 writes and 200,000 reads a second, slow syncs at the leader's stores gave 139 (107) before, and a starved store there 152 (107). Hedges and routes cover those two, but only just.
+
+Afterwards, at that load and five sites, a slow log gave **181** (128) at the leader, which handed over after 1.6 s, and 152 (107) at a follower. Slow syncs at the stores gave 107 (82) and 165 (128). That run outgrew its disk before the starved processes and the audit.
 
 ## Disks
 
@@ -61,8 +63,8 @@ Under equal quotas the load itself would starve each leader in turn. So if the n
 ## What is still open
 
 - **The peak.** The drill's audit takes longer than its faults there, and the figures came only after it, so two runs ended without any. The drill now prints them as it goes.
-- **A starved leader of two sites kept the lead in the one drill,** and writes waited 5 s. In a repeat by hand it handed over within 2.5 s. We did not find the cause. It also stays, by design, if a move would make a further loss fatal.
-- A starved follower of two keeps its vote, and each write waits for its turns.
+- **A starved leader of two sites made writes wait 5 s in one drill of two,** probably because it kept the lead. In the other it handed over after 1.7 s. We did not find the cause. It also stays, by design, if a move would make a further loss fatal.
+- **A starved log of two sites keeps its vote,** so each write waits for its turns, and the p99 stays 100 to 250 ms over the usual. Voting it out would give up the second copy for a wait far below 2 s.
 - The lead leaves a starved site even if that still has cores to spare.
 - The stores' slow syncs are named, but move the lead only once the stores are 5 s behind.
 
