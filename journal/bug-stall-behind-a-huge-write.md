@@ -1,6 +1,6 @@
 # A stalled leader and a huge write stopped writes
 
-Links this thin are now under [a stated minimum](min-link-rate.md). The leader no longer gives way early, and that case is a stated limit.
+Links this thin are now under [a stated minimum](min-link-rate.md). The leader no longer gives way early behind a huge write, and the stories pass without that.
 
 No answer was wrong.
 

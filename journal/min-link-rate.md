@@ -34,16 +34,26 @@ The meter also raises a limit to what has since been delivered. A false reading 
 
 ## What was given up
 
-With the default minimum and no other change, seven stories and one test of the voting simulator failed. Three are floods, which pass once they state their links. One also needed a write that such a minimum allows. The others are now [stated limits](../docs/known-issues.md), with links of 1.1 to 2 Mbit/s under writes of 1.5 to 4 MB.
+With the default minimum and no other change, seven stories and one test of the voting simulator failed. Three are floods, which pass once they state their links. One also needed a write that such a minimum allows. One passes again with a fix below. The others are now [stated limits](../docs/known-issues.md), with links of 1.1 to 2 Mbit/s under writes of 1.5 to 4 MB.
 
 | case | before | now |
 |---|---|---|
 | A write needs longer than the lag bound to cross | It was refused, or all waited for it | A voter or the lead can be lost |
 | A needed link thins under it, and a follower dies just then | The leader abandoned it, and writes resumed in time | They can pause until it has crossed |
-| The leader's disk stalls meanwhile | Writes resumed within 7 s | They can take longer |
 | A flood on slow links whose rate nobody has stated | It cost no copy | It can cost copies, down to one site |
 
 **A voter that takes more than the minimum, but less than the load, slows all writes.** The default is under the peak's 135 Mbit/s, so such a cluster should state 250.
+
+## Two outages that the check of the changed tests found
+
+An independent model pointed out that a story which is expected to fail never reaches its later sentences. So `huge_write_on_a_failed_link_costs_only_time` now plays the same faults to their end. In 10 of its 72 tellings, writes never resumed while a disk stayed stalled. No answer was wrong.
+
+- **Of two sites, the leader proposed to drop the one behind the thin link, and its own disk never took that proposal.** Its marker had already run ahead to its last synced entry, which shut the other site out. The allowance for a crossing entry had hidden this. When it drops a site that is in touch, the marker now waits until the leader has synced its proposal, before which it could commit nothing of use.
+- **Of three, one had a stalled disk and one a thin link.** Neither alone explained the stall, so the leader resigned every 2.4 s and sent the write again. The code before this change failed those four tellings too. The two now explain it together, and writes resume after about 80 s.
+
+## The size of the code
+
+The product lost 721 lines and gained 348. The gateway is still larger than release 1.3.0's, with 14,473 lines against 14,184. Without the commands that read the ledger, in `feed`, it has 12,551 against 12,580. Deleting the reading ahead of scans would have saved about 200, but would bring back their round trip.
 
 ## What was not tried
 

@@ -34,12 +34,13 @@ func (n *Node) passLead() bool {
 			return true
 		}
 	}
-	if n.waitsFor(n.others().Where(func(h quorum.Host) bool { return n.links[h].disk > t.Lately })) {
+	stalled := n.others().Where(func(h quorum.Host) bool { return n.links[h].disk > t.Lately })
+	if n.waitsFor(stalled) {
 		l.awaited = n.awake // any successor would wait for it too, and so would the election
 	}
 	// With no explanation for a stall that no drop has ended, the likeliest fault is its own.
 	stuck := min(l.timeline.Age(n.released.Index, n.awake), n.awake-max(n.diskStalled, l.awaited))
-	unexplained := stuck > 2*t.Stall && !n.waitsFor(n.burdened())
+	unexplained := stuck > 2*t.Stall && !n.waitsFor(n.burdened()|stalled)
 	// Any explanation wears out, but only once a voter that is past the lag bound could have been dropped.
 	if stuck := max(stuck, n.diskWait()); (unexplained || stuck > t.LagBound+t.Lately && !n.persists(stuck)) && !n.allLogsFull() && n.members.Quorum(n.hears().Without(n.cfg.Host)) {
 		n.stalls.note(n.released.Index)

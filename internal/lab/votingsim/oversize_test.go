@@ -1,31 +1,29 @@
 package votingsim
 
 import (
-	"path/filepath"
 	"testing"
 
 	"holdout/internal/lab/known"
 	"holdout/internal/lab/votingsim/prose"
 )
 
-// In each of these a link is far under the minimum rate while a huge write crosses it. Some telling
-// breaks what the story expects, and none may break a promise about answers.
+// In each of these a link is far under the minimum rate while a huge write crosses it. Some tellings break the given
+// sentence, and none may break another. The story huge_write_on_a_failed_link_costs_only_time tells how they go on.
 func TestStoriesBelowTheMinimumLinkRate(t *testing.T) {
-	files, err := filepath.Glob("testdata/limits/*.story")
-	if err != nil || len(files) == 0 {
-		t.Fatalf("no stories: %v", err)
-	}
-	for _, file := range files {
-		story := readStory(t, file)
+	for name, broken := range map[string]string{
+		"needed_link_thins_behind_a_huge_write": `"Within 9 s, writes resume"`,
+		"oversize_write_costs_no_copy":          `has changed at most 0 times"`,
+	} {
+		story := readStory(t, "testdata/limits/"+name+".story")
 		var seen error
 		for paths := []*prose.Path{{}}; len(paths) > 0; paths = append(paths[1:], paths[0].Branches()...) {
 			if err := story.Tell(paths[0], Options{}); err != nil {
-				known.Limit(t, "huge-write-on-a-thin-link", "the story:", err)
+				known.Limit(t, "huge-write-on-a-thin-link", broken, err)
 				seen = err
 			}
 		}
 		if seen == nil {
-			t.Errorf("%s now passes, so make it an ordinary story", file)
+			t.Errorf("%s now passes, so make it an ordinary story", name)
 		}
 	}
 }
