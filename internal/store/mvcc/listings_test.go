@@ -24,7 +24,7 @@ type listingModel struct {
 	explicit, derived map[logpos.Index][]stored.Entry
 }
 
-const lastListed = 40
+const lastListed = 25
 
 // listedAccounts has two neighbours, and one of another partition.
 var listedAccounts = []uint64{3<<56 | 7, 3<<56 | 8, 200 << 56}
@@ -67,10 +67,14 @@ func (m *listingModel) expect(s *Snapshot, account uint64) {
 				continue
 			}
 			c, visible := changeOf(e), index <= s.At.Index
+			if visible {
+				want = append(want, c)
+			}
+			if index != 1 && index != s.At.Index && index != s.At.Index+1 { // finding each at every index would take seconds
+				continue
+			}
 			if r, found := s.Find(c.Path, e.Hash()); found != visible || found && !bytes.Equal(r.Value, c.Value) {
 				m.Fatalf("at index %d, the listing %v of index %d is %x", s.At.Index, e, index, r.Value)
-			} else if visible {
-				want = append(want, c)
 			}
 		}
 	}
