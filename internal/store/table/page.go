@@ -20,12 +20,10 @@ const (
 
 // pageMemory has a hash table of slots with linear probing, then the records, and then free room.
 // A record that has changed its size leaves a gap, until the page is repacked.
-//
-// It is a slice of pageBytes. Go would check a pointer to an array by loading its first byte, which is one more miss of the caches and the TLB.
-type pageMemory []byte
+type pageMemory [pageBytes]byte
 
-func (m pageMemory) asSlots() []slot {
-	return unsafe.Slice((*slot)(unsafe.Pointer(unsafe.SliceData(m))), len(m)/slotBytes)
+func (m *pageMemory) asSlots() *[pageBytes / slotBytes]slot {
+	return (*[pageBytes / slotBytes]slot)(unsafe.Pointer(m))
 }
 
 // page is what is known of a page's memory. It fills one cache line.
@@ -47,7 +45,7 @@ type page struct {
 // openPage is a page together with its memory.
 type openPage struct {
 	*page
-	memory pageMemory
+	memory *pageMemory
 }
 
 // A tag is the lowest bits of a hash.
@@ -80,7 +78,7 @@ func (s slot) offset() uint32 { return uint32(s&(1<<offsetBits-1)) * recordAlign
 func (p openPage) slots() []slot { return p.memory.asSlots()[:p.slotCount.Load()] }
 
 // likelyOffset may be called without the lock, and then gives any offset within the page.
-func (m pageMemory) likelyOffset(home uint32, t tag) uint32 {
+func (m *pageMemory) likelyOffset(home uint32, t tag) uint32 {
 	for _, s := range m.asSlots()[home:][:4*likelyProbes] {
 		if s.tag() == t || s == 0 {
 			return s.offset()

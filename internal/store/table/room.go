@@ -108,15 +108,14 @@ func (p openPage) removeAll(unwanted func(tag, record) bool) {
 	}
 }
 
-var scratch = sync.Pool{New: func() any { return new([pageBytes]byte) }}
+var scratch = sync.Pool{New: func() any { return new(pageMemory) }}
 
 // repack closes the gaps. It divides the free room between slots and records as the present records would,
 // and one more of some size, unless that is zero.
 func (p openPage) repack(size int) {
-	space := scratch.Get().(*[pageBytes]byte)
-	defer scratch.Put(space)
-	old := pageMemory(space[:])
-	copy(old, p.memory[:p.end])
+	old := scratch.Get().(*pageMemory)
+	defer scratch.Put(old)
+	copy(old[:], p.memory[:p.end])
 	oldSlots := old.asSlots()[:p.slotCount.Load()]
 
 	count := int(p.count) + min(size, 1)
@@ -152,7 +151,7 @@ func (t *Table) split(p openPage) {
 	high.lastWrite, high.forgotten, high.omitted = p.lastWrite, p.forgotten, p.omitted
 	high.firstCell, high.endCell, p.endCell = middle, p.endCell, middle
 	high.slotCount.Store(p.slotCount.Load())
-	high.end = int32(copy(high.memory, p.memory[:p.end]))
+	high.end = int32(copy(high.memory[:], p.memory[:p.end]))
 	moved := high.slots()
 	for i, s := range p.slots() {
 		if r := record(p.memory[s.offset():]); s != 0 && t.cellOf(t.hashOf(r.key())) >= middle {

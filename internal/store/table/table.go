@@ -69,7 +69,7 @@ func (t *Table) cellOf(hash uint64) uint32 {
 }
 
 func (t *Table) open(number uint32) openPage {
-	return openPage{&t.pages[number], t.memory[int(number)*pageBytes:][:pageBytes:pageBytes]}
+	return openPage{&t.pages[number], (*pageMemory)(t.memory[int(number)*pageBytes:])}
 }
 
 func (t *Table) lock(hash uint64) openPage {
@@ -91,7 +91,7 @@ const PrefetchBatch = 32
 // the likely records. Taking a lock waits for memory, so Get and Put would fetch them one after another.
 // It reads without the locks, and no answer depends on what it reads.
 func (t *Table) Prefetch(hashes []uint64) {
-	var memories [PrefetchBatch]pageMemory
+	var memories [PrefetchBatch]*pageMemory
 	var places [PrefetchBatch]uint32
 	for i, hash := range hashes {
 		p := t.open(t.pageOf[t.cellOf(hash)].Load())
