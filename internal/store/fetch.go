@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	maxFetchWorkers   = 8
+	fetchWorkers      = 8 // however few the cores, since a worker mostly waits for the disk
 	postingWorkers    = 3 // for each of the two queues
 	maxQueuedFetches  = 4096
 	maxWaitingFetches = 4096
@@ -132,7 +132,7 @@ func (s *Server) answerHeavyFetches(ctx context.Context) {
 	for {
 		select {
 		case f := <-s.heavyFetches:
-			s.answerFetch(f, maxFetchWorkers)
+			s.answerFetch(f, fetchWorkers)
 		case <-ctx.Done():
 			return
 		}

@@ -13,7 +13,7 @@ var errStalled = errors.New("a read of its disk has not returned")
 // A store whose disk hangs goes on applying from memory and reporting, so to the
 // leader it looks the best of copies, while every write waits for it. Only the
 // store can tell. It reports that it is not serving, and still answers what it can.
-type stallWatch [maxFetchWorkers + 1]atomic.Int64
+type stallWatch [fetchWorkers + 1]atomic.Int64
 
 func (w *stallWatch) begin(worker int, now time.Duration) { w[worker].Store(int64(max(now, 1))) }
 
