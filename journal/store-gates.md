@@ -33,7 +33,7 @@ Three runs of `5ac7ea33` had both builds side by side, for six minutes, on an ot
 | the leader's log, with the reads | 22.93; 19.60; 19.46 | 23.09; 22.21; 22.51 |
 | a read's p99.9, ms | 17.2; 17.8; 17.5 | 11.7; 10.3; 10.0 |
 
-- **The table did not make reads cheaper.** They took 2.66 to 2.79 µs with the sorted files alone, and take as much now. We had expected the most from it. A read's cost is the leader's store less the follower's, so it includes messages and applying each entry alone. Those are the next suspects, and no profile at this size has checked that.
+- **The table did not make reads cheaper.** They took 2.66 to 2.79 µs with the sorted files alone, and take as much now. We had expected the most from it. A read's cost is the leader's store less the follower's, so it includes messages and applying each entry alone. [A later profile](store-profile.md) bears that out.
 - **The leader's log takes 13 to 16% more CPU than the release's** in the two quiet runs, and the follower's 4% more. Folded postings should have made both cheaper. [The executor also runs longer](where-writes-wait.md#after-the-stores-other-changes). [A later search](leaders-path.md) found the executor's cause, and that a plain transfer pays little for the new features.
 - **The redo log's figure is the best case,** with one store a site. With more stores, each gets its own records beside the blocks.
 - Six minutes do not reach the index's later merges. Its own benchmark gives 20 bytes with them, and 51 at the target's average load.

@@ -55,7 +55,7 @@ Three more runs, on another machine of that kind, had `1b9e77a0`. It adds [folde
 | elections after the first, and changes of the voting set | 0 | 0 | 0 |
 | how long the machine's CPUs waited for the host's, s | 5 | 4 | 3 |
 
-- **A write's p99 misses its goal of 50 ms threefold, and the cause is still the logs' syncs.** Freed blocks now reach the disk at 60 to 190 MB/s, where they came in bursts of up to 800. Yet groups of bad seconds still come every 35 s or so, at the usual rate of bytes. So pacing did not remove them, and we have not found what does happen then. The next step is to trace the disk's requests in such a second.
+- **A write's p99 misses its goal of 50 ms threefold, and the cause is still the logs' syncs.** Freed blocks now reach the disk at 60 to 190 MB/s, where they came in bursts of up to 800. Yet groups of bad seconds still come every 35 s or so, at the usual rate of bytes. So pacing did not remove them. [Steady appends alone stall that disk alike.](stalls-of-the-virtual-disk.md)
 - **The lead no longer moves.** We never saw a hole with the new event, so its cause in the old store is unknown.
 - **The executor runs a sixth longer than before,** while the leader's process takes the same 2.0 cores. [The cause](leaders-path.md) was a second fetch for each LOOKUP of an ended hold.
 - **The logs write 150 MB/s, against about 140 before.** We did not find out why either.
