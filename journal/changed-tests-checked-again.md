@@ -1,10 +1,10 @@
 # Are the tests as strict after min_link_rate, references and long history?
 
-A model that had written none of the changes read every hunk that removes a line from a test, a story, a mutant or the lab's helpers, from `676b9934` to `ab209ed7`. The verdicts come from reading. No old bound was tried again, as it was in [the last such check](changed-tests-checked.md).
+A model that had written none of the changes read every hunk that removes a line from a test, a story, a mutant or the lab's helpers, from `676b9934` to `1d18a3af`. The verdicts come from reading. No old bound was tried again, as it was in [the last such check](changed-tests-checked.md).
 
 ## What is weaker
 
-All of it comes with [the stated minimum for links](min-link-rate.md), which gives up these cases on purpose. Except in the last row, they passed before, and the system now does worse in them.
+The table's rows come with [the stated minimum for links](min-link-rate.md), which gives up these cases on purpose. Except in the last row, they passed before, and the system now does worse in them.
 
 | test | what it no longer demands |
 |---|---|
@@ -14,6 +14,8 @@ All of it comes with [the stated minimum for links](min-link-rate.md), which giv
 | Three expected failures on thin links | They are called limits now, and not bugs. Nothing about them was fixed |
 
 At first those stories could fail at any sentence, so nothing checked that writes resume in the end. Each now names the sentence that may fail, and a new story plays the same faults to their end. A third, `disk_stalls_behind_a_huge_write`, was an expected failure for a while, and passes again unchanged.
+
+One new test was also cut down to save time. The model of the buffer's listings has 25 positions and not 40, and looks up single entries only at the first position and the two around each snapshot. It still compares the whole lists.
 
 ## What is as strict
 
