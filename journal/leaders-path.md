@@ -93,6 +93,23 @@ The first version of one loop took two lists to be equally long, which they are 
 | The whole heap on huge pages | 1,156 against 1,357, and 1,346 against 1,414 | The same 5%, and some machines take 2.7 ms to make a MiB of such pages. |
 | [Reads from the leader's memory](reads-from-memory.md) | | It saved nothing. |
 
+## The gates, which are all missed
+
+Release 1.3.0 and `f9ab65de` ran alternately on the EPYC, with **all files in memory**. The loads were shorter than the gates ask. The machine's CPUs waited 32 to 285 s for their host in the release's runs, and 3 to 5 s in the others, so the release looks worse than it is.
+
+    TMPDIR=/dev/shm bench/measure --pipeline --day 0 --accounts 10000000 --writes 150000 --reads 600000 --duration 15s \
+      --then --writes 900000 --reads 0 --duration 20s --give-up 1s
+
+| | gate | release 1.3.0 | now |
+|---|---|---|---|
+| a write's p99 at the peak, ms over the floor | 12 | 71.5; 35.7; 25.4 | **18.8; 19.6; 19.0** |
+| the servers' cores then | | 14.1; 13.6; 13.2 | 10.2; 10.0; 10.1 |
+| most writes a second, thousands | 800 | 324; 387; 317 | **483; 464; 381** |
+
+Two gates have one run each, and none of the release. On the disk an earlier build carried **398,000** writes a second, against 500,000. Three sites at 300,000 plain transfers a second took 7.4 cores, or **25 µs** each, against 14.
+
+In two saturated runs of each build, the lead moved because the leader's copy "has a hole". In our third, the executor waited 2.5 s for the stores. We did not find the cause of either.
+
 ## What stands in the way
 
 The executor is still the limit, at about 1.8 µs for a write of the usual mix, where its roofline is 0.2. This is its profile when one site of the Xeon was saturated, at 390,000 writes a second.
