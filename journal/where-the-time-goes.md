@@ -61,4 +61,28 @@ At the peak, each kind of machine used its cores as follows. The kernel's time i
 
 **Wrong guesses.** We expected the burst to fail, as it had [last time](peak-on-separate-machines.md) from clients that do not pipeline, and the return to be the worst phase. The burst was carried, and the return took 24 s, because sites that were away for a minute catch up from the log alone.
 
+## The same run after the changes
+A model ran `958bcef6` once more, on new machines of the same sizes, with `min_link_rate` at 250 Mbit/s. It has [the stated minimum for links](min-link-rate.md), [the rules for slow parts](slow-parts.md), [the leader's shorter path](leaders-path.md) and the mended windows. The trials of 900,000 writes and 3 million reads were not repeated.
+**No request waited 2 s, against 1.9 million before,** and every answer and balance was right. But the hosts were calmer, and took hardly anything from the last leader, so this run does not show that the changes did that. The limits are those above, except that the bare write took 40, 42 and 68 ms, with a p99 of 52, 53 and 97.
+
+| phase | took | half; 90%; last, or p50 and p99 | the time went to | the last were last because |
+|---|---|---|---|---|
+| opening | 78 s | gateways: 64; 78; 78 s | not sampled apart | lax again |
+| the peak, 131 s: a write | | 58, 53, 77 ms; p99 91, 83, 138 | the executor ran for 47%, and waited for records for 52% | after 86 s the lead left chi for dal, since a process there was kept from running. The slowest write took 0.38 s |
+| the peak: a read | | 40, 29, 51 ms; p99 58, 46, 98 | | |
+| a follower is lost | slowest write 0.21 s | | | |
+| the leader is lost, of four sites | 1.31 s | gateways on time: 1.8; 1.9; 1.9 s | the new leader's first releases | nyc is furthest from it |
+| of three | 1.03 s | 1.6; 1.9; 1.9 s | the same | |
+| of two | 0.83 s | 0.9; 1.1; 1.1 s | the same | |
+| four sites return | 26 s; slowest write 0.45 s | current: 14; 21; 21 s. Voting: 19; 26; 26 s | the stores computed; then the probation | more work: chi had missed most |
+| 300,000 writes and 1.2 million reads, led from chi | carried | 77, 80, 110 ms; p99 310, 311, 360 | the executor ran for 81% | the hosts took 0.3 to 0.5 cores from the leader and its stores |
+
+The machines' cores at the peak were within 0.05 of the table above for computing and the kernel. So nothing that we changed shows in the cost.
+
+## What stands in the way
+- **The rate is a third of its limit.** The executor takes 1.8 µs a write, with [a flat profile](leaders-path.md). Only a new design for it would reach twice the roofline.
+- **A lost leader costs two to three times its limit.** The pause is the new leader's connections, which start slowly just when they have the backlog to carry. That is inferred from its first releases, and no trace of TCP has confirmed it.
+- **The executor still waits for records for half of the peak.** About one write in twenty needs a store, and holds up its batch.
+- **A typical write and a return are within about twice their limits:** 1.1 to 1.5 times for the write, and 2.4 for the return.
+
 Index: speed, in the order of the work | the main job on separate machines, phase by phase, beside the limit
