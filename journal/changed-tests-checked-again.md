@@ -32,4 +32,9 @@ One new test was also cut down to save time. The model of the buffer's listings 
 | The drills' timeline | Its classes are half as wide, so a p99 reads up to a tenth too high, and not a fifth. That makes a fixed bound on it slightly easier, and nearer to what it says |
 | `TestWritesPassAStarvedStore`, the export's cells and the stores' lists of postings | Stricter. The first became three tests that also check who leads and what status says |
 
+## One more, afterwards
+
+`TestIDsAreCopiedBetweenSitesWithOtherNumbersOfStores` failed in CI under the race detector, with "no answer came". It runs on the real clock, and its last step is one fetch of all its ids from a store with the least memory. Under the detector that step is about 16 s of computing on idle cores, on `676b9934` as now. The rig waited 30 s, and in that run of CI the test's earlier steps took three times as long as on idle cores.
+So the test timed the machine. The rig's fetch now follows the rule that the rig already had for waits that are all computing: ten times as long under the detector. Without the detector, where CI runs the same tests, the limit is still 30 s.
+
 Index: how it is tested | which tests min_link_rate weakened on purpose, and which other changed tests are as strict
