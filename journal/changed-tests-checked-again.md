@@ -34,7 +34,8 @@ One new test was also cut down to save time. The model of the buffer's listings 
 
 ## One more, afterwards
 
-`TestIDsAreCopiedBetweenSitesWithOtherNumbersOfStores` failed in CI under the race detector, with "no answer came". It runs on the real clock, and its last step is one fetch of all its ids from a store with the least memory. Under the detector that step is about 16 s of computing on idle cores, on `676b9934` as now. The rig waited 30 s, and in that run of CI the test's earlier steps took three times as long as on idle cores.
+`TestIDsAreCopiedBetweenSitesWithOtherNumbersOfStores` failed in CI under the race detector, with "no answer came". It runs on the real clock, and its last step is one fetch of all its ids from a store with the least memory. Under the detector that step is about 16 s of computing on idle cores, on `676b9934` as now. The rig waited 30 s, and in that run of CI the test's earlier steps took nearly five times as long as on idle cores.
 So the test timed the machine. The rig's fetch now follows the rule that the rig already had for waits that are all computing: ten times as long under the detector. Without the detector, where CI runs the same tests, the limit is still 30 s.
+A model that had not written the change read it, and found it sound: only a stall of 30 to 300 s that shows under the detector alone would newly pass. It also noted an older weakness, which is not mended: `expectRefusal` and three tests take "no answer came" for a refusal.
 
 Index: how it is tested | which tests min_link_rate weakened on purpose, and which other changed tests are as strict

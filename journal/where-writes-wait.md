@@ -60,6 +60,22 @@ Three more runs, on another machine of that kind, had `1b9e77a0`. It adds [folde
 - **The executor runs a sixth longer than before,** while the leader's process takes the same 2.0 cores. [The cause](leaders-path.md) was a second fetch for each LOOKUP of an ended hold.
 - **The logs write 150 MB/s, against about 140 before.** We did not find out why either.
 
+## Alternately with release 1.3.0
+
+`958bcef6` and the release then ran in turn, on a quiet machine of that kind, whose CPUs waited 3 to 11 s for their host. Every balance was right. Latencies are in ms, over the floor at the worst entry point.
+
+| | gate | release 1.3.0 | `958bcef6` |
+|---|---|---|---|
+| a write's median | | 39.9; 44.6; 45.6 | 12.2; 11.8; 11.3 |
+| a write's p99 | 50 | 2,719; 1,170; 373 | **85; 140; 99** |
+| the slowest write, with the floor | | 2,959; 1,474; 610 | 255; 422; 256 |
+| a read's p99 | 30 | 5,099; 238; 2,455 | 14; 18; 14 |
+| cores of the logs, the stores and the gateways together | 10 | 17.1; 19.2; 20.0 | **11.4; 11.1; 10.7** |
+| MB/s that the logs; the stores wrote | | 130 to 136; 367 to 374 | 147 to 150; 252 to 255 |
+| the executor's seconds: running; records | | | 56 to 59; 30 to 31 |
+
+The gates for a write's p99 and for the cores are still missed. The executor is back at what it took before cards and limits, and the logs still write 13% more than the release's.
+
 **A wrong guess:** we suspected that a log's sync waits for the file system's journal. But segments are written ahead and used again, so a sync changes no metadata.
 
 Index: speed, in the order of the work | the meters of the logs, and what they showed at the peak
