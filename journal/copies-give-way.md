@@ -2,7 +2,7 @@
 
 ## The problem
 
-`bench/peak` [failed one run of three](returns-after-the-new-store.md#with-the-windows-one-run-of-three-failed), on a busy host. We ran it twice more at `e3b7c470`, on a virtual AMD EPYC with 32 cores, and sampled every process's time on a core and in the kernel's run queue. The host took up to 12 of the cores away, and both runs failed.
+`bench/peak` [failed one run of three](returns-after-the-new-store.md#with-the-windows-one-run-of-three-failed), on a busy host. We ran it twice more at `1dd6ac7a` before its rebase, on a virtual AMD EPYC with 32 cores, and sampled every process's time on a core and in the kernel's run queue. The host took up to 12 of the cores away, and both runs failed.
 In the second, which also took profiles, 4.0 million writes waited over 2 s, and up to 62 s. Every balance was right. The first one's verdict was lost to a mistake in our script.
 
 | the second run, by seconds of the return | 1 to 11 | 11 to 21 | 21 to 31 | 31 to 41 | 41 to 51 | 51 to 61 |

@@ -5,7 +5,7 @@ The figures are single runs of [`bench/prefill/two-sites`](../bench/prefill/two-
     bench/prefill/two-sites 2000000 -payments 40000000
     SCRUB=0 bench/prefill/two-sites 200000 -payments 4000000
 
-| a store has | 0.5 GB (`659bda9c`) | 5.5 GB (`e3b7c470`) |
+| a store has | 0.5 GB (`659bda9c`) | 5.5 GB (`1dd6ac7a` before its rebase) |
 |---|---|---|
 | a whole copy: MB sent, and MB/s from the start of the process | 785; 171 | 7,077; **343** |
 | core-seconds of the source and the receiver | 9.0; 7.9 | 61; 58 |
